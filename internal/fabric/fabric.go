@@ -1,0 +1,161 @@
+// Package fabric is what a front-end knows of an enclosure: drives that can be
+// read, written and compared-and-swapped, through either of two servers.
+//
+// Every implementation keeps these rules:
+//
+//   - An Op is atomic in the Fast space, across crashes too.
+//   - Nothing is acked, returned by a read, or revealed by a failed comparison
+//     before it is durable.
+//   - Guards and comparisons are checked where the write is applied, and hold
+//     until it is durable: once an Op that raises the epoch, or changes the
+//     compared bytes, has been answered, no Op that they exclude can land.
+//   - Ops in flight together are unordered. One that ended with ErrUnreachable,
+//     or was Resent, may still land at any later time, if its guards allow.
+package fabric
+
+import (
+	"errors"
+	"sync"
+	"time"
+)
+
+// A Space is one of a drive's two address ranges, like an NVMe namespace. Each
+// is as long as the drive and reads as zeros until written. Their users keep
+// the sum of what they write within the drive's size.
+type Space uint8
+
+const (
+	// Fast is byte-addressed, and written through the drive's log.
+	Fast Space = iota
+	// Bulk is written in place, in aligned blocks. A write that was not acked
+	// may be torn.
+	Bulk
+)
+
+const (
+	// BulkBlock is the alignment of offsets and lengths in the Bulk space.
+	BulkBlock = 4096
+	// MaxTransfer bounds the bytes that one Op reads, or writes to Bulk.
+	MaxTransfer = 4 << 20
+	// MaxFastWrite bounds the bytes that one Op writes to Fast.
+	MaxFastWrite = 1 << 20
+	// MaxCompare bounds the bytes that one Op compares.
+	MaxCompare = 256
+)
+
+// A Verb says what an Op does.
+type Verb uint8
+
+const (
+	// Read fills Into from Offset. With an empty Into it only checks guards.
+	Read Verb = iota
+	// Write applies Patches.
+	Write
+	// CAS applies Patches if Compare matches. Otherwise it fills Into from
+	// Offset, in the same instant, and ends with ErrMismatch. With no patches
+	// it is a conditional read, which costs no bytes when nothing has changed.
+	CAS
+)
+
+// A Patch is bytes at an offset.
+type Patch struct {
+	Offset int64
+	Data   []byte
+	// Zeros, if not 0, stands for that many zero bytes in place of Data. It is
+	// for wiping large ranges of Fast, and does not count towards MaxFastWrite.
+	Zeros int64
+}
+
+// A Guard shuts out senders whose view of a drive is out of date. The zero
+// Guard is not checked.
+type Guard struct {
+	// Epoch is refused if lower than the drive's. A higher one raises the
+	// drive's, durably, before the Op is served.
+	Epoch uint64
+	// Incarnation must be the drive's. It is checked before Epoch.
+	Incarnation uint64
+}
+
+// An Op is one request to one drive. The fabric owns it, and the memory that it
+// refers to, from Start until it is done, and never touches either afterwards.
+type Op struct {
+	Verb  Verb
+	Slot  uint8 // the drive's position in its enclosure
+	Space Space // of Patches and Into; a Bulk Op has at most one patch
+	Guard Guard
+	// Urgent Ops pass every queue of ordinary ones. They must be few and small.
+	Urgent bool
+
+	// Compare is always in Fast, so that a word there, such as a zone's
+	// generation, can guard a write to Bulk.
+	Compare Patch
+	Patches []Patch
+	Offset  int64
+	Into    []byte
+
+	// Err is the outcome: nil, or one of this package's errors.
+	Err error
+	// Resent says that the Op was sent again, through the other server. Err
+	// describes the last copy only; an earlier one may have been applied.
+	Resent bool
+}
+
+// The outcomes of an Op. After ErrUnreachable or ErrDriveLost it is unknown
+// whether the Op was applied; after the others it was not, unless Resent.
+var (
+	ErrMismatch    = errors.New("compared bytes differ")
+	ErrStaleEpoch  = errors.New("drive has seen a later epoch")
+	ErrIncarnation = errors.New("drive has restarted")
+	ErrDriveLost   = errors.New("drive is lost")
+	ErrNoSpace     = errors.New("no space left on the drive's host")
+	ErrInvalid     = errors.New("malformed request")
+	ErrUnreachable = errors.New("enclosure does not answer")
+)
+
+// Failures to connect that waiting will not cure. They come wrapped together
+// with ErrUnreachable.
+var (
+	ErrWrongKey = errors.New("peer does not hold the cluster's key")
+	ErrVersion  = errors.New("peer speaks another version of the fabric protocol")
+)
+
+// A Fabric connects a front-end to enclosures.
+type Fabric interface {
+	// Dial returns a link to the enclosure behind the given servers. It does
+	// not wait: the link connects, and reconnects, by itself.
+	Dial(servers []string) Link
+}
+
+// A Link is the way to one enclosure. It spreads Ops over the servers, and
+// resends through another when one dies or falls silent.
+type Link interface {
+	// Start sends op without waiting, and calls done.Done once op.Err is set.
+	// That takes bounded time: an Op fails with ErrUnreachable when no server
+	// has shown life for about a second, and at once while that stays so.
+	Start(op *Op, done *sync.WaitGroup)
+	// Probe asks the enclosure about itself. It is urgent, and fails as an Op does.
+	Probe() (Report, error)
+	// Close fails every Op in flight, and all later ones, with ErrUnreachable.
+	Close()
+}
+
+// A Report is an enclosure's account of itself.
+type Report struct {
+	Clock  time.Time
+	Drives []DriveReport // by slot
+	// Paths says which servers the link can use, in the order given to Dial.
+	Paths []bool
+}
+
+// A DriveReport describes one drive.
+type DriveReport struct {
+	Size int64
+	// Media is drawn at random when a blank drive is first used, so a new
+	// value means that everything on the drive is gone.
+	Media uint64
+	// Incarnation is drawn at random each time that the drive is opened.
+	Incarnation uint64
+	Epoch       uint64
+	// Lost drives serve nothing, and their other fields mean nothing.
+	Lost bool
+}

@@ -1,0 +1,164 @@
+package fs
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+// An Ino identifies an inode. It is never reused.
+type Ino uint64
+
+// Root is the directory whose subdirectories are the buckets.
+const Root Ino = 1
+
+// Limits.
+const (
+	MaxName     = 255
+	MaxTarget   = 4095 // of a symbolic link
+	MaxLinks    = 65000
+	MaxFileSize = 1 << 60
+	MaxWrite    = 1 << 20 // of one call of Write
+)
+
+// Kind is the type of an inode. The values are those of NFS.
+type Kind uint8
+
+const (
+	Regular Kind = iota + 1
+	Directory
+	BlockDevice
+	CharDevice
+	Symlink
+	Socket
+	FIFO
+)
+
+// The expected failures. Any other error is the cluster's: either
+// ErrDamaged, or the end of the request's context or of the session, after
+// which a change may or may not have been made.
+var (
+	ErrNotFound     = errors.New("no such file or directory")
+	ErrExists       = errors.New("file exists")
+	ErrStale        = errors.New("file no longer exists")
+	ErrNotDir       = errors.New("not a directory")
+	ErrIsDir        = errors.New("is a directory")
+	ErrNotEmpty     = errors.New("directory not empty")
+	ErrAccess       = errors.New("permission denied")
+	ErrNotOwner     = errors.New("operation not permitted")
+	ErrInvalid      = errors.New("invalid argument")
+	ErrNameTooLong  = errors.New("name too long")
+	ErrTooLarge     = errors.New("file too large")
+	ErrTooManyLinks = errors.New("too many links")
+	ErrNoSpace      = errors.New("no space left")
+	ErrChanged      = errors.New("file has changed")
+	ErrDamaged      = errors.New("more is lost than redundancy can restore")
+	// ErrTooOld refuses a request that was held up for so long that its client
+	// may have retried it elsewhere and moved on. Sending it again is safe.
+	ErrTooOld = errors.New("request is older than what it would replace")
+
+	ErrNoBucket = errors.New("no such bucket")
+	ErrNoUpload = errors.New("no such upload")
+	// ErrBadKey refuses a key that cannot be a path: one with an empty, "." or
+	// ".." component, a component longer than MaxName, or a zero byte.
+	ErrBadKey = errors.New("key cannot be a path")
+)
+
+// A Caller says who asks, and when.
+type Caller struct {
+	UID, GID uint32
+	Groups   []uint32
+	// Arrived is the earliest time, by time.Now, at which the last byte of the
+	// request can have arrived. The zero time means a request that never ages.
+	Arrived time.Time
+	// OpID, if not 0, is the same in every retransmission of a request. Create,
+	// Link, Remove, Rmdir and Rename then happen once, and repeat their answer.
+	OpID uint64
+}
+
+// Permission is a set of the bits of a mode.
+type Permission uint32
+
+const (
+	MayExecute Permission = 1 << iota
+	MayWrite
+	MayRead
+)
+
+// May reports whether a's mode grants c all of want.
+func (c Caller) May(a Attr, want Permission) bool {
+	granted := Permission(a.Mode)
+	switch {
+	case c.UID == 0:
+		return want&MayExecute == 0 || a.Kind == Directory || a.Mode&0o111 != 0
+	case c.UID == a.UID:
+		granted >>= 6
+	case c.inGroup(a.GID):
+		granted >>= 3
+	}
+	return granted&want == want
+}
+
+func (c Caller) inGroup(gid uint32) bool { return c.GID == gid || slices.Contains(c.Groups, gid) }
+
+func (c Caller) owns(a Attr) bool { return c.UID == 0 || c.UID == a.UID }
+
+// A Time is nanoseconds since 1970.
+type Time int64
+
+// Std converts t.
+func (t Time) Std() time.Time { return time.Unix(0, int64(t)) }
+
+// Attr is what stat returns.
+type Attr struct {
+	Ino                 Ino
+	Kind                Kind
+	Mode                uint32 // 0o7777 at most
+	Links               uint32
+	UID, GID            uint32
+	Size                int64
+	Device              uint64 // major<<32 | minor
+	Atime, Mtime, Ctime Time
+}
+
+// A Delta is an inode's attributes around a change. Before is given (its Ino is
+// not 0) only if nothing else happened in between; After may be missing too.
+type Delta struct{ Before, After Attr }
+
+// A Change lists attributes to set. Nil fields are left alone.
+type Change struct {
+	Mode, UID, GID     *uint32
+	Size               *int64
+	Atime, Mtime       *Time
+	AtimeNow, MtimeNow bool
+	// IfCtime makes the change fail with ErrChanged unless it is the inode's.
+	IfCtime *Time
+}
+
+// A Spec describes an inode to create.
+type Spec struct {
+	Kind   Kind
+	Attrs  Change
+	Target string // of a symbolic link
+	Device uint64
+	// Reuse accepts an existing regular file, and applies only Attrs.Size to it.
+	Reuse bool
+	// Verifier, if not 0, accepts an existing file that was created with it.
+	Verifier uint64
+}
+
+// A DirEntry is one name in a directory.
+type DirEntry struct {
+	Name string
+	Ino  Ino
+	Kind Kind
+	// Cookie resumes the listing after this entry, on any front-end, whatever
+	// has changed. It is above 2, and below 1<<63.
+	Cookie uint64
+}
+
+// Usage is the size of the file system, and the room left in it.
+type Usage struct {
+	Bytes, FreeBytes int64
+	Files, FreeFiles int64
+}

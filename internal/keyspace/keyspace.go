@@ -1,0 +1,25 @@
+// Package keyspace divides the tree among its users, by the first byte of a key.
+package keyspace
+
+const (
+	AccessKeys   byte = 'a' // S3 credentials
+	Addresses    byte = 'b' // claims on floating addresses
+	Exports      byte = 'e' // NFS exports
+	Inodes       byte = 'i' // each inode, then its entries or extents
+	Segments     byte = 's' // where each segment lies
+	BackRefs     byte = 't' // what was written into each segment
+	Uploads      byte = 'u' // multipart uploads, by bucket and key
+	Transactions byte = 'x' // decisions
+	Zones        byte = 'z' // which zones are taken
+)
+
+// End returns the least key above all those that start with prefix, which must
+// not consist of 0xff bytes alone.
+func End(prefix []byte) []byte {
+	end := append([]byte(nil), prefix...)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
