@@ -1,0 +1,146 @@
+package access
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"shoal/internal/codec"
+	"shoal/internal/txn"
+)
+
+// Rights are what a key may do in a bucket, provided that the permissions of
+// the files allow it too.
+type Rights uint8
+
+const (
+	Read  Rights = 1 << iota // get and list
+	Write                    // put and delete, and create or remove the bucket itself
+
+	None      Rights = 0
+	ReadWrite        = Read | Write
+)
+
+// AllBuckets, as the bucket of a grant, stands for every bucket, present and future.
+const AllBuckets = "*"
+
+var rightsNames = []string{None: "none", Read: "read", Write: "write", ReadWrite: "read-write"}
+
+func (r Rights) String() string { return rightsNames[r&ReadWrite] }
+
+// MarshalText makes rights readable in JSON.
+func (r Rights) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// UnmarshalText is the inverse of MarshalText.
+func (r *Rights) UnmarshalText(text []byte) error {
+	i := slices.Index(rightsNames, string(text))
+	if i < 0 {
+		return fmt.Errorf("unknown rights %q: use one of %s", text, strings.Join(rightsNames, ", "))
+	}
+	*r = Rights(i)
+	return nil
+}
+
+// A Key is an S3 credential, and the POSIX identity that its requests have.
+type Key struct {
+	ID      string            `json:"id"`
+	Secret  string            `json:"secret,omitempty"`
+	Name    string            `json:"name"` // for people; need not be unique
+	UID     uint32            `json:"uid"`
+	GID     uint32            `json:"gid"`
+	Grants  map[string]Rights `json:"grants"` // by bucket, or AllBuckets
+	Created time.Time         `json:"created"`
+}
+
+// Rights returns what k may do in a bucket. Grants add up.
+func (k *Key) Rights(bucket string) Rights { return k.Grants[AllBuckets] | k.Grants[bucket] }
+
+// LogValue keeps the secret out of logs.
+func (k Key) LogValue() slog.Value { return slog.StringValue(k.ID) }
+
+// Limits on the parts of a key.
+const (
+	MinID, MaxID         = 3, 128
+	MinSecret, MaxSecret = 8, 128
+	MaxName              = 128
+)
+
+func randomID() string     { return "SK" + rand.Text()[:18] }
+func randomSecret() string { return (rand.Text() + rand.Text())[:40] }
+
+// validID admits only characters that need no escaping in a signature's scope.
+func validID(id string) bool {
+	foreign := func(c rune) bool {
+		return !('a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || c == '-' || c == '_' || c == '.')
+	}
+	return MinID <= len(id) && len(id) <= MaxID && !strings.ContainsFunc(id, foreign)
+}
+
+func (k *Key) validate() error {
+	switch {
+	case !validID(k.ID):
+		return fmt.Errorf("%w: an id has %d to %d letters, digits, dots, dashes or underscores", ErrInvalid, MinID, MaxID)
+	case len(k.Secret) < MinSecret || len(k.Secret) > MaxSecret:
+		return fmt.Errorf("%w: a secret has %d to %d characters", ErrInvalid, MinSecret, MaxSecret)
+	case len(k.Name) > MaxName:
+		return fmt.Errorf("%w: a name has at most %d characters", ErrInvalid, MaxName)
+	}
+	for bucket := range k.Grants {
+		if bucket == "" || strings.Contains(bucket, "/") {
+			return fmt.Errorf("%w: a grant names a bucket, or %q, not %q", ErrInvalid, AllBuckets, bucket)
+		}
+	}
+	return nil
+}
+
+// A key is one record, so that it changes atomically:
+//
+//	'a' id  →  version | secret | name | uid | gid | created | (bucket | rights)...
+const recordVersion = 1
+
+func (k *Key) encode() ([]byte, error) {
+	if err := k.validate(); err != nil {
+		return nil, err
+	}
+	w := codec.Writer{recordVersion}.String(k.Secret).String(k.Name).
+		Uint(uint64(k.UID)).Uint(uint64(k.GID)).Int(k.Created.Unix())
+	for _, bucket := range slices.Sorted(maps.Keys(k.Grants)) {
+		if rights := k.Grants[bucket]; rights != None {
+			w = w.String(bucket).Byte(byte(rights))
+		}
+	}
+	if len(w) > txn.MaxValue {
+		return nil, fmt.Errorf("%w: its grants do not fit in %d bytes; grant %q, or use several keys", ErrInvalid, txn.MaxValue, AllBuckets)
+	}
+	return w, nil
+}
+
+var errVersion = errors.New("written by another version of Shoal")
+
+func decode(id string, record []byte) (*Key, error) {
+	if record == nil {
+		return nil, ErrNoKey
+	}
+	r := codec.NewReader(record)
+	if r.Byte() != recordVersion {
+		return nil, fmt.Errorf("access key %s: %w", id, errVersion)
+	}
+	k := &Key{
+		ID: id, Secret: string(r.Bytes()), Name: string(r.Bytes()),
+		UID: uint32(r.Uint()), GID: uint32(r.Uint()),
+		Created: time.Unix(r.Int(), 0).UTC(), Grants: map[string]Rights{},
+	}
+	for r.More() {
+		bucket := string(r.Bytes())
+		k.Grants[bucket] = Rights(r.Byte())
+	}
+	if err := r.Err(); err != nil {
+		return nil, fmt.Errorf("access key %s: %w", id, err)
+	}
+	return k, nil
+}

@@ -1,0 +1,171 @@
+// Package access keeps S3 access keys on the shared media.
+//
+// Invariant: Lookup never returns what was read more than lease ago, counted
+// from the start of the read. Grant and Revoke wait out one lease after their
+// commit, so when they return the change holds on every front-end, although no
+// front-end has been told.
+package access
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/keyspace"
+	"shoal/internal/txn"
+)
+
+const (
+	lease = time.Second
+	// renewAfter lets one request renew a lease while the others go on using it.
+	renewAfter = lease / 2
+	// leaseSlack allows for clocks that run at different rates.
+	leaseSlack = lease / 50
+)
+
+// The expected failures.
+var (
+	ErrNoKey   = errors.New("no such access key")
+	ErrExists  = errors.New("access key already exists")
+	ErrInvalid = errors.New("invalid access key")
+)
+
+// Keys is one session's access to the keys.
+type Keys struct {
+	db *txn.DB
+	// leases maps ids to *leased. It holds only keys that were found, so
+	// requests with made-up ids cannot grow it.
+	leases sync.Map
+}
+
+type leased struct {
+	key      *Key
+	since    time.Time
+	renewing atomic.Bool
+}
+
+// Open returns the keys that db holds.
+func Open(db *txn.DB) *Keys { return &Keys{db: db} }
+
+func recordKey(id string) []byte { return append([]byte{keyspace.AccessKeys}, id...) }
+
+// Lookup returns a key, which the caller must not change, or ErrNoKey.
+func (ks *Keys) Lookup(ctx context.Context, id string) (*Key, error) {
+	if found, ok := ks.leases.Load(id); ok {
+		l := found.(*leased)
+		if age := time.Since(l.since); age < renewAfter || age < lease && l.renewing.Swap(true) {
+			return l.key, nil
+		}
+	}
+	if !validID(id) {
+		return nil, ErrNoKey
+	}
+	since := time.Now()
+	record, err := ks.db.Get(ctx, recordKey(id))
+	if err != nil {
+		return nil, fmt.Errorf("read access key %s: %w", id, err)
+	}
+	key, err := decode(strings.Clone(id), record)
+	if err != nil {
+		ks.leases.Delete(id)
+		return nil, err
+	}
+	ks.leases.Store(key.ID, &leased{key: key, since: since})
+	return key, nil
+}
+
+// Create stores k, with a random ID or Secret where it has none, and returns
+// it. The key works on every front-end at once.
+func (ks *Keys) Create(ctx context.Context, k Key) (Key, error) {
+	k.ID, k.Secret = cmp.Or(k.ID, randomID()), cmp.Or(k.Secret, randomSecret())
+	k.Created = time.Now().UTC().Truncate(time.Second)
+	record, err := k.encode()
+	if err != nil {
+		return Key{}, err
+	}
+	err = ks.edit(ctx, k.ID, func(old []byte) ([]byte, error) {
+		if old != nil {
+			return nil, ErrExists
+		}
+		return record, nil
+	})
+	if err != nil {
+		return Key{}, err
+	}
+	return k, nil
+}
+
+// List returns all keys in order of ID, without their secrets.
+func (ks *Keys) List(ctx context.Context) ([]Key, error) {
+	var keys []Key
+	var malformed error
+	prefix := recordKey("")
+	err := ks.db.Scan(ctx, prefix, keyspace.End(prefix), func(at, record []byte) bool {
+		var k *Key
+		if k, malformed = decode(string(at[len(prefix):]), record); malformed != nil {
+			return false
+		}
+		k.Secret = ""
+		keys = append(keys, *k)
+		return true
+	})
+	if err = cmp.Or(err, malformed); err != nil {
+		return nil, fmt.Errorf("list access keys: %w", err)
+	}
+	return keys, nil
+}
+
+// Grant sets a key's rights in a bucket, or in AllBuckets; None withdraws the
+// grant. It takes a second.
+func (ks *Keys) Grant(ctx context.Context, id, bucket string, rights Rights) error {
+	return ks.editEverywhere(ctx, id, func(old []byte) ([]byte, error) {
+		k, err := decode(id, old)
+		if err != nil {
+			return nil, err
+		}
+		k.Grants[bucket] = rights
+		return k.encode()
+	})
+}
+
+// Revoke deletes a key. It takes a second.
+func (ks *Keys) Revoke(ctx context.Context, id string) error {
+	return ks.editEverywhere(ctx, id, func(old []byte) ([]byte, error) {
+		if old == nil {
+			return nil, ErrNoKey
+		}
+		return nil, nil
+	})
+}
+
+// editEverywhere changes a record, and returns once no front-end can be using the old one.
+func (ks *Keys) editEverywhere(ctx context.Context, id string, change func(old []byte) ([]byte, error)) error {
+	if err := ks.edit(ctx, id, change); err != nil {
+		return err
+	}
+	select {
+	case <-time.After(lease + leaseSlack):
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("access key %s was changed, but may work as before for %v: %w", id, lease, context.Cause(ctx))
+	}
+}
+
+func (ks *Keys) edit(ctx context.Context, id string, change func(old []byte) ([]byte, error)) error {
+	if !validID(id) {
+		return ErrNoKey
+	}
+	err := ks.db.Run(ctx, func(tx *txn.Tx) error {
+		tx.Edit(recordKey(id), change)
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("key %s: %w", id, err)
+	}
+	return nil
+}
