@@ -1,20 +1,196 @@
 // Package arrival dates requests by the earliest time at which their last byte
 // can have arrived.
+//
+// A front-end that was paused may find requests in its sockets that their
+// clients have long since retried elsewhere. It must know that they are old,
+// although it reads them only now.
+//
+// Invariant: a date comes from the clock, read before a system call that found
+// the socket empty, and applies only to bytes that later calls return. A pause
+// between any two instructions thus makes dates older, never younger.
+//
+// Reads see a busy socket empty often enough, at no cost. For the idle ones, one
+// poll of all the listener's sockets is made every sweepInterval. A timer that
+// merely noticed pauses would not do: nothing says that a reader runs soon after
+// it. Nor would the kernel's receive timestamps: see history.
 package arrival
 
 import (
+	"cmp"
+	"errors"
+	"io"
 	"net"
+	"os"
+	"sync"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// Listen wraps a TCP listener so that the connections it accepts are *Conn.
-func Listen(l *net.TCPListener) net.Listener { panic("pending") }
+// A partition can hold a request in its client's socket, where nothing dates it.
+// So a connection is reset once its peer has been out of reach for silenceLimit.
+const silenceLimit = 5 * time.Second
 
-// A Conn is a connection that knows how old its bytes can be.
-type Conn struct{ *net.TCPConn }
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: silenceLimit - 3*time.Second, Interval: time.Second, Count: 3}
+
+// longestJiffy is the resolution of the ages in TCP_INFO, at worst.
+const longestJiffy = 10 * time.Millisecond
+
+// Listen wraps a TCP listener so that the connections it accepts are *Conn.
+func Listen(l *net.TCPListener) net.Listener { return &listener{TCPListener: l} }
+
+type listener struct {
+	*net.TCPListener
+	sweeper sweeper
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	for {
+		tcp, err := l.AcceptTCP()
+		if err != nil {
+			return nil, err
+		}
+		if c, err := newConn(tcp, &l.sweeper); err == nil {
+			return c, nil
+		}
+		tcp.Close() // the failure of one connection is not the listener's
+	}
+}
+
+// A Conn is a connection that knows how old its bytes can be. It has one reader
+// at a time.
+type Conn struct {
+	*net.TCPConn
+	raw     syscall.RawConn
+	fd      int32 // for the sweeper's poll alone: after Close it may name another file
+	sweeper *sweeper
+
+	// The Read in progress, kept here so that it allocates no closure.
+	attempt func(fd uintptr) bool
+	into    []byte
+	n       int
+	err     error
+
+	mu      sync.Mutex // held across each read system call, none of which blocks
+	history history
+	arrived time.Time
+}
+
+func newConn(tcp *net.TCPConn, s *sweeper) (*Conn, error) {
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{TCPConn: tcp, raw: raw, sweeper: s}
+	c.attempt = c.tryRead
+
+	// Until something is sent, "last data sent" counts from the handshake, and
+	// so includes the time spent in the accept queue.
+	now := time.Now()
+	info, err := c.tcpInfo()
+	if err != nil {
+		return nil, err
+	}
+	c.arrived = now.Add(-time.Duration(info.Last_data_sent)*time.Millisecond - longestJiffy)
+	c.history = history{floor: c.arrived, emptyAt: c.arrived}
+
+	err = errors.Join(tcp.SetKeepAliveConfig(keepAlive), raw.Control(func(fd uintptr) { c.fd = int32(fd) }))
+	if err != nil {
+		return nil, err
+	}
+	s.add(c)
+	return c, nil
+}
 
 // Arrived returns the earliest time at which the last byte read so far can have arrived.
-func (c *Conn) Arrived() time.Time { panic("pending") }
+func (c *Conn) Arrived() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.arrived
+}
 
-// PeerClosed reports whether the client has closed or reset the connection.
-func (c *Conn) PeerClosed() bool { panic("pending") }
+// PeerClosed reports whether the client has closed or reset the connection,
+// even if bytes that it sent before are still unread. It costs a system call.
+func (c *Conn) PeerClosed() bool {
+	var closed bool
+	err := c.raw.Control(func(fd uintptr) {
+		events := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
+		closed = poll(events) == nil && events[0].Revents != 0
+	})
+	return closed || err != nil
+}
+
+func (c *Conn) Read(p []byte) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	c.into = p
+	err := c.raw.Read(c.attempt)
+	c.into = nil
+	switch {
+	case err != nil:
+		if op, ok := err.(*net.OpError); ok {
+			op.Op = "read" // rather than "raw-read": net/http goes by it
+		}
+		return 0, err
+	case c.err != nil:
+		return 0, &net.OpError{Op: "read", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError("read", c.err)}
+	case c.n == 0:
+		return 0, io.EOF
+	}
+	return c.n, nil
+}
+
+// tryRead reads without blocking, and returns false if there was nothing to read.
+func (c *Conn) tryRead(fd uintptr) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	before := time.Now()
+	for c.err = unix.EINTR; c.err == unix.EINTR; {
+		c.n, c.err = unix.Read(int(fd), c.into)
+	}
+	if c.err == unix.EAGAIN {
+		c.history.sawEmpty(before)
+		return false
+	}
+	if c.n > 0 {
+		c.arrived = c.history.read(before, c.n, c.n < len(c.into))
+	}
+	return true
+}
+
+// WriteTo hides that of net.TCPConn, which would bypass Read.
+func (c *Conn) WriteTo(w io.Writer) (int64, error) { return io.Copy(w, struct{ io.Reader }{c}) }
+
+func (c *Conn) Close() error {
+	c.sweeper.remove(c)
+	return c.TCPConn.Close()
+}
+
+// resetIfUnreachable covers what keep-alives do not, since they stop while data
+// is unacknowledged. TCP_USER_TIMEOUT would too, but it also ends the download
+// of a client that is alive and has merely stopped reading for a while.
+func (c *Conn) resetIfUnreachable() {
+	info, err := c.tcpInfo()
+	if err == nil && info.Unacked > 0 && info.Snd_wnd > 0 && time.Duration(info.Last_ack_recv)*time.Millisecond > silenceLimit {
+		c.SetLinger(0)
+		c.Close()
+	}
+}
+
+func (c *Conn) tcpInfo() (info *unix.TCPInfo, err error) {
+	closed := c.raw.Control(func(fd uintptr) {
+		info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	})
+	return info, cmp.Or(closed, err)
+}
+
+// poll looks at sockets without waiting.
+func poll(events []unix.PollFd) error {
+	for {
+		if _, err := unix.Poll(events, 0); err != unix.EINTR {
+			return err
+		}
+	}
+}

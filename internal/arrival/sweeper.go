@@ -1,0 +1,99 @@
+package arrival
+
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// sweepInterval is how old a request on an idle connection can look.
+	sweepInterval = 50 * time.Millisecond
+	// Each connection's peer is checked for silence in one sweep of this many.
+	sweepsPerCheck = 20
+)
+
+// A sweeper finds out which of a listener's sockets are empty. Its goroutine
+// runs while there are any.
+type sweeper struct {
+	mu    sync.Mutex
+	conns map[*Conn]struct{} // nil unless the goroutine runs
+}
+
+type watched struct {
+	*Conn
+	position int64 // before the poll
+}
+
+func (s *sweeper) add(c *Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conns == nil {
+		s.conns = map[*Conn]struct{}{}
+		go s.run()
+	}
+	s.conns[c] = struct{}{}
+}
+
+func (s *sweeper) remove(c *Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.conns, c)
+}
+
+func (s *sweeper) run() {
+	var (
+		conns  []watched
+		events []unix.PollFd // parallel to conns
+	)
+	for round := int32(0); ; round = (round + 1) % sweepsPerCheck {
+		time.Sleep(sweepInterval)
+		if conns = s.list(conns[:0]); len(conns) == 0 {
+			return
+		}
+		events = events[:0]
+		for i, c := range conns {
+			c.mu.Lock()
+			conns[i].position = c.history.position
+			c.mu.Unlock()
+			events = append(events, unix.PollFd{Fd: c.fd, Events: unix.POLLIN})
+		}
+		before := time.Now()
+		if poll(events) != nil {
+			continue
+		}
+		for i, c := range conns {
+			if events[i].Revents == 0 {
+				c.foundEmpty(before)
+			}
+			if c.fd%sweepsPerCheck == round {
+				c.resetIfUnreachable()
+			}
+		}
+	}
+}
+
+// list appends the open connections. If there are none, the caller must stop.
+func (s *sweeper) list(conns []watched) []watched {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for c := range s.conns {
+		conns = append(conns, watched{Conn: c})
+	}
+	if len(conns) == 0 {
+		s.conns = nil
+	}
+	return conns
+}
+
+// foundEmpty tells the history. If a read has raced with the poll, it is unknown
+// at what position the socket was empty, and only the fact is of use.
+func (c watched) foundEmpty(t time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.history.caughtWaiting()
+	if c.history.position == c.position {
+		c.history.sawEmpty(t)
+	}
+}
