@@ -1,0 +1,114 @@
+// Package nfsclient is an NFSv3 and MOUNT client (RFC 1813) for benchmarks and
+// tests. Each method is one procedure, and nothing is cached.
+//
+// A Client over a Conn sends every call exactly once, so a history recorded
+// through it is what the server saw. Over a Failover it outlives front-ends.
+package nfsclient
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+)
+
+// The RPC programs, and the version of both.
+const (
+	ProgramNFS   = 100003
+	ProgramMount = 100005
+	version      = 3
+)
+
+// Cred is an AUTH_SYS credential. The zero Cred is root.
+type Cred struct {
+	Machine  string
+	UID, GID uint32
+	Groups   []uint32
+}
+
+// Client issues procedures. It is a small value: copy it to vary a field.
+type Client struct {
+	Transport
+	Cred Cred
+	// XID, unless zero, is used in place of a fresh xid. It is for tests that
+	// retransmit by hand.
+	XID uint32
+}
+
+// Dial returns a Client, acting as root, over one connection with no time-out.
+func Dial(ctx context.Context, addr string) (Client, error) {
+	conn, err := DialConn(ctx, addr, 0)
+	if err != nil {
+		return Client{}, err
+	}
+	return Client{Transport: conn}, nil
+}
+
+// As returns a Client that shares c's transport but acts as another user.
+func (c Client) As(cred Cred) Client {
+	c.Cred = cred
+	return c
+}
+
+// WithXID returns a Client whose calls all carry xid.
+func (c Client) WithXID(xid uint32) Client {
+	c.XID = xid
+	return c
+}
+
+// Servers recognise a retransmission by its xid and its sender's address, so
+// all the connections of a process draw from one sequence.
+var (
+	firstXID = rand.Uint32()
+	usedXIDs atomic.Uint32
+)
+
+// NewXID returns a fresh xid, never zero.
+func NewXID() uint32 {
+	for {
+		if xid := firstXID + usedXIDs.Add(1); xid != 0 {
+			return xid
+		}
+	}
+}
+
+// Raw calls any procedure with arguments that are already encoded, and returns
+// its encoded results.
+func (c Client) Raw(ctx context.Context, program, procedure uint32, args []byte) ([]byte, error) {
+	d := c.exchange(ctx, &Call{Message: append(c.header(program, procedure), args...)})
+	return d.rest, d.err
+}
+
+// header starts a call message.
+func (c Client) header(program, procedure uint32) encoder {
+	const typeCall, rpcVersion, authNone, authSys, usualSize = 0, 2, 0, 1, 224
+	xid := c.XID
+	if xid == 0 {
+		xid = NewXID()
+	}
+	e := make(encoder, 0, usualSize)
+	e = e.u32(xid).u32(typeCall).u32(rpcVersion).u32(program).u32(version).u32(procedure)
+
+	cred := &c.Cred
+	credSize := 20 + len(cred.Machine) + padding(len(cred.Machine)) + 4*len(cred.Groups)
+	e = e.u32(authSys).u32(uint32(credSize))
+	e = e.u32(0).string(cred.Machine).u32(cred.UID).u32(cred.GID).u32(uint32(len(cred.Groups)))
+	for _, group := range cred.Groups {
+		e = e.u32(group)
+	}
+	return e.u32(authNone).u32(0)
+}
+
+func (c Client) exchange(ctx context.Context, call *Call) decoder {
+	call.XID = (&decoder{rest: call.Message}).u32()
+	if err := c.RoundTrip(ctx, call); err != nil {
+		return decoder{err: err}
+	}
+	return decoder{rest: call.Reply}
+}
+
+// run makes a call whose results open with a status, and consumes that.
+func (c Client) run(ctx context.Context, message encoder) decoder {
+	d := c.exchange(ctx, &Call{Message: message})
+	d.status()
+	return d
+}

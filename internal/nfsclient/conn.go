@@ -1,0 +1,205 @@
+package nfsclient
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"shoal/internal/failover"
+)
+
+// ErrBroken wraps the failure of a connection. The outcome of the calls that
+// were in flight on it is unknown.
+var ErrBroken = errors.New("connection broken")
+
+const (
+	lastFragment = 1 << 31
+	// Small, so that thousands of connections are cheap and most of a READ's
+	// data goes from the socket straight to the caller.
+	readBufferSize = 4 << 10
+)
+
+// Call is one RPC. Its buffers are the caller's again once RoundTrip returns.
+type Call struct {
+	XID     uint32
+	Message []byte // the RPC header and arguments, starting with XID
+	Payload []byte // a WRITE's data, sent after Message and padded
+	Sink    []byte // if not nil, receives a READ's data, which Reply then lacks
+	Reply   []byte // the procedure's results
+}
+
+// Transport carries calls to a server. It is safe for concurrent use.
+type Transport interface {
+	RoundTrip(ctx context.Context, call *Call) error
+	Close() error
+}
+
+// Conn is one TCP connection with any number of calls in flight. It sends each
+// call exactly once.
+type Conn struct {
+	socket  net.Conn
+	silence failover.Policy
+	sending chan struct{} // a lock that can be waited for with a context
+
+	mu      sync.Mutex
+	pending map[uint32]*waiter // calls whose reply has not begun
+	owed    int                // calls whose reply has not ended
+	broken  error
+}
+
+type waiter struct {
+	call *Call
+	done chan error
+}
+
+// DialConn connects to addr. Unless timeout is zero, the connection breaks
+// when the server stays silent for that long while it owes a reply.
+func DialConn(ctx context.Context, addr string, timeout time.Duration) (*Conn, error) {
+	dialer := net.Dialer{Timeout: timeout}
+	socket, err := dialer.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBroken, err)
+	}
+	c := &Conn{
+		socket:  socket,
+		silence: failover.Policy{Timeout: timeout},
+		sending: make(chan struct{}, 1),
+		pending: make(map[uint32]*waiter),
+	}
+	go c.receive()
+	return c, nil
+}
+
+// Close fails the calls in flight.
+func (c *Conn) Close() error {
+	c.fail(net.ErrClosed)
+	return nil
+}
+
+// RoundTrip sends call and waits for its reply. If ctx ends first, the call is
+// abandoned. The connection survives that, unless the call was half sent or
+// its reply half received.
+func (c *Conn) RoundTrip(ctx context.Context, call *Call) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	w := &waiter{call: call, done: make(chan error, 1)}
+	if err := c.expect(w); err != nil {
+		return err
+	}
+	c.send(ctx, call)
+	select {
+	case err := <-w.done:
+		return err
+	case <-ctx.Done():
+	}
+	if c.claim(call.XID) != nil {
+		c.settle()
+		return context.Cause(ctx)
+	}
+	select {
+	case err := <-w.done:
+		return err
+	default:
+		// The receiver is filling the caller's buffer, and must be stopped.
+		c.fail(context.Cause(ctx))
+		return <-w.done
+	}
+}
+
+func (c *Conn) send(ctx context.Context, call *Call) {
+	select {
+	case c.sending <- struct{}{}:
+		defer func() { <-c.sending }()
+	case <-ctx.Done():
+		return
+	}
+	defer context.AfterFunc(ctx, func() { c.fail(context.Cause(ctx)) })()
+
+	var framing [8]byte // the record mark, then zeros to pad with
+	pad := padding(len(call.Payload))
+	binary.BigEndian.PutUint32(framing[:], lastFragment|uint32(len(call.Message)+len(call.Payload)+pad))
+	record := net.Buffers{framing[:4], call.Message, call.Payload, framing[4 : 4+pad]}
+	if _, err := record.WriteTo(c.socket); err != nil {
+		c.fail(err)
+	}
+}
+
+func (c *Conn) receive() {
+	replies := replyReader{source: bufio.NewReaderSize(c.socket, readBufferSize)}
+	for {
+		xid := replies.begin()
+		if replies.err != nil {
+			c.fail(replies.err)
+			return
+		}
+		w := c.claim(xid)
+		if w == nil { // abandoned
+			replies.appendRest(nil)
+			continue
+		}
+		refusal := replies.decode(w.call)
+		if replies.err != nil {
+			w.done <- c.fail(replies.err)
+			return
+		}
+		c.settle()
+		w.done <- refusal
+	}
+}
+
+func (c *Conn) expect(w *waiter) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.broken != nil {
+		return c.broken
+	}
+	if c.pending[w.call.XID] != nil {
+		return fmt.Errorf("xid %#x is already in flight", w.call.XID)
+	}
+	c.pending[w.call.XID] = w
+	if c.owed++; c.owed == 1 {
+		c.socket.SetReadDeadline(c.silence.Deadline())
+	}
+	return nil
+}
+
+// claim makes its caller the only one who may finish the call.
+func (c *Conn) claim(xid uint32) *waiter {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	w := c.pending[xid]
+	delete(c.pending, xid)
+	return w
+}
+
+// settle notes that one reply is no longer owed, and restarts the time-out.
+func (c *Conn) settle() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var deadline time.Time
+	if c.owed--; c.owed > 0 {
+		deadline = c.silence.Deadline()
+	}
+	c.socket.SetReadDeadline(deadline)
+}
+
+// fail breaks the connection, and returns the first reason for that.
+func (c *Conn) fail(cause error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.broken == nil {
+		c.broken = fmt.Errorf("%w: %v: %w", ErrBroken, c.socket.RemoteAddr(), cause)
+		c.socket.Close()
+		for _, w := range c.pending {
+			w.done <- c.broken
+		}
+		clear(c.pending)
+	}
+	return c.broken
+}

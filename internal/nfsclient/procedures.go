@@ -1,0 +1,224 @@
+package nfsclient
+
+import "context"
+
+const (
+	procNull = iota
+	procGetAttr
+	procSetAttr
+	procLookup
+	procAccess
+	procReadLink
+	procRead
+	procWrite
+	procCreate
+	procMkdir
+	procSymlink
+	procMknod
+	procRemove
+	procRmdir
+	procRename
+	procLink
+	procReadDir
+	procReadDirPlus
+	procFSStat
+	procFSInfo
+	procPathConf
+	procCommit
+)
+
+const (
+	createUnchecked = iota
+	createGuarded
+	createExclusive
+)
+
+// on starts a call whose first argument is a handle.
+func (c Client) on(procedure uint32, h Handle) encoder {
+	return c.header(ProgramNFS, procedure).opaque(h)
+}
+
+// Null does nothing, on the server.
+func (c Client) Null(ctx context.Context) error {
+	_, err := c.Raw(ctx, ProgramNFS, procNull, nil)
+	return err
+}
+
+// GetAttr returns an object's attributes.
+func (c Client) GetAttr(ctx context.Context, h Handle) (Attr, error) {
+	d := c.run(ctx, c.on(procGetAttr, h))
+	return d.attr(), d.end()
+}
+
+// SetAttr changes attributes. Unless ifCtime is nil, the object's ctime must equal it.
+func (c Client) SetAttr(ctx context.Context, h Handle, attr SetAttr, ifCtime *Time) (Change, error) {
+	e := c.on(procSetAttr, h).setAttr(attr).bool(ifCtime != nil)
+	if ifCtime != nil {
+		e = e.time(*ifCtime)
+	}
+	d := c.run(ctx, e)
+	return d.change(), d.end()
+}
+
+// Lookup finds name in dir.
+func (c Client) Lookup(ctx context.Context, dir Handle, name string) (Object, error) {
+	d := c.run(ctx, c.on(procLookup, dir).string(name))
+	return Object{Handle: d.opaque(), Attr: d.optionalAttr(), Dir: Change{After: d.optionalAttr()}}, d.end()
+}
+
+// Access returns which of the wanted Access bits are granted.
+func (c Client) Access(ctx context.Context, h Handle, wanted uint32) (uint32, error) {
+	d := c.run(ctx, c.on(procAccess, h).u32(wanted))
+	d.optionalAttr()
+	return d.u32(), d.end()
+}
+
+// ReadLink returns a symbolic link's target.
+func (c Client) ReadLink(ctx context.Context, h Handle) (string, error) {
+	d := c.run(ctx, c.on(procReadLink, h))
+	d.optionalAttr()
+	return d.string(), d.end()
+}
+
+// Read reads up to len(p) bytes into p.
+func (c Client) Read(ctx context.Context, h Handle, offset uint64, p []byte) (ReadResult, error) {
+	if p == nil {
+		p = []byte{}
+	}
+	d := c.exchange(ctx, &Call{Message: c.on(procRead, h).u64(offset).u32(uint32(len(p))), Sink: p})
+	d.status()
+	result := ReadResult{Attr: d.optionalAttr(), Count: int(d.u32()), EOF: d.bool()}
+	if length := int(d.u32()); length != result.Count {
+		return ReadResult{}, ErrMalformed
+	}
+	return result, d.end()
+}
+
+// Write writes p, or as much of it as the result says. Data that the server
+// calls Unstable is durable only after a Commit that returns the same verifier.
+func (c Client) Write(ctx context.Context, h Handle, offset uint64, p []byte, how Stability) (WriteResult, error) {
+	size := uint32(len(p))
+	d := c.exchange(ctx, &Call{Message: c.on(procWrite, h).u64(offset).u32(size).u32(uint32(how)).u32(size), Payload: p})
+	d.status()
+	return WriteResult{File: d.change(), Count: int(d.u32()), Committed: Stability(d.u32()), Verifier: Verifier(d.u64())}, d.end()
+}
+
+// Commit makes a range durable. A count of zero reaches to the end of the file.
+func (c Client) Commit(ctx context.Context, h Handle, offset uint64, count uint32) (Verifier, error) {
+	d := c.run(ctx, c.on(procCommit, h).u64(offset).u32(count))
+	d.change()
+	return Verifier(d.u64()), d.end()
+}
+
+// Create makes a file, or opens the one that is there (UNCHECKED).
+func (c Client) Create(ctx context.Context, dir Handle, name string, attr SetAttr) (Object, error) {
+	return c.create(ctx, c.on(procCreate, dir).string(name).u32(createUnchecked).setAttr(attr))
+}
+
+// CreateGuarded makes a file, and fails if the name is taken.
+func (c Client) CreateGuarded(ctx context.Context, dir Handle, name string, attr SetAttr) (Object, error) {
+	return c.create(ctx, c.on(procCreate, dir).string(name).u32(createGuarded).setAttr(attr))
+}
+
+// CreateExclusive makes a file, and fails if the name was taken with another verifier.
+func (c Client) CreateExclusive(ctx context.Context, dir Handle, name string, v Verifier) (Object, error) {
+	return c.create(ctx, c.on(procCreate, dir).string(name).u32(createExclusive).u64(uint64(v)))
+}
+
+// Mkdir makes a directory.
+func (c Client) Mkdir(ctx context.Context, dir Handle, name string, attr SetAttr) (Object, error) {
+	return c.create(ctx, c.on(procMkdir, dir).string(name).setAttr(attr))
+}
+
+// Symlink makes a symbolic link.
+func (c Client) Symlink(ctx context.Context, dir Handle, name, target string, attr SetAttr) (Object, error) {
+	return c.create(ctx, c.on(procSymlink, dir).string(name).setAttr(attr).string(target))
+}
+
+// Mknod makes a special file. Only devices use major and minor.
+func (c Client) Mknod(ctx context.Context, dir Handle, name string, kind FileType, attr SetAttr, major, minor uint32) (Object, error) {
+	e := c.on(procMknod, dir).string(name).u32(uint32(kind))
+	switch kind {
+	case BlockDevice, CharDevice:
+		e = e.setAttr(attr).u32(major).u32(minor)
+	case Socket, FIFO:
+		e = e.setAttr(attr)
+	}
+	return c.create(ctx, e)
+}
+
+func (c Client) create(ctx context.Context, message encoder) (Object, error) {
+	d := c.run(ctx, message)
+	return Object{Handle: d.optionalHandle(), Attr: d.optionalAttr(), Dir: d.change()}, d.end()
+}
+
+// Remove unlinks a name that is not a directory.
+func (c Client) Remove(ctx context.Context, dir Handle, name string) (Change, error) {
+	d := c.run(ctx, c.on(procRemove, dir).string(name))
+	return d.change(), d.end()
+}
+
+// Rmdir removes an empty directory.
+func (c Client) Rmdir(ctx context.Context, dir Handle, name string) (Change, error) {
+	d := c.run(ctx, c.on(procRmdir, dir).string(name))
+	return d.change(), d.end()
+}
+
+// Rename moves an entry, and returns the changes to both directories.
+func (c Client) Rename(ctx context.Context, fromDir Handle, fromName string, toDir Handle, toName string) (from, to Change, err error) {
+	d := c.run(ctx, c.on(procRename, fromDir).string(fromName).opaque(toDir).string(toName))
+	return d.change(), d.change(), d.end()
+}
+
+// Link gives a file another name.
+func (c Client) Link(ctx context.Context, file, dir Handle, name string) (Object, error) {
+	d := c.run(ctx, c.on(procLink, file).opaque(dir).string(name))
+	return Object{Handle: file, Attr: d.optionalAttr(), Dir: d.change()}, d.end()
+}
+
+// ReadDir returns the names that follow at, in a reply of up to size bytes.
+func (c Client) ReadDir(ctx context.Context, dir Handle, at Cursor, size uint32) (Page, error) {
+	d := c.run(ctx, c.on(procReadDir, dir).u64(at.Cookie).u64(uint64(at.Verifier)).u32(size))
+	return d.page(at, false), d.end()
+}
+
+// ReadDirPlus is ReadDir with each entry's attributes and handle.
+func (c Client) ReadDirPlus(ctx context.Context, dir Handle, at Cursor, size uint32) (Page, error) {
+	d := c.run(ctx, c.on(procReadDirPlus, dir).u64(at.Cookie).u64(uint64(at.Verifier)).u32(size).u32(size))
+	return d.page(at, true), d.end()
+}
+
+func (d *decoder) page(at Cursor, plus bool) Page {
+	page := Page{Dir: d.optionalAttr(), Next: Cursor{Cookie: at.Cookie, Verifier: Verifier(d.u64())}}
+	for d.bool() {
+		entry := Entry{FileID: d.u64(), Name: d.string(), Cookie: d.u64()}
+		if plus {
+			entry.Attr, entry.Handle = d.optionalAttr(), d.optionalHandle()
+		}
+		page.Entries = append(page.Entries, entry)
+		page.Next.Cookie = entry.Cookie
+	}
+	page.EOF = d.bool()
+	return page
+}
+
+// FSStat returns the file system's size and free space.
+func (c Client) FSStat(ctx context.Context, h Handle) (FSStat, error) {
+	d := c.run(ctx, c.on(procFSStat, h))
+	d.optionalAttr()
+	return FSStat{d.u64(), d.u64(), d.u64(), d.u64(), d.u64(), d.u64(), d.u32()}, d.end()
+}
+
+// FSInfo returns the server's transfer sizes and abilities.
+func (c Client) FSInfo(ctx context.Context, h Handle) (FSInfo, error) {
+	d := c.run(ctx, c.on(procFSInfo, h))
+	d.optionalAttr()
+	return FSInfo{d.u32(), d.u32(), d.u32(), d.u32(), d.u32(), d.u32(), d.u32(), d.u64(), d.time(), d.u32()}, d.end()
+}
+
+// PathConf returns the server's rules for names and links.
+func (c Client) PathConf(ctx context.Context, h Handle) (PathConf, error) {
+	d := c.run(ctx, c.on(procPathConf, h))
+	d.optionalAttr()
+	return PathConf{d.u32(), d.u32(), d.bool(), d.bool(), d.bool(), d.bool()}, d.end()
+}
