@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"shoal/internal/fabric"
+)
+
+// A Drive is one simulated device.
+type Drive struct {
+	world *World
+	contents
+	incarnation uint64
+	lost        bool
+	full        bool
+}
+
+// contents are what a drive keeps across restarts.
+type contents struct {
+	media  uint64
+	epoch  uint64
+	spaces [2]space // Fast and Bulk
+}
+
+// A Snapshot is a copy of a drive.
+type Snapshot struct{ contents contents }
+
+func (c contents) clone() contents {
+	for i, s := range c.spaces {
+		c.spaces[i] = s.clone()
+	}
+	return c
+}
+
+// Lose makes the drive fail every Op, and be reported lost.
+func (d *Drive) Lose() { d.world.change(func() { d.lost = true }) }
+
+// Recover brings a lost drive back, restarted, with what it held.
+func (d *Drive) Recover() {
+	d.world.change(func() {
+		d.lost = false
+		d.reopen()
+	})
+}
+
+// Empty puts a blank, working drive in this one's place.
+func (d *Drive) Empty() { d.world.change(d.empty) }
+
+func (d *Drive) empty() {
+	d.contents = contents{media: d.world.random.Uint64() | 1, spaces: [2]space{{}, {}}}
+	d.lost = false
+	d.reopen()
+}
+
+func (d *Drive) reopen() { d.incarnation = d.world.random.Uint64() | 1 }
+
+// Snapshot copies the drive.
+func (d *Drive) Snapshot() (s Snapshot) {
+	d.world.change(func() { s.contents = d.contents.clone() })
+	return s
+}
+
+// RollBack restarts the drive from an old copy.
+func (d *Drive) RollBack(s Snapshot) {
+	d.world.change(func() {
+		d.contents, d.lost = s.contents.clone(), false
+		d.reopen()
+	})
+}
+
+// SetFull says whether the host's disk is full. While it is, a write to a page
+// that was never written fails with ErrNoSpace.
+func (d *Drive) SetFull(full bool) { d.world.change(func() { d.full = full }) }
+
+// Peek returns bytes of the drive, past every guard and fault.
+func (d *Drive) Peek(s fabric.Space, offset int64, length int) []byte {
+	data := make([]byte, length)
+	d.world.change(func() { d.spaces[s].read(offset, data) })
+	return data
+}
+
+// Poke overwrites bytes of the drive, past every guard and fault.
+func (d *Drive) Poke(s fabric.Space, offset int64, data []byte) {
+	d.world.change(func() { d.spaces[s].write(offset, data) })
+}
+
+// Flip inverts one byte.
+func (d *Drive) Flip(s fabric.Space, offset int64) {
+	d.world.change(func() { d.spaces[s].flip(offset) })
+}
+
+// Rot inverts count bytes, at random in the pages that have been written.
+func (d *Drive) Rot(s fabric.Space, count int) {
+	d.world.change(func() {
+		random, written := d.world.random, slices.Sorted(maps.Keys(d.spaces[s]))
+		for i := 0; i < count && len(written) > 0; i++ {
+			d.spaces[s].flip(written[random.IntN(len(written))]*pageSize + random.Int64N(pageSize))
+		}
+	})
+}
+
+func (d *Drive) report() fabric.DriveReport {
+	if d.lost {
+		return fabric.DriveReport{Lost: true}
+	}
+	return fabric.DriveReport{Size: d.world.options.DriveSize, Media: d.media, Incarnation: d.incarnation, Epoch: d.epoch}
+}
+
+func (d *Drive) apply(op *fabric.Op) error {
+	if err := d.admit(op); err != nil {
+		return err
+	}
+	s := d.spaces[op.Space]
+	if op.Verb == fabric.Read {
+		s.read(op.Offset, op.Into)
+		return nil
+	}
+	if !d.matches(op) {
+		s.read(op.Offset, op.Into)
+		return fabric.ErrMismatch
+	}
+	if d.full && slices.ContainsFunc(op.Patches, s.grows) {
+		return fabric.ErrNoSpace
+	}
+	for _, p := range op.Patches {
+		if p.Zeros != 0 {
+			s.zero(p.Offset, p.Zeros)
+		} else {
+			s.write(p.Offset, p.Data)
+		}
+	}
+	return nil
+}
+
+// tear applies some of the blocks of a Bulk write.
+func (d *Drive) tear(op *fabric.Op) {
+	if op.Space != fabric.Bulk || op.Verb == fabric.Read || d.full || d.admit(op) != nil || !d.matches(op) {
+		return
+	}
+	for _, p := range op.Patches {
+		for at := 0; at < len(p.Data); at += fabric.BulkBlock {
+			if d.world.random.IntN(2) == 0 {
+				d.spaces[fabric.Bulk].write(p.Offset+int64(at), p.Data[at:at+fabric.BulkBlock])
+			}
+		}
+	}
+}
+
+// admit checks an Op's form and guards, and raises the drive's epoch.
+func (d *Drive) admit(op *fabric.Op) error {
+	switch {
+	case d.lost:
+		return fabric.ErrDriveLost
+	case !wellFormed(op, d.world.options.DriveSize):
+		return fabric.ErrInvalid
+	case op.Guard == fabric.Guard{}:
+		return nil
+	case op.Guard.Incarnation != d.incarnation:
+		return fabric.ErrIncarnation
+	case op.Guard.Epoch < d.epoch:
+		return fabric.ErrStaleEpoch
+	}
+	d.epoch = op.Guard.Epoch
+	return nil
+}
+
+func (d *Drive) matches(op *fabric.Op) bool {
+	if op.Verb != fabric.CAS {
+		return true
+	}
+	var buffer [fabric.MaxCompare]byte
+	found := buffer[:len(op.Compare.Data)]
+	d.spaces[fabric.Fast].read(op.Compare.Offset, found)
+	return bytes.Equal(found, op.Compare.Data)
+}
+
+func wellFormed(op *fabric.Op, size int64) bool {
+	within := func(offset, length int64) bool { return offset >= 0 && length >= 0 && offset <= size-length }
+	fits := func(offset, length int64) bool {
+		return within(offset, length) && (op.Space == fabric.Fast || (offset|length)%fabric.BulkBlock == 0)
+	}
+	written := 0
+	for _, p := range op.Patches {
+		written += len(p.Data)
+		if !fits(p.Offset, int64(len(p.Data))+p.Zeros) || p.Zeros != 0 && (op.Space == fabric.Bulk || len(p.Data) > 0) {
+			return false
+		}
+	}
+	switch {
+	case op.Verb > fabric.CAS || op.Space > fabric.Bulk:
+		return false
+	case len(op.Into) > fabric.MaxTransfer || !fits(op.Offset, int64(len(op.Into))):
+		return false
+	case len(op.Compare.Data) > fabric.MaxCompare || !within(op.Compare.Offset, int64(len(op.Compare.Data))):
+		return false
+	case op.Space == fabric.Bulk:
+		return len(op.Patches) <= 1 && written <= fabric.MaxTransfer
+	}
+	return written <= fabric.MaxFastWrite
+}
