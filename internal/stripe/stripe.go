@@ -1,10 +1,37 @@
 // Package stripe stores data: append-only, checksummed, and able to lose any
 // two drives.
+//
+// Drives are divided into zones. A segment is k+2 zones on different drives,
+// at most two in an enclosure, and a row is the block at the same place in each
+// of them: k of data and two of Reed-Solomon parity. A stripe is a batch of
+// writes, laid into a run of rows.
+//
+//	          strip 0   strip 1   strip 2      P         Q
+//	row 0   | aaaaaaa | aaabbbb | bbccccc | ....... | ....... |  one stripe,
+//	row 1   | aaaaaaa | bbbbbbb | cccc    | ....... | ....... |  three writes
+//	row 2   | ddddddd | ddddeee | eeeeee  | ....... | ....... |  the next
+//
+// Invariants:
+//
+//   - A row of a segment is encoded once, by the session that opened it, and a
+//     block's checksum is bound to its place. So a block that passes its
+//     checksum is right, however old the reader's idea of the segment, and any
+//     k such blocks give the rest of the row, whoever decodes them and when.
+//   - A zone is taken exactly while a segment's record names it (zones.go), and
+//     only the latest claim on it can write there (generation.go).
+//   - Bytes have a back-reference before anything points at them (backref.go).
+//   - A segment is emptied only once nothing new can come to point into it: its
+//     owner has closed it, or has been evicted on every drive (tend.go).
 package stripe
 
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+
+	"github.com/maypok86/otter/v2"
 
 	"shoal/internal/cluster"
 	"shoal/internal/codec"
@@ -26,6 +53,14 @@ var (
 
 // A SegmentID is the session that opened the segment, then a serial number.
 type SegmentID uint64
+
+// owner is the only session that appends to the segment.
+func (id SegmentID) owner() cluster.SessionID { return cluster.SessionID(id >> 32) }
+
+// tier is kept in the serial number's lowest bit.
+func (id SegmentID) tier() tier { return tier(id & 1) }
+
+func (id SegmentID) String() string { return fmt.Sprintf("%d.%d", id.owner(), uint32(id)) }
 
 // A Ref locates bytes within one stripe. A stripe takes the same run of rows in
 // each zone of its segment, and its bytes fill one strip after another.
@@ -76,38 +111,49 @@ type Index interface {
 	Move(ctx context.Context, from Piece, to Ref) error
 }
 
+// maxSegmentHints bounds the segment records that readers remember.
+const maxSegmentHints = 32 << 10
+
 // A Store is one session's access to the data.
-type Store struct{}
+type Store struct {
+	session *cluster.Session
+	db      *txn.DB
+	serial  atomic.Uint64
 
-// Open returns the data of the session's cluster.
-func Open(s *cluster.Session, db *txn.DB) *Store { panic("pending") }
+	hints *otter.Cache[SegmentID, *segment]
+	space *space
 
-// Written is durable data that nothing points at yet.
-type Written struct {
-	Pieces []Piece // in order; nearly always one
+	// Clients' small writes, their large ones, and what upkeep moves.
+	small, large, moved *appender
+
+	releases releases
+	alarms   *alarms
 }
 
-// Done says that every attempt to point at the data has been decided. Until
-// then its segment stays open, and cannot be freed.
-func (w Written) Done() { panic("pending") }
-
-// Write stores data for the given place in a file. It does not keep data.
-func (s *Store) Write(ctx context.Context, file uint64, offset int64, data []byte) (Written, error) {
-	panic("pending")
+// Open returns the data of the session's cluster. What it starts ends with the
+// session.
+func Open(session *cluster.Session, db *txn.DB) *Store {
+	s := &Store{
+		session: session,
+		db:      db,
+		hints:   otter.Must(&otter.Options[SegmentID, *segment]{MaximumSize: maxSegmentHints}),
+		space:   newSpace(session, db),
+		alarms:  newAlarms(),
+	}
+	s.small = newAppender(s, buffer, forClients)
+	s.large = newAppender(s, bulk, forClients)
+	s.moved = newAppender(s, bulk, forCleaning)
+	for _, a := range []*appender{s.small, s.large, s.moved} {
+		go a.supply(session.Context())
+	}
+	return s
 }
 
-// Read fills into, which is as long as ref.
-func (s *Store) Read(ctx context.Context, ref Ref, into []byte) error { panic("pending") }
-
-// Release notes, without waiting, that nothing points at ref any more. It only
-// guides cleaning: a note may be lost or repeated.
-func (s *Store) Release(ref Ref) { panic("pending") }
-
-// Usage counts bytes as clients see them, after parity.
-type Usage struct {
-	Capacity, Free             int64
-	BufferCapacity, BufferFree int64
+// unique returns an even number that no session has had before, or will again.
+func (s *Store) unique() uint64 {
+	serial := s.serial.Add(2)
+	if serial > math.MaxUint32/2 {
+		s.session.Abandon(errors.New("session has used up its segment numbers"))
+	}
+	return uint64(s.session.ID())<<32 | serial
 }
-
-// Usage is at most about a second old.
-func (s *Store) Usage(ctx context.Context) (Usage, error) { panic("pending") }

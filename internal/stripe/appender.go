@@ -1,0 +1,227 @@
+package stripe
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/fabric"
+	"shoal/internal/txn"
+)
+
+const (
+	// maxStripesInFlight bounds an appender's memory, and how much it puts in
+	// the drives' queues ahead of reads.
+	maxStripesInFlight = 6
+	// A batch stops growing at MaxWrite, or at this much a strip if that is more.
+	batchStripBytes  = 512 << 10
+	bufferBatchBytes = 256 << 10
+	// minSplit is the least room at a segment's end that a write is split for.
+	minSplit = 16 << 10
+)
+
+// An appender batches writes into stripes, and appends them to segments of the
+// session's own. There is no timer: a write goes at once if it can, and those
+// that have to wait go together. Its queue is bounded by its callers, each of
+// which waits, and lends its own memory.
+type appender struct {
+	store     *Store
+	tier      tier
+	privilege privilege
+	wake      chan struct{} // for supply
+
+	mu      sync.Mutex
+	queue   []part
+	demand  int            // bytes queued or in flight
+	stripes int            // in flight
+	open    []*openSegment // the first is being filled; the rest are spare
+	used    time.Time      // when a write last came
+	shortage
+}
+
+// A part is some bytes of a request.
+type part struct {
+	*request
+	skip, length int
+}
+
+// A batch is a stripe in flight.
+type batch struct {
+	seg     *openSegment
+	rows    rowRange
+	parts   []part
+	sources [][]byte
+	bytes   int
+}
+
+func newAppender(s *Store, t tier, p privilege) *appender {
+	return &appender{store: s, tier: t, privilege: p, wake: make(chan struct{}, 1)}
+}
+
+func (a *appender) submit(requests ...*request) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.used = time.Now()
+	refusal := a.refusal()
+	for _, r := range requests {
+		if refusal != nil {
+			r.end(refusal)
+			continue
+		}
+		a.queue = append(a.queue, part{r, 0, len(r.data)})
+		a.demand += len(r.data)
+	}
+	a.dispatch()
+}
+
+// dispatch starts as many stripes as it may.
+func (a *appender) dispatch() {
+	for len(a.queue) > 0 && a.stripes < maxStripesInFlight && len(a.open) > 0 {
+		seg := a.open[0]
+		if !seg.writable(a.store.session.Map()) {
+			a.retire(seg)
+			continue
+		}
+		b := a.gather(seg)
+		if b.bytes > 0 {
+			seg.holds++
+			a.stripes++
+			go a.run(b)
+		}
+		if seg.next == seg.rows || b.bytes == 0 && len(a.queue) > 0 {
+			a.retire(seg)
+		}
+	}
+	if a.shortfall() > 0 {
+		signal(a.wake)
+	}
+}
+
+// gather takes the next stripe off the queue, and gives it rows of seg.
+func (a *appender) gather(seg *openSegment) *batch {
+	room := min(seg.rows-seg.next, a.tier.maxRows()) * seg.rowBytes()
+	enough := bufferBatchBytes
+	if a.tier == bulk {
+		enough = max(MaxWrite, seg.dataStrips()*batchStripBytes)
+	}
+	b := &batch{seg: seg}
+	for len(a.queue) > 0 {
+		p, left := a.queue[0], room-b.bytes
+		if p.ended {
+			a.demand -= p.length
+			a.pop()
+			continue
+		}
+		if b.bytes > 0 && b.bytes+p.length > enough || p.length > left && left < minSplit && seg.next+b.bytes > 0 {
+			break
+		}
+		if p.length > left {
+			a.queue[0] = part{p.request, p.skip + left, p.length - left}
+			p.length = left
+		} else {
+			a.pop()
+		}
+		p.copying.Add(1)
+		b.parts, b.sources = append(b.parts, p), append(b.sources, p.data[p.skip:][:p.length])
+		b.bytes += p.length
+	}
+	b.rows = rowRange{seg.next, seg.next + divideUp(b.bytes, seg.rowBytes())}
+	seg.next = b.rows.end
+	return b
+}
+
+func (a *appender) pop() { a.queue[0], a.queue = part{}, a.queue[1:] }
+
+func (b *batch) pieces() []Piece {
+	pieces := make([]Piece, len(b.parts))
+	ref := Ref{Segment: b.seg.id, Row: uint32(b.rows.first), Rows: uint32(b.rows.count())}
+	for i, p := range b.parts {
+		ref = ref.Slice(ref.Length, uint32(p.length))
+		pieces[i] = Piece{File: p.file, Offset: p.offset + int64(p.skip), Ref: ref}
+	}
+	return pieces
+}
+
+// run stores a stripe and its back-references, side by side.
+func (a *appender) run(b *batch) {
+	ctx := a.store.session.Context()
+	pieces := b.pieces()
+	recorded := make(chan error, 1)
+	go func() { recorded <- a.store.putBackRefs(ctx, pieces) }()
+	writeErr := a.store.writeStripe(ctx, b)
+	recordErr := <-recorded
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.stripes--
+	switch {
+	case recordErr != nil:
+		a.demand -= b.bytes
+		for _, p := range b.parts {
+			p.end(metadataFailure(recordErr))
+		}
+	case writeErr != nil:
+		// These rows may hold anything now, and are never written again.
+		stripeRetries.Inc()
+		a.retire(b.seg)
+		a.queue = slices.Concat(b.parts, a.queue)
+		a.failed(writeErr)
+	default:
+		a.demand -= b.bytes
+		a.shortage = shortage{}
+		b.seg.acked = max(b.seg.acked, b.rows.end)
+		for i, p := range b.parts {
+			if !p.ended {
+				p.stored(b.seg, pieces[i])
+			}
+		}
+	}
+	a.letGo(b.seg)
+	a.dispatch()
+}
+
+func metadataFailure(err error) error {
+	if errors.Is(err, txn.ErrFull) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}
+
+// writeStripe succeeds only when every strip is durable.
+func (s *Store) writeStripe(ctx context.Context, b *batch) error {
+	seg, m := b.seg, s.session.Map()
+	g := newGrid(m, seg.segment, b.rows)
+	defer g.free()
+	g.fill(b.sources)
+	for _, p := range b.parts {
+		p.copying.Done()
+	}
+	g.encode()
+	paddingBytes.Add(float64(b.rows.count()*seg.rowBytes() - b.bytes))
+
+	if !seg.writable(m) {
+		return errFenced
+	}
+	ops := make([]cluster.Op, len(seg.strips))
+	for i, st := range seg.strips {
+		ops[i] = st.write(m, seg.tier(), appending, b.rows.first, g.blocks(i, b.rows))
+	}
+	err := s.doAll(ctx, m, ops)
+	for i := range ops {
+		if errors.Is(ops[i].Err, fabric.ErrNoSpace) {
+			s.space.markUnbacked(m, seg.strips[i].place)
+		}
+	}
+	return err
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

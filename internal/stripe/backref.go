@@ -1,0 +1,121 @@
+package stripe
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/codec"
+	"shoal/internal/keyspace"
+	"shoal/internal/txn"
+)
+
+// Back-references say what each stripe was written for. They are in the tree,
+// not in the stripe, so that upkeep can find what is live without reading data,
+// and can name the files in a stripe that is lost. A record lists consecutive
+// pieces, starting at a position in the stripe.
+//
+//	key    | BackRefs | segment | row | position |
+//	value  | version | rows | (file, offset, length)... |
+const (
+	backRefVersion = 1
+	backRefKeySize = 1 + 8 + 8
+	maxBackRefSize = 3 * binary.MaxVarintLen64
+)
+
+func backRefPrefix(id SegmentID) codec.Writer {
+	return append(make(codec.Writer, 0, backRefKeySize), keyspace.BackRefs).Word(uint64(id))
+}
+
+func backRefKey(r Ref) []byte {
+	return backRefPrefix(r.Segment).Word(uint64(r.Row)<<32 | uint64(r.Offset))
+}
+
+// encodeBackRefs returns a record for the first of pieces, and those left over.
+func encodeBackRefs(pieces []Piece) (value []byte, rest []Piece) {
+	w := codec.Writer{backRefVersion}.Uint(uint64(pieces[0].Ref.Rows))
+	for ; len(pieces) > 0 && len(w)+maxBackRefSize <= txn.MaxValue; pieces = pieces[1:] {
+		w = w.Uint(pieces[0].File).Int(pieces[0].Offset).Uint(uint64(pieces[0].Ref.Length))
+	}
+	return w, pieces
+}
+
+// decodeBackRefs appends a record's pieces.
+func decodeBackRefs(pieces []Piece, key, value []byte) ([]Piece, error) {
+	k, r := codec.NewReader(key), codec.NewReader(value)
+	k.Byte()
+	id, position, version := SegmentID(k.Word()), k.Word(), r.Byte()
+	ref := Ref{Segment: id, Row: uint32(position >> 32), Rows: uint32(r.Uint()), Offset: uint32(position)}
+	for r.More() {
+		file, offset := r.Uint(), r.Int()
+		ref = ref.Slice(ref.Length, uint32(r.Uint()))
+		pieces = append(pieces, Piece{File: file, Offset: offset, Ref: ref})
+	}
+	if k.Err() != nil || r.Err() != nil || version != backRefVersion {
+		return nil, fmt.Errorf("back-references %x, version %d: %w", key, version, codec.ErrMalformed)
+	}
+	return pieces, nil
+}
+
+// putBackRefs records the pieces of one stripe.
+func (s *Store) putBackRefs(ctx context.Context, pieces []Piece) error {
+	var puts errgroup.Group
+	for len(pieces) > 0 {
+		key := backRefKey(pieces[0].Ref)
+		var value []byte
+		value, pieces = encodeBackRefs(pieces)
+		if len(pieces) == 0 {
+			err := s.put(ctx, key, value)
+			return cmp.Or(puts.Wait(), err)
+		}
+		puts.Go(func() error { return s.put(ctx, key, value) })
+	}
+	return nil
+}
+
+func (s *Store) put(ctx context.Context, key, value []byte) error {
+	return s.db.Run(ctx, func(tx *txn.Tx) error {
+		tx.Put(key, value)
+		return nil
+	})
+}
+
+// backRefs returns the pieces recorded in [from, to), in order.
+func (s *Store) backRefs(ctx context.Context, from, to []byte) (pieces []Piece, err error) {
+	scanErr := s.db.Scan(ctx, from, to, func(key, value []byte) bool {
+		pieces, err = decodeBackRefs(pieces, key, value)
+		return err == nil
+	})
+	return pieces, cmp.Or(scanErr, err)
+}
+
+// dropBackRefs deletes all those of a segment.
+func (s *Store) dropBackRefs(ctx context.Context, id SegmentID) error {
+	var keys [][]byte
+	prefix := backRefPrefix(id)
+	err := s.db.Scan(ctx, prefix, keyspace.End(prefix), func(key, _ []byte) bool {
+		keys = append(keys, key)
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	// Apart, the deletions from each leaf share a CAS and need no intents.
+	return each(keys, maxRecordsInFlight, func(key []byte) error { return s.put(ctx, key, nil) })
+}
+
+// maxRecordsInFlight bounds the calls on the tree that one task has under way.
+const maxRecordsInFlight = 64
+
+// each calls f on all items, at most limit at once, and returns the first error.
+func each[T any](items []T, limit int, f func(T) error) error {
+	var g errgroup.Group
+	g.SetLimit(limit)
+	for _, item := range items {
+		g.Go(func() error { return f(item) })
+	}
+	return g.Wait()
+}

@@ -1,0 +1,27 @@
+package stripe
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	writtenBytes = counters("written_bytes_total", "Bytes that clients have stored.", "tier")
+	clientBytes  = [tiers]prometheus.Counter{writtenBytes.WithLabelValues("bulk"), writtenBytes.WithLabelValues("buffer")}
+	readBytes    = counter("read_bytes_total", "Bytes that clients have read.")
+	paddingBytes = counter("padding_bytes_total", "Bytes added to fill the last row of stripes.")
+
+	overflowWrites = counter("overflow_writes_total", "Small writes that found the buffer full, and went straight to flash.")
+	stripeRetries  = counter("retried_stripes_total", "Stripes that were written again, to another segment.")
+	claimConflicts = counter("claim_conflicts_total", "Claims on zones that another front-end had taken.")
+	degradedReads  = counter("degraded_reads_total", "Reads that had to go around a missing or bad block.")
+	damagedReads   = counter("damaged_reads_total", "Reads of data that is damaged beyond repair.")
+)
+
+func counter(name, help string) prometheus.Counter {
+	return promauto.NewCounter(prometheus.CounterOpts{Name: "shoal_stripe_" + name, Help: help})
+}
+
+func counters(name, help, label string) *prometheus.CounterVec {
+	return promauto.NewCounterVec(prometheus.CounterOpts{Name: "shoal_stripe_" + name, Help: help}, []string{label})
+}

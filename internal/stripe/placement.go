@@ -1,0 +1,178 @@
+package stripe
+
+import (
+	"cmp"
+	"errors"
+	"math/bits"
+	"slices"
+	"time"
+
+	"shoal/internal/cluster"
+)
+
+// A privilege says how far a claim may dig into each drive's reserve. Cleaning
+// goes furthest, because only it gives back more than it takes.
+type privilege int
+
+const (
+	forCleaning privilege = iota
+	forUpkeep             // flushing and rebuilding
+	forClients
+)
+
+const (
+	reserveShare    = 32 // one zone in so many
+	minReserveZones = 4
+
+	// placementNoise lets drives that are about as full share the load, even
+	// when every session sees the same one as emptiest.
+	placementNoise = 0.2
+)
+
+var (
+	errNoRoom   = errors.New("too few drives have a free zone")
+	errNoDrives = errors.New("too few drives are up for full protection")
+)
+
+// floor is how many of a drive's zones must be left free.
+func (p privilege) floor(t tier, zones uint32) int {
+	if t == buffer {
+		return 0
+	}
+	reserve := min(max(int(zones)/reserveShare, minReserveZones), int(zones)/4)
+	return reserve * int(p) / int(forClients)
+}
+
+// available counts the zones of a drive that p may take.
+func (sp *space) available(m *cluster.Map, d cluster.DriveID, t tier, p privilege) int {
+	_, count := t.zones(m, d)
+	return int(count) - sp.drive(d).zones[t].busy - p.floor(t, count)
+}
+
+// freeShare is the part of a drive's zones that are free.
+func (sp *space) freeShare(m *cluster.Map, d cluster.DriveID, t tier) float64 {
+	_, count := t.zones(m, d)
+	return 1 - float64(sp.drive(d).zones[t].busy)/float64(max(count, 1))
+}
+
+// accepts reports whether new strips may be put on a drive.
+func (sp *space) accepts(m *cluster.Map, d cluster.DriveID, now time.Time) bool {
+	return up(m, d) && !m.Drives[d].Draining && !now.Before(sp.drive(d).shunned)
+}
+
+// choose returns up to want drives that could join those given in a segment.
+// It takes one from each enclosure before a second from any, emptiest first.
+func (sp *space) choose(m *cluster.Map, t tier, p privilege, beside []cluster.DriveID, want int) (chosen []cluster.DriveID, roomless bool) {
+	type candidate struct {
+		drive cluster.DriveID
+		merit float64
+	}
+	var candidates []candidate
+	now := time.Now()
+	for i := range m.Drives {
+		switch d := cluster.DriveID(i); {
+		case !sp.accepts(m, d, now) || slices.Contains(beside, d):
+		case sp.available(m, d, t, p) <= 0:
+			roomless = true
+		default:
+			noise := placementNoise * float64(sp.session.Random()>>11) / (1 << 53)
+			candidates = append(candidates, candidate{d, sp.freeShare(m, d, t) * (1 + noise)})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.merit, a.merit) })
+
+	strips := make([]int, len(m.Enclosures))
+	for _, d := range beside {
+		strips[m.Drives[d].Enclosure]++
+	}
+	for round := range maxPerEnclosure {
+		for _, c := range candidates {
+			if e := m.Drives[c.drive].Enclosure; strips[e] == round && len(chosen) < want && !slices.Contains(chosen, c.drive) {
+				strips[e]++
+				chosen = append(chosen, c.drive)
+			}
+		}
+	}
+	return chosen, roomless
+}
+
+// width is that of the segment which p could open now.
+func (sp *space) width(m *cluster.Map, t tier, p privilege) int {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	drives, _ := sp.choose(m, t, p, nil, t.maxWidth())
+	return len(drives)
+}
+
+// pickSegment picks the zones of a segment, to be claimed and then settled.
+func (sp *space) pickSegment(m *cluster.Map, id SegmentID, p privilege) (*segment, error) {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	t := id.tier()
+	drives, roomless := sp.choose(m, t, p, nil, t.maxWidth())
+	switch {
+	case len(drives) >= minWidth:
+	case roomless:
+		return nil, errNoRoom
+	default:
+		return nil, errNoDrives
+	}
+	// Parity is not read, so each drive must get its share of it.
+	turn := int(sp.session.Random() % uint64(len(drives)))
+	seg := &segment{id: id, rows: t.zoneRows(m.Layout)}
+	for _, d := range slices.Concat(drives[turn:], drives[:turn]) {
+		seg.strips = append(seg.strips, strip{place: place{d, sp.pickZone(m, d, t), uint64(id) &^ 1}, verified: m.Epoch})
+	}
+	return seg, nil
+}
+
+// pickZone picks a zone on a drive that has one free.
+//
+// The sessions deal the chunks out among themselves, and each takes the lowest
+// free zone in its own, so that claims rarely meet and sparse drives stay
+// compact. Where sessions must share a chunk, they scatter.
+func (sp *space) pickZone(m *cluster.Map, d cluster.DriveID, t tier) uint32 {
+	first, count := t.zones(m, d)
+	chunks := divideUp(int(count), chunkZones)
+	sp.update(chunkID{d, t, uint32(chunks - 1)}, func(*chunkView) {})
+	view := sp.drive(d)
+
+	sessions := max(len(m.Sessions), 1)
+	hands := min(sessions, chunks)
+	hand := max(slices.IndexFunc(m.Sessions, func(s cluster.SessionInfo) bool { return s.ID == sp.session.ID() }), 0) % hands
+
+	type search struct {
+		start, step int
+		among       func(chunkView) uint64
+		scatter     bool
+	}
+	all := func(chunkView) uint64 { return ^uint64(0) }
+	searches := []search{
+		{hand, hands, all, sessions > hands},
+		{int(sp.session.Random() % uint64(chunks)), 1, all, sessions > 1},
+		{0, 1, all, sessions > 1},
+	}
+	if time.Now().Before(view.hostFull) {
+		searches = slices.Insert(searches, 0,
+			search{0, 1, func(c chunkView) uint64 { return c.used &^ c.unbacked }, false},
+			search{0, 1, func(c chunkView) uint64 { return ^c.unbacked }, false})
+	}
+	for _, s := range searches {
+		for i := s.start; i < chunks; i += s.step {
+			c := view.zones[t].chunks[i]
+			exist := ^uint64(0) >> max((i+1)*chunkZones-int(count), 0)
+			free := exist &^ c.busy() & s.among(c)
+			if free == 0 {
+				continue
+			}
+			if s.scatter {
+				for range sp.session.Random() % uint64(bits.OnesCount64(free)) {
+					free &= free - 1
+				}
+			}
+			sp.update(chunkID{d, t, uint32(i)}, func(c *chunkView) { c.picked |= free & -free })
+			return first + uint32(i*chunkZones+bits.TrailingZeros64(free))
+		}
+	}
+	panic("stripe: a drive's free zones are miscounted")
+}

@@ -1,0 +1,201 @@
+package stripe
+
+import (
+	"context"
+	"fmt"
+
+	"shoal/internal/cluster"
+)
+
+// A span is the part of a read that lies in one strip.
+type span struct {
+	strip int
+	rows  rowRange
+	skip  int // bytes of the first row's payload
+	into  []byte
+}
+
+// spans divides a read among the strips.
+func (seg *segment) spans(ref Ref, into []byte) ([]span, error) {
+	payload := seg.tier().payloadSize()
+	stripBytes, at := int(ref.Rows)*payload, int(ref.Offset)
+	if at+len(into) > stripBytes*seg.dataStrips() || int(ref.Rows) > seg.tier().maxRows() {
+		return nil, fmt.Errorf("%w: %+v lies outside its stripe", ErrDamaged, ref)
+	}
+	var spans []span
+	for len(into) > 0 {
+		start := at % stripBytes
+		n := min(len(into), stripBytes-start)
+		rows := rowRange{int(ref.Row) + start/payload, int(ref.Row) + divideUp(start+n, payload)}
+		spans = append(spans, span{at / stripBytes, rows, start % payload, into[:n]})
+		at, into = at+n, into[n:]
+	}
+	return spans, nil
+}
+
+// deliver copies the span out of its blocks, unless check rejects one.
+func (sp span) deliver(blocks []byte, size int, check func(block []byte, strip, row int) bool) bool {
+	into, skip := sp.into, sp.skip
+	for row := sp.rows.first; row < sp.rows.end; row++ {
+		block := blocks[:size]
+		if !check(block, sp.strip, row) {
+			return false
+		}
+		into = into[copy(into, block[skip:size-checksumSize]):]
+		blocks, skip = blocks[size:], 0
+	}
+	return true
+}
+
+// Read fills into, which is as long as ref.
+func (s *Store) Read(ctx context.Context, ref Ref, into []byte) error {
+	if len(into) != int(ref.Length) {
+		panic(fmt.Sprintf("stripe: read of %+v into %d bytes", ref, len(into)))
+	}
+	seg, hinted := s.hints.GetIfPresent(ref.Segment)
+	if !hinted {
+		var err error
+		if seg, err = s.relearn(ctx, ref.Segment); err != nil {
+			return err
+		}
+	}
+	spans, err := seg.spans(ref, into)
+	if err != nil {
+		return err
+	}
+	if spans, err = s.readDirect(ctx, seg, spans); err == nil && len(spans) > 0 {
+		err = s.readAround(ctx, ref.Segment, spans)
+	}
+	if err == nil {
+		readBytes.Add(float64(len(into)))
+	}
+	return err
+}
+
+// relearn replaces the hint for a segment.
+func (s *Store) relearn(ctx context.Context, id SegmentID) (*segment, error) {
+	seg, err := s.fetch(ctx, id)
+	if err != nil {
+		s.hints.Invalidate(id)
+		return nil, err
+	}
+	s.hints.Set(id, seg)
+	return seg, nil
+}
+
+// readDirect reads spans from their own strips, and returns those left to do.
+func (s *Store) readDirect(ctx context.Context, seg *segment, spans []span) (left []span, err error) {
+	m, err := s.mapFor(ctx, seg)
+	if err != nil {
+		return nil, err
+	}
+	// Rows that must be decoded will be read from every strip anyway.
+	var decoded rowRange
+	for _, sp := range spans {
+		if !up(m, seg.strips[sp.strip].drive) {
+			decoded = decoded.hull(sp.rows)
+		}
+	}
+	direct, rows := spans[:0], 0
+	for _, sp := range spans {
+		if decoded.contains(sp.rows) {
+			left = append(left, sp)
+		} else {
+			direct, rows = append(direct, sp), rows+sp.rows.count()
+		}
+	}
+
+	size := seg.tier().blockSize()
+	memory := borrow(rows * size)
+	defer recycle(memory)
+	ops, rest := make([]cluster.Op, len(direct)), *memory
+	for i, sp := range direct {
+		n := sp.rows.count() * size
+		ops[i], rest = seg.strips[sp.strip].read(m, seg.tier(), sp.rows.first, rest[:n:n]), rest[n:]
+	}
+	if err := s.do(ctx, m, ops); err != nil {
+		return nil, err
+	}
+	seal := sealOf(m, seg.id)
+	for i, sp := range direct {
+		if ops[i].Err != nil || !sp.deliver(ops[i].Into, size, seal.holds) {
+			left = append(left, sp)
+		}
+	}
+	return left, nil
+}
+
+// readAround decodes spans from whatever strips are sound. It waits only when
+// those are too few, and silent ones could make up the difference.
+func (s *Store) readAround(ctx context.Context, id SegmentID, spans []span) error {
+	degradedReads.Inc()
+	var hopeless *segment // the record under which the last attempt was
+	for {
+		seg, err := s.relearn(ctx, id)
+		switch {
+		case err != nil:
+			return err
+		case hopeless == nil || !seg.samePlaces(hopeless):
+		case seg.state == empty:
+			return ErrGone
+		default:
+			// The zones were the segment's before they were read, and after.
+			damagedReads.Inc()
+			return fmt.Errorf("%w: segment %v", ErrDamaged, id)
+		}
+		m, err := s.mapFor(ctx, seg)
+		if err != nil {
+			return err
+		}
+		obstacle, err := s.decodeSpans(ctx, m, seg, spans)
+		switch {
+		case err != nil || obstacle == nil:
+			return err
+		case obstacle == ErrDamaged && m == s.session.Map():
+			hopeless = seg
+		default:
+			hopeless = nil
+			if err := s.session.Await(ctx, m, obstacle); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// decodeSpans makes one attempt. Its obstacle is ErrDamaged, or the failure of
+// a drive that is worth waiting for.
+func (s *Store) decodeSpans(ctx context.Context, m *cluster.Map, seg *segment, spans []span) (obstacle, err error) {
+	var rows rowRange
+	for _, sp := range spans {
+		rows = rows.hull(sp.rows)
+	}
+	g := newGrid(m, seg, rows)
+	defer g.free()
+	if err := g.load(ctx, s, m, seg.allStrips()); err != nil {
+		return nil, err
+	}
+	for run, sound := range g.runs {
+		var wanted stripSet
+		for _, sp := range spans {
+			if sp.rows.first < run.end && run.first < sp.rows.end {
+				wanted |= 1 << sp.strip
+			}
+		}
+		switch {
+		case g.decode(run, sound, wanted):
+			if g.read&^sound != 0 {
+				s.alarms.report(seg.id)
+			}
+		case (sound|g.silent).count() >= seg.dataStrips() || wanted&^(sound|g.silent) == 0:
+			obstacle = g.cause
+		default:
+			return ErrDamaged, nil
+		}
+	}
+	if obstacle == nil {
+		for _, sp := range spans {
+			sp.deliver(g.blocks(sp.strip, sp.rows), g.block, func([]byte, int, int) bool { return true })
+		}
+	}
+	return obstacle, nil
+}
