@@ -1,15 +1,28 @@
 // Package s3 serves the namespace over Amazon's S3 protocol.
+//
+// A request is routed to an operation, authenticated, checked against its key's
+// rights in the bucket, and then run as the key's uid and gid, so that fs applies
+// the same permissions as it does for NFS. Nothing is remembered from one request
+// to the next: upload ids and continuation tokens are good on any front-end.
+//
+// A failure is answered only if it is certain that nothing was changed. When the
+// outcome is unknown, or a body has begun, the connection is aborted instead,
+// which every client takes as "try again".
 package s3
 
 import (
-	"context"
+	"cmp"
 	"log/slog"
-	"net"
 	"net/http"
+	"strings"
+	"time"
 
 	"shoal/internal/access"
 	"shoal/internal/fs"
+	"shoal/internal/s3/sigv4"
 )
+
+const defaultRegion = "us-east-1"
 
 // Options configure a handler.
 type Options struct {
@@ -23,12 +36,118 @@ type Options struct {
 	Logger  *slog.Logger
 }
 
+type handler struct {
+	fs       *fs.FS
+	keys     *access.Keys
+	region   string
+	suffixes []string // the domains, each after a dot
+	log      *slog.Logger
+	verifier *sigv4.Verifier
+}
+
 // NewHandler returns a handler for one session. Its server must use ConnContext,
 // and speak HTTP/1 only: a request is dated by its connection. It bounds the
 // time that it waits for a body itself, so the server needs only
 // ReadHeaderTimeout and IdleTimeout.
-func NewHandler(o Options) http.Handler { panic("pending") }
+func NewHandler(o Options) http.Handler {
+	h := &handler{fs: o.FS, keys: o.Keys, region: cmp.Or(o.Region, defaultRegion), log: cmp.Or(o.Logger, slog.Default())}
+	h.verifier = sigv4.NewVerifier(h.region)
+	for _, domain := range o.Domains {
+		h.suffixes = append(h.suffixes, "."+strings.ToLower(domain))
+	}
+	return h
+}
 
-// ConnContext is the http.Server hook that lets the handler date requests. The
-// server's listener should come from arrival.Listen, with or without TLS on top.
-func ConnContext(ctx context.Context, c net.Conn) context.Context { panic("pending") }
+func (h *handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
+	r := newRequest(h, w, httpRequest)
+	defer r.record()
+	if err := r.serve(); err != nil {
+		r.fail(err)
+	}
+}
+
+func (r *request) serve() error {
+	if err := r.parseTarget(); err != nil {
+		return err
+	}
+	var subresource string
+	r.operation, subresource = r.route()
+	if err := r.authenticate(); err != nil {
+		return err
+	}
+	if r.operation == unsupported {
+		return errNotImplemented.saying("%s is not implemented.", strings.TrimSuffix(r.http.Method+" ?"+subresource, " ?"))
+	}
+	if r.bucket != "" {
+		if err := r.authorize(r.bucket, r.operation.needs); err != nil {
+			return err
+		}
+	}
+	if err := r.refuseUnsupported(); err != nil {
+		return err
+	}
+	if r.operation.needs == access.Write && r.http.ContentLength == 0 {
+		if err := r.confirm(); err != nil {
+			return err
+		}
+	}
+	return r.operation.run(r)
+}
+
+func (r *request) authenticate() (err error) {
+	if r.signature, err = sigv4.Parse(r.http, r.query); err != nil {
+		return err
+	}
+	if r.credential, err = r.keys.Lookup(r.ctx, r.signature.KeyID); err != nil {
+		return err
+	}
+	if err = r.verifier.Verify(&r.signature, r.http, r.query, r.credential.Secret, r.began); err != nil {
+		return err
+	}
+	r.caller.UID, r.caller.GID = r.credential.UID, r.credential.GID
+	if r.signature.Presigned {
+		r.lowerHoistedHeaders()
+	}
+	r.authenticated = time.Since(r.began)
+	return nil
+}
+
+// lowerHoistedHeaders puts back the headers that a presigner moved into the URL.
+func (r *request) lowerHoistedHeaders() {
+	for name, values := range r.query {
+		if name = http.CanonicalHeaderKey(name); strings.HasPrefix(name, "X-Amz-") {
+			r.http.Header[name] = values
+		}
+	}
+}
+
+// authorize checks that the request's key has one of the rights in a bucket.
+func (r *request) authorize(bucket string, anyOf access.Rights) error {
+	if r.credential.Rights(bucket)&anyOf == access.None {
+		return errAccessDenied.saying("This access key has no %v rights in this bucket.", anyOf)
+	}
+	// Such a name would lead out of the bucket that the rights are for.
+	if bucket == "." || bucket == ".." || len(bucket) > fs.MaxName || strings.ContainsAny(bucket, "/\x00") {
+		return errInvalidBucketName
+	}
+	return nil
+}
+
+// confirm comes between the last byte of a request and any change that it makes.
+// A client that has hung up may since have written something newer elsewhere,
+// and its request need not look old: a partition can hold it in the client's
+// socket. And a key can be revoked in the time that a body takes.
+func (r *request) confirm() error {
+	if r.conn != nil && r.conn.PeerClosed() {
+		return errClientGone
+	}
+	current, err := r.keys.Lookup(r.ctx, r.credential.ID)
+	if err != nil {
+		return err
+	}
+	if current.Secret != r.credential.Secret {
+		return access.ErrNoKey
+	}
+	r.credential = current
+	return r.authorize(r.bucket, r.operation.needs)
+}

@@ -1,0 +1,111 @@
+package s3
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"shoal/internal/fs"
+)
+
+// preconditions are the four of RFC 9110, as the request spells them.
+type preconditions struct{ match, noneMatch, modifiedSince, unmodifiedSince string }
+
+func (r *request) preconditions() preconditions {
+	return preconditions{r.header("If-Match"), r.header("If-None-Match"), r.header("If-Modified-Since"), r.header("If-Unmodified-Since")}
+}
+
+func (r *request) sourcePreconditions() preconditions {
+	const prefix = copySourceHeader + "-If-"
+	return preconditions{r.header(prefix + "Match"), r.header(prefix + "None-Match"), r.header(prefix + "Modified-Since"), r.header(prefix + "Unmodified-Since")}
+}
+
+// check judges a read. In each pair, a condition on the ETag overrides one on the time.
+func (p preconditions) check(o *fs.Object, t tag) error {
+	if p.match != "" {
+		if !matches(p.match, t) {
+			return errPreconditionFailed
+		}
+	} else if since, ok := parseDate(p.unmodifiedSince); ok && lastModified(o).After(since) {
+		return errPreconditionFailed
+	}
+	if p.noneMatch != "" {
+		if matches(p.noneMatch, t) {
+			return errNotModified
+		}
+	} else if since, ok := parseDate(p.modifiedSince); ok && !lastModified(o).After(since) {
+		return errNotModified
+	}
+	return nil
+}
+
+// require is check where "not modified" is no answer: for a write, or the source of a copy.
+func (p preconditions) require(o *fs.Object) error {
+	if p.check(o, tagOf(o)) != nil {
+		return errPreconditionFailed
+	}
+	return nil
+}
+
+// writeCondition returns what the request demands of the object that it replaces, or nil.
+func (r *request) writeCondition() fs.Condition {
+	p := r.preconditions()
+	if p.modifiedSince = ""; p == (preconditions{}) {
+		return nil
+	}
+	return func(current *fs.Object) error {
+		switch {
+		case current != nil:
+			return p.require(current)
+		case p.match != "":
+			return fs.ErrNotFound
+		}
+		return nil
+	}
+}
+
+// A deleteGuard is what a delete demands of its object. Empty fields demand nothing.
+type deleteGuard struct{ ETag, LastModifiedTime, Size string }
+
+// condition lets a missing key pass, so that a delete can be repeated.
+func (g deleteGuard) condition() fs.Condition {
+	if g == (deleteGuard{}) {
+		return nil
+	}
+	return func(o *fs.Object) error {
+		if o == nil {
+			return nil
+		}
+		modified, _ := parseDate(g.LastModifiedTime)
+		if g.ETag != "" && !matches(g.ETag, tagOf(o)) ||
+			g.LastModifiedTime != "" && !modified.Equal(lastModified(o)) ||
+			g.Size != "" && g.Size != strconv.FormatInt(o.Size, 10) {
+			return errPreconditionFailed
+		}
+		return nil
+	}
+}
+
+// matches reports whether a list of ETags includes t's.
+func matches(list string, t tag) bool {
+	for etag := range strings.SplitSeq(list, ",") {
+		if etag = strings.TrimSpace(etag); etag == "*" || t.hasETag(strings.TrimPrefix(etag, "W/")) {
+			return true
+		}
+	}
+	return false
+}
+
+func lastModified(o *fs.Object) time.Time { return o.Mtime.Std().UTC().Truncate(time.Second) }
+
+func parseDate(text string) (time.Time, bool) {
+	if text == "" {
+		return time.Time{}, false
+	}
+	t, err := http.ParseTime(text)
+	if err != nil {
+		t, err = time.Parse(time.RFC3339, text)
+	}
+	return t, err == nil
+}

@@ -1,0 +1,96 @@
+package s3
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"shoal/internal/arrival"
+)
+
+// maxSilence bounds how long a client may leave a body, either way, at a standstill.
+const maxSilence = time.Minute
+
+type connKey struct{}
+
+// ConnContext is the http.Server hook that lets the handler date requests. The
+// server's listener should come from arrival.Listen, with or without TLS on top.
+func ConnContext(ctx context.Context, c net.Conn) context.Context {
+	if secure, ok := c.(*tls.Conn); ok {
+		c = secure.NetConn()
+	}
+	if dated, ok := c.(*arrival.Conn); ok {
+		return context.WithValue(ctx, connKey{}, dated)
+	}
+	return ctx
+}
+
+// A wire carries the two bodies of an exchange. It counts their bytes, limits
+// silence, and dates the request.
+type wire struct {
+	conn    *arrival.Conn // nil if the listener does not date its connections
+	in      io.Reader
+	out     http.ResponseWriter
+	control http.ResponseController
+
+	arrived        time.Time // when the last byte read so far can have arrived
+	received, sent int64
+}
+
+func (w *wire) open(out http.ResponseWriter, r *http.Request) {
+	w.conn, _ = r.Context().Value(connKey{}).(*arrival.Conn)
+	w.in, w.out, w.control = r.Body, out, *http.NewResponseController(out)
+	w.date()
+	if r.ContentLength != 0 {
+		// This also bounds net/http's skipping of a body that is refused unread.
+		w.control.SetReadDeadline(time.Now().Add(maxSilence))
+	}
+}
+
+func (w *wire) date() {
+	if w.conn != nil {
+		w.arrived = w.conn.Arrived()
+	} else {
+		w.arrived = time.Now()
+	}
+}
+
+// Read reads the request's body, and reports failures as the client should see them.
+func (w *wire) Read(p []byte) (int, error) {
+	if w.in == http.NoBody {
+		return 0, io.EOF
+	}
+	if w.received > 0 {
+		w.control.SetReadDeadline(time.Now().Add(maxSilence))
+	}
+	n, err := w.in.Read(p)
+	w.received += int64(n)
+	switch {
+	case err == nil:
+	case err == io.EOF:
+		// net/http now watches the connection, and a deadline would cancel the request.
+		w.in = http.NoBody
+		w.date()
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		err = errRequestTimeout
+	default:
+		err = errIncompleteBody
+	}
+	return n, err
+}
+
+// Write writes the response's body.
+func (w *wire) Write(p []byte) (int, error) {
+	w.control.SetWriteDeadline(time.Now().Add(maxSilence))
+	n, err := w.out.Write(p)
+	w.sent += int64(n)
+	if err != nil {
+		return n, errClientGone
+	}
+	return n, nil
+}

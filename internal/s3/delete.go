@@ -1,0 +1,95 @@
+package s3
+
+import (
+	"encoding/xml"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	maxBatch = 1000
+	// deletesAtOnce bounds how much of a batch is in flight.
+	deletesAtOnce = 64
+)
+
+func (r *request) deleteObject() error {
+	guard := deleteGuard{r.header("If-Match"), r.header("X-Amz-If-Match-Last-Modified-Time"), r.header("X-Amz-If-Match-Size")}
+	if err := r.fs.Delete(r.ctx, r.caller, r.bucket, r.key, guard.condition()); err != nil {
+		return err
+	}
+	return r.respond(http.StatusNoContent)
+}
+
+// A deletion is one entry of a batch.
+type deletion struct {
+	Key       string
+	VersionID string `xml:"VersionId"`
+	deleteGuard
+	refusal *apiError
+}
+
+func (r *request) deleteObjects() error {
+	var batch struct {
+		XMLName xml.Name `xml:"Delete"`
+		Quiet   bool
+		Objects []deletion `xml:"Object"`
+	}
+	claimed, err := r.claimedChecksum()
+	if err != nil {
+		return err
+	}
+	if err := r.readDocument(claimed, &batch); err != nil {
+		return err
+	}
+	if len(batch.Objects) == 0 || len(batch.Objects) > maxBatch {
+		return errMalformedXML.saying("A batch has from 1 to %d keys.", maxBatch)
+	}
+	if _, err := r.findBucket(); err != nil {
+		return err
+	}
+
+	var group errgroup.Group
+	group.SetLimit(deletesAtOnce)
+	for i := range batch.Objects {
+		group.Go(func() error { return r.deleteOne(&batch.Objects[i]) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+
+	d := newDocument("DeleteResult")
+	for _, o := range batch.Objects {
+		if o.refusal != nil || !batch.Quiet {
+			d.deletion(o)
+		}
+	}
+	return r.reply(d)
+}
+
+// deleteOne records a refusal in o, and fails only if the outcome is unknown.
+func (r *request) deleteOne(o *deletion) error {
+	err := checkVersion(o.VersionID)
+	if err == nil {
+		err = r.fs.Delete(r.ctx, r.caller, r.bucket, o.Key, o.condition())
+	}
+	if o.refusal = translate(err); o.refusal != nil {
+		return nil
+	}
+	return err
+}
+
+func (d *document) deletion(o deletion) {
+	element := "Deleted"
+	if o.refusal != nil {
+		element = "Error"
+	}
+	d.open(element)
+	d.text("Key", o.Key)
+	d.optional("VersionId", o.VersionID)
+	if o.refusal != nil {
+		d.text("Code", o.refusal.code)
+		d.text("Message", o.refusal.message)
+	}
+	d.close(element)
+}

@@ -1,0 +1,146 @@
+package s3
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"shoal/internal/access"
+	"shoal/internal/fs"
+	"shoal/internal/s3/sigv4"
+)
+
+// An apiError is a failure as S3 reports it.
+type apiError struct {
+	status        int
+	code, message string
+}
+
+func (e *apiError) Error() string { return e.code + ": " + e.message }
+
+// saying returns e with a more exact message.
+func (e *apiError) saying(format string, args ...any) *apiError {
+	return &apiError{e.status, e.code, fmt.Sprintf(format, args...)}
+}
+
+var (
+	errAccessDenied         = &apiError{403, "AccessDenied", ""}
+	errBadDigest            = &apiError{400, "BadDigest", ""}
+	errBucketExists         = &apiError{409, "BucketAlreadyExists", "The name is taken by another user's bucket, or by a file."}
+	errEntityTooSmall       = &apiError{400, "EntityTooSmall", "Every part but the last must have at least 5 MiB."}
+	errIncompleteBody       = &apiError{400, "IncompleteBody", "The body ended before its declared length."}
+	errInvalidArgument      = &apiError{400, "InvalidArgument", ""}
+	errInvalidBucketName    = &apiError{400, "InvalidBucketName", "A bucket's name has 3 to 63 lower-case letters, digits, dots and dashes."}
+	errInvalidDigest        = &apiError{400, "InvalidDigest", "Content-MD5 must be 16 bytes in base64."}
+	errInvalidLocation      = &apiError{400, "InvalidLocationConstraint", "The location is not this cluster's region."}
+	errInvalidPart          = &apiError{400, "InvalidPart", ""}
+	errInvalidPartNumber    = &apiError{416, "InvalidPartNumber", "The object has no such part."}
+	errInvalidPartOrder     = &apiError{400, "InvalidPartOrder", "Parts must be listed in ascending order."}
+	errInvalidRange         = &apiError{416, "InvalidRange", "The range lies outside the object."}
+	errInvalidRequest       = &apiError{400, "InvalidRequest", ""}
+	errInvalidURI           = &apiError{400, "InvalidURI", "The query cannot be parsed."}
+	errKeyTooLong           = &apiError{400, "KeyTooLongError", "A key has at most 1024 bytes, and 255 between slashes."}
+	errMalformedXML         = &apiError{400, "MalformedXML", "The body is not the XML document that this operation takes."}
+	errMessageTooLong       = &apiError{400, "MaxMessageLengthExceeded", "The body is too long for this operation."}
+	errMetadataTooLarge     = &apiError{400, "MetadataTooLarge", "An object has at most 8 KiB of headers and user metadata."}
+	errMissingContentLength = &apiError{411, "MissingContentLength", "The request needs a Content-Length header."}
+	errNotImplemented       = &apiError{501, "NotImplemented", ""}
+	errNotModified          = &apiError{304, "NotModified", ""}
+	errPreconditionFailed   = &apiError{412, "PreconditionFailed", "At least one of the preconditions does not hold."}
+	errRequestTimeout       = &apiError{400, "RequestTimeout", "The body stood still for too long."}
+
+	// errClientGone ends a request that nobody is waiting for.
+	errClientGone = errors.New("client has closed the connection")
+)
+
+// translations give the errors of other packages their S3 codes. Where there is
+// no message, the error's own text is meant for the client.
+var translations = []struct {
+	cause error
+	apiError
+}{
+	{fs.ErrNotFound, apiError{404, "NoSuchKey", "The key does not exist."}},
+	{fs.ErrNoBucket, apiError{404, "NoSuchBucket", "The bucket does not exist."}},
+	{fs.ErrNoUpload, apiError{404, "NoSuchUpload", "The upload does not exist; it may have been aborted or completed."}},
+	{fs.ErrAccess, apiError{403, "AccessDenied", "File permissions deny this to the access key's uid and gid."}},
+	{fs.ErrNotOwner, apiError{403, "AccessDenied", "Only the owner may do this."}},
+	{fs.ErrNotEmpty, apiError{409, "BucketNotEmpty", "The bucket is not empty."}},
+	{fs.ErrIsDir, apiError{409, "KeyIsDirectory", "Keys are paths, and this one is a directory."}},
+	{fs.ErrNotDir, apiError{409, "ParentIsObject", "Keys are paths, and a parent of this one is not a directory."}},
+	{fs.ErrBadKey, apiError{400, "InvalidKey", `Keys are paths: no part between slashes may be empty, "." or "..", or have a zero byte or over 255 bytes.`}},
+	{fs.ErrNameTooLong, *errKeyTooLong},
+	{fs.ErrInvalid, apiError{400, "InvalidRequest", ""}},
+	{fs.ErrTooLarge, apiError{400, "EntityTooLarge", "The object is too large."}},
+	{fs.ErrNoSpace, apiError{507, "InsufficientStorage", "The cluster is full. Nothing was stored; reads and deletes still work."}},
+	{fs.ErrTooOld, apiError{503, "SlowDown", "The request was held up, and something newer has been written. Send it again if it is still wanted."}},
+	{fs.ErrStale, apiError{503, "SlowDown", "The object changed during the request. Send it again."}},
+	{fs.ErrChanged, apiError{503, "SlowDown", "The object changed during the request. Send it again."}},
+	{fs.ErrDamaged, apiError{500, "InternalError", "More of this data is lost than redundancy can restore."}},
+
+	{access.ErrNoKey, apiError{403, "InvalidAccessKeyId", "The access key does not exist."}},
+
+	{sigv4.ErrAnonymous, apiError{403, "AccessDenied", ""}},
+	{sigv4.ErrNoDate, apiError{403, "AccessDenied", ""}},
+	{sigv4.ErrExpired, apiError{403, "AccessDenied", ""}},
+	{sigv4.ErrUnsignedHeader, apiError{403, "AccessDenied", ""}},
+	{sigv4.ErrMismatch, apiError{403, "SignatureDoesNotMatch", ""}},
+	{sigv4.ErrSkewed, apiError{403, "RequestTimeTooSkewed", ""}},
+	{sigv4.ErrScheme, apiError{400, "InvalidRequest", ""}},
+	{sigv4.ErrMalformed, apiError{400, "AuthorizationHeaderMalformed", ""}},
+	{sigv4.ErrRegion, apiError{400, "AuthorizationHeaderMalformed", ""}},
+	{sigv4.ErrMalformedQuery, apiError{400, "AuthorizationQueryParametersError", ""}},
+	{sigv4.ErrPayloadForm, apiError{400, "InvalidArgument", ""}},
+	{sigv4.ErrPayloadHash, apiError{400, "XAmzContentSHA256Mismatch", ""}},
+	{sigv4.ErrFraming, apiError{400, "IncompleteBody", ""}},
+}
+
+// translate returns what the client is told of err, or nil if err leaves the
+// outcome of the request unknown.
+func translate(err error) *apiError {
+	if known, ok := errors.AsType[*apiError](err); ok {
+		return known
+	}
+	for i := range translations {
+		if t := &translations[i]; errors.Is(err, t.cause) {
+			if t.message == "" {
+				return t.saying("%v", err)
+			}
+			return &t.apiError
+		}
+	}
+	return nil
+}
+
+// fail answers with an error or, if that could mislead, aborts the connection.
+func (r *request) fail(err error) {
+	known := translate(err)
+	r.aborted = known == nil || r.status != 0
+	clientLeft := errors.Is(err, errClientGone) || r.ctx.Err() != nil
+	if errors.Is(err, fs.ErrDamaged) || r.aborted && !clientLeft {
+		r.log.Warn("S3 request failed", append(r.describe(), "error", err)...)
+	}
+	if r.aborted {
+		panic(http.ErrAbortHandler)
+	}
+
+	wrongRegion := errors.Is(err, sigv4.ErrRegion)
+	if wrongRegion {
+		r.set(regionHeader, r.region)
+	}
+	if r.http.Method == http.MethodHead || known == errNotModified {
+		r.respond(known.status)
+		return
+	}
+	d := newDocument("Error")
+	d.text("Code", known.code)
+	d.text("Message", known.message)
+	d.optional("BucketName", r.bucket)
+	d.optional("Key", r.key)
+	if wrongRegion {
+		d.text("Region", r.region)
+	}
+	d.text("Resource", cmp.Or(r.http.URL.Path, "/"))
+	d.text("RequestId", r.id)
+	r.send(known.status, d)
+}

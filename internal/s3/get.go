@@ -1,0 +1,247 @@
+package s3
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+
+	"shoal/internal/fs"
+)
+
+// A span is a range of an object's bytes.
+type span struct{ offset, length int64 }
+
+// parseRange reads a Range header. As in S3, one that is malformed or has
+// several ranges counts as none, and then ok is false.
+func parseRange(header string, size int64) (s span, ok bool, err error) {
+	spec, isBytes := strings.CutPrefix(header, "bytes=")
+	from, to, hasDash := strings.Cut(spec, "-")
+	if !isBytes || !hasDash {
+		return span{}, false, nil
+	}
+	first, hasFirst := parseOffset(from)
+	last, hasLast := parseOffset(to)
+	switch {
+	case from == "" && hasLast:
+		first, last = max(size-last, 0), size
+	case hasFirst && to == "":
+		last = size
+	case !hasFirst || !hasLast || last < first:
+		return span{}, false, nil
+	}
+	if first >= size {
+		return span{}, false, errInvalidRange
+	}
+	return span{first, min(last, size-1) - first + 1}, true, nil
+}
+
+func parseOffset(text string) (int64, bool) {
+	if text == "" {
+		return 0, false
+	}
+	n, err := strconv.ParseUint(text, 10, 63)
+	return int64(n), err == nil
+}
+
+// A selection is what a GET or a HEAD asks for, in one version of an object.
+type selection struct {
+	span
+	object  fs.Object
+	tag     tag
+	partial bool
+	// content describes the span, if that is the whole object or one of its parts.
+	content tag
+	byPart  bool
+}
+
+func (r *request) selectFrom(o fs.Object) (selection, error) {
+	s := selection{span: span{0, o.Size}, object: o, tag: tagOf(&o)}
+	s.content = s.tag
+	if err := r.preconditions().check(&o, s.tag); err != nil {
+		return s, err
+	}
+	header := r.header("Range")
+	if r.query.Has("partNumber") {
+		if header != "" {
+			return s, errInvalidRequest.saying("A request cannot have both a Range and a partNumber.")
+		}
+		return s, r.selectPart(&s)
+	}
+	if header == "" || !s.satisfies(r.header("If-Range")) {
+		return s, nil
+	}
+	wanted, ok, err := parseRange(header, o.Size)
+	if ok {
+		s.span, s.partial = wanted, true
+	}
+	if s.length != o.Size {
+		s.content = tag{}
+	}
+	return s, err
+}
+
+func (s *selection) satisfies(ifRange string) bool {
+	if ifRange == "" || s.tag.hasETag(ifRange) {
+		return true
+	}
+	date, ok := parseDate(ifRange)
+	return ok && date.Equal(lastModified(&s.object))
+}
+
+// selectPart narrows s to a part. An object that has none is its own first part.
+func (r *request) selectPart(s *selection) error {
+	number, err := r.partNumber()
+	if err != nil {
+		return err
+	}
+	if number > max(s.object.Parts, 1) {
+		return errInvalidPartNumber
+	}
+	if s.object.Parts > 0 {
+		parts, err := r.fs.PartsOf(r.ctx, s.object)
+		if err != nil {
+			return err
+		}
+		if number > len(parts) {
+			return fs.ErrChanged
+		}
+		for _, p := range parts[:number-1] {
+			s.offset += p.Size
+		}
+		s.length = parts[number-1].Size
+		s.content, _ = decodeTag(parts[number-1].Tag)
+	}
+	s.byPart, s.partial = true, s.length > 0
+	return nil
+}
+
+func (r *request) getObject() error {
+	var s selection
+	_, body, err := r.fs.Get(r.ctx, r.caller, r.bucket, r.key, func(o fs.Object) (offset, length int64, err error) {
+		s, err = r.selectFrom(o)
+		return s.offset, s.length, err
+	})
+	if err != nil {
+		return r.explain(&s, err)
+	}
+	r.respondWith(&s)
+	_, err = body.WriteTo(&r.wire)
+	return err
+}
+
+func (r *request) headObject() error {
+	o, err := r.fs.Head(r.ctx, r.caller, r.bucket, r.key)
+	if err != nil {
+		return err
+	}
+	s, err := r.selectFrom(o)
+	if err != nil {
+		return r.explain(&s, err)
+	}
+	return r.respondWith(&s)
+}
+
+// explain adds the headers that go with a refused selection.
+func (r *request) explain(s *selection, err error) error {
+	switch translate(err) {
+	case errNotModified:
+		r.setValidators(s)
+	case errInvalidRange:
+		r.set("Content-Range", "bytes */"+strconv.FormatInt(s.object.Size, 10))
+	}
+	return err
+}
+
+func (r *request) setValidators(s *selection) {
+	r.set("ETag", s.tag.etag())
+	r.set("Last-Modified", lastModified(&s.object).Format(http.TimeFormat))
+}
+
+func (r *request) respondWith(s *selection) error {
+	r.setValidators(s)
+	r.setMetadata(s.object.Meta)
+	r.set("Accept-Ranges", "bytes")
+	r.set("Content-Length", strconv.FormatInt(s.length, 10))
+	if len(r.query) > 0 {
+		for _, name := range storedHeaders {
+			if override := r.query.Get("response-" + strings.ToLower(name)); override != "" {
+				r.set(name, override)
+			}
+		}
+	}
+	if strings.EqualFold(r.header(checksumModeHeader), "ENABLED") && s.content.sum != nil {
+		r.setChecksum(s.content)
+		r.setChecksumType(s.tag.scheme)
+	}
+	if s.byPart && s.object.Parts > 0 {
+		r.set("X-Amz-Mp-Parts-Count", strconv.Itoa(s.object.Parts))
+	}
+	if !s.partial {
+		return r.respond(http.StatusOK)
+	}
+	b := strconv.AppendInt(append(make([]byte, 0, 64), "bytes "...), s.offset, 10)
+	b = strconv.AppendInt(append(b, '-'), s.offset+s.length-1, 10)
+	b = strconv.AppendInt(append(b, '/'), s.object.Size, 10)
+	r.set("Content-Range", string(b))
+	return r.respond(http.StatusPartialContent)
+}
+
+// getObjectTagging answers, truly, that there are no tags. The AWS CLI asks before it copies.
+func (r *request) getObjectTagging() error {
+	if _, err := r.fs.Head(r.ctx, r.caller, r.bucket, r.key); err != nil {
+		return err
+	}
+	d := newDocument("Tagging")
+	d.text("TagSet", "")
+	return r.reply(d)
+}
+
+func (r *request) getObjectAttributes() error {
+	o, err := r.fs.Head(r.ctx, r.caller, r.bucket, r.key)
+	if err != nil {
+		return err
+	}
+	t := tagOf(&o)
+	d := newDocument("GetObjectAttributesResponse")
+	for name := range strings.SplitSeq(strings.Join(r.http.Header["X-Amz-Object-Attributes"], ","), ",") {
+		switch name = strings.TrimSpace(name); name {
+		case "ETag":
+			d.text(name, strings.Trim(t.etag(), `"`))
+		case "ObjectSize":
+			d.number(name, o.Size)
+		case "StorageClass":
+			d.text(name, storageClass)
+		case "Checksum":
+			if t.sum != nil {
+				d.open(name)
+				d.text(name+t.algorithm.String(), t.bareChecksum())
+				d.checksumType(t.scheme)
+				d.close(name)
+			}
+		case "ObjectParts":
+			err = r.describeParts(d, o)
+		default:
+			err = errInvalidArgument.saying("An object has no attribute %q.", name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	r.set("Last-Modified", lastModified(&o).Format(http.TimeFormat))
+	return r.reply(d)
+}
+
+func (r *request) describeParts(d *document, o fs.Object) error {
+	if o.Parts == 0 {
+		return nil
+	}
+	parts, err := r.fs.PartsOf(r.ctx, o)
+	if err != nil {
+		return err
+	}
+	d.open("ObjectParts")
+	d.number("PartsCount", int64(len(parts)))
+	err = d.pageOfParts(parts, r.header("X-Amz-Part-Number-Marker"), r.header("X-Amz-Max-Parts"))
+	d.close("ObjectParts")
+	return err
+}

@@ -1,0 +1,214 @@
+package s3
+
+import (
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/hex"
+	"slices"
+	"strconv"
+	"strings"
+
+	"shoal/internal/codec"
+	"shoal/internal/fs"
+	"shoal/internal/s3/checksum"
+)
+
+// What S3 stores with an object, a part or an upload:
+//
+//	Tag      version | md5 | parts | algorithm | composite | checksum
+//	Meta     version | (header name | value)...              or nothing
+//	Upload   version | algorithm | composite | Meta
+const labelVersion = 1
+
+// maxMetadata bounds the headers stored with an object. S3 allows 2 KiB of them.
+const maxMetadata = 8 << 10
+
+// A scheme says how content is checksummed.
+type scheme struct {
+	algorithm checksum.Algorithm
+	// composite means a checksum of the parts' checksums, not of the bytes.
+	composite bool
+}
+
+func (s scheme) kind() string {
+	if s.composite {
+		return "COMPOSITE"
+	}
+	return "FULL_OBJECT"
+}
+
+func (s scheme) appendTo(w codec.Writer) codec.Writer {
+	if s.composite {
+		return append(w, byte(s.algorithm), 1)
+	}
+	return append(w, byte(s.algorithm), 0)
+}
+
+func readScheme(r *codec.Reader) scheme {
+	s := scheme{checksum.Algorithm(r.Byte()), r.Byte() != 0}
+	if !s.algorithm.Known() {
+		return scheme{}
+	}
+	return s
+}
+
+// A tag describes the content of an object or a part.
+type tag struct {
+	md5   [md5.Size]byte // of the bytes or, if there are parts, of their MD5s
+	parts int
+	scheme
+	sum []byte
+}
+
+func (t tag) encode() []byte {
+	w := make(codec.Writer, 0, 64).Byte(labelVersion).Bytes(t.md5[:]).Uint(uint64(t.parts))
+	return t.appendTo(w).Bytes(t.sum)
+}
+
+func decodeTag(encoded []byte) (t tag, ok bool) {
+	r := codec.NewReader(encoded)
+	if r.Byte() != labelVersion {
+		return tag{}, false
+	}
+	copy(t.md5[:], r.Bytes())
+	t.parts, t.scheme, t.sum = int(r.Uint()), readScheme(&r), r.Bytes()
+	return t, r.Err() == nil
+}
+
+// tagOf returns an object's tag. A file that was written through NFS has none,
+// and gets one that changes whenever it does. That one claims a part, because an
+// ETag with a dash is how clients know not to compare it with an MD5.
+func tagOf(o *fs.Object) tag {
+	if t, ok := decodeTag(o.Tag); ok {
+		return t
+	}
+	identity := make(codec.Writer, 0, 24).Word(uint64(o.Ino)).Word(uint64(o.Size)).Word(uint64(o.Mtime))
+	return tag{md5: md5.Sum(identity), parts: 1}
+}
+
+func (t tag) appendETag(b []byte) []byte {
+	b = hex.AppendEncode(append(b, '"'), t.md5[:])
+	if t.parts > 0 {
+		b = strconv.AppendInt(append(b, '-'), int64(t.parts), 10)
+	}
+	return append(b, '"')
+}
+
+func (t tag) etag() string { return string(t.appendETag(make([]byte, 0, 48))) }
+
+// hasETag reports whether text is t's ETag, with or without its quotes.
+func (t tag) hasETag(text string) bool { return strings.Trim(text, `"`) == strings.Trim(t.etag(), `"`) }
+
+func (t tag) bareChecksum() string { return base64.StdEncoding.EncodeToString(t.sum) }
+
+func (t tag) checksum() string {
+	if t.composite {
+		return t.bareChecksum() + "-" + strconv.Itoa(t.parts)
+	}
+	return t.bareChecksum()
+}
+
+func (d *document) etag(t tag) {
+	d.open("ETag")
+	d.b = t.appendETag(d.b)
+	d.close("ETag")
+}
+
+func (d *document) checksum(t tag) {
+	if t.algorithm != checksum.None {
+		d.text("Checksum"+t.algorithm.String(), t.checksum())
+	}
+}
+
+func (d *document) checksumType(s scheme) {
+	if s.algorithm != checksum.None {
+		d.text("ChecksumType", s.kind())
+	}
+}
+
+func (d *document) scheme(s scheme) {
+	d.optional("ChecksumAlgorithm", s.algorithm.String())
+	d.checksumType(s)
+}
+
+func (r *request) setChecksum(t tag) {
+	if t.algorithm != checksum.None {
+		r.set(t.algorithm.Header(), t.checksum())
+	}
+}
+
+func (r *request) setChecksumType(s scheme) {
+	if s.algorithm != checksum.None {
+		r.set(checksumTypeHeader, s.kind())
+	}
+}
+
+const (
+	userMetadataPrefix = "X-Amz-Meta-"
+	defaultContentType = "binary/octet-stream"
+)
+
+// storedHeaders are kept with an object, besides its user metadata.
+var storedHeaders = []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires"}
+
+// metadata encodes the headers of the request that are kept with the object.
+func (r *request) metadata() ([]byte, error) {
+	var w codec.Writer
+	for name, values := range r.http.Header {
+		isUsers := strings.HasPrefix(name, userMetadataPrefix)
+		if !isUsers && !slices.Contains(storedHeaders, name) {
+			continue
+		}
+		value := strings.Join(values, ",")
+		if name == "Content-Encoding" {
+			value = withoutAWSChunked(value)
+		}
+		if isUsers {
+			name = strings.ToLower(name) // boto3 shows the name as it is spelled
+		} else if value == "" || name == "Content-Type" && value == defaultContentType {
+			continue
+		}
+		if w == nil {
+			w = make(codec.Writer, 0, 128).Byte(labelVersion)
+		}
+		w = w.String(name).String(value)
+	}
+	if len(w) > maxMetadata {
+		return nil, errMetadataTooLarge
+	}
+	return w, nil
+}
+
+// withoutAWSChunked drops the one encoding that describes the request, not the object.
+func withoutAWSChunked(encodings string) string {
+	kept := slices.DeleteFunc(strings.Split(encodings, ","), func(e string) bool { return strings.TrimSpace(e) == "aws-chunked" })
+	return strings.TrimSpace(strings.Join(kept, ","))
+}
+
+// setMetadata turns what metadata encoded back into headers.
+func (r *request) setMetadata(meta []byte) {
+	r.set("Content-Type", defaultContentType)
+	fields := codec.NewReader(meta)
+	if fields.Byte() != labelVersion {
+		return
+	}
+	for fields.More() {
+		r.set(string(fields.Bytes()), string(fields.Bytes()))
+	}
+}
+
+// A plan is what the start of an upload settles about the object.
+type plan struct {
+	scheme
+	meta []byte
+}
+
+func (p plan) encode() []byte { return p.appendTo(codec.Writer{labelVersion}).Bytes(p.meta) }
+
+func planOf(u fs.Upload) plan {
+	r := codec.NewReader(u.Meta)
+	if r.Byte() != labelVersion {
+		return plan{}
+	}
+	return plan{readScheme(&r), r.Bytes()}
+}

@@ -1,0 +1,178 @@
+package s3
+
+import (
+	"encoding/base64"
+
+	"shoal/internal/fs"
+)
+
+const (
+	maxPage      = 1000 // keys, uploads or parts
+	storageClass = "STANDARD"
+)
+
+// A continuation token is the last name of its page, so it needs no state.
+func encodeToken(last string) string { return base64.RawURLEncoding.EncodeToString([]byte(last)) }
+
+func decodeToken(token string) (last string, err error) {
+	decoded, err := base64.RawURLEncoding.DecodeString(token)
+	if err != nil {
+		return "", errInvalidArgument.saying("The continuation token is not one of Shoal's.")
+	}
+	return string(decoded), nil
+}
+
+// firstOf cuts a list to a page. As in S3, a page of size 0 has no successor.
+func firstOf[T any](list []T, limit int) (page []T, more bool) {
+	return list[:min(limit, len(list))], 0 < limit && limit < len(list)
+}
+
+// beginListing parses the parameters that all listings of keys share, and starts
+// the answer by repeating them.
+func (r *request) beginListing(root, limitParameter, limitElement string) (*document, fs.Query, error) {
+	limit, err := r.pageSize(limitParameter, maxPage)
+	if err != nil {
+		return nil, fs.Query{}, err
+	}
+	encoding := r.query.Get("encoding-type")
+	if encoding != "" && encoding != "url" {
+		return nil, fs.Query{}, errInvalidArgument.saying("The only encoding-type is url.")
+	}
+	q := fs.Query{Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter"), Limit: limit}
+	d := newDocument(root)
+	d.urlEncoded = encoding != ""
+	d.optional("EncodingType", encoding)
+	d.name("Prefix", q.Prefix)
+	if q.Delimiter != "" {
+		d.name("Delimiter", q.Delimiter)
+	}
+	d.number(limitElement, int64(limit))
+	return d, q, nil
+}
+
+// A listing is one page of keys.
+type listing struct {
+	entries []fs.Listed
+	more    bool
+}
+
+func (l listing) last() string { return l.entries[len(l.entries)-1].Key }
+
+// list finds the page that follows after, and writes what all forms of the answer say about it.
+func (r *request) list(d *document, q fs.Query, after string) (l listing, err error) {
+	if q.After = after; q.Limit == 0 {
+		_, err = r.findBucket()
+	} else {
+		l.entries, l.more, err = r.fs.List(r.ctx, r.caller, r.bucket, q)
+	}
+	d.text("Name", r.bucket)
+	d.boolean("IsTruncated", l.more)
+	return l, err
+}
+
+func (r *request) listObjects() error {
+	d, q, err := r.beginListing("ListBucketResult", "max-keys", "MaxKeys")
+	if err != nil {
+		return err
+	}
+	if r.query.Get("list-type") == "2" {
+		return r.listObjectsV2(d, q)
+	}
+	marker := r.query.Get("marker")
+	l, err := r.list(d, q, marker)
+	if err != nil {
+		return err
+	}
+	d.name("Marker", marker)
+	if l.more {
+		d.name("NextMarker", l.last())
+	}
+	d.entries(l, "Contents", true)
+	return r.reply(d)
+}
+
+func (r *request) listObjectsV2(d *document, q fs.Query) (err error) {
+	after := r.query.Get("start-after")
+	if after != "" {
+		d.name("StartAfter", after)
+	}
+	if r.query.Has("continuation-token") {
+		d.text("ContinuationToken", r.query.Get("continuation-token"))
+	}
+	if token := r.query.Get("continuation-token"); token != "" {
+		if after, err = decodeToken(token); err != nil {
+			return err
+		}
+	}
+	l, err := r.list(d, q, after)
+	if err != nil {
+		return err
+	}
+	d.number("KeyCount", int64(len(l.entries)))
+	if l.more {
+		d.text("NextContinuationToken", encodeToken(l.last()))
+	}
+	d.entries(l, "Contents", r.query.Get("fetch-owner") == "true")
+	return r.reply(d)
+}
+
+// listObjectVersions shows each object as its own only version.
+func (r *request) listObjectVersions() error {
+	d, q, err := r.beginListing("ListVersionsResult", "max-keys", "MaxKeys")
+	if err != nil {
+		return err
+	}
+	marker, version := r.query.Get("key-marker"), r.query.Get("version-id-marker")
+	if err := checkVersion(version); err != nil {
+		return err
+	}
+	l, err := r.list(d, q, marker)
+	if err != nil {
+		return err
+	}
+	d.name("KeyMarker", marker)
+	d.text("VersionIdMarker", version)
+	if l.more {
+		d.name("NextKeyMarker", l.last())
+		d.text("NextVersionIdMarker", nullVersion)
+	}
+	d.entries(l, "Version", true)
+	return r.reply(d)
+}
+
+// entries writes the objects, each as an element, and then the common prefixes.
+func (d *document) entries(l listing, element string, withOwner bool) {
+	for i := range l.entries {
+		e := &l.entries[i]
+		if e.Common {
+			continue
+		}
+		t := tagOf(&e.Object)
+		d.open(element)
+		d.name("Key", e.Key)
+		if element == "Version" {
+			d.text("VersionId", nullVersion)
+			d.boolean("IsLatest", true)
+		}
+		d.time("LastModified", e.Object.Mtime)
+		d.etag(t)
+		d.scheme(t.scheme)
+		d.number("Size", e.Object.Size)
+		if withOwner {
+			d.user("Owner", e.Object.UID)
+		}
+		d.text("StorageClass", storageClass)
+		d.close(element)
+	}
+	for i := range l.entries {
+		if e := &l.entries[i]; e.Common {
+			d.commonPrefix(e.Key)
+		}
+	}
+}
+
+func (d *document) commonPrefix(prefix string) {
+	d.open("CommonPrefixes")
+	d.name("Prefix", prefix)
+	d.close("CommonPrefixes")
+}

@@ -1,0 +1,152 @@
+package s3
+
+import (
+	"cmp"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"shoal/internal/access"
+	"shoal/internal/fs"
+	"shoal/internal/s3/checksum"
+	"shoal/internal/s3/sigv4"
+)
+
+const (
+	copySourceHeader = "X-Amz-Copy-Source"
+
+	// worthChecking is the length of body beyond which one more read, to refuse
+	// a missing bucket early, costs nothing by comparison.
+	worthChecking = 1 << 20
+)
+
+var errDirectoryWithContent = errInvalidRequest.saying("A key that ends in a slash is a directory, and cannot have content.")
+
+func (r *request) putObject() error {
+	if r.query.Has("partNumber") {
+		return errInvalidRequest.saying("A part needs an uploadId.")
+	}
+	meta, err := r.metadata()
+	if err != nil {
+		return err
+	}
+	algorithm, err := r.namedAlgorithm("X-Amz-Sdk-Checksum-Algorithm")
+	if err != nil {
+		return err
+	}
+	if r.http.ContentLength > worthChecking {
+		if _, err := r.findBucket(); err != nil {
+			return err
+		}
+	}
+	draft, t, err := r.stageBody(algorithm)
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	if _, err := r.put(draft, t, meta); err != nil {
+		return err
+	}
+	r.set("ETag", t.etag())
+	r.setChecksum(t)
+	r.setChecksumType(t.scheme)
+	return r.respond(http.StatusOK)
+}
+
+func (r *request) put(draft *fs.Draft, t tag, meta []byte) (fs.Object, error) {
+	if strings.HasSuffix(r.key, "/") && draft.Size() > 0 {
+		return fs.Object{}, errDirectoryWithContent
+	}
+	return r.fs.Put(r.ctx, r.caller, r.bucket, r.key, draft, fs.Label{Tag: t.encode(), Meta: meta}, r.writeCondition())
+}
+
+func (r *request) copyObject() error {
+	bucket, key, err := r.copySource()
+	if err != nil {
+		return err
+	}
+	directive := cmp.Or(r.header("X-Amz-Metadata-Directive"), "COPY")
+	algorithm, err := r.namedAlgorithm(checksumAlgorithmHeader)
+	switch {
+	case err != nil:
+		return err
+	case directive != "COPY" && directive != "REPLACE":
+		return errInvalidArgument.saying("x-amz-metadata-directive must be COPY or REPLACE.")
+	case directive == "COPY" && algorithm == checksum.None && bucket == r.bucket && key == r.key:
+		return errInvalidRequest.saying("Copying an object onto itself must change its metadata or its checksum.")
+	}
+	source, body, err := r.openSource(bucket, key, "")
+	if err != nil {
+		return err
+	}
+	meta := source.Meta
+	if directive == "REPLACE" {
+		if meta, err = r.metadata(); err != nil {
+			return err
+		}
+	}
+	draft, t, err := r.stageCopy(body, cmp.Or(algorithm, tagOf(&source).algorithm))
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	o, err := r.put(draft, t, meta)
+	if err != nil {
+		return err
+	}
+	d := copyResult("CopyObjectResult", t, o.Mtime)
+	d.checksumType(t.scheme)
+	return r.reply(d)
+}
+
+func copyResult(root string, t tag, modified fs.Time) *document {
+	d := newDocument(root)
+	d.time("LastModified", modified)
+	d.etag(t)
+	d.checksum(t)
+	return d
+}
+
+// copySource returns the object to copy, once it is clear that the key may read its bucket.
+func (r *request) copySource() (bucket, key string, err error) {
+	escaped, version, _ := strings.Cut(r.header(copySourceHeader), "?versionId=")
+	path, err := url.PathUnescape(escaped)
+	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if err != nil || bucket == "" || key == "" {
+		return "", "", errInvalidArgument.saying("x-amz-copy-source must be BUCKET/KEY, URL-encoded.")
+	}
+	return bucket, key, cmp.Or(checkVersion(version), r.authorize(bucket, access.Read))
+}
+
+// openSource opens the source of a copy, or a range of it if byteRange is not empty.
+func (r *request) openSource(bucket, key, byteRange string) (fs.Object, *fs.Body, error) {
+	return r.fs.Get(r.ctx, r.caller, bucket, key, func(o fs.Object) (offset, length int64, err error) {
+		if err := r.sourcePreconditions().require(&o); err != nil || byteRange == "" {
+			return 0, o.Size, err
+		}
+		spec, isBytes := strings.CutPrefix(byteRange, "bytes=")
+		from, to, _ := strings.Cut(spec, "-")
+		first, hasFirst := parseOffset(from)
+		last, hasLast := parseOffset(to)
+		switch {
+		case !isBytes || !hasFirst || !hasLast || last < first:
+			return 0, 0, errInvalidArgument.saying("x-amz-copy-source-range must be bytes=FIRST-LAST.")
+		case last >= o.Size:
+			return 0, 0, errInvalidRange
+		}
+		return first, last - first + 1, nil
+	})
+}
+
+// stageCopy is stage for the source of a copy. The bytes are written anew,
+// because an extent belongs to one inode.
+func (r *request) stageCopy(source *fs.Body, algorithm checksum.Algorithm) (*fs.Draft, tag, error) {
+	out, in := io.Pipe()
+	defer out.Close()
+	go func() {
+		_, err := source.WriteTo(in)
+		in.CloseWithError(err)
+	}()
+	return r.stage(newContent(sigv4.Payload{Reader: out, Size: source.Len()}, algorithm))
+}

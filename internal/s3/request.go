@@ -1,0 +1,138 @@
+package s3
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"shoal/internal/access"
+	"shoal/internal/fs"
+	"shoal/internal/s3/sigv4"
+)
+
+// maxKey is S3's limit on the length of a key.
+const maxKey = 1024
+
+// A request is one exchange with a client.
+type request struct {
+	*handler
+	wire
+	ctx  context.Context
+	http *http.Request
+	id   string
+
+	bucket, key string
+	query       url.Values
+	operation   *operation
+
+	signature  sigv4.Signature
+	credential *access.Key
+	caller     fs.Caller
+
+	status int // 0 until the response begins
+	// values backs the response's headers, to spare an allocation for each.
+	values []string
+	room   [8]string
+
+	// The ends of the request's phases, counted from its beginning.
+	began                           time.Time
+	authenticated, staged, answered time.Duration
+	aborted                         bool
+}
+
+func newRequest(h *handler, w http.ResponseWriter, httpRequest *http.Request) *request {
+	r := &request{handler: h, ctx: httpRequest.Context(), http: httpRequest, operation: unsupported, began: time.Now()}
+	r.open(w, httpRequest)
+	r.caller.Arrived = r.arrived
+	r.values = r.room[:0]
+	r.id = strconv.FormatUint(rand.Uint64()|1<<63, 16)
+	r.set("X-Amz-Request-Id", r.id)
+	return r
+}
+
+// parseTarget finds the bucket, the key and the query. The path is not cleaned:
+// a key means what it says, and fs refuses one that cannot be a path.
+func (r *request) parseTarget() (err error) {
+	path := strings.TrimPrefix(r.http.URL.Path, "/")
+	if r.bucket = r.bucketOfHost(); r.bucket != "" {
+		r.key = path
+	} else if r.bucket, r.key, _ = strings.Cut(path, "/"); r.bucket == "" && path != "" {
+		return errInvalidBucketName
+	}
+	if len(r.key) > maxKey {
+		return errKeyTooLong
+	}
+	if r.http.URL.RawQuery != "" {
+		if r.query, err = url.ParseQuery(r.http.URL.RawQuery); err != nil {
+			return errInvalidURI
+		}
+	}
+	return nil
+}
+
+// bucketOfHost returns the bucket that a virtual host names, or "". Of several
+// domains that match, the longest counts.
+func (r *request) bucketOfHost() string {
+	if len(r.suffixes) == 0 {
+		return ""
+	}
+	host := strings.ToLower(r.http.Host)
+	if name, _, err := net.SplitHostPort(host); err == nil {
+		host = name
+	}
+	bucket := ""
+	for _, suffix := range r.suffixes {
+		if host == suffix[1:] {
+			return ""
+		}
+		if name, ok := strings.CutSuffix(host, suffix); ok && (bucket == "" || len(name) < len(bucket)) {
+			bucket = name
+		}
+	}
+	return bucket
+}
+
+// header returns the first value of a request header, whose name must be canonical.
+func (r *request) header(name string) string {
+	if values := r.http.Header[name]; len(values) > 0 {
+		return values[0]
+	}
+	return ""
+}
+
+// count parses a number that cannot be negative; absent stands in for "".
+func count(name, text string, absent int) (int, error) {
+	if text == "" {
+		return absent, nil
+	}
+	n, err := strconv.ParseUint(text, 10, 31)
+	if err != nil {
+		return 0, errInvalidArgument.saying("%s must be an integer from 0 to 2147483647.", name)
+	}
+	return int(n), nil
+}
+
+// pageSize returns the value of a parameter such as max-keys, within limit.
+func (r *request) pageSize(parameter string, limit int) (int, error) {
+	n, err := count(parameter, r.query.Get(parameter), limit)
+	return min(n, limit), err
+}
+
+// set sets a response header, spelled as given.
+func (r *request) set(name, value string) {
+	r.values = append(r.values, value)
+	n := len(r.values)
+	r.out.Header()[name] = r.values[n-1 : n : n]
+}
+
+// respond sends the status and the headers.
+func (r *request) respond(status int) error {
+	r.status, r.answered = status, time.Since(r.began)
+	r.out.WriteHeader(status)
+	return nil
+}

@@ -1,0 +1,185 @@
+package s3
+
+import (
+	"net/http"
+	"strings"
+
+	"shoal/internal/access"
+)
+
+// An operation is one call of the S3 API.
+type operation struct {
+	name  string
+	needs access.Rights // any one of them, in the request's bucket
+	run   func(*request) error
+	meter meter
+}
+
+func newOperation(name string, needs access.Rights, run func(*request) error) *operation {
+	return &operation{name, needs, run, newMeter(name)}
+}
+
+type level uint8
+
+const (
+	onService level = iota
+	onBucket
+	onObject
+)
+
+// A route is all that tells one operation from another.
+type route struct {
+	method      string
+	level       level
+	subresource string
+	copies      bool // has x-amz-copy-source
+}
+
+var unsupported = newOperation("Unsupported", access.None, nil)
+
+var operations = func() map[route]*operation {
+	const (
+		get, head, put, post, del = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete
+		read, write, either       = access.Read, access.Write, access.ReadWrite
+	)
+	return map[route]*operation{
+		{get, onService, "", false}: newOperation("ListBuckets", access.None, (*request).listBuckets),
+
+		{put, onBucket, "", false}:           newOperation("CreateBucket", write, (*request).createBucket),
+		{head, onBucket, "", false}:          newOperation("HeadBucket", either, (*request).headBucket),
+		{del, onBucket, "", false}:           newOperation("DeleteBucket", write, (*request).deleteBucket),
+		{get, onBucket, "location", false}:   newOperation("GetBucketLocation", either, (*request).getBucketLocation),
+		{get, onBucket, "versioning", false}: newOperation("GetBucketVersioning", either, (*request).getBucketVersioning),
+		{get, onBucket, "", false}:           newOperation("ListObjects", read, (*request).listObjects),
+		{get, onBucket, "versions", false}:   newOperation("ListObjectVersions", read, (*request).listObjectVersions),
+		{get, onBucket, "uploads", false}:    newOperation("ListMultipartUploads", either, (*request).listUploads),
+		{post, onBucket, "delete", false}:    newOperation("DeleteObjects", write, (*request).deleteObjects),
+
+		{get, onObject, "", false}:           newOperation("GetObject", read, (*request).getObject),
+		{head, onObject, "", false}:          newOperation("HeadObject", read, (*request).headObject),
+		{get, onObject, "attributes", false}: newOperation("GetObjectAttributes", read, (*request).getObjectAttributes),
+		{get, onObject, "tagging", false}:    newOperation("GetObjectTagging", read, (*request).getObjectTagging),
+		{put, onObject, "", false}:           newOperation("PutObject", write, (*request).putObject),
+		{put, onObject, "", true}:            newOperation("CopyObject", write, (*request).copyObject),
+		{del, onObject, "", false}:           newOperation("DeleteObject", write, (*request).deleteObject),
+
+		{post, onObject, "uploads", false}:  newOperation("CreateMultipartUpload", write, (*request).createUpload),
+		{put, onObject, "uploadId", false}:  newOperation("UploadPart", write, (*request).uploadPart),
+		{put, onObject, "uploadId", true}:   newOperation("UploadPartCopy", write, (*request).uploadPartCopy),
+		{get, onObject, "uploadId", false}:  newOperation("ListParts", either, (*request).listParts),
+		{post, onObject, "uploadId", false}: newOperation("CompleteMultipartUpload", write, (*request).completeUpload),
+		{del, onObject, "uploadId", false}:  newOperation("AbortMultipartUpload", write, (*request).abortUpload),
+	}
+}()
+
+func (r *request) route() (op *operation, subresource string) {
+	at := route{method: r.http.Method, subresource: r.subresource()}
+	if r.key != "" {
+		at.level = onObject
+		at.copies = at.method == http.MethodPut && r.hasCopySource()
+	} else if r.bucket != "" {
+		at.level = onBucket
+	}
+	if op := operations[at]; op != nil {
+		return op, at.subresource
+	}
+	return unsupported, at.subresource
+}
+
+func (r *request) hasCopySource() bool {
+	for name := range r.query { // where a presigner may have put it
+		if strings.EqualFold(name, copySourceHeader) {
+			return true
+		}
+	}
+	return r.http.Header[copySourceHeader] != nil
+}
+
+// subresource returns the parameter that selects the operation, such as "uploads"
+// or "acl". Apart from uploadId these have no value, so even one that S3 has yet
+// to invent is recognised: DELETE /bucket?novelty does not delete the bucket.
+func (r *request) subresource() (found string) {
+	for name, values := range r.query {
+		if name == "uploadId" || values[0] == "" && !isArgument(name) || values[0] != "" && guarded[name] {
+			if found != "" {
+				found += "&" // no operation has two
+			}
+			found += name
+		}
+	}
+	return found
+}
+
+// guarded lists subresources that count even if a careless client gives them a value.
+var guarded = map[string]bool{
+	"uploads": true, "delete": true, "location": true, "versions": true,
+	"acl": true, "tagging": true, "policy": true, "versioning": true, "lifecycle": true, "cors": true,
+}
+
+// isArgument reports whether a parameter is one that clients may leave empty.
+func isArgument(name string) bool {
+	switch name {
+	case "prefix", "delimiter", "start-after", "continuation-token", "encoding-type", "fetch-owner",
+		"bucket-region", "partNumber", "versionId":
+		return true
+	}
+	name = strings.ToLower(name)
+	return strings.HasSuffix(name, "marker") || strings.HasPrefix(name, "max-") ||
+		strings.HasPrefix(name, "response-") || strings.HasPrefix(name, "x-")
+}
+
+// unsupportedHeaders lists the prefixes of headers that ask for what Shoal does
+// not do, each with the values that ask for nothing.
+var unsupportedHeaders = []struct {
+	prefix   string
+	harmless []string
+}{
+	{"X-Amz-Acl", []string{"private", "bucket-owner-full-control"}},
+	{"X-Amz-Bucket-Object-Lock-Enabled", []string{"false"}},
+	{"X-Amz-Copy-Source-Server-Side-Encryption", nil},
+	{"X-Amz-Expected-Bucket-Owner", nil},
+	{"X-Amz-Grant-", nil},
+	{"X-Amz-Object-Lock-", nil},
+	{"X-Amz-Object-Ownership", []string{"BucketOwnerEnforced"}},
+	{"X-Amz-Security-Token", nil},
+	{"X-Amz-Server-Side-Encryption", nil},
+	{"X-Amz-Source-Expected-Bucket-Owner", nil},
+	{"X-Amz-Storage-Class", []string{storageClass}},
+	{"X-Amz-Tagging", []string{"COPY", "REPLACE"}}, // the values of x-amz-tagging-directive
+	{"X-Amz-Website-Redirect-Location", nil},
+	{"X-Amz-Write-Offset-Bytes", nil},
+}
+
+// refuseUnsupported keeps a request from succeeding without what it asked for.
+func (r *request) refuseUnsupported() error {
+	for name, values := range r.http.Header {
+		if !strings.HasPrefix(name, "X-Amz-") || values[0] == "" {
+			continue
+		}
+		for _, u := range unsupportedHeaders {
+			if strings.HasPrefix(name, u.prefix) && !containsFold(u.harmless, values[0]) {
+				return errNotImplemented.saying("The header %s asks for a feature that is not implemented.", strings.ToLower(name))
+			}
+		}
+	}
+	return checkVersion(r.query.Get("versionId"))
+}
+
+func containsFold(list []string, s string) bool {
+	for _, item := range list {
+		if strings.EqualFold(item, s) {
+			return true
+		}
+	}
+	return false
+}
+
+// nullVersion is the only version that an object has.
+const nullVersion = "null"
+
+func checkVersion(id string) error {
+	if id != "" && id != nullVersion {
+		return errInvalidArgument.saying("Invalid version id: buckets are not versioned.")
+	}
+	return nil
+}

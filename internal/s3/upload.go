@@ -1,0 +1,278 @@
+package s3
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"shoal/internal/fs"
+	"shoal/internal/s3/checksum"
+)
+
+// S3's limits on an upload.
+const (
+	maxParts    = 10000
+	minPartSize = 5 << 20
+)
+
+// uploadID is an upload's start, then its inode, in hex. Ids therefore sort by
+// age, and a listing can resume after an upload that no longer exists.
+func uploadID(u fs.Upload) string { return fmt.Sprintf("%016x%016x", uint64(u.Started), uint64(u.ID)) }
+
+// uploadIno decodes the request's uploadId.
+func (r *request) uploadIno() (fs.Ino, error) {
+	if id := r.query.Get("uploadId"); len(id) == 32 {
+		if ino, err := strconv.ParseUint(id[16:], 16, 64); err == nil {
+			return fs.Ino(ino), nil
+		}
+	}
+	return 0, fs.ErrNoUpload
+}
+
+func (r *request) findUpload() (fs.Upload, error) {
+	ino, err := r.uploadIno()
+	if err != nil {
+		return fs.Upload{}, err
+	}
+	return r.fs.Upload(r.ctx, r.caller, r.bucket, r.key, ino)
+}
+
+func (r *request) partNumber() (int, error) {
+	n, err := strconv.Atoi(r.query.Get("partNumber"))
+	if err != nil || n < 1 || n > maxParts {
+		return 0, errInvalidArgument.saying("partNumber must be an integer from 1 to %d.", maxParts)
+	}
+	return n, nil
+}
+
+// schemeFor returns how an object of several parts is checksummed with an algorithm.
+func (r *request) schemeFor(algorithm checksum.Algorithm) (scheme, error) {
+	s := scheme{algorithm, algorithm != checksum.None && algorithm != checksum.CRC64NVME}
+	switch kind := strings.ToUpper(r.header(checksumTypeHeader)); {
+	case kind == "" || kind == "COMPOSITE" && s.composite:
+	case kind == "FULL_OBJECT" && algorithm.IsCRC():
+		s.composite = false
+	default:
+		return scheme{}, errInvalidRequest.saying("The checksum type %s does not go with the algorithm %q.", kind, algorithm)
+	}
+	return s, nil
+}
+
+func (r *request) createUpload() (err error) {
+	if strings.HasSuffix(r.key, "/") {
+		return errDirectoryWithContent
+	}
+	var p plan
+	if p.meta, err = r.metadata(); err != nil {
+		return err
+	}
+	if p.algorithm, err = r.namedAlgorithm(checksumAlgorithmHeader); err != nil {
+		return err
+	}
+	if p.scheme, err = r.schemeFor(p.algorithm); err != nil {
+		return err
+	}
+	u, err := r.fs.StartUpload(r.ctx, r.caller, r.bucket, r.key, p.encode())
+	if err != nil {
+		return err
+	}
+	if p.algorithm != checksum.None {
+		r.set(checksumAlgorithmHeader, p.algorithm.String())
+		r.setChecksumType(p.scheme)
+	}
+	return r.reply(r.aboutUpload("InitiateMultipartUploadResult", u))
+}
+
+func (r *request) aboutUpload(root string, u fs.Upload) *document {
+	d := newDocument(root)
+	d.text("Bucket", r.bucket)
+	d.text("Key", r.key)
+	d.text("UploadId", uploadID(u))
+	return d
+}
+
+// putPart adds what stage yields to the request's upload.
+func (r *request) putPart(stage func(checksum.Algorithm) (*fs.Draft, tag, error)) (fs.Part, tag, error) {
+	number, err := r.partNumber()
+	if err != nil {
+		return fs.Part{}, tag{}, err
+	}
+	u, err := r.findUpload()
+	if err != nil {
+		return fs.Part{}, tag{}, err
+	}
+	draft, t, err := stage(planOf(u).algorithm)
+	if err != nil {
+		return fs.Part{}, tag{}, err
+	}
+	defer draft.Discard()
+	part, err := r.fs.PutPart(r.ctx, r.caller, r.bucket, r.key, u.ID, number, draft, t.encode())
+	return part, t, err
+}
+
+func (r *request) uploadPart() error {
+	_, t, err := r.putPart(r.stageBody)
+	if err != nil {
+		return err
+	}
+	r.set("ETag", t.etag())
+	r.setChecksum(t)
+	return r.respond(http.StatusOK)
+}
+
+func (r *request) uploadPartCopy() error {
+	bucket, key, err := r.copySource()
+	if err != nil {
+		return err
+	}
+	part, t, err := r.putPart(func(algorithm checksum.Algorithm) (*fs.Draft, tag, error) {
+		_, body, err := r.openSource(bucket, key, r.header(copySourceHeader+"-Range"))
+		if err != nil {
+			return nil, tag{}, err
+		}
+		return r.stageCopy(body, algorithm)
+	})
+	if err != nil {
+		return err
+	}
+	return r.reply(copyResult("CopyPartResult", t, part.Modified))
+}
+
+func (r *request) abortUpload() error {
+	ino, err := r.uploadIno()
+	if err != nil {
+		return err
+	}
+	if err := r.fs.AbortUpload(r.ctx, r.caller, r.bucket, r.key, ino); err != nil {
+		return err
+	}
+	return r.respond(http.StatusNoContent)
+}
+
+func (r *request) listParts() error {
+	u, err := r.findUpload()
+	if err != nil {
+		return err
+	}
+	parts, err := r.fs.Parts(r.ctx, r.caller, r.bucket, r.key, u.ID)
+	if err != nil {
+		return err
+	}
+	d := r.aboutUpload("ListPartsResult", u)
+	d.uploader(u)
+	d.scheme(planOf(u).scheme)
+	if err := d.pageOfParts(parts, r.query.Get("part-number-marker"), r.query.Get("max-parts")); err != nil {
+		return err
+	}
+	return r.reply(d)
+}
+
+func (d *document) uploader(u fs.Upload) {
+	d.user("Initiator", u.UID)
+	d.user("Owner", u.UID)
+	d.text("StorageClass", storageClass)
+}
+
+// pageOfParts writes up to size of the parts that follow marker.
+func (d *document) pageOfParts(parts []fs.Part, marker, size string) error {
+	after, badMarker := count("The part number marker", marker, 0)
+	limit, badSize := count("The number of parts", size, maxPage)
+	if err := cmp.Or(badMarker, badSize); err != nil {
+		return err
+	}
+	limit = min(limit, maxPage)
+	start, _ := searchParts(parts, after+1)
+	page, more := firstOf(parts[start:], limit)
+
+	d.number("PartNumberMarker", int64(after))
+	if len(page) > 0 {
+		d.number("NextPartNumberMarker", int64(page[len(page)-1].Number))
+	}
+	d.number("MaxParts", int64(limit))
+	d.boolean("IsTruncated", more)
+	for _, p := range page {
+		t, _ := decodeTag(p.Tag)
+		d.open("Part")
+		d.number("PartNumber", int64(p.Number))
+		d.time("LastModified", p.Modified)
+		d.etag(t)
+		d.number("Size", p.Size)
+		d.checksum(t)
+		d.close("Part")
+	}
+	return nil
+}
+
+func searchParts(parts []fs.Part, number int) (index int, found bool) {
+	return slices.BinarySearchFunc(parts, number, func(p fs.Part, number int) int { return cmp.Compare(p.Number, number) })
+}
+
+// A listedUpload is an upload or, if it has no id, a common prefix in Key.
+type listedUpload struct {
+	fs.Upload
+	id string
+}
+
+func (r *request) listUploads() error {
+	d, q, err := r.beginListing("ListMultipartUploadsResult", "max-uploads", "MaxUploads")
+	if err != nil {
+		return err
+	}
+	uploads, err := r.fs.Uploads(r.ctx, r.caller, r.bucket)
+	if err != nil {
+		return err
+	}
+	q.After = r.query.Get("key-marker")
+	afterID := r.query.Get("upload-id-marker")
+	page, more := firstOf(selectUploads(uploads, q, afterID), q.Limit)
+
+	d.text("Bucket", r.bucket)
+	d.name("KeyMarker", q.After)
+	d.text("UploadIdMarker", afterID)
+	d.boolean("IsTruncated", more)
+	if more {
+		d.name("NextKeyMarker", page[len(page)-1].Key)
+		d.text("NextUploadIdMarker", page[len(page)-1].id)
+	}
+	for _, u := range page {
+		if u.id != "" {
+			d.open("Upload")
+			d.name("Key", u.Key)
+			d.text("UploadId", u.id)
+			d.uploader(u.Upload)
+			d.time("Initiated", u.Started)
+			d.close("Upload")
+		}
+	}
+	for _, u := range page {
+		if u.id == "" {
+			d.commonPrefix(u.Key)
+		}
+	}
+	return r.reply(d)
+}
+
+// selectUploads applies all of q but its limit. Uploads to the key q.After
+// count if their ids follow afterID.
+func selectUploads(uploads []fs.Upload, q fs.Query, afterID string) []listedUpload {
+	var selected []listedUpload
+	for _, u := range uploads {
+		rest, ok := strings.CutPrefix(u.Key, q.Prefix)
+		if !ok {
+			continue
+		}
+		entry := listedUpload{u, uploadID(u)}
+		if i := strings.Index(rest, q.Delimiter); i >= 0 && q.Delimiter != "" {
+			entry = listedUpload{Upload: fs.Upload{Key: q.Prefix + rest[:i] + q.Delimiter}}
+		}
+		if entry.Key > q.After || entry.Key == q.After && afterID != "" && entry.id > afterID {
+			selected = append(selected, entry)
+		}
+	}
+	order := func(a, b listedUpload) int { return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.id, b.id)) }
+	slices.SortFunc(selected, order)
+	return slices.CompactFunc(selected, func(a, b listedUpload) bool { return order(a, b) == 0 })
+}
