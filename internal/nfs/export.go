@@ -1,0 +1,210 @@
+package nfs
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"path"
+	"slices"
+	"strings"
+
+	"shoal/internal/codec"
+	"shoal/internal/fs"
+	"shoal/internal/keyspace"
+	"shoal/internal/nfs/rpc"
+	"shoal/internal/txn"
+)
+
+// Limits on an export, which is one record.
+const (
+	MaxExportPath = txn.MaxKey - 1
+	MaxNetworks   = 64
+)
+
+// ErrNoExport means that a path is not exported.
+var ErrNoExport = errors.New("no such export")
+
+// An Export lets some clients mount a directory, and any directory below it.
+type Export struct {
+	Path     string         `json:"path"`
+	Networks []netip.Prefix `json:"networks"`
+	ReadOnly bool           `json:"read_only"`
+	// RootSquash makes user and group 0 count as nobody.
+	RootSquash bool `json:"root_squash"`
+	// PrivilegedPort admits only source ports below 1024, which only a client's
+	// administrator can use. Without it, any user there can claim to be any other.
+	PrivilegedPort bool `json:"privileged_port"`
+}
+
+// Loopback lists the networks of the machine itself.
+func Loopback() []netip.Prefix {
+	return []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")}
+}
+
+// AddExport exports the directory that is now at e.Path. If it is already
+// exported, its rules are replaced and its mounts stay good.
+func AddExport(ctx context.Context, db *txn.DB, files *fs.FS, e Export) error {
+	switch {
+	case !path.IsAbs(e.Path) || len(e.Path) > MaxExportPath:
+		return fmt.Errorf("export %q: the path must start with / and have at most %d bytes", e.Path, MaxExportPath)
+	case len(e.Networks) == 0 || len(e.Networks) > MaxNetworks:
+		return fmt.Errorf("export %s: name from 1 to %d networks that may mount it", e.Path, MaxNetworks)
+	case slices.ContainsFunc(e.Networks, func(n netip.Prefix) bool { return !n.IsValid() }):
+		return fmt.Errorf("export %s: invalid network", e.Path)
+	}
+	root, err := walk(ctx, files, fs.Caller{}, fs.Root, path.Clean(e.Path))
+	if err != nil {
+		return fmt.Errorf("export %s: %w", e.Path, err)
+	}
+	return db.Run(ctx, func(tx *txn.Tx) error {
+		tx.Put(exportKey(e.Path), encodeExport(e, root))
+		return nil
+	})
+}
+
+// RemoveExport makes the handles of an export stale, on every front-end within
+// a few seconds. Adding it again revives them.
+func RemoveExport(ctx context.Context, db *txn.DB, dir string) error {
+	if len(dir) > MaxExportPath {
+		return ErrNoExport
+	}
+	return db.Run(ctx, func(tx *txn.Tx) error {
+		if tx.Get(exportKey(dir)) == nil {
+			return fmt.Errorf("%s: %w", dir, ErrNoExport)
+		}
+		tx.Put(exportKey(dir), nil)
+		return nil
+	})
+}
+
+// ListExports returns the exports in order of path. A new cluster has none.
+func ListExports(ctx context.Context, db *txn.DB) ([]Export, error) {
+	exports, err := loadExports(ctx, db)
+	list := make([]Export, len(exports))
+	for i, e := range exports {
+		list[i] = e.Export
+	}
+	return list, err
+}
+
+// An export is tied to a directory, not to its name: nobody who can rename
+// directories can thereby put another one on show.
+type export struct {
+	Export
+	root fs.Ino
+	id   exportID
+}
+
+// An exportID is a hash of an export's path and root.
+type exportID uint64
+
+const exportIDBits = 56
+
+func (e *export) admits(peer netip.AddrPort) bool {
+	const firstUnprivileged = 1024
+	return e.reaches(peer.Addr()) && (!e.PrivilegedPort || peer.Port() < firstUnprivileged)
+}
+
+func (e *export) reaches(addr netip.Addr) bool {
+	return slices.ContainsFunc(e.Networks, func(n netip.Prefix) bool { return n.Contains(addr) })
+}
+
+// identify fills in who a call counts as.
+func (e *export) identify(caller *fs.Caller, c *rpc.Call) {
+	who := &c.Credential
+	caller.UID, caller.GID, caller.Groups, caller.Arrived = who.UID, who.GID, who.Groups, c.Arrived
+	if e.RootSquash {
+		caller.UID, caller.GID = cmp.Or(who.UID, rpc.Nobody), cmp.Or(who.GID, rpc.Nobody)
+		for i, gid := range caller.Groups {
+			caller.Groups[i] = cmp.Or(gid, rpc.Nobody)
+		}
+	}
+}
+
+// walk finds a directory by a clean path. It follows no symbolic link.
+func walk(ctx context.Context, files *fs.FS, caller fs.Caller, dir fs.Ino, below string) (fs.Ino, error) {
+	for name := range strings.FieldsFuncSeq(below, func(c rune) bool { return c == '/' }) {
+		found, _, err := files.Lookup(ctx, caller, dir, name)
+		if err != nil {
+			return 0, err
+		}
+		if found.Kind != fs.Directory {
+			return 0, fs.ErrNotDir
+		}
+		dir = found.Ino
+	}
+	return dir, nil
+}
+
+// An export's record:
+//
+//	key:   keyspace.Exports | path
+//	value: version | flags | root inode | (length | address | prefix bits)...
+const exportVersion = 1
+
+const (
+	flagReadOnly = 1 << iota
+	flagRootSquash
+	flagPrivilegedPort
+)
+
+func exportKey(dir string) []byte { return append([]byte{keyspace.Exports}, path.Clean(dir)...) }
+
+func (e *Export) flags() map[byte]*bool {
+	return map[byte]*bool{flagReadOnly: &e.ReadOnly, flagRootSquash: &e.RootSquash, flagPrivilegedPort: &e.PrivilegedPort}
+}
+
+func encodeExport(e Export, root fs.Ino) []byte {
+	var flags byte
+	for flag, set := range e.flags() {
+		if *set {
+			flags |= flag
+		}
+	}
+	w := codec.Writer{exportVersion, flags}.Uint(uint64(root))
+	for _, n := range e.Networks {
+		w = w.Bytes(n.Masked().Addr().AsSlice()).Byte(byte(n.Bits()))
+	}
+	return w
+}
+
+func decodeExport(key, value []byte) (*export, error) {
+	e := &export{Export: Export{Path: string(key[1:])}}
+	r := codec.NewReader(value)
+	if version := r.Byte(); version != exportVersion {
+		return nil, fmt.Errorf("export %s has format %d, and this build reads %d: %w", e.Path, version, exportVersion, fs.ErrDamaged)
+	}
+	flags := r.Byte()
+	for flag, set := range e.flags() {
+		*set = flags&flag != 0
+	}
+	e.root = fs.Ino(r.Uint())
+	for r.More() {
+		addr, _ := netip.AddrFromSlice(r.Bytes()) // an invalid network contains nobody
+		e.Networks = append(e.Networks, netip.PrefixFrom(addr, int(r.Byte())))
+	}
+	if err := r.Err(); err != nil {
+		return nil, fmt.Errorf("export %s: %w: %w", e.Path, err, fs.ErrDamaged)
+	}
+	sum := sha256.Sum256(codec.Writer{}.Word(uint64(e.root)).String(e.Path))
+	e.id = exportID(binary.BigEndian.Uint64(sum[:]) >> (64 - exportIDBits))
+	return e, nil
+}
+
+func loadExports(ctx context.Context, db *txn.DB) (exports []*export, err error) {
+	prefix := []byte{keyspace.Exports}
+	scanErr := db.Scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
+		var e *export
+		e, err = decodeExport(key, value)
+		exports = append(exports, e)
+		return err == nil
+	})
+	if err = cmp.Or(scanErr, err); err != nil {
+		return nil, fmt.Errorf("read the exports: %w", err)
+	}
+	return exports, nil
+}

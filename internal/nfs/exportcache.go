@@ -1,0 +1,75 @@
+package nfs
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/fs"
+	"shoal/internal/txn"
+)
+
+// One request reloads a table of exports that is older than exportsRefresh.
+// The others go on using it, until it is older than exportsExpiry.
+const (
+	exportsRefresh = time.Second
+	exportsExpiry  = 3 * time.Second
+)
+
+type exportTable struct {
+	asOf   time.Time
+	byPath []*export
+	byID   map[exportID]*export
+}
+
+type exportCache struct {
+	db      *txn.DB
+	table   atomic.Pointer[exportTable]
+	loading sync.Mutex
+}
+
+// find returns a recent version of an export. Only a fresh table can say that
+// there is none: the handle may come from a front-end that knew of it sooner.
+func (c *exportCache) find(ctx context.Context, id exportID) (*export, error) {
+	if t := c.table.Load(); t != nil && t.byID[id] != nil {
+		age := time.Since(t.asOf)
+		if age < exportsRefresh {
+			return t.byID[id], nil
+		}
+		if age < exportsExpiry {
+			if !c.loading.TryLock() {
+				return t.byID[id], nil
+			}
+			c.loading.Unlock()
+		}
+	}
+	t, err := c.fresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if t.byID[id] == nil {
+		return nil, fs.ErrStale
+	}
+	return t.byID[id], nil
+}
+
+// fresh returns a table that was read after the call began. Callers share reads.
+func (c *exportCache) fresh(ctx context.Context) (*exportTable, error) {
+	asked := time.Now()
+	c.loading.Lock()
+	defer c.loading.Unlock()
+	if t := c.table.Load(); t != nil && t.asOf.After(asked) {
+		return t, nil
+	}
+	t := &exportTable{asOf: time.Now(), byID: map[exportID]*export{}}
+	var err error
+	if t.byPath, err = loadExports(ctx, c.db); err != nil {
+		return nil, err
+	}
+	for _, e := range t.byPath {
+		t.byID[e.id] = e
+	}
+	c.table.Store(t)
+	return t, nil
+}

@@ -1,0 +1,162 @@
+package nfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+
+	"shoal/internal/fs"
+	"shoal/internal/nfs/rpc"
+)
+
+// How CREATE treats a name that exists.
+const (
+	createUnchecked = iota
+	createGuarded
+	createExclusive
+)
+
+// maxDepth bounds the climb from a directory to the root of its export.
+const maxDepth = 4096
+
+// decodeName reads a name or a path. One that is too long is for fs to refuse,
+// and is cut only so as not to be copied whole.
+func (r *request) decodeName() string {
+	name := r.Args.Opaque(rpc.MaxPayload)
+	return string(name[:min(len(name), fs.MaxTarget+1)])
+}
+
+func (r *request) lookup(dir fs.Ino) error {
+	name := r.decodeName()
+	if err := r.Args.Err(); err != nil {
+		return err
+	}
+	if name == ".." && dir == r.export.root {
+		name = "."
+	}
+	found, dirAttr, err := r.fs.Lookup(r.ctx, r.caller, dir, name)
+	if errors.Is(err, fs.ErrNotFound) {
+		r.failureAttr = dirAttr // by which the client knows how long to believe it
+	}
+	if err == nil && name == ".." {
+		err = r.checkInExport(found.Ino)
+	}
+	if err != nil {
+		return err
+	}
+	r.putHandle(found.Ino)
+	r.putOptionalAttr(found)
+	r.putOptionalAttr(dirAttr)
+	return nil
+}
+
+// checkInExport keeps ".." from being a way out. Stopping at the export's root
+// is not enough: a client may hold a directory that has been moved elsewhere.
+func (r *request) checkInExport(dir fs.Ino) error {
+	if r.export.root == fs.Root {
+		return nil
+	}
+	for depth := 0; depth < maxDepth && dir != fs.Root; depth++ {
+		if dir == r.export.root {
+			return nil
+		}
+		parent, _, err := r.fs.Lookup(r.ctx, fs.Caller{}, dir, "..")
+		if err != nil {
+			return err
+		}
+		dir = parent.Ino
+	}
+	return fs.ErrAccess
+}
+
+func (r *request) create(dir fs.Ino) error {
+	name, spec := r.decodeName(), fs.Spec{Kind: fs.Regular}
+	if how := r.Args.UpTo(createExclusive); how == createExclusive {
+		spec.Verifier = cmp.Or(r.Args.Uint64(), math.MaxUint64) // to fs, 0 is none
+	} else {
+		spec.Attrs, spec.Reuse = decodeChange(&r.Args), how == createUnchecked
+	}
+	return r.makeInode(dir, name, spec)
+}
+
+func (r *request) mkdir(dir fs.Ino) error {
+	name := r.decodeName()
+	return r.makeInode(dir, name, fs.Spec{Kind: fs.Directory, Attrs: decodeChange(&r.Args)})
+}
+
+func (r *request) symlink(dir fs.Ino) error {
+	name := r.decodeName()
+	return r.makeInode(dir, name, fs.Spec{Kind: fs.Symlink, Attrs: decodeChange(&r.Args), Target: r.decodeName()})
+}
+
+func (r *request) mknod(dir fs.Ino) error {
+	name, spec := r.decodeName(), fs.Spec{Kind: fs.Kind(r.Args.UpTo(uint32(fs.FIFO)))}
+	switch spec.Kind {
+	case fs.BlockDevice, fs.CharDevice:
+		spec.Attrs, spec.Device = decodeChange(&r.Args), r.Args.Uint64()
+	case fs.Socket, fs.FIFO:
+		spec.Attrs = decodeChange(&r.Args)
+	default:
+		return cmp.Or(r.Args.Err(), errBadType)
+	}
+	return r.makeInode(dir, name, spec)
+}
+
+func (r *request) makeInode(dir fs.Ino, name string, spec fs.Spec) error {
+	if err := r.Args.Err(); err != nil {
+		return err
+	}
+	attr, delta, err := r.fs.Create(r.ctx, r.caller, dir, name, spec)
+	r.Reply.Bool(true)
+	r.putHandle(attr.Ino)
+	r.putOptionalAttr(attr)
+	r.putDelta(delta)
+	return err
+}
+
+func (r *request) remove(dir fs.Ino) error { return r.unlink(dir, (*fs.FS).Remove) }
+func (r *request) rmdir(dir fs.Ino) error  { return r.unlink(dir, (*fs.FS).Rmdir) }
+
+func (r *request) unlink(dir fs.Ino, remove func(*fs.FS, context.Context, fs.Caller, fs.Ino, string) (fs.Delta, error)) error {
+	name := r.decodeName()
+	if err := r.Args.Err(); err != nil {
+		return err
+	}
+	delta, err := remove(r.fs, r.ctx, r.caller, dir, name)
+	r.putDelta(delta)
+	return err
+}
+
+func (r *request) rename(fromDir fs.Ino) error {
+	fromName := r.decodeName()
+	toDir, toName, err := r.decodeDestination()
+	if err != nil {
+		return err
+	}
+	from, to, err := r.fs.Rename(r.ctx, r.caller, fromDir, fromName, toDir, toName)
+	r.putDelta(from)
+	r.putDelta(to)
+	return err
+}
+
+func (r *request) link(ino fs.Ino) error {
+	dir, name, err := r.decodeDestination()
+	if err != nil {
+		return err
+	}
+	attr, delta, err := r.fs.Link(r.ctx, r.caller, ino, dir, name)
+	r.putOptionalAttr(attr)
+	r.putDelta(delta)
+	return err
+}
+
+// decodeDestination reads a new name, which must be in the request's own export.
+func (r *request) decodeDestination() (dir fs.Ino, name string, err error) {
+	h, err := r.decodeHandle()
+	if err == nil && h.export != r.export.id {
+		err = errCrossExport
+	}
+	name = r.decodeName()
+	return h.ino, name, cmp.Or(r.Args.Err(), err)
+}

@@ -1,0 +1,119 @@
+package nfs
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/arrival"
+	"shoal/internal/nfs/rpc"
+)
+
+// The portmapper of RFC 1833. Clients that prefer its later versions fall back to this one.
+const (
+	portmapProgram, portmapVersion = 100000, 2
+
+	portmapNull    = 0
+	portmapSet     = 1
+	portmapUnset   = 2
+	portmapGetPort = 3
+	portmapDump    = 4
+
+	protocolTCP, protocolUDP = 6, 17
+	maxDatagram              = 1024
+)
+
+// ServePortmap tells clients that NFS and MOUNT are at nfsPort, so that they can
+// mount without being told. It listens on addr, usually port 111, by TCP and UDP.
+// It returns nil when ctx ends, and an error at once if it cannot listen.
+func ServePortmap(ctx context.Context, addr string, nfsPort int, logger *slog.Logger) error {
+	stream, err := net.Listen("tcp", addr)
+	if err != nil {
+		return fmt.Errorf("portmapper: %w", err)
+	}
+	defer stream.Close()
+	datagrams, err := net.ListenPacket("udp", stream.Addr().String())
+	if err != nil {
+		return fmt.Errorf("portmapper: %w", err)
+	}
+	defer datagrams.Close()
+
+	ownPort := uint32(stream.Addr().(*net.TCPAddr).Port)
+	ports := portmap{
+		{service{portmapProgram, portmapVersion, protocolTCP}, ownPort},
+		{service{portmapProgram, portmapVersion, protocolUDP}, ownPort},
+		{service{nfsProgram, nfsVersion, protocolTCP}, uint32(nfsPort)},
+		{service{mountProgram, mountVersion, protocolTCP}, uint32(nfsPort)},
+	}
+	server := rpc.NewServer(logger, rpc.MinBudget, rpc.Program{Number: portmapProgram, Version: portmapVersion, Serve: ports.serve})
+
+	group, serving := errgroup.WithContext(ctx)
+	context.AfterFunc(serving, func() { stream.Close(); datagrams.Close() })
+	group.Go(func() error { return answerDatagrams(serving, server, datagrams.(*net.UDPConn)) })
+	group.Go(func() error {
+		for listener := arrival.Listen(stream.(*net.TCPListener)); ; {
+			conn, err := listener.Accept()
+			if err != nil {
+				return err
+			}
+			group.Go(func() error { server.ServeConn(serving, conn); return nil })
+		}
+	})
+	if err := group.Wait(); ctx.Err() == nil {
+		return fmt.Errorf("portmapper: %w", err)
+	}
+	return nil
+}
+
+// answerDatagrams never sends more than it got, so that it is of no use for
+// flooding a forged sender.
+func answerDatagrams(ctx context.Context, server *rpc.Server, socket *net.UDPConn) error {
+	buffer := make([]byte, maxDatagram)
+	for {
+		n, peer, err := socket.ReadFromUDPAddrPort(buffer)
+		if err != nil {
+			return err
+		}
+		if reply, err := server.Answer(ctx, peer, buffer[:n]); err == nil && len(reply) <= n {
+			socket.WriteToUDPAddrPort(reply, peer)
+		}
+	}
+}
+
+type service struct{ program, version, protocol uint32 }
+
+type mapping struct {
+	service
+	port uint32
+}
+
+type portmap []mapping
+
+func (p portmap) serve(_ context.Context, c *rpc.Call) error {
+	switch c.Procedure {
+	case portmapNull:
+	case portmapSet, portmapUnset:
+		c.Reply.Bool(false)
+	case portmapGetPort:
+		// Any version gets the port, where the client learns which are served.
+		want := service{c.Args.Uint32(), c.Args.Uint32(), c.Args.Uint32()}
+		var port uint32
+		if i := slices.IndexFunc(p, func(m mapping) bool { return m.program == want.program && m.protocol == want.protocol }); i >= 0 {
+			port = p[i].port
+		}
+		c.Reply.Uint32(port)
+	case portmapDump:
+		for _, m := range p {
+			c.Reply.Bool(true)
+			c.Reply.Uint32(m.program, m.version, m.protocol, m.port)
+		}
+		c.Reply.Bool(false)
+	default:
+		return rpc.ErrNoProcedure
+	}
+	return c.Args.Err()
+}

@@ -1,0 +1,205 @@
+package nfs
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"shoal/internal/fs"
+	"shoal/internal/nfs/rpc"
+	"shoal/internal/nfs/xdr"
+)
+
+// A request that takes longer than slowRequest is logged.
+const slowRequest = time.Second
+
+const (
+	procNull = iota
+	procGetAttr
+	procSetAttr
+	procLookup
+	procAccess
+	procReadlink
+	procRead
+	procWrite
+	procCreate
+	procMkdir
+	procSymlink
+	procMknod
+	procRemove
+	procRmdir
+	procRename
+	procLink
+	procReadDir
+	procReadDirPlus
+	procFSStat
+	procFSInfo
+	procPathConf
+	procCommit
+)
+
+// An effect is what a procedure does to the namespace.
+type effect int
+
+const (
+	reads        effect = iota
+	changesFiles        // harmless if repeated at once
+	changesNames        // needs an id, so that it happens only once
+)
+
+type procedure struct {
+	name string
+	// serve gets the inode of the handle that all arguments start with. It decodes
+	// the rest and, unless it fails, appends the results that follow NFS3_OK.
+	serve  func(r *request, ino fs.Ino) error
+	effect effect
+	// optionals counts the sets of attributes that a failure may carry.
+	optionals int
+}
+
+var procedures = [...]procedure{
+	procNull:        {name: "null"},
+	procGetAttr:     {"getattr", (*request).getAttr, reads, 0},
+	procSetAttr:     {"setattr", (*request).setAttr, changesFiles, 2},
+	procLookup:      {"lookup", (*request).lookup, reads, 1},
+	procAccess:      {"access", (*request).access, reads, 1},
+	procReadlink:    {"readlink", (*request).readlink, reads, 1},
+	procRead:        {"read", (*request).read, reads, 1},
+	procWrite:       {"write", (*request).write, changesFiles, 2},
+	procCreate:      {"create", (*request).create, changesNames, 2},
+	procMkdir:       {"mkdir", (*request).mkdir, changesNames, 2},
+	procSymlink:     {"symlink", (*request).symlink, changesNames, 2},
+	procMknod:       {"mknod", (*request).mknod, changesNames, 2},
+	procRemove:      {"remove", (*request).remove, changesNames, 2},
+	procRmdir:       {"rmdir", (*request).rmdir, changesNames, 2},
+	procRename:      {"rename", (*request).rename, changesNames, 4},
+	procLink:        {"link", (*request).link, changesNames, 3},
+	procReadDir:     {"readdir", (*request).readDir, reads, 1},
+	procReadDirPlus: {"readdirplus", (*request).readDirPlus, reads, 1},
+	procFSStat:      {"fsstat", (*request).fsStat, reads, 1},
+	procFSInfo:      {"fsinfo", (*request).fsInfo, reads, 1},
+	procPathConf:    {"pathconf", (*request).pathConf, reads, 1},
+	procCommit:      {"commit", (*request).commit, reads, 2},
+}
+
+// replyPayload bounds the bulk in a reply.
+func replyPayload(procedure uint32, args xdr.Decoder) int {
+	switch procedure {
+	case procReadlink:
+		return fs.MaxTarget
+	case procRead:
+		args.Opaque(maxHandle)
+		_, count := decodeRange(&args)
+		return count
+	case procReadDir, procReadDirPlus:
+		args.Opaque(maxHandle)
+		_, size := decodeListing(&args, procedure == procReadDirPlus)
+		return size
+	}
+	return 0
+}
+
+// A request is a call to the NFS program.
+type request struct {
+	*Server
+	*rpc.Call
+	ctx    context.Context
+	export *export
+	caller fs.Caller
+	// failureAttr, if set, goes with a failure, as the first of its optionals.
+	failureAttr fs.Attr
+	scratch     sealScratch
+}
+
+func (s *Server) serveNFS(ctx context.Context, c *rpc.Call) error {
+	switch {
+	case c.Procedure == procNull:
+		return nil
+	case c.Procedure >= uint32(len(procedures)):
+		return rpc.ErrNoProcedure
+	}
+	p := &procedures[c.Procedure]
+	r := &request{Server: s, Call: c, ctx: ctx}
+
+	started, unanswered := time.Now(), c.Reply
+	c.Reply.Uint32(uint32(statusOK))
+	err := r.serve(p)
+	r.observe(p, started, err)
+	if err == nil || err == xdr.ErrMalformed {
+		return err
+	}
+
+	status, known := statusOf(err)
+	if !known {
+		if ctx.Err() == nil {
+			s.logger.Warn("NFS request has no sure answer; its client will retry", "op", p.name, "client", c.Peer, "error", err)
+		}
+		return err
+	}
+	if status == statusIO {
+		s.logger.Error("NFS request met damage; run shoal fsck", "op", p.name, "client", c.Peer, "error", err)
+	}
+	failures.WithLabelValues(p.name, status.String()).Inc()
+	c.Reply = unanswered
+	c.Reply.Uint32(uint32(status))
+	for range p.optionals {
+		r.putOptionalAttr(r.failureAttr)
+		r.failureAttr = fs.Attr{}
+	}
+	return nil
+}
+
+// serve is the one way in: no procedure runs without a genuine handle of an
+// export that admits the client.
+func (r *request) serve(p *procedure) error {
+	args := r.Args.Rest()
+	h, err := r.decodeHandle()
+	if err != nil {
+		return err
+	}
+	if r.export, err = r.exports.find(r.ctx, h.export); err != nil {
+		return err
+	}
+	switch {
+	case !r.export.admits(r.Peer):
+		return fs.ErrAccess
+	case r.export.ReadOnly && p.effect != reads:
+		return errReadOnly
+	}
+	if p.effect == changesNames {
+		r.caller.OpID = operationID(r.Call, args)
+	}
+	r.export.identify(&r.caller, r.Call)
+	return p.serve(r, h.ino)
+}
+
+// operationID is the same for a call and its retransmissions, to any front-end.
+// Those come from another port. Clients that share an address differ in their
+// machine name, or at least in their xids, which start at random.
+func operationID(c *rpc.Call, args []byte) uint64 {
+	var (
+		hash xxhash.Digest
+		who  = &c.Credential
+		addr = c.Peer.Addr().As16()
+		head = append(make([]byte, 0, 64), addr[:]...)
+	)
+	for _, v := range [...]uint32{c.XID, c.Procedure, who.UID, who.GID, uint32(len(who.Machine))} {
+		head = binary.BigEndian.AppendUint32(head, v)
+	}
+	hash.Reset()
+	hash.Write(head)
+	hash.Write(who.Machine)
+	hash.Write(args)
+	return max(hash.Sum64(), 1)
+}
+
+func (r *request) observe(p *procedure, started time.Time, err error) {
+	took := time.Since(started)
+	latencies[r.Procedure].Observe(took.Seconds())
+	if waited := started.Sub(r.Arrived); waited+took > slowRequest {
+		r.logger.Warn("slow NFS request", "op", p.name, "client", r.Peer, "xid", r.XID,
+			"in_socket", waited, "in_cluster", took, "error", err)
+	}
+}

@@ -1,0 +1,247 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"shoal/internal/nfs/xdr"
+)
+
+// A message on a stream is a series of fragments, each after a mark:
+//
+//	+------+------------------+----------------+
+//	| last | length (31 bits) | length bytes   |
+//	+------+------------------+----------------+
+const (
+	markSize     = 4
+	lastFragment = 1 << 31
+	maxFragments = 1024
+)
+
+const (
+	// readAhead gathers small calls into one system call. Larger reads bypass it.
+	readAhead = 8 << 10
+	// A batch of replies is closed once it has batchBytes.
+	batchBytes = 1 << 20
+	// A call that is older than abandonedAfter is served only if its client is still there.
+	abandonedAfter = 250 * time.Millisecond
+	// lingerLimit is how long a client has to take its last replies and hang up.
+	lingerLimit = time.Second
+)
+
+var (
+	errTooLarge  = errors.New("RPC record is too large")
+	errAbandoned = errors.New("client hung up on a call that was held up")
+)
+
+// A datedConn is a connection from package arrival. Calls on any other never age.
+type datedConn interface {
+	Arrived() time.Time
+	PeerClosed() bool
+}
+
+type conn struct {
+	server *Server
+	socket net.Conn
+	dated  datedConn // or nil
+	peer   netip.AddrPort
+	in     *bufio.Reader
+
+	ctx         context.Context         // of the calls
+	drop        context.CancelCauseFunc // ends ctx, and so closes the socket
+	reading     context.Context
+	stopReading context.CancelFunc
+
+	window             *semaphore.Weighted // of connBytes
+	seatTaken          atomic.Bool
+	receiving, sending transfer
+
+	mu       sync.Mutex
+	ready    []*slot // replies that wait for the flusher
+	flushing bool
+
+	// The flusher's own.
+	taken          []*slot
+	vector, unsent net.Buffers
+}
+
+func newConn(ctx context.Context, s *Server, socket net.Conn) *conn {
+	c := &conn{server: s, socket: socket, in: bufio.NewReaderSize(socket, readAhead), window: semaphore.NewWeighted(connBytes)}
+	c.dated, _ = socket.(datedConn)
+	if addr, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
+		c.peer = unmapped(addr.AddrPort())
+	}
+	c.ctx, c.drop = context.WithCancelCause(ctx)
+	c.reading, c.stopReading = context.WithCancel(c.ctx)
+	return c
+}
+
+func (c *conn) serve() {
+	context.AfterFunc(c.ctx, func() { c.socket.Close() })
+	context.AfterFunc(c.reading, func() { c.socket.SetReadDeadline(time.Now()) })
+
+	s, err := c.readCall()
+	for ; err == nil; s, err = c.readCall() {
+		c.server.workers.start(s)
+	}
+	drained := c.reading.Err() != nil
+	if !drained && err != io.EOF {
+		c.drop(err)
+	}
+	c.window.Acquire(context.Background(), connBytes) // every call has ended
+
+	switch cause := context.Cause(c.ctx); cause {
+	case nil:
+		if drained {
+			c.linger()
+		}
+	case errStalled, errAbandoned, errTooLarge, errNotACall:
+		dropped.Inc()
+		c.server.logger.Warn("dropped an RPC connection", "client", c.peer, "reason", cause)
+	}
+}
+
+// linger lets the last replies arrive. Closing a socket that has unread calls
+// would reset it, and discard them.
+func (c *conn) linger() {
+	if half, ok := c.socket.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
+		c.socket.SetReadDeadline(time.Now().Add(lingerLimit))
+		io.Copy(io.Discard, c.socket)
+	}
+}
+
+func (c *conn) readMark() (length int, last bool, err error) {
+	b, err := c.in.Peek(markSize)
+	if err != nil {
+		return 0, false, err
+	}
+	mark := binary.BigEndian.Uint32(b)
+	c.in.Discard(markSize)
+	return int(mark &^ lastFragment), mark&lastFragment != 0, nil
+}
+
+func (c *conn) readCall() (*slot, error) {
+	length, last, err := c.readMark()
+	if err != nil {
+		return nil, err
+	}
+	if length > maxRecord {
+		return nil, errTooLarge
+	}
+	// Few clients send fragments. For those, expect the worst.
+	requestRoom, replyRoom := maxRecord, smallReply+MaxPayload
+	if last {
+		head, err := c.in.Peek(min(length, maxHead))
+		if err != nil {
+			return nil, err
+		}
+		requestRoom, replyRoom = length, c.server.replyRoom(head)
+	}
+	s, err := c.admit(requestRoom + replyRoom)
+	if err != nil {
+		return nil, err
+	}
+	n, err := c.readFragments(s.buffer[:requestRoom], length, last)
+	if err != nil {
+		c.release(s)
+		return nil, err
+	}
+	s.Peer, s.Args, s.Reply = c.peer, xdr.NewDecoder(s.buffer[:n:n]), s.buffer[n:n+markSize]
+	if c.dated != nil {
+		s.Arrived = c.dated.Arrived()
+	} else {
+		s.Arrived = time.Now()
+	}
+	return s, nil
+}
+
+// readFragments reads a message whose first mark has been read.
+func (c *conn) readFragments(into []byte, length int, last bool) (n int, err error) {
+	c.receiving.begin(c.server.memory)
+	defer c.receiving.end()
+	for range maxFragments {
+		if length > len(into)-n {
+			break
+		}
+		if _, err := io.ReadFull(c.in, into[n:n+length]); err != nil {
+			return 0, err
+		}
+		if n += length; last {
+			return n, nil
+		}
+		if length, last, err = c.readMark(); err != nil {
+			return 0, err
+		}
+	}
+	return 0, errTooLarge
+}
+
+// run serves a call, on a worker.
+func (c *conn) run(s *slot) {
+	err := c.ctx.Err()
+	if err == nil && c.dated != nil && time.Since(s.Arrived) > abandonedAfter && c.dated.PeerClosed() {
+		err = errAbandoned
+	}
+	if err == nil {
+		err = c.server.answer(c.ctx, &s.Call)
+	}
+	if err != nil {
+		c.drop(err)
+		c.release(s)
+		return
+	}
+	binary.BigEndian.PutUint32(s.Reply, lastFragment|uint32(len(s.Reply)-markSize))
+	c.send(s)
+}
+
+// send queues a reply. A worker that finds no flusher becomes it, so that a
+// lone reply costs no wake-up, and a crowd of them one system call.
+func (c *conn) send(s *slot) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ready = append(c.ready, s)
+	if c.flushing {
+		return
+	}
+	c.flushing = true
+	for len(c.ready) > 0 {
+		c.ready, c.taken = c.taken[:0], c.ready
+		c.mu.Unlock()
+		for rest := c.taken; len(rest) > 0; {
+			rest = rest[c.writeBatch(rest):]
+		}
+		clear(c.taken)
+		c.mu.Lock()
+	}
+	c.flushing = false
+}
+
+// writeBatch writes and releases the first replies, and returns how many.
+func (c *conn) writeBatch(replies []*slot) (n int) {
+	c.vector = c.vector[:0]
+	for size := 0; n < len(replies) && size < batchBytes; n++ {
+		c.vector = append(c.vector, replies[n].Reply)
+		size += len(replies[n].Reply)
+	}
+	c.unsent = c.vector // WriteTo consumes its receiver
+	c.sending.begin(c.server.memory)
+	_, err := c.unsent.WriteTo(c.socket)
+	c.sending.end()
+	if err != nil {
+		c.drop(err)
+	}
+	for _, s := range replies[:n] {
+		c.release(s)
+	}
+	return n
+}

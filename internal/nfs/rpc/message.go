@@ -1,0 +1,188 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"time"
+
+	"shoal/internal/nfs/xdr"
+)
+
+// The numbers of RFC 5531.
+const (
+	rpcVersion = 2
+
+	typeCall, typeReply = 0, 1
+	accepted, denied    = 0, 1
+
+	// How an accepted call went.
+	success              = 0
+	programUnavailable   = 1
+	programMismatch      = 2
+	procedureUnavailable = 3
+	garbageArguments     = 4
+
+	// Why a call was denied.
+	rpcMismatch, authError = 0, 1
+	badCredential          = 1
+
+	maxAuth    = 400
+	maxMachine = 255
+	maxGroups  = 16
+)
+
+// Flavours of authentication.
+const (
+	authNone = 0
+	AuthSys  = 1
+)
+
+// Nobody is the user and the group of a caller that gives no credential.
+const Nobody = 65534
+
+// ErrNoProcedure is a Program's answer to a procedure that it does not have.
+var ErrNoProcedure = errors.New("no such procedure")
+
+var errNotACall = errors.New("not an RPC call")
+
+// A Program is one version of an RPC program.
+type Program struct {
+	Number, Version uint32
+	// Serve decodes c.Args and appends the results to c.Reply. ErrNoProcedure and
+	// xdr.ErrMalformed are reported to the client. Any other error means that no
+	// answer is known to be true: it drops the connection, and the client retries.
+	Serve func(ctx context.Context, c *Call) error
+	// Payload, if not nil, bounds the bulk in a call's results, up to MaxPayload,
+	// judging by the start of its arguments. c.Reply will have room for it.
+	Payload func(procedure uint32, args xdr.Decoder) int
+}
+
+// A Call is a request and its reply. Nothing in it may be kept after Serve.
+type Call struct {
+	Header
+	Credential Credential
+	Peer       netip.AddrPort
+	// Arrived is the earliest time at which the call's last byte can have arrived.
+	Arrived time.Time
+	Args    xdr.Decoder
+	Reply   xdr.Encoder
+}
+
+// A Header says what is called.
+type Header struct {
+	XID, Procedure uint32
+
+	rpcVersion, program, version uint32
+	flavour                      uint32
+	credential                   []byte
+}
+
+// A Credential is who the client says that the caller is.
+type Credential struct {
+	Machine  []byte
+	UID, GID uint32
+	Groups   []uint32
+
+	groups [maxGroups]uint32
+}
+
+// decode leaves d at the arguments.
+func (h *Header) decode(d *xdr.Decoder) error {
+	h.XID = d.Uint32()
+	kind := d.Uint32()
+	h.rpcVersion, h.program, h.version, h.Procedure = d.Uint32(), d.Uint32(), d.Uint32(), d.Uint32()
+	h.flavour, h.credential = d.Uint32(), d.Opaque(maxAuth)
+	_, _ = d.Uint32(), d.Opaque(maxAuth) // the verifier, which neither flavour uses
+	if kind != typeCall || d.Err() != nil {
+		return errNotACall
+	}
+	return nil
+}
+
+func (c *Credential) decode(flavour uint32, body []byte) (ok bool) {
+	*c = Credential{UID: Nobody, GID: Nobody}
+	if flavour != AuthSys {
+		return flavour == authNone
+	}
+	d := xdr.NewDecoder(body)
+	d.Uint32() // a stamp, which some clients change when they retransmit
+	c.Machine, c.UID, c.GID = d.Opaque(maxMachine), d.Uint32(), d.Uint32()
+	c.Groups = c.groups[:d.UpTo(maxGroups)]
+	for i := range c.Groups {
+		c.Groups[i] = d.Uint32()
+	}
+	return d.Err() == nil
+}
+
+func (s *Server) program(number uint32) *Program {
+	for i := range s.programs {
+		if s.programs[i].Number == number {
+			return &s.programs[i]
+		}
+	}
+	return nil
+}
+
+// replyRoom returns the space to set aside for the reply to a message that starts with head.
+func (s *Server) replyRoom(head []byte) int {
+	var h Header
+	args := xdr.NewDecoder(head)
+	if h.decode(&args) == nil {
+		if p := s.program(h.program); p != nil && p.Payload != nil {
+			return smallReply + p.Payload(h.Procedure, args)
+		}
+	}
+	return smallReply
+}
+
+// answer serves the message in c.Args, and appends the reply to c.Reply.
+func (s *Server) answer(ctx context.Context, c *Call) error {
+	if err := c.Header.decode(&c.Args); err != nil {
+		return err
+	}
+	c.Reply.Uint32(c.XID, typeReply)
+	switch {
+	case c.rpcVersion != rpcVersion:
+		c.Reply.Uint32(denied, rpcMismatch, rpcVersion, rpcVersion)
+		return nil
+	case !c.Credential.decode(c.flavour, c.credential):
+		c.Reply.Uint32(denied, authError, badCredential)
+		return nil
+	}
+	c.Reply.Uint32(accepted, authNone, 0)
+
+	p := s.program(c.program)
+	switch {
+	case p == nil:
+		c.Reply.Uint32(programUnavailable)
+		return nil
+	case c.version != p.Version:
+		c.Reply.Uint32(programMismatch, p.Version, p.Version)
+		return nil
+	}
+	unanswered := c.Reply
+	c.Reply.Uint32(success)
+	switch err := p.Serve(ctx, c); err {
+	case ErrNoProcedure:
+		c.Reply = unanswered
+		c.Reply.Uint32(procedureUnavailable)
+	case xdr.ErrMalformed:
+		c.Reply = unanswered
+		c.Reply.Uint32(garbageArguments)
+	default:
+		return err
+	}
+	return nil
+}
+
+// Answer serves one message that came without a connection.
+func (s *Server) Answer(ctx context.Context, peer netip.AddrPort, message []byte) ([]byte, error) {
+	c := Call{Peer: unmapped(peer), Arrived: time.Now(), Args: xdr.NewDecoder(message), Reply: make([]byte, 0, s.replyRoom(message))}
+	err := s.answer(ctx, &c)
+	return c.Reply, err
+}
+
+func unmapped(a netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(a.Addr().Unmap().WithZone(""), a.Port())
+}

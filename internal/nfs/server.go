@@ -1,0 +1,69 @@
+// Package nfs serves the namespace by NFS version 3 and its MOUNT protocol
+// (RFC 1813), on one port.
+//
+// It keeps nothing about clients. Handles, cookies, verifiers and the ids by which
+// retransmissions are known are the same on every front-end, and every WRITE is
+// durable before its reply, so a client may move to another front-end at any moment.
+package nfs
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+
+	"shoal/internal/fs"
+	"shoal/internal/nfs/rpc"
+	"shoal/internal/txn"
+)
+
+const (
+	nfsProgram, nfsVersion     = 100003, 3
+	mountProgram, mountVersion = 100005, 3
+)
+
+// memoryBudget bounds the requests in flight, together with their replies.
+const memoryBudget = 256 << 20
+
+// Options configure a server.
+type Options struct {
+	FS *fs.FS
+	DB *txn.DB // holds the exports
+	// Secret and ClusterID seal file handles, and are the same on every front-end.
+	Secret    [32]byte
+	ClusterID uint64
+	Logger    *slog.Logger
+}
+
+// A Server serves one session's namespace.
+type Server struct {
+	fs        *fs.FS
+	exports   exportCache
+	sealer    sealer
+	clusterID uint64
+	logger    *slog.Logger
+	rpc       *rpc.Server
+}
+
+// NewServer returns a server, which holds no resources while it has no connections.
+func NewServer(o Options) *Server {
+	s := &Server{
+		fs:        o.FS,
+		exports:   exportCache{db: o.DB},
+		sealer:    newSealer(o.Secret, o.ClusterID),
+		clusterID: o.ClusterID,
+		logger:    cmp.Or(o.Logger, slog.Default()),
+	}
+	s.rpc = rpc.NewServer(s.logger, memoryBudget,
+		rpc.Program{Number: nfsProgram, Version: nfsVersion, Serve: s.serveNFS, Payload: replyPayload},
+		rpc.Program{Number: mountProgram, Version: mountVersion, Serve: s.serveMount},
+	)
+	return s
+}
+
+// ServeConn serves a connection until it fails or ctx ends, and closes it. Unless
+// it came from arrival.Listen, its requests are not known to have been held up.
+func (s *Server) ServeConn(ctx context.Context, conn net.Conn) { s.rpc.ServeConn(ctx, conn) }
+
+// Drain answers the requests in flight, and returns when every connection is closed.
+func (s *Server) Drain() { s.rpc.Drain() }
