@@ -1,0 +1,77 @@
+package nfs
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"shoal/internal/nfs/xdr"
+)
+
+func words(values ...uint32) []byte {
+	var e xdr.Encoder
+	e.Uint32(values...)
+	return e
+}
+
+func TestPortmap(t *testing.T) {
+	const nfsPort = 2049
+	free := must(net.Listen("tcp", "127.0.0.1:0"))
+	addr := free.Addr().String()
+	if ServePortmap(t.Context(), addr, nfsPort, slog.Default()) == nil {
+		t.Fatal("no error for a port that is taken")
+	}
+	free.Close()
+
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- ServePortmap(ctx, addr, nfsPort, slog.Default()) }()
+	stream, err := net.Dial("tcp", addr)
+	for ; err != nil && len(ended) == 0; stream, err = net.Dial("tcp", addr) {
+		time.Sleep(time.Millisecond)
+	}
+	call := func(procedure uint32, args ...uint32) []byte {
+		return append(words(1, 0, 2, portmapProgram, portmapVersion, procedure, 0, 0, 0, 0), words(args...)...)
+	}
+
+	dump := call(portmapDump)
+	must(stream.Write(append(words(1<<31|uint32(len(dump))), dump...)))
+	list := make([]byte, 4+24+4*20+4)
+	must(io.ReadFull(stream, list))
+	if !bytes.Contains(list, words(1, nfsProgram, nfsVersion, protocolTCP, nfsPort)) {
+		t.Errorf("DUMP lacks NFS: %x", list)
+	}
+
+	datagrams := must(net.Dial("udp", addr))
+	defer datagrams.Close()
+	must(datagrams.Write(dump)) // its reply would be larger, so there must be none
+	const lockProgram = 100021
+	for s, port := range map[service]uint32{
+		{nfsProgram, 3, protocolTCP}:   nfsPort,
+		{mountProgram, 3, protocolTCP}: nfsPort,
+		{nfsProgram, 3, protocolUDP}:   0,
+		{lockProgram, 4, protocolTCP}:  0,
+	} {
+		must(datagrams.Write(call(portmapGetPort, s.program, s.version, s.protocol, 0)))
+		reply := make([]byte, maxDatagram)
+		if reply = reply[24:must(datagrams.Read(reply))]; !bytes.Equal(reply, words(port)) {
+			t.Errorf("GETPORT of %v: got %x, want %d", s, reply, port)
+		}
+	}
+
+	stop()
+	if err := <-ended; err != nil {
+		t.Error(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

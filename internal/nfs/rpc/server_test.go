@@ -1,0 +1,373 @@
+package rpc
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"shoal/internal/arrival"
+	"shoal/internal/nfs/xdr"
+)
+
+// The program under test.
+const (
+	testProgram, testVersion = 400000, 3
+
+	procEcho    = 1 // returns its opaque argument
+	procFetch   = 2 // returns as many bytes as it is asked for
+	procWait    = 3 // returns when the gate opens
+	procUnknown = 4 // fails with no sure answer
+)
+
+type fixture struct {
+	*Server
+	ctx    context.Context
+	end    context.CancelFunc
+	gate   chan struct{}
+	served atomic.Int64
+}
+
+func newFixture(t testing.TB, budget int64) *fixture {
+	f := &fixture{gate: make(chan struct{})}
+	f.ctx, f.end = context.WithCancel(t.Context())
+	f.Server = NewServer(slog.New(slog.DiscardHandler), budget, Program{testProgram, testVersion, f.serve, payload})
+	t.Cleanup(func() { f.end(); f.Drain() })
+	return f
+}
+
+func payload(procedure uint32, args xdr.Decoder) int {
+	if procedure == procEcho || procedure == procFetch {
+		return int(args.UpTo(MaxPayload))
+	}
+	return 0
+}
+
+func (f *fixture) serve(ctx context.Context, c *Call) error {
+	f.served.Add(1)
+	switch c.Procedure {
+	case procEcho:
+		c.Reply.Opaque(c.Args.Opaque(MaxPayload))
+	case procFetch:
+		c.Reply.OpaqueInPlace(int(c.Args.UpTo(MaxPayload)))
+	case procWait:
+		select {
+		case <-f.gate:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	case procUnknown:
+		return errors.New("session has ended")
+	default:
+		return ErrNoProcedure
+	}
+	return c.Args.Err()
+}
+
+type client struct {
+	net.Conn
+	in *bufio.Reader
+}
+
+// connect returns a connection without buffers, for use in virtual time.
+func (f *fixture) connect() client {
+	near, far := net.Pipe()
+	go f.ServeConn(f.ctx, far)
+	return client{near, bufio.NewReader(near)}
+}
+
+func words(values ...uint32) []byte {
+	var e xdr.Encoder
+	e.Uint32(values...)
+	return e
+}
+
+func message(xid, procedure uint32, args ...uint32) []byte {
+	return words(append([]uint32{xid, typeCall, rpcVersion, testProgram, testVersion, procedure, authNone, 0, authNone, 0}, args...)...)
+}
+
+func record(message []byte) []byte {
+	return append(words(lastFragment|uint32(len(message))), message...)
+}
+
+func echo(xid uint32, data []byte) []byte {
+	e := xdr.Encoder(message(xid, procEcho))
+	e.Opaque(data)
+	return e
+}
+
+// receive returns the next reply, or nil if the connection has ended.
+func (c client) receive() []byte {
+	var mark uint32
+	if binary.Read(c.in, binary.BigEndian, &mark) != nil {
+		return nil
+	}
+	reply := make([]byte, mark&^lastFragment)
+	if _, err := io.ReadFull(c.in, reply); err != nil {
+		return nil
+	}
+	return reply
+}
+
+const resultsAt = 24
+
+func inBubble(t *testing.T, budget int64, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, budget)
+		test(t, f)
+		f.end()
+		time.Sleep(2 * stallTick)
+	})
+}
+
+func TestRefusals(t *testing.T) {
+	f := newFixture(t, MinBudget)
+	for name, c := range map[string]struct{ call, reply []uint32 }{
+		"RPC version": {[]uint32{9, testProgram, testVersion, 0, 0, 0, 0, 0}, []uint32{denied, rpcMismatch, 2, 2}},
+		"program":     {[]uint32{2, 1, testVersion, 0, 0, 0, 0, 0}, []uint32{accepted, 0, 0, programUnavailable}},
+		"version":     {[]uint32{2, testProgram, 4, 0, 0, 0, 0, 0}, []uint32{accepted, 0, 0, programMismatch, 3, 3}},
+		"procedure":   {[]uint32{2, testProgram, testVersion, 99, 0, 0, 0, 0}, []uint32{accepted, 0, 0, procedureUnavailable}},
+		"arguments":   {[]uint32{2, testProgram, testVersion, procEcho, 0, 0, 0, 0, 8}, []uint32{accepted, 0, 0, garbageArguments}},
+		"flavour":     {[]uint32{2, testProgram, testVersion, 0, 6, 0, 0, 0}, []uint32{denied, authError, badCredential}},
+		"credential":  {[]uint32{2, testProgram, testVersion, 0, AuthSys, 4, 0, 0, 0}, []uint32{denied, authError, badCredential}},
+	} {
+		got, err := f.Answer(f.ctx, netip.AddrPort{}, append(words(7, typeCall), words(c.call...)...))
+		if want := append(words(7, typeReply), words(c.reply...)...); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("wrong %s: got %x, %v; want %x", name, got, err, want)
+		}
+	}
+}
+
+func TestPipelinedCallsOfEverySize(t *testing.T) {
+	inBubble(t, MinBudget, func(t *testing.T, f *fixture) {
+		c := f.connect()
+		var sent [][]byte
+		for size := 0; size <= MaxPayload; size += 1 + size/4 {
+			sent = append(sent, bytes.Repeat([]byte{byte(len(sent))}, size))
+		}
+		sent = append(sent, make([]byte, MaxPayload))
+		go func() {
+			for xid, data := range sent {
+				c.Write(record(echo(uint32(xid), data)))
+			}
+		}()
+		for range sent {
+			reply := c.receive()
+			d := xdr.NewDecoder(reply[resultsAt:])
+			if xid := binary.BigEndian.Uint32(reply); !bytes.Equal(d.Opaque(MaxPayload), sent[xid]) {
+				t.Errorf("call %d got another's data", xid)
+			}
+		}
+	})
+}
+
+func TestFragments(t *testing.T) {
+	inBubble(t, MinBudget, func(t *testing.T, f *fixture) {
+		c := f.connect()
+		for piece := range slices.Chunk(echo(1, []byte("in pieces...")), 5) {
+			c.Write(append(words(uint32(len(piece))), piece...))
+		}
+		c.Write(words(lastFragment))
+		if reply := c.receive(); !bytes.HasSuffix(reply, []byte("in pieces...")) {
+			t.Errorf("got %q", reply)
+		}
+	})
+}
+
+func TestWhatDropsAConnection(t *testing.T) {
+	inBubble(t, MinBudget, func(t *testing.T, f *fixture) {
+		for name, stream := range map[string][]byte{
+			"a huge record":      words(lastFragment | (maxRecord + 1)),
+			"huge fragments":     bytes.Repeat(append(words(MaxPayload), make([]byte, MaxPayload)...), 2),
+			"endless fragments":  make([]byte, markSize*(maxFragments+1)),
+			"a reply":            record(words(1, typeReply, 0, 0, 0, 0, 0, 0, 0, 0)),
+			"an unknown outcome": record(message(1, procUnknown)),
+		} {
+			c := f.connect()
+			c.Write(stream)
+			if reply := c.receive(); reply != nil {
+				t.Errorf("%s was answered: %x", name, reply)
+			}
+		}
+	})
+}
+
+func TestEndOfSessionAnswersNothing(t *testing.T) {
+	inBubble(t, MinBudget, func(t *testing.T, f *fixture) {
+		c := f.connect()
+		c.Write(record(message(1, procWait)))
+		synctest.Wait()
+		f.end()
+		if reply := c.receive(); reply != nil {
+			t.Errorf("got %x", reply)
+		}
+	})
+}
+
+func TestCallsInFlightAreBounded(t *testing.T) {
+	for budget, want := range map[int64]int64{1 << 30: connCalls, MinBudget: 1 + MinBudget/cost(0)} {
+		inBubble(t, budget, func(t *testing.T, f *fixture) {
+			const calls = 1000
+			c := f.connect()
+			go c.Write(bytes.Repeat(record(message(1, procWait)), calls))
+			time.Sleep(time.Minute)
+			if got := f.served.Load(); got != want {
+				t.Errorf("%d calls are in flight, want %d", got, want)
+			}
+			close(f.gate)
+			for range calls {
+				if c.receive() == nil {
+					t.Fatal("a client that only waited was dropped")
+				}
+			}
+		})
+	}
+}
+
+func TestStalledClientsDoNotStarveOthers(t *testing.T) {
+	for name, stall := range map[string][]byte{
+		"not reading":     record(message(1, procFetch, MaxPayload)),
+		"half of a write": record(echo(1, make([]byte, MaxPayload)))[:MaxPayload/2],
+	} {
+		inBubble(t, MinBudget, func(t *testing.T, f *fixture) {
+			for range 10 {
+				go f.connect().Write(stall)
+			}
+			synctest.Wait()
+			c, start := f.connect(), time.Now()
+			c.Write(record(echo(1, nil)))
+			if c.receive() == nil || time.Since(start) > 0 {
+				t.Errorf("%s: a small call had to wait", name)
+			}
+			c.Write(record(message(2, procFetch, MaxPayload)))
+			if len(c.receive()) < MaxPayload {
+				t.Errorf("%s: a large call failed", name)
+			}
+		})
+	}
+}
+
+func TestSlowClientIsKeptWhileMemoryIsPlentiful(t *testing.T) {
+	inBubble(t, MinBudget, func(t *testing.T, f *fixture) {
+		c := f.connect()
+		c.Write(record(message(1, procFetch, MaxPayload)))
+		time.Sleep(time.Hour)
+		if len(c.receive()) < MaxPayload {
+			t.Error("it was dropped")
+		}
+	})
+}
+
+func TestDrainAnswersWhatItHasRead(t *testing.T) {
+	inBubble(t, MinBudget, func(t *testing.T, f *fixture) {
+		busy, idle := f.connect(), f.connect()
+		busy.Write(record(message(1, procWait)))
+		synctest.Wait()
+		go f.Drain()
+		if idle.receive() != nil || f.connect().receive() != nil {
+			t.Error("an idle connection got a reply")
+		}
+		close(f.gate)
+		if busy.receive() == nil || busy.receive() != nil {
+			t.Error("want one reply, and then the end")
+		}
+	})
+}
+
+func listen(t testing.TB) net.Listener {
+	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { l.Close() })
+	return arrival.Listen(l)
+}
+
+func dial(t testing.TB, l net.Listener) client {
+	conn, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	return client{conn, bufio.NewReaderSize(conn, 64<<10)}
+}
+
+func TestOldCallIsServedOnlyIfItsClientWaits(t *testing.T) {
+	f, l := newFixture(t, MinBudget), listen(t)
+	gone, patient := dial(t, l), dial(t, l)
+	gone.Write(record(echo(1, nil)))
+	gone.Close()
+	patient.Write(record(echo(2, nil)))
+	time.Sleep(2 * abandonedAfter)
+
+	conn, _ := l.Accept()
+	f.ServeConn(f.ctx, conn)
+	if f.served.Load() != 0 {
+		t.Error("a call was served long after its client had hung up")
+	}
+	conn, _ = l.Accept()
+	go f.ServeConn(f.ctx, conn)
+	if patient.receive() == nil {
+		t.Error("a client that waited got no reply")
+	}
+}
+
+// FuzzStream checks that no input crashes the server, or keeps any of its memory.
+func FuzzStream(f *testing.F) {
+	f.Add(record(echo(1, []byte("hello"))))
+	f.Add(slices.Concat(record(message(1, procFetch, 5000)), words(8), message(2, procEcho, 0)[:8], record(message(2, procEcho, 0)[8:])))
+	f.Add(record(words(1, typeCall, rpcVersion, testProgram, testVersion, procFetch, AuthSys, 24, 0, 0, 1, 1, 1, 1, 0, 0, 4)))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		server := newFixture(t, MinBudget)
+		close(server.gate)
+		near, far := net.Pipe()
+		go io.Copy(io.Discard, near)
+		go func() { near.Write(stream); near.Close() }()
+		server.ServeConn(server.ctx, far)
+		if !server.memory.budget.TryAcquire(MinBudget) {
+			t.Error("memory has leaked")
+		}
+	})
+}
+
+// BenchmarkCalls measures the transport alone. Its clients share the process.
+func BenchmarkCalls(b *testing.B) {
+	for _, load := range []struct{ conns, depth, size int }{{2000, 1, 0}, {16, 64, 0}, {16, 8, MaxPayload}} {
+		b.Run(fmt.Sprintf("conns=%d/depth=%d/size=%d", load.conns, load.depth, load.size), func(b *testing.B) {
+			f, l := newFixture(b, 256<<20), listen(b)
+			calls := bytes.Repeat(record(message(1, procFetch, uint32(load.size))), load.depth)
+			clients := make([]client, load.conns)
+			for i := range clients {
+				clients[i] = dial(b, l)
+				conn, _ := l.Accept()
+				go f.ServeConn(f.ctx, conn)
+			}
+			b.SetBytes(int64(load.size))
+			b.ReportAllocs()
+			b.ResetTimer()
+			var running sync.WaitGroup
+			var started atomic.Int64
+			for _, c := range clients {
+				running.Go(func() {
+					for started.Add(int64(load.depth)) <= int64(b.N) {
+						c.Write(calls)
+						c.in.Discard(load.depth * (markSize + resultsAt + 4 + load.size))
+					}
+				})
+			}
+			running.Wait()
+		})
+	}
+}
