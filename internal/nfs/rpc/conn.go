@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,8 @@ const (
 	readAhead = 8 << 10
 	// A batch of replies is closed once it has batchBytes.
 	batchBytes = 1 << 20
+	// With this many more calls running, the flusher first lets those that can finish do so.
+	worthWaitingFor = 4
 	// A call that is older than abandonedAfter is served only if its client is still there.
 	abandonedAfter = 250 * time.Millisecond
 	// lingerLimit is how long a client has to take its last replies and hang up.
@@ -63,6 +66,7 @@ type conn struct {
 	stopReading context.CancelFunc
 
 	window             *semaphore.Weighted // of connBytes
+	running            atomic.Int32        // calls that have yet to queue a reply
 	seatTaken          atomic.Bool
 	receiving, sending transfer
 
@@ -92,6 +96,7 @@ func (c *conn) serve() {
 
 	s, err := c.readCall()
 	for ; err == nil; s, err = c.readCall() {
+		c.running.Add(1)
 		c.server.workers.start(s)
 	}
 	drained := c.reading.Err() != nil
@@ -207,6 +212,7 @@ func (c *conn) run(s *slot) {
 // send queues a reply. A worker that finds no flusher becomes it, so that a
 // lone reply costs no wake-up, and a crowd of them one system call.
 func (c *conn) send(s *slot) {
+	others := c.running.Add(-1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.ready = append(c.ready, s)
@@ -214,6 +220,11 @@ func (c *conn) send(s *slot) {
 		return
 	}
 	c.flushing = true
+	if others >= worthWaitingFor {
+		c.mu.Unlock()
+		runtime.Gosched()
+		c.mu.Lock()
+	}
 	for len(c.ready) > 0 {
 		c.ready, c.taken = c.taken[:0], c.ready
 		c.mu.Unlock()
