@@ -25,15 +25,26 @@ func main() {
 }
 
 func newRootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:           "shoal",
 		Short:         "Shared-everything storage for training clusters, over NFS and S3",
 		SilenceUsage:  true,
 		SilenceErrors: true,
+		Args:          cobra.ArbitraryArgs,
+		RunE:          helpOrUnknown,
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
 	})
-	root.AddCommand()
+	root.AddCommand(
+		newUpCommand(),
+		newEnclosureCommand(),
+		newServerCommand(),
+		newFormatCommand(),
+		newFrontendCommand(),
+		newKeyCommand(),
+		newExportCommand(),
+	)
 	return root
 }

@@ -24,9 +24,10 @@ type Cluster struct {
 	SecretKey  string      `json:"secret_key"`
 	Region     string      `json:"region"`
 	Export     string      `json:"export"`
-	// Seeds and KeyFile let a tool reach the enclosures without a front-end.
-	Seeds   []string `json:"seeds,omitempty"`
-	KeyFile string   `json:"key_file,omitempty"`
+	// These let a tool reach the enclosures without a front-end.
+	Seeds     []string `json:"seeds,omitempty"`
+	KeyFile   string   `json:"key_file,omitempty"`
+	FabricTLS bool     `json:"fabric_tls,omitempty"`
 }
 
 // A Process is how a node was started. Running Argv again brings it back.

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"shoal/internal/enclosure"
+	"shoal/internal/local"
+)
+
+func newEnclosureCommand() *cobra.Command {
+	var node nodeFlags
+	var socket string
+	o := enclosure.Options{DriveSize: local.DefaultShape.DriveSize}
+	cmd := &cobra.Command{
+		Use:   "enclosure --drive DIR...",
+		Short: "Own the drives of one enclosure",
+		Long: `Owns some drives, and offers read, write and compare-and-swap on them to the two
+servers on the same machine. Each drive is a directory, best the mount point of
+a device of its own. A drive is known by its position: keep the order.`,
+		Args: wantArgs(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if len(o.Drives) == 0 {
+				return errors.New("no drives; give --drive a directory for each")
+			}
+			if o.Key, err = node.setUp(64 << 20); err != nil {
+				return err
+			}
+			e, err := enclosure.Open(o)
+			if err != nil {
+				return err
+			}
+			removeDeadSocket(socket)
+			l, err := listen("unix", socket, "socket")
+			if err == nil {
+				slog.Info("enclosure serves", "socket", socket, "drives", len(o.Drives))
+				err = e.Serve(cmd.Context(), l)
+			}
+			return errors.Join(err, e.Close())
+		},
+	}
+	f := cmd.Flags()
+	f.StringSliceVar(&o.Drives, "drive", nil, "`directory` that stands for a drive; repeat for each")
+	f.Var((*byteSize)(&o.DriveSize), "drive-size", "size to give a blank drive")
+	f.StringVar(&socket, "socket", defaultSocket, "unix `socket` for the servers; @NAME is abstract")
+	node.register(cmd)
+	return cmd
+}
+
+// removeDeadSocket removes the file that a killed enclosure left behind.
+func removeDeadSocket(path string) {
+	if info, err := os.Lstat(path); err != nil || info.Mode().Type() != os.ModeSocket {
+		return
+	}
+	if conn, err := net.Dial("unix", path); err == nil {
+		conn.Close()
+	} else if errors.Is(err, syscall.ECONNREFUSED) {
+		os.Remove(path)
+	}
+}

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"shoal/internal/fabric/tcp"
+	"shoal/internal/frontend"
+	"shoal/internal/nfs"
+)
+
+type frontendFlags struct {
+	frontend.Options
+	node                         nodeFlags
+	fabricTLS                    bool
+	s3, nfs, admin, portmap      string
+	certFile, keyFile, tokenFile string
+}
+
+func newFrontendCommand() *cobra.Command {
+	o := frontendFlags{Options: frontend.Options{HintBytes: frontend.DefaultHints}}
+	cmd := &cobra.Command{
+		Use:   "frontend --seed ADDRESS...",
+		Short: "Serve NFS and S3",
+		Long: `Joins the cluster and serves NFS, S3 and the dashboard. A front-end keeps
+nothing and needs no disk: start as many as you like, and stop any at any time.
+SIGTERM answers the requests in flight first.`,
+		Args: wantArgs(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd.Context()) },
+	}
+	hostname, _ := os.Hostname()
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringSliceVar(&o.Seeds, "seed", nil, seedUsage)
+	f.BoolVar(&o.fabricTLS, "fabric-tls", false, fabricTLSUsage)
+	f.StringVar(&o.Name, "name", hostname, "what status and logs call this front-end")
+	f.StringVar(&o.nfs, "nfs", ":2049", "`address` for NFS and MOUNT")
+	f.StringVar(&o.portmap, "portmap", "", "`address` for a portmapper, such as :111, so that clients need not name the port")
+	f.StringVar(&o.s3, "s3", ":9000", "`address` for S3")
+	f.StringVar(&o.certFile, "s3-cert", "", "serve S3 over TLS, with the certificate chain in this `file`")
+	f.StringVar(&o.keyFile, "s3-cert-key", "", "`file` that holds the certificate's key")
+	f.StringVar(&o.Region, "s3-region", "us-east-1", "region that signatures must name")
+	f.StringSliceVar(&o.Domains, "s3-domain", nil, "also find buckets in host names under this `domain`")
+	f.StringVar(&o.admin, "admin", "127.0.0.1:9002", "`address` for /healthz, /metrics and the dashboard")
+	f.StringVar(&o.tokenFile, "admin-token-file", "", "`file` that holds the dashboard's password; needed unless --admin is on loopback")
+	f.Var((*byteSize)(&o.HintBytes), "hints", "memory for remembering pages of metadata")
+	o.node.register(cmd)
+	return cmd
+}
+
+func (o *frontendFlags) run(ctx context.Context) error {
+	if len(o.Seeds) == 0 {
+		return errors.New("no way to find the cluster; give --seed the addresses of a few servers")
+	}
+	key, err := o.node.setUp(128 << 20)
+	if err != nil {
+		return err
+	}
+	o.Fabric = tcp.New(tcp.Options{Key: key, TLS: o.fabricTLS})
+	if err := o.readSecrets(); err != nil {
+		return err
+	}
+	if err := o.listen(); err != nil {
+		return err
+	}
+	if o.portmap != "" {
+		go func() {
+			if err := nfs.ServePortmap(ctx, o.portmap, o.NFS.Addr().(*net.TCPAddr).Port, slog.Default()); err != nil {
+				slog.Error("no portmapper: clients must name the port", "err", err)
+			}
+		}()
+	}
+	return frontend.Run(ctx, o.Options)
+}
+
+func (o *frontendFlags) readSecrets() error {
+	if o.certFile != "" || o.keyFile != "" {
+		certificate, err := tls.LoadX509KeyPair(o.certFile, o.keyFile)
+		if err != nil {
+			return fmt.Errorf("%w; give --s3-cert and --s3-cert-key a matching pair of PEM files", err)
+		}
+		o.S3TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	}
+	if o.tokenFile != "" {
+		token, err := os.ReadFile(o.tokenFile)
+		if err != nil {
+			return fmt.Errorf("%w; give --admin-token-file a file that holds a password", err)
+		}
+		if o.AdminToken = strings.TrimSpace(string(token)); o.AdminToken == "" {
+			return fmt.Errorf("%s is empty; put a password in it", o.tokenFile)
+		}
+	}
+	return nil
+}
+
+func (o *frontendFlags) listen() error {
+	for _, port := range []struct {
+		flag, addr string
+		listener   **net.TCPListener
+	}{{"s3", o.s3, &o.S3}, {"nfs", o.nfs, &o.NFS}, {"admin", o.admin, &o.Admin}} {
+		l, err := listen("tcp", port.addr, port.flag)
+		if err != nil {
+			return err
+		}
+		*port.listener = l.(*net.TCPListener)
+	}
+	if o.AdminToken == "" && !o.Admin.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		return fmt.Errorf("--admin %s can be reached from other machines; give --admin-token-file too", o.admin)
+	}
+	return nil
+}

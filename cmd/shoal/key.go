@@ -1,0 +1,139 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"shoal/internal/access"
+	"shoal/internal/frontend"
+)
+
+func newKeyCommand() *cobra.Command {
+	var t target
+	cmd := group("key", "Manage S3 access keys",
+		newKeyCreateCommand(&t), newKeyListCommand(&t), newKeyGrantCommand(&t), newKeyRevokeCommand(&t))
+	t.register(cmd)
+	return cmd
+}
+
+func (t *target) withKeys(cmd *cobra.Command, use func(context.Context, *access.Keys) error) error {
+	return t.withStack(cmd, func(ctx context.Context, s *frontend.Stack) error { return use(ctx, access.Open(s.DB)) })
+}
+
+func newKeyCreateCommand(t *target) *cobra.Command {
+	var k access.Key
+	var grants []string
+	var secretFromStdin, asJSON bool
+	cmd := &cobra.Command{
+		Use:   "create NAME",
+		Short: "Make a key, and print its secret this once",
+		Long: `Makes a key. Its requests act as --uid and --gid, so the permissions of files
+apply to them as they do over NFS, and grants narrow that further.`,
+		Example: "  shoal key create trainer --uid 1000 --gid 1000 --grant corpus=read --grant checkpoints=read-write",
+		Args:    wantArgs(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			k.Name, k.Grants = args[0], map[string]access.Rights{}
+			for _, grant := range grants {
+				bucket, rights, err := parseGrant(grant)
+				if err != nil {
+					return err
+				}
+				k.Grants[bucket] = rights
+			}
+			if secretFromStdin {
+				secret, err := io.ReadAll(os.Stdin)
+				if err != nil {
+					return err
+				}
+				k.Secret = strings.TrimSpace(string(secret))
+			}
+			return t.withKeys(cmd, func(ctx context.Context, keys *access.Keys) error {
+				made, err := keys.Create(ctx, k)
+				if err != nil {
+					return err
+				} else if asJSON {
+					return printJSON(made)
+				}
+				fmt.Printf("AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s\n", made.ID, shellQuote(made.Secret))
+				return nil
+			})
+		},
+	}
+	f := cmd.Flags()
+	f.Uint32Var(&k.UID, "uid", 0, "user that the key acts as (default root)")
+	f.Uint32Var(&k.GID, "gid", 0, "group that the key acts as (default root)")
+	f.StringArrayVar(&grants, "grant", []string{"*=read-write"}, "`BUCKET=RIGHTS`: read, write or read-write; * is every bucket")
+	f.StringVar(&k.ID, "id", "", "use this access key id, not a random one")
+	f.BoolVar(&secretFromStdin, "secret-stdin", false, "read the secret from standard input, to bring in an existing key")
+	f.BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+func parseGrant(grant string) (bucket string, rights access.Rights, err error) {
+	bucket, text, ok := strings.Cut(grant, "=")
+	if !ok {
+		return "", 0, fmt.Errorf("%q is not a grant; write BUCKET=RIGHTS, such as corpus=read", grant)
+	}
+	err = rights.UnmarshalText([]byte(text))
+	return bucket, rights, err
+}
+
+func newKeyListCommand(t *target) *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "list",
+		Short: "List the keys, without their secrets",
+		Args:  wantArgs(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return t.withKeys(cmd, func(ctx context.Context, keys *access.Keys) error {
+				list, err := keys.List(ctx)
+				if err != nil {
+					return err
+				}
+				return printList(list, asJSON, "ID\tNAME\tACTS AS\tCREATED\tGRANTS", func(k access.Key) string {
+					var grants []string
+					for _, bucket := range slices.Sorted(maps.Keys(k.Grants)) {
+						grants = append(grants, bucket+"="+k.Grants[bucket].String())
+					}
+					return fmt.Sprintf("%s\t%s\t%d:%d\t%s\t%s", k.ID, k.Name, k.UID, k.GID, k.Created.Format(time.DateOnly), strings.Join(grants, " "))
+				})
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+func newKeyGrantCommand(t *target) *cobra.Command {
+	return &cobra.Command{
+		Use:   "grant ID BUCKET=RIGHTS",
+		Short: "Set a key's rights in a bucket: none, read, write or read-write",
+		Args:  wantArgs(2, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			bucket, rights, err := parseGrant(args[1])
+			if err != nil {
+				return err
+			}
+			return t.withKeys(cmd, func(ctx context.Context, keys *access.Keys) error { return keys.Grant(ctx, args[0], bucket, rights) })
+		},
+	}
+}
+
+func newKeyRevokeCommand(t *target) *cobra.Command {
+	return &cobra.Command{
+		Use:   "revoke ID",
+		Short: "Delete a key; when this returns, no front-end accepts it",
+		Args:  wantArgs(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return t.withKeys(cmd, func(ctx context.Context, keys *access.Keys) error { return keys.Revoke(ctx, args[0]) })
+		},
+	}
+}

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"shoal/internal/server"
+)
+
+func newServerCommand() *cobra.Command {
+	var node nodeFlags
+	var addr string
+	var o server.Options
+	cmd := &cobra.Command{
+		Use:   "server",
+		Short: "Be one of the two paths to an enclosure",
+		Long: `Carries requests from front-ends to the enclosure on the same machine. A server
+holds nothing, so either of an enclosure's two may be stopped at any time.`,
+		Args: wantArgs(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if o.Key, err = node.setUp(16 << 20); err != nil {
+				return err
+			}
+			l, err := listen("tcp", addr, "listen")
+			if err != nil {
+				return err
+			}
+			slog.Info("server serves", "listen", l.Addr(), "enclosure", o.Enclosure)
+			return server.Serve(cmd.Context(), l, o)
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&addr, "listen", ":9100", "`address` for front-ends")
+	f.StringVar(&o.Enclosure, "socket", defaultSocket, "the enclosure's unix `socket`")
+	f.BoolVar(&o.TLS, "fabric-tls", false, fabricTLSUsage)
+	node.register(cmd)
+	return cmd
+}

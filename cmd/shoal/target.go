@@ -1,0 +1,90 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"shoal/internal/cluster"
+	"shoal/internal/clusterfile"
+	"shoal/internal/fabric"
+	"shoal/internal/fabric/tcp"
+	"shoal/internal/frontend"
+)
+
+const (
+	clusterVariable = "SHOAL_CLUSTER"
+	seedUsage       = "`address` of a server; name a few, of different enclosures"
+	fabricTLSUsage  = "encrypt traffic between front-ends and servers; all must agree"
+
+	toolHints       = 32 << 20
+	toolJoinTimeout = 20 * time.Second
+)
+
+// defaultClusterFile is where tools look for a cluster unless they are told.
+func defaultClusterFile() string {
+	return cmp.Or(os.Getenv(clusterVariable), filepath.Join(defaultDir, clusterfile.Name))
+}
+
+// A target is the cluster that a tool works on. Tools talk to the enclosures
+// directly, so they need no front-end.
+type target struct {
+	file    string
+	seeds   []string
+	keyFile string
+	tls     bool
+}
+
+// register adds the flags to cmd and to its subcommands.
+func (t *target) register(cmd *cobra.Command) {
+	f := cmd.PersistentFlags()
+	f.StringVar(&t.file, "cluster", defaultClusterFile(), "the cluster's `file`; $"+clusterVariable+" sets the default")
+	f.StringSliceVar(&t.seeds, "seed", nil, "instead of --cluster: "+seedUsage)
+	f.StringVar(&t.keyFile, "key-file", "", "`file` that holds the cluster's key (default that of --cluster, or "+defaultKeyFile+")")
+	f.BoolVar(&t.tls, "fabric-tls", false, fabricTLSUsage)
+}
+
+// fabric returns the way to the enclosures, and settles t.seeds.
+func (t *target) fabric() (fabric.Fabric, error) {
+	if len(t.seeds) == 0 {
+		c, err := clusterfile.Load(t.file)
+		if err != nil {
+			return nil, err
+		}
+		if len(c.Seeds) == 0 {
+			return nil, fmt.Errorf("%s names no seeds; give --seed and --key-file", t.file)
+		}
+		t.seeds, t.keyFile, t.tls = c.Seeds, cmp.Or(t.keyFile, c.KeyFile), t.tls || c.FabricTLS
+	}
+	key, err := clusterfile.ReadKey(cmp.Or(t.keyFile, defaultKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	return tcp.New(tcp.Options{Key: key, TLS: t.tls}), nil
+}
+
+// withStack runs use in a session of its own.
+func (t *target) withStack(cmd *cobra.Command, use func(context.Context, *frontend.Stack) error) error {
+	f, err := t.fabric()
+	if err != nil {
+		return err
+	}
+	joining, cancel := context.WithTimeout(cmd.Context(), toolJoinTimeout)
+	defer cancel()
+	stack, err := frontend.Open(joining, f, t.sessionOptions(cmd), toolHints)
+	if err != nil {
+		return fmt.Errorf("%w; 'shoal status' says what is wrong", err)
+	}
+	defer stack.Close()
+	return use(cmd.Context(), stack)
+}
+
+func (t *target) sessionOptions(cmd *cobra.Command) cluster.Options {
+	return cluster.Options{Name: cmd.CommandPath(), Seeds: t.seeds, Logger: slog.New(slog.DiscardHandler)}
+}

@@ -1,0 +1,153 @@
+// Draws what api/status and api/history say, once a second.
+
+const refreshMs = 1000;
+const patienceMs = 5000;
+const shortestSpanSeconds = 60;
+const manyFrontends = 12;
+
+const byId = (id) => document.getElementById(id);
+const colour = (name) => getComputedStyle(document.body).getPropertyValue("--" + name);
+
+// Children that are strings become text, never markup: names come from the cluster.
+function element(tag, { state, ...properties }, ...children) {
+  const e = Object.assign(document.createElement(tag), properties);
+  if (state) e.dataset.state = state;
+  e.append(...children);
+  return e;
+}
+
+function scaled(n, step, units) {
+  let i = 0;
+  for (; n >= 999.5 && i < units.length - 1; i++) n /= step;
+  return +n.toPrecision(3) + units[i];
+}
+const size = (n) => scaled(n, 1024, [" B", " KiB", " MiB", " GiB", " TiB", " PiB"]);
+const speed = (n) => scaled(n, 1000, [" B/s", " kB/s", " MB/s", " GB/s", " TB/s"]);
+const rate = (n) => scaled(Math.round(n), 1000, ["/s", "k/s", "M/s"]);
+const delay = (seconds) => scaled(seconds * 1000, 1000, [" ms", " s"]);
+const percent = (share) => Math.round(share * 100) + "%";
+
+function figure(title, value, detail, share) {
+  const card = element("div", { className: "card" },
+    element("h2", {}, title), element("b", {}, value), element("small", {}, detail));
+  if (share !== undefined) {
+    const fill = element("div", {});
+    fill.style.width = percent(share);
+    card.append(element("div", { className: "bar" }, fill));
+  }
+  return card;
+}
+
+function spaceFigure(title, space) {
+  if (!space) return figure(title, "?", "unknown");
+  const share = space.used / space.capacity;
+  return figure(title, percent(share), `${size(space.used)} of ${size(space.capacity)}`, share);
+}
+
+function figures(s) {
+  const cards = [
+    figure("Can lose", String(s.can_lose ?? "?"), s.can_lose === 1 ? "more drive" : "more drives"),
+    spaceFigure("Data", s.data), spaceFigure("Metadata", s.metadata), spaceFigure("Write buffer", s.buffer),
+  ];
+  if (s.rebuild) {
+    const left = s.rebuild.seconds_left ? `, about ${Math.ceil(s.rebuild.seconds_left)} s` : "";
+    cards.push(figure("Rebuild", percent(s.rebuild.done), `${size(s.rebuild.bytes_left)} left${left}`, s.rebuild.done));
+  }
+  return cards;
+}
+
+const problem = (p) => element("li", { className: "card", state: p.severity },
+  element("code", {}, p.code), p.message, element("small", {}, p.next));
+
+function frontend(f) {
+  const t = f.traffic;
+  const detail = f.state === "serving" ? `${speed(t.read_bytes + t.written_bytes)} · ${rate(t.operations)}` : f.reason || f.state;
+  return element("div", { className: "node", title: `${f.name}: ${detail}` },
+    element("i", { className: "dot", state: f.state }), element("b", {}, f.name), element("small", {}, detail));
+}
+
+const enclosure = (e) => element("div", { className: "node" }, element("b", {}, e.name),
+  ...e.paths.map((p) => element("i", { className: "dot", state: p.state, title: `server ${p.addr}: ${p.state}` })),
+  ...e.drives.map((d) => element("i", { className: "drive", state: d.state, title: `${d.name}: ${d.state}` })));
+
+function showVerdict(verdict, summary) {
+  byId("verdict").textContent = byId("verdict").dataset.state = verdict;
+  byId("summary").textContent = summary;
+  document.title = `Shoal: ${verdict}`;
+}
+
+function showStatus(s) {
+  showVerdict(s.verdict, s.summary);
+  byId("source").textContent = `epoch ${s.epoch} · ${new Date(s.time).toLocaleTimeString()}`;
+  byId("problems").replaceChildren(...s.problems.map(problem));
+  byId("figures").replaceChildren(...figures(s));
+  byId("frontends").replaceChildren(...s.frontends.map(frontend));
+  byId("frontends").classList.toggle("many", s.frontends.length > manyFrontends);
+  byId("enclosures").replaceChildren(...s.enclosures.map(enclosure));
+}
+
+// chart adds a chart to the page, and returns the function that gives it samples.
+// Its heading shows the values under the pointer, or else the latest.
+function chart(title, format, leastTop, lines) {
+  const readouts = lines.map((line) => {
+    const readout = element("span", {});
+    readout.style.color = colour(line.colour);
+    return readout;
+  });
+  const area = element("div", {});
+  byId("charts").append(element("div", { className: "card" }, element("h2", {}, title, element("div", {}, ...readouts)), area));
+
+  const read = (plot) => lines.forEach((line, i) => {
+    const value = plot.data[i + 1]?.at(plot.cursor.idx ?? -1);
+    readouts[i].textContent = value == null ? "" : `${line.label ?? ""} ${format(value)}`;
+  });
+  const axis = { stroke: colour("faint"), grid: { stroke: colour("line"), width: 1 }, ticks: { show: false }, font: "11px Inter, system-ui" };
+  const clock = (t) => new Date(t * 1000).toLocaleTimeString([], { hourCycle: "h23" });
+  const dimensions = () => ({ width: area.clientWidth, height: 170 });
+  const plot = new uPlot({
+    ...dimensions(),
+    legend: { show: false },
+    cursor: { y: false, drag: { x: false }, sync: { key: "time" } },
+    scales: {
+      x: { range: (_, first, last) => [Math.min(first, last - shortestSpanSeconds), last] },
+      y: { range: (_, __, top) => [0, Math.max(top * 1.05, leastTop)] },
+    },
+    axes: [
+      { ...axis, size: 24, space: 90, values: (_, ticks) => ticks.map(clock) },
+      { ...axis, size: 68, values: (_, ticks) => ticks.map(format) },
+    ],
+    series: [{}, ...lines.map((line) => ({ stroke: colour(line.colour), fill: colour(line.colour) + "22", width: 1.5, points: { show: false } }))],
+    hooks: { setCursor: [read], setData: [read] },
+  }, [], area);
+  new ResizeObserver(() => plot.setSize(dimensions())).observe(area);
+  return (samples) => plot.setData([samples.map((s) => s.time), ...lines.map((line) => samples.map((s) => s[line.field] ?? null))]);
+}
+
+const charts = [
+  chart("Throughput", speed, 1e6, [
+    { label: "read", field: "read_bytes", colour: "blue" }, { label: "write", field: "written_bytes", colour: "orange" }]),
+  chart("Operations", rate, 10, [{ field: "operations", colour: "blue" }]),
+  chart("Latency, 99th percentile", delay, 0.01, [{ field: "p99_seconds", colour: "violet" }]),
+  chart("Write buffer", percent, 1, [{ field: "buffer_fill", colour: "orange" }]),
+];
+
+async function get(path) {
+  // A relative address would inherit a credential from the page's, which fetch refuses.
+  const reply = await fetch(new URL(path, location.origin + location.pathname), { signal: AbortSignal.timeout(patienceMs) });
+  if (!reply.ok) throw new Error(await reply.text());
+  return reply.json();
+}
+
+async function refresh() {
+  try {
+    const [status, samples] = await Promise.all([get("api/status"), get("api/history")]);
+    showStatus(status);
+    charts.forEach((show) => show(samples));
+    document.querySelector("main").classList.remove("stale");
+  } catch (error) {
+    showVerdict("unknown", `This front-end does not answer (${error.message.trim()}). Try another, or run shoal status.`);
+    document.querySelector("main").classList.add("stale");
+  }
+  setTimeout(refresh, refreshMs);
+}
+refresh();

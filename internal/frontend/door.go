@@ -1,0 +1,96 @@
+package frontend
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"time"
+
+	"shoal/internal/arrival"
+)
+
+const (
+	// holdLimit is how long clients may be kept waiting for the next session.
+	// After that they are turned away, so that they try another front-end.
+	holdLimit = 2 * time.Second
+	// acceptPause follows a failure to accept, such as running out of files.
+	acceptPause = 100 * time.Millisecond
+)
+
+// A door is a listening socket that outlives sessions. It hands each connection
+// to whichever session is asking for one.
+type door struct {
+	listener net.Listener
+	accepted chan net.Conn
+	logger   *slog.Logger
+}
+
+func newDoor(l *net.TCPListener, logger *slog.Logger) *door {
+	return &door{listener: arrival.Listen(l), accepted: make(chan net.Conn), logger: logger}
+}
+
+// run accepts connections until ctx ends, and then closes the socket.
+func (d *door) run(ctx context.Context) {
+	context.AfterFunc(ctx, func() { d.listener.Close() })
+	patience := holdLimit
+	for {
+		conn, err := d.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			d.logger.Warn("cannot accept a connection", "err", err)
+			time.Sleep(acceptPause)
+			continue
+		}
+		// One connection has done the waiting for all that queue behind it.
+		if d.handOver(ctx, conn, patience) {
+			patience = holdLimit
+		} else {
+			patience = 0
+			turnedAway.Inc()
+			conn.Close()
+		}
+	}
+}
+
+func (d *door) handOver(ctx context.Context, conn net.Conn, patience time.Duration) bool {
+	select {
+	case d.accepted <- conn:
+		return true
+	default:
+	}
+	select {
+	case d.accepted <- conn:
+		return true
+	case <-time.After(patience):
+		return false
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// open returns a listener for the door's connections. Closing it, as the end of
+// ctx does, leaves the socket open.
+func (d *door) open(ctx context.Context) net.Listener {
+	ctx, cancel := context.WithCancel(ctx)
+	return &opening{d, ctx.Done(), cancel}
+}
+
+type opening struct {
+	door   *door
+	closed <-chan struct{}
+	close  func()
+}
+
+func (o *opening) Addr() net.Addr { return o.door.listener.Addr() }
+func (o *opening) Close() error   { o.close(); return nil }
+
+func (o *opening) Accept() (net.Conn, error) {
+	select {
+	case conn := <-o.door.accepted:
+		return conn, nil
+	case <-o.closed:
+		return nil, net.ErrClosed
+	}
+}

@@ -1,0 +1,190 @@
+// Package frontend puts the layers together and serves clients with them.
+//
+// Invariant: no client connection outlives the session that accepted it. The
+// others evict a session to be sure that nothing it has read will take effect,
+// so its requests must not pass to its successor. Only the listening sockets do.
+package frontend
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"shoal/internal/access"
+	"shoal/internal/admin"
+	"shoal/internal/cluster"
+	"shoal/internal/fabric"
+	"shoal/internal/nfs"
+	"shoal/internal/s3"
+)
+
+const (
+	// joinTimeout ends an attempt to join, so that its reason gets reported.
+	joinTimeout = 10 * time.Second
+	// joinInterval is the least time between the starts of two sessions.
+	joinInterval = 500 * time.Millisecond
+	// drainTimeout is how long requests in flight may delay an orderly stop.
+	drainTimeout = 10 * time.Second
+
+	headerTimeout = 30 * time.Second
+	idleTimeout   = 5 * time.Minute
+	maxHeader     = 64 << 10
+)
+
+var (
+	errJoining  = errors.New("joining the cluster")
+	errDraining = errors.New("stopping")
+)
+
+// Options configure a front-end.
+type Options struct {
+	Name      string
+	Seeds     []string // addresses of a few servers
+	Fabric    fabric.Fabric
+	HintBytes int64 // 0 means DefaultHints
+	Logger    *slog.Logger
+
+	// The listeners, which Run closes.
+	S3, NFS, Admin *net.TCPListener
+
+	S3TLS      *tls.Config // nil means plain HTTP
+	Region     string
+	Domains    []string // for buckets named in the host
+	AdminToken string   // see admin.Options
+}
+
+type frontend struct {
+	Options
+	s3Door, nfsDoor *door
+	console         *admin.Console
+}
+
+// Run serves, in one session after another, until ctx ends. It then answers the
+// requests in flight, leaves the cluster and returns nil. It fails only for a
+// reason that waiting will not cure.
+func Run(ctx context.Context, o Options) error {
+	o.Logger, o.HintBytes = cmp.Or(o.Logger, slog.Default()), cmp.Or(o.HintBytes, DefaultHints)
+	f := &frontend{
+		Options: o, s3Door: newDoor(o.S3, o.Logger), nfsDoor: newDoor(o.NFS, o.Logger),
+		console: admin.NewConsole(admin.Options{Fabric: o.Fabric, Seeds: o.Seeds, Token: o.AdminToken}),
+	}
+	f.console.OutOfService(errJoining)
+	adminServer := f.httpServer(f.console)
+	go adminServer.Serve(o.Admin)
+	defer adminServer.Close()
+
+	var doors sync.WaitGroup
+	defer doors.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	doors.Go(func() { f.s3Door.run(ctx) })
+	doors.Go(func() { f.nfsDoor.run(ctx) })
+
+	for ctx.Err() == nil {
+		next := time.After(joinInterval)
+		err := f.session(ctx)
+		f.console.OutOfService(err)
+		if ctx.Err() != nil {
+			break
+		}
+		if incurable(err) {
+			return err
+		}
+		f.Logger.Warn("out of service; joining again", "reason", err)
+		select {
+		case <-next:
+		case <-ctx.Done():
+		}
+	}
+	f.Logger.Info("front-end stopped")
+	return nil
+}
+
+func incurable(err error) bool {
+	return errors.Is(err, fabric.ErrWrongKey) || errors.Is(err, fabric.ErrVersion)
+}
+
+// session joins the cluster and serves until the session or ctx ends. It returns why.
+func (f *frontend) session(ctx context.Context) error {
+	joining, cancel := context.WithTimeout(ctx, joinTimeout)
+	stack, err := Open(joining, f.Fabric, cluster.Options{Name: f.Name, Seeds: f.Seeds, Logger: f.Logger}, f.HintBytes)
+	cancel()
+	if err != nil {
+		return err
+	}
+	sessions.Inc()
+	alive := stack.Session.Context()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer stack.Close()
+
+	s3Server, nfsServer := f.newS3Server(stack), newNFSServer(stack)
+	defer s3Server.Close()
+	tasks.Go(func() { s3Server.Serve(f.secure(f.s3Door.open(alive))) })
+	tasks.Go(func() {
+		for l := f.nfsDoor.open(alive); ; {
+			conn, err := l.Accept()
+			if err != nil {
+				return
+			}
+			go nfsServer.ServeConn(alive, conn)
+		}
+	})
+	f.console.InService(stack.Session, stack.DB, stack.Data, stack.FS)
+	f.Logger.Info("front-end serves", "session", stack.Session.ID(), "s3", f.S3.Addr(), "nfs", f.NFS.Addr(), "admin", f.Admin.Addr())
+
+	select {
+	case <-alive.Done():
+		return context.Cause(alive)
+	case <-ctx.Done():
+	}
+	f.console.OutOfService(errDraining)
+	draining, cancel := context.WithTimeout(alive, drainTimeout)
+	defer cancel()
+	nfsDrained := make(chan struct{})
+	tasks.Go(func() { nfsServer.Drain(); close(nfsDrained) })
+	s3Server.Shutdown(draining)
+	select {
+	case <-nfsDrained:
+	case <-draining.Done():
+	}
+	return errDraining
+}
+
+func newNFSServer(s *Stack) *nfs.Server {
+	m := s.Session.Map()
+	return nfs.NewServer(nfs.Options{FS: s.FS, DB: s.DB, Secret: m.Secret, ClusterID: m.ID, Logger: s.Session.Logger()})
+}
+
+func (f *frontend) newS3Server(s *Stack) *http.Server {
+	server := f.httpServer(s3.NewHandler(s3.Options{
+		FS: s.FS, Keys: access.Open(s.DB), Region: f.Region, Domains: f.Domains, Logger: s.Session.Logger(),
+	}))
+	server.BaseContext = func(net.Listener) context.Context { return s.Session.Context() }
+	server.ConnContext = s3.ConnContext
+	return server
+}
+
+// httpServer speaks HTTP/1 only, since an S3 request is dated by its connection.
+func (f *frontend) httpServer(handler http.Handler) *http.Server {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	return &http.Server{
+		Handler: handler, Protocols: protocols,
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeader,
+		ErrorLog: slog.NewLogLogger(f.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
+func (f *frontend) secure(l net.Listener) net.Listener {
+	if f.S3TLS == nil {
+		return l
+	}
+	return tls.NewListener(l, f.S3TLS)
+}

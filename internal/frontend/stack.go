@@ -1,0 +1,44 @@
+package frontend
+
+import (
+	"context"
+	"fmt"
+
+	"shoal/internal/cluster"
+	"shoal/internal/fabric"
+	"shoal/internal/fs"
+	"shoal/internal/stripe"
+	"shoal/internal/txn"
+)
+
+// DefaultHints is how many bytes of pages a front-end remembers.
+const DefaultHints = 256 << 20
+
+// A Stack is one session and the layers on top of it. All of it ends with the session.
+type Stack struct {
+	Session *cluster.Session
+	DB      *txn.DB
+	Data    *stripe.Store
+	FS      *fs.FS
+}
+
+// Open joins the cluster and opens every layer. ctx bounds only the opening.
+func Open(ctx context.Context, f fabric.Fabric, o cluster.Options, hintBytes int64) (*Stack, error) {
+	session, err := cluster.Join(ctx, f, o)
+	if err != nil {
+		return nil, fmt.Errorf("join the cluster: %w", err)
+	}
+	s := &Stack{Session: session}
+	if s.DB, err = txn.Open(ctx, session, hintBytes); err == nil {
+		s.Data = stripe.Open(session, s.DB)
+		s.FS, err = fs.Open(ctx, session, s.DB, s.Data)
+	}
+	if err != nil {
+		session.Close()
+		return nil, fmt.Errorf("open the namespace: %w", err)
+	}
+	return s, nil
+}
+
+// Close ends the session.
+func (s *Stack) Close() { s.Session.Close() }

@@ -1,0 +1,165 @@
+package local
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+
+	"shoal/internal/clusterfile"
+)
+
+// stopTimeout is how long a node may take to drain before it is killed.
+const stopTimeout = 15 * time.Second
+
+// A Node is one process of the cluster. Its methods may be called concurrently.
+type Node struct {
+	Name string
+	Log  string // the path of its log
+
+	process *clusterfile.Process
+	options *Options
+	// ready returns nil once the node does its job.
+	ready func(context.Context) error
+
+	mu  sync.Mutex
+	run *run // the latest; nil before the first
+}
+
+// A run is one life of a node.
+type run struct {
+	cmd      *exec.Cmd
+	exited   chan struct{}
+	expected bool // the end was asked for; guarded by Node.mu
+}
+
+// Start runs the node's argv, and waits until it does its job.
+func (n *Node) Start(ctx context.Context) error {
+	if err := n.Launch(); err != nil {
+		return err
+	}
+	return n.Await(ctx)
+}
+
+// Launch runs the node's argv, without waiting.
+func (n *Node) Launch() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.run.alive() {
+		return fmt.Errorf("%s is already running", n.Name)
+	}
+	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+
+	cmd := exec.Command(n.process.Argv[0], n.process.Argv[1:]...)
+	cmd.Dir, cmd.Stdout, cmd.Stderr = "/", log, log
+	if n.options.DieWithParent {
+		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	}
+	if err := cmd.Start(); err != nil {
+		return fmt.Errorf("start %s: %w", n.Name, err)
+	}
+	n.run = &run{cmd: cmd, exited: make(chan struct{})}
+	go n.reap(n.run)
+	return nil
+}
+
+func (n *Node) reap(r *run) {
+	r.cmd.Wait()
+	n.mu.Lock()
+	expected := r.expected
+	n.mu.Unlock()
+	if !expected && n.options.OnDeath != nil {
+		n.options.OnDeath(n, r.cmd.ProcessState)
+	}
+	close(r.exited)
+}
+
+// Await waits until a launched node does its job, and fails if it dies first.
+func (n *Node) Await(ctx context.Context) error {
+	r := n.latest()
+	for {
+		err := n.ready(ctx)
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-r.exited:
+			return fmt.Errorf("%s did not start (%v): %s", n.Name, r.cmd.ProcessState, n.lastWords())
+		case <-ctx.Done():
+			return fmt.Errorf("%s is not ready: %v; see %s", n.Name, err, n.Log)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// lastWords returns the error that the node ended with, or where to look for it.
+func (n *Node) lastWords() string {
+	log, _ := os.ReadFile(n.Log)
+	log = bytes.TrimSpace(log)
+	if words, ok := bytes.CutPrefix(log[bytes.LastIndexByte(log, '\n')+1:], []byte("shoal: ")); ok {
+		return string(words)
+	}
+	return "see " + n.Log
+}
+
+// PID identifies the node's latest process.
+func (n *Node) PID() int { return n.latest().cmd.Process.Pid }
+
+// Running reports whether the node has a process, frozen or not.
+func (n *Node) Running() bool { return n.latest().alive() }
+
+// Freeze stops the node wherever it is, with its sockets open.
+func (n *Node) Freeze() { n.latest().signal(syscall.SIGSTOP) }
+
+// Thaw lets a frozen node go on.
+func (n *Node) Thaw() { n.latest().signal(syscall.SIGCONT) }
+
+// Kill ends the node at once, and waits until it is gone.
+func (n *Node) Kill() { n.end(syscall.SIGKILL) }
+
+// Stop lets the node drain, and waits until it is gone.
+func (n *Node) Stop() { n.end(syscall.SIGTERM) }
+
+func (n *Node) end(signal syscall.Signal) {
+	n.mu.Lock()
+	r := n.run
+	if r != nil {
+		r.expected = true
+	}
+	n.mu.Unlock()
+	if r == nil {
+		return
+	}
+	r.signal(signal)
+	r.signal(syscall.SIGCONT)
+	defer time.AfterFunc(stopTimeout, func() { r.signal(syscall.SIGKILL) }).Stop()
+	<-r.exited
+}
+
+func (n *Node) latest() *run {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.run
+}
+
+func (r *run) signal(s syscall.Signal) { r.cmd.Process.Signal(s) } // fails only if it has exited
+
+func (r *run) alive() bool {
+	if r == nil {
+		return false
+	}
+	select {
+	case <-r.exited:
+		return false
+	default:
+		return true
+	}
+}
