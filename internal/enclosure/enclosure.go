@@ -1,11 +1,28 @@
-// Package enclosure owns drives and stands for their controllers.
+// Package enclosure owns drives and stands for their controllers. It offers the
+// fabric's verbs on byte ranges, and knows nothing of what the bytes mean.
+//
+// From the socket down: a connection reads requests and sends answers; a bay
+// keeps a drive running in its slot; a drive decides requests and makes them
+// durable; a store is the drive's files; and a directory is the host's disk.
 package enclosure
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"shoal/internal/fabric"
+	"shoal/internal/fabric/wire"
 )
+
+// closePatience bounds the wait for drives whose I/O hangs.
+const closePatience = 5 * time.Second
 
 // Options configure an enclosure.
 type Options struct {
@@ -16,13 +33,114 @@ type Options struct {
 }
 
 // An Enclosure is a set of open drives.
-type Enclosure struct{}
+type Enclosure struct {
+	credentials *wire.Credentials
+	log         *slog.Logger
+	bays        []*bay
+	stop        context.CancelFunc
+	tending     sync.WaitGroup
+}
 
-// Open opens the drives, formatting those that are blank.
-func Open(opts Options) (*Enclosure, error) { panic("pending") }
+// Open opens the drives, formatting those that are blank. It refuses directories
+// that are in use, hold other files or have another format. A drive that fails
+// for any other reason starts out lost, unless all do.
+func Open(opts Options) (*Enclosure, error) {
+	return open(opts, openHostDirectory, defaultTiming)
+}
+
+func open(opts Options, openDirectory func(string) (directory, error), t timing) (*Enclosure, error) {
+	if n := len(opts.Drives); n == 0 || n > wire.MaxDrives {
+		return nil, fmt.Errorf("an enclosure takes 1 to %d drives, not %d", wire.MaxDrives, n)
+	}
+	if opts.DriveSize < fabric.BulkBlock {
+		return nil, fmt.Errorf("a drive cannot be as small as %d bytes", opts.DriveSize)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	e := &Enclosure{
+		credentials: wire.NewCredentials(opts.Key, false),
+		log:         cmp.Or(opts.Logger, slog.Default()),
+		stop:        stop,
+	}
+	for _, path := range opts.Drives {
+		e.bays = append(e.bays, &bay{
+			openDirectory: func() (directory, error) { return openDirectory(path) },
+			size:          opts.DriveSize, timing: t, log: e.log.With("drive", path),
+		})
+	}
+	err := e.startDrives(opts.Drives)
+	for _, b := range e.bays {
+		e.tending.Go(func() { b.tend(ctx) })
+	}
+	if err != nil {
+		e.Close()
+		return nil, err
+	}
+	return e, nil
+}
+
+// startDrives looks at every directory before it writes to any.
+func (e *Enclosure) startDrives(paths []string) error {
+	failures := make([]error, len(e.bays))
+	claim := func(b *bay) error {
+		if err := b.lock(); err != nil {
+			return err
+		}
+		return checkNames(b.dir)
+	}
+	for _, step := range []func(*bay) error{claim, func(b *bay) error { return b.start(false) }} {
+		var steps sync.WaitGroup
+		for i, b := range e.bays {
+			if failures[i] == nil {
+				steps.Go(func() { failures[i] = step(b) })
+			}
+		}
+		steps.Wait()
+		for i, err := range failures {
+			if errors.As(err, new(refusal)) {
+				return fmt.Errorf("drive %s %w", paths[i], err)
+			}
+		}
+	}
+	if !slices.Contains(failures, nil) {
+		return fmt.Errorf("no drive can be opened: %w", failures[0])
+	}
+	for i, err := range failures {
+		if err != nil {
+			e.bays[i].log.Error("drive is lost, and will be reopened if it can be", "err", err)
+		}
+	}
+	return nil
+}
 
 // Serve answers the connections of ln until ctx ends, and then returns nil.
-func (e *Enclosure) Serve(ctx context.Context, ln net.Listener) error { panic("pending") }
+func (e *Enclosure) Serve(ctx context.Context, ln net.Listener) error {
+	return e.credentials.Serve(ctx, ln, e.log, e.serveConn)
+}
 
-// Close releases the drives.
-func (e *Enclosure) Close() error { panic("pending") }
+func (e *Enclosure) report() fabric.Report {
+	r := fabric.Report{Clock: time.Now(), Drives: make([]fabric.DriveReport, len(e.bays))}
+	for i, b := range e.bays {
+		r.Drives[i].Lost = true
+		if d := b.drive.Load(); d != nil {
+			r.Drives[i] = d.report()
+		}
+	}
+	return r
+}
+
+// Close releases the drives. It has nothing to save, since all that was acked
+// is durable, and is best called once Serve has returned.
+func (e *Enclosure) Close() error {
+	e.stop()
+	stopped := make(chan struct{})
+	go func() {
+		e.tending.Wait()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+		return nil
+	case <-time.After(closePatience):
+		return errHung
+	}
+}

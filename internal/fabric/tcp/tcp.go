@@ -1,7 +1,26 @@
 // Package tcp is the real fabric.
+//
+// A link has a path through each server, and a path has a connection, or lane,
+// for each kind of traffic, dialled when first needed. A path lives and dies as
+// a whole: when a lane breaks or the path falls silent, all its lanes are
+// closed, their Ops go to another path, and a new path through the same server
+// is tried until the enclosure answers on it.
 package tcp
 
-import "shoal/internal/fabric"
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"shoal/internal/fabric"
+	"shoal/internal/fabric/wire"
+)
+
+// maxSends bounds the copies of one Op, lest one that breaks every connection
+// go round for ever.
+const maxSends = 8
 
 // Options configure a fabric.
 type Options struct {
@@ -10,4 +29,157 @@ type Options struct {
 }
 
 // New returns a fabric that reaches enclosures over TCP.
-func New(opts Options) fabric.Fabric { panic("pending") }
+func New(opts Options) fabric.Fabric {
+	return network{wire.NewCredentials(opts.Key, opts.TLS)}
+}
+
+type network struct{ credentials *wire.Credentials }
+
+func (n network) Dial(servers []string) fabric.Link {
+	l := &link{
+		credentials: n.credentials,
+		servers:     servers,
+		paths:       make([]atomic.Pointer[path], len(servers)),
+		favourite:   rand.Uint32(),
+		closed:      make(chan struct{}),
+	}
+	for i := range servers {
+		l.paths[i].Store(l.newPath(i))
+	}
+	return l
+}
+
+// A call is an Op on its way.
+type call struct {
+	op    *fabric.Op
+	done  *sync.WaitGroup
+	sends int
+}
+
+func (c call) finish(err error) {
+	c.op.Err = err
+	c.done.Done()
+}
+
+type link struct {
+	credentials *wire.Credentials
+	servers     []string
+	paths       []atomic.Pointer[path] // by server; nil while down; stored under mu
+	favourite   uint32                 // picks the server for small Ops, which batch best together
+	turn        atomic.Uint32          // picks the server for large ones
+	watching    atomic.Bool            // the watch goroutine is running
+	closed      chan struct{}
+
+	mu      sync.Mutex
+	parked  []call // waiting for any path to come up
+	cause   error  // why a path last went down or failed to come up
+	verdict error  // while not nil, no path is up and Ops fail with it at once
+}
+
+func (l *link) Start(op *fabric.Op, done *sync.WaitGroup) {
+	op.Resent = false
+	c := call{op: op, done: done}
+	if r := wire.RequestFor(op); !r.Valid(math.MaxInt64) {
+		c.finish(fabric.ErrInvalid)
+		return
+	}
+	l.route(c)
+}
+
+// route hands c to a path, or parks it until there is one.
+func (l *link) route(c call) {
+	if !l.offer(c) {
+		l.mu.Lock()
+		switch {
+		case l.verdict != nil:
+			c.finish(l.verdict)
+		case !l.offer(c):
+			l.parked = append(l.parked, c)
+		}
+		l.mu.Unlock()
+	}
+	l.startWatch()
+}
+
+func (l *link) offer(c call) bool {
+	kind, first := kindOf(c.op), l.favourite
+	if kind > smallLane {
+		first = l.turn.Add(1)
+	}
+	for i := range l.paths {
+		p := l.paths[(uint(first)+uint(i))%uint(len(l.paths))].Load()
+		if p != nil && p.lanes[kind].enqueue(c) {
+			return true
+		}
+	}
+	return false
+}
+
+// reroute finds another way for a call whose path went down.
+func (l *link) reroute(c call) {
+	switch {
+	case c.op.Verb == wire.Ping, c.sends >= maxSends:
+		c.finish(fabric.ErrUnreachable)
+	default:
+		if c.sends > 0 {
+			c.op.Resent = true
+			resentOps.Inc()
+		}
+		l.route(c)
+	}
+}
+
+var reportBuffers = sync.Pool{New: func() any { return new([wire.MaxReportSize]byte) }}
+
+func (l *link) Probe() (fabric.Report, error) {
+	l.pingAll() // or an unused server could freeze unnoticed
+	buffer := reportBuffers.Get().(*[wire.MaxReportSize]byte)
+	defer reportBuffers.Put(buffer)
+	op := fabric.Op{Verb: wire.Probe, Urgent: true, Into: buffer[:]}
+	var done sync.WaitGroup
+	done.Add(1)
+	l.route(call{op: &op, done: &done})
+	if done.Wait(); op.Err != nil {
+		return fabric.Report{}, op.Err
+	}
+	report, err := wire.DecodeReport(op.Into)
+	if err != nil {
+		return fabric.Report{}, fmt.Errorf("%w: %w", fabric.ErrUnreachable, err)
+	}
+	for i := range l.paths {
+		report.Paths = append(report.Paths, l.paths[i].Load() != nil)
+	}
+	return report, nil
+}
+
+func (l *link) Close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.isClosed() {
+		close(l.closed)
+		l.condemn(fabric.ErrUnreachable)
+	}
+}
+
+func (l *link) isClosed() bool {
+	select {
+	case <-l.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+// condemn fails every Op with verdict until a path comes up. It needs l.mu.
+func (l *link) condemn(verdict error) {
+	l.verdict = verdict
+	for i := range l.paths {
+		if p := l.paths[i].Load(); p != nil {
+			l.takeDown(p)
+		}
+	}
+	for _, c := range l.parked {
+		c.finish(verdict)
+	}
+	l.parked = nil
+}

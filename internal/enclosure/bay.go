@@ -1,0 +1,115 @@
+package enclosure
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"sync/atomic"
+	"time"
+)
+
+// maxReopenPause bounds the back-off, in quiet periods, of a drive that keeps failing.
+const maxReopenPause = 32
+
+var errClosed = errors.New("enclosure closed")
+
+// A bay is a slot of the enclosure. It keeps a drive running there if it can.
+type bay struct {
+	openDirectory func() (directory, error)
+	size          int64
+	timing        timing
+	log           *slog.Logger
+
+	dir   directory             // locked; nil if that failed
+	drive atomic.Pointer[drive] // nil while there is none
+}
+
+// lock opens the directory afresh, since it may have been replaced.
+func (b *bay) lock() (err error) {
+	b.unlock()
+	b.dir, err = b.openDirectory()
+	return err
+}
+
+func (b *bay) unlock() {
+	if b.dir != nil {
+		b.dir.Close()
+		b.dir = nil
+	}
+}
+
+func (b *bay) start(afterFailure bool) error {
+	s, err := openStore(b.dir, b.size, afterFailure, b.log)
+	if err == nil {
+		b.drive.Store(startDrive(s, newGate(), b.timing))
+	}
+	return err
+}
+
+// tend replaces the drive each time that it is lost, until ctx ends.
+func (b *bay) tend(ctx context.Context) {
+	defer b.unlock()
+	for pause := 1; ; pause = min(2*pause, maxReopenPause) {
+		if d := b.drive.Load(); d != nil {
+			started := time.Now()
+			b.outlive(ctx, d)
+			if time.Since(started) > time.Duration(pause)*b.timing.quiet {
+				pause = 1
+			}
+		}
+		if !sleep(ctx, time.Duration(pause-1)*b.timing.quiet) || !b.awaitQuiet(ctx) {
+			return
+		}
+		err := b.lock()
+		if err == nil {
+			err = b.start(true)
+		}
+		if err != nil {
+			b.log.Error("drive is still lost", "err", err)
+		} else {
+			b.log.Info("drive is back")
+		}
+	}
+}
+
+// outlive returns once d has stopped, with none of its I/O left to land.
+func (b *bay) outlive(ctx context.Context, d *drive) {
+	select {
+	case <-ctx.Done():
+		d.fail(errClosed)
+	case <-d.lost:
+		b.log.Error("drive is lost, and will be reopened if it can be", "err", d.failure)
+	}
+	b.drive.Store(nil)
+	d.workers.Wait()
+	d.close()
+}
+
+// awaitQuiet waits until nobody is changing the files. A drive opened in the
+// middle of a copy would have old bytes written under it without knowing.
+func (b *bay) awaitQuiet(ctx context.Context) bool {
+	list := func() (files map[string]string) {
+		if b.dir != nil {
+			files, _ = b.dir.List()
+		}
+		return files
+	}
+	for before := list(); sleep(ctx, b.timing.quiet); {
+		after := list()
+		if maps.Equal(before, after) {
+			return true
+		}
+		before = after
+	}
+	return false
+}
+
+// sleep reports whether ctx outlasted d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}

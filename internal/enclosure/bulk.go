@@ -1,0 +1,171 @@
+package enclosure
+
+import (
+	"slices"
+	"sync"
+
+	"shoal/internal/fabric"
+)
+
+// Bulk writes go to the disk in rounds: some are decided, written side by side,
+// synced together and acked. They are decided as late as that because until the
+// round ends, whatever would have changed the decision must wait: a write to the
+// bytes that they compared, or a higher epoch.
+type bulkState struct {
+	bulkQueue  []*request
+	writing    []*request // the round under way
+	reading    []*request
+	bulkWanted sync.Cond
+}
+
+// roundSize is the size at which a round takes no more writes.
+const roundSize = 4 << 20
+
+func (d *drive) queueBulkWrite(r *request) error {
+	d.bulkQueue = append(d.bulkQueue, r)
+	d.bulkWanted.Signal()
+	return errHeld
+}
+
+// disturbsBulkWrite reports whether r patches bytes that the round has compared.
+func (d *drive) disturbsBulkWrite(r *request) bool {
+	for _, w := range d.writing {
+		for _, p := range r.Patches {
+			if spanOf(p).overlaps(spanOf(w.Compare)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (d *drive) bulkLoop() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for d.failure == nil {
+		if len(d.bulkQueue) == 0 {
+			d.bulkWanted.Wait()
+			continue
+		}
+		d.gatherRound()
+		if len(d.writing) == 0 || d.unlocked(d.writeRound) != nil {
+			continue
+		}
+		for _, r := range d.writing {
+			d.conclude(r, r.outcome)
+		}
+		d.writing = slices.Delete(d.writing, 0, len(d.writing))
+		d.logRaise()
+		d.retryParked()
+	}
+	return d.failure
+}
+
+func (d *drive) gatherRound() {
+	n, size := 0, 0
+	for ; n < len(d.bulkQueue) && size < roundSize && d.failure == nil; n++ {
+		r := d.bulkQueue[n]
+		if outcome := d.decideBulkWrite(r); outcome != nil {
+			d.conclude(r, outcome)
+			continue
+		}
+		d.writing = append(d.writing, r)
+		size += r.DataLength()
+		for _, reader := range d.reading {
+			reader.spoiled = reader.spoiled || reader.readsUnder(r)
+		}
+	}
+	d.bulkQueue = slices.Delete(d.bulkQueue, 0, n)
+}
+
+// decideBulkWrite returns nil if r may be written now.
+func (d *drive) decideBulkWrite(r *request) error {
+	if err := d.checkGuard(r); err != nil {
+		return err
+	}
+	unsettled, outcome := d.compare(r, len(d.pending))
+	if unsettled {
+		return d.park(r)
+	}
+	return d.fetch(r, outcome)
+}
+
+// writeRound returns only errors that lose the drive.
+func (d *drive) writeRound() error {
+	var writers sync.WaitGroup
+	for _, r := range d.writing {
+		p := r.Patches[0]
+		d.gate.enter(len(p.Data))
+		writers.Go(func() {
+			defer d.gate.leave(len(p.Data))
+			r.outcome = d.bulk.writeDirect(p.Data, p.Offset)
+		})
+	}
+	writers.Wait()
+	for _, r := range d.writing {
+		if isNoSpace(r.outcome) {
+			r.outcome = fabric.ErrNoSpace
+		} else if r.outcome != nil {
+			return r.outcome
+		}
+	}
+	if err := d.bulk.file.Sync(); err != nil {
+		return err
+	}
+	return d.bulk.verify()
+}
+
+func (r *request) readsUnder(write *request) bool {
+	return spanAt(r.Offset, r.Length).overlaps(spanOf(write.Patches[0]))
+}
+
+// readBulk answers r with outcome and the bytes that it asks for. A read that
+// meets a write, whose bytes may not be durable, starts again after it.
+func (d *drive) readBulk(r *request, outcome error) error {
+	if slices.ContainsFunc(d.writing, r.readsUnder) {
+		return d.park(r)
+	}
+	r.spoiled = false
+	d.reading = append(d.reading, r)
+	return d.aside(r, func() error {
+		return d.bulk.read(r.resultBytes(), r.Offset)
+	}, func(r *request) error {
+		i := slices.Index(d.reading, r)
+		if d.reading = slices.Delete(d.reading, i, i+1); r.spoiled {
+			return d.execute(r)
+		}
+		return outcome
+	})
+}
+
+// A gate bounds the bytes of Bulk writes that a drive has at the disk, so that
+// commits and reads never find a deep queue there.
+type gate struct {
+	mu    sync.Mutex
+	room  sync.Cond
+	bytes int
+}
+
+const gateSize = 1 << 20
+
+func newGate() *gate {
+	g := new(gate)
+	g.room.L = &g.mu
+	return g
+}
+
+func (g *gate) enter(n int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for g.bytes > 0 && g.bytes+n > gateSize {
+		g.room.Wait()
+	}
+	g.bytes += n
+}
+
+func (g *gate) leave(n int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.bytes -= n
+	g.room.Signal()
+}

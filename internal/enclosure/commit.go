@@ -1,0 +1,178 @@
+package enclosure
+
+import (
+	"slices"
+	"sync"
+)
+
+// A Fast write takes these steps, with all that are ready at the same time:
+//
+//  1. It is decided, and joins pending. Later writes are decided against it.
+//  2. It is appended to the log, and synced.
+//  3. It is durable: readers see it, and it is acked.
+//  4. It is applied to the Fast file's page cache, and leaves pending.
+//  5. A checkpoint syncs that file, and frees its place in the log.
+//
+// Applying first and syncing afterwards would be simpler, but the kernel may
+// write a page back at any time, and half of an Op could then survive a crash.
+type commitState struct {
+	pending     []entry
+	durable     int    // pending[:durable] have reached step 3
+	loggedEpoch uint64 // the epoch after all of pending
+
+	// Log positions. Records before head have reached step 4; before tail, step 5.
+	tail, head uint64
+
+	commitWanted, checkpointWanted sync.Cond
+	ringFull                       bool // the committer waits for a checkpoint
+}
+
+// An entry is a write; or an answer that waits for the writes before it, with an
+// empty span; or the raising of the epoch, with no request either.
+type entry struct {
+	span    span
+	request *request
+	epoch   uint64 // the drive's, after this entry
+}
+
+func (e *entry) writes() bool { return e.span != span{} }
+
+// enqueue logs r's patches if outcome is nil, and answers r when all that is
+// pending now is durable.
+func (d *drive) enqueue(r *request, outcome error) error {
+	e := entry{request: r, epoch: d.loggedEpoch}
+	if r.outcome = outcome; outcome == nil {
+		e.span = spanOf(r.Patches...)
+	}
+	d.pending = append(d.pending, e)
+	d.commitWanted.Signal()
+	return errHeld
+}
+
+// logRaise sends the wanted epoch to the log, unless Bulk writes of the old one
+// are under way. It is called again when they end.
+func (d *drive) logRaise() {
+	if d.raising > d.loggedEpoch && len(d.writing) == 0 {
+		d.loggedEpoch = d.raising
+		d.pending = append(d.pending, entry{epoch: d.raising})
+		d.commitWanted.Signal()
+	}
+}
+
+func (d *drive) commitLoop() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for d.failure == nil {
+		n, size := d.nextGroup()
+		if d.ringFull = d.head+uint64(size) > d.tail+uint64(d.log.size); d.ringFull {
+			d.checkpointWanted.Signal()
+		}
+		if n == 0 || d.ringFull {
+			d.commitWanted.Wait()
+		} else {
+			d.commit(d.pending[:n], size)
+		}
+	}
+	return d.failure
+}
+
+// nextGroup returns how many pending entries fit in a record, and a bound on
+// that record's size.
+func (d *drive) nextGroup() (n int, size int64) {
+	size = recordHeaderSize
+	for ; n < len(d.pending); n++ {
+		if e := &d.pending[n]; e.writes() {
+			more := int64(e.request.DataLength() + len(e.request.Patches)*maxPatchOverhead)
+			if size+more > maxRecordSize {
+				break
+			}
+			size += more
+		}
+	}
+	return n, padded(size)
+}
+
+// commit takes group, which others only ever append to, through steps 2 to 4.
+func (d *drive) commit(group []entry, size int64) {
+	position, epoch := d.head, group[len(group)-1].epoch
+	var logged int64
+	if epoch > d.epoch.Load() || slices.ContainsFunc(group, func(e entry) bool { return e.writes() }) {
+		if d.unlocked(func() (err error) {
+			logged, err = d.appendRecord(group, size, position, epoch)
+			return err
+		}) != nil {
+			return
+		}
+	}
+
+	d.durable = len(group)
+	d.epoch.Store(epoch)
+	for _, e := range group {
+		if r := e.request; r != nil {
+			r.reply(r.outcome).kick()
+		}
+	}
+	d.retryParked()
+
+	if d.unlocked(func() error { return d.applyGroup(group) }) != nil {
+		return
+	}
+	for _, e := range group {
+		if e.request != nil {
+			d.release(e.request)
+		}
+	}
+	d.pending, d.durable = slices.Delete(d.pending, 0, len(group)), 0
+	if d.head += uint64(logged); d.needsCheckpoint() {
+		d.checkpointWanted.Signal()
+	}
+}
+
+// appendRecord returns how much of the log it used.
+func (d *drive) appendRecord(group []entry, size int64, position, epoch uint64) (int64, error) {
+	buffer := getBuffer(int(size))
+	defer buffer.release()
+	record := buffer.bytes[:recordHeaderSize]
+	for _, e := range group {
+		if e.writes() {
+			record = appendPatches(record, e.request.Patches)
+		}
+	}
+	if err := d.log.commit(record, position, epoch); err != nil {
+		return 0, err
+	}
+	// Syncing a file that has been removed succeeds, but keeps nothing.
+	return padded(int64(len(record))), d.fast.verify()
+}
+
+func (d *drive) applyGroup(group []entry) error {
+	for _, e := range group {
+		if e.writes() {
+			if err := d.fast.apply(e.request.Patches); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d *drive) needsCheckpoint() bool {
+	return d.head > d.tail && (d.ringFull || d.head-d.tail >= uint64(d.log.size/2))
+}
+
+func (d *drive) checkpointLoop() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for d.failure == nil {
+		if !d.needsCheckpoint() {
+			d.checkpointWanted.Wait()
+			continue
+		}
+		head, epoch := d.head, d.epoch.Load()
+		if d.unlocked(func() error { return d.checkpoint(head, epoch) }) == nil {
+			d.tail, d.ringFull = head, false
+			d.commitWanted.Signal()
+		}
+	}
+	return d.failure
+}

@@ -1,0 +1,378 @@
+package enclosure
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/fabric"
+)
+
+// A drive serves requests from a store, for one incarnation.
+//
+// Every decision is made under one lock, which is never held while waiting for
+// the disk. A request that cannot be answered at once is held, in one of these:
+//
+//	pending    decided, and on its way through the log (commit.go)
+//	bulkQueue  waiting for its turn to be decided and written (bulk.go)
+//	writing    decided, and on its way to Bulk
+//	parked     in conflict with one of those; tried again when they move on
+//	a goroutine of its own, that reads or reserves space, and then tries again
+//
+// The drive's first failure is its last: everything held is answered with
+// ErrDriveLost, and only a new drive can use the files again.
+type drive struct {
+	*store
+	identity fabric.DriveReport
+	gate     *gate
+	timing   timing
+	workers  sync.WaitGroup // whoever may be doing I/O outside the lock
+	lost     chan struct{}  // closed by the first failure
+	epoch    atomic.Uint64  // durable; stored under mu
+
+	mu       sync.Mutex
+	failure  error
+	held     []*request
+	parked   []*request
+	backlogs [backlogKinds]backlog
+	raising  uint64 // the highest epoch asked for; above epoch while it rises
+	compared [fabric.MaxCompare]byte
+	commitState
+	bulkState
+}
+
+// timing is a drive's patience. Tests shorten it.
+type timing struct {
+	patrol  time.Duration // between looks at the files
+	quiet   time.Duration // for which files must be left alone before they are reopened
+	stalled time.Duration // without progress, before a full backlog refuses
+	hung    time.Duration // in one I/O, before the drive is lost
+}
+
+var defaultTiming = timing{
+	patrol: 100 * time.Millisecond, quiet: 400 * time.Millisecond,
+	stalled: 3 * time.Second, hung: 20 * time.Second,
+}
+
+// maxColdness bounds the times that a request steps aside to fill the page
+// cache. After that, memory is so short that it reads with the lock held.
+const maxColdness = 4
+
+var (
+	// errHeld is not an outcome: the request will be answered later.
+	errHeld = errors.New("held")
+	errHung = errors.New("the disk has stopped answering")
+)
+
+func startDrive(s *store, g *gate, t timing) *drive {
+	d := &drive{store: s, gate: g, timing: t, lost: make(chan struct{}), raising: s.super.epoch}
+	d.identity = fabric.DriveReport{Size: int64(s.super.size), Media: s.super.media, Incarnation: s.super.incarnation}
+	d.epoch.Store(s.super.epoch)
+	d.loggedEpoch = s.super.epoch
+	for i, limit := range backlogLimits {
+		d.backlogs[i].limit = limit
+	}
+	for _, c := range d.conditions() {
+		c.L = &d.mu
+	}
+	for _, loop := range []func() error{d.commitLoop, d.checkpointLoop, d.bulkLoop, d.patrolLoop} {
+		d.workers.Go(func() { d.fail(loop()) })
+	}
+	return d
+}
+
+func (d *drive) conditions() []*sync.Cond {
+	all := []*sync.Cond{&d.commitWanted, &d.checkpointWanted, &d.bulkWanted}
+	for i := range d.backlogs {
+		all = append(all, &d.backlogs[i].drained)
+	}
+	return all
+}
+
+func (d *drive) report() fabric.DriveReport {
+	select {
+	case <-d.lost:
+		return fabric.DriveReport{Lost: true}
+	default:
+		r := d.identity
+		r.Epoch = d.epoch.Load()
+		return r
+	}
+}
+
+// submit returns r's outcome, or errHeld if the drive has taken r over. In that
+// case it may also return a backlog that is full, which the caller must await.
+func (d *drive) submit(r *request) (full *backlog, outcome error) {
+	if !r.Valid(d.identity.Size) {
+		return nil, fabric.ErrInvalid
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	b := d.backlogOf(r)
+	if d.failure != nil || d.stalled(b) {
+		return nil, fabric.ErrDriveLost
+	}
+	if outcome = d.execute(r); outcome != errHeld {
+		return nil, outcome
+	}
+	if d.hold(r); b.full() {
+		return b, errHeld
+	}
+	return nil, errHeld
+}
+
+// execute takes r as far as it can go without waiting.
+func (d *drive) execute(r *request) error {
+	if r.Space == fabric.Bulk && r.writes() {
+		return d.queueBulkWrite(r)
+	}
+	if err := d.checkGuard(r); err != nil {
+		return err
+	}
+	if r.writes() {
+		return d.writeFast(r)
+	}
+	// A read sees what is durable, and so goes ahead of writes that are not.
+	_, outcome := d.compare(r, d.durable)
+	return d.fetch(r, outcome)
+}
+
+// checkGuard returns nil if r may be decided now.
+func (d *drive) checkGuard(r *request) error {
+	switch epoch := d.epoch.Load(); {
+	case r.Guard == fabric.Guard{}:
+		return nil
+	case r.Guard.Incarnation != d.identity.Incarnation:
+		return fabric.ErrIncarnation
+	case r.Guard.Epoch < epoch:
+		return fabric.ErrStaleEpoch
+	case r.Guard.Epoch > epoch:
+		d.raising = max(d.raising, r.Guard.Epoch)
+		d.logRaise()
+		return d.park(r)
+	case r.writes() && d.raising > epoch:
+		return d.park(r) // too late to land, too early to be told so
+	}
+	return nil
+}
+
+// writeFast decides a Write or CAS against every write decided before it.
+func (d *drive) writeFast(r *request) error {
+	if d.disturbsBulkWrite(r) {
+		return d.park(r)
+	}
+	unsettled, outcome := d.compare(r, len(d.pending))
+	switch {
+	case outcome == nil && !r.reserved && !d.fast.reserved(r.Patches...):
+		return d.reserve(r)
+	case outcome == nil:
+		return d.enqueue(r, nil)
+	case outcome != fabric.ErrMismatch:
+		return outcome
+	}
+	if r.Length > 0 {
+		touched, err := d.view(r, r.resultBytes(), r.Offset, len(d.pending))
+		if err != nil {
+			return err
+		}
+		unsettled = unsettled || touched
+	}
+	if unsettled {
+		return d.enqueue(r, outcome) // told once what it reveals is durable
+	}
+	return outcome
+}
+
+// compare returns nil if r's comparison holds after the first n pending writes.
+// It also reports whether that rests on bytes that are not durable yet.
+func (d *drive) compare(r *request, n int) (unsettled bool, outcome error) {
+	want := r.Compare.Data
+	if r.Verb != fabric.CAS || len(want) == 0 {
+		return false, nil
+	}
+	have := d.compared[:len(want)]
+	unsettled, err := d.view(r, have, r.Compare.Offset, n)
+	if err == nil && !bytes.Equal(have, want) {
+		err = fabric.ErrMismatch
+	}
+	return unsettled, err
+}
+
+// fetch reads the durable bytes, if any, that go with r's outcome.
+func (d *drive) fetch(r *request, outcome error) error {
+	if !r.returnsBytes(outcome) {
+		return outcome
+	}
+	if r.Space == fabric.Bulk {
+		return d.readBulk(r, outcome)
+	}
+	if _, err := d.view(r, r.resultBytes(), r.Offset, d.durable); err != nil {
+		return err
+	}
+	return outcome
+}
+
+// view fills p, on behalf of r, with Fast as it is after the first n pending
+// writes, and reports whether any that is not durable had a part in that.
+//
+// The committer may be applying writes to the file meanwhile. Those are still
+// pending, so whatever it tears is overlaid.
+func (d *drive) view(r *request, p []byte, offset int64, n int) (unsettled bool, err error) {
+	if r.coldness < maxColdness {
+		err = d.fast.readCached(p, offset)
+	} else {
+		err = d.fast.read(p, offset)
+	}
+	if err == errCold {
+		return false, d.warm(r)
+	}
+	if err != nil {
+		d.failLocked(err)
+		return false, fabric.ErrDriveLost
+	}
+	wanted := spanAt(offset, len(p))
+	for i := range d.pending[:n] {
+		if e := &d.pending[i]; e.span.overlaps(wanted) && overlay(p, offset, e.request.Patches) {
+			unsettled = unsettled || i >= d.durable
+		}
+	}
+	return unsettled, nil
+}
+
+// warm brings the Fast bytes that r may look at into the page cache.
+func (d *drive) warm(r *request) error {
+	r.coldness++
+	return d.aside(r, func() error {
+		if r.Space == fabric.Fast && r.Length > 0 {
+			if err := d.fast.read(r.resultBytes(), r.Offset); err != nil {
+				return err
+			}
+		}
+		return d.fast.read(make([]byte, len(r.Compare.Data)), r.Compare.Offset)
+	}, d.execute)
+}
+
+func (d *drive) reserve(r *request) error {
+	r.reserved = true
+	return d.aside(r, func() error {
+		return d.fast.reserve(r.Patches, r.DataLength() <= maxBallastWrite)
+	}, d.execute)
+}
+
+// aside does I/O for r without the lock, and then takes the next step with it.
+func (d *drive) aside(r *request, io func() error, next func(*request) error) error {
+	d.workers.Go(func() {
+		err := d.timed(io)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		switch {
+		case d.failure != nil:
+		case err == nil:
+			d.conclude(r, next(r))
+		case isNoSpace(err):
+			d.conclude(r, fabric.ErrNoSpace)
+		default:
+			d.failLocked(err)
+		}
+	})
+	return errHeld
+}
+
+func (d *drive) park(r *request) error {
+	d.parked = append(d.parked, r)
+	return errHeld
+}
+
+func (d *drive) retryParked() {
+	parked := d.parked
+	d.parked = nil
+	for _, r := range parked {
+		if d.failure == nil {
+			d.conclude(r, d.execute(r))
+		}
+	}
+}
+
+// conclude answers and releases a held request, unless outcome is errHeld.
+func (d *drive) conclude(r *request, outcome error) {
+	if outcome != errHeld && d.failure == nil {
+		r.reply(outcome).kick()
+		d.release(r)
+	}
+}
+
+// timed runs io, and loses the drive meanwhile if it hangs.
+func (d *drive) timed(io func() error) error {
+	// In two halves, so that a process that was frozen does not blame the disk.
+	var done atomic.Bool
+	half := d.timing.hung / 2
+	timer := time.AfterFunc(half, func() {
+		if time.Sleep(half); !done.Load() {
+			d.fail(errHung)
+		}
+	})
+	defer timer.Stop()
+	defer done.Store(true)
+	return io()
+}
+
+// unlocked runs timed I/O in the middle of a critical section, and returns the
+// drive's failure, if there is one by the time that it has the lock again.
+func (d *drive) unlocked(io func() error) error {
+	d.mu.Unlock()
+	err := d.timed(io)
+	d.mu.Lock()
+	if err != nil {
+		d.failLocked(err)
+	}
+	return d.failure
+}
+
+// patrolLoop notices files that change under the drive. It does no I/O itself,
+// so as to go on ageing the backlogs while the disk hangs.
+func (d *drive) patrolLoop() error {
+	ticker := time.NewTicker(d.timing.patrol)
+	defer ticker.Stop()
+	var inspecting atomic.Bool
+	for {
+		select {
+		case <-d.lost:
+			return nil
+		case <-ticker.C:
+		}
+		d.ageBacklogs()
+		if inspecting.CompareAndSwap(false, true) {
+			d.workers.Go(func() {
+				defer inspecting.Store(false)
+				if err := d.timed(d.inspect); err != nil {
+					d.fail(err)
+				}
+			})
+		}
+	}
+}
+
+func (d *drive) fail(cause error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.failLocked(cause)
+}
+
+// failLocked leaves held requests to the collector: hung I/O may still use them.
+func (d *drive) failLocked(cause error) {
+	if d.failure != nil {
+		return
+	}
+	d.failure = cause
+	close(d.lost)
+	for _, r := range d.held {
+		if r.outbox != nil {
+			r.reply(fabric.ErrDriveLost).kick()
+		}
+	}
+	for _, c := range d.conditions() {
+		c.Broadcast()
+	}
+}

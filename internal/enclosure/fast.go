@@ -1,0 +1,204 @@
+package enclosure
+
+import (
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"shoal/internal/fabric"
+	"shoal/internal/fabric/wire"
+)
+
+const (
+	// chunkSize is the unit in which Fast takes space from the host.
+	chunkSize = 64 << 10
+	// knownChunks is how many chunks are remembered to have space. Forgetting
+	// one costs a system call that does nothing.
+	knownChunks = 16 << 10
+	// maxSpan is the widest that patches may lie and be applied with one write.
+	maxSpan = 16 << 10
+	// maxBallastWrite is the largest write that may use up ballast: enough for
+	// metadata, so that deletes work on a full host.
+	maxBallastWrite = 32 << 10
+)
+
+// A span is the bytes from lo up to hi.
+type span struct{ lo, hi int64 }
+
+func spanAt(offset int64, length int) span { return span{offset, offset + int64(length)} }
+
+func spanOf(patches ...fabric.Patch) span {
+	s := span{lo: math.MaxInt64}
+	for _, p := range patches {
+		s = span{min(s.lo, p.Offset), max(s.hi, p.Offset+wire.Extent(p))}
+	}
+	return s
+}
+
+func (s span) overlaps(t span) bool { return max(s.lo, t.lo) < min(s.hi, t.hi) }
+
+// overlay lays patches over p, which holds the bytes at offset, and reports
+// whether any of them touched it.
+func overlay(p []byte, offset int64, patches []fabric.Patch) (touched bool) {
+	for _, patch := range patches {
+		lo, hi := max(offset, patch.Offset), min(offset+int64(len(p)), patch.Offset+wire.Extent(patch))
+		if lo >= hi {
+			continue
+		}
+		touched = true
+		if part := p[lo-offset : hi-offset]; patch.Zeros != 0 {
+			clear(part)
+		} else {
+			copy(part, patch.Data[lo-patch.Offset:])
+		}
+	}
+	return touched
+}
+
+// A fastArea is the home of the Fast space, which logged patches reach after
+// their ack. By then it is too late to refuse one, so space is reserved first.
+type fastArea struct {
+	area
+	ballast ballast
+	known   [knownChunks]atomic.Int64 // 1 + a chunk's number, at that number's place
+	scratch [maxSpan]byte             // for apply
+}
+
+var zeroChunk [chunkSize]byte
+
+func punches(p fabric.Patch) bool { return p.Zeros >= chunkSize }
+
+// chunksOf returns the numbers of the chunks in which p needs space.
+func chunksOf(p fabric.Patch) span {
+	length := wire.Extent(p)
+	if length == 0 || punches(p) {
+		return span{}
+	}
+	return span{p.Offset / chunkSize, (p.Offset+length-1)/chunkSize + 1}
+}
+
+// reserved reports, without I/O, whether patches are known to have space.
+func (f *fastArea) reserved(patches ...fabric.Patch) bool {
+	for _, p := range patches {
+		for c := chunksOf(p); c.lo < c.hi; c.lo++ {
+			if f.known[c.lo%knownChunks].Load() != c.lo+1 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (f *fastArea) reserve(patches []fabric.Patch, useBallast bool) error {
+	for _, p := range patches {
+		if f.reserved(p) {
+			continue
+		}
+		c := chunksOf(p)
+		allocate := func() error { return f.allocate(c.lo*chunkSize, min(c.hi*chunkSize, f.size)-c.lo*chunkSize) }
+		err := allocate()
+		if useBallast && isNoSpace(err) {
+			err = f.ballast.spendOn(allocate)
+		}
+		if err != nil {
+			return err
+		}
+		for ; c.lo < c.hi; c.lo++ {
+			f.known[c.lo%knownChunks].Store(c.lo + 1)
+		}
+	}
+	return nil
+}
+
+// apply writes patches in order. Only one caller may be at it.
+func (f *fastArea) apply(patches []fabric.Patch) error {
+	err := f.tryApply(patches)
+	if isNoSpace(err) { // a punch or a crash took back what was reserved
+		err = f.ballast.spendOn(func() error { return f.tryApply(patches) })
+	}
+	return err
+}
+
+func (f *fastArea) tryApply(patches []fabric.Patch) error {
+	if s := spanOf(patches...); len(patches) > 2 && s.hi-s.lo <= maxSpan {
+		if page := f.scratch[:s.hi-s.lo]; f.readCached(page, s.lo) == nil {
+			overlay(page, s.lo, patches)
+			return f.write(page, s.lo)
+		}
+	}
+	for _, p := range patches {
+		var err error
+		if p.Zeros != 0 {
+			err = f.wipe(p)
+		} else {
+			err = f.write(p.Data, p.Offset)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *fastArea) wipe(p fabric.Patch) error {
+	if punches(p) {
+		err := f.punch(p.Offset, p.Zeros)
+		for i := range f.known {
+			if c := f.known[i].Load() - 1; spanAt(c*chunkSize, chunkSize).overlaps(spanOf(p)) {
+				f.known[i].Store(0)
+			}
+		}
+		if !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
+	for s := spanOf(p); s.lo < s.hi; s.lo += chunkSize {
+		if err := f.write(zeroChunk[:min(chunkSize, s.hi-s.lo)], s.lo); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A ballast is a file of space held back from the host. It is given up a chunk
+// at a time, just before that chunk is needed, or Bulk writes would take it all.
+// It holds no data, so nothing that happens to it is an error.
+type ballast struct {
+	mu         sync.Mutex
+	file       file // nil if it could not be made
+	size, full int64
+}
+
+func (b *ballast) open(dir directory, ringSize int64) {
+	if f, err := dir.Open(ballastName, true); err == nil {
+		size, _ := f.Size()
+		b.file, b.size, b.full = f, size/chunkSize*chunkSize, ringSize/2/chunkSize*chunkSize
+	}
+}
+
+// spendOn gives up space until attempt finds enough, or none is left.
+func (b *ballast) spendOn(attempt func() error) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	err := attempt()
+	for isNoSpace(err) && b.size > 0 && b.file.Truncate(b.size-chunkSize) == nil {
+		b.size -= chunkSize
+		err = attempt()
+	}
+	return err
+}
+
+func (b *ballast) refill() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for b.size < b.full && b.file.Allocate(b.size, chunkSize) == nil {
+		b.size += chunkSize
+	}
+}
+
+func (b *ballast) close() {
+	if b.file != nil {
+		b.file.Close()
+	}
+}

@@ -1,0 +1,107 @@
+package enclosure
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+)
+
+// A drive is a directory of four files:
+//
+//	shoal.log      | label | superblock | superblock | ... | ring of records  |
+//	shoal.fast     | label |                           ... | Fast, sparse     |
+//	shoal.bulk     | label |                           ... | Bulk, sparse     |
+//	shoal.ballast  space held back for when the host is full
+//	               0       4K           8K                 64K
+//
+// Labels and superblocks are sealed sectors. The seal keeps its shape in every
+// version, so that damage is never taken for another version:
+//
+//	| CRC-32C of the rest (4) | magic (8) | version (4) | words (8 each) ... | 512
+//
+// Numbers are little-endian.
+const (
+	formatVersion = 1
+
+	logName     = "shoal.log"
+	fastName    = "shoal.fast"
+	bulkName    = "shoal.bulk"
+	ballastName = "shoal.ballast"
+
+	sectorSize = 512
+	blockSize  = 4096
+	dataStart  = 64 << 10
+
+	superblockMagic = "shoalsup"
+	labelMagic      = "shoallab"
+	sealSize        = 16
+)
+
+var (
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+
+// A refusal is an operator's mistake, which trying again will not cure.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+func seal(magic string, words ...*uint64) []byte {
+	sector := make([]byte, sectorSize)
+	copy(sector[4:], magic)
+	le.PutUint32(sector[12:], formatVersion)
+	for i, w := range words {
+		le.PutUint64(sector[sealSize+8*i:], *w)
+	}
+	le.PutUint32(sector, checksum(sector[4:]))
+	return sector
+}
+
+// unseal fills words from sector, if it is intact.
+func unseal(sector []byte, magic string, words ...*uint64) (intact bool, err error) {
+	if le.Uint32(sector) != checksum(sector[4:]) || string(sector[4:12]) != magic {
+		return false, nil
+	}
+	if version := le.Uint32(sector[12:]); version != formatVersion {
+		return false, refusal(fmt.Sprintf(
+			"has format version %d, but this program knows only %d: run the release that wrote it", version, formatVersion))
+	}
+	for i, w := range words {
+		*w = le.Uint64(sector[sealSize+8*i:])
+	}
+	return true, nil
+}
+
+// A superblock says what a drive is, and where in its log replay begins.
+type superblock struct {
+	sequence    uint64 // the higher of two intact copies counts
+	media       uint64
+	size        uint64 // of each space
+	ringSize    uint64
+	incarnation uint64 // records of any other are stale
+	tail        uint64 // all records before this position are durable in Fast
+	epoch       uint64 // as of tail
+}
+
+func (s *superblock) words() []*uint64 {
+	return []*uint64{&s.sequence, &s.media, &s.size, &s.ringSize, &s.incarnation, &s.tail, &s.epoch}
+}
+
+func superblockOffset(which int) int64 { return int64(1+which) * blockSize }
+
+// A label ties a file to its drive. Its stamp keeps changing while the file
+// does, which gives away an old copy that is written over it.
+type label struct{ media, stamp uint64 }
+
+func (l *label) words() []*uint64 { return []*uint64{&l.media, &l.stamp} }
+
+// randomID is never 0, which guards take to mean "not checked".
+func randomID() uint64 {
+	var b [8]byte
+	rand.Read(b[:])
+	return le.Uint64(b[:]) | 1
+}

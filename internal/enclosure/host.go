@@ -1,0 +1,224 @@
+package enclosure
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A directory is all that a drive sees of its host. Tests put a disk that loses
+// power in its place.
+type directory interface {
+	// List describes the files. A description changes whenever its file does.
+	List() (map[string]string, error)
+	Open(name string, create bool) (file, error)
+	Remove(name string) error
+	// Sync makes creations and removals durable.
+	Sync() error
+	Close() error
+}
+
+// A file's changes are durable only after Sync.
+type file interface {
+	io.ReaderAt
+	io.WriterAt
+	// ReadCached is ReadAt, but returns errCold rather than wait for the disk.
+	ReadCached(p []byte, offset int64) error
+	// WriteDirect passes the page cache. Memory, offset and length are aligned.
+	WriteDirect(p []byte, offset int64) error
+	// Allocate makes sure that writes to the range will find space.
+	Allocate(offset, length int64) error
+	// Punch zeroes the range and frees its space.
+	Punch(offset, length int64) error
+	Truncate(size int64) error
+	Sync() error
+	// DropCache forgets clean pages, which after a failed Sync include lost ones.
+	DropCache() error
+	// Size returns errReplaced if the file's name no longer leads to it.
+	Size() (int64, error)
+	Close() error
+}
+
+var (
+	errCold     = errors.New("not in the page cache")
+	errReplaced = errors.New("was removed or replaced")
+)
+
+func isNoSpace(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+
+// lockPatience lets a process that was just killed finish dying.
+const lockPatience = 2 * time.Second
+
+type hostDirectory struct{ *os.File }
+
+// openHostDirectory creates path if need be, and locks it until Close.
+func openHostDirectory(path string) (directory, error) {
+	if err := makeDurably(path); err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	for start := time.Now(); ; time.Sleep(lockPatience / 100) {
+		err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if err == nil {
+			return hostDirectory{dir}, nil
+		}
+		if err == unix.EWOULDBLOCK {
+			if time.Since(start) < lockPatience {
+				continue
+			}
+			err = refusal("is in use by an enclosure: stop that one, or name another directory")
+		}
+		dir.Close()
+		return nil, err
+	}
+}
+
+// makeDurably is os.MkdirAll, with each new name synced.
+func makeDurably(path string) error {
+	info, err := os.Stat(path)
+	if err == nil && !info.IsDir() {
+		return refusal("is not a directory: name an empty directory for each drive")
+	}
+	if !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := makeDurably(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	return parent.Sync()
+}
+
+func (d hostDirectory) List() (map[string]string, error) {
+	entries, err := os.ReadDir(d.Name())
+	files := make(map[string]string)
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil {
+			files[e.Name()] = fmt.Sprint(info.Size(), info.ModTime())
+		}
+	}
+	return files, err
+}
+
+func (d hostDirectory) Remove(name string) error { return os.Remove(filepath.Join(d.Name(), name)) }
+
+func (d hostDirectory) Open(name string, create bool) (file, error) {
+	path, flags := filepath.Join(d.Name(), name), os.O_RDWR
+	if create {
+		flags |= os.O_CREATE
+	}
+	buffered, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	f := &hostFile{File: buffered, fd: int(buffered.Fd()), direct: buffered}
+	if direct, err := os.OpenFile(path, os.O_RDWR|unix.O_DIRECT, 0); err == nil {
+		f.direct = direct
+	}
+	// Callers ask for exactly what they need; reading ahead would waste the disk.
+	unix.Fadvise(f.fd, 0, 0, unix.FADV_RANDOM)
+	_, err = unix.Preadv2(f.fd, [][]byte{{0}}, 0, unix.RWF_NOWAIT)
+	f.canPeek = err == nil || err == unix.EAGAIN
+	if err := unix.Statx(f.fd, "", unix.AT_EMPTY_PATH, unix.STATX_INO, &f.identity); err != nil {
+		f.Close()
+		return nil, f.wrap("statx", err)
+	}
+	return f, nil
+}
+
+type hostFile struct {
+	*os.File
+	fd       int
+	direct   *os.File // File itself where the file system has no O_DIRECT
+	canPeek  bool     // RWF_NOWAIT works; not on tmpfs, which never waits anyway
+	identity unix.Statx_t
+}
+
+func (f *hostFile) wrap(op string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &os.PathError{Op: op, Path: f.Name(), Err: err}
+}
+
+func (f *hostFile) ReadCached(p []byte, offset int64) error {
+	if !f.canPeek {
+		_, err := f.ReadAt(p, offset)
+		return err
+	}
+	// Whatever went wrong, a read that waits will either cure it or name it.
+	if n, _ := unix.Preadv2(f.fd, [][]byte{p}, offset, unix.RWF_NOWAIT); n != len(p) {
+		return errCold
+	}
+	return nil
+}
+
+func (f *hostFile) WriteDirect(p []byte, offset int64) error {
+	_, err := f.direct.WriteAt(p, offset)
+	return err
+}
+
+// uninterrupted repeats a system call that a signal cut short.
+func uninterrupted(call func() error) error {
+	for {
+		if err := call(); err != unix.EINTR {
+			return err
+		}
+	}
+}
+
+func (f *hostFile) fallocate(mode uint32, offset, length int64) error {
+	return f.wrap("fallocate", uninterrupted(func() error { return unix.Fallocate(f.fd, mode, offset, length) }))
+}
+
+func (f *hostFile) Allocate(offset, length int64) error {
+	if err := f.fallocate(0, offset, length); !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return nil // such a file system can promise nothing
+}
+
+func (f *hostFile) Punch(offset, length int64) error {
+	return f.fallocate(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+}
+
+func (f *hostFile) Sync() error {
+	return f.wrap("fdatasync", uninterrupted(func() error { return unix.Fdatasync(f.fd) }))
+}
+
+func (f *hostFile) DropCache() error {
+	return f.wrap("fadvise", unix.Fadvise(f.fd, 0, 0, unix.FADV_DONTNEED))
+}
+
+func (f *hostFile) Size() (int64, error) {
+	// Asking for times too would make the next write dirty the inode.
+	var now unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, f.Name(), 0, unix.STATX_INO|unix.STATX_SIZE, &now)
+	was := &f.identity
+	if err == unix.ENOENT || err == nil && (now.Ino != was.Ino || now.Dev_major != was.Dev_major || now.Dev_minor != was.Dev_minor) {
+		err = errReplaced
+	}
+	return int64(now.Size), f.wrap("check", err)
+}
+
+func (f *hostFile) Close() error {
+	if f.direct != f.File {
+		f.direct.Close()
+	}
+	return f.File.Close()
+}

@@ -1,0 +1,148 @@
+package enclosure
+
+import (
+	"encoding/binary"
+	"errors"
+	"sync"
+
+	"shoal/internal/fabric"
+	"shoal/internal/fabric/wire"
+)
+
+// The log is a ring of records, one for each group commit:
+//
+//	 0  CRC-32C of the rest (4)  length (4)  incarnation (8)
+//	16  position (8)                         epoch (8)
+//	32  for each patch: offset, 2*length (+1 for zeros) as varints, then its data
+//	    padding to a whole block, so that no write touches an earlier record
+//
+// Positions count bytes from the drive's opening and never wrap. A record counts
+// only if it has the superblock's incarnation and the position at which replay
+// expects it. Each opening draws a new incarnation, so whatever lay beyond a
+// torn or damaged record can never be replayed later.
+const (
+	recordHeaderSize = 32
+	maxRecordSize    = 2 << 20 // holds the largest request
+	maxPatchOverhead = 2 * binary.MaxVarintLen64
+
+	minRingSize = 2 * maxRecordSize
+	maxRingSize = 32 << 20
+)
+
+func ringSizeFor(driveSize int64) int64 {
+	return min(max(padded(driveSize/128), minRingSize), maxRingSize)
+}
+
+func padded(n int64) int64 { return (n + blockSize - 1) &^ (blockSize - 1) }
+
+func appendPatches(record []byte, patches []fabric.Patch) []byte {
+	for _, p := range patches {
+		length := uint64(wire.Extent(p)) << 1
+		if p.Zeros != 0 {
+			length++
+		}
+		record = binary.AppendUvarint(record, uint64(p.Offset))
+		record = binary.AppendUvarint(record, length)
+		record = append(record, p.Data...)
+	}
+	return record
+}
+
+var errBadRecord = errors.New("malformed log record")
+
+// decodePatches is the inverse of appendPatches, for a space of the given size.
+func decodePatches(body []byte, size uint64) (patches []fabric.Patch, err error) {
+	for len(body) > 0 {
+		offset, n := binary.Uvarint(body)
+		if n <= 0 {
+			return nil, errBadRecord
+		}
+		word, m := binary.Uvarint(body[n:])
+		if m <= 0 {
+			return nil, errBadRecord
+		}
+		body = body[n+m:]
+		p, length := fabric.Patch{Offset: int64(offset)}, word>>1
+		switch {
+		case length > size || offset > size-length:
+			return nil, errBadRecord
+		case word&1 != 0:
+			p.Zeros = int64(length)
+		case length > uint64(len(body)):
+			return nil, errBadRecord
+		default:
+			p.Data, body = body[:length], body[length:]
+		}
+		patches = append(patches, p)
+	}
+	return patches, nil
+}
+
+// A ring is the log's circular part.
+type ring struct {
+	area
+	incarnation uint64
+
+	// The kernel reports a lost write to only one caller of fsync, so commits
+	// and checkpoints take turns, and a failure is remembered for the other.
+	syncing sync.Mutex
+	failure error
+}
+
+// sync needs r.syncing.
+func (r *ring) sync() error {
+	if r.failure == nil {
+		r.failure = r.file.Sync()
+	}
+	return r.failure
+}
+
+// transfer applies do to the one or two pieces that p makes at position.
+func (r *ring) transfer(p []byte, position uint64, do func([]byte, int64) error) error {
+	offset := int64(position % uint64(r.size))
+	n := min(int64(len(p)), r.size-offset)
+	if err := do(p[:n], offset); err != nil || n == int64(len(p)) {
+		return err
+	}
+	return do(p[n:], 0)
+}
+
+// commit completes record, which starts with room for its header and has room
+// for its padding, and makes it durable at position.
+func (r *ring) commit(record []byte, position, epoch uint64) error {
+	le.PutUint32(record[4:], uint32(len(record)))
+	le.PutUint64(record[8:], r.incarnation)
+	le.PutUint64(record[16:], position)
+	le.PutUint64(record[24:], epoch)
+	le.PutUint32(record, checksum(record[4:]))
+	blocks := record[:padded(int64(len(record)))]
+	clear(blocks[len(record):])
+	r.syncing.Lock()
+	defer r.syncing.Unlock()
+	if err := r.transfer(blocks, position, r.writeDirect); err != nil {
+		return err
+	}
+	return r.sync()
+}
+
+// load returns the record at position, in scratch, or nil if the log ends there.
+func (r *ring) load(position uint64, scratch []byte) (record []byte, epoch uint64, err error) {
+	if err := r.transfer(scratch[:blockSize], position, r.read); err != nil {
+		return nil, 0, err
+	}
+	length := le.Uint32(scratch[4:])
+	if length < recordHeaderSize || length > maxRecordSize ||
+		le.Uint64(scratch[8:]) != r.incarnation || le.Uint64(scratch[16:]) != position {
+		return nil, 0, nil
+	}
+	record = scratch[:length]
+	if length > blockSize {
+		if err := r.transfer(record[blockSize:], position+blockSize, r.read); err != nil {
+			return nil, 0, err
+		}
+	}
+	if le.Uint32(record) != checksum(record[4:]) {
+		return nil, 0, nil
+	}
+	return record, le.Uint64(record[24:]), nil
+}

@@ -1,0 +1,77 @@
+package enclosure
+
+import (
+	"sync"
+
+	"shoal/internal/fabric"
+	"shoal/internal/fabric/wire"
+)
+
+// A request is an Op inside the enclosure.
+type request struct {
+	wire.Request
+	outbox *outbox // where the answer goes; nil once it has gone
+	data   *buffer // backs Patches
+	result *buffer // the bytes read, if any
+
+	// The rest belongs to the drive, under its lock.
+	held     int   // its index among the drive's held requests
+	cost     int   // what it counts against its backlog while held
+	outcome  error // decided, but not yet fit to be told
+	coldness int   // times that it has had to wait for the page cache
+	reserved bool  // its patches have space
+	spoiled  bool  // a write began under this Bulk read
+}
+
+var requests = sync.Pool{New: func() any { return new(request) }}
+
+// maxKeptPatches keeps a rare huge request from fattening the pool.
+const maxKeptPatches = 64
+
+func newRequest(o *outbox) *request {
+	r := requests.Get().(*request)
+	r.outbox = o
+	return r
+}
+
+func (r *request) allocateData(n int) []byte {
+	r.data = getBuffer(n)
+	return r.data.bytes
+}
+
+// resultBytes returns room for the Length > 0 bytes that r reads.
+func (r *request) resultBytes() []byte {
+	if r.result == nil {
+		r.result = getBuffer(r.Length)
+	}
+	return r.result.bytes
+}
+
+func (r *request) writes() bool { return len(r.Patches) > 0 }
+
+// returnsBytes reports whether the answer carries what r asked to read.
+func (r *request) returnsBytes(outcome error) bool {
+	return r.Length > 0 && (outcome == fabric.ErrMismatch || outcome == nil && r.Verb == fabric.Read)
+}
+
+// reply puts the answer in the outbox, and returns that for the caller to flush.
+func (r *request) reply(outcome error) *outbox {
+	var body *buffer
+	if r.returnsBytes(outcome) {
+		body, r.result = r.result, nil
+	}
+	o := r.outbox
+	r.outbox = nil
+	o.add(r.Tag, outcome, r.Space, body)
+	return o
+}
+
+func (r *request) recycle() {
+	r.data.release()
+	r.result.release()
+	if cap(r.Patches) <= maxKeptPatches {
+		clear(r.Patches)
+		*r = request{Request: r.Request}
+		requests.Put(r)
+	}
+}

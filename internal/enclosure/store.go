@@ -1,0 +1,250 @@
+package enclosure
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+)
+
+// A store is a drive's files: it formats them, recovers them after a crash, and
+// takes checkpoints. It knows nothing of requests.
+type store struct {
+	dir     directory
+	log     ring
+	fast    fastArea
+	bulk    area
+	super   superblock // as last written
+	doubted int        // the superblock copy to overwrite first
+}
+
+var fileNames = []string{logName, fastName, bulkName, ballastName}
+
+// checkNames refuses a directory that holds anything but a drive.
+func checkNames(dir directory) error {
+	files, err := dir.List()
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		if !slices.Contains(fileNames, name) && name != "lost+found" {
+			return refusal(fmt.Sprintf("holds %q, which is not Shoal's: name an empty directory for each drive", name))
+		}
+	}
+	return err
+}
+
+// openStore recovers the drive in dir under a new incarnation. If there is no
+// usable drive, it formats one of the given size. After a failure, the page
+// cache may hold bytes that the disk does not, and is distrusted.
+func openStore(dir directory, size int64, distrustCache bool, log *slog.Logger) (*store, error) {
+	if err := checkNames(dir); err != nil {
+		return nil, err
+	}
+	s := &store{dir: dir}
+	err := s.recover(distrustCache)
+	if errors.Is(err, errUnusable) {
+		if files, _ := dir.List(); slices.ContainsFunc(fileNames, func(name string) bool { return files[name] != "" }) {
+			log.Warn("drive is beyond use and starts blank; the cluster will rebuild it", "err", err)
+		}
+		s.close()
+		s = &store{dir: dir}
+		err = s.format(size)
+	}
+	if err == nil {
+		err = s.begin()
+	}
+	if err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *store) areas() []*area { return []*area{&s.log.area, &s.fast.area, &s.bulk} }
+
+func (s *store) openFile(a *area, name string, create bool) (err error) {
+	a.name = name
+	if a.file, err = s.dir.Open(name, create); errors.Is(err, fs.ErrNotExist) && !create {
+		return fmt.Errorf("%w: there is no %s", errUnusable, name)
+	}
+	return err
+}
+
+// areaSize returns the size that the superblock gives to a.
+func (s *store) areaSize(a *area) int64 {
+	if a == &s.log.area {
+		return int64(s.super.ringSize)
+	}
+	return int64(s.super.size)
+}
+
+func (s *store) recover(distrustCache bool) error {
+	for i, a := range s.areas() {
+		if err := s.openFile(a, fileNames[i], false); err != nil {
+			return err
+		}
+		// A killed process may have left writes unsynced. None may be shown to
+		// a reader, or replayed, while a power cut could still take it back.
+		if err := a.file.Sync(); err != nil {
+			return err
+		}
+		if distrustCache {
+			if err := a.file.DropCache(); err != nil {
+				return err
+			}
+		}
+		if a == &s.log.area {
+			if err := s.readSuperblock(); err != nil {
+				return err
+			}
+		}
+		if err := a.adopt(s.super.media, s.areaSize(a)); err != nil {
+			return err
+		}
+	}
+	s.fast.ballast.open(s.dir, s.log.size)
+	return s.replay()
+}
+
+func (s *store) readSuperblock() error {
+	sector := make([]byte, sectorSize)
+	for which := range 2 {
+		if _, err := s.log.file.ReadAt(sector, superblockOffset(which)); err == io.EOF {
+			break
+		} else if err != nil {
+			return err
+		}
+		var candidate superblock
+		intact, err := unseal(sector, superblockMagic, candidate.words()...)
+		if err != nil {
+			return err
+		}
+		if intact && candidate.sequence > s.super.sequence {
+			s.super, s.doubted = candidate, 1-which
+		}
+	}
+	if s.super.ringSize < minRingSize {
+		return fmt.Errorf("%w: no superblock is intact", errUnusable)
+	}
+	return nil
+}
+
+// replay applies the log's intact prefix to Fast.
+func (s *store) replay() error {
+	scratch := getBuffer(maxRecordSize)
+	defer scratch.release()
+	s.log.incarnation = s.super.incarnation
+	for position := s.super.tail; ; {
+		record, epoch, err := s.log.load(position, scratch.bytes)
+		if record == nil {
+			return err
+		}
+		patches, err := decodePatches(record[recordHeaderSize:], s.super.size)
+		if err != nil {
+			return fmt.Errorf("%w: %w", errUnusable, err)
+		}
+		if err := s.fast.apply(patches); err != nil {
+			return err
+		}
+		s.super.epoch = epoch
+		position += uint64(padded(int64(len(record))))
+	}
+}
+
+// format makes blank files. They become a drive when begin writes a superblock;
+// a crash before then leaves none, and they are formatted again.
+func (s *store) format(size int64) error {
+	for _, name := range fileNames {
+		if err := s.dir.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	// An old superblock must not come back to vouch for the new, empty files.
+	if err := s.dir.Sync(); err != nil {
+		return err
+	}
+	s.super = superblock{media: randomID(), size: uint64(size), ringSize: uint64(ringSizeFor(size))}
+	for i, a := range s.areas() {
+		if err := s.openFile(a, fileNames[i], true); err != nil {
+			return err
+		}
+		a.media, a.size = s.super.media, s.areaSize(a)
+		if err := a.file.Truncate(dataStart + a.size); err != nil {
+			return err
+		}
+	}
+	// A commit into blocks that were already written syncs no metadata.
+	blank := getBuffer(maxRecordSize)
+	defer blank.release()
+	clear(blank.bytes)
+	for offset, end := int64(0), dataStart+s.log.size; offset < end; offset += maxRecordSize {
+		if err := s.log.file.WriteDirect(blank.bytes[:min(maxRecordSize, end-offset)], offset); err != nil {
+			return err
+		}
+	}
+	s.fast.ballast.open(s.dir, s.log.size)
+	return s.bulk.file.Sync() // its length; the checkpoint in begin syncs the others
+}
+
+// begin starts a new incarnation, with an empty log.
+func (s *store) begin() error {
+	for _, a := range s.areas() {
+		if err := a.stamp(); err != nil {
+			return err
+		}
+	}
+	s.fast.ballast.refill()
+	if err := s.dir.Sync(); err != nil {
+		return err
+	}
+	s.log.incarnation = randomID()
+	s.super.incarnation = s.log.incarnation
+	return s.checkpoint(0, s.super.epoch)
+}
+
+// checkpoint frees the log before tail, whose records have all been applied.
+// The copies are written in turn, so that a crash can tear only one.
+func (s *store) checkpoint(tail, epoch uint64) error {
+	if err := s.fast.file.Sync(); err != nil {
+		return err
+	}
+	s.super.sequence++
+	s.super.tail, s.super.epoch = tail, epoch
+	sector := seal(superblockMagic, s.super.words()...)
+	for _, which := range [...]int{s.doubted, 1 - s.doubted} {
+		if err := s.writeSuperblock(sector, which); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *store) writeSuperblock(sector []byte, which int) error {
+	s.log.syncing.Lock()
+	defer s.log.syncing.Unlock()
+	if _, err := s.log.file.WriteAt(sector, superblockOffset(which)); err != nil {
+		return err
+	}
+	return s.log.sync()
+}
+
+// inspect checks that the files are still the ones that were opened.
+func (s *store) inspect() error {
+	for _, a := range s.areas() {
+		if err := a.patrol(); err != nil {
+			return err
+		}
+	}
+	s.fast.ballast.refill()
+	return nil
+}
+
+func (s *store) close() {
+	for _, a := range s.areas() {
+		if a.file != nil {
+			a.file.Close()
+		}
+	}
+	s.fast.ballast.close()
+}

@@ -1,0 +1,246 @@
+package tcp
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"shoal/internal/fabric"
+	"shoal/internal/fabric/wire"
+)
+
+// A laneKind keeps traffic apart, so that nothing small waits behind megabytes
+// and no read waits behind a write that the drive is not ready for.
+type laneKind int
+
+const (
+	urgentLane laneKind = iota
+	smallLane
+	largeFastLane
+	bulkReadLane
+	bulkWriteLane
+	laneKinds
+)
+
+const (
+	// maxSmall is the most that an Op on the small lane carries either way.
+	maxSmall = 32 << 10
+	// maxBatch is the size at which a batch is sent without gathering more.
+	maxBatch = 256 << 10
+
+	// Replies to small Ops are read many at a time. Others mostly bypass the
+	// buffer and land in their Op.
+	smallReadBuffer = 64 << 10
+	otherReadBuffer = 4 << 10
+)
+
+func kindOf(op *fabric.Op) laneKind {
+	r := wire.RequestFor(op)
+	switch {
+	case r.Urgent:
+		return urgentLane
+	case r.Space == fabric.Bulk && len(r.Patches) > 0:
+		return bulkWriteLane
+	case r.Space == fabric.Bulk:
+		return bulkReadLane
+	case max(r.Length, r.DataLength()) > maxSmall:
+		return largeFastLane
+	}
+	return smallLane
+}
+
+// A lane is one connection. Its sender and receiver touch callers' memory, so
+// calls that are cut short are rerouted only once both have stopped.
+type lane struct {
+	path        *path
+	kind        laneKind
+	wake        chan struct{} // the queue is no longer empty
+	outstanding atomic.Int32
+	heard       atomic.Bool // bytes have arrived since the last tick
+	silence     int         // the watch's own
+
+	mu      sync.Mutex
+	queue   []call // bounded by callers, whose memory it points to
+	started bool
+	ended   bool
+
+	sentMu sync.Mutex
+	sent   map[uint32]call // by tag
+}
+
+func (ln *lane) init(p *path, kind laneKind) {
+	ln.path, ln.kind, ln.wake = p, kind, make(chan struct{}, 1)
+}
+
+// enqueue takes charge of c, unless the lane has ended.
+func (ln *lane) enqueue(c call) bool {
+	ln.mu.Lock()
+	if ln.ended {
+		ln.mu.Unlock()
+		return false
+	}
+	ln.outstanding.Add(1)
+	ln.queue = append(ln.queue, c)
+	first := len(ln.queue) == 1
+	if !ln.started {
+		ln.started = true
+		go ln.run()
+	}
+	ln.mu.Unlock()
+	if first {
+		select {
+		case ln.wake <- struct{}{}:
+		default:
+		}
+	}
+	return true
+}
+
+func (ln *lane) run() {
+	ln.sent = make(map[uint32]call)
+	ln.path.fail(ln.converse())
+
+	ln.mu.Lock()
+	orphans := ln.queue
+	ln.queue, ln.ended = nil, true
+	ln.mu.Unlock()
+	for _, c := range ln.sent {
+		orphans = append(orphans, c)
+	}
+	for _, c := range orphans {
+		ln.path.link.reroute(c)
+	}
+}
+
+// converse connects, and carries calls until the path goes down.
+func (ln *lane) converse() error {
+	p := ln.path
+	socket, err := new(net.Dialer).DialContext(p.ctx, "tcp", p.link.servers[p.server])
+	if err != nil {
+		return err
+	}
+	// Reset rather than linger: what the kernel still holds has been resent.
+	socket.(*net.TCPConn).SetLinger(0)
+	context.AfterFunc(p.ctx, func() { socket.Close() })
+	conn, err := p.link.credentials.Greet(socket)
+	if err != nil {
+		return err
+	}
+	var sender sync.WaitGroup
+	sender.Go(func() { p.fail(ln.send(conn)) })
+	err = ln.receive(conn)
+	p.fail(err)
+	sender.Wait()
+	return err
+}
+
+func (ln *lane) send(conn net.Conn) error {
+	var (
+		calls []call
+		batch wire.Batch
+		tag   uint32
+	)
+	for {
+		select {
+		case <-ln.wake:
+		case <-ln.path.ctx.Done():
+			return ln.path.ctx.Err()
+		}
+		if ln.kind == smallLane {
+			runtime.Gosched() // let callers that are ready to run join the batch
+		}
+		ln.mu.Lock()
+		calls, ln.queue = ln.queue, calls[:0]
+		ln.mu.Unlock()
+
+		for rest := calls; len(rest) > 0; {
+			n := encode(&batch, rest, tag)
+			ln.sentMu.Lock()
+			for _, c := range rest[:n] {
+				c.sends++
+				ln.sent[tag] = c
+				tag++
+			}
+			ln.sentMu.Unlock()
+			rest = rest[n:]
+
+			messages.Inc()
+			sentBytes.Add(float64(batch.Len()))
+			if err := batch.Flush(conn); err != nil {
+				ln.mu.Lock()
+				ln.queue = append(ln.queue, rest...)
+				ln.mu.Unlock()
+				return err
+			}
+		}
+		clear(calls)
+	}
+}
+
+// encode adds calls to batch, tagged from tag upwards, until it is full, and
+// returns how many it took.
+func encode(batch *wire.Batch, calls []call, tag uint32) (n int) {
+	var counts [len(opsByVerb)]int
+	for ; n < len(calls) && batch.Len() < maxBatch; n++ {
+		r := wire.RequestFor(calls[n].op)
+		r.Tag = tag + uint32(n)
+		batch.AddRequest(&r)
+		counts[min(int(r.Verb), len(counts)-1)]++
+	}
+	for verb, count := range counts {
+		if count > 0 {
+			opsByVerb[verb].Add(float64(count))
+		}
+	}
+	return n
+}
+
+func (ln *lane) receive(conn net.Conn) error {
+	size := otherReadBuffer
+	if ln.kind == smallLane {
+		size = smallReadBuffer
+	}
+	in := bufio.NewReaderSize(ear{conn, &ln.heard}, size)
+	for {
+		reply, err := wire.DecodeReply(in)
+		if err != nil {
+			return err
+		}
+		ln.sentMu.Lock()
+		c, ok := ln.sent[reply.Tag]
+		delete(ln.sent, reply.Tag)
+		ln.sentMu.Unlock()
+		if !ok {
+			return wire.ErrCorrupt
+		}
+		if err := reply.ReadBody(in, c.op.Space, c.op.Into); err != nil {
+			ln.sentMu.Lock()
+			ln.sent[reply.Tag] = c
+			ln.sentMu.Unlock()
+			return err
+		}
+		if c.op.Verb == wire.Probe {
+			c.op.Into = c.op.Into[:reply.Length]
+		}
+		ln.outstanding.Add(-1)
+		c.finish(reply.Err)
+	}
+}
+
+// An ear notes that bytes arrive, even in the middle of a long reply.
+type ear struct {
+	conn  net.Conn
+	heard *atomic.Bool
+}
+
+func (e ear) Read(b []byte) (int, error) {
+	n, err := e.conn.Read(b)
+	if n > 0 {
+		e.heard.Store(true)
+		receivedBytes.Add(float64(n))
+	}
+	return n, err
+}

@@ -1,0 +1,127 @@
+package tcp
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+
+	"shoal/internal/fabric"
+)
+
+// Silence is counted in ticks that this process was running for, not by the
+// clock, so a front-end that wakes from a pause blames nobody for it. Pings are
+// answered by the enclosure without touching a drive, so a slow drive is not
+// silence. A path is given up early only for another that answers: when all are
+// quiet, the likelier cause is a busy enclosure, and resending would add to it.
+const (
+	tick = 50 * time.Millisecond
+
+	pingAfter        = 2   // ticks
+	failOverAfter    = 8   // if another path answers
+	unreachableAfter = 22  // if none does
+	laneStuckAfter   = 600 // one lane alone; longer than an enclosure waits for a drive
+)
+
+var errSilent = errors.New("no answer")
+
+func (l *link) startWatch() {
+	if !l.watching.Load() && l.watching.CompareAndSwap(false, true) {
+		go l.watch()
+	}
+}
+
+// watch runs while any call is outstanding, and acts on silence.
+func (l *link) watch() {
+	silence := 0 // of all paths together
+	for {
+		time.Sleep(tick)
+		runtime.Gosched() // queue for a processor as the lanes' readers must
+
+		if l.listen() {
+			silence = 0
+		} else {
+			silence++
+		}
+		if silence >= unreachableAfter {
+			l.giveUp()
+			silence = 0
+		}
+		if l.busy() {
+			continue
+		}
+		// A call that arrives now either sees the flag clear, or is seen here.
+		l.watching.Store(false)
+		if !l.busy() || !l.watching.CompareAndSwap(false, true) {
+			return
+		}
+	}
+}
+
+// listen accounts for one tick, and reports whether any path was heard in it.
+func (l *link) listen() (heard bool) {
+	var quietest *path
+	for i := range l.paths {
+		p := l.paths[i].Load()
+		if p == nil {
+			continue
+		}
+		heard = p.listen() || heard
+		if quietest == nil || p.silence > quietest.silence {
+			quietest = p
+		}
+	}
+	switch {
+	case quietest == nil || quietest.silence < pingAfter:
+	case quietest.silence >= failOverAfter && heard && quietest.suspected:
+		quietest.fail(errSilent)
+	default:
+		// When a stalled enclosure resumes, one path is bound to be heard first.
+		quietest.suspected = quietest.suspected || heard
+		l.pingAll()
+	}
+	return heard
+}
+
+func (p *path) listen() (heard bool) {
+	waiting := false
+	for i := range p.lanes {
+		ln := &p.lanes[i]
+		laneHeard, laneWaiting := ln.heard.Swap(false), ln.outstanding.Load() > 0
+		heard, waiting = heard || laneHeard, waiting || laneWaiting
+		if ln.silence++; laneHeard || !laneWaiting {
+			ln.silence = 0
+		} else if ln.silence >= laneStuckAfter {
+			p.fail(errSilent)
+		}
+	}
+	if p.silence++; heard || !waiting {
+		p.silence, p.suspected = 0, false
+	}
+	return heard
+}
+
+func (l *link) busy() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := range l.paths {
+		if p := l.paths[i].Load(); p != nil {
+			for kind := range p.lanes {
+				if p.lanes[kind].outstanding.Load() > 0 {
+					return true
+				}
+			}
+		}
+	}
+	return len(l.parked) > 0
+}
+
+func (l *link) giveUp() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.cause == nil {
+		l.condemn(fabric.ErrUnreachable)
+	} else {
+		l.condemn(fmt.Errorf("%w: %w", fabric.ErrUnreachable, l.cause))
+	}
+}

@@ -1,0 +1,318 @@
+// Package wire is the fabric's protocol: a handshake, then requests one way and
+// replies the other, matched by tag and answered in any order.
+//
+// Numbers are little-endian and checksums are CRC-32C. A header has a checksum
+// of its own, so that a damaged length is never believed. Bulk bytes have none:
+// their users check them end to end, and nobody in between need touch them.
+//
+// A request:
+//
+//	 0  header sum  body sum    tag         data length
+//	16  verb, slot, space, urgent (a byte each)  read length   read offset (8)
+//	32  epoch (8)               incarnation (8)
+//	48  compare offset (8)      compare length   patch count
+//	64  compared bytes
+//	    for each patch: offset (8), length (8, top bit set for zeros)
+//	    the patches' data
+//
+// A reply:
+//
+//	 0  header sum  body sum    tag         length (3), status (1)
+//	16  the bytes read
+package wire
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"shoal/internal/fabric"
+)
+
+// Verbs that the enclosure answers without touching a drive.
+const (
+	Ping  fabric.Verb = 0x80 + iota // answered with nothing
+	Probe                           // answered with a report
+)
+
+const (
+	// MaxPatches bounds the patches of one request.
+	MaxPatches = 32 << 10
+	// ReplyHeaderSize is the length of a reply without its bytes.
+	ReplyHeaderSize = 16
+
+	requestHeaderSize = 64
+	patchHeaderSize   = 16
+	zerosBit          = 1 << 63
+)
+
+// ErrCorrupt means that a connection's bytes cannot be trusted any further.
+var ErrCorrupt = errors.New("corrupt frame")
+
+var (
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+func checksum(sum uint32, b []byte) uint32 { return crc32.Update(sum, castagnoli, b) }
+
+// A Request is an Op as it travels: Length stands for Into.
+type Request struct {
+	Tag     uint32
+	Verb    fabric.Verb
+	Slot    uint8
+	Space   fabric.Space
+	Urgent  bool
+	Guard   fabric.Guard
+	Compare fabric.Patch
+	Patches []fabric.Patch
+	Offset  int64
+	Length  int
+
+	table []byte // backs Compare.Data after Decode
+}
+
+// RequestFor describes op, leaving out the fields that its verb ignores.
+func RequestFor(op *fabric.Op) Request {
+	r := Request{Verb: op.Verb, Slot: op.Slot, Space: op.Space, Urgent: op.Urgent, Guard: op.Guard}
+	if op.Verb == fabric.CAS {
+		r.Compare = op.Compare
+	}
+	if op.Verb != fabric.Read {
+		r.Patches = op.Patches
+	}
+	if op.Verb != fabric.Write {
+		r.Offset, r.Length = op.Offset, len(op.Into)
+	}
+	return r
+}
+
+// Extent returns the number of bytes that p covers.
+func Extent(p fabric.Patch) int64 {
+	if p.Zeros != 0 {
+		return p.Zeros
+	}
+	return int64(len(p.Data))
+}
+
+// DataLength returns the number of bytes that the patches carry.
+func (r *Request) DataLength() (n int) {
+	for _, p := range r.Patches {
+		if p.Zeros == 0 {
+			n += len(p.Data)
+		}
+	}
+	return n
+}
+
+// Valid reports whether r keeps the fabric's limits on a drive of the given size.
+func (r *Request) Valid(size int64) bool {
+	inside := func(offset, n int64) bool { return offset >= 0 && n >= 0 && offset <= size-n }
+	if r.Verb > fabric.CAS || r.Space > fabric.Bulk || len(r.Patches) > MaxPatches ||
+		r.Length > fabric.MaxTransfer || !inside(r.Offset, int64(r.Length)) ||
+		len(r.Compare.Data) > fabric.MaxCompare || r.Compare.Zeros != 0 ||
+		!inside(r.Compare.Offset, int64(len(r.Compare.Data))) {
+		return false
+	}
+	for _, p := range r.Patches {
+		if !inside(p.Offset, Extent(p)) {
+			return false
+		}
+	}
+	if r.Space == fabric.Fast || len(r.Patches) == 0 {
+		return r.DataLength() <= fabric.MaxFastWrite
+	}
+	p := r.Patches[0]
+	return len(r.Patches) == 1 && p.Zeros == 0 && len(p.Data) <= fabric.MaxTransfer &&
+		p.Offset%fabric.BulkBlock == 0 && len(p.Data)%fabric.BulkBlock == 0
+}
+
+// AddRequest appends r, whose data must stay unchanged until b is flushed.
+func (b *Batch) AddRequest(r *Request) {
+	start := len(b.bytes)
+	b.bytes = append(b.bytes, make([]byte, requestHeaderSize)...)
+	b.bytes = append(b.bytes, r.Compare.Data...)
+	for _, p := range r.Patches {
+		length := uint64(Extent(p))
+		if p.Zeros != 0 {
+			length |= zerosBit
+		}
+		b.bytes = le.AppendUint64(le.AppendUint64(b.bytes, uint64(p.Offset)), length)
+	}
+	sum := checksum(0, b.bytes[start+requestHeaderSize:])
+	for _, p := range r.Patches {
+		if p.Zeros != 0 {
+			continue
+		}
+		if r.Space == fabric.Fast {
+			sum = checksum(sum, p.Data)
+		}
+		b.add(p.Data)
+	}
+
+	h := b.bytes[start : start+requestHeaderSize]
+	le.PutUint32(h[4:], sum)
+	le.PutUint32(h[8:], r.Tag)
+	le.PutUint32(h[12:], uint32(r.DataLength()))
+	h[16], h[17], h[18] = byte(r.Verb), r.Slot, byte(r.Space)
+	if r.Urgent {
+		h[19] = 1
+	}
+	le.PutUint32(h[20:], uint32(r.Length))
+	le.PutUint64(h[24:], uint64(r.Offset))
+	le.PutUint64(h[32:], r.Guard.Epoch)
+	le.PutUint64(h[40:], r.Guard.Incarnation)
+	le.PutUint64(h[48:], uint64(r.Compare.Offset))
+	le.PutUint32(h[56:], uint32(len(r.Compare.Data)))
+	le.PutUint32(h[60:], uint32(len(r.Patches)))
+	le.PutUint32(h, checksum(0, h[4:]))
+}
+
+// Decode reads the next request into r, reusing r's memory. The patches' data
+// goes into a slice that it gets from alloc, at most once.
+func (r *Request) Decode(in *bufio.Reader, alloc func(n int) []byte) error {
+	h, err := takeHeader(in, requestHeaderSize)
+	if err != nil {
+		return err
+	}
+	wantSum, dataLength := le.Uint32(h[4:]), le.Uint32(h[12:])
+	compareLength, patchCount := le.Uint32(h[56:]), le.Uint32(h[60:])
+	if dataLength > fabric.MaxTransfer || compareLength > fabric.MaxCompare || patchCount > MaxPatches {
+		return ErrCorrupt
+	}
+	r.Tag = le.Uint32(h[8:])
+	r.Verb, r.Slot, r.Space, r.Urgent = fabric.Verb(h[16]), h[17], fabric.Space(h[18]), h[19] != 0
+	r.Length, r.Offset = int(le.Uint32(h[20:])), int64(le.Uint64(h[24:]))
+	r.Guard = fabric.Guard{Epoch: le.Uint64(h[32:]), Incarnation: le.Uint64(h[40:])}
+	r.Compare.Offset = int64(le.Uint64(h[48:]))
+
+	tableLength := int(compareLength + patchCount*patchHeaderSize)
+	r.table = slices.Grow(r.table[:0], tableLength)[:tableLength]
+	if _, err := io.ReadFull(in, r.table); err != nil {
+		return err
+	}
+	sum := checksum(0, r.table)
+	var data []byte
+	if dataLength > 0 {
+		data = alloc(int(dataLength))
+		if _, err := io.ReadFull(in, data); err != nil {
+			return err
+		}
+		if r.Space == fabric.Fast {
+			sum = checksum(sum, data)
+		}
+	}
+	if sum != wantSum {
+		return ErrCorrupt
+	}
+	r.Compare.Data = r.table[:compareLength]
+	return r.decodePatches(r.table[compareLength:], data)
+}
+
+func (r *Request) decodePatches(table, data []byte) error {
+	r.Patches = r.Patches[:0]
+	for ; len(table) > 0; table = table[patchHeaderSize:] {
+		p := fabric.Patch{Offset: int64(le.Uint64(table))}
+		switch length := le.Uint64(table[8:]); {
+		case length&zerosBit != 0:
+			p.Zeros = int64(length &^ zerosBit)
+		case length > uint64(len(data)):
+			return ErrCorrupt
+		default:
+			p.Data, data = data[:length], data[length:]
+		}
+		r.Patches = append(r.Patches, p)
+	}
+	if len(data) > 0 {
+		return ErrCorrupt
+	}
+	return nil
+}
+
+// takeHeader returns a checked header, which is good until in is next read.
+func takeHeader(in *bufio.Reader, size int) ([]byte, error) {
+	h, err := in.Peek(size)
+	if err != nil {
+		return nil, err
+	}
+	if le.Uint32(h) != checksum(0, h[4:]) {
+		return nil, ErrCorrupt
+	}
+	_, err = in.Discard(size)
+	return h, err
+}
+
+// outcomes gives each status its meaning.
+var outcomes = []error{
+	nil, fabric.ErrMismatch, fabric.ErrStaleEpoch, fabric.ErrIncarnation,
+	fabric.ErrDriveLost, fabric.ErrNoSpace, fabric.ErrInvalid,
+}
+
+// A Reply is the header of an answer, which Length bytes follow.
+type Reply struct {
+	Tag    uint32
+	Err    error // nil, or one of the fabric's outcomes
+	Length int
+
+	sum uint32
+}
+
+// Append appends the encoded header to b.
+func (r Reply) Append(b []byte) []byte {
+	status := slices.Index(outcomes, r.Err)
+	if status < 0 {
+		panic("wire: not an outcome: " + r.Err.Error())
+	}
+	b = append(b, make([]byte, ReplyHeaderSize)...)
+	h := b[len(b)-ReplyHeaderSize:]
+	le.PutUint32(h[4:], r.sum)
+	le.PutUint32(h[8:], r.Tag)
+	le.PutUint32(h[12:], uint32(r.Length)|uint32(status)<<24)
+	le.PutUint32(h, checksum(0, h[4:]))
+	return b
+}
+
+// AddReply appends an answer that carries body, read from the given space. It
+// reports whether it borrowed body, which must then last until b is flushed.
+func (b *Batch) AddReply(tag uint32, outcome error, space fabric.Space, body []byte) (borrowed bool) {
+	r := Reply{Tag: tag, Err: outcome, Length: len(body)}
+	if space == fabric.Fast {
+		r.sum = checksum(0, body)
+	}
+	b.bytes = r.Append(b.bytes)
+	return b.add(body)
+}
+
+// DecodeReply reads the next reply's header. ReadBody must follow.
+func DecodeReply(in *bufio.Reader) (Reply, error) {
+	h, err := takeHeader(in, ReplyHeaderSize)
+	if err != nil {
+		return Reply{}, err
+	}
+	if int(h[15]) >= len(outcomes) {
+		return Reply{}, ErrCorrupt
+	}
+	return Reply{
+		Tag: le.Uint32(h[8:]), Err: outcomes[h[15]],
+		Length: int(le.Uint32(h[12:]) & (1<<24 - 1)), sum: le.Uint32(h[4:]),
+	}, nil
+}
+
+// ReadBody reads the reply's bytes, which came from the given space, into the
+// start of into.
+func (r Reply) ReadBody(in *bufio.Reader, space fabric.Space, into []byte) error {
+	if r.Length > len(into) {
+		return ErrCorrupt
+	}
+	into = into[:r.Length]
+	if _, err := io.ReadFull(in, into); err != nil {
+		return err
+	}
+	if space == fabric.Fast && checksum(0, into) != r.sum {
+		return ErrCorrupt
+	}
+	return nil
+}

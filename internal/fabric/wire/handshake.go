@@ -1,0 +1,177 @@
+package wire
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"math/big"
+	"net"
+	"time"
+
+	"shoal/internal/fabric"
+)
+
+// Version is that of the whole protocol. Peers must agree on it exactly.
+const Version = 1
+
+// The handshake, in which each side proves that it holds the cluster's key:
+//
+//	dialer    hello
+//	listener  hello, proof
+//	dialer    proof
+//
+//	hello = magic (8)  version (2)  TLS (1)  nonce (21)
+//	proof = HMAC-SHA256(key, role, dialer's hello, listener's hello)
+//
+// The hello keeps this shape in every version, so that a mismatch can be named.
+// Without TLS, what follows is open to whoever can tamper with the network.
+const (
+	magic     = "shoalfab"
+	helloSize = 32
+	tlsAt     = 10
+
+	// handshakeTimeout is how long a stranger may hold a connection.
+	handshakeTimeout = 5 * time.Second
+)
+
+// Credentials admit their holder to a cluster's fabric.
+type Credentials struct {
+	key []byte
+	tls *tls.Config // nil for none
+}
+
+// NewCredentials derives credentials from the cluster's key.
+func NewCredentials(key []byte, useTLS bool) *Credentials {
+	c := &Credentials{key: bytes.Clone(key)}
+	if useTLS {
+		c.tls = tlsConfig(c.mac("tls identity"))
+	}
+	return c
+}
+
+// Greet performs the dialer's handshake, and returns the connection to use.
+func (c *Credentials) Greet(conn net.Conn) (net.Conn, error) {
+	conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	defer conn.SetDeadline(time.Time{})
+	ours := c.hello()
+	if _, err := conn.Write(ours); err != nil {
+		return nil, err
+	}
+	theirs := make([]byte, helloSize)
+	if _, err := io.ReadFull(conn, theirs); err != nil {
+		return nil, err
+	}
+	if err := compatible(ours, theirs); err != nil {
+		return nil, err
+	}
+	if err := expect(conn, c.mac("listener", ours, theirs)); err != nil {
+		return nil, err
+	}
+	if _, err := conn.Write(c.mac("dialer", ours, theirs)); err != nil {
+		return nil, err
+	}
+	return c.secure(conn, tls.Client)
+}
+
+// Admit performs the listener's handshake, and returns the connection to use.
+func (c *Credentials) Admit(conn net.Conn) (net.Conn, error) {
+	conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	defer conn.SetDeadline(time.Time{})
+	ours, theirs := c.hello(), make([]byte, helloSize)
+	if _, err := io.ReadFull(conn, theirs); err != nil {
+		return nil, err
+	}
+	if err := compatible(ours, theirs); err != nil {
+		conn.Write(ours) // so that the dialer can say what is wrong
+		return nil, err
+	}
+	if _, err := conn.Write(append(ours, c.mac("listener", theirs, ours)...)); err != nil {
+		return nil, err
+	}
+	if err := expect(conn, c.mac("dialer", theirs, ours)); err != nil {
+		return nil, err
+	}
+	return c.secure(conn, tls.Server)
+}
+
+func (c *Credentials) hello() []byte {
+	h := make([]byte, helloSize)
+	copy(h, magic)
+	le.PutUint16(h[len(magic):], Version)
+	if c.tls != nil {
+		h[tlsAt] = 1
+	}
+	rand.Read(h[tlsAt+1:])
+	return h
+}
+
+func compatible(ours, theirs []byte) error {
+	switch version := le.Uint16(theirs[len(magic):]); {
+	case string(theirs[:len(magic)]) != magic:
+		return fmt.Errorf("%w: it is not part of a Shoal fabric", fabric.ErrVersion)
+	case version != Version:
+		return fmt.Errorf("%w: it has %d, this program has %d", fabric.ErrVersion, version, Version)
+	case theirs[tlsAt] != ours[tlsAt]:
+		return fmt.Errorf("%w: only one of the two ends uses TLS", fabric.ErrVersion)
+	}
+	return nil
+}
+
+func (c *Credentials) mac(purpose string, parts ...[]byte) []byte {
+	h := hmac.New(sha256.New, c.key)
+	h.Write([]byte(magic + " " + purpose))
+	for _, p := range parts {
+		h.Write(p)
+	}
+	return h.Sum(nil)
+}
+
+func expect(conn net.Conn, proof []byte) error {
+	got := make([]byte, len(proof))
+	if _, err := io.ReadFull(conn, got); err != nil {
+		return err
+	}
+	if !hmac.Equal(got, proof) {
+		return fabric.ErrWrongKey
+	}
+	return nil
+}
+
+func (c *Credentials) secure(conn net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn) (net.Conn, error) {
+	if c.tls == nil {
+		return conn, nil
+	}
+	secured := wrap(conn, c.tls)
+	return secured, secured.Handshake()
+}
+
+// tlsConfig gives every holder of the seed the same identity, and accepts no
+// other, so there are no certificates to hand out or to renew.
+func tlsConfig(seed []byte) *tls.Config {
+	private := ed25519.NewKeyFromSeed(seed)
+	public := private.Public().(ed25519.PublicKey)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	if err != nil {
+		panic(err) // nothing in it comes from outside
+	}
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}},
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+		InsecureSkipVerify:     true, // the key is pinned below instead
+		VerifyConnection: func(s tls.ConnectionState) error {
+			if len(s.PeerCertificates) == 0 || !public.Equal(s.PeerCertificates[0].PublicKey) {
+				return fabric.ErrWrongKey
+			}
+			return nil
+		},
+	}
+}

@@ -1,0 +1,94 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// maxStrangers bounds the connections that have yet to prove themselves. A
+	// new one displaces the oldest, so that idlers cannot shut out members.
+	maxStrangers = 1024
+	// acceptPause is the wait after a failure to accept, as for want of descriptors.
+	acceptPause = 50 * time.Millisecond
+	// unixSendBuffer lets a large transfer cross a unix socket in few wake-ups.
+	unixSendBuffer = 1 << 20
+)
+
+// Serve calls handle, in a goroutine, for each connection of ln that passes the
+// handshake. When ctx ends it closes ln and every connection, waits for the
+// handlers, and returns nil.
+func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logger, handle func(net.Conn)) error {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { ln.Close() })
+
+	var strangers lobby
+	for {
+		conn, err := ln.Accept()
+		switch {
+		case err == nil:
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			log.Warn("cannot accept a connection", "err", err)
+			time.Sleep(acceptPause)
+			continue
+		}
+		seat := strangers.enter(conn)
+		handlers.Go(func() {
+			defer conn.Close()
+			defer context.AfterFunc(ctx, func() { conn.Close() })()
+			Tune(conn)
+			member, err := c.Admit(conn)
+			strangers.leave(seat, conn)
+			if err == nil {
+				handle(member)
+			} else if !errors.Is(err, io.EOF) && !errors.As(err, new(*net.OpError)) {
+				log.Warn("refused a connection", "peer", conn.RemoteAddr(), "err", err)
+			}
+		})
+	}
+}
+
+// Tune prepares a new connection for the fabric's traffic.
+func Tune(conn net.Conn) {
+	if unix, ok := conn.(*net.UnixConn); ok {
+		unix.SetWriteBuffer(unixSendBuffer)
+	}
+}
+
+// A lobby holds the latest connections until their handshakes end.
+type lobby struct {
+	mu    sync.Mutex
+	seats [maxStrangers]net.Conn
+	next  int
+}
+
+func (l *lobby) enter(conn net.Conn) (seat int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	seat, l.next = l.next, (l.next+1)%maxStrangers
+	if oldest := l.seats[seat]; oldest != nil {
+		oldest.Close()
+	}
+	l.seats[seat] = conn
+	return seat
+}
+
+func (l *lobby) leave(seat int, conn net.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.seats[seat] == conn {
+		l.seats[seat] = nil
+	}
+}
