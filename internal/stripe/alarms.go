@@ -1,13 +1,14 @@
 package stripe
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
 
 const (
-	// maxSuspects bounds the segments that readers have queued for repair.
-	maxSuspects = 1024
+	// maxReports bounds the segments that readers have queued for repair.
+	maxReports = 256
 	// starvingTime is how long a writer's lack of room counts as news.
 	starvingTime = 500 * time.Millisecond
 )
@@ -15,12 +16,20 @@ const (
 // alarms are what clients' reads and writes and the session's upkeep tell each
 // other. None of them waits.
 type alarms struct {
-	wake    [tiers]chan struct{} // for the reclaiming of each tier
-	suspect chan SegmentID
+	wake     [tiers]chan struct{} // for the reclaiming of each tier
+	reported chan struct{}        // for repair
 
 	mu         sync.Mutex
 	starved    [tiers]time.Time
 	progressed time.Time
+	reports    []SegmentID
+}
+
+func newAlarms() *alarms {
+	return &alarms{
+		wake:     [tiers]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
+		reported: make(chan struct{}, 1),
+	}
 }
 
 // hurry says that a tier is getting full.
@@ -55,15 +64,17 @@ func (a *alarms) lastProgress() time.Time {
 
 // report says that a reader has met a bad block.
 func (a *alarms) report(id SegmentID) {
-	select {
-	case a.suspect <- id:
-	default:
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.reports) < maxReports && !slices.Contains(a.reports, id) {
+		a.reports = append(a.reports, id)
+		signal(a.reported)
 	}
 }
 
-func newAlarms() *alarms {
-	return &alarms{
-		wake:    [tiers]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
-		suspect: make(chan SegmentID, maxSuspects),
-	}
+func (a *alarms) takeReports() (ids []SegmentID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	ids, a.reports = a.reports, nil
+	return ids
 }

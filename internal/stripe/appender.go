@@ -72,6 +72,7 @@ func (a *appender) submit(requests ...*request) {
 			r.end(refusal)
 			continue
 		}
+		r.missing = len(r.data)
 		a.queue = append(a.queue, part{r, 0, len(r.data)})
 		a.demand += len(r.data)
 	}

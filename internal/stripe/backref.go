@@ -83,13 +83,18 @@ func (s *Store) put(ctx context.Context, key, value []byte) error {
 	})
 }
 
-// backRefs returns the pieces recorded in [from, to), in order.
-func (s *Store) backRefs(ctx context.Context, from, to []byte) (pieces []Piece, err error) {
-	scanErr := s.db.Scan(ctx, from, to, func(key, value []byte) bool {
+// backRefs returns the pieces recorded under a prefix, in order.
+func (s *Store) backRefs(ctx context.Context, prefix []byte) (pieces []Piece, err error) {
+	scanErr := s.db.Scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
 		pieces, err = decodeBackRefs(pieces, key, value)
 		return err == nil
 	})
 	return pieces, cmp.Or(scanErr, err)
+}
+
+// written returns every piece that was written into a segment, acked or not.
+func (s *Store) written(ctx context.Context, id SegmentID) ([]Piece, error) {
+	return s.backRefs(ctx, backRefPrefix(id))
 }
 
 // dropBackRefs deletes all those of a segment.

@@ -26,6 +26,8 @@ func (r rowRange) count() int { return r.end - r.first }
 
 func (r rowRange) contains(o rowRange) bool { return r.first <= o.first && o.end <= r.end }
 
+func (r rowRange) overlaps(o rowRange) bool { return r.first < o.end && o.first < r.end }
+
 // hull returns the least range that contains both.
 func (r rowRange) hull(o rowRange) rowRange {
 	if r.count() == 0 {

@@ -16,6 +16,17 @@ var (
 	claimConflicts = counter("claim_conflicts_total", "Claims on zones that another front-end had taken.")
 	degradedReads  = counter("degraded_reads_total", "Reads that had to go around a missing or bad block.")
 	damagedReads   = counter("damaged_reads_total", "Reads of data that is damaged beyond repair.")
+
+	upkeepBytes   = counters("upkeep_bytes_total", "Bytes that upkeep has moved, rewritten or verified.", "task")
+	flushedBytes  = upkeepBytes.WithLabelValues("flush")
+	cleanedBytes  = upkeepBytes.WithLabelValues("clean")
+	rebuiltBytes  = upkeepBytes.WithLabelValues("rebuild")
+	scrubbedBytes = upkeepBytes.WithLabelValues("scrub")
+	freedSegments = counter("freed_segments_total", "Segments whose zones were given back.")
+
+	bufferFill = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "shoal_stripe_buffer_fill_ratio", Help: "The share of the cluster's buffer zones that are taken.",
+	})
 )
 
 func counter(name, help string) prometheus.Counter {

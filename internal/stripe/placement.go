@@ -60,9 +60,9 @@ func (sp *space) accepts(m *cluster.Map, d cluster.DriveID, now time.Time) bool 
 	return up(m, d) && !m.Drives[d].Draining && !now.Before(sp.drive(d).shunned)
 }
 
-// choose returns up to want drives that could join those given in a segment.
-// It takes one from each enclosure before a second from any, emptiest first.
-func (sp *space) choose(m *cluster.Map, t tier, p privilege, beside []cluster.DriveID, want int) (chosen []cluster.DriveID, roomless bool) {
+// rank returns the drives on which p may take a zone, roughly emptiest first,
+// and whether any was left out for lack of room.
+func (sp *space) rank(m *cluster.Map, t tier, p privilege) (drives []cluster.DriveID, roomless bool) {
 	type candidate struct {
 		drive cluster.DriveID
 		merit float64
@@ -71,7 +71,7 @@ func (sp *space) choose(m *cluster.Map, t tier, p privilege, beside []cluster.Dr
 	now := time.Now()
 	for i := range m.Drives {
 		switch d := cluster.DriveID(i); {
-		case !sp.accepts(m, d, now) || slices.Contains(beside, d):
+		case !sp.accepts(m, d, now):
 		case sp.available(m, d, t, p) <= 0:
 			roomless = true
 		default:
@@ -80,16 +80,22 @@ func (sp *space) choose(m *cluster.Map, t tier, p privilege, beside []cluster.Dr
 		}
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.merit, a.merit) })
-
-	strips := make([]int, len(m.Enclosures))
-	for _, d := range beside {
-		strips[m.Drives[d].Enclosure]++
+	for _, c := range candidates {
+		drives = append(drives, c.drive)
 	}
+	return drives, roomless
+}
+
+// choose returns the drives for a segment: one from each enclosure, before a
+// second from any.
+func (sp *space) choose(m *cluster.Map, t tier, p privilege) (chosen []cluster.DriveID, roomless bool) {
+	ranked, roomless := sp.rank(m, t, p)
+	strips := make([]int, len(m.Enclosures))
 	for round := range maxPerEnclosure {
-		for _, c := range candidates {
-			if e := m.Drives[c.drive].Enclosure; strips[e] == round && len(chosen) < want && !slices.Contains(chosen, c.drive) {
+		for _, d := range ranked {
+			if e := m.Drives[d].Enclosure; strips[e] == round && len(chosen) < t.maxWidth() && !slices.Contains(chosen, d) {
 				strips[e]++
-				chosen = append(chosen, c.drive)
+				chosen = append(chosen, d)
 			}
 		}
 	}
@@ -100,7 +106,7 @@ func (sp *space) choose(m *cluster.Map, t tier, p privilege, beside []cluster.Dr
 func (sp *space) width(m *cluster.Map, t tier, p privilege) int {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	drives, _ := sp.choose(m, t, p, nil, t.maxWidth())
+	drives, _ := sp.choose(m, t, p)
 	return len(drives)
 }
 
@@ -109,7 +115,7 @@ func (sp *space) pickSegment(m *cluster.Map, id SegmentID, p privilege) (*segmen
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
 	t := id.tier()
-	drives, roomless := sp.choose(m, t, p, nil, t.maxWidth())
+	drives, roomless := sp.choose(m, t, p)
 	switch {
 	case len(drives) >= minWidth:
 	case roomless:
@@ -124,6 +130,37 @@ func (sp *space) pickSegment(m *cluster.Map, id SegmentID, p privilege) (*segmen
 		seg.strips = append(seg.strips, strip{place: place{d, sp.pickZone(m, d, t), uint64(id) &^ 1}, verified: m.Epoch})
 	}
 	return seg, nil
+}
+
+// pickPlace picks a zone for one strip, on a drive that suits.
+func (sp *space) pickPlace(m *cluster.Map, t tier, generation uint64, suits func(cluster.DriveID) bool) (place, bool) {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	ranked, _ := sp.rank(m, t, forUpkeep)
+	i := slices.IndexFunc(ranked, suits)
+	if i < 0 {
+		return place{}, false
+	}
+	return place{ranked[i], sp.pickZone(m, ranked[i], t), generation}, true
+}
+
+// fits reports whether a strip may move to a drive. It must leave the segment
+// well placed whichever of the other moves under way are completed.
+func (seg *segment) fits(m *cluster.Map, moving int, d cluster.DriveID) bool {
+	neighbours := 0
+	for i, st := range seg.strips {
+		other := st.drive
+		if st.incoming.claimed() {
+			other = st.incoming.drive
+		}
+		switch e := m.Drives[d].Enclosure; {
+		case st.drive == d || other == d:
+			return false
+		case i != moving && (m.Drives[st.drive].Enclosure == e || m.Drives[other].Enclosure == e):
+			neighbours++
+		}
+	}
+	return neighbours < maxPerEnclosure
 }
 
 // pickZone picks a zone on a drive that has one free.

@@ -3,39 +3,46 @@ package stripe
 import (
 	"context"
 	"fmt"
+	"iter"
+	"slices"
 
 	"shoal/internal/cluster"
 )
 
 // A span is the part of a read that lies in one strip.
 type span struct {
-	strip int
-	rows  rowRange
-	skip  int // bytes of the first row's payload
-	into  []byte
+	strip    int
+	rows     rowRange
+	skip     int // bytes of the first row's payload
+	from, to int // in the read
 }
 
-// spans divides a read among the strips.
-func (seg *segment) spans(ref Ref, into []byte) ([]span, error) {
+// holds reports whether ref lies within a stripe that seg could have.
+func (seg *segment) holds(ref Ref) bool {
+	return int(ref.Rows) <= seg.tier().maxRows() && int(ref.Offset)+int(ref.Length) <= int(ref.Rows)*seg.rowBytes()
+}
+
+// spans divides ref among the strips.
+func (seg *segment) spans(ref Ref) iter.Seq[span] {
 	payload := seg.tier().payloadSize()
-	stripBytes, at := int(ref.Rows)*payload, int(ref.Offset)
-	if at+len(into) > stripBytes*seg.dataStrips() || int(ref.Rows) > seg.tier().maxRows() {
-		return nil, fmt.Errorf("%w: %+v lies outside its stripe", ErrDamaged, ref)
+	stripBytes := int(ref.Rows) * payload
+	return func(yield func(span) bool) {
+		for from := 0; from < int(ref.Length) && seg.holds(ref); {
+			at := int(ref.Offset) + from
+			start := at % stripBytes
+			n := min(int(ref.Length)-from, stripBytes-start)
+			rows := rowRange{int(ref.Row) + start/payload, int(ref.Row) + divideUp(start+n, payload)}
+			if !yield(span{at / stripBytes, rows, start % payload, from, from + n}) {
+				return
+			}
+			from += n
+		}
 	}
-	var spans []span
-	for len(into) > 0 {
-		start := at % stripBytes
-		n := min(len(into), stripBytes-start)
-		rows := rowRange{int(ref.Row) + start/payload, int(ref.Row) + divideUp(start+n, payload)}
-		spans = append(spans, span{at / stripBytes, rows, start % payload, into[:n]})
-		at, into = at+n, into[n:]
-	}
-	return spans, nil
 }
 
 // deliver copies the span out of its blocks, unless check rejects one.
-func (sp span) deliver(blocks []byte, size int, check func(block []byte, strip, row int) bool) bool {
-	into, skip := sp.into, sp.skip
+func (sp span) deliver(into, blocks []byte, size int, check func(block []byte, strip, row int) bool) bool {
+	into, skip := into[sp.from:sp.to], sp.skip
 	for row := sp.rows.first; row < sp.rows.end; row++ {
 		block := blocks[:size]
 		if !check(block, sp.strip, row) {
@@ -52,6 +59,15 @@ func (s *Store) Read(ctx context.Context, ref Ref, into []byte) error {
 	if len(into) != int(ref.Length) {
 		panic(fmt.Sprintf("stripe: read of %+v into %d bytes", ref, len(into)))
 	}
+	s.calls.Add(1)
+	err := s.read(ctx, ref, into)
+	if err == nil {
+		readBytes.Add(float64(len(into)))
+	}
+	return err
+}
+
+func (s *Store) read(ctx context.Context, ref Ref, into []byte) error {
 	seg, hinted := s.hints.GetIfPresent(ref.Segment)
 	if !hinted {
 		var err error
@@ -59,15 +75,12 @@ func (s *Store) Read(ctx context.Context, ref Ref, into []byte) error {
 			return err
 		}
 	}
-	spans, err := seg.spans(ref, into)
-	if err != nil {
-		return err
+	if !seg.holds(ref) {
+		return fmt.Errorf("%w: %+v lies outside its stripe", ErrDamaged, ref)
 	}
-	if spans, err = s.readDirect(ctx, seg, spans); err == nil && len(spans) > 0 {
-		err = s.readAround(ctx, ref.Segment, spans)
-	}
-	if err == nil {
-		readBytes.Add(float64(len(into)))
+	left, err := s.readDirect(ctx, seg, slices.Collect(seg.spans(ref)), into)
+	if err == nil && len(left) > 0 {
+		err = s.readAround(ctx, ref.Segment, left, into)
 	}
 	return err
 }
@@ -84,7 +97,7 @@ func (s *Store) relearn(ctx context.Context, id SegmentID) (*segment, error) {
 }
 
 // readDirect reads spans from their own strips, and returns those left to do.
-func (s *Store) readDirect(ctx context.Context, seg *segment, spans []span) (left []span, err error) {
+func (s *Store) readDirect(ctx context.Context, seg *segment, spans []span, into []byte) (left []span, err error) {
 	m, err := s.mapFor(ctx, seg)
 	if err != nil {
 		return nil, err
@@ -118,7 +131,7 @@ func (s *Store) readDirect(ctx context.Context, seg *segment, spans []span) (lef
 	}
 	seal := sealOf(m, seg.id)
 	for i, sp := range direct {
-		if ops[i].Err != nil || !sp.deliver(ops[i].Into, size, seal.holds) {
+		if ops[i].Err != nil || !sp.deliver(into, ops[i].Into, size, seal.holds) {
 			left = append(left, sp)
 		}
 	}
@@ -127,7 +140,7 @@ func (s *Store) readDirect(ctx context.Context, seg *segment, spans []span) (lef
 
 // readAround decodes spans from whatever strips are sound. It waits only when
 // those are too few, and silent ones could make up the difference.
-func (s *Store) readAround(ctx context.Context, id SegmentID, spans []span) error {
+func (s *Store) readAround(ctx context.Context, id SegmentID, spans []span, into []byte) error {
 	degradedReads.Inc()
 	var hopeless *segment // the record under which the last attempt was
 	for {
@@ -147,7 +160,7 @@ func (s *Store) readAround(ctx context.Context, id SegmentID, spans []span) erro
 		if err != nil {
 			return err
 		}
-		obstacle, err := s.decodeSpans(ctx, m, seg, spans)
+		obstacle, err := s.decodeSpans(ctx, m, seg, spans, into)
 		switch {
 		case err != nil || obstacle == nil:
 			return err
@@ -164,7 +177,7 @@ func (s *Store) readAround(ctx context.Context, id SegmentID, spans []span) erro
 
 // decodeSpans makes one attempt. Its obstacle is ErrDamaged, or the failure of
 // a drive that is worth waiting for.
-func (s *Store) decodeSpans(ctx context.Context, m *cluster.Map, seg *segment, spans []span) (obstacle, err error) {
+func (s *Store) decodeSpans(ctx context.Context, m *cluster.Map, seg *segment, spans []span, into []byte) (obstacle, err error) {
 	var rows rowRange
 	for _, sp := range spans {
 		rows = rows.hull(sp.rows)
@@ -177,13 +190,13 @@ func (s *Store) decodeSpans(ctx context.Context, m *cluster.Map, seg *segment, s
 	for run, sound := range g.runs {
 		var wanted stripSet
 		for _, sp := range spans {
-			if sp.rows.first < run.end && run.first < sp.rows.end {
+			if sp.rows.overlaps(run) {
 				wanted |= 1 << sp.strip
 			}
 		}
 		switch {
 		case g.decode(run, sound, wanted):
-			if g.read&^sound != 0 {
+			if g.read&^sound&seg.diagnose(m, s.session.Now()).in[whole] != 0 { // rebuild knows of the others
 				s.alarms.report(seg.id)
 			}
 		case (sound|g.silent).count() >= seg.dataStrips() || wanted&^(sound|g.silent) == 0:
@@ -194,7 +207,7 @@ func (s *Store) decodeSpans(ctx context.Context, m *cluster.Map, seg *segment, s
 	}
 	if obstacle == nil {
 		for _, sp := range spans {
-			sp.deliver(g.blocks(sp.strip, sp.rows), g.block, func([]byte, int, int) bool { return true })
+			sp.deliver(into, g.blocks(sp.strip, sp.rows), g.block, func([]byte, int, int) bool { return true })
 		}
 	}
 	return obstacle, nil

@@ -54,8 +54,13 @@ func (s *Store) postReleases() {
 			return
 		}
 		s.alarms.progress()
+		now := s.session.Now()
 		err := each(slices.Sorted(maps.Keys(notes)), maxRecordsInFlight, func(id SegmentID) error {
-			return s.amend(ctx, id, func(seg *segment) { seg.released += notes[id] })
+			return s.amend(ctx, id, func(seg *segment) {
+				if seg.state != empty {
+					seg.released, seg.changed = seg.released+notes[id], now
+				}
+			})
 		})
 		if err != nil && ctx.Err() == nil {
 			s.session.Logger().Warn("dropped notes of deleted data; the scrub will find it", "err", err)

@@ -18,7 +18,7 @@ import (
 // A segment is its record in the tree.
 //
 //	key    | Segments | tier | shard | id |
-//	value  | version | state | rows | stored | released | emptied | width | strip... |
+//	value  | version | state | damaged | rows | stored | released | changed | width | strip... |
 //	strip  | place | verified | incoming place |
 //	place  | generation, or 0 and no more | drive | zone |
 type segment struct {
@@ -30,8 +30,11 @@ type segment struct {
 	// stored less released is a guess at the live bytes, once closed. Released
 	// only grows, so that a survey can set stored without losing a racing note.
 	stored, released int64
-	emptied          time.Time
-	strips           []strip
+	// changed is when the segment was closed, last had a release, or was emptied.
+	changed time.Time
+	// damaged says that live rows were found that could not be decoded.
+	damaged bool
+	strips  []strip
 }
 
 const segmentVersion = 1
@@ -47,8 +50,8 @@ const (
 // A strip is one column of a segment.
 type strip struct {
 	place
-	// verified is an epoch in which the strip had all its rows. It says nothing
-	// about a drive that has restarted since.
+	// verified is an epoch in which the strip had all its rows, or 0 if it is
+	// known to lack some. It says nothing about a drive that has restarted since.
 	verified uint64
 	// incoming is where the strip is being copied to, if anywhere.
 	incoming place
@@ -99,23 +102,25 @@ func (seg *segment) samePlaces(o *segment) bool {
 
 // shards divide the segments among the sessions for upkeep, so that each reads
 // only its own share of the records.
-const shards = 256
+const shards = 1024
 
 func (id SegmentID) shard() int { return int(scatter(uint64(id)) % shards) }
 
-func shardKey(t tier, shard int) []byte { return []byte{keyspace.Segments, byte(t), byte(shard)} }
+func shardKey(t tier, shard int) []byte {
+	return binary.BigEndian.AppendUint16([]byte{keyspace.Segments, byte(t)}, uint16(shard))
+}
 
 func segmentKey(id SegmentID) []byte {
 	return codec.Writer(shardKey(id.tier(), id.shard())).Word(uint64(id))
 }
 
 func (seg *segment) encode() []byte {
-	var emptied int64
-	if seg.state == empty {
-		emptied = seg.emptied.UnixMilli()
+	var damaged byte
+	if seg.damaged {
+		damaged = 1
 	}
-	w := make(codec.Writer, 0, 32+16*len(seg.strips)).Byte(segmentVersion).Byte(byte(seg.state)).
-		Uint(uint64(seg.rows)).Int(seg.stored).Int(seg.released).Int(emptied).Byte(byte(len(seg.strips)))
+	w := make(codec.Writer, 0, 32+16*len(seg.strips)).Byte(segmentVersion).Byte(byte(seg.state)).Byte(damaged).
+		Uint(uint64(seg.rows)).Int(seg.stored).Int(seg.released).Int(seg.changed.UnixMilli()).Byte(byte(len(seg.strips)))
 	for _, st := range seg.strips {
 		w = st.incoming.append(st.place.append(w).Uint(st.verified))
 	}
@@ -148,8 +153,9 @@ func decodeSegment(key, value []byte) (*segment, error) {
 	version := r.Byte()
 	seg := &segment{
 		id:    SegmentID(binary.BigEndian.Uint64(key[len(key)-8:])),
-		state: segmentState(r.Byte()), rows: int(uint32(r.Uint())), stored: r.Int(), released: r.Int(),
-		emptied: time.UnixMilli(r.Int()), strips: make([]strip, r.Byte()),
+		state: segmentState(r.Byte()), damaged: r.Byte() != 0,
+		rows: int(uint32(r.Uint())), stored: r.Int(), released: r.Int(),
+		changed: time.UnixMilli(r.Int()), strips: make([]strip, r.Byte()),
 	}
 	for i := range seg.strips {
 		seg.strips[i] = strip{readPlace(&r), r.Uint(), readPlace(&r)}
@@ -191,3 +197,37 @@ func (s *Store) amend(ctx context.Context, id SegmentID, change func(*segment)) 
 	}
 	return err
 }
+
+// maxForeignRun is how many of other sessions' records a scan passes over
+// before it is cheaper to seek.
+const maxForeignRun = 64
+
+// scanSegments visits a tier's segments in the wanted shards, and returns how
+// many records it read. Those that it cannot decode are left to Check.
+func (s *Store) scanSegments(ctx context.Context, t tier, wanted func(shard int) bool, visit func(*segment)) (records int, err error) {
+	for shard := 0; shard < shards; shard++ {
+		if !wanted(shard) {
+			continue
+		}
+		foreign := 0
+		err := s.db.Scan(ctx, shardKey(t, shard), shardKey(t, shards), func(key, value []byte) bool {
+			seg, err := decodeSegment(key, value)
+			if records++; err != nil {
+				return true
+			}
+			if shard = seg.id.shard(); wanted(shard) {
+				foreign = 0
+				visit(seg)
+			} else {
+				foreign++
+			}
+			return foreign < maxForeignRun
+		})
+		if err != nil || foreign < maxForeignRun {
+			return records, err
+		}
+	}
+	return records, nil
+}
+
+func everyShard(int) bool { return true }

@@ -128,6 +128,8 @@ type Store struct {
 
 	releases releases
 	alarms   *alarms
+	// calls counts Reads and Writes, so that upkeep can tell when to yield.
+	calls atomic.Uint64
 }
 
 // Open returns the data of the session's cluster. What it starts ends with the

@@ -274,6 +274,7 @@ func (s *Store) close(seg *openSegment) {
 		err := s.amend(ctx, seg.id, func(record *segment) {
 			if record.state == open {
 				record.state, record.rows, record.stored = closed, seg.acked, seg.stored
+				record.changed = s.session.Now()
 			}
 		})
 		if err == nil || sleep(ctx, time.Second) != nil {

@@ -39,6 +39,7 @@ func (s *Store) Write(ctx context.Context, file uint64, offset int64, data []byt
 	if len(data) == 0 {
 		return Written{}, nil
 	}
+	s.calls.Add(1)
 	if len(data) < smallWrite {
 		w, err := s.small.write(ctx, file, offset, data)
 		if err != errOverflow {
@@ -81,7 +82,7 @@ type request struct {
 }
 
 func (a *appender) newRequest(file uint64, offset int64, data []byte) *request {
-	return &request{appender: a, file: file, offset: offset, data: data, missing: len(data), done: make(chan struct{})}
+	return &request{appender: a, file: file, offset: offset, data: data, done: make(chan struct{})}
 }
 
 // wait returns the request's outcome, and gives its data back to the caller.

@@ -1,0 +1,326 @@
+package stripe
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"shoal/internal/cluster"
+	"shoal/internal/codec"
+	"shoal/internal/keyspace"
+)
+
+// A Fault is a kind of Problem.
+type Fault string
+
+const (
+	// Degraded data reads right, and upkeep will restore its redundancy.
+	Degraded Fault = "degraded"
+	// An Unavailable piece needs drives that are silent; a Damaged one is lost.
+	Unavailable Fault = "unavailable"
+	Damaged     Fault = "damaged"
+
+	// The rest are broken invariants.
+	BadParity      Fault = "bad-parity"      // sound blocks that disagree
+	Misplaced      Fault = "misplaced"       // too many strips on a drive or in an enclosure
+	LeakedZone     Fault = "leaked-zone"     // taken, but in no segment
+	UnclaimedZone  Fault = "unclaimed-zone"  // in a segment, but not taken
+	SharedZone     Fault = "shared-zone"     // in two segments
+	OrphanBackRefs Fault = "orphan-backrefs" // their segment has no record
+	BadRecord      Fault = "bad-record"
+)
+
+// A Problem is something that Check has found.
+type Problem struct {
+	Fault   Fault
+	Segment SegmentID // if it concerns one
+	Piece   Piece     // if Unavailable or Damaged
+	Detail  string
+}
+
+func (p Problem) String() string { return fmt.Sprintf("%s: %s", p.Fault, p.Detail) }
+
+const (
+	maxChecks = 4 // segments at once
+	// zoneLooks is how often a zone must look wrong before it is reported. The
+	// scans are not atomic, and a running cluster is not still.
+	zoneLooks = 3
+)
+
+// ErrNoBackRef means that upkeep does not know of a piece, and would free it.
+var ErrNoBackRef = errors.New("data has no back-reference")
+
+// Check verifies the checksums and parity of all live data, and the accounts of
+// space. It writes nothing, is safe in a running cluster, and calls report from
+// one goroutine at a time.
+func (s *Store) Check(ctx context.Context, index Index, report func(Problem)) error {
+	var mu sync.Mutex
+	serial := func(p Problem) {
+		mu.Lock()
+		defer mu.Unlock()
+		report(p)
+	}
+	ids, err := s.checkZones(ctx, report)
+	if err != nil {
+		return err
+	}
+	if err := s.checkBackRefs(ctx, report); err != nil {
+		return err
+	}
+	return each(ids, maxChecks, func(id SegmentID) error { return s.checkSegment(ctx, index, id, serial) })
+}
+
+// CheckPiece verifies that upkeep knows of a piece that a file points at. It
+// returns ErrGone or ErrNoBackRef if not; in a running cluster that counts only
+// if the file still points at the piece afterwards.
+func (s *Store) CheckPiece(ctx context.Context, p Piece) error {
+	seg, err := s.fetch(ctx, p.Ref.Segment)
+	if err != nil {
+		return err
+	}
+	if seg.state == empty {
+		return ErrGone
+	}
+	const positionSize = 4
+	recorded, err := s.backRefs(ctx, backRefKey(p.Ref)[:backRefKeySize-positionSize])
+	if err != nil {
+		return err
+	}
+	var covered uint32
+	for _, r := range recorded {
+		if part, ok := r.within(p); ok {
+			if same, _ := p.within(r); same == part {
+				covered += part.Ref.Length
+			}
+		}
+	}
+	if covered != p.Ref.Length {
+		return ErrNoBackRef
+	}
+	return nil
+}
+
+// checkZones returns the segments, having compared them with the zones taken.
+func (s *Store) checkZones(ctx context.Context, report func(Problem)) (ids []SegmentID, err error) {
+	var problems []Problem
+	for look := 0; look == 0 || look < zoneLooks && len(problems) > 0; look++ {
+		found := make(map[Problem]bool)
+		ids, err = s.lookAtZones(ctx, func(p Problem) {
+			if found[p] = true; look == 0 {
+				problems = append(problems, p)
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+		problems = slices.DeleteFunc(problems, func(p Problem) bool { return !found[p] })
+	}
+	for _, p := range problems {
+		report(p)
+	}
+	return ids, nil
+}
+
+func (s *Store) lookAtZones(ctx context.Context, report func(Problem)) (ids []SegmentID, err error) {
+	before, err := scanChunks(ctx, s.db)
+	if err != nil {
+		return nil, err
+	}
+	m := s.session.Map()
+	named, shared := make(map[chunkID]uint64), make(map[chunkID]uint64)
+	prefix := []byte{keyspace.Segments}
+	err = s.db.Scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
+		seg, err := decodeSegment(key, value)
+		if err != nil {
+			report(Problem{Fault: BadRecord, Detail: err.Error()})
+			return true
+		}
+		ids = append(ids, seg.id)
+		for _, p := range seg.places() {
+			id, bit := p.chunk(m)
+			shared[id] |= named[id] & bit
+			named[id] |= bit
+		}
+		if seg.knownTo(m) && !seg.wellPlaced(m) {
+			report(Problem{Fault: Misplaced, Segment: seg.id, Detail: fmt.Sprintf("segment %v would not survive the loss of an enclosure", seg.id)})
+		}
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	after, err := scanChunks(ctx, s.db)
+	if err != nil {
+		return nil, err
+	}
+
+	reportZones := func(fault Fault, id chunkID, zones uint64) {
+		for ; zones != 0; zones &= zones - 1 {
+			zone := int(id.index)*chunkZones + bits.TrailingZeros64(zones)
+			report(Problem{Fault: fault, Detail: fmt.Sprintf("%v zone %d of drive %d", id.tier, zone, id.drive)})
+		}
+	}
+	for id := range before {
+		reportZones(LeakedZone, id, before[id]&after[id]&^named[id])
+	}
+	for id := range named {
+		reportZones(UnclaimedZone, id, named[id]&^before[id]&^after[id])
+		reportZones(SharedZone, id, shared[id])
+	}
+	return ids, nil
+}
+
+func (seg *segment) wellPlaced(m *cluster.Map) bool {
+	drives, enclosures := make(map[cluster.DriveID]int), make(map[cluster.EnclosureID]int)
+	for _, st := range seg.strips {
+		e := m.Drives[st.drive].Enclosure
+		drives[st.drive]++
+		if enclosures[e]++; drives[st.drive] > 1 || enclosures[e] > maxPerEnclosure {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Store) checkBackRefs(ctx context.Context, report func(Problem)) error {
+	var ids []SegmentID
+	prefix := []byte{keyspace.BackRefs}
+	err := s.db.Scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
+		pieces, err := decodeBackRefs(nil, key, value)
+		if err != nil {
+			report(Problem{Fault: BadRecord, Detail: err.Error()})
+		} else if len(pieces) > 0 && (ids == nil || ids[len(ids)-1] != pieces[0].Ref.Segment) {
+			ids = append(ids, pieces[0].Ref.Segment)
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		_, err := s.fetch(ctx, id)
+		if errors.Is(err, ErrGone) {
+			// Freeing drops them first, so any that outlast the record are orphans.
+			var left []Piece
+			if left, err = s.written(ctx, id); len(left) > 0 {
+				report(Problem{Fault: OrphanBackRefs, Segment: id, Detail: fmt.Sprintf("segment %v is gone", id)})
+			}
+		}
+		if err != nil && !errors.Is(err, codec.ErrMalformed) {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkSegment reports on a segment whose zones stayed its own throughout.
+func (s *Store) checkSegment(ctx context.Context, index Index, id SegmentID, report func(Problem)) error {
+	var inspected *segment
+	var problems []Problem
+	for {
+		seg, err := s.fetch(ctx, id)
+		if err == nil && (inspected == nil || !seg.samePlaces(inspected)) {
+			if problems, err = s.inspect(ctx, index, seg); err == nil && len(problems) > 0 {
+				inspected = seg
+				continue
+			}
+		}
+		if errors.Is(err, ErrGone) || errors.Is(err, codec.ErrMalformed) {
+			return nil // the latter has been reported
+		}
+		for _, p := range problems {
+			report(p)
+		}
+		return err
+	}
+}
+
+func (s *Store) inspect(ctx context.Context, index Index, seg *segment) (problems []Problem, err error) {
+	live, err := s.live(ctx, index, seg.id)
+	if err != nil {
+		return nil, err
+	}
+	m, err := s.mapFor(ctx, seg)
+	if err != nil {
+		return nil, err
+	}
+	var extent rowRange
+	for _, p := range live {
+		extent = extent.hull(rowRange{int(p.Ref.Row), int(p.Ref.Row + p.Ref.Rows)})
+	}
+	found := func(fault Fault, p Piece, format string, args ...any) {
+		problems = append(problems, Problem{fault, seg.id, p, fmt.Sprintf("segment %v: ", seg.id) + fmt.Sprintf(format, args...)})
+	}
+
+	var sound []stripSet
+	var silent stripSet
+	for rows := range seg.gridRows(extent) {
+		g := newGrid(m, seg, rows)
+		err := g.load(ctx, s, m, seg.allStrips())
+		if err == nil && !g.consistent() {
+			found(BadParity, Piece{}, "rows %d to %d", rows.first, rows.end-1)
+		}
+		sound, silent = append(sound, g.sound...), silent|g.silent
+		if g.free(); err != nil {
+			return nil, err
+		}
+	}
+
+	var bad stripSet
+	for _, p := range live {
+		fault := Degraded
+		for sp := range seg.spans(p.Ref) {
+			for _, have := range sound[sp.rows.first-extent.first : sp.rows.end-extent.first] {
+				bad |= seg.allStrips() &^ have
+				if !seg.yields(have|silent, sp.strip) {
+					fault = Damaged
+				} else if !seg.yields(have, sp.strip) && fault != Damaged {
+					fault = Unavailable
+				}
+			}
+		}
+		if fault != Degraded {
+			found(fault, p, "%d bytes at %d of file %d", p.Ref.Length, p.Offset, p.File)
+		}
+	}
+	var drives []cluster.DriveID
+	for i, st := range seg.strips {
+		if bad.has(i) {
+			drives = append(drives, st.drive)
+		}
+	}
+	if drives != nil {
+		found(Degraded, Piece{}, "blocks are bad or missing on drives %v", drives)
+	}
+	return problems, nil
+}
+
+// yields reports whether some blocks of a row are enough to give a strip's.
+func (seg *segment) yields(have stripSet, strip int) bool {
+	return have.has(strip) || have.count() >= seg.dataStrips()
+}
+
+// consistent reports whether the sound parity blocks agree with the data.
+func (g *grid) consistent() bool {
+	k := g.seg.dataStrips()
+	fresh := &grid{seg: g.seg, rows: g.rows, seal: g.seal, block: g.block, memory: borrow(len(*g.memory))}
+	defer fresh.free()
+	decoded := make([]bool, 0, len(g.sound))
+	for run, sound := range g.runs {
+		decoded = append(decoded, slices.Repeat([]bool{g.decode(run, sound, 1<<k-1)}, run.count())...)
+	}
+	copy(*fresh.memory, *g.memory)
+	fresh.encode()
+	for i, sound := range g.sound {
+		for strip, row := k, g.rows.first+i; strip < len(g.seg.strips); strip++ {
+			if decoded[i] && sound.has(strip) && !bytes.Equal(g.at(strip, row), fresh.at(strip, row)) {
+				return false
+			}
+		}
+	}
+	return true
+}

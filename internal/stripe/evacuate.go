@@ -1,0 +1,233 @@
+package stripe
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"shoal/internal/cluster"
+)
+
+const (
+	// maxMoveBytes bounds the data that one evacuation holds in memory.
+	maxMoveBytes = 8 << 20
+	// maxMovesInFlight bounds its reads, and its calls of Index.Move.
+	maxMovesInFlight = 128
+	// maxGroup bounds the segments that are evacuated together.
+	maxGroup = 16
+
+	// A segment is cleaned only if less than this share of it is worth keeping:
+	// the first with room to spare, rising to the second as space runs out.
+	lazyCleanShare  = 0.4
+	eagerCleanShare = 0.9
+	// lazyCleanGain is how many segments' zones a cleaning must gain while
+	// there is room to spare, so that a trickle is not copied over and over.
+	lazyCleanGain = 3
+	// maxCleanVictims bounds one round.
+	maxCleanVictims = 64
+	// cleanRest is how much cleaning yields to clients, with room to spare.
+	cleanRest = 3
+)
+
+// flush empties closed buffer segments into stripes, oldest first.
+func (t *tender) flush(ctx context.Context, segments []*segment) {
+	slices.SortFunc(segments, func(a, b *segment) int { return a.changed.Compare(b.changed) })
+	for ids := range groups(segments, maxMoveBytes) {
+		if ctx.Err() != nil {
+			return
+		}
+		if t.space.width(t.session.Map(), bulk, forUpkeep) < minWidth {
+			// What has been deleted needs no room.
+			t.forEach(ctx, "survey", segments, t.survey)
+			return
+		}
+		t.attempt(ctx, "flush", func(ctx context.Context) error { return t.evacuate(ctx, ids, flushedBytes) }, ids...)
+	}
+}
+
+// worth is the share of a segment's zones that its live bytes would take in
+// segments of the given width. A narrow segment is worth less than it holds.
+func (seg *segment) worth(m *cluster.Map, width int) float64 {
+	if width < minWidth {
+		return 1
+	}
+	zoneBytes := bulk.zoneRows(m.Layout) * bulk.payloadSize() * (width - parityStrips) / width
+	return float64(seg.liveGuess()) / float64(zoneBytes*len(seg.strips))
+}
+
+// worthEmptying reports whether flush or clean might want a closed segment.
+func (seg *segment) worthEmptying(m *cluster.Map) bool {
+	return seg.tier() == buffer || !seg.damaged && seg.worth(m, fullWidth(m, bulk)) < eagerCleanShare
+}
+
+// clean compacts the least worthy segments, and reports whether there were any.
+// It starts only when that will leave fewer zones taken, so it cannot go round
+// in circles.
+func (t *tender) clean(ctx context.Context, segments []*segment) bool {
+	m, pressure := t.session.Map(), t.pressure(bulk)
+	width := t.space.width(m, bulk, forCleaning)
+	share := lazyCleanShare + pressure*(eagerCleanShare-lazyCleanShare)
+	// A segment that is losing data now will likely lose the rest.
+	calm := t.session.Now().Add(-t.patience(bulk))
+	segments = slices.DeleteFunc(segments, func(seg *segment) bool {
+		return seg.worth(m, width) >= share || seg.changed.After(calm)
+	})
+	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.worth(m, width), b.worth(m, width)) })
+	segments = segments[:min(len(segments), maxCleanVictims)]
+	if len(segments) == 0 {
+		return false
+	}
+
+	rowBytes := (width - parityStrips) * bulk.payloadSize()
+	size := bulk.zoneRows(m.Layout) * rowBytes
+	var live, zones int
+	for _, seg := range segments {
+		live, zones = live+int(seg.liveGuess())+rowBytes, zones+len(seg.strips)
+	}
+	gain := zones - width*divideUp(live, max(size-minSplit-rowBytes, size/2))
+	if gain <= 0 || pressure == 0 && gain < lazyCleanGain*width {
+		return false
+	}
+
+	// Each group is freed before the next is copied, so a small reserve will do.
+	for ids := range groups(segments, int64(size)) {
+		done := false
+		t.yielding(ctx, cleanRest*(1-t.pressure(bulk)), func() {
+			done = t.attempt(ctx, "clean", func(ctx context.Context) error { return t.evacuate(ctx, ids, cleanedBytes) }, ids...)
+		})
+		if !done {
+			break
+		}
+	}
+	return true
+}
+
+// groups yields runs of segments with about so many live bytes.
+func groups(segments []*segment, bytes int64) iter.Seq[[]SegmentID] {
+	return func(yield func([]SegmentID) bool) {
+		var ids []SegmentID
+		var sum int64
+		for i, seg := range segments {
+			ids, sum = append(ids, seg.id), sum+seg.liveGuess()
+			if i+1 == len(segments) || len(ids) == maxGroup || sum+segments[i+1].liveGuess() > bytes {
+				if !yield(ids) {
+					return
+				}
+				ids, sum = nil, 0
+			}
+		}
+	}
+}
+
+// evacuate moves what is live in closed segments into new stripes, in the order
+// of the files. Damaged pieces stay where they are.
+func (t *tender) evacuate(ctx context.Context, ids []SegmentID, moved prometheus.Counter) error {
+	var mu sync.Mutex
+	var pieces []Piece
+	err := each(ids, len(ids), func(id SegmentID) error {
+		live, err := t.live(ctx, t.index, id)
+		mu.Lock()
+		defer mu.Unlock()
+		pieces = append(pieces, live...)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(pieces, func(a, b Piece) int { return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Offset, b.Offset)) })
+
+	var damage error
+	for len(pieces) > 0 {
+		n, bytes := 0, 0
+		for ; n < len(pieces) && bytes+int(pieces[n].Ref.Length) <= maxMoveBytes; n++ {
+			bytes += int(pieces[n].Ref.Length)
+		}
+		if err := t.move(ctx, pieces[:n], moved); errors.Is(err, ErrDamaged) {
+			damage = err
+		} else if err != nil {
+			return err
+		}
+		pieces = pieces[n:]
+	}
+	return cmp.Or(damage, each(ids, len(ids), func(id SegmentID) error { return t.resurvey(ctx, id) }))
+}
+
+// A cargo is a piece that is being moved.
+type cargo struct {
+	Piece
+	data []byte
+	err  error    // from reading it
+	to   *request // shared with its neighbours in the file
+}
+
+// move copies pieces, and points their files at the copies.
+func (t *tender) move(ctx context.Context, pieces []Piece, moved prometheus.Counter) error {
+	memory := borrow(int(totalBytes(pieces)))
+	defer recycle(memory)
+	load, rest := make([]*cargo, len(pieces)), *memory
+	for i, p := range pieces {
+		load[i], rest = &cargo{Piece: p, data: rest[:p.Ref.Length]}, rest[p.Ref.Length:]
+	}
+	unread := each(load, maxMovesInFlight, func(c *cargo) error {
+		if c.err = t.read(ctx, c.Ref, c.data); errors.Is(c.err, ErrGone) {
+			return nil
+		}
+		return c.err
+	})
+
+	// Pieces that adjoin in a file adjoin in memory, and become one.
+	var requests []*request
+	var last *request
+	for _, c := range load {
+		switch {
+		case c.err != nil:
+			last = nil
+		case last != nil && last.file == c.File && last.offset+int64(len(last.data)) == c.Offset && len(last.data)+len(c.data) <= MaxWrite:
+			last.data = last.data[:len(last.data)+len(c.data)]
+		default:
+			last = t.moved.newRequest(c.File, c.Offset, c.data)
+			requests = append(requests, last)
+		}
+		c.to = last
+	}
+	t.moved.submit(requests...)
+	var unwritten error
+	for _, r := range requests {
+		w, err := r.wait(ctx)
+		defer w.Done()
+		unwritten = cmp.Or(unwritten, err)
+	}
+
+	unmoved := each(load, maxMovesInFlight, func(c *cargo) error {
+		if c.to == nil || c.to.err != nil {
+			return nil
+		}
+		for _, copied := range c.to.pieces {
+			from, ok := c.within(copied)
+			if !ok {
+				continue
+			}
+			to, _ := copied.within(from)
+			if err := t.index.Move(ctx, from, to.Ref); err != nil {
+				t.Release(to.Ref)
+				return err
+			}
+			moved.Add(float64(to.Ref.Length))
+		}
+		return nil
+	})
+	return cmp.Or(unwritten, unmoved, unread)
+}
+
+func (p Piece) end() int64 { return p.Offset + int64(p.Ref.Length) }
+
+// within returns the part of p that lies in the same range of the file as o.
+func (p Piece) within(o Piece) (Piece, bool) {
+	from, to := max(p.Offset, o.Offset), min(p.end(), o.end())
+	return Piece{p.File, from, p.Ref.Slice(uint32(from-p.Offset), uint32(to-from))}, from < to
+}

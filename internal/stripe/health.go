@@ -1,0 +1,78 @@
+package stripe
+
+import "context"
+
+// A Tally counts segments, and about how many live bytes they hold. Those of
+// segments that are still being written are not known.
+type Tally struct {
+	Segments int
+	Bytes    int64
+}
+
+// Health is what the map and the segments' records say of the data's safety.
+// Rot that nobody has read yet is not in it: see Check.
+type Health struct {
+	// CanLose is indexed by how many more drives the segments can lose.
+	CanLose [parityStrips + 1]Tally
+	// Unavailable segments have more than two strips missing, and Damaged ones
+	// have been found to hold live rows that cannot be decoded.
+	Unavailable, Damaged Tally
+	// Raw bytes that are yet to be rewritten or moved, and to be verified
+	// because their drive has restarted.
+	ToRebuild, ToVerify int64
+	// DriveBytes are the bytes of the zones in use on each drive of the map. A
+	// drain is over at 0.
+	DriveBytes []int64
+}
+
+// Margin is how many more drives can be lost, or -1 if too many have been.
+func (h Health) Margin() int {
+	if h.Unavailable.Segments+h.Damaged.Segments > 0 {
+		return -1
+	}
+	for margin, tally := range h.CanLose {
+		if tally.Segments > 0 {
+			return margin
+		}
+	}
+	return parityStrips
+}
+
+// Health reads the record of every segment.
+func (s *Store) Health(ctx context.Context) (Health, error) {
+	m, now := s.session.Map(), s.session.Now()
+	h := Health{DriveBytes: make([]int64, len(m.Drives))}
+	for t := range tier(tiers) {
+		_, err := s.scanSegments(ctx, t, everyShard, func(seg *segment) {
+			if !seg.knownTo(m) {
+				return
+			}
+			for _, p := range seg.places() {
+				h.DriveBytes[p.drive] += int64(t.zoneRows(m.Layout) * t.blockSize())
+			}
+			if seg.state != empty && seg.rows > 0 {
+				h.add(seg, seg.diagnose(m, now))
+			}
+		})
+		if err != nil {
+			return Health{}, err
+		}
+	}
+	return h, nil
+}
+
+func (h *Health) add(seg *segment, d diagnosis) {
+	tally := &h.Unavailable
+	if seg.damaged {
+		tally = &h.Damaged
+	} else if d.margin() >= 0 {
+		tally = &h.CanLose[d.margin()]
+	}
+	tally.Segments++
+	tally.Bytes += seg.liveGuess()
+
+	stripBytes := int64(seg.rows * seg.tier().blockSize())
+	rebuild := d.in[lacking] | d.in[away] | d.leaving
+	h.ToRebuild += stripBytes * int64(rebuild.count())
+	h.ToVerify += stripBytes * int64((d.in[suspect] &^ rebuild).count())
+}

@@ -1,0 +1,216 @@
+package stripe
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"shoal/internal/cluster"
+)
+
+// maxGridBytes bounds the rows that are verified at once.
+const maxGridBytes = 4 << 20
+
+var errUndecided = errors.New("rows cannot be decoded yet")
+
+// A mender makes one pass over a segment, under one map.
+type mender struct {
+	*tender
+	m      *cluster.Map
+	seg    *segment
+	focus  stripSet // the strips to verify
+	moving stripSet // those of them to copy to their incoming places
+	seized bool
+
+	unread      stripSet   // strips whose drives did not answer
+	silent      bool       // and one of those may yet
+	undecodable []rowRange // in order
+}
+
+// mend rewrites the bad blocks of the strips that need it, or of all, and
+// completes the moves of strips. It returns ErrDamaged if live data has too
+// little left.
+//
+// It writes only what it has decoded from sound blocks. Rows that were never
+// acked may have too few of those, and are left as they are.
+func (t *tender) mend(ctx context.Context, id SegmentID, all bool) error {
+	m := t.session.Map()
+	seg, err := t.fetch(ctx, id)
+	if err != nil || seg.state == empty {
+		return err
+	}
+	if !seg.knownTo(m) {
+		return errUndecided
+	}
+	d := seg.diagnose(m, t.session.Now())
+	w := &mender{tender: t, m: m, seg: seg, focus: d.in[suspect] | d.in[lacking]}
+	for i, st := range seg.strips {
+		if st.incoming.claimed() && up(m, st.incoming.drive) {
+			w.moving |= 1 << i
+		}
+	}
+	if all || seg.damaged {
+		w.focus = seg.allStrips() &^ d.in[away] &^ d.in[lost]
+	}
+	if w.focus |= w.moving; w.focus == 0 {
+		return nil
+	}
+
+	// Otherwise the owner could append, and ack, rows that this pass has gone by.
+	if seg.state == open {
+		if err := w.seize(ctx); err != nil {
+			return err
+		}
+	}
+	for rows := range seg.gridRows(rowRange{0, seg.rows}) {
+		if err := w.mendRows(ctx, rows); err != nil {
+			return err
+		}
+	}
+	return w.conclude(ctx)
+}
+
+// gridRows cuts r into ranges that fit a grid.
+func (seg *segment) gridRows(r rowRange) iter.Seq[rowRange] {
+	t := seg.tier()
+	step := min(maxGridBytes/(len(seg.strips)*t.blockSize()), t.maxRows())
+	return func(yield func(rowRange) bool) {
+		for first := r.first; first < r.end && yield(rowRange{first, min(first+step, r.end)}); first += step {
+		}
+	}
+}
+
+// seize readies the segment's zones for mending, which fences its owner.
+func (w *mender) seize(ctx context.Context) error {
+	if w.seized {
+		return nil
+	}
+	w.seized = true
+	places := slices.DeleteFunc(w.seg.places(), func(p place) bool { return !up(w.m, p.drive) })
+	return w.Store.seize(ctx, w.m, w.seg.id, places, mending)
+}
+
+func (w *mender) mendRows(ctx context.Context, rows rowRange) error {
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	g := newGrid(w.m, w.seg, rows)
+	defer g.free()
+	asked := w.focus
+	if err := g.load(ctx, w.Store, w.m, asked); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(g.sound, func(sound stripSet) bool { return sound != asked }) {
+		asked = w.seg.allStrips()
+		if err := g.load(ctx, w.Store, w.m, asked&^w.focus); err != nil {
+			return err
+		}
+	}
+	w.unread |= asked &^ g.read
+	scrubbedBytes.Add(float64(g.read.count() * rows.count() * g.block))
+
+	var ops []cluster.Op
+	var bytes int
+	write := func(to place, strip int, r rowRange) {
+		ops = append(ops, to.write(w.m, w.seg.tier(), mending, r.first, g.blocks(strip, r)))
+		bytes += r.count() * g.block
+	}
+	for run, sound := range g.runs {
+		wanted := (g.read | w.moving) &^ sound
+		if !g.decode(run, sound, wanted) {
+			w.undecodable = append(w.undecodable, run)
+			w.silent = w.silent || (sound|g.silent).count() >= w.seg.dataStrips()
+			wanted = 0
+		}
+		for i, st := range w.seg.strips {
+			if wanted.has(i) {
+				g.stamp(i, run)
+			}
+			switch {
+			case (w.moving & (sound | wanted)).has(i):
+				write(st.incoming, i, run)
+			case wanted.has(i):
+				write(st.place, i, run)
+			}
+		}
+	}
+	if len(ops) == 0 {
+		return nil
+	}
+	if err := w.seize(ctx); err != nil {
+		return err
+	}
+	if err := w.doAll(ctx, w.m, ops); err != nil {
+		return err
+	}
+	rebuiltBytes.Add(float64(bytes))
+	return nil
+}
+
+// conclude records what the pass has achieved.
+func (w *mender) conclude(ctx context.Context) error {
+	lossy, err := w.lossy(ctx)
+	if err != nil {
+		return err
+	}
+	damaged := lossy && !w.silent && w.seg.state == closed
+	verified, moved := w.focus&^w.unread, w.moving
+	if lossy {
+		// A drive that is lost may come back with the missing blocks.
+		verified, moved = 0, w.moving&^w.unread
+	}
+	d := w.seg.diagnose(w.m, w.session.Now())
+	if moved != 0 || verified&^d.in[whole] != 0 || damaged != w.seg.damaged {
+		err = w.reshape(ctx, w.m, w.seg.id, func(record *segment) error {
+			record.damaged = damaged
+			for i, was := range w.seg.strips {
+				switch st := &record.strips[i]; {
+				case st.place != was.place:
+				case moved.has(i) && st.incoming == was.incoming && lossy:
+					*st = strip{place: st.incoming}
+				case moved.has(i) && st.incoming == was.incoming:
+					*st = strip{place: st.incoming, verified: w.m.Epoch}
+				case (verified &^ w.moving).has(i):
+					st.verified = max(st.verified, w.m.Epoch)
+				}
+			}
+			return nil
+		})
+	}
+	switch {
+	case err != nil:
+		return err
+	case damaged:
+		return fmt.Errorf("%w: segment %v; shoal fsck names the files", ErrDamaged, w.seg.id)
+	case lossy || w.focus&^w.moving&w.unread != 0:
+		return errUndecided
+	}
+	return nil
+}
+
+// lossy reports whether any of the rows that could not be decoded matter.
+func (w *mender) lossy(ctx context.Context) (bool, error) {
+	if len(w.undecodable) == 0 {
+		return false, nil
+	}
+	// In an open segment, whatever was written may yet come into use.
+	pieces, err := w.written(ctx, w.seg.id)
+	if w.seg.state != open {
+		pieces, err = w.live(ctx, w.index, w.seg.id)
+	}
+	for _, p := range pieces {
+		for sp := range w.seg.spans(p.Ref) {
+			if slices.ContainsFunc(w.undecodable, sp.rows.overlaps) {
+				// If the zones have changed hands, the pass has proved nothing.
+				now, err := w.fetch(ctx, w.seg.id)
+				if err == nil && !now.samePlaces(w.seg) {
+					err = errFenced
+				}
+				return true, err
+			}
+		}
+	}
+	return false, err
+}

@@ -1,0 +1,96 @@
+package stripe
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"shoal/internal/cluster"
+)
+
+const (
+	// A drive is underfilled when it is below the mean by a quarter of that, or
+	// by maxImbalance of its size, and by a few zones more than chance gives.
+	relativeImbalance = 0.25
+	maxImbalance      = 0.05
+	slackZones        = 8
+
+	// maxRebalanced bounds one round, so that rebuilding is not kept waiting.
+	maxRebalanced = 256
+	// rebalanceRest is how much rebalancing yields to clients.
+	rebalanceRest = 8
+)
+
+// imbalance returns the drives that are fuller than the mean, fullest first,
+// and those that are underfilled. Moving a strip from the one kind to the other
+// never makes a drive change sides, so rebalancing comes to an end.
+func (sp *space) imbalance(m *cluster.Map) (over, under []cluster.DriveID) {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	fill := func(d cluster.DriveID) float64 { return 1 - sp.freeShare(m, d, bulk) }
+	var drives []cluster.DriveID
+	var mean float64
+	for i, drive := range m.Drives {
+		if d := cluster.DriveID(i); up(m, d) && !drive.Draining && drive.BulkZones > 0 {
+			drives, mean = append(drives, d), mean+fill(d)
+		}
+	}
+	mean /= float64(max(len(drives), 1))
+	slices.SortFunc(drives, func(a, b cluster.DriveID) int { return cmp.Compare(fill(b), fill(a)) })
+	for _, d := range drives {
+		switch slack := min(mean*relativeImbalance, maxImbalance) + slackZones/float64(m.Drives[d].BulkZones); {
+		case fill(d) > mean:
+			over = append(over, d)
+		case fill(d) < mean-slack:
+			under = append(under, d)
+		}
+	}
+	return over, under
+}
+
+// rebalance moves strips onto underfilled drives, such as those of a new
+// enclosure, and reports whether it found any to move.
+func (t *tender) rebalance(ctx context.Context, m *cluster.Map) (busy bool, err error) {
+	over, under := t.space.imbalance(m)
+	if len(under) == 0 {
+		return false, nil
+	}
+	// movable returns a strip on the fullest drive that can give one.
+	movable := func(seg *segment) int {
+		if seg.state != closed || seg.liveGuess() == 0 || !seg.knownTo(m) || len(seg.places()) > len(seg.strips) {
+			return -1
+		}
+		for _, from := range over {
+			i := slices.IndexFunc(seg.strips, func(st strip) bool { return st.drive == from })
+			if i >= 0 && slices.ContainsFunc(under, func(to cluster.DriveID) bool { return seg.fits(m, i, to) }) {
+				return i
+			}
+		}
+		return -1
+	}
+	var segments []*segment
+	_, err = t.scanSegments(ctx, bulk, t.owns, func(seg *segment) {
+		if len(segments) < maxRebalanced && !t.setBack(seg.id) && movable(seg) >= 0 {
+			segments = append(segments, seg)
+		}
+	})
+	for _, seg := range segments {
+		if err := t.space.refresh(ctx, tightViewAge); err != nil || !sameDrives(m, t.session.Map()) {
+			return true, err
+		}
+		over, under = t.space.imbalance(m)
+		i := movable(seg)
+		if i < 0 {
+			continue
+		}
+		t.yielding(ctx, rebalanceRest, func() {
+			t.attempt(ctx, "rebalance", func(ctx context.Context) error {
+				if _, err := t.rehome(ctx, m, seg, i, func(d cluster.DriveID) bool { return slices.Contains(under, d) }); err != nil {
+					return err
+				}
+				return t.mend(ctx, seg.id, false)
+			}, seg.id)
+		})
+	}
+	return len(segments) > 0, err
+}

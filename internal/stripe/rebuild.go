@@ -1,0 +1,297 @@
+package stripe
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"shoal/internal/cluster"
+)
+
+const (
+	// silenceLimit is how long a silent drive's strips wait for it to return.
+	silenceLimit = 30 * time.Second
+
+	// Rebuilding watches the map this often. It reads the segments when a drive
+	// has changed, and otherwise after busyRebuildTime or, if there was nothing
+	// to do last time, idleRebuildTime.
+	watchTime       = 250 * time.Millisecond
+	busyRebuildTime = time.Second
+	idleRebuildTime = 5 * time.Second
+
+	// maxMends bounds the segments that are rebuilt at once.
+	maxMends = 3
+
+	// A scrub starts this often, and reads this many bytes a second in each
+	// session: 6 PB in a month, at 80 of them. It is slower by scrubRest while
+	// the session's clients are busy.
+	scrubTime = 40 * time.Second
+	scrubRate = 32 << 20
+	scrubRest = 3
+)
+
+// restByMargin is how much rebuilding yields to clients, by how many more drives
+// the segment can lose.
+var restByMargin = [parityStrips + 1]float64{1, 2, 6}
+
+// A condition is what the map says of a strip.
+type condition uint8
+
+const (
+	whole   condition = iota
+	suspect           // its drive has restarted, perhaps from an old copy
+	lacking           // its drive works, but does not have all of it
+	away              // its drive is silent, and may soon be back
+	lost
+)
+
+func (st strip) condition(m *cluster.Map, now time.Time) condition {
+	switch d := &m.Drives[st.drive]; {
+	case d.State == cluster.Silent && now.Sub(d.Since) < silenceLimit:
+		return away
+	case d.State != cluster.Up:
+		return lost
+	case st.verified == 0 || d.Blanked > st.verified:
+		return lacking
+	case d.Started > st.verified:
+		return suspect
+	}
+	return whole
+}
+
+// A diagnosis sorts a segment's strips by what they need.
+type diagnosis struct {
+	in      [lost + 1]stripSet // by condition
+	leaving stripSet           // must move to another drive
+	moving  stripSet           // have a zone to move to
+}
+
+func (seg *segment) diagnose(m *cluster.Map, now time.Time) (d diagnosis) {
+	for i, st := range seg.strips {
+		c := st.condition(m, now)
+		d.in[c] |= 1 << i
+		if c == lost || m.Drives[st.drive].Draining {
+			d.leaving |= 1 << i
+		}
+		if st.incoming.claimed() {
+			d.moving |= 1 << i
+		}
+	}
+	return d
+}
+
+// margin is how many more drives the segment can lose.
+func (d diagnosis) margin() int {
+	return parityStrips - (d.in[lacking] | d.in[away] | d.in[lost]).count()
+}
+
+func (d diagnosis) needy() stripSet { return d.in[suspect] | d.in[lacking] | d.leaving | d.moving }
+
+func (d diagnosis) readable() bool { return (d.in[away] | d.in[lost]).count() <= parityStrips }
+
+// keepRebuilding restores the redundancy that the map says is missing or in doubt.
+func (t *tender) keepRebuilding(ctx context.Context) {
+	var seen *cluster.Map
+	var due time.Time
+	for ; ctx.Err() == nil; _ = sleep(ctx, watchTime) {
+		m := t.session.Map()
+		switch {
+		case seen == nil || !sameDrives(m, seen):
+			t.forgive(time.Now().Add(maxSetback))
+		case time.Now().Before(due):
+			continue
+		}
+		records, busy, err := t.rebuild(ctx, m)
+		if err == nil && !busy {
+			busy, err = t.rebalance(ctx, m)
+		}
+		t.complain(ctx, "rebuild", err)
+		pause := idleRebuildTime
+		if busy || err != nil {
+			pause = busyRebuildTime
+		}
+		seen, due = m, time.Now().Add(max(pause, time.Duration(records)*recordCost))
+	}
+}
+
+func sameDrives(a, b *cluster.Map) bool {
+	return a == b || slices.EqualFunc(a.Drives, b.Drives, func(a, b cluster.Drive) bool {
+		return a.State == b.State && a.Draining == b.Draining && a.Started == b.Started
+	})
+}
+
+// A patient is a segment that needs rebuilding.
+type patient struct {
+	id      SegmentID
+	margin  int
+	suspect bool
+}
+
+// rebuild is one round, most endangered first. It ends early if a drive changes.
+func (t *tender) rebuild(ctx context.Context, m *cluster.Map) (records int, busy bool, err error) {
+	var patients []*patient
+	now := t.session.Now()
+	for tr := range tier(tiers) {
+		n, err := t.scanSegments(ctx, tr, t.owns, func(seg *segment) {
+			if seg.state == empty || !seg.knownTo(m) {
+				return
+			}
+			if d := seg.diagnose(m, now); (d.needy() != 0 || seg.damaged) && d.readable() {
+				if busy = true; !t.setBack(seg.id) {
+					patients = append(patients, &patient{seg.id, d.margin(), d.in[suspect] != 0})
+				}
+			}
+		})
+		if records += n; err != nil {
+			return records, busy, err
+		}
+	}
+
+	current := func() bool { return ctx.Err() == nil && sameDrives(m, t.session.Map()) }
+	_ = each(patients, maxSegmentTasks, func(p *patient) error { // a failed probe changes only the order
+		if p.suspect && current() {
+			return t.probe(ctx, m, p)
+		}
+		return nil
+	})
+	slices.SortStableFunc(patients, func(a, b *patient) int { return cmp.Compare(a.margin, b.margin) })
+	_ = each(patients, maxMends, func(p *patient) error { // attempt deals with errors
+		if current() {
+			t.yielding(ctx, restByMargin[max(p.margin, 0)], func() {
+				t.attempt(ctx, "rebuild", func(ctx context.Context) error { return t.restore(ctx, p.id) }, p.id)
+			})
+		}
+		return nil
+	})
+	return records, busy, nil
+}
+
+// probe reads the last row of a segment's suspect strips. That is what an old
+// copy of a drive is likeliest to lack, so one block tells how urgent it is.
+func (t *tender) probe(ctx context.Context, m *cluster.Map, p *patient) error {
+	seg, err := t.fetch(ctx, p.id)
+	if err != nil || seg.state != closed || seg.rows == 0 || !seg.knownTo(m) {
+		return err
+	}
+	g := newGrid(m, seg, rowRange{seg.rows - 1, seg.rows})
+	defer g.free()
+	if err := g.load(ctx, t.Store, m, seg.diagnose(m, t.session.Now()).in[suspect]); err != nil {
+		return err
+	}
+	behind := g.read &^ g.sound[0]
+	if behind == 0 {
+		return nil
+	}
+	p.margin -= behind.count()
+	return t.amend(ctx, seg.id, func(record *segment) {
+		for i := range record.strips {
+			if behind.has(i) && record.strips[i] == seg.strips[i] {
+				record.strips[i].verified = 0
+			}
+		}
+	})
+}
+
+// restore gives a segment its full redundancy: strip by strip if each has a
+// drive to be on, or else by moving its data into narrower stripes.
+func (t *tender) restore(ctx context.Context, id SegmentID) error {
+	if err := t.space.refresh(ctx, busyReclaimTime); err != nil {
+		return err
+	}
+	seg, err := t.fetch(ctx, id)
+	if err != nil || seg.state == empty {
+		return err
+	}
+	m, err := t.mapFor(ctx, seg)
+	if err != nil {
+		return err
+	}
+	var homeless error
+	for i := range seg.strips {
+		st := seg.strips[i]
+		if st.incoming.claimed() && (!up(m, st.incoming.drive) || m.Drives[st.incoming.drive].Draining) {
+			if seg, err = t.redirect(ctx, m, seg, i, place{}); err != nil {
+				return err
+			}
+		}
+		if d := seg.diagnose(m, t.session.Now()); (d.leaving &^ d.moving).has(i) {
+			if next, err := t.rehome(ctx, m, seg, i, func(cluster.DriveID) bool { return true }); err == nil {
+				seg = next
+			} else if homeless = err; !errors.Is(err, errNoRoom) {
+				return err
+			}
+		}
+	}
+
+	if homeless == nil || seg.state == open || t.space.width(m, bulk, forUpkeep) < minWidth {
+		err = t.mend(ctx, id, false)
+		if !errors.Is(err, ErrDamaged) {
+			return cmp.Or(err, homeless)
+		}
+	}
+	return t.evacuate(ctx, []SegmentID{id}, rebuiltBytes)
+}
+
+// rehome claims a zone for a strip to move to, on a drive that suits.
+func (t *tender) rehome(ctx context.Context, m *cluster.Map, seg *segment, i int, suits func(cluster.DriveID) bool) (*segment, error) {
+	to, ok := t.space.pickPlace(m, seg.tier(), t.unique(), func(d cluster.DriveID) bool { return suits(d) && seg.fits(m, i, d) })
+	if !ok {
+		return nil, errNoRoom
+	}
+	seg, err := t.redirect(ctx, m, seg, i, to)
+	t.settle(ctx, m, []place{to}, err)
+	return seg, err
+}
+
+// redirect sets where a strip is moving to, if the segment's zones are as in seg.
+func (t *tender) redirect(ctx context.Context, m *cluster.Map, seg *segment, i int, to place) (next *segment, err error) {
+	err = t.reshape(ctx, m, seg.id, func(record *segment) error {
+		if !slices.Equal(record.places(), seg.places()) {
+			return errFenced
+		}
+		record.strips[i].incoming, next = to, record
+		return nil
+	})
+	return next, err
+}
+
+// keepRepairing mends the segments in which readers have met bad blocks.
+func (t *tender) keepRepairing(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-t.alarms.reported:
+		}
+		for _, id := range t.alarms.takeReports() {
+			if !t.setBack(id) {
+				t.yielding(ctx, restByMargin[1], func() {
+					t.attempt(ctx, "repair", func(ctx context.Context) error { return t.mend(ctx, id, true) }, id)
+				})
+			}
+		}
+	}
+}
+
+// keepScrubbing reads everything in turn, to find rot before a reader does.
+func (t *tender) keepScrubbing(ctx context.Context) {
+	for began := time.Now(); sleep(ctx, scrubTime-time.Since(began)) == nil; {
+		began = time.Now()
+		for _, id := range t.closedSegments(ctx, t.owns, bulk, buffer) {
+			seg, err := t.fetch(ctx, id)
+			if ctx.Err() != nil {
+				return
+			} else if err != nil || seg.state != closed {
+				continue
+			}
+			t.yielding(ctx, scrubRest, func() {
+				bytes := seg.rows * len(seg.strips) * seg.tier().blockSize()
+				paced := time.Now().Add(time.Duration(float64(time.Second) * float64(bytes) / scrubRate))
+				t.attempt(ctx, "scrub", func(ctx context.Context) error { return t.mend(ctx, id, true) }, id)
+				_ = sleep(ctx, time.Until(paced)) // the loop watches ctx
+			})
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package stripe
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"shoal/internal/keyspace"
+)
+
+const (
+	// taskTime bounds one piece of upkeep, which may be waiting for hardware
+	// that the others do not need.
+	taskTime = time.Minute
+
+	// A segment whose task has failed is left alone for a time that doubles
+	// between these bounds.
+	minSetback = 250 * time.Millisecond
+	maxSetback = time.Minute
+
+	// maxLivePieces bounds one question to the Index.
+	maxLivePieces = 1024
+)
+
+// A tender does one session's share of the upkeep. All that it knows it reads
+// from the tree, and every task may be repeated, or done by two at once.
+type tender struct {
+	*Store
+	index Index
+
+	mu       sync.Mutex
+	setbacks map[SegmentID]setback
+}
+
+type setback struct {
+	until time.Time
+	pause time.Duration
+}
+
+// Tend flushes, cleans, rebuilds and scrubs, until ctx or the session ends.
+// Every front-end should run it.
+func (s *Store) Tend(ctx context.Context, index Index) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.session.Context(), cancel)()
+
+	t := s.newTender(index)
+	var loops sync.WaitGroup
+	for _, loop := range []func(context.Context){
+		func(ctx context.Context) { t.keepReclaiming(ctx, buffer) },
+		func(ctx context.Context) { t.keepReclaiming(ctx, bulk) },
+		t.keepAuditing, t.keepRebuilding, t.keepRepairing, t.keepScrubbing,
+	} {
+		loops.Go(func() { loop(ctx) })
+	}
+	loops.Wait()
+}
+
+func (s *Store) newTender(index Index) *tender {
+	return &tender{Store: s, index: index, setbacks: make(map[SegmentID]setback)}
+}
+
+// owns reports whether a shard's upkeep falls to this session.
+func (t *tender) owns(shard int) bool {
+	return t.session.Owns(uint64(keyspace.Segments)<<56 | uint64(shard))
+}
+
+// closedSegments lists those of the given tiers and shards, from a random start
+// so that short-lived sessions do not all tend the same ones.
+func (t *tender) closedSegments(ctx context.Context, wanted func(int) bool, from ...tier) (ids []SegmentID) {
+	for _, tr := range from {
+		_, err := t.scanSegments(ctx, tr, wanted, func(seg *segment) {
+			if seg.state == closed {
+				ids = append(ids, seg.id)
+			}
+		})
+		t.complain(ctx, "list segments", err)
+	}
+	start := t.session.Random() % uint64(len(ids)+1)
+	return slices.Concat(ids[start:], ids[:start])
+}
+
+// attempt runs a task on some segments, and sets them back if it fails.
+func (t *tender) attempt(ctx context.Context, name string, task func(context.Context) error, ids ...SegmentID) bool {
+	bounded, cancel := context.WithTimeout(ctx, taskTime)
+	defer cancel()
+	err := task(bounded)
+	if errors.Is(err, ErrGone) {
+		err = nil // another session was quicker
+	}
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var pause time.Duration
+	for _, id := range ids {
+		if pause = min(max(2*t.setbacks[id].pause, minSetback), maxSetback); err != nil {
+			t.setbacks[id] = setback{time.Now().Add(pause), pause}
+		} else {
+			delete(t.setbacks, id)
+		}
+	}
+	// Races and passing faults are the usual causes, so only the persistent are news.
+	if err != nil && pause > maxSetback/8 && ctx.Err() == nil {
+		t.session.Logger().Warn("upkeep keeps failing", "task", name, "segments", ids, "err", err)
+	}
+	return err == nil
+}
+
+func (t *tender) setBack(id SegmentID) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Now().Before(t.setbacks[id].until)
+}
+
+// forgive forgets the setbacks that ended before the given time.
+func (t *tender) forgive(before time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	maps.DeleteFunc(t.setbacks, func(_ SegmentID, s setback) bool { return s.until.Before(before) })
+}
+
+func (t *tender) complain(ctx context.Context, task string, err error) {
+	if err != nil && ctx.Err() == nil {
+		t.session.Logger().Warn("upkeep failed", "task", task, "err", err)
+	}
+}
+
+// yielding runs work and then, if this session's clients were reading or
+// writing meanwhile, rests for so many times as long. Work slows down as the
+// drives get busy, but never stops.
+func (t *tender) yielding(ctx context.Context, times float64, work func()) {
+	began, calls := time.Now(), t.calls.Load()
+	work()
+	if t.calls.Load() != calls {
+		_ = sleep(ctx, time.Duration(times*float64(time.Since(began)))) // the caller watches ctx
+	}
+}
+
+// live returns the pieces of a segment that files point at. While the segment
+// is open, more may come into use.
+func (s *Store) live(ctx context.Context, index Index, id SegmentID) (live []Piece, err error) {
+	written, err := s.written(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	for some := range slices.Chunk(written, maxLivePieces) {
+		used, err := index.Live(ctx, some)
+		if err != nil {
+			return nil, err
+		}
+		live = append(live, used...)
+	}
+	return live, nil
+}
+
+func totalBytes(pieces []Piece) (total int64) {
+	for _, p := range pieces {
+		total += int64(p.Ref.Length)
+	}
+	return total
+}
