@@ -115,20 +115,26 @@ func translate(err error) *apiError {
 // fail answers with an error or, if that could mislead, aborts the connection.
 func (r *request) fail(err error) {
 	known := translate(err)
-	r.aborted = known == nil || r.status != 0
+	abort := known == nil || r.responded
 	clientLeft := errors.Is(err, errClientGone) || r.ctx.Err() != nil
-	if errors.Is(err, fs.ErrDamaged) || r.aborted && !clientLeft {
+	if errors.Is(err, fs.ErrDamaged) || abort && !clientLeft {
 		r.log.Warn("S3 request failed", append(r.describe(), "error", err)...)
 	}
-	if r.aborted {
+	if abort {
+		r.failure = "Aborted"
 		panic(http.ErrAbortHandler)
 	}
+	if known == errNotModified {
+		r.respond(known.status)
+		return
+	}
+	r.failure = known.code
 
 	wrongRegion := errors.Is(err, sigv4.ErrRegion)
 	if wrongRegion {
 		r.set(regionHeader, r.region)
 	}
-	if r.http.Method == http.MethodHead || known == errNotModified {
+	if r.http.Method == http.MethodHead {
 		r.respond(known.status)
 		return
 	}

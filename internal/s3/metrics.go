@@ -1,7 +1,7 @@
 package s3
 
 import (
-	"net/http"
+	"cmp"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,31 +12,20 @@ var (
 	requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "shoal_s3_request_seconds",
 		Help:    "Time from a request's headers to the end of its response.",
-		Buckets: prometheus.ExponentialBuckets(125e-6, 2, 19),
+		Buckets: prometheus.ExponentialBuckets(100e-6, 2, 18),
 	}, []string{"op"})
-	requestErrors = promauto.NewCounterVec(prometheus.CounterOpts{
+	failures = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "shoal_s3_errors_total",
-		Help: "Requests that failed: kind is client (4xx), server (5xx) or aborted.",
-	}, []string{"op", "kind"})
-	receivedBytes = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "shoal_s3_received_bytes_total",
-		Help: "Bytes in the bodies of requests.",
-	}, []string{"op"})
-	sentBytes = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "shoal_s3_sent_bytes_total",
-		Help: "Bytes in the bodies of responses.",
-	}, []string{"op"})
+		Help: "Requests answered with an error, by its S3 code, or Aborted.",
+	}, []string{"op", "status"})
+	clientBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "shoal_s3_client_bytes_total",
+		Help: "Bytes of bodies that clients have read and written.",
+	}, []string{"direction"})
+
+	bytesRead    = clientBytes.WithLabelValues("read")
+	bytesWritten = clientBytes.WithLabelValues("write")
 )
-
-// A meter is one operation's metrics, looked up once.
-type meter struct {
-	seconds        prometheus.Observer
-	received, sent prometheus.Counter
-}
-
-func newMeter(op string) meter {
-	return meter{requestSeconds.WithLabelValues(op), receivedBytes.WithLabelValues(op), sentBytes.WithLabelValues(op)}
-}
 
 // A request is slow if it takes longer than slowRequest, and slowPerMiB for its bodies.
 const (
@@ -47,32 +36,19 @@ const (
 // record accounts for a request that has ended.
 func (r *request) record() {
 	took := time.Since(r.began)
-	m := &r.operation.meter
-	m.seconds.Observe(took.Seconds())
+	r.operation.latency.Observe(took.Seconds())
 	if r.received > 0 {
-		m.received.Add(float64(r.received))
+		bytesWritten.Add(float64(r.received))
 	}
 	if r.sent > 0 {
-		m.sent.Add(float64(r.sent))
+		bytesRead.Add(float64(r.sent))
 	}
-	if kind := r.failure(); kind != "" {
-		requestErrors.WithLabelValues(r.operation.name, kind).Inc()
+	if r.failure != "" {
+		failures.WithLabelValues(r.operation.name, r.failure).Inc()
 	}
 	if took > slowRequest+slowPerMiB*time.Duration((r.received+r.sent)>>20) {
 		r.logSlow(took)
 	}
-}
-
-func (r *request) failure() string {
-	switch {
-	case r.aborted:
-		return "aborted"
-	case r.status >= http.StatusInternalServerError:
-		return "server"
-	case r.status >= http.StatusBadRequest:
-		return "client"
-	}
-	return ""
 }
 
 // logSlow says where a request's time went. A phase that it skipped took none,
@@ -83,7 +59,7 @@ func (r *request) logSlow(took time.Duration) {
 		answered = took
 	}
 	r.log.Warn("slow S3 request", append(r.describe(),
-		"status", r.status, "received", r.received, "sent", r.sent, "took", took,
+		"status", cmp.Or(r.failure, "OK"), "received", r.received, "sent", r.sent, "took", took,
 		"authenticate", r.authenticated, "store_body", staged-r.authenticated,
 		"namespace", answered-staged, "send_body", took-answered)...)
 }

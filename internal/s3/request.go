@@ -34,7 +34,8 @@ type request struct {
 	credential *access.Key
 	caller     fs.Caller
 
-	status int // 0 until the response begins
+	responded bool
+	failure   string // the error code, if any
 	// values backs the response's headers, to spare an allocation for each.
 	values []string
 	room   [8]string
@@ -42,7 +43,6 @@ type request struct {
 	// The ends of the request's phases, counted from its beginning.
 	began                           time.Time
 	authenticated, staged, answered time.Duration
-	aborted                         bool
 }
 
 func newRequest(h *handler, w http.ResponseWriter, httpRequest *http.Request) *request {
@@ -132,7 +132,7 @@ func (r *request) set(name, value string) {
 
 // respond sends the status and the headers.
 func (r *request) respond(status int) error {
-	r.status, r.answered = status, time.Since(r.began)
+	r.responded, r.answered = true, time.Since(r.began)
 	r.out.WriteHeader(status)
 	return nil
 }

@@ -4,19 +4,21 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"shoal/internal/access"
 )
 
 // An operation is one call of the S3 API.
 type operation struct {
-	name  string
-	needs access.Rights // any one of them, in the request's bucket
-	run   func(*request) error
-	meter meter
+	name    string
+	needs   access.Rights // any one of them, in the request's bucket
+	run     func(*request) error
+	latency prometheus.Observer
 }
 
 func newOperation(name string, needs access.Rights, run func(*request) error) *operation {
-	return &operation{name, needs, run, newMeter(name)}
+	return &operation{name, needs, run, requestSeconds.WithLabelValues(name)}
 }
 
 type level uint8

@@ -141,7 +141,7 @@ func (c *chunkReader) readTrailer() error {
 			return err
 		}
 		name, value, isHeader := strings.Cut(string(line), ":")
-		name, value = strings.ToLower(name), strings.TrimSpace(value)
+		name, value = strings.ToLower(name), strings.Trim(value, " \t")
 		switch {
 		case len(line) == 0:
 		case !isHeader || c.signature.payload == signedChunks:
