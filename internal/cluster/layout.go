@@ -1,8 +1,10 @@
 package cluster
 
+import "math/bits"
+
 // A Layout divides every drive in the same way. It is fixed at format.
 //
-//	Fast  | witness, heartbeats | generations | slabs of cells | buffer zones |
+//	Fast  | reserved            | generations | slabs of cells | buffer zones |
 //	Bulk  | zones                                                             |
 type Layout struct {
 	SlabSize       int64 // a multiple of 64 KiB
@@ -36,4 +38,58 @@ func (l Layout) ZoneOffset(zone uint32) int64 {
 		return l.SlabOffset(SlabsPerDrive) + int64(zone)*l.BufferZoneSize
 	}
 	return int64(zone-l.BufferZones) * l.BulkZoneSize
+}
+
+// The reserved start of Fast is outside the guards, or a cold start could not
+// read it. Heartbeat slots run backwards from the witness's header, so that one
+// short read gets the header and every slot in use.
+//
+//	0          64 KiB                  512 KiB
+//	| signpost |    ... slot 1, slot 0 | header | map |
+const (
+	signpostOffset = 0
+	maxSignpost    = 64 << 10
+	headerOffset   = 512 << 10
+	bodyOffset     = headerOffset + headerSize
+)
+
+func beatOffset(slot uint16) int64 { return headerOffset - (int64(slot)+1)*beatSize }
+
+const (
+	slabUnit    = 64 << 10
+	minZoneSize = 1 << 20
+	maxZoneSize = 256 << 20
+	// Zones are sized to give a drive about this many of each kind.
+	zonesPerDrive = 512
+	// One buffer zone fills while another is flushed.
+	minBufferZones = 2
+	minBulkZones   = 8
+)
+
+// newLayout divides drives of the given size, with buffer bytes of each for the
+// buffer tier and a share of each for cells.
+func newLayout(size, buffer int64, metadataShare float64) Layout {
+	buffer = min(buffer, size/3)
+	l := Layout{
+		SlabSize:       max(1, int64(float64(size)*metadataShare)/SlabsPerDrive/slabUnit) * slabUnit,
+		BufferZoneSize: zoneSize(buffer),
+		BulkZoneSize:   zoneSize(size),
+	}
+	l.BufferZones = uint32(max(minBufferZones, buffer/l.BufferZoneSize))
+	return l
+}
+
+func zoneSize(total int64) int64 {
+	size := min(max(total/zonesPerDrive, minZoneSize), maxZoneSize)
+	return 1 << (bits.Len64(uint64(size)) - 1)
+}
+
+// bulkZones returns how many bulk zones fit a drive, or 0 if it is too small.
+func (l Layout) bulkZones(size int64) uint32 {
+	fast := l.SlabOffset(SlabsPerDrive) + int64(l.BufferZones)*l.BufferZoneSize
+	zones := (size - fast) / l.BulkZoneSize
+	if zones < minBulkZones {
+		return 0
+	}
+	return uint32(min(zones, MaxZones-int64(l.BufferZones)))
 }

@@ -1,8 +1,27 @@
 // Package cluster keeps the map, the one small record that says what the
 // cluster is made of, and the sessions through which front-ends use it.
+//
+// Three parts stand apart. The register (register.go) chooses one map for each
+// epoch, and knows nothing of what a map means. The policy (plan.go, place.go)
+// says which map should come next, and does no I/O. A Session watches the
+// hardware and its peers, asks the policy, and proposes the answer.
 package cluster
 
-import "time"
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+// Bounds on a map.
+const (
+	MaxEnclosures = 256
+	MaxSessions   = 1024 // live at once
+	maxSessionID  = 1<<24 - 1
+)
+
+// Copies is the number of members in a group that is not being moved.
+const Copies = 3
 
 // Identifiers. Those of enclosures, drives and groups index the map's slices,
 // which only grow. No identifier is ever reused.
@@ -27,20 +46,24 @@ type Map struct {
 	// Sessions are the live ones. Any other below NextSession is evicted.
 	Sessions    []SessionInfo
 	NextSession SessionID
+	// Witnesses choose the next map, and hold the heartbeats.
+	Witnesses []DriveID
+	// FormerWitnesses are those of the last epoch, if this one changed them.
+	FormerWitnesses []DriveID `json:",omitzero"`
 }
 
 // An Enclosure is a set of drives that can fail together.
 type Enclosure struct {
-	Servers []string
+	Servers []string // none, once the enclosure has been removed
 }
 
 // A Drive is the map's view of one device.
 type Drive struct {
 	Enclosure   EnclosureID
 	Slot        uint8
-	State       DriveState
-	Since       time.Time // when State last changed
-	Draining    bool      // serves, but is being emptied and takes nothing new
+	State       DriveState `json:",omitzero"`
+	Since       time.Time  `json:",omitzero"` // when State last changed
+	Draining    bool       `json:",omitzero"` // serves, but is being emptied and takes nothing new
 	Media       uint64
 	Incarnation uint64
 	// Started is the epoch that recorded Incarnation. What was written to the
@@ -50,6 +73,10 @@ type Drive struct {
 	// in earlier epochs is gone.
 	Blanked   uint64
 	BulkZones uint32
+	// FormerMedia and FormerBlanked describe what Media replaced. Should that
+	// come back, so does its Blanked: it is then just an old disk.
+	FormerMedia   uint64 `json:",omitzero"`
+	FormerBlanked uint64 `json:",omitzero"`
 }
 
 // DriveState says whether a drive can be used.
@@ -62,22 +89,29 @@ const (
 	Removed            // taken out of the cluster for good
 )
 
+func (s DriveState) String() string { return [...]string{"up", "silent", "lost", "removed"}[s] }
+
 // A Group is a set of drives that hold the same cells.
 type Group struct {
 	// Config rises whenever a member joins, leaves or restarts.
 	Config uint32
 	// Members are three, or four while one is being moved. The first picks
-	// the winner of each CAS.
+	// the winner of each CAS. Wiped ones come last.
 	Members []Member
 	// Lost says that no member is left that ever held the group's cells.
-	Lost bool
+	Lost bool `json:",omitzero"`
 }
 
 // A Member is one copy of a group's cells.
 type Member struct {
 	Drive DriveID
-	Slab  uint8 // which of the drive's slabs holds them
-	State MemberState
+	Slab  uint8       // which of the drive's slabs holds them
+	State MemberState `json:",omitzero"`
+	// Leaving members are dropped once all four are Full.
+	Leaving bool `json:",omitzero"`
+	// HeldOn is the Media that held the cells of a member that has been Wiped,
+	// as long as the group has served nothing since.
+	HeldOn uint64 `json:",omitzero"`
 }
 
 // MemberState says how far a member can be trusted.
@@ -89,10 +123,15 @@ const (
 	Wiped                      // has only what was written since it joined
 )
 
+func (s MemberState) String() string { return [...]string{"full", "suspect", "wiped"}[s] }
+
 // SessionInfo describes one run of a front-end.
 type SessionInfo struct {
 	ID   SessionID
 	Name string
+	Slot uint16 // of its heartbeat
+	// Nonce lets a session find itself in a map that another has finished.
+	Nonce uint64
 }
 
 // Live reports whether a session has joined and has not been evicted.
@@ -108,3 +147,82 @@ func (m *Map) Live(id SessionID) bool {
 // Evicted reports whether a session has ended. One that joined after this map
 // was chosen is neither live nor evicted.
 func (m *Map) Evicted(id SessionID) bool { return id < m.NextSession && !m.Live(id) }
+
+// Usable reports whether a group's cells can be read and written: that takes
+// every member.
+func (m *Map) Usable(g Group) bool {
+	return !g.Lost && !slices.ContainsFunc(g.Members, func(x Member) bool { return m.Drives[x.Drive].State != Up })
+}
+
+// Whole reports whether every member is Full, so that there is nothing to rebuild.
+func (g Group) Whole() bool {
+	return !slices.ContainsFunc(g.Members, func(x Member) bool { return x.State != Full })
+}
+
+// DrivesOf returns an enclosure's drives, other than those Removed.
+func (m *Map) DrivesOf(e EnclosureID) []DriveID {
+	var ids []DriveID
+	for id, d := range m.Drives {
+		if d.Enclosure == e && d.State != Removed {
+			ids = append(ids, DriveID(id))
+		}
+	}
+	return ids
+}
+
+// inUse returns the enclosures that have a drive Up.
+func (m *Map) inUse() (set enclosureSet) {
+	for _, d := range m.Drives {
+		if d.State == Up {
+			set.add(d.Enclosure)
+		}
+	}
+	return set
+}
+
+// electorate returns the witnesses that choose, or chose, this map.
+func (m *Map) electorate() []DriveID {
+	if m.FormerWitnesses != nil {
+		return m.FormerWitnesses
+	}
+	return m.Witnesses
+}
+
+// successor returns a copy of the map for the next epoch, for the caller to edit.
+func (m *Map) successor() *Map {
+	next := *m
+	next.Epoch++
+	next.Enclosures = slices.Clone(m.Enclosures)
+	next.Drives = slices.Clone(m.Drives)
+	next.Groups = slices.Clone(m.Groups)
+	for i, g := range next.Groups {
+		next.Groups[i].Members = slices.Clone(g.Members)
+	}
+	next.Sessions = slices.Clone(m.Sessions)
+	next.Witnesses, next.FormerWitnesses = slices.Clone(m.Witnesses), nil
+	return &next
+}
+
+var errMalformedMap = errors.New("map refers to something that it does not hold")
+
+// check makes sure that every number in the map can be used as an index.
+func (m *Map) check() error {
+	unknown := func(d DriveID) bool { return int(d) >= len(m.Drives) }
+	bad := len(m.Enclosures) > MaxEnclosures || len(m.Witnesses) != witnessCount ||
+		slices.ContainsFunc(m.Witnesses, unknown) || slices.ContainsFunc(m.FormerWitnesses, unknown)
+	for _, d := range m.Drives {
+		bad = bad || int(d.Enclosure) >= len(m.Enclosures) || d.State > Removed
+	}
+	for _, g := range m.Groups {
+		for _, x := range g.Members {
+			bad = bad || unknown(x.Drive) || x.Slab >= SlabsPerDrive || x.State > Wiped
+		}
+	}
+	for _, s := range m.Sessions {
+		bad = bad || s.Slot >= MaxSessions
+	}
+	if bad {
+		return errMalformedMap
+	}
+	return nil
+}

@@ -1,20 +1,33 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/fabric"
 )
 
-// ErrEvicted is the cause with which a session's context ends when the other
-// front-ends have given up on it.
-var ErrEvicted = errors.New("session was evicted")
+// The causes with which a session's context ends.
+var (
+	// ErrEvicted means that the other front-ends have given up on it.
+	ErrEvicted = errors.New("session was evicted")
+	ErrClosed  = errors.New("session was closed")
+)
 
-// A Session is one run of a front-end.
-type Session struct{}
+const (
+	// retryPause is about how long Await waits when the map does not change.
+	retryPause = 40 * time.Millisecond
+	// leaveTimeout bounds Close's attempt to evict the session.
+	leaveTimeout = 2 * time.Second
+)
 
 // Options configure a session.
 type Options struct {
@@ -23,39 +36,242 @@ type Options struct {
 	Logger *slog.Logger
 	// Seed, if not 0, makes the session's random choices repeatable.
 	Seed uint64
+	// Observer makes a session for a tool. It has ID 0, is not in the map, sends
+	// no heartbeats and owns no upkeep. It changes the map only when told to,
+	// or to finish a proposal that was left half accepted.
+	Observer bool
 }
 
-// FormatOptions describe a new cluster.
-type FormatOptions struct {
-	Enclosures [][]string // the servers of each
-	BufferSize int64      // raw bytes per enclosure
-	// MetadataShare is the part of each drive that holds cells; 0 means 1/6.
-	MetadataShare float64
+// A Session is one run of a front-end.
+type Session struct {
+	self     SessionInfo // zero for an observer; fixed once Join has returned
+	logger   *slog.Logger
+	dice     *dice
+	clock    *clock
+	links    *links
+	register *register
+
+	life    context.Context
+	end     context.CancelCauseFunc
+	workers sync.WaitGroup
+
+	// What hot paths read.
+	current  atomic.Pointer[state]
+	standing atomic.Pointer[standing]
+	sealed   atomic.Uint64 // the latest epoch that every Up drive has reached
+
+	// proposing admits one of the session's proposals at a time.
+	proposing chan struct{}
+	// These wake follow, watch and pulse.
+	mapStale, planStale, beatStale signal
+
+	mu        sync.Mutex
+	running   bool // the workers have started
+	roster    roster
+	sightings map[EnclosureID]sighting
+	heart     heart
 }
 
-// Format writes the first map to blank enclosures.
-func Format(ctx context.Context, f fabric.Fabric, o FormatOptions) error { panic("pending") }
+// A state is a map, and what goes with it.
+type state struct {
+	*Map
+	routes     []route       // by enclosure
+	superseded chan struct{} // closed when a later map is adopted
+}
+
+type route struct {
+	link  fabric.Link
+	doubt signal // wakes the enclosure's prober
+}
 
 // Join starts a session. ctx bounds only the joining.
-func Join(ctx context.Context, f fabric.Fabric, o Options) (*Session, error) { panic("pending") }
+func Join(ctx context.Context, f fabric.Fabric, o Options) (*Session, error) {
+	s := &Session{
+		logger:    cmp.Or(o.Logger, slog.Default()),
+		dice:      newDice(o.Seed),
+		clock:     newClock(),
+		links:     newLinks(f),
+		proposing: make(chan struct{}, 1),
+		mapStale:  newSignal(),
+		planStale: newSignal(),
+		beatStale: newSignal(),
+		sightings: make(map[EnclosureID]sighting),
+	}
+	s.life, s.end = context.WithCancelCause(context.Background())
+	if err := s.join(ctx, o); err != nil {
+		s.Abandon(err)
+		return nil, fmt.Errorf("join the cluster: %w", err)
+	}
+	return s, nil
+}
+
+func (s *Session) join(ctx context.Context, o Options) error {
+	hint, err := discover(ctx, s.links, s.dice, o.Seeds)
+	if err != nil {
+		return err
+	}
+	s.register = newRegister(s.links, s.dice, hint, s.adopt)
+	m, err := s.register.change(ctx, nil)
+	if err != nil {
+		return err
+	}
+	s.survey(ctx, m)
+	if !o.Observer {
+		// After a power cut this records every restart in one epoch. If it
+		// fails, the watcher will try again.
+		if s.observe(m).news(m) {
+			_ = s.reconcileBriefly(ctx)
+		}
+		if err := s.enrol(ctx, o.Name); err != nil {
+			return err
+		}
+	}
+	s.mu.Lock()
+	s.heart.touched = s.clock.uptime()
+	s.mu.Unlock()
+	s.round(ctx, s.compose())
+	s.start()
+	return context.Cause(s.life)
+}
+
+// enrol puts the session in the map.
+func (s *Session) enrol(ctx context.Context, name string) error {
+	nonce := rand.Uint64() // never from the seed, which an earlier session may have had
+	mine := func(x SessionInfo) bool { return x.Nonce == nonce }
+	m, err := s.change(ctx, func(base *Map) (*Map, error) {
+		if slices.ContainsFunc(base.Sessions, mine) {
+			return nil, nil
+		}
+		return admit(base, name, nonce)
+	})
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.self = m.Sessions[slices.IndexFunc(m.Sessions, mine)]
+	s.logger = s.logger.With("session", s.self.ID)
+	if s.Map().Evicted(s.self.ID) {
+		return ErrEvicted
+	}
+	return nil
+}
+
+// admit returns the successor of m with one more session.
+func admit(m *Map, name string, nonce uint64) (*Map, error) {
+	if len(m.Sessions) >= MaxSessions || m.NextSession > maxSessionID {
+		return nil, fmt.Errorf("no room for another session: %d are live, and %d have been", len(m.Sessions), m.NextSession-1)
+	}
+	var taken [MaxSessions]bool
+	for _, x := range m.Sessions {
+		taken[x.Slot] = true
+	}
+	next := m.successor()
+	next.Sessions = append(next.Sessions, SessionInfo{m.NextSession, name, uint16(slices.Index(taken[:], false)), nonce})
+	next.NextSession++
+	return next, nil
+}
+
+func (s *Session) start() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.running = true
+	s.startProbers(0)
+	s.workers.Go(s.follow)
+	s.workers.Go(s.pulse)
+	if !s.observer() {
+		s.workers.Go(s.watch)
+		s.workers.Go(s.audit)
+	}
+}
+
+func (s *Session) observer() bool { return s.self.ID == 0 }
+
+// adopt makes a chosen map the session's, unless it evicts the session: under a
+// later epoch, the drives would again accept its writes.
+func (s *Session) adopt(m *Map) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.current.Load()
+	if s.life.Err() != nil || old != nil && m.Epoch <= old.Epoch {
+		return
+	}
+	if !s.observer() && m.Evicted(s.self.ID) {
+		s.logger.Warn("the other front-ends have evicted this session", "epoch", m.Epoch)
+		s.Abandon(ErrEvicted)
+		return
+	}
+	next := &state{Map: m, superseded: make(chan struct{})}
+	for id, e := range m.Enclosures {
+		r := route{s.links.to(e.Servers), newSignal()}
+		if old != nil && id < len(old.routes) {
+			r.doubt = old.routes[id].doubt
+		}
+		next.routes = append(next.routes, r)
+	}
+	s.links.keepOnly(m.Enclosures)
+	s.roster = s.roster.follow(m)
+	s.current.Store(next)
+	s.takeStock()
+	epochGauge.Set(float64(m.Epoch))
+	sessionsGauge.Set(float64(len(m.Sessions)))
+	toleranceGauge.Set(float64(m.Tolerance()))
+	if old == nil {
+		return
+	}
+	close(old.superseded)
+	if s.running {
+		s.startProbers(len(old.routes))
+		s.planStale.raise()
+	}
+	for id, was := range old.Drives {
+		if m.Drives[id] != was {
+			next.routes[was.Enclosure].doubt.raise()
+		}
+	}
+}
 
 // ID identifies the session.
-func (s *Session) ID() SessionID { panic("pending") }
+func (s *Session) ID() SessionID { return s.self.ID }
 
 // Context ends when the session does. From then on every Op fails.
-func (s *Session) Context() context.Context { panic("pending") }
+func (s *Session) Context() context.Context { return s.life }
 
 // Logger is where the layers above report.
-func (s *Session) Logger() *slog.Logger { panic("pending") }
+func (s *Session) Logger() *slog.Logger { return s.logger }
 
 // Close ends the session and, if it can do so promptly, evicts it from the map.
-func (s *Session) Close() { panic("pending") }
+func (s *Session) Close() {
+	s.mu.Lock()
+	live := s.life.Err() == nil
+	s.end(ErrClosed)
+	s.mu.Unlock()
+	if live && !s.observer() {
+		ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
+		defer cancel()
+		if _, err := s.register.change(ctx, func(base *Map) (*Map, error) {
+			d := newDraft(base, observations{})
+			d.evict(s.self.ID)
+			return d.finish(), nil
+		}); err != nil {
+			s.logger.Warn("could not leave the map; the other front-ends will evict this session", "err", err)
+		}
+	}
+	s.links.close()
+	s.workers.Wait()
+}
 
 // Abandon ends the session at once, and leaves its eviction to the others.
-func (s *Session) Abandon(cause error) { panic("pending") }
+func (s *Session) Abandon(cause error) {
+	s.end(cause)
+	s.links.close()
+}
 
 // Map returns the latest map that the session knows. It costs an atomic load.
-func (s *Session) Map() *Map { panic("pending") }
+func (s *Session) Map() *Map { return s.current.Load().Map }
+
+// Refresh returns the latest map that has been chosen.
+func (s *Session) Refresh(ctx context.Context) (*Map, error) { return s.change(ctx, nil) }
 
 // An Op is a fabric.Op addressed to a drive of the map.
 type Op struct {
@@ -66,31 +282,108 @@ type Op struct {
 // Do runs ops side by side under m's guards, and returns when all are done. It
 // sets their Slot and Guard, and resets Err and Resent. An op for a drive that
 // is not Up in m fails at once with fabric.ErrUnreachable.
-func (s *Session) Do(m *Map, ops []Op) { panic("pending") }
+func (s *Session) Do(m *Map, ops []Op) {
+	current, ended := s.current.Load(), s.life.Err() != nil
+	var done sync.WaitGroup
+	for i := range ops {
+		op, d := &ops[i].Op, &m.Drives[ops[i].Drive]
+		op.Slot, op.Guard = d.Slot, fabric.Guard{Epoch: m.Epoch, Incarnation: d.Incarnation}
+		op.Err, op.Resent = nil, false
+		if ended || d.State != Up {
+			op.Err = fabric.ErrUnreachable
+			continue
+		}
+		done.Add(1)
+		current.routes[d.Enclosure].link.Start(op, &done)
+	}
+	done.Wait()
+	for i := range ops {
+		if err := ops[i].Err; err != nil && err != fabric.ErrMismatch {
+			s.suspect(m, ops[i].Drive, err)
+		}
+	}
+}
+
+// suspect wakes whichever worker can find out why an Op failed.
+func (s *Session) suspect(m *Map, id DriveID, cause error) {
+	switch current := s.current.Load(); {
+	case current.Epoch > m.Epoch || m.Drives[id].State != Up:
+	case errors.Is(cause, fabric.ErrStaleEpoch):
+		s.mapStale.raise()
+	case errors.Is(cause, fabric.ErrIncarnation), errors.Is(cause, fabric.ErrDriveLost), errors.Is(cause, fabric.ErrUnreachable):
+		current.routes[m.Drives[id].Enclosure].doubt.raise()
+	}
+}
 
 // Await is called after an op under m has failed with cause. It returns nil
 // when it is worth trying again under s.Map(): at once if that is already newer
 // than m, else when a newer one is learned or a short pause has passed.
-func (s *Session) Await(ctx context.Context, m *Map, cause error) error { panic("pending") }
+func (s *Session) Await(ctx context.Context, m *Map, cause error) error {
+	if current := s.current.Load(); current.Epoch <= m.Epoch {
+		if !errors.Is(cause, fabric.ErrNoSpace) {
+			s.mapStale.raise()
+		}
+		pause := time.NewTimer(s.dice.around(retryPause))
+		defer pause.Stop()
+		select {
+		case <-current.superseded:
+		case <-pause.C:
+		case <-ctx.Done():
+		case <-s.life.Done():
+		}
+	}
+	if err := context.Cause(s.life); err != nil {
+		return err
+	}
+	if err := context.Cause(ctx); err != nil && cause != nil {
+		return fmt.Errorf("%w: %w", err, cause)
+	}
+	return context.Cause(ctx)
+}
 
 // Seal raises every Up drive to the epoch of the map that it returns. Sessions
 // that this map has evicted can then write nowhere that counts.
-func (s *Session) Seal(ctx context.Context) (*Map, error) { panic("pending") }
+func (s *Session) Seal(ctx context.Context) (*Map, error) {
+	for {
+		m := s.Map()
+		if s.sealed.Load() == m.Epoch {
+			return m, nil
+		}
+		var ops []Op
+		for _, id := range m.upDrives() {
+			ops = append(ops, Op{Drive: id, Op: fabric.Op{Verb: fabric.Read}})
+		}
+		s.Do(m, ops)
+		failure := firstFailure(ops)
+		if failure == nil {
+			s.sealed.Store(m.Epoch)
+			return m, nil
+		}
+		if err := s.Await(ctx, m, failure); err != nil {
+			return nil, fmt.Errorf("seal epoch %d: %w", m.Epoch, err)
+		}
+	}
+}
+
+func firstFailure(ops []Op) error {
+	for _, op := range ops {
+		if op.Err != nil {
+			return fmt.Errorf("drive %d: %w", op.Drive, op.Err)
+		}
+	}
+	return nil
+}
 
 // Rebuilt records that every cell of each group has been read within the given
 // configuration, which makes its members Full if that is still current.
-func (s *Session) Rebuilt(ctx context.Context, configs map[GroupID]uint32) error { panic("pending") }
-
-// Owns reports whether a piece of upkeep falls to this session, among those
-// that are serving. Two sessions may briefly both think so.
-func (s *Session) Owns(piece uint64) bool { panic("pending") }
+func (s *Session) Rebuilt(ctx context.Context, configs map[GroupID]uint32) error {
+	_, err := s.change(ctx, func(base *Map) (*Map, error) { return rebuilt(base, configs), nil })
+	return err
+}
 
 // Now reads the cluster's clock: the median of the enclosures', carried forward
 // by this process's monotonic clock. It never goes back.
-func (s *Session) Now() time.Time { panic("pending") }
+func (s *Session) Now() time.Time { return s.clock.now() }
 
 // Random returns a number from the session's own source.
-func (s *Session) Random() uint64 { panic("pending") }
-
-// Serving returns nil if this front-end can serve now, or else the reason.
-func (s *Session) Serving() error { panic("pending") }
+func (s *Session) Random() uint64 { return s.dice.roll() }

@@ -1,0 +1,126 @@
+package cluster
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxClockError bounds the doubt about one enclosure's clock.
+	maxClockError = 50 * time.Millisecond
+	// MaxClockSkew is how far an enclosure's clock may be from the median, and
+	// still count as agreeing with it.
+	MaxClockSkew = 100 * time.Millisecond
+	// Two clocks are taken to drift apart by at most one part in driftRatio.
+	driftRatio = 10_000
+)
+
+var (
+	errClockUnknown  = errors.New("too few enclosures answer promptly enough to tell the time")
+	errClockDisputed = errors.New("the enclosures' clocks disagree: check their time service")
+	errClockWentBack = errors.New("the enclosures' clocks have gone back: restart this front-end")
+)
+
+// A clock tells the enclosures' time from this process's monotonic clock.
+type clock struct {
+	start  time.Time
+	offset atomic.Int64 // the cluster's time at start, in Unix nanoseconds
+	latest atomic.Int64 // the latest reading given out
+
+	mu      sync.Mutex
+	samples map[EnclosureID]sample
+	agreed  bool // offset has been agreed, at some time
+}
+
+// A sample says what an enclosure's clock read at the start, give or take half
+// a round trip.
+type sample struct {
+	offset int64
+	doubt  time.Duration
+	taken  time.Duration
+}
+
+func (s sample) doubtAt(t time.Duration) time.Duration { return s.doubt + (t-s.taken)/driftRatio }
+
+func newClock() *clock {
+	c := &clock{start: time.Now(), samples: make(map[EnclosureID]sample)}
+	c.offset.Store(c.start.UnixNano())
+	return c
+}
+
+// uptime reads the monotonic clock.
+func (c *clock) uptime() time.Duration { return time.Since(c.start) }
+
+// estimate returns the time, which may still jump back.
+func (c *clock) estimate() time.Time { return time.Unix(0, c.offset.Load()+int64(c.uptime())) }
+
+// now returns the time, and never an earlier one than before.
+func (c *clock) now() time.Time {
+	t := c.estimate().UnixNano()
+	for {
+		latest := c.latest.Load()
+		if t <= latest || c.latest.CompareAndSwap(latest, t) {
+			return time.Unix(0, max(t, latest))
+		}
+	}
+}
+
+// sample takes in a reading made between two uptimes. It keeps an older sample
+// that is more exact, unless the two conflict.
+func (c *clock) sample(e EnclosureID, reading time.Time, asked, answered time.Duration) {
+	doubt := (answered - asked) / 2
+	s := sample{reading.UnixNano() - int64(asked+doubt), doubt, answered}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	old, ok := c.samples[e]
+	if oldDoubt := old.doubtAt(answered); !ok || doubt <= oldDoubt || time.Duration(s.offset-old.offset).Abs() > doubt+oldDoubt {
+		c.samples[e] = s
+	}
+}
+
+// adjust sets the clock to the median of the samples, if they come from most of
+// the given number of enclosures and most of them agree. Otherwise it says why not.
+func (c *clock) adjust(enclosures int) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	uptime := c.uptime()
+	var offsets []int64
+	for _, s := range c.samples {
+		if s.doubtAt(uptime) <= maxClockError {
+			offsets = append(offsets, s.offset)
+		}
+	}
+	if len(offsets) == 0 {
+		return errClockUnknown
+	}
+	slices.Sort(offsets)
+	median, agreeing := offsets[len(offsets)/2], 0
+	for _, offset := range offsets {
+		agreeing += bit(time.Duration(offset-median).Abs() <= MaxClockSkew)
+	}
+	var err error
+	switch {
+	case 2*len(offsets) <= enclosures:
+		err = errClockUnknown
+	case 2*agreeing <= len(offsets):
+		err = errClockDisputed
+	}
+	if err == nil || !c.agreed {
+		c.offset.Store(median)
+	}
+	if err != nil {
+		return err
+	}
+	if !c.agreed {
+		// Readings until now were guesses, given to a front-end that did not serve.
+		c.agreed = true
+		c.latest.Store(0)
+	}
+	if c.latest.Load() > c.estimate().Add(MaxClockSkew).UnixNano() {
+		return errClockWentBack
+	}
+	return nil
+}

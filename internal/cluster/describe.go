@@ -1,0 +1,64 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Describe says in words how one map differs from an earlier one.
+func Describe(from, to *Map) (lines []string) {
+	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
+	for id, is := range to.Drives {
+		name := to.driveName(DriveID(id))
+		if id >= len(from.Drives) {
+			say("%s is added", name)
+			continue
+		}
+		was := from.Drives[id]
+		switch {
+		case is.Media != was.Media:
+			say("%s has other media", name)
+		case is.Started != was.Started:
+			say("%s has restarted", name)
+		case is.State != was.State:
+			say("%s is %v", name, is.State)
+		case is.Draining && !was.Draining:
+			say("%s is draining", name)
+		case was.Draining && !is.Draining:
+			say("%s is no longer draining", name)
+		}
+	}
+	joined := 0
+	for id, was := range from.Groups {
+		is := to.Groups[id]
+		for _, x := range is.Members {
+			joined += bit(!holds(was.Members, x.Drive))
+		}
+		if is.Lost && !was.Lost {
+			say("group %d has no copy left", id)
+		} else if was.Lost && !is.Lost {
+			say("group %d has a copy again", id)
+		}
+	}
+	if joined > 0 {
+		say("%d copies of groups get new places", joined)
+	}
+	if added := len(to.Groups) - len(from.Groups); added > 0 {
+		say("%d groups are added", added)
+	}
+	for _, id := range to.Witnesses {
+		if !slices.Contains(from.Witnesses, id) {
+			say("%s becomes a witness", to.driveName(id))
+		}
+	}
+	for _, s := range from.Sessions {
+		if !to.Live(s.ID) {
+			say("session %d (%s) is evicted", s.ID, s.Name)
+		}
+	}
+	return lines
+}
+
+func (m *Map) driveName(id DriveID) string {
+	return fmt.Sprintf("drive %d (enclosure %d, slot %d)", id, m.Drives[id].Enclosure, m.Drives[id].Slot)
+}

@@ -1,0 +1,148 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"shoal/internal/fabric"
+)
+
+// ErrFormatted means that a drive that should be blank belongs to a cluster.
+var ErrFormatted = errors.New("already holds a cluster")
+
+// FormatOptions describe a new cluster.
+type FormatOptions struct {
+	Enclosures [][]string // the servers of each
+	// BufferSize is raw bytes per enclosure; 0 means 256 MiB. It takes at most
+	// a third of each drive.
+	BufferSize int64
+	// MetadataShare is the part of each drive that holds cells; 0 means 1/6.
+	MetadataShare float64
+	// Seed, if not 0, fixes the cluster's ID and Secret. It is for tests.
+	Seed uint64
+}
+
+const (
+	defaultBufferSize    = 256 << 20
+	defaultMetadataShare = 1.0 / 6
+	maxMetadataShare     = 0.5
+)
+
+// Format writes the first map to blank enclosures. It waits for them to answer
+// until ctx ends.
+func Format(ctx context.Context, f fabric.Fabric, o FormatOptions) error {
+	if n := len(o.Enclosures); n < Copies || n > MaxEnclosures {
+		return fmt.Errorf("a cluster needs %d to %d enclosures, and %d were given", Copies, MaxEnclosures, n)
+	}
+	if o.MetadataShare < 0 || o.MetadataShare > maxMetadataShare {
+		return fmt.Errorf("the metadata share must be at most %v, not %v", maxMetadataShare, o.MetadataShare)
+	}
+	l := newLinks(f)
+	defer l.close()
+	var reports []fabric.Report
+	for _, servers := range o.Enclosures {
+		report, err := awaitReport(ctx, l.to(servers))
+		if err == nil {
+			err = checkBlank(l.to(servers), report, workingSlots(report))
+		}
+		if err != nil {
+			return fmt.Errorf("enclosure at %s: %w", linkKey(servers), err)
+		}
+		reports = append(reports, report)
+	}
+	m, err := firstMap(o, reports)
+	if err != nil {
+		return err
+	}
+	// Signposts come last: without them, a format that was cut short can be run again.
+	if _, err := gather(ctx, m.Witnesses, func(id DriveID) (any, error) {
+		return nil, l.port(m, id).install(m, 0)
+	}, nil); err != nil {
+		return fmt.Errorf("write the first map: %w", err)
+	}
+	if _, err := gather(ctx, m.upDrives(), func(id DriveID) (any, error) {
+		return nil, l.port(m, id).write(m.signpost())
+	}, nil); err != nil {
+		return fmt.Errorf("write the signposts: %w", err)
+	}
+	return nil
+}
+
+// awaitReport probes an enclosure until it answers.
+func awaitReport(ctx context.Context, link fabric.Link) (fabric.Report, error) {
+	for {
+		report, err := link.Probe()
+		if err == nil || incurable(err) || sleep(ctx, retryPause) != nil {
+			return report, err
+		}
+	}
+}
+
+// checkBlank makes sure that no cluster has used the drives in the given slots.
+func checkBlank(link fabric.Link, report fabric.Report, slots []uint8) error {
+	for _, slot := range slots {
+		_, err := port{link: link, slot: slot}.readSignpost()
+		if err == nil || errors.Is(err, ErrFormatVersion) || report.Drives[slot].Epoch != 0 {
+			return fmt.Errorf("drive %d %w: empty it to use it afresh", slot, ErrFormatted)
+		}
+		if !errors.Is(err, ErrNotFormatted) {
+			return fmt.Errorf("drive %d: %w", slot, err)
+		}
+	}
+	return nil
+}
+
+// firstMap lays out a cluster on the drives reported.
+func firstMap(o FormatOptions, reports []fabric.Report) (*Map, error) {
+	var drives, smallest int64
+	for e, report := range reports {
+		if len(report.Drives) == 0 || len(workingSlots(report)) < len(report.Drives) {
+			return nil, fmt.Errorf("enclosure at %s has a failed drive, or none: replace it first", linkKey(o.Enclosures[e]))
+		}
+		for _, d := range report.Drives {
+			drives, smallest = drives+1, min(cmp.Or(smallest, d.Size), d.Size)
+		}
+	}
+	if drives < witnessCount {
+		return nil, fmt.Errorf("a cluster needs at least %d drives, and these enclosures have %d", witnessCount, drives)
+	}
+	buffer := cmp.Or(o.BufferSize, defaultBufferSize) * int64(len(reports)) / drives
+	blank := &Map{NextSession: 1, Layout: newLayout(smallest, buffer, cmp.Or(o.MetadataShare, defaultMetadataShare))}
+
+	var seed [32]byte
+	if le.PutUint64(seed[:], o.Seed); o.Seed == 0 {
+		cryptorand.Read(seed[:])
+	}
+	random := rand.NewChaCha8(seed)
+	blank.ID = random.Uint64() | 1
+	_, _ = random.Read(blank.Secret[:]) // never fails
+
+	d := newDraft(blank, observations{})
+	for e, report := range reports {
+		if err := d.addDrives(o.Enclosures[e], report, workingSlots(report)); err != nil {
+			return nil, err
+		}
+	}
+	d.addGroups()
+	d.appointWitnesses()
+	// Nothing is stored yet, so any move that the policy wants is free now.
+	for d.startMoves() {
+		for g := range d.Groups {
+			d.fill(GroupID(g))
+		}
+	}
+	return d.Map, nil
+}
+
+func (m *Map) upDrives() (ids []DriveID) {
+	for id, d := range m.Drives {
+		if d.State == Up {
+			ids = append(ids, DriveID(id))
+		}
+	}
+	return ids
+}

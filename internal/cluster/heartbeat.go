@@ -1,0 +1,237 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"shoal/internal/fabric"
+)
+
+const (
+	// Sessions beat less often as they get more, but always several times
+	// within beatingLimit.
+	beatShare       = 10 * time.Millisecond
+	minBeatInterval = 250 * time.Millisecond
+	maxBeatInterval = 500 * time.Millisecond
+	// For hurryFor after any session changes its mind about an enclosure, all
+	// beat faster, to count the votes sooner.
+	hurryInterval = 100 * time.Millisecond
+	hurryFor      = 1200 * time.Millisecond
+	// maxRounds bounds the heartbeats in flight.
+	maxRounds = 4
+	// Any readersPerRound witnesses include one of a quorum.
+	readersPerRound = witnessCount - quorum + 1
+
+	// A session stops serving when it has not heard from a quorum for
+	// touchLimit, or has been in a minority about an enclosure for minorityLimit.
+	touchLimit    = 3 * time.Second
+	minorityLimit = 2 * time.Second
+)
+
+var errOutOfTouch = errors.New("this front-end's heartbeats do not reach a quorum of the witnesses")
+
+// heart is the state of a session's heartbeats. Its times are uptimes.
+type heart struct {
+	count      uint32
+	note       []byte
+	touched    time.Duration // when a quorum last answered, or the session joined
+	counted    time.Duration // up to when the peers' silence has been counted
+	hurryUntil time.Duration
+}
+
+// standing is what a session concludes from its heartbeats and probes.
+type standing struct {
+	touched  time.Duration
+	minority error // it cannot reach an enclosure that others can
+	clock    error
+	serving  []SessionID
+}
+
+func beatInterval(m *Map) time.Duration {
+	return min(max(beatShare*time.Duration(len(m.Sessions)), minBeatInterval), maxBeatInterval)
+}
+
+// pulse starts the rounds of heartbeats. It does not wait for them, or one
+// frozen witness would make this session look dead.
+func (s *Session) pulse() {
+	inFlight := make(chan struct{}, maxRounds)
+	for {
+		s.mu.Lock()
+		interval := beatInterval(s.Map())
+		if s.clock.uptime() < s.heart.hurryUntil {
+			interval = hurryInterval
+		}
+		s.mu.Unlock()
+		if s.beatStale.wait(s.life, s.dice.around(interval)) != nil {
+			return
+		}
+		select {
+		case inFlight <- struct{}{}:
+			b := s.compose()
+			s.workers.Go(func() {
+				s.round(s.life, b)
+				<-inFlight
+			})
+		default:
+		}
+	}
+}
+
+// compose returns the session's next beat, which it hears itself at once.
+func (s *Session) compose() beat {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.takeStock()
+	s.heart.count++
+	b := beat{s.self.ID, s.heart.count, s.clock.estimate(), s.Serving() == nil, s.reach(s.Map()), s.heart.note}
+	s.hear(b)
+	return b
+}
+
+// round writes a beat to every witness, and reads the others' from a few.
+func (s *Session) round(ctx context.Context, b beat) {
+	m := s.Map()
+	readers := s.readers(m, b)
+	patch := fabric.Patch{Offset: beatOffset(s.self.Slot), Data: b.encode()}
+	complete := func(stored map[DriveID]bool) bool {
+		return len(stored) >= quorum && !slices.ContainsFunc(readers, func(id DriveID) bool { return !stored[id] })
+	}
+	stored, _ := gather(ctx, m.Witnesses, func(id DriveID) (stored bool, err error) {
+		p := s.links.port(m, id)
+		if !s.observer() {
+			// A full disk is no reason to stop serving reads and deletes.
+			if err = p.write(patch); err != nil && !errors.Is(err, fabric.ErrNoSpace) {
+				return false, err
+			}
+		}
+		stored = err == nil
+		if s.observer() || slices.Contains(readers, id) {
+			return stored, s.listen(m, p)
+		}
+		return stored, nil
+	}, complete)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.clock.uptime()
+	if len(stored) >= quorum {
+		s.heart.touched = now
+	} else {
+		beatsFailed.Inc()
+	}
+	if complete(stored) {
+		// A long gap means that this session was paused, starved or cut off,
+		// and tells nothing about the others.
+		s.roster.pass(min(now-s.heart.counted, 2*beatInterval(m)))
+		s.heart.counted = now
+	}
+	s.takeStock()
+	s.planStale.raise()
+}
+
+// readers returns the witnesses whose turn it is to be read, passing over those
+// that are known not to answer.
+func (s *Session) readers(m *Map, b beat) []DriveID {
+	turn := (int(b.count)*readersPerRound + int(b.session)) % witnessCount
+	ids := slices.Concat(m.Witnesses[turn:], m.Witnesses[:turn])
+	down := func(id DriveID) int {
+		return bit(m.Drives[id].State != Up || b.unreachable.has(m.Drives[id].Enclosure))
+	}
+	slices.SortStableFunc(ids, func(x, y DriveID) int { return down(x) - down(y) })
+	return ids[:readersPerRound]
+}
+
+// listen reads one witness's heartbeats, and its header for news of the map.
+func (s *Session) listen(m *Map, p port) error {
+	h, beats, err := p.readBeats(m)
+	if h.epoch > s.Map().Epoch {
+		s.mapStale.raise()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, b := range beats {
+		s.hear(b)
+	}
+	return err
+}
+
+// hear takes in a beat, and checks any news in it. The caller holds s.mu.
+func (s *Session) hear(b beat) {
+	routes := s.current.Load().routes
+	for _, e := range s.roster.hear(b).list() {
+		s.heart.hurryUntil = s.clock.uptime() + hurryFor
+		if int(e) < len(routes) && b.unreachable.has(e) != (s.sightings[e].err != nil) {
+			routes[e].doubt.raise()
+		}
+	}
+}
+
+// takeStock works out the session's standing. The caller holds s.mu.
+func (s *Session) takeStock() {
+	m := s.Map()
+	inUse := m.inUse().list()
+	next := &standing{touched: s.heart.touched, clock: s.clock.adjust(len(inUse)), serving: s.roster.serving()}
+	for _, e := range inUse {
+		if seen := s.sightings[e]; seen.err != nil && s.clock.uptime()-seen.since >= minorityLimit {
+			if down, _ := s.roster.vote(len(m.Enclosures)); !down.has(e) {
+				next.minority = fmt.Errorf("this front-end cannot reach enclosure %d, though others can: %w", e, seen.err)
+				break
+			}
+		}
+	}
+	s.standing.Store(next)
+}
+
+// isolated returns why the session's view of the cluster is not to be trusted, or nil.
+func (s *Session) isolated() error {
+	standing := s.standing.Load()
+	switch {
+	case s.life.Err() != nil:
+		return context.Cause(s.life)
+	case s.clock.uptime()-standing.touched > touchLimit:
+		return errOutOfTouch
+	}
+	return standing.minority
+}
+
+// Serving returns nil if this front-end can serve now, or else the reason. It
+// takes no lock.
+func (s *Session) Serving() error {
+	if err := s.isolated(); err != nil {
+		return err
+	}
+	return s.standing.Load().clock
+}
+
+// Owns reports whether a piece of upkeep falls to this session, among those
+// that are serving. Two sessions may briefly both think so.
+func (s *Session) Owns(piece uint64) bool {
+	if s.observer() || s.Serving() != nil {
+		return false
+	}
+	// Rendezvous hashing: when a session comes or goes, only its pieces move.
+	weight := func(id SessionID) uint64 { return mix(mix(piece) + uint64(id)) }
+	mine := weight(s.self.ID)
+	return !slices.ContainsFunc(s.standing.Load().serving, func(id SessionID) bool { return weight(id) > mine })
+}
+
+// SetNote sets what the session's heartbeats carry to Peers: up to MaxNote bytes.
+func (s *Session) SetNote(note []byte) {
+	if len(note) > MaxNote {
+		panic("cluster: note is longer than MaxNote")
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.heart.note = bytes.Clone(note)
+}
+
+// Peers returns the live sessions, this one among them, in the order of their IDs.
+func (s *Session) Peers() []Peer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.roster.peers()
+}

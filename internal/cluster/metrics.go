@@ -1,0 +1,23 @@
+package cluster
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	epochGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "shoal_cluster_epoch", Help: "Epoch of the latest map that this front-end knows."})
+	sessionsGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "shoal_cluster_sessions", Help: "Live sessions in the map."})
+	toleranceGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "shoal_cluster_tolerance_drives", Help: "Drives that the metadata and the map can lose; -1 if some is out of reach."})
+	epochsChosen = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shoal_cluster_proposals_won_total", Help: "Maps that this front-end had chosen."})
+	proposalsLost = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shoal_cluster_proposals_lost_total", Help: "Proposals that lost to another, or found no quorum."})
+	beatsFailed = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shoal_cluster_heartbeats_failed_total", Help: "Heartbeats that did not reach a quorum of witnesses."})
+	witnessRepairs = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shoal_cluster_witness_repairs_total", Help: "Epochs made to rewrite a blank, rotten or lagging witness."})
+)

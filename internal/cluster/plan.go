@@ -1,0 +1,265 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"shoal/internal/fabric"
+)
+
+// observations are what a session knows that the map may not.
+type observations struct {
+	now time.Time
+	// reports are those of the enclosures that answered this session. To be
+	// acted on they must have been asked for after the map was chosen, or they
+	// might undo what it records.
+	reports map[EnclosureID]fabric.Report
+	// Most beating sessions cannot reach the enclosures in down, and can reach
+	// those in up. An enclosure in neither stays as it is.
+	down, up enclosureSet
+	// dead sessions are due for eviction.
+	dead []SessionID
+}
+
+// plan returns the map that should follow m, or nil if m will do. It makes all
+// the changes that are due at once.
+func plan(m *Map, o observations) *Map {
+	d := newDraft(m, o)
+	d.evict(o.dead...)
+	d.observeDrives()
+	for g := range d.Groups {
+		d.heal(GroupID(g))
+	}
+	d.startMoves()
+	d.moveWitness()
+	return d.finish()
+}
+
+// news reports, cheaply, whether m is wrong about a drive or a session.
+func (o observations) news(m *Map) bool {
+	return slices.ContainsFunc(o.dead, m.Live) ||
+		slices.ContainsFunc(m.Drives, func(d Drive) bool { return o.revise(m, d) != d })
+}
+
+// revise returns what the successor of m should say about a drive.
+func (o observations) revise(m *Map, d Drive) Drive {
+	was := d.State
+	report, answered := o.reports[d.Enclosure]
+	switch {
+	case d.State == Removed:
+	case !answered:
+		if d.State == Up && o.down.has(d.Enclosure) {
+			d.State = Silent
+		}
+	case d.State != Up && !o.up.has(d.Enclosure):
+	case int(d.Slot) >= len(report.Drives) || !m.admits(d, report.Drives[d.Slot]):
+		d.State = Lost
+	default:
+		d = m.restart(d, report.Drives[d.Slot])
+	}
+	if d.State != was {
+		d.Since = o.now
+	}
+	return d
+}
+
+// admits reports whether the device in d's slot can serve as d. A stranger from
+// a cluster with a later epoch would refuse every Op.
+func (m *Map) admits(d Drive, r fabric.DriveReport) bool {
+	return !r.Lost && (r.Media == d.Media || m.Layout.bulkZones(r.Size) > 0 && r.Epoch <= m.Epoch)
+}
+
+// restart brings d Up as the device reported.
+func (m *Map) restart(d Drive, r fabric.DriveReport) Drive {
+	d.State = Up
+	if r.Incarnation != d.Incarnation || r.Media != d.Media {
+		d.Incarnation, d.Started = r.Incarnation, m.Epoch+1
+	}
+	if r.Media != d.Media {
+		blanked := m.Epoch + 1
+		if r.Media == d.FormerMedia {
+			blanked = d.FormerBlanked
+		}
+		d.FormerMedia, d.FormerBlanked = d.Media, d.Blanked
+		d.Media, d.Blanked, d.BulkZones = r.Media, blanked, m.Layout.bulkZones(r.Size)
+	}
+	return d
+}
+
+// A draft is the successor of a map, while it is being edited.
+type draft struct {
+	*Map
+	base *Map
+	seen observations
+	// taken has a bit for each of a drive's slabs that base or the draft uses.
+	// A slab is zeroed under base's epoch, so it must be free in base.
+	taken []uint8
+	// load counts each drive's members, other than those leaving.
+	load []int
+}
+
+func newDraft(base *Map, o observations) *draft {
+	d := &draft{Map: base.successor(), base: base, seen: o, taken: base.slabs(), load: make([]int, len(base.Drives))}
+	for _, g := range base.Groups {
+		for _, x := range g.Members {
+			d.load[x.Drive] += bit(!x.Leaving)
+		}
+	}
+	return d
+}
+
+// slabs returns, for each drive, a bit for each slab in use.
+func (m *Map) slabs() []uint8 {
+	taken := make([]uint8, len(m.Drives))
+	for _, g := range m.Groups {
+		for _, x := range g.Members {
+			taken[x.Drive] |= 1 << x.Slab
+		}
+	}
+	return taken
+}
+
+// finish returns the new map, or nil if it says nothing new.
+func (d *draft) finish() *Map {
+	sameGroup := func(a, b Group) bool {
+		return a.Config == b.Config && a.Lost == b.Lost && slices.Equal(a.Members, b.Members)
+	}
+	if slices.Equal(d.Drives, d.base.Drives) && slices.Equal(d.Sessions, d.base.Sessions) &&
+		slices.Equal(d.Witnesses, d.base.Witnesses) && slices.EqualFunc(d.Groups, d.base.Groups, sameGroup) {
+		return nil
+	}
+	return d.Map
+}
+
+func (d *draft) evict(dead ...SessionID) {
+	d.Sessions = slices.DeleteFunc(d.Sessions, func(s SessionInfo) bool { return slices.Contains(dead, s.ID) })
+}
+
+// reconfigure gives a group a new configuration, after a change to its members.
+func (d *draft) reconfigure(id GroupID) {
+	g := &d.Groups[id]
+	if int(id) < len(d.base.Groups) {
+		g.Config = d.base.Groups[id].Config + 1
+	}
+	// The first member picks the winner of a CAS, so it should have the cell.
+	slices.SortStableFunc(g.Members, func(a, b Member) int { return cmp.Compare(bit(a.State == Wiped), bit(b.State == Wiped)) })
+}
+
+// observeDrives records what has become of each drive, and of the members on it.
+func (d *draft) observeDrives() {
+	for id, drive := range d.base.Drives {
+		d.Drives[id] = d.seen.revise(d.base, drive)
+	}
+	for id, g := range d.Groups {
+		restarted := false
+		for i, x := range g.Members {
+			if was, is := d.base.Drives[x.Drive], d.Drives[x.Drive]; is.Started != was.Started {
+				g.Members[i], restarted = x.afterRestart(was.Media, is.Media), true
+			}
+		}
+		if restarted {
+			d.reconfigure(GroupID(id))
+		}
+	}
+}
+
+// afterRestart returns what a member is worth once its drive has restarted. It
+// may be an old disk, so it is never Full.
+func (x Member) afterRestart(formerMedia, media uint64) Member {
+	switch {
+	case x.State == Wiped && x.HeldOn == media:
+		x.State, x.HeldOn = Suspect, 0
+	case x.State == Wiped:
+	case media != formerMedia:
+		x.State, x.HeldOn = Wiped, formerMedia
+	default:
+		x.State = Suspect
+	}
+	return x
+}
+
+// heal replaces a group's failed members, where that cannot lose an acked write.
+//
+// A silent member may be the only one that is not an old disk, and a time-out
+// proves nothing, so it is given up only while another is Full. A lost member is
+// given up while another can be read. Otherwise the group keeps its members and
+// waits, for they may yet come back.
+func (d *draft) heal(id GroupID) {
+	g := &d.Groups[id]
+	var full, readable, remembered bool
+	for _, x := range g.Members {
+		full = full || x.State == Full && d.answers(x.Drive)
+		readable = readable || x.State != Wiped && d.answers(x.Drive)
+		remembered = remembered || x.State != Wiped && d.Drives[x.Drive].State <= Silent
+	}
+	g.Lost = !remembered
+	for _, x := range slices.Clone(g.Members) {
+		if state := d.Drives[x.Drive].State; state == Silent && full || state >= Lost && readable {
+			d.replace(id, x)
+		}
+	}
+	if d.Usable(*g) {
+		// From here on the group takes writes that former media lack.
+		for i := range g.Members {
+			g.Members[i].HeldOn = 0
+		}
+	}
+}
+
+// answers reports whether a drive is Up, and has just been seen to be. The map's
+// word alone will not do: the drive may have restarted since.
+func (d *draft) answers(id DriveID) bool {
+	_, answered := d.seen.reports[d.Drives[id].Enclosure]
+	return answered && d.Drives[id].State == Up
+}
+
+// replace drops a failed member in favour of a wiped one, if there is room. A
+// group that was being moved has one to spare already.
+func (d *draft) replace(id GroupID, failed Member) {
+	g := &d.Groups[id]
+	rest := without(g.Members, failed)
+	if len(rest) < Copies {
+		target, ok := d.pick(id, rest, d.answers)
+		if !ok {
+			return
+		}
+		rest = append(rest, d.allocate(target, Wiped))
+	}
+	d.load[failed.Drive] -= bit(!failed.Leaving)
+	for i, x := range rest {
+		d.load[x.Drive] += bit(x.Leaving)
+		rest[i].Leaving = false
+	}
+	g.Members = rest
+	d.reconfigure(id)
+}
+
+func without(members []Member, gone Member) []Member {
+	return slices.DeleteFunc(slices.Clone(members), func(x Member) bool { return x.Drive == gone.Drive })
+}
+
+// fill makes every member of a group Full, which completes a move.
+func (d *draft) fill(id GroupID) {
+	g := &d.Groups[id]
+	for i := range g.Members {
+		g.Members[i].State = Full
+	}
+	if i := slices.IndexFunc(g.Members, func(x Member) bool { return x.Leaving }); i >= 0 {
+		g.Members = slices.Delete(g.Members, i, i+1)
+		d.chooseFirst(id)
+		d.reconfigure(id)
+	}
+}
+
+// rebuilt returns the map in which the groups that are still in the given
+// configurations are Full, or nil if there are none.
+func rebuilt(m *Map, configs map[GroupID]uint32) *Map {
+	d := newDraft(m, observations{})
+	for id, g := range m.Groups {
+		if config, ok := configs[GroupID(id)]; ok && config == g.Config && !g.Lost {
+			d.fill(GroupID(id))
+		}
+	}
+	return d.finish()
+}

@@ -1,0 +1,325 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	witnessCount = 7
+	// Any two quorums share three witnesses, so two may have forgotten.
+	quorum = 5
+
+	// patience is how long a proposal may stand still before others step in.
+	patience = 60 * time.Millisecond
+)
+
+// ErrNoQuorum means that too few witnesses answer, or remember.
+var ErrNoQuorum = fmt.Errorf("fewer than %d of the map's %d witnesses are intact and in reach", quorum, witnessCount)
+
+var errBlank = errors.New("witness has forgotten the map")
+
+// A register is one front-end's access to the chosen maps.
+//
+// Invariant: each epoch has one chosen map, made from the chosen map of the
+// epoch before. Each epoch is one instance of Paxos among the witnesses of the
+// epoch before, its electorate. A witness keeps only its latest instance, and
+// refuses earlier ones. A proposer
+//
+//  1. gets a promise from a quorum of the electorate, and gives up its own map
+//     for one that any of them has accepted for that epoch;
+//  2. has the map accepted by a quorum of the electorate, and by a quorum of the
+//     map's own witnesses, which must be able to carry on without the others;
+//  3. marks it chosen on every witness, and only now rewrites the blank ones.
+//
+// The mark lets a reader trust a single header, and so keep out of the
+// proposers' way; a quorum of headers shows that there is nothing later.
+//
+// A blank witness is never simply given the current map. It may have forgotten
+// a promise about the next one, and repairs one after another would then add up
+// to more than two such witnesses. A new epoch makes those promises moot.
+type register struct {
+	links *links
+	dice  *dice
+	// learn is told of each newer chosen map, perhaps out of order.
+	learn func(*Map)
+
+	mu     sync.Mutex
+	guide  *Map   // says where the witnesses are
+	chosen uint64 // guide's epoch, or 0 if guide is not known to be chosen
+	round  uint64 // the highest seen
+	// rotten holds the headers whose bodies were found damaged.
+	rotten map[DriveID]header
+}
+
+// newRegister starts from any map that some witness has accepted.
+func newRegister(l *links, d *dice, hint *Map, learn func(*Map)) *register {
+	return &register{links: l, dice: d, learn: learn, guide: hint, rotten: make(map[DriveID]header)}
+}
+
+// An edit returns the successor of a chosen map, or nil to leave it be. It may
+// be called many times, and must recognise its own work: a proposal that seemed
+// to fail may have been finished by another front-end.
+type edit func(base *Map) (*Map, error)
+
+// change applies an edit to the latest map, and returns the outcome. It tries
+// until ctx ends, or the edit fails. A nil edit only reads.
+func (r *register) change(ctx context.Context, apply edit) (*Map, error) {
+	var (
+		watched uint64 // the round of the unfinished proposal last seen
+		since   time.Time
+	)
+	for attempt := 0; ; attempt++ {
+		v, err := r.look(ctx)
+		var next *Map
+		switch {
+		case err != nil:
+		case apply == nil && v.chosen != nil:
+			return v.chosen, nil
+		case v.unfinished != 0 && (v.unfinished != watched || time.Since(since) < patience):
+			if v.unfinished != watched {
+				watched, since = v.unfinished, time.Now()
+			}
+			err = errContended
+		case v.chosen == nil:
+			if next, err = r.fetch(v.guide, v.headers); err == nil {
+				_, err = r.propose(ctx, next, v.headers)
+			}
+			if err == nil {
+				continue
+			}
+		default:
+			if next, err = apply(v.chosen); err != nil || next == nil {
+				return v.chosen, err
+			}
+			var won *Map
+			if won, err = r.propose(ctx, next, v.headers); won == next || errors.Is(err, errTooLarge) {
+				return won, err
+			}
+			proposalsLost.Inc()
+		}
+		if cause := sleep(ctx, r.dice.backoff(attempt)); cause != nil {
+			if err == nil || errors.Is(err, cause) {
+				return nil, cause
+			}
+			return nil, fmt.Errorf("%w: %w", cause, err)
+		}
+	}
+}
+
+// A view is what a quorum of headers shows.
+type view struct {
+	guide   *Map
+	headers map[DriveID]header
+	// chosen is the latest map, or nil if a later one is half accepted.
+	chosen *Map
+	// unfinished is the round of a proposal under way, or 0.
+	unfinished uint64
+}
+
+// look follows the chosen maps to the latest.
+func (r *register) look(ctx context.Context) (view, error) {
+	for {
+		r.mu.Lock()
+		guide, known := r.guide, r.chosen
+		r.mu.Unlock()
+
+		headers, err := r.ask(ctx, guide, guide.Witnesses, func(p port, _ DriveID) (header, error) {
+			return p.readHeader()
+		}, guide.Witnesses)
+		_, best := top(headers)
+		if best.chosen && best.epoch > known {
+			m, err := r.fetch(guide, headers)
+			if err != nil {
+				return view{}, err
+			}
+			r.record(m)
+			if !slices.Equal(m.Witnesses, guide.Witnesses) {
+				continue
+			}
+			guide, known = m, m.Epoch
+		}
+		switch {
+		case err != nil:
+			return view{}, err
+		case best.epoch < known:
+			return view{}, fmt.Errorf("%w: they have gone back from epoch %d to %d", ErrNoQuorum, known, best.epoch)
+		}
+		v := view{guide: guide, headers: headers}
+		if best.epoch == known {
+			v.chosen = guide
+		}
+		for _, h := range headers {
+			if h.epoch > known || h.epoch == known && h.promised.round > h.round {
+				v.unfinished = max(v.unfinished, h.promised.round)
+			}
+		}
+		return v, nil
+	}
+}
+
+// propose runs one round of Paxos for m's epoch, and returns the map chosen.
+// seen holds guesses at the witnesses' headers.
+func (r *register) propose(ctx context.Context, m *Map, seen map[DriveID]header) (*Map, error) {
+	r.mu.Lock()
+	r.round++
+	b := ballot{r.round, rand.Uint64()}
+	r.mu.Unlock()
+
+	promises, err := r.send(ctx, m, m.electorate(), seen, func(DriveID) rule { return promise(b, m.Epoch) }, m.electorate())
+	if err != nil {
+		return nil, err
+	}
+	if _, best := top(promises); best.epoch == m.Epoch {
+		if m, err = r.fetch(m, promises); err != nil {
+			return nil, err
+		}
+	}
+	body, err := encodeMap(m)
+	if err != nil {
+		return nil, err
+	}
+	proposal := accepting(b, m.Epoch, body)
+	everyone := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.electorate(), m.Witnesses))))
+
+	accepted, err := r.send(ctx, m, everyone, promises, func(id DriveID) rule {
+		return accept(proposal, body, !slices.Contains(m.electorate(), id))
+	}, m.electorate(), m.Witnesses)
+	if err != nil {
+		return nil, err
+	}
+	epochsChosen.Inc()
+
+	// The map is chosen, marked or not. Without the mark, the next reader repeats the round.
+	_, _ = r.send(ctx, m, everyone, accepted, func(DriveID) rule { return commit(proposal, body) }, m.Witnesses)
+	r.record(m)
+	return m, nil
+}
+
+// promise is Paxos's first phase.
+func promise(b ballot, epoch uint64) rule {
+	return func(h header) (header, []byte, error) {
+		switch {
+		case h.blank:
+			return h, nil, errBlank
+		case h.past(epoch), h.promised.round >= b.round && h.promised != b:
+			return h, nil, errContended
+		}
+		h.promised = b
+		return h, nil, nil
+	}
+}
+
+// accept is the second. A newcomer may be blank, having had nothing to forget.
+func accept(proposal header, body []byte, newcomer bool) rule {
+	return func(h header) (header, []byte, error) {
+		switch {
+		case h.blank && !newcomer:
+			return h, nil, errBlank
+		case h.past(proposal.epoch), h.promised.round > proposal.round:
+			return h, nil, errContended
+		}
+		return proposal, body, nil
+	}
+}
+
+// commit marks a map as chosen, and gives it to a witness that lacks it.
+func commit(proposal header, body []byte) rule {
+	return func(h header) (header, []byte, error) {
+		if h.past(proposal.epoch) {
+			return h, nil, nil
+		}
+		next := proposal
+		next.chosen = true
+		if h.promised.round > next.round {
+			next.promised, next.round = h.promised, h.promised.round
+		}
+		if h.round == proposal.round && h.sameBody(proposal) {
+			return next, nil, nil
+		}
+		return next, body, nil
+	}
+}
+
+// past reports whether the witness knows that an epoch has been decided.
+func (h header) past(epoch uint64) bool { return h.epoch > epoch || h.epoch == epoch && h.chosen }
+
+// send applies a rule at each of the given witnesses, until a quorum of each of
+// the sets has obeyed.
+func (r *register) send(ctx context.Context, m *Map, to []DriveID, seen map[DriveID]header, ruleFor func(DriveID) rule, sets ...[]DriveID) (map[DriveID]header, error) {
+	return r.ask(ctx, m, to, func(p port, id DriveID) (h header, err error) {
+		h, ok := seen[id]
+		if !ok {
+			if h, err = p.readHeader(); err != nil {
+				return h, err
+			}
+		}
+		return p.update(h, func(h header) (header, []byte, error) { return ruleFor(id)(r.judge(id, h)) })
+	}, sets...)
+}
+
+// ask gathers headers until those that are not blank make a quorum of each set.
+func (r *register) ask(ctx context.Context, m *Map, to []DriveID, question func(port, DriveID) (header, error), sets ...[]DriveID) (map[DriveID]header, error) {
+	enough := func(headers map[DriveID]header) bool {
+		return !slices.ContainsFunc(sets, func(set []DriveID) bool { return votes(set, headers) < quorum })
+	}
+	headers, err := gather(ctx, to, func(id DriveID) (header, error) {
+		h, err := question(r.links.port(m, id), id)
+		return r.judge(id, h), err
+	}, enough)
+	switch {
+	case enough(headers):
+		return headers, nil
+	case errors.Is(err, errContended), ctx.Err() != nil:
+		return headers, cmp.Or(err, context.Cause(ctx))
+	}
+	return headers, fmt.Errorf("%w: %w", ErrNoQuorum, cmp.Or(err, errBlank))
+}
+
+func votes(set []DriveID, headers map[DriveID]header) (n int) {
+	for _, id := range set {
+		if h, ok := headers[id]; ok && !h.blank {
+			n++
+		}
+	}
+	return n
+}
+
+// judge notes a header's round, and makes it blank if its body is known to be rotten.
+func (r *register) judge(id DriveID, h header) header {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.round = max(r.round, h.promised.round)
+	if bad, ok := r.rotten[id]; ok && bad.sameBody(h) && bad.round == h.round {
+		return header{raw: h.raw, blank: true}
+	}
+	return h
+}
+
+// fetch reads the map that the top header describes.
+func (r *register) fetch(guide *Map, headers map[DriveID]header) (*Map, error) {
+	id, h := top(headers)
+	m, err := r.links.port(guide, id).readMap(h)
+	if errors.Is(err, errRotten) {
+		r.mu.Lock()
+		r.rotten[id] = h
+		r.mu.Unlock()
+	}
+	return m, err
+}
+
+// record takes note of a chosen map.
+func (r *register) record(m *Map) {
+	r.learn(m) // first, so that whoever is given m knows that it has been learned
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if m.Epoch > r.chosen {
+		r.guide, r.chosen = m, m.Epoch
+	}
+}

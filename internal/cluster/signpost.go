@@ -1,0 +1,228 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"shoal/internal/codec"
+	"shoal/internal/fabric"
+)
+
+// Reasons why a cluster cannot be found that waiting will not cure.
+var (
+	ErrNotFormatted  = errors.New("these enclosures hold no cluster: format them first")
+	ErrFormatVersion = errors.New("the drives were formatted by another version of Shoal")
+)
+
+// A signpost, on every drive, leads from any one server to all the witnesses.
+// It is only a hint, and may be out of date.
+//
+//	0     4        8         9
+//	| crc | length | version | cluster (8) | for each enclosure: count, servers' addresses |
+type signpost struct {
+	cluster    uint64
+	enclosures []Enclosure
+}
+
+const signpostPrefix = 8
+
+func (m *Map) signpost() fabric.Patch {
+	w := make(codec.Writer, signpostPrefix).Byte(formatVersion).Word(m.ID)
+	for _, e := range m.Enclosures {
+		w = w.Uint(uint64(len(e.Servers)))
+		for _, address := range e.Servers {
+			w = w.String(address)
+		}
+	}
+	le.PutUint32(w[4:], uint32(len(w)-signpostPrefix))
+	le.PutUint32(w[0:], checksum(w[4:]))
+	return fabric.Patch{Offset: signpostOffset, Data: w}
+}
+
+func decodeSignpost(b []byte) (s signpost, err error) {
+	if len(b) <= signpostPrefix || le.Uint32(b) != checksum(b[4:]) {
+		return s, ErrNotFormatted
+	}
+	r := codec.NewReader(b[signpostPrefix:])
+	if version := r.Byte(); version != formatVersion {
+		return s, fmt.Errorf("%w: theirs is %d, and this program's is %d", ErrFormatVersion, version, formatVersion)
+	}
+	s.cluster = r.Word()
+	for r.More() && len(s.enclosures) < MaxEnclosures {
+		var e Enclosure
+		for n := r.Uint(); n > 0 && r.More(); n-- {
+			e.Servers = append(e.Servers, string(r.Bytes()))
+		}
+		s.enclosures = append(s.enclosures, e)
+	}
+	return s, r.Err()
+}
+
+func (p port) readSignpost() (signpost, error) {
+	b, err := p.read(signpostOffset, signpostPrefix)
+	if err == nil {
+		b, err = p.read(signpostOffset, signpostPrefix+int(min(le.Uint32(b[4:]), maxSignpost)))
+	}
+	if err != nil {
+		return signpost{}, err
+	}
+	return decodeSignpost(b)
+}
+
+// workingSlots lists the drives of a report that are not lost.
+func workingSlots(r fabric.Report) (slots []uint8) {
+	for slot, d := range r.Drives {
+		if !d.Lost {
+			slots = append(slots, uint8(slot))
+		}
+	}
+	return slots
+}
+
+// readSignposts returns the signpost of the cluster that most of an enclosure's
+// drives belong to, in its longest version.
+func readSignposts(ctx context.Context, link fabric.Link) (best signpost, err error) {
+	report, err := link.Probe()
+	if err != nil {
+		return best, err
+	}
+	posts, err := gather(ctx, workingSlots(report), func(slot uint8) (signpost, error) {
+		return port{link: link, slot: slot}.readSignpost()
+	}, nil)
+	if len(posts) == 0 {
+		if err == nil {
+			err = fabric.ErrDriveLost
+		}
+		return best, err
+	}
+	drives := make(map[uint64]int)
+	for _, slot := range slices.Sorted(maps.Keys(posts)) {
+		p := posts[slot]
+		drives[p.cluster]++
+		if drives[p.cluster] > drives[best.cluster] || p.cluster == best.cluster && len(p.enclosures) > len(best.enclosures) {
+			best = p
+		}
+	}
+	return best, nil
+}
+
+// incurable reports whether waiting cannot help with a failure to find the cluster.
+func incurable(err error) bool {
+	return slices.ContainsFunc([]error{ErrNotFormatted, ErrFormatVersion, fabric.ErrWrongKey, fabric.ErrVersion},
+		func(target error) bool { return errors.Is(err, target) })
+}
+
+// askSeeds returns the signpost of the first seed to show one. Its failure is
+// incurable only if every seed's is.
+func askSeeds(ctx context.Context, seeds *links, addresses []string) (signpost, error) {
+	type answer struct {
+		post signpost
+		err  error
+	}
+	answers, _ := gather(ctx, addresses, func(address string) (answer, error) {
+		post, err := readSignposts(ctx, seeds.to([]string{address}))
+		return answer{post, err}, nil
+	}, func(answers map[string]answer) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(answers)), func(a answer) bool { return a.err == nil })
+	})
+	failure := context.Cause(ctx)
+	for _, address := range addresses {
+		switch a, ok := answers[address]; {
+		case !ok:
+		case a.err == nil:
+			return a.post, nil
+		case failure == nil || incurable(failure):
+			failure = fmt.Errorf("server %s: %w", address, a.err)
+		}
+	}
+	return signpost{}, failure
+}
+
+// A record is the header of a drive that is, or once was, a witness.
+type record struct {
+	port
+	header
+}
+
+// findRecords reads the header of every drive in reach, and returns those that
+// are not blank, the top one first.
+func findRecords(ctx context.Context, l *links, post signpost) []record {
+	found, _ := gather(ctx, enclosureIDs(post.enclosures), func(e EnclosureID) (records []record, _ error) {
+		link := l.to(post.enclosures[e].Servers)
+		report, err := link.Probe()
+		headers, _ := gather(ctx, workingSlots(report), func(slot uint8) (header, error) {
+			return port{link, post.cluster, e, slot}.readHeader()
+		}, nil)
+		for _, slot := range slices.Sorted(maps.Keys(headers)) {
+			if h := headers[slot]; !h.blank {
+				records = append(records, record{port{link, post.cluster, e, slot}, h})
+			}
+		}
+		return records, err
+	}, nil)
+	var all []record
+	for _, e := range slices.Sorted(maps.Keys(found)) {
+		all = append(all, found[e]...)
+	}
+	slices.SortStableFunc(all, func(a, b record) int { return b.compare(a.header) })
+	return all
+}
+
+func enclosureIDs(enclosures []Enclosure) (ids []EnclosureID) {
+	for id, e := range enclosures {
+		if len(e.Servers) > 0 {
+			ids = append(ids, EnclosureID(id))
+		}
+	}
+	return ids
+}
+
+// latestReadable returns the first of the records' maps that can be read.
+func latestReadable(records []record) (*Map, error) {
+	for _, r := range records {
+		m, err := r.readMap(r.header)
+		if errors.Is(err, errContended) { // the witness has moved on, which is better still
+			if r.header, err = r.readHeader(); err == nil {
+				m, err = r.readMap(r.header)
+			}
+		}
+		if err == nil {
+			return m, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: no copy of the map can be read", ErrNoQuorum)
+}
+
+var errNoSeeds = errors.New("no server's address was given")
+
+// discover returns the latest map that a drive in reach has accepted, chosen or
+// not. It tries until ctx ends.
+func discover(ctx context.Context, l *links, d *dice, addresses []string) (*Map, error) {
+	if len(addresses) == 0 {
+		return nil, errNoSeeds
+	}
+	seeds := newLinks(l.fabric)
+	defer seeds.close()
+	var failure error
+	for attempt := 0; ; attempt++ {
+		post, err := askSeeds(ctx, seeds, addresses)
+		if err == nil {
+			var m *Map
+			if m, err = latestReadable(findRecords(ctx, l, post)); err == nil {
+				return m, nil
+			}
+		}
+		if incurable(err) {
+			return nil, err
+		}
+		if failure == nil || ctx.Err() == nil {
+			failure = err
+		}
+		if cause := sleep(ctx, d.backoff(attempt)); cause != nil {
+			return nil, fmt.Errorf("%w: %w", cause, failure)
+		}
+	}
+}

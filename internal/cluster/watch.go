@@ -1,0 +1,268 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"shoal/internal/fabric"
+)
+
+const (
+	// staggerStep separates the turns of would-be proposers: rank 0 goes at
+	// once, rank 1 after a step, ranks 2 and 3 after two, and so on.
+	staggerStep = 80 * time.Millisecond
+	// tidyInterval is how often the first session looks for a better placement.
+	tidyInterval = time.Second
+	// reconcileTimeout bounds one attempt to bring the map up to date.
+	reconcileTimeout = 5 * time.Second
+	// The first session audits the witnesses every auditInterval, and less
+	// often while repairs do not hold.
+	auditInterval    = 3 * time.Second
+	maxAuditInterval = time.Minute
+)
+
+// change is the register's, for a session that has not ended.
+func (s *Session) change(ctx context.Context, apply edit) (*Map, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(s.life, func() { cancel(context.Cause(s.life)) })()
+
+	guarded := apply
+	if apply != nil {
+		select {
+		case s.proposing <- struct{}{}:
+			defer func() { <-s.proposing }()
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+		guarded = func(base *Map) (*Map, error) {
+			if s.life.Err() != nil {
+				return nil, context.Cause(s.life)
+			}
+			return apply(base)
+		}
+	}
+	m, err := s.register.change(ctx, guarded)
+	if s.life.Err() != nil {
+		return nil, context.Cause(s.life)
+	}
+	return m, err
+}
+
+// follow fetches the map whenever there is reason to think that it has changed.
+// One fetch serves all who asked.
+func (s *Session) follow() {
+	for {
+		select {
+		case <-s.life.Done():
+			return
+		case <-s.mapStale:
+		}
+		before := s.Map()
+		if m, err := s.Refresh(s.life); err != nil || m.Epoch == before.Epoch {
+			_ = sleep(s.life, s.dice.around(retryPause))
+		}
+	}
+}
+
+// observe returns what the session has last seen and heard.
+func (s *Session) observe(m *Map) observations {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := observations{now: s.clock.estimate().UTC(), reports: make(map[EnclosureID]fabric.Report, len(s.sightings))}
+	for e, seen := range s.sightings {
+		if seen.err == nil {
+			o.reports[e] = seen.report
+		}
+	}
+	if s.running && s.isolated() == nil {
+		o.down, o.up = s.roster.vote(len(m.Enclosures))
+		o.dead = s.roster.dead()
+	}
+	return o
+}
+
+func (s *Session) rank() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.roster.rank(s.self.ID)
+}
+
+// watch proposes the changes that fall due. Every session sees the same things
+// at about the same time, so each waits its turn, and most find the work done.
+func (s *Session) watch() {
+	var tidied struct {
+		epoch uint64
+		at    time.Time
+	}
+	for s.planStale.wait(s.life, tidyInterval) == nil {
+		if s.isolated() != nil {
+			continue
+		}
+		m, rank := s.Map(), s.rank()
+		o := s.observe(m)
+		due := o.news(m)
+		if !due && rank == 0 && (m.Epoch != tidied.epoch || time.Since(tidied.at) >= tidyInterval) {
+			due = plan(m, o) != nil
+			tidied.epoch, tidied.at = m.Epoch, time.Now()
+		}
+		if !due {
+			continue
+		}
+		if rank > 0 {
+			_ = sleep(s.life, time.Duration(bits.Len(uint(rank)))*staggerStep+s.dice.upTo(staggerStep))
+			if m = s.Map(); !s.observe(m).news(m) {
+				continue
+			}
+		}
+		if err := s.reconcileBriefly(s.life); err != nil && s.life.Err() == nil {
+			s.logger.Warn("cannot bring the map up to date", "err", err)
+		}
+		if s.Map() == m {
+			_ = sleep(s.life, retryPause)
+		}
+	}
+}
+
+func (s *Session) reconcileBriefly(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, reconcileTimeout)
+	defer cancel()
+	return s.Reconcile(ctx)
+}
+
+// Reconcile makes the changes to the map that are due now. Front-ends do so by
+// themselves; an observer needs it only when none is running.
+func (s *Session) Reconcile(ctx context.Context) error {
+	_, err := s.rearrange(ctx, func(base *Map, o observations) (*Map, error) { return plan(base, o), nil })
+	return err
+}
+
+// errWipe marks a failure to zero a slab, which a fresh look at the hardware may cure.
+var errWipe = errors.New("wipe a slab")
+
+// rearrange changes the map by a policy that may assign slabs, and gives that
+// policy reports that are newer than the map.
+func (s *Session) rearrange(ctx context.Context, policy func(*Map, observations) (*Map, error)) (*Map, error) {
+	for attempt := 0; ; attempt++ {
+		var from, proposed *Map
+		m, err := s.change(ctx, func(base *Map) (*Map, error) {
+			reports := s.survey(ctx, base)
+			o := s.observe(base)
+			o.reports = reports
+			next, err := policy(base, o)
+			if err != nil || next == nil {
+				return nil, err
+			}
+			from, proposed = base, next
+			return next, s.wipeSlabs(base, next)
+		})
+		if err == nil && m == proposed {
+			s.logChanges(from, m)
+		}
+		if !errors.Is(err, errWipe) || sleep(ctx, s.dice.backoff(attempt)) != nil {
+			return m, err
+		}
+	}
+}
+
+// wipeSlabs zeroes the slabs that next assigns. It does so under base's epoch,
+// in which they are free. That shuts out the late writes of their former groups;
+// and if the wipe itself is late, the first use of the slab has shut it out.
+func (s *Session) wipeSlabs(base, next *Map) error {
+	var (
+		ops  []*fabric.Op
+		done sync.WaitGroup
+	)
+	taken := base.slabs()
+	for _, g := range next.Groups {
+		for _, x := range g.Members {
+			if int(x.Drive) < len(taken) && taken[x.Drive]&(1<<x.Slab) != 0 {
+				continue
+			}
+			d := next.Drives[x.Drive]
+			op := &fabric.Op{
+				Verb:    fabric.Write,
+				Slot:    d.Slot,
+				Guard:   fabric.Guard{Epoch: base.Epoch, Incarnation: d.Incarnation},
+				Patches: []fabric.Patch{{Offset: next.Layout.SlabOffset(x.Slab), Zeros: next.Layout.SlabSize}},
+			}
+			ops = append(ops, op)
+			done.Add(1)
+			s.links.to(next.Enclosures[d.Enclosure].Servers).Start(op, &done)
+		}
+	}
+	done.Wait()
+	for _, op := range ops {
+		if op.Err != nil {
+			return fmt.Errorf("%w: %w", errWipe, op.Err)
+		}
+	}
+	return nil
+}
+
+func (s *Session) logChanges(from, to *Map) {
+	for _, line := range Describe(from, to) {
+		s.logger.Info("changed the map: "+line, "epoch", to.Epoch)
+	}
+}
+
+// audit finds and repairs rot in the reserved space, which nothing else may
+// read for a long time.
+func (s *Session) audit() {
+	interval := auditInterval
+	for sleep(s.life, s.dice.around(interval)) == nil {
+		if s.rank() > 0 || s.isolated() != nil {
+			continue
+		}
+		m := s.Map()
+		s.mendSignposts(m)
+		// A witness may only be late with the last epoch, so it gets a second chance.
+		if s.witnessesSound(m) || sleep(s.life, maxBackoff) != nil || s.Map() != m || s.witnessesSound(m) {
+			interval = auditInterval
+			continue
+		}
+		s.logger.Warn("a witness has a damaged or old copy of the map; rewriting it", "epoch", m.Epoch)
+		witnessRepairs.Inc()
+		ctx, cancel := context.WithTimeout(s.life, reconcileTimeout)
+		_, _ = s.change(ctx, func(base *Map) (*Map, error) { // the next audit tells how it went
+			if base.Epoch > m.Epoch {
+				return nil, nil
+			}
+			return base.successor(), nil
+		})
+		cancel()
+		interval = min(2*interval, maxAuditInterval)
+	}
+}
+
+// witnessesSound reports whether each witness that answers holds m, or better.
+func (s *Session) witnessesSound(m *Map) bool {
+	damaged, _ := gather(s.life, m.Witnesses, func(id DriveID) (bool, error) {
+		p := s.links.port(m, id)
+		h, err := p.readHeader()
+		if err != nil || !h.past(m.Epoch) {
+			return m.Drives[id].State == Up, err
+		}
+		_, err = p.readMap(h)
+		return errors.Is(err, errRotten), nil
+	}, nil)
+	return !slices.ContainsFunc(m.Witnesses, func(id DriveID) bool { return damaged[id] })
+}
+
+func (s *Session) mendSignposts(m *Map) {
+	want := m.signpost()
+	_, _ = gather(s.life, m.upDrives(), func(id DriveID) (any, error) { // the next audit tries again
+		p := s.links.port(m, id)
+		found, err := p.read(want.Offset, len(want.Data))
+		if err == nil && !bytes.Equal(found, want.Data) {
+			err = p.write(want)
+		}
+		return nil, err
+	}, nil)
+}
