@@ -45,6 +45,7 @@ func newRootCommand() *cobra.Command {
 		newFrontendCommand(),
 		newKeyCommand(),
 		newExportCommand(),
+		newBenchCommand(),
 	)
 	return root
 }

@@ -139,7 +139,10 @@ func (c *Client) List(ctx context.Context, bucket string, o ListOptions) (page P
 }
 
 // Upload names a multipart upload. Any Client may continue it.
-type Upload struct{ Bucket, Key, ID string }
+type Upload struct {
+	Bucket, Key string
+	ID          string `xml:"UploadId"`
+}
 
 // Part is an uploaded part.
 type Part struct {
@@ -158,9 +161,7 @@ func (u Upload) PartRequest(number int) Request {
 
 // StartUpload begins a multipart upload.
 func (c *Client) StartUpload(ctx context.Context, bucket, key string, header ...Field) (Upload, error) {
-	var result struct {
-		ID string `xml:"UploadId"`
-	}
+	var result Upload
 	err := c.doXML(ctx, Request{Method: http.MethodPost, Bucket: bucket, Key: key, Query: []Field{{Name: "uploads"}}, Header: header}, &result)
 	return Upload{Bucket: bucket, Key: key, ID: result.ID}, err
 }
@@ -196,6 +197,18 @@ func (c *Client) CompleteUpload(ctx context.Context, u Upload, parts []Part, hea
 func (c *Client) AbortUpload(ctx context.Context, u Upload) error {
 	_, err := c.Do(ctx, u.request(http.MethodDelete))
 	return err
+}
+
+// Uploads returns the first page of a bucket's unfinished uploads.
+func (c *Client) Uploads(ctx context.Context, bucket string) ([]Upload, error) {
+	var result struct {
+		Uploads []Upload `xml:"Upload"`
+	}
+	err := c.doXML(ctx, Request{Method: http.MethodGet, Bucket: bucket, Query: []Field{{Name: "uploads"}}}, &result)
+	for i := range result.Uploads {
+		result.Uploads[i].Bucket = bucket
+	}
+	return result.Uploads, err
 }
 
 func (c *Client) doXML(ctx context.Context, req Request, result any) error {

@@ -1,0 +1,133 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+
+	"shoal/internal/clusterfile"
+	"shoal/internal/failover"
+	"shoal/internal/nfsclient"
+	"shoal/internal/s3client"
+)
+
+// A dialer returns a store that tries the given front-ends in order. The store
+// connects when it is first used.
+type dialer func(route []int) store
+
+// A connector prepares to reach the cluster over a protocol.
+type connector func(ctx context.Context, protocol string, policy failover.Policy, traffic *traffic) (dialer, error)
+
+var errNoEndpoint = errors.New("the cluster file has no endpoint for this protocol")
+
+// connector returns the connector for real front-ends.
+func (o *Options) connector(frontends []clusterfile.Frontend) connector {
+	var mounts, nfs, s3 []string
+	for _, f := range frontends {
+		mounts, nfs, s3 = append(mounts, f.Mount), append(nfs, f.NFS), append(s3, f.S3)
+	}
+	return func(ctx context.Context, protocol string, policy failover.Policy, traffic *traffic) (dialer, error) {
+		if protocol == S3 {
+			return o.s3Dialer(s3, policy, traffic)
+		}
+		if slices.Contains(nfs, "") || slices.Contains(mounts, "") {
+			return nil, errNoEndpoint
+		}
+		mount, err := newMount(ctx, o.Cluster.Export, mounts, nfs, policy)
+		return func(route []int) store {
+			client := nfsclient.Client{Transport: nfsclient.NewFailover(pick(nfs, route), policy)}
+			return &nfsStore{Client: client, mount: mount, depth: o.Depth, traffic: traffic}
+		}, err
+	}
+}
+
+func (o *Options) s3Dialer(endpoints []string, policy failover.Policy, traffic *traffic) (dialer, error) {
+	if slices.Contains(endpoints, "") {
+		return nil, errNoEndpoint
+	}
+	open := func(endpoints []string) (*s3client.Client, error) {
+		return s3client.New(s3client.Config{
+			Endpoints: endpoints, Policy: policy,
+			AccessKey: o.Cluster.AccessKey, SecretKey: o.Cluster.SecretKey, Region: o.Cluster.Region,
+		})
+	}
+	_, err := open(endpoints)
+	return func(route []int) store {
+		client, _ := open(pick(endpoints, route)) // the endpoints were checked above
+		return &s3Store{Client: client, depth: o.Depth, partSize: o.PartSize, traffic: traffic}
+	}, err
+}
+
+func pick(all []string, route []int) []string {
+	picked := make([]string, len(route))
+	for i, n := range route {
+		picked[i] = all[n]
+	}
+	return picked
+}
+
+// A fleet is this machine's simulated clients. Each has a home front-end, and
+// a twin with another home, which checks what it wrote.
+type fleet struct {
+	clients []store
+	twins   []func() store // made on first use
+
+	mu     sync.Mutex
+	opened []store
+}
+
+// newFleet makes count clients, numbered from first among those of all machines.
+func newFleet(dial dialer, frontends int, skew float64, first, count int) *fleet {
+	f := new(fleet)
+	open := func(route []int) store {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.opened = append(f.opened, dial(route))
+		return f.opened[len(f.opened)-1]
+	}
+	for i, home := range homes(frontends, skew, first+count)[first:] {
+		route := route(frontends, home, (first+i)/frontends)
+		f.clients = append(f.clients, open(route))
+		f.twins = append(f.twins, sync.OnceValue(func() store { return open(slices.Concat(route[1:], route[:1])) }))
+	}
+	return f
+}
+
+func (f *fleet) close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, s := range f.opened {
+		s.Close()
+	}
+}
+
+// homes deals clients to front-ends, the k'th of which has a share of 1/k^skew.
+// It is a smooth weighted round robin, so any run of clients has those shares.
+func homes(frontends int, skew float64, clients int) []int {
+	weights, credit, total := make([]float64, frontends), make([]float64, frontends), 0.0
+	for k := range weights {
+		weights[k] = math.Pow(float64(k+1), -skew)
+		total += weights[k]
+	}
+	homes := make([]int, clients)
+	for i := range homes {
+		for k, weight := range weights {
+			credit[k] += weight
+		}
+		homes[i] = slices.Index(credit, slices.Max(credit))
+		credit[homes[i]] -= total
+	}
+	return homes
+}
+
+// route is home and then the other front-ends. Clients with the same home take
+// different turns, so that a dead front-end's load is shared by all the rest.
+func route(frontends, home, turn int) []int {
+	route := []int{home}
+	for i := range frontends - 1 {
+		route = append(route, (home+1+(turn+i)%(frontends-1))%frontends)
+	}
+	return route
+}
