@@ -81,6 +81,16 @@ func (c *clock) sample(e EnclosureID, reading time.Time, asked, answered time.Du
 	}
 }
 
+// skew returns how far an enclosure's clock was last seen to be ahead.
+func (c *clock) skew(e EnclosureID) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s, ok := c.samples[e]; ok {
+		return time.Duration(s.offset - c.offset.Load())
+	}
+	return 0
+}
+
 // adjust sets the clock to the median of the samples, if they come from most of
 // the given number of enclosures and most of them agree. Otherwise it says why not.
 func (c *clock) adjust(enclosures int) error {

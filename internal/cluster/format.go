@@ -47,7 +47,7 @@ func Format(ctx context.Context, f fabric.Fabric, o FormatOptions) error {
 	for _, servers := range o.Enclosures {
 		report, err := awaitReport(ctx, l.to(servers))
 		if err == nil {
-			err = checkBlank(l.to(servers), report, workingSlots(report))
+			err = checkBlank(l.to(servers), report, workingSlots(report), 0)
 		}
 		if err != nil {
 			return fmt.Errorf("enclosure at %s: %w", linkKey(servers), err)
@@ -60,7 +60,7 @@ func Format(ctx context.Context, f fabric.Fabric, o FormatOptions) error {
 	}
 	// Signposts come last: without them, a format that was cut short can be run again.
 	if _, err := gather(ctx, m.Witnesses, func(id DriveID) (any, error) {
-		return nil, l.port(m, id).install(m, 0)
+		return nil, l.port(m, id).install(m)
 	}, nil); err != nil {
 		return fmt.Errorf("write the first map: %w", err)
 	}
@@ -82,11 +82,12 @@ func awaitReport(ctx context.Context, link fabric.Link) (fabric.Report, error) {
 	}
 }
 
-// checkBlank makes sure that no cluster has used the drives in the given slots.
-func checkBlank(link fabric.Link, report fabric.Report, slots []uint8) error {
+// checkBlank makes sure that no cluster has used the drives in the given slots,
+// and that they will accept the given epoch.
+func checkBlank(link fabric.Link, report fabric.Report, slots []uint8, epoch uint64) error {
 	for _, slot := range slots {
 		_, err := port{link: link, slot: slot}.readSignpost()
-		if err == nil || errors.Is(err, ErrFormatVersion) || report.Drives[slot].Epoch != 0 {
+		if err == nil || errors.Is(err, ErrFormatVersion) || report.Drives[slot].Epoch > epoch {
 			return fmt.Errorf("drive %d %w: empty it to use it afresh", slot, ErrFormatted)
 		}
 		if !errors.Is(err, ErrNotFormatted) {
@@ -130,10 +131,8 @@ func firstMap(o FormatOptions, reports []fabric.Report) (*Map, error) {
 	d.addGroups()
 	d.appointWitnesses()
 	// Nothing is stored yet, so any move that the policy wants is free now.
-	for d.startMoves() {
-		for g := range d.Groups {
-			d.fill(GroupID(g))
-		}
+	for id, g := range project(d.Map).Groups {
+		d.Groups[id].Members = g.Members
 	}
 	return d.Map, nil
 }

@@ -28,12 +28,42 @@ func plan(m *Map, o observations) *Map {
 	d := newDraft(m, o)
 	d.evict(o.dead...)
 	d.observeDrives()
+	d.respond()
+	return d.finish()
+}
+
+// respond brings members and witnesses into line with the drives.
+func (d *draft) respond() {
 	for g := range d.Groups {
 		d.heal(GroupID(g))
 	}
 	d.startMoves()
 	d.moveWitness()
-	return d.finish()
+}
+
+// maxProjection bounds the epochs that project looks ahead.
+const maxProjection = 1000
+
+// project returns where the policy would take m, if nothing more failed.
+func project(m *Map) *Map {
+	o := observations{now: time.Unix(1<<40, 0), reports: make(map[EnclosureID]fabric.Report)} // when all has settled
+	for _, e := range m.inUse().list() {
+		o.reports[e] = fabric.Report{}
+	}
+	for range maxProjection {
+		d := newDraft(m, o)
+		for id, g := range m.Groups {
+			if m.Usable(g) {
+				d.fill(GroupID(id))
+			}
+		}
+		d.respond()
+		if d.finish() == nil {
+			break
+		}
+		m = d.Map
+	}
+	return m
 }
 
 // news reports, cheaply, whether m is wrong about a drive or a session.

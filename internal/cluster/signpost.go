@@ -15,6 +15,7 @@ import (
 var (
 	ErrNotFormatted  = errors.New("these enclosures hold no cluster: format them first")
 	ErrFormatVersion = errors.New("the drives were formatted by another version of Shoal")
+	errNoSeeds       = errors.New("no server's address was given")
 )
 
 // A signpost, on every drive, leads from any one server to all the witnesses.
@@ -111,13 +112,15 @@ func readSignposts(ctx context.Context, link fabric.Link) (best signpost, err er
 
 // incurable reports whether waiting cannot help with a failure to find the cluster.
 func incurable(err error) bool {
-	return slices.ContainsFunc([]error{ErrNotFormatted, ErrFormatVersion, fabric.ErrWrongKey, fabric.ErrVersion},
+	return slices.ContainsFunc([]error{errNoSeeds, ErrNotFormatted, ErrFormatVersion, fabric.ErrWrongKey, fabric.ErrVersion},
 		func(target error) bool { return errors.Is(err, target) })
 }
 
 // askSeeds returns the signpost of the first seed to show one. Its failure is
 // incurable only if every seed's is.
-func askSeeds(ctx context.Context, seeds *links, addresses []string) (signpost, error) {
+func askSeeds(ctx context.Context, f fabric.Fabric, addresses []string) (signpost, error) {
+	seeds := newLinks(f)
+	defer seeds.close()
 	type answer struct {
 		post signpost
 		err  error
@@ -196,27 +199,28 @@ func latestReadable(records []record) (*Map, error) {
 	return nil, fmt.Errorf("%w: no copy of the map can be read", ErrNoQuorum)
 }
 
-var errNoSeeds = errors.New("no server's address was given")
+// locate finds the cluster's records, starting from the seeds.
+func locate(ctx context.Context, l *links, seeds []string) ([]record, error) {
+	if len(seeds) == 0 {
+		return nil, errNoSeeds
+	}
+	post, err := askSeeds(ctx, l.fabric, seeds)
+	if err != nil {
+		return nil, err
+	}
+	return findRecords(ctx, l, post), nil
+}
 
 // discover returns the latest map that a drive in reach has accepted, chosen or
 // not. It tries until ctx ends.
-func discover(ctx context.Context, l *links, d *dice, addresses []string) (*Map, error) {
-	if len(addresses) == 0 {
-		return nil, errNoSeeds
-	}
-	seeds := newLinks(l.fabric)
-	defer seeds.close()
-	var failure error
+func discover(ctx context.Context, l *links, d *dice, seeds []string) (m *Map, failure error) {
 	for attempt := 0; ; attempt++ {
-		post, err := askSeeds(ctx, seeds, addresses)
+		records, err := locate(ctx, l, seeds)
 		if err == nil {
-			var m *Map
-			if m, err = latestReadable(findRecords(ctx, l, post)); err == nil {
-				return m, nil
-			}
+			m, err = latestReadable(records)
 		}
-		if incurable(err) {
-			return nil, err
+		if err == nil || incurable(err) {
+			return m, err
 		}
 		if failure == nil || ctx.Err() == nil {
 			failure = err

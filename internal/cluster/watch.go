@@ -88,6 +88,14 @@ func (s *Session) observe(m *Map) observations {
 	return o
 }
 
+// observeAfresh is observe with new reports, as a plan needs.
+func (s *Session) observeAfresh(ctx context.Context, m *Map) observations {
+	reports := s.survey(ctx, m)
+	o := s.observe(m)
+	o.reports = reports
+	return o
+}
+
 func (s *Session) rank() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -146,16 +154,12 @@ func (s *Session) Reconcile(ctx context.Context) error {
 // errWipe marks a failure to zero a slab, which a fresh look at the hardware may cure.
 var errWipe = errors.New("wipe a slab")
 
-// rearrange changes the map by a policy that may assign slabs, and gives that
-// policy reports that are newer than the map.
+// rearrange changes the map by a policy that looks at the hardware, and may assign slabs.
 func (s *Session) rearrange(ctx context.Context, policy func(*Map, observations) (*Map, error)) (*Map, error) {
 	for attempt := 0; ; attempt++ {
 		var from, proposed *Map
 		m, err := s.change(ctx, func(base *Map) (*Map, error) {
-			reports := s.survey(ctx, base)
-			o := s.observe(base)
-			o.reports = reports
-			next, err := policy(base, o)
+			next, err := policy(base, s.observeAfresh(ctx, base))
 			if err != nil || next == nil {
 				return nil, err
 			}
@@ -249,8 +253,7 @@ func (s *Session) witnessesSound(m *Map) bool {
 		if err != nil || !h.past(m.Epoch) {
 			return m.Drives[id].State == Up, err
 		}
-		_, err = p.readMap(h)
-		return errors.Is(err, errRotten), nil
+		return p.rotten(h), nil
 	}, nil)
 	return !slices.ContainsFunc(m.Witnesses, func(id DriveID) bool { return damaged[id] })
 }

@@ -141,6 +141,12 @@ func (p port) readMap(h header) (*Map, error) {
 	return decodeMap(b[headerSize:])
 }
 
+// rotten reports whether the map that h describes can be seen to be damaged.
+func (p port) rotten(h header) bool {
+	_, err := p.readMap(h)
+	return errors.Is(err, errRotten)
+}
+
 func decodeMap(body []byte) (*Map, error) {
 	m := new(Map)
 	err := json.Unmarshal(body, m)
@@ -162,12 +168,12 @@ func encodeMap(m *Map) ([]byte, error) {
 }
 
 // install makes the witness hold a chosen map, whatever it held before.
-func (p port) install(m *Map, round uint64) error {
+func (p port) install(m *Map) error {
 	body, err := encodeMap(m)
 	if err != nil {
 		return err
 	}
-	h := accepting(ballot{round: round}, m.Epoch, body)
+	h := accepting(ballot{}, m.Epoch, body)
 	h.chosen = true
 	raw := p.encodeHeader(h)
 	return p.write(fabric.Patch{Offset: headerOffset, Data: raw[:]}, fabric.Patch{Offset: bodyOffset, Data: body})

@@ -1,0 +1,195 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ErrRefused marks a Change that would break a promise, or makes no sense. The
+// error that wraps it gives the reason.
+var ErrRefused = errors.New("refused")
+
+func refuse(format string, args ...any) error {
+	return fmt.Errorf("%w: %w", ErrRefused, fmt.Errorf(format, args...))
+}
+
+// A Change is an operator's change to the hardware in the map. Making one twice
+// is the same as making it once. For a whole enclosure, pass Map.DrivesOf.
+type Change struct {
+	drives []DriveID // which must exist
+	apply  func(*Session, *draft) error
+}
+
+// AddEnclosure adds the enclosure behind the given servers, with new groups for
+// its drives; members and witnesses then move to it by themselves. Given an
+// enclosure that is in the map already, it adds the drives that are new.
+func AddEnclosure(servers []string) Change {
+	return Change{apply: func(s *Session, d *draft) error {
+		link := s.links.fabric.Dial(servers)
+		defer link.Close()
+		report, err := link.Probe()
+		if err != nil {
+			return refuse("enclosure at %s: %w", linkKey(servers), err)
+		}
+		e := d.enclosureAt(servers)
+		slots := slices.DeleteFunc(workingSlots(report), func(slot uint8) bool {
+			return slices.ContainsFunc(d.Drives, func(x Drive) bool {
+				return int(x.Enclosure) == e && x.Slot == slot && (x.State != Removed || x.Media == report.Drives[slot].Media)
+			})
+		})
+		if len(slots) == 0 && e < 0 {
+			return refuse("enclosure at %s has no working drive", linkKey(servers))
+		}
+		// An earlier attempt may have raised the drives' epoch, by wiping slabs.
+		if err := checkBlank(link, report, slots, d.base.Epoch); err != nil {
+			return refuse("enclosure at %s: %w", linkKey(servers), err)
+		}
+		if err := d.addDrives(servers, report, slots); err != nil {
+			return refuse("%w", err)
+		}
+		d.addGroups()
+		return nil
+	}}
+}
+
+// Drain starts to empty drives, which serve until they are removed.
+func Drain(drives ...DriveID) Change {
+	return Change{drives, func(_ *Session, d *draft) error {
+		inService := false
+		for _, id := range drives {
+			inService = inService || d.Drives[id].State == Up && !d.Drives[id].Draining
+			d.Drives[id].Draining = d.Drives[id].State != Removed
+		}
+		if !inService {
+			return nil
+		}
+		var enclosures enclosureSet
+		remaining := 0
+		for _, drive := range d.Drives {
+			if drive.State == Up && !drive.Draining {
+				enclosures.add(drive.Enclosure)
+				remaining++
+			}
+		}
+		if n := len(enclosures.list()); remaining < witnessCount || n < Copies {
+			return refuse("that would leave %d working drives in %d enclosures, and the cluster needs %d in %d: add hardware first",
+				remaining, n, witnessCount, Copies)
+		}
+		end := project(d.Map)
+		for _, id := range drives {
+			if members, _ := end.Holds(id); members > 0 {
+				return refuse("%d of the groups on %s could not move: the other drives have no room, or the groups are out of service",
+					members, d.driveName(id))
+			}
+		}
+		return nil
+	}}
+}
+
+// Undrain puts draining drives back to full use.
+func Undrain(drives ...DriveID) Change {
+	return Change{drives, func(_ *Session, d *draft) error {
+		for _, id := range drives {
+			d.Drives[id].Draining = false
+		}
+		return nil
+	}}
+}
+
+// Remove takes drained or failed drives out of the cluster for good, and with
+// its last drive an enclosure. The caller must have checked that no data needs them.
+func Remove(drives ...DriveID) Change {
+	return Change{drives, func(_ *Session, d *draft) error {
+		for _, id := range drives {
+			drive := &d.Drives[id]
+			switch members, witness := d.Holds(id); {
+			case drive.State == Removed:
+				continue
+			case drive.State == Up && !drive.Draining:
+				return refuse("%s is in use: drain it first", d.driveName(id))
+			case members > 0:
+				return refuse("%s still holds copies of %d groups: wait for them to move", d.driveName(id), members)
+			case witness:
+				return refuse("%s is still a witness: wait for another drive to take its place", d.driveName(id))
+			}
+			drive.State, drive.Since, drive.Draining = Removed, d.seen.now, false
+			if len(d.DrivesOf(drive.Enclosure)) == 0 {
+				d.Enclosures[drive.Enclosure].Servers = nil
+			}
+		}
+		return nil
+	}}
+}
+
+// DeclareLost says that drives which do not answer will not come back, so that
+// their groups stop waiting for them. If those groups' other members are old
+// disks, acked writes are then lost.
+func DeclareLost(drives ...DriveID) Change {
+	return Change{drives, func(_ *Session, d *draft) error {
+		for _, id := range drives {
+			drive := &d.Drives[id]
+			if d.answers(id) || drive.State == Up && d.seen.up.has(drive.Enclosure) {
+				return refuse("%s still answers: drain it instead", d.driveName(id))
+			}
+			if drive.State < Lost {
+				drive.State, drive.Since = Lost, d.seen.now
+			}
+		}
+		return nil
+	}}
+}
+
+// plan is the usual one, with the change in the middle.
+func (c Change) plan(s *Session, base *Map, o observations) (*Map, error) {
+	for _, id := range c.drives {
+		if int(id) >= len(base.Drives) {
+			return nil, refuse("there is no drive %d", id)
+		}
+	}
+	d := newDraft(base, o)
+	d.observeDrives()
+	if err := c.apply(s, d); err != nil {
+		return nil, err
+	}
+	d.respond()
+	return d.finish(), nil
+}
+
+// A Preview says what a change would do.
+type Preview struct {
+	Before *Map
+	// After is the map once every move that follows from the change is done.
+	// It is never to be used for an Op.
+	After *Map
+	Steps []string // Describe(Before, After)
+}
+
+// Preview works out a change without making it.
+func (s *Session) Preview(ctx context.Context, c Change) (*Preview, error) {
+	base, err := s.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	next, err := c.plan(s, base, s.observeAfresh(ctx, base))
+	if err != nil {
+		return nil, err
+	}
+	after := base
+	if next != nil {
+		after = project(next)
+	}
+	return &Preview{base, after, Describe(base, after)}, nil
+}
+
+// Apply makes a change, and returns a map that has it. The front-ends then move
+// whatever must move.
+func (s *Session) Apply(ctx context.Context, c Change) (*Map, error) {
+	m, err := s.rearrange(ctx, func(base *Map, o observations) (*Map, error) { return c.plan(s, base, o) })
+	if err != nil {
+		return nil, err
+	}
+	s.mendSignposts(m)
+	return m, nil
+}

@@ -1,0 +1,245 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"shoal/internal/fabric"
+)
+
+// An Inspection is what can be learned of a cluster from outside it.
+type Inspection struct {
+	// Map is the latest that could be read. Without a Quorum it may be out of
+	// date. It is never to be used for an Op.
+	Map *Map
+	// Quorum says that enough witnesses are intact for the map to be read and changed.
+	Quorum bool
+	// Behind says that a drive has served a later epoch than any witness
+	// remembers. Unless such a witness comes back, only Recover can help.
+	Behind bool
+
+	Witnesses  []WitnessStatus
+	Enclosures []EnclosureStatus // by EnclosureID
+	// Peers are the map's sessions. Silent is the age of the last heartbeat; one
+	// that has sent none is not Serving, and its Silent is 0.
+	Peers []Peer
+
+	// Now is the cluster's time, and ClockErr says if that is in doubt.
+	Now      time.Time
+	ClockErr error
+}
+
+// A WitnessStatus describes one witness.
+type WitnessStatus struct {
+	Drive DriveID
+	Epoch uint64 // of the map that it holds
+	Err   error  // why it has no vote, or nil
+}
+
+// An EnclosureStatus is the outcome of one probe.
+type EnclosureStatus struct {
+	Report fabric.Report
+	Skew   time.Duration // how far its clock is ahead of the cluster's
+	Err    error
+}
+
+// Inspect looks at a cluster once, and writes nothing. It fails only if it can
+// find no map at all.
+func Inspect(ctx context.Context, f fabric.Fabric, seeds []string) (*Inspection, error) {
+	l := newLinks(f)
+	defer l.close()
+	records, err := locate(ctx, l, seeds)
+	if err != nil {
+		return nil, err
+	}
+	// A half-accepted map is shown only for want of a chosen one.
+	slices.SortStableFunc(records, func(a, b record) int { return bit(b.chosen) - bit(a.chosen) })
+	return inspect(ctx, l, records)
+}
+
+func inspect(ctx context.Context, l *links, records []record) (*Inspection, error) {
+	m, err := latestReadable(records)
+	if err != nil {
+		return nil, err
+	}
+	in := &Inspection{Map: m}
+	// In this order, a witness that seems to be behind a drive really is.
+	in.probe(ctx, l)
+	in.hearWitnesses(ctx, l)
+	remembered := slices.MaxFunc(in.Witnesses, func(a, b WitnessStatus) int { return int(a.Epoch) - int(b.Epoch) }).Epoch
+	in.Behind = in.driveEpoch() > max(remembered, m.Epoch)
+	return in, context.Cause(ctx)
+}
+
+func (in *Inspection) probe(ctx context.Context, l *links) {
+	clock := newClock()
+	found, _ := gather(ctx, enclosureIDs(in.Map.Enclosures), func(e EnclosureID) (s EnclosureStatus, _ error) {
+		asked := clock.uptime()
+		if s.Report, s.Err = l.to(in.Map.Enclosures[e].Servers).Probe(); s.Err == nil {
+			clock.sample(e, s.Report.Clock, asked, clock.uptime())
+		}
+		return s, nil
+	}, nil)
+	in.ClockErr = clock.adjust(len(in.Map.inUse().list()))
+	in.Now = clock.now()
+	for e := range EnclosureID(len(in.Map.Enclosures)) {
+		s, ok := found[e]
+		if !ok {
+			s.Err = fabric.ErrUnreachable
+		}
+		s.Skew = clock.skew(e)
+		in.Enclosures = append(in.Enclosures, s)
+	}
+}
+
+func (in *Inspection) hearWitnesses(ctx context.Context, l *links) {
+	type testimony struct {
+		epoch uint64
+		beats []beat
+		err   error
+	}
+	m := in.Map
+	heard, _ := gather(ctx, m.Witnesses, func(id DriveID) (testimony, error) {
+		p := l.port(m, id)
+		h, beats, err := p.readBeats(m)
+		if err == nil && h.blank {
+			err = errBlank
+		} else if err == nil && p.rotten(h) {
+			err = errRotten
+		}
+		return testimony{h.epoch, beats, err}, nil
+	}, nil)
+
+	sessions, intact := roster{}.follow(m), 0
+	for _, id := range m.Witnesses {
+		t, ok := heard[id]
+		intact += bit(ok && t.err == nil)
+		in.Witnesses = append(in.Witnesses, WitnessStatus{id, t.epoch, t.err})
+		for _, b := range t.beats {
+			sessions.hear(b)
+		}
+	}
+	in.Quorum = intact >= quorum
+	for i, e := range sessions {
+		if e.last.count > 0 {
+			sessions[i].silent = max(in.Now.Sub(e.last.time), 0)
+		}
+	}
+	in.Peers = sessions.peers()
+}
+
+// driveEpoch returns the latest epoch that any of the map's drives has served.
+func (in *Inspection) driveEpoch() (epoch uint64) {
+	for _, d := range in.Map.Drives {
+		if found := in.Enclosures[d.Enclosure].Report.Drives; d.State != Removed && int(d.Slot) < len(found) && found[d.Slot].Media == d.Media {
+			epoch = max(epoch, found[d.Slot].Epoch)
+		}
+	}
+	return epoch
+}
+
+// recoveryLeap is how many epochs a recovery supposes to have passed unseen.
+const recoveryLeap = 1000
+
+// PreviewRecovery says what Recover would do.
+func PreviewRecovery(ctx context.Context, f fabric.Fabric, seeds []string) (*Preview, error) {
+	l := newLinks(f)
+	defer l.close()
+	p, _, err := planRecovery(ctx, l, seeds)
+	return p, err
+}
+
+// Recover forces a new map on a cluster that has lost its quorum of witnesses
+// for good, starting from the latest copy that is left. It evicts every session
+// and distrusts every member.
+//
+// It is outside the promises: if that copy was not the latest, what was written
+// since may be lost. Stop the front-ends first, and run fsck afterwards. The
+// witnesses that are missing must not come back together in reach of a front-end
+// that cannot see the others.
+func Recover(ctx context.Context, f fabric.Fabric, seeds []string) (*Map, error) {
+	l := newLinks(f)
+	defer l.close()
+	p, records, err := planRecovery(ctx, l, seeds)
+	if err != nil {
+		return nil, err
+	}
+	m := p.After
+	var ports []port // former witnesses too, so that they lead to the new map
+	for _, r := range records {
+		ports = append(ports, r.port)
+	}
+	for _, id := range m.Witnesses {
+		if m.Drives[id].State == Up {
+			ports = append(ports, l.port(m, id))
+		}
+	}
+	for _, p := range ports {
+		if err := p.install(m); err != nil {
+			return nil, fmt.Errorf("write the recovered map; run the recovery again: %w", err)
+		}
+	}
+	return m, nil
+}
+
+func planRecovery(ctx context.Context, l *links, seeds []string) (*Preview, []record, error) {
+	records, err := locate(ctx, l, seeds)
+	if err != nil {
+		return nil, nil, err
+	}
+	in, err := inspect(ctx, l, records)
+	if err != nil {
+		return nil, nil, err
+	}
+	if in.Quorum && !in.Behind {
+		return nil, nil, refuse("the map has its quorum, and needs no recovery")
+	}
+	o := observations{now: in.Now.UTC(), reports: make(map[EnclosureID]fabric.Report)}
+	for e, status := range in.Enclosures {
+		if status.Err == nil {
+			o.reports[EnclosureID(e)] = status.Report
+			o.up.add(EnclosureID(e))
+		} else {
+			o.down.add(EnclosureID(e))
+		}
+	}
+	latest := max(records[0].epoch, in.Map.Epoch, in.driveEpoch())
+	after, err := recovered(in.Map, latest+recoveryLeap, o)
+	if err != nil {
+		return nil, nil, err
+	}
+	steps := Describe(in.Map, after)
+	if latest > in.Map.Epoch {
+		steps = slices.Insert(steps, 0, fmt.Sprintf("the maps after epoch %d, up to at least %d, are lost, and acked writes may be lost with them", in.Map.Epoch, latest))
+	}
+	return &Preview{in.Map, after, steps}, records, nil
+}
+
+// recovered returns a map that is later in every way than any that can have
+// followed m up to the given epoch. An epoch adds at most one session, and one to
+// a group's Config.
+func recovered(m *Map, epoch uint64, o observations) (*Map, error) {
+	base, gap := m.successor(), epoch-m.Epoch
+	base.Epoch, base.Sessions, base.Witnesses = epoch, nil, nil
+	base.NextSession += SessionID(gap)
+	for g := range base.Groups {
+		base.Groups[g].Config += uint32(gap)
+	}
+	for id := range base.Drives {
+		base.Drives[id].Incarnation = 0 // so that each counts as restarted when it answers
+	}
+	d := newDraft(base, o)
+	d.observeDrives()
+	d.appointWitnesses()
+	if len(d.Witnesses) < quorum {
+		return nil, refuse("only %d drives can be witnesses, and the map needs %d: put in blank ones first", len(d.Witnesses), quorum)
+	}
+	for _, id := range m.Witnesses {
+		if len(d.Witnesses) < witnessCount && !slices.Contains(d.Witnesses, id) {
+			d.Witnesses = append(d.Witnesses, id)
+		}
+	}
+	return d.Map, nil
+}
