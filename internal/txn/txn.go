@@ -1,60 +1,120 @@
 // Package txn changes several records of the tree at once.
+//
+// A transaction runs on hints, and what it read is checked, by value, when it
+// commits. If its records share a leaf, that is one CAS. Otherwise it first
+// replaces each by an intent, which holds both the old value and the new, and
+// then commits with one CAS on a decision record.
+//
+// An intent is not a lock. A reader looks up the decision and goes on. A writer
+// waits a little, then decides for the owner: aborted. A paused owner's commit
+// then simply fails.
+//
+// Intents mark records, not pages, so that transactions on neighbouring inodes
+// share a CAS instead of queueing, and splits need know nothing of them.
 package txn
 
 import (
+	"bytes"
 	"context"
-	"errors"
+	"sync"
 
+	"shoal/internal/cell"
 	"shoal/internal/cluster"
+	"shoal/internal/tree"
 )
 
 // Limits on a record. A value is never empty: nil stands for no record.
 const (
-	MaxKey   = 320
+	MaxKey   = tree.MaxKey
 	MaxValue = 1400
 )
 
-// ErrFull means that there is no space left for metadata.
-var ErrFull = errors.New("metadata space is full")
+// An intent with two values must fit in a record of the tree.
+const _ = uint(tree.MaxValue - 2*MaxValue - maxIntentOverhead)
+
+var (
+	// ErrFull means that there is no space left for metadata.
+	ErrFull = cell.ErrFull
+	// ErrDamaged means that metadata has been lost.
+	ErrDamaged = cell.ErrDamaged
+)
 
 // A DB is one session's access to the records.
-type DB struct{}
+type DB struct {
+	session *cluster.Session
+	cells   *cell.Store
+	tree    *tree.Tree
+	slots   slots
+	// committed holds this session's transactions whose intents may remain.
+	committed sync.Map
+}
 
 // Open returns the records of the session's cluster, and may keep hintBytes of
 // pages in memory.
-func Open(ctx context.Context, s *cluster.Session, hintBytes int64) (*DB, error) { panic("pending") }
-
-// Get returns a record's current value, which the caller must not change.
-func (db *DB) Get(ctx context.Context, key []byte) ([]byte, error) { panic("pending") }
-
-// Scan visits the records in [from, to) in order, until visit returns false.
-// Each was current at some moment during the call. Keys and values may be
-// kept, but not changed.
-func (db *DB) Scan(ctx context.Context, from, to []byte, visit func(key, value []byte) bool) error {
-	panic("pending")
+func Open(ctx context.Context, s *cluster.Session, hintBytes int64) (*DB, error) {
+	cells := cell.Open(s, hintBytes)
+	t, err := tree.Open(ctx, s, cells)
+	if err != nil {
+		return nil, err
+	}
+	return &DB{session: s, cells: cells, tree: t}, nil
 }
 
-// Run calls body and commits what it wrote, atomically, provided that what it
-// read still holds; otherwise it calls body again. Body may see stale hints, so
-// it must have no other effect, and even its error counts only once its reads
-// are confirmed. Unless the session has ended, an error means that nothing was
-// written, and never will be.
-//
-// Records that share a leaf commit with one CAS, which concurrent transactions
-// of this session share. Others cost two in a row.
-func (db *DB) Run(ctx context.Context, body func(*Tx) error) error { panic("pending") }
+// Cells returns the cells that hold the records.
+func (db *DB) Cells() *cell.Store { return db.cells }
 
-// A Tx is one attempt at a transaction. A failure to read makes Get and Peek
-// return nil, and Run return the failure. A Tx does not see its own writes.
-type Tx struct{}
+// Get returns a record's current value, which the caller must not change.
+func (db *DB) Get(ctx context.Context, key []byte) ([]byte, error) {
+	leaf, err := db.tree.Read(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	return db.valueOf(ctx, key, leaf.Get(key))
+}
 
-// Get returns a record's value, which must be unchanged at the commit.
-func (tx *Tx) Get(key []byte) []byte { panic("pending") }
+// A Visitor is shown records in order, until it returns false. It may keep
+// keys and values, but not change them.
+type Visitor = func(key, value []byte) bool
 
-// Put sets a record, or deletes it if value is nil.
-func (tx *Tx) Put(key, value []byte) { panic("pending") }
+// Scan visits the records in [from, to). Each was current at some moment during
+// the call.
+func (db *DB) Scan(ctx context.Context, from, to []byte, visit Visitor) error {
+	return db.walk(ctx, from, to, db.tree.Read, db.valueOf, visit)
+}
 
-// Edit replaces a record by a function of whatever it holds at the commit, so
-// that concurrent edits do not conflict. The function may be called many times,
-// on another goroutine, and must not block. Its error ends the transaction.
-func (tx *Tx) Edit(key []byte, edit func(old []byte) ([]byte, error)) { panic("pending") }
+// Settle is Scan, but first has every change that has begun in the range
+// finished or undone. An evicted session can then change nothing there.
+func (db *DB) Settle(ctx context.Context, from, to []byte, visit Visitor) error {
+	return db.walk(ctx, from, to, db.tree.Settle, db.settledValueOf, visit)
+}
+
+// Fence is Settle, and also makes every transaction that has read in the part
+// of the range that it visits, and not yet committed, start again. See Tx.Watch.
+func (db *DB) Fence(ctx context.Context, from, to []byte, visit Visitor) error {
+	return db.walk(ctx, from, to, db.tree.Raise, db.settledValueOf, visit)
+}
+
+type interpreter func(ctx context.Context, key []byte, s stored) ([]byte, error)
+
+func (db *DB) walk(ctx context.Context, from, to []byte, access tree.Access, interpret interpreter, visit Visitor) error {
+	var failure error
+	err := db.tree.Walk(ctx, from, to, access, func(l tree.Leaf, from, to []byte) bool {
+		return l.Each(from, to, func(r tree.Record) bool {
+			var value []byte
+			value, failure = interpret(ctx, r.Key, r.Value)
+			return failure == nil && (value == nil || visit(r.Key, value))
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return failure
+}
+
+// Tidy merges or frees the node in a cell, if that is due. m must be sealed.
+func (db *DB) Tidy(ctx context.Context, m *cluster.Map, a cell.Addr, page *cell.Page) error {
+	return db.tree.Tidy(ctx, m, a, page, func(low []byte) bool {
+		owner, ok := decisionOwner(low)
+		return ok && bytes.Equal(low, decisionsOf(owner)) && !m.Evicted(owner)
+	})
+}

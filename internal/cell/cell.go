@@ -1,0 +1,138 @@
+// Package cell keeps pages on three drives, with linearizable read and update.
+//
+// A version is complete once every member of the cell's group holds it.
+//
+//  1. Only complete versions are returned or acked, so any one member that
+//     survives has everything that anybody was told.
+//  2. An update starts from a version that was complete in the group's current
+//     configuration, and swaps the first member before the others. So the first
+//     member picks the winner, and is never more than one version ahead.
+//  3. Anybody may complete a version, by copying it. Nobody waits for its writer.
+//
+// Majority quorums would ride out a dead member without a new configuration,
+// but surviving two lost drives would then take five copies.
+package cell
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/maypok86/otter/v2"
+
+	"shoal/internal/cluster"
+	"shoal/internal/fabric"
+)
+
+// ErrDamaged means that no copy of a cell can be trusted.
+var ErrDamaged = errors.New("every copy of a metadata page is lost or damaged")
+
+// errRaced means that another front-end changed the cell in mid-step.
+var errRaced = errors.New("cell changed meanwhile")
+
+// A Store is one session's access to the cells.
+type Store struct {
+	session *cluster.Session
+	hints   *otter.Cache[Addr, *Page]
+	reads   rounds[struct{}]
+	updates rounds[Edit]
+	space   space
+}
+
+// minHints keeps a path through the tree in memory under any setting.
+const minHints = 64
+
+// Open returns the cells of the session's cluster, and may keep hintBytes of
+// them in memory.
+func Open(session *cluster.Session, hintBytes int64) *Store {
+	s := &Store{session: session}
+	s.hints = otter.Must(&otter.Options[Addr, *Page]{MaximumSize: max(minHints, int(hintBytes/Size))})
+	s.reads.serve = s.serveReads
+	s.updates.serve = s.serveUpdates
+	return s
+}
+
+// Hint returns some past value of a cell, or nil. It costs no round trip.
+func (s *Store) Hint(a Addr) *Page {
+	p, _ := s.hints.GetIfPresent(a)
+	return p
+}
+
+// remember makes a complete image the cell's hint, unless that is newer.
+func (s *Store) remember(g group, complete *image, hint *Page) *Page {
+	if hint != nil && hint.image == complete && hint.config == g.Config {
+		return hint
+	}
+	p := g.page(complete)
+	s.hints.Compute(g.addr, func(old *Page, found bool) (*Page, otter.ComputeOp) {
+		if found && old.config >= p.config && complete.header().before(old.image.header()) {
+			return old, otter.CancelOp
+		}
+		return p, otter.WriteOp
+	})
+	return p
+}
+
+// retry repeats attempt for as long as waiting can cure its failure.
+func (s *Store) retry(ctx context.Context, attempt func() (*Page, error)) (*Page, error) {
+	for {
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		m := s.session.Map()
+		p, err := attempt()
+		switch {
+		case err == nil || errors.Is(err, ErrDamaged):
+			return p, err
+		case errors.Is(err, errRaced):
+		default:
+			if err := s.session.Await(ctx, m, err); err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+// A group is the members that hold one cell, under one map.
+type group struct {
+	*cluster.Group
+	m    *cluster.Map
+	addr Addr
+}
+
+func (s *Store) groupOf(a Addr) (group, error) {
+	m := s.session.Map()
+	if int(a.Group()) >= len(m.Groups) { // a pointer written in a later epoch
+		return group{}, fabric.ErrStaleEpoch
+	}
+	g := group{Group: &m.Groups[a.Group()], m: m, addr: a}
+	if g.Lost {
+		return group{}, g.damaged()
+	}
+	return g, nil
+}
+
+func (g group) offset(member int) int64 {
+	return g.m.Layout.SlabOffset(g.Members[member].Slab) + int64(g.addr.index())*Size
+}
+
+// read asks a member for the start of its copy.
+func (g group) read(member int, into []byte) cluster.Op {
+	return cluster.Op{Drive: g.Members[member].Drive, Op: fabric.Op{Offset: g.offset(member), Into: into}}
+}
+
+// swap asks a member to apply changes if its copy has the expected header, and
+// otherwise to return the start of it.
+func (g group) swap(member int, expected *header, changes []fabric.Patch, into []byte) cluster.Op {
+	op := g.read(member, into)
+	op.Verb = fabric.CAS
+	op.Compare = fabric.Patch{Offset: op.Offset, Data: expected[:]}
+	op.Patches = make([]fabric.Patch, len(changes))
+	for i, c := range changes {
+		op.Patches[i] = fabric.Patch{Offset: op.Offset + c.Offset, Data: c.Data}
+	}
+	return op
+}
+
+// spareImages are buffers for conditional reads, which mostly go unused.
+var spareImages = sync.Pool{New: func() any { return new(image) }}

@@ -1,0 +1,20 @@
+package cell
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	readsTotal       = counter("reads_total", "Reads of a cell, each shared by any number of requests.")
+	editsTotal       = counter("edits_total", "Edits submitted. Concurrent ones share a swap.")
+	swapsTotal       = counter("swaps_total", "Compare-and-swaps of a cell begun.")
+	conflictsTotal   = counter("conflicts_total", "Swaps lost to another front-end.")
+	doubtsTotal      = counter("doubts_total", "Swaps whose outcome had to be looked up.")
+	completionsTotal = counter("completions_total", "Versions copied by a reader to members that lacked them.")
+	rottenTotal      = counter("rotten_total", "Pages found with a damaged copy.")
+)
+
+func counter(name, help string) prometheus.Counter {
+	return promauto.NewCounter(prometheus.CounterOpts{Namespace: "shoal", Subsystem: "cell", Name: name, Help: help})
+}

@@ -1,0 +1,248 @@
+package cell
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/cluster"
+)
+
+// ErrFull means that every cell is in use.
+var ErrFull = errors.New("metadata space is full")
+
+// Root is the one cell that is never allocated or freed.
+const Root Addr = 1
+
+// A cell is free exactly when its body is zeros, and is claimed by an update
+// that finds it so. To find free cells quickly, each group is cut into tracts,
+// whose first cell is a ledger:
+//
+//	0       8
+//	| reach | one bit for each cell of the tract |
+//
+// No cell at or beyond reach has ever been written. The bits are only a guide:
+// a crash can leave them wrong either way, until ScrubTract mends them.
+const (
+	tractCells    = 32768
+	reservedCells = 2 // the ledger, and in the first tract Root
+
+	// claimBatch is how many cells a session takes from a ledger at once.
+	claimBatch = 16
+	// usageSample bounds the ledgers read to estimate usage. Sessions pick
+	// tracts at random, so all fill alike.
+	usageSample = 64
+	// parallelism bounds the cells that one call reads at once.
+	parallelism = 64
+)
+
+type ledger []byte
+
+func (l ledger) reach() uint32       { return max(reservedCells, binary.LittleEndian.Uint32(l)) }
+func (l ledger) taken(i uint32) bool { return l[8+i/8]&(1<<(i%8)) != 0 }
+
+func (l ledger) mark(i uint32, taken bool) (changed bool) {
+	if l.taken(i) == taken {
+		return false
+	}
+	l[8+i/8] ^= 1 << (i % 8)
+	binary.LittleEndian.PutUint32(l, max(l.reach(), i+1))
+	return true
+}
+
+func (l ledger) count() (n int64) {
+	for at := 8; at < 8+tractCells/8; at += 8 {
+		n += int64(bits.OnesCount64(binary.LittleEndian.Uint64(l[at:])))
+	}
+	return n
+}
+
+// A Tract is a run of cells in one group, and the unit in which they are scanned.
+type Tract struct {
+	Ledger Addr
+	cells  uint32
+}
+
+// Tracts lists a group's tracts.
+func Tracts(m *cluster.Map, g cluster.GroupID) []Tract {
+	tracts := make([]Tract, tractsPerGroup(m))
+	for i := range tracts {
+		tracts[i] = nthTract(m, int(g)*len(tracts)+i)
+	}
+	return tracts
+}
+
+func cellsPerGroup(m *cluster.Map) uint32 { return uint32(m.Layout.SlabSize / Size) }
+func tractsPerGroup(m *cluster.Map) int   { return int(cellsPerGroup(m)+tractCells-1) / tractCells }
+func countTracts(m *cluster.Map) int      { return len(m.Groups) * tractsPerGroup(m) }
+
+func nthTract(m *cluster.Map, n int) Tract {
+	n %= countTracts(m)
+	first := uint32(n%tractsPerGroup(m)) * tractCells
+	return Tract{At(cluster.GroupID(n/tractsPerGroup(m)), first), min(tractCells, cellsPerGroup(m)-first)}
+}
+
+// Written lists the cells of t, other than its ledger, that may ever have been
+// written, given the ledger's body.
+func (t Tract) Written(ledgerBody []byte) []Addr {
+	var cells []Addr
+	for i := uint32(1); i < min(t.cells, ledger(ledgerBody).reach()); i++ {
+		cells = append(cells, t.Ledger+Addr(i))
+	}
+	return cells
+}
+
+// space holds the cells that this session has taken and not yet claimed.
+type space struct {
+	sync.Mutex
+	taken []Addr
+}
+
+// Claim fills a free cell with body, which must not be all zeros.
+func (s *Store) Claim(ctx context.Context, body []byte) (Addr, error) {
+	for {
+		a, err := s.nextFree(ctx)
+		if err != nil {
+			return 0, err
+		}
+		var claimed bool
+		_, err = s.Update(ctx, a, func(b []byte) bool {
+			if claimed = isEmpty(b); claimed {
+				copy(b, body)
+			}
+			return claimed
+		})
+		if err != nil || claimed {
+			return a, err
+		}
+	}
+}
+
+func (s *Store) nextFree(ctx context.Context) (Addr, error) {
+	for {
+		s.space.Lock()
+		if n := len(s.space.taken); n > 0 {
+			a := s.space.taken[n-1]
+			s.space.taken = s.space.taken[:n-1]
+			s.space.Unlock()
+			return a, nil
+		}
+		s.space.Unlock()
+
+		taken, err := s.takeBatch(ctx)
+		if err != nil {
+			return 0, err
+		}
+		s.space.Lock()
+		s.space.taken = append(s.space.taken, taken...)
+		s.space.Unlock()
+	}
+}
+
+func (s *Store) takeBatch(ctx context.Context) ([]Addr, error) {
+	m := s.session.Map()
+	start := int(s.session.Random() >> 33)
+	for n := range countTracts(m) {
+		t := nthTract(m, start+n)
+		var taken []Addr
+		_, err := s.Update(ctx, t.Ledger, func(body []byte) bool {
+			taken = taken[:0]
+			for i := uint32(reservedCells); i < t.cells && len(taken) < claimBatch; i++ {
+				if ledger(body).mark(i, true) {
+					taken = append(taken, t.Ledger+Addr(i))
+				}
+			}
+			return len(taken) > 0
+		})
+		if errors.Is(err, ErrDamaged) {
+			continue
+		}
+		if err != nil || len(taken) > 0 {
+			return taken, err
+		}
+	}
+	return nil, ErrFull
+}
+
+// Free empties a cell, if doomed says so of its body.
+func (s *Store) Free(ctx context.Context, a Addr, doomed func(body []byte) bool) error {
+	var freed bool
+	_, err := s.Update(ctx, a, func(body []byte) bool {
+		if freed = doomed(body); freed {
+			clear(body)
+		}
+		return freed
+	})
+	if err != nil || !freed {
+		return err
+	}
+	i := a.index() % tractCells
+	_, err = s.Update(ctx, a-Addr(i), func(body []byte) bool { return ledger(body).mark(i, false) })
+	return err
+}
+
+// ScrubTract scrubs every written cell of t, and corrects its ledger. It calls
+// visit, if not nil, with each one in use, from many goroutines. It carries on
+// past damaged cells, and then returns ErrDamaged.
+func (s *Store) ScrubTract(ctx context.Context, t Tract, visit func(Addr, *Page) error) error {
+	before, err := s.Scrub(ctx, t.Ledger)
+	if err != nil {
+		return err
+	}
+	cells := t.Written(before.Body())
+	inUse := make([]bool, len(cells))
+	var workers errgroup.Group
+	workers.SetLimit(parallelism)
+	for i, a := range cells {
+		workers.Go(func() error {
+			page, err := s.Scrub(ctx, a)
+			if inUse[i] = err != nil || !page.Empty(); err != nil || !inUse[i] || visit == nil {
+				return err
+			}
+			return visit(a, page)
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	_, err = s.Update(ctx, t.Ledger, func(body []byte) (changed bool) {
+		for n, a := range cells {
+			// A bit that has changed since the scan began knows better than the scan.
+			if i := uint32(a - t.Ledger); i >= reservedCells && ledger(body).taken(i) == ledger(before.Body()).taken(i) {
+				changed = ledger(body).mark(i, inUse[n]) || changed
+			}
+		}
+		return changed
+	})
+	return err
+}
+
+// Usage estimates how many cells are in use, and counts how many there are.
+func (s *Store) Usage(ctx context.Context) (used, total int64, err error) {
+	m := s.session.Map()
+	sample := min(usageSample, countTracts(m))
+	counts := make([]int64, sample)
+	var sampled int64
+	var readers errgroup.Group
+	for i := range counts {
+		t := nthTract(m, i*countTracts(m)/sample)
+		sampled += int64(t.cells)
+		readers.Go(func() error {
+			page, err := s.Read(ctx, t.Ledger)
+			if err == nil {
+				counts[i] = ledger(page.Body()).count()
+			}
+			return err
+		})
+	}
+	err = readers.Wait()
+	for _, n := range counts {
+		used += n
+	}
+	total = int64(len(m.Groups)) * int64(cellsPerGroup(m))
+	return int64(float64(used) / float64(sampled) * float64(total)), total, err
+}

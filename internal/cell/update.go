@@ -1,0 +1,160 @@
+package cell
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/fabric"
+)
+
+// An Edit changes a page's body in place, and says whether it did. It runs with
+// the other edits of its round, perhaps many times, so it must not block, and
+// only its last call counts.
+type Edit func(body []byte) (changed bool)
+
+// Update applies edit atomically, in two round trips, and returns a page that
+// includes it. Unless the session has ended, an error means that the edit was
+// not applied and never will be.
+func (s *Store) Update(ctx context.Context, a Addr, edit Edit) (*Page, error) {
+	return s.retry(ctx, func() (*Page, error) { return s.updates.join(a, edit) })
+}
+
+const (
+	// hintLife is how long another session's version is likely to stay current.
+	// A swap from a stale hint costs a round trip more than reading first.
+	hintLife = 2 * time.Millisecond
+	// After eagerTries lost races, a round backs off for a random time of up
+	// to backoffStep for each further one.
+	eagerTries  = 2
+	backoffStep = 200 * time.Microsecond
+	maxBackoff  = 20 * time.Millisecond
+)
+
+func (s *Store) serveUpdates(a Addr, edits []Edit) (*Page, error) {
+	editsTotal.Add(float64(len(edits)))
+	base, current := s.Hint(a), false
+	if base != nil {
+		writer := base.image.header().writer()
+		if writer != s.session.ID() && writer != 0 && time.Since(base.found) > hintLife {
+			base = nil
+		}
+	}
+	var rival *image
+	for lost := 0; ; {
+		g, err := s.groupOf(a)
+		if err != nil {
+			return nil, err
+		}
+		if base == nil || base.config != g.Config {
+			if base, err = s.read(g, settled, rival); errors.Is(err, errRaced) {
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+			current = true
+		}
+
+		next, changed := base.image.clone(), false
+		for _, edit := range edits {
+			changed = edit(next.body()) || changed
+		}
+		if !changed {
+			if current {
+				return base, nil
+			}
+			base = nil
+			continue
+		}
+		counter := base.image.header().counter() + 1
+		next.addReceipt(s.session.ID(), counter)
+		next.seal(g, counter, s.session.ID())
+
+		var page *Page
+		if page, rival, err = s.swap(g, base.image, next); !errors.Is(err, errRaced) {
+			return page, err
+		}
+		conflictsTotal.Inc()
+		if base, lost = nil, lost+1; lost > eagerTries {
+			limit := min(maxBackoff, time.Duration(lost-eagerTries)*backoffStep)
+			time.Sleep(time.Duration(s.session.Random() % uint64(limit)))
+		}
+	}
+}
+
+// swap replaces base by next, and learns whether it did. With errRaced it may
+// return the rival version that won.
+func (s *Store) swap(g group, base, next *image) (page *Page, rival *image, err error) {
+	doubtful, rival, err := s.trySwap(g, base, next)
+	switch {
+	case err == nil:
+		return s.remember(g, next, nil), nil, nil
+	case doubtful:
+		page, err = s.decide(g.addr, next.header().counter())
+	}
+	return page, rival, err
+}
+
+// trySwap takes the two steps of an update. If it fails, doubtful says that
+// next may yet become, or have been, the cell's value.
+func (s *Store) trySwap(g group, base, next *image) (doubtful bool, rival *image, err error) {
+	swapsTotal.Inc()
+	changes := next.changesFrom(base)
+	ops := make([]cluster.Op, len(g.Members))
+	found := spareImages.Get().(*image)
+	ops[0] = g.swap(0, base.header(), changes, found[:])
+	s.session.Do(g.m, ops[:1])
+	switch first := &ops[0]; {
+	case errors.Is(first.Err, fabric.ErrMismatch):
+		return first.Resent, g.inspect(found).image, errRaced
+	case first.Err != nil:
+		refused := errors.Is(first.Err, fabric.ErrStaleEpoch) || errors.Is(first.Err, fabric.ErrIncarnation)
+		return first.Resent || !refused, nil, first.Err
+	}
+
+	for i := 1; i < len(ops); i++ {
+		ops[i] = g.swap(i, base.header(), changes, found[i*headerSize:][:headerSize])
+	}
+	err = s.copyTo(g, next, ops[1:])
+	spareImages.Put(found)
+	return true, nil, err
+}
+
+// decide learns the fate of this session's doubtful swap to the given counter.
+// It returns errRaced if that was not applied. The fate is fixed only once the
+// cell has moved past the version that the swap expects, so if need be decide
+// bumps it there. It gives up only by ending the session: the layers above may
+// then assume that a live session's updates are all decided.
+func (s *Store) decide(a Addr, counter uint64) (*Page, error) {
+	doubtsTotal.Inc()
+	page, err := s.retry(s.session.Context(), func() (*Page, error) {
+		g, err := s.groupOf(a)
+		if err != nil {
+			return nil, err
+		}
+		page, err := s.read(g, settled, nil)
+		if err != nil || page.image.header().counter() >= counter {
+			return page, err
+		}
+		bumped := page.image.clone()
+		bumped.seal(g, counter, s.session.ID())
+		if _, _, err := s.trySwap(g, page.image, bumped); err != nil {
+			return nil, err
+		}
+		return s.remember(g, bumped, nil), nil
+	})
+	if err == nil {
+		switch applied, known := page.image.includes(s.session.ID(), counter); {
+		case applied:
+			return page, nil
+		case known:
+			return nil, errRaced
+		}
+		err = errors.New("too many sessions have changed it since")
+	}
+	err = fmt.Errorf("the outcome of an update to %v is unknown: %w", a, err)
+	s.session.Abandon(err)
+	return nil, err
+}

@@ -1,0 +1,111 @@
+package tree
+
+import (
+	"bytes"
+	"context"
+
+	"shoal/internal/cell"
+	"shoal/internal/cluster"
+)
+
+// A merge freezes a node, and takes effect with the CAS by which its left
+// neighbour absorbs it. A frozen node never changes, so anybody can do that,
+// and a search that meets one does, rather than wait.
+
+const (
+	// A node with at most sparse bytes in use is merged, if it and its
+	// neighbour together have at most crowded.
+	sparse  = cell.BodySize / 4
+	crowded = cell.BodySize * 3 / 4
+)
+
+// Tidy merges the node in a cell if it is sparse, and frees it if it is not in
+// the tree. m must be a sealed map. A node that starts at a key for which keep
+// is true stays, however empty.
+func (t *Tree) Tidy(ctx context.Context, m *cluster.Map, addr cell.Addr, page *cell.Page, keep func(low []byte) bool) error {
+	n := node(page.Body())
+	p := place{pointer: pointer{addr, n.birth()}, node: n}
+	if p.pointer == rootPointer {
+		return nil
+	}
+	if n.state() == frozen {
+		return t.absorb(ctx, p)
+	}
+
+	start := target{key: n.low()}
+	found, err := t.find(ctx, start, n.level())
+	if err != nil {
+		return err
+	}
+	if found.pointer != p.pointer {
+		if !m.Evicted(p.pointer.birth.session()) {
+			return nil // a split in progress, or a stale hint
+		}
+		// Its maker can no longer link it, but may have begun to.
+		if found, err = t.current(ctx, start, n.level(), t.cells.Settle); err != nil {
+			return err
+		}
+		if found.pointer != p.pointer {
+			return t.free(ctx, p.pointer)
+		}
+	}
+	if len(n.low()) == 0 || n.used() > sparse || keep(n.low()) {
+		return nil
+	}
+	left, err := t.current(ctx, target{n.low(), true}, n.level(), t.cells.Read)
+	if err != nil || n.count() > 0 && left.used()+n.used() > crowded {
+		return err
+	}
+	page, err = t.cells.Update(ctx, addr, func(body []byte) bool {
+		now := place{pointer: p.pointer, node: body}
+		if !now.exists() || now.state() != open || now.used() > sparse {
+			return false
+		}
+		now.setState(frozen)
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	if p.node = page.Body(); p.exists() && p.state() == frozen {
+		return t.absorb(ctx, p)
+	}
+	return nil
+}
+
+// absorb finishes the merge of a frozen node.
+func (t *Tree) absorb(ctx context.Context, gone place) error {
+	_, err := t.edit(ctx, target{gone.low(), true}, gone.level(), func(left node) verdict {
+		if left.right() != gone.pointer {
+			return verdict{}
+		}
+		merged := left.shape()
+		merged.high, merged.right = gone.high(), gone.right()
+		merged.barrier = max(merged.barrier, gone.barrier())
+		records := append(left.records(), gone.records()...)
+		if !merged.fits(records) {
+			return verdict{crowded: [][]byte{left.low()}}
+		}
+		copy(left, merged.build(records))
+		return verdict{changed: true}
+	})
+	if err == nil {
+		err = t.unlink(ctx, gone.low(), gone.pointer, gone.level()+1)
+	}
+	if err != nil {
+		return err
+	}
+	mergesTotal.Inc()
+	return t.free(ctx, gone.pointer)
+}
+
+// unlink drops a dead pointer from the given level.
+func (t *Tree) unlink(ctx context.Context, key []byte, dead pointer, level int) error {
+	_, err := t.edit(ctx, target{key: key}, level, func(n node) verdict {
+		if !bytes.Equal(n.get(key), dead.encode()) {
+			return verdict{}
+		}
+		return n.try(Record{Key: key})
+	})
+	return err
+}

@@ -1,0 +1,11 @@
+package tree
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	splitsTotal = promauto.NewCounter(prometheus.CounterOpts{Name: "shoal_tree_splits_total", Help: "Nodes split."})
+	mergesTotal = promauto.NewCounter(prometheus.CounterOpts{Name: "shoal_tree_merges_total", Help: "Merges finished."})
+)

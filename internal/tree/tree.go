@@ -1,0 +1,326 @@
+// Package tree is a B-link tree of cells: one ordered map that every front-end
+// reads and changes without a lock.
+//
+// Only the chain of right pointers at each level is the truth. The nodes on it
+// cover all keys, without overlap, and every change to it is one CAS. Parents
+// only shorten the way: a pointer in one may be missing or dead, and whoever
+// notices mends it. So inner nodes can be used straight from hints, and a leaf's
+// birth and fence keys show whether they led to the right place.
+package tree
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+
+	"shoal/internal/cell"
+	"shoal/internal/cluster"
+)
+
+// ErrApart means that the keys of one change are not all in the same leaf.
+var ErrApart = errors.New("keys are in different leaves")
+
+// errStale means that a hint misled a search, and has been replaced.
+var errStale = errors.New("stale hint")
+
+// A Tree is one session's access to the tree.
+type Tree struct {
+	session *cluster.Session
+	cells   *cell.Store
+	births  atomic.Uint64
+	splits  singleflight.Group // by address
+	posting sync.Map           // of pointers on their way to a parent
+}
+
+// Open returns the cluster's tree, and plants it if the cluster is new.
+func Open(ctx context.Context, session *cluster.Session, cells *cell.Store) (*Tree, error) {
+	page, err := cells.Read(ctx, cell.Root)
+	if err == nil && page.Empty() {
+		page, err = cells.Update(ctx, cell.Root, func(body []byte) bool {
+			return node(body).birth() == 0 && copy(body, shape{birth: rootPointer.birth}.build(nil)) > 0
+		})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the root of the tree: %w", err)
+	}
+	if format := page.Body()[0]; format != formatVersion {
+		return nil, fmt.Errorf("the tree has format %d, but this program reads format %d", format, formatVersion)
+	}
+	return &Tree{session: session, cells: cells}, nil
+}
+
+// A Leaf is one value of a leaf node. It never changes.
+type Leaf struct{ n node }
+
+// Covers reports whether key belongs in this leaf.
+func (l Leaf) Covers(key []byte) bool { return l.n.covers(target{key: key}) }
+
+// Low is the least key that the leaf covers.
+func (l Leaf) Low() []byte { return l.n.low() }
+
+// High is the least key above the leaf, or empty for the last leaf.
+func (l Leaf) High() []byte { return l.n.high() }
+
+// Get returns a key's value, or nil.
+func (l Leaf) Get(key []byte) []byte { return l.n.get(key) }
+
+// Each visits the records in [from, to), until visit returns false.
+func (l Leaf) Each(from, to []byte, visit func(Record) bool) (finished bool) {
+	for i, _ := l.n.search(from); i < l.n.count(); i++ {
+		r := l.n.record(i)
+		if bytes.Compare(r.Key, to) >= 0 {
+			break
+		}
+		if !visit(r) {
+			return false
+		}
+	}
+	return true
+}
+
+// Barrier is a number that Raise increases. For any one key it never decreases,
+// whatever leaves the key passes through.
+func (l Leaf) Barrier() uint32 { return l.n.barrier() }
+
+// A place is a node, and how it was reached.
+type place struct {
+	pointer
+	node
+	fresh bool // read from the media just now, not from a hint
+}
+
+// alive reports whether the pointer still led to a node of the tree.
+func (p place) alive() bool { return p.exists() && p.state() != frozen }
+
+func (p place) exists() bool { return p.node.birth() == p.pointer.birth }
+
+func (p place) holds(t target, level int) bool {
+	return p.alive() && p.level() == level && p.covers(t)
+}
+
+// load follows a pointer, by a hint if there is one of the right birth.
+func (t *Tree) load(ctx context.Context, p pointer) (place, error) {
+	if hint := t.cells.Hint(p.addr); hint != nil && node(hint.Body()).birth() == p.birth {
+		return place{pointer: p, node: hint.Body()}, nil
+	}
+	return t.fetch(ctx, p, t.cells.Read)
+}
+
+type reader func(context.Context, cell.Addr) (*cell.Page, error)
+
+func (t *Tree) fetch(ctx context.Context, p pointer, read reader) (place, error) {
+	page, err := read(ctx, p.addr)
+	if err != nil {
+		return place{}, err
+	}
+	found := place{p, page.Body(), true}
+	if p == rootPointer && !found.exists() {
+		return place{}, fmt.Errorf("the root of the tree is missing: %w", cell.ErrDamaged)
+	}
+	return found, nil
+}
+
+// find returns a node that covered at, at some time. If the root is below level
+// it returns the root.
+func (t *Tree) find(ctx context.Context, at target, level int) (place, error) {
+	for {
+		p, err := t.load(ctx, rootPointer)
+		for err == nil && p.level() > level {
+			p, err = t.descend(ctx, p, at)
+		}
+		if !errors.Is(err, errStale) {
+			return p, err
+		}
+	}
+}
+
+func (t *Tree) descend(ctx context.Context, parent place, at target) (child place, err error) {
+	i := parent.route(at)
+	if i >= 0 {
+		child, err = t.load(ctx, parent.child(i))
+		if err != nil || child.alive() && child.covers(at) {
+			return child, err
+		}
+	}
+	if !parent.fresh {
+		now, err := t.fetch(ctx, parent.pointer, t.cells.Read)
+		if err != nil {
+			return place{}, err
+		}
+		if !now.holds(at, parent.level()) || now.child(now.route(at)) != parent.child(i) {
+			return place{}, errStale
+		}
+	}
+	switch {
+	case i < 0: // the first child has been absorbed by a node under another parent
+		child, err = t.find(ctx, target{parent.low(), true}, parent.level()-1)
+	case !child.exists():
+		err = orStale(t.unlink(ctx, parent.key(i), child.pointer, parent.level()))
+	case !child.alive():
+		err = orStale(t.absorb(ctx, child))
+	}
+	for err == nil && !child.covers(at) {
+		child, err = t.stepRight(ctx, child)
+	}
+	return child, err
+}
+
+func (t *Tree) stepRight(ctx context.Context, p place) (place, error) {
+	next, err := t.load(ctx, p.right())
+	if err != nil {
+		return place{}, err
+	}
+	if next.alive() {
+		t.post(next)
+		return next, nil
+	}
+	now, err := t.fetch(ctx, p.pointer, t.cells.Read)
+	switch {
+	case err != nil || !now.alive() || now.right() != next.pointer:
+		return place{}, orStale(err)
+	case next.exists():
+		return place{}, orStale(t.absorb(ctx, next))
+	}
+	return place{}, fmt.Errorf("%v is missing from the tree: %w", next.addr, cell.ErrDamaged)
+}
+
+func orStale(err error) error {
+	if err == nil {
+		return errStale
+	}
+	return err
+}
+
+// current returns the node that covers at, as read returns it now.
+func (t *Tree) current(ctx context.Context, at target, level int, read reader) (place, error) {
+	for {
+		p, err := t.find(ctx, at, level)
+		if err == nil {
+			p, err = t.fetch(ctx, p.pointer, read)
+		}
+		if err != nil || p.holds(at, level) || p.exists() && p.level() < level {
+			return p, err
+		}
+	}
+}
+
+// Hint returns a leaf that covered key at some time, and whether that time was
+// during the call.
+func (t *Tree) Hint(ctx context.Context, key []byte) (l Leaf, fresh bool, err error) {
+	p, err := t.find(ctx, target{key: key}, 0)
+	return Leaf{p.node}, p.fresh, err
+}
+
+// Read returns the leaf that covers key, as it was at some time during the call.
+func (t *Tree) Read(ctx context.Context, key []byte) (Leaf, error) {
+	at := target{key: key}
+	for {
+		p, err := t.find(ctx, at, 0)
+		if err == nil && !p.fresh {
+			p, err = t.fetch(ctx, p.pointer, t.cells.Read)
+		}
+		if err != nil || p.holds(at, 0) {
+			return Leaf{p.node}, err
+		}
+	}
+}
+
+// Settle is Read, but first completes any change to the leaf that has begun.
+func (t *Tree) Settle(ctx context.Context, key []byte) (Leaf, error) {
+	p, err := t.current(ctx, target{key: key}, 0, t.cells.Settle)
+	return Leaf{p.node}, err
+}
+
+// Raise is Settle, and increases the leaf's barrier.
+func (t *Tree) Raise(ctx context.Context, key []byte) (Leaf, error) {
+	n, err := t.edit(ctx, target{key: key}, 0, func(n node) verdict {
+		n.raiseBarrier()
+		return verdict{changed: true}
+	})
+	return Leaf{n}, err
+}
+
+// Apply calls decide with the leaf that covers first and last, and atomically
+// makes the changes that it returns, which must lie between them. decide may be
+// called many times, must not block, and must not keep the leaf. An error means
+// that nothing was changed, unless the session has ended.
+func (t *Tree) Apply(ctx context.Context, first, last []byte, decide func(Leaf) ([]Record, error)) error {
+	var refusal error
+	_, err := t.edit(ctx, target{key: first}, 0, func(n node) verdict {
+		changes, err := []Record(nil), ErrApart
+		if n.covers(target{key: last}) {
+			changes, err = decide(Leaf{n})
+		}
+		if refusal = err; err != nil {
+			return verdict{}
+		}
+		return n.try(changes...)
+	})
+	if err != nil {
+		return err
+	}
+	return refusal
+}
+
+// A verdict is what an edit did to a node.
+type verdict struct {
+	changed bool
+	// crowded lists keys that the node must be split to make room for.
+	crowded [][]byte
+	// cut, if not nil, is a key at which the node must be split.
+	cut []byte
+}
+
+func (n node) try(changes ...Record) verdict {
+	if n.apply(changes) {
+		return verdict{changed: len(changes) > 0}
+	}
+	var v verdict
+	for _, c := range changes {
+		v.crowded = append(v.crowded, bytes.Clone(c.Key))
+	}
+	return v
+}
+
+func (v verdict) wantsSplit() bool { return v.crowded != nil || v.cut != nil }
+
+// edit applies change to the open node that covers at, and returns a value of
+// that node which includes the change.
+func (t *Tree) edit(ctx context.Context, at target, level int, change func(node) verdict) (node, error) {
+	for {
+		p, err := t.find(ctx, at, level)
+		if err != nil {
+			return nil, err
+		}
+		var v verdict
+		var held, ran bool
+		page, err := t.cells.Update(ctx, p.addr, func(body []byte) bool {
+			now := place{pointer: p.pointer, node: body}
+			v, held = verdict{}, now.holds(at, level)
+			if ran = held && now.state() == open; !ran {
+				return false
+			}
+			if v = change(now.node); v.wantsSplit() {
+				now.setState(sealed)
+				return true
+			}
+			return v.changed
+		})
+		switch {
+		case err != nil:
+			return nil, err
+		case ran && !v.wantsSplit():
+			return page.Body(), nil
+		case held:
+			// A full tree refuses only the edits that need room.
+			if err := t.split(ctx, p.pointer, page, v); err != nil && (ran || !errors.Is(err, cell.ErrFull)) {
+				return nil, err
+			}
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package tree
+
+import (
+	"bytes"
+	"context"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// An Access gets the leaf that covers a key: Read, Settle or Raise.
+type Access func(ctx context.Context, key []byte) (Leaf, error)
+
+// maxReadAhead bounds the leaves that a walk gets at once.
+const maxReadAhead = 64
+
+// Walk visits in order the leaves that cover [from, to), each with the part of
+// that range which it answers for, until visit returns false. The longer it
+// goes on, the further it gets ahead of visit.
+func (t *Tree) Walk(ctx context.Context, from, to []byte, access Access, visit func(l Leaf, from, to []byte) bool) error {
+	for ahead := 1; bytes.Compare(from, to) < 0; ahead = min(ahead*4, maxReadAhead) {
+		starts := [][]byte{from}
+		if ahead > 1 {
+			var err error
+			if starts, err = t.starts(ctx, from, to, ahead); err != nil {
+				return err
+			}
+		}
+		leaves, err := Gather(ctx, starts, access)
+		if err != nil {
+			return err
+		}
+		for len(leaves) > 0 && bytes.Compare(from, to) < 0 {
+			l := leaves[0]
+			if bytes.Compare(from, l.Low()) < 0 { // the parent has not heard of a split
+				if l, err = access(ctx, from); err != nil {
+					return err
+				}
+			} else if leaves = leaves[1:]; !l.Covers(from) { // or of a merge
+				continue
+			}
+			end := l.High()
+			if len(end) == 0 || bytes.Compare(end, to) > 0 {
+				end = to
+			}
+			if !visit(l, from, end) {
+				return nil
+			}
+			from = end
+		}
+	}
+	return nil
+}
+
+// starts guesses, from one parent, where up to limit leaves in [from, to) begin.
+func (t *Tree) starts(ctx context.Context, from, to []byte, limit int) ([][]byte, error) {
+	starts := [][]byte{from}
+	parent, err := t.find(ctx, target{key: from}, 1)
+	if err != nil || parent.level() != 1 {
+		return starts, err
+	}
+	for i := parent.route(target{key: from}) + 1; i < parent.count() && len(starts) < limit; i++ {
+		if bytes.Compare(parent.key(i), to) >= 0 {
+			break
+		}
+		starts = append(starts, parent.key(i))
+	}
+	return starts, nil
+}
+
+// Distinct thins sorted keys to one for each leaf, as far as hints can tell.
+func (t *Tree) Distinct(ctx context.Context, keys [][]byte) ([][]byte, error) {
+	var distinct [][]byte
+	var parent place
+	var last pointer
+	for _, key := range keys {
+		at := target{key: key}
+		if parent.node == nil || !parent.covers(at) {
+			var err error
+			if parent, err = t.find(ctx, at, 1); err != nil || parent.level() != 1 {
+				return keys[:1], err
+			}
+		}
+		if leaf := parent.child(parent.route(at)); distinct == nil || leaf != last {
+			distinct, last = append(distinct, key), leaf
+		}
+	}
+	return distinct, nil
+}
+
+// Gather gets the leaf for each key, side by side.
+func Gather(ctx context.Context, keys [][]byte, access Access) ([]Leaf, error) {
+	leaves := make([]Leaf, len(keys))
+	if len(keys) == 0 {
+		return leaves, nil
+	}
+	var others errgroup.Group
+	for i := 1; i < len(keys); i++ {
+		others.Go(func() (err error) {
+			leaves[i], err = access(ctx, keys[i])
+			return err
+		})
+	}
+	var err error
+	leaves[0], err = access(ctx, keys[0])
+	if failure := others.Wait(); err == nil {
+		err = failure
+	}
+	return leaves, err
+}

@@ -1,0 +1,17 @@
+package txn
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	retriesTotal = counter("retries_total", "Transactions started again, mostly because a hint was stale.")
+	apartTotal   = counter("multi_leaf_total", "Commits attempted across several leaves.")
+	waitsTotal   = counter("waits_total", "Intents of other transactions that a writer had to clear.")
+	abortsTotal  = counter("aborts_total", "Transactions aborted by a writer that ran out of patience.")
+)
+
+func counter(name, help string) prometheus.Counter {
+	return promauto.NewCounter(prometheus.CounterOpts{Namespace: "shoal", Subsystem: "txn", Name: name, Help: help})
+}

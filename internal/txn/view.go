@@ -1,0 +1,102 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"shoal/internal/tree"
+)
+
+// A View reads scattered records, and each leaf only once. Every record that it
+// returns was current at some moment since it was made.
+type View struct {
+	db     *DB
+	ctx    context.Context
+	leaves []tree.Leaf // by Low
+}
+
+// View starts a view, for use by one goroutine.
+func (db *DB) View(ctx context.Context) *View { return &View{db: db, ctx: ctx} }
+
+// Prefetch reads the leaves that cover keys, in about one round trip.
+func (v *View) Prefetch(keys [][]byte) error {
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool {
+		_, held := v.search(key)
+		return held
+	})
+	slices.SortFunc(keys, bytes.Compare)
+	keys, err := v.db.tree.Distinct(v.ctx, keys)
+	if err != nil {
+		return err
+	}
+	leaves, err := tree.Gather(v.ctx, keys, v.db.tree.Read)
+	if err != nil {
+		return err
+	}
+	v.leaves = append(v.leaves, leaves...)
+	slices.SortStableFunc(v.leaves, func(a, b tree.Leaf) int { return bytes.Compare(a.Low(), b.Low()) })
+	return nil
+}
+
+// search returns the position after the last leaf that starts at or below key,
+// and whether that leaf covers it.
+func (v *View) search(key []byte) (int, bool) {
+	i, _ := slices.BinarySearchFunc(v.leaves, key, func(l tree.Leaf, key []byte) int {
+		if bytes.Compare(l.Low(), key) <= 0 {
+			return -1
+		}
+		return 1
+	})
+	return i, i > 0 && v.leaves[i-1].Covers(key)
+}
+
+func (v *View) leaf(key []byte) (tree.Leaf, error) {
+	if i, held := v.search(key); held {
+		return v.leaves[i-1], nil
+	}
+	leaf, err := v.db.tree.Read(v.ctx, key)
+	if err == nil {
+		i, _ := v.search(leaf.Low())
+		v.leaves = slices.Insert(v.leaves, i, leaf)
+	}
+	return leaf, err
+}
+
+// Get returns a record's value, or nil.
+func (v *View) Get(key []byte) ([]byte, error) {
+	leaf, err := v.leaf(key)
+	if err != nil {
+		return nil, err
+	}
+	return v.db.valueOf(v.ctx, key, leaf.Get(key))
+}
+
+// Together reports whether one leaf holds all of [from, to).
+func (v *View) Together(from, to []byte) (bool, error) {
+	leaf, err := v.leaf(from)
+	return err == nil && reaches(leaf, to), err
+}
+
+func reaches(leaf tree.Leaf, to []byte) bool {
+	return len(leaf.High()) == 0 || bytes.Compare(leaf.High(), to) >= 0
+}
+
+// Scan visits the records in [from, to).
+func (v *View) Scan(from, to []byte, visit Visitor) error {
+	for {
+		leaf, err := v.leaf(from)
+		if err != nil {
+			return err
+		}
+		finished := leaf.Each(from, to, func(r tree.Record) bool {
+			var value []byte
+			value, err = v.db.valueOf(v.ctx, r.Key, r.Value)
+			return err == nil && (value == nil || visit(r.Key, value))
+		})
+		if !finished || reaches(leaf, to) {
+			return err
+		}
+		from = leaf.High()
+	}
+}
