@@ -94,6 +94,9 @@ func (r *request) headBucket() error {
 }
 
 func (r *request) deleteBucket() error {
+	if err := r.confirm(); err != nil {
+		return err
+	}
 	if err := r.fs.RemoveBucket(r.ctx, r.caller, r.bucket); err != nil {
 		return err
 	}

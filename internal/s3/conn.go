@@ -47,8 +47,12 @@ func (w *wire) open(out http.ResponseWriter, r *http.Request) {
 	w.in, w.out, w.control = r.Body, out, *http.NewResponseController(out)
 	w.date()
 	if r.ContentLength != 0 {
-		// This also bounds net/http's skipping of a body that is refused unread.
+		// This bounds net/http's skipping of a body that is left unread.
 		w.control.SetReadDeadline(time.Now().Add(maxSilence))
+	} else if r.Header["Expect"] != nil {
+		// net/http omits this for an empty body. Older versions of botocore then
+		// take the answer's status for that of their next request too, and hang.
+		out.WriteHeader(http.StatusContinue)
 	}
 }
 
@@ -65,16 +69,13 @@ func (w *wire) Read(p []byte) (int, error) {
 	if w.in == http.NoBody {
 		return 0, io.EOF
 	}
-	if w.received > 0 {
-		w.control.SetReadDeadline(time.Now().Add(maxSilence))
-	}
+	w.control.SetReadDeadline(time.Now().Add(maxSilence))
 	n, err := w.in.Read(p)
 	w.received += int64(n)
 	switch {
 	case err == nil:
 	case err == io.EOF:
-		// net/http now watches the connection, and a deadline would cancel the request.
-		w.in = http.NoBody
+		w.in = http.NoBody // net/http now watches the connection: a new deadline would cancel the request
 		w.date()
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		err = errRequestTimeout

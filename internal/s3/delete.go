@@ -14,6 +14,9 @@ const (
 )
 
 func (r *request) deleteObject() error {
+	if err := r.confirm(); err != nil {
+		return err
+	}
 	guard := deleteGuard{r.header("If-Match"), r.header("X-Amz-If-Match-Last-Modified-Time"), r.header("X-Amz-If-Match-Size")}
 	if err := r.fs.Delete(r.ctx, r.caller, r.bucket, r.key, guard.condition()); err != nil {
 		return err

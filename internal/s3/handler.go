@@ -86,11 +86,6 @@ func (r *request) serve() error {
 	if err := r.refuseUnsupported(); err != nil {
 		return err
 	}
-	if r.operation.needs == access.Write && r.http.ContentLength == 0 {
-		if err := r.confirm(); err != nil {
-			return err
-		}
-	}
 	return r.operation.run(r)
 }
 
@@ -133,7 +128,7 @@ func (r *request) authorize(bucket string, anyOf access.Rights) error {
 	return nil
 }
 
-// confirm comes between the last byte of a request and any change that it makes.
+// confirm comes between the last byte of a request and its replacing or removing anything.
 // A client that has hung up may since have written something newer elsewhere,
 // and its request need not look old: a partition can hold it in the client's
 // socket. And a key can be revoked in the time that a body takes.

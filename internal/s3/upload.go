@@ -146,6 +146,9 @@ func (r *request) abortUpload() error {
 	if err != nil {
 		return err
 	}
+	if err := r.confirm(); err != nil {
+		return err
+	}
 	if err := r.fs.AbortUpload(r.ctx, r.caller, r.bucket, r.key, ino); err != nil {
 		return err
 	}
