@@ -19,6 +19,14 @@ const (
 	crowded = cell.BodySize * 3 / 4
 )
 
+// LeafRecords returns the records in the body of a cell, if it is a leaf.
+func LeafRecords(body []byte) []Record {
+	if n := node(body); n.level() == 0 {
+		return n.records()
+	}
+	return nil
+}
+
 // Tidy merges the node in a cell if it is sparse, and frees it if it is not in
 // the tree. m must be a sealed map. A node that starts at a key for which keep
 // is true stays, however empty.

@@ -124,7 +124,7 @@ func (tx *Tx) Peek(key []byte) []byte {
 }
 
 // Watch makes the transaction start again unless holds is true of the record at
-// some moment after body has returned, and no later than the commit. That is
+// some moment after all its other reads, and no later than the commit. That is
 // cheaper than Get, since it puts no intent on the record, and weaker, since the
 // record may change before the commit. But whoever changes it and then calls
 // Fence on the keys that this transaction writes either sees its writes, or
@@ -157,6 +157,10 @@ func (tx *Tx) Edit(key []byte, edit func(old []byte) ([]byte, error)) {
 		}
 	}
 }
+
+// Forget drops all that the transaction has read and written, so that Run
+// returns body's result at once, unconfirmed.
+func (tx *Tx) Forget() { tx.items, tx.watches = tx.items[:0], tx.watches[:0] }
 
 // Retry is the error with which an edit makes the transaction start again.
 func Retry() error { return errRetry }

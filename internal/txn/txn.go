@@ -111,10 +111,29 @@ func (db *DB) walk(ctx context.Context, from, to []byte, access tree.Access, int
 	return failure
 }
 
-// Tidy merges or frees the node in a cell, if that is due. m must be sealed.
-func (db *DB) Tidy(ctx context.Context, m *cluster.Map, a cell.Addr, page *cell.Page) error {
+// Tidy looks after the node in a cell. It resolves the intents of sessions that
+// the sealed map m has evicted, shows a leaf's plain records to inspect, and
+// merges or frees the node if that is due. The records may be out of date.
+func (db *DB) Tidy(ctx context.Context, m *cluster.Map, a cell.Addr, page *cell.Page, inspect func([]Record) error) error {
+	var records []Record
+	for _, r := range tree.LeafRecords(page.Body()) {
+		value, in := parse(r.Value)
+		if in == nil {
+			records = append(records, Record{Key: r.Key, Value: value})
+		} else if m.Evicted(in.session) {
+			if err := db.clear(ctx, r.Key, in); err != nil {
+				return err
+			}
+		}
+	}
+	if err := inspect(records); err != nil {
+		return err
+	}
 	return db.tree.Tidy(ctx, m, a, page, func(low []byte) bool {
 		owner, ok := decisionOwner(low)
 		return ok && bytes.Equal(low, decisionsOf(owner)) && !m.Evicted(owner)
 	})
 }
+
+// A Record is a key and its value.
+type Record = tree.Record

@@ -1,0 +1,237 @@
+package fs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"shoal/internal/txn"
+)
+
+// A birth is a new inode on its way to a name. The inode is written first, by
+// itself, and the name then takes one CAS. A transaction over both would take
+// two, and leave intents to clean up. If the session dies in between, the inode
+// says where its name would be, so Sweep can tell that it is an orphan.
+type birth struct {
+	ino     Ino
+	written inode // if it exists
+	// with are records to be written after the inode, or along with it.
+	with []record
+	// settled, if not nil, is called once they have been, or never will be.
+	settled func()
+	named   bool
+}
+
+// prepare makes tx wait for the inode to have been written as want.
+func (f *FS) prepare(ctx context.Context, tx *txn.Tx, b *birth, want inode) error {
+	if b.written.sameAccess(&want) && b.written.parent == want.parent {
+		return nil
+	}
+	tx.Forget() // the next attempt checks all that this one read
+	return chore(func() error { return f.writeBirth(ctx, b, want) })
+}
+
+func (f *FS) writeBirth(ctx context.Context, b *birth, n inode) error {
+	if err := f.mayGrow(); err != nil {
+		return err
+	}
+	f.numbers.births.Add(1)
+	defer f.numbers.births.Add(-1)
+	n.flags |= unclaimed
+	b.written = n
+	err := f.putAll(ctx, append([]record{{n.Ino.key(), n.encode()}}, b.with...))
+	b.settle()
+	return err
+}
+
+func (b *birth) settle() {
+	if b.settled != nil {
+		b.settled()
+	}
+	b.with, b.settled = nil, nil
+}
+
+// abandon removes the inode, unless it got its name.
+func (f *FS) abandon(b *birth) {
+	if b.settle(); b.written.exists() && !b.named {
+		ino := b.ino
+		f.later(func(ctx context.Context) error { return f.destroy(ctx, ino, nil) })
+	}
+}
+
+// newInode is what c makes in dir.
+func (f *FS) newInode(c Caller, ino Ino, kind Kind, mode uint32, dir *inode, name string) inode {
+	now := f.now()
+	n := inode{
+		Attr:   Attr{Ino: ino, Kind: kind, Mode: mode, Links: 1, UID: c.UID, GID: c.GID, Atime: now, Mtime: now, Ctime: now},
+		parent: dir.Ino, name: []byte(name),
+	}
+	if kind == Directory {
+		n.Links = 2
+	}
+	if dir.Mode&setGID != 0 {
+		if n.GID = dir.GID; kind == Directory {
+			n.Mode |= setGID
+		}
+	}
+	return n
+}
+
+var defaultModes = [FIFO + 1]uint32{Regular: 0o644, Directory: 0o755, Symlink: 0o777}
+
+// Create makes an inode of any kind. The Delta is the directory's.
+func (f *FS) Create(ctx context.Context, c Caller, dir Ino, name string, spec Spec) (Attr, Delta, error) {
+	return f.create(ctx, c, dir, name, spec, 0)
+}
+
+func (spec *Spec) check(c Caller) error {
+	switch {
+	case spec.Kind < Regular || spec.Kind > FIFO:
+		return ErrInvalid
+	case len(spec.Target) > MaxTarget:
+		return ErrNameTooLong
+	case (spec.Kind == BlockDevice || spec.Kind == CharDevice) && c.UID != 0:
+		return ErrNotOwner
+	}
+	if spec.Kind != Regular {
+		spec.Attrs.Size = nil
+	}
+	return nil
+}
+
+func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Spec, flags flags) (Attr, Delta, error) {
+	if err := cmp.Or(checkName(name), spec.check(c)); err != nil {
+		return Attr{}, Delta{}, err
+	}
+	if isDots(name) {
+		return Attr{}, Delta{}, ErrExists
+	}
+	b := &birth{ino: f.newIno(spec.Kind)}
+	defer f.abandon(b)
+	var d dirChange
+	var existing Ino
+	var repeated bool
+	err := f.run(ctx, func(tx *txn.Tx) error {
+		s := f.getSlot(tx, dir, name)
+		if existing, repeated = s.repeats(tx, c); repeated {
+			d = dirChange{}
+			return nil
+		}
+		refusal := f.openDir(tx, c, dir, &d)
+		if existing = s.ino; existing != 0 && c.mayUseDir(d.inode, MayExecute) == nil {
+			return acceptExisting(tx, s, spec)
+		}
+		if refusal != nil {
+			return refusal
+		}
+		n := f.newInode(c, b.ino, spec.Kind, defaultModes[spec.Kind], d.inode, name)
+		if err := c.mayChange(&n, spec.Attrs); err != nil {
+			return err
+		}
+		inherited := n.Mode & setGID
+		n.apply(c, spec.Attrs)
+		n.Mode, n.cutAt = n.Mode|inherited, 0
+		n.flags, n.Device, n.verifier = flags, spec.Device, spec.Verifier
+		if spec.Kind == Symlink {
+			n.Size, b.with = int64(len(spec.Target)), n.setBlob([]byte(spec.Target))
+		}
+		if err := f.prepare(ctx, tx, b, n); err != nil {
+			return err
+		}
+		f.setSlot(tx, c, s, b.ino, spec.Kind)
+		return f.touchDir(ctx, tx, &d, subdirs(spec.Kind))
+	})
+	switch {
+	case err != nil:
+		return Attr{}, Delta{}, err
+	case existing == 0:
+		b.named = true
+		return b.written.attr(0), d.Delta, f.closeDir(ctx, &d)
+	case !repeated && spec.Reuse && spec.Attrs.Size != nil:
+		attr, err := f.truncateExisting(ctx, c, dir, name, existing, spec.Attrs.Size)
+		if errors.Is(err, ErrStale) {
+			return f.create(ctx, c, dir, name, spec, flags)
+		}
+		return attr, Delta{}, err
+	}
+	attr, err := f.GetAttr(ctx, existing)
+	if errors.Is(err, ErrStale) { // removed since: the answer stands
+		attr, err = Attr{Ino: existing, Kind: spec.Kind, UID: c.UID, GID: c.GID}, nil
+	}
+	return attr, Delta{}, err
+}
+
+func subdirs(kind Kind) int {
+	if kind == Directory {
+		return 1
+	}
+	return 0
+}
+
+func acceptExisting(tx *txn.Tx, s *slot, spec Spec) error {
+	if s.kind != Regular || spec.Kind != Regular {
+		return ErrExists
+	}
+	if spec.Reuse || spec.Verifier != 0 && decodeInode(s.ino, tx.Get(s.ino.key())).verifier == spec.Verifier {
+		return nil
+	}
+	return ErrExists
+}
+
+// truncateExisting is the create that finds its file there. It leaves its id in
+// the entry, so that a late repetition does not truncate the file again.
+func (f *FS) truncateExisting(ctx context.Context, c Caller, dir Ino, name string, ino Ino, size *int64) (Attr, error) {
+	delta, err := f.SetAttr(ctx, c, ino, Change{Size: size})
+	if err != nil || c.OpID == 0 {
+		return delta.After, err
+	}
+	return delta.After, f.run(ctx, func(tx *txn.Tx) error {
+		if s := f.getSlot(tx, dir, name); s.ino == ino {
+			f.setSlot(tx, Caller{OpID: c.OpID}, s, ino, Regular)
+		}
+		return nil
+	})
+}
+
+// Link gives an inode another name.
+func (f *FS) Link(ctx context.Context, c Caller, ino, dir Ino, name string) (Attr, Delta, error) {
+	if err := cmp.Or(checkName(name), f.mayGrow()); err != nil {
+		return Attr{}, Delta{}, err
+	}
+	var d dirChange
+	var attr Attr
+	err := f.run(ctx, func(tx *txn.Tx) error {
+		d, attr = dirChange{}, Attr{}
+		s := f.getSlot(tx, dir, name)
+		if _, repeated := s.repeats(tx, c); repeated {
+			return nil
+		}
+		target := watchInode(tx, ino, nil)
+		switch err := f.openDir(tx, c, dir, &d); {
+		case err != nil:
+			return err
+		case !target.exists():
+			return ErrStale
+		case s.ino != 0 || isDots(name):
+			return ErrExists
+		case target.Kind == Directory:
+			return ErrNotOwner
+		}
+		editInode(tx, ino, func(n *inode) error {
+			if n.Links >= MaxLinks {
+				return ErrTooManyLinks
+			}
+			n.Links++
+			n.claim()
+			n.changed(f.now())
+			attr = n.Attr
+			return nil
+		})
+		f.setSlot(tx, c, s, ino, target.Kind)
+		return f.touchDir(ctx, tx, &d, 0)
+	})
+	if err != nil {
+		return Attr{}, Delta{}, err
+	}
+	return attr, d.Delta, f.closeDir(ctx, &d)
+}

@@ -1,0 +1,175 @@
+package fs
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"github.com/dchest/siphash"
+
+	"shoal/internal/codec"
+	"shoal/internal/txn"
+)
+
+// A directory's entries are spread over lanes by a keyed hash of their names,
+// so that a storm of names that only increase still lands on many leaves.
+const (
+	laneBits = 10
+	lanes    = 1 << laneBits
+
+	cookieBits  = 63
+	firstCookie = 3
+)
+
+// cookie is a name's place in an NFS listing. Its top bits are the lane.
+func (f *FS) cookie(name string) uint64 {
+	secret := &f.session.Map().Secret
+	hash := siphash.Hash(binary.LittleEndian.Uint64(secret[0:]), binary.LittleEndian.Uint64(secret[8:]), []byte(name))
+	return max(firstCookie, hash>>(64-cookieBits))
+}
+
+func laneOf(cookie uint64) uint16 { return uint16(cookie >> (cookieBits - laneBits)) }
+
+func (f *FS) entryKey(dir Ino, name string) []byte { return dir.entryKey(laneOf(f.cookie(name)), name) }
+
+func checkName(name string) error {
+	switch {
+	case len(name) > MaxName:
+		return ErrNameTooLong
+	case name == "" || strings.ContainsAny(name, "/\x00"):
+		return ErrInvalid
+	}
+	return nil
+}
+
+func isDots(name string) bool { return name == "." || name == ".." }
+
+// An entry is what a name means now, and what has lately been done to it. One
+// that means nothing is a tombstone. Times after the first are relative to it.
+//
+//	| kind | ino | written | vacated | spilled | { op id | time | ino xor entry's } ...
+type entry struct {
+	ino     Ino
+	kind    Kind
+	written Time
+	// vacated is when the name last ceased to mean an inode, or 0 if long ago.
+	vacated Time
+	// spilled is when the last of the ops in records of their own was made.
+	spilled Time
+	ops     []op
+}
+
+// An op is a request that has changed an entry, and the inode that it named.
+type op struct {
+	id  uint64
+	at  Time
+	ino Ino
+}
+
+// maxOps bounds the ops in an entry. On a busier name, the oldest moves out.
+const maxOps = 8
+
+func (e *entry) encode() []byte {
+	since := func(t Time) uint64 {
+		if t == 0 {
+			return 0
+		}
+		return uint64(e.written-t) + 1
+	}
+	w := make(codec.Writer, 0, 32+16*len(e.ops)).Byte(byte(e.kind)).Uint(uint64(e.ino)).
+		Word(uint64(e.written)).Uint(since(e.vacated)).Uint(since(e.spilled))
+	for _, o := range e.ops {
+		w = w.Word(o.id).Uint(since(o.at)).Uint(uint64(o.ino ^ e.ino))
+	}
+	return w
+}
+
+// decodeTarget is decodeEntry for those who need no history.
+func decodeTarget(value []byte) (Ino, Kind) {
+	r := codec.NewReader(value)
+	kind := Kind(r.Byte())
+	return Ino(r.Uint()), kind
+}
+
+func decodeEntry(value []byte) (e entry) {
+	r := codec.NewReader(value)
+	at := func() Time {
+		if since := r.Uint(); since != 0 {
+			return e.written - Time(since-1)
+		}
+		return 0
+	}
+	e.kind, e.ino, e.written = Kind(r.Byte()), Ino(r.Uint()), Time(r.Word())
+	e.vacated, e.spilled = at(), at()
+	for r.More() {
+		e.ops = append(e.ops, op{r.Word(), at(), Ino(r.Uint()) ^ e.ino})
+	}
+	return e
+}
+
+func forgotten(t, now Time) bool { return now-t > Time(memory) }
+
+// A slot is a name in a directory, as a transaction has read it.
+type slot struct {
+	entry
+	dir  Ino
+	name string
+	key  []byte
+}
+
+func (f *FS) getSlot(tx *txn.Tx, dir Ino, name string) *slot {
+	key := f.entryKey(dir, name)
+	return &slot{decodeEntry(tx.Get(key)), dir, name, key}
+}
+
+// repeats reports whether c's request has changed the slot already, and to which inode.
+func (s *slot) repeats(tx *txn.Tx, c Caller) (Ino, bool) {
+	if c.OpID == 0 {
+		return 0, false
+	}
+	for _, o := range s.ops {
+		if o.id == c.OpID {
+			return o.ino, true
+		}
+	}
+	if s.spilled != 0 {
+		if value := tx.Get(s.dir.numbered(opRecord, c.OpID)); value != nil {
+			return decodeEntry(value).ino, true
+		}
+	}
+	return 0, false
+}
+
+// setSlot makes a name mean an inode, or nothing if ino is 0.
+func (f *FS) setSlot(tx *txn.Tx, c Caller, s *slot, ino Ino, kind Kind) {
+	now := f.now()
+	next := entry{ino: ino, kind: kind}
+	if !forgotten(s.vacated, now) {
+		next.vacated = s.vacated
+	}
+	if !forgotten(s.spilled, now) {
+		next.spilled = s.spilled
+	}
+	kept := s.ops
+	for len(kept) > 0 && forgotten(kept[0].at, now) {
+		kept = kept[1:]
+	}
+	if len(kept) == maxOps {
+		oldest := kept[0]
+		tx.Put(s.dir.numbered(opRecord, oldest.id), (&entry{ino: oldest.ino, written: oldest.at}).encode())
+		kept, next.spilled = kept[1:], oldest.at
+	}
+	tx.Edit(s.key, func([]byte) ([]byte, error) {
+		if err := f.mayReplace(c, s.written); err != nil {
+			return nil, err
+		}
+		next := next
+		next.written, next.ops = max(f.now(), s.written), kept
+		if s.ino != 0 && s.ino != ino {
+			next.vacated = next.written
+		}
+		if c.OpID != 0 {
+			next.ops = append(kept[:len(kept):len(kept)], op{c.OpID, next.written, ino})
+		}
+		return next.encode(), nil
+	})
+}

@@ -1,0 +1,299 @@
+package fs
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"shoal/internal/codec"
+	"shoal/internal/txn"
+)
+
+// An inode is stored as varints, with times relative to Ctime. The groups in
+// brackets are present only if a flag says so.
+//
+//	| kind | flags | mode | links | uid | gid | size | ctime | mtime | atime |
+//	[ parent | name ] [ device ] [ verifier ] [ tag | blob size | blob ]
+//	[ burst | busy until | dying ] [ cuts | cut at ] [ upload | parts | base size ]
+type inode struct {
+	Attr
+	flags flags
+
+	// parent is a directory's parent, or what a new inode was made for. Until
+	// an inode is known to have been named, name says where to look.
+	parent Ino
+	name   []byte
+
+	verifier uint64
+	tag      []byte
+	// The blob is a link's target, or an object's Meta.
+	blobSize int
+	blob     []byte // if it is short enough
+
+	// See directory.go.
+	burst     uint64
+	busyUntil Time
+	dying     uint64
+
+	// cuts counts the times that a file has shrunk, or an upload has changed.
+	cuts  uint64
+	cutAt Time // when the size was last set
+
+	// An object that was completed from an upload reads, where it has no
+	// extents of its own, from the first baseSize bytes of its parts.
+	upload   Ino
+	parts    int
+	baseSize int64
+}
+
+type flags uint64
+
+const (
+	// The first flags are worked out by encode.
+	hasParent flags = 1 << iota
+	hasLabel
+	hasVerifier
+	hasCuts
+	hasBase
+	hasDevice
+
+	unclaimed   // it may be an orphan: see Sweep
+	cutting     // extents beyond Size are being removed
+	implied     // a directory that exists only to hold keys
+	marked      // a directory that is itself a key
+	uncounted   // a directory whose Links is no longer kept
+	mtimePinned // a busy directory whose Mtime has been set since
+	isUpload
+	isPart
+	completed // an upload whose parent is the object made from it
+)
+
+func (n *inode) is(f flags) bool { return n.flags&f != 0 }
+
+func (n *inode) setFlag(f flags, on bool) {
+	if n.flags &^= f; on {
+		n.flags |= f
+	}
+}
+
+func (n *inode) encode() []byte {
+	n.setFlag(hasParent, n.parent != 0)
+	n.setFlag(hasLabel, len(n.tag) > 0 || n.blobSize > 0)
+	n.setFlag(hasVerifier, n.verifier != 0)
+	n.setFlag(hasCuts, n.cuts != 0 || n.cutAt != 0)
+	n.setFlag(hasBase, n.upload != 0)
+	n.setFlag(hasDevice, n.Device != 0)
+	w := make(codec.Writer, 0, 64+len(n.name)+len(n.tag)+len(n.blob)).Byte(byte(n.Kind)).Uint(uint64(n.flags)).
+		Uint(uint64(n.Mode)).Uint(uint64(n.Links)).Uint(uint64(n.UID)).Uint(uint64(n.GID)).Int(n.Size).
+		Word(uint64(n.Ctime)).Int(int64(n.Mtime - n.Ctime)).Int(int64(n.Atime - n.Ctime))
+	if n.is(hasParent) {
+		w = w.Uint(uint64(n.parent)).Bytes(n.name)
+	}
+	if n.is(hasDevice) {
+		w = w.Uint(n.Device)
+	}
+	if n.is(hasVerifier) {
+		w = w.Word(n.verifier)
+	}
+	if n.is(hasLabel) {
+		w = w.Bytes(n.tag).Uint(uint64(n.blobSize)).Bytes(n.blob)
+	}
+	if n.Kind == Directory {
+		w = w.Uint(n.burst).Int(int64(n.busyUntil)).Uint(n.dying)
+	}
+	if n.is(hasCuts) {
+		w = w.Uint(n.cuts).Int(int64(n.cutAt))
+	}
+	if n.is(hasBase) {
+		w = w.Uint(uint64(n.upload)).Uint(uint64(n.parts)).Int(n.baseSize)
+	}
+	return w
+}
+
+// decodeInode returns an inode that aliases value. If there is none, its Ino is 0.
+func decodeInode(ino Ino, value []byte) (n inode) {
+	if value == nil {
+		return n
+	}
+	r := codec.NewReader(value)
+	n.Ino, n.Kind, n.flags = ino, Kind(r.Byte()), flags(r.Uint())
+	n.Mode, n.Links, n.UID, n.GID, n.Size = uint32(r.Uint()), uint32(r.Uint()), uint32(r.Uint()), uint32(r.Uint()), r.Int()
+	n.Ctime = Time(r.Word())
+	n.Mtime, n.Atime = n.Ctime+Time(r.Int()), n.Ctime+Time(r.Int())
+	if n.is(hasParent) {
+		n.parent, n.name = Ino(r.Uint()), r.Bytes()
+	}
+	if n.is(hasDevice) {
+		n.Device = r.Uint()
+	}
+	if n.is(hasVerifier) {
+		n.verifier = r.Word()
+	}
+	if n.is(hasLabel) {
+		n.tag, n.blobSize, n.blob = r.Bytes(), int(r.Uint()), r.Bytes()
+	}
+	if n.Kind == Directory {
+		n.burst, n.busyUntil, n.dying = r.Uint(), Time(r.Int()), r.Uint()
+	}
+	if n.is(hasCuts) {
+		n.cuts, n.cutAt = r.Uint(), Time(r.Int())
+	}
+	if n.is(hasBase) {
+		n.upload, n.parts, n.baseSize = Ino(r.Uint()), int(r.Uint()), r.Int()
+	}
+	return n
+}
+
+func (n *inode) exists() bool { return n.Ino != 0 }
+
+// directorySize is what every directory reports.
+const directorySize = 4096
+
+// attr is the inode as clients see it at the given time.
+func (n *inode) attr(now Time) Attr {
+	a := n.Attr
+	if n.Kind != Directory {
+		return a
+	}
+	a.Size = directorySize
+	if n.is(uncounted) {
+		a.Links = 1 // by convention, unknown
+	}
+	if n.busyUntil > n.Ctime {
+		if a.Ctime = max(n.Ctime, min(now, n.busyUntil)); !n.is(mtimePinned) {
+			a.Mtime = a.Ctime
+		}
+	}
+	return a
+}
+
+// changed moves Ctime on, strictly, since clients compare it to spot changes.
+func (n *inode) changed(now Time) {
+	a := n.attr(now)
+	n.Mtime, n.Ctime = a.Mtime, max(now, a.Ctime+1)
+}
+
+func (n *inode) modified(now Time) {
+	n.changed(now)
+	n.Mtime = n.Ctime
+}
+
+// claim notes that an inode has a name, or had one.
+func (n *inode) claim() {
+	n.flags &^= unclaimed
+	if n.name = nil; n.Kind != Directory {
+		n.parent = 0
+	}
+}
+
+// sameAccess reports whether a permission check of one holds for the other.
+func (n *inode) sameAccess(o *inode) bool {
+	return n.Ino == o.Ino && n.Mode == o.Mode && n.UID == o.UID && n.GID == o.GID
+}
+
+// watchInode returns a past value of an inode. The transaction counts only if
+// the current value grants the same access, and satisfies also, if not nil.
+func watchInode(tx *txn.Tx, ino Ino, also func(past, current *inode) bool) *inode {
+	key := ino.key()
+	past := decodeInode(ino, tx.Peek(key))
+	tx.Watch(key, func(value []byte) bool {
+		current := decodeInode(ino, value)
+		return past.sameAccess(&current) && (also == nil || also(&past, &current))
+	})
+	return &past
+}
+
+// editInode changes an inode as it is at the commit. Setting its Ino to 0
+// deletes it. The edit fails with ErrStale if there is none.
+func editInode(tx *txn.Tx, ino Ino, edit func(*inode) error) {
+	tx.Edit(ino.key(), func(old []byte) ([]byte, error) {
+		if old == nil {
+			return nil, ErrStale
+		}
+		n := decodeInode(ino, old)
+		if err := edit(&n); err != nil || !n.exists() {
+			return nil, err
+		}
+		return n.encode(), nil
+	})
+}
+
+// change is a transaction that edits one inode.
+func (f *FS) change(ctx context.Context, ino Ino, edit func(*inode) error) error {
+	return f.run(ctx, func(tx *txn.Tx) error {
+		editInode(tx, ino, edit)
+		return nil
+	})
+}
+
+func (f *FS) readInode(ctx context.Context, ino Ino) (inode, error) {
+	value, err := f.db.Get(ctx, ino.key())
+	if err == nil && value == nil {
+		err = ErrStale
+	}
+	return decodeInode(ino, value), translate(err)
+}
+
+// dangling is the error for an entry without its inode. Both change in one
+// transaction, so only stale hints or damage can show one.
+func dangling(ino Ino) error { return fmt.Errorf("%w: inode %#x is missing", ErrDamaged, uint64(ino)) }
+
+// maxInlineBlob keeps an inode, with its name and tag, within one record.
+const maxInlineBlob = 768
+
+// setBlob gives n a blob, and returns the records that must be written with it.
+func (n *inode) setBlob(blob []byte) (overflow []record) {
+	if n.blobSize, n.blob = len(blob), blob; len(blob) <= maxInlineBlob {
+		return nil
+	}
+	n.blob = nil
+	for i := 0; i < len(blob); i += txn.MaxValue {
+		overflow = append(overflow, record{n.Ino.numbered(blobRecord, uint64(i)), blob[i:min(len(blob), i+txn.MaxValue)]})
+	}
+	return overflow
+}
+
+func (n *inode) readBlob(tx *txn.Tx) []byte {
+	blob := bytes.Clone(n.blob)
+	for i := len(blob); i < n.blobSize; i += txn.MaxValue {
+		blob = append(blob, tx.Get(n.Ino.numbered(blobRecord, uint64(i)))...)
+	}
+	return blob
+}
+
+type record struct{ key, value []byte }
+
+// byLeaf calls write with every index of keys, which are in order, in one
+// transaction for each leaf. Each index is then passed to committed, if that is
+// not nil.
+func (f *FS) byLeaf(ctx context.Context, keys [][]byte, write func(tx *txn.Tx, i int) error, committed func(i int)) error {
+	const maxBatch = 48
+	for start, end := 0, 0; start < len(keys); start = end {
+		err := f.run(ctx, func(tx *txn.Tx) error {
+			for end = start; end == start || end < min(len(keys), start+maxBatch) && tx.Together(keys[start], keys[end]); end++ {
+				if err := write(tx, end); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		for i := start; i < end && committed != nil; i++ {
+			committed(i)
+		}
+	}
+	return nil
+}
+
+func (f *FS) putAll(ctx context.Context, records []record) error {
+	keys := make([][]byte, len(records))
+	for i, r := range records {
+		keys[i] = r.key
+	}
+	return f.byLeaf(ctx, keys, func(tx *txn.Tx, i int) error {
+		tx.Put(keys[i], records[i].value)
+		return nil
+	}, nil)
+}

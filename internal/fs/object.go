@@ -1,0 +1,333 @@
+package fs
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"shoal/internal/txn"
+)
+
+// Objects are files, named by bucket and key. Buckets are made and listed with
+// Create, Lookup and ReadDir on Root.
+
+// Limits on what a protocol may attach to an object.
+const (
+	MaxTag  = 160
+	MaxMeta = 16 << 10
+)
+
+// A Label is what a protocol attaches to an object or a part.
+type Label struct {
+	// Tag describes the content, and is dropped when the content is changed
+	// through Write or SetAttr. Listings return it.
+	Tag  []byte
+	Meta []byte
+}
+
+func (l Label) check() error {
+	if len(l.Tag) > MaxTag || len(l.Meta) > MaxMeta {
+		return ErrTooLarge
+	}
+	return nil
+}
+
+// An Object is a regular file, or a directory that was put under a key ending in "/".
+type Object struct {
+	Attr
+	Label
+	// Parts counts the parts that it was completed from; 0 once changed.
+	Parts int
+}
+
+func (n *inode) object() Object {
+	return Object{Attr: n.Attr, Label: Label{Tag: bytes.Clone(n.tag)}, Parts: n.parts}
+}
+
+// A Condition judges what a key holds, atomically with the change to it. It gets
+// nil if the key holds nothing, and no Meta. It may be called many times.
+type Condition func(current *Object) error
+
+// judge applies cond to an inode, or to nothing if ino is 0, and makes tx depend on it.
+func (cond Condition) judge(tx *txn.Tx, ino Ino) error {
+	if cond == nil {
+		return nil
+	}
+	if ino == 0 {
+		return cond(nil)
+	}
+	n := decodeInode(ino, tx.Get(ino.key()))
+	if n.Kind != Regular && !n.is(marked) {
+		return cond(nil)
+	}
+	o := n.object()
+	return cond(&o)
+}
+
+// A path is a bucket, then the directories of a key, then its last name.
+type path struct {
+	dirs []string
+	name string // empty if the key ends in "/"
+}
+
+func parsePath(bucket, key string) (path, error) {
+	if checkName(bucket) != nil || isDots(bucket) {
+		return path{}, ErrNoBucket
+	}
+	names := append(make([]string, 0, 2+strings.Count(key, "/")), bucket)
+	for name := range strings.SplitSeq(key, "/") {
+		names = append(names, name)
+	}
+	p := path{names[:len(names)-1], names[len(names)-1]}
+	for i, name := range names {
+		if (name != "" || i < len(p.dirs)) && (checkName(name) != nil || isDots(name)) {
+			return path{dirs: names[:1]}, ErrBadKey
+		}
+	}
+	return p, nil
+}
+
+// A trail is how far a path leads.
+type trail struct {
+	dirs []Ino // from Root, as far as they exist
+	// blocked says that the next name exists, but not as a directory.
+	blocked bool
+	// vacated is when a name on the way last ceased to mean something else.
+	vacated Time
+}
+
+func (t trail) last() Ino           { return t.dirs[len(t.dirs)-1] }
+func (t trail) reaches(p path) bool { return len(t.dirs) > len(p.dirs) }
+
+// follow walks a path's directories, all confirmed in one round trip. It checks
+// permission to search each that it has looked into.
+func (f *FS) follow(tx *txn.Tx, c Caller, p path) (trail, error) {
+	t := trail{dirs: append(make([]Ino, 0, len(p.dirs)+1), Root)}
+	for _, name := range p.dirs {
+		if err := c.maySearch(tx, t.last()); err != nil {
+			return t, err
+		}
+		key := f.entryKey(t.last(), name)
+		seen := tx.Peek(key)
+		tx.Watch(key, func(value []byte) bool { return bytes.Equal(value, seen) })
+		e := decodeEntry(seen)
+		if t.vacated = max(t.vacated, e.vacated); e.kind != Directory {
+			if t.blocked = e.ino != 0; len(t.dirs) == 1 {
+				return t, ErrNoBucket
+			}
+			break
+		}
+		t.dirs = append(t.dirs, e.ino)
+	}
+	return t, nil
+}
+
+func (c Caller) maySearch(tx *txn.Tx, dir Ino) error {
+	if c.UID == 0 {
+		return nil
+	}
+	return c.mayUseDir(watchInode(tx, dir, nil), MayExecute)
+}
+
+// findObject returns the inode of a key, unchanged until the end of tx.
+func (f *FS) findObject(tx *txn.Tx, c Caller, bucket, key string) (*inode, error) {
+	p, badKey := parsePath(bucket, key)
+	if errors.Is(badKey, ErrNoBucket) {
+		return nil, badKey
+	}
+	t, err := f.follow(tx, c, p)
+	if err != nil {
+		return nil, err
+	}
+	if badKey != nil || !t.reaches(p) {
+		return nil, ErrNotFound
+	}
+	ino := t.last()
+	if p.name != "" {
+		if err := c.maySearch(tx, ino); err != nil {
+			return nil, err
+		}
+		var kind Kind
+		if ino, kind = decodeTarget(tx.Get(f.entryKey(ino, p.name))); kind != Regular {
+			return nil, ErrNotFound
+		}
+	}
+	n := decodeInode(ino, tx.Get(ino.key()))
+	switch {
+	case !n.exists():
+		return nil, dangling(ino)
+	case n.Kind == Directory && !n.is(marked):
+		return nil, ErrNotFound
+	case !c.May(n.Attr, MayRead):
+		return nil, ErrAccess
+	}
+	return &n, nil
+}
+
+// Head describes an object. Like Get it needs permission to read it.
+func (f *FS) Head(ctx context.Context, c Caller, bucket, key string) (Object, error) {
+	o, _, err := f.Get(ctx, c, bucket, key, func(Object) (_, _ int64, _ error) { return })
+	return o, err
+}
+
+// Get opens the range that choose picks, which must lie within the object.
+// choose may be called more than once, and the last call counts.
+func (f *FS) Get(ctx context.Context, c Caller, bucket, key string, choose func(Object) (offset, length int64, err error)) (Object, *Body, error) {
+	var o Object
+	body := &Body{f: f, ctx: ctx}
+	for {
+		err := f.run(ctx, func(tx *txn.Tx) error {
+			n, err := f.findObject(tx, c, bucket, key)
+			if err != nil {
+				return err
+			}
+			o = n.object()
+			o.Meta = n.readBlob(tx)
+			offset, length, err := choose(o)
+			if body.mapping = (mapping{}); err == nil && length > 0 {
+				body.mapping, err = f.mapRange(ctx, tx, n, offset, offset+length)
+			}
+			return err
+		})
+		if err == nil {
+			err = f.mapRest(ctx, &body.mapping)
+		}
+		if !errors.Is(err, errCut) {
+			return o, body, err
+		}
+	}
+}
+
+// Put names a draft, atomically replacing what key held, and makes the
+// directories that key implies. A key that ends in "/" takes an empty draft and
+// marks a directory. It fails with ErrIsDir if key is a directory, and with
+// ErrNotDir if a prefix of it is a file. cond may be nil.
+func (f *FS) Put(ctx context.Context, c Caller, bucket, key string, d *Draft, label Label, cond Condition) (Object, error) {
+	p, err := parsePath(bucket, key)
+	switch err = cmp.Or(err, label.check()); {
+	case err != nil:
+		return Object{}, err
+	case p.name == "" && (d.size > 0 || key == ""):
+		return Object{}, ErrBadKey
+	case p.name == "":
+		return f.mark(ctx, c, p, label, cond)
+	}
+	content := inode{Attr: Attr{Ino: d.ino, Size: d.size}, tag: label.Tag}
+	d.with = append(content.setBlob(label.Meta), d.with...)
+	return f.put(ctx, c, p, &d.birth, content, cond, nil)
+}
+
+// put gives content a name. also, if not nil, adds to the transaction that does.
+func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode, cond Condition, also func(*txn.Tx) error) (Object, error) {
+	var d dirChange
+	var u unlinking
+	err := f.run(ctx, func(tx *txn.Tx) error {
+		u.remains = remains{}
+		t, err := f.makePath(ctx, tx, c, p, cond)
+		if err != nil {
+			return err
+		}
+		s := f.getSlot(tx, t.last(), p.name)
+		if err := f.openDir(tx, c, s.dir, &d); err != nil {
+			return err
+		}
+		if s.kind == Directory {
+			return chore(func() error { return f.pruneInTheWay(ctx, c, s) })
+		}
+		if err := cond.judge(tx, s.ino); err != nil {
+			return err
+		}
+		// What the directory lets its users do, they may do with its objects.
+		n, fresh := content, f.newInode(c, content.Ino, Regular, d.Mode&0o666, d.inode, p.name)
+		n.Attr, n.parent, n.name = fresh.Attr, fresh.parent, fresh.name
+		n.Size = content.Size
+		if err := f.prepare(ctx, tx, b, n); err != nil {
+			return err
+		}
+		if s.ino != 0 {
+			if err := f.unlink(ctx, tx, c, &d, s, &u); err != nil {
+				return err
+			}
+		}
+		if also != nil {
+			if err := also(tx); err != nil {
+				return err
+			}
+		}
+		// The key's own history went with any directory that has been replaced.
+		s.written = max(s.written, t.vacated)
+		f.setSlot(tx, c, s, n.Ino, Regular)
+		return f.touchDir(ctx, tx, &d, 0)
+	})
+	if err != nil {
+		return Object{}, err
+	}
+	b.named = true
+	f.reap(u.remains)
+	return b.written.object(), f.closeDir(ctx, &d)
+}
+
+// makePath follows a path to its end, with a chore for each missing directory.
+func (f *FS) makePath(ctx context.Context, tx *txn.Tx, c Caller, p path, cond Condition) (trail, error) {
+	t, err := f.follow(tx, c, p)
+	switch {
+	case err != nil || t.reaches(p):
+		return t, err
+	case t.blocked:
+		return t, ErrNotDir
+	}
+	if err := cond.judge(tx, 0); err != nil {
+		return t, err
+	}
+	dir, name := t.last(), p.dirs[len(t.dirs)-1]
+	parent := watchInode(tx, dir, nil)
+	if err := cmp.Or(c.mayUseDir(parent, MayWrite|MayExecute), f.mayReplace(c, t.vacated)); err != nil {
+		return t, err
+	}
+	return t, chore(func() error {
+		// Every rank of a job puts its first key at once.
+		_, err, _ := f.implying.Do(fmt.Sprint(dir, "/", c.UID, "/", name), func() (any, error) {
+			maker := Caller{UID: c.UID, GID: c.GID, Groups: c.Groups}
+			_, _, err := f.create(f.session.Context(), maker, dir, name, Spec{Kind: Directory, Attrs: Change{Mode: &parent.Mode}}, implied)
+			return nil, err
+		})
+		return ignoring(err, ErrExists, ErrStale)
+	})
+}
+
+func ignoring(err error, expected ...error) error {
+	for _, e := range expected {
+		if errors.Is(err, e) {
+			return nil
+		}
+	}
+	return err
+}
+
+// mark makes a directory a key in its own right.
+func (f *FS) mark(ctx context.Context, c Caller, p path, label Label, cond Condition) (o Object, err error) {
+	if len(label.Meta) > maxInlineBlob {
+		return o, ErrTooLarge
+	}
+	err = f.run(ctx, func(tx *txn.Tx) error {
+		t, err := f.makePath(ctx, tx, c, p, cond)
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(c.mayUseDir(watchInode(tx, t.last(), nil), MayWrite), cond.judge(tx, t.last())); err != nil {
+			return err
+		}
+		editInode(tx, t.last(), func(n *inode) error {
+			n.flags, n.tag, n.dying = n.flags|marked, label.Tag, 0
+			n.setBlob(label.Meta)
+			n.modified(f.now())
+			o = n.object()
+			return f.mayReplace(c, t.vacated)
+		})
+		return nil
+	})
+	return o, err
+}

@@ -1,0 +1,194 @@
+package fs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/stripe"
+	"shoal/internal/txn"
+)
+
+const (
+	// maxGlance is the longest range whose chunks a transaction reads one by one.
+	maxGlance = 4 << 20
+	// maxFills bounds the extents that one read fetches at once.
+	maxFills = 16
+)
+
+// A mapping is where a range of a file was, at one moment.
+type mapping struct {
+	inode
+	from, to int64
+	extents
+	// partial says that the extents have still to be looked up, by mapRest.
+	partial bool
+}
+
+// mapRange makes tx look up the bytes of n in [from, to), as far as it has any.
+// The caller must watch the inode with sameBytes.
+func (f *FS) mapRange(ctx context.Context, tx *txn.Tx, n *inode, from, to int64) (mapping, error) {
+	if n.is(cutting) {
+		return mapping{}, f.cutChore(ctx, n.Ino)
+	}
+	m := mapping{inode: *n, from: from, to: max(from, min(to, n.Size))}
+	if m.partial = m.to-from > maxGlance || from < n.baseSize; m.partial {
+		return m, nil
+	}
+	for start := chunkStart(from); start < m.to; start += chunkSize {
+		m.extents = m.join(decodeChunk(start, tx.Get(n.Ino.chunkKey(start))).within(from, m.to)...)
+	}
+	return m, nil
+}
+
+// sameBytes reports whether the file's extents below end still mean the same.
+func sameBytes(past, current *inode, end int64) bool {
+	return notCutSince(past, current) && min(past.Size, end) == min(current.Size, end)
+}
+
+// errCut means that a file shrank, or went, while its extents were being read.
+var errCut = errors.New("file was cut")
+
+func (f *FS) mapRest(ctx context.Context, m *mapping) error {
+	if !m.partial {
+		return nil
+	}
+	own, err := f.scanExtents(ctx, m.Ino, m.from, m.to)
+	if err != nil {
+		return err
+	}
+	base, err := f.baseExtents(ctx, &m.inode, m.from, m.to)
+	if err != nil {
+		return err
+	}
+	// A missing chunk is a hole only if nothing has been removing them.
+	current, err := f.readInode(ctx, m.Ino)
+	if errors.Is(err, ErrStale) || err == nil && !notCutSince(&m.inode, &current) {
+		return errCut
+	}
+	m.extents, m.partial = base.overlay(own), false
+	return err
+}
+
+func (f *FS) scanExtents(ctx context.Context, ino Ino, from, to int64) (list extents, err error) {
+	first, end := ino.chunkSpan(from, to)
+	err = f.db.Scan(ctx, first, end, func(key, value []byte) bool {
+		list = list.join(decodeChunk(keyOffset(key), value).within(from, to)...)
+		return true
+	})
+	return list, translate(err)
+}
+
+// baseExtents looks up a range in the parts that an object was completed from.
+func (f *FS) baseExtents(ctx context.Context, n *inode, from, to int64) (extents, error) {
+	if to = min(to, n.baseSize); from >= to {
+		return nil, nil
+	}
+	var lookups errgroup.Group
+	lookups.SetLimit(maxFills)
+	var lists []*extents
+	_, last := n.Ino.span(layoutRecord)
+	err := f.db.Scan(ctx, n.Ino.numbered(layoutRecord, uint64(from+1)), last, func(key, value []byte) bool {
+		p, end, list := decodePart(value), int64(keyNumber(key)), new(extents)
+		start := end - p.Size
+		lists = append(lists, list)
+		lookups.Go(func() (err error) {
+			*list, err = f.scanExtents(ctx, p.ino, max(0, from-start), min(to, end)-start)
+			for i := range *list {
+				(*list)[i].offset += start
+			}
+			return err
+		})
+		return end < to
+	})
+	if err = cmp.Or(err, lookups.Wait()); err != nil {
+		return nil, translate(err)
+	}
+	var all extents
+	for _, list := range lists {
+		all = append(all, *list...)
+	}
+	return all, nil
+}
+
+// fill reads into what list has from offset on, and zeros where it has nothing.
+func (f *FS) fill(ctx context.Context, list extents, offset int64, into []byte) error {
+	list = list.within(offset, offset+int64(len(into)))
+	var reads errgroup.Group
+	if len(list) > maxFills {
+		reads.SetLimit(maxFills)
+	}
+	var at int64
+	var err error
+	for i, e := range list {
+		clear(into[at : e.offset-offset])
+		at = e.end() - offset
+		switch part := into[e.offset-offset : at]; {
+		case e.inline != nil:
+			copy(part, e.inline)
+		case i == len(list)-1:
+			err = f.data.Read(ctx, e.ref, part)
+		default:
+			reads.Go(func() error { return f.data.Read(ctx, e.ref, part) })
+		}
+	}
+	clear(into[at:])
+	return translate(cmp.Or(reads.Wait(), err))
+}
+
+// Read fills as much of into as the file has.
+func (f *FS) Read(ctx context.Context, c Caller, ino Ino, offset int64, into []byte) (int, Attr, error) {
+	if offset < 0 || offset > MaxFileSize {
+		offset = MaxFileSize
+	}
+	var attr Attr
+	var m mapping
+	var attempts int
+	end := offset + int64(len(into))
+	err := f.readMapped(ctx, &m, into, func(tx *txn.Tx) (err error) {
+		n := watchInode(tx, ino, func(past, current *inode) bool {
+			// Attributes newer than the bytes would let a client cache those for
+			// good. So take the ones that were read first, but not from a hint.
+			if attr, attempts = past.Attr, attempts+1; attempts == 1 && past.Ctime != current.Ctime {
+				return false
+			}
+			return sameBytes(past, current, end)
+		})
+		if err = c.mayUseFile(n, MayRead); err == nil {
+			m, err = f.mapRange(ctx, tx, n, offset, end)
+		}
+		return err
+	})
+	if err != nil {
+		return 0, Attr{}, err
+	}
+	return int(m.to - m.from), attr, nil
+}
+
+// readMapped runs a transaction that sets m, and reads those bytes. If they are
+// moved or cut in between, it starts again.
+func (f *FS) readMapped(ctx context.Context, m *mapping, into []byte, body func(*txn.Tx) error) error {
+	var gone extents
+	for {
+		err := f.run(ctx, body)
+		if err == nil {
+			err = f.mapRest(ctx, m)
+		}
+		if err == nil {
+			err = f.fill(ctx, m.extents, m.from, into[:m.to-m.from])
+		}
+		switch {
+		case errors.Is(err, errCut):
+		case !errors.Is(err, stripe.ErrGone):
+			return err
+		case slices.EqualFunc(gone, m.extents, func(a, b extent) bool { return a.ref == b.ref }):
+			return fmt.Errorf("%w: inode %#x points at freed space", ErrDamaged, uint64(m.Ino))
+		default:
+			gone = m.extents
+		}
+	}
+}

@@ -1,0 +1,238 @@
+package fs
+
+import (
+	"cmp"
+	"context"
+
+	"shoal/internal/txn"
+)
+
+// Remove removes a name of anything but a directory.
+func (f *FS) Remove(ctx context.Context, c Caller, dir Ino, name string) (Delta, error) {
+	return f.remove(ctx, c, dir, name, func(_ *txn.Tx, s *slot) error {
+		if s.kind == Directory {
+			return ErrIsDir
+		}
+		return nil
+	})
+}
+
+// Rmdir removes an empty directory.
+func (f *FS) Rmdir(ctx context.Context, c Caller, dir Ino, name string) (Delta, error) {
+	return f.remove(ctx, c, dir, name, func(_ *txn.Tx, s *slot) error {
+		if s.kind != Directory {
+			return ErrNotDir
+		}
+		return nil
+	})
+}
+
+func (f *FS) remove(ctx context.Context, c Caller, dir Ino, name string, check func(*txn.Tx, *slot) error) (Delta, error) {
+	if err := checkName(name); err != nil {
+		return Delta{}, err
+	}
+	switch name {
+	case ".":
+		return Delta{}, ErrInvalid
+	case "..":
+		return Delta{}, ErrNotEmpty
+	}
+	var d dirChange
+	var u unlinking
+	err := f.run(ctx, func(tx *txn.Tx) error {
+		d, u.remains = dirChange{}, remains{}
+		s := f.getSlot(tx, dir, name)
+		if _, repeated := s.repeats(tx, c); repeated {
+			return nil
+		}
+		if err := f.openDir(tx, c, dir, &d); err != nil {
+			return err
+		}
+		if s.ino == 0 {
+			return ErrNotFound
+		}
+		if err := check(tx, s); err != nil {
+			return err
+		}
+		if err := f.unlink(ctx, tx, c, &d, s, &u); err != nil {
+			return err
+		}
+		f.setSlot(tx, c, s, 0, 0)
+		return f.touchDir(ctx, tx, &d, -subdirs(s.kind))
+	})
+	if err != nil {
+		return Delta{}, err
+	}
+	f.reap(u.remains)
+	return d.Delta, f.closeDir(ctx, &d)
+}
+
+// An unlinking is a request's removal of one link to an inode.
+type unlinking struct {
+	vacancy
+	remains
+}
+
+// remains are what is left to free once an inode has been deleted.
+type remains struct {
+	extents extents
+	records Ino // whose records may still be there
+	upload  Ino // that it was completed from
+}
+
+// unlink drops the link from a slot to its inode, which goes with its last link.
+func (f *FS) unlink(ctx context.Context, tx *txn.Tx, c Caller, d *dirChange, s *slot, u *unlinking) error {
+	if err := c.mayDisplace(tx, d, s); err != nil {
+		return err
+	}
+	if s.kind == Directory {
+		if err := f.requireVacant(ctx, tx, s.ino, &u.vacancy); err != nil {
+			return err
+		}
+	}
+	// Most files are one chunk, next to the inode, and can go in the same CAS.
+	key, first := s.ino.key(), s.ino.chunkKey(0)
+	past := decodeInode(s.ino, tx.Peek(key))
+	withChunk := past.Links == 1 && past.Size > 0 && past.Size <= chunkSize && tx.Together(key, first)
+	if withChunk {
+		tx.Edit(first, func(old []byte) ([]byte, error) {
+			u.extents = decodeChunk(0, old).stored()
+			return nil, nil
+		})
+	}
+	tx.Edit(key, func(old []byte) ([]byte, error) {
+		n := decodeInode(s.ino, old)
+		u.records, u.upload = 0, 0
+		switch {
+		case !n.exists():
+			return nil, dangling(s.ino)
+		case n.Kind != Directory && n.Links > 1 && withChunk:
+			return nil, txn.Retry()
+		case n.Kind != Directory && n.Links > 1:
+			n.Links--
+			n.changed(f.now())
+			return n.encode(), nil
+		}
+		hasExtents := n.Kind == Regular && (n.Size > chunkSize || n.Size > 0 && !withChunk || n.is(cutting))
+		if hasExtents || n.blobSize > len(n.blob) || n.upload != 0 {
+			u.records, u.upload = s.ino, n.upload
+		}
+		return nil, nil
+	})
+	return nil
+}
+
+// mayDisplace applies the sticky bit.
+func (c Caller) mayDisplace(tx *txn.Tx, d *dirChange, s *slot) error {
+	if d.Mode&sticky != 0 && !c.owns(d.Attr) && !c.owns(watchInode(tx, s.ino, nil).Attr) {
+		return ErrNotOwner
+	}
+	return nil
+}
+
+// Rename moves a name atomically, replacing what the new name meant.
+func (f *FS) Rename(ctx context.Context, c Caller, fromDir Ino, fromName string, toDir Ino, toName string) (from, to Delta, err error) {
+	if err := cmp.Or(checkName(fromName), checkName(toName)); err != nil {
+		return from, to, err
+	}
+	if isDots(fromName) || isDots(toName) {
+		return from, to, ErrInvalid
+	}
+	var source, other dirChange
+	target := &source
+	if toDir != fromDir {
+		target = &other
+	}
+	var u unlinking
+	err = f.run(ctx, func(tx *txn.Tx) error {
+		source, other, u.remains = dirChange{}, dirChange{}, remains{}
+		old, next := f.getSlot(tx, fromDir, fromName), f.getSlot(tx, toDir, toName)
+		if _, repeated := old.repeats(tx, c); repeated {
+			return nil
+		}
+		err := f.openDir(tx, c, fromDir, &source)
+		if err == nil && toDir != fromDir {
+			err = f.openDir(tx, c, toDir, target)
+		}
+		switch {
+		case err != nil:
+			return err
+		case old.ino == 0:
+			return ErrNotFound
+		case old.ino == next.ino:
+			return nil
+		}
+		if err := f.move(tx, c, &source, old, toDir); err != nil {
+			return err
+		}
+		switch {
+		case next.ino == 0:
+		case old.kind == Directory && next.kind != Directory:
+			return ErrNotDir
+		case old.kind != Directory && next.kind == Directory:
+			return ErrIsDir
+		default:
+			if err := f.unlink(ctx, tx, c, target, next, &u); err != nil {
+				return err
+			}
+		}
+		f.setSlot(tx, c, old, 0, 0)
+		f.setSlot(tx, Caller{Arrived: c.Arrived}, next, old.ino, old.kind)
+		if toDir == fromDir {
+			return f.touchDir(ctx, tx, &source, -subdirs(next.kind))
+		}
+		return cmp.Or(f.touchDir(ctx, tx, &source, -subdirs(old.kind)),
+			f.touchDir(ctx, tx, target, subdirs(old.kind)-subdirs(next.kind)))
+	})
+	if err != nil {
+		return from, to, err
+	}
+	f.reap(u.remains)
+	return source.Delta, target.Delta, cmp.Or(f.closeDir(ctx, &source), f.closeDir(ctx, &other))
+}
+
+// move changes the inode of a slot that is being renamed into toDir.
+func (f *FS) move(tx *txn.Tx, c Caller, source *dirChange, s *slot, toDir Ino) error {
+	if err := c.mayDisplace(tx, source, s); err != nil {
+		return err
+	}
+	if s.kind == Directory && toDir != s.dir {
+		if err := pinAncestors(tx, toDir, s); err != nil {
+			return err
+		}
+		if !c.May(watchInode(tx, s.ino, nil).Attr, MayWrite) { // its ".." changes
+			return ErrAccess
+		}
+	}
+	editInode(tx, s.ino, func(n *inode) error {
+		n.parent = toDir
+		n.claim()
+		n.changed(f.now())
+		return nil
+	})
+	return nil
+}
+
+// pinAncestors checks that dir is not inside the directory that moving names,
+// and keeps it so until the commit.
+func pinAncestors(tx *txn.Tx, dir Ino, moving *slot) error {
+	sameParent := func(past, current *inode) bool { return past.parent == current.parent }
+	seen := map[Ino]bool{}
+	for dir != Root && dir != moving.dir {
+		if dir == moving.ino {
+			return ErrInvalid
+		}
+		past := watchInode(tx, dir, sameParent)
+		if !past.exists() || seen[dir] {
+			return dangling(dir)
+		}
+		editInode(tx, dir, func(current *inode) error {
+			if !sameParent(past, current) {
+				return txn.Retry()
+			}
+			return nil
+		})
+		seen[dir], dir = true, past.parent
+	}
+	return nil
+}

@@ -1,0 +1,232 @@
+package fs
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keyspace"
+	"shoal/internal/txn"
+)
+
+const (
+	// maxReapers bounds the deleted files being freed at once. Deletes wait beyond it.
+	maxReapers = 256
+	// uploadLifetime is when an upload counts as abandoned.
+	uploadLifetime = Time(7 * 24 * time.Hour)
+)
+
+// later frees garbage in the background. If that fails, Sweep will.
+func (f *FS) later(free func(context.Context) error) {
+	f.reapers <- struct{}{}
+	go func() {
+		defer func() { <-f.reapers }()
+		ctx := f.session.Context()
+		if err := free(ctx); err != nil && ctx.Err() == nil {
+			f.session.Logger().Warn("could not free a deleted file; the sweep will try again", "error", err)
+		}
+	}()
+}
+
+func (f *FS) reap(r remains) {
+	f.release(r.extents)
+	if r.records != 0 {
+		f.later(func(ctx context.Context) error {
+			return cmp.Or(f.dropUpload(ctx, r.upload, r.records), f.dropRecords(ctx, r.records))
+		})
+	}
+}
+
+// destroy deletes an inode that has no name, and then its records, unless
+// doomed is given and spares it.
+func (f *FS) destroy(ctx context.Context, ino Ino, doomed func(*inode) bool) error {
+	var spared bool
+	err := f.change(ctx, ino, func(n *inode) error {
+		if spared = doomed != nil && !doomed(n); !spared {
+			n.Ino = 0
+		}
+		return nil
+	})
+	if err = ignoring(err, ErrStale); err != nil || spared {
+		return err
+	}
+	return f.dropRecords(ctx, ino)
+}
+
+// dropUpload destroys an upload, if it was completed as the given object.
+func (f *FS) dropUpload(ctx context.Context, upload, object Ino) error {
+	if upload == 0 {
+		return nil
+	}
+	return f.destroy(ctx, upload, func(u *inode) bool { return u.is(completed) && u.parent == object })
+}
+
+func (f *FS) dropPart(ctx context.Context, key []byte) error {
+	value, err := f.db.Get(ctx, key)
+	if err == nil && value != nil {
+		err = f.destroy(ctx, decodePart(value).ino, nil)
+	}
+	if err != nil {
+		return err
+	}
+	return f.putAll(ctx, []record{{key: key}})
+}
+
+// dropRecords deletes what followed an inode that is gone. Tombstones and the
+// ids of requests stay until they are forgotten.
+func (f *FS) dropRecords(ctx context.Context, ino Ino) error {
+	from, _ := ino.span(blobRecord)
+	_, to := ino.span(partRecord)
+	return f.inBatches(ctx, f.db.Scan, from, to, func(keys [][]byte) error {
+		var parts errgroup.Group
+		parts.SetLimit(maxFills)
+		var plain [][]byte
+		for _, key := range keys {
+			switch _, kind, _ := parseKey(key); kind {
+			case entryRecord, opRecord:
+			case partRecord:
+				parts.Go(func() error { return f.dropPart(ctx, key) })
+			default:
+				plain = append(plain, key)
+			}
+		}
+		freed, all := make([]extents, len(plain)), extents(nil)
+		err := f.byLeaf(ctx, plain, func(tx *txn.Tx, i int) error {
+			tx.Edit(plain[i], func(old []byte) ([]byte, error) {
+				if _, kind, _ := parseKey(plain[i]); kind == chunkRecord {
+					freed[i] = decodeChunk(keyOffset(plain[i]), old).stored()
+				}
+				return nil, nil
+			})
+			return nil
+		}, func(i int) { all = all.join(freed[i]...) })
+		f.release(all)
+		return cmp.Or(err, parts.Wait())
+	})
+}
+
+// Sweep clears away the garbage among the records of one leaf, which may be out
+// of date: what sessions evicted in the sealed map m left half done, tombstones
+// that are no longer needed, and abandoned uploads.
+func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) error {
+	now := f.now()
+	var work errgroup.Group
+	work.SetLimit(maxFills)
+	var expired []txn.Record
+	var owner Ino // of the last record whose inode has been accounted for
+	for _, r := range records {
+		if r.Key[0] == keyspace.Uploads {
+			work.Go(func() error { return f.sweepUpload(ctx, r, now) })
+		}
+		if r.Key[0] != keyspace.Inodes {
+			continue
+		}
+		switch ino, kind, _ := parseKey(r.Key); {
+		case kind == 0:
+			owner = ino
+			if n := decodeInode(ino, r.Value); n.is(cutting|completed) || n.is(unclaimed) && m.Evicted(ino.session()) {
+				work.Go(func() error { return ignoring(f.sweepInode(ctx, m, ino), ErrStale) })
+			}
+		case kind == entryRecord || kind == opRecord:
+			if e := decodeEntry(r.Value); (e.ino == 0 || kind == opRecord) && forgotten(e.written, now) {
+				expired = append(expired, r)
+			}
+		case ino != owner:
+			owner = ino
+			work.Go(func() error {
+				if value, err := f.db.Get(ctx, ino.key()); err != nil || value != nil {
+					return err
+				}
+				return f.dropRecords(ctx, ino)
+			})
+		}
+	}
+	keys := make([][]byte, len(expired))
+	for i, r := range expired {
+		keys[i] = r.Key
+	}
+	err := f.byLeaf(ctx, keys, func(tx *txn.Tx, i int) error {
+		if bytes.Equal(tx.Get(keys[i]), expired[i].Value) {
+			tx.Put(keys[i], nil)
+		}
+		return nil
+	}, nil)
+	return cmp.Or(err, work.Wait())
+}
+
+func (f *FS) sweepInode(ctx context.Context, m *cluster.Map, ino Ino) error {
+	// Its maker may have begun to change it, or to name it. Once that has been
+	// settled, an evicted maker can do no more.
+	value, err := f.settled(ctx, ino.key())
+	switch n := decodeInode(ino, value); {
+	case err != nil:
+		return err
+	case n.is(cutting):
+		return f.finishCut(ctx, ino)
+	case n.is(completed):
+		object, err := f.readInode(ctx, n.parent)
+		if err = ignoring(err, ErrStale); err != nil || object.exists() && (object.baseSize > 0 || object.Size == 0) {
+			return err
+		}
+		return f.dropUpload(ctx, ino, n.parent)
+	case n.is(unclaimed) && m.Evicted(ino.session()):
+		return f.sweepUnclaimed(ctx, &n)
+	}
+	return nil
+}
+
+// sweepUnclaimed frees an inode whose maker died before naming it. Whatever
+// takes a name away from an inode also claims or deletes it, so an unclaimed
+// inode has the name that it was made for, or none.
+func (f *FS) sweepUnclaimed(ctx context.Context, n *inode) error {
+	named, err := f.hasFirstName(ctx, n, f.settled)
+	switch {
+	case err != nil:
+		return err
+	case !named:
+		return f.destroy(ctx, n.Ino, func(n *inode) bool { return n.is(unclaimed) })
+	case n.is(isUpload | isPart):
+		return nil
+	}
+	return f.change(ctx, n.Ino, func(n *inode) error { // so that no later sweep need look
+		n.claim()
+		return nil
+	})
+}
+
+func (f *FS) hasFirstName(ctx context.Context, n *inode, get func(context.Context, []byte) ([]byte, error)) (bool, error) {
+	switch {
+	case n.parent == 0: // a draft
+		return false, nil
+	case n.is(isUpload):
+		value, err := get(ctx, uploadKey(n.parent, n.Ino))
+		return value != nil, err
+	case n.is(isPart):
+		value, err := get(ctx, n.name)
+		return decodePart(value).ino == n.Ino, err
+	}
+	value, err := get(ctx, f.entryKey(n.parent, string(n.name)))
+	ino, _ := decodeTarget(value)
+	return ino == n.Ino, err
+}
+
+func (f *FS) settled(ctx context.Context, key []byte) (value []byte, err error) {
+	err = f.db.Settle(ctx, key, append(key[:len(key):len(key)], 0), func(_, v []byte) bool {
+		value = v
+		return false
+	})
+	return value, err
+}
+
+func (f *FS) sweepUpload(ctx context.Context, r txn.Record, now Time) error {
+	bucket, id := parseUploadKey(r.Key)
+	value, err := f.db.Get(ctx, bucket.key())
+	if err != nil || value != nil && now-decodeUpload(id, r.Value).Started < uploadLifetime {
+		return err
+	}
+	return ignoring(f.abort(ctx, bucket, id), ErrNoUpload)
+}

@@ -1,0 +1,361 @@
+package fs
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"shoal/internal/codec"
+	"shoal/internal/keyspace"
+	"shoal/internal/txn"
+)
+
+// An upload is an inode with no name, and each of its parts is another. Extents
+// never change inode, or their back-references would look dead. So completing
+// an upload makes an object that lists the parts, and the upload lives on as
+// their owner for as long as the object does.
+
+// maxUploadKey keeps an upload's record within bounds. It is S3's limit.
+const maxUploadKey = 1024
+
+// An Upload is a multipart upload in progress.
+type Upload struct {
+	ID      Ino
+	Key     string
+	UID     uint32
+	Started Time
+	Meta    []byte // not in listings
+}
+
+func uploadKey(bucket, id Ino) []byte {
+	return codec.Writer{keyspace.Uploads}.Word(uint64(bucket)).Word(uint64(id))
+}
+
+func parseUploadKey(key []byte) (bucket, id Ino) {
+	return Ino(binary.BigEndian.Uint64(key[1:])), Ino(binary.BigEndian.Uint64(key[9:]))
+}
+
+func (u Upload) encode() []byte {
+	return codec.Writer(nil).Uint(uint64(u.UID)).Word(uint64(u.Started)).String(u.Key)
+}
+
+func decodeUpload(id Ino, value []byte) Upload {
+	r := codec.NewReader(value)
+	return Upload{ID: id, UID: uint32(r.Uint()), Started: Time(r.Word()), Key: string(r.Bytes())}
+}
+
+// A Part is one part of an upload.
+type Part struct {
+	Number   int
+	Size     int64
+	Tag      []byte
+	Modified Time
+
+	ino Ino
+}
+
+func (p Part) encode() []byte {
+	return codec.Writer(nil).Uint(uint64(p.ino)).Uint(uint64(p.Number)).Int(p.Size).Word(uint64(p.Modified)).Bytes(p.Tag)
+}
+
+func decodePart(value []byte) Part {
+	r := codec.NewReader(value)
+	return Part{ino: Ino(r.Uint()), Number: int(r.Uint()), Size: r.Int(), Modified: Time(r.Word()), Tag: bytes.Clone(r.Bytes())}
+}
+
+// StartUpload begins an upload, if c could put the key now.
+func (f *FS) StartUpload(ctx context.Context, c Caller, bucket, key string, meta []byte) (Upload, error) {
+	p, err := parsePath(bucket, key)
+	if err = cmp.Or(err, Label{Meta: meta}.check()); err != nil {
+		return Upload{}, err
+	}
+	if p.name == "" || len(key) > maxUploadKey {
+		return Upload{}, ErrBadKey
+	}
+	b := &birth{ino: f.newIno(Regular)}
+	defer f.abandon(b)
+	u := Upload{ID: b.ino, Key: key, UID: c.UID, Started: f.now(), Meta: meta}
+	err = f.run(ctx, func(tx *txn.Tx) error {
+		t, err := f.follow(tx, c, p)
+		if err != nil {
+			return err
+		}
+		if t.blocked {
+			return ErrNotDir
+		}
+		if err := c.mayUseDir(watchInode(tx, t.last(), nil), MayWrite|MayExecute); err != nil {
+			return err
+		}
+		n := inode{Attr: Attr{Ino: b.ino, Kind: Regular, UID: c.UID}, flags: isUpload, parent: t.dirs[1]}
+		b.with = n.setBlob(meta)
+		if err := f.prepare(ctx, tx, b, n); err != nil {
+			return err
+		}
+		tx.Put(uploadKey(n.parent, b.ino), u.encode())
+		return nil
+	})
+	b.named = err == nil
+	return u, err
+}
+
+// findUpload also returns the upload's inode, whose parent is the bucket.
+func (f *FS) findUpload(ctx context.Context, c Caller, bucket, key string, id Ino) (u Upload, n inode, err error) {
+	p, err := parsePath(bucket, "")
+	if err != nil {
+		return u, n, err
+	}
+	err = f.run(ctx, func(tx *txn.Tx) error {
+		t, err := f.follow(tx, c, p)
+		if err != nil {
+			return err
+		}
+		value := tx.Get(uploadKey(t.last(), id))
+		switch u = decodeUpload(id, value); {
+		case value == nil || u.Key != key:
+			return ErrNoUpload
+		case c.UID != 0 && c.UID != u.UID:
+			return ErrAccess
+		}
+		if n = *watchInode(tx, id, nil); !n.exists() {
+			return dangling(id)
+		}
+		u.Meta = n.readBlob(tx)
+		return nil
+	})
+	return u, n, err
+}
+
+// Upload finds an upload in progress. Only its owner, or root, may use it.
+func (f *FS) Upload(ctx context.Context, c Caller, bucket, key string, id Ino) (Upload, error) {
+	u, _, err := f.findUpload(ctx, c, bucket, key, id)
+	return u, err
+}
+
+// Uploads lists a bucket's uploads by key, then by age.
+func (f *FS) Uploads(ctx context.Context, c Caller, bucket string) ([]Upload, error) {
+	ino, err := f.findBucket(ctx, c, bucket)
+	if err != nil {
+		return nil, err
+	}
+	n, err := f.readInode(ctx, ino)
+	if err = cmp.Or(err, c.mayUseDir(&n, MayRead|MayExecute)); err != nil {
+		return nil, err
+	}
+	return f.uploadsOf(ctx, ino)
+}
+
+func (f *FS) uploadsOf(ctx context.Context, bucket Ino) (uploads []Upload, err error) {
+	err = f.db.Scan(ctx, uploadKey(bucket, 0), uploadKey(bucket+1, 0), func(key, value []byte) bool {
+		_, id := parseUploadKey(key)
+		uploads = append(uploads, decodeUpload(id, value))
+		return true
+	})
+	slices.SortFunc(uploads, func(a, b Upload) int {
+		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Started, b.Started))
+	})
+	return uploads, translate(err)
+}
+
+// editUpload changes an upload that is still in progress.
+func editUpload(tx *txn.Tx, id Ino, edit func(*inode) error) {
+	tx.Edit(id.key(), func(old []byte) ([]byte, error) {
+		if n := decodeInode(id, old); !n.is(isUpload) || n.is(completed) {
+			return nil, ErrNoUpload
+		}
+		return old, nil
+	})
+	editInode(tx, id, edit)
+}
+
+// PutPart makes a draft a part of an upload, in place of any with that number.
+func (f *FS) PutPart(ctx context.Context, c Caller, bucket, key string, id Ino, number int, d *Draft, tag []byte) (Part, error) {
+	_, err := f.Upload(ctx, c, bucket, key, id)
+	if err = cmp.Or(err, Label{Tag: tag}.check()); err != nil {
+		return Part{}, err
+	}
+	partKey := id.numbered(partRecord, uint64(number))
+	n := inode{Attr: Attr{Ino: d.ino, Kind: Regular, Size: d.size}, flags: isPart, parent: id, name: partKey}
+	if err := f.writeBirth(ctx, &d.birth, n); err != nil {
+		return Part{}, err
+	}
+	p := Part{Number: number, Size: d.size, Tag: tag, ino: d.ino}
+	var replaced Part
+	err = f.run(ctx, func(tx *txn.Tx) error {
+		editUpload(tx, id, func(u *inode) error {
+			u.cuts++
+			return nil
+		})
+		tx.Edit(partKey, func(old []byte) ([]byte, error) {
+			replaced, p.Modified = decodePart(old), f.now()
+			return p.encode(), f.mayReplace(c, replaced.Modified)
+		})
+		return nil
+	})
+	if d.named = err == nil; d.named && replaced.ino != 0 {
+		f.later(func(ctx context.Context) error { return f.destroy(ctx, replaced.ino, nil) })
+	}
+	return p, err
+}
+
+// Parts lists an upload's parts by number.
+func (f *FS) Parts(ctx context.Context, c Caller, bucket, key string, id Ino) ([]Part, error) {
+	if _, err := f.Upload(ctx, c, bucket, key, id); err != nil {
+		return nil, err
+	}
+	return f.scanParts(ctx, id, partRecord)
+}
+
+// PartsOf lists the parts that o was completed from, in order.
+func (f *FS) PartsOf(ctx context.Context, o Object) ([]Part, error) {
+	if o.Parts == 0 {
+		return nil, nil
+	}
+	parts, err := f.scanParts(ctx, o.Ino, layoutRecord)
+	if err == nil && len(parts) != o.Parts {
+		err = ErrChanged
+	}
+	return parts, err
+}
+
+func (f *FS) scanParts(ctx context.Context, ino Ino, kind byte) (parts []Part, err error) {
+	from, to := ino.span(kind)
+	err = f.db.Scan(ctx, from, to, func(_, value []byte) bool {
+		parts = append(parts, decodePart(value))
+		return true
+	})
+	return parts, translate(err)
+}
+
+// AbortUpload drops an upload and its parts.
+func (f *FS) AbortUpload(ctx context.Context, c Caller, bucket, key string, id Ino) error {
+	_, n, err := f.findUpload(ctx, c, bucket, key, id)
+	if err != nil {
+		return err
+	}
+	return f.abort(ctx, n.parent, id)
+}
+
+func (f *FS) abort(ctx context.Context, bucket, id Ino) error {
+	err := f.run(ctx, func(tx *txn.Tx) error {
+		tx.Put(uploadKey(bucket, id), nil)
+		editUpload(tx, id, func(u *inode) error {
+			u.Ino = 0
+			return nil
+		})
+		return nil
+	})
+	if err == nil {
+		f.reap(remains{records: id})
+	}
+	return err
+}
+
+// A Chooser picks an upload's parts, and labels the object that they will make.
+type Chooser = func(Upload, []Part) ([]Part, Label, error)
+
+var errPartsChanged = errors.New("a part was put meanwhile")
+
+// CompleteUpload puts the parts that choose picks, in its order, under the
+// upload's key, without copying them. choose may be called more than once.
+// Repeating a completion calls choose with the parts that were picked, and
+// returns the object, for as long as that exists.
+func (f *FS) CompleteUpload(ctx context.Context, c Caller, bucket, key string, id Ino, choose Chooser, cond Condition) (Object, error) {
+	for {
+		o, err := f.complete(ctx, c, bucket, key, id, choose, cond)
+		if errors.Is(err, ErrNoUpload) {
+			return f.repeatCompletion(ctx, c, bucket, key, id, choose)
+		}
+		if !errors.Is(err, errPartsChanged) {
+			return o, err
+		}
+	}
+}
+
+func (f *FS) complete(ctx context.Context, c Caller, bucket, key string, id Ino, choose Chooser, cond Condition) (Object, error) {
+	u, _, err := f.findUpload(ctx, c, bucket, key, id)
+	if err != nil {
+		return Object{}, err
+	}
+	// The count of changes is read before the parts that it vouches for.
+	upload, err := f.readInode(ctx, id)
+	if errors.Is(err, ErrStale) || upload.is(completed) {
+		return Object{}, ErrNoUpload
+	}
+	all, scanErr := f.scanParts(ctx, id, partRecord)
+	p, pathErr := parsePath(bucket, key)
+	if err = cmp.Or(err, scanErr, pathErr); err != nil {
+		return Object{}, err
+	}
+	chosen, label, err := choose(u, slices.Clone(all))
+	if err = cmp.Or(err, label.check()); err != nil {
+		return Object{}, err
+	}
+
+	b := &birth{ino: f.newIno(Regular)}
+	defer f.abandon(b)
+	content := inode{Attr: Attr{Ino: b.ino}, tag: label.Tag, upload: id, parts: len(chosen)}
+	b.with = content.setBlob(label.Meta)
+	unused := make(map[int]Part, len(all))
+	for _, part := range all {
+		unused[part.Number] = part
+	}
+	for i, choice := range chosen {
+		part, ok := unused[choice.Number]
+		if !ok {
+			return Object{}, ErrInvalid
+		}
+		delete(unused, part.Number)
+		content.Size += part.Size
+		key := binary.BigEndian.AppendUint32(b.ino.numbered(layoutRecord, uint64(content.Size)), uint32(i))
+		b.with = append(b.with, record{key, part.encode()})
+	}
+	content.baseSize = content.Size
+
+	o, err := f.put(ctx, c, p, b, content, cond, func(tx *txn.Tx) error {
+		tx.Put(uploadKey(upload.parent, id), nil)
+		editUpload(tx, id, func(u *inode) error {
+			if u.cuts != upload.cuts {
+				return errPartsChanged
+			}
+			u.flags, u.parent = u.flags&^unclaimed|completed, b.ino
+			return nil
+		})
+		return nil
+	})
+	if err == nil && len(unused) > 0 {
+		f.later(func(ctx context.Context) (err error) {
+			for number := range unused {
+				err = cmp.Or(err, f.dropPart(ctx, id.numbered(partRecord, uint64(number))))
+			}
+			return err
+		})
+	}
+	return o, err
+}
+
+func (f *FS) repeatCompletion(ctx context.Context, c Caller, bucket, key string, id Ino, choose Chooser) (Object, error) {
+	o, err := f.Head(ctx, c, bucket, key)
+	var upload inode
+	if err == nil {
+		upload, err = f.readInode(ctx, id)
+	}
+	var parts []Part
+	if err == nil && upload.is(completed) && upload.parent == o.Ino {
+		parts, err = f.PartsOf(ctx, o)
+	}
+	if err = ignoring(err, ErrNotFound, ErrStale, ErrChanged, ErrAccess); err != nil || len(parts) != o.Parts || parts == nil {
+		return Object{}, cmp.Or(err, ErrNoUpload)
+	}
+	u := Upload{ID: id, Key: key, UID: upload.UID}
+	err = f.run(ctx, func(tx *txn.Tx) error {
+		u.Meta = upload.readBlob(tx)
+		return nil
+	})
+	if err == nil {
+		_, _, err = choose(u, parts)
+	}
+	return o, err
+}

@@ -1,0 +1,273 @@
+package fs
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"shoal/internal/stripe"
+	"shoal/internal/txn"
+)
+
+// A deposit is bytes that are durable, or short enough to need no storing, and
+// that no file points at yet.
+type deposit struct {
+	extents
+	written *stripe.Written
+}
+
+func (f *FS) deposit(ctx context.Context, ino Ino, offset int64, data []byte) (deposit, error) {
+	if offset+int64(len(data)) <= maxInline {
+		return deposit{extents: extents{{offset: offset, inline: bytes.Clone(data)}}}, nil
+	}
+	written, err := f.data.Write(ctx, uint64(ino), offset, data)
+	if err != nil {
+		return deposit{}, translate(err)
+	}
+	return deposit{extentsOf(written.Pieces), &written}, nil
+}
+
+// settle ends a deposit's wait, once it is known whether a file points at it.
+func (f *FS) settle(d deposit, used bool) {
+	if !used {
+		f.release(d.extents)
+	}
+	if d.written != nil {
+		d.written.Done()
+	}
+}
+
+// mayUseFile lets an owner do anything, as NFS must: it cannot tell whether the
+// file was opened before its mode changed.
+func (c Caller) mayUseFile(n *inode, want Permission) error {
+	switch {
+	case !n.exists():
+		return ErrStale
+	case n.Kind == Directory:
+		return ErrIsDir
+	case n.Kind != Regular:
+		return ErrInvalid
+	case c.owns(n.Attr) || c.May(n.Attr, want) || want == MayRead && c.May(n.Attr, MayExecute):
+		return nil
+	}
+	return ErrAccess
+}
+
+func notCutSince(past, current *inode) bool {
+	return past.cuts == current.cuts && past.is(cutting) == current.is(cutting)
+}
+
+// Write stores data, which it does not keep, and then points the file at it.
+//
+// Where the chunks share the inode's leaf, one CAS changes both. Elsewhere the
+// chunks go first, and the inode follows only if no other writer has meanwhile
+// done all that this one would. So the writers of one file do not queue on it.
+func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []byte) (Delta, error) {
+	end := offset + int64(len(data))
+	if offset < 0 || end < 0 || end > MaxFileSize {
+		return Delta{}, ErrTooLarge
+	}
+	if len(data) > MaxWrite {
+		return Delta{}, ErrInvalid
+	}
+	var (
+		d        deposit
+		delta    Delta
+		past     *inode
+		atOnce   bool
+		replaced [MaxWrite/chunkSize + 1]extents
+	)
+	touch := func(n *inode) {
+		delta.Before = n.Attr
+		n.modified(f.now())
+		n.contentChanged(c)
+		if n.cuts == past.cuts { // otherwise the write came just before the cut
+			n.Size = max(n.Size, end)
+		}
+		delta.After = n.Attr
+	}
+	err := f.run(ctx, func(tx *txn.Tx) error {
+		var cutAt Time
+		past = watchInode(tx, ino, func(past, current *inode) bool {
+			cutAt = current.cutAt
+			return notCutSince(past, current)
+		})
+		switch err := c.mayUseFile(past, MayWrite); {
+		case err != nil || len(data) == 0:
+			return err
+		case past.is(cutting):
+			return f.cutChore(ctx, ino)
+		case d.extents == nil:
+			tx.Forget()
+			return chore(func() (err error) {
+				if err = f.mayGrow(); err == nil {
+					d, err = f.deposit(ctx, ino, offset, data)
+				}
+				return err
+			})
+		}
+		for i, start := 0, chunkStart(offset); start < end; i, start = i+1, start+chunkSize {
+			top := d.within(start, start+chunkSize)
+			tx.Edit(ino.chunkKey(start), func(old []byte) ([]byte, error) {
+				list := decodeChunk(start, old)
+				under := list.within(offset, end)
+				if err := f.mayReplace(c, max(cutAt, under.lastWritten())); err != nil {
+					return nil, err
+				}
+				now := f.now()
+				for i := range top {
+					top[i].written = now
+				}
+				value := list.overlay(top).encodeChunk()
+				if len(value) > maxChunkRecord {
+					return nil, chore(func() error { return f.defragment(ctx, ino, start) })
+				}
+				replaced[i] = under.stored()
+				return value, nil
+			})
+		}
+		// Nobody may see new bytes under the old size, tag or privileges.
+		straddles := offset < past.Size && past.Size < end
+		vouched := len(past.tag) > 0 || past.Mode&(setUID|setGID) != 0
+		if atOnce = straddles || vouched || tx.Together(ino.key(), ino.chunkKey(end-1)); atOnce {
+			editInode(tx, ino, func(n *inode) error {
+				if !notCutSince(past, n) {
+					return txn.Retry()
+				}
+				touch(n)
+				return nil
+			})
+		}
+		return nil
+	})
+	f.settle(d, err == nil)
+	if err != nil || len(data) == 0 {
+		return Delta{}, err
+	}
+	f.release(slices.Concat(replaced[:]...))
+	if atOnce {
+		return delta, nil
+	}
+
+	published := f.now()
+	err = f.change(ctx, ino, func(n *inode) error {
+		if n.Size >= end && n.Mtime == n.Ctime && n.Mtime > published {
+			delta = Delta{After: n.Attr}
+		} else {
+			touch(n)
+		}
+		return nil
+	})
+	if errors.Is(err, ErrStale) {
+		f.reap(remains{records: ino})
+	}
+	return delta, err
+}
+
+// defragment rewrites a chunk whose record is full as one extent. That takes
+// some seventy writes to it that are not aligned to 4 KiB.
+func (f *FS) defragment(ctx context.Context, ino Ino, start int64) error {
+	key := ino.chunkKey(start)
+	seen, err := f.db.Get(ctx, key)
+	old := decodeChunk(start, seen)
+	if err != nil || len(old) < 2 {
+		return err
+	}
+	n, err := f.readInode(ctx, ino)
+	if err != nil {
+		return err
+	}
+	from, to := old[0].offset, old[len(old)-1].end()
+	base, err := f.baseExtents(ctx, &n, from, to)
+	data := make([]byte, to-from)
+	if err == nil {
+		err = f.fill(ctx, base.overlay(old), from, data)
+	}
+	if errors.Is(err, stripe.ErrGone) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	d, err := f.deposit(ctx, ino, from, data)
+	if err != nil {
+		return err
+	}
+	for i := range d.extents {
+		d.extents[i].written = old.lastWritten()
+	}
+	var swapped bool
+	err = f.run(ctx, func(tx *txn.Tx) error {
+		if swapped = bytes.Equal(tx.Get(key), seen); swapped {
+			tx.Put(key, d.encodeChunk())
+		}
+		return nil
+	})
+	if f.settle(d, swapped && err == nil); swapped && err == nil {
+		f.release(old)
+	}
+	return err
+}
+
+// A file shrinks in three steps. Its inode gets the new size, and is marked as
+// cutting. The chunks from there on are fenced, against writers that had seen
+// the inode before, and clipped. Then the mark comes off. Whoever wants the
+// file's bytes meanwhile does the last two steps too, rather than wait.
+
+func (f *FS) cutChore(ctx context.Context, ino Ino) chore {
+	return func() error { return f.finishCut(ctx, ino) }
+}
+
+var errCutFinished = errors.New("another front-end has finished the cut")
+
+func (f *FS) finishCut(ctx context.Context, ino Ino) error {
+	n, err := f.readInode(ctx, ino)
+	if err != nil || !n.is(cutting) {
+		return err
+	}
+	_, end := ino.span(chunkRecord)
+	err = f.inBatches(ctx, f.db.Fence, ino.chunkKey(n.Size), end, func(keys [][]byte) error {
+		clipped := make([]extents, len(keys))
+		return f.byLeaf(ctx, keys, func(tx *txn.Tx, i int) error {
+			if !notCutSince(&n, watchInode(tx, ino, notCutSince)) {
+				return errCutFinished // so these extents may be new ones
+			}
+			list := decodeChunk(keyOffset(keys[i]), tx.Get(keys[i]))
+			clipped[i] = list.within(n.Size, MaxFileSize)
+			tx.Put(keys[i], list.within(0, n.Size).encodeChunk())
+			return nil
+		}, func(i int) { f.release(clipped[i]) })
+	})
+	if err != nil && !errors.Is(err, errCutFinished) {
+		return translate(err)
+	}
+	err = f.change(ctx, ino, func(current *inode) error {
+		if current.cuts == n.cuts {
+			current.flags &^= cutting
+		}
+		return nil
+	})
+	if err == nil && n.upload != 0 && n.baseSize == 0 {
+		f.later(func(ctx context.Context) error { return f.dropUpload(ctx, n.upload, ino) })
+	}
+	return err
+}
+
+// inBatches scans a range, and hands its keys to do a batch at a time.
+func (f *FS) inBatches(ctx context.Context, scan scanner, from, to []byte, do func(keys [][]byte) error) error {
+	const batchSize = 1024
+	var keys [][]byte
+	var failure error
+	err := scan(ctx, from, to, func(key, _ []byte) bool {
+		if keys = append(keys, key); len(keys) == batchSize {
+			failure, keys = do(keys), nil
+		}
+		return failure == nil
+	})
+	if err = cmp.Or(err, failure); err != nil {
+		return err
+	}
+	return do(keys)
+}
