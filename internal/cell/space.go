@@ -186,9 +186,9 @@ func (s *Store) Free(ctx context.Context, a Addr, doomed func(body []byte) bool)
 }
 
 // ScrubTract scrubs every written cell of t, and corrects its ledger. It calls
-// visit, if not nil, with each one in use, from many goroutines. It carries on
-// past damaged cells, and then returns ErrDamaged.
-func (s *Store) ScrubTract(ctx context.Context, t Tract, visit func(Addr, *Page) error) error {
+// pace before each cell, and visit, from many goroutines, with each one in use;
+// either may be nil. It carries on past damaged cells, and then returns ErrDamaged.
+func (s *Store) ScrubTract(ctx context.Context, t Tract, pace func(), visit func(Addr, *Page) error) error {
 	before, err := s.Scrub(ctx, t.Ledger)
 	if err != nil {
 		return err
@@ -198,6 +198,9 @@ func (s *Store) ScrubTract(ctx context.Context, t Tract, visit func(Addr, *Page)
 	var workers errgroup.Group
 	workers.SetLimit(parallelism)
 	for i, a := range cells {
+		if pace != nil {
+			pace()
+		}
 		workers.Go(func() error {
 			page, err := s.Scrub(ctx, a)
 			if inUse[i] = err != nil || !page.Empty(); err != nil || !inUse[i] || visit == nil {

@@ -22,6 +22,7 @@ import (
 	"shoal/internal/fabric"
 	"shoal/internal/nfs"
 	"shoal/internal/s3"
+	"shoal/internal/upkeep"
 )
 
 const (
@@ -124,6 +125,7 @@ func (f *frontend) session(ctx context.Context) error {
 	defer tasks.Wait()
 	defer stack.Close()
 
+	tasks.Go(func() { upkeep.Run(alive, stack.Session, stack.DB, stack.Data, stack.FS) })
 	s3Server, nfsServer := f.newS3Server(stack), newNFSServer(stack)
 	defer s3Server.Close()
 	tasks.Go(func() { s3Server.Serve(f.secure(f.s3Door.open(alive))) })

@@ -1,0 +1,116 @@
+package upkeep
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/cell"
+	"shoal/internal/cluster"
+	"shoal/internal/txn"
+)
+
+const (
+	// rebuildPoll is how often the map, which is in memory, is looked at.
+	rebuildPoll = 100 * time.Millisecond
+	// maxRebuilds bounds the groups that one front-end rebuilds at once.
+	maxRebuilds = 4
+
+	// A front-end sweeps about sweepRate pages a second, but starts a pass over
+	// its share no more often than every sweepPeriod.
+	sweepRate   = 500
+	sweepBurst  = 32 // pages that share a message
+	sweepPeriod = 10 * time.Second
+)
+
+// rebuild makes every member of this session's groups full, by reading all
+// their cells. The groups with the fewest full members go first.
+func (k *keeper) rebuild(ctx context.Context) (time.Duration, error) {
+	m := k.session.Map()
+	var due []cluster.GroupID
+	for id := range m.Groups {
+		if g := &m.Groups[id]; fullMembers(g) < len(g.Members) && readable(m, g) && k.session.Owns(uint64(id)) {
+			due = append(due, cluster.GroupID(id))
+		}
+	}
+	if due == nil {
+		return rebuildPoll, nil
+	}
+	slices.SortStableFunc(due, func(a, b cluster.GroupID) int { return fullMembers(&m.Groups[a]) - fullMembers(&m.Groups[b]) })
+
+	var mu sync.Mutex
+	rebuilt := map[cluster.GroupID]uint32{}
+	var groups errgroup.Group
+	groups.SetLimit(maxRebuilds)
+	for _, id := range due {
+		groups.Go(func() error {
+			// Configurations only advance, so if this one is still current at
+			// the end, every read was made within it.
+			now := k.session.Map()
+			for _, t := range cell.Tracts(now, id) {
+				if err := k.db.Cells().ScrubTract(ctx, t, nil, nil); err != nil {
+					return err
+				}
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			rebuilt[id] = now.Groups[id].Config
+			return nil
+		})
+	}
+	err := groups.Wait()
+	if len(rebuilt) > 0 {
+		err = errors.Join(err, k.session.Rebuilt(ctx, rebuilt))
+	}
+	return rebuildPoll, err
+}
+
+func fullMembers(g *cluster.Group) (n int) {
+	for _, member := range g.Members {
+		if member.State == cluster.Full {
+			n++
+		}
+	}
+	return n
+}
+
+func readable(m *cluster.Map, g *cluster.Group) bool {
+	return !g.Lost && !slices.ContainsFunc(g.Members, func(member cluster.Member) bool {
+		return m.Drives[member.Drive].State != cluster.Up
+	})
+}
+
+// sweep makes one pass over this session's share of the pages. Reading each is
+// the scrub; the layers then take turns to clear their garbage out of it.
+func (k *keeper) sweep(ctx context.Context) (time.Duration, error) {
+	sleep(ctx, time.Duration(k.session.Random()%uint64(sweepPeriod/2))) // out of step with the others
+	start := time.Now()
+	m, err := k.session.Seal(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if k.session.Owns(uint64(cell.Root)) {
+		err = k.db.Sweep(ctx, m)
+	}
+	var pages time.Duration
+	pace := func() {
+		if pages++; pages%sweepBurst == 0 {
+			sleep(ctx, time.Until(start.Add(pages*time.Second/sweepRate)))
+		}
+	}
+	tidy := func(a cell.Addr, page *cell.Page) error {
+		return k.db.Tidy(ctx, m, a, page, func(records []txn.Record) error { return k.fs.Sweep(ctx, m, records) })
+	}
+	for id := range m.Groups {
+		for _, t := range cell.Tracts(m, cluster.GroupID(id)) {
+			if ctx.Err() == nil && readable(m, &m.Groups[id]) && k.session.Owns(uint64(t.Ledger)) {
+				err = errors.Join(err, k.db.Cells().ScrubTract(ctx, t, pace, tidy))
+			}
+		}
+	}
+	return time.Until(start.Add(sweepPeriod * 3 / 4)), err
+}
