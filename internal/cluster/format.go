@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"shoal/internal/fabric"
 )
@@ -134,7 +135,39 @@ func firstMap(o FormatOptions, reports []fabric.Report) (*Map, error) {
 	for id, g := range project(d.Map).Groups {
 		d.Groups[id].Members = g.Members
 	}
+	spreadFirsts(d.Map)
 	return d.Map, nil
+}
+
+// spreadFirsts reorders members until no drive is first in two groups more than
+// another that could relieve it, directly or through a chain of groups.
+func spreadFirsts(m *Map) {
+	leads := make([][]int, len(m.Drives)) // the groups in which each drive is first
+	for id, g := range m.Groups {
+		leads[g.Members[0].Drive] = append(leads[g.Members[0].Drive], id)
+	}
+	// shed passes one of a drive's leads on, towards a drive with fewer than limit.
+	var shed func(from DriveID, limit int, visited []bool) bool
+	shed = func(from DriveID, limit int, visited []bool) bool {
+		visited[from] = true
+		for at, id := range leads[from] {
+			members := m.Groups[id].Members
+			for i, x := range members {
+				if !visited[x.Drive] && (len(leads[x.Drive]) < limit || shed(x.Drive, limit, visited)) {
+					members[0], members[i] = x, members[0]
+					leads[from], leads[x.Drive] = slices.Delete(leads[from], at, at+1), append(leads[x.Drive], id)
+					return true
+				}
+			}
+		}
+		return false
+	}
+	for moved := true; moved; {
+		moved = false
+		for id := range leads {
+			moved = shed(DriveID(id), len(leads[id])-1, make([]bool, len(leads))) || moved
+		}
+	}
 }
 
 func (m *Map) upDrives() (ids []DriveID) {

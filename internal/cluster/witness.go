@@ -129,6 +129,14 @@ var (
 
 // readMap reads the map that h describes.
 func (p port) readMap(h header) (*Map, error) {
+	body, err := p.readBody(h)
+	if err != nil {
+		return nil, err
+	}
+	return decodeMap(body)
+}
+
+func (p port) readBody(h header) ([]byte, error) {
 	b, err := p.read(headerOffset, headerSize+int(h.length))
 	switch {
 	case err != nil:
@@ -138,12 +146,12 @@ func (p port) readMap(h header) (*Map, error) {
 	case checksum(b[headerSize:]) != h.sum:
 		return nil, errRotten
 	}
-	return decodeMap(b[headerSize:])
+	return b[headerSize:], nil
 }
 
 // rotten reports whether the map that h describes can be seen to be damaged.
 func (p port) rotten(h header) bool {
-	_, err := p.readMap(h)
+	_, err := p.readBody(h)
 	return errors.Is(err, errRotten)
 }
 
