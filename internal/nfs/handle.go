@@ -33,7 +33,7 @@ const (
 )
 
 // A sealer makes and checks handles. A body is exactly one block, for which a
-// block cipher is a MAC, at a tenth of the cost of HMAC: READDIRPLUS makes hundreds.
+// block cipher is a MAC, and a cheap one: a READDIRPLUS makes hundreds.
 type sealer struct{ cipher cipher.Block }
 
 // A sealScratch is where a handle is made. A local one would escape to the heap.

@@ -1,0 +1,26 @@
+# The NFS transport
+
+**XDR by hand.** The one well-kept generator for Go (buildbarn/go-xdr) reads from a stream into fresh structures, so
+payloads are copied and allocated; its NFS types refuse names that are not ASCII, and its server has no bounds. READ and
+WRITE would have been written by hand anyway. The whole codec is about 140 lines, and a procedure then reads like its
+paragraph of RFC 1813. A READ's data is fetched straight into its place in the reply, and a WRITE's is used where it was read.
+
+**One budget.** Separate limits on calls, workers, request bytes and reply bytes can deadlock: a call holds one and waits
+for another. Instead the reader peeks at a call's header and pays once for request, reply and stack. Limits per connection
+alone do not stop starvation, since eight stalled clients of 32 MiB take all 256 MiB. So each connection has a seat for one
+small call outside the budget, and while anyone waits for memory, clients stalled for 2 s are dropped; they retransmit.
+
+**Batching replies.** The first worker to finish writes all that are ready. That alone batched poorly, because the write
+is over before the next worker runs. Yielding once first, when four or more other calls of the connection are running:
+
+| 1,000,000 calls, 16 connections, 64 deep; both ends | Per call | User CPU | System CPU |
+|---|---|---|---|
+| Write at once | 1.74 µs | 5.6 s | 8.0 s |
+| Yield first | 1.43 µs | 6.4 s | 3.4 s |
+
+Medians of three: `go test ./internal/nfs/rpc -run - -bench Calls/conns=16/depth=64 -cpu 8 -benchtime 1000000x`.
+The same benchmark gave 180,000 calls/s on 2,000 connections with one call each, 13.6 GB/s of 1 MiB replies, and no allocation.
+
+**Handles.** A handle's body is one AES block, so its MAC is one encryption. An export is tied to its directory's inode, and its
+id is a hash of that and the path: changing its rules, or removing and adding it, keeps mounts alive. Stopping `..` at the
+export's root is not enough, because a directory can be moved out from under a client; LOOKUP of `..` climbs to check.
