@@ -8,15 +8,7 @@ import (
 	"net"
 	"testing"
 	"time"
-
-	"shoal/internal/nfs/xdr"
 )
-
-func words(values ...uint32) []byte {
-	var e xdr.Encoder
-	e.Uint32(values...)
-	return e
-}
 
 func TestPortmap(t *testing.T) {
 	const nfsPort = 2049
@@ -67,11 +59,4 @@ func TestPortmap(t *testing.T) {
 	if err := <-ended; err != nil {
 		t.Error(err)
 	}
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
