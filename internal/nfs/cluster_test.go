@@ -37,7 +37,7 @@ func newCluster(t testing.TB) *testCluster {
 	for i := range slices.Backward(c.servers[:]) {
 		session, _ := world.Join(t)
 		c.db = must(txn.Open(ctx, session, 16<<20))
-		files := must(fs.Open(ctx, session, c.db, must(stripe.Open(ctx, session, c.db))))
+		files := must(fs.Open(ctx, session, c.db, stripe.Open(session, c.db)))
 		c.servers[i] = NewServer(Options{FS: files, DB: c.db, Secret: testSecret, ClusterID: testClusterID, Logger: slog.New(slog.DiscardHandler)})
 		t.Cleanup(c.servers[i].Drain)
 	}
