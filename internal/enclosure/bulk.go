@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"shoal/internal/fabric"
+	"shoal/internal/fabric/wire"
 )
 
 // Bulk writes go to the disk in rounds: some are decided, written side by side,
@@ -18,8 +19,14 @@ type bulkState struct {
 	bulkWanted sync.Cond
 }
 
-// roundSize is the size at which a round takes no more writes.
-const roundSize = 4 << 20
+const (
+	// roundSize is the size at which a round takes no more writes.
+	roundSize = 4 << 20
+	// maxCopiedRead is the largest read that is cheaper to copy than to lend.
+	maxCopiedRead = 16 << 10
+	// maxInlineRead is the largest that is lent without leaving the lock.
+	maxInlineRead = 512 << 10
+)
 
 func (d *drive) queueBulkWrite(r *request) error {
 	d.bulkQueue = append(d.bulkQueue, r)
@@ -119,23 +126,49 @@ func (r *request) readsUnder(write *request) bool {
 	return spanAt(r.Offset, r.Length).overlaps(spanOf(write.Patches[0]))
 }
 
-// readBulk answers r with outcome and the bytes that it asks for. A read that
-// meets a write, whose bytes may not be durable, starts again after it.
+// readBulk gets the bytes that go with r's outcome. A read that meets a write,
+// whose bytes may not be durable, starts again after it.
 func (d *drive) readBulk(r *request, outcome error) error {
 	if slices.ContainsFunc(d.writing, r.readsUnder) {
 		return d.park(r)
 	}
+	if d.readCachedBulk(r, outcome) == nil {
+		return outcome
+	}
 	r.spoiled = false
 	d.reading = append(d.reading, r)
 	return d.aside(r, func() error {
+		if r.Length > maxCopiedRead && d.lend(r, outcome) == nil {
+			return nil
+		}
 		return d.bulk.read(r.resultBytes(), r.Offset)
 	}, func(r *request) error {
 		i := slices.Index(d.reading, r)
 		if d.reading = slices.Delete(d.reading, i, i+1); r.spoiled {
+			r.pages.Release()
 			return d.execute(r)
 		}
 		return outcome
 	})
+}
+
+// readCachedBulk does only what is quick enough to do with the lock held.
+func (d *drive) readCachedBulk(r *request, outcome error) error {
+	switch {
+	case r.Length <= maxCopiedRead:
+		return d.bulk.readCached(r.resultBytes(), r.Offset)
+	case r.Length <= maxInlineRead && d.bulk.file.Cached(dataStart+r.Offset, r.Length):
+		return d.lend(r, outcome)
+	}
+	return errCold
+}
+
+// lend makes r's answer out of the page cache's own pages. A later direct write
+// drops them from the cache, but does not change them.
+func (d *drive) lend(r *request, outcome error) (err error) {
+	header := wire.Reply{Tag: r.Tag, Err: outcome, Length: r.Length}.Append(nil)
+	r.pages, err = d.bulk.file.Lend(header, dataStart+r.Offset, r.Length)
+	return err
 }
 
 // A gate bounds the bytes of Bulk writes that a drive has at the disk, so that

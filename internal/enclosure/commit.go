@@ -107,14 +107,20 @@ func (d *drive) commit(group []entry, size int64) {
 
 	d.durable = len(group)
 	d.epoch.Store(epoch)
+	var outboxes []*outbox
 	for _, e := range group {
 		if r := e.request; r != nil {
-			r.reply(r.outcome).kick()
+			if o := r.reply(r.outcome); !slices.Contains(outboxes, o) {
+				outboxes = append(outboxes, o)
+			}
 		}
 	}
 	d.retryParked()
 
-	if d.unlocked(func() error { return d.applyGroup(group) }) != nil {
+	if d.unlocked(func() error {
+		deliver(outboxes)
+		return d.applyGroup(group)
+	}) != nil {
 		return
 	}
 	for _, e := range group {
@@ -125,6 +131,20 @@ func (d *drive) commit(group []entry, size int64) {
 	d.pending, d.durable = slices.Delete(d.pending, 0, len(group)), 0
 	if d.head += uint64(logged); d.needsCheckpoint() {
 		d.checkpointWanted.Signal()
+	}
+}
+
+// maxHurried is how many connections the committer writes to by itself. Beyond
+// that, waking their own goroutines costs less than delaying the next commit.
+const maxHurried = 4
+
+func deliver(outboxes []*outbox) {
+	n := min(len(outboxes), maxHurried)
+	for _, o := range outboxes[n:] {
+		o.kick()
+	}
+	for _, o := range outboxes[:n] {
+		o.hurry()
 	}
 }
 

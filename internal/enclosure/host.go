@@ -6,9 +6,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"shoal/internal/fabric/socket"
 )
 
 // A directory is all that a drive sees of its host. Tests put a disk that loses
@@ -29,6 +34,10 @@ type file interface {
 	io.WriterAt
 	// ReadCached is ReadAt, but returns errCold rather than wait for the disk.
 	ReadCached(p []byte, offset int64) error
+	// Cached reports whether the range could just now be read without the disk.
+	Cached(offset int64, length int) bool
+	// Lend returns header and the range, without copying it. It may decline.
+	Lend(header []byte, offset int64, length int) (socket.Pages, error)
 	// WriteDirect passes the page cache. Memory, offset and length are aligned.
 	WriteDirect(p []byte, offset int64) error
 	// Allocate makes sure that writes to the range will find space.
@@ -147,6 +156,9 @@ type hostFile struct {
 	direct   *os.File // File itself where the file system has no O_DIRECT
 	canPeek  bool     // RWF_NOWAIT works; not on tmpfs, which never waits anyway
 	identity unix.Statx_t
+
+	mapOnce sync.Once
+	mapping []byte // never touched, so never faults; only mincore looks at it
 }
 
 func (f *hostFile) wrap(op string, err error) error {
@@ -166,6 +178,30 @@ func (f *hostFile) ReadCached(p []byte, offset int64) error {
 		return errCold
 	}
 	return nil
+}
+
+func (f *hostFile) Cached(offset int64, length int) bool {
+	f.mapOnce.Do(func() {
+		if size, err := f.Size(); err == nil {
+			f.mapping, _ = unix.Mmap(f.fd, 0, int(size), unix.PROT_NONE, unix.MAP_SHARED)
+		}
+	})
+	page := int64(os.Getpagesize())
+	start, end := offset/page*page, offset+int64(length)
+	if end > int64(len(f.mapping)) {
+		return false
+	}
+	present := make([]byte, (end-start+page-1)/page)
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE,
+		uintptr(unsafe.Pointer(&f.mapping[start])), uintptr(end-start), uintptr(unsafe.Pointer(&present[0])))
+	return errno == 0 && !slices.ContainsFunc(present, func(b byte) bool { return b&1 == 0 })
+}
+
+func (f *hostFile) Lend(header []byte, offset int64, length int) (socket.Pages, error) {
+	if f.direct == f.File {
+		return socket.Pages{}, errors.ErrUnsupported // writes would change lent pages
+	}
+	return socket.PagesOf(header, f.fd, offset, length)
 }
 
 func (f *hostFile) WriteDirect(p []byte, offset int64) error {
@@ -217,6 +253,9 @@ func (f *hostFile) Size() (int64, error) {
 }
 
 func (f *hostFile) Close() error {
+	if f.mapping != nil {
+		unix.Munmap(f.mapping)
+	}
 	if f.direct != f.File {
 		f.direct.Close()
 	}

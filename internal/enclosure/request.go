@@ -4,15 +4,17 @@ import (
 	"sync"
 
 	"shoal/internal/fabric"
+	"shoal/internal/fabric/socket"
 	"shoal/internal/fabric/wire"
 )
 
 // A request is an Op inside the enclosure.
 type request struct {
 	wire.Request
-	outbox *outbox // where the answer goes; nil once it has gone
-	data   *buffer // backs Patches
-	result *buffer // the bytes read, if any
+	outbox *outbox      // where the answer goes; nil once it has gone
+	data   *buffer      // backs Patches
+	result *buffer      // the bytes read, if any
+	pages  socket.Pages // or the whole answer, with Bulk bytes that were not copied
 
 	// The rest belongs to the drive, under its lock.
 	held     int   // its index among the drive's held requests
@@ -56,13 +58,18 @@ func (r *request) returnsBytes(outcome error) bool {
 
 // reply puts the answer in the outbox, and returns that for the caller to flush.
 func (r *request) reply(outcome error) *outbox {
-	var body *buffer
-	if r.returnsBytes(outcome) {
-		body, r.result = r.result, nil
-	}
 	o := r.outbox
 	r.outbox = nil
-	o.add(r.Tag, outcome, r.Space, body)
+	switch {
+	case !r.returnsBytes(outcome):
+		o.add(r.Tag, outcome, r.Space, nil)
+	case r.pages.Len > 0:
+		o.addPages(r.pages)
+		r.pages = socket.Pages{}
+	default:
+		o.add(r.Tag, outcome, r.Space, r.result)
+		r.result = nil
+	}
 	return o
 }
 

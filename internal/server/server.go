@@ -9,11 +9,13 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"io"
 	"log/slog"
 	"net"
 	"sync/atomic"
 
+	"shoal/internal/fabric/socket"
 	"shoal/internal/fabric/wire"
 )
 
@@ -32,7 +34,7 @@ func Serve(ctx context.Context, ln net.Listener, opts Options) error {
 		credentials: wire.NewCredentials(opts.Key, false),
 		log:         cmp.Or(opts.Logger, slog.Default()),
 	}
-	return wire.NewCredentials(opts.Key, opts.TLS).Serve(ctx, ln, s.log, func(front net.Conn) { s.relay(ctx, front) })
+	return wire.NewCredentials(opts.Key, opts.TLS).Serve(ctx, ln, s.log, s.relay)
 }
 
 type server struct {
@@ -44,24 +46,44 @@ type server struct {
 
 // relay joins front to the enclosure until either hangs up.
 func (s *server) relay(ctx context.Context, front net.Conn) {
-	back, err := net.Dial("unix", s.enclosure)
-	if err != nil {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	back, err := s.connect(ctx)
+	if ctx.Err() == nil {
 		s.note(err)
+	}
+	if err != nil {
 		return
 	}
 	defer back.Close()
-	defer context.AfterFunc(ctx, func() { back.Close() })()
-	wire.Tune(back)
-	_, err = s.credentials.Greet(back)
-	if s.note(err); err != nil {
-		return
-	}
 
-	// Between bare sockets, io.Copy is splice(2).
-	ended := make(chan struct{}, 2)
-	go func() { io.Copy(back, front); ended <- struct{}{} }()
-	go func() { io.Copy(front, back); ended <- struct{}{} }()
-	<-ended
+	if _, encrypted := front.(*tls.Conn); encrypted {
+		go func() { io.Copy(back, front); hangUp() }()
+		go func() { io.Copy(front, back); hangUp() }()
+	} else {
+		bare, err := socket.Adopt(front)
+		if err != nil {
+			s.log.Warn("cannot relay a connection", "err", err)
+			return
+		}
+		defer bare.Close()
+		go func() { socket.Relay(back, bare); hangUp() }()
+		go func() { socket.Relay(bare, back); hangUp() }()
+	}
+	<-ctx.Done()
+}
+
+func (s *server) connect(ctx context.Context) (*socket.Socket, error) {
+	conn, err := net.Dial("unix", s.enclosure)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if _, err := s.credentials.Greet(conn); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return socket.Adopt(conn)
 }
 
 // note logs changes in whether the enclosure can be reached.

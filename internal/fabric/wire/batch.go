@@ -53,9 +53,20 @@ func (b *Batch) Flush(w io.Writer) error {
 		from = l.at
 	}
 	b.vector = append(b.vector, b.bytes[from:])
+	if v, ok := w.(interface{ WriteVector([][]byte) error }); ok {
+		return v.WriteVector(b.vector)
+	}
 	b.unsent = b.vector
 	_, err := b.unsent.WriteTo(w)
 	return err
+}
+
+// Offer hands the batch, unless it has borrowed anything, to a write that does
+// not wait. What that leaves stays in the batch.
+func (b *Batch) Offer(write func([]byte) int) {
+	if len(b.loans) == 0 && len(b.bytes) > 0 {
+		b.bytes = b.bytes[:copy(b.bytes, b.bytes[write(b.bytes):])]
+	}
 }
 
 func (b *Batch) reset() {

@@ -16,14 +16,12 @@ const (
 	maxStrangers = 1024
 	// acceptPause is the wait after a failure to accept, as for want of descriptors.
 	acceptPause = 50 * time.Millisecond
-	// unixSendBuffer lets a large transfer cross a unix socket in few wake-ups.
-	unixSendBuffer = 1 << 20
 )
 
 // Serve calls handle, in a goroutine, for each connection of ln that passes the
 // handshake. When ctx ends it closes ln and every connection, waits for the
-// handlers, and returns nil.
-func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logger, handle func(net.Conn)) error {
+// handlers, whose context has ended too, and returns nil.
+func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logger, handle func(context.Context, net.Conn)) error {
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -48,22 +46,14 @@ func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logg
 		handlers.Go(func() {
 			defer conn.Close()
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
-			Tune(conn)
 			member, err := c.Admit(conn)
 			strangers.leave(seat, conn)
 			if err == nil {
-				handle(member)
+				handle(ctx, member)
 			} else if !errors.Is(err, io.EOF) && !errors.As(err, new(*net.OpError)) {
 				log.Warn("refused a connection", "peer", conn.RemoteAddr(), "err", err)
 			}
 		})
-	}
-}
-
-// Tune prepares a new connection for the fabric's traffic.
-func Tune(conn net.Conn) {
-	if unix, ok := conn.(*net.UnixConn); ok {
-		unix.SetWriteBuffer(unixSendBuffer)
 	}
 }
 

@@ -1,0 +1,124 @@
+package socket
+
+import (
+	"io"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxVector is the kernel's bound on the pieces of one write.
+const maxVector = 1024
+
+// A call is a system call on the socket that never blocks.
+type call func(fd uintptr) (int, syscall.Errno)
+
+func raw(trap, fd uintptr, p unsafe.Pointer, n int) (int, syscall.Errno) {
+	done, _, errno := unix.RawSyscall(trap, fd, uintptr(p), uintptr(n))
+	return int(done), errno
+}
+
+// An attempt repeats a call until it need not wait.
+type attempt struct {
+	call  call
+	n     int
+	errno syscall.Errno
+}
+
+func (a *attempt) try(fd uintptr) (done bool) {
+	for a.errno = unix.EINTR; a.errno == unix.EINTR; {
+		a.n, a.errno = a.call(fd)
+	}
+	return a.errno != unix.EAGAIN
+}
+
+func (a *attempt) result(err error) (int, error) {
+	switch {
+	case err != nil:
+		return 0, err
+	case a.errno != 0:
+		return 0, a.errno
+	}
+	return a.n, nil
+}
+
+// receive makes c as soon as the socket is readable.
+func (s *Socket) receive(c call) (n int, err error) {
+	a := &attempt{call: c}
+	n, err = a.result(s.raw.Read(func(fd uintptr) bool {
+		if s.readable == nil {
+			return a.try(fd)
+		}
+		if s.readable.raw.Read(func(uintptr) bool { return a.try(fd) }) != nil {
+			a.errno = unix.EBADF
+		}
+		return true
+	}))
+	if n == 0 && err == nil {
+		err = io.EOF
+	}
+	return n, err
+}
+
+// send makes c as soon as the socket is writable.
+func (s *Socket) send(c call) (int, error) {
+	a := &attempt{call: c}
+	return a.result(s.raw.Write(func(fd uintptr) bool {
+		if done := a.try(fd); done || s.writable == nil {
+			return done
+		}
+		if s.writable.control(unix.EPOLL_CTL_ADD, int(fd), unix.EPOLLOUT) != nil ||
+			s.writable.raw.Read(func(uintptr) bool { return a.try(fd) }) != nil {
+			a.errno = unix.EBADF
+		}
+		s.writable.control(unix.EPOLL_CTL_DEL, int(fd), 0)
+		return true
+	}))
+}
+
+func (s *Socket) Read(p []byte) (int, error) {
+	return s.receive(func(fd uintptr) (int, syscall.Errno) {
+		return raw(unix.SYS_READ, fd, unsafe.Pointer(unsafe.SliceData(p)), len(p))
+	})
+}
+
+func (s *Socket) Write(p []byte) (int, error) {
+	if err := s.WriteVector([][]byte{p}); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// WriteVector writes all the pieces, and uses up the slice that holds them.
+func (s *Socket) WriteVector(pieces [][]byte) error {
+	writev := func(fd uintptr) (int, syscall.Errno) {
+		return raw(unix.SYS_WRITEV, fd, unsafe.Pointer(&s.vector[0]), len(s.vector))
+	}
+	for len(pieces) > 0 {
+		s.vector = s.vector[:0]
+		for _, p := range pieces[:min(len(pieces), maxVector)] {
+			v := unix.Iovec{Base: unsafe.SliceData(p)}
+			v.SetLen(len(p))
+			s.vector = append(s.vector, v)
+		}
+		n, err := s.send(writev)
+		if clear(s.vector); err != nil {
+			return err
+		}
+		for ; len(pieces) > 0 && n >= len(pieces[0]); pieces = pieces[1:] {
+			n -= len(pieces[0])
+		}
+		if n > 0 {
+			pieces[0] = pieces[0][n:]
+		}
+	}
+	return nil
+}
+
+// Offer writes as much of p as it can without waiting. Errors are left for a
+// later Write to find.
+func (s *Socket) Offer(p []byte) (n int) {
+	s.raw.Control(func(fd uintptr) { n, _ = raw(unix.SYS_WRITE, fd, unsafe.Pointer(unsafe.SliceData(p)), len(p)) })
+	return max(n, 0)
+}
