@@ -2,6 +2,7 @@ package nfsclient
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -119,14 +120,25 @@ func (c *Conn) send(ctx context.Context, call *Call) {
 	case <-ctx.Done():
 		return
 	}
-	defer context.AfterFunc(ctx, func() { c.fail(context.Cause(ctx)) })()
+	// Only a deadline stops a write that is stuck and spares one that is done.
+	interrupted := make(chan struct{})
+	disarm := context.AfterFunc(ctx, func() {
+		c.socket.SetWriteDeadline(time.Now())
+		close(interrupted)
+	})
+	defer func() {
+		if !disarm() {
+			<-interrupted
+			c.socket.SetWriteDeadline(time.Time{})
+		}
+	}()
 
 	var framing [8]byte // the record mark, then zeros to pad with
 	pad := padding(len(call.Payload))
 	binary.BigEndian.PutUint32(framing[:], lastFragment|uint32(len(call.Message)+len(call.Payload)+pad))
 	record := net.Buffers{framing[:4], call.Message, call.Payload, framing[4 : 4+pad]}
 	if _, err := record.WriteTo(c.socket); err != nil {
-		c.fail(err)
+		c.fail(cmp.Or(context.Cause(ctx), err))
 	}
 }
 

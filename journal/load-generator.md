@@ -1,0 +1,32 @@
+# A load generator that is cheap and hard to fool
+
+Load and servers share cores, so whatever the benchmark spends is taken from what it measures. All figures here are from
+a busy 32-core machine.
+
+**Its own clients.** CPU per signed HEAD in the client, 64 goroutines on 4 cores, against a `net/http` server that does
+nothing in another process (three runs of 64,000):
+
+| Client | CPU per request |
+|---|---|
+| `net/http` with the AWS SDK's signer | 72-77 µs |
+| `internal/s3client`: HTTP/1.1 written in the caller's goroutine | 28-29 µs |
+
+The NFS client is ours for another reason: fault tests must know that a call was sent once, or sent again with the same xid.
+
+**The data** must be new in every run, incompressible, and checkable at any offset without being stored. ChaCha8 from
+`math/rand/v2` gave 1.0 GB/s on a core, and cannot seek. AES-CTR keyed by the run and counted by (file, offset) gives
+4.7 GB/s, making or checking (`go test -bench Content ./internal/bench`). Stamping a reused random buffer would be faster
+still, but would miss a misplaced range between two stamps, and reward a server that deduplicates.
+
+**Readers are an open loop.** Readers that wait for each answer send fewer reads while the cluster stalls, so the stall
+all but vanishes from their percentiles. In `TestStalledReadsCountFromWhenTheyWereDue` the store freezes for 0.9 s of
+1 s: just two reads are in flight meanwhile, yet the median is reported as 400 ms, as a training job would feel it.
+
+**Time-outs measure silence,** not a request's age. Otherwise a client with megabytes queued behind an overloaded but
+healthy front-end would send them all again elsewhere, and add to the overload.
+
+**Machines meet through the store,** which needs no open port and no common clock. Polling slows to every 20 ms, and a
+stall includes two polls: one to start, one to learn that all are done. The error is always against the cluster.
+
+**A wrong guess:** that fio's network engine stops cleanly after `--size` bytes. Its receiver quit after about a third,
+killing the sender, so in `scripts/compare.sh` receivers read until the sender hangs up.
