@@ -40,7 +40,7 @@ func newExportAddCommand(t *target) *cobra.Command {
 				}
 				e.Networks = append(e.Networks, network)
 			}
-			return t.withStack(cmd, func(ctx context.Context, s *frontend.Stack) error { return nfs.AddExport(ctx, s.DB, s.FS, e) })
+			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error { return nfs.AddExport(ctx, s.DB, s.FS, e) })
 		},
 	}
 	f := cmd.Flags()
@@ -65,7 +65,7 @@ func newExportListCommand(t *target) *cobra.Command {
 		Short: "List the exports",
 		Args:  wantArgs(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return t.withStack(cmd, func(ctx context.Context, s *frontend.Stack) error {
+			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error {
 				exports, err := nfs.ListExports(ctx, s.DB)
 				if err != nil {
 					return err
@@ -86,7 +86,7 @@ func newExportRemoveCommand(t *target) *cobra.Command {
 		Short: "Withdraw an export; its mounts go stale within seconds",
 		Args:  wantArgs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return t.withStack(cmd, func(ctx context.Context, s *frontend.Stack) error { return nfs.RemoveExport(ctx, s.DB, args[0]) })
+			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error { return nfs.RemoveExport(ctx, s.DB, args[0]) })
 		},
 	}
 }

@@ -25,7 +25,7 @@ func newKeyCommand() *cobra.Command {
 }
 
 func (t *target) withKeys(cmd *cobra.Command, use func(context.Context, *access.Keys) error) error {
-	return t.withStack(cmd, func(ctx context.Context, s *frontend.Stack) error { return use(ctx, access.Open(s.DB)) })
+	return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error { return use(ctx, access.Open(s.DB)) })
 }
 
 func newKeyCreateCommand(t *target) *cobra.Command {

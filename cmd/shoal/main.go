@@ -6,6 +6,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -14,12 +15,17 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// errReported makes the exit status 1, when the command's output has said why.
+var errReported = errors.New("failed")
+
 func main() {
 	// The first signal asks for an orderly stop; a second one kills.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "shoal:", err)
+		if !errors.Is(err, errReported) {
+			fmt.Fprintln(os.Stderr, "shoal:", err)
+		}
 		os.Exit(1)
 	}
 }
@@ -43,8 +49,14 @@ func newRootCommand() *cobra.Command {
 		newServerCommand(),
 		newFormatCommand(),
 		newFrontendCommand(),
+		newStatusCommand(),
 		newKeyCommand(),
 		newExportCommand(),
+		newGrowCommand(),
+		newDrainCommand(),
+		newReplaceCommand(),
+		newDeclareLostCommand(),
+		newRecoverCommand(),
 		newBenchCommand(),
 	)
 	return root

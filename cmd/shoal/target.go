@@ -69,22 +69,47 @@ func (t *target) fabric() (fabric.Fabric, error) {
 	return tcp.New(tcp.Options{Key: key, TLS: t.tls}), nil
 }
 
+// A role is how a tool takes part in the cluster.
+type role bool
+
+const (
+	member   role = false // has a session in the map, and so may change the tree
+	observer role = true  // leaves no trace
+)
+
 // withStack runs use in a session of its own.
-func (t *target) withStack(cmd *cobra.Command, use func(context.Context, *frontend.Stack) error) error {
-	f, err := t.fabric()
+func (t *target) withStack(cmd *cobra.Command, as role, use func(context.Context, *frontend.Stack) error) error {
+	stack, err := join(t, cmd, func(ctx context.Context, f fabric.Fabric) (*frontend.Stack, error) {
+		return frontend.Open(ctx, f, t.sessionOptions(cmd, as), toolHints)
+	})
 	if err != nil {
 		return err
-	}
-	joining, cancel := context.WithTimeout(cmd.Context(), toolJoinTimeout)
-	defer cancel()
-	stack, err := frontend.Open(joining, f, t.sessionOptions(cmd), toolHints)
-	if err != nil {
-		return fmt.Errorf("%w; 'shoal status' says what is wrong", err)
 	}
 	defer stack.Close()
 	return use(cmd.Context(), stack)
 }
 
-func (t *target) sessionOptions(cmd *cobra.Command) cluster.Options {
-	return cluster.Options{Name: cmd.CommandPath(), Seeds: t.seeds, Logger: slog.New(slog.DiscardHandler)}
+// observe returns a bare session, for which the tree need not be readable.
+func (t *target) observe(cmd *cobra.Command) (*cluster.Session, error) {
+	return join(t, cmd, func(ctx context.Context, f fabric.Fabric) (*cluster.Session, error) {
+		return cluster.Join(ctx, f, t.sessionOptions(cmd, observer))
+	})
+}
+
+func join[T any](t *target, cmd *cobra.Command, open func(context.Context, fabric.Fabric) (*T, error)) (*T, error) {
+	f, err := t.fabric()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), toolJoinTimeout)
+	defer cancel()
+	joined, err := open(ctx, f)
+	if err != nil {
+		return nil, fmt.Errorf("%w; 'shoal status' says what is wrong", err)
+	}
+	return joined, nil
+}
+
+func (t *target) sessionOptions(cmd *cobra.Command, as role) cluster.Options {
+	return cluster.Options{Name: cmd.CommandPath(), Seeds: t.seeds, Observer: as == observer, Logger: slog.New(slog.DiscardHandler)}
 }

@@ -1,27 +1,25 @@
-// Package admin tells operators how a cluster is doing: the status report, the
-// dashboard that shows it, and the rest of a front-end's admin port.
 package admin
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"embed"
+	"encoding/json"
+	"errors"
 	"io"
-	iofs "io/fs"
+	"io/fs"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
 	"strings"
+	"sync"
 	"sync/atomic"
-
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"time"
 
 	"shoal/internal/cluster"
 	"shoal/internal/fabric"
-	"shoal/internal/fs"
-	"shoal/internal/stripe"
-	"shoal/internal/txn"
 )
 
 //go:embed dashboard
@@ -36,41 +34,72 @@ type Options struct {
 	Token string
 }
 
+const (
+	// patrolInterval is how often one front-end takes a status, for the metrics.
+	patrolInterval = 10 * time.Second
+	patrolPiece    = 0x737461747573 // any number that other upkeep does not use
+
+	// However many ask, a front-end spends at most a third of its time taking
+	// statuses, and waits statusRest between them.
+	statusRest = 500 * time.Millisecond
+)
+
 // A Console is a front-end's admin port: /healthz, /metrics, the dashboard and
 // the profiler. It outlives sessions.
 type Console struct {
 	*http.ServeMux
-	options Options
+	token   string
 	service atomic.Pointer[service]
+	history history
+
+	monitoring sync.Mutex // guards monitor
+	monitor    Monitor
+	latest     atomic.Pointer[datedStatus]
 }
 
-// A service is a session, or the reason why there is none.
+// A service is a session's layers, or the reason why there are none.
 type service struct {
-	session *cluster.Session
-	reason  error
+	Layers
+	reason error
 }
 
-// NewConsole returns a console, which must be told at once whether it is in service.
-func NewConsole(o Options) *Console {
-	c := &Console{ServeMux: http.NewServeMux(), options: o}
-	dashboard, _ := iofs.Sub(assets, "dashboard")
+type datedStatus struct {
+	Status
+	goodUntil time.Time
+}
 
+// NewConsole returns the console of a front-end that has yet to join.
+func NewConsole(o Options) *Console {
+	c := &Console{ServeMux: http.NewServeMux(), token: o.Token}
+	c.OutOfService(errors.New("joining the cluster"))
+	c.monitor = Monitor{Fabric: o.Fabric, Seeds: o.Seeds, Layers: func(context.Context) (Layers, error) {
+		s := c.service.Load()
+		return s.Layers, s.reason
+	}}
+
+	dashboard, _ := fs.Sub(assets, "dashboard")
 	private := http.NewServeMux()
 	private.Handle("/", http.FileServerFS(dashboard))
+	private.HandleFunc("/api/status", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, c.status()) })
+	private.HandleFunc("/api/history", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, c.history.all()) })
 	private.HandleFunc("/debug/pprof/", pprof.Index)
 	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	private.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	private.HandleFunc("/debug/pprof/trace", pprof.Trace)
 
 	c.HandleFunc("/healthz", c.healthz)
-	c.Handle("/metrics", promhttp.Handler())
+	c.Handle("/metrics", c.metricsHandler())
 	c.Handle("/", c.guard(private))
 	return c
 }
 
-// InService says that the front-end serves with the given layers.
-func (c *Console) InService(s *cluster.Session, db *txn.DB, data *stripe.Store, files *fs.FS) {
-	c.service.Store(&service{session: s})
+// InService says that the front-end serves through the given layers. The console
+// uses them until their session ends.
+func (c *Console) InService(l Layers) {
+	l.Session.SetNote(new(load).note())
+	c.service.Store(&service{Layers: l})
+	go c.history.record(l.Session)
+	go c.patrol(l.Session)
 }
 
 // OutOfService says that the front-end does not serve, and why.
@@ -78,10 +107,35 @@ func (c *Console) OutOfService(reason error) { c.service.Store(&service{reason: 
 
 func (c *Console) serving() error {
 	s := c.service.Load()
-	if s.session == nil {
+	if s.reason != nil {
 		return s.reason
 	}
-	return s.session.Serving()
+	return s.Session.Serving()
+}
+
+func (c *Console) patrol(s *cluster.Session) {
+	for {
+		select {
+		case <-s.Context().Done():
+			return
+		case <-time.After(patrolInterval):
+		}
+		if s.Owns(patrolPiece) {
+			c.status()
+		}
+	}
+}
+
+func (c *Console) status() Status {
+	c.monitoring.Lock()
+	defer c.monitoring.Unlock()
+	if s := c.latest.Load(); s != nil && time.Now().Before(s.goodUntil) {
+		return s.Status
+	}
+	began := time.Now()
+	s := c.monitor.Status(context.Background())
+	c.latest.Store(&datedStatus{s, time.Now().Add(max(statusRest, 2*time.Since(began)))})
+	return s
 }
 
 func (c *Console) healthz(w http.ResponseWriter, _ *http.Request) {
@@ -95,9 +149,9 @@ func (c *Console) healthz(w http.ResponseWriter, _ *http.Request) {
 func (c *Console) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case c.options.Token == "" && !onLoopback(r):
+		case c.token == "" && !onLoopback(r):
 			http.Error(w, "without --admin-token-file, use this page at 127.0.0.1 or localhost", http.StatusForbidden)
-		case c.options.Token != "" && !presents(r, c.options.Token):
+		case c.token != "" && !presents(r, c.token):
 			w.Header().Set("WWW-Authenticate", `Basic realm="Shoal"`)
 			http.Error(w, "give the admin token as the password, with any user name", http.StatusUnauthorized)
 		default:
@@ -128,4 +182,10 @@ func presents(r *http.Request, token string) bool {
 	}
 	a, b := sha256.Sum256([]byte(given)), sha256.Sum256([]byte(token))
 	return subtle.ConstantTimeCompare(a[:], b[:]) == 1
+}
+
+func writeJSON(w http.ResponseWriter, v any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	json.NewEncoder(w).Encode(v)
 }

@@ -38,10 +38,7 @@ const (
 	maxHeader     = 64 << 10
 )
 
-var (
-	errJoining  = errors.New("joining the cluster")
-	errDraining = errors.New("stopping")
-)
+var errDraining = errors.New("stopping")
 
 // Options configure a front-end.
 type Options struct {
@@ -75,7 +72,6 @@ func Run(ctx context.Context, o Options) error {
 		Options: o, s3Door: newDoor(o.S3, o.Logger), nfsDoor: newDoor(o.NFS, o.Logger),
 		console: admin.NewConsole(admin.Options{Fabric: o.Fabric, Seeds: o.Seeds, Token: o.AdminToken}),
 	}
-	f.console.OutOfService(errJoining)
 	adminServer := f.httpServer(f.console)
 	go adminServer.Serve(o.Admin)
 	defer adminServer.Close()
@@ -108,7 +104,7 @@ func Run(ctx context.Context, o Options) error {
 }
 
 func incurable(err error) bool {
-	return errors.Is(err, fabric.ErrWrongKey) || errors.Is(err, fabric.ErrVersion)
+	return errors.Is(err, fabric.ErrWrongKey) || errors.Is(err, fabric.ErrVersion) || errors.Is(err, cluster.ErrFormatVersion)
 }
 
 // session joins the cluster and serves until the session or ctx ends. It returns why.
@@ -138,7 +134,7 @@ func (f *frontend) session(ctx context.Context) error {
 			go nfsServer.ServeConn(alive, conn)
 		}
 	})
-	f.console.InService(stack.Session, stack.DB, stack.Data, stack.FS)
+	f.console.InService(stack.Layers())
 	f.Logger.Info("front-end serves", "session", stack.Session.ID(), "s3", f.S3.Addr(), "nfs", f.NFS.Addr(), "admin", f.Admin.Addr())
 
 	select {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"shoal/internal/admin"
 	"shoal/internal/cluster"
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
@@ -26,7 +27,7 @@ type Stack struct {
 func Open(ctx context.Context, f fabric.Fabric, o cluster.Options, hintBytes int64) (*Stack, error) {
 	session, err := cluster.Join(ctx, f, o)
 	if err != nil {
-		return nil, fmt.Errorf("join the cluster: %w", err)
+		return nil, err
 	}
 	s := &Stack{Session: session}
 	if s.DB, err = txn.Open(ctx, session, hintBytes); err == nil {
@@ -42,3 +43,8 @@ func Open(ctx context.Context, f fabric.Fabric, o cluster.Options, hintBytes int
 
 // Close ends the session.
 func (s *Stack) Close() { s.Session.Close() }
+
+// Layers returns the parts that an operator's tools need.
+func (s *Stack) Layers() admin.Layers {
+	return admin.Layers{Session: s.Session, Data: s.Data, FS: s.FS}
+}

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"shoal/internal/admin"
+	"shoal/internal/cluster"
+	"shoal/internal/frontend"
+)
+
+func newDrainCommand() *cobra.Command {
+	var c changeFlags
+	var cancel bool
+	cmd := &cobra.Command{
+		Use:   "drain ENCLOSURE|DRIVE...",
+		Short: "Empty drives or enclosures, and take them out of the cluster",
+		Long: `Moves everything off the hardware, with full protection throughout, and then
+removes it from the map for good. For hardware that has failed, waits until what
+it held has been rebuilt.`,
+		Example: "  shoal drain enc2/drive0\n  shoal drain enc2",
+		Args:    wantArgs(1, math.MaxInt),
+		RunE: func(cmd *cobra.Command, names []string) error {
+			return c.withStack(cmd, observer, func(ctx context.Context, s *frontend.Stack) error {
+				drives, err := admin.FindDrives(s.Session.Map(), names)
+				if err != nil {
+					return err
+				}
+				if cancel {
+					_, err := c.apply(ctx, s.Session, cluster.Undrain(drives...))
+					return err
+				}
+				return c.drain(ctx, s.Layers(), drives, strings.Join(names, " and "))
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "put hardware that is still draining back to use")
+	c.register(cmd)
+	return cmd
+}
+
+func (c *changeFlags) drain(ctx context.Context, l admin.Layers, drives []cluster.DriveID, name string) error {
+	fill, err := l.FillAfterDrain(ctx, drives)
+	if err != nil {
+		return err
+	}
+	_, err = c.apply(ctx, l.Session, cluster.Drain(drives...),
+		fmt.Sprintf("the other drives end up about %.0f%% full", 100*fill), name+" is removed once it is empty")
+	if err != nil {
+		return err
+	}
+	err = follow(ctx, "Emptying "+name, func(progress admin.Progress) error { return l.FinishDrain(ctx, drives, progress) })
+	if err == nil {
+		fmt.Printf("Removed %s. It holds nothing that the cluster needs.\n", name)
+	}
+	return err
+}

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"shoal/internal/admin"
+	"shoal/internal/cluster"
+	"shoal/internal/frontend"
+)
+
+func newReplaceCommand() *cobra.Command {
+	var c changeFlags
+	var servers []string
+	cmd := &cobra.Command{
+		Use:   "replace ENCLOSURE|DRIVE [--with SERVER,SERVER]",
+		Short: "Add new hardware, then drain and remove the old",
+		Long: `Is 'shoal grow' followed by 'shoal drain'. For an enclosure, start the new one
+and name its servers. For a drive, restart its enclosure with the new drive at
+the end of the list.
+
+A drive that has failed needs no command: put a blank one in its place, and
+restart its enclosure.`,
+		Example: "  shoal replace enc2 --with enc4:9100,enc4:9101\n  shoal replace enc2/drive0",
+		Args:    wantArgs(1, 1),
+		RunE: func(cmd *cobra.Command, names []string) error {
+			return c.withStack(cmd, observer, func(ctx context.Context, s *frontend.Stack) error {
+				m := s.Session.Map()
+				drives, err := admin.FindDrives(m, names)
+				if err != nil {
+					return err
+				}
+				if old := m.Drives[drives[0]]; len(servers) == 0 {
+					servers = m.Enclosures[old.Enclosure].Servers
+					p, err := s.Session.Preview(ctx, cluster.AddEnclosure(servers))
+					if err == nil && len(p.After.Drives) == len(p.Before.Drives) && !old.Draining {
+						return fmt.Errorf("the enclosure at %s has no new drive; restart it with one more --drive, or name a new enclosure with --with", strings.Join(servers, ","))
+					}
+				}
+				if err := c.grow(ctx, s.Layers(), servers); err != nil {
+					return err
+				}
+				return c.drain(ctx, s.Layers(), drives, names[0])
+			})
+		},
+	}
+	cmd.Flags().StringSliceVar(&servers, "with", nil, "the `servers` of the enclosure that has the new drives (default the old one's)")
+	c.register(cmd)
+	return cmd
+}

@@ -1,0 +1,327 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/fabric"
+	"shoal/internal/stripe"
+)
+
+const (
+	// fullRedundancy is how many drives a healthy cluster can lose.
+	fullRedundancy = 2
+	// An enclosure that has been silent for writtenOff, and whose contents have
+	// been rebuilt elsewhere, no longer counts against the cluster.
+	writtenOff = 30 * time.Second
+
+	lowFill, fullFill = 0.9, 0.99
+)
+
+// evidence is all that a status is made from.
+type evidence struct {
+	*cluster.Inspection
+	// contents is nil if the tree could not be read, for the reason in contentsErr.
+	contents    *contents
+	contentsErr error
+}
+
+// contents is what the tree says about the data.
+type contents struct {
+	health                 stripe.Health
+	data, metadata, buffer Space
+}
+
+// An assessment turns evidence into a status. It does no I/O.
+type assessment struct {
+	evidence
+	Status
+}
+
+func newStatus(now time.Time) Status {
+	return Status{Time: now, Problems: []Problem{}, Frontends: []Frontend{}, Enclosures: []Enclosure{}}
+}
+
+func unreachable(err error) Status {
+	a := assessment{Status: newStatus(time.Now())}
+	a.report(ClusterUnreachable, Unavailable, "%v", err)
+	a.conclude()
+	return a.Status
+}
+
+func assess(e evidence) Status {
+	a := assessment{e, newStatus(e.Now)}
+	a.Epoch, a.Traffic = e.Map.Epoch, clusterTraffic(e.Peers)
+	a.judgeService()
+	protected := a.judgeRedundancy()
+	a.judgeHardware(protected)
+	a.judgeFrontends()
+	a.judgeSpace()
+	a.conclude()
+	return a.Status
+}
+
+func (a *assessment) report(code Code, severity Severity, format string, args ...any) {
+	a.Problems = append(a.Problems, Problem{code, severity, fmt.Sprintf(format, args...), nextSteps[code]})
+}
+
+// reportAll reports a problem if it has any instances.
+func (a *assessment) reportAll(code Code, severity Severity, format string, names []string) {
+	if len(names) > 0 {
+		a.report(code, severity, format, some(names))
+	}
+}
+
+// observe returns a drive's state as its enclosure tells it, and whether the map agrees.
+func observe(in *cluster.Inspection, d cluster.Drive) (state cluster.DriveState, recorded bool) {
+	probe := in.Enclosures[d.Enclosure]
+	switch {
+	case d.State == cluster.Removed || probe.Err != nil && d.State == cluster.Lost:
+		return d.State, true
+	case probe.Err != nil:
+		return cluster.Silent, d.State == cluster.Silent
+	case int(d.Slot) >= len(probe.Report.Drives) || probe.Report.Drives[d.Slot].Lost:
+		return cluster.Lost, d.State == cluster.Lost
+	}
+	return cluster.Up, d.State == cluster.Up && probe.Report.Drives[d.Slot].Incarnation == d.Incarnation
+}
+
+// readable reports whether the map is true and lets the whole tree be read.
+func readable(in *cluster.Inspection) bool {
+	return in.Quorum && !in.Behind && in.Map.Tolerance() >= 0 &&
+		!slices.ContainsFunc(in.Map.Drives, func(d cluster.Drive) bool { _, recorded := observe(in, d); return !recorded })
+}
+
+func (a *assessment) intactWitnesses() int {
+	return count(a.Witnesses, func(w cluster.WitnessStatus) bool { return w.Err == nil })
+}
+
+func (a *assessment) judgeService() {
+	if !a.Quorum {
+		a.report(NoQuorum, Unavailable, "only %d of the map's %d witnesses answer and are intact", a.intactWitnesses(), len(a.Witnesses))
+	} else if a.Behind {
+		a.report(MapRolledBack, Unavailable, "drives have served a later map than any witness remembers")
+	}
+	groups := a.Map.Groups
+	if n := count(groups, func(g cluster.Group) bool { return g.Lost }); n > 0 {
+		a.report(MetadataLost, Damaged, "%d of %d groups of metadata have no copy left", n, len(groups))
+	}
+	if n := count(groups, func(g cluster.Group) bool { return !g.Lost && !a.Map.Usable(g) }); n > 0 {
+		a.report(MetadataUnavailable, Unavailable, "%d of %d groups of metadata wait for a silent drive", n, len(groups))
+	}
+	if a.contents == nil {
+		return
+	}
+	if t := a.contents.health.Damaged; t.Segments > 0 {
+		a.report(DataDamaged, Damaged, "%d segments hold data that cannot be decoded", t.Segments)
+	}
+	if t := a.contents.health.Unavailable; t.Segments > 0 {
+		a.report(DataUnavailable, Unavailable, "about %s of data has more than two strips missing", Size(t.Bytes))
+	}
+}
+
+// judgeRedundancy reports whether everything is known to be fully protected.
+func (a *assessment) judgeRedundancy() bool {
+	if a.contents == nil {
+		if len(a.Problems) == 0 {
+			a.report(RedundancyUnknown, Degraded, "%v", a.contentsErr)
+		}
+		return false
+	}
+	h := a.contents.health
+	witnessesMissing := len(a.Witnesses) - a.intactWitnesses()
+	canLose := max(0, min(a.Map.Tolerance(), h.Margin(), fullRedundancy-witnessesMissing))
+	a.CanLose = &canLose
+
+	left := Rebuild{
+		BytesLeft:  h.ToRebuild + h.ToVerify,
+		GroupsLeft: count(a.Map.Groups, func(g cluster.Group) bool { return !g.Whole() }),
+	}
+	if left != (Rebuild{}) {
+		if a.Traffic.RebuiltBytes > 0 {
+			left.SecondsLeft = float64(left.BytesLeft) / a.Traffic.RebuiltBytes
+		}
+		a.Rebuild = &left
+	}
+
+	var short []string
+	if exposed := h.CanLose[0].Segments + h.CanLose[1].Segments; exposed > 0 {
+		short = append(short, fmt.Sprintf("%d segments lack strips", exposed))
+	}
+	if h.ToVerify > 0 {
+		short = append(short, Size(h.ToVerify)+" on restarted drives is unverified")
+	}
+	if n := count(a.Map.Groups, func(g cluster.Group) bool { return a.Map.GroupTolerance(g) < fullRedundancy }); n > 0 {
+		short = append(short, fmt.Sprintf("%d groups lack a trusted copy", n))
+	}
+	if witnessesMissing > 0 {
+		short = append(short, fmt.Sprintf("%d of %d witnesses missing", witnessesMissing, len(a.Witnesses)))
+	}
+	a.reportAll(RedundancyReduced, Degraded, "%s", short)
+	return len(short) == 0 && canLose == fullRedundancy
+}
+
+// judgeHardware holds dead hardware against the cluster only while it is missed.
+func (a *assessment) judgeHardware(protected bool) {
+	var down, deadPaths, lost, restarted, draining, skewed []string
+	recentlyDown := false
+	for id, e := range a.Map.Enclosures {
+		if len(e.Servers) == 0 {
+			continue
+		}
+		id, probe := cluster.EnclosureID(id), a.Inspection.Enclosures[id]
+		shown := Enclosure{Name: enclosureName(id), State: Up, Paths: a.paths(id, probe.Report)}
+		if probe.Err != nil {
+			shown.State, down = Down, append(down, shown.Name)
+		} else if probe.Skew.Abs() > cluster.MaxClockSkew {
+			skewed = append(skewed, fmt.Sprintf("%s by %v", shown.Name, probe.Skew.Round(time.Millisecond)))
+		}
+		for _, p := range shown.Paths {
+			if p.State == Down && probe.Err == nil {
+				deadPaths = append(deadPaths, p.Addr+" of "+shown.Name)
+			}
+		}
+		for _, id := range a.Map.DrivesOf(id) {
+			d := a.Map.Drives[id]
+			drive := Drive{driveName(d), id, Up}
+			switch state, recorded := observe(a.Inspection, d); {
+			case state == cluster.Silent:
+				drive.State, recentlyDown = Silent, recentlyDown || a.Now.Sub(d.Since) < writtenOff
+			case state == cluster.Lost:
+				drive.State, lost = Lost, append(lost, drive.Name)
+			case !recorded:
+				drive.State, restarted = Rebuilding, append(restarted, drive.Name)
+			case d.Draining:
+				drive.State, draining = Draining, append(draining, drive.Name)
+			case a.filling(id):
+				drive.State = Rebuilding
+			}
+			shown.Drives = append(shown.Drives, drive)
+		}
+		a.Status.Enclosures = append(a.Status.Enclosures, shown)
+	}
+
+	missed := func(yes bool) Severity {
+		if yes {
+			return Degraded
+		}
+		return Notice
+	}
+	a.reportAll(EnclosureDown, missed(!protected || recentlyDown), "no answer from %s", down)
+	a.reportAll(DriveLost, missed(!protected), "lost %s", lost)
+	a.reportAll(ServerDown, Degraded, "no answer from %s", deadPaths)
+	a.reportAll(DriveRestarted, Degraded, "not yet back in use: %s", restarted)
+	a.reportAll(DriveDraining, Notice, "emptying %s", draining)
+	if a.ClockErr != nil && a.Quorum {
+		a.report(ClockSkew, Degraded, "%v", a.ClockErr)
+	} else {
+		a.reportAll(ClockSkew, Notice, "clocks are off: %s", skewed)
+	}
+}
+
+// paths counts a server as down if this observer cannot use it, or most front-ends cannot.
+func (a *assessment) paths(e cluster.EnclosureID, report fabric.Report) (paths []Path) {
+	for i, addr := range a.Map.Enclosures[e].Servers {
+		complaints := count(a.Peers, func(p cluster.Peer) bool {
+			return p.Silent < silentAfter && slices.Contains(p.DeadPaths, cluster.Path{Enclosure: e, Server: i})
+		})
+		state := Up
+		if i >= len(report.Paths) || !report.Paths[i] || 2*complaints > len(a.Peers) {
+			state = Down
+		}
+		paths = append(paths, Path{addr, state})
+	}
+	return paths
+}
+
+// filling reports whether a drive holds a copy of some metadata that is not yet trusted.
+func (a *assessment) filling(id cluster.DriveID) bool {
+	return slices.ContainsFunc(a.Map.Groups, func(g cluster.Group) bool {
+		return slices.ContainsFunc(g.Members, func(x cluster.Member) bool { return x.Drive == id && x.State != cluster.Full })
+	})
+}
+
+func (a *assessment) judgeFrontends() {
+	var down []string
+	for _, p := range a.Peers {
+		if len(p.Note) == 0 {
+			continue // a tool, or a front-end that is still starting
+		}
+		f := Frontend{Name: p.Name, Session: p.ID, State: Serving, Traffic: clusterTraffic([]cluster.Peer{p})}
+		if p.Silent >= silentAfter {
+			f.State = Silent
+		} else if !p.Serving {
+			f.State = OutOfService
+		}
+		if f.State != Serving {
+			down = append(down, fmt.Sprintf("%s is %s", f.Name, f.State))
+		}
+		a.Frontends = append(a.Frontends, f)
+	}
+	// Shorter names first puts fe9 before fe10.
+	slices.SortStableFunc(a.Frontends, func(x, y Frontend) int {
+		return cmp.Or(cmp.Compare(len(x.Name), len(y.Name)), cmp.Compare(x.Name, y.Name))
+	})
+	if len(down) < len(a.Frontends) {
+		a.reportAll(FrontendDown, Notice, "%s", down)
+	} else if a.Quorum {
+		a.report(NoFrontend, Unavailable, "no front-end is serving")
+	}
+}
+
+func (a *assessment) judgeSpace() {
+	if a.contents == nil {
+		return
+	}
+	a.Data, a.Metadata, a.Buffer = &a.contents.data, &a.contents.metadata, &a.contents.buffer
+	name, fill := "data", a.Data.Fill()
+	if a.Metadata.Fill() > fill {
+		name, fill = "metadata", a.Metadata.Fill()
+	}
+	switch {
+	case fill >= fullFill:
+		a.report(SpaceFull, Degraded, "there is no room for more %s with full protection", name)
+	case fill >= lowFill:
+		a.report(SpaceLow, Notice, "%s space is %.0f%% full", name, 100*fill)
+	case a.Buffer.Fill() >= lowFill:
+		a.report(BufferFull, Notice, "the write buffer is %.0f%% full", 100*a.Buffer.Fill())
+	}
+}
+
+func (a *assessment) conclude() {
+	slices.SortStableFunc(a.Problems, func(x, y Problem) int {
+		return slices.Index(severities, y.Severity) - slices.Index(severities, x.Severity)
+	})
+	a.Verdict = Healthy
+	if len(a.Problems) > 0 && a.Problems[0].Severity != Notice {
+		a.Verdict = a.Problems[0].Severity
+	}
+	a.Healthy = a.Verdict == Healthy
+
+	switch {
+	case a.Verdict == Damaged:
+		a.Summary = "Some data cannot be read."
+	case a.Verdict == Unavailable:
+		a.Summary = "Clients have to wait. Nothing is known to be lost."
+	case a.CanLose == nil:
+		a.Summary = "It is not yet known how many more drives can be lost."
+	default:
+		a.Summary = [...]string{
+			"Serving, but losing one more drive could lose data.",
+			"Serving. Any 1 more drive can be lost.",
+			"Serving, fully protected. Any 2 drives can be lost.",
+		}[*a.CanLose]
+	}
+}
+
+func count[T any](items []T, counts func(T) bool) (n int) {
+	for _, item := range items {
+		if counts(item) {
+			n++
+		}
+	}
+	return n
+}

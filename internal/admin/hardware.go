@@ -1,0 +1,128 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"shoal/internal/cluster"
+)
+
+const (
+	progressInterval = 500 * time.Millisecond
+	// settleTime without a group on the move means that the front-ends have no more to start.
+	settleTime = 3 * time.Second
+	// maxFillAfterDrain leaves room for stripes that get narrower, and so take more space.
+	maxFillAfterDrain = 0.8
+)
+
+// Progress hears how much of a task is done, in units of its own.
+type Progress func(done, total int64)
+
+// FindDrives resolves names such as enc2, for all its drives, and enc2/drive0.
+func FindDrives(m *cluster.Map, names []string) (ids []cluster.DriveID, err error) {
+	for _, name := range names {
+		before := len(ids)
+		for id, d := range m.Drives {
+			if d.State != cluster.Removed && (name == driveName(d) || name == enclosureName(d.Enclosure)) {
+				ids = append(ids, cluster.DriveID(id))
+			}
+		}
+		if len(ids) == before {
+			return nil, fmt.Errorf("the cluster has no %s; name an enclosure or a drive, such as enc2 or enc2/drive0, as 'shoal status --hardware' lists them", name)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), nil
+}
+
+// FillAfterDrain estimates how full the data space would be without some drives,
+// and refuses if the rest could not take their data.
+func (l Layers) FillAfterDrain(ctx context.Context, drives []cluster.DriveID) (float64, error) {
+	usage, err := l.Data.Usage(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var zones, staying float64
+	for id, d := range l.Session.Map().Drives {
+		if d.State == cluster.Up && !d.Draining {
+			zones += float64(d.BulkZones)
+			if !slices.Contains(drives, cluster.DriveID(id)) {
+				staying += float64(d.BulkZones)
+			}
+		}
+	}
+	fill := Space{usage.Capacity - usage.Free, usage.Capacity}.Fill() * zones / staying
+	if staying < zones && fill > maxFillAfterDrain {
+		return 0, fmt.Errorf("%w: the other drives would be %.0f%% full, and rebuilding needs room: delete data or add hardware first", cluster.ErrRefused, 100*fill)
+	}
+	return fill, nil
+}
+
+// FinishDrain waits until nothing needs some draining drives, and removes them.
+func (l Layers) FinishDrain(ctx context.Context, drives []cluster.DriveID, progress Progress) error {
+	var total int64
+	return poll(ctx, func() (bool, error) {
+		// Once every drive has the epoch of the drain, nothing new can land on these.
+		m, err := l.Session.Seal(ctx)
+		if err != nil {
+			return false, err
+		}
+		health, err := l.Data.Health(ctx)
+		if err != nil {
+			return false, err
+		}
+		var left int64
+		for _, id := range drives {
+			if d := m.Drives[id]; !d.Draining && d.State != cluster.Removed {
+				return false, errors.New("somebody has cancelled the drain")
+			}
+			members, witness := m.Holds(id)
+			if left += health.DriveBytes[id] + int64(members)*m.Layout.SlabSize; witness {
+				left++
+			}
+		}
+		total = max(total, left, 1)
+		if progress(total-left, total); left > 0 {
+			return false, nil
+		}
+		_, err = l.Session.Apply(ctx, cluster.Remove(drives...))
+		return true, err
+	})
+}
+
+// FinishGrowth waits until metadata has moved to the drives that a change added.
+func (l Layers) FinishGrowth(ctx context.Context, p *cluster.Preview, progress Progress) error {
+	arrived := func(m *cluster.Map) (n int64) {
+		for _, g := range m.Groups[:len(p.Before.Groups)] {
+			n += int64(count(g.Members, func(x cluster.Member) bool {
+				return int(x.Drive) >= len(p.Before.Drives) && x.State == cluster.Full
+			}))
+		}
+		return n
+	}
+	total, lastMove := arrived(p.After), time.Now()
+	return poll(ctx, func() (bool, error) {
+		m := l.Session.Map()
+		if slices.ContainsFunc(m.Groups, func(g cluster.Group) bool { return !g.Whole() }) {
+			lastMove = time.Now()
+		}
+		progress(min(arrived(m), total), total)
+		return time.Since(lastMove) > settleTime, nil
+	})
+}
+
+func poll(ctx context.Context, step func() (done bool, err error)) error {
+	for {
+		if done, err := step(); done || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(progressInterval):
+		}
+	}
+}

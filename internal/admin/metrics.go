@@ -1,0 +1,63 @@
+package admin
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+var (
+	servingDesc = prometheus.NewDesc("shoal_frontend_serving", "1 while /healthz says that this front-end can serve.", nil, nil)
+
+	// Only a front-end that has a recent status exports these: take their max.
+	healthyDesc = prometheus.NewDesc("shoal_status_healthy", "1 if the cluster is healthy.", nil, nil)
+	canLoseDesc = prometheus.NewDesc("shoal_status_can_lose_drives", "How many more drives can be lost.", nil, nil)
+	problemDesc = prometheus.NewDesc("shoal_status_problem", "1 for each problem that shoal status reports.", []string{"code", "severity"}, nil)
+	fillDesc    = prometheus.NewDesc("shoal_status_fill_ratio", "The share of a space that is used.", []string{"space"}, nil)
+	rebuildDesc = prometheus.NewDesc("shoal_status_rebuild_bytes", "Bytes that are yet to be rebuilt or verified.", nil, nil)
+)
+
+// The default registry is read every second, for the heartbeat's note. These two
+// collectors cost more than all the rest, so they move to where only scrapes go.
+var runtimeCollectors = []prometheus.Collector{
+	collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+}
+
+func (c *Console) metricsHandler() http.Handler {
+	own := prometheus.NewRegistry()
+	for _, collector := range runtimeCollectors {
+		prometheus.Unregister(collector)
+		own.MustRegister(collector)
+	}
+	own.MustRegister(prometheus.CollectorFunc(c.collect))
+	return promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, own}, promhttp.HandlerOpts{})
+}
+
+func (c *Console) collect(out chan<- prometheus.Metric) {
+	gauge := func(desc *prometheus.Desc, value float64, labels ...string) {
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, labels...)
+	}
+	bit := map[bool]float64{true: 1}
+	gauge(servingDesc, bit[c.serving() == nil])
+
+	s := c.latest.Load()
+	if s == nil || time.Since(s.goodUntil) > 3*patrolInterval {
+		return
+	}
+	gauge(healthyDesc, bit[s.Healthy])
+	for _, p := range s.Problems {
+		gauge(problemDesc, 1, string(p.Code), string(p.Severity))
+	}
+	if s.CanLose != nil {
+		gauge(canLoseDesc, float64(*s.CanLose))
+		gauge(fillDesc, s.Data.Fill(), "data")
+		gauge(fillDesc, s.Metadata.Fill(), "metadata")
+		gauge(fillDesc, s.Buffer.Fill(), "buffer")
+	}
+	if s.Rebuild != nil {
+		gauge(rebuildDesc, float64(s.Rebuild.BytesLeft))
+	}
+}

@@ -1,0 +1,73 @@
+package admin
+
+import (
+	"fmt"
+	"strings"
+)
+
+// A Problem is one kind of thing that is wrong, with all its instances.
+type Problem struct {
+	Code     Code     `json:"code"`
+	Severity Severity `json:"severity"`
+	Message  string   `json:"message"`
+	Next     string   `json:"next"` // what to do
+}
+
+// A Code names a kind of problem. Codes never change, and each has an entry in
+// docs/operating.md.
+type Code string
+
+const (
+	MetadataLost        Code = "METADATA_LOST"
+	DataDamaged         Code = "DATA_DAMAGED"
+	ClusterUnreachable  Code = "CLUSTER_UNREACHABLE"
+	NoQuorum            Code = "NO_QUORUM"
+	MapRolledBack       Code = "MAP_ROLLED_BACK"
+	MetadataUnavailable Code = "METADATA_UNAVAILABLE"
+	DataUnavailable     Code = "DATA_UNAVAILABLE"
+	NoFrontend          Code = "NO_FRONTEND"
+	EnclosureDown       Code = "ENCLOSURE_DOWN"
+	ServerDown          Code = "SERVER_DOWN"
+	DriveLost           Code = "DRIVE_LOST"
+	DriveRestarted      Code = "DRIVE_RESTARTED"
+	RedundancyReduced   Code = "REDUNDANCY_REDUCED"
+	RedundancyUnknown   Code = "REDUNDANCY_UNKNOWN"
+	ClockSkew           Code = "CLOCK_SKEW"
+	SpaceFull           Code = "SPACE_FULL"
+	SpaceLow            Code = "SPACE_LOW"
+	BufferFull          Code = "BUFFER_FULL"
+	FrontendDown        Code = "FRONTEND_DOWN"
+	DriveDraining       Code = "DRIVE_DRAINING"
+)
+
+var nextSteps = map[Code]string{
+	MetadataLost:        "Put the old drives back if you can. 'shoal fsck' lists what is affected.",
+	DataDamaged:         "Put the old drives back if you can. 'shoal fsck' names the damaged files.",
+	ClusterUnreachable:  "Check that the seeds' servers and enclosures run, and that the key is right.",
+	NoQuorum:            "Start the missing enclosures. If they are gone for good: 'shoal recover'.",
+	MapRolledBack:       "Put the newer drives back. If they are gone for good: 'shoal recover'.",
+	MetadataUnavailable: "Start the missing enclosures. If they are gone: 'shoal declare-lost'.",
+	DataUnavailable:     "Bring back the missing enclosures or drives. Do not wipe them.",
+	NoFrontend:          "Start a front-end. If one runs, its /healthz says why it does not serve.",
+	EnclosureDown:       "Start it and its servers. If it is gone for good: 'shoal declare-lost'.",
+	ServerDown:          "Start the server, or mend the network to it.",
+	DriveLost:           "Put in a blank drive and restart its enclosure, or 'shoal drain' it.",
+	DriveRestarted:      "Wait a moment: any running front-end takes the drive back into use.",
+	RedundancyReduced:   "The front-ends rebuild by themselves; follow with 'shoal status --watch'.",
+	RedundancyUnknown:   "Mend the other problems, or ask again when the cluster is less busy.",
+	ClockSkew:           "Synchronise the enclosures' clocks, with chrony for instance.",
+	SpaceFull:           "Delete something, or add an enclosure with 'shoal grow'.",
+	SpaceLow:            "Delete something, or add an enclosure with 'shoal grow'.",
+	BufferFull:          "Nothing, unless it lasts: small writes are slower until it has been flushed.",
+	FrontendDown:        "Read its log. The others carry on, and evict it if it stays silent.",
+	DriveDraining:       "'shoal drain' follows it to the end; with --cancel it keeps the drive.",
+}
+
+// some lists a few names, so that a message stays short however large the cluster.
+func some(names []string) string {
+	const most = 4
+	if len(names) <= most {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:most-1], ", "), len(names)-(most-1))
+}

@@ -1,0 +1,122 @@
+// Package admin is the operator's side of a cluster: the status report, the
+// dashboard that shows it, and changes to the hardware.
+//
+// Invariant: a cluster is called healthy only on fresh evidence that it serves
+// and has its full redundancy. The map may lag a fault by seconds, and for ever
+// if no front-end runs, so the enclosures are asked as well. What cannot be found
+// out counts against the cluster.
+package admin
+
+import (
+	"fmt"
+	"time"
+
+	"shoal/internal/cluster"
+)
+
+// A Status is the whole report. Programs rely on its JSON.
+type Status struct {
+	Verdict Severity `json:"verdict"`
+	Healthy bool     `json:"healthy"`
+	Summary string   `json:"summary"`
+	// CanLose is how many more drives, whichever they are, can be lost without
+	// losing data or service. Like the other pointers, it is nil if unknown.
+	CanLose  *int      `json:"can_lose"`
+	Problems []Problem `json:"problems"` // the worst first
+
+	Data     *Space   `json:"data"`
+	Metadata *Space   `json:"metadata"`
+	Buffer   *Space   `json:"buffer"`
+	Rebuild  *Rebuild `json:"rebuild"` // nil if there is none
+	Traffic  Traffic  `json:"traffic"`
+
+	Frontends  []Frontend  `json:"frontends"`
+	Enclosures []Enclosure `json:"enclosures"`
+	Epoch      uint64      `json:"epoch"`
+	Time       time.Time   `json:"time"`
+}
+
+// A Severity grades a problem, and by its worst problem a cluster.
+type Severity string
+
+const (
+	Healthy     Severity = "healthy"
+	Notice      Severity = "notice" // worth knowing, but the cluster is healthy
+	Degraded    Severity = "degraded"
+	Unavailable Severity = "unavailable"
+	Damaged     Severity = "damaged"
+)
+
+var severities = []Severity{Healthy, Notice, Degraded, Unavailable, Damaged}
+
+// Space is in bytes as clients see them, after parity and copies.
+type Space struct {
+	Used     int64 `json:"used"`
+	Capacity int64 `json:"capacity"`
+}
+
+// Fill is the share that is used.
+func (s Space) Fill() float64 {
+	if s.Capacity <= 0 {
+		return 1
+	}
+	return float64(s.Used) / float64(s.Capacity)
+}
+
+// A Rebuild is what remains to be copied or verified.
+type Rebuild struct {
+	BytesLeft  int64 `json:"bytes_left"`
+	GroupsLeft int   `json:"groups_left"`
+	// Done is the share finished since the observer first saw this rebuild.
+	Done        float64 `json:"done"`
+	SecondsLeft float64 `json:"seconds_left,omitempty"`
+}
+
+// A State is that of a front-end, a path or a drive.
+type State string
+
+const (
+	Serving      State = "serving"
+	OutOfService State = "out of service"
+	Up           State = "up"
+	Down         State = "down"
+	Silent       State = "silent"
+	Lost         State = "lost"
+	Rebuilding   State = "rebuilding"
+	Draining     State = "draining"
+)
+
+// A Frontend is a live session that serves clients, or should.
+type Frontend struct {
+	Name    string            `json:"name"`
+	Session cluster.SessionID `json:"session"`
+	State   State             `json:"state"`
+	Traffic Traffic           `json:"traffic"`
+}
+
+// An Enclosure is one that has not been removed.
+type Enclosure struct {
+	Name   string  `json:"name"`
+	State  State   `json:"state"`
+	Paths  []Path  `json:"paths"`
+	Drives []Drive `json:"drives"`
+}
+
+// A Path is one of an enclosure's servers.
+type Path struct {
+	Addr  string `json:"addr"`
+	State State  `json:"state"`
+}
+
+// A Drive is one that has not been removed.
+type Drive struct {
+	Name  string          `json:"name"`
+	ID    cluster.DriveID `json:"id"` // as in logs
+	State State           `json:"state"`
+}
+
+func enclosureName(e cluster.EnclosureID) string { return fmt.Sprintf("enc%d", e) }
+
+func driveName(d cluster.Drive) string {
+	return fmt.Sprintf("%s/drive%d", enclosureName(d.Enclosure), d.Slot)
+}

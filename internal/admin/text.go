@@ -1,0 +1,118 @@
+package admin
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// The text of a status fits this screen, with a line to spare for the prompt.
+const screenWidth, screenHeight = 80, 23
+
+// Size spells out a number of bytes.
+func Size(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }
+
+func speed(bytes float64) string { return humanize.Bytes(uint64(bytes)) + "/s" }
+
+// Text lays the status out for a terminal, with or without colours.
+func (s Status) Text(coloured bool) string {
+	paint := func(severity Severity, word string) string {
+		if !coloured {
+			return word
+		}
+		colours := map[Severity]int{Healthy: 32, Notice: 36, Degraded: 33, Unavailable: 31, Damaged: 31}
+		return fmt.Sprintf("\x1b[1;%dm%s\x1b[0m", colours[severity], word)
+	}
+	lines := []string{paint(s.Verdict, strings.ToUpper(string(s.Verdict))) + "  " + s.Summary}
+	if figures := s.figures(); len(figures) > 0 {
+		lines = append(append(lines, ""), figures...)
+	}
+	if len(s.Problems) > 0 {
+		lines = append(lines, "")
+	}
+
+	const overflowLines = 3
+	for i, p := range s.Problems {
+		entry := wrap(string(p.Code)+": "+p.Message, "", "    ")
+		entry[0] = strings.Replace(entry[0], string(p.Code), paint(p.Severity, string(p.Code)), 1)
+		entry = append(entry, wrap(p.Next, "  ", "  ")...)
+		if room := screenHeight - len(lines) - len(entry); room < 0 || room < overflowLines && i < len(s.Problems)-1 {
+			var codes []string
+			for _, p := range s.Problems[i:] {
+				codes = append(codes, string(p.Code))
+			}
+			lines = append(lines, wrap("Also "+strings.Join(codes, ", ")+": see --json.", "", "  ")...)
+			break
+		}
+		lines = append(lines, entry...)
+	}
+	return strings.Join(lines, "\n") + "\n"
+}
+
+func (s Status) figures() (lines []string) {
+	row := func(label, format string, args ...any) {
+		lines = append(lines, fmt.Sprintf("%-12s", label)+fmt.Sprintf(format, args...))
+	}
+	if s.Data != nil {
+		row("Data", "%s  %s of %s", bar(s.Data.Fill()), Size(s.Data.Used), Size(s.Data.Capacity))
+		row("Metadata", "%s  %s of %s", bar(s.Metadata.Fill()), Size(s.Metadata.Used), Size(s.Metadata.Capacity))
+		row("Buffer", "%s  %s of %s", bar(s.Buffer.Fill()), Size(s.Buffer.Used), Size(s.Buffer.Capacity))
+	}
+	if r := s.Rebuild; r != nil {
+		left := fmt.Sprintf("%s and %d groups left", Size(r.BytesLeft), r.GroupsLeft)
+		if r.SecondsLeft > 0 {
+			left += fmt.Sprintf(", about %v", time.Duration(math.Ceil(r.SecondsLeft))*time.Second)
+		}
+		if r.Done > 0 {
+			left = bar(r.Done) + "  " + left
+		}
+		row("Rebuild", "%s", left)
+	}
+	if len(s.Enclosures) == 0 {
+		return lines
+	}
+
+	var paths []Path
+	var drives []Drive
+	for _, e := range s.Enclosures {
+		paths, drives = append(paths, e.Paths...), append(drives, e.Drives...)
+	}
+	row("Front-ends", "%d of %d serving", count(s.Frontends, func(f Frontend) bool { return f.State == Serving }), len(s.Frontends))
+	row("Enclosures", "%d of %d up, with %d of %d servers and %d of %d drives",
+		count(s.Enclosures, func(e Enclosure) bool { return e.State == Up }), len(s.Enclosures),
+		count(paths, func(p Path) bool { return p.State == Up }), len(paths),
+		count(drives, func(d Drive) bool { return d.State != Lost && d.State != Silent }), len(drives))
+	if t := s.Traffic; t.Operations > 0 {
+		row("Traffic", "read %s, write %s, %s ops/s, p99 %.1f ms", speed(t.ReadBytes), speed(t.WrittenBytes),
+			humanize.Comma(int64(t.Operations)), 1000*t.P99Seconds)
+	} else {
+		row("Traffic", "none")
+	}
+	return lines
+}
+
+func bar(share float64) string {
+	const width = 16
+	filled := int(math.Round(min(max(share, 0), 1) * width))
+	return fmt.Sprintf("[%s%s] %3.0f%%", strings.Repeat("#", filled), strings.Repeat(".", width-filled), 100*share)
+}
+
+// wrap breaks text between words, into lines that start with first and then rest.
+func wrap(text, first, rest string) (lines []string) {
+	line, empty := first, true
+	for word := range strings.FieldsSeq(text) {
+		switch {
+		case empty:
+			line += word
+		case len(line)+1+len(word) > screenWidth:
+			lines, line = append(lines, line), rest+word
+		default:
+			line += " " + word
+		}
+		empty = false
+	}
+	return append(lines, line)
+}
