@@ -215,11 +215,8 @@ func (a *assessment) judgeHardware(protected bool) {
 	a.reportAll(ServerDown, Degraded, "no answer from %s", deadPaths)
 	a.reportAll(DriveRestarted, Degraded, "not yet back in use: %s", restarted)
 	a.reportAll(DriveDraining, Notice, "emptying %s", draining)
-	if a.ClockErr != nil && a.Quorum {
-		a.report(ClockSkew, Degraded, "%v", a.ClockErr)
-	} else {
-		a.reportAll(ClockSkew, Notice, "clocks are off: %s", skewed)
-	}
+	// One probe is a poor measure. If the skew matters, front-ends stop serving.
+	a.reportAll(ClockSkew, Notice, "clocks seem to be off: %s", skewed)
 }
 
 // paths counts a server as down if this observer cannot use it, or most front-ends cannot.

@@ -49,7 +49,8 @@ const (
 
 var severities = []Severity{Healthy, Notice, Degraded, Unavailable, Damaged}
 
-// Space is in bytes as clients see them, after parity and copies.
+// Space is in bytes as clients see them, after parity and copies. That of
+// metadata is in typical files.
 type Space struct {
 	Used     int64 `json:"used"`
 	Capacity int64 `json:"capacity"`

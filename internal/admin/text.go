@@ -17,6 +17,8 @@ func Size(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }
 
 func speed(bytes float64) string { return humanize.Bytes(uint64(bytes)) + "/s" }
 
+func roughly(n int64) string { return strings.TrimSpace(humanize.SIWithDigits(float64(n), 1, "")) }
+
 // Text lays the status out for a terminal, with or without colours.
 func (s Status) Text(coloured bool) string {
 	paint := func(severity Severity, word string) string {
@@ -58,7 +60,7 @@ func (s Status) figures() (lines []string) {
 	}
 	if s.Data != nil {
 		row("Data", "%s  %s of %s", bar(s.Data.Fill()), Size(s.Data.Used), Size(s.Data.Capacity))
-		row("Metadata", "%s  %s of %s", bar(s.Metadata.Fill()), Size(s.Metadata.Used), Size(s.Metadata.Capacity))
+		row("Metadata", "%s  room for about %s more files", bar(s.Metadata.Fill()), roughly(s.Metadata.Capacity-s.Metadata.Used))
 		row("Buffer", "%s  %s of %s", bar(s.Buffer.Fill()), Size(s.Buffer.Used), Size(s.Buffer.Capacity))
 	}
 	if r := s.Rebuild; r != nil {

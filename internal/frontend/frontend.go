@@ -33,6 +33,11 @@ const (
 	// drainTimeout is how long requests in flight may delay an orderly stop.
 	drainTimeout = 10 * time.Second
 
+	// A session that says it cannot serve gets a moment to recover, because
+	// dropping its clients costs them more than that.
+	fitnessInterval = 200 * time.Millisecond
+	unfitChecks     = 3
+
 	headerTimeout = 30 * time.Second
 	idleTimeout   = 5 * time.Minute
 	maxHeader     = 64 << 10
@@ -117,42 +122,78 @@ func (f *frontend) session(ctx context.Context) error {
 	}
 	sessions.Inc()
 	alive := stack.Session.Context()
+	var chores sync.WaitGroup
+	defer chores.Wait()
+	defer stack.Close()
+	chores.Go(func() { upkeep.Run(alive, stack.Session, stack.DB, stack.Data, stack.FS) })
+	f.console.InService(stack.Layers())
+
+	for {
+		f.Logger.Info("front-end serves", "session", stack.Session.ID(), "s3", f.S3.Addr(), "nfs", f.NFS.Addr(), "admin", f.Admin.Addr())
+		err := f.serve(ctx, stack)
+		if ctx.Err() != nil || alive.Err() != nil {
+			return err
+		}
+		f.Logger.Warn("out of service; clients are turned away", "reason", err)
+		if err := awaitFitness(ctx, stack.Session, true); err != nil {
+			return err
+		}
+	}
+}
+
+// serve takes clients until ctx ends, and then drains. If the session ends or
+// becomes unfit first, it drops them, so that they go to another front-end.
+func (f *frontend) serve(ctx context.Context, stack *Stack) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	defer stack.Close()
+	clients, drop := context.WithCancel(stack.Session.Context())
+	defer drop()
 
-	tasks.Go(func() { upkeep.Run(alive, stack.Session, stack.DB, stack.Data, stack.FS) })
-	s3Server, nfsServer := f.newS3Server(stack), newNFSServer(stack)
+	s3Server, nfsServer := f.newS3Server(clients, stack), newNFSServer(stack)
 	defer s3Server.Close()
-	tasks.Go(func() { s3Server.Serve(f.secure(f.s3Door.open(alive))) })
+	tasks.Go(func() { s3Server.Serve(f.secure(f.s3Door.open(clients))) })
 	tasks.Go(func() {
-		for l := f.nfsDoor.open(alive); ; {
+		for l := f.nfsDoor.open(clients); ; {
 			conn, err := l.Accept()
 			if err != nil {
 				return
 			}
-			go nfsServer.ServeConn(alive, conn)
+			go nfsServer.ServeConn(clients, conn)
 		}
 	})
-	f.console.InService(stack.Layers())
-	f.Logger.Info("front-end serves", "session", stack.Session.ID(), "s3", f.S3.Addr(), "nfs", f.NFS.Addr(), "admin", f.Admin.Addr())
 
-	select {
-	case <-alive.Done():
-		return context.Cause(alive)
-	case <-ctx.Done():
+	if err := awaitFitness(ctx, stack.Session, false); ctx.Err() == nil {
+		return cmp.Or(err, stack.Session.Serving())
 	}
 	f.console.OutOfService(errDraining)
-	draining, cancel := context.WithTimeout(alive, drainTimeout)
-	defer cancel()
-	nfsDrained := make(chan struct{})
-	tasks.Go(func() { nfsServer.Drain(); close(nfsDrained) })
-	s3Server.Shutdown(draining)
-	select {
-	case <-nfsDrained:
-	case <-draining.Done():
-	}
+	defer time.AfterFunc(drainTimeout, drop).Stop()
+	var draining sync.WaitGroup
+	draining.Go(nfsServer.Drain)
+	s3Server.Shutdown(clients)
+	draining.Wait()
 	return errDraining
+}
+
+// awaitFitness waits until a session is fit to serve, or has been unfit for
+// unfitChecks in a row. It fails if the session or ctx ends.
+func awaitFitness(ctx context.Context, s *cluster.Session, fit bool) error {
+	ticks := time.NewTicker(fitnessInterval)
+	defer ticks.Stop()
+	for unfit := 0; ; {
+		select {
+		case <-ctx.Done():
+			return errDraining
+		case <-s.Context().Done():
+			return context.Cause(s.Context())
+		case <-ticks.C:
+		}
+		if unfit++; s.Serving() == nil {
+			unfit = 0
+		}
+		if fit && unfit == 0 || !fit && unfit == unfitChecks {
+			return nil
+		}
+	}
 }
 
 func newNFSServer(s *Stack) *nfs.Server {
@@ -160,11 +201,11 @@ func newNFSServer(s *Stack) *nfs.Server {
 	return nfs.NewServer(nfs.Options{FS: s.FS, DB: s.DB, Secret: m.Secret, ClusterID: m.ID, Logger: s.Session.Logger()})
 }
 
-func (f *frontend) newS3Server(s *Stack) *http.Server {
+func (f *frontend) newS3Server(ctx context.Context, s *Stack) *http.Server {
 	server := f.httpServer(s3.NewHandler(s3.Options{
 		FS: s.FS, Keys: access.Open(s.DB), Region: f.Region, Domains: f.Domains, Logger: s.Session.Logger(),
 	}))
-	server.BaseContext = func(net.Listener) context.Context { return s.Session.Context() }
+	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	server.ConnContext = s3.ConnContext
 	return server
 }

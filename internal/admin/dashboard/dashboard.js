@@ -38,16 +38,18 @@ function figure(title, value, detail, share) {
   return card;
 }
 
-function spaceFigure(title, space) {
+function spaceFigure(title, space, describe = (s) => `${size(s.used)} of ${size(s.capacity)}`) {
   if (!space) return figure(title, "?", "unknown");
   const share = space.used / space.capacity;
-  return figure(title, percent(share), `${size(space.used)} of ${size(space.capacity)}`, share);
+  return figure(title, percent(share), describe(space), share);
 }
 
 function figures(s) {
   const cards = [
     figure("Can lose", String(s.can_lose ?? "?"), s.can_lose === 1 ? "more drive" : "more drives"),
-    spaceFigure("Data", s.data), spaceFigure("Metadata", s.metadata), spaceFigure("Write buffer", s.buffer),
+    spaceFigure("Data", s.data),
+    spaceFigure("Metadata", s.metadata, (m) => `room for ${scaled(m.capacity - m.used, 1000, ["", "k", "M", "G", "T"])} files`),
+    spaceFigure("Write buffer", s.buffer),
   ];
   if (s.rebuild) {
     const left = s.rebuild.seconds_left ? `, about ${Math.ceil(s.rebuild.seconds_left)} s` : "";
@@ -61,7 +63,7 @@ const problem = (p) => element("li", { className: "card", state: p.severity },
 
 function frontend(f) {
   const t = f.traffic;
-  const detail = f.state === "serving" ? `${speed(t.read_bytes + t.written_bytes)} · ${rate(t.operations)}` : f.reason || f.state;
+  const detail = f.state === "serving" ? `${speed(t.read_bytes + t.written_bytes)} · ${rate(t.operations)}` : f.state;
   return element("div", { className: "node", title: `${f.name}: ${detail}` },
     element("i", { className: "dot", state: f.state }), element("b", {}, f.name), element("small", {}, detail));
 }
