@@ -1,3 +1,5 @@
 package cluster
 
 const HeaderOffset = headerOffset
+
+var CheckPlacement = checkPlacement

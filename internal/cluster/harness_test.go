@@ -1,7 +1,9 @@
 package cluster_test
 
 import (
+	"log/slog"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +40,34 @@ func playOn(t *testing.T, o clustertest.Options, frontends int, script func(*sce
 func (s *scene) join() *Session {
 	s.Helper()
 	session, host := s.Join(s.T)
+	s.sessions, s.hosts = append(s.sessions, session), append(s.hosts, host)
+	return session
+}
+
+// A detour stands in for Link.Start.
+type detour func(fabric.Link, *fabric.Op, *sync.WaitGroup)
+
+type detoured struct {
+	fabric.Fabric
+	detour
+}
+
+type detouredLink struct {
+	fabric.Link
+	detour
+}
+
+func (f detoured) Dial(servers []string) fabric.Link {
+	return detouredLink{f.Fabric.Dial(servers), f.detour}
+}
+
+func (l detouredLink) Start(op *fabric.Op, done *sync.WaitGroup) { l.detour(l.Link, op, done) }
+
+func (s *scene) joinThrough(d detour) *Session {
+	host := s.NewHost()
+	session, err := Join(s.Context(), detoured{host, d}, Options{Seeds: s.Seeds(), Logger: slog.New(slog.DiscardHandler)})
+	s.must(err)
+	s.Cleanup(session.Close)
 	s.sessions, s.hosts = append(s.sessions, session), append(s.hosts, host)
 	return session
 }

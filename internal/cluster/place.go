@@ -99,7 +99,8 @@ func (d *draft) pick(group GroupID, beside []Member, eligible func(DriveID) bool
 	for i, drive := range d.Drives {
 		id := DriveID(i)
 		crowd := d.crowd(beside, id)
-		if drive.Draining || d.freeSlabs(id) == 0 || crowd >= maxPerEnclosure || holds(beside, id) || !eligible(id) {
+		if drive.Draining || d.freeSlabs(id) == 0 || crowd >= maxPerEnclosure || holds(beside, id) ||
+			slices.Contains(d.seen.noSpace, id) || !eligible(id) {
 			continue
 		}
 		// The last key scatters each drive's partners, so that many share its rebuild.

@@ -20,6 +20,8 @@ type observations struct {
 	down, up enclosureSet
 	// dead sessions are due for eviction.
 	dead []SessionID
+	// noSpace lists the drives on which a slab could not be wiped.
+	noSpace []DriveID
 }
 
 // plan returns the map that should follow m, or nil if m will do. It makes all

@@ -16,7 +16,7 @@ const (
 	// Any two quorums share three witnesses, so two may have forgotten.
 	quorum = 5
 
-	// patience is how long a proposal may stand still before others step in.
+	// patience is how long a proposal may stand unfinished before others step in.
 	patience = 60 * time.Millisecond
 )
 
@@ -71,10 +71,7 @@ type edit func(base *Map) (*Map, error)
 // change applies an edit to the latest map, and returns the outcome. It tries
 // until ctx ends, or the edit fails. A nil edit only reads.
 func (r *register) change(ctx context.Context, apply edit) (*Map, error) {
-	var (
-		watched uint64 // the round of the unfinished proposal last seen
-		since   time.Time
-	)
+	var rival rival
 	for attempt := 0; ; attempt++ {
 		v, err := r.look(ctx)
 		var next *Map
@@ -82,10 +79,7 @@ func (r *register) change(ctx context.Context, apply edit) (*Map, error) {
 		case err != nil:
 		case apply == nil && v.chosen != nil:
 			return v.chosen, nil
-		case v.unfinished != 0 && (v.unfinished != watched || time.Since(since) < patience):
-			if v.unfinished != watched {
-				watched, since = v.unfinished, time.Now()
-			}
+		case rival.alive(v):
 			err = errContended
 		case v.chosen == nil:
 			if next, err = r.fetch(v.guide, v.headers); err == nil {
@@ -111,6 +105,20 @@ func (r *register) change(ctx context.Context, apply edit) (*Map, error) {
 			return nil, fmt.Errorf("%w: %w", cause, err)
 		}
 	}
+}
+
+// A rival is another front-end's unfinished proposal.
+type rival struct {
+	round uint64
+	seen  time.Time // first
+}
+
+// alive reports whether v shows a proposal that deserves more time.
+func (r *rival) alive(v view) bool {
+	if v.unfinished != r.round {
+		*r = rival{v.unfinished, time.Now()}
+	}
+	return r.round != 0 && time.Since(r.seen) < patience
 }
 
 // A view is what a quorum of headers shows.
@@ -172,7 +180,8 @@ func (r *register) propose(ctx context.Context, m *Map, seen map[DriveID]header)
 	b := ballot{r.round, rand.Uint64()}
 	r.mu.Unlock()
 
-	promises, err := r.send(ctx, m, m.electorate(), seen, func(DriveID) rule { return promise(b, m.Epoch) }, m.electorate())
+	prepare := promise(b, m.Epoch)
+	promises, err := r.send(ctx, m, m.electorate(), seen, func(DriveID) rule { return prepare }, m.electorate())
 	if err != nil {
 		return nil, err
 	}

@@ -86,8 +86,13 @@ type bench struct {
 }
 
 func onBench(t *testing.T, seed uint64, script func(*bench)) {
+	onBenchWith(t, sim.Options{Seed: seed}, script)
+}
+
+func onBenchWith(t *testing.T, o sim.Options, script func(*bench)) {
+	o.Enclosures, o.Drives = 9, 1
 	synctest.Test(t, func(t *testing.T) {
-		b := &bench{T: t, World: sim.New(sim.Options{Seed: seed, Enclosures: 9, Drives: 1}), seed: seed << 8}
+		b := &bench{T: t, World: sim.New(o), seed: o.Seed << 8}
 		defer b.Close()
 		b.model = &model{t: t, maps: make(map[uint64]*Map)}
 		err := Format(t.Context(), b.NewHost(), FormatOptions{Enclosures: b.Addresses(), Seed: 1})
@@ -290,6 +295,28 @@ func TestRottenCopiesArePassedOverAndRewritten(t *testing.T) {
 		r, _ = b.register(2, 3)
 		b.must(r, sign("after"))
 	})
+}
+
+func TestProposersDoNotDuelForEverOnSlowWitnesses(t *testing.T) {
+	const proposers = 40
+	for _, latency := range []time.Duration{time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond} {
+		onBenchWith(t, sim.Options{Seed: 1, Latency: latency}, func(b *bench) {
+			// An epoch takes four round trips. Allow ten times that.
+			ctx, cancel := context.WithTimeout(b.Context(), proposers*80*latency)
+			defer cancel()
+			var all sync.WaitGroup
+			start := time.Now()
+			for i := range proposers {
+				r, _ := b.register()
+				all.Go(func() { _, _ = r.change(ctx, sign(fmt.Sprint(i))) })
+			}
+			all.Wait()
+			b.Logf("latency %v: %d epochs in %v", latency, b.epoch()-1, time.Since(start))
+			if ctx.Err() != nil {
+				b.Error("not all got their turn")
+			}
+		})
+	}
 }
 
 // Proposers compete, and change the witnesses, while they are paused and cut

@@ -69,25 +69,17 @@ func TestEveryRestartRewritesTheWitnesses(t *testing.T) {
 }
 
 // congested is a fabric in which ordinary Ops wait a long time.
-type congested struct{ fabric.Fabric }
-
-type congestedLink struct{ fabric.Link }
-
-func (c congested) Dial(servers []string) fabric.Link { return congestedLink{c.Fabric.Dial(servers)} }
-
-func (l congestedLink) Start(op *fabric.Op, done *sync.WaitGroup) {
+func congested(link fabric.Link, op *fabric.Op, done *sync.WaitGroup) {
 	if op.Urgent {
-		l.Link.Start(op, done)
+		link.Start(op, done)
 	} else {
-		time.AfterFunc(10*time.Second, func() { l.Link.Start(op, done) })
+		time.AfterFunc(10*time.Second, func() { link.Start(op, done) })
 	}
 }
 
 func TestOverloadDoesNotEvict(t *testing.T) {
 	play(t, 2, func(s *scene) {
-		busy, err := Join(s.Context(), congested{s.NewHost()}, Options{Seeds: s.Seeds()})
-		s.must(err)
-		defer busy.Close()
+		busy := s.joinThrough(congested)
 		time.Sleep(30 * time.Second)
 		if !s.latest().Live(busy.ID()) || busy.Serving() != nil {
 			s.Errorf("the busy front-end: %v", busy.Serving())

@@ -184,6 +184,24 @@ func TestFullHostDiskDoesNotStopService(t *testing.T) {
 	})
 }
 
+// stingy is a fabric on which slot 0 has no space to wipe a slab.
+func stingy(link fabric.Link, op *fabric.Op, done *sync.WaitGroup) {
+	if op.Slot == 0 && len(op.Patches) > 0 && op.Patches[0].Zeros > 0 {
+		op.Err = fabric.ErrNoSpace
+		done.Done()
+	} else {
+		link.Start(op, done)
+	}
+}
+
+func TestReplacementPassesOverAFullDisk(t *testing.T) {
+	play(t, 0, func(s *scene) {
+		session := s.joinThrough(stingy)
+		s.Drive(session.Map(), 4).Lose()
+		s.within(time.Second, "members replaced", func(m *Map) bool { return m.Drives[4].State == Lost && allUsable(m) })
+	})
+}
+
 // joinAtOnce starts n front-ends together, and returns how long the last took.
 func (s *scene) joinAtOnce(n int) time.Duration {
 	start, first := time.Now(), len(s.sessions)
@@ -250,16 +268,10 @@ func TestRestartOfEverythingTakesFewEpochs(t *testing.T) {
 	})
 }
 
-// idle is a fabric whose ordinary Ops cost nothing.
-type idle struct{ fabric.Fabric }
-
-type idleLink struct{ fabric.Link }
-
-func (f idle) Dial(servers []string) fabric.Link { return idleLink{f.Fabric.Dial(servers)} }
-
-func (l idleLink) Start(op *fabric.Op, done *sync.WaitGroup) {
+// free is a fabric whose ordinary Ops cost nothing.
+func free(link fabric.Link, op *fabric.Op, done *sync.WaitGroup) {
 	if op.Urgent {
-		l.Link.Start(op, done)
+		link.Start(op, done)
 	} else {
 		done.Done()
 	}
@@ -267,7 +279,7 @@ func (l idleLink) Start(op *fabric.Op, done *sync.WaitGroup) {
 
 func BenchmarkDo(b *testing.B) {
 	c := clustertest.New(b, clustertest.Options{Instant: true})
-	s, err := Join(b.Context(), idle{c.NewHost()}, Options{Seeds: c.Seeds()})
+	s, err := Join(b.Context(), detoured{c.NewHost(), free}, Options{Seeds: c.Seeds()})
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -156,15 +156,27 @@ var errWipe = errors.New("wipe a slab")
 
 // rearrange changes the map by a policy that looks at the hardware, and may assign slabs.
 func (s *Session) rearrange(ctx context.Context, policy func(*Map, observations) (*Map, error)) (*Map, error) {
+	var noSpace []DriveID // one full disk must not hold up every change
 	for attempt := 0; ; attempt++ {
 		var from, proposed *Map
 		m, err := s.change(ctx, func(base *Map) (*Map, error) {
-			next, err := policy(base, s.observeAfresh(ctx, base))
+			o := s.observeAfresh(ctx, base)
+			o.noSpace = noSpace
+			next, err := policy(base, o)
 			if err != nil || next == nil {
 				return nil, err
 			}
 			from, proposed = base, next
-			return next, s.wipeSlabs(base, next)
+			wipes := s.wipeSlabs(base, next)
+			for _, op := range wipes {
+				if errors.Is(op.Err, fabric.ErrNoSpace) {
+					noSpace = append(noSpace, op.Drive)
+				}
+			}
+			if err := firstFailure(wipes); err != nil {
+				return nil, fmt.Errorf("%w: %w", errWipe, err)
+			}
+			return next, nil
 		})
 		if err == nil && m == proposed {
 			s.logChanges(from, m)
@@ -178,36 +190,25 @@ func (s *Session) rearrange(ctx context.Context, policy func(*Map, observations)
 // wipeSlabs zeroes the slabs that next assigns. It does so under base's epoch,
 // in which they are free. That shuts out the late writes of their former groups;
 // and if the wipe itself is late, the first use of the slab has shut it out.
-func (s *Session) wipeSlabs(base, next *Map) error {
-	var (
-		ops  []*fabric.Op
-		done sync.WaitGroup
-	)
+func (s *Session) wipeSlabs(base, next *Map) (ops []Op) {
 	taken := base.slabs()
 	for _, g := range next.Groups {
 		for _, x := range g.Members {
-			if int(x.Drive) < len(taken) && taken[x.Drive]&(1<<x.Slab) != 0 {
-				continue
+			if int(x.Drive) >= len(taken) || taken[x.Drive]&(1<<x.Slab) == 0 {
+				zeros := fabric.Patch{Offset: next.Layout.SlabOffset(x.Slab), Zeros: next.Layout.SlabSize}
+				ops = append(ops, Op{x.Drive, fabric.Op{Verb: fabric.Write, Patches: []fabric.Patch{zeros}}})
 			}
-			d := next.Drives[x.Drive]
-			op := &fabric.Op{
-				Verb:    fabric.Write,
-				Slot:    d.Slot,
-				Guard:   fabric.Guard{Epoch: base.Epoch, Incarnation: d.Incarnation},
-				Patches: []fabric.Patch{{Offset: next.Layout.SlabOffset(x.Slab), Zeros: next.Layout.SlabSize}},
-			}
-			ops = append(ops, op)
-			done.Add(1)
-			s.links.to(next.Enclosures[d.Enclosure].Servers).Start(op, &done)
 		}
+	}
+	var done sync.WaitGroup
+	done.Add(len(ops))
+	for i := range ops {
+		op, d := &ops[i].Op, next.Drives[ops[i].Drive]
+		op.Slot, op.Guard = d.Slot, fabric.Guard{Epoch: base.Epoch, Incarnation: d.Incarnation}
+		s.links.to(next.Enclosures[d.Enclosure].Servers).Start(op, &done)
 	}
 	done.Wait()
-	for _, op := range ops {
-		if op.Err != nil {
-			return fmt.Errorf("%w: %w", errWipe, op.Err)
-		}
-	}
-	return nil
+	return ops
 }
 
 func (s *Session) logChanges(from, to *Map) {

@@ -71,7 +71,7 @@ func (d *Drive) RollBack(s Snapshot) {
 }
 
 // SetFull says whether the host's disk is full. While it is, a write to a page
-// that was never written fails with ErrNoSpace.
+// that was never written fails with ErrNoSpace. Zeros need no space.
 func (d *Drive) SetFull(full bool) { d.world.change(func() { d.full = full }) }
 
 // Peek returns bytes of the drive, past every guard and fault.

@@ -112,6 +112,13 @@ func (e *Enclosure) Freeze() { e.world.shift(&e.condition, running, silent) }
 // Thaw wakes a frozen enclosure, which then serves the requests that it held.
 func (e *Enclosure) Thaw() { e.world.shift(&e.condition, silent, running) }
 
+// Running reports whether the enclosure is neither killed nor frozen.
+func (e *Enclosure) Running() bool {
+	e.world.mu.Lock()
+	defer e.world.mu.Unlock()
+	return e.condition == running
+}
+
 // SkewClock sets how far the enclosure's clock is ahead of the true time.
 func (e *Enclosure) SkewClock(by time.Duration) { e.world.change(func() { e.skew = by }) }
 
