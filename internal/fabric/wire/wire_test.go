@@ -1,0 +1,151 @@
+package wire
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"reflect"
+	"testing"
+
+	"shoal/internal/fabric"
+)
+
+var sample = Request{
+	Tag: 7, Verb: fabric.CAS, Slot: 2, Urgent: true, Guard: fabric.Guard{Epoch: 3, Incarnation: 4},
+	Compare: fabric.Patch{Offset: 5, Data: []byte("old")},
+	Patches: []fabric.Patch{{Offset: 6, Data: []byte("new")}, {Offset: 8, Zeros: 1 << 40}},
+	Offset:  9, Length: 10,
+}
+
+func encoded(add func(*Batch)) []byte {
+	var (
+		b   Batch
+		out bytes.Buffer
+	)
+	add(&b)
+	b.Flush(&out)
+	return out.Bytes()
+}
+
+func encodeRequest(r Request) []byte { return encoded(func(b *Batch) { b.AddRequest(&r) }) }
+
+func decodeRequest(frame []byte) (r Request, err error) {
+	err = r.Decode(bufio.NewReader(bytes.NewReader(frame)), func(n int) []byte { return make([]byte, n) })
+	r.table = nil
+	return r, err
+}
+
+func decodeReply(frame []byte) error {
+	in := bufio.NewReader(bytes.NewReader(frame))
+	r, err := DecodeReply(in)
+	if err != nil {
+		return err
+	}
+	return r.ReadBody(in, fabric.Fast, make([]byte, 16))
+}
+
+var sampleReply = encoded(func(b *Batch) { b.AddReply(1, fabric.ErrMismatch, fabric.Fast, []byte("page")) })
+
+func TestRequestsSurviveTheWire(t *testing.T) {
+	want := sample
+	want.Patches = append([]fabric.Patch{{Data: bytes.Repeat([]byte("borrowed"), copyLimit)}}, want.Patches...)
+	if got, err := decodeRequest(encodeRequest(want)); err != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("got another request, and %v", err)
+	}
+}
+
+func TestEveryFlippedBitIsCaught(t *testing.T) {
+	check := func(frame []byte, decode func([]byte) error) {
+		for bit := range 8 * len(frame) {
+			damaged := bytes.Clone(frame)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			if err := decode(damaged); err != ErrCorrupt {
+				t.Fatalf("bit %d: %v", bit, err)
+			}
+		}
+	}
+	check(sampleReply, decodeReply)
+	check(encodeRequest(sample), func(b []byte) error { _, err := decodeRequest(b); return err })
+}
+
+// resum gives a mutated frame good checksums, so that fuzzing gets past them.
+func resum(frame []byte, headerSize int) []byte {
+	if frame = bytes.Clone(frame); len(frame) >= headerSize {
+		le.PutUint32(frame[4:], checksum(0, frame[headerSize:]))
+		le.PutUint32(frame, checksum(0, frame[4:headerSize]))
+	}
+	return frame
+}
+
+func FuzzRequest(f *testing.F) {
+	f.Add(encodeRequest(sample))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		const size = 1 << 41
+		r, err := decodeRequest(resum(frame, requestHeaderSize))
+		if err != nil || !r.Valid(size) {
+			return
+		}
+		for _, p := range append(r.Patches, r.Compare) {
+			if end := p.Offset + Extent(p); p.Offset < 0 || end < p.Offset || end > size {
+				t.Fatalf("%+v passes for valid", p)
+			}
+		}
+	})
+}
+
+func FuzzReply(f *testing.F) {
+	f.Add(sampleReply)
+	f.Add(AppendReport(nil, fabric.Report{Drives: make([]fabric.DriveReport, 2)}))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		decodeReply(resum(frame, ReplyHeaderSize))
+		DecodeReport(frame)
+	})
+}
+
+// admit returns the listener's verdict on a dialer.
+func admit(c *Credentials, dial func(net.Conn)) error {
+	near, far := net.Pipe()
+	defer near.Close()
+	go func() {
+		defer far.Close()
+		dial(far)
+	}()
+	_, err := c.Admit(near)
+	return err
+}
+
+func TestHandshakeAdmitsOnlyMembers(t *testing.T) {
+	c := NewCredentials([]byte("key"), false)
+	if err := admit(c, func(conn net.Conn) { c.Greet(conn) }); err != nil {
+		t.Fatal(err)
+	}
+	reflector := func(conn net.Conn) {
+		answer := make([]byte, helloSize+32)
+		conn.Write(c.hello())
+		io.ReadFull(conn, answer)
+		conn.Write(answer[helloSize:])
+	}
+	if err := admit(c, reflector); err != fabric.ErrWrongKey {
+		t.Errorf("the listener's own proof got %v", err)
+	}
+	newer := func(conn net.Conn) {
+		hello := c.hello()
+		hello[len(magic)]++
+		conn.Write(hello)
+	}
+	if err := admit(c, newer); !errors.Is(err, fabric.ErrVersion) {
+		t.Errorf("another version got %v", err)
+	}
+}
+
+func FuzzHandshake(f *testing.F) {
+	c := NewCredentials([]byte("key"), false)
+	f.Add(append(c.hello(), make([]byte, 32)...))
+	f.Fuzz(func(t *testing.T, said []byte) {
+		if admit(c, func(conn net.Conn) { go io.Copy(io.Discard, conn); conn.Write(said) }) == nil {
+			t.Fatal("a stranger was admitted")
+		}
+	})
+}
