@@ -13,7 +13,7 @@ import (
 	"shoal/internal/fabric/fabrictest"
 )
 
-var seeds = flag.Uint64("seeds", 24, "how many seeds the crash tests try")
+var seeds = flag.Uint64("seeds", 12, "how many seeds the crash tests try")
 
 // crashAfter kills the process just before its n'th call that changes the disk.
 func crashAfter(d *fakeDisk, n int) (crashed *atomic.Bool) {
@@ -133,7 +133,7 @@ func TestCrashes(t *testing.T) {
 // eachCrash opens a drive that prepare has left on a disk, dies before each call
 // in turn or after the last, cuts the power, and has check look at what is left.
 func eachCrash(t *testing.T, prepare func(*fakeDisk), check func(r *rig, opened *fabric.DriveReport)) {
-	for seed := range *seeds / 2 {
+	for seed := range *seeds {
 		for n, finished := 1, false; !finished; n++ {
 			disk := newFakeDisk(seed<<8 + uint64(n))
 			prepare(disk)
@@ -151,6 +151,15 @@ func eachCrash(t *testing.T, prepare func(*fakeDisk), check func(r *rig, opened 
 			r.stop()
 		}
 	}
+}
+
+func TestCrashWhileWritingSuperblocks(t *testing.T) {
+	t.Parallel()
+	eachCrash(t, func(disk *fakeDisk) {
+		r := onFakes(t, calm, disk)
+		r.expect(nil, write(fabric.Fast, at(0, "kept")))
+		r.stop()
+	}, func(r *rig, _ *fabric.DriveReport) { r.expectBytes(fabric.Fast, 0, []byte("kept")) })
 }
 
 func TestCrashWhileFormattingOverARuin(t *testing.T) {

@@ -91,7 +91,7 @@ func (d *fakeDisk) tear(old, latest *page, survives func() bool) *page {
 		switch {
 		case survives():
 			copy(torn[at:at+sectorSize], next[at:])
-		case string(torn[at+4:][:8]) == superblockMagic && d.random.IntN(2) == 0:
+		case string(torn[at+4:][:8]) == superblockMagic && d.random.IntN(4) != 0:
 			// Only where all of a sector was meant to change: Fast, like any
 			// byte-addressed store, counts on a sector's other bytes to stay.
 			torn[at] ^= 0xff
