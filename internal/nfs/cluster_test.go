@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
 	"shoal/internal/nfs/xdr"
@@ -33,7 +35,7 @@ type testCluster struct {
 }
 
 func newCluster(t testing.TB) *testCluster {
-	c, world := &testCluster{t: t}, clustertest.New(t, clustertest.Options{Instant: true})
+	c, world := &testCluster{t: t}, clustertest.New(t, clustertest.Options{Instant: true, DriveSize: 4 << 30})
 	for i := range slices.Backward(c.servers[:]) {
 		session, _ := world.Join(t)
 		c.db = must(txn.Open(ctx, session, 16<<20))
@@ -123,4 +125,13 @@ func names(c nfs3.Client, small nfs3.Handle) string {
 	}
 	slices.Sort(names)
 	return strings.Join(names, " ")
+}
+
+func inParallel(n int, do func(i int)) {
+	var group errgroup.Group
+	group.SetLimit(256)
+	for i := range n {
+		group.Go(func() error { do(i); return nil })
+	}
+	group.Wait()
 }

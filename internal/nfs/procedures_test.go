@@ -3,10 +3,12 @@ package nfs
 import (
 	"bytes"
 	"crypto/rand"
+	"flag"
 	"fmt"
 	"math"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"shoal/internal/fs"
@@ -175,14 +177,10 @@ func TestRetransmissionToAnotherFrontEndHappensOnce(t *testing.T) {
 	equal(t, must(a.Lookup(ctx, root, "x")).Attr.FileID, newer.Attr.FileID)
 }
 
-func TestListingAcrossFrontEndsWhileTheDirectoryChanges(t *testing.T) {
+func TestListingInRepliesOfEverySize(t *testing.T) {
 	a, b, root := newCluster(t).mountTwice()
 	const files = 600
-	var creators sync.WaitGroup
-	for i := range files {
-		creators.Go(func() { must(a.Create(ctx, root, fmt.Sprint("kept", strings.Repeat("-", i%200), i), mode(0o644))) })
-	}
-	creators.Wait()
+	inParallel(files, func(i int) { must(a.Create(ctx, root, fmt.Sprint("kept", strings.Repeat("-", i%200), i), mode(0o644))) })
 
 	for _, plus := range []bool{false, true} {
 		list := nfs3.Client.ReadDir
@@ -205,6 +203,53 @@ func TestListingAcrossFrontEndsWhileTheDirectoryChanges(t *testing.T) {
 		equal(t, len(seen), files)
 		refused(t, nfs3.ErrTooSmall)(list(a, ctx, root, nfs3.Cursor{}, 120))
 	}
+}
+
+var entries = flag.Int("entries", 5000, "size of the directory in TestLargeDirectory")
+
+// TestLargeDirectory lists a directory while others are adding to it and
+// removing from it, and then empties it as rm -r does.
+func TestLargeDirectory(t *testing.T) {
+	a, b, root := newCluster(t).mountTwice()
+	dir := must(a.Mkdir(ctx, root, "large", mode(0o755))).Handle
+	inParallel(*entries, func(i int) { must(a.CreateGuarded(ctx, dir, fmt.Sprint("kept", i), mode(0o644))) })
+	list := func(visit func(names []string)) {
+		for page, turn := (nfs3.Page{}), 0; !page.EOF; turn++ {
+			page = must([]nfs3.Client{a, b}[turn%2].ReadDir(ctx, dir, page.Next, 32<<10))
+			var names []string
+			for _, e := range page.Entries {
+				if e.Cookie > cookieOfDotDot {
+					names = append(names, e.Name)
+				}
+			}
+			visit(names)
+		}
+	}
+
+	var churn sync.WaitGroup
+	var listed atomic.Bool
+	churn.Go(func() {
+		for round := 0; !listed.Load(); round++ {
+			inParallel(64, func(i int) {
+				must(b.CreateGuarded(ctx, dir, fmt.Sprint(round, "-", i), mode(0o644)))
+				a.Remove(ctx, dir, fmt.Sprint(round-1, "-", i/2))
+			})
+		}
+	})
+	seen := map[string]int{}
+	list(func(names []string) {
+		for _, name := range names {
+			seen[name]++
+		}
+	})
+	listed.Store(true)
+	churn.Wait()
+	for i := range *entries {
+		equal(t, seen[fmt.Sprint("kept", i)], 1)
+	}
+
+	list(func(names []string) { inParallel(len(names), func(i int) { must(b.Remove(ctx, dir, names[i])) }) })
+	must(a.Rmdir(ctx, root, "large"))
 }
 
 func TestDirectoryTimesFollowItsEntries(t *testing.T) {

@@ -6,7 +6,7 @@ verify() {
 }
 verify sequential --rw=write --bs=1M --size=96M
 verify random --rw=randwrite --bs=4k --size=8M --direct=1 --ioengine=libaio --iodepth=32
-verify unaligned --rw=randwrite --bs=12345 --size=8M --numjobs=2
+verify unaligned --rw=randwrite --bs=12345 --size=$((12345 * 600)) --numjobs=2
 verify mapped --rw=randwrite --bs=64k --size=8M --ioengine=mmap
 
 # Overwrites, mixed with reads.
