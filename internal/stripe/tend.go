@@ -14,7 +14,7 @@ import (
 const (
 	// taskTime bounds one piece of upkeep, which may be waiting for hardware
 	// that the others do not need.
-	taskTime = time.Minute
+	taskTime = 2 * time.Minute
 
 	// A segment whose task has failed is left alone for a time that doubles
 	// between these bounds.

@@ -1,0 +1,83 @@
+package stripe
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric"
+	"shoal/internal/txn"
+)
+
+func TestCheckFindsPlantedDamage(t *testing.T) {
+	mark := func(f *frontEnd, take, free []place) {
+		f.rig.must(f.db.Run(f.rig.ctx, func(tx *txn.Tx) error {
+			markZones(tx, f.session.Map(), take, free)
+			return nil
+		}))
+	}
+	for fault, plant := range map[Fault]func(*frontEnd, *segment){
+		Degraded: func(f *frontEnd, seg *segment) { f.rot(seg, 7, 0) },
+		Damaged: func(f *frontEnd, seg *segment) {
+			for strip := range 3 {
+				f.rot(seg, strip, 0)
+			}
+		},
+		BadParity: func(f *frontEnd, seg *segment) {
+			m, block := f.session.Map(), noise(1, fabric.BulkBlock)
+			sealOf(m, seg.id).stamp(block, 6, 0)
+			f.drive(seg.strips[6].drive).Poke(fabric.Bulk, seg.strips[6].offset(m, bulk, 0), block)
+		},
+		LeakedZone:    func(f *frontEnd, seg *segment) { mark(f, []place{{zone: seg.strips[0].zone + 50}}, nil) },
+		UnclaimedZone: func(f *frontEnd, seg *segment) { mark(f, nil, seg.places()[:1]) },
+		SharedZone: func(f *frontEnd, seg *segment) {
+			f.rig.must(f.put(f.rig.ctx, segmentKey(seg.id+100), seg.encode()))
+		},
+		Misplaced: func(f *frontEnd, seg *segment) {
+			f.rig.must(f.amend(f.rig.ctx, seg.id, func(seg *segment) { seg.strips[0].drive = seg.strips[1].drive }))
+		},
+		OrphanBackRefs: func(f *frontEnd, seg *segment) {
+			f.rig.must(f.putBackRefs(f.rig.ctx, []Piece{{1, 0, Ref{Segment: seg.id + 100, Rows: 1, Length: 1}}}))
+		},
+		BadRecord: func(f *frontEnd, seg *segment) { f.rig.must(f.put(f.rig.ctx, segmentKey(seg.id), []byte("junk"))) },
+	} {
+		t.Run(string(fault), func(t *testing.T) {
+			scenario(t, clustertest.Options{}, func(r *rig) {
+				f := r.join()
+				file := f.create(100 * kib)
+				letClose()
+				r.must(f.sound())
+				plant(f, f.segmentOf(file))
+				problems := f.problems()
+				i := slices.IndexFunc(problems, func(p Problem) bool { return p.Fault == fault })
+				if i < 0 || fault == Damaged && problems[i].Piece != r.model.pieces(file)[0] {
+					r.Errorf("found %v", problems)
+				}
+			})
+		})
+	}
+}
+
+func TestCheckPieceWantsASegmentAndABackReference(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		f := r.join()
+		good := r.model.pieces(f.create(100 * kib))[0]
+		for _, c := range []struct {
+			spoil func(*Piece)
+			want  error
+		}{
+			{func(p *Piece) { p.Offset, p.Ref = 10, p.Ref.Slice(10, 20) }, nil},
+			{func(p *Piece) { p.File++ }, ErrNoBackRef},
+			{func(p *Piece) { p.Offset++ }, ErrNoBackRef},
+			{func(p *Piece) { p.Ref.Length++ }, ErrNoBackRef},
+			{func(p *Piece) { p.Ref.Segment += 100 }, ErrGone},
+		} {
+			p := good
+			c.spoil(&p)
+			if err := f.CheckPiece(r.ctx, p); !errors.Is(err, c.want) {
+				r.Errorf("%+v: got %v, want %v", p, err, c.want)
+			}
+		}
+	})
+}

@@ -1,0 +1,178 @@
+package stripe
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric"
+)
+
+func TestASegmentIsNotFreedWhileAPublishIsUndecided(t *testing.T) {
+	for _, size := range []int{kib, mib} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			scenario(t, clustertest.Options{}, func(r *rig) {
+				slow, other := r.join().tending(), r.join().tending()
+				data := noise(1, size)
+				w, err := slow.Write(r.ctx, 1, 0, data)
+				r.must(err)
+				time.Sleep(2 * time.Minute) // nothing points at the data
+				r.must(slow.publish(w, data))
+				other.verifyAll()
+				time.Sleep(time.Minute)
+				other.verifyAll()
+			})
+		})
+	}
+}
+
+// A watchedIndex tells of each question before it is answered.
+type watchedIndex struct {
+	Index
+	asked func([]Piece)
+}
+
+func (w watchedIndex) Live(ctx context.Context, pieces []Piece) ([]Piece, error) {
+	w.asked(pieces)
+	return w.Index.Live(ctx, pieces)
+}
+
+func TestAnOwnerIsEvictedOnEveryDriveBeforeItsSegmentIsJudged(t *testing.T) {
+	// With so many drives, other traffic does not reach them all.
+	scenario(t, clustertest.Options{Enclosures: 6, Drives: 6}, func(r *rig) {
+		owner, other := r.join(), r.join()
+		_, err := owner.Write(r.ctx, 1, 0, noise(1, mib))
+		r.must(err)
+		owner.host.Pause()
+		var evicted *cluster.Map
+		r.within(time.Minute, func() error {
+			if evicted = other.session.Map(); !evicted.Evicted(owner.session.ID()) {
+				return errors.New("the owner is not evicted")
+			}
+			return nil
+		})
+
+		index := watchedIndex{other, func([]Piece) {
+			for e, servers := range r.Addresses() {
+				link := other.host.Dial(servers)
+				report, _ := link.Probe()
+				link.Close()
+				if slices.ContainsFunc(report.Drives, func(d fabric.DriveReport) bool { return d.Epoch < evicted.Epoch }) {
+					r.Errorf("enclosure %d would still take the owner's publish", e)
+				}
+			}
+		}}
+		r.upkeep.Go(func() { other.Tend(r.ctx, index) })
+		r.within(time.Minute, other.vacant)
+	})
+}
+
+// reuse frees a segment behind its owner's back, as if the owner had closed it
+// while a write was still on its way, and writes other files over its zones.
+func (f *frontEnd) reuse(seg *segment) {
+	f.rig.must(f.newTender(f).free(f.rig.ctx, seg.id))
+	for len(f.rig.model.files()) < 100 {
+		f.createMany(6, mib)
+		var taken []place
+		for _, other := range f.segments(bulk) {
+			taken = append(taken, other.places()...)
+		}
+		if slices.ContainsFunc(taken, func(p place) bool {
+			return slices.ContainsFunc(seg.strips, func(st strip) bool { return st.drive == p.drive && st.zone == p.zone })
+		}) {
+			return
+		}
+	}
+	f.rig.Fatal("the zones were not reused")
+}
+
+// staleWrites returns ops that would spoil the first row of seg's zones.
+func staleWrites(m *cluster.Map, seg *segment, as role) (ops []cluster.Op) {
+	for _, st := range seg.strips {
+		ops = append(ops, st.write(m, bulk, as, 0, make([]byte, fabric.BulkBlock)))
+	}
+	return ops
+}
+
+func TestALateWriteDoesNotLandInAReusedZone(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		f := r.join()
+		file := f.create(100 * kib)
+		old := f.segmentOf(file)
+		letClose()
+		r.model.forget(file)
+		f.reuse(old)
+
+		m := f.session.Map()
+		f.session.Do(m, staleWrites(m, old, appending))
+		if err := f.seize(r.ctx, m, old.id, old.places(), mending); !errors.Is(err, ErrGone) {
+			r.Errorf("seizing the zones of a freed segment: %v", err)
+		}
+		f.session.Do(m, staleWrites(m, old, mending))
+		r.must(f.sound())
+	})
+}
+
+func TestAnOldCopyOfADriveRevivesNoClaim(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		f := r.join().tending()
+		file := f.create(100 * kib)
+		old, before := f.segmentOf(file), f.session.Map()
+		drive := f.drive(old.strips[0].drive)
+		copied := drive.Snapshot()
+		letClose()
+		r.model.forget(file)
+		f.reuse(old)
+		drive.RollBack(copied)
+		letMapSettle()
+
+		// The drive's word admits the old claim again, but the drive is another.
+		ops := staleWrites(before, old, appending)[:1]
+		if r.must(f.do(r.ctx, before, ops)); ops[0].Err == nil {
+			r.Error("a write followed the map to a restarted drive")
+		}
+		// What the drive has forgotten, the tree has not: no zone is granted twice.
+		f.createMany(24, mib)
+		r.within(10*time.Second, f.sound)
+		f.verifyAll()
+	})
+}
+
+func TestRottenGenerationsStopNobody(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		f := r.join().tending()
+		first := f.create(mib)
+		m := f.session.Map()
+		for d := range m.Drives {
+			f.drive(cluster.DriveID(d)).Poke(fabric.Fast, m.Layout.GenerationOffset(0), bytes.Repeat([]byte{0xff}, 8*1024))
+		}
+		f.createMany(8, mib)
+		f.rot(f.segmentOf(first), 0, 0)
+		f.verifyAll()
+		r.within(5*time.Second, f.sound)
+	})
+}
+
+func TestRebuildFencesAnOpenSegment(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		owner, other := r.join(), r.join()
+		seg := owner.segmentOf(owner.create(100 * kib))
+
+		// Another front-end moves a strip away from a drive that still works.
+		mover := other.newTender(other)
+		r.must(other.space.refresh(r.ctx, 0))
+		_, err := mover.rehome(r.ctx, other.session.Map(), seg, 0, func(cluster.DriveID) bool { return true })
+		r.must(err)
+		r.must(mover.mend(r.ctx, seg.id, false))
+
+		// The owner knows nothing of it, and must not ack a stripe in the old zone.
+		owner.create(100 * kib)
+		r.must(other.sound())
+	})
+}

@@ -1,0 +1,182 @@
+package stripe
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric"
+	"shoal/internal/fabric/sim"
+)
+
+func TestFlushJoinsSmallWritesInFileOrder(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		a, b := r.join().tending(), r.join().tending()
+		for i := range 50 {
+			r.must(a.writeAt(r.ctx, 1, int64(i*37%50)*4*kib, noise(uint64(i), 4*kib)))
+		}
+		r.must(a.writeAt(r.ctx, 1, 1000, noise(99, 10*kib)))
+		r.within(15*time.Second, func() error {
+			if left := b.segments(buffer); left != nil {
+				return fmt.Errorf("%d buffer segments are left", len(left))
+			}
+			return nil
+		})
+		pieces := r.model.pieces(1)
+		for _, p := range pieces {
+			if !p.Ref.SameStripe(pieces[0].Ref) || int64(p.Ref.Offset-pieces[0].Ref.Offset) != p.Offset {
+				r.Fatalf("%+v does not follow on from %+v", p, pieces[0])
+			}
+			r.must(b.CheckPiece(r.ctx, p))
+		}
+		b.verifyAll()
+	})
+}
+
+func TestADeadFrontEndsSpaceComesBack(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		doomed, other := r.join().tending(), r.join().tending()
+		doomed.create(kib)
+		doomed.create(mib)
+		paused := doomed.host.PauseAfter(bulkWrite)
+		torn := start(func() error { _, err := doomed.tryCreate(mib); return err })
+		<-paused
+		doomed.host.Kill()
+		<-torn
+		time.Sleep(time.Minute)
+		other.verifyAll()
+		r.must(other.sound())
+
+		// Nor does it depend on notes of what was deleted.
+		for _, file := range r.model.files() {
+			r.model.forget(file)
+		}
+		r.within(time.Minute, other.vacant)
+	})
+}
+
+func TestARepeatedReleaseFreesNothing(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		f := r.join().tending()
+		ref := r.model.pieces(f.create(mib))[0].Ref
+		f.Release(ref)
+		f.Release(ref)
+		time.Sleep(time.Minute)
+		r.join().verifyAll()
+	})
+}
+
+func TestCleaningCompactsAndThenRests(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		f := r.join().tending()
+		for i, file := range f.createMany(160, 256*kib) {
+			if i%5 > 0 {
+				f.remove(file)
+			}
+		}
+		time.Sleep(time.Minute)
+		compact := f.segments(bulk)
+		if len(compact) != 2 {
+			r.Errorf("8 MiB are in %d segments of 6", len(compact))
+		}
+		time.Sleep(2 * time.Minute)
+		if !slices.EqualFunc(compact, f.segments(bulk), (*segment).samePlaces) {
+			r.Error("cleaning went on")
+		}
+		f.verifyAll()
+	})
+}
+
+func TestRedundancyReturnsByItself(t *testing.T) {
+	type fault func(d *sim.Drive, old sim.Snapshot)
+	for name, c := range map[string]struct {
+		fault
+		limit time.Duration
+	}{
+		"emptied":     {func(d *sim.Drive, _ sim.Snapshot) { d.Empty() }, 5 * time.Second},
+		"rolled back": {(*sim.Drive).RollBack, 5 * time.Second},
+		"lost":        {func(d *sim.Drive, _ sim.Snapshot) { d.Lose() }, 5 * time.Second},
+		"rotten":      {func(d *sim.Drive, _ sim.Snapshot) { d.Rot(fabric.Bulk, 200) }, time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, clustertest.Options{}, func(r *rig) {
+				a, b := r.join().tending(), r.join().tending()
+				a.createMany(4, mib)
+				var old []sim.Snapshot
+				for d := range cluster.DriveID(12) {
+					old = append(old, a.drive(d).Snapshot())
+				}
+				for _, pair := range [][]cluster.DriveID{{0, 3}, {6, 9}} {
+					b.createMany(10, mib)
+					a.createMany(20, 10*kib)
+					for _, d := range pair {
+						c.fault(a.drive(d), old[d])
+					}
+					r.within(c.limit, b.sound)
+					a.verifyAll()
+					letMapSettle()
+				}
+			})
+		})
+	}
+}
+
+func TestAnEnclosureIsLostAndReplaced(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		a, b := r.join().tending(), r.join().tending()
+		file := a.createMany(20, mib)[0]
+		letClose()
+		before := a.segmentOf(file)
+		r.Enclosure(1).Kill()
+		time.Sleep(silenceLimit / 2)
+		if h, _ := a.Health(r.ctx); h.Margin() != 0 || !a.segmentOf(file).samePlaces(before) {
+			r.Errorf("a short silence was not waited out: %+v", h)
+		}
+		r.within(silenceLimit, b.sound)
+		if width := len(a.segmentOf(file).strips); width != 6 {
+			r.Errorf("on three enclosures, a segment has %d strips", width)
+		}
+		b.verifyAll()
+	})
+}
+
+func TestTooManyLossesDestroyNothing(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		f := r.join().tending()
+		file := f.create(mib)
+		letClose()
+		seg := f.segmentOf(file)
+		f.rot(seg, 2, 0)
+		f.drive(seg.strips[0].drive).Lose()
+		f.drive(seg.strips[1].drive).Lose()
+		time.Sleep(20 * time.Second)
+		if err := f.verify(r.ctx, file); !errors.Is(err, ErrDamaged) {
+			r.Errorf("with three blocks of a row gone: %v", err)
+		}
+		if h, _ := f.Health(r.ctx); h.Damaged.Segments != 1 {
+			r.Errorf("health is %+v", h)
+		}
+
+		// Had rebuilding given up on the lost strips, this would not help.
+		f.drive(seg.strips[0].drive).Recover()
+		r.within(20*time.Second, f.sound)
+		f.verifyAll()
+	})
+}
+
+func TestIdleUpkeepIsCheap(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		f := r.join().tending()
+		f.createMany(20, mib)
+		letClose()
+		before := f.host.Stats().Ops
+		time.Sleep(10 * time.Second)
+		if ops := f.host.Stats().Ops - before; ops > 300 {
+			r.Errorf("%d ops in ten idle seconds", ops)
+		}
+	})
+}

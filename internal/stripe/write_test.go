@@ -1,0 +1,290 @@
+package stripe
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric"
+)
+
+func TestEverySizeReadsBackThroughAnotherFrontEnd(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		a, b := r.join(), r.join()
+		random := rand.New(rand.NewPCG(1, 1))
+		for _, size := range []int{1, 507, 508, 509, 4092, smallWrite - 1, smallWrite, 6 * 4092 * 7, mib, MaxWrite, MaxWrite} {
+			file := a.create(size)
+			for _, p := range r.model.pieces(file) {
+				if want := size < smallWrite; (p.Ref.Segment.tier() == buffer) != want {
+					r.Errorf("a write of %d bytes went to the %v tier", size, p.Ref.Segment.tier())
+				}
+				skip := random.Uint32N(p.Ref.Length)
+				got := make([]byte, random.Uint32N(p.Ref.Length-skip+1))
+				r.must(b.Read(r.ctx, p.Ref.Slice(skip, uint32(len(got))), got))
+				if !bytes.HasPrefix(r.model.content(file)[p.Offset+int64(skip):], got) {
+					r.Errorf("%d bytes at %d of %+v are wrong", len(got), skip, p)
+				}
+				r.must(b.CheckPiece(r.ctx, p))
+			}
+		}
+		b.verifyAll()
+		r.must(b.sound())
+	})
+}
+
+func TestSegmentsAreAsWideAsTheHardware(t *testing.T) {
+	for _, c := range []struct{ enclosures, drives, width, enclosuresUsed int }{
+		{3, 3, 6, 3}, {4, 3, 8, 4}, {7, 1, 7, 7}, {13, 2, 24, 13}, {24, 2, 24, 24},
+	} {
+		t.Run(fmt.Sprintf("%dx%d", c.enclosures, c.drives), func(t *testing.T) {
+			scenario(t, clustertest.Options{Enclosures: c.enclosures, Drives: c.drives}, func(r *rig) {
+				f := r.join()
+				shape := func(seg *segment) [2]int {
+					used := make(map[cluster.EnclosureID]bool)
+					for _, st := range seg.strips {
+						used[f.session.Map().Drives[st.drive].Enclosure] = true
+					}
+					return [2]int{len(seg.strips), len(used)}
+				}
+				if got := shape(f.segmentOf(f.create(mib))); got != [2]int{c.width, c.enclosuresUsed} {
+					r.Errorf("strips and enclosures of a bulk segment: %v", got)
+				}
+				if got := shape(f.segmentOf(f.create(kib))); got != [2]int{3, 3} {
+					r.Errorf("strips and enclosures of a buffer segment: %v", got)
+				}
+				r.must(f.sound())
+			})
+		})
+	}
+}
+
+func TestFabricBytesStayNearTheMinimum(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		const count, size = 200, 150_000
+		f := r.join()
+		start := f.host.Stats()
+		f.createMany(count, size)
+		written := f.host.Stats()
+		f.verifyAll()
+		read := f.host.Stats()
+		if ratio := float64(written.BytesWritten-start.BytesWritten) / (count * size); ratio > 1.05*8/6 {
+			r.Errorf("wrote %.3f bytes for each of the client's", ratio)
+		}
+		if ratio := float64(read.BytesRead-written.BytesRead) / (count * size); ratio > 1.05 {
+			r.Errorf("read %.3f bytes for each of the client's", ratio)
+		}
+	})
+}
+
+func TestManySmallWritesShareAStripe(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		f := r.join()
+		r.must(each(make([]int, 2000), 2000, func(int) error {
+			_, err := f.tryCreate(100)
+			return err
+		}))
+		stripes := make(map[Ref]bool)
+		for _, file := range r.model.files() {
+			p := r.model.pieces(file)[0]
+			stripes[Ref{Segment: p.Ref.Segment, Row: p.Ref.Row}] = true
+		}
+		if len(stripes) > 200 {
+			r.Errorf("2000 concurrent writes took %d stripes", len(stripes))
+		}
+		for _, file := range r.model.files()[:50] {
+			r.must(f.CheckPiece(r.ctx, r.model.pieces(file * 40)[0]))
+		}
+		f.verifyAll()
+	})
+}
+
+func TestAWriteGoesAgainWhenItsDriveFails(t *testing.T) {
+	for name, fail := range map[string]func(*frontEnd, cluster.DriveID){
+		"lost":    func(f *frontEnd, d cluster.DriveID) { f.drive(d).Lose() },
+		"emptied": func(f *frontEnd, d cluster.DriveID) { f.drive(d).Empty() },
+		"killed":  func(f *frontEnd, d cluster.DriveID) { f.enclosureOf(d).Kill() },
+		"frozen":  func(f *frontEnd, d cluster.DriveID) { f.enclosureOf(d).Freeze() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, clustertest.Options{}, func(r *rig) {
+				f := r.join()
+				first := f.segmentOf(f.create(100 * kib))
+				fail(f, first.strips[7].drive)
+				began := time.Now()
+				second := f.segmentOf(f.create(100 * kib))
+				if took := time.Since(began); took > 3*time.Second {
+					r.Errorf("the write took %v", took)
+				}
+				for _, p := range f.problems() {
+					if p.Segment != first.id || second.id == first.id {
+						r.Errorf("acked without every strip: %v", p)
+					}
+				}
+				f.verifyAll()
+			})
+		})
+	}
+}
+
+func TestANewEpochDoesNotCostASegment(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		a, b := r.join(), r.join()
+		first := a.create(100 * kib)
+		paused := a.host.PauseBefore(bulkWrite)
+		second := start(func() uint64 { return a.create(100 * kib) })
+		<-paused
+		r.join()
+		_, err := b.session.Refresh(r.ctx)
+		r.must(err)
+		_, err = b.session.Seal(r.ctx)
+		r.must(err)
+		a.host.Resume()
+		if a.segmentOf(<-second).id != a.segmentOf(first).id {
+			r.Error("the stripe was not sent again to the same segment")
+		}
+		r.must(a.sound())
+	})
+}
+
+func TestACancelledWriteKeepsNothing(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		f := r.join().tending()
+		for i := range 40 {
+			ctx, cancel := context.WithTimeout(r.ctx, time.Duration(i)*50*time.Microsecond)
+			data := make([]byte, 300*kib)
+			if w, err := f.Write(ctx, 1, 0, data); err == nil {
+				w.Done()
+			}
+			clear(data) // a race, if the store were still reading
+			cancel()
+		}
+		r.within(2*time.Minute, f.vacant)
+	})
+}
+
+func TestSmallWritesPassAFullBuffer(t *testing.T) {
+	scenario(t, tiny, func(r *rig) {
+		f := r.join() // nobody flushes
+		files := f.createMany(300, 40*kib)
+		if f.segmentOf(files[len(files)-1]).tier() != bulk {
+			r.Error("the buffer never filled")
+		}
+		f.verifyAll()
+		r.must(f.sound())
+	})
+}
+
+// fill writes until it is refused.
+func (f *frontEnd) fill() (files []uint64) {
+	for {
+		file, err := f.tryCreate(mib)
+		if errors.Is(err, ErrFull) {
+			return files
+		}
+		f.rig.must(err)
+		files = append(files, file)
+	}
+}
+
+func TestAFullClusterRefusesAndRecovers(t *testing.T) {
+	scenario(t, tiny, func(r *rig) {
+		a, b := r.join().tending(), r.join().tending()
+		u, err := a.Usage(r.ctx)
+		r.must(err)
+		files := a.fill()
+		if stored := int64(len(files)) * mib; stored < u.Capacity*9/10 || stored > u.Capacity {
+			r.Errorf("stored %d bytes in a capacity of %d", stored, u.Capacity)
+		}
+		for _, size := range []int{mib, 10 * kib} {
+			began := time.Now()
+			for err = nil; err == nil; {
+				_, err = a.tryCreate(size)
+			}
+			if took := time.Since(began); !errors.Is(err, ErrFull) || took > time.Second {
+				r.Errorf("a cluster known to be full answered %v after %v", err, took)
+			}
+		}
+
+		// No segment is left wholly dead, so only cleaning can help.
+		for i := 0; i < len(files); i += 2 {
+			a.remove(files[i])
+		}
+		a.createMany(len(files)/5, mib)
+		b.verifyAll()
+	})
+}
+
+func TestWritingManyTimesTheCapacityNeverFails(t *testing.T) {
+	scenario(t, tiny, func(r *rig) {
+		times := int64(3)
+		if *seeds > defaultSeeds {
+			times = 10
+		}
+		fronts := []*frontEnd{r.join().tending(), r.join().tending(), r.join().tending()}
+		u, err := fronts[0].Usage(r.ctx)
+		r.must(err)
+		writers := slices.Repeat(fronts, 4)
+		r.must(each(writers, len(writers), func(f *frontEnd) error {
+			var kept []uint64
+			for range times * u.Capacity / mib / int64(len(writers)) {
+				file, err := f.tryCreate(mib)
+				if err != nil {
+					return err
+				}
+				if kept = append(kept, file); len(kept) > int(u.Capacity/2/mib)/len(writers) {
+					f.remove(kept[0])
+					kept = kept[1:]
+				}
+			}
+			return nil
+		}))
+		fronts[0].verifyAll()
+		for _, file := range r.model.files() {
+			fronts[1].remove(file)
+		}
+		r.within(time.Minute, fronts[2].vacant)
+	})
+}
+
+func TestAFullHostRefusesAndRecovers(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		a, b := r.join().tending(), r.join().tending()
+		files := a.createMany(40, mib)
+		letClose()
+		m := a.session.Map()
+		for d := range m.Drives {
+			// As under a real enclosure, the Fast space is already allocated.
+			drive := a.drive(cluster.DriveID(d))
+			for slab := range uint8(cluster.SlabsPerDrive) {
+				at := m.Layout.SlabOffset(slab)
+				drive.Poke(fabric.Fast, at, drive.Peek(fabric.Fast, at, 512*kib))
+			}
+			drive.SetFull(true)
+		}
+		if more := b.fill(); len(more) > 6 {
+			r.Errorf("wrote %d MiB to full disks", len(more))
+		}
+		b.verifyAll()
+		for _, file := range files {
+			b.remove(file)
+		}
+		b.createMany(12, mib)
+		a.verifyAll()
+	})
+}
+
+func bulkWrite(_ int, op *fabric.Op) bool { return op.Space == fabric.Bulk && len(op.Patches) > 0 }
+
+// start runs f in the background.
+func start[T any](f func() T) <-chan T {
+	result := make(chan T, 1)
+	go func() { result <- f() }()
+	return result
+}
