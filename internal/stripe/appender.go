@@ -40,7 +40,9 @@ type appender struct {
 	stripes int            // in flight
 	open    []*openSegment // the first is being filled; the rest are spare
 	used    time.Time      // when a write last came
-	shortage
+
+	shortSince time.Time // the first failure to find room since a stripe was stored
+	refused    time.Time // when writes were last turned away for it
 }
 
 // A part is some bytes of a request.
@@ -173,7 +175,7 @@ func (a *appender) run(b *batch) {
 		a.failed(writeErr)
 	default:
 		a.demand -= b.bytes
-		a.shortage = shortage{}
+		a.shortSince = time.Time{}
 		b.seg.acked = max(b.seg.acked, b.rows.end)
 		for i, p := range b.parts {
 			if !p.ended {

@@ -214,7 +214,7 @@ func (t *tender) move(ctx context.Context, pieces []Piece, moved prometheus.Coun
 			}
 			to, _ := copied.within(from)
 			if err := t.index.Move(ctx, from, to.Ref); err != nil {
-				t.Release(to.Ref)
+				t.release(to.Ref)
 				return err
 			}
 			moved.Add(float64(to.Ref.Length))

@@ -3,7 +3,6 @@ package stripe
 import (
 	"context"
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -115,13 +114,15 @@ func TestDeletedDataStaysReadableForAWhile(t *testing.T) {
 		time.Sleep(bulkGrace - 2*time.Second)
 		r.must(read(r.join().tending()))
 
-		// The reader's hint now names zones that hold other data.
+		// The reader's hint comes to name zones that hold other data.
 		r.within(10*time.Second, writer.vacant)
-		for _, f := range r.all() {
-			f.createMany(24, mib)
+		var err error
+		for err == nil {
+			writer.createMany(6, mib)
+			err = read(reader)
 		}
-		if err := read(reader); !errors.Is(err, ErrGone) {
-			r.Fatal(fmt.Errorf("reading a freed segment: %w", err))
+		if !errors.Is(err, ErrGone) {
+			r.Errorf("reading a freed segment: %v", err)
 		}
 	})
 }

@@ -9,11 +9,10 @@ import (
 )
 
 const (
-	// A drive is underfilled when it is below the mean by a quarter of that, or
-	// by maxImbalance of its size, and by a few zones more than chance gives.
-	relativeImbalance = 0.25
-	maxImbalance      = 0.05
-	slackZones        = 8
+	// A drive is underfilled when it is further below the mean than chance would
+	// leave it: by half the mean, or by a share of its size and some zones.
+	imbalanceShare = 0.05
+	imbalanceZones = 8
 
 	// maxRebalanced bounds one round, so that rebuilding is not kept waiting.
 	maxRebalanced = 256
@@ -22,9 +21,10 @@ const (
 )
 
 // imbalance returns the drives that are fuller than the mean, fullest first,
-// and those that are underfilled. Moving a strip from the one kind to the other
-// never makes a drive change sides, so rebalancing comes to an end.
-func (sp *space) imbalance(m *cluster.Map) (over, under []cluster.DriveID) {
+// and those that are underfilled, or were and are still filling. Moving a strip
+// from the one kind to the other never makes a drive change sides, so
+// rebalancing comes to an end.
+func (sp *space) imbalance(m *cluster.Map, filling []cluster.DriveID) (over, under []cluster.DriveID) {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
 	fill := func(d cluster.DriveID) float64 { return 1 - sp.freeShare(m, d, bulk) }
@@ -38,7 +38,12 @@ func (sp *space) imbalance(m *cluster.Map) (over, under []cluster.DriveID) {
 	mean /= float64(max(len(drives), 1))
 	slices.SortFunc(drives, func(a, b cluster.DriveID) int { return cmp.Compare(fill(b), fill(a)) })
 	for _, d := range drives {
-		switch slack := min(mean*relativeImbalance, maxImbalance) + slackZones/float64(m.Drives[d].BulkZones); {
+zone := 1 / float64(m.Drives[d].BulkZones)
+slack := zone
+if !slices.Contains(filling, d) {
+slack += min(mean/2, imbalanceShare+imbalanceZones*zone)
+}
+switch {
 		case fill(d) > mean:
 			over = append(over, d)
 		case fill(d) < mean-slack:
@@ -51,8 +56,8 @@ func (sp *space) imbalance(m *cluster.Map) (over, under []cluster.DriveID) {
 // rebalance moves strips onto underfilled drives, such as those of a new
 // enclosure, and reports whether it found any to move.
 func (t *tender) rebalance(ctx context.Context, m *cluster.Map) (busy bool, err error) {
-	over, under := t.space.imbalance(m)
-	if len(under) == 0 {
+	over, under := t.space.imbalance(m, t.filling)
+	if t.filling = under; len(under) == 0 {
 		return false, nil
 	}
 	// movable returns a strip on the fullest drive that can give one.
@@ -78,7 +83,7 @@ func (t *tender) rebalance(ctx context.Context, m *cluster.Map) (busy bool, err 
 		if err := t.space.refresh(ctx, tightViewAge); err != nil || !sameDrives(m, t.session.Map()) {
 			return true, err
 		}
-		over, under = t.space.imbalance(m)
+		over, under = t.space.imbalance(m, under)
 		i := movable(seg)
 		if i < 0 {
 			continue

@@ -25,6 +25,15 @@ type releases struct {
 // Release notes, without waiting, that nothing points at ref any more. It only
 // guides cleaning: a note may be lost or repeated.
 func (s *Store) Release(ref Ref) {
+	if ref.Length > 0 && ref.Segment.tier() == bulk {
+		s.alarms.progress()
+	}
+	s.release(ref)
+}
+
+// release is Release for bytes that were never used, which is no sign of space
+// coming back.
+func (s *Store) release(ref Ref) {
 	if ref.Length == 0 || ref.Segment.tier() == buffer {
 		return // those are all flushed soon, dead or alive
 	}
@@ -53,7 +62,6 @@ func (s *Store) postReleases() {
 		if len(notes) == 0 {
 			return
 		}
-		s.alarms.progress()
 		now := s.session.Now()
 		err := each(slices.Sorted(maps.Keys(notes)), maxRecordsInFlight, func(id SegmentID) error {
 			return s.amend(ctx, id, func(seg *segment) {

@@ -60,18 +60,12 @@ func (seg *openSegment) writable(m *cluster.Map) bool {
 	return true
 }
 
-// A shortage is a run of failures to find room, which a stored stripe ends.
-type shortage struct {
-	since   time.Time
-	refused time.Time // when writes were last turned away
-}
-
 // supply opens segments ahead of need and retires idle ones, until ctx ends.
 func (a *appender) supply(ctx context.Context) {
 	for ctx.Err() == nil {
 		a.mu.Lock()
 		a.retireIdle()
-		wanted, holding, short := a.shortfall(), len(a.open) > 0, !a.since.IsZero()
+		wanted, holding, short := a.shortfall(), len(a.open) > 0, !a.shortSince.IsZero()
 		a.mu.Unlock()
 
 		if wanted == 0 {
@@ -116,7 +110,7 @@ func (a *appender) shortfall() int {
 	switch {
 	case a.demand == 0:
 		return 0
-	case len(a.open) == 0 && !a.since.IsZero():
+	case len(a.open) == 0 && !a.shortSince.IsZero():
 		return 1
 	}
 	rowBytes, room := a.tier.payloadSize(), 0
@@ -194,8 +188,8 @@ func (a *appender) failed(cause error) {
 		return
 	}
 	now := time.Now()
-	if a.since.IsZero() {
-		a.since = now
+	if a.shortSince.IsZero() {
+		a.shortSince = now
 	}
 	a.store.alarms.starve(a.tier)
 	if a.tier == buffer {
@@ -203,16 +197,20 @@ func (a *appender) failed(cause error) {
 		a.refuse(errOverflow)
 		return
 	}
-	progress := a.store.alarms.lastProgress()
-	patience := fullPatience
-	if a.refused.After(progress) || a.privilege != forClients {
-		patience = knownFullPatience
-	}
-	waited := now.Sub(a.since)
-	if waited >= maxFullPatience || waited >= patience && (a.privilege != forClients || now.Sub(progress) >= patience) {
-		a.shortage = shortage{refused: now}
+	if !now.Before(a.deadline(now)) {
+		a.shortSince, a.refused = time.Time{}, now
 		a.refuse(ErrFull)
 	}
+}
+
+// deadline is when the present shortage ends in ErrFull.
+func (a *appender) deadline(now time.Time) time.Time {
+	progress := a.store.alarms.lastProgress()
+	knownFull := a.refused.After(progress) && now.Sub(a.refused) < maxFullPatience
+	if knownFull || a.privilege != forClients { // upkeep would be waiting for itself
+		return a.shortSince.Add(knownFullPatience)
+	}
+	return a.shortSince.Add(min(fullPatience+max(progress.Sub(a.shortSince), 0), maxFullPatience))
 }
 
 // refusal is the answer for a write that should not even be queued.
@@ -239,7 +237,7 @@ func (a *appender) retireIdle() {
 		return p.ended
 	})
 	if a.demand == 0 {
-		a.since = time.Time{}
+		a.shortSince = time.Time{}
 	}
 	m := a.store.session.Map()
 	idle := a.demand == 0 && time.Since(a.used) >= idleTime

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"shoal/internal/cluster"
 	"shoal/internal/keyspace"
 )
 
@@ -30,6 +31,7 @@ const (
 type tender struct {
 	*Store
 	index Index
+filling []cluster.DriveID // being rebalanced onto; only keepRebuilding uses it
 
 	mu       sync.Mutex
 	setbacks map[SegmentID]setback

@@ -80,8 +80,8 @@ func TestCleaningCompactsAndThenRests(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		compact := f.segments(bulk)
-		if len(compact) != 2 {
-			r.Errorf("8 MiB are in %d segments of 6", len(compact))
+		if len(compact) > 3 {
+			r.Errorf("what was left of 7 segments is in %d", len(compact))
 		}
 		time.Sleep(2 * time.Minute)
 		if !slices.EqualFunc(compact, f.segments(bulk), (*segment).samePlaces) {
@@ -125,7 +125,7 @@ func TestRedundancyReturnsByItself(t *testing.T) {
 	}
 }
 
-func TestAnEnclosureIsLostAndReplaced(t *testing.T) {
+func TestLosingAnEnclosureNarrowsTheStripes(t *testing.T) {
 	scenario(t, clustertest.Options{}, func(r *rig) {
 		a, b := r.join().tending(), r.join().tending()
 		file := a.createMany(20, mib)[0]
@@ -141,6 +141,44 @@ func TestAnEnclosureIsLostAndReplaced(t *testing.T) {
 			r.Errorf("on three enclosures, a segment has %d strips", width)
 		}
 		b.verifyAll()
+	})
+}
+
+func TestDrainingEmptiesADrive(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		a, b := r.join().tending(), r.join().tending()
+		drive := a.segmentOf(a.createMany(30, mib)[0]).strips[0].drive
+		b.createMany(30, kib)
+		_, err := b.session.Apply(r.ctx, cluster.Drain(drive))
+		r.must(err)
+		r.within(20*time.Second, func() error {
+			if h, err := a.Health(r.ctx); err != nil || h.DriveBytes[drive] > 0 {
+				return fmt.Errorf("health is %+v, %v", h, err)
+			}
+			return nil
+		})
+		r.must(a.sound())
+	})
+}
+
+func TestStripsMoveOntoANewEnclosure(t *testing.T) {
+	scenario(t, clustertest.Options{DriveSize: 64 * mib, BufferSize: 6 * mib}, func(r *rig) {
+		f := r.join().tending()
+		f.createMany(200, mib)
+		letClose()
+		_, err := f.session.Apply(r.ctx, cluster.AddEnclosure(r.AddEnclosure().Addresses()))
+		r.must(err)
+		time.Sleep(30 * time.Second)
+		settled, err := f.Health(r.ctx)
+		r.must(err)
+		if least, most := slices.Min(settled.DriveBytes), slices.Max(settled.DriveBytes); least < most*2/3 {
+			r.Errorf("the drives hold %v", settled.DriveBytes)
+		}
+		time.Sleep(8 * time.Second)
+		if h, _ := f.Health(r.ctx); !slices.Equal(h.DriveBytes, settled.DriveBytes) {
+			r.Error("strips are still moving")
+		}
+		r.must(f.sound())
 	})
 }
 

@@ -97,7 +97,7 @@ func (r *request) wait(ctx context.Context) (Written, error) {
 	r.copying.Wait()
 	if r.err != nil {
 		for _, p := range r.pieces {
-			r.appender.store.Release(p.Ref)
+			r.appender.store.release(p.Ref)
 		}
 		r.letGo()
 		return Written{}, r.err
