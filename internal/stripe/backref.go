@@ -83,9 +83,12 @@ func (s *Store) put(ctx context.Context, key, value []byte) error {
 	})
 }
 
+// A scanner is txn.DB.Scan or Settle.
+type scanner func(ctx context.Context, from, to []byte, visit txn.Visitor) error
+
 // backRefs returns the pieces recorded under a prefix, in order.
-func (s *Store) backRefs(ctx context.Context, prefix []byte) (pieces []Piece, err error) {
-	scanErr := s.db.Scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
+func backRefs(ctx context.Context, scan scanner, prefix []byte) (pieces []Piece, err error) {
+	scanErr := scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
 		pieces, err = decodeBackRefs(pieces, key, value)
 		return err == nil
 	})
@@ -94,7 +97,7 @@ func (s *Store) backRefs(ctx context.Context, prefix []byte) (pieces []Piece, er
 
 // written returns every piece that was written into a segment, acked or not.
 func (s *Store) written(ctx context.Context, id SegmentID) ([]Piece, error) {
-	return s.backRefs(ctx, backRefPrefix(id))
+	return backRefs(ctx, s.db.Scan, backRefPrefix(id))
 }
 
 // dropBackRefs deletes all those of a segment.

@@ -86,7 +86,7 @@ func (s *Store) CheckPiece(ctx context.Context, p Piece) error {
 		return ErrGone
 	}
 	const positionSize = 4
-	recorded, err := s.backRefs(ctx, backRefKey(p.Ref)[:backRefKeySize-positionSize])
+	recorded, err := backRefs(ctx, s.db.Scan, backRefKey(p.Ref)[:backRefKeySize-positionSize])
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
+	"shoal/internal/keyspace"
 )
 
 func TestASegmentIsNotFreedWhileAPublishIsUndecided(t *testing.T) {
@@ -70,6 +71,30 @@ func TestAnOwnerIsEvictedOnEveryDriveBeforeItsSegmentIsJudged(t *testing.T) {
 		}}
 		r.upkeep.Go(func() { other.Tend(r.ctx, index) })
 		r.within(time.Minute, other.vacant)
+	})
+}
+
+func TestAHalfWrittenBackReferenceDoesNotOutliveItsSegment(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		owner, other := r.join(), r.join().tending()
+		// Keep the back-references out of any leaf that other changes would settle.
+		for i := range byte(40) {
+			r.must(other.put(r.ctx, []byte{keyspace.Segments, 0xff, i}, noise(0, kib)))
+			r.must(other.put(r.ctx, []byte{keyspace.Uploads, i}, noise(0, kib)))
+		}
+		r.model.forget(owner.create(100 * kib))
+		time.Sleep(time.Second)
+		paused := owner.host.PauseAfter(func(_ int, op *fabric.Op) bool {
+			return !op.Urgent && op.Space == fabric.Fast && len(op.Patches) > 0
+		})
+		go owner.Write(r.ctx, 1, 0, noise(1, 100*kib))
+		<-paused
+		owner.host.Kill()
+		r.within(time.Minute, other.vacant)
+		r.must(other.db.Settle(r.ctx, []byte{keyspace.BackRefs}, []byte{keyspace.BackRefs + 1}, func(key, _ []byte) bool {
+			r.Errorf("%x is left", key)
+			return true
+		}))
 	})
 }
 

@@ -38,12 +38,12 @@ func (sp *space) imbalance(m *cluster.Map, filling []cluster.DriveID) (over, und
 	mean /= float64(max(len(drives), 1))
 	slices.SortFunc(drives, func(a, b cluster.DriveID) int { return cmp.Compare(fill(b), fill(a)) })
 	for _, d := range drives {
-zone := 1 / float64(m.Drives[d].BulkZones)
-slack := zone
-if !slices.Contains(filling, d) {
-slack += min(mean/2, imbalanceShare+imbalanceZones*zone)
-}
-switch {
+		zone := 1 / float64(m.Drives[d].BulkZones)
+		slack := zone
+		if !slices.Contains(filling, d) {
+			slack += min(mean/2, imbalanceShare+imbalanceZones*zone)
+		}
+		switch {
 		case fill(d) > mean:
 			over = append(over, d)
 		case fill(d) < mean-slack:

@@ -130,7 +130,9 @@ func (t *tender) adopt(ctx context.Context, sealed *cluster.Map, seg *segment) e
 	if !sealed.Evicted(seg.id.owner()) {
 		return nil
 	}
-	written, err := t.written(ctx, seg.id)
+	// Settling finishes a back-reference that the owner left half written, which
+	// could otherwise appear after the segment has gone.
+	written, err := backRefs(ctx, t.db.Settle, backRefPrefix(seg.id))
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shoal/internal/cell"
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric/sim"
@@ -72,10 +73,30 @@ func (r *rig) join() *frontEnd {
 	db, err := txn.Open(r.ctx, session, 4*mib)
 	r.must(err)
 	f := &frontEnd{Store: Open(session, db), rig: r, model: r.model, host: host}
+	r.upkeep.Go(f.rebuildMetadata)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.frontEnds = append(r.frontEnds, f)
 	return f
+}
+
+// rebuildMetadata does for the tree what package upkeep would.
+func (f *frontEnd) rebuildMetadata() {
+	ctx := f.session.Context()
+	for sleep(ctx, time.Second/4) == nil {
+		m, rebuilt := f.session.Map(), make(map[cluster.GroupID]uint32)
+		for id, g := range m.Groups {
+			if g.Whole() || !f.session.Owns(uint64(id)) || slices.ContainsFunc(g.Members, func(x cluster.Member) bool { return !up(m, x.Drive) }) {
+				continue
+			}
+			if each(cell.Tracts(m, cluster.GroupID(id)), 1, func(t cell.Tract) error { return f.db.Cells().ScrubTract(ctx, t, nil, nil) }) == nil {
+				rebuilt[cluster.GroupID(id)] = g.Config
+			}
+		}
+		if len(rebuilt) > 0 {
+			_ = f.session.Rebuilt(ctx, rebuilt) // or else next time
+		}
+	}
 }
 
 func (f *frontEnd) tending() *frontEnd {

@@ -104,7 +104,8 @@ type Piece struct {
 // An Index knows which stored bytes files still point at.
 type Index interface {
 	// Live returns the parts of pieces that are in use. A part that it leaves
-	// out can come into use only through a write that is not yet Done.
+	// out can come into use only through a write that is not yet Done, so
+	// it must settle whatever an evicted session has left half done.
 	Live(ctx context.Context, pieces []Piece) ([]Piece, error)
 	// Move points whatever still points into from at the same bytes in to,
 	// which has the same length, and releases the rest of to.

@@ -30,8 +30,8 @@ const (
 // from the tree, and every task may be repeated, or done by two at once.
 type tender struct {
 	*Store
-	index Index
-filling []cluster.DriveID // being rebalanced onto; only keepRebuilding uses it
+	index   Index
+	filling []cluster.DriveID // being rebalanced onto; only keepRebuilding uses it
 
 	mu       sync.Mutex
 	setbacks map[SegmentID]setback
