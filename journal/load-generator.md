@@ -28,5 +28,9 @@ healthy front-end would send them all again elsewhere, and add to the overload.
 **Machines meet through the store,** which needs no open port and no common clock. Polling slows to every 20 ms, and a
 stall includes two polls: one to start, one to learn that all are done. The error is always against the cluster.
 
+**A frozen front-end once cost two time-outs** (a stall of 4.4 s with `--timeout 2s`). The manifest always went through the
+first client, which can finish its shard before the freeze and so meet it only afterwards. Now the last writer to finish
+publishes it.
+
 **A wrong guess:** that fio's network engine stops cleanly after `--size` bytes. Its receiver quit after about a third,
 killing the sender, so in `scripts/compare.sh` receivers read until the sender hangs up.

@@ -28,12 +28,13 @@ type worker struct {
 // client returns the worker's place in the fleet. With more clients than
 // workers, a worker takes its own in turn, so that all connections are used.
 func (w *worker) client() int {
-	clients := len(w.fleet.clients)
-	if w.turn++; w.seat+w.turn*w.width >= clients {
+	if w.turn++; w.seat+w.turn*w.width >= len(w.fleet.clients) {
 		w.turn = 0
 	}
-	return (w.seat + w.turn*w.width) % clients
+	return w.lastClient()
 }
+
+func (w *worker) lastClient() int { return (w.seat + w.turn*w.width) % len(w.fleet.clients) }
 
 func (w *worker) store() store { return w.fleet.clients[w.client()] }
 
@@ -136,11 +137,18 @@ func (r *run) phase(ctx context.Context, j job, work func(*worker) error) (Phase
 			return Phase{}, err
 		}
 	}
+	var last atomic.Int64
 	group, groupCtx := errgroup.WithContext(ctx)
-	r.spawn(group, worker{ctx: groupCtx, meter: m, until: start.Add(j.duration)}, j.workers, 0, work)
+	r.spawn(group, worker{ctx: groupCtx, meter: m, until: start.Add(j.duration)}, j.workers, 0, func(w *worker) error {
+		defer func() { last.Store(int64(w.lastClient())) }()
+		return work(w)
+	})
 	if err := group.Wait(); err != nil {
 		return Phase{}, err
 	}
+	// The last worker to finish speaks for the machine. A client that has been
+	// idle may face a frozen front-end, and would add a second time-out.
+	r.team.store = r.fleet.clients[last.Load()]
 	own := m.read(time.Since(start), cpuTime()-cpuStart)
 	if j.unlisted {
 		return r.combine(ctx, j.name, own)

@@ -222,10 +222,10 @@ func (c checkpoint) job(step string) job {
 // save calls started just before the first create. It returns, on every
 // machine, once the manifest is in place.
 func (c checkpoint) save(ctx context.Context, started func()) (Phase, error) {
-	s, j := c.r.fleet.clients[0], c.job("save")
+	j := c.job("save")
 	j.started = func() error {
 		started()
-		return s.mkdir(ctx, c.dir)
+		return c.r.team.store.mkdir(ctx, c.dir)
 	}
 	phase, err := c.r.phase(ctx, j, func(w *worker) error {
 		for _, f := range c.files(w.rank) {
@@ -236,7 +236,7 @@ func (c checkpoint) save(ctx context.Context, started func()) (Phase, error) {
 		return nil
 	})
 	if manifest := c.manifest(); err == nil && c.r.team.leads() {
-		err = s.publish(ctx, manifest.path, manifest.data())
+		err = c.r.team.store.publish(ctx, manifest.path, manifest.data())
 	}
 	if err != nil {
 		return phase, err
