@@ -42,7 +42,7 @@ func (b *bay) unlock() {
 func (b *bay) start(afterFailure bool) error {
 	s, err := openStore(b.dir, b.size, afterFailure, b.log)
 	if err == nil {
-		b.drive.Store(startDrive(s, newGate(), b.timing))
+		b.drive.Store(startDrive(s, b.timing))
 	}
 	return err
 }

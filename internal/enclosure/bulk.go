@@ -8,8 +8,8 @@ import (
 	"shoal/internal/fabric/wire"
 )
 
-// Bulk writes go to the disk in rounds: some are decided, written side by side,
-// synced together and acked. They are decided as late as that because until the
+// Bulk writes go to the disk in rounds: some are decided, written, synced
+// together and acked. They are decided as late as that because until the
 // round ends, whatever would have changed the decision must wait: a write to the
 // bytes that they compared, or a higher epoch.
 type bulkState struct {
@@ -20,8 +20,9 @@ type bulkState struct {
 }
 
 const (
-	// roundSize is the size at which a round takes no more writes.
-	roundSize = 4 << 20
+	// roundSize is the size at which a round takes no more writes. It bounds
+	// what a commit, a read or a new epoch can find ahead of it at the disk.
+	roundSize = 1 << 20
 	// maxCopiedRead is the largest read that is cheaper to copy than to lend.
 	maxCopiedRead = 16 << 10
 	// maxInlineRead is the largest that is lent without leaving the lock.
@@ -99,21 +100,11 @@ func (d *drive) decideBulkWrite(r *request) error {
 
 // writeRound returns only errors that lose the drive.
 func (d *drive) writeRound() error {
-	var writers sync.WaitGroup
 	for _, r := range d.writing {
-		p := r.Patches[0]
-		d.gate.enter(len(p.Data))
-		writers.Go(func() {
-			defer d.gate.leave(len(p.Data))
-			r.outcome = d.bulk.writeDirect(p.Data, p.Offset)
-		})
-	}
-	writers.Wait()
-	for _, r := range d.writing {
-		if isNoSpace(r.outcome) {
+		if err := d.bulk.writeDirect(r.Patches[0].Data, r.Patches[0].Offset); isNoSpace(err) {
 			r.outcome = fabric.ErrNoSpace
-		} else if r.outcome != nil {
-			return r.outcome
+		} else if err != nil {
+			return err
 		}
 	}
 	if err := d.bulk.file.Sync(); err != nil {
@@ -164,41 +155,10 @@ func (d *drive) readCachedBulk(r *request, outcome error) error {
 }
 
 // lend makes r's answer out of the page cache's own pages. A later direct write
-// drops them from the cache, but does not change them.
+// drops them from the cache, but does not change them, except on tmpfs, where
+// bytes are as durable as they will ever be as soon as they are written.
 func (d *drive) lend(r *request, outcome error) (err error) {
 	header := wire.Reply{Tag: r.Tag, Err: outcome, Length: r.Length}.Append(nil)
 	r.pages, err = d.bulk.file.Lend(header, dataStart+r.Offset, r.Length)
 	return err
-}
-
-// A gate bounds the bytes of Bulk writes that a drive has at the disk, so that
-// commits and reads never find a deep queue there.
-type gate struct {
-	mu    sync.Mutex
-	room  sync.Cond
-	bytes int
-}
-
-const gateSize = 1 << 20
-
-func newGate() *gate {
-	g := new(gate)
-	g.room.L = &g.mu
-	return g
-}
-
-func (g *gate) enter(n int) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for g.bytes > 0 && g.bytes+n > gateSize {
-		g.room.Wait()
-	}
-	g.bytes += n
-}
-
-func (g *gate) leave(n int) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.bytes -= n
-	g.room.Signal()
 }

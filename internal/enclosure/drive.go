@@ -26,11 +26,11 @@ import (
 type drive struct {
 	*store
 	identity fabric.DriveReport
-	gate     *gate
 	timing   timing
-	workers  sync.WaitGroup // whoever may be doing I/O outside the lock
-	lost     chan struct{}  // closed by the first failure
-	epoch    atomic.Uint64  // durable; stored under mu
+	workers  sync.WaitGroup   // whoever may be doing I/O outside the lock
+	turns    [2]chan struct{} // by space: one token for each request doing I/O aside
+	lost     chan struct{}    // closed by the first failure
+	epoch    atomic.Uint64    // durable; stored under mu
 
 	mu       sync.Mutex
 	failure  error
@@ -56,9 +56,15 @@ var defaultTiming = timing{
 	stalled: 3 * time.Second, hung: 20 * time.Second,
 }
 
-// maxColdness bounds the times that a request steps aside to fill the page
-// cache. After that, memory is so short that it reads with the lock held.
-const maxColdness = 4
+const (
+	// maxColdness bounds the times that a request steps aside to fill the page
+	// cache. After that, memory is so short that it reads with the lock held.
+	maxColdness = 4
+	// These bound the requests that are aside at once, and with them the threads
+	// that a drive blocks and the reads that it queues at the disk.
+	fastDepth = 32
+	bulkDepth = 8
+)
 
 var (
 	// errHeld is not an outcome: the request will be answered later.
@@ -66,11 +72,12 @@ var (
 	errHung = errors.New("the disk has stopped answering")
 )
 
-func startDrive(s *store, g *gate, t timing) *drive {
-	d := &drive{store: s, gate: g, timing: t, lost: make(chan struct{}), raising: s.super.epoch}
+func startDrive(s *store, t timing) *drive {
+	d := &drive{store: s, timing: t, lost: make(chan struct{}), raising: s.super.epoch}
 	d.identity = fabric.DriveReport{Size: int64(s.super.size), Media: s.super.media, Incarnation: s.super.incarnation}
 	d.epoch.Store(s.super.epoch)
 	d.loggedEpoch = s.super.epoch
+	d.turns = [2]chan struct{}{fabric.Fast: make(chan struct{}, fastDepth), fabric.Bulk: make(chan struct{}, bulkDepth)}
 	for i, limit := range backlogLimits {
 		d.backlogs[i].limit = limit
 	}
@@ -263,8 +270,15 @@ func (d *drive) reserve(r *request) error {
 
 // aside does I/O for r without the lock, and then takes the next step with it.
 func (d *drive) aside(r *request, io func() error, next func(*request) error) error {
+	turns := d.turns[r.Space]
 	d.workers.Go(func() {
+		select {
+		case turns <- struct{}{}:
+		case <-d.lost:
+			return
+		}
 		err := d.timed(io)
+		<-turns
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		switch {

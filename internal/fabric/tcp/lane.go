@@ -160,7 +160,7 @@ func (ln *lane) send(conn net.Conn) error {
 			n := encode(&batch, rest, tag)
 			ln.sentMu.Lock()
 			for _, c := range rest[:n] {
-				c.sends++
+				c.sent = true
 				ln.sent[tag] = c
 				tag++
 			}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -31,6 +32,7 @@ type role struct {
 	Network, Address string
 	Enclosure        *enclosure.Options
 	Server           *server.Options
+	FrontEndOf       []string // servers
 }
 
 func TestMain(m *testing.M) {
@@ -47,9 +49,11 @@ func play(encoded string) error {
 	if err := json.Unmarshal([]byte(encoded), &r); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	go func() { io.Copy(io.Discard, os.Stdin); cancel() }()
+	ctx := context.Background()
+	go func() { io.Copy(io.Discard, os.Stdin); os.Exit(1) }()
+	if r.FrontEndOf != nil {
+		return writeUntilTrouble(r.FrontEndOf)
+	}
 	ln, err := net.Listen(r.Network, r.Address)
 	if err != nil {
 		return err
@@ -64,6 +68,18 @@ func play(encoded string) error {
 	}
 	fmt.Println(ln.Addr())
 	return e.Serve(ctx, ln)
+}
+
+// writeUntilTrouble keeps a counter rising on the first drive.
+func writeUntilTrouble(servers []string) error {
+	link := tcp.New(tcp.Options{Key: key}).Dial(servers)
+	fmt.Println("ready")
+	for n := uint64(1); ; n++ {
+		op := fabric.Op{Verb: fabric.Write, Patches: []fabric.Patch{{Data: binary.BigEndian.AppendUint64(nil, n)}}}
+		if fabrictest.Do(link, &op) != nil || op.Resent {
+			return fmt.Errorf("got %v, resent %v", op.Err, op.Resent)
+		}
+	}
 }
 
 type process struct {

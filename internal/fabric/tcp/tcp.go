@@ -18,9 +18,9 @@ import (
 	"shoal/internal/fabric/wire"
 )
 
-// maxSends bounds the copies of one Op, lest one that breaks every connection
-// go round for ever.
-const maxSends = 8
+// maxDetours bounds the paths that may go down under one Op, lest one that
+// breaks every connection go round for ever.
+const maxDetours = 8
 
 // Options configure a fabric.
 type Options struct {
@@ -51,9 +51,10 @@ func (n network) Dial(servers []string) fabric.Link {
 
 // A call is an Op on its way.
 type call struct {
-	op    *fabric.Op
-	done  *sync.WaitGroup
-	sends int
+	op      *fabric.Op
+	done    *sync.WaitGroup
+	sent    bool // at least partly, on some path
+	detours int
 }
 
 func (c call) finish(err error) {
@@ -117,16 +118,15 @@ func (l *link) offer(c call) bool {
 
 // reroute finds another way for a call whose path went down.
 func (l *link) reroute(c call) {
-	switch {
-	case c.op.Verb == wire.Ping, c.sends >= maxSends:
+	if c.detours++; c.op.Verb == wire.Ping || c.detours > maxDetours {
 		c.finish(fabric.ErrUnreachable)
-	default:
-		if c.sends > 0 {
-			c.op.Resent = true
-			resentOps.Inc()
-		}
-		l.route(c)
+		return
 	}
+	if c.sent {
+		c.op.Resent = true
+		resentOps.Inc()
+	}
+	l.route(c)
 }
 
 var reportBuffers = sync.Pool{New: func() any { return new([wire.MaxReportSize]byte) }}

@@ -1,6 +1,8 @@
 package tcp_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"sync"
 	"testing"
@@ -70,5 +72,53 @@ func TestWaitsOutAStalledEnclosure(t *testing.T) {
 	r.enclosure.Thaw()
 	if done.Wait(); op.Err != nil || op.Resent {
 		t.Fatalf("got %v, resent %v", op.Err, op.Resent)
+	}
+}
+
+// The pause is longer than it takes to find an enclosure unreachable, and the
+// answer that the front-end is owed comes only after it has woken.
+func TestAPausedFrontEndBlamesNobody(t *testing.T) {
+	t.Parallel()
+	r := smallRig(t, false)
+	link := r.Dial()
+	defer link.Close()
+	count := func() uint64 {
+		op := fabric.Op{Into: make([]byte, 8)}
+		fabrictest.Do(link, &op)
+		return binary.BigEndian.Uint64(op.Into)
+	}
+	frontEnd := startProcess(t, role{FrontEndOf: []string{r.servers[0].role.Address, r.servers[1].role.Address}})
+	fabrictest.Eventually(t, "it writes", func() bool { return count() > 0 })
+
+	r.enclosure.Freeze()
+	time.Sleep(100 * time.Millisecond)
+	frontEnd.Freeze()
+	time.Sleep(2 * time.Second)
+	frontEnd.Thaw()
+	time.Sleep(100 * time.Millisecond)
+	r.enclosure.Thaw()
+
+	woken := count()
+	fabrictest.Eventually(t, "it carries on", func() bool { return count() > woken+10 })
+}
+
+// Bulk reads travel by reference, and more of them than there are pipes.
+func TestManyLargeReads(t *testing.T) {
+	t.Parallel()
+	link := smallRig(t, false).Dial()
+	defer link.Close()
+	data := noise(fabric.MaxTransfer)
+	fabrictest.Do(link, &fabric.Op{Verb: fabric.Write, Space: fabric.Bulk, Patches: []fabric.Patch{{Data: data}}})
+	var ops []*fabric.Op
+	for blocks := range 200 {
+		ops = append(ops, &fabric.Op{
+			Space: fabric.Bulk, Offset: int64(blocks%7) * fabric.BulkBlock, Into: make([]byte, blocks*fabric.BulkBlock),
+		})
+	}
+	fabrictest.Do(link, ops...)
+	for _, op := range ops {
+		if op.Err != nil || !bytes.HasPrefix(data[op.Offset:], op.Into) {
+			t.Fatalf("a read of %d bytes went wrong: %v", len(op.Into), op.Err)
+		}
 	}
 }
