@@ -50,6 +50,7 @@ func newRootCommand() *cobra.Command {
 		newFormatCommand(),
 		newFrontendCommand(),
 		newStatusCommand(),
+		newFsckCommand(),
 		newKeyCommand(),
 		newExportCommand(),
 		newGrowCommand(),

@@ -111,5 +111,5 @@ func join[T any](t *target, cmd *cobra.Command, open func(context.Context, fabri
 }
 
 func (t *target) sessionOptions(cmd *cobra.Command, as role) cluster.Options {
-	return cluster.Options{Name: cmd.CommandPath(), Seeds: t.seeds, Observer: as == observer, Logger: slog.New(slog.DiscardHandler)}
+	return cluster.Options{Name: cmd.CommandPath(), Seeds: t.seeds, Observer: as == observer, Tool: true, Logger: slog.New(slog.DiscardHandler)}
 }

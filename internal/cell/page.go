@@ -167,9 +167,10 @@ func (p *Page) Body() []byte { return p.image.body() }
 func (p *Page) Same(o *Page) bool { return *p.image.header() == *o.image.header() }
 
 // Empty reports whether the cell is free.
-func (p *Page) Empty() bool { return isEmpty(p.Body()) }
+func (p *Page) Empty() bool { return IsEmpty(p.Body()) }
 
-func isEmpty(body []byte) bool { return bytes.Equal(body, blankImage.body()) }
+// IsEmpty reports whether a body is that of a free cell.
+func IsEmpty(body []byte) bool { return bytes.Equal(body, blankImage.body()) }
 
 // Writer is the session that made this version.
 func (p *Page) Writer() cluster.SessionID { return p.image.header().writer() }

@@ -111,7 +111,7 @@ func (s *Store) Claim(ctx context.Context, body []byte) (Addr, error) {
 		}
 		var claimed bool
 		_, err = s.Update(ctx, a, func(b []byte) bool {
-			if claimed = isEmpty(b); claimed {
+			if claimed = IsEmpty(b); claimed {
 				copy(b, body)
 			}
 			return claimed

@@ -210,7 +210,7 @@ func (s *Session) Serving() error {
 // Owns reports whether a piece of upkeep falls to this session, among those
 // that are serving. Two sessions may briefly both think so.
 func (s *Session) Owns(piece uint64) bool {
-	if s.observer() || s.Serving() != nil {
+	if s.observer() || s.self.Tool || s.Serving() != nil {
 		return false
 	}
 	// Rendezvous hashing: when a session comes or goes, only its pieces move.

@@ -130,6 +130,7 @@ type SessionInfo struct {
 	ID   SessionID
 	Name string
 	Slot uint16 // of its heartbeat
+	Tool bool   `json:",omitempty"` // not a front-end
 	// Nonce lets a session find itself in a map that another has finished.
 	Nonce uint64
 }

@@ -148,7 +148,7 @@ func (r roster) vote(enclosures int) (down, up enclosureSet) {
 // serving returns the sessions that share the upkeep.
 func (r roster) serving() (ids []SessionID) {
 	for _, e := range r {
-		if e.serving() {
+		if e.serving() && !e.Tool {
 			ids = append(ids, e.ID)
 		}
 	}

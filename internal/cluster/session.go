@@ -40,6 +40,8 @@ type Options struct {
 	// no heartbeats and owns no upkeep. It changes the map only when told to,
 	// or to finish a proposal that was left half accepted.
 	Observer bool
+	// Tool makes a session that may change the tree, but takes no share of the upkeep.
+	Tool bool
 }
 
 // A Session is one run of a front-end.
@@ -122,7 +124,7 @@ func (s *Session) join(ctx context.Context, o Options) error {
 		if s.observe(m).news(m) {
 			_ = s.reconcileBriefly(ctx)
 		}
-		if err := s.enrol(ctx, o.Name); err != nil {
+		if err := s.enrol(ctx, SessionInfo{Name: o.Name, Tool: o.Tool}); err != nil {
 			return err
 		}
 	}
@@ -135,14 +137,14 @@ func (s *Session) join(ctx context.Context, o Options) error {
 }
 
 // enrol puts the session in the map.
-func (s *Session) enrol(ctx context.Context, name string) error {
-	nonce := rand.Uint64() // never from the seed, which an earlier session may have had
-	mine := func(x SessionInfo) bool { return x.Nonce == nonce }
+func (s *Session) enrol(ctx context.Context, self SessionInfo) error {
+	self.Nonce = rand.Uint64() // never from the seed, which an earlier session may have had
+	mine := func(x SessionInfo) bool { return x.Nonce == self.Nonce }
 	m, err := s.change(ctx, func(base *Map) (*Map, error) {
 		if slices.ContainsFunc(base.Sessions, mine) {
 			return nil, nil
 		}
-		return admit(base, name, nonce)
+		return admit(base, self)
 	})
 	if err != nil {
 		return err
@@ -158,7 +160,7 @@ func (s *Session) enrol(ctx context.Context, name string) error {
 }
 
 // admit returns the successor of m with one more session.
-func admit(m *Map, name string, nonce uint64) (*Map, error) {
+func admit(m *Map, joiner SessionInfo) (*Map, error) {
 	if len(m.Sessions) >= MaxSessions || m.NextSession > maxSessionID {
 		return nil, fmt.Errorf("no room for another session: %d are live, and %d have been", len(m.Sessions), m.NextSession-1)
 	}
@@ -167,7 +169,8 @@ func admit(m *Map, name string, nonce uint64) (*Map, error) {
 		taken[x.Slot] = true
 	}
 	next := m.successor()
-	next.Sessions = append(next.Sessions, SessionInfo{m.NextSession, name, uint16(slices.Index(taken[:], false)), nonce})
+	joiner.ID, joiner.Slot = m.NextSession, uint16(slices.Index(taken[:], false))
+	next.Sessions = append(next.Sessions, joiner)
 	next.NextSession++
 	return next, nil
 }

@@ -46,10 +46,12 @@ func isDots(name string) bool { return name == "." || name == ".." }
 // An entry is what a name means now, and what has lately been done to it. One
 // that means nothing is a tombstone. Times after the first are relative to it.
 //
-//	| kind | ino | written | vacated | spilled | { op id | time | ino xor entry's } ...
+//	| kind, blind | ino | written | vacated | spilled | { op id | time | ino xor entry's } ...
 type entry struct {
-	ino     Ino
-	kind    Kind
+	ino  Ino
+	kind Kind
+	// blind says that a put made it, without regard to what was there before.
+	blind   bool
 	written Time
 	// vacated is when the name last ceased to mean an inode, or 0 if long ago.
 	vacated Time
@@ -68,6 +70,8 @@ type op struct {
 // maxOps bounds the ops in an entry. On a busier name, the oldest moves out.
 const maxOps = 8
 
+const blindBit = 0x80
+
 func (e *entry) encode() []byte {
 	since := func(t Time) uint64 {
 		if t == 0 {
@@ -75,7 +79,11 @@ func (e *entry) encode() []byte {
 		}
 		return uint64(e.written-t) + 1
 	}
-	w := make(codec.Writer, 0, 32+16*len(e.ops)).Byte(byte(e.kind)).Uint(uint64(e.ino)).
+	kind := byte(e.kind)
+	if e.blind {
+		kind |= blindBit
+	}
+	w := make(codec.Writer, 0, 32+16*len(e.ops)).Byte(kind).Uint(uint64(e.ino)).
 		Word(uint64(e.written)).Uint(since(e.vacated)).Uint(since(e.spilled))
 	for _, o := range e.ops {
 		w = w.Word(o.id).Uint(since(o.at)).Uint(uint64(o.ino ^ e.ino))
@@ -86,7 +94,7 @@ func (e *entry) encode() []byte {
 // decodeTarget is decodeEntry for those who need no history.
 func decodeTarget(value []byte) (Ino, Kind) {
 	r := codec.NewReader(value)
-	kind := Kind(r.Byte())
+	kind := Kind(r.Byte() &^ blindBit)
 	return Ino(r.Uint()), kind
 }
 
@@ -98,7 +106,9 @@ func decodeEntry(value []byte) (e entry) {
 		}
 		return 0
 	}
-	e.kind, e.ino, e.written = Kind(r.Byte()), Ino(r.Uint()), Time(r.Word())
+	kind := r.Byte()
+	e.kind, e.blind = Kind(kind&^blindBit), kind&blindBit != 0
+	e.ino, e.written = Ino(r.Uint()), Time(r.Word())
 	e.vacated, e.spilled = at(), at()
 	for r.More() {
 		e.ops = append(e.ops, op{r.Word(), at(), Ino(r.Uint()) ^ e.ino})
@@ -114,11 +124,13 @@ type slot struct {
 	dir  Ino
 	name string
 	key  []byte
+	// blindly is the blind of the entry that setSlot will write.
+	blindly bool
 }
 
 func (f *FS) getSlot(tx *txn.Tx, dir Ino, name string) *slot {
 	key := f.entryKey(dir, name)
-	return &slot{decodeEntry(tx.Get(key)), dir, name, key}
+	return &slot{entry: decodeEntry(tx.Get(key)), dir: dir, name: name, key: key}
 }
 
 // repeats reports whether c's request has changed the slot already, and to which inode.
@@ -142,7 +154,7 @@ func (s *slot) repeats(tx *txn.Tx, c Caller) (Ino, bool) {
 // setSlot makes a name mean an inode, or nothing if ino is 0.
 func (f *FS) setSlot(tx *txn.Tx, c Caller, s *slot, ino Ino, kind Kind) {
 	now := f.now()
-	next := entry{ino: ino, kind: kind}
+	next := entry{ino: ino, kind: kind, blind: s.blindly}
 	if !forgotten(s.vacated, now) {
 		next.vacated = s.vacated
 	}

@@ -224,6 +224,8 @@ func (f *FS) Put(ctx context.Context, c Caller, bucket, key string, d *Draft, la
 func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode, cond Condition, also func(*txn.Tx) error) (Object, error) {
 	var d dirChange
 	var u unlinking
+	var r race
+	blind := cond == nil && also == nil
 	err := f.run(ctx, func(tx *txn.Tx) error {
 		u.remains = remains{}
 		t, err := f.makePath(ctx, tx, c, p, cond)
@@ -247,6 +249,10 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 		if err := f.prepare(ctx, tx, b, n); err != nil {
 			return err
 		}
+		if s.blindly = blind; blind && r.lookAgain() {
+			tx.Forget()
+			return chore(func() error { return r.look(ctx, f, s.key) })
+		}
 		if s.ino != 0 {
 			if err := f.unlink(ctx, tx, c, &d, s, &u); err != nil {
 				return err
@@ -262,12 +268,46 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 		f.setSlot(tx, c, s, n.Ino, Regular)
 		return f.touchDir(ctx, tx, &d, 0)
 	})
+	if blind && errors.Is(err, ErrTooOld) && r.key != nil {
+		err = cmp.Or(r.look(ctx, f, r.key), err)
+	}
+	if errors.Is(err, errOverwritten) {
+		return b.written.object(), nil
+	}
 	if err != nil {
 		return Object{}, err
 	}
 	b.named = true
 	f.reap(u.remains)
 	return b.written.object(), f.closeDir(ctx, &d)
+}
+
+// A race is a put's struggle for a key that many are putting. If the put sees
+// the key, and later sees that a blind put has replaced it, then it can count
+// as having come just before that one, and need write nothing. So each winner
+// lets all its rivals go, and none of them starves.
+type race struct {
+	attempts int
+	key      []byte
+	seen     Ino
+}
+
+var errOverwritten = errors.New("a concurrent put has overwritten this one")
+
+// lookAgain is true between attempts, after the first two.
+func (r *race) lookAgain() bool {
+	r.attempts++
+	return r.attempts > 2 && r.attempts%2 == 1
+}
+
+func (r *race) look(ctx context.Context, f *FS, key []byte) error {
+	value, err := f.db.Get(ctx, key)
+	e := decodeEntry(value)
+	if err == nil && bytes.Equal(r.key, key) && e.blind && e.ino != r.seen {
+		return errOverwritten
+	}
+	r.key, r.seen = key, e.ino
+	return err
 }
 
 // makePath follows a path to its end, with a chore for each missing directory.

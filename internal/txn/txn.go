@@ -15,6 +15,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"sync"
 
@@ -94,21 +95,29 @@ func (db *DB) Fence(ctx context.Context, from, to []byte, visit Visitor) error {
 	return db.walk(ctx, from, to, db.tree.Raise, db.settledValueOf, visit)
 }
 
+// Salvage is Scan, but reports where records have been lost, and carries on.
+func (db *DB) Salvage(ctx context.Context, from, to []byte, visit Visitor, lost func(from []byte, err error)) error {
+	var failure error
+	err := db.tree.Salvage(ctx, from, to, visitLeaves(ctx, db.valueOf, visit, &failure), lost)
+	return cmp.Or(err, failure)
+}
+
 type interpreter func(ctx context.Context, key []byte, s stored) ([]byte, error)
 
 func (db *DB) walk(ctx context.Context, from, to []byte, access tree.Access, interpret interpreter, visit Visitor) error {
 	var failure error
-	err := db.tree.Walk(ctx, from, to, access, func(l tree.Leaf, from, to []byte) bool {
+	err := db.tree.Walk(ctx, from, to, access, visitLeaves(ctx, interpret, visit, &failure))
+	return cmp.Or(err, failure)
+}
+
+func visitLeaves(ctx context.Context, interpret interpreter, visit Visitor, failure *error) func(l tree.Leaf, from, to []byte) bool {
+	return func(l tree.Leaf, from, to []byte) bool {
 		return l.Each(from, to, func(r tree.Record) bool {
 			var value []byte
-			value, failure = interpret(ctx, r.Key, r.Value)
-			return failure == nil && (value == nil || visit(r.Key, value))
+			value, *failure = interpret(ctx, r.Key, r.Value)
+			return *failure == nil && (value == nil || visit(r.Key, value))
 		})
-	})
-	if err != nil {
-		return err
 	}
-	return failure
 }
 
 // Tidy looks after the node in a cell. It resolves the intents of sessions that

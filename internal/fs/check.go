@@ -1,0 +1,266 @@
+package fs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/keyspace"
+	"shoal/internal/stripe"
+	"shoal/internal/txn"
+)
+
+// A Fault is a kind of Problem.
+type Fault string
+
+const (
+	LostRecords    Fault = "lost-records"    // a range of the tree cannot be read
+	DanglingEntry  Fault = "dangling-entry"  // its inode is missing, or of another kind
+	WrongLinks     Fault = "wrong-links"     // an inode's count is not that of its names
+	WrongParent    Fault = "wrong-parent"    // a directory's ".." is not where its name is
+	Unreachable    Fault = "unreachable"     // no path leads to it
+	DanglingExtent Fault = "dangling-extent" // its bytes are in freed or unaccounted space
+)
+
+// A Problem is a broken invariant of the namespace.
+type Problem struct {
+	Fault  Fault
+	Ino    Ino
+	Detail string
+
+	// The rest tells this problem from a change that the scan raced with, and
+	// says how to repair it.
+	ctime Time
+	dir   Ino
+	name  string
+	links uint32
+}
+
+// A Census is what one scan of the namespace found.
+type Census struct {
+	Files, Directories, Bytes int64
+	// Garbage counts inodes with no name yet, and records with no inode any
+	// more. Work in progress looks like that, and Sweep frees the rest.
+	Garbage  int64
+	Problems []Problem
+
+	inodes map[Ino]*tally
+}
+
+type tally struct {
+	kind           Kind // 0 until the inode has been seen
+	flags          flags
+	links          uint32
+	names, subdirs uint32
+	ctime          Time
+	parent         Ino
+	// One of its names, and the kind that this says it is.
+	dir       Ino
+	name      string
+	namedKind Kind
+}
+
+func (c *Census) tally(ino Ino) *tally {
+	if c.inodes[ino] == nil {
+		c.inodes[ino] = new(tally)
+	}
+	return c.inodes[ino]
+}
+
+// Path returns a path of an inode, or of the object that it is a part of.
+func (c *Census) Path(ino Ino) string {
+	var names []string
+	for range len(c.inodes) {
+		t := c.inodes[ino]
+		if ino == Root || t == nil {
+			break
+		}
+		if t.flags&(isPart|completed) != 0 {
+			ino = t.parent
+		} else if t.dir != 0 {
+			names, ino = append(names, t.name), t.dir
+		} else {
+			break
+		}
+	}
+	top := ""
+	if ino != Root {
+		top = fmt.Sprintf("<inode %#x>", uint64(ino))
+	}
+	slices.Reverse(names)
+	return cmp.Or(strings.Join(append([]string{top}, names...), "/"), "/")
+}
+
+// Check scans the namespace, and changes nothing. A scan is no snapshot, so it
+// keeps only the problems that several in a row agree on. It needs about 150
+// bytes of memory for each file.
+func (f *FS) Check(ctx context.Context) (*Census, error) {
+	const scans = 3
+	census, err := f.takeCensus(ctx)
+	for i := 1; i < scans && err == nil && len(census.Problems) > 0; i++ {
+		earlier := make(map[Problem]bool)
+		for _, p := range census.Problems {
+			earlier[p] = true
+		}
+		if census, err = f.takeCensus(ctx); err == nil {
+			census.Problems = slices.DeleteFunc(census.Problems, func(p Problem) bool { return !earlier[p] })
+		}
+	}
+	return census, err
+}
+
+func (f *FS) takeCensus(ctx context.Context) (*Census, error) {
+	c := &Census{inodes: map[Ino]*tally{}}
+	var mu sync.Mutex
+	report := func(p Problem) {
+		mu.Lock()
+		defer mu.Unlock()
+		c.Problems = append(c.Problems, p)
+	}
+	var pieces errgroup.Group
+	pieces.SetLimit(4 * maxFills)
+	var owner Ino
+	all := []byte{keyspace.Inodes}
+	err := f.db.Salvage(ctx, all, keyspace.End(all), func(key, value []byte) bool {
+		switch ino, kind, _ := parseKey(key); {
+		case kind == 0:
+			n, t := decodeInode(ino, value), c.tally(ino)
+			owner, t.kind, t.flags, t.links, t.ctime, t.parent = ino, n.Kind, n.flags, n.Links, n.Ctime, n.parent
+			if n.Kind == Regular && !n.is(isPart) {
+				c.Bytes += n.Size
+			}
+		case kind == entryRecord:
+			if child, kind := decodeTarget(value); child != 0 {
+				t := c.tally(child)
+				t.names, t.dir, t.name, t.namedKind = t.names+1, ino, keyName(key), kind
+				c.tally(ino).subdirs += uint32(subdirs(kind))
+			}
+		case kind != opRecord && ino != owner:
+			c.Garbage++
+		case kind == chunkRecord:
+			pieces.Go(func() error { return f.checkChunk(ctx, key, value, report) })
+		}
+		return true
+	}, func(from []byte, err error) {
+		report(Problem{Fault: LostRecords, Ino: owner, Detail: fmt.Sprintf("from key %x: %v", from, err)})
+	})
+	if err = cmp.Or(err, pieces.Wait()); err != nil {
+		return nil, err
+	}
+	for ino, t := range c.inodes {
+		if p := c.judge(ino, t); p.Fault != "" {
+			p.Ino, p.ctime = ino, t.ctime
+			report(p)
+		}
+	}
+	slices.SortFunc(c.Problems, func(a, b Problem) int { return cmp.Compare(a.Ino, b.Ino) })
+	return c, nil
+}
+
+func (f *FS) checkChunk(ctx context.Context, key, value []byte, report func(Problem)) error {
+	ino, _, _ := parseKey(key)
+	for _, e := range decodeChunk(keyOffset(key), value).stored() {
+		err := f.data.CheckPiece(ctx, stripe.Piece{File: uint64(ino), Offset: e.offset, Ref: e.ref})
+		if errors.Is(err, stripe.ErrGone) || errors.Is(err, stripe.ErrNoBackRef) || errors.Is(err, txn.ErrDamaged) {
+			detail := fmt.Sprintf("bytes %d to %d, in segment %v: %v", e.offset, e.end(), e.ref.Segment, err)
+			report(Problem{Fault: DanglingExtent, Ino: ino, Detail: detail})
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Census) judge(ino Ino, t *tally) Problem {
+	if t.kind == Directory {
+		c.Directories++
+	} else if t.names > 0 {
+		c.Files++
+	}
+	wantLinks := t.names
+	if t.kind == Directory {
+		wantLinks = t.subdirs + 2
+	}
+	switch {
+	case t.names > 0 && t.kind != t.namedKind:
+		return Problem{Fault: DanglingEntry, Detail: "the name has no inode of its kind", dir: t.dir, name: t.name}
+	case t.kind == 0 || t.flags&(isUpload|isPart) != 0:
+		return Problem{} // its entries are reported as unreachable
+	case t.names == 0 && t.flags&unclaimed != 0:
+		c.Garbage++
+		return Problem{}
+	case ino != Root && (t.names == 0 || c.inodes[t.dir].kind != Directory):
+		return Problem{Fault: Unreachable, Detail: "no directory names it", dir: t.dir, name: t.name}
+	case t.kind == Directory && ino != Root && (t.names != 1 || t.parent != t.dir):
+		return Problem{Fault: WrongParent, Detail: fmt.Sprintf("it has %d names, and its parent is %#x", t.names, uint64(t.parent)), dir: t.dir}
+	case t.links != wantLinks && t.flags&uncounted == 0:
+		return Problem{Fault: WrongLinks, Detail: fmt.Sprintf("it counts %d links, but has %d", t.links, wantLinks), links: wantLinks}
+	case t.kind == Directory && c.inLoop(ino):
+		return Problem{Fault: Unreachable, Detail: "it is inside itself", dir: t.dir, name: t.name}
+	}
+	return Problem{}
+}
+
+func (c *Census) inLoop(dir Ino) bool {
+	at := dir
+	for range len(c.inodes) {
+		if at = c.inodes[at].dir; at == 0 || at == dir {
+			break
+		}
+	}
+	return at == dir
+}
+
+// lostAndFound is the directory in Root where Repair puts unreachable inodes.
+const lostAndFound = "lost+found"
+
+// Repair mends a problem that Check found, if it can without losing anything
+// that is still there, and if the inode has not changed since.
+func (f *FS) Repair(ctx context.Context, p Problem) (repaired bool, err error) {
+	if p.Fault == LostRecords || p.Fault == DanglingExtent {
+		return false, nil
+	}
+	var found Attr
+	if p.Fault == Unreachable {
+		mode := uint32(0o700)
+		_, _, err = f.Create(ctx, Caller{}, Root, lostAndFound, Spec{Kind: Directory, Attrs: Change{Mode: &mode}})
+		if err = ignoring(err, ErrExists); err == nil {
+			found, _, err = f.Lookup(ctx, Caller{}, Root, lostAndFound)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	err = f.run(ctx, func(tx *txn.Tx) error {
+		n := decodeInode(p.Ino, tx.Get(p.Ino.key()))
+		if repaired = n.Ctime == p.ctime; !repaired {
+			return nil
+		}
+		if p.name != "" {
+			if s := f.getSlot(tx, p.dir, p.name); s.ino == p.Ino {
+				f.setSlot(tx, Caller{}, s, 0, 0)
+			}
+		}
+		switch p.Fault {
+		case DanglingEntry:
+			return nil
+		case WrongLinks:
+			n.Links = p.links
+		case WrongParent:
+			n.parent = p.dir
+		case Unreachable:
+			n.parent = found.Ino
+			n.claim()
+			f.setSlot(tx, Caller{}, f.getSlot(tx, found.Ino, fmt.Sprintf("%x", uint64(p.Ino))), p.Ino, n.Kind)
+		}
+		tx.Put(p.Ino.key(), n.encode())
+		return nil
+	})
+	return repaired && err == nil, err
+}

@@ -1,0 +1,208 @@
+// Package fsck checks a cluster from the bottom up: pages, the tree, the
+// namespace, then data and its space. It is safe while the cluster serves.
+package fsck
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/cell"
+	"shoal/internal/cluster"
+	"shoal/internal/fs"
+	"shoal/internal/stripe"
+	"shoal/internal/tree"
+	"shoal/internal/txn"
+)
+
+// A Verdict sums up a report, or rates a problem.
+type Verdict string
+
+const (
+	Clean Verdict = "clean"
+	// Degraded: everything reads right, but from fewer copies than it should.
+	// Front-ends mend that by themselves.
+	Degraded Verdict = "degraded"
+	// Damaged: something is lost, or an invariant is broken.
+	Damaged Verdict = "damaged"
+)
+
+// A Problem is one finding.
+type Problem struct {
+	Severity Verdict `json:"severity"`
+	Fault    string  `json:"fault"`
+	Path     string  `json:"path,omitempty"`
+	Detail   string  `json:"detail"`
+}
+
+// A Report is the outcome of a check.
+type Report struct {
+	Verdict     Verdict `json:"verdict"`
+	Pages       int64   `json:"pages"`
+	Directories int64   `json:"directories"`
+	Files       int64   `json:"files"`
+	Bytes       int64   `json:"bytes"`
+	// Garbage counts the records of work in progress, or left for the sweep.
+	Garbage  int64     `json:"garbage"`
+	Repaired int       `json:"repaired"`
+	Problems []Problem `json:"problems"`
+}
+
+// A Checker checks one cluster.
+type Checker struct {
+	Session *cluster.Session
+	DB      *txn.DB
+	Data    *stripe.Store
+	FS      *fs.FS
+	// Repair mends what it can. Without it the checker only does what any
+	// reader does: finish an update, or replace a bad copy, that is in its way.
+	Repair bool
+
+	mu     sync.Mutex
+	report Report
+}
+
+const (
+	// maxAudits bounds the pages being read at once.
+	maxAudits = 64
+	// maxRepairs bounds the rounds of repair. One repair can call for another.
+	maxRepairs = 3
+)
+
+// Run checks everything. An error means that the check could not be finished.
+func (c *Checker) Run(ctx context.Context) (Report, error) {
+	c.report = Report{Verdict: Clean, Problems: []Problem{}}
+	if err := c.checkPages(ctx); err != nil {
+		return c.report, fmt.Errorf("check the metadata pages: %w", err)
+	}
+	if slices.ContainsFunc(c.report.Problems, func(p Problem) bool { return p.Fault == badNode }) {
+		return c.report, nil // the layers above trust a page whose checksum is right
+	}
+	census, err := c.checkNamespace(ctx)
+	if err == nil {
+		err = c.checkData(ctx, census)
+	}
+	if errors.Is(err, txn.ErrDamaged) {
+		c.add(Problem{Severity: Damaged, Fault: "unfinished", Detail: "the rest could not be checked: " + err.Error()})
+		err = nil
+	}
+	return c.report, err
+}
+
+func (c *Checker) add(p Problem) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.report.Problems = append(c.report.Problems, p)
+	if c.report.Verdict != Damaged {
+		c.report.Verdict = p.Severity
+	}
+}
+
+const badNode = "bad-node"
+
+func (c *Checker) checkPages(ctx context.Context) error {
+	m := c.Session.Map()
+	var audits errgroup.Group
+	audits.SetLimit(maxAudits)
+	for id := range m.Groups {
+		for _, t := range cell.Tracts(m, cluster.GroupID(id)) {
+			ledger, err := c.audit(ctx, t.Ledger)
+			if err != nil {
+				return errors.Join(err, audits.Wait())
+			}
+			if ledger == nil {
+				continue
+			}
+			for _, a := range t.Written(ledger) {
+				audits.Go(func() error { return c.checkNode(ctx, a) })
+			}
+		}
+	}
+	return audits.Wait()
+}
+
+// audit returns a cell's body, or nil if it is lost.
+func (c *Checker) audit(ctx context.Context, a cell.Addr) ([]byte, error) {
+	body, bad, err := c.DB.Cells().Audit(ctx, a)
+	switch {
+	case errors.Is(err, cell.ErrDamaged):
+		c.add(Problem{Severity: Damaged, Fault: "lost-page", Detail: err.Error()})
+		return nil, nil
+	case err != nil || bad == 0:
+	case c.Repair:
+		_, err = c.DB.Cells().Scrub(ctx, a)
+		c.count(func(r *Report) { r.Repaired++ })
+	default:
+		c.add(Problem{Severity: Degraded, Fault: "bad-copy", Detail: fmt.Sprintf("%v has %d bad copies", a, bad)})
+	}
+	return body, err
+}
+
+func (c *Checker) count(change func(*Report)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change(&c.report)
+}
+
+func (c *Checker) checkNode(ctx context.Context, a cell.Addr) error {
+	body, err := c.audit(ctx, a)
+	if err != nil || body == nil || cell.IsEmpty(body) {
+		return err
+	}
+	c.count(func(r *Report) { r.Pages++ })
+	if err := tree.Inspect(body); err != nil {
+		c.add(Problem{Severity: Damaged, Fault: badNode, Detail: fmt.Sprintf("%v: %v", a, err)})
+	}
+	return nil
+}
+
+func (c *Checker) checkNamespace(ctx context.Context) (*fs.Census, error) {
+	for round := 0; ; round++ {
+		census, err := c.FS.Check(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("check the namespace: %w", err)
+		}
+		// With records missing, what looks wrong may be all that is left of the truth.
+		whole := !slices.ContainsFunc(census.Problems, func(p fs.Problem) bool { return p.Fault == fs.LostRecords })
+		before := c.report.Repaired
+		if c.Repair && whole && round < maxRepairs {
+			for _, p := range census.Problems {
+				if repaired, err := c.FS.Repair(ctx, p); err != nil {
+					return nil, fmt.Errorf("repair %s: %w", census.Path(p.Ino), err)
+				} else if repaired {
+					c.report.Repaired++
+				}
+			}
+		}
+		if c.report.Repaired > before {
+			continue
+		}
+		for _, p := range census.Problems {
+			c.add(Problem{Damaged, string(p.Fault), census.Path(p.Ino), p.Detail})
+		}
+		r := &c.report
+		r.Directories, r.Files, r.Bytes, r.Garbage = census.Directories, census.Files, census.Bytes, census.Garbage
+		return census, nil
+	}
+}
+
+func (c *Checker) checkData(ctx context.Context, census *fs.Census) error {
+	err := c.Data.Check(ctx, c.FS.Index(), func(p stripe.Problem) {
+		found := Problem{Severity: Damaged, Fault: string(p.Fault), Detail: p.Detail}
+		if p.Fault == stripe.Degraded {
+			found.Severity = Degraded
+		}
+		if p.Piece.File != 0 {
+			found.Path = census.Path(fs.Ino(p.Piece.File))
+		}
+		c.add(found)
+	})
+	if err != nil {
+		return fmt.Errorf("check the data: %w", err)
+	}
+	return nil
+}
