@@ -95,12 +95,7 @@ func (s *scene) settle(by *Session) *Map {
 	s.Helper()
 	for range 100 {
 		m := by.Map()
-		configs := make(map[GroupID]uint32)
-		for id, g := range m.Groups {
-			if !g.Whole() && m.Usable(g) {
-				configs[GroupID(id)] = g.Config
-			}
-		}
+		configs := toRebuild(m)
 		s.must(by.Rebuilt(s.Context(), configs))
 		if len(configs) > 0 {
 			time.Sleep(time.Second)
@@ -110,6 +105,16 @@ func (s *scene) settle(by *Session) *Map {
 	}
 	s.Fatal("the map never comes to rest")
 	return nil
+}
+
+func toRebuild(m *Map) map[GroupID]uint32 {
+	configs := make(map[GroupID]uint32)
+	for id, g := range m.Groups {
+		if !g.Whole() && m.Usable(g) {
+			configs[GroupID(id)] = g.Config
+		}
+	}
+	return configs
 }
 
 func (s *scene) must(err error) {

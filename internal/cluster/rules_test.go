@@ -207,23 +207,19 @@ func TestSilentMemberIsKeptWhileNoneIsFull(t *testing.T) {
 }
 
 func TestFullMemberMustBeSeenAgainBeforeASilentOneIsDropped(t *testing.T) {
-	play(t, 1, func(s *scene) {
+	playOn(t, clustertest.Options{Enclosures: 12}, 1, func(s *scene) {
 		before := s.latest()
-		keeper := before.Groups[0].Members[0].Drive
-		away := int(before.Drives[keeper].Enclosure)
-		// The watcher has found one enclosure silent, and starts on the map...
-		s.Enclosure(away).Kill()
-		<-s.hosts[0].PauseBefore(func(_ int, op *fabric.Op) bool { return len(op.Into) == 64 && op.Verb == fabric.Read })
-		// ...when all the others restart.
-		for id, e := range s.Enclosures() {
-			if id != away {
-				e.Restart()
-			}
-		}
+		members := before.Groups[0].Members
+		// The watcher has found one member's enclosure silent, and starts on the map...
+		s.Enclosure(int(before.Drives[members[0].Drive].Enclosure)).Kill()
+		<-s.hosts[0].PauseBefore(func(_ int, op *fabric.Op) bool { return op.Verb == fabric.Read && op.Offset == HeaderOffset })
+		// ...when the other two restart, perhaps from old disks.
+		s.Drive(before, members[1].Drive).Recover()
+		s.Drive(before, members[2].Drive).Recover()
 		s.hosts[0].Resume()
 		time.Sleep(5 * time.Second)
-		if members, _ := s.latest().Holds(keeper); members == 0 {
-			s.Errorf("dropped on the word of members that had restarted: %+v", s.latest().Groups[0])
+		if g := s.latest().Groups[0]; g.Members[0] != members[0] {
+			s.Errorf("dropped on the word of members that had restarted: %+v", g)
 		}
 	})
 }
