@@ -25,6 +25,7 @@ slow. Keep-alives end an idle connection after 5 s of silence, and the sweep end
 for as long while its window is open.
 
 **What is left.** A request that the network itself delays, by less than those 5 s, is dated from its arrival.
+NFS still drops it if its client's close has arrived too: it asks after every silence of 250 ms.
 A client's backlog is taken to drain in 250 ms once its window is open.
 
 `go test ./internal/arrival` stops a real child process with requests in the socket, in the accept queue, behind a

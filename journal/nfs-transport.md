@@ -7,8 +7,12 @@ paragraph of RFC 1813. A READ's data is fetched straight into its place in the r
 
 **One budget.** Separate limits on calls, workers, request bytes and reply bytes can deadlock: a call holds one and waits
 for another. Instead the reader peeks at a call's header and pays once for request, reply and stack. Limits per connection
-alone do not stop starvation, since eight stalled clients of 32 MiB take all 256 MiB. So each connection has a seat for one
+alone do not stop starvation, since four stalled clients of 32 MiB take all 128 MiB. So each connection has a seat for one
 small call outside the budget, and while anyone waits for memory, clients stalled for 2 s are dropped; they retransmit.
+
+The budget began at 256 MiB. With 4,000 connections that each created a file, wrote 1 MiB, read it, and then sent 32 GETATTRs
+and 8 CREATEs at once, a front-end peaked at 1,236 MiB: the heap profile showed as much again in `stripe`'s read buffers. At 128 MiB
+it peaked at 816 and 855 MiB. That run also logged 24,000 slow requests in 16 s, so those lines are now limited to 100 a second.
 
 **Batching replies.** The first worker to finish writes all that are ready. That alone batched poorly, because the write
 is over before the next worker runs. Yielding once first, when four or more other calls of the connection are running:

@@ -12,8 +12,13 @@ import (
 	"shoal/internal/nfs/xdr"
 )
 
-// A request that takes longer than slowRequest is logged.
-const slowRequest = time.Second
+// A request that takes longer than slowRequest is logged. Under overload all are
+// slow, and the log must not add to it.
+const (
+	slowRequest        = time.Second
+	slowLinesPerSecond = 100
+	slowLinesAtOnce    = 1000
+)
 
 const (
 	procNull = iota
@@ -198,7 +203,7 @@ func operationID(c *rpc.Call, args []byte) uint64 {
 func (r *request) observe(p *procedure, started time.Time, err error) {
 	took := time.Since(started)
 	latencies[r.Procedure].Observe(took.Seconds())
-	if waited := started.Sub(r.Arrived); waited+took > slowRequest {
+	if waited := started.Sub(r.Arrived); waited+took > slowRequest && r.slowLines.Allow() {
 		r.logger.Warn("slow NFS request", "op", p.name, "client", r.Peer, "xid", r.XID,
 			"in_socket", waited, "in_cluster", took, "error", err)
 	}

@@ -12,6 +12,8 @@ import (
 	"log/slog"
 	"net"
 
+	"golang.org/x/time/rate"
+
 	"shoal/internal/fs"
 	"shoal/internal/nfs/rpc"
 	"shoal/internal/txn"
@@ -22,8 +24,9 @@ const (
 	mountProgram, mountVersion = 100005, 3
 )
 
-// memoryBudget bounds the requests in flight, together with their replies.
-const memoryBudget = 256 << 20
+// memoryBudget bounds the requests in flight, together with their replies. The
+// layers below hold as much again for them, and the collector adds half.
+const memoryBudget = 128 << 20
 
 // Options configure a server.
 type Options struct {
@@ -42,6 +45,7 @@ type Server struct {
 	sealer    sealer
 	clusterID uint64
 	logger    *slog.Logger
+	slowLines *rate.Limiter
 	rpc       *rpc.Server
 }
 
@@ -53,6 +57,7 @@ func NewServer(o Options) *Server {
 		sealer:    newSealer(o.Secret, o.ClusterID),
 		clusterID: o.ClusterID,
 		logger:    cmp.Or(o.Logger, slog.Default()),
+		slowLines: rate.NewLimiter(slowLinesPerSecond, slowLinesAtOnce),
 	}
 	s.rpc = rpc.NewServer(s.logger, memoryBudget,
 		rpc.Program{Number: nfsProgram, Version: nfsVersion, Serve: s.serveNFS, Payload: replyPayload},

@@ -36,7 +36,8 @@ const (
 	batchBytes = 1 << 20
 	// With this many more calls running, the flusher first lets those that can finish do so.
 	worthWaitingFor = 4
-	// A call that is older than abandonedAfter is served only if its client is still there.
+	// A call that may have been held up for abandonedAfter is served only if its
+	// client is still there.
 	abandonedAfter = 250 * time.Millisecond
 	// lingerLimit is how long a client has to take its last replies and hang up.
 	lingerLimit = time.Second
@@ -58,7 +59,10 @@ type conn struct {
 	socket net.Conn
 	dated  datedConn // or nil
 	peer   netip.AddrPort
-	in     *bufio.Reader
+
+	// The reader's own.
+	in                        *bufio.Reader
+	lastArrived, silenceEnded time.Time
 
 	ctx         context.Context         // of the calls
 	drop        context.CancelCauseFunc // ends ctx, and so closes the socket
@@ -81,7 +85,9 @@ type conn struct {
 
 func newConn(ctx context.Context, s *Server, socket net.Conn) *conn {
 	c := &conn{server: s, socket: socket, in: bufio.NewReaderSize(socket, readAhead), window: semaphore.NewWeighted(connBytes)}
-	c.dated, _ = socket.(datedConn)
+	if c.dated, _ = socket.(datedConn); c.dated != nil {
+		c.lastArrived = c.dated.Arrived()
+	}
 	if addr, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
 		c.peer = unmapped(addr.AddrPort())
 	}
@@ -162,12 +168,27 @@ func (c *conn) readCall() (*slot, error) {
 		return nil, err
 	}
 	s.Peer, s.Args, s.Reply = c.peer, xdr.NewDecoder(s.buffer[:n:n]), s.buffer[n:n+markSize]
-	if c.dated != nil {
-		s.Arrived = c.dated.Arrived()
-	} else {
-		s.Arrived = time.Now()
-	}
+	c.date(s)
 	return s, nil
+}
+
+// date also notes the calls that follow a silence. A partition may have held
+// those in their client's socket, which their date does not show.
+func (c *conn) date(s *slot) {
+	if c.dated == nil {
+		s.Arrived = time.Now()
+		return
+	}
+	s.Arrived = c.dated.Arrived()
+	if s.Arrived.Sub(c.lastArrived) > abandonedAfter {
+		c.silenceEnded = s.Arrived
+	}
+	c.lastArrived, s.afterSilence = s.Arrived, s.Arrived.Sub(c.silenceEnded) < abandonedAfter
+}
+
+// abandoned costs a system call only if the connection is slow or quiet.
+func (c *conn) abandoned(s *slot) bool {
+	return c.dated != nil && (s.afterSilence || time.Since(s.Arrived) > abandonedAfter) && c.dated.PeerClosed()
 }
 
 // readFragments reads a message whose first mark has been read.
@@ -194,7 +215,7 @@ func (c *conn) readFragments(into []byte, length int, last bool) (n int, err err
 // run serves a call, on a worker.
 func (c *conn) run(s *slot) {
 	err := c.ctx.Err()
-	if err == nil && c.dated != nil && time.Since(s.Arrived) > abandonedAfter && c.dated.PeerClosed() {
+	if err == nil && c.abandoned(s) {
 		err = errAbandoned
 	}
 	if err == nil {

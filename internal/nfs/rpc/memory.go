@@ -44,6 +44,8 @@ type slot struct {
 	buffer []byte
 	class  int
 	seated bool // in its connection's seat, and so not charged to the budget
+
+	afterSilence bool // see conn.date
 }
 
 // bufferSizes leave room for the headers around a payload that is a power of two.

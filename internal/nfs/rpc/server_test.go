@@ -324,6 +324,25 @@ func TestOldCallIsServedOnlyIfItsClientWaits(t *testing.T) {
 	}
 }
 
+// A healedConn dates everything now, and its client has hung up.
+type healedConn struct{ net.Conn }
+
+func (healedConn) Arrived() time.Time { return time.Now() }
+func (healedConn) PeerClosed() bool   { return true }
+
+func TestCallsThatAPartitionHeldAreDroppedIfTheirClientHasGone(t *testing.T) {
+	inBubble(t, MinBudget, func(t *testing.T, f *fixture) {
+		near, far := net.Pipe()
+		go f.ServeConn(f.ctx, healedConn{far})
+		time.Sleep(2 * time.Second)
+		near.Write(bytes.Repeat(record(echo(1, nil)), 10))
+		synctest.Wait()
+		if n := f.served.Load(); n != 0 {
+			t.Errorf("%d calls were served", n)
+		}
+	})
+}
+
 // FuzzStream checks that no input crashes the server, or keeps any of its memory.
 func FuzzStream(f *testing.F) {
 	f.Add(record(echo(1, []byte("hello"))))
