@@ -68,10 +68,10 @@ func (a *appender) submit(requests ...*request) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.used = time.Now()
-	refusal := a.refusal()
+	overflowing := a.tier == buffer && a.used.Sub(a.refused) < overflowTime
 	for _, r := range requests {
-		if refusal != nil {
-			r.end(refusal)
+		if overflowing {
+			r.end(errOverflow)
 			continue
 		}
 		r.missing = len(r.data)
@@ -83,13 +83,16 @@ func (a *appender) submit(requests ...*request) {
 
 // dispatch starts as many stripes as it may.
 func (a *appender) dispatch() {
+	if ended := context.Cause(a.store.session.Context()); ended != nil {
+		a.refuse(ended)
+	}
 	for len(a.queue) > 0 && a.stripes < maxStripesInFlight && len(a.open) > 0 {
 		seg := a.open[0]
 		if !seg.writable(a.store.session.Map()) {
 			a.retire(seg)
 			continue
 		}
-		b := a.gather(seg)
+		b := a.nextBatch(seg)
 		if b.bytes > 0 {
 			seg.holds++
 			a.stripes++
@@ -104,8 +107,8 @@ func (a *appender) dispatch() {
 	}
 }
 
-// gather takes the next stripe off the queue, and gives it rows of seg.
-func (a *appender) gather(seg *openSegment) *batch {
+// nextBatch takes the next stripe off the queue, and gives it rows of seg.
+func (a *appender) nextBatch(seg *openSegment) *batch {
 	room := min(seg.rows-seg.next, a.tier.maxRows()) * seg.rowBytes()
 	enough := bufferBatchBytes
 	if a.tier == bulk {
@@ -220,11 +223,4 @@ func (s *Store) writeStripe(ctx context.Context, b *batch) error {
 		}
 	}
 	return err
-}
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }

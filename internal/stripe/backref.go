@@ -117,13 +117,3 @@ func (s *Store) dropBackRefs(ctx context.Context, id SegmentID) error {
 
 // maxRecordsInFlight bounds the calls on the tree that one task has under way.
 const maxRecordsInFlight = 64
-
-// each calls f on all items, at most limit at once, and returns the first error.
-func each[T any](items []T, limit int, f func(T) error) error {
-	var g errgroup.Group
-	g.SetLimit(limit)
-	for _, item := range items {
-		g.Go(func() error { return f(item) })
-	}
-	return g.Wait()
-}

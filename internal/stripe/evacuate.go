@@ -6,7 +6,6 @@ import (
 	"errors"
 	"iter"
 	"slices"
-	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -75,7 +74,7 @@ func (t *tender) clean(ctx context.Context, segments []*segment) bool {
 	// A segment that is losing data now will likely lose the rest.
 	calm := t.session.Now().Add(-t.patience(bulk))
 	segments = slices.DeleteFunc(segments, func(seg *segment) bool {
-		return seg.worth(m, width) >= share || seg.changed.After(calm)
+		return seg.worth(m, width) >= share || seg.changed.After(calm) || !t.ready("clean", seg.id)
 	})
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.worth(m, width), b.worth(m, width)) })
 	segments = segments[:min(len(segments), maxCleanVictims)]
@@ -127,15 +126,7 @@ func groups(segments []*segment, bytes int64) iter.Seq[[]SegmentID] {
 // evacuate moves what is live in closed segments into new stripes, in the order
 // of the files. Damaged pieces stay where they are.
 func (t *tender) evacuate(ctx context.Context, ids []SegmentID, moved prometheus.Counter) error {
-	var mu sync.Mutex
-	var pieces []Piece
-	err := each(ids, len(ids), func(id SegmentID) error {
-		live, err := t.live(ctx, t.index, id)
-		mu.Lock()
-		defer mu.Unlock()
-		pieces = append(pieces, live...)
-		return err
-	})
+	pieces, err := gather(ids, func(id SegmentID) ([]Piece, error) { return t.live(ctx, t.index, id) })
 	if err != nil {
 		return err
 	}
@@ -154,7 +145,7 @@ func (t *tender) evacuate(ctx context.Context, ids []SegmentID, moved prometheus
 		}
 		pieces = pieces[n:]
 	}
-	return cmp.Or(damage, each(ids, len(ids), func(id SegmentID) error { return t.resurvey(ctx, id) }))
+	return cmp.Or(damage, t.review(ctx, ids))
 }
 
 // A cargo is a piece that is being moved.

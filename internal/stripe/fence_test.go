@@ -157,10 +157,16 @@ func TestAnOldCopyOfADriveRevivesNoClaim(t *testing.T) {
 		drive.RollBack(copied)
 		letMapSettle()
 
-		// The drive's word admits the old claim again, but the drive is another.
-		ops := staleWrites(before, old, appending)[:1]
-		if r.must(f.do(r.ctx, before, ops)); ops[0].Err == nil {
-			r.Error("a write followed the map to a restarted drive")
+		// The drive's word admits the old claim again. A write from before must not
+		// land: neither as it is, nor sent again because its epoch was refused first.
+		refused, d := *before, old.strips[0].drive
+		refused.Drives = slices.Clone(before.Drives)
+		refused.Drives[d].Incarnation = f.session.Map().Drives[d].Incarnation
+		for _, m := range []*cluster.Map{before, &refused} {
+			ops := staleWrites(m, old, appending)[:1]
+			if r.must(f.do(r.ctx, m, ops)); ops[0].Err == nil {
+				r.Error("a write followed the map to a restarted drive")
+			}
 		}
 		// What the drive has forgotten, the tree has not: no zone is granted twice.
 		f.createMany(24, mib)

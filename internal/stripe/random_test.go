@@ -107,7 +107,7 @@ func (h *history) client(stop context.Context, f *frontEnd, random *rand.Rand, n
 			err = f.writeAt(h.ctx, file, random.Int64N(256*kib), noise(random.Uint64(), size))
 		}
 		if err != nil {
-			if f.admitted() == nil || errors.Is(err, errWrongBytes) {
+			if f.admitted() == nil || errors.Is(err, errWrongBytes) || h.ctx.Err() != nil {
 				h.Errorf("session %d, file %x: %v", f.session.ID(), file, err)
 			}
 			return

@@ -75,7 +75,7 @@ func (t *tender) rebalance(ctx context.Context, m *cluster.Map) (busy bool, err 
 	}
 	var segments []*segment
 	_, err = t.scanSegments(ctx, bulk, t.owns, func(seg *segment) {
-		if len(segments) < maxRebalanced && !t.setBack(seg.id) && movable(seg) >= 0 {
+		if len(segments) < maxRebalanced && t.ready("rebalance", seg.id) && movable(seg) >= 0 {
 			segments = append(segments, seg)
 		}
 	})

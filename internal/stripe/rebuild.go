@@ -139,7 +139,7 @@ func (t *tender) rebuild(ctx context.Context, m *cluster.Map) (records int, busy
 				return
 			}
 			if d := seg.diagnose(m, now); (d.needy() != 0 || seg.damaged) && d.readable() {
-				if busy = true; !t.setBack(seg.id) {
+				if busy = true; t.ready("rebuild", seg.id) {
 					patients = append(patients, &patient{seg.id, d.margin(), d.in[suspect] != 0})
 				}
 			}
@@ -247,13 +247,13 @@ func (t *tender) rehome(ctx context.Context, m *cluster.Map, seg *segment, i int
 
 // redirect sets where a strip is moving to, if the segment's zones are as in seg.
 func (t *tender) redirect(ctx context.Context, m *cluster.Map, seg *segment, i int, to place) (next *segment, err error) {
-	err = t.reshape(ctx, m, seg.id, func(record *segment) error {
+	err = t.reshape(ctx, m, func(record *segment) error {
 		if !slices.Equal(record.places(), seg.places()) {
 			return errFenced
 		}
 		record.strips[i].incoming, next = to, record
 		return nil
-	})
+	}, seg.id)
 	return next, err
 }
 
@@ -266,11 +266,9 @@ func (t *tender) keepRepairing(ctx context.Context) {
 		case <-t.alarms.reported:
 		}
 		for _, id := range t.alarms.takeReports() {
-			if !t.setBack(id) {
-				t.yielding(ctx, restByMargin[1], func() {
-					t.attempt(ctx, "repair", func(ctx context.Context) error { return t.mend(ctx, id, true) }, id)
-				})
-			}
+			t.yielding(ctx, restByMargin[1], func() {
+				t.attempt(ctx, "repair", func(ctx context.Context) error { return t.mend(ctx, id, true) }, id)
+			})
 		}
 	}
 }

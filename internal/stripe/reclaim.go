@@ -68,7 +68,6 @@ func (t *tender) reclaim(ctx context.Context, tr tier) (records int, busy bool, 
 	records, err = t.scanSegments(ctx, tr, wanted, func(seg *segment) {
 		var list *[]*segment
 		switch {
-		case t.setBack(seg.id):
 		case seg.state == open && m.Evicted(seg.id.owner()):
 			list = &abandoned
 		case seg.state == empty:
@@ -100,8 +99,11 @@ func (t *tender) reclaim(ctx context.Context, tr tier) (records int, busy bool, 
 		bufferFill.Set(1 - float64(free)/float64(capacity))
 	}
 
-	t.forEach(ctx, "free", emptied, t.freeIfDue)
-	t.forEach(ctx, "survey", dead, t.survey)
+	t.freeDue(ctx, emptied)
+	for batch := range slices.Chunk(dead, maxSegmentTasks) {
+		t.forEach(ctx, "survey", batch, t.survey)
+		t.freeDue(ctx, batch)
+	}
 	if len(abandoned) > 0 {
 		sealed, err := t.session.Seal(ctx)
 		if err != nil {
@@ -153,36 +155,42 @@ func (t *tender) adopt(ctx context.Context, sealed *cluster.Map, seg *segment) e
 	})
 }
 
-// survey asks the Index what is live in a closed segment, and records the
-// answer. Nothing else makes a segment empty.
+// survey asks the Index what is live in a closed segment, and records the answer
+// in the tree and in seg. Nothing else makes a segment empty.
 func (t *tender) survey(ctx context.Context, seg *segment) error {
 	if seg.state != closed {
 		return nil
 	}
 	live, err := t.live(ctx, t.index, seg.id)
-	switch {
-	case err != nil:
+	if err != nil || len(live) > 0 && totalBytes(live) == seg.liveGuess() {
 		return err
-	case len(live) == 0 && t.grace(seg) == 0:
-		return t.free(ctx, seg.id)
-	case len(live) > 0 && totalBytes(live) == seg.liveGuess():
-		return nil
 	}
-	return t.amend(ctx, seg.id, func(record *segment) {
-		if record.state == closed && len(live) == 0 {
-			record.state, record.changed = empty, t.session.Now()
+	stored, now := totalBytes(live)+seg.released, t.session.Now()
+	correct := func(record *segment) {
+		if record.stored = stored; record.state == closed && len(live) == 0 {
+			record.state, record.changed = empty, now
 		}
-		record.stored = totalBytes(live) + seg.released
-	})
+	}
+	if err := t.amend(ctx, seg.id, correct); err != nil {
+		return err
+	}
+	correct(seg)
+	return nil
 }
 
-// resurvey is survey for a segment whose record may have changed.
-func (t *tender) resurvey(ctx context.Context, id SegmentID) error {
-	seg, err := t.fetch(ctx, id)
-	if err != nil {
-		return err
-	}
-	return t.survey(ctx, seg)
+// review surveys segments afresh, and frees those that are due.
+func (t *tender) review(ctx context.Context, ids []SegmentID) error {
+	segments, err := gather(ids, func(id SegmentID) ([]*segment, error) {
+		seg, err := t.fetch(ctx, id)
+		if errors.Is(err, ErrGone) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		return []*segment{seg}, t.survey(ctx, seg)
+	})
+	t.freeDue(ctx, segments)
+	return err
 }
 
 // pressure is 1 whenever a writer has found no room, whatever the view says.
@@ -208,32 +216,48 @@ func (t *tender) patience(tr tier) time.Duration {
 	return time.Duration(float64(full) * max(1-t.pressure(tr)/none, 0))
 }
 
-func (t *tender) freeIfDue(ctx context.Context, seg *segment) error {
-	if grace := t.grace(seg); grace > 0 && t.session.Now().Sub(seg.changed) < grace {
-		return nil
-	}
-	return t.free(ctx, seg.id)
+// due reports whether a segment is empty, and has had its grace.
+func (t *tender) due(seg *segment) bool {
+	grace := t.grace(seg)
+	return seg.state == empty && (grace == 0 || t.session.Now().Sub(seg.changed) >= grace)
 }
 
-// free gives back the zones of a segment in which nothing is live. The record
-// goes last, so that whatever a crash leaves behind can be found.
-func (t *tender) free(ctx context.Context, id SegmentID) error {
-	if err := t.dropBackRefs(ctx, id); err != nil {
+// freeDue frees those of the segments that are due. Their zones are in the same
+// few records, so it takes them in batches, one at a time.
+func (t *tender) freeDue(ctx context.Context, segments []*segment) {
+	segments = slices.DeleteFunc(slices.Clone(segments), func(seg *segment) bool { return !t.due(seg) })
+	for batch := range slices.Chunk(segments, maxSegmentTasks) {
+		ids := make([]SegmentID, len(batch))
+		for i, seg := range batch {
+			ids[i] = seg.id
+		}
+		t.attempt(ctx, "free", func(ctx context.Context) error { return t.free(ctx, ids...) }, ids...)
+	}
+}
+
+// free gives back the zones of empty segments. The records go last, so that
+// whatever a crash leaves behind can be found.
+func (t *tender) free(ctx context.Context, ids ...SegmentID) error {
+	if err := each(ids, len(ids), func(id SegmentID) error { return t.dropBackRefs(ctx, id) }); err != nil {
 		return err
 	}
-	var held bool
-	err := t.reshape(ctx, t.session.Map(), id, func(seg *segment) error {
-		held, seg.strips = seg.rows > 0, nil
+	heldData := false
+	err := t.reshape(ctx, t.session.Map(), func(seg *segment) error {
+		heldData = heldData || seg.rows > 0 && seg.tier() == bulk
+		seg.strips = nil
 		return nil
-	})
-	if err == nil {
-		t.hints.Invalidate(id)
-		freedSegments.Inc()
-		if held && id.tier() == bulk {
-			t.alarms.progress()
-		}
+	}, ids...)
+	if err != nil {
+		return err
 	}
-	return err
+	for _, id := range ids {
+		t.hints.Invalidate(id)
+	}
+	freedSegments.Add(float64(len(ids)))
+	if heldData {
+		t.alarms.progress()
+	}
+	return nil
 }
 
 // keepAuditing surveys every segment in turn, which makes up for lost notes.
@@ -249,10 +273,7 @@ func (t *tender) keepAuditing(ctx context.Context) {
 		}
 		for ids := range slices.Chunk(t.closedSegments(ctx, wanted, bulk), maxSegmentTasks) {
 			began := time.Now()
-			err := each(ids, len(ids), func(id SegmentID) error { return t.resurvey(ctx, id) })
-			if !errors.Is(err, ErrGone) {
-				t.complain(ctx, "audit", err)
-			}
+			t.complain(ctx, "audit", t.review(ctx, ids))
 			if ctx.Err() != nil || !t.alarms.starving(bulk) && sleep(ctx, auditRest*time.Since(began)) != nil {
 				return
 			}

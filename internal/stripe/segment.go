@@ -167,7 +167,7 @@ func decodeSegment(key, value []byte) (*segment, error) {
 	return seg, nil
 }
 
-// fetch reads a segment's current record, which the caller must not change.
+// fetch reads a segment's current record.
 func (s *Store) fetch(ctx context.Context, id SegmentID) (*segment, error) {
 	key := segmentKey(id)
 	value, err := s.db.Get(ctx, key)

@@ -159,22 +159,15 @@ func (a *appender) openSegments(ctx context.Context, m *cluster.Map, count int) 
 		return nil, err
 	}
 
-	ready := make(chan *openSegment, len(segments))
-	err := each(segments, len(segments), func(seg *segment) error {
+	return gather(segments, func(seg *segment) ([]*openSegment, error) {
 		opened := &openSegment{segment: seg, opened: time.Now()}
 		if err := s.seize(ctx, m, seg.id, seg.places(), appending); err != nil {
 			go s.close(opened)
-			return err
+			return nil, err
 		}
 		s.hints.Set(seg.id, seg)
-		ready <- opened
-		return nil
+		return []*openSegment{opened}, nil
 	})
-	opened := make([]*openSegment, len(ready))
-	for i := range opened {
-		opened[i] = <-ready
-	}
-	return opened, err
 }
 
 // failed decides whether the queue waits on, after a failure to open a segment
@@ -211,14 +204,6 @@ func (a *appender) deadline(now time.Time) time.Time {
 		return a.shortSince.Add(knownFullPatience)
 	}
 	return a.shortSince.Add(min(fullPatience+max(progress.Sub(a.shortSince), 0), maxFullPatience))
-}
-
-// refusal is the answer for a write that should not even be queued.
-func (a *appender) refusal() error {
-	if a.tier == buffer && a.used.Sub(a.refused) < overflowTime {
-		return errOverflow
-	}
-	return context.Cause(a.store.session.Context())
 }
 
 func (a *appender) refuse(err error) {

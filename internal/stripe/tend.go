@@ -17,7 +17,7 @@ const (
 	// that the others do not need.
 	taskTime = 2 * time.Minute
 
-	// A segment whose task has failed is left alone for a time that doubles
+	// A chore that has failed is put off for a time that doubles
 	// between these bounds.
 	minSetback = 250 * time.Millisecond
 	maxSetback = time.Minute
@@ -34,7 +34,14 @@ type tender struct {
 	filling []cluster.DriveID // being rebalanced onto; only keepRebuilding uses it
 
 	mu       sync.Mutex
-	setbacks map[SegmentID]setback
+	setbacks map[chore]setback
+}
+
+// A chore is a task on a segment. One that fails must not hold up the others:
+// it may be waiting for them.
+type chore struct {
+	task string
+	id   SegmentID
 }
 
 type setback struct {
@@ -62,7 +69,7 @@ func (s *Store) Tend(ctx context.Context, index Index) {
 }
 
 func (s *Store) newTender(index Index) *tender {
-	return &tender{Store: s, index: index, setbacks: make(map[SegmentID]setback)}
+	return &tender{Store: s, index: index, setbacks: make(map[chore]setback)}
 }
 
 // owns reports whether a shard's upkeep falls to this session.
@@ -85,8 +92,12 @@ func (t *tender) closedSegments(ctx context.Context, wanted func(int) bool, from
 	return slices.Concat(ids[start:], ids[:start])
 }
 
-// attempt runs a task on some segments, and sets them back if it fails.
+// attempt runs a task on some segments, unless they are all set back from it,
+// and reports whether it succeeded.
 func (t *tender) attempt(ctx context.Context, name string, task func(context.Context) error, ids ...SegmentID) bool {
+	if !slices.ContainsFunc(ids, func(id SegmentID) bool { return t.ready(name, id) }) {
+		return false
+	}
 	bounded, cancel := context.WithTimeout(ctx, taskTime)
 	defer cancel()
 	err := task(bounded)
@@ -98,30 +109,32 @@ func (t *tender) attempt(ctx context.Context, name string, task func(context.Con
 	defer t.mu.Unlock()
 	var pause time.Duration
 	for _, id := range ids {
-		if pause = min(max(2*t.setbacks[id].pause, minSetback), maxSetback); err != nil {
-			t.setbacks[id] = setback{time.Now().Add(pause), pause}
+		if c := (chore{name, id}); err == nil {
+			delete(t.setbacks, c)
 		} else {
-			delete(t.setbacks, id)
+			pause = min(max(2*t.setbacks[c].pause, minSetback), maxSetback)
+			t.setbacks[c] = setback{time.Now().Add(pause), pause}
 		}
 	}
 	// Races and passing faults are the usual causes, so only the persistent are news.
-	if err != nil && pause > maxSetback/8 && ctx.Err() == nil {
+	if pause > maxSetback/8 && ctx.Err() == nil {
 		t.session.Logger().Warn("upkeep keeps failing", "task", name, "segments", ids, "err", err)
 	}
 	return err == nil
 }
 
-func (t *tender) setBack(id SegmentID) bool {
+// ready reports whether a segment is not set back from a task.
+func (t *tender) ready(name string, id SegmentID) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return time.Now().Before(t.setbacks[id].until)
+	return !time.Now().Before(t.setbacks[chore{name, id}].until)
 }
 
 // forgive forgets the setbacks that ended before the given time.
 func (t *tender) forgive(before time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	maps.DeleteFunc(t.setbacks, func(_ SegmentID, s setback) bool { return s.until.Before(before) })
+	maps.DeleteFunc(t.setbacks, func(_ chore, s setback) bool { return s.until.Before(before) })
 }
 
 func (t *tender) complain(ctx context.Context, task string, err error) {

@@ -59,6 +59,23 @@ func TestADeadFrontEndsSpaceComesBack(t *testing.T) {
 	})
 }
 
+func TestATornStripeDoesNotHoldUpHealing(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		doomed, other := r.join(), r.join().tending()
+		seg := doomed.segmentOf(doomed.create(100 * kib))
+		w, err := doomed.Write(r.ctx, 99, 0, noise(1, 100*kib))
+		r.must(err)
+		for strip := range 5 {
+			doomed.rot(seg, strip, int(w.Pieces[0].Ref.Row))
+		}
+		other.drive(seg.strips[0].drive).Empty()
+		time.Sleep(20 * time.Second) // the stripe might yet be published
+		doomed.host.Kill()
+		r.within(time.Minute, other.sound)
+		other.verifyAll()
+	})
+}
+
 func TestARepeatedReleaseFreesNothing(t *testing.T) {
 	scenario(t, clustertest.Options{}, func(r *rig) {
 		f := r.join().tending()

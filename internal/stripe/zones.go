@@ -135,28 +135,36 @@ func (s *Store) claim(ctx context.Context, m *cluster.Map, segments []*segment) 
 	return err
 }
 
-// reshape changes a segment's record, and takes and frees zones to match. A
-// segment left with no strips is deleted. Change may be called many times.
-func (s *Store) reshape(ctx context.Context, m *cluster.Map, id SegmentID, change func(*segment) error) error {
-	key := segmentKey(id)
+// reshape changes the records of segments, and takes and frees zones to match.
+// A segment left with no strips is deleted. Change may be called many times. It
+// returns ErrGone if all the segments are.
+func (s *Store) reshape(ctx context.Context, m *cluster.Map, change func(*segment) error, ids ...SegmentID) error {
 	var freed []place
 	err := s.db.Run(ctx, func(tx *txn.Tx) error {
-		seg, err := decodeSegment(key, tx.Get(key))
-		if err != nil {
-			return err
+		var before, after []place
+		for _, id := range ids {
+			key := segmentKey(id)
+			seg, err := decodeSegment(key, tx.Get(key))
+			if errors.Is(err, ErrGone) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			before = append(before, seg.places()...)
+			if err := change(seg); err != nil {
+				return err
+			}
+			if after = append(after, seg.places()...); seg.strips == nil {
+				tx.Put(key, nil)
+			} else {
+				tx.Put(key, seg.encode())
+			}
 		}
-		before := seg.places()
-		if err := change(seg); err != nil {
-			return err
+		if before == nil {
+			return ErrGone
 		}
-		after := seg.places()
 		freed = without(before, after)
 		markZones(tx, m, without(after, before), freed)
-		if len(after) == 0 {
-			tx.Put(key, nil)
-		} else {
-			tx.Put(key, seg.encode())
-		}
 		return nil
 	})
 	if err == nil {

@@ -1,0 +1,51 @@
+package stripe
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// each calls f on all items, at most limit at once, and returns the first error.
+func each[T any](items []T, limit int, f func(T) error) error {
+	var g errgroup.Group
+	g.SetLimit(limit)
+	for _, item := range items {
+		g.Go(func() error { return f(item) })
+	}
+	return g.Wait()
+}
+
+// gather calls f on a few items, all at once, and joins what it returns.
+func gather[T, R any](items []T, f func(T) ([]R, error)) ([]R, error) {
+	var g errgroup.Group
+	results := make([][]R, len(items))
+	for i, item := range items {
+		g.Go(func() (err error) {
+			results[i], err = f(item)
+			return err
+		})
+	}
+	err := g.Wait()
+	return slices.Concat(results...), err
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
