@@ -44,6 +44,7 @@ func TestStorm(t *testing.T) {
 }
 
 // keepRebuilding stands in for upkeep, with groups that take no time to read.
+// It waits with the one cause that makes Await fetch nothing.
 func keepRebuilding(s *Session) {
 	for m := s.Map(); s.Await(s.Context(), m, fabric.ErrNoSpace) == nil; m = s.Map() {
 		if configs := toRebuild(s.Map()); len(configs) > 0 {

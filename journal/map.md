@@ -1,0 +1,99 @@
+# The map: register, policy and sessions
+
+The design asked for CASPaxos over seven passive witnesses, and left it unchecked. Times below are
+virtual, on the simulated fabric with a 200 µs round trip, unless they say otherwise.
+
+## The register
+
+**One Paxos instance per epoch, with a mark for "chosen".** In plain CASPaxos a reader proves a value
+by finding it on five witnesses, or by running a round. After a refusal all 80 front-ends read at
+once, and would duel with the proposer; and once a witness has been swapped out, the five that
+accepted may no longer be in reach. So a proposer makes a third write, which marks the map chosen.
+One marked header proves a map, and a quorum of headers shows that none is later. Readers write only
+when a proposal has stood unfinished for 60 ms.
+
+**Repair is a new epoch, never a copy.** Copying the current map to a blank witness looks harmless,
+but the witness may have forgotten a promise about the next map, and three such repairs in a row
+would break the quorums' overlap. A new epoch closes that instance.
+
+**A wrong guess: that fixed patience would livelock on slow witnesses.** We tried doubling it with
+each duel. Time for 40 competing proposers to get an epoch each (`go test -run Duel -v`):
+
+| One-way latency | Fixed 60 ms | Doubling to 4 s |
+|---|---|---|
+| 1 ms | 1.3 s | 1.3 s |
+| 20 ms | 15 s | 31 s |
+| 100 ms | 67 s | 155 s |
+
+There was no livelock to cure, so patience stays fixed.
+
+**Against a model.** `go test -run AgainstModel -register-seeds 2000`: four proposers that also swap
+witnesses, with pauses, cuts, lost and late messages. In 168,723 epochs, with witnesses emptied,
+rotted or rolled back 62,019 times, two at a time, no epoch had two maps and no read went back. An
+earlier run found a data race in `propose`. The random check has limited teeth: within 600 seeds it
+notices a proposer that ignores an accepted map, but not a quorum of four, blank witnesses that
+vote, or a missing quorum of the old set. The scenarios below notice those.
+
+**Known limit.** A drive that has stopped being a witness is not rewritten. A front-end that slept
+through three changes of witness could be misled if all three former ones were also rolled back. The
+drives' epochs still refuse its Ops.
+
+## The policy
+
+**A plan uses only reports asked for after its map was chosen.** Background probes merely say that
+a plan is due. An older report could put back an old incarnation, or vouch for a Full member that
+has restarted since, and so justify dropping the only good copy.
+
+**A lost member is replaced only while another can be read.** The group could not serve anyway, and
+the lost drive may come back. For the same reason a member remembers the media that held its cells
+until the group next takes writes.
+
+**Dropping a silent member spends redundancy until the rebuild ends.** The first version of
+`TestStorm` never rebuilt, and lost a group: a drive failed, then an enclosure went silent and its
+member was replaced, then the last Full member's drive failed. The test now rebuilds as upkeep does,
+with the same faults and checks, and passes 400 seeds. The window is real, and as long as a rebuild.
+
+**First members.** Choosing them greedily left drives first in 0 to 3 groups at 24 enclosures.
+Format now passes leads along chains of groups, which gives 1 or 2.
+
+A plan for 24 enclosures of 22 drives takes 0.8 ms, and that map is 124 KB
+(`go test -bench Plan`). Only the first session plans when there is no news.
+
+## Sessions
+
+At 80 front-ends and 24 enclosures (`go test -run FullSize -v`):
+
+| | |
+|---|---|
+| 80 join at once | 0.8 s, one epoch each |
+| 20 die at once | evicted after 5.3 s, in one epoch |
+| A frozen enclosure is out, members replaced | 1.0 s |
+| Idle, per front-end and second | 20 Ops, 6 probes, 158 KB |
+
+With real processes under `shoal up`, on a busy machine, a frozen or killed enclosure was out of the
+map after 1.2 to 1.3 s, and a frozen front-end after 5.0 s. `Session.Do` adds about 110 ns and one
+allocation to three Ops (`go test -bench Do`).
+
+## Each rule has a test
+
+Each rule was removed in turn, and the test beside it failed.
+
+| Rule | Test |
+|---|---|
+| † Witness records are outside the guards | `ColdStartReadsTheMapPastTheGuards` |
+| † Only chosen epochs go to drives | `HalfAcceptedMapIsFinishedBeforeItIsUsed` |
+| A proposer adopts an accepted map | `PausedProposerAdoptsTheMapAcceptedMeanwhile` |
+| The quorum is five | `TwoOldWitnessesCannotHideAnEpoch` |
+| † Every restart makes an epoch, which rewrites the witnesses | `EveryRestartRewritesTheWitnesses` |
+| † An emptied witness votes only once rewritten | `EmptiedWitnessesDoNotVote` |
+| † Witnesses change one at a time | `WitnessesMoveOneAtATime` |
+| † ...with quorums of the old set and the new | `WitnessChangeNeedsQuorumsOfBothSets` |
+| † Heartbeats pass every queue | `OverloadDoesNotEvict` |
+| † Silence counts only while the observer runs and beats | `SilenceCountsOnlyWhileTheObserverBeats` |
+| † An evicted session never learns a later epoch | `EvictedSessionNeverLearnsALaterEpoch` |
+| A minority takes itself out, not the enclosure | `MinorityTakesItselfOutOfService` |
+| † A restart makes a new configuration, and the member suspect | `RestartedMemberIsSuspectUntilRebuilt` |
+| † A silent member is replaced only while another is full | `SilentMemberIsKeptWhileNoneIsFull` |
+| ...and has just been seen | `FullMemberMustBeSeenAgainBeforeASilentOneIsDropped` |
+| † Three wiped members are lost, not empty | `ThreeWipedMembersAreLostNotEmpty` |
+| A slab is wiped, under the epoch in which it is free | `LateWipeCannotTouchASlabInUse` |
