@@ -22,8 +22,7 @@ func newReplaceCommand() *cobra.Command {
 and name its servers. For a drive, restart its enclosure with the new drive at
 the end of the list.
 
-A drive that has failed needs no command: put a blank one in its place, and
-restart its enclosure.`,
+A drive that has failed needs no command: put a blank one in its place.`,
 		Example: "  shoal replace enc2 --with enc4:9100,enc4:9101\n  shoal replace enc2/drive0",
 		Args:    wantArgs(1, 1),
 		RunE: func(cmd *cobra.Command, names []string) error {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -46,7 +47,7 @@ cluster in $SHOAL_CLUSTER and the AWS_* variables; "shoal" means this binary.`,
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringVar(&o.Dir, "dir", defaultDir, "`directory` for drives, logs and cluster.json")
-	f.IntVar(&o.Frontends, "frontends", o.Frontends, "number of front-ends")
+	f.IntVar(&o.Frontends, "frontends", o.Frontends, "number of front-ends; 0 runs the enclosures alone, for tools")
 	f.IntVar(&o.Enclosures, "enclosures", o.Enclosures, "number of enclosures")
 	f.IntVar(&o.Drives, "drives", o.Drives, "drives in each enclosure")
 	f.Var((*byteSize)(&o.DriveSize), "drive-size", "size of each drive; they are sparse")
@@ -59,8 +60,9 @@ cluster in $SHOAL_CLUSTER and the AWS_* variables; "shoal" means this binary.`,
 // that what the directory has recorded comes before their defaults.
 func keepGivenFlags(cmd *cobra.Command, o *local.Options) error {
 	given := cmd.Flags().Changed
+	o.NoFrontends = o.Frontends == 0
 	for name, count := range map[string]*int{"frontends": &o.Frontends, "enclosures": &o.Enclosures, "drives": &o.Drives} {
-		if !given(name) {
+		if !given(name) || name == "frontends" && o.NoFrontends {
 			*count = 0
 		} else if *count < 1 || *count > 1000 {
 			return fmt.Errorf("--%s %d is out of range; give a number from 1 to 1000", name, *count)
@@ -100,19 +102,26 @@ func up(ctx context.Context, o local.Options, command []string) (err error) {
 		}
 	}
 	c, err := local.Start(ctx, o)
-	if err != nil {
+	if err != nil && ctx.Err() != nil {
+		return errors.New("interrupted")
+	} else if err != nil {
 		return err
 	}
 	defer c.Stop()
 	serving.Store(true)
 
-	fmt.Printf("Shoal is serving: %d front-ends over %d enclosures of %d drives, %s each.\n",
+	fmt.Printf("Shoal is up: %d front-ends over %d enclosures of %d drives, %s each.\n",
 		c.Shape.Frontends, c.Shape.Enclosures, c.Shape.Drives, humanize.IBytes(uint64(c.Shape.DriveSize)))
+	if !o.NoFrontends {
+		fmt.Printf("The dashboard is at %s\n\n", c.File.Frontends[0].Admin)
+	}
 	if len(command) > 0 {
-		fmt.Printf("Dashboard: %s\n\n", c.File.Frontends[0].Admin)
 		return runAgainst(ctx, c, o.Binary, command)
 	}
-	printHowToConnect(c, o.Binary)
+	if !o.NoFrontends {
+		printHowToConnect(c, o.Binary)
+	}
+	fmt.Println("Ctrl-C stops the cluster and keeps its data.")
 	<-ctx.Done()
 	return nil
 }
@@ -120,25 +129,20 @@ func up(ctx context.Context, o local.Options, command []string) (err error) {
 func printHowToConnect(c *local.Cluster, binary string) {
 	fe := c.File.Frontends[0]
 	host, port, _ := net.SplitHostPort(fe.NFS)
-	fmt.Printf(`
-Dashboard
-  %[1]s
-
-NFS
+	fmt.Printf(`NFS
   sudo mkdir -p /mnt/shoal
-  sudo mount -t nfs -o vers=3,tcp,nolock,port=%[2]s,mountport=%[2]s %[3]s:/ /mnt/shoal
+  sudo mount -t nfs -o vers=3,tcp,nolock,port=%[1]s,mountport=%[1]s %[2]s:/ /mnt/shoal
 
 S3
-  export AWS_DEFAULT_REGION=%[4]s AWS_ACCESS_KEY_ID=%[5]s
-  export AWS_SECRET_ACCESS_KEY=$(grep secret_key %[6]s | cut -d'"' -f4)
-  aws --endpoint-url %[7]s s3 mb s3://demo
+  export AWS_DEFAULT_REGION=%[3]s AWS_ACCESS_KEY_ID=%[4]s
+  export AWS_SECRET_ACCESS_KEY=$(grep secret_key %[5]s | cut -d'"' -f4)
+  aws --endpoint-url %[6]s s3 mb s3://demo
 
 Tools
-  %[8]s status --cluster %[6]s
-  %[8]s bench train --cluster %[6]s
+  %[7]s status --cluster %[5]s
+  %[7]s bench train --cluster %[5]s
 
-Ctrl-C stops the cluster and keeps its data.
-`, fe.Admin, port, host, c.File.Region, c.File.AccessKey, shellQuote(c.Path), fe.S3, shellQuote(binary))
+`, port, host, c.File.Region, c.File.AccessKey, shellQuote(c.Path), fe.S3, shellQuote(binary))
 }
 
 func shellQuote(word string) string {
@@ -158,10 +162,12 @@ func runAgainst(ctx context.Context, c *local.Cluster, binary string, command []
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
 	cmd.Env = append(os.Environ(),
 		clusterVariable+"="+c.Path,
-		"AWS_ENDPOINT_URL="+c.File.Frontends[0].S3,
 		"AWS_DEFAULT_REGION="+c.File.Region,
 		"AWS_ACCESS_KEY_ID="+c.File.AccessKey,
 		"AWS_SECRET_ACCESS_KEY="+c.File.SecretKey)
+	if len(c.File.Frontends) > 0 {
+		cmd.Env = append(cmd.Env, "AWS_ENDPOINT_URL="+c.File.Frontends[0].S3)
+	}
 	if err := cmd.Run(); err != nil {
 		return fmt.Errorf("%s: %w", strings.Join(command, " "), err)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"shoal/internal/cluster"
@@ -244,8 +245,8 @@ func (a *assessment) filling(id cluster.DriveID) bool {
 func (a *assessment) judgeFrontends() {
 	var down []string
 	for _, p := range a.Peers {
-		if len(p.Note) == 0 {
-			continue // a tool, or a front-end that is still starting
+		if strings.HasPrefix(p.Name, ToolPrefix) {
+			continue
 		}
 		f := Frontend{Name: p.Name, Session: p.ID, State: Serving, Traffic: clusterTraffic([]cluster.Peer{p})}
 		if p.Silent >= silentAfter {

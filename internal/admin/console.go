@@ -39,8 +39,8 @@ const (
 	patrolInterval = 10 * time.Second
 	patrolPiece    = 0x737461747573 // any number that other upkeep does not use
 
-	// However many ask, a front-end spends at most a third of its time taking
-	// statuses, and waits statusRest between them.
+	// However many ask, a front-end rests between statuses for as long as the
+	// last one took, and at least statusRest.
 	statusRest = 500 * time.Millisecond
 )
 
@@ -96,7 +96,6 @@ func NewConsole(o Options) *Console {
 // InService says that the front-end serves through the given layers. The console
 // uses them until their session ends.
 func (c *Console) InService(l Layers) {
-	l.Session.SetNote(new(load).note())
 	c.service.Store(&service{Layers: l})
 	go c.history.record(l.Session)
 	go c.patrol(l.Session)
@@ -134,7 +133,7 @@ func (c *Console) status() Status {
 	}
 	began := time.Now()
 	s := c.monitor.Status(context.Background())
-	c.latest.Store(&datedStatus{s, time.Now().Add(max(statusRest, 2*time.Since(began)))})
+	c.latest.Store(&datedStatus{s, time.Now().Add(max(statusRest, time.Since(began)))})
 	return s
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"shoal/internal/cluster"
@@ -15,9 +16,11 @@ import (
 const (
 	inspectTimeout  = 10 * time.Second
 	contentsTimeout = 20 * time.Second
+	// noticeTime lets an idle enclosure find that a drive's files have gone.
+	noticeTime = 300 * time.Millisecond
 )
 
-var errMapLags = errors.New("the map has not caught up with the hardware")
+var errChanging = errors.New("drives have changed, and the map has yet to settle")
 
 // Layers are the parts of a session through which the tree is read.
 type Layers struct {
@@ -39,23 +42,45 @@ type Monitor struct {
 
 // Status always returns a report, if only that the cluster cannot be reached.
 func (m *Monitor) Status(ctx context.Context) Status {
-	inspecting, cancel := context.WithTimeout(ctx, inspectTimeout)
-	defer cancel()
-	in, err := cluster.Inspect(inspecting, m.Fabric, m.Seeds)
+	e, err := m.gather(ctx)
+	if err == nil && errors.Is(e.contentsErr, errChanging) {
+		e, err = m.gather(ctx)
+	}
 	if err != nil {
 		return unreachable(err)
-	}
-	e := evidence{Inspection: in, contentsErr: errMapLags}
-	if readable(in) {
-		if e.contents, err = m.readContents(ctx, in.Map.Epoch); err != nil {
-			e.contentsErr = fmt.Errorf("cannot read the state of the data: %w", err)
-		}
 	}
 	s := assess(e)
 	if e.contents != nil {
 		m.trackProgress(s.Rebuild)
 	}
 	return s
+}
+
+// gather looks at the hardware before and after it reads the tree, and keeps what
+// it read only if no drive has changed in between. So a fault that came before
+// the call is never missed, although an enclosure takes a moment to notice one.
+func (m *Monitor) gather(ctx context.Context) (evidence, error) {
+	noticed := time.After(noticeTime)
+	before, err := m.inspect(ctx)
+	if err != nil || !readable(before) {
+		return evidence{Inspection: before, contentsErr: errChanging}, err
+	}
+	contents, err := m.readContents(ctx, before.Map.Epoch)
+	if err != nil {
+		return evidence{Inspection: before, contentsErr: fmt.Errorf("cannot read the state of the data: %w", err)}, nil
+	}
+	<-noticed
+	after, err := m.inspect(ctx)
+	if err != nil || !readable(after) || !slices.Equal(before.Map.Drives, after.Map.Drives) {
+		return evidence{Inspection: after, contentsErr: errChanging}, err
+	}
+	return evidence{Inspection: after, contents: contents}, nil
+}
+
+func (m *Monitor) inspect(ctx context.Context) (*cluster.Inspection, error) {
+	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
+	defer cancel()
+	return cluster.Inspect(ctx, m.Fabric, m.Seeds)
 }
 
 func (m *Monitor) readContents(ctx context.Context, epoch uint64) (*contents, error) {

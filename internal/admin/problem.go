@@ -51,7 +51,7 @@ var nextSteps = map[Code]string{
 	NoFrontend:          "Start a front-end. If one runs, its /healthz says why it does not serve.",
 	EnclosureDown:       "Start it and its servers. If it is gone for good: 'shoal declare-lost'.",
 	ServerDown:          "Start the server, or mend the network to it.",
-	DriveLost:           "Put in a blank drive and restart its enclosure, or 'shoal drain' it.",
+	DriveLost:           "Put a blank drive in its place, or retire it with 'shoal drain'.",
 	DriveRestarted:      "Wait a moment: any running front-end takes the drive back into use.",
 	RedundancyReduced:   "The front-ends rebuild by themselves; follow with 'shoal status --watch'.",
 	RedundancyUnknown:   "Mend the other problems, or ask again when the cluster is less busy.",

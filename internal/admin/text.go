@@ -64,7 +64,10 @@ func (s Status) figures() (lines []string) {
 		row("Buffer", "%s  %s of %s", bar(s.Buffer.Fill()), Size(s.Buffer.Used), Size(s.Buffer.Capacity))
 	}
 	if r := s.Rebuild; r != nil {
-		left := fmt.Sprintf("%s and %d groups left", Size(r.BytesLeft), r.GroupsLeft)
+		left := Size(r.BytesLeft) + " left"
+		if r.GroupsLeft > 0 {
+			left = fmt.Sprintf("%s and %d groups left", Size(r.BytesLeft), r.GroupsLeft)
+		}
 		if r.SecondsLeft > 0 {
 			left += fmt.Sprintf(", about %v", time.Duration(math.Ceil(r.SecondsLeft))*time.Second)
 		}

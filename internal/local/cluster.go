@@ -27,7 +27,8 @@ import (
 
 const (
 	pollInterval = 10 * time.Millisecond
-	startTimeout = 2 * time.Minute
+	// startTimeout bounds the start of one node, and formatting.
+	startTimeout = 45 * time.Second
 	// concurrentJoins bounds the front-ends that contend for the map at once.
 	concurrentJoins = 4
 )
@@ -38,6 +39,8 @@ type Options struct {
 	Dir    string
 	Shape
 	BasePort int // or FreePorts
+	// NoFrontends starts only the enclosures, for tools to mend a cluster that cannot serve.
+	NoFrontends bool
 	// OnDeath, if not nil, hears of each node that ends without Kill or Stop.
 	OnDeath func(*Node, *os.ProcessState)
 	// DieWithParent kills the nodes if this process ends without Stop.
@@ -62,8 +65,6 @@ type Cluster struct {
 // Start formats o.Dir if it is new, starts every node, and returns once every
 // front-end serves. If it fails, it leaves no process behind.
 func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
 	dir, err := filepath.Abs(o.Dir)
 	if err != nil {
 		return nil, err
@@ -92,8 +93,14 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 		return nil, err
 	}
 	c.Shape, c.File = p.Shape, p.describe(o.Binary, runtime.GOMAXPROCS(0))
+	if o.NoFrontends {
+		c.Shape.Frontends, c.File.Frontends = 0, c.File.Frontends[:0]
+	}
 	c.makeNodes(p, &o)
-	return c, c.start(ctx, p)
+	if err := c.start(ctx, p); err != nil {
+		return nil, err
+	}
+	return c, nil
 }
 
 func (c *Cluster) start(ctx context.Context, p *plan) error {
@@ -108,7 +115,7 @@ func (c *Cluster) start(ctx context.Context, p *plan) error {
 		}
 	}
 	if err := startAll(ctx, c.Frontends, concurrentJoins); err != nil {
-		return err
+		return fmt.Errorf("%w; with --frontends 0 the enclosures run alone, for 'shoal status' to look at", err)
 	}
 	for _, n := range c.Nodes() {
 		n.process.PID = n.PID()

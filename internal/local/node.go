@@ -84,8 +84,9 @@ func (n *Node) reap(r *run) {
 
 // Await waits until a launched node does its job, and fails if it dies first.
 func (n *Node) Await(ctx context.Context) error {
-	r := n.latest()
-	for {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for r := n.latest(); ; {
 		err := n.ready(ctx)
 		if err == nil {
 			return nil

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"shoal/internal/access"
+	"shoal/internal/admin"
 	"shoal/internal/cluster"
 	"shoal/internal/clusterfile"
 	"shoal/internal/fabric/tcp"
@@ -16,6 +17,8 @@ import (
 // provision does for a new cluster what an operator would do with `shoal format`,
 // `shoal export add` and `shoal key create`, and records that it is done.
 func provision(ctx context.Context, p *plan, c *clusterfile.Cluster) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
 	key, err := clusterfile.ReadKey(c.KeyFile)
 	if err != nil {
 		return err
@@ -35,7 +38,7 @@ func provision(ctx context.Context, p *plan, c *clusterfile.Cluster) error {
 	}
 
 	const hintBytes = 1 << 20
-	s, err := frontend.Open(ctx, f, cluster.Options{Name: "shoal up", Seeds: c.Seeds, Logger: slog.New(slog.DiscardHandler)}, hintBytes)
+	s, err := frontend.Open(ctx, f, cluster.Options{Name: admin.ToolPrefix + "up", Seeds: c.Seeds, Logger: slog.New(slog.DiscardHandler)}, hintBytes)
 	if err != nil {
 		return err
 	}

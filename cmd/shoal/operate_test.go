@@ -1,0 +1,208 @@
+package main
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"shoal/internal/access"
+	"shoal/internal/admin"
+	"shoal/internal/local"
+	"shoal/internal/s3client"
+)
+
+func TestKeysAndExports(t *testing.T) {
+	_, o := startCluster(t, local.Shape{Frontends: 1})
+	o.store()
+
+	var key access.Key
+	json.Unmarshal([]byte(o.run("key", "create", "reader", "--grant", "corpus=read", "--json")), &key)
+	client := o.s3(key.ID, key.Secret)
+	expect := func(read, write int) {
+		t.Helper()
+		_, readErr := client.Get(t.Context(), "corpus", "inline")
+		_, writeErr := client.Put(t.Context(), "corpus", "new", nil)
+		if (readErr == nil) != (read == 0) || s3client.StatusOf(writeErr) != write {
+			t.Errorf("read: %v; write: %v", readErr, writeErr)
+		}
+	}
+	expect(0, http.StatusForbidden)
+	o.run("key", "grant", key.ID, "corpus=read-write")
+	expect(0, 0)
+	if list := o.run("key", "list"); !strings.Contains(list, "corpus=read-write") || strings.Contains(list, key.Secret) {
+		t.Errorf("key list:\n%s", list)
+	}
+	o.run("key", "revoke", key.ID)
+	expect(http.StatusForbidden, http.StatusForbidden)
+
+	o.refused("--network", "export", "add", "/corpus")
+	o.run("export", "add", "/corpus", "--network", "10.1.0.0/16,10.2.0.7", "--read-only")
+	if list := o.run("export", "list"); !strings.Contains(list, "10.1.0.0/16 10.2.0.7/32") {
+		t.Errorf("export list:\n%s", list)
+	}
+	o.run("export", "remove", "/corpus")
+	o.refused("no such export", "export", "remove", "/corpus")
+}
+
+func TestStatusFollowsTheClusterDown(t *testing.T) {
+	c, o := startCluster(t, local.Shape{Frontends: 2})
+	o.store()
+	if s := o.status(); !s.Healthy || len(s.Frontends) != 2 {
+		t.Fatalf("a new cluster is:\n%s", s.Text(false))
+	}
+
+	c.Frontends[1].Kill()
+	if s := o.await(admin.FrontendDown); !s.Healthy {
+		t.Errorf("losing a front-end matters:\n%s", s.Text(false))
+	}
+	c.Servers[1][0].Kill()
+	if s := o.status(); s.Healthy || !has(s, admin.ServerDown) {
+		t.Errorf("with a dead server:\n%s", s.Text(false))
+	}
+	c.Frontends[0].Stop()
+	o.await(admin.NoFrontend)
+
+	// With no front-end to mend the map, only the enclosure knows.
+	os.RemoveAll(c.File.Enclosures[2].Drives[0])
+	if s := o.status(); !has(s, admin.DriveLost) && !has(s, admin.DriveRestarted) {
+		t.Errorf("just after a drive has gone:\n%s", s.Text(false))
+	}
+	c.Enclosures[0].Kill()
+	c.Enclosures[1].Freeze()
+	if s := o.await(admin.NoQuorum); !has(s, admin.EnclosureDown) {
+		t.Errorf("without a quorum:\n%s", s.Text(false))
+	}
+	c.Stop()
+	o.await(admin.ClusterUnreachable)
+}
+
+func TestEvictedFrontendDropsItsClientsAndJoinsAgain(t *testing.T) {
+	c, o := startCluster(t, local.Shape{Frontends: 2})
+	o.store()
+	first := o.status().Frontends[0].Session
+	client, err := net.Dial("tcp", c.File.Frontends[0].NFS)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	o.verify() // by now the connection has been accepted
+
+	c.Frontends[0].Freeze()
+	eventually(t, "the eviction", func() bool { return len(o.status().Frontends) == 1 })
+	c.Frontends[0].Thaw()
+	if n, _ := client.Read(make([]byte, 1)); n != 0 {
+		t.Error("the connection has outlived its session")
+	}
+	o.verify()
+	if s := o.status(); len(s.Frontends) != 2 || s.Frontends[0].Session == first {
+		t.Errorf("front-ends are %+v", s.Frontends)
+	}
+}
+
+// startEnclosure starts a blank enclosure by hand, and returns its servers.
+func startEnclosure(t *testing.T, keyFile string) string {
+	socket := "@shoal/test/" + rand.Text()
+	spawn(t, binary, "enclosure", "--key-file", keyFile, "--socket", socket, "--drive-size", "256MiB", "--drive", t.TempDir()+","+t.TempDir()+","+t.TempDir())
+	var servers []string
+	for range 2 {
+		l, err := net.Listen("tcp", "127.0.0.2:0") // where no outgoing connection takes the port
+		if err != nil {
+			t.Fatal(err)
+		}
+		l.Close()
+		spawn(t, binary, "server", "--key-file", keyFile, "--socket", socket, "--listen", l.Addr().String())
+		servers = append(servers, l.Addr().String())
+	}
+	return strings.Join(servers, ",")
+}
+
+func TestReplaceAnEnclosure(t *testing.T) {
+	c, o := startCluster(t, local.Shape{Frontends: 1, Enclosures: 3})
+	o.store()
+	o.refused("add hardware first", "drain", "enc1", "--yes")
+	o.refused("still answers", "declare-lost", "enc1", "--yes")
+	o.refused("needs no recovery", "recover", "--yes")
+	o.refused("has no enc1/drive3", "drain", "enc1/drive3")
+
+	servers := startEnclosure(t, c.File.KeyFile)
+	eventually(t, "a preview", func() bool {
+		stdout, stderr, ok := shoal("grow", servers, "--cluster", c.Path)
+		return !ok && strings.Contains(stdout, "is added") && strings.Contains(stderr, "add --yes")
+	})
+	if s := o.status(); len(s.Enclosures) != 3 {
+		t.Fatalf("a preview has changed the cluster:\n%s", s.Text(false))
+	}
+
+	o.run("replace", "enc1", "--with", servers, "--yes")
+	c.Enclosures[1].Kill()
+	if s := o.status(); !s.Healthy || slices.ContainsFunc(s.Enclosures, func(e admin.Enclosure) bool { return e.Name == "enc1" }) {
+		t.Errorf("the old enclosure is still needed:\n%s", s.Text(false))
+	}
+	o.verify()
+}
+
+func powerCut(c *local.Cluster) {
+	for _, n := range c.Nodes() {
+		n.Freeze()
+	}
+	for _, n := range c.Nodes() {
+		n.Kill()
+	}
+}
+
+func (o *operator) start(nodes ...*local.Node) {
+	o.Helper()
+	for _, n := range nodes {
+		if err := n.Start(o.Context()); err != nil {
+			o.Fatal(err)
+		}
+	}
+}
+
+func TestDeclareLostAfterAPowerCut(t *testing.T) {
+	c, o := startCluster(t, local.Shape{Frontends: 1})
+	o.store()
+	powerCut(c)
+	o.start(slices.Concat(c.Enclosures[:3], slices.Concat(c.Servers...))...)
+	c.Frontends[0].Launch()
+
+	o.await(admin.MetadataUnavailable)
+	o.run("declare-lost", "enc3", "--yes")
+	o.verify()
+	o.await("")
+	o.run("drain", "enc3", "--yes")
+	if s := o.status(); len(s.Problems) > 0 {
+		t.Errorf("in the end:\n%s", s.Text(false))
+	}
+}
+
+func TestDashboard(t *testing.T) {
+	chromium, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("needs chromium")
+	}
+	c, o := startCluster(t, local.Shape{Frontends: 2})
+	o.store()
+	shows := func(words ...string) func() bool {
+		return func() bool {
+			var log strings.Builder
+			browser := exec.CommandContext(t.Context(), chromium, "--headless", "--no-sandbox", "--user-data-dir="+t.TempDir(),
+				"--disable-background-networking", "--enable-logging=stderr", "--virtual-time-budget=1500", "--dump-dom", c.File.Frontends[0].Admin)
+			browser.Stderr = &log
+			page, err := browser.Output()
+			if err != nil || strings.Contains(log.String(), ":CONSOLE") {
+				t.Fatalf("the browser complains: %v\n%s", err, &log)
+			}
+			return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(string(page), word) })
+		}
+	}
+	eventually(t, "a healthy page", shows("<title>Shoal: healthy", "<canvas", "read 0 B/s", "fe1", "enc3/drive2: up"))
+	c.Servers[2][1].Kill()
+	eventually(t, "a degraded page", shows("<title>Shoal: degraded", "SERVER_DOWN", c.File.Enclosures[2].Servers[1].Addr+": down"))
+}

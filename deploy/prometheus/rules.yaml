@@ -1,0 +1,57 @@
+# Scrape /metrics on the admin port of every front-end, in a job named shoal.
+# One front-end at a time exports shoal_status_*, so those rules take the max.
+# Each code has an entry in docs/operating.md.
+groups:
+  - name: shoal-efficiency
+    rules:
+      - record: shoal:requests:rate1m
+        expr: sum(rate(shoal_nfs_request_seconds_count[1m])) + sum(rate(shoal_s3_request_seconds_count[1m]))
+      - record: shoal:client_bytes:rate1m
+        expr: sum(rate(shoal_nfs_client_bytes_total[1m])) + sum(rate(shoal_s3_client_bytes_total[1m]))
+      - record: shoal:fabric_ops_per_request:ratio_rate1m
+        expr: sum(rate(shoal_fabric_ops_total[1m])) / shoal:requests:rate1m
+      - record: shoal:fabric_bytes_per_client_byte:ratio_rate1m
+        expr: sum(rate(shoal_fabric_sent_bytes_total[1m]) + rate(shoal_fabric_received_bytes_total[1m])) / shoal:client_bytes:rate1m
+      - record: shoal:cas_conflicts_per_swap:ratio_rate1m
+        expr: sum(rate(shoal_cell_conflicts_total[1m])) / sum(rate(shoal_cell_swaps_total[1m]))
+
+  - name: shoal-alerts
+    rules:
+      - alert: ShoalNotServing
+        expr: absent(shoal_frontend_serving == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No front-end serves. Run shoal status."}
+      - alert: ShoalUnavailable
+        expr: max by (code) (shoal_status_problem{severity=~"unavailable|damaged"})
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Some data cannot be reached: {{ $labels.code }}."}
+      - alert: ShoalNoRedundancy
+        expr: min(shoal_status_can_lose_drives) == 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Losing one more drive could lose data."}
+      - alert: ShoalFull
+        expr: max(shoal_status_problem{code="SPACE_FULL"})
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Writes are refused for lack of space."}
+      - alert: ShoalNeedsAttention
+        expr: max by (code) (shoal_status_problem{severity=~"degraded|notice", code!~"DRIVE_DRAINING|SPACE_FULL"})
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "shoal status reports {{ $labels.code }}."}
+      - alert: ShoalFrontendDown
+        expr: up{job="shoal"} == 0 or shoal_frontend_serving == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not serve. The others carry its load."}
+      - alert: ShoalFrontendFlapping
+        expr: increase(shoal_frontend_sessions_total[30m]) > 3
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} keeps being evicted. Is it starved of CPU, or of network?"}
+      - alert: ShoalRot
+        expr: sum(increase(shoal_cell_rotten_total[1h])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Pages failed their checksums, and were mended from other copies. A drive may be failing."}

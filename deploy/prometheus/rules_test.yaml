@@ -1,0 +1,25 @@
+# promtool test rules rules_test.yaml
+rule_files: [rules.yaml]
+tests:
+  # A problem stays one alert while the front-end that reports it changes.
+  - interval: 1m
+    input_series:
+      - series: shoal_frontend_serving{instance="fe0"}
+        values: 1x20 0x5
+      - series: shoal_status_problem{instance="fe0", code="SERVER_DOWN", severity="degraded"}
+        values: 1x9 stale
+      - series: shoal_status_problem{instance="fe1", code="SERVER_DOWN", severity="degraded"}
+        values: _x10 1x10
+    alert_rule_test:
+      - {eval_time: 14m, alertname: ShoalNeedsAttention}
+      - eval_time: 16m
+        alertname: ShoalNeedsAttention
+        exp_alerts:
+          - exp_labels: {severity: ticket, code: SERVER_DOWN}
+            exp_annotations: {summary: "shoal status reports SERVER_DOWN."}
+      - {eval_time: 20m, alertname: ShoalNotServing}
+      - eval_time: 23m
+        alertname: ShoalNotServing
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No front-end serves. Run shoal status."}

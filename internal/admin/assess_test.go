@@ -1,0 +1,149 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/fabric"
+)
+
+// wholeCluster is 80 front-ends over 24 enclosures, with nothing wrong.
+func wholeCluster() evidence {
+	m := &cluster.Map{Epoch: 9}
+	in := &cluster.Inspection{Map: m, Quorum: true, Now: time.Now()}
+	for e := range 24 {
+		m.Enclosures = append(m.Enclosures, cluster.Enclosure{Servers: []string{fmt.Sprintf("10.0.1.%d:9100", e), fmt.Sprintf("10.0.2.%d:9100", e)}})
+		report := fabric.Report{Paths: []bool{true, true}}
+		for slot := range uint8(3) {
+			m.Drives = append(m.Drives, cluster.Drive{Enclosure: cluster.EnclosureID(e), Slot: slot, Incarnation: 1})
+			report.Drives = append(report.Drives, fabric.DriveReport{Incarnation: 1})
+		}
+		in.Enclosures = append(in.Enclosures, cluster.EnclosureStatus{Report: report})
+	}
+	for e := range cluster.DriveID(7) { // the last enclosures hold nothing, as if rebuilt elsewhere
+		m.Groups = append(m.Groups, cluster.Group{Members: []cluster.Member{{Drive: 3 * e}, {Drive: 3*e + 4}, {Drive: 3*e + 8}}})
+		m.Witnesses, in.Witnesses = append(m.Witnesses, 3*e), append(in.Witnesses, cluster.WitnessStatus{Drive: 3 * e})
+	}
+	busy := load{read: 5e9, written: 1e9}
+	busy.requests[3] = 18750
+	for f := range 80 {
+		in.Peers = append(in.Peers, cluster.Peer{SessionInfo: cluster.SessionInfo{Name: fmt.Sprint("fe", f)}, Serving: true, Note: busy.note()})
+	}
+	half := Space{Used: 3 << 50, Capacity: 6 << 50}
+	return evidence{Inspection: in, contents: &contents{data: half, metadata: half, buffer: half}}
+}
+
+func silence(e *evidence, enclosure int, since time.Duration) {
+	e.Enclosures[enclosure] = cluster.EnclosureStatus{Err: fabric.ErrUnreachable}
+	for _, id := range e.Map.DrivesOf(cluster.EnclosureID(enclosure)) {
+		e.Map.Drives[id].State, e.Map.Drives[id].Since = cluster.Silent, e.Now.Add(-since)
+	}
+}
+
+func loseDrive(e *evidence) {
+	e.Enclosures[22].Report.Drives[0].Lost, e.Map.Drives[66].State = true, cluster.Lost
+}
+
+var faults = []struct {
+	name    string
+	inflict func(*evidence)
+	verdict Severity
+	codes   []Code
+}{
+	{"none", func(*evidence) {}, Healthy, nil},
+	{"a tool has a session", func(e *evidence) { e.Peers[9].Name, e.Peers[9].Serving = ToolPrefix+"key", false }, Healthy, nil},
+	{"a front-end is dead", func(e *evidence) { e.Peers[3].Silent = time.Minute }, Healthy, []Code{FrontendDown}},
+	{"a server is dead", func(e *evidence) { e.Enclosures[10].Report.Paths[1] = false }, Degraded, []Code{ServerDown}},
+	{"a lost drive has been rebuilt", loseDrive, Healthy, []Code{DriveLost}},
+	{"a lost drive is missed", func(e *evidence) { loseDrive(e); e.contents.health.CanLose[1].Segments = 1 }, Degraded, []Code{RedundancyReduced, DriveLost}},
+	{"the map has not heard of a loss", func(e *evidence) { e.Enclosures[11].Report.Drives[0].Lost = true }, Degraded, []Code{RedundancyUnknown, DriveLost}},
+	{"the map has not heard of a restart", func(e *evidence) { e.Enclosures[12].Report.Drives[0].Incarnation++ }, Degraded, []Code{RedundancyUnknown, DriveRestarted}},
+	{"an enclosure has just gone", func(e *evidence) { silence(e, 23, time.Second) }, Degraded, []Code{EnclosureDown}},
+	{"an enclosure has been rebuilt", func(e *evidence) { silence(e, 23, time.Hour) }, Healthy, []Code{EnclosureDown}},
+	{"a group waits", func(e *evidence) { silence(e, 8, time.Hour) }, Unavailable, []Code{MetadataUnavailable, EnclosureDown}},
+	{"a copy is suspect", func(e *evidence) { e.Map.Groups[0].Members[0].State = cluster.Suspect }, Degraded, []Code{RedundancyReduced}},
+	{"strips are unverified", func(e *evidence) { e.contents.health.ToVerify = 1 }, Degraded, []Code{RedundancyReduced}},
+	{"a witness is rotten", func(e *evidence) { e.Witnesses[0].Err = errors.New("rotten") }, Degraded, []Code{RedundancyReduced}},
+	{"a drive drains", func(e *evidence) { e.Map.Drives[40].Draining, e.contents.health.ToRebuild = true, 1<<40 }, Healthy, []Code{DriveDraining}},
+	{"a clock is off", func(e *evidence) { e.Enclosures[14].Skew = time.Second }, Healthy, []Code{ClockSkew}},
+	{"space is low", func(e *evidence) { e.contents.metadata.Used = 11 << 49 }, Healthy, []Code{SpaceLow}},
+	{"space is full", func(e *evidence) { e.contents.data.Used = 6 << 50 }, Degraded, []Code{SpaceFull}},
+	{"data is damaged", func(e *evidence) { e.contents.health.Damaged.Segments = 1 }, Damaged, []Code{DataDamaged}},
+	{"a group is lost", func(e *evidence) { e.Map.Groups[1].Lost = true }, Damaged, []Code{MetadataLost}},
+	{"there is no quorum", func(e *evidence) { e.Quorum = false }, Unavailable, []Code{NoQuorum}},
+	{"there is no front-end", func(e *evidence) { e.Peers = nil }, Unavailable, []Code{NoFrontend}},
+}
+
+func TestVerdicts(t *testing.T) {
+	for _, f := range faults {
+		e := wholeCluster()
+		if f.inflict(&e); !readable(e.Inspection) {
+			e.contents, e.contentsErr = nil, errChanging
+		}
+		s := assess(e)
+		var codes []Code
+		for _, p := range s.Problems {
+			codes = append(codes, p.Code)
+		}
+		if s.Verdict != f.verdict || s.Healthy != (f.verdict == Healthy) || !slices.Equal(codes, f.codes) {
+			t.Errorf("%s: want %s %v, got\n%s", f.name, f.verdict, f.codes, s.Text(false))
+		}
+	}
+}
+
+func TestTextFitsOneScreenAsFaultsPileUp(t *testing.T) {
+	e := wholeCluster()
+	for _, f := range faults {
+		f.inflict(&e)
+		s := assess(e)
+		text := s.Text(false)
+		lines := strings.Split(strings.TrimSuffix(text, "\n"), "\n")
+		if len(lines) > screenHeight || slices.ContainsFunc(lines, func(line string) bool { return len(line) > screenWidth }) {
+			t.Fatalf("does not fit:\n%s", text)
+		}
+		for _, p := range s.Problems {
+			if !strings.Contains(text, string(p.Code)) {
+				t.Fatalf("leaves out %s:\n%s", p.Code, text)
+			}
+		}
+	}
+}
+
+func TestEveryCodeIsInTheRunbook(t *testing.T) {
+	runbook, err := os.ReadFile("../../docs/operating.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for code := range nextSteps {
+		if !strings.Contains(string(runbook), "\n### "+string(code)+"\n") {
+			t.Errorf("%s has no entry", code)
+		}
+	}
+}
+
+func TestTrafficIsThatOfAllRequests(t *testing.T) {
+	var fast, slow load
+	fast.read, fast.requests[2] = 1000, 980 // up to 0.4 ms
+	slow.read, slow.requests[10] = 500, 20  // 51 to 102 ms
+	got := clusterTraffic([]cluster.Peer{{Note: fast.note()}, {Note: slow.note()}, {Note: fast.note(), Silent: time.Minute}, {}})
+	if got.ReadBytes != 1500 || got.Operations != 1000 || got.P99Seconds < 0.0512 || got.P99Seconds > 0.1024 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestLargestNoteFitsAHeartbeat(t *testing.T) {
+	var l load
+	for _, field := range l.fields() {
+		*field = math.Inf(1)
+	}
+	if n := len(l.note()); n > cluster.MaxNote {
+		t.Errorf("a note can take %d bytes", n)
+	}
+}
