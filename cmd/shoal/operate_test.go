@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"shoal/internal/access"
 	"shoal/internal/admin"
@@ -96,7 +97,8 @@ func TestEvictedFrontendDropsItsClientsAndJoinsAgain(t *testing.T) {
 	c.Frontends[0].Freeze()
 	eventually(t, "the eviction", func() bool { return len(o.status().Frontends) == 1 })
 	c.Frontends[0].Thaw()
-	if n, _ := client.Read(make([]byte, 1)); n != 0 {
+	client.SetDeadline(time.Now().Add(patience))
+	if _, err := client.Read(make([]byte, 1)); err == nil || os.IsTimeout(err) {
 		t.Error("the connection has outlived its session")
 	}
 	o.verify()

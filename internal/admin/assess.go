@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"shoal/internal/cluster"
@@ -245,7 +244,7 @@ func (a *assessment) filling(id cluster.DriveID) bool {
 func (a *assessment) judgeFrontends() {
 	var down []string
 	for _, p := range a.Peers {
-		if strings.HasPrefix(p.Name, ToolPrefix) {
+		if p.Tool {
 			continue
 		}
 		f := Frontend{Name: p.Name, Session: p.ID, State: Serving, Traffic: clusterTraffic([]cluster.Peer{p})}

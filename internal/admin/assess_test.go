@@ -58,7 +58,7 @@ var faults = []struct {
 	codes   []Code
 }{
 	{"none", func(*evidence) {}, Healthy, nil},
-	{"a tool has a session", func(e *evidence) { e.Peers[9].Name, e.Peers[9].Serving = ToolPrefix+"key", false }, Healthy, nil},
+	{"a tool has a session", func(e *evidence) { e.Peers[9].Tool, e.Peers[9].Serving = true, false }, Healthy, nil},
 	{"a front-end is dead", func(e *evidence) { e.Peers[3].Silent = time.Minute }, Healthy, []Code{FrontendDown}},
 	{"a server is dead", func(e *evidence) { e.Enclosures[10].Report.Paths[1] = false }, Degraded, []Code{ServerDown}},
 	{"a lost drive has been rebuilt", loseDrive, Healthy, []Code{DriveLost}},

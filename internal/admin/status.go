@@ -87,9 +87,6 @@ const (
 	Draining     State = "draining"
 )
 
-// ToolPrefix starts the name of each session that is not a front-end's.
-const ToolPrefix = "shoal "
-
 // A Frontend is a live session that serves clients, or should.
 type Frontend struct {
 	Name    string            `json:"name"`

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 
 	"shoal/internal/access"
-	"shoal/internal/admin"
 	"shoal/internal/cluster"
 	"shoal/internal/clusterfile"
 	"shoal/internal/fabric/tcp"
@@ -38,7 +37,7 @@ func provision(ctx context.Context, p *plan, c *clusterfile.Cluster) error {
 	}
 
 	const hintBytes = 1 << 20
-	s, err := frontend.Open(ctx, f, cluster.Options{Name: admin.ToolPrefix + "up", Seeds: c.Seeds, Logger: slog.New(slog.DiscardHandler)}, hintBytes)
+	s, err := frontend.Open(ctx, f, cluster.Options{Name: "shoal up", Tool: true, Seeds: c.Seeds, Logger: slog.New(slog.DiscardHandler)}, hintBytes)
 	if err != nil {
 		return err
 	}
