@@ -5,7 +5,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"shoal/internal/fabric"
 )
@@ -43,19 +42,6 @@ type drive struct {
 	bulkState
 }
 
-// timing is a drive's patience. Tests shorten it.
-type timing struct {
-	patrol  time.Duration // between looks at the files
-	quiet   time.Duration // for which files must be left alone before they are reopened
-	stalled time.Duration // without progress, before a full backlog refuses
-	hung    time.Duration // in one I/O, before the drive is lost
-}
-
-var defaultTiming = timing{
-	patrol: 100 * time.Millisecond, quiet: 400 * time.Millisecond,
-	stalled: 3 * time.Second, hung: 20 * time.Second,
-}
-
 const (
 	// maxColdness bounds the times that a request steps aside to fill the page
 	// cache. After that, memory is so short that it reads with the lock held.
@@ -66,11 +52,8 @@ const (
 	bulkDepth = 8
 )
 
-var (
-	// errHeld is not an outcome: the request will be answered later.
-	errHeld = errors.New("held")
-	errHung = errors.New("the disk has stopped answering")
-)
+// errHeld is not an outcome: the request will be answered later.
+var errHeld = errors.New("held")
 
 func startDrive(s *store, t timing) *drive {
 	d := &drive{store: s, timing: t, lost: make(chan struct{}), raising: s.super.epoch}
@@ -315,79 +298,5 @@ func (d *drive) conclude(r *request, outcome error) {
 	if outcome != errHeld && d.failure == nil {
 		r.reply(outcome).kick()
 		d.release(r)
-	}
-}
-
-// timed runs io, and loses the drive meanwhile if it hangs.
-func (d *drive) timed(io func() error) error {
-	// In two halves, so that a process that was frozen does not blame the disk.
-	var done atomic.Bool
-	half := d.timing.hung / 2
-	timer := time.AfterFunc(half, func() {
-		if time.Sleep(half); !done.Load() {
-			d.fail(errHung)
-		}
-	})
-	defer timer.Stop()
-	defer done.Store(true)
-	return io()
-}
-
-// unlocked runs timed I/O in the middle of a critical section, and returns the
-// drive's failure, if there is one by the time that it has the lock again.
-func (d *drive) unlocked(io func() error) error {
-	d.mu.Unlock()
-	err := d.timed(io)
-	d.mu.Lock()
-	if err != nil {
-		d.failLocked(err)
-	}
-	return d.failure
-}
-
-// patrolLoop notices files that change under the drive. It does no I/O itself,
-// so as to go on ageing the backlogs while the disk hangs.
-func (d *drive) patrolLoop() error {
-	ticker := time.NewTicker(d.timing.patrol)
-	defer ticker.Stop()
-	var inspecting atomic.Bool
-	for {
-		select {
-		case <-d.lost:
-			return nil
-		case <-ticker.C:
-		}
-		d.ageBacklogs()
-		if inspecting.CompareAndSwap(false, true) {
-			d.workers.Go(func() {
-				defer inspecting.Store(false)
-				if err := d.timed(d.inspect); err != nil {
-					d.fail(err)
-				}
-			})
-		}
-	}
-}
-
-func (d *drive) fail(cause error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.failLocked(cause)
-}
-
-// failLocked leaves held requests to the collector: hung I/O may still use them.
-func (d *drive) failLocked(cause error) {
-	if d.failure != nil {
-		return
-	}
-	d.failure = cause
-	close(d.lost)
-	for _, r := range d.held {
-		if r.outbox != nil {
-			r.reply(fabric.ErrDriveLost).kick()
-		}
-	}
-	for _, c := range d.conditions() {
-		c.Broadcast()
 	}
 }

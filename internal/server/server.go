@@ -19,6 +19,8 @@ import (
 	"shoal/internal/fabric/wire"
 )
 
+const replyBufferSize = 256 << 10
+
 // Options configure a server.
 type Options struct {
 	Enclosure string // the address of its unix socket; "@name" is abstract
@@ -57,19 +59,21 @@ func (s *server) relay(ctx context.Context, front net.Conn) {
 	}
 	defer back.Close()
 
+	var replies io.Writer = front
 	if _, encrypted := front.(*tls.Conn); encrypted {
 		go func() { io.Copy(back, front); hangUp() }()
-		go func() { io.Copy(front, back); hangUp() }()
 	} else {
 		bare, err := socket.Adopt(front)
 		if err != nil {
 			s.log.Warn("cannot relay a connection", "err", err)
 			return
 		}
-		defer bare.Close()
+		replies = bare
 		go func() { socket.Relay(back, bare); hangUp() }()
-		go func() { socket.Relay(bare, back); hangUp() }()
 	}
+	// Replies are copied. They arrive as the page cache's scattered pages, which
+	// cost more to pass on one by one than to gather.
+	go func() { io.CopyBuffer(replies, back, make([]byte, replyBufferSize)); hangUp() }()
 	<-ctx.Done()
 }
 

@@ -16,8 +16,16 @@ type call func(fd uintptr) (int, syscall.Errno)
 
 func raw(trap, fd uintptr, p unsafe.Pointer, n int) (int, syscall.Errno) {
 	done, _, errno := unix.RawSyscall(trap, fd, uintptr(p), uintptr(n))
+	if int(done) >= copySize {
+		rouseMonitor()
+	}
 	return int(done), errno
 }
+
+// rouseMonitor makes an ordinary system call. A stream that never has to wait
+// would otherwise leave the runtime's monitor asleep, and nothing would preempt
+// it to let a ping through.
+func rouseMonitor() { unix.Syscall(unix.SYS_GETPID, 0, 0, 0) }
 
 // An attempt repeats a call until it need not wait.
 type attempt struct {

@@ -68,8 +68,6 @@ func (p *pipe) close() {
 	unix.Close(p.w)
 }
 
-// splice is not raw: a relay that never has to wait would otherwise leave the
-// runtime's monitor asleep, and nothing would preempt it to let a ping through.
 func splice(from, to uintptr, n int) (int, syscall.Errno) {
 	done, _, errno := unix.Syscall6(unix.SYS_SPLICE, from, 0, to, 0, uintptr(n), unix.SPLICE_F_NONBLOCK)
 	return int(done), errno

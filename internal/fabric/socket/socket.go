@@ -3,7 +3,7 @@
 //
 // It departs from package net in three ways:
 //
-//   - Calls that cannot block are made raw. An ordinary system call from an idle
+//   - Reads and writes are raw system calls. An ordinary one from an idle
 //     process first wakes the runtime's monitor thread.
 //   - Unix sockets are kept out of the runtime's poller, which always asks for
 //     writability, and so is woken each time that the peer reads anything.
