@@ -62,7 +62,9 @@ func TestCloseEndsWaitingCalls(t *testing.T) {
 	go func() { _, err := near.Write(make([]byte, 16*sendBuffer)); ended <- err }()
 	far.Read(make([]byte, 1))
 	near.Close()
-	if <-ended == nil || <-ended == nil {
-		t.Fatal("a call succeeded")
+	for range 2 {
+		if <-ended == nil {
+			t.Fatal("a call succeeded")
+		}
 	}
 }
