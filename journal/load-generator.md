@@ -22,6 +22,9 @@ still, but would miss a misplaced range between two stamps, and reward a server 
 all but vanishes from their percentiles. In `TestStalledReadsCountFromWhenTheyWereDue` the store freezes for 0.9 s of
 1 s: just two reads are in flight meanwhile, yet the median is reported as 400 ms, as a training job would feel it.
 
+The backlog outlives its cause, though: on two overloaded cores the p99 "before" a checkpoint was 692 ms against a median of
+8 ms, because the previous restore's backlog ran into it. A round now starts once the readers have caught up.
+
 **Time-outs measure silence,** not a request's age. Otherwise a client with megabytes queued behind an overloaded but
 healthy front-end would send them all again elsewhere, and add to the overload.
 

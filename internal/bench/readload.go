@@ -14,6 +14,10 @@ const (
 	readersPerStreamer = 4
 	// longestNap bounds how long a reader takes to notice that training is over.
 	longestNap = 100 * time.Millisecond
+	// Readers that lag by more than tolerableLag have a backlog, and get up to
+	// maxCatchUp to work it off.
+	tolerableLag = 10 * time.Millisecond
+	maxCatchUp   = 10 * time.Second
 )
 
 // A stage is where training stands in relation to a checkpoint.
@@ -45,7 +49,13 @@ type readLoad struct {
 	r                *run
 	corpus           *corpus
 	latest           atomic.Pointer[period]
-	samples, streams [over]meter
+	samples, streams series
+}
+
+// A series is the reads of one kind.
+type series struct {
+	meters [over]meter
+	behind atomic.Bool // the read that was taken last was overdue
 }
 
 func newReadLoad(l *Train, r *run) *readLoad { return &readLoad{Train: l, r: r} }
@@ -74,6 +84,15 @@ func (l *readLoad) stageAt(t time.Time) stage {
 	return p.stage
 }
 
+// catchUp waits for the backlog of one round to end, so that it does not count
+// as the quiet time before the next.
+func (l *readLoad) catchUp(ctx context.Context) (err error) {
+	for start := time.Now(); err == nil && time.Since(start) < maxCatchUp && (l.samples.behind.Load() || l.streams.behind.Load()); {
+		err = sleep(ctx, longestNap)
+	}
+	return err
+}
+
 // start starts the readers. They stop once they have made every read that was
 // due before the load entered the stage over.
 func (l *readLoad) start(ctx context.Context, group *errgroup.Group) {
@@ -86,23 +105,24 @@ func (l *readLoad) start(ctx context.Context, group *errgroup.Group) {
 	samplers := max(l.Readers-streamers, r.team.size)
 	seat := r.team.share(l.Writers)
 
-	r.spawn(group, like, samplers, seat, l.paced(l.SampleRate, &l.samples, true, func(i int) (file, span) {
+	r.spawn(group, like, samplers, seat, l.paced(l.SampleRate, &l.samples, func(i int) (file, span) {
 		f := l.corpus.sample(i)
 		return f, span{0, f.size}
 	}))
 	meanSegment := ratio(float64(l.corpus.ShardSize), float64(l.corpus.segments(streamSegment)))
-	r.spawn(group, like, streamers, seat+r.team.share(samplers), l.paced(ratio(float64(l.StreamRate), meanSegment), &l.streams, false, func(i int) (file, span) {
+	r.spawn(group, like, streamers, seat+r.team.share(samplers), l.paced(ratio(float64(l.StreamRate), meanSegment), &l.streams, func(i int) (file, span) {
 		return l.corpus.segment(i, l.corpus.Shards, streamSegment)
 	}))
 }
 
 // paced returns the work of readers that together make rate reads a second.
-func (l *readLoad) paced(rate float64, meters *[over]meter, onTimeline bool, choose func(i int) (file, span)) func(*worker) error {
+func (l *readLoad) paced(rate float64, s *series, choose func(i int) (file, span)) func(*worker) error {
 	start, numbers := time.Now(), l.r.dealer()
 	return func(w *worker) error {
 		for rate > 0 {
 			i := numbers()
 			due := start.Add(time.Duration(float64(i) / rate * float64(time.Second)))
+			s.behind.Store(time.Since(due) > tolerableLag)
 			for time.Until(due) > 0 && l.stageAt(due) != over {
 				if err := sleep(w.ctx, min(time.Until(due), longestNap)); err != nil {
 					return err
@@ -117,8 +137,8 @@ func (l *readLoad) paced(rate float64, meters *[over]meter, onTimeline bool, cho
 				return err
 			}
 			latency := time.Since(due)
-			w.meter = &meters[stage]
-			if w.record(latency, part.length); onTimeline {
+			w.meter = &s.meters[stage]
+			if w.record(latency, part.length); s == &l.samples {
 				w.observe(latency)
 			}
 		}
@@ -136,8 +156,8 @@ func (l *readLoad) report(ctx context.Context) error {
 	}
 	result := l.r.result
 	for _, kind := range []struct {
-		name   string
-		meters *[over]meter
+		name string
+		*series
 	}{{"read", &l.samples}, {"stream", &l.streams}} {
 		var p99 [over]float64
 		for s, name := range stageNames {

@@ -88,8 +88,11 @@ func (l *Train) run(ctx context.Context, r *run) error {
 }
 
 func (l *Train) round(ctx context.Context, r *run, load *readLoad, n int) error {
-	load.enter(before)
 	r.show("reading", nil)
+	if err := load.catchUp(ctx); err != nil {
+		return err
+	}
+	load.enter(before)
 	if err := sleep(ctx, l.Interval); err != nil {
 		return err
 	}
