@@ -107,7 +107,9 @@ func Clean(ctx context.Context, o Options, dirs []string) error {
 		if dir = strings.Trim(path.Clean(dir), "/"); !strings.HasPrefix(path.Base(dir), dirPrefix) {
 			return fmt.Errorf("%s is not a benchmark's directory: their names start with %q", dir, dirPrefix)
 		}
-		if err := r.removeTree(ctx, dir); err != nil {
+		if err := r.removeTree(ctx, dir); errors.Is(err, errMissing) {
+			return fmt.Errorf("%s does not exist, or something else is removing it", dir)
+		} else if err != nil {
 			return err
 		}
 	}
