@@ -59,11 +59,6 @@ func (seg *segment) worth(m *cluster.Map, width int) float64 {
 	return float64(seg.liveGuess()) / float64(zoneBytes*len(seg.strips))
 }
 
-// worthEmptying reports whether flush or clean might want a closed segment.
-func (seg *segment) worthEmptying(m *cluster.Map) bool {
-	return seg.tier() == buffer || !seg.damaged && seg.worth(m, fullWidth(m, bulk)) < eagerCleanShare
-}
-
 // clean compacts the least worthy segments, and reports whether there were any.
 // It starts only when that will leave fewer zones taken, so it cannot go round
 // in circles.

@@ -65,6 +65,7 @@ func (t *tender) reclaim(ctx context.Context, tr tier) (records int, busy bool, 
 	}
 	var abandoned, dead, emptied, used []*segment
 	m := t.session.Map()
+	width := fullWidth(m, bulk)
 	records, err = t.scanSegments(ctx, tr, wanted, func(seg *segment) {
 		var list *[]*segment
 		switch {
@@ -74,7 +75,8 @@ func (t *tender) reclaim(ctx context.Context, tr tier) (records int, busy bool, 
 			list = &emptied
 		case seg.state == closed && seg.liveGuess() == 0:
 			list = &dead
-		case seg.state == closed && t.owns(seg.id.shard()) && seg.worthEmptying(m):
+		case seg.state == open || !t.owns(seg.id.shard()):
+		case tr == buffer || !seg.damaged && seg.worth(m, width) < eagerCleanShare:
 			list = &used
 		}
 		if list != nil && len(*list) < maxRoundSegments {
@@ -264,14 +266,14 @@ func (t *tender) free(ctx context.Context, ids ...SegmentID) error {
 func (t *tender) keepAuditing(ctx context.Context) {
 	last := time.Now()
 	for sleep(ctx, starvingTime) == nil {
-		wanted, period := t.owns, auditTime
+		wanted, period, atOnce := t.owns, auditTime, 1
 		if t.alarms.starving(bulk) {
-			wanted, period = everyShard, starvingAuditTime
+			wanted, period, atOnce = everyShard, starvingAuditTime, maxSegmentTasks
 		}
 		if time.Since(last) < period {
 			continue
 		}
-		for ids := range slices.Chunk(t.closedSegments(ctx, wanted, bulk), maxSegmentTasks) {
+		for ids := range slices.Chunk(t.closedSegments(ctx, wanted, bulk), atOnce) {
 			began := time.Now()
 			t.complain(ctx, "audit", t.review(ctx, ids))
 			if ctx.Err() != nil || !t.alarms.starving(bulk) && sleep(ctx, auditRest*time.Since(began)) != nil {
