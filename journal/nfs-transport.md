@@ -28,3 +28,6 @@ The same benchmark gave 180,000 calls/s on 2,000 connections with one call each,
 **Handles.** A handle's body is one AES block, so its MAC is one encryption. An export is tied to its directory's inode, and its
 id is a hash of that and the path: changing its rules, or removing and adding it, keeps mounts alive. Stopping `..` at the
 export's root is not enough, because a directory can be moved out from under a client; LOOKUP of `..` climbs to check.
+
+**Locks: a wrong guess.** With no lock manager registered we expected `flock` on a plain mount to fail. Under Linux 6.1 it was still
+waiting when killed after 60 s. So the server has a lock manager that refuses every lock, and the call fails at once.

@@ -48,6 +48,7 @@ func ServePortmap(ctx context.Context, addr string, nfsPort int, logger *slog.Lo
 		{service{portmapProgram, portmapVersion, protocolUDP}, ownPort},
 		{service{nfsProgram, nfsVersion, protocolTCP}, uint32(nfsPort)},
 		{service{mountProgram, mountVersion, protocolTCP}, uint32(nfsPort)},
+		{service{lockProgram, lockVersion, protocolTCP}, uint32(nfsPort)},
 	}
 	server := rpc.NewServer(logger, rpc.MinBudget, rpc.Program{Number: portmapProgram, Version: portmapVersion, Serve: ports.serve})
 

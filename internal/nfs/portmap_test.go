@@ -32,7 +32,7 @@ func TestPortmap(t *testing.T) {
 
 	dump := call(portmapDump)
 	must(stream.Write(append(words(1<<31|uint32(len(dump))), dump...)))
-	list := make([]byte, 4+24+4*20+4)
+	list := make([]byte, 4+24+5*20+4)
 	must(io.ReadFull(stream, list))
 	if !bytes.Contains(list, words(1, nfsProgram, nfsVersion, protocolTCP, nfsPort)) {
 		t.Errorf("DUMP lacks NFS: %x", list)
@@ -41,12 +41,13 @@ func TestPortmap(t *testing.T) {
 	datagrams := must(net.Dial("udp", addr))
 	defer datagrams.Close()
 	must(datagrams.Write(dump)) // its reply would be larger, so there must be none
-	const lockProgram = 100021
+	const quotaProgram = 100011
 	for s, port := range map[service]uint32{
 		{nfsProgram, 3, protocolTCP}:   nfsPort,
 		{mountProgram, 3, protocolTCP}: nfsPort,
 		{nfsProgram, 3, protocolUDP}:   0,
-		{lockProgram, 4, protocolTCP}:  0,
+		{lockProgram, 4, protocolTCP}:  nfsPort,
+		{quotaProgram, 1, protocolTCP}: 0,
 	} {
 		must(datagrams.Write(call(portmapGetPort, s.program, s.version, s.protocol, 0)))
 		reply := make([]byte, maxDatagram)

@@ -62,6 +62,7 @@ func NewServer(o Options) *Server {
 	s.rpc = rpc.NewServer(s.logger, memoryBudget,
 		rpc.Program{Number: nfsProgram, Version: nfsVersion, Serve: s.serveNFS, Payload: replyPayload},
 		rpc.Program{Number: mountProgram, Version: mountVersion, Serve: s.serveMount},
+		rpc.Program{Number: lockProgram, Version: lockVersion, Serve: refuseLocks},
 	)
 	return s
 }
