@@ -27,7 +27,7 @@ Each rule was removed in turn, and `go test ./internal/stripe` run.
 | Keep a lost strip while live rows lack it | completing the move anyway | `TestTooManyLossesDestroyNothing` |
 | Settle an evicted owner's back-references | `Scan` for `Settle` | `TestAHalfWrittenBackReferenceDoesNotOutliveItsSegment` |
 
-The fifth went unnoticed at first: the drive's own guard stopped the test's write before the resend that the rule is about.
+The fifth went unnoticed at first: the drive's own guard, and then a rebuild's new word, stopped the test's write before the rule could.
 
 ## What random faults found
 

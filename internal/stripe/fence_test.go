@@ -146,7 +146,7 @@ func TestALateWriteDoesNotLandInAReusedZone(t *testing.T) {
 
 func TestAnOldCopyOfADriveRevivesNoClaim(t *testing.T) {
 	scenario(t, clustertest.Options{}, func(r *rig) {
-		f := r.join().tending()
+		f := r.join()
 		file := f.create(100 * kib)
 		old, before := f.segmentOf(file), f.session.Map()
 		drive := f.drive(old.strips[0].drive)
@@ -156,6 +156,8 @@ func TestAnOldCopyOfADriveRevivesNoClaim(t *testing.T) {
 		f.reuse(old)
 		drive.RollBack(copied)
 		letMapSettle()
+		_, err := f.session.Seal(r.ctx)
+		r.must(err)
 
 		// The drive's word admits the old claim again. A write from before must not
 		// land: neither as it is, nor sent again because its epoch was refused first.
@@ -169,7 +171,7 @@ func TestAnOldCopyOfADriveRevivesNoClaim(t *testing.T) {
 			}
 		}
 		// What the drive has forgotten, the tree has not: no zone is granted twice.
-		f.createMany(24, mib)
+		f.tending().createMany(24, mib)
 		r.within(10*time.Second, f.sound)
 		f.verifyAll()
 	})
