@@ -82,7 +82,7 @@ func (s *Store) retry(ctx context.Context, attempt func() (*Page, error)) (*Page
 		m := s.session.Map()
 		p, err := attempt()
 		switch {
-		case err == nil || errors.Is(err, ErrDamaged):
+		case err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrFull):
 			return p, err
 		case errors.Is(err, errRaced):
 		default:

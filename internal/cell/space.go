@@ -12,7 +12,7 @@ import (
 	"shoal/internal/cluster"
 )
 
-// ErrFull means that every cell is in use.
+// ErrFull means that every cell is in use, or that a drive's host has no room for one.
 var ErrFull = errors.New("metadata space is full")
 
 // Root is the one cell that is never allocated or freed.
@@ -158,7 +158,7 @@ func (s *Store) takeBatch(ctx context.Context) ([]Addr, error) {
 			}
 			return len(taken) > 0
 		})
-		if errors.Is(err, ErrDamaged) {
+		if errors.Is(err, ErrDamaged) || errors.Is(err, ErrFull) {
 			continue
 		}
 		if err != nil || len(taken) > 0 {

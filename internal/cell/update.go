@@ -96,6 +96,8 @@ func (s *Store) swap(g group, base, next *image) (page *Page, rival *image, err 
 		return s.remember(g, next, nil), nil, nil
 	case doubtful:
 		page, err = s.decide(g.addr, next.header().counter())
+	case errors.Is(err, fabric.ErrNoSpace):
+		err = fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return page, rival, err
 }
@@ -113,7 +115,8 @@ func (s *Store) trySwap(g group, base, next *image) (doubtful bool, rival *image
 	case errors.Is(first.Err, fabric.ErrMismatch):
 		return first.Resent, g.inspect(found).image, errRaced
 	case first.Err != nil:
-		refused := errors.Is(first.Err, fabric.ErrStaleEpoch) || errors.Is(first.Err, fabric.ErrIncarnation)
+		refused := errors.Is(first.Err, fabric.ErrStaleEpoch) || errors.Is(first.Err, fabric.ErrIncarnation) ||
+			errors.Is(first.Err, fabric.ErrNoSpace)
 		return first.Resent || !refused, nil, first.Err
 	}
 
