@@ -35,7 +35,6 @@ var (
 	errInvalidDigest        = &apiError{400, "InvalidDigest", "Content-MD5 must be 16 bytes in base64."}
 	errInvalidLocation      = &apiError{400, "InvalidLocationConstraint", "The location is not this cluster's region."}
 	errInvalidPart          = &apiError{400, "InvalidPart", ""}
-	errInvalidPartNumber    = &apiError{416, "InvalidPartNumber", "The object has no such part."}
 	errInvalidPartOrder     = &apiError{400, "InvalidPartOrder", "Parts must be listed in ascending order."}
 	errInvalidRange         = &apiError{416, "InvalidRange", "The range lies outside the object."}
 	errInvalidRequest       = &apiError{400, "InvalidRequest", ""}

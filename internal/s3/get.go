@@ -95,7 +95,7 @@ func (r *request) selectPart(s *selection) error {
 		return err
 	}
 	if number > max(s.object.Parts, 1) {
-		return errInvalidPartNumber
+		return errInvalidPart.saying("The object has no part %d.", number)
 	}
 	if s.object.Parts > 0 {
 		parts, err := r.fs.PartsOf(r.ctx, s.object)
@@ -116,17 +116,33 @@ func (r *request) selectPart(s *selection) error {
 }
 
 func (r *request) getObject() error {
-	var s selection
+	d := &download{request: r}
 	_, body, err := r.fs.Get(r.ctx, r.caller, r.bucket, r.key, func(o fs.Object) (offset, length int64, err error) {
-		s, err = r.selectFrom(o)
-		return s.offset, s.length, err
+		d.selected, err = r.selectFrom(o)
+		return d.selected.offset, d.selected.length, err
 	})
 	if err != nil {
-		return r.explain(&s, err)
+		return r.explain(&d.selected, err)
 	}
-	r.respondWith(&s)
-	_, err = body.WriteTo(&r.wire)
+	if body.Len() == 0 {
+		return r.respondWith(&d.selected)
+	}
+	_, err = body.WriteTo(d)
 	return err
+}
+
+// A download begins its response with the first of its bytes, so that a failure
+// to read those can still be answered with an error.
+type download struct {
+	*request
+	selected selection
+}
+
+func (d *download) Write(p []byte) (int, error) {
+	if !d.responded {
+		d.respondWith(&d.selected)
+	}
+	return d.wire.Write(p)
 }
 
 func (r *request) headObject() error {
@@ -214,7 +230,7 @@ func (r *request) getObjectAttributes() error {
 		case "Checksum":
 			if t.sum != nil {
 				d.open(name)
-				d.text(name+t.algorithm.String(), t.bareChecksum())
+				d.checksum(t)
 				d.checksumType(t.scheme)
 				d.close(name)
 			}

@@ -28,7 +28,7 @@ func firstOf[T any](list []T, limit int) (page []T, more bool) {
 }
 
 // beginListing parses the parameters that all listings of keys share, and starts
-// the answer by repeating them.
+// the answer by repeating them, all but the prefix.
 func (r *request) beginListing(root, limitParameter, limitElement string) (*document, fs.Query, error) {
 	limit, err := r.pageSize(limitParameter, maxPage)
 	if err != nil {
@@ -42,7 +42,6 @@ func (r *request) beginListing(root, limitParameter, limitElement string) (*docu
 	d := newDocument(root)
 	d.urlEncoded = encoding != ""
 	d.optional("EncodingType", encoding)
-	d.name("Prefix", q.Prefix)
 	if q.Delimiter != "" {
 		d.name("Delimiter", q.Delimiter)
 	}
@@ -83,6 +82,7 @@ func (r *request) listObjects() error {
 	if err != nil {
 		return err
 	}
+	d.text("Prefix", q.Prefix) // in this listing alone, botocore does not decode it
 	d.name("Marker", marker)
 	if l.more {
 		d.name("NextMarker", l.last())
@@ -108,6 +108,7 @@ func (r *request) listObjectsV2(d *document, q fs.Query) (err error) {
 	if err != nil {
 		return err
 	}
+	d.name("Prefix", q.Prefix)
 	d.number("KeyCount", int64(len(l.entries)))
 	if l.more {
 		d.text("NextContinuationToken", encodeToken(l.last()))
@@ -130,6 +131,7 @@ func (r *request) listObjectVersions() error {
 	if err != nil {
 		return err
 	}
+	d.name("Prefix", q.Prefix)
 	d.name("KeyMarker", marker)
 	d.text("VersionIdMarker", version)
 	if l.more {

@@ -44,8 +44,9 @@ const (
 // A rig is two front-ends on simulated media, with one bucket.
 type rig struct {
 	*testing.T
-	a, b *frontend // b speaks TLS
-	root access.Key
+	cluster *clustertest.Cluster
+	a, b    *frontend // b speaks TLS
+	root    access.Key
 }
 
 type frontend struct {
@@ -86,7 +87,7 @@ func must[T any](v T, err error) T {
 func newRig(t *testing.T) *rig {
 	t.Parallel()
 	c := clustertest.New(t, clustertest.Options{Instant: true})
-	r := &rig{T: t, a: newFrontend(t, c, false), b: newFrontend(t, c, true)}
+	r := &rig{T: t, cluster: c, a: newFrontend(t, c, false), b: newFrontend(t, c, true)}
 	r.root = r.newKey(0, map[string]access.Rights{access.AllBuckets: access.ReadWrite})
 	r.want("200", r.do(r.a, "PUT", "/"+bucket, ""))
 	return r
@@ -137,7 +138,7 @@ func (r *rig) newKey(uid uint32, grants map[string]access.Rights) access.Key {
 }
 
 // as returns the rig as seen by the holder of another key.
-func (r *rig) as(key access.Key) *rig { return &rig{r.T, r.a, r.b, key} }
+func (r *rig) as(key access.Key) *rig { return &rig{r.T, r.cluster, r.a, r.b, key} }
 
 func (r *rig) credentials(context.Context) (aws.Credentials, error) {
 	return aws.Credentials{AccessKeyID: r.root.ID, SecretAccessKey: r.root.Secret}, nil

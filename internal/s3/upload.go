@@ -233,6 +233,7 @@ func (r *request) listUploads() error {
 	page, more := firstOf(selectUploads(uploads, q, afterID), q.Limit)
 
 	d.text("Bucket", r.bucket)
+	d.name("Prefix", q.Prefix)
 	d.name("KeyMarker", q.After)
 	d.text("UploadIdMarker", afterID)
 	d.boolean("IsTruncated", more)
