@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,9 @@ import (
 
 	"shoal/internal/access"
 	"shoal/internal/admin"
+	"shoal/internal/cluster"
+	"shoal/internal/clusterfile"
+	"shoal/internal/fabric/tcp"
 	"shoal/internal/local"
 	"shoal/internal/s3client"
 )
@@ -182,6 +186,58 @@ func TestDeclareLostAfterAPowerCut(t *testing.T) {
 	if s := o.status(); len(s.Problems) > 0 {
 		t.Errorf("in the end:\n%s", s.Text(false))
 	}
+}
+
+func TestRecoverFromTheLossOfThreeWitnesses(t *testing.T) {
+	c, o := startCluster(t, local.Shape{Frontends: 1})
+	o.store()
+	key, _ := clusterfile.ReadKey(c.File.KeyFile)
+	in, err := cluster.Inspect(t.Context(), tcp.New(tcp.Options{Key: key}), c.File.Seeds)
+	if err != nil {
+		t.Fatal(err)
+	}
+	powerCut(c)
+	// The first three lie in two enclosures, so every group keeps a copy.
+	for _, id := range slices.Sorted(slices.Values(in.Map.Witnesses))[:3] {
+		d := in.Map.Drives[id]
+		os.RemoveAll(c.File.Enclosures[d.Enclosure].Drives[d.Slot])
+	}
+	o.start(slices.Concat(c.Enclosures, slices.Concat(c.Servers...))...)
+
+	o.await(admin.NoQuorum)
+	o.refused("add --yes", "recover")
+	o.run("recover", "--yes")
+	o.start(c.Frontends...)
+	o.objects = map[string][]byte{"inline": o.objects["inline"]} // stripes may have lost three strips
+	o.verify()
+}
+
+func TestFormatByHand(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	o := &operator{T: t, path: filepath.Join(dir, clusterfile.Name), file: &clusterfile.Cluster{KeyFile: filepath.Join(dir, "key")}}
+	os.WriteFile(o.file.KeyFile, []byte(rand.Text()), 0o600)
+	format := []string{"format", "--key-file", o.file.KeyFile}
+	for range 3 {
+		format = append(format, startEnclosure(t, o.file.KeyFile))
+	}
+	o.file.Seeds = strings.Split(format[len(format)-1], ",")
+	o.file.Save(o.path)
+
+	if _, stderr, ok := shoal(format...); !ok {
+		t.Fatal(stderr)
+	}
+	refused(t, "already holds a cluster", format...)
+	if s := o.status(); len(s.Problems) != 1 || !has(s, admin.NoFrontend) {
+		t.Errorf("a new cluster is:\n%s", s.Text(false))
+	}
+
+	frontend := []string{"frontend", "--seed", o.file.Seeds[0], "--s3", "127.0.0.1:0", "--nfs", "127.0.0.1:0", "--admin", "127.0.0.1:0",
+		"--key-file", o.file.KeyFile, "--log-file", filepath.Join(dir, "log")}
+	refused(t, "--admin-token-file", append(frontend, "--admin", ":0")...)
+	refused(t, "does not hold the cluster's key", append(frontend, "--key-file", o.path)...)
+	spawn(t, append([]string{binary}, frontend...)...)
+	o.await("")
 }
 
 func TestDashboard(t *testing.T) {

@@ -119,7 +119,11 @@ func (a *assessment) judgeService() {
 		a.report(DataDamaged, Damaged, "%d segments hold data that cannot be decoded", t.Segments)
 	}
 	if t := a.contents.health.Unavailable; t.Segments > 0 {
-		a.report(DataUnavailable, Unavailable, "about %s of data has more than two strips missing", Size(t.Bytes))
+		severity := Damaged // unless there is something to wait for
+		if slices.ContainsFunc(a.Map.Drives, func(d cluster.Drive) bool { return d.State == cluster.Silent }) {
+			severity = Unavailable
+		}
+		a.report(DataUnavailable, severity, "about %s of data has more than two strips missing", Size(t.Bytes))
 	}
 }
 
@@ -173,7 +177,7 @@ func (a *assessment) judgeHardware(protected bool) {
 			continue
 		}
 		id, probe := cluster.EnclosureID(id), a.Inspection.Enclosures[id]
-		shown := Enclosure{Name: enclosureName(id), State: Up, Paths: a.paths(id, probe.Report)}
+		shown := Enclosure{Name: id.Name(), State: Up, Paths: a.paths(id, probe.Report)}
 		if probe.Err != nil {
 			shown.State, down = Down, append(down, shown.Name)
 		} else if probe.Skew.Abs() > cluster.MaxClockSkew {
@@ -186,7 +190,7 @@ func (a *assessment) judgeHardware(protected bool) {
 		}
 		for _, id := range a.Map.DrivesOf(id) {
 			d := a.Map.Drives[id]
-			drive := Drive{driveName(d), id, Up}
+			drive := Drive{a.Map.DriveName(id), id, Up}
 			switch state, recorded := observe(a.Inspection, d); {
 			case state == cluster.Silent:
 				drive.State, recentlyDown = Silent, recentlyDown || a.Now.Sub(d.Since) < writtenOff

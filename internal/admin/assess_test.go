@@ -76,6 +76,7 @@ var faults = []struct {
 	{"space is low", func(e *evidence) { e.contents.metadata.Used = 11 << 49 }, Healthy, []Code{SpaceLow}},
 	{"space is full", func(e *evidence) { e.contents.data.Used = 6 << 50 }, Degraded, []Code{SpaceFull}},
 	{"data is damaged", func(e *evidence) { e.contents.health.Damaged.Segments = 1 }, Damaged, []Code{DataDamaged}},
+	{"three strips are gone", func(e *evidence) { e.contents.health.Unavailable.Segments = 1 }, Damaged, []Code{DataUnavailable}},
 	{"a group is lost", func(e *evidence) { e.Map.Groups[1].Lost = true }, Damaged, []Code{MetadataLost}},
 	{"there is no quorum", func(e *evidence) { e.Quorum = false }, Unavailable, []Code{NoQuorum}},
 	{"there is no front-end", func(e *evidence) { e.Peers = nil }, Unavailable, []Code{NoFrontend}},

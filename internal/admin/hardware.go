@@ -26,7 +26,7 @@ func FindDrives(m *cluster.Map, names []string) (ids []cluster.DriveID, err erro
 	for _, name := range names {
 		before := len(ids)
 		for id, d := range m.Drives {
-			if d.State != cluster.Removed && (name == driveName(d) || name == enclosureName(d.Enclosure)) {
+			if d.State != cluster.Removed && (name == m.DriveName(cluster.DriveID(id)) || name == d.Enclosure.Name()) {
 				ids = append(ids, cluster.DriveID(id))
 			}
 		}

@@ -8,7 +8,6 @@
 package admin
 
 import (
-	"fmt"
 	"time"
 
 	"shoal/internal/cluster"
@@ -112,12 +111,6 @@ type Path struct {
 // A Drive is one that has not been removed.
 type Drive struct {
 	Name  string          `json:"name"`
-	ID    cluster.DriveID `json:"id"` // as in logs
+	ID    cluster.DriveID `json:"id"` // in the map
 	State State           `json:"state"`
-}
-
-func enclosureName(e cluster.EnclosureID) string { return fmt.Sprintf("enc%d", e) }
-
-func driveName(d cluster.Drive) string {
-	return fmt.Sprintf("%s/drive%d", enclosureName(d.Enclosure), d.Slot)
 }

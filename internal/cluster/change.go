@@ -81,7 +81,7 @@ func Drain(drives ...DriveID) Change {
 		for _, id := range drives {
 			if members, _ := end.Holds(id); members > 0 {
 				return refuse("%d of the groups on %s could not move: the other drives have no room, or the groups are out of service",
-					members, d.driveName(id))
+					members, d.DriveName(id))
 			}
 		}
 		return nil
@@ -108,11 +108,11 @@ func Remove(drives ...DriveID) Change {
 			case drive.State == Removed:
 				continue
 			case drive.State == Up && !drive.Draining:
-				return refuse("%s is in use: drain it first", d.driveName(id))
+				return refuse("%s is in use: drain it first", d.DriveName(id))
 			case members > 0:
-				return refuse("%s still holds copies of %d groups: wait for them to move", d.driveName(id), members)
+				return refuse("%s still holds copies of %d groups: wait for them to move", d.DriveName(id), members)
 			case witness:
-				return refuse("%s is still a witness: wait for another drive to take its place", d.driveName(id))
+				return refuse("%s is still a witness: wait for another drive to take its place", d.DriveName(id))
 			}
 			drive.State, drive.Since, drive.Draining = Removed, d.seen.now, false
 			if len(d.DrivesOf(drive.Enclosure)) == 0 {
@@ -131,7 +131,7 @@ func DeclareLost(drives ...DriveID) Change {
 		for _, id := range drives {
 			drive := &d.Drives[id]
 			if d.answers(id) || drive.State == Up && d.seen.up.has(drive.Enclosure) {
-				return refuse("%s still answers: drain it instead", d.driveName(id))
+				return refuse("%s still answers: drain it instead", d.DriveName(id))
 			}
 			if drive.State < Lost {
 				drive.State, drive.Since = Lost, d.seen.now

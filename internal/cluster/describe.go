@@ -9,7 +9,7 @@ import (
 func Describe(from, to *Map) (lines []string) {
 	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
 	for id, is := range to.Drives {
-		name := to.driveName(DriveID(id))
+		name := to.DriveName(DriveID(id))
 		if id >= len(from.Drives) {
 			say("%s is added", name)
 			continue
@@ -48,7 +48,7 @@ func Describe(from, to *Map) (lines []string) {
 	}
 	for _, id := range to.Witnesses {
 		if !slices.Contains(from.Witnesses, id) {
-			say("%s becomes a witness", to.driveName(id))
+			say("%s becomes a witness", to.DriveName(id))
 		}
 	}
 	for _, s := range from.Sessions {
@@ -59,6 +59,10 @@ func Describe(from, to *Map) (lines []string) {
 	return lines
 }
 
-func (m *Map) driveName(id DriveID) string {
-	return fmt.Sprintf("drive %d (enclosure %d, slot %d)", id, m.Drives[id].Enclosure, m.Drives[id].Slot)
+// Name is what operators call an enclosure.
+func (e EnclosureID) Name() string { return fmt.Sprintf("enc%d", e) }
+
+// DriveName is what operators call a drive: its enclosure and its slot.
+func (m *Map) DriveName(id DriveID) string {
+	return fmt.Sprintf("%s/drive%d", m.Drives[id].Enclosure.Name(), m.Drives[id].Slot)
 }

@@ -66,11 +66,12 @@ type frontend struct {
 	Options
 	s3Door, nfsDoor *door
 	console         *admin.Console
+	joined          bool // at least once, so the key and the seeds were right
 }
 
 // Run serves, in one session after another, until ctx ends. It then answers the
-// requests in flight, leaves the cluster and returns nil. It fails only for a
-// reason that waiting will not cure.
+// requests in flight, leaves the cluster and returns nil. It fails only if it can
+// never have worked: with the wrong key, or the wrong version.
 func Run(ctx context.Context, o Options) error {
 	o.Logger, o.HintBytes = cmp.Or(o.Logger, slog.Default()), cmp.Or(o.HintBytes, DefaultHints)
 	f := &frontend{
@@ -95,7 +96,7 @@ func Run(ctx context.Context, o Options) error {
 		if ctx.Err() != nil {
 			break
 		}
-		if incurable(err) {
+		if misconfigured(err) && !f.joined {
 			return err
 		}
 		f.Logger.Warn("out of service; joining again", "reason", err)
@@ -108,7 +109,7 @@ func Run(ctx context.Context, o Options) error {
 	return nil
 }
 
-func incurable(err error) bool {
+func misconfigured(err error) bool {
 	return errors.Is(err, fabric.ErrWrongKey) || errors.Is(err, fabric.ErrVersion) || errors.Is(err, cluster.ErrFormatVersion)
 }
 
@@ -120,6 +121,7 @@ func (f *frontend) session(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	f.joined = true
 	sessions.Inc()
 	alive := stack.Session.Context()
 	var chores sync.WaitGroup
