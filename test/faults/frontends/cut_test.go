@@ -1,0 +1,39 @@
+package frontends
+
+import (
+	"testing"
+
+	"shoal/internal/local"
+	"shoal/test/faults/rig"
+)
+
+// Clients go on asking the front-end that is cut off, so a stale read would be
+// in the record. The hardware is sound throughout, and must be treated so.
+func TestFrontendCutOff(t *testing.T) {
+	for name, enclosures := range map[string][]int{"from one enclosure": {0}, "from two": {1, 2}, "from all": {0, 1, 2, 3}} {
+		t.Run(name, func(t *testing.T) {
+			r := rig.Start(t, local.Options{})
+			network := r.Interpose()
+			r.Phase("relayed", rig.Dropped)
+			r.StartLoad()
+
+			r.Phase("cut briefly")
+			network.Cut(0, enclosures...)
+			r.Sleep(briefPause)
+			network.Heal()
+			r.Work()
+
+			r.Phase("cut")
+			network.Cut(0, enclosures...)
+			r.Sleep(longPause / 2)
+			r.Work()
+			r.RequireEveryDrive()
+
+			r.Phase("healed")
+			network.Heal()
+			r.Await(r.Frontends[0])
+			r.Work()
+			r.Finish()
+		})
+	}
+}

@@ -1,0 +1,178 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+const (
+	// searchLimit bounds the search for one object's order. Reaching it is a failure.
+	searchLimit = time.Minute
+	// shownOps is how many operations a Violation shows on each side of the trouble.
+	shownOps = 16
+)
+
+// A Breach is the way in which an object's history breaks the promises.
+type Breach string
+
+const (
+	WrongBytes      Breach = "a read returned what nobody wrote"
+	NotLinearizable Breach = "no order of the operations explains their answers"
+	LateEffect      Breach = "an abandoned request took effect after a later write was acked"
+	Undecided       Breach = "the search for an order took too long"
+)
+
+// A Violation is a Breach, with the operations around it.
+type Violation struct {
+	Object string
+	Breach Breach
+	Before []Op // the end of the longest order that works
+	After  []Op // the first operations that it leaves out
+}
+
+func (v Violation) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%s: %s\n", v.Object, v.Breach)
+	for _, op := range v.Before {
+		fmt.Fprintln(&b, "  ", op)
+	}
+	for _, op := range v.After {
+		fmt.Fprintln(&b, " ?", op)
+	}
+	return b.String()
+}
+
+// Check returns a Violation for each object whose history is wrong.
+//
+// Every object must be linearizable. That alone lets an abandoned request take
+// effect at any later time, which promise 3 forbids. So here it has no effect
+// once a write has happened that began after its client gave up.
+func (r *Record) Check() (violations []Violation) {
+	objects := r.byObject()
+	for _, object := range slices.Sorted(maps.Keys(objects)) {
+		if v := checkObject(objects[object]); v.Breach != "" {
+			v.Object = object
+			violations = append(violations, v)
+		}
+	}
+	return violations
+}
+
+func checkObject(ops []Op) Violation {
+	slices.SortFunc(ops, func(a, b Op) int { return cmp.Compare(a.Call, b.Call) })
+	if i := slices.IndexFunc(ops, func(op Op) bool { return op.Value == Garbage }); i >= 0 {
+		return Violation{Breach: WrongBytes, Before: ops[max(0, i-shownOps):i], After: ops[i : i+1]}
+	}
+	bounded := intervals(ops, func(abandoned Op) time.Duration { return supersededAt(abandoned, ops) })
+	switch porcupine.CheckOperationsTimeout(strictModel, bounded, searchLimit) {
+	case porcupine.Ok:
+		return Violation{}
+	case porcupine.Unknown:
+		return Violation{Breach: Undecided}
+	}
+	v := explain(ops, bounded)
+	open := intervals(ops, func(Op) time.Duration { return never })
+	if porcupine.CheckOperationsTimeout(plainModel, open, searchLimit) == porcupine.Ok {
+		v.Breach = LateEffect
+	}
+	return v
+}
+
+const never = time.Duration(math.MaxInt64)
+
+// supersededAt is when an abandoned request has surely lost its chance. Ending
+// its interval there keeps the search short.
+func supersededAt(abandoned Op, ops []Op) time.Duration {
+	at := never
+	for _, op := range ops {
+		if op.Kind != Read && op.Outcome == Done && op.Slot == abandoned.Slot && op.Call >= abandoned.Return {
+			at = min(at, op.Return)
+		}
+	}
+	return at
+}
+
+func intervals(ops []Op, lastChance func(abandoned Op) time.Duration) []porcupine.Operation {
+	history := make([]porcupine.Operation, len(ops))
+	for i, op := range ops {
+		end := op.Return
+		if op.Outcome == Abandoned {
+			end = lastChance(op)
+		}
+		history[i] = porcupine.Operation{Input: op, Call: int64(op.Call), Return: int64(end)}
+	}
+	return history
+}
+
+func explain(ops []Op, history []porcupine.Operation) Violation {
+	_, info := porcupine.CheckOperationsVerbose(strictModel, history, searchLimit)
+	var longest []int
+	for _, order := range info.PartialLinearizations()[0] {
+		if len(order) > len(longest) {
+			longest = order
+		}
+	}
+	v := Violation{Breach: NotLinearizable}
+	for _, i := range longest[max(0, len(longest)-shownOps):] {
+		v.Before = append(v.Before, ops[i])
+	}
+	for i, op := range ops {
+		if len(v.After) < shownOps && !slices.Contains(longest, i) {
+			v.After = append(v.After, op)
+		}
+	}
+	return v
+}
+
+type state struct {
+	slots   [Slots]Value
+	changed [Slots]time.Duration // the latest Call of the acked changes so far
+}
+
+var strictModel, plainModel = newModel(true), newModel(false)
+
+func newModel(forbidLateEffects bool) porcupine.Model {
+	return (&porcupine.NondeterministicModel{
+		Init: func() []any { return []any{state{}} },
+		Step: func(current, input, _ any) []any {
+			before, op := current.(state), input.(Op)
+			after, outcome := before.apply(op)
+			switch {
+			case op.Outcome == Abandoned && forbidLateEffects && before.changed[op.Slot] >= op.Return:
+				return []any{before}
+			case op.Outcome == Abandoned:
+				return []any{before, after}
+			case op.Outcome != outcome:
+				return nil
+			case op.Outcome == Done && op.Kind != Read:
+				after.changed[op.Slot] = max(after.changed[op.Slot], op.Call)
+			}
+			return []any{after}
+		},
+	}).ToModel()
+}
+
+// apply is the specification: what op does to s, and what it answers.
+func (s state) apply(op Op) (state, Outcome) {
+	held := s.slots[op.Slot]
+	switch {
+	case op.Kind == Read && (op.Value == held || op.Value == Present && held != Absent):
+	case op.Kind == Write, op.Kind == Create && held == Absent:
+		s.slots[op.Slot] = op.Value
+	case op.Kind == Remove && held != Absent:
+		s.slots[op.Slot] = Absent
+	case op.Kind == Rename && held != Absent:
+		s.slots[op.Slot] = Absent
+		s.slots[op.Target] = held
+	default:
+		return s, Declined
+	}
+	return s, Done
+}

@@ -1,0 +1,183 @@
+package rig
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"shoal/internal/local"
+)
+
+// Kill sends SIGKILL to the nodes, all at once.
+func (r *Rig) Kill(nodes ...*local.Node) {
+	var dying sync.WaitGroup
+	for _, n := range nodes {
+		dying.Go(n.Kill)
+	}
+	dying.Wait()
+}
+
+// Launch runs the nodes again, in no helpful order, without waiting for them.
+func (r *Rig) Launch(nodes ...*local.Node) {
+	for i := range nodes {
+		r.must(nodes[len(nodes)-1-i].Launch())
+	}
+}
+
+// Await waits until the nodes do their jobs.
+func (r *Rig) Await(nodes ...*local.Node) {
+	ctx, cancel := context.WithTimeout(r.ctx, Patience)
+	defer cancel()
+	for _, n := range nodes {
+		r.must(n.Await(ctx))
+	}
+}
+
+// Restart runs the nodes again, and waits until they do their jobs.
+func (r *Rig) Restart(nodes ...*local.Node) {
+	r.Launch(nodes...)
+	r.Await(nodes...)
+}
+
+// Freeze stops the nodes where they are.
+func (r *Rig) Freeze(nodes ...*local.Node) {
+	for _, n := range nodes {
+		n.Freeze()
+	}
+}
+
+// Thaw lets the nodes go on.
+func (r *Rig) Thaw(nodes ...*local.Node) {
+	for _, n := range nodes {
+		n.Thaw()
+	}
+}
+
+// ServerOfEach returns server 0, or server 1, of every enclosure.
+func (r *Rig) ServerOfEach(which int) (servers []*local.Node) {
+	for _, pair := range r.Servers {
+		servers = append(servers, pair[which])
+	}
+	return servers
+}
+
+func (r *Rig) must(err error) {
+	if err != nil {
+		r.abort("%v", err)
+	}
+}
+
+// A Drive is the directory that stands for one device.
+type Drive struct {
+	rig       *Rig
+	dir       string
+	Enclosure *local.Node
+}
+
+// Drive returns a drive of an enclosure.
+func (r *Rig) Drive(enclosure, drive int) Drive {
+	return Drive{r, r.File.Enclosures[enclosure].Drives[drive], r.Enclosures[enclosure]}
+}
+
+func (d Drive) files() []string {
+	files, err := filepath.Glob(filepath.Join(d.dir, "*"))
+	d.rig.must(err)
+	return files
+}
+
+// Empty removes the drive's files.
+func (d Drive) Empty() {
+	for _, file := range d.files() {
+		d.rig.must(os.RemoveAll(file))
+	}
+}
+
+// Copy copies the drive as it is at one instant.
+func (d Drive) Copy() Drive {
+	if d.Enclosure.Running() {
+		d.Enclosure.Freeze()
+		defer d.Enclosure.Thaw()
+	}
+	copied := Drive{rig: d.rig, dir: d.rig.t.TempDir()}
+	copied.Overwrite(d)
+	return copied
+}
+
+// Replace puts new files, copied from old, in place of the drive's.
+func (d Drive) Replace(old Drive) {
+	d.Empty()
+	d.Overwrite(old)
+}
+
+// Overwrite copies old into the drive's files, as cp does.
+func (d Drive) Overwrite(old Drive) {
+	for _, file := range old.files() {
+		d.rig.must(copySparse(file, filepath.Join(d.dir, filepath.Base(file))))
+	}
+}
+
+func copySparse(from, to string) error {
+	target, err := os.Create(to)
+	if err != nil {
+		return err
+	}
+	defer target.Close()
+	size, err := eachWrittenRange(from, func(source *os.File, start, end int64) error {
+		_, err := io.Copy(io.NewOffsetWriter(target, start), io.NewSectionReader(source, start, end-start))
+		return err
+	})
+	return errors.Join(err, target.Truncate(size))
+}
+
+// Rot flips one bit in about every stride bytes that the drive holds, from the
+// given offset of each file on: data, pages, log and map alike.
+func (d Drive) Rot(from, stride int64) {
+	random := rand.New(rand.NewPCG(*seed, uint64(stride)))
+	for _, file := range d.files() {
+		_, err := eachWrittenRange(file, func(f *os.File, start, end int64) error {
+			for at := max(start, from) + random.Int64N(stride); at < end; at += 1 + random.Int64N(2*stride) {
+				var b [1]byte
+				if _, err := f.ReadAt(b[:], at); err != nil {
+					return err
+				}
+				b[0] ^= 1 << random.IntN(8)
+				if _, err := f.WriteAt(b[:], at); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if !errors.Is(err, os.ErrNotExist) && !errors.Is(err, io.EOF) { // a running enclosure may have started afresh
+			d.rig.must(err)
+		}
+	}
+}
+
+func eachWrittenRange(path string, visit func(f *os.File, start, end int64) error) (size int64, _ error) {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	for end := int64(0); ; {
+		start, err := f.Seek(end, unix.SEEK_DATA)
+		if err == nil {
+			end, err = f.Seek(start, unix.SEEK_HOLE)
+		}
+		if errors.Is(err, unix.ENXIO) {
+			return f.Seek(0, io.SeekEnd)
+		}
+		if err == nil {
+			err = visit(f, start, end)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package rig
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// A Network stands between the front-ends and the servers. A link that is cut
+// loses nothing: it holds all bytes, and delivers them when it is healed, which
+// is the worst that TCP can do.
+type Network struct {
+	rig *Rig
+
+	mu      sync.Mutex
+	changed *sync.Cond
+	cut     map[route]bool
+}
+
+type route struct{ frontend, enclosure int }
+
+// Interpose moves each server to another address, and relays from its own.
+func (r *Rig) Interpose() *Network {
+	n := &Network{rig: r, cut: map[route]bool{}}
+	n.changed = sync.NewCond(&n.mu)
+	r.t.Cleanup(n.Heal)
+	r.Kill(r.Frontends...)
+	for e, enclosure := range r.File.Enclosures {
+		for s, server := range enclosure.Servers {
+			r.Kill(r.Servers[e][s])
+			listener, err := net.Listen("tcp", server.Addr)
+			r.must(err)
+			r.t.Cleanup(func() { listener.Close() })
+			hidden := strings.Replace(server.Addr, "127.0.0.1", "127.0.0.2", 1)
+			server.Argv[slices.Index(server.Argv, "--listen")+1] = hidden
+			r.Launch(r.Servers[e][s])
+			go n.relay(listener, hidden, e)
+		}
+	}
+	r.Restart(r.Frontends...)
+	return n
+}
+
+// Cut separates a front-end from some enclosures.
+func (n *Network) Cut(frontend int, enclosures ...int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, e := range enclosures {
+		n.cut[route{frontend, e}] = true
+	}
+}
+
+// Heal ends every cut.
+func (n *Network) Heal() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	clear(n.cut)
+	n.changed.Broadcast()
+}
+
+func (n *Network) relay(listener net.Listener, to string, enclosure int) {
+	for {
+		near, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer near.Close()
+			via := route{n.rig.frontendAt(near.RemoteAddr().(*net.TCPAddr)), enclosure}
+			far, err := net.Dial("tcp", to)
+			if err != nil {
+				return
+			}
+			defer far.Close()
+			defer context.AfterFunc(n.rig.t.Context(), func() { far.Close() })()
+			go n.carry(near, far, via)
+			n.carry(far, near, via)
+		}()
+	}
+}
+
+func (n *Network) carry(to, from net.Conn, via route) {
+	defer to.(*net.TCPConn).CloseWrite()
+	buffer := make([]byte, 64<<10)
+	for {
+		size, err := from.Read(buffer)
+		n.mu.Lock()
+		for n.cut[via] {
+			n.changed.Wait()
+		}
+		n.mu.Unlock()
+		if err != nil {
+			return
+		}
+		if _, err := to.Write(buffer[:size]); err != nil {
+			return
+		}
+	}
+}
+
+// frontendAt returns the front-end that has a socket at addr, or -1.
+func (r *Rig) frontendAt(addr *net.TCPAddr) int {
+	sockets := Sockets()
+	for f, node := range r.Frontends {
+		for _, file := range OpenFiles(node.PID()) {
+			if s, ok := sockets[file]; ok && s.LocalPort == addr.Port {
+				return f
+			}
+		}
+	}
+	return -1
+}
+
+// OpenFiles lists what a process has open, as /proc names it.
+func OpenFiles(pid int) (files []string) {
+	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+	for _, fd := range descriptors {
+		if file, err := os.Readlink(fd); err == nil {
+			files = append(files, file)
+		}
+	}
+	return files
+}
+
+// A Socket is one end of a TCP connection.
+type Socket struct{ LocalPort, RemotePort int }
+
+// Sockets lists the machine's TCP sockets, by their names in OpenFiles.
+func Sockets() map[string]Socket {
+	table, _ := os.ReadFile("/proc/net/tcp")
+	sockets := map[string]Socket{}
+	for line := range strings.Lines(string(table)) {
+		var s Socket
+		var host uint32
+		fields := strings.Fields(line)
+		if _, err := fmt.Sscanf(fields[1]+" "+fields[2], "%x:%x %x:%x", &host, &s.LocalPort, &host, &s.RemotePort); err == nil {
+			sockets["socket:["+fields[9]+"]"] = s
+		}
+	}
+	return sockets
+}

@@ -1,0 +1,197 @@
+// Package rig runs a cluster of real processes under recorded load, breaks it,
+// and checks the record. It reaches the cluster only as INTERFACE.md allows.
+package rig
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"shoal/internal/local"
+	"shoal/internal/local/localtest"
+	"shoal/internal/nfsclient"
+	"shoal/test/faults/history"
+)
+
+var (
+	seed   = flag.Uint64("faults.seed", 1, "seed of the clients' and the faults' choices")
+	rounds = flag.Int("faults.rounds", 1, "multiplies the work between faults, and the number of random faults")
+	logs   = flag.String("faults.logs", "", "a `directory` that keeps the nodes' logs of failed tests")
+)
+
+const (
+	// Bucket holds all that clients write.
+	Bucket = "faults"
+	// Patience is how long anything may take before it counts as never.
+	Patience = 3 * time.Minute
+	// coresPerCluster sets how many tests of a package run at once.
+	coresPerCluster = 8
+)
+
+var (
+	binary   string
+	clusters = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
+)
+
+// Main is a package's TestMain. It builds shoal once.
+func Main(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		return
+	}
+	if binary = os.Getenv("SHOAL_BINARY"); binary == "" {
+		dir, err := os.MkdirTemp("", "shoal")
+		if err != nil {
+			panic(err)
+		}
+		defer os.RemoveAll(dir)
+		binary = filepath.Join(dir, "shoal")
+		if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "shoal/cmd/shoal").CombinedOutput(); err != nil {
+			panic(fmt.Sprintf("build shoal: %v\n%s", err, out))
+		}
+	}
+	m.Run()
+}
+
+// Rounds is 1 unless a longer run was asked for.
+func Rounds() int { return *rounds }
+
+// A Rig is a cluster, its clients, and their record.
+type Rig struct {
+	*local.Cluster
+	Record *history.Record
+	Top    Dir // the bucket
+
+	t       *testing.T
+	ctx     context.Context // ends when the test cannot go on
+	cancel  func()
+	drafts  Dir // of files that wait to be renamed into place
+	clients atomic.Uint64
+	values  atomic.Uint64
+	load    load
+
+	mu     sync.Mutex
+	phases []*phase
+}
+
+// Start runs a cluster until the test ends, in parallel with other tests.
+func Start(t *testing.T, o local.Options) *Rig {
+	t.Parallel()
+	clusters <- struct{}{}
+	t.Cleanup(func() { <-clusters })
+	o.Binary = binary
+	r := &Rig{Cluster: localtest.Start(t, o), Record: history.New(), t: t}
+	r.ctx, r.cancel = context.WithCancel(t.Context())
+	t.Cleanup(r.report)
+	r.Phase("start")
+
+	c := r.Client()
+	root, err := NFS(c, func(ctx context.Context, n nfsclient.Client) (nfsclient.Handle, error) {
+		return n.Mount(ctx, r.File.Export)
+	})
+	c.Must("MOUNT", err)
+	bucket, err := c.Mkdir(Dir{Handle: root}, Bucket)
+	c.Must("MKDIR", err)
+	r.Top = Dir{Handle: bucket.Handle}
+	r.drafts = c.Dir("drafts")
+	return r
+}
+
+// abort fails the test, and ends the calling goroutine. The others follow.
+func (r *Rig) abort(format string, args ...any) {
+	if r.ctx.Err() == nil {
+		r.t.Errorf("at %.3f: %s", r.Record.Now().Seconds(), fmt.Sprintf(format, args...))
+		r.cancel()
+	}
+	r.Sleep(0)
+}
+
+// Sleep lets time pass, and ends the calling goroutine if the test cannot go on.
+func (r *Rig) Sleep(d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-r.ctx.Done():
+	}
+	if r.ctx.Err() != nil {
+		r.t.SkipNow() // a test that has failed stays failed
+	}
+}
+
+// Eventually waits until check returns nil.
+func (r *Rig) Eventually(what string, check func() error) {
+	const interval = 500 * time.Millisecond
+	start := time.Now()
+	for err := check(); err != nil; err = check() {
+		if time.Since(start) > Patience {
+			r.abort("waited %v until %s: %v", Patience, what, err)
+		}
+		r.Sleep(interval)
+	}
+	r.t.Logf("%.1f s until %s", time.Since(start).Seconds(), what)
+}
+
+// Tool runs a shoal command on the cluster. Its error includes the output.
+func (r *Rig) Tool(args ...string) error {
+	ctx, cancel := context.WithTimeout(r.ctx, 2*Patience)
+	defer cancel()
+	out, err := exec.CommandContext(ctx, binary, slices.Concat(args, []string{"--cluster", r.Path, "--json"})...).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("shoal %v: %w\n%s", args, err, out)
+	}
+	return nil
+}
+
+// AwaitHealth waits until the cluster says that it has its full redundancy.
+func (r *Rig) AwaitHealth() {
+	r.Eventually("the cluster is healthy", func() error { return r.Tool("status") })
+}
+
+// AwaitRepair waits until even damage that no client has come upon is mended.
+func (r *Rig) AwaitRepair() {
+	r.AwaitHealth()
+	r.Eventually("fsck finds nothing", func() error { return r.Tool("fsck") })
+	r.AwaitHealth()
+}
+
+// Fsck waits for health, and then wants no damage.
+func (r *Rig) Fsck() {
+	r.AwaitHealth()
+	if err := r.Tool("fsck"); err != nil {
+		r.t.Error(err)
+	}
+}
+
+// Finish ends a test. The cluster must give back all that was acked, heal, and pass fsck.
+func (r *Rig) Finish() {
+	r.StopLoad()
+	r.Phase("read back")
+	r.ReadBack()
+	r.Fsck()
+}
+
+// report checks the record, however the test has ended.
+func (r *Rig) report() {
+	const shownViolations = 3
+	r.load.running.Wait()
+	violations := r.Record.Check()
+	for _, v := range violations[:min(len(violations), shownViolations)] {
+		r.t.Error(v)
+	}
+	r.t.Logf("seed %d: %d operations checked, %d objects wrong", *seed, len(r.Record.Ops()), len(violations))
+	r.reportPhases()
+	if r.t.Failed() && *logs != "" {
+		to := filepath.Join(*logs, r.t.Name())
+		os.RemoveAll(to)
+		if err := os.CopyFS(to, os.DirFS(filepath.Dir(r.Frontends[0].Log))); err != nil {
+			r.t.Log(err)
+		}
+	}
+}
