@@ -4,6 +4,7 @@ package cycle
 import (
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -96,14 +97,14 @@ func TestFrontendsShareOnlyTheEnclosures(t *testing.T) {
 	for f, node := range r.Frontends {
 		fe := r.File.Frontends[f]
 		own, toServers := []int{port(fe.S3), port(fe.NFS), port(fe.Admin)}, 0
-		files, sockets := rig.OpenFiles(node.PID()), rig.Sockets()
+		files, sockets := rig.OpenFiles(node.PID()), tcpSockets()
 		for _, file := range files {
 			socket, connected := sockets[file]
 			switch {
-			case connected && slices.Contains(servers, socket.RemotePort):
+			case connected && slices.Contains(servers, socket.remotePort):
 				toServers++
-			case connected && !slices.Contains(own, socket.LocalPort):
-				t.Errorf("%s has a connection to port %d", fe.Name, socket.RemotePort)
+			case connected && !slices.Contains(own, socket.localPort):
+				t.Errorf("%s has a connection to port %d", fe.Name, socket.remotePort)
 			case strings.HasPrefix(file, "/") && file != node.Log && !isKernels(file):
 				t.Errorf("%s has %s open", fe.Name, file)
 			}
@@ -113,6 +114,23 @@ func TestFrontendsShareOnlyTheEnclosures(t *testing.T) {
 		}
 	}
 	r.Finish()
+}
+
+type tcpSocket struct{ localPort, remotePort int }
+
+// tcpSockets lists the machine's TCP sockets, by their names in OpenFiles.
+func tcpSockets() map[string]tcpSocket {
+	table, _ := os.ReadFile("/proc/net/tcp")
+	sockets := map[string]tcpSocket{}
+	for line := range strings.Lines(string(table)) {
+		var s tcpSocket
+		var host uint32
+		fields := strings.Fields(line)
+		if _, err := fmt.Sscanf(fields[1]+" "+fields[2], "%x:%x %x:%x", &host, &s.localPort, &host, &s.remotePort); err == nil {
+			sockets["socket:["+fields[9]+"]"] = s
+		}
+	}
+	return sockets
 }
 
 func isKernels(path string) bool {

@@ -19,15 +19,14 @@ func TestFrontendCutOff(t *testing.T) {
 
 			r.Phase("cut briefly")
 			network.Cut(0, enclosures...)
-			r.Sleep(briefPause)
+			r.WatchDrives(briefPause)
 			network.Heal()
 			r.Work()
 
 			r.Phase("cut")
 			network.Cut(0, enclosures...)
-			r.Sleep(longPause / 2)
+			r.WatchDrives(longPause / 2)
 			r.Work()
-			r.RequireEveryDrive()
 
 			r.Phase("healed")
 			network.Heal()

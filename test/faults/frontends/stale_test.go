@@ -188,4 +188,3 @@ func perform(t *testing.T, r *rig.Rig, plays []*play, release func()) {
 		}
 	}
 }
-

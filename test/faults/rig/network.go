@@ -2,6 +2,7 @@ package rig
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -9,6 +10,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
+
+	"github.com/vishvananda/netlink"
+
+	"shoal/internal/local"
 )
 
 // A Network stands between the front-ends and the servers. A link that is cut
@@ -26,6 +32,9 @@ type route struct{ frontend, enclosure int }
 
 // Interpose moves each server to another address, and relays from its own.
 func (r *Rig) Interpose() *Network {
+	if _, err := netlink.SocketDiagTCP(syscall.AF_INET); err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		r.t.Skipf("cannot tell whose a connection is: %v", err)
+	}
 	n := &Network{rig: r, cut: map[route]bool{}}
 	n.changed = sync.NewCond(&n.mu)
 	r.t.Cleanup(n.Heal)
@@ -71,7 +80,7 @@ func (n *Network) relay(listener net.Listener, to string, enclosure int) {
 		}
 		go func() {
 			defer near.Close()
-			via := route{n.rig.frontendAt(near.RemoteAddr().(*net.TCPAddr)), enclosure}
+			via := route{n.rig.frontendAt(near), enclosure}
 			far, err := net.Dial("tcp", to)
 			if err != nil {
 				return
@@ -103,17 +112,15 @@ func (n *Network) carry(to, from net.Conn, via route) {
 	}
 }
 
-// frontendAt returns the front-end that has a socket at addr, or -1.
-func (r *Rig) frontendAt(addr *net.TCPAddr) int {
-	sockets := Sockets()
-	for f, node := range r.Frontends {
-		for _, file := range OpenFiles(node.PID()) {
-			if s, ok := sockets[file]; ok && s.LocalPort == addr.Port {
-				return f
-			}
-		}
+// frontendAt returns the front-end at the other end of conn, or -1.
+func (r *Rig) frontendAt(conn net.Conn) int {
+	socket, err := netlink.SocketGet(conn.RemoteAddr(), conn.LocalAddr())
+	if err != nil {
+		return -1
 	}
-	return -1
+	return slices.IndexFunc(r.Frontends, func(n *local.Node) bool {
+		return slices.Contains(OpenFiles(n.PID()), fmt.Sprintf("socket:[%d]", socket.INode))
+	})
 }
 
 // OpenFiles lists what a process has open, as /proc names it.
@@ -125,22 +132,4 @@ func OpenFiles(pid int) (files []string) {
 		}
 	}
 	return files
-}
-
-// A Socket is one end of a TCP connection.
-type Socket struct{ LocalPort, RemotePort int }
-
-// Sockets lists the machine's TCP sockets, by their names in OpenFiles.
-func Sockets() map[string]Socket {
-	table, _ := os.ReadFile("/proc/net/tcp")
-	sockets := map[string]Socket{}
-	for line := range strings.Lines(string(table)) {
-		var s Socket
-		var host uint32
-		fields := strings.Fields(line)
-		if _, err := fmt.Sscanf(fields[1]+" "+fields[2], "%x:%x %x:%x", &host, &s.LocalPort, &host, &s.RemotePort); err == nil {
-			sockets["socket:["+fields[9]+"]"] = s
-		}
-	}
-	return sockets
 }

@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -136,45 +135,6 @@ func (r *Rig) Eventually(what string, check func() error) {
 		r.Sleep(interval)
 	}
 	r.t.Logf("%.1f s until %s", time.Since(start).Seconds(), what)
-}
-
-// Tool runs a shoal command on the cluster. Its error includes the output.
-func (r *Rig) Tool(args ...string) error {
-	ctx, cancel := context.WithTimeout(r.ctx, 2*Patience)
-	defer cancel()
-	out, err := exec.CommandContext(ctx, binary, slices.Concat(args, []string{"--cluster", r.Path, "--json"})...).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("shoal %v: %w\n%s", args, err, out)
-	}
-	return nil
-}
-
-// AwaitHealth waits until the cluster says that it has its full redundancy.
-func (r *Rig) AwaitHealth() {
-	r.Eventually("the cluster is healthy", func() error { return r.Tool("status") })
-}
-
-// AwaitRepair waits until even damage that no client has come upon is mended.
-func (r *Rig) AwaitRepair() {
-	r.AwaitHealth()
-	r.Eventually("fsck finds nothing", func() error { return r.Tool("fsck") })
-	r.AwaitHealth()
-}
-
-// Fsck waits for health, and then wants no damage.
-func (r *Rig) Fsck() {
-	r.AwaitHealth()
-	if err := r.Tool("fsck"); err != nil {
-		r.t.Error(err)
-	}
-}
-
-// Finish ends a test. The cluster must give back all that was acked, heal, and pass fsck.
-func (r *Rig) Finish() {
-	r.StopLoad()
-	r.Phase("read back")
-	r.ReadBack()
-	r.Fsck()
 }
 
 // report checks the record, however the test has ended.

@@ -1,0 +1,78 @@
+package rig
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"time"
+)
+
+// Tool runs a shoal command on the cluster. Its error includes the output.
+func (r *Rig) Tool(args ...string) error {
+	_, err := r.tool(args...)
+	return err
+}
+
+func (r *Rig) tool(args ...string) (stdout []byte, _ error) {
+	ctx, cancel := context.WithTimeout(r.ctx, 2*Patience)
+	defer cancel()
+	var stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, binary, append(args, "--cluster", r.Path, "--json")...)
+	cmd.Stderr = &stderr
+	stdout, err := cmd.Output()
+	if err != nil {
+		err = fmt.Errorf("shoal %v: %w: %s %s", args, err, bytes.Join(bytes.Fields(stdout), []byte(" ")), &stderr)
+	}
+	return stdout, err
+}
+
+// WatchDrives fails the test if, in the time to come, status shows a drive as anything but up.
+func (r *Rig) WatchDrives(d time.Duration) {
+	const interval = 200 * time.Millisecond
+	for end := time.Now().Add(d); time.Now().Before(end); r.Sleep(interval) {
+		var status struct {
+			Enclosures []struct {
+				Drives []struct{ Name, State string }
+			}
+		}
+		out, _ := r.tool("status") // which may have other complaints
+		r.must(json.Unmarshal(out, &status))
+		for _, enclosure := range status.Enclosures {
+			for _, drive := range enclosure.Drives {
+				if drive.State != "up" {
+					r.abort("%s is sound, but is %s: %s", drive.Name, drive.State, bytes.Join(bytes.Fields(out), []byte(" ")))
+				}
+			}
+		}
+	}
+}
+
+// AwaitHealth waits until the cluster says that it has its full redundancy.
+func (r *Rig) AwaitHealth() {
+	r.Eventually("the cluster is healthy", func() error { return r.Tool("status") })
+}
+
+// AwaitRepair waits until even damage that no client has come upon is mended.
+func (r *Rig) AwaitRepair() {
+	r.AwaitHealth()
+	r.Eventually("fsck finds nothing", func() error { return r.Tool("fsck") })
+	r.AwaitHealth()
+}
+
+// Fsck waits for health, and then wants no damage.
+func (r *Rig) Fsck() {
+	r.AwaitHealth()
+	if err := r.Tool("fsck"); err != nil {
+		r.t.Error(err)
+	}
+}
+
+// Finish ends a test. The cluster must give back all that was acked, heal, and pass fsck.
+func (r *Rig) Finish() {
+	r.StopLoad()
+	r.Phase("read back")
+	r.ReadBack()
+	r.Fsck()
+}
