@@ -66,7 +66,11 @@ func (tx *Tx) commit() error {
 			err = errRetry
 		}
 	} else if !errors.Is(err, errRetry) && len(batches) > 1 {
-		// An edit's refusal, like the body's, may rest on stale reads.
+		// An edit's refusal, like the body's, may rest on stale reads. The edit
+		// saw a later state than any leaf held, so all must be read again.
+		for i := range tx.leaves {
+			tx.leaves[i].fresh, tx.leaves[i].latest = false, false
+		}
 		if unconfirmed := tx.confirmReads(); unconfirmed != nil {
 			err = unconfirmed
 		}
