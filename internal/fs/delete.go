@@ -41,6 +41,8 @@ func (f *FS) Delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 		if err := cmp.Or(cond.judge(tx, s.ino), f.unlink(ctx, tx, c, &d, s, &u)); err != nil {
 			return err
 		}
+		// An old file is new to its key if a directory has been moved there with it.
+		s.written = max(s.written, t.written)
 		f.setSlot(tx, c, s, 0, 0)
 		return f.touchDir(ctx, tx, &d, 0)
 	})

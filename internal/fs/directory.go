@@ -135,6 +135,8 @@ func (f *FS) closeDir(ctx context.Context, d *dirChange) error {
 type vacancy struct {
 	dir  Ino
 	mark uint64
+	// emptied is when its last name was removed, or 0 if long ago.
+	emptied Time
 }
 
 // requireVacant makes tx depend on dir being empty, and staying so.
@@ -143,11 +145,11 @@ func (f *FS) requireVacant(ctx context.Context, tx *txn.Tx, dir Ino, proof *vaca
 	if !n.exists() {
 		return dangling(dir)
 	}
-	if *proof == (vacancy{dir, n.dying}) {
+	if proof.dir == dir && proof.mark == n.dying {
 		return nil
 	}
 	return chore(func() error {
-		if err := f.checkEmpty(ctx, dir, f.db.Scan); err != nil {
+		if _, err := f.checkEmpty(ctx, dir, f.db.Scan); err != nil {
 			return err
 		}
 		var mark uint64
@@ -159,27 +161,27 @@ func (f *FS) requireVacant(ctx context.Context, tx *txn.Tx, dir Ino, proof *vaca
 		if errors.Is(err, ErrStale) {
 			return nil
 		}
-		if err == nil {
-			err = f.checkEmpty(ctx, dir, f.db.Fence)
+		if *proof = (vacancy{dir: dir, mark: mark}); err == nil {
+			proof.emptied, err = f.checkEmpty(ctx, dir, f.db.Fence)
 		}
-		*proof = vacancy{dir, mark}
 		return err
 	})
 }
 
 type scanner func(ctx context.Context, from, to []byte, visit txn.Visitor) error
 
-func (f *FS) checkEmpty(ctx context.Context, dir Ino, scan scanner) error {
-	var found Ino
+func (f *FS) checkEmpty(ctx context.Context, dir Ino, scan scanner) (emptied Time, err error) {
+	var e entry
 	from, to := dir.span(entryRecord)
-	err := scan(ctx, from, to, func(_, value []byte) bool {
-		found, _ = decodeTarget(value)
-		return found == 0
+	err = scan(ctx, from, to, func(_, value []byte) bool {
+		e = decodeEntry(value)
+		emptied = max(emptied, e.written)
+		return e.ino == 0
 	})
-	if err == nil && found != 0 {
-		return ErrNotEmpty
+	if err == nil && e.ino != 0 {
+		err = ErrNotEmpty
 	}
-	return err
+	return emptied, err
 }
 
 // Lookup understands "." and "..". It returns dirAttr with ErrNotFound too.

@@ -97,6 +97,8 @@ type trail struct {
 	blocked bool
 	// vacated is when a name on the way last ceased to mean something else.
 	vacated Time
+	// written is when a name on the way last changed at all.
+	written Time
 }
 
 func (t trail) last() Ino           { return t.dirs[len(t.dirs)-1] }
@@ -114,7 +116,7 @@ func (f *FS) follow(tx *txn.Tx, c Caller, p path) (trail, error) {
 		seen := tx.Peek(key)
 		tx.Watch(key, func(value []byte) bool { return bytes.Equal(value, seen) })
 		e := decodeEntry(seen)
-		if t.vacated = max(t.vacated, e.vacated); e.kind != Directory {
+		if t.vacated, t.written = max(t.vacated, e.vacated), max(t.written, e.written); e.kind != Directory {
 			if t.blocked = e.ino != 0; len(t.dirs) == 1 {
 				return t, ErrNoBucket
 			}

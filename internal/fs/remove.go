@@ -89,6 +89,8 @@ func (f *FS) unlink(ctx context.Context, tx *txn.Tx, c Caller, d *dirChange, s *
 		if err := f.requireVacant(ctx, tx, s.ino, &u.vacancy); err != nil {
 			return err
 		}
+		// A request from before it was emptied may have been refused elsewhere.
+		s.written = max(s.written, u.emptied)
 	}
 	// Most files are one chunk, next to the inode, and can go in the same CAS.
 	key, first := s.ino.key(), s.ino.chunkKey(0)

@@ -86,6 +86,11 @@ var stories = []story{
 		s.put("b/f")
 		return s.deleteCall("a/f"), func() { s.rename("b", "a") }
 	}},
+	{"DELETE of nothing, then rename a directory into place", false, func(s scene) (call, func()) {
+		s.mkdir("b")
+		s.put("b/f")
+		return s.deleteCall("a/f"), func() { s.rename("b", "a") }
+	}},
 	{"batch delete, then put", false, func(s scene) (call, func()) {
 		return func(ctx context.Context, l *rig.Link) error {
 			return l.S3.DeleteBatch(ctx, rig.Bucket, []string{s.dir.Prefix + "f"})
