@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -70,45 +69,24 @@ func checkObject(ops []Op) Violation {
 	if i := slices.IndexFunc(ops, func(op Op) bool { return op.Value == Garbage }); i >= 0 {
 		return Violation{Breach: WrongBytes, Before: ops[max(0, i-shownOps):i], After: ops[i : i+1]}
 	}
-	bounded := intervals(ops, func(abandoned Op) time.Duration { return supersededAt(abandoned, ops) })
-	switch porcupine.CheckOperationsTimeout(strictModel, bounded, searchLimit) {
+	history := make([]porcupine.Operation, len(ops))
+	for i, op := range ops {
+		history[i] = porcupine.Operation{Input: op, Call: int64(op.Call), Return: int64(op.Return)}
+		if op.Outcome == Abandoned { // see state.pending
+			history[i].Return = history[i].Call
+		}
+	}
+	switch porcupine.CheckOperationsTimeout(strictModel, history, searchLimit) {
 	case porcupine.Ok:
 		return Violation{}
 	case porcupine.Unknown:
 		return Violation{Breach: Undecided}
 	}
-	v := explain(ops, bounded)
-	open := intervals(ops, func(Op) time.Duration { return never })
-	if porcupine.CheckOperationsTimeout(plainModel, open, searchLimit) == porcupine.Ok {
+	v := explain(ops, history)
+	if porcupine.CheckOperationsTimeout(plainModel, history, searchLimit) == porcupine.Ok {
 		v.Breach = LateEffect
 	}
 	return v
-}
-
-const never = time.Duration(math.MaxInt64)
-
-// supersededAt is when an abandoned request has surely lost its chance. Ending
-// its interval there keeps the search short.
-func supersededAt(abandoned Op, ops []Op) time.Duration {
-	at := never
-	for _, op := range ops {
-		if op.Kind != Read && op.Outcome == Done && op.Slot == abandoned.Slot && op.Call >= abandoned.Return {
-			at = min(at, op.Return)
-		}
-	}
-	return at
-}
-
-func intervals(ops []Op, lastChance func(abandoned Op) time.Duration) []porcupine.Operation {
-	history := make([]porcupine.Operation, len(ops))
-	for i, op := range ops {
-		end := op.Return
-		if op.Outcome == Abandoned {
-			end = lastChance(op)
-		}
-		history[i] = porcupine.Operation{Input: op, Call: int64(op.Call), Return: int64(end)}
-	}
-	return history
 }
 
 func explain(ops []Op, history []porcupine.Operation) Violation {
@@ -129,50 +107,4 @@ func explain(ops []Op, history []porcupine.Operation) Violation {
 		}
 	}
 	return v
-}
-
-type state struct {
-	slots   [Slots]Value
-	changed [Slots]time.Duration // the latest Call of the acked changes so far
-}
-
-var strictModel, plainModel = newModel(true), newModel(false)
-
-func newModel(forbidLateEffects bool) porcupine.Model {
-	return (&porcupine.NondeterministicModel{
-		Init: func() []any { return []any{state{}} },
-		Step: func(current, input, _ any) []any {
-			before, op := current.(state), input.(Op)
-			after, outcome := before.apply(op)
-			switch {
-			case op.Outcome == Abandoned && forbidLateEffects && before.changed[op.Slot] >= op.Return:
-				return []any{before}
-			case op.Outcome == Abandoned:
-				return []any{before, after}
-			case op.Outcome != outcome:
-				return nil
-			case op.Outcome == Done && op.Kind != Read:
-				after.changed[op.Slot] = max(after.changed[op.Slot], op.Call)
-			}
-			return []any{after}
-		},
-	}).ToModel()
-}
-
-// apply is the specification: what op does to s, and what it answers.
-func (s state) apply(op Op) (state, Outcome) {
-	held := s.slots[op.Slot]
-	switch {
-	case op.Kind == Read && (op.Value == held || op.Value == Present && held != Absent):
-	case op.Kind == Write, op.Kind == Create && held == Absent:
-		s.slots[op.Slot] = op.Value
-	case op.Kind == Remove && held != Absent:
-		s.slots[op.Slot] = Absent
-	case op.Kind == Rename && held != Absent:
-		s.slots[op.Slot] = Absent
-		s.slots[op.Target] = held
-	default:
-		return s, Declined
-	}
-	return s, Done
 }

@@ -42,6 +42,8 @@ func TestPlantedHistories(t *testing.T) {
 		"abandoned write surfaces":   {ops: []Op{lost(1, 2, 1), write(3, 4, 1), write(5, 6, 2), read(7, 8, 1)}, want: LateEffect},
 		"abandoned delete surfaces":  {ops: []Op{lost(1, 2, Absent), write(3, 4, 1), read(5, 6, Absent)}, want: LateEffect},
 		"abandoned write undeletes":  {ops: []Op{lost(1, 2, 1), write(3, 4, Absent), read(5, 6, 1)}, want: LateEffect},
+		"one attempt lands twice":    {ops: []Op{lost(1, 20, 1), read(2, 3, 1), write(4, 5, 2), read(6, 7, 1)}, want: NotLinearizable},
+		"lands before it is sent":    {ops: []Op{read(1, 2, 1), lost(3, 4, 1)}, want: NotLinearizable},
 		"one winner":                 {ops: []Op{op(1, 4, Create, 1, Done), op(2, 3, Create, 2, Declined), read(5, 6, 1)}},
 		"two winners":                {ops: []Op{op(1, 4, Create, 1, Done), op(2, 3, Create, 2, Done)}, want: NotLinearizable},
 		"create meets its own first": {ops: []Op{op(1, 2, Create, 1, Declined)}, want: NotLinearizable},
@@ -74,6 +76,18 @@ func TestPlantedHistories(t *testing.T) {
 		if got != c.want {
 			t.Errorf("%s: want %q, got %v", name, c.want, violations)
 		}
+	}
+}
+
+func TestManyAbandonedWritesAreDecided(t *testing.T) {
+	r := New()
+	for i := range 500 {
+		r.Add(lost(time.Duration(i), 1000, Value(i%7)))
+	}
+	r.Add(read(1001, 1002, 3))
+	r.Add(read(1003, 1004, 9))
+	if v := r.Check(); len(v) != 1 || v[0].Breach != NotLinearizable {
+		t.Errorf("got %v", v)
 	}
 }
 
