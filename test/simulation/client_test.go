@@ -1,0 +1,195 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"shoal/internal/fs"
+	"shoal/test/stack"
+)
+
+const (
+	// patience is how long a client waits before it tries elsewhere. The
+	// namespace promises nothing to one that waits less than half a second.
+	patience = 700 * time.Millisecond
+	// answerLimit is how long a request may take, with all its copies.
+	answerLimit = 90 * time.Second
+	retryPause  = 50 * time.Millisecond
+)
+
+// A subject is something that clients race for, with a history of its own.
+type subject interface {
+	// act makes one random request.
+	act(*client)
+	// readBack reads all of it.
+	readBack(*client)
+	past() *history
+}
+
+// A state is a value of a subject's reference model. Equal states are ==.
+type state any
+
+// A request is one call, and what the reference model says about it.
+type request struct {
+	text string
+	send func(context.Context, *stack.Frontend, fs.Caller) (result any, err error)
+	// step returns the model's next state, and whether the model allows the answer.
+	step func(state, answer) (state, bool)
+	// again, if not nil, is the effect that each abandoned copy may have had.
+	// Requests without it have none, or happen once by their id.
+	again func(state) state
+}
+
+type answer struct {
+	result any
+	err    error
+}
+
+// refusals are the errors that answer a request. After any other it is sent again.
+var refusals = []error{
+	fs.ErrNotFound, fs.ErrExists, fs.ErrStale, fs.ErrNotDir, fs.ErrIsDir, fs.ErrNotEmpty, fs.ErrInvalid, fs.ErrNoUpload,
+}
+
+func isOneOf(err error, kinds ...error) bool {
+	return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
+}
+
+// A client makes one request at a time.
+type client struct {
+	*run
+	name   string
+	random *rand.Rand
+}
+
+func (r *run) newClient(name string) *client {
+	return &client{r, name, rand.New(rand.NewPCG(r.random.Uint64(), 2))}
+}
+
+// think mostly takes no time, so that requests overlap, and sometimes long
+// enough for upkeep to run and for sleepers to wake.
+func (c *client) think() {
+	limit := time.Millisecond
+	if c.random.IntN(16) == 0 {
+		limit = time.Second
+	}
+	time.Sleep(time.Duration(c.random.Int64N(int64(limit))))
+}
+
+// ask sends a request until it is answered, and records it in h, unless that is nil.
+func (c *client) ask(h *history, q request) answer {
+	id, began := c.random.Uint64()|1, time.Now()
+	var abandoned []time.Time
+	for at := c.random.IntN(len(c.posts)); time.Since(began) < answerLimit; at++ {
+		p, sent := c.posts[at%len(c.posts)], time.Now()
+		f := p.current()
+		if f == nil {
+			time.Sleep(retryPause)
+			continue
+		}
+		answered := make(chan answer, 1)
+		c.attempts.Go(func() { answered <- c.serve(p, f, q, fs.Caller{Arrived: sent, OpID: id}) })
+		select {
+		case a := <-answered:
+			if a.err == nil || isOneOf(a.err, refusals...) {
+				h.record(q, a, began, abandoned)
+				return a
+			}
+			time.Sleep(retryPause)
+		case <-time.After(patience << min(len(abandoned)/len(c.posts), 4)):
+			c.story.tell("%s gives up on %s: %s", c.name, p.name, q.text)
+		}
+		abandoned = append(abandoned, sent)
+	}
+	c.Errorf("%s: no answer to %s in %v", c.name, q.text, answerLimit)
+	runtime.Goexit()
+	return answer{}
+}
+
+// serve is a front-end's handling of one copy of a request.
+func (c *client) serve(p *post, f *stack.Frontend, q request, caller fs.Caller) (a answer) {
+	p.read()
+	ctx := f.Session.Context()
+	a.result, a.err = q.send(ctx, f, caller)
+	c.story.tell("%s at %s, after %v: %s: %v, %v", c.name, p.name, time.Since(caller.Arrived), q.text, a.result, a.err)
+	retryable := isOneOf(a.err, fs.ErrTooOld, fs.ErrNoSpace, fs.ErrChanged)
+	if a.err != nil && !retryable && !isOneOf(a.err, refusals...) && ctx.Err() == nil {
+		c.Errorf("%s at %s: %s: %v", c.name, p.name, q.text, a.err)
+	}
+	return a
+}
+
+// A history is the requests for one subject.
+type history struct {
+	initial state
+
+	mu     sync.Mutex
+	events []porcupine.Operation
+}
+
+// An event is a request, or with no answer an abandoned copy of one.
+type event struct {
+	request
+	*answer
+}
+
+func (h *history) past() *history { return h }
+
+func (h *history) record(q request, a answer, began time.Time, abandoned []time.Time) {
+	if h == nil {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	add := func(e event, from time.Time) {
+		h.events = append(h.events, porcupine.Operation{Input: e, Call: from.UnixNano(), Return: time.Now().UnixNano()})
+	}
+	add(event{q, &a}, began)
+	for _, sent := range abandoned {
+		if q.again != nil {
+			add(event{request: q}, sent)
+		}
+	}
+}
+
+func (r *run) check(h *history) {
+	model := porcupine.NondeterministicModel{
+		Init: func() []any { return []any{h.initial} },
+		Step: func(before, input, _ any) []any {
+			e := input.(event)
+			if e.answer == nil {
+				return []any{before, e.again(before)}
+			}
+			if after, allowed := e.step(before, *e.answer); allowed {
+				return []any{after}
+			}
+			return nil
+		},
+	}
+	if porcupine.CheckOperations(model.ToModel(), h.events) {
+		return
+	}
+	// Events are in the order of their answers. Show those around the first that
+	// the longest legal order leaves out.
+	_, info := porcupine.CheckOperationsVerbose(model.ToModel(), h.events, 0)
+	longest := slices.MaxFunc(append(info.PartialLinearizations()[0], nil), func(a, b []int) int { return len(a) - len(b) })
+	stuck := 0
+	for slices.Contains(longest, stuck) {
+		stuck++
+	}
+	var lines strings.Builder
+	for i := max(0, stuck-12); i < min(len(h.events), stuck+6); i++ {
+		op, clock := h.events[i], func(t int64) string { return time.Unix(0, t).Format("04:05.000000") }
+		e := op.Input.(event)
+		fmt.Fprintf(&lines, "\n%3d  %s to %s  %s: %v", slices.Index(longest, i), clock(op.Call), clock(op.Return), e.text, e.answer)
+	}
+	r.Errorf("no legal order has a place for the requests marked -1:%s", &lines)
+}

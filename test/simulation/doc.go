@@ -1,0 +1,19 @@
+// Package simulation tests the whole stack, below the protocols, under faults.
+//
+// One seed makes one small cluster, a few front-ends with their upkeep, and
+// clients that race for a few names, files and keys while faults strike. A
+// client that gets no answer sends its request again elsewhere, and moves on;
+// the first copy stays where it is, and may wake at any later time.
+//
+// A run passes if every request is answered, the answers are linearizable, and
+// the cluster heals until fsck finds it clean. An abandoned copy of a request
+// counts as ending when the request is answered. So one that wakes and
+// overwrites what came after it makes the history illegal, although
+// linearizability alone would allow that.
+//
+//	go test ./test/simulation -seeds 3000          # seeds 0 to 2999
+//	go test ./test/simulation -seed 417 -v -cpu 1  # one, with its story
+//
+// A seed fixes the workload, the faults and the delays, but not Go's scheduler
+// or its order of maps. journal/simulation.md says how often a run repeats.
+package simulation

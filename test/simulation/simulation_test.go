@@ -1,0 +1,218 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"runtime/pprof"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fs"
+	"shoal/internal/fsck"
+	"shoal/test/stack"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 48, "how many seeds to run")
+	firstSeed = flag.Uint64("first-seed", 0, "the seed to start from")
+	oneSeed   = flag.Int64("seed", -1, "run only this seed, and tell its story")
+)
+
+const (
+	kib = 1 << 10
+	mib = 1 << 20
+
+	// healLimit is how long a cluster may take to become clean. Rot in data is
+	// found only by the scrub.
+	healLimit = 4 * time.Minute
+	// tombstoneLife is somewhat more than the namespace remembers.
+	tombstoneLife = 130 * time.Second
+)
+
+func TestSimulation(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(800)) // runs are small, and all garbage
+	t.Setenv("GODEBUG", "tracebacklabels=1")
+	first, count := *firstSeed, *seeds
+	if *oneSeed >= 0 {
+		first, count = uint64(*oneSeed), 1
+	}
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := taken.Add(1); n <= count; n = taken.Add(1) {
+				seed := first + n - 1
+				name := fmt.Sprint(seed)
+				pprof.Do(t.Context(), pprof.Labels("seed", name), func(context.Context) { // for a panic to print
+					t.Run(name, func(t *testing.T) { simulate(t, seed) })
+				})
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// A run is one seed's world.
+type run struct {
+	*stack.World
+	random  *rand.Rand // for the run's own goroutine
+	story   *story
+	posts   []*post
+	subject []subject
+	stamps  atomic.Uint32
+	// attempts counts the copies of requests that have not ended.
+	attempts sync.WaitGroup
+}
+
+func simulate(t *testing.T, seed uint64) {
+	r := &run{random: rand.New(rand.NewPCG(seed, 1)), story: new(story)}
+	o := clustertest.Options{
+		Seed: seed, Enclosures: oneOf(r.random, 3, 4, 4, 5), Drives: 3, DriveSize: 1024 * mib,
+		Logger: slog.New(slog.NewTextHandler(r.story, &slog.HandlerOptions{ReplaceAttr: withoutTime})),
+	}
+	if r.random.IntN(8) == 0 { // two zones of buffer on each drive
+		o.DriveSize, o.BufferSize = 32*mib, 6*mib
+	}
+	defer func() {
+		if t.Failed() || *oneSeed >= 0 {
+			t.Logf("go test ./test/simulation -seed %d -v -cpu 1\n%s", seed, r.story)
+		}
+	}()
+	stack.Run(t, o, func(w *stack.World) {
+		r.World = w
+		r.play()
+	})
+}
+
+func (r *run) play() {
+	for i := range 2 + r.random.IntN(2) {
+		r.posts = append(r.posts, r.newPost(i, oneOf[int64](r.random, 0, 4*mib)))
+	}
+	defer r.closePosts()
+	setup := r.newClient("setup")
+	r.subject = []subject{newNames(setup), newFile(setup, "f"), newFile(setup, "g")}
+	r.subject = append(r.subject, newObjects(setup)...)
+
+	// The second round loses two more drives, which takes full redundancy.
+	for range oneOf(r.random, 1, 1, 1, 1, 2) {
+		r.round()
+		reader := r.newClient("reader")
+		for _, s := range r.subject {
+			s.readBack(reader)
+			r.check(s.past())
+		}
+		if r.Failed() {
+			return
+		}
+		r.Within(healLimit, r.healed)
+	}
+	if r.random.IntN(32) == 0 {
+		r.drain()
+	}
+}
+
+// round runs clients and faults side by side, and then undoes every fault.
+func (r *run) round() {
+	const requestsEach = 24
+	clients := 2 + r.random.IntN(4)
+	// Most rounds dwell on a few subjects, so that requests collide.
+	names := r.subject[0]
+	subjects := oneOf(r.random, r.subject, r.subject[:1], r.subject[1:2], r.subject[3:], append(r.subject[1:3:3], names, names))
+	faults := r.planFaults(clients * requestsEach)
+	var running sync.WaitGroup
+	for i := range clients {
+		c := r.newClient(fmt.Sprint("client", i))
+		running.Go(func() {
+			for range requestsEach {
+				c.think()
+				faults.step()
+				oneOf(c.random, subjects...).act(c)
+			}
+		})
+	}
+	running.Wait()
+	faults.end()
+	r.attempts.Wait()
+}
+
+// healed returns nil if the cluster can lose two drives again. Degraded is the
+// worst that it may be on the way there.
+func (r *run) healed() error {
+	f := r.posts[0].current()
+	if f == nil {
+		return errors.New("the front-end is out of service")
+	}
+	m := f.Session.Map()
+	if m.Tolerance() < 2 || slices.ContainsFunc(m.Drives, func(d cluster.Drive) bool { return d.State != cluster.Up }) {
+		return fmt.Errorf("the map is not whole: %+v", m)
+	}
+	report, err := f.Fsck(f.Session.Context(), false)
+	if report.Verdict == fsck.Damaged {
+		r.Fatalf("fsck: %+v", report)
+	}
+	if err == nil && report.Verdict != fsck.Clean {
+		err = fmt.Errorf("fsck: %+v", report)
+	}
+	return err
+}
+
+// drain deletes everything, and wants the space back. Time costs nothing while
+// no front-end runs.
+func (r *run) drain() {
+	r.closePosts()
+	f := r.Start()
+	r.Must(removeAll(r.Context(), f, fs.Root))
+	f.Host.Kill()
+	time.Sleep(tombstoneLife)
+	f = r.Start().WithUpkeep()
+	r.Within(healLimit, func() error {
+		if left, err := leftovers(r.Context(), f); err != nil || len(left) > 0 {
+			return errors.Join(err, fmt.Errorf("records remain: %q", left))
+		}
+		return f.Swept()
+	})
+}
+
+func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// A story is what happened in a run, for when it fails.
+type story struct {
+	mu    sync.Mutex
+	lines []string
+}
+
+func (s *story) tell(format string, args ...any) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lines = append(s.lines, time.Now().Format("04:05.000000 ")+fmt.Sprintf(format, args...))
+}
+
+func (s *story) Write(line []byte) (int, error) {
+	s.tell("%s", line[:len(line)-1])
+	return len(line), nil
+}
+
+func (s *story) String() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return strings.Join(s.lines, "\n")
+}
+
+func withoutTime(_ []string, a slog.Attr) slog.Attr {
+	if a.Key == slog.TimeKey {
+		return slog.Attr{}
+	}
+	return a
+}
