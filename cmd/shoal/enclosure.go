@@ -45,7 +45,7 @@ a device of its own. A drive is known by its position: keep the order.`,
 		},
 	}
 	f := cmd.Flags()
-	f.StringSliceVar(&o.Drives, "drive", nil, "`directory` that stands for a drive; repeat for each")
+	f.StringArrayVar(&o.Drives, "drive", nil, "`directory` that stands for a drive; repeat for each")
 	f.Var((*byteSize)(&o.DriveSize), "drive-size", "size to give a blank drive")
 	f.StringVar(&socket, "socket", defaultSocket, "unix `socket` for the servers; @NAME is abstract")
 	node.register(cmd)

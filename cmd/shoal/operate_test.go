@@ -114,7 +114,7 @@ func TestEvictedFrontendDropsItsClientsAndJoinsAgain(t *testing.T) {
 // startEnclosure starts a blank enclosure by hand, and returns its servers.
 func startEnclosure(t *testing.T, keyFile string) string {
 	socket := "@shoal/test/" + rand.Text()
-	spawn(t, binary, "enclosure", "--key-file", keyFile, "--socket", socket, "--drive-size", "256MiB", "--drive", t.TempDir()+","+t.TempDir()+","+t.TempDir())
+	spawn(t, binary, "enclosure", "--key-file", keyFile, "--socket", socket, "--drive-size", "256MiB", "--drive", t.TempDir(), "--drive", t.TempDir(), "--drive", t.TempDir())
 	var servers []string
 	for range 2 {
 		l, err := net.Listen("tcp", "127.0.0.2:0") // where no outgoing connection takes the port
