@@ -75,6 +75,7 @@ type Conn struct {
 	mu      sync.Mutex // held across each read system call, none of which blocks
 	history history
 	arrived time.Time
+	burst   burst
 }
 
 func newConn(tcp *net.TCPConn, s *sweeper) (*Conn, error) {
@@ -94,6 +95,7 @@ func newConn(tcp *net.TCPConn, s *sweeper) (*Conn, error) {
 	}
 	c.arrived = now.Add(-time.Duration(info.Last_data_sent)*time.Millisecond - longestJiffy)
 	c.history = history{floor: c.arrived, emptyAt: c.arrived}
+	c.burst = burst{roundTrip: min(time.Duration(info.Min_rtt)*time.Microsecond, longestRoundTrip), lastRead: c.arrived}
 
 	err = errors.Join(tcp.SetKeepAliveConfig(keepAlive), raw.Control(func(fd uintptr) { c.fd = int32(fd) }))
 	if err != nil {
@@ -108,17 +110,6 @@ func (c *Conn) Arrived() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.arrived
-}
-
-// PeerClosed reports whether the client has closed or reset the connection,
-// even if bytes that it sent before are still unread. It costs a system call.
-func (c *Conn) PeerClosed() bool {
-	var closed bool
-	err := c.raw.Control(func(fd uintptr) {
-		events := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
-		closed = poll(events) == nil && events[0].Revents != 0
-	})
-	return closed || err != nil
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
@@ -156,6 +147,7 @@ func (c *Conn) tryRead(fd uintptr) bool {
 	}
 	if c.n > 0 {
 		c.arrived = c.history.read(before, c.n, c.n < len(c.into))
+		c.burst.read(int(fd), before)
 	}
 	return true
 }
