@@ -27,7 +27,8 @@ func TestTwoDrivesDamagedWhileRunning(t *testing.T) {
 	for name, damages := range map[string][2]damage{
 		"emptied":     {emptied, emptied},
 		"rolled back": {replaced, overwritten},
-		"flipped":     {rotten, ruined},
+		"flipped":     {rotten, rotten},
+		"ruined":      {rotten, ruined},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := rig.Start(t, local.Options{})

@@ -131,6 +131,34 @@ func TestUnreadRequestsOfAFrozenFrontend(t *testing.T) {
 	}
 }
 
+// A partition holds the requests in their clients' own sockets, where no
+// front-end can date them. They arrive when it heals, looking new.
+func TestRequestsHeldByAPartition(t *testing.T) {
+	for name, c := range map[string]struct {
+		lasts   time.Duration
+		hangsUp bool
+	}{"brief, and the client hangs up": {0, true}, "long, and the client lingers": {longPause / 2, false}} {
+		t.Run(name, func(t *testing.T) {
+			r := rig.Start(t, local.Options{})
+			r.StartLoad()
+			wires := r.Wires(0)
+			var plays []*play
+			for _, s := range stories {
+				p := stage(r, s, wires.Link(), "behind a partition").connect(t)
+				p.hangsUp = p.hangsUp || c.hangsUp
+				plays = append(plays, p)
+			}
+			heal := time.Now().Add(c.lasts)
+			wires.Cut()
+			perform(t, r, plays, func() {
+				r.Sleep(time.Until(heal))
+				wires.Heal()
+			})
+			r.Finish()
+		})
+	}
+}
+
 // A play is one telling of a story.
 type play struct {
 	story

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"time"
 
+	"shoal/internal/clusterfile"
 	"shoal/internal/failover"
 	"shoal/internal/nfsclient"
 	"shoal/internal/s3client"
@@ -49,8 +50,9 @@ type Link struct {
 }
 
 // Link connects, when first used, to one front-end.
-func (r *Rig) Link(frontend int) *Link {
-	fe := r.File.Frontends[frontend]
+func (r *Rig) Link(frontend int) *Link { return r.linkTo(r.File.Frontends[frontend]) }
+
+func (r *Rig) linkTo(fe clusterfile.Frontend) *Link {
 	s3, err := s3client.New(s3client.Config{
 		Endpoints: []string{fe.S3}, AccessKey: r.File.AccessKey, SecretKey: r.File.SecretKey, Region: r.File.Region,
 	})

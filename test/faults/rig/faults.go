@@ -85,6 +85,8 @@ func (r *Rig) Drive(enclosure, drive int) Drive {
 	return Drive{r, r.File.Enclosures[enclosure].Drives[drive], r.Enclosures[enclosure]}
 }
 
+func (d Drive) String() string { return d.Enclosure.Name + "/" + filepath.Base(d.dir) }
+
 func (d Drive) files() []string {
 	files, err := filepath.Glob(filepath.Join(d.dir, "*"))
 	d.rig.must(err)

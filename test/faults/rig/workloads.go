@@ -65,6 +65,25 @@ func (w hotKeys) ReadBack(c *Client) {
 	}
 }
 
+// churn is large files that are replaced all the time.
+type churn struct{ hotKeys }
+
+// Churn returns a workload that keeps space being freed and reused.
+func Churn(c *Client) Workload {
+	const files = 64
+	dir, w := c.Dir("churn"), churn{}
+	for i := range files {
+		w.hotKeys = append(w.hotKeys, Key{dir, fmt.Sprint("file", i)})
+	}
+	return w
+}
+
+func (w churn) Step(c *Client) {
+	key := w.hotKeys[c.IntN(len(w.hotKeys))]
+	c.Get(c.Either(), key)
+	c.Must("put "+key.String(), c.Put(c.Either(), key, history.MinSize+c.IntN(3<<20)))
+}
+
 // A ledger is a growing directory of files that are written once, so that a
 // loss is never hidden by a later write. Some are deleted, to leave holes.
 type ledger struct {
@@ -72,6 +91,9 @@ type ledger struct {
 	mu   sync.Mutex
 	keys []Key
 }
+
+// maxLedger keeps a long run from filling a small cluster.
+const maxLedger = 1500
 
 // Ledger returns a workload of files that are written once.
 func Ledger(c *Client) Workload { return &ledger{dir: c.Dir("ledger")} }
@@ -81,7 +103,7 @@ func (w *ledger) Step(c *Client) {
 	old := w.keys
 	w.mu.Unlock()
 	switch n := c.IntN(100); {
-	case n < 50 || len(old) == 0:
+	case n < 50 && len(old) < maxLedger || len(old) == 0:
 		key := Key{w.dir, c.rig.NewValue().String()}
 		c.Must("put "+key.String(), c.Put(c.Either(), key, c.anySize()))
 		w.mu.Lock()
