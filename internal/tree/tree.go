@@ -66,6 +66,10 @@ func (l Leaf) Low() []byte { return l.n.low() }
 // High is the least key above the leaf, or empty for the last leaf.
 func (l Leaf) High() []byte { return l.n.high() }
 
+// Is reports whether both are one value, so that nothing happened between their
+// reads. It may miss that.
+func (l Leaf) Is(other Leaf) bool { return &l.n[0] == &other.n[0] }
+
 // Get returns a key's value, or nil.
 func (l Leaf) Get(key []byte) []byte { return l.n.get(key) }
 

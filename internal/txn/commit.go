@@ -47,7 +47,7 @@ func (tx *Tx) commit() error {
 	if tx.failure != nil {
 		return tx.failure
 	}
-	if err := tx.confirm(elsewhere, false); err != nil {
+	if _, err := tx.confirm(elsewhere, false); err != nil {
 		return err
 	}
 
@@ -66,11 +66,8 @@ func (tx *Tx) commit() error {
 			err = errRetry
 		}
 	} else if !errors.Is(err, errRetry) && len(batches) > 1 {
-		// An edit's refusal, like the body's, may rest on stale reads. The edit
-		// saw a later state than any leaf held, so all must be read again.
-		for i := range tx.leaves {
-			tx.leaves[i].fresh, tx.leaves[i].latest = false, false
-		}
+		// An edit's refusal, like the body's, may rest on stale reads.
+		tx.outdate()
 		if unconfirmed := tx.confirmReads(); unconfirmed != nil {
 			err = unconfirmed
 		}

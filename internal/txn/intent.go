@@ -74,6 +74,8 @@ func parse(s stored) (value []byte, in *intent) {
 	}
 }
 
+func isIntent(s stored) bool { return s != nil && s[0] == tagIntent }
+
 func orNil(b []byte) []byte {
 	if len(b) == 0 {
 		return nil

@@ -235,6 +235,9 @@ func (tx *Tx) refresh(keys [][]byte) error {
 
 // confirmReads checks a transaction that writes nothing. If each value is the
 // same now as when it was read, then all of them held at once in between.
+//
+// Values do not repeat, but absence does: a record may have come and gone. It is
+// then known to be absent only at its check, so the rest are checked after that.
 func (tx *Tx) confirmReads() error {
 	checks := tx.watches
 	for i := range tx.items {
@@ -242,37 +245,56 @@ func (tx *Tx) confirmReads() error {
 			checks = append(checks, watch{it.key, func(now []byte) bool { return bytes.Equal(now, it.seen) }})
 		}
 	}
-	return tx.confirm(checks, true)
+	mayHaveComeAndGone, err := tx.confirm(checks, true)
+	if mayHaveComeAndGone {
+		tx.outdate()
+		_, err = tx.confirm(checks, true)
+	}
+	return err
+}
+
+// outdate notes that the transaction has seen a later state than its leaves.
+func (tx *Tx) outdate() {
+	for i := range tx.leaves {
+		tx.leaves[i].fresh, tx.leaves[i].latest = false, false
+	}
 }
 
 // confirm evaluates checks at a time after every leaf was first got. If alone,
 // the checks are all that the transaction depends on.
-func (tx *Tx) confirm(checks []watch, alone bool) error {
+func (tx *Tx) confirm(checks []watch, alone bool) (mayHaveComeAndGone bool, _ error) {
 	// One leaf is consistent in itself, so any read of it during Run will do.
+	// But an intent may have been decided after every leaf was read.
+	settled := true
 	for _, c := range checks {
 		alone = alone && tx.Together(checks[0].key, c.key)
+		held := tx.leaf(c.key)
+		if held == nil {
+			return false, tx.failure
+		}
+		settled = settled && !isIntent(held.Get(c.key))
 	}
 	var stale [][]byte
 	for _, c := range checks {
 		held := tx.leaf(c.key)
 		if held == nil {
-			return tx.failure
+			return false, tx.failure
 		}
-		_, in := parse(held.Get(c.key))
-		current := in == nil && (held.latest || alone && held.fresh)
+		current := settled && (held.latest || alone && held.fresh)
 		if !current && !slices.ContainsFunc(stale, held.Covers) {
 			stale = append(stale, c.key)
 		}
 	}
 	reread, err := tree.Gather(tx.ctx, stale, tx.db.tree.Read)
 	if err != nil {
-		return err
+		return false, err
 	}
 
 	unchanged := true
 	for _, c := range checks {
 		i := slices.IndexFunc(reread, func(l tree.Leaf) bool { return l.Covers(c.key) })
-		leaf := tx.leaf(c.key).Leaf
+		first := tx.leaf(c.key).Leaf
+		leaf := first
 		if i >= 0 {
 			leaf = reread[i]
 		} else if slices.ContainsFunc(stale, leaf.Covers) { // it has been split
@@ -281,17 +303,18 @@ func (tx *Tx) confirm(checks []watch, alone bool) error {
 		}
 		value, err := tx.db.valueOf(tx.ctx, c.key, leaf.Get(c.key))
 		if err != nil {
-			return err
+			return false, err
 		}
 		if unchanged = c.holds(value); !unchanged {
 			break
 		}
+		mayHaveComeAndGone = mayHaveComeAndGone || value == nil && !alone && !leaf.Is(first)
 	}
 	if unchanged {
-		return nil
+		return mayHaveComeAndGone, nil
 	}
 	for _, leaf := range reread {
 		tx.hold(heldLeaf{leaf, true, len(reread) == 1})
 	}
-	return errRetry
+	return false, errRetry
 }
