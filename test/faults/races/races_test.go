@@ -69,6 +69,8 @@ func TestReplaceAgainstRead(t *testing.T) {
 		for range laps(100) {
 			if i < 3 {
 				c.Must("put", c.Put(c.Either(), key, 100<<c.IntN(15)))
+			} else if i == 3 {
+				c.List(c.Either(), k.dir)
 			} else {
 				c.Get(c.Either(), key)
 			}

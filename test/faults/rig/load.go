@@ -8,8 +8,6 @@ import (
 
 const (
 	clientsPerWorkload = 4
-	// thinkTime keeps the record, and the data, small on a fast machine.
-	thinkTime = 40 * time.Millisecond
 	// stepsPerRound is how much each client does in one Work.
 	stepsPerRound = 15
 )
@@ -38,7 +36,7 @@ func (r *Rig) StartLoad(workloads ...Workload) {
 					began := r.Record.Now()
 					w.Step(c)
 					r.noteStep(began)
-					time.Sleep(time.Duration(c.Int64N(int64(2 * thinkTime))))
+					time.Sleep(time.Duration(c.Int64N(int64(2**thinkTime) + 1)))
 				}
 			})
 		}
@@ -55,7 +53,7 @@ func (r *Rig) Work() {
 	}
 	for i, goal := range goals {
 		for r.load.steps[i].Load() < goal {
-			r.Sleep(thinkTime)
+			r.Sleep(10 * time.Millisecond)
 		}
 	}
 }

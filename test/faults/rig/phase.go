@@ -36,8 +36,13 @@ func (r *Rig) noteFailure(f Failure, frontend int, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.phases[len(r.phases)-1]
-	if p.failures[f]++; p.failures[f] == 1 && !slices.Contains(p.allowed, f) {
-		r.t.Errorf("at %.3f, in %q: an error reached a client of fe%d: %v", r.Record.Now().Seconds(), p.name, frontend, err)
+	p.failures[f]++
+	allowed, say := slices.Contains(p.allowed, f), r.t.Errorf
+	if allowed {
+		say = r.t.Logf
+	}
+	if p.failures[f] == 1 && (!allowed || f == Failed) {
+		say("at %.3f, in %q: an error reached a client of fe%d: %v", r.Record.Now().Seconds(), p.name, frontend, err)
 	}
 }
 

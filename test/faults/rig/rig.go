@@ -22,9 +22,10 @@ import (
 )
 
 var (
-	seed   = flag.Uint64("faults.seed", 1, "seed of the clients' and the faults' choices")
-	rounds = flag.Int("faults.rounds", 1, "multiplies the work between faults, and the number of random faults")
-	logs   = flag.String("faults.logs", "", "a `directory` that keeps the nodes' logs of failed tests")
+	seed      = flag.Uint64("faults.seed", 1, "seed of the clients' and the faults' choices")
+	rounds    = flag.Int("faults.rounds", 1, "multiplies the work between faults, and the number of random faults")
+	thinkTime = flag.Duration("faults.think", 40*time.Millisecond, "a client's mean pause between operations, which keeps the record small")
+	logs      = flag.String("faults.logs", "", "a `directory` that keeps the nodes' logs of failed tests")
 )
 
 const (

@@ -52,6 +52,8 @@ func (w hotKeys) Step(c *Client) {
 		c.Must("put "+key.String(), c.Put(c.Either(), key, c.anySize()))
 	case n < 5:
 		c.Delete(c.Either(), key)
+	case n < 6:
+		c.List(c.Either(), key.Dir)
 	default:
 		c.Get(c.Either(), key)
 	}
