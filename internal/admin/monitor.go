@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"shoal/internal/cluster"
@@ -14,8 +15,9 @@ import (
 )
 
 const (
-	inspectTimeout  = 10 * time.Second
-	contentsTimeout = 20 * time.Second
+	inspectTimeout    = 10 * time.Second
+	contentsTimeout   = 20 * time.Second
+	reinspectInterval = time.Second
 	// noticeTime lets an idle enclosure find that a drive's files have gone.
 	noticeTime = 300 * time.Millisecond
 )
@@ -56,25 +58,43 @@ func (m *Monitor) Status(ctx context.Context) Status {
 	return s
 }
 
-// gather looks at the hardware before and after it reads the tree, and keeps what
-// it read only if no drive has changed in between. So a fault that came before
-// the call is never missed, although an enclosure takes a moment to notice one.
+// gather looks at the hardware before, while and after it reads the tree, and
+// keeps what it read only if no drive has changed meanwhile. So a fault that came
+// before the call is never missed, although an enclosure takes a moment to notice
+// one; and a read that such a fault has stalled is not waited for.
 func (m *Monitor) gather(ctx context.Context) (evidence, error) {
 	noticed := time.After(noticeTime)
 	before, err := m.inspect(ctx)
 	if err != nil || !readable(before) {
 		return evidence{Inspection: before, contentsErr: errChanging}, err
 	}
-	contents, err := m.readContents(ctx, before.Map.Epoch)
-	if err != nil {
-		return evidence{Inspection: before, contentsErr: fmt.Errorf("cannot read the state of the data: %w", err)}, nil
-	}
+
+	var read evidence
+	reading, stop := context.WithTimeout(ctx, contentsTimeout)
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer stop()
+	reader.Go(func() {
+		defer stop()
+		if read.contents, read.contentsErr = m.readContents(reading, before.Map.Epoch); read.contentsErr != nil {
+			read.contentsErr = fmt.Errorf("cannot read the state of the data: %w", read.contentsErr)
+		}
+	})
+
 	<-noticed
-	after, err := m.inspect(ctx)
-	if err != nil || !readable(after) || !slices.Equal(before.Map.Drives, after.Map.Drives) {
-		return evidence{Inspection: after, contentsErr: errChanging}, err
+	for done := false; !done; {
+		select {
+		case <-reading.Done():
+			reader.Wait()
+			done = true
+		case <-time.After(reinspectInterval):
+		}
+		read.Inspection, err = m.inspect(ctx)
+		if err != nil || !readable(read.Inspection) || !slices.Equal(before.Map.Drives, read.Map.Drives) {
+			return evidence{Inspection: read.Inspection, contentsErr: errChanging}, err
+		}
 	}
-	return evidence{Inspection: after, contents: contents}, nil
+	return read, nil
 }
 
 func (m *Monitor) inspect(ctx context.Context) (*cluster.Inspection, error) {
@@ -84,8 +104,6 @@ func (m *Monitor) inspect(ctx context.Context) (*cluster.Inspection, error) {
 }
 
 func (m *Monitor) readContents(ctx context.Context, epoch uint64) (*contents, error) {
-	ctx, cancel := context.WithTimeout(ctx, contentsTimeout)
-	defer cancel()
 	l, err := m.Layers(ctx)
 	if err != nil {
 		return nil, err
