@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"shoal/internal/fabric/tcp"
+	"shoal/internal/floating"
 	"shoal/internal/frontend"
 	"shoal/internal/nfs"
 )
@@ -23,6 +24,7 @@ type frontendFlags struct {
 	fabricTLS                    bool
 	s3, nfs, admin, portmap      string
 	certFile, keyFile, tokenFile string
+	floatingInterface            string
 }
 
 func newFrontendCommand() *cobra.Command {
@@ -49,6 +51,7 @@ SIGTERM answers the requests in flight first.`,
 	f.StringVar(&o.keyFile, "s3-cert-key", "", "`file` that holds the certificate's key")
 	f.StringVar(&o.Region, "s3-region", "us-east-1", "region that signatures must name")
 	f.StringSliceVar(&o.Domains, "s3-domain", nil, "also find buckets in host names under this `domain`")
+	f.StringVar(&o.floatingInterface, "floating-interface", "", "hold a share of the floating addresses, for clients on this `interface`")
 	f.StringVar(&o.admin, "admin", "127.0.0.1:9002", "`address` for /healthz, /metrics and the dashboard")
 	f.StringVar(&o.tokenFile, "admin-token-file", "", "`file` that holds the dashboard's password; needed unless --admin is on loopback")
 	f.Var((*byteSize)(&o.HintBytes), "hints", "memory for remembering pages of metadata")
@@ -69,6 +72,9 @@ func (o *frontendFlags) run(ctx context.Context) error {
 		return err
 	}
 	if err := o.listen(); err != nil {
+		return err
+	}
+	if err := o.float(); err != nil {
 		return err
 	}
 	if o.portmap != "" {
@@ -99,6 +105,17 @@ func (o *frontendFlags) readSecrets() error {
 		}
 	}
 	return nil
+}
+
+func (o *frontendFlags) float() (err error) {
+	if o.floatingInterface == "" {
+		return nil
+	}
+	if !o.NFS.Addr().(*net.TCPAddr).IP.IsUnspecified() {
+		return fmt.Errorf("--nfs %s would not answer at floating addresses; give only a port, such as :2049", o.nfs)
+	}
+	o.Floating, err = floating.Open(o.floatingInterface, slog.Default())
+	return err
 }
 
 func (o *frontendFlags) listen() error {

@@ -53,6 +53,7 @@ func newRootCommand() *cobra.Command {
 		newFsckCommand(),
 		newKeyCommand(),
 		newExportCommand(),
+		newAddressCommand(),
 		newGrowCommand(),
 		newDrainCommand(),
 		newReplaceCommand(),

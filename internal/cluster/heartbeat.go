@@ -207,6 +207,10 @@ func (s *Session) Serving() error {
 	return s.standing.Load().clock
 }
 
+// SinceBeat returns how long ago a heartbeat last reached a quorum, which is
+// about how long the session has been silent to the others. It takes no lock.
+func (s *Session) SinceBeat() time.Duration { return s.clock.uptime() - s.standing.Load().touched }
+
 // Owns reports whether a piece of upkeep falls to this session, among those
 // that are serving. Two sessions may briefly both think so.
 func (s *Session) Owns(piece uint64) bool {

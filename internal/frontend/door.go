@@ -23,6 +23,7 @@ const (
 type door struct {
 	listener net.Listener
 	accepted chan net.Conn
+	greet    func(net.Conn) // if not nil, is shown each connection first
 	logger   *slog.Logger
 }
 
@@ -42,6 +43,9 @@ func (d *door) run(ctx context.Context) {
 			d.logger.Warn("cannot accept a connection", "err", err)
 			time.Sleep(acceptPause)
 			continue
+		}
+		if d.greet != nil {
+			d.greet(conn)
 		}
 		// One connection has done the waiting for all that queue behind it.
 		if d.handOver(ctx, conn, patience) {

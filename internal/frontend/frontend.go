@@ -20,6 +20,7 @@ import (
 	"shoal/internal/admin"
 	"shoal/internal/cluster"
 	"shoal/internal/fabric"
+	"shoal/internal/floating"
 	"shoal/internal/nfs"
 	"shoal/internal/s3"
 	"shoal/internal/upkeep"
@@ -55,6 +56,8 @@ type Options struct {
 
 	// The listeners, which Run closes.
 	S3, NFS, Admin *net.TCPListener
+	// Floating, if not nil, holds a share of the floating addresses. Run closes it.
+	Floating *floating.Host
 
 	S3TLS      *tls.Config // nil means plain HTTP
 	Region     string
@@ -84,7 +87,7 @@ func Run(ctx context.Context, o Options) error {
 
 	var doors sync.WaitGroup
 	defer doors.Wait()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := f.float(ctx)
 	defer cancel()
 	doors.Go(func() { f.s3Door.run(ctx) })
 	doors.Go(func() { f.nfsDoor.run(ctx) })
@@ -109,6 +112,30 @@ func Run(ctx context.Context, o Options) error {
 	return nil
 }
 
+// float lets the floating addresses know of the clients' connections. The context
+// that it returns ends just after ctx, once those addresses have fallen silent:
+// their clients would take a closed socket for a refusal, and back off.
+func (f *frontend) float(ctx context.Context) (context.Context, context.CancelFunc) {
+	if f.Floating == nil {
+		return context.WithCancel(ctx)
+	}
+	f.s3Door.greet = func(c net.Conn) { f.Floating.Track(c.(floating.Conn)) }
+	f.nfsDoor.greet = func(c net.Conn) {
+		// NFS clients keep their port. A socket that lingered here would be
+		// mistaken for their next connection, if the address came back.
+		if c := c.(floating.Conn); f.Floating.Track(c) {
+			c.SetLinger(0)
+		}
+	}
+	later, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := func() {
+		f.Floating.Close()
+		cancel()
+	}
+	context.AfterFunc(ctx, stop)
+	return later, stop
+}
+
 func misconfigured(err error) bool {
 	return errors.Is(err, fabric.ErrWrongKey) || errors.Is(err, fabric.ErrVersion) || errors.Is(err, cluster.ErrFormatVersion)
 }
@@ -128,6 +155,11 @@ func (f *frontend) session(ctx context.Context) error {
 	defer chores.Wait()
 	defer stack.Close()
 	chores.Go(func() { upkeep.Run(alive, stack.Session, stack.DB, stack.Data, stack.FS) })
+	if f.Floating != nil {
+		var holding sync.WaitGroup
+		defer holding.Wait() // it hands over through the session
+		holding.Go(func() { f.Floating.Run(ctx, stack.Session, stack.DB) })
+	}
 	f.console.InService(stack.Layers())
 
 	for {

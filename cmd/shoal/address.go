@@ -1,0 +1,79 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/netip"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"shoal/internal/floating"
+	"shoal/internal/frontend"
+	"shoal/internal/txn"
+)
+
+func newAddressCommand() *cobra.Command {
+	var t target
+	add := newAddressEditCommand(&t, "add", "Let the front-ends with --floating-interface share these addresses", floating.Add)
+	remove := newAddressEditCommand(&t, "remove", "Withdraw addresses; clients that use them lose the cluster", floating.Remove)
+	cmd := group("address", "Manage the pool of floating addresses", add, newAddressListCommand(&t), remove)
+	t.register(cmd)
+	return cmd
+}
+
+func newAddressEditCommand(t *target, verb, short string, edit func(context.Context, *txn.DB, ...netip.Addr) error) *cobra.Command {
+	return &cobra.Command{
+		Use:     verb + " ADDRESS[-LAST]...",
+		Short:   short,
+		Example: "  shoal address " + verb + " 10.0.8.1-10.0.8.16",
+		Args:    wantArgs(1, floating.MaxAddresses),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			addrs, err := parseAddresses(args)
+			if err != nil {
+				return err
+			}
+			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error { return edit(ctx, s.DB, addrs...) })
+		},
+	}
+}
+
+func parseAddresses(args []string) (addrs []netip.Addr, _ error) {
+	for _, arg := range args {
+		from, to, _ := strings.Cut(arg, "-")
+		first, _ := netip.ParseAddr(from)
+		last, _ := netip.ParseAddr(cmp.Or(to, from))
+		if !first.Is4() || !last.Is4() || last.Less(first) {
+			return nil, fmt.Errorf("%s is not an IPv4 address, or a range such as 10.0.8.1-10.0.8.16", arg)
+		}
+		for addr := first; addr.IsValid() && !last.Less(addr); addr = addr.Next() {
+			if addrs = append(addrs, addr); len(addrs) > floating.MaxAddresses {
+				return nil, fmt.Errorf("that is more than the %d addresses that the pool can hold", floating.MaxAddresses)
+			}
+		}
+	}
+	return addrs, nil
+}
+
+func newAddressListCommand(t *target) *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "list",
+		Short: "List the addresses, and who holds each",
+		Args:  wantArgs(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return t.withStack(cmd, observer, func(ctx context.Context, s *frontend.Stack) error {
+				addrs, err := floating.List(ctx, s.Session, s.DB)
+				if err != nil {
+					return err
+				}
+				return printList(addrs, asJSON, "ADDRESS\tFRONT-END", func(a floating.Address) string {
+					return fmt.Sprintf("%v\t%s", a.Addr, cmp.Or(a.Frontend, "-"))
+				})
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}

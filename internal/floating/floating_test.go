@@ -1,0 +1,258 @@
+package floating
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric/sim"
+	"shoal/internal/txn"
+)
+
+// A segment is a simulated Ethernet, which checks the package's invariant.
+type segment struct {
+	*testing.T
+	cluster *clustertest.Cluster
+	db      *txn.DB // a tool's
+
+	mu      sync.Mutex
+	holders map[netip.Addr]*station
+	vacated map[netip.Addr]vacancy
+	raises  int
+}
+
+type vacancy struct {
+	by   *station
+	when time.Time
+}
+
+// A station is a front-end on a segment, and its network.
+type station struct {
+	*segment
+	machine   *sim.Host
+	stop      func()
+	unplugged bool
+}
+
+func newSegment(t *testing.T, addresses int) *segment {
+	s := &segment{T: t, cluster: clustertest.New(t, clustertest.Options{}), holders: map[netip.Addr]*station{}, vacated: map[netip.Addr]vacancy{}}
+	_, _, s.db = s.join()
+	for i := range addresses {
+		s.must(Add(t.Context(), s.db, address(i)))
+	}
+	return s
+}
+
+func address(i int) netip.Addr { return netip.AddrFrom4([4]byte{10, 0, 8, byte(1 + i)}) }
+
+func (s *segment) must(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *segment) join() (*cluster.Session, *sim.Host, *txn.DB) {
+	session, machine := s.cluster.Join(s.T)
+	db, err := txn.Open(s.Context(), session, 1<<20)
+	s.must(err)
+	return session, machine, db
+}
+
+func (s *segment) start(n int) (stations []*station) {
+	for range n {
+		session, machine, db := s.join()
+		ctx, cancel := context.WithCancel(s.Context())
+		var running sync.WaitGroup
+		st := &station{segment: s, machine: machine, stop: func() { cancel(); running.Wait() }}
+		running.Go(func() { newHost(st, slog.New(slog.DiscardHandler)).Run(ctx, session, db) })
+		s.Cleanup(running.Wait)
+		stations = append(stations, st)
+	}
+	return stations
+}
+
+func (s *station) close()                            {}
+func (s *station) announce(netip.Addr, []flow) error { return nil }
+
+func (s *station) check() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unplugged {
+		return errors.New("no carrier")
+	}
+	return nil
+}
+
+func (s *station) raise(addr netip.Addr) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch last := s.vacated[addr]; {
+	case s.holders[addr] == s:
+		return nil
+	case s.holders[addr] != nil:
+		s.Errorf("two front-ends answer at %v", addr)
+	case last.by != s && time.Since(last.when) < quietTime:
+		s.Errorf("%v was quiet for only %v", addr, time.Since(last.when))
+	}
+	s.holders[addr] = s
+	s.raises++
+	return nil
+}
+
+func (s *station) lower(addr netip.Addr) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.holders, addr)
+	s.vacated[addr] = vacancy{s, time.Now()}
+	return nil
+}
+
+// after lets simulated time pass. It then expects these shares, in any order, and
+// returns how often addresses have been raised since the last call.
+func (s *segment) after(d time.Duration, want ...int) (raises int) {
+	s.Helper()
+	time.Sleep(d)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	shares := map[*station]int{}
+	for _, holder := range s.holders {
+		shares[holder]++
+	}
+	if got := slices.Sorted(maps.Values(shares)); !slices.Equal(got, want) {
+		s.Fatalf("the shares are %v, want %v", got, want)
+	}
+	raises, s.raises = s.raises, 0
+	return raises
+}
+
+const rebalanced = settleTime + 2*time.Second
+
+func TestHolderFails(t *testing.T) {
+	for name, fault := range map[string]struct {
+		cause  func(*station)
+		within time.Duration
+	}{
+		"killed":  {func(s *station) { s.machine.Kill() }, 2200 * time.Millisecond},
+		"cut off": {func(s *station) { s.machine.Cut(0, 1, 2, 3) }, 2200 * time.Millisecond},
+		"stopped": {func(s *station) { s.stop() }, 300 * time.Millisecond},
+		"unplugged": {func(s *station) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.unplugged = true
+		}, 2200 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newSegment(t, 6)
+				stations := s.start(3)
+				s.after(rebalanced, 2, 2, 2)
+				fault.cause(stations[0])
+				if moved := s.after(fault.within, 3, 3); moved != 2 {
+					t.Errorf("%d addresses moved, want only the 2 that had to", moved)
+				}
+				s.start(1)
+				if moved := s.after(rebalanced, 2, 2, 2); moved != 2 {
+					t.Errorf("%d addresses moved, want only the newcomer's 2", moved)
+				}
+			})
+		})
+	}
+}
+
+// To one that was cut off, all the others seem to have been silent.
+func TestReturningHolderTakesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSegment(t, 6)
+		stations := s.start(3)
+		s.after(rebalanced, 2, 2, 2)
+		stations[0].machine.Pause()
+		s.after(3*time.Second, 3, 3)
+		stations[0].machine.Resume()
+		if moved := s.after(settleTime-time.Second, 3, 3); moved != 0 {
+			t.Errorf("%d addresses moved", moved)
+		}
+		s.after(rebalanced, 2, 2, 2)
+	})
+}
+
+func TestPoolChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSegment(t, 1)
+		s.start(2)
+		s.after(rebalanced, 1)
+		s.must(Add(t.Context(), s.db, address(0), address(1), address(2), address(3)))
+		if raised := s.after(time.Second, 2, 2); raised != 3 {
+			t.Errorf("%d addresses were raised, want the 3 new ones", raised)
+		}
+		s.must(Remove(t.Context(), s.db, address(0), address(1), address(2)))
+		s.after(time.Second, 1)
+		if Add(t.Context(), s.db, netip.MustParseAddr("127.0.0.1")) == nil {
+			t.Error("a loopback address was let in")
+		}
+	})
+}
+
+func TestFlowsAreRecordedOnlyByTheHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, ctx := newSegment(t, 1), t.Context()
+		c := claim{addr: address(0)}
+		var flows []flow
+		for i := range maxFlows + 1 {
+			flows = append(flows, flow{netip.AddrPortFrom(address(i%200), uint16(i)), 2049})
+		}
+		flows = union(flows)
+		for _, n := range []int{1, maxFlows, flowsPerPart + 1, flowsPerPart, 0} {
+			s.must(c.writeFlows(ctx, s.db, flows[:n]))
+			if got, err := readFlows(ctx, s.db, c.addr); err != nil || !slices.Equal(got, flows[:n]) {
+				t.Fatalf("wrote %d flows and read %d: %v", n, len(got), err)
+			}
+		}
+		s.must(c.pass(ctx, s.db, 7))
+		if err := c.writeFlows(ctx, s.db, flows); err != errMoved {
+			t.Errorf("a former holder's write ended with %v", err)
+		}
+	})
+}
+
+func TestSpreadIsEvenAndMovesFewest(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		var sessions []cluster.SessionID
+		for id := range cluster.SessionID(1 + random.IntN(8)) {
+			sessions = append(sessions, id+1)
+		}
+		claims := make([]claim, random.IntN(30))
+		before, after, kept := make([]int, len(sessions)), make([]int, len(sessions)), 0
+		for i := range claims {
+			if claims[i].holder = cluster.SessionID(random.IntN(1 + random.IntN(12))); slices.Contains(sessions, claims[i].holder) {
+				before[claims[i].holder-1]++
+			}
+		}
+		for i, heir := range spread(claims, sessions) {
+			if after[heir-1]++; heir == claims[i].holder {
+				kept++
+			}
+		}
+		// Most stay if the larger shares go to those who have most.
+		slices.Sort(before)
+		slices.Sort(after)
+		most := 0
+		for i := range before {
+			most += min(before[i], after[i])
+		}
+		if after[len(after)-1]-after[0] > 1 || kept != most {
+			t.Fatalf("shares of %v became %v, and %d addresses stayed", before, after, kept)
+		}
+	}
+}
