@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"shoal/internal/cluster/clustertest"
 )
@@ -119,4 +120,28 @@ func (p pair) withoutHints() *DB {
 	db, err := Open(p.Context(), p.db.session, 1<<20)
 	p.must(err)
 	return db
+}
+
+// Once its parent is known to have changed, no read of the right half passes
+// through the hint of a leaf that has been split.
+func TestTheHintOfASplitLeafIsRenewedWhicheverHalfIsCheckedFirst(t *testing.T) {
+	withPair(t, func(p pair) {
+		ctx, leftKey, farKey := p.Context(), []byte("a"), []byte("y")
+		p.must(p.rival.tree.Cut(ctx, inodeKey))
+		p.must(p.rival.tree.Cut(ctx, farKey))
+		time.Sleep(time.Second) // the splits are posted
+		_, err := p.db.Get(ctx, farKey)
+		p.must(err)
+		attempts := 0
+		p.must(p.db.Run(ctx, func(tx *Tx) error {
+			if attempts++; attempts > 2 {
+				tx.Forget()
+				return errors.New("the transaction keeps starting again")
+			}
+			tx.Peek(leftKey)
+			tx.Get(inodeKey)
+			tx.Get(leftKey)
+			return nil
+		}))
+	})
 }

@@ -298,8 +298,10 @@ func (tx *Tx) confirm(checks []watch, alone bool) (mayHaveComeAndGone bool, _ er
 		if i >= 0 {
 			leaf = reread[i]
 		} else if slices.ContainsFunc(stale, leaf.Covers) { // it has been split
-			unchanged = false
-			break
+			if leaf, err = tx.db.tree.Read(tx.ctx, c.key); err != nil {
+				return false, err
+			}
+			reread = append(reread, leaf)
 		}
 		value, err := tx.db.valueOf(tx.ctx, c.key, leaf.Get(c.key))
 		if err != nil {
