@@ -150,10 +150,12 @@ func (r *run) phase(ctx context.Context, j job, work func(*worker) error) (Phase
 	// idle may face a frozen front-end, and would add a second time-out.
 	r.team.store = r.fleet.clients[last.Load()]
 	own := m.read(time.Since(start), cpuTime()-cpuStart)
-	if j.unlisted {
-		return r.combine(ctx, j.name, own)
+	phase, err := r.combine(ctx, j.name, own)
+	phase.Start = start.Sub(r.start).Seconds()
+	if !j.unlisted {
+		r.result.Phases = append(r.result.Phases, phase)
 	}
-	return r.report(ctx, j.name, own)
+	return phase, err
 }
 
 // combine merges every machine's reading.

@@ -35,6 +35,7 @@ type Result struct {
 // A Phase is one kind of operation over one stretch of time.
 type Phase struct {
 	Name         string  `json:"name"`
+	Start        float64 `json:"start_s,omitempty"` // on the timeline; background load has none
 	Seconds      float64 `json:"seconds"`
 	Ops          int64   `json:"ops"`
 	Bytes        int64   `json:"bytes"`
