@@ -29,11 +29,10 @@ const (
 	// hintLife is how long another session's version is likely to stay current.
 	// A swap from a stale hint costs a round trip more than reading first.
 	hintLife = 2 * time.Millisecond
-	// After eagerTries lost races, a round backs off for a random time of up
-	// to backoffStep for each further one.
-	eagerTries  = 2
-	backoffStep = 200 * time.Microsecond
-	maxBackoff  = 20 * time.Millisecond
+	// After eagerTries lost races, a round backs off for a random time: up to as
+	// long as it has spent so far, which suits any network and any load.
+	eagerTries = 1
+	maxBackoff = 50 * time.Millisecond
 )
 
 func (s *Store) serveUpdates(a Addr, edits []Edit) (*Page, error) {
@@ -46,7 +45,7 @@ func (s *Store) serveUpdates(a Addr, edits []Edit) (*Page, error) {
 		}
 	}
 	var rival *image
-	for lost := 0; ; {
+	for lost, began := 0, time.Now(); ; {
 		g, err := s.groupOf(a)
 		if err != nil {
 			return nil, err
@@ -81,7 +80,7 @@ func (s *Store) serveUpdates(a Addr, edits []Edit) (*Page, error) {
 		}
 		conflictsTotal.Inc()
 		if base, lost = nil, lost+1; lost > eagerTries {
-			limit := min(maxBackoff, time.Duration(lost-eagerTries)*backoffStep)
+			limit := min(maxBackoff, time.Since(began)+1)
 			time.Sleep(time.Duration(s.session.Random() % uint64(limit)))
 		}
 	}

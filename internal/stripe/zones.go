@@ -18,10 +18,13 @@ import (
 // changes only in the transaction that makes a segment's record name the zone,
 // or cease to. A chunk with no zone taken has no record.
 //
-//	key    | Zones | drive | tier | chunk |
+//	key    | Zones | tier | chunk | drive |
 //	value  | version | a bit for each of the chunk's zones |
+//
+// A session claims in the same chunk of every drive. With the drive last in the
+// key, a claim falls in one leaf, and those of other chunks in other leaves.
 const (
-	chunkVersion = 1
+	chunkVersion = 2
 	chunkZones   = 64
 )
 
@@ -54,13 +57,13 @@ func chunksOf(m *cluster.Map, places []place) map[chunkID]uint64 {
 }
 
 func (c chunkID) key() []byte {
-	key := binary.BigEndian.AppendUint16([]byte{keyspace.Zones}, uint16(c.drive))
-	return binary.BigEndian.AppendUint32(append(key, byte(c.tier)), c.index)
+	key := binary.BigEndian.AppendUint32([]byte{keyspace.Zones, byte(c.tier)}, c.index)
+	return binary.BigEndian.AppendUint16(key, uint16(c.drive))
 }
 
 func decodeChunkID(key []byte) (chunkID, error) {
 	if len(key) == 8 {
-		c := chunkID{cluster.DriveID(binary.BigEndian.Uint16(key[1:])), tier(key[3]), binary.BigEndian.Uint32(key[4:])}
+		c := chunkID{cluster.DriveID(binary.BigEndian.Uint16(key[6:])), tier(key[1]), binary.BigEndian.Uint32(key[2:])}
 		if c.tier < tiers && c.index < cluster.MaxZones/chunkZones {
 			return c, nil
 		}

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"shoal/internal/cell"
 )
 
@@ -15,15 +17,26 @@ import (
 // with the CAS that drops that half and points at the new cell. Without the
 // seal, a hot node would keep changing under the copy and never split.
 
-// Another session's split is given this long to finish before it is done again.
+// Another session's split is given splitPolls reads, ever further apart, to
+// finish before it is done again. It needs up to a dozen round trips.
 const (
-	splitPolls        = 4
-	splitPollInterval = time.Millisecond
+	splitPolls    = 16
+	splitPollStep = 500 * time.Microsecond
 )
 
 // split returns once the node that was sealed in page has been dealt with.
 func (t *Tree) split(ctx context.Context, p pointer, page *cell.Page, why verdict) error {
-	done := t.splits.DoChan(strconv.FormatUint(uint64(p.addr), 36), func() (any, error) {
+	select {
+	case result := <-t.startSplit(p, page, why):
+		return result.Err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// startSplit is split without the wait. If it fails, the node's next edit tries again.
+func (t *Tree) startSplit(p pointer, page *cell.Page, why verdict) <-chan singleflight.Result {
+	return t.splits.DoChan(strconv.FormatUint(uint64(p.addr), 36), func() (any, error) {
 		// Requests come and go, but a claimed cell must be linked or freed.
 		ctx := t.session.Context()
 		if hint := t.cells.Hint(p.addr); hint != nil {
@@ -37,19 +50,13 @@ func (t *Tree) split(ctx context.Context, p pointer, page *cell.Page, why verdic
 			if page.Writer() == t.session.ID() || polls == splitPolls {
 				return nil, t.divide(ctx, old, why)
 			}
-			time.Sleep(splitPollInterval)
+			time.Sleep(time.Duration(polls+1) * splitPollStep)
 			var err error
 			if page, err = t.cells.Read(ctx, p.addr); err != nil {
 				return nil, err
 			}
 		}
 	})
-	select {
-	case result := <-done:
-		return result.Err
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }
 
 func (t *Tree) divide(ctx context.Context, old place, why verdict) error {

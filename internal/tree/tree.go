@@ -255,6 +255,7 @@ func (t *Tree) Raise(ctx context.Context, key []byte) (Leaf, error) {
 // that nothing was changed, unless the session has ended.
 func (t *Tree) Apply(ctx context.Context, first, last []byte, decide func(Leaf) ([]Record, error)) error {
 	var refusal error
+	tries := 0
 	_, err := t.edit(ctx, target{key: first}, 0, func(n node) verdict {
 		changes, err := []Record(nil), ErrApart
 		if n.covers(target{key: last}) {
@@ -263,13 +264,23 @@ func (t *Tree) Apply(ctx context.Context, first, last []byte, decide func(Leaf) 
 		if refusal = err; err != nil {
 			return verdict{}
 		}
-		return n.try(changes...)
+		v := n.try(changes...)
+		if tries++; tries > contendedAfter && v.changed && bytes.Equal(first, last) && !bytes.Equal(first, n.low()) {
+			v.cut = bytes.Clone(first)
+		}
+		return v
 	})
 	if err != nil {
 		return err
 	}
 	return refusal
 }
+
+// A leaf takes one CAS at a time, however many front-ends want it. So a change
+// that has lost contendedAfter races cuts the leaf at its key as it wins, and a
+// storm spreads without waiting for leaves to fill. Tidy merges them again. A
+// change to several records does not, since they are best left together.
+const contendedAfter = 3
 
 // A verdict is what an edit did to a node.
 type verdict struct {
@@ -319,6 +330,9 @@ func (t *Tree) edit(ctx context.Context, at target, level int, change func(node)
 		case err != nil:
 			return nil, err
 		case ran && !v.wantsSplit():
+			return page.Body(), nil
+		case v.changed:
+			t.startSplit(p.pointer, page, v)
 			return page.Body(), nil
 		case held:
 			// A full tree refuses only the edits that need room.

@@ -31,6 +31,8 @@ type Options struct {
 	BufferSize int64 // per enclosure; default 256 MiB
 	// MetadataShare is the part of each drive that holds cells; default 1/6.
 	MetadataShare float64
+	// Latency is as in sim.Options.
+	Latency time.Duration
 	// Instant makes healthy Ops take no time.
 	Instant bool
 	// Logger gets the sessions' logs, which by default are dropped.
@@ -50,7 +52,7 @@ func New(t testing.TB, o Options) *Cluster {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
-	w := sim.New(sim.Options{Seed: o.Seed, Enclosures: o.Enclosures, Drives: o.Drives, DriveSize: o.DriveSize, Instant: o.Instant})
+	w := sim.New(sim.Options{Seed: o.Seed, Enclosures: o.Enclosures, Drives: o.Drives, DriveSize: o.DriveSize, Latency: o.Latency, Instant: o.Instant})
 	t.Cleanup(w.Close)
 	if err := cluster.Format(context.Background(), w.NewHost(), cluster.FormatOptions{
 		Enclosures: w.Addresses(), BufferSize: o.BufferSize, MetadataShare: o.MetadataShare, Seed: o.Seed<<1 | 1,
