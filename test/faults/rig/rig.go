@@ -24,7 +24,7 @@ import (
 var (
 	seed      = flag.Uint64("faults.seed", 1, "seed of the clients' and the faults' choices")
 	rounds    = flag.Int("faults.rounds", 1, "multiplies the work between faults, and the number of random faults")
-	thinkTime = flag.Duration("faults.think", 40*time.Millisecond, "a client's mean pause between operations, which keeps the record small")
+	thinkTime = flag.Duration("faults.think", defaultThinkTime, "a client's mean pause between operations")
 	logs      = flag.String("faults.logs", "", "a `directory` that keeps the nodes' logs of failed tests")
 )
 
@@ -38,8 +38,10 @@ const (
 )
 
 var (
-	binary   string
-	clusters = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
+	binary string
+	// The load takes about two cores, or its share of a machine that has few.
+	defaultThinkTime = 40 * time.Millisecond * time.Duration(max(1, coresPerCluster/runtime.GOMAXPROCS(0)))
+	clusters         = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
 )
 
 // Main is a package's TestMain. It builds shoal once.
