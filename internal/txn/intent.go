@@ -305,7 +305,7 @@ func (db *DB) begin(ctx context.Context) id {
 	if t.serial == 1 {
 		// All sessions' decisions would fit in one leaf, and every commit in
 		// the cluster would contend for it. Failing here costs only speed.
-		_ = db.tree.Cut(ctx, decisionsOf(t.session))
+		_ = db.Cut(ctx, decisionsOf(t.session))
 	}
 	return t
 }

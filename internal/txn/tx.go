@@ -45,6 +45,11 @@ func (db *DB) Run(ctx context.Context, body func(*Tx) error) error {
 		retriesTotal.Inc()
 		if attempt >= eagerAttempts {
 			time.Sleep(time.Duration(db.session.Random() % uint64(min(maxBackoff, time.Duration(attempt)*backoffStep))))
+			// A failed commit renews only the hints of the leaves that it reached.
+			// One from before a split or a merge may keep leading it astray.
+			if err := tx.refresh(tx.keys()); err != nil {
+				return err
+			}
 		}
 	}
 }
@@ -172,6 +177,16 @@ func (tx *Tx) Contended() bool { return tx.contended }
 func (tx *Tx) Together(a, b []byte) bool {
 	held := tx.leaf(a)
 	return held != nil && held.Covers(b)
+}
+
+func (tx *Tx) keys() (keys [][]byte) {
+	for _, it := range tx.items {
+		keys = append(keys, it.key)
+	}
+	for _, w := range tx.watches {
+		keys = append(keys, w.key)
+	}
+	return keys
 }
 
 func (tx *Tx) item(key []byte) *item {

@@ -64,6 +64,10 @@ func Open(ctx context.Context, s *cluster.Session, hintBytes int64) (*DB, error)
 // Cells returns the cells that hold the records.
 func (db *DB) Cells() *cell.Store { return db.cells }
 
+// Cut makes a leaf begin at key, so that its writers do not contend with those
+// of the keys below it.
+func (db *DB) Cut(ctx context.Context, key []byte) error { return db.tree.Cut(ctx, key) }
+
 // Get returns a record's current value, which the caller must not change.
 func (db *DB) Get(ctx context.Context, key []byte) ([]byte, error) {
 	leaf, err := db.tree.Read(ctx, key)
