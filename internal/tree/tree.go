@@ -242,11 +242,14 @@ func (t *Tree) Settle(ctx context.Context, key []byte) (Leaf, error) {
 
 // Raise is Settle, and increases the leaf's barrier.
 func (t *Tree) Raise(ctx context.Context, key []byte) (Leaf, error) {
-	n, err := t.edit(ctx, target{key: key}, 0, func(n node) verdict {
+	p, err := t.edit(ctx, target{key: key}, 0, func(n node) verdict {
 		n.raiseBarrier()
 		return verdict{changed: true}
 	})
-	return Leaf{n}, err
+	if err == nil && !p.holds(target{key: key}, 0) {
+		return t.Settle(ctx, key)
+	}
+	return Leaf{p.node}, err
 }
 
 // Apply calls decide with the leaf that covers first and last, and atomically
@@ -305,12 +308,12 @@ func (n node) try(changes ...Record) verdict {
 func (v verdict) wantsSplit() bool { return v.crowded != nil || v.cut != nil }
 
 // edit applies change to the open node that covers at, and returns a value of
-// that node which includes the change.
-func (t *Tree) edit(ctx context.Context, at target, level int, change func(node) verdict) (node, error) {
+// its cell from then or later. The node may have been split or merged by then.
+func (t *Tree) edit(ctx context.Context, at target, level int, change func(node) verdict) (place, error) {
 	for {
 		p, err := t.find(ctx, at, level)
 		if err != nil {
-			return nil, err
+			return place{}, err
 		}
 		var v verdict
 		var held, ran bool
@@ -328,16 +331,16 @@ func (t *Tree) edit(ctx context.Context, at target, level int, change func(node)
 		})
 		switch {
 		case err != nil:
-			return nil, err
+			return place{}, err
 		case ran && !v.wantsSplit():
-			return page.Body(), nil
+			return place{p.pointer, page.Body(), true}, nil
 		case v.changed:
 			t.startSplit(p.pointer, page, v)
-			return page.Body(), nil
+			return place{p.pointer, page.Body(), true}, nil
 		case held:
 			// A full tree refuses only the edits that need room.
 			if err := t.split(ctx, p.pointer, page, v); err != nil && (ran || !errors.Is(err, cell.ErrFull)) {
-				return nil, err
+				return place{}, err
 			}
 		}
 	}
