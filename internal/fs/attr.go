@@ -68,7 +68,7 @@ func (f *FS) Readlink(ctx context.Context, ino Ino) (target string, attr Attr, e
 
 // SetAttr changes an inode's attributes, all at once.
 func (f *FS) SetAttr(ctx context.Context, c Caller, ino Ino, change Change) (delta Delta, err error) {
-	var shrunk bool
+	var cut bool
 	err = f.change(ctx, ino, func(n *inode) error {
 		if n.is(cutting) {
 			return f.cutChore(ctx, ino)
@@ -86,10 +86,10 @@ func (f *FS) SetAttr(ctx context.Context, c Caller, ino Ino, change Change) (del
 		}
 		n.changed(now)
 		n.apply(c, change)
-		shrunk, delta.After = n.is(cutting), n.attr(now)
+		cut, delta.After = n.is(cutting), n.attr(now)
 		return nil
 	})
-	if err == nil && shrunk {
+	if err == nil && cut {
 		if err = f.finishCut(ctx, ino); errors.Is(err, ErrStale) {
 			err = nil
 		}
@@ -158,11 +158,11 @@ func (n *inode) resize(c Caller, size int64) {
 	if size != n.Size {
 		n.contentChanged(c)
 	}
-	if size < n.Size {
-		n.flags |= cutting
-		n.cuts++
-		n.baseSize = min(n.baseSize, size)
-	}
+	// Even a file that does not shrink is cut: a write may have put extents
+	// beyond its end, and not yet have raised its size.
+	n.flags |= cutting
+	n.cuts++
+	n.baseSize = min(n.baseSize, size)
 	n.Size, n.Mtime, n.cutAt = size, n.Ctime, n.Ctime
 }
 

@@ -130,7 +130,7 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 		}
 		inherited := n.Mode & setGID
 		n.apply(c, spec.Attrs)
-		n.Mode, n.cutAt = n.Mode|inherited, 0
+		n.Mode, n.cuts, n.cutAt = n.Mode|inherited, 0, 0
 		n.flags, n.Device, n.verifier = flags, spec.Device, spec.Verifier
 		if spec.Kind == Symlink {
 			n.Size, b.with = int64(len(spec.Target)), n.setBlob([]byte(spec.Target))

@@ -131,57 +131,63 @@ func (f *FS) closeDir(ctx context.Context, d *dirChange) error {
 	return f.makeBusy(ctx, d.Ino, false)
 }
 
-// vacancy is one request's proof that a directory is empty.
+// vacancy is one request's proof that a directory is empty, or that it is not.
 type vacancy struct {
 	dir  Ino
 	mark uint64
 	// emptied is when its last name was removed, or 0 if long ago.
 	emptied Time
+	// occupant is the key of a name that was found in it, or nil.
+	occupant []byte
 }
 
-// requireVacant makes tx depend on dir being empty, and staying so.
+// requireVacant makes tx depend on dir being empty, and staying so. A refusal
+// rests on tx too: the directory may have been renamed since it was scanned.
 func (f *FS) requireVacant(ctx context.Context, tx *txn.Tx, dir Ino, proof *vacancy) error {
-	n := decodeInode(dir, tx.Get(dir.key()))
-	if !n.exists() {
+	switch n := decodeInode(dir, tx.Get(dir.key())); {
+	case !n.exists():
 		return dangling(dir)
-	}
-	if proof.dir == dir && proof.mark == n.dying {
+	case proof.dir != dir:
+	case proof.occupant != nil:
+		if ino, _ := decodeTarget(tx.Get(proof.occupant)); ino != 0 {
+			return ErrNotEmpty
+		}
+	case proof.mark == n.dying:
 		return nil
 	}
-	return chore(func() error {
-		if _, err := f.checkEmpty(ctx, dir, f.db.Scan); err != nil {
+	return chore(func() (err error) {
+		if *proof, err = f.survey(ctx, dir, f.db.Scan); err != nil || proof.occupant != nil {
 			return err
 		}
 		var mark uint64
-		err := f.change(ctx, dir, func(n *inode) error {
+		err = f.change(ctx, dir, func(n *inode) error {
 			n.dying = cmp.Or(n.dying, f.session.Random()|1)
 			mark = n.dying
 			return nil
 		})
-		if errors.Is(err, ErrStale) {
-			return nil
+		if err != nil {
+			*proof = vacancy{}
+			return ignoring(err, ErrStale)
 		}
-		if *proof = (vacancy{dir: dir, mark: mark}); err == nil {
-			proof.emptied, err = f.checkEmpty(ctx, dir, f.db.Fence)
-		}
+		*proof, err = f.survey(ctx, dir, f.db.Fence)
+		proof.mark = mark
 		return err
 	})
 }
 
 type scanner func(ctx context.Context, from, to []byte, visit txn.Visitor) error
 
-func (f *FS) checkEmpty(ctx context.Context, dir Ino, scan scanner) (emptied Time, err error) {
-	var e entry
+func (f *FS) survey(ctx context.Context, dir Ino, scan scanner) (vacancy, error) {
+	v := vacancy{dir: dir}
 	from, to := dir.span(entryRecord)
-	err = scan(ctx, from, to, func(_, value []byte) bool {
-		e = decodeEntry(value)
-		emptied = max(emptied, e.written)
+	err := scan(ctx, from, to, func(key, value []byte) bool {
+		e := decodeEntry(value)
+		if v.emptied = max(v.emptied, e.written); e.ino != 0 {
+			v.occupant = key
+		}
 		return e.ino == 0
 	})
-	if err == nil && e.ino != 0 {
-		err = ErrNotEmpty
-	}
-	return emptied, err
+	return v, err
 }
 
 // Lookup understands "." and "..". It returns dirAttr with ErrNotFound too.

@@ -35,9 +35,9 @@ type inode struct {
 	busyUntil Time
 	dying     uint64
 
-	// cuts counts the times that a file has shrunk, or an upload has changed.
+	// cuts counts the times that a file's size has been set, or an upload has changed.
 	cuts  uint64
-	cutAt Time // when the size was last set
+	cutAt Time // when a file's size was last set, or a directory last moved
 
 	// An object that was completed from an upload reads, where it has no
 	// extents of its own, from the first baseSize bytes of its parts.

@@ -199,7 +199,7 @@ func (f *FS) move(tx *txn.Tx, c Caller, source *dirChange, s *slot, toDir Ino) e
 		return err
 	}
 	if s.kind == Directory && toDir != s.dir {
-		if err := pinAncestors(tx, toDir, s); err != nil {
+		if err := f.pinAncestors(tx, c, toDir, s); err != nil {
 			return err
 		}
 		if !c.May(watchInode(tx, s.ino, nil).Attr, MayWrite) { // its ".." changes
@@ -207,17 +207,21 @@ func (f *FS) move(tx *txn.Tx, c Caller, source *dirChange, s *slot, toDir Ino) e
 		}
 	}
 	editInode(tx, s.ino, func(n *inode) error {
+		n.changed(f.now())
+		if n.Kind == Directory && n.parent != toDir {
+			n.cutAt = n.Ctime
+		}
 		n.parent = toDir
 		n.claim()
-		n.changed(f.now())
 		return nil
 	})
 	return nil
 }
 
 // pinAncestors checks that dir is not inside the directory that moving names,
-// and keeps it so until the commit.
-func pinAncestors(tx *txn.Tx, dir Ino, moving *slot) error {
+// and keeps it so until the commit. If dir has been moved since the request
+// arrived, the request may have been refused elsewhere for that very reason.
+func (f *FS) pinAncestors(tx *txn.Tx, c Caller, dir Ino, moving *slot) error {
 	sameParent := func(past, current *inode) bool { return past.parent == current.parent }
 	seen := map[Ino]bool{}
 	for dir != Root && dir != moving.dir {
@@ -232,7 +236,7 @@ func pinAncestors(tx *txn.Tx, dir Ino, moving *slot) error {
 			if !sameParent(past, current) {
 				return txn.Retry()
 			}
-			return nil
+			return f.mayReplace(c, current.cutAt)
 		})
 		seen[dir], dir = true, past.parent
 	}

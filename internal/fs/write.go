@@ -211,7 +211,7 @@ func (f *FS) defragment(ctx context.Context, ino Ino, start int64) error {
 	return err
 }
 
-// A file shrinks in three steps. Its inode gets the new size, and is marked as
+// A file is cut in three steps. Its inode gets the new size, and is marked as
 // cutting. The chunks from there on are fenced, against writers that had seen
 // the inode before, and clipped. Then the mark comes off. Whoever wants the
 // file's bytes meanwhile does the last two steps too, rather than wait.
