@@ -47,12 +47,16 @@ type request struct {
 	// again, if not nil, is the effect that each abandoned copy may have had.
 	// Requests without it have none, or happen once by their id.
 	again func(state) state
+	// acked, if not nil, is a second step, which is taken as the answer arrives.
+	acked func(state) state
 }
 
 type answer struct {
 	result any
 	err    error
 }
+
+func (a answer) String() string { return fmt.Sprint(a.result, ", ", a.err) }
 
 // refusals are the errors that answer a request. After any other it is sent again.
 var refusals = []error{
@@ -119,7 +123,7 @@ func (c *client) serve(p *post, f *stack.Frontend, q request, caller fs.Caller) 
 	p.read()
 	ctx := f.Session.Context()
 	a.result, a.err = q.send(ctx, f, caller)
-	c.story.tell("%s at %s, after %v: %s: %v, %v", c.name, p.name, time.Since(caller.Arrived), q.text, a.result, a.err)
+	c.story.tell("%s at %s, after %v: %s: %v", c.name, p.name, time.Since(caller.Arrived), q.text, a)
 	retryable := isOneOf(a.err, fs.ErrTooOld, fs.ErrNoSpace, fs.ErrChanged)
 	if a.err != nil && !retryable && !isOneOf(a.err, refusals...) && ctx.Err() == nil {
 		c.Errorf("%s at %s: %s: %v", c.name, p.name, q.text, a.err)
@@ -153,6 +157,10 @@ func (h *history) record(q request, a answer, began time.Time, abandoned []time.
 		h.events = append(h.events, porcupine.Operation{Input: e, Call: from.UnixNano(), Return: time.Now().UnixNano()})
 	}
 	add(event{q, &a}, began)
+	if q.acked != nil {
+		step := func(before state, _ answer) (state, bool) { return q.acked(before), true }
+		add(event{request{text: "ack of " + q.text, step: step}, &a}, time.Now())
+	}
 	for _, sent := range abandoned {
 		if q.again != nil {
 			add(event{request: q}, sent)

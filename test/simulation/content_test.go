@@ -50,8 +50,10 @@ const spans = len(bounds) - 1
 
 // content is the reference model of a file.
 type content struct {
-	size   int // in spans
-	stamps [spans]stamp
+	// Sizes are in spans. A write that extends a file takes two steps, so until
+	// it is acked a read may find the file shorter than size, but never than shown.
+	size, shown int
+	stamps      [spans]stamp
 }
 
 // A file is written, truncated and read by handle.
@@ -84,7 +86,7 @@ func blindly(text string, send func(context.Context, *stack.Frontend, fs.Caller)
 }
 
 func (s *file) write(from, to int, with stamp) request {
-	return blindly(fmt.Sprintf("write %d to spans [%d, %d) of %x", with, from, to, uint64(s.ino)),
+	q := blindly(fmt.Sprintf("write %d to spans [%d, %d) of %x", with, from, to, uint64(s.ino)),
 		func(ctx context.Context, f *stack.Frontend, c fs.Caller) error {
 			_, err := f.Write(ctx, c, s.ino, bounds[from], with.paint(make([]byte, bounds[to]-bounds[from]), bounds[from]))
 			return err
@@ -96,6 +98,14 @@ func (s *file) write(from, to int, with stamp) request {
 			after.size = max(after.size, to)
 			return after
 		})
+	q.acked = func(before state) state {
+		after := before.(content)
+		if after.stamps[to-1] == with {
+			after.shown = max(after.shown, to)
+		}
+		return after
+	}
+	return q
 }
 
 func (s *file) truncate(size int) request {
@@ -106,7 +116,7 @@ func (s *file) truncate(size int) request {
 		}, func(before state) state {
 			after := before.(content)
 			clear(after.stamps[size:])
-			after.size = size
+			after.size, after.shown = size, size
 			return after
 		})
 }
@@ -124,8 +134,15 @@ func (s *file) read(from, to int) request {
 			return found, err
 		},
 		step: func(before state, a answer) (state, bool) {
-			c := before.(content)
-			return before, a.err == nil && slices.Equal(a.result.([]stamp), c.stamps[from:max(from, min(to, c.size))])
+			c, found := before.(content), a.result.([]stamp)
+			end := from + len(found)
+			if end < min(to, c.shown) || a.err != nil {
+				return nil, false
+			}
+			if len(found) > 0 {
+				c.shown = max(c.shown, end)
+			}
+			return c, c.shown <= c.size && slices.Equal(found, c.stamps[from:end])
 		},
 	}
 }
@@ -210,6 +227,7 @@ func (s *object) upload(c *client, with stamp, size int) {
 		u, err := f.StartUpload(ctx, c, bucket, s.key, nil)
 		return u.ID, err
 	}})
+	c.Must(started.err)
 	id, data := started.result.(fs.Ino), with.paint(make([]byte, size), 0)
 	for i, part := range [][]byte{make([]byte, 8), data[size/2:], data[:size/2]} {
 		put := blindly(fmt.Sprintf("put part %d of %x", 1+i%2, uint64(id)), func(ctx context.Context, f *stack.Frontend, c fs.Caller) error {
