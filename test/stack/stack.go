@@ -5,6 +5,7 @@ package stack
 import (
 	"context"
 	"fmt"
+	"runtime/debug"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,12 +17,15 @@ import (
 	"shoal/internal/fsck"
 	"shoal/internal/keyspace"
 	"shoal/internal/stripe"
-	"shoal/internal/tree"
 	"shoal/internal/txn"
 	"shoal/internal/upkeep"
 )
 
-const defaultHints = 4 << 20
+const (
+	defaultHints = 4 << 20
+	// timeLimit is virtual. Heartbeats keep a bubble from noticing a deadlock.
+	timeLimit = 20 * time.Minute
+)
 
 // A World is a cluster, and the test that it belongs to.
 type World struct {
@@ -35,6 +39,10 @@ func Run(t *testing.T, o clustertest.Options, test func(*World)) {
 		w := &World{t, clustertest.New(t, o)}
 		defer time.Sleep(time.Minute) // a bubble must outlive its sleepers
 		defer w.Close()
+		defer time.AfterFunc(timeLimit, func() {
+			debug.SetTraceback("all")
+			panic(t.Name() + " is stuck")
+		}).Stop()
 		test(w)
 	})
 }
@@ -119,20 +127,16 @@ func (f *Frontend) Swept() error {
 // Scatter starts a leaf at each record of the namespace that pick accepts. A few
 // files then need the protocols that otherwise only a large tree would.
 func (f *Frontend) Scatter(ctx context.Context, pick func(key []byte) bool) error {
-	t, err := tree.Open(ctx, f.Session, f.DB.Cells())
-	if err != nil {
-		return err
-	}
 	var keys [][]byte
 	inodes := []byte{keyspace.Inodes}
-	err = f.DB.Scan(ctx, inodes, keyspace.End(inodes), func(key, _ []byte) bool {
+	err := f.DB.Scan(ctx, inodes, keyspace.End(inodes), func(key, _ []byte) bool {
 		if pick(key) {
 			keys = append(keys, key)
 		}
 		return true
 	})
 	for i := 0; i < len(keys) && err == nil; i++ {
-		err = t.Cut(ctx, keys[i])
+		err = f.DB.Cut(ctx, keys[i])
 	}
 	return err
 }

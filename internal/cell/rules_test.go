@@ -1,0 +1,300 @@
+package cell_test
+
+// Each test here fails without one rule. journal/simulation.md has the list.
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"shoal/internal/cell"
+	"shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric"
+	"shoal/internal/fabric/sim"
+	"shoal/test/stack"
+)
+
+type frontend struct {
+	*cell.Store
+	w       *stack.World
+	session *cluster.Session
+	host    *sim.Host
+}
+
+func join(w *stack.World) *frontend {
+	session, host := w.Join(w.T)
+	return &frontend{cell.Open(session, 0), w, session, host}
+}
+
+// claim makes an empty log.
+func (f *frontend) claim() cell.Addr {
+	body := make([]byte, cell.BodySize)
+	body[len(body)-1] = 1
+	a, err := f.Claim(f.w.Context(), body)
+	f.w.Must(err)
+	return a
+}
+
+// A scene is one cell, the drives that hold it, and two front-ends.
+type scene struct {
+	*stack.World
+	a, b    *frontend
+	addr    cell.Addr
+	members [cluster.Copies]member
+}
+
+type member struct {
+	*sim.Drive
+	enclosure int
+	offset    int64 // of the cell
+}
+
+func play(t *testing.T, script func(*scene)) {
+	t.Parallel()
+	stack.Run(t, clustertest.Options{}, func(w *stack.World) {
+		s := &scene{World: w, a: join(w), b: join(w)}
+		s.addr = s.a.claim()
+		m := s.a.session.Map()
+		for i, x := range m.Groups[s.addr.Group()].Members {
+			offset := m.Layout.SlabOffset(x.Slab) + int64(uint32(s.addr))*cell.Size
+			s.members[i] = member{w.Drive(m, x.Drive), int(m.Drives[x.Drive].Enclosure), offset}
+		}
+		script(s)
+	})
+}
+
+func (s *scene) adding(f *frontend, entry uint32) func() error {
+	return func() error {
+		_, err := f.Update(s.Context(), s.addr, appending(entry))
+		return err
+	}
+}
+
+func (s *scene) add(f *frontend, entry uint32) {
+	s.Helper()
+	s.Must(s.adding(f, entry)())
+}
+
+func (s *scene) expect(f *frontend, want ...uint32) {
+	s.Helper()
+	page, err := f.Read(s.Context(), s.addr)
+	s.Must(err)
+	if got := entries(page); !slices.Equal(got, want) {
+		s.Fatalf("the cell holds %v, want %v", got, want)
+	}
+}
+
+// swapOf matches a change to a member's copy.
+func (m member) swapOf(enclosure int, op *fabric.Op) bool {
+	return enclosure == m.enclosure && op.Offset == m.offset && len(op.Patches) > 0
+}
+
+// addUpTo pauses a's update once it has reached the given member, and no further.
+func (s *scene) addUpTo(member int, entry uint32) *stack.Sleeper {
+	return stack.Interrupt(s.a.host, s.a.host.PauseAfter(s.members[member].swapOf), s.adding(s.a, entry))
+}
+
+func (m member) rot() { m.Flip(fabric.Fast, m.offset+cell.Size-cell.BodySize) }
+
+func letTheMapNotice() { time.Sleep(time.Second) }
+
+func TestAReaderPassesAnUpdateThatOnlyTheFirstMemberHas(t *testing.T) {
+	play(t, func(s *scene) {
+		sleeper := s.addUpTo(0, 1)
+		s.expect(s.b)
+		_, err := s.b.Settle(s.Context(), s.addr)
+		s.Must(err)
+		s.expect(s.b, 1)
+		s.Must(sleeper.Wake())
+		s.expect(s.a, 1)
+	})
+}
+
+func TestWhatAReaderWasShownSurvivesTwoDrives(t *testing.T) {
+	play(t, func(s *scene) {
+		s.addUpTo(1, 1)
+		s.expect(s.b, 1)
+		s.a.host.Kill()
+		s.members[0].Empty()
+		s.members[1].Empty()
+		s.expect(join(s.World), 1)
+	})
+}
+
+func TestAnUpdateIsAppliedOnceWhereverItsWriterPauses(t *testing.T) {
+	play(t, func(s *scene) {
+		for step, pause := range stack.EveryPause() {
+			mine, theirs := uint32(2*step), uint32(2*step+1)
+			sleeper := pause(s.a.host, s.adding(s.a, mine))
+			s.add(s.b, theirs)
+			s.Must(sleeper.Wake())
+			page, err := s.b.Read(s.Context(), s.addr)
+			s.Must(err)
+			if log := entries(page); len(log) != 2*step+2 || !slices.Contains(log, mine) || !slices.Contains(log, theirs) {
+				s.Fatalf("step %d: the cell holds %v", step, log)
+			}
+		}
+	})
+}
+
+func TestALaterConfigurationWinsATieOfCounters(t *testing.T) {
+	play(t, func(s *scene) {
+		first, second, third := s.members[0], s.members[1], s.members[2]
+		oldFirst, oldThird := first.Snapshot(), third.Snapshot()
+		// An update reaches the first member and the third, and its writer dies.
+		untouched := second.Peek(fabric.Fast, second.offset, cell.Size)
+		s.addUpTo(2, 1)
+		s.a.host.Kill()
+		second.Poke(fabric.Fast, second.offset, untouched)
+		withUnacked := third.Snapshot()
+		// Both forget it, so its counter is used again.
+		first.RollBack(oldFirst)
+		third.RollBack(oldThird)
+		s.add(s.b, 2)
+		s.Rebuild(s.b.session, s.b.Store)
+
+		third.RollBack(withUnacked)
+		s.expect(join(s.World), 2)
+	})
+}
+
+func TestAHintFromAnEarlierConfigurationIsNoBaseForAnUpdate(t *testing.T) {
+	play(t, func(s *scene) {
+		s.add(s.a, 1)
+		asHinted := s.members[0].Snapshot()
+		s.add(s.b, 2)
+		s.members[0].RollBack(asHinted)
+		letTheMapNotice()
+		s.add(s.a, 3)
+		s.expect(s.b, 1, 2, 3)
+	})
+}
+
+func TestARottenCopyIsNeverASource(t *testing.T) {
+	play(t, func(s *scene) {
+		s.add(s.a, 1)
+		for spared := range s.members {
+			for i, m := range s.members {
+				if i != spared {
+					m.rot()
+				}
+			}
+			reader := join(s.World)
+			s.expect(reader, 1)
+			_, err := reader.Scrub(s.Context(), s.addr)
+			s.Must(err)
+			if _, bad, err := reader.Audit(s.Context(), s.addr); bad > 0 || err != nil {
+				s.Fatalf("after a scrub, %d copies are bad: %v", bad, err)
+			}
+		}
+	})
+}
+
+// Were the old version simply put back, the writer would wake, finish, and ack
+// an update that only two members have.
+func TestARottenFirstMemberIsOutbid(t *testing.T) {
+	play(t, func(s *scene) {
+		sleeper := s.addUpTo(0, 1)
+		s.members[0].rot()
+		_, err := s.b.Scrub(s.Context(), s.addr)
+		s.Must(err)
+		s.Must(sleeper.Wake())
+		s.members[1].Empty()
+		s.members[2].Empty()
+		s.expect(join(s.World), 1)
+	})
+}
+
+func TestThreeBadCopiesAreAnErrorNotAnEmptyCell(t *testing.T) {
+	play(t, func(s *scene) {
+		s.add(s.a, 1)
+		s.members[0].rot()
+		s.members[1].Empty()
+		s.members[2].Empty()
+		if _, err := s.b.Read(s.Context(), s.addr); !errors.Is(err, cell.ErrDamaged) {
+			s.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestAnUpdateInDoubtIsFoundInItsReceipt(t *testing.T) {
+	play(t, func(s *scene) {
+		sleeper, want := s.addUpTo(0, 0), []uint32{0}
+		for entry := range uint32(1000) { // a hot page, which receipts must outlast
+			s.add(s.b, entry+1)
+			want = append(want, entry+1)
+		}
+		s.Must(sleeper.Wake())
+		s.expect(s.b, want...)
+	})
+}
+
+func TestAnUpdateBeyondTheReceiptsEndsItsSession(t *testing.T) {
+	play(t, func(s *scene) {
+		sleeper, want := s.addUpTo(0, 0), []uint32{0}
+		for entry := range uint32(100) {
+			passer := join(s.World)
+			s.add(passer, entry+1)
+			passer.session.Close()
+			want = append(want, entry+1)
+		}
+		if !s.b.session.Map().Live(s.a.session.ID()) {
+			s.Fatal("the sleeper was evicted, which proves nothing")
+		}
+		if err := sleeper.Wake(); err == nil || s.a.session.Context().Err() == nil {
+			s.Errorf("the session carries on, after %v", err)
+		}
+		s.expect(s.b, want...)
+	})
+}
+
+// stalling is a fabric that gives up on the first CAS that changes a page, and
+// keeps it for later.
+type stalling struct {
+	fabric.Fabric
+	at      member
+	stalled chan func()
+}
+
+type stallingLink struct {
+	fabric.Link
+	*stalling
+}
+
+func (f *stalling) Dial(servers []string) fabric.Link { return stallingLink{f.Fabric.Dial(servers), f} }
+
+func (l stallingLink) Start(op *fabric.Op, done *sync.WaitGroup) {
+	if !l.at.swapOf(l.at.enclosure, op) || len(l.stalled) > 0 {
+		l.Link.Start(op, done)
+		return
+	}
+	late := *op
+	l.stalled <- func() {
+		var landed sync.WaitGroup
+		landed.Add(1)
+		l.Link.Start(&late, &landed)
+		landed.Wait()
+	}
+	op.Err = fabric.ErrUnreachable
+	done.Done()
+}
+
+func TestAnUpdateInDoubtIsBumpedBeforeItIsGivenUp(t *testing.T) {
+	play(t, func(s *scene) {
+		network := &stalling{s.NewHost(), s.members[0], make(chan func(), 1)}
+		session, err := cluster.Join(s.Context(), network, cluster.Options{Seeds: s.Seeds(), Logger: s.a.session.Logger()})
+		s.Must(err)
+		defer session.Close()
+		// The edit is called again, and then declines: its caller is told that nothing changed.
+		_, err = cell.Open(session, 0).Update(s.Context(), s.addr, func(body []byte) bool {
+			return len(network.stalled) == 0 && appending(1)(body)
+		})
+		s.Must(err)
+		(<-network.stalled)()
+		s.add(s.b, 2)
+		s.expect(s.b, 2)
+	})
+}

@@ -1,0 +1,171 @@
+package tree_test
+
+// Each test here fails without one rule. journal/simulation.md has the list.
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"shoal/internal/cell"
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/tree"
+	"shoal/test/stack"
+)
+
+func play(t *testing.T, script func(w *stack.World, a, b *frontend, m *model)) {
+	t.Parallel()
+	stack.Run(t, clustertest.Options{}, func(w *stack.World) {
+		script(w, join(w), join(w), newModel(func([]byte) bool { return true }))
+	})
+}
+
+// Two large values fill a leaf.
+var large, small = bytes.Repeat([]byte{1}, tree.MaxValue), []byte{2}
+
+func TestOthersFinishASplitWhereverItPauses(t *testing.T) {
+	play(t, func(w *stack.World, a, b *frontend, m *model) {
+		for step, pause := range stack.EveryPause() {
+			key := func(name string) string { return fmt.Sprintf("%03d%s", step, name) }
+			w.Must(m.set(b, key("a"), large))
+			w.Must(m.set(b, key("c"), large))
+			sleeper := pause(a.host, func() error { return a.set(key("b"), large) })
+			w.Must(m.set(b, key("c"), small))
+			w.Must(m.set(b, key("d"), large))
+			_, err := b.tidy() // must spare the half that a has claimed, and not yet linked
+			w.Must(err)
+			w.Must(sleeper.Wake())
+			m.records[key("b")] = large
+			w.Must(m.compare(b))
+			for _, key := range m.keys() {
+				w.Must(m.set(b, key, nil))
+			}
+		}
+	})
+}
+
+func TestTheHalfOfALiveSessionsSplitIsNotSweptUp(t *testing.T) {
+	play(t, func(w *stack.World, a, b *frontend, m *model) {
+		w.Must(m.set(b, "z", small))
+		for step, pause := range stack.EveryPause() {
+			sleeper := pause(a.host, func() error { return a.Cut(a.ctx, fmt.Appendf(nil, "%03d", step)) })
+			_, err := b.tidy()
+			w.Must(err)
+			w.Must(sleeper.Wake())
+			w.Must(m.compare(b))
+		}
+	})
+}
+
+func TestASplitWhoseMakerDiedLeavesNothingBehind(t *testing.T) {
+	play(t, func(w *stack.World, _, b *frontend, m *model) {
+		for step, pause := range stack.EveryPause() {
+			w.Must(m.set(b, "z", small))
+			a := join(w)
+			pause(a.host, func() error { return a.Cut(a.ctx, fmt.Appendf(nil, "%03d", step)) })
+			a.host.Kill()
+			time.Sleep(8 * time.Second) // until it is evicted
+			_, err := b.tidy()
+			w.Must(err)
+			w.Must(m.set(b, "y", small))
+			w.Must(m.compare(b))
+		}
+		b.expectBare(w)
+	})
+}
+
+func TestOthersFinishAMergeWhereverItPauses(t *testing.T) {
+	play(t, func(w *stack.World, a, b *frontend, m *model) {
+		for step, pause := range stack.EveryPause() {
+			w.Must(m.set(b, "n", small))
+			w.Must(b.Cut(b.ctx, []byte("m")))
+			addr, page := b.leafFrom(w, "m")
+			sleeper := pause(a.host, func() error {
+				return a.Tidy(a.ctx, a.session.Map(), addr, page, func([]byte) bool { return false })
+			})
+			w.Must(m.set(b, "n", []byte{byte(step)}))
+			w.Must(sleeper.Wake())
+			w.Must(m.compare(a))
+		}
+	})
+}
+
+// leafFrom finds the cell of the leaf that starts at key.
+func (f *frontend) leafFrom(w *stack.World, key string) (addr cell.Addr, page *cell.Page) {
+	leaf, err := f.Read(f.ctx, []byte(key))
+	w.Must(err)
+	w.Must(stack.EveryPage(f.session, f.cells, func(a cell.Addr, p *cell.Page) error {
+		for _, r := range tree.LeafRecords(p.Body()) {
+			if leaf.Covers(r.Key) {
+				addr, page = a, p
+			}
+		}
+		return nil
+	}))
+	return addr, page
+}
+
+func TestARecycledCellWithTheRightFencesIsNotTheLeaf(t *testing.T) {
+	play(t, func(w *stack.World, a, b *frontend, m *model) {
+		w.Must(m.set(b, "n", []byte("old")))
+		w.Must(b.Cut(b.ctx, []byte("m")))
+		addr, page := b.leafFrom(w, "m")
+		w.Must(m.compare(a)) // a now has hints that lead to the leaf
+
+		// The leaf is merged away. Its cell is then claimed for the same keys, by a
+		// split that never takes effect: the same bytes, but for the birth.
+		_, err := b.tidy()
+		w.Must(err)
+		_, err = b.cells.Update(b.ctx, addr, func(body []byte) bool {
+			const birthOffset = 8
+			copy(body, page.Body())
+			body[birthOffset]++
+			return true
+		})
+		w.Must(err)
+
+		w.Must(m.set(b, "n", []byte("new")))
+		w.Must(m.compare(a))
+	})
+}
+
+func TestABarrierSurvivesSplitsAndMerges(t *testing.T) {
+	play(t, func(w *stack.World, a, _ *frontend, _ *model) {
+		key := []byte("n")
+		w.Must(a.Cut(a.ctx, []byte("m")))
+		before, err := a.Raise(a.ctx, key)
+		w.Must(err)
+		_, err = a.tidy()
+		w.Must(err)
+		w.Must(a.Cut(a.ctx, key))
+		after, err := a.Read(a.ctx, key)
+		w.Must(err)
+		if after.Barrier() < before.Barrier() {
+			w.Errorf("the barrier fell from %d to %d", before.Barrier(), after.Barrier())
+		}
+	})
+}
+
+// An update that was in doubt returns its cell as it is when the doubt ends. By
+// then the cell may be free, which must not be taken for a leaf with no records.
+func TestRaiseReturnsTheLeafEvenIfItIsMergedAwayMeanwhile(t *testing.T) {
+	play(t, func(w *stack.World, a, b *frontend, m *model) {
+		key := []byte("n")
+		w.Must(m.set(b, "n", small))
+		for step, pause := range stack.EveryPause() {
+			w.Must(b.Cut(b.ctx, []byte("m")))
+			w.Must(m.compare(a))
+			var leaf tree.Leaf
+			sleeper := pause(a.host, func() (err error) {
+				leaf, err = a.Raise(a.ctx, key)
+				return err
+			})
+			_, err := b.tidy()
+			w.Must(err)
+			if w.Must(sleeper.Wake()); leaf.Get(key) == nil {
+				w.Fatalf("step %d: the record is missing", step)
+			}
+		}
+	})
+}

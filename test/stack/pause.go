@@ -1,0 +1,66 @@
+package stack
+
+import (
+	"iter"
+	"time"
+
+	"shoal/internal/fabric/sim"
+)
+
+// settleTime lets the Ops that a paused host had already sent land.
+const settleTime = 10 * time.Millisecond
+
+// A Sleeper is a call whose host was paused in the middle of it.
+type Sleeper struct {
+	host *sim.Host
+	done chan error
+	// Caught is false if the call ended before its host could be paused.
+	Caught bool
+}
+
+// Interrupt starts call, and returns once its host has sprung a trap.
+func Interrupt(host *sim.Host, trap <-chan struct{}, call func() error) *Sleeper {
+	s := &Sleeper{host: host, done: make(chan error, 1)}
+	go func() { s.done <- call() }()
+	select {
+	case <-trap:
+		s.Caught = true
+	case err := <-s.done:
+		s.done <- err
+		host.Disarm()
+	}
+	time.Sleep(settleTime)
+	return s
+}
+
+// Wake resumes the host, and returns what the call does.
+func (s *Sleeper) Wake() error {
+	s.host.Resume()
+	return <-s.done
+}
+
+// A Pause interrupts a call at one of its Ops.
+type Pause func(host *sim.Host, call func() error) *Sleeper
+
+// EveryPause yields a pause before a call's first Op, then one after it, then
+// one before its second, and so on until the call ends without being caught.
+// The number tells the steps apart.
+func EveryPause() iter.Seq2[int, Pause] {
+	return func(yield func(int, Pause) bool) {
+		for step, caught := 0, true; caught; step++ {
+			caught = false
+			if !yield(step, func(host *sim.Host, call func() error) *Sleeper {
+				time.Sleep(settleTime) // for what earlier calls left running
+				trap := host.PauseBefore
+				if step%2 == 1 {
+					trap = host.PauseAfter
+				}
+				s := Interrupt(host, trap(sim.Nth(1+step/2)), call)
+				caught = s.Caught
+				return s
+			}) {
+				return
+			}
+		}
+	}
+}
