@@ -15,7 +15,7 @@ import (
 
 func newEnclosureCommand() *cobra.Command {
 	var node nodeFlags
-	var socket string
+	var socket, admin string
 	o := enclosure.Options{DriveSize: local.DefaultShape.DriveSize}
 	cmd := &cobra.Command{
 		Use:   "enclosure --drive DIR...",
@@ -35,6 +35,9 @@ a device of its own. A drive is known by its position: keep the order.`,
 			if err != nil {
 				return err
 			}
+			if err := serveMetrics(cmd.Context(), admin, e.Metrics()...); err != nil {
+				return errors.Join(err, e.Close())
+			}
 			removeDeadSocket(socket)
 			l, err := listen("unix", socket, "socket")
 			if err == nil {
@@ -48,6 +51,7 @@ a device of its own. A drive is known by its position: keep the order.`,
 	f.StringArrayVar(&o.Drives, "drive", nil, "`directory` that stands for a drive; repeat for each")
 	f.Var((*byteSize)(&o.DriveSize), "drive-size", "size to give a blank drive")
 	f.StringVar(&socket, "socket", defaultSocket, "unix `socket` for the servers; @NAME is abstract")
+	f.StringVar(&admin, "admin", "", metricsUsage)
 	node.register(cmd)
 	return cmd
 }

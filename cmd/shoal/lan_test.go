@@ -74,12 +74,12 @@ func newLAN(t *testing.T) *lan {
 	format := []string{"format", "--key-file", l.keyFile, "--buffer-size", "64MiB"}
 	for e := range 4 {
 		common := []string{"--key-file", l.keyFile, "--cpus", "2", "--socket", fmt.Sprint("@enc", e)}
-		drives := fmt.Sprintf("%[1]s/%[2]da,%[1]s/%[2]db", dir, e)
-		spawn(t, append([]string{binary, "enclosure", "--drive-size", "1GiB", "--drive", drives}, common...)...)
+		drive := filepath.Join(dir, fmt.Sprint("enc", e))
+		spawn(t, append([]string{binary, "enclosure", "--drive-size", "1GiB", "--drive", drive + "a", "--drive", drive + "b", "--admin", enclosureAdminPort(e)}, common...)...)
 		var servers []string
 		for s := range 2 {
 			servers = append(servers, fmt.Sprintf("%s1:91%d%d", fabricNetwork, e, s))
-			spawn(t, append([]string{binary, "server", "--listen", servers[s]}, common...)...)
+			spawn(t, append([]string{binary, "server", "--listen", servers[s], "--admin", serverAdminPort(e, s)}, common...)...)
 		}
 		format, l.seeds = append(format, strings.Join(servers, ",")), append(l.seeds, servers[0])
 	}
@@ -90,6 +90,9 @@ func newLAN(t *testing.T) *lan {
 	l.must(os.WriteFile(l.path, fmt.Appendf(nil, `{"seeds": [%q], "key_file": %q}`, l.seeds[0], l.keyFile), 0o600))
 	return l
 }
+
+func enclosureAdminPort(e int) string { return fmt.Sprintf(":92%d9", e) }
+func serverAdminPort(e, s int) string { return fmt.Sprintf(":92%d%d", e, s) }
 
 func (l *lan) raiseLoopback() {
 	l.must(netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}))

@@ -10,7 +10,7 @@ import (
 
 func newServerCommand() *cobra.Command {
 	var node nodeFlags
-	var addr string
+	var addr, admin string
 	var o server.Options
 	cmd := &cobra.Command{
 		Use:   "server",
@@ -20,6 +20,9 @@ holds nothing, so either of an enclosure's two may be stopped at any time.`,
 		Args: wantArgs(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if o.Key, err = node.setUp(16 << 20); err != nil {
+				return err
+			}
+			if err := serveMetrics(cmd.Context(), admin, server.Metrics()...); err != nil {
 				return err
 			}
 			l, err := listen("tcp", addr, "listen")
@@ -34,6 +37,7 @@ holds nothing, so either of an enclosure's two may be stopped at any time.`,
 	f.StringVar(&addr, "listen", ":9100", "`address` for front-ends")
 	f.StringVar(&o.Enclosure, "socket", defaultSocket, "the enclosure's unix `socket`")
 	f.BoolVar(&o.TLS, "fabric-tls", false, fabricTLSUsage)
+	f.StringVar(&admin, "admin", "", metricsUsage)
 	node.register(cmd)
 	return cmd
 }

@@ -3,6 +3,7 @@ package enclosure
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/wire"
@@ -100,6 +101,7 @@ func (d *drive) decideBulkWrite(r *request) error {
 
 // writeRound returns only errors that lose the drive.
 func (d *drive) writeRound() error {
+	defer observeSince(bulkSyncs, time.Now())
 	for _, r := range d.writing {
 		if err := d.bulk.writeDirect(r.Patches[0].Data, r.Patches[0].Offset); isNoSpace(err) {
 			r.outcome = fabric.ErrNoSpace

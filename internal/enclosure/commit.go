@@ -3,6 +3,7 @@ package enclosure
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // A Fast write takes these steps, with all that are ready at the same time:
@@ -150,6 +151,7 @@ func deliver(outboxes []*outbox) {
 
 // appendRecord returns how much of the log it used.
 func (d *drive) appendRecord(group []entry, size int64, position, epoch uint64) (int64, error) {
+	defer observeSince(logSyncs, time.Now())
 	buffer := getBuffer(int(size))
 	defer buffer.release()
 	record := buffer.bytes[:recordHeaderSize]
@@ -189,7 +191,10 @@ func (d *drive) checkpointLoop() error {
 			continue
 		}
 		head, epoch := d.head, d.epoch.Load()
-		if d.unlocked(func() error { return d.checkpoint(head, epoch) }) == nil {
+		if d.unlocked(func() error {
+			defer observeSince(checkpointSyncs, time.Now())
+			return d.checkpoint(head, epoch)
+		}) == nil {
 			d.tail, d.ringFull = head, false
 			d.commitWanted.Signal()
 		}

@@ -38,6 +38,7 @@ type drive struct {
 	backlogs [backlogKinds]backlog
 	raising  uint64 // the highest epoch asked for; above epoch while it rises
 	compared [fabric.MaxCompare]byte
+	traffic  traffic
 	commitState
 	bulkState
 }
@@ -100,6 +101,7 @@ func (d *drive) submit(r *request) (full *backlog, outcome error) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.traffic.count(r)
 	b := d.backlogOf(r)
 	if d.failure != nil || d.stalled(b) {
 		return nil, fabric.ErrDriveLost

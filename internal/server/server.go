@@ -55,13 +55,16 @@ func (s *server) relay(ctx context.Context, front net.Conn) {
 		s.note(err)
 	}
 	if err != nil {
+		turnedAway.Inc()
 		return
 	}
 	defer back.Close()
+	connections.Inc()
+	defer connections.Dec()
 
 	var replies io.Writer = front
 	if _, encrypted := front.(*tls.Conn); encrypted {
-		go func() { io.Copy(back, front); hangUp() }()
+		go func() { io.Copy(meter{back, requestBytes}, front); hangUp() }()
 	} else {
 		bare, err := socket.Adopt(front)
 		if err != nil {
@@ -69,11 +72,11 @@ func (s *server) relay(ctx context.Context, front net.Conn) {
 			return
 		}
 		replies = bare
-		go func() { socket.Relay(back, bare); hangUp() }()
+		go func() { socket.Relay(back, bare, requestBytes.Add); hangUp() }()
 	}
 	// Replies are copied. They arrive as the page cache's scattered pages, which
 	// cost more to pass on one by one than to gather.
-	go func() { io.CopyBuffer(replies, back, make([]byte, replyBufferSize)); hangUp() }()
+	go func() { io.CopyBuffer(meter{replies, replyBytes}, back, make([]byte, replyBufferSize)); hangUp() }()
 	<-ctx.Done()
 }
 

@@ -88,16 +88,17 @@ func (s *Socket) drain(p *pipe) error {
 const copySize = 16 << 10
 
 // Relay moves bytes from src to dst until either fails. It copies while they
-// trickle, which is cheaper, and splices while they pour.
-func Relay(dst, src *Socket) error {
+// trickle, which is cheaper, and splices while they pour. It tells moved of each lot.
+func Relay(dst, src *Socket, moved func(bytes float64)) error {
 	buffer := make([]byte, copySize)
 	for {
 		n, err := src.Read(buffer)
 		if err == nil {
+			moved(float64(n))
 			_, err = dst.Write(buffer[:n])
 		}
 		if err == nil && n == copySize {
-			err = pour(dst, src)
+			err = pour(dst, src, moved)
 		}
 		if err != nil {
 			return err
@@ -106,7 +107,7 @@ func Relay(dst, src *Socket) error {
 }
 
 // pour splices until src has nothing more at hand.
-func pour(dst, src *Socket) error {
+func pour(dst, src *Socket, moved func(bytes float64)) error {
 	p := getPipe()
 	if p == nil {
 		return nil
@@ -120,6 +121,7 @@ func pour(dst, src *Socket) error {
 		if p.filled == 0 {
 			return nil
 		}
+		moved(float64(p.filled))
 		if err := dst.drain(p); err != nil {
 			return err
 		}

@@ -48,7 +48,7 @@ func TestRelayKeepsOrderWithAndWithoutPipes(t *testing.T) {
 			pieces, rest = append(pieces, rest[:size]), rest[size:]
 		}
 		go func() { sender.WriteVector(pieces); sender.Close() }()
-		go func() { Relay(out, in); out.Close() }()
+		go func() { Relay(out, in, func(float64) {}); out.Close() }()
 		if got, err := io.ReadAll(receiver); err != nil || !bytes.Equal(got, want) {
 			t.Fatalf("got %d bytes and %v", len(got), err)
 		}
