@@ -18,6 +18,7 @@ import (
 
 	"github.com/vishvananda/netlink"
 
+	"shoal/internal/admin"
 	"shoal/internal/failover"
 	"shoal/internal/floating"
 	"shoal/internal/nfsclient"
@@ -42,6 +43,7 @@ func TestFloatingAddress(t *testing.T) {
 	l.run("address", "add", mountedAddress)
 	l.refused("not an IPv4 address", "address", "add", "fd00::1")
 	l.refused("not in the pool", "address", "remove", clientNetwork+"3")
+	l.await(admin.AddressVacant)
 	l.addMachine().start()
 	l.addMachine().start()
 	l.holder()
@@ -87,6 +89,7 @@ func TestFloatingAddress(t *testing.T) {
 	eventually(t, "an even spread", func() bool {
 		return strings.Count(l.run("address", "list"), "fe0") == 2 && strings.Count(l.run("address", "list"), "fe1") == 2
 	})
+	eventually(t, "status to show the pool", func() bool { return strings.Contains(l.status().Text(false), "at 4 of 4 floating addresses") })
 	stop()
 	<-w.ended
 	w.verify()
@@ -113,8 +116,7 @@ func (l *lan) holder() (holder *machine) {
 }
 
 func (l *lan) serving() int {
-	stdout, _, _ := shoal("status", "--json", "--cluster", l.path)
-	return strings.Count(stdout, `"state": "serving"`)
+	return len(slices.DeleteFunc(l.status().Frontends, func(f admin.Frontend) bool { return f.State != admin.Serving }))
 }
 
 // A writer appends numbered blocks to a file, and makes each durable before the next.
@@ -161,15 +163,14 @@ func (w *writer) carriesOn() time.Duration {
 	return longest.Round(10 * time.Millisecond)
 }
 
-func mountPinned(ctx context.Context) (nfsclient.Client, nfsclient.Handle, error) {
-	client := nfsclient.Client{Transport: nfsclient.NewFailover([]string{mountedAddress + ":2049"}, failover.Policy{Patience: patience})}
-	root, err := client.Mount(ctx, "/")
-	return client, root, err
+func pinnedClient() nfsclient.Client {
+	return nfsclient.Client{Transport: nfsclient.NewFailover([]string{mountedAddress + ":2049"}, failover.Policy{Patience: patience})}
 }
 
 func (w *writer) withGo(ctx context.Context) error {
-	client, root, err := mountPinned(ctx)
+	client := pinnedClient()
 	defer client.Close()
+	root, err := client.Mount(ctx, "/")
 	if err != nil {
 		return err
 	}
@@ -216,8 +217,9 @@ for n in itertools.count():
 }
 
 func (w *writer) verify() {
-	client, root, err := mountPinned(w.Context())
+	client := pinnedClient()
 	defer client.Close()
+	root, err := client.Mount(w.Context(), "/")
 	w.must(err)
 	file, err := client.Lookup(w.Context(), root, "blocks")
 	w.must(err)

@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/fabric"
+	"shoal/internal/floating"
 	"shoal/internal/stripe"
 )
 
@@ -33,6 +34,7 @@ type evidence struct {
 type contents struct {
 	health                 stripe.Health
 	data, metadata, buffer Space
+	addresses              []floating.Address
 }
 
 // An assessment turns evidence into a status. It does no I/O.
@@ -42,7 +44,7 @@ type assessment struct {
 }
 
 func newStatus(now time.Time) Status {
-	return Status{Time: now, Problems: []Problem{}, Frontends: []Frontend{}, Enclosures: []Enclosure{}}
+	return Status{Time: now, Problems: []Problem{}, Frontends: []Frontend{}, Addresses: []floating.Address{}, Enclosures: []Enclosure{}}
 }
 
 func unreachable(err error) Status {
@@ -59,6 +61,7 @@ func assess(e evidence) Status {
 	protected := a.judgeRedundancy()
 	a.judgeHardware(protected)
 	a.judgeFrontends()
+	a.judgeAddresses()
 	a.judgeSpace()
 	a.conclude()
 	return a.Status
@@ -271,6 +274,20 @@ func (a *assessment) judgeFrontends() {
 	} else if a.Quorum {
 		a.report(NoFrontend, Unavailable, "no front-end is serving")
 	}
+}
+
+func (a *assessment) judgeAddresses() {
+	if a.contents == nil {
+		return
+	}
+	var vacant []string
+	for _, addr := range a.contents.addresses {
+		if !slices.ContainsFunc(a.Frontends, func(f Frontend) bool { return f.Session == addr.Session && f.State == Serving }) {
+			addr.Frontend, addr.Session, vacant = "", 0, append(vacant, addr.Addr.String())
+		}
+		a.Addresses = append(a.Addresses, addr)
+	}
+	a.reportAll(AddressVacant, Notice, "no front-end answers at %s", vacant)
 }
 
 func (a *assessment) judgeSpace() {

@@ -10,8 +10,10 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/fabric"
+	"shoal/internal/floating"
 	"shoal/internal/fs"
 	"shoal/internal/stripe"
+	"shoal/internal/txn"
 )
 
 const (
@@ -27,6 +29,7 @@ var errChanging = errors.New("drives have changed, and the map has yet to settle
 // Layers are the parts of a session through which the tree is read.
 type Layers struct {
 	Session *cluster.Session
+	DB      *txn.DB
 	Data    *stripe.Store
 	FS      *fs.FS
 }
@@ -126,11 +129,16 @@ func (m *Monitor) readContents(ctx context.Context, epoch uint64) (*contents, er
 	if err != nil {
 		return nil, err
 	}
+	addresses, err := floating.List(ctx, l.Session, l.DB)
+	if err != nil {
+		return nil, err
+	}
 	return &contents{
-		health:   health,
-		data:     Space{data.Capacity - data.Free, data.Capacity},
-		buffer:   Space{data.BufferCapacity - data.BufferFree, data.BufferCapacity},
-		metadata: Space{files.Files - files.FreeFiles, files.Files},
+		addresses: addresses,
+		health:    health,
+		data:      Space{data.Capacity - data.Free, data.Capacity},
+		buffer:    Space{data.BufferCapacity - data.BufferFree, data.BufferCapacity},
+		metadata:  Space{files.Files - files.FreeFiles, files.Files},
 	}, nil
 }
 

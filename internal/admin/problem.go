@@ -37,6 +37,7 @@ const (
 	SpaceLow            Code = "SPACE_LOW"
 	BufferFull          Code = "BUFFER_FULL"
 	FrontendDown        Code = "FRONTEND_DOWN"
+	AddressVacant       Code = "ADDRESS_VACANT"
 	DriveDraining       Code = "DRIVE_DRAINING"
 )
 
@@ -60,6 +61,7 @@ var nextSteps = map[Code]string{
 	SpaceLow:            "Delete something, or add an enclosure with 'shoal grow'.",
 	BufferFull:          "Nothing, unless it lasts: small writes are slower until it has been flushed.",
 	FrontendDown:        "Read its log. The others carry on, and evict it if it stays silent.",
+	AddressVacant:       "Start a front-end with --floating-interface; if one runs, read its log.",
 	DriveDraining:       "'shoal drain' follows it to the end; with --cancel it keeps the drive.",
 }
 

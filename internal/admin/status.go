@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"shoal/internal/cluster"
+	"shoal/internal/floating"
 )
 
 // A Status is the whole report. Programs rely on its JSON.
@@ -29,10 +30,11 @@ type Status struct {
 	Rebuild  *Rebuild `json:"rebuild"` // nil if there is none
 	Traffic  Traffic  `json:"traffic"`
 
-	Frontends  []Frontend  `json:"frontends"`
-	Enclosures []Enclosure `json:"enclosures"`
-	Epoch      uint64      `json:"epoch"`
-	Time       time.Time   `json:"time"`
+	Frontends  []Frontend         `json:"frontends"`
+	Addresses  []floating.Address `json:"addresses"` // the floating ones
+	Enclosures []Enclosure        `json:"enclosures"`
+	Epoch      uint64             `json:"epoch"`
+	Time       time.Time          `json:"time"`
 }
 
 // A Severity grades a problem, and by its worst problem a cluster.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"shoal/internal/floating"
 )
 
 // The text of a status fits this screen, with a line to spare for the prompt.
@@ -85,7 +87,11 @@ func (s Status) figures() (lines []string) {
 	for _, e := range s.Enclosures {
 		paths, drives = append(paths, e.Paths...), append(drives, e.Drives...)
 	}
-	row("Front-ends", "%d of %d serving", count(s.Frontends, func(f Frontend) bool { return f.State == Serving }), len(s.Frontends))
+	var addresses string
+	if len(s.Addresses) > 0 {
+		addresses = fmt.Sprintf(", at %d of %d floating addresses", count(s.Addresses, func(a floating.Address) bool { return a.Session != 0 }), len(s.Addresses))
+	}
+	row("Front-ends", "%d of %d serving%s", count(s.Frontends, func(f Frontend) bool { return f.State == Serving }), len(s.Frontends), addresses)
 	row("Enclosures", "%d of %d up, with %d of %d servers and %d of %d drives",
 		count(s.Enclosures, func(e Enclosure) bool { return e.State == Up }), len(s.Enclosures),
 		count(paths, func(p Path) bool { return p.State == Up }), len(paths),

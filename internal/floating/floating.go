@@ -68,6 +68,7 @@ type member struct {
 	unfitSince map[cluster.SessionID]time.Time
 	able       []cluster.SessionID // the members that can hold addresses
 	ableSince  time.Time
+	lively     map[cluster.SessionID]bool // serving, and heard in the latest round of heartbeats
 }
 
 // A tenure is the time for which a claim names this session.
@@ -81,7 +82,7 @@ type tenure struct {
 // Run holds a share of the pool until ctx or the session ends, and then leaves
 // it to the others. A host serves one session at a time.
 func (h *Host) Run(ctx context.Context, s *cluster.Session, db *txn.DB) {
-	m := &member{host: h, session: s, db: db, tenures: map[netip.Addr]*tenure{}}
+	m := &member{host: h, session: s, db: db, tenures: map[netip.Addr]*tenure{}, lively: map[cluster.SessionID]bool{}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.Context(), cancel)()
@@ -174,7 +175,9 @@ func (m *member) enrol(ctx context.Context, p *pool) error {
 func (m *member) judge(members []cluster.SessionID) {
 	steady, _ := m.host.standing()
 	failed, unfitSince := map[cluster.SessionID]bool{}, map[cluster.SessionID]time.Time{}
+	clear(m.lively)
 	for _, p := range m.session.Peers() {
+		m.lively[p.ID] = p.Serving && p.Silent == 0
 		var unfit time.Duration
 		if !p.Serving {
 			since, known := m.unfitSince[p.ID]
@@ -214,7 +217,8 @@ func (m *member) tend(ctx context.Context, c claim, heir cluster.SessionID, flow
 		t = new(tenure)
 		m.tenures[c.addr] = t
 	}
-	if heir != self && heir != 0 && time.Since(m.ableSince) >= settleTime {
+	// An heir that seems poor may be dead, and stripped by those who noticed first.
+	if heir != self && time.Since(m.ableSince) >= settleTime && (m.lively[heir] || heir != 0 && !t.lowered.IsZero()) {
 		return m.give(ctx, c, t, heir)
 	}
 	return m.hold(ctx, c, t, flows, asOf)

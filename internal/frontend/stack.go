@@ -46,5 +46,5 @@ func (s *Stack) Close() { s.Session.Close() }
 
 // Layers returns the parts that an operator's tools need.
 func (s *Stack) Layers() admin.Layers {
-	return admin.Layers{Session: s.Session, Data: s.Data, FS: s.FS}
+	return admin.Layers{Session: s.Session, DB: s.DB, Data: s.Data, FS: s.FS}
 }
