@@ -1,0 +1,49 @@
+# The namespace: busy directories, chunks and garbage
+
+These were decided by counting round trips and states, and then tested; no rival
+was built. Lanes have [their own entry](lanes.md).
+
+## A directory's times
+
+Clients notice new files by the directory's mtime, but 2,000 creators cannot all
+write one inode.
+
+- *The starting design:* a directory is quiet or busy, and upkeep ends busy by a
+  closing state and a bump of every leaf. That needs a list of busy directories,
+  and thousands of CASes to quieten a large one.
+- *Chosen:* busy until a time, 1.5 s ahead, which writers push on. The directory
+  reports the clock as its mtime until then, and stops by itself. A writer whose
+  commit was slow makes it busy again before its ack.
+
+The cost: after a storm, mtime is up to 1.5 s later than the last change. An unacked
+create, whose front-end died, can land without moving it. And a directory that gains
+subdirectories while busy reports one link, as ext4 does for a very large one. Slow
+changes, and the first 64 of any burst, update the inode exactly.
+
+## Extents
+
+A write must replace the extents under it atomically. With a key per extent that
+needs a lock on a range, across leaves. With all the extents of a 256 KiB chunk in one
+record, the keys are known in advance. It costs four records per MiB, and a limit:
+a chunk that gets some seventy unaligned writes is read and rewritten as one extent.
+Aligned 4 KiB writes never reach that limit.
+
+Size stays in the inode, not in the last extent, so that `stat` is one read. Writers
+to one file do not queue on it, because each skips the update if another has already
+made one that covers it.
+
+## Garbage
+
+Every operation writes from the bottom up, so a crash leaves only things that nothing
+points at. One pass over the pages scrubs them, merges sparse ones, resolves dead
+sessions' intents, frees orphans and expires tombstones. There are no queues of
+things to delete, which would be hot leaves of their own. The cost is delay: what a
+dead front-end was deleting waits for the next pass, at 500 pages a second for each
+front-end.
+
+## Request ids
+
+The last eight ids are kept in the entry itself, so a create stays one CAS. On a name
+that changes faster, older ones move to records of their own for the rest of their
+two minutes. Only successes are recorded: a request that failed, and is repeated, is
+judged afresh.
