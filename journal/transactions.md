@@ -13,7 +13,7 @@ leaf would be renamed one at a time, and creates in that leaf would wait too.
 With an intent on each record, transactions on neighbours share CASes like any
 other edits, and a split just moves intents with their records. The price is that
 the tree cannot use transactions for merging. It freezes the node and lets its left
-neighbour absorb it, which took about as much code.
+neighbour absorb it instead.
 
 **Checking by value.** A transaction runs on hints, and at the commit each record is
 compared with what it read. A conflict on the page alone therefore costs one more
