@@ -37,17 +37,21 @@ type FS struct {
 	db      *txn.DB
 	data    *stripe.Store
 
-	numbers  numbers
-	blocks   blocks
-	reapers  chan struct{}      // a semaphore
-	implying singleflight.Group // directories that keys imply, being made
+	numbers        numbers
+	blocks         blocks
+	reads, uploads *turnstile
+	reapers        chan struct{}      // a semaphore
+	implying       singleflight.Group // directories that keys imply, being made
 	// tight says that what is left of the metadata space is kept for deleting.
 	tight atomic.Bool
 }
 
 // New returns the namespace of a cluster that has been opened before. It writes nothing.
 func New(s *cluster.Session, db *txn.DB, data *stripe.Store) *FS {
-	return &FS{session: s, db: db, data: data, reapers: make(chan struct{}, maxReapers)}
+	return &FS{
+		session: s, db: db, data: data, reapers: make(chan struct{}, maxReapers),
+		reads: newTurnstile(readTurns, readLapse), uploads: newTurnstile(uploadTurns, clientLapse),
+	}
 }
 
 // Open returns the namespace, and creates its root if it is new.

@@ -140,6 +140,18 @@ func (f *FS) fill(ctx context.Context, list extents, offset int64, into []byte) 
 	return translate(cmp.Or(reads.Wait(), err))
 }
 
+// A filler is fill or fillInTurn.
+type filler func(ctx context.Context, list extents, offset int64, into []byte) error
+
+func (f *FS) fillInTurn(ctx context.Context, list extents, offset int64, into []byte) error {
+	t, err := f.reads.enter(ctx, int64(len(into)))
+	if err != nil {
+		return err
+	}
+	defer t.end()
+	return f.fill(ctx, list, offset, into)
+}
+
 // Read fills as much of into as the file has.
 func (f *FS) Read(ctx context.Context, c Caller, ino Ino, offset int64, into []byte) (int, Attr, error) {
 	if offset < 0 || offset > MaxFileSize {
@@ -149,7 +161,7 @@ func (f *FS) Read(ctx context.Context, c Caller, ino Ino, offset int64, into []b
 	var m mapping
 	var attempts int
 	end := offset + int64(len(into))
-	err := f.readMapped(ctx, &m, into, func(tx *txn.Tx) (err error) {
+	err := f.readMapped(ctx, &m, into, f.fillInTurn, func(tx *txn.Tx) (err error) {
 		n := watchInode(tx, ino, func(past, current *inode) bool {
 			// Attributes newer than the bytes would let a client cache those for
 			// good. So take the ones that were read first, but not from a hint.
@@ -171,7 +183,7 @@ func (f *FS) Read(ctx context.Context, c Caller, ino Ino, offset int64, into []b
 
 // readMapped runs a transaction that sets m, and reads those bytes. If they are
 // moved or cut in between, it starts again.
-func (f *FS) readMapped(ctx context.Context, m *mapping, into []byte, body func(*txn.Tx) error) error {
+func (f *FS) readMapped(ctx context.Context, m *mapping, into []byte, fill filler, body func(*txn.Tx) error) error {
 	var gone extents
 	for {
 		err := f.run(ctx, body)
@@ -179,7 +191,7 @@ func (f *FS) readMapped(ctx context.Context, m *mapping, into []byte, body func(
 			err = f.mapRest(ctx, m)
 		}
 		if err == nil {
-			err = f.fill(ctx, m.extents, m.from, into[:m.to-m.from])
+			err = fill(ctx, m.extents, m.from, into[:m.to-m.from])
 		}
 		switch {
 		case errors.Is(err, errCut):

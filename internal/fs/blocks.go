@@ -1,0 +1,113 @@
+package fs
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// Objects stream through blocks. While the front-end's budget lasts, a stream
+// has several large ones in flight. Beyond it, a stream has one small one, so
+// that slow clients can neither exhaust memory nor starve the rest.
+const (
+	largeBlock  = 1 << 20
+	smallBlock  = chunkSize
+	maxLarge    = 192 // in use, in the whole front-end
+	blocksAhead = 8   // in one stream
+)
+
+type blocks struct {
+	large, small sync.Pool
+	largeInUse   atomic.Int64
+}
+
+type block struct{ bytes []byte }
+
+func (p *blocks) get(want int64) *block {
+	pool, size := &p.small, smallBlock
+	if want > smallBlock && p.largeInUse.Load() < maxLarge {
+		p.largeInUse.Add(1)
+		pool, size = &p.large, largeBlock
+	}
+	if b, ok := pool.Get().(*block); ok {
+		return b
+	}
+	return &block{make([]byte, size)}
+}
+
+func (p *blocks) put(b *block) {
+	if b.isLarge() {
+		p.largeInUse.Add(-1)
+		p.large.Put(b)
+	} else {
+		p.small.Put(b)
+	}
+}
+
+func (b *block) isLarge() bool { return len(b.bytes) == largeBlock }
+
+// Long transfers take turns, a block at a time. So those that the drives cannot
+// keep up with wait here, where they hold no block and short ones pass them,
+// rather than in the lanes and the drives' queues.
+const (
+	longTransfer = 512 << 10
+	readTurns    = 16
+	uploadTurns  = 64
+
+	// A turn lapses, so that neither a silent drive nor a slow client can hold
+	// up the transfers of others.
+	readLapse   = 500 * time.Millisecond
+	clientLapse = 10 * time.Millisecond
+)
+
+// A turnstile grants a bounded number of turns, in order of asking.
+type turnstile struct {
+	*semaphore.Weighted
+	lapse time.Duration
+}
+
+// A turn ends by itself when it lapses. The zero turn has ended.
+type turn struct {
+	of    *turnstile
+	timer *time.Timer
+}
+
+func newTurnstile(turns int64, lapse time.Duration) *turnstile {
+	return &turnstile{semaphore.NewWeighted(turns), lapse}
+}
+
+// enter waits for a turn, if a transfer of the given length needs one.
+func (t *turnstile) enter(ctx context.Context, length int64) (turn, error) {
+	if length < longTransfer {
+		return turn{}, nil
+	}
+	if t.Acquire(ctx, 1) != nil {
+		return turn{}, context.Cause(ctx)
+	}
+	return t.grant(), nil
+}
+
+// tryEnter takes a turn only if nobody has to wait for it.
+func (t *turnstile) tryEnter() (_ turn, ok bool) {
+	if !t.TryAcquire(1) {
+		return turn{}, false
+	}
+	return t.grant(), true
+}
+
+func (t *turnstile) grant() turn { return turn{t, time.AfterFunc(t.lapse, t.leave)} }
+
+func (t *turnstile) leave() { t.Release(1) }
+
+// keep reports whether the turn still stood. If so it no longer lapses, and the
+// caller must leave the turnstile.
+func (t turn) keep() bool { return t.timer != nil && t.timer.Stop() }
+
+func (t turn) end() {
+	if t.keep() {
+		t.of.leave()
+	}
+}
