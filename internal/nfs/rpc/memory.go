@@ -23,6 +23,8 @@ const (
 	stackCost = 32 << 10
 	// MinBudget admits the largest call.
 	MinBudget = 4 << 20
+	// largeCall is the cost from which a call counts as part of a bulk transfer.
+	largeCall = 512 << 10
 
 	// What one connection may have in flight.
 	connBytes = 32 << 20
@@ -90,7 +92,7 @@ func (c *conn) release(s *slot) {
 	if s.seated {
 		c.seatTaken.Store(false)
 	} else {
-		c.server.memory.budget.Release(cost(class))
+		c.server.memory.release(cost(class))
 	}
 	s.conn, s.Reply = nil, nil
 	freeSlots[class].Put(s)
@@ -101,7 +103,11 @@ func (c *conn) release(s *slot) {
 // from stalled clients only when somebody else wants it.
 type memory struct {
 	budget *semaphore.Weighted
-	conns  func() []*conn
+	// Large calls first queue for their share of the budget, so that the rest
+	// do not wait behind a checkpoint.
+	largeShare *semaphore.Weighted
+
+	conns func() []*conn
 	// clock counts ticks of scarcity, from 1. Unlike the time of day it stands
 	// still while this process does, which is no client's fault.
 	clock atomic.Int64
@@ -112,19 +118,38 @@ type memory struct {
 }
 
 func newMemory(budget int64, conns func() []*conn) *memory {
-	m := &memory{budget: semaphore.NewWeighted(budget), conns: conns}
+	m := &memory{budget: semaphore.NewWeighted(budget), largeShare: semaphore.NewWeighted(budget * 3 / 4), conns: conns}
 	m.clock.Store(1)
 	return m
 }
 
 func (m *memory) acquire(ctx context.Context, n int64) error {
-	if m.budget.TryAcquire(n) {
+	if n < largeCall {
+		return m.take(ctx, m.budget, n)
+	}
+	err := m.take(ctx, m.largeShare, n)
+	if err == nil {
+		if err = m.take(ctx, m.budget, n); err != nil {
+			m.largeShare.Release(n)
+		}
+	}
+	return err
+}
+
+func (m *memory) release(n int64) {
+	if m.budget.Release(n); n >= largeCall {
+		m.largeShare.Release(n)
+	}
+}
+
+func (m *memory) take(ctx context.Context, from *semaphore.Weighted, n int64) error {
+	if from.TryAcquire(n) {
 		return nil
 	}
 	memoryWaits.Inc()
 	m.addWaiters(1)
 	defer m.addWaiters(-1)
-	return m.budget.Acquire(ctx, n)
+	return from.Acquire(ctx, n)
 }
 
 func (m *memory) addWaiters(n int) {
