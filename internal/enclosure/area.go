@@ -93,6 +93,10 @@ func (a *area) readCached(p []byte, offset int64) error {
 	return a.file.ReadCached(p, dataStart+offset)
 }
 
+func (a *area) readDirect(p []byte, offset int64) error {
+	return a.file.ReadDirect(p, dataStart+offset)
+}
+
 func (a *area) write(p []byte, offset int64) error {
 	a.changed.Store(true)
 	_, err := a.file.WriteAt(p, dataStart+offset)

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"sync"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // A buffer is pooled memory. From blockSize up, it is aligned for direct I/O.
@@ -12,7 +14,12 @@ type buffer struct {
 	class int // log2 of its capacity
 }
 
-const minBufferClass = 8
+const (
+	minBufferClass = 8
+	// A disk is quicker with a large transfer whose memory is in few pieces.
+	minContiguous = 256 << 10
+	hugePage      = 2 << 20
+)
 
 var bufferPools [32]sync.Pool
 
@@ -22,6 +29,9 @@ func getBuffer(n int) *buffer {
 	b, _ := bufferPools[class].Get().(*buffer)
 	if b == nil {
 		b = &buffer{bytes: allocateAligned(1 << class), class: class}
+		if len(b.bytes) >= minContiguous {
+			preferHugePages(b.bytes)
+		}
 	}
 	b.bytes = b.bytes[:n]
 	return b
@@ -35,6 +45,16 @@ func allocateAligned(n int) []byte {
 	}
 	b := make([]byte, n+blockSize)
 	return b[misalignment(b):][:n]
+}
+
+// preferHugePages asks for them under b and its neighbours in the heap, whether
+// or not those have been touched. It is only advice.
+func preferHugePages(b []byte) {
+	start := uintptr(unsafe.Pointer(&b[0]))
+	from, to := start&^(hugePage-1), (start+uintptr(len(b))+hugePage-1)&^(hugePage-1)
+	for _, advice := range [...]uintptr{unix.MADV_HUGEPAGE, unix.MADV_COLLAPSE} {
+		unix.Syscall(unix.SYS_MADVISE, from, to-from, advice)
+	}
 }
 
 // release gives b back. It may be nil.

@@ -18,6 +18,7 @@ type bulkState struct {
 	writing    []*request // the round under way
 	reading    []*request
 	bulkWanted sync.Cond
+	readOnce   history
 }
 
 const (
@@ -28,6 +29,10 @@ const (
 	maxCopiedRead = 16 << 10
 	// maxInlineRead is the largest that is lent without leaving the lock.
 	maxInlineRead = 512 << 10
+	// From minUncachedRead up, bytes enter the page cache only when they are read
+	// a second time. So a restore, a scrub or a rebuild goes at the disk's own
+	// pace, and does not push the corpus out.
+	minUncachedRead = 256 << 10
 )
 
 func (d *drive) queueBulkWrite(r *request) error {
@@ -80,6 +85,7 @@ func (d *drive) gatherRound() {
 		}
 		d.writing = append(d.writing, r)
 		size += r.DataLength()
+		d.readOnce.forget(spanOf(r.Patches[0]))
 		for _, reader := range d.reading {
 			reader.spoiled = reader.spoiled || reader.readsUnder(r)
 		}
@@ -130,7 +136,12 @@ func (d *drive) readBulk(r *request, outcome error) error {
 	}
 	r.spoiled = false
 	d.reading = append(d.reading, r)
+	passCache := r.Length >= minUncachedRead && (r.Offset|int64(r.Length))%blockSize == 0 &&
+		!d.readOnce.note(r.Offset+int64(r.Length)/2)
 	return d.aside(r, func() error {
+		if passCache && !d.bulk.file.Cached(dataStart+r.Offset, r.Length) {
+			return d.bulk.readDirect(r.resultBytes(), r.Offset)
+		}
 		if r.Length > maxCopiedRead && d.lend(r, outcome) == nil {
 			return nil
 		}

@@ -255,6 +255,13 @@ func (f fakeFile) WriteAt(p []byte, offset int64) (int, error) {
 	})
 }
 
+func (f fakeFile) ReadDirect(p []byte, offset int64) error {
+	if (offset|int64(len(p)))%blockSize != 0 {
+		return syscall.EINVAL
+	}
+	return f.read("read", p, offset)
+}
+
 func (f fakeFile) WriteDirect(p []byte, offset int64) error {
 	if (offset|int64(len(p)))%blockSize != 0 {
 		return syscall.EINVAL

@@ -38,7 +38,9 @@ type file interface {
 	Cached(offset int64, length int) bool
 	// Lend returns header and the range, without copying it. It may decline.
 	Lend(header []byte, offset int64, length int) (socket.Pages, error)
-	// WriteDirect passes the page cache. Memory, offset and length are aligned.
+	// ReadDirect and WriteDirect pass the page cache. Memory, offset and length
+	// are aligned.
+	ReadDirect(p []byte, offset int64) error
 	WriteDirect(p []byte, offset int64) error
 	// Allocate makes sure that writes to the range will find space.
 	Allocate(offset, length int64) error
@@ -202,6 +204,11 @@ func (f *hostFile) Lend(header []byte, offset int64, length int) (socket.Pages, 
 		return socket.Pages{}, errors.ErrUnsupported // writes would change lent pages
 	}
 	return socket.PagesOf(header, f.fd, offset, length)
+}
+
+func (f *hostFile) ReadDirect(p []byte, offset int64) error {
+	_, err := f.direct.ReadAt(p, offset)
+	return err
 }
 
 func (f *hostFile) WriteDirect(p []byte, offset int64) error {
