@@ -36,7 +36,9 @@ type Store struct {
 	hints   *otter.Cache[Addr, *Page]
 	reads   rounds[struct{}]
 	updates rounds[Edit]
-	space   space
+	// swapping has a token for each cell that is being updated.
+	swapping chan struct{}
+	space    space
 }
 
 // minHints keeps a path through the tree in memory under any setting.
@@ -45,7 +47,7 @@ const minHints = 64
 // Open returns the cells of the session's cluster, and may keep hintBytes of
 // them in memory.
 func Open(session *cluster.Session, hintBytes int64) *Store {
-	s := &Store{session: session}
+	s := &Store{session: session, swapping: make(chan struct{}, maxSwapping)}
 	s.hints = otter.Must(&otter.Options[Addr, *Page]{MaximumSize: max(minHints, int(hintBytes/Size))})
 	s.reads.serve = s.serveReads
 	s.updates.serve = s.serveUpdates
@@ -93,6 +95,17 @@ func (s *Store) retry(ctx context.Context, attempt func() (*Page, error)) (*Page
 	}
 }
 
+// retryIn is retry, with the cell's current group for each attempt.
+func (s *Store) retryIn(ctx context.Context, a Addr, attempt func(group) (*Page, error)) (*Page, error) {
+	return s.retry(ctx, func() (*Page, error) {
+		g, err := s.groupOf(a)
+		if err != nil {
+			return nil, err
+		}
+		return attempt(g)
+	})
+}
+
 // A group is the members that hold one cell, under one map.
 type group struct {
 	*cluster.Group
@@ -100,8 +113,12 @@ type group struct {
 	addr Addr
 }
 
-func (s *Store) groupOf(a Addr) (group, error) {
-	m := s.session.Map()
+// maxMembers is three, and one more while a member is being moved.
+const maxMembers = 4
+
+func (s *Store) groupOf(a Addr) (group, error) { return groupIn(s.session.Map(), a) }
+
+func groupIn(m *cluster.Map, a Addr) (group, error) {
 	if int(a.Group()) >= len(m.Groups) { // a pointer written in a later epoch
 		return group{}, fabric.ErrStaleEpoch
 	}

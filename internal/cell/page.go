@@ -136,6 +136,22 @@ func (p *image) receipt(id cluster.SessionID) (receipt []byte, holder cluster.Se
 	return receipt, holder, counter
 }
 
+// shared reports whether another session has made one of the last few changes.
+func (p *image) shared(id cluster.SessionID) bool {
+	const lately = 4
+	now := uint32(p.header().counter())
+	for r := p[headerSize:bodyStart]; len(r) > 0; r = r[receiptSize:] {
+		holder := cluster.SessionID(binary.LittleEndian.Uint32(r))
+		if holder == 0 {
+			break
+		}
+		if holder != id && now-binary.LittleEndian.Uint32(r[4:]) < lately {
+			return true
+		}
+	}
+	return false
+}
+
 func (p *image) addReceipt(id cluster.SessionID, counter uint64) {
 	r, _, _ := p.receipt(id)
 	binary.LittleEndian.PutUint32(r, uint32(id))

@@ -7,18 +7,19 @@ import "sync"
 // round learns is never older than any of its requests. The load on a hot cell
 // therefore grows with front-ends, not with clients.
 type rounds[T any] struct {
-	serve  func(Addr, []T) (*Page, error)
+	serve  func(*turn[T]) (*Page, error)
 	shards [64]roundShard[T]
 }
 
 type roundShard[T any] struct {
 	sync.Mutex
-	// next has a key for each cell with a round in progress, and under it the
+	// next has a key for each cell with a turn in progress, and under it the
 	// round that will follow, if any.
 	next map[Addr]*round[T]
 	_    [48]byte // a cache line each
 }
 
+// A round is requests that wait together.
 type round[T any] struct {
 	requests []T
 	done     sync.WaitGroup
@@ -26,49 +27,91 @@ type round[T any] struct {
 	err      error
 }
 
-// join returns the result of a round that included request.
-func (r *rounds[T]) join(a Addr, request T) (*Page, error) {
-	shard := &r.shards[uint64(a)*0x9e3779b97f4a7c15>>58]
-	shard.Lock()
-	next, busy := shard.next[a]
-	if busy {
-		if next == nil {
-			next = new(round[T])
-			next.done.Add(1)
-			shard.next[a] = next
-		}
-		next.requests = append(next.requests, request)
-		shard.Unlock()
-		next.done.Wait()
-		return next.page, next.err
-	}
-	if shard.next == nil {
-		shard.next = make(map[Addr]*round[T])
-	}
-	shard.next[a] = nil
-	shard.Unlock()
+func (r *round[T]) wait() (*Page, error) {
+	r.done.Wait()
+	return r.page, r.err
+}
 
-	page, err := r.serve(a, []T{request})
-	if next := shard.take(a); next != nil {
-		go func() {
-			for ; next != nil; next = shard.take(a) {
-				next.page, next.err = r.serve(a, next.requests)
-				next.done.Done()
-			}
-		}()
+// A turn is the sole right to serve a cell's requests, until it ends.
+type turn[T any] struct {
+	addr     Addr
+	requests []T
+
+	of      *rounds[T]
+	waiting []*round[T] // whose requests those are
+}
+
+func (r *rounds[T]) shard(a Addr) *roundShard[T] { return &r.shards[uint64(a)*0x9e3779b97f4a7c15>>58] }
+
+// join returns the result of a turn that included request.
+func (r *rounds[T]) join(a Addr, request T) (*Page, error) {
+	t, next := r.enter(a, request)
+	if next != nil {
+		return next.wait()
 	}
+	page, err := r.serve(t)
+	t.end(page, err)
 	return page, err
 }
 
-// take starts the cell's next round, or notes that the cell is idle.
-func (s *roundShard[T]) take(a Addr) *round[T] {
-	s.Lock()
-	defer s.Unlock()
-	next := s.next[a]
-	if next == nil {
-		delete(s.next, a)
-	} else {
-		s.next[a] = nil
+// enter returns either a turn, which the caller must serve and end, or a round
+// to wait for.
+func (r *rounds[T]) enter(a Addr, request T) (*turn[T], *round[T]) {
+	shard := r.shard(a)
+	shard.Lock()
+	defer shard.Unlock()
+	next, busy := shard.next[a]
+	if !busy {
+		if shard.next == nil {
+			shard.next = make(map[Addr]*round[T])
+		}
+		shard.next[a] = nil
+		return &turn[T]{addr: a, requests: []T{request}, of: r}, nil
 	}
-	return next
+	if next == nil {
+		next = new(round[T])
+		next.done.Add(1)
+		shard.next[a] = next
+	}
+	next.requests = append(next.requests, request)
+	return nil, next
+}
+
+// gather adds the requests that are waiting to a turn that is about to start,
+// or to start again.
+func (t *turn[T]) gather() { t.takeNext(false) }
+
+func (t *turn[T]) takeNext(orLeave bool) bool {
+	shard := t.of.shard(t.addr)
+	shard.Lock()
+	next := shard.next[t.addr]
+	if next != nil {
+		shard.next[t.addr] = nil
+	} else if orLeave {
+		delete(shard.next, t.addr)
+	}
+	shard.Unlock()
+	if next != nil {
+		t.requests, t.waiting = append(t.requests, next.requests...), append(t.waiting, next)
+	}
+	return next != nil
+}
+
+// end answers the turn's requests. Any that came meanwhile get a goroutine.
+func (t *turn[T]) end(page *Page, err error) {
+	if t.answer(page, err) {
+		go func() {
+			for t.answer(t.of.serve(t)) {
+			}
+		}()
+	}
+}
+
+func (t *turn[T]) answer(page *Page, err error) (more bool) {
+	for _, r := range t.waiting {
+		r.page, r.err = page, err
+		r.done.Done()
+	}
+	t.requests, t.waiting = t.requests[:0], t.waiting[:0]
+	return t.takeNext(true)
 }

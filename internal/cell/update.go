@@ -26,7 +26,7 @@ func (s *Store) Update(ctx context.Context, a Addr, edit Edit) (*Page, error) {
 }
 
 const (
-	// hintLife is how long another session's version is likely to stay current.
+	// hintLife is how long a page that other sessions write is likely to stay current.
 	// A swap from a stale hint costs a round trip more than reading first.
 	hintLife = 2 * time.Millisecond
 	// After eagerTries lost races, a round backs off for a random time: up to as
@@ -35,17 +35,26 @@ const (
 	maxBackoff = 50 * time.Millisecond
 )
 
-func (s *Store) serveUpdates(a Addr, edits []Edit) (*Page, error) {
-	editsTotal.Add(float64(len(edits)))
-	base, current := s.Hint(a), false
-	if base != nil {
-		writer := base.image.header().writer()
-		if writer != s.session.ID() && writer != 0 && time.Since(base.found) > hintLife {
-			base = nil
-		}
+// maxSwapping bounds the cells that a session updates at once. Beyond what
+// keeps the drives busy, more only makes each update take longer, and so more
+// likely to meet another front-end's. Edits that wait share a CAS meanwhile.
+const maxSwapping = 256
+
+func (s *Store) serveUpdates(t *turn[Edit]) (*Page, error) {
+	s.swapping <- struct{}{}
+	defer func() {
+		<-s.swapping
+		editsTotal.Add(float64(len(t.requests)))
+	}()
+	a := t.addr
+	base := s.Hint(a)
+	if base != nil && base.image.shared(s.session.ID()) && time.Since(base.found) > hintLife {
+		base = nil
 	}
 	var rival *image
 	for lost, began := 0, time.Now(); ; {
+		t.gather()
+		current := false
 		g, err := s.groupOf(a)
 		if err != nil {
 			return nil, err
@@ -60,7 +69,7 @@ func (s *Store) serveUpdates(a Addr, edits []Edit) (*Page, error) {
 		}
 
 		next, changed := base.image.clone(), false
-		for _, edit := range edits {
+		for _, edit := range t.requests {
 			changed = edit(next.body()) || changed
 		}
 		if !changed {
@@ -134,11 +143,7 @@ func (s *Store) trySwap(g group, base, next *image) (doubtful bool, rival *image
 // then assume that a live session's updates are all decided.
 func (s *Store) decide(a Addr, counter uint64) (*Page, error) {
 	doubtsTotal.Inc()
-	page, err := s.retry(s.session.Context(), func() (*Page, error) {
-		g, err := s.groupOf(a)
-		if err != nil {
-			return nil, err
-		}
+	page, err := s.retryIn(s.session.Context(), a, func(g group) (*Page, error) {
 		page, err := s.read(g, settled, nil)
 		if err != nil || page.image.header().counter() >= counter {
 			return page, err

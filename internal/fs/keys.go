@@ -2,9 +2,7 @@ package fs
 
 import (
 	"encoding/binary"
-	"sync/atomic"
 
-	"shoal/internal/cluster"
 	"shoal/internal/keyspace"
 )
 
@@ -50,32 +48,3 @@ func parseKey(key []byte) (ino Ino, kind byte, rest []byte) {
 
 func keyNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[inodeKeySize+1:]) }
 func keyName(key []byte) string   { return string(key[inodeKeySize+3:]) }
-
-// An inode number is | session: 24 | stream: 4 | serial: 36 |, so sessions need
-// not agree on ranges. Files made together get neighbouring numbers, and so
-// share a CAS. A storm spreads over several streams, since a leaf takes only so
-// many inodes per round trip. Directories are read far more than they are
-// written, so they have stream 0 to themselves.
-const (
-	serialBits       = 36
-	streamBits       = 4
-	birthsPerStream  = 48
-	maxStreamsInUse  = 1<<streamBits - 1
-	sessionShiftBits = serialBits + streamBits
-)
-
-type numbers struct {
-	serials [1 << streamBits]atomic.Uint64
-	births  atomic.Int64 // in progress
-	turn    atomic.Int64
-}
-
-func (f *FS) newIno(kind Kind) Ino {
-	var stream int64
-	if kind != Directory {
-		stream = 1 + f.numbers.turn.Add(1)%min(maxStreamsInUse, 1+f.numbers.births.Load()/birthsPerStream)
-	}
-	return Ino(f.session.ID())<<sessionShiftBits | Ino(stream)<<serialBits | Ino(f.numbers.serials[stream].Add(1))
-}
-
-func (i Ino) session() cluster.SessionID { return cluster.SessionID(i >> sessionShiftBits) }

@@ -165,7 +165,18 @@ func (n node) records() []Record {
 
 // search returns the position of the first key that is not below key.
 func (n node) search(key []byte) (i int, found bool) {
-	return sort.Find(n.count(), func(i int) int { return bytes.Compare(key, n.key(i)) })
+	for end := n.count(); i < end; {
+		middle := (i + end) / 2
+		switch order := bytes.Compare(n.key(middle), key); {
+		case order == 0:
+			return middle, true
+		case order < 0:
+			i = middle + 1
+		default:
+			end = middle
+		}
+	}
+	return i, false
 }
 
 func (n node) get(key []byte) []byte {

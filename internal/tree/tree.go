@@ -55,7 +55,14 @@ func Open(ctx context.Context, session *cluster.Session, cells *cell.Store) (*Tr
 }
 
 // A Leaf is one value of a leaf node. It never changes.
-type Leaf struct{ n node }
+type Leaf struct {
+	n    node
+	addr cell.Addr
+}
+
+func (p place) leaf() Leaf { return Leaf{p.node, p.addr} }
+
+func (l Leaf) pointer() pointer { return pointer{l.addr, l.n.birth()} }
 
 // Covers reports whether key belongs in this leaf.
 func (l Leaf) Covers(key []byte) bool { return l.n.covers(target{key: key}) }
@@ -101,7 +108,7 @@ type place struct {
 // alive reports whether the pointer still led to a node of the tree.
 func (p place) alive() bool { return p.exists() && p.state() != frozen }
 
-func (p place) exists() bool { return p.node.birth() == p.pointer.birth }
+func (p place) exists() bool { return p.node != nil && p.node.birth() == p.pointer.birth }
 
 func (p place) holds(t target, level int) bool {
 	return p.alive() && p.level() == level && p.covers(t)
@@ -109,10 +116,17 @@ func (p place) holds(t target, level int) bool {
 
 // load follows a pointer, by a hint if there is one of the right birth.
 func (t *Tree) load(ctx context.Context, p pointer) (place, error) {
-	if hint := t.cells.Hint(p.addr); hint != nil && node(hint.Body()).birth() == p.birth {
-		return place{pointer: p, node: hint.Body()}, nil
+	if hint := t.hinted(p); hint.exists() {
+		return hint, nil
 	}
 	return t.fetch(ctx, p, t.cells.Read)
+}
+
+func (t *Tree) hinted(p pointer) place {
+	if hint := t.cells.Hint(p.addr); hint != nil {
+		return place{pointer: p, node: hint.Body()}
+	}
+	return place{pointer: p}
 }
 
 type reader func(context.Context, cell.Addr) (*cell.Page, error)
@@ -149,6 +163,13 @@ func (t *Tree) descend(ctx context.Context, parent place, at target) (child plac
 		child, err = t.load(ctx, parent.child(i))
 		if err != nil || child.alive() && child.covers(at) {
 			return child, err
+		}
+		// A split that this session has seen need not wait for the parent to hear of it.
+		if child.alive() {
+			if next := t.hinted(child.right()); next.alive() && next.covers(at) {
+				t.post(next)
+				return next, nil
+			}
 		}
 	}
 	if !parent.fresh {
@@ -217,7 +238,7 @@ func (t *Tree) current(ctx context.Context, at target, level int, read reader) (
 // during the call.
 func (t *Tree) Hint(ctx context.Context, key []byte) (l Leaf, fresh bool, err error) {
 	p, err := t.find(ctx, target{key: key}, 0)
-	return Leaf{p.node}, p.fresh, err
+	return p.leaf(), p.fresh, err
 }
 
 // Read returns the leaf that covers key, as it was at some time during the call.
@@ -229,15 +250,45 @@ func (t *Tree) Read(ctx context.Context, key []byte) (Leaf, error) {
 			p, err = t.fetch(ctx, p.pointer, t.cells.Read)
 		}
 		if err != nil || p.holds(at, 0) {
-			return Leaf{p.node}, err
+			return p.leaf(), err
 		}
 	}
+}
+
+// Reread is Read for several keys, in one round trip, given past values of their leaves.
+func (t *Tree) Reread(ctx context.Context, keys [][]byte, past []Leaf) ([]Leaf, error) {
+	pointers := make([]pointer, len(past))
+	for i, l := range past {
+		pointers[i] = l.pointer()
+	}
+	return t.readAt(ctx, keys, pointers)
+}
+
+// readAt reads the leaves for keys, which are probably where pointers say.
+func (t *Tree) readAt(ctx context.Context, keys [][]byte, pointers []pointer) ([]Leaf, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	addrs := make([]cell.Addr, len(pointers))
+	for i, p := range pointers {
+		addrs[i] = p.addr
+	}
+	pages, err := t.cells.ReadAll(ctx, addrs)
+	leaves := make([]Leaf, len(keys))
+	for i := 0; i < len(keys) && err == nil; i++ {
+		if p := (place{pointer: pointers[i], node: pages[i].Body()}); p.holds(target{key: keys[i]}, 0) {
+			leaves[i] = p.leaf()
+		} else {
+			leaves[i], err = t.Read(ctx, keys[i])
+		}
+	}
+	return leaves, err
 }
 
 // Settle is Read, but first completes any change to the leaf that has begun.
 func (t *Tree) Settle(ctx context.Context, key []byte) (Leaf, error) {
 	p, err := t.current(ctx, target{key: key}, 0, t.cells.Settle)
-	return Leaf{p.node}, err
+	return p.leaf(), err
 }
 
 // Raise is Settle, and increases the leaf's barrier.
@@ -249,7 +300,7 @@ func (t *Tree) Raise(ctx context.Context, key []byte) (Leaf, error) {
 	if err == nil && !p.holds(target{key: key}, 0) {
 		return t.Settle(ctx, key)
 	}
-	return Leaf{p.node}, err
+	return p.leaf(), err
 }
 
 // Apply calls decide with the leaf that covers first and last, and atomically
@@ -262,7 +313,7 @@ func (t *Tree) Apply(ctx context.Context, first, last []byte, decide func(Leaf) 
 	_, err := t.edit(ctx, target{key: first}, 0, func(n node) verdict {
 		changes, err := []Record(nil), ErrApart
 		if n.covers(target{key: last}) {
-			changes, err = decide(Leaf{n})
+			changes, err = decide(Leaf{n: n})
 		}
 		if refusal = err; err != nil {
 			return verdict{}

@@ -25,7 +25,7 @@ func (t *Tree) Walk(ctx context.Context, from, to []byte, access Access, visit f
 				return err
 			}
 		}
-		leaves, err := Gather(ctx, starts, access)
+		leaves, err := gather(ctx, starts, access)
 		if err != nil {
 			return err
 		}
@@ -67,28 +67,33 @@ func (t *Tree) starts(ctx context.Context, from, to []byte, limit int) ([][]byte
 	return starts, nil
 }
 
-// Distinct thins sorted keys to one for each leaf, as far as hints can tell.
-func (t *Tree) Distinct(ctx context.Context, keys [][]byte) ([][]byte, error) {
-	var distinct [][]byte
+// ReadAll reads the leaves that cover sorted keys, in about one round trip. It
+// goes by hints, so it may miss some.
+func (t *Tree) ReadAll(ctx context.Context, keys [][]byte) ([]Leaf, error) {
+	var firsts [][]byte // one key for each leaf
+	var pointers []pointer
 	var parent place
-	var last pointer
 	for _, key := range keys {
 		at := target{key: key}
 		if parent.node == nil || !parent.covers(at) {
 			var err error
-			if parent, err = t.find(ctx, at, 1); err != nil || parent.level() != 1 {
-				return keys[:1], err
+			if parent, err = t.find(ctx, at, 1); err != nil {
+				return nil, err
 			}
 		}
-		if leaf := parent.child(parent.route(at)); distinct == nil || leaf != last {
-			distinct, last = append(distinct, key), leaf
+		leaf := rootPointer
+		if parent.level() == 1 {
+			leaf = parent.child(parent.route(at))
+		}
+		if leaf != (pointer{}) && (pointers == nil || leaf != pointers[len(pointers)-1]) {
+			firsts, pointers = append(firsts, key), append(pointers, leaf)
 		}
 	}
-	return distinct, nil
+	return t.readAt(ctx, firsts, pointers)
 }
 
-// Gather gets the leaf for each key, side by side.
-func Gather(ctx context.Context, keys [][]byte, access Access) ([]Leaf, error) {
+// gather gets the leaf for each key, side by side.
+func gather(ctx context.Context, keys [][]byte, access Access) ([]Leaf, error) {
 	leaves := make([]Leaf, len(keys))
 	if len(keys) == 0 {
 		return leaves, nil

@@ -24,7 +24,7 @@ var errRetry = errors.New("transaction must start again")
 // of this session share. Others cost two in a row.
 func (db *DB) Run(ctx context.Context, body func(*Tx) error) error {
 	tx := &Tx{db: db, ctx: ctx}
-	tx.leaves, tx.items = tx.leafRoom[:0], tx.itemRoom[:0]
+	tx.leaves, tx.items, tx.watches = tx.leafRoom[:0], tx.itemRoom[:0], tx.watchRoom[:0]
 	for attempt := 0; ; attempt++ {
 		tx.items, tx.failure, tx.watches = tx.items[:0], nil, tx.watches[:0]
 		result := body(tx)
@@ -75,8 +75,9 @@ type Tx struct {
 	contended bool
 	aborts    uint64
 
-	leafRoom [3]heldLeaf
-	itemRoom [2]item
+	leafRoom  [3]heldLeaf
+	itemRoom  [2]item
+	watchRoom [3]watch
 }
 
 type heldLeaf struct {
@@ -236,14 +237,14 @@ func (tx *Tx) hold(leaf heldLeaf) *heldLeaf {
 	return &tx.leaves[len(tx.leaves)-1]
 }
 
-// refresh reads the leaves that cover keys, side by side.
+// refresh reads the leaves that cover keys.
 func (tx *Tx) refresh(keys [][]byte) error {
-	leaves, err := tree.Gather(tx.ctx, keys, tx.db.tree.Read)
-	if err != nil {
-		return err
-	}
-	for _, leaf := range leaves {
-		tx.hold(heldLeaf{leaf, true, len(leaves) == 1})
+	for _, key := range keys {
+		leaf, err := tx.db.tree.Read(tx.ctx, key)
+		if err != nil {
+			return err
+		}
+		tx.hold(heldLeaf{leaf, true, true})
 	}
 	return nil
 }
@@ -289,7 +290,7 @@ func (tx *Tx) confirm(checks []watch, alone bool) (mayHaveComeAndGone bool, _ er
 		}
 		settled = settled && !isIntent(held.Get(c.key))
 	}
-	var stale [][]byte
+	stale, past := make([][]byte, 0, len(tx.leaves)), make([]tree.Leaf, 0, len(tx.leaves))
 	for _, c := range checks {
 		held := tx.leaf(c.key)
 		if held == nil {
@@ -297,10 +298,10 @@ func (tx *Tx) confirm(checks []watch, alone bool) (mayHaveComeAndGone bool, _ er
 		}
 		current := settled && (held.latest || alone && held.fresh)
 		if !current && !slices.ContainsFunc(stale, held.Covers) {
-			stale = append(stale, c.key)
+			stale, past = append(stale, c.key), append(past, held.Leaf)
 		}
 	}
-	reread, err := tree.Gather(tx.ctx, stale, tx.db.tree.Read)
+	reread, err := tx.db.tree.Reread(tx.ctx, stale, past)
 	if err != nil {
 		return false, err
 	}

@@ -64,10 +64,6 @@ func Open(ctx context.Context, s *cluster.Session, hintBytes int64) (*DB, error)
 // Cells returns the cells that hold the records.
 func (db *DB) Cells() *cell.Store { return db.cells }
 
-// Cut makes a leaf begin at key, so that its writers do not contend with those
-// of the keys below it.
-func (db *DB) Cut(ctx context.Context, key []byte) error { return db.tree.Cut(ctx, key) }
-
 // Get returns a record's current value, which the caller must not change.
 func (db *DB) Get(ctx context.Context, key []byte) ([]byte, error) {
 	leaf, err := db.tree.Read(ctx, key)
@@ -76,6 +72,10 @@ func (db *DB) Get(ctx context.Context, key []byte) ([]byte, error) {
 	}
 	return db.valueOf(ctx, key, leaf.Get(key))
 }
+
+// Cut makes a leaf begin at key, so that its writers do not contend with those
+// of the keys below it. The leaf may be merged away again while it is sparse.
+func (db *DB) Cut(ctx context.Context, key []byte) error { return db.tree.Cut(ctx, key) }
 
 // A Visitor is shown records in order, until it returns false. It may keep
 // keys and values, but not change them.

@@ -26,11 +26,7 @@ func (v *View) Prefetch(keys [][]byte) error {
 		return held
 	})
 	slices.SortFunc(keys, bytes.Compare)
-	keys, err := v.db.tree.Distinct(v.ctx, keys)
-	if err != nil {
-		return err
-	}
-	leaves, err := tree.Gather(v.ctx, keys, v.db.tree.Read)
+	leaves, err := v.db.tree.ReadAll(v.ctx, keys)
 	if err != nil {
 		return err
 	}
