@@ -3,7 +3,6 @@ package cell
 import (
 	"cmp"
 	"context"
-	"os"
 	"time"
 
 	"shoal/internal/cluster"
@@ -108,8 +107,6 @@ func (s *Store) read(g group, c care, likely *image) (*Page, error) {
 	return s.conclude(&look)
 }
 
-var readOne = os.Getenv("READONE") != ""
-
 // A glance reads every header, and the page from one member unless it is known.
 type glance struct {
 	group
@@ -132,12 +129,6 @@ func (s *Store) aim(look *glance, g group, c care, likely *image, ops []cluster.
 	}
 	if c == quick { // the first member has the newest version; the others have the complete one
 		look.source = 1 + int(g.addr.index()+uint32(s.session.ID()))%2
-	}
-	if readOne && c == quick && look.likely != nil {
-		look.source = 1
-		ops = append(ops, g.swap(1, look.likely.header(), nil, look.fetched[:]))
-		look.ops = ops[len(ops)-1:]
-		return ops
 	}
 	for i := range g.Members {
 		switch {
@@ -188,15 +179,6 @@ func (look *glance) replicas(replicas []replica) ([]replica, error) {
 // conclude finishes the read that a glance began. Usually nothing is left to do.
 func (s *Store) conclude(look *glance) (*Page, error) {
 	g := look.group
-	if len(look.ops) == 1 {
-		if err := look.ops[0].Err; err == nil {
-			spareImages.Put(look.fetched)
-			return look.hint, nil
-		} else if err != fabric.ErrMismatch {
-			return nil, err
-		}
-		return s.remember(g, g.inspect(look.fetched).image, look.hint), nil
-	}
 	replicas, err := look.replicas(make([]replica, 0, maxMembers))
 	if err != nil {
 		return nil, err

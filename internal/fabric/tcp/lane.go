@@ -2,12 +2,9 @@ package tcp
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"net"
-	"os"
 	"runtime"
-	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -55,17 +52,12 @@ func kindOf(op *fabric.Op) laneKind {
 	return smallLane
 }
 
-var pacedFrom = func() int32 { n, _ := strconv.Atoi(os.Getenv("PACED")); return int32(cmp.Or(n, 1<<30)) }()
-
-var noYield = os.Getenv("NOYIELD") != ""
-
 // A lane is one connection. Its sender and receiver touch callers' memory, so
 // calls that are cut short are rerouted only once both have stopped.
 type lane struct {
 	path        *path
 	kind        laneKind
 	wake        chan struct{} // the queue is no longer empty
-	echoed      chan struct{} // the ping that paces the lane has been answered
 	outstanding atomic.Int32
 	heard       atomic.Bool // bytes have arrived since the last tick
 	silence     int         // the watch's own
@@ -80,7 +72,7 @@ type lane struct {
 }
 
 func (ln *lane) init(p *path, kind laneKind) {
-	ln.path, ln.kind, ln.wake, ln.echoed = p, kind, make(chan struct{}, 1), make(chan struct{}, 1)
+	ln.path, ln.kind, ln.wake = p, kind, make(chan struct{}, 1)
 }
 
 // enqueue takes charge of c, unless the lane has ended.
@@ -150,7 +142,6 @@ func (ln *lane) send(conn net.Conn) error {
 		calls []call
 		batch wire.Batch
 		tag   uint32
-		echo  sync.WaitGroup // nobody waits on it
 	)
 	for {
 		select {
@@ -158,21 +149,12 @@ func (ln *lane) send(conn net.Conn) error {
 		case <-ln.path.ctx.Done():
 			return ln.path.ctx.Err()
 		}
-		if ln.kind == smallLane && !noYield {
+		if ln.kind == smallLane {
 			runtime.Gosched() // let callers that are ready to run join the batch
 		}
 		ln.mu.Lock()
 		calls, ln.queue = ln.queue, calls[:0]
 		ln.mu.Unlock()
-		// While a lane is busy it sends one batch per round trip, so batches
-		// grow with the load, and wake-ups along the path do not. A ping paces
-		// it, because an Op's own answer may have to wait for a disk.
-		paced := ln.kind == smallLane && len(calls) > 0 && ln.outstanding.Load() > pacedFrom
-		if paced {
-			ln.outstanding.Add(1)
-			calls = append(calls, call{op: &fabric.Op{Verb: wire.Ping}, done: &echo})
-			echo.Add(1)
-		}
 
 		for rest := calls; len(rest) > 0; {
 			n := encode(&batch, rest, tag)
@@ -195,12 +177,6 @@ func (ln *lane) send(conn net.Conn) error {
 			}
 		}
 		clear(calls)
-		if paced {
-			select {
-			case <-ln.echoed:
-			case <-ln.path.ctx.Done():
-			}
-		}
 	}
 }
 
@@ -251,9 +227,6 @@ func (ln *lane) receive(conn net.Conn) error {
 		}
 		ln.outstanding.Add(-1)
 		c.finish(reply.Err)
-		if c.op.Verb == wire.Ping && ln.kind == smallLane {
-			ln.echoed <- struct{}{}
-		}
 	}
 }
 
