@@ -19,7 +19,7 @@ the comparison and dropped the lock.
 | an allocator | a segment that only one session appends to | the others have their own |
 | a leader for repairs | work shared out by hash, and safe to do twice | its share moves |
 
-Two waits remain, both short and bounded: 4 ms for another's split, and 50 ms for
+Two waits remain, both short and bounded: about 70 ms for another's split, and 50 ms for
 another's transaction, doubling up to 800 ms for one that keeps being aborted.
 They only save duplicate work. Setting them to zero would cost speed, not safety.
 

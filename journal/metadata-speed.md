@@ -1,0 +1,50 @@
+# Where a create's time goes
+
+**The problem.** The first working version made 30,000 to 34,000 durable creates/s in
+one directory, against 45,000 to 50,000 in many, and served about 55,000 metadata ops/s
+(`shoal bench creates --kinds rank --duration 2s`, `shoal bench metadata`; NFS, 32 cores,
+load generator included). The targets are 80% of the spread rate, and 60,000.
+
+**How we looked.** `perf record` on every process, goroutine dumps to see where requests
+wait, and the `shoal_cell_*` counters.
+
+- The profile is flat. The largest items are the kernel's context switches (17%) and
+  wake-ups (9%); no function of Shoal's is above 2%.
+- The machine is not saturated. Requests spend their time in about seven serial round
+  trips, each of which crosses four processes, on virtual CPUs that are slow to wake.
+- 40% of swaps were lost to another front-end.
+- Half of all waiting requests waited for the *inode's* leaf, not the directory's. Inode
+  numbers only increase, so that leaf was for ever splitting.
+
+**What was tried.** Creates/s in one directory, three runs each, in turn. The host was
+noisy: unchanged code ranged from 20,000 to 35,000, so only the counters are sure.
+
+| Change | Creates/s | Counters | Kept |
+|---|---|---|---|
+| Before | 21,800; 28,000; 35,000 | | |
+| All four kept changes below, with the lane paced | 19,800; 38,900; 35,500 | | |
+| The same, not paced | 13,000; 35,600; 43,900 | | |
+| Read first if another session wrote the page lately | | lost swaps no longer come from stale hints | yes |
+| Edits that arrive during a retry join it | | | yes |
+| Cut leaves for the next 2,048 inodes ahead of time | | requests waiting on a parent after a split: from 110 to none seen | yes |
+| Read a transaction's leaves in one call, without goroutines | | | yes |
+| Pace each connection to one batch per round trip | see above | 7 times fewer messages, but 4% to 8% *fewer* metadata ops/s | no |
+| At most 96 pages updated at once | 21,400; 27,000; 28,900 | at 64, lost swaps fall from 11% to 4% | no: 256 |
+| No such bound | 18,800; 33,700; 37,100 | | no |
+| Without huge pages for the Go heap, which the rows above had | 20,400; 33,300; 31,100 | | unclear, and they cost memory; left out |
+| Fewer threads in servers and enclosures | no difference | | no |
+
+The paced lane is in f6645e4, and was removed in 345eeb3.
+
+**Wrong guesses.**
+
+- That messages were the cost, so that fewer and larger ones would be faster. They
+  became fewer, and every step became half a round trip longer.
+- That bounding concurrency would pay by cutting conflicts. It cut them, and cut the size
+  of each group commit with them.
+- That spreading a storm over 15 sequences of inode numbers would hide the splits. Each
+  sequence just stalled in turn.
+
+**What is left.** A create is two CASes in a row, of two steps each, with two reads in
+between. Putting a new inode inside its entry would halve that, at the price of file
+handles that must find an inode in either place. That is the next design to try.
