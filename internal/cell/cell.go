@@ -17,6 +17,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
 
@@ -39,7 +40,13 @@ type Store struct {
 	// swapping has a token for each cell that is being updated.
 	swapping chan struct{}
 	space    space
+	// swaps counts the session's finished swaps, by a hash of the address.
+	swaps [1 << swapsBits]atomic.Uint32
 }
+
+const swapsBits = 12
+
+func (s *Store) swapsOf(a Addr) *atomic.Uint32 { return &s.swaps[a.hash()>>(64-swapsBits)] }
 
 // minHints keeps a path through the tree in memory under any setting.
 const minHints = 64
@@ -61,12 +68,19 @@ func (s *Store) Hint(a Addr) *Page {
 }
 
 // remember makes a complete image the cell's hint, unless that is newer.
+//
+// A hint is never older than the session's own last update. An update from such
+// a hint would use that one's counter again, and could mistake its receipt. So a
+// read that a swap has overtaken does not replace a hint that has been evicted.
 func (s *Store) remember(g group, complete *image, hint *Page) *Page {
 	if hint != nil && hint.image == complete && hint.config == g.Config {
 		return hint
 	}
 	p := g.page(complete)
 	s.hints.Compute(g.addr, func(old *Page, found bool) (*Page, otter.ComputeOp) {
+		if !found && s.swapsOf(g.addr).Load() != g.swaps {
+			return nil, otter.CancelOp
+		}
 		if found && old.config >= p.config && complete.header().before(old.image.header()) {
 			return old, otter.CancelOp
 		}
@@ -111,18 +125,20 @@ type group struct {
 	*cluster.Group
 	m    *cluster.Map
 	addr Addr
+	// swaps is the cell's count when the attempt began.
+	swaps uint32
 }
 
 // maxMembers is three, and one more while a member is being moved.
 const maxMembers = 4
 
-func (s *Store) groupOf(a Addr) (group, error) { return groupIn(s.session.Map(), a) }
+func (s *Store) groupOf(a Addr) (group, error) { return s.groupIn(s.session.Map(), a) }
 
-func groupIn(m *cluster.Map, a Addr) (group, error) {
+func (s *Store) groupIn(m *cluster.Map, a Addr) (group, error) {
 	if int(a.Group()) >= len(m.Groups) { // a pointer written in a later epoch
 		return group{}, fabric.ErrStaleEpoch
 	}
-	g := group{Group: &m.Groups[a.Group()], m: m, addr: a}
+	g := group{Group: &m.Groups[a.Group()], m: m, addr: a, swaps: s.swapsOf(a).Load()}
 	if g.Lost {
 		return group{}, g.damaged()
 	}

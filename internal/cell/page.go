@@ -38,6 +38,7 @@ func At(group cluster.GroupID, index uint32) Addr { return Addr(group)<<32 | Add
 
 func (a Addr) Group() cluster.GroupID { return cluster.GroupID(a >> 32) }
 func (a Addr) index() uint32          { return uint32(a) }
+func (a Addr) hash() uint64           { return uint64(a) * 0x9e3779b97f4a7c15 }
 func (a Addr) String() string         { return fmt.Sprintf("cell %d/%d", a.Group(), a.index()) }
 
 type header [headerSize]byte

@@ -26,7 +26,7 @@ func (s *Store) ReadAll(ctx context.Context, addrs []Addr) ([]*Page, error) {
 	reads := make([]pending, len(addrs))
 	ops := make([]cluster.Op, 0, maxMembers*len(addrs))
 	for i, a := range addrs {
-		if g, err := groupIn(m, a); err == nil {
+		if g, err := s.groupIn(m, a); err == nil {
 			r := &reads[i]
 			if r.turn, r.round = s.reads.enter(a, struct{}{}); r.turn != nil {
 				ops = s.aim(&r.glance, g, quick, nil, ops)

@@ -41,7 +41,7 @@ type turn[T any] struct {
 	waiting []*round[T] // whose requests those are
 }
 
-func (r *rounds[T]) shard(a Addr) *roundShard[T] { return &r.shards[uint64(a)*0x9e3779b97f4a7c15>>58] }
+func (r *rounds[T]) shard(a Addr) *roundShard[T] { return &r.shards[a.hash()>>58] }
 
 // join returns the result of a turn that included request.
 func (r *rounds[T]) join(a Addr, request T) (*Page, error) {

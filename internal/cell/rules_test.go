@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -251,50 +252,93 @@ func TestAnUpdateBeyondTheReceiptsEndsItsSession(t *testing.T) {
 	})
 }
 
-// stalling is a fabric that gives up on the first CAS that changes a page, and
-// keeps it for later.
-type stalling struct {
+// A meddler is a fabric whose Ops pass through a function, while it has one.
+type meddler struct {
 	fabric.Fabric
-	at      member
-	stalled chan func()
+	meddle atomic.Pointer[meddling]
 }
 
-type stallingLink struct {
+// A meddling is given an Op, and what sends one and waits.
+type meddling func(op *fabric.Op, send func(*fabric.Op))
+
+type meddledLink struct {
 	fabric.Link
-	*stalling
+	*meddler
 }
 
-func (f *stalling) Dial(servers []string) fabric.Link { return stallingLink{f.Fabric.Dial(servers), f} }
+func (m *meddler) Dial(servers []string) fabric.Link { return meddledLink{m.Fabric.Dial(servers), m} }
 
-func (l stallingLink) Start(op *fabric.Op, done *sync.WaitGroup) {
-	if !l.at.swapOf(l.at.enclosure, op) || len(l.stalled) > 0 {
+func (l meddledLink) Start(op *fabric.Op, done *sync.WaitGroup) {
+	meddle := l.meddle.Load()
+	if meddle == nil || op.Urgent {
 		l.Link.Start(op, done)
 		return
 	}
-	late := *op
-	l.stalled <- func() {
-		var landed sync.WaitGroup
-		landed.Add(1)
-		l.Link.Start(&late, &landed)
-		landed.Wait()
+	go func() {
+		defer done.Done()
+		(*meddle)(op, func(op *fabric.Op) {
+			var landed sync.WaitGroup
+			landed.Add(1)
+			l.Link.Start(op, &landed)
+			landed.Wait()
+		})
+	}()
+}
+
+// joinMeddled returns a front-end, and what sets or clears the meddling with its Ops.
+func (s *scene) joinMeddled() (*frontend, func(meddling)) {
+	network := &meddler{Fabric: s.NewHost()}
+	session, err := cluster.Join(s.Context(), network, cluster.Options{Seeds: s.Seeds(), Logger: s.a.session.Logger()})
+	s.Must(err)
+	s.Cleanup(session.Close)
+	return &frontend{Store: cell.Open(session, 0)}, func(m meddling) {
+		if network.meddle.Store(nil); m != nil {
+			network.meddle.Store(&m)
+		}
 	}
-	op.Err = fabric.ErrUnreachable
-	done.Done()
 }
 
 func TestAnUpdateInDoubtIsBumpedBeforeItIsGivenUp(t *testing.T) {
 	play(t, func(s *scene) {
-		network := &stalling{s.NewHost(), s.members[0], make(chan func(), 1)}
-		session, err := cluster.Join(s.Context(), network, cluster.Options{Seeds: s.Seeds(), Logger: s.a.session.Logger()})
-		s.Must(err)
-		defer session.Close()
-		// The edit is called again, and then declines: its caller is told that nothing changed.
-		_, err = cell.Open(session, 0).Update(s.Context(), s.addr, func(body []byte) bool {
-			return len(network.stalled) == 0 && appending(1)(body)
+		f, meddle := s.joinMeddled()
+		s.expect(f)
+		var land func()
+		meddle(func(op *fabric.Op, send func(*fabric.Op)) {
+			meddle(nil)
+			late := *op
+			land, op.Err = func() { send(&late) }, fabric.ErrUnreachable
 		})
+		// The edit is called again, and then declines: its caller is told that nothing changed.
+		_, err := f.Update(s.Context(), s.addr, func(body []byte) bool { return land == nil && appending(1)(body) })
 		s.Must(err)
-		(<-network.stalled)()
+		land()
 		s.add(s.b, 2)
 		s.expect(s.b, 2)
+	})
+}
+
+// A second update from the same hint would have the same counter as the first,
+// and if it were in doubt, would take the first one's receipt for its own.
+func TestASlowReadLeavesNoHintFromBeforeTheSessionsOwnUpdate(t *testing.T) {
+	play(t, func(s *scene) {
+		f, meddle := s.joinMeddled()
+		meddle(func(op *fabric.Op, send func(*fabric.Op)) {
+			send(op)
+			time.Sleep(time.Second)
+		})
+		var slow sync.WaitGroup
+		slow.Go(func() { _, _ = f.Read(s.Context(), s.addr) })
+		time.Sleep(10 * time.Millisecond)
+		meddle(nil)
+		s.add(f, 1)
+		f.ForgetHints()
+		slow.Wait()
+
+		meddle(func(op *fabric.Op, send func(*fabric.Op)) {
+			send(op)
+			op.Resent = true
+		})
+		s.add(f, 2)
+		s.expect(s.b, 1, 2)
 	})
 }

@@ -101,9 +101,13 @@ func (s *Store) swap(g group, base, next *image) (page *Page, rival *image, err 
 	doubtful, rival, err := s.trySwap(g, base, next)
 	switch {
 	case err == nil:
+		g.swaps = s.swapsOf(g.addr).Add(1)
 		return s.remember(g, next, nil), nil, nil
 	case doubtful:
-		page, err = s.decide(g.addr, next.header().counter())
+		if page, err = s.decide(g.addr, next.header().counter()); err == nil {
+			g.swaps = s.swapsOf(g.addr).Add(1)
+			s.remember(g, page.image, nil)
+		}
 	case errors.Is(err, fabric.ErrNoSpace):
 		err = fmt.Errorf("%w: %w", ErrFull, err)
 	}

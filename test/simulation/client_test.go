@@ -7,11 +7,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
-	"strings"
-	"sync"
 	"time"
-
-	"github.com/anishathalye/porcupine"
 
 	"shoal/internal/fs"
 	"shoal/test/stack"
@@ -129,75 +125,4 @@ func (c *client) serve(p *post, f *stack.Frontend, q request, caller fs.Caller) 
 		c.Errorf("%s at %s: %s: %v", c.name, p.name, q.text, a.err)
 	}
 	return a
-}
-
-// A history is the requests for one subject.
-type history struct {
-	initial state
-
-	mu     sync.Mutex
-	events []porcupine.Operation
-}
-
-// An event is a request, or with no answer an abandoned copy of one.
-type event struct {
-	request
-	*answer
-}
-
-func (h *history) past() *history { return h }
-
-func (h *history) record(q request, a answer, began time.Time, abandoned []time.Time) {
-	if h == nil {
-		return
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	add := func(e event, from time.Time) {
-		h.events = append(h.events, porcupine.Operation{Input: e, Call: from.UnixNano(), Return: time.Now().UnixNano()})
-	}
-	add(event{q, &a}, began)
-	if q.acked != nil {
-		step := func(before state, _ answer) (state, bool) { return q.acked(before), true }
-		add(event{request{text: "ack of " + q.text, step: step}, &a}, time.Now())
-	}
-	for _, sent := range abandoned {
-		if q.again != nil {
-			add(event{request: q}, sent)
-		}
-	}
-}
-
-func (r *run) check(h *history) {
-	model := porcupine.NondeterministicModel{
-		Init: func() []any { return []any{h.initial} },
-		Step: func(before, input, _ any) []any {
-			e := input.(event)
-			if e.answer == nil {
-				return []any{before, e.again(before)}
-			}
-			if after, allowed := e.step(before, *e.answer); allowed {
-				return []any{after}
-			}
-			return nil
-		},
-	}
-	if porcupine.CheckOperations(model.ToModel(), h.events) {
-		return
-	}
-	// Events are in the order of their answers. Show those around the first that
-	// the longest legal order leaves out.
-	_, info := porcupine.CheckOperationsVerbose(model.ToModel(), h.events, 0)
-	longest := slices.MaxFunc(append(info.PartialLinearizations()[0], nil), func(a, b []int) int { return len(a) - len(b) })
-	stuck := 0
-	for slices.Contains(longest, stuck) {
-		stuck++
-	}
-	var lines strings.Builder
-	for i := max(0, stuck-12); i < min(len(h.events), stuck+6); i++ {
-		op, clock := h.events[i], func(t int64) string { return time.Unix(0, t).Format("04:05.000000") }
-		e := op.Input.(event)
-		fmt.Fprintf(&lines, "\n%3d  %s to %s  %s: %v", slices.Index(longest, i), clock(op.Call), clock(op.Return), e.text, e.answer)
-	}
-	r.Errorf("no legal order has a place for the requests marked -1:%s", &lines)
 }

@@ -111,7 +111,7 @@ func (r *run) play() {
 		reader := r.newClient("reader")
 		for _, s := range r.subject {
 			s.readBack(reader)
-			r.check(s.past())
+			r.Must(s.past().check())
 		}
 		if r.Failed() {
 			return
@@ -187,6 +187,8 @@ func (r *run) drain() {
 
 func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
+const clockFormat = "04:05.000000"
+
 // A story is what happened in a run, for when it fails.
 type story struct {
 	mu    sync.Mutex
@@ -196,7 +198,7 @@ type story struct {
 func (s *story) tell(format string, args ...any) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.lines = append(s.lines, time.Now().Format("04:05.000000 ")+fmt.Sprintf(format, args...))
+	s.lines = append(s.lines, time.Now().Format(clockFormat)+" "+fmt.Sprintf(format, args...))
 }
 
 func (s *story) Write(line []byte) (int, error) {

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
 )
 
@@ -45,7 +46,10 @@ type Pause func(host *sim.Host, call func() error) *Sleeper
 // EveryPause yields a pause before a call's first Op, then one after it, then
 // one before its second, and so on until the call ends without being caught.
 // The number tells the steps apart.
-func EveryPause() iter.Seq2[int, Pause] {
+func EveryPause() iter.Seq2[int, Pause] { return PausesAt(func(*fabric.Op) bool { return true }) }
+
+// PausesAt is EveryPause, for only some Ops.
+func PausesAt(counts func(*fabric.Op) bool) iter.Seq2[int, Pause] {
 	return func(yield func(int, Pause) bool) {
 		for step, caught := 0, true; caught; step++ {
 			caught = false
@@ -55,7 +59,8 @@ func EveryPause() iter.Seq2[int, Pause] {
 				if step%2 == 1 {
 					trap = host.PauseAfter
 				}
-				s := Interrupt(host, trap(sim.Nth(1+step/2)), call)
+				nth := sim.Nth(1 + step/2)
+				s := Interrupt(host, trap(func(e int, op *fabric.Op) bool { return counts(op) && nth(e, op) }), call)
 				caught = s.Caught
 				return s
 			}) {
