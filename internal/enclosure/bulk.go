@@ -24,7 +24,7 @@ type bulkState struct {
 const (
 	// roundSize is the size at which a round takes no more writes. It bounds
 	// what a commit, a read or a new epoch can find ahead of it at the disk.
-	roundSize = 1 << 20
+	roundSize = 4 << 20
 	// maxCopiedRead is the largest read that is cheaper to copy than to lend.
 	maxCopiedRead = 16 << 10
 	// maxInlineRead is the largest that is lent without leaving the lock.

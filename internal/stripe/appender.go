@@ -16,7 +16,7 @@ import (
 const (
 	// maxStripesInFlight bounds an appender's memory, and how much it puts in
 	// the drives' queues ahead of reads.
-	maxStripesInFlight = 6
+	maxStripesInFlight = 12
 	// A batch stops growing at MaxWrite, or at this much a strip if that is more.
 	batchStripBytes  = 512 << 10
 	bufferBatchBytes = 256 << 10
