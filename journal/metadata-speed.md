@@ -24,7 +24,7 @@ noisy: unchanged code ranged from 20,000 to 35,000, so only the counters are sur
 | Before | 21,800; 28,000; 35,000 | | |
 | All four kept changes below, with the lane paced | 19,800; 38,900; 35,500 | | |
 | The same, not paced | 13,000; 35,600; 43,900 | | |
-| Read first if another session wrote the page lately | | lost swaps no longer come from stale hints | yes |
+| Read first if another session wrote the page lately | | with the other changes, 13% of swaps lost | yes |
 | Edits that arrive during a retry join it | | | yes |
 | Cut leaves for the next 2,048 inodes ahead of time | | requests waiting on a parent after a split: from 110 to none seen | yes |
 | Read a transaction's leaves in one call, without goroutines | | | yes |

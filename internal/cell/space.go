@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -200,6 +201,9 @@ func (s *Store) ScrubTract(ctx context.Context, t Tract, pace func(), visit func
 	for i, a := range cells {
 		if pace != nil {
 			pace()
+		}
+		if ctx.Err() != nil {
+			return cmp.Or(workers.Wait(), context.Cause(ctx))
 		}
 		workers.Go(func() error {
 			page, err := s.Scrub(ctx, a)

@@ -19,6 +19,7 @@ const (
 	rebuildPoll = 100 * time.Millisecond
 	// maxRebuilds bounds the groups that one front-end rebuilds at once.
 	maxRebuilds = 4
+	reportEvery = 2 * time.Second
 
 	// A front-end sweeps about sweepRate pages a second, but starts a pass over
 	// its share no more often than every sweepPeriod.
@@ -42,24 +43,27 @@ func (k *keeper) rebuild(ctx context.Context) (time.Duration, error) {
 	}
 	slices.SortStableFunc(due, func(a, b cluster.GroupID) int { return fullMembers(&m.Groups[a]) - fullMembers(&m.Groups[b]) })
 
+	// Each report costs an epoch, so quick groups are reported together. A slow
+	// rebuild reports as it goes, and looks again at what is most urgent.
+	start := time.Now()
 	var mu sync.Mutex
 	rebuilt := map[cluster.GroupID]uint32{}
 	var groups errgroup.Group
 	groups.SetLimit(maxRebuilds)
 	for _, id := range due {
 		groups.Go(func() error {
-			// Configurations only advance, so if this one is still current at
-			// the end, every read was made within it.
-			now := k.session.Map()
-			for _, t := range cell.Tracts(now, id) {
-				if err := k.db.Cells().ScrubTract(ctx, t, nil, nil); err != nil {
-					return err
-				}
+			if time.Since(start) > reportEvery {
+				return nil
 			}
-			mu.Lock()
-			defer mu.Unlock()
-			rebuilt[id] = now.Groups[id].Config
-			return nil
+			config, err := k.rebuildGroup(ctx, id)
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				rebuilt[id] = config
+			} else if errors.Is(err, errGroupChanged) {
+				return nil
+			}
+			return err
 		})
 	}
 	err := groups.Wait()
@@ -67,6 +71,32 @@ func (k *keeper) rebuild(ctx context.Context) (time.Duration, error) {
 		err = errors.Join(err, k.session.Rebuilt(ctx, rebuilt))
 	}
 	return rebuildPoll, err
+}
+
+var errGroupChanged = errors.New("the group has changed, or cannot be read")
+
+// rebuildGroup reads every cell of a group, and returns the configuration in
+// which it began. Configurations only advance, so if that one is still current,
+// every read was made within it.
+func (k *keeper) rebuildGroup(ctx context.Context, id cluster.GroupID) (config uint32, err error) {
+	m := k.session.Map()
+	config = m.Groups[id].Config
+	// A group that waits for a silent member must not hold up the others.
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		for ; ctx.Err() == nil; sleep(ctx, rebuildPoll) {
+			if now := k.session.Map(); now.Groups[id].Config != config || !readable(now, &now.Groups[id]) {
+				stop(errGroupChanged)
+			}
+		}
+	}()
+	for _, t := range cell.Tracts(m, id) {
+		if err := k.db.Cells().ScrubTract(ctx, t, nil, nil); err != nil {
+			return 0, err
+		}
+	}
+	return config, nil
 }
 
 func fullMembers(g *cluster.Group) (n int) {
