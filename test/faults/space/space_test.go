@@ -114,6 +114,37 @@ func fillAndRecover(t *testing.T, r *rig.Rig, room int64) {
 	r.Finish()
 }
 
+// Tiny files live in the tree, so it is the metadata that runs out.
+func TestMetadataFull(t *testing.T) {
+	const writers, size = 128, 500
+	if rig.Rounds() == 1 {
+		t.Skip("takes minutes: give -faults.rounds 2")
+	}
+	r := rig.Start(t, local.Options{Shape: smallest})
+	dir, kept := r.Client().Dir("tiny"), make([][]rig.Key, writers)
+	r.Together(writers, func(i int, c *rig.Client) {
+		for {
+			key := rig.Key{Dir: dir, Name: r.NewValue().String()}
+			err := c.Put(rig.Protocols[i%2], key, size)
+			if isFull(err) {
+				return
+			}
+			c.Must("put", err)
+			kept[i] = append(kept[i], key)
+		}
+	})
+	r.Phase("read and delete while full")
+	r.Together(writers, func(i int, c *rig.Client) {
+		for _, key := range kept[i] {
+			c.Get(c.Either(), key)
+			c.Delete(c.Either(), key)
+		}
+	})
+	c := r.Client()
+	r.Eventually("writing resumes", func() error { return c.Put(c.Either(), rig.Key{Dir: dir, Name: "again"}, size) })
+	r.Finish()
+}
+
 // A third of the cluster is live at any time, and nothing may be refused.
 func TestTenTimesTheCapacity(t *testing.T) {
 	const meanSize = 4 << 20
