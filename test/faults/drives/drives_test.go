@@ -31,6 +31,7 @@ func TestTwoDrivesDamagedWhileRunning(t *testing.T) {
 		"ruined":      {rotten, ruined},
 	} {
 		t.Run(name, func(t *testing.T) {
+			rig.SkipIfCramped(t, "rolled back")
 			r := rig.Start(t, local.Options{})
 			damageTwoAndTwoMore(r, damages, func(do func()) {
 				r.Phase("two drives " + name)
@@ -48,6 +49,7 @@ func TestTwoDrivesDamagedInACrashOfEverything(t *testing.T) {
 		"mixed":       {ruined, replaced},
 	} {
 		t.Run(name, func(t *testing.T) {
+			rig.SkipIfCramped(t, "emptied", "mixed")
 			r := rig.Start(t, local.Options{})
 			damageTwoAndTwoMore(r, damages, func(do func()) {
 				r.Phase("everything killed, two drives "+name, rig.Dropped)

@@ -12,6 +12,7 @@ import (
 func TestFrontendCutOff(t *testing.T) {
 	for name, enclosures := range map[string][]int{"from one enclosure": {0}, "from two": {1, 2}, "from all": {0, 1, 2, 3}} {
 		t.Run(name, func(t *testing.T) {
+			rig.SkipIfCramped(t, "from one enclosure")
 			r := rig.Start(t, local.Options{})
 			network := r.Interpose()
 			r.Phase("relayed", rig.Dropped)

@@ -49,6 +49,7 @@ func TestFrontendFrozenWhileTheBufferFills(t *testing.T) {
 // Each freeze catches some updates at some step. These end before the session
 // does, so that eviction cannot cover for the other defences.
 func TestFrontendsFrozenBriefly(t *testing.T) {
+	rig.SkipIfCramped(t)
 	r := rig.Start(t, local.Options{})
 	r.StartLoad()
 	for i := range 4 * rig.Rounds() {
@@ -64,6 +65,7 @@ func TestFrontendsFrozenBriefly(t *testing.T) {
 }
 
 func TestAllFrontendsFrozen(t *testing.T) {
+	rig.SkipIfCramped(t)
 	r := rig.Start(t, local.Options{})
 	r.StartLoad()
 	r.Phase("all front-ends frozen", rig.Dropped)

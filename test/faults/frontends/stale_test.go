@@ -139,6 +139,7 @@ func TestRequestsHeldByAPartition(t *testing.T) {
 		hangsUp bool
 	}{"brief, and the client hangs up": {0, true}, "long, and the client lingers": {longPause / 2, false}} {
 		t.Run(name, func(t *testing.T) {
+			rig.SkipIfCramped(t, "brief, and the client hangs up")
 			r := rig.Start(t, local.Options{})
 			r.StartLoad()
 			wires := r.Wires(0)

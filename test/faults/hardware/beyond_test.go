@@ -60,6 +60,7 @@ func TestNoUnprotectedAck(t *testing.T) {
 // The second enclosure goes before the first has been made up for, and the
 // first returns alone, knowing nothing of what it missed.
 func TestEnclosuresLostInTurn(t *testing.T) {
+	rig.SkipIfCramped(t)
 	r := rig.Start(t, local.Options{})
 	r.StartLoad()
 	r.Phase("enclosures killed in turn", rig.Dropped, rig.Failed)
@@ -86,6 +87,7 @@ func TestTooManyDrivesEmptied(t *testing.T) {
 		"one everywhere": {{0, 1}, {1, 2}, {2, 1}, {3, 2}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			rig.SkipIfCramped(t, "three")
 			r := rig.Start(t, local.Options{})
 			dir := r.Client().Dir("doomed")
 			each := func(do func(i int, c *rig.Client, k rig.Key)) {

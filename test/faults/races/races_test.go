@@ -58,7 +58,12 @@ func (k track) mkdir(parent rig.Dir, name string) rig.Dir {
 	return dir
 }
 
-func laps(n int) int { return n * rig.Rounds() }
+func laps(n int) int {
+	if rig.Cramped() {
+		n = (n + 2) / 3
+	}
+	return n * rig.Rounds()
+}
 
 // Put over NFS is a rename, so this is both rename against read and PUT against GET.
 func TestReplaceAgainstRead(t *testing.T) {

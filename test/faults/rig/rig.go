@@ -8,8 +8,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,6 +28,7 @@ var (
 	seed      = flag.Uint64("faults.seed", 1, "seed of the clients' and the faults' choices")
 	rounds    = flag.Int("faults.rounds", 1, "multiplies the work between faults, and the number of random faults")
 	thinkTime = flag.Duration("faults.think", defaultThinkTime, "a client's mean pause between operations")
+	all       = flag.Bool("faults.all", false, "run every variant, even on a machine with few cores")
 	logs      = flag.String("faults.logs", "", "a `directory` that keeps the nodes' logs of failed tests")
 )
 
@@ -65,6 +69,16 @@ func Main(m *testing.M) {
 
 // Rounds is 1 unless a longer run was asked for.
 func Rounds() int { return *rounds }
+
+// Cramped reports whether there are too few cores to run everything in ten minutes.
+func Cramped() bool { return runtime.GOMAXPROCS(0) < coresPerCluster && !*all }
+
+// SkipIfCramped is for variants of a fault that another test covers too. It spares the named subtests.
+func SkipIfCramped(t *testing.T, except ...string) {
+	if Cramped() && !slices.Contains(except, strings.ReplaceAll(path.Base(t.Name()), "_", " ")) {
+		t.Skip("few cores: give -faults.all")
+	}
+}
 
 // A Rig is a cluster, its clients, and their record.
 type Rig struct {

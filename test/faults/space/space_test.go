@@ -24,12 +24,21 @@ var smallest = local.Shape{Drives: 2, BufferSize: 32 << 20}
 
 const writers = 8
 
+// toFill is the shape for tests whose cost goes with the capacity. A large buffer takes half of that away.
+func toFill() local.Shape {
+	shape := smallest
+	if rig.Cramped() {
+		shape.BufferSize = 224 << 20
+	}
+	return shape
+}
+
 func isFull(err error) bool {
 	return errors.Is(err, nfsclient.ErrNoSpc) || s3client.StatusOf(err) == http.StatusInsufficientStorage
 }
 
 func TestClusterFull(t *testing.T) {
-	r := rig.Start(t, local.Options{Shape: smallest})
+	r := rig.Start(t, local.Options{Shape: toFill()})
 	fillAndRecover(t, r, int64(r.Client().Usage().TotalBytes))
 }
 
@@ -148,7 +157,7 @@ func TestMetadataFull(t *testing.T) {
 // A third of the cluster is live at any time, and nothing may be refused.
 func TestTenTimesTheCapacity(t *testing.T) {
 	const meanSize = 4 << 20
-	r := rig.Start(t, local.Options{Shape: smallest})
+	r := rig.Start(t, local.Options{Shape: toFill()})
 	c := r.Client()
 	dir, capacity := c.Dir("churn"), int64(c.Usage().TotalBytes)
 	var written atomic.Int64

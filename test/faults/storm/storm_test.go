@@ -34,6 +34,7 @@ type storm struct {
 func TestStorms(t *testing.T) {
 	for name, withEnclosure := range map[string]bool{"two drives": false, "an enclosure and a drive": true} {
 		t.Run(name, func(t *testing.T) {
+			rig.SkipIfCramped(t)
 			r := rig.Start(t, local.Options{Shape: local.Shape{Drives: 2, BufferSize: 16 << 20}})
 			s := storm{Rig: r, random: r.Client(), network: r.Interpose()}
 			r.Phase("relayed", rig.Dropped)
