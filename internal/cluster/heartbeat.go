@@ -207,6 +207,22 @@ func (s *Session) Serving() error {
 	return s.standing.Load().clock
 }
 
+// Stalled reports whether all that keeps the session from serving is that the
+// witnesses, which it can reach, are slow to store its heartbeats. They are then
+// as slow for every other front-end.
+func (s *Session) Stalled() bool {
+	if standing := s.standing.Load(); s.isolated() != errOutOfTouch || standing.minority != nil || standing.clock != nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	m, reached := s.Map(), 0
+	for _, id := range m.Witnesses {
+		reached += bit(s.sightings[m.Drives[id].Enclosure].err == nil)
+	}
+	return reached >= quorum
+}
+
 // SinceBeat returns how long ago a heartbeat last reached a quorum, which is
 // about how long the session has been silent to the others. It takes no lock.
 func (s *Session) SinceBeat() time.Duration { return s.clock.uptime() - s.standing.Load().touched }

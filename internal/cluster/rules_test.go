@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -84,6 +85,31 @@ func TestOverloadDoesNotEvict(t *testing.T) {
 		if !s.latest().Live(busy.ID()) || busy.Serving() != nil {
 			s.Errorf("the busy front-end: %v", busy.Serving())
 		}
+	})
+}
+
+func TestSlowDrivesAreToldFromACut(t *testing.T) {
+	play(t, 0, func(s *scene) {
+		var slow atomic.Bool
+		session := s.joinThrough(func(link fabric.Link, op *fabric.Op, done *sync.WaitGroup) {
+			if slow.Load() {
+				time.AfterFunc(10*time.Second, func() { link.Start(op, done) })
+			} else {
+				link.Start(op, done)
+			}
+		})
+		slow.Store(true)
+		time.Sleep(5 * time.Second)
+		if session.Serving() == nil || !session.Stalled() {
+			s.Errorf("slow drives are taken for: %v", session.Serving())
+		}
+		s.hosts[0].Cut()
+		time.Sleep(3 * time.Second)
+		if session.Stalled() {
+			s.Error("a cut is taken for slow drives")
+		}
+		slow.Store(false)
+		time.Sleep(10 * time.Second)
 	})
 }
 

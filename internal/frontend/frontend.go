@@ -209,7 +209,8 @@ func (f *frontend) serve(ctx context.Context, stack *Stack) error {
 }
 
 // awaitFitness waits until a session is fit to serve, or has been unfit for
-// unfitChecks in a row. It fails if the session or ctx ends.
+// unfitChecks in a row. It fails if the session or ctx ends. Slow drives do not
+// make it unfit: its clients would start their transfers again, and fare no better.
 func awaitFitness(ctx context.Context, s *cluster.Session, fit bool) error {
 	ticks := time.NewTicker(fitnessInterval)
 	defer ticks.Stop()
@@ -221,7 +222,7 @@ func awaitFitness(ctx context.Context, s *cluster.Session, fit bool) error {
 			return context.Cause(s.Context())
 		case <-ticks.C:
 		}
-		if unfit++; s.Serving() == nil {
+		if unfit++; s.Serving() == nil || !fit && s.Stalled() {
 			unfit = 0
 		}
 		if fit && unfit == 0 || !fit && unfit == unfitChecks {

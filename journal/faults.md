@@ -1,0 +1,33 @@
+# Checking the promises from outside
+
+[test/faults](../test/faults/README.md) lists each promise with its test. This is how the checker came to be as it is, and what it found.
+
+## The checker
+
+Plain linearizability lets a request that timed out take effect at any later time, which promise 3 forbids.
+
+- First try: end such a request's interval when a later write is acked. Two planted histories passed that should not
+  have, because the request could still slip in between that write's effect and its ack.
+- Second: keep in the model's state the time of the latest write. That was exact, but each failed attempt doubled the
+  search. After a crash of everything under heavy load, one key was still undecided after a minute.
+- Now: an abandoned write joins a list in the state, takes effect only when an answer needs it, and leaves the list at
+  the first write that began after its client gave up. The planted histories, one with 500 abandoned writes, take 0.2 s in all.
+
+A relay that holds bytes is enough to cut a front-end off from enclosures. It cannot cut off a client, since its kernel
+still answers keep-alives. For that, one end of the connection turns on TCP MD5 signatures, and both drop every packet.
+
+## Bugs found
+
+None lost acked data to a hardware fault. The first three are races, which needed only a machine with several times more
+runnable threads than cores, and showed four times in some hundred thousand operations.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| RENAME gave `STALE`, and REMOVE gave `IO`, for a name that a rival had just removed | An edit found the inode gone. Its refusal was to count only if the reads still held, but the leaf that had been read last was taken to be current | txn: read every leaf again after a refusal |
+| GET of a key being replaced gave 500, "inode is missing" (`Storms`) | Two causes fit, and a scenario shows each. Reads were confirmed by value, but absence repeats: the hint was from before the inode's birth, and the check from after its death. By the same path a READ could have returned zeros | txn: if an absent record's leaf has changed, check the others after it |
+| | An intent in one leaf committed after the other leaf had been read | txn: no leaf is current once an intent was met |
+| A DELETE that waited at a frozen front-end removed a file that had since been moved under its key, with its directory | Only the file's own entry was dated, and that was old | fs: date the path too |
+| A waiting RMDIR, or RENAME onto a directory, succeeded after its retry had been refused as not empty, and the client had emptied it | Nothing had written the directory's entry | fs: date the directory's last tombstone too |
+| After a partition of 2 s, 14 of 33 requests that their clients had closed took effect, most of them on newer data | The front-end did ask whether the peer had closed. But TCP resumes with one segment, so the close came a round trip after the request | arrival: after a silence, acknowledge at once, and wait two round trips for a close |
+| With no fault but a stall of 4 s on a machine with load 480, two front-ends dropped all their clients | Their heartbeats had waited too, though every enclosure answered probes | frontend: keep the clients while the witnesses can be reached |
+| `shoal up --dir` with a comma in the path put drives in other directories | `--drive` split its value at commas | It no longer does |
