@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
-	"runtime/debug"
 	"runtime/pprof"
 	"slices"
 	"strings"
@@ -42,7 +41,6 @@ const (
 )
 
 func TestSimulation(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(800)) // runs are small, and all garbage
 	t.Setenv("GODEBUG", "tracebacklabels=1")
 	first, count := *firstSeed, *seeds
 	if *oneSeed >= 0 {

@@ -27,6 +27,8 @@ const (
 	timeLimit = 20 * time.Minute
 )
 
+func init() { debug.SetGCPercent(800) } // worlds are small, and soon garbage
+
 // A World is a cluster, and the test that it belongs to.
 type World struct {
 	*testing.T

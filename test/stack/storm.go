@@ -22,6 +22,9 @@ var stormSeeds = flag.Uint64("storm-seeds", 12, "how many seeds each storm on on
 func EverySeed(t *testing.T, test func(*World, *rand.Rand)) {
 	for seed := range *stormSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if testing.Short() && seed%3 > 0 {
+				t.Skip()
+			}
 			t.Parallel()
 			Run(t, clustertest.Options{Seed: seed, Enclosures: 3 + int(seed%3)}, func(w *World) {
 				test(w, rand.New(rand.NewPCG(seed, 1)))

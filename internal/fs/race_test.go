@@ -1,0 +1,196 @@
+package fs_test
+
+// Races between two clients, and front-ends that die. journal/simulation.md says
+// which rule each test needs.
+
+import (
+	"testing"
+	"time"
+
+	"shoal/internal/fs"
+	"shoal/test/stack"
+)
+
+// race pauses one request in a, and meanwhile makes another through b.
+func (s *scene) race(pause stack.Pause, paused, other request, refusals ...error) (pausedWon, otherWon bool) {
+	s.Helper()
+	sleeper := s.interrupt(pause, paused, root)
+	otherWon = s.either(other(s.b, root), refusals...)
+	return s.either(sleeper.Wake(), refusals...), otherWon
+}
+
+func (s *scene) expectOneWinner(pausedWon, otherWon bool) {
+	if s.Helper(); pausedWon == otherWon {
+		s.Fatalf("the paused request won: %v; the other: %v", pausedWon, otherWon)
+	}
+}
+
+// busyElsewhere makes a busy directory, whose entries are apart from its inode.
+func (s *scene) busyElsewhere(dir string) {
+	s.makeBusy(dir)
+	create, remove := s.create(dir+"/f"), s.remove(dir+"/f")
+	s.do(create, remove)
+	s.scatter()
+}
+
+func TestRmdirAgainstAPausedCreateInABusyDirectory(t *testing.T) {
+	atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
+		s.busyElsewhere("d")
+		s.expectOneWinner(s.race(pause, s.create("d/f"), s.rmdir("d"), fs.ErrStale, fs.ErrNotEmpty))
+		s.expect("", "d/ d/f=")
+	})
+}
+
+func TestCreateInABusyDirectoryAgainstAPausedRmdir(t *testing.T) {
+	atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
+		s.busyElsewhere("d")
+		s.expectOneWinner(s.race(pause, s.rmdir("d"), s.create("d/f"), fs.ErrStale, fs.ErrNotEmpty))
+		s.expect("", "d/ d/f=")
+	})
+}
+
+func TestRmdirIsNotRefusedForADirectoryThatHasMovedAway(t *testing.T) {
+	atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
+		sleeper := s.interrupt(pause, s.rmdir("d"), root)
+		if s.either(s.rename("d", "e")(s.b, root), fs.ErrNotFound) {
+			s.do(s.create("e/f"))
+		}
+		s.either(sleeper.Wake(), fs.ErrNotFound)
+	})
+}
+
+func TestABusyDirectorysTimeMovesAfterASlowCreate(t *testing.T) {
+	atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
+		s.busyElsewhere("d")
+		dir, sleeper := s.ino("d"), s.interrupt(pause, s.create("d/f"), root)
+		time.Sleep(2 * time.Second) // it is busy no longer
+		cached, err := s.b.ReadDir(s.Context(), root, dir, 0, 10)
+		s.Must(err)
+		s.Must(sleeper.Wake())
+		if now, err := s.b.GetAttr(s.Context(), dir); err != nil || len(cached.Entries) == 0 && now.Mtime == cached.Dir.Mtime {
+			s.Fatalf("a client would keep its empty listing: %v", err)
+		}
+	})
+}
+
+func TestCrossedMovesMakeNoLoop(t *testing.T) {
+	atEveryStep(t, "p/ p/d/ p/d/x/ q/ q/e/ q/e/y/", func(s *scene, pause stack.Pause) {
+		s.expectOneWinner(s.race(pause, s.rename("p/d", "q/e/y/d"), s.rename("q/e", "p/d/x/e"), fs.ErrInvalid))
+	})
+}
+
+func TestAnExclusiveCreateHasOneWinner(t *testing.T) {
+	atEveryStep(t, "", func(s *scene, pause stack.Pause) {
+		s.expectOneWinner(s.race(pause, s.create("f"), s.create("f"), fs.ErrExists))
+	})
+}
+
+// twice makes one request of two.
+func twice(first, second request) request {
+	return func(f *stack.Frontend, c fs.Caller) error {
+		if err := first(f, c); err != nil {
+			return err
+		}
+		return second(f, c)
+	}
+}
+
+func TestTruncateAgainstAPausedWrite(t *testing.T) {
+	atEveryStep(t, "f=older", func(s *scene, pause stack.Pause) {
+		s.race(pause, s.write("f", 2, "NEW"), s.truncate("f", 1))
+		s.expect("f=o", "f=o.NEW")
+		before := s.picture()
+		s.do(s.truncate("f", 6))
+		s.expect((before + ".....")[:len("f=")+6])
+	})
+}
+
+func TestTruncateAgainstAPausedWriteOfANewChunk(t *testing.T) {
+	atEveryStep(t, "f=", func(s *scene, pause stack.Pause) {
+		s.do(s.write("f", 1<<20, "x"), s.truncate("f", 5))
+		s.race(pause, s.write("f", 2, "NEW"), s.truncate("f", 1))
+		s.do(s.write("f", 5, "!"))
+		s.expect("f=.....!", "f=..NEW!")
+	})
+}
+
+func TestWriteAgainstAPausedTruncate(t *testing.T) {
+	atEveryStep(t, "f=older", func(s *scene, pause stack.Pause) {
+		var seen string
+		s.race(pause, s.truncate("f", 1), twice(s.write("f", 2, "NEW"), func(*stack.Frontend, fs.Caller) error {
+			seen = s.picture()
+			return nil
+		}))
+		s.expect(map[string]string{"f=olNEW": "f=o", "f=o": "f=o", "f=o.NEW": "f=o.NEW"}[seen])
+	})
+}
+
+func TestGrowingAFileShowsNoHalfOfAPausedWrite(t *testing.T) {
+	atEveryStep(t, "f=o", func(s *scene, pause stack.Pause) {
+		var seen string
+		s.race(pause, s.write("f", 1, "NEWER"), twice(s.truncate("f", 3), func(*stack.Frontend, fs.Caller) error {
+			seen = s.picture()
+			return nil
+		}))
+		s.expect(map[string]string{"f=o..": "f=oNEWER", "f=oNE": "f=oNE"}[seen])
+	})
+}
+
+func TestTheSweepSparesWhatALiveSessionHasNotYetNamed(t *testing.T) {
+	atEveryStep(t, "", func(s *scene, pause stack.Pause) {
+		sleeper := s.interrupt(pause, s.put("f", "new"), root)
+		s.sweep()
+		s.Must(sleeper.Wake())
+		s.expect("f=new")
+	})
+}
+
+func TestTheSweepSparesAFileThatHasLeftItsFirstName(t *testing.T) {
+	play(t, func(s *scene) {
+		s.Must(twice(s.put("f", "moved"), s.put("g", "linked"))(s.a, root))
+		s.do(s.rename("f", "f2"), s.link("g", "g2"), s.remove("g"))
+		s.a.Session.Close()
+		s.sweep()
+		s.expect("f2=moved g2=linked")
+	})
+}
+
+func TestAFrontEndThatDiesLeavesWholeOldOrWholeNewAndNoGarbage(t *testing.T) {
+	for _, story := range []struct {
+		name, before string
+		request      func(*scene) request
+		after        string
+	}{
+		{"create", "", func(s *scene) request { return s.create("f") }, "f="},
+		{"write", "f=old", func(s *scene) request { return s.write("f", 0, "newer") }, "f=newer"},
+		{"truncate", "f=old", func(s *scene) request { return s.truncate("f", 1) }, "f=o"},
+		{"rename", "f=new g=old", func(s *scene) request { return s.rename("f", "g") }, "g=new"},
+		{"remove", "f=old", func(s *scene) request { return s.remove("f") }, ""},
+		{"rmdir", "d/", func(s *scene) request { return s.rmdir("d") }, ""},
+		{"put", "f=old", func(s *scene) request { return s.put("f", "new") }, "f=new"},
+		{"complete", "f=old", func(s *scene) request { return s.complete("f", "n", "ew") }, "f=new"},
+	} {
+		t.Run(story.name, func(t *testing.T) {
+			atEveryStep(t, story.before, func(s *scene, pause stack.Pause) {
+				s.interrupt(pause, story.request(s), root)
+				s.a.Host.Kill()
+				time.Sleep(7 * time.Second) // until it is evicted
+				s.sweep()
+				s.sweep() // what the first pass settled
+				s.expect(story.before, story.after)
+				s.Must(s.b.Swept())
+			})
+		})
+	}
+}
+
+func TestAnObjectsPartsSurviveFlushingAndCleaning(t *testing.T) {
+	play(t, func(s *scene) {
+		s.do(s.complete("f", long, long))
+		s.a.Session.Close()
+		s.b.WithUpkeep()
+		time.Sleep(90 * time.Second)
+		s.expect("f=" + long + long)
+		s.Must(s.b.Swept())
+	})
+}

@@ -1,0 +1,170 @@
+package fs_test
+
+// A front-end that wakes. journal/simulation.md says which rule each test needs.
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"shoal/internal/fs"
+	"shoal/test/stack"
+)
+
+// patience is how long a client waits before it sends its request elsewhere.
+const patience = 600 * time.Millisecond
+
+// long is too long to be kept in the tree.
+var long = strings.Repeat("x", 600)
+
+// In a story a client's request is held up in a. The client sends it again to
+// b, gets an answer, and moves on. Then a wakes, and must change nothing.
+type story struct {
+	name, before string
+	held         func(*scene) request
+	answer       error
+	then         func(*scene)
+	after        string
+}
+
+var stories = []story{
+	{"create, then remove", "", func(s *scene) request { return s.create("f") }, nil,
+		func(s *scene) { s.do(s.remove("f")) }, ""},
+	{"refused create, then remove", "f=old", func(s *scene) request { return s.create("f") }, fs.ErrExists,
+		func(s *scene) { s.do(s.remove("f")) }, ""},
+	{"truncating create, then write", "f=old",
+		func(s *scene) request {
+			return s.making("f", fs.Spec{Kind: fs.Regular, Reuse: true, Attrs: fs.Change{Size: new(int64)}})
+		}, nil,
+		func(s *scene) { s.do(s.write("f", 0, "new")) }, "f=new"},
+	{"write, then write", "f=old", func(s *scene) request { return s.write("f", 0, long) }, nil,
+		func(s *scene) { s.do(s.write("f", 0, "new")) }, "f=new" + long[3:]},
+	{"write, then truncate", "f=old", func(s *scene) request { return s.write("f", 3, "more") }, nil,
+		func(s *scene) { s.do(s.truncate("f", 0), s.truncate("f", 5)) }, "f=....."},
+	{"truncate, then write", "f=older", func(s *scene) request { return s.truncate("f", 2) }, nil,
+		func(s *scene) { s.do(s.write("f", 3, "new")) }, "f=ol.new"},
+	{"rename, then create", "f=old g=older", func(s *scene) request { return s.rename("f", "g") }, nil,
+		func(s *scene) { s.do(s.put("f", "new")) }, "f=new g=old"},
+	{"refused move, then move the target out", "d/ d/e/ x/", func(s *scene) request { return s.rename("d", "d/e/d") }, fs.ErrInvalid,
+		func(s *scene) { s.do(s.rename("d/e", "x/e")) }, "d/ x/ x/e/"},
+	{"link, then remove", "f=old", func(s *scene) request { return s.link("f", "g") }, nil,
+		func(s *scene) { s.do(s.remove("g")) }, "f=old"},
+	{"remove, then create", "f=old", func(s *scene) request { return s.remove("f") }, nil,
+		func(s *scene) { s.do(s.put("f", "new")) }, "f=new"},
+	{"rmdir, then mkdir", "d/", func(s *scene) request { return s.rmdir("d") }, nil,
+		func(s *scene) { s.do(s.mkdir("d")) }, "d/"},
+	{"refused rmdir, then empty it", "d/ d/f=old", func(s *scene) request { return s.rmdir("d") }, fs.ErrNotEmpty,
+		func(s *scene) { s.do(s.remove("d/f")) }, "d/"},
+	{"put, then put", "f=older", func(s *scene) request { return s.put("f", long) }, nil,
+		func(s *scene) { s.do(s.put("f", "new")) }, "f=new"},
+	{"put, then replace the directory", "d/", func(s *scene) request { return s.put("d/f", "old") }, nil,
+		func(s *scene) { s.do(s.rename("d", "e"), s.mkdir("d")) }, "d/ e/ e/f=old"},
+	{"delete, then put", "f=old", func(s *scene) request { return s.delete("f") }, nil,
+		func(s *scene) { s.do(s.put("f", "new")) }, "f=new"},
+	{"delete, then move a directory into place", "e/ e/f=new", func(s *scene) request { return s.delete("d/f") }, nil,
+		func(s *scene) { s.do(s.rename("e", "d")) }, "d/ d/f=new"},
+	{"complete, then put", "f=older", func(s *scene) request { return s.complete("f", "o", "ld") }, nil,
+		func(s *scene) { s.expect("f=old"); s.do(s.put("f", "new")) }, "f=new"},
+}
+
+// tell plays a story. hold leaves the first copy in a, and returns what wakes it.
+func (story story) tell(s *scene, hold func(request, fs.Caller) (wake func() error)) {
+	held, first := story.held(s), s.caller()
+	wake := hold(held, first)
+	time.Sleep(patience)
+	again := fs.Caller{Arrived: time.Now(), OpID: first.OpID}
+	if err := held(s.b, again); !errors.Is(err, story.answer) {
+		s.Fatalf("the second copy got %v", err)
+	}
+	if story.then(s); time.Since(again.Arrived) > time.Second {
+		s.Fatal("b waited for the sleeper")
+	}
+	s.either(wake(), story.answer, fs.ErrTooOld, fs.ErrNoUpload)
+	s.expect(story.after)
+}
+
+func TestARequestPausedAtAnyStepChangesNothingLater(t *testing.T) {
+	for _, story := range stories {
+		t.Run(story.name, func(t *testing.T) {
+			atEveryStep(t, story.before, func(s *scene, pause stack.Pause) {
+				story.tell(s, func(r request, c fs.Caller) func() error { return s.interrupt(pause, r, c).Wake })
+			})
+		})
+	}
+}
+
+func TestARequestUnreadInItsSocketChangesNothingLater(t *testing.T) {
+	for _, story := range stories {
+		t.Run(story.name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				s.build(story.before)
+				story.tell(s, func(r request, c fs.Caller) func() error { return func() error { return r(s.a, c) } })
+			})
+		})
+	}
+}
+
+func TestAnOldRequestThatReplacesNothingNewerIsServed(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("f=old")
+		write, slow := s.write("f", 0, "new"), s.caller()
+		s.do(s.write("f", 3, "er"), s.create("g"))
+		time.Sleep(patience)
+		s.Must(write(s.a, slow))
+		s.expect("f=newer g=")
+	})
+}
+
+func TestARequestOlderThanTheTombstonesIsRefused(t *testing.T) {
+	play(t, func(s *scene) {
+		create, unread := s.create("f"), s.caller()
+		s.Must(create(s.b, unread))
+		s.do(s.remove("f"))
+		s.a.Host.Kill()
+		s.b.Host.Kill()
+		time.Sleep(130 * time.Second)
+		s.b = s.Start().WithUpkeep()
+		time.Sleep(30 * time.Second) // the tombstone is swept away
+		if err := create(s.b, unread); !errors.Is(err, fs.ErrTooOld) {
+			s.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestFlushingDoesNotMakeDataLookNew(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("f=" + long)
+		time.Sleep(time.Second)
+		write, slow := s.write("f", 0, "new"), s.caller()
+		s.b.WithUpkeep()
+		s.a.WithUpkeep()
+		time.Sleep(time.Minute)
+		s.Must(write(s.a, slow))
+	})
+}
+
+func TestARepeatedRequestGetsItsFirstAnswer(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("f=old g=older")
+		for _, r := range []request{s.create("c"), s.mkdir("d"), s.link("g", "l"), s.rename("g", "h"), s.remove("f"), s.rmdir("d")} {
+			id := s.caller().OpID
+			s.Must(r(s.a, fs.Caller{OpID: id}))
+			s.Must(r(s.b, fs.Caller{OpID: id}))
+		}
+		s.expect("c= h=older l=older")
+	})
+}
+
+func TestAnIdOutlivesLaterChangesToItsName(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("f=old")
+		remove, id := s.remove("f"), s.caller().OpID
+		s.Must(remove(s.a, fs.Caller{OpID: id}))
+		for range 20 { // more than an entry has room for
+			s.do(s.put("f", "new"))
+			s.Must(remove(s.a, fs.Caller{Arrived: time.Now(), OpID: id}))
+			s.expect("f=new")
+		}
+	})
+}
