@@ -1,0 +1,226 @@
+package costs
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"shoal/internal/fs"
+	"shoal/internal/upkeep"
+)
+
+var samples = flag.Int("samples", 5, "times that each operation is measured; the median counts")
+
+type action func(*client) error
+
+// An operation's counts are the most that it may take on a front-end with good
+// hints, in a cluster of any size.
+type operation struct {
+	name               string
+	trips, fsyncs, ops int
+	// striped allows one more Op for each strip of a stripe.
+	striped bool
+	prepare func(*client) action
+}
+
+var operations = []operation{
+	{"lookup", 1, 0, 9, false, func(c *client) action {
+		name, _ := c.create(c.large)
+		return func(c *client) error { _, _, err := c.FS.Lookup(c.Context(), fs.Caller{}, c.large, name); return err }
+	}},
+	{"getattr", 1, 0, 3, false, func(c *client) action {
+		_, ino := c.create(c.large)
+		return func(c *client) error { _, err := c.FS.GetAttr(c.Context(), ino); return err }
+	}},
+	{"create, small directory", 4, 4, 6, false, func(c *client) action { return making(c.smallDir(), fs.Regular) }},
+	{"create, busy directory", 5, 4, 9, false, func(c *client) action { return making(c.busyDir(), fs.Regular) }},
+	{"mkdir", 4, 4, 6, false, func(c *client) action { return making(c.smallDir(), fs.Directory) }},
+	{"remove, small directory", 4, 4, 15, false, func(c *client) action { return removing(c, c.smallDir()) }},
+	{"remove, busy directory", 5, 4, 18, false, func(c *client) action { return removing(c, c.busyDir()) }},
+	{"rename, small directory", 4, 4, 15, false, func(c *client) action { return renaming(c, c.smallDir()) }},
+	{"rename, busy directory", 5, 4, 24, false, func(c *client) action { return renaming(c, c.busyDir()) }},
+	{"write 4 KiB", 3, 3, 9, false, func(c *client) action { return writing(c, 4*kib) }},
+	{"write 1 MiB", 3, 3, 6, true, func(c *client) action { return writing(c, mib) }},
+	{"read 4 KiB", 2, 0, 4, false, func(c *client) action { return reading(c, 4*kib) }},
+	{"read 1 MiB", 2, 0, 3, true, func(c *client) action { return reading(c, mib) }},
+	{"HEAD", 1, 0, 12, false, func(c *client) action {
+		key := object(c)
+		return func(c *client) error { _, err := c.FS.Head(c.Context(), fs.Caller{}, bucket, key); return err }
+	}},
+	{"GET 150 KB", 2, 0, 12, true, func(c *client) action {
+		key := object(c)
+		return func(c *client) error { c.get(key); return nil }
+	}},
+	{"PUT 150 KB", 6, 5, 18, true, func(c *client) action {
+		object(c)
+		return func(c *client) error { c.put("large/"+c.newName(), sampleSize); return nil }
+	}},
+	{"DELETE", 5, 4, 24, false, func(c *client) action {
+		key := object(c)
+		return func(c *client) error { return c.FS.Delete(c.Context(), fs.Caller{}, bucket, key, nil) }
+	}},
+	{"READDIR, 1,000 names", 5, 0, 0, false, func(c *client) action {
+		return repeated(c, func(c *client) error {
+			_, err := c.FS.ReadDir(c.Context(), fs.Caller{}, c.large, 0, pageSize)
+			return err
+		})
+	}},
+	{"ListObjects, 1,000 keys", 4, 0, 0, false, func(c *client) action {
+		return repeated(c, func(c *client) error {
+			_, _, err := c.FS.List(c.Context(), fs.Caller{}, bucket, fs.Query{Prefix: "large/", Limit: pageSize})
+			return err
+		})
+	}},
+}
+
+const sampleSize = 150_000
+
+func making(dir fs.Ino, kind fs.Kind) action {
+	return func(c *client) error { c.make(dir, c.newName(), kind); return nil }
+}
+
+func removing(c *client, dir fs.Ino) action {
+	name, _ := c.create(dir)
+	return func(c *client) error { _, err := c.FS.Remove(c.Context(), c.caller(), dir, name); return err }
+}
+
+func renaming(c *client, dir fs.Ino) action {
+	name, _ := c.create(dir)
+	return func(c *client) error {
+		_, _, err := c.FS.Rename(c.Context(), c.caller(), dir, name, dir, c.newName())
+		return err
+	}
+}
+
+func writing(c *client, size int) action {
+	_, ino := c.create(c.large)
+	c.write(ino, 0, size)
+	return func(c *client) error { c.write(ino, int64(size), size); return nil }
+}
+
+func reading(c *client, size int) action {
+	_, ino := c.create(c.large)
+	c.write(ino, 0, size)
+	return func(c *client) error {
+		_, _, err := c.FS.Read(c.Context(), fs.Caller{}, ino, 0, content[:size])
+		return err
+	}
+}
+
+func object(c *client) (key string) {
+	c.busyDir()
+	key = "large/" + c.newName()
+	c.put(key, sampleSize)
+	return key
+}
+
+func repeated(c *client, do action) action {
+	c.Must(do(c))
+	return do
+}
+
+// median measures an operation, each time prepared on one front-end and done on
+// the other. A split or a new segment now and then costs more.
+func (o operation) median(pick func(sample int) (preparer, doer *client)) cost {
+	costs := make([]cost, *samples)
+	for i := range costs {
+		preparer, doer := pick(i)
+		do := o.prepare(preparer)
+		costs[i] = doer.meter.measure(func() { doer.Must(do(doer)) })
+	}
+	slices.SortFunc(costs, func(a, b cost) int { return cmp.Compare(a.cpu, b.cpu) })
+	cpu := costs[len(costs)/2].cpu
+	slices.SortFunc(costs, func(a, b cost) int { return cmp.Or(a.trips-b.trips, a.ops-b.ops) })
+	middle := costs[len(costs)/2]
+	middle.cpu = cpu
+	return middle
+}
+
+func (c cost) String() string {
+	return fmt.Sprintf("%d (%d) · %d/%d · %d", c.trips, c.fsyncs, c.ops, c.messages, c.cpu.Microseconds())
+}
+
+func TestCosts(t *testing.T) {
+	tables := []struct {
+		name string
+		rows []string
+	}{{name: "warm"}, {name: "after another front-end"}, {name: "cold"}}
+	for i := range tables {
+		for _, o := range operations {
+			tables[i].rows = append(tables[i].rows, "| "+o.name+" |")
+		}
+	}
+	for _, shape := range []struct{ enclosures, frontends int }{{4, 1}, {4, 16}, {24, 1}, {24, 16}} {
+		t.Run(fmt.Sprintf("%d enclosures, %d front-ends", shape.enclosures, shape.frontends), func(t *testing.T) {
+			withScene(t, shape.enclosures, shape.frontends, func(s *scene) {
+				for row, o := range slices.Backward(operations) { // listings first, before the storms
+					for i, c := range s.costsOf(o) {
+						tables[i].rows[row] += fmt.Sprintf(" %v |", c)
+					}
+				}
+			})
+		})
+	}
+	for _, table := range tables {
+		t.Logf("%s: trips (fsyncs) · ops/messages · µs\n%s", table.name, strings.Join(table.rows, "\n"))
+	}
+}
+
+// costsOf checks an operation's warm cost, and returns one cost for each table.
+func (s *scene) costsOf(o operation) []cost {
+	first := s.frontends[0]
+	warm := o.median(func(int) (_, _ *client) { return first, first })
+	ops := o.ops
+	if o.striped {
+		ops += 2 * len(s.Enclosures()) // a stripe has at most two strips in each
+	}
+	if warm.trips > o.trips || warm.fsyncs > o.fsyncs || o.ops > 0 && warm.ops > ops {
+		s.Errorf("%s takes %d trips, %d fsyncs and %d ops; it took %d, %d and %d", o.name, warm.trips, warm.fsyncs, warm.ops, o.trips, o.fsyncs, ops)
+	}
+	if !testing.Verbose() {
+		return nil
+	}
+
+	last := s.frontends[len(s.frontends)-1]
+	second := o.median(func(int) (_, _ *client) { return first, last })
+	var newcomer *client
+	cold := o.median(func(i int) (_, _ *client) {
+		if i > 0 {
+			newcomer.Close()
+		}
+		newcomer = s.start()
+		return first, newcomer
+	})
+	newcomer.Close()
+	return []cost{warm, second, cold}
+}
+
+func TestASmallWriteReadsNoDataButItsOwn(t *testing.T) {
+	const writes, size, fileSize = 2000, 4 * kib, 32 * mib
+	withScene(t, 4, 1, func(s *scene) {
+		c := s.frontends[0]
+		_, ino := c.create(c.large)
+		for offset := int64(0); offset < fileSize; offset += mib {
+			c.write(ino, offset, mib)
+		}
+		before := c.meter.measure(func() {
+			for i := range int64(writes) {
+				c.write(ino, i*7919%(fileSize/size)*size, size)
+			}
+		})
+		if before.stripeBytes+before.bufferBytes > 0 {
+			s.Errorf("before their acks, writes read %+v", before.traffic)
+		}
+
+		go upkeep.Run(c.Session.Context(), c.Session, c.DB, c.Data, c.FS)
+		flush := c.meter.measure(func() { time.Sleep(time.Minute) })
+		s.Logf("flushing %d bytes read %+v", writes*size, flush.traffic)
+		if flush.stripeBytes > 0 || flush.bufferBytes < writes*size || flush.bufferBytes > writes*size*11/10 {
+			s.Error("a flush must read its own bytes, once")
+		}
+	})
+}
