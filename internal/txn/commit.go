@@ -18,6 +18,10 @@ type batch struct {
 	changed [][]byte
 }
 
+func (b *batch) has(key []byte) bool {
+	return slices.ContainsFunc(b.items, func(it item) bool { return bytes.Equal(it.key, key) })
+}
+
 // blocked is the error of a batch that met another transaction's intent.
 type blocked struct {
 	key []byte
@@ -38,8 +42,14 @@ func (tx *Tx) commit() error {
 	}
 	var elsewhere []watch
 	for _, w := range tx.watches {
+		// A watch needs no read of its own if a lone CAS, or an intent on its
+		// very record, can check it.
+		i := slices.IndexFunc(batches, func(b batch) bool { return b.has(w.key) })
 		if len(batches) == 1 && tx.Together(tx.items[0].key, w.key) {
-			batches[0].watches = append(batches[0].watches, w)
+			i = 0
+		}
+		if i >= 0 {
+			batches[i].watches = append(batches[i].watches, w)
 		} else {
 			elsewhere = append(elsewhere, w)
 		}
