@@ -5,6 +5,8 @@ import (
 	"context"
 
 	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/cell"
 )
 
 // An Access gets the leaf that covers a key: Read, Settle or Raise.
@@ -70,26 +72,46 @@ func (t *Tree) starts(ctx context.Context, from, to []byte, limit int) ([][]byte
 // ReadAll reads the leaves that cover sorted keys, in about one round trip. It
 // goes by hints, so it may miss some.
 func (t *Tree) ReadAll(ctx context.Context, keys [][]byte) ([]Leaf, error) {
-	var firsts [][]byte // one key for each leaf
-	var pointers []pointer
+	// Scattered keys have hundreds of parents, too many to fetch one by one.
+	_, parents, err := t.locate(ctx, keys, 1)
+	if err != nil {
+		return nil, err
+	}
+	var unknown []cell.Addr
+	for _, p := range parents {
+		if t.cells.Hint(p.addr) == nil {
+			unknown = append(unknown, p.addr)
+		}
+	}
+	if _, err := t.cells.ReadAll(ctx, unknown); err != nil {
+		return nil, err
+	}
+	firsts, leaves, err := t.locate(ctx, keys, 0)
+	if err != nil {
+		return nil, err
+	}
+	return t.readAt(ctx, firsts, leaves)
+}
+
+// locate guesses which nodes of a level cover sorted keys, and picks one key for each.
+func (t *Tree) locate(ctx context.Context, keys [][]byte, level int) (firsts [][]byte, nodes []pointer, err error) {
 	var parent place
 	for _, key := range keys {
 		at := target{key: key}
 		if parent.node == nil || !parent.covers(at) {
-			var err error
-			if parent, err = t.find(ctx, at, 1); err != nil {
-				return nil, err
+			if parent, err = t.find(ctx, at, level+1); err != nil {
+				return nil, nil, err
 			}
 		}
-		leaf := rootPointer
-		if parent.level() == 1 {
-			leaf = parent.child(parent.route(at))
+		p := rootPointer
+		if parent.level() > level {
+			p = parent.child(parent.route(at))
 		}
-		if leaf != (pointer{}) && (pointers == nil || leaf != pointers[len(pointers)-1]) {
-			firsts, pointers = append(firsts, key), append(pointers, leaf)
+		if p != (pointer{}) && (nodes == nil || p != nodes[len(nodes)-1]) {
+			firsts, nodes = append(firsts, key), append(nodes, p)
 		}
 	}
-	return t.readAt(ctx, firsts, pointers)
+	return firsts, nodes, nil
 }
 
 // gather gets the leaf for each key, side by side.
