@@ -61,6 +61,7 @@ func scenario(t *testing.T, o clustertest.Options, test func(*rig)) {
 				f.host.Kill()
 			}
 			r.upkeep.Wait()
+			time.Sleep(time.Minute) // a bubble must outlive its sleepers
 		}()
 		test(r)
 	})

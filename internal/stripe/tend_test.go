@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -90,15 +91,19 @@ func TestARepeatedReleaseFreesNothing(t *testing.T) {
 func TestCleaningCompactsAndThenRests(t *testing.T) {
 	scenario(t, clustertest.Options{}, func(r *rig) {
 		f := r.join().tending()
-		for i, file := range f.createMany(160, 256*kib) {
+		files := f.createMany(160, 256*kib)
+		last := slices.MaxFunc(files, func(a, b uint64) int { return cmp.Compare(f.segmentOf(a).id, f.segmentOf(b).id) })
+		straggler := f.segmentOf(last)
+		for i, file := range files {
 			if i%5 > 0 {
 				f.remove(file)
 			}
 		}
 		time.Sleep(time.Minute)
 		compact := f.segments(bulk)
-		if len(compact) > 3 {
-			r.Errorf("what was left of 7 segments is in %d", len(compact))
+		// The last segment was still open, and alone is not worth cleaning: see lazyCleanGain.
+		if len(compact) != 3 || !slices.ContainsFunc(compact, straggler.samePlaces) {
+			r.Errorf("8 MiB are in %d segments of 6, not in two and the last", len(compact))
 		}
 		time.Sleep(2 * time.Minute)
 		if !slices.EqualFunc(compact, f.segments(bulk), (*segment).samePlaces) {
