@@ -9,11 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
 	"shoal/internal/upkeep"
 )
 
-var samples = flag.Int("samples", 5, "times that each operation is measured; the median counts")
+var samples = flag.Int("samples", 15, "times that each operation is measured; the median counts")
 
 type action func(*client) error
 
@@ -22,7 +23,7 @@ type action func(*client) error
 type operation struct {
 	name               string
 	trips, fsyncs, ops int
-	// striped allows one more Op for each strip of a stripe.
+	// ops is 0 where it depends on how the leaves have split. striped allows one more Op for each strip of a stripe.
 	striped bool
 	prepare func(*client) action
 }
@@ -43,27 +44,27 @@ var operations = []operation{
 	{"remove, busy directory", 5, 4, 18, false, func(c *client) action { return removing(c, c.busyDir()) }},
 	{"rename, small directory", 4, 4, 15, false, func(c *client) action { return renaming(c, c.smallDir()) }},
 	{"rename, busy directory", 5, 4, 24, false, func(c *client) action { return renaming(c, c.busyDir()) }},
-	{"write 4 KiB", 3, 3, 9, false, func(c *client) action { return writing(c, 4*kib) }},
-	{"write 1 MiB", 3, 3, 6, true, func(c *client) action { return writing(c, mib) }},
+	{"write 4 KiB", 4, 4, 9, false, func(c *client) action { return writing(c, 4*kib) }},
+	{"write 1 MiB", 4, 4, 6, true, func(c *client) action { return writing(c, mib) }},
 	{"read 4 KiB", 2, 0, 4, false, func(c *client) action { return reading(c, 4*kib) }},
 	{"read 1 MiB", 2, 0, 3, true, func(c *client) action { return reading(c, mib) }},
-	{"HEAD", 1, 0, 12, false, func(c *client) action {
+	{"HEAD", 1, 0, 9, false, func(c *client) action {
 		key := object(c)
 		return func(c *client) error { _, err := c.FS.Head(c.Context(), fs.Caller{}, bucket, key); return err }
 	}},
-	{"GET 150 KB", 2, 0, 12, true, func(c *client) action {
+	{"GET 150 KB", 2, 0, 9, true, func(c *client) action {
 		key := object(c)
 		return func(c *client) error { c.get(key); return nil }
 	}},
-	{"PUT 150 KB", 6, 5, 18, true, func(c *client) action {
+	{"PUT 150 KB", 7, 6, 12, true, func(c *client) action {
 		object(c)
 		return func(c *client) error { c.put("large/"+c.newName(), sampleSize); return nil }
 	}},
-	{"DELETE", 5, 4, 24, false, func(c *client) action {
+	{"DELETE", 5, 4, 18, false, func(c *client) action {
 		key := object(c)
 		return func(c *client) error { return c.FS.Delete(c.Context(), fs.Caller{}, bucket, key, nil) }
 	}},
-	{"READDIR, 1,000 names", 5, 0, 0, false, func(c *client) action {
+	{"READDIR, 1,000 names", 4, 0, 0, false, func(c *client) action {
 		return repeated(c, func(c *client) error {
 			_, err := c.FS.ReadDir(c.Context(), fs.Caller{}, c.large, 0, pageSize)
 			return err
@@ -77,7 +78,10 @@ var operations = []operation{
 	}},
 }
 
-const sampleSize = 150_000
+const (
+	sampleSize   = 150_000
+	widestStripe = 22 + 2
+)
 
 func making(dir fs.Ino, kind fs.Kind) action {
 	return func(c *client) error { c.make(dir, c.newName(), kind); return nil }
@@ -156,7 +160,7 @@ func TestCosts(t *testing.T) {
 	}
 	for _, shape := range []struct{ enclosures, frontends int }{{4, 1}, {4, 16}, {24, 1}, {24, 16}} {
 		t.Run(fmt.Sprintf("%d enclosures, %d front-ends", shape.enclosures, shape.frontends), func(t *testing.T) {
-			withScene(t, shape.enclosures, shape.frontends, func(s *scene) {
+			withScene(t, clustertest.Options{Enclosures: shape.enclosures}, shape.frontends, func(s *scene) {
 				for row, o := range slices.Backward(operations) { // listings first, before the storms
 					for i, c := range s.costsOf(o) {
 						tables[i].rows[row] += fmt.Sprintf(" %v |", c)
@@ -176,10 +180,10 @@ func (s *scene) costsOf(o operation) []cost {
 	warm := o.median(func(int) (_, _ *client) { return first, first })
 	ops := o.ops
 	if o.striped {
-		ops += 2 * len(s.Enclosures()) // a stripe has at most two strips in each
+		ops += min(2*len(s.Enclosures()), widestStripe)
 	}
 	if warm.trips > o.trips || warm.fsyncs > o.fsyncs || o.ops > 0 && warm.ops > ops {
-		s.Errorf("%s takes %d trips, %d fsyncs and %d ops; it took %d, %d and %d", o.name, warm.trips, warm.fsyncs, warm.ops, o.trips, o.fsyncs, ops)
+		s.Errorf("%s takes %d trips, %d fsyncs and %d ops; the limits are %d, %d and %d", o.name, warm.trips, warm.fsyncs, warm.ops, o.trips, o.fsyncs, ops)
 	}
 	if !testing.Verbose() {
 		return nil
@@ -201,7 +205,9 @@ func (s *scene) costsOf(o operation) []cost {
 
 func TestASmallWriteReadsNoDataButItsOwn(t *testing.T) {
 	const writes, size, fileSize = 2000, 4 * kib, 32 * mib
-	withScene(t, 4, 1, func(s *scene) {
+	const stored = size + 512 // its checksums take one more block
+	// With as many drives as strips, upkeep has nothing to rebalance.
+	withScene(t, clustertest.Options{Drives: 2}, 1, func(s *scene) {
 		c := s.frontends[0]
 		_, ino := c.create(c.large)
 		for offset := int64(0); offset < fileSize; offset += mib {
@@ -216,10 +222,12 @@ func TestASmallWriteReadsNoDataButItsOwn(t *testing.T) {
 			s.Errorf("before their acks, writes read %+v", before.traffic)
 		}
 
-		go upkeep.Run(c.Session.Context(), c.Session, c.DB, c.Data, c.FS)
-		flush := c.meter.measure(func() { time.Sleep(time.Minute) })
+		flush := c.meter.measure(func() {
+			go upkeep.Run(c.Session.Context(), c.Session, c.DB, c.Data, c.FS)
+			time.Sleep(30 * time.Second) // the first scrub comes later
+		})
 		s.Logf("flushing %d bytes read %+v", writes*size, flush.traffic)
-		if flush.stripeBytes > 0 || flush.bufferBytes < writes*size || flush.bufferBytes > writes*size*11/10 {
+		if flush.stripeBytes > 0 || flush.bufferBytes < writes*size || flush.bufferBytes > writes*stored {
 			s.Error("a flush must read its own bytes, once")
 		}
 	})

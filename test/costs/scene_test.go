@@ -37,8 +37,9 @@ type scene struct {
 	serial        atomic.Uint64
 }
 
-func withScene(t *testing.T, enclosures, frontends int, test func(*scene)) {
-	stack.Run(t, clustertest.Options{Enclosures: enclosures, DriveSize: 16 << 30, Instant: true}, func(w *stack.World) {
+func withScene(t *testing.T, o clustertest.Options, frontends int, test func(*scene)) {
+	o.DriveSize, o.Instant = 16<<30, true
+	stack.Run(t, o, func(w *stack.World) {
 		s := &scene{World: w}
 		for range frontends {
 			f := s.start()
