@@ -158,7 +158,7 @@ func (c *conn) readCall() (*slot, error) {
 		}
 		requestRoom, replyRoom = length, c.server.replyRoom(head)
 	}
-	s, err := c.admit(requestRoom + replyRoom)
+	s, err := c.admit(requestRoom, replyRoom)
 	if err != nil {
 		return nil, err
 	}

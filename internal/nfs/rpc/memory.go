@@ -23,8 +23,10 @@ const (
 	stackCost = 32 << 10
 	// MinBudget admits the largest call.
 	MinBudget = 4 << 20
-	// largeCall is the cost from which a call counts as part of a bulk transfer.
-	largeCall = 512 << 10
+	// A call is large from either of these sizes. A request of 64 KiB is a write
+	// that waits for a stripe, while replies of a few hundred are quick reads.
+	largeRequest = 64 << 10
+	largeReply   = 512 << 10
 
 	// What one connection may have in flight.
 	connBytes = 32 << 20
@@ -46,6 +48,7 @@ type slot struct {
 	buffer []byte
 	class  int
 	seated bool // in its connection's seat, and so not charged to the budget
+	large  bool
 
 	afterSilence bool // see conn.date
 }
@@ -64,17 +67,18 @@ var freeSlots = make([]sync.Pool, len(bufferSizes))
 func cost(class int) int64     { return int64(bufferSizes[class] + stackCost) }
 func connCost(class int) int64 { return max(cost(class), connBytes/connCalls) }
 
-// admit waits until the connection and the server can afford a buffer of size bytes.
+// admit waits until the connection and the server can afford a call.
 // One small call at a time takes the connection's seat, and so gets by even when
 // transfers have used up the budget.
-func (c *conn) admit(size int) (*slot, error) {
-	class, _ := slices.BinarySearch(bufferSizes, size)
+func (c *conn) admit(requestRoom, replyRoom int) (*slot, error) {
+	class, _ := slices.BinarySearch(bufferSizes, requestRoom+replyRoom)
+	large := requestRoom >= largeRequest || replyRoom >= largeReply
 	if err := c.window.Acquire(c.reading, connCost(class)); err != nil {
 		return nil, err
 	}
 	seated := class == 0 && c.seatTaken.CompareAndSwap(false, true)
 	if !seated {
-		if err := c.server.memory.acquire(c.reading, cost(class)); err != nil {
+		if err := c.server.memory.acquire(c.reading, cost(class), large); err != nil {
 			c.window.Release(connCost(class))
 			return nil, err
 		}
@@ -83,7 +87,7 @@ func (c *conn) admit(size int) (*slot, error) {
 	if s == nil {
 		s = &slot{buffer: make([]byte, bufferSizes[class]), class: class}
 	}
-	s.conn, s.seated = c, seated
+	s.conn, s.seated, s.large = c, seated, large
 	return s, nil
 }
 
@@ -92,7 +96,7 @@ func (c *conn) release(s *slot) {
 	if s.seated {
 		c.seatTaken.Store(false)
 	} else {
-		c.server.memory.release(cost(class))
+		c.server.memory.release(cost(class), s.large)
 	}
 	s.conn, s.Reply = nil, nil
 	freeSlots[class].Put(s)
@@ -118,13 +122,13 @@ type memory struct {
 }
 
 func newMemory(budget int64, conns func() []*conn) *memory {
-	m := &memory{budget: semaphore.NewWeighted(budget), largeShare: semaphore.NewWeighted(budget * 3 / 4), conns: conns}
+	m := &memory{budget: semaphore.NewWeighted(budget), largeShare: semaphore.NewWeighted(budget * 5 / 8), conns: conns}
 	m.clock.Store(1)
 	return m
 }
 
-func (m *memory) acquire(ctx context.Context, n int64) error {
-	if n < largeCall {
+func (m *memory) acquire(ctx context.Context, n int64, large bool) error {
+	if !large {
 		return m.take(ctx, m.budget, n)
 	}
 	err := m.take(ctx, m.largeShare, n)
@@ -136,8 +140,8 @@ func (m *memory) acquire(ctx context.Context, n int64) error {
 	return err
 }
 
-func (m *memory) release(n int64) {
-	if m.budget.Release(n); n >= largeCall {
+func (m *memory) release(n int64, large bool) {
+	if m.budget.Release(n); large {
 		m.largeShare.Release(n)
 	}
 }

@@ -259,6 +259,21 @@ func TestStalledClientsDoNotStarveOthers(t *testing.T) {
 	}
 }
 
+func TestShortReadsPassLargeCalls(t *testing.T) {
+	inBubble(t, MinBudget, func(t *testing.T, f *fixture) {
+		for range 10 {
+			go f.connect().Write(record(append(message(1, procWait), make([]byte, MaxPayload)...)))
+		}
+		synctest.Wait()
+		const sample = 150_000
+		c := f.connect()
+		c.Write(record(message(1, procFetch, sample)))
+		if len(c.receive()) < sample {
+			t.Error("the read failed")
+		}
+	})
+}
+
 func TestSlowClientIsKeptWhileMemoryIsPlentiful(t *testing.T) {
 	inBubble(t, MinBudget, func(t *testing.T, f *fixture) {
 		c := f.connect()
