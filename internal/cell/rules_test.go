@@ -3,6 +3,7 @@ package cell_test
 // Each test here fails without one rule. journal/simulation.md has the list.
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -340,5 +341,25 @@ func TestASlowReadLeavesNoHintFromBeforeTheSessionsOwnUpdate(t *testing.T) {
 		})
 		s.add(f, 2)
 		s.expect(s.b, 1, 2)
+	})
+}
+
+func TestAClaimIsRefusedIfALaterMemberHasNoRoom(t *testing.T) {
+	play(t, func(s *scene) {
+		// Every group has a member in one of any two of the four enclosures.
+		for _, e := range s.Enclosures()[:2] {
+			for slot := range 3 {
+				e.Drive(slot).SetFull(true)
+			}
+		}
+		body := slices.Repeat([]byte{1}, cell.BodySize)
+		for range 8 {
+			ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+			time.AfterFunc(time.Minute, s.b.host.Kill) // an update in doubt outlasts its context
+			if _, err := s.b.Claim(ctx, body); !errors.Is(err, cell.ErrFull) {
+				s.T.Fatalf("claim: %v, want ErrFull", err)
+			}
+			cancel()
+		}
 	})
 }

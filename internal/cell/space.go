@@ -5,12 +5,15 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/cluster"
+	"shoal/internal/fabric"
 )
 
 // ErrFull means that every cell is in use, or that a drive's host has no room for one.
@@ -107,6 +110,9 @@ type space struct {
 func (s *Store) Claim(ctx context.Context, body []byte) (Addr, error) {
 	for {
 		a, err := s.nextFree(ctx)
+		if err == nil {
+			err = s.provide(ctx, a)
+		}
 		if err != nil {
 			return 0, err
 		}
@@ -148,17 +154,7 @@ func (s *Store) takeBatch(ctx context.Context) ([]Addr, error) {
 	m := s.session.Map()
 	start := int(s.session.Random() >> 33)
 	for n := range countTracts(m) {
-		t := nthTract(m, start+n)
-		var taken []Addr
-		_, err := s.Update(ctx, t.Ledger, func(body []byte) bool {
-			taken = taken[:0]
-			for i := uint32(reservedCells); i < t.cells && len(taken) < claimBatch; i++ {
-				if ledger(body).mark(i, true) {
-					taken = append(taken, t.Ledger+Addr(i))
-				}
-			}
-			return len(taken) > 0
-		})
+		taken, err := s.takeFrom(ctx, nthTract(m, start+n))
 		if errors.Is(err, ErrDamaged) || errors.Is(err, ErrFull) {
 			continue
 		}
@@ -167,6 +163,48 @@ func (s *Store) takeBatch(ctx context.Context) ([]Addr, error) {
 		}
 	}
 	return nil, ErrFull
+}
+
+func (s *Store) takeFrom(ctx context.Context, t Tract) (taken []Addr, err error) {
+	if err := s.provide(ctx, t.Ledger); err != nil {
+		return nil, err
+	}
+	_, err = s.Update(ctx, t.Ledger, func(body []byte) bool {
+		taken = taken[:0]
+		for i := uint32(reservedCells); i < t.cells && len(taken) < claimBatch; i++ {
+			if ledger(body).mark(i, true) {
+				taken = append(taken, t.Ledger+Addr(i))
+			}
+		}
+		return len(taken) > 0
+	})
+	return taken, err
+}
+
+// provide has every member find room for a cell, by writing zeros into it if it
+// is blank. Drives may be sparse, and an update that the first member has taken
+// cannot be refused by the others: it would wait for ever.
+func (s *Store) provide(ctx context.Context, a Addr) error {
+	if hint := s.Hint(a); hint != nil && !hint.image.header().blank() {
+		return nil
+	}
+	touch := []fabric.Patch{{Data: blankImage[:1]}, {Offset: Size / 2, Data: blankImage[:1]}} // each 4 KiB block
+	_, err := s.retryIn(ctx, a, func(g group) (*Page, error) {
+		ops := make([]cluster.Op, len(g.Members))
+		for i := range ops {
+			ops[i] = g.swap(i, blankImage.header(), touch, nil)
+		}
+		s.session.Do(g.m, ops)
+		if firstError(ops) == nil { // as good as a read, which the update is spared
+			return s.remember(g, blankImage, nil), nil
+		}
+		err := firstError(slices.DeleteFunc(ops, func(op cluster.Op) bool { return op.Err == fabric.ErrMismatch }))
+		if errors.Is(err, fabric.ErrNoSpace) {
+			err = fmt.Errorf("%w: %w", ErrFull, err)
+		}
+		return nil, err
+	})
+	return err
 }
 
 // Free empties a cell, if doomed says so of its body.

@@ -46,17 +46,12 @@ type FS struct {
 	tight atomic.Bool
 }
 
-// New returns the namespace of a cluster that has been opened before. It writes nothing.
-func New(s *cluster.Session, db *txn.DB, data *stripe.Store) *FS {
-	return &FS{
+// Open returns the namespace, and creates its root if it is new.
+func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Store) (*FS, error) {
+	f := &FS{
 		session: s, db: db, data: data, reapers: make(chan struct{}, maxReapers),
 		reads: newTurnstile(readTurns, readLapse), uploads: newTurnstile(uploadTurns, clientLapse),
 	}
-}
-
-// Open returns the namespace, and creates its root if it is new.
-func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Store) (*FS, error) {
-	f := New(s, db, data)
 	err := db.Run(ctx, func(tx *txn.Tx) error {
 		if tx.Get(Root.key()) == nil {
 			now := f.now()
