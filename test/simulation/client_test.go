@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"time"
 
@@ -109,8 +108,7 @@ func (c *client) ask(h *history, q request) answer {
 		}
 		abandoned = append(abandoned, sent)
 	}
-	c.Errorf("%s: no answer to %s in %v", c.name, q.text, answerLimit)
-	runtime.Goexit()
+	c.Fatalf("%s: no answer to %s in %v", c.name, q.text, answerLimit)
 	return answer{}
 }
 
@@ -120,7 +118,7 @@ func (c *client) serve(p *post, f *stack.Frontend, q request, caller fs.Caller) 
 	ctx := f.Session.Context()
 	a.result, a.err = q.send(ctx, f, caller)
 	c.story.tell("%s at %s, after %v: %s: %v", c.name, p.name, time.Since(caller.Arrived), q.text, a)
-	retryable := isOneOf(a.err, fs.ErrTooOld, fs.ErrNoSpace, fs.ErrChanged)
+	retryable := isOneOf(a.err, fs.ErrTooOld, fs.ErrNoSpace, fs.ErrChanged) || c.overBudget.Load()
 	if a.err != nil && !retryable && !isOneOf(a.err, refusals...) && ctx.Err() == nil {
 		c.Errorf("%s at %s: %s: %v", c.name, p.name, q.text, a.err)
 	}

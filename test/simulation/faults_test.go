@@ -35,6 +35,7 @@ func (p *plan) end() {
 
 // planFaults spends the budget on two drives or on one enclosure, which may hold
 // two strips of a stripe. Faults of front-ends, servers and the network are free.
+// One round in eight exceeds the budget for a while.
 func (r *run) planFaults(requests int) *plan {
 	p := &plan{over: make(chan struct{})}
 	for range requests {
@@ -52,6 +53,8 @@ func (r *run) planFaults(requests int) *plan {
 		faults = []fault{r.enclosureFault(victim)}
 	case 5:
 		faults = []fault{r.partialCut(victim), r.partialCut(victim)}
+	case 6:
+		faults = []fault{r.excess()}
 	}
 	for range 1 + r.random.IntN(5) {
 		faults = append(faults, oneOf(r.random, r.freeze, r.freeze, r.freeze, r.kill, r.cut, r.serverFault, r.nuisance)())
@@ -185,21 +188,31 @@ func (r *run) enclosureFault(at int) fault {
 	)
 }
 
-// powerCut restarts every process, and applies some faults while they are down.
-func (r *run) powerCut(meanwhile []fault) fault {
-	text := "cut the power"
-	for _, f := range meanwhile {
+// excess takes away more than the design allows, all at once, and gives it back whole.
+func (r *run) excess() fault {
+	var parts []fault
+	if r.random.IntN(2) == 0 {
+		for _, at := range r.random.Perm(len(r.Enclosures()))[:2] {
+			parts = append(parts, r.enclosureFault(at))
+		}
+	} else {
+		for _, n := range r.random.Perm(3 * len(r.Enclosures()))[:4] {
+			d := r.Enclosure(n / 3).Drive(n % 3)
+			parts = append(parts, fault{fmt.Sprintf("lose drive %d/%d", n/3, n%3), func() func() { d.Lose(); return d.Recover }})
+		}
+	}
+	return together(fault{"exceed the budget", func() func() { r.overBudget.Store(true); return nothing }}, parts)
+}
+
+// together makes one fault of several.
+func together(first fault, rest []fault) fault {
+	text := first.text
+	for _, f := range rest {
 		text += ", " + f.text
 	}
 	return fault{text, func() func() {
-		for _, p := range r.posts {
-			p.machine().Kill()
-		}
-		for _, e := range r.Enclosures() {
-			e.Restart()
-		}
-		var undos []func()
-		for _, f := range meanwhile {
+		undos := []func(){first.strike()}
+		for _, f := range rest {
 			undos = append(undos, f.strike())
 		}
 		return func() {
@@ -208,6 +221,19 @@ func (r *run) powerCut(meanwhile []fault) fault {
 			}
 		}
 	}}
+}
+
+// powerCut restarts every process, and applies some faults while they are down.
+func (r *run) powerCut(meanwhile []fault) fault {
+	return together(fault{"cut the power", func() func() {
+		for _, p := range r.posts {
+			p.machine().Kill()
+		}
+		for _, e := range r.Enclosures() {
+			e.Restart()
+		}
+		return nothing
+	}}, meanwhile)
 }
 
 // driveFaults hurts two drives.

@@ -70,6 +70,8 @@ type run struct {
 	posts   []*post
 	subject []subject
 	stamps  atomic.Uint32
+	// overBudget allows any error, but still no wrong answer.
+	overBudget atomic.Bool
 	// attempts counts the copies of requests that have not ended.
 	attempts sync.WaitGroup
 }
@@ -143,6 +145,10 @@ func (r *run) round() {
 	running.Wait()
 	faults.end()
 	r.attempts.Wait()
+	if r.overBudget.Load() {
+		time.Sleep(2 * time.Second) // for the map to hear that the hardware is back
+		r.overBudget.Store(false)
+	}
 }
 
 // healed returns nil if the cluster can lose two drives again. Degraded is the
