@@ -59,7 +59,8 @@ func play(t *testing.T, script func(*scene)) {
 	stack.Run(t, clustertest.Options{}, func(w *stack.World) {
 		s := &scene{World: w, a: join(w), b: join(w)}
 		s.addr = s.a.claim()
-		m := s.a.session.Map()
+		m, err := s.a.session.Refresh(w.Context()) // or b's epoch would stop a, before any rule could
+		w.Must(err)
 		for i, x := range m.Groups[s.addr.Group()].Members {
 			offset := m.Layout.SlabOffset(x.Slab) + int64(uint32(s.addr))*cell.Size
 			s.members[i] = member{w.Drive(m, x.Drive), int(m.Drives[x.Drive].Enclosure), offset}

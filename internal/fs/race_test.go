@@ -4,10 +4,13 @@ package fs_test
 // which rule each test needs.
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
 	"shoal/internal/fs"
+	"shoal/internal/keyspace"
+	"shoal/internal/txn"
 	"shoal/test/stack"
 )
 
@@ -145,6 +148,27 @@ func TestTheSweepSparesWhatALiveSessionHasNotYetNamed(t *testing.T) {
 	})
 }
 
+// The name may have reached only the first member of its leaf, where a read
+// would pass over it.
+func TestTheSweepSettlesANameBeforeItFreesAnOrphan(t *testing.T) {
+	atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
+		s.busyElsewhere("d")
+		// a's inodes get a leaf of their own.
+		inodes := binary.BigEndian.AppendUint64([]byte{keyspace.Inodes}, uint64(s.a.Session.ID()+1)<<40)
+		s.Must(s.b.DB.Cut(s.Context(), inodes))
+		s.interrupt(pause, s.create("d/f"), root)
+		s.evict()
+		var records []txn.Record
+		s.Must(s.b.DB.Scan(s.Context(), inodes[:1], inodes, func(key, value []byte) bool {
+			records = append(records, txn.Record{Key: key, Value: value})
+			return true
+		}))
+		s.Must(s.b.Sweep(s.Context(), s.seal(), records))
+		s.sweep()
+		s.expect("d/", "d/ d/f=")
+	})
+}
+
 func TestTheSweepSparesAFileThatHasLeftItsFirstName(t *testing.T) {
 	play(t, func(s *scene) {
 		s.Must(twice(s.put("f", "moved"), s.put("g", "linked"))(s.a, root))
@@ -173,8 +197,7 @@ func TestAFrontEndThatDiesLeavesWholeOldOrWholeNewAndNoGarbage(t *testing.T) {
 		t.Run(story.name, func(t *testing.T) {
 			atEveryStep(t, story.before, func(s *scene, pause stack.Pause) {
 				s.interrupt(pause, story.request(s), root)
-				s.a.Host.Kill()
-				time.Sleep(7 * time.Second) // until it is evicted
+				s.evict()
 				s.sweep()
 				s.sweep() // what the first pass settled
 				s.expect(story.before, story.after)

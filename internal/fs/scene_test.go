@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"shoal/internal/cell"
+	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
@@ -232,11 +233,23 @@ func (s *scene) makeBusy(dir string) {
 	}
 }
 
+func (s *scene) seal() *cluster.Map {
+	_, err := s.b.Session.Refresh(s.Context())
+	s.Must(err)
+	m, err := s.b.Session.Seal(s.Context())
+	s.Must(err)
+	return m
+}
+
+// evict kills a, and waits until b has given up on it.
+func (s *scene) evict() {
+	s.a.Host.Kill()
+	time.Sleep(7 * time.Second)
+}
+
 // sweep makes one pass of the upkeep over every page.
 func (s *scene) sweep() {
-	ctx := s.Context()
-	m, err := s.b.Session.Seal(ctx)
-	s.Must(err)
+	ctx, m := s.Context(), s.seal()
 	s.Must(s.b.DB.Sweep(ctx, m))
 	s.Must(stack.EveryPage(s.b.Session, s.b.DB.Cells(), func(a cell.Addr, page *cell.Page) error {
 		return s.b.DB.Tidy(ctx, m, a, page, func(records []txn.Record) error { return s.b.Sweep(ctx, m, records) })

@@ -126,7 +126,9 @@ func TestARecycledCellWithTheRightFencesIsNotTheLeaf(t *testing.T) {
 		w.Must(err)
 
 		w.Must(m.set(b, "n", []byte("new")))
-		w.Must(m.compare(a))
+		if leaf, err := a.Read(a.ctx, []byte("n")); err != nil || string(leaf.Get([]byte("n"))) != "new" {
+			w.Errorf("read from a cell that is not in the tree: %v", err)
+		}
 	})
 }
 

@@ -87,13 +87,15 @@ func TestATransactionWhoseOwnerDiedIsWholeOrAbsent(t *testing.T) {
 
 func TestReadingARecordTreatsAnIntentAsAWriterDoes(t *testing.T) {
 	play(t, func(s *scene) {
-		for step, pause := range stack.EveryPause() {
-			s.Must(errors.Join(s.b.set(doctors[0], 1), s.b.set(doctors[1], 1)))
-			sleeper := pause(s.a.host, func() error { return s.a.toggle(0) })
-			s.Must(s.b.toggle(1))
-			s.Must(sleeper.Wake())
-			if s.value(doctors[0])+s.value(doctors[1]) != 1 {
-				s.Fatalf("step %d: write skew", step)
+		for paused := range doctors {
+			for step, pause := range stack.EveryPause() {
+				s.Must(errors.Join(s.a.set(doctors[0], 1), s.a.set(doctors[1], 1)))
+				sleeper := pause(s.a.host, func() error { return s.a.toggle(paused) })
+				s.Must(s.b.toggle(1 - paused))
+				s.Must(sleeper.Wake())
+				if s.value(doctors[0])+s.value(doctors[1]) != 1 {
+					s.Fatalf("doctor %d, step %d: write skew", paused, step)
+				}
 			}
 		}
 	})
