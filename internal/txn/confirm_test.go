@@ -6,7 +6,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric/sim"
 )
 
 // A pair is a name and its inode, in different leaves. A rival only ever adds
@@ -15,15 +17,17 @@ import (
 type pair struct {
 	*testing.T
 	db, rival *DB
+	host      *sim.Host // of db
 }
 
 var inodeKey, nameKey, there = []byte("inode"), []byte("name"), []byte("there")
 
 func withPair(t *testing.T, test func(pair)) {
 	synctest.Test(t, func(t *testing.T) {
-		p, cluster := pair{T: t}, clustertest.New(t, clustertest.Options{})
+		p, world := pair{T: t}, clustertest.New(t, clustertest.Options{})
 		for _, db := range []**DB{&p.rival, &p.db} {
-			session, _ := cluster.Join(t)
+			session, host := world.Join(t)
+			p.host = host
 			var err error
 			*db, err = Open(t.Context(), session, 1<<20)
 			p.must(err)
@@ -93,6 +97,41 @@ func TestARecordMayComeAndGoBetweenItsHintAndItsCheck(t *testing.T) {
 			p.set(nil, inodeKey, nameKey)
 			return getInode(tx)
 		})
+	})
+}
+
+// A record that moves between two leaves can be absent from every read of either.
+func TestARecordMayDodgeEveryCheck(t *testing.T) {
+	withPair(t, func(p pair) {
+		_, err := p.db.Get(p.Context(), nameKey)
+		p.must(err)
+		move := func(from, to []byte) {
+			p.set(there, to)
+			p.set(nil, from)
+		}
+		dodges := 0
+		dodge := func() {
+			if dodges++; dodges > 2 {
+				return
+			}
+			move(inodeKey, nameKey)
+			betweenLeaves := p.host.PauseBefore(sim.Nth(cluster.Copies + 1))
+			go func() {
+				<-betweenLeaves
+				time.Sleep(10 * time.Millisecond)
+				move(nameKey, inodeKey)
+				p.host.Resume()
+			}()
+		}
+		dodge()
+		p.must(p.db.Run(p.Context(), func(tx *Tx) error {
+			if tx.Peek(inodeKey) != nil || tx.Peek(nameKey) != nil {
+				return nil
+			}
+			tx.Watch(inodeKey, func(value []byte) bool { return value == nil })
+			tx.Watch(nameKey, func(value []byte) bool { dodge(); return value == nil })
+			return errors.New("the record is in neither place")
+		}))
 	})
 }
 

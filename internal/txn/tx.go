@@ -254,6 +254,7 @@ func (tx *Tx) refresh(keys [][]byte) error {
 //
 // Values do not repeat, but absence does: a record may have come and gone. It is
 // then known to be absent only at its check, so the rest are checked after that.
+// Two such records in different leaves may never have been absent together.
 func (tx *Tx) confirmReads() error {
 	checks := tx.watches
 	for i := range tx.items {
@@ -276,12 +277,12 @@ func (tx *Tx) outdate() {
 	}
 }
 
-// confirm evaluates checks at a time after every leaf was first got. If alone,
+// confirm evaluates checks at a time after every leaf was first got. If readOnly,
 // the checks are all that the transaction depends on.
-func (tx *Tx) confirm(checks []watch, alone bool) (mayHaveComeAndGone bool, _ error) {
+func (tx *Tx) confirm(checks []watch, readOnly bool) (mayHaveComeAndGone bool, _ error) {
 	// One leaf is consistent in itself, so any read of it during Run will do.
 	// But an intent may have been decided after every leaf was read.
-	settled := true
+	alone, settled := readOnly, true
 	for _, c := range checks {
 		alone = alone && tx.Together(checks[0].key, c.key)
 		held := tx.leaf(c.key)
@@ -307,6 +308,7 @@ func (tx *Tx) confirm(checks []watch, alone bool) (mayHaveComeAndGone bool, _ er
 	}
 
 	unchanged := true
+	var doubted tree.Leaf // in which a record may have come and gone
 	for _, c := range checks {
 		i := slices.IndexFunc(reread, func(l tree.Leaf) bool { return l.Covers(c.key) })
 		first := tx.leaf(c.key).Leaf
@@ -326,7 +328,12 @@ func (tx *Tx) confirm(checks []watch, alone bool) (mayHaveComeAndGone bool, _ er
 		if unchanged = c.holds(value); !unchanged {
 			break
 		}
-		mayHaveComeAndGone = mayHaveComeAndGone || value == nil && !alone && !leaf.Is(first)
+		if readOnly && value == nil && !alone && !leaf.Is(first) {
+			if unchanged = !mayHaveComeAndGone || leaf.Is(doubted); !unchanged {
+				break
+			}
+			mayHaveComeAndGone, doubted = true, leaf
+		}
 	}
 	if unchanged {
 		return mayHaveComeAndGone, nil
