@@ -31,3 +31,27 @@ runnable threads than cores, and showed four times in some hundred thousand oper
 | After a partition of 2 s, 14 of 33 requests that their clients had closed took effect, most of them on newer data | The front-end did ask whether the peer had closed. But TCP resumes with one segment, so the close came a round trip after the request | arrival: after a silence, acknowledge at once, and wait two round trips for a close |
 | With no fault but a stall of 4 s on a machine with load 480, two front-ends dropped all their clients | Their heartbeats had waited too, though every enclosure answered probes | frontend: keep the clients while the witnesses can be reached |
 | `shoal up --dir` with a comma in the path put drives in other directories | `--drive` split its value at commas | It no longer does |
+
+## Recovery times
+
+From `go test ./test/faults/hardware -v`, with 16 clients, on a shared 32-core machine whose load was near 100.
+A gap is the longest time in which no client had an answer. Without a fault it was 0.10 to 0.24 s.
+
+| Fault | Read gap | Write gap | Slowest operation | Target |
+|---|---|---|---|---|
+| A server of every enclosure killed | 0.09 s | 0.11 s | 0.80 s | 1 s |
+| A server of every enclosure frozen | 0.42 s | 0.46 s | 0.87 s | 1 s |
+| An enclosure killed | 1.11 s | 1.22 s | 1.89 s | 3 s |
+| An enclosure frozen | 1.26 s | 1.23 s | 2.08 s | 3 s |
+
+The server rows are the worse of two tries, and the enclosure rows one try each. With a front-end killed the gaps were
+0.10 s. Space was back within 1% of a new cluster's 31 s after everything was deleted.
+
+## What is open
+
+- With about a thousand runnable threads on 32 cores, and a quarter of a core for each cluster, five of the six cluster
+  tests of package cycle, and one of space, failed: a request had no answer for three minutes, or the benchmark gave up.
+  Their records held no wrong answer. It is not known whether work for abandoned requests adds to such a collapse.
+- Under overload a request for a contended key is often older than half a second, and is refused until one attempt is
+  quick enough. One operation took 50 s at a load of 200. A Linux client would sleep 5 s at each refusal.
+- On two cores the default run costs about 1,400 CPU-seconds, measured on that same busy machine; space takes a third of them.
