@@ -49,9 +49,11 @@ The server rows are the worse of two tries, and the enclosure rows one try each.
 
 ## What is open
 
-- With about a thousand runnable threads on 32 cores, and a quarter of a core for each cluster, five of the six cluster
-  tests of package cycle, and one of space, failed: a request had no answer for three minutes, or the benchmark gave up.
-  Their records held no wrong answer. It is not known whether work for abandoned requests adds to such a collapse.
+- One run of all packages at once failed, on a machine with about a thousand runnable threads, where each of its 28
+  clusters got about a quarter of a core. In most tests a request had no answer for three minutes, and five packages timed
+  out. No record that was checked held a wrong answer. Two of the tests, run alone at the same load, passed. It is not
+  known whether work for abandoned requests adds to such a collapse.
+- In one of those two, writes stopped for 12.6 s while reads went on. The shared disk was saturated, but the cause was not shown.
 - Under overload a request for a contended key is often older than half a second, and is refused until one attempt is
   quick enough. One operation took 50 s at a load of 200. A Linux client would sleep 5 s at each refusal.
 - On two cores the default run costs about 1,400 CPU-seconds, measured on that same busy machine; space takes a third of them.
