@@ -89,11 +89,7 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		delta.After = n.Attr
 	}
 	err := f.run(ctx, func(tx *txn.Tx) error {
-		var cutAt Time
-		past = watchInode(tx, ino, func(past, current *inode) bool {
-			cutAt = current.cutAt
-			return notCutSince(past, current)
-		})
+		past = watchInode(tx, ino, notCutSince)
 		switch err := c.mayUseFile(past, MayWrite); {
 		case err != nil || len(data) == 0:
 			return err
@@ -113,7 +109,7 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 			tx.Edit(ino.chunkKey(start), func(old []byte) ([]byte, error) {
 				list := decodeChunk(start, old)
 				under := list.within(offset, end)
-				if err := f.mayReplace(c, max(cutAt, under.lastWritten())); err != nil {
+				if err := f.mayReplace(c, max(past.cutAt, under.lastWritten())); err != nil {
 					return nil, err
 				}
 				now := f.now()
