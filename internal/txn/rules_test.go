@@ -4,6 +4,7 @@ package txn_test
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -105,15 +106,15 @@ func TestAReaderThatFindsADecisionReusedReadsAgain(t *testing.T) {
 	play(t, func(s *scene) {
 		for step, pause := range stack.EveryPause() {
 			// a commits, and is paused before it has resolved its intents.
-			committed := false
-			resolving := func(_ int, op *fabric.Op) bool { return committed && len(op.Patches) > 0 }
+			var committed atomic.Bool
+			resolving := func(_ int, op *fabric.Op) bool { return committed.Load() && len(op.Patches) > 0 }
 			s.a.host.PauseBefore(resolving)
 			s.Must(s.a.Run(s.Context(), func(tx *txn.Tx) error {
 				increment(tx, "a")
 				increment(tx, "b")
 				return nil
 			}))
-			committed = true
+			committed.Store(true)
 			var seen []byte
 			reader := pause(s.b.host, func() (err error) {
 				seen, err = s.b.Get(s.Context(), []byte("a"))
