@@ -109,7 +109,7 @@ func (d *drive) decideBulkWrite(r *request) error {
 func (d *drive) writeRound() error {
 	defer observeSince(bulkSyncs, time.Now())
 	for _, r := range d.writing {
-		if err := d.bulk.write(r.Patches[0].Data, r.Patches[0].Offset); isNoSpace(err) {
+		if err := d.bulk.writeDirect(r.Patches[0].Data, r.Patches[0].Offset); isNoSpace(err) {
 			r.outcome = fabric.ErrNoSpace
 		} else if err != nil {
 			return err
