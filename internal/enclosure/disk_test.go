@@ -259,7 +259,7 @@ func (f fakeFile) ReadDirect(p []byte, offset int64) error {
 	if (offset|int64(len(p)))%blockSize != 0 {
 		return syscall.EINVAL
 	}
-	return f.read("read", p, offset)
+	return f.read("read direct", p, offset)
 }
 
 func (f fakeFile) WriteDirect(p []byte, offset int64) error {
