@@ -114,7 +114,7 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 	err := f.run(ctx, func(tx *txn.Tx) error {
 		s := f.getSlot(tx, dir, name)
 		if existing, repeated = s.repeats(tx, c); repeated {
-			d = dirChange{}
+			d = dirChange{slots: [2]*slot{s}}
 			return nil
 		}
 		refusal := f.openDir(tx, c, dir, &d)
@@ -139,6 +139,7 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 			return err
 		}
 		f.setSlot(tx, c, s, b.ino, spec.Kind)
+		d.slots[0] = s
 		return f.touchDir(ctx, tx, &d, subdirs(spec.Kind))
 	})
 	switch {
@@ -147,7 +148,11 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 	case existing == 0:
 		b.named = true
 		return b.written.attr(0), d.Delta, f.closeDir(ctx, &d)
-	case !repeated && spec.Reuse && spec.Attrs.Size != nil:
+	case repeated:
+		if err := f.closeDir(ctx, &d); err != nil {
+			return Attr{}, Delta{}, err
+		}
+	case spec.Reuse && spec.Attrs.Size != nil:
 		attr, err := f.truncateExisting(ctx, c, dir, name, existing, spec.Attrs.Size)
 		if errors.Is(err, ErrStale) {
 			return f.create(ctx, c, dir, name, spec, flags)
@@ -204,6 +209,7 @@ func (f *FS) Link(ctx context.Context, c Caller, ino, dir Ino, name string) (Att
 		d, attr = dirChange{}, Attr{}
 		s := f.getSlot(tx, dir, name)
 		if _, repeated := s.repeats(tx, c); repeated {
+			d.slots[0] = s
 			return nil
 		}
 		target := watchInode(tx, ino, nil)
@@ -228,6 +234,7 @@ func (f *FS) Link(ctx context.Context, c Caller, ino, dir Ino, name string) (Att
 			return nil
 		})
 		f.setSlot(tx, c, s, ino, target.Kind)
+		d.slots[0] = s
 		return f.touchDir(ctx, tx, &d, 0)
 	})
 	if err != nil {

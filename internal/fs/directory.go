@@ -34,6 +34,8 @@ const (
 type dirChange struct {
 	*inode
 	Delta
+	// slots are the names that the request has changed, now or in an earlier copy.
+	slots [2]*slot
 	// needsBusy, if not 0, is a time until which the directory must be busy.
 	needsBusy Time
 	busyEnds  Time
@@ -125,6 +127,9 @@ func (f *FS) makeBusy(ctx context.Context, dir Ino, stopCounting bool) error {
 // closeDir follows the commit. If that was slow, the directory's times may have
 // stopped before the entry appeared, and must move once more before the ack.
 func (f *FS) closeDir(ctx context.Context, d *dirChange) error {
+	if err := cmp.Or(f.restamp(ctx, d.slots[0]), f.restamp(ctx, d.slots[1])); err != nil {
+		return err
+	}
 	if d.needsBusy == 0 || f.now() < d.busyEnds-busyMargin/4 {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"context"
 	"encoding/binary"
 	"strings"
 
@@ -126,6 +127,8 @@ type slot struct {
 	key  []byte
 	// blindly is the blind of the entry that setSlot will write.
 	blindly bool
+	// stamped, if not 0, is the time that the request has left in the entry.
+	stamped Time
 }
 
 func (f *FS) getSlot(tx *txn.Tx, dir Ino, name string) *slot {
@@ -140,6 +143,7 @@ func (s *slot) repeats(tx *txn.Tx, c Caller) (Ino, bool) {
 	}
 	for _, o := range s.ops {
 		if o.id == c.OpID {
+			s.stamped = s.written
 			return o.ino, true
 		}
 	}
@@ -176,12 +180,36 @@ func (f *FS) setSlot(tx *txn.Tx, c Caller, s *slot, ino Ino, kind Kind) {
 		}
 		next := next
 		next.written, next.ops = max(f.now(), s.written), kept
-		if s.ino != 0 && s.ino != ino {
+		if s.stamped = next.written; s.ino != 0 && s.ino != ino {
 			next.vacated = next.written
 		}
 		if c.OpID != 0 {
 			next.ops = append(kept[:len(kept):len(kept)], op{c.OpID, next.written, ino})
 		}
 		return next.encode(), nil
+	})
+}
+
+// restamp follows the commit, and dates an entry anew if that took long. A
+// request that arrived meanwhile may have been refused elsewhere for what the
+// name meant before, and must not take this change for older than itself.
+func (f *FS) restamp(ctx context.Context, s *slot) error {
+	if s == nil || s.stamped == 0 || f.now()-s.stamped < Time(youngFor) {
+		return nil
+	}
+	return f.run(ctx, func(tx *txn.Tx) error {
+		tx.Edit(s.key, func(old []byte) ([]byte, error) {
+			if old == nil {
+				return nil, nil
+			}
+			e := decodeEntry(old)
+			now := max(e.written, f.now())
+			if e.vacated == e.written {
+				e.vacated = now
+			}
+			e.written = now
+			return e.encode(), nil
+		})
+		return nil
 	})
 }

@@ -268,6 +268,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 		// The key's own history went with any directory that has been replaced.
 		s.written = max(s.written, t.vacated)
 		f.setSlot(tx, c, s, n.Ino, Regular)
+		d.slots[0] = s
 		return f.touchDir(ctx, tx, &d, 0)
 	})
 	if blind && errors.Is(err, ErrTooOld) && r.key != nil {

@@ -43,6 +43,7 @@ func (f *FS) remove(ctx context.Context, c Caller, dir Ino, name string, check f
 		d, u.remains = dirChange{}, remains{}
 		s := f.getSlot(tx, dir, name)
 		if _, repeated := s.repeats(tx, c); repeated {
+			d.slots[0] = s
 			return nil
 		}
 		if err := f.openDir(tx, c, dir, &d); err != nil {
@@ -58,6 +59,7 @@ func (f *FS) remove(ctx context.Context, c Caller, dir Ino, name string, check f
 			return err
 		}
 		f.setSlot(tx, c, s, 0, 0)
+		d.slots[0] = s
 		return f.touchDir(ctx, tx, &d, -subdirs(s.kind))
 	})
 	if err != nil {
@@ -150,6 +152,7 @@ func (f *FS) Rename(ctx context.Context, c Caller, fromDir Ino, fromName string,
 		source, other, u.remains = dirChange{}, dirChange{}, remains{}
 		old, next := f.getSlot(tx, fromDir, fromName), f.getSlot(tx, toDir, toName)
 		if _, repeated := old.repeats(tx, c); repeated {
+			next.stamped, source.slots = old.stamped, [2]*slot{old, next}
 			return nil
 		}
 		err := f.openDir(tx, c, fromDir, &source)
@@ -180,6 +183,7 @@ func (f *FS) Rename(ctx context.Context, c Caller, fromDir Ino, fromName string,
 		}
 		f.setSlot(tx, c, old, 0, 0)
 		f.setSlot(tx, Caller{Arrived: c.Arrived}, next, old.ino, old.kind)
+		source.slots = [2]*slot{old, next}
 		if toDir == fromDir {
 			return f.touchDir(ctx, tx, &source, -subdirs(next.kind))
 		}

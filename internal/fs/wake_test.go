@@ -105,6 +105,31 @@ func TestARequestUnreadInItsSocketChangesNothingLater(t *testing.T) {
 	}
 }
 
+// A create is held up, and meanwhile a remove of its name is refused. A copy of
+// that remove wakes after the create is acked, but the create's entry was dated
+// before the remove arrived.
+func TestASlowChangeIsNotTakenForAnOldOne(t *testing.T) {
+	for _, ackedBy := range []string{"the first copy", "the second copy"} {
+		t.Run(ackedBy, func(t *testing.T) {
+			atEveryStep(t, "", func(s *scene, pause stack.Pause) {
+				create, creator, remove := s.create("f"), s.caller(), s.remove("f")
+				sleeper, unread := s.interrupt(pause, create, creator), s.caller()
+				time.Sleep(patience)
+				if s.either(remove(s.b, fs.Caller{Arrived: time.Now(), OpID: unread.OpID}), fs.ErrNotFound) {
+					return // the create had already taken effect
+				}
+				if ackedBy == "the first copy" {
+					s.Must(sleeper.Wake())
+				} else {
+					s.Must(create(s.b, fs.Caller{Arrived: time.Now(), OpID: creator.OpID}))
+				}
+				s.either(remove(s.b, unread), fs.ErrTooOld)
+				s.expect("f=")
+			})
+		})
+	}
+}
+
 func TestAnOldRequestThatReplacesNothingNewerIsServed(t *testing.T) {
 	play(t, func(s *scene) {
 		s.build("f=old")
