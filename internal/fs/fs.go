@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"shoal/internal/cell"
 	"shoal/internal/cluster"
@@ -40,7 +41,8 @@ type FS struct {
 	numbers        numbers
 	blocks         blocks
 	reads, uploads *turnstile
-	reapers        chan struct{}      // a semaphore
+	reapers        chan struct{} // a semaphore
+	claims         *rate.Limiter
 	implying       singleflight.Group // directories that keys imply, being made
 	// tight says that what is left of the metadata space is kept for deleting.
 	tight atomic.Bool
@@ -49,7 +51,7 @@ type FS struct {
 // Open returns the namespace, and creates its root if it is new.
 func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Store) (*FS, error) {
 	f := &FS{
-		session: s, db: db, data: data, reapers: make(chan struct{}, maxReapers),
+		session: s, db: db, data: data, reapers: make(chan struct{}, maxReapers), claims: rate.NewLimiter(claimRate, claimRate),
 		reads: newTurnstile(readTurns, readLapse), uploads: newTurnstile(uploadTurns, clientLapse),
 	}
 	err := db.Run(ctx, func(tx *txn.Tx) error {

@@ -16,6 +16,8 @@ import (
 const (
 	// maxReapers bounds the deleted files being freed at once. Deletes wait beyond it.
 	maxReapers = 256
+	// claimRate bounds the inodes that a front-end claims each second.
+	claimRate = 5000
 	// uploadLifetime is when an upload counts as abandoned.
 	uploadLifetime = Time(7 * 24 * time.Hour)
 )
@@ -116,6 +118,10 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 	now := f.now()
 	var work errgroup.Group
 	work.SetLimit(maxFills)
+	examine := func(ino Ino) {
+		work.Go(func() error { return ignoring(f.sweepInode(ctx, m, ino), ErrStale) })
+	}
+	var suspects []inode
 	var expired []txn.Record
 	var owner Ino // of the last record whose inode has been accounted for
 	for _, r := range records {
@@ -128,8 +134,11 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 		switch ino, kind, _ := parseKey(r.Key); {
 		case kind == 0:
 			owner = ino
-			if n := decodeInode(ino, r.Value); n.is(cutting|completed) || n.is(unclaimed) && m.Evicted(ino.session()) {
-				work.Go(func() error { return ignoring(f.sweepInode(ctx, m, ino), ErrStale) })
+			n := decodeInode(ino, r.Value)
+			if suspect := n.is(unclaimed) && m.Evicted(ino.session()); n.is(cutting|completed) || suspect && n.is(isUpload|isPart) {
+				examine(ino)
+			} else if suspect {
+				suspects = append(suspects, n)
 			}
 		case kind == entryRecord || kind == opRecord:
 			if e := decodeEntry(r.Value); (e.ino == 0 || kind == opRecord) && forgotten(e.written, now) {
@@ -155,7 +164,52 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 		}
 		return nil
 	}, nil)
-	return cmp.Or(err, work.Wait())
+	return cmp.Or(err, f.claimNamed(ctx, suspects, examine), work.Wait())
+}
+
+// claimNamed claims those of a leaf's inodes that it finds under their first
+// names, and passes on the rest. Every file that a session made comes here once
+// the session has ended, and nearly all were named, so this is paced and batched.
+// Having had a name cannot be undone, so nothing needs to be settled first.
+func (f *FS) claimNamed(ctx context.Context, inodes []inode, other func(Ino)) error {
+	if len(inodes) == 0 {
+		return nil
+	}
+	if err := f.claims.WaitN(ctx, len(inodes)); err != nil {
+		return err
+	}
+	entries := make([][]byte, len(inodes))
+	for i, n := range inodes {
+		entries[i] = f.entryKey(n.parent, string(n.name))
+	}
+	view := f.db.View(ctx)
+	if err := view.Prefetch(entries); err != nil {
+		return err
+	}
+	var named [][]byte
+	for i, n := range inodes {
+		value, err := view.Get(entries[i])
+		if err != nil {
+			return err
+		}
+		if ino, _ := decodeTarget(value); ino == n.Ino {
+			named = append(named, ino.key())
+		} else {
+			other(n.Ino)
+		}
+	}
+	return f.byLeaf(ctx, named, func(tx *txn.Tx, i int) error {
+		tx.Edit(named[i], func(old []byte) ([]byte, error) {
+			if old == nil {
+				return nil, nil
+			}
+			ino, _, _ := parseKey(named[i])
+			n := decodeInode(ino, old)
+			n.claim()
+			return n.encode(), nil
+		})
+		return nil
+	}, nil)
 }
 
 func (f *FS) sweepInode(ctx context.Context, m *cluster.Map, ino Ino) error {
