@@ -42,8 +42,8 @@ const (
 )
 
 var nextSteps = map[Code]string{
-	MetadataLost:        "Put the old drives back if you can. 'shoal fsck' lists what is affected.",
-	DataDamaged:         "Put the old drives back if you can. 'shoal fsck' names the damaged files.",
+	MetadataLost:        "Old drives may help: read the runbook before swapping any back. 'shoal fsck' lists what is affected.",
+	DataDamaged:         "'shoal fsck' names the files. Read the runbook before swapping old drives back: new data is on their replacements.",
 	ClusterUnreachable:  "Check that the seeds' servers and enclosures run, and that the key is right.",
 	NoQuorum:            "Start the missing enclosures. If they are gone for good: 'shoal recover'.",
 	MapRolledBack:       "Put the newer drives back. If they are gone for good: 'shoal recover'.",

@@ -28,6 +28,10 @@ import (
 // ErrDamaged means that no copy of a cell can be trusted.
 var ErrDamaged = errors.New("every copy of a metadata page is lost or damaged")
 
+// ErrObserver refuses an update to a session that is not in the map: nothing
+// could evict it, or tell its receipts from another's.
+var ErrObserver = errors.New("an observer cannot change metadata")
+
 // errRaced means that another front-end changed the cell in mid-step.
 var errRaced = errors.New("cell changed meanwhile")
 
@@ -66,6 +70,9 @@ func (s *Store) Hint(a Addr) *Page {
 	p, _ := s.hints.GetIfPresent(a)
 	return p
 }
+
+// ForgetHints drops every hint.
+func (s *Store) ForgetHints() { s.hints.InvalidateAll() }
 
 // remember makes a complete image the cell's hint, unless that is newer.
 //

@@ -19,8 +19,8 @@ type Edit func(body []byte) (changed bool)
 // includes it. Unless the session has ended, an error means that the edit was
 // not applied and never will be.
 func (s *Store) Update(ctx context.Context, a Addr, edit Edit) (*Page, error) {
-	if s.session.ID() == 0 { // nothing could evict it, or tell its receipts apart
-		return nil, errors.New("an observer cannot change metadata")
+	if s.session.ID() == 0 {
+		return nil, ErrObserver
 	}
 	return s.retry(ctx, func() (*Page, error) { return s.updates.join(a, edit) })
 }

@@ -4,6 +4,7 @@ package tree_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -87,6 +88,25 @@ func TestOthersFinishAMergeWhereverItPauses(t *testing.T) {
 			w.Must(m.set(b, "n", []byte{byte(step)}))
 			w.Must(sleeper.Wake())
 			w.Must(m.compare(a))
+		}
+	})
+}
+
+func TestAnObserverWaitsOutAMerge(t *testing.T) {
+	play(t, func(w *stack.World, a, b *frontend, m *model) {
+		observer, err := open(w.Observe(w.T))
+		w.Must(err)
+		for _, pause := range stack.EveryPause() {
+			w.Must(m.set(b, "n", small))
+			w.Must(b.Cut(b.ctx, []byte("m")))
+			addr, page := b.leafFrom(w, "m")
+			sleeper := pause(a.host, func() error {
+				return a.Tidy(a.ctx, a.session.Map(), addr, page, func([]byte) bool { return false })
+			})
+			woken := make(chan error)
+			time.AfterFunc(time.Second, func() { woken <- sleeper.Wake() })
+			_, err := observer.Read(observer.ctx, []byte("n"))
+			w.Must(errors.Join(err, <-woken))
 		}
 	})
 }

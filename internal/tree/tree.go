@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -143,6 +144,8 @@ func (t *Tree) fetch(ctx context.Context, p pointer, read reader) (place, error)
 	return found, nil
 }
 
+const observerPause = 50 * time.Millisecond
+
 // find returns a node that covered at, at some time. If the root is below level
 // it returns the root.
 func (t *Tree) find(ctx context.Context, at target, level int) (place, error) {
@@ -151,7 +154,10 @@ func (t *Tree) find(ctx context.Context, at target, level int) (place, error) {
 		for err == nil && p.level() > level {
 			p, err = t.descend(ctx, p, at)
 		}
-		if !errors.Is(err, errStale) {
+		if errors.Is(err, cell.ErrObserver) { // it cannot finish a merge, so it waits for one who can
+			time.Sleep(observerPause)
+			t.cells.ForgetHints()
+		} else if !errors.Is(err, errStale) {
 			return p, err
 		}
 	}
