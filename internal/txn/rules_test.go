@@ -180,40 +180,64 @@ func TestAFenceStopsWhoeverWatchedTheGateBeforeItShut(t *testing.T) {
 	})
 }
 
+func (s *scene) setBoth(name, inode string, n int) {
+	s.Must(s.b.Run(s.Context(), func(tx *txn.Tx) error {
+		put(tx, name, n)
+		put(tx, inode, n)
+		return nil
+	}))
+	time.Sleep(10 * time.Millisecond)
+}
+
+func (f *frontend) comparing(name, inode string) func() error {
+	return func() error {
+		return f.Run(f.ctx, func(tx *txn.Tx) error {
+			if get(tx, name) != get(tx, inode) {
+				return errors.New("a name without its inode")
+			}
+			return nil
+		})
+	}
+}
+
 // A reader has a name that is new, and a hint from before its inode was made.
 // It checks the name, both are removed, and it checks the inode: absent, as in
 // the hint. But the name and no inode never held at once.
 func TestARecordThatCameAndWentWasNotAbsentThroughout(t *testing.T) {
 	play(t, func(s *scene) {
 		const name, inode = "a", "b"
-		setBoth := func(n int) {
-			s.Must(s.b.Run(s.Context(), func(tx *txn.Tx) error {
-				put(tx, name, n)
-				put(tx, inode, n)
-				return nil
-			}))
-			time.Sleep(10 * time.Millisecond)
-		}
 		for step, pause := range stack.EveryPause() {
 			_, err := s.a.Get(s.Context(), []byte(inode))
 			s.Must(err)
-			setBoth(1)
+			s.setBoth(name, inode, 1)
 			_, err = s.a.Get(s.Context(), []byte(name))
 			s.Must(err)
-			reader := pause(s.a.host, func() error {
-				return s.a.Run(s.Context(), func(tx *txn.Tx) error {
-					if (tx.Get([]byte(name)) == nil) != (tx.Get([]byte(inode)) == nil) {
-						return errors.New("a name without its inode")
-					}
-					return nil
-				})
-			})
-			setBoth(0)
+			reader := pause(s.a.host, s.a.comparing(name, inode))
+			s.setBoth(name, inode, 0)
 			if err := reader.Wake(); err != nil {
 				s.Fatalf("step %d: %v", step, err)
 			}
 		}
 	})
+}
+
+// The same, but the inode's hint is from before a split, and claims both keys.
+func TestAHintFromBeforeASplitDoesNotMakeTwoLeavesOne(t *testing.T) {
+	for step, pause := range stack.EveryPause() {
+		stack.Run(t, clustertest.Options{}, func(w *stack.World) {
+			const inode, name = "g", "h"
+			s := &scene{w, join(w), join(w)}
+			s.Must(errors.Join(s.a.Cut(s.Context(), []byte(inode)), s.a.set("g0", 1)))
+			s.Must(errors.Join(s.b.Cut(s.Context(), []byte(name)), s.b.Cut(s.Context(), []byte("e"))))
+			s.setBoth(name, inode, 1)
+			s.Must(s.a.set("e", 1)) // which renews a's hint of the parent
+			reader := pause(s.a.host, s.a.comparing(name, inode))
+			s.setBoth(name, inode, 0)
+			if err := reader.Wake(); err != nil {
+				s.Fatalf("step %d: %v", step, err)
+			}
+		})
+	}
 }
 
 // The gate's hint says that its leaf holds the turnstile too. The commit goes to

@@ -319,7 +319,7 @@ func (tx *Tx) confirm(checks []watch, readOnly bool) (mayHaveComeAndGone bool, _
 			if leaf, err = tx.db.tree.Read(tx.ctx, c.key); err != nil {
 				return false, err
 			}
-			reread = append(reread, leaf)
+			reread, alone = append(reread, leaf), false
 		}
 		value, err := tx.db.valueOf(tx.ctx, c.key, leaf.Get(c.key))
 		if err != nil {
