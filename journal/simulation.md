@@ -22,7 +22,7 @@ RUN
 microsecond. The rest diverged somewhere, for Go orders maps and `select` at random. The faults, and the requests at which they
 strike, are always the same. So a failure prints its whole story, and that was enough to find each cause below.
 
-**Porcupine did not finish** on 4 of the first 10,000 or so histories: an abandoned copy of a write may or may not have
+**Porcupine did not finish** on 4 of about 8,000 seeds: an abandoned copy of a write may or may not have
 happened, so it must carry sets of states. A search of 30 lines that knows of optional events replaced it.
 
 **The model was too strict in one place, and was changed.** It took a write to be atomic. One that extends a file puts its
@@ -39,7 +39,8 @@ another writer's size. The model now allows a short size until the write is acke
 | **An acked update was lost.** A slow read left a hint older than the session's own update. The next one reused its counter, was resent, and took the first one's receipt for its own | reading | `ASlowReadLeavesNoHintFromBeforeTheSessionsOwnUpdate` |
 | **A fence saw no records.** An update in doubt returns its cell as it is later, and `Raise` took a freed cell for an empty leaf. Truncated bytes came back, and rmdir could have missed a name | `txn`, 4 seeds of 300 | `RaiseReturnsTheLeafEvenIfItIsMergedAwayMeanwhile` |
 | **A transaction started again for ever.** A stale hint grouped its keys wrongly, and the failed commit renewed only another leaf's | `txn`; seed 1636 | `AStaleHintDoesNotMisleadEveryAttempt` |
-| A name was seen without its inode, and reported as damage: the inode had come and gone between its hint and its check | 1 seed in 800 | `ARecordThatCameAndWentWasNotAbsentThroughout` |
+| A name was seen without its inode, and reported as damage: the inode had come and gone between its hint and its check | 12 of about 9,000 seeds | `ARecordThatCameAndWentWasNotAbsentThroughout` |
+| The same, when a hint from before a split made two leaves look like one | seed 168762 | `AHintFromBeforeASplitDoesNotMakeTwoLeavesOne` |
 | Growing a file showed half of a write in flight | seed 3494 | `GrowingAFileShowsNoHalfOfAPausedWrite` |
 | A directory move that was refused elsewhere, as a loop, woke and succeeded | seeds 5262, 5708 | `ARequestUnreadInItsSocket…/refused_move…` |
 | rmdir said "not empty" of a directory that had been renamed, and only then filled | seeds 8512, 8589 | `RmdirIsNotRefusedForADirectoryThatHasMovedAway` |
@@ -54,8 +55,8 @@ between, though never after the change is acked.
 
 ## Each rule has a test
 
-Sections 2 and 6 of the design are in [map.md](map.md) and [data-safety.md](data-safety.md); how a request is dated, and the clock,
-in [dating-requests.md](dating-requests.md). Each rule below was removed in turn, with `go test -overlay`. The last column
+Sections 2 and 6 of the design are in [map.md](map.md) and [data-safety.md](data-safety.md); how a request is dated
+is in [dating-requests.md](dating-requests.md), and was not part of this exercise. Each rule below was removed in turn, with `go test -overlay`. The last column
 counts the failures in 100 seeds of the whole stack. It is mostly 0: these races are rare by chance, which is why they have scenarios.
 
 | Rule | Test that fails without it | Seeds |

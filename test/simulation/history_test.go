@@ -49,7 +49,7 @@ func (h *history) record(q request, a answer, began time.Time, abandoned []time.
 
 // check searches for a legal order, as Wing and Gong do, with Lowe's memory of
 // dead ends. Porcupine would have to carry sets of states for the optional
-// events, and on about one history in 2,500 did not finish.
+// events, and on about one seed in 2,000 did not finish.
 func (h *history) check() error {
 	type position struct {
 		done  string // a byte for each event
