@@ -307,6 +307,9 @@ func TestAnUpdateInDoubtIsBumpedBeforeItIsGivenUp(t *testing.T) {
 		var land func()
 		meddle(func(op *fabric.Op, send func(*fabric.Op)) {
 			meddle(nil)
+			if len(op.Patches) == 0 {
+				s.Errorf("the Op held back is not the swap")
+			}
 			late := *op
 			land, op.Err = func() { send(&late) }, fabric.ErrUnreachable
 		})

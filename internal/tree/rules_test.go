@@ -149,6 +149,7 @@ func TestARecycledCellWithTheRightFencesIsNotTheLeaf(t *testing.T) {
 		if leaf, err := a.Read(a.ctx, []byte("n")); err != nil || string(leaf.Get([]byte("n"))) != "new" {
 			w.Errorf("read from a cell that is not in the tree: %v", err)
 		}
+		w.Must(m.compare(a))
 	})
 }
 

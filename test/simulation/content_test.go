@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"shoal/internal/fs"
 	"shoal/test/stack"
@@ -54,6 +55,8 @@ type content struct {
 	// it is acked a read may find the file shorter than size, but never than shown.
 	size, shown int
 	stamps      [spans]stamp
+	// unacked has a rune for each write that is between its steps, and has not been cut.
+	unacked string
 }
 
 // A file is written, truncated and read by handle.
@@ -98,10 +101,16 @@ func (s *file) write(from, to int, with stamp) request {
 			after.size = max(after.size, to)
 			return after
 		})
+	mark := string(rune(with))
+	q.step = func(before state, a answer) (state, bool) {
+		after := q.again(before).(content)
+		after.unacked += mark
+		return after, a.err == nil
+	}
 	q.acked = func(before state) state {
 		after := before.(content)
-		if after.stamps[to-1] == with {
-			after.shown = max(after.shown, to)
+		if head, tail, uncut := strings.Cut(after.unacked, mark); uncut {
+			after.shown, after.unacked = max(after.shown, to), head+tail
 		}
 		return after
 	}
@@ -116,7 +125,7 @@ func (s *file) truncate(size int) request {
 		}, func(before state) state {
 			after := before.(content)
 			clear(after.stamps[size:])
-			after.size, after.shown = size, size
+			after.size, after.shown, after.unacked = size, size, ""
 			return after
 		})
 }

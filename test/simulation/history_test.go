@@ -21,6 +21,7 @@ type event struct {
 	began, ended time.Time
 	step         func(state) (state, bool)
 	optional     bool
+	follows      bool // it must come after the event before it, although their times touch
 }
 
 func (h *history) past() *history { return h }
@@ -37,13 +38,13 @@ func (h *history) record(q request, a answer, began time.Time, abandoned []time.
 	}
 	for _, sent := range abandoned {
 		if q.again != nil {
-			h.events = append(h.events, event{"a copy of " + q.text, sent, now, always(q.again), true})
+			h.events = append(h.events, event{"a copy of " + q.text, sent, now, always(q.again), true, false})
 		}
 	}
 	step := func(before state) (state, bool) { return q.step(before, a) }
-	h.events = append(h.events, event{fmt.Sprint(q.text, ": ", a), began, now, step, false})
+	h.events = append(h.events, event{fmt.Sprint(q.text, ": ", a), began, now, step, false, false})
 	if q.acked != nil {
-		h.events = append(h.events, event{"the ack of " + q.text, now, now, always(q.acked), false})
+		h.events = append(h.events, event{"the ack of " + q.text, now, now, always(q.acked), false, true})
 	}
 }
 
@@ -68,7 +69,8 @@ func (h *history) check() error {
 			return true
 		}
 		for i := next; i < len(h.events); i++ {
-			if e := h.events[i]; at.done[i] == 0 && !e.began.After(h.events[next].ended) {
+			e := h.events[i]
+			if at.done[i] == 0 && !e.began.After(h.events[next].ended) && !(e.follows && at.done[i-1] == 0) {
 				after, allowed := e.step(at.state)
 				if allowed && !(e.optional && after == at.state) && search(position{with(i), after}) {
 					return true

@@ -1,0 +1,49 @@
+package simulation
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// Each history is given in the order of its answers, with times in milliseconds.
+func TestPlantedHistoriesOfAFile(t *testing.T) {
+	type call struct {
+		began, ended time.Duration
+		request
+		found []stamp
+	}
+	var f file
+	all := f.read(0, spans)
+	for name, planted := range map[string]struct {
+		calls []call
+		legal bool
+	}{
+		"an acked write is read": {[]call{{0, 1, f.write(0, 1, 1), nil}, {2, 3, all, []stamp{1}}}, true},
+		"its bytes are lost":     {[]call{{0, 1, f.write(0, 1, 1), nil}, {2, 3, all, []stamp{0}}}, false},
+		"its size is lost":       {[]call{{0, 1, f.write(0, 1, 1), nil}, {2, 3, all, nil}}, false},
+		"its size waits for a rival": {[]call{
+			{0, 2, f.write(0, 1, 1), nil}, {3, 4, all, nil}, {1, 5, f.write(0, 1, 2), nil},
+		}, false},
+		"a size follows its bytes, before the ack": {[]call{
+			{1, 2, f.write(0, 1, 2), nil}, {3, 4, all, []stamp{2}}, {0, 5, f.write(0, 2, 1), nil}, {6, 7, all, []stamp{2, 1}},
+		}, true},
+		"a size goes back": {[]call{{1, 2, all, []stamp{1}}, {3, 4, all, nil}, {0, 5, f.write(0, 1, 1), nil}}, false},
+		"a write is cut before its ack": {[]call{
+			{1, 2, f.truncate(0), nil}, {0, 3, f.write(0, 1, 1), nil}, {4, 5, all, nil},
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				h, start := history{initial: content{}}, time.Now()
+				for _, c := range planted.calls {
+					time.Sleep(time.Until(start.Add(c.ended * time.Millisecond)))
+					h.record(c.request, answer{result: c.found}, start.Add(c.began*time.Millisecond), nil)
+				}
+				if err := h.check(); (err == nil) != planted.legal {
+					t.Errorf("got %v", err)
+				}
+			})
+		})
+	}
+}
