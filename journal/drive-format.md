@@ -22,7 +22,7 @@ read is 8% of all samples, and applying 23%. That run did 435,000 CASes/s at 10 
 With 2,000 callers the two were level, at 18 µs. `fio --rw=write --bs=4k --overwrite=1` could not tell O_DSYNC from
 O_DIRECT with fdatasync (849, 864 against 1,060, 828 a second); the explicit call is the one that a test can remove.
 
-## Bulk: direct, in rounds of 1 MiB
+## Bulk: direct, in rounds
 
 The disk must be kept busy, yet commits must not queue behind it. `BulkWrite/1024KiB`, 2500x, with a light stream of
 CASes beside it:
@@ -32,16 +32,18 @@ CASes beside it:
 | rounds of 16 MiB, all at the disk at once | 1,727, 1,228 | 1.0, 1.0 ms | 34, 50 ms |
 | rounds of 4 MiB, 1 MiB at the disk per drive | 1,239, 1,279 | 1.3, 1.2 ms | 17, 17 ms |
 | the same, 1 MiB per enclosure | 1,243, 1,067 | 1.1, 1.1 ms | 10, 11 ms |
-| rounds of 1 MiB (chosen) | 1,551, 1,321 | 1.2, 1.1 ms | 9, 8 ms |
+| rounds of 1 MiB (chosen at first) | 1,551, 1,321 | 1.2, 1.1 ms | 9, 8 ms |
 | rounds of 4 MiB, buffered, with sync_file_range | 952, 2,545 | 4.1, 1.1 ms | 8, 13 ms |
 
 My guess was that the depth of the queue set the latency, and I built a gate for it. The bytes written between syncs
 mattered more, so the gate is gone. So are concurrent writes within a round: they gave up to a quarter more at 32 KiB
 (921, 666 against 853, 530 MB/s), but slowed the CASes (3.8, 5.0 against 2.1, 3.2 ms), and strips are mostly larger.
 
-Buffered writes are not settled by this. They were both the slowest and the fastest run, and they would let a restore
+Buffered writes were not settled by this. They were both the slowest and the fastest run, and they would let a restore
 read from memory (1 MiB reads: 6,300 MB/s warm, 1,500 cold). Direct writes were steady, keep checkpoints from pushing
-the corpus out of the cache, and leave lent pages unchanged (see fabric-transport.md). Worth repeating on a quiet disk.
+the corpus out of the cache, and leave lent pages unchanged (see [the transport](fabric-transport.md)).
+
+[Repeated on a quiet disk](checkpoint-stall.md), with whole checkpoints, direct writes stayed and rounds grew to 4 MiB.
 
 ## Every sync is needed
 

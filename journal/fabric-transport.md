@@ -1,6 +1,6 @@
 # How bytes get from a front-end to a drive
 
-Figures are from the benchmarks of `internal/fabric/tcp`, under the conditions given in drive-format.md.
+Figures are from the benchmarks of `internal/fabric/tcp`, under the conditions given in [the drive's entry](drive-format.md).
 
 ## Wake-ups cost more than anything else
 
@@ -33,7 +33,8 @@ that replies consist of single 4 KiB pages of the page cache. This was loopback;
 
 The enclosure itself does not copy large reads: it splices the reply's header and the file's pages into a pipe, and
 that into the socket. This halved its CPU for 152 KiB (140, 108 to 65, 58 µs). Unlike sendfile, a pipe lets it find
-out that a read failed, or met a write, before it has sent any of the reply.
+out that a read failed, or met a write, before it has sent any of the reply. A read of 256 KiB or more now
+[bypasses the page cache](checkpoint-stall.md) until it is repeated.
 
 ## Silence
 

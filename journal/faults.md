@@ -47,6 +47,31 @@ A gap is the longest time in which no client had an answer. Without a fault it w
 The server rows are the worse of two tries, and the enclosure rows one try each. With a front-end killed the gaps were
 0.10 s. Space was back within 1% of a new cluster's 31 s after everything was deleted.
 
+## Tests that were changed
+
+Each was checked afterwards by someone who had not written the change.
+
+| Change | Was the test at fault? | As strict? |
+|---|---|---|
+| 674576e: abandoned writes wait in the model's state | Yes: the search timed out, and had found no wrong answer | Yes. Of 50,000 random histories, the new model accepted none that the old one refused, and refused one more |
+| b727ace: the simulation takes a write that extends a file as two steps | Yes. The promises make acked writes visible, and renames and PUTs atomic, but not a write in flight. This is now a [known limit](../docs/operating.md#known-limits) | **No; restored.** See below |
+| ee5e078: the simulation's own search, in place of Porcupine | Yes: it did not finish | Yes, by reading: the same events, intervals and model |
+| ee5e078: a scenario of `cell` holds back the first Op, not the first swap | A rewrite | Yes, and it now checks that this Op is the swap |
+| 6a445e2: sharper scenarios | Yes: they passed without their rules | Stricter, but one in `tree` had dropped its comparison with the model. Restored |
+| 7d2773a: one round in eight exceeds the budget | A new fault | That round allows any error, and still no wrong answer. The others are unchanged |
+| 76d795a, e94a0f2, b4535a1, f490359, 60cb002, 1351883 | A data race in a test, shared set-up, a fake's new call, a setting of the collector | Yes |
+| d67cf01, 5f182cc: less load and fewer variants on few cores | No: they fit the run into Go's ten minutes, and do not answer the collapse under starvation, below | With eight cores or more. **Otherwise no,** unless given `-faults.all -faults.think 40ms` |
+
+After b727ace the ack was a second event, at the very instant at which the write ended. The search could thus put it first,
+where it did nothing, so **an acked write whose size never landed passed.** So did one whose size waited for a rival that had
+overwritten its last span. Both would break promise 2. Now the ack follows its write, and only a truncate excuses it.
+`TestPlantedHistoriesOfAFile` holds both histories. Seeds 0 to 999 pass with the stricter model; the long runs in
+[the simulation's entry](simulation.md) were made before it.
+
+With fewer than eight cores, a default run misses whatever needs the storms, brief freezes, all front-ends frozen, a cut from
+several enclosures, a long partition, enclosures lost in turn, or the skipped kinds of damage to drives. Races get a third of their
+laps, and on two cores clients pause four times as long.
+
 ## What is open
 
 - One run of all packages at once failed, on a machine with about a thousand runnable threads, where each of its 28

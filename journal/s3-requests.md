@@ -25,7 +25,8 @@ bucket. Instead any parameter without a value selects an operation, unless it is
 
 - With every drive's host full, a PUT waited for ever: `cell` retried a write to a fresh page without end. A first member
   that refuses for space has certainly not applied the swap, so that is now `ErrFull`, and the client gets 507. If only
-  the second or third member is full, the swap is under way and must still wait.
+  the second or third member is full, the swap is under way and would have to wait, so every member now finds room for a
+  page before its first write.
 - ceph/s3-tests went from 238 to 246 passes. Seven came from three answers changed to its liking: `InvalidPart` for a
   part number beyond the last, the `-N` on a composite checksum in GetObjectAttributes, and an unencoded `Prefix` in
   ListObjects, which botocore does not decode. The eighth needed the suite to run serially. The rest are in `docs/s3.md`.

@@ -21,11 +21,11 @@ of 54 to 68; `dd` with `oflag=direct conv=fsync` wrote 928 MB/s before these run
 |---|---|---|---|
 | 2 | 2.17 s | 661 MB/s | 135 ms |
 | 3 | 1.70 s | 845 MB/s | 34 ms |
-| **6** | 1.53 s | 936 MB/s | 62 ms |
+| 6 | 1.53 s | 936 MB/s | 62 ms |
 | 12 | 1.47 s | 975 MB/s | 103 ms |
 
-A second series, as the load rose from 62 to 252, gave 1.99, 2.36, 1.84 and 2.09 s. Six is the knee; measure again on a quiet
-machine before trusting the p99s.
+A second series, as the load rose from 62 to 252, gave 1.99, 2.36, 1.84 and 2.09 s. Six looked like the knee. On a quiet
+machine twelve did better, and that is the present value: see [the stall](checkpoint-stall.md).
 
 ## The size from which a write skips the buffer
 

@@ -38,7 +38,7 @@ type Creates struct {
 	FileSize int64         `json:"file_size"`
 }
 
-// DefaultCreates has the mission's number of writers.
+// DefaultCreates has as many writers as a full-size checkpoint.
 func DefaultCreates() *Creates {
 	return &Creates{Kinds: []string{ByRank, Increasing, Renamed}, Spreads: []string{OneDir, ManyDirs}, Writers: 2000, Duration: 1500 * time.Millisecond}
 }

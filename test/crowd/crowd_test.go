@@ -16,7 +16,7 @@ import (
 	"shoal/test/stack"
 )
 
-var frontends = flag.Int("frontends", 20, "the size of the crowd; the mission has 80")
+var frontends = flag.Int("frontends", 20, "the size of the crowd; a full-size cluster has 80")
 
 const (
 	writersEach = 25

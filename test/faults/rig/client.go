@@ -17,7 +17,7 @@ import (
 
 const (
 	// firstTimeout is when a client gives up on a front-end and tries another.
-	// DESIGN.md section 7 promises nothing to one that waits under half a second.
+	// Shoal promises nothing to one that waits under half a second.
 	firstTimeout   = 2 * time.Second
 	longestTimeout = 16 * time.Second
 	// shunTime is how long a client prefers other front-ends to one that failed it.

@@ -1,5 +1,6 @@
 // Package rig runs a cluster of real processes under recorded load, breaks it,
-// and checks the record. It reaches the cluster only as INTERFACE.md allows.
+// and checks the record. It reaches the cluster only from outside: by its
+// protocols, commands, processes and files.
 package rig
 
 import (

@@ -1,0 +1,45 @@
+# Journal
+
+Each entry is one decision or investigation: the problem, the options with their numbers, and the wrong guesses.
+Figures are from the time of writing; [performance](../docs/performance.md) has the present ones.
+
+"The design", or "the starting design", is the plan from before any code. [The architecture](../docs/architecture.md)
+has replaced it. A † marks a rule with which that plan closed a known hole, and which has a test that fails without it.
+
+| The job | |
+|---|---|
+| [main-job](main-job.md) | The training cycle, the number that matters, and what follows from it |
+| [load-generator](load-generator.md) | A benchmark that is cheap, and hard to fool |
+| [baseline](baseline.md) | The first figures |
+| [checkpoint-stall](checkpoint-stall.md) | What shortened the stall, and what did not |
+| [metadata-speed](metadata-speed.md) | Where a create's time goes |
+| [scale](scale.md) | What happens as the cluster and its namespace grow |
+
+| The layers, from the bottom | |
+|---|---|
+| [drive-format](drive-format.md) | How a drive makes writes durable, and why every sync is needed |
+| [fabric-transport](fabric-transport.md) | How bytes get from a front-end to a drive |
+| [map](map.md) | A Paxos register on passive witnesses, the policy, and sessions |
+| [cells](cells.md) | Reading three members, and a CAS in two steps |
+| [no-lock-manager](no-lock-manager.md) | What stands in for each lock |
+| [transactions](transactions.md) | Intents on records, not on pages |
+| [stripes](stripes.md) | Layout, batching, and the size from which a write skips the buffer |
+| [data-safety](data-safety.md) | Keeping data safe from sleepers, old disks and its own upkeep |
+| [namespace](namespace.md) | Busy directories, chunks, garbage and request ids |
+| [lanes](lanes.md) | Spreading creates, against the cost of a listing |
+| [dating-requests](dating-requests.md) | How a front-end that wakes knows that a request is old |
+| [nfs-transport](nfs-transport.md) | XDR, one memory budget, batched replies and handles |
+| [s3-requests](s3-requests.md) | What an S3 request costs, and when it counts |
+| [s3-hashing](s3-hashing.md) | MD5, SHA-256 and CRCs on the way in |
+
+| Running it | |
+|---|---|
+| [floating-addresses](floating-addresses.md) | How an NFS mount outlives its front-end |
+| [status](status.md) | What "healthy" means, and how status knows |
+| [many-processes](many-processes.md) | 152 processes on one machine, and a front-end's heap |
+
+| Checking it | |
+|---|---|
+| [simulation](simulation.md) | The whole stack under seeded faults, and which test notices each rule |
+| [faults](faults.md) | The promises checked from outside, the bugs found, and a review of the tests that were changed |
+| [final-audit](final-audit.md) | The promises checked again, after the last fixes |
