@@ -23,8 +23,17 @@ them while the cluster serves. To add a front-end, just start one.`,
 		Example: "  shoal grow enc4:9100,enc4:9101",
 		Args:    wantArgs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			// Metadata may be waiting for these very drives, so the change must not need it.
+			s, err := c.observe(cmd)
+			if err != nil {
+				return err
+			}
+			p, err := c.apply(cmd.Context(), s, cluster.AddEnclosure(strings.Split(args[0], ",")))
+			if s.Close(); err != nil {
+				return err
+			}
 			return c.withStack(cmd, observer, func(ctx context.Context, s *frontend.Stack) error {
-				return c.grow(ctx, s.Layers(), strings.Split(args[0], ","))
+				return followGrowth(ctx, s.Layers(), p)
 			})
 		},
 	}
@@ -37,7 +46,11 @@ func (c *changeFlags) grow(ctx context.Context, l admin.Layers, servers []string
 	if err != nil {
 		return err
 	}
-	err = follow(ctx, "Spreading metadata", func(progress admin.Progress) error { return l.FinishGrowth(ctx, p, progress) })
+	return followGrowth(ctx, l, p)
+}
+
+func followGrowth(ctx context.Context, l admin.Layers, p *cluster.Preview) error {
+	err := follow(ctx, "Spreading metadata", func(progress admin.Progress) error { return l.FinishGrowth(ctx, p, progress) })
 	if err == nil {
 		fmt.Println("The new drives are in use. Old data spreads onto them in the background.")
 	}

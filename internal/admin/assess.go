@@ -102,6 +102,10 @@ func (a *assessment) intactWitnesses() int {
 	return count(a.Witnesses, func(w cluster.WitnessStatus) bool { return w.Err == nil })
 }
 
+func (a *assessment) anySilent() bool {
+	return slices.ContainsFunc(a.Map.Drives, func(d cluster.Drive) bool { return d.State == cluster.Silent })
+}
+
 func (a *assessment) judgeService() {
 	if !a.Quorum {
 		a.report(NoQuorum, Unavailable, "only %d of the map's %d witnesses answer and are intact", a.intactWitnesses(), len(a.Witnesses))
@@ -113,7 +117,11 @@ func (a *assessment) judgeService() {
 		a.report(MetadataLost, Damaged, "%d of %d groups of metadata have no copy left", n, len(groups))
 	}
 	if n := count(groups, func(g cluster.Group) bool { return !g.Lost && !a.Map.Usable(g) }); n > 0 {
-		a.report(MetadataUnavailable, Unavailable, "%d of %d groups of metadata wait for a silent drive", n, len(groups))
+		awaited := "a drive with room for another copy"
+		if a.anySilent() {
+			awaited = "a silent drive"
+		}
+		a.report(MetadataUnavailable, Unavailable, "%d of %d groups of metadata wait for %s", n, len(groups), awaited)
 	}
 	if a.contents == nil {
 		return
@@ -123,7 +131,7 @@ func (a *assessment) judgeService() {
 	}
 	if t := a.contents.health.Unavailable; t.Segments > 0 {
 		severity := Damaged // unless there is something to wait for
-		if slices.ContainsFunc(a.Map.Drives, func(d cluster.Drive) bool { return d.State == cluster.Silent }) {
+		if a.anySilent() {
 			severity = Unavailable
 		}
 		a.report(DataUnavailable, severity, "about %s of data has more than two strips missing", Size(t.Bytes))
