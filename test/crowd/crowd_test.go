@@ -16,17 +16,17 @@ import (
 	"shoal/test/stack"
 )
 
-var frontends = flag.Int("frontends", 20, "the size of the crowd; a full-size cluster has 80")
-
-const (
-	writersEach = 25
-	roundTrip   = time.Millisecond
+var (
+	frontends = flag.Int("frontends", 20, "the size of the crowd; a full-size cluster has 80")
+	roundTrip = flag.Duration("round-trip", time.Millisecond, "longer stands for an overloaded cluster")
 )
+
+const writersEach = 25
 
 // storm has every writer take so many turns in one new directory. It logs how
 // long that took, and how many Ops the fabric carried for each turn.
 func storm(t *testing.T, turns int, work func(f *stack.Frontend, dir fs.Ino, name string) error) {
-	o := clustertest.Options{Enclosures: max(4, *frontends*3/10), DriveSize: 4 << 30, Latency: roundTrip / 2}
+	o := clustertest.Options{Enclosures: max(4, *frontends*3/10), DriveSize: 4 << 30, Latency: *roundTrip / 2}
 	stack.Run(t, o, func(w *stack.World) {
 		crowd := make([]*stack.Frontend, *frontends)
 		for i := range crowd {
