@@ -224,11 +224,19 @@ func (t *tender) due(seg *segment) bool {
 	return seg.state == empty && (grace == 0 || t.session.Now().Sub(seg.changed) >= grace)
 }
 
+// maxFreeZones keeps a transaction within txn's limit even if, as in a large
+// cluster, every zone is in a record of its own.
+const maxFreeZones = 96
+
 // freeDue frees those of the segments that are due. Their zones are in the same
 // few records, so it takes them in batches, one at a time.
 func (t *tender) freeDue(ctx context.Context, segments []*segment) {
 	segments = slices.DeleteFunc(slices.Clone(segments), func(seg *segment) bool { return !t.due(seg) })
-	for batch := range slices.Chunk(segments, maxSegmentTasks) {
+	widest := 1
+	for _, seg := range segments {
+		widest = max(widest, len(seg.places()))
+	}
+	for batch := range slices.Chunk(segments, min(maxSegmentTasks, maxFreeZones/widest)) {
 		ids := make([]SegmentID, len(batch))
 		for i, seg := range batch {
 			ids[i] = seg.id

@@ -160,12 +160,15 @@ func (tx *Tx) commitApart(batches []batch) error {
 	db := tx.db
 	owner := &intent{id: db.begin(tx.ctx), aborts: tx.aborts}
 	placed, err := tx.place(batches, owner)
-	result := aborted
+	var changed [][]byte
+	for _, b := range batches {
+		changed = append(changed, b.changed...)
+	}
+	if err == nil && len(decision{owner.serial, committed, changed}.encode()) > MaxValue {
+		err = ErrTooLarge
+	}
 	if err == nil {
-		var changed [][]byte
-		for _, b := range batches {
-			changed = append(changed, b.changed...)
-		}
+		var result outcome
 		if result, err = db.decide(tx.ctx, owner.id, committed, changed); err == nil && result == aborted {
 			tx.aborts++
 			err = errRetry

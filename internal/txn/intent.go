@@ -130,12 +130,14 @@ func decisionOwner(key []byte) (cluster.SessionID, bool) {
 
 func (t id) key() []byte { return binary.BigEndian.AppendUint32(decisionsOf(t.session), t.slot) }
 
-func (d decision) store() stored {
+func (d decision) store() stored { return store(d.encode()) }
+
+func (d decision) encode() []byte {
 	w := codec.Writer(nil).Uint(d.serial).Byte(byte(d.outcome))
 	for _, key := range d.keys {
 		w = w.Bytes(key)
 	}
-	return store(w)
+	return w
 }
 
 func parseDecision(s stored) (d decision) {

@@ -17,6 +17,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 
 	"shoal/internal/cell"
@@ -38,6 +39,9 @@ var (
 	ErrFull = cell.ErrFull
 	// ErrDamaged means that metadata has been lost.
 	ErrDamaged = cell.ErrDamaged
+	// ErrTooLarge means that the keys which a transaction changes in several
+	// leaves do not fit in its decision record, of MaxValue bytes.
+	ErrTooLarge = errors.New("transaction changes too many records")
 )
 
 // A DB is one session's access to the records.

@@ -1,0 +1,26 @@
+package txn
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+)
+
+func TestTooManyKeysAreRefusedAndLeaveNothing(t *testing.T) {
+	withPair(t, func(p pair) {
+		err := p.db.Run(p.Context(), func(tx *Tx) error {
+			tx.Put(inodeKey, there)
+			for i := range MaxValue / 20 {
+				tx.Put(fmt.Appendf(nil, "%s%020d", nameKey, i), there)
+			}
+			return nil
+		})
+		if !errors.Is(err, ErrTooLarge) {
+			t.Errorf("got %v", err)
+		}
+		p.must(p.rival.Scan(p.Context(), inodeKey, []byte("z"), func(key, _ []byte) bool {
+			t.Errorf("%s was written", key)
+			return false
+		}))
+	})
+}
