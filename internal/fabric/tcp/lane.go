@@ -30,6 +30,11 @@ const (
 	maxSmall = 32 << 10
 	// maxBatch is the size at which a batch is sent without gathering more.
 	maxBatch = 256 << 10
+	// A lane with more than busyLane Ops outstanding that sends thinBatch or fewer
+	// then waits a round trip, and gathers meanwhile. Among many enclosures nearly
+	// every Op would otherwise be a packet, and packets are what runs out.
+	busyLane  = 4
+	thinBatch = 2
 
 	// Replies to small Ops are read many at a time. Others mostly bypass the
 	// buffer and land in their Op.
@@ -58,6 +63,7 @@ type lane struct {
 	path        *path
 	kind        laneKind
 	wake        chan struct{} // the queue is no longer empty
+	echoed      chan struct{} // the ping that paces the lane has been answered
 	outstanding atomic.Int32
 	heard       atomic.Bool // bytes have arrived since the last tick
 	silence     int         // the watch's own
@@ -72,7 +78,7 @@ type lane struct {
 }
 
 func (ln *lane) init(p *path, kind laneKind) {
-	ln.path, ln.kind, ln.wake = p, kind, make(chan struct{}, 1)
+	ln.path, ln.kind, ln.wake, ln.echoed = p, kind, make(chan struct{}, 1), make(chan struct{}, 1)
 }
 
 // enqueue takes charge of c, unless the lane has ended.
@@ -142,6 +148,7 @@ func (ln *lane) send(conn net.Conn) error {
 		calls []call
 		batch wire.Batch
 		tag   uint32
+		echo  sync.WaitGroup // nobody waits on it
 	)
 	for {
 		select {
@@ -156,6 +163,13 @@ func (ln *lane) send(conn net.Conn) error {
 		calls, ln.queue = ln.queue, calls[:0]
 		ln.mu.Unlock()
 
+		// A ping marks the round trip, since an Op's answer may wait for a disk.
+		paced := ln.kind == smallLane && 0 < len(calls) && len(calls) <= thinBatch && ln.outstanding.Load() > busyLane
+		if paced {
+			ln.outstanding.Add(1)
+			echo.Add(1)
+			calls = append(calls, call{op: &fabric.Op{Verb: wire.Ping}, done: &echo})
+		}
 		for rest := calls; len(rest) > 0; {
 			n := encode(&batch, rest, tag)
 			ln.sentMu.Lock()
@@ -177,6 +191,12 @@ func (ln *lane) send(conn net.Conn) error {
 			}
 		}
 		clear(calls)
+		if paced {
+			select {
+			case <-ln.echoed:
+			case <-ln.path.ctx.Done():
+			}
+		}
 	}
 }
 
@@ -224,6 +244,9 @@ func (ln *lane) receive(conn net.Conn) error {
 		}
 		if c.op.Verb == wire.Probe {
 			c.op.Into = c.op.Into[:reply.Length]
+		}
+		if c.op.Verb == wire.Ping && ln.kind == smallLane {
+			ln.echoed <- struct{}{}
 		}
 		ln.outstanding.Add(-1)
 		c.finish(reply.Err)
