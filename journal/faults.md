@@ -65,7 +65,7 @@ Each was checked afterwards by someone who had not written the change.
 After b727ace the ack was a second event, at the very instant at which the write ended. The search could thus put it first,
 where it did nothing, so **an acked write whose size never landed passed.** So did one whose size waited for a rival that had
 overwritten its last span. Both would break promise 2. Now the ack follows its write, and only a truncate excuses it.
-`TestPlantedHistoriesOfAFile` holds both histories. Seeds 0 to 999 pass with the stricter model; the long runs in
+`TestPlantedHistoriesOfAFile` holds both histories. Seeds 0 to 3,999 pass with the stricter model; the long runs in
 [the simulation's entry](simulation.md) were made before it.
 
 With fewer than eight cores, a default run misses whatever needs the storms, brief freezes, all front-ends frozen, a cut from
