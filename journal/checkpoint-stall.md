@@ -96,3 +96,18 @@ restore; I did not find why. Streams wait their turn with the checkpoint, and ha
 | A front-end's peak memory with 2,000 writers, MiB | 465 | 471 |
 
 The fabric's bytes include all metadata and upkeep. One front-end with 4,000 S3 writers peaked at 643 MiB, with its hints far from full.
+
+## Missed, and not explained
+
+With two drives emptied midway through the second of three checkpoints:
+
+| Stall, s | Healthy | Drives lost | The next, still rebuilding |
+|---|---|---|---|
+| NFS | 3.04, 3.41, 3.01 | 3.23, 3.89, 3.59 | **9.11, 8.83, 9.27** |
+| S3 | 3.13 | 3.36 | 3.64 |
+
+The third NFS checkpoint starts at full speed, and after 1.2 s falls to about 400 MB/s and stays there. Samples stay
+quick, and rebuilding moves only 3 GB in all. A healthy third checkpoint was not timed on a quiet machine, so the rebuild may not be
+the cause; on tmpfs, with 2 GiB, the third was no slower. Twenty rounds at `--fill 0.8` did not finish in the 140 s
+allowed, so that figure is missing. In one of those that took over 4.5 s, 26 of the 36 stripes in flight were waiting for their
+back-references and 13 for their strips: look first at the leaves of back-references, and at the logs' syncs.
