@@ -133,7 +133,23 @@ func (s *Session) join(ctx context.Context, o Options) error {
 	s.mu.Unlock()
 	s.round(ctx, s.compose())
 	s.start()
+	if !o.Observer && !o.Tool {
+		s.awaitLostGroups(ctx)
+	}
 	return context.Cause(s.life)
+}
+
+// lostGroupWait is long enough to learn which sessions beat, and then to propose.
+const lostGroupWait = 2 * beatingLimit
+
+// awaitLostGroups gives the watcher time to take back the drives of lost groups.
+// A front-end that finds its tree lost ends its session at once, so with no other
+// running, nobody would ever notice that they have returned.
+func (s *Session) awaitLostGroups(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, lostGroupWait)
+	defer cancel()
+	for slices.ContainsFunc(s.Map().Groups, func(g Group) bool { return g.Lost }) && sleep(ctx, retryPause) == nil {
+	}
 }
 
 // enrol puts the session in the map.

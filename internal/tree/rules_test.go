@@ -192,3 +192,32 @@ func TestRaiseReturnsTheLeafEvenIfItIsMergedAwayMeanwhile(t *testing.T) {
 		}
 	})
 }
+
+// A front-end that cannot read the root gives up its session. If all do, one of
+// those that follow must still put the drives back in the map.
+func TestTheRootCanBeOpenedOnceItsDrivesAreBack(t *testing.T) {
+	play(t, func(w *stack.World, a, b *frontend, _ *model) {
+		m := a.session.Map()
+		members := m.Groups[cell.Root.Group()].Members
+		for _, x := range members {
+			w.Drive(m, x.Drive).Lose()
+		}
+		w.Within(time.Minute, func() error {
+			if !a.session.Map().Groups[cell.Root.Group()].Lost {
+				return errors.New("the map has not noticed")
+			}
+			return nil
+		})
+		a.host.Kill()
+		b.host.Kill()
+		for _, x := range members {
+			w.Drive(m, x.Drive).Recover()
+		}
+		w.Within(time.Minute, func() error {
+			session, host := w.Join(w.T)
+			defer host.Kill()
+			_, err := open(session)
+			return err
+		})
+	})
+}
