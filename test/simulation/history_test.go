@@ -48,6 +48,9 @@ func (h *history) record(q request, a answer, began time.Time, abandoned []time.
 	}
 }
 
+// maxPositions bounds the search. A history that it leaves undecided fails.
+const maxPositions = 1 << 21
+
 // check searches for a legal order, as Wing and Gong do, with Lowe's memory of
 // dead ends. Porcupine would have to carry sets of states for the optional
 // events, and on about one seed in 2,000 did not finish.
@@ -60,7 +63,7 @@ func (h *history) check() error {
 	var search func(position) bool
 	search = func(at position) bool {
 		next := strings.IndexByte(at.done, 0)
-		if next < 0 || visited[at] {
+		if next < 0 || visited[at] || len(visited) == maxPositions {
 			return next < 0
 		}
 		visited[at], furthest = true, max(furthest, next)
@@ -86,5 +89,5 @@ func (h *history) check() error {
 	for _, e := range h.events[max(0, furthest-15) : furthest+1] {
 		fmt.Fprintf(&lines, "\n%s to %s  %s", e.began.Format(clockFormat), e.ended.Format(clockFormat), e.text)
 	}
-	return fmt.Errorf("no legal order reaches the last of these:%s", &lines)
+	return fmt.Errorf("no legal order, of %d tried, reaches the last of these:%s", len(visited), &lines)
 }
