@@ -16,7 +16,13 @@ The first four take `-storm-seeds N`. By default `fs` pauses before and after ea
 
 ## The whole stack
 
-RUN
+A seed takes about 0.17 s of one core. `go test ./...` runs 48, and `.ci/run` 3,000. Faults stay within the budget, but for one
+round in eight, in which two enclosures or four drives go and come back: errors are then allowed, and wrong answers are not.
+
+**Seeds 100,000 to 199,999** were run once, in 31 minutes on 12 cores of a busy machine. The code changed meanwhile, so they
+are spread over seven commits, and no one commit has passed them all. Seven failed, from four bugs, which are in the table below.
+On two more the search for a legal order ran out of memory. It now has a bound. Seed 179094 then passes;
+seed 159640 reaches the bound, and so fails as undecided: its writes wait ten seconds, and leave many copies each.
 
 **How far a seed repeats.** Each of 60 seeds was run twice on one core. In 31 the two stories were the same to the
 microsecond. The rest diverged somewhere, for Go orders maps and `select` at random. The faults, and the requests at which they
@@ -46,6 +52,7 @@ another writer's size. The model now allows a short size until the write is acke
 | rmdir said "not empty" of a directory that had been renamed, and only then filled | seeds 8512, 8589 | `RmdirIsNotRefusedForADirectoryThatHasMovedAway` |
 | **A woken write undid a truncate.** An optimisation had let a watch run beside the edit that used its result | the race detector; seeds 154614, 155999, 158698 | `ARequestPausedAtAnyStep…/write,_then_truncate`, with `-race` |
 | **A refused request woke and undid a slow one,** whose entry was dated before the commit | seeds 142531, 156912 | `ASlowChangeIsNotTakenForAnOldOne` |
+| **No front-end could start again** after the root's three drives had been lost and come back: each gave up its session before its watcher could put them back in the map | seed 199455 | `TheRootCanBeOpenedOnceItsDrivesAreBack` |
 
 Seeds are those of the commit that they ran on.
 
