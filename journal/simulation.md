@@ -22,7 +22,8 @@ round in eight, in which two enclosures or four drives go and come back: errors 
 **Seeds 100,000 to 199,999** were run once, in 31 minutes on 12 cores of a busy machine. The code changed meanwhile, so they
 are spread over seven commits, and no one commit has passed them all. Seven failed, from four bugs, which are in the table below.
 On two more the search for a legal order ran out of memory. It now has a bound. Seed 179094 then passes;
-seed 159640 reaches the bound, and so fails as undecided: its writes wait ten seconds, and leave many copies each.
+seed 159640 reaches the bound, and so fails as undecided: its writes wait ten seconds, and leave many copies each. By its story, the
+read at which the search stops is legal.
 
 **How far a seed repeats.** Each of 60 seeds was run twice on one core. In 31 the two stories were the same to the
 microsecond. The rest diverged somewhere, for Go orders maps and `select` at random. The faults, and the requests at which they
