@@ -97,7 +97,7 @@ restore; I did not find why. Streams wait their turn with the checkpoint, and ha
 
 The fabric's bytes include all metadata and upkeep. One front-end with 4,000 S3 writers peaked at 643 MiB, with its hints far from full.
 
-## Missed, and not explained
+## Long runs meet the disk's other limit
 
 With two drives emptied midway through the second of three checkpoints:
 
@@ -106,8 +106,10 @@ With two drives emptied midway through the second of three checkpoints:
 | NFS | 3.04, 3.41, 3.01 | 3.23, 3.89, 3.59 | **9.11, 8.83, 9.27** |
 | S3 | 3.13 | 3.36 | 3.64 |
 
-The third NFS checkpoint starts at full speed, and after 1.2 s falls to about 400 MB/s and stays there. Samples stay
-quick, and rebuilding moves only 3 GB in all. A healthy third checkpoint was not timed on a quiet machine, so the rebuild may not be
-the cause; on tmpfs, with 2 GiB, the third was no slower. Twenty rounds at `--fill 0.8` did not finish in the 140 s
-allowed, so that figure is missing. In one of those that took over 4.5 s, 26 of the 36 stripes in flight were waiting for their
-back-references and 13 for their strips: look first at the leaves of back-references, and at the logs' syncs.
+The third NFS checkpoint starts at full speed, and then falls to about 400 MB/s. I suspected the rebuild, the
+back-references and the logs. But a healthy cluster does the same (2.97, 3.04, 6.00, 13.02 s, on a busier machine), and
+there so does the bare disk. Nine runs of `fio` in a row, each writing 2.4 GB to new files with syncs, gave 1,267, 1,631, 1,506,
+1,557, 1,590, 1,626, 1,162, **419 and 426** MB/s. So every ceiling above is a burst, good for about 15 GB. Why the S3 run escaped is not known.
+
+Twenty rounds at `--fill 0.8` did not finish in the 140 s allowed, so that figure is missing. On such a disk it needs
+pauses between rounds, or a ceiling measured over as many bytes.
