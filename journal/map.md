@@ -50,8 +50,13 @@ until the group next takes writes.
 
 **Dropping a silent member spends redundancy until the rebuild ends.** The first version of
 `TestStorm` never rebuilt, and lost a group: a drive failed, then an enclosure went silent and its
-member was replaced, then the last Full member's drive failed. The test now rebuilds as upkeep does,
-with the same faults and checks, and passes 400 seeds. The window is real, and as long as a rebuild.
+member was replaced, then the last Full member's drive failed. Our first answer was to have the test
+rebuild, which hid it: without rebuilding 4 seeds of 100 failed, and with 3-second rebuilds 1 of 51.
+The system was at fault. The silent member has every write up to its replacement, and its successor
+every write since. So its slab is now kept until the successor is Full, and it is recalled if the others
+fail. Without its successor it does not count. `TestStormWithoutRebuilding` is the first version again,
+and passes 100 seeds. Still open: a successor that is itself replaced takes the memory with it, and a
+recalled member can bring back a CAS that was never acked.
 
 **First members.** Choosing them greedily left drives first in 0 to 3 groups at 24 enclosures.
 Format now passes leads along chains of groups, which gives 1 or 2.

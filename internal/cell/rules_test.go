@@ -127,6 +127,57 @@ func TestWhatAReaderWasShownSurvivesTwoDrives(t *testing.T) {
 	})
 }
 
+// replaceThenLoseTheRest has the first member replaced while it is silent, and
+// then empties the two others before anything is rebuilt. It returns a second
+// cell of the group, which only the silent member still has.
+func (s *scene) replaceThenLoseTheRest() (untouched cell.Addr) {
+	for untouched = s.a.claim(); untouched.Group() != s.addr.Group(); {
+		untouched = s.a.claim()
+	}
+	s.add(s.a, 1)
+	s.Enclosure(s.members[0].enclosure).Freeze()
+	s.add(s.a, 2)
+	time.Sleep(5 * time.Second) // for the witnesses to move
+	s.members[1].Empty()
+	s.members[2].Empty()
+	letTheMapNotice()
+	s.expectDamage(untouched)
+	s.Enclosure(s.members[0].enclosure).Thaw()
+	time.Sleep(5 * time.Second)
+	return untouched
+}
+
+func (s *scene) expectDamage(a cell.Addr) {
+	s.Helper()
+	if _, err := s.b.Read(s.Context(), a); !errors.Is(err, cell.ErrDamaged) {
+		s.Fatalf("read: %v, want ErrDamaged", err)
+	}
+}
+
+func TestAReplacedMemberIsRecalledIfTheOthersFail(t *testing.T) {
+	play(t, func(s *scene) {
+		untouched := s.replaceThenLoseTheRest()
+		s.expect(s.b, 1, 2)
+		if page, err := s.b.Read(s.Context(), untouched); err != nil || page.Empty() {
+			s.Fatalf("the page that only the recalled member had is gone: %v", err)
+		}
+	})
+}
+
+func TestARecalledMemberDoesNotCountWithoutItsSuccessor(t *testing.T) {
+	play(t, func(s *scene) {
+		s.replaceThenLoseTheRest()
+		m := s.b.session.Map()
+		for _, x := range m.Groups[s.addr.Group()].Members {
+			if x.Succeeds.Media != 0 {
+				s.Drive(m, x.Drive).Empty()
+			}
+		}
+		letTheMapNotice()
+		s.expectDamage(s.addr)
+	})
+}
+
 func TestAnUpdateIsAppliedOnceWhereverItsWriterPauses(t *testing.T) {
 	play(t, func(s *scene) {
 		for step, pause := range stack.EveryPause() {

@@ -112,6 +112,19 @@ type Member struct {
 	// HeldOn is the Media that held the cells of a member that has been Wiped,
 	// as long as the group has served nothing since.
 	HeldOn uint64 `json:",omitzero"`
+	// Succeeds is the silent member that this Wiped one replaced. Between them
+	// the two have every acked write, so its slab is kept until this one is Full.
+	Succeeds FormerMember `json:",omitzero"`
+	// Recalled members were replaced, and have been taken back. They count only
+	// together with their successor.
+	Recalled bool `json:",omitzero"`
+}
+
+// A FormerMember is where a group's cells used to be. Its Media is never 0.
+type FormerMember struct {
+	Drive DriveID
+	Slab  uint8
+	Media uint64
 }
 
 // MemberState says how far a member can be trusted.

@@ -147,6 +147,9 @@ func (m *Map) slabs() []uint8 {
 	for _, g := range m.Groups {
 		for _, x := range g.Members {
 			taken[x.Drive] |= 1 << x.Slab
+			if former := x.Succeeds; former.Media != 0 {
+				taken[former.Drive] |= 1 << former.Slab
+			}
 		}
 	}
 	return taken
@@ -199,6 +202,9 @@ func (d *draft) observeDrives() {
 // afterRestart returns what a member is worth once its drive has restarted. It
 // may be an old disk, so it is never Full.
 func (x Member) afterRestart(formerMedia, media uint64) Member {
+	if media != formerMedia {
+		x.Succeeds = FormerMember{}
+	}
 	switch {
 	case x.State == Wiped && x.HeldOn == media:
 		x.State, x.HeldOn = Suspect, 0
@@ -219,13 +225,13 @@ func (x Member) afterRestart(formerMedia, media uint64) Member {
 // waits, for they may yet come back.
 func (d *draft) heal(id GroupID) {
 	g := &d.Groups[id]
-	var full, readable, remembered bool
+	d.recall(id)
+	var full, readable bool
 	for _, x := range g.Members {
 		full = full || x.State == Full && d.answers(x.Drive)
 		readable = readable || x.State != Wiped && d.answers(x.Drive)
-		remembered = remembered || x.State != Wiped && d.Drives[x.Drive].State <= Silent
 	}
-	g.Lost = !remembered
+	g.Lost = !slices.ContainsFunc(g.Members, d.remembers)
 	for _, x := range slices.Clone(g.Members) {
 		if state := d.Drives[x.Drive].State; state == Silent && full || state >= Lost && readable {
 			d.replace(id, x)
@@ -237,6 +243,44 @@ func (d *draft) heal(id GroupID) {
 			g.Members[i].HeldOn = 0
 		}
 	}
+}
+
+// remembers reports whether a member has, or may yet show that it has, the cells
+// that were written before the Wiped ones joined.
+func (d *draft) remembers(x Member) bool {
+	return x.State != Wiped && d.Drives[x.Drive].State <= Silent
+}
+
+// recall takes back a member that was replaced while it was silent, if the
+// members that the group relied on instead have failed before the rebuild ended.
+func (d *draft) recall(id GroupID) {
+	g := &d.Groups[id]
+	for i, x := range g.Members {
+		if x.Recalled && x.State != Wiped && !slices.ContainsFunc(g.Members, func(heir Member) bool {
+			return heir.Succeeds == FormerMember{x.Drive, x.Slab, d.Drives[x.Drive].Media} && d.Drives[heir.Drive].State <= Silent
+		}) {
+			g.Members[i].State = Wiped // alone, it would serve old pages as new
+			d.reconfigure(id)
+			break
+		}
+	}
+	i := slices.IndexFunc(g.Members, func(heir Member) bool {
+		former := heir.Succeeds
+		return former.Media != 0 && d.answers(heir.Drive) && d.answers(former.Drive) && d.Drives[former.Drive].Media == former.Media
+	})
+	if i < 0 || slices.ContainsFunc(g.Members, d.remembers) {
+		return
+	}
+	heir, former := g.Members[i], g.Members[i].Succeeds
+	inTheWay := func(x Member) int {
+		return 4*bit(x.Drive == former.Drive) + 2*bit(d.Drives[x.Drive].Enclosure == d.Drives[former.Drive].Enclosure) + bit(!d.answers(x.Drive))
+	}
+	dropped := slices.MaxFunc(without(g.Members, heir), func(a, b Member) int { return inTheWay(a) - inTheWay(b) })
+	d.load[dropped.Drive] -= bit(!dropped.Leaving)
+	d.load[former.Drive] += bit(!dropped.Leaving)
+	g.Members = append(without(g.Members, dropped),
+		Member{Drive: former.Drive, Slab: former.Slab, State: Suspect, Leaving: dropped.Leaving, Recalled: true})
+	d.reconfigure(id)
 }
 
 // answers reports whether a drive is Up, and has just been seen to be. The map's
@@ -258,6 +302,9 @@ func (d *draft) replace(id GroupID, failed Member) {
 		}
 		rest = append(rest, d.allocate(target, Wiped))
 	}
+	if heir := &rest[len(rest)-1]; d.remembers(failed) && !failed.Recalled && heir.State == Wiped && heir.Succeeds.Media == 0 {
+		heir.Succeeds = FormerMember{failed.Drive, failed.Slab, d.Drives[failed.Drive].Media}
+	}
 	d.load[failed.Drive] -= bit(!failed.Leaving)
 	for i, x := range rest {
 		d.load[x.Drive] += bit(x.Leaving)
@@ -274,8 +321,8 @@ func without(members []Member, gone Member) []Member {
 // fill makes every member of a group Full, which completes a move.
 func (d *draft) fill(id GroupID) {
 	g := &d.Groups[id]
-	for i := range g.Members {
-		g.Members[i].State = Full
+	for i, x := range g.Members {
+		g.Members[i] = Member{Drive: x.Drive, Slab: x.Slab, State: Full, Leaving: x.Leaving}
 	}
 	if i := slices.IndexFunc(g.Members, func(x Member) bool { return x.Leaving }); i >= 0 {
 		g.Members = slices.Delete(g.Members, i, i+1)

@@ -18,11 +18,16 @@ var stormSeeds = flag.Uint64("storm-seeds", 6, "seeds for the storm of faults on
 
 // Whatever happens to processes and the network, with two drives failing too,
 // sessions agree on each epoch's map, and the cluster heals by itself afterwards.
-func TestStorm(t *testing.T) {
+func TestStorm(t *testing.T) { stormEverySeed(t, keepRebuilding) }
+
+// The same, when a rebuild takes longer than the storm.
+func TestStormWithoutRebuilding(t *testing.T) { stormEverySeed(t, func(*Session) {}) }
+
+func stormEverySeed(t *testing.T, upkeep func(*Session)) {
 	for seed := range *stormSeeds {
 		playOn(t, clustertest.Options{Seed: seed, Enclosures: 3 + int(seed%3)}, 4, func(s *scene) {
 			for _, session := range s.sessions {
-				go keepRebuilding(session)
+				go upkeep(session)
 			}
 			s.storm(rand.New(rand.NewPCG(seed, 0)))
 			survivor := s.join()
