@@ -1,0 +1,60 @@
+# What appears only with many front-ends
+
+[The results](../docs/scale.md) describe the machines. Their network is slow and its speed varies, so each pair of
+figures below is one run against one run, and small differences mean nothing.
+
+## Freeing wide segments killed front-ends
+
+Nine of 80 front-ends panicked in the first full-size run. A decision record lists the keys that its transaction changed,
+in 1,400 bytes. Upkeep freed sixteen segments at once; on twelve drives their zones share a few records, but on 72 they
+lay in about 150. No smaller run could show it. Frees now take at most 96 zones, and `txn` refuses a transaction that
+would not fit. The benchmark had passed all the same: its clients moved to other front-ends. Only the logs told.
+
+## Packets ran out, not processors
+
+The same run served 219,000 lookups/s, fewer than 20 front-ends had (274,000), with no machine more than about 60% busy. I
+looked for a hot cell, but the enclosures were loaded alike, at 51,000 to 77,000 packets/s each. The counters showed 2.0
+million fabric Ops a second in 1.45 million messages, and the bare network carried 1.48 million small calls. Ops batch
+when they meet in one connection, and among 80 × 24 connections they rarely meet.
+
+Pacing a lane to one batch per round trip had been [tried on one machine](metadata-speed.md), and cost 4% to 8%. It is
+back, but only for a lane that is busy and yet sends one or two Ops at a time.
+
+| 80 front-ends | Before (nine front-ends down) | After |
+|---|---|---|
+| Lookups/s | 219,000 | 494,000 |
+| With 5% writes | 115,000 | 162,000 |
+| Samples, MB/s | 2,656 | 3,332 |
+| Creates/s in one directory | 23,500 | 24,600 |
+
+Its cost on one machine has not been measured again.
+
+## Crowds on one leaf
+
+With 80 front-ends on one busy machine, one directory took 1,125 creates/s and many took 16,027. `test/crowd` shows why
+in virtual time: `go test ./test/crowd -v -frontends 80`, 2,000 writers, a round trip of 1 ms, three runs each.
+
+| | Eight creates each, in a new directory | Ops a create | A create and a first write each |
+|---|---|---|---|
+| Before | 1.06 to 1.13 s | 52 | 2.03 to 2.06 s |
+| Zone keys reordered, longer patience and back-off | 1.18 to 1.23 s | 29 | 0.98 to 1.19 s |
+| **And a contended leaf is cut early** | 0.72 to 0.82 s | 36 | 0.91 to 1.16 s |
+
+- **Zones were keyed by drive first,** so every claim touched every leaf of them. By chunk first, a claim falls in one.
+- **Others waited 4 ms for a split,** which takes a dozen round trips, and then all did it again. They now wait 16 reads.
+- **Back-off was in microseconds,** whatever the network. It now follows the time already spent.
+- **A change that has lost three races cuts the leaf at its key.** On 20 real front-ends, with and without: 14,100 against
+  12,800 creates/s, 6,800 against 5,100 overwrites/s in one file, and a stall of 3.3 against 3.6 s. In the simulation 20
+  front-ends gain nothing. Upkeep has to merge the leaves again, at up to 2,300 merges/s among 80.
+
+**Wrong guesses.** That cutting early would be the whole cure: alone, it doubled the time of the first writes, to 4.2 s,
+because it scattered the zone records. Hence the new key, and no cut by a change to several records. And that a
+directory spreads "within moments". Leaves double about every 50 round trips, so a storm needs some 800 to spread,
+however long one takes: 1.0 s at 1 ms and 33 s at 40 ms (`-frontends 50 -round-trip 40ms`). That is still so. The next
+thing to try is cutting a contended leaf into sixteen at once.
+
+## A lookup that never ended
+
+On four front-ends, a few reads timed out in every run, always at the same one. I suspected its network, which
+retransmitted. But `shoal_txn_retries_total` rose by 1,600 a second on an idle cluster: the stale hint of a split leaf that
+[the stall's journal](checkpoint-stall.md) describes. A retry counter that moves while nothing else does is worth an alert.
