@@ -3,6 +3,8 @@ package tree
 import (
 	"bytes"
 	"context"
+	"sync"
+	"time"
 
 	"shoal/internal/cell"
 	"shoal/internal/cluster"
@@ -17,6 +19,12 @@ const (
 	// neighbour together have at most crowded.
 	sparse  = cell.BodySize / 4
 	crowded = cell.BodySize * 3 / 4
+
+	// Every merge spoils every front-end's hints of a leaf and its parent. So of
+	// nodes that hold records a session merges at most mergeBurst in mergePeriod,
+	// and leaves the rest for its next pass.
+	mergeBurst  = 50
+	mergePeriod = 10 * time.Second
 )
 
 // LeafRecords returns the records in the body of a cell, if it is a leaf.
@@ -64,6 +72,9 @@ func (t *Tree) Tidy(ctx context.Context, m *cluster.Map, addr cell.Addr, page *c
 	if err != nil || n.count() > 0 && left.used()+n.used() > crowded {
 		return err
 	}
+	if n.count() > 0 && !t.mayMerge() {
+		return nil
+	}
 	page, err = t.cells.Update(ctx, addr, func(body []byte) bool {
 		now := place{pointer: p.pointer, node: body}
 		if !now.exists() || now.state() != open || now.used() > sparse {
@@ -79,6 +90,24 @@ func (t *Tree) Tidy(ctx context.Context, m *cluster.Map, addr cell.Addr, page *c
 		return t.absorb(ctx, p)
 	}
 	return nil
+}
+
+// A ration counts the merges begun since a time.
+type ration struct {
+	sync.Mutex
+	since time.Time
+	used  int
+}
+
+func (t *Tree) mayMerge() bool {
+	r := &t.merges
+	r.Lock()
+	defer r.Unlock()
+	if time.Since(r.since) >= mergePeriod {
+		r.since, r.used = time.Now(), 0
+	}
+	r.used++
+	return r.used <= mergeBurst
 }
 
 // absorb finishes the merge of a frozen node.

@@ -36,6 +36,7 @@ type Tree struct {
 	births  atomic.Uint64
 	splits  singleflight.Group // by address
 	posting sync.Map           // of pointers on their way to a parent
+	merges  ration
 }
 
 // Open returns the cluster's tree, and plants it if the cluster is new.
