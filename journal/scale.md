@@ -45,13 +45,25 @@ in virtual time: `go test ./test/crowd -v -frontends 80`, 2,000 writers, a round
 - **Back-off was in microseconds,** whatever the network. It now follows the time already spent.
 - **A change that has lost three races cuts the leaf at its key.** On 20 real front-ends, with and without: 14,100 against
   12,800 creates/s, 6,800 against 5,100 overwrites/s in one file, and a stall of 3.3 against 3.6 s. In the simulation 20
-  front-ends gain nothing. Upkeep has to merge the leaves again, at up to 2,300 merges/s among 80.
+  front-ends gain nothing. Upkeep has to merge the leaves again: see below.
 
 **Wrong guesses.** That cutting early would be the whole cure: alone, it doubled the time of the first writes, to 4.2 s,
 because it scattered the zone records. Hence the new key, and no cut by a change to several records. And that a
 directory spreads "within moments". Leaves double about every 50 round trips, so a storm needs some 800 to spread,
 however long one takes: 1.0 s at 1 ms and 33 s at 40 ms (`-frontends 50 -round-trip 40ms`). That is still so. The next
 thing to try is cutting a contended leaf into sixteen at once.
+
+## Merges in the way
+
+In the metadata mix at 80 front-ends, upkeep made 6,900 merges/s of the sparse leaves that writing the corpus had left. Each
+is several swaps, and spoils everybody's hints. A session now merges 50 leaves that hold records in 10 s. The mix went from
+162,000 to 204,000 ops/s, and its lookups' p99 from 183 to 99 ms. There were still 2,800 merges/s; empty leaves are not rationed.
+
+## Seen, and not mended
+
+- A slow disk holds up every stripe. Placement could shun a drive whose writes lag, as it does one that fails.
+- A changed page is fetched whole by every front-end that uses it. The mix moved 17 KB for each operation.
+- A front-end says nothing while writes queue at its door, so clients with a short time-out add to the queue.
 
 ## A lookup that never ended
 
