@@ -87,6 +87,18 @@ func (h *Host) Run(ctx context.Context, s *cluster.Session, db *txn.DB) {
 	defer cancel()
 	defer context.AfterFunc(s.Context(), cancel)()
 
+	// An update in doubt outlasts its context, and a front-end that is cut off
+	// would wait for ever to stop. Only the end of the session ends that wait.
+	left := make(chan struct{})
+	defer close(left)
+	context.AfterFunc(ctx, func() {
+		select {
+		case <-left:
+		case <-time.After(stuckAfter):
+			s.Abandon(errors.New("cannot hand over the floating addresses"))
+		}
+	})
+
 	var guard sync.WaitGroup
 	h.vouch(m.trouble())
 	guard.Go(func() {
@@ -297,6 +309,9 @@ func (m *member) lose(addr netip.Addr) {
 		delete(m.tenures, addr)
 	}
 }
+
+// stuckAfter is well beyond what a last round and leave may take.
+const stuckAfter = 5 * leaveTimeout
 
 // leave lets the others take this session's addresses without waiting for its
 // silence. If any step fails, they wait.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 
@@ -65,15 +66,28 @@ func TestLargeDirectoryListsInOrder(t *testing.T) {
 }
 
 // Each delete tries to remove the directories that another writer's put needs.
+// persist repeats a request that was refused as too old, as an SDK does, but
+// only if it really was held up for the half second that allows that.
+func (r *rig) persist(f *frontend, method, target, body string) reply {
+	const maxAttempts = 5
+	for attempt := 1; ; attempt++ {
+		sent := time.Now()
+		got := r.do(f, method, target, body)
+		if got.outcome != "SlowDown" || time.Since(sent) < 500*time.Millisecond || attempt == maxAttempts {
+			return got
+		}
+	}
+}
+
 func TestPruningNeverLosesAKey(t *testing.T) {
 	r := newRig(t)
 	var group sync.WaitGroup
 	for i, f := range []*frontend{r.a, r.b, r.a, r.b} {
 		group.Go(func() {
 			for target, n := fmt.Sprint("/bucket/x/y/z/", i), 0; n < 40 && !t.Failed(); n++ {
-				r.want("200", r.do(f, "PUT", target, "x"))
+				r.want("200", r.persist(f, "PUT", target, "x"))
 				r.want("200", r.do(f, "GET", target, ""))
-				r.want("204", r.do(f, "DELETE", target, ""))
+				r.want("204", r.persist(f, "DELETE", target, ""))
 			}
 		})
 	}

@@ -102,7 +102,7 @@ func TestCleaningCompactsAndThenRests(t *testing.T) {
 		time.Sleep(time.Minute)
 		compact := f.segments(bulk)
 		// The last segment was still open, and alone is not worth cleaning: see lazyCleanGain.
-		if len(compact) != 3 || !slices.ContainsFunc(compact, straggler.samePlaces) {
+		if len(compact) != 3 || !slices.ContainsFunc(compact, func(s *segment) bool { return s.id == straggler.id }) {
 			r.Errorf("8 MiB are in %d segments of 6, not in two and the last", len(compact))
 		}
 		time.Sleep(2 * time.Minute)
