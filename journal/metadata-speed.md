@@ -34,7 +34,10 @@ noisy: unchanged code ranged from 20,000 to 35,000, so only the counters are sur
 | Without huge pages for the Go heap, which the rows above had | 20,400; 33,300; 31,100 | | unclear, and they cost memory; left out |
 | Fewer threads in servers and enclosures | no difference | | no |
 
-The paced lane is in f6645e4, and was removed in 345eeb3.
+The paced lane is in f6645e4, and was removed in 345eeb3. It came back for thin batches only, because
+[many enclosures](scale.md) run out of packets. On one quiet machine, in turn, that form gave 60,600, 68,400
+and 68,000 metadata ops/s against 65,800, 67,700 and 71,700 without it, and 11,400, 38,600 and 36,200 creates/s
+against 24,400, 37,500 and 37,000.
 
 **Wrong guesses.**
 
@@ -48,3 +51,7 @@ The paced lane is in f6645e4, and was removed in 345eeb3.
 **What is left.** A create is two CASes in a row, of two steps each, with two reads in
 between. Putting a new inode inside its entry would halve that, at the price of file
 handles that must find an inode in either place. That is the next design to try.
+
+A new directory is also slow to spread when front-ends are many. With 80 on one machine, its first 1.5 s
+ran at 1,720 creates/s, against 21,300 in many directories (`shoal bench creates --connections 4000 --kinds rank`).
+Each leaf is cut in two by whoever wins it. Cutting a stormed directory into all its lanes at once has not been tried.

@@ -66,28 +66,15 @@ func TestLargeDirectoryListsInOrder(t *testing.T) {
 }
 
 // Each delete tries to remove the directories that another writer's put needs.
-// persist repeats a request that was refused as too old, as an SDK does, but
-// only if it really was held up for the half second that allows that.
-func (r *rig) persist(f *frontend, method, target, body string) reply {
-	const maxAttempts = 5
-	for attempt := 1; ; attempt++ {
-		sent := time.Now()
-		got := r.do(f, method, target, body)
-		if got.outcome != "SlowDown" || time.Since(sent) < 500*time.Millisecond || attempt == maxAttempts {
-			return got
-		}
-	}
-}
-
 func TestPruningNeverLosesAKey(t *testing.T) {
 	r := newRig(t)
 	var group sync.WaitGroup
 	for i, f := range []*frontend{r.a, r.b, r.a, r.b} {
 		group.Go(func() {
 			for target, n := fmt.Sprint("/bucket/x/y/z/", i), 0; n < 40 && !t.Failed(); n++ {
-				r.want("200", r.persist(f, "PUT", target, "x"))
+				r.want("200", r.putPatiently(f, target, "x"))
 				r.want("200", r.do(f, "GET", target, ""))
-				r.want("204", r.persist(f, "DELETE", target, ""))
+				r.want("204", r.do(f, "DELETE", target, ""))
 			}
 		})
 	}
@@ -134,4 +121,19 @@ func TestFullClusterSaysSo(t *testing.T) {
 	r.wantContent("k", "old")
 	r.eachDrive(func(d *sim.Drive) { d.SetFull(false) })
 	r.put("k", content)
+}
+
+// putPatiently repeats the PUT of a new key if it is refused as too old, as an
+// SDK does. It must really have been held up for half a second, and done nothing.
+func (r *rig) putPatiently(f *frontend, target, body string) reply {
+	const maxAttempts = 5
+	for attempt := 1; ; attempt++ {
+		sent := time.Now()
+		got := r.do(f, "PUT", target, body)
+		tooOld := got.outcome == "SlowDown" && strings.Contains(got.body, "The request was held up")
+		if !tooOld || time.Since(sent) < 500*time.Millisecond || attempt == maxAttempts {
+			return got
+		}
+		r.want("NoSuchKey", r.do(f, "GET", target, ""))
+	}
 }
