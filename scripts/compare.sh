@@ -12,21 +12,23 @@
 #   --out DIR          put the results there (default compare-results)
 #   --runs N           runs of each subject, taken in turn (default 3)
 #   --protocols LIST   default "nfs s3"
-#   --measures LIST    default "train full killed frozen degraded cold samples
-#                      creates metadata overwrite"
+#   --measures LIST    default "ceilings train full killed frozen degraded cold
+#                      samples creates metadata overwrite"
+#   --brief            fewer rounds and seconds, and a quarter-size full cluster
 #   --smoke            tiny sizes, to try out the script
 #
 # This tree's `shoal bench` loads every subject, and each measure of Shoal gets a
 # new cluster. Measures that need faults, a full cluster or a cold cache skip the
-# peers. The results are one JSON file for each run, and table.md.
+# peers. The results are one JSON file for each run, table.md, and figures.txt,
+# which has a line for each run as scripts/plot.py reads them.
 #
 # Needs Go, git, jq and fio, and 40 GB of free space.
 set -euo pipefail
 
 repo=$(cd "$(dirname "$0")/.." && pwd)
 cores='' dir=${TMPDIR:-/var/tmp} out=compare-results runs=3 protocols='nfs s3'
-measures='train full killed frozen degraded cold samples creates metadata overwrite'
-subjects=() smoke=false
+measures='ceilings train full killed frozen degraded cold samples creates metadata overwrite'
+subjects=() length=long
 
 die() { echo "compare.sh: $*" >&2; exit 1; }
 
@@ -36,7 +38,7 @@ while (($#)); do
 		printf -v "${1#--}" %s "${2?$1 needs a value}"
 		shift
 		;;
-	--smoke) smoke=true ;;
+	--brief | --smoke) length=${1#--} ;;
 	-h | --help) exec sed -n '2,/^set/s/^# \?//p' "$0" ;;
 	[^-]*=*) subjects+=("$1") ;;
 	*) die "what is '$1'? See --help" ;;
@@ -45,22 +47,26 @@ while (($#)); do
 done
 ((${#subjects[@]})) || subjects=(baseline=baseline current=.)
 
-if $smoke; then
+up=() disk_mib=512 seconds=10 rounds=3 full_rounds=20 full_up=() full_checkpoint=()
+corpus=(--files 8000) cold_corpus=(--files 100 --shards 32 --shard-size 128MiB)
+checkpoint=(--size 4GiB --writers 128)
+storm=(--writers 2000) tree=(--files 200000 --workers 256) ranges=(--writers 256 --range-size 4MiB)
+case $length in
+brief)
+	seconds=4 rounds=2 full_up=(--drive-size 1GiB) full_checkpoint=(--size 1GiB)
+	corpus=(--files 4000) checkpoint+=(--interval 1s) tree+=(--files 20000) ranges+=(--range-size 1MiB)
+	;;
+smoke)
 	up=(--drive-size 256MiB --buffer-size 64MiB) disk_mib=8 seconds=1 full_rounds=2
-	corpus=(--files 100 --shards 2 --shard-size 8MiB)
+	corpus=(--files 100 --shards 2 --shard-size 8MiB) cold_corpus=("${corpus[@]}")
 	checkpoint=(--size 64MiB --writers 8 --interval 200ms --sample-rate 50 --stream-rate 4MiB)
-	cold_corpus=("${corpus[@]}") storm=(--writers 20) tree=(--files 500) ranges=(--writers 8 --range-size 1MiB)
-else
-	up=() disk_mib=512 seconds=10 full_rounds=20
-	corpus=(--files 8000)
-	checkpoint=(--size 4GiB --writers 128)
-	cold_corpus=(--files 100 --shards 32 --shard-size 128MiB) storm=(--writers 2000) tree=(--files 200000) ranges=(--writers 256 --range-size 4MiB)
-fi
+	storm=(--writers 20) tree=(--files 500) ranges=(--writers 8 --range-size 1MiB)
+	;;
+esac
 
 # ---- The measures. Each prints one JSON document with a summary.
 
-measure_train() { train --rounds 3; }
-measure_full() { train --rounds "$full_rounds" --fill 0.8; }
+measure_train() { train --rounds "$rounds"; }
 measure_killed() { train_with_fault kill_frontend; }
 measure_frozen() { train_with_fault freeze_frontend --timeout 2s; }
 measure_degraded() { train_with_fault empty_two_drives; }
@@ -69,9 +75,17 @@ measure_creates() { bench creates "${storm[@]}" --duration "$((seconds * 500))ms
 measure_metadata() { bench metadata "${tree[@]}" --duration "${seconds}s"; }
 measure_overwrite() { bench overwrite "${ranges[@]}" --duration "${seconds}s"; }
 
+measure_full() {
+	{
+		train "${full_checkpoint[@]}" --rounds 3 &&
+			train "${full_checkpoint[@]}" --rounds "$full_rounds" --fill 0.8
+	} | jq -s '.[0].summary.stall_median_s as $empty | .[1]
+		| .summary += {empty_stall_s: $empty, worst_to_empty: (.summary.stall_worst_s / $empty)}'
+}
+
 measure_cold() {
 	{
-		train --rounds 1 --readers 0 --pause 5s 2> >(on_log 'saved in' drop_caches) &&
+		train --rounds 1 --readers 0 --pause 2s 2> >(on_log 'saved in' drop_caches) &&
 			bench read "${cold_corpus[@]}" --corpus cold --patterns '' >/dev/null &&
 			drop_caches &&
 			bench read --corpus cold --patterns shards --once
@@ -85,7 +99,7 @@ train() { bench train "${corpus[@]}" "${checkpoint[@]}" "$@"; }
 # train_with_fault FAULT [FLAG...]: injects FAULT midway through the second checkpoint.
 train_with_fault() {
 	train --rounds 2 "${@:2}" 2> >(on_log 'checkpoint 2 of 2 started' midway "$1") |
-		jq '.summary.faulty_stall_s = .rounds[1].stall_s'
+		jq '.summary += {healthy_stall_s: .rounds[0].stall_s, faulty_stall_s: .rounds[1].stall_s}'
 }
 
 # on_log TEXT COMMAND...: passes a log on, and runs COMMAND at each line with TEXT.
@@ -149,8 +163,10 @@ prepare() {
 }
 
 start_cluster() {
+	local shape=("${up[@]}")
+	[[ $measure != full ]] || shape+=("${full_up[@]}")
 	cluster=$work/cluster/cluster.json
-	"$1" up --dir "$work/cluster" --base-port 0 "${up[@]}" >&2 &
+	"$1" up --dir "$work/cluster" --base-port 0 "${shape[@]}" >&2 &
 	up_pid=$!
 	local deadline=$((SECONDS + 120))
 	until [[ -f $cluster ]]; do
@@ -178,6 +194,7 @@ take() {
 		result='{"failed": true}' status=1
 	fi
 	jq --arg subject "$1" --arg measure "$2" --arg protocol "$protocol" '. + {$subject, $measure, $protocol}' <<<"$result" >"$file.json"
+	figures "$file.json" | tee -a "$out/figures.txt" >&2
 	stop_cluster
 }
 
@@ -189,10 +206,17 @@ ceilings write_mb_per_s Disk: durable writes, MB/s
 ceilings read_mb_per_s Disk: direct reads, MB/s
 ceilings loopback_mb_per_s Loopback TCP, MB/s
 train stall_median_s Checkpoint stall, s
+train stall_worst_s Worst stall of a run, s
 train stall_mb_per_s Checkpoint, MB/s
+full empty_stall_s Median stall before filling, s
+full stall_median_s Median stall when 80% full, s
 full stall_worst_s Worst stall when 80% full, s
+full worst_to_empty Worst when full against median when empty
+killed healthy_stall_s Stall before a front-end is killed, s
 killed faulty_stall_s Stall with a front-end killed, s
+frozen healthy_stall_s Stall before a front-end is frozen, s
 frozen faulty_stall_s Stall with a front-end frozen (2 s time-out), s
+degraded healthy_stall_s Stall before two drives are lost, s
 degraded faulty_stall_s Stall with two drives lost, s
 train read_p99_before_ms Read p99 before a checkpoint, ms
 train read_p99_during_ms Read p99 during a checkpoint, ms
@@ -202,6 +226,8 @@ cold shards_mb_per_s Streamed shards, cold, MB/s
 samples samples_mb_per_s Shuffled samples, warm, MB/s
 creates rank_one_creates_per_s Creates/s in one directory, names by rank
 creates increasing_one_creates_per_s Creates/s in one directory, increasing names
+creates rank_one_deletes_per_s Deletes/s in one directory
+creates rename_one_creates_per_s Write-then-renames/s in one directory
 creates rank_creates_share One directory against many: creates
 creates increasing_creates_share One directory against many: increasing names
 creates rank_deletes_share One directory against many: deletes
@@ -210,10 +236,22 @@ metadata ops_per_s Metadata ops/s
 overwrite separate_writes_per_s Synced 4 KiB writes/s, a file each
 overwrite shared_share One file against a file each'
 
+short='def short: if . >= 100 then round else . * 100 | round / 100 end;'
+
+# figures FILE: prints the figures of one run that the table has a row for.
+figures() {
+	jq -r --arg rows "$rows" "$short"'
+		. as $run
+		| [ $rows | split("\n")[] | split(" ") | select(.[0] == $run.measure) | .[1]
+		  | "\(.)=\($run.summary[.] | numbers | short)" ]
+		| [$run | .measure, .protocol, .subject] + if $run.failed then ["failed=1"] else . end
+		| join(" ")
+	' "$1"
+}
+
 table() {
-	jq -rs --arg rows "$rows" '
+	jq -rs --arg rows "$rows" "$short"'
 		def median: sort | (.[(length - 1) / 2 | floor] + .[length / 2 | floor]) / 2;
-		def short: if . >= 100 then round else . * 100 | round / 100 end;
 		def cell($figure):
 			(map(select(.failed)) | length) as $failed
 			| map(.summary[$figure] | numbers)
@@ -247,8 +285,11 @@ mkdir -p "$out"
 
 status=0
 for run in $(seq "$runs"); do
-	protocol=bare take machine ceilings
 	for measure in $measures; do
+		if [[ $measure == ceilings ]]; then
+			protocol=bare take machine ceilings
+			continue
+		fi
 		for protocol in $protocols; do
 			for subject in "${subjects[@]}"; do
 				name=${subject%%=*}
@@ -262,7 +303,7 @@ for run in $(seq "$runs"); do
 	done
 done
 {
-	echo "Runs: $runs; cores: $(nproc); $(date -u +%F); load from $(git -C "$repo" describe --always --dirty)."
+	echo "Runs: $runs; cores: $(nproc); $(date -u +%F); load from $(git -C "$repo" describe --always --dirty 2>/dev/null || echo this tree)."
 	echo
 	table
 } | tee "$out/table.md"
