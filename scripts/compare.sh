@@ -13,7 +13,7 @@
 #   --runs N           runs of each subject, taken in turn (default 3)
 #   --protocols LIST   default "nfs s3"
 #   --measures LIST    default "ceilings train full killed frozen degraded cold
-#                      samples creates metadata overwrite"
+#                      samples creates shares metadata overwrite"
 #   --brief            fewer rounds and seconds, and a quarter-size full cluster
 #   --smoke            tiny sizes, to try out the script
 #
@@ -27,7 +27,7 @@ set -euo pipefail
 
 repo=$(cd "$(dirname "$0")/.." && pwd)
 cores='' dir=${TMPDIR:-/var/tmp} out=compare-results runs=3 protocols='nfs s3'
-measures='ceilings train full killed frozen degraded cold samples creates metadata overwrite'
+measures='ceilings train full killed frozen degraded cold samples creates shares metadata overwrite'
 subjects=() length=long
 
 die() { echo "compare.sh: $*" >&2; exit 1; }
@@ -48,13 +48,13 @@ done
 ((${#subjects[@]})) || subjects=(baseline=baseline current=.)
 
 up=() disk_mib=512 seconds=10 rounds=3 full_rounds=20 full_up=() full_checkpoint=()
-corpus=(--files 8000) cold_corpus=(--files 100 --shards 32 --shard-size 128MiB)
+corpus=(--corpus samples --files 8000) cold_corpus=(--files 100 --shards 32 --shard-size 128MiB)
 checkpoint=(--size 4GiB --writers 128)
-storm=(--writers 2000) tree=(--files 200000 --workers 256) ranges=(--writers 256 --range-size 4MiB)
+storm=(--writers 2000) tree=(--corpus tree --files 200000 --workers 256) ranges=(--writers 256 --range-size 4MiB)
 case $length in
 brief)
 	seconds=4 rounds=2 full_up=(--drive-size 1GiB) full_checkpoint=(--size 1GiB)
-	corpus=(--files 4000) checkpoint+=(--interval 1s) tree+=(--files 20000) ranges+=(--range-size 1MiB)
+	corpus+=(--files 4000) checkpoint+=(--interval 1s) tree+=(--files 20000) ranges+=(--range-size 1MiB)
 	;;
 smoke)
 	up=(--drive-size 256MiB --buffer-size 64MiB) disk_mib=8 seconds=1 full_rounds=2
@@ -71,7 +71,8 @@ measure_killed() { train_with_fault kill_frontend; }
 measure_frozen() { train_with_fault freeze_frontend --timeout 2s; }
 measure_degraded() { train_with_fault empty_two_drives; }
 measure_samples() { bench read "${corpus[@]}" --patterns samples --duration "${seconds}s"; }
-measure_creates() { bench creates "${storm[@]}" --duration "$((seconds * 500))ms"; }
+measure_creates() { storm --kinds rank --spreads one --keep; }
+measure_shares() { storm; }
 measure_metadata() { bench metadata "${tree[@]}" --duration "${seconds}s"; }
 measure_overwrite() { bench overwrite "${ranges[@]}" --duration "${seconds}s"; }
 
@@ -95,6 +96,7 @@ measure_cold() {
 # A slow peer must not be taken for a dead one, hence the long time-out.
 bench() { "$work/shoal" bench --cluster "$cluster" --protocol "$protocol" --json --timeline --timeout 2m --patience 5m "$@"; }
 train() { bench train "${corpus[@]}" "${checkpoint[@]}" "$@"; }
+storm() { bench creates "${storm[@]}" --duration "$((seconds * 500))ms" "$@"; }
 
 # train_with_fault FAULT [FLAG...]: injects FAULT midway through the second checkpoint.
 train_with_fault() {
@@ -224,14 +226,14 @@ train restore_mb_per_s Restore, warm, MB/s
 cold restore_mb_per_s Restore, cold, MB/s
 cold shards_mb_per_s Streamed shards, cold, MB/s
 samples samples_mb_per_s Shuffled samples, warm, MB/s
-creates rank_one_creates_per_s Creates/s in one directory, names by rank
-creates increasing_one_creates_per_s Creates/s in one directory, increasing names
-creates rank_one_deletes_per_s Deletes/s in one directory
-creates rename_one_creates_per_s Write-then-renames/s in one directory
-creates rank_creates_share One directory against many: creates
-creates increasing_creates_share One directory against many: increasing names
-creates rank_deletes_share One directory against many: deletes
-creates rename_creates_share One directory against many: write-then-rename
+creates rank_one_creates_per_s Creates/s in one directory
+shares increasing_one_creates_per_s Creates/s in one directory, increasing names
+shares rank_one_deletes_per_s Deletes/s in one directory
+shares rename_one_creates_per_s Write-then-renames/s in one directory
+shares rank_creates_share One directory against many: creates
+shares increasing_creates_share One directory against many: increasing names
+shares rank_deletes_share One directory against many: deletes
+shares rename_creates_share One directory against many: write-then-rename
 metadata ops_per_s Metadata ops/s
 overwrite separate_writes_per_s Synced 4 KiB writes/s, a file each
 overwrite shared_share One file against a file each'
