@@ -14,6 +14,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
+	"shoal/internal/fs"
 )
 
 func (r *rig) listAll(prefix, delimiter string, pageSize int32) (names []string) {
@@ -71,10 +72,17 @@ func TestPruningNeverLosesAKey(t *testing.T) {
 	var group sync.WaitGroup
 	for i, f := range []*frontend{r.a, r.b, r.a, r.b} {
 		group.Go(func() {
-			for target, n := fmt.Sprint("/bucket/x/y/z/", i), 0; n < 40 && !t.Failed(); n++ {
-				r.want("200", r.putPatiently(f, target, "x"))
-				r.want("200", r.do(f, "GET", target, ""))
-				r.want("204", r.do(f, "DELETE", target, ""))
+			// The put is undated: its neighbours prune its path, so on a machine
+			// that stalls for half a second a dated one is rightly refused.
+			key := fmt.Sprint("x/y/z/", i)
+			for n := 0; n < 40 && !t.Failed(); n++ {
+				draft := must(f.fs.Stage(t.Context(), strings.NewReader("x"), 1, nil))
+				if _, err := f.fs.Put(t.Context(), fs.Caller{}, bucket, key, draft, fs.Label{}, nil); err != nil {
+					t.Errorf("put %s: %v", key, err)
+				}
+				draft.Discard()
+				r.want("200", r.do(f, "GET", "/bucket/"+key, ""))
+				r.want("204", r.do(f, "DELETE", "/bucket/"+key, ""))
 			}
 		})
 	}
@@ -123,17 +131,17 @@ func TestFullClusterSaysSo(t *testing.T) {
 	r.put("k", content)
 }
 
-// putPatiently repeats the PUT of a new key if it is refused as too old, as an
-// SDK does. It must really have been held up for half a second, and done nothing.
-func (r *rig) putPatiently(f *frontend, target, body string) reply {
-	const maxAttempts = 5
-	for attempt := 1; ; attempt++ {
-		sent := time.Now()
-		got := r.do(f, "PUT", target, body)
-		tooOld := got.outcome == "SlowDown" && strings.Contains(got.body, "The request was held up")
-		if !tooOld || time.Since(sent) < 500*time.Millisecond || attempt == maxAttempts {
-			return got
-		}
-		r.want("NoSuchKey", r.do(f, "GET", target, ""))
+func TestAnOldPutIsNotRefusedForItsOwnPruning(t *testing.T) {
+	r := newRig(t)
+	r.put("a/b/c", "x")
+	// Removed as over NFS, which leaves the implied directories behind.
+	must(r.a.fs.Remove(t.Context(), fs.Caller{}, r.lookup("bucket/a/b").Ino, "c"))
+	time.Sleep(100 * time.Millisecond) // beyond the error in the cluster's clock
+	old := fs.Caller{Arrived: time.Now()}
+	time.Sleep(600 * time.Millisecond)
+	draft := must(r.a.fs.Stage(t.Context(), strings.NewReader("x"), 1, nil))
+	defer draft.Discard()
+	if _, err := r.a.fs.Put(t.Context(), old, bucket, "a", draft, fs.Label{}, nil); err != nil {
+		t.Error(err)
 	}
 }

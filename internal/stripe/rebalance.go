@@ -13,6 +13,8 @@ const (
 	// leave it: by half the mean, or by a share of its size and some zones.
 	imbalanceShare = 0.05
 	imbalanceZones = 8
+	// In a cluster that is nearly empty, chance alone leaves this many zones.
+	leastImbalance = 3
 
 	// maxRebalanced bounds one round, so that rebuilding is not kept waiting.
 	maxRebalanced = 256
@@ -41,7 +43,7 @@ func (sp *space) imbalance(m *cluster.Map, filling []cluster.DriveID) (over, und
 		zone := 1 / float64(m.Drives[d].BulkZones)
 		slack := zone
 		if !slices.Contains(filling, d) {
-			slack += min(mean/2, imbalanceShare+imbalanceZones*zone)
+			slack += max(leastImbalance*zone, min(mean/2, imbalanceShare+imbalanceZones*zone))
 		}
 		switch {
 		case fill(d) > mean:
