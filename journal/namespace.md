@@ -47,3 +47,11 @@ The last eight ids are kept in the entry itself, so a create stays one CAS. On a
 that changes faster, older ones move to records of their own for the rest of their
 two minutes. Only successes are recorded: a request that failed, and is repeated, is
 judged afresh.
+
+## The date of a pruned directory
+
+A PUT that has been held up for half a second, and must prune an empty directory out of
+its way, is refused for the tombstone that it has just written. Its retry succeeds. 4e497f6
+dated such tombstones by the last delete inside instead. A review found two ways for a
+woken request to bring back what had been deleted, both when its retry had been refused
+during a slow prune. So that was taken out again, and the needless refusal stays.

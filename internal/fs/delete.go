@@ -67,7 +67,7 @@ func (f *FS) unmark(tx *txn.Tx, c Caller, dir Ino, cond Condition) error {
 				return err
 			}
 		}
-		n.flags, n.tag, n.cutAt = n.flags&^marked|implied, nil, f.now()
+		n.flags, n.tag = n.flags&^marked|implied, nil
 		n.setBlob(nil)
 		return nil
 	})
@@ -93,18 +93,10 @@ func (f *FS) prune(ctx context.Context, t trail, p path) error {
 }
 
 func (f *FS) removeImplied(ctx context.Context, dir Ino, name string) error {
-	return f.pruneOne(ctx, Caller{}, dir, name, (*inode).prunable)
-}
-
-func (f *FS) pruneOne(ctx context.Context, c Caller, dir Ino, name string, mayGo func(*inode) bool) error {
-	_, err := f.remove(ctx, c, dir, name, func(tx *txn.Tx, s *slot) error {
-		n := decodeInode(s.ino, tx.Get(s.ino.key()))
-		if n.Kind != Directory || !mayGo(&n) {
+	_, err := f.remove(ctx, Caller{}, dir, name, func(tx *txn.Tx, s *slot) error {
+		if n := decodeInode(s.ino, tx.Get(s.ino.key())); !n.prunable() {
 			return ErrNotEmpty
 		}
-		// Pruning is no client's write. It takes the date of the last delete
-		// inside, or a put that prunes would refuse itself as too old.
-		s.asOf = max(s.written, n.cutAt)
 		return nil
 	})
 	return err
@@ -144,7 +136,7 @@ func (f *FS) pruneBelow(ctx context.Context, c Caller, dir Ino, mayGo func(*inod
 				return ErrNotEmpty
 			}
 			if err = f.pruneBelow(ctx, c, e.Ino, mayGo); err == nil {
-				err = f.pruneOne(ctx, c, dir, e.Name, mayGo)
+				_, err = f.Rmdir(ctx, c, dir, e.Name)
 			}
 			if err = ignoring(err, ErrNotFound, ErrStale); err != nil {
 				return err

@@ -1,7 +1,6 @@
 package fs
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"strings"
@@ -128,8 +127,6 @@ type slot struct {
 	key  []byte
 	// blindly is the blind of the entry that setSlot will write.
 	blindly bool
-	// asOf, if not 0, dates the change by its cause, which came earlier.
-	asOf Time
 	// stamped, if not 0, is the time that the request has left in the entry.
 	stamped Time
 }
@@ -182,7 +179,7 @@ func (f *FS) setSlot(tx *txn.Tx, c Caller, s *slot, ino Ino, kind Kind) {
 			return nil, err
 		}
 		next := next
-		next.written, next.ops = max(cmp.Or(s.asOf, f.now()), s.written), kept
+		next.written, next.ops = max(f.now(), s.written), kept
 		if s.stamped = next.written; s.ino != 0 && s.ino != ino {
 			next.vacated = next.written
 		}
@@ -197,7 +194,7 @@ func (f *FS) setSlot(tx *txn.Tx, c Caller, s *slot, ino Ino, kind Kind) {
 // request that arrived meanwhile may have been refused elsewhere for what the
 // name meant before, and must not take this change for older than itself.
 func (f *FS) restamp(ctx context.Context, s *slot) error {
-	if s == nil || s.stamped == 0 || s.asOf != 0 || f.now()-s.stamped < Time(youngFor) {
+	if s == nil || s.stamped == 0 || f.now()-s.stamped < Time(youngFor) {
 		return nil
 	}
 	return f.run(ctx, func(tx *txn.Tx) error {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 
@@ -129,19 +128,4 @@ func TestFullClusterSaysSo(t *testing.T) {
 	r.wantContent("k", "old")
 	r.eachDrive(func(d *sim.Drive) { d.SetFull(false) })
 	r.put("k", content)
-}
-
-func TestAnOldPutIsNotRefusedForItsOwnPruning(t *testing.T) {
-	r := newRig(t)
-	r.put("a/b/c", "x")
-	// Removed as over NFS, which leaves the implied directories behind.
-	must(r.a.fs.Remove(t.Context(), fs.Caller{}, r.lookup("bucket/a/b").Ino, "c"))
-	time.Sleep(100 * time.Millisecond) // beyond the error in the cluster's clock
-	old := fs.Caller{Arrived: time.Now()}
-	time.Sleep(600 * time.Millisecond)
-	draft := must(r.a.fs.Stage(t.Context(), strings.NewReader("x"), 1, nil))
-	defer draft.Discard()
-	if _, err := r.a.fs.Put(t.Context(), old, bucket, "a", draft, fs.Label{}, nil); err != nil {
-		t.Error(err)
-	}
 }
