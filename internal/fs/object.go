@@ -252,8 +252,12 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 			return err
 		}
 		if s.blindly = blind; blind && r.lookAgain() {
-			tx.Forget()
-			return chore(func() error { return r.look(ctx, f, s.key) })
+			// Not a chore, which would start a new transaction: one that fails
+			// again and again must get to back off, and to renew its hints.
+			if err := r.look(ctx, f, s.key); err != nil {
+				tx.Forget()
+				return err
+			}
 		}
 		if s.ino != 0 {
 			if err := f.unlink(ctx, tx, c, &d, s, &u); err != nil {
@@ -297,10 +301,10 @@ type race struct {
 
 var errOverwritten = errors.New("a concurrent put has overwritten this one")
 
-// lookAgain is true between attempts, after the first two.
+// lookAgain is true from the third attempt on.
 func (r *race) lookAgain() bool {
 	r.attempts++
-	return r.attempts > 2 && r.attempts%2 == 1
+	return r.attempts > 2
 }
 
 func (r *race) look(ctx context.Context, f *FS, key []byte) error {

@@ -5,9 +5,11 @@ package fs_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"testing"
 	"time"
 
+	"shoal/internal/codec"
 	"shoal/internal/fs"
 	"shoal/internal/keyspace"
 	"shoal/internal/txn"
@@ -215,5 +217,32 @@ func TestAnObjectsPartsSurviveFlushingAndCleaning(t *testing.T) {
 		time.Sleep(90 * time.Second)
 		s.expect("f=" + long + long)
 		s.Must(s.b.Swept())
+	})
+}
+
+// a's hint of a busy directory's leaf claims its entries too. The commit goes to
+// their true leaf, fails there, and has learned nothing of the directory's.
+func TestAPutIsNotMisledForEverByAStaleHint(t *testing.T) {
+	play(t, func(s *scene) {
+		ctx := s.Context()
+		dir, _, err := s.b.Lookup(ctx, root, fs.Root, bucket)
+		s.Must(err)
+		inode := codec.Writer{keyspace.Inodes}.Word(uint64(dir.Ino))
+		s.Must(errors.Join(s.b.DB.Cut(ctx, inode), s.b.DB.Cut(ctx, keyspace.End(inode))))
+		for range 80 {
+			s.Must(s.put("k", "")(s.b, root))
+		}
+		s.Must(s.put("k", "")(s.a, root))
+
+		elsewhere := []byte{keyspace.Exports}
+		s.Must(errors.Join(s.b.DB.Cut(ctx, inode.Byte(0)), s.b.DB.Cut(ctx, elsewhere)))
+		time.Sleep(10 * time.Millisecond)
+		s.Must(s.a.DB.Cut(ctx, elsewhere)) // which renews a's hint of the parent
+
+		start := time.Now()
+		s.Must(s.put("new", "")(s.a, root))
+		if took := time.Since(start); took > 100*time.Millisecond {
+			s.Errorf("the put took %v", took)
+		}
 	})
 }
