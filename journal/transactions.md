@@ -41,3 +41,7 @@ slots would fit in one leaf, so each session cuts a leaf for its own.
   keys, one PUT took 13 s and 313 requests were refused as too old
   (`shoal bench metadata --protocol s3`, on a loaded machine). Now an unconditional
   PUT that sees another win counts as having come just before it.
+- "That cannot hurt." The PUT looked at its key between attempts, by leaving the transaction
+  and starting another. So it never reached the attempt at which a transaction backs off and
+  renews its hints, and one stale hint could keep it spinning. Writing 3,000 objects into a new
+  cluster, 3 of 83 tries made over 50,000 retries; after 4b111a0, none of 89 made over 10,000.
