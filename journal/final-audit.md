@@ -1,0 +1,69 @@
+# The final audit
+
+**Commit 4e497f6: no promise was broken** in 31 runs. Later commits were not audited.
+
+The auditor read the mission, the README and `docs/`, but no source, test or journal, and used only the binary. The
+clients (hand-written NFSv3 and SigV4) and the checker are not in this repository. Each run had its own `shoal up`, with
+3 front-ends and 4 enclosures, and at least 20 clients that chose a front-end for each request. After 4 s of silence a
+client repeated its request elsewhere, and mostly left the old socket open.
+
+The record holds 512,842 NFS calls and 195,088 S3 requests: 123,200 acked writes, 338,295 checked reads, 52,165 claims to a
+name or a version, and 187 checkpoints. Each of the 21,545 keys was read again at the end.
+
+| Fault | Times |
+|---|---|
+| Front-ends killed; frozen for 0.7 to 200 s; cut off from enclosures | 41; 72; 5 |
+| A server of every enclosure killed; frozen | 36; 43 |
+| Enclosures killed; frozen | 26; 4 |
+| Every process killed | 36 |
+| A drive emptied; rolled back; flipped; overwritten in place with an old copy | 77; 52; 13; 8 |
+| Three drives hidden; four ruined; a full cluster; `replace`; `drain` | 2; 1; 1; 1; 1 |
+
+Drives failed in pairs, both while running and across a kill, and the next pair once `shoal status` was healthy.
+
+| Promise | Check | Result |
+|---|---|---|
+| 1. Acked writes survive | Within the budget no request may fail, no node die, and no key end older than its last ack | held |
+| 2. Reads return the acked data or newer | Each read, over either protocol, must match by hash a write no older than the last ack or any earlier read | held |
+| 2. Renames and PUTs are atomic | Replaced names are never absent or mixed; a moved file is in exactly one directory; listings of checkpoints are exact | held |
+| 3. A front-end that resumes overwrites nothing | 504 requests of 36 kinds were sent to frozen or cut-off front-ends, repeated elsewhere, and superseded | held |
+| 4. It delays or refuses | When full: ENOSPC or 507, reads and deletes work, space returns. Beyond the budget: waits or errors, never wrong bytes | held |
+| An NFS request takes effect once | 24,310 retransmissions, some late, and 21,519 calls sent to two front-ends at once | held |
+| Exclusive creates and conditional PUTs | One winner for each name or version | held |
+| Handles, cookies, tokens and upload ids work anywhere | Every step chose its front-end anew | held |
+
+`fsck` was clean after 28 runs, found degraded segments after two that flipped bits, and damage after the four ruined drives.
+
+## The checker notices
+
+It caught 80 of 80 violations planted in a history, of eight kinds. Two further runs were meant to fail, and did: rolling
+back all twelve drives gave 283 violations, and a frozen proxy that delivered requests late gave 46.
+
+## One run failed, and its test was replaced
+
+At fb1a51c, a run that moved three drives away and back ended with 16 read errors. The enclosures had made blank drives in the
+missing directories, the cluster had served on them, and the test then deleted all three. Every damaged segment dated from that
+interval, so the test had itself destroyed three drives. Its replacement hides the drives under read-only mounts, with
+the same check, and passed six times at that commit and twice at this one. Nobody else has reviewed the replacement yet.
+
+## Found on the way
+
+Deployment, keys, exports, S3's errors, `grow`, `drain`, `recover`, `bench train` and the example over S3 were tried as documented,
+on earlier commits.
+
+| Finding | Now |
+|---|---|
+| `drain` and `replace` gave up under load with "an observer cannot change metadata" | not seen since it was reported |
+| The advice to put old drives back lost what had been written to their replacements | status and the runbook warn |
+| With two enclosures left, recovery kept asking for `declare-lost` when it needed `grow` | status and the runbook corrected |
+| A missing `--drive` directory becomes a blank drive; `If-None-Match: *` replaces a symbolic link | documented |
+| `fsck` waits without a word while metadata is unavailable | open |
+| With three drives hidden, status once said "damaged", although their return cured it | open |
+
+## Not checked
+
+Power loss: a kill keeps the page cache, and all runs but one had their drives in memory. The kernel's NFS client, floating
+addresses, TLS, clock skew, full metadata space, several machines, and every figure for speed or scale. Load was light, some
+hundreds of requests a second in each cluster, on a busy machine. Rot that nobody has read is invisible to `status`, so two
+flipped drives and two more may exceed the budget, although both such runs passed. A write that was refused was allowed to
+have taken effect.
