@@ -1,6 +1,6 @@
 # The final audit
 
-**Commit 4e497f6: no promise was broken** in 31 runs. Later commits were not audited.
+**Commit 4e497f6: no promise was broken** in 31 runs. The same runs were repeated after the last fix: see the end.
 
 The auditor read the mission, the README and `docs/`, but no source, test or journal, and used only the binary. The
 clients (hand-written NFSv3 and SigV4) and the checker are not in this repository. Each run had its own `shoal up`, with
@@ -67,3 +67,14 @@ addresses, TLS, clock skew, full metadata space, several machines, and every fig
 hundreds of requests a second in each cluster, on a busy machine. Rot that nobody has read is invisible to `status`, so two
 flipped drives and two more may exceed the budget, although both such runs passed. A write that was refused was allowed to
 have taken effect.
+
+## Repeated at 6ddee69
+
+The same scenarios were run once more, unchanged, after the last change to the code. None gave a wrong answer, and the
+two that are meant to be caught were. **One lost data, and said so.** It flipped bytes on two running drives, waited
+until `shoal status` was healthy, and emptied two more. Two segments then had three bad strips, five reads got errors,
+and `fsck` named the four files.
+
+That is more than two drives in a stripe, but status had said that any two could go. It cannot know of rot that neither a
+reader nor the scrub has met, and the scrub starts only every 40 s. The same scenario passed before, presumably by where the
+flips fell. Not fixed: a drive on which any rot is found should become suspect, and be verified whole, as a restarted one is.
