@@ -50,8 +50,17 @@ judged afresh.
 
 ## The date of a pruned directory
 
-A PUT that has been held up for half a second, and must prune an empty directory out of
-its way, is refused for the tombstone that it has just written. Its retry succeeds. 4e497f6
-dated such tombstones by the last delete inside instead. A review found two ways for a
-woken request to bring back what had been deleted, both when its retry had been refused
-during a slow prune. So that was taken out again, and the needless refusal stays.
+A PUT that had been held up for half a second, and had to prune an empty directory out of
+its way, was refused for the tombstone that it had just written.
+
+- *Tried (4e497f6):* date such tombstones by the last delete inside. A review found two ways
+  for a woken request to bring back what had been deleted, both when its retry had been
+  refused during a slow prune. It was taken out again.
+- *Chosen:* date them now, as for everyone else, and let the request remember which
+  are its own, by key and date. Each step of the pruning is itself a dated change, so the
+  request gains no right that it did not have. An entry's date now rises with every change,
+  or a front-end with a slower clock could have written the same date again.
+
+Two holes came to light on the way. Deleting the key `d/` can leave the directory, and no tombstone,
+so its inode now records when that happened. And pruning could remove a subdirectory that had
+become a key since the scan, which lost an acked `PUT d/e/`; the removal now checks for itself.

@@ -67,6 +67,9 @@ func (f *FS) unmark(tx *txn.Tx, c Caller, dir Ino, cond Condition) error {
 				return err
 			}
 		}
+		if !n.prunable() {
+			n.cutAt = f.now()
+		}
 		n.flags, n.tag = n.flags&^marked|implied, nil
 		n.setBlob(nil)
 		return nil
@@ -87,18 +90,39 @@ func (f *FS) prune(ctx context.Context, t trail, p path) error {
 		return neighbour == 0
 	})
 	for i := len(p.dirs) - 1; i > 0 && err == nil && neighbour == 0; i-- {
-		err = f.removeImplied(ctx, t.dirs[i], p.dirs[i])
+		err = f.pruneOne(ctx, Caller{}, t.dirs[i], p.dirs[i], (*inode).prunable)
 	}
 	return translate(ignoring(err, ErrNotEmpty, ErrNotFound, ErrStale))
 }
 
-func (f *FS) removeImplied(ctx context.Context, dir Ino, name string) error {
-	_, err := f.remove(ctx, Caller{}, dir, name, func(tx *txn.Tx, s *slot) error {
-		if n := decodeInode(s.ino, tx.Get(s.ino.key())); !n.prunable() {
+// pruned holds the dates, by key, of the tombstones that a request has left where
+// directories were in its way. It may replace those however old it is, for it was
+// allowed to replace what they replaced. To any other request they are new.
+type pruned map[string]Time
+
+// date returns when an entry was written, or 0 if the request itself did that.
+func (p pruned) date(key []byte, e entry) Time {
+	if p[string(key)] == e.written {
+		return 0
+	}
+	return e.written
+}
+
+// pruneOne removes a directory if it is empty, and may go.
+func (f *FS) pruneOne(ctx context.Context, c Caller, dir Ino, name string, mayGo func(*inode) bool) error {
+	var removed *slot
+	_, err := f.remove(ctx, c, dir, name, func(tx *txn.Tx, s *slot) error {
+		n := decodeInode(s.ino, tx.Get(s.ino.key()))
+		if n.Kind != Directory || !mayGo(&n) {
 			return ErrNotEmpty
 		}
+		// While it was a key, the request may have been refused elsewhere.
+		removed, s.written = s, max(s.written, n.cutAt)
 		return nil
 	})
+	if err == nil && removed != nil && c.pruned != nil {
+		c.pruned[string(removed.key)] = removed.stamped
+	}
 	return err
 }
 
@@ -112,7 +136,7 @@ func (f *FS) pruneInTheWay(ctx context.Context, c Caller, s *slot) error {
 		err = f.pruneBelow(ctx, c, s.ino, (*inode).prunable)
 	}
 	if err == nil {
-		err = f.removeImplied(ctx, s.dir, s.name)
+		err = f.pruneOne(ctx, Caller{Arrived: c.Arrived, pruned: c.pruned}, s.dir, s.name, (*inode).prunable)
 	}
 	if errors.Is(err, ErrNotEmpty) {
 		return ErrIsDir
@@ -136,7 +160,7 @@ func (f *FS) pruneBelow(ctx context.Context, c Caller, dir Ino, mayGo func(*inod
 				return ErrNotEmpty
 			}
 			if err = f.pruneBelow(ctx, c, e.Ino, mayGo); err == nil {
-				_, err = f.Rmdir(ctx, c, dir, e.Name)
+				err = f.pruneOne(ctx, c, dir, e.Name, mayGo)
 			}
 			if err = ignoring(err, ErrNotFound, ErrStale); err != nil {
 				return err
@@ -148,6 +172,7 @@ func (f *FS) pruneBelow(ctx context.Context, c Caller, dir Ino, mayGo func(*inod
 
 // RemoveBucket removes a bucket that holds no keys, and aborts its uploads.
 func (f *FS) RemoveBucket(ctx context.Context, c Caller, bucket string) error {
+	c.pruned = pruned{}
 	ino, err := f.findBucket(ctx, c, bucket)
 	if err == nil {
 		err = f.pruneBelow(ctx, c, ino, func(n *inode) bool { return !n.is(marked) })

@@ -148,7 +148,7 @@ type vacancy struct {
 
 // requireVacant makes tx depend on dir being empty, and staying so. A refusal
 // rests on tx too: the directory may have been renamed since it was scanned.
-func (f *FS) requireVacant(ctx context.Context, tx *txn.Tx, dir Ino, proof *vacancy) error {
+func (f *FS) requireVacant(ctx context.Context, tx *txn.Tx, c Caller, dir Ino, proof *vacancy) error {
 	switch n := decodeInode(dir, tx.Get(dir.key())); {
 	case !n.exists():
 		return dangling(dir)
@@ -161,7 +161,7 @@ func (f *FS) requireVacant(ctx context.Context, tx *txn.Tx, dir Ino, proof *vaca
 		return nil
 	}
 	return chore(func() (err error) {
-		if *proof, err = f.survey(ctx, dir, f.db.Scan); err != nil || proof.occupant != nil {
+		if *proof, err = f.survey(ctx, c, dir, f.db.Scan); err != nil || proof.occupant != nil {
 			return err
 		}
 		var mark uint64
@@ -174,7 +174,7 @@ func (f *FS) requireVacant(ctx context.Context, tx *txn.Tx, dir Ino, proof *vaca
 			*proof = vacancy{}
 			return ignoring(err, ErrStale)
 		}
-		*proof, err = f.survey(ctx, dir, f.db.Fence)
+		*proof, err = f.survey(ctx, c, dir, f.db.Fence)
 		proof.mark = mark
 		return err
 	})
@@ -182,12 +182,12 @@ func (f *FS) requireVacant(ctx context.Context, tx *txn.Tx, dir Ino, proof *vaca
 
 type scanner func(ctx context.Context, from, to []byte, visit txn.Visitor) error
 
-func (f *FS) survey(ctx context.Context, dir Ino, scan scanner) (vacancy, error) {
+func (f *FS) survey(ctx context.Context, c Caller, dir Ino, scan scanner) (vacancy, error) {
 	v := vacancy{dir: dir}
 	from, to := dir.span(entryRecord)
 	err := scan(ctx, from, to, func(key, value []byte) bool {
 		e := decodeEntry(value)
-		if v.emptied = max(v.emptied, e.written); e.ino != 0 {
+		if v.emptied = max(v.emptied, c.pruned.date(key, e)); e.ino != 0 {
 			v.occupant = key
 		}
 		return e.ino == 0

@@ -52,7 +52,8 @@ type entry struct {
 	ino  Ino
 	kind Kind
 	// blind says that a put made it, without regard to what was there before.
-	blind   bool
+	blind bool
+	// written rises with every change, even if the writers' clocks disagree.
 	written Time
 	// vacated is when the name last ceased to mean an inode, or 0 if long ago.
 	vacated Time
@@ -179,7 +180,7 @@ func (f *FS) setSlot(tx *txn.Tx, c Caller, s *slot, ino Ino, kind Kind) {
 			return nil, err
 		}
 		next := next
-		next.written, next.ops = max(f.now(), s.written), kept
+		next.written, next.ops = max(f.now(), s.written+1), kept
 		if s.stamped = next.written; s.ino != 0 && s.ino != ino {
 			next.vacated = next.written
 		}
@@ -197,6 +198,7 @@ func (f *FS) restamp(ctx context.Context, s *slot) error {
 	if s == nil || s.stamped == 0 || f.now()-s.stamped < Time(youngFor) {
 		return nil
 	}
+	committed := s.stamped
 	return f.run(ctx, func(tx *txn.Tx) error {
 		tx.Edit(s.key, func(old []byte) ([]byte, error) {
 			if old == nil {
@@ -206,6 +208,9 @@ func (f *FS) restamp(ctx context.Context, s *slot) error {
 			now := max(e.written, f.now())
 			if e.vacated == e.written {
 				e.vacated = now
+			}
+			if s.stamped = committed; e.written == committed {
+				s.stamped = now
 			}
 			e.written = now
 			return e.encode(), nil

@@ -37,7 +37,7 @@ type inode struct {
 
 	// cuts counts the times that a file's size has been set, or an upload has changed.
 	cuts  uint64
-	cutAt Time // when a file's size was last set, or a directory last moved
+	cutAt Time // when a file's size was last set, or a directory last moved or ceased to be a key
 
 	// An object that was completed from an upload reads, where it has no
 	// extents of its own, from the first baseSize bytes of its parts.

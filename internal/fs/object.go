@@ -239,6 +239,9 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 			return err
 		}
 		if s.kind == Directory {
+			if c.pruned == nil {
+				c.pruned = pruned{}
+			}
 			return chore(func() error { return f.pruneInTheWay(ctx, c, s) })
 		}
 		if err := cond.judge(tx, s.ino); err != nil {
@@ -270,7 +273,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 			}
 		}
 		// The key's own history went with any directory that has been replaced.
-		s.written = max(s.written, t.vacated)
+		s.written = max(c.pruned.date(s.key, s.entry), t.vacated)
 		f.setSlot(tx, c, s, n.Ino, Regular)
 		d.slots[0] = s
 		return f.touchDir(ctx, tx, &d, 0)

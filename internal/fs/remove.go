@@ -88,7 +88,7 @@ func (f *FS) unlink(ctx context.Context, tx *txn.Tx, c Caller, d *dirChange, s *
 		return err
 	}
 	if s.kind == Directory {
-		if err := f.requireVacant(ctx, tx, s.ino, &u.vacancy); err != nil {
+		if err := f.requireVacant(ctx, tx, c, s.ino, &u.vacancy); err != nil {
 			return err
 		}
 		// A request from before it was emptied may have been refused elsewhere.

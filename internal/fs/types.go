@@ -74,6 +74,8 @@ type Caller struct {
 	// OpID, if not 0, is the same in every retransmission of a request. Create,
 	// Link, Remove, Rmdir and Rename then happen once, and repeat their answer.
 	OpID uint64
+
+	pruned pruned
 }
 
 // Permission is a set of the bits of a mode.

@@ -73,6 +73,7 @@ func TestPruningNeverLosesAKey(t *testing.T) {
 		group.Go(func() {
 			// The put is undated: its neighbours prune its path, so on a machine
 			// that stalls for half a second a dated one is rightly refused.
+			// Package fs has the dated twin of this test, on a simulated clock.
 			key := fmt.Sprint("x/y/z/", i)
 			for n := 0; n < 40 && !t.Failed(); n++ {
 				draft := must(f.fs.Stage(t.Context(), strings.NewReader("x"), 1, nil))

@@ -1,0 +1,99 @@
+package fs_test
+
+// Directories that only keys imply, and requests that are dated.
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"shoal/internal/fs"
+	"shoal/test/stack"
+)
+
+// vacate removes files as over NFS, which leaves their directories behind.
+func (s *scene) vacate(files ...string) {
+	for _, file := range files {
+		s.do(s.remove(file))
+	}
+	time.Sleep(time.Millisecond) // beyond the error in the cluster's clock
+}
+
+func TestAnOldRequestIsNotRefusedForItsOwnPruning(t *testing.T) {
+	for name, pruning := range map[string]func(*scene) request{
+		"put":      func(s *scene) request { return s.put("d", "new") },
+		"complete": func(s *scene) request { return s.complete("d", "n", "ew") },
+		"remove the bucket": func(s *scene) request {
+			return func(f *stack.Frontend, c fs.Caller) error { return f.RemoveBucket(s.Context(), c, bucket) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				s.build("d/e/f/g=old d/h/i=old")
+				s.vacate("d/e/f/g", "d/h/i")
+				r, old := pruning(s), fs.Caller{Arrived: time.Now()}
+				time.Sleep(patience)
+				s.Must(r(s.a, old))
+			})
+		})
+	}
+}
+
+func TestAPutPausedAtAnyStepOfItsPruningIsServed(t *testing.T) {
+	atEveryStep(t, "d/e/f=old", func(s *scene, pause stack.Pause) {
+		s.vacate("d/e/f")
+		sleeper := s.interrupt(pause, s.put("d", "new"), fs.Caller{Arrived: time.Now()})
+		time.Sleep(patience)
+		s.Must(sleeper.Wake())
+		s.expect("d=new")
+	})
+}
+
+// The put was refused elsewhere for a key that is deleted without a tombstone.
+func TestAnOldPutPrunesNoDirectoryThatWasAKeySinceItArrived(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("d/e/f=old d/=")
+		s.vacate("d/e/f")
+		old := fs.Caller{Arrived: time.Now()}
+		time.Sleep(patience)
+		s.do(s.delete("d/"))
+		if err := s.put("d", "old")(s.a, old); !errors.Is(err, fs.ErrTooOld) {
+			s.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestPruningSparesADirectoryThatHasJustBecomeAKey(t *testing.T) {
+	atEveryStep(t, "d/e/f=old d/g/h=old", func(s *scene, pause stack.Pause) {
+		s.vacate("d/e/f", "d/g/h")
+		sleeper := s.interrupt(pause, s.put("d", "new"), root)
+		e, g := s.put("d/e/", "")(s.b, root), s.put("d/g/", "")(s.b, root)
+		if s.either(sleeper.Wake(), fs.ErrIsDir) && (e == nil || g == nil) {
+			s.Error("a file has replaced a directory that held a key")
+		}
+	})
+}
+
+// Nobody is held up, so nobody may be refused.
+func TestPruningNeitherLosesNorRefusesAKey(t *testing.T) {
+	play(t, func(s *scene) {
+		var clients sync.WaitGroup
+		for i, f := range []*stack.Frontend{s.a, s.b, s.a, s.b} {
+			clients.Go(func() {
+				key := fmt.Sprint("x/y/z/", i)
+				for n := 0; n < 40 && !s.Failed(); n++ {
+					putErr := s.put(key, "x")(f, fs.Caller{Arrived: time.Now()})
+					_, headErr := f.Head(s.Context(), root, bucket, key)
+					if err := errors.Join(putErr, headErr, s.delete(key)(f, fs.Caller{Arrived: time.Now()})); err != nil {
+						s.Errorf("%s: %v", key, err)
+					}
+				}
+			})
+		}
+		clients.Wait()
+		s.Must(s.b.RemoveBucket(s.Context(), s.caller(), bucket))
+		s.expectSound()
+	})
+}
