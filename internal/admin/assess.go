@@ -18,6 +18,8 @@ const (
 	// An enclosure that has been silent for writtenOff, and whose contents have
 	// been rebuilt elsewhere, no longer counts against the cluster.
 	writtenOff = 30 * time.Second
+	// rotRemembered is how long a drive that has rotted stays a notice.
+	rotRemembered = 24 * time.Hour
 
 	lowFill, fullFill = 0.9, 0.99
 )
@@ -148,7 +150,8 @@ func (a *assessment) judgeRedundancy() bool {
 	}
 	h := a.contents.health
 	witnessesMissing := len(a.Witnesses) - a.intactWitnesses()
-	canLose := max(0, min(a.Map.Tolerance(), h.Margin(), fullRedundancy-witnessesMissing))
+	rotting := count(a.Map.Drives, func(d cluster.Drive) bool { return d.OnProbation(a.Now) })
+	canLose := max(0, min(a.Map.Tolerance(), h.Margin(), fullRedundancy-max(witnessesMissing, h.MostDoubted, rotting)))
 	a.CanLose = &canLose
 
 	left := Rebuild{
@@ -167,10 +170,13 @@ func (a *assessment) judgeRedundancy() bool {
 		short = append(short, fmt.Sprintf("%d segments lack strips", exposed))
 	}
 	if h.ToVerify > 0 {
-		short = append(short, Size(h.ToVerify)+" on restarted drives is unverified")
+		short = append(short, Size(h.ToVerify)+" on doubted drives is unverified")
 	}
 	if n := count(a.Map.Groups, func(g cluster.Group) bool { return a.Map.GroupTolerance(g) < fullRedundancy }); n > 0 {
 		short = append(short, fmt.Sprintf("%d groups lack a trusted copy", n))
+	}
+	if rotting > 0 {
+		short = append(short, fmt.Sprintf("%d drives may still be rotting", rotting))
 	}
 	if witnessesMissing > 0 {
 		short = append(short, fmt.Sprintf("%d of %d witnesses missing", witnessesMissing, len(a.Witnesses)))
@@ -181,7 +187,7 @@ func (a *assessment) judgeRedundancy() bool {
 
 // judgeHardware holds dead hardware against the cluster only while it is missed.
 func (a *assessment) judgeHardware(protected bool) {
-	var down, deadPaths, lost, restarted, draining, skewed []string
+	var down, deadPaths, lost, restarted, rotted, draining, skewed []string
 	recentlyDown := false
 	for id, e := range a.Map.Enclosures {
 		if len(e.Servers) == 0 {
@@ -211,8 +217,11 @@ func (a *assessment) judgeHardware(protected bool) {
 				drive.State, restarted = Rebuilding, append(restarted, drive.Name)
 			case d.Draining:
 				drive.State, draining = Draining, append(draining, drive.Name)
-			case a.filling(id):
+			case a.filling(id) || d.OnProbation(a.Now):
 				drive.State = Rebuilding
+			}
+			if ago := a.Now.Sub(d.RottedAt); d.Rotted > d.Blanked && ago < rotRemembered {
+				rotted = append(rotted, fmt.Sprintf("%s (%v ago)", drive.Name, max(ago, 0).Round(time.Second)))
 			}
 			shown.Drives = append(shown.Drives, drive)
 		}
@@ -229,6 +238,7 @@ func (a *assessment) judgeHardware(protected bool) {
 	a.reportAll(DriveLost, missed(!protected), "lost %s", lost)
 	a.reportAll(ServerDown, Degraded, "no answer from %s", deadPaths)
 	a.reportAll(DriveRestarted, Degraded, "not yet back in use: %s", restarted)
+	a.reportAll(DriveRotted, Notice, "bad bytes were found on %s", rotted)
 	a.reportAll(DriveDraining, Notice, "emptying %s", draining)
 	// One probe is a poor measure. If the skew matters, front-ends stop serving.
 	a.reportAll(ClockSkew, Notice, "clocks seem to be off: %s", skewed)

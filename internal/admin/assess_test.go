@@ -70,6 +70,8 @@ var faults = []struct {
 	{"a group waits", func(e *evidence) { silence(e, 8, time.Hour) }, Unavailable, []Code{MetadataUnavailable, EnclosureDown}},
 	{"a copy is suspect", func(e *evidence) { e.Map.Groups[0].Members[0].State = cluster.Suspect }, Degraded, []Code{RedundancyReduced}},
 	{"strips are unverified", func(e *evidence) { e.contents.health.ToVerify = 1 }, Degraded, []Code{RedundancyReduced}},
+	{"a drive has just rotted", func(e *evidence) { e.Map.Drives[41].Rotted, e.Map.Drives[41].RottedAt = 8, e.Now }, Degraded, []Code{RedundancyReduced, DriveRotted}},
+	{"a drive rotted, and was verified", func(e *evidence) { e.Map.Drives[42].Rotted, e.Map.Drives[42].RottedAt = 8, e.Now.Add(-time.Hour) }, Healthy, []Code{DriveRotted}},
 	{"a witness is rotten", func(e *evidence) { e.Witnesses[0].Err = errors.New("rotten") }, Degraded, []Code{RedundancyReduced}},
 	{"a drive drains", func(e *evidence) { e.Map.Drives[40].Draining, e.contents.health.ToRebuild = true, 1<<40 }, Healthy, []Code{DriveDraining}},
 	{"a clock is off", func(e *evidence) { e.Enclosures[14].Skew = time.Second }, Healthy, []Code{ClockSkew}},

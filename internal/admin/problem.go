@@ -38,6 +38,7 @@ const (
 	BufferFull          Code = "BUFFER_FULL"
 	FrontendDown        Code = "FRONTEND_DOWN"
 	AddressVacant       Code = "ADDRESS_VACANT"
+	DriveRotted         Code = "DRIVE_ROTTED"
 	DriveDraining       Code = "DRIVE_DRAINING"
 )
 
@@ -62,6 +63,7 @@ var nextSteps = map[Code]string{
 	BufferFull:          "Nothing, unless it lasts: small writes are slower until it has been flushed.",
 	FrontendDown:        "Read its log. The others carry on, and evict it if it stays silent.",
 	AddressVacant:       "Start a front-end with --floating-interface; if one runs, read its log.",
+	DriveRotted:         "The front-ends verify and mend all of it. If it rots again, retire it with 'shoal drain'.",
 	DriveDraining:       "'shoal drain' follows it to the end; with --cancel it keeps the drive.",
 }
 

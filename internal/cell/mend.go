@@ -23,6 +23,9 @@ func (s *Store) survey(g group) ([]replica, error) {
 	replicas := make([]replica, len(ops))
 	for i := range ops {
 		replicas[i] = g.inspect((*image)(ops[i].Into))
+		if x := g.Members[i]; replicas[i].rotten && x.State == cluster.Full {
+			s.session.ReportRot(g.m, x.Drive)
+		}
 	}
 	return replicas, nil
 }

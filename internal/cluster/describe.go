@@ -20,6 +20,8 @@ func Describe(from, to *Map) (lines []string) {
 			say("%s has other media", name)
 		case is.Started != was.Started:
 			say("%s has restarted", name)
+		case is.Rotted != was.Rotted:
+			say("%s has rot, and will be verified", name)
 		case is.State != was.State:
 			say("%s is %v", name, is.State)
 		case is.Draining && !was.Draining:

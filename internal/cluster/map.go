@@ -71,7 +71,10 @@ type Drive struct {
 	Started uint64
 	// Blanked is the epoch that recorded Media. What was written to the drive
 	// in earlier epochs is gone.
-	Blanked   uint64
+	Blanked uint64
+	// Rotted is the epoch that last recorded rot on the drive: see rot.go.
+	Rotted    uint64    `json:",omitzero"`
+	RottedAt  time.Time `json:",omitzero"`
 	BulkZones uint32
 	// FormerMedia and FormerBlanked describe what Media replaced. Should that
 	// come back, so does its Blanked: it is then just an old disk.
@@ -93,7 +96,7 @@ func (s DriveState) String() string { return [...]string{"up", "silent", "lost",
 
 // A Group is a set of drives that hold the same cells.
 type Group struct {
-	// Config rises whenever a member joins, leaves or restarts.
+	// Config rises whenever a member joins, leaves, restarts or becomes Suspect.
 	Config uint32
 	// Members are three, or four while one is being moved. The first picks
 	// the winner of each CAS. Wiped ones come last.
@@ -132,7 +135,7 @@ type MemberState uint8
 
 const (
 	Full    MemberState = iota // has every acked write
-	Suspect                    // restarted, so perhaps an old disk
+	Suspect                    // restarted, so perhaps an old disk; or on a drive that rots
 	Wiped                      // has only what was written since it joined
 )
 

@@ -18,6 +18,8 @@ var (
 		Name: "shoal_cluster_proposals_lost_total", Help: "Proposals that lost to another, or found no quorum."})
 	beatsFailed = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shoal_cluster_heartbeats_failed_total", Help: "Heartbeats that did not reach a quorum of witnesses."})
+	rotFound = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shoal_cluster_rot_found_total", Help: "Times that this front-end found bad bytes on a drive that was trusted."})
 	witnessRepairs = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shoal_cluster_witness_repairs_total", Help: "Epochs made to rewrite a blank, rotten or lagging witness."})
 )

@@ -22,6 +22,8 @@ type observations struct {
 	dead []SessionID
 	// noSpace lists the drives on which a slab could not be wiped.
 	noSpace []DriveID
+	// rot has the latest epoch in which this session found rot on each drive.
+	rot map[DriveID]uint64
 }
 
 // plan returns the map that should follow m, or nil if m will do. It makes all
@@ -70,12 +72,17 @@ func project(m *Map) *Map {
 
 // news reports, cheaply, whether m is wrong about a drive or a session.
 func (o observations) news(m *Map) bool {
-	return slices.ContainsFunc(o.dead, m.Live) ||
-		slices.ContainsFunc(m.Drives, func(d Drive) bool { return o.revise(m, d) != d })
+	for id, d := range m.Drives {
+		if o.revise(m, DriveID(id)) != d {
+			return true
+		}
+	}
+	return slices.ContainsFunc(o.dead, m.Live)
 }
 
 // revise returns what the successor of m should say about a drive.
-func (o observations) revise(m *Map, d Drive) Drive {
+func (o observations) revise(m *Map, id DriveID) Drive {
+	d := m.Drives[id]
 	was := d.State
 	report, answered := o.reports[d.Enclosure]
 	switch {
@@ -93,7 +100,7 @@ func (o observations) revise(m *Map, d Drive) Drive {
 	if d.State != was {
 		d.Since = o.now
 	}
-	return d
+	return o.doubt(m, id, d)
 }
 
 // admits reports whether the device in d's slot can serve as d. A stranger from
@@ -183,17 +190,20 @@ func (d *draft) reconfigure(id GroupID) {
 
 // observeDrives records what has become of each drive, and of the members on it.
 func (d *draft) observeDrives() {
-	for id, drive := range d.base.Drives {
-		d.Drives[id] = d.seen.revise(d.base, drive)
+	for id := range d.base.Drives {
+		d.Drives[id] = d.seen.revise(d.base, DriveID(id))
 	}
 	for id, g := range d.Groups {
-		restarted := false
+		doubted := false
 		for i, x := range g.Members {
-			if was, is := d.base.Drives[x.Drive], d.Drives[x.Drive]; is.Started != was.Started {
-				g.Members[i], restarted = x.afterRestart(was.Media, is.Media), true
+			switch was, is := d.base.Drives[x.Drive], d.Drives[x.Drive]; {
+			case is.Started != was.Started:
+				g.Members[i], doubted = x.afterRestart(was.Media, is.Media), true
+			case is.Rotted != was.Rotted && x.State == Full: // a rebuild under way must be let finish
+				g.Members[i].State, doubted = Suspect, true
 			}
 		}
-		if restarted {
+		if doubted {
 			d.reconfigure(GroupID(id))
 		}
 	}

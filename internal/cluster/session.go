@@ -71,6 +71,7 @@ type Session struct {
 	running   bool // the workers have started
 	roster    roster
 	sightings map[EnclosureID]sighting
+	rot       map[DriveID]uint64 // as in observations
 	heart     heart
 }
 
@@ -98,6 +99,7 @@ func Join(ctx context.Context, f fabric.Fabric, o Options) (*Session, error) {
 		planStale: newSignal(),
 		beatStale: newSignal(),
 		sightings: make(map[EnclosureID]sighting),
+		rot:       make(map[DriveID]uint64),
 	}
 	s.life, s.end = context.WithCancelCause(context.Background())
 	if err := s.join(ctx, o); err != nil {

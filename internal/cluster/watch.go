@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/bits"
 	"slices"
 	"sync"
@@ -76,6 +77,7 @@ func (s *Session) observe(m *Map) observations {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := observations{now: s.clock.estimate().UTC(), reports: make(map[EnclosureID]fabric.Report, len(s.sightings))}
+	o.rot = maps.Clone(s.rot)
 	for e, seen := range s.sightings {
 		if seen.err == nil {
 			o.reports[e] = seen.report
@@ -251,10 +253,14 @@ func (s *Session) witnessesSound(m *Map) bool {
 	damaged, _ := gather(s.life, m.Witnesses, func(id DriveID) (bool, error) {
 		p := s.links.port(m, id)
 		h, err := p.readHeader()
-		if err != nil || !h.past(m.Epoch) {
-			return m.Drives[id].State == Up, err
+		if err != nil {
+			return false, err
 		}
-		return p.rotten(h), nil
+		if h.garbled() || h.past(m.Epoch) && p.rotten(h) {
+			s.ReportRot(m, id)
+			return true, nil
+		}
+		return !h.past(m.Epoch) && m.Drives[id].State == Up, nil
 	}, nil)
 	return !slices.ContainsFunc(m.Witnesses, func(id DriveID) bool { return damaged[id] })
 }

@@ -84,6 +84,9 @@ func (p port) decodeHeader(b []byte) header {
 	return h
 }
 
+// garbled tells a damaged header from one that was never written.
+func (h header) garbled() bool { return h.blank && h.raw != [headerSize]byte{} }
+
 // compare orders headers by epoch. Within one, a chosen map outranks the rest,
 // and then the later round.
 func (h header) compare(other header) int {

@@ -315,6 +315,8 @@ func (f fakeFile) DropCache() error {
 	})
 }
 
+func (fakeFile) Watch(func()) error { return nil }
+
 func (f fakeFile) Size() (size int64, err error) {
 	err = f.do("size", func() error {
 		if size = f.size; f.disk.names[f.name] != f.inode {

@@ -2,6 +2,7 @@ package enclosure
 
 import (
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -60,6 +61,8 @@ func (d *drive) patrolLoop() error {
 		select {
 		case <-d.lost:
 			return nil
+		case name := <-d.intruded:
+			return fmt.Errorf("another program has written to %s", name)
 		case <-ticker.C:
 		}
 		d.ageBacklogs()

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"shoal/internal/fabric"
 )
 
@@ -24,6 +26,16 @@ func overwrite(t *testing.T, path string, offset int64, data []byte) {
 	defer f.Close()
 	_, err = f.WriteAt(data, offset)
 	must(t, err)
+}
+
+func flipMapped(t *testing.T, path string, offset int64) {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	must(t, err)
+	defer f.Close()
+	page, err := unix.Mmap(int(f.Fd()), offset, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	must(t, err)
+	page[0] ^= 1
+	must(t, unix.Munmap(page))
 }
 
 // head returns the part of a file that these tests write to.
@@ -57,6 +69,8 @@ func TestTampering(t *testing.T) {
 		cases[name+" cut short"] = tampering{func(t *testing.T, p path, _ old) { must(t, os.Truncate(p(name), 1<<20)) }, true}
 		cases[name+" rolled back"] = tampering{func(t *testing.T, p path, o old) { overwrite(t, p(name), 0, o[name]) }, false}
 		cases[name+" has its version flipped"] = tampering{func(t *testing.T, p path, _ old) { overwrite(t, p(name), 12, []byte{9}) }, false}
+		cases[name+" has a byte flipped"] = tampering{func(t *testing.T, p path, _ old) { overwrite(t, p(name), 1<<20, []byte{9}) }, false}
+		cases[name+" has a byte flipped through a mapping"] = tampering{func(t *testing.T, p path, _ old) { flipMapped(t, p(name), 1<<20) }, false}
 		cases[name+" replaced by a copy"] = tampering{func(t *testing.T, p path, _ old) {
 			outside := p("../copy")
 			must(t, os.WriteFile(outside, head(t, p(name)), 0o600))
@@ -98,6 +112,21 @@ func TestTampering(t *testing.T) {
 				r.expect(nil, write(fabric.Fast, at(0, "works")))
 			})
 		}
+	}
+}
+
+func TestOwnWritesAndOthersReadsAreNoIntrusion(t *testing.T) {
+	dir := t.TempDir()
+	r := onHost(t, calm, dir)
+	before := r.drive()
+	r.expect(nil, write(fabric.Fast, at(0, "x"), fabric.Patch{Offset: chunkSize, Zeros: chunkSize}))
+	r.expect(nil, write(fabric.Bulk, at(0, fill('x', blockSize))))
+	for _, name := range []string{logName, fastName, bulkName} {
+		head(t, filepath.Join(dir, name))
+	}
+	time.Sleep(brisk.quiet)
+	if after := r.drive(); after != before {
+		t.Fatalf("was %+v, is %+v", before, after)
 	}
 }
 

@@ -28,6 +28,7 @@ const (
 	fastName    = "shoal.fast"
 	bulkName    = "shoal.bulk"
 	ballastName = "shoal.ballast"
+	aliasName   = "shoal.opening" // a second name of each, for a moment
 
 	sectorSize = 512
 	blockSize  = 4096
@@ -94,7 +95,8 @@ func (s *superblock) words() []*uint64 {
 func superblockOffset(which int) int64 { return int64(1+which) * blockSize }
 
 // A label ties a file to its drive. Its stamp keeps changing while the file
-// does, which gives away an old copy that is written over it.
+// does, which gives away an old copy that is written over it, even if
+// the sentry does not.
 type label struct{ media, stamp uint64 }
 
 func (l *label) words() []*uint64 { return []*uint64{&l.media, &l.stamp} }

@@ -52,6 +52,9 @@ type file interface {
 	DropCache() error
 	// Size returns errReplaced if the file's name no longer leads to it.
 	Size() (int64, error)
+	// Watch calls alarm, which must not wait, if anybody else writes to the file.
+	// Truncate counts as that.
+	Watch(alarm func()) error
 	Close() error
 }
 
@@ -129,17 +132,28 @@ func (d hostDirectory) List() (map[string]string, error) {
 func (d hostDirectory) Remove(name string) error { return os.Remove(filepath.Join(d.Name(), name)) }
 
 func (d hostDirectory) Open(name string, create bool) (file, error) {
-	path, flags := filepath.Join(d.Name(), name), os.O_RDWR
+	path := filepath.Join(d.Name(), name)
 	if create {
-		flags |= os.O_CREATE
+		created, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o600)
+		if err != nil {
+			return nil, err
+		}
+		created.Close()
 	}
-	buffered, err := os.OpenFile(path, flags, 0o600)
+	f := &hostFile{path: path}
+	var alias string
+	if alias, f.unwatchable = makeAlias(path); f.unwatchable == nil {
+		defer os.Remove(alias)
+		path = alias
+	}
+	fd, err := unix.Open(path, unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return nil, f.wrap("open", err)
 	}
-	f := &hostFile{File: buffered, fd: int(buffered.Fd()), direct: buffered}
-	if direct, err := os.OpenFile(path, os.O_RDWR|unix.O_DIRECT, 0); err == nil {
-		f.direct = direct
+	f.File, f.fd = os.NewFile(uintptr(fd), f.path), fd
+	f.direct = f.File
+	if fd, err := unix.Open(path, unix.O_RDWR|unix.O_CLOEXEC|unix.O_DIRECT, 0); err == nil {
+		f.direct = os.NewFile(uintptr(fd), f.path)
 	}
 	// Callers ask for exactly what they need; reading ahead would waste the disk.
 	unix.Fadvise(f.fd, 0, 0, unix.FADV_RANDOM)
@@ -154,10 +168,14 @@ func (d hostDirectory) Open(name string, create bool) (file, error) {
 
 type hostFile struct {
 	*os.File
+	path     string
 	fd       int
 	direct   *os.File // File itself where the file system has no O_DIRECT
 	canPeek  bool     // RWF_NOWAIT works; not on tmpfs, which never waits anyway
 	identity unix.Statx_t
+
+	unwatchable  error // why it was not opened by an alias: see sentry.go
+	stopWatching func()
 
 	mapOnce sync.Once
 	mapping []byte // never touched, so never faults; only mincore looks at it
@@ -167,7 +185,7 @@ func (f *hostFile) wrap(op string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return &os.PathError{Op: op, Path: f.Name(), Err: err}
+	return &os.PathError{Op: op, Path: f.path, Err: err}
 }
 
 func (f *hostFile) ReadCached(p []byte, offset int64) error {
@@ -260,6 +278,9 @@ func (f *hostFile) Size() (int64, error) {
 }
 
 func (f *hostFile) Close() error {
+	if f.stopWatching != nil {
+		f.stopWatching()
+	}
 	if f.mapping != nil {
 		unix.Munmap(f.mapping)
 	}

@@ -1,6 +1,7 @@
 package enclosure
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -19,7 +20,12 @@ type store struct {
 	bulk    area
 	super   superblock // as last written
 	doubted int        // the superblock copy to overwrite first
+
+	intruded  chan string // gets the name of a file that somebody else has written to
+	unwatched error       // why that might go unnoticed
 }
+
+func newStore(dir directory) *store { return &store{dir: dir, intruded: make(chan string, 1)} }
 
 var fileNames = []string{logName, fastName, bulkName, ballastName}
 
@@ -27,7 +33,7 @@ var fileNames = []string{logName, fastName, bulkName, ballastName}
 func checkNames(dir directory) error {
 	files, err := dir.List()
 	for _, name := range slices.Sorted(maps.Keys(files)) {
-		if !slices.Contains(fileNames, name) && name != "lost+found" {
+		if !slices.Contains(fileNames, name) && name != aliasName && name != "lost+found" {
 			return refusal(fmt.Sprintf("holds %q, which is not Shoal's: name an empty directory for each drive", name))
 		}
 	}
@@ -41,14 +47,14 @@ func openStore(dir directory, size int64, distrustCache bool, log *slog.Logger) 
 	if err := checkNames(dir); err != nil {
 		return nil, err
 	}
-	s := &store{dir: dir}
+	s := newStore(dir)
 	err := s.recover(distrustCache)
 	if errors.Is(err, errUnusable) {
 		if files, _ := dir.List(); slices.ContainsFunc(fileNames, func(name string) bool { return files[name] != "" }) {
 			log.Warn("drive is beyond use and starts blank; the cluster will rebuild it", "err", err)
 		}
 		s.close()
-		s = &store{dir: dir}
+		s = newStore(dir)
 		err = s.format(size)
 	}
 	if err == nil {
@@ -57,6 +63,9 @@ func openStore(dir directory, size int64, distrustCache bool, log *slog.Logger) 
 	if err != nil {
 		s.close()
 		return nil, err
+	}
+	if s.unwatched != nil {
+		log.Warn("other programs' writes to the drive's files may go unnoticed until the scrub", "err", s.unwatched)
 	}
 	return s, nil
 }
@@ -69,6 +78,16 @@ func (s *store) openFile(a *area, name string, create bool) (err error) {
 		return fmt.Errorf("%w: there is no %s", errUnusable, name)
 	}
 	return err
+}
+
+// watch must come before the first look at a's contents.
+func (s *store) watch(a *area) {
+	s.unwatched = cmp.Or(s.unwatched, a.file.Watch(func() {
+		select {
+		case s.intruded <- a.name:
+		default:
+		}
+	}))
 }
 
 // areaSize returns the size that the superblock gives to a.
@@ -84,6 +103,7 @@ func (s *store) recover(distrustCache bool) error {
 		if err := s.openFile(a, fileNames[i], false); err != nil {
 			return err
 		}
+		s.watch(a)
 		// A killed process may have left writes unsynced. None may be shown to
 		// a reader, or replayed, while a power cut could still take it back.
 		if err := a.file.Sync(); err != nil {
@@ -173,6 +193,7 @@ func (s *store) format(size int64) error {
 		if err := a.file.Truncate(dataStart + a.size); err != nil {
 			return err
 		}
+		s.watch(a)
 	}
 	// A commit into blocks that were already written syncs no metadata.
 	blank := getBuffer(maxRecordSize)

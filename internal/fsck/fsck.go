@@ -59,7 +59,8 @@ type Checker struct {
 	Data    *stripe.Store
 	FS      *fs.FS
 	// Repair mends what it can. Without it the checker only does what any
-	// reader does: finish an update, or replace a bad copy, that is in its way.
+	// reader does: finish an update, or replace a bad copy, that is in its way,
+	// and have a drive that rots verified.
 	Repair bool
 
 	mu     sync.Mutex
@@ -89,6 +90,10 @@ func (c *Checker) Run(ctx context.Context) (Report, error) {
 	if errors.Is(err, txn.ErrDamaged) {
 		c.add(Problem{Severity: Damaged, Fault: "unfinished", Detail: "the rest could not be checked: " + err.Error()})
 		err = nil
+	}
+	if err == nil && c.report.Verdict != Clean {
+		// The front-ends learn of rot through the map. Failing that, the scrub finds it.
+		_ = c.Session.Reconcile(ctx)
 	}
 	return c.report, err
 }

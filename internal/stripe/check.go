@@ -55,8 +55,8 @@ const (
 var ErrNoBackRef = errors.New("data has no back-reference")
 
 // Check verifies the checksums and parity of all live data, and the accounts of
-// space. It writes nothing, is safe in a running cluster, and calls report from
-// one goroutine at a time.
+// space. It changes nothing, but tells the session of rot. It is safe in a running
+// cluster, and calls report from one goroutine at a time.
 func (s *Store) Check(ctx context.Context, index Index, report func(Problem)) error {
 	var mu sync.Mutex
 	serial := func(p Problem) {
@@ -220,11 +220,11 @@ func (s *Store) checkBackRefs(ctx context.Context, report func(Problem)) error {
 // checkSegment reports on a segment whose zones stayed its own throughout.
 func (s *Store) checkSegment(ctx context.Context, index Index, id SegmentID, report func(Problem)) error {
 	var inspected *segment
-	var problems []Problem
+	var found inspection
 	for {
 		seg, err := s.fetch(ctx, id)
 		if err == nil && (inspected == nil || !seg.samePlaces(inspected)) {
-			if problems, err = s.inspect(ctx, index, seg); err == nil && len(problems) > 0 {
+			if found, err = s.inspect(ctx, index, seg); err == nil && len(found.problems) > 0 {
 				inspected = seg
 				continue
 			}
@@ -232,32 +232,44 @@ func (s *Store) checkSegment(ctx context.Context, index Index, id SegmentID, rep
 		if errors.Is(err, ErrGone) || errors.Is(err, codec.ErrMalformed) {
 			return nil // the latter has been reported
 		}
-		for _, p := range problems {
+		for _, p := range found.problems {
 			report(p)
+		}
+		if err == nil {
+			s.blameForRot(found.m, seg, found.rotten)
 		}
 		return err
 	}
 }
 
-func (s *Store) inspect(ctx context.Context, index Index, seg *segment) (problems []Problem, err error) {
+// An inspection is what one reading of a segment has found.
+type inspection struct {
+	m        *cluster.Map // under which it was read
+	problems []Problem
+	rotten   stripSet // strips with bad blocks, although m has no doubt of them
+}
+
+func (s *Store) inspect(ctx context.Context, index Index, seg *segment) (inspection, error) {
 	live, err := s.live(ctx, index, seg.id)
 	if err != nil {
-		return nil, err
+		return inspection{}, err
 	}
 	m, err := s.mapFor(ctx, seg)
 	if err != nil {
-		return nil, err
+		return inspection{}, err
 	}
 	var extent rowRange
 	for _, p := range live {
-		extent = extent.hull(rowRange{int(p.Ref.Row), int(p.Ref.Row + p.Ref.Rows)})
+		extent = extent.hull(p.Ref.rows())
 	}
+	var problems []Problem
 	found := func(fault Fault, p Piece, format string, args ...any) {
 		problems = append(problems, Problem{fault, seg.id, p, fmt.Sprintf("segment %v: ", seg.id) + fmt.Sprintf(format, args...)})
 	}
 
 	var sound []stripSet
 	var silent stripSet
+	trusted := seg.diagnose(m, s.session.Now()).in[whole]
 	for rows := range seg.gridRows(extent) {
 		g := newGrid(m, seg, rows)
 		err := g.load(ctx, s, m, seg.allStrips())
@@ -265,8 +277,9 @@ func (s *Store) inspect(ctx context.Context, index Index, seg *segment) (problem
 			found(BadParity, Piece{}, "rows %d to %d", rows.first, rows.end-1)
 		}
 		sound, silent = append(sound, g.sound...), silent|g.silent
+		trusted &= g.read
 		if g.free(); err != nil {
-			return nil, err
+			return inspection{}, err
 		}
 	}
 
@@ -296,7 +309,7 @@ func (s *Store) inspect(ctx context.Context, index Index, seg *segment) (problem
 	if drives != nil {
 		found(Degraded, Piece{}, "blocks are bad or missing on drives %v", drives)
 	}
-	return problems, nil
+	return inspection{m, problems, bad & trusted}, nil
 }
 
 // yields reports whether some blocks of a row are enough to give a strip's.

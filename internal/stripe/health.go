@@ -17,8 +17,10 @@ type Health struct {
 	// Unavailable segments have more than two strips missing, and Damaged ones
 	// have been found to hold live rows that cannot be decoded.
 	Unavailable, Damaged Tally
+	// MostDoubted is the most strips of one segment that are missing or unverified.
+	MostDoubted int
 	// Raw bytes that are yet to be rewritten or moved, and to be verified
-	// because their drive has restarted.
+	// because their drive has restarted, or rots.
 	ToRebuild, ToVerify int64
 	// DriveBytes are the bytes of the zones in use on each drive of the map. A
 	// drain is over at 0.
@@ -70,6 +72,8 @@ func (h *Health) add(seg *segment, d diagnosis) {
 	}
 	tally.Segments++
 	tally.Bytes += seg.liveGuess()
+
+	h.MostDoubted = max(h.MostDoubted, len(seg.strips)-d.in[whole].count())
 
 	stripBytes := int64(seg.rows * seg.tier().blockSize())
 	rebuild := d.in[lacking] | d.in[away] | d.leaving

@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,14 @@ type mender struct {
 	unread      stripSet   // strips whose drives did not answer
 	silent      bool       // and one of those may yet
 	undecodable []rowRange // in order
+	trusted     stripSet   // the strips that the map has no doubt of
+	flaws       []flaw     // in those
+}
+
+// A flaw is some rows in which some strips have bad blocks.
+type flaw struct {
+	rows   rowRange
+	strips stripSet
 }
 
 // mend rewrites the bad blocks of the strips that need it, or of all, and
@@ -45,7 +54,7 @@ func (t *tender) mend(ctx context.Context, id SegmentID, all bool) error {
 		return errUndecided
 	}
 	d := seg.diagnose(m, t.session.Now())
-	w := &mender{tender: t, m: m, seg: seg, focus: d.in[suspect] | d.in[lacking]}
+	w := &mender{tender: t, m: m, seg: seg, focus: d.in[suspect] | d.in[lacking], trusted: d.in[whole]}
 	for i, st := range seg.strips {
 		if st.incoming.claimed() && up(m, st.incoming.drive) {
 			w.moving |= 1 << i
@@ -65,11 +74,49 @@ func (t *tender) mend(ctx context.Context, id SegmentID, all bool) error {
 		}
 	}
 	for rows := range seg.gridRows(rowRange{0, seg.rows}) {
-		if err := w.mendRows(ctx, rows); err != nil {
-			return err
+		if err = w.mendRows(ctx, rows); err != nil {
+			break
 		}
 	}
+	if err := cmp.Or(err, w.reportRot(ctx)); err != nil {
+		return err
+	}
 	return w.conclude(ctx)
+}
+
+// reportRot blames the drives that had flaws under live data. Other rows may
+// never have been acked, and so be torn through no fault of a drive.
+func (w *mender) reportRot(ctx context.Context) error {
+	if len(w.flaws) == 0 {
+		return nil
+	}
+	pieces, err := w.live(ctx, w.index, w.seg.id)
+	if err != nil {
+		return err
+	}
+	var rotten stripSet
+	for _, f := range w.flaws {
+		if f.strips&^rotten != 0 && slices.ContainsFunc(pieces, func(p Piece) bool { return p.Ref.rows().overlaps(f.rows) }) {
+			rotten |= f.strips
+		}
+	}
+	// If the zones have changed hands, the flaws prove nothing.
+	now, err := w.fetch(ctx, w.seg.id)
+	if err == nil && now.samePlaces(w.seg) {
+		w.blameForRot(w.m, w.seg, rotten)
+	}
+	return err
+}
+
+// rows returns those of the stripe that ref lies in, which were acked together.
+func (ref Ref) rows() rowRange { return rowRange{int(ref.Row), int(ref.Row + ref.Rows)} }
+
+func (s *Store) blameForRot(m *cluster.Map, seg *segment, rotten stripSet) {
+	for i, st := range seg.strips {
+		if rotten.has(i) {
+			s.session.ReportRot(m, st.drive)
+		}
+	}
 }
 
 // gridRows cuts r into ranges that fit a grid.
@@ -118,6 +165,9 @@ func (w *mender) mendRows(ctx context.Context, rows rowRange) error {
 		bytes += r.count() * g.block
 	}
 	for run, sound := range g.runs {
+		if bad := g.read & w.trusted &^ sound; bad != 0 {
+			w.flaws = append(w.flaws, flaw{run, bad})
+		}
 		wanted := (g.read | w.moving) &^ sound
 		if !g.decode(run, sound, wanted) {
 			w.undecodable = append(w.undecodable, run)

@@ -41,7 +41,7 @@ type condition uint8
 
 const (
 	whole   condition = iota
-	suspect           // its drive has restarted, perhaps from an old copy
+	suspect           // its drive has restarted, perhaps from an old copy, or rots
 	lacking           // its drive works, but does not have all of it
 	away              // its drive is silent, and may soon be back
 	lost
@@ -55,7 +55,7 @@ func (st strip) condition(m *cluster.Map, now time.Time) condition {
 		return lost
 	case st.verified == 0 || d.Blanked > st.verified:
 		return lacking
-	case d.Started > st.verified:
+	case d.Doubted() > st.verified:
 		return suspect
 	}
 	return whole
@@ -100,7 +100,7 @@ func (t *tender) keepRebuilding(ctx context.Context) {
 		switch {
 		case seen == nil || !sameDrives(m, seen):
 			t.forgive(time.Now().Add(maxSetback))
-		case time.Now().Before(due):
+		case time.Now().Before(due) && sameRot(m, seen):
 			continue
 		}
 		records, busy, err := t.rebuild(ctx, m)
@@ -120,6 +120,12 @@ func sameDrives(a, b *cluster.Map) bool {
 	return a == b || slices.EqualFunc(a.Drives, b.Drives, func(a, b cluster.Drive) bool {
 		return a.State == b.State && a.Draining == b.Draining && a.Started == b.Started
 	})
+}
+
+// sameRot is apart from sameDrives since rot starts a round, but must not end
+// one: a drive that keeps rotting would let none finish.
+func sameRot(a, b *cluster.Map) bool {
+	return a == b || slices.EqualFunc(a.Drives, b.Drives, func(a, b cluster.Drive) bool { return a.Rotted == b.Rotted })
 }
 
 // A patient is a segment that needs rebuilding.

@@ -17,8 +17,11 @@ func emptied(d, _ rig.Drive)       { d.Empty() }
 func replaced(d, old rig.Drive)    { d.Replace(old) }
 func overwritten(d, old rig.Drive) { d.Overwrite(old) }
 
-// rotten spares the headers, so that the drive goes on serving bad bytes.
+// rotten spares the headers, so that the drive comes back with its bad bytes.
 func rotten(d, _ rig.Drive) { d.Rot(64<<10, 32<<10) }
+
+// decayed is rotten without the enclosure's knowing, so that the drive goes on serving.
+func decayed(d, _ rig.Drive) { d.Decay(64<<10, 32<<10) }
 
 // ruined hits nearly every sector: labels, log and map too.
 func ruined(d, _ rig.Drive) { d.Rot(0, 512) }
@@ -28,6 +31,7 @@ func TestTwoDrivesDamagedWhileRunning(t *testing.T) {
 		"emptied":     {emptied, emptied},
 		"rolled back": {replaced, overwritten},
 		"flipped":     {rotten, rotten},
+		"decayed":     {decayed, decayed},
 		"ruined":      {rotten, ruined},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -86,6 +90,44 @@ func damageTwoAndTwoMore(r *rig.Rig, damages [2]damage, around func(do func())) 
 	drive(3).Empty()
 	r.Work()
 	r.Finish()
+}
+
+// An operator believes status, and runs no fsck. Here nothing but status stands
+// between the rot on two running drives and the loss of two more.
+func TestHealthyAfterRotMeansThatTwoMoreCanGo(t *testing.T) {
+	for name, damage := range map[string]func(*rig.Rig, ...rig.Drive){
+		"flipped": func(_ *rig.Rig, victims ...rig.Drive) {
+			for _, d := range victims {
+				d.Rot(4<<10, 8<<10) // all but the labels: data, pages, log and map
+			}
+		},
+		// Status cannot know at once. But when it has noticed, it must know all.
+		"decayed": func(r *rig.Rig, victims ...rig.Drive) {
+			for _, d := range victims {
+				d.Decay(4<<10, 8<<10)
+			}
+			r.AwaitSuspicion(victims...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			rig.SkipIfCramped(t, "flipped")
+			r := rig.Start(t, local.Options{})
+			c := r.Client()
+			drive := func(enclosure int) rig.Drive { return r.Drive(enclosure, c.IntN(r.Shape.Drives)) }
+			r.StartLoad()
+			r.Work()
+
+			r.Phase("two drives " + name)
+			damage(r, drive(0), drive(1))
+			r.AwaitHealth()
+
+			r.Phase("two more drives emptied")
+			drive(2).Empty()
+			drive(3).Empty()
+			r.Work()
+			r.Finish()
+		})
+	}
 }
 
 // Drives, servers and front-ends go together: all that promise 1 allows.

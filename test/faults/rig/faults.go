@@ -130,7 +130,7 @@ func copySparse(from, to string) error {
 		return err
 	}
 	defer target.Close()
-	size, err := eachWrittenRange(from, func(source *os.File, start, end int64) error {
+	size, err := eachWrittenRange(from, os.Open, func(source *os.File, start, end int64) error {
 		_, err := io.Copy(io.NewOffsetWriter(target, start), io.NewSectionReader(source, start, end-start))
 		return err
 	})
@@ -139,10 +139,29 @@ func copySparse(from, to string) error {
 
 // Rot flips one bit in about every stride bytes that the drive holds, from the
 // given offset of each file on: data, pages, log and map alike.
-func (d Drive) Rot(from, stride int64) {
+func (d Drive) Rot(from, stride int64) { d.flip(openToWrite, from, stride) }
+
+// Decay is Rot as flash does it: the host tells the enclosure nothing.
+func (d Drive) Decay(from, stride int64) { d.flip(d.openUnnoticed, from, stride) }
+
+type opener func(path string) (*os.File, error)
+
+func openToWrite(path string) (*os.File, error) { return os.OpenFile(path, os.O_RDWR, 0) }
+
+// openUnnoticed opens a file by a name that is then removed.
+func (d Drive) openUnnoticed(path string) (*os.File, error) {
+	alias := d.dir + ".alias"
+	if err := os.Link(path, alias); err != nil {
+		return nil, err
+	}
+	defer os.Remove(alias)
+	return openToWrite(alias)
+}
+
+func (d Drive) flip(open opener, from, stride int64) {
 	random := rand.New(rand.NewPCG(*seed, uint64(stride)))
 	for _, file := range d.files() {
-		_, err := eachWrittenRange(file, func(f *os.File, start, end int64) error {
+		_, err := eachWrittenRange(file, open, func(f *os.File, start, end int64) error {
 			for at := max(start, from) + random.Int64N(stride); at < end; at += 1 + random.Int64N(2*stride) {
 				var b [1]byte
 				if _, err := f.ReadAt(b[:], at); err != nil {
@@ -161,8 +180,8 @@ func (d Drive) Rot(from, stride int64) {
 	}
 }
 
-func eachWrittenRange(path string, visit func(f *os.File, start, end int64) error) (size int64, _ error) {
-	f, err := os.OpenFile(path, os.O_RDWR, 0)
+func eachWrittenRange(path string, open opener, visit func(f *os.File, start, end int64) error) (size int64, _ error) {
+	f, err := open(path)
 	if err != nil {
 		return 0, err
 	}

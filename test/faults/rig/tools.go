@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os/exec"
+	"slices"
 	"time"
 )
 
@@ -28,25 +29,45 @@ func (r *Rig) tool(args ...string) (stdout []byte, _ error) {
 	return stdout, err
 }
 
+// drivesNotUp returns the states of the drives that status shows as anything but up, by name.
+func (r *Rig) drivesNotUp() (states map[string]string, report []byte) {
+	var status struct {
+		Enclosures []struct {
+			Drives []struct{ Name, State string }
+		}
+	}
+	out, _ := r.tool("status") // which may have other complaints
+	r.must(json.Unmarshal(out, &status))
+	states = make(map[string]string)
+	for _, enclosure := range status.Enclosures {
+		for _, drive := range enclosure.Drives {
+			if drive.State != "up" {
+				states[drive.Name] = drive.State
+			}
+		}
+	}
+	return states, bytes.Join(bytes.Fields(out), []byte(" "))
+}
+
 // WatchDrives fails the test if, in the time to come, status shows a drive as anything but up.
 func (r *Rig) WatchDrives(d time.Duration) {
 	const interval = 200 * time.Millisecond
 	for end := time.Now().Add(d); time.Now().Before(end); r.Sleep(interval) {
-		var status struct {
-			Enclosures []struct {
-				Drives []struct{ Name, State string }
-			}
-		}
-		out, _ := r.tool("status") // which may have other complaints
-		r.must(json.Unmarshal(out, &status))
-		for _, enclosure := range status.Enclosures {
-			for _, drive := range enclosure.Drives {
-				if drive.State != "up" {
-					r.abort("%s is sound, but is %s: %s", drive.Name, drive.State, bytes.Join(bytes.Fields(out), []byte(" ")))
-				}
-			}
+		if states, report := r.drivesNotUp(); len(states) > 0 {
+			r.abort("all drives are sound, but status has %v: %s", states, report)
 		}
 	}
+}
+
+// AwaitSuspicion waits until status has shown each of the drives as anything but up.
+func (r *Rig) AwaitSuspicion(drives ...Drive) {
+	r.Eventually("status has doubted the drives", func() error {
+		states, _ := r.drivesNotUp()
+		if drives = slices.DeleteFunc(drives, func(d Drive) bool { return states[d.String()] != "" }); len(drives) > 0 {
+			return fmt.Errorf("%v still count as sound", drives)
+		}
+		return nil
+	})
 }
 
 // AwaitHealth waits until the cluster says that it has its full redundancy.

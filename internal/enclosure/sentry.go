@@ -1,0 +1,132 @@
+package enclosure
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+// A controller is the only way to its flash, but anybody may write to a file. A
+// drive that went on serving after that would vouch for bytes that it does not
+// know. So the kernel tells it, and it stops, to come back as a new incarnation,
+// which the cluster verifies.
+//
+// inotify does not say who wrote, and times of change cannot be told from those
+// of the drive's own writes. But it can leave out what is done through a name
+// that has since been removed, and the drive opens its files by such a name. Its
+// own writes then raise no event, and any event is somebody else's.
+
+// intrusions include closing a file that was open for writing, which is the only
+// trace that writes through a mapping leave. One event is enough, so the queue
+// cannot overflow.
+const intrusions = unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_EXCL_UNLINK | unix.IN_ONESHOT
+
+var errUnwatchable = errors.New("the file system cannot tell the drive's own writes from others")
+
+// A sentry is an inotify instance. A user may have few, so a process has one.
+type sentry struct {
+	fd     int
+	mu     sync.Mutex
+	alarms map[int32]func() // by watch
+}
+
+var processSentry = sync.OnceValues(func() (*sentry, error) {
+	fd, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	if err != nil {
+		return nil, os.NewSyscallError("inotify_init", err)
+	}
+	events, err := os.NewFile(uintptr(fd), "inotify").SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	s := &sentry{fd: fd, alarms: make(map[int32]func())}
+	go events.Read(func(uintptr) (done bool) {
+		s.drain()
+		return false
+	})
+	return s, nil
+})
+
+// watch calls alarm, which must not wait, at the first intrusion before stop.
+func (s *sentry) watch(path string, alarm func()) (stop func(), err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	watch, err := unix.InotifyAddWatch(s.fd, path, intrusions)
+	if err != nil {
+		return nil, &os.PathError{Op: "watch", Path: path, Err: err}
+	}
+	s.alarms[int32(watch)] = alarm
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.alarms, int32(watch))
+		unix.InotifyRmWatch(s.fd, uint32(watch))
+	}, nil
+}
+
+// drain raises the alarms for all that has happened so far.
+func (s *sentry) drain() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var event unix.InotifyEvent // which for a file has no name after it
+	var raw [unix.SizeofInotifyEvent]byte
+	for uninterrupted(func() error { _, err := unix.Read(s.fd, raw[:]); return err }) == nil {
+		binary.Decode(raw[:], binary.NativeEndian, &event)
+		if alarm := s.alarms[event.Wd]; alarm != nil && event.Mask&intrusions != 0 {
+			alarm()
+		}
+	}
+}
+
+// rehearse tries the trick in dir. Where it does not work, a drive would take
+// each of its own writes for an intrusion, and never serve.
+func (s *sentry) rehearse(dir string) error {
+	path := filepath.Join(dir, aliasName)
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	var alarmed atomic.Bool
+	stop, err := s.watch(path, func() { alarmed.Store(true) })
+	if err == nil {
+		defer stop()
+	}
+	err = errors.Join(err, os.Remove(path))
+	f.Write([]byte{0}) // on a full host, closing is trial enough
+	f.Close()
+	if s.drain(); err == nil && alarmed.Load() {
+		return errUnwatchable
+	}
+	return err
+}
+
+// makeAlias gives the file at path a second name, by which to open it unnoticed.
+// The caller must remove it.
+func makeAlias(path string) (alias string, err error) {
+	s, err := processSentry()
+	if err != nil {
+		return "", err
+	}
+	alias = filepath.Join(filepath.Dir(path), aliasName)
+	os.Remove(alias) // a crash may have left it
+	if err := s.rehearse(filepath.Dir(path)); err != nil {
+		return "", err
+	}
+	return alias, os.Link(path, alias)
+}
+
+func (f *hostFile) Watch(alarm func()) error {
+	if f.unwatchable != nil {
+		return f.unwatchable
+	}
+	s, err := processSentry()
+	if err == nil {
+		f.stopWatching, err = s.watch(f.path, alarm)
+	}
+	return err
+}

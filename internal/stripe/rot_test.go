@@ -1,0 +1,77 @@
+package stripe
+
+import (
+	"testing"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric"
+)
+
+func (f *frontEnd) rotted() (drives []cluster.DriveID) {
+	for id, d := range f.session.Map().Drives {
+		if d.Rotted != 0 {
+			drives = append(drives, cluster.DriveID(id))
+		}
+	}
+	return drives
+}
+
+func TestOneBadBlockHasItsWholeDriveVerified(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		f := r.join().tending()
+		files := f.createMany(40, mib)
+		letClose()
+		seg := f.segmentOf(files[0])
+		victim := seg.strips[0].drive
+		f.drive(victim).Rot(fabric.Bulk, 200)
+		f.rot(seg, 0, int(r.model.pieces(files[0])[0].Ref.Row))
+
+		r.must(f.verify(r.ctx, files[0]))
+		letMapSettle() // which ends before the first scrub
+		if rotted := f.rotted(); len(rotted) != 1 || rotted[0] != victim {
+			r.Errorf("drive %d has rot, but the map doubts %v", victim, rotted)
+		}
+		r.must(f.sound())
+	})
+}
+
+func TestATornStripeIsNoRot(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		doomed, other := r.join(), r.join().tending()
+		seg := doomed.segmentOf(doomed.create(100 * kib))
+		w, err := doomed.Write(r.ctx, 99, 0, noise(1, 100*kib))
+		r.must(err)
+		doomed.rot(seg, 0, int(w.Pieces[0].Ref.Row))
+		doomed.host.Kill()
+		time.Sleep(3 * scrubTime)
+		if rotted := other.rotted(); rotted != nil {
+			r.Errorf("the map doubts %v", rotted)
+		}
+	})
+}
+
+func TestADriveThatKeepsRottingStopsNoRebuild(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		f := r.join().tending()
+		file := f.createMany(20, mib)[0]
+		letClose()
+		seg, began := f.segmentOf(file), f.session.Map().Epoch
+		f.drive(seg.strips[1].drive).Empty()
+		for i := range 300 {
+			f.rot(seg, 0, int(r.model.pieces(file)[0].Ref.Row))
+			r.must(f.verify(r.ctx, file))
+			time.Sleep(100 * time.Millisecond)
+			if i > 100 && !f.session.Map().Drives[seg.strips[0].drive].OnProbation(f.session.Now()) {
+				r.Fatal("the drive is trusted")
+			}
+		}
+		health, err := f.Health(r.ctx)
+		r.must(err)
+		if epochs := f.session.Map().Epoch - began; health.ToRebuild > 0 || epochs > 50 {
+			r.Errorf("after %d epochs: %+v", epochs, health)
+		}
+		r.within(15*time.Second, f.sound)
+	})
+}
