@@ -55,8 +55,17 @@ rebuild, which hid it: without rebuilding 4 seeds of 100 failed, and with 3-seco
 The system was at fault. The silent member has every write up to its replacement, and its successor
 every write since. So its slab is now kept until the successor is Full, and it is recalled if the others
 fail. Without its successor it does not count. `TestStormWithoutRebuilding` is the first version again,
-and passes 100 seeds. Still open: a successor that is itself replaced takes the memory with it, and a
-recalled member can bring back a CAS that was never acked.
+and passes 100 seeds.
+
+That left a hole: a successor that was itself replaced took the memory with it. Two enclosures that are silent in turn,
+and return, and then two lost drives, lost a group for good, although its cells were all on working drives
+(`TestASuccessorThatIsReplacedIsRecalledToo`). Now the second successor remembers both, and all three are recalled
+together. Rejected, by argument: taking the first member back as the second successor, which needs no longer memory but
+lets a CAS that was never acked surface with no drive lost at all; and waiting for a silent successor, which stalls the
+group, and its rebuild, although two copies are whole.
+
+Still open: the third successor within one rebuild forgets, since a longer line would not fit in a group; and a recalled
+member can bring back a CAS that was never acked.
 
 **First members.** Choosing them greedily left drives first in 0 to 3 groups at 24 enclosures.
 Format now passes leads along chains of groups, which gives 1 or 2.

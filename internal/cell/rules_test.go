@@ -178,6 +178,58 @@ func TestARecalledMemberDoesNotCountWithoutItsSuccessor(t *testing.T) {
 	})
 }
 
+// replaceTwiceThenLoseTheRest has the first member, and later its successor,
+// replaced while silent. Both return before the two others are emptied. It returns
+// two more cells of the group: only the first member has one, and only its
+// successor the latest of the other.
+func (s *scene) replaceTwiceThenLoseTheRest() (untouched, between cell.Addr, successor *sim.Drive) {
+	for _, a := range []*cell.Addr{&untouched, &between} {
+		for *a = s.a.claim(); a.Group() != s.addr.Group(); {
+			*a = s.a.claim()
+		}
+	}
+	whileSilent := func(enclosure int, do func()) {
+		s.Enclosure(enclosure).Freeze()
+		do()
+		time.Sleep(5 * time.Second)
+		s.Enclosure(enclosure).Thaw()
+		time.Sleep(5 * time.Second)
+	}
+	whileSilent(s.members[0].enclosure, func() {
+		_, err := s.a.Update(s.Context(), between, appending(7))
+		s.Must(err)
+		s.add(s.a, 1)
+	})
+	m := s.a.session.Map()
+	heir := m.Groups[s.addr.Group()].Members[2].Drive
+	whileSilent(int(m.Drives[heir].Enclosure), func() { s.add(s.a, 2) })
+	s.members[1].Empty()
+	s.members[2].Empty()
+	letTheMapNotice()
+	return untouched, between, s.Drive(m, heir)
+}
+
+func TestASuccessorThatIsReplacedIsRecalledToo(t *testing.T) {
+	play(t, func(s *scene) {
+		untouched, between, _ := s.replaceTwiceThenLoseTheRest()
+		s.expect(s.b, 1, 2)
+		if page, err := s.b.Read(s.Context(), untouched); err != nil || page.Empty() {
+			s.Fatalf("the page that only the first member had is gone: %v", err)
+		}
+		s.addr = between
+		s.expect(s.b, 7)
+	})
+}
+
+func TestARecalledMemberDoesNotCountWithAGapInItsLine(t *testing.T) {
+	play(t, func(s *scene) {
+		_, between, successor := s.replaceTwiceThenLoseTheRest()
+		successor.Empty()
+		letTheMapNotice()
+		s.expectDamage(between)
+	})
+}
+
 func TestAnUpdateIsAppliedOnceWhereverItsWriterPauses(t *testing.T) {
 	play(t, func(s *scene) {
 		for step, pause := range stack.EveryPause() {

@@ -118,8 +118,11 @@ type Member struct {
 	// Succeeds is the silent member that this Wiped one replaced. Between them
 	// the two have every acked write, so its slab is kept until this one is Full.
 	Succeeds FormerMember `json:",omitzero"`
+	// Via is an earlier successor, which was replaced in its turn. It has the
+	// writes of the time in between, and is kept too.
+	Via FormerMember `json:",omitzero"`
 	// Recalled members were replaced, and have been taken back. They count only
-	// together with their successor.
+	// together with all their successors.
 	Recalled bool `json:",omitzero"`
 }
 

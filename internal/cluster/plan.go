@@ -154,7 +154,7 @@ func (m *Map) slabs() []uint8 {
 	for _, g := range m.Groups {
 		for _, x := range g.Members {
 			taken[x.Drive] |= 1 << x.Slab
-			if former := x.Succeeds; former.Media != 0 {
+			for _, former := range x.forebears() {
 				taken[former.Drive] |= 1 << former.Slab
 			}
 		}
@@ -213,7 +213,7 @@ func (d *draft) observeDrives() {
 // may be an old disk, so it is never Full.
 func (x Member) afterRestart(formerMedia, media uint64) Member {
 	if media != formerMedia {
-		x.Succeeds = FormerMember{}
+		x.Succeeds, x.Via = FormerMember{}, FormerMember{}
 	}
 	switch {
 	case x.State == Wiped && x.HeldOn == media:
@@ -261,38 +261,6 @@ func (d *draft) remembers(x Member) bool {
 	return x.State != Wiped && d.Drives[x.Drive].State <= Silent
 }
 
-// recall takes back a member that was replaced while it was silent, if the
-// members that the group relied on instead have failed before the rebuild ended.
-func (d *draft) recall(id GroupID) {
-	g := &d.Groups[id]
-	for i, x := range g.Members {
-		if x.Recalled && x.State != Wiped && !slices.ContainsFunc(g.Members, func(heir Member) bool {
-			return heir.Succeeds == FormerMember{x.Drive, x.Slab, d.Drives[x.Drive].Media} && d.Drives[heir.Drive].State <= Silent
-		}) {
-			g.Members[i].State = Wiped // alone, it would serve old pages as new
-			d.reconfigure(id)
-			break
-		}
-	}
-	i := slices.IndexFunc(g.Members, func(heir Member) bool {
-		former := heir.Succeeds
-		return former.Media != 0 && d.answers(heir.Drive) && d.answers(former.Drive) && d.Drives[former.Drive].Media == former.Media
-	})
-	if i < 0 || slices.ContainsFunc(g.Members, d.remembers) {
-		return
-	}
-	heir, former := g.Members[i], g.Members[i].Succeeds
-	inTheWay := func(x Member) int {
-		return 4*bit(x.Drive == former.Drive) + 2*bit(d.Drives[x.Drive].Enclosure == d.Drives[former.Drive].Enclosure) + bit(!d.answers(x.Drive))
-	}
-	dropped := slices.MaxFunc(without(g.Members, heir), func(a, b Member) int { return inTheWay(a) - inTheWay(b) })
-	d.load[dropped.Drive] -= bit(!dropped.Leaving)
-	d.load[former.Drive] += bit(!dropped.Leaving)
-	g.Members = append(without(g.Members, dropped),
-		Member{Drive: former.Drive, Slab: former.Slab, State: Suspect, Leaving: dropped.Leaving, Recalled: true})
-	d.reconfigure(id)
-}
-
 // answers reports whether a drive is Up, and has just been seen to be. The map's
 // word alone will not do: the drive may have restarted since.
 func (d *draft) answers(id DriveID) bool {
@@ -304,17 +272,19 @@ func (d *draft) answers(id DriveID) bool {
 // group that was being moved has one to spare already.
 func (d *draft) replace(id GroupID, failed Member) {
 	g := &d.Groups[id]
+	failed = g.Members[slices.IndexFunc(g.Members, func(x Member) bool { return x.Drive == failed.Drive })] // it may just have inherited
 	rest := without(g.Members, failed)
 	if len(rest) < Copies {
-		target, ok := d.pick(id, rest, d.answers)
+		// A member could not be recalled to a drive that its heir is on.
+		target, ok := d.pick(id, rest, func(t DriveID) bool { return d.answers(t) && !failed.descendsFrom(t) })
 		if !ok {
-			return
+			if target, ok = d.pick(id, rest, d.answers); !ok {
+				return
+			}
 		}
 		rest = append(rest, d.allocate(target, Wiped))
 	}
-	if heir := &rest[len(rest)-1]; d.remembers(failed) && !failed.Recalled && heir.State == Wiped && heir.Succeeds.Media == 0 {
-		heir.Succeeds = FormerMember{failed.Drive, failed.Slab, d.Drives[failed.Drive].Media}
-	}
+	d.bequeath(failed, &rest[len(rest)-1])
 	d.load[failed.Drive] -= bit(!failed.Leaving)
 	for i, x := range rest {
 		d.load[x.Drive] += bit(x.Leaving)
