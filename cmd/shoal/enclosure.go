@@ -21,8 +21,11 @@ func newEnclosureCommand() *cobra.Command {
 		Use:   "enclosure --drive DIR...",
 		Short: "Own the drives of one enclosure",
 		Long: `Owns some drives, and offers read, write and compare-and-swap on them to the two
-servers on the same machine. Each drive is a directory, best the mount point of
-a device of its own. A drive is known by its position: keep the order.`,
+servers on the same machine. Each drive is a directory, best one inside a file
+system of its own. A drive is known by its position: keep the order.
+
+An empty directory is a blank drive, which the cluster fills. A missing one is a
+lost drive until it appears, since its device may just not be mounted.`,
 		Args: wantArgs(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if len(o.Drives) == 0 {
@@ -49,6 +52,7 @@ a device of its own. A drive is known by its position: keep the order.`,
 	}
 	f := cmd.Flags()
 	f.StringArrayVar(&o.Drives, "drive", nil, "`directory` that stands for a drive; repeat for each")
+	f.BoolVar(&o.Create, "create", false, "take a missing directory for a blank drive, and make it")
 	f.Var((*byteSize)(&o.DriveSize), "drive-size", "size to give a blank drive")
 	f.StringVar(&socket, "socket", defaultSocket, "unix `socket` for the servers; @NAME is abstract")
 	f.StringVar(&admin, "admin", "", metricsUsage)

@@ -75,7 +75,7 @@ func newLAN(t *testing.T) *lan {
 	for e := range 4 {
 		common := []string{"--key-file", l.keyFile, "--cpus", "2", "--socket", fmt.Sprint("@enc", e)}
 		drive := filepath.Join(dir, fmt.Sprint("enc", e))
-		spawn(t, append([]string{binary, "enclosure", "--drive-size", "1GiB", "--drive", drive + "a", "--drive", drive + "b", "--admin", enclosureAdminPort(e)}, common...)...)
+		spawn(t, append([]string{binary, "enclosure", "--create", "--drive-size", "1GiB", "--drive", drive + "a", "--drive", drive + "b", "--admin", enclosureAdminPort(e)}, common...)...)
 		var servers []string
 		for s := range 2 {
 			servers = append(servers, fmt.Sprintf("%s1:91%d%d", fabricNetwork, e, s))

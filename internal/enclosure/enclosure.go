@@ -26,7 +26,10 @@ const closePatience = 5 * time.Second
 
 // Options configure an enclosure.
 type Options struct {
-	Drives    []string     // directories, by slot; created if missing
+	Drives []string // directories, by slot
+	// Create makes a blank drive of a directory that is missing. Otherwise that
+	// drive is lost until it appears: its device may just not be mounted yet.
+	Create    bool
 	DriveSize int64        // of a blank drive; others keep their size
 	Key       []byte       // the cluster's
 	Logger    *slog.Logger // nil means slog.Default
@@ -45,7 +48,7 @@ type Enclosure struct {
 // that are in use, hold other files or have another format. A drive that fails
 // for any other reason starts out lost, unless all do.
 func Open(opts Options) (*Enclosure, error) {
-	return open(opts, openHostDirectory, defaultTiming)
+	return open(opts, opts.openHostDirectory, defaultTiming)
 }
 
 func open(opts Options, openDirectory func(string) (directory, error), t timing) (*Enclosure, error) {

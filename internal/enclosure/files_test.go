@@ -130,6 +130,24 @@ func TestOwnWritesAndOthersReadsAreNoIntrusion(t *testing.T) {
 	}
 }
 
+func TestAMissingDirectoryIsALostDriveUntilItAppears(t *testing.T) {
+	dir, unmounted := filepath.Join(t.TempDir(), "drive"), filepath.Join(t.TempDir(), "drive")
+	r := onHost(t, calm, dir)
+	r.expect(nil, write(fabric.Fast, at(0, "kept")))
+	before := r.drive()
+	r.stop()
+	must(t, os.Rename(dir, unmounted))
+
+	o := testOptions(dir, t.TempDir())
+	o.Create = false
+	e, err := open(o, o.openHostDirectory, brisk)
+	r = serve(t, e, err)
+	r.expect(fabric.ErrDriveLost, write(fabric.Fast, at(0, "lost")))
+	must(t, os.Rename(unmounted, dir))
+	r.awaitReopening(before)
+	r.expectBytes(fabric.Fast, 0, []byte("kept"))
+}
+
 func TestEitherSuperblockIsEnough(t *testing.T) {
 	dir := t.TempDir()
 	r := onHost(t, calm, dir)

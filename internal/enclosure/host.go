@@ -70,8 +70,13 @@ const lockPatience = 2 * time.Second
 
 type hostDirectory struct{ *os.File }
 
-// openHostDirectory creates path if need be, and locks it until Close.
-func openHostDirectory(path string) (directory, error) {
+var errMissing = errors.New("does not exist: mount its device, or for a blank drive make the directory or give --create")
+
+// openHostDirectory locks path until Close.
+func (o Options) openHostDirectory(path string) (directory, error) {
+	if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) && !o.Create {
+		return nil, fmt.Errorf("%s %w", path, errMissing)
+	}
 	if err := makeDurably(path); err != nil {
 		return nil, err
 	}

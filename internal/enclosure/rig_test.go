@@ -32,7 +32,7 @@ type rig struct {
 }
 
 func testOptions(drives ...string) Options {
-	return Options{Drives: drives, DriveSize: testDriveSize, Key: testKey, Logger: slog.New(slog.DiscardHandler)}
+	return Options{Drives: drives, Create: true, DriveSize: testDriveSize, Key: testKey, Logger: slog.New(slog.DiscardHandler)}
 }
 
 func serve(t *testing.T, e *Enclosure, err error) *rig {
@@ -60,7 +60,8 @@ func serve(t *testing.T, e *Enclosure, err error) *rig {
 
 func onHost(t *testing.T, timing timing, dirs ...string) *rig {
 	t.Helper()
-	e, err := open(testOptions(dirs...), openHostDirectory, timing)
+	o := testOptions(dirs...)
+	e, err := open(o, o.openHostDirectory, timing)
 	return serve(t, e, err)
 }
 

@@ -157,7 +157,7 @@ func (p *plan) describe(binary string, cpus int) *clusterfile.Cluster {
 	for e := range p.Enclosures {
 		enc := clusterfile.Enclosure{Name: enclosureName(e)}
 		socket := p.socket(e)
-		flags := []string{"--socket", socket, "--drive-size", strconv.FormatInt(p.DriveSize, 10)}
+		flags := []string{"--socket", socket, "--create", "--drive-size", strconv.FormatInt(p.DriveSize, 10)}
 		for d := range p.Drives {
 			drive := p.path(enc.Name, "drive"+strconv.Itoa(d))
 			enc.Drives, flags = append(enc.Drives, drive), append(flags, "--drive", drive)

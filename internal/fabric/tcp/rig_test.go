@@ -133,7 +133,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB, drives int, driveSize int64, useTLS bool) *rig {
-	opts := &enclosure.Options{DriveSize: driveSize, Key: key}
+	opts := &enclosure.Options{Create: true, DriveSize: driveSize, Key: key}
 	for dir := t.TempDir(); len(opts.Drives) < drives; {
 		opts.Drives = append(opts.Drives, filepath.Join(dir, fmt.Sprint("drive", len(opts.Drives))))
 	}
