@@ -108,6 +108,20 @@ func (a *assessment) anySilent() bool {
 	return slices.ContainsFunc(a.Map.Drives, func(d cluster.Drive) bool { return d.State == cluster.Silent })
 }
 
+// mayReturn reports whether a drive is out of reach, but not written off. An
+// enclosure keeps trying to reopen a lost drive, until a blank one takes its place.
+func (a *assessment) mayReturn(d cluster.Drive) bool {
+	return d.State == cluster.Silent || d.State == cluster.Lost && a.Inspection.Enclosures[d.Enclosure].Err == nil
+}
+
+// beyondHope reports whether no drive that may return has a group's cells.
+func (a *assessment) beyondHope(g cluster.Group) bool {
+	return g.Lost && !slices.ContainsFunc(g.Members, func(x cluster.Member) bool {
+		return x.State != cluster.Wiped && a.mayReturn(a.Map.Drives[x.Drive]) ||
+			x.Succeeds.Media != 0 && a.mayReturn(a.Map.Drives[x.Succeeds.Drive])
+	})
+}
+
 func (a *assessment) judgeService() {
 	if !a.Quorum {
 		a.report(NoQuorum, Unavailable, "only %d of the map's %d witnesses answer and are intact", a.intactWitnesses(), len(a.Witnesses))
@@ -115,28 +129,32 @@ func (a *assessment) judgeService() {
 		a.report(MapRolledBack, Unavailable, "drives have served a later map than any witness remembers")
 	}
 	groups := a.Map.Groups
-	if n := count(groups, func(g cluster.Group) bool { return g.Lost }); n > 0 {
+	if n := count(groups, a.beyondHope); n > 0 {
 		a.report(MetadataLost, Damaged, "%d of %d groups of metadata have no copy left", n, len(groups))
 	}
-	if n := count(groups, func(g cluster.Group) bool { return !g.Lost && !a.Map.Usable(g) }); n > 0 {
+	if n := count(groups, func(g cluster.Group) bool { return !a.beyondHope(g) && !a.Map.Usable(g) }); n > 0 {
 		awaited := "a drive with room for another copy"
 		if a.anySilent() {
 			awaited = "a silent drive"
+		} else if slices.ContainsFunc(groups, func(g cluster.Group) bool { return g.Lost }) {
+			awaited = "a lost drive to come back"
 		}
 		a.report(MetadataUnavailable, Unavailable, "%d of %d groups of metadata wait for %s", n, len(groups), awaited)
 	}
 	if a.contents == nil {
 		return
 	}
-	if t := a.contents.health.Damaged; t.Segments > 0 {
-		a.report(DataDamaged, Damaged, "%d segments hold data that cannot be decoded", t.Segments)
+	h := a.contents.health
+	damaged, missing, severity := h.Damaged.Segments, h.Unavailable, Damaged
+	if slices.ContainsFunc(a.Map.Drives, a.mayReturn) {
+		damaged, severity = damaged-h.Curable.Segments, Unavailable
+		missing.Segments, missing.Bytes = missing.Segments+h.Curable.Segments, missing.Bytes+h.Curable.Bytes
 	}
-	if t := a.contents.health.Unavailable; t.Segments > 0 {
-		severity := Damaged // unless there is something to wait for
-		if a.anySilent() {
-			severity = Unavailable
-		}
-		a.report(DataUnavailable, severity, "about %s of data has more than two strips missing", Size(t.Bytes))
+	if damaged > 0 {
+		a.report(DataDamaged, Damaged, "%d segments hold data that cannot be decoded", damaged)
+	}
+	if missing.Segments > 0 {
+		a.report(DataUnavailable, severity, "about %s of data has more than two strips missing", Size(missing.Bytes))
 	}
 }
 
@@ -341,7 +359,7 @@ func (a *assessment) conclude() {
 	case a.Verdict == Damaged:
 		a.Summary = "Some data cannot be read."
 	case a.Verdict == Unavailable:
-		a.Summary = "Clients have to wait. Nothing is known to be lost."
+		a.Summary = "Some requests wait or fail. Nothing is known to be lost."
 	case a.CanLose == nil:
 		a.Summary = "It is not yet known how many more drives can be lost."
 	default:

@@ -80,6 +80,15 @@ var faults = []struct {
 	{"data is damaged", func(e *evidence) { e.contents.health.Damaged.Segments = 1 }, Damaged, []Code{DataDamaged}},
 	{"three strips are gone", func(e *evidence) { e.contents.health.Unavailable.Segments = 1 }, Damaged, []Code{DataUnavailable}},
 	{"a group is lost", func(e *evidence) { e.Map.Groups[1].Lost = true }, Damaged, []Code{MetadataLost}},
+	{"three strips are on drives that may return", func(e *evidence) { loseDrive(e); e.contents.health.Unavailable.Segments = 1 }, Unavailable, []Code{DataUnavailable, DriveLost}},
+	{"a lost drive may cure the damage", func(e *evidence) {
+		loseDrive(e)
+		e.contents.health.Damaged.Segments, e.contents.health.Curable.Segments = 1, 1
+	}, Unavailable, []Code{DataUnavailable, DriveLost}},
+	{"a group is on drives that may return", func(e *evidence) {
+		loseDrive(e)
+		e.Map.Groups[2].Lost, e.Map.Groups[2].Members[0].Drive = true, 66
+	}, Unavailable, []Code{MetadataUnavailable, DriveLost}},
 	{"there is no quorum", func(e *evidence) { e.Quorum = false }, Unavailable, []Code{NoQuorum}},
 	{"there is no front-end", func(e *evidence) { e.Peers = nil }, Unavailable, []Code{NoFrontend}},
 }

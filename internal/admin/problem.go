@@ -48,7 +48,7 @@ var nextSteps = map[Code]string{
 	ClusterUnreachable:  "Check that the seeds' servers and enclosures run, and that the key is right.",
 	NoQuorum:            "Start the missing enclosures. If they are gone for good: 'shoal recover'.",
 	MapRolledBack:       "Put the newer drives back. If they are gone for good: 'shoal recover'.",
-	MetadataUnavailable: "Start the missing enclosures. If they are gone: 'shoal declare-lost', then 'shoal grow' if room is short.",
+	MetadataUnavailable: "Bring back the missing hardware. If it is gone: 'shoal declare-lost', then 'shoal grow' if room is short.",
 	DataUnavailable:     "Bring back the missing enclosures or drives. Do not wipe them.",
 	NoFrontend:          "Start a front-end. If one runs, its /healthz says why it does not serve.",
 	EnclosureDown:       "Start it and its servers. If it is gone for good: 'shoal declare-lost'.",

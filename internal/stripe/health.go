@@ -9,6 +9,8 @@ type Tally struct {
 	Bytes    int64
 }
 
+func (t *Tally) count(seg *segment) { t.Segments, t.Bytes = t.Segments+1, t.Bytes+seg.liveGuess() }
+
 // Health is what the map and the segments' records say of the data's safety.
 // Rot that nobody has read yet is not in it: see Check.
 type Health struct {
@@ -17,6 +19,9 @@ type Health struct {
 	// Unavailable segments have more than two strips missing, and Damaged ones
 	// have been found to hold live rows that cannot be decoded.
 	Unavailable, Damaged Tally
+	// Curable are those of the Damaged that have a strip on a drive out of reach,
+	// whose return may cure them.
+	Curable Tally
 	// MostDoubted is the most strips of one segment that are missing or unverified.
 	MostDoubted int
 	// Raw bytes that are yet to be rewritten or moved, and to be verified
@@ -70,8 +75,10 @@ func (h *Health) add(seg *segment, d diagnosis) {
 	} else if d.margin() >= 0 {
 		tally = &h.CanLose[d.margin()]
 	}
-	tally.Segments++
-	tally.Bytes += seg.liveGuess()
+	tally.count(seg)
+	if seg.damaged && d.in[away]|d.in[lost] != 0 {
+		h.Curable.count(seg)
+	}
 
 	h.MostDoubted = max(h.MostDoubted, len(seg.strips)-d.in[whole].count())
 
