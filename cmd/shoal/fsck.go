@@ -1,50 +1,122 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"shoal/internal/admin"
 	"shoal/internal/frontend"
 	"shoal/internal/fsck"
 )
 
-// maxProblemsShown keeps a report on a badly damaged cluster readable.
-const maxProblemsShown = 100
+const (
+	// maxProblemsShown keeps a report on a badly damaged cluster readable.
+	maxProblemsShown = 100
+
+	defaultFsckPatience = 30 * time.Second
+	// A check is looked in on every lookInterval, and its progress is shown at
+	// every looksPerLine'th look.
+	lookInterval = time.Second
+	looksPerLine = 5
+)
 
 func newFsckCommand() *cobra.Command {
 	var t target
 	var asJSON, repair bool
+	var patience time.Duration
 	cmd := &cobra.Command{
 		Use:   "fsck",
 		Short: "Check every page, name, link count, extent and parity block",
 		Long: `Reads everything in the cluster, which may be serving, and names damaged files by
-path. It exits with 0 only if nothing is damaged and every copy is sound.`,
+path. It exits with 0 only if nothing is damaged and every copy is sound.
+
+Progress goes to standard error, and so does what the check is waiting for.`,
 		Args: wantArgs(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error {
-				checker := fsck.Checker{Session: s.Session, DB: s.DB, Data: s.Data, FS: s.FS, Repair: repair}
-				report, err := checker.Run(ctx)
-				if err != nil {
-					return err
-				}
-				if asJSON {
-					err = printJSON(report)
-				} else {
-					printReport(report)
-				}
-				if err == nil && report.Verdict != fsck.Clean {
-					return errReported
-				}
+			report, err := t.fsck(cmd, &fsck.Checker{Repair: repair}, patience, !asJSON || isTerminal(os.Stderr))
+			if err != nil {
 				return err
-			})
+			}
+			if asJSON {
+				err = printJSON(report)
+			} else {
+				printReport(report)
+			}
+			if err == nil && report.Verdict != fsck.Clean {
+				return errReported
+			}
+			return err
 		},
 	}
+	cmd.Flags().DurationVar(&patience, "patience", defaultFsckPatience, "how long to wait for metadata that is out of reach")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().BoolVar(&repair, "repair", false, "mend pages, link counts and names; unreachable files go to /lost+found")
 	t.register(cmd)
 	return cmd
+}
+
+// fsck joins the cluster and runs the checker, for as long as that gets anywhere.
+func (t *target) fsck(cmd *cobra.Command, c *fsck.Checker, patience time.Duration, showProgress bool) (report fsck.Report, _ error) {
+	f, err := t.fabric()
+	if err != nil {
+		return report, err
+	}
+	ctx, giveUp := context.WithCancelCause(cmd.Context())
+	defer giveUp(nil)
+	go func() {
+		giveUp(oversee(ctx, c, &admin.Monitor{Fabric: f, Seeds: t.seeds}, patience, showProgress))
+	}()
+
+	joining, cancel := context.WithTimeout(ctx, patience+toolJoinTimeout)
+	defer cancel()
+	s, err := frontend.Open(joining, f, t.sessionOptions(cmd, member), toolHints)
+	if err == nil {
+		defer s.Close()
+		c.Session, c.DB, c.Data, c.FS = s.Session, s.DB, s.Data, s.FS
+		report, err = c.Run(ctx)
+	} else {
+		err = fmt.Errorf("%w; 'shoal status' says what is wrong", err)
+	}
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return report, err
+}
+
+// oversee says how a check is getting on. It returns when ctx ends, or with the
+// obstacle that has held the check up for too long.
+func oversee(ctx context.Context, c *fsck.Checker, monitor *admin.Monitor, patience time.Duration, showProgress bool) error {
+	var last fsck.Progress
+	var told admin.Problem
+	moved := time.Now()
+	for look := 1; ; look++ {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(lookInterval):
+		}
+		if now := c.Progress(); now != last {
+			last, told, moved = now, admin.Problem{}, time.Now()
+			if showProgress && look%looksPerLine == 0 {
+				fmt.Fprintf(os.Stderr, "checked %v\n", now)
+			}
+			continue
+		}
+		switch obstacle, found := monitor.Obstacle(ctx); {
+		case !found || ctx.Err() != nil:
+			moved = time.Now() // it is only slow
+		case time.Since(moved) >= patience:
+			return fmt.Errorf("gave up after %v, with the check unfinished: %s: %s. %s", patience, obstacle.Code, obstacle.Message, obstacle.Next)
+		case obstacle != told:
+			told = obstacle
+			fmt.Fprintf(os.Stderr, "waiting for up to %v: %s: %s\n", patience, obstacle.Code, obstacle.Message)
+		}
+	}
 }
 
 func printReport(r fsck.Report) {

@@ -179,6 +179,10 @@ func TestDeclareLostAfterAPowerCut(t *testing.T) {
 	c.Frontends[0].Launch()
 
 	o.await(admin.MetadataUnavailable)
+	_, stderr, ok := shoal("fsck", "--patience", "4s", "--cluster", o.path)
+	if ok || !strings.Contains(stderr, "unfinished: "+string(admin.MetadataUnavailable)) {
+		t.Errorf("fsck does not say what it has waited for:\n%s", stderr)
+	}
 	o.run("declare-lost", "enc3", "--yes")
 	o.verify()
 	o.await("")

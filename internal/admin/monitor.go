@@ -100,6 +100,21 @@ func (m *Monitor) gather(ctx context.Context) (evidence, error) {
 	return read, nil
 }
 
+// Obstacle returns what keeps the metadata out of reach, if anything does.
+func (m *Monitor) Obstacle(ctx context.Context) (Problem, bool) {
+	in, err := m.inspect(ctx)
+	if err != nil {
+		return unreachable(err).Problems[0], true
+	}
+	a := assessment{evidence: evidence{Inspection: in}}
+	a.judgeService()
+	i := slices.IndexFunc(a.Problems, func(p Problem) bool { return p.Severity == Unavailable })
+	if i < 0 {
+		return Problem{}, false
+	}
+	return a.Problems[i], true
+}
+
 func (m *Monitor) inspect(ctx context.Context) (*cluster.Inspection, error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()

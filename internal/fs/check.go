@@ -99,23 +99,26 @@ func (c *Census) Path(ino Ino) string {
 
 // Check scans the namespace, and changes nothing. A scan is no snapshot, so it
 // keeps only the problems that several in a row agree on. It needs about 150
-// bytes of memory for each file.
-func (f *FS) Check(ctx context.Context) (*Census, error) {
+// bytes of memory for each file. It calls progress for each record that it reads.
+func (f *FS) Check(ctx context.Context, progress func()) (*Census, error) {
 	const scans = 3
-	census, err := f.takeCensus(ctx)
+	census, err := f.takeCensus(ctx, progress)
 	for i := 1; i < scans && err == nil && len(census.Problems) > 0; i++ {
 		earlier := make(map[Problem]bool)
 		for _, p := range census.Problems {
 			earlier[p] = true
 		}
-		if census, err = f.takeCensus(ctx); err == nil {
+		if census, err = f.takeCensus(ctx, progress); err == nil {
 			census.Problems = slices.DeleteFunc(census.Problems, func(p Problem) bool { return !earlier[p] })
 		}
 	}
 	return census, err
 }
 
-func (f *FS) takeCensus(ctx context.Context) (*Census, error) {
+// maxChunkChecks bounds the chunks whose extents are being looked up at once.
+const maxChunkChecks = 512
+
+func (f *FS) takeCensus(ctx context.Context, progress func()) (*Census, error) {
 	c := &Census{inodes: map[Ino]*tally{}}
 	var mu sync.Mutex
 	report := func(p Problem) {
@@ -124,10 +127,11 @@ func (f *FS) takeCensus(ctx context.Context) (*Census, error) {
 		c.Problems = append(c.Problems, p)
 	}
 	var pieces errgroup.Group
-	pieces.SetLimit(4 * maxFills)
+	pieces.SetLimit(maxChunkChecks)
 	var owner Ino
 	all := []byte{keyspace.Inodes}
 	err := f.db.Salvage(ctx, all, keyspace.End(all), func(key, value []byte) bool {
+		progress()
 		switch ino, kind, _ := parseKey(key); {
 		case kind == 0:
 			n, t := decodeInode(ino, value), c.tally(ino)

@@ -284,7 +284,7 @@ func atEveryStep(t *testing.T, picture string, script func(*scene, stack.Pause))
 
 // interrupt sends a request to a, and pauses a in the middle of it.
 func (s *scene) interrupt(pause stack.Pause, r request, c fs.Caller) *stack.Sleeper {
-	_, err := s.a.Check(s.Context()) // with hints, a has fewer steps that only read
+	_, err := s.a.Check(s.Context(), func() {}) // with hints, a has fewer steps that only read
 	s.Must(err)
 	return pause(s.a.Host, func() error { return r(s.a, c) })
 }
@@ -300,7 +300,7 @@ func (s *scene) either(err error, refusals ...error) (succeeded bool) {
 
 func (s *scene) expectSound() {
 	s.Helper()
-	if census, err := s.b.Check(s.Context()); err != nil || len(census.Problems) > 0 {
+	if census, err := s.b.Check(s.Context(), func() {}); err != nil || len(census.Problems) > 0 {
 		s.Fatalf("the namespace is not sound: %+v, %v", census, err)
 	}
 }

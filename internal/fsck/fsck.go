@@ -3,6 +3,7 @@
 package fsck
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,13 +64,47 @@ type Checker struct {
 	// and have a drive that rots verified.
 	Repair bool
 
-	mu     sync.Mutex
-	report Report
+	mu       sync.Mutex
+	report   Report
+	progress Progress
+}
+
+// Progress is how far a check has got.
+type Progress struct {
+	Unit     string // what the present stage counts
+	Done, Of int    // Of is 0 if it is not known
+}
+
+func (p Progress) String() string {
+	if p.Of == 0 {
+		return fmt.Sprintf("%d %s", p.Done, p.Unit)
+	}
+	return fmt.Sprintf("%d of %d %s", p.Done, p.Of, p.Unit)
+}
+
+// Progress may be called while the check runs. It is zero until that begins.
+func (c *Checker) Progress() Progress {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.progress
+}
+
+func (c *Checker) reach(p Progress) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.progress = p
+}
+
+func (c *Checker) step() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.progress.Done++
 }
 
 const (
-	// maxAudits bounds the pages being read at once.
-	maxAudits = 64
+	// maxAudits bounds the pages being read at once, and maxTracts their ledgers.
+	maxAudits = 512
+	maxTracts = 32
 	// maxRepairs bounds the rounds of repair. One repair can call for another.
 	maxRepairs = 3
 )
@@ -111,28 +146,31 @@ const badNode = "bad-node"
 
 func (c *Checker) checkPages(ctx context.Context) error {
 	m := c.Session.Map()
-	var audits errgroup.Group
+	c.reach(Progress{Unit: "metadata pages"})
+	var tracts, audits errgroup.Group
+	tracts.SetLimit(maxTracts)
 	audits.SetLimit(maxAudits)
 	for id := range m.Groups {
 		for _, t := range cell.Tracts(m, cluster.GroupID(id)) {
-			ledger, err := c.audit(ctx, t.Ledger)
-			if err != nil {
-				return errors.Join(err, audits.Wait())
-			}
-			if ledger == nil {
-				continue
-			}
-			for _, a := range t.Written(ledger) {
-				audits.Go(func() error { return c.checkNode(ctx, a) })
-			}
+			tracts.Go(func() error {
+				ledger, err := c.audit(ctx, t.Ledger)
+				if err != nil || ledger == nil {
+					return err
+				}
+				for _, a := range t.Written(ledger) {
+					audits.Go(func() error { return c.checkNode(ctx, a) })
+				}
+				return nil
+			})
 		}
 	}
-	return audits.Wait()
+	return cmp.Or(tracts.Wait(), audits.Wait())
 }
 
 // audit returns a cell's body, or nil if it is lost.
 func (c *Checker) audit(ctx context.Context, a cell.Addr) ([]byte, error) {
 	body, bad, err := c.DB.Cells().Audit(ctx, a)
+	c.step()
 	switch {
 	case errors.Is(err, cell.ErrDamaged):
 		c.add(Problem{Severity: Damaged, Fault: "lost-page", Detail: err.Error()})
@@ -167,7 +205,8 @@ func (c *Checker) checkNode(ctx context.Context, a cell.Addr) error {
 
 func (c *Checker) checkNamespace(ctx context.Context) (*fs.Census, error) {
 	for round := 0; ; round++ {
-		census, err := c.FS.Check(ctx)
+		c.reach(Progress{Unit: "records of the namespace"})
+		census, err := c.FS.Check(ctx, c.step)
 		if err != nil {
 			return nil, fmt.Errorf("check the namespace: %w", err)
 		}
@@ -196,6 +235,8 @@ func (c *Checker) checkNamespace(ctx context.Context) (*fs.Census, error) {
 }
 
 func (c *Checker) checkData(ctx context.Context, census *fs.Census) error {
+	const unit = "segments of data"
+	c.reach(Progress{Unit: unit})
 	err := c.Data.Check(ctx, c.FS.Index(), func(p stripe.Problem) {
 		found := Problem{Severity: Damaged, Fault: string(p.Fault), Detail: p.Detail}
 		if p.Fault == stripe.Degraded {
@@ -205,7 +246,7 @@ func (c *Checker) checkData(ctx context.Context, census *fs.Census) error {
 			found.Path = census.Path(fs.Ino(p.Piece.File))
 		}
 		c.add(found)
-	})
+	}, func(done, of int) { c.reach(Progress{unit, done, of}) })
 	if err != nil {
 		return fmt.Errorf("check the data: %w", err)
 	}

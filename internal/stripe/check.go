@@ -45,7 +45,7 @@ type Problem struct {
 func (p Problem) String() string { return fmt.Sprintf("%s: %s", p.Fault, p.Detail) }
 
 const (
-	maxChecks = 4 // segments at once
+	maxChecks = 32 // segments at once, each with two grids
 	// zoneLooks is how often a zone must look wrong before it is reported. The
 	// scans are not atomic, and a running cluster is not still.
 	zoneLooks = 3
@@ -56,8 +56,9 @@ var ErrNoBackRef = errors.New("data has no back-reference")
 
 // Check verifies the checksums and parity of all live data, and the accounts of
 // space. It changes nothing, but tells the session of rot. It is safe in a running
-// cluster, and calls report from one goroutine at a time.
-func (s *Store) Check(ctx context.Context, index Index, report func(Problem)) error {
+// cluster, and calls report, and progress with a count of segments, from one
+// goroutine at a time.
+func (s *Store) Check(ctx context.Context, index Index, report func(Problem), progress func(done, of int)) error {
 	var mu sync.Mutex
 	serial := func(p Problem) {
 		mu.Lock()
@@ -68,10 +69,20 @@ func (s *Store) Check(ctx context.Context, index Index, report func(Problem)) er
 	if err != nil {
 		return err
 	}
-	if err := s.checkBackRefs(ctx, report); err != nil {
+	if err := s.checkBackRefs(ctx, serial); err != nil {
 		return err
 	}
-	return each(ids, maxChecks, func(id SegmentID) error { return s.checkSegment(ctx, index, id, serial) })
+	done := 0
+	return each(ids, maxChecks, func(id SegmentID) error {
+		if err := s.checkSegment(ctx, index, id, serial); err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		done++
+		progress(done, len(ids))
+		return nil
+	})
 }
 
 // CheckPiece verifies that upkeep knows of a piece that a file points at. It
@@ -201,7 +212,7 @@ func (s *Store) checkBackRefs(ctx context.Context, report func(Problem)) error {
 	if err != nil {
 		return err
 	}
-	for _, id := range ids {
+	return each(ids, maxRecordsInFlight, func(id SegmentID) error {
 		_, err := s.fetch(ctx, id)
 		if errors.Is(err, ErrGone) {
 			// Freeing drops them first, so any that outlast the record are orphans.
@@ -210,11 +221,11 @@ func (s *Store) checkBackRefs(ctx context.Context, report func(Problem)) error {
 				report(Problem{Fault: OrphanBackRefs, Segment: id, Detail: fmt.Sprintf("segment %v is gone", id)})
 			}
 		}
-		if err != nil && !errors.Is(err, codec.ErrMalformed) {
-			return err
+		if errors.Is(err, codec.ErrMalformed) {
+			return nil // it has been reported
 		}
-	}
-	return nil
+		return err
+	})
 }
 
 // checkSegment reports on a segment whose zones stayed its own throughout.

@@ -214,7 +214,7 @@ func (f *frontEnd) verifyAll() {
 
 func (f *frontEnd) problems() (problems []Problem) {
 	f.rig.Helper()
-	f.rig.must(f.Check(f.rig.ctx, f, func(p Problem) { problems = append(problems, p) }))
+	f.rig.must(f.Check(f.rig.ctx, f, func(p Problem) { problems = append(problems, p) }, func(int, int) {}))
 	return problems
 }
 
