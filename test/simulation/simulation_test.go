@@ -46,6 +46,12 @@ func TestSimulation(t *testing.T) {
 	if *oneSeed >= 0 {
 		first, count = uint64(*oneSeed), 1
 	}
+	simulate := simulate
+	if r, err := newReplayer(t); err == nil {
+		simulate = r.simulate
+	} else if *exact {
+		t.Log("seeds may not repeat exactly:", err)
+	}
 	var taken atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
@@ -87,12 +93,13 @@ func simulate(t *testing.T, seed uint64) {
 	}
 	defer func() {
 		if t.Failed() || *oneSeed >= 0 {
-			t.Logf("go test ./test/simulation -seed %d -v -cpu 1\n%s", seed, r.story)
+			t.Logf("the story of seed %d:\n%s", seed, r.story)
 		}
 	}()
 	stack.Run(t, o, func(w *stack.World) {
 		r.World = w
 		r.play()
+		r.story.tell("the end")
 	})
 }
 

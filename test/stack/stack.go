@@ -5,6 +5,7 @@ package stack
 import (
 	"context"
 	"fmt"
+	"os"
 	"runtime/debug"
 	"testing"
 	"testing/synctest"
@@ -27,7 +28,11 @@ const (
 	timeLimit = 20 * time.Minute
 )
 
-func init() { debug.SetGCPercent(800) } // worlds are small, and soon garbage
+func init() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(800) // worlds are small, and soon garbage
+	}
+}
 
 // A World is a cluster, and the test that it belongs to.
 type World struct {
