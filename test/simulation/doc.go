@@ -11,9 +11,10 @@
 // overwrites what came after it makes the history illegal, although
 // linearizability alone would allow that.
 //
-//	go test ./test/simulation -seeds 3000          # seeds 0 to 2999
-//	go test ./test/simulation -seed 417 -v -cpu 1  # one, with its story
+//	go test ./test/simulation -seeds 3000   # seeds 0 to 2999
+//	go test ./test/simulation -seed 417 -v  # one, with its story
 //
-// A seed fixes the workload, the faults and the delays, but not Go's scheduler
-// or its order of maps. journal/simulation.md says how often a run repeats.
+// On one commit and one version of Go, a seed repeats to the microsecond:
+// replay_test.go says how. Under -race, -cover or -exact=false it fixes only the
+// workload, the faults and the delays.
 package simulation

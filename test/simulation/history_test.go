@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -36,9 +37,11 @@ func (h *history) record(q request, a answer, began time.Time, abandoned []time.
 	always := func(effect func(state) state) func(state) (state, bool) {
 		return func(before state) (state, bool) { return effect(before), true }
 	}
-	for _, sent := range abandoned {
+	// The copies differ only in when they began, so if any order of them is legal,
+	// the order of sending is. Trying the others would double the search for each.
+	for i, sent := range abandoned {
 		if q.again != nil {
-			h.events = append(h.events, event{"a copy of " + q.text, sent, now, always(q.again), true, false})
+			h.events = append(h.events, event{"a copy of " + q.text, sent, now, always(q.again), true, i > 0})
 		}
 	}
 	step := func(before state) (state, bool) { return q.step(before, a) }
@@ -50,6 +53,11 @@ func (h *history) record(q request, a answer, began time.Time, abandoned []time.
 
 // maxPositions bounds the search. A history that it leaves undecided fails.
 const maxPositions = 1 << 21
+
+var (
+	errIllegal   = errors.New("the history has no legal order")
+	errUndecided = errors.New("the search for a legal order was given up")
+)
 
 // check searches for a legal order, as Wing and Gong do, with Lowe's memory of
 // dead ends. Porcupine would have to carry sets of states for the optional
@@ -89,5 +97,9 @@ func (h *history) check() error {
 	for _, e := range h.events[max(0, furthest-15) : furthest+1] {
 		fmt.Fprintf(&lines, "\n%s to %s  %s", e.began.Format(clockFormat), e.ended.Format(clockFormat), e.text)
 	}
-	return fmt.Errorf("no legal order, of %d tried, reaches the last of these:%s", len(visited), &lines)
+	verdict := errIllegal
+	if len(visited) == maxPositions {
+		verdict = errUndecided
+	}
+	return fmt.Errorf("%w: none of %d positions gets past the last of these:%s", verdict, len(visited), &lines)
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,6 +45,33 @@ func TestPlantedHistoriesOfAFile(t *testing.T) {
 					t.Errorf("got %v", err)
 				}
 			})
+		})
+	}
+}
+
+// Four clients each leave eight copies of a write behind, while a fifth reads.
+func TestAHistoryWithManyCopiesIsDecided(t *testing.T) {
+	for last, want := range map[stamp]error{1: nil, 9: errIllegal} {
+		synctest.Test(t, func(t *testing.T) {
+			var f file
+			h, began := history{initial: content{}}, time.Now()
+			var copies []time.Time
+			for range 8 {
+				copies = append(copies, time.Now())
+				time.Sleep(patience)
+			}
+			for _, seen := range []stamp{1, 2, 1, 2, last} {
+				asked := time.Now()
+				time.Sleep(time.Millisecond)
+				h.record(f.read(0, 1), answer{result: []stamp{seen}}, asked, nil)
+				time.Sleep(time.Millisecond)
+			}
+			for with := range stamp(4) {
+				h.record(f.write(0, 1, 1+with), answer{}, began, copies)
+			}
+			if err := h.check(); !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
+			}
 		})
 	}
 }
