@@ -125,6 +125,9 @@ func (d *drive) commit(group []entry, size int64) {
 		return
 	}
 	for _, e := range group {
+		if e.writes() {
+			d.memo.apply(e.request.Patches...)
+		}
 		if e.request != nil {
 			d.release(e.request)
 		}

@@ -38,6 +38,7 @@ type drive struct {
 	backlogs [backlogKinds]backlog
 	raising  uint64 // the highest epoch asked for; above epoch while it rises
 	compared [fabric.MaxCompare]byte
+	memo     *memo
 	traffic  traffic
 	commitState
 	bulkState
@@ -57,7 +58,7 @@ const (
 var errHeld = errors.New("held")
 
 func startDrive(s *store, t timing) *drive {
-	d := &drive{store: s, timing: t, lost: make(chan struct{}), raising: s.super.epoch}
+	d := &drive{store: s, timing: t, lost: make(chan struct{}), raising: s.super.epoch, memo: new(memo)}
 	d.identity = fabric.DriveReport{Size: int64(s.super.size), Media: s.super.media, Incarnation: s.super.incarnation}
 	d.epoch.Store(s.super.epoch)
 	d.loggedEpoch = s.super.epoch
@@ -212,17 +213,11 @@ func (d *drive) fetch(r *request, outcome error) error {
 // The committer may be applying writes to the file meanwhile. Those are still
 // pending, so whatever it tears is overlaid.
 func (d *drive) view(r *request, p []byte, offset int64, n int) (unsettled bool, err error) {
-	if r.coldness < maxColdness {
-		err = d.fast.readCached(p, offset)
-	} else {
-		err = d.fast.read(p, offset)
-	}
-	if err == errCold {
-		return false, d.warm(r)
-	}
-	if err != nil {
-		d.failLocked(err)
-		return false, fabric.ErrDriveLost
+	if !d.memo.recall(p, offset) {
+		if err := d.consultFile(r, p, offset); err != nil {
+			return false, err
+		}
+		d.memo.note(p, offset)
 	}
 	wanted := spanAt(offset, len(p))
 	for i := range d.pending[:n] {
@@ -231,6 +226,22 @@ func (d *drive) view(r *request, p []byte, offset int64, n int) (unsettled bool,
 		}
 	}
 	return unsettled, nil
+}
+
+func (d *drive) consultFile(r *request, p []byte, offset int64) (err error) {
+	if r.coldness < maxColdness {
+		err = d.fast.readCached(p, offset)
+	} else {
+		err = d.fast.read(p, offset)
+	}
+	switch err {
+	case nil:
+		return nil
+	case errCold:
+		return d.warm(r)
+	}
+	d.failLocked(err)
+	return fabric.ErrDriveLost
 }
 
 // warm brings the Fast bytes that r may look at into the page cache.
