@@ -36,6 +36,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 |---|---|
 | [floating-addresses](floating-addresses.md) | How an NFS mount outlives its front-end |
 | [status](status.md) | What "healthy" means, and how status knows |
+| [rot](rot.md) | Why one bad block, or one foreign write, has a whole drive verified |
 | [many-processes](many-processes.md) | 152 processes on one machine, and a front-end's heap |
 
 | Checking it | |

@@ -72,8 +72,8 @@ at a time because, given up whole, it would go to the next Bulk write on any dri
 
 ## Limits
 
-- A changed file is noticed at the next patrol, within 100 ms. An ack first checks the file of its space,
-  but reads in between do not check.
-- Bytes flipped in Fast or Bulk are not the drive's to find. Their users keep checksums.
+- Another program's write is [noticed at once](rot.md), and a removed file at the next patrol, within 100 ms. An ack
+  first checks the file of its space, but reads in between do not check.
+- Bytes that flip by themselves in Fast or Bulk are not the drive's to find. Their users keep checksums.
 - A new Media means that the old contents are gone, not that the drive reads as zeros: an old copy of an earlier
   drive brings its own Media, and its bytes, back.

@@ -56,9 +56,10 @@ on earlier commits.
 | `drain` and `replace` gave up under load with "an observer cannot change metadata" | not seen since it was reported |
 | The advice to put old drives back lost what had been written to their replacements | status and the runbook warn |
 | With two enclosures left, recovery kept asking for `declare-lost` when it needed `grow` | status and the runbook corrected |
-| A missing `--drive` directory becomes a blank drive; `If-None-Match: *` replaces a symbolic link | documented |
-| `fsck` waits without a word while metadata is unavailable | open |
-| With three drives hidden, status once said "damaged", although their return cured it | open |
+| A missing `--drive` directory becomes a blank drive | it is a lost drive, unless `--create` is given |
+| `If-None-Match: *` replaces a symbolic link | documented |
+| `fsck` waits without a word while metadata is unavailable | it says what it waits for, and gives up |
+| With three drives hidden, status once said "damaged", although their return cured it | it says "unavailable" |
 
 ## Not checked
 
@@ -77,4 +78,4 @@ and `fsck` named the four files.
 
 That is more than two drives in a stripe, but status had said that any two could go. It cannot know of rot that neither a
 reader nor the scrub has met, and the scrub starts only every 40 s. The same scenario passed before, presumably by where the
-flips fell. Not fixed: a drive on which any rot is found should become suspect, and be verified whole, as a restarted one is.
+flips fell. Since [fixed](rot.md): a drive on which any rot is found, or to which another program writes, is verified whole.

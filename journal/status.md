@@ -23,3 +23,14 @@ degraded. Skew is only a notice; if it matters, front-ends stop serving, and sta
 
 **Rates.** Front-ends do not talk to each other, so each puts its rates and a latency histogram into its
 heartbeat. Histograms add up; percentiles would not. The buckets double, so the p99 is good to a factor of two.
+
+**Unavailable or damaged.** With three drives hidden, status said "damaged", and their return cured it. It had taken a
+drive that its enclosure reports lost for one that is gone, but the enclosure keeps trying to reopen it. Now the verdict is
+"damaged" only when no drive is left to wait for. The price: three drives that really are dead count as unavailable until
+they have been replaced.
+
+**fsck** waited in silence, and at 80 front-ends was stopped unfinished after 25 s. It read 4 segments, 64 pages and 64
+chunks at a time, and ledgers and back-references' segments one by one. With 32, 512 and 512, and nothing one by one, a check of
+20,000 files on 24 simulated enclosures 1.2 ms away takes 1.1 s instead of 5.7 s
+(`go test ./internal/fsck -run Distant -large -v`; virtual time, so round trips only). One process still reads every
+byte, so on a large cluster its own link is the limit. It now shows progress, and when that stops, asks what status would.

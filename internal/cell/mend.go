@@ -23,11 +23,18 @@ func (s *Store) survey(g group) ([]replica, error) {
 	replicas := make([]replica, len(ops))
 	for i := range ops {
 		replicas[i] = g.inspect((*image)(ops[i].Into))
-		if x := g.Members[i]; replicas[i].rotten && x.State == cluster.Full {
-			s.session.ReportRot(g.m, x.Drive)
+	}
+	s.reportRot(g, replicas)
+	return replicas, nil
+}
+
+// reportRot leaves out the members that are being verified anyway.
+func (s *Store) reportRot(g group, replicas []replica) {
+	for i := range replicas {
+		if replicas[i].rotten && g.Members[i].State == cluster.Full {
+			s.session.ReportRot(g.m, g.Members[i].Drive)
 		}
 	}
-	return replicas, nil
 }
 
 func (g group) inspect(p *image) replica {

@@ -183,6 +183,7 @@ func (s *Store) conclude(look *glance) (*Page, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.reportRot(g, replicas)
 	var winner *image
 	switch best := newest(replicas); {
 	case look.care == quick && g.onlyFirstIsAhead(replicas):

@@ -301,6 +301,22 @@ func TestARottenCopyIsNeverASource(t *testing.T) {
 
 // Were the old version simply put back, the writer would wake, finish, and ack
 // an update that only two members have.
+func TestARottenCopyMakesItsDriveSuspect(t *testing.T) {
+	play(t, func(s *scene) {
+		s.add(s.a, 1)
+		s.members[1].rot()
+		_, err := s.b.Scrub(s.Context(), s.addr)
+		s.Must(err)
+		letTheMapNotice()
+		for i, x := range s.b.session.Map().Groups[s.addr.Group()].Members {
+			if (x.State == cluster.Suspect) != (i == 1) {
+				s.Errorf("member %d is %v", i, x.State)
+			}
+		}
+		s.expect(s.b, 1)
+	})
+}
+
 func TestARottenFirstMemberIsOutbid(t *testing.T) {
 	play(t, func(s *scene) {
 		sleeper := s.addUpTo(0, 1)

@@ -194,11 +194,11 @@ func (s *Store) decodeSpans(ctx context.Context, m *cluster.Map, seg *segment, s
 				wanted |= 1 << sp.strip
 			}
 		}
+		if g.read&^sound&seg.diagnose(m, s.session.Now()).in[whole] != 0 { // rebuild knows of the others
+			s.alarms.report(seg.id)
+		}
 		switch {
 		case g.decode(run, sound, wanted):
-			if g.read&^sound&seg.diagnose(m, s.session.Now()).in[whole] != 0 { // rebuild knows of the others
-				s.alarms.report(seg.id)
-			}
 		case (sound|g.silent).count() >= seg.dataStrips() || wanted&^(sound|g.silent) == 0:
 			obstacle = g.cause
 		default:

@@ -156,3 +156,19 @@ func TestTheWholeBudgetAtOnce(t *testing.T) {
 	}
 	r.Finish()
 }
+
+// A careless program stops every drive at once, but has done no harm.
+func TestEveryDriveTouched(t *testing.T) {
+	rig.SkipIfCramped(t)
+	r := rig.Start(t, local.Options{})
+	r.StartLoad()
+	r.Phase("every drive touched", rig.Dropped, rig.Failed)
+	for e := range r.Shape.Enclosures {
+		for d := range r.Shape.Drives {
+			r.Drive(e, d).Touch()
+		}
+	}
+	r.AwaitHealth()
+	r.Work()
+	r.Finish()
+}

@@ -100,6 +100,15 @@ func (d Drive) Empty() {
 	}
 }
 
+// Touch opens the drive's files for writing, and changes nothing.
+func (d Drive) Touch() {
+	for _, file := range d.files() {
+		f, err := openToWrite(file)
+		d.rig.must(err)
+		f.Close()
+	}
+}
+
 // Copy copies the drive as it is at one instant.
 func (d Drive) Copy() Drive {
 	if d.Enclosure.Running() {
