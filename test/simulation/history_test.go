@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -59,47 +60,83 @@ var (
 	errUndecided = errors.New("the search for a legal order was given up")
 )
 
-// check searches for a legal order, as Wing and Gong do, with Lowe's memory of
-// dead ends. Porcupine would have to carry sets of states for the optional
-// events, and on about one seed in 2,000 did not finish.
+// check looks for a legal order of the events.
 func (h *history) check() error {
-	type position struct {
-		done  string // a byte for each event
-		state state
-	}
-	visited, furthest := map[position]bool{}, 0
-	var search func(position) bool
-	search = func(at position) bool {
-		next := strings.IndexByte(at.done, 0)
-		if next < 0 || visited[at] || len(visited) == maxPositions {
-			return next < 0
-		}
-		visited[at], furthest = true, max(furthest, next)
-		with := func(i int) string { return at.done[:i] + "\x01" + at.done[i+1:] }
-		if h.events[next].optional && search(position{with(next), at.state}) {
-			return true
-		}
-		for i := next; i < len(h.events); i++ {
-			e := h.events[i]
-			if at.done[i] == 0 && !e.began.After(h.events[next].ended) && !(e.follows && at.done[i-1] == 0) {
-				after, allowed := e.step(at.state)
-				if allowed && !(e.optional && after == at.state) && search(position{with(i), after}) {
-					return true
-				}
-			}
-		}
-		return false
-	}
-	if search(position{string(make([]byte, len(h.events))), h.initial}) {
+	s := search{events: h.events, seen: map[situation][]string{}}
+	if s.visit(string(make([]byte, len(h.events))), h.initial) {
 		return nil
 	}
 	var lines strings.Builder
-	for _, e := range h.events[max(0, furthest-15) : furthest+1] {
+	for _, e := range h.events[max(0, s.furthest-15) : s.furthest+1] {
 		fmt.Fprintf(&lines, "\n%s to %s  %s", e.began.Format(clockFormat), e.ended.Format(clockFormat), e.text)
 	}
 	verdict := errIllegal
-	if len(visited) == maxPositions {
+	if s.positions == maxPositions {
 		verdict = errUndecided
 	}
-	return fmt.Errorf("%w: none of %d positions gets past the last of these:%s", verdict, len(visited), &lines)
+	return fmt.Errorf("%w: none of %d positions gets past the last of these:%s", verdict, s.positions, &lines)
+}
+
+// A search is that of Wing and Gong, with Lowe's memory of dead ends. Porcupine
+// would have to carry sets of states for the optional events, and on about one
+// seed in 2,000 did not finish.
+//
+// A position is a state, and a byte for each event that says whether it is done.
+type search struct {
+	events              []event
+	seen                map[situation][]string
+	positions, furthest int
+}
+
+// A situation is a position without regard to its optional events.
+type situation struct {
+	done  string
+	state state
+}
+
+// visit goes on from a position, unless it has been in the same situation with
+// at least these optional events to spare: whatever can follow now could then.
+func (s *search) visit(done string, at state) bool {
+	required := []byte(done)
+	for i, e := range s.events {
+		if e.optional {
+			required[i] = 0
+		}
+	}
+	key := situation{string(required), at}
+	if s.positions == maxPositions || slices.ContainsFunc(s.seen[key], func(earlier string) bool { return within(earlier, done) }) {
+		return false
+	}
+	s.positions++
+	s.seen[key] = append(slices.DeleteFunc(s.seen[key], func(earlier string) bool { return within(done, earlier) }), done)
+	return s.extend(done, at, false) || s.extend(done, at, true)
+}
+
+// extend tries each event that may come next, of the optional or the other kind.
+func (s *search) extend(done string, at state, optional bool) bool {
+	next := strings.IndexByte(done, 0)
+	if next < 0 {
+		return true
+	}
+	s.furthest = max(s.furthest, next)
+	with := func(i int) string { return done[:i] + "\x01" + done[i+1:] }
+	for i := next; i < len(s.events); i++ {
+		e := &s.events[i]
+		if e.optional == optional && done[i] == 0 && !e.began.After(s.events[next].ended) && !(e.follows && done[i-1] == 0) {
+			if after, allowed := e.step(at); allowed && s.visit(with(i), after) {
+				return true
+			}
+		}
+	}
+	return s.events[next].optional && s.extend(with(next), at, optional) // it never happened
+}
+
+// within reports whether every event that is done in a is done in b.
+func within(a, b string) bool {
+	for i := range len(a) {
+		if a[i] > b[i] {
+			return false
+		}
+	}
+	return true
 }
