@@ -56,6 +56,19 @@ func (s *Session) survey(ctx context.Context, m *Map) map[EnclosureID]fabric.Rep
 	return reports
 }
 
+// Efforts asks what the disks of the drives that are up have done, and returns
+// the answers that come before ctx ends.
+func (s *Session) Efforts(ctx context.Context) map[DriveID]fabric.Effort {
+	m := s.Map()
+	reports, efforts := s.survey(ctx, m), make(map[DriveID]fabric.Effort, len(m.Drives))
+	for id, d := range m.Drives {
+		if all := reports[d.Enclosure].Efforts; d.State == Up && int(d.Slot) < len(all) {
+			efforts[DriveID(id)] = all[d.Slot]
+		}
+	}
+	return efforts
+}
+
 // probe asks an enclosure about itself, and wakes the workers if there is news.
 func (s *Session) probe(e EnclosureID) (fabric.Report, error) {
 	asked := s.clock.uptime()

@@ -19,6 +19,7 @@ type bulkState struct {
 	reading    []*request
 	bulkWanted sync.Cond
 	readOnce   history
+	effort     fabric.EffortMeter
 }
 
 const (
@@ -108,12 +109,15 @@ func (d *drive) decideBulkWrite(r *request) error {
 // writeRound returns only errors that lose the drive.
 func (d *drive) writeRound() error {
 	defer observeSince(bulkSyncs, time.Now())
+	d.effort.Begin()
+	defer d.effort.End()
 	for _, r := range d.writing {
 		if err := d.bulk.writeDirect(r.Patches[0].Data, r.Patches[0].Offset); isNoSpace(err) {
 			r.outcome = fabric.ErrNoSpace
 		} else if err != nil {
 			return err
 		}
+		d.effort.Moved(r.DataLength())
 	}
 	if err := d.bulk.file.Sync(); err != nil {
 		return err
@@ -139,8 +143,13 @@ func (d *drive) readBulk(r *request, outcome error) error {
 	passCache := r.Length >= minUncachedRead && (r.Offset|int64(r.Length))%blockSize == 0 &&
 		!d.readOnce.note(r.Offset+int64(r.Length)/2)
 	return d.aside(r, func() error {
-		if passCache && !d.bulk.file.Cached(dataStart+r.Offset, r.Length) {
-			return d.bulk.readDirect(r.resultBytes(), r.Offset)
+		if !d.bulk.file.Cached(dataStart+r.Offset, r.Length) {
+			d.effort.Begin()
+			defer d.effort.End()
+			defer d.effort.Moved(r.Length)
+			if passCache {
+				return d.bulk.readDirect(r.resultBytes(), r.Offset)
+			}
 		}
 		if r.Length > maxCopiedRead && d.lend(r, outcome) == nil {
 			return nil

@@ -121,11 +121,11 @@ func (e *Enclosure) Serve(ctx context.Context, ln net.Listener) error {
 }
 
 func (e *Enclosure) report() fabric.Report {
-	r := fabric.Report{Clock: time.Now(), Drives: make([]fabric.DriveReport, len(e.bays))}
+	r := fabric.Report{Clock: time.Now(), Drives: make([]fabric.DriveReport, len(e.bays)), Efforts: make([]fabric.Effort, len(e.bays))}
 	for i, b := range e.bays {
 		r.Drives[i].Lost = true
 		if d := b.drive.Load(); d != nil {
-			r.Drives[i] = d.report()
+			r.Drives[i], r.Efforts[i] = d.report(), d.effort.Read()
 		}
 	}
 	return r

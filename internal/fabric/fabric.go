@@ -143,6 +143,8 @@ type Link interface {
 type Report struct {
 	Clock  time.Time
 	Drives []DriveReport // by slot
+	// Efforts are by slot too.
+	Efforts []Effort
 	// Paths says which servers the link can use, in the order given to Dial.
 	Paths []bool
 }

@@ -34,12 +34,12 @@ type appender struct {
 	privilege privilege
 	wake      chan struct{} // for supply
 
-	mu      sync.Mutex
-	queue   []part
-	demand  int            // bytes queued or in flight
-	stripes int            // in flight
-	open    []*openSegment // the first is being filled; the rest are spare
-	used    time.Time      // when a write last came
+	mu       sync.Mutex
+	queue    []part
+	demand   int            // bytes queued or in flight
+	inFlight []*openSegment // one for each stripe
+	open     []*openSegment // the first is being filled; the rest are spare
+	used     time.Time      // when a write last came
 
 	shortSince time.Time // the first failure to find room since a stripe was stored
 	refused    time.Time // when writes were last turned away for it
@@ -86,7 +86,7 @@ func (a *appender) dispatch() {
 	if ended := context.Cause(a.store.session.Context()); ended != nil {
 		a.refuse(ended)
 	}
-	for len(a.queue) > 0 && a.stripes < maxStripesInFlight && len(a.open) > 0 {
+	for len(a.queue) > 0 && len(a.inFlight) < maxStripesInFlight && len(a.open) > 0 {
 		seg := a.open[0]
 		if !seg.writable(a.store.session.Map()) {
 			a.retire(seg)
@@ -95,7 +95,7 @@ func (a *appender) dispatch() {
 		b := a.nextBatch(seg)
 		if b.bytes > 0 {
 			seg.holds++
-			a.stripes++
+			a.inFlight = append(a.inFlight, seg)
 			go a.run(b)
 		}
 		if seg.next == seg.rows || b.bytes == 0 && len(a.queue) > 0 {
@@ -156,14 +156,19 @@ func (b *batch) pieces() []Piece {
 func (a *appender) run(b *batch) {
 	ctx := a.store.session.Context()
 	pieces := b.pieces()
-	recorded := make(chan error, 1)
-	go func() { recorded <- a.store.putBackRefs(ctx, pieces) }()
-	writeErr := a.store.writeStripe(ctx, b)
-	recordErr := <-recorded
+	written := make(chan error, 1)
+	go func() { written <- a.store.writeStripe(ctx, b) }()
+	recordErr := a.store.putBackRefs(ctx, pieces)
+	writeErr := errLagging
+	select {
+	case writeErr = <-written:
+	case <-b.seg.forsaken:
+	}
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.stripes--
+	i := slices.Index(a.inFlight, b.seg)
+	a.inFlight = slices.Delete(a.inFlight, i, i+1)
 	switch {
 	case recordErr != nil:
 		a.demand -= b.bytes

@@ -56,6 +56,14 @@ func (p place) write(m *cluster.Map, t tier, r role, row int, blocks []byte) clu
 	}}
 }
 
+// swapWord returns an op that moves the zone's word from seen to this claim's.
+func (p place) swapWord(m *cluster.Map, seen []byte, r role) cluster.Op {
+	word := p.word(m, r)
+	return cluster.Op{Drive: p.drive, Op: fabric.Op{
+		Verb: fabric.CAS, Compare: fabric.Patch{Offset: word.Offset, Data: seen}, Patches: []fabric.Patch{word},
+	}}
+}
+
 // seize lets ops under m write to places of a segment, in the given role.
 func (s *Store) seize(ctx context.Context, m *cluster.Map, id SegmentID, places []place, r role) error {
 	for range maxSeizeAttempts {
@@ -84,9 +92,7 @@ func (s *Store) seize(ctx context.Context, m *cluster.Map, id SegmentID, places 
 			case bytes.Equal(seen, p.word(m, mending).Data):
 				return errFenced
 			default:
-				swaps = append(swaps, cluster.Op{Drive: p.drive, Op: fabric.Op{
-					Verb: fabric.CAS, Compare: fabric.Patch{Offset: word.Offset, Data: seen}, Patches: []fabric.Patch{word},
-				}})
+				swaps = append(swaps, p.swapWord(m, seen, r))
 			}
 		}
 		if err := s.doAll(ctx, m, swaps); !errors.Is(err, fabric.ErrMismatch) {

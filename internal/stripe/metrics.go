@@ -15,6 +15,8 @@ var (
 	stripeRetries  = counter("retried_stripes_total", "Stripes that were written again, to another segment.")
 	claimConflicts = counter("claim_conflicts_total", "Claims on zones that another front-end had taken.")
 	degradedReads  = counter("degraded_reads_total", "Reads that had to go around a missing or bad block.")
+	hedgedReads    = counter("hedged_reads_total", "Reads that were decoded because a drive lagged.")
+	lags           = counter("lags_total", "Times that a drive was found to be far slower than the others.")
 	damagedReads   = counter("damaged_reads_total", "Reads of data that is damaged beyond repair.")
 
 	upkeepBytes   = counters("upkeep_bytes_total", "Bytes that upkeep has moved, rewritten or verified.", "task")
@@ -24,6 +26,9 @@ var (
 	scrubbedBytes = upkeepBytes.WithLabelValues("scrub")
 	freedSegments = counter("freed_segments_total", "Segments whose zones were given back.")
 
+	laggingDrives = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "shoal_stripe_lagging_drives", Help: "Drives that this front-end steers round, because they are slow.",
+	})
 	bufferFill = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "shoal_stripe_buffer_fill_ratio", Help: "The share of the cluster's buffer zones that are taken.",
 	})

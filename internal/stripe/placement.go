@@ -86,20 +86,35 @@ func (sp *space) rank(m *cluster.Map, t tier, p privilege) (drives []cluster.Dri
 	return drives, roomless
 }
 
-// choose returns the drives for a segment: one from each enclosure, before a
-// second from any.
+// choose returns the drives for a segment. It would rather be narrow than slow.
 func (sp *space) choose(m *cluster.Map, t tier, p privilege) (chosen []cluster.DriveID, roomless bool) {
 	ranked, roomless := sp.rank(m, t, p)
+	if chosen = spread(m, t, ranked, sp.lag.laggards()); len(chosen) < minWidth {
+		chosen = spread(m, t, ranked, nil)
+	}
+	return chosen, roomless
+}
+
+// spread takes a drive from each enclosure, before a second from any.
+func spread(m *cluster.Map, t tier, ranked []cluster.DriveID, except laggards) (chosen []cluster.DriveID) {
 	strips := make([]int, len(m.Enclosures))
 	for round := range maxPerEnclosure {
 		for _, d := range ranked {
-			if e := m.Drives[d].Enclosure; strips[e] == round && len(chosen) < t.maxWidth() && !slices.Contains(chosen, d) {
+			if e := m.Drives[d].Enclosure; strips[e] == round && len(chosen) < t.maxWidth() && !except[d] && !slices.Contains(chosen, d) {
 				strips[e]++
 				chosen = append(chosen, d)
 			}
 		}
 	}
-	return chosen, roomless
+	return chosen
+}
+
+// canSpare reports whether p could open a segment now without the given drives.
+func (sp *space) canSpare(m *cluster.Map, t tier, p privilege, slow laggards) bool {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	ranked, _ := sp.rank(m, t, p)
+	return len(spread(m, t, ranked, slow)) >= minWidth
 }
 
 // width is that of the segment which p could open now.

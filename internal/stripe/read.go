@@ -60,6 +60,7 @@ func (s *Store) Read(ctx context.Context, ref Ref, into []byte) error {
 		panic(fmt.Sprintf("stripe: read of %+v into %d bytes", ref, len(into)))
 	}
 	s.calls.Add(1)
+	defer s.returns.Add(1)
 	err := s.read(ctx, ref, into)
 	if err == nil {
 		readBytes.Add(float64(len(into)))
@@ -78,11 +79,26 @@ func (s *Store) read(ctx context.Context, ref Ref, into []byte) error {
 	if !seg.holds(ref) {
 		return fmt.Errorf("%w: %+v lies outside its stripe", ErrDamaged, ref)
 	}
-	left, err := s.readDirect(ctx, seg, slices.Collect(seg.spans(ref)), into)
+	spans, slow := slices.Collect(seg.spans(ref)), s.avoidable(seg)
+	var left []span
+	var err error
+	if slices.ContainsFunc(spans, func(sp span) bool { return slow.has(sp.strip) }) {
+		left, err = s.readHedged(ctx, seg, spans, into, slow)
+	} else {
+		left, err = s.readDirect(ctx, seg, spans, into, 0)
+	}
 	if err == nil && len(left) > 0 {
 		err = s.readAround(ctx, ref.Segment, left, into)
 	}
 	return err
+}
+
+// avoidable returns the strips of seg that lag, if parity can stand in for them.
+func (s *Store) avoidable(seg *segment) stripSet {
+	if slow := s.lag.laggards().in(seg); slow.count() <= parityStrips {
+		return slow
+	}
+	return 0
 }
 
 // relearn replaces the hint for a segment.
@@ -96,8 +112,9 @@ func (s *Store) relearn(ctx context.Context, id SegmentID) (*segment, error) {
 	return seg, nil
 }
 
-// readDirect reads spans from their own strips, and returns those left to do.
-func (s *Store) readDirect(ctx context.Context, seg *segment, spans []span, into []byte) (left []span, err error) {
+// readDirect reads spans from their own strips, except the avoided ones, and
+// returns those left to do.
+func (s *Store) readDirect(ctx context.Context, seg *segment, spans []span, into []byte, avoided stripSet) (left []span, err error) {
 	m, err := s.mapFor(ctx, seg)
 	if err != nil {
 		return nil, err
@@ -105,7 +122,7 @@ func (s *Store) readDirect(ctx context.Context, seg *segment, spans []span, into
 	// Rows that must be decoded will be read from every strip anyway.
 	var decoded rowRange
 	for _, sp := range spans {
-		if !up(m, seg.strips[sp.strip].drive) {
+		if avoided.has(sp.strip) || !up(m, seg.strips[sp.strip].drive) {
 			decoded = decoded.hull(sp.rows)
 		}
 	}
@@ -160,7 +177,11 @@ func (s *Store) readAround(ctx context.Context, id SegmentID, spans []span, into
 		if err != nil {
 			return err
 		}
-		obstacle, err := s.decodeSpans(ctx, m, seg, spans, into)
+		slow := s.avoidable(seg)
+		obstacle, err := s.decodeSpans(ctx, m, seg, seg.allStrips()&^slow, spans, into)
+		if err == nil && obstacle != nil && slow != 0 {
+			obstacle, err = s.decodeSpans(ctx, m, seg, seg.allStrips(), spans, into)
+		}
 		switch {
 		case err != nil || obstacle == nil:
 			return err
@@ -177,14 +198,14 @@ func (s *Store) readAround(ctx context.Context, id SegmentID, spans []span, into
 
 // decodeSpans makes one attempt. Its obstacle is ErrDamaged, or the failure of
 // a drive that is worth waiting for.
-func (s *Store) decodeSpans(ctx context.Context, m *cluster.Map, seg *segment, spans []span, into []byte) (obstacle, err error) {
+func (s *Store) decodeSpans(ctx context.Context, m *cluster.Map, seg *segment, from stripSet, spans []span, into []byte) (obstacle, err error) {
 	var rows rowRange
 	for _, sp := range spans {
 		rows = rows.hull(sp.rows)
 	}
 	g := newGrid(m, seg, rows)
 	defer g.free()
-	if err := g.load(ctx, s, m, seg.allStrips()); err != nil {
+	if err := g.load(ctx, s, m, from); err != nil {
 		return nil, err
 	}
 	for run, sound := range g.runs {

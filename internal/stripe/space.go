@@ -36,6 +36,7 @@ const (
 type space struct {
 	session    *cluster.Session
 	db         *txn.DB
+	lag        *lagWatch
 	refreshing chan struct{} // held by the one who scans
 
 	mu      sync.Mutex
@@ -65,9 +66,9 @@ type chunkView struct {
 
 func (c *chunkView) busy() uint64 { return c.taken | c.picked }
 
-func newSpace(session *cluster.Session, db *txn.DB) *space {
+func newSpace(session *cluster.Session, db *txn.DB, lag *lagWatch) *space {
 	return &space{
-		session: session, db: db,
+		session: session, db: db, lag: lag,
 		refreshing: make(chan struct{}, 1),
 		drives:     make(map[cluster.DriveID]*driveView),
 	}

@@ -129,28 +129,35 @@ type Store struct {
 
 	releases releases
 	alarms   *alarms
-	// calls counts Reads and Writes, so that upkeep can tell when to yield.
-	calls atomic.Uint64
+	lag      *lagWatch
+	// These count Reads and Writes, so that upkeep can tell when to yield, and
+	// lag when to look.
+	calls, returns atomic.Uint64
 }
 
 // Open returns the data of the session's cluster. What it starts ends with the
 // session.
 func Open(session *cluster.Session, db *txn.DB) *Store {
+	lag := newLagWatch(session)
 	s := &Store{
+		lag:     lag,
 		session: session,
 		db:      db,
 		hints:   otter.Must(&otter.Options[SegmentID, *segment]{MaximumSize: maxSegmentHints}),
-		space:   newSpace(session, db),
+		space:   newSpace(session, db, lag),
 		alarms:  newAlarms(),
 	}
 	s.small = newAppender(s, buffer, forClients)
 	s.large = newAppender(s, bulk, forClients)
 	s.moved = newAppender(s, bulk, forCleaning)
-	for _, a := range []*appender{s.small, s.large, s.moved} {
+	for _, a := range s.appenders() {
 		go a.supply(session.Context())
 	}
+	go s.watchLag(session.Context())
 	return s
 }
+
+func (s *Store) appenders() []*appender { return []*appender{s.small, s.large, s.moved} }
 
 // unique returns an even number that no session has had before, or will again.
 func (s *Store) unique() uint64 {

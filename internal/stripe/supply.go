@@ -47,6 +47,8 @@ type openSegment struct {
 	stored  int64
 	holds   int // stripes in flight, and pieces that are not Done
 	retired bool
+	// forsaken is closed when stripes in flight are no longer worth waiting for.
+	forsaken chan struct{}
 }
 
 // writable reports whether stripes may be sent under m. A drive that has
@@ -160,7 +162,7 @@ func (a *appender) openSegments(ctx context.Context, m *cluster.Map, count int) 
 	}
 
 	return gather(segments, func(seg *segment) ([]*openSegment, error) {
-		opened := &openSegment{segment: seg, opened: time.Now()}
+		opened := &openSegment{segment: seg, opened: time.Now(), forsaken: make(chan struct{})}
 		if err := s.seize(ctx, m, seg.id, seg.places(), appending); err != nil {
 			go s.close(opened)
 			return nil, err

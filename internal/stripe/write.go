@@ -40,6 +40,7 @@ func (s *Store) Write(ctx context.Context, file uint64, offset int64, data []byt
 		return Written{}, nil
 	}
 	s.calls.Add(1)
+	defer s.returns.Add(1)
 	if len(data) < smallWrite {
 		w, err := s.small.write(ctx, file, offset, data)
 		if err != errOverflow {

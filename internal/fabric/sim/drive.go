@@ -15,6 +15,7 @@ type Drive struct {
 	incarnation uint64
 	lost        bool
 	full        bool
+	disk        disk
 }
 
 // contents are what a drive keeps across restarts.

@@ -161,6 +161,7 @@ func (e *Enclosure) report() fabric.Report {
 	r := fabric.Report{Clock: time.Now().Add(e.skew).Round(0), Drives: make([]fabric.DriveReport, len(e.drives))}
 	for slot, d := range e.drives {
 		r.Drives[slot] = d.report()
+		r.Efforts = append(r.Efforts, d.disk.effort.Read())
 	}
 	return r
 }

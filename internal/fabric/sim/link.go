@@ -38,6 +38,7 @@ type message struct {
 	sends  int
 	via    int // index of server in link.addresses
 	server *Server
+	drive  *Drive // once its disk has taken the request up
 	// outbound is set while the request has been sent and has not landed.
 	outbound bool
 	landed   chan struct{} // of the trap that this message sprang
@@ -49,11 +50,12 @@ type message struct {
 type step uint8
 
 const (
-	departure  step = iota // the host sends it, or sends it again
-	arrival                // it reaches the enclosure
-	reply                  // the answer reaches the host
-	timeout                // the host gives up on the server
-	completion             // the host learns the outcome
+	departure   step = iota // the host sends it, or sends it again
+	arrival                 // it reaches the enclosure
+	transferred             // a slow disk has done with it
+	reply                   // the answer reaches the host
+	timeout                 // the host gives up on the server
+	completion              // the host learns the outcome
 )
 
 func (l *link) Start(op *fabric.Op, done *sync.WaitGroup) {
@@ -115,6 +117,8 @@ func (m *message) take(s step) {
 	switch {
 	case s == arrival:
 		m.arrive()
+	case s == transferred:
+		m.drive.endTransfer()
 	case m.done == nil:
 	case h.paused:
 		h.waiting = append(h.waiting, event{step: s, message: m})
@@ -206,9 +210,11 @@ func (m *message) arrive() {
 			m.report.Paths = append(m.report.Paths, m.link.path(m.link.server(via)) == running)
 		}
 		w.after(h.latency(), reply, m)
-	default:
-		m.err = m.server.enclosure.apply(m.op)
+	case m.server.enclosure.driveFor(m.op) == nil:
+		m.err = fabric.ErrInvalid
 		w.after(h.latency(), reply, m)
+	default:
+		m.server.enclosure.driveFor(m.op).serve(m)
 	}
 }
 

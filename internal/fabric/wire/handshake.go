@@ -18,7 +18,7 @@ import (
 )
 
 // Version is that of the whole protocol. Peers must agree on it exactly.
-const Version = 1
+const Version = 2
 
 // The handshake, in which each side proves that it holds the cluster's key:
 //

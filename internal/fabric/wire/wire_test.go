@@ -97,7 +97,7 @@ func FuzzRequest(f *testing.F) {
 
 func FuzzReply(f *testing.F) {
 	f.Add(sampleReply)
-	f.Add(AppendReport(nil, fabric.Report{Drives: make([]fabric.DriveReport, 2)}))
+	f.Add(AppendReport(nil, fabric.Report{Drives: make([]fabric.DriveReport, 2), Efforts: make([]fabric.Effort, 2)}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		decodeReply(resum(frame, ReplyHeaderSize))
 		DecodeReport(frame)

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"time"
+
+	"shoal/internal/fabric"
+)
+
+// A disk makes a drive take time. It serves one Bulk Op after another, each
+// decided when its turn comes. A write to Fast passes those that wait, but is
+// not acked before the one in service ends.
+type disk struct {
+	speed   int64 // bytes a second, or 0 for no limit
+	waiting []*message
+	serving *message
+	bytes   int // of that one
+	ends    time.Time
+	effort  fabric.EffortMeter
+}
+
+// SetSpeed limits the drive to so many bytes a second. 0 lifts the limit.
+func (d *Drive) SetSpeed(speed int64) { d.world.change(func() { d.disk.speed = speed }) }
+
+// SetSpeed gives each of the enclosure's drives the same limit.
+func (e *Enclosure) SetSpeed(speed int64) {
+	e.world.change(func() {
+		for _, d := range e.drives {
+			d.disk.speed = speed
+		}
+	})
+}
+
+// serve applies a request that has reached the drive, and sends the reply.
+func (d *Drive) serve(m *message) {
+	k := &d.disk
+	if m.op.Space == fabric.Bulk && (k.speed > 0 || k.serving != nil) {
+		m.outbound = true
+		k.waiting = append(k.waiting, m)
+		d.serveWaiting()
+		return
+	}
+	delay := m.link.host.latency()
+	if m.err = d.apply(m.op); m.err == nil && m.writes() && k.serving != nil {
+		delay += time.Until(k.ends)
+	}
+	d.world.after(delay, reply, m)
+}
+
+func (d *Drive) serveWaiting() {
+	for k := &d.disk; k.serving == nil && len(k.waiting) > 0; {
+		m := k.waiting[0]
+		k.waiting, m.outbound = k.waiting[1:], false
+		if m.path() != running {
+			m.miss()
+			continue
+		}
+		if m.err = d.apply(m.op); m.err != nil || k.speed == 0 {
+			d.world.after(m.link.host.latency(), reply, m)
+			continue
+		}
+		bytes := len(m.op.Into)
+		for _, p := range m.op.Patches {
+			bytes += len(p.Data)
+		}
+		took := max(time.Duration(bytes)*time.Second/time.Duration(k.speed), 1)
+		k.serving, k.bytes, k.ends, m.drive = m, bytes, time.Now().Add(took), d
+		k.effort.Begin()
+		d.world.after(took, transferred, m)
+	}
+}
+
+func (d *Drive) endTransfer() {
+	k, m := &d.disk, d.disk.serving
+	k.effort.Moved(k.bytes)
+	k.effort.End()
+	k.serving = nil
+	d.world.after(m.link.host.latency(), reply, m)
+	d.serveWaiting()
+}

@@ -1,0 +1,96 @@
+package stripe
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"shoal/internal/cluster"
+)
+
+// hedgeDelay is how long a read gives a laggard, whose cache may still be quick.
+const hedgeDelay = 25 * time.Millisecond
+
+var errLagging = errors.New("a drive of the stripe lags")
+
+// steer gives up the segments that have a strip on a laggard, and the stripes in
+// flight to them, unless there is no full protection to be had without one.
+//
+// Stripes that were given up keep their memory until their Ops end. That is
+// bounded too: a drive that has not answered them is busy, and stays shunned.
+func (a *appender) steer(slow laggards) {
+	m := a.store.session.Map()
+	if !a.store.space.canSpare(m, a.tier, a.privilege, slow) {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, seg := range slices.Concat(a.open, a.inFlight) {
+		if strips := slow.in(seg.segment); strips != 0 && !seg.isForsaken() {
+			close(seg.forsaken)
+			a.retire(seg)
+			if slices.Contains(a.inFlight, seg) {
+				go a.store.recall(m, seg, strips)
+			}
+		}
+	}
+	a.dispatch()
+}
+
+func (seg *openSegment) isForsaken() bool {
+	select {
+	case <-seg.forsaken:
+		return true
+	default:
+		return false
+	}
+}
+
+// recall fences the session out of some strips of its own segment. The writes
+// that are queued for them then fail without touching the disk, which is left to
+// the metadata that shares it. If this fails, they merely land.
+func (s *Store) recall(m *cluster.Map, seg *openSegment, strips stripSet) {
+	if !seg.writable(m) {
+		return
+	}
+	var ops []cluster.Op
+	for i, st := range seg.strips {
+		if strips.has(i) {
+			ops = append(ops, st.swapWord(m, st.word(m, appending).Data, mending))
+		}
+	}
+	s.session.Do(m, ops)
+}
+
+// readHedged is readDirect for spans of which some are on laggards. While one
+// read that was given up is still out, others do not even try.
+func (s *Store) readHedged(ctx context.Context, seg *segment, spans []span, into []byte, slow stripSet) (left []span, err error) {
+	if s.lag.overdue.Load() == 0 {
+		var attempt struct {
+			left []span
+			err  error
+		}
+		memory, done := borrow(len(into)), make(chan struct{})
+		go func(spans []span) {
+			attempt.left, attempt.err = s.readDirect(ctx, seg, spans, *memory, 0)
+			close(done)
+		}(slices.Clone(spans))
+
+		select {
+		case <-done:
+			copy(into, *memory)
+			recycle(memory)
+			return attempt.left, attempt.err
+		case <-time.After(hedgeDelay):
+			s.lag.overdue.Add(1)
+			go func() {
+				<-done
+				recycle(memory)
+				s.lag.overdue.Add(-1)
+			}()
+		}
+	}
+	hedgedReads.Inc()
+	return s.readDirect(ctx, seg, spans, into, slow)
+}

@@ -1,0 +1,178 @@
+package stripe
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/fabric"
+)
+
+// A drive that is slow but answers would set the pace of every stripe. It is
+// found by what the drives say of themselves: one lags if it has been busy
+// nearly all the time, and takes far longer over a byte than its peers do.
+// New segments then leave it out, stripes that wait for it are written again
+// without it (appender.steer), and reads decode around it (readHedged).
+//
+// The obvious sign, that its strips come back last, is no good. Under full load
+// the whole queue gathers at the slowest drive, however little slower that is.
+//
+// Nothing here bears on safety, and sessions need not agree.
+const (
+	// While clients' calls are under way, the drives are asked every lagInterval,
+	// and judged over the last lagIntervals of them.
+	lagInterval  = 200 * time.Millisecond
+	lagIntervals = 2
+
+	lagBusyShare = 0.75
+	lagFactor    = 6 // against the median drive
+	minPeers     = 3
+	laggardShare = 4 // at most one enclosure in so many
+
+	// Only work can show that a drive has recovered. It is shunned for a time that
+	// doubles with each relapse, and differs between sessions, so that the first to
+	// come back tries it for all of them.
+	minLagShun = 2 * time.Second
+	maxLagShun = 16 * time.Second
+)
+
+// laggards are the drives that a session steers round. The set is never changed
+// once it is shared.
+type laggards map[cluster.DriveID]bool
+
+// in returns the strips of seg that are on them.
+func (l laggards) in(seg *segment) (strips stripSet) {
+	for i := 0; len(l) > 0 && i < len(seg.strips); i++ {
+		if l[seg.strips[i].drive] {
+			strips |= 1 << i
+		}
+	}
+	return strips
+}
+
+// A lagWatch keeps a session's laggards.
+type lagWatch struct {
+	session *cluster.Session
+	current atomic.Pointer[laggards]
+	// overdue counts the reads of laggards that were given up and are still out.
+	overdue atomic.Int32
+
+	// The watcher's own.
+	samples []effortSample // consecutive, oldest first
+	shuns   map[cluster.DriveID]shun
+}
+
+type effortSample struct {
+	at      time.Time
+	efforts map[cluster.DriveID]fabric.Effort
+}
+
+type shun struct {
+	until  time.Time
+	length time.Duration
+}
+
+func newLagWatch(session *cluster.Session) *lagWatch {
+	w := &lagWatch{session: session, shuns: make(map[cluster.DriveID]shun)}
+	w.current.Store(new(laggards))
+	return w
+}
+
+func (w *lagWatch) laggards() laggards { return *w.current.Load() }
+
+// watchLag runs until ctx ends.
+func (s *Store) watchLag(ctx context.Context) {
+	for w := s.lag; sleep(ctx, lagInterval) == nil; {
+		if s.calls.Load() == s.returns.Load() {
+			w.samples = nil
+		} else {
+			w.shun(w.judge(w.sample(ctx)))
+		}
+		if slow := w.publish(); len(slow) > 0 {
+			for _, a := range s.appenders() {
+				a.steer(slow)
+			}
+		}
+	}
+}
+
+func (w *lagWatch) sample(ctx context.Context) effortSample {
+	ctx, cancel := context.WithTimeout(ctx, lagInterval)
+	defer cancel()
+	return effortSample{time.Now(), w.session.Efforts(ctx)}
+}
+
+// judge returns the drives that lag, by the latest sample and those before it.
+func (w *lagWatch) judge(latest effortSample) (slow []cluster.DriveID) {
+	if w.samples = append(w.samples, latest); len(w.samples) <= lagIntervals {
+		return nil
+	}
+	first := w.samples[0]
+	w.samples = slices.Delete(w.samples, 0, 1)
+
+	var paces []time.Duration
+	for _, e := range latest.efforts {
+		if e.Pace > 0 {
+			paces = append(paces, e.Pace)
+		}
+	}
+	if len(paces) < minPeers {
+		return nil
+	}
+	slices.Sort(paces)
+
+	m, lagging, enclosures := w.session.Map(), make(laggards), make(map[cluster.EnclosureID]int)
+	for d, now := range latest.efforts {
+		then, sampled := first.efforts[d]
+		saturated := sampled && float64(now.Busy-then.Busy) >= lagBusyShare*float64(latest.at.Sub(first.at))
+		if saturated && now.Pace >= lagFactor*paces[len(paces)/2] {
+			lagging[d] = true
+			enclosures[m.Drives[d].Enclosure]++
+		}
+	}
+	// When many are slow at once, the rest only look quick for not having been tried.
+	if len(enclosures) > max(1, len(m.Enclosures)/laggardShare) {
+		return nil
+	}
+	// Two in one enclosure point at something that they share with the rest.
+	for id, drive := range m.Drives {
+		if d := cluster.DriveID(id); lagging[d] || enclosures[drive.Enclosure] > 1 {
+			slow = append(slow, d)
+		}
+	}
+	return slow
+}
+
+func (w *lagWatch) shun(drives []cluster.DriveID) {
+	now := time.Now()
+	for _, d := range drives {
+		sh := w.shuns[d]
+		if !now.Before(sh.until) {
+			sh.length = min(max(2*sh.length, minLagShun), maxLagShun)
+			lags.Inc()
+			w.session.Logger().Warn("drive is far slower than the others; steering round it", "drive", d)
+		}
+		sh.until = now.Add(sh.length + time.Duration(w.session.Random()%uint64(sh.length/2)))
+		w.shuns[d] = sh
+	}
+}
+
+// publish brings the laggards up to date, and forgets drives that have behaved.
+func (w *lagWatch) publish() laggards {
+	if len(w.shuns) == 0 {
+		return nil
+	}
+	slow, now := make(laggards), time.Now()
+	maps.DeleteFunc(w.shuns, func(_ cluster.DriveID, sh shun) bool { return now.Sub(sh.until) > maxLagShun })
+	for d, sh := range w.shuns {
+		if now.Before(sh.until) {
+			slow[d] = true
+		}
+	}
+	w.current.Store(&slow)
+	laggingDrives.Set(float64(len(slow)))
+	return slow
+}

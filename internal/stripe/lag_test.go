@@ -1,0 +1,164 @@
+package stripe
+
+import (
+	"flag"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
+)
+
+var wide = flag.Bool("wide", false, "run the tests of lag on 24 enclosures, with 16 front-ends")
+
+// Drives are slow in these tests, so that seconds take few bytes.
+const usualSpeed, crawl = 2 * mib, 100 * kib
+
+func lagScenario(t *testing.T, test func(r *rig, frontEnds []*frontEnd)) {
+	o, frontEnds := clustertest.Options{}, make([]*frontEnd, 2)
+	if *wide {
+		o.Enclosures, frontEnds = 24, make([]*frontEnd, 16)
+	}
+	scenario(t, o, func(r *rig) {
+		for _, e := range r.Enclosures() {
+			e.SetSpeed(usualSpeed)
+		}
+		for i := range frontEnds {
+			frontEnds[i] = r.join()
+		}
+		test(r, frontEnds)
+	})
+}
+
+// keepWriting returns how many files the front-ends stored in the given time.
+func keepWriting(r *rig, frontEnds []*frontEnd, d time.Duration) int64 {
+	var writers sync.WaitGroup
+	var stored atomic.Int64
+	end := time.Now().Add(d)
+	for _, f := range frontEnds {
+		for range maxStripesInFlight {
+			writers.Go(func() {
+				for time.Now().Before(end) {
+					if _, err := f.tryCreate(64 * kib); err != nil {
+						r.Error(err)
+						return
+					} else if time.Now().Before(end) {
+						stored.Add(1)
+					}
+				}
+			})
+		}
+	}
+	writers.Wait()
+	return stored.Load()
+}
+
+func TestWritesSteerRoundASlowEnclosure(t *testing.T) {
+	lagScenario(t, func(r *rig, frontEnds []*frontEnd) {
+		const spell = 6 * time.Second
+		healthy := keepWriting(r, frontEnds, spell/3) * 3
+		r.Enclosure(1).SetSpeed(crawl)
+		slowed := keepWriting(r, frontEnds, spell)
+		r.Logf("in %v: %d files when healthy, %d with a slow enclosure", spell, healthy, slowed)
+		if slowed < healthy/4 {
+			r.Error("the slow enclosure set the pace")
+		}
+
+		r.Enclosure(1).SetSpeed(usualSpeed)
+		time.Sleep(2 * maxLagShun)
+		f := frontEnds[0]
+		if seg := f.segmentOf(f.create(mib)); len(seg.strips) != fullWidth(f.session.Map(), bulk) {
+			r.Errorf("stripes are still %d wide", len(seg.strips))
+		}
+		for _, e := range r.Enclosures() {
+			e.SetSpeed(0)
+		}
+		letClose()
+		r.must(f.sound())
+		r.Enclosure(2).Kill()
+		f.verifyAll()
+	})
+}
+
+// One drive is a little slower than the rest, and so has the longest queue.
+func TestOverloadIsNotLag(t *testing.T) {
+	lagScenario(t, func(r *rig, frontEnds []*frontEnd) {
+		keepWriting(r, frontEnds, time.Second)
+		for _, e := range r.Enclosures() {
+			e.SetSpeed(usualSpeed / 20)
+		}
+		r.Enclosure(1).Drive(0).SetSpeed(usualSpeed / 40)
+		done := start(func() error { keepWriting(r, frontEnds, 10*time.Second); return nil })
+		for len(done) == 0 {
+			time.Sleep(lagInterval)
+			for _, f := range frontEnds {
+				if slow := f.lag.laggards(); len(slow) > 0 {
+					r.Errorf("drives %v are taken to lag", slow)
+				}
+			}
+		}
+	})
+}
+
+func TestLaggardsAreUsedIfProtectionNeedsThem(t *testing.T) {
+	scenario(t, clustertest.Options{Enclosures: 3}, func(r *rig) {
+		f := r.join()
+		seg, slow := f.segmentOf(f.create(mib)), make(laggards)
+		for d, drive := range f.session.Map().Drives {
+			slow[cluster.DriveID(d)] = drive.Enclosure > 0
+		}
+		f.lag.current.Store(&slow)
+		f.large.steer(slow)
+		if next := f.segmentOf(f.create(64 * kib)); next.id != seg.id {
+			r.Error("a segment was given up, though no better could be had")
+		}
+		for _, file := range f.createMany(8, mib) {
+			if width := len(f.segmentOf(file).strips); width != len(seg.strips) {
+				r.Errorf("a stripe is %d wide", width)
+			}
+		}
+		f.verifyAll()
+	})
+}
+
+func TestReadsDecodeRoundASlowEnclosure(t *testing.T) {
+	lagScenario(t, func(r *rig, frontEnds []*frontEnd) {
+		f := frontEnds[0]
+		file := f.create(200 * kib)
+		seg := f.segmentOf(file)
+		slow := f.enclosureOf(seg.strips[0].drive)
+		slow.SetSpeed(crawl / 4)
+		timeRead := func() time.Duration {
+			began := time.Now()
+			r.must(f.verify(r.ctx, file))
+			return time.Since(began)
+		}
+		first := timeRead()
+		if later := max(timeRead(), timeRead()); later > first/10 {
+			r.Errorf("the first read took %v, and a later one %v", first, later)
+		}
+
+		// With too few other strips, the laggard's are worth waiting for.
+		quick := slices.DeleteFunc([]int{1, 2, 3, 4, 5, 6}, func(i int) bool { return f.enclosureOf(seg.strips[i].drive) == slow })
+		f.rot(seg, quick[0], 0)
+		f.rot(seg, quick[1], 0)
+		timeRead()
+	})
+}
+
+func TestRecalledWritesDoNotReachTheDisk(t *testing.T) {
+	lagScenario(t, func(r *rig, frontEnds []*frontEnd) {
+		f := frontEnds[0]
+		slow := f.segmentOf(f.create(mib)).strips[0].drive
+		f.drive(slow).SetSpeed(crawl)
+		f.createMany(48, 100*kib)
+		time.Sleep(time.Second)
+		before := f.session.Efforts(r.ctx)[slow]
+		if time.Sleep(time.Second); f.session.Efforts(r.ctx)[slow] != before {
+			r.Error("the laggard is still working through stripes that were given up")
+		}
+	})
+}
