@@ -2,10 +2,16 @@ package clusterfile
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"shoal/test/fsyncs"
 )
 
 // contract is the example that outside programs were written against.
@@ -44,5 +50,31 @@ func TestContractSurvivesLoadAndSave(t *testing.T) {
 	}
 	if info, _ := os.Stat(path); info.Mode().Perm() != 0o600 {
 		t.Errorf("mode is %v, want 0600", info.Mode())
+	}
+}
+
+// A cluster whose key was lost with the power could not be opened again.
+func TestWritePrivateSyncsTheBytesAndThenTheName(t *testing.T) {
+	path := filepath.Join(t.TempDir(), Name)
+	for failing, want := range map[string][]string{"bytes": {"bytes"}, "name": {"bytes", "name"}} {
+		os.Remove(path)
+		var synced []string
+		var err error
+		fsyncs.Intercept(t, func(file string) unix.Errno {
+			step := "something else"
+			content, _ := os.ReadFile(file)
+			if _, unnamed := os.Stat(path); unnamed != nil && string(content) == "secret" {
+				step = "bytes"
+			} else if _, err := os.Stat(filepath.Join(file, Name)); err == nil {
+				step = "name"
+			}
+			if synced = append(synced, step); step == failing {
+				return unix.EIO
+			}
+			return 0
+		}, func() { err = WritePrivate(path, []byte("secret")) })
+		if !errors.Is(err, unix.EIO) || !slices.Equal(slices.Compact(synced), want) {
+			t.Errorf("with the sync of the %s failing: %v, after syncing %q", failing, err, synced)
+		}
 	}
 }

@@ -100,27 +100,39 @@ func (o Options) openHostDirectory(path string) (directory, error) {
 	}
 }
 
-// makeDurably is os.MkdirAll, with each new name synced.
+// makeDurably is os.MkdirAll, with each name synced up to the root of its file
+// system. Even those that were there: their maker may have been a shell, or killed.
 func makeDurably(path string) error {
-	info, err := os.Stat(path)
-	if err == nil && !info.IsDir() {
+	if info, err := os.Stat(path); err == nil && !info.IsDir() {
 		return refusal("is not a directory: name an empty directory for each drive")
 	}
-	if !errors.Is(err, os.ErrNotExist) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	if err := makeDurably(filepath.Dir(path)); err != nil {
-		return err
+	for ; ; path += "/.." {
+		var child, parent unix.Stat_t
+		err := errors.Join(unix.Stat(path, &child), unix.Stat(path+"/..", &parent))
+		if err == nil && (parent.Dev != child.Dev || parent.Ino == child.Ino) {
+			return nil
+		}
+		if err == nil {
+			err = syncDirectory(path + "/..")
+		}
+		if errors.Is(err, os.ErrPermission) {
+			return nil // so this user did not make it
+		} else if err != nil {
+			return err
+		}
 	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
-		return err
-	}
-	parent, err := os.Open(filepath.Dir(path))
+}
+
+func syncDirectory(path string) error {
+	dir, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	defer parent.Close()
-	return parent.Sync()
+	defer dir.Close()
+	return dir.Sync()
 }
 
 func (d hostDirectory) List() (map[string]string, error) {
