@@ -76,7 +76,10 @@ func (s *Session) pulse() {
 				s.round(s.life, b)
 				<-inFlight
 			})
-		default:
+		default: // a stalled session keeps its clients, so it must keep an eye on the clocks
+			s.mu.Lock()
+			s.takeStock()
+			s.mu.Unlock()
 		}
 	}
 }

@@ -103,6 +103,18 @@ func TestSlowDrivesAreToldFromACut(t *testing.T) {
 		if session.Serving() == nil || !session.Stalled() {
 			s.Errorf("slow drives are taken for: %v", session.Serving())
 		}
+		s.Enclosure(0).SkewClock(-time.Second)
+		s.Enclosure(1).SkewClock(time.Second)
+		time.Sleep(5 * time.Second)
+		if session.Stalled() {
+			s.Error("slow drives excuse clocks that disagree")
+		}
+		s.Enclosure(0).SkewClock(0)
+		s.Enclosure(1).SkewClock(0)
+		time.Sleep(5 * time.Second)
+		if !session.Stalled() {
+			s.Errorf("with the clocks right again: %v", session.Serving())
+		}
 		s.hosts[0].Cut()
 		time.Sleep(3 * time.Second)
 		if session.Stalled() {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"shoal/internal/fabric"
@@ -177,6 +178,37 @@ func TestCrashWhileFormattingOverARuin(t *testing.T) {
 			t.Fatalf("media is %x; it was %x, and then %+v", media, ruined, opened)
 		}
 	})
+}
+
+func TestADriveDoesNotOpenPastAFailedSync(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(*fakeDisk){
+		"blank": func(*fakeDisk) {},
+		"used":  func(disk *fakeDisk) { onFakes(t, calm, disk).stop() },
+	} {
+		for n := int64(1); ; n++ {
+			disk := newFakeDisk(1)
+			prepare(disk)
+			var syncs atomic.Int64
+			disk.setIntercept(func(call, _ string) error {
+				if call == "sync" && syncs.Add(1) == n {
+					return syscall.EIO
+				}
+				return nil
+			})
+			e, err := openFakes(calm, disk)
+			serves, failed := err == nil && !e.report().Drives[0].Lost, syncs.Load() >= n
+			if err == nil {
+				e.Close()
+			}
+			if serves == failed {
+				t.Errorf("a %s drive: sync %d failed: %v; it serves: %v", name, n, failed, serves)
+			}
+			if !failed {
+				break
+			}
+		}
+	}
 }
 
 // killBeforeSync leaves op's bytes in the cache only.

@@ -137,6 +137,28 @@ func TestASlowChangeIsNotTakenForAnOldOne(t *testing.T) {
 	}
 }
 
+// A refusal leaves no trace, so this copy may take effect: a documented limit.
+// Even then it replaces nothing newer.
+func TestARefusedRequestThatWakesAfterAChmodReplacesNothingNewer(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("f=old")
+		chmod := func(mode uint32) {
+			_, err := s.b.SetAttr(s.Context(), root, s.ino("f"), fs.Change{Mode: &mode})
+			s.Must(err)
+		}
+		chmod(0o644)
+		write, unread := s.write("f", 0, "refused"), fs.Caller{UID: 1, GID: 1, Arrived: time.Now()}
+		time.Sleep(patience)
+		if err := write(s.b, fs.Caller{UID: 1, GID: 1, Arrived: time.Now()}); !errors.Is(err, fs.ErrAccess) {
+			s.Fatalf("the second copy got %v", err)
+		}
+		chmod(0o666)
+		s.do(s.write("f", 0, "new"))
+		s.either(write(s.a, unread), fs.ErrTooOld)
+		s.expect("f=new")
+	})
+}
+
 func TestAnOldRequestThatReplacesNothingNewerIsServed(t *testing.T) {
 	play(t, func(s *scene) {
 		s.build("f=old")

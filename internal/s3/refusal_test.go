@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
+
 	"shoal/internal/access"
 	"shoal/internal/fs"
 )
@@ -204,16 +206,24 @@ func TestSlowUploadIsNotOld(t *testing.T) {
 func TestRequestOfDepartedClientIsDropped(t *testing.T) {
 	r := newRig(t)
 	r.put("k", "kept")
-	for method, body := range map[string]string{"PUT": "abandoned", "DELETE": ""} {
+	r.want("200", r.do(r.a, "PUT", "/empty", ""))
+	id := must(r.aws(r.a).CreateMultipartUpload(t.Context(), &awss3.CreateMultipartUploadInput{Bucket: new(bucket), Key: new("k")})).UploadId
+	upload := "/bucket/k?uploadId=" + *id
+	for _, abandoned := range []*http.Request{
+		r.request(r.a, "PUT", "/bucket/k", "abandoned"), r.request(r.a, "DELETE", "/bucket/k", ""),
+		r.request(r.a, "DELETE", "/empty", ""), r.request(r.a, "DELETE", upload, ""),
+	} {
 		conn := r.dial(r.a)
-		halfClosed := make(chan struct{})
-		r.a.pause.Store(new(func() { <-halfClosed }))
-		conn.Write(onWire(r.request(r.a, method, "/bucket/k", body)))
-		conn.(interface{ CloseWrite() error }).CloseWrite()
-		close(halfClosed)
+		r.a.pause.Store(new(func() {
+			conn.Write([]byte("G")) // net/http sees no close that is behind unread bytes
+			conn.(interface{ CloseWrite() error }).CloseWrite()
+		}))
+		conn.Write(onWire(abandoned))
 		r.want("aborted", replyOf(http.ReadResponse(bufio.NewReader(conn), nil)))
 		r.wantContent("k", "kept")
 	}
+	r.want("200", r.do(r.b, "HEAD", "/empty", ""))
+	r.want("200", r.do(r.b, "GET", upload, ""))
 }
 
 func TestEndedSessionAbortsConnections(t *testing.T) {

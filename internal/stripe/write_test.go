@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
+	"shoal/internal/fabric/sim"
 )
 
 func TestEverySizeReadsBackThroughAnotherFrontEnd(t *testing.T) {
@@ -178,6 +180,58 @@ func TestSmallWritesPassAFullBuffer(t *testing.T) {
 		}
 		f.verifyAll()
 		r.must(f.sound())
+	})
+}
+
+// With nobody flushing, the buffer fills and then the flash.
+func TestSmallWritesAreSlowedAndAtLastRefused(t *testing.T) {
+	scenario(t, tiny, func(r *rig) {
+		const size, writers = 40 * kib, 16
+		f := r.join()
+		u, err := f.Usage(r.ctx)
+		r.must(err)
+		var stored, passed atomic.Int64
+		r.must(each(make([]struct{}, writers), writers, func(struct{}) error {
+			for stored.Add(size) <= u.Capacity+u.BufferCapacity {
+				began := time.Now()
+				file, err := f.tryCreate(size)
+				took := time.Since(began)
+				switch {
+				case errors.Is(err, ErrFull) && took < maxFullPatience:
+					return nil
+				case err != nil || took > time.Second:
+					return fmt.Errorf("a write ended with %v after %v", err, took)
+				case r.model.pieces(file)[0].Ref.Segment.tier() == bulk:
+					if passed.Add(size); took < overflowDelay {
+						return fmt.Errorf("a write passed the buffer in %v", took)
+					}
+				}
+			}
+			return errors.New("more was acked than there is room for")
+		}))
+		r.Logf("%d MiB passed the buffer, into a capacity of %d MiB", passed.Load()/mib, u.Capacity/mib)
+		if passed.Load() < u.Capacity/2 {
+			r.Error("writes were refused while there was room")
+		}
+
+		files := r.model.files()
+		seg := f.segmentOf(files[slices.IndexFunc(files, func(file uint64) bool { return f.segmentOf(file).tier() == bulk })])
+		r.must(f.sound())
+		lost := []*sim.Drive{f.drive(seg.strips[0].drive), f.drive(seg.strips[1].drive)}
+		for _, d := range lost {
+			d.Lose()
+		}
+		letMapSettle()
+		f.verifyAll()
+		for _, d := range lost {
+			d.Recover()
+		}
+
+		f.tending()
+		for _, file := range files {
+			f.remove(file)
+		}
+		r.within(time.Minute, func() error { _, err := f.tryCreate(size); return err })
 	})
 }
 

@@ -1,0 +1,34 @@
+package nfs
+
+import (
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	nfs3 "shoal/internal/nfsclient"
+)
+
+// A heldConn's calls have all been in its socket since one time.
+type heldConn struct {
+	disguised
+	since time.Time
+}
+
+func (c heldConn) Arrived() time.Time { return c.since }
+func (heldConn) PeerClosed() bool     { return false }
+
+func TestACallIsDatedByItsConnection(t *testing.T) {
+	c := newCluster(t)
+	fresh, _, root := c.mountTwice()
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	held := must(nfs3.Dial(ctx, listener.Addr().String()))
+	defer held.Close()
+	conn := disguised{must(listener.Accept()), netip.MustParseAddrPort("127.0.0.1:40002")}
+	go c.servers[1].ServeConn(ctx, heldConn{conn, time.Now().Add(-10 * time.Second)})
+
+	must(fresh.Create(ctx, root, "newer", nfs3.SetAttr{}))
+	refused(t, nfs3.ErrJukebox)(held.Remove(ctx, root, "newer"))
+	must(held.Create(ctx, root, "unused", nfs3.SetAttr{}))
+}
