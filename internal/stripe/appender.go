@@ -20,6 +20,11 @@ const (
 	// A batch stops growing at MaxWrite, or at this much a strip if that is more.
 	batchStripBytes  = 512 << 10
 	bufferBatchBytes = 256 << 10
+	// A stripe is thin if it has less than thinStripBytes a strip. Its writes are
+	// cut over many drives, and each later read of one pays for that. So only
+	// maxThinInFlight are sent at once, and the writes behind them gather.
+	thinStripBytes  = 256 << 10
+	maxThinInFlight = 2
 	// minSplit is the least room at a segment's end that a write is split for.
 	minSplit = 16 << 10
 )
@@ -36,8 +41,8 @@ type appender struct {
 
 	mu       sync.Mutex
 	queue    []part
-	demand   int            // bytes queued or in flight
-	inFlight []*openSegment // one for each stripe
+	demand   int // bytes queued or in flight
+	inFlight []*batch
 	open     []*openSegment // the first is being filled; the rest are spare
 	used     time.Time      // when a write last came
 
@@ -92,10 +97,13 @@ func (a *appender) dispatch() {
 			a.retire(seg)
 			continue
 		}
+		if a.shouldGather(seg) {
+			break
+		}
 		b := a.nextBatch(seg)
 		if b.bytes > 0 {
 			seg.holds++
-			a.inFlight = append(a.inFlight, seg)
+			a.inFlight = append(a.inFlight, b)
 			go a.run(b)
 		}
 		if seg.next == seg.rows || b.bytes == 0 && len(a.queue) > 0 {
@@ -105,6 +113,21 @@ func (a *appender) dispatch() {
 	if a.shortfall() > 0 {
 		signal(a.wake)
 	}
+}
+
+// shouldGather reports whether the queue would make one thin stripe too many.
+func (a *appender) shouldGather(seg *openSegment) bool {
+	queued, thin := a.demand, 0
+	for _, b := range a.inFlight {
+		if queued -= b.bytes; b.seg.thin(b.bytes) {
+			thin++
+		}
+	}
+	return thin >= maxThinInFlight && seg.thin(queued)
+}
+
+func (seg *segment) thin(bytes int) bool {
+	return seg.tier() == bulk && bytes < seg.dataStrips()*thinStripBytes
 }
 
 // nextBatch takes the next stripe off the queue, and gives it rows of seg.
@@ -167,7 +190,7 @@ func (a *appender) run(b *batch) {
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	i := slices.Index(a.inFlight, b.seg)
+	i := slices.Index(a.inFlight, b)
 	a.inFlight = slices.Delete(a.inFlight, i, i+1)
 	switch {
 	case recordErr != nil:

@@ -26,13 +26,16 @@ func (a *appender) steer(slow laggards) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, seg := range slices.Concat(a.open, a.inFlight) {
-		if strips := slow.in(seg.segment); strips != 0 && !seg.isForsaken() {
-			close(seg.forsaken)
+	for _, b := range a.inFlight {
+		if strips := slow.in(b.seg.segment); strips != 0 && !b.seg.isForsaken() {
+			close(b.seg.forsaken)
+			a.retire(b.seg)
+			go a.store.recall(m, b.seg, strips)
+		}
+	}
+	for _, seg := range slices.Clone(a.open) {
+		if slow.in(seg.segment) != 0 {
 			a.retire(seg)
-			if slices.Contains(a.inFlight, seg) {
-				go a.store.recall(m, seg, strips)
-			}
 		}
 	}
 	a.dispatch()
