@@ -109,16 +109,17 @@ func (d *drive) decideBulkWrite(r *request) error {
 // writeRound returns only errors that lose the drive.
 func (d *drive) writeRound() error {
 	defer observeSince(bulkSyncs, time.Now())
-	d.effort.Begin()
-	defer d.effort.End()
 	for _, r := range d.writing {
-		if err := d.bulk.writeDirect(r.Patches[0].Data, r.Patches[0].Offset); isNoSpace(err) {
+		d.effort.Begin(r.DataLength())
+		err := d.bulk.writeDirect(r.Patches[0].Data, r.Patches[0].Offset)
+		if d.effort.End(); isNoSpace(err) {
 			r.outcome = fabric.ErrNoSpace
 		} else if err != nil {
 			return err
 		}
-		d.effort.Moved(r.DataLength())
 	}
+	d.effort.Begin(0)
+	defer d.effort.End()
 	if err := d.bulk.file.Sync(); err != nil {
 		return err
 	}
@@ -144,9 +145,8 @@ func (d *drive) readBulk(r *request, outcome error) error {
 		!d.readOnce.note(r.Offset+int64(r.Length)/2)
 	return d.aside(r, func() error {
 		if !d.bulk.file.Cached(dataStart+r.Offset, r.Length) {
-			d.effort.Begin()
+			d.effort.Begin(r.Length)
 			defer d.effort.End()
-			defer d.effort.Moved(r.Length)
 			if passCache {
 				return d.bulk.readDirect(r.resultBytes(), r.Offset)
 			}

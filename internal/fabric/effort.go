@@ -15,8 +15,9 @@ type Effort struct {
 }
 
 const (
-	// paceTransfers is how far back a Pace looks.
+	// A Pace looks back over paceTransfers, or as few as took paceTime.
 	paceTransfers = 32
+	paceTime      = 100 * time.Millisecond
 	// transferCost is what starting a transfer is worth, in bytes.
 	transferCost = 64 << 10
 )
@@ -36,16 +37,19 @@ type tally struct {
 	bytes int64
 }
 
-// Begin says that the disk has been given something to do, until End.
-func (m *EffortMeter) Begin() { m.update(func() { m.underWay++ }) }
+// Begin says that the disk has been given a transfer, until End. Its bytes count
+// at once, so that a long one does not make the disk look slow.
+func (m *EffortMeter) Begin(bytes int) {
+	m.update(func() {
+		m.underWay++
+		m.total.bytes += int64(bytes) + transferCost
+	})
+}
 
 // End goes with Begin.
-func (m *EffortMeter) End() { m.update(func() { m.underWay-- }) }
-
-// Moved counts a transfer that has been made.
-func (m *EffortMeter) Moved(bytes int) {
+func (m *EffortMeter) End() {
 	m.update(func() {
-		m.total.bytes += int64(bytes) + transferCost
+		m.underWay--
 		m.past[m.oldest], m.oldest = m.total, (m.oldest+1)%paceTransfers
 	})
 }
@@ -54,7 +58,12 @@ func (m *EffortMeter) Moved(bytes int) {
 func (m *EffortMeter) Read() (e Effort) {
 	m.update(func() {
 		from := m.past[m.oldest]
-		if e.Busy = m.total.busy; m.total.bytes > 0 {
+		for i := 1; i < paceTransfers; i++ {
+			if t := m.past[(m.oldest+i)%paceTransfers]; t.bytes < m.total.bytes && m.total.busy-t.busy >= paceTime {
+				from = t
+			}
+		}
+		if e.Busy = m.total.busy; m.total.bytes > from.bytes {
 			e.Pace = time.Duration(float64(m.total.busy-from.busy) / float64(m.total.bytes-from.bytes) * (1 << 20))
 		}
 	})

@@ -23,9 +23,9 @@ import (
 // Nothing here bears on safety, and sessions need not agree.
 const (
 	// While clients' calls are under way, the drives are asked every lagInterval,
-	// and judged over the last lagIntervals of them.
-	lagInterval  = 200 * time.Millisecond
-	lagIntervals = 2
+	// and judged over the last lagSamples, so that a hiccup is not taken for lag.
+	lagInterval = 200 * time.Millisecond
+	lagSamples  = 3
 
 	lagBusyShare = 0.75
 	lagFactor    = 6 // against the median drive
@@ -105,41 +105,62 @@ func (w *lagWatch) sample(ctx context.Context) effortSample {
 	return effortSample{time.Now(), w.session.Efforts(ctx)}
 }
 
+// medianPace is 0 if too few of the drives have a pace.
+func (s effortSample) medianPace(drives []cluster.DriveID) time.Duration {
+	var paces []time.Duration
+	for _, d := range drives {
+		if pace := s.efforts[d].Pace; pace > 0 {
+			paces = append(paces, pace)
+		}
+	}
+	if slices.Sort(paces); len(paces) < minPeers {
+		return 0
+	}
+	return paces[len(paces)/2]
+}
+
+// byEnclosure counts the drives in each.
+func byEnclosure(m *cluster.Map, drives []cluster.DriveID) map[cluster.EnclosureID]int {
+	counts := make(map[cluster.EnclosureID]int)
+	for _, d := range drives {
+		counts[m.Drives[d].Enclosure]++
+	}
+	return counts
+}
+
 // judge returns the drives that lag, by the latest sample and those before it.
 func (w *lagWatch) judge(latest effortSample) (slow []cluster.DriveID) {
-	if w.samples = append(w.samples, latest); len(w.samples) <= lagIntervals {
+	if w.samples = append(w.samples, latest); len(w.samples) < lagSamples {
 		return nil
 	}
-	first := w.samples[0]
-	w.samples = slices.Delete(w.samples, 0, 1)
+	w.samples = w.samples[len(w.samples)-lagSamples:]
+	m, first := w.session.Map(), w.samples[0]
 
-	var paces []time.Duration
-	for _, e := range latest.efforts {
-		if e.Pace > 0 {
-			paces = append(paces, e.Pace)
-		}
-	}
-	if len(paces) < minPeers {
-		return nil
-	}
-	slices.Sort(paces)
-
-	m, lagging, enclosures := w.session.Map(), make(laggards), make(map[cluster.EnclosureID]int)
+	var peers, lagging []cluster.DriveID
 	for d, now := range latest.efforts {
-		then, sampled := first.efforts[d]
-		saturated := sampled && float64(now.Busy-then.Busy) >= lagBusyShare*float64(latest.at.Sub(first.at))
-		if saturated && now.Pace >= lagFactor*paces[len(paces)/2] {
-			lagging[d] = true
-			enclosures[m.Drives[d].Enclosure]++
+		busy := now.Busy - first.efforts[d].Busy
+		if busy > 0 {
+			peers = append(peers, d)
+		}
+		if float64(busy) >= lagBusyShare*float64(latest.at.Sub(first.at)) {
+			lagging = append(lagging, d)
 		}
 	}
-	// When many are slow at once, the rest only look quick for not having been tried.
+	// An idle drive's pace may be from better days. But a laggard can idle them all.
+	if len(byEnclosure(m, peers)) < minPeers {
+		peers = slices.Collect(maps.Keys(latest.efforts))
+	}
+	for _, s := range w.samples {
+		usual := s.medianPace(peers)
+		lagging = slices.DeleteFunc(lagging, func(d cluster.DriveID) bool { return usual == 0 || s.efforts[d].Pace < lagFactor*usual })
+	}
+	enclosures := byEnclosure(m, lagging)
 	if len(enclosures) > max(1, len(m.Enclosures)/laggardShare) {
-		return nil
+		return nil // the trouble is everybody's
 	}
 	// Two in one enclosure point at something that they share with the rest.
 	for id, drive := range m.Drives {
-		if d := cluster.DriveID(id); lagging[d] || enclosures[drive.Enclosure] > 1 {
+		if d := cluster.DriveID(id); slices.Contains(lagging, d) || enclosures[drive.Enclosure] > 1 {
 			slow = append(slow, d)
 		}
 	}

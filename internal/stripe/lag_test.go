@@ -2,6 +2,7 @@ package stripe
 
 import (
 	"flag"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -92,13 +93,15 @@ func TestOverloadIsNotLag(t *testing.T) {
 		}
 		r.Enclosure(1).Drive(0).SetSpeed(usualSpeed / 40)
 		done := start(func() error { keepWriting(r, frontEnds, 10*time.Second); return nil })
+		shunned := make(laggards)
 		for len(done) == 0 {
 			time.Sleep(lagInterval)
 			for _, f := range frontEnds {
-				if slow := f.lag.laggards(); len(slow) > 0 {
-					r.Errorf("drives %v are taken to lag", slow)
-				}
+				maps.Copy(shunned, f.lag.laggards())
 			}
+		}
+		if len(shunned) > 0 {
+			r.Errorf("drives %v were taken to lag", slices.Sorted(maps.Keys(shunned)))
 		}
 	})
 }
@@ -154,8 +157,8 @@ func TestRecalledWritesDoNotReachTheDisk(t *testing.T) {
 		f := frontEnds[0]
 		slow := f.segmentOf(f.create(mib)).strips[0].drive
 		f.drive(slow).SetSpeed(crawl)
-		f.createMany(48, 100*kib)
-		time.Sleep(time.Second)
+		f.createMany(maxStripesInFlight, 2*mib)
+		time.Sleep(5 * time.Second) // for the strip that the disk had begun
 		before := f.session.Efforts(r.ctx)[slow]
 		if time.Sleep(time.Second); f.session.Efforts(r.ctx)[slow] != before {
 			r.Error("the laggard is still working through stripes that were given up")

@@ -6,6 +6,9 @@ import (
 	"shoal/internal/fabric"
 )
 
+// startCost is the time that a disk takes to start a transfer, in bytes.
+const startCost = 32 << 10
+
 // A disk makes a drive take time. It serves one Bulk Op after another, each
 // decided when its turn comes. A write to Fast passes those that wait, but is
 // not acked before the one in service ends.
@@ -13,7 +16,6 @@ type disk struct {
 	speed   int64 // bytes a second, or 0 for no limit
 	waiting []*message
 	serving *message
-	bytes   int // of that one
 	ends    time.Time
 	effort  fabric.EffortMeter
 }
@@ -62,16 +64,15 @@ func (d *Drive) serveWaiting() {
 		for _, p := range m.op.Patches {
 			bytes += len(p.Data)
 		}
-		took := max(time.Duration(bytes)*time.Second/time.Duration(k.speed), 1)
-		k.serving, k.bytes, k.ends, m.drive = m, bytes, time.Now().Add(took), d
-		k.effort.Begin()
+		took := max(time.Duration(startCost+bytes)*time.Second/time.Duration(k.speed), 1)
+		k.serving, k.ends, m.drive = m, time.Now().Add(took), d
+		k.effort.Begin(bytes)
 		d.world.after(took, transferred, m)
 	}
 }
 
 func (d *Drive) endTransfer() {
 	k, m := &d.disk, d.disk.serving
-	k.effort.Moved(k.bytes)
 	k.effort.End()
 	k.serving = nil
 	d.world.after(m.link.host.latency(), reply, m)
