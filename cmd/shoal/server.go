@@ -2,11 +2,15 @@ package main
 
 import (
 	"log/slog"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
 	"shoal/internal/server"
 )
+
+// cpusPerLoop is large because a busy loop is a cheap one: it seldom has to be woken.
+const cpusPerLoop = 4
 
 func newServerCommand() *cobra.Command {
 	var node nodeFlags
@@ -22,6 +26,9 @@ holds nothing, so either of an enclosure's two may be stopped at any time.`,
 			if o.Key, err = node.setUp(16 << 20); err != nil {
 				return err
 			}
+			cpus := runtime.GOMAXPROCS(0)
+			o.Loops = max(cpus/cpusPerLoop, 1)
+			runtime.GOMAXPROCS(cpus + o.Loops)
 			if err := serveMetrics(cmd.Context(), admin, server.Metrics()...); err != nil {
 				return err
 			}

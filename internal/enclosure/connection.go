@@ -20,7 +20,7 @@ const (
 
 // serveConn answers what it can as it reads, and sends those answers together
 // when it runs out of requests, so a burst of small reads wakes nobody else.
-func (e *Enclosure) serveConn(ctx context.Context, conn net.Conn) {
+func (e *Enclosure) serveConn(ctx context.Context, conn net.Conn, _ wire.Traffic) {
 	s, err := socket.Adopt(conn)
 	if err != nil {
 		e.log.Warn("cannot serve a connection", "err", err)

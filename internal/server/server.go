@@ -26,7 +26,10 @@ type Options struct {
 	Enclosure string // the address of its unix socket; "@name" is abstract
 	Key       []byte // the cluster's
 	TLS       bool
-	Logger    *slog.Logger // nil means slog.Default
+	// Loops is how many threads relay small messages; at least 1. Each holds one
+	// of the runtime's processors while it is busy.
+	Loops  int
+	Logger *slog.Logger // nil means slog.Default
 }
 
 // Serve relays the connections of ln until ctx ends, and then returns nil.
@@ -36,6 +39,14 @@ func Serve(ctx context.Context, ln net.Listener, opts Options) error {
 		credentials: wire.NewCredentials(opts.Key, false),
 		log:         cmp.Or(opts.Logger, slog.Default()),
 	}
+	for range max(opts.Loops, 1) {
+		loop, err := socket.NewLoop()
+		if err != nil {
+			return err
+		}
+		defer loop.Close()
+		s.loops = append(s.loops, loop)
+	}
 	return wire.NewCredentials(opts.Key, opts.TLS).Serve(ctx, ln, s.log, s.relay)
 }
 
@@ -43,14 +54,14 @@ type server struct {
 	enclosure   string
 	credentials *wire.Credentials // towards the enclosure
 	log         *slog.Logger
-	cutOff      atomic.Bool // the last attempt to reach the enclosure failed
+	loops       []*socket.Loop
+	turn        atomic.Uint32 // picks a loop
+	cutOff      atomic.Bool   // the last attempt to reach the enclosure failed
 }
 
 // relay joins front to the enclosure until either hangs up.
-func (s *server) relay(ctx context.Context, front net.Conn) {
-	ctx, hangUp := context.WithCancel(ctx)
-	defer hangUp()
-	back, err := s.connect(ctx)
+func (s *server) relay(ctx context.Context, front net.Conn, traffic wire.Traffic) {
+	back, err := s.connect(ctx, traffic)
 	if ctx.Err() == nil {
 		s.note(err)
 	}
@@ -62,14 +73,35 @@ func (s *server) relay(ctx context.Context, front net.Conn) {
 	connections.Inc()
 	defer connections.Dec()
 
+	if _, bare := front.(*net.TCPConn); bare && traffic == wire.SmallMessages {
+		loop := s.loops[s.turn.Add(1)%uint32(len(s.loops))]
+		err = loop.Join(ctx, front, back, requestBytes.Add, replyBytes.Add)
+	} else {
+		err = stream(ctx, front, back)
+	}
+	if err != nil && ctx.Err() == nil {
+		s.log.Warn("cannot relay a connection", "err", err)
+	}
+}
+
+// stream relays with a goroutine for each direction, so that large transfers and
+// encryption hold up nobody else.
+func stream(ctx context.Context, front, conn net.Conn) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	back, err := socket.Adopt(conn)
+	if err != nil {
+		return err
+	}
+	defer back.Close()
+
 	var replies io.Writer = front
 	if _, encrypted := front.(*tls.Conn); encrypted {
 		go func() { io.Copy(meter{back, requestBytes}, front); hangUp() }()
 	} else {
 		bare, err := socket.Adopt(front)
 		if err != nil {
-			s.log.Warn("cannot relay a connection", "err", err)
-			return
+			return err
 		}
 		replies = bare
 		go func() { socket.Relay(back, bare, requestBytes.Add); hangUp() }()
@@ -78,19 +110,20 @@ func (s *server) relay(ctx context.Context, front net.Conn) {
 	// cost more to pass on one by one than to gather.
 	go func() { io.CopyBuffer(meter{replies, replyBytes}, back, make([]byte, replyBufferSize)); hangUp() }()
 	<-ctx.Done()
+	return nil
 }
 
-func (s *server) connect(ctx context.Context) (*socket.Socket, error) {
+func (s *server) connect(ctx context.Context, traffic wire.Traffic) (net.Conn, error) {
 	conn, err := net.Dial("unix", s.enclosure)
 	if err != nil {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if _, err := s.credentials.Greet(conn); err != nil {
+	if _, err := s.credentials.Greet(conn, traffic); err != nil {
 		conn.Close()
 		return nil, err
 	}
-	return socket.Adopt(conn)
+	return conn, nil
 }
 
 // note logs changes in whether the enclosure can be reached.

@@ -1,13 +1,14 @@
 // Package socket moves bytes between a server and its enclosure with as few
 // wake-ups and copies as Linux allows. Both cost far more than system calls.
 //
-// It departs from package net in three ways:
+// It departs from package net in four ways:
 //
 //   - Reads and writes are raw system calls. An ordinary one from an idle
 //     process first wakes the runtime's monitor thread.
 //   - Unix sockets are kept out of the runtime's poller, which always asks for
 //     writability, and so is woken each time that the peer reads anything.
 //   - Bytes can travel as references to pages, in pipes.
+//   - Small messages are relayed by a Loop, with no goroutine to wake.
 package socket
 
 import (
@@ -52,15 +53,10 @@ func Adopt(conn net.Conn) (*Socket, error) {
 const sendBuffer = 1 << 20
 
 func (s *Socket) leavePoller(c *net.UnixConn) error {
-	defer c.Close()
 	c.SetWriteBuffer(sendBuffer)
-	raw, err := c.SyscallConn()
+	fd, err := detach(c)
 	if err != nil {
 		return err
-	}
-	fd := -1
-	if raw.Control(func(old uintptr) { fd, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) }); fd < 0 {
-		return errors.Join(net.ErrClosed, err)
 	}
 	unix.SetNonblock(fd, false) // or NewFile would put it back
 	file := os.NewFile(uintptr(fd), "socket")
@@ -76,6 +72,24 @@ func (s *Socket) leavePoller(c *net.UnixConn) error {
 		return err
 	}
 	return s.readable.control(unix.EPOLL_CTL_ADD, fd, unix.EPOLLIN)
+}
+
+// detach closes conn, and returns its socket, which the runtime no longer polls.
+func detach(conn net.Conn) (fd int, err error) {
+	defer conn.Close()
+	c, ok := conn.(syscall.Conn)
+	if !ok {
+		return -1, errors.ErrUnsupported
+	}
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return -1, err
+	}
+	fd = -1
+	if raw.Control(func(old uintptr) { fd, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) }); fd < 0 {
+		return -1, errors.Join(net.ErrClosed, err)
+	}
+	return fd, nil
 }
 
 // Close ends any call in progress.

@@ -57,6 +57,13 @@ func kindOf(op *fabric.Op) laneKind {
 	return smallLane
 }
 
+func (k laneKind) traffic() wire.Traffic {
+	if k == smallLane {
+		return wire.SmallMessages
+	}
+	return wire.AnyTraffic
+}
+
 // A lane is one connection. Its sender and receiver touch callers' memory, so
 // calls that are cut short are rerouted only once both have stopped.
 type lane struct {
@@ -131,7 +138,7 @@ func (ln *lane) converse() error {
 	// Reset rather than linger: what the kernel still holds has been resent.
 	socket.(*net.TCPConn).SetLinger(0)
 	context.AfterFunc(p.ctx, func() { socket.Close() })
-	conn, err := p.link.credentials.Greet(socket)
+	conn, err := p.link.credentials.Greet(socket, ln.kind.traffic())
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ const Version = 2
 //	listener  hello, proof
 //	dialer    proof
 //
-//	hello = magic (8)  version (2)  TLS (1)  nonce (21)
+//	hello = magic (8)  version (2)  TLS (1)  traffic (1)  nonce (20)
 //	proof = HMAC-SHA256(key, role, dialer's hello, listener's hello)
 //
 // The hello keeps this shape in every version, so that a mismatch can be named.
@@ -35,9 +35,18 @@ const (
 	magic     = "shoalfab"
 	helloSize = 32
 	tlsAt     = 10
+	trafficAt = 11
 
 	// handshakeTimeout is how long a stranger may hold a connection.
 	handshakeTimeout = 5 * time.Second
+)
+
+// Traffic is what a dialer means to use a connection for. It is only advice.
+type Traffic uint8
+
+const (
+	AnyTraffic    Traffic = iota
+	SmallMessages         // many, and none of more than a few pages
 )
 
 // Credentials admit their holder to a cluster's fabric.
@@ -56,10 +65,10 @@ func NewCredentials(key []byte, useTLS bool) *Credentials {
 }
 
 // Greet performs the dialer's handshake, and returns the connection to use.
-func (c *Credentials) Greet(conn net.Conn) (net.Conn, error) {
+func (c *Credentials) Greet(conn net.Conn, t Traffic) (net.Conn, error) {
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	defer conn.SetDeadline(time.Time{})
-	ours := c.hello()
+	ours := c.hello(t)
 	if _, err := conn.Write(ours); err != nil {
 		return nil, err
 	}
@@ -80,10 +89,16 @@ func (c *Credentials) Greet(conn net.Conn) (net.Conn, error) {
 }
 
 // Admit performs the listener's handshake, and returns the connection to use.
-func (c *Credentials) Admit(conn net.Conn) (net.Conn, error) {
+func (c *Credentials) Admit(conn net.Conn) (net.Conn, Traffic, error) {
+	theirs := make([]byte, helloSize)
+	conn, err := c.admit(conn, theirs)
+	return conn, Traffic(theirs[trafficAt]), err
+}
+
+func (c *Credentials) admit(conn net.Conn, theirs []byte) (net.Conn, error) {
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	defer conn.SetDeadline(time.Time{})
-	ours, theirs := c.hello(), make([]byte, helloSize)
+	ours := c.hello(AnyTraffic)
 	if _, err := io.ReadFull(conn, theirs); err != nil {
 		return nil, err
 	}
@@ -100,14 +115,15 @@ func (c *Credentials) Admit(conn net.Conn) (net.Conn, error) {
 	return c.secure(conn, tls.Server)
 }
 
-func (c *Credentials) hello() []byte {
+func (c *Credentials) hello(t Traffic) []byte {
 	h := make([]byte, helloSize)
 	copy(h, magic)
 	le.PutUint16(h[len(magic):], Version)
 	if c.tls != nil {
 		h[tlsAt] = 1
 	}
-	rand.Read(h[tlsAt+1:])
+	h[trafficAt] = byte(t)
+	rand.Read(h[trafficAt+1:])
 	return h
 }
 

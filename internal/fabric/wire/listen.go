@@ -21,7 +21,7 @@ const (
 // Serve calls handle, in a goroutine, for each connection of ln that passes the
 // handshake. When ctx ends it closes ln and every connection, waits for the
 // handlers, whose context has ended too, and returns nil.
-func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logger, handle func(context.Context, net.Conn)) error {
+func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logger, handle func(context.Context, net.Conn, Traffic)) error {
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -46,10 +46,10 @@ func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logg
 		handlers.Go(func() {
 			defer conn.Close()
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
-			member, err := c.Admit(conn)
+			member, traffic, err := c.Admit(conn)
 			strangers.leave(seat, conn)
 			if err == nil {
-				handle(ctx, member)
+				handle(ctx, member, traffic)
 			} else if !errors.Is(err, io.EOF) && !errors.As(err, new(*net.OpError)) {
 				log.Warn("refused a connection", "peer", conn.RemoteAddr(), "err", err)
 			}

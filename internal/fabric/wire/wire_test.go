@@ -112,18 +112,18 @@ func admit(c *Credentials, dial func(net.Conn)) error {
 		defer far.Close()
 		dial(far)
 	}()
-	_, err := c.Admit(near)
+	_, _, err := c.Admit(near)
 	return err
 }
 
 func TestHandshakeAdmitsOnlyMembers(t *testing.T) {
 	c := NewCredentials([]byte("key"), false)
-	if err := admit(c, func(conn net.Conn) { c.Greet(conn) }); err != nil {
+	if err := admit(c, func(conn net.Conn) { c.Greet(conn, AnyTraffic) }); err != nil {
 		t.Fatal(err)
 	}
 	reflector := func(conn net.Conn) {
 		answer := make([]byte, helloSize+32)
-		conn.Write(c.hello())
+		conn.Write(c.hello(AnyTraffic))
 		io.ReadFull(conn, answer)
 		conn.Write(answer[helloSize:])
 	}
@@ -131,7 +131,7 @@ func TestHandshakeAdmitsOnlyMembers(t *testing.T) {
 		t.Errorf("the listener's own proof got %v", err)
 	}
 	newer := func(conn net.Conn) {
-		hello := c.hello()
+		hello := c.hello(AnyTraffic)
 		hello[len(magic)]++
 		conn.Write(hello)
 	}
@@ -142,7 +142,7 @@ func TestHandshakeAdmitsOnlyMembers(t *testing.T) {
 
 func FuzzHandshake(f *testing.F) {
 	c := NewCredentials([]byte("key"), false)
-	f.Add(append(c.hello(), make([]byte, 32)...))
+	f.Add(append(c.hello(AnyTraffic), make([]byte, 32)...))
 	f.Fuzz(func(t *testing.T, said []byte) {
 		if admit(c, func(conn net.Conn) { go io.Copy(io.Discard, conn); conn.Write(said) }) == nil {
 			t.Fatal("a stranger was admitted")
