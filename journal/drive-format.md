@@ -60,9 +60,18 @@ Each was removed in turn, and the package's tests run on a disk that tears unsyn
 | of the new Bulk file | TestCrashWhileFormattingOverARuin |
 | of the directory, after removing a ruin | TestCrashWhileFormattingOverARuin |
 | of the directory, after making the files | TestCrashes |
+| of each directory on the way to a drive | TestEveryNameOnTheWayToADriveIsSynced |
+| the system call itself, beneath the fake disk | TestTheHostsSyncsReachTheKernelAndReportItsErrors |
+| of a key or cluster file, or of its directory | TestWritePrivateSyncsTheBytesAndThenTheName |
 
-Removing the first copy's alone went unnoticed until it had a test of its own. Not covered: the sync of a new drive
-directory's parent, which lies below the interface that the tests replace.
+Removing the first copy's alone went unnoticed until it had a test of its own. The last three rows lie below the interface
+that the tests replace, so `test/fsyncs` has the kernel hand over the real calls, by seccomp. That showed a hole: only
+directories that the enclosure had itself just made were synced, and not those of an operator's `mkdir`.
+
+One loop syncs all three files at opening. For Fast that is not needed, and no test misses it: the checkpoint follows before any reader.
+
+Ignoring each sync's error was tried too. While a drive serves, TestAFailedSyncLosesTheDriveAndItsCache notices. While it opens nothing did,
+until TestADriveDoesNotOpenPastAFailedSync.
 
 ## A full host
 

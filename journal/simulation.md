@@ -21,13 +21,12 @@ round in eight, in which two enclosures or four drives go and come back: errors 
 
 **Seeds 100,000 to 199,999** were run once, in 31 minutes on 12 cores of a busy machine. The code changed meanwhile, so they
 are spread over seven commits, and no one commit has passed them all. Seven failed, from four bugs, which are in the table below.
-On two more the search for a legal order ran out of memory. It now has a bound. Seed 179094 then passes;
-seed 159640 reaches the bound, and so fails as undecided: its writes wait ten seconds, and leave many copies each. By its story, the
-read at which the search stops is legal.
+On two more the search for a legal order ran out of memory. It now has a bound, and a seed that reaches it fails as undecided.
 
-**How far a seed repeats.** Each of 60 seeds was run twice on one core. In 31 the two stories were the same to the
-microsecond. The rest diverged somewhere, for Go orders maps and `select` at random. The faults, and the requests at which they
-strike, are always the same. So a failure prints its whole story, and that was enough to find each cause below.
+**Seed 159640 was the checker's fault.** It reached the bound: five clients had waited over ten seconds, and left six or more copies each,
+and the search tried every subset of them. It now takes a request's copies in the order of sending, and drops a position if it has been in
+the same state with more copies to spare. The first rule alone was not enough. Both only leave out branches, so they cannot make an illegal history pass.
+On the commit where it was seen (559c5b9), ten runs of ten now find a legal order within 710 positions, where 2,097,152 had not sufficed.
 
 **Porcupine did not finish** on 4 of about 8,000 seeds: an abandoned copy of a write may or may not have
 happened, so it must carry sets of states. A search of 30 lines that knows of optional events replaced it.
@@ -38,6 +37,35 @@ another writer's size. The model now allows a short size until the write is acke
 
 **What it leaves out:** the protocols, sockets and real disks (see [faults.md](faults.md)); permissions; a full data tier
 (see [data-safety.md](data-safety.md)). Only the enclosures' clocks are skewed.
+
+## Replaying a seed
+
+Virtual time and seeded delays were not enough: on one thread, 90 of 200 seeds told a different story the second time.
+The system's own dice were already seeded, and what was left was in Go's runtime.
+
+| Option | Why not |
+|---|---|
+| Sort every map before a walk, and order every `select` | It slows and bends the system, one new loop undoes it, and timers and pre-emption remain |
+| A scheduler of our own, with every goroutine and channel behind it | A rewrite of every layer |
+| **Build the test on a copy of the runtime with six small edits, through `-overlay`, and give each seed a process** | Chosen. The system's code is untouched |
+
+`go test ./test/simulation -seeds N -replays N` runs each seed twice and compares the stories, to the microsecond.
+
+| Runtime | Seeds that differ |
+|---|---|
+| Go's own, on one thread | 90 of 200 |
+| The same, without the collector | 87 of 200 |
+| **All the edits** | **0 of 3,000** |
+| All, but `select` chooses at random | 20 of 200 |
+| All, but timers for one instant fire in random order | 65 of 200 |
+| All, but a goroutine is pre-empted after 10 ms | 1 of 200 |
+| All, but with the collector; or with random keys for hashes | 0 of 200 each |
+
+Timers mattered more than `select`. The last two are kept although 200 seeds did not need them: a collection reorders goroutines,
+and the keys order any map of more than eight entries. The copy takes about 20 s to build on four cores, once; Go then caches it.
+
+A seed repeats on one commit and one version of Go. One thread also means that goroutines switch only where they block, so races within a
+front-end are left to `-race` and `-exact=false`, which use the usual runtime. So does a Go that the edits do not fit, and the test says so.
 
 ## What was found
 
@@ -58,13 +86,16 @@ another writer's size. The model now allows a short size until the write is acke
 Seeds are those of the commit that they ran on.
 
 **Known limits.** A refusal leaves no trace, so a copy of a refused request can still take effect later if only a mode or free
-space has changed since. And a slow change is dated anew just after its commit, not with it: a woken request may slip in
+space has changed since; [the promises](../docs/promises.md) say so. No rule for it was both cheap and whole. Dating modes would send honest
+writes after a chmod into a sleep of 5 s under load, and leave space and grants open. Recording refusals needs a write when the cluster is
+full, lets anyone without permission fill the tree, and S3 has no id to record. Refusing every old request turns overload into an outage.
+And a slow change is dated anew just after its commit, not with it: a woken request may slip in
 between, though never after the change is acked.
 
 ## Each rule has a test
 
-Sections 2 and 6 of the design are in [map.md](map.md) and [data-safety.md](data-safety.md); how a request is dated
-is in [dating-requests.md](dating-requests.md), and was not part of this exercise. Each rule below was removed in turn, with `go test -overlay`. The last column
+Sections 2 and 6 of the design are in [map.md](map.md) and [data-safety.md](data-safety.md); the syncs are in
+[drive-format.md](drive-format.md#every-sync-is-needed). With the two tables here, they cover every † of the design. Each rule below was removed in turn, with `go test -overlay`. The last column
 counts the failures in 100 seeds of the whole stack. It is mostly 0: these races are rare by chance, which is why they have scenarios.
 
 | Rule | Test that fails without it | Seeds |
@@ -117,3 +148,37 @@ counts the failures in 100 seeds of the whole stack. It is mostly 0: these races
 
 \* At first no scenario of its own noticed, and the test was sharpened or added. Twice the cause was a session whose map was out
 of date, so that the drives' epoch stopped it before the rule could, or it did not yet know of an eviction.
+
+### Drives, sockets and clocks
+
+The whole-stack simulation has no sockets, so these have no count of seeds. [dating-requests.md](dating-requests.md) explains the rules.
+
+| Rule | Test that fails without it |
+|---|---|
+| † A drive refuses another incarnation | fabric/tcp: `Contract`. In the simulated drive, also cell: `ALaterConfigurationWinsATieOfCounters` |
+| **Dating** | |
+| † A request is dated from when its socket was last empty | arrival: `PauseWithARequestInTheSocket`, `PausesAtRandomInstructions` |
+| † or from its handshake, if it waited to be accepted | arrival: `PauseWithConnectionsInTheAcceptQueue` |
+| An empty socket proves nothing just after a full window | arrival: `BytesBehindAFullWindowStayOld` |
+| † An idle connection does not age | arrival: `HonestRequestsDoNotAge` |
+| † nor does a slow upload | s3: `SlowUploadIsNotOld` |
+| † NFS passes the date on, in rpc and in nfs | nfs: `ACallIsDatedByItsConnection` * |
+| † and so does S3, with a body or without, and through TLS | s3: `WakingFrontendDoesNotUndoNewerWrites` |
+| † The front-end's listeners date their connections, and HTTP gets to see them | faults/frontends: `UnreadRequestsOfAFrozenFrontend` |
+| **Partitions** | |
+| † Keep-alives end an idle connection | arrival: `AConnectionOutOfReachIsEnded` * |
+| † and the sweep one with data unacknowledged | the same * |
+| † NFS drops an old call whose peer has closed | rpc: `OldCallIsServedOnlyIfItsClientWaits` |
+| † and one that follows a silence | rpc: `CallsThatAPartitionHeldAreDroppedIfTheirClientHasGone` |
+| † S3 drops a request with a body | s3: `RequestOfDepartedClientIsDropped` |
+| † and the delete of a key, a bucket or an upload | the same * |
+| After a silence, acknowledge at once, and wait for a close | arrival: `TheFirstBytesAfterASilenceWaitForACloseBehindThem` * |
+| **Clocks** | |
+| † A front-end follows the enclosures' clocks, not its own | cluster: `ClockFollowsMostEnclosures` |
+| † It is unfit if they disagree, or go back | the same |
+| † or if too few answer, or too slowly, or too long ago | cluster: `TheTimeIsKnownOnlyFromPromptAnswersOfMostEnclosures` * |
+| † Slow drives do not excuse that | cluster: `SlowDrivesAreToldFromACut` * |
+| † An unfit front-end drops its clients | frontend: `AFrontendThatCannotTellTheTimeDropsItsClients` * |
+
+\* No test of its own package noticed at first. The delete of a key had one, but net/http saw the close and cancelled the request before the rule could.
+The test of slow drives found a bug: with all its heartbeats stuck, a session kept its clients and no longer looked at the clocks.

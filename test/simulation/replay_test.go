@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -113,7 +114,7 @@ func editRuntime(source, dir string) (overlay string, err error) {
 // process is started in the same way.
 func (r replayer) run(t *testing.T, seed uint64) (story []string, err error) {
 	cmd := exec.CommandContext(t.Context(), string(r), "-test.run=^TestSimulation$", "-test.v", "-exact=false", fmt.Sprint("-seed=", seed))
-	cmd.Env = exactEnvironment
+	cmd.Env, cmd.SysProcAttr = exactEnvironment, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	output, err := cmd.CombinedOutput()
 	return slices.DeleteFunc(strings.Split(string(output), "\n"), func(line string) bool {
 		line = strings.TrimSpace(line)
