@@ -78,9 +78,9 @@ var errGroupChanged = errors.New("the group has changed, or cannot be read")
 // rebuildGroup reads every cell of a group, and returns the configuration in
 // which it began. Configurations only advance, so if that one is still current,
 // every read was made within it.
-func (k *keeper) rebuildGroup(ctx context.Context, id cluster.GroupID) (config uint32, err error) {
+func (k *keeper) rebuildGroup(ctx context.Context, id cluster.GroupID) (uint32, error) {
 	m := k.session.Map()
-	config = m.Groups[id].Config
+	config := m.Groups[id].Config
 	// A group that waits for a silent member must not hold up the others.
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
