@@ -82,6 +82,7 @@ front-end are left to `-race` and `-exact=false`, which use the usual runtime. S
 | **A woken write undid a truncate.** An optimisation had let a watch run beside the edit that used its result | the race detector; seeds 154614, 155999, 158698 | `ARequestPausedAtAnyStep…/write,_then_truncate`, with `-race` |
 | **A refused request woke and undid a slow one,** whose entry was dated before the commit | seeds 142531, 156912 | `ASlowChangeIsNotTakenForAnOldOne` |
 | **No front-end could start again** after the root's three drives had been lost and come back: each gave up its session before its watcher could put them back in the map | seed 199455 | `TheRootCanBeOpenedOnceItsDrivesAreBack` |
+| **Two rotten drives and a power cut made the root unreadable for good.** An update had reached just those two. The third member was sound, but behind and suspect, like an old disk. Taking its version could lose an acked update after three faults, so the two rotten copies are now pieced together, under the page's checksum. If both are damaged in the same bytes, it is still an error | seed 203542 | `TwoRottenCopiesOfTheNewestVersionArePiecedTogether` |
 
 Seeds are those of the commit that they ran on.
 

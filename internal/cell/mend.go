@@ -45,7 +45,7 @@ func (g group) inspect(p *image) replica {
 	case !r.header.intact(g.m.ID, g.addr):
 		r.garbled, r.rotten = true, true
 	case !p.matchesHeader():
-		r.rotten = true
+		r.rotten, r.remains = true, p
 	default:
 		r.image = p
 	}
@@ -132,7 +132,9 @@ func (s *Store) mend(g group) (*image, error) {
 	}
 	best := newest(replicas)
 	if !g.canRestore(replicas, best) {
-		return nil, g.damaged()
+		if best, err = s.salvage(g, replicas); err != nil {
+			return nil, err
+		}
 	}
 	if slices.ContainsFunc(replicas, func(r replica) bool { return r.rotten }) {
 		rottenTotal.Inc()
@@ -207,10 +209,13 @@ func (s *Store) Audit(ctx context.Context, a Addr) (body []byte, bad int, err er
 		if err != nil {
 			return nil, err
 		}
-		best := newest(replicas)
-		if !g.canRestore(replicas, best) {
-			return nil, g.damaged()
+		if !g.canRestore(replicas, newest(replicas)) {
+			if g.pieceTogether(replicas) < 0 {
+				return nil, g.damaged()
+			}
+			bad++
 		}
+		best := newest(replicas)
 		body = best.image.body()
 		for i, r := range replicas {
 			missing := r.header.blank() && best.header.counter() > 1 && g.Members[i].State == cluster.Full

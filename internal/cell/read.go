@@ -97,6 +97,7 @@ type replica struct {
 	image  *image // if it was read, or is known from elsewhere
 	// garbled: the header is damaged. rotten: the header or the rest is.
 	garbled, rotten bool
+	remains         *image // what was read, if only the rest is damaged
 }
 
 // read makes one attempt, within one configuration. likely, if not nil, is an

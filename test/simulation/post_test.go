@@ -49,6 +49,8 @@ func (r *run) newPost(number int, hintBytes int64) *post {
 			if err == nil {
 				r.story.tell("%s: session %d serves", p.name, f.Session.ID())
 				p.serve(f)
+			} else {
+				r.story.tell("%s cannot start: %v", p.name, err)
 			}
 		}
 	}()
