@@ -5,9 +5,13 @@
 //  1. Only complete versions are returned or acked, so any one member that
 //     survives has everything that anybody was told.
 //  2. An update starts from a version that was complete in the group's current
-//     configuration, and swaps the first member before the others. So the first
-//     member picks the winner, and is never more than one version ahead.
+//     configuration, and swaps each member from that one to its own.
 //  3. Anybody may complete a version, by copying it. Nobody waits for its writer.
+//  4. Rival updates may each win some members. Neither can then be complete, and
+//     whoever sees the fork reissues one of them under a higher version.
+//  5. A version is copied only in the configuration that made it, and otherwise
+//     reissued, since a member that has left may hold its rival. So a complete
+//     version is higher than any that it does not descend from.
 //
 // Majority quorums would ride out a dead member without a new configuration,
 // but surviving two lost drives would then take five copies.

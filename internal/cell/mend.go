@@ -52,44 +52,68 @@ func (g group) inspect(p *image) replica {
 	return r
 }
 
-// onlyFirstIsAhead recognises an update between its two steps. The version that
-// the others hold was complete when it began, and its own is not complete yet,
-// so a reader can take the former and need not wait for a disk.
-func (g group) onlyFirstIsAhead(replicas []replica) bool {
-	first, second := &replicas[0], &replicas[1]
-	for _, r := range replicas[1:] {
-		if r.image == nil || r.header != second.header {
-			return false
-		}
+// beforeUpdate recognises an update that has reached just one member, and returns
+// the version that the others hold. That was complete when the update began, and
+// the update is not complete yet, so a reader need not wait for a disk. It takes
+// the word of all the others, so that no one member can hide an acked update.
+func (g group) beforeUpdate(replicas []replica) *image {
+	ahead := newest(replicas)
+	if ahead == nil || ahead.header.reissued() || ahead.header.config() != g.Config {
+		return nil
 	}
-	return !first.rotten && first.header.config() == g.Config && first.header.counter() == second.header.counter()+1
+	var base *image
+	for i := range replicas {
+		r := &replicas[i]
+		if r == ahead {
+			continue
+		}
+		if r.image == nil || base != nil && r.image != base || r.header.counter()+1 != ahead.header.counter() {
+			return nil
+		}
+		base = r.image
+	}
+	return base
 }
 
 func (g group) neverWritten(replicas []replica) bool {
 	return !slices.ContainsFunc(replicas, func(r replica) bool { return !r.header.blank() })
 }
 
-// newest returns the highest version that is not rotten. Of equals it returns
-// the last, which is the furthest on its way to being complete.
+// newest returns the highest version that is not rotten. Of rivals it returns
+// the one that most members hold.
 func newest(replicas []replica) *replica {
+	holders := func(h header) (n int) {
+		for i := range replicas {
+			if replicas[i].header == h {
+				n++
+			}
+		}
+		return n
+	}
 	var best *replica
 	for i := range replicas {
-		if r := &replicas[i]; !r.rotten && (best == nil || !r.header.before(&best.header)) {
+		switch r := &replicas[i]; {
+		case r.rotten:
+		case best == nil || best.header.before(&r.header):
+			best = r
+		case !r.header.before(&best.header) && holders(r.header) > holders(best.header):
 			best = r
 		}
 	}
 	return best
 }
 
-// trustworthy reports whether best is certainly the newest version that any
-// member has granted, so that copying it is all that the cell needs.
+// trustworthy reports whether best is certainly above every other version that
+// a member, past or present, has granted, so that copying it is all that the
+// cell needs.
 func (g group) trustworthy(replicas []replica, best *replica) bool {
-	if replicas[0].header.blank() {
-		return false
+	for i, r := range replicas {
+		forgot := r.garbled || r.header.blank() && g.Members[i].State == cluster.Full
+		if r.header != best.header && (forgot || !r.header.before(&best.header) || best.header.config() != g.Config) {
+			return false
+		}
 	}
-	return !slices.ContainsFunc(replicas, func(r replica) bool {
-		return r.garbled || r.rotten && best.header.before(&r.header)
-	})
+	return true
 }
 
 // complete copies winner to each member that was seen without it.
@@ -143,10 +167,14 @@ func (s *Store) mend(g group) (*image, error) {
 	if g.trustworthy(replicas, best) {
 		return best.image, s.complete(g, best.image, replicas)
 	}
+	return s.reissue(g, best, replicas)
+}
 
-	// A damaged member may have granted a version that is still on its way to
-	// the others. Putting the old one back would let it grant that counter twice.
-	// So outbid it, and let the first sound member pick the winner instead.
+// reissue completes best's contents under a version above all that any member
+// can have granted. A damaged one may have forgotten an update that is still on
+// its way to the others, so a sound one has the first say.
+func (s *Store) reissue(g group, best *replica, replicas []replica) (*image, error) {
+	reissuesTotal.Inc()
 	var counter uint64
 	for _, r := range replicas {
 		if !r.garbled {
@@ -154,15 +182,16 @@ func (s *Store) mend(g group) (*image, error) {
 		}
 	}
 	winner := best.image.clone()
-	winner.seal(g, counter+2, s.session.ID())
-	arbiter := slices.IndexFunc(replicas, func(r replica) bool {
+	winner.seal(g, counter+2, 0)
+	i := slices.IndexFunc(replicas, func(r replica) bool {
 		return !r.rotten && r.header.blank() == best.header.blank()
 	})
-	bid := g.swap(arbiter, &replicas[arbiter].header, winner.changesFrom(nil), new(header)[:])
+	arbiter := &replicas[i]
+	bid := g.swap(i, &arbiter.header, winner.changesFrom(arbiter.image), new(header)[:])
 	if err := s.copyTo(g, winner, []cluster.Op{bid}); err != nil {
 		return nil, err
 	}
-	replicas[arbiter] = replica{header: *winner.header()}
+	*arbiter = replica{header: *winner.header()}
 	return winner, s.complete(g, winner, replicas)
 }
 

@@ -12,6 +12,7 @@ var (
 	conflictsTotal   = counter("conflicts_total", "Swaps lost to another front-end.")
 	doubtsTotal      = counter("doubts_total", "Swaps whose outcome had to be looked up.")
 	completionsTotal = counter("completions_total", "Versions copied by a reader to members that lacked them.")
+	reissuesTotal    = counter("reissues_total", "Pages given a new version to end a fork, or to fill a new member.")
 	rottenTotal      = counter("rotten_total", "Pages found with a damaged copy.")
 )
 

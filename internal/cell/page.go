@@ -51,13 +51,17 @@ func (h *header) writer() cluster.SessionID {
 	return cluster.SessionID(binary.LittleEndian.Uint32(h[12:]))
 }
 
-// before orders versions. The configuration breaks ties, since a counter can be
-// used again after the only member that had seen it was lost.
+// reissued reports whether the version repeats an earlier one, which may never
+// have been complete.
+func (h *header) reissued() bool { return h.writer() == 0 }
+
+// before orders versions. The configuration comes first: a member that was away
+// may have any counter, left by attempts that never got further.
 func (h *header) before(o *header) bool {
-	if h.counter() != o.counter() {
-		return h.counter() < o.counter()
+	if h.config() != o.config() {
+		return h.config() < o.config()
 	}
-	return h.config() < o.config()
+	return h.counter() < o.counter()
 }
 
 func (h *header) sum(clusterID uint64, a Addr) uint32 {
@@ -189,5 +193,5 @@ func (p *Page) Empty() bool { return IsEmpty(p.Body()) }
 // IsEmpty reports whether a body is that of a free cell.
 func IsEmpty(body []byte) bool { return bytes.Equal(body, blankImage.body()) }
 
-// Writer is the session that made this version.
+// Writer is the session that made this version, or 0 if it was reissued.
 func (p *Page) Writer() cluster.SessionID { return p.image.header().writer() }

@@ -10,7 +10,7 @@ import (
 )
 
 // Read returns a value that the cell had during the call, in one round trip.
-// It reads past an update that has reached only the first member.
+// It reads past an update that has reached only one member.
 func (s *Store) Read(ctx context.Context, a Addr) (*Page, error) {
 	return s.retry(ctx, func() (*Page, error) { return s.reads.join(a, struct{}{}) })
 }
@@ -186,9 +186,11 @@ func (s *Store) conclude(look *glance) (*Page, error) {
 	}
 	s.reportRot(g, replicas)
 	var winner *image
+	if look.care == quick {
+		winner = g.beforeUpdate(replicas)
+	}
 	switch best := newest(replicas); {
-	case look.care == quick && g.onlyFirstIsAhead(replicas):
-		winner = replicas[1].image
+	case winner != nil:
 	case g.neverWritten(replicas):
 		winner = blankImage
 	case best != nil && best.image != nil && g.trustworthy(replicas, best):

@@ -78,8 +78,8 @@ func (r *rounds[T]) enter(a Addr, request T) (*turn[T], *round[T]) {
 }
 
 // gather adds the requests that are waiting to a turn that is about to start,
-// or to start again.
-func (t *turn[T]) gather() { t.takeNext(false) }
+// or to start again, and reports whether there were any.
+func (t *turn[T]) gather() bool { return t.takeNext(false) }
 
 func (t *turn[T]) takeNext(orLeave bool) bool {
 	shard := t.of.shard(t.addr)

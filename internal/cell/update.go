@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"time"
 
 	"shoal/internal/cluster"
@@ -15,7 +17,7 @@ import (
 // only its last call counts.
 type Edit func(body []byte) (changed bool)
 
-// Update applies edit atomically, in two round trips, and returns a page that
+// Update applies edit atomically, in one round trip or two, and returns a page that
 // includes it. Unless the session has ended, an error means that the edit was
 // not applied and never will be.
 func (s *Store) Update(ctx context.Context, a Addr, edit Edit) (*Page, error) {
@@ -40,6 +42,8 @@ const (
 // likely to meet another front-end's. Edits that wait share a CAS meanwhile.
 const maxSwapping = 256
 
+var mode = os.Getenv("SHOAL_STEP")
+
 func (s *Store) serveUpdates(t *turn[Edit]) (*Page, error) {
 	s.swapping <- struct{}{}
 	defer func() {
@@ -52,9 +56,11 @@ func (s *Store) serveUpdates(t *turn[Edit]) (*Page, error) {
 		base = nil
 	}
 	var rival *image
+	current := false // base was the cell's value after the last request came
 	for lost, began := 0, time.Now(); ; {
-		t.gather()
-		current := false
+		if t.gather() {
+			current = false
+		}
 		g, err := s.groupOf(a)
 		if err != nil {
 			return nil, err
@@ -83,65 +89,96 @@ func (s *Store) serveUpdates(t *turn[Edit]) (*Page, error) {
 		next.addReceipt(s.session.ID(), counter)
 		next.seal(g, counter, s.session.ID())
 
-		var page *Page
-		if page, rival, err = s.swap(g, base.image, next); !errors.Is(err, errRaced) {
-			return page, err
+		vanguard := len(g.Members)
+		switch {
+		case mode == "two":
+			vanguard = 1
+		case mode == "one":
+		case mode == "retry":
+			if lost > 0 {
+				vanguard = 1
+			}
+		case lost > 0 || base.image.shared(s.session.ID()):
+			vanguard = 1
+		}
+		if base, rival, err = s.swap(g, base.image, next, vanguard); !errors.Is(err, errRaced) {
+			return base, err
 		}
 		conflictsTotal.Inc()
-		if base, lost = nil, lost+1; lost > eagerTries {
+		if current, lost = true, lost+1; lost > eagerTries {
 			limit := min(maxBackoff, time.Since(began)+1)
 			time.Sleep(time.Duration(s.session.Random() % uint64(limit)))
+			base = nil
 		}
 	}
 }
 
 // swap replaces base by next, and learns whether it did. With errRaced it may
-// return the rival version that won.
-func (s *Store) swap(g group, base, next *image) (page *Page, rival *image, err error) {
-	doubtful, rival, err := s.trySwap(g, base, next)
-	switch {
-	case err == nil:
+// return the cell's value, or else the rival version that the first member holds.
+func (s *Store) swap(g group, base, next *image, vanguard int) (page *Page, rival *image, err error) {
+	switch try := s.trySwap(g, base, next, vanguard); {
+	case try.err == nil:
 		g.swaps = s.swapsOf(g.addr).Add(1)
 		return s.remember(g, next, nil), nil, nil
-	case doubtful:
+	case try.doubtful:
 		if page, err = s.decide(g.addr, next.header().counter()); err == nil {
 			g.swaps = s.swapsOf(g.addr).Add(1)
 			s.remember(g, page.image, nil)
 		}
-	case errors.Is(err, fabric.ErrNoSpace):
-		err = fmt.Errorf("%w: %w", ErrFull, err)
+		return page, nil, err
+	case try.unanimous:
+		return s.remember(g, try.rival, nil), nil, try.err
+	case errors.Is(try.err, fabric.ErrNoSpace):
+		return nil, nil, fmt.Errorf("%w: %w", ErrFull, try.err)
+	default:
+		return nil, try.rival, try.err
 	}
-	return page, rival, err
 }
 
-// trySwap takes the two steps of an update. If it fails, doubtful says that
-// next may yet become, or have been, the cell's value.
-func (s *Store) trySwap(g group, base, next *image) (doubtful bool, rival *image, err error) {
+// A trial is what came of one attempt at a swap.
+type trial struct {
+	err error
+	// doubtful: the new version may yet become, or have been, the cell's value.
+	doubtful bool
+	// rival is what the first member held instead; unanimous, that all did.
+	rival     *image
+	unanimous bool
+}
+
+// trySwap swaps the first vanguard members together and, if they all agree, the
+// rest. Sending to one first costs a round trip, and spares rivals a fork.
+func (s *Store) trySwap(g group, base, next *image, vanguard int) (try trial) {
 	swapsTotal.Inc()
 	changes := next.changesFrom(base)
 	ops := make([]cluster.Op, len(g.Members))
-	found := spareImages.Get().(*image)
+	found, headers := spareImages.Get().(*image), make([]header, len(ops))
 	ops[0] = g.swap(0, base.header(), changes, found[:])
-	s.session.Do(g.m, ops[:1])
-	switch first := &ops[0]; {
-	case errors.Is(first.Err, fabric.ErrMismatch):
-		return first.Resent, g.inspect(found).image, errRaced
-	case first.Err != nil:
-		refused := errors.Is(first.Err, fabric.ErrStaleEpoch) || errors.Is(first.Err, fabric.ErrIncarnation) ||
-			errors.Is(first.Err, fabric.ErrNoSpace)
-		return first.Resent || !refused, nil, first.Err
-	}
-
 	for i := 1; i < len(ops); i++ {
-		ops[i] = g.swap(i, base.header(), changes, found[i*headerSize:][:headerSize])
+		ops[i] = g.swap(i, base.header(), changes, headers[i][:])
 	}
-	err = s.copyTo(g, next, ops[1:])
-	spareImages.Put(found)
-	return true, nil, err
+	if try.err = s.copyTo(g, next, ops[:vanguard]); try.err == nil && vanguard < len(ops) {
+		try.doubtful, try.err = true, s.copyTo(g, next, ops[vanguard:])
+	}
+	try.doubtful = try.doubtful || slices.ContainsFunc(ops[:vanguard], mayHaveLanded)
+	if try.doubtful || ops[0].Err != errRaced {
+		spareImages.Put(found)
+		return try
+	}
+	try.rival = g.inspect(found).image
+	try.unanimous = try.rival != nil && !slices.ContainsFunc(ops[1:], func(op cluster.Op) bool {
+		return op.Err != errRaced || header(op.Into) != *found.header()
+	})
+	return try
+}
+
+func mayHaveLanded(op cluster.Op) bool {
+	refused := op.Err == errRaced || errors.Is(op.Err, fabric.ErrStaleEpoch) ||
+		errors.Is(op.Err, fabric.ErrIncarnation) || errors.Is(op.Err, fabric.ErrNoSpace)
+	return op.Resent || !refused
 }
 
 // decide learns the fate of this session's doubtful swap to the given counter.
-// It returns errRaced if that was not applied. The fate is fixed only once the
+// If that was not applied, it returns errRaced with the page. The fate is fixed only once the
 // cell has moved past the version that the swap expects, so if need be decide
 // bumps it there. It gives up only by ending the session: the layers above may
 // then assume that a live session's updates are all decided.
@@ -154,7 +191,7 @@ func (s *Store) decide(a Addr, counter uint64) (*Page, error) {
 		}
 		bumped := page.image.clone()
 		bumped.seal(g, counter, s.session.ID())
-		if _, _, err := s.trySwap(g, page.image, bumped); err != nil {
+		if err := s.trySwap(g, page.image, bumped, 1).err; err != nil {
 			return nil, err
 		}
 		return s.remember(g, bumped, nil), nil
@@ -164,7 +201,7 @@ func (s *Store) decide(a Addr, counter uint64) (*Page, error) {
 		case applied:
 			return page, nil
 		case known:
-			return nil, errRaced
+			return page, errRaced
 		}
 		err = errors.New("too many sessions have changed it since")
 	}
