@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -41,8 +40,6 @@ const (
 // keeps the drives busy, more only makes each update take longer, and so more
 // likely to meet another front-end's. Edits that wait share a CAS meanwhile.
 const maxSwapping = 256
-
-var mode = os.Getenv("SHOAL_STEP")
 
 func (s *Store) serveUpdates(t *turn[Edit]) (*Page, error) {
 	s.swapping <- struct{}{}
@@ -90,15 +87,7 @@ func (s *Store) serveUpdates(t *turn[Edit]) (*Page, error) {
 		next.seal(g, counter, s.session.ID())
 
 		vanguard := len(g.Members)
-		switch {
-		case mode == "two":
-			vanguard = 1
-		case mode == "one":
-		case mode == "retry":
-			if lost > 0 {
-				vanguard = 1
-			}
-		case lost > 0 || base.image.shared(s.session.ID()):
+		if lost > 0 || base.image.shared(s.session.ID()) {
 			vanguard = 1
 		}
 		if base, rival, err = s.swap(g, base.image, next, vanguard); !errors.Is(err, errRaced) {
