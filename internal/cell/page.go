@@ -192,6 +192,3 @@ func (p *Page) Empty() bool { return IsEmpty(p.Body()) }
 
 // IsEmpty reports whether a body is that of a free cell.
 func IsEmpty(body []byte) bool { return bytes.Equal(body, blankImage.body()) }
-
-// Writer is the session that made this version, or 0 if it was reissued.
-func (p *Page) Writer() cluster.SessionID { return p.image.header().writer() }

@@ -299,8 +299,6 @@ func TestARottenCopyIsNeverASource(t *testing.T) {
 	})
 }
 
-// Were the old version simply put back, the writer would wake, finish, and ack
-// an update that only two members have.
 func TestARottenCopyMakesItsDriveSuspect(t *testing.T) {
 	play(t, func(s *scene) {
 		s.add(s.a, 1)
@@ -317,6 +315,8 @@ func TestARottenCopyMakesItsDriveSuspect(t *testing.T) {
 	})
 }
 
+// Were the old version simply put back, the writer would wake, finish, and ack
+// an update that only two members have.
 func TestARottenFirstMemberIsOutbid(t *testing.T) {
 	play(t, func(s *scene) {
 		sleeper := s.addUpTo(0, 1)

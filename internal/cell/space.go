@@ -140,14 +140,31 @@ func (s *Store) nextFree(ctx context.Context) (Addr, error) {
 		}
 		s.space.Unlock()
 
-		taken, err := s.takeBatch(ctx)
-		if err != nil {
+		if err := s.restock(ctx); err != nil {
 			return 0, err
 		}
-		s.space.Lock()
-		s.space.taken = append(s.space.taken, taken...)
-		s.space.Unlock()
 	}
+}
+
+// Stock readies the session to claim n cells at once. Otherwise each of those
+// claims would take a batch from a ledger.
+func (s *Store) Stock(ctx context.Context, n int) error {
+	s.space.Lock()
+	n -= len(s.space.taken)
+	s.space.Unlock()
+	var batches errgroup.Group
+	for ; n > 0; n -= claimBatch {
+		batches.Go(func() error { return s.restock(ctx) })
+	}
+	return batches.Wait()
+}
+
+func (s *Store) restock(ctx context.Context) error {
+	taken, err := s.takeBatch(ctx)
+	s.space.Lock()
+	defer s.space.Unlock()
+	s.space.taken = append(s.space.taken, taken...)
+	return err
 }
 
 func (s *Store) takeBatch(ctx context.Context) ([]Addr, error) {

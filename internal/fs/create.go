@@ -23,12 +23,10 @@ type birth struct {
 }
 
 // prepare makes tx wait for the inode to have been written as want.
-func (f *FS) prepare(ctx context.Context, tx *txn.Tx, b *birth, want inode) error {
-	if b.written.sameAccess(&want) && b.written.parent == want.parent {
-		return nil
+func (f *FS) prepare(ctx context.Context, tx *txn.Tx, b *birth, want *inode) {
+	if !b.written.sameAccess(want) || b.written.parent != want.parent {
+		tx.First(func() error { return f.writeBirth(ctx, b, *want) })
 	}
-	tx.Forget() // the next attempt checks all that this one read
-	return chore(func() error { return f.writeBirth(ctx, b, want) })
 }
 
 func (f *FS) writeBirth(ctx context.Context, b *birth, n inode) error {
@@ -135,9 +133,7 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 		if spec.Kind == Symlink {
 			n.Size, b.with = int64(len(spec.Target)), n.setBlob([]byte(spec.Target))
 		}
-		if err := f.prepare(ctx, tx, b, n); err != nil {
-			return err
-		}
+		f.prepare(ctx, tx, b, &n)
 		f.setSlot(tx, c, s, b.ino, spec.Kind)
 		d.slots[0] = s
 		return f.touchDir(ctx, tx, &d, subdirs(spec.Kind))

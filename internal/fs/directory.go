@@ -217,12 +217,26 @@ func (f *FS) Lookup(ctx context.Context, c Caller, dir Ino, name string) (found,
 				return ErrNotFound
 			}
 		}
-		if !watchInode(tx, ino, func(_, current *inode) bool { found = current.attr(now); return true }).exists() {
+		n := watchInode(tx, ino, func(_, current *inode) bool { found = current.attr(now); return true })
+		if !n.exists() {
 			return dangling(ino)
 		}
+		letGoIfSettled(tx, now, n.Ctime)
 		return nil
 	})
 	return found, dirAttr, err
+}
+
+// settledAfter is far more than clocks may disagree by.
+const settledAfter = Time(time.Second)
+
+// letGoIfSettled spares a lookup the check of its path, if what it found on the
+// way has not changed since well before it began. Whatever gives or takes a name
+// changes the inode, so that was then already as it is when its name was read.
+func letGoIfSettled(tx *txn.Tx, began, changed Time) {
+	if changed < began-settledAfter {
+		tx.LetGo()
+	}
 }
 
 // A DirPage is part of a directory's listing.

@@ -54,6 +54,7 @@ func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Stor
 		session: s, db: db, data: data, reapers: make(chan struct{}, maxReapers), claims: rate.NewLimiter(claimRate, claimRate),
 		reads: newTurnstile(readTurns, readLapse), uploads: newTurnstile(uploadTurns, clientLapse),
 	}
+	db.SplitAlong(f.seams)
 	err := db.Run(ctx, func(tx *txn.Tx) error {
 		if tx.Get(Root.key()) == nil {
 			now := f.now()

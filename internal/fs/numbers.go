@@ -1,7 +1,6 @@
 package fs
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"shoal/internal/cluster"
@@ -19,10 +18,11 @@ const (
 	fileBit      = 1 << (sessionShift - 1)
 
 	filesPerLeaf = 64
-	// While more than stormBirths inodes are being written at once, at least
-	// leavesAhead leaves are kept ready.
-	stormBirths = 16
-	leavesAhead = 32
+	// While more than stormBirths inodes are being written at once, a leaf is
+	// kept ready for every birthsPerLeaf of them, up to maxLeavesAhead.
+	stormBirths    = 16
+	birthsPerLeaf  = 4
+	maxLeavesAhead = 32
 )
 
 type numbers struct {
@@ -33,40 +33,30 @@ type numbers struct {
 
 func (i Ino) session() cluster.SessionID { return cluster.SessionID(i >> sessionShift) }
 
-func (f *FS) fileIno(serial uint64) Ino {
-	return Ino(f.session.ID())<<sessionShift | fileBit | Ino(serial)
-}
+func firstIno(s cluster.SessionID) Ino { return Ino(s) << sessionShift }
+
+func (f *FS) fileIno(serial uint64) Ino { return firstIno(f.session.ID()) | fileBit | Ino(serial) }
 
 func (f *FS) newIno(kind Kind) Ino {
 	n := &f.numbers
 	if kind == Directory {
-		return Ino(f.session.ID())<<sessionShift | Ino(n.directories.Add(1))
+		return firstIno(f.session.ID()) | Ino(n.directories.Add(1))
 	}
 	serial := n.files.Add(1)
-	leaf, ready := serial/filesPerLeaf, n.ready.Load()
-	if ready < leaf+leavesAhead && n.births.Load() > stormBirths {
-		if from := max(leaf, ready); n.ready.CompareAndSwap(ready, from+leavesAhead) {
-			go func() {
-				f.cutLeaf(from + leavesAhead)
-				f.cutLeavesBetween(from, from+leavesAhead)
-			}()
+	leaf, ready, births := serial/filesPerLeaf, n.ready.Load(), uint64(n.births.Load())
+	if ahead := min(births/birthsPerLeaf, maxLeavesAhead); births > stormBirths && ready < leaf+ahead {
+		if last := max(leaf, ready); n.ready.CompareAndSwap(ready, last+ahead) {
+			go f.cutLeaves(last+1, ahead)
 		}
 	}
 	return f.fileIno(serial)
 }
 
-// cutLeaf costs only speed if it fails.
-func (f *FS) cutLeaf(leaf uint64) {
-	_ = f.db.Cut(f.session.Context(), f.fileIno(leaf*filesPerLeaf).key())
-}
-
-// cutLeavesBetween cuts in halves, since cuts of one leaf must take turns.
-func (f *FS) cutLeavesBetween(from, to uint64) {
-	if middle := (from + to) / 2; middle > from {
-		f.cutLeaf(middle)
-		var upper sync.WaitGroup
-		upper.Go(func() { f.cutLeavesBetween(middle, to) })
-		f.cutLeavesBetween(from, middle)
-		upper.Wait()
+// cutLeaves costs only speed if it fails.
+func (f *FS) cutLeaves(first, count uint64) {
+	keys := make([][]byte, count)
+	for i := range keys {
+		keys[i] = f.fileIno((first + uint64(i)) * filesPerLeaf).key()
 	}
+	_ = f.db.Cut(f.session.Context(), keys...)
 }

@@ -136,6 +136,7 @@ func (c Caller) maySearch(tx *txn.Tx, dir Ino) error {
 
 // findObject returns the inode of a key, unchanged until the end of tx.
 func (f *FS) findObject(tx *txn.Tx, c Caller, bucket, key string) (*inode, error) {
+	began := f.now()
 	p, badKey := parsePath(bucket, key)
 	if errors.Is(badKey, ErrNoBucket) {
 		return nil, badKey
@@ -166,6 +167,7 @@ func (f *FS) findObject(tx *txn.Tx, c Caller, bucket, key string) (*inode, error
 	case !c.May(n.Attr, MayRead):
 		return nil, ErrAccess
 	}
+	letGoIfSettled(tx, began, max(t.written, n.Ctime))
 	return &n, nil
 }
 
@@ -227,6 +229,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 	var d dirChange
 	var u unlinking
 	var r race
+	var n inode
 	blind := cond == nil && also == nil
 	err := f.run(ctx, func(tx *txn.Tx) error {
 		u.remains = remains{}
@@ -248,12 +251,11 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 			return err
 		}
 		// What the directory lets its users do, they may do with its objects.
-		n, fresh := content, f.newInode(c, content.Ino, Regular, d.Mode&0o666, d.inode, p.name)
+		fresh := f.newInode(c, content.Ino, Regular, d.Mode&0o666, d.inode, p.name)
+		n = content
 		n.Attr, n.parent, n.name = fresh.Attr, fresh.parent, fresh.name
 		n.Size = content.Size
-		if err := f.prepare(ctx, tx, b, n); err != nil {
-			return err
-		}
+		f.prepare(ctx, tx, b, &n)
 		if s.blindly = blind; blind && r.lookAgain() {
 			// Not a chore, which would start a new transaction: one that fails
 			// again and again must get to back off, and to renew its hints.
@@ -282,7 +284,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 		err = cmp.Or(r.look(ctx, f, r.key), err)
 	}
 	if errors.Is(err, errOverwritten) {
-		return b.written.object(), nil
+		return n.object(), nil
 	}
 	if err != nil {
 		return Object{}, err

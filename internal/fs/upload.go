@@ -91,9 +91,7 @@ func (f *FS) StartUpload(ctx context.Context, c Caller, bucket, key string, meta
 		}
 		n := inode{Attr: Attr{Ino: b.ino, Kind: Regular, UID: c.UID}, flags: isUpload, parent: t.dirs[1]}
 		b.with = n.setBlob(meta)
-		if err := f.prepare(ctx, tx, b, n); err != nil {
-			return err
-		}
+		f.prepare(ctx, tx, b, &n)
 		tx.Put(uploadKey(n.parent, b.ino), u.encode())
 		return nil
 	})

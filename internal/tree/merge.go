@@ -121,7 +121,7 @@ func (t *Tree) absorb(ctx context.Context, gone place) error {
 		merged.barrier = max(merged.barrier, gone.barrier())
 		records := append(left.records(), gone.records()...)
 		if !merged.fits(records) {
-			return verdict{crowded: [][]byte{left.low()}}
+			return verdict{crowded: []arrival{{key: bytes.Clone(left.low())}}}
 		}
 		copy(left, merged.build(records))
 		return verdict{changed: true}

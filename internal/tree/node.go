@@ -102,7 +102,7 @@ func (s shape) build(records []Record) node {
 	n := make(node, cell.BodySize)
 	n[0], n[2] = formatVersion, byte(s.level)
 	binary.LittleEndian.PutUint64(n[8:], uint64(s.birth))
-	copy(n[16:], s.right.encode())
+	n.setRight(s.right)
 	binary.LittleEndian.PutUint32(n[32:], s.barrier)
 	n.setField(36, len(s.low))
 	n.setField(38, len(s.high))
@@ -118,17 +118,18 @@ func (s shape) build(records []Record) node {
 func (n node) field(at int) int   { return int(binary.LittleEndian.Uint16(n[at:])) }
 func (n node) setField(at, v int) { binary.LittleEndian.PutUint16(n[at:], uint16(v)) }
 
-func (n node) state() state     { return state(n[1]) }
-func (n node) setState(s state) { n[1] = byte(s) }
-func (n node) level() int       { return int(n[2]) }
-func (n node) count() int       { return n.field(4) }
-func (n node) heap() int        { return n.field(6) }
-func (n node) setHeap(at int)   { n.setField(6, at) }
-func (n node) birth() birth     { return birth(binary.LittleEndian.Uint64(n[8:])) }
-func (n node) right() pointer   { return decodePointer(n[16:]) }
-func (n node) barrier() uint32  { return binary.LittleEndian.Uint32(n[32:]) }
-func (n node) raiseBarrier()    { binary.LittleEndian.PutUint32(n[32:], n.barrier()+1) }
-func (n node) high() []byte     { return n[len(n)-n.field(38):] }
+func (n node) state() state       { return state(n[1]) }
+func (n node) setState(s state)   { n[1] = byte(s) }
+func (n node) level() int         { return int(n[2]) }
+func (n node) count() int         { return n.field(4) }
+func (n node) heap() int          { return n.field(6) }
+func (n node) setHeap(at int)     { n.setField(6, at) }
+func (n node) birth() birth       { return birth(binary.LittleEndian.Uint64(n[8:])) }
+func (n node) right() pointer     { return decodePointer(n[16:]) }
+func (n node) setRight(p pointer) { copy(n[16:], p.encode()) }
+func (n node) barrier() uint32    { return binary.LittleEndian.Uint32(n[32:]) }
+func (n node) raiseBarrier()      { binary.LittleEndian.PutUint32(n[32:], n.barrier()+1) }
+func (n node) high() []byte       { return n[len(n)-n.field(38):] }
 
 func (n node) low() []byte {
 	end := len(n) - n.field(38)

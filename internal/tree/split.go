@@ -2,20 +2,21 @@ package tree
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"shoal/internal/cell"
 )
 
-// A split seals the node, claims a cell for its right half, and takes effect
-// with the CAS that drops that half and points at the new cell. Without the
-// seal, a hot node would keep changing under the copy and never split.
+// A split seals the node, claims a cell for each piece but the first, and takes
+// effect with the CAS that drops those pieces and points at the second. Without
+// the seal, a hot node would keep changing under the copy and never split.
 
 // Another session's split is given splitPolls reads, ever further apart, to
 // finish before it is done again. It needs up to a dozen round trips.
@@ -24,8 +25,9 @@ const (
 	splitPollStep = 500 * time.Microsecond
 )
 
-// split returns once the node that was sealed in page has been dealt with.
-func (t *Tree) split(ctx context.Context, p pointer, page *cell.Page, why verdict) error {
+// split returns once the node that was sealed in page has been dealt with. why
+// is nil unless the caller's own round sealed it.
+func (t *Tree) split(ctx context.Context, p pointer, page *cell.Page, why *plan) error {
 	select {
 	case result := <-t.startSplit(p, page, why):
 		return result.Err
@@ -35,8 +37,12 @@ func (t *Tree) split(ctx context.Context, p pointer, page *cell.Page, why verdic
 }
 
 // startSplit is split without the wait. If it fails, the node's next edit tries again.
-func (t *Tree) startSplit(p pointer, page *cell.Page, why verdict) <-chan singleflight.Result {
-	return t.splits.DoChan(strconv.FormatUint(uint64(p.addr), 36), func() (any, error) {
+func (t *Tree) startSplit(p pointer, page *cell.Page, why *plan) <-chan singleflight.Result {
+	key := strconv.FormatUint(uint64(p.addr), 36)
+	if why != nil { // do not join somebody who is still waiting for an earlier split
+		why.begun.Do(func() { t.splits.Forget(key) })
+	}
+	return t.splits.DoChan(key, func() (any, error) {
 		// Requests come and go, but a claimed cell must be linked or freed.
 		ctx := t.session.Context()
 		if hint := t.cells.Hint(p.addr); hint != nil {
@@ -47,8 +53,8 @@ func (t *Tree) startSplit(p pointer, page *cell.Page, why verdict) <-chan single
 			if !old.exists() || old.state() != sealed {
 				return nil, nil
 			}
-			if page.Writer() == t.session.ID() || polls == splitPolls {
-				return nil, t.divide(ctx, old, why)
+			if why != nil || polls == splitPolls {
+				return nil, t.divide(ctx, old, cmp.Or(why, new(plan)))
 			}
 			time.Sleep(time.Duration(polls+1) * splitPollStep)
 			var err error
@@ -59,60 +65,78 @@ func (t *Tree) startSplit(p pointer, page *cell.Page, why verdict) <-chan single
 	})
 }
 
-func (t *Tree) divide(ctx context.Context, old place, why verdict) error {
-	cut := why.cut
-	if cut == nil || !old.covers(target{key: cut}) || bytes.Equal(cut, old.low()) {
-		cut = old.separator(why.crowded)
+func (t *Tree) divide(ctx context.Context, old place, why *plan) error {
+	pieces := t.planPieces(old, why)
+	if pieces == nil {
+		return t.unseal(ctx, old)
 	}
-	records := old.records()
-	i, _ := old.search(cut)
-	left, right := old.shape(), old.shape()
-	left.high, right.low = cut, cut
-	if cut == nil || !left.fits(records[:i]) || !right.fits(records[i:]) {
-		if cut = old.separator(nil); cut == nil {
-			return t.unseal(ctx, old)
-		}
-		i, _ = old.search(cut)
-		left.high, right.low = cut, cut
+	born, replacement := pieces[1:], &pieces[0]
+	if old.pointer == rootPointer { // the root stays where it is, and grows a level
+		born, replacement = pieces, &piece{shape: shape{birth: rootPointer.birth, level: old.level() + 1}}
 	}
-
-	var born []place
-	claim := func(s shape, records []Record) (pointer, error) {
-		s.birth = birth(t.session.ID())<<birthSerialBits | birth(t.births.Add(1))
-		n := s.build(records)
-		addr, err := t.cells.Claim(ctx, n)
-		if err == nil {
-			born = append(born, place{pointer: pointer{addr, s.birth}, node: n})
-		}
-		return pointer{addr, s.birth}, err
-	}
-	var err error
-	left.right, err = claim(right, records[i:])
-	replacement := left.build(records[:i])
-	if err == nil && old.pointer == rootPointer { // the root stays where it is, and grows a level
-		var first pointer
-		first, err = claim(left, records[:i])
-		replacement = shape{birth: rootPointer.birth, level: left.level + 1}.build(
-			[]Record{{nil, first.encode()}, {cut, left.right.encode()}})
-	}
-	won := false
+	won, err := false, t.bear(ctx, born)
 	if err == nil {
-		won, err = t.replace(ctx, old, replacement)
+		if old.pointer == rootPointer {
+			for _, p := range born {
+				replacement.records = append(replacement.records, Record{p.low, p.pointer().encode()})
+			}
+		} else {
+			replacement.right = born[0].pointer()
+		}
+		won, err = t.replace(ctx, old, replacement.node())
 	} else if errors.Is(err, cell.ErrFull) {
 		err = errors.Join(err, t.unseal(ctx, old))
 	}
 
+	for _, p := range born {
+		switch {
+		case !won && p.addr != 0:
+			err = errors.Join(err, t.free(ctx, p.pointer()))
+		case won && old.pointer != rootPointer:
+			t.post(p.low, p.pointer(), p.level)
+		}
+	}
 	if won {
 		splitsTotal.Inc()
-		if old.pointer != rootPointer {
-			t.post(born[0])
-		}
-		return nil
-	}
-	for _, p := range born {
-		err = errors.Join(err, t.free(ctx, p.pointer))
 	}
 	return err
+}
+
+// bear gives each piece a cell, and then links each to the next.
+func (t *Tree) bear(ctx context.Context, pieces []piece) error {
+	for i := range pieces {
+		if pieces[i].birth = birth(t.session.ID())<<birthSerialBits | birth(t.births.Add(1)); i > 0 {
+			pieces[i-1].right = pieces[i].pointer() // as yet without its address
+		}
+	}
+	if err := t.cells.Stock(ctx, len(pieces)); err != nil {
+		return err
+	}
+	var claims errgroup.Group
+	for i := range pieces {
+		p := &pieces[i]
+		claims.Go(func() error {
+			addr, err := t.cells.Claim(ctx, p.node())
+			if err == nil {
+				p.addr = addr
+			}
+			return err
+		})
+	}
+	if err := claims.Wait(); err != nil {
+		return err
+	}
+	var links errgroup.Group
+	for i, p := range pieces[:len(pieces)-1] {
+		links.Go(func() error {
+			_, err := t.cells.Update(ctx, p.addr, func(body []byte) bool {
+				node(body).setRight(pieces[i+1].pointer())
+				return true
+			})
+			return err
+		})
+	}
+	return links.Wait()
 }
 
 // replace swaps a node for another, if it is exactly as it was.
@@ -135,82 +159,38 @@ func (t *Tree) free(ctx context.Context, p pointer) error {
 	return t.cells.Free(ctx, p.addr, func(body []byte) bool { return node(body).birth() == p.birth })
 }
 
-// separator picks the key at which to split n so that crowded keys find room,
-// or nil if there is nothing to separate.
-func (n node) separator(crowded [][]byte) []byte {
-	if n.count() < 2 {
-		keys := slices.Clone(crowded)
-		for i := range n.count() {
-			keys = append(keys, n.key(i))
+// Cut makes a leaf begin at each of the keys, which are in order, so that its
+// writers do not contend with those of the keys below it.
+func (t *Tree) Cut(ctx context.Context, keys ...[]byte) error {
+	for i, key := range keys {
+		if i > 0 { // probably cut along with an earlier one
+			if leaf, _, err := t.Hint(ctx, key); err == nil && bytes.Equal(leaf.Low(), key) {
+				continue
+			}
 		}
-		keys = slices.DeleteFunc(keys, func(k []byte) bool { return !n.covers(target{key: k}) })
-		slices.SortFunc(keys, bytes.Compare)
-		if keys = slices.CompactFunc(keys, bytes.Equal); len(keys) < 2 {
-			return nil
-		}
-		return keys[len(keys)/2]
-	}
-
-	// Keys that arrive in order leave full nodes behind them, not half-empty ones.
-	goal := n.used() / 2
-	if len(crowded) > 0 {
-		if i, _ := n.search(crowded[0]); i > n.count()*7/8 {
-			goal = n.used() * 13 / 16
+		_, err := t.edit(ctx, target{key: key}, 0, func(n node) verdict {
+			if bytes.Equal(n.low(), key) {
+				return verdict{}
+			}
+			return verdict{cuts: keys[i:]}
+		})
+		if err != nil {
+			return err
 		}
 	}
-	// Near the goal, take the shortest separator: keys with a long common
-	// prefix are the ones that are used together.
-	const slack = cell.BodySize / 16
-	var best []byte
-	size := 0
-	for i := 1; i < n.count(); i++ {
-		size += n.record(i - 1).size()
-		if size < goal-slack && i < n.count()-1 {
-			continue
-		}
-		if best != nil && size > goal+slack {
-			break
-		}
-		cut := n.key(i)
-		if n.level() == 0 {
-			cut = cut[:commonPrefix(n.key(i-1), cut)+1]
-		}
-		if best == nil || len(cut) < len(best) {
-			best = cut
-		}
-	}
-	return best
-}
-
-func commonPrefix(a, b []byte) (n int) {
-	for n < len(a) && n < len(b) && a[n] == b[n] {
-		n++
-	}
-	return n
-}
-
-// Cut makes a leaf begin at key, so that its writers do not contend with those
-// of the keys below it.
-func (t *Tree) Cut(ctx context.Context, key []byte) error {
-	_, err := t.edit(ctx, target{key: key}, 0, func(n node) verdict {
-		if bytes.Equal(n.low(), key) {
-			return verdict{}
-		}
-		return verdict{cut: key}
-	})
-	return err
+	return nil
 }
 
 // post tells a node's parent of it, without waiting. If that fails, the next
 // search that has to step right to the node posts it again.
-func (t *Tree) post(child place) {
-	if _, busy := t.posting.LoadOrStore(child.pointer, true); busy {
+func (t *Tree) post(low []byte, child pointer, level int) {
+	if _, busy := t.posting.LoadOrStore(child, true); busy {
 		return
 	}
 	go func() {
-		defer t.posting.Delete(child.pointer)
-		entry := Record{child.low(), child.encode()}
-		_, _ = t.edit(t.session.Context(), target{key: entry.Key}, child.level()+1, func(n node) verdict {
+		defer t.posting.Delete(child)
+		entry := Record{low, child.encode()}
+		_, _ = t.edit(t.session.Context(), target{key: low}, level+1, func(n node) verdict {
 			if bytes.Equal(n.get(entry.Key), entry.Value) {
 				return verdict{}
 			}

@@ -37,6 +37,8 @@ type Tree struct {
 	splits  singleflight.Group // by address
 	posting sync.Map           // of pointers on their way to a parent
 	merges  ration
+	plans   sync.Map // by the first byte of the body that a round of edits has just sealed
+	seams   atomic.Pointer[Seams]
 }
 
 // Open returns the cluster's tree, and plants it if the cluster is new.
@@ -172,20 +174,16 @@ func (t *Tree) descend(ctx context.Context, parent place, at target) (child plac
 			return child, err
 		}
 		// A split that this session has seen need not wait for the parent to hear of it.
-		if child.alive() {
-			if next := t.hinted(child.right()); next.alive() && next.covers(at) {
-				t.post(next)
+		for next := child; next.alive(); next = t.hinted(next.right()) {
+			if next.covers(at) {
+				t.post(next.low(), next.pointer, next.level())
 				return next, nil
 			}
 		}
 	}
 	if !parent.fresh {
-		now, err := t.fetch(ctx, parent.pointer, t.cells.Read)
-		if err != nil {
+		if err := t.checkRoute(ctx, parent, at); err != nil {
 			return place{}, err
-		}
-		if !now.holds(at, parent.level()) || now.child(now.route(at)) != parent.child(i) {
-			return place{}, errStale
 		}
 	}
 	switch {
@@ -196,10 +194,24 @@ func (t *Tree) descend(ctx context.Context, parent place, at target) (child plac
 	case !child.alive():
 		err = orStale(t.absorb(ctx, child))
 	}
-	for err == nil && !child.covers(at) {
+	for steps := 0; err == nil && !child.covers(at); steps++ {
+		if steps > 0 { // a split into many, of which the parent may have heard by now
+			if err := t.checkRoute(ctx, parent, at); err != nil {
+				return place{}, err
+			}
+		}
 		child, err = t.stepRight(ctx, child)
 	}
 	return child, err
+}
+
+// checkRoute returns errStale if parent now sends a search for at elsewhere.
+func (t *Tree) checkRoute(ctx context.Context, parent place, at target) error {
+	now, err := t.fetch(ctx, parent.pointer, t.cells.Read)
+	if err == nil && (!now.holds(at, parent.level()) || now.child(now.route(at)) != parent.child(parent.route(at))) {
+		return errStale
+	}
+	return err
 }
 
 func (t *Tree) stepRight(ctx context.Context, p place) (place, error) {
@@ -208,7 +220,7 @@ func (t *Tree) stepRight(ctx context.Context, p place) (place, error) {
 		return place{}, err
 	}
 	if next.alive() {
-		t.post(next)
+		t.post(next.low(), next.pointer, next.level())
 		return next, nil
 	}
 	now, err := t.fetch(ctx, p.pointer, t.cells.Read)
@@ -326,9 +338,8 @@ func (t *Tree) Apply(ctx context.Context, first, last []byte, decide func(Leaf) 
 			return verdict{}
 		}
 		v := n.try(changes...)
-		if tries++; tries > contendedAfter && v.changed && bytes.Equal(first, last) && !bytes.Equal(first, n.low()) {
-			v.cut = bytes.Clone(first)
-		}
+		tries++
+		v.contended = tries > contendedAfter && v.changed && bytes.Equal(first, last)
 		return v
 	})
 	if err != nil {
@@ -338,18 +349,18 @@ func (t *Tree) Apply(ctx context.Context, first, last []byte, decide func(Leaf) 
 }
 
 // A leaf takes one CAS at a time, however many front-ends want it. So a change
-// that has lost contendedAfter races cuts the leaf at its key as it wins, and a
-// storm spreads without waiting for leaves to fill. Tidy merges them again. A
-// change to several records does not, since they are best left together.
+// that has lost contendedAfter races has the leaf split as it wins, and a storm
+// spreads without waiting for leaves to fill. Tidy merges them again. A change
+// to several records does not, since they are best left together.
 const contendedAfter = 3
 
 // A verdict is what an edit did to a node.
 type verdict struct {
-	changed bool
-	// crowded lists keys that the node must be split to make room for.
-	crowded [][]byte
-	// cut, if not nil, is a key at which the node must be split.
-	cut []byte
+	changed, contended bool
+	// crowded lists records that the node must be split to make room for.
+	crowded []arrival
+	// cuts are keys at which the node must be split.
+	cuts [][]byte
 }
 
 func (n node) try(changes ...Record) verdict {
@@ -358,12 +369,12 @@ func (n node) try(changes ...Record) verdict {
 	}
 	var v verdict
 	for _, c := range changes {
-		v.crowded = append(v.crowded, bytes.Clone(c.Key))
+		v.crowded = append(v.crowded, arrival{bytes.Clone(c.Key), c.size()})
 	}
 	return v
 }
 
-func (v verdict) wantsSplit() bool { return v.crowded != nil || v.cut != nil }
+func (v verdict) wantsSplit() bool { return v.contended || v.crowded != nil || v.cuts != nil }
 
 // edit applies change to the open node that covers at, and returns a value of
 // its cell from then or later. The node may have been split or merged by then.
@@ -373,33 +384,70 @@ func (t *Tree) edit(ctx context.Context, at target, level int, change func(node)
 		if err != nil {
 			return place{}, err
 		}
-		var v verdict
-		var held, ran bool
-		page, err := t.cells.Update(ctx, p.addr, func(body []byte) bool {
-			now := place{pointer: p.pointer, node: body}
-			v, held = verdict{}, now.holds(at, level)
-			if ran = held && now.state() == open; !ran {
-				return false
-			}
-			if v = change(now.node); v.wantsSplit() {
-				now.setState(sealed)
-				return true
-			}
-			return v.changed
-		})
+		e := editing{tree: t, node: p.pointer, at: at, level: level, change: change}
+		page, err := t.cells.Update(ctx, p.addr, e.run)
+		e.unpublish()
 		switch {
 		case err != nil:
 			return place{}, err
-		case ran && !v.wantsSplit():
+		case e.ran && (e.changed || !e.wantsSplit()):
+			if e.wantsSplit() {
+				t.startSplit(p.pointer, page, e.plan)
+			}
 			return place{p.pointer, page.Body(), true}, nil
-		case v.changed:
-			t.startSplit(p.pointer, page, v)
-			return place{p.pointer, page.Body(), true}, nil
-		case held:
+		case e.held:
 			// A full tree refuses only the edits that need room.
-			if err := t.split(ctx, p.pointer, page, v); err != nil && (ran || !errors.Is(err, cell.ErrFull)) {
+			if err := t.split(ctx, p.pointer, page, e.plan); err != nil && (e.ran || !errors.Is(err, cell.ErrFull)) {
 				return place{}, err
 			}
 		}
+	}
+}
+
+// An editing is one edit on its way through a cell's round. Nobody outside the
+// round has seen a seal that it sets, so its other edits carry on past the seal,
+// and add to the plan what they need of the split.
+type editing struct {
+	tree   *Tree
+	node   pointer
+	at     target
+	level  int
+	change func(node) verdict
+
+	// What came of the last run:
+	verdict
+	held, ran bool
+	plan      *plan
+	sealed    *byte // the key in Tree.plans, if this edit made the plan
+}
+
+func (e *editing) run(body []byte) (changed bool) {
+	e.unpublish()
+	n := place{pointer: e.node, node: body}
+	e.verdict, e.plan, e.held = verdict{}, nil, n.holds(e.at, e.level)
+	if e.held && n.state() == sealed {
+		if p, ok := e.tree.plans.Load(&body[0]); ok {
+			e.plan = p.(*plan)
+		}
+	}
+	if e.ran = e.held && (n.state() == open || e.plan != nil); !e.ran {
+		return false
+	}
+	if e.verdict = e.change(n.node); e.plan == nil && e.wantsSplit() {
+		e.plan, e.sealed = new(plan), &body[0]
+		e.tree.plans.Store(e.sealed, e.plan)
+	}
+	if e.plan == nil {
+		return e.changed
+	}
+	e.plan.add(e.at.key, e.verdict)
+	n.setState(sealed)
+	return true
+}
+
+func (e *editing) unpublish() {
+	if e.sealed != nil {
+		e.tree.plans.Delete(e.sealed)
+		e.sealed = nil
 	}
 }

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -57,7 +58,7 @@ func (tx *Tx) commit() error {
 	if tx.failure != nil {
 		return tx.failure
 	}
-	if _, err := tx.confirm(elsewhere, false); err != nil {
+	if err := tx.getReady(elsewhere); err != nil {
 		return err
 	}
 
@@ -84,6 +85,23 @@ func (tx *Tx) commit() error {
 	}
 	tx.leaves = tx.leaves[:0] // the failed CAS has left better hints
 	return err
+}
+
+// getReady does the work that comes first, and checks watches beside it.
+func (tx *Tx) getReady(watches []watch) error {
+	if tx.first == nil {
+		_, err := tx.confirm(watches, false)
+		return err
+	}
+	if len(watches) == 0 {
+		return tx.first()
+	}
+	checked := make(chan error, 1)
+	go func() {
+		_, err := tx.confirm(watches, false)
+		checked <- err
+	}()
+	return cmp.Or(tx.first(), <-checked)
 }
 
 // apply writes a batch: its new values, or given an owner, intents to set them.

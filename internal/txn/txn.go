@@ -77,9 +77,13 @@ func (db *DB) Get(ctx context.Context, key []byte) ([]byte, error) {
 	return db.valueOf(ctx, key, leaf.Get(key))
 }
 
-// Cut makes a leaf begin at key, so that its writers do not contend with those
-// of the keys below it. The leaf may be merged away again while it is sparse.
-func (db *DB) Cut(ctx context.Context, key []byte) error { return db.tree.Cut(ctx, key) }
+// Cut makes a leaf begin at each of the keys, which are in order, so that its
+// writers do not contend with those of the keys below it. The leaf may be merged
+// away again while it is sparse.
+func (db *DB) Cut(ctx context.Context, keys ...[]byte) error { return db.tree.Cut(ctx, keys...) }
+
+// SplitAlong says where to cut a leaf that front-ends contend for.
+func (db *DB) SplitAlong(seams tree.Seams) { db.tree.SplitAlong(seams) }
 
 // A Visitor is shown records in order, until it returns false. It may keep
 // keys and values, but not change them.
