@@ -37,15 +37,15 @@ var operations = []operation{
 		_, ino := c.create(c.large)
 		return func(c *client) error { _, err := c.FS.GetAttr(c.Context(), ino); return err }
 	}},
-	{"create, small directory", 4, 4, 6, false, func(c *client) action { return making(c.smallDir(), fs.Regular) }},
-	{"create, busy directory", 5, 4, 9, false, func(c *client) action { return making(c.busyDir(), fs.Regular) }},
-	{"mkdir", 4, 4, 6, false, func(c *client) action { return making(c.smallDir(), fs.Directory) }},
-	{"remove, small directory", 4, 4, 15, false, func(c *client) action { return removing(c, c.smallDir()) }},
-	{"remove, busy directory", 5, 4, 18, false, func(c *client) action { return removing(c, c.busyDir()) }},
-	{"rename, small directory", 4, 4, 15, false, func(c *client) action { return renaming(c, c.smallDir()) }},
-	{"rename, busy directory", 5, 4, 24, false, func(c *client) action { return renaming(c, c.busyDir()) }},
-	{"write 4 KiB", 4, 4, 9, false, func(c *client) action { return writing(c, 4*kib) }},
-	{"write 1 MiB", 4, 4, 6, true, func(c *client) action { return writing(c, mib) }},
+	{"create, small directory", 2, 2, 6, false, func(c *client) action { return making(c.smallDir(), fs.Regular) }},
+	{"create, busy directory", 2, 2, 9, false, func(c *client) action { return making(c.busyDir(), fs.Regular) }},
+	{"mkdir", 2, 2, 6, false, func(c *client) action { return making(c.smallDir(), fs.Directory) }},
+	{"remove, small directory", 2, 2, 15, false, func(c *client) action { return removing(c, c.smallDir()) }},
+	{"remove, busy directory", 3, 2, 18, false, func(c *client) action { return removing(c, c.busyDir()) }},
+	{"rename, small directory", 2, 2, 15, false, func(c *client) action { return renaming(c, c.smallDir()) }},
+	{"rename, busy directory", 3, 2, 24, false, func(c *client) action { return renaming(c, c.busyDir()) }},
+	{"write 4 KiB", 2, 2, 9, false, func(c *client) action { return writing(c, 4*kib) }},
+	{"write 1 MiB", 2, 2, 6, true, func(c *client) action { return writing(c, mib) }},
 	{"read 4 KiB", 2, 0, 4, false, func(c *client) action { return reading(c, 4*kib) }},
 	{"read 1 MiB", 2, 0, 3, true, func(c *client) action { return reading(c, mib) }},
 	{"HEAD", 1, 0, 9, false, func(c *client) action {
@@ -56,11 +56,11 @@ var operations = []operation{
 		key := object(c)
 		return func(c *client) error { c.get(key); return nil }
 	}},
-	{"PUT 150 KB", 7, 6, 12, true, func(c *client) action {
+	{"PUT 150 KB", 3, 3, 12, true, func(c *client) action {
 		object(c)
 		return func(c *client) error { c.put("large/"+c.newName(), sampleSize); return nil }
 	}},
-	{"DELETE", 5, 4, 18, false, func(c *client) action {
+	{"DELETE", 3, 2, 18, false, func(c *client) action {
 		key := object(c)
 		return func(c *client) error { return c.FS.Delete(c.Context(), fs.Caller{}, bucket, key, nil) }
 	}},
