@@ -11,8 +11,8 @@ import (
 //  1. It is decided, and joins pending. Later writes are decided against it.
 //  2. It is appended to the log, and synced.
 //  3. It is durable: readers see it, and it is acked.
-//  4. It is applied to a tile or the Fast file's page cache, and leaves pending.
-//  5. A checkpoint writes out the tiles, syncs that file, and frees its place in the log.
+//  4. It is applied to the Fast file's page cache, and leaves pending.
+//  5. A checkpoint syncs that file, and frees its place in the log.
 //
 // Applying first and syncing afterwards would be simpler, but the kernel may
 // write a page back at any time, and half of an Op could then survive a crash.

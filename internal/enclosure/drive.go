@@ -228,12 +228,12 @@ func (d *drive) view(r *request, p []byte, offset int64, n int) (unsettled bool,
 	return unsettled, nil
 }
 
-func (d *drive) consultFile(r *request, p []byte, offset int64) error {
-	read := (*area).readCached
-	if r.coldness >= maxColdness {
-		read = (*area).read
+func (d *drive) consultFile(r *request, p []byte, offset int64) (err error) {
+	if r.coldness < maxColdness {
+		err = d.fast.readCached(p, offset)
+	} else {
+		err = d.fast.read(p, offset)
 	}
-	err := d.fast.view(p, offset, read)
 	switch err {
 	case nil:
 		return nil

@@ -146,7 +146,7 @@ func TestABulkReadThatAWriteOvertakesWaitsForIt(t *testing.T) {
 func TestAColdReadHoldsUpNothingElse(t *testing.T) {
 	disk := newFakeDisk(1)
 	r := onFakes(t, calm, disk)
-	r.expect(nil, write(fabric.Fast, at(0, "cold"+fill(0, tileSize)))) // too long to stay in a tile
+	r.expect(nil, write(fabric.Fast, at(0, "cold")))
 	r.expectHeld(0)
 	reading, released := make(chan struct{}), make(chan struct{})
 	disk.setIntercept(func(call, _ string) error {

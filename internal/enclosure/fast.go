@@ -16,6 +16,8 @@ const (
 	// knownChunks is how many chunks are remembered to have space. Forgetting
 	// one costs a system call that does nothing.
 	knownChunks = 16 << 10
+	// maxSpan is the widest that patches may lie and be applied with one write.
+	maxSpan = 16 << 10
 	// maxBallastWrite is the largest write that may use up ballast: enough for
 	// metadata, so that deletes work on a full host.
 	maxBallastWrite = 32 << 10
@@ -35,14 +37,6 @@ func spanOf(patches ...fabric.Patch) span {
 }
 
 func (s span) overlaps(t span) bool { return max(s.lo, t.lo) < min(s.hi, t.hi) }
-
-func (s span) contains(t span) bool { return s.lo <= t.lo && t.hi <= s.hi }
-
-// scatter hashes n to so many bits. Numbers at regular intervals rarely collide.
-func scatter(n int64, bits int) uint64 {
-	const goldenRatio = 0x9e3779b97f4a7c15
-	return uint64(n) * goldenRatio >> (64 - bits)
-}
 
 // overlay lays patches over p, which holds the bytes at offset, and reports
 // whether any of them touched it.
@@ -68,7 +62,7 @@ type fastArea struct {
 	area
 	ballast ballast
 	known   [knownChunks]atomic.Int64 // 1 + a chunk's number, at that number's place
-	tiles   tiles
+	scratch [maxSpan]byte             // for apply
 }
 
 var zeroChunk [chunkSize]byte
@@ -117,44 +111,34 @@ func (f *fastArea) reserve(patches []fabric.Patch, useBallast bool) error {
 	return nil
 }
 
-// apply makes patches, in order, part of what view shows.
+// apply writes patches in order. Only one caller may be at it.
 func (f *fastArea) apply(patches []fabric.Patch) error {
-	f.tiles.changing.Lock()
-	defer f.tiles.changing.Unlock()
-	for _, p := range patches {
-		if wire.Extent(p) == 0 {
-			continue
+	err := f.tryApply(patches)
+	if isNoSpace(err) { // a punch or a crash took back what was reserved
+		err = f.ballast.spendOn(func() error { return f.tryApply(patches) })
+	}
+	return err
+}
+
+func (f *fastArea) tryApply(patches []fabric.Patch) error {
+	if s := spanOf(patches...); len(patches) > 2 && s.hi-s.lo <= maxSpan {
+		if page := f.scratch[:s.hi-s.lo]; f.readCached(page, s.lo) == nil {
+			overlay(page, s.lo, patches)
+			return f.write(page, s.lo)
 		}
-		done, err := f.patchTile(p)
-		if !done && err == nil {
-			err = f.patchFile(p)
+	}
+	for _, p := range patches {
+		var err error
+		if p.Zeros != 0 {
+			err = f.wipe(p)
+		} else {
+			err = f.write(p.Data, p.Offset)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (f *fastArea) patchFile(p fabric.Patch) error {
-	if err := f.tiles.under(spanOf(p), f.evict); err != nil {
-		return err
-	}
-	return f.insist(func() error {
-		if p.Zeros != 0 {
-			return f.wipe(p)
-		}
-		return f.write(p.Data, p.Offset)
-	})
-}
-
-// insist spends ballast if a punch or a crash took back what was reserved.
-func (f *fastArea) insist(write func() error) error {
-	err := write()
-	if isNoSpace(err) {
-		err = f.ballast.spendOn(write)
-	}
-	return err
 }
 
 func (f *fastArea) wipe(p fabric.Patch) error {

@@ -24,12 +24,16 @@ const (
 
 func blocksOf(s span) span { return span{s.lo / blockSize, (s.hi + blockSize - 1) / blockSize} }
 
-func (m *memo) placeOf(block int64) *glimpse { return &m[scatter(block, memoBits)] }
+// placeOf scatters blocks, since those with a version lie at regular intervals.
+func (m *memo) placeOf(block int64) *glimpse {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return &m[uint64(block)*goldenRatio>>(64-memoBits)]
+}
 
 // recall fills p with the bytes at offset, if it can.
 func (m *memo) recall(p []byte, offset int64) bool {
 	g, wanted := m.placeOf(offset/blockSize), spanAt(offset, len(p))
-	if !g.contains(wanted) {
+	if wanted.lo < g.lo || wanted.hi > g.hi {
 		return false
 	}
 	copy(p, g.bytes[wanted.lo-g.lo:])

@@ -227,7 +227,7 @@ func (s *store) begin() error {
 // checkpoint frees the log before tail, whose records have all been applied.
 // The copies are written in turn, so that a crash can tear only one.
 func (s *store) checkpoint(tail, epoch uint64) error {
-	if err := s.fast.sync(); err != nil {
+	if err := s.fast.file.Sync(); err != nil {
 		return err
 	}
 	s.super.sequence++
