@@ -24,7 +24,7 @@ const (
 	spell = 4 * time.Millisecond
 	// With fewer than busyTurns in a spell, a loop leaves the waiting to the
 	// runtime. Rousing the monitor would cost more than it saves.
-	busyTurns = 6
+	busyTurns = 3
 	// longestSleep lies beyond the kernel's next tick, so that no timer is reprogrammed.
 	longestSleep = 20 * time.Millisecond
 )
@@ -144,7 +144,7 @@ func (l *Loop) doze() (closed bool) {
 		if time.Since(began) > spell {
 			began, turns = time.Now(), 0
 		}
-		for ; turns < 2*busyTurns; turns++ {
+		for ; turns < 3*busyTurns; turns++ {
 			if !l.turn(unix.RawSyscall6, 0) {
 				return false
 			}

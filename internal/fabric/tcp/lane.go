@@ -80,8 +80,7 @@ type lane struct {
 	started bool
 	ended   bool
 
-	sentMu sync.Mutex
-	sent   map[uint32]call // by tag
+	sent ledger
 }
 
 func (ln *lane) init(p *path, kind laneKind) {
@@ -113,17 +112,13 @@ func (ln *lane) enqueue(c call) bool {
 }
 
 func (ln *lane) run() {
-	ln.sent = make(map[uint32]call)
 	ln.path.fail(ln.converse())
 
 	ln.mu.Lock()
 	orphans := ln.queue
 	ln.queue, ln.ended = nil, true
 	ln.mu.Unlock()
-	for _, c := range ln.sent {
-		orphans = append(orphans, c)
-	}
-	for _, c := range orphans {
+	for _, c := range ln.sent.appendOpen(orphans) {
 		ln.path.link.reroute(c)
 	}
 }
@@ -154,7 +149,7 @@ func (ln *lane) send(conn net.Conn) error {
 	var (
 		calls []call
 		batch wire.Batch
-		tag   uint32
+		tags  []uint32
 		echo  sync.WaitGroup // nobody waits on it
 	)
 	for {
@@ -177,16 +172,11 @@ func (ln *lane) send(conn net.Conn) error {
 			echo.Add(1)
 			calls = append(calls, call{op: &fabric.Op{Verb: wire.Ping}, done: &echo})
 		}
-		for rest := calls; len(rest) > 0; {
-			n := encode(&batch, rest, tag)
-			ln.sentMu.Lock()
-			for _, c := range rest[:n] {
-				c.sent = true
-				ln.sent[tag] = c
-				tag++
-			}
-			ln.sentMu.Unlock()
-			rest = rest[n:]
+		tags = ln.sent.reserve(tags[:0], len(calls))
+		for rest, tags := calls, tags; len(rest) > 0; {
+			n := encode(&batch, rest, tags)
+			ln.sent.enter(rest[:n], tags)
+			rest, tags = rest[n:], tags[n:]
 
 			messages.Inc()
 			sentBytes.Add(float64(batch.Len()))
@@ -207,13 +197,13 @@ func (ln *lane) send(conn net.Conn) error {
 	}
 }
 
-// encode adds calls to batch, tagged from tag upwards, until it is full, and
+// encode adds calls to batch, each with its tag, until it is full, and
 // returns how many it took.
-func encode(batch *wire.Batch, calls []call, tag uint32) (n int) {
+func encode(batch *wire.Batch, calls []call, tags []uint32) (n int) {
 	var counts [len(opsByVerb)]int
 	for ; n < len(calls) && batch.Len() < maxBatch; n++ {
 		r := wire.RequestFor(calls[n].op)
-		r.Tag = tag + uint32(n)
+		r.Tag = tags[n]
 		batch.AddRequest(&r)
 		counts[min(int(r.Verb), len(counts)-1)]++
 	}
@@ -236,17 +226,12 @@ func (ln *lane) receive(conn net.Conn) error {
 		if err != nil {
 			return err
 		}
-		ln.sentMu.Lock()
-		c, ok := ln.sent[reply.Tag]
-		delete(ln.sent, reply.Tag)
-		ln.sentMu.Unlock()
+		c, ok := ln.sent.take(reply.Tag)
 		if !ok {
 			return wire.ErrCorrupt
 		}
 		if err := reply.ReadBody(in, c.op.Space, c.op.Into); err != nil {
-			ln.sentMu.Lock()
-			ln.sent[reply.Tag] = c
-			ln.sentMu.Unlock()
+			ln.sent.putBack(c)
 			return err
 		}
 		if c.op.Verb == wire.Probe {
