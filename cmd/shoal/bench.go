@@ -142,6 +142,7 @@ func (b *benchFlags) command(name, short string, w bench.Workload) (*cobra.Comma
 		if err := b.load(); err != nil {
 			return err
 		}
+		prepareHeap(128 << 20)
 		result, err := bench.Run(cmd.Context(), b.Options, w)
 		if result == nil {
 			return err

@@ -41,7 +41,7 @@ func (n *nodeFlags) register(cmd *cobra.Command) {
 
 // setUp configures the process, and returns the cluster's key.
 func (n *nodeFlags) setUp(heapHeadroom uint64) ([]byte, error) {
-	paceCollector(heapHeadroom)
+	prepareHeap(heapHeadroom)
 	if n.cpus > 0 {
 		runtime.GOMAXPROCS(n.cpus)
 	}
