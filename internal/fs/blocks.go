@@ -51,16 +51,14 @@ func (b *block) isLarge() bool { return len(b.bytes) == largeBlock }
 
 // Long transfers take turns, a block at a time. So those that the drives cannot
 // keep up with wait here, where they hold no block and short ones pass them,
-// rather than in the lanes and the drives' queues.
+// rather than in the lanes and the drives' queues. Writes do so at a gate, and
+// reads at a turnstile.
 const (
 	longTransfer = 512 << 10
 	readTurns    = 16
-	uploadTurns  = 64
 
-	// A turn lapses, so that neither a silent drive nor a slow client can hold
-	// up the transfers of others.
-	readLapse   = 500 * time.Millisecond
-	clientLapse = 10 * time.Millisecond
+	// A turn lapses, so that a silent drive cannot hold up the reads of others.
+	readLapse = 500 * time.Millisecond
 )
 
 // A turnstile grants a bounded number of turns, in order of asking.
@@ -102,12 +100,8 @@ func (t *turnstile) grant() turn { return turn{t, time.AfterFunc(t.lapse, t.leav
 
 func (t *turnstile) leave() { t.Release(1) }
 
-// keep reports whether the turn still stood. If so it no longer lapses, and the
-// caller must leave the turnstile.
-func (t turn) keep() bool { return t.timer != nil && t.timer.Stop() }
-
 func (t turn) end() {
-	if t.keep() {
+	if t.timer != nil && t.timer.Stop() {
 		t.of.leave()
 	}
 }

@@ -38,14 +38,16 @@ func (f *FS) Stage(ctx context.Context, r io.Reader, size int64, observe func([]
 		size = MaxFileSize
 	}
 	d := &Draft{f: f, birth: birth{ino: f.newIno(Regular)}}
-	first, err := f.receive(ctx, r, size)
+	p := &pass{gate: &f.uploads, left: size}
+	defer p.close()
+	first, err := f.receive(ctx, r, size, p)
 	switch {
 	case err != nil:
 	case first.last:
 		err = d.stageShort(ctx, first.data, observe)
 		f.dismiss(first)
 	default:
-		err = d.stageLong(ctx, first, r, observe)
+		err = d.stageLong(ctx, first, r, p, observe)
 	}
 	if err != nil {
 		d.Discard()
@@ -62,20 +64,20 @@ type intake struct {
 	hasTurn bool
 }
 
-// receive reads the next block of an upload of the given size. A client that is
-// slow to send it gives up its turn meanwhile.
-func (f *FS) receive(ctx context.Context, r io.Reader, size int64) (intake, error) {
-	t, err := f.uploads.enter(ctx, size)
-	if err != nil {
-		return intake{}, err
+// receive reads the next block of an upload of the given size.
+func (f *FS) receive(ctx context.Context, r io.Reader, size int64, p *pass) (in intake, err error) {
+	read := func() (n int, err error) {
+		in.block = f.blocks.get(size)
+		n, in.last, err = readBlock(r, in.bytes)
+		in.data = in.bytes[:n]
+		return n, err
 	}
-	in := intake{block: f.blocks.get(size)}
-	n, atEnd, err := readBlock(r, in.bytes)
-	in.data, in.last, in.hasTurn = in.bytes[:n], atEnd, t.keep()
-	if err == nil && !in.hasTurn && size >= longTransfer && n > 0 {
-		in.hasTurn = f.uploads.Acquire(ctx, 1) == nil // otherwise storing it fails too
+	if size < longTransfer {
+		_, err = read()
+	} else {
+		in.hasTurn, err = p.read(ctx, read)
 	}
-	if err != nil {
+	if err != nil && in.block != nil {
 		f.dismiss(in)
 	}
 	return in, err
@@ -83,7 +85,7 @@ func (f *FS) receive(ctx context.Context, r io.Reader, size int64) (intake, erro
 
 func (f *FS) dismiss(in intake) {
 	if f.blocks.put(in.block); in.hasTurn {
-		f.uploads.leave()
+		f.uploads.leave(1)
 	}
 }
 
@@ -140,7 +142,7 @@ func (d *Draft) records(deposits []deposit) (records []record) {
 }
 
 // stageLong stores a full block, and the rest of r.
-func (d *Draft) stageLong(ctx context.Context, in intake, r io.Reader, observe func([]byte)) (err error) {
+func (d *Draft) stageLong(ctx context.Context, in intake, r io.Reader, p *pass, observe func([]byte)) (err error) {
 	f := d.f
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -176,13 +178,14 @@ func (d *Draft) stageLong(ctx context.Context, in intake, r io.Reader, observe f
 		if current.last || ctx.Err() != nil {
 			break
 		}
-		if in, err = f.receive(ctx, r, MaxFileSize); err != nil {
+		if in, err = f.receive(ctx, r, MaxFileSize, p); err != nil {
 			break
 		} else if len(in.data) == 0 {
 			f.dismiss(in)
 			break
 		}
 	}
+	p.close()
 	storing.Wait()
 	close(deposits)
 	publishing.Wait()

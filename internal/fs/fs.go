@@ -38,12 +38,14 @@ type FS struct {
 	db      *txn.DB
 	data    *stripe.Store
 
-	numbers        numbers
-	blocks         blocks
-	reads, uploads *turnstile
-	reapers        chan struct{} // a semaphore
-	claims         *rate.Limiter
-	implying       singleflight.Group // directories that keys imply, being made
+	numbers  numbers
+	blocks   blocks
+	reads    *turnstile
+	uploads  gate
+	writes   *fairGate
+	reapers  chan struct{} // a semaphore
+	claims   *rate.Limiter
+	implying singleflight.Group // directories that keys imply, being made
 	// tight says that what is left of the metadata space is kept for deleting.
 	tight atomic.Bool
 }
@@ -52,7 +54,7 @@ type FS struct {
 func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Store) (*FS, error) {
 	f := &FS{
 		session: s, db: db, data: data, reapers: make(chan struct{}, maxReapers), claims: rate.NewLimiter(claimRate, claimRate),
-		reads: newTurnstile(readTurns, readLapse), uploads: newTurnstile(uploadTurns, clientLapse),
+		reads: newTurnstile(readTurns, readLapse), uploads: gate{patience: uploadPatience}, writes: newFairGate(),
 	}
 	db.SplitAlong(f.seams)
 	err := db.Run(ctx, func(tx *txn.Tx) error {

@@ -29,6 +29,16 @@ func (f *FS) deposit(ctx context.Context, ino Ino, offset int64, data []byte) (d
 	return deposit{extentsOf(written.Pieces), &written}, nil
 }
 
+func (f *FS) depositInTurn(ctx context.Context, ino Ino, offset int64, data []byte) (deposit, error) {
+	if len(data) >= longTransfer {
+		if err := f.writes.enterFor(ctx, ino); err != nil {
+			return deposit{}, err
+		}
+		defer f.writes.leave(1)
+	}
+	return f.deposit(ctx, ino, offset, data)
+}
+
 // settle ends a deposit's wait, once it is known whether a file points at it.
 func (f *FS) settle(d deposit, used bool) {
 	if !used {
@@ -99,7 +109,7 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 			tx.Forget()
 			return chore(func() (err error) {
 				if err = f.mayGrow(); err == nil {
-					d, err = f.deposit(ctx, ino, offset, data)
+					d, err = f.depositInTurn(ctx, ino, offset, data)
 				}
 				return err
 			})

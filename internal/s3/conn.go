@@ -16,6 +16,10 @@ import (
 // maxSilence bounds how long a client may leave a body, either way, at a standstill.
 const maxSilence = time.Minute
 
+// A body that has been left unread for abandonedAfter is read on only if its
+// client is still there. Otherwise it would be stored for nothing.
+const abandonedAfter = 250 * time.Millisecond
+
 type connKey struct{}
 
 // ConnContext is the http.Server hook that lets the handler date requests. The
@@ -39,6 +43,7 @@ type wire struct {
 	control http.ResponseController
 
 	arrived        time.Time // when the last byte read so far can have arrived
+	lastRead       time.Time // when the last Read began, or else the exchange
 	received, sent int64
 }
 
@@ -46,6 +51,7 @@ func (w *wire) open(out http.ResponseWriter, r *http.Request) {
 	w.conn, _ = r.Context().Value(connKey{}).(*arrival.Conn)
 	w.in, w.out, w.control = r.Body, out, *http.NewResponseController(out)
 	w.date()
+	w.lastRead = w.arrived
 	if r.ContentLength != 0 {
 		// This bounds net/http's skipping of a body that is left unread.
 		w.control.SetReadDeadline(time.Now().Add(maxSilence))
@@ -69,8 +75,13 @@ func (w *wire) Read(p []byte) (int, error) {
 	if w.in == http.NoBody {
 		return 0, io.EOF
 	}
-	w.control.SetReadDeadline(time.Now().Add(maxSilence))
+	now := time.Now()
+	if now.Sub(w.lastRead) > abandonedAfter && w.conn != nil && w.conn.PeerClosed() {
+		return 0, errClientGone
+	}
+	w.control.SetReadDeadline(now.Add(maxSilence))
 	n, err := w.in.Read(p)
+	w.lastRead = now
 	w.received += int64(n)
 	switch {
 	case err == nil:

@@ -106,7 +106,13 @@ func (c *conn) serve() {
 		c.server.workers.start(s)
 	}
 	drained := c.reading.Err() != nil
-	if !drained && err != io.EOF {
+	switch {
+	case drained:
+	case err == io.EOF:
+		// The client may only have finished sending. But if its calls are held up,
+		// it has more likely sent them elsewhere, and they should cost no more.
+		defer time.AfterFunc(abandonedAfter, func() { c.drop(errAbandoned) }).Stop()
+	default:
 		c.drop(err)
 	}
 	c.window.Acquire(context.Background(), connBytes) // every call has ended
