@@ -170,25 +170,19 @@ func (s *nfsStore) write(ctx context.Context, handle nfsclient.Handle, data io.R
 }
 
 func (s *nfsStore) writePiece(ctx context.Context, handle nfsclient.Handle, data io.ReaderAt, piece span, how nfsclient.Stability, unstable *verifiers) error {
-	buffer := getBuffer(piece.length)
-	defer putBuffer(buffer)
-	p, offset := *buffer, piece.offset
-	if n, err := data.ReadAt(p, offset); n < len(p) {
-		return err
-	}
-	for len(p) > 0 {
-		result, err := s.Write(ctx, handle, uint64(offset), p, how)
+	for offset, left := piece.offset, piece.length; left > 0; {
+		result, err := s.WriteFrom(ctx, handle, uint64(offset), io.NewSectionReader(data, offset, left), how)
 		if err != nil {
 			return err
 		}
-		if result.Count == 0 || result.Count > len(p) {
-			return wrong("wrote %d bytes of %d", result.Count, len(p))
+		if result.Count == 0 || int64(result.Count) > left {
+			return wrong("wrote %d bytes of %d", result.Count, left)
 		}
 		if result.Committed == nfsclient.Unstable {
 			unstable.add(result.Verifier)
 		}
 		s.traffic.written.Add(int64(result.Count))
-		p, offset = p[result.Count:], offset+int64(result.Count)
+		offset, left = offset+int64(result.Count), left-int64(result.Count)
 	}
 	return nil
 }

@@ -29,7 +29,7 @@ func (s *cachingServer) RoundTrip(_ context.Context, call *nfsclient.Call) error
 	words := []uint32{0, 0, 0} // OK, and no attributes before or after
 	if call.Payload != nil {
 		s.writes++
-		words = append(words, uint32(len(call.Payload)), uint32(s.stability))
+		words = append(words, uint32(call.Payload.Size()), uint32(s.stability))
 	} else {
 		s.commits++
 	}

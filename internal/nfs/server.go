@@ -26,7 +26,7 @@ const (
 
 // memoryBudget bounds the requests in flight, together with their replies. The
 // layers below hold as much again for them, and the collector adds half.
-const memoryBudget = 128 << 20
+const memoryBudget = 160 << 20
 
 // Options configure a server.
 type Options struct {

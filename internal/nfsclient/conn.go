@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -28,10 +29,10 @@ const (
 // Call is one RPC. Its buffers are the caller's again once RoundTrip returns.
 type Call struct {
 	XID     uint32
-	Message []byte // the RPC header and arguments, starting with XID
-	Payload []byte // a WRITE's data, sent after Message and padded
-	Sink    []byte // if not nil, receives a READ's data, which Reply then lacks
-	Reply   []byte // the procedure's results
+	Message []byte            // the RPC header and arguments, starting with XID
+	Payload *io.SectionReader // if not nil, a WRITE's data, sent after Message and padded
+	Sink    []byte            // if not nil, receives a READ's data, which Reply then lacks
+	Reply   []byte            // the procedure's results
 }
 
 // Transport carries calls to a server. It is safe for concurrent use.
@@ -133,13 +134,43 @@ func (c *Conn) send(ctx context.Context, call *Call) {
 		}
 	}()
 
-	var framing [8]byte // the record mark, then zeros to pad with
-	pad := padding(len(call.Payload))
-	binary.BigEndian.PutUint32(framing[:], lastFragment|uint32(len(call.Message)+len(call.Payload)+pad))
-	record := net.Buffers{framing[:4], call.Message, call.Payload, framing[4 : 4+pad]}
-	if _, err := record.WriteTo(c.socket); err != nil {
+	if err := c.writeRecord(call); err != nil {
 		c.fail(cmp.Or(context.Cause(ctx), err))
 	}
+}
+
+// A payload is read a piece at a time, as the socket takes it, so that thousands
+// of writers neither hold gigabytes nor keep the process's readers waiting.
+const pieceSize = 256 << 10
+
+var pieces = sync.Pool{New: func() any { return new([pieceSize]byte) }}
+
+func (c *Conn) writeRecord(call *Call) error {
+	var size int64
+	var buffer *[pieceSize]byte
+	if call.Payload != nil {
+		size, buffer = call.Payload.Size(), pieces.Get().(*[pieceSize]byte)
+		defer pieces.Put(buffer)
+	}
+	var framing [8]byte // the record mark, then zeros to pad with
+	pad := padding(int(size))
+	binary.BigEndian.PutUint32(framing[:], lastFragment|uint32(len(call.Message)+int(size)+pad))
+	record := append(make(net.Buffers, 0, 4), framing[:4], call.Message)
+	for sent := int64(0); len(record) > 0 || sent < size; {
+		if n := min(pieceSize, size-sent); n > 0 {
+			if got, err := call.Payload.ReadAt(buffer[:n], sent); int64(got) < n {
+				return err
+			}
+			record, sent = append(record, buffer[:n]), sent+n
+		}
+		if sent == size && pad > 0 {
+			record = append(record, framing[4:4+pad])
+		}
+		if _, err := record.WriteTo(c.socket); err != nil { // which empties record
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Conn) receive() {

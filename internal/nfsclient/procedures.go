@@ -1,6 +1,10 @@
 package nfsclient
 
-import "context"
+import (
+	"bytes"
+	"context"
+	"io"
+)
 
 const (
 	procNull = iota
@@ -97,8 +101,13 @@ func (c Client) Read(ctx context.Context, h Handle, offset uint64, p []byte) (Re
 // Write writes p, or as much of it as the result says. Data that the server
 // calls Unstable is durable only after a Commit that returns the same verifier.
 func (c Client) Write(ctx context.Context, h Handle, offset uint64, p []byte, how Stability) (WriteResult, error) {
-	size := uint32(len(p))
-	d := c.exchange(ctx, &Call{Message: c.on(procWrite, h).u64(offset).u32(size).u32(uint32(how)).u32(size), Payload: p})
+	return c.WriteFrom(ctx, h, offset, io.NewSectionReader(bytes.NewReader(p), 0, int64(len(p))), how)
+}
+
+// WriteFrom is Write for data that is read as it is sent, and again if it is resent.
+func (c Client) WriteFrom(ctx context.Context, h Handle, offset uint64, data *io.SectionReader, how Stability) (WriteResult, error) {
+	size := uint32(data.Size())
+	d := c.exchange(ctx, &Call{Message: c.on(procWrite, h).u64(offset).u32(size).u32(uint32(how)).u32(size), Payload: data})
 	d.status()
 	return WriteResult{File: d.change(), Count: int(d.u32()), Committed: Stability(d.u32()), Verifier: Verifier(d.u64())}, d.end()
 }

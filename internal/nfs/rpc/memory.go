@@ -47,8 +47,8 @@ type slot struct {
 	conn   *conn
 	buffer []byte
 	class  int
-	seated bool // in its connection's seat, and so not charged to the budget
-	large  bool
+	seated bool                // in its connection's seat, and so not charged to the budget
+	share  *semaphore.Weighted // that it has taken from too, if it is large
 
 	afterSilence bool // see conn.date
 }
@@ -72,13 +72,13 @@ func connCost(class int) int64 { return max(cost(class), connBytes/connCalls) }
 // transfers have used up the budget.
 func (c *conn) admit(requestRoom, replyRoom int) (*slot, error) {
 	class, _ := slices.BinarySearch(bufferSizes, requestRoom+replyRoom)
-	large := requestRoom >= largeRequest || replyRoom >= largeReply
+	share := c.server.memory.shareFor(requestRoom, replyRoom)
 	if err := c.window.Acquire(c.reading, connCost(class)); err != nil {
 		return nil, err
 	}
 	seated := class == 0 && c.seatTaken.CompareAndSwap(false, true)
 	if !seated {
-		if err := c.server.memory.acquire(c.reading, cost(class), large); err != nil {
+		if err := c.server.memory.acquire(c.reading, cost(class), share); err != nil {
 			c.window.Release(connCost(class))
 			return nil, err
 		}
@@ -87,7 +87,7 @@ func (c *conn) admit(requestRoom, replyRoom int) (*slot, error) {
 	if s == nil {
 		s = &slot{buffer: make([]byte, bufferSizes[class]), class: class}
 	}
-	s.conn, s.seated, s.large = c, seated, large
+	s.conn, s.seated, s.share = c, seated, share
 	return s, nil
 }
 
@@ -96,7 +96,7 @@ func (c *conn) release(s *slot) {
 	if s.seated {
 		c.seatTaken.Store(false)
 	} else {
-		c.server.memory.release(cost(class), s.large)
+		c.server.memory.release(cost(class), s.share)
 	}
 	s.conn, s.Reply = nil, nil
 	freeSlots[class].Put(s)
@@ -107,9 +107,9 @@ func (c *conn) release(s *slot) {
 // from stalled clients only when somebody else wants it.
 type memory struct {
 	budget *semaphore.Weighted
-	// Large calls first queue for their share of the budget, so that the rest
-	// do not wait behind a checkpoint.
-	largeShare *semaphore.Weighted
+	// Large calls first queue for a share of the budget, so that the rest do
+	// not wait behind a checkpoint or a restore, nor the one behind the other.
+	largeRequests, largeReplies *semaphore.Weighted
 
 	conns func() []*conn
 	// clock counts ticks of scarcity, from 1. Unlike the time of day it stands
@@ -122,27 +122,41 @@ type memory struct {
 }
 
 func newMemory(budget int64, conns func() []*conn) *memory {
-	m := &memory{budget: semaphore.NewWeighted(budget), largeShare: semaphore.NewWeighted(budget * 5 / 8), conns: conns}
+	share := func(bytes int64) *semaphore.Weighted {
+		return semaphore.NewWeighted(max(bytes, cost(len(bufferSizes)-1)))
+	}
+	m := &memory{budget: semaphore.NewWeighted(budget), largeRequests: share(budget / 2), largeReplies: share(budget / 4), conns: conns}
 	m.clock.Store(1)
 	return m
 }
 
-func (m *memory) acquire(ctx context.Context, n int64, large bool) error {
-	if !large {
+// shareFor returns nil for a call that is not large.
+func (m *memory) shareFor(requestRoom, replyRoom int) *semaphore.Weighted {
+	switch {
+	case requestRoom >= largeRequest:
+		return m.largeRequests
+	case replyRoom >= largeReply:
+		return m.largeReplies
+	}
+	return nil
+}
+
+func (m *memory) acquire(ctx context.Context, n int64, share *semaphore.Weighted) error {
+	if share == nil {
 		return m.take(ctx, m.budget, n)
 	}
-	err := m.take(ctx, m.largeShare, n)
+	err := m.take(ctx, share, n)
 	if err == nil {
 		if err = m.take(ctx, m.budget, n); err != nil {
-			m.largeShare.Release(n)
+			share.Release(n)
 		}
 	}
 	return err
 }
 
-func (m *memory) release(n int64, large bool) {
-	if m.budget.Release(n); large {
-		m.largeShare.Release(n)
+func (m *memory) release(n int64, share *semaphore.Weighted) {
+	if m.budget.Release(n); share != nil {
+		share.Release(n)
 	}
 }
 
