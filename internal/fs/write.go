@@ -69,10 +69,6 @@ func notCutSince(past, current *inode) bool {
 	return past.cuts == current.cuts && past.is(cutting) == current.is(cutting)
 }
 
-// ExpectWrite says that a client has begun what usually leads to a large write.
-// It costs next to nothing, and does not wait.
-func (f *FS) ExpectWrite() { f.data.Expect() }
-
 // Write stores data, which it does not keep, and then points the file at it.
 //
 // Where the chunks share the inode's leaf, one CAS changes both. Elsewhere the

@@ -77,7 +77,6 @@ func (r *request) create(dir fs.Ino) error {
 	} else {
 		spec.Attrs, spec.Reuse = decodeChange(&r.Args), how == createUnchecked
 	}
-	r.fs.ExpectWrite()
 	return r.makeInode(dir, name, spec)
 }
 

@@ -65,7 +65,6 @@ func (r *request) createUpload() (err error) {
 	if strings.HasSuffix(r.key, "/") {
 		return errDirectoryWithContent
 	}
-	r.fs.ExpectWrite()
 	var p plan
 	if p.meta, err = r.metadata(); err != nil {
 		return err

@@ -39,13 +39,12 @@ type appender struct {
 	privilege privilege
 	wake      chan struct{} // for supply
 
-	mu        sync.Mutex
-	queue     []part
-	demand    int // bytes queued or in flight
-	inFlight  []*batch
-	open      []*openSegment // the first is being filled; the rest are spare
-	used      time.Time      // when a write last came
-	expecting bool           // one is, and no segment has been sought for it yet
+	mu       sync.Mutex
+	queue    []part
+	demand   int // bytes queued or in flight
+	inFlight []*batch
+	open     []*openSegment // the first is being filled; the rest are spare
+	used     time.Time      // when a write last came
 
 	shortSince time.Time // the first failure to find room since a stripe was stored
 	refused    time.Time // when writes were last turned away for it

@@ -242,11 +242,6 @@ func fullWidth(m *cluster.Map, t tier) (width int) {
 	return min(width, t.maxWidth())
 }
 
-// roomy reports whether bulk space can be spent on a guess.
-func (sp *space) roomy(ctx context.Context) bool {
-	return sp.refresh(ctx, viewAge) == nil && sp.pressure(sp.session.Map(), bulk) == 0
-}
-
 // pressure rises from 0, while a tier has room to spare, to 1 when it is full.
 func (sp *space) pressure(m *cluster.Map, t tier) float64 {
 	capacity, free := sp.usage(m, t)

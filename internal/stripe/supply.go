@@ -68,13 +68,8 @@ func (a *appender) supply(ctx context.Context) {
 		a.mu.Lock()
 		a.retireIdle()
 		wanted, holding, short := a.shortfall(), len(a.open) > 0, !a.shortSince.IsZero()
-		expecting := a.expecting && !holding && wanted == 0
-		a.expecting = false
 		a.mu.Unlock()
 
-		if expecting && a.store.space.roomy(ctx) {
-			wanted = 1
-		}
 		if wanted == 0 {
 			var check <-chan time.Time
 			if holding {
@@ -92,7 +87,7 @@ func (a *appender) supply(ctx context.Context) {
 		segments, err := a.openSegments(ctx, m, wanted)
 		a.mu.Lock()
 		a.open = append(a.open, segments...)
-		if len(a.open) == 0 && !expecting {
+		if len(a.open) == 0 {
 			a.failed(err)
 		}
 		a.dispatch()

@@ -55,18 +55,6 @@ func (s *Store) Write(ctx context.Context, file uint64, offset int64, data []byt
 	return s.large.write(ctx, file, offset, data)
 }
 
-// Expect says that a large write may be on its way. If space is plentiful, a
-// segment is opened for it meanwhile, which takes a dozen round trips.
-func (s *Store) Expect() {
-	a := s.large
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if now := time.Now(); len(a.open) == 0 && now.Sub(a.used) >= idleTime {
-		a.used, a.expecting = now, true
-		signal(a.wake)
-	}
-}
-
 func (a *appender) write(ctx context.Context, file uint64, offset int64, data []byte) (Written, error) {
 	r := a.newRequest(file, offset, data)
 	a.submit(r)
