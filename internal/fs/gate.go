@@ -31,7 +31,7 @@ const (
 	gateTime           = 400 * time.Millisecond
 	minTurns, maxTurns = 2 * blocksAhead, 128
 
-	uploadPatience = 1500 * time.Millisecond
+	uploadPatience = 750 * time.Millisecond
 	oldestOneIn    = 8
 )
 
