@@ -304,8 +304,19 @@ type Op struct {
 // sets their Slot and Guard, and resets Err and Resent. An op for a drive that
 // is not Up in m fails at once with fabric.ErrUnreachable.
 func (s *Session) Do(m *Map, ops []Op) {
-	current, ended := s.current.Load(), s.life.Err() != nil
 	var done sync.WaitGroup
+	s.Start(m, ops, &done)
+	done.Wait()
+	for i := range ops {
+		if err := ops[i].Err; err != nil && err != fabric.ErrMismatch {
+			s.suspect(m, ops[i].Drive, err)
+		}
+	}
+}
+
+// Start is Do, but leaves the waiting to done, and looks into no failure.
+func (s *Session) Start(m *Map, ops []Op, done *sync.WaitGroup) {
+	current, ended := s.current.Load(), s.life.Err() != nil
 	for i := range ops {
 		op, d := &ops[i].Op, &m.Drives[ops[i].Drive]
 		op.Slot, op.Guard = d.Slot, fabric.Guard{Epoch: m.Epoch, Incarnation: d.Incarnation}
@@ -315,13 +326,7 @@ func (s *Session) Do(m *Map, ops []Op) {
 			continue
 		}
 		done.Add(1)
-		current.routes[d.Enclosure].link.Start(op, &done)
-	}
-	done.Wait()
-	for i := range ops {
-		if err := ops[i].Err; err != nil && err != fabric.ErrMismatch {
-			s.suspect(m, ops[i].Drive, err)
-		}
+		current.routes[d.Enclosure].link.Start(op, done)
 	}
 }
 

@@ -38,6 +38,7 @@ type extent struct {
 	written Time // kept when the bytes are moved
 	inline  []byte
 	ref     stripe.Ref
+	early   *stripe.Prefetch // of ref, perhaps
 }
 
 func (e extent) end() int64 { return e.offset + int64(len(e.inline)) + int64(e.ref.Length) }

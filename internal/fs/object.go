@@ -191,10 +191,11 @@ func (f *FS) Get(ctx context.Context, c Caller, bucket, key string, choose func(
 			o = n.object()
 			o.Meta = n.readBlob(tx)
 			offset, length, err := choose(o)
-			if body.mapping = (mapping{}); err == nil && length > 0 {
-				body.mapping, err = f.mapRange(ctx, tx, n, offset, offset+length)
+			if err != nil || length == 0 {
+				body.mapping = mapping{}
+				return err
 			}
-			return err
+			return f.mapAndFetch(ctx, tx, &body.mapping, n, offset, offset+length)
 		})
 		if err == nil {
 			err = f.mapRest(ctx, &body.mapping)

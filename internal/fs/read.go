@@ -45,6 +45,22 @@ func (f *FS) mapRange(ctx context.Context, tx *txn.Tx, n *inode, from, to int64)
 	return m, nil
 }
 
+// mapAndFetch is mapRange for a range that is about to be read. If that is short
+// and in one place, the read sets out now, side by side with the check of the
+// hints that led to it. It may be called again, for each attempt of tx.
+func (f *FS) mapAndFetch(ctx context.Context, tx *txn.Tx, m *mapping, n *inode, from, to int64) (err error) {
+	before := m.extents
+	if *m, err = f.mapRange(ctx, tx, n, from, to); len(m.extents) != 1 || m.to-m.from >= longTransfer {
+		return err
+	}
+	if e := &m.extents[0]; len(before) == 1 && before[0].early.Has(e.ref) {
+		e.early = before[0].early
+	} else if e.inline == nil {
+		e.early = f.data.Prefetch(e.ref)
+	}
+	return nil
+}
+
 // sameBytes reports whether the file's extents below end still mean the same.
 func sameBytes(past, current *inode, end int64) bool {
 	return notCutSince(past, current) && min(past.Size, end) == min(current.Size, end)
@@ -130,6 +146,7 @@ func (f *FS) fill(ctx context.Context, list extents, offset int64, into []byte) 
 		switch part := into[e.offset-offset : at]; {
 		case e.inline != nil:
 			copy(part, e.inline)
+		case e.early.Deliver(e.ref, part):
 		case i == len(list)-1:
 			err = f.data.Read(ctx, e.ref, part)
 		default:
@@ -171,7 +188,7 @@ func (f *FS) Read(ctx context.Context, c Caller, ino Ino, offset int64, into []b
 			return sameBytes(past, current, end)
 		})
 		if err = c.mayUseFile(n, MayRead); err == nil {
-			m, err = f.mapRange(ctx, tx, n, offset, end)
+			err = f.mapAndFetch(ctx, tx, &m, n, offset, end)
 		}
 		return err
 	})

@@ -126,33 +126,59 @@ func (s *Store) readDirect(ctx context.Context, seg *segment, spans []span, into
 			decoded = decoded.hull(sp.rows)
 		}
 	}
-	direct, rows := spans[:0], 0
+	own := spans[:0]
 	for _, sp := range spans {
 		if decoded.contains(sp.rows) {
 			left = append(left, sp)
 		} else {
-			direct, rows = append(direct, sp), rows+sp.rows.count()
+			own = append(own, sp)
 		}
 	}
-
-	size := seg.tier().blockSize()
-	memory := borrow(rows * size)
-	defer recycle(memory)
-	ops, rest := make([]cluster.Op, len(direct)), *memory
-	for i, sp := range direct {
-		n := sp.rows.count() * size
-		ops[i], rest = seg.strips[sp.strip].read(m, seg.tier(), sp.rows.first, rest[:n:n]), rest[n:]
-	}
-	if err := s.do(ctx, m, ops); err != nil {
+	d := newDirect(m, seg, own)
+	defer d.free()
+	if err := s.do(ctx, m, d.ops); err != nil {
 		return nil, err
 	}
-	seal := sealOf(m, seg.id)
-	for i, sp := range direct {
-		if ops[i].Err != nil || !sp.deliver(into, ops[i].Into, size, seal.holds) {
+	return d.deliver(into, left), nil
+}
+
+// A direct is an op for each of some spans, and the memory that they read into.
+type direct struct {
+	spans  []span
+	ops    []cluster.Op
+	memory *[]byte
+	seal   seal
+	block  int
+}
+
+func newDirect(m *cluster.Map, seg *segment, spans []span) direct {
+	d := direct{spans: spans, ops: make([]cluster.Op, len(spans)), seal: sealOf(m, seg.id), block: seg.tier().blockSize()}
+	rows := 0
+	for _, sp := range spans {
+		rows += sp.rows.count()
+	}
+	d.memory = borrow(rows * d.block)
+	rest := *d.memory
+	for i, sp := range spans {
+		n := sp.rows.count() * d.block
+		d.ops[i], rest = seg.strips[sp.strip].read(m, seg.tier(), sp.rows.first, rest[:n:n]), rest[n:]
+	}
+	return d
+}
+
+// deliver copies out the spans that were read and are right, and appends the rest to left.
+func (d *direct) deliver(into []byte, left []span) []span {
+	for i, sp := range d.spans {
+		if d.ops[i].Err != nil || !sp.deliver(into, d.ops[i].Into, d.block, d.seal.holds) {
 			left = append(left, sp)
 		}
 	}
-	return left, nil
+	return left
+}
+
+func (d *direct) free() {
+	recycle(d.memory)
+	d.memory = nil
 }
 
 // readAround decodes spans from whatever strips are sound. It waits only when

@@ -126,3 +126,22 @@ func TestDeletedDataStaysReadableForAWhile(t *testing.T) {
 		}
 	})
 }
+
+func TestAPrefetchDeliversTheRightBytesOrNone(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		f := r.join()
+		file := f.create(100 * kib)
+		ref, got := r.model.pieces(file)[0].Ref, make([]byte, 100*kib)
+		p := f.Prefetch(ref)
+		if p.Deliver(ref.Slice(1, ref.Length), got) {
+			r.Error("it delivered for another ref")
+		}
+		if !p.Deliver(ref, got) || string(got) != string(r.model.content(file)) || p.Deliver(ref, got) {
+			r.Error("it did not deliver exactly once")
+		}
+		f.rot(f.segmentOf(file), 1, 0)
+		if f.Prefetch(ref).Deliver(ref, got) {
+			r.Error("it delivered a rotten block")
+		}
+	})
+}
