@@ -28,6 +28,9 @@ const (
 const (
 	// maxSmall is the most that an Op on the small lane carries either way.
 	maxSmall = 32 << 10
+	// Bulk reads up to maxSampleRead cost more in wake-ups than in bytes, so they
+	// go through one server, together, as small Ops do.
+	maxSampleRead = 256 << 10
 	// maxBatch is the size at which a batch is sent without gathering more.
 	maxBatch = 256 << 10
 	// A lane with more than busyLane Ops outstanding that sends thinBatch or fewer
@@ -158,7 +161,7 @@ func (ln *lane) send(conn net.Conn) error {
 		case <-ln.path.ctx.Done():
 			return ln.path.ctx.Err()
 		}
-		if ln.kind == smallLane {
+		if ln.kind == smallLane || ln.kind == bulkReadLane {
 			runtime.Gosched() // let callers that are ready to run join the batch
 		}
 		ln.mu.Lock()

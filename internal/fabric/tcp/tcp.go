@@ -104,7 +104,7 @@ func (l *link) route(c call) {
 
 func (l *link) offer(c call) bool {
 	kind, first := kindOf(c.op), l.favourite
-	if kind > smallLane {
+	if kind > smallLane && (kind != bulkReadLane || len(c.op.Into) > maxSampleRead) {
 		first = l.turn.Add(1)
 	}
 	for i := range l.paths {
