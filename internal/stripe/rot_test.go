@@ -21,14 +21,15 @@ func (f *frontEnd) rotted() (drives []cluster.DriveID) {
 func TestOneBadBlockHasItsWholeDriveVerified(t *testing.T) {
 	scenario(t, clustertest.Options{}, func(r *rig) {
 		f := r.join().tending()
-		files := f.createMany(40, mib)
+		file := f.create(mib) // alone, so that it starts in the first strip
+		f.createMany(39, mib)
 		letClose()
-		seg := f.segmentOf(files[0])
+		seg := f.segmentOf(file)
 		victim := seg.strips[0].drive
 		f.drive(victim).Rot(fabric.Bulk, 200)
-		f.rot(seg, 0, int(r.model.pieces(files[0])[0].Ref.Row))
+		f.rot(seg, 0, int(r.model.pieces(file)[0].Ref.Row))
 
-		r.must(f.verify(r.ctx, files[0]))
+		r.must(f.verify(r.ctx, file))
 		letMapSettle() // which ends before the first scrub
 		if rotted := f.rotted(); len(rotted) != 1 || rotted[0] != victim {
 			r.Errorf("drive %d has rot, but the map doubts %v", victim, rotted)
@@ -55,7 +56,8 @@ func TestATornStripeIsNoRot(t *testing.T) {
 func TestADriveThatKeepsRottingStopsNoRebuild(t *testing.T) {
 	scenario(t, clustertest.Options{}, func(r *rig) {
 		f := r.join().tending()
-		file := f.createMany(20, mib)[0]
+		file := f.create(mib) // alone, so that it starts in the first strip
+		f.createMany(19, mib)
 		letClose()
 		seg, began := f.segmentOf(file), f.session.Map().Epoch
 		f.drive(seg.strips[1].drive).Empty()
