@@ -20,7 +20,8 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [drive-format](drive-format.md) | How a drive makes writes durable, and why every sync is needed |
 | [fabric-transport](fabric-transport.md) | How bytes get from a front-end to a drive |
 | [map](map.md) | A Paxos register on passive witnesses, the policy, and sessions |
-| [cells](cells.md) | Reading three members, and a CAS in two steps |
+| [cells](cells.md) | Reading three members, and a CAS in one step or two |
+| [splits](splits.md) | Splitting a stormed leaf into many |
 | [no-lock-manager](no-lock-manager.md) | What stands in for each lock |
 | [transactions](transactions.md) | Intents on records, not on pages |
 | [stripes](stripes.md) | Layout, batching, and the size from which a write skips the buffer |

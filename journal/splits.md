@@ -1,0 +1,35 @@
+# Splitting a stormed leaf into many
+
+**The problem.** A new directory is one leaf, and a leaf takes one CAS at a time. Each winner cut it in two, so 80
+front-ends needed ten generations of splits, some 800 round trips, before they stopped colliding. On 143 machines that was
+2.5 s, and every checkpoint begins with it.
+
+**How we looked.** `test/crowd` runs the storm in virtual time. A line for each seal, split and swap showed what the totals hid.
+
+| Seen in the trace | Change |
+|---|---|
+| The edit that sealed a leaf turned away the 24 others of its own CAS | Nobody outside has seen that seal yet, so they carry on past it |
+| Their keys were the best guide to where to cut, and were thrown away | They add to one plan, and the leaf is cut into as many pieces as it needs |
+| A leaf that is contended holds too few records to show where the storm will fall | `fs` names the seams: lanes, or sessions' ranges of inodes. Sixteen pieces at once |
+| A sealed leaf lay untouched for 90 ms | Its splitter was "the page's last writer", which a reissue erases. It is now whoever has the plan |
+| 32 claims at once each took 16 cells from a ledger | The split stocks up first |
+| Every front-end cut 32 leaves for its next inodes, to make 200 files | One leaf for every four inodes being written |
+
+`go test ./test/crowd -v -run Creates -frontends N`: eight creates from each of 25 writers on each, seconds, one run each.
+The simulated network has a long tail, and runs differ by a fifth.
+
+| | 3 front-ends | 20 | 80 |
+|---|---|---|---|
+| Two pieces, [swaps in two steps](cells.md) | 0.72 | 0.73 | 0.94 |
+| Many pieces, first attempt | 0.40 | 0.90 | 1.37 |
+| **With the last-writer and ledger fixes, and seams between sessions** | 0.33 | 0.64 | 0.67 |
+| Cutting after two lost races instead of three | 0.34 | 0.55 | 0.73 |
+| The same, into 32 | 0.33 | 0.58 | 0.70 |
+| After one | 0.40 | 0.51 | 0.70 |
+
+Cutting sooner gains nothing sure, and leaves more for upkeep to merge, so three stays.
+
+**Wrong guess.** That the number of generations was the whole cost. The first many-way split was slower than the two-way one:
+a split waits for the slowest of its claims, and its waste was multiplied too.
+
+**Not built.** Cutting by interpolation between the fences needs no help from `fs`, but at a directory's edge it makes empty leaves.
