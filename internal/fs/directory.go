@@ -23,6 +23,8 @@ const (
 	// maxBurst is how many changes, each within burstGap of the last, make a storm.
 	maxBurst = 64
 	burstGap = Time(time.Second)
+	// So does a change to the inode that has to be tried more than maxTries times.
+	maxTries = 2
 	// A writer makes a directory busy for busyFor, once less than busyMargin is left.
 	busyFor    = Time(1500 * time.Millisecond)
 	busyMargin = Time(500 * time.Millisecond)
@@ -83,14 +85,19 @@ func (f *FS) touchDir(ctx context.Context, tx *txn.Tx, d *dirChange, subdirs int
 	}
 	storm := d.busyUntil > now || d.burst >= maxBurst && now-max(d.Ctime, d.busyUntil) < burstGap
 	counting := subdirs != 0 && !d.is(uncounted) && d.Links < maxCounted
+	giveWay := chore(func() error { return f.makeBusy(ctx, dir, subdirs != 0) })
 	if tx.Contended() || storm && !counting {
-		return chore(func() error { return f.makeBusy(ctx, dir, subdirs != 0) })
+		return giveWay
 	}
+	tries := 0
 	editInode(tx, dir, func(n *inode) error {
-		if !n.sameAccess(d.inode) {
+		now := f.now()
+		if !n.sameAccess(d.inode) || n.spares(now+busyMargin, subdirs) {
 			return txn.Retry()
 		}
-		now := f.now()
+		if tries++; tries > maxTries {
+			return giveWay
+		}
 		if d.Before = (Attr{}); n.busyUntil <= now {
 			d.Before = n.attr(now)
 		}
