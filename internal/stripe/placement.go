@@ -182,7 +182,9 @@ func (seg *segment) fits(m *cluster.Map, moving int, d cluster.DriveID) bool {
 //
 // The sessions deal the chunks out among themselves, and each takes the lowest
 // free zone in its own, so that claims rarely meet and sparse drives stay
-// compact. Where sessions must share a chunk, they scatter.
+// compact. Sessions that must share a chunk deal out its zones too: a claim has
+// dozens, so at random it would nearly always meet another. Only those who have
+// run out of their own scatter.
 func (sp *space) pickZone(m *cluster.Map, d cluster.DriveID, t tier) uint32 {
 	first, count := t.zones(m, d)
 	chunks := divideUp(int(count), chunkZones)
@@ -191,7 +193,12 @@ func (sp *space) pickZone(m *cluster.Map, d cluster.DriveID, t tier) uint32 {
 
 	sessions := max(len(m.Sessions), 1)
 	hands := min(sessions, chunks)
-	hand := max(slices.IndexFunc(m.Sessions, func(s cluster.SessionInfo) bool { return s.ID == sp.session.ID() }), 0) % hands
+	seat := max(slices.IndexFunc(m.Sessions, func(s cluster.SessionInfo) bool { return s.ID == sp.session.ID() }), 0)
+	hand := seat % hands
+	var own uint64
+	for zone, sharers := seat/hands, divideUp(sessions-hand, hands); zone < chunkZones; zone += sharers {
+		own |= 1 << zone
+	}
 
 	type search struct {
 		start, step int
@@ -200,7 +207,7 @@ func (sp *space) pickZone(m *cluster.Map, d cluster.DriveID, t tier) uint32 {
 	}
 	all := func(chunkView) uint64 { return ^uint64(0) }
 	searches := []search{
-		{hand, hands, all, sessions > hands},
+		{hand, hands, func(chunkView) uint64 { return own }, false},
 		{int(sp.session.Random() % uint64(chunks)), 1, all, sessions > 1},
 		{0, 1, all, sessions > 1},
 	}
