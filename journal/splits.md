@@ -29,6 +29,10 @@ The simulated network has a long tail, and runs differ by a fifth.
 
 Cutting sooner gains nothing sure, and leaves more for upkeep to merge, so three stays.
 
+Two more changes came from the same traces. A directory now goes busy as soon as a change to its inode has lost a race,
+not after 64 changes (80 front-ends: 0.58, 0.64, 0.65 s). And sessions that share a chunk of zones deal those out instead of
+picking at random: a create and a first write of 64 KiB from 2,000 writers took 0.65, 0.70, 0.79 and 1.04 s, against 0.72, 0.94, 0.95 and 0.99.
+
 **Wrong guess.** That the number of generations was the whole cost. The first many-way split was slower than the two-way one:
 a split waits for the slowest of its claims, and its waste was multiplied too.
 

@@ -216,6 +216,11 @@ func (db *DB) valueOf(ctx context.Context, key []byte, s stored) ([]byte, error)
 		if err != nil || o == committed {
 			return in.new, err
 		}
+		// Only an evicted session's decisions are deleted, and no read that saw
+		// that could have passed the drives' guards under an earlier map.
+		if o == pending && !db.session.Map().Evicted(in.session) {
+			return in.old, nil
+		}
 		// It may have committed and been forgotten, unless it is still there.
 		leaf, err := db.tree.Read(ctx, key)
 		if err != nil {
