@@ -248,7 +248,8 @@ func (f *FS) Repair(ctx context.Context, p Problem) (repaired bool, err error) {
 		}
 		if p.name != "" {
 			if s := f.getSlot(tx, p.dir, p.name); s.ino == p.Ino {
-				f.setSlot(tx, Caller{}, s, 0, 0)
+				f.setSlot(tx, Caller{}, s, link{})
+				n.namesLost++
 			}
 		}
 		switch p.Fault {
@@ -261,7 +262,7 @@ func (f *FS) Repair(ctx context.Context, p Problem) (repaired bool, err error) {
 		case Unreachable:
 			n.parent = found.Ino
 			n.claim()
-			f.setSlot(tx, Caller{}, f.getSlot(tx, found.Ino, fmt.Sprintf("%x", uint64(p.Ino))), p.Ino, n.Kind)
+			f.setSlot(tx, Caller{}, f.getSlot(tx, found.Ino, fmt.Sprintf("%x", uint64(p.Ino))), n.link())
 		}
 		tx.Put(p.Ino.key(), n.encode())
 		return nil

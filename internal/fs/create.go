@@ -134,7 +134,7 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 			n.Size, b.with = int64(len(spec.Target)), n.setBlob([]byte(spec.Target))
 		}
 		f.prepare(ctx, tx, b, &n)
-		f.setSlot(tx, c, s, b.ino, spec.Kind)
+		f.setSlot(tx, c, s, n.link())
 		d.slots[0] = s
 		return f.touchDir(ctx, tx, &d, subdirs(spec.Kind))
 	})
@@ -188,7 +188,7 @@ func (f *FS) truncateExisting(ctx context.Context, c Caller, dir Ino, name strin
 	}
 	return delta.After, f.run(ctx, func(tx *txn.Tx) error {
 		if s := f.getSlot(tx, dir, name); s.ino == ino {
-			f.setSlot(tx, Caller{OpID: c.OpID}, s, ino, Regular)
+			f.setSlot(tx, Caller{OpID: c.OpID}, s, s.link)
 		}
 		return nil
 	})
@@ -229,7 +229,7 @@ func (f *FS) Link(ctx context.Context, c Caller, ino, dir Ino, name string) (Att
 			attr = n.Attr
 			return nil
 		})
-		f.setSlot(tx, c, s, ino, target.Kind)
+		f.setSlot(tx, c, s, target.link())
 		d.slots[0] = s
 		return f.touchDir(ctx, tx, &d, 0)
 	})

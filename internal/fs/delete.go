@@ -43,7 +43,7 @@ func (f *FS) Delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 		}
 		// An old file is new to its key if a directory has been moved there with it.
 		s.written = max(s.written, t.written)
-		f.setSlot(tx, c, s, 0, 0)
+		f.setSlot(tx, c, s, link{})
 		d.slots[0] = s
 		return f.touchDir(ctx, tx, &d, 0)
 	})

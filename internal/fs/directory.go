@@ -220,11 +220,14 @@ func (f *FS) Lookup(ctx context.Context, c Caller, dir Ino, name string) (found,
 		if name == ".." {
 			ino = d.parent
 		} else if name != "." {
-			if ino, _ = decodeTarget(tx.Get(f.entryKey(dir, name))); ino == 0 {
+			if ino = f.resolve(tx, dir, name, now).ino; ino == 0 {
 				return ErrNotFound
 			}
 		}
-		n := watchInode(tx, ino, func(_, current *inode) bool { found = current.attr(now); return true })
+		n := watchInode(tx, ino, func(past, current *inode) bool {
+			found = current.attr(now)
+			return past.namesLost == current.namesLost
+		})
 		if !n.exists() {
 			return dangling(ino)
 		}

@@ -47,10 +47,9 @@ func isDots(name string) bool { return name == "." || name == ".." }
 // An entry is what a name means now, and what has lately been done to it. One
 // that means nothing is a tombstone. Times after the first are relative to it.
 //
-//	| kind, blind | ino | written | vacated | spilled | { op id | time | ino xor entry's } ...
+//	| kind, blind | ino | names lost | written | vacated | spilled | { op id | time | ino xor entry's } ...
 type entry struct {
-	ino  Ino
-	kind Kind
+	link
 	// blind says that a put made it, without regard to what was there before.
 	blind bool
 	// written rises with every change, even if the writers' clocks disagree.
@@ -61,6 +60,16 @@ type entry struct {
 	spilled Time
 	ops     []op
 }
+
+// A link is what a name means, or with ino 0, that it means nothing.
+type link struct {
+	ino  Ino
+	kind Kind
+	// namesLost is at most the inode's when the link was made.
+	namesLost uint64
+}
+
+func (n *inode) link() link { return link{n.Ino, n.Kind, n.namesLost} }
 
 // An op is a request that has changed an entry, and the inode that it named.
 type op struct {
@@ -85,7 +94,7 @@ func (e *entry) encode() []byte {
 	if e.blind {
 		kind |= blindBit
 	}
-	w := make(codec.Writer, 0, 32+16*len(e.ops)).Byte(kind).Uint(uint64(e.ino)).
+	w := make(codec.Writer, 0, 32+16*len(e.ops)).Byte(kind).Uint(uint64(e.ino)).Uint(e.namesLost).
 		Word(uint64(e.written)).Uint(since(e.vacated)).Uint(since(e.spilled))
 	for _, o := range e.ops {
 		w = w.Word(o.id).Uint(since(o.at)).Uint(uint64(o.ino ^ e.ino))
@@ -110,7 +119,7 @@ func decodeEntry(value []byte) (e entry) {
 	}
 	kind := r.Byte()
 	e.kind, e.blind = Kind(kind&^blindBit), kind&blindBit != 0
-	e.ino, e.written = Ino(r.Uint()), Time(r.Word())
+	e.ino, e.namesLost, e.written = Ino(r.Uint()), r.Uint(), Time(r.Word())
 	e.vacated, e.spilled = at(), at()
 	for r.More() {
 		e.ops = append(e.ops, op{r.Word(), at(), Ino(r.Uint()) ^ e.ino})
@@ -119,6 +128,22 @@ func decodeEntry(value []byte) (e entry) {
 }
 
 func forgotten(t, now Time) bool { return now-t > Time(memory) }
+
+// resolve returns what a name means, for a transaction that writes nothing and
+// that goes on to check the inode, its namesLost included.
+//
+// An inode that has lost no name since the entry was made still has that one, so
+// any past value of the entry will do, and its leaf need not be read. An entry
+// that has changed lately is checked anyway, since it is likely to have again.
+func (f *FS) resolve(tx *txn.Tx, dir Ino, name string, now Time) link {
+	key := f.entryKey(dir, name)
+	if e := decodeEntry(tx.Peek(key)); e.ino != 0 && e.written < now-settledAfter {
+		if n := decodeInode(e.ino, tx.Peek(e.ino.key())); n.link() == e.link {
+			return e.link
+		}
+	}
+	return decodeEntry(tx.Get(key)).link
+}
 
 // A slot is a name in a directory, as a transaction has read it.
 type slot struct {
@@ -156,10 +181,10 @@ func (s *slot) repeats(tx *txn.Tx, c Caller) (Ino, bool) {
 	return 0, false
 }
 
-// setSlot makes a name mean an inode, or nothing if ino is 0.
-func (f *FS) setSlot(tx *txn.Tx, c Caller, s *slot, ino Ino, kind Kind) {
+// setSlot changes what a name means.
+func (f *FS) setSlot(tx *txn.Tx, c Caller, s *slot, to link) {
 	now := f.now()
-	next := entry{ino: ino, kind: kind, blind: s.blindly}
+	next := entry{link: to, blind: s.blindly}
 	if !forgotten(s.vacated, now) {
 		next.vacated = s.vacated
 	}
@@ -172,7 +197,7 @@ func (f *FS) setSlot(tx *txn.Tx, c Caller, s *slot, ino Ino, kind Kind) {
 	}
 	if len(kept) == maxOps {
 		oldest := kept[0]
-		tx.Put(s.dir.numbered(opRecord, oldest.id), (&entry{ino: oldest.ino, written: oldest.at}).encode())
+		tx.Put(s.dir.numbered(opRecord, oldest.id), (&entry{link: link{ino: oldest.ino}, written: oldest.at}).encode())
 		kept, next.spilled = kept[1:], oldest.at
 	}
 	tx.Edit(s.key, func([]byte) ([]byte, error) {
@@ -181,11 +206,11 @@ func (f *FS) setSlot(tx *txn.Tx, c Caller, s *slot, ino Ino, kind Kind) {
 		}
 		next := next
 		next.written, next.ops = max(f.now(), s.written+1), kept
-		if s.stamped = next.written; s.ino != 0 && s.ino != ino {
+		if s.stamped = next.written; s.ino != 0 && s.ino != to.ino {
 			next.vacated = next.written
 		}
 		if c.OpID != 0 {
-			next.ops = append(kept[:len(kept):len(kept)], op{c.OpID, next.written, ino})
+			next.ops = append(kept[:len(kept):len(kept)], op{c.OpID, next.written, to.ino})
 		}
 		return next.encode(), nil
 	})

@@ -14,7 +14,7 @@ import (
 //
 //	| kind | flags | mode | links | uid | gid | size | ctime | mtime | atime |
 //	[ parent | name ] [ device ] [ verifier ] [ tag | blob size | blob ]
-//	[ burst | busy until | dying ] [ cuts | cut at ] [ upload | parts | base size ]
+//	[ burst | busy until | dying ] [ cuts | cut at ] [ upload | parts | base size ] [ names lost ]
 type inode struct {
 	Attr
 	flags flags
@@ -23,6 +23,9 @@ type inode struct {
 	// an inode is known to have been named, name says where to look.
 	parent Ino
 	name   []byte
+
+	// namesLost counts the times that one of its names was moved or removed. See resolve.
+	namesLost uint64
 
 	verifier uint64
 	tag      []byte
@@ -56,6 +59,7 @@ const (
 	hasCuts
 	hasBase
 	hasDevice
+	hasLostNames
 
 	unclaimed   // it may be an orphan: see Sweep
 	cutting     // extents beyond Size are being removed
@@ -83,6 +87,7 @@ func (n *inode) encode() []byte {
 	n.setFlag(hasCuts, n.cuts != 0 || n.cutAt != 0)
 	n.setFlag(hasBase, n.upload != 0)
 	n.setFlag(hasDevice, n.Device != 0)
+	n.setFlag(hasLostNames, n.namesLost != 0)
 	w := make(codec.Writer, 0, 64+len(n.name)+len(n.tag)+len(n.blob)).Byte(byte(n.Kind)).Uint(uint64(n.flags)).
 		Uint(uint64(n.Mode)).Uint(uint64(n.Links)).Uint(uint64(n.UID)).Uint(uint64(n.GID)).Int(n.Size).
 		Word(uint64(n.Ctime)).Int(int64(n.Mtime - n.Ctime)).Int(int64(n.Atime - n.Ctime))
@@ -106,6 +111,9 @@ func (n *inode) encode() []byte {
 	}
 	if n.is(hasBase) {
 		w = w.Uint(uint64(n.upload)).Uint(uint64(n.parts)).Int(n.baseSize)
+	}
+	if n.is(hasLostNames) {
+		w = w.Uint(n.namesLost)
 	}
 	return w
 }
@@ -140,6 +148,9 @@ func decodeInode(ino Ino, value []byte) (n inode) {
 	}
 	if n.is(hasBase) {
 		n.upload, n.parts, n.baseSize = Ino(r.Uint()), int(r.Uint()), r.Int()
+	}
+	if n.is(hasLostNames) {
+		n.namesLost = r.Uint()
 	}
 	return n
 }

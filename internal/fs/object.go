@@ -153,8 +153,8 @@ func (f *FS) findObject(tx *txn.Tx, c Caller, bucket, key string) (*inode, error
 		if err := c.maySearch(tx, ino); err != nil {
 			return nil, err
 		}
-		var kind Kind
-		if ino, kind = decodeTarget(tx.Get(f.entryKey(ino, p.name))); kind != Regular {
+		to := f.resolve(tx, ino, p.name, began)
+		if ino = to.ino; to.kind != Regular {
 			return nil, ErrNotFound
 		}
 	}
@@ -277,7 +277,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 		}
 		// The key's own history went with any directory that has been replaced.
 		s.written = max(c.pruned.date(s.key, s.entry), t.vacated)
-		f.setSlot(tx, c, s, n.Ino, Regular)
+		f.setSlot(tx, c, s, n.link())
 		d.slots[0] = s
 		return f.touchDir(ctx, tx, &d, 0)
 	})

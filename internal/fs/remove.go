@@ -58,7 +58,7 @@ func (f *FS) remove(ctx context.Context, c Caller, dir Ino, name string, check f
 		if err := f.unlink(ctx, tx, c, &d, s, &u); err != nil {
 			return err
 		}
-		f.setSlot(tx, c, s, 0, 0)
+		f.setSlot(tx, c, s, link{})
 		d.slots[0] = s
 		return f.touchDir(ctx, tx, &d, -subdirs(s.kind))
 	})
@@ -114,6 +114,7 @@ func (f *FS) unlink(ctx context.Context, tx *txn.Tx, c Caller, d *dirChange, s *
 			return nil, txn.Retry()
 		case n.Kind != Directory && n.Links > 1:
 			n.Links--
+			n.namesLost++
 			n.changed(f.now())
 			return n.encode(), nil
 		}
@@ -181,8 +182,10 @@ func (f *FS) Rename(ctx context.Context, c Caller, fromDir Ino, fromName string,
 				return err
 			}
 		}
-		f.setSlot(tx, c, old, 0, 0)
-		f.setSlot(tx, Caller{Arrived: c.Arrived}, next, old.ino, old.kind)
+		moved := old.link
+		moved.namesLost = decodeInode(old.ino, tx.Peek(old.ino.key())).namesLost + 1
+		f.setSlot(tx, c, old, link{})
+		f.setSlot(tx, Caller{Arrived: c.Arrived}, next, moved)
 		source.slots = [2]*slot{old, next}
 		if toDir == fromDir {
 			return f.touchDir(ctx, tx, &source, -subdirs(next.kind))
@@ -216,6 +219,7 @@ func (f *FS) move(tx *txn.Tx, c Caller, source *dirChange, s *slot, toDir Ino) e
 			n.cutAt = n.Ctime
 		}
 		n.parent = toDir
+		n.namesLost++
 		n.claim()
 		return nil
 	})

@@ -23,7 +23,7 @@ import (
 type node []byte
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	nodeHeader    = 40
 	slotSize      = 2
 	recordHeader  = 4
