@@ -20,6 +20,7 @@ package cell
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -39,9 +40,22 @@ var ErrObserver = errors.New("an observer cannot change metadata")
 // errRaced means that another front-end changed the cell in mid-step.
 var errRaced = errors.New("cell changed meanwhile")
 
+// A session is a *cluster.Session, or the model checker in its place.
+type session interface {
+	ID() cluster.SessionID
+	Map() *cluster.Map
+	Do(*cluster.Map, []cluster.Op)
+	Await(ctx context.Context, m *cluster.Map, cause error) error
+	ReportRot(*cluster.Map, cluster.DriveID)
+	Abandon(cause error)
+	Context() context.Context
+	Logger() *slog.Logger
+	Random() uint64
+}
+
 // A Store is one session's access to the cells.
 type Store struct {
-	session *cluster.Session
+	session session
 	hints   *otter.Cache[Addr, *Page]
 	reads   rounds[struct{}]
 	updates rounds[Edit]
@@ -62,8 +76,11 @@ const minHints = 64
 // Open returns the cells of the session's cluster, and may keep hintBytes of
 // them in memory.
 func Open(session *cluster.Session, hintBytes int64) *Store {
-	s := &Store{session: session, swapping: make(chan struct{}, maxSwapping)}
-	s.hints = otter.Must(&otter.Options[Addr, *Page]{MaximumSize: max(minHints, int(hintBytes/Size))})
+	return newStore(session, otter.Must(&otter.Options[Addr, *Page]{MaximumSize: max(minHints, int(hintBytes/Size))}))
+}
+
+func newStore(session session, hints *otter.Cache[Addr, *Page]) *Store {
+	s := &Store{session: session, hints: hints, swapping: make(chan struct{}, maxSwapping)}
 	s.reads.serve = s.serveReads
 	s.updates.serve = s.serveUpdates
 	return s

@@ -55,7 +55,8 @@ func (g group) inspect(p *image) replica {
 // beforeUpdate recognises an update that has reached just one member, and returns
 // the version that the others hold. That was complete when the update began, and
 // the update is not complete yet, so a reader need not wait for a disk. It takes
-// the word of all the others, so that no one member can hide an acked update.
+// the word of all the others, so that no one member can hide an acked update,
+// and no word from a blank one, which may have been zeroed.
 func (g group) beforeUpdate(replicas []replica) *image {
 	ahead := newest(replicas)
 	if ahead == nil || ahead.header.reissued() || ahead.header.config() != g.Config {
@@ -67,7 +68,7 @@ func (g group) beforeUpdate(replicas []replica) *image {
 		if r == ahead {
 			continue
 		}
-		if r.image == nil || base != nil && r.image != base || r.header.counter()+1 != ahead.header.counter() {
+		if r.image == nil || r.header.blank() || base != nil && r.image != base || r.header.counter()+1 != ahead.header.counter() {
 			return nil
 		}
 		base = r.image
@@ -201,12 +202,13 @@ func (g group) canRestore(replicas []replica, best *replica) bool {
 	if best == nil {
 		return false
 	}
-	vouched, newerButRotten := !best.header.blank(), 0
+	vouched := !best.header.blank()
+	var newerButRotten []header
 	for i, r := range replicas {
 		switch state := g.Members[i].State; {
 		case r.rotten:
 			if !r.garbled && best.header.before(&r.header) {
-				newerButRotten++
+				newerButRotten = append(newerButRotten, r.header)
 			}
 		case state == cluster.Full && r.header == best.header:
 			return true
@@ -214,9 +216,29 @@ func (g group) canRestore(replicas []replica, best *replica) bool {
 			vouched = true
 		}
 	}
-	// One newer copy may be an update that was never acked. Two, against a
-	// member that may be an old disk, are more likely one that was.
-	return vouched && newerButRotten < 2
+	return vouched && !likelyAcked(newerButRotten, &best.header)
+}
+
+// likelyAcked weighs newer versions against a member that may be an old disk. One
+// may be an update that was never acked, and so may two rivals. It is otherwise
+// if they are the same, or if one began from a version that the member lacks.
+func likelyAcked(newer []header, member *header) bool {
+	return len(newer) >= 2 && (newer[0] == newer[1] || slices.ContainsFunc(newer, func(h header) bool {
+		return !h.reissued() && h.counter() > member.counter()+1
+	}))
+}
+
+// condemn gives a cell up, if its copies are still as they were. They were not
+// read at one instant, so a sound one may only have seemed to be behind.
+func (s *Store) condemn(g group, replicas []replica) error {
+	again, err := s.survey(g)
+	if err != nil {
+		return err
+	}
+	if !slices.EqualFunc(replicas, again, func(a, b replica) bool { return a.header == b.header && a.rotten == b.rotten }) {
+		return errRaced
+	}
+	return g.damaged()
 }
 
 func (g group) damaged() error { return fmt.Errorf("%v: %w", g.addr, ErrDamaged) }
@@ -240,7 +262,7 @@ func (s *Store) Audit(ctx context.Context, a Addr) (body []byte, bad int, err er
 		}
 		if !g.canRestore(replicas, newest(replicas)) {
 			if g.pieceTogether(replicas) < 0 {
-				return nil, g.damaged()
+				return nil, s.condemn(g, replicas)
 			}
 			bad++
 		}

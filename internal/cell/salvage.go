@@ -22,7 +22,7 @@ const maxGuesses = 8
 func (s *Store) salvage(g group, replicas []replica) (*replica, error) {
 	i := g.pieceTogether(replicas)
 	if i < 0 {
-		return nil, g.damaged()
+		return nil, s.condemn(g, replicas)
 	}
 	whole := replicas[i].image
 	repair := g.swap(i, whole.header(), whole.changesFrom(nil), new(header)[:])

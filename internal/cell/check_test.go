@@ -1,0 +1,230 @@
+package cell
+
+// An explicit-state model check of one cell, on the real code. It visits every
+// order in which Ops can land and faults can strike. See journal/cell-model.md.
+
+import (
+	"flag"
+	"fmt"
+	"hash/maphash"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"shoal/internal/cluster"
+)
+
+var (
+	deep      = flag.Bool("deep", false, "model check the large scenarios too, which takes minutes and gigabytes")
+	walkCount = flag.Int("walks", 50, "random walks through a scenario that is too large to exhaust")
+)
+
+// A scenario bounds a search.
+type scenario struct {
+	origin
+	scripts  []string // each session's calls, as verbs
+	faults   []string // the choices for the first fault, the second, and so on
+	mishaps  uint8    // swaps that time out or are resent
+	versions uint8    // how far a counter may rise
+}
+
+// An origin is how the cell begins. Every session but the last has it as a hint.
+type origin string
+
+const (
+	unwritten origin = "blank"
+	quiet     origin = "quiet"  // so that all swap at once
+	owned     origin = "owned"  // by the first session, so that the others take two steps
+	contended origin = "shared" // so that all do
+)
+
+func plot(o origin, scripts, faults string, mishaps, versions uint8) scenario {
+	return scenario{o, strings.Fields(scripts), strings.Fields(strings.ReplaceAll(faults, "*", anyFault)), mishaps, versions}
+}
+
+const anyFault = "SPBEXCMRGZ"
+
+func (s scenario) String() string {
+	faults := strings.ReplaceAll(strings.Join(s.faults, ","), anyFault, "any")
+	return fmt.Sprintf("%s:%s:%s:%d:%d", s.origin, strings.Join(s.scripts, ","), faults, s.mishaps, s.versions)
+}
+
+var smallScenarios = []scenario{
+	plot(quiet, "u u", "", 0, 9),
+	plot(quiet, "u t", "", 1, 4),
+	plot(contended, "u t", "", 1, 6),
+	plot(owned, "uu r", "", 0, 5),
+	plot(quiet, "u r", "*", 0, 4),
+	plot(quiet, "u m", "RGZ", 0, 7),
+	plot(quiet, "u s", "V *", 0, 8),
+	plot(quiet, "u", "* *", 0, 5),
+	plot(unwritten, "u", "Z Z", 0, 5),
+	plot(unwritten, "u u", "Z", 0, 3),
+}
+
+var largeScenarios = []scenario{
+	plot(quiet, "u u r", "", 0, 4),
+	plot(quiet, "u u u", "", 0, 3),
+	plot(owned, "ut tu", "", 1, 5),
+	plot(quiet, "t t", "", 2, 4),
+	plot(quiet, "u u", "*", 0, 4),
+	plot(owned, "t u", "*", 0, 4),
+	plot(quiet, "u u", "B B", 0, 3),
+	plot(quiet, "u u", "X C", 0, 3),
+	plot(quiet, "u u", "RGZ RGZ", 0, 3),
+	plot(quiet, "u r", "* *", 0, 3),
+	plot(owned, "u m", "P RG RG", 0, 5),
+	plot(quiet, "uu m", "SP RG RG", 0, 3),
+	plot(quiet, "t", "* *", 1, 6),
+	plot(quiet, "u", "* * F * *", 0, 8),
+	plot(unwritten, "u", "* *", 0, 5),
+}
+
+func TestEveryInterleaving(t *testing.T) {
+	scenarios := smallScenarios
+	if *deep {
+		scenarios = slices.Concat(scenarios, largeScenarios)
+	}
+	if testing.Short() {
+		scenarios = scenarios[:1]
+	}
+	for _, s := range scenarios {
+		t.Run(s.String(), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { exhaust(t, s) }) // where time stands still
+		})
+	}
+}
+
+func TestRandomWalksThroughTheModel(t *testing.T) {
+	const walksPerMachine = 50 // bounds the memory that its steps take
+	for _, o := range []origin{unwritten, quiet, owned, contended} {
+		t.Run(string(o), func(t *testing.T) {
+			t.Parallel()
+			faults := "*F *F *F *F *F *F"
+			if o == unwritten {
+				faults = strings.ReplaceAll(faults, "*", strings.TrimSuffix(anyFault, "Z"))
+			}
+			synctest.Test(t, func(t *testing.T) {
+				for seed := 0; seed < *walkCount; seed += walksPerMachine {
+					k, start := newChecker(plot(o, "utr tur rsm mru", faults, maxStrays, 60))
+					for i := range walksPerMachine {
+						k.walk(t, start, rand.New(rand.NewPCG(uint64(seed+i), 0)))
+					}
+				}
+			})
+		})
+	}
+}
+
+func newChecker(s scenario) (*checker, world) {
+	k := &checker{machine: newMachine(), scenario: s, landings: map[[2]uint32]landing{}, probed: map[world]bool{}}
+	for i, choices := range s.faults {
+		if strings.ContainsRune(choices, rune(rollBack)) {
+			k.lastRollBack = uint8(i + 1)
+		}
+	}
+	c := chart{epoch: 1, config: 1, seats: [maxMembers]seat{{drive: 0}, {drive: 1}, {drive: 2}}, size: cluster.Copies, used: cluster.Copies}
+	page := new(image)
+	if k.blank = k.bytesID(page[:]); s.origin != unwritten {
+		k.firstCounter = 10
+		if writer := map[origin]cluster.SessionID{owned: 1, contended: 9}[s.origin]; writer != 0 {
+			page.addReceipt(writer, k.firstCounter)
+		}
+		page.seal(group{Group: new(c.group()), m: new(cluster.Map), addr: checked}, k.firstCounter, 9)
+	}
+	w := world{chart: k.chartID(c)}
+	for i := range w.disks {
+		if w.disks[i].page = k.blank; i < cluster.Copies {
+			w.disks[i].page = k.bytesID(page[:])
+		}
+	}
+	for i, script := range s.scripts {
+		if w.actors[i].chart = w.chart; i < len(s.scripts)-1 || verb(script[0]) == updating || verb(script[0]) == trying {
+			w.actors[i].hint, w.actors[i].hintConfig = w.disks[0].page, 1
+		}
+	}
+	return k, w
+}
+
+// exhaust searches breadth first, so that it finds a shortest story.
+func exhaust(t *testing.T, s scenario) {
+	type visit struct {
+		from uint32
+		move move
+	}
+	k, start := newChecker(s)
+	seed, seen, visits := maphash.MakeSeed(), map[uint64]struct{}{}, []visit{{}}
+	var moves []move
+	at := uint32(0)
+	for frontier := []world{start}; len(frontier) > 0; {
+		var further []world
+		for i := range frontier {
+			moves = k.moves(&frontier[i], moves[:0])
+			for _, m := range moves {
+				w := frontier[i]
+				within := k.apply(&w, m)
+				if hash, before := maphash.Comparable(seed, w), len(seen); within {
+					if seen[hash] = struct{}{}; len(seen) > before {
+						k.probe(&w)
+						further, visits = append(further, w), append(visits, visit{at, m})
+					}
+				}
+				if k.violation != "" {
+					path := []move{m}
+					for ; at != 0; at = visits[at].from {
+						path = append(path, visits[at].move)
+					}
+					slices.Reverse(path)
+					k.report(t, start, path)
+				}
+			}
+			at++
+		}
+		frontier = further
+	}
+	t.Logf("%d states, %d steps of the code", len(visits), len(k.steps.values))
+}
+
+// walk favours the last mover, so that the others pause for long.
+func (k *checker) walk(t *testing.T, start world, random *rand.Rand) {
+	const longest = 400
+	var path, moves []move
+	var last move
+	w, faultOdds, loyalty := start, 1+random.IntN(40), 1+random.IntN(12)
+	for range longest {
+		if moves = k.moves(&w, moves[:0]); len(moves) == 0 {
+			return
+		}
+		m := moves[random.IntN(len(moves))]
+		for range 4 * loyalty {
+			if m.kind == lands && (m.who == last.who || random.IntN(loyalty) == 0) || m.kind != lands && random.IntN(faultOdds) == 0 {
+				break
+			}
+			m = moves[random.IntN(len(moves))]
+		}
+		if next := w; k.apply(&next, m) || k.violation != "" {
+			w, last, path = next, m, append(path, m)
+			if k.probe(&w); k.violation != "" {
+				k.report(t, start, path)
+			}
+		}
+	}
+}
+
+func (k *checker) report(t *testing.T, w world, path []move) {
+	violation := k.violation
+	k.violation, k.story = "", new(strings.Builder)
+	for _, m := range path {
+		before := w
+		if k.apply(&w, m); w.disks != before.disks || w.chart != before.chart {
+			k.tellDrives(&w)
+		}
+	}
+	if k.violation == "" {
+		k.probe(&w)
+	}
+	t.Fatalf("%s:%s", violation, k.story)
+}
