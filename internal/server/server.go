@@ -1,15 +1,17 @@
 // Package server is one of the two stateless paths to an enclosure.
 //
-// A server checks who is calling, opens a connection to the enclosure for that
-// caller alone, and from then on moves bytes without looking at them. It holds
-// nothing but bytes in transit, so it may die or freeze at any instruction:
-// what it delivers late meets the enclosure's guards like any other request.
+// A server checks who is calling, and then passes on its bytes. Large transfers
+// get a connection to the enclosure each, and are not looked at. Small messages
+// share one (trunk.go). A server holds nothing but requests and replies in transit,
+// so it may die or freeze at any instruction: what it delivers late meets the
+// enclosure's guards like any other request.
 package server
 
 import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -44,8 +46,9 @@ func Serve(ctx context.Context, ln net.Listener, opts Options) error {
 		if err != nil {
 			return err
 		}
-		defer loop.Close()
-		s.loops = append(s.loops, loop)
+		j := &junction{server: s, loop: loop}
+		defer j.close()
+		s.junctions = append(s.junctions, j)
 	}
 	return wire.NewCredentials(opts.Key, opts.TLS).Serve(ctx, ln, s.log, s.relay)
 }
@@ -54,41 +57,38 @@ type server struct {
 	enclosure   string
 	credentials *wire.Credentials // towards the enclosure
 	log         *slog.Logger
-	loops       []*socket.Loop
-	turn        atomic.Uint32 // picks a loop
+	junctions   []*junction
+	turn        atomic.Uint32 // picks a junction
 	cutOff      atomic.Bool   // the last attempt to reach the enclosure failed
 }
 
 // relay joins front to the enclosure until either hangs up.
 func (s *server) relay(ctx context.Context, front net.Conn, traffic wire.Traffic) {
-	back, err := s.connect(ctx, traffic)
-	if ctx.Err() == nil {
-		s.note(err)
-	}
-	if err != nil {
-		turnedAway.Inc()
-		return
-	}
-	defer back.Close()
 	connections.Inc()
 	defer connections.Dec()
-
+	var err error
 	if _, bare := front.(*net.TCPConn); bare && traffic == wire.SmallMessages {
-		loop := s.loops[s.turn.Add(1)%uint32(len(s.loops))]
-		err = loop.Join(ctx, front, back, requestBytes.Add, replyBytes.Add)
+		err = s.junctions[s.turn.Add(1)%uint32(len(s.junctions))].join(ctx, front)
 	} else {
-		err = stream(ctx, front, back)
+		err = s.stream(ctx, front)
 	}
-	if err != nil && ctx.Err() == nil {
-		s.log.Warn("cannot relay a connection", "err", err)
+	switch {
+	case errors.Is(err, errCutOff):
+		turnedAway.Inc()
+	case err != nil && ctx.Err() == nil:
+		s.log.Warn("cannot relay a connection", "peer", front.RemoteAddr(), "err", err)
 	}
 }
 
 // stream relays with a goroutine for each direction, so that large transfers and
 // encryption hold up nobody else.
-func stream(ctx context.Context, front, conn net.Conn) error {
+func (s *server) stream(ctx context.Context, front net.Conn) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
+	conn, err := s.connect(ctx, wire.AnyTraffic)
+	if err != nil {
+		return err
+	}
 	back, err := socket.Adopt(conn)
 	if err != nil {
 		return err
@@ -113,15 +113,21 @@ func stream(ctx context.Context, front, conn net.Conn) error {
 	return nil
 }
 
+var errCutOff = errors.New("cannot reach the enclosure")
+
 func (s *server) connect(ctx context.Context, traffic wire.Traffic) (net.Conn, error) {
 	conn, err := net.Dial("unix", s.enclosure)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		if _, err = s.credentials.Greet(conn, traffic); err != nil {
+			conn.Close()
+		}
 	}
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if _, err := s.credentials.Greet(conn, traffic); err != nil {
-		conn.Close()
-		return nil, err
+	if ctx.Err() == nil {
+		s.note(err)
+	}
+	if err != nil {
+		return nil, errCutOff
 	}
 	return conn, nil
 }

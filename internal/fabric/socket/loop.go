@@ -3,6 +3,7 @@ package socket
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"runtime"
@@ -16,9 +17,11 @@ import (
 )
 
 const (
-	// turnSize is the most that a loop moves for one connection before the next.
-	turnSize  = 64 << 10
-	maxEvents = 64
+	// turnSize is the most that a loop reads from one connection in a turn.
+	turnSize = 128 << 10
+	// keptCapacity bounds the memory that a connection holds between writes.
+	keptCapacity = 2 * turnSize
+	maxEvents    = 64
 	// A loop yields once in a spell, or the runtime would take it for a hog and
 	// keep its monitor thread awake to watch it.
 	spell = 4 * time.Millisecond
@@ -29,31 +32,42 @@ const (
 	longestSleep = 20 * time.Millisecond
 )
 
-// A Loop relays small messages for many connections on one thread. While busy it
-// sleeps in the kernel rather than in the runtime. A message then costs a read, a
-// write and at most one wake-up; none if the loop is still awake from another.
-//
-// It never waits for a peer. What one will not take is kept, and its source is
-// not read meanwhile.
+// A Loop serves many connections on one thread, in turns: it reads from all that
+// have something, and then writes to all that have been given something. While
+// busy it sleeps in the kernel rather than in the runtime, so a turn costs at most
+// one wake-up. It never waits for a peer.
 type Loop struct {
 	epoll   int
 	bell    *bell // watches epoll while the loop dozes
 	events  [maxEvents]unix.EpollEvent
-	stopped chan struct{}
 	buffer  []byte
+	stopped chan struct{}
 
-	mu   sync.Mutex     // held except while the loop sleeps
-	ends map[int32]*end // by descriptor
+	mu     sync.Mutex     // held except while the loop sleeps
+	ends   map[int32]*End // by descriptor
+	given  []*End         // in this turn
+	paused []*End         // whose handlers were not ready
 }
 
-// An end is one of two joined sockets.
-type end struct {
+// A Handler is called by its loop, one at a time, and must not wait.
+type Handler interface {
+	// Ready reports whether the connection should be read. Only what happens on
+	// the same loop may make it so.
+	Ready() bool
+	// Receive may change p, but not keep it. An error ends the connection.
+	Receive(p []byte) error
+}
+
+// An End is a connection on a loop. Only that loop's handlers may use it.
+type End struct {
+	loop    *Loop
+	handler Handler
 	fd      int
-	peer    *end
-	moved   func(bytes float64) // is told what has been read from fd
-	unsent  []byte              // for fd
-	watched uint32              // the events that epoll reports
-	parted  chan struct{}       // shared with peer
+	unsent  []byte
+	paused  bool
+	watched uint32        // the events that epoll reports
+	parted  chan struct{} // closed once err is set
+	err     error
 }
 
 // NewLoop starts a loop.
@@ -62,7 +76,7 @@ func NewLoop() (*Loop, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	l := &Loop{epoll: epoll, stopped: make(chan struct{}), buffer: make([]byte, turnSize), ends: make(map[int32]*end)}
+	l := &Loop{epoll: epoll, stopped: make(chan struct{}), buffer: make([]byte, turnSize), ends: make(map[int32]*End)}
 	if l.bell, err = newBell(); err != nil {
 		unix.Close(epoll)
 		return nil, err
@@ -71,54 +85,64 @@ func NewLoop() (*Loop, error) {
 	return l, nil
 }
 
-// Close ends the loop, once every Join has returned.
+// Close ends the loop, once it has no connections.
 func (l *Loop) Close() {
 	l.bell.close()
 	<-l.stopped
 	unix.Close(l.epoll)
 }
 
-// Join takes over two bare connections, and moves bytes between them until
-// either fails or ctx ends. It tells fromA and fromB of each lot.
-func (l *Loop) Join(ctx context.Context, a, b net.Conn, fromA, fromB func(bytes float64)) error {
-	parted := make(chan struct{})
-	x := &end{moved: fromA, watched: unix.EPOLLIN, parted: parted}
-	y := &end{moved: fromB, watched: unix.EPOLLIN, parted: parted}
-	x.peer, y.peer = y, x
-	var errA, errB error
-	x.fd, errA = detach(a)
-	y.fd, errB = detach(b)
-	defer unix.Close(x.fd)
-	defer unix.Close(y.fd)
-
+// Add takes over a bare connection, as e. The function that it returns must be
+// called: it waits until the connection fails or ctx ends, closes it, and says why.
+func (l *Loop) Add(e *End, conn net.Conn, h Handler) (wait func(ctx context.Context) error) {
+	fd, err := detach(conn)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	defer l.part(x)
-	l.ends[int32(x.fd)], l.ends[int32(y.fd)] = x, y
-	err := errors.Join(errA, errB, l.control(unix.EPOLL_CTL_ADD, x.fd, x.watched), l.control(unix.EPOLL_CTL_ADD, y.fd, y.watched))
-	if err == nil {
-		l.mu.Unlock()
-		select {
-		case <-parted:
-		case <-ctx.Done():
-		}
-		l.mu.Lock()
+	*e = End{loop: l, handler: h, fd: fd, watched: unix.EPOLLIN, parted: make(chan struct{})}
+	if l.ends[int32(fd)] = e; err == nil {
+		err = l.control(unix.EPOLL_CTL_ADD, fd, e.watched)
 	}
-	return err
+	e.check(err)
+	return e.wait
 }
 
-// part makes the loop forget e and its peer, if it has not yet.
-func (l *Loop) part(e *end) {
+func (e *End) wait(ctx context.Context) error {
 	select {
 	case <-e.parted:
-	default:
-		for _, e := range [...]*end{e, e.peer} {
-			l.control(unix.EPOLL_CTL_DEL, e.fd, 0)
-			delete(l.ends, int32(e.fd))
-		}
+	case <-ctx.Done():
+	}
+	e.loop.mu.Lock()
+	defer e.loop.mu.Unlock()
+	e.check(ctx.Err())
+	return e.err
+}
+
+// check closes the connection at its first error.
+func (e *End) check(err error) {
+	if err != nil && e.err == nil {
+		// Closing is not enough while a child process has a copy of the descriptor.
+		e.loop.control(unix.EPOLL_CTL_DEL, e.fd, 0)
+		delete(e.loop.ends, int32(e.fd))
+		unix.Close(e.fd)
+		e.err, e.unsent = err, nil
 		close(e.parted)
 	}
 }
+
+// Send has p written at the end of the turn, or as soon after as the peer takes
+// it. The caller must bound what is Unsent.
+func (e *End) Send(p []byte) {
+	if e.err != nil {
+		return
+	}
+	if len(e.unsent) == 0 {
+		e.loop.given = append(e.loop.given, e)
+	}
+	e.unsent = append(e.unsent, p...)
+}
+
+// Unsent returns the number of bytes that wait to be written.
+func (e *End) Unsent() int { return len(e.unsent) }
 
 func (l *Loop) control(op, fd int, events uint32) error {
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(l.epoll, op, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)}))
@@ -175,59 +199,82 @@ func (l *Loop) turn(call trap, patience time.Duration) bool {
 	defer l.mu.Unlock()
 	for _, event := range l.events[:n] {
 		// The event may be for an earlier owner of the descriptor. Trying is harmless.
-		if e := l.ends[event.Fd]; e != nil && !l.attend(e, event.Events) {
-			l.part(e)
+		if e := l.ends[event.Fd]; e != nil {
+			e.attend(event.Events)
 		}
 	}
+	for _, e := range l.given {
+		e.write()
+	}
+	l.given = slices.Delete(l.given, 0, len(l.given))
+	l.paused = slices.DeleteFunc(l.paused, (*End).resume)
 	return n > 0
 }
 
-// attend reports whether the pair is still of use.
-func (l *Loop) attend(e *end, events uint32) bool {
-	if len(e.unsent) > 0 && !e.send(e.unsent) {
-		return false
+func (e *End) attend(events uint32) {
+	if events&unix.EPOLLOUT != 0 {
+		e.write()
 	}
-	switch hungUp := events&(unix.EPOLLERR|unix.EPOLLHUP) != 0; {
-	case len(e.peer.unsent) > 0:
-		if hungUp { // which epoll reports even unasked, and would do for ever
-			return false
-		}
-	case events != unix.EPOLLOUT:
-		n, errno := transfer(unix.SYS_RECVFROM, e.fd, l.buffer)
-		if errno == unix.EAGAIN {
-			break
-		}
-		if n <= 0 || !e.peer.send(l.buffer[:n]) {
-			return false
-		}
-		e.moved(float64(n))
+	switch {
+	case events == unix.EPOLLOUT || e.err != nil:
+	// A hang-up is reported even unasked, and would be for ever.
+	case events&(unix.EPOLLERR|unix.EPOLLHUP) != 0 || e.handler.Ready():
+		e.read()
+	case !e.paused:
+		e.paused, e.loop.paused = true, append(e.loop.paused, e)
+		e.watch()
 	}
-	return l.watch(e) && l.watch(e.peer)
 }
 
-// send keeps what the socket will not take now.
-func (e *end) send(p []byte) (ok bool) {
-	n, errno := transfer(unix.SYS_SENDTO, e.fd, p)
-	if e.unsent = nil; n < len(p) {
-		e.unsent = slices.Clone(p[max(n, 0):])
+func (e *End) resume() (done bool) {
+	if e.err == nil && e.handler.Ready() {
+		e.paused = false
+		e.watch()
 	}
-	return errno == 0 || errno == unix.EAGAIN
+	return e.err != nil || !e.paused
+}
+
+func (e *End) read() {
+	switch n, errno := transfer(unix.SYS_RECVFROM, e.fd, e.loop.buffer); {
+	case n > 0:
+		e.check(e.handler.Receive(e.loop.buffer[:n]))
+	case n == 0:
+		e.check(io.EOF)
+	case errno != unix.EAGAIN:
+		e.check(errno)
+	}
+}
+
+func (e *End) write() {
+	if len(e.unsent) == 0 {
+		return
+	}
+	switch n, errno := transfer(unix.SYS_SENDTO, e.fd, e.unsent); {
+	case n == len(e.unsent) && cap(e.unsent) <= keptCapacity:
+		e.unsent = e.unsent[:0]
+	case n == len(e.unsent):
+		e.unsent = nil
+	case n >= 0:
+		e.unsent = e.unsent[n:]
+	case errno != unix.EAGAIN:
+		e.check(errno)
+	}
+	e.watch()
 }
 
 // watch asks for the events that e can now act on.
-func (l *Loop) watch(e *end) (ok bool) {
+func (e *End) watch() {
 	var wanted uint32
 	if len(e.unsent) > 0 {
 		wanted |= unix.EPOLLOUT
 	}
-	if len(e.peer.unsent) == 0 {
+	if !e.paused {
 		wanted |= unix.EPOLLIN
 	}
-	if wanted == e.watched {
-		return true
+	if wanted != e.watched && e.err == nil {
+		e.watched = wanted
+		e.check(e.loop.control(unix.EPOLL_CTL_MOD, e.fd, wanted))
 	}
-	e.watched = wanted
-	return l.control(unix.EPOLL_CTL_MOD, e.fd, wanted) == nil
 }
 
 // transfer never waits, and so is never interrupted.

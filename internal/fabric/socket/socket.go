@@ -8,7 +8,7 @@
 //   - Unix sockets are kept out of the runtime's poller, which always asks for
 //     writability, and so is woken each time that the peer reads anything.
 //   - Bytes can travel as references to pages, in pipes.
-//   - Small messages are relayed by a Loop, with no goroutine to wake.
+//   - Small messages are served by a Loop, with no goroutine to wake.
 package socket
 
 import (

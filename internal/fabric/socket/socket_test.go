@@ -8,33 +8,23 @@ import (
 	"testing"
 )
 
-func connect(t *testing.T, network, address string) (near, far net.Conn) {
+func pair(t *testing.T, network, address string) (near, far *Socket) {
 	ln, err := net.Listen(network, address)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer ln.Close()
-	keep := func(conn net.Conn, err error) net.Conn {
-		if err != nil {
-			t.Fatal(err)
+	adopt := func(conn net.Conn, err error) (s *Socket) {
+		if err == nil {
+			s, err = Adopt(conn)
 		}
-		t.Cleanup(func() { conn.Close() })
-		return conn
-	}
-	return keep(net.Dial(network, ln.Addr().String())), keep(ln.Accept())
-}
-
-func pair(t *testing.T, network, address string) (near, far *Socket) {
-	adopt := func(conn net.Conn) *Socket {
-		s, err := Adopt(conn)
 		if err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { s.Close() })
 		return s
 	}
-	a, b := connect(t, network, address)
-	return adopt(a), adopt(b)
+	return adopt(net.Dial(network, ln.Addr().String())), adopt(ln.Accept())
 }
 
 func unixPair(t *testing.T) (near, far *Socket) { return pair(t, "unix", "@"+rand.Text()) }

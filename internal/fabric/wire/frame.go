@@ -178,9 +178,9 @@ func (r *Request) Decode(in *bufio.Reader, alloc func(n int) []byte) error {
 	if err != nil {
 		return err
 	}
-	wantSum, dataLength := le.Uint32(h[4:]), le.Uint32(h[12:])
-	compareLength, patchCount := le.Uint32(h[56:]), le.Uint32(h[60:])
-	if dataLength > fabric.MaxTransfer || compareLength > fabric.MaxCompare || patchCount > MaxPatches {
+	wantSum, compareLength := le.Uint32(h[4:]), le.Uint32(h[56:])
+	dataLength, tableLength, ok := requestLengths(h)
+	if !ok {
 		return ErrCorrupt
 	}
 	r.Tag = le.Uint32(h[8:])
@@ -189,7 +189,6 @@ func (r *Request) Decode(in *bufio.Reader, alloc func(n int) []byte) error {
 	r.Guard = fabric.Guard{Epoch: le.Uint64(h[32:]), Incarnation: le.Uint64(h[40:])}
 	r.Compare.Offset = int64(le.Uint64(h[48:]))
 
-	tableLength := int(compareLength + patchCount*patchHeaderSize)
 	r.table = slices.Grow(r.table[:0], tableLength)[:tableLength]
 	if _, err := io.ReadFull(in, r.table); err != nil {
 		return err
@@ -197,7 +196,7 @@ func (r *Request) Decode(in *bufio.Reader, alloc func(n int) []byte) error {
 	sum := checksum(0, r.table)
 	var data []byte
 	if dataLength > 0 {
-		data = alloc(int(dataLength))
+		data = alloc(dataLength)
 		if _, err := io.ReadFull(in, data); err != nil {
 			return err
 		}
@@ -211,6 +210,17 @@ func (r *Request) Decode(in *bufio.Reader, alloc func(n int) []byte) error {
 	r.Compare.Data = r.table[:compareLength]
 	return r.decodePatches(r.table[compareLength:], data)
 }
+
+// requestLengths reports false if the header asks for more than any request may.
+func requestLengths(h []byte) (data, table int, ok bool) {
+	dataLength, compareLength, patchCount := le.Uint32(h[12:]), le.Uint32(h[56:]), le.Uint32(h[60:])
+	ok = dataLength <= fabric.MaxTransfer && compareLength <= fabric.MaxCompare && patchCount <= MaxPatches
+	return int(dataLength), int(compareLength + patchCount*patchHeaderSize), ok
+}
+
+func replyLength(h []byte) int { return int(le.Uint32(h[12:]) & (1<<24 - 1)) }
+
+func intact(header []byte) bool { return le.Uint32(header) == checksum(0, header[4:]) }
 
 func (r *Request) decodePatches(table, data []byte) error {
 	r.Patches = r.Patches[:0]
@@ -238,7 +248,7 @@ func takeHeader(in *bufio.Reader, size int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if le.Uint32(h) != checksum(0, h[4:]) {
+	if !intact(h) {
 		return nil, ErrCorrupt
 	}
 	_, err = in.Discard(size)
@@ -297,7 +307,7 @@ func DecodeReply(in *bufio.Reader) (Reply, error) {
 	}
 	return Reply{
 		Tag: le.Uint32(h[8:]), Err: outcomes[h[15]],
-		Length: int(le.Uint32(h[12:]) & (1<<24 - 1)), sum: le.Uint32(h[4:]),
+		Length: replyLength(h), sum: le.Uint32(h[4:]),
 	}, nil
 }
 

@@ -67,6 +67,8 @@ func TestEveryFlippedBitIsCaught(t *testing.T) {
 		}
 	}
 	check(sampleReply, decodeReply)
+	check(encodeRequest(sample), func(b []byte) error { _, err := firstRequest(b); return err })
+	check(sampleReply[:ReplyHeaderSize], func(b []byte) error { _, err := firstReply(b); return err })
 	check(encodeRequest(sample), func(b []byte) error { _, err := decodeRequest(b); return err })
 }
 
