@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"shoal/internal/failover"
@@ -48,6 +50,11 @@ type Conn struct {
 	silence failover.Policy
 	sending chan struct{} // a lock that can be waited for with a context
 
+	// The sender's own.
+	raw    syscall.RawConn
+	offer  func(fd uintptr) bool // offerRecord
+	record []byte                // what is unsent of a call without a payload
+
 	mu      sync.Mutex
 	pending map[uint32]*waiter // calls whose reply has not begun
 	owed    int                // calls whose reply has not ended
@@ -73,6 +80,8 @@ func DialConn(ctx context.Context, addr string, timeout time.Duration) (*Conn, e
 		sending: make(chan struct{}, 1),
 		pending: make(map[uint32]*waiter),
 	}
+	c.raw, _ = socket.(*net.TCPConn).SyscallConn() // fails only if it is nil
+	c.offer = c.offerRecord
 	go c.receive()
 	return c, nil
 }
@@ -121,6 +130,14 @@ func (c *Conn) send(ctx context.Context, call *Call) {
 	case <-ctx.Done():
 		return
 	}
+	if call.Payload == nil {
+		c.record = binary.BigEndian.AppendUint32(c.record[:0], lastFragment|uint32(len(call.Message)))
+		c.record = append(c.record, call.Message...)
+		if c.raw.Write(c.offer); len(c.record) == 0 {
+			return
+		}
+	}
+
 	// Only a deadline stops a write that is stuck and spares one that is done.
 	interrupted := make(chan struct{})
 	disarm := context.AfterFunc(ctx, func() {
@@ -139,6 +156,14 @@ func (c *Conn) send(ctx context.Context, call *Call) {
 	}
 }
 
+// offerRecord spares most calls the preparations for a write that gets stuck.
+// Errors are left for that write to find.
+func (c *Conn) offerRecord(fd uintptr) (done bool) {
+	n, _ := syscall.Write(int(fd), c.record)
+	c.record = slices.Delete(c.record, 0, max(n, 0))
+	return true
+}
+
 // A payload is read a piece at a time, as the socket takes it, so that thousands
 // of writers neither hold gigabytes nor keep the process's readers waiting.
 const pieceSize = 256 << 10
@@ -146,12 +171,12 @@ const pieceSize = 256 << 10
 var pieces = sync.Pool{New: func() any { return new([pieceSize]byte) }}
 
 func (c *Conn) writeRecord(call *Call) error {
-	var size int64
-	var buffer *[pieceSize]byte
-	if call.Payload != nil {
-		size, buffer = call.Payload.Size(), pieces.Get().(*[pieceSize]byte)
-		defer pieces.Put(buffer)
+	if call.Payload == nil {
+		_, err := c.socket.Write(c.record)
+		return err
 	}
+	size, buffer := call.Payload.Size(), pieces.Get().(*[pieceSize]byte)
+	defer pieces.Put(buffer)
 	var framing [8]byte // the record mark, then zeros to pad with
 	pad := padding(int(size))
 	binary.BigEndian.PutUint32(framing[:], lastFragment|uint32(len(call.Message)+int(size)+pad))
