@@ -25,6 +25,9 @@ const (
 	// and leaves the rest for its next pass.
 	mergeBurst  = 50
 	mergePeriod = 10 * time.Second
+	// maxMerging bounds a session's merges in progress. Neighbours empty together,
+	// and each of a frozen run would repeat the work of all those to its left.
+	maxMerging = 3
 )
 
 // LeafRecords returns the records in the body of a cell, if it is a leaf.
@@ -67,6 +70,12 @@ func (t *Tree) Tidy(ctx context.Context, m *cluster.Map, addr cell.Addr, page *c
 	}
 	if len(n.low()) == 0 || n.used() > sparse || keep(n.low()) {
 		return nil
+	}
+	select {
+	case t.merging <- struct{}{}:
+		defer func() { <-t.merging }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 	left, err := t.current(ctx, target{n.low(), true}, n.level(), t.cells.Read)
 	if err != nil || n.count() > 0 && left.used()+n.used() > crowded {

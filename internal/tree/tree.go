@@ -37,7 +37,8 @@ type Tree struct {
 	splits  singleflight.Group // by address
 	posting sync.Map           // of pointers on their way to a parent
 	merges  ration
-	plans   sync.Map // by the first byte of the body that a round of edits has just sealed
+	merging chan struct{} // a semaphore
+	plans   sync.Map      // by the first byte of the body that a round of edits has just sealed
 	seams   atomic.Pointer[Seams]
 }
 
@@ -55,7 +56,7 @@ func Open(ctx context.Context, session *cluster.Session, cells *cell.Store) (*Tr
 	if format := page.Body()[0]; format != formatVersion {
 		return nil, fmt.Errorf("the tree has format %d, but this program reads format %d", format, formatVersion)
 	}
-	return &Tree{session: session, cells: cells}, nil
+	return &Tree{session: session, cells: cells, merging: make(chan struct{}, maxMerging)}, nil
 }
 
 // A Leaf is one value of a leaf node. It never changes.
