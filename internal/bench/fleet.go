@@ -20,6 +20,10 @@ type dialer func(route []int) store
 // A connector prepares to reach the cluster over a protocol.
 type connector func(ctx context.Context, protocol string, policy failover.Policy, traffic *traffic) (dialer, error)
 
+// maxUnsent keeps thousands of NFS writers from copying a whole checkpoint into
+// fresh kernel memory at once, on the cores that are being measured.
+const maxUnsent = 128 << 10
+
 var errNoEndpoint = errors.New("the cluster file has no endpoint for this protocol")
 
 // connector returns the connector for real front-ends.
@@ -37,8 +41,9 @@ func (o *Options) connector(frontends []clusterfile.Frontend) connector {
 		}
 		mount, err := newMount(ctx, o.Cluster.Export, mounts, nfs, policy)
 		return func(route []int) store {
-			client := nfsclient.Client{Transport: nfsclient.NewFailover(pick(nfs, route), policy)}
-			return &nfsStore{Client: client, mount: mount, depth: o.Depth, traffic: traffic}
+			transport := nfsclient.NewFailover(pick(nfs, route), policy)
+			transport.MaxUnsent = maxUnsent
+			return &nfsStore{Client: nfsclient.Client{Transport: transport}, mount: mount, depth: o.Depth, traffic: traffic}
 		}, err
 	}
 }

@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"shoal/internal/failover"
 )
 
@@ -196,6 +198,13 @@ func (c *Conn) writeRecord(call *Call) error {
 		}
 	}
 	return nil
+}
+
+// limitUnsent is only advice.
+func (c *Conn) limitUnsent(bytes int) {
+	if raw, err := c.socket.(*net.TCPConn).SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
+	}
 }
 
 func (c *Conn) receive() {

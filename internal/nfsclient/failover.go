@@ -14,6 +14,10 @@ import (
 // breaks or times out, and then retransmits to the next, with the same xid.
 // It also repeats calls that are answered with NFS3ERR_JUKEBOX.
 type Failover struct {
+	// MaxUnsent, if set before the first call, bounds the bytes that wait in the
+	// socket to be sent. It does not bound those in flight.
+	MaxUnsent int
+
 	addrs  []string
 	policy failover.Policy
 
@@ -55,6 +59,8 @@ func (f *Failover) connect(ctx context.Context) (conn *Conn, err error) {
 	if f.conn == nil {
 		if f.conn, err = DialConn(ctx, f.addrs[f.current], f.policy.Timeout); err != nil {
 			f.advance()
+		} else if f.MaxUnsent > 0 {
+			f.conn.limitUnsent(f.MaxUnsent)
 		}
 	}
 	return f.conn, err
