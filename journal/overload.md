@@ -1,0 +1,47 @@
+# When writes queue for longer than clients wait
+
+**Problem.** At full size, throughput twice settled at a third when clients' time-outs were 3 s. On one machine, an S3
+checkpoint with a frozen front-end once took 10.8 s against 3.6, and the disk's burst limit was suspected.
+
+Both were the same fault, and ours. A front-end let in 64 to 80 MiB of writes however slowly they were being stored, and
+served all uploads side by side. So every client heard nothing, gave up, and sent everything again, while the first copies
+were still stored. The freeze only started it: a third of the clients joined the others' queues.
+
+## What was tried
+
+Figures are from 8 cores. The overload is `bench train --size 900MiB --writers 75 --timeout 3s`, with all enclosures held to
+100 MiB/s by a `blkio` cgroup. With a time-out of 10 s that took 12.4 s over NFS, and sent 1,429 MB to the fabric. One run each.
+
+| Stall, and fabric MB | NFS | S3 |
+|---|---|---|
+| Before | 19.9 s, 2,185 | **never**: 10,782 in 60 s |
+| A gate that holds 0.4 s of writes; first come, first served | **13.4 s, 1,529** | **never**: 3,296 in 30 s |
+| The same, newest first once the oldest has waited 1.5 s | 14.4 s, 1,619; 15.5 s, 1,739 | **17.0 s, 1,890** |
+
+- **The gate** (`fs/gate.go`) sizes itself by the turns that came back lately. What waits before it has cost the fabric nothing.
+- **NFS files take turns,** so each connection hears a reply every round, and that is enough.
+- **An S3 part is silent until it is done.** It takes its turns eight at a time, to be done soon. And in a queue longer
+  than the time-out, the oldest is always about to give up, so the newest goes first, but for one time in eight.
+  At 400 MB/s with a time-out of 2 s, a patience of 1.5 s stalled for 12.5 s and one of 0.75 s, the present, for 9.4 s. The old code
+  had sent 14 GB of a 2 GiB checkpoint when it was stopped, after 25 s.
+- **Clients that have gone.** An NFS connection's calls are cancelled 250 ms after it ends, and an upload that has waited
+  looks for its client before it reads on. That alone cannot be the cure: a client's close waits behind its unsent bytes.
+- **Duplicates** are not sought. The other copy is at another front-end, so finding it would cost every write a record.
+
+FINALTABLE
+
+## Reads among 2,000 writers
+
+Samples had a p99 of 200 to 1,400 ms. I looked for a queue in the front-end, but in a run whose p99 was 1,638 ms its own
+histogram had no READ above 103 ms. The time was in the load generator: 6,000 goroutines filled 3 GB of fresh buffers
+and as much of sockets, and its readers waited for a processor behind them. Its NFS writers now make each piece as the socket
+takes it, and keep 128 KiB unsent. Its S3 writers fill their sockets as an SDK would.
+
+One queue was real: reads of 1 MiB waited for the same share of memory as writes. Each kind now has its own.
+
+| 3 GiB, NFS, one run each: p99, ms | Samples | Streams | Samples, from another process | Streams, from another |
+|---|---|---|---|---|
+| Before | 926 | 2,818 | 174 | 2,654 |
+| Pieces, and separate shares | 338 | 348 | 169 | 169 |
+
+P99TABLE
