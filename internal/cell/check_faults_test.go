@@ -62,13 +62,14 @@ const (
 	rotting    fault = 'R' // the body; neither this nor the next two change the map
 	garbling   fault = 'G' // the header
 	zeroing    fault = 'Z'
+	lostWrite  fault = 'L' // a roll-back that nobody is told of, which is more than is promised
 	evicting   fault = 'V' // the first session, whose Ops may still land
 	rebuilding fault = 'F' // no fault: a scrub runs alone, and the members are full
 )
 
 var faultNames = map[fault]string{
 	restarting: "restart", powerCut: "power cut", rollBack: "roll back", emptying: "empty", replacing: "replace", recalling: "recall",
-	moving: "move", rotting: "rot", garbling: "garble", zeroing: "zero", evicting: "evict", rebuilding: "rebuild",
+	moving: "move", rotting: "rot", garbling: "garble", zeroing: "zero", lostWrite: "lose a write", evicting: "evict", rebuilding: "rebuild",
 }
 
 // inflict applies a fault to the i'th member, if it can happen. A roll-back goes
@@ -104,11 +105,13 @@ func (k *checker) inflict(w *world, f fault, i, past int) bool {
 		for j := range c.members() {
 			restart(&c.seats[j], cluster.Suspect)
 		}
-	case rollBack:
+	case rollBack, lostWrite:
 		if d.past[past] == 0 || !hurt() {
 			return false
 		}
-		k.write(w, s.drive, d.past[past])
+		if k.write(w, s.drive, d.past[past]); f == lostWrite {
+			return true
+		}
 		restart(s, cluster.Suspect)
 	case emptying:
 		if !hurt() {

@@ -18,6 +18,7 @@ import (
 
 var (
 	deep      = flag.Bool("deep", false, "model check the large scenarios too, which takes minutes and gigabytes")
+	chosen    = flag.String("scenarios", "", "model check just these, such as quiet:u,r:RG,B:0:5")
 	walkCount = flag.Int("walks", 50, "random walks through a scenario that is too large to exhaust")
 )
 
@@ -40,60 +41,63 @@ const (
 	contended origin = "shared" // so that all do
 )
 
-func plot(o origin, scripts, faults string, mishaps, versions uint8) scenario {
-	return scenario{o, strings.Fields(scripts), strings.Fields(strings.ReplaceAll(faults, "*", anyFault)), mishaps, versions}
+// plot reads a scenario's fields, which colons separate. A star is any fault that
+// a drive can have.
+func plot(text string) (s scenario) {
+	fields := strings.Split(strings.ReplaceAll(text, "*", "SPBEXCMRGZ"), ":")
+	list := func(field string) []string { return strings.Fields(strings.ReplaceAll(field, ",", " ")) }
+	s.origin, s.scripts, s.faults = origin(fields[0]), list(fields[1]), list(fields[2])
+	if _, err := fmt.Sscan(fields[3]+" "+fields[4], &s.mishaps, &s.versions); err != nil {
+		panic(err)
+	}
+	return s
 }
 
-const anyFault = "SPBEXCMRGZ"
-
-func (s scenario) String() string {
-	faults := strings.ReplaceAll(strings.Join(s.faults, ","), anyFault, "any")
-	return fmt.Sprintf("%s:%s:%s:%d:%d", s.origin, strings.Join(s.scripts, ","), faults, s.mishaps, s.versions)
+var smallScenarios = []string{
+	"quiet:u,u::0:9",
+	"quiet:u,t::1:4",
+	"shared:u,t::1:6",
+	"owned:uu,r::0:5",
+	"quiet:u,r:*:0:4",
+	"quiet:u,m:RGZ:0:7",
+	"quiet:u,s:V,*:0:8",
+	"quiet:u:*,*:0:5",
+	"blank:u:Z,Z:0:5",
+	"blank:u,u:Z:0:3",
 }
 
-var smallScenarios = []scenario{
-	plot(quiet, "u u", "", 0, 9),
-	plot(quiet, "u t", "", 1, 4),
-	plot(contended, "u t", "", 1, 6),
-	plot(owned, "uu r", "", 0, 5),
-	plot(quiet, "u r", "*", 0, 4),
-	plot(quiet, "u m", "RGZ", 0, 7),
-	plot(quiet, "u s", "V *", 0, 8),
-	plot(quiet, "u", "* *", 0, 5),
-	plot(unwritten, "u", "Z Z", 0, 5),
-	plot(unwritten, "u u", "Z", 0, 3),
-}
-
-var largeScenarios = []scenario{
-	plot(quiet, "u u r", "", 0, 4),
-	plot(quiet, "u u u", "", 0, 3),
-	plot(owned, "ut tu", "", 1, 5),
-	plot(quiet, "t t", "", 2, 4),
-	plot(quiet, "u u", "*", 0, 4),
-	plot(owned, "t u", "*", 0, 4),
-	plot(quiet, "u u", "B B", 0, 3),
-	plot(quiet, "u u", "X C", 0, 3),
-	plot(quiet, "u u", "RGZ RGZ", 0, 3),
-	plot(quiet, "u r", "* *", 0, 3),
-	plot(owned, "u m", "P RG RG", 0, 5),
-	plot(quiet, "uu m", "SP RG RG", 0, 3),
-	plot(quiet, "t", "* *", 1, 6),
-	plot(quiet, "u", "* * F * *", 0, 8),
-	plot(unwritten, "u", "* *", 0, 5),
+var largeScenarios = []string{
+	"quiet:u,u,r::0:4",
+	"quiet:u,u,u::0:3",
+	"owned:ut,tu::1:5",
+	"quiet:t,t::2:4",
+	"quiet:u,u:*:0:4",
+	"owned:t,u:*:0:4",
+	"quiet:u,u:B,B:0:3",
+	"quiet:u,u:X,C:0:3",
+	"quiet:u,u:RGZ,RGZ:0:3",
+	"quiet:u,r:*,*:0:3",
+	"owned:u,m:P,RG,RG:0:5",
+	"quiet:uu,m:SP,RG,RG:0:3",
+	"quiet:t:*,*:1:6",
+	"quiet:u:*,*,F,*,*:0:8",
+	"blank:u:*,*:0:5",
 }
 
 func TestEveryInterleaving(t *testing.T) {
 	scenarios := smallScenarios
-	if *deep {
+	switch {
+	case *chosen != "":
+		scenarios = strings.Fields(*chosen)
+	case *deep:
 		scenarios = slices.Concat(scenarios, largeScenarios)
-	}
-	if testing.Short() {
+	case testing.Short():
 		scenarios = scenarios[:1]
 	}
 	for _, s := range scenarios {
-		t.Run(s.String(), func(t *testing.T) {
+		t.Run(s, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { exhaust(t, s) }) // where time stands still
+			synctest.Test(t, func(t *testing.T) { exhaust(t, plot(s)) }) // where time stands still
 		})
 	}
 }
@@ -103,13 +107,14 @@ func TestRandomWalksThroughTheModel(t *testing.T) {
 	for _, o := range []origin{unwritten, quiet, owned, contended} {
 		t.Run(string(o), func(t *testing.T) {
 			t.Parallel()
-			faults := "*F *F *F *F *F *F"
+			fault := "*F,"
 			if o == unwritten {
-				faults = strings.ReplaceAll(faults, "*", strings.TrimSuffix(anyFault, "Z"))
+				fault = "SPBEXCMRGF," // two zeroed members can give a cell's first version to a rival
 			}
+			huge := plot(fmt.Sprintf("%s:utr,tur,rsm,mru:%s:%d:60", o, strings.Repeat(fault, 6), maxStrays))
 			synctest.Test(t, func(t *testing.T) {
 				for seed := 0; seed < *walkCount; seed += walksPerMachine {
-					k, start := newChecker(plot(o, "utr tur rsm mru", faults, maxStrays, 60))
+					k, start := newChecker(huge)
 					for i := range walksPerMachine {
 						k.walk(t, start, rand.New(rand.NewPCG(uint64(seed+i), 0)))
 					}
@@ -122,7 +127,7 @@ func TestRandomWalksThroughTheModel(t *testing.T) {
 func newChecker(s scenario) (*checker, world) {
 	k := &checker{machine: newMachine(), scenario: s, landings: map[[2]uint32]landing{}, probed: map[world]bool{}}
 	for i, choices := range s.faults {
-		if strings.ContainsRune(choices, rune(rollBack)) {
+		if strings.ContainsAny(choices, string([]byte{byte(rollBack), byte(lostWrite)})) {
 			k.lastRollBack = uint8(i + 1)
 		}
 	}

@@ -127,7 +127,7 @@ func (k *checker) moves(w *world, moves []move) []move {
 			switch f {
 			case powerCut, moving, rebuilding, evicting:
 				members = 1
-			case rollBack:
+			case rollBack, lostWrite:
 				pasts = len(disk{}.past)
 			}
 			for i := range int(members) * pasts {
