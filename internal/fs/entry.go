@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"strings"
@@ -130,7 +131,7 @@ func decodeEntry(value []byte) (e entry) {
 func forgotten(t, now Time) bool { return now-t > Time(memory) }
 
 // resolve returns what a name means, for a transaction that writes nothing and
-// that goes on to check the inode, its namesLost included.
+// that goes on to read the inode.
 //
 // An inode that has lost no name since the entry was made still has that one, so
 // any past value of the entry will do, and its leaf need not be read. An entry
@@ -138,8 +139,12 @@ func forgotten(t, now Time) bool { return now-t > Time(memory) }
 func (f *FS) resolve(tx *txn.Tx, dir Ino, name string, now Time) link {
 	key := f.entryKey(dir, name)
 	if e := decodeEntry(tx.Peek(key)); e.ino != 0 && e.written < now-settledAfter {
-		if n := decodeInode(e.ino, tx.Peek(e.ino.key())); n.link() == e.link {
-			return e.link
+		at, to := e.ino.key(), e.link
+		vouches := func(value []byte) bool { n := decodeInode(to.ino, value); return n.link() == to }
+		if seen := tx.Peek(at); vouches(seen) {
+			// The caller's own read will not do: an intent may be decided in between.
+			tx.Watch(at, func(value []byte) bool { return bytes.Equal(value, seen) || vouches(value) })
+			return to
 		}
 	}
 	return decodeEntry(tx.Get(key)).link

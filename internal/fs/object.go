@@ -136,7 +136,6 @@ func (c Caller) maySearch(tx *txn.Tx, dir Ino) error {
 
 // findObject returns the inode of a key, unchanged until the end of tx.
 func (f *FS) findObject(tx *txn.Tx, c Caller, bucket, key string) (*inode, error) {
-	began := f.now()
 	p, badKey := parsePath(bucket, key)
 	if errors.Is(badKey, ErrNoBucket) {
 		return nil, badKey
@@ -153,7 +152,7 @@ func (f *FS) findObject(tx *txn.Tx, c Caller, bucket, key string) (*inode, error
 		if err := c.maySearch(tx, ino); err != nil {
 			return nil, err
 		}
-		to := f.resolve(tx, ino, p.name, began)
+		to := f.resolve(tx, ino, p.name, f.now())
 		if ino = to.ino; to.kind != Regular {
 			return nil, ErrNotFound
 		}
@@ -167,7 +166,6 @@ func (f *FS) findObject(tx *txn.Tx, c Caller, bucket, key string) (*inode, error
 	case !c.May(n.Attr, MayRead):
 		return nil, ErrAccess
 	}
-	letGoIfSettled(tx, began, max(t.written, n.Ctime))
 	return &n, nil
 }
 

@@ -6,6 +6,7 @@ package fs_test
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -245,4 +246,32 @@ func TestAPutIsNotMisledForEverByAStaleHint(t *testing.T) {
 			s.Errorf("the put took %v", took)
 		}
 	})
+}
+
+// The inode is written while the directory is checked, so that check may be long
+// past when the entry follows.
+func TestRmdirAgainstACreateThatIsPausedBetweenItsInodeAndItsEntry(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		for name, creating := range map[string]func(*scene) request{
+			"create": func(s *scene) request { return s.create("d/f") },
+			"mkdir":  func(s *scene) request { return s.mkdir("d/f") },
+		} {
+			t.Run(fmt.Sprint(name, "/busy=", busy), func(t *testing.T) {
+				atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
+					if busy {
+						s.busyElsewhere("d")
+					}
+					sleeper := s.interrupt(pause, creating(s), root)
+					time.Sleep(settling) // it is busy no longer
+					removed := s.either(s.rmdir("d")(s.b, root), fs.ErrNotEmpty)
+					s.sweep() // which merges the leaves that rmdir has fenced
+					s.expectOneWinner(s.either(sleeper.Wake(), fs.ErrStale), removed)
+					s.expect("", "d/ d/f=", "d/ d/f/")
+					s.a.Session.Close()
+					s.sweep()
+					s.Must(s.b.Swept())
+				})
+			})
+		}
+	}
 }
