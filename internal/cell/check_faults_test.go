@@ -93,7 +93,9 @@ func (k *checker) inflict(w *world, f fault, i, past int) bool {
 		case rotting:
 			page[Size-1-64*int(s.drive)] = 1
 		case garbling:
-			page[6] = 1 + s.drive
+			if page[6] = 1 + s.drive; s.drive%2 == 0 { // so that some look newer, and some older
+				page[8] = 0
+			}
 		case zeroing:
 			*page = image{}
 		}

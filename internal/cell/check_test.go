@@ -62,6 +62,8 @@ var smallScenarios = []string{
 	"quiet:u,m:RGZ:0:7",
 	"quiet:u,s:V,*:0:8",
 	"quiet:u:*,*:0:5",
+	"quiet:u,r:L:0:5",
+	"quiet:u,u:S,R,R:0:1",
 	"blank:u:Z,Z:0:5",
 	"blank:u,u:Z:0:3",
 }
@@ -76,11 +78,14 @@ var largeScenarios = []string{
 	"quiet:u,u:B,B:0:3",
 	"quiet:u,u:X,C:0:3",
 	"quiet:u,u:RGZ,RGZ:0:3",
-	"quiet:u,r:*,*:0:3",
+	"quiet:u,r:RGZ,RGZ:0:5",
+	"quiet:u,u:L:0:3",
+	"quiet:u,m,r:G:0:2",
+	"quiet:t,m:G,B,E:0:4",
 	"owned:u,m:P,RG,RG:0:5",
 	"quiet:uu,m:SP,RG,RG:0:3",
 	"quiet:t:*,*:1:6",
-	"quiet:u:*,*,F,*,*:0:8",
+	"quiet:u:BE,BE,F,BE:0:6",
 	"blank:u:*,*:0:5",
 }
 
@@ -154,6 +159,9 @@ func newChecker(s scenario) (*checker, world) {
 	return k, w
 }
 
+// These keep a search within about ten gigabytes.
+const maxStates, maxSteps = 32 << 20, 1 << 19
+
 // exhaust searches breadth first, so that it finds a shortest story.
 func exhaust(t *testing.T, s scenario) {
 	type visit struct {
@@ -186,7 +194,9 @@ func exhaust(t *testing.T, s scenario) {
 					k.report(t, start, path)
 				}
 			}
-			at++
+			if at++; len(visits) > maxStates || len(k.steps.values) > maxSteps {
+				t.Fatalf("undecided after %d states and %d steps", len(visits), len(k.steps.values))
+			}
 		}
 		frontier = further
 	}

@@ -85,6 +85,38 @@ func TestAForkIsReissuedNotCopied(t *testing.T) {
 	})
 }
 
+// The member that is away holds a rival of what the others would otherwise copy.
+func TestAVersionIsReissuedInALaterConfiguration(t *testing.T) {
+	play(t, func(s *scene) {
+		base, one, two := s.rivals()
+		s.hold(one, two, base)
+		away := s.Enclosure(s.members[0].enclosure)
+		away.Freeze()
+		time.Sleep(5 * time.Second)
+		s.expect(s.b, 2)
+		away.Thaw()
+		time.Sleep(5 * time.Second)
+		s.members[1].Empty()
+		s.members[2].Empty()
+		letTheMapNotice() // and recall it
+		s.expect(join(s.World), 2)
+	})
+}
+
+// An update in doubt counts as refused once the counter has reached its own.
+func TestAReissueIsAboveWhatAMemberHasForgotten(t *testing.T) {
+	play(t, func(s *scene) {
+		_, one, _ := s.rivals()
+		s.members[0].hold(one)
+		withUpdate := s.members[0].Snapshot()
+		s.members[0].zero()
+		s.settle(s.b)
+		s.members[0].RollBack(withUpdate)
+		s.members[1].Empty()
+		s.expect(join(s.World))
+	})
+}
+
 // Menders that die one after another can take a member's counter anywhere.
 func TestALaterConfigurationBeatsAHigherCounter(t *testing.T) {
 	play(t, func(s *scene) {
@@ -120,9 +152,48 @@ func TestAReaderPassesOnlyOneMemberThatIsAhead(t *testing.T) {
 	play(t, func(s *scene) {
 		for behind := range s.members {
 			old := s.members[behind].page()
+			s.settle(s.b) // so that b has the old page to hand
 			s.add(s.a, uint32(behind))
 			s.members[behind].hold(old) // a write that the drive lost
-			s.expect(join(s.World), []uint32{0, 1, 2}[:behind+1]...)
+			s.expect(s.b, []uint32{0, 1, 2}[:behind+1]...)
+		}
+	})
+}
+
+// A reader does not see the members at one instant. In the next three tests they
+// hold what it may see, and the version that two seem to agree on has lost.
+
+func TestAReaderPassesNoReissuedVersion(t *testing.T) {
+	play(t, func(s *scene) {
+		_, one, _ := s.rivals()
+		s.members[2].zero()
+		s.settle(s.b)
+		s.hold(s.members[0].page(), one, one)
+		s.expect(join(s.World))
+	})
+}
+
+func TestAReaderPassesOnlyTheVeryNextVersion(t *testing.T) {
+	play(t, func(s *scene) {
+		base, one, two := s.rivals()
+		s.hold(one, two, base)
+		s.add(s.b, 3)
+		s.hold(s.members[0].page(), two, two)
+		s.expect(join(s.World), 1, 3)
+	})
+}
+
+func TestAReaderPassesNothingIfTheOthersDisagree(t *testing.T) {
+	play(t, func(s *scene) {
+		_, one, two := s.rivals()
+		for range 2 { // sessions differ in whom they ask for the page
+			s.hold(one, one, one)
+			reader := join(s.World)
+			s.expect(reader, 1)
+			s.add(join(s.World), 3)
+			s.hold(s.members[0].page(), one, two) // the third lost a write, and took a late rival
+			s.expect(reader, 1, 3)
+			join(s.World)
 		}
 	})
 }
@@ -150,16 +221,23 @@ func TestAReaderTakesNoWordFromBlankMembers(t *testing.T) {
 
 // Were the old version simply put back, the writer would wake, finish, and ack
 // an update that only two members have.
-func TestAFullMemberThatIsBlankIsOutbid(t *testing.T) {
-	play(t, func(s *scene) {
-		sleeper := s.addUpTo(0, 1)
-		s.members[0].zero()
-		s.settle(s.b)
-		s.Must(sleeper.Wake())
-		s.members[1].Empty()
-		s.members[2].Empty()
-		s.expect(join(s.World), 1)
-	})
+func TestAFullMemberThatHasForgottenItsVersionIsOutbid(t *testing.T) {
+	for name, forget := range map[string]func(member){
+		"blank":   member.zero,
+		"garbled": func(m member) { m.hold(make([]byte, 12)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				sleeper := s.addUpTo(0, 1)
+				forget(s.members[0])
+				s.settle(s.b)
+				s.Must(sleeper.Wake())
+				s.members[1].Empty()
+				s.members[2].Empty()
+				s.expect(join(s.World), 1)
+			})
+		})
+	}
 }
 
 // The swap loses the first member and wins the others, and so is reissued.
