@@ -78,7 +78,7 @@ queue was first come, first served, and held all that clients had asked for. So 
 | NFS, 2,000 writers | 1,376, 218 | 276, 147 |
 | S3, 2,000 writers | 131, 70 | 65, 118 |
 
-The first figure of the first three rows is from a machine's first run. Most slow reads fall in a checkpoint's first half second,
+The shares and the uploads' turns have [since changed](overload.md). The first figure of the first three rows is from a machine's first run. Most slow reads fall in a checkpoint's first half second,
 while heaps grow and the load, on the same cores, fills its sockets. Single runs have shown up to 1,679 ms during a
 restore; I did not find why. Streams wait their turn with the checkpoint, and had a p99 of 60 to 450 ms, or 2 s among 2,000 NFS writers.
 

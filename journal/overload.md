@@ -28,7 +28,22 @@ Figures are from 8 cores. The overload is `bench train --size 900MiB --writers 7
   looks for its client before it reads on. That alone cannot be the cure: a client's close waits behind its unsent bytes.
 - **Duplicates** are not sought. The other copy is at another front-end, so finding it would cost every write a record.
 
-FINALTABLE
+| S3, 4 GiB, 128 writers, a time-out of 2 s, drives on tmpfs, in turn | Stall, s | Requests sent again |
+|---|---|---|
+| Before, one front-end frozen | **10.68**, 4.20, 4.87 | 941, 210, 259 |
+| After, one frozen | 4.38, 4.56, 4.39 | 295, 265, 278 |
+| After, healthy, with a time-out of 10 s | 2.64 | 0 |
+
+So the 10.8 s comes back without a disk, and only when the resending catches.
+
+**The cost,** with thin stripes gathered as well ([samples](samples.md)), was within the noise. MB/s on tmpfs, in turn:
+
+| | NFS, one writer | NFS, 64 | S3, one | S3, 64 |
+|---|---|---|---|---|
+| Before | 731, 842, 801 | 1,734, 1,774, 1,464 | 611, 583, 637 | 1,069, 1,024, 997 |
+| After | 798, 787, 771 | 1,805, 1,412, 1,407 | 579, 579, 640 | 896, 1,011, 1,046 |
+
+A gate that has been idle starts at 16 MiB, and stays there if a write takes over 0.4 s however few there are.
 
 ## Reads among 2,000 writers
 
@@ -44,4 +59,13 @@ One queue was real: reads of 1 MiB waited for the same share of memory as writes
 | Before | 926 | 2,818 | 174 | 2,654 |
 | Pieces, and separate shares | 338 | 348 | 169 | 169 |
 
-P99TABLE
+With 128 KiB unsent as well, three runs in turn:
+
+| | Samples' p99, ms | Streams' p99, ms | Stall, s |
+|---|---|---|---|
+| Before | 1,073, 565, 1,311 | 3,506, 2,703, 3,080 | 5.97, 5.29, 5.42 |
+| After | 1,491, 483, 393 | 240, 518, 246 | 4.58, 4.71, 4.77 |
+
+**Samples are not cured.** What is left falls in the first second, with all 8 cores busy, when 43% of the front-ends' time and
+30% of the load's went to clearing fresh pages for their heaps. Pieces of 64 KiB rather than 256 gave 248, 516 and 334 ms against 320,
+465 and 799, at 2 GiB. Keeping a processor free of MD5 made no difference over S3: 143, 350 and 322 ms against 823, 167 and 412.

@@ -61,9 +61,9 @@ is several swaps, and spoils everybody's hints. A session now merges 50 leaves t
 
 ## Seen, and not mended
 
-- A slow disk holds up every stripe. Placement could shun a drive whose writes lag, as it does one that fails.
+- A slow disk holds up every stripe. Placement could shun a drive whose writes lag, as it does one that fails. It [now does](slow-drives.md).
 - A changed page is fetched whole by every front-end that uses it. The mix moved 17 KB for each operation.
-- A front-end says nothing while writes queue at its door, so clients with a short time-out add to the queue.
+- A front-end says nothing while writes queue at its door, so clients with a short time-out add to the queue. See [overload](overload.md).
 
 ## A lookup that never ended
 

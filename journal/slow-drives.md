@@ -37,7 +37,11 @@ with one enclosure twenty times slower from the start.
 Real processes: `bench train --size 2GiB --writers 64` over NFS, 6 enclosures, 8 cores. 0.3 s into the checkpoint, one
 enclosure's process was held to 20 MiB/s for 8 s, by a `blkio` cgroup.
 
-SLOWTABLE
+| In turn | Stall, s |
+|---|---|
+| Before | 9.02, 8.91, 8.88 |
+| **Steering** | 2.85, 1.81, 2.02 |
+| Steering, with no fault; no drive was taken to lag | 1.77 |
 
 **Not covered.** A slow link or server, since the disk then reports a good pace. A disk that is less than six times slower.
 Reads that were sent before the drive was found. And metadata, which has no way round: it only gets the disk to itself.

@@ -7,6 +7,7 @@ A checkpoint must reach the disk's bandwidth, parity included, while 150 KB read
 A stripe is a batch of writes that takes the same rows in each zone, and fills strip 0, then strip 1. So each drive gets one
 contiguous write, a read of a batched sample touches one or two drives, and a row is a codeword: rebuilding needs no stripe
 boundaries. The cost: a sample written alone is spread over every data drive, and takes that many ops to read.
+See [samples](samples.md).
 
 Copying, checksumming and encoding 6+2 runs at 4.5 GB/s on one core (`go test -bench Stripe ./internal/stripe`), so a stripe's
 own goroutine does all three. In `shoal bench train`, padding was 21 MB for 3,799 MB written.
@@ -29,18 +30,37 @@ machine twelve did better, and that is the present value: see [the stall](checkp
 
 ## The size from which a write skips the buffer
 
-`shoal bench overwrite --layouts separate --range-size 2MiB --duration 3s --block-size N`, with `smallWrite` at 16 KiB and at
-256 KiB. One run each, at a load near 370, so only the ratios mean anything.
+`shoal bench overwrite --layouts separate --range-size 1MiB --duration 0.7s --block-size N`, with `smallWrite` at 0 and at
+256 KiB. 6+2 on the disk, 8 cores, medians of three runs in turn.
 
-| Writes a second | Straight to stripes | Through the buffer |
-|---|---|---|
-| 16 KiB | 1,212 | 1,160 |
-| 64 KiB | 1,433 | 662 |
-| 128 KiB | 1,280 | 411 |
-| 32 KiB, one writer, 2 s | 78 | 98 |
+| Writes a second | One writer: stripes | Buffer | 64 writers: stripes | Buffer |
+|---|---|---|---|---|
+| 4 KiB | 370 | **467** | 5,787 | **6,020** |
+| 16 KiB | 388 | **472** | **4,434** | 4,019 |
+| 32 KiB | 357 | **407** | **4,887** | 3,261 |
+| 64 KiB | 348 | **380** | **4,038** | 2,020 |
 
-From 64 KiB the buffer loses clearly. Below it there is little to choose on 6+2, but a lone write pads its stripe to a whole row,
-which is 88 KiB on 22+2, so the threshold stays at 64 KiB.
+A lone write is always a little quicker through the buffer. In a crowd, stripes win from 16 KiB, and twice over at 64. But a
+write that finds no company pads its stripe to a whole row, of 24 KiB here and 88 KiB on 22+2, and that space stays lost. So the
+threshold stays at 64 KiB, which costs a crowd of 32 KiB writers a third of its rate.
+
+## The first write after a pause
+
+Segments are closed after 3 s without a write, so every checkpoint begins by opening some. Opening one as soon as a file is
+created (commit 754e84c) hides part of that. In virtual time, at a round trip of 1 ms, 976 writers on 40 front-ends each made a file and wrote it:
+
+| ms, three runs | A session's first write | After 10 s idle | With segments open |
+|---|---|---|---|
+| **Open on the first write** | 526, 537, 563 | 391, 379, 393 | 329, 370, 309 |
+| Open on the create | 471, 496, 648 | 360, 327, 359 | 318, 297, 358 |
+
+The whole cost is some 50 ms, in a stall of 10 s. To save 40 of them, any create would tie up a segment, so it was taken out again.
+
+## A checkpoint's CPU
+
+Over NFS, a front-end spent 16% of its time laying out, checksumming and encoding stripes, and 40% passing the bytes through
+sockets. Over S3, MD5 took 52%. Nothing cheap was found. Lending a stripe's pages to the socket would save a copy, but a write that
+is resent and acked could then land a second time, with whatever the memory held by then.
 
 ## Claiming and freeing zones
 

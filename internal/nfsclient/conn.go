@@ -168,7 +168,7 @@ func (c *Conn) offerRecord(fd uintptr) (done bool) {
 
 // A payload is read a piece at a time, as the socket takes it, so that thousands
 // of writers neither hold gigabytes nor keep the process's readers waiting.
-const pieceSize = 256 << 10
+const pieceSize = 64 << 10
 
 var pieces = sync.Pool{New: func() any { return new([pieceSize]byte) }}
 
