@@ -92,8 +92,10 @@ func TestAGateWidensWhileTurnsComeBackQuickly(t *testing.T) {
 		}
 		time.Sleep(gateTime)
 		synctest.Wait()
-		if g.taken != maxTurns {
-			t.Errorf("%d turns are out", g.taken)
+		g.mu.Lock()
+		taken := g.taken
+		if g.mu.Unlock(); taken != maxTurns {
+			t.Errorf("%d turns are out", taken)
 		}
 		all.Wait()
 	})

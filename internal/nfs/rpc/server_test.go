@@ -405,3 +405,15 @@ func BenchmarkCalls(b *testing.B) {
 		})
 	}
 }
+
+func TestCallsThatAreHeldUpEndWhenTheirClientHangsUp(t *testing.T) {
+	inBubble(t, MinBudget, func(t *testing.T, f *fixture) {
+		c := f.connect()
+		c.Write(record(append(message(1, procWait), make([]byte, MaxPayload)...)))
+		c.Close()
+		time.Sleep(2 * abandonedAfter)
+		if len(f.connections()) > 0 {
+			t.Error("the call still runs")
+		}
+	})
+}
