@@ -16,6 +16,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [slow-drives](slow-drives.md) | Telling a slow drive from a busy one, and steering round it |
 | [overload](overload.md) | Writes that queue for longer than their clients wait |
 | [metadata-speed](metadata-speed.md) | Where a create's time goes |
+| [small-requests](small-requests.md) | The price of a round trip, and how servers hand bytes to the enclosure |
 | [scale](scale.md) | What happens as the cluster and its namespace grow |
 
 | The layers, from the bottom | |

@@ -12,7 +12,7 @@ over what they read from the file. That also takes the apply off the path of the
 
 Reads use `preadv2(RWF_NOWAIT)`, not a mapping. This was argued, not measured: a goroutine in a page fault holds up the
 collector's next pause, so one hung drive would stop the enclosure. In a profile of `Small/cas/2000` the comparison's
-read is 8% of all samples, and applying 23%. That run did 435,000 CASes/s at 10 µs of enclosure CPU each.
+read is 8% of all samples, and applying 23%. Versions are now [remembered](small-requests.md), which spares most such reads. That run did 435,000 CASes/s at 10 µs of enclosure CPU each.
 
 | Log written with (`Small/cas/64`, 50000x) | Enclosure CPU per CAS |
 |---|---|

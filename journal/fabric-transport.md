@@ -17,6 +17,8 @@ that each time its peer reads; and a system call from an idle process wakes the 
 Batching hides the rest: with 2,000 callers a read costs the server 3.5 µs and the enclosure 3.7 µs, at 528,000/s.
 Yielding once before sending a batch saved the front-end a fifth (`Small/cas/2000`: 9.9, 7.7 against 11.8, 10.3 µs).
 
+Small messages have since got [a loop and a shared connection](small-requests.md) of their own.
+
 ## Splice one way, copy the other
 
 I expected splice to win everywhere. Server CPU, in interleaved runs:

@@ -1,0 +1,70 @@
+# The price of a small request
+
+**The problem.** [A create's time](metadata-speed.md) had no hot spot, and the machine seemed to spend up to a
+millisecond on each operation. This entry is about the price of a round trip; others are about their number.
+
+**How we measured.** Eight cores for the default cluster and `shoal bench metadata` or `shoal bench creates --kinds rank
+--spreads one`, 3 s a run, drives on tmpfs unless said. Figures are µs of CPU per operation, from `/proc`. Other work on the
+host moved them by a third from minute to minute. So the two builds ran *at the same time* on the same cores, which
+brought the difference between equal builds down to a few percent. Figures compare only within a row.
+
+At the start an NFS metadata operation cost 70 µs in front-ends, 22 in servers, 35 in enclosures and 33 in the
+generator. It made 7 fabric ops in 0.6 messages. With 32 workers instead of 256 it made 2.3 messages, and cost twice as much.
+
+## How servers hand bytes to the enclosure
+
+| Metadata over NFS | Front-ends | Server, before | after | Enclosure, before | after |
+|---|---|---|---|---|---|
+| From two goroutines for each connection to one loop for all | 3 | 24, 24 | 19, 19 | 33, 33 | 32, 32 |
+| | 16 | 71 | 56 | 56 | 55 |
+| From that to one connection to the enclosure for all (chosen) | 3 | 20, 18 | 18, 21 | 30, 27 | 25, 28 |
+| | 16 | 48, 44 | 43, 37 | 47, 43 | 36, 32 |
+
+The loop sleeps in `epoll_wait`, where the runtime would wake a second thread to look for work. Run in turn, it gave
+38,100, 39,100, 45,200 and 50,400 ops/s against 31,300, 36,900, 43,800 and 45,000. What is left of a server is 80% kernel.
+
+It also doubled the cost of an idle server (154 against 79 ms/s for eight, under 16 front-ends), since each system call
+from an idle process sets the runtime's monitor thread spinning. So it waits in the runtime until it is busy: 79 against 77.
+
+The shared connection, or trunk, has the server read headers, to change tags. That pays only when a turn finds several
+front-ends: with 16, creates rose from 6,300 and 6,600 a second to 7,300 and 7,900, and their p99 fell by a third. With 3
+it costs a server up to a quarter more on creates, and the whole is level. The loop without a trunk is in ad79abc.
+
+Large transfers, urgent ones and TLS still have goroutines and [pipes](fabric-transport.md). The handshake says which a connection is.
+
+Not built: rings in shared memory would save two reads and two writes on unix sockets, but no wake-up. A server that
+answered reads from the enclosure's memory would save the wake-ups too, but could go on answering for a dead enclosure.
+
+## The rest
+
+| Change | Where | Before | After | Kept |
+|---|---|---|---|---|
+| Remember the last version looked at in each block, to spare a `pread` | enclosure | 41, 42 | 32, 34 | yes |
+| Huge pages under the start of the heap, and a slice for sent calls | front-end | 92, 84, 82 | 87, 78, 79 | yes |
+| | the same, S3 | 135, 132, 127 | 114, 114, 117 | |
+| | the same, creates | 135, 139, 124 | 127, 120, 111 | |
+| Huge pages, and a paced collector | generator | 39, 35, 34 | 38, 33, 33 | yes |
+| Offer a call to the socket before preparing to be interrupted | generator | 32, 29 | 31, 28 | yes |
+| Keep patched pages in memory until the checkpoint (ac8ce3a); creates, on disk | enclosure | 167, 155, 136 | 166, 145, 136 | no |
+
+These ran in turn, on the disk, and the figures are metadata ops/s:
+
+| Change | Before | After | |
+|---|---|---|---|
+| At least 1 ms between a busy drive's commits | 29,200; 30,500; 31,100 | 29,000; 28,900; 31,900 | creates were slower |
+| One batch per round trip on every lane | the same | 34,800; 31,600; 31,700 | no gain with 64 workers; creates were slower |
+| 4 processors for front-ends and enclosures, not 2 | 35,900; 33,600; 26,800 | 34,100; 34,300; 30,000 | |
+
+**A commit on the disk** takes an enclosure from about 30 µs for each metadata operation to 50, and from 60 for each
+create to 120. The log's write is 13% to 17% of its samples and `fdatasync` 8% to 11%. The disk has a write-back cache and
+no FUA, so `O_DSYNC` would send it the same two commands; [it was level before](drive-format.md), and was not tried again.
+
+**Wrong guesses.**
+
+- That a storm swaps the same pages again and again. Holding 1,024 pages a drive spared only a fifth of the writes' time.
+- That fewer requests' messages would be enough. A third fewer saved servers a tenth: replies come as drives commit.
+- That the idle fifth of the cores was ours to use. Threads waited twice as long for a core as they ran on one, beside idle
+  cores, and more threads only waited longer.
+
+**What is left.** One TCP send costs about 7 µs, wake-up included, and a request has one each way. net/http is about a
+fifth of a front-end under S3, and so a tenth of the whole: too little to own an HTTP parser for.
