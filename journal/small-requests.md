@@ -46,6 +46,8 @@ answered reads from the enclosure's memory would save the wake-ups too, but coul
 | Huge pages, and a paced collector | generator | 39, 35, 34 | 38, 33, 33 | yes |
 | Offer a call to the socket before preparing to be interrupted | generator | 32, 29 | 31, 28 | yes |
 | Keep patched pages in memory until the checkpoint (ac8ce3a); creates, on disk | enclosure | 167, 155, 136 | 166, 145, 136 | no |
+| Write a page's patches one by one, without reading it; creates | enclosure | 81, 76, 79 | 81, 77, 79 | no |
+| Sleep in the kernel while busy, as the server's loop does | enclosure | 28, 30 | 29, 31 | no |
 
 These ran in turn, on the disk, and the figures are metadata ops/s:
 
@@ -58,6 +60,25 @@ These ran in turn, on the disk, and the figures are metadata ops/s:
 **A commit on the disk** takes an enclosure from about 30 µs for each metadata operation to 50, and from 60 for each
 create to 120. The log's write is 13% to 17% of its samples and `fdatasync` 8% to 11%. The disk has a write-back cache and
 no FUA, so `O_DSYNC` would send it the same two commands; [it was level before](drive-format.md), and was not tried again.
+
+## All together
+
+One tree with and without the kept changes, in turn, three runs each, on a busy host. CPU is the median, for front-ends,
+servers, enclosures and the generator.
+
+| | A second, before | after | p99 ms, before | after | µs, before | after |
+|---|---|---|---|---|---|---|
+| Metadata, NFS | 31,000; 31,300; 35,200 | 33,300; 45,400; 37,600 | 19, 21, 20 | 19, 15, 20 | 95, 31, 48, 45 | 83, 24, 33, 40 |
+| Metadata, S3 | 20,000; 20,800; 19,700 | 21,600; 22,500; 22,000 | 68, 63, 67 | 61, 56, 56 | 155, 53, 74, 52 | 143, 43, 59, 48 |
+| Creates, NFS | 20,900; 21,900; 20,900 | 27,100; 25,800; 26,200 | 360, 272, 299 | 272, 297, 244 | 149, 39, 84, 52 | 127, 28, 64, 39 |
+| Creates, S3 | 15,000; 15,600; 16,700 | 18,000; 19,700; 18,900 | 418, 412, 434 | 352, 311, 418 | 223, 48, 96, 53 | 186, 36, 74, 46 |
+| Metadata, 16 front-ends | 18,400; 16,400; 14,600 | 16,900; 20,900; 19,700 | 33, 67, 71 | 44, 44, 46 | 223, 84, 69, 44 | 220, 60, 50, 41 |
+| Creates, 16 front-ends | 6,600; 5,000; 7,300 | 7,400; 9,600; 7,000 | 1,794; 2,802; 1,557 | 1,892; 1,278; 1,581 | 616, 179, 209, 66 | 486, 125, 138, 54 |
+
+Large transfers kept their rates: samples went from 952, 986 and 1,207 MB/s to 1,051, 1,068 and 1,231, shards from 2,609, 2,615
+and 2,947 to 2,633, 2,932 and 2,885, and the stall for 1 GiB from 0.86, 0.78 and 0.79 s to 0.89, 0.75 and 0.71. But the samples' p99
+rose from 19, 18 and 14 ms to 21, 23 and 19, and the shards' from 512, 528 and 442 to 647, 520 and 647, for a reason not found.
+A front-end with 4,000 writers ended no larger (270 against 369 MiB, once each); servers and enclosures hold about 5 MiB more.
 
 **Wrong guesses.**
 

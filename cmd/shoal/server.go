@@ -26,6 +26,7 @@ holds nothing, so either of an enclosure's two may be stopped at any time.`,
 			if o.Key, err = node.setUp(16 << 20); err != nil {
 				return err
 			}
+			// A loop mostly sleeps on the processor that it holds, so those are extra.
 			cpus := runtime.GOMAXPROCS(0)
 			o.Loops = max(cpus/cpusPerLoop, 1)
 			runtime.GOMAXPROCS(cpus + o.Loops)
