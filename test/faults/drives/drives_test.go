@@ -26,6 +26,9 @@ func decayed(d, _ rig.Drive) { d.Decay(64<<10, 32<<10) }
 // ruined hits nearly every sector: labels, log and map too.
 func ruined(d, _ rig.Drive) { d.Rot(0, 512) }
 
+// crumbled is ruined without the enclosure's knowing.
+func crumbled(d, _ rig.Drive) { d.Decay(0, 512) }
+
 func TestTwoDrivesDamagedWhileRunning(t *testing.T) {
 	for name, damages := range map[string][2]damage{
 		"emptied":     {emptied, emptied},
@@ -33,6 +36,7 @@ func TestTwoDrivesDamagedWhileRunning(t *testing.T) {
 		"flipped":     {rotten, rotten},
 		"decayed":     {decayed, decayed},
 		"ruined":      {rotten, ruined},
+		"crumbled":    {decayed, crumbled},
 	} {
 		t.Run(name, func(t *testing.T) {
 			rig.SkipIfCramped(t, "rolled back")

@@ -29,19 +29,26 @@ type storm struct {
 	drives [][2]rig.Drive
 	// enclosure is the one that may go, if any.
 	enclosure *local.Node
+	// silently makes all damage rot that no enclosure is told of.
+	silently bool
 }
 
 func TestStorms(t *testing.T) {
-	for name, withEnclosure := range map[string]bool{"two drives": false, "an enclosure and a drive": true} {
+	for name, kind := range map[string]struct{ withEnclosure, silently bool }{
+		"two drives":                         {},
+		"an enclosure and a drive":           {withEnclosure: true},
+		"two drives, silently":               {silently: true},
+		"an enclosure and a drive, silently": {withEnclosure: true, silently: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			rig.SkipIfCramped(t)
 			r := rig.Start(t, local.Options{Shape: local.Shape{Drives: 2, BufferSize: 16 << 20}})
-			s := storm{Rig: r, random: r.Client(), network: r.Interpose()}
+			s := storm{Rig: r, random: r.Client(), network: r.Interpose(), silently: kind.silently}
 			r.Phase("relayed", rig.Dropped)
 			r.StartLoad()
 			r.StartLoad(rig.Churn(s.random))
 			for range 2 * rig.Rounds() {
-				s.blow(withEnclosure)
+				s.blow(kind.withEnclosure)
 			}
 			r.Finish()
 		})
@@ -95,6 +102,9 @@ func (s *storm) pick() (name string, strike func()) {
 func (s *storm) damage() (name string, strike func()) {
 	drive, old := s.drives[0][0], s.drives[0][1]
 	s.drives = s.drives[1:]
+	if s.silently {
+		return fmt.Sprint(drive, " decayed"), func() { drive.Decay(0, 64<<10) }
+	}
 	switch s.random.IntN(4) {
 	case 0:
 		return fmt.Sprint(drive, " emptied"), drive.Empty
