@@ -47,5 +47,6 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | Checking it | |
 |---|---|
 | [simulation](simulation.md) | The whole stack under seeded faults, and which test notices each rule |
+| [cell-model](cell-model.md) | Every interleaving of one cell, on the real code, and what that found |
 | [faults](faults.md) | The promises checked from outside, the bugs found, and a review of the tests that were changed |
 | [final-audit](final-audit.md) | The promises checked again, after the last fixes |

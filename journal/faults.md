@@ -60,6 +60,8 @@ Each was checked afterwards by someone who had not written the change.
 | 6a445e2: sharper scenarios | Yes: they passed without their rules | Stricter, but one in `tree` had dropped its comparison with the model. Restored |
 | 7d2773a: one round in eight exceeds the budget | A new fault | That round allows any error, and still no wrong answer. The others are unchanged |
 | 76d795a, e94a0f2, b4535a1, f490359, 60cb002, 1351883 | A data race in a test, shared set-up, a fake's new call, a setting of the collector | Yes |
+| 0eb6206: `Drive.Copy` opens files read-only; "decayed" variants | Yes: taking a copy would have stopped the drive, and so added a fault | `Copy` and "decayed", yes. But every other flip now restarts its drive, so the storms and "ruined" had lost silent rot. **Restored,** as two "silently" storms and "crumbled", which pass |
+| 3a9f627, 2898576: the simulation's search skips positions | Yes: it was undecided, and had found no wrong answer | Yes. It passes a history only with a legal order in hand, under the same rules. On 200,000 random histories with abandoned copies, 104,165 of them illegal, the old and the new search agreed |
 | d67cf01, 5f182cc: less load and fewer variants on few cores | No: they fit the run into Go's ten minutes, and do not answer the collapse under starvation, below | With eight cores or more. **Otherwise no,** unless given `-faults.all -faults.think 40ms` |
 
 After b727ace the ack was a second event, at the very instant at which the write ended. The search could thus put it first,

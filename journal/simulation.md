@@ -105,7 +105,7 @@ counts the failures in 100 seeds of the whole stack. It is mostly 0: these races
 | Rule | Test that fails without it | Seeds |
 |---|---|---|
 | **Cells** | | |
-| † A version is (counter, configuration) | `ALaterConfigurationWinsATieOfCounters` | 0 |
+| † A version includes its configuration | `ALaterConfigurationWinsATieOfCounters` | 0 |
 | A CAS and its read count within one configuration | `AHintFromAnEarlierConfigurationIsNoBaseForAnUpdate` | 0 |
 | A read completes a version before it returns it | `WhatAReaderWasShownSurvivesTwoDrives` | hangs |
 | A rotten copy is never a source | `ARottenCopyIsNeverASource` | panics |
@@ -152,6 +152,36 @@ counts the failures in 100 seeds of the whole stack. It is mostly 0: these races
 
 \* At first no scenario of its own noticed, and the test was sharpened or added. Twice the cause was a session whose map was out
 of date, so that the drives' epoch stopped it before the rule could, or it did not yet know of an eviction.
+
+### Forks, splits into many, and lookups
+
+These rules came later, and have no count of seeds. [A model check](cell-model.md) covers those of cells too.
+
+| Rule | Test that fails without it |
+|---|---|
+| **Cells** | |
+| A fork is reissued, not copied | `AForkIsReissuedNotCopied` |
+| A version is reissued in a later configuration | `AVersionIsReissuedInALaterConfiguration` |
+| A reissue is two above the highest counter | `AReissueIsAboveWhatAMemberHasForgotten` |
+| Configuration before counter | `ALaterConfigurationBeatsAHigherCounter` |
+| Of rivals, the one with most members wins | `OfRivalsTheOneWithMostMembersWins` |
+| A full member that is blank or garbled is outbid | `AFullMemberThatHasForgottenItsVersionIsOutbid` |
+| A reader passes only one member that is ahead | `AReaderPassesOnlyOneMemberThatIsAhead` |
+| and only by one | `AReaderPassesOnlyTheVeryNextVersion` |
+| and in this configuration | `AReaderPassesNoUpdateFromAnEarlierConfiguration` |
+| and not by a reissue | `AReaderPassesNoReissuedVersion` |
+| and only if the others agree | `AReaderPassesNothingIfTheOthersDisagree` |
+| and are not blank | `AReaderTakesNoWordFromBlankMembers` |
+| A swap that lands in part is in doubt | `ASwapThatLandsInPartIsInDoubt` |
+| Rotten rivals are no sign of an ack | `TwoRottenRivalsDoNotCondemnASuspectMember` |
+| Damage is reported only after a second survey | `ACellIsNotCondemnedOnOneSurvey` |
+| **The tree** | |
+| Pieces are linked before the split takes effect, and freed if it does not | `OthersFinishAManyWaySplitWhereverItPauses` |
+| Edits carry on past their own round's seal | `AnEditThatFitsIsNotHeldUpByTheSealOfItsOwnRound` |
+| **The namespace** | |
+| A create checks the barrier, however long ago it checked the directory | `RmdirAgainstACreateThatIsPausedBetweenItsInodeAndItsEntry` |
+| A name that its inode vouches for watches that inode | `ALookupAgainstASlowChange` |
+| A key's path is not let go | `HeadFindsNoKeyThatNeverExisted` |
 
 ### Drives, sockets and clocks
 

@@ -63,7 +63,6 @@ var smallScenarios = []string{
 	"quiet:u,s:V,*:0:8",
 	"quiet:u:*,*:0:5",
 	"quiet:u,r:L:0:5",
-	"quiet:u,u:S,R,R:0:1",
 	"blank:u:Z,Z:0:5",
 	"blank:u,u:Z:0:3",
 }
@@ -80,6 +79,7 @@ var largeScenarios = []string{
 	"quiet:u,u:RGZ,RGZ:0:3",
 	"quiet:u,r:RGZ,RGZ:0:5",
 	"quiet:u,u:L:0:3",
+	"quiet:u,u:S,R,R:0:1",
 	"quiet:u,m,r:G:0:2",
 	"quiet:t,m:G,B,E:0:4",
 	"owned:u,m:P,RG,RG:0:5",

@@ -111,7 +111,7 @@ func TestALookupAgainstASlowChange(t *testing.T) {
 		for verb, ask := range map[string]func(*scene, string) question{
 			"head": (*scene).head, "cold head": (*scene).head, "cold lookup": (*scene).lookup,
 		} {
-			if verb != "cold head" && name != "rename away" && !*everyOp {
+			if verb != "cold head" && name != "rename away" && !*everyOp || testing.Short() && name != "delete" {
 				continue
 			}
 			t.Run(name+"/"+verb, func(t *testing.T) {

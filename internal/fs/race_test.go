@@ -256,6 +256,9 @@ func TestRmdirAgainstACreateThatIsPausedBetweenItsInodeAndItsEntry(t *testing.T)
 			"create": func(s *scene) request { return s.create("d/f") },
 			"mkdir":  func(s *scene) request { return s.mkdir("d/f") },
 		} {
+			if testing.Short() && name != "create" {
+				continue
+			}
 			t.Run(fmt.Sprint(name, "/busy=", busy), func(t *testing.T) {
 				atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
 					if busy {
