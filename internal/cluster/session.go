@@ -61,6 +61,7 @@ type Session struct {
 	current  atomic.Pointer[state]
 	standing atomic.Pointer[standing]
 	sealed   atomic.Uint64 // the latest epoch that every Up drive has reached
+	leaving  atomic.Bool   // Close has been called
 
 	// proposing admits one of the session's proposals at a time.
 	proposing chan struct{}
@@ -263,6 +264,7 @@ func (s *Session) Logger() *slog.Logger { return s.logger }
 
 // Close ends the session and, if it can do so promptly, evicts it from the map.
 func (s *Session) Close() {
+	s.leaving.Store(true)
 	s.mu.Lock()
 	live := s.life.Err() == nil
 	s.end(ErrClosed)
@@ -285,7 +287,9 @@ func (s *Session) Close() {
 // Abandon ends the session at once, and leaves its eviction to the others.
 func (s *Session) Abandon(cause error) {
 	s.end(cause)
-	s.links.close()
+	if !s.leaving.Load() { // work that Close cuts short comes here, and Close needs the links
+		s.links.close()
+	}
 }
 
 // Map returns the latest map that the session knows. It costs an atomic load.
