@@ -34,8 +34,9 @@ const (
 
 	// Only work can show that a drive has recovered. It is shunned for a time that
 	// doubles with each relapse, and differs between sessions, so that the first to
-	// come back tries it for all of them.
-	minLagShun = 2 * time.Second
+	// come back tries it for all of them. A trial that fails refills the drive's
+	// queue, and metadata waits behind that, so it costs far more than a shun.
+	minLagShun = 8 * time.Second
 	maxLagShun = 16 * time.Second
 )
 
