@@ -12,7 +12,9 @@ import (
 
 // A merge freezes a node, and takes effect with the CAS by which its left
 // neighbour absorbs it. A frozen node never changes, so anybody can do that,
-// and a search that meets one does, rather than wait.
+// and a search that meets one does, rather than wait. The rest, dropping the
+// parent's pointer and freeing the cell, holds up no search: all the merges under
+// one parent contend for it.
 
 const (
 	// A node with at most sparse bytes in use is merged, if it and its
@@ -28,6 +30,8 @@ const (
 	// maxMerging bounds a session's merges in progress. Neighbours empty together,
 	// and each of a frozen run would repeat the work of all those to its left.
 	maxMerging = 3
+	// burialGrace is how long a frozen node is left to the session that froze it.
+	burialGrace = 2 * time.Second
 )
 
 // LeafRecords returns the records in the body of a cell, if it is a leaf.
@@ -48,7 +52,7 @@ func (t *Tree) Tidy(ctx context.Context, m *cluster.Map, addr cell.Addr, page *c
 		return nil
 	}
 	if n.state() == frozen {
-		return t.absorb(ctx, p)
+		return t.bury(ctx, p)
 	}
 
 	start := target{key: n.low()}
@@ -96,7 +100,7 @@ func (t *Tree) Tidy(ctx context.Context, m *cluster.Map, addr cell.Addr, page *c
 		return err
 	}
 	if p.node = page.Body(); p.exists() && p.state() == frozen {
-		return t.absorb(ctx, p)
+		return t.bury(ctx, p)
 	}
 	return nil
 }
@@ -119,7 +123,7 @@ func (t *Tree) mayMerge() bool {
 	return r.used <= mergeBurst
 }
 
-// absorb finishes the merge of a frozen node.
+// absorb gives a frozen node's keys to its left neighbour, unless that has been done.
 func (t *Tree) absorb(ctx context.Context, gone place) error {
 	_, err := t.edit(ctx, target{gone.low(), true}, gone.level(), func(left node) verdict {
 		if left.right() != gone.pointer {
@@ -135,6 +139,12 @@ func (t *Tree) absorb(ctx context.Context, gone place) error {
 		copy(left, merged.build(records))
 		return verdict{changed: true}
 	})
+	return err
+}
+
+// bury finishes the merge of a frozen node.
+func (t *Tree) bury(ctx context.Context, gone place) error {
+	err := t.absorb(ctx, gone)
 	if err == nil {
 		err = t.unlink(ctx, gone.low(), gone.pointer, gone.level()+1)
 	}
@@ -143,6 +153,21 @@ func (t *Tree) absorb(ctx context.Context, gone place) error {
 	}
 	mergesTotal.Inc()
 	return t.free(ctx, gone.pointer)
+}
+
+// buryLater finishes a merge whose maker may have died. If that fails, the next
+// search or sweep that meets the node tries again.
+func (t *Tree) buryLater(gone place) {
+	if _, busy := t.burying.LoadOrStore(gone.pointer, true); busy {
+		return
+	}
+	time.AfterFunc(burialGrace, func() {
+		defer t.burying.Delete(gone.pointer)
+		ctx := t.session.Context()
+		if now, err := t.fetch(ctx, gone.pointer, t.cells.Read); err == nil && now.exists() {
+			_ = t.bury(ctx, now)
+		}
+	})
 }
 
 // unlink drops a dead pointer from the given level.

@@ -221,3 +221,23 @@ func TestTheRootCanBeOpenedOnceItsDrivesAreBack(t *testing.T) {
 		})
 	})
 }
+
+func TestStaleHintsDoNotPutBackThePointersOfMergedLeaves(t *testing.T) {
+	play(t, func(w *stack.World, a, b *frontend, m *model) {
+		w.Must(m.set(b, "y", small))
+		w.Must(b.Cut(b.ctx, []byte("x"), []byte("y"), []byte("z")))
+		time.Sleep(time.Second)
+		addr, page := a.leafFrom(w, "y")
+		w.Must(a.Tidy(a.ctx, a.session.Map(), addr, page, func([]byte) bool { return false }))
+
+		before, err := b.cells.Read(b.ctx, cell.Root)
+		w.Must(err)
+		_, err = b.Read(b.ctx, []byte("y"))
+		w.Must(err)
+		time.Sleep(time.Second)
+		after, err := a.cells.Read(a.ctx, cell.Root)
+		if w.Must(err); !bytes.Equal(before.Body(), after.Body()) {
+			w.Error("a read changed the parent")
+		}
+	})
+}

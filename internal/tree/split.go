@@ -93,7 +93,7 @@ func (t *Tree) divide(ctx context.Context, old place, why *plan) error {
 		case !won && p.addr != 0:
 			err = errors.Join(err, t.free(ctx, p.pointer()))
 		case won && old.pointer != rootPointer:
-			t.post(p.low, p.pointer(), p.level)
+			t.post(place{p.pointer(), p.node(), true})
 		}
 	}
 	if won {
@@ -183,14 +183,23 @@ func (t *Tree) Cut(ctx context.Context, keys ...[]byte) error {
 
 // post tells a node's parent of it, without waiting. If that fails, the next
 // search that has to step right to the node posts it again.
-func (t *Tree) post(low []byte, child pointer, level int) {
-	if _, busy := t.posting.LoadOrStore(child, true); busy {
+//
+// A hint is checked first. It may be of a node that has been merged away, whose
+// pointer this session would put back as often as the others dropped it.
+func (t *Tree) post(child place) {
+	if _, busy := t.posting.LoadOrStore(child.pointer, true); busy {
 		return
 	}
 	go func() {
-		defer t.posting.Delete(child)
-		entry := Record{low, child.encode()}
-		_, _ = t.edit(t.session.Context(), target{key: low}, level+1, func(n node) verdict {
+		defer t.posting.Delete(child.pointer)
+		ctx := t.session.Context()
+		if !child.fresh {
+			if now, err := t.fetch(ctx, child.pointer, t.cells.Read); err != nil || !now.alive() {
+				return
+			}
+		}
+		entry := Record{child.low(), child.pointer.encode()}
+		_, _ = t.edit(ctx, target{key: entry.Key}, child.level()+1, func(n node) verdict {
 			if bytes.Equal(n.get(entry.Key), entry.Value) {
 				return verdict{}
 			}

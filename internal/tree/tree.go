@@ -36,6 +36,7 @@ type Tree struct {
 	births  atomic.Uint64
 	splits  singleflight.Group // by address
 	posting sync.Map           // of pointers on their way to a parent
+	burying sync.Map           // of pointers to frozen nodes that searches have met
 	merges  ration
 	merging chan struct{} // a semaphore
 	plans   sync.Map      // by the first byte of the body that a round of edits has just sealed
@@ -177,7 +178,7 @@ func (t *Tree) descend(ctx context.Context, parent place, at target) (child plac
 		// A split that this session has seen need not wait for the parent to hear of it.
 		for next := child; next.alive(); next = t.hinted(next.right()) {
 			if next.covers(at) {
-				t.post(next.low(), next.pointer, next.level())
+				t.post(next)
 				return next, nil
 			}
 		}
@@ -187,13 +188,20 @@ func (t *Tree) descend(ctx context.Context, parent place, at target) (child plac
 			return place{}, err
 		}
 	}
+	// A frozen node's keys are, or are about to be, with a node to its left.
+	for i >= 0 && child.exists() && !child.alive() {
+		t.buryLater(child)
+		if i--; i >= 0 {
+			if child, err = t.load(ctx, parent.child(i)); err != nil {
+				return place{}, err
+			}
+		}
+	}
 	switch {
 	case i < 0: // the first child has been absorbed by a node under another parent
 		child, err = t.find(ctx, target{parent.low(), true}, parent.level()-1)
 	case !child.exists():
 		err = orStale(t.unlink(ctx, parent.key(i), child.pointer, parent.level()))
-	case !child.alive():
-		err = orStale(t.absorb(ctx, child))
 	}
 	for steps := 0; err == nil && !child.covers(at); steps++ {
 		if steps > 0 { // a split into many, of which the parent may have heard by now
@@ -221,7 +229,7 @@ func (t *Tree) stepRight(ctx context.Context, p place) (place, error) {
 		return place{}, err
 	}
 	if next.alive() {
-		t.post(next.low(), next.pointer, next.level())
+		t.post(next)
 		return next, nil
 	}
 	now, err := t.fetch(ctx, p.pointer, t.cells.Read)
@@ -229,6 +237,7 @@ func (t *Tree) stepRight(ctx context.Context, p place) (place, error) {
 	case err != nil || !now.alive() || now.right() != next.pointer:
 		return place{}, orStale(err)
 	case next.exists():
+		t.buryLater(next)
 		return place{}, orStale(t.absorb(ctx, next))
 	}
 	return place{}, fmt.Errorf("%v is missing from the tree: %w", next.addr, cell.ErrDamaged)
