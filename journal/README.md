@@ -31,6 +31,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [stripes](stripes.md) | Layout, batching, and the size from which a write skips the buffer |
 | [data-safety](data-safety.md) | Keeping data safe from sleepers, old disks and its own upkeep |
 | [namespace](namespace.md) | Busy directories, chunks, garbage and request ids |
+| [lookups](lookups.md) | How an inode vouches for its name, and crowds on one inode |
 | [lanes](lanes.md) | Spreading creates, against the cost of a listing |
 | [dating-requests](dating-requests.md) | How a front-end that wakes knows that a request is old |
 | [nfs-transport](nfs-transport.md) | XDR, one memory budget, batched replies and handles |

@@ -103,7 +103,4 @@ The same review went through [splits into many](splits.md), `Tx.First` and the l
 | Bug | Now | Shown by |
 |---|---|---|
 | **HEAD and GET reported damage** for a key that was being deleted or replaced. `resolve` read the inode while its intent was undecided, and its caller read it again after the commit. Only that read was checked | `resolve` watches what it relied on | `ALookupAgainstASlowChange` |
-| **HEAD found a key that never existed.** It let go of the path because the file's times were old. But the create had been slow, and landed after its directory was renamed | Only a lookup of one name lets go | `HeadFindsNoKeyThatNeverExisted` |
-
-A time says when a change was prepared, not when it landed. So a lookup that overlaps a rename or an unlink that has stalled for over a second may still
-return the name with the change time and link count from just after it.
+| **HEAD found a key that never existed.** It skipped the check of its path because the file's times were old. But the create had been slow, and landed after its directory was renamed | No lookup [skips that check](lookups.md) | `HeadFindsNoKeyThatNeverExisted` |

@@ -27,7 +27,8 @@ The simulated network has a long tail, and runs differ by a fifth.
 | The same, into 32 | 0.33 | 0.58 | 0.70 |
 | After one | 0.40 | 0.51 | 0.70 |
 
-Cutting sooner gains nothing sure, and leaves more for upkeep to merge, so three stays.
+Cutting sooner gains nothing sure, and leaves more for upkeep to merge, so three stays. Waiting for five made 3 real front-ends
+about 7% faster, within their noise, and 80 simulated ones a tenth slower.
 
 Two more changes came from the same traces. A directory now goes busy as soon as a change to its inode has lost a race,
 not after 64 changes (80 front-ends: 0.58, 0.64, 0.65 s). And sessions that share a chunk of zones deal those out instead of

@@ -69,6 +69,7 @@ func (f *FS) Readlink(ctx context.Context, ino Ino) (target string, attr Attr, e
 // SetAttr changes an inode's attributes, all at once.
 func (f *FS) SetAttr(ctx context.Context, c Caller, ino Ino, change Change) (delta Delta, err error) {
 	var cut bool
+	began := f.now()
 	err = f.change(ctx, ino, func(n *inode) error {
 		if n.is(cutting) {
 			return f.cutChore(ctx, ino)
@@ -80,6 +81,10 @@ func (f *FS) SetAttr(ctx context.Context, c Caller, ino Ino, change Change) (del
 		}
 		if err := c.mayChange(n, change); err != nil {
 			return err
+		}
+		if change.supersededIn(n, began) {
+			cut, delta = false, Delta{After: delta.Before}
+			return nil
 		}
 		if err := f.mayReplace(c, n.Ctime); err != nil {
 			return err
@@ -98,6 +103,14 @@ func (f *FS) SetAttr(ctx context.Context, c Caller, ino Ino, change Change) (del
 		return Delta{}, err
 	}
 	return delta, nil
+}
+
+// supersededIn reports whether a change only sets times to the present, and
+// another has done so since it began. It then counts as having come just before
+// that one, so of many who touch a file at once each winner lets the rest go.
+func (change Change) supersededIn(n *inode, began Time) bool {
+	return change == Change{AtimeNow: change.AtimeNow, MtimeNow: true} && n.verifier == 0 &&
+		n.Ctime > began && n.Mtime == n.Ctime && (!change.AtimeNow || n.Atime == n.Ctime)
 }
 
 func (c Caller) mayChange(n *inode, change Change) error {

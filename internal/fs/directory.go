@@ -224,29 +224,12 @@ func (f *FS) Lookup(ctx context.Context, c Caller, dir Ino, name string) (found,
 				return ErrNotFound
 			}
 		}
-		n := watchInode(tx, ino, func(_, current *inode) bool { found = current.attr(now); return true })
-		if !n.exists() {
+		if !watchInode(tx, ino, func(_, current *inode) bool { found = current.attr(now); return true }).exists() {
 			return dangling(ino)
 		}
-		letGoIfSettled(tx, now, n.Ctime)
 		return nil
 	})
 	return found, dirAttr, err
-}
-
-// settledAfter is far more than clocks may disagree by.
-const settledAfter = Time(time.Second)
-
-// letGoIfSettled spares a lookup the check of its path, if what it found on the
-// way has not changed since well before it began. Whatever gives or takes a name
-// changes the inode, so that was then already as it is when its name was read.
-//
-// That will not do for a path of several names. A slow create has old times, and
-// may land in a directory that has moved since it was passed.
-func letGoIfSettled(tx *txn.Tx, began, changed Time) {
-	if changed < began-settledAfter {
-		tx.LetGo()
-	}
 }
 
 // A DirPage is part of a directory's listing.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"strings"
+	"time"
 
 	"github.com/dchest/siphash"
 
@@ -129,6 +130,9 @@ func decodeEntry(value []byte) (e entry) {
 }
 
 func forgotten(t, now Time) bool { return now-t > Time(memory) }
+
+// settledAfter is how long a name must have stood to be thought likely to stay.
+const settledAfter = Time(time.Second)
 
 // resolve returns what a name means, for a transaction that writes nothing and
 // that goes on to read the inode.

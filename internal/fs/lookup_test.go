@@ -1,6 +1,6 @@
 package fs_test
 
-// A lookup checks less than it reads: see resolve and letGoIfSettled. Here it is
+// A lookup checks less than it reads: see resolve. Here it is
 // paused at every read, while a change that is paused too gets to finish.
 
 import (

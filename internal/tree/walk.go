@@ -70,20 +70,43 @@ func (t *Tree) starts(ctx context.Context, from, to []byte, limit int) ([][]byte
 }
 
 // ReadAll reads the leaves that cover sorted keys, in about one round trip. It
-// goes by hints, so it may miss some.
+// goes by parents, so it misses any leaf that those have not heard of.
 func (t *Tree) ReadAll(ctx context.Context, keys [][]byte) ([]Leaf, error) {
-	// Scattered keys have hundreds of parents, too many to fetch one by one.
+	leaves, err := t.readVia(ctx, keys, func(parent cell.Addr) bool { return t.cells.Hint(parent) == nil })
+	if err != nil {
+		return nil, err
+	}
+	var missed [][]byte
+	rest := leaves
+	for _, key := range keys {
+		for len(rest) > 1 && bytes.Compare(rest[1].Low(), key) <= 0 {
+			rest = rest[1:]
+		}
+		if len(rest) == 0 || !rest[0].Covers(key) {
+			missed = append(missed, key)
+		}
+	}
+	if missed == nil {
+		return leaves, nil
+	}
+	more, err := t.readVia(ctx, missed, func(cell.Addr) bool { return true })
+	return append(leaves, more...), err
+}
+
+// readVia reads leaves, after those of their parents that are due. Scattered
+// keys have hundreds of parents, too many to fetch one by one.
+func (t *Tree) readVia(ctx context.Context, keys [][]byte, due func(parent cell.Addr) bool) ([]Leaf, error) {
 	_, parents, err := t.locate(ctx, keys, 1)
 	if err != nil {
 		return nil, err
 	}
-	var unknown []cell.Addr
+	var addrs []cell.Addr
 	for _, p := range parents {
-		if t.cells.Hint(p.addr) == nil {
-			unknown = append(unknown, p.addr)
+		if due(p.addr) {
+			addrs = append(addrs, p.addr)
 		}
 	}
-	if _, err := t.cells.ReadAll(ctx, unknown); err != nil {
+	if _, err := t.cells.ReadAll(ctx, addrs); err != nil {
 		return nil, err
 	}
 	firsts, leaves, err := t.locate(ctx, keys, 0)
@@ -93,15 +116,15 @@ func (t *Tree) ReadAll(ctx context.Context, keys [][]byte) ([]Leaf, error) {
 	return t.readAt(ctx, firsts, leaves)
 }
 
-// locate guesses which nodes of a level cover sorted keys, and picks one key for each.
+// locate guesses which nodes of a level cover sorted keys, and picks one key for
+// each. It starts from the root every time: the hint of one key's parent may be
+// from before a split, and claim keys that it knows nothing of.
 func (t *Tree) locate(ctx context.Context, keys [][]byte, level int) (firsts [][]byte, nodes []pointer, err error) {
-	var parent place
 	for _, key := range keys {
 		at := target{key: key}
-		if parent.node == nil || !parent.covers(at) {
-			if parent, err = t.find(ctx, at, level+1); err != nil {
-				return nil, nil, err
-			}
+		parent, err := t.find(ctx, at, level+1)
+		if err != nil {
+			return nil, nil, err
 		}
 		p := rootPointer
 		if parent.level() > level {

@@ -26,7 +26,7 @@ func (db *DB) Run(ctx context.Context, body func(*Tx) error) error {
 	tx := &Tx{db: db, ctx: ctx}
 	tx.leaves, tx.items, tx.watches = tx.leafRoom[:0], tx.itemRoom[:0], tx.watchRoom[:0]
 	for attempt := 0; ; attempt++ {
-		tx.items, tx.failure, tx.watches, tx.first, tx.inOrder = tx.items[:0], nil, tx.watches[:0], nil, attempt == 0
+		tx.items, tx.failure, tx.watches, tx.first = tx.items[:0], nil, tx.watches[:0], nil
 		result := body(tx)
 		err := tx.failure
 		switch {
@@ -72,8 +72,6 @@ type Tx struct {
 	watches []watch
 	first   func() error
 	failure error
-	// inOrder says that no record was read from an earlier moment than the one before it.
-	inOrder bool
 
 	contended bool
 	aborts    uint64
@@ -171,32 +169,6 @@ func (tx *Tx) Edit(key []byte, edit func(old []byte) ([]byte, error)) {
 // while the watches are being checked, so it may be done in vain.
 func (tx *Tx) First(work func() error) { tx.first = work }
 
-// LetGo is for a transaction that follows a path and writes nothing, when it is
-// enough that each step held no earlier than the one before. Whatever it has just
-// had to fetch on the way is then not checked again, except for the last leaf.
-func (tx *Tx) LetGo() {
-	if !tx.inOrder || tx.failure != nil {
-		return
-	}
-	passed := func(key []byte) (value []byte, ok bool) {
-		for _, held := range tx.leaves[:len(tx.leaves)-1] {
-			if held.fresh && held.Covers(key) {
-				value, in := parse(held.Get(key))
-				return value, in == nil
-			}
-		}
-		return nil, false
-	}
-	tx.items = slices.DeleteFunc(tx.items, func(it item) bool {
-		value, ok := passed(it.key)
-		return ok && bytes.Equal(value, it.seen)
-	})
-	tx.watches = slices.DeleteFunc(tx.watches, func(w watch) bool {
-		value, ok := passed(w.key)
-		return ok && w.holds(value)
-	})
-}
-
 // Forget drops all that the transaction has read and written, so that Run
 // returns body's result at once, unconfirmed.
 func (tx *Tx) Forget() { tx.items, tx.watches = tx.items[:0], tx.watches[:0] }
@@ -248,7 +220,6 @@ func (tx *Tx) leaf(key []byte) *heldLeaf {
 	}
 	for i := range tx.leaves {
 		if tx.leaves[i].Covers(key) {
-			tx.inOrder = tx.inOrder && (!tx.leaves[i].fresh || i == len(tx.leaves)-1)
 			return &tx.leaves[i]
 		}
 	}

@@ -78,6 +78,16 @@ func TestCreatesInANewDirectory(t *testing.T) {
 	})
 }
 
+func TestEverybodyTouchesOneInode(t *testing.T) {
+	storm(t, 1, func(f *stack.Frontend, dir fs.Ino, name string) error {
+		_, err := create(f, dir, name)
+		for i := 0; i < 8 && err == nil; i++ {
+			_, err = f.SetAttr(f.Session.Context(), fs.Caller{}, fs.Root, fs.Change{AtimeNow: true, MtimeNow: true})
+		}
+		return err
+	})
+}
+
 func TestFirstWritesAllClaimSpace(t *testing.T) {
 	small, large := make([]byte, 4<<10), make([]byte, 64<<10)
 	storm(t, 1, func(f *stack.Frontend, dir fs.Ino, name string) error {
