@@ -48,10 +48,29 @@ against 24,400, 37,500 and 37,000.
 - That spreading a storm over 15 sequences of inode numbers would hide the splits. Each
   sequence just stalled in turn.
 
-**What is left.** A create is two CASes in a row, of two steps each, with two reads in
-between. Putting a new inode inside its entry would halve that, at the price of file
-handles that must find an inode in either place. That is the next design to try.
+## Fewer round trips
 
-A new directory is also slow to spread when front-ends are many. With 80 on one machine, its first 1.5 s
-ran at 1,720 creates/s, against 21,300 in many directories (`shoal bench creates --connections 4000 --kinds rank`).
-Each leaf is cut in two by whoever wins it. Cutting a stormed directory into all its lanes at once has not been tried.
+With nothing to tune, the number of steps had to fall. A create in a busy directory took six in a row: two for the
+inode, a read of the directory, a read of the entry's leaf, and two for the entry. The inode now takes [one](cells.md), beside the
+directory's read, and a new directory [spreads sooner](splits.md). That leaves four, or two if no other front-end writes the leaf.
+
+On 32 cores and the disk, ad79abc against 5a2de4e, in turn, thousands a second:
+
+| | Before | After |
+|---|---|---|
+| One directory, NFS, a cluster's first storm | 33.0, 33.7, 43.0 | 49.3, 55.4, 48.4 |
+| ...its second | 42.1, 45.3, 33.3 | 52.2, 58.4, 38.8 |
+| One directory, S3 | 30.7, 32.0, 27.3 | 42.2, 51.5, 40.5 |
+| A directory each, NFS | 48.7, 56.7, 39.0 | 72.6, 74.7, 58.6 |
+| Write, then rename, in one directory | 7.8, 9.9, 9.7 | 9.6, 11.3, 8.9 |
+| The metadata mix, NFS | 56.7, 66.7, 66.7 | 52.5, 68.4, 67.7 |
+
+On 8 cores the same change gained nothing in one directory: there the processors are the limit, not the waiting. And it made the
+*share* of one directory against many worse, since private pages gain most.
+
+Giving each front-end 4, 6, 8 or 10 of the 32 processors made no difference that the host's noise did not swamp. A fifth of a
+front-end's time is the Go scheduler, a quarter system calls, and a quarter everything from `fs` down to `cell`.
+
+**Weighed, and not built.** A remove is five CASes: two intents, a decision, and two to resolve them. Swapping the entry alone, and leaving
+a note that the inode is owed a delete, would be two. But a handle would go on working after its name was seen to be gone. Letting the
+entry's CAS be the decision would be three, and leave a marker to sweep up for every remove. Deletes are not part of the stall, so both wait.
