@@ -14,7 +14,8 @@ const (
 	// No branch is read while this much waits for the enclosure to take it.
 	maxTrunkBacklog = 1 << 20
 	// A branch is not read while its replies, come or to come, may take this much.
-	// So a frozen front-end holds up nobody else, and costs bounded memory.
+	// So a frozen front-end holds up nobody else, and costs at most this, and the
+	// replies to what was read from it in one turn.
 	maxBranchDebt = 16 << 20
 	// callCost is counted on top of a reply's bytes, to bound their number.
 	callCost = 256

@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"log/slog"
 	"net"
 	"os"
@@ -19,7 +21,7 @@ import (
 )
 
 const (
-	replySize = 32 << 10
+	replySize = wire.MaxSmall
 	patience  = 20 * time.Second
 )
 
@@ -31,7 +33,7 @@ type rig struct {
 	addr     string
 	trunks   chan net.Conn
 	frozen   sync.RWMutex
-	answered atomic.Int64
+	answered [4]atomic.Int64 // by slot
 }
 
 func newRig(t *testing.T) *rig {
@@ -57,7 +59,7 @@ func (r *rig) answer(_ context.Context, conn net.Conn, _ wire.Traffic) {
 	var out wire.Batch
 	for in := bufio.NewReader(conn); request.Decode(in, func(n int) []byte { return make([]byte, n) }) == nil; {
 		r.frozen.RLock()
-		r.answered.Add(1)
+		r.answered[request.Slot].Add(1)
 		r.frozen.RUnlock()
 		out.AddReply(request.Tag, nil, fabric.Fast, bytes.Repeat([]byte{request.Slot}, request.Length))
 		out.Flush(conn)
@@ -110,6 +112,19 @@ func (f *frontEnd) roundTrip() {
 	f.expect(0, 8)
 }
 
+const maxFlood = 4000
+
+// flood sends writes until the server takes no more, and returns how many.
+func (f *frontEnd) flood() (sent int) {
+	f.SetWriteDeadline(time.Now().Add(time.Second))
+	for patch := (fabric.Patch{Data: make([]byte, wire.MaxSmall)}); sent < maxFlood; sent++ {
+		if _, err := f.Write(f.request(sent, 1, patch)); err != nil {
+			break
+		}
+	}
+	return sent
+}
+
 func (f *frontEnd) expectHangUp() {
 	f.Helper()
 	if _, err := f.in.ReadByte(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
@@ -127,7 +142,7 @@ func TestAFrozenFrontEndHoldsUpNobodyAndPinsLittle(t *testing.T) {
 			healthy.roundTrip()
 		}
 	}
-	if n := r.answered.Load(); n > requests/2 {
+	if n := r.answered[deaf.slot].Load() + r.answered[healthy.slot].Load(); n > requests/2 {
 		t.Errorf("%d requests were passed on, of %d whose replies are not being read", n, requests)
 	}
 	for tag := range requests {
@@ -145,14 +160,8 @@ func TestAFrozenEnclosurePushesBack(t *testing.T) {
 	f := r.dial(1)
 	f.roundTrip()
 	r.frozen.Lock()
-	f.SetWriteDeadline(time.Now().Add(time.Second))
-	sent, patch := 0, fabric.Patch{Data: make([]byte, 32<<10)}
-	for ; sent < 4000; sent++ {
-		if _, err := f.Write(f.request(sent, 1, patch)); err != nil {
-			break
-		}
-	}
-	if r.frozen.Unlock(); sent == 4000 {
+	sent := f.flood()
+	if r.frozen.Unlock(); sent == maxFlood {
 		t.Error("the server took all that it was sent")
 	}
 	for tag := range sent {
@@ -162,13 +171,44 @@ func TestAFrozenEnclosurePushesBack(t *testing.T) {
 
 func TestDamageEndsOnlyItsOwnBranch(t *testing.T) {
 	r := newRig(t)
-	faulty, healthy := r.dial(1), r.dial(2)
+	healthy, patch := r.dial(1), fabric.Patch{Data: []byte("data")}
 	healthy.roundTrip()
-	request := faulty.request(0, 8, fabric.Patch{Data: []byte("data")})
-	request[len(request)-1]++
-	faulty.Write(request)
-	faulty.expectHangUp()
+
+	const tableAt, lengthAt = 64, 64 + 8
+	flipped, overrun := healthy.request(0, 8, patch), healthy.request(0, 8, patch)
+	flipped[len(flipped)-1]++
+	overrun[lengthAt]++ // and the sums are made to agree
+	binary.LittleEndian.PutUint32(overrun[4:], crc32.Checksum(overrun[tableAt:], crc32.MakeTable(crc32.Castagnoli)))
+	wire.Frame(overrun).RetagRequest(0)
+
+	for _, request := range [][]byte{flipped, overrun, healthy.request(0, fabric.MaxTransfer)} {
+		faulty := r.dial(2)
+		faulty.Write(request)
+		faulty.expectHangUp()
+		healthy.roundTrip()
+	}
+}
+
+// Front-ends that hear nothing reset their connections, and try again.
+func TestAResetDoesNotPassTheBacklog(t *testing.T) {
+	r := newRig(t)
+	healthy := r.dial(1)
 	healthy.roundTrip()
+	r.frozen.Lock()
+	r.dial(2).flood()
+	const leavers = 32
+	for range leavers {
+		f := r.dial(3)
+		f.Write(f.request(0, 1))
+		time.Sleep(10 * time.Millisecond) // for it to become a branch
+		f.Conn.(*net.TCPConn).SetLinger(0)
+		f.Close()
+	}
+	time.Sleep(100 * time.Millisecond)
+	r.frozen.Unlock()
+	if healthy.roundTrip(); r.answered[3].Load() > 0 {
+		t.Errorf("%d requests joined a full trunk as their senders left", r.answered[3].Load())
+	}
 }
 
 func TestAReplyNeverReachesTheSuccessorOfItsBranch(t *testing.T) {

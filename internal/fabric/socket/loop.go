@@ -217,9 +217,12 @@ func (e *End) attend(events uint32) {
 	}
 	switch {
 	case events == unix.EPOLLOUT || e.err != nil:
-	// A hang-up is reported even unasked, and would be for ever.
-	case events&(unix.EPOLLERR|unix.EPOLLHUP) != 0 || e.handler.Ready():
+	case e.handler.Ready():
 		e.read()
+	// A hang-up is reported even unasked, and would be for ever. Reading what was
+	// left behind would let peers that come and go pass any bound.
+	case events&(unix.EPOLLERR|unix.EPOLLHUP) != 0:
+		e.check(io.ErrUnexpectedEOF)
 	case !e.paused:
 		e.paused, e.loop.paused = true, append(e.loop.paused, e)
 		e.watch()

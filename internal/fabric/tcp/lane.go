@@ -26,8 +26,6 @@ const (
 )
 
 const (
-	// maxSmall is the most that an Op on the small lane carries either way.
-	maxSmall = 32 << 10
 	// Bulk reads up to maxSampleRead cost more in wake-ups than in bytes, so they
 	// go through one server, together, as small Ops do.
 	maxSampleRead = 256 << 10
@@ -54,7 +52,7 @@ func kindOf(op *fabric.Op) laneKind {
 		return bulkWriteLane
 	case r.Space == fabric.Bulk:
 		return bulkReadLane
-	case max(r.Length, r.DataLength()) > maxSmall:
+	case max(r.Length, r.DataLength()) > wire.MaxSmall:
 		return largeFastLane
 	}
 	return smallLane

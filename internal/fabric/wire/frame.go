@@ -204,11 +204,12 @@ func (r *Request) Decode(in *bufio.Reader, alloc func(n int) []byte) error {
 			sum = checksum(sum, data)
 		}
 	}
-	if sum != wantSum {
+	if sum != wantSum || !accountsFor(r.table[compareLength:], dataLength) {
 		return ErrCorrupt
 	}
 	r.Compare.Data = r.table[:compareLength]
-	return r.decodePatches(r.table[compareLength:], data)
+	r.decodePatches(r.table[compareLength:], data)
+	return nil
 }
 
 // requestLengths reports false if the header asks for more than any request may.
@@ -222,24 +223,31 @@ func replyLength(h []byte) int { return int(le.Uint32(h[12:]) & (1<<24 - 1)) }
 
 func intact(header []byte) bool { return le.Uint32(header) == checksum(0, header[4:]) }
 
-func (r *Request) decodePatches(table, data []byte) error {
+// accountsFor reports whether the patches in table have exactly so much data.
+func accountsFor(table []byte, data int) bool {
+	for ; len(table) > 0; table = table[patchHeaderSize:] {
+		switch length := le.Uint64(table[8:]); {
+		case length&zerosBit != 0:
+		case length > uint64(data):
+			return false
+		default:
+			data -= int(length)
+		}
+	}
+	return data == 0
+}
+
+func (r *Request) decodePatches(table, data []byte) {
 	r.Patches = r.Patches[:0]
 	for ; len(table) > 0; table = table[patchHeaderSize:] {
 		p := fabric.Patch{Offset: int64(le.Uint64(table))}
-		switch length := le.Uint64(table[8:]); {
-		case length&zerosBit != 0:
+		if length := le.Uint64(table[8:]); length&zerosBit != 0 {
 			p.Zeros = int64(length &^ zerosBit)
-		case length > uint64(len(data)):
-			return ErrCorrupt
-		default:
+		} else {
 			p.Data, data = data[:length], data[length:]
 		}
 		r.Patches = append(r.Patches, p)
 	}
-	if len(data) > 0 {
-		return ErrCorrupt
-	}
-	return nil
 }
 
 // takeHeader returns a checked header, which is good until in is next read.

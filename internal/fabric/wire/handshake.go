@@ -41,13 +41,16 @@ const (
 	handshakeTimeout = 5 * time.Second
 )
 
-// Traffic is what a dialer means to use a connection for. It is only advice.
+// Traffic is what a dialer means to use a connection for.
 type Traffic uint8
 
 const (
 	AnyTraffic    Traffic = iota
-	SmallMessages         // many, and none of more than a few pages
+	SmallMessages         // many, and none that reads more than MaxSmall
 )
+
+// MaxSmall is the most that a small message carries either way.
+const MaxSmall = 32 << 10
 
 // Credentials admit their holder to a cluster's fabric.
 type Credentials struct {

@@ -11,7 +11,7 @@ func (f Frame) Tag() uint32 { return le.Uint32(f[8:]) }
 // RetagRequest changes a request's tag, and returns the most that its reply can take.
 func (f Frame) RetagRequest(tag uint32) (replySize int) {
 	f.retag(tag, requestHeaderSize)
-	return ReplyHeaderSize + int(min(le.Uint32(f[20:]), fabric.MaxTransfer))
+	return ReplyHeaderSize + int(le.Uint32(f[20:]))
 }
 
 // RetagReply changes a reply's tag.
@@ -26,8 +26,9 @@ func (f Frame) retag(tag uint32, headerSize int) {
 // A Splitter cuts a stream that arrives in pieces into frames.
 type Splitter struct{ partial []byte }
 
-// Requests visits each request that p completes. It checks their sums, so that a
-// damaged one is blamed on its sender. A visit may change its frame, but not keep it.
+// Requests visits each small request that p completes. It refuses all that Decode
+// would, so that a bad one is blamed on its sender and not on the relay. A visit
+// may change its frame, but not keep it.
 func (s *Splitter) Requests(p []byte, visit func(Frame) error) error {
 	return s.split(p, firstRequest, visit)
 }
@@ -69,7 +70,7 @@ func firstRequest(b []byte) (Frame, error) {
 		return nil, nil
 	}
 	dataLength, tableLength, ok := requestLengths(b)
-	if !ok || !intact(b[:requestHeaderSize]) {
+	if !ok || !intact(b[:requestHeaderSize]) || le.Uint32(b[20:]) > MaxSmall {
 		return nil, ErrCorrupt
 	}
 	size := requestHeaderSize + tableLength + dataLength
@@ -80,7 +81,7 @@ func firstRequest(b []byte) (Frame, error) {
 	if fabric.Space(b[18]) != fabric.Fast {
 		summed = summed[:tableLength]
 	}
-	if checksum(0, summed) != le.Uint32(b[4:]) {
+	if checksum(0, summed) != le.Uint32(b[4:]) || !accountsFor(summed[le.Uint32(b[56:]):tableLength], dataLength) {
 		return nil, ErrCorrupt
 	}
 	return b[:size], nil

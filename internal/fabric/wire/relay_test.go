@@ -34,14 +34,18 @@ func TestSplitterFindsRequestsHoweverTheyAreCut(t *testing.T) {
 	}
 }
 
-// FuzzSplitter checks that a splitter and a decoder agree on where a request ends.
+// FuzzSplitter checks that a splitter and a decoder agree on what is a request,
+// and where it ends.
 func FuzzSplitter(f *testing.F) {
 	f.Add(encodeRequest(sample))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		stream = resum(stream, requestHeaderSize)
 		new(Splitter).Replies(stream, func(Frame) error { return nil })
 		frame, _ := firstRequest(stream)
-		if _, err := decodeRequest(stream); err != nil {
+		if r, err := decodeRequest(stream); err != nil || r.Length > MaxSmall {
+			if frame != nil {
+				t.Fatalf("a request was passed on, to read %d bytes or meet %v", r.Length, err)
+			}
 			return
 		}
 		if _, err := decodeRequest(frame); err != nil {
