@@ -79,7 +79,10 @@ func TestTampering(t *testing.T) {
 		}, false}
 	}
 	for name, c := range cases {
-		for _, when := range []string{"running", "stopped"} {
+		for _, when := range []string{"running", "unwatched", "stopped"} {
+			if when == "unwatched" && strings.Contains(name, "a byte flipped") {
+				continue // that is rot, which is left to the cluster's checksums
+			}
 			t.Run(name+"/"+when, func(t *testing.T) {
 				t.Parallel()
 				dir := filepath.Join(t.TempDir(), "drive")
@@ -99,7 +102,12 @@ func TestTampering(t *testing.T) {
 					}
 				}
 
-				if when == "stopped" {
+				switch when {
+				case "unwatched": // so that the patrol must notice
+					for _, a := range r.bays[0].drive.Load().areas() {
+						a.file.(*hostFile).stopWatching()
+					}
+				case "stopped":
 					r.stop()
 				}
 				c.do(t, path, copies)
