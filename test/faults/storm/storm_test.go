@@ -29,21 +29,33 @@ type storm struct {
 	drives [][2]rig.Drive
 	// enclosure is the one that may go, if any.
 	enclosure *local.Node
-	// silently makes all damage rot that no enclosure is told of.
-	silently bool
+	rot       rot
 }
 
+// A rot is how the drives of a storm go bad.
+type rot int
+
+const (
+	noticed    rot = iota // a quarter of the damage is rot, by another program
+	silent                // the same, but no enclosure is told
+	onlySilent            // and there is no other damage
+)
+
 func TestStorms(t *testing.T) {
-	for name, kind := range map[string]struct{ withEnclosure, silently bool }{
+	for name, kind := range map[string]struct {
+		withEnclosure bool
+		rot           rot
+	}{
 		"two drives":                         {},
 		"an enclosure and a drive":           {withEnclosure: true},
-		"two drives, silently":               {silently: true},
-		"an enclosure and a drive, silently": {withEnclosure: true, silently: true},
+		"two drives, silently":               {rot: onlySilent},
+		"two drives, some silently":          {rot: silent},
+		"an enclosure and a drive, silently": {withEnclosure: true, rot: onlySilent},
 	} {
 		t.Run(name, func(t *testing.T) {
 			rig.SkipIfCramped(t)
 			r := rig.Start(t, local.Options{Shape: local.Shape{Drives: 2, BufferSize: 16 << 20}})
-			s := storm{Rig: r, random: r.Client(), network: r.Interpose(), silently: kind.silently}
+			s := storm{Rig: r, random: r.Client(), network: r.Interpose(), rot: kind.rot}
 			r.Phase("relayed", rig.Dropped)
 			r.StartLoad()
 			r.StartLoad(rig.Churn(s.random))
@@ -102,8 +114,9 @@ func (s *storm) pick() (name string, strike func()) {
 func (s *storm) damage() (name string, strike func()) {
 	drive, old := s.drives[0][0], s.drives[0][1]
 	s.drives = s.drives[1:]
-	if s.silently {
-		return fmt.Sprint(drive, " decayed"), func() { drive.Decay(0, 64<<10) }
+	decay := func() { drive.Decay(0, 64<<10) }
+	if s.rot == onlySilent {
+		return fmt.Sprint(drive, " decayed"), decay
 	}
 	switch s.random.IntN(4) {
 	case 0:
@@ -112,6 +125,9 @@ func (s *storm) damage() (name string, strike func()) {
 		return fmt.Sprint(drive, " replaced by an old copy"), func() { drive.Replace(old) }
 	case 2:
 		return fmt.Sprint(drive, " overwritten by an old copy"), func() { drive.Overwrite(old) }
+	}
+	if s.rot == silent {
+		return fmt.Sprint(drive, " decayed"), decay
 	}
 	return fmt.Sprint(drive, " flipped"), func() { drive.Rot(0, 64<<10) }
 }
