@@ -128,7 +128,7 @@ func (s *Store) aim(look *glance, g group, c care, likely *image, ops []cluster.
 		look.known = look.hint.image
 		look.likely = cmp.Or(likely, look.known)
 	}
-	if c == quick { // the first member has the newest version; the others have the complete one
+	if c == quick { // under contention the first member is ahead; the others have the complete version
 		look.source = 1 + int(g.addr.index()+uint32(s.session.ID()))%2
 	}
 	for i := range g.Members {

@@ -199,7 +199,7 @@ func (s *Store) takeFrom(ctx context.Context, t Tract) (taken []Addr, err error)
 }
 
 // provide has every member find room for a cell, by writing zeros into it if it
-// is blank. Drives may be sparse, and an update that the first member has taken
+// is blank. Drives may be sparse, and an update that one member has taken
 // cannot be refused by the others: it would wait for ever.
 func (s *Store) provide(ctx context.Context, a Addr) error {
 	if hint := s.Hint(a); hint != nil && !hint.image.header().blank() {

@@ -99,7 +99,7 @@ type Group struct {
 	// Config rises whenever a member joins, leaves, restarts or becomes Suspect.
 	Config uint32
 	// Members are three, or four while one is being moved. The first picks
-	// the winner of each CAS. Wiped ones come last.
+	// the winner of a contended swap. Wiped ones come last.
 	Members []Member
 	// Lost says that no member is left that ever held the group's cells.
 	Lost bool `json:",omitzero"`

@@ -79,7 +79,7 @@ func (d *draft) addGroups() {
 }
 
 // chooseFirst puts first the member whose drive is first in the fewest groups,
-// since the first member serves the bodies of reads.
+// since a contended swap goes to the first member before the others.
 func (d *draft) chooseFirst(id GroupID) {
 	leads := make([]int, len(d.Drives))
 	for other, g := range d.Groups {

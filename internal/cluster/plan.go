@@ -184,7 +184,7 @@ func (d *draft) reconfigure(id GroupID) {
 	if int(id) < len(d.base.Groups) {
 		g.Config = d.base.Groups[id].Config + 1
 	}
-	// The first member picks the winner of a CAS, so it should have the cell.
+	// The first member picks the winner of a contended swap, so it should have the cell.
 	slices.SortStableFunc(g.Members, func(a, b Member) int { return cmp.Compare(bit(a.State == Wiped), bit(b.State == Wiped)) })
 }
 
