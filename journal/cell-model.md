@@ -68,7 +68,7 @@ Two are left, since no rule is both cheap and whole.
 - `quiet:u,s:V,B,B:0:8`. An evicted session's update is on one member. That drive is swapped for an older copy, the cell is settled, and the newer copy
   is put back. The update surfaces, although `Settle` said that it never would. Nothing acked is lost. A cure would write every page at each rebuild.
 
-## Its teeth
+## Each rule removed
 
 Each rule was removed in turn, with `go test -overlay`. [The simulation's entry](simulation.md#each-rule-has-a-test) names the scenario for each.
 

@@ -28,7 +28,8 @@ in doubt ends itself.
 
 Copying a good version back over it is wrong. It may have granted the next counter
 to a CAS that is still on its way to the others, and would grant it again. So the
-mender skips two counters, and lets the first sound member pick the winner.
+mender skips two counters, and lets the first sound member pick the winner. Since
+[all three may be swapped at once](#two-steps-against-one), the same goes for any member.
 
 ## Three members against one
 

@@ -32,6 +32,10 @@ runnable threads than cores, and showed four times in some hundred thousand oper
 | With no fault but a stall of 4 s on a machine with load 480, two front-ends dropped all their clients | Their heartbeats had waited too, though every enclosure answered probes | frontend: keep the clients while the witnesses can be reached |
 | `shoal up --dir` with a comma in the path put drives in other directories | `--drive` split its value at commas | It no longer does |
 
+A reading of the [server's trunk](small-requests.md) found three more. None lost data:
+a request with good sums and a wrong table of patches broke the trunk for everybody; one turn's reads could ask for gigabytes of
+replies; and a branch that was reset got past a full trunk, so front-ends that kept retrying could fill the server's memory.
+
 ## Recovery times
 
 From `go test ./test/faults/hardware -v`, with 16 clients, on a shared 32-core machine whose load was near 100.
@@ -62,6 +66,16 @@ Each was checked afterwards by someone who had not written the change.
 | 76d795a, e94a0f2, b4535a1, f490359, 60cb002, 1351883 | A data race in a test, shared set-up, a fake's new call, a setting of the collector | Yes |
 | 0eb6206: `Drive.Copy` opens files read-only; "decayed" variants | Yes: taking a copy would have stopped the drive, and so added a fault | `Copy` and "decayed", yes. But every other flip now restarts its drive, so the storms and "ruined" had lost silent rot. **Restored,** as two "silently" storms and "crumbled", which pass |
 | 3a9f627, 2898576: the simulation's search skips positions | Yes: it was undecided, and had found no wrong answer | Yes. It passes a history only with a legal order in hand, under the same rules. On 200,000 random histories with abandoned copies, 104,165 of them illegal, the old and the new search agreed |
+| d87d78e: those storms, and "crumbled" | A restoration | "Crumbled", yes. The storms had silent rot, but no longer beside an emptied or rolled-back drive. **Restored,** as "some silently", which passes |
+| 0eb6206 again: `TestTampering` was unchanged, but the sentry now forestalled the patrol | No | **No:** the package passed without the patrol's check for an old copy. **Restored,** as the "unwatched" cases, which fail without it |
+| 1662186: `RequestOfDepartedClientIsDropped`, `SlowDrivesAreToldFromACut` | Additions | Stricter: two more requests, a close that only Shoal can see, and skewed clocks |
+| 531066c: the tests of rot write their file alone | Yes: in a batch it might miss the spoiled strip | Yes. As many files, the same assertions, and both fail if rot is not reported |
+| 2092c84: `RecalledWritesDoNotReachTheDisk` has larger writes, and waits longer | A strip that the disk has begun cannot be recalled | Yes: it fails without the recall |
+| 4e497f6: `PruningNeverLosesAKey` puts undated, and not over HTTP | On a real clock a refusal is right | With its twin `PruningNeitherLosesNorRefusesAKey`, which dates the same load and allows no refusal |
+| 4d75a44: the loop's own test went with its `Join` | A rewrite | Yes: the trunk's tests have the frozen peers, both ways, and the hang-up |
+| f7cc61d: one scenario of the cell's model moved to `-deep` | No: it was slow | With `-deep`. Its bug keeps a scenario in the default run |
+| 52eef81, f70923a: `test/costs` | | Stricter |
+| 780911f, 3a87e87, d9af84f, c49f5ed, ad79abc | New arguments, and exact replay | Yes |
 | d67cf01, 5f182cc: less load and fewer variants on few cores | No: they fit the run into Go's ten minutes, and do not answer the collapse under starvation, below | With eight cores or more. **Otherwise no,** unless given `-faults.all -faults.think 40ms` |
 
 After b727ace the ack was a second event, at the very instant at which the write ended. The search could thus put it first,
@@ -78,8 +92,8 @@ laps, and on two cores clients pause four times as long.
 
 - One run of all packages at once failed, on a machine with about a thousand runnable threads, where each of its 28
   clusters got about a quarter of a core. In most tests a request had no answer for three minutes, and five packages timed
-  out. No record that was checked held a wrong answer. Two of the tests, run alone at the same load, passed. It is not
-  known whether work for abandoned requests adds to such a collapse.
+  out. No record that was checked held a wrong answer. Two of the tests, run alone at the same load, passed. Work for
+  abandoned requests may have added to it, and has [since been bounded](overload.md).
 - In one of those two, writes stopped for 12.6 s while reads went on. The shared disk was saturated, but the cause was not shown.
 - Under overload a request for a contended key is often older than half a second, and is refused until one attempt is
   quick enough. One operation took 50 s at a load of 200. A Linux client would sleep 5 s at each refusal.

@@ -30,7 +30,7 @@ There was no livelock to cure, so patience stays fixed.
 **Against a model.** `go test -run AgainstModel -register-seeds 2000`: four proposers that also swap
 witnesses, with pauses, cuts, lost and late messages. In 168,723 epochs, with witnesses emptied,
 rotted or rolled back 62,019 times, two at a time, no epoch had two maps and no read went back. An
-earlier run found a data race in `propose`. The random check has limited teeth: within 600 seeds it
+earlier run found a data race in `propose`. The random check is weak: within 600 seeds it
 notices a proposer that ignores an accepted map, but not a quorum of four, blank witnesses that
 vote, or a missing quorum of the old set. The scenarios below notice those.
 

@@ -18,7 +18,7 @@ write one inode.
 The cost: after a storm, mtime is up to 1.5 s later than the last change. An unacked
 create, whose front-end died, can land without moving it. And a directory that gains
 subdirectories while busy reports one link, as ext4 does for a very large one. Slow
-changes, and the first 64 of any burst, update the inode exactly.
+changes update the inode exactly, and so do the first 64 of a burst, [unless front-ends contend for it](splits.md).
 
 ## Extents
 

@@ -26,7 +26,8 @@ Three versions of that failed in virtual time, on `TestOverloadIsNotLag` or `Tes
 - Their strips would still be queued at its disk, ahead of the cell pages that share it. The session fences itself out of those
   zones, with the CAS that a rebuild would use, and the queued writes then fail unwritten. No new verb was needed.
 - A read gives it 25 ms, since its cache may be quick, and then decodes. While one such read is out, others decode at once.
-- After 2 to 3 s a session uses it again. That is the probe: all see its report. Each relapse doubles the time, up to 16 s.
+- After 8 to 12 s a session uses it again, and after a relapse twice that. That is the probe: all see its report. The figures
+  below are from when it began at 2 s.
 - If two drives of an enclosure lag, so does the rest. Otherwise the third took their place, and cost another second.
 
 ## Figures
