@@ -79,3 +79,56 @@ and `fsck` named the four files.
 That is more than two drives in a stripe, but status had said that any two could go. It cannot know of rot that neither a
 reader nor the scrub has met, and the scrub starts only every 40 s. The same scenario passed before, presumably by where the
 flips fell. Since [fixed](rot.md): a drive on which any rot is found, or to which another program writes, is verified whole.
+
+## A second audit, under contention, at 5e2db20
+
+**No promise was broken** in 52 runs. One of them, with four drives ruined, failed a check nonetheless: see the findings.
+
+Another auditor, who had also read only the mission, the README and `docs/`, ran the scenarios above unchanged (31 runs, with
+353,855 requests) and added 16 (21 runs). The first checker allows one writer for a key, lets a refused write take effect, and
+does not judge `fsck` or healing. The new one takes any number of writers. It checks values that are written once for linearizability
+exactly, and others, such as "absent", by necessary conditions. Any unexpected error, dead node, request without an answer in 60 s,
+cluster not healthy in 90 s, or damage in `fsck` fails a run.
+
+Each new run had 8 front-ends, 4 enclosures and, in most, over 100 clients, at 1,000 to 4,600 answers a second on four or eight cores (218
+with checkpoints alone). The record holds 1,473,366 NFS and 533,459 S3 answers: 175,068 acked writes, 45,759 refused ones, 8,232 of
+unknown outcome, and 1,536,518 checked reads.
+
+| Fault | Times |
+|---|---|
+| Front-ends, a server of every enclosure, enclosures or everything killed; any but the last frozen | 176; 128 |
+| An enclosure stopped and continued again and again for 7 s | 9 |
+| A drive emptied; flipped; rolled back, mostly the same two back and forth with no wait for healing | 41; 31; 125 |
+| An enclosure's or a front-end's clock off by 3 s to an hour | 6 |
+| Metadata space filled, and then everything killed | 1 |
+
+To skew a clock, one byte of a copy of the binary was changed, so that `time.Now` read a clock that a time namespace shifts.
+
+| Promise | Load and check | Result |
+|---|---|---|
+| 1. Acked writes survive | Keys are read again at the end, and `fsck` must pass. One run flips two running drives, waits for `healthy`, empties two more, and repeats | held |
+| 2. Reads are current | Four names and one file, written by everybody. 1,332 names that had stood for seconds, and were known to the front-ends, were renamed, linked, replaced, rewritten or deleted, or their directory moved; the front-ends were asked again at once. Small files were read while overwritten and truncated | held |
+| 2. Renames and PUTs are atomic | Replaced names are never absent or mixed. In 87 checkpoints, 622 abandoned uploads left all of their bytes or none | held |
+| 3. A front-end that resumes overwrites nothing | A request that timed out may not land over one that was sent afterwards | held |
+| 4. It delays or refuses | With metadata full, acked names stay, refused ones do not appear, removes work, and creates resume. No write that was refused for a condition or with 503 is ever read | held |
+| Listings are exact | 9,192 listings during and after 133,816 creates; `rmdir` against `create` has one winner; a directory's time changes | held |
+| Changes to names take effect once, and have one winner | 20,283 `If-Match` PUTs and renames of a token; 9,724 locks by `O_EXCL` or `mkdir` | held |
+
+The new checker caught 1,078 of 1,078 planted violations of 14 kinds, and the first one 80 of 80. Rolling back all twelve drives gave
+7,118 violations, and the two earlier controls were caught again.
+
+| Finding | At the end of the audit |
+|---|---|
+| The documents said that every NFS request takes effect once. A WRITE or SETATTR that is sent again is carried out again, over what another client wrote in between | documented |
+| Renames onto a name with many writers starve: up to 22 s with no fault, and 30 s with faults. S3 GETs of a file that 24 clients overwrite took over 2 s | open; the known limit speaks only of refused writes |
+| When four ruined drives took the tree's root, status said "degraded" and `REDUNDANCY_UNKNOWN`, and advised asking again, not "damaged" and `METADATA_LOST` | open |
+| That run failed its check: 11 retransmissions got `NFS3ERR_IO`, which it excuses everywhere else. No wrong bytes were read | the scenario is unchanged |
+
+Two trial runs at bf8ef7d reported dead nodes. All had been frozen at the moment when the auditor's shell ended, which sends SIGHUP to
+stopped processes; a plain `sleep` died in the same way. After those trials the number of clients was raised, and no check was changed.
+
+**Not checked.** Power loss, and drives that are slow by themselves: all runs but two had their drives in memory. The kernel's NFS client,
+floating addresses, TLS, permissions, more than 8 front-ends or one machine, and every figure for speed. Clocks that jump while a node runs,
+or that are wrong on several enclosures; the kernel's own timestamps were never skewed. Rot that the enclosure is not told of: the flips were
+writes to its files. The new faults lasted 35 s in most runs, less than a tombstone lives. Where several clients wrote the same bytes, each attempt
+carried new ones, so the first finding comes from a separate probe.
