@@ -1,7 +1,8 @@
 # What appears only with many front-ends
 
 [The results](../docs/scale.md) describe the machines. Their network is slow and its speed varies, so each pair of
-figures below is one run against one run, and small differences mean nothing.
+figures below is one run against one run, and small differences mean nothing. There were two series: the first
+ended at 1508266, and [the second](#the-second-series) at bf8ef7d.
 
 ## Freeing wide segments killed front-ends
 
@@ -50,8 +51,8 @@ in virtual time: `go test ./test/crowd -v -frontends 80`, 2,000 writers, a round
 **Wrong guesses.** That cutting early would be the whole cure: alone, it doubled the time of the first writes, to 4.2 s,
 because it scattered the zone records. Hence the new key, and no cut by a change to several records. And that a
 directory spreads "within moments". Leaves double about every 50 round trips, so a storm needs some 800 to spread,
-however long one takes: 1.0 s at 1 ms and 33 s at 40 ms (`-frontends 50 -round-trip 40ms`). That is still so. The next
-thing to try is cutting a contended leaf into sixteen at once.
+however long one takes: 1.0 s at 1 ms and 33 s at 40 ms (`-frontends 50 -round-trip 40ms`). A contended leaf
+is now [cut into many](splits.md) at once.
 
 ## Merges in the way
 
@@ -59,14 +60,67 @@ In the metadata mix at 80 front-ends, upkeep made 6,900 merges/s of the sparse l
 is several swaps, and spoils everybody's hints. A session now merges 50 leaves that hold records in 10 s. The mix went from
 162,000 to 204,000 ops/s, and its lookups' p99 from 183 to 99 ms. There were still 2,800 merges/s; empty leaves are not rationed.
 
-## Seen, and not mended
-
-- A slow disk holds up every stripe. Placement could shun a drive whose writes lag, as it does one that fails. It [now does](slow-drives.md).
-- A changed page is fetched whole by every front-end that uses it. The mix moved 17 KB for each operation.
-- A front-end says nothing while writes queue at its door, so clients with a short time-out add to the queue. See [overload](overload.md).
-
 ## A lookup that never ended
 
 On four front-ends, a few reads timed out in every run, always at the same one. I suspected its network, which
 retransmitted. But `shoal_txn_retries_total` rose by 1,600 a second on an idle cluster: the stale hint of a split leaf that
 [the stall's journal](checkpoint-stall.md) describes. A retry counter that moves while nothing else does is worth an alert.
+
+## The second series
+
+It followed the work on [slow drives](slow-drives.md), [overload](overload.md), [splits](splits.md) and [swaps](cells.md).
+Reads and faults gained. Creates in one directory did not: what was quicker in virtual time made 17,300/s on 80 real
+front-ends, against 24,600. The machines were slower too, so that does not say which change, if any, did harm.
+
+### Dead pointers that kept coming back
+
+At 20 × 6, a run of lookups alone had one that took 8 s, and lost 1,600 races a second, though no client wrote. Upkeep was
+merging the empty leaves that a storm had left. A search that passes a leaf which its parent lacks posts a pointer to it. From a
+stale hint it did so for leaves that were gone, as often as other sessions dropped those pointers.
+
+`go test ./test/crowd -v -run Merged -round-trip 6ms`, the slowest read in each of five or six runs:
+
+| | Seconds |
+|---|---|
+| Before | 0.7 to 1.8 |
+| A search steps round a frozen leaf, and leaves its parent to the merger | 0.8 to 2.5 |
+| A hint is checked before it is posted | 0.8 to 1.9 |
+| **Both** | 0.4 to 0.6 |
+| And dead pointers are dropped in the background | 0.4 to 0.7 |
+
+On the machines the slowest lookup went from 7,995 to 197 ms, and lost races to 3 a second. My first guess, long runs of
+frozen leaves, was at most half of it. Samples of the slow reader's stack showed the rest.
+
+### Trying a slow drive too soon
+
+Sessions went back to a slow disk after 2 s and refilled its queue, and metadata waited behind that. With 8 s, the stall at
+20 × 6 went from 10.4 to 7.1 s; without a fault it is about 5.
+
+### Claims of space queue up
+
+**Not mended.** In the 37 s checkpoint, as writes fell from 2.4 to 0.3 GB/s, waits for other transactions rose from 70 to 480 a second, and
+aborts from 9 to 60. Hardly any claim found its zones taken. Claims and frees of zones are the only transactions of many leaves that a
+checkpoint makes in number. No stacks were taken, so that they were the cause is an inference.
+
+`go test ./internal/stripe -v -run CrowdClaims -wide` has 80 sessions claim at once, in virtual time, with a round trip of
+10 ms and no fault. A claim alone takes 0.15 s. The median claim, in one or two runs, seconds:
+
+| | Drives of 7 GiB | Of 2 TiB |
+|---|---|---|
+| As it is | 2.9, 3.5 | 2.2, 2.5 |
+| A leaf for each chunk of zones | 3.0, 3.1 | 2.4, 2.6 |
+| Leaves of segments cut beforehand | 3.3 | 2.3 |
+| Contended leaves split for any change | 3.3 | 2.6 |
+| Eight times the patience before an abort | 2.6, 2.9 | |
+| Chunks of 8 zones, so that no sessions share one | 2.5, 2.5 | |
+| The view of free space passes over intents | 2.1, 2.3 | **0.7, 0.7** |
+
+Five guesses failed before I sampled the stacks. Two thirds of them were in the scan that refreshes the view of free space. It asks
+after the transaction of every record that has an intent, one round trip after another, and a claim leaves dozens. The view only guides,
+so it need not ask. That is not enough on small drives, where seven sessions share each chunk's records, and it has not been tried on the machines.
+
+### Seen, and not mended
+
+- A changed page is fetched whole by every front-end that uses it.
+- The scrub yields to reads and writes of data, but not to metadata. On a slow network its 32 MiB/s for each session shows.
+- `shoal status` took 4.5 s while one of its seeds was silent.
