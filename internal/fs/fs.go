@@ -27,6 +27,7 @@ import (
 
 	"shoal/internal/cell"
 	"shoal/internal/cluster"
+	"shoal/internal/keyspace"
 	"shoal/internal/stripe"
 	"shoal/internal/txn"
 )
@@ -56,7 +57,7 @@ func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Stor
 		session: s, db: db, data: data, reapers: make(chan struct{}, maxReapers), claims: rate.NewLimiter(claimRate, claimRate),
 		reads: newTurnstile(readTurns, readLapse), uploads: gate{patience: uploadPatience}, writes: newFairGate(),
 	}
-	db.SplitAlong(f.seams)
+	db.SplitAlong(keyspace.Inodes, f.seams)
 	err := db.Run(ctx, func(tx *txn.Tx) error {
 		if tx.Get(Root.key()) == nil {
 			now := f.now()

@@ -154,6 +154,7 @@ func Open(session *cluster.Session, db *txn.DB) *Store {
 		go a.supply(session.Context())
 	}
 	go s.watchLag(session.Context())
+	s.declareSeams()
 	return s
 }
 

@@ -3,6 +3,7 @@ package tree
 import (
 	"bytes"
 	"slices"
+	"sort"
 	"sync"
 
 	"shoal/internal/cell"
@@ -20,13 +21,26 @@ const (
 // returns none if it cannot tell.
 type Seams func(key, low, high []byte, pieces int) [][]byte
 
-// SplitAlong says where to cut a leaf that front-ends contend for.
-func (t *Tree) SplitAlong(seams Seams) { t.seams.Store(&seams) }
+// SplitAlong says where to cut a contended leaf, for keys that start with prefix.
+func (t *Tree) SplitAlong(prefix byte, seams Seams) { t.seams[prefix].Store(&seams) }
+
+// Spaced picks up to limit evenly from those of n increasing keys that lie
+// between two fences. It picks none unless there is a choice.
+func Spaced(n int, nth func(int) []byte, low, high []byte, limit int) (keys [][]byte) {
+	first := sort.Search(n, func(i int) bool { return bytes.Compare(nth(i), low) >= 0 })
+	end := sort.Search(n, func(i int) bool { return len(high) > 0 && bytes.Compare(nth(i), high) >= 0 })
+	if end-first < 2 {
+		return nil
+	}
+	for i, step := first, (end-first+limit-1)/limit; i < end; i += step {
+		keys = append(keys, nth(i))
+	}
+	return keys
+}
 
 // A plan is what one round of edits needs of the split of a node.
 type plan struct {
 	cuts    [][]byte
-	hot     [][]byte  // the keys of changes that were contended
 	waiting []arrival // for room
 	begun   sync.Once
 }
@@ -37,11 +51,8 @@ type arrival struct {
 	size int
 }
 
-func (p *plan) add(key []byte, v verdict) {
+func (p *plan) add(v verdict) {
 	p.cuts, p.waiting = append(p.cuts, v.cuts...), append(p.waiting, v.crowded...)
-	if v.contended {
-		p.hot = append(p.hot, bytes.Clone(key))
-	}
 }
 
 // A piece is a node to be.
@@ -55,11 +66,8 @@ func (p *piece) node() node       { return p.build(p.records) }
 func (p *piece) pointer() pointer { return pointer{p.addr, p.birth} }
 
 // planPieces divides a node, or returns nil if there is nothing to separate.
-func (t *Tree) planPieces(old place, why *plan) []piece {
+func planPieces(old place, why *plan) []piece {
 	cuts := slices.Clone(why.cuts)
-	if len(why.hot) > 0 {
-		cuts = append(cuts, t.hotCuts(old.node, why.hot[0])...)
-	}
 	limit := maxPieces
 	if old.pointer == rootPointer { // which must hold a pointer to each
 		limit = 2
@@ -74,13 +82,17 @@ func (t *Tree) planPieces(old place, why *plan) []piece {
 	return old.cutAt(old.inside(old.roomCuts(nil), 1))
 }
 
-func (t *Tree) hotCuts(n node, key []byte) [][]byte {
-	if seams := t.seams.Load(); seams != nil {
-		if cuts := (*seams)(key, n.low(), n.high(), contendedPieces); len(cuts) > 0 {
+// hotCuts says where to cut a leaf in which a change from first to last was contended.
+func (t *Tree) hotCuts(n node, first, last []byte) [][]byte {
+	if seams := t.seams[first[0]].Load(); seams != nil {
+		if cuts := (*seams)(first, n.low(), n.high(), contendedPieces); cuts != nil {
 			return cuts
 		}
 	}
-	return [][]byte{key}
+	if bytes.Equal(first, last) && !bytes.Equal(first, n.low()) {
+		return [][]byte{bytes.Clone(first)}
+	}
+	return nil
 }
 
 // inside sorts cuts, and returns the first few of those that would divide n.

@@ -66,7 +66,7 @@ func (t *Tree) startSplit(p pointer, page *cell.Page, why *plan) <-chan singlefl
 }
 
 func (t *Tree) divide(ctx context.Context, old place, why *plan) error {
-	pieces := t.planPieces(old, why)
+	pieces := planPieces(old, why)
 	if pieces == nil {
 		return t.unseal(ctx, old)
 	}

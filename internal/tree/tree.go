@@ -38,9 +38,9 @@ type Tree struct {
 	posting sync.Map           // of pointers on their way to a parent
 	burying sync.Map           // of pointers to frozen nodes that searches have met
 	merges  ration
-	merging chan struct{} // a semaphore
-	plans   sync.Map      // by the first byte of the body that a round of edits has just sealed
-	seams   atomic.Pointer[Seams]
+	merging chan struct{}              // a semaphore
+	plans   sync.Map                   // by the first byte of the body that a round of edits has just sealed
+	seams   [256]atomic.Pointer[Seams] // by the first byte of a key
 }
 
 // Open returns the cluster's tree, and plants it if the cluster is new.
@@ -349,7 +349,9 @@ func (t *Tree) Apply(ctx context.Context, first, last []byte, decide func(Leaf) 
 		}
 		v := n.try(changes...)
 		tries++
-		v.contended = tries > contendedAfter && v.changed && bytes.Equal(first, last)
+		if tries > contendedAfter && v.changed {
+			v.cuts = t.hotCuts(n, first, last)
+		}
 		return v
 	})
 	if err != nil {
@@ -361,12 +363,12 @@ func (t *Tree) Apply(ctx context.Context, first, last []byte, decide func(Leaf) 
 // A leaf takes one CAS at a time, however many front-ends want it. So a change
 // that has lost contendedAfter races has the leaf split as it wins, and a storm
 // spreads without waiting for leaves to fill. Tidy merges them again. A change
-// to several records does not, since they are best left together.
+// to several records cuts only along seams, since they are best left together.
 const contendedAfter = 3
 
 // A verdict is what an edit did to a node.
 type verdict struct {
-	changed, contended bool
+	changed bool
 	// crowded lists records that the node must be split to make room for.
 	crowded []arrival
 	// cuts are keys at which the node must be split.
@@ -384,7 +386,7 @@ func (n node) try(changes ...Record) verdict {
 	return v
 }
 
-func (v verdict) wantsSplit() bool { return v.contended || v.crowded != nil || v.cuts != nil }
+func (v verdict) wantsSplit() bool { return v.crowded != nil || v.cuts != nil }
 
 // edit applies change to the open node that covers at, and returns a value of
 // its cell from then or later. The node may have been split or merged by then.
@@ -450,7 +452,7 @@ func (e *editing) run(body []byte) (changed bool) {
 	if e.plan == nil {
 		return e.changed
 	}
-	e.plan.add(e.at.key, e.verdict)
+	e.plan.add(e.verdict)
 	n.setState(sealed)
 	return true
 }

@@ -3,7 +3,6 @@ package txn
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -30,6 +29,18 @@ type blocked struct {
 }
 
 func (*blocked) Error() string { return "record has another transaction's intent" }
+
+func (tx *Tx) await(b *blocked) error {
+	o, err := tx.db.await(tx.ctx, b.key, &b.by)
+	if err != nil {
+		return err
+	}
+	if tx.outcomes == nil {
+		tx.outcomes = make(map[id]outcome)
+	}
+	tx.outcomes[b.by.id] = o
+	return nil
+}
 
 func (tx *Tx) commit() error {
 	slices.SortFunc(tx.items, func(a, b item) int { return bytes.Compare(a.key, b.key) })
@@ -64,7 +75,7 @@ func (tx *Tx) commit() error {
 
 	var err error
 	if len(batches) == 1 {
-		err = tx.db.apply(tx.ctx, &batches[0], nil)
+		err = tx.apply(&batches[0], nil)
 	} else {
 		err = tx.commitApart(batches)
 	}
@@ -73,7 +84,7 @@ func (tx *Tx) commit() error {
 	}
 	if b := (*blocked)(nil); errors.As(err, &b) {
 		tx.contended = true
-		if err = tx.db.clear(tx.ctx, b.key, &b.by); err == nil {
+		if err = tx.await(b); err == nil {
 			err = errRetry
 		}
 	} else if !errors.Is(err, errRetry) && len(batches) > 1 {
@@ -105,10 +116,10 @@ func (tx *Tx) getReady(watches []watch) error {
 }
 
 // apply writes a batch: its new values, or given an owner, intents to set them.
-func (db *DB) apply(ctx context.Context, b *batch, owner *intent) error {
+func (tx *Tx) apply(b *batch, owner *intent) error {
 	first, last := b.items[0].key, b.items[len(b.items)-1].key
-	err := db.tree.Apply(ctx, first, last, func(leaf tree.Leaf) ([]tree.Record, error) {
-		return db.changes(leaf, b, owner)
+	err := tx.db.tree.Apply(tx.ctx, first, last, func(leaf tree.Leaf) ([]tree.Record, error) {
+		return tx.changes(leaf, b, owner)
 	})
 	if errors.Is(err, tree.ErrApart) {
 		return errRetry
@@ -116,15 +127,20 @@ func (db *DB) apply(ctx context.Context, b *batch, owner *intent) error {
 	return err
 }
 
-func (db *DB) changes(leaf tree.Leaf, b *batch, owner *intent) ([]tree.Record, error) {
+func (tx *Tx) changes(leaf tree.Leaf, b *batch, owner *intent) ([]tree.Record, error) {
 	// Reading past an intent here would allow write skew: two directories could
 	// each be moved into the other.
 	valueOf := func(key []byte) ([]byte, error) {
-		value, in := db.plain(leaf.Get(key))
-		if in != nil {
+		switch value, in := tx.db.plain(leaf.Get(key)); {
+		case in == nil:
+			return value, nil
+		case tx.outcomes[in.id] == committed:
+			return in.new, nil
+		case tx.outcomes[in.id] == aborted:
+			return in.old, nil
+		default:
 			return nil, &blocked{key, intent{id: in.id, aborts: in.aborts}}
 		}
-		return value, nil
 	}
 	for _, w := range b.watches {
 		if !leaf.Covers(w.key) {
@@ -207,9 +223,9 @@ func (tx *Tx) commitApart(batches []batch) error {
 func (tx *Tx) place(batches []batch, owner *intent) (placed []batch, err error) {
 	if tx.contended {
 		for i := 0; i < len(batches); {
-			err := tx.db.apply(tx.ctx, &batches[i], owner)
+			err := tx.apply(&batches[i], owner)
 			if b := (*blocked)(nil); errors.As(err, &b) {
-				err = tx.db.clear(tx.ctx, b.key, &b.by)
+				err = tx.await(b)
 			} else if err == nil {
 				i++
 			}
@@ -221,7 +237,7 @@ func (tx *Tx) place(batches []batch, owner *intent) (placed []batch, err error) 
 	}
 
 	errs := make([]error, len(batches))
-	sideBySide(len(batches), func(i int) { errs[i] = tx.db.apply(tx.ctx, &batches[i], owner) })
+	sideBySide(len(batches), func(i int) { errs[i] = tx.apply(&batches[i], owner) })
 	for i, failure := range errs {
 		if failure == nil {
 			placed = append(placed, batches[i])

@@ -142,7 +142,7 @@ func TestAnIntentMayCommitAfterTheLastLeafWasRead(t *testing.T) {
 		owner := &intent{id: p.rival.begin(ctx)}
 		placeRemoval := func(key []byte) {
 			remove := item{key: key, edit: func([]byte) ([]byte, error) { return nil, nil }}
-			p.must(p.rival.apply(ctx, &batch{items: []item{remove}}, owner))
+			p.must((&Tx{db: p.rival, ctx: ctx}).apply(&batch{items: []item{remove}}, owner))
 		}
 		placeRemoval(inodeKey)
 		p.db = p.withoutHints()

@@ -204,33 +204,55 @@ func (db *DB) resolve(ctx context.Context, t id, o outcome, keys [][]byte) error
 
 // valueOf returns the value of a record that was just read as s, without waiting.
 func (db *DB) valueOf(ctx context.Context, key []byte, s stored) ([]byte, error) {
+	return (&scan{db: db}).valueOf(ctx, key, s)
+}
+
+// A scan reads records that need only each have been current at some moment since
+// it began. A transaction may have dozens of intents in a leaf, so it remembers
+// what it has found out about each.
+type scan struct {
+	db *DB
+	// sawCommit says of a transaction whether it had committed, or at some moment had not.
+	sawCommit map[id]bool
+	reread    *tree.Leaf // the last that had to be read again
+}
+
+func (sc *scan) valueOf(ctx context.Context, key []byte, s stored) ([]byte, error) {
+	db := sc.db
+	if isIntent(s) && sc.reread != nil && sc.reread.Covers(key) {
+		s = sc.reread.Get(key)
+	}
 	for {
 		value, in := db.plain(s)
 		if in == nil {
 			return value, nil
 		}
-		if bytes.Equal(in.old, in.new) {
+		if saw, known := sc.sawCommit[in.id]; saw {
+			return in.new, nil
+		} else if known || bytes.Equal(in.old, in.new) {
 			return in.old, nil
 		}
 		o, err := db.outcome(ctx, in.id)
-		if err != nil || o == committed {
-			return in.new, err
-		}
-		// Only an evicted session's decisions are deleted, and no read that saw
-		// that could have passed the drives' guards under an earlier map.
-		if o == pending && !db.session.Map().Evicted(in.session) {
-			return in.old, nil
-		}
-		// It may have committed and been forgotten, unless it is still there.
-		leaf, err := db.tree.Read(ctx, key)
 		if err != nil {
 			return nil, err
 		}
-		now := leaf.Get(key)
-		if bytes.Equal(now, s) {
-			return in.old, nil
+		// It may have committed and been forgotten, unless its intent is still there.
+		// But a pending one has not, unless its session was evicted, and no read that
+		// saw such a decision deleted could have passed the guards under an earlier map.
+		if o == aborted || o == pending && db.session.Map().Evicted(in.session) {
+			leaf, err := db.tree.Read(ctx, key)
+			if err != nil {
+				return nil, err
+			}
+			if sc.reread = &leaf; !bytes.Equal(leaf.Get(key), s) {
+				s = leaf.Get(key)
+				continue
+			}
 		}
-		s = now
+		if sc.sawCommit == nil {
+			sc.sawCommit = make(map[id]bool)
+		}
+		sc.sawCommit[in.id] = o == committed
 	}
 }
 
@@ -252,11 +274,12 @@ func (db *DB) settledValueOf(ctx context.Context, key []byte, s stored) ([]byte,
 	}
 }
 
-// A writer waits basePatience for another's transaction, doubled for each time
-// that it has been aborted already. Otherwise a loaded cluster, where every
-// transaction is slow, would finish none.
+// A writer waits for another's transaction for basePatience and minPolls, both
+// doubled for each time that it has been aborted already. Otherwise a loaded
+// cluster, where every round trip is slow, would finish none.
 const (
 	basePatience = 50 * time.Millisecond
+	minPolls     = 4
 	maxDoublings = 4
 	firstPoll    = 250 * time.Microsecond
 	maxPoll      = 8 * time.Millisecond
@@ -264,28 +287,37 @@ const (
 
 // clear removes another transaction's intent from key, aborting it if need be.
 func (db *DB) clear(ctx context.Context, key []byte, in *intent) error {
+	o, err := db.await(ctx, key, in)
+	if err != nil || o == pending {
+		return err
+	}
+	return db.resolve(ctx, in.id, o, [][]byte{key})
+}
+
+// await returns the outcome of the transaction whose intent is on key, aborting
+// it if need be, or pending if the intent has gone.
+func (db *DB) await(ctx context.Context, key []byte, in *intent) (outcome, error) {
 	waitsTotal.Inc()
-	deadline := time.Now().Add(basePatience << min(in.aborts, maxDoublings))
-	for poll := firstPoll; ; poll = min(2*poll, maxPoll) {
+	doublings := min(in.aborts, maxDoublings)
+	deadline := time.Now().Add(basePatience << doublings)
+	for polls, poll := 0, firstPoll; ; polls, poll = polls+1, min(2*poll, maxPoll) {
 		o, err := db.outcome(ctx, in.id)
-		if err == nil && o == pending && (time.Now().After(deadline) || db.session.Map().Evicted(in.session)) {
+		overdue := time.Now().After(deadline) && polls >= minPolls<<doublings
+		if err == nil && o == pending && (overdue || db.session.Map().Evicted(in.session)) {
 			abortsTotal.Inc()
 			o, err = db.decide(ctx, in.id, aborted, nil)
 		}
-		if err != nil {
-			return err
-		}
-		if o != pending {
-			return db.resolve(ctx, in.id, o, [][]byte{key})
+		if err != nil || o != pending {
+			return o, err
 		}
 		time.Sleep(poll)
 		// An owner that gives up withdraws its intents without a decision.
 		leaf, err := db.tree.Read(ctx, key)
 		if err != nil {
-			return err
+			return pending, err
 		}
 		if _, now := parse(leaf.Get(key)); now == nil || now.id != in.id {
-			return nil
+			return pending, nil
 		}
 	}
 }

@@ -75,6 +75,9 @@ type Tx struct {
 
 	contended bool
 	aborts    uint64
+	// outcomes are those of the transactions that it has waited for. It writes over
+	// their intents, which would otherwise each cost a CAS to resolve first.
+	outcomes map[id]outcome
 
 	leafRoom  [3]heldLeaf
 	itemRoom  [2]item

@@ -82,8 +82,8 @@ func (db *DB) Get(ctx context.Context, key []byte) ([]byte, error) {
 // away again while it is sparse.
 func (db *DB) Cut(ctx context.Context, keys ...[]byte) error { return db.tree.Cut(ctx, keys...) }
 
-// SplitAlong says where to cut a leaf that front-ends contend for.
-func (db *DB) SplitAlong(seams tree.Seams) { db.tree.SplitAlong(seams) }
+// SplitAlong says where to cut a contended leaf, for keys that start with prefix.
+func (db *DB) SplitAlong(prefix byte, seams tree.Seams) { db.tree.SplitAlong(prefix, seams) }
 
 // A Visitor is shown records in order, until it returns false. It may keep
 // keys and values, but not change them.
@@ -92,7 +92,7 @@ type Visitor = func(key, value []byte) bool
 // Scan visits the records in [from, to). Each was current at some moment during
 // the call.
 func (db *DB) Scan(ctx context.Context, from, to []byte, visit Visitor) error {
-	return db.walk(ctx, from, to, db.tree.Read, db.valueOf, visit)
+	return db.walk(ctx, from, to, db.tree.Read, (&scan{db: db}).valueOf, visit)
 }
 
 // Settle is Scan, but first has every change that has begun in the range
@@ -110,7 +110,7 @@ func (db *DB) Fence(ctx context.Context, from, to []byte, visit Visitor) error {
 // Salvage is Scan, but reports where records have been lost, and carries on.
 func (db *DB) Salvage(ctx context.Context, from, to []byte, visit Visitor, lost func(from []byte, err error)) error {
 	var failure error
-	err := db.tree.Salvage(ctx, from, to, visitLeaves(ctx, db.valueOf, visit, &failure), lost)
+	err := db.tree.Salvage(ctx, from, to, visitLeaves(ctx, (&scan{db: db}).valueOf, visit, &failure), lost)
 	return cmp.Or(err, failure)
 }
 
