@@ -2,10 +2,12 @@ package admin
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"shoal/internal/cell"
 	"shoal/internal/cluster"
 	"shoal/internal/fabric"
 	"shoal/internal/floating"
@@ -131,6 +133,9 @@ func (a *assessment) judgeService() {
 	groups := a.Map.Groups
 	if n := count(groups, a.beyondHope); n > 0 {
 		a.report(MetadataLost, Damaged, "%d of %d groups of metadata have no copy left", n, len(groups))
+	}
+	if errors.Is(a.contentsErr, cell.ErrDamaged) && !slices.ContainsFunc(groups, func(g cluster.Group) bool { return g.Lost }) {
+		a.report(MetadataLost, Damaged, "%v", a.contentsErr)
 	}
 	if n := count(groups, func(g cluster.Group) bool { return !a.beyondHope(g) && !a.Map.Usable(g) }); n > 0 {
 		awaited := "a drive with room for another copy"

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/cell"
 	"shoal/internal/cluster"
 	"shoal/internal/fabric"
 )
@@ -79,6 +80,7 @@ var faults = []struct {
 	{"space is full", func(e *evidence) { e.contents.data.Used = 6 << 50 }, Degraded, []Code{SpaceFull}},
 	{"data is damaged", func(e *evidence) { e.contents.health.Damaged.Segments = 1 }, Damaged, []Code{DataDamaged}},
 	{"three strips are gone", func(e *evidence) { e.contents.health.Unavailable.Segments = 1 }, Damaged, []Code{DataUnavailable}},
+	{"the root of the tree is lost", func(e *evidence) { e.contents, e.contentsErr = nil, cell.ErrDamaged }, Damaged, []Code{MetadataLost}},
 	{"a group is lost", func(e *evidence) { e.Map.Groups[1].Lost = true }, Damaged, []Code{MetadataLost}},
 	{"three strips are on drives that may return", func(e *evidence) { loseDrive(e); e.contents.health.Unavailable.Segments = 1 }, Unavailable, []Code{DataUnavailable, DriveLost}},
 	{"a lost drive may cure the damage", func(e *evidence) {

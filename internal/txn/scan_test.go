@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"shoal/internal/fabric"
+	"shoal/internal/txn"
 	"shoal/test/stack"
 )
 
@@ -30,5 +31,21 @@ func TestAScanLooksUpEachTransactionOnce(t *testing.T) {
 			s.Must(sleeper.Wake())
 			acked++
 		}
+	})
+}
+
+func TestARecordThatNeverRestsCanBeReadBesideAnother(t *testing.T) {
+	play(t, func(s *scene) {
+		s.Must(s.a.incrementing("a", "b")())
+		attempts := 0
+		s.Must(s.b.Run(s.Context(), func(tx *txn.Tx) error {
+			if attempts++; attempts > 3 {
+				s.Fatal("the reader starves")
+			}
+			tx.Get([]byte("a"))
+			tx.Get([]byte("b"))
+			tx.Get([]byte("c"))
+			return s.a.incrementing("b")()
+		}))
 	})
 }

@@ -346,8 +346,18 @@ func (tx *Tx) confirm(checks []watch, readOnly bool) (mayHaveComeAndGone bool, _
 	if unchanged {
 		return mayHaveComeAndGone, nil
 	}
+	// If just one leaf has changed, it was read after the others were got. The next
+	// attempt need check only those, so a record that never rests can still be read.
+	var changed []tree.Leaf
 	for _, leaf := range reread {
-		tx.hold(heldLeaf{leaf, true, len(reread) == 1})
+		if slices.ContainsFunc(past, leaf.Is) {
+			tx.hold(heldLeaf{leaf, true, false})
+		} else {
+			changed = append(changed, leaf)
+		}
+	}
+	for _, leaf := range changed {
+		tx.hold(heldLeaf{leaf, true, len(changed) == 1})
 	}
 	return false, errRetry
 }
