@@ -80,7 +80,6 @@ var faults = []struct {
 	{"space is full", func(e *evidence) { e.contents.data.Used = 6 << 50 }, Degraded, []Code{SpaceFull}},
 	{"data is damaged", func(e *evidence) { e.contents.health.Damaged.Segments = 1 }, Damaged, []Code{DataDamaged}},
 	{"three strips are gone", func(e *evidence) { e.contents.health.Unavailable.Segments = 1 }, Damaged, []Code{DataUnavailable}},
-	{"the root of the tree is lost", func(e *evidence) { e.contents, e.contentsErr = nil, cell.ErrDamaged }, Damaged, []Code{MetadataLost}},
 	{"a group is lost", func(e *evidence) { e.Map.Groups[1].Lost = true }, Damaged, []Code{MetadataLost}},
 	{"three strips are on drives that may return", func(e *evidence) { loseDrive(e); e.contents.health.Unavailable.Segments = 1 }, Unavailable, []Code{DataUnavailable, DriveLost}},
 	{"a lost drive may cure the damage", func(e *evidence) {
@@ -109,6 +108,14 @@ func TestVerdicts(t *testing.T) {
 		if s.Verdict != f.verdict || s.Healthy != (f.verdict == Healthy) || !slices.Equal(codes, f.codes) {
 			t.Errorf("%s: want %s %v, got\n%s", f.name, f.verdict, f.codes, s.Text(false))
 		}
+	}
+}
+
+func TestALostRootIsDamageThoughNoGroupIsLost(t *testing.T) {
+	e := wholeCluster()
+	e.contents, e.contentsErr = nil, cell.ErrDamaged
+	if s := assess(e); s.Verdict != Damaged || len(s.Problems) != 1 || s.Problems[0].Code != MetadataLost {
+		t.Errorf("got\n%s", s.Text(false))
 	}
 }
 

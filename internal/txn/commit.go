@@ -198,6 +198,7 @@ func (tx *Tx) commitApart(batches []batch) error {
 	for _, b := range batches {
 		changed = append(changed, b.changed...)
 	}
+	slices.SortFunc(changed, bytes.Compare)
 	if err == nil && len(decision{owner.serial, committed, changed}.encode()) > MaxValue {
 		err = ErrTooLarge
 	}
@@ -218,24 +219,11 @@ func (tx *Tx) commitApart(batches []batch) error {
 }
 
 // place writes the intents, and returns the batches that now have them. At first
-// it places all at once, and gives up if it meets another's. After that it goes
-// in key order and waits, so that one of any two rivals gets through.
+// it places all at once, and gives up if it meets another's.
 func (tx *Tx) place(batches []batch, owner *intent) (placed []batch, err error) {
 	if tx.contended {
-		for i := 0; i < len(batches); {
-			err := tx.apply(&batches[i], owner)
-			if b := (*blocked)(nil); errors.As(err, &b) {
-				err = tx.await(b)
-			} else if err == nil {
-				i++
-			}
-			if err != nil {
-				return batches[:i], err
-			}
-		}
-		return batches, nil
+		return tx.placeInTurn(batches, owner)
 	}
-
 	errs := make([]error, len(batches))
 	sideBySide(len(batches), func(i int) { errs[i] = tx.apply(&batches[i], owner) })
 	for i, failure := range errs {
@@ -246,6 +234,31 @@ func (tx *Tx) place(batches []batch, owner *intent) (placed []batch, err error) 
 		}
 	}
 	return placed, err
+}
+
+// placeInTurn goes in key order and waits, so that one of any two rivals gets
+// through. But a batch that changed under the last attempt goes first, or it would
+// again by the time its turn came. The batches that it has passed may not wait.
+func (tx *Tx) placeInTurn(batches []batch, owner *intent) (placed []batch, err error) {
+	passed := max(0, slices.IndexFunc(batches, func(b batch) bool { return b.has(tx.restless) }))
+	restless := batches[passed]
+	copy(batches[1:], batches[:passed])
+	batches[0], tx.restless = restless, nil
+	for i := 0; i < len(batches); {
+		err := tx.apply(&batches[i], owner)
+		switch b := (*blocked)(nil); {
+		case err == nil:
+			i++
+		case errors.Is(err, errRetry):
+			tx.restless = batches[i].items[0].key
+		case errors.As(err, &b) && (i == 0 || i > passed):
+			err = tx.await(b)
+		}
+		if err != nil {
+			return batches[:i], err
+		}
+	}
+	return batches, nil
 }
 
 // finish resolves a transaction's intents. If it cannot, the slot stays taken,

@@ -75,6 +75,7 @@ type Tx struct {
 
 	contended bool
 	aborts    uint64
+	restless  []byte // a key of the batch that had changed when the last attempt reached it
 	// outcomes are those of the transactions that it has waited for. It writes over
 	// their intents, which would otherwise each cost a CAS to resolve first.
 	outcomes map[id]outcome
