@@ -28,6 +28,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [splits](splits.md) | Splitting a stormed leaf into many |
 | [no-lock-manager](no-lock-manager.md) | What stands in for each lock |
 | [transactions](transactions.md) | Intents on records, not on pages |
+| [claims](claims.md) | Crowds in transactions: claims of space, and one hot name |
 | [stripes](stripes.md) | Layout, batching, and the size from which a write skips the buffer |
 | [data-safety](data-safety.md) | Keeping data safe from sleepers, old disks and its own upkeep |
 | [namespace](namespace.md) | Busy directories, chunks, garbage and request ids |

@@ -98,7 +98,7 @@ Sessions went back to a slow disk after 2 s and refilled its queue, and metadata
 
 ### Claims of space queue up
 
-**Not mended.** In the 37 s checkpoint, as writes fell from 2.4 to 0.3 GB/s, waits for other transactions rose from 70 to 480 a second, and
+In the 37 s checkpoint, as writes fell from 2.4 to 0.3 GB/s, waits for other transactions rose from 70 to 480 a second, and
 aborts from 9 to 60. Hardly any claim found its zones taken. Claims and frees of zones are the only transactions of many leaves that a
 checkpoint makes in number. No stacks were taken, so that they were the cause is an inference.
 
@@ -116,8 +116,8 @@ checkpoint makes in number. No stacks were taken, so that they were the cause is
 | The view of free space passes over intents | 2.1, 2.3 | **0.7, 0.7** |
 
 Five guesses failed before I sampled the stacks. Two thirds of them were in the scan that refreshes the view of free space. It asks
-after the transaction of every record that has an intent, one round trip after another, and a claim leaves dozens. The view only guides,
-so it need not ask. That is not enough on small drives, where seven sessions share each chunk's records, and it has not been tried on the machines.
+after the transaction of every record that has an intent, one round trip after another, and a claim leaves dozens. [What was done about it](claims.md)
+has not been tried on the machines.
 
 ### Seen, and not mended
 
