@@ -76,6 +76,9 @@ Each was checked afterwards by someone who had not written the change.
 | f7cc61d: one scenario of the cell's model moved to `-deep` | No: it was slow | With `-deep`. Its bug keeps a scenario in the default run |
 | 52eef81, f70923a: `test/costs` | | Stricter |
 | 780911f, 3a87e87, d9af84f, c49f5ed, ad79abc | New arguments, and exact replay | Yes |
+| 90e1b37, bf8ef7d: "some silently" and "unwatched" | Restorations | Yes, by reading. They only add cases: the others keep their faults, their random draws and their assertions |
+| ea83a7e: the trunk's tests, and `FuzzSplitter` | Additions | Stricter, with the same sizes and limits. The test of damage fails without any one of the splitter's three checks. The fuzzer now demands that an oversized read be refused, and all that the decoder refuses |
+| 8a4c10a: `AnIntentMayCommitAfterTheLastLeafWasRead` | `apply` moved to `Tx` | Yes: it places the same intents, and still fails without its rule |
 | d67cf01, 5f182cc: less load and fewer variants on few cores | No: they fit the run into Go's ten minutes, and do not answer the collapse under starvation, below | With eight cores or more. **Otherwise no,** unless given `-faults.all -faults.think 40ms` |
 
 After b727ace the ack was a second event, at the very instant at which the write ended. The search could thus put it first,
