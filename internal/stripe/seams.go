@@ -14,11 +14,11 @@ func segmentSeams(key, low, high []byte, pieces int) [][]byte {
 }
 
 func (s *Store) zoneSeams(key, low, high []byte, pieces int) [][]byte {
+	m := s.session.Map()
 	id, err := decodeChunkID(key)
-	if err != nil {
+	if err != nil || int(id.drive) >= len(m.Drives) {
 		return nil
 	}
-	m := s.session.Map()
 	_, zones := id.tier.zones(m, id.drive)
 	// Sessions begin with the lowest chunks, one each.
 	chunks := min(divideUp(int(zones), chunkZones), max(len(m.Sessions), int(id.index)+1))
