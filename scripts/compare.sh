@@ -11,10 +11,14 @@
 #   --dir DIR          put the drives under DIR (default $TMPDIR, or /var/tmp)
 #   --out DIR          put the results there (default compare-results)
 #   --runs N           runs of each subject, taken in turn (default 3)
+#   --rest SECONDS     leave the disk without writes for so long before each
+#                      checkpoint, and before measuring it (default 15). Some
+#                      disks slow down after a burst; "sustained" shows that
+#   --deadline TIME    a workload that takes longer has failed (default 30m)
 #   --protocols LIST   default "nfs s3"
 #   --measures LIST    default "ceilings train full killed frozen degraded cold
-#                      samples creates shares metadata overwrite"
-#   --brief            fewer rounds and seconds, and a quarter-size full cluster
+#                      samples creates shares metadata overwrite sustained"
+#   --brief            fewer rounds, seconds and files
 #   --smoke            tiny sizes, to try out the script
 #
 # This tree's `shoal bench` loads every subject, and each measure of Shoal gets a
@@ -26,15 +30,15 @@
 set -euo pipefail
 
 repo=$(cd "$(dirname "$0")/.." && pwd)
-cores='' dir=${TMPDIR:-/var/tmp} out=compare-results runs=3 protocols='nfs s3'
-measures='ceilings train full killed frozen degraded cold samples creates shares metadata overwrite'
+cores='' dir=${TMPDIR:-/var/tmp} out=compare-results runs=3 rest=15 deadline=30m protocols='nfs s3'
+measures='ceilings train full killed frozen degraded cold samples creates shares metadata overwrite sustained'
 subjects=() length=long
 
 die() { echo "compare.sh: $*" >&2; exit 1; }
 
 while (($#)); do
 	case $1 in
-	--cores | --dir | --out | --runs | --protocols | --measures)
+	--cores | --dir | --out | --runs | --rest | --deadline | --protocols | --measures)
 		printf -v "${1#--}" %s "${2?$1 needs a value}"
 		shift
 		;;
@@ -47,17 +51,17 @@ while (($#)); do
 done
 ((${#subjects[@]})) || subjects=(baseline=baseline current=.)
 
-up=() disk_mib=512 seconds=10 rounds=3 full_rounds=20 full_up=() full_checkpoint=()
+up=() disk_mib=512 seconds=10 rounds=3 full_rounds=20
 corpus=(--corpus samples --files 8000) cold_corpus=(--files 100 --shards 32 --shard-size 128MiB)
-checkpoint=(--size 4GiB --writers 128)
+checkpoint=(--size 4GiB --writers 128 --interval "${rest}s")
 storm=(--writers 2000) tree=(--corpus tree --files 200000 --workers 256) ranges=(--writers 256 --range-size 4MiB)
 case $length in
 brief)
-	seconds=4 rounds=2 full_up=(--drive-size 1GiB) full_checkpoint=(--size 1GiB)
-	corpus+=(--files 4000) checkpoint+=(--interval 1s) tree+=(--files 20000) ranges+=(--range-size 1MiB)
+	seconds=4 rounds=2
+	corpus+=(--files 4000) tree+=(--files 20000) ranges+=(--range-size 1MiB)
 	;;
 smoke)
-	up=(--drive-size 256MiB --buffer-size 64MiB) disk_mib=8 seconds=1 full_rounds=2
+	up=(--drive-size 256MiB --buffer-size 64MiB) disk_mib=8 seconds=1 full_rounds=2 rest=0
 	corpus=(--files 100 --shards 2 --shard-size 8MiB) cold_corpus=("${corpus[@]}")
 	checkpoint=(--size 64MiB --writers 8 --interval 200ms --sample-rate 50 --stream-rate 4MiB)
 	storm=(--writers 20) tree=(--files 500) ranges=(--writers 8 --range-size 1MiB)
@@ -78,8 +82,8 @@ measure_overwrite() { bench overwrite "${ranges[@]}" --duration "${seconds}s"; }
 
 measure_full() {
 	{
-		train "${full_checkpoint[@]}" --rounds 3 &&
-			train "${full_checkpoint[@]}" --rounds "$full_rounds" --fill 0.8
+		train --rounds 3 &&
+			train --rounds "$full_rounds" --fill 0.8
 	} | jq -s '.[0].summary.stall_median_s as $empty | .[1]
 		| .summary += {empty_stall_s: $empty, worst_to_empty: (.summary.stall_worst_s / $empty)}'
 }
@@ -94,7 +98,11 @@ measure_cold() {
 }
 
 # A slow peer must not be taken for a dead one, hence the long time-out.
-bench() { "$work/shoal" bench --cluster "$cluster" --protocol "$protocol" --json --timeline --timeout 2m --patience 5m "$@"; }
+bench() {
+	"$work/shoal" bench --cluster "$cluster" --protocol "$protocol" --json --timeline \
+		--timeout 2m --patience 5m --deadline "$deadline" "$@"
+}
+
 train() { bench train "${corpus[@]}" "${checkpoint[@]}" "$@"; }
 storm() { bench creates "${storm[@]}" --duration "$((seconds * 500))ms" "$@"; }
 
@@ -139,8 +147,15 @@ loopback() {
 
 measure_ceilings() {
 	local write read loopback
+	sleep "$rest"
 	write=$(disk write) && read=$(disk read) && rm "$work"/disk.* && loopback=$(loopback) &&
 		jq -n "{summary: {write_mb_per_s: $write, read_mb_per_s: $read, loopback_mb_per_s: $loopback}}"
+}
+
+# Eight bursts into new files, with no rest between them.
+measure_sustained() {
+	for _ in {1..8}; do disk write && rm "$work"/disk.*; done |
+		jq -s '{summary: {slowest_mb_per_s: min}, bursts: .}'
 }
 
 # ---- The subjects.
@@ -165,14 +180,12 @@ prepare() {
 }
 
 start_cluster() {
-	local shape=("${up[@]}")
-	[[ $measure != full ]] || shape+=("${full_up[@]}")
 	cluster=$work/cluster/cluster.json
-	"$1" up --dir "$work/cluster" --base-port 0 "${shape[@]}" >&2 &
+	"$1" up --dir "$work/cluster" --base-port 0 "${up[@]}" >&2 &
 	up_pid=$!
-	local deadline=$((SECONDS + 120))
+	local limit=$((SECONDS + 120))
 	until [[ -f $cluster ]]; do
-		kill -0 "$up_pid" && ((SECONDS < deadline)) || return 1
+		kill -0 "$up_pid" && ((SECONDS < limit)) || return 1
 		sleep 0.2
 	done
 }
@@ -187,15 +200,21 @@ stop_cluster() {
 	sync -f "$work"
 }
 
+# Prints the seconds for which a hypervisor has kept this machine's cores waiting.
+stolen() { awk -v hz="$(getconf CLK_TCK)" '$1 == "cpu" { print int($9 / hz) }' /proc/stat; }
+
 # take NAME MEASURE [BINARY]: records one run. A failure is a result too.
 take() {
-	local file=$out/$2-$protocol-$1-$run result
+	local file=$out/$2-$protocol-$1-$run result stolen_before
+	stolen_before=$(stolen)
 	echo "run $run of $runs: $2, $protocol, $1" >&2
 	if ! { { [[ -z ${3-} ]] || start_cluster "$3"; } && result=$("measure_$2"); } 2>"$file.log"; then
 		echo "  failed; see $file.log" >&2
 		result='{"failed": true}' status=1
+		[[ -z ${3-} ]] || find "$work/cluster" -name '*.log' -exec tail -v -n 1000 {} + >"$file.nodes.log"
 	fi
-	jq --arg subject "$1" --arg measure "$2" --arg protocol "$protocol" '. + {$subject, $measure, $protocol}' <<<"$result" >"$file.json"
+	jq --arg subject "$1" --arg measure "$2" --arg protocol "$protocol" --argjson stolen_s $(($(stolen) - stolen_before)) \
+		'. + {$subject, $measure, $protocol, $stolen_s}' <<<"$result" >"$file.json"
 	figures "$file.json" | tee -a "$out/figures.txt" >&2
 	stop_cluster
 }
@@ -205,6 +224,7 @@ take() {
 # Each row is: measure, figure, label.
 rows='
 ceilings write_mb_per_s Disk: durable writes, MB/s
+sustained slowest_mb_per_s Disk: slowest of eight bursts in a row, MB/s
 ceilings read_mb_per_s Disk: direct reads, MB/s
 ceilings loopback_mb_per_s Loopback TCP, MB/s
 train stall_median_s Checkpoint stall, s
@@ -246,7 +266,7 @@ figures() {
 		. as $run
 		| [ $rows | split("\n")[] | split(" ") | select(.[0] == $run.measure) | .[1]
 		  | "\(.)=\($run.summary[.] | numbers | short)" ]
-		| [$run | .measure, .protocol, .subject] + if $run.failed then ["failed=1"] else . end
+		| [$run | .measure, .protocol, .subject] + if $run.failed then ["failed=1"] else . end + ["stolen_s=\($run.stolen_s)"]
 		| join(" ")
 	' "$1"
 }
@@ -288,8 +308,8 @@ mkdir -p "$out"
 status=0
 for run in $(seq "$runs"); do
 	for measure in $measures; do
-		if [[ $measure == ceilings ]]; then
-			protocol=bare take machine ceilings
+		if [[ $measure =~ ^(ceilings|sustained)$ ]]; then
+			protocol=bare take machine "$measure"
 			continue
 		fi
 		for protocol in $protocols; do
