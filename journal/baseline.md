@@ -3,7 +3,7 @@
 The tag `baseline` is commit 3aac1f7: the whole system, before the last round of work on speed.
 
 `scripts/compare.sh --brief baseline=baseline current=.`, on 32 cores with the load, and a disk that wrote 2,362 MB/s.
-Each figure is one run. [Performance](../docs/performance.md) has the later ones, taken in turn with these.
+Each figure is one run. [Performance](../docs/performance.md) has later ones, of both, taken in turn.
 
 | | NFS | S3 |
 |---|---|---|
