@@ -47,12 +47,12 @@ var operations = []operation{
 	{"write 4 KiB", 2, 2, 9, false, func(c *client) action { return writing(c, 4*kib) }},
 	{"write 1 MiB", 2, 2, 6, true, func(c *client) action { return writing(c, mib) }},
 	{"read 4 KiB", 1, 0, 4, false, func(c *client) action { return reading(c, 4*kib) }},
-	{"read 1 MiB", 2, 0, 3, true, func(c *client) action { return reading(c, mib) }},
+	{"read 1 MiB", 2, 0, 1, true, func(c *client) action { return reading(c, mib) }},
 	{"HEAD", 1, 0, 9, false, func(c *client) action {
 		key := object(c)
 		return func(c *client) error { _, err := c.FS.Head(c.Context(), fs.Caller{}, bucket, key); return err }
 	}},
-	{"GET 150 KB", 1, 0, 9, true, func(c *client) action {
+	{"GET 150 KB", 1, 0, 7, true, func(c *client) action {
 		key := object(c)
 		return func(c *client) error { c.get(key); return nil }
 	}},
