@@ -132,3 +132,11 @@ floating addresses, TLS, permissions, more than 8 front-ends or one machine, and
 or that are wrong on several enclosures; the kernel's own timestamps were never skewed. Rot that the enclosure is not told of: the flips were
 writes to its files. The new faults lasted 35 s in most runs, less than a tombstone lives. Where several clients wrote the same bytes, each attempt
 carried new ones, so the first finding comes from a separate probe.
+
+## Repeated after the last fix, at 94d4cbe
+
+Fixes followed that audit: to [claims and hot names](claims.md), and to status, which now calls a lost root damage. Both auditors' scenarios were then
+run again, unchanged, at bc5287e, and once more after one further line had changed, at 94d4cbe. **Each time all 50 runs ended as they should:**
+47 with no violation, and the three controls caught. That includes the flipped drives that lost data at 6ddee69, and the four ruined ones, whose
+check can still fail if they happen to take the root. The separate probe still shows that a WRITE sent again is carried out again.
+With several clusters on 16 cores, the slowest request took 30 s and 41 s, so hot names still starve where CPU is short.
