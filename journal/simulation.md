@@ -26,6 +26,8 @@ On two more the search for a legal order ran out of memory. It now has a bound, 
 **Two later runs** were each made on one commit, with exact replay. Of seeds 200,000 to 239,999 (1662186) one failed, from the last bug in the table
 below. Seeds 300,000 to 329,999 (52eef81), after its fix and with cells that swap all members at once, all passed.
 
+**Seeds 1 to 100,000 all passed at bc5287e,** as did 300,000 to 359,999 at 3e439df.
+
 **Seed 159640 was the checker's fault.** It reached the bound: five clients had waited over ten seconds, and left six or more copies each,
 and the search tried every subset of them. It now takes a request's copies in the order of sending, and drops a position if it has been in
 the same state with more copies to spare. The first rule alone was not enough. Both only leave out branches, so they cannot make an illegal history pass.
