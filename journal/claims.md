@@ -31,7 +31,7 @@ the first 3 s, in which a new tree spreads. On drives of 2 TiB, where sessions s
 A contended transaction places its intents in key order. If the temporary name sorted first, the hot one had changed again by the time
 it was reached, on every attempt, while PUTs, which have one entry, went straight to it. Now the batch that changed goes first. The slowest request
 in 35 s went from 9.1, 10.2 and 13.1 s to 5.5, 5.7, 5.9 and 6.1. On cores that are short, it is still 20 s, and up to 40 under faults. About as many renames
-still take over 2 s: each must win outright, where a PUT can count as overwritten.
+still take over 2 s: each must win outright, where a PUT can count as overwritten. That load is the auditor's, and is not in this repository.
 
 GETs of a file that never rested starved too, since each attempt checked its inode and its path side by side, and found the inode
 changed. If only one leaf has changed, the next attempt now takes it as read, and checks just the others.

@@ -34,4 +34,4 @@ After a storm, a page of READDIRPLUS took 7 ms in most runs and 60 to 100 ms in 
 since the profile was all small writes. But the batch of inodes' leaves was missing most of them, and they were then read one by one.
 The batch used one key's parent for the next keys too, as far as its fences claimed. A hint from before that parent split claimed far too
 much, and nothing ever renewed it, because every single search went round it. Each key is now routed from the root, and any that are
-missed get a second batch. In six storms the median page took 7.3 to 9.0 ms; before, two of ten took 78 and 108.
+missed get a second batch. In six storms (`shoal bench creates --kinds rank --spreads one --duration 2s`) the median page took 7.3 to 9.0 ms; before, two of ten took 78 and 108.

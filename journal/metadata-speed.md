@@ -54,7 +54,8 @@ With nothing to tune, the number of steps had to fall. A create in a busy direct
 inode, a read of the directory, a read of the entry's leaf, and two for the entry. The inode now takes [one](cells.md), beside the
 directory's read, and a new directory [spreads sooner](splits.md). That leaves four, or two if no other front-end writes the leaf.
 
-On 32 cores and the disk, ad79abc against 5a2de4e, in turn, thousands a second:
+On 32 cores and the disk, ad79abc against 5a2de4e, in turn, thousands a second (`shoal bench creates --kinds rank --spreads one
+--duration 3s --keep`; 2 s for `--spreads many` and `--kinds rename`; `shoal bench metadata --duration 3s`):
 
 | | Before | After |
 |---|---|---|

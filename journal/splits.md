@@ -41,7 +41,8 @@ a split waits for the slowest of its claims, and its waste was multiplied too.
 each create ([scale](../docs/scale.md)). Each of 2,000 writers holds a leaf for three round trips, and there are about as many leaves. Virtual time charges nothing for
 the pages that losers fetch again; a network that is short of packets does. More leaves cannot be the whole cure: what is missing is a way for two front-ends to add different names to one page without a race.
 
-A longer back-off was tried with 80 front-ends on one overloaded machine, creates/s in the first seconds. A limit of 400 ms instead of 50 gave 2,080 and 2,390 against 830 and 840.
+A longer back-off was tried with 80 front-ends on one overloaded machine, creates/s in the first seconds
+(`shoal bench creates --connections 4000 --kinds rank --spreads one --duration 4s --keep`). A limit of 400 ms instead of 50 gave 2,080 and 2,390 against 830 and 840.
 But one that follows the length of a try gave 1,710, 520 and 2,690 against 1,350, 1,270 and 630, and with 3 front-ends lost all three pairs, by 7% to 40%. Neither was kept.
 
 **Not built.** Cutting by interpolation between the fences needs no help from `fs`, but at a directory's edge it makes empty leaves.
