@@ -8,6 +8,9 @@
 // So the test runs in a process of its own, on one thread and without the
 // collector, in a copy of its binary whose runtime has loaded dice. The system's
 // code is unchanged, and each seed still sees orders of its own.
+//
+// Addresses are not fixed. So code that is replayed must not range over a map whose
+// keys are pointers, if the order matters.
 package replay
 
 import (
@@ -30,20 +33,20 @@ import (
 // It is for tests that have no seed of their own to vary.
 const SeedVariable = "SHOAL_REPLAY_SEED"
 
-// runtimeEdits are made to a copy of the runtime's source, as a build overlay.
+// runtimeEdits are made to a copy of Go's source, as a build overlay.
 var runtimeEdits = []struct{ file, old, new string }{
 	// The keys of hashes, and the seeds of the maps that packages start with.
-	{"rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"},
+	{"runtime/rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"},
 	// The seeds of later maps and where iterations start; math/rand; maphash.
-	{"rand.go", "func rand() uint64 {", `func rand() uint64 {
+	{"runtime/rand.go", "func rand() uint64 {", `func rand() uint64 {
 		if getg().bubble != nil {
 			bubbleDice += 0xa0761d6478bd642f
 			hi, lo := math.Mul64(bubbleDice, bubbleDice^0xe7037ed1a0b428db)
 			return hi ^ lo
 		}`},
-	{"rand.go", "var readRandomFailed bool", "var readRandomFailed bool; var bubbleDice uint64"},
+	{"runtime/rand.go", "var readRandomFailed bool", "var readRandomFailed bool; var bubbleDice uint64"},
 	// Given a seed, every bubble starts from it, whichever bubbles have run before.
-	{"synctest.go", "func synctestRun(f func()) {", `func synctestRun(f func()) {
+	{"runtime/synctest.go", "func synctestRun(f func()) {", `func synctestRun(f func()) {
 		if seed := gogetenv("` + SeedVariable + `"); seed != "" {
 			bubbleDice = 0
 			for _, digit := range seed {
@@ -51,14 +54,27 @@ var runtimeEdits = []struct{ file, old, new string }{
 			}
 		}`},
 	// Which of a select's ready cases wins.
-	{"select.go", "cheaprandn(", "randn("},
+	{"runtime/select.go", "cheaprandn(", "randn("},
 	// Which of two timers for the same instant fires first.
-	{"time.go", "t.rand = cheaprand()", "t.rand = rand32()"},
+	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = rand32()"},
 	// A goroutine keeps its thread until it blocks.
-	{"proc.go", "const forcePreemptNS = ", "const forcePreemptNS = 1e6 * "},
+	{"runtime/proc.go", "const forcePreemptNS = ", "const forcePreemptNS = 1e6 * "},
 	// Goroutines that overflowed the thread's queue wait until it is empty. Otherwise their
 	// turn comes by a count of switches, which includes those to the runtime's own goroutines.
-	{"proc.go", "if pp.schedtick%61 == 0 && ", "if false && "},
+	{"runtime/proc.go", "if pp.schedtick%61 == 0 && ", "if false && "},
+	// A context cancels its children from the oldest to the newest. Go keeps them in a map
+	// whose keys are pointers, so its order follows their addresses. Those differ from run
+	// to run on a busy machine, and no dice decide them.
+	{"context/context.go", "children map[canceler]struct{}", "born int; children map[canceler]int"},
+	{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"},
+	{"context/context.go", "p.children[child] = struct{}{}", "p.born++; p.children[child] = p.born"},
+	{"context/context.go", "for child := range c.children {", "for _, child := range oldestFirst(c.children) {"},
+	{"context/context.go", `"sync/atomic"`, `"sync/atomic"; "maps"; "slices"`},
+	{"context/context.go", "var cancelCtxKey int", `var cancelCtxKey int
+		func oldestFirst(children map[canceler]int) []canceler {
+			byBirth := func(a, b canceler) int { return children[a] - children[b] }
+			return slices.SortedFunc(maps.Keys(children), byBirth)
+		}`},
 }
 
 // A Binary is the path of a copy of the running test, built on the edited runtime.
@@ -92,10 +108,10 @@ func EditRuntime(dir string) (overlay string, err error) {
 	if err != nil {
 		return "", fmt.Errorf("find the runtime's source: %w", err)
 	}
-	source := filepath.Join(string(bytes.TrimSpace(root)), "src", "runtime")
+	source := filepath.Join(string(bytes.TrimSpace(root)), "src")
 	replaced := map[string]string{}
 	for _, edit := range runtimeEdits {
-		original, edited := filepath.Join(source, edit.file), filepath.Join(dir, edit.file)
+		original, edited := filepath.Join(source, edit.file), filepath.Join(dir, filepath.Base(edit.file))
 		from := original
 		if replaced[original] != "" {
 			from = edited
