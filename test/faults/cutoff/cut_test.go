@@ -1,9 +1,11 @@
 package cutoff
 
 import (
+	"context"
 	"testing"
 
 	"shoal/internal/local"
+	"shoal/internal/nfsclient"
 	"shoal/test/faults/rig"
 )
 
@@ -35,5 +37,18 @@ func TestFrontendCutOff(t *testing.T) {
 			r.Work()
 			r.Finish()
 		})
+	}
+}
+
+// This is a test of the rig. Every test of a front-end that is cut off rests on it.
+func TestACutKeepsAFrontendFromAcking(t *testing.T) {
+	r := rig.Start(t, local.Options{})
+	network := r.Interpose()
+	link := r.Link(0)
+	network.Cut(0, 0, 1, 2, 3)
+	ctx, cancel := context.WithTimeout(t.Context(), rig.BriefPause)
+	defer cancel()
+	if _, err := link.NFS.Symlink(ctx, r.Top.Handle, "link", "target", nfsclient.SetAttr{}); err == nil {
+		t.Error("a front-end that is cut off from every enclosure has acked a change")
 	}
 }

@@ -2,8 +2,10 @@ package rig
 
 import (
 	"context"
+	endian "encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -13,6 +15,7 @@ import (
 	"syscall"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 
 	"shoal/internal/local"
 )
@@ -26,6 +29,7 @@ type Network struct {
 	mu      sync.Mutex
 	changed *sync.Cond
 	cut     map[route]bool
+	open    map[route]int // connections; a route is absent until it has had one
 }
 
 type route struct{ frontend, enclosure int }
@@ -35,7 +39,7 @@ func (r *Rig) Interpose() *Network {
 	if _, err := netlink.SocketDiagTCP(syscall.AF_INET); err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		r.t.Skipf("cannot tell whose a connection is: %v", err)
 	}
-	n := &Network{rig: r, cut: map[route]bool{}}
+	n := &Network{rig: r, cut: map[route]bool{}, open: map[route]int{}}
 	n.changed = sync.NewCond(&n.mu)
 	r.t.Cleanup(n.Heal)
 	r.Kill(r.Frontends...)
@@ -55,13 +59,36 @@ func (r *Rig) Interpose() *Network {
 	return n
 }
 
-// Cut separates a front-end from some enclosures.
+// Cut separates a front-end from some enclosures. It fails the test unless it holds
+// a connection to each, since the test would otherwise pass without its fault.
 func (n *Network) Cut(frontend int, enclosures ...int) {
+	n.CutEvenIfDown(frontend, enclosures...)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, e := range enclosures {
+		if n.open[route{frontend, e}] == 0 {
+			n.rig.t.Errorf("the cut between fe%d and enc%d holds no connection", frontend, e)
+		}
+	}
+}
+
+// CutEvenIfDown is Cut amid other faults, which may have killed either end. It fails
+// the test only if no connection has ever been seen to take that route.
+func (n *Network) CutEvenIfDown(frontend int, enclosures ...int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, e := range enclosures {
 		n.cut[route{frontend, e}] = true
+		if _, seen := n.open[route{frontend, e}]; !seen {
+			n.rig.t.Errorf("no connection of fe%d to enc%d has been recognised, so none can be cut", frontend, e)
+		}
 	}
+}
+
+func (n *Network) count(via route, change int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.open[via] += change
 }
 
 // Heal ends every cut.
@@ -81,6 +108,8 @@ func (n *Network) relay(listener net.Listener, to string, enclosure int) {
 		go func() {
 			defer near.Close()
 			via := route{n.rig.frontendAt(near), enclosure}
+			n.count(via, +1)
+			defer n.count(via, -1)
 			far, err := net.Dial("tcp", to)
 			if err != nil {
 				return
@@ -114,13 +143,38 @@ func (n *Network) carry(to, from net.Conn, via route) {
 
 // frontendAt returns the front-end at the other end of conn, or -1.
 func (r *Rig) frontendAt(conn net.Conn) int {
-	socket, err := netlink.SocketGet(conn.RemoteAddr(), conn.LocalAddr())
+	inode, err := socketInode(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
 	if err != nil {
 		return -1
 	}
 	return slices.IndexFunc(r.Frontends, func(n *local.Node) bool {
-		return slices.Contains(OpenFiles(n.PID()), fmt.Sprintf("socket:[%d]", socket.INode))
+		return slices.Contains(OpenFiles(n.PID()), fmt.Sprintf("socket:[%d]", inode))
 	})
+}
+
+// socketInode asks the kernel for the one IPv4 socket that has these two ends.
+//
+// netlink.SocketGet asks for a list instead, and fails unless that has one entry. Since
+// Linux 6.8 it also has every socket that is only bound, as our reservations of ports are.
+func socketInode(from, to *net.TCPAddr) (uint32, error) {
+	// This is struct inet_diag_req_v2, of sock_diag(7).
+	query := make([]byte, 56)
+	query[0], query[1] = syscall.AF_INET, syscall.IPPROTO_TCP
+	endian.BigEndian.PutUint16(query[8:], uint16(from.Port))
+	endian.BigEndian.PutUint16(query[10:], uint16(to.Port))
+	copy(query[12:], from.IP.To4())
+	copy(query[28:], to.IP.To4())
+	const anyCookie = math.MaxUint64
+	endian.NativeEndian.PutUint64(query[48:], anyCookie)
+
+	request := nl.NewNetlinkRequest(nl.SOCK_DIAG_BY_FAMILY, 0)
+	request.AddRawData(query)
+	replies, err := request.Execute(syscall.NETLINK_INET_DIAG, nl.SOCK_DIAG_BY_FAMILY)
+	if err != nil {
+		return 0, err
+	}
+	const inodeOffset = 68 // in struct inet_diag_msg
+	return endian.NativeEndian.Uint32(replies[0][inodeOffset:]), nil
 }
 
 // OpenFiles lists what a process has open, as /proc names it.

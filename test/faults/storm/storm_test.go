@@ -106,7 +106,7 @@ func (s *storm) pick() (name string, strike func()) {
 	case n < 9:
 		return s.disturb(s.ServerOfEach(s.server)...)
 	case n < 11:
-		return fmt.Sprintf("fe%d cut off from enc%d alone", f, e), func() { s.network.Heal(); s.network.Cut(f, e) }
+		return fmt.Sprintf("fe%d cut off from enc%d alone", f, e), func() { s.network.Heal(); s.network.CutEvenIfDown(f, e) }
 	}
 	return "everything killed and restarted", func() { s.Kill(s.Nodes()...); s.Launch(s.Nodes()...) }
 }
