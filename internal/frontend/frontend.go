@@ -37,6 +37,8 @@ const (
 	joinInterval = 500 * time.Millisecond
 	// drainTimeout is how long requests in flight may delay an orderly stop.
 	drainTimeout = 10 * time.Second
+	// abandonDelay is how long the requests that were then cancelled get to end.
+	abandonDelay = time.Second
 
 	// A session that says it cannot serve gets a moment to recover, because
 	// dropping its clients costs them more than that.
@@ -171,6 +173,11 @@ func (f *frontend) session(ctx context.Context) error {
 	}
 	f.joined = true
 	sessions.Inc()
+	// An update whose outcome is in doubt outlasts its context, and waits for the
+	// enclosures. If they are away, only the end of the session lets us stop.
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(drainTimeout+abandonDelay, func() { stack.Session.Abandon(errDraining) })
+	})()
 	alive := stack.Session.Context()
 	var chores sync.WaitGroup
 	defer chores.Wait()
