@@ -45,6 +45,8 @@ type Options struct {
 	Portmap string
 	// OnDeath, if not nil, hears of each node that ends without Kill or Stop.
 	OnDeath func(*Node, *os.ProcessState)
+	// OnHang, if not nil, hears of each node that Stop had to kill, because it would not stop.
+	OnHang func(*Node)
 	// DieWithParent kills the nodes if this process ends without Stop.
 	DieWithParent bool
 }

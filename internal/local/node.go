@@ -162,8 +162,15 @@ func (n *Node) end(signal syscall.Signal) {
 	}
 	r.signal(signal)
 	r.signal(syscall.SIGCONT)
-	defer time.AfterFunc(stopTimeout, func() { r.signal(syscall.SIGKILL) }).Stop()
-	<-r.exited
+	select {
+	case <-r.exited:
+	case <-time.After(stopTimeout):
+		r.signal(syscall.SIGKILL)
+		<-r.exited
+		if signal != syscall.SIGKILL && n.options.OnHang != nil {
+			n.options.OnHang(n)
+		}
+	}
 }
 
 func (n *Node) latest() *run {

@@ -6,7 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"syscall"
+	"regexp"
 	"testing"
 
 	"shoal/internal/local"
@@ -27,7 +27,8 @@ func Binary(t testing.TB) string {
 }
 
 // Start runs a cluster, on free ports and small drives unless o says otherwise,
-// until the test ends. A node that crashes by itself fails the test.
+// until the test ends. A node fails the test if it ends by itself, if it does not stop
+// when it is told to, or if its log shows a panic.
 func Start(t testing.TB, o local.Options) *local.Cluster {
 	t.Helper()
 	if o.Binary == "" {
@@ -40,17 +41,37 @@ func Start(t testing.TB, o local.Options) *local.Cluster {
 	o.DieWithParent = true
 	if o.OnDeath == nil {
 		o.OnDeath = func(n *local.Node, state *os.ProcessState) {
-			if state.Sys().(syscall.WaitStatus).Signal() != syscall.SIGKILL {
-				t.Errorf("%s ended by itself (%v):\n%s", n.Name, state, Tail(n))
-			}
+			t.Errorf("%s ended by itself (%v):\n%s", n.Name, state, Tail(n))
 		}
 	}
+	o.OnHang = func(n *local.Node) { t.Errorf("%s would not stop, and was killed:\n%s", n.Name, Tail(n)) }
 	c, err := local.Start(t.Context(), o)
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(c.Stop)
+	t.Cleanup(func() {
+		c.Stop()
+		for _, n := range c.Nodes() {
+			reportPanic(t, n)
+		}
+	})
 	return c
+}
+
+// signOfPanic matches what Go's runtime, net/http and package rpc write about a panic.
+var signOfPanic = regexp.MustCompile(`(?m)^panic: |^fatal error: |^WARNING: DATA RACE|http: panic serving|an RPC call panicked`)
+
+// reportPanic reads a node's log, since a panic may leave no other trace. A server recovers
+// from one in a request, and the client takes that for any other broken connection.
+func reportPanic(t testing.TB, n *local.Node) {
+	const shownBytes = 8 << 10
+	log, err := os.ReadFile(n.Log)
+	if err != nil {
+		t.Error(err)
+	}
+	if at := signOfPanic.FindIndex(log); at != nil {
+		t.Errorf("%s has panicked:\n%s", n.Name, log[at[0]:min(len(log), at[0]+shownBytes)])
+	}
 }
 
 // Tail returns the end of a node's log.
