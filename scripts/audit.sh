@@ -23,8 +23,8 @@
 #   space      a full cluster and a full host
 #   cycle      the training cycle, races, and a rolling upgrade
 #
-# It prints a line for each part, and exits with 1 if any failed. The full output, and the
-# nodes' logs of a test that failed, go to $AUDIT_LOGS, or else to a new directory.
+# It prints a line for each part, and exits with 1 if any failed or skipped a test. The full output,
+# and the nodes' logs of a test that failed, go to $AUDIT_LOGS, or else to a new directory.
 # Needs Go, root and FUSE, and 8 GiB in $TMPDIR for each part that runs at once.
 set -uo pipefail
 [[ ${1-} =~ ^[0-9]+$ ]] || { sed -n '2,/^set/s/^# \?//p' "$0" >&2; exit 2; }
@@ -55,7 +55,7 @@ part_crashes() { faults drives -run Crash -faults.large; }
 part_operator() { faults operator; }
 part_hardware() { faults hardware; }
 part_stale() { for package in frontends abandoned impatient cutoff mounts; do faults $package; done; }
-part_space() { faults space; }
+part_space() { faults space -faults.rounds 2 -timeout 40m; }
 part_cycle() { for package in cycle races directories upgrade; do faults $package; done; }
 
 for part in "${parts[@]}"; do
@@ -73,7 +73,7 @@ status=0
 for part in "${parts[@]}"; do
 	verdict=passed start=$SECONDS
 	"part_$part" >"$logs/$part.log" 2>&1
-	grep -q 'cannot mount here' "$logs/$part.log" && verdict=FAILED
+	[[ $verdict == passed ]] && grep -q -e '--- SKIP' "$logs/$part.log" && verdict=INCOMPLETE
 	[[ $verdict == passed ]] || status=1
 	awk -v head="$part $verdict in $((SECONDS - start)) s" '
 		/ operations checked, / { clusters++; operations += $(NF - 5); wrong += $(NF - 2) }
