@@ -36,8 +36,8 @@ a chunk that gets some seventy unaligned writes is read and rewritten as one ext
 Aligned 4 KiB writes never reach that limit.
 
 Size stays in the inode, not in the last extent, so that `stat` is one read. Writers
-to one file do not queue on it, because each skips the update if another has already
-made one that covers it.
+to one file at first skipped the update if another had already made one that covered it.
+That [left clients with old bytes](client1-one-ctime-for-two-writes.md), so now each makes its own.
 
 ## Garbage
 

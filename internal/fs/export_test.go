@@ -39,3 +39,11 @@ func (f *FS) IsCrowded(ctx context.Context, dir Ino) (bool, error) {
 	})
 	return verdict != nil, err
 }
+
+// ModifyAhead moves a file's times as a write would, on a front-end whose clock is so far ahead.
+func (f *FS) ModifyAhead(ctx context.Context, ino Ino, ahead time.Duration) error {
+	return f.rewriteInode(ctx, ino, func(n *inode) error {
+		n.modified(f.now() + Time(ahead))
+		return nil
+	})
+}

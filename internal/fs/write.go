@@ -111,8 +111,9 @@ func checkWrite(offset int64, data []byte) error {
 // Write stores data, which it does not keep, and then points the file at it.
 //
 // Where the chunks share the inode's leaf, as the last ones do, one CAS changes both.
-// Elsewhere the chunks go first, and the inode follows only if no other writer has meanwhile
-// done all that this one would. So the writers of one file do not queue on it.
+// Elsewhere the chunks go first, and the inode follows. It must, even if another writer has
+// just moved its times. A client keeps its cache for as long as the replies to its own
+// changes account for all that the times have done, so no ctime may stand for two writes.
 //
 // A truncate that falls between those two steps counts as having come after the
 // write. That would be wrong of one that was given up before the write was sent. So
@@ -218,14 +219,8 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		return delta, nil
 	}
 
-	published := f.now()
 	err = f.mergeIntoInode(ctx, ino, func(n *inode) error {
-		if n.Size >= end && n.Mtime == n.Ctime && n.Mtime > published {
-			n.Holes = 0 // To go on counting would make every writer of the file change its inode.
-			delta = Delta{After: n.Attr}
-		} else {
-			touch(n)
-		}
+		touch(n)
 		return nil
 	})
 	if errors.Is(err, ErrTooOld) {
@@ -249,13 +244,14 @@ func (f *FS) yieldToCut(ctx context.Context, past *inode) (delta Delta, _ error)
 		if n.cuts == past.cuts {
 			return ErrTooOld
 		}
+		delta.Before = n.Attr
 		n.Holes = 0 // Some of the bytes may have outlived the cut.
 		if n.Mtime == n.Ctime {
 			n.modified(f.now())
 		} else {
 			n.changed(f.now()) // A newer request may have set the mtime.
 		}
-		delta = Delta{After: n.Attr}
+		delta.After = n.Attr
 		return nil
 	})
 	if err != nil {

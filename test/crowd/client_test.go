@@ -45,8 +45,12 @@ func (c client) put(dir fs.Ino, name string, data []byte) error {
 	if err != nil || len(data) == 0 {
 		return err
 	}
+	return c.write(ino, 0, data)
+}
+
+func (c client) write(ino fs.Ino, offset int64, data []byte) error {
 	return c.request(len(data), 0, func(ctx context.Context, f *fs.FS) error {
-		_, err := f.Write(ctx, fs.Caller{}, ino, 0, data)
+		_, err := f.Write(ctx, fs.Caller{}, ino, offset, data)
 		return err
 	})
 }

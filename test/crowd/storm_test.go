@@ -94,3 +94,28 @@ func TestFirstWritesAllClaimSpace(t *testing.T) {
 		return c.put(dir, name, sizes[c.frontend.Session.Random()%2])
 	}}.run(t)
 }
+
+// Every write moves the file's times, so its writers all meet at its inode.
+func TestEverybodyOverwritesOneFile(t *testing.T) {
+	const spacing = 256 << 10 // a chunk each, so that few share a leaf with the inode
+	turns := cmp.Or(*turnsFlag, 1)
+	runBesideOthers(t, func(w *stack.World) {
+		c := gather(w)
+		file, err := c.client(0).create(fs.Root, "shared", fs.Regular)
+		c.Must(err)
+		page := make([]byte, 4096)
+		c.everyWriter(func(rank int) error { return c.client(rank).write(file, int64(rank)*spacing, page) })
+
+		before := c.counters()
+		took := c.everyWriter(func(rank int) (err error) {
+			for turn := 0; turn < turns && err == nil; turn++ {
+				err = c.client(rank).write(file, int64(rank)*spacing, page)
+			}
+			return err
+		})
+		total := writers() * turns
+		t.Logf("%d writers, %d turns: %.2f s, %.0f turns a second; for each %s",
+			writers(), turns, took.Seconds(), float64(total)/took.Seconds(), c.counters().since(before).per(total))
+		c.mustBeClean()
+	})
+}

@@ -1,0 +1,104 @@
+package fs_test
+
+// Whenever a file's bytes change, all that a client judges its copy by must say so.
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"shoal/internal/fs"
+	"shoal/test/stack"
+)
+
+// A pageCache is one file in the cache of Linux's NFS client.
+type pageCache struct {
+	ctime fs.Time
+	data  []byte // nil once it has been dropped
+}
+
+// open keeps the cached bytes if the file's ctime is the one that they were cached under.
+func (c *pageCache) open(s *scene, f *stack.Frontend, ino fs.Ino) []byte {
+	attr, err := f.GetAttr(s.Context(), ino)
+	s.Must(err)
+	if c.data == nil || c.ctime != attr.Ctime {
+		c.ctime, c.data = attr.Ctime, make([]byte, attr.Size)
+		_, _, err = f.Read(s.Context(), root, ino, 0, c.data)
+		s.Must(err)
+	}
+	return c.data
+}
+
+// write keeps the cache unless the reply shows that somebody else has changed the file.
+// Linux takes a reply that has no attributes from before to mean that nobody has.
+func (c *pageCache) write(s *scene, f *stack.Frontend, ino fs.Ino, offset int64, data string) error {
+	delta, err := f.Write(s.Context(), root, ino, offset, []byte(data))
+	copy(c.data[offset:], data)
+	if delta.Before.Ino != 0 && delta.Before.Ctime != c.ctime {
+		c.data = nil
+	}
+	if delta.After.Ino != 0 {
+		c.ctime = delta.After.Ctime
+	}
+	return err
+}
+
+// largeFile makes a file whose chunks are not in its inode's leaf, as most of a large one's are not.
+func (s *scene) largeFile(name string) fs.Ino {
+	s.do(s.create(name))
+	s.do(s.write(name, 0, string(make([]byte, 8192))))
+	s.scatter()
+	return s.ino(name)
+}
+
+func TestWritersOfOneFileSeeEachOthersBytesOnceTheyOpenItAgain(t *testing.T) {
+	atEveryStep(t, "", func(s *scene, pause stack.Pause) {
+		ino := s.largeFile("f")
+		var one, two pageCache
+		one.open(s, s.a, ino)
+		two.open(s, s.b, ino)
+
+		slower := pause(s.a.Host, func() error { return one.write(s, s.a, ino, 1024, "one") })
+		s.Must(two.write(s, s.b, ino, 4096, "two"))
+		s.Must(slower.Wake())
+
+		if !bytes.Contains(one.open(s, s.a, ino), []byte("two")) {
+			s.Error("the slower writer does not see the faster one's bytes")
+		}
+		if !bytes.Contains(two.open(s, s.b, ino), []byte("one")) {
+			s.Error("the faster writer does not see the slower one's bytes")
+		}
+	})
+}
+
+func TestAWriteThatYieldsToATruncateTellsItsClientOfThat(t *testing.T) {
+	atEveryStep(t, "", func(s *scene, pause stack.Pause) {
+		ino := s.largeFile("f")
+		var delta fs.Delta
+		writing := s.interrupt(pause, func(f *stack.Frontend, c fs.Caller) (err error) {
+			delta, err = f.Write(s.Context(), c, ino, 1024, []byte("one"))
+			return err
+		}, s.caller())
+		time.Sleep(time.Second)
+		s.do(s.truncate("f", 4096))
+		if s.either(writing.Wake(), fs.ErrTooOld) && delta.Before.Ino == 0 {
+			s.Error("the reply has no attributes from before the write")
+		}
+	})
+}
+
+func TestAnOverwriteMovesTheTimesThatAFasterClockHasSet(t *testing.T) {
+	play(t, func(s *scene) {
+		const skew = 80 * time.Millisecond
+		ino := s.largeFile("f")
+		s.Must(s.b.ModifyAhead(s.Context(), ino, skew))
+		before, err := s.b.GetAttr(s.Context(), ino)
+		s.Must(errors.Join(err, s.write("f", 1024, "new")(s.a, s.caller())))
+		after, err := s.b.GetAttr(s.Context(), ino)
+		s.Must(err)
+		if after.Mtime <= before.Mtime || after.Ctime <= before.Ctime {
+			s.Errorf("the write has moved the mtime by %d ns, and the ctime by %d", after.Mtime-before.Mtime, after.Ctime-before.Ctime)
+		}
+	})
+}
