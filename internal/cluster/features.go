@@ -17,9 +17,12 @@ import (
 // that format regardless, because the writer may have learned of the epoch sooner.
 type Feature string
 
+// WriteReceipts adds the records by which a write that is sent again takes effect only once.
+const WriteReceipts Feature = "write-receipts"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
-var knownFeatures = []Feature{}
+var knownFeatures = []Feature{WriteReceipts}
 
 // KnownFeatures returns the features of this build. A new cluster has them all.
 func KnownFeatures() []Feature { return slices.Clone(knownFeatures) }

@@ -195,6 +195,7 @@ func (f *FS) takeCensus(ctx context.Context, progress func()) (*Census, error) {
 					report(Problem{Fault: HiddenEntry, Ino: child, Detail: fmt.Sprintf("no lookup finds its name %q in directory %#x", t.name, uint64(ino))})
 				}
 			}
+		case isReceiptsKey(key):
 		case kind != opRecord && ino != owner:
 			c.Garbage++
 		case kind == blobRecord:

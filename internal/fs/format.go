@@ -26,7 +26,15 @@ func checkRecord(key, value []byte) error {
 	case blobRecord:
 		r.Require(len(rest) == numberSize)
 		return r.Err() // Any bytes will do, and readBlob checks how many there are.
+	case spilledReceiptRecord:
+		readReceipts(&r)
+		r.Require(len(rest) == 2*numberSize)
 	case chunkRecord:
+		if isReceiptsKey(key) {
+			readReceipts(&r)
+			r.Require(len(rest) == numberSize+1)
+			break
+		}
 		readChunk(&r, 0, func(e extent) { r.Require(e.offset >= 0 && e.end() <= chunkSize) })
 		r.Require(len(rest) == numberSize && keyNumber(key) <= firstChunkNumber && keyNumber(key) > chunkNumber(MaxFileSize))
 	case entryRecord:

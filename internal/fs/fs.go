@@ -6,10 +6,12 @@
 //	| Inodes | ino | 'a' | op id |           the id of a request that has taken effect
 //	| Inodes | ino | 'b' | index |           a blob too long for the inode
 //	| Inodes | ino | 'c' | number |          the extents of one chunk of a file, last chunk first
+//	| Inodes | ino | 'c' | number | 0 |      the receipts of the latest writes to that chunk
 //	| Inodes | ino | 'd' | hash |            a dead end, which has only stamps
 //	| Inodes | ino | 'e' | lane | name |     a directory entry, or its tombstone
 //	| Inodes | ino | 'l' | end | index |     a part that an object is made of
 //	| Inodes | ino | 'p' | number |          a part of an upload
+//	| Inodes | ino | 'w' | number | op id |  an earlier receipt
 //	| Lanes | lane | ino | name |            an entry of a wide directory
 //	| Uploads | shard | bucket | ino |       an upload in progress
 //	| Removals | ino |                       a removed tree that is being taken apart
@@ -53,6 +55,7 @@ type FS struct {
 	widenings   singleflight.Group // by directory
 	keepingBusy singleflight.Group // by directory
 	implying    singleflight.Group // directories that keys imply, being made
+	spilling    singleflight.Group // by the key of a chunk's receipts
 	// These say that metadata has reached lockLimit, metadataLimit and clearingLimit.
 	noLocks, tight, onlyDeletes atomic.Bool
 	// warmLeaves is how many leaves of the shared lanes WarmLanes has fetched.

@@ -15,6 +15,8 @@ const (
 	entryRecord   = 'e'
 	layoutRecord  = 'l'
 	partRecord    = 'p'
+	// The receipts that have not been spilled are among the chunks: see writeonce.go.
+	spilledReceiptRecord = 'w'
 
 	inodeKeySize = 9
 	laneSize     = 2

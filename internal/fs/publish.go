@@ -214,7 +214,14 @@ func (p *publication) run(ctx context.Context) error {
 // truncate, the bytes below the new size may have appeared after it, and the times must
 // move. If it was a delete, the chunks may have outlived the rest of the file.
 func (p *publication) cleanUp(ctx context.Context) {
-	if _, err := p.fs.yieldToCut(ctx, &p.file.seen); errors.Is(err, ErrStale) {
+	err := p.fs.rewriteInode(ctx, p.file.seen.Ino, func(n *inode) error {
+		if n.cuts != p.file.seen.cuts {
+			n.Holes = 0 // Some of the bytes may have outlived the cut.
+			n.changedLate(p.fs.now())
+		}
+		return nil
+	})
+	if errors.Is(err, ErrStale) {
 		p.fs.reap(remains{records: p.file.seen.Ino})
 	}
 }
@@ -245,6 +252,12 @@ func (p *publication) writeNextChunks(ctx context.Context) error {
 			list = list.within(start+chunkSize, MaxFileSize)
 		}
 		withInode = count == len(p.left) && tx.Together(ino.key(), ino.chunkKey(p.left[0].offset))
+		for _, w := range p.left[:count] {
+			if p.fs.findReceipt(tx, ino, w.offset, w.id) != nil {
+				return errRepeated
+			}
+			p.fs.leaveReceipt(ctx, tx, ino, w.offset, receipt{id: w.id, unfinished: !withInode, cuts: seen.cuts})
+		}
 		if withInode {
 			mergeInode(tx, ino, p.touch)
 		}
@@ -268,7 +281,8 @@ func (p *publication) countInNextLeaf(tx *txn.Tx) int {
 		if i > 0 && chunkStart(p.left[i-1].end-1) == chunkStart(w.offset) {
 			chunks--
 		}
-		if chunks > maxChunksAtOnce || !tx.Together(firstKey, ino.chunkKey(w.end-1)) {
+		hasManyReceipts := i >= maxReceiptsAtOnce && chunkStart(p.left[i-maxReceiptsAtOnce].offset) == chunkStart(w.offset)
+		if chunks > maxChunksAtOnce || hasManyReceipts || !tx.Together(firstKey, ino.chunkKey(w.end-1)) {
 			return max(i, 1)
 		}
 	}

@@ -27,7 +27,8 @@ func (f *FS) declareRegions() {
 				return bytes.Equal(key, low)
 			})
 		},
-		Unit: inodeKeySize,
+		Unit:    inodeKeySize,
+		MoveCut: beforeChunk,
 	})
 	f.db.Declare(keyspace.Uploads, txn.Region{
 		Boundaries: func() [][]byte { return [][]byte{uploadShardKey(id)} },

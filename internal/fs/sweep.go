@@ -163,6 +163,10 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 			if e := decodeEntry(r.Value); (e.ino == 0 || kind == opRecord) && forgotten(e.written, now) {
 				expired = append(expired, r)
 			}
+		case isReceiptsKey(r.Key):
+			if all := decodeReceipts(r.Value); forgotten(all.latest(), now) {
+				expired = append(expired, r)
+			}
 		case ino != owner:
 			owner = ino
 			work.Go(func() error {

@@ -84,7 +84,7 @@ type Caller struct {
 	Received time.Time
 	Order    Order
 	// OpID, if not 0, is the same in every retransmission of a request. Create, Link,
-	// Remove, Rmdir, Rename and SetAttr then happen once, and repeat their answer.
+	// Remove, Rmdir, Rename, SetAttr and Write then happen once, and repeat their answer.
 	OpID uint64
 	// Project, if not nil, is told which project the request works in.
 	Project *ProjectNote

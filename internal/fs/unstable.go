@@ -109,6 +109,7 @@ type unstableFile struct {
 // An unstableWrite lasts from its answer until it is published or lost.
 type unstableWrite struct {
 	offset, end int64
+	id          uint64 // Caller.OpID
 	request     *txn.Request
 	answered    time.Time
 	pending     stripe.Pending
@@ -196,7 +197,7 @@ func (f *FS) takeUnstable(ctx context.Context, c Caller, ino Ino, offset int64, 
 	if err := f.mayGrow(); err != nil {
 		return 0, err
 	}
-	w := &unstableWrite{offset: offset, end: offset + int64(len(data)), request: txn.RequestOf(ctx), finished: make(chan struct{})}
+	w := &unstableWrite{offset: offset, end: offset + int64(len(data)), id: c.OpID, request: txn.RequestOf(ctx), finished: make(chan struct{})}
 	seen, err := f.findHole(ctx, c, ino, w)
 	if err != nil {
 		return 0, err
@@ -256,6 +257,9 @@ func (f *FS) findHole(ctx context.Context, c Caller, ino Ino, w *unstableWrite) 
 
 	err := f.run(ctx, func(tx *txn.Tx) error {
 		tx.LeaveNoTrace() // Publishing leaves the stamp.
+		if f.findReceipt(tx, ino, w.offset, w.id) != nil {
+			return errMustBeDurable
+		}
 		for start := chunkStart(w.offset); start < w.end; start += chunkSize {
 			if len(decodeChunk(start, tx.Get(ino.chunkKey(start))).within(w.offset, w.end)) > 0 {
 				tx.Forget() // A hint will do for this, so an overwrite costs no more reads.

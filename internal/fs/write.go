@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/cluster"
 	"shoal/internal/stripe"
 	"shoal/internal/txn"
 )
@@ -134,6 +135,7 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		past     *inode
 		atOnce   bool
 		stamped  bool
+		earlier  *receipt
 		replaced [MaxWrite/chunkSize + 1]extents
 	)
 	touch := func(n *inode) {
@@ -147,6 +149,10 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		delta.After = n.Attr
 	}
 	err := f.run(ctx, func(tx *txn.Tx) (err error) {
+		if earlier = f.findReceipt(tx, ino, offset, c.OpID); earlier != nil {
+			tx.LeaveNoTrace() // The receipt stops every other copy.
+			return errRepeated
+		}
 		past, err = f.watchForWrite(tx, c, ino, nil)
 		switch {
 		case err != nil || len(data) == 0:
@@ -199,6 +205,7 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 				return value, nil
 			})
 		}
+		f.leaveReceipt(ctx, tx, ino, offset, receipt{id: c.OpID, unfinished: !atOnce, cuts: past.cuts})
 		if atOnce {
 			mergeInode(tx, ino, func(n *inode) error {
 				if !notCutSince(past, n) {
@@ -211,8 +218,11 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		return nil
 	})
 	f.settle(d, err == nil)
-	if err != nil || len(data) == 0 {
-		return Delta{}, err
+	if err != nil {
+		return f.answerIfRepeated(ctx, c, ino, offset, end, earlier, err)
+	}
+	if len(data) == 0 {
+		return Delta{}, nil
 	}
 	f.release(slices.Concat(replaced[:]...))
 	if atOnce {
@@ -224,7 +234,7 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		return nil
 	})
 	if errors.Is(err, ErrTooOld) {
-		delta, err = f.yieldToCut(ctx, past)
+		delta, err = f.finishLateWrite(ctx, c, ino, offset, end, receipt{at: timeOf(request.Stamp().Time()), cuts: past.cuts})
 	}
 	if errors.Is(err, ErrStale) {
 		f.reap(remains{records: ino})
@@ -232,32 +242,45 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 	return delta, err
 }
 
-// yieldToCut answers a write that has stored its bytes, and has been overtaken before
-// its second step. If the file has been cut since it was as past shows, the cut has set
-// the size. A refusal would then make the client write again bytes that readers have
-// seen come and go.
-//
-// The times must still move. A cut fences only the chunks that it may clip, so the
-// bytes may have appeared after it, and clients would keep the old ones in their caches.
-func (f *FS) yieldToCut(ctx context.Context, past *inode) (delta Delta, _ error) {
-	err := f.rewriteInode(ctx, past.Ino, func(n *inode) error {
-		if n.cuts == past.cuts {
-			return ErrTooOld
-		}
+// finishLateWrite is the second step of a write that has stored its bytes, and has been
+// overtaken or sent again since. A refusal would make the client write again bytes that
+// readers have seen come and go. So it is never refused for its age, and instead keeps
+// whatever size, mtime and mode a newer request has set.
+func (f *FS) finishLateWrite(ctx context.Context, c Caller, ino Ino, offset, end int64, r receipt) (delta Delta, _ error) {
+	edit := inodeEdit(ino, func(n *inode) error {
 		delta.Before = n.Attr
-		n.Holes = 0 // Some of the bytes may have outlived the cut.
-		if n.Mtime == n.Ctime {
+		if n.Ctime < r.at-Time(cluster.MaxClockSkew) {
 			n.modified(f.now())
 		} else {
-			n.changed(f.now()) // A newer request may have set the mtime.
+			n.changedLate(f.now())
+		}
+		if n.cuts == r.cuts {
+			n.setSize(max(n.Size, end))
+			n.noteWritten(end - offset)
+		} else {
+			n.Holes = 0 // Some of the bytes may have outlived the cut.
 		}
 		delta.After = n.Attr
+		return nil
+	})
+	err := f.run(f.begin(ctx, Caller{Guard: c.Guard}), func(tx *txn.Tx) error {
+		tx.Rewrite(ino.key(), edit)
 		return nil
 	})
 	if err != nil {
 		return Delta{}, err
 	}
 	return delta, nil
+}
+
+// changedLate moves the times for bytes that may have appeared after a newer request. Clients
+// would otherwise keep the old ones in their caches. That request may have set the mtime.
+func (n *inode) changedLate(now Time) {
+	if n.Mtime == n.Ctime {
+		n.modified(now)
+	} else {
+		n.changed(now)
+	}
 }
 
 // prepareWrite deposits the data, unless d has it already. Meanwhile it stamps the
@@ -342,6 +365,7 @@ func (f *FS) finishCut(ctx context.Context, ino Ino) error {
 	}
 	first, end := ino.chunkSpan(n.Size, MaxFileSize)
 	err = f.inBatches(ctx, f.db.Fence, first, end, func(keys [][]byte) error {
+		keys = slices.DeleteFunc(keys, isReceiptsKey) // A write that is sent again must not undo the cut.
 		clipped := make([]extents, len(keys))
 		return f.byLeaf(ctx, keys, func(tx *txn.Tx, i int) error {
 			if !notCutSince(&n, watchInode(tx, ino, notCutSince)) {

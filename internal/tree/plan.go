@@ -71,6 +71,10 @@ func (t *Tree) betweenUnits(n node, cuts [][]byte) [][]byte {
 			cuts[i] = start
 		} else if within, _ := n.search(end); within < n.count() {
 			cuts[i] = end
+		} else if move := t.regionOf(cut).MoveCut; move != nil {
+			if below, _ := n.search(move(cut)); below > 0 {
+				cuts[i] = move(cut)
+			}
 		}
 	}
 	return cuts

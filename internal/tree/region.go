@@ -27,6 +27,9 @@ type Region struct {
 	// Unit is the length of a prefix. The records that share one are changed
 	// together, so a split parts them only if they fill a leaf by themselves.
 	Unit int
+	// MoveCut returns the key at which to split a unit in place of the given one. That is
+	// the same key, or that of the record before it if the two are best kept together.
+	MoveCut func(cut []byte) []byte
 	// Shared says that several sessions may write these leaves, and that the
 	// boundaries spread them as well as can be. A lost race is then no reason to split.
 	Shared bool
