@@ -20,6 +20,9 @@
 #   operator   drives in the wrong places, and what "healthy" means
 #   hardware   servers and enclosures lost, within the budget and beyond it
 #   stale      requests that frozen or cut-off front-ends carry out late
+#   late       requests that are overtaken within 200 ms, resent, or refused and then let go
+#   repair     outages, drains and bad servers, together with faults of drives
+#   ordinary   no fault: removed trees, appends, and what one protocol shows of the other
 #   space      a full cluster and a full host
 #   cycle      the training cycle, races, and a rolling upgrade
 #
@@ -31,7 +34,7 @@ set -uo pipefail
 cd "$(dirname "$0")/.."
 seed=$1
 parts=("${@:2}")
-((${#parts[@]})) || parts=(control unstable restarts projects locks storms outages wide drives rot crashes operator hardware stale space cycle)
+((${#parts[@]})) || parts=(control unstable restarts projects locks storms outages wide drives rot crashes operator hardware stale late repair ordinary space cycle)
 
 # A test that cannot mount is skipped, which must not pass for an audit.
 ((EUID == 0)) && [[ -c /dev/fuse ]] || { echo "audit.sh needs root and /dev/fuse" >&2; exit 2; }
@@ -55,6 +58,9 @@ part_crashes() { faults drives -run Crash -faults.large; }
 part_operator() { faults operator; }
 part_hardware() { faults hardware; }
 part_stale() { for package in frontends abandoned impatient cutoff mounts; do faults $package; done; }
+part_late() { faults audit -audit -run ^TestLate; }
+part_repair() { faults audit -audit -run ^TestRepair; }
+part_ordinary() { faults audit -audit -run ^TestOrdinary; }
 part_space() { faults space -faults.rounds 2 -timeout 40m; }
 part_cycle() { for package in cycle races directories upgrade; do faults $package; done; }
 
