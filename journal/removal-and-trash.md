@@ -60,3 +60,5 @@ If the client gave the removal up and wrote, a late commit would destroy acked d
 An old removal is therefore always refused. That leaves a front-end that is paused between that check and its CAS. So a removal is confirmed by a second CAS, only if the first
 is seen to have landed in time. An unconfirmed one spares whatever has changed since its deadline. Such files vanish for some seconds, and then come back.
 Always sparing them would have been simpler, but then removing the directory of a running job would not work.
+
+Creates and writes below the top were at first acked, and then deleted. [That has been mended](fs1-save-into-removed-tree.md).

@@ -117,6 +117,9 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 			return nil
 		}
 		refusal := f.openDir(tx, c, dir, &d)
+		if errors.Is(refusal, ErrStale) {
+			return refusal
+		}
 		if existing = s.ino; existing != 0 && c.mayUseDir(d.inode, MayExecute) == nil {
 			if refusal != nil {
 				tx.LeaveNoTrace() // No copy of this request could have made the name.

@@ -68,6 +68,9 @@ func (f *FS) openDir(tx *txn.Tx, c Caller, dir Ino, d *dirChange) error {
 	if d.is(isDropBox) {
 		return errDropBox
 	}
+	if c.isShutOut(tx, d.inode) {
+		return ErrStale
+	}
 	return c.mayUseDir(d.inode, MayWrite|MayExecute)
 }
 
@@ -359,6 +362,9 @@ func (f *FS) lookup(ctx context.Context, c Caller, dir Ino, name string) (found,
 			return past.parent == current.parent && past.Ctime == current.Ctime && past.busyUntil == current.busyUntil
 		})
 		dirAttr = d.attr(now)
+		if c.isShutOut(tx, d) {
+			return ErrStale
+		}
 		if err := cmp.Or(c.mayUseDir(d, MayExecute), checkName(name)); err != nil {
 			return err
 		}

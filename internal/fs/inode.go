@@ -95,6 +95,7 @@ const (
 	removedWithTree // trashed as a part of such a tree
 	isShared        // holds Attr.Shared
 	hasHoles        // worked out by encode
+	wasShut         // a directory that is in a removed tree, or has been: see shut.go
 
 	// removed inodes have no name, and clients are told that they no longer exist.
 	removed = trashed | detached
@@ -278,7 +279,8 @@ func (n *inode) claim() {
 
 // sameAccess reports whether a permission check of one holds for the other.
 func (n *inode) sameAccess(o *inode) bool {
-	samePlace := n.Ino == o.Ino && n.Project == o.Project && n.flags&removed == o.flags&removed
+	const placeFlags = removed | wasShut
+	samePlace := n.Ino == o.Ino && n.Project == o.Project && n.flags&placeFlags == o.flags&placeFlags
 	return samePlace && n.Mode == o.Mode && n.UID == o.UID && n.GID == o.GID && n.Shared == o.Shared
 }
 

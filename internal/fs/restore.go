@@ -186,11 +186,16 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 // takes the place of a file, if that can go to the trash. also, if not nil, adds to the transaction.
 func (f *FS) relink(ctx context.Context, past *inode, dir Ino, name string, replace bool, also func(*txn.Tx) error) error {
 	ctx = f.begin(ctx, Caller{})
+	var c Caller
+	if past.is(detached) {
+		// Leftovers go back even into a tree that has been removed around them, which then spares them.
+		c.removal = new(removal)
+	}
 	var d dirChange
 	err := f.run(ctx, func(tx *txn.Tx) error {
 		s := f.getSlot(tx, dir, name)
 		s.isRegained = true
-		if err := f.openDir(tx, Caller{}, dir, &d); err != nil {
+		if err := f.openDir(tx, c, dir, &d); err != nil {
 			return err
 		}
 		if s.ino != 0 {
@@ -215,7 +220,7 @@ func (f *FS) relink(ctx context.Context, past *inode, dir Ino, name string, repl
 				}
 				n.Project = id
 			}
-			n.flags &^= removed | removedWithTree
+			n.flags &^= removed | removedWithTree | wasShut
 			n.parent, n.name, n.dying = dir, []byte(name), 0
 			n.claim()
 			n.changed(f.now())

@@ -181,23 +181,12 @@ func (f *FS) trashAround(ctx context.Context, path string) ([]TrashItem, error) 
 // FinishRemovalsAround takes apart the removed trees that were at a clean path, below it
 // or above it. All that they held is then in the trash, if it is ever to be.
 func (f *FS) FinishRemovalsAround(ctx context.Context, path string) error {
-	var tops []Ino
-	err := f.Removals(ctx, func(top Ino) bool {
-		tops = append(tops, top)
-		return true
-	})
+	tops, err := f.detachedTops(ctx)
 	if err != nil {
 		return err
 	}
-	inodes, err := readInodes(f.db.View(ctx), tops)
-	if err != nil {
-		return translate(err)
-	}
 	paths := f.newAtlas()
-	for _, top := range inodes {
-		if !top.is(detached) {
-			continue
-		}
+	for _, top := range tops {
 		was, err := paths.pathIn(ctx, top.parent, top.name)
 		if err == nil && overlap(was, path) {
 			err = f.FinishRemoval(ctx, top.Ino)

@@ -30,7 +30,7 @@ func TestATreeGoesAtOnceAndItsSpaceLater(t *testing.T) {
 
 		start := time.Now()
 		l.Must(l.a.removeTree("/p/ckpt"))
-		if took := time.Since(start); took > 50*time.Millisecond {
+		if took := time.Since(start); took > 250*time.Millisecond { // It waits 200 ms for the clocks.
 			l.Errorf("the removal took %v", took)
 		}
 		l.a.Host.Kill()
@@ -238,6 +238,110 @@ func TestNobodyCanTakeTheNameOfTheDropBox(t *testing.T) {
 		l.Must(errors.Join(l.b.build("/", "q/ q/.trash/"), l.b.addProject("/q", withTrash), l.b.put("/q/.trash/f", "1")))
 		l.Must(errors.Join(l.b.removeTree("/q/.trash"), l.b.restore("/q")))
 		l.expect("/q", ".trash/ .trash/f=1")
+		l.expectClean()
+	})
+}
+
+// bothRemovals are the ways to remove /p/ckpt.
+var bothRemovals = map[string]func(user) error{
+	"by command": func(u user) error { return u.removeTree("/p/ckpt") },
+	"by rename":  func(u user) error { return u.rename("/p/ckpt", "/p/.trash/ckpt") },
+}
+
+// expectShut tries all the ways to save something through the handle of a directory that holds b.
+func (l *lab) expectShut(u user, dir fs.Ino) {
+	l.Helper()
+	ctx := l.Context()
+	for _, spec := range []fs.Spec{{Kind: fs.Regular}, {Kind: fs.Directory}, {Kind: fs.Symlink, Target: "b"}} {
+		_, _, err := u.Create(ctx, u.caller(), dir, "new", spec)
+		l.refused(err, fs.ErrStale)
+	}
+	_, _, err := u.Create(ctx, u.caller(), dir, "b", fs.Spec{Kind: fs.Regular, Reuse: true})
+	l.refused(err, fs.ErrStale)
+	_, _, err = u.Link(ctx, u.caller(), l.attr("/p/outside").Ino, dir, "new")
+	l.refused(err, fs.ErrStale)
+	_, _, err = u.Rename(ctx, u.caller(), dir, "b", dir, "new")
+	l.refused(err, fs.ErrStale)
+	_, _, err = u.Lookup(ctx, u.caller(), dir, "b")
+	l.refused(err, fs.ErrStale)
+}
+
+// A job removes its checkpoint, and makes the same path again. Another machine has the old handles.
+func TestNothingCanBeSavedInARemovedTree(t *testing.T) {
+	t.Parallel()
+	for how, remove := range bothRemovals {
+		t.Run(how, func(t *testing.T) {
+			playWithoutUpkeep(t, func(l *lab) {
+				l.Must(l.b.addProject("/p", project.Settings{}))
+				l.Must(l.a.build("/p", checkpoint+" outside=1 ckpt/d/wide/ ckpt/d/wide/b=3"))
+				narrow, wide := l.attr("/p/ckpt/d").Ino, l.attr("/p/ckpt/d/wide").Ino
+				l.Must(l.a.Widen(l.Context(), wide))
+				l.Must(errors.Join(remove(l.b), l.b.build("/p", "ckpt/ ckpt/d/")))
+				l.expectShut(l.a, narrow)
+				l.expectShut(l.a, wide)
+				l.Must(l.b.finishRemovals())
+				l.expect("/p", "ckpt/ ckpt/d/ outside=1")
+				l.recount(l.a, l.b)
+				l.expectClean()
+			})
+		})
+	}
+}
+
+func TestARemovalThatIsSentAgainShutsItsTree(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(l.b.addProject("/p", project.Settings{}))
+		l.Must(l.b.build("/p", checkpoint+" outside=1"))
+		inside, remove, c := l.attr("/p/ckpt/d").Ino, bothRemovals["by rename"], fs.Caller{OpID: 7}
+		pause(l.a.Host, func() error { return remove(l.a.as(c)) })
+		l.a.Host.Kill()
+		l.Must(remove(l.b.as(c)))
+		l.expectShut(l.b, inside)
+	})
+}
+
+func TestAPausedCreateIsNotAckedAfterItsTreesRemoval(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(l.b.build("/", checkpoint))
+		inside := l.attr("/ckpt/d").Ino
+		l.Must(l.b.Scatter(l.Context(), func([]byte) bool { return true }))
+		creating := pause(l.a.Host, func() error {
+			_, _, err := l.a.Create(l.Context(), l.a.caller(), inside, "new", fs.Spec{Kind: fs.Regular})
+			return err
+		})
+		l.Must(l.b.removeTree("/ckpt"))
+		names := func() int {
+			page, err := l.b.ReadDir(l.Context(), root, inside, 0, 10)
+			l.Must(err)
+			return len(page.Entries)
+		}
+		before := names()
+		l.either(creating.Wake(), fs.ErrStale)
+		if names() != before {
+			l.Fatal("a name has appeared in the tree after its removal was acked")
+		}
+	})
+}
+
+func TestAFileThatIsWrittenAfterItsTreesRemovalIsPutBack(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(l.b.build("/", checkpoint+" ckpt/twice=3 ckpt/shared=4"))
+		l.Must(errors.Join(l.b.link("/ckpt/twice", "/ckpt/d/twice"), l.b.link("/ckpt/shared", "/best")))
+		once, twice := l.attr("/ckpt/d/b").Ino, l.attr("/ckpt/twice").Ino
+		l.Must(l.b.removeTree("/ckpt"))
+		for _, file := range []fs.Ino{once, twice} {
+			l.Must(errorOf(l.a.Write(l.Context(), l.a.caller(), file, 0, []byte("new"))))
+		}
+		l.Must(errorOf(l.a.SetAttr(l.Context(), l.a.caller(), once, fs.Change{Mtime: new(fs.Time(1))}))) // as cp -p does
+		l.Must(l.a.remove("/best"))                                                                      // This saves nothing.
+		l.Must(l.b.finishRemovals())
+		l.expect("/ckpt", "d/ d/b=new d/twice=new")
+
+		// What has been put back can be used, and removed again.
+		l.Must(l.a.write("/ckpt/d/c", "5"))
+		l.Must(errors.Join(l.b.removeTree("/ckpt"), l.b.finishRemovals()))
+		l.expect("/", "")
 		l.expectClean()
 	})
 }

@@ -1,0 +1,120 @@
+package fs
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"shoal/internal/pace"
+	"shoal/internal/txn"
+)
+
+// A client may hold handles below the top of a tree that is removed. Nothing that it saves
+// through them after the removal has been acked may be deleted with the tree. So before
+// the ack, two things are done:
+//
+//  1. Each directory of the tree is shut: it gets a flag, and its entries are fenced. A
+//     lookup or a change in a directory with that flag climbs towards the root, and fails
+//     with ErrStale if it comes to a removed one. The client then looks its path up again.
+//     The flag alone refuses nothing, so it does no harm in a tree that is put back.
+//  2. Every clock is left to pass the removal's cutoff. A file does not know its
+//     directories, so a write to it cannot be refused. Instead the deletes spare whatever
+//     has changed since the cutoff, and that is put back.
+//
+// The second also covers the directories that the first has not reached, because there
+// were too many, or because the front-end died.
+
+// maxShutting bounds the time for which the ack of a removal waits for its directories.
+const maxShutting = 5 * time.Second
+
+// cutoff is later than any time that was given out before the removal was asked for.
+func (r *removal) cutoff() Time { return r.at + Time(txn.ClockError) }
+
+// shut does what must come between a removal's commit and its ack.
+func (f *FS) shut(ctx context.Context, r *removal) error {
+	ctx = txn.WithoutRequest(ctx)
+	giveUp := time.Now().Add(maxShutting)
+	dirs := []Ino{r.top}
+	for depth := 0; len(dirs) > 0 && depth <= maxWalkDepth; depth++ {
+		dirs = f.shutAll(ctx, dirs, giveUp)
+	}
+	return pace.Sleep(ctx, time.Duration(r.cutoff()-f.now())+txn.ClockError+time.Microsecond)
+}
+
+// shutAll shuts directories, and returns their subdirectories. It passes over any that it
+// cannot shut, as in a cluster that is full. The removal stands all the same.
+func (f *FS) shutAll(ctx context.Context, dirs []Ino, giveUp time.Time) (subdirs []Ino) {
+	var mu sync.Mutex
+	visit := func(_, value []byte) bool {
+		if ino, kind := decodeTarget(value); kind == Directory {
+			mu.Lock()
+			defer mu.Unlock()
+			subdirs = append(subdirs, ino)
+		}
+		return time.Now().Before(giveUp)
+	}
+	_ = inParallel(dirs, maxWalkers, func(dir Ino) error {
+		if time.Now().After(giveUp) {
+			return nil
+		}
+		var shut inode
+		err := f.rewriteInode(ctx, dir, func(n *inode) error {
+			n.flags |= wasShut
+			shut = *n
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return f.fenceEntries(ctx, &shut, visit)
+	})
+	return subdirs
+}
+
+// shutAgain is shut for a request that was sent again. Its first copy may not have got so far.
+func (f *FS) shutAgain(ctx context.Context, dir Ino, name string) error {
+	ctx = txn.WithoutRequest(ctx)
+	tops, err := f.detachedTops(ctx)
+	for _, top := range tops {
+		if err == nil && top.parent == dir && string(top.name) == name {
+			err = f.shut(ctx, &removal{top: top.Ino, at: top.removedAt})
+		}
+	}
+	return err
+}
+
+// isShutOut reports whether dir, which tx watches, is in a removed tree that c has no business in.
+func (c Caller) isShutOut(tx *txn.Tx, dir *inode) bool {
+	if !dir.is(wasShut) || c.removal != nil {
+		return false
+	}
+	sameParent := func(past, current *inode) bool { return past.parent == current.parent }
+	for ino, depth := dir.Ino, 0; ino != Root && depth <= maxWalkDepth; depth++ {
+		above := watchInode(tx, ino, sameParent)
+		if !above.exists() || above.is(removed) {
+			return above.is(removed)
+		}
+		ino = above.parent
+	}
+	return false
+}
+
+// spares reports whether the deletes must leave a name, or its file, that has changed since the cutoff.
+func (r *removal) spares(tx *txn.Tx, s *slot) bool {
+	cutoff := r.cutoff()
+	if s.written > cutoff {
+		return true
+	}
+	if s.kind == Directory {
+		return false
+	}
+	switch n := decodeInode(s.ino, tx.Get(s.ino.key())); {
+	case n.Links > 1:
+		return false // The file does not go with this name.
+	case n.namesLost != s.namesLost:
+		// The loss of another name, perhaps to these very deletes, has moved its ctime.
+		return n.Mtime > cutoff && n.Mtime <= n.Ctime
+	default:
+		return n.Ctime > cutoff
+	}
+}
