@@ -50,6 +50,8 @@ type appender struct {
 	// mayStock says that it should have a segment ready whenever there is room to
 	// spare, and wantsStock that there is.
 	mayStock, wantsStock bool
+	// longCopies counts the callers of beginLongCopy that have not ended.
+	longCopies int
 	gathering
 
 	shortSince time.Time // the first failure to find room since a stripe was stored

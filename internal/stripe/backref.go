@@ -94,6 +94,7 @@ type scanner func(ctx context.Context, from, to []byte, visit txn.Visitor) error
 func backRefs(ctx context.Context, scan scanner, prefix []byte) (pieces []Piece, err error) {
 	scanErr := scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
 		pieces, err = decodeBackRefs(pieces, key, value)
+		noteProgress(ctx)
 		return err == nil
 	})
 	return pieces, cmp.Or(scanErr, err)

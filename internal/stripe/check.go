@@ -289,6 +289,7 @@ func (s *Store) inspect(ctx context.Context, index Index, seg *segment) (inspect
 		if g.free(); err != nil {
 			return inspection{}, err
 		}
+		noteProgress(ctx)
 	}
 
 	var bad stripSet

@@ -113,6 +113,8 @@ func (t *tender) clean(ctx context.Context, segments []*segment, whole fill) boo
 		return false
 	}
 
+	// The gain counts on full segments.
+	defer t.cleaned.beginLongCopy()()
 	// Each group is freed before the next is copied, so a small reserve will do.
 	for ids := range groups(segments, int64(usable)) {
 		done := false
@@ -168,6 +170,7 @@ func (t *tender) evacuate(ctx context.Context, ids []SegmentID, destination *app
 			return err
 		}
 		pieces = pieces[n:]
+		noteProgress(ctx)
 	}
 	return cmp.Or(damage, t.review(ctx, ids))
 }

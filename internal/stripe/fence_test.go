@@ -208,3 +208,41 @@ func TestRebuildFencesAnOpenSegment(t *testing.T) {
 		r.must(other.sound())
 	})
 }
+
+// A writer is paused with its stripe on the drives, and its back-reference not yet sent. One
+// drive of the stripe restarts as an old copy, and the disks of two others pause while it is
+// verified. The writer then wakes, and acks.
+func TestAWriteThatIsAckedAfterAMendHasAllItsStrips(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		owner, other := r.join(), r.join()
+		seg := owner.segmentOf(owner.create(64 * kib))
+		letMapSettle()
+		rolledBack := other.drive(seg.strips[0].drive)
+		old := rolledBack.Snapshot()
+		owner.db.Cells().ForgetHints() // so that the stripe is sent before its back-reference
+		paused := owner.host.PauseBefore(func(_ int, op *fabric.Op) bool {
+			return !op.Urgent && op.Space == fabric.Fast && len(op.Patches) > 0
+		})
+		acked := start(func() error { _, err := owner.tryCreate(512 * kib); return err })
+		<-paused
+		time.Sleep(10 * time.Millisecond)
+
+		rolledBack.RollBack(old)
+		other.stall(seg.strips[1:3], 2500*time.Millisecond)
+		other.tending()
+		time.Sleep(2500 * time.Millisecond)
+		owner.host.Resume()
+		r.must(<-acked)
+
+		owner.tending()
+		r.within(25*time.Second, func() error { // which is before the first scrub
+			if h, err := other.Health(r.ctx); err != nil || h.MostDoubted > 0 {
+				return fmt.Errorf("health is %+v, %v", h, err)
+			}
+			return nil
+		})
+		if problems := other.problems(); problems != nil {
+			r.Errorf("every strip is said to be whole, but: %v", problems)
+		}
+	})
+}

@@ -150,12 +150,11 @@ func (g *grid) load(ctx context.Context, s *Store, m *cluster.Map, strips stripS
 	return nil
 }
 
-// mayReturn reports whether the drive of a failed op is worth waiting for.
+// mayReturn reports whether the drive of a failed op is worth waiting for. Only the map
+// can say that it is not: a drive answers even ErrDriveLost while its disk merely pauses.
+// The exception is an op that the drive can never serve, such as one beyond its end.
 func mayReturn(m *cluster.Map, op *cluster.Op) bool {
-	if m.Drives[op.Drive].Gone() {
-		return false
-	}
-	return errors.Is(op.Err, fabric.ErrUnreachable) || errors.Is(op.Err, fabric.ErrIncarnation)
+	return !m.Drives[op.Drive].Gone() && !errors.Is(op.Err, fabric.ErrInvalid)
 }
 
 // runs yields the loaded rows, in the longest ranges whose rows are sound alike.

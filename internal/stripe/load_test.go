@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -106,6 +107,32 @@ func TestNoEnclosureTakesDoubleLoadForOneThatIsAway(t *testing.T) {
 		}
 		if used := len(byEnclosure(f.session.Map(), drives)); used != 23 || len(drives) != 23 {
 			r.Errorf("%d strips are in %d enclosures, want 23 in 23", len(drives), used)
+		}
+	})
+}
+
+// When a rest ends, the segments that were set aside are usable again, beside those that replaced them.
+func TestWritesGoOnAfterTooManySegmentsWereOpen(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		f := r.join()
+		const tooMany = maxOpenSegments + 2
+		var open []*openSegment
+		for len(open) < tooMany {
+			more, err := f.large.openSegments(r.ctx, f.session.Map(), tooMany-len(open), nil)
+			r.must(err)
+			open = append(open, more...)
+		}
+		f.large.mu.Lock()
+		f.large.open = open
+		f.large.used = time.Now()
+		f.large.mu.Unlock()
+		f.large.keepStock()
+		time.Sleep(time.Second)
+
+		ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
+		defer cancel()
+		for file := range uint64((tooMany + 2) * open[0].size() / MaxWrite) {
+			r.must(f.writeAt(ctx, file, 0, noise(file, MaxWrite)))
 		}
 	})
 }

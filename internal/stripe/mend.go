@@ -77,6 +77,7 @@ func (t *tender) mend(ctx context.Context, id SegmentID, all bool) error {
 		if err = w.mendRows(ctx, rows); err != nil {
 			break
 		}
+		noteProgress(ctx)
 	}
 	if err := cmp.Or(err, w.reportRot(ctx)); err != nil {
 		return err
@@ -245,6 +246,11 @@ func (w *mender) conclude(ctx context.Context) error {
 func (w *mender) lossy(ctx context.Context) (bool, error) {
 	if len(w.undecodable) == 0 {
 		return false, nil
+	}
+	// Back-references are written beside their stripe, and the fence does not stop them. So
+	// a paused owner may yet ack rows that have none, and that a silent drive would let us decode.
+	if w.seg.state == open && w.silent {
+		return true, nil
 	}
 	// In an open segment, whatever was written may yet come into use.
 	pieces, err := w.written(ctx, w.seg.id)

@@ -166,3 +166,14 @@ func TestAReportFitsAHeartbeatWhateverTheTrouble(t *testing.T) {
 		t.Errorf("with every kind of trouble, a report takes %d bytes", len(note))
 	}
 }
+
+func TestAReportIsHeardThoughALaterReleaseHasAppendedToIt(t *testing.T) {
+	var sent report
+	for tr := range tier(tiers) {
+		sent.shares[tr] = shareReport{arenaRange: arenaRange{tr, 1, 2}, room: room{100, 50, maxWidth}}
+	}
+	layout := cluster.Layout{BulkArenas: 2, BufferArenas: 2}
+	if heard, ok := decodeReport(layout, append(sent.encode(), 1, 2, 3)); !ok || !reflect.DeepEqual(heard, sent) {
+		t.Errorf("%+v is heard as %+v, %v", sent, heard, ok)
+	}
+}

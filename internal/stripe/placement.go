@@ -35,9 +35,13 @@ type arenaChoice struct {
 // maxLenders bounds the other sessions' shares that one claim reads.
 const maxLenders = 4
 
+// maxClaimAttempts bounds the races that one claim may lose. Its caller then looks
+// at the map, and at what it needs, afresh.
+const maxClaimAttempts = 64
+
 // claim takes up to count new segments, and records them.
 func (s *Store) claim(ctx context.Context, m *cluster.Map, t tier, p privilege, count int, resting enclosureSet) ([]*segment, error) {
-	for {
+	for range maxClaimAttempts {
 		choice, err := s.space.choose(ctx, m, t, p)
 		if err != nil {
 			return nil, err
@@ -52,6 +56,7 @@ func (s *Store) claim(ctx context.Context, m *cluster.Map, t tier, p privilege, 
 			return nil, err
 		}
 	}
+	return nil, errTaken
 }
 
 // claimAs is one attempt at a claim.

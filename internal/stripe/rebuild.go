@@ -241,6 +241,7 @@ func (t *tender) restore(ctx context.Context, id SegmentID) error {
 			return cmp.Or(err, homeless)
 		}
 	}
+	defer t.moved.beginLongCopy()()
 	return t.evacuate(ctx, []SegmentID{id}, t.moved, rebuiltBytes)
 }
 

@@ -252,7 +252,7 @@ func (t *tender) keepClosingDead(ctx context.Context) {
 	lastAudit := time.Now()
 	for pace.Sleep(ctx, idleTime/2) == nil {
 		idle := t.large.idleSegment()
-		if idle.id == 0 {
+		if idle.id == 0 || idle.isHeld {
 			continue
 		}
 		seg, err := t.fetch(ctx, idle.id)

@@ -183,7 +183,8 @@ func (r report) encodeWhole() []byte {
 	return w
 }
 
-// decodeReport fails for a session that has not reported yet.
+// decodeReport fails for a session that has not reported yet. It ignores what a later
+// release has appended.
 func decodeReport(l cluster.Layout, note []byte) (_ report, ok bool) {
 	r := codec.NewReader(note)
 	result := report{progress: r.Uint()}
@@ -196,7 +197,7 @@ func decodeReport(l cluster.Layout, note []byte) (_ report, ok bool) {
 		s.health = readShareHealth(&r)
 		r.Require(s.first <= s.end && s.end <= t.arenas(l))
 	}
-	return result, r.End() == nil
+	return result, r.Err() == nil
 }
 
 const (

@@ -177,7 +177,9 @@ func (a *appender) shortfall() int {
 	if roomSetAside > maxSetAside*wanted {
 		return 0
 	}
-	return min(divideUp(max(wanted-room, 0), size), maxOpenSegments-usable, 2*maxOpenSegments-len(a.open))
+	// When a rest ends, the segments that were set aside are usable again, and may be over the bound.
+	allowed := max(min(maxOpenSegments-usable, 2*maxOpenSegments-len(a.open)), 0)
+	return min(divideUp(max(wanted-room, 0), size), allowed)
 }
 
 // openSegments claims up to count segments, and readies their zones.
@@ -254,6 +256,20 @@ func (a *appender) keepStock() {
 	signal(a.wake)
 }
 
+// beginLongCopy keeps the segments that are begun open until they are full, or until end
+// is called. A closed segment keeps its whole zones. So a copy that is slow, or that rests,
+// would otherwise leave segments as sparse as those it empties, and be copied again for ever.
+func (a *appender) beginLongCopy() (end func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.longCopies++
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.longCopies--
+	}
+}
+
 // retireIdle retires the segments that are no longer worth keeping open.
 func (a *appender) retireIdle(attainable int) {
 	a.queue = slices.DeleteFunc(a.queue, func(p part) bool {
@@ -279,6 +295,9 @@ func (a *appender) isIdle() bool { return a.demand == 0 && time.Since(a.used) >=
 
 // isSpent reports whether a segment that could take more should be closed.
 func (a *appender) isSpent(seg *openSegment) bool {
+	if a.longCopies > 0 && seg.next > 0 {
+		return false
+	}
 	if a.demand == 0 && a.store.alarms.starving(bulk) && !a.store.alarms.starvingHere(bulk) {
 		return true // Another session needs the room.
 	}
@@ -318,6 +337,8 @@ func (a *appender) unfilledZones() (zones int64) {
 type idleSegment struct {
 	id               SegmentID // 0 if there is none
 	stored, unfilled int64
+	// isHeld says that some of its data is not Done. No file may point at that yet.
+	isHeld bool
 }
 
 func (a *appender) idleSegment() idleSegment {
@@ -327,7 +348,7 @@ func (a *appender) idleSegment() idleSegment {
 		return idleSegment{}
 	}
 	seg := a.open[0]
-	return idleSegment{seg.id, seg.stored, int64(seg.unfilled())}
+	return idleSegment{seg.id, seg.stored, int64(seg.unfilled()), seg.holds > 0}
 }
 
 func (a *appender) retireIfIdle(id SegmentID) {

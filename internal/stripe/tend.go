@@ -3,6 +3,7 @@ package stripe
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -12,9 +13,10 @@ import (
 )
 
 const (
-	// taskTime bounds one piece of upkeep, which may be waiting for hardware
-	// that the others do not need.
-	taskTime = 2 * time.Minute
+	// maxStall is how long a task of upkeep may go without progress, since it may be
+	// waiting for hardware that the others do not need. Its whole time has no bound: a
+	// segment may hold gigabytes, and a pass that is cut short begins again at its first row.
+	maxStall = 2 * time.Minute
 
 	// A chore that has failed is put off for a time that doubles
 	// between these bounds.
@@ -96,7 +98,7 @@ func (t *tender) attempt(ctx context.Context, name string, task func(context.Con
 	if !slices.ContainsFunc(ids, func(id SegmentID) bool { return t.ready(name, id) }) {
 		return false
 	}
-	bounded, cancel := context.WithTimeout(ctx, taskTime)
+	bounded, cancel := untilStalled(ctx)
 	defer cancel()
 	err := task(bounded)
 	if errors.Is(err, ErrGone) {
@@ -119,6 +121,28 @@ func (t *tender) attempt(ctx context.Context, name string, task func(context.Con
 		t.session.Logger().Warn("upkeep keeps failing", "task", name, "segments", ids, "err", err)
 	}
 	return err == nil
+}
+
+var errStalled = fmt.Errorf("no progress for %v: %w", maxStall, context.DeadlineExceeded)
+
+type stallTimerKey struct{}
+
+// untilStalled returns a context that ends when noteProgress has not been called for maxStall.
+func untilStalled(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(maxStall, func() { cancel(errStalled) })
+	return context.WithValue(ctx, stallTimerKey{}, timer), func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// noteProgress says that the task which ctx belongs to, if any, has finished a step.
+// A step that is merely tried again must not be noted.
+func noteProgress(ctx context.Context) {
+	if timer, ok := ctx.Value(stallTimerKey{}).(*time.Timer); ok {
+		timer.Reset(maxStall)
+	}
 }
 
 // ready reports whether a segment is not set back from a task.
@@ -154,6 +178,7 @@ func (s *Store) live(ctx context.Context, index Index, id SegmentID) (live []Pie
 			return nil, err
 		}
 		live = append(live, used...)
+		noteProgress(ctx)
 	}
 	return live, nil
 }

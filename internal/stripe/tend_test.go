@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
+	"shoal/internal/pace"
 )
 
 func TestFlushJoinsSmallWritesInFileOrder(t *testing.T) {
@@ -124,6 +126,64 @@ func TestCleaningCompactsAndThenRests(t *testing.T) {
 			r.Error("cleaning went on")
 		}
 		f.verifyAll()
+	})
+}
+
+// A sluggishIndex makes each step of a copy take longer than an appender stays open when idle.
+type sluggishIndex struct{ *frontEnd }
+
+func (i sluggishIndex) Move(ctx context.Context, from Piece, to Ref) error {
+	time.Sleep(2 * idleTime)
+	return i.frontEnd.Move(ctx, from, to)
+}
+
+// Each segment is over half live, so they are copied one at a time.
+func TestSlowCleaningFillsItsSegments(t *testing.T) {
+	for name, othersStarve := range map[string]bool{"with room to spare": false, "while another session has no room": true} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, clustertest.Options{}, func(r *rig) {
+				f := r.join()
+				for i := range 5 * 24 {
+					if file := f.create(250 * kib); i%5 < 2 {
+						f.remove(file)
+					}
+				}
+				r.letClose()
+				before := len(f.segments(bulk))
+				r.upkeep.Go(func() { f.Tend(r.ctx, sluggishIndex{f}) })
+				r.upkeep.Go(func() {
+					for othersStarve && pace.Sleep(r.ctx, reportTime) == nil {
+						f.alarms.hearStarving(bulk)
+					}
+				})
+				time.Sleep(5 * time.Minute)
+				if after := len(f.segments(bulk)); after >= before {
+					r.Errorf("two files in five were deleted from %d segments, and the rest take %d", before, after)
+				}
+				crowd{f}.expectRest()
+				f.verifyAll()
+			})
+		})
+	}
+}
+
+// A stuckIndex never answers.
+type stuckIndex struct{ *frontEnd }
+
+func (stuckIndex) Live(ctx context.Context, _ []Piece) ([]Piece, error) {
+	<-ctx.Done()
+	return nil, context.Cause(ctx)
+}
+
+func TestATaskThatMakesNoProgressIsGivenUp(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		f := r.join()
+		id := f.segmentOf(f.create(mib)).id
+		tender, began := f.newTender(stuckIndex{f}), time.Now()
+		done := tender.attempt(r.ctx, "scrub", func(ctx context.Context) error { return tender.scrub(ctx, id) }, id)
+		if took := time.Since(began); done || took > maxStall+time.Second {
+			r.Errorf("the task took %v, and succeeded: %v", took, done)
+		}
 	})
 }
 

@@ -18,6 +18,7 @@ type Drive struct {
 	incarnation uint64
 	lost        bool
 	full        bool
+	stalled     bool
 	refused     time.Time // when a write last found no space
 	fileSystem  uint64
 	disk        disk
@@ -107,6 +108,10 @@ func (d *Drive) Holds(s Snapshot) (same bool) {
 // SetFull says whether the host's disk is full. While it is, a write to a page
 // that was never written fails with ErrNoSpace. Zeros need no space.
 func (d *Drive) SetFull(full bool) { d.world.change(func() { d.full = full }) }
+
+// SetStalled says whether the disk has paused for so long that the drive refuses Bulk Ops
+// with ErrDriveLost. It is not reported lost, and loses nothing.
+func (d *Drive) SetStalled(stalled bool) { d.world.change(func() { d.stalled = stalled }) }
 
 // Peek returns bytes of the drive, past every guard and fault.
 func (d *Drive) Peek(s fabric.Space, offset int64, length int) []byte {
@@ -205,7 +210,7 @@ func (d *Drive) tear(op *fabric.Op) {
 func (d *Drive) admit(op *fabric.Op) error {
 	guarded := op.Guard != fabric.Guard{}
 	switch {
-	case d.lost:
+	case d.lost, d.stalled && op.Space == fabric.Bulk:
 		return fabric.ErrDriveLost
 	case !wellFormed(op, d.size):
 		return fabric.ErrInvalid
