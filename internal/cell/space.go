@@ -37,6 +37,8 @@ const (
 	// usageSample bounds the ledgers read to estimate usage. Sessions pick
 	// tracts at random, so all fill alike.
 	usageSample = 64
+	// randomDraws is how many tracts a session tries at random, before it tries all in turn.
+	randomDraws = 4
 	// parallelism bounds the cells that one call reads at once.
 	parallelism = 64
 )
@@ -178,7 +180,12 @@ func (s *Store) restock(ctx context.Context) error {
 func (s *Store) takeBatch(ctx context.Context) ([]Addr, error) {
 	m := s.session.Map()
 	start := int(s.session.Random() >> 33)
-	for n := range countTracts(m) {
+	for n := range randomDraws + countTracts(m) {
+		// A group's last tract is short, and soon full. If its share always went to the
+		// next tract, that one would fill twice as fast as the others.
+		if 0 < n && n < randomDraws {
+			start = int(s.session.Random() >> 33)
+		}
 		taken, err := s.takeFrom(ctx, nthTract(m, start+n))
 		if errors.Is(err, ErrDamaged) || errors.Is(err, ErrFull) {
 			continue
@@ -270,6 +277,16 @@ func (s *Store) scrubCells(ctx context.Context, t Tract, before *Page, cells []A
 	return err
 }
 
+// sampleTract returns the i'th tract that Usage reads. The sample takes the places
+// in a group in turn, since even steps could land on the same place every time.
+func sampleTract(m *cluster.Map, i int) Tract {
+	if countTracts(m) <= usageSample {
+		return nthTract(m, i)
+	}
+	group := i * len(m.Groups) / usageSample
+	return nthTract(m, group*tractsPerGroup(m)+i%tractsPerGroup(m))
+}
+
 // Usage estimates how many cells are in use, and counts how many there are.
 func (s *Store) Usage(ctx context.Context) (used, total int64, err error) {
 	m := s.session.Map()
@@ -278,7 +295,7 @@ func (s *Store) Usage(ctx context.Context) (used, total int64, err error) {
 	var sampled int64
 	var readers errgroup.Group
 	for i := range counts {
-		t := nthTract(m, i*countTracts(m)/sample)
+		t := sampleTract(m, i)
 		sampled += int64(t.cells)
 		readers.Go(func() error {
 			page, err := s.Read(ctx, t.Ledger)
