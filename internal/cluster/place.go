@@ -17,6 +17,10 @@ const (
 	settleTime = 5 * time.Second
 )
 
+// maxDrives leaves the map room to grow. After a power cut it must record that every drive
+// has restarted, which makes it half as large again, and until it does so no drive serves.
+const maxDrives = 1536
+
 // addDrives adds the drives in the given slots, and their enclosure if it is new.
 func (d *draft) addDrives(servers []string, report fabric.Report, slots []uint8) error {
 	e := d.enclosureAt(servers)
@@ -26,6 +30,9 @@ func (d *draft) addDrives(servers []string, report fabric.Report, slots []uint8)
 	}
 	if e >= MaxEnclosures || len(d.signpost().Data) > maxSignpost {
 		return fmt.Errorf("the map has no room for the enclosure at %s", linkKey(servers))
+	}
+	if len(slots) > 0 && len(d.Drives)+len(slots) > maxDrives {
+		return fmt.Errorf("the map has no room for the drives at %s: it holds %d, retired ones included", linkKey(servers), maxDrives)
 	}
 	for _, slot := range slots {
 		r := report.Drives[slot]
