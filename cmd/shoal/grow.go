@@ -13,6 +13,7 @@ import (
 
 func newGrowCommand() *cobra.Command {
 	var c changeFlags
+	var refill bool
 	cmd := &cobra.Command{
 		Use:   "grow SERVER,SERVER",
 		Short: "Add an enclosure, or an enclosure's new drives",
@@ -26,12 +27,16 @@ them while the cluster serves. To add a front-end, just start one.`,
 			if err != nil {
 				return err
 			}
+			change := cluster.AddEnclosure(servers)
+			if refill {
+				change = cluster.RefillEnclosure(servers)
+			}
 			// Metadata may be waiting for these very drives, so the change must not need it.
 			s, err := c.observe(cmd)
 			if err != nil {
 				return err
 			}
-			p, err := c.apply(cmd.Context(), s, cluster.AddEnclosure(servers))
+			p, err := c.apply(cmd.Context(), s, change)
 			if s.Close(); err != nil {
 				return err
 			}
@@ -40,16 +45,9 @@ them while the cluster serves. To add a front-end, just start one.`,
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&refill, "refill", false, "also add what is in the slots of retired drives, which must all be real drives")
 	c.register(cmd)
 	return cmd
-}
-
-func (c *changeFlags) grow(ctx context.Context, l admin.Layers, servers []string) error {
-	p, err := c.apply(ctx, l.Session, cluster.AddEnclosure(servers))
-	if err != nil {
-		return err
-	}
-	return followGrowth(ctx, l, p)
 }
 
 func followGrowth(ctx context.Context, l admin.Layers, p *cluster.Preview) error {

@@ -39,10 +39,12 @@ A drive that has failed needs no command: put a blank one in its place.`,
 					servers = m.Enclosures[old.Enclosure].Servers
 					p, err := s.Session.Preview(ctx, cluster.AddEnclosure(servers))
 					if err == nil && len(p.After.Drives) == len(p.Before.Drives) && !old.Draining {
-						return fmt.Errorf("the enclosure at %s has no new drive; restart it with one more --drive, or name a new enclosure with --with", strings.Join(servers, ","))
+						return fmt.Errorf("the enclosure at %s has no new drive; restart it with one more --drive, or name a new enclosure with --with. If the new drive has been added already, run 'shoal drain %s'", strings.Join(servers, ","), names[0])
 					}
 				}
-				if err := c.grow(ctx, s.Layers(), servers); err != nil {
+				// The drain begins before the growth has ended, since it is by the drain
+				// that a second run knows of the first.
+				if _, err := c.apply(ctx, s.Session, cluster.AddEnclosure(servers)); err != nil {
 					return err
 				}
 				return c.drain(ctx, s.Layers(), drives, names[0])

@@ -27,7 +27,15 @@ type Change struct {
 // AddEnclosure adds the enclosure behind the given servers, with new groups for
 // its drives; members and witnesses then move to it by themselves. Given an
 // enclosure that is in the map already, it adds the drives that are new.
-func AddEnclosure(servers []string) Change {
+//
+// It passes over the slots of retired drives. An empty directory keeps such a slot's
+// place, and the enclosure cannot tell that from a new drive.
+func AddEnclosure(servers []string) Change { return addEnclosure(servers, false) }
+
+// RefillEnclosure is AddEnclosure for an operator who has put new drives in the slots of retired ones.
+func RefillEnclosure(servers []string) Change { return addEnclosure(servers, true) }
+
+func addEnclosure(servers []string, refill bool) Change {
 	return Change{apply: func(s *Session, d *draft) error {
 		l := newLinks(s.links.fabric)
 		defer l.close()
@@ -48,7 +56,8 @@ func AddEnclosure(servers []string) Change {
 		}
 		slots := slices.DeleteFunc(workingSlots(report), func(slot uint8) bool {
 			return slices.ContainsFunc(d.Drives, func(x Drive) bool {
-				return int(x.Enclosure) == e && x.Slot == slot && (x.State != Removed || x.Media == report.Drives[slot].Media)
+				isRefilled := refill && x.State == Removed && x.Media != report.Drives[slot].Media
+				return int(x.Enclosure) == e && x.Slot == slot && !isRefilled
 			})
 		})
 		if len(slots) == 0 && e < 0 {

@@ -149,6 +149,11 @@ func (r roster) dead() (ids []SessionID) {
 	return ids
 }
 
+// heardSince returns the sessions whose last beat is dated after t.
+func (r roster) heardSince(t time.Time) roster {
+	return slices.DeleteFunc(slices.Clone(r), func(e entry) bool { return !e.last.time.After(t) })
+}
+
 // vote returns the enclosures that most beating sessions cannot reach, and those
 // that most can. A session that has not been heard yet abstains.
 func (r roster) vote(enclosures int) (down, up enclosureSet) {

@@ -87,7 +87,13 @@ func (s *Session) observe(m *Map) observations {
 		}
 	}
 	if s.running && s.isolated() == nil {
-		o.down, o.up = s.roster.vote(len(m.Enclosures))
+		voters := s.roster
+		if s.observer() {
+			// A tool has not listened for long enough to tell silence. After a power cut it reads
+			// the last beats of dead sessions, which must not vouch for hardware that has died since.
+			voters = voters.heardSince(o.now.Add(-beatingLimit))
+		}
+		o.down, o.up = voters.vote(len(m.Enclosures))
 		o.dead = s.roster.dead()
 	}
 	return o

@@ -1,0 +1,86 @@
+package operator
+
+import (
+	"bufio"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"shoal/internal/local"
+	"shoal/test/faults/rig"
+)
+
+// change is a command that changes the hardware, and asks no question.
+func change(t *testing.T, r *rig.Rig, args ...string) *exec.Cmd {
+	shoal := r.File.Enclosures[0].Argv[0]
+	return exec.CommandContext(t.Context(), shoal, append(args, "--yes", "--cluster", r.Path)...)
+}
+
+func mustChange(t *testing.T, r *rig.Rig, args ...string) string {
+	t.Helper()
+	output, err := change(t, r, args...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("shoal %v: %v: %s", args, err, output)
+	}
+	return string(output)
+}
+
+// plugInDrive starts a stopped enclosure with one more drive.
+func plugInDrive(t *testing.T, r *rig.Rig, e int) {
+	r.File.Enclosures[e].Argv = append(r.File.Enclosures[e].Argv, "--drive", t.TempDir())
+	r.Restart(r.Enclosures[e])
+	r.AwaitHealth()
+}
+
+func TestAnInterruptedReplaceCanBeRunAgain(t *testing.T) {
+	r := rig.Start(t, local.Options{})
+	r.Enclosures[2].Stop()
+	plugInDrive(t, r, 2)
+
+	first := change(t, r, "replace", "enc2/drive0")
+	output, err := first.StdoutPipe()
+	if err == nil {
+		err = first.Start()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		if strings.Contains(lines.Text(), "go on if you interrupt") {
+			first.Process.Signal(os.Interrupt)
+		}
+	}
+	if first.Wait() != nil { // It may have finished before the signal came.
+		mustChange(t, r, "replace", "enc2/drive0")
+	}
+}
+
+func TestAPlaceholderIsNotTakenForANewDrive(t *testing.T) {
+	r := rig.Start(t, local.Options{})
+	mustChange(t, r, "drain", "enc2/drive0")
+	r.Enclosures[2].Stop()
+	r.Drive(2, 0).Empty() // The device has gone, and an empty directory keeps its place.
+	plugInDrive(t, r, 2)
+
+	servers := r.File.Enclosures[2].Servers[0].Addr + "," + r.File.Enclosures[2].Servers[1].Addr
+	if said := mustChange(t, r, "grow", servers); strings.Contains(said, "enc2/drive0 is added") {
+		t.Fatalf("adding enc2/drive3 has put the placeholder of enc2/drive0 to use too:\n%s", said)
+	}
+	if said := mustChange(t, r, "grow", servers, "--refill"); !strings.Contains(said, "enc2/drive0 is added") {
+		t.Errorf("a retired slot cannot be used again:\n%s", said)
+	}
+}
+
+// No front-end runs yet, and their last heartbeats say that they could reach every enclosure.
+func TestADeadEnclosureCanBeDeclaredLostAfterAPowerCut(t *testing.T) {
+	r := rig.Start(t, local.Options{})
+	r.Sleep(time.Second)
+	r.Kill(r.Nodes()...)
+	r.Restart(r.Enclosures[1:]...)
+	r.Restart(slices.Concat(r.Servers[1:]...)...)
+	r.Sleep(5 * time.Second)
+	mustChange(t, r, "declare-lost", "enc0")
+}
