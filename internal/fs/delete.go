@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"shoal/internal/codec"
 	"shoal/internal/keyspace"
 	"shoal/internal/txn"
 )
@@ -108,7 +109,7 @@ func (f *FS) unmark(ctx context.Context, tx *txn.Tx, c Caller, dir Ino, cond Con
 	}
 	mergeInode(tx, dir, func(n *inode) error {
 		n.stampMark(txn.RequestOf(ctx), !n.prunable())
-		n.flags, n.tag = n.flags&^marked|implied, nil
+		n.flags, n.tag = n.flags&^marked, nil
 		n.setBlob(nil)
 		return nil
 	})
@@ -126,7 +127,34 @@ func (n *inode) stampMark(r *txn.Request, differs bool) {
 	}
 }
 
-func (n *inode) prunable() bool { return n.is(implied) && !n.is(marked) }
+// prunable reports whether a directory counts for nothing once it holds no keys.
+func (n *inode) prunable() bool { return n.is(implied) && n.isDeletable() }
+
+// isDeletable reports whether an empty directory goes when its own key is deleted.
+func (n *inode) isDeletable() bool { return !n.is(marked) && !n.isProjectTop() }
+
+// keepsOutMoreThan reports whether a directory shuts out somebody whom it would not, if it were
+// implied again in its parent. Earlier builds left it implied when its mode or its owner was set.
+func (n *inode) keepsOutMoreThan(parent *inode) bool {
+	const permissions, othersMayBrowse = 0o777, 0o005
+	hasNarrowerMode := parent.Mode&^n.Mode&permissions != 0 || n.Mode&^parent.Mode&sticky != 0
+	isForAnotherGroup := !n.Shared && n.GID != parent.GID && n.Mode&othersMayBrowse != othersMayBrowse
+	return hasNarrowerMode || isForAnotherGroup || (parent.Shared && !n.Shared)
+}
+
+// exportedDirs returns the directories that NFS clients may have mounted. They are never pruned,
+// since an export is tied to its inode. Package nfs writes these records, and checks them.
+func (f *FS) exportedDirs(ctx context.Context) (map[Ino]bool, error) {
+	exported := map[Ino]bool{}
+	prefix := []byte{keyspace.Exports}
+	err := f.db.Scan(txn.WithoutRequest(ctx), prefix, keyspace.End(prefix), func(_, value []byte) bool {
+		r := codec.NewReader(value)
+		_, dir := r.Byte(), Ino(r.Uint())
+		exported[dir] = true
+		return true
+	})
+	return exported, translate(err)
+}
 
 // hasNeighbour reports whether a directory has a name near the given entry's, if
 // that is not nil.
@@ -150,12 +178,25 @@ func (f *FS) hasNeighbour(ctx context.Context, key []byte) (found bool, err erro
 }
 
 // prune removes the implied directories at the end of a trail that are empty,
-// as far as c may. Listings hide any that are left behind.
+// as far as c may. Listings hide any that are left behind. If the key that was
+// deleted is a directory's own, that one need not be implied.
 func (f *FS) prune(ctx context.Context, c Caller, t trail, p path) error {
 	txn.RequestOf(ctx).Tolerate(otherDeletes)
-	var err error
+	if len(p.dirs) == 1 {
+		return nil
+	}
+	exported, err := f.exportedDirs(ctx)
 	for i := len(p.dirs) - 1; i > 0 && err == nil; i-- {
-		err = f.pruneOne(ctx, c.identity(), t.dirs[i], p.dirs[i], (*inode).prunable)
+		isNamed := p.name == "" && i == len(p.dirs)-1
+		err = f.pruneOne(ctx, c.identity(), t.dirs[i], p.dirs[i], func(tx *txn.Tx, n *inode) bool {
+			switch {
+			case exported[n.Ino]:
+				return false
+			case isNamed:
+				return n.isDeletable()
+			}
+			return n.prunable() && !n.keepsOutMoreThan(watchInode(tx, t.dirs[i], nil))
+		})
 	}
 	return translate(ignoring(err, ErrNotEmpty, ErrNotFound, ErrStale, ErrAccess, ErrNotOwner, ErrTooOld))
 }
@@ -178,11 +219,11 @@ func otherDeletes(key, value []byte) (replaced, merged bool) {
 }
 
 // pruneOne removes a link or an empty directory, if it may go.
-func (f *FS) pruneOne(ctx context.Context, c Caller, dir Ino, name string, mayGo func(*inode) bool) error {
+func (f *FS) pruneOne(ctx context.Context, c Caller, dir Ino, name string, mayGo func(*txn.Tx, *inode) bool) error {
 	_, err := f.remove(ctx, c, dir, name, entry{prunes: true}, func(tx *txn.Tx, s *slot) error {
 		tx.LeaveNoTrace() // Pruning is never the answer to a request.
 		n := decodeInode(s.ino, tx.Get(s.ino.key()))
-		if (n.Kind != Directory && n.Kind != Symlink) || !mayGo(&n) {
+		if (n.Kind != Directory && n.Kind != Symlink) || !mayGo(tx, &n) {
 			return ErrNotEmpty
 		}
 		return nil
@@ -192,15 +233,20 @@ func (f *FS) pruneOne(ctx context.Context, c Caller, dir Ino, name string, mayGo
 
 // pruneInTheWay removes a directory whose name a key wants, if it holds no keys.
 func (f *FS) pruneInTheWay(ctx context.Context, c Caller, s *slot) error {
+	exported, err := f.exportedDirs(ctx)
+	if err != nil {
+		return err
+	}
+	mayGo := func(n *inode) bool { return n.prunable() && !exported[n.Ino] }
 	n, err := f.readInode(ctx, s.ino)
-	if err == nil && !n.prunable() {
+	if err == nil && !mayGo(&n) {
 		return ErrIsDir
 	}
 	if err == nil {
-		err = f.pruneBelow(ctx, c, s.ino, (*inode).prunable)
+		err = f.pruneBelow(ctx, c, s.ino, mayGo)
 	}
 	if err == nil {
-		err = f.pruneOne(ctx, c.identity(), s.dir, s.name, (*inode).prunable)
+		err = f.pruneOne(ctx, c.identity(), s.dir, s.name, func(_ *txn.Tx, n *inode) bool { return mayGo(n) })
 	}
 	if errors.Is(err, ErrNotEmpty) {
 		return ErrIsDir
@@ -241,7 +287,7 @@ func (f *FS) pruneLevels(ctx context.Context, c Caller, dir Ino, mayGo func(*ino
 				return ErrNotEmpty
 			}
 			if err == nil {
-				err = f.pruneOne(ctx, c, dir, e.Name, mayGo)
+				err = f.pruneOne(ctx, c, dir, e.Name, func(_ *txn.Tx, n *inode) bool { return mayGo(n) })
 			}
 			if err = ignoring(err, ErrNotFound, ErrStale); err != nil {
 				return err

@@ -47,3 +47,11 @@ func (f *FS) ModifyAhead(ctx context.Context, ino Ino, ahead time.Duration) erro
 		return nil
 	})
 }
+
+// LeaveImplied makes a directory implied, as earlier builds left one whose mode or owner had been set.
+func (f *FS) LeaveImplied(ctx context.Context, dir Ino) error {
+	return f.rewriteInode(ctx, dir, func(n *inode) error {
+		n.flags |= implied
+		return nil
+	})
+}

@@ -5,6 +5,7 @@ package fs_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -136,4 +137,49 @@ func TestASlowDeleteDoesNotPruneADirectoryThatANewerRemoveHasEmptied(t *testing.
 		s.Must(s.delete("d/f")(s.a, slow))
 		s.expect("d/")
 	})
+}
+
+func TestADirectoryWhoseModeOrOwnerWasSetOutlastsItsLastKey(t *testing.T) {
+	for name, change := range map[string]fs.Change{"mode": {Mode: new(uint32(0o755))}, "owner": {UID: &alice.UID}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				s.build("d/f=1")
+				_, err := s.b.SetAttr(s.Context(), root, s.ino("d"), change)
+				s.Must(err)
+				// Some clients delete the keys of the directories above each object that they put.
+				s.do(s.delete("d/"), s.delete("d/f"))
+				s.expect("d/")
+				s.do(s.delete("d/"))
+				s.expect("")
+			})
+		})
+	}
+}
+
+func TestADirectoryThatWasMadePrivateUnderAnEarlierBuildOutlastsItsLastKey(t *testing.T) {
+	for name, c := range map[string]struct {
+		bucket fs.Spec
+		change fs.Change
+	}{
+		"chmod 700":       {fs.Spec{}, fs.Change{Mode: new(uint32(0o700))}},
+		"chmod +t":        {fs.Spec{}, fs.Change{Mode: new(uint32(0o1755))}},
+		"chgrp":           {fs.Spec{Attrs: fs.Change{Mode: new(uint32(0o770))}}, fs.Change{GID: &alice.GID}},
+		"an end of grant": {fs.Spec{Shared: true}, fs.Change{Mode: new(uint32(0o755))}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				c.bucket.Kind = fs.Directory
+				s.Must(s.b.RemoveBucket(s.Context(), root, bucket))
+				_, _, err := s.b.Create(s.Context(), root, fs.Root, bucket, c.bucket)
+				s.Must(err)
+				s.build("private/sub/f=1 plain/f=1")
+				_, err = s.b.SetAttr(s.Context(), root, s.ino("private"), c.change)
+				s.Must(errors.Join(err, s.b.LeaveImplied(s.Context(), s.ino("private"))))
+				s.do(s.delete("private/sub/f"), s.delete("plain/f"))
+				if !strings.HasPrefix(s.picture(), "private/") {
+					s.Fatalf("the bucket holds %q", s.picture())
+				}
+			})
+		})
+	}
 }

@@ -135,9 +135,9 @@ func (n *node) delete(key string) bool {
 	name, rest, deeper := strings.Cut(key, "/")
 	switch child := n.children[name]; {
 	case key == "":
-		n.marked, n.implied = false, true
+		n.marked = false
 		return true
-	case deeper && child.isDir() && child.delete(rest) && child.prunable() && len(child.children) == 0,
+	case deeper && child.isDir() && child.delete(rest) && (rest == "" || child.prunable()) && len(child.children) == 0,
 		!deeper && child != nil && !child.isDir():
 		n.set(name, nil)
 		return true

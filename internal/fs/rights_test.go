@@ -99,9 +99,11 @@ func TestDeletingADirectoryNeedsTheRightsOfRmdir(t *testing.T) {
 	}{"closed": {0o755, fs.ErrAccess}, "sticky": {0o1777, fs.ErrNotOwner}} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *scene) {
-				s.build("made/ marked/= implied/f=1")
+				s.give(".", root, 0o777)
+				s.build("made/ marked/=")
+				s.Must(s.put("implied/f", "1")(s.b, bob))
 				s.give(".", root, c.parentMode)
-				for _, dir := range []string{"made", "marked", "implied"} {
+				for _, dir := range []string{"made", "marked"} {
 					s.give(dir, bob, 0o777)
 				}
 				s.expectError(s.delete("made/")(s.a, alice), c.refusal)

@@ -227,6 +227,8 @@ func walk(ctx context.Context, files *fs.FS, caller fs.Caller, dir fs.Ino, below
 //	key:   keyspace.Exports | path
 //	value: version | root inode | count | rule...
 //	rule:  flags | count | (length | address | prefix bits)...
+//
+// Package fs reads the root inode too, so that it does not prune that directory.
 const exportVersion = 2
 
 const (

@@ -3,8 +3,10 @@ package nfs
 import (
 	"errors"
 	"net/netip"
+	"strings"
 	"testing"
 
+	"shoal/internal/fs"
 	nfs3 "shoal/internal/nfsclient"
 )
 
@@ -34,4 +36,27 @@ func TestAClientIsJudgedByTheNarrowestNetwork(t *testing.T) {
 	equal(t, errors.Is(RemoveNetworks(ctx, c.db, "/", networks("10.0.0.0/8")), ErrNoExport), true)
 	equal(t, RemoveNetworks(ctx, c.db, "/", networks("10.0.9.0/24")), nil)
 	refused(t, nfs3.ErrROFS)(writer.Mkdir(ctx, must(writer.Mount(ctx, "/")), "other", mode(0o777)))
+}
+
+func TestAnExportedDirectoryOutlastsItsLastKey(t *testing.T) {
+	c := newCluster(t)
+	files := c.servers[0].fs
+	put := func(key string) error {
+		draft := must(files.Stage(ctx, strings.NewReader(""), 0, nil))
+		defer draft.Discard()
+		_, err := files.Put(ctx, fs.Caller{}, "bucket", key, draft, fs.Label{}, nil)
+		return err
+	}
+	_, _, err := files.Create(ctx, fs.Caller{}, fs.Root, "bucket", fs.Spec{Kind: fs.Directory})
+	equal(t, errors.Join(err, put("team/data/f")), nil)
+	c.export(Export{Path: "/bucket/team/data", Networks: Loopback()})
+	client := c.dial(1, "127.0.0.1:700")
+	mounted := must(client.Mount(ctx, "/bucket/team/data"))
+
+	for _, key := range []string{"team/data/f", "team/data/"} {
+		equal(t, files.Delete(ctx, fs.Caller{}, "bucket", key, nil), nil)
+	}
+	equal(t, errors.Is(put("team"), fs.ErrIsDir), true)
+	equal(t, put("team/data/g"), nil)
+	must(client.Lookup(ctx, mounted, "g"))
 }

@@ -195,3 +195,14 @@ func TestAHeldDeleteLeavesARestoredFileAlone(t *testing.T) {
 		l.expectClean()
 	})
 }
+
+// Some S3 clients delete the keys of the directories above each object that they put.
+func TestAProjectOutlastsItsLastKey(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(l.b.addProject("/bucket/p", withTrash))
+		l.Must(errors.Join(l.b.put("/bucket/p/step-1", "1"), l.b.deleteKey("/bucket/p/")))
+		l.Must(errors.Join(l.b.deleteKey("/bucket/p/step-1"), l.b.deleteKey("/bucket/p/"), l.b.put("/bucket/p/step-2", "2")))
+		l.Must(l.b.deleteKey("/bucket/p/step-2"))
+		l.expectTrash("/", "/bucket/p/step-1 /bucket/p/step-2")
+	})
+}
