@@ -159,9 +159,12 @@ func (l *lister) readAhead(at *level) (err error) {
 		}
 	}
 	at.batch, err = at.children.take(l.Limit + 1 - len(l.page))
-	if err != nil {
+	if err != nil || len(at.batch) == 0 {
 		return err
 	}
+	// An inode, and all that is below it, must be read after its name. A leaf that was read
+	// for a neighbour could show a file as it was before it was put, or renamed, into place.
+	l.view.Forget()
 	inos := make([]Ino, len(at.batch))
 	for i, c := range at.batch {
 		inos[i] = c.ino

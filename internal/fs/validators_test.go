@@ -5,10 +5,13 @@ package fs_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"shoal/internal/codec"
 	"shoal/internal/fs"
+	"shoal/internal/keyspace"
 	"shoal/test/stack"
 )
 
@@ -100,5 +103,42 @@ func TestAnOverwriteMovesTheTimesThatAFasterClockHasSet(t *testing.T) {
 		if after.Mtime <= before.Mtime || after.Ctime <= before.Ctime {
 			s.Errorf("the write has moved the mtime by %d ns, and the ctime by %d", after.Mtime-before.Mtime, after.Ctime-before.Ctime)
 		}
+	})
+}
+
+// listWhilePublishing pauses a listing at each of its steps, and publishes the key z/shard
+// meanwhile. The listing may leave the key out, but must not show a size that it never had.
+func listWhilePublishing(t *testing.T, size int64, begin func(*scene) (publish func())) {
+	t.Parallel()
+	for step, pause := range stack.EveryPause() {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			stage(t, func(s *scene) {
+				// Files that were made together share a leaf, and the names of a wide directory have others.
+				s.build("a/ z/ a/neighbour=1")
+				s.Must(s.b.Widen(s.Context(), s.ino("z")))
+				publish := begin(s)
+				s.Must(s.b.DB.Cut(s.Context(), codec.Writer{keyspace.Inodes}.Word(uint64(s.ino("a/neighbour"))), []byte{keyspace.Lanes}))
+				var page []fs.Listed
+				listing := pause(s.a.Host, func() (err error) {
+					page, _, err = s.a.List(s.Context(), root, bucket, fs.Query{Limit: 1000})
+					return err
+				})
+				publish()
+				s.Must(listing.Wake())
+				for _, listed := range page {
+					if listed.Key == "z/shard" && listed.Object.Size != size {
+						s.Errorf("%s is listed with %d bytes, and has only ever had %d", listed.Key, listed.Object.Size, size)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAListingShowsARenamedFileWhole(t *testing.T) {
+	listWhilePublishing(t, int64(len("first half, second half")), func(s *scene) func() {
+		s.do(s.create("z/shard.tmp"))
+		s.do(s.write("z/shard.tmp", 0, "first half, "))
+		return func() { s.do(s.write("z/shard.tmp", 12, "second half"), s.rename("z/shard.tmp", "z/shard")) }
 	})
 }

@@ -23,9 +23,12 @@ const maxViewLeaves = 4096
 // makeRoom forgets all the leaves if there are too many.
 func (v *View) makeRoom() {
 	if len(v.leaves) >= maxViewLeaves {
-		v.leaves = nil
+		v.Forget()
 	}
 }
+
+// Forget drops the leaves, so that what is read from now on was current at some moment since.
+func (v *View) Forget() { v.leaves = nil }
 
 // View starts a view, for use by one goroutine.
 func (db *DB) View(ctx context.Context) *View { return &View{db: db, ctx: ctx} }
