@@ -37,7 +37,7 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 			return err
 		}
 		if badKey != nil || key == "" {
-			return cond.judge(tx, 0)
+			return cond.judge(tx, destination{})
 		}
 		if err := f.refuseIfLinked(tx, c, t, p); err != nil {
 			return err
@@ -47,7 +47,7 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 		}
 		if p.name == "" {
 			found = true
-			return cmp.Or(c.mayRemoveLast(tx, t), f.unmark(ctx, tx, c, t.last(), cond))
+			return cmp.Or(c.mayRemoveLast(tx, t), f.unmark(ctx, tx, c, t, cond))
 		}
 		s := f.getSlot(tx, t.last(), p.name)
 		if err := f.openDir(tx, c, s.dir, &d); err != nil {
@@ -84,7 +84,7 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 
 // deleteAbsent is the delete of a key that holds nothing. Its ack rests on its trace.
 func (f *FS) deleteAbsent(ctx context.Context, tx *txn.Tx, c Caller, t trail, p path, cond Condition) error {
-	if refusal := cond.judge(tx, 0); refusal != nil {
+	if refusal := cond.judge(tx, destination{}); refusal != nil {
 		return cmp.Or(f.traceKey(ctx, tx, c, t, p), refusal)
 	}
 	s, err := f.slotForTrace(ctx, tx, c, t, p)
@@ -103,8 +103,9 @@ func (f *FS) deleteAbsent(ctx context.Context, tx *txn.Tx, c Caller, t trail, p 
 	return nil
 }
 
-func (f *FS) unmark(ctx context.Context, tx *txn.Tx, c Caller, dir Ino, cond Condition) error {
-	if err := cmp.Or(c.mayUseDir(watchInode(tx, dir, nil), MayWrite), cond.judge(tx, dir)); err != nil {
+func (f *FS) unmark(ctx context.Context, tx *txn.Tx, c Caller, t trail, cond Condition) error {
+	dir := t.last()
+	if err := cmp.Or(c.mayUseDir(watchInode(tx, dir, nil), MayWrite), cond.judge(tx, t.end())); err != nil {
 		return err
 	}
 	mergeInode(tx, dir, func(n *inode) error {

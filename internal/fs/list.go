@@ -42,17 +42,18 @@ func (f *FS) List(ctx context.Context, c Caller, bucket string, q Query) (page [
 	}
 	var dir *inode
 	var t trail
+	var to destination
 	err = f.run(ctx, func(tx *txn.Tx) (err error) {
 		dir = nil
 		t, err = f.follow(ctx, tx, c, p)
 		if err != nil || badPrefix != nil || (t.linked && q.SkipLinks) {
 			return err
 		}
-		ino, err := f.findAtEnd(tx, c, t, p)
+		to, err = f.findAtEnd(tx, c, t, p)
 		if err != nil {
 			return ignoring(err, ErrNotFound)
 		}
-		dir = watchInode(tx, ino, func(past, current *inode) bool {
+		dir = watchInode(tx, to.ino, func(past, current *inode) bool {
 			return past.flags == current.flags && past.layout == current.layout
 		})
 		return c.mayUseDir(dir, MayRead|MayExecute)
@@ -60,19 +61,19 @@ func (f *FS) List(ctx context.Context, c Caller, bucket string, q Query) (page [
 	if err != nil || dir == nil || len(q.Prefix)-len(base) > MaxName {
 		return nil, false, err
 	}
-	l := &lister{f: f, ctx: ctx, view: f.db.View(ctx), c: c, bucket: t.bucket(), Query: q}
-	if err := l.list(dir, base); err != nil {
+	l := &lister{f: f, ctx: ctx, view: f.db.View(ctx), c: c, trail: t, Query: q}
+	if err := l.list(dir, base, to.named); err != nil {
 		return nil, false, translate(err)
 	}
 	return l.page[:min(len(l.page), q.Limit)], l.full(), nil
 }
 
 type lister struct {
-	f      *FS
-	ctx    context.Context
-	view   *txn.View
-	c      Caller
-	bucket Ino
+	f     *FS
+	ctx   context.Context
+	view  *txn.View
+	c     Caller
+	trail trail // of the prefix
 	Query
 	page   []Listed
 	levels []*level // the outermost first
@@ -92,6 +93,7 @@ type level struct {
 	dir    Ino
 	layout layout
 	base   string // with which all its keys start
+	named  Time   // see destination
 	// last is the key, less base, of the last child that has been visited.
 	last string
 
@@ -107,8 +109,8 @@ const maxLevelsReadAhead = 16
 
 // list emits the keys below a directory, all of which start with base. It goes
 // no deeper than a key can reach.
-func (l *lister) list(dir *inode, base string) error {
-	l.enter(dir, base)
+func (l *lister) list(dir *inode, base string, named Time) error {
+	l.enter(dir, base, named)
 	for len(l.levels) > 0 && !l.full() {
 		at := l.levels[len(l.levels)-1]
 		if len(at.batch) == 0 {
@@ -128,16 +130,16 @@ func (l *lister) list(dir *inode, base string) error {
 }
 
 // enter emits a directory's own key, if it is one, and makes it the innermost level.
-func (l *lister) enter(dir *inode, base string) {
+func (l *lister) enter(dir *inode, base string, named Time) {
 	if dir.is(marked) && len(base) >= len(l.Prefix) {
-		l.emit(Listed{Key: base, Object: l.object(dir)})
+		l.emit(Listed{Key: base, Object: l.object(dir, named)})
 	}
 	if len(l.levels) >= maxLevelsReadAhead {
 		outer := l.levels[len(l.levels)-maxLevelsReadAhead]
-		*outer = level{dir: outer.dir, layout: outer.layout, base: outer.base, last: outer.last}
+		*outer = level{dir: outer.dir, layout: outer.layout, base: outer.base, named: outer.named, last: outer.last}
 	}
 	if !l.isPast(base) {
-		l.levels = append(l.levels, &level{dir: dir.Ino, layout: dir.layout, base: base})
+		l.levels = append(l.levels, &level{dir: dir.Ino, layout: dir.layout, base: base, named: named})
 	}
 }
 
@@ -199,10 +201,10 @@ func (l *lister) visitNext(at *level) error {
 		err := l.f.run(l.ctx, func(tx *txn.Tx) error {
 			n = inode{}
 			key, _ := l.f.locate(tx, at.dir, c.name())
-			if ino, kind := decodeTarget(tx.Get(key)); kind == c.kind {
-				n = decodeInode(ino, tx.Get(ino.key()))
+			if found := childOf(c.key, tx.Get(key)); found.kind == c.kind {
+				n, c.named = decodeInode(found.ino, tx.Get(found.ino.key())), found.named
 				if !n.exists() {
-					return dangling(ino)
+					return dangling(found.ino)
 				}
 			}
 			return nil
@@ -211,7 +213,7 @@ func (l *lister) visitNext(at *level) error {
 			return err
 		}
 	}
-	return l.listOne(&n, at.base+c.key)
+	return l.listOne(&n, at.base+c.key, max(at.named, c.named))
 }
 
 // commonPrefix returns the prefix that stands for a key in the listing, or "".
@@ -223,7 +225,7 @@ func (l *lister) commonPrefix(key string) string {
 	return key[:len(l.Prefix)+cut+len(l.Delimiter)]
 }
 
-func (l *lister) listOne(n *inode, key string) error {
+func (l *lister) listOne(n *inode, key string, named Time) error {
 	switch common := l.commonPrefix(key); {
 	case common != "":
 		if common > l.After && n.prunable() {
@@ -233,10 +235,10 @@ func (l *lister) listOne(n *inode, key string) error {
 		}
 		l.emit(Listed{Key: common, Common: true})
 	case n.Kind == Regular:
-		l.emit(Listed{Key: key, Object: l.object(n)})
+		l.emit(Listed{Key: key, Object: l.object(n, named)})
 	case l.isPast(key):
 	case l.c.May(n.Attr, MayRead|MayExecute):
-		l.enter(n, key)
+		l.enter(n, key, named)
 	default:
 		return fmt.Errorf("list %q: %w", key, ErrAccess)
 	}
@@ -245,8 +247,8 @@ func (l *lister) listOne(n *inode, key string) error {
 
 // object withholds the tag of a file that the caller may not read. A tag holds
 // digests, from which short or guessable content can be worked out.
-func (l *lister) object(n *inode) Object {
-	o := n.object()
+func (l *lister) object(n *inode, named Time) Object {
+	o := n.object(named)
 	if !l.c.May(n.Attr, MayRead) {
 		o.Tag = nil
 	}
@@ -284,9 +286,26 @@ type child struct {
 	key  string
 	ino  Ino
 	kind Kind
+	// named is 0 for a file, whose ctime stands for it. See destination.
+	named Time
 	// rest, if not nil, bounds the entries after this one in its lane. The
 	// child then stands in the heap under its bare name, until they are read.
 	rest *[2][]byte
+}
+
+func childOf(key string, entry []byte) child {
+	c := child{key: key}
+	if c.ino, c.kind = decodeTarget(entry); c.kind == Directory {
+		c.named = decodeEntry(entry).written
+	}
+	return c
+}
+
+// asDirectory returns c in the place of a directory.
+func (c child) asDirectory() child {
+	c.key += "/"
+	c.rest = nil
+	return c
 }
 
 func (c child) name() string { return strings.TrimSuffix(c.key, "/") }
@@ -349,17 +368,18 @@ func (l *lister) addLanes(m *merge, keyOf func(lane uint16, name string) []byte,
 // add puts an entry in the heap, if it is a file, a directory or a link. It is not
 // yet known which of the other two a link leads to, so it takes the places of both.
 func (m *merge) add(name string, value []byte, rest *[2][]byte) bool {
-	ino, kind := decodeTarget(value)
-	if kind != Regular && kind != Directory && kind != Symlink {
+	c := childOf(name, value)
+	c.rest = rest
+	if c.kind != Regular && c.kind != Directory && c.kind != Symlink {
 		return false
 	}
-	if kind == Symlink {
-		heap.Push(m, child{name + "/", ino, kind, nil})
+	if c.kind == Symlink {
+		heap.Push(m, c.asDirectory())
 	}
-	if kind == Directory && rest == nil {
-		name += "/"
+	if c.kind == Directory && rest == nil {
+		c = c.asDirectory()
 	}
-	heap.Push(m, child{name, ino, kind, rest})
+	heap.Push(m, c)
 	return true
 }
 
@@ -376,7 +396,7 @@ func (m *merge) take(n int) (batch []child, err error) {
 		c := heap.Pop(m).(child)
 		if c.rest != nil {
 			if err = m.advance(c.rest); c.kind == Directory {
-				heap.Push(m, child{c.key + "/", c.ino, c.kind, nil})
+				heap.Push(m, c.asDirectory())
 				continue
 			}
 		}

@@ -50,29 +50,40 @@ type Object struct {
 	Label
 	// Parts counts the parts that it was completed from; 0 once changed.
 	Parts int
+	// Changed is when its key last came to hold other bytes, or later. Unlike Mtime it does not go
+	// back when an older file, or a directory of them, is moved into place, or a link is turned.
+	Changed Time
 }
 
-func (n *inode) object() Object {
-	return Object{Attr: n.Attr, Label: Label{Tag: bytes.Clone(n.tag)}, Parts: n.parts}
+// object describes n under a key whose directories and links were last given their names at named.
+func (n *inode) object(named Time) Object {
+	return Object{Attr: n.Attr, Label: Label{Tag: bytes.Clone(n.tag)}, Parts: n.parts, Changed: max(n.Ctime, named)}
+}
+
+// A destination is what a key leads to.
+type destination struct {
+	link
+	// named is when the latest of the directories and links on the way was given its name.
+	named Time
 }
 
 // A Condition judges what a key holds, atomically with the change to it. It gets
 // nil if the key holds nothing, and no Meta. It may be called many times.
 type Condition func(current *Object) error
 
-// judge applies cond to an inode, or to nothing if ino is 0, and makes tx depend on it.
-func (cond Condition) judge(tx *txn.Tx, ino Ino) error {
+// judge applies cond to what a key leads to, which may be nothing, and makes tx depend on it.
+func (cond Condition) judge(tx *txn.Tx, to destination) error {
 	if cond == nil {
 		return nil
 	}
-	if ino == 0 {
+	if to.ino == 0 {
 		return cond(nil)
 	}
-	n := decodeInode(ino, tx.Get(ino.key()))
+	n := decodeInode(to.ino, tx.Get(to.ino.key()))
 	if n.Kind != Regular && !n.is(marked) {
 		return cond(nil)
 	}
-	o := n.object()
+	o := n.object(to.named)
 	return cond(&o)
 }
 
@@ -109,7 +120,12 @@ type trail struct {
 	blocked bool
 	// linked says that it is a symbolic link.
 	linked bool
+	// named is when the latest of dirs was given its name.
+	named Time
 }
+
+// end is the destination of a key that ends in a slash.
+func (t trail) end() destination { return destination{link{ino: t.last(), kind: Directory}, t.named} }
 
 func (t trail) last() Ino           { return t.dirs[len(t.dirs)-1] }
 func (t trail) reaches(p path) bool { return len(t.dirs) > len(p.dirs) }
@@ -135,6 +151,7 @@ func (f *FS) follow(ctx context.Context, tx *txn.Tx, c Caller, p path) (trail, e
 			break
 		}
 		t.dirs = append(t.dirs, e.ino)
+		t.named = max(t.named, e.written)
 	}
 	f.meetDeadEnds(tx, t, p)
 	return t, f.leasePath(ctx, tx, c, t, p)
@@ -148,37 +165,36 @@ func (c Caller) maySearch(tx *txn.Tx, dir Ino) error {
 }
 
 // findObject returns the inode of a key, unchanged until the end of tx.
-func (f *FS) findObject(ctx context.Context, tx *txn.Tx, c Caller, bucket, key string) (*inode, error) {
+func (f *FS) findObject(ctx context.Context, tx *txn.Tx, c Caller, bucket, key string) (_ *inode, named Time, _ error) {
 	p, badKey := parsePath(bucket, key)
 	if errors.Is(badKey, ErrNoBucket) {
-		return nil, badKey
+		return nil, 0, badKey
 	}
 	t, err := f.follow(ctx, tx, c, p)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if badKey != nil {
-		return nil, ErrNotFound
+		return nil, 0, ErrNotFound
 	}
-	ino, err := f.findAtEnd(tx, c, t, p)
+	to, err := f.findAtEnd(tx, c, t, p)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	n := decodeInode(ino, tx.Get(ino.key()))
+	n := decodeInode(to.ino, tx.Get(to.ino.key()))
 	switch {
 	case !n.exists():
-		return nil, dangling(ino)
+		return nil, 0, dangling(to.ino)
 	case n.Kind == Directory && !n.is(marked):
-		return nil, ErrNotFound
+		return nil, 0, ErrNotFound
 	case !c.May(n.Attr, MayRead):
-		return nil, ErrAccess
+		return nil, 0, ErrAccess
 	}
-	return &n, nil
+	return &n, to.named, nil
 }
 
 // findAtEnd returns the file that a path leads to, or the directory if it ends in a slash.
-func (f *FS) findAtEnd(tx *txn.Tx, c Caller, t trail, p path) (_ Ino, err error) {
-	var to link
+func (f *FS) findAtEnd(tx *txn.Tx, c Caller, t trail, p path) (to destination, err error) {
 	wanted := Regular
 	if p.name == "" {
 		wanted = Directory
@@ -186,20 +202,20 @@ func (f *FS) findAtEnd(tx *txn.Tx, c Caller, t trail, p path) (_ Ino, err error)
 	switch {
 	case !t.reaches(p):
 	case p.name == "":
-		return t.last(), nil
+		return t.end(), nil
 	default:
 		if err := c.maySearch(tx, t.last()); err != nil {
-			return 0, err
+			return to, err
 		}
-		to = f.resolve(tx, t.last(), p.name, f.now())
+		to = destination{f.resolve(tx, t.last(), p.name, f.now()), t.named}
 	}
 	if t.linked || to.kind == Symlink {
-		to, err = f.followLinks(tx, c, t.bucket(), p.key())
+		to, err = f.followLinks(tx, c, t, p.key())
 	}
 	if err == nil && to.kind != wanted {
 		err = ErrNotFound
 	}
-	return to.ino, err
+	return to, err
 }
 
 // Head describes an object. Like Get it needs permission to read it.
@@ -223,11 +239,11 @@ func (f *FS) get(ctx context.Context, c Caller, bucket, key string, choose func(
 	body := &Body{f: f, ctx: ctx}
 	for {
 		err := f.run(ctx, func(tx *txn.Tx) error {
-			n, err := f.findObject(ctx, tx, c, bucket, key)
+			n, named, err := f.findObject(ctx, tx, c, bucket, key)
 			if err != nil {
 				return err
 			}
-			o = n.object()
+			o = n.object(named)
 			o.Meta, err = n.readBlob(tx)
 			if err != nil {
 				return err
@@ -335,14 +351,14 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 		err = f.run(ctx, body)
 	}
 	if errors.Is(err, errOverwritten) {
-		return n.object(), nil
+		return n.object(0), nil
 	}
 	if err != nil {
 		return Object{}, err
 	}
 	b.named = true
 	f.reap(u.remains)
-	return b.written.object(), f.closeDir(ctx, &d)
+	return b.written.object(0), f.closeDir(ctx, &d)
 }
 
 // A rivalry is an unconditional put's struggle for a key that many are putting.
@@ -403,7 +419,7 @@ func (f *FS) makePath(ctx context.Context, tx *txn.Tx, c Caller, p path, cond Co
 	dir, name := t.last(), p.dirs[len(t.dirs)-1]
 	refusal := ErrNotDir
 	if !t.blocked {
-		refusal = cond.judge(tx, 0)
+		refusal = cond.judge(tx, destination{})
 	}
 	if refusal != nil {
 		return t, cmp.Or(f.traceKey(ctx, tx, c, t, p), refusal)
@@ -449,7 +465,7 @@ func (f *FS) mark(ctx context.Context, c Caller, p path, label Label, cond Condi
 			return err
 		}
 		past := watchInode(tx, t.last(), nil)
-		if err := cmp.Or(c.mayUseDir(past, MayWrite), cond.judge(tx, t.last())); err != nil {
+		if err := cmp.Or(c.mayUseDir(past, MayWrite), cond.judge(tx, t.end())); err != nil {
 			return err
 		}
 		tx.Refuse(f.mayGrow())
@@ -459,7 +475,7 @@ func (f *FS) mark(ctx context.Context, c Caller, p path, label Label, cond Condi
 			n.flags, n.tag, n.dying = n.flags|marked, label.Tag, 0
 			n.setBlob(label.Meta)
 			n.modified(f.now())
-			o = n.object()
+			o = n.object(t.named)
 			return nil
 		})
 		return nil

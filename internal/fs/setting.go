@@ -172,7 +172,7 @@ func (f *FS) Expire(ctx context.Context, by Setting, bucket, key string, isDue f
 			return ErrChanged
 		}
 		n := decodeInode(s.ino, tx.Get(s.ino.key()))
-		o := n.object()
+		o := n.object(t.named)
 		o.Meta, err = n.readBlob(tx)
 		if err == nil && !isDue(o) {
 			err = ErrChanged

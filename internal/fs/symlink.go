@@ -31,10 +31,11 @@ const (
 	linksAtOnce = 16
 )
 
-// followLinks returns what a key leads to in a bucket, which is never a link. It returns
+// followLinks returns what a key leads to in a trail's bucket, which is never a link. It returns
 // ErrNotFound if that is nothing, or lies outside the bucket, or takes too many steps to find.
-func (f *FS) followLinks(tx *txn.Tx, c Caller, bucket Ino, key string) (link, error) {
-	dirs := []Ino{bucket}
+func (f *FS) followLinks(tx *txn.Tx, c Caller, t trail, key string) (destination, error) {
+	dirs := []Ino{t.bucket()}
+	named := t.named
 	names := strings.Split(key, "/")
 	linksFollowed := 0
 	for steps := 0; len(names) > 0; steps++ {
@@ -42,13 +43,13 @@ func (f *FS) followLinks(tx *txn.Tx, c Caller, bucket Ino, key string) (link, er
 		names = names[1:]
 		leavesBucket := name == ".." && len(dirs) == 1
 		if leavesBucket || steps == maxNamesFollowed || len(name) > MaxName {
-			return link{}, ErrNotFound
+			return destination{}, ErrNotFound
 		}
 		if name == "" {
 			continue
 		}
 		if err := c.maySearch(tx, dir); err != nil {
-			return link{}, err
+			return destination{}, err
 		}
 		if name == ".." {
 			dirs = dirs[:len(dirs)-1]
@@ -58,7 +59,10 @@ func (f *FS) followLinks(tx *txn.Tx, c Caller, bucket Ino, key string) (link, er
 		}
 
 		entryKey, _ := f.locate(tx, dir, name)
-		found := decodeEntry(tx.Get(entryKey)).link
+		found := decodeEntry(tx.Get(entryKey))
+		if found.kind != Regular {
+			named = max(named, found.written)
+		}
 		switch {
 		case found.kind == Directory:
 			dirs = append(dirs, found.ino)
@@ -66,16 +70,16 @@ func (f *FS) followLinks(tx *txn.Tx, c Caller, bucket Ino, key string) (link, er
 			linksFollowed++
 			target, err := relativeTarget(tx, found.ino)
 			if err != nil {
-				return link{}, err
+				return destination{}, err
 			}
 			names = slices.Concat(target, names)
 		case found.kind == Regular && len(names) == 0:
-			return found, nil
+			return destination{found.link, named}, nil
 		default:
-			return link{}, ErrNotFound
+			return destination{}, ErrNotFound
 		}
 	}
-	return link{ino: dirs[len(dirs)-1], kind: Directory}, nil
+	return destination{link{ino: dirs[len(dirs)-1], kind: Directory}, named}, nil
 }
 
 // relativeTarget returns the names in a link's target. An absolute one is a path on
@@ -99,19 +103,19 @@ func (t trail) bucket() Ino { return t.dirs[1] }
 
 func (p path) key() string { return strings.Join(append(slices.Clip(p.dirs[1:]), p.name), "/") }
 
-// linkedFile returns the file that a key with a link in it leads to, or 0.
-func (f *FS) linkedFile(tx *txn.Tx, c Caller, t trail, p path) (Ino, error) {
-	to, err := f.followLinks(tx, c, t.bucket(), p.key())
+// linkedFile returns the file that a key with a link in it leads to, or nothing.
+func (f *FS) linkedFile(tx *txn.Tx, c Caller, t trail, p path) (destination, error) {
+	to, err := f.followLinks(tx, c, t, p.key())
 	if to.kind != Regular {
-		return 0, ignoring(err, ErrNotFound)
+		return destination{}, ignoring(err, ErrNotFound)
 	}
-	return to.ino, nil
+	return to, nil
 }
 
 // judgeSlot applies cond to the object that a reader would find under a slot's key.
 func (f *FS) judgeSlot(tx *txn.Tx, c Caller, t trail, p path, s *slot, cond Condition) error {
 	if cond == nil || s.kind != Symlink {
-		return cond.judge(tx, s.ino)
+		return cond.judge(tx, destination{s.link, t.named})
 	}
 	file, err := f.linkedFile(tx, c, t, p)
 	if err != nil {
@@ -127,7 +131,7 @@ func (f *FS) refuseIfLinked(tx *txn.Tx, c Caller, t trail, p path) error {
 		return nil
 	}
 	file, err := f.linkedFile(tx, c, t, p)
-	if file != 0 {
+	if file.ino != 0 {
 		tx.LeaveNoTrace() // No copy of the request can delete anything here.
 		return ErrThroughLink
 	}
@@ -150,7 +154,7 @@ func (l *lister) replaceLinks(at *level) error {
 		mayShow := !strings.HasSuffix(key, "/") || l.commonPrefix(key) != ""
 		if mayShow && !l.SkipLinks && len(key) <= MaxKey {
 			links.Go(func() (err error) {
-				at.inodes[i], err = l.f.readLinked(l.ctx, l.c, l.bucket, key)
+				at.inodes[i], at.batch[i].named, err = l.f.readLinked(l.ctx, l.c, l.trail, key)
 				return err
 			})
 		}
@@ -160,20 +164,20 @@ func (l *lister) replaceLinks(at *level) error {
 
 // readLinked returns the inode that a key leads to, if c can get there and it is of the kind that
 // the key's last byte says. Otherwise it returns none: anybody can make a link that leads astray.
-func (f *FS) readLinked(ctx context.Context, c Caller, bucket Ino, key string) (n inode, err error) {
+func (f *FS) readLinked(ctx context.Context, c Caller, t trail, key string) (n inode, named Time, err error) {
 	err = f.run(ctx, func(tx *txn.Tx) error {
-		to, err := f.followLinks(tx, c, bucket, key)
+		to, err := f.followLinks(tx, c, t, key)
 		if err != nil {
 			return err
 		}
 		if (to.kind == Directory) != strings.HasSuffix(key, "/") {
 			return ErrNotFound
 		}
-		n = decodeInode(to.ino, tx.Get(to.ino.key()))
+		n, named = decodeInode(to.ino, tx.Get(to.ino.key())), to.named
 		return nil
 	})
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrAccess) || errors.Is(err, ErrStale) {
-		return inode{}, nil
+		return inode{}, 0, nil
 	}
-	return n, err
+	return n, named, err
 }

@@ -97,7 +97,7 @@ func matches(list string, t tag) bool {
 	return false
 }
 
-func lastModified(o *fs.Object) time.Time { return o.Mtime.Std().UTC().Truncate(time.Second) }
+func lastModified(o *fs.Object) time.Time { return o.Changed.Std().UTC().Truncate(time.Second) }
 
 func parseDate(text string) (time.Time, bool) {
 	if text == "" {

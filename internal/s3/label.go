@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -203,6 +204,25 @@ func (r *request) headersToKeep() (headers []meta.Field, _ error) {
 func withoutAWSChunked(encodings string) string {
 	kept := slices.DeleteFunc(strings.Split(encodings, ","), func(e string) bool { return strings.TrimSpace(e) == "aws-chunked" })
 	return strings.TrimSpace(strings.Join(kept, ","))
+}
+
+// mtimeHeader is where rclone and s3fs keep a file's mtime, in seconds since 1970.
+const mtimeHeader = "x-amz-meta-mtime"
+
+// currentMeta is an object's Meta, as far as that describes its present bytes. Once a file has
+// been written through NFS, the stored headers are of the old ones: tools keep an mtime and an
+// MD5 there, and believe them before all else. Only its type and its tags stay.
+//
+// Such a file shows its own mtime instead, since Last-Modified is not that.
+func currentMeta(o *fs.Object) []byte {
+	if len(o.Tag) > 0 {
+		return o.Meta
+	}
+	headers, tags := meta.Decode(o.Meta)
+	headers = slices.DeleteFunc(headers, func(h meta.Field) bool { return h.Key != "Content-Type" })
+	mtime := o.Mtime.Std()
+	headers = append(headers, meta.Field{Key: mtimeHeader, Value: fmt.Sprintf("%d.%09d", mtime.Unix(), mtime.Nanosecond())})
+	return meta.Encode(headers, tags)
 }
 
 // setMetadata turns what metadata encoded back into headers.

@@ -163,7 +163,7 @@ func (d *document) entries(l listing, element string, withOwner bool) {
 			d.text("VersionId", nullVersion)
 			d.boolean("IsLatest", true)
 		}
-		d.time("LastModified", e.Object.Mtime)
+		d.time("LastModified", e.Object.Changed)
 		d.etag(t)
 		d.scheme(t.scheme)
 		d.number("Size", e.Object.Size)

@@ -89,7 +89,7 @@ func (r *request) copyObject() error {
 	if err != nil {
 		return err
 	}
-	meta, err := r.metadataOfCopy(source.Meta)
+	meta, err := r.metadataOfCopy(currentMeta(&source))
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (r *request) copyObject() error {
 	if err != nil {
 		return err
 	}
-	d := copyResult("CopyObjectResult", t, o.Mtime)
+	d := copyResult("CopyObjectResult", t, o.Changed)
 	d.checksumType(t.scheme)
 	return r.reply(d)
 }
