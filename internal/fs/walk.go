@@ -3,6 +3,7 @@ package fs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -134,44 +135,93 @@ func namesIn(path string) iter.Seq[string] {
 // orphanage is where an inode is said to be if its directory no longer exists.
 const orphanage = "/lost+found"
 
+// maxSpeltPath is the length beyond which an atlas shortens a path. Any user can nest
+// directories without end, and their whole paths add up to the square of their number.
+const maxSpeltPath = 4096
+
 // An atlas finds the paths of directories, even of those that have been removed. It
 // is for one goroutine, and reads each directory once.
 type atlas struct {
-	f     *FS
-	paths map[Ino]string
+	f      *FS
+	places map[Ino]place
 }
 
-func (f *FS) newAtlas() *atlas { return &atlas{f, map[Ino]string{Root: ""}} }
+// A place is where a directory is.
+type place struct {
+	// path is its own, or that of the first directory above it that is longer than maxSpeltPath.
+	path string
+	// below is how many levels it lies below that one.
+	below int
+}
 
-// pathIn returns the path of a name in a directory.
+func (p place) child(name string) place {
+	if len(p.path) > maxSpeltPath {
+		return place{p.path, p.below + 1}
+	}
+	return place{path: p.path + "/" + name}
+}
+
+func (f *FS) newAtlas() *atlas { return &atlas{f, map[Ino]place{Root: {}}} }
+
+// pathIn returns the path of a name in a directory. In a very long one, the middle
+// stands as the depth and the number of dir. So two names never share a path, and
+// a directory's still sorts before those of its contents.
 func (a *atlas) pathIn(ctx context.Context, dir Ino, name []byte) (string, error) {
-	path, known := a.paths[dir]
-	if !known {
+	at, err := a.placeOf(ctx, dir)
+	if at.below > 0 {
+		return fmt.Sprintf("%s/...%09d-levels-%x/%s", at.path, at.below, uint64(dir), name), err
+	}
+	return at.path + "/" + string(name), err
+}
+
+func (a *atlas) placeOf(ctx context.Context, dir Ino) (place, error) {
+	var climbed []DirEntry
+	at, known := a.places[dir]
+	for !known {
 		// Renames between the reads could otherwise lead round in a circle.
-		path = orphanage
-		a.paths[dir] = path
+		a.places[dir] = place{path: orphanage}
 		n, err := a.f.readInode(ctx, dir)
-		if err == nil {
-			path, err = a.pathIn(ctx, n.parent, n.name)
+		if ignoring(err, ErrStale) != nil {
+			return place{}, err
 		}
-		if err = ignoring(err, ErrStale); err != nil {
+		if err == nil {
+			climbed = append(climbed, DirEntry{Name: string(n.name), Ino: dir})
+			dir = n.parent
+		}
+		at, known = a.places[dir]
+	}
+	for _, e := range slices.Backward(climbed) {
+		at = at.child(e.Name)
+		a.places[e.Ino] = at
+	}
+	return at, nil
+}
+
+// PathOf returns the path of a directory, for people to read. It reads each one above it,
+// up to maxAncestors, and a path that has more starts with "...". It checks no permissions.
+func (f *FS) PathOf(ctx context.Context, dir Ino) (string, error) {
+	var names []string
+	top := "..."
+	for len(names) < maxAncestors && (dir != Root || names == nil) {
+		n, err := f.readInode(ctx, dir)
+		if errors.Is(err, ErrStale) && names != nil {
+			top = orphanage
+			break
+		}
+		if err != nil {
 			return "", err
 		}
-		a.paths[dir] = path
+		if n.Kind != Directory {
+			return "", ErrNotDir
+		}
+		names = append(names, string(n.name))
+		dir = n.parent
 	}
-	return path + "/" + string(name), nil
-}
-
-// PathOf returns the path of a directory. It reads each one above it, and checks no permissions.
-func (f *FS) PathOf(ctx context.Context, dir Ino) (string, error) {
-	n, err := f.readInode(ctx, dir)
-	if err != nil {
-		return "", err
+	if dir == Root {
+		top = ""
 	}
-	if n.Kind != Directory {
-		return "", ErrNotDir
-	}
-	return f.newAtlas().pathIn(ctx, n.parent, n.name)
+	slices.Reverse(names)
+	return top + "/" + strings.Join(names, "/"), nil
 }
 
 // isWithin reports whether a clean path is top, or lies below it.

@@ -206,3 +206,41 @@ func TestAProjectOutlastsItsLastKey(t *testing.T) {
 		l.expectTrash("/", "/bucket/p/step-1 /bucket/p/step-2")
 	})
 }
+
+// dig makes a chain of directories that anybody may change, and returns the deepest.
+func (l *lab) dig(top, name string, depth int) fs.Ino {
+	dir := l.attr(top).Ino
+	for range depth {
+		made, _, err := l.b.Create(l.Context(), root, dir, name, fs.Spec{Kind: fs.Directory, Attrs: fs.Change{Mode: new(uint32(0o777))}})
+		l.Must(err)
+		dir = made.Ino
+	}
+	return dir
+}
+
+// Each path is half a MiB long. Front-ends look for them too, for the log of changes and for shoal top.
+func TestPathsInADeepTreeAreBounded(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		const depth = 2000
+		l.Must(l.b.addProject("/p", withTrash))
+		bottom := l.dig("/p", strings.Repeat("n", fs.MaxName), depth)
+		found, err := l.b.PathOf(l.Context(), bottom)
+		if l.Must(err); len(found) > 300<<10 || !strings.HasPrefix(found, ".../nnn") {
+			l.Errorf("the path has %d bytes, and begins %.10q", len(found), found)
+		}
+
+		dir, _, err := l.b.Create(l.Context(), root, bottom, "d", fs.Spec{Kind: fs.Directory})
+		l.Must(err)
+		file, _, err := l.b.Create(l.Context(), root, dir.Ino, "f", fs.Spec{Kind: fs.Regular})
+		l.Must(errors.Join(err, errorOf(l.b.RemoveTree(l.Context(), root, bottom, "d")), l.b.finishRemovals()))
+		items, err := l.b.Trash(l.Context(), "/p")
+		if l.Must(err); len(items) != 2 || len(items[1].Path) > 5<<10 {
+			l.Fatalf("the trash has %d items, or long paths", len(items))
+		}
+		l.Must(l.b.restore("/p"))
+		if back, _, err := l.b.Lookup(l.Context(), root, dir.Ino, "f"); err != nil || back.Ino != file.Ino {
+			l.Fatalf("the file has not come back: %v", err)
+		}
+	})
+}
