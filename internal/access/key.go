@@ -33,10 +33,12 @@ const (
 const AllBuckets = "*"
 
 // Anonymous is the id of the key that stands for requests with no signature. It exists
-// once it has been granted something, can only read, and acts as the user nobody.
+// once it has been granted something, can only read, and acts as the user stranger.
 const Anonymous = "anonymous"
 
-const nobody = 65534
+// stranger is the uid and the gid of the anonymous key. To Linux it means "no id", so no file
+// has it. The user nobody would not do, since it owns all that a squashed root makes.
+const stranger = 1<<32 - 1
 
 var rightsNames = []string{None: "none", Read: "read", Write: "write", ReadWrite: "read-write"}
 
@@ -185,6 +187,9 @@ func decodeSealed(id string, record []byte) (k *Key, sealed []byte, err error) {
 		ID: id, Name: string(r.Bytes()),
 		UID: uint32(r.Uint()), GID: uint32(r.Uint()),
 		Created: time.Unix(r.Int(), 0).UTC(), Grants: map[string]Rights{},
+	}
+	if id == Anonymous { // Earlier builds stored the ids of the user nobody.
+		k.UID, k.GID = stranger, stranger
 	}
 	for range r.Count() {
 		bucket := string(r.Bytes())

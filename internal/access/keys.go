@@ -151,7 +151,7 @@ func (ks *Keys) Grant(ctx context.Context, id, bucket string, rights Rights) err
 func newAnonymousKey() *Key {
 	return &Key{
 		ID: Anonymous, Secret: randomSecret(), Name: "requests with no signature",
-		UID: nobody, GID: nobody, Grants: map[string]Rights{}, Created: time.Now(),
+		UID: stranger, GID: stranger, Grants: map[string]Rights{}, Created: time.Now(),
 	}
 }
 

@@ -125,3 +125,17 @@ func FuzzDecode(f *testing.F) {
 	f.Add(record)
 	f.Fuzz(func(_ *testing.T, record []byte) { decode(sealer, "seed", record) })
 }
+
+func TestTheAnonymousKeyOfAnEarlierBuildOwnsNothing(t *testing.T) {
+	a, b := twoFrontends(t)
+	const nobody = 65534
+	old := newAnonymousKey()
+	old.UID, old.GID = nobody, nobody
+	check(t, a.edit(t.Context(), Anonymous, func([]byte) ([]byte, error) { return old.encode(a.sealer) }), nil)
+
+	found, err := b.Lookup(t.Context(), Anonymous)
+	check(t, err, nil)
+	if found.UID != stranger || found.GID != stranger {
+		t.Errorf("it acts as %d:%d", found.UID, found.GID)
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/access"
 	"shoal/internal/fs"
+	"shoal/internal/nfs/rpc"
 )
 
 func (r *rig) unsigned(call string) reply {
@@ -59,6 +60,26 @@ func TestAnonymousReadingNeedsAnOperatorsGrant(t *testing.T) {
 
 	r.grantToAnonymous(access.None)
 	r.want("AccessDenied", r.unsigned("GET /bucket/k"))
+}
+
+func TestStrangersDoNotOwnTheFilesOfASquashedRoot(t *testing.T) {
+	r := newRig(t)
+	r.chmod(bucket, 0o1777)
+	r.grantToAnonymous(access.Read)
+	squashed := fs.Caller{UID: rpc.Nobody, GID: rpc.Nobody}
+	for name, spec := range map[string]fs.Spec{
+		"home":  {Kind: fs.Directory, Attrs: fs.Change{Mode: new(uint32(0o770))}},
+		"token": {Kind: fs.Regular, Attrs: fs.Change{Mode: new(uint32(0o660))}},
+	} {
+		if _, _, err := r.a.fs.Create(t.Context(), squashed, r.lookup(bucket).Ino, name, spec); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.want("AccessDenied", r.unsigned("GET /bucket/token"))
+	r.want("AccessDenied", r.unsigned("GET /bucket?prefix=home/"))
+	if acl := r.want("200", r.do(r.a, "GET", "/bucket/token?acl", "")).body; strings.Contains(acl, "AllUsers") {
+		t.Errorf("it is said to be public: %s", acl)
+	}
 }
 
 func TestAGrantIsEnoughToWriteInABucketThatS3Made(t *testing.T) {
