@@ -31,6 +31,7 @@ type frontendFlags struct {
 	certFile, keyFile, tokenFile string
 	floatingInterface            string
 	changeLog                    string
+	unstableWrites               bool // is known only to be refused with its reason
 }
 
 func newFrontendCommand() *cobra.Command {
@@ -62,12 +63,17 @@ SIGTERM answers the requests in flight first.`,
 	f.StringVar(&o.tokenFile, "admin-token-file", "", "`file` that holds the dashboard's password; needed unless --admin is on loopback")
 	f.StringVar(&o.changeLog, "change-log", "", "append a line of JSON to this `file` for each change, with who made it; - is standard output")
 	f.Var((*byteSize)(&o.HintBytes), "hints", "memory for remembering pages of metadata")
-	f.BoolVar(&o.UnstableWrites, "unstable-writes", false, "let every client's NFS writes wait for COMMIT; faster, but safe only for programs that fsync before they close")
+	f.BoolVar(&o.unstableWrites, "unstable-writes", false, "has been removed")
+	f.MarkHidden("unstable-writes")
 	o.node.register(cmd)
 	return cmd
 }
 
 func (o *frontendFlags) run(ctx context.Context) error {
+	if o.unstableWrites {
+		return errors.New("--unstable-writes has been removed: with it, Linux's close could succeed for bytes that a failed front-end had lost; " +
+			"leave it out, and use 'shoal mount' where one writer must be fast")
+	}
 	if len(o.Seeds) == 0 {
 		return errors.New("no way to find the cluster; give --seed the addresses of a few servers")
 	}

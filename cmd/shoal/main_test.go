@@ -168,3 +168,7 @@ func (o *operator) verify() {
 		}
 	}
 }
+
+func TestAFrontendRefusesUnstableWritesForAll(t *testing.T) {
+	refused(t, "use 'shoal mount'", "frontend", "--unstable-writes")
+}

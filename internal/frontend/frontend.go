@@ -74,8 +74,6 @@ type Options struct {
 	Region     string
 	Domains    []string // for buckets named in the host
 	AdminToken string   // see admin.Options
-
-	UnstableWrites bool // see nfs.Options
 }
 
 type frontend struct {
@@ -270,10 +268,9 @@ func (f *frontend) newNFSServer(s *Stack) *nfs.Server {
 	m := s.Session.Map()
 	return nfs.NewServer(nfs.Options{
 		FS: s.FS, DB: s.DB, Locks: s.Locks, ClusterKey: f.ClusterKey, Secret: m.Secret, ClusterID: m.ID, Budget: f.budget, Logger: s.Session.Logger(),
-		Frontends:      func() []string { return nfsAddresses(s.Session.Map()) },
-		Meter:          &f.meter,
-		Changes:        f.Changes,
-		UnstableWrites: f.UnstableWrites,
+		Frontends: func() []string { return nfsAddresses(s.Session.Map()) },
+		Meter:     &f.meter,
+		Changes:   f.Changes,
 	})
 }
 

@@ -48,7 +48,7 @@ func (r *request) read(ino fs.Ino) error {
 // finds another verifier, it only marks the pages dirty again. fsync goes on to write them,
 // but close returns success, and for half a minute other clients read zeros.
 func (r *request) mayAnswerUnstable() bool {
-	return r.unstableWrites || r.Credential.Stamp == stampResends
+	return r.Credential.Stamp == stampResends
 }
 
 // write makes the data durable, unless it may be unstable and fs takes it so.

@@ -45,9 +45,6 @@ type Options struct {
 	Frontends func() []string
 	Meter     *activity.Meter // may be nil
 	Changes   *changelog.Log  // may be nil
-	// UnstableWrites lets any client's WRITEs be unstable. That is safe only for programs
-	// that call fsync before they close a file.
-	UnstableWrites bool
 }
 
 // A Server serves one session's namespace.
@@ -68,7 +65,6 @@ type Server struct {
 	changes   *changeRecorder // nil if there is no log
 	rpc       *rpc.Server
 
-	unstableWrites bool
 	unstableMemory fs.Memory
 }
 
@@ -89,7 +85,6 @@ func NewServer(o Options) *Server {
 		logger:    cmp.Or(o.Logger, slog.Default()),
 		slowLines: rate.NewLimiter(slowLinesPerSecond, slowLinesAtOnce),
 
-		unstableWrites: o.UnstableWrites,
 		unstableMemory: o.Budget.Allowance(flow.Unstable),
 	}
 	if s.frontends == nil {
