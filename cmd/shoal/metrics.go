@@ -2,19 +2,22 @@ package main
 
 import (
 	"context"
+	"log/slog"
+	"net"
 	"net/http"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"shoal/internal/admin"
+	"shoal/internal/flow"
 )
 
 const (
-	metricsUsage  = "`address` for /metrics (default none)"
-	scrapeTimeout = 30 * time.Second
+	metricsUsage = "`address` for /metrics (default none)"
+	// Scrapers get one in so many of the connections that the process can afford.
+	// The rest are for the fabric.
+	scrapersOneIn = 8
 )
 
 // serveMetrics serves those of an enclosure or a server until ctx ends, unless
@@ -32,9 +35,10 @@ func serveMetrics(ctx context.Context, addr string, own ...prometheus.Collector)
 	registry.MustRegister(admin.BuildInfo())
 	registry.MustRegister(own...)
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: scrapeTimeout, WriteTimeout: scrapeTimeout}
+	mux.Handle("GET /metrics", admin.MetricsHandler(registry))
+	server := flow.NewAdminServer(mux, slog.Default())
 	context.AfterFunc(ctx, func() { server.Close() })
-	go server.Serve(l)
+	conns := flow.NewTable(flow.ConnectionLimit() / scrapersOneIn)
+	go server.Serve(conns.Listen(l.(*net.TCPListener)))
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
 var (
@@ -33,14 +32,7 @@ func (c *Console) metricsHandler() http.Handler {
 		own.MustRegister(collector)
 	}
 	own.MustRegister(prometheus.CollectorFunc(c.collect), BuildInfo())
-
-	// Anybody may scrape, so only a few may do so at once, and not for long.
-	const maxScrapes, maxScrapeTime = 16, 10 * time.Second
-	scrape := promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, own}, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		http.NewResponseController(w).SetWriteDeadline(time.Now().Add(maxScrapeTime))
-		scrape.ServeHTTP(w, r)
-	})
+	return MetricsHandler(prometheus.Gatherers{prometheus.DefaultGatherer, own})
 }
 
 func (c *Console) collect(out chan<- prometheus.Metric) {

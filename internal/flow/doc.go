@@ -1,5 +1,6 @@
 // Package flow decides which connections and requests a front-end takes on, so
 // that its memory is bounded whatever clients send, over all protocols together.
+// Enclosures and servers bound their admin ports with it too.
 //
 // A client is a stranger until it has shown a right to something: a signature
 // over S3, or a file handle over NFS. The two cases call for opposite remedies.

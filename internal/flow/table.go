@@ -33,7 +33,7 @@ const (
 	acceptPause = 100 * time.Millisecond
 )
 
-// A Table holds the connections of all a front-end's ports, and bounds their
+// A Table holds the connections of all a node's ports for clients, and bounds their
 // number and the memory that they hold without paying.
 type Table struct {
 	limit, trustedLimit int

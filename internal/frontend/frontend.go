@@ -44,10 +44,6 @@ const (
 	// dropping its clients costs them more than that.
 	fitnessInterval = 200 * time.Millisecond
 	unfitChecks     = 3
-
-	headerTimeout = 30 * time.Second
-	idleTimeout   = 5 * time.Minute
-	maxHeader     = 64 << 10
 )
 
 var errDraining = errors.New("stopping")
@@ -97,7 +93,7 @@ func Run(ctx context.Context, o Options) error {
 		budget:  flow.NewBudget(flow.DefaultBudget),
 		console: admin.NewConsole(admin.Options{Fabric: o.Fabric, Seeds: o.Seeds, Token: o.AdminToken}),
 	}
-	adminServer := f.httpServer(f.console)
+	adminServer := flow.NewAdminServer(f.console, o.Logger)
 	go adminServer.Serve(conns.Listen(o.Admin))
 	defer adminServer.Close()
 
@@ -275,25 +271,12 @@ func (f *frontend) newNFSServer(s *Stack) *nfs.Server {
 }
 
 func (f *frontend) newS3Server(ctx context.Context, s *Stack) *http.Server {
-	server := f.httpServer(s3.NewHandler(s3.Options{
+	server := flow.NewHTTPServer(s3.NewHandler(s3.Options{
 		FS: s.FS, Keys: access.Open(s.DB, f.ClusterKey), Budget: f.budget, Region: f.Region, Domains: f.Domains, Logger: s.Session.Logger(),
 		Meter:   &f.meter,
 		Changes: f.Changes,
-	}))
+	}), f.Logger)
 	server.BaseContext = func(net.Listener) context.Context { return ctx }
-	return server
-}
-
-// httpServer speaks HTTP/1 only, since an S3 request is dated by its connection.
-func (f *frontend) httpServer(handler http.Handler) *http.Server {
-	protocols := new(http.Protocols)
-	protocols.SetHTTP1(true)
-	server := &http.Server{
-		Handler: handler, Protocols: protocols,
-		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeader,
-		ErrorLog: slog.NewLogLogger(flow.Throttle(f.Logger).Handler(), slog.LevelWarn),
-	}
-	flow.MeterHeaders(server)
 	return server
 }
 

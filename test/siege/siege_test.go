@@ -190,7 +190,7 @@ func (s *scene) withstand(maxResident int64, attacks []attack) {
 	if _, err := veteran.GetAttr(s.Context(), root); err != nil {
 		s.Errorf("a client that was idle throughout has lost its connection: %v", err)
 	}
-	resident := s.peakResident()
+	resident := peakResident(s.frontend.PID)
 	s.Logf("the slowest visit took %v, and the front-end had at most %d MiB", slowest.Round(time.Millisecond), resident/mebibyte)
 	if resident > maxResident {
 		s.Errorf("that is more than %d MiB", maxResident/mebibyte)
@@ -315,8 +315,8 @@ func send(request *http.Request) ([]byte, error) {
 	return io.ReadAll(response.Body)
 }
 
-func (s *scene) peakResident() int64 {
-	status := string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", s.frontend.PID))))
+func peakResident(pid int) int64 {
+	status := string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))))
 	_, figure, _ := strings.Cut(status, "VmHWM:")
 	var kibibytes int64
 	must(fmt.Sscan(figure, &kibibytes))

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"shoal/internal/fabric/congestion"
 )
 
@@ -18,6 +20,8 @@ const (
 	maxStrangers = 1024
 	// acceptPause is the wait after a failure to accept, as for want of descriptors.
 	acceptPause = 50 * time.Millisecond
+	// After loggedRefusals, only one a second is logged, so that strangers cannot fill the disk.
+	loggedRefusals = 100
 )
 
 // Serve calls handle, in a goroutine, for each connection of ln that passes the
@@ -31,6 +35,7 @@ func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logg
 	context.AfterFunc(ctx, func() { ln.Close() })
 
 	var strangers lobby
+	refusals := rate.Sometimes{First: loggedRefusals, Interval: time.Second}
 	for {
 		conn, err := ln.Accept()
 		switch {
@@ -54,7 +59,7 @@ func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logg
 			if err == nil {
 				handle(ctx, member, traffic)
 			} else if !errors.Is(err, io.EOF) && !errors.As(err, new(*net.OpError)) {
-				log.Warn("refused a connection", "peer", conn.RemoteAddr(), "err", err)
+				refusals.Do(func() { log.Warn("refused a connection", "peer", conn.RemoteAddr(), "err", err) })
 			}
 		})
 	}
