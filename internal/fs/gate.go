@@ -43,10 +43,15 @@ type queue struct {
 
 type clientKey struct{}
 
-// WithClient names the client whose uploads are made with the context that it returns.
+// WithClient names the client whose uploads and reads are made with the context that it returns.
 // When they have to wait, different clients take turns.
 func WithClient(ctx context.Context, name string) context.Context {
 	return context.WithValue(ctx, clientKey{}, name)
+}
+
+func clientOf(ctx context.Context) string {
+	name, _ := ctx.Value(clientKey{}).(string)
+	return name
 }
 
 const (
@@ -144,7 +149,7 @@ func (g *gate) admit() {
 }
 
 func (g *gate) queueFor(ctx context.Context) *queue {
-	client, _ := ctx.Value(clientKey{}).(string)
+	client := clientOf(ctx)
 	if g.queues == nil {
 		g.queues = make(map[string]*queue)
 	}

@@ -5,12 +5,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 )
 
-// A turnstile grants turns to long reads, in order of asking. It has enough turns to
+// A turnstile grants turns to long reads, to each client in turn. It has enough turns to
 // keep the way to the drives full, which is its bandwidth times its delay. Any more
 // would only make a queue there, for short reads to wait in.
 //
@@ -20,6 +21,9 @@ import (
 // others' growth with its own. So no delay counts for more than maxReadDelay.
 type turnstile struct {
 	free *semaphore.Weighted
+	// Only one read of each client waits for a turn, and holds the client's token here
+	// meanwhile. So a client with hundreds of reads is ahead of another by only one.
+	heads [clientQueues]chan struct{}
 
 	mu     sync.Mutex
 	limit  int // the turns that there should be
@@ -31,6 +35,8 @@ type turnstile struct {
 
 const (
 	minReadTurns, maxReadTurns = 16, 128
+	// clientQueues bounds the clients that a turnstile tells apart.
+	clientQueues = 1021
 
 	// Turns are allowed for readHeadroom times the delay. While that is more than
 	// reads take, each round therefore has more turns than the last.
@@ -72,6 +78,9 @@ func newTurnstile() *turnstile {
 		turns: minReadTurns,
 		round: &readRound{began: time.Now(), isProbe: true},
 	}
+	for i := range t.heads {
+		t.heads[i] = make(chan struct{}, 1)
+	}
 	t.free.TryAcquire(maxReadTurns - minReadTurns)
 	readTurns.Set(minReadTurns)
 	return t
@@ -81,6 +90,13 @@ func newTurnstile() *turnstile {
 func (t *turnstile) enter(ctx context.Context, length int64) (turn, error) {
 	if length < longTransfer {
 		return turn{}, nil
+	}
+	head := t.heads[xxhash.Sum64String(clientOf(ctx))%clientQueues]
+	select {
+	case head <- struct{}{}:
+		defer func() { <-head }()
+	case <-ctx.Done():
+		return turn{}, context.Cause(ctx)
 	}
 	if t.free.Acquire(ctx, 1) != nil {
 		return turn{}, context.Cause(ctx)

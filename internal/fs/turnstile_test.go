@@ -99,3 +99,27 @@ func TestReadTurnsLapse(t *testing.T) {
 		time.Sleep(2 * readLapse)
 	})
 }
+
+func TestOneClientsReadsLeaveAnotherItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readTime = 100 * time.Millisecond
+		gate := newTurnstile()
+		read := func(client string) {
+			turn, _ := gate.enter(WithClient(t.Context(), client), longTransfer)
+			time.Sleep(readTime)
+			turn.end()
+		}
+		var greedy sync.WaitGroup
+		defer greedy.Wait()
+		for range 500 {
+			greedy.Go(func() { read("greedy") })
+		}
+		synctest.Wait()
+
+		began := time.Now()
+		read("honest")
+		if took := time.Since(began); took > 3*readTime {
+			t.Errorf("a read of %v took %v", readTime, took)
+		}
+	})
+}

@@ -29,7 +29,8 @@ func (r *request) read(ino fs.Ino) error {
 		return err
 	}
 	const attrCountAndEOF = optionalAttrSize + 4 + 4
-	n, attr, err := r.fs.Read(r.ctx, r.caller, ino, offset, r.Reply.OpaqueAhead(attrCountAndEOF, count))
+	ctx := fs.WithClient(r.ctx, r.Peer.Addr().String())
+	n, attr, err := r.fs.Read(ctx, r.caller, ino, offset, r.Reply.OpaqueAhead(attrCountAndEOF, count))
 	if err != nil {
 		return err
 	}

@@ -192,8 +192,7 @@ func (r *request) stage(c *content) (*fs.Draft, tag, error) {
 	if c.Size > maxContent {
 		return nil, tag{}, errEntityTooLarge
 	}
-	ctx := fs.WithClient(r.ctx, r.credential.ID)
-	draft, err := r.fs.Stage(ctx, &guardedReader{in: c, allowed: r.reauthorize}, c.Size, c.observe)
+	draft, err := r.fs.Stage(r.ctx, &guardedReader{in: c, allowed: r.reauthorize}, c.Size, c.observe)
 	if err != nil {
 		return nil, tag{}, err
 	}

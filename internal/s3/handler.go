@@ -113,6 +113,7 @@ func (r *request) serve() error {
 		return err
 	}
 	r.hasRun = true
+	r.ctx = fs.WithClient(r.ctx, r.credential.ID)
 	return r.operation.run(r)
 }
 

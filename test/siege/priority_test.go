@@ -14,20 +14,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-var always = flag.Bool("always", false, "lay siege even on a machine that is small or busy")
-
-// leastCores is what the attackers, the honest client and a whole cluster need between them.
-const leastCores = 4
+var always = flag.Bool("always", false, "lay siege even on a machine that is busy")
 
 // claimTheMachine keeps other programs from starving the front-end, which could not then
 // serve an honest client in time. "go test ./..." runs the heaviest tests beside these.
 //
 // It raises the priority of the attackers and the front-end alike. If that is not
-// permitted and the machine is busy, or if the machine is too small, it skips the test.
+// permitted and the machine is busy, it skips the test.
 func claimTheMachine(t *testing.T) {
-	if cores := runtime.GOMAXPROCS(0); cores < leastCores && !*always {
-		t.Skipf("a siege needs %d cores, and there are %d: give -always", leastCores, cores)
-	}
 	err := raisePriority()
 	if err == nil || *always {
 		return
