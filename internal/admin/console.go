@@ -44,6 +44,9 @@ const (
 	statusRest = 500 * time.Millisecond
 )
 
+// ErrDraining is why a front-end is out of service while it answers its last requests.
+var ErrDraining = errors.New("stopping")
+
 // A Console is a front-end's admin port: /healthz, /metrics, the dashboard and
 // the profiler. It outlives sessions.
 type Console struct {
@@ -141,10 +144,23 @@ func (c *Console) status() Status {
 
 func (c *Console) healthz(w http.ResponseWriter, _ *http.Request) {
 	if err := c.serving(); err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		status := http.StatusServiceUnavailable
+		if c.keepsItsClients() {
+			status = http.StatusNotFound // To HAProxy: send no new clients, and cut none.
+		}
+		http.Error(w, err.Error(), status)
 		return
 	}
 	io.WriteString(w, "ok\n")
+}
+
+// keepsItsClients reports whether a front-end that is not fit goes on with the requests that it has.
+func (c *Console) keepsItsClients() bool {
+	s := c.service.Load()
+	if s.reason != nil {
+		return errors.Is(s.reason, ErrDraining)
+	}
+	return s.Session.Stalled()
 }
 
 func (c *Console) guard(next http.Handler) http.Handler {

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -46,7 +45,7 @@ const (
 	unfitChecks     = 3
 )
 
-var errDraining = errors.New("stopping")
+var errDraining = admin.ErrDraining
 
 // Options configure a front-end.
 type Options struct {
