@@ -19,7 +19,7 @@ run() {
 	fi
 }
 
-prepare awscli fio git libnfs-utils python3-numpy python3-torch
+prepare awscli fio git libnfs-utils python3-numpy python3-torch rclone
 [[ $install != true ]] || installing "$here/with-linux-nfs" --install
 start_cluster
 run_checks

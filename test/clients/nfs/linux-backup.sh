@@ -17,3 +17,8 @@ describe() { (cd "$1" && find . -mindepth 1 -printf '%p %y %m %U:%G %s %n %T@ %l
 diff <(describe "$PROJECT") <(describe "$RESTORED")
 (($(stat -c %b "$RESTORED/sparse") < 1024))
 diff -r --no-dereference "$PROJECT" "$RESTORED"
+
+# A backup that fails leaves the last one as it was.
+cp project.tar last.tar
+if PROJECT=$A/missing "$REPO/test/clients/follow" "$REPO/docs/backup.md" tar; then exit 1; fi
+cmp project.tar last.tar
