@@ -53,6 +53,7 @@ SIGTERM answers the requests in flight first.`,
 	f.StringVar(&o.Name, "name", hostname, "what status and logs call this front-end")
 	f.StringVar(&o.nfs, "nfs", ":2049", "`address` for NFS and MOUNT")
 	f.StringVar(&o.Portmap, "portmap", "", "`address` for a portmapper, such as :111, which NFS clients need for locks")
+	f.BoolVar(&o.BehindBalancer, "behind-balancer", false, "NFS clients that take locks come through a balancer; give it to all front-ends or to none")
 	f.StringVar(&o.s3, "s3", ":9000", "`address` for S3")
 	f.StringVar(&o.certFile, "s3-cert", "", "serve S3 over TLS, with the certificate chain in this `file`")
 	f.StringVar(&o.keyFile, "s3-cert-key", "", "`file` that holds the certificate's key")

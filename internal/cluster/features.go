@@ -20,9 +20,12 @@ type Feature string
 // WriteReceipts adds the records by which a write that is sent again takes effect only once.
 const WriteReceipts Feature = "write-receipts"
 
+// NLMOwnersByAddress makes the address that an NLM client called a part of a lock's owner.
+const NLMOwnersByAddress Feature = "nlm-owners-by-address"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
-var knownFeatures = []Feature{WriteReceipts}
+var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress}
 
 // KnownFeatures returns the features of this build. A new cluster has them all.
 func KnownFeatures() []Feature { return slices.Clone(knownFeatures) }

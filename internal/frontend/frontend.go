@@ -69,6 +69,8 @@ type Options struct {
 	Region     string
 	Domains    []string // for buckets named in the host
 	AdminToken string   // see admin.Options
+
+	BehindBalancer bool // see nfs.Options
 }
 
 type frontend struct {
@@ -263,9 +265,10 @@ func (f *frontend) newNFSServer(s *Stack) *nfs.Server {
 	m := s.Session.Map()
 	return nfs.NewServer(nfs.Options{
 		FS: s.FS, DB: s.DB, Locks: s.Locks, ClusterKey: f.ClusterKey, Secret: m.Secret, ClusterID: m.ID, Budget: f.budget, Logger: s.Session.Logger(),
-		Frontends: func() []string { return nfsAddresses(s.Session.Map()) },
-		Meter:     &f.meter,
-		Changes:   f.Changes,
+		Frontends:      func() []string { return nfsAddresses(s.Session.Map()) },
+		Meter:          &f.meter,
+		Changes:        f.Changes,
+		BehindBalancer: f.BehindBalancer,
 	})
 }
 

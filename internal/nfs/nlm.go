@@ -166,6 +166,11 @@ func (r *request) doNLM(dated lock.Request, args *nlmArgs) (status nlmStatus, co
 	use := [...]lockUse{nlmTest: looks, nlmLock: takes, nlmCancel: givesUp, nlmUnlock: givesUp}[r.Procedure]
 	r.Args = args.atHandle
 	err = r.serveLock(args.lock(r.Procedure, r.Peer.Addr()), use, func(want lock.Lock) (err error) {
+		if !r.isBehindBalancer {
+			if want.Owner, err = r.locks.OwnerAt(r.ctx, want, r.Local); err != nil {
+				return err
+			}
+		}
 		var succeeded bool
 		switch {
 		case r.Procedure == nlmTest:

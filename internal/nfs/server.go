@@ -45,6 +45,9 @@ type Options struct {
 	Frontends func() []string
 	Meter     *activity.Meter // may be nil
 	Changes   *changelog.Log  // may be nil
+	// BehindBalancer says that the calls of one mount may arrive at any address, so that
+	// addresses cannot tell mounts apart. See lock.Manager.OwnerAt.
+	BehindBalancer bool
 }
 
 // A Server serves one session's namespace.
@@ -65,7 +68,8 @@ type Server struct {
 	changes   *changeRecorder // nil if there is no log
 	rpc       *rpc.Server
 
-	unstableMemory fs.Memory
+	isBehindBalancer bool
+	unstableMemory   fs.Memory
 }
 
 // NewServer returns a server, which holds no resources while it has no connections.
@@ -85,7 +89,8 @@ func NewServer(o Options) *Server {
 		logger:    cmp.Or(o.Logger, slog.Default()),
 		slowLines: rate.NewLimiter(slowLinesPerSecond, slowLinesAtOnce),
 
-		unstableMemory: o.Budget.Allowance(flow.Unstable),
+		isBehindBalancer: o.BehindBalancer,
+		unstableMemory:   o.Budget.Allowance(flow.Unstable),
 	}
 	if s.frontends == nil {
 		s.frontends = func() []string { return nil }
