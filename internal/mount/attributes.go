@@ -139,6 +139,7 @@ func wireTime(seconds int64, nanoseconds uint32) *nfsclient.Time {
 
 func (fs *fileSystem) fillAttr(n *node, a nfsclient.Attr, out *fuse.Attr) {
 	const sectorSize = 512
+	n.noteTold(a)
 	*out = fuse.Attr{
 		Ino: a.FileID, Size: a.Size, Blocks: a.Used / sectorSize, Blksize: preferredTransfer,
 		Mode: typeBits[a.Type] | a.Mode, Nlink: a.Links, Owner: fuse.Owner{Uid: a.UID, Gid: a.GID},
@@ -150,6 +151,15 @@ func (fs *fileSystem) fillAttr(n *node, a nfsclient.Attr, out *fuse.Attr) {
 	if out.Nlink > 0 && fs.isHidden(n) {
 		out.Nlink--
 	}
+}
+
+func (n *node) noteTold(a nfsclient.Attr) {
+	if a.Type == 0 {
+		return // The call has failed.
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.told = a
 }
 
 func (fs *fileSystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {

@@ -86,10 +86,10 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 }
 
 func (fs *fileSystem) write(ctx context.Context, f *openFile, in *fuse.WriteIn, data []byte) (err error) {
+	cred := fs.writerOf(f, in)
 	offset := int64(in.Offset)
-	cred, isUnderLock := fs.writerOf(f, in)
-	if isUnderLock {
-		if offset, err = fs.offsetUnderLock(ctx, f, in); err != nil {
+	if isAppend(in) {
+		if offset, err = fs.endOf(ctx, f.node); err != nil {
 			return err
 		}
 	}
@@ -101,7 +101,8 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, in *fuse.WriteIn, 
 	}
 	err = f.node.writes.Write(ctx, cred, offset, data)
 	f.node.dropReadAhead()
-	if err == nil && in.Flags&syscall.O_DSYNC != 0 {
+	f.node.noteKernelWrote(in.Offset + uint64(len(data)))
+	if err == nil && (isAppend(in) || in.Flags&syscall.O_DSYNC != 0) {
 		return f.sync(ctx)
 	}
 	return err

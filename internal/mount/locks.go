@@ -98,7 +98,10 @@ func (r *request) setLock(f *openFile, want locks.Request) error {
 	if err := fs.locks.Lock(r.ctx, want); err != nil {
 		return err
 	}
-	if fs.cache == 0 {
+	if f.appends {
+		fs.raiseKernelSize(r.ctx, f)
+	}
+	if fs.cache == 0 || f.appends {
 		f.node.dropReadAhead()
 		fs.dropPages(f.node)
 		return nil
@@ -129,15 +132,15 @@ func (fs *fileSystem) lockStatus(err error) fuse.Status {
 	return fs.status(err)
 }
 
-// writerOf returns who a write is made as, and whether it is made under a lock.
-func (fs *fileSystem) writerOf(f *openFile, in *fuse.WriteIn) (_ *nfsclient.Cred, isUnderLock bool) {
+// writerOf returns who a write is made as, with the lease of any lock that it is made under.
+func (fs *fileSystem) writerOf(f *openFile, in *fuse.WriteIn) *nfsclient.Cred {
 	change := locks.Change{Thread: in.Pid, Ino: f.node.ino, File: f.lockable}
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		change.Thread = 0
 	}
 	lease := fs.locks.LeaseFor(change)
 	if lease == (nfsclient.Lease{}) {
-		return f.cred, false
+		return f.cred
 	}
 	// Write-behind joins only writes whose credentials are the very same.
 	cred := f.leasedCred.Load()
@@ -146,15 +149,5 @@ func (fs *fileSystem) writerOf(f *openFile, in *fuse.WriteIn) (_ *nfsclient.Cred
 		cred.Lease = lease
 		f.leasedCred.Store(cred)
 	}
-	return cred, true
-}
-
-// offsetUnderLock returns where a write that is made under a lock belongs. The kernel appends
-// at the size that it last heard of, and cannot be told that the lock's last holder has raised it.
-func (fs *fileSystem) offsetUnderLock(ctx context.Context, f *openFile, in *fuse.WriteIn) (int64, error) {
-	if in.Flags&syscall.O_APPEND == 0 || in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		return int64(in.Offset), nil
-	}
-	attr, err := fs.refresh(ctx, f.node)
-	return int64(attr.Size), err
+	return cred
 }

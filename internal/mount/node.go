@@ -34,6 +34,8 @@ type node struct {
 	mu      sync.Mutex
 	attr    nfsclient.Attr // the latest that the cluster has told
 	askedAt time.Time      // when that was asked for
+	// told is what the kernel last heard, with the size raised by its own writes since.
+	told nfsclient.Attr
 	// generation changes whenever the file's bytes may have.
 	generation uint64
 	// pagesGeneration is the generation in which the kernel last dropped its pages.

@@ -24,6 +24,7 @@ type openFile struct {
 	node     *node
 	cred     *nfsclient.Cred
 	writable bool
+	appends  bool // it was opened with O_APPEND
 	reads    *readahead.Reader
 	// opened is where the file's failures stood. Any later one fails every write,
 	// fsync and close of this open file, so a child's close cannot swallow it.
@@ -84,6 +85,7 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 	fs.retainIfKnown(n.ino)
 
 	f := &openFile{node: n, cred: r.credential(), writable: isWritable(flags), opened: n.writes.Mark()}
+	f.appends = flags&syscall.O_APPEND != 0
 	f.reads = readahead.New(func(ctx context.Context, offset int64, p []byte) (int, error) {
 		return fs.fetch(ctx, f, offset, p)
 	}, fs.readBudget)

@@ -3,6 +3,7 @@ package mount
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -40,6 +41,7 @@ func TestLocks(t *testing.T) {
 		"AnUnlockFlushesTheFilesBeside": anUnlockFlushesTheFilesBeside,
 
 		"AShellHoldsTheLockThatFlockTakes":   aShellHoldsTheLockThatFlockTakes,
+		"AnAppendUnderALockTellsWhereItWent": anAppendUnderALockTellsWhereItWent,
 		"AChildCannotTruncateUnderALostLock": aChildCannotTruncateUnderALostLock,
 		"AnyDescriptorsUnlockFlushesPages":   anyDescriptorsUnlockFlushesPages,
 	} {
@@ -293,4 +295,18 @@ func anyDescriptorsUnlockFlushesPages(s scene) {
 	copy(pages, "new")
 	s.check(flock(locked, unix.F_UNLCK, false))
 	s.wantContent(s.there+"/file", []byte("new"))
+}
+
+func anAppendUnderALockTellsWhereItWent(s scene) {
+	const flags, record = os.O_WRONLY | os.O_CREATE | os.O_APPEND, "0123456789"
+	logs := []*os.File{s.open(s.here+"/log", flags), s.open(s.there+"/log", flags)}
+	for i := range 4 {
+		log := logs[i%2]
+		s.check(flock(log, unix.F_WRLCK, true))
+		must(log.WriteString(record))
+		if got, want := must(log.Seek(0, io.SeekCurrent)), int64((i+1)*len(record)); got != want {
+			s.Errorf("a record ends at %d, but its writer is told %d", want, got)
+		}
+		s.check(flock(log, unix.F_UNLCK, false))
+	}
 }

@@ -55,6 +55,7 @@ func TestMount(t *testing.T) {
 		"ReadAheadEndsWhenTheFileChanges":       readAheadEndsWhenTheFileChanges,
 		"RandomOperationsMatchALocalFile":       randomOperationsMatchALocalFile,
 		"AppendsSurviveLookups":                 appendsSurviveLookups,
+		"MachinesThatAppendInTurnLoseNothing":   machinesThatAppendInTurnLoseNothing,
 		"ManyWritersShareLittleMemory":          manyWritersShareLittleMemory,
 		"CloseReportsALostWrite":                closeReportsALostWrite,
 		"UnlinkedFilesStayReadable":             unlinkedFilesStayReadable,
@@ -426,4 +427,17 @@ func failuresAreExplained(s scene) {
 			s.Errorf("shoal mount %q: %v, %q; want %q", args, err, out, want)
 		}
 	}
+}
+
+func machinesThatAppendInTurnLoseNothing(s scene) {
+	const flags = os.O_WRONLY | os.O_CREATE | os.O_APPEND
+	logs := []*os.File{s.open(s.here+"/log", flags), s.open(s.there+"/log", flags)}
+	var want []byte
+	for line := range 10 {
+		text := fmt.Appendln(nil, "line", line)
+		must(logs[line%2].Write(text))
+		want = append(want, text...)
+	}
+	s.check(errors.Join(logs[0].Close(), logs[1].Close()))
+	s.wantContent(s.there+"/log", want)
 }

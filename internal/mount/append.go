@@ -1,0 +1,48 @@
+package mount
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// The kernel appends at the size that it last heard of, however long ago that was. So an
+// append asks the cluster where the file ends. It is also durable before it returns: if it
+// waited in write-behind, another machine could append at the same offset meanwhile, and
+// have its acked bytes overwritten.
+
+func isAppend(in *fuse.WriteIn) bool {
+	return in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
+}
+
+func (fs *fileSystem) endOf(ctx context.Context, n *node) (int64, error) {
+	attr, err := fs.refresh(ctx, n)
+	return int64(attr.Size), err
+}
+
+// raiseKernelSize tells the kernel how far other machines have extended a file, so that it
+// sets the file position rightly after the next append. FUSE has only one way to do that
+// unasked: to store the last byte in the kernel's pages. The caller must then drop those.
+func (fs *fileSystem) raiseKernelSize(ctx context.Context, f *openFile) {
+	end, err := fs.endOf(ctx, f.node)
+	if err != nil || uint64(end) <= f.node.sizeInKernel() {
+		return
+	}
+	last := make([]byte, 1)
+	if n, _ := fs.fetch(ctx, f, end-1, last); n == len(last) {
+		fs.server.InodeNotifyStoreCache(f.node.id, end-1, last)
+	}
+}
+
+func (n *node) noteKernelWrote(end uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.told.Size = max(n.told.Size, end)
+}
+
+func (n *node) sizeInKernel() uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.told.Size
+}
