@@ -47,11 +47,24 @@ A drive that has failed needs no command: put a blank one in its place.`,
 				if _, err := c.apply(ctx, s.Session, cluster.AddEnclosure(servers)); err != nil {
 					return err
 				}
-				return c.drain(ctx, s.Layers(), drives, names[0])
+				return c.drain(ctx, s.Layers(), drives, nameOfOld(s.Session.Map(), drives, names[0]))
 			})
 		},
 	}
 	cmd.Flags().StringSliceVar(&servers, "with", nil, "the `servers` of the enclosure that has the new drives (default the old one's)")
 	c.register(cmd)
 	return cmd
+}
+
+// nameOfOld returns what to call the drives that go. The name that was typed will not do if it is that
+// of an enclosure which has the new drives too: whoever hears that it is removed may wipe it.
+func nameOfOld(m *cluster.Map, old []cluster.DriveID, typed string) string {
+	if named, _ := admin.FindDrives(m, []string{typed}); len(named) == len(old) {
+		return typed
+	}
+	var names []string
+	for _, id := range old {
+		names = append(names, m.DriveName(id))
+	}
+	return "the old hardware (" + strings.Join(names, ", ") + ")"
 }

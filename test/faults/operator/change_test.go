@@ -58,6 +58,15 @@ func TestAnInterruptedReplaceCanBeRunAgain(t *testing.T) {
 	}
 }
 
+func TestReplaceDoesNotCallAnEnclosureRemovedThatHasTheNewDrives(t *testing.T) {
+	r := rig.Start(t, local.Options{})
+	r.Enclosures[2].Stop()
+	plugInDrive(t, r, 2)
+	if said := mustChange(t, r, "replace", "enc2"); strings.Contains(said, "Removed enc2.") {
+		t.Errorf("enc2/drive3 is in use, and yet:\n%s", said)
+	}
+}
+
 func TestAPlaceholderIsNotTakenForANewDrive(t *testing.T) {
 	r := rig.Start(t, local.Options{})
 	mustChange(t, r, "drain", "enc2/drive0")
