@@ -237,7 +237,7 @@ func (f *FS) Get(ctx context.Context, c Caller, bucket, key string, choose func(
 func (f *FS) get(ctx context.Context, c Caller, bucket, key string, choose func(Object) (offset, length int64, err error)) (Object, *Body, error) {
 	var o Object
 	body := &Body{f: f, ctx: ctx}
-	for {
+	for attempt := 1; ; attempt++ {
 		err := f.run(ctx, func(tx *txn.Tx) error {
 			n, named, err := f.findObject(ctx, tx, c, bucket, key)
 			if err != nil {
@@ -256,9 +256,10 @@ func (f *FS) get(ctx context.Context, c Caller, bucket, key string, choose func(
 			return f.mapAndFetch(ctx, tx, &body.mapping, n, offset, offset+length)
 		})
 		if err == nil {
-			err = body.open()
+			err = body.open(attempt >= maxOpens)
 		}
-		if !errors.Is(err, errCut) {
+		wasWritten := errors.Is(err, errChangedInRead) && attempt < maxOpens
+		if !wasWritten && !errors.Is(err, errCut) {
 			return o, body, err
 		}
 	}

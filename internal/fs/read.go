@@ -26,8 +26,11 @@ type mapping struct {
 	inode
 	from, to int64
 	extents
-	// partial says that the extents have still to be looked up, by mapRest.
-	partial bool
+	// mapRest has still to look up the file's own extents if unscanned is set, and
+	// those of the parts that it was completed from if lacksBase is.
+	unscanned, lacksBase bool
+	// scanned is the inode as it was after mapRest had scanned the file's own extents.
+	scanned *inode
 }
 
 // mapRange makes tx look up the bytes of n in [from, to), as far as it has any.
@@ -37,7 +40,10 @@ func (f *FS) mapRange(ctx context.Context, tx *txn.Tx, n *inode, from, to int64)
 		return mapping{}, f.cutChore(ctx, n.Ino)
 	}
 	m := mapping{inode: *n, from: from, to: max(from, min(to, n.Size))}
-	if m.partial = m.to-from > maxGlance || from < n.baseSize; m.partial {
+	// Parts never change, so they can be looked up later. Chunks are read with the inode
+	// if they are few, so that the bytes and the size are of one moment.
+	m.lacksBase = from < n.baseSize
+	if m.unscanned = m.to-from > maxGlance; m.unscanned {
 		return m, nil
 	}
 	for start := chunkStart(from); start < m.to; start += chunkSize {
@@ -51,7 +57,7 @@ func (f *FS) mapRange(ctx context.Context, tx *txn.Tx, n *inode, from, to int64)
 // hints that led to it. It may be called again, for each attempt of tx.
 func (f *FS) mapAndFetch(ctx context.Context, tx *txn.Tx, m *mapping, n *inode, from, to int64) (err error) {
 	before := m.extents
-	if *m, err = f.mapRange(ctx, tx, n, from, to); len(m.extents) != 1 || m.to-m.from >= longTransfer {
+	if *m, err = f.mapRange(ctx, tx, n, from, to); len(m.extents) != 1 || m.lacksBase || m.to-m.from >= longTransfer {
 		return err
 	}
 	if e := &m.extents[0]; len(before) == 1 && before[0].early.Has(e.ref) {
@@ -73,13 +79,17 @@ var errCut = errors.New("file was cut")
 // unlimited is a number of extents that no range has.
 const unlimited = math.MaxInt
 
-// mapRest finishes a partial mapping. If the file has more than about limit
+// mapRest finishes a mapping. If the file has more than about limit
 // extents of its own in the range, the mapping ends early.
 func (f *FS) mapRest(ctx context.Context, m *mapping, limit int) error {
-	if !m.partial {
+	if !m.unscanned && !m.lacksBase {
 		return nil
 	}
-	own, err := f.scanExtents(ctx, m.Ino, m.from, m.to, limit)
+	own := m.extents
+	var err error
+	if m.unscanned {
+		own, err = f.scanExtents(ctx, m.Ino, m.from, m.to, limit)
+	}
 	for errors.Is(err, errManyExtents) {
 		m.to = chunkStart(m.from+(m.to-m.from)/4) + chunkSize
 		own, err = f.scanExtents(ctx, m.Ino, m.from, m.to, limit)
@@ -96,7 +106,11 @@ func (f *FS) mapRest(ctx context.Context, m *mapping, limit int) error {
 	if errors.Is(err, ErrStale) || err == nil && !notCutSince(&m.inode, &current) {
 		return errCut
 	}
-	m.extents, m.partial = base.overlay(own), false
+	if m.unscanned {
+		m.scanned = &current
+	}
+	m.extents = base.overlay(own)
+	m.unscanned, m.lacksBase = false, false
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"shoal/internal/stripe"
@@ -29,17 +30,37 @@ const (
 
 var errChangedInRead = fmt.Errorf("%w while it was being read", ErrChanged)
 
-// open takes the mapping that Get has begun for the range, and maps its first window.
-func (b *Body) open() error {
+// maxOpens bounds the attempts to open an object that is written during each.
+const maxOpens = 4
+
+// open takes the mapping that Get has begun for the range, and maps its first window. It fails
+// with errChangedInRead if that may hold bytes which are newer than the object's description.
+//
+// A log may grow during every attempt. So the last is content if it shows no write within the range.
+func (b *Body) open(isLastAttempt bool) error {
 	b.start = b.from
 	b.end = b.to
 	b.to = min(b.end, b.from+maxWindow)
-	return b.f.mapRest(b.ctx, &b.mapping, maxWindowExtents)
+	if err := b.f.mapRest(b.ctx, &b.mapping, maxWindowExtents); err != nil {
+		return err
+	}
+	switch {
+	case b.scanned == nil || sameContent(&b.inode, b.scanned):
+		return nil
+	case isLastAttempt && b.hasOnlyGrown():
+		return nil
+	}
+	return errChangedInRead
+}
+
+func (b *Body) hasOnlyGrown() bool {
+	isNewer := func(e extent) bool { return timeOf(e.written.Time()) > b.Ctime }
+	return b.scanned.Size > b.Size && !slices.ContainsFunc(b.extents, isNewer)
 }
 
 // slide maps the next window.
 func (b *Body) slide() error {
-	b.mapping = mapping{inode: b.inode, from: b.to, to: min(b.end, b.to+maxWindow), partial: true}
+	b.mapping = mapping{inode: b.inode, from: b.to, to: min(b.end, b.to+maxWindow), unscanned: true}
 	err := b.f.mapRest(b.ctx, &b.mapping, maxWindowExtents)
 	var current inode
 	if err == nil {

@@ -6,6 +6,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -140,5 +144,81 @@ func TestAListingShowsARenamedFileWhole(t *testing.T) {
 		s.do(s.create("z/shard.tmp"))
 		s.do(s.write("z/shard.tmp", 0, "first half, "))
 		return func() { s.do(s.write("z/shard.tmp", 12, "second half"), s.rename("z/shard.tmp", "z/shard")) }
+	})
+}
+
+// atEveryRead plays a script once for each Op, reads included, at which a can be paused.
+func atEveryRead(t *testing.T, script func(*scene, stack.Pause)) {
+	for step, pause := range stack.EveryPause() {
+		t.Run(fmt.Sprint(step), func(t *testing.T) { stage(t, func(s *scene) { script(s, pause) }) })
+	}
+}
+
+func whole(o fs.Object) (offset, length int64, _ error) { return 0, o.Size, nil }
+
+// The object is too long for its chunks to be read with its inode.
+func TestADownloadHasTheBytesThatItsDescriptionIsOf(t *testing.T) {
+	t.Parallel()
+	for _, tag := range []string{"", "all zeros"} {
+		t.Run(tag, func(t *testing.T) {
+			atEveryRead(t, func(s *scene, pause stack.Pause) {
+				var old, opened fs.Object
+				s.Must(withDraft(s.b, make([]byte, 4*mib+1), func(d *fs.Draft) (err error) {
+					old, err = s.b.Put(s.Context(), root, bucket, "f", d, fs.Label{Tag: []byte(tag)}, nil)
+					return err
+				}))
+				var body *fs.Body
+				opening := pause(s.a.Host, func() (err error) {
+					opened, body, err = s.a.Get(s.Context(), root, bucket, "f", whole)
+					return err
+				})
+				s.do(s.write("f", 0, "new"))
+				s.Must(opening.Wake())
+				var got bytes.Buffer
+				_, err := body.WriteTo(&got)
+				if s.either(err, fs.ErrChanged) && opened.Ctime == old.Ctime && got.Bytes()[0] != 0 {
+					s.Error("the download has the old object's description, and the new bytes")
+				}
+			})
+		})
+	}
+}
+
+func TestALogThatKeepsGrowingCanBeDownloaded(t *testing.T) {
+	play(t, func(s *scene) {
+		const start = 5 * mib
+		s.do(s.put("log", string(make([]byte, start))))
+		s.scatter()
+		ino := s.ino("log")
+		var stopped atomic.Bool
+		var appending sync.WaitGroup
+		defer appending.Wait()
+		defer stopped.Store(true)
+		appending.Go(func() {
+			for end := int64(start); !stopped.Load(); end++ {
+				_, _ = s.b.Write(s.Context(), root, ino, end, []byte("x")) // A failure would only make the test easier.
+			}
+		})
+		for range 10 {
+			s.Must(s.download("log", io.Discard))
+		}
+	})
+}
+
+// A read overlaps two writes, of which the second is sent once the first has been acked.
+func TestAReadOfAnObjectOfPartsShowsAVersionThatExisted(t *testing.T) {
+	t.Parallel()
+	atEveryRead(t, func(s *scene, pause stack.Pause) {
+		s.do(s.complete("f", "1:", "aaa"))
+		ino, data, n := s.ino("f"), make([]byte, 100), 0
+		reading := pause(s.a.Host, func() (err error) {
+			n, _, err = s.a.Read(s.Context(), root, ino, 0, data)
+			return err
+		})
+		s.do(s.write("f", 5, "bbb"), s.write("f", 0, "2")) // a record, and then the count of records
+		s.Must(reading.Wake())
+		if got := string(data[:n]); !slices.Contains([]string{"1:aaa", "1:aaabbb", "2:aaabbb"}, got) {
+			s.Errorf("the read returned %q, and the end of the file", got)
+		}
 	})
 }

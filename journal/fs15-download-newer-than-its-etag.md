@@ -1,0 +1,15 @@
+# FS15, SEC9: a download could have newer bytes than its ETag
+
+Found by the review of 7fcd523, twice.
+
+**How it showed.** An NFS write landed just after the start of a GET of over 4 MiB, or of an object of parts. The answer was 200, with the old ETag and the new bytes, in spite of `If-Match`.
+
+**Cause.** The transaction read only the inode. The extents were scanned afterwards, and the check that followed looked only for a truncate.
+
+**Fix.** `Body.open` starts again, conditions included, if the tag has gone or the ctime has moved since. After four attempts it fails with `503`.
+A log that grows all the time is still served: the last attempt is content if the file is longer, and no extent in the range has a stamp later than the ctime that it describes.
+Only there could an overwrite that was already on its way pass unseen.
+
+**Tests.** `TestADownloadHasTheBytesThatItsDescriptionIsOf` in `internal/fs`. `TestALogThatKeepsGrowingCanBeDownloaded` guards the exception.
+
+**Cost.** None for an object that is at rest. A large file that is being overwritten all the time cannot be downloaded meanwhile. No format has changed.
