@@ -66,6 +66,8 @@ type Key struct {
 	GID     uint32            `json:"gid"`
 	Grants  map[string]Rights `json:"grants"` // by bucket, or AllBuckets
 	Created time.Time         `json:"created"`
+	// Changed is the stamp of its last change, if it comes from Lookup.
+	Changed txn.Stamp `json:"-"`
 }
 
 // Rights returns what k may do in a bucket. Grants add up.

@@ -74,7 +74,7 @@ func (ks *Keys) Lookup(ctx context.Context, id string) (*Key, error) {
 		return nil, ErrNoKey
 	}
 	since := time.Now()
-	record, err := ks.db.Get(ctx, recordKey(id))
+	record, changed, err := ks.db.GetStamped(ctx, recordKey(id))
 	if err != nil {
 		return nil, fmt.Errorf("read access key %s: %w", id, err)
 	}
@@ -83,6 +83,7 @@ func (ks *Keys) Lookup(ctx context.Context, id string) (*Key, error) {
 		ks.leases.Delete(id)
 		return nil, err
 	}
+	key.Changed = changed
 	ks.leases.Store(key.ID, &leased{key: key, since: since})
 	return key, nil
 }
@@ -167,7 +168,7 @@ func (ks *Keys) Revoke(ctx context.Context, id string) error {
 
 // editEverywhere changes a record, and returns once no front-end can be using the old one.
 func (ks *Keys) editEverywhere(ctx context.Context, id string, change func(old []byte) ([]byte, error)) error {
-	if err := ks.edit(ctx, id, change); err != nil {
+	if err := ks.edit(ks.db.Stamping(ctx), id, change); err != nil {
 		return err
 	}
 	select {

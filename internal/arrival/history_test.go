@@ -173,3 +173,62 @@ func TestAClientThatSendsInBurstsDoesNotAgeAcrossHoldUps(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestsThatWereLostDuringAStopAreDatedFromBeforeIt(t *testing.T) {
+	const stopped = 2 * time.Second
+	s := newScript()
+	s.pass(stopped)
+	s.sawStop(stop{woke: s.now, length: stopped})
+	s.sweeps(int(stopped / sweepInterval))
+	if age := s.drain(100); age != 2*stopped {
+		t.Errorf("a request that TCP may have retransmitted is %v old", age)
+	}
+	s.sweeps(int(firstRetransmission/sweepInterval) + 1)
+	if age := s.drain(100); age != 0 {
+		t.Errorf("a later request is %v old", age)
+	}
+}
+
+func TestRequestsAfterAMissedProbeAreDatedFromWhenTheClientWasLastHeard(t *testing.T) {
+	s := newScript()
+	heard := s.now
+	s.sweeps(40)
+	s.sawSilence(heard, s.now)
+	s.sweeps(40)
+	if age := s.drain(100); age != s.now.Sub(heard) {
+		t.Errorf("the request is %v old", age)
+	}
+}
+
+func TestABacklogFromAnAbsenceStaysOldHoweverSlowlyItComes(t *testing.T) {
+	s := newScript()
+	began := s.now
+	s.pass(time.Second)
+	s.lastAway = s.now
+	s.drain(128 << 10)
+	for range 1000 {
+		s.sweeps(settleSweeps)
+		s.settle(s.now)
+		if age := s.drain(1000); age != s.now.Sub(began) {
+			t.Fatalf("after %v the backlog is %v old", s.now.Sub(began), age)
+		}
+	}
+	s.sweeps(silentSweeps + 1)
+	if age := s.drain(100); age != 0 {
+		t.Errorf("a request after a silence is %v old", age)
+	}
+}
+
+func TestAConnectionThatIsNeverIdleOutgrowsABacklog(t *testing.T) {
+	s := newScript()
+	s.pass(time.Second)
+	s.lastAway = s.now
+	s.drain(128 << 10)
+	for range marks + 3 {
+		s.sweeps(1)
+		s.drain(markStride)
+	}
+	if s.floor.Before(s.faultEnded) {
+		t.Error("the connection is still in doubt")
+	}
+}

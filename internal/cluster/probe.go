@@ -19,6 +19,10 @@ const (
 	probeSpacing     = time.Second / 6
 	// probeGap is the least time between probes that failing Ops ask for.
 	probeGap = 20 * time.Millisecond
+	// An enclosure is missed once a probe has waited for lateProbe, and until it has failed
+	// for longMissed. By then the cluster has gone on without it, or without the session.
+	lateProbe  = 250 * time.Millisecond
+	longMissed = 10 * time.Second
 )
 
 // A sighting is the outcome of the latest probe of an enclosure.
@@ -45,11 +49,34 @@ func (s *Session) keepProbing(e EnclosureID, doubt signal) {
 		if doubt.wait(s.life, s.untilProbe(m, e)) != nil {
 			return
 		}
+		s.noteAwaited(e, s.clock.uptime())
 		_, _ = s.probe(e) // which records the outcome
+		s.noteAwaited(e, 0)
 		if sleep(s.life, probeGap) != nil {
 			return
 		}
 	}
+}
+
+func (s *Session) noteAwaited(e EnclosureID, since time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.awaited[e] = since
+}
+
+// MissesAnEnclosure reports whether one has just fallen silent, so that requests may be stuck on it.
+func (s *Session) MissesAnEnclosure() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.clock.uptime()
+	for e, awaited := range s.awaited {
+		seen := s.sightings[e]
+		isLate := seen.err == nil && awaited != 0 && now-awaited >= lateProbe
+		if isLate || (seen.err != nil && now-seen.since < longMissed) {
+			return true
+		}
+	}
+	return false
 }
 
 // untilProbe returns the wait for an enclosure's next probe. Probes that are far apart

@@ -36,6 +36,9 @@ const (
 // A Table holds the connections of all a node's ports for clients, and bounds their
 // number and the memory that they hold without paying.
 type Table struct {
+	// Watchdog, if not nil, helps to date requests. It must be set before Listen is called.
+	Watchdog *arrival.Watchdog
+
 	limit, trustedLimit int
 	// longHeaderTurn is full while a connection has the turn: see Conn.awaitTurn.
 	longHeaderTurn chan struct{}
@@ -75,7 +78,9 @@ func NewTable(limit int) *Table {
 
 // Listen returns a listener whose connections are *Conn, in the table. Its Accept
 // fails only once it is closed.
-func (t *Table) Listen(l *net.TCPListener) net.Listener { return &listener{arrival.Listen(l), t} }
+func (t *Table) Listen(l *net.TCPListener) net.Listener {
+	return &listener{arrival.Listen(l, t.Watchdog), t}
+}
 
 type listener struct {
 	net.Listener

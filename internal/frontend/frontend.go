@@ -19,6 +19,7 @@ import (
 	"shoal/internal/access"
 	"shoal/internal/activity"
 	"shoal/internal/admin"
+	"shoal/internal/arrival"
 	"shoal/internal/changelog"
 	"shoal/internal/cluster"
 	"shoal/internal/fabric"
@@ -43,6 +44,8 @@ const (
 	// dropping its clients costs them more than that.
 	fitnessInterval = 200 * time.Millisecond
 	unfitChecks     = 3
+	// cutInterval is how often the watchdog hears whether an enclosure is out of reach.
+	cutInterval = 50 * time.Millisecond
 )
 
 var errDraining = admin.ErrDraining
@@ -77,6 +80,7 @@ type frontend struct {
 	Options
 	s3Door, nfsDoor *door
 	budget          *flow.Budget
+	watchdog        *arrival.Watchdog
 	console         *admin.Console
 	nfsServer       atomic.Pointer[nfs.Server] // nil while none serves
 	joined          bool                       // at least once, so the key and the seeds were right
@@ -89,8 +93,12 @@ type frontend struct {
 func Run(ctx context.Context, o Options) error {
 	o.Logger, o.HintBytes = cmp.Or(o.Logger, slog.Default()), cmp.Or(o.HintBytes, DefaultHints)
 	conns := flow.NewTable(flow.ConnectionLimit())
+	watching, stopWatching := context.WithCancel(context.WithoutCancel(ctx)) // A drain must be watched too.
+	defer stopWatching()
+	conns.Watchdog = arrival.NewWatchdog(watching)
 	f := &frontend{
-		Options: o, s3Door: newDoor(conns.Listen(o.S3)), nfsDoor: newDoor(conns.Listen(o.NFS)),
+		watchdog: conns.Watchdog,
+		Options:  o, s3Door: newDoor(conns.Listen(o.S3)), nfsDoor: newDoor(conns.Listen(o.NFS)),
 		budget:  flow.NewBudget(flow.DefaultBudget),
 		console: admin.NewConsole(admin.Options{Fabric: o.Fabric, Seeds: o.Seeds, Token: o.AdminToken}),
 	}
@@ -168,6 +176,7 @@ func (f *frontend) session(ctx context.Context) error {
 	}
 	f.joined = true
 	sessions.Inc()
+	stack.DB.Watch(f.watchdog)
 	// An update whose outcome is in doubt outlasts its context, and waits for the
 	// enclosures. If they are away, only the end of the session lets us stop.
 	defer context.AfterFunc(ctx, func() {
@@ -179,6 +188,7 @@ func (f *frontend) session(ctx context.Context) error {
 	defer stack.Close()
 	chores.Go(func() { upkeep.Run(alive, stack.Session, stack.DB, stack.Data, stack.FS, f.Changes) })
 	chores.Go(func() { stack.Locks.Tend(alive) })
+	chores.Go(func() { f.reportCuts(stack.Session) })
 	chores.Go(func() { activity.Publish(stack.Session, &f.meter, stack.projectPath) })
 	if f.Floating != nil {
 		var holding sync.WaitGroup
@@ -196,6 +206,22 @@ func (f *frontend) session(ctx context.Context) error {
 		f.Logger.Warn("out of service; clients are turned away", "reason", err)
 		if err := awaitFitness(ctx, stack.Session, true); err != nil {
 			return err
+		}
+	}
+}
+
+// reportCuts tells the watchdog whenever an enclosure is out of reach, until the session ends.
+func (f *frontend) reportCuts(s *cluster.Session) {
+	ticks := time.NewTicker(cutInterval)
+	defer ticks.Stop()
+	for {
+		select {
+		case <-s.Context().Done():
+			return
+		case <-ticks.C:
+		}
+		if s.MissesAnEnclosure() {
+			f.watchdog.NoteCutOff()
 		}
 	}
 }

@@ -204,7 +204,7 @@ func (f *FS) mayPinMtime(ctx context.Context, n *inode, proof *quietness) error 
 	request := txn.RequestOf(ctx)
 	state := quietness{ctime: n.Ctime, busyUntil: n.busyUntil}
 	latestWriter := n.busyUntil - busyMargin
-	if !request.IsOld() || latestWriter <= timeOf(request.Deadline()) || *proof == state {
+	if !request.IsOld() || latestWriter <= timeOf(request.Cutoff()) || *proof == state {
 		return nil
 	}
 	return chore(func() error {
@@ -249,8 +249,20 @@ func (f *FS) closeDir(ctx context.Context, d *dirChange) error {
 		}
 		return nil
 	}
-	// A request that has overtaken this one has moved the times itself, or set them.
-	return ignoring(f.makeBusy(ctx, d.Ino, false), ErrTooOld)
+	err := f.makeBusy(ctx, d.Ino, false)
+	if errors.Is(err, ErrTooOld) {
+		// A newer request may have set the mtime, but perhaps before the entry appeared.
+		return f.moveCtime(ctx, d.Ino)
+	}
+	return err
+}
+
+// moveCtime makes clients drop what they have cached of a directory, and keeps its mtime.
+func (f *FS) moveCtime(ctx context.Context, dir Ino) error {
+	return ignoring(f.rewriteInode(ctx, dir, func(n *inode) error {
+		n.changed(f.now())
+		return nil
+	}), ErrStale)
 }
 
 // vacancy is one request's proof that a directory is empty, or that it is not.

@@ -15,7 +15,23 @@ import (
 
 // begin returns the context of c's request for a change.
 func (f *FS) begin(ctx context.Context, c Caller) context.Context {
-	return txn.WithRequest(ctx, f.db.NewRequest(txn.Arrival{Arrived: c.Arrived, Received: c.Received, Order: c.Order, Guard: c.Guard}))
+	return txn.WithRequest(ctx, f.db.NewRequest(c.arrival()))
+}
+
+func (c Caller) arrival() txn.Arrival {
+	return txn.Arrival{Arrived: c.Arrived, Received: c.Received, Order: c.Order, Guard: c.Guard, DependsOn: c.RightsChanged}
+}
+
+// beginRename is begin, but dates a rename whose client insists on it from when it was read.
+// It then also returns the request as it arrived, for what the rename would destroy.
+func (f *FS) beginRename(ctx context.Context, c Caller) (_ context.Context, asArrived *txn.Request) {
+	if c.InsistsSince.IsZero() || c.Received.IsZero() {
+		return f.begin(ctx, c), nil
+	}
+	asRead := c.arrival()
+	asRead.Arrived = c.Received
+	asRead.IsRedated = true
+	return txn.WithRequest(ctx, f.db.NewRequest(asRead)), f.db.NewRequest(c.arrival())
 }
 
 // A chore is what a transaction returns when other work must be done first.
@@ -62,10 +78,12 @@ func (f *FS) run(ctx context.Context, body func(*txn.Tx) error) error {
 
 // deservesTrace reports whether a transaction that ends so may stamp what it read.
 // A chore is no answer yet, and a caller who lacks the right may write nothing. An
-// inode that has gone will never be back, so that refusal is final as it is.
+// inode that has gone will never be back, so that refusal is final as it is. A
+// request that is too old has had no answer but to come again.
 func deservesTrace(result error) bool {
 	_, isChore := result.(chore)
-	return !isChore && !errors.Is(result, ErrAccess) && !errors.Is(result, ErrNotOwner) && !errors.Is(result, ErrStale)
+	return !isChore && !errors.Is(result, ErrAccess) && !errors.Is(result, ErrNotOwner) && !errors.Is(result, ErrStale) &&
+		!errors.Is(result, ErrTooOld)
 }
 
 func timeOf(t time.Time) Time { return Time(t.UnixNano()) }

@@ -83,6 +83,13 @@ type Caller struct {
 	// refusals. See txn.Arrival.
 	Received time.Time
 	Order    Order
+	// RightsChanged is the stamp of the export or the access key that lets the caller in.
+	RightsChanged txn.Stamp
+	// InsistsSince is set for a rename that repeats one which was refused for its age, if no fault
+	// has held it. It is when the first copy was received, and gives the rename its place in a queue.
+	// The rename also takes with it whatever was written to its source before it was read. On a
+	// connection that is never idle, a source that keeps changing could otherwise never move.
+	InsistsSince time.Time
 	// OpID, if not 0, is the same in every retransmission of a request. Create, Link,
 	// Remove, Rmdir, Rename, SetAttr and Write then happen once, and repeat their answer.
 	OpID uint64

@@ -72,7 +72,7 @@ func putRule(ctx context.Context, db *txn.DB, files *fs.FS, e Export, keep func(
 		return fmt.Errorf("export %s: %w", e.Path, err)
 	}
 	key := exportKey(e.Path)
-	return db.Run(ctx, func(tx *txn.Tx) error {
+	return db.Run(db.Stamping(ctx), func(tx *txn.Tx) error {
 		var rules []Export
 		// The rules of another directory that once had this path must not open this one.
 		// Nor can those of a damaged record be kept, and this is the way to mend one.
@@ -83,7 +83,12 @@ func putRule(ctx context.Context, db *txn.DB, files *fs.FS, e Export, keep func(
 		if countNetworks(rules) > MaxNetworks {
 			return fmt.Errorf("export %s: it can have at most %d networks; use wider ones", e.Path, MaxNetworks)
 		}
-		tx.Put(key, encodeRules(root, rules))
+		value := encodeRules(root, rules)
+		if tx.Get(key) == nil { // A new export has refused nobody, and needs no stamp.
+			tx.Rewrite(key, func([]byte) ([]byte, error) { return value, nil })
+		} else {
+			tx.Put(key, value)
+		}
 		return nil
 	})
 }
@@ -168,6 +173,8 @@ type export struct {
 	Export
 	root fs.Ino
 	id   exportID
+	// changed is the stamp of the last change that may have given rights.
+	changed txn.Stamp
 }
 
 // An exportID is a hash of an export's path and root.
@@ -198,6 +205,7 @@ func (e *export) identify(caller *fs.Caller, c *rpc.Call) {
 	who := &c.Credential
 	caller.UID, caller.GID, caller.Groups, caller.Arrived = who.UID, who.GID, who.Groups, c.Arrived
 	caller.Received = c.Received
+	caller.RightsChanged = e.changed
 	caller.Order = fs.Order{Connection: c.Connection, Position: c.Position}
 	if e.RootSquash {
 		caller.UID, caller.GID = cmp.Or(who.UID, rpc.Nobody), cmp.Or(who.GID, rpc.Nobody)
@@ -287,12 +295,12 @@ func decodeRules(key, value []byte) (root fs.Ino, rules []Export, _ error) {
 
 func loadExports(ctx context.Context, db *txn.DB) (exports []*export, err error) {
 	prefix := []byte{keyspace.Exports}
-	scanErr := db.Scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
+	scanErr := db.ScanStamped(ctx, prefix, keyspace.End(prefix), func(key, value []byte, changed txn.Stamp) bool {
 		root, rules, damage := decodeRules(key, value)
 		for _, e := range rules {
 			sum := sha256.Sum256(codec.Writer{}.Word(uint64(root)).String(e.Path))
 			id := exportID(binary.BigEndian.Uint64(sum[:]) >> (64 - exportIDBits))
-			exports = append(exports, &export{e, root, id})
+			exports = append(exports, &export{e, root, id, changed})
 		}
 		err = damage
 		return err == nil

@@ -52,21 +52,22 @@ type Options struct {
 
 // A Server serves one session's namespace.
 type Server struct {
-	fs        *fs.FS
-	locks     *lock.Manager
-	callbacks callbacks
-	leasePace leasePace
-	heldCalls *semaphore.Weighted
-	exports   exportCache
-	sealer    sealer
-	clusterID uint64
-	frontends func() []string
-	logger    *slog.Logger
-	refusals  *slog.Logger // for what any stranger can cause
-	slowLines *rate.Limiter
-	meter     *activity.Meter
-	changes   *changeRecorder // nil if there is no log
-	rpc       *rpc.Server
+	refusedRenames refusals
+	fs             *fs.FS
+	locks          *lock.Manager
+	callbacks      callbacks
+	leasePace      leasePace
+	heldCalls      *semaphore.Weighted
+	exports        exportCache
+	sealer         sealer
+	clusterID      uint64
+	frontends      func() []string
+	logger         *slog.Logger
+	refusals       *slog.Logger // for what any stranger can cause
+	slowLines      *rate.Limiter
+	meter          *activity.Meter
+	changes        *changeRecorder // nil if there is no log
+	rpc            *rpc.Server
 
 	isBehindBalancer bool
 	unstableMemory   fs.Memory

@@ -133,6 +133,7 @@ func (r *request) authenticate() (err error) {
 		return err
 	}
 	r.caller.UID, r.caller.GID = r.credential.UID, r.credential.GID
+	r.caller.RightsChanged = r.credential.Changed
 	r.countAs(r.credential)
 	r.caller.HasGrant = r.isGrantedByName()
 	if r.signature.Presigned {
@@ -199,6 +200,7 @@ func (r *request) reauthorize() error {
 		return access.ErrNoKey
 	}
 	r.credential = current
+	r.caller.RightsChanged = current.Changed
 	if r.sourceBucket != "" {
 		if err := r.authorize(r.sourceBucket, access.Read); err != nil {
 			return err

@@ -153,6 +153,10 @@ func (r *request) set(name, value string) {
 // respond sends the status and the headers.
 func (r *request) respond(status int) error {
 	r.responded, r.answered = true, time.Since(r.began)
+	if c, ok := r.conn.(*flow.Conn); ok && c.IsInDoubt() {
+		// Its next request would look as old as the fault, and one that is pipelined may be.
+		r.set("Connection", "close")
+	}
 	r.out.WriteHeader(status)
 	return nil
 }

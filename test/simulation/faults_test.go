@@ -106,8 +106,12 @@ func (r *run) freeze() fault {
 		awaitTrap(trap(host, sim.Nth(nth)))
 		host.Disarm()
 		host.Pause()
-		resume := p.stopReading()
+		resume, began := p.stopReading(), time.Now()
 		return func() {
+			// The other freezes go unnoticed, as a cut does, and are left to the stamps.
+			if nth%2 == 0 {
+				p.stops.Add(time.Since(began))
+			}
 			host.Resume()
 			resume()
 		}

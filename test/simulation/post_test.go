@@ -25,6 +25,8 @@ type post struct {
 	frontend *stack.Frontend // nil while it joins
 	// woken is closed when the present freeze ends, and nil if there is none.
 	woken chan struct{}
+	// stops are those that its front-ends have found.
+	stops stack.Stops
 }
 
 // newPost returns once its first front-end serves.
@@ -79,6 +81,7 @@ func (p *post) boot(r *run) *sim.Host {
 func (p *post) serve(f *stack.Frontend) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	f.DB.Watch(&p.stops)
 	p.frontend = f.WithUpkeep()
 }
 

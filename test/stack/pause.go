@@ -2,6 +2,8 @@ package stack
 
 import (
 	"iter"
+	"slices"
+	"sync"
 	"time"
 
 	"shoal/internal/fabric"
@@ -38,6 +40,37 @@ func Interrupt(host *sim.Host, trap <-chan struct{}, call func() error) *Sleeper
 func (s *Sleeper) Wake() error {
 	s.host.Resume()
 	return <-s.done
+}
+
+// Stops is a txn.Watchdog that knows only what a test tells it. A host's pause stops its
+// Ops and not its goroutines, so to the front-end it looks like a cut from the enclosures.
+type Stops struct {
+	mu    sync.Mutex
+	stops []stop
+}
+
+type stop struct {
+	woke   time.Time
+	length time.Duration
+}
+
+// Add records a stop that ends now.
+func (all *Stops) Add(length time.Duration) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.stops = append(all.stops, stop{time.Now(), length})
+}
+
+// Woke implements txn.Watchdog.
+func (all *Stops) Woke(stoppedFor time.Duration) time.Time {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, s := range slices.Backward(all.stops) {
+		if s.length >= stoppedFor {
+			return s.woke
+		}
+	}
+	return time.Time{}
 }
 
 // A Pause interrupts a call at one of its Ops.

@@ -352,7 +352,7 @@ func listen(t testing.TB) net.Listener {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { l.Close() })
-	return arrival.Listen(l)
+	return arrival.Listen(l, nil)
 }
 
 func dial(t testing.TB, l net.Listener) client {

@@ -1,0 +1,87 @@
+package fs
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// turns make a session's renames onto one name go one at a time, the oldest first.
+//
+// They all conflict, so only one of them could win each round anyway. But left to race, they
+// would win in no order, and one that had lost for long would be refused for the stamp of a
+// later winner. That can still happen to one that waits long, since other sessions have queues
+// too. But its repetition counts as old as the first copy, and so goes to the front.
+type turns struct {
+	mu sync.Mutex
+	// waiting has an entry for each name whose turn is taken, with the oldest waiter first.
+	waiting map[nameIn][]*turnWaiter
+}
+
+type turnWaiter struct {
+	since  time.Time
+	called chan struct{} // closed when the turn is its own
+}
+
+// take waits for the turn at a name, and returns the function that ends it, however often it is called.
+func (t *turns) take(ctx context.Context, name nameIn, since time.Time) (end func(), _ error) {
+	end = sync.OnceFunc(func() { t.pass(name) })
+	w := t.join(name, since)
+	if w == nil {
+		return end, nil
+	}
+	select {
+	case <-w.called:
+		return end, nil
+	case <-ctx.Done():
+	}
+	if !t.leave(name, w) {
+		end() // The turn has come meanwhile.
+	}
+	return nil, context.Cause(ctx)
+}
+
+// join returns nil if the turn was free.
+func (t *turns) join(name nameIn, since time.Time) *turnWaiter {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.waiting == nil {
+		t.waiting = map[nameIn][]*turnWaiter{}
+	}
+	queue, isTaken := t.waiting[name]
+	if !isTaken {
+		t.waiting[name] = nil
+		return nil
+	}
+	w := &turnWaiter{since, make(chan struct{})}
+	place := len(queue)
+	for place > 0 && queue[place-1].since.After(since) {
+		place--
+	}
+	t.waiting[name] = slices.Insert(queue, place, w)
+	return w
+}
+
+// leave reports whether w was still waiting.
+func (t *turns) leave(name nameIn, w *turnWaiter) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	i := slices.Index(t.waiting[name], w)
+	if i >= 0 {
+		t.waiting[name] = slices.Delete(t.waiting[name], i, i+1)
+	}
+	return i >= 0
+}
+
+func (t *turns) pass(name nameIn) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	queue := t.waiting[name]
+	if len(queue) == 0 {
+		delete(t.waiting, name)
+		return
+	}
+	close(queue[0].called)
+	t.waiting[name] = queue[1:]
+}

@@ -1,0 +1,95 @@
+package txn
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// Stamps are no guard if a newer answer left none, or if a request's age is wrong.
+//
+// A refusal for lack of space leaves no stamp. So a request that was held through a long stop
+// of its process is refused whatever the stamps say. Its client sends it again if it still waits.
+// A shorter stop is left to the stamps, or a process that is starved of CPU would serve nobody.
+//
+// A request's age is by the local clock, which stands still while a machine is paused. And its
+// deadline is wrong if the enclosures' clocks were set back while it was held. Either shows as a
+// leap of the enclosures' time, which refuses every request in flight. The session may not have
+// found the leap yet, so a request with a reason to suspect one has it ask before the commit.
+
+const (
+	// A request that was in its socket during a shortStop has its arrival as its cutoff.
+	shortStop = 250 * time.Millisecond
+	longStop  = 1500 * time.Millisecond
+)
+
+// A Watchdog knows when the process was stopped.
+type Watchdog interface {
+	// Woke returns when it last woke from a stop of at least that length, or the zero time.
+	Woke(stoppedFor time.Duration) time.Time
+}
+
+// Watch has requests judged by the stops that w finds.
+func (db *DB) Watch(w Watchdog) { db.watchdog.Store(&w) }
+
+func (db *DB) woke(stoppedFor time.Duration) time.Time {
+	if w := db.watchdog.Load(); w != nil {
+		return (*w).Woke(stoppedFor)
+	}
+	return time.Time{}
+}
+
+// sleptThroughAFault applies rule 7.
+func (r *Request) sleptThroughAFault() bool {
+	return r.ages() && (r.leap != r.db.session.LastLeap() || r.arrived.Before(r.db.woke(longStop)))
+}
+
+// clockDoubts are a request's reasons to suspect a leap.
+type clockDoubts struct {
+	// replacesStamped says that it replaces what a request wrote, which may be newer than it seems.
+	replacesStamped atomic.Bool
+	// foreseen is the latest stamp that it has met before its time, by the session's clock.
+	foreseen atomic.Pointer[foresight]
+}
+
+type foresight struct {
+	stamp micros
+	met   time.Time
+}
+
+func (r *Request) noteReplaced(s Stamp) {
+	if r != nil && s.at != 0 && s != r.stamp {
+		r.replacesStamped.Store(true)
+	}
+}
+
+func (r *Request) lookForFuture(s Stamp) {
+	if s.at <= r.stamp.at || !s.Time().After(r.db.session.Now().Add(sameInstant)) {
+		return
+	}
+	if f := r.foreseen.Load(); f == nil || s.at > f.stamp {
+		r.foreseen.Store(&foresight{s.at, time.Now()})
+	}
+}
+
+// doubtsClock returns when r last had reason to suspect a leap, or the zero time.
+func (r *Request) doubtsClock() (since time.Time) {
+	if !r.ages() {
+		return since
+	}
+	if r.replacesStamped.Load() && r.IsOld() {
+		since = r.arrived.Add(grace)
+	}
+	if f := r.foreseen.Load(); f != nil && f.met.After(since) {
+		since = f.met
+	}
+	return since
+}
+
+// checkClock returns once the session would have found the leap that r suspects.
+func (r *Request) checkClock(ctx context.Context) error {
+	if doubt := r.doubtsClock(); !doubt.IsZero() {
+		return r.db.session.CheckClock(ctx, doubt)
+	}
+	return nil
+}
