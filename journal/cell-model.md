@@ -108,6 +108,17 @@ A member is *full* if the map says that it has every cell. "A walk" means one of
 The reader's last two rules have been shown to matter only against a drive that silently loses a write, which is more than is promised. They stay, since
 they cost nothing, and without them one such drive could hide an acked update. The majority among rivals matters only for a zeroed member, or a lost write.
 
+## With the real policy
+
+*Added on 2027-01-06.* The sketch of the policy had no returns, and no failures in a group of four, and so missed [two](repair1-replaced-copies.md) [bugs](core1-returning-member.md).
+In a scenario that begins with `map/`, a fault strikes only the hardware, and package `cluster` itself says what the map does. `oldmap/` is the policy without the feature `absent-members`.
+Such a search also keeps the marks by which a rebuild passes over a cell. Its further faults are in `check_policy_test.go`: outages, drives that are given up and reopened, drains,
+full hosts, and having no free slab. In every state the cell must be readable as things stand, unless a drive is silent, and must serve every call once all are back.
+
+Silent drives do not count against the two, so a call may fail while they are away, but may never lie. The exception is a header that was zeroed or garbled. A mender's reservation can then
+hide the damage, so a drive that has been away does count there, as [the promises](../docs/promises.md) say.
+The map learns of a fault at once, and of rot only from a call that runs alone. Sessions still keep old maps.
+
 ## The layers above
 
 The same review went through [splits into many](splits.md), `Tx.First` and the lookups that check less than they read. The splits and `First` held:

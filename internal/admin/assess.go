@@ -134,10 +134,12 @@ func (a *assessment) mayReturn(d cluster.Drive) bool {
 
 // beyondHope reports whether no drive that may return has a group's cells.
 func (a *assessment) beyondHope(g cluster.Group) bool {
-	return g.Lost && !slices.ContainsFunc(g.Members, func(x cluster.Member) bool {
+	isMember := slices.ContainsFunc(g.Members, func(x cluster.Member) bool {
 		return x.State != cluster.Wiped && a.mayReturn(a.Map.Drives[x.Drive]) ||
 			x.Succeeds.Media != 0 && a.mayReturn(a.Map.Drives[x.Succeeds.Drive])
 	})
+	isAbsent := slices.ContainsFunc(g.Absent, func(x cluster.Absentee) bool { return a.mayReturn(a.Map.Drives[x.Drive]) })
+	return g.Lost && !isMember && !isAbsent
 }
 
 func (a *assessment) judgeService() {

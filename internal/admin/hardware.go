@@ -79,11 +79,13 @@ func (l Layers) FinishDrain(ctx context.Context, drives []cluster.DriveID, progr
 				return false, errors.New("somebody has cancelled the drain")
 			}
 			members, witness := m.Holds(id)
-			left += int64(members) * m.Layout.SlabSize
+			left += int64(members+m.Backs(id)) * m.Layout.SlabSize
 			if witness {
 				left++
 			}
 		}
+		// A copy that was emptied or written off has left no trace of where it was.
+		left += int64(count(m.Groups, lacksACopy)) * m.Layout.SlabSize
 		total = max(total, left, 1)
 		if progress(total-left, total); left > 0 {
 			return false, nil
@@ -91,6 +93,11 @@ func (l Layers) FinishDrain(ctx context.Context, drives []cluster.DriveID, progr
 		_, err = l.Session.Apply(ctx, cluster.Remove(drives...))
 		return true, err
 	})
+}
+
+func lacksACopy(g cluster.Group) bool {
+	filled := count(g.Members, func(x cluster.Member) bool { return x.State != cluster.Wiped && !x.Recalled })
+	return filled < cluster.Copies && !g.Lost
 }
 
 // dataOn returns the bytes of the zones in use on some draining drives. The reports

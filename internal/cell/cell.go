@@ -18,6 +18,11 @@
 //     zeros: see reserve.go.
 //  8. A version is copied only in the epoch that made it, and each member notes that
 //     epoch, so that any one of them can say what a restarted one may lack: see recent.go.
+//  9. While a member that has left may return, a version of an earlier configuration is
+//     reissued before it is returned, and only a Full member can vouch for a page.
+//
+// There is one exception to the first rule. If a third copy cannot be made, because no drive
+// has a slab or a member's host is full, reads go on from the copies that exist: see cramped.go.
 //
 // Majority quorums would ride out a dead member without a new configuration,
 // but surviving two lost drives would then take five copies.
@@ -45,6 +50,9 @@ var ErrObserver = errors.New("an observer cannot change metadata")
 
 // errRaced means that another front-end changed the cell in mid-step.
 var errRaced = errors.New("cell changed meanwhile")
+
+// errCopyAway means that a page cannot be trusted until the group has taken back a former member.
+var errCopyAway = errors.New("a metadata page is damaged, and its other copy is on a drive that is away")
 
 // A session is a *cluster.Session, or the model checker in its place.
 type session interface {
@@ -135,7 +143,7 @@ func (s *Store) retry(ctx context.Context, attempt func() (*Page, error)) (*Page
 		m := s.session.Map()
 		p, err := attempt()
 		switch {
-		case err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrFull):
+		case err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrFull) || errors.Is(err, ErrCramped):
 			return p, err
 		case errors.Is(err, errRaced):
 		default:
@@ -166,8 +174,7 @@ type group struct {
 	swaps uint32
 }
 
-// maxMembers is three, and one more while a member is being moved.
-const maxMembers = 4
+const maxMembers = cluster.MaxMembers
 
 func (s *Store) groupOf(a Addr) (group, error) { return s.groupIn(s.session.Map(), a) }
 

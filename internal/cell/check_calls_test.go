@@ -7,6 +7,7 @@ package cell
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -105,9 +106,10 @@ const (
 	mismatched
 	refused
 	unanswered
+	noSpace
 )
 
-var outcomeErrors = [...]error{mismatched: fabric.ErrMismatch, refused: fabric.ErrStaleEpoch, unanswered: fabric.ErrUnreachable}
+var outcomeErrors = [...]error{mismatched: fabric.ErrMismatch, refused: fabric.ErrStaleEpoch, unanswered: fabric.ErrUnreachable, noSpace: fabric.ErrNoSpace}
 
 // An exchange is the replies to a step, and the map that its session has by then.
 type exchange struct {
@@ -121,6 +123,7 @@ type step struct {
 	past   []exchange
 	orders []orderID
 	chart  chartID
+	rotten uint8 // a bit for each drive that the call has reported since its last step
 
 	returned   bool
 	err        error
@@ -134,6 +137,7 @@ type step struct {
 type machine struct {
 	pages  catalogue[string, []byte]
 	charts catalogue[chart, chart]
+	plans  catalogue[string, *cluster.Map]
 	orders catalogue[string, order]
 	steps  catalogue[any, *step]
 	firsts map[call]stepID
@@ -226,11 +230,12 @@ func (m *machine) replay(c call, past []exchange) stepID {
 		chart      chartID
 		hint       bytesID
 		hintConfig uint32
+		rotten     uint8
 	}
 	var key any = p
 	if s := &p.at; !s.returned && !p.within("condemn") && !slices.ContainsFunc(s.orders, func(o orderID) bool { return m.order(o).Patches != nil }) {
 		c.hint, c.hintConfig = 0, 0
-		k := memory{c, p.stack, [maxMembers]orderID{}, p.bid, min(p.edits, 2), p.nonce(), s.chart, s.hint, s.hintConfig}
+		k := memory{c, p.stack, [maxMembers]orderID{}, p.bid, min(p.edits, 2), p.nonce(), s.chart, s.hint, s.hintConfig, s.rotten}
 		copy(k.orders[:], s.orders)
 		key = k
 	}
@@ -304,6 +309,7 @@ func (p *puppet) Do(m *cluster.Map, ops []cluster.Op) {
 		copy(ops[i].Into, p.pages.values[r.seen])
 	}
 	p.at.chart, p.script = p.script[0].chart, p.script[1:]
+	p.at.rotten = 0
 }
 
 func (m *machine) orderID(under *cluster.Map, op cluster.Op) orderID {
@@ -324,13 +330,31 @@ func (m *machine) orderID(under *cluster.Map, op cluster.Op) orderID {
 // Map smuggles the chart's number in a field that cells do not use.
 func (p *puppet) Map() *cluster.Map {
 	c := p.chart(p.at.chart)
+	if c.plan != 0 {
+		m := *p.plans.values[c.plan]
+		m.NextSession = cluster.SessionID(p.at.chart)
+		return &m
+	}
 	return &cluster.Map{Epoch: uint64(c.epoch), NextSession: cluster.SessionID(p.at.chart), Groups: []cluster.Group{c.group()}}
 }
 
-func (p *puppet) ID() cluster.SessionID                            { return p.at.session }
-func (p *puppet) Await(context.Context, *cluster.Map, error) error { return nil }
-func (p *puppet) ReportRot(*cluster.Map, cluster.DriveID)          {} // a restart has the same effect
-func (p *puppet) Abandon(error)                                    {} // the call then fails
-func (p *puppet) Context() context.Context                         { return context.Background() }
-func (p *puppet) Logger() *slog.Logger                             { return slog.New(slog.DiscardHandler) }
-func (p *puppet) Random() uint64                                   { return 0 }
+// Await takes a step if the call has sent nothing, so that it can learn of a new map.
+func (p *puppet) Await(_ context.Context, m *cluster.Map, cause error) error {
+	if errors.Is(cause, errShort) {
+		p.Do(m, []cluster.Op{{Drive: m.Groups[0].Members[0].Drive}})
+	}
+	return nil
+}
+
+// ReportRot is heeded only by the real policy. In the sketch, a restart has the same effect.
+func (p *puppet) ReportRot(_ *cluster.Map, drive cluster.DriveID) {
+	if p.chart(p.at.chart).plan != 0 {
+		p.at.rotten |= 1 << drive
+	}
+}
+
+func (p *puppet) ID() cluster.SessionID    { return p.at.session }
+func (p *puppet) Abandon(error)            {} // the call then fails
+func (p *puppet) Context() context.Context { return context.Background() }
+func (p *puppet) Logger() *slog.Logger     { return slog.New(slog.DiscardHandler) }
+func (p *puppet) Random() uint64           { return 0 }

@@ -24,6 +24,9 @@ type chart struct {
 	used          uint8 // drives that have been members
 	// former was replaced by heir while silent, if they differ.
 	former, heir uint8
+	// These are used only with the real policy: see check_policy_test.go.
+	plan     planID
+	hardware hardware
 }
 
 type seat struct {
@@ -46,6 +49,7 @@ type disk struct {
 	page  bytesID
 	past  [4]bytesID // the latest earlier pages, while a roll-back may yet come
 	epoch uint8
+	mark  uint8 // only with the real policy
 }
 
 // A fault is one letter of a scenario's list.
@@ -72,11 +76,16 @@ var faultNames = map[fault]string{
 	restarting: "restart", powerCut: "power cut", rollBack: "roll back", emptying: "empty", replacing: "replace", recalling: "recall",
 	moving: "move", rotting: "rot", garbling: "garble", zeroing: "zero", twinRot: "rot alike",
 	lostWrite: "lose a write", evicting: "evict", rebuilding: "rebuild",
+	silencing: "silence", losing: "lose", returning: "bring back", rebooting: "bring back, restarted", draining: "drain",
+	renewing: "begin an epoch", doubting: "find rot", noSlabs: "take every slab", oneHostFull: "fill a host", hostsFull: "fill every host", relieving: "make room",
 }
 
 // inflict applies a fault to the i'th member, if it can happen. A roll-back goes
 // to the given one of its past pages.
 func (k *checker) inflict(w *world, f fault, i, past int) bool {
+	if k.policy != sketched && !f.isUnseen() {
+		return k.inflictOnHardware(w, f, i, past)
+	}
 	c := *k.chart(w.chart)
 	s := &c.seats[i]
 	d := &w.disks[s.drive]

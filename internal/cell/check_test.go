@@ -24,6 +24,7 @@ var (
 
 // A scenario bounds a search.
 type scenario struct {
+	policy
 	origin
 	scripts  []string // each session's calls, as verbs
 	faults   []string // the choices for the first fault, the second, and so on
@@ -46,8 +47,12 @@ const (
 )
 
 // plot reads a scenario's fields, which colons separate. A star is any fault that
-// a drive can have.
+// a drive can have. A policy and a slash may come first. After an @, digits list the members
+// that a fault may strike, and a dot keeps it from striking in the middle of a call.
 func plot(text string) (s scenario) {
+	if name, rest, ok := strings.Cut(text, "/"); ok {
+		s.policy, text = policy(name), rest
+	}
 	fields := strings.Split(strings.ReplaceAll(text, "*", "SPBEXCMRGZ"), ":")
 	list := func(field string) []string { return strings.Fields(strings.ReplaceAll(field, ",", " ")) }
 	s.origin, s.scripts, s.faults = origin(fields[0]), list(fields[1]), list(fields[2])
@@ -76,6 +81,15 @@ var smallScenarios = []string{
 	"quiet:u,s:V,B,B:0:8",
 	"quiet:u:V,B,F,B,P:0:8",
 	"quiet:u:SP,T,T:0:5",
+	"map/quiet:u:O@0,O@0,RB@.:0:6",
+	"map/quiet:u:W@0.,W@0,I@.,I@.,RB@.:0:4",
+	"map/quiet:u:O@0,I@.,BE@.,BE@.:0:4",
+	"map/quiet:u:O@0,Y,F,E@.,E@.:0:6",
+	"map/quiet:u:D@2.,N,O@1,I@.,F@.,E@0.,E@0.:0:8",
+	"map/quiet:u:H@.,O@0,I,RE@.:0:6",
+	"map/quiet:u,r:H@.,W:0:6",
+	"map/quiet:u,r:K@.,W:0:6",
+	"map/quiet:r,r:H@.,O@0,S@0:0:6",
 }
 
 var largeScenarios = []string{
@@ -115,6 +129,10 @@ var largeScenarios = []string{
 	"blank:u:V,B,F,B,P:0:8",
 	"quiet:u:E,Z,F,E,E:0:5",
 	"emptied:u,r:Z,Z:0:3",
+	"map/quiet:u:O,O,R:0:6",
+	"map/quiet:u:O,I,BE,BE:0:4",
+	"map/quiet:u:E,Q,F,R,F,E,E:0:8",
+	"map/quiet:u,r:K,W,W:0:6",
 }
 
 func TestEveryInterleaving(t *testing.T) {
@@ -130,7 +148,11 @@ func TestEveryInterleaving(t *testing.T) {
 	for _, s := range scenarios {
 		t.Run(s, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { exhaust(t, plot(s)) }) // where time stands still
+			synctest.Test(t, func(t *testing.T) { // where time stands still
+				if story := exhaust(t, plot(s)); story != "" {
+					t.Fatal(story)
+				}
+			})
 		})
 	}
 }
@@ -149,6 +171,40 @@ func TestRandomWalksThroughTheModel(t *testing.T) {
 					}
 				}
 			})
+		})
+	}
+}
+
+func TestRandomWalksThroughTheModelWithTheRealPolicy(t *testing.T) {
+	const walksPerMachine = 10
+	for name, faults := range map[string]string{
+		"outages":    "OOOIIIYWDNFFSPQBERGZ",
+		"full hosts": "OOIIYWDNFSPKJHHUBERGZ",
+	} {
+		for _, o := range []origin{unwritten, quiet} {
+			t.Run(name+"/"+string(o), func(t *testing.T) {
+				t.Parallel()
+				huge := plot(fmt.Sprintf("map/%s:utr,tur,rsm,rru:%s:%d:120", o, strings.Repeat(faults+",", 12), maxStrays))
+				synctest.Test(t, func(t *testing.T) {
+					for seed := 0; seed < *walkCount; seed += walksPerMachine {
+						k, start := newChecker(huge)
+						for i := range walksPerMachine {
+							k.walk(t, start, rand.New(rand.NewPCG(uint64(seed+i), 0)))
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+// The check must be able to see what the rules of absentees are for.
+func TestTheModelFindsTheLossesOfTheFormerPolicy(t *testing.T) {
+	for _, s := range []string{"quiet:u:O@0,O@0,R@.:0:6", "quiet:u:O@0,O@0,B@.:0:6", "quiet:u:W@0.,W@0,I@.,I@.,RB@.:0:4"} {
+		synctest.Test(t, func(t *testing.T) {
+			if exhaust(t, plot(string(former)+"/"+s)) == "" {
+				t.Errorf("nothing was found in %s", s)
+			}
 		})
 	}
 }
@@ -180,6 +236,9 @@ func newChecker(s scenario) (*checker, world) {
 			w.actors[i].hint, w.actors[i].hintConfig = w.disks[0].page, 1
 		}
 	}
+	if s.policy != sketched {
+		k.adoptPolicy(&w)
+	}
 	if s.origin == emptied {
 		k.inflict(&w, emptying, 0, 0)
 		k.inflict(&w, emptying, 0, 0) // an emptied member goes last, so this is another
@@ -190,8 +249,8 @@ func newChecker(s scenario) (*checker, world) {
 // These keep a search within about ten gigabytes.
 const maxStates, maxSteps = 32 << 20, 1 << 19
 
-// exhaust searches breadth first, so that it finds a shortest story.
-func exhaust(t *testing.T, s scenario) {
+// exhaust searches breadth first, so that it returns a shortest story of a violation, if there is any.
+func exhaust(t *testing.T, s scenario) string {
 	type visit struct {
 		from uint32
 		move move
@@ -219,7 +278,7 @@ func exhaust(t *testing.T, s scenario) {
 						path = append(path, visits[at].move)
 					}
 					slices.Reverse(path)
-					k.report(t, start, path)
+					return k.report(start, path)
 				}
 			}
 			if at++; len(visits) > maxStates || len(k.steps.values) > maxSteps {
@@ -229,6 +288,7 @@ func exhaust(t *testing.T, s scenario) {
 		frontier = further
 	}
 	t.Logf("%d states, %d steps of the code", len(visits), len(k.steps.values))
+	return ""
 }
 
 // walk favours the last mover, so that the others pause for long.
@@ -251,13 +311,13 @@ func (k *checker) walk(t *testing.T, start world, random *rand.Rand) {
 		if next := w; k.apply(&next, m) || k.violation != "" {
 			w, last, path = next, m, append(path, m)
 			if k.probe(&w); k.violation != "" {
-				k.report(t, start, path)
+				t.Fatal(k.report(start, path))
 			}
 		}
 	}
 }
 
-func (k *checker) report(t *testing.T, w world, path []move) {
+func (k *checker) report(w world, path []move) string {
 	violation := k.violation
 	k.violation, k.story = "", new(strings.Builder)
 	for _, m := range path {
@@ -269,5 +329,5 @@ func (k *checker) report(t *testing.T, w world, path []move) {
 	if k.violation == "" {
 		k.probe(&w)
 	}
-	t.Fatalf("%s:%s", violation, k.story)
+	return fmt.Sprintf("%s:%s", violation, k.story)
 }

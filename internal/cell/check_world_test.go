@@ -4,6 +4,7 @@ package cell
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,6 +34,10 @@ type world struct {
 	mishaps uint8
 	// The first session was evicted in this epoch, if ever, with this update undecided.
 	eviction, orphan uint8
+	// strained says that more than two drives have been hurt or away at once. A call may then fail.
+	strained bool
+	wasAway  uint8 // a bit for each drive that has been
+	erased   bool  // with the real policy, a header has been zeroed or garbled
 }
 
 // stray drops the order if there are too many, as the network might have.
@@ -63,6 +68,7 @@ type checker struct {
 	firstCounter uint64
 	landings     map[[2]uint32]landing
 	probed       map[world]bool
+	replanned    map[replanning]replanned
 
 	violation string
 	story     *strings.Builder // if the moves are being told
@@ -88,6 +94,7 @@ const (
 	lands moveKind = iota
 	timesOut
 	isResent
+	isCutOff // by an outage of its drive
 	strayLands
 	strikes
 )
@@ -106,6 +113,9 @@ func (k *checker) moves(w *world, moves []move) []move {
 			}
 			for i, o := range s.orders {
 				if m := (move{who: uint8(who), which: uint8(i), keepsItsMap: keeps}); a.replies[i].outcome == 0 {
+					if k.chart(w.chart).hardware.isAway(k.order(o).drive) {
+						moves = append(moves, move{kind: isCutOff, who: m.who, which: m.which})
+					}
 					if moves = append(moves, m); w.mishaps < k.mishaps && k.order(o).Patches != nil && !a.replies[i].resent {
 						m.kind = timesOut
 						moves = append(moves, m)
@@ -122,17 +132,26 @@ func (k *checker) moves(w *world, moves []move) []move {
 		}
 	}
 	if int(w.faults) < len(k.faults) {
-		for _, f := range []fault(k.faults[w.faults]) {
+		choices, narrowing, _ := strings.Cut(k.faults[w.faults], "@")
+		if strings.Contains(narrowing, ".") && slices.ContainsFunc(w.actors[:], func(a actor) bool { return a.step != 0 }) {
+			return moves
+		}
+		victims := strings.Trim(narrowing, ".")
+		if int(w.faults) == len(k.faults)-1 {
+			victims += k.lastVictims
+		}
+		for _, f := range []fault(choices) {
 			members, pasts := k.chart(w.chart).size, 1
 			switch f {
-			case powerCut, moving, rebuilding, evicting:
+			case powerCut, moving, rebuilding, evicting, renewing, noSlabs, hostsFull, relieving:
 				members = 1
+			case returning, rebooting:
+				members = maxDrives
 			case rollBack, lostWrite:
 				pasts = len(disk{}.past)
 			}
-			isSplit := k.lastVictims != "" && int(w.faults) == len(k.faults)-1
 			for i := range int(members) * pasts {
-				if isSplit && !strings.ContainsRune(k.lastVictims, rune('0'+i/pasts)) {
+				if victims != "" && !strings.ContainsRune(victims, rune('0'+i/pasts)) {
 					continue
 				}
 				moves = append(moves, move{kind: strikes, fault: f, who: uint8(i / pasts), which: uint8(i % pasts)})
@@ -164,6 +183,10 @@ func (k *checker) apply(w *world, m move) bool {
 			w.actors[i].calm = false
 		}
 		ok := k.inflict(w, m.fault, int(m.who), int(m.which))
+		if k.policy != sketched {
+			w.erased = w.erased || m.fault == zeroing || m.fault == garbling
+			ok = ok && k.isWithinBudget(w)
+		}
 		if w.faults++; w.faults >= k.lastRollBack {
 			for i := range w.disks {
 				clear(w.disks[i].past[:])
@@ -196,14 +219,18 @@ func (k *checker) advance(w *world, m move) {
 	if a.step == 0 {
 		id := k.stepOf(w, int(m.who), m.keepsItsMap)
 		*a = actor{step: id, floor: w.shown, calls: a.calls, calm: k.step(id).verb == scouring && k.step(id).chart == w.chart}
+		a.calm = a.calm && k.policy == sketched
 	}
 	s, r := k.step(a.step), &a.replies[m.which]
 	if k.story != nil {
-		k.tell("session %d (%c): %s %s", s.session, s.verb, k.describe(s.orders[m.which]), [...]string{"lands", "times out", "is resent"}[m.kind])
+		k.tell("session %d (%c): %s %s", s.session, s.verb, k.describe(s.orders[m.which]), [...]string{"lands", "times out", "is resent", "is cut off"}[m.kind])
 	}
-	if m.kind == lands {
+	switch m.kind {
+	case lands:
 		r.seen, r.outcome = k.land(w, s.orders[m.which])
-	} else {
+	case isCutOff:
+		r.outcome = unanswered
+	default:
 		w.stray(s.orders[m.which])
 		if w.mishaps, r.resent = w.mishaps+1, m.kind == isResent; m.kind == timesOut {
 			r.outcome = unanswered
@@ -214,7 +241,8 @@ func (k *checker) advance(w *world, m move) {
 		return
 	}
 	e := exchange{a.replies, w.chart}
-	if m.keepsItsMap && !slices.ContainsFunc(replies, func(r reply) bool { return r.outcome == refused }) {
+	learnsMap := func(r reply) bool { return r.outcome == refused || r.outcome == unanswered && k.policy != sketched }
+	if m.keepsItsMap && !slices.ContainsFunc(replies, learnsMap) {
 		e.chart = s.chart
 	}
 	a.step, a.replies = k.next(a.step, e), [maxMembers]reply{}
@@ -231,6 +259,12 @@ func (k *checker) advance(w *world, m move) {
 // judge checks what a call has returned.
 func (k *checker) judge(w *world, s *step, floor diary) {
 	k.tell("session %d (%c) returns %x", s.session, s.verb, s.value)
+	if w.strained && errors.Is(s.err, ErrDamaged) || errors.Is(s.err, ErrCramped) && s.verb == scouring {
+		return
+	}
+	if errors.Is(s.err, ErrFull) && k.origin == unwritten && s.verb != reading {
+		return // a first write may be refused for room
+	}
 	if s.declined {
 		w.denied |= 1 << s.entry
 	}
@@ -270,6 +304,9 @@ func (k *checker) land(w *world, id orderID) (seen bytesID, _ outcome) {
 	if guard.epoch < d.epoch || guard.incarnations[o.drive] != k.chart(w.chart).incarnations[o.drive] {
 		return 0, refused
 	}
+	if guard.plan != 0 && k.plans.values[guard.plan].Drives[o.drive].State != cluster.Up {
+		return 0, refused
+	}
 	key := [2]uint32{uint32(id), uint32(d.page)}
 	l, known := k.landings[key]
 	if !known {
@@ -288,6 +325,12 @@ func (k *checker) land(w *world, id orderID) (seen bytesID, _ outcome) {
 		k.landings[key] = l
 	}
 	d.epoch = guard.epoch
+	if writes := o.Patches != nil && l.outcome == applied; writes && k.policy != sketched {
+		if d.page == k.blank && k.chart(w.chart).hardware.full&(1<<o.drive) != 0 {
+			return 0, noSpace
+		}
+		d.mark = guard.epoch
+	}
 	k.write(w, o.drive, l.page)
 	return l.seen, l.outcome
 }
@@ -296,8 +339,11 @@ func (k *checker) land(w *world, id orderID) (seen bytesID, _ outcome) {
 func (k *checker) alone(w *world, v verb) {
 	id := k.first(call{verb: v, session: maxActors + 1, entry: 15, chart: w.chart})
 	for trips := 0; !k.step(id).returned; trips++ {
-		if trips == maxAlone {
+		if trips == k.patience() {
 			k.fail("a call (%c) does not end, although it is alone", v)
+			return
+		}
+		if !k.heed(w, k.step(id).rotten) {
 			return
 		}
 		e := exchange{chart: w.chart}
@@ -313,6 +359,10 @@ func (k *checker) alone(w *world, v verb) {
 
 // probe checks that if every session died now, a new one would be served rightly.
 func (k *checker) probe(w *world) {
+	if k.policy != sketched {
+		k.probeHardware(w)
+		return
+	}
 	left := world{chart: w.chart, shown: w.shown, denied: w.denied, faults: k.lastRollBack}
 	for _, s := range k.chart(w.chart).members() {
 		left.disks[s.drive].page = w.disks[s.drive].page

@@ -27,12 +27,20 @@ func (s *Store) survey(g group) ([]replica, error) {
 	return replicas, nil
 }
 
-// reportRot leaves out the members that are being verified as a whole anyway.
+// reportRot leaves out the rot that the verification of a member has yet to reach. That
+// reissues every page, so it has gone by one whose version is of the current configuration.
 func (s *Store) reportRot(g group, replicas []replica) {
 	for i := range replicas {
-		x := g.Members[i]
-		if replicas[i].rotten && (x.State == cluster.Full || x.RecentFrom != 0) {
-			s.session.ReportRot(g.m, g.Members[i].Drive)
+		r, x := &replicas[i], g.Members[i]
+		if !r.rotten {
+			continue
+		}
+		version := &r.header
+		if best := newest(replicas); r.garbled && best != nil {
+			version = &best.header
+		}
+		if x.State == cluster.Full || x.RecentFrom != 0 || version.config() == g.Config {
+			s.session.ReportRot(g.m, x.Drive)
 		}
 	}
 }
@@ -130,6 +138,11 @@ func (g group) trustworthy(replicas []replica, best *replica, c care) bool {
 	if outdated && c == settled {
 		return false
 	}
+	// The members may agree only because one that lacks the version, or holds a higher one, has
+	// just left a group of four. If that one returns, the version must outrank it, and be recent.
+	if outdated && g.ExpectsReturns() {
+		return false
+	}
 	for _, r := range replicas {
 		if r.lacksVersion() { // it may have forgotten an update that it granted
 			return false
@@ -176,12 +189,25 @@ func (s *Store) copyTo(g group, winner *image, ops []cluster.Op) error {
 
 // mend reads every copy, and leaves them all equal to the image that it returns.
 func (s *Store) mend(g group, c care) (*image, error) {
-	replicas, err := s.survey(g)
+	replicas, err := s.examine(g)
 	if err != nil {
 		return nil, err
 	}
 	if untouched(replicas) {
 		return blankImage, nil
+	}
+	best := newest(replicas)
+	if g.trustworthy(replicas, best, c) {
+		return best.image, s.complete(g, best.image, replicas)
+	}
+	return s.reissue(g, best.image, replicas)
+}
+
+// examine is survey, and makes sure that the newest sound replica has all that was acked.
+func (s *Store) examine(g group) ([]replica, error) {
+	replicas, err := s.survey(g)
+	if err != nil || untouched(replicas) {
+		return replicas, err
 	}
 	pieced, trust := g.restore(replicas)
 	if trust == unfounded {
@@ -200,11 +226,7 @@ func (s *Store) mend(g group, c care) (*image, error) {
 			return nil, err
 		}
 	}
-	best := newest(replicas)
-	if g.trustworthy(replicas, best, c) {
-		return best.image, s.complete(g, best.image, replicas)
-	}
-	return s.reissue(g, best.image, replicas)
+	return replicas, nil
 }
 
 // reissue completes the contents of best under a version above all that any member
@@ -212,15 +234,24 @@ func (s *Store) mend(g group, c care) (*image, error) {
 // its way to the others, so a sound one has the first say. That also shows that
 // best is still current, now that the members without a version are reserved.
 func (s *Store) reissue(g group, best *image, replicas []replica) (*image, error) {
-	reissuesTotal.Inc()
-	first := best.header().blank()
-	arbiter := slices.IndexFunc(replicas, func(r replica) bool { return !r.rotten && r.header.blank() == first })
+	arbiter := arbiterOf(best, replicas)
 	if err := s.reserveEmpty(g, replicas); err != nil {
-		if first {
+		if best.header().blank() {
 			err = fullIfNoSpace(err)
 		}
 		return nil, err
 	}
+	return s.outbid(g, best, replicas, arbiter)
+}
+
+// arbiterOf returns the member that decides between rival reissues.
+func arbiterOf(best *image, replicas []replica) int {
+	return slices.IndexFunc(replicas, func(r replica) bool { return !r.rotten && r.header.blank() == best.header().blank() })
+}
+
+// outbid is the rest of reissue, once every member has a version or the caller's reservation.
+func (s *Store) outbid(g group, best *image, replicas []replica, arbiter int) (*image, error) {
+	reissuesTotal.Inc()
 	winner := best.clone()
 	winner.seal(g, highestCounter(replicas)+2, 0)
 	bid := g.swap(arbiter, new(replicas[arbiter].stored), g.changes(replicas[arbiter].image, winner), nil)
@@ -283,7 +314,7 @@ const (
 // weigh says how far the newest sound replica can be trusted.
 func (g group) weigh(replicas []replica) confidence {
 	best := newest(replicas)
-	if best == nil {
+	if best == nil || g.needsAbsentee(replicas) {
 		return unfounded
 	}
 	vouched := !best.header.blank()
@@ -315,6 +346,20 @@ func (g group) weigh(replicas []replica) confidence {
 	return sure // they are rivals, of which neither was acked
 }
 
+// needsAbsentee reports whether the page may have an acked version that only an absentee
+// still holds. That is so if every Full member has lost its copy.
+func (g group) needsAbsentee(replicas []replica) bool {
+	if !g.m.HasCopyElsewhere(*g.Group) || neverWritten(replicas) {
+		return false
+	}
+	for i, r := range replicas {
+		if g.Members[i].State == cluster.Full && !r.rotten && !r.untouched() {
+			return false
+		}
+	}
+	return true
+}
+
 // condemn gives a cell up, if its copies are still as they were. They were not
 // read at one instant, so a sound one may only have seemed to be behind.
 func (s *Store) condemn(g group, replicas []replica) error {
@@ -325,7 +370,16 @@ func (s *Store) condemn(g group, replicas []replica) error {
 	if !slices.EqualFunc(replicas, again, func(a, b replica) bool { return a.stored == b.stored && a.rotten == b.rotten }) {
 		return errRaced
 	}
-	return g.damaged()
+	if !g.m.HasCopyElsewhere(*g.Group) {
+		return g.damaged()
+	}
+	// Once the map doubts the Full members, it takes the absentees back.
+	for _, x := range g.Members {
+		if x.State == cluster.Full {
+			s.session.ReportRot(g.m, x.Drive)
+		}
+	}
+	return errCopyAway
 }
 
 func (g group) damaged() error { return fmt.Errorf("%v: %w", g.addr, ErrDamaged) }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"shoal/internal/cluster"
@@ -66,14 +67,21 @@ func (s *Store) Settle(ctx context.Context, a Addr) (*Page, error) {
 	return s.retryIn(ctx, a, func(g group) (*Page, error) { return s.read(g, settled, nil) })
 }
 
-// Scrub is Settle, and also checks every byte of every copy and mends it.
+// Scrub is Settle, and also checks every byte of every copy and mends it. It does not
+// wait for room for a copy, but returns ErrCramped.
 func (s *Store) Scrub(ctx context.Context, a Addr) (*Page, error) {
 	return s.retryIn(ctx, a, func(g group) (*Page, error) {
+		if g.Short() {
+			return nil, fmt.Errorf("%v: %w: %w", a, ErrCramped, errShort)
+		}
 		winner, err := s.mend(g, settled)
 		if errors.Is(err, ErrFull) {
 			// The cell was never written, and cannot be until its drives have room.
 			// That must not hold up a rebuild.
 			return g.page(blankImage), nil
+		}
+		if errors.Is(err, fabric.ErrNoSpace) {
+			return nil, fmt.Errorf("%v: %w: %w", a, ErrCramped, err)
 		}
 		if err != nil {
 			return nil, err
@@ -123,6 +131,9 @@ func holding(p *image) replica { return replica{stored: *p.header(), header: *p.
 // read makes one attempt, within one configuration. likely, if not nil, is an
 // intact image that the first member was just seen to hold.
 func (s *Store) read(g group, c care, likely *image) (*Page, error) {
+	if c != quick && g.Short() {
+		return nil, errShort
+	}
 	var look glance
 	s.session.Do(g.m, s.aim(&look, g, c, likely, make([]cluster.Op, 0, len(g.Members))))
 	return s.conclude(&look)
@@ -149,7 +160,7 @@ func (s *Store) aim(look *glance, g group, c care, likely *image, ops []cluster.
 		look.likely = cmp.Or(likely, look.known)
 	}
 	if c == quick { // under contention the first member is ahead; the others have the complete version
-		look.source = 1 + int(g.addr.index()+uint32(s.session.ID()))%2
+		look.source = min(1+int(g.addr.index()+uint32(s.session.ID()))%2, len(g.Members)-1)
 	}
 	for i := range g.Members {
 		switch {
@@ -218,6 +229,9 @@ func (s *Store) conclude(look *glance) (*Page, error) {
 		winner, err = s.reissue(g, best.image, replicas)
 	default:
 		winner, err = s.mend(g, look.care)
+	}
+	if look.care == quick && errors.Is(err, fabric.ErrNoSpace) {
+		return s.readCramped(g)
 	}
 	if err != nil {
 		return nil, err

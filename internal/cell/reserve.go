@@ -74,16 +74,32 @@ func (s *Store) reserve(g group, replicas []replica, reservation *header, wanted
 	}
 	s.session.Do(g.m, ops)
 	var outcome error
+	var full []cluster.DriveID
 	for _, op := range ops {
 		switch {
+		case errors.Is(op.Err, fabric.ErrNoSpace):
+			full = append(full, op.Drive)
 		case op.Err != nil && op.Err != fabric.ErrMismatch:
 			return op.Err
 		case op.Err != nil || op.Resent:
 			outcome = errRaced
 		}
 	}
+	if full != nil {
+		return &refusal{drives: full, othersReserved: outcome == nil}
+	}
 	return outcome
 }
+
+// A refusal is fabric.ErrNoSpace from some of the members that were to be reserved.
+type refusal struct {
+	drives []cluster.DriveID
+	// othersReserved says that the caller may build on the rest.
+	othersReserved bool
+}
+
+func (r *refusal) Error() string { return fmt.Sprintf("drives %v: %v", r.drives, r.Unwrap()) }
+func (r *refusal) Unwrap() error { return fabric.ErrNoSpace }
 
 // reserveEmpty reserves every member that a survey found without a version.
 func (s *Store) reserveEmpty(g group, replicas []replica) error {
@@ -142,6 +158,9 @@ func aboveForgotten(replicas []replica) uint64 {
 // reserveNew reserves a cell whose copies are all zeros, and returns the base for
 // its first version. It returns errRaced if they are not.
 func (s *Store) reserveNew(g group) (*image, error) {
+	if g.Short() {
+		return nil, errShort
+	}
 	replicas := make([]replica, len(g.Members))
 	if err := s.reserve(g, replicas, s.newReservation(g, 0, 0), replica.untouched); err != nil {
 		return nil, fullIfNoSpace(err)

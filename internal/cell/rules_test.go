@@ -169,7 +169,7 @@ func TestARecalledMemberDoesNotCountWithoutItsSuccessor(t *testing.T) {
 		s.replaceThenLoseTheRest()
 		m := s.b.session.Map()
 		for _, x := range m.Groups[s.addr.Group()].Members {
-			if x.Succeeds.Media != 0 {
+			if isHeir := !slices.ContainsFunc(s.members[:], func(o member) bool { return o.Drive == s.Drive(m, x.Drive) }); isHeir {
 				s.Drive(m, x.Drive).Empty()
 			}
 		}

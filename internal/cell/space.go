@@ -244,6 +244,8 @@ func (s *Store) ScrubTract(ctx context.Context, t Tract, pace func(), visit func
 
 // scrubCells is ScrubTract for some cells of t, whose ledger was before.
 func (s *Store) scrubCells(ctx context.Context, t Tract, before *Page, cells []Addr, pace func(), visit func(Addr, *Page) error) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	inUse := make([]bool, len(cells))
 	var workers errgroup.Group
 	workers.SetLimit(parallelism)
@@ -256,6 +258,9 @@ func (s *Store) scrubCells(ctx context.Context, t Tract, before *Page, cells []A
 		}
 		workers.Go(func() error {
 			page, err := s.Scrub(ctx, a)
+			if errors.Is(err, ErrCramped) {
+				stop(err) // the other cells would fare no better
+			}
 			if inUse[i] = err != nil || !page.Empty(); err != nil || !inUse[i] || visit == nil {
 				return err
 			}

@@ -65,6 +65,9 @@ func (s *Store) serveUpdates(t *turn[Edit]) (*Page, error) {
 		if err != nil {
 			return nil, err
 		}
+		if g.Short() {
+			return nil, errShort
+		}
 		if base == nil || base.config != g.Config {
 			if base, err = s.read(g, agreed, rival); errors.Is(err, errRaced) {
 				continue

@@ -132,6 +132,8 @@ func Remove(drives ...DriveID) Change {
 				return refuse("%s is in use: drain it first", d.DriveName(id))
 			case members > 0:
 				return refuse("%s still holds copies of %d groups: wait for them to move", d.DriveName(id), members)
+			case d.Backs(id) > 0:
+				return refuse("%s has a copy that %d groups may still need: wait for them to be rebuilt", d.DriveName(id), d.Backs(id))
 			case witness:
 				return refuse("%s is still a witness: wait for another drive to take its place", d.DriveName(id))
 			}

@@ -23,9 +23,13 @@ const WriteReceipts Feature = "write-receipts"
 // NLMOwnersByAddress makes the address that an NLM client called a part of a lock's owner.
 const NLMOwnersByAddress Feature = "nlm-owners-by-address"
 
+// AbsentMembers lets a group remember every member that it has replaced, and have
+// from one to MaxMembers members: see absent.go.
+const AbsentMembers Feature = "absent-members"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
-var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress}
+var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers}
 
 // KnownFeatures returns the features of this build. A new cluster has them all.
 func KnownFeatures() []Feature { return slices.Clone(knownFeatures) }
@@ -57,6 +61,9 @@ func EnableFeatures() Change {
 				return refuse("%s runs release %s, which lacks the feature %q: upgrade or stop it first",
 					s.Name, s.Release, knownFeatures[s.KnownFeatures])
 			}
+		}
+		if !d.Has(AbsentMembers) && slices.ContainsFunc(d.Groups, Group.reliesOnForebears) {
+			return refuse("some metadata is being rebuilt: wait until 'shoal status' says healthy")
 		}
 		d.Features = slices.Concat(d.Features, missing)
 		return nil

@@ -270,6 +270,10 @@ func recovered(m *Map, epoch uint64, o observations) (*Map, error) {
 	}
 	d := newDraft(base, o)
 	d.observeDrives()
+	for id := range d.Groups {
+		// Or blank members would pass for a tree that was never planted, until the first plan.
+		d.judge(GroupID(id))
+	}
 	d.appointWitnesses()
 	if len(d.Witnesses) < quorum {
 		return nil, refuse("only %d drives can be witnesses, and the map needs %d: put in blank ones first", len(d.Witnesses), quorum)

@@ -20,8 +20,12 @@ const (
 	maxSessionID  = 1<<24 - 1
 )
 
-// Copies is the number of members in a group that is not being moved.
-const Copies = 3
+const (
+	// Copies is the number of members in a group at rest, and the least that may ack a write.
+	Copies = 3
+	// MaxMembers bounds a group's members and absentees together.
+	MaxMembers = 2 * Copies
+)
 
 // Identifiers. Those of enclosures, drives and groups index the map's slices,
 // which only grow. No identifier is ever reused.
@@ -114,10 +118,15 @@ func (s DriveState) String() string { return [...]string{"up", "silent", "lost",
 type Group struct {
 	// Config rises whenever a member joins, leaves, restarts or becomes Suspect.
 	Config uint32
-	// Members are three, or four while one is being moved. The first picks
-	// the winner of a contended swap. Wiped ones come last.
+	// Members are three at rest. They are more while one is being moved or has been taken
+	// back, and fewer while no drive has a slab for another. The first picks the winner
+	// of a contended swap. Wiped ones come last.
 	Members []Member
-	// Lost says that no member is left that ever held the group's cells.
+	// Absent are the members that have been replaced since the group was last whole.
+	Absent []Absentee `json:",omitempty"`
+	// Destroyed lists the drives whose copies have been emptied or written off since then.
+	Destroyed []DriveID `json:",omitempty"`
+	// Lost says that the members which are left may lack acked writes.
 	Lost bool `json:",omitzero"`
 }
 
@@ -127,13 +136,22 @@ type Member struct {
 	Slab  uint8       // which of the drive's slabs holds them
 	State MemberState `json:",omitzero"`
 	// RecentFrom, unless 0, says that a member which is not Full does have every
-	// write from before that epoch. A Wiped one that has it is returning: see restart.go.
+	// write from before that epoch: see restart.go.
 	RecentFrom uint64 `json:",omitzero"`
-	// Leaving members are dropped once all four are Full.
+	// Leaving members are dropped once the others are Full.
 	Leaving bool `json:",omitzero"`
 	// HeldOn is the Media that held the cells of a member that has been Wiped,
 	// as long as the group has served nothing since.
 	HeldOn uint64 `json:",omitzero"`
+	// Recalled members were replaced, and have been taken back. They lack what was
+	// written in between.
+	Recalled bool `json:",omitzero"`
+	// Rotted says that the member's drive has rotted during the present configuration,
+	// perhaps in cells that the rebuild has gone by.
+	Rotted bool `json:",omitzero"`
+
+	// The rest is used only without the feature AbsentMembers: see forebears.go.
+
 	// Succeeds is the silent member that this Wiped one replaced. Between them
 	// the two have every acked write, so its slab is kept until this one is Full.
 	Succeeds FormerMember `json:",omitzero"`
@@ -142,9 +160,12 @@ type Member struct {
 	// Via is an earlier successor, which was replaced in its turn. It has the
 	// writes of the time in between, and is kept too.
 	Via FormerMember `json:",omitzero"`
-	// Recalled members were replaced, and have been taken back. They count only
-	// together with all their successors.
-	Recalled bool `json:",omitzero"`
+}
+
+// An Absentee is a member that has been replaced, and whose slab is kept.
+type Absentee struct {
+	Member        // as it would come back
+	Media  uint64 // which holds its cells
 }
 
 // A FormerMember is where a group's cells used to be. Its Media is never 0.
@@ -159,7 +180,7 @@ type MemberState uint8
 
 const (
 	Full    MemberState = iota // has every acked write
-	Suspect                    // restarted, so perhaps an old disk; or on a drive that rots
+	Suspect                    // restarted, so perhaps an old disk; on a drive that rots; or Recalled
 	Wiped                      // has only what was written since it joined
 )
 
@@ -202,11 +223,16 @@ func (m *Map) Live(id SessionID) bool {
 // was chosen is neither live nor evicted.
 func (m *Map) Evicted(id SessionID) bool { return id < m.NextSession && !m.Live(id) }
 
-// Usable reports whether a group's cells can be read and written: that takes
-// every member.
-func (m *Map) Usable(g Group) bool {
+// Readable reports whether a group's cells can be read: that takes every member.
+func (m *Map) Readable(g Group) bool {
 	return !g.Lost && !slices.ContainsFunc(g.Members, func(x Member) bool { return m.Drives[x.Drive].State != Up })
 }
+
+// Usable reports whether a group's cells can be read and written.
+func (m *Map) Usable(g Group) bool { return m.Readable(g) && !g.Short() }
+
+// Short reports whether a group has too few members to ack a write.
+func (g Group) Short() bool { return len(g.Members) < Copies }
 
 // Whole reports whether every member is Full, so that there is nothing to rebuild.
 func (g Group) Whole() bool {
@@ -251,6 +277,8 @@ func (m *Map) successor() *Map {
 	next.Groups = slices.Clone(m.Groups)
 	for i, g := range next.Groups {
 		next.Groups[i].Members = slices.Clone(g.Members)
+		next.Groups[i].Absent = slices.Clone(g.Absent)
+		next.Groups[i].Destroyed = slices.Clone(g.Destroyed)
 	}
 	next.Sessions = slices.Clone(m.Sessions)
 	next.Witnesses, next.FormerWitnesses = slices.Clone(m.Witnesses), nil
@@ -268,7 +296,8 @@ func (m *Map) check() error {
 		bad = bad || int(d.Enclosure) >= len(m.Enclosures) || d.State > Removed
 	}
 	for _, g := range m.Groups {
-		for _, x := range g.Members {
+		bad = bad || len(g.Members) == 0 || len(g.Members)+len(g.Absent) > MaxMembers
+		for x := range g.copies() {
 			bad = bad || unknown(x.Drive) || x.Slab >= SlabsPerDrive || x.State > Wiped
 		}
 	}

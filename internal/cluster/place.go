@@ -123,6 +123,29 @@ func (d *draft) pick(group GroupID, beside []Member, eligible func(DriveID) bool
 	return best, ok
 }
 
+// pickHeir is pick for a group that lacks a member. A drive whose host is full is the
+// last resort: its ballast may be enough, and the group takes no writes without it.
+func (d *draft) pickHeir(group GroupID, beside []Member, eligible func(DriveID) bool) (DriveID, bool) {
+	if id, ok := d.pick(group, beside, func(id DriveID) bool { return eligible(id) && d.hasRoom(id) }); ok {
+		return id, true
+	}
+	return d.pick(group, beside, eligible)
+}
+
+// minRoom is what a drive's host must have left for the drive to be given more metadata.
+const minRoom = 4 << 20
+
+// hasRoom reports whether a drive can take pages that it has not held before, as far as is known.
+func (d *draft) hasRoom(id DriveID) bool {
+	drive := d.Drives[id]
+	backings := d.seen.reports[drive.Enclosure].Backings
+	if int(drive.Slot) >= len(backings) {
+		return true
+	}
+	b := backings[drive.Slot]
+	return !b.Refusing && (b.FileSystem == 0 || b.Free >= minRoom)
+}
+
 // crowd counts the members in the same enclosure as a drive.
 func (m *Map) crowd(members []Member, id DriveID) (n int) {
 	for _, x := range members {
@@ -156,7 +179,7 @@ func (d *draft) startMoves() (started bool) {
 	}
 	settled := func(id DriveID) bool {
 		since := d.Drives[id].Since
-		return d.answers(id) && (since.IsZero() || d.seen.now.Sub(since) >= settleTime)
+		return d.answers(id) && d.hasRoom(id) && (since.IsZero() || d.seen.now.Sub(since) >= settleTime)
 	}
 	lightest := SlabsPerDrive
 	for id, drive := range d.Drives {
@@ -165,7 +188,7 @@ func (d *draft) startMoves() (started bool) {
 		}
 	}
 	for id, g := range d.Groups {
-		if len(g.Members) != Copies || !g.Whole() || !d.Usable(g) {
+		if len(g.Members) != Copies || !d.Usable(g) {
 			continue
 		}
 		for _, x := range slices.SortedStableFunc(slices.Values(g.Members), func(a, b Member) int { return d.load[b.Drive] - d.load[a.Drive] }) {
@@ -174,6 +197,11 @@ func (d *draft) startMoves() (started bool) {
 				continue
 			}
 			rest := without(g.Members, x)
+			// A drive that keeps rotting may never be Full again, and must still be drained.
+			isRotting := draining && x.Rotted && len(g.Absent) == 0 && (Group{Members: rest}).Whole()
+			if !g.Whole() && !isRotting {
+				continue
+			}
 			target, ok := d.pick(GroupID(id), rest, func(t DriveID) bool {
 				return t != x.Drive && settled(t) && d.crowd(g.Members, t) < maxPerEnclosure
 			})

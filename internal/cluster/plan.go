@@ -48,9 +48,12 @@ func (d *draft) respond() {
 // maxProjection bounds the epochs that project looks ahead.
 const maxProjection = 1000
 
+// endOfTime is when every drive has settled.
+var endOfTime = time.Unix(1<<40, 0)
+
 // project returns where the policy would take m, if nothing more failed.
 func project(m *Map) *Map {
-	o := observations{now: time.Unix(1<<40, 0), reports: make(map[EnclosureID]fabric.Report)} // when all has settled
+	o := observations{now: endOfTime, reports: make(map[EnclosureID]fabric.Report)}
 	for _, e := range m.inUse().list() {
 		o.reports[e] = fabric.Report{}
 	}
@@ -158,7 +161,7 @@ func newDraft(base *Map, o observations) *draft {
 func (m *Map) slabs() []uint8 {
 	taken := make([]uint8, len(m.Drives))
 	for _, g := range m.Groups {
-		for _, x := range g.Members {
+		for x := range g.copies() {
 			taken[x.Drive] |= 1 << x.Slab
 			for _, former := range x.forebears() {
 				taken[former.Drive] |= 1 << former.Slab
@@ -171,7 +174,8 @@ func (m *Map) slabs() []uint8 {
 // finish returns the new map, or nil if it says nothing new.
 func (d *draft) finish() *Map {
 	sameGroup := func(a, b Group) bool {
-		return a.Config == b.Config && a.Lost == b.Lost && slices.Equal(a.Members, b.Members)
+		return a.Config == b.Config && a.Lost == b.Lost && slices.Equal(a.Destroyed, b.Destroyed) &&
+			slices.Equal(a.Members, b.Members) && slices.Equal(a.Absent, b.Absent)
 	}
 	sameServers := func(a, b Enclosure) bool { return slices.Equal(a.Servers, b.Servers) }
 	if slices.Equal(d.Drives, d.base.Drives) && slices.Equal(d.Sessions, d.base.Sessions) &&
@@ -192,8 +196,12 @@ func (d *draft) reconfigure(id GroupID) {
 	if int(id) < len(d.base.Groups) {
 		g.Config = d.base.Groups[id].Config + 1
 	}
+	for i := range g.Members {
+		g.Members[i].Rotted = false // the rebuild begins again
+	}
 	// The first member picks the winner of a contended swap, so it should have the cell.
-	slices.SortStableFunc(g.Members, func(a, b Member) int { return cmp.Compare(bit(a.State == Wiped), bit(b.State == Wiped)) })
+	lack := func(x Member) int { return 2*bit(x.State == Wiped) + bit(x.Recalled) }
+	slices.SortStableFunc(g.Members, func(a, b Member) int { return cmp.Compare(lack(a), lack(b)) })
 }
 
 // observeDrives records what has become of each drive, and of the members on it.
@@ -203,25 +211,45 @@ func (d *draft) observeDrives() {
 	}
 	for id := range d.Groups {
 		d.abandonReturn(GroupID(id))
+		d.observeMembers(GroupID(id))
+		d.observeAbsentees(GroupID(id))
 	}
-	for id, g := range d.Groups {
-		doubted := false
-		for i, x := range g.Members {
-			switch was, is := d.base.Drives[x.Drive], d.Drives[x.Drive]; {
-			case is.Started != was.Started:
-				g.Members[i], doubted = x.afterRestart(was.Media, is.Media), true
-				if g.Members[i].State == Suspect {
-					g.Members[i].RecentFrom = x.recentAfterRestart(was, is, d.seen.reports[is.Enclosure].Drives[is.Slot])
-				}
-			case is.Rotted == was.Rotted:
-			case x.State == Full || x.State == Suspect && x.RecentFrom != 0: // a whole rebuild must be let finish
-				g.Members[i].State, g.Members[i].RecentFrom, doubted = Suspect, 0, true
+}
+
+// observeMembers doubts those members of a group whose drives have restarted or rotted.
+func (d *draft) observeMembers(id GroupID) {
+	g := &d.Groups[id]
+	doubted := false
+	for i, x := range g.Members {
+		member := &g.Members[i]
+		switch was, is := d.base.Drives[x.Drive], d.Drives[x.Drive]; {
+		case is.Started != was.Started:
+			doubted = true
+			*member = x.afterRestart(was.Media, is.Media)
+			if member.State == Suspect {
+				member.RecentFrom = x.recentAfterRestart(was, is, d.reportOf(x.Drive))
 			}
-		}
-		if doubted {
-			d.reconfigure(GroupID(id))
+			if is.Media != was.Media {
+				d.noteChangeOfMedia(g, *member)
+			}
+		case is.Rotted == was.Rotted:
+		case x.State == Full || x.State == Suspect && x.RecentFrom != 0:
+			doubted = true
+			member.State = Suspect
+			member.RecentFrom = 0
+		case d.Has(AbsentMembers):
+			// The rebuild is let finish, or a drive that keeps rotting would let no heir be filled.
+			member.Rotted = true
 		}
 	}
+	if doubted {
+		d.reconfigure(id)
+	}
+}
+
+// reportOf returns what was seen of a drive whose enclosure has answered.
+func (d *draft) reportOf(id DriveID) fabric.DriveReport {
+	return d.seen.reports[d.Drives[id].Enclosure].Drives[d.Drives[id].Slot]
 }
 
 // afterRestart returns what a member is worth once its drive has restarted. It
@@ -242,37 +270,14 @@ func (x Member) afterRestart(formerMedia, media uint64) Member {
 	return x
 }
 
-// heal replaces a group's failed members, where that cannot lose an acked write.
-//
-// A silent member may be the only one that is not an old disk, and a time-out
-// proves nothing, so it is given up only while another is Full. A lost member is
-// given up while another can be read. Otherwise the group keeps its members and
-// waits, for they may yet come back.
+// heal brings a group's members into line with their drives.
 func (d *draft) heal(id GroupID) {
-	g := &d.Groups[id]
-	d.abandonReturn(id) // a drive may have been declared lost
-	d.beginReturn(id)
-	d.recall(id)
-	var full, readable bool
-	for _, x := range g.Members {
-		full = full || x.State == Full && d.answers(x.Drive)
-		readable = readable || x.State != Wiped && d.answers(x.Drive)
+	if d.Has(AbsentMembers) {
+		d.healByAbsentees(id)
+	} else {
+		d.healByForebears(id)
 	}
-	g.Lost = !slices.ContainsFunc(g.Members, d.remembers)
-	// A recalled member alone would serve old pages as new, so it is no ground for
-	// giving up an heir that is only misplaced.
-	recalled := slices.ContainsFunc(g.Members, func(x Member) bool { return x.Recalled })
-	for _, x := range slices.Clone(g.Members) {
-		drive := d.Drives[x.Drive]
-		dispensable := readable
-		if drive.State == Silent || (recalled && !drive.Gone()) {
-			dispensable = full
-		}
-		if drive.State != Up && dispensable {
-			d.replace(id, x)
-		}
-	}
-	if d.Usable(*g) {
+	if g := &d.Groups[id]; d.Readable(*g) {
 		// From here on the group takes writes that former media lack.
 		for i := range g.Members {
 			g.Members[i].HeldOn = 0
@@ -293,63 +298,69 @@ func (d *draft) answers(id DriveID) bool {
 	return answered && d.Drives[id].State == Up
 }
 
-// replace drops a failed member in favour of a wiped one, if there is room for that
-// and for remembering the failed one. A group that was being moved has one to spare already.
-func (d *draft) replace(id GroupID, failed Member) {
-	g := &d.Groups[id]
-	failed = g.Members[slices.IndexFunc(g.Members, func(x Member) bool { return x.Drive == failed.Drive })] // it may just have inherited
-	rest := without(g.Members, failed)
-	if len(rest) < Copies {
-		forebears := d.forebearDrives(*g)
-		becomesForebear := d.remembers(failed) || d.holdsALine(failed)
-		if becomesForebear && len(forebears) >= maxForebears {
-			return
-		}
-		// A forebear could not be recalled to a drive that an heir is on.
-		target, ok := d.pick(id, rest, func(t DriveID) bool { return d.answers(t) && !slices.Contains(forebears, t) })
-		if !ok && !becomesForebear {
-			target, ok = d.pick(id, rest, d.answers)
-		}
-		if !ok {
-			return
-		}
-		rest = append(rest, d.allocate(target, Wiped))
-	}
-	d.bequeath(failed, &rest[len(rest)-1])
-	d.load[failed.Drive] -= bit(!failed.Leaving)
-	for i, x := range rest {
-		d.load[x.Drive] += bit(x.Leaving)
-		rest[i].Leaving = false
-	}
-	g.Members = rest
-	d.reconfigure(id)
-}
-
 func without(members []Member, gone Member) []Member {
 	return slices.DeleteFunc(slices.Clone(members), func(x Member) bool { return x.Drive == gone.Drive })
 }
 
-// fill makes every member of a group Full, which completes a move.
+// fill records that a group's cells have been rebuilt. Every member that stays becomes Full,
+// and the others go. But a member that has rotted meanwhile must be verified again, and
+// until then no other copy is given up.
 func (d *draft) fill(id GroupID) {
 	g := &d.Groups[id]
+	again := false
 	for i, x := range g.Members {
-		g.Members[i] = Member{Drive: x.Drive, Slab: x.Slab, State: Full, Leaving: x.Leaving}
+		switch {
+		case x.Leaving:
+		case x.Rotted:
+			again = true
+			g.Members[i] = Member{Drive: x.Drive, Slab: x.Slab, State: Suspect}
+		default:
+			g.Members[i] = Member{Drive: x.Drive, Slab: x.Slab, State: Full}
+		}
 	}
-	if i := slices.IndexFunc(g.Members, func(x Member) bool { return x.Leaving }); i >= 0 {
-		g.Members = slices.Delete(g.Members, i, i+1)
+	if again {
+		d.reconfigure(id)
+		return
+	}
+	g.forgetAbsentees()
+	if slices.ContainsFunc(g.Members, Member.isLeaving) {
+		g.Members = slices.DeleteFunc(g.Members, Member.isLeaving)
 		d.chooseFirst(id)
 		d.reconfigure(id)
 	}
 }
+
+func (x Member) isLeaving() bool { return x.Leaving }
 
 // rebuilt returns the map in which the groups that are still in the given
 // configurations are Full, or nil if there are none.
 func rebuilt(m *Map, configs map[GroupID]uint32) *Map {
 	d := newDraft(m, observations{})
 	for id, g := range m.Groups {
-		if config, ok := configs[GroupID(id)]; ok && config == g.Config && !g.Lost {
+		if config, ok := configs[GroupID(id)]; ok && config == g.Config && !g.Lost && !g.Short() {
 			d.fill(GroupID(id))
 		}
 	}
 	return d.finish()
 }
+
+// Rehearse returns the map that the policy would choose after m, or nil, if the enclosures
+// that have reports answered and no others did, and rot had just been found on some drives.
+// With RehearseRebuild, it lets the model check of package cell run the real policy.
+func Rehearse(m *Map, reports map[EnclosureID]fabric.Report, rotten []DriveID) *Map {
+	o := observations{now: endOfTime, reports: reports, rot: make(map[DriveID]uint64)}
+	for e := range EnclosureID(len(m.Enclosures)) {
+		if _, answered := reports[e]; answered {
+			o.up.add(e)
+		} else {
+			o.down.add(e)
+		}
+	}
+	for _, id := range rotten {
+		o.rot[id] = m.Epoch
+	}
+	return plan(m, o)
+}
+
+// RehearseRebuild returns the map that Session.Rebuilt would choose after m, or nil.
+func RehearseRebuild(m *Map, configs map[GroupID]uint32) *Map { return rebuilt(m, configs) }

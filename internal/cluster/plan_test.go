@@ -144,6 +144,7 @@ func sketch(g Group) string {
 
 func TestAMisplacedHeirIsNotGivenUpForItsRecalledForebear(t *testing.T) {
 	m := testMap(5, 2)
+	m.Features = nil
 	forebear := Member{Drive: 0, State: Suspect, Recalled: true}
 	heir := Member{Drive: 2, State: Wiped, Succeeds: FormerMember{Drive: 0, Media: m.Drives[0].Media}}
 	m.Groups = []Group{{Config: 1, Members: []Member{forebear, heir, {Drive: 4, State: Wiped}}}}

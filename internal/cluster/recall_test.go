@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -104,10 +106,16 @@ func (h *groupHistory) empty(id DriveID) {
 }
 
 func TestAGroupSurvivesAnyOutagesAndTwoLostDrives(t *testing.T) {
+	t.Run("absentees", func(t *testing.T) { outagesAndTwoLostDrives(t, KnownFeatures()) })
+	t.Run("forebears", func(t *testing.T) { outagesAndTwoLostDrives(t, nil) })
+}
+
+func outagesAndTwoLostDrives(t *testing.T, features []Feature) {
 	const steps = 24
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		h := newGroupHistory(witnessCount)
+		h.m.Features = features
 		h.m.Drives[0].Draining = seed%2 == 1 // which gives the group a fourth member
 		h.advance(t, fmt.Sprint("seed ", seed))
 		lostAt := []int{random.IntN(steps), random.IntN(steps)}
@@ -143,5 +151,112 @@ func TestAGroupSurvivesAnyOutagesAndTwoLostDrives(t *testing.T) {
 		if !h.m.Usable(h.m.Groups[0]) {
 			t.Fatalf("the group is lost:\n%s", strings.Join(h.story, "\n"))
 		}
+	}
+}
+
+// This is TestAGroupSurvivesAnyOutagesAndTwoLostDrives with old disks among the faults. To stay
+// well within the budget, the faults come after the outages, when every drive is back.
+func TestAGroupSurvivesAnyOutagesAndOldDisks(t *testing.T) {
+	t.Run("one fault", func(t *testing.T) { outagesThenFaults(t, 1) })
+	t.Run("two faults", func(t *testing.T) { outagesThenFaults(t, 2) })
+}
+
+func outagesThenFaults(t *testing.T, faults int) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		h := newGroupHistory(witnessCount)
+		h.m.Drives[0].Draining = seed%2 == 1
+		h.advance(t, fmt.Sprint("seed ", seed))
+		anyMember := func() DriveID {
+			members := h.m.Groups[0].Members
+			return members[random.IntN(len(members))].Drive
+		}
+		for range random.IntN(8) {
+			if away := slices.Index(h.outages, silent); away >= 0 && random.IntN(3) > 0 {
+				h.outages[away] = noOutage
+				h.devices[away].Incarnation += random.Uint64N(2)
+				h.advance(t, fmt.Sprint("bring back ", away))
+			} else {
+				id := anyMember()
+				h.outages[id] = silent
+				h.advance(t, fmt.Sprint("take away ", id))
+			}
+		}
+		clear(h.outages)
+		h.advance(t, "bring back all")
+		for range faults {
+			if id := anyMember(); random.IntN(3) == 0 {
+				h.empty(id)
+				h.advance(t, fmt.Sprint("empty ", id))
+			} else {
+				clear(h.slabs[id][:])
+				h.devices[id].Incarnation++
+				h.devices[id].Epoch = 0
+				h.advance(t, fmt.Sprint("roll back ", id))
+			}
+		}
+	}
+}
+
+// A drive that hangs is given up, and reopened with all that it had.
+func TestDrivesThatAreReopenedAreTakenBack(t *testing.T) {
+	h := newGroupHistory(witnessCount)
+	h.advance(t, "start")
+	h.devices[0].Lost, h.devices[1].Lost = true, true
+	h.advance(t, "lose 0 and 1")
+	for id := range 2 {
+		h.devices[id].Lost, h.devices[id].Epoch = false, 0
+		h.devices[id].Incarnation++
+	}
+	h.advance(t, "reopen them")
+	clear(h.slabs[2][:])
+	h.devices[2].Epoch = 0
+	h.devices[2].Incarnation++
+	h.advance(t, "roll back 2")
+	if !h.m.Usable(h.m.Groups[0]) {
+		t.Errorf("the group does not serve:\n%s", strings.Join(h.story, "\n"))
+	}
+}
+
+func TestAGroupWithNoFullMemberWaitsForItsAbsentee(t *testing.T) {
+	h := newGroupHistory(witnessCount)
+	h.outages[0] = silent
+	h.advance(t, "take away 0")
+	h.devices[1].Incarnation++
+	h.devices[2].Incarnation++
+	h.advance(t, "restart 1 and 2")
+	if g := h.m.Groups[0]; h.m.Readable(g) || g.Lost {
+		t.Errorf("both may be old disks, and the group is %+v", g)
+	}
+}
+
+func TestADriveThatKeepsRottingIsDrainedAllTheSame(t *testing.T) {
+	h := newGroupHistory(witnessCount)
+	h.m.Drives[0].Draining = true
+	for range 4 {
+		for range 2 { // once to doubt it, and once during its verification
+			o := h.observe()
+			o.now = h.m.Drives[0].RottedAt.Add(rotPause)
+			o.rot = map[DriveID]uint64{0: h.m.Epoch}
+			h.m = plan(h.m, o)
+		}
+		h.m = cmp.Or(rebuilt(h.m, map[GroupID]uint32{0: h.m.Groups[0].Config}), h.m)
+	}
+	if g := h.m.Groups[0]; holds(g.Members, 0) || !g.Whole() {
+		t.Errorf("the group is %+v", g)
+	}
+}
+
+func TestAbsenteesAreNotEnabledOverForebears(t *testing.T) {
+	h := newGroupHistory(witnessCount)
+	h.m.Features = nil
+	h.outages[0] = silent
+	h.advance(t, "take away 0")
+	if _, err := EnableFeatures().plan(nil, h.m, h.observe()); !errors.Is(err, ErrRefused) {
+		t.Errorf("while a forebear is needed: %v", err)
+	}
+	h.m = project(h.m)
+	if _, err := EnableFeatures().plan(nil, h.m, h.observe()); err != nil {
+		t.Errorf("after the rebuild: %v", err)
 	}
 }

@@ -71,13 +71,11 @@ func (x Member) recentAfterRestart(was, is Drive, r fabric.DriveReport) uint64 {
 }
 
 // RecentFrom returns the epoch from which on the group's cells must have been written to
-// need rebuilding. If it is 0, they all do.
+// need rebuilding. If it is 0, they all do. A member that is leaving needs none.
 func (g Group) RecentFrom() uint64 {
-	returning := slices.ContainsFunc(g.Members, Member.isReturning)
 	var from []uint64
 	for _, x := range g.Members {
-		isDroppedHeir := returning && x.Leaving
-		if x.State != Full && !isDroppedHeir {
+		if x.State != Full && !x.Leaving {
 			from = append(from, x.RecentFrom)
 		}
 	}
@@ -85,65 +83,6 @@ func (g Group) RecentFrom() uint64 {
 		return 0
 	}
 	return slices.Min(from)
-}
-
-// An enclosure that restarts is silent for long enough to have its members replaced, and
-// to fill an heir takes a copy of every cell. So a member whose drive is back before its
-// heir is Full returns as a fourth, catches up on what is recent, and the heir leaves.
-//
-// Until then it counts as Wiped, and so vouches for nothing. If anything happens to any
-// drive of the group, it is dropped again, and the group is just as it was before.
-
-func (x Member) isReturning() bool { return x.State == Wiped && x.RecentFrom != 0 }
-
-// beginReturn takes back a replaced member whose drive has come Up in this very epoch.
-func (d *draft) beginReturn(id GroupID) {
-	g := &d.Groups[id]
-	if len(g.Members) != Copies {
-		return
-	}
-	heir, others := &g.Members[Copies-1], g.Members[:Copies-1]
-	if heir.SucceededAt == 0 || heir.Via.Media != 0 || !(Group{Members: others}).Whole() || !d.Usable(*g) {
-		return
-	}
-	former := heir.Succeeds
-	was, is := d.base.Drives[former.Drive], d.Drives[former.Drive]
-	justBack := was.State != Up && d.answers(former.Drive) && is.Media == former.Media
-	// Of a restart that was recorded since it left, the map may have forgotten the details.
-	unharmed := was.Started <= heir.SucceededAt && is.Doubted() <= heir.SucceededAt
-	fits := !is.Draining && !holds(g.Members, former.Drive) && d.crowd(g.Members, former.Drive) == 0
-	if !justBack || !unharmed || !fits {
-		return
-	}
-	returning := Member{Drive: former.Drive, Slab: former.Slab, State: Wiped, RecentFrom: heir.SucceededAt}
-	if is.Started != was.Started {
-		returning.RecentFrom = min(returning.RecentFrom, is.RecentFrom)
-	}
-	heir.Leaving = true
-	d.load[heir.Drive]--
-	d.load[former.Drive]++
-	g.Members = append(g.Members, returning)
-	d.reconfigure(id)
-}
-
-// abandonReturn undoes beginReturn, if a drive of the group has failed or been doubted since.
-func (d *draft) abandonReturn(id GroupID) {
-	g := &d.Groups[id]
-	i := slices.IndexFunc(g.Members, Member.isReturning)
-	troubled := func(x Member) bool {
-		was, is := d.base.Drives[x.Drive], d.Drives[x.Drive]
-		return is.State != Up || is.Started != was.Started || is.Rotted != was.Rotted
-	}
-	if i < 0 || !slices.ContainsFunc(g.Members, troubled) {
-		return
-	}
-	d.load[g.Members[i].Drive]--
-	g.Members = slices.Delete(g.Members, i, i+1)
-	for i, x := range g.Members {
-		d.load[x.Drive] += bit(x.Leaving)
-		g.Members[i].Leaving = false
-	}
-	d.reconfigure(id)
 }
 
 // Verified records that every strip on the given drives is whole under m. That holds

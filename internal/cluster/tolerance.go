@@ -1,6 +1,10 @@
 package cluster
 
-import "shoal/internal/fabric"
+import (
+	"slices"
+
+	"shoal/internal/fabric"
+)
 
 // Tolerance returns how many more drives, whichever they are, can be lost with
 // the metadata and the map still in service. It is -1 if some is not now. It
@@ -43,6 +47,16 @@ func (m *Map) Holds(id DriveID) (members int, witness bool) {
 		witness = witness || w == id
 	}
 	return members, witness
+}
+
+// Backs returns how many groups keep a copy on a drive, though it is not a member.
+// Each needs it until its rebuild has ended.
+func (m *Map) Backs(id DriveID) (groups int) {
+	for _, g := range m.Groups {
+		isForebear := slices.ContainsFunc(g.Members, func(x Member) bool { return x.descendsFrom(id) })
+		groups += bit(isForebear || m.keepsOn(g, id))
+	}
+	return groups
 }
 
 // CanLoseEnclosure reports whether the metadata and the map would stay in service if any

@@ -192,7 +192,7 @@ func (c *Checker) checkCopies() {
 	for _, g := range c.Session.Map().Groups {
 		copies := 0
 		for _, member := range g.Members {
-			if member.State != cluster.Wiped {
+			if member.State != cluster.Wiped && !member.Recalled {
 				copies++
 			}
 		}

@@ -19,8 +19,9 @@ const (
 	// rebuildPoll is how often the map, which is in memory, is looked at.
 	rebuildPoll = 100 * time.Millisecond
 	// maxRebuilds bounds the groups that one front-end rebuilds at once.
-	maxRebuilds = 4
-	reportEvery = 2 * time.Second
+	maxRebuilds  = 4
+	reportEvery  = 2 * time.Second
+	afterSetback = 10 * time.Second
 
 	// The whole cluster sweeps sweepRatePerDrive pages a second for each drive, and
 	// at least minSweepRate. A pass starts no more often than every sweepPeriod. While
@@ -38,7 +39,8 @@ func (k *keeper) rebuild(ctx context.Context) (time.Duration, error) {
 	m := k.session.Map()
 	var due []cluster.GroupID
 	for id := range m.Groups {
-		if g := &m.Groups[id]; fullMembers(g) < len(g.Members) && readable(m, g) && k.session.Owns(uint64(id)) {
+		g := m.Groups[id]
+		if !g.Whole() && m.Usable(g) && k.session.Owns(uint64(id)) && !k.stuck[cluster.GroupID(id)].holds(g) {
 			due = append(due, cluster.GroupID(id))
 		}
 	}
@@ -60,14 +62,19 @@ func (k *keeper) rebuild(ctx context.Context) (time.Duration, error) {
 				return nil
 			}
 			config, err := k.rebuildGroup(ctx, id)
-			if err == nil {
-				mu.Lock()
-				defer mu.Unlock()
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case err == nil:
 				rebuilt[id] = config
-			} else if errors.Is(err, errGroupChanged) {
-				return nil
+			case errors.Is(err, errGroupChanged):
+			case errors.Is(err, cell.ErrCramped) || errors.Is(err, cell.ErrDamaged):
+				k.stuck[id] = setback{config: config, at: time.Now()}
+				k.session.Logger().Error("a group of metadata cannot be rebuilt, and will be tried again", "group", id, "error", err)
+			default:
+				return err
 			}
-			return err
+			return nil
 		})
 	}
 	err := groups.Wait()
@@ -75,6 +82,17 @@ func (k *keeper) rebuild(ctx context.Context) (time.Duration, error) {
 		err = errors.Join(err, k.session.Rebuilt(ctx, rebuilt))
 	}
 	return rebuildPoll, err
+}
+
+// A setback is a rebuild that ended for want of room, or of a sound copy. The group would be
+// the most urgent again at once, so it is left for a while, and the others get their turn.
+type setback struct {
+	config uint32
+	at     time.Time
+}
+
+func (s setback) holds(g cluster.Group) bool {
+	return s.config == g.Config && time.Since(s.at) < afterSetback
 }
 
 var errGroupChanged = errors.New("the group has changed, or cannot be read")
@@ -90,17 +108,21 @@ func (k *keeper) rebuildGroup(ctx context.Context, id cluster.GroupID) (uint32, 
 	defer stop(nil)
 	go func() {
 		for ; ctx.Err() == nil; pace.Sleep(ctx, rebuildPoll) {
-			if now := k.session.Map(); now.Groups[id].Config != config || !readable(now, &now.Groups[id]) {
+			if now := k.session.Map(); now.Groups[id].Config != config || !now.Usable(now.Groups[id]) {
 				stop(errGroupChanged)
 			}
 		}
 	}()
+	var damage error
 	for _, t := range cell.Tracts(m, id) {
-		if err := k.db.Cells().ScrubRecent(ctx, t, m.Groups[id].RecentFrom()); err != nil {
-			return 0, err
+		err := k.db.Cells().ScrubRecent(ctx, t, m.Groups[id].RecentFrom())
+		if errors.Is(err, cell.ErrDamaged) {
+			damage = err // The other tracts still need their copies.
+		} else if err != nil {
+			return config, err
 		}
 	}
-	return config, nil
+	return config, damage
 }
 
 func fullMembers(g *cluster.Group) (n int) {
@@ -110,12 +132,6 @@ func fullMembers(g *cluster.Group) (n int) {
 		}
 	}
 	return n
-}
-
-func readable(m *cluster.Map, g *cluster.Group) bool {
-	return !g.Lost && !slices.ContainsFunc(g.Members, func(member cluster.Member) bool {
-		return m.Drives[member.Drive].State != cluster.Up
-	})
 }
 
 // sweep makes one pass over this session's share of the pages. Reading each is
@@ -141,7 +157,7 @@ func (k *keeper) sweep(ctx context.Context) (time.Duration, error) {
 	}
 	for id := range m.Groups {
 		for _, t := range cell.Tracts(m, cluster.GroupID(id)) {
-			if ctx.Err() == nil && readable(m, &m.Groups[id]) && k.session.Owns(uint64(t.Ledger)) {
+			if ctx.Err() == nil && m.Usable(m.Groups[id]) && k.session.Owns(uint64(t.Ledger)) {
 				err = errors.Join(err, k.db.Cells().ScrubTract(ctx, t, rest, tidy))
 			}
 		}

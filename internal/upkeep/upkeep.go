@@ -21,6 +21,9 @@ type keeper struct {
 	db      *txn.DB
 	fs      *fs.FS
 
+	// Only rebuild uses this.
+	stuck map[cluster.GroupID]setback
+
 	// Only makeBoundaries uses these.
 	deal    [4]int
 	dealtAt time.Time
@@ -30,7 +33,7 @@ type keeper struct {
 // Run does the session's share of the upkeep until ctx ends. Objects that expire
 // are logged to changes, unless that is nil.
 func Run(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Store, fsys *fs.FS, changes *changelog.Log) {
-	k := &keeper{session: s, db: db, fs: fsys}
+	k := &keeper{session: s, db: db, fs: fsys, stuck: make(map[cluster.GroupID]setback)}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { data.Tend(ctx, fsys.Index()) })
 	tasks.Go(func() { k.repeat(ctx, "rebuild metadata", k.rebuild) })

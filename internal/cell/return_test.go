@@ -1,0 +1,123 @@
+package cell_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"shoal/internal/cell"
+	"shoal/internal/cluster"
+	"shoal/test/stack"
+)
+
+func groupOfScene(s *scene) cluster.Group { return s.b.session.Map().Groups[s.addr.Group()] }
+
+// beginMove drains the drive of the cell's last member, which gives its group a fourth.
+// Nobody fills that one, as on large drives it takes hours.
+func beginMove(s *scene) {
+	_, err := s.b.session.Apply(s.Context(), cluster.Drain(groupOfScene(s).Members[2].Drive))
+	s.Must(err)
+	s.Within(time.Minute, func() error {
+		if len(groupOfScene(s).Members) == cluster.Copies {
+			return errors.New("the move has not begun")
+		}
+		return nil
+	})
+	time.Sleep(3 * time.Second) // for the map to rest
+}
+
+// rebuildGroup does what upkeep does for the cell's group.
+func rebuildGroup(s *scene) {
+	m, id := s.b.session.Map(), s.addr.Group()
+	for _, t := range cell.Tracts(m, id) {
+		s.Must(s.b.ScrubRecent(s.Context(), t, m.Groups[id].RecentFrom()))
+	}
+	s.Must(s.b.session.Rebuilt(s.Context(), map[cluster.GroupID]uint32{id: m.Groups[id].Config}))
+}
+
+func entriesSeenBy(s *scene, f *frontend) []uint32 {
+	page, err := f.Read(s.Context(), s.addr)
+	s.Must(err)
+	return entries(page)
+}
+
+// While a drive is being drained, an enclosure is out of reach for two seconds, and an update
+// is in flight. Once every member of the group is full again, two drives are lost.
+func TestAMemberThatReturnsHasEveryAckedUpdate(t *testing.T) {
+	for _, way := range []string{"control: no epoch begins meanwhile", "an epoch begins meanwhile"} {
+		t.Run(way, func(t *testing.T) {
+			play(t, func(s *scene) {
+				beginMove(s)
+				s.add(s.b, 1)
+
+				away := groupOfScene(s).Members[1].Drive
+				enclosure := s.Enclosure(s.members[1].enclosure)
+				enclosure.Server(0).Kill()
+				enclosure.Server(1).Kill()
+				added := make(chan error, 1)
+				go func() { added <- s.adding(s.b, 2)() }()
+				if way == "an epoch begins meanwhile" { // as one does every few seconds under load
+					time.Sleep(2 * time.Millisecond)
+					s.renew()
+				}
+				s.Must(<-added)
+				time.Sleep(2 * time.Second)
+				enclosure.Server(0).Restart()
+				enclosure.Server(1).Restart()
+				time.Sleep(2 * time.Second)
+
+				rebuildGroup(s)
+				m, g := s.b.session.Map(), groupOfScene(s)
+				if m.GroupTolerance(g) < 2 {
+					s.Fatalf("the group is not whole: %+v", g)
+				}
+				others := slices.DeleteFunc(slices.Clone(g.Members), func(x cluster.Member) bool { return x.Drive == away })
+				for _, x := range others[:2] {
+					s.Drive(m, x.Drive).Empty()
+				}
+				letTheMapNotice()
+				if got := entriesSeenBy(s, join(s.World)); !slices.Equal(got, []uint32{1, 2}) {
+					s.Errorf("updates 1 and 2 were acked, every member was full, and two drives were lost: the cell holds %v", got)
+				}
+			})
+		})
+	}
+}
+
+// No drive is lost here. One front-end dies, and one enclosure is silent for two seconds,
+// while a drive is being drained.
+func TestAMemberThatReturnsUndoesNoAckedUpdate(t *testing.T) {
+	play(t, func(s *scene) {
+		reader := join(s.World)
+		beginMove(s)
+		for _, f := range []*frontend{s.a, s.b, reader} {
+			s.expect(f)
+		}
+		first, second := s.members[0], s.members[1]
+
+		// a's update reaches the first member, and a dies. b's is refused there, and reaches the second.
+		stack.Interrupt(s.a.host, s.a.host.PauseAfter(first.swapOf), s.adding(s.a, 1))
+		s.a.host.Kill()
+		writer := stack.Interrupt(s.b.host, s.b.host.PauseAfter(second.swapOf), s.adding(s.b, 2))
+
+		// A reader sees the fork, picks a's side, and places its bid on the first member. That
+		// member's enclosure then falls silent, and the rest of b's update lands.
+		mender := stack.Interrupt(reader.host, reader.host.PauseAfter(first.swapOf), func() error {
+			_, err := reader.Read(s.Context(), s.addr)
+			return err
+		})
+		s.Enclosure(first.enclosure).Freeze()
+		s.b.host.Resume()
+		time.Sleep(10 * time.Millisecond)
+		s.Must(mender.Wake())
+		s.Must(writer.Wake())
+		acked := entriesSeenBy(s, s.b)
+
+		s.Enclosure(first.enclosure).Thaw()
+		time.Sleep(2 * time.Second)
+		if got := entriesSeenBy(s, s.b); !slices.Contains(got, 2) {
+			s.Errorf("update 2 was acked, and the cell held %v. Now that the enclosure is back, it holds %v", acked, got)
+		}
+	})
+}

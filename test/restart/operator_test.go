@@ -1,0 +1,263 @@
+package restart
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"shoal/internal/admin"
+	"shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/frontend"
+	"shoal/internal/fs"
+	"shoal/test/stack"
+)
+
+// An site is a simulated cluster with one front-end, as its operator sees it.
+type site struct {
+	*stack.World
+	frontend *stack.Frontend
+	files    map[string][]byte // all that has been acked
+}
+
+func operate(t *testing.T, o clustertest.Options, test func(*site)) {
+	o.Seed, o.BufferSize = max(o.Seed, 1), 32<<20
+	stack.Run(t, o, func(w *stack.World) {
+		test(&site{World: w, frontend: w.Start().WithUpkeep(), files: map[string][]byte{}})
+	})
+}
+
+// tool opens the cluster as the commands do.
+func (s *site) tool() *frontend.Stack {
+	s.Helper()
+	tool, err := s.tryTool()
+	s.Must(err)
+	return tool
+}
+
+func (s *site) tryTool() (*frontend.Stack, error) {
+	ctx, cancel := context.WithTimeout(s.Context(), 20*time.Second)
+	defer cancel()
+	return frontend.Open(ctx, s.NewHost(), cluster.Options{Seeds: s.seeds(), Observer: true, Tool: true, Logger: s.frontend.Session.Logger()}, 1<<20)
+}
+
+func (s *site) seeds() (seeds []string) {
+	for _, e := range s.frontend.Session.Map().Enclosures {
+		seeds = append(seeds, e.Servers...)
+	}
+	return seeds
+}
+
+// status is "shoal status".
+func (s *site) status() admin.Status {
+	var tool *frontend.Stack
+	defer func() {
+		if tool != nil {
+			tool.Close()
+		}
+	}()
+	monitor := admin.Monitor{Fabric: s.NewHost(), Seeds: s.seeds(), Layers: func(context.Context) (_ admin.Layers, err error) {
+		if tool == nil {
+			if tool, err = s.tryTool(); err != nil {
+				return admin.Layers{}, err
+			}
+		}
+		return tool.Layers(), nil
+	}}
+	return monitor.Status(s.Context())
+}
+
+func (s *site) awaitHealth() (status admin.Status) {
+	s.Helper()
+	s.Within(3*time.Minute, func() error {
+		if status = s.status(); !status.Healthy {
+			return errors.New(status.Text(false))
+		}
+		return nil
+	})
+	return status
+}
+
+// drain is "shoal drain". It returns nil where that prints "Removed".
+func (s *site) drain(patience time.Duration, names ...string) error {
+	tool := s.tool()
+	defer tool.Close()
+	ctx, cancel := context.WithTimeout(s.Context(), patience)
+	defer cancel()
+	drives, err := admin.FindDrives(tool.Session.Map(), names)
+	s.Must(err)
+	if _, err := tool.Layers().FillAfterDrain(ctx, drives); err != nil {
+		return err
+	}
+	if _, err := tool.Session.Apply(ctx, cluster.Drain(drives...)); err != nil {
+		return err
+	}
+	return tool.Layers().FinishDrain(ctx, drives, func(int64, int64) {})
+}
+
+// store writes so many files of a size, each under a new name.
+func (s *site) store(count, size int) {
+	s.Helper()
+	for range count {
+		s.Must(s.tryStore(size))
+	}
+}
+
+func (s *site) tryStore(size int) error {
+	ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+	defer cancel()
+	name, content := fmt.Sprintf("%0200d", len(s.files)), make([]byte, size)
+	rand.NewChaCha8([32]byte{byte(len(s.files)), byte(len(s.files) >> 8)}).Read(content)
+	file, _, err := s.frontend.Create(ctx, fs.Caller{}, fs.Root, name, fs.Spec{Kind: fs.Regular})
+	if err == nil && size > 0 {
+		_, err = s.frontend.Write(ctx, fs.Caller{}, file.Ino, 0, content)
+	}
+	if err == nil {
+		s.files[name] = content
+	}
+	return err
+}
+
+// readBack returns nil if all that was acked can be read within a minute.
+func (s *site) readBack() error {
+	ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+	defer cancel()
+	for name, want := range s.files {
+		got := make([]byte, len(want))
+		file, _, err := s.frontend.Lookup(ctx, fs.Caller{}, fs.Root, name)
+		if err == nil {
+			_, _, err = s.frontend.Read(ctx, fs.Caller{}, file.Ino, 0, got)
+		}
+		if err == nil && !bytes.Equal(got, want) {
+			err = errors.New("wrong bytes")
+		}
+		if err != nil {
+			return fmt.Errorf("read file %s: %w", strings.TrimLeft(name, "0"), err)
+		}
+	}
+	return nil
+}
+
+// An enclosure falls silent for two seconds while it is being drained. When drain says
+// that it "holds nothing that the cluster needs", it is unplugged. Then two drives fail.
+func TestDrainedHardwareIsNotNeeded(t *testing.T) {
+	for name, silence := range map[string]time.Duration{"no silence": 0, "a short silence": 2 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			operate(t, clustertest.Options{Enclosures: 5}, func(s *site) {
+				s.store(5000, 0)
+				s.store(8, 1<<20)
+				s.awaitHealth()
+				// Copying the metadata takes longer than moving the data, as with many small files.
+				s.frontend.Session.Close()
+				s.frontend = s.Start()
+				go s.frontend.Data.Tend(s.frontend.Session.Context(), s.frontend.Index())
+				time.AfterFunc(time.Minute, func() { s.frontend.WithUpkeep() })
+
+				if silence > 0 {
+					time.AfterFunc(time.Second, s.Enclosure(4).Freeze)
+					time.AfterFunc(time.Second+silence, s.Enclosure(4).Thaw)
+				}
+				s.Must(s.drain(15*time.Minute, "enc4"))
+				s.Enclosure(4).Kill()
+
+				m := s.frontend.Session.Map()
+				weakest := slices.MinFunc(m.Groups, func(a, b cluster.Group) int { return m.GroupTolerance(a) - m.GroupTolerance(b) })
+				for _, x := range weakest.Members[:2] {
+					s.Drive(m, x.Drive).Lose()
+				}
+				time.Sleep(2 * time.Minute)
+				if status := s.status(); !status.Healthy {
+					s.Errorf("a client gets: %v\n%s", s.readBack(), status.Text(false))
+				}
+			})
+		})
+	}
+}
+
+// One drive's file system is full. Another drive fails, or an enclosure restarts.
+func TestAFullHostDoesNotStopReads(t *testing.T) {
+	for name, faults := range map[string]func(*site){
+		"one host is full, and one drive is lost": func(s *site) {
+			s.Enclosure(0).Drive(0).SetFull(true)
+			time.Sleep(5 * time.Second)
+			s.Enclosure(1).Drive(0).Lose()
+		},
+		"every host is full, and two drives are lost": func(s *site) {
+			s.fillHosts()
+			s.Enclosure(1).Drive(0).Lose()
+			s.Enclosure(2).Drive(0).Lose()
+		},
+		"every host is full, and an enclosure restarts": func(s *site) {
+			s.fillHosts()
+			s.Enclosure(1).Kill()
+			time.Sleep(3 * time.Second)
+			s.Enclosure(1).Restart()
+			s.Within(time.Minute, func() error {
+				if tolerance := s.frontend.Session.Map().Tolerance(); tolerance < 2 {
+					return fmt.Errorf("with every drive back, the metadata can lose %d", tolerance)
+				}
+				return nil
+			})
+		},
+		"one enclosure's host is full, and another restarts": func(s *site) {
+			for slot := range 3 {
+				s.Enclosure(0).Drive(slot).SetFull(true)
+			}
+			time.Sleep(5 * time.Second)
+			s.Enclosure(1).Kill()
+			time.Sleep(3 * time.Second)
+			s.Enclosure(1).Restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			operate(t, clustertest.Options{}, func(s *site) {
+				s.store(3000, 0)
+				s.store(8, 1<<20)
+				s.awaitHealth()
+				faults(s)
+				time.Sleep(time.Minute)
+				s.frontend = s.Start() // with no hints
+				if err := s.readBack(); err != nil {
+					s.Errorf("a minute later: %v\n%s", err, s.status().Text(false))
+				}
+			})
+		})
+	}
+}
+
+func (s *site) fillHosts() {
+	for _, e := range s.Enclosures() {
+		for slot := range 3 {
+			e.Drive(slot).SetFull(true)
+		}
+	}
+	time.Sleep(5 * time.Second)
+}
+
+// Drives fail one by one, and are rebuilt elsewhere, until no slab is left for that.
+func TestFilesCanBeReadWhenNoSlabIsFree(t *testing.T) {
+	operate(t, clustertest.Options{Enclosures: 5}, func(s *site) {
+		s.store(3000, 0)
+		s.awaitHealth()
+		for n := 0; !slices.ContainsFunc(s.frontend.Session.Map().Groups, cluster.Group.Short); n++ {
+			if n == 8 {
+				s.Fatal("no group goes on without an heir")
+			}
+			s.Enclosure(n % 5).Drive(n / 5).Lose()
+			time.Sleep(20 * time.Second)
+		}
+		s.frontend = s.Start() // with no hints
+		s.Must(s.readBack())
+		if status := s.status(); status.Healthy {
+			s.Errorf("some metadata takes no writes, and status says:\n%s", status.Text(false))
+		}
+	})
+}
