@@ -8,8 +8,9 @@ import (
 	"sync/atomic"
 )
 
-// An area is a labelled file. Its methods take offsets from dataStart.
+// An area is a labelled file. Its methods here take offsets from dataStart.
 type area struct {
+	judge   *sectorJudge
 	file    file
 	name    string
 	size    int64
@@ -35,7 +36,7 @@ func (a *area) adopt(media uint64, size int64) error {
 	if actual < dataStart+size {
 		return fmt.Errorf("%w: %s is too short", errUnusable, a.name)
 	}
-	if _, err := a.file.ReadAt(a.seen[:], 0); err != nil {
+	if _, err := a.readAt(a.seen[:], 0); err != nil {
 		return err
 	}
 	intact, err := unseal(a.seen[:], labelMagic, a.label.words()...)
@@ -55,8 +56,7 @@ func (a *area) relabel(change func(*label)) error {
 	change(&a.label)
 	a.label.stamp = randomID()
 	a.sealed = seal(labelMagic, a.label.words()...)
-	_, err := a.file.WriteAt(a.sealed, 0)
-	return err
+	return a.writeAt(a.sealed, 0)
 }
 
 // verify fails if the file was removed, replaced, cut short or rolled back.
@@ -70,8 +70,12 @@ func (a *area) verify() error {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if _, err := a.file.ReadAt(a.seen[:], 0); err != nil {
+	bad, err := a.readAt(a.seen[:], 0)
+	if err != nil {
 		return err
+	}
+	if bad != nil {
+		return a.writeAt(a.sealed, 0)
 	}
 	if !bytes.Equal(a.seen[:], a.sealed) {
 		return fmt.Errorf("%s was overwritten", a.name)
@@ -88,7 +92,7 @@ func (a *area) patrol() error {
 }
 
 func (a *area) read(p []byte, offset int64) error {
-	_, err := a.file.ReadAt(p, dataStart+offset)
+	_, err := a.readAt(p, dataStart+offset)
 	return err
 }
 
@@ -97,13 +101,16 @@ func (a *area) readCached(p []byte, offset int64) error {
 }
 
 func (a *area) readDirect(p []byte, offset int64) error {
-	return a.file.ReadDirect(p, dataStart+offset)
+	err := a.file.ReadDirect(p, dataStart+offset)
+	if err != nil {
+		_, err = a.salvage(p, dataStart+offset, err)
+	}
+	return err
 }
 
 func (a *area) write(p []byte, offset int64) error {
 	a.changed.Store(true)
-	_, err := a.file.WriteAt(p, dataStart+offset)
-	return err
+	return a.writeAt(p, dataStart+offset)
 }
 
 func (a *area) writeDirect(p []byte, offset int64) error {
@@ -113,7 +120,8 @@ func (a *area) writeDirect(p []byte, offset int64) error {
 
 func (a *area) punch(offset, length int64) error {
 	a.changed.Store(true)
-	return a.file.Punch(dataStart+offset, length)
+	s := span{dataStart + offset, dataStart + offset + length}
+	return a.change(s, func() error { return a.file.Punch(s.lo, length) })
 }
 
 func (a *area) allocate(offset, length int64) error {

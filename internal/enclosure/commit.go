@@ -23,9 +23,12 @@ type commitState struct {
 
 	// Log positions. Records before head have reached step 4; before tail, step 5.
 	tail, head uint64
-	// headEpoch is the epoch after the records before head, and is what a checkpoint records.
-	// The drive's own may be later, and would vouch for writes that only the log has.
-	headEpoch uint64
+	// settled is how far a checkpoint may go. It is head, unless a wipe is unfinished: see wipe.go.
+	settled uint64
+	// settledEpoch is what such a checkpoint records. The drive's own epoch may be later,
+	// and would vouch for writes that only the log has.
+	settledEpoch uint64
+	isResting    bool // from punching
 
 	commitWanted, checkpointWanted sync.Cond
 	ringFull                       bool // the committer waits for a checkpoint
@@ -68,13 +71,22 @@ func (d *drive) commitLoop() error {
 	defer d.mu.Unlock()
 	for d.failure == nil {
 		n, size := d.nextGroup()
+		restates := d.needsRestatement()
+		if restates {
+			size = d.fast.restatementSize()
+		}
 		if d.ringFull = d.head+uint64(size) > d.tail+uint64(d.log.size); d.ringFull {
 			d.checkpointWanted.Signal()
 		}
-		if n == 0 || d.ringFull {
-			d.commitWanted.Wait()
-		} else {
+		switch {
+		case !d.fast.wipes.isEmpty() && !d.isResting:
+			d.takePunchTurn()
+		case restates && !d.ringFull:
+			d.restate()
+		case n > 0 && !d.ringFull:
 			d.commit(d.pending[:n], size)
+		default:
+			d.commitWanted.Wait()
 		}
 	}
 	return d.failure
@@ -136,8 +148,17 @@ func (d *drive) commit(group []entry, size int64) {
 		}
 	}
 	d.pending, d.durable = slices.Delete(d.pending, 0, len(group)), 0
-	d.headEpoch = epoch
-	if d.head += uint64(logged); d.needsCheckpoint() {
+	d.advance(logged)
+}
+
+// advance moves the head past records that have been applied. Only the committer calls it,
+// between its commits.
+func (d *drive) advance(logged int64) {
+	d.head += uint64(logged)
+	if d.fast.wipes.isEmpty() {
+		d.settled, d.settledEpoch = d.head, d.epoch.Load()
+	}
+	if d.needsCheckpoint() {
 		d.checkpointWanted.Signal()
 	}
 }
@@ -194,7 +215,7 @@ func (d *drive) needsCheckpoint() bool {
 	if d.claimant != d.owner.Load() {
 		return true
 	}
-	return d.head > d.tail && (d.ringFull || d.head-d.tail >= uint64(d.log.size/2))
+	return d.settled > d.tail && (d.ringFull || d.head-d.tail >= uint64(d.log.size/2))
 }
 
 func (d *drive) checkpointLoop() error {
@@ -205,13 +226,13 @@ func (d *drive) checkpointLoop() error {
 			d.checkpointWanted.Wait()
 			continue
 		}
-		head, epoch := d.head, d.headEpoch
+		tail, epoch := d.settled, d.settledEpoch
 		d.super.owner = d.claimant
 		if d.unlocked(func() error {
 			defer observeSince(checkpointSyncs, time.Now())
-			return d.checkpoint(head, epoch)
+			return d.checkpoint(tail, epoch)
 		}) == nil {
-			d.tail, d.ringFull = head, false
+			d.tail, d.ringFull = tail, false
 			d.commitWanted.Signal()
 			d.owner.Store(d.super.owner)
 			d.retryParked()

@@ -173,10 +173,25 @@ func TestCrashWhileFormattingOverARuin(t *testing.T) {
 		r.stop()
 		delete(disk.names, bulkName)
 		delete(disk.saved, bulkName)
+		for _, n := range disk.names { // Only a ruin with no label and no superblock is formatted.
+			for block := range int64(3) {
+				n.cache[block], n.saved[block] = nil, nil
+			}
+		}
 	}, func(r *rig, opened *fabric.DriveReport) {
 		if media := r.drive().Media; media == ruined || opened != nil && media != opened.Media {
 			t.Fatalf("media is %x; it was %x, and then %+v", media, ruined, opened)
 		}
+	})
+}
+
+func TestAFormatThatIsCutShortLeavesNothingToWaitFor(t *testing.T) {
+	t.Parallel()
+	eachCrash(t, func(*fakeDisk) {}, func(r *rig, opened *fabric.DriveReport) {
+		if opened != nil && r.drive().Media != opened.Media {
+			t.Fatalf("was %+v, is %+v", opened, r.drive())
+		}
+		r.expect(nil, write(fabric.Fast, at(0, "works")))
 	})
 }
 

@@ -20,6 +20,7 @@ import (
 //     ones, or is garbled. Each unsynced length and name is old or new.
 //   - A failed sync loses its writes, yet leaves them in the cache, looking clean.
 //   - Space runs out by the page.
+//   - A bad page fails every read, and every write of a part of it, until it is written whole.
 type fakeDisk struct {
 	mu           sync.Mutex
 	random       *rand.Rand
@@ -37,6 +38,7 @@ type inode struct {
 	modified        time.Time       // only as set
 	cache, saved    map[int64]*page // a nil page is allocated zeros; pages never change
 	dirty           map[int64]bool
+	bad             map[int64]bool
 }
 
 var errKilled = errors.New("process was killed")
@@ -53,6 +55,26 @@ func (d *fakeDisk) locked(change func()) {
 
 func (d *fakeDisk) setIntercept(f func(call, name string) error) {
 	d.locked(func() { d.intercept = f })
+}
+
+// wearOut makes a bad page of the one at an offset from the start of a file.
+func (d *fakeDisk) wearOut(name string, offset int64) {
+	d.locked(func() {
+		n := d.names[name]
+		if n.bad == nil {
+			n.bad = map[int64]bool{}
+		}
+		n.bad[offset/blockSize] = true
+	})
+}
+
+func (d *fakeDisk) badPages() (count int) {
+	d.locked(func() {
+		for _, n := range d.names {
+			count += len(n.bad)
+		}
+	})
+	return count
 }
 
 // kill stops the process's I/O, and leaves the cache.
@@ -199,6 +221,14 @@ func (f fakeFile) read(call string, p []byte, offset int64) error {
 		if offset+int64(len(p)) > f.size {
 			return io.EOF
 		}
+		for i := range f.bad {
+			if !spanAt(i*blockSize, blockSize).overlaps(spanAt(offset, len(p))) {
+				continue
+			} else if call == "peek" {
+				return errCold
+			}
+			return syscall.EIO
+		}
 		clear(p)
 		eachPage(offset, int64(len(p)), func(i, from, to, done int64) {
 			if f.cache[i] != nil {
@@ -245,9 +275,23 @@ func (f fakeFile) Allocate(offset, length int64) error {
 
 var zeroPage page
 
+// heal forgets the bad pages in a range, unless it covers only a part of one.
+func (f fakeFile) heal(offset, length int64) error {
+	for _, edge := range []int64{offset, offset + length} {
+		if edge%blockSize != 0 && f.bad[edge/blockSize] {
+			return syscall.EIO
+		}
+	}
+	maps.DeleteFunc(f.bad, func(i int64, _ bool) bool { return offset <= i*blockSize && i*blockSize < offset+length })
+	return nil
+}
+
 func (f fakeFile) WriteAt(p []byte, offset int64) (int, error) {
 	return len(p), f.do("write", func() error {
 		if err := f.allocate(offset, int64(len(p))); err != nil {
+			return err
+		}
+		if err := f.heal(offset, int64(len(p))); err != nil {
 			return err
 		}
 		eachPage(offset, int64(len(p)), func(i, from, to, done int64) {
@@ -292,7 +336,13 @@ func (f fakeFile) punch(offset, length int64) {
 }
 
 func (f fakeFile) Punch(offset, length int64) error {
-	return f.do("punch", func() error { f.punch(offset, length); return nil })
+	return f.do("punch", func() error {
+		err := f.heal(offset, length)
+		if err == nil {
+			f.punch(offset, length)
+		}
+		return err
+	})
 }
 
 func (f fakeFile) Truncate(size int64) error {

@@ -60,11 +60,12 @@ const (
 var errHeld = errors.New("held")
 
 func startDrive(s *store, t timing) *drive {
-	d := &drive{store: s, timing: t, lost: make(chan struct{}), raising: s.super.epoch, memo: new(memo)}
+	d := &drive{store: s, timing: t, lost: make(chan struct{}), raising: s.start.epoch, memo: new(memo)}
 	d.identity = fabric.DriveReport{Size: int64(s.super.size), Media: s.super.media, Incarnation: s.super.incarnation}
-	d.epoch.Store(s.super.epoch)
-	d.loggedEpoch = s.super.epoch
-	d.headEpoch = s.super.epoch
+	d.epoch.Store(s.start.epoch)
+	d.loggedEpoch = s.start.epoch
+	d.tail, d.head = s.super.tail, s.start.head
+	d.settled, d.settledEpoch = s.super.tail, s.start.settledEpoch
 	d.owner.Store(s.super.owner)
 	d.claimant = s.super.owner
 	d.turns = [2]chan struct{}{fabric.Fast: make(chan struct{}, fastDepth), fabric.Bulk: make(chan struct{}, bulkDepth)}
@@ -258,32 +259,54 @@ func (d *drive) view(r *request, p []byte, offset int64, n int) (unsettled bool,
 	return unsettled, nil
 }
 
-func (d *drive) consultFile(r *request, p []byte, offset int64) (err error) {
-	if r.coldness < maxColdness {
-		err = d.fast.readCached(p, offset)
-	} else {
-		err = d.fast.read(p, offset)
-	}
-	switch err {
-	case nil:
+// consultFile fills p with Fast as it is before the pending writes.
+func (d *drive) consultFile(r *request, p []byte, offset int64) error {
+	// This is asked first, or a piece could be punched and forgotten after its old bytes were read.
+	unpunched := d.fast.wipes.within(spanAt(offset, len(p)))
+	if len(unpunched) == 1 && unpunched[0].Zeros == int64(len(p)) {
+		clear(p)
 		return nil
-	case errCold:
+	}
+	err := d.readFile(r, p, offset)
+	switch {
+	case err == nil:
+		overlay(p, offset, unpunched)
+		return nil
+	case err == errCold, isMediaError(err) && r.coldness < 2*maxColdness:
 		return d.warm(r)
 	}
 	d.failLocked(err)
 	return fabric.ErrDriveLost
 }
 
-// warm brings the Fast bytes that r may look at into the page cache.
+// readFile waits for the disk only if r has been cold too often.
+func (d *drive) readFile(r *request, p []byte, offset int64) error {
+	mayWait := r.coldness >= maxColdness
+	if !mayWait && r.badBlocks == nil {
+		return d.fast.readCached(p, offset)
+	}
+	offset += dataStart
+	return d.fast.readAround(r.badBlocks, p, offset, func(block int64) error {
+		if mayWait {
+			return d.fast.readBlock(block, p, offset)
+		}
+		return d.fast.file.ReadCached(partIn(block, p, offset))
+	})
+}
+
+// warm brings the Fast bytes that r may look at into the page cache, or finds that they are in bad blocks.
 func (d *drive) warm(r *request) error {
 	r.coldness++
-	return d.aside(r, func() error {
+	return d.aside(r, func() (err error) {
+		var inResult []int64
 		if r.Space == fabric.Fast && r.Length > 0 {
-			if err := d.fast.read(r.resultBytes(), r.Offset); err != nil {
+			if inResult, err = d.fast.readAt(r.resultBytes(), dataStart+r.Offset); err != nil {
 				return err
 			}
 		}
-		return d.fast.read(make([]byte, len(r.Compare.Data)), r.Compare.Offset)
+		inCompared, err := d.fast.readAt(make([]byte, len(r.Compare.Data)), dataStart+r.Compare.Offset)
+		r.badBlocks = append(inResult, inCompared...)
+		return err
 	}, d.execute)
 }
 

@@ -11,15 +11,16 @@ import (
 
 // timing is a drive's patience. Tests shorten it.
 type timing struct {
-	patrol  time.Duration // between looks at the files
-	quiet   time.Duration // for which files must be left alone before they are reopened
-	stalled time.Duration // without progress, before a full backlog refuses
-	hung    time.Duration // in one I/O, before the drive is lost
+	patrol    time.Duration // between looks at the files
+	quiet     time.Duration // for which files must be left alone before they are reopened
+	stalled   time.Duration // without progress, before a full backlog refuses
+	hung      time.Duration // in one I/O, before the drive is lost
+	punchRest time.Duration // between two turns at a wipe
 }
 
 var defaultTiming = timing{
 	patrol: 100 * time.Millisecond, quiet: 400 * time.Millisecond,
-	stalled: 3 * time.Second, hung: 20 * time.Second,
+	stalled: 3 * time.Second, hung: 20 * time.Second, punchRest: punchTurn,
 }
 
 var errHung = errors.New("the disk has stopped answering")

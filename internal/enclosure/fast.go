@@ -1,7 +1,6 @@
 package enclosure
 
 import (
-	"errors"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -61,6 +60,7 @@ func overlay(p []byte, offset int64, patches []fabric.Patch) (touched bool) {
 type fastArea struct {
 	area
 	ballast ballast
+	wipes   wipeSet
 	known   [knownChunks]atomic.Int64 // 1 + a chunk's number, at that number's place
 	scratch [maxSpan]byte             // for apply
 }
@@ -113,9 +113,14 @@ func (f *fastArea) reserve(patches []fabric.Patch, useBallast bool) error {
 
 // apply writes patches in order. Only one caller may be at it.
 func (f *fastArea) apply(patches []fabric.Patch) error {
-	err := f.tryApply(patches)
+	return f.withBallast(func() error { return f.tryApply(patches) })
+}
+
+// withBallast makes a change that has been acked, and so cannot be refused.
+func (f *fastArea) withBallast(change func() error) error {
+	err := change()
 	if isNoSpace(err) { // a punch or a crash took back what was reserved
-		err = f.ballast.spendOn(func() error { return f.tryApply(patches) })
+		err = f.ballast.spendOn(change)
 	}
 	return err
 }
@@ -128,7 +133,7 @@ func (f *fastArea) tryApply(patches []fabric.Patch) error {
 		}
 		patches = patches[n:]
 	}
-	return nil
+	return f.boundWipes()
 }
 
 // countNear returns how many of the first patches lie within maxSpan, and at least 1.
@@ -145,7 +150,15 @@ func countNear(patches []fabric.Patch) int {
 }
 
 func (f *fastArea) applyNear(patches []fabric.Patch) error {
-	if s := spanOf(patches...); len(patches) > 2 {
+	s := spanOf(patches...)
+	if punches(patches[0]) { // which is too wide to be near another
+		f.wipes.add(s)
+		return nil
+	}
+	if err := f.makeWay(s); err != nil {
+		return err
+	}
+	if len(patches) > 2 {
 		if page := f.scratch[:s.hi-s.lo]; f.readCached(page, s.lo) == nil {
 			overlay(page, s.lo, patches)
 			return f.write(page, s.lo)
@@ -154,7 +167,7 @@ func (f *fastArea) applyNear(patches []fabric.Patch) error {
 	for _, p := range patches {
 		var err error
 		if p.Zeros != 0 {
-			err = f.wipe(p)
+			err = f.writeZeros(spanOf(p))
 		} else {
 			err = f.write(p.Data, p.Offset)
 		}
@@ -165,19 +178,8 @@ func (f *fastArea) applyNear(patches []fabric.Patch) error {
 	return nil
 }
 
-func (f *fastArea) wipe(p fabric.Patch) error {
-	if punches(p) {
-		err := f.punch(p.Offset, p.Zeros)
-		for i := range f.known {
-			if c := f.known[i].Load() - 1; spanAt(c*chunkSize, chunkSize).overlaps(spanOf(p)) {
-				f.known[i].Store(0)
-			}
-		}
-		if !errors.Is(err, errors.ErrUnsupported) {
-			return err
-		}
-	}
-	for s := spanOf(p); s.lo < s.hi; s.lo += chunkSize {
+func (f *fastArea) writeZeros(s span) error {
+	for ; s.lo < s.hi; s.lo += chunkSize {
 		if err := f.write(zeroChunk[:min(chunkSize, s.hi-s.lo)], s.lo); err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"shoal/internal/fabric"
+	"shoal/internal/fabric/fabrictest"
 )
 
 func must(t *testing.T, err error) {
@@ -65,8 +66,6 @@ func TestTampering(t *testing.T) {
 		}, false},
 	}
 	for _, name := range []string{logName, fastName, bulkName} {
-		cases[name+" removed"] = tampering{func(t *testing.T, p path, _ old) { must(t, os.Remove(p(name))) }, true}
-		cases[name+" cut short"] = tampering{func(t *testing.T, p path, _ old) { must(t, os.Truncate(p(name), 1<<20)) }, true}
 		cases[name+" rolled back"] = tampering{func(t *testing.T, p path, o old) { overwrite(t, p(name), 0, o[name]) }, false}
 		cases[name+" has its version flipped"] = tampering{func(t *testing.T, p path, _ old) { overwrite(t, p(name), 12, []byte{9}) }, false}
 		cases[name+" has a byte flipped"] = tampering{func(t *testing.T, p path, _ old) { overwrite(t, p(name), 1<<20, []byte{9}) }, false}
@@ -123,6 +122,76 @@ func TestTampering(t *testing.T) {
 	}
 }
 
+// awaitFailure waits until the first drive is lost, for the given reason.
+func (r *rig) awaitFailure(reason string) {
+	r.Helper()
+	fabrictest.Eventually(r, "the drive is lost because "+reason, func() bool {
+		failure := r.bays[0].failure.Load()
+		return r.drive().Lost && failure != nil && strings.Contains((*failure).Error(), reason)
+	})
+}
+
+func TestADriveThatLacksAFileWaitsForTheOperator(t *testing.T) {
+	for _, name := range []string{logName, fastName, bulkName} {
+		for _, reason := range []string{"there is no " + name, name + " is too short"} {
+			for _, when := range []string{"running", "unwatched", "stopped"} {
+				for _, remedy := range []string{"put back", "emptied"} {
+					t.Run(reason+"/"+when+"/"+remedy, func(t *testing.T) {
+						t.Parallel()
+						testMissingFile(t, name, reason, when, remedy)
+					})
+				}
+			}
+		}
+	}
+}
+
+func testMissingFile(t *testing.T, name, reason, when, remedy string) {
+	dir, neighbour := filepath.Join(t.TempDir(), "drive"), t.TempDir()
+	path, kept := filepath.Join(dir, name), fill('k', blockSize)
+	r := onHost(t, brisk, dir, neighbour)
+	before := r.drive()
+	r.expect(nil, write(fabric.Fast, at(0, kept)))
+	r.expect(nil, write(fabric.Bulk, at(0, kept)))
+	r.expectBytes(fabric.Fast, 0, []byte(kept))
+	switch when {
+	case "unwatched": // so that the patrol must notice
+		for _, a := range r.bays[0].drive.Load().areas() {
+			a.file.(*hostFile).stopWatching()
+		}
+	case "stopped":
+		r.stop()
+	}
+
+	info, err := os.Stat(path)
+	must(t, err)
+	elsewhere := filepath.Join(t.TempDir(), name)
+	putBack := func() error { return os.Rename(elsewhere, path) }
+	if strings.HasSuffix(reason, "too short") {
+		must(t, os.Truncate(path, 1<<20))
+		putBack = func() error { return os.Truncate(path, info.Size()) }
+	} else {
+		must(t, os.Rename(path, elsewhere))
+	}
+	if when == "stopped" {
+		r = onHost(t, brisk, dir, neighbour)
+	}
+	r.awaitFailure(reason + ". Nothing has been erased")
+
+	if remedy == "emptied" {
+		must(t, os.Rename(dir, filepath.Join(t.TempDir(), "ruin"))) // and the enclosure makes another
+		kept = fill(0, blockSize)
+	} else {
+		must(t, putBack())
+	}
+	if after := r.awaitReopening(before); (after.Media != before.Media) != (remedy == "emptied") {
+		t.Fatalf("was %+v, is %+v", before, after)
+	}
+	r.expectBytes(fabric.Fast, 0, []byte(kept))
+	r.expectBytes(fabric.Bulk, 0, []byte(kept))
+	r.expect(nil, write(fabric.Fast, at(0, "works")))
+}
+
 func TestOwnWritesAndOthersReadsAreNoIntrusion(t *testing.T) {
 	dir := t.TempDir()
 	r := onHost(t, calm, dir)
@@ -169,11 +238,15 @@ func TestEitherSuperblockIsEnough(t *testing.T) {
 		for _, which := range damaged {
 			overwrite(t, filepath.Join(dir, logName), superblockOffset(which)+12, []byte{9})
 		}
-		if r = onHost(t, calm, dir); (r.drive().Media == media) != (len(damaged) == 1) {
-			t.Fatalf("with copies %v damaged: %+v", damaged, r.drive())
+		r = onHost(t, calm, dir, t.TempDir())
+		if len(damaged) == 2 {
+			r.awaitFailure("no superblock is intact. Nothing has been erased")
+		} else if r.drive().Media != media {
+			t.Fatalf("with copy %v damaged: %+v", damaged, r.drive())
+		} else {
+			r.expectBytes(fabric.Fast, 0, []byte("kept"))
 		}
 	}
-	r.expectBytes(fabric.Fast, 0, make([]byte, 4))
 }
 
 func TestRefusals(t *testing.T) {

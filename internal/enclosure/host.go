@@ -297,10 +297,40 @@ func (f *hostFile) fallocate(mode uint32, offset, length int64) error {
 }
 
 func (f *hostFile) Allocate(offset, length int64) error {
-	if err := f.fallocate(0, offset, length); !errors.Is(err, errors.ErrUnsupported) {
+	switch err := f.fallocate(0, offset, length); {
+	case errors.Is(err, errors.ErrUnsupported):
+		return nil // such a file system can promise nothing
+	case isNoSpace(err) && f.ownsBlocks(offset, length):
+		return nil // XFS wants room for the whole range, even if the file has it already
+	default:
 		return err
 	}
-	return nil // such a file system can promise nothing
+}
+
+// An extentQuery is Linux's struct fiemap, with room for one struct fiemap_extent.
+type extentQuery struct {
+	start, length           uint64
+	flags, found, wanted, _ uint32
+	first                   struct {
+		start, physical, length uint64
+		_                       [2]uint64
+		flags                   uint32
+		_                       [3]uint32
+	}
+}
+
+// ownsBlocks reports whether the whole range has blocks, and shares none with a snapshot.
+func (f *hostFile) ownsBlocks(offset, length int64) bool {
+	const fiemap, shared = 0xc020660b, 0x2000 // FS_IOC_FIEMAP and FIEMAP_EXTENT_SHARED
+	for at, end := uint64(offset), uint64(offset+length); at < end; {
+		q := extentQuery{start: at, length: end - at, wanted: 1}
+		_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(f.fd), fiemap, uintptr(unsafe.Pointer(&q)))
+		if errno != 0 || q.found == 0 || q.first.start > at || q.first.flags&shared != 0 {
+			return false
+		}
+		at = q.first.start + q.first.length
+	}
+	return true
 }
 
 func (f *hostFile) Punch(offset, length int64) error {

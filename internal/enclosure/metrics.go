@@ -21,6 +21,11 @@ var (
 	checkpointSyncs = syncSeconds.WithLabelValues("checkpoint")
 )
 
+var badBlocks = prometheus.NewCounter(prometheus.CounterOpts{
+	Name: "shoal_enclosure_bad_blocks_total",
+	Help: "Times that a block of a working disk could not be read, and was passed on as rot.",
+})
+
 func observeSince(o prometheus.Observer, start time.Time) { o.Observe(time.Since(start).Seconds()) }
 
 // traffic counts a drive's requests, by space. It is kept under the drive's lock,
@@ -58,7 +63,7 @@ func driveMetric(name, help string, labels ...string) *prometheus.Desc {
 
 // Metrics returns the collectors for the enclosure and each of its drives.
 func (e *Enclosure) Metrics() []prometheus.Collector {
-	return []prometheus.Collector{syncSeconds, prometheus.CollectorFunc(e.collect)}
+	return []prometheus.Collector{syncSeconds, badBlocks, prometheus.CollectorFunc(e.collect)}
 }
 
 func (e *Enclosure) collect(out chan<- prometheus.Metric) {

@@ -16,7 +16,7 @@ import (
 //	32  for each patch: offset, 2*length (+1 for zeros) as varints, then its data
 //	    padding to a whole block, so that no write touches an earlier record
 //
-// Positions count bytes from the drive's opening and never wrap. A record counts
+// Positions count bytes, and never wrap. A record counts
 // only if it has the superblock's incarnation and the position at which replay
 // expects it. Each opening draws a new incarnation, so whatever lay beyond a
 // torn or damaged record can never be replayed later.

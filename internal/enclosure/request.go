@@ -17,12 +17,13 @@ type request struct {
 	pages  socket.Pages // or the whole answer, with Bulk bytes that were not copied
 
 	// The rest belongs to the drive, under its lock.
-	held     int   // its index among the drive's held requests
-	cost     int   // what it counts against its backlog while held
-	outcome  error // decided, but not yet fit to be told
-	coldness int   // times that it has had to wait for the page cache
-	reserved bool  // its patches have space
-	spoiled  bool  // a write began under this Bulk read
+	held      int     // its index among the drive's held requests
+	cost      int     // what it counts against its backlog while held
+	outcome   error   // decided, but not yet fit to be told
+	coldness  int     // times that it has had to wait for the page cache
+	badBlocks []int64 // that it met in Fast's file, when it last did
+	reserved  bool    // its patches have space
+	spoiled   bool    // a write began under this Bulk read
 }
 
 var requests = sync.Pool{New: func() any { return new(request) }}

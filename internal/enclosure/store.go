@@ -21,6 +21,7 @@ type store struct {
 	super   superblock // as last written
 	doubted int        // the superblock copy to overwrite first
 	backing backingGauge
+	start   logStart
 	// discontinuity says why the recovered drive could not vouch for its contents, if so.
 	discontinuity error
 
@@ -28,7 +29,22 @@ type store struct {
 	unwatched error       // why that might go unnoticed
 }
 
-func newStore(dir directory) *store { return &store{dir: dir, intruded: make(chan string, 1)} }
+// A logStart is how the log stands after its replay, and then after begin.
+type logStart struct {
+	head, epoch uint64
+	// settledEpoch is the last epoch in which no wipe was unfinished.
+	settledEpoch uint64
+}
+
+func newStore(dir directory, log *slog.Logger) *store {
+	s := &store{dir: dir, intruded: make(chan string, 1)}
+	s.backing.log = log
+	judge := &sectorJudge{reference: &s.log.area, log: log}
+	for _, a := range s.areas() {
+		a.judge = judge
+	}
+	return s
+}
 
 var fileNames = []string{logName, fastName, bulkName, ballastName}
 
@@ -44,20 +60,23 @@ func checkNames(dir directory) error {
 }
 
 // openStore recovers the drive in dir under a new incarnation. If there is no
-// usable drive, it formats one of the given size. After a failure, the page
+// trace of a drive, it formats one of the given size. After a failure, the page
 // cache may hold bytes that the disk does not, and is distrusted. So are the files.
 func openStore(dir directory, size int64, afterFailure bool, log *slog.Logger) (*store, error) {
 	if err := checkNames(dir); err != nil {
 		return nil, err
 	}
-	s := newStore(dir)
+	s := newStore(dir, log)
 	err := s.recover(afterFailure)
 	if errors.Is(err, errUnusable) {
-		if files, _ := dir.List(); slices.ContainsFunc(fileNames, func(name string) bool { return files[name] != "" }) {
-			log.Warn("drive is beyond use and starts blank; the cluster will rebuild it", "err", err)
-		}
 		s.close()
-		s = newStore(dir)
+		if err := checkErasable(dir, err); err != nil {
+			return nil, err
+		}
+		if files, _ := dir.List(); slices.ContainsFunc(fileNames, func(name string) bool { return files[name] != "" }) {
+			log.Warn("drive has no label and starts blank; the cluster will rebuild it", "err", err)
+		}
+		s = newStore(dir, log)
 		err = s.format(size)
 	}
 	if err == nil {
@@ -70,12 +89,51 @@ func openStore(dir directory, size int64, afterFailure bool, log *slog.Logger) (
 	if s.discontinuity != nil {
 		log.Warn("drive cannot vouch for its contents; the cluster will verify all of them", "cause", s.discontinuity)
 	}
-	s.backing.log = log
 	s.measureBacking()
 	if s.unwatched != nil {
 		log.Warn("other programs' writes to the drive's files may go unnoticed until the scrub", "err", s.unwatched)
 	}
 	return s, nil
+}
+
+// checkErasable returns an error if a drive that cannot be used still has a label or a
+// superblock. What it lacks may only have been moved away, or still be on its way.
+func checkErasable(dir directory, whyUnusable error) error {
+	for _, name := range []string{logName, fastName, bulkName} {
+		sealed, err := hasSeal(dir, name)
+		if err != nil {
+			return err
+		}
+		if sealed {
+			return fmt.Errorf("%w. Nothing has been erased: put the files back, or empty the directory to make it a blank drive", whyUnusable)
+		}
+	}
+	return nil
+}
+
+func hasSeal(dir directory, name string) (bool, error) {
+	f, err := dir.Open(name, false)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer f.Close()
+	sector := make([]byte, sectorSize)
+	for _, place := range []struct {
+		offset int64
+		magic  string
+	}{{0, labelMagic}, {superblockOffset(0), superblockMagic}, {superblockOffset(1), superblockMagic}} {
+		if _, err := f.ReadAt(sector, place.offset); err == io.EOF {
+			break
+		} else if err != nil {
+			return false, err
+		}
+		if intact, err := unseal(sector, place.magic); intact || err != nil {
+			return intact, err
+		}
+	}
+	return false, nil
 }
 
 func (s *store) areas() []*area { return []*area{&s.log.area, &s.fast.area, &s.bulk} }
@@ -146,7 +204,7 @@ func (s *store) recover(afterFailure bool) error {
 func (s *store) readSuperblock() error {
 	sector := make([]byte, sectorSize)
 	for which := range 2 {
-		if _, err := s.log.file.ReadAt(sector, superblockOffset(which)); err == io.EOF {
+		if _, err := s.log.readAt(sector, superblockOffset(which)); err == io.EOF {
 			break
 		} else if err != nil {
 			return err
@@ -172,6 +230,9 @@ func (s *store) replay() error {
 	defer scratch.release()
 	s.log.incarnation = s.super.incarnation
 	for position := s.super.tail; ; {
+		if s.start.head = position; s.fast.wipes.isEmpty() {
+			s.start.settledEpoch = s.super.epoch
+		}
 		record, epoch, err := s.log.load(position, scratch.bytes)
 		if record == nil {
 			return err
@@ -188,8 +249,8 @@ func (s *store) replay() error {
 	}
 }
 
-// format makes blank files. They become a drive when begin writes a superblock;
-// a crash before then leaves none, and they are formatted again.
+// format makes blank files. They become a drive with their first superblock, and get their
+// labels only after that. So a crash leaves either a drive, or files that may be formatted again.
 func (s *store) format(size int64) error {
 	for _, name := range fileNames {
 		if err := s.dir.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -221,10 +282,21 @@ func (s *store) format(size int64) error {
 		}
 	}
 	s.fast.ballast.open(s.dir, s.log.size)
-	return s.bulk.file.Sync() // its length; the checkpoint in begin syncs the others
+	for _, a := range s.areas() {
+		if err := a.file.Sync(); err != nil {
+			return err
+		}
+	}
+	if err := s.dir.Sync(); err != nil {
+		return err
+	}
+	s.super.sequence = 1
+	s.super.incarnation = randomID()
+	s.doubted = 1
+	return s.writeSuperblock(seal(superblockMagic, s.super.words()...), 0)
 }
 
-// begin starts a new incarnation, with an empty log.
+// begin starts a new incarnation, whose log has nothing but the wipes that are unfinished.
 func (s *store) begin() error {
 	if s.discontinuity != nil {
 		if err := s.disown(); err != nil {
@@ -242,7 +314,11 @@ func (s *store) begin() error {
 	}
 	s.log.incarnation = randomID()
 	s.super.incarnation = s.log.incarnation
-	return s.checkpoint(0, s.super.epoch)
+	tail, epoch, err := s.carryWipesOver()
+	if err != nil {
+		return err
+	}
+	return s.checkpoint(tail, epoch)
 }
 
 // checkpoint frees the log before tail, whose records have all been applied.
@@ -265,7 +341,7 @@ func (s *store) checkpoint(tail, epoch uint64) error {
 func (s *store) writeSuperblock(sector []byte, which int) error {
 	s.log.syncing.Lock()
 	defer s.log.syncing.Unlock()
-	if _, err := s.log.file.WriteAt(sector, superblockOffset(which)); err != nil {
+	if err := s.log.writeAt(sector, superblockOffset(which)); err != nil {
 		return err
 	}
 	return s.log.sync()

@@ -140,6 +140,17 @@ func (d *Drive) Rot(s fabric.Space, count int) {
 	})
 }
 
+// WearOut makes count of the pages that have been written into sectors that cannot be read.
+// As from a real enclosure, each reads as bytes of 0xff, but for what is written there later.
+func (d *Drive) WearOut(s fabric.Space, count int) {
+	d.world.change(func() {
+		written := slices.Sorted(maps.Keys(d.spaces[s]))
+		for i := 0; i < count && len(written) > 0; i++ {
+			d.spaces[s].write(written[d.world.random.IntN(len(written))]*pageSize, bytes.Repeat([]byte{0xff}, pageSize))
+		}
+	})
+}
+
 func (d *Drive) report() fabric.DriveReport {
 	if d.lost {
 		return fabric.DriveReport{Lost: true}

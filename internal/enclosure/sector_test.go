@@ -1,0 +1,137 @@
+package enclosure
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"shoal/internal/fabric"
+	"shoal/internal/fabric/fabrictest"
+)
+
+var (
+	goodBlock = fill('k', blockSize)
+	badBlock  = fill(garbage, blockSize)
+)
+
+// withContents returns a drive whose spaces begin with good blocks, which its log no longer has.
+func withContents(t *testing.T, timing timing, disk *fakeDisk) *rig {
+	r := onFakes(t, calm, disk)
+	for _, space := range []fabric.Space{fabric.Fast, fabric.Bulk} {
+		r.expect(nil, write(space, at(0, fill('k', minUncachedRead))))
+	}
+	r.stop()
+	return onFakes(t, timing, disk)
+}
+
+func TestABadBlockReadsAsGarbageUntilItIsWritten(t *testing.T) {
+	for space, name := range map[fabric.Space]string{fabric.Fast: fastName, fabric.Bulk: bulkName} {
+		for _, blocks := range []int{3, 8, minUncachedRead / blockSize} { // Each is read in another way.
+			t.Run(fmt.Sprint(name, "/", blocks), func(t *testing.T) {
+				t.Parallel()
+				disk := newFakeDisk(1)
+				r := withContents(t, brisk, disk)
+				before := r.drive()
+				disk.wearOut(name, dataStart+blockSize)
+				r.expectBytes(space, 0, []byte(goodBlock+badBlock+strings.Repeat(goodBlock, blocks-2)))
+				if disk.badPages() != 1 {
+					t.Error("a read has written over the block")
+				}
+				r.expect(nil, write(space, at(blockSize, goodBlock)))
+				r.expectBytes(space, 0, []byte(strings.Repeat(goodBlock, blocks)))
+				if r.drive() != before {
+					t.Error("the drive did not stay up")
+				}
+			})
+		}
+	}
+}
+
+func TestABadBlockCanBeComparedAndWrittenInPart(t *testing.T) {
+	disk := newFakeDisk(1)
+	r := withContents(t, brisk, disk)
+	before := r.drive()
+	disk.wearOut(fastName, dataStart)
+	r.expect(fabric.ErrMismatch, cas(fabric.Bulk, at(8, "kkkk"), at(0, goodBlock)))
+	r.expect(nil, cas(fabric.Fast, at(8, badBlock[:4]), at(8, "word")))
+	fabrictest.Eventually(t, "the block is replaced", func() bool { return disk.badPages() == 0 })
+	want := []byte(badBlock[:8] + "word" + badBlock[12:] + goodBlock)
+	r.expectBytes(fabric.Fast, 0, want)
+	if r.drive() != before {
+		t.Error("the drive did not stay up")
+	}
+
+	// The replay meets the same.
+	r.stop()
+	disk.wearOut(fastName, dataStart)
+	onFakes(t, calm, disk).expectBytes(fabric.Fast, 0, want)
+}
+
+func TestABadBlockInTheDrivesOwnRecordsCostsNoContents(t *testing.T) {
+	for _, place := range []struct {
+		name   string
+		offset int64
+	}{
+		{logName, 0}, {fastName, 0}, {bulkName, 0},
+		{logName, superblockOffset(0)}, {logName, superblockOffset(1)}, {logName, dataStart},
+	} {
+		for _, when := range []string{"running", "stopped"} {
+			t.Run(fmt.Sprint(place, when), func(t *testing.T) {
+				t.Parallel()
+				disk := newFakeDisk(1)
+				r := withContents(t, brisk, disk)
+				media := r.drive().Media
+				if when == "stopped" {
+					r.stop()
+				}
+				disk.wearOut(place.name, place.offset)
+				if when == "stopped" {
+					r = onFakes(t, brisk, disk)
+				}
+				before := r.drive()
+				for range 2 * minRingSize / fabric.MaxFastWrite { // which takes checkpoints
+					r.expect(nil, write(fabric.Fast, at(1<<20, fill('x', fabric.MaxFastWrite))))
+				}
+				fabrictest.Eventually(t, "the block is replaced", func() bool { return disk.badPages() == 0 })
+				r.expectBytes(fabric.Fast, 0, []byte(goodBlock))
+				r.expectBytes(fabric.Bulk, 0, []byte(goodBlock))
+				if after := r.drive(); after != before || after.Media != media {
+					t.Errorf("was %+v, is %+v", before, after)
+				}
+			})
+		}
+	}
+}
+
+// The disk fails so many reads in a row, whatever they are for.
+func TestADiskThatFailsEveryReadForAMomentLosesNothing(t *testing.T) {
+	for _, failures := range []int64{1, 2, 3, 4, 5, 6, 7, 8, 10, 12, 16, 30} {
+		for _, space := range []fabric.Space{fabric.Fast, fabric.Bulk} {
+			t.Run(fmt.Sprint(failures, "/", space), func(t *testing.T) {
+				t.Parallel()
+				disk, timing := newFakeDisk(1), calm
+				timing.quiet = time.Millisecond
+				r := withContents(t, timing, disk)
+				var reads atomic.Int64
+				disk.setIntercept(func(call, _ string) error {
+					switch {
+					case call == "peek" && reads.Load() < failures:
+						return errCold
+					case strings.HasPrefix(call, "read") && reads.Add(1) <= failures:
+						return syscall.EIO
+					}
+					return nil
+				})
+				want := goodBlock + goodBlock
+				op := &fabric.Op{Space: space, Into: make([]byte, len(want))}
+				fabrictest.Eventually(t, "the read is answered", func() bool { return fabrictest.Do(r.link, op) == nil })
+				if string(op.Into) != want {
+					t.Errorf("read %.8q...%.8q", op.Into, op.Into[blockSize:])
+				}
+			})
+		}
+	}
+}
