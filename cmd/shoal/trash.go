@@ -84,14 +84,19 @@ to the trash. Below PATH, a name that is in use is left alone unless --replace i
 				return err
 			}
 			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error {
-				done, err := s.FS.Restore(ctx, path, fs.RestoreOptions{Since: fs.Time(since), Before: fs.Time(before), Replace: replace})
+				options := fs.RestoreOptions{Since: since.at, Before: before.at, Period: since.text + "/" + before.text, Replace: replace}
+				done, err := s.FS.Restore(ctx, path, options)
 				if errors.Is(err, fs.ErrNotFound) {
 					return fmt.Errorf("the trash holds nothing to restore at %s; 'shoal trash list' shows what it holds", printablePath(path))
 				}
 				if err != nil {
 					return fmt.Errorf("%w; run the command again to restore the rest", err)
 				}
-				return printRestoration(done, asJSON)
+				if err := printRestoration(done, asJSON); err != nil || done.Unlinkable == nil {
+					return err
+				}
+				return fmt.Errorf("%s hard links such as %s could not be restored, since their files have been deleted for good or moved to another project",
+					humanize.Comma(int64(len(done.Unlinkable))), printablePath(done.Unlinkable[0]))
 			})
 		},
 	}
@@ -111,7 +116,11 @@ func printRestoration(done fs.Restoration, asJSON bool) error {
 	if asJSON {
 		return printJSON(map[string]any{
 			"files": done.Files, "directories": done.Directories, "bytes": done.Bytes, "skipped": append([]string{}, done.Skipped...),
+			"resumed": done.Resumed != 0,
 		})
+	}
+	if done.Resumed != 0 {
+		fmt.Printf("finished the restore that began at %s, which leaves out what has been deleted since\n", done.Resumed.Std().Format(time.RFC3339))
 	}
 	fmt.Printf("restored %s files (%s) and %s directories\n", humanize.Comma(done.Files), inBytes(done.Bytes), humanize.Comma(done.Directories))
 	if len(done.Skipped) > 0 {
@@ -149,16 +158,14 @@ func newTrashEmptyCommand(t *target) *cobra.Command {
 }
 
 // A momentFlag is a time as 'trash list' prints it, or a period that ends now.
-type momentFlag fs.Time
+type momentFlag struct {
+	at   fs.Time
+	text string
+}
 
 func (m *momentFlag) Type() string { return "time" }
 
-func (m *momentFlag) String() string {
-	if *m == 0 {
-		return ""
-	}
-	return fs.Time(*m).Std().Format(time.RFC3339)
-}
+func (m *momentFlag) String() string { return m.text }
 
 func (m *momentFlag) Set(text string) error {
 	moment, err := time.Parse(time.RFC3339, text)
@@ -168,6 +175,6 @@ func (m *momentFlag) Set(text string) error {
 	if err != nil || time.Since(moment).Abs() > 2*maxPeriod {
 		return errors.New("want a time such as 2027-01-05T09:00:00Z, or how long ago, such as 90m or 2d")
 	}
-	*m = momentFlag(moment.UnixNano())
+	*m = momentFlag{fs.Time(moment.UnixNano()), text}
 	return nil
 }

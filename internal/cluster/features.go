@@ -27,9 +27,12 @@ const NLMOwnersByAddress Feature = "nlm-owners-by-address"
 // from one to MaxMembers members: see absent.go.
 const AbsentMembers Feature = "absent-members"
 
+// ExactRestores adds the plans of restores, and the inodes that keep one name of several in the trash.
+const ExactRestores Feature = "exact-restores"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
-var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers}
+var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores}
 
 // KnownFeatures returns the features of this build. A new cluster has them all.
 func KnownFeatures() []Feature { return slices.Clone(knownFeatures) }

@@ -311,18 +311,18 @@ func (c *Census) findLoops() {
 	}
 }
 
-// lostAndFound returns the directory in Root where Repair puts unreachable inodes,
-// which may have been in private directories. Any user can make names in Root, so
+// lostAndFound returns the directory in top, which is Root or a project's, for inodes that have
+// lost their place. That may have been private. Any user may be able to make names in top, so
 // it passes over a name unless that is a directory which only root can enter.
-func (f *FS) lostAndFound(ctx context.Context) (Attr, error) {
+func (f *FS) lostAndFound(ctx context.Context, top Ino) (Attr, error) {
 	mode := uint32(0o700)
 	name := "lost+found"
 	for suffix := 1; ; suffix++ {
-		_, _, err := f.Create(ctx, Caller{}, Root, name, Spec{Kind: Directory, Attrs: Change{Mode: &mode}})
+		_, _, err := f.Create(ctx, Caller{}, top, name, Spec{Kind: Directory, Attrs: Change{Mode: &mode}, ignoresQuota: true})
 		if ignoring(err, ErrExists) != nil {
 			return Attr{}, err
 		}
-		found, _, err := f.Lookup(ctx, Caller{}, Root, name)
+		found, _, err := f.Lookup(ctx, Caller{}, top, name)
 		if ignoring(err, ErrNotFound) != nil {
 			return Attr{}, err
 		}
@@ -345,7 +345,7 @@ func (f *FS) Repair(ctx context.Context, p Problem) (repaired bool, err error) {
 	}
 	var found Attr
 	if p.Fault == Unreachable {
-		found, err = f.lostAndFound(ctx)
+		found, err = f.lostAndFound(ctx, Root)
 		if err != nil {
 			return false, err
 		}

@@ -18,8 +18,9 @@ type birth struct {
 	// with are records to be written after the inode, or along with it.
 	with []record
 	// settled, if not nil, is called once they have been, or never will be.
-	settled func()
-	named   bool
+	settled      func()
+	named        bool
+	ignoresQuota bool
 }
 
 // prepare makes tx wait for the inode to have been written as want.
@@ -30,7 +31,10 @@ func (f *FS) prepare(ctx context.Context, tx *txn.Tx, b *birth, want *inode) {
 }
 
 func (f *FS) writeBirth(ctx context.Context, b *birth, n inode) error {
-	if err := cmp.Or(f.mayGrow(), f.mayAdd(&n)); err != nil {
+	if err := f.mayGrow(); err != nil {
+		return err
+	}
+	if err := f.mayAdd(&n); err != nil && !b.ignoresQuota {
 		return err
 	}
 	f.numbers.births.Add(1)
@@ -106,7 +110,7 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 	if isDots(name) {
 		return Attr{}, Delta{}, ErrExists
 	}
-	b := &birth{ino: f.newIno(spec.Kind)}
+	b := &birth{ino: f.newIno(spec.Kind), ignoresQuota: spec.ignoresQuota}
 	defer f.abandon(b)
 	var d dirChange
 	var existing Ino
@@ -232,10 +236,13 @@ func (f *FS) Link(ctx context.Context, c Caller, ino, dir Ino, name string) (Att
 			return ErrExists
 		case target.Kind == Directory || !c.mayLink(target.Attr):
 			return ErrNotOwner
-		case target.Project != d.Project:
-			return ErrCrossProject
+		}
+		id, err := f.projectOfLink(tx, target, d.inode)
+		if err != nil {
+			return err
 		}
 		mergeInode(tx, ino, func(n *inode) error {
+			n.Project = id
 			if n.Links >= MaxLinks {
 				return ErrTooManyLinks
 			}

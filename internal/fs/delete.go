@@ -105,13 +105,19 @@ func (f *FS) deleteAbsent(ctx context.Context, tx *txn.Tx, c Caller, t trail, p 
 
 func (f *FS) unmark(ctx context.Context, tx *txn.Tx, c Caller, t trail, cond Condition) error {
 	dir := t.last()
-	if err := cmp.Or(c.mayUseDir(watchInode(tx, dir, nil), MayWrite), cond.judge(tx, t.end())); err != nil {
+	past := watchInode(tx, dir, nil)
+	if err := cmp.Or(c.mayUseDir(past, MayWrite), cond.judge(tx, t.end())); err != nil {
 		return err
 	}
+	keepsLabel := wantsTrash(tx, past.Project)
 	mergeInode(tx, dir, func(n *inode) error {
 		n.stampMark(txn.RequestOf(ctx), !n.prunable())
-		n.flags, n.tag = n.flags&^marked, nil
-		n.setBlob(nil)
+		n.setFlag(wasMarked, keepsLabel && n.is(marked|wasMarked))
+		n.flags &^= marked
+		if !keepsLabel {
+			n.tag = nil
+			n.setBlob(nil)
+		}
 		return nil
 	})
 	return nil

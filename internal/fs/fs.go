@@ -14,6 +14,7 @@
 //	| Inodes | ino | 'w' | number | op id |  an earlier receipt
 //	| Lanes | lane | ino | name |            an entry of a wide directory
 //	| Uploads | shard | bucket | ino |       an upload in progress
+//	| Restores | command | began | index |   what an unfinished restore has chosen
 //	| Removals | ino |                       a removed tree that is being taken apart
 //
 // Things are durable before anything points at them: data, then extents and the
@@ -45,6 +46,8 @@ type FS struct {
 	ledger  *project.Ledger
 
 	numbers     numbers
+	adoptions   adoptions
+	leaps       leaps
 	blocks      blocks
 	reads       *turnstile
 	uploads     *gate
@@ -78,6 +81,7 @@ func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Stor
 	db.Expect(keyspace.Uploads, checkRecord)
 	db.Expect(keyspace.Lanes, checkRecord)
 	db.Expect(keyspace.Removals, checkRemoval)
+	db.Expect(keyspace.Restores, checkPlanPiece)
 	f.ledger = project.Open(s, db, counter{})
 	db.Expect(keyspace.Settings, checkSetting)
 	f.declareRegions()

@@ -15,7 +15,7 @@ import (
 //	| kind | flags | mode | links | uid | gid | size | ctime | mtime | atime |
 //	[ parent | name ] [ holes ] [ device ] [ verifier ] [ tag | blob size | blob ]
 //	[ layout | burst | busy until | dying | marked at | lease ] [ cuts ] [ upload | parts | base size ]
-//	[ names lost ] [ touches ] [ project ] [ drop box ] [ removed at ]
+//	[ names lost ] [ touches ] [ project ] [ drop box ] [ removed at ] [ stands for ]
 type inode struct {
 	Attr
 	flags flags
@@ -60,6 +60,8 @@ type inode struct {
 	dropBox Ino
 	// removedAt is when an inode that is trashed or detached lost its name.
 	removedAt Time
+	// standsFor, if not 0, is a file that has lost one of several names. This inode keeps that name in the trash.
+	standsFor Ino
 }
 
 type flags uint64
@@ -96,6 +98,9 @@ const (
 	isShared        // holds Attr.Shared
 	hasHoles        // worked out by encode
 	wasShut         // a directory that is in a removed tree, or has been: see shut.go
+	isKeptName      // worked out by encode
+	wasAboveTrash   // a directory outside projects, below which a project may have been removed: see keeperOf
+	wasMarked       // a directory whose key has been deleted, and that keeps its label for a restore
 
 	// removed inodes have no name, and clients are told that they no longer exist.
 	removed = trashed | detached
@@ -122,6 +127,7 @@ func (n *inode) encode() []byte {
 	n.setFlag(hasLostNames, n.namesLost != 0)
 	n.setFlag(inProject, n.Project != 0)
 	n.setFlag(hasDropBox, n.dropBox != 0)
+	n.setFlag(isKeptName, n.standsFor != 0)
 	w := make(codec.Writer, 0, 64+len(n.name)+len(n.tag)+len(n.blob)).Byte(byte(n.Kind)).Uint(uint64(n.flags)).
 		Uint(uint64(n.Mode)).Uint(uint64(n.Links)).Uint(uint64(n.UID)).Uint(uint64(n.GID)).Int(n.Size).
 		Word(uint64(n.Ctime)).Int(int64(n.Mtime - n.Ctime)).Int(int64(n.Atime - n.Ctime))
@@ -169,6 +175,9 @@ func (n *inode) encode() []byte {
 	}
 	if n.is(removed) {
 		w = w.Word(uint64(n.removedAt))
+	}
+	if n.is(isKeptName) {
+		w = w.Uint(uint64(n.standsFor))
 	}
 	return w
 }
@@ -231,6 +240,9 @@ func readInodeRecord(r *codec.Reader, ino Ino) (n inode) {
 	}
 	if n.is(removed) {
 		n.removedAt = Time(r.Word())
+	}
+	if n.is(isKeptName) {
+		n.standsFor = Ino(r.Uint())
 	}
 	return n
 }

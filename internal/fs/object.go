@@ -296,7 +296,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 	rivals := rivalry{request: request}
 	body := func(tx *txn.Tx) error {
 		u.remains = remains{}
-		t, err := f.makePath(ctx, tx, c, p, cond)
+		t, err := f.makePath(ctx, tx, c, p, cond, content.upload != 0)
 		if err != nil {
 			return err
 		}
@@ -411,8 +411,9 @@ func (r *rivalry) worthWaiting() bool {
 	return r.waits <= maxRivalWaits
 }
 
-// makePath follows a path to its end, with a chore for each missing directory.
-func (f *FS) makePath(ctx context.Context, tx *txn.Tx, c Caller, p path, cond Condition) (trail, error) {
+// makePath follows a path to its end, with a chore for each missing directory. Those of
+// an upload that is being completed ignore the quota, as it does.
+func (f *FS) makePath(ctx context.Context, tx *txn.Tx, c Caller, p path, cond Condition, ignoresQuota bool) (trail, error) {
 	t, err := f.follow(ctx, tx, c, p)
 	if err != nil || t.reaches(p) {
 		return t, err
@@ -432,9 +433,9 @@ func (f *FS) makePath(ctx context.Context, tx *txn.Tx, c Caller, p path, cond Co
 	return t, chore(func() error {
 		request := txn.RequestOf(ctx)
 		// Every rank of a job puts its first key at once.
-		_, err, _ := f.implying.Do(fmt.Sprint(dir, "/", c.UID, "/", name), func() (any, error) {
+		_, err, _ := f.implying.Do(fmt.Sprint(dir, "/", c.UID, "/", ignoresQuota, "/", name), func() (any, error) {
 			maker := c.identity()
-			spec := Spec{Kind: Directory, Attrs: Change{Mode: &parent.Mode}, Shared: parent.Shared}
+			spec := Spec{Kind: Directory, Attrs: Change{Mode: &parent.Mode}, Shared: parent.Shared, ignoresQuota: ignoresQuota}
 			deadEnd := f.deadEndKey(t, p, len(t.dirs)-1)
 			_, _, err := f.create(txn.WithRequest(f.session.Context(), request), maker, dir, name, spec, deadEnd)
 			return nil, err
@@ -461,7 +462,7 @@ func (f *FS) mark(ctx context.Context, c Caller, p path, label Label, cond Condi
 		return o, ErrTooLarge
 	}
 	err = f.run(ctx, func(tx *txn.Tx) error {
-		t, err := f.makePath(ctx, tx, c, p, cond)
+		t, err := f.makePath(ctx, tx, c, p, cond, false)
 		if err != nil {
 			return err
 		}

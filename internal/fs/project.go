@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"shoal/internal/project"
 	"shoal/internal/txn"
@@ -23,6 +26,9 @@ import (
 //     that whoever saw it without the project has committed or must start again. Then
 //     they are adopted, and last the flag comes off. A directory with the flag cannot
 //     move, so whoever resumes the adoption finds all that is left to do.
+//
+// Until then an inode with no project may be in one. A delete, which needs to know of its
+// trash, and a link both climb the tree to find out.
 
 // ErrNested refuses a project that would lie inside another, or have one inside it.
 var ErrNested = errors.New("projects cannot be nested")
@@ -39,11 +45,88 @@ type Project struct {
 
 func (n *inode) isProjectTop() bool { return n.exists() && n.Project == n.Ino }
 
-// Projects lists the projects by path. It checks no permissions.
-func (f *FS) Projects(ctx context.Context) (list []Project, _ error) {
-	records, err := f.ledger.Refresh(ctx)
+// adoptions is what a session knows of the projects that are being added.
+type adoptions struct {
+	// pending says that a project with a trash was still being added when the session last looked.
+	pending atomic.Bool
+
+	mu sync.Mutex
+	// finished holds those whose tops need not be read again.
+	finished map[Ino]bool
+}
+
+func (f *FS) isAdopting() bool { return f.adoptions.pending.Load() }
+
+// RefreshProjects renews what the session remembers of the projects, and returns them.
+func (f *FS) RefreshProjects(ctx context.Context) (map[project.ID]project.Project, error) {
+	a := &f.adoptions
+	projects, err := f.ledger.Refresh(ctx)
 	if err != nil {
 		return nil, translate(err)
+	}
+	f.leaps.forget()
+	finished := map[Ino]bool{}
+	var doubtful []Ino
+	a.mu.Lock()
+	for _, id := range slices.Sorted(maps.Keys(projects)) {
+		if a.finished[Ino(id)] {
+			finished[Ino(id)] = true
+		} else if projects[id].Trash > 0 {
+			doubtful = append(doubtful, Ino(id))
+		}
+	}
+	a.mu.Unlock()
+	tops, err := readInodes(f.db.View(ctx), doubtful)
+	if err != nil {
+		return nil, translate(err)
+	}
+	pending := false
+	for i, top := range tops {
+		finished[doubtful[i]] = !top.is(adopting)
+		pending = pending || top.is(adopting)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.finished = finished
+	a.pending.Store(pending)
+	return projects, nil
+}
+
+// projectAbove returns the project of the nearest directory that has one, from dir upwards, or 0.
+func projectAbove(tx *txn.Tx, dir *inode) Ino {
+	sameParent := func(past, current *inode) bool { return past.parent == current.parent }
+	for depth := 0; dir.exists() && dir.Project == 0 && dir.parent != Root && depth < maxAncestors; depth++ {
+		dir = watchInode(tx, dir.parent, sameParent)
+	}
+	return dir.Project
+}
+
+// projectOfLink returns the project that a file has once it is linked into dir, or refuses that.
+func (f *FS) projectOfLink(tx *txn.Tx, file, dir *inode) (Ino, error) {
+	if file.Project == dir.Project {
+		return file.Project, nil
+	}
+	id := projectAbove(tx, dir)
+	if file.Project == id {
+		return id, nil
+	}
+	if file.Project != 0 {
+		return 0, ErrCrossProject
+	}
+	top := watchInode(tx, id, func(past, current *inode) bool { return past.is(adopting) == current.is(adopting) })
+	if !top.is(adopting) {
+		return 0, ErrCrossProject
+	}
+	// Nothing tells whether the file is in the tree. If not, it comes in as by a rename, and
+	// counts as one that had names on both sides when the project was added.
+	return id, f.mayBringIn(file, id)
+}
+
+// Projects lists the projects by path. It checks no permissions.
+func (f *FS) Projects(ctx context.Context) (list []Project, _ error) {
+	records, err := f.RefreshProjects(ctx)
+	if err != nil {
+		return nil, err
 	}
 	var tops []Ino
 	for id := range records {
@@ -79,10 +162,8 @@ func (f *FS) AddProject(ctx context.Context, path string, change func(*project.S
 	if err != nil {
 		return Project{}, err
 	}
-	for _, p := range others {
-		if !p.Removed && p.Path != path && overlap(p.Path, path) {
-			return Project{}, fmt.Errorf("%w, and %q is one", ErrNested, p.Path)
-		}
+	if err := refuseNesting(others, path); err != nil {
+		return Project{}, err
 	}
 	top, err := f.makeDirectories(ctx, path)
 	if err == nil {
@@ -99,6 +180,21 @@ func (f *FS) AddProject(ctx context.Context, path string, change func(*project.S
 	}
 	added, err := f.ledger.Get(ctx, project.ID(top))
 	return Project{Project: added, Path: path}, translate(err)
+}
+
+func refuseNesting(projects []Project, path string) error {
+	if slices.ContainsFunc(projects, func(p Project) bool { return p.Path == path && !p.Removed }) {
+		return nil // Only its settings change.
+	}
+	for _, p := range projects {
+		switch {
+		case !p.Removed && overlap(p.Path, path):
+			return fmt.Errorf("%w, and %q is one", ErrNested, p.Path)
+		case p.Removed && p.Trash > 0 && p.Path != path && isWithin(p.Path, path):
+			return fmt.Errorf("%w, and %q is one that could be restored; empty its trash first", ErrNested, p.Path)
+		}
+	}
+	return nil
 }
 
 func (f *FS) makeDirectories(ctx context.Context, path string) (Ino, error) {
@@ -182,11 +278,14 @@ func (f *FS) arrive(tx *txn.Tx, moving *slot, source, target *dirChange, name st
 			if n.Links > 1 {
 				return ErrCrossProject
 			}
-			if err := f.withinQuota(to); err != nil {
+			if err := f.mayBringIn(n, to); err != nil {
 				return err
 			}
 		}
-		n.Project = to
+		// A file with several names stays with the first project that took it.
+		if n.Links == 1 || n.Project == 0 {
+			n.Project = to
+		}
 		return nil
 	})
 }
@@ -206,9 +305,28 @@ func (n *inode) mayMoveTo(to Ino) error {
 // It may be stopped at any point, and several sessions may do it at once.
 func (f *FS) Adopt(ctx context.Context, top Ino) error {
 	ctx = txn.WithoutRequest(ctx)
-	if unfinished, err := f.fenceForAdoption(ctx, top); err != nil || !unfinished {
-		return err
+	// A walk goes only so deep. Each directory at which one stops gets a walk of its own, and
+	// the first is then made again, to end the adoption of the directories on the way there.
+	for due := []Ino{top}; len(due) > 0; {
+		tooDeep, err := f.adoptBelow(ctx, due[len(due)-1])
+		if err != nil {
+			return err
+		}
+		if tooDeep == nil {
+			due = due[:len(due)-1]
+		}
+		due = append(due, tooDeep...)
 	}
+	return nil
+}
+
+// adoptBelow is one walk of Adopt. It returns the directories that were too deep for it.
+func (f *FS) adoptBelow(ctx context.Context, top Ino) (tooDeep []Ino, _ error) {
+	if unfinished, err := f.fenceForAdoption(ctx, top); err != nil || !unfinished {
+		return nil, err
+	}
+	var mu sync.Mutex
+	unfinished := map[Ino]bool{}
 	w := f.newWalker(ctx, Caller{removal: new(removal)}) // The tree may be a removed one.
 	w.enter = func(parent Ino, dir DirEntry) (bool, error) {
 		if err := f.adoptEntry(ctx, parent, dir); err != nil {
@@ -221,11 +339,78 @@ func (f *FS) Adopt(ctx context.Context, top Ino) error {
 		slices.SortFunc(files, func(a, b DirEntry) int { return cmp.Compare(a.Ino, b.Ino) })
 		return inParallel(files, maxChangesPerWalker, func(e DirEntry) error { return f.adoptEntry(ctx, dir, e) })
 	}
-	w.leave = func(_ Ino, dir DirEntry) error { return f.endAdoption(ctx, dir.Ino) }
-	if err := w.walk(top); err != nil {
+	w.tooDeep = func(dir Ino) error {
+		mu.Lock()
+		defer mu.Unlock()
+		tooDeep = append(tooDeep, dir)
+		unfinished[dir] = true
+		return nil
+	}
+	w.leave = func(parent Ino, dir DirEntry) error {
+		mu.Lock()
+		isUnfinished := unfinished[dir.Ino]
+		if isUnfinished {
+			unfinished[parent] = true
+		}
+		mu.Unlock()
+		if isUnfinished {
+			return nil
+		}
+		return f.endAdoption(ctx, dir.Ino)
+	}
+	if err := w.walk(top); err != nil || tooDeep != nil {
+		return tooDeep, err
+	}
+	if err := f.adoptUploads(ctx, top); err != nil {
+		return nil, err
+	}
+	return nil, f.endAdoption(ctx, top)
+}
+
+// adoptUploads adopts the uploads that were begun below a project's top. No directory names them.
+func (f *FS) adoptUploads(ctx context.Context, top Ino) error {
+	var bucket inode
+	err := climb(f.db.View(ctx), top, func(n *inode) bool {
+		bucket = *n
+		return !n.is(removed) && (n.Ino != top || n.isProjectTop())
+	})
+	if err != nil || bucket.parent != Root {
 		return err
 	}
-	return f.endAdoption(ctx, top)
+	return f.scanUploads(ctx, bucket.Ino, func(u Upload) error {
+		p, err := parsePath(string(bucket.name), u.Key)
+		if err != nil {
+			return nil // No key leads into that directory.
+		}
+		return ignoring(f.adoptUpload(ctx, u.ID, p, top), ErrNoUpload, ErrNoBucket, ErrStale)
+	})
+}
+
+func (f *FS) adoptUpload(ctx context.Context, id Ino, p path, top Ino) error {
+	var counted *inode // the upload, as it was before its parts were added up
+	var size int64
+	return f.run(ctx, func(tx *txn.Tx) error {
+		t, err := f.follow(ctx, tx, Caller{}, p)
+		upload := decodeInode(id, tx.Get(id.key()))
+		if err != nil || !slices.Contains(t.dirs, top) || upload.Project != 0 {
+			return err
+		}
+		if counted == nil || counted.cuts != upload.cuts {
+			return chore(func() error {
+				parts, err := f.scanParts(ctx, id, partRecord)
+				counted, size = &upload, 0
+				for _, part := range parts {
+					size += part.Size
+				}
+				return err
+			})
+		}
+		tx.Rewrite(id.key(), uploadEdit(id, func(u *inode) error {
+			u.Project, u.Size = top, size
+			return nil
+		}))
+		return nil
+	})
 }
 
 // fenceForAdoption fences a directory's entries, if they have yet to be adopted.

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,6 +17,9 @@ type RestoreOptions struct {
 	Since Time
 	// Before, if not 0, leaves out what was deleted from then on. It reaches older versions.
 	Before Time
+	// Period, if not empty, is how those two were given. It tells that a command is being run
+	// again, although "two hours ago" means another time by then.
+	Period string
 	// Replace lets the files below the path take the place of those that have their names
 	// now, which then go to the trash. The file at the path itself always does.
 	Replace bool
@@ -26,11 +30,16 @@ type Restoration struct {
 	Files, Directories, Bytes int64
 	// Skipped are the paths of what stayed in the trash, because its name is taken.
 	Skipped []string
+	// Unlinkable are names of files that had others, and that have since been deleted for good or
+	// moved to another project.
+	Unlinkable []string
+	// Resumed, if not 0, is when the restore began that this one has carried on with.
+	Resumed Time
 }
 
 // Restore puts back what was last deleted at a clean path and at each path below it,
 // with the directories above that it needs. Each item comes back by itself, with its
-// owner and mode, so a restore that is interrupted can be run again. It checks no
+// owner and mode. If it is interrupted, the same call carries on: see restorePlan. It checks no
 // permissions, and fails with ErrNotFound if there is nothing to restore.
 func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restoration, error) {
 	if err := f.FinishRemovalsAround(ctx, top); err != nil {
@@ -46,31 +55,64 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 			r.trashedDirs[item.Ino] = &items[i]
 		}
 	}
-	chosen := r.choose(items, top, o)
-	if len(chosen) == 0 {
-		return Restoration{}, ErrNotFound
+	prefix := planPrefix(top, o)
+	chosen, err := r.chooseOrResume(items, top, o, prefix)
+	if err == nil {
+		err = r.restoreAll(chosen, top, o.Replace)
 	}
-
-	var files []*TrashItem
-	for _, item := range chosen {
-		dir := item.Ino
-		if item.Kind != Directory {
-			dir = item.parent
-			files = append(files, item)
-		}
-		if _, err := r.home(dir); err != nil {
-			return r.done, err
-		}
+	if err == nil {
+		err = f.dropPlans(ctx, prefix)
 	}
-	err = inParallel(files, maxTrashChanges, func(item *TrashItem) error {
-		_, err := r.restore(item, r.homes[item.parent], o.Replace || item.Path == top)
-		return err
-	})
 	slices.Sort(r.done.Skipped)
-	if err == nil && r.done.Files+r.done.Directories == 0 && r.done.Skipped == nil {
+	slices.Sort(r.done.Unlinkable)
+	foundNothing := r.done.Files+r.done.Directories == 0 && r.done.Skipped == nil && r.done.Unlinkable == nil
+	if err == nil && foundNothing && r.done.Resumed == 0 {
 		err = ErrNotFound
 	}
 	return r.done, err
+}
+
+func (r *restorer) chooseOrResume(items []TrashItem, top string, o RestoreOptions, prefix []byte) ([]*TrashItem, error) {
+	plan, err := r.f.findPlan(r.ctx, prefix)
+	if err != nil {
+		return nil, err
+	}
+	if plan != nil && !plan.isOutdated(items, top) {
+		r.done.Resumed = plan.began
+		return plan.left(items), nil
+	}
+	chosen := r.choose(items, top, o)
+	if len(chosen) == 0 {
+		return nil, ErrNotFound
+	}
+	return chosen, r.f.writePlan(r.ctx, prefix, items, chosen)
+}
+
+// restoreAll brings back directories first, then files, and last the further names of files.
+func (r *restorer) restoreAll(chosen []*TrashItem, top string, replace bool) error {
+	var files, names []*TrashItem
+	for _, item := range chosen {
+		dir := item.parent
+		switch {
+		case item.Kind == Directory:
+			dir = item.Ino
+		case item.standsFor != 0:
+			names = append(names, item)
+		default:
+			files = append(files, item)
+		}
+		if _, err := r.home(dir); err != nil {
+			return err
+		}
+	}
+	restore := func(item *TrashItem) error {
+		_, err := r.restore(item, r.homes[item.parent], replace || item.Path == top)
+		return err
+	}
+	if err := inParallel(files, maxTrashChanges, restore); err != nil {
+		return err
+	}
+	return inParallel(names, maxTrashChanges, restore)
 }
 
 type restorer struct {
@@ -133,7 +175,7 @@ func (r *restorer) home(dir Ino) (home Ino, err error) {
 func (r *restorer) liveHome(dir Ino) (Ino, error) {
 	_, err := r.f.readInode(r.ctx, dir)
 	if errors.Is(err, ErrStale) {
-		found, err := r.f.lostAndFound(r.ctx)
+		found, err := r.f.lostAndFound(r.ctx, Root)
 		return found.Ino, err
 	}
 	return dir, err
@@ -149,6 +191,8 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 		return item.Ino, nil // Another restore has come first.
 	case dir == 0 || !n.is(trashed):
 		err = ErrExists
+	case n.standsFor != 0:
+		err = r.f.restoreName(r.ctx, &n, dir, replace)
 	default:
 		err = r.f.relink(r.ctx, &n, dir, name, replace, nil)
 	}
@@ -170,6 +214,9 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
+	case errors.Is(err, errUnlinkable):
+		r.done.Unlinkable = append(r.done.Unlinkable, item.Path)
+		return 0, nil
 	case err != nil:
 		r.done.Skipped = append(r.done.Skipped, item.Path)
 		return 0, ignoring(err, ErrExists, ErrStale)
@@ -182,7 +229,44 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 	return item.Ino, nil
 }
 
-// relink gives a name to a removed inode that is still as past shows it. With replace, it
+var (
+	errUnlinkable  = errors.New("the file cannot be given another name there")
+	errFileChanges = errors.New("the file has been deleted or restored meanwhile")
+)
+
+// restoreName gives a file back the name that kept stands for. If the file is in the trash
+// itself, under the last name that it lost, another inode takes over that name there.
+func (f *FS) restoreName(ctx context.Context, kept *inode, dir Ino, replace bool) error {
+	for {
+		file, err := f.readInode(ctx, kept.standsFor)
+		if err != nil {
+			return cmp.Or(ignoring(err, ErrStale), errUnlinkable)
+		}
+		err = f.relink(ctx, &file, dir, string(kept.name), replace, func(tx *txn.Tx) error {
+			if tx.Get(kept.Ino.key()) == nil {
+				return ErrStale
+			}
+			if current := decodeInode(file.Ino, tx.Get(file.Ino.key())); !current.isPlacedAs(&file) {
+				return errFileChanges
+			}
+			tx.Put(kept.Ino.key(), nil)
+			if file.is(trashed) {
+				f.keepName(tx, &file)
+			}
+			return nil
+		})
+		if !errors.Is(err, errFileChanges) {
+			return err
+		}
+	}
+}
+
+// isPlacedAs reports whether n has been neither deleted, restored nor moved since it was as past shows.
+func (n *inode) isPlacedAs(past *inode) bool {
+	return n.exists() && n.flags&removed == past.flags&removed && n.namesLost == past.namesLost
+}
+
+// relink gives a name to an inode, usually a removed one, that is still as past shows it. With replace, it
 // takes the place of a file, if that can go to the trash. also, if not nil, adds to the transaction.
 func (f *FS) relink(ctx context.Context, past *inode, dir Ino, name string, replace bool, also func(*txn.Tx) error) error {
 	ctx = f.begin(ctx, Caller{})
@@ -198,9 +282,12 @@ func (f *FS) relink(ctx context.Context, past *inode, dir Ino, name string, repl
 		if err := f.openDir(tx, c, dir, &d); err != nil {
 			return err
 		}
+		if s.ino == past.Ino && !past.is(removed) {
+			return also(tx) // It has been linked there again.
+		}
 		if s.ino != 0 {
 			mayReplace := replace && s.kind != Directory && past.Kind != Directory
-			if !mayReplace || !f.unlinkToTrash(tx, Caller{}, &d, s) {
+			if !mayReplace || !f.unlinkToTrash(ctx, tx, Caller{}, &d, s) {
 				return ErrExists
 			}
 		}
@@ -211,8 +298,14 @@ func (f *FS) relink(ctx context.Context, past *inode, dir Ino, name string, repl
 		}
 		id := d.Project
 		editInode(tx, past.Ino, func(n *inode) error {
-			if n.flags&removed != past.flags&removed || n.namesLost != past.namesLost {
+			if !n.isPlacedAs(past) {
 				return ErrStale
+			}
+			if !n.is(removed) {
+				if n.Project != id || n.Links >= MaxLinks {
+					return errUnlinkable
+				}
+				n.Links++
 			}
 			if !n.isProjectTop() && n.Project != id {
 				if n.is(detached) {
@@ -220,7 +313,10 @@ func (f *FS) relink(ctx context.Context, past *inode, dir Ino, name string, repl
 				}
 				n.Project = id
 			}
-			n.flags &^= removed | removedWithTree | wasShut
+			if n.is(wasMarked) && n.is(trashed) && !n.is(removedWithTree) {
+				n.flags |= marked
+			}
+			n.flags &^= removed | removedWithTree | wasShut | wasMarked
 			n.parent, n.name, n.dying = dir, []byte(name), 0
 			n.claim()
 			n.changed(f.now())

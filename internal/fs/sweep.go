@@ -144,6 +144,9 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 		if r.Key[0] == keyspace.Settings {
 			work.Go(func() error { return f.sweepSetting(ctx, r.Key) })
 		}
+		if r.Key[0] == keyspace.Restores && now-planBegan(r.Key) > planLifetime {
+			expired = append(expired, r)
+		}
 		if r.Key[0] != keyspace.Inodes && r.Key[0] != keyspace.Lanes {
 			continue
 		}

@@ -3,10 +3,12 @@ package fs
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"shoal/internal/cluster"
 	"shoal/internal/project"
 	"shoal/internal/txn"
 )
@@ -16,40 +18,152 @@ import (
 // which the delete would have changed anyway, so the trash is not a place, and has no page
 // that deletes could queue for. No path leads to it, and handles to it are stale.
 //
+// A file that loses one of several names stays as it is. An empty inode stands for that name in the trash.
+//
 // Directories are kept too, so the path of a file can be worked out, and made again.
 // The ledger knows which ranges of inodes have any trash. The sweep deletes it in time.
 
 func wantsTrash(tx *txn.Tx, id Ino) bool { return project.WantsTrash(tx, project.ID(id)) }
 
-// unlinkToTrash does the work of unlink, if the slot is in a project with a trash.
-func (f *FS) unlinkToTrash(tx *txn.Tx, c Caller, d *dirChange, s *slot) bool {
+// unlinkToTrash does the work of unlink, if a trash is to keep what the slot names.
+func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChange, s *slot) bool {
 	id := d.Project
-	if s.kind == Directory && decodeInode(s.ino, tx.Get(s.ino.key())).Project == s.ino {
-		id = s.ino // The top of a project goes into its own trash.
+	if id == 0 && f.isAdopting() {
+		id = projectAbove(tx, d.inode)
+	}
+	if s.kind == Directory {
+		dir := decodeInode(s.ino, tx.Get(s.ino.key()))
+		id = f.trashFor(ctx, tx, &dir, id)
 	}
 	if !wantsTrash(tx, id) {
 		return false
 	}
-	tx.Edit(s.ino.key(), func(old []byte) ([]byte, error) {
-		n := decodeInode(s.ino, old)
-		if !n.exists() {
-			return nil, dangling(s.ino)
-		}
-		if n.Kind != Directory && n.Links > 1 {
-			n.loseLink(f.now())
-			return n.encode(), nil
-		}
-		n.claim()
-		n.namesLost++
+	if s.kind == Directory && d.Project == 0 {
+		noteTrashBelow(tx, d.inode)
+	}
+	trash := func(n *inode) {
 		n.flags |= trashed
 		n.Project, n.parent, n.name, n.removedAt = id, s.dir, []byte(s.name), f.now()
 		if c.removal != nil {
 			n.flags |= removedWithTree
 			n.removedAt = c.removal.at
 		}
+	}
+	past := decodeInode(s.ino, tx.Peek(s.ino.key()))
+	// When metadata is short, the reserve is for tombstones.
+	if past.hasOtherNames() && f.session.Map().Has(cluster.ExactRestores) && f.mayGrow() == nil {
+		name := inode{Attr: past.Attr}
+		trash(&name)
+		f.keepName(tx, &name)
+	}
+	tx.Edit(s.ino.key(), func(old []byte) ([]byte, error) {
+		n := decodeInode(s.ino, old)
+		switch {
+		case !n.exists():
+			return nil, dangling(s.ino)
+		case n.hasOtherNames() != past.hasOtherNames():
+			return nil, txn.Retry()
+		case n.hasOtherNames():
+			n.loseLink(f.now())
+		default:
+			n.claim()
+			n.namesLost++
+			trash(&n)
+		}
 		return n.encode(), nil
 	})
 	return true
+}
+
+func (n *inode) hasOtherNames() bool { return n.Kind != Directory && n.Links > 1 }
+
+// keepName makes tx add an empty inode to the trash, which stands for a file at the place that
+// file shows. It holds no link. The file stays for as long, since its last name goes later.
+func (f *FS) keepName(tx *txn.Tx, file *inode) {
+	kept := inode{
+		Attr:   Attr{Ino: f.newIno(file.Kind), Kind: file.Kind, UID: file.UID, GID: file.GID, Ctime: f.now(), Project: file.Project},
+		flags:  file.flags & (trashed | removedWithTree),
+		parent: file.parent, name: file.name, removedAt: file.removedAt, standsFor: file.Ino,
+	}
+	tx.Put(kept.Ino.key(), kept.encode())
+}
+
+// A project's top goes into its own trash, and its path leads through directories that are
+// in no project. If those are removed too, they are kept in that trash, for as long as any
+// project is below them. A flag spares all other directories the search for one.
+
+// noteTrashBelow makes tx give that flag to a directory which is losing a subdirectory.
+func noteTrashBelow(tx *txn.Tx, dir *inode) {
+	if dir.Ino != Root && !dir.is(wasAboveTrash) {
+		tx.Rewrite(dir.Ino.key(), inodeEdit(dir.Ino, func(n *inode) error {
+			n.flags |= wasAboveTrash
+			return nil
+		}))
+	}
+}
+
+// trashFor returns the project whose trash would keep an empty directory that is in the given one.
+func (f *FS) trashFor(ctx context.Context, tx *txn.Tx, dir *inode, in Ino) Ino {
+	switch {
+	case dir.isProjectTop():
+		return dir.Ino
+	case in != 0 || !dir.is(wasAboveTrash):
+		return in
+	}
+	keeper, err := f.keeperOf(ctx, dir.Ino)
+	tx.Refuse(err)
+	return keeper
+}
+
+// keeperOf returns the project with the longest trash whose top is below dir, or 0.
+func (f *FS) keeperOf(ctx context.Context, dir Ino) (keeper Ino, _ error) {
+	ctx = txn.WithoutRequest(ctx)
+	projects, err := f.ledger.Refresh(ctx)
+	if err != nil {
+		return 0, err
+	}
+	view := f.db.View(ctx)
+	for _, id := range slices.Sorted(maps.Keys(projects)) {
+		if projects[id].Trash <= projects[project.ID(keeper)].Trash {
+			continue
+		}
+		err := climb(view, Ino(id), func(n *inode) bool {
+			if n.parent == dir {
+				keeper = Ino(id)
+			}
+			return n.parent != dir
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	return keeper, nil
+}
+
+// climb visits a directory and those above it, up to maxAncestors, until visit returns false.
+func climb(view *txn.View, dir Ino, visit func(*inode) bool) error {
+	for depth := 0; dir != Root && depth < maxAncestors; depth++ {
+		n, err := viewInode(view, dir)
+		if err != nil || !visit(&n) {
+			return ignoring(err, ErrStale)
+		}
+		dir = n.parent
+	}
+	return nil
+}
+
+// passOn gives a directory in the trash to a project that still needs it, and reports whether there is one.
+func (f *FS) passOn(ctx context.Context, dir *inode) (bool, error) {
+	keeper, err := f.keeperOf(ctx, dir.Ino)
+	if err != nil || keeper == 0 {
+		return false, err
+	}
+	return true, ignoring(f.rewriteInode(ctx, dir.Ino, func(n *inode) error {
+		if n.is(trashed) {
+			n.Project = keeper
+		}
+		return nil
+	}), ErrStale)
 }
 
 // mayHaveExpired guesses, from memory, whether expire has anything to do.
@@ -68,6 +182,11 @@ func hasExpired(removedAt Time, period time.Duration, now Time) bool {
 func (f *FS) expire(ctx context.Context, n *inode) error {
 	if n.is(isDropBox) {
 		return f.dropProject(ctx, n)
+	}
+	if n.is(wasAboveTrash) && !n.isProjectTop() {
+		if isNeeded, err := f.passOn(ctx, n); isNeeded || err != nil {
+			return err
+		}
 	}
 	return f.purge(ctx, n.Ino, n.removedAt, func(tx *txn.Tx) bool {
 		return hasExpired(n.removedAt, project.WatchTrash(tx, project.ID(n.Project)), f.now())
@@ -109,9 +228,10 @@ type TrashItem struct {
 	Deleted Time
 	Expires Time
 
-	parent   Ino
-	withTree bool
-	expired  bool
+	parent    Ino
+	standsFor Ino
+	withTree  bool
+	expired   bool
 }
 
 // Trash lists what is in the trash at a clean path or below it, by path and then by
@@ -128,9 +248,21 @@ func (f *FS) trashAround(ctx context.Context, path string) ([]TrashItem, error) 
 		return nil, err
 	}
 	periods := map[project.ID]time.Duration{}
+	view := f.db.View(ctx)
 	for _, p := range projects {
-		if overlap(p.Path, path) || overlap(orphanage, path) {
-			periods[p.ID] = p.Trash
+		if !overlap(p.Path, path) && !overlap(orphanage, path) {
+			continue
+		}
+		// The directories above a removed project may be in the trash of another.
+		periods[p.ID] = p.Trash
+		err := climb(view, Ino(p.ID), func(n *inode) bool {
+			if id := project.ID(n.Project); n.is(trashed) && id != p.ID {
+				periods[id] = f.ledger.Recall(id).Trash
+			}
+			return n.is(removed)
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
 	isWanted := func(id project.ID) bool {
@@ -157,7 +289,7 @@ func (f *FS) trashAround(ctx context.Context, path string) ([]TrashItem, error) 
 			items = append(items, TrashItem{
 				Path: string(n.name), Ino: ino, Kind: n.Kind, UID: n.UID, Size: n.usage().TrashBytes,
 				Deleted: n.removedAt, Expires: n.removedAt + Time(period),
-				parent: n.parent, withTree: n.is(removedWithTree), expired: hasExpired(n.removedAt, period, now),
+				parent: n.parent, standsFor: n.standsFor, withTree: n.is(removedWithTree), expired: hasExpired(n.removedAt, period, now),
 			})
 		})
 	})

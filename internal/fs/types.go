@@ -194,6 +194,8 @@ type Spec struct {
 	Reuse bool
 	// Verifier, if not 0, accepts an existing file that was created with it.
 	Verifier uint64
+
+	ignoresQuota bool
 }
 
 // A DirEntry is one name in a directory.

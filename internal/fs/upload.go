@@ -261,10 +261,14 @@ func (f *FS) PutPart(ctx context.Context, c Caller, bucket, key string, id Ino, 
 	var replaced Part
 	err = f.run(ctx, func(tx *txn.Tx) error {
 		var growth int64
-		if upload.Project != 0 { // The parts count as the upload's size, towards the quota.
+		project := decodeInode(id, tx.Peek(id.key())).Project
+		if project != 0 { // The parts count as the upload's size, towards the quota.
 			growth = p.Size - decodePart(tx.Get(partKey)).Size
 		}
 		tx.Merge(id.key(), uploadEdit(id, func(u *inode) error {
+			if u.Project != project {
+				return txn.Retry() // It has been adopted.
+			}
 			u.cuts++
 			u.Size += growth
 			return nil

@@ -152,15 +152,72 @@ func (f *FS) mayAdd(n *inode) error {
 	if n.upload != 0 {
 		return nil
 	}
-	return f.withinQuota(n.Project)
+	return f.mayGain(n.Project, n.Ino, 0, n.Holes)
 }
+
+// mayBringIn applies a project's quota to a file that comes from outside it.
+func (f *FS) mayBringIn(n *inode, id Ino) error { return f.mayGain(id, n.Ino, 0, n.Size) }
 
 // mayExtend applies the quota to a change that leaves a file at least so long.
 func (f *FS) mayExtend(n *inode, size int64) error {
 	if size <= n.Size {
 		return nil
 	}
-	return f.withinQuota(n.Project)
+	return f.mayGain(n.Project, n.Ino, n.Size, size)
+}
+
+// A project's usage is some seconds old. Writers pass the quota meanwhile by what they can write,
+// but a sparse file can leap to any length at once. A few such would make the sum wrap round,
+// and so turn the quota off. Therefore between two refreshes a session lets a project's files
+// leap by no more than its whole quota, all together.
+type leaps struct {
+	mu     sync.Mutex
+	files  map[Ino]leap
+	totals map[Ino]int64 // by project
+}
+
+// A leap is the lengths between which a file has been allowed to grow, in a project.
+type leap struct {
+	project  Ino
+	from, to int64
+}
+
+// minLeap is small enough that lesser steps cannot add up to an overflow within days.
+const minLeap = 1 << 30
+
+func (l *leaps) forget() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.files, l.totals = nil, nil
+}
+
+// mayGain applies a project's quota to a file that grows between two lengths. It may be asked again.
+func (f *FS) mayGain(id, file Ino, from, to int64) error {
+	if err := f.withinQuota(id); err != nil || to-from < minLeap {
+		return err
+	}
+	quota := f.ledger.Recall(project.ID(id)).Quota
+	if quota == 0 {
+		return nil
+	}
+	l := &f.leaps
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	before := l.files[file]
+	if before.project != id {
+		before = leap{id, from, from}
+	}
+	after := leap{id, min(before.from, from), max(before.to, to)}
+	gain := (after.to - after.from) - (before.to - before.from)
+	if gain > quota-l.totals[id] {
+		return ErrQuota
+	}
+	if l.files == nil {
+		l.files, l.totals = map[Ino]leap{}, map[Ino]int64{}
+	}
+	l.files[file] = after
+	l.totals[id] += gain
+	return nil
 }
 
 // UsageAt is Usage, as far as the quota of an inode's project allows.

@@ -37,6 +37,8 @@ type walker struct {
 	files func(dir Ino, files []DirEntry) error
 	// unlisted is told why a directory could not be listed. If it returns nil, the walk goes on.
 	unlisted func(error) error
+	// tooDeep, if not nil, is told instead of a directory that lies below maxWalkDepth.
+	tooDeep func(dir Ino) error
 
 	helpers chan struct{} // a semaphore
 }
@@ -55,6 +57,9 @@ func (f *FS) newWalker(ctx context.Context, c Caller) *walker {
 func (w *walker) walk(top Ino) error { return w.walkAt(top, 0) }
 
 func (w *walker) walkAt(dir Ino, depth int) error {
+	if depth > maxWalkDepth && w.tooDeep != nil {
+		return w.tooDeep(dir)
+	}
 	if depth > maxWalkDepth {
 		return w.unlisted(errTooDeep)
 	}

@@ -130,13 +130,14 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 	}
 	request := txn.RequestOf(ctx)
 	var (
-		d        deposit
-		delta    Delta
-		past     *inode
-		atOnce   bool
-		stamped  bool
-		earlier  *receipt
-		replaced [MaxWrite/chunkSize + 1]extents
+		d         deposit
+		delta     Delta
+		past      *inode
+		atOnce    bool
+		stamped   bool
+		grantedIn Ino // the project whose quota has let the write extend the file
+		earlier   *receipt
+		replaced  [MaxWrite/chunkSize + 1]extents
 	)
 	touch := func(n *inode) {
 		delta.Before = n.Attr
@@ -160,12 +161,14 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		case past.is(cutting):
 			return f.cutChore(ctx, ino)
 		}
-		if d.extents == nil {
+		// The first attempt judges by a hint, which may be from before the file was cut, or moved.
+		if end > past.Size && past.Project != grantedIn {
 			if err := f.mayExtend(past, end); err != nil {
-				// The size comes from a hint, and the file may have grown since.
-				watchInode(tx, ino, func(_, current *inode) bool { return current.Size < end })
+				// The file may also have grown since.
+				watchInode(tx, ino, func(_, current *inode) bool { return current.Size == past.Size })
 				return err
 			}
+			grantedIn = past.Project
 		}
 		// Nobody may see new bytes under the old size, tag or privileges.
 		straddles := offset < past.Size && past.Size < end

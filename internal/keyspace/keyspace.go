@@ -11,6 +11,7 @@ const (
 	DirtyZones byte = 'n' // where each session may have changed a project's usage
 	Tallies    byte = 'o' // each project's usage, by range of inodes
 	Projects   byte = 'p' // each project's settings and total usage
+	Restores   byte = 'q' // what each unfinished restore has chosen from the trash
 	Removals   byte = 'r' // trees that have been removed, and are being taken apart
 	Segments   byte = 's' // each arena, then where its segments lie
 	BackRefs   byte = 't' // what was written into each segment

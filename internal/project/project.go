@@ -85,8 +85,9 @@ type Project struct {
 	revision uint64
 }
 
-// IsOverQuota reports whether the project's writers are to be refused.
-func (p Project) IsOverQuota() bool { return p.Quota > 0 && p.Bytes >= p.Quota }
+// IsOverQuota reports whether the project's writers are to be refused. Sparse
+// files can make the sum overflow, and it is then negative.
+func (p Project) IsOverQuota() bool { return p.Quota > 0 && (p.Bytes >= p.Quota || p.Bytes < 0) }
 
 func (id ID) key() []byte { return codec.Writer{keyspace.Projects}.Word(uint64(id)) }
 

@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -48,7 +49,7 @@ type roster struct {
 
 // refresh renews what the front-end knows of quotas and usage.
 func (a *accountant) refresh(ctx context.Context) (time.Duration, error) {
-	projects, err := a.fs.Ledger().Refresh(ctx)
+	projects, err := a.fs.RefreshProjects(ctx)
 	if err == nil && len(projects) > 0 {
 		err = a.fs.PrepareLedger(ctx)
 	}
@@ -119,12 +120,11 @@ func (r *remover) startNew(ctx context.Context) (time.Duration, error) {
 
 // finishAdoptions resumes the work of a command that was adding a project, and died.
 func (a *accountant) finishAdoptions(ctx context.Context) (time.Duration, error) {
+	var failures error
 	for _, id := range a.fs.Ledger().Remembered() {
 		if a.session.Owns(uint64(id)) {
-			if err := a.fs.Adopt(ctx, fs.Ino(id)); err != nil {
-				return adoptionPeriod, err
-			}
+			failures = errors.Join(failures, a.fs.Adopt(ctx, fs.Ino(id)))
 		}
 	}
-	return adoptionPeriod, nil
+	return adoptionPeriod, failures
 }

@@ -324,6 +324,13 @@ func (l *lab) recount(users ...user) {
 	}
 }
 
+// learnUsage has both front-ends count, and then learn the totals.
+func (l *lab) learnUsage() {
+	l.Helper()
+	l.recount(l.a, l.b)
+	l.Must(cmp.Or(errorOf(l.a.Projects(l.Context())), errorOf(l.b.Projects(l.Context()))))
+}
+
 func (l *lab) expectClean() {
 	l.Helper()
 	report, err := l.b.Fsck(l.Context(), false)

@@ -94,12 +94,12 @@ func TestLeftoversFindAPlace(t *testing.T) {
 			l.Must(l.a.as(alice).removeTree(dir + "/run"))
 		}
 		l.Must(errors.Join(l.b.write("/p/taken/run", "new"), l.b.rmdir("/p/gone"), l.b.finishRemovals()))
-		l.expect("/lost+found", "run/ run/d/ run/d/f=1")
+		l.expect("/p/lost+found", "run/ run/d/ run/d/f=1")
 		if got := l.picture("/p/taken"); !strings.HasPrefix(got, "run.not-removed-") || !strings.HasSuffix(got, "/d/f=1 run=new") {
 			l.Fatalf("the directory holds %q", got)
 		}
 		l.recount(l.a, l.b)
-		l.expectUsage("/p", project.Usage{Bytes: 4, Files: 2})
+		l.expectUsage("/p", project.Usage{Bytes: 5, Files: 3})
 		l.expectClean()
 	})
 }
@@ -342,6 +342,27 @@ func TestAFileThatIsWrittenAfterItsTreesRemovalIsPutBack(t *testing.T) {
 		l.Must(l.a.write("/ckpt/d/c", "5"))
 		l.Must(errors.Join(l.b.removeTree("/ckpt"), l.b.finishRemovals()))
 		l.expect("/", "")
+		l.expectClean()
+	})
+}
+
+// The user keeps a handle in a tree that she may not take apart, and removes the tree's directory.
+func TestLeftoversStayUnderTheirQuota(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.mkdir("/p", 0o777), l.b.addProject("/p", project.Settings{Quota: 3})))
+		asAlice := l.b.as(alice)
+		l.Must(asAlice.build("/p", "a/ a/run/ a/run/keep/ a/run/keep/f=123"))
+		kept := l.attr("/p/a/run/keep/f").Ino
+		l.Must(asAlice.change("/p/a/run/keep", fs.Change{Mode: new(uint32(0o500))}))
+		l.Must(errors.Join(asAlice.rename("/p/a/run", "/p/.trash/run"), asAlice.rmdir("/p/a")))
+		l.learnUsage()
+		l.Must(l.b.finishRemovals())
+		l.learnUsage()
+
+		l.refused(errorOf(asAlice.Write(l.Context(), asAlice.caller(), kept, 3, []byte("4"))), fs.ErrQuota)
+		l.refused(errorOf(asAlice.find("/p/lost+found/run")), fs.ErrAccess)
+		l.expect("/p/lost+found", "run/ run/keep/ run/keep/f=123")
 		l.expectClean()
 	})
 }

@@ -346,3 +346,45 @@ func TestTwoFrontEndsKeepChangingOneRange(t *testing.T) {
 		}
 	})
 }
+
+// Sixteen files of the greatest length add up to nothing, in 64 bits.
+func TestSparseFilesDoNotTurnAQuotaOff(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		const quota = 1 << 58
+		l.Must(l.b.addProject("/p", project.Settings{Quota: quota}))
+		l.learnUsage()
+		grow := func(name string, size int64) error {
+			return errors.Join(l.a.write(name, ""), l.a.change(name, fs.Change{Size: &size}))
+		}
+		l.refused(grow("/p/truncated", fs.MaxFileSize), fs.ErrQuota)
+		l.refused(errorOf(l.a.Write(l.Context(), root, l.attr("/p/truncated").Ino, fs.MaxFileSize-1, []byte("x"))), fs.ErrQuota)
+		_, _, err := l.a.Create(l.Context(), root, l.attr("/p").Ino, "created", fs.Spec{Kind: fs.Regular, Attrs: fs.Change{Size: new(int64(fs.MaxFileSize))}})
+		l.refused(err, fs.ErrQuota)
+		l.Must(grow("/outside", fs.MaxFileSize))
+		l.refused(l.a.rename("/outside", "/p/moved"), fs.ErrQuota)
+
+		// So do 128 that each fit.
+		l.Must(errors.Join(grow("/p/first", quota/2), grow("/p/second", quota/2)))
+		for i := range 126 {
+			l.either(grow(fmt.Sprint("/p/", i), quota/2), fs.ErrQuota)
+		}
+		l.learnUsage()
+		l.refused(l.a.write("/p/data", "1"), fs.ErrQuota)
+	})
+}
+
+// The front-end that writes has last seen the file outside the project.
+func TestAFileThatWasMovedIntoAFullProjectCannotBeExtended(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Quota: 3}), l.a.write("/f", "123")))
+		file := l.attr("/f").Ino
+		l.Must(l.b.Scatter(l.Context(), func([]byte) bool { return true }))
+		l.recount(l.a)
+		l.Must(errors.Join(errorOf(l.a.GetAttr(l.Context(), file)), l.b.rename("/f", "/p/f")))
+		l.recount(l.b)
+		l.Must(errorOf(l.a.Ledger().Refresh(l.Context())))
+		l.refused(errorOf(l.a.Write(l.Context(), root, file, 3, []byte("4"))), fs.ErrQuota)
+	})
+}

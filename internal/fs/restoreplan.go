@@ -1,0 +1,162 @@
+package fs
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/codec"
+	"shoal/internal/keyspace"
+	"shoal/internal/txn"
+)
+
+// A restore changes the trash from which it chooses. What it has displaced is then the latest
+// at its path, and a tree's directories no longer say when the tree was removed. So one that is
+// run again cannot choose again. It writes down its choice before it changes anything, and the
+// same command carries on with that until it has come to the end.
+//
+// A plan is stored in pieces, and counts only while all are there. Its items are in the order of
+// their inodes, and each number is relative to the one before.
+//
+//	key    | Restores | hash of the command (16) | began | index |
+//	value  | pieces | count | { inode | deleted } ... |
+type restorePlan struct {
+	began Time
+	// items says when each was deleted. An inode may be restored, and be deleted again.
+	items map[Ino]Time
+}
+
+const (
+	planPrefixSize = 1 + 16
+	planKeySize    = planPrefixSize + 8 + 8
+	// maxPlanPiece leaves room in a record for one more item, and the counts.
+	maxPlanPiece = txn.MaxValue - 48
+	// planLifetime is when the sweep deletes the plan of a restore that nobody has run again.
+	planLifetime = Time(30 * 24 * time.Hour)
+)
+
+func planPrefix(top string, o RestoreOptions) []byte {
+	period := o.Period
+	if period == "" {
+		period = fmt.Sprint(o.Since, o.Before)
+	}
+	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q %t", top, period, o.Replace))
+	return append([]byte{keyspace.Restores}, hash[:planPrefixSize-1]...)
+}
+
+func planBegan(key []byte) Time { return Time(binary.BigEndian.Uint64(key[planPrefixSize:])) }
+
+func (p *restorePlan) records(prefix []byte) (records []record) {
+	var piece codec.Writer
+	var pieces []codec.Writer
+	var previous Ino
+	var deleted Time
+	var count uint64
+	for i, ino := range slices.Sorted(maps.Keys(p.items)) {
+		piece = piece.Uint(uint64(ino - previous)).Int(int64(p.items[ino] - deleted))
+		previous, deleted = ino, p.items[ino]
+		count++
+		if len(piece) > maxPlanPiece || i == len(p.items)-1 {
+			pieces = append(pieces, append(codec.Writer(nil).Uint(count), piece...))
+			piece, previous, deleted, count = nil, 0, 0, 0
+		}
+	}
+	for i, piece := range pieces {
+		key := codec.Writer(slices.Clone(prefix)).Word(uint64(p.began)).Word(uint64(i))
+		records = append(records, record{key, append(codec.Writer(nil).Uint(uint64(len(pieces))), piece...)})
+	}
+	return records
+}
+
+// readPiece adds a piece's items to the plan, and returns how many pieces it has in all.
+func (p *restorePlan) readPiece(r *codec.Reader) (pieces uint64) {
+	pieces = r.Uint()
+	var ino Ino
+	var deleted Time
+	for range r.Count() {
+		ino += Ino(r.Uint())
+		deleted += Time(r.Int())
+		p.items[ino] = deleted
+	}
+	return pieces
+}
+
+func checkPlanPiece(key, value []byte) error {
+	r := codec.NewReader(value)
+	(&restorePlan{items: map[Ino]Time{}}).readPiece(&r)
+	r.Require(len(key) == planKeySize)
+	return r.End()
+}
+
+// findPlan returns the latest whole plan of a command, or nil.
+func (f *FS) findPlan(ctx context.Context, prefix []byte) (whole *restorePlan, _ error) {
+	var plan *restorePlan
+	var found uint64
+	err := f.db.Scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
+		if plan == nil || plan.began != planBegan(key) {
+			plan, found = &restorePlan{planBegan(key), map[Ino]Time{}}, 0
+		}
+		r := codec.NewReader(value)
+		found++
+		if plan.readPiece(&r) == found {
+			whole = plan
+		}
+		return true
+	})
+	return whole, translate(err)
+}
+
+// isOutdated reports whether a directory at top, or above it, has been removed since the
+// plan was made. The command then means that newer tree.
+func (p *restorePlan) isOutdated(items []TrashItem, top string) bool {
+	return slices.ContainsFunc(items, func(item TrashItem) bool {
+		return item.Kind == Directory && item.Deleted > p.began && isWithin(top, item.Path)
+	})
+}
+
+// left returns the plan's items that are still in the trash.
+func (p *restorePlan) left(items []TrashItem) (left []*TrashItem) {
+	for i, item := range items {
+		if deleted, planned := p.items[item.Ino]; planned && deleted == item.Deleted {
+			left = append(left, &items[i])
+		}
+	}
+	return left
+}
+
+func (f *FS) writePlan(ctx context.Context, prefix []byte, items []TrashItem, chosen []*TrashItem) error {
+	if !f.session.Map().Has(cluster.ExactRestores) {
+		return nil
+	}
+	plan := restorePlan{f.now(), map[Ino]Time{}}
+	for _, item := range items {
+		plan.began = max(plan.began, item.Deleted) // That may be by a faster clock.
+	}
+	for _, item := range chosen {
+		plan.items[item.Ino] = item.Deleted
+	}
+	if err := f.mayGrow(); err != nil {
+		return err
+	}
+	for _, piece := range plan.records(prefix) { // One at a time, since a leaf holds only a few.
+		if err := f.putAll(ctx, []record{piece}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dropPlans deletes all the plans of a command.
+func (f *FS) dropPlans(ctx context.Context, prefix []byte) error {
+	return f.inBatches(ctx, f.db.Scan, prefix, keyspace.End(prefix), func(keys [][]byte) error {
+		return f.byLeaf(ctx, keys, func(tx *txn.Tx, i int) error {
+			tx.Put(keys[i], nil)
+			return nil
+		}, nil)
+	})
+}

@@ -1,0 +1,16 @@
+# FS10, SEC13: eight sparse files turned a project's quota off
+
+Found by the review of 7fcd523, twice.
+
+**How it showed.** `truncate -s 1E` on eight files wrapped the sum round, and nobody was refused any more.
+
+**Cause.** Any growth was allowed below the quota, and the sum has 64 bits.
+
+**Fix.** A negative sum is over the quota. And between two refreshes, a front-end lets a project's files leap by steps of 1 GiB or more only up to the whole quota, all together.
+That covers a truncate, a write, a create and a move. A bound on each file alone would not do, since 32,768 files of 500 TiB wrap right round.
+
+Sparse files that were there before the quota was set are not bounded. If they add up to 16 EiB, the sum is still wrong.
+
+**Tests.** `TestSparseFilesDoNotTurnAQuotaOff`, in `test/projects`.
+
+**Cost.** A sparse file that is longer than the quota is refused at once. No format has changed.

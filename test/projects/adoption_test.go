@@ -1,0 +1,89 @@
+package projects
+
+import (
+	"errors"
+	"testing"
+
+	"shoal/internal/fs"
+	"shoal/internal/project"
+	"shoal/test/stack"
+)
+
+// whileAdding makes /p a project through a, and kills that at each of its writes. If the project is then listed, it calls use.
+func whileAdding(t *testing.T, use func(*lab)) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(l.b.build("/", "p/ p/top=1 p/tree/ p/tree/d/ p/tree/d/f=2 p/other/ p/other/d/ p/other/d/f=3"))
+		pause(l.a.Host, func() error { return l.a.addProject("/p", withTrash) })
+		l.a.Host.Kill()
+		projects, err := l.b.Projects(l.Context())
+		if l.Must(err); len(projects) > 0 {
+			use(l)
+		}
+	})
+}
+
+func TestATrashHoldsWhileItsProjectIsAdded(t *testing.T) {
+	whileAdding(t, func(l *lab) {
+		before := l.picture("/p")
+		l.Must(errors.Join(l.b.remove("/p/other/d/f"), l.b.rmdir("/p/other/d"), l.b.removeTree("/p/tree")))
+		// The adoption ends before the tree is taken apart, and without having met it.
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), errorOf(l.b.Projects(l.Context())), l.b.restore("/p")))
+		l.expect("/p", before)
+	})
+}
+
+func TestHardLinksCanBeMadeWhileAProjectIsAdded(t *testing.T) {
+	whileAdding(t, func(l *lab) {
+		l.Must(errors.Join(l.b.link("/p/tree/d/f", "/p/tree/d/g"), l.b.link("/p/other/d/f", "/p/g"), l.b.link("/p/top", "/p/other/d/g")))
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.write("/outside", "1")))
+		l.refused(l.b.link("/outside", "/p/h"), fs.ErrCrossProject)
+		for _, name := range []string{"/p/tree/d/g", "/p/g", "/p/other/d/g"} {
+			if l.attr(name).Project != l.attr("/p").Ino {
+				l.Errorf("%s is not in the project", name)
+			}
+		}
+	})
+}
+
+func TestATreeOfAnyDepthCanBecomeAProject(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(l.b.mkdir("/p", 0o777))
+		bottom := l.dig("/p", "d", 2100)
+		l.Must(l.b.addProject("/p", withTrash))
+		dir, err := l.b.GetAttr(l.Context(), bottom)
+		l.Must(err)
+		projects, err := l.b.Projects(l.Context())
+		if l.Must(err); projects[0].Adopting || dir.Project != l.attr("/p").Ino {
+			l.Fatalf("the project is %+v, and the deepest directory is in %#x", projects[0], dir.Project)
+		}
+		l.expectClean()
+	})
+}
+
+func TestAnUploadThatWasBegunBeforeItsProjectCounts(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(l.b.build("/", "bucket/ bucket/p/"))
+		inside, err := l.a.startUpload("/bucket/p/new/f")
+		l.Must(errors.Join(err, inside.putPart(1, "123")))
+		outside, err := l.a.startUpload("/bucket/f")
+		l.Must(errors.Join(err, l.b.addProject("/bucket/p", project.Settings{Quota: 5}), inside.putPart(2, "45")))
+		l.learnUsage()
+		l.expectUsage("/bucket/p", project.Usage{Bytes: 5})
+		l.refused(inside.putPart(3, "6"), fs.ErrQuota)
+		l.Must(errors.Join(outside.putPart(1, "1"), inside.complete()))
+		l.learnUsage()
+		l.expectUsage("/bucket/p", project.Usage{Bytes: 5, Files: 1})
+	})
+}
+
+func TestAFileStaysInItsProjectWhenItsNameOutsideIsRenamed(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.build("/", "p/ p/f=123 out/"), l.b.link("/p/f", "/out/f"), l.b.addProject("/p", project.Settings{})))
+		l.Must(errors.Join(l.b.rename("/out/f", "/out/g"), l.b.remove("/out/g")))
+		l.learnUsage()
+		l.expectUsage("/p", project.Usage{Bytes: 3, Files: 1})
+	})
+}

@@ -1,0 +1,172 @@
+package projects
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"shoal/internal/fs"
+	"shoal/internal/project"
+	"shoal/test/stack"
+)
+
+// interruptRestore kills a restore at one of its writes, and runs it again, as the command says to.
+func (l *lab) interruptRestore(pause stack.Pause, top string, o fs.RestoreOptions, want string) {
+	l.Helper()
+	restoring := pause(l.a.Host, func() error { return errorOf(l.a.Restore(l.Context(), top, o)) })
+	l.a.Host.Kill()
+	time.Sleep(maxAge)
+	if restoring.Caught && l.picture("/p") != want {
+		l.Must(errorOf(l.b.Restore(l.Context(), top, o)))
+	}
+	l.expect("/p", want)
+}
+
+func TestARestoreThatReplacesFilesCanBeRunAgain(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(l.b.addProject("/p", withTrash))
+		for _, version := range []string{"older", "good", "bad"} {
+			l.Must(errors.Join(l.b.put("/p/labels/a", version), l.b.put("/p/labels/b", version)))
+		}
+		l.Must(l.b.Scatter(l.Context(), func([]byte) bool { return true }))
+		l.interruptRestore(pause, "/p/labels", fs.RestoreOptions{Replace: true}, "labels/ labels/a=good labels/b=good")
+	})
+}
+
+func TestARestoreOfATreeCanBeRunAgain(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(l.b.addProject("/p", withTrash))
+		l.Must(errors.Join(l.b.build("/p", "d/ d/stale=older"), l.b.removeTree("/p/d"), l.b.finishRemovals()))
+		l.Must(errors.Join(l.b.build("/p", "d/ d/f=1 d/deleted=1"), l.b.link("/p/d/f", "/p/d/g"), l.b.remove("/p/d/deleted")))
+		l.Must(errors.Join(l.b.removeTree("/p/d"), l.b.finishRemovals()))
+		l.interruptRestore(pause, "/p/d", fs.RestoreOptions{}, "d/ d/f=1 d/g=1")
+	})
+}
+
+// The plan is too long for one record, and "since" has moved on when the command is run again.
+func TestALargeRestoreIsResumedOnce(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		const files = 1000
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.mkdir("/p/d", 0o755), l.b.write("/p/d/earlier", ""), l.b.remove("/p/d/earlier")))
+		for i := range files {
+			l.Must(l.b.write(fmt.Sprint("/p/d/", i), ""))
+		}
+		l.Must(errors.Join(l.b.removeTree("/p/d"), l.b.finishRemovals()))
+		go l.a.Restore(l.Context(), "/p/d", fs.RestoreOptions{Since: 1, Period: "2h"})
+		for errorOf(l.b.find("/p/d")) != nil {
+			time.Sleep(time.Millisecond)
+		}
+		l.a.Host.Kill()
+
+		done, err := l.b.Restore(l.Context(), "/p/d", fs.RestoreOptions{Since: 2, Period: "2h"})
+		if l.Must(err); done.Resumed == 0 || len(strings.Fields(l.picture("/p/d"))) != files {
+			l.Fatalf("the second restore gives %+v", done)
+		}
+		done, err = l.b.Restore(l.Context(), "/p/d", fs.RestoreOptions{Since: 3, Period: "2h"})
+		if l.Must(err); done.Resumed != 0 || done.Files != 1 {
+			l.Fatalf("the third restore gives %+v", done)
+		}
+	})
+}
+
+func (l *lab) expectOneFile(names ...string) {
+	l.Helper()
+	for _, name := range names {
+		if file := l.attr(name); file.Ino != l.attr(names[0]).Ino || int(file.Links) != len(names) {
+			l.Fatalf("%s is inode %#x, with %d links", name, file.Ino, file.Links)
+		}
+	}
+}
+
+func TestHardLinksComeBackFromTheTrash(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(l.b.addProject("/p", withTrash))
+		l.Must(l.b.build("/p", "step/ step/sub/ step/weights=1 best/"))
+		names := []string{"/p/step/weights", "/p/step/copy", "/p/step/sub/copy", "/p/best/weights"}
+		for _, name := range names[1:] {
+			l.Must(l.b.link(names[0], name))
+		}
+		l.Must(errors.Join(l.b.removeTree("/p/step"), l.b.finishRemovals()))
+		l.expectOneFile("/p/best/weights")
+		l.Must(l.b.restore("/p/step"))
+		l.expectOneFile(names...)
+
+		// The file itself is now in the trash, under a name outside the tree.
+		l.Must(errors.Join(l.b.removeTree("/p/step"), l.b.finishRemovals(), l.b.remove("/p/best/weights"), l.b.restore("/p/step")))
+		l.expectOneFile(names[:3]...)
+		l.expectTrash("/p", "/p/best/weights")
+		l.Must(l.b.restore("/p/best"))
+		l.expectOneFile(names...)
+		l.expectTrash("/p", "")
+
+		l.Must(errors.Join(l.b.remove("/p/best/weights"), l.b.removeTree("/p/step"), errorOf(l.b.EmptyTrash(l.Context(), "/p/step"))))
+		done, err := l.b.Restore(l.Context(), "/p/best", fs.RestoreOptions{})
+		if l.Must(err); !slices.Equal(done.Unlinkable, []string{"/p/best/weights"}) {
+			l.Fatalf("the restore of a link to a file that has gone gives %+v", done)
+		}
+		time.Sleep(maxAge)
+		l.expectUsage("/p", l.trueUsage("/p"))
+		l.expectClean()
+	})
+}
+
+func TestProjectsComeBackAfterTheDirectoriesAboveThemAreRemoved(t *testing.T) {
+	for how, remove := range map[string]func(user) error{
+		"at once": func(u user) error { return u.removeTree("/labs") },
+		"one by one": func(u user) (err error) {
+			for _, team := range []string{"/labs/speech", "/labs/vision"} {
+				err = errors.Join(err, u.remove(team+"/data/f"), u.rmdir(team+"/data"), u.rmdir(team))
+			}
+			return errors.Join(err, u.rmdir("/labs"))
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			play(t, func(l *lab) {
+				for i, team := range []string{"speech", "vision"} {
+					top := "/labs/" + team + "/data"
+					l.Must(errors.Join(l.b.addProject(top, project.Settings{Trash: time.Duration(2-i) * time.Hour}), l.b.write(top+"/f", team)))
+				}
+				before := l.picture("/labs")
+				l.Must(errors.Join(remove(l.b), l.b.restore("/labs")))
+				l.expect("/labs", before)
+
+				// The project that keeps /labs goes for good, and the other still needs it.
+				l.Must(errors.Join(remove(l.b), errorOf(l.b.EmptyTrash(l.Context(), "/labs/speech"))))
+				l.Within(time.Minute, l.b.Swept)
+				time.Sleep(3 * maxAge)
+				l.Must(l.b.restore("/labs/vision/data"))
+				l.expect("/labs", "vision/ vision/data/ vision/data/f=vision")
+				time.Sleep(maxAge)
+				l.expectClean()
+			})
+		})
+	}
+}
+
+func TestARestoreCannotNestProjects(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/a/p", withTrash), l.b.removeTree("/a/p")))
+		l.refused(l.b.addProject("/a", project.Settings{}), fs.ErrNested)
+		l.Must(errors.Join(errorOf(l.b.EmptyTrash(l.Context(), "/a/p")), l.b.addProject("/a", project.Settings{})))
+	})
+}
+
+func TestKeysThatEndInASlashComeBackFromTheTrash(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(l.b.addProject("/p", withTrash))
+		l.Must(l.b.withDraft("", func(d *fs.Draft) error {
+			return errorOf(l.b.Put(l.Context(), root, "p", "d/", d, fs.Label{Tag: []byte("tag"), Meta: []byte("meta")}, nil))
+		}))
+		l.Must(errors.Join(l.b.put("/p/d/f", "1"), l.b.deleteKey("/p/d/")))
+		l.refused(errorOf(l.b.Head(l.Context(), root, "p", "d/")), fs.ErrNotFound)
+		l.Must(errors.Join(l.b.deleteKey("/p/d/f"), l.b.restore("/p")))
+		marker, err := l.b.Head(l.Context(), root, "p", "d/")
+		if l.Must(err); string(marker.Tag) != "tag" || string(marker.Meta) != "meta" {
+			l.Fatalf("the key has come back with %+v", marker.Label)
+		}
+	})
+}
