@@ -53,6 +53,8 @@ type Object struct {
 	// Changed is when its key last came to hold other bytes, or later. Unlike Mtime it does not go
 	// back when an older file, or a directory of them, is moved into place, or a link is turned.
 	Changed Time
+
+	isLinked bool // Get came to it through a symbolic link
 }
 
 // object describes n under a key whose directories and links were last given their names at named.
@@ -64,7 +66,8 @@ func (n *inode) object(named Time) Object {
 type destination struct {
 	link
 	// named is when the latest of the directories and links on the way was given its name.
-	named Time
+	named    Time
+	isLinked bool // a symbolic link was on the way
 }
 
 // A Condition judges what a key holds, atomically with the change to it. It gets
@@ -125,7 +128,9 @@ type trail struct {
 }
 
 // end is the destination of a key that ends in a slash.
-func (t trail) end() destination { return destination{link{ino: t.last(), kind: Directory}, t.named} }
+func (t trail) end() destination {
+	return destination{link: link{ino: t.last(), kind: Directory}, named: t.named}
+}
 
 func (t trail) last() Ino           { return t.dirs[len(t.dirs)-1] }
 func (t trail) reaches(p path) bool { return len(t.dirs) > len(p.dirs) }
@@ -165,32 +170,32 @@ func (c Caller) maySearch(tx *txn.Tx, dir Ino) error {
 }
 
 // findObject returns the inode of a key, unchanged until the end of tx.
-func (f *FS) findObject(ctx context.Context, tx *txn.Tx, c Caller, bucket, key string) (_ *inode, named Time, _ error) {
+func (f *FS) findObject(ctx context.Context, tx *txn.Tx, c Caller, bucket, key string) (_ *inode, to destination, _ error) {
 	p, badKey := parsePath(bucket, key)
 	if errors.Is(badKey, ErrNoBucket) {
-		return nil, 0, badKey
+		return nil, to, badKey
 	}
 	t, err := f.follow(ctx, tx, c, p)
 	if err != nil {
-		return nil, 0, err
+		return nil, to, err
 	}
 	if badKey != nil {
-		return nil, 0, ErrNotFound
+		return nil, to, ErrNotFound
 	}
-	to, err := f.findAtEnd(tx, c, t, p)
+	to, err = f.findAtEnd(tx, c, t, p)
 	if err != nil {
-		return nil, 0, err
+		return nil, to, err
 	}
 	n := decodeInode(to.ino, tx.Get(to.ino.key()))
 	switch {
 	case !n.exists():
-		return nil, 0, dangling(to.ino)
+		return nil, to, dangling(to.ino)
 	case n.Kind == Directory && !n.is(marked):
-		return nil, 0, ErrNotFound
+		return nil, to, ErrNotFound
 	case !c.May(n.Attr, MayRead):
-		return nil, 0, ErrAccess
+		return nil, to, ErrAccess
 	}
-	return &n, to.named, nil
+	return &n, to, nil
 }
 
 // findAtEnd returns the file that a path leads to, or the directory if it ends in a slash.
@@ -207,10 +212,11 @@ func (f *FS) findAtEnd(tx *txn.Tx, c Caller, t trail, p path) (to destination, e
 		if err := c.maySearch(tx, t.last()); err != nil {
 			return to, err
 		}
-		to = destination{f.resolve(tx, t.last(), p.name, f.now()), t.named}
+		to = destination{link: f.resolve(tx, t.last(), p.name, f.now()), named: t.named}
 	}
 	if t.linked || to.kind == Symlink {
 		to, err = f.followLinks(tx, c, t, p.key())
+		to.isLinked = true
 	}
 	if err == nil && to.kind != wanted {
 		err = ErrNotFound
@@ -239,11 +245,12 @@ func (f *FS) get(ctx context.Context, c Caller, bucket, key string, choose func(
 	body := &Body{f: f, ctx: ctx}
 	for attempt := 1; ; attempt++ {
 		err := f.run(ctx, func(tx *txn.Tx) error {
-			n, named, err := f.findObject(ctx, tx, c, bucket, key)
+			n, to, err := f.findObject(ctx, tx, c, bucket, key)
 			if err != nil {
 				return err
 			}
-			o = n.object(named)
+			o = n.object(to.named)
+			o.isLinked = to.isLinked
 			o.Meta, err = n.readBlob(tx)
 			if err != nil {
 				return err
@@ -270,7 +277,11 @@ func (f *FS) get(ctx context.Context, c Caller, bucket, key string, choose func(
 // marks a directory. It fails with ErrIsDir if key is a directory, and with
 // ErrNotDir if a prefix of it is a file. cond may be nil.
 func (f *FS) Put(ctx context.Context, c Caller, bucket, key string, d *Draft, label Label, cond Condition) (Object, error) {
-	ctx = f.begin(ctx, c)
+	return f.putIf(f.begin(ctx, c), c, bucket, key, d, label, cond, nil)
+}
+
+// putIf is Put for a request that has begun. It also needs a premise to hold at the commit.
+func (f *FS) putIf(ctx context.Context, c Caller, bucket, key string, d *Draft, label Label, cond Condition, given premise) (Object, error) {
 	p, err := parsePath(bucket, key)
 	switch err = cmp.Or(err, label.check()); {
 	case err != nil:
@@ -278,21 +289,21 @@ func (f *FS) Put(ctx context.Context, c Caller, bucket, key string, d *Draft, la
 	case p.name == "" && (d.size > 0 || key == ""):
 		return Object{}, ErrBadKey
 	case p.name == "":
-		return f.mark(ctx, c, p, label, cond)
+		return f.mark(ctx, c, p, label, cond, given)
 	}
 	content := inode{Attr: Attr{Ino: d.ino, Size: d.size}, tag: label.Tag}
 	d.with = append(content.setBlob(label.Meta), d.with...)
-	return f.put(ctx, c, p, &d.birth, content, cond, nil)
+	return f.put(ctx, c, p, &d.birth, content, cond, given, nil)
 }
 
 // put gives content a name. also, if not nil, adds to the transaction that does.
-func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode, cond Condition, also func(*txn.Tx) error) (Object, error) {
+func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode, cond Condition, given premise, also func(*txn.Tx) error) (Object, error) {
 	var d dirChange
 	var u unlinking
 	var n inode
 	var inTheWay Ino // a directory that could not be pruned
 	request := txn.RequestOf(ctx)
-	unconditional := cond == nil && also == nil
+	unconditional := cond == nil && given == nil && also == nil
 	rivals := rivalry{request: request}
 	body := func(tx *txn.Tx) error {
 		u.remains = remains{}
@@ -317,7 +328,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 				return err
 			})
 		}
-		if err := f.judgeSlot(tx, c, t, p, s, cond); err != nil {
+		if err := cmp.Or(given.check(tx), f.judgeSlot(tx, c, t, p, s, cond)); err != nil {
 			return err
 		}
 		fresh := f.newInode(c, content.Ino, Regular, objectMode(tx, d.inode, s.link), d.inode, p.name)
@@ -457,7 +468,7 @@ func ignoring(err error, expected ...error) error {
 }
 
 // mark makes a directory a key in its own right.
-func (f *FS) mark(ctx context.Context, c Caller, p path, label Label, cond Condition) (o Object, err error) {
+func (f *FS) mark(ctx context.Context, c Caller, p path, label Label, cond Condition, given premise) (o Object, err error) {
 	if len(label.Meta) > maxInlineBlob {
 		return o, ErrTooLarge
 	}
@@ -467,7 +478,7 @@ func (f *FS) mark(ctx context.Context, c Caller, p path, label Label, cond Condi
 			return err
 		}
 		past := watchInode(tx, t.last(), nil)
-		if err := cmp.Or(c.mayUseDir(past, MayWrite), cond.judge(tx, t.end())); err != nil {
+		if err := cmp.Or(c.mayUseDir(past, MayWrite), given.check(tx), cond.judge(tx, t.end())); err != nil {
 			return err
 		}
 		tx.Refuse(f.mayGrow())

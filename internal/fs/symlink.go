@@ -74,12 +74,12 @@ func (f *FS) followLinks(tx *txn.Tx, c Caller, t trail, key string) (destination
 			}
 			names = slices.Concat(target, names)
 		case found.kind == Regular && len(names) == 0:
-			return destination{found.link, named}, nil
+			return destination{link: found.link, named: named}, nil
 		default:
 			return destination{}, ErrNotFound
 		}
 	}
-	return destination{link{ino: dirs[len(dirs)-1], kind: Directory}, named}, nil
+	return destination{link: link{ino: dirs[len(dirs)-1], kind: Directory}, named: named}, nil
 }
 
 // relativeTarget returns the names in a link's target. An absolute one is a path on
@@ -115,7 +115,7 @@ func (f *FS) linkedFile(tx *txn.Tx, c Caller, t trail, p path) (destination, err
 // judgeSlot applies cond to the object that a reader would find under a slot's key.
 func (f *FS) judgeSlot(tx *txn.Tx, c Caller, t trail, p path, s *slot, cond Condition) error {
 	if cond == nil || s.kind != Symlink {
-		return cond.judge(tx, destination{s.link, t.named})
+		return cond.judge(tx, destination{link: s.link, named: t.named})
 	}
 	file, err := f.linkedFile(tx, c, t, p)
 	if err != nil {

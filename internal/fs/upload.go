@@ -411,7 +411,7 @@ func (f *FS) complete(ctx context.Context, c Caller, bucket, key string, id Ino,
 	}
 	content.baseSize = content.Size
 
-	o, err := f.put(ctx, c, p, b, content, cond, func(tx *txn.Tx) error {
+	o, err := f.put(ctx, c, p, b, content, cond, nil, func(tx *txn.Tx) error {
 		tx.Put(uploadKey(upload.parent, id), nil)
 		tx.Edit(id.key(), uploadEdit(id, func(u *inode) error {
 			if u.cuts != upload.cuts {

@@ -48,7 +48,7 @@ func (r *request) putObject() error {
 		return err
 	}
 	defer draft.Discard()
-	if _, err := r.put(draft, t, meta); err != nil {
+	if _, err := r.put(draft, t, meta, nil); err != nil {
 		return err
 	}
 	r.set("ETag", t.etag())
@@ -57,11 +57,16 @@ func (r *request) putObject() error {
 	return r.respond(http.StatusOK)
 }
 
-func (r *request) put(draft *fs.Draft, t tag, meta []byte) (fs.Object, error) {
+// put gives a draft the request's key. source is nil unless it is a copy.
+func (r *request) put(draft *fs.Draft, t tag, meta []byte, source *fs.Source) (fs.Object, error) {
 	if strings.HasSuffix(r.key, "/") && draft.Size() > 0 {
 		return fs.Object{}, errDirectoryWithContent
 	}
-	return r.fs.Put(r.ctx, r.caller, r.bucket, r.key, draft, fs.Label{Tag: t.encode(), Meta: meta}, r.writeCondition())
+	label := fs.Label{Tag: t.encode(), Meta: meta}
+	if source != nil {
+		return r.fs.PutCopy(r.ctx, r.caller, r.bucket, r.key, draft, label, r.writeCondition(), *source)
+	}
+	return r.fs.Put(r.ctx, r.caller, r.bucket, r.key, draft, label, r.writeCondition())
 }
 
 func (r *request) copyObject() error {
@@ -103,7 +108,7 @@ func (r *request) copyObject() error {
 		return err
 	}
 	defer draft.Discard()
-	o, err := r.put(draft, t, meta)
+	o, err := r.put(draft, t, meta, &fs.Source{Bucket: bucket, Key: key, Object: source})
 	if err != nil {
 		return err
 	}
