@@ -245,5 +245,8 @@ func (r *request) readDocument(claimed claim, into any) error {
 	if len(text) > 0 && decodeXML(text, into) != nil {
 		return errMalformedXML
 	}
+	if strict, ok := into.(strictDocument); ok {
+		return strict.shape().check(text)
+	}
 	return nil
 }

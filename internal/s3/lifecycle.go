@@ -10,32 +10,38 @@ import (
 	"shoal/internal/s3/meta"
 )
 
-// strangers collects the elements that are not known. Rules delete data, so one that
-// is not wholly understood is refused: a filter that was passed over would widen it.
-type strangers []struct{ XMLName xml.Name }
-
-func (s strangers) refuse() error {
-	if len(s) > 0 {
-		return errNotImplemented.saying("%s is not implemented in lifecycle rules.", s[0].XMLName.Local)
-	}
-	return nil
+type lifecycleDocument struct {
+	XMLName xml.Name       `xml:"LifecycleConfiguration"`
+	Rules   []ruleDocument `xml:"Rule"`
 }
 
-// A ruleDocument is a rule as clients write it. What may occur only once is a list, to be counted.
+// Rules delete data, so one that is not wholly understood is refused: a filter that was
+// passed over would widen it.
+func (lifecycleDocument) shape() shape {
+	return shape{
+		"LifecycleConfiguration":         {"Rule"},
+		"Rule":                           {"Filter", "ID", "Status", "Prefix", "Expiration", "AbortIncompleteMultipartUpload"},
+		"Filter":                         {"Prefix", "Tag", "ObjectSizeGreaterThan", "ObjectSizeLessThan", "And"},
+		"And":                            {"Prefix", "Tag", "ObjectSizeGreaterThan", "ObjectSizeLessThan"},
+		"Tag":                            {"Key", "Value"},
+		"Expiration":                     {"Days", "Date"},
+		"AbortIncompleteMultipartUpload": {"DaysAfterInitiation"},
+	}
+}
+
+// A ruleDocument is a rule as clients write it. What may be absent is a list.
 type ruleDocument struct {
 	ID         string
 	Status     string
 	Prefix     []string // the older form of a filter
 	Filter     []filterDocument
 	Expiration []struct {
-		Days   *int32
-		Date   *string
-		Others strangers `xml:",any"`
+		Days *int32
+		Date *string
 	}
 	Abort []struct {
 		Days int32 `xml:"DaysAfterInitiation"`
 	} `xml:"AbortIncompleteMultipartUpload"`
-	Others strangers `xml:",any"`
 }
 
 type filterDocument struct {
@@ -44,20 +50,17 @@ type filterDocument struct {
 	LargerThan  []int64      `xml:"ObjectSizeGreaterThan"`
 	SmallerThan []int64      `xml:"ObjectSizeLessThan"`
 	And         []filterDocument
-	Others      strangers `xml:",any"`
 }
 
-var errRepeatedElement = errMalformedXML.saying("A lifecycle rule has two of an element that it can have only one of.")
+var errTwoFilters = errMalformedXML.saying("A lifecycle rule has one Filter, with all its conditions in one And.")
 
 func (f filterDocument) parse(into *lifecycle.Rule) error {
 	conditions := len(f.Prefix) + len(f.Tags) + len(f.LargerThan) + len(f.SmallerThan)
 	switch {
-	case len(f.Others) > 0:
-		return f.Others.refuse()
 	case len(f.And) == 1 && conditions == 0:
 		return f.And[0].parse(into)
-	case len(f.And) > 0 || max(len(f.Prefix), len(f.LargerThan), len(f.SmallerThan)) > 1:
-		return errRepeatedElement
+	case len(f.And) > 0:
+		return errTwoFilters
 	}
 	into.Tags = f.Tags
 	for _, prefix := range f.Prefix {
@@ -75,14 +78,12 @@ func (f filterDocument) parse(into *lifecycle.Rule) error {
 func (d ruleDocument) parse() (rule lifecycle.Rule, _ error) {
 	rule = lifecycle.Rule{ID: d.ID, Enabled: d.Status == "Enabled"}
 	switch {
-	case len(d.Others) > 0:
-		return rule, d.Others.refuse()
 	case d.Status != "Enabled" && d.Status != "Disabled":
 		return rule, errMalformedXML.saying("A rule's Status is Enabled or Disabled.")
 	case len(d.Prefix)+len(d.Filter) == 0:
 		return rule, errMalformedXML.saying("A rule needs a Filter. An empty one selects every object.")
-	case max(len(d.Prefix)+len(d.Filter), len(d.Expiration), len(d.Abort)) > 1:
-		return rule, errRepeatedElement
+	case len(d.Prefix)+len(d.Filter) > 1:
+		return rule, errTwoFilters
 	}
 	filter := filterDocument{Prefix: d.Prefix}
 	if len(d.Filter) > 0 {
@@ -94,8 +95,6 @@ func (d ruleDocument) parse() (rule lifecycle.Rule, _ error) {
 	errDays := errInvalidArgument.saying("A number of days must be positive.")
 	for _, e := range d.Expiration {
 		switch {
-		case len(e.Others) > 0:
-			return rule, e.Others.refuse()
 		case (e.Days == nil) == (e.Date == nil):
 			return rule, errMalformedXML.saying("An Expiration has either Days or a Date.")
 		case e.Date != nil:
@@ -120,10 +119,7 @@ func (d ruleDocument) parse() (rule lifecycle.Rule, _ error) {
 }
 
 func (r *request) putLifecycle() error {
-	var configuration struct {
-		XMLName xml.Name       `xml:"LifecycleConfiguration"`
-		Rules   []ruleDocument `xml:"Rule"`
-	}
+	var configuration lifecycleDocument
 	if err := r.readChecksummedDocument(&configuration); err != nil {
 		return err
 	}

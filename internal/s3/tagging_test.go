@@ -103,6 +103,34 @@ func configuration(rule string) string {
 	return "<LifecycleConfiguration><Rule>" + rule + "</Rule></LifecycleConfiguration>"
 }
 
+// Tools such as s3cmd send the XML as their user wrote it.
+func TestAMiswrittenFilterDoesNotSelectEverything(t *testing.T) {
+	r := newRig(t)
+	for _, filter := range []string{
+		"<Filter>scratch/</Filter>",
+		`<Filter Prefix="scratch/"/>`,
+		"<Filter><And>scratch/</And></Filter>",
+		"<Filter><Prefix><Value>scratch/</Value></Prefix></Filter>",
+		`<Prefix value="scratch/"/>`,
+		"<Filter/>scratch/",
+		"<Filter/><Status>Disabled</Status>",
+	} {
+		r.want("MalformedXML", r.do(r.a, "PUT", "/bucket?lifecycle", configuration(filter+enabled+inAWeek)))
+	}
+	outside := "<LifecycleConfiguration><Prefix>scratch/</Prefix><Rule><Filter/>" + enabled + inAWeek + "</Rule></LifecycleConfiguration>"
+	r.want("NotImplemented", r.do(r.a, "PUT", "/bucket?lifecycle", outside))
+	r.want("NoSuchLifecycleConfiguration", r.do(r.b, "GET", "/bucket?lifecycle", ""))
+
+	byHand := `<?xml version="1.0"?>
+<LifecycleConfiguration xmlns="http://s3.amazonaws.com/doc/2006-03-01/">
+  <Rule> <!-- a comment -->
+    <Filter> <Prefix>scratch/</Prefix> </Filter>` + enabled + inAWeek + `
+  </Rule>
+</LifecycleConfiguration>
+`
+	r.want("200", r.do(r.a, "PUT", "/bucket?lifecycle", byHand))
+}
+
 func TestALifecycleRuleIsKeptExactlyOrRefused(t *testing.T) {
 	r := newRig(t)
 	const tag = "<Tag><Key>k</Key><Value>v</Value></Tag>"
