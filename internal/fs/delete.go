@@ -33,7 +33,7 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 		d.reset()
 		u.remains = remains{}
 		found = false
-		if t, err = f.follow(ctx, tx, c, p); err != nil {
+		if t, err = f.follow(ctx, tx, &c, p); err != nil {
 			return err
 		}
 		if badKey != nil || key == "" {
@@ -340,7 +340,7 @@ func (f *FS) findBucket(ctx context.Context, c Caller, bucket string) (ino Ino, 
 		return 0, err
 	}
 	err = f.run(ctx, func(tx *txn.Tx) error {
-		t, err := f.follow(ctx, tx, c, p)
+		t, err := f.follow(ctx, tx, &c, p)
 		ino = t.last()
 		return err
 	})

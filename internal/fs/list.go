@@ -45,7 +45,7 @@ func (f *FS) List(ctx context.Context, c Caller, bucket string, q Query) (page [
 	var to destination
 	err = f.run(ctx, func(tx *txn.Tx) (err error) {
 		dir = nil
-		t, err = f.follow(ctx, tx, c, p)
+		t, err = f.follow(ctx, tx, &c, p)
 		if err != nil || badPrefix != nil || (t.linked && q.SkipLinks) {
 			return err
 		}

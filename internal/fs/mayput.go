@@ -15,7 +15,7 @@ func (f *FS) MayPut(ctx context.Context, c Caller, bucket, key string) error {
 		return err
 	}
 	return f.run(ctx, func(tx *txn.Tx) error {
-		t, err := f.follow(ctx, tx, c, p)
+		t, err := f.follow(ctx, tx, &c, p)
 		if err != nil {
 			return err
 		}

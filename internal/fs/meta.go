@@ -50,7 +50,7 @@ func (f *FS) EditMeta(ctx context.Context, c Caller, bucket, key string, edit fu
 
 // findToEdit is findObject for a change, and follows no link.
 func (f *FS) findToEdit(ctx context.Context, tx *txn.Tx, c Caller, p path) (*inode, error) {
-	t, err := f.follow(ctx, tx, c, p)
+	t, err := f.follow(ctx, tx, &c, p)
 	switch {
 	case err != nil:
 		return nil, err

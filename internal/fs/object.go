@@ -136,12 +136,17 @@ func (t trail) last() Ino           { return t.dirs[len(t.dirs)-1] }
 func (t trail) reaches(p path) bool { return len(t.dirs) > len(p.dirs) }
 
 // follow walks a path's directories, all confirmed in one round trip. It checks
-// permission to search each that it has looked into.
-func (f *FS) follow(ctx context.Context, tx *txn.Tx, c Caller, p path) (trail, error) {
+// permission to search each that it has looked into, and notes in c whether its grant
+// counts at the end.
+func (f *FS) follow(ctx context.Context, tx *txn.Tx, c *Caller, p path) (trail, error) {
 	t := trail{dirs: append(make([]Ino, 0, len(p.dirs)+1), Root)}
+	c.isBelowUnshared = false
 	for _, name := range p.dirs {
 		if err := c.maySearch(tx, t.last()); err != nil {
 			return t, err
+		}
+		if c.HasGrant && c.UID != 0 && t.last() != Root {
+			c.descendFrom(watchInode(tx, t.last(), nil).Attr)
 		}
 		key, _ := f.locate(tx, t.last(), name)
 		seen := tx.Peek(key)
@@ -159,7 +164,7 @@ func (f *FS) follow(ctx context.Context, tx *txn.Tx, c Caller, p path) (trail, e
 		t.named = max(t.named, e.written)
 	}
 	f.meetDeadEnds(tx, t, p)
-	return t, f.leasePath(ctx, tx, c, t, p)
+	return t, f.leasePath(ctx, tx, *c, t, p)
 }
 
 func (c Caller) maySearch(tx *txn.Tx, dir Ino) error {
@@ -175,7 +180,7 @@ func (f *FS) findObject(ctx context.Context, tx *txn.Tx, c Caller, bucket, key s
 	if errors.Is(badKey, ErrNoBucket) {
 		return nil, to, badKey
 	}
-	t, err := f.follow(ctx, tx, c, p)
+	t, err := f.follow(ctx, tx, &c, p)
 	if err != nil {
 		return nil, to, err
 	}
@@ -307,7 +312,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 	rivals := rivalry{request: request}
 	body := func(tx *txn.Tx) error {
 		u.remains = remains{}
-		t, err := f.makePath(ctx, tx, c, p, cond, content.upload != 0)
+		t, err := f.makePath(ctx, tx, &c, p, cond, content.upload != 0)
 		if err != nil {
 			return err
 		}
@@ -424,7 +429,7 @@ func (r *rivalry) worthWaiting() bool {
 
 // makePath follows a path to its end, with a chore for each missing directory. Those of
 // an upload that is being completed ignore the quota, as it does.
-func (f *FS) makePath(ctx context.Context, tx *txn.Tx, c Caller, p path, cond Condition, ignoresQuota bool) (trail, error) {
+func (f *FS) makePath(ctx context.Context, tx *txn.Tx, c *Caller, p path, cond Condition, ignoresQuota bool) (trail, error) {
 	t, err := f.follow(ctx, tx, c, p)
 	if err != nil || t.reaches(p) {
 		return t, err
@@ -435,7 +440,7 @@ func (f *FS) makePath(ctx context.Context, tx *txn.Tx, c Caller, p path, cond Co
 		refusal = cond.judge(tx, destination{})
 	}
 	if refusal != nil {
-		return t, cmp.Or(f.traceKey(ctx, tx, c, t, p), refusal)
+		return t, cmp.Or(f.traceKey(ctx, tx, *c, t, p), refusal)
 	}
 	parent := watchInode(tx, dir, nil)
 	if err := c.mayUseDir(parent, MayWrite|MayExecute); err != nil {
@@ -473,7 +478,7 @@ func (f *FS) mark(ctx context.Context, c Caller, p path, label Label, cond Condi
 		return o, ErrTooLarge
 	}
 	err = f.run(ctx, func(tx *txn.Tx) error {
-		t, err := f.makePath(ctx, tx, c, p, cond, false)
+		t, err := f.makePath(ctx, tx, &c, p, cond, false)
 		if err != nil {
 			return err
 		}

@@ -390,7 +390,7 @@ func (f *FS) adoptUpload(ctx context.Context, id Ino, p path, top Ino) error {
 	var counted *inode // the upload, as it was before its parts were added up
 	var size int64
 	return f.run(ctx, func(tx *txn.Tx) error {
-		t, err := f.follow(ctx, tx, Caller{}, p)
+		t, err := f.follow(ctx, tx, new(Caller), p)
 		upload := decodeInode(id, tx.Get(id.key()))
 		if err != nil || !slices.Contains(t.dirs, top) || upload.Project != 0 {
 			return err

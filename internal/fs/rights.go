@@ -4,7 +4,15 @@ import "shoal/internal/txn"
 
 // identity returns c's rights, without anything that belongs to one request.
 func (c Caller) identity() Caller {
-	return Caller{UID: c.UID, GID: c.GID, Groups: c.Groups, HasGrant: c.HasGrant}
+	return Caller{UID: c.UID, GID: c.GID, Groups: c.Groups, HasGrant: c.HasGrant, isBelowUnshared: c.isBelowUnshared}
+}
+
+// descendFrom is for a caller who goes on into a subdirectory of dir. That may have been moved
+// here from a shared bucket, and must not open this one's files to everybody with a grant.
+func (c *Caller) descendFrom(dir Attr) {
+	if !dir.Shared {
+		c.isBelowUnshared = true
+	}
 }
 
 // mayRemoveLast checks that c has the rights of rmdir over the last directory of

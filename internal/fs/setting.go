@@ -86,7 +86,7 @@ func (f *FS) SetSetting(ctx context.Context, c Caller, bucket string, kind Setti
 	}
 	ctx = f.begin(ctx, c)
 	return f.run(ctx, func(tx *txn.Tx) error {
-		t, err := f.follow(ctx, tx, c, p)
+		t, err := f.follow(ctx, tx, &c, p)
 		if err != nil {
 			return err
 		}
@@ -111,7 +111,7 @@ func (f *FS) Setting(ctx context.Context, c Caller, bucket string, kind SettingK
 		return nil, err
 	}
 	err = f.run(ctx, func(tx *txn.Tx) error {
-		t, err := f.follow(ctx, tx, c, p)
+		t, err := f.follow(ctx, tx, &c, p)
 		if err != nil {
 			return err
 		}

@@ -90,7 +90,7 @@ func (f *FS) RefusePut(ctx context.Context, c Caller, bucket, key string) error 
 	}
 	ctx = f.begin(ctx, c)
 	err = f.run(ctx, func(tx *txn.Tx) error {
-		t, err := f.follow(ctx, tx, c, p)
+		t, err := f.follow(ctx, tx, &c, p)
 		switch {
 		case err != nil:
 			return err

@@ -102,6 +102,8 @@ type Caller struct {
 	// write may wait for a moment so as to share a stripe with them.
 	InBurst bool
 
+	// isBelowUnshared says that the request has come down through a directory that is not Shared.
+	isBelowUnshared bool
 	// removal is set for the deletes that take a removed tree apart.
 	removal *removal
 }
@@ -131,7 +133,7 @@ func (c Caller) May(a Attr, want Permission) bool {
 		granted >>= 3
 	}
 	const browse = MayRead | MayExecute
-	if c.HasGrant && a.Shared && granted&browse == browse {
+	if c.HasGrant && a.Shared && !c.isBelowUnshared && granted&browse == browse {
 		granted |= MayWrite
 	}
 	return granted&want == want
@@ -165,6 +167,7 @@ type Attr struct {
 	// Shared is set on a bucket that was made over S3, and on the directories that keys
 	// imply below it. A grant to write in the bucket stands in for permission to write
 	// there. Setting the directory's mode or owner ends that: they then mean what they say.
+	// It counts only while every directory above it in the bucket has it too.
 	Shared bool
 }
 

@@ -120,7 +120,7 @@ func (f *FS) StartUpload(ctx context.Context, c Caller, bucket, key string, meta
 	defer f.abandon(b)
 	u := Upload{ID: b.ino, Key: key, UID: c.UID, Started: f.now(), Meta: meta}
 	err = f.run(ctx, func(tx *txn.Tx) error {
-		t, err := f.follow(ctx, tx, c, p)
+		t, err := f.follow(ctx, tx, &c, p)
 		if err != nil {
 			return err
 		}
@@ -181,7 +181,7 @@ func (f *FS) findUpload(ctx context.Context, c Caller, bucket, key string, id In
 		return u, n, err
 	}
 	err = f.run(ctx, func(tx *txn.Tx) error {
-		t, err := f.follow(ctx, tx, c, p)
+		t, err := f.follow(ctx, tx, &c, p)
 		if err != nil {
 			return err
 		}

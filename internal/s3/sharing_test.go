@@ -126,3 +126,24 @@ func TestAFormUploadIsNotToldThatItIsUnsigned(t *testing.T) {
 	r := newRig(t)
 	r.want("NotImplemented", replyOf(r.a.client.Post(r.a.server.URL+"/bucket", "multipart/form-data; boundary=b", strings.NewReader("--b--"))))
 }
+
+func TestADirectoryThatIsMovedOutOfASharedBucketIsNotShared(t *testing.T) {
+	r := newRig(t)
+	overNFS := fs.Caller{UID: 1000, GID: 1000}
+	owner := r.as(r.newKey(1000, map[string]access.Rights{"mine": access.ReadWrite, "archive": access.ReadWrite}))
+	other := r.as(r.newKey(2000, map[string]access.Rights{"archive": access.ReadWrite}))
+	archive, _, err := r.a.fs.Create(t.Context(), overNFS, fs.Root, "archive", fs.Spec{Kind: fs.Directory})
+	must(archive, err)
+	r.want("200", owner.do(r.a, "PUT", "/mine", ""))
+	r.want("200", owner.do(r.a, "PUT", "/mine/run/step/model", "weights"))
+	if _, _, err := r.a.fs.Rename(t.Context(), overNFS, r.lookup("mine").Ino, "run", archive.Ino, "run"); err != nil {
+		t.Fatal(err)
+	}
+	for _, call := range []string{
+		"PUT step/model", "DELETE step/model?tagging", "POST step/new?uploads", "PUT new", "PUT new/k", "PUT step/", "DELETE step/", "DELETE step/model",
+	} {
+		method, target, _ := strings.Cut(call, " ")
+		r.want("AccessDenied", other.do(r.b, method, "/archive/run/"+target, ""))
+	}
+	r.want("200", owner.do(r.b, "PUT", "/archive/run/step/model", "newer"))
+}
