@@ -239,7 +239,7 @@ func (f *FS) pruneOne(ctx context.Context, c Caller, dir Ino, name string, mayGo
 }
 
 // pruneInTheWay removes a directory whose name a key wants, if it holds no keys.
-func (f *FS) pruneInTheWay(ctx context.Context, c Caller, s *slot) error {
+func (f *FS) pruneInTheWay(ctx context.Context, c Caller, parent Attr, s *slot) error {
 	exported, err := f.exportedDirs(ctx)
 	if err != nil {
 		return err
@@ -250,7 +250,9 @@ func (f *FS) pruneInTheWay(ctx context.Context, c Caller, s *slot) error {
 		return ErrIsDir
 	}
 	if err == nil {
-		err = f.pruneBelow(ctx, c, s.ino, mayGo)
+		inside := c
+		inside.descendFrom(parent)
+		err = f.pruneBelow(ctx, inside, s.ino, mayGo)
 	}
 	if err == nil {
 		err = f.pruneOne(ctx, c.identity(), s.dir, s.name, func(_ *txn.Tx, n *inode) bool { return mayGo(n) })
@@ -273,16 +275,55 @@ func (f *FS) pruneBelow(ctx context.Context, c Caller, dir Ino, mayGo func(*inod
 	if occupied, err := f.holdsKeys(ctx, view, &n, mayGo, maxKeyDepth); err != nil || occupied {
 		return cmp.Or(translate(err), errHoldsKeys)
 	}
+	if err := f.mayEmpty(ctx, c, n.Attr, maxKeyDepth); err != nil {
+		return err
+	}
 	return f.pruneLevels(ctx, c, dir, mayGo, maxKeyDepth)
 }
 
-// pruneLevels removes the directories and links below dir, down to the given number of levels.
-func (f *FS) pruneLevels(ctx context.Context, c Caller, dir Ino, mayGo func(*inode) bool, levels int) error {
-	const batch = 64
+// mayEmpty checks that c has the rights for all that pruneLevels would do. Otherwise a
+// request would be refused halfway, when it has already removed some links and directories.
+func (f *FS) mayEmpty(ctx context.Context, c Caller, dir Attr, levels int) error {
+	if c.UID == 0 || levels < 0 {
+		return nil
+	}
+	below := c
+	below.descendFrom(dir)
 	var cookie uint64
 	for page := (DirPage{}); !page.End; {
 		var err error
-		if page, err = f.ReadDir(ctx, c, dir, cookie, batch); err != nil {
+		if page, err = f.ReadDir(ctx, c, dir.Ino, cookie, pruneBatch); err != nil {
+			return err
+		}
+		for _, e := range page.Entries {
+			cookie = e.Cookie
+			child, err := f.GetAttr(ctx, e.Ino)
+			switch {
+			case err != nil:
+			case !c.May(dir, MayWrite|MayExecute):
+				return ErrAccess
+			case dir.Mode&sticky != 0 && !c.owns(dir) && !c.owns(child):
+				return ErrNotOwner
+			case child.Kind == Directory:
+				err = f.mayEmpty(ctx, below, child, levels-1)
+			}
+			if err = ignoring(err, ErrStale); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// pruneBatch is how many entries are read at once, of a directory that is to be emptied.
+const pruneBatch = 64
+
+// pruneLevels removes the directories and links below dir, down to the given number of levels.
+func (f *FS) pruneLevels(ctx context.Context, c Caller, dir Ino, mayGo func(*inode) bool, levels int) error {
+	var cookie uint64
+	for page := (DirPage{}); !page.End; {
+		var err error
+		if page, err = f.ReadDir(ctx, c, dir, cookie, pruneBatch); err != nil {
 			return err
 		}
 		for _, e := range page.Entries {
@@ -313,7 +354,8 @@ func (f *FS) RemoveBucket(ctx context.Context, c Caller, bucket string) error {
 	ctx = f.begin(ctx, c)
 	for round := 1; ; round++ {
 		ino, err := f.findBucket(ctx, c, bucket)
-		if err == nil {
+		// Nothing may go for a caller whom remove will then refuse.
+		if err == nil && f.mayRemoveBucket(ctx, c, ino) {
 			err = f.pruneBelow(ctx, c, ino, func(n *inode) bool { return !n.is(marked) })
 		}
 		holdsKeys := errors.Is(err, errHoldsKeys)
@@ -332,6 +374,11 @@ func (f *FS) RemoveBucket(ctx context.Context, c Caller, bucket string) error {
 			return err
 		}
 	}
+}
+
+func (f *FS) mayRemoveBucket(ctx context.Context, c Caller, bucket Ino) bool {
+	check := func(tx *txn.Tx) error { return c.mayRemoveLast(tx, trail{dirs: []Ino{Root, bucket}}) }
+	return c.UID == 0 || f.run(txn.WithoutRequest(ctx), check) == nil
 }
 
 func (f *FS) findBucket(ctx context.Context, c Caller, bucket string) (ino Ino, err error) {

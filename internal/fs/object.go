@@ -325,7 +325,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 		}
 		if s.kind == Directory {
 			return chore(func() error {
-				err := f.pruneInTheWay(ctx, c, s)
+				err := f.pruneInTheWay(ctx, c, d.Attr, s)
 				if errors.Is(err, ErrIsDir) {
 					inTheWay = s.ino // The refusal must come from a transaction, to leave its trace.
 					return nil

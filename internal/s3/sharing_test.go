@@ -147,3 +147,34 @@ func TestADirectoryThatIsMovedOutOfASharedBucketIsNotShared(t *testing.T) {
 	}
 	r.want("200", owner.do(r.b, "PUT", "/archive/run/step/model", "newer"))
 }
+
+func TestADeleteBucketThatIsRefusedDeletesNothing(t *testing.T) {
+	r := newRig(t)
+	grant := map[string]access.Rights{"team": access.ReadWrite}
+	owner, member := r.as(r.newKey(1000, grant)), r.as(r.newKey(2000, grant))
+	r.want("200", owner.do(r.a, "PUT", "/team", ""))
+	makeAs := func(uid uint32, dir, name string, spec fs.Spec) {
+		made, _, err := r.a.fs.Create(t.Context(), fs.Caller{UID: uid, GID: uid}, r.lookup(dir).Ino, name, spec)
+		must(made, err)
+	}
+	link := fs.Spec{Kind: fs.Symlink, Target: "/mnt/corpus"}
+	links := strings.Fields("a b c d e f g h i j")
+	for _, name := range links {
+		makeAs(1000, "team", name, link)
+	}
+	wantRefusal := func(by *rig) {
+		r.want("AccessDenied", by.do(r.a, "DELETE", "/team", ""))
+		for _, name := range links {
+			r.lookup("team/" + name)
+		}
+	}
+	wantRefusal(member)
+
+	// The owner may not empty this directory.
+	makeAs(0, "team", "roots", fs.Spec{Kind: fs.Directory})
+	makeAs(0, "team/roots", "link", link)
+	wantRefusal(owner)
+
+	r.chmod("team/roots", 0o777)
+	r.want("204", owner.do(r.a, "DELETE", "/team", ""))
+}
