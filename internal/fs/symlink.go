@@ -113,15 +113,24 @@ func (f *FS) linkedFile(tx *txn.Tx, c Caller, t trail, p path) (destination, err
 }
 
 // judgeSlot applies cond to the object that a reader would find under a slot's key.
-func (f *FS) judgeSlot(tx *txn.Tx, c Caller, t trail, p path, s *slot, cond Condition) error {
-	if cond == nil || s.kind != Symlink {
-		return cond.judge(tx, destination{link: s.link, named: t.named})
+func (f *FS) judgeSlot(tx *txn.Tx, c Caller, t trail, p path, s *slot, cond Condition) (err error) {
+	if cond == nil {
+		return nil
 	}
-	file, err := f.linkedFile(tx, c, t, p)
-	if err != nil {
+	object := destination{link: s.link, named: t.named}
+	if s.kind == Symlink {
+		if object, err = f.linkedFile(tx, c, t, p); err != nil {
+			return err
+		}
+	}
+	if err := cond.judge(tx, object); err != nil {
 		return err
 	}
-	return cond.judge(tx, file)
+	// cond was shown nothing, so it has not agreed to the loss of what is there.
+	if s.ino != 0 && object.kind != Regular {
+		return ErrNotAnObject
+	}
+	return nil
 }
 
 // refuseIfLinked keeps a delete from being acked as that of a missing key, if readers

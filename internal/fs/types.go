@@ -65,6 +65,9 @@ var (
 	ErrNoUpload = errors.New("no such upload")
 	// ErrThroughLink refuses a change to a key that names an object only by way of a symbolic link.
 	ErrThroughLink = errors.New("key leads through a symbolic link")
+	// ErrNotAnObject refuses a conditional change to a name that is taken by a special file,
+	// or by a symbolic link that leads to no file.
+	ErrNotAnObject = errors.New("name is taken by something that is no object")
 	// ErrBadKey refuses a key that cannot be a path: one with an empty, "." or
 	// ".." component, a component longer than MaxName, or a zero byte.
 	ErrBadKey = errors.New("key cannot be a path")

@@ -92,7 +92,7 @@ func (e *Expirer) Step(ctx context.Context) (time.Duration, error) {
 
 // unlessOvertaken drops the errors that only say that somebody has changed something.
 func unlessOvertaken(err error) error {
-	for _, expected := range []error{fs.ErrChanged, fs.ErrNotFound, fs.ErrNoBucket, fs.ErrStale, fs.ErrThroughLink, fs.ErrTooOld} {
+	for _, expected := range []error{fs.ErrChanged, fs.ErrNotFound, fs.ErrNoBucket, fs.ErrStale, fs.ErrThroughLink, fs.ErrNotAnObject, fs.ErrTooOld} {
 		if errors.Is(err, expected) {
 			return nil
 		}

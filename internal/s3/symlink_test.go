@@ -108,3 +108,20 @@ func TestNoLinkLeadsOutOfABucket(t *testing.T) {
 	r.wantListing("delimiter=/", "d/")
 	r.wantListing("prefix=", "d/k:3")
 }
+
+func TestAConditionNeverLetsWhatItCannotSeeBeDestroyed(t *testing.T) {
+	r := newRig(t)
+	r.put("step-100/model", "weights")
+	r.symlink("latest", "step-100")
+	r.symlink("absolute", "/mnt/corpus")
+	r.symlink("lock", "host.1234")
+	r.create("fifo", fs.Spec{Kind: fs.FIFO})
+	for _, name := range []string{"latest", "absolute", "lock", "fifo"} {
+		before := r.lookup("bucket/" + name)
+		r.want("KeyIsNotAnObject", r.do(r.a, "PUT", "/bucket/"+name, "new", "If-None-Match: *"))
+		r.do(r.a, "DELETE", "/bucket/"+name, "", `If-Match: "d41d8cd98f00b204e9800998ecf8427e"`)
+		if r.lookup("bucket/"+name).Ino != before.Ino {
+			t.Errorf("%s has been replaced", name)
+		}
+	}
+}
