@@ -69,9 +69,27 @@ func (r *request) list(d *document, q fs.Query, after string) (l listing, err er
 	if errors.Is(err, fs.ErrAccess) { // It may be any directory below the prefix, so say which.
 		err = translate(err).saying("File permissions deny the listing to the access key's uid and gid: %v.", err)
 	}
+	if err == nil && l.more && !r.pagesByToken() {
+		l.entries, err = endOnExactName(d, l.entries, func(e fs.Listed) string { return e.Key })
+	}
 	d.text("Name", r.bucket)
 	d.boolean("IsTruncated", l.more)
 	return l, err
+}
+
+func (r *request) pagesByToken() bool {
+	return r.operation.name == "ListObjects" && r.query.Get("list-type") == "2"
+}
+
+// endOnExactName shortens a page that has a successor. Its client goes on from the last name as
+// it was told it. From one that XML has altered it would skip keys, or go round for ever.
+func endOnExactName[T any](d *document, page []T, nameOf func(T) string) ([]T, error) {
+	for i, last := range slices.Backward(page) {
+		if d.urlEncoded || fitsXML(nameOf(last)) {
+			return page[:i+1], nil
+		}
+	}
+	return nil, errInvalidArgument.saying("XML cannot carry these names. List them with encoding-type=url.")
 }
 
 func (r *request) listObjects() error {

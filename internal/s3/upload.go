@@ -235,6 +235,11 @@ func (r *request) listUploads() error {
 	}
 	selected.trim()
 	page, more := firstOf(selected.uploads, q.Limit)
+	if more {
+		if page, err = endOnExactName(d, page, func(u listedUpload) string { return u.Key }); err != nil {
+			return err
+		}
+	}
 
 	d.text("Bucket", r.bucket)
 	d.name("Prefix", q.Prefix)

@@ -3,6 +3,7 @@ package s3
 import (
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"unicode/utf8"
 
@@ -100,6 +101,15 @@ func (d *document) user(element string, uid uint32) {
 	d.close(element)
 }
 
+// isNotXML reports whether XML lacks a character, however it is spelled.
+func isNotXML(c rune) bool {
+	isSpace := c == '\t' || c == '\n' || c == '\r'
+	return (c < ' ' && !isSpace) || c == 0xfffe || c == 0xffff
+}
+
+// fitsXML reports whether escape keeps every byte of s.
+func fitsXML(s string) bool { return utf8.ValidString(s) && !strings.ContainsFunc(s, isNotXML) }
+
 func (d *document) escape(s string) {
 	for _, c := range s {
 		switch {
@@ -111,7 +121,7 @@ func (d *document) escape(s string) {
 			d.raw("&gt;")
 		case c == '\t' || c == '\n' || c == '\r':
 			d.raw("&#", strconv.Itoa(int(c)), ";")
-		case c < ' ' || c == 0xfffe || c == 0xffff: // not XML, however spelled
+		case isNotXML(c):
 			d.b = utf8.AppendRune(d.b, utf8.RuneError)
 		default:
 			d.b = utf8.AppendRune(d.b, c)
