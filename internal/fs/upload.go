@@ -454,8 +454,12 @@ func (f *FS) repeatCompletion(ctx context.Context, c Caller, bucket, key string,
 		u.Meta, err = upload.readBlob(tx)
 		return err
 	})
-	if err == nil {
-		_, _, err = choose(u, parts)
+	if err != nil {
+		return Object{}, err
+	}
+	chosen, _, err := choose(u, parts)
+	if err == nil && len(chosen) != len(parts) {
+		return Object{}, ErrNoUpload // It asks for another object than the one that was made.
 	}
 	return o, err
 }

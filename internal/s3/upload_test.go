@@ -136,3 +136,13 @@ func TestListingsOfUploadsAndParts(t *testing.T) {
 		t.Errorf("listed uploads %v, want %v", got, want)
 	}
 }
+
+func TestACompletionFromFewerPartsIsNoRepetition(t *testing.T) {
+	r := newRig(t)
+	u := r.startUpload("k", "", "")
+	one, two := u.send(r.a, 1, random(5<<20)), u.send(r.a, 2, "the rest")
+	must(u.complete(r.a, one, two))
+	_, err := u.complete(r.b, one)
+	r.wantCode("NoSuchUpload", err)
+	must(u.complete(r.b, one, two))
+}
