@@ -65,17 +65,15 @@ func (f *FS) abandon(b *birth) {
 func (f *FS) newInode(c Caller, ino Ino, kind Kind, mode uint32, dir *inode, name string) inode {
 	now := f.now()
 	n := inode{
-		Attr:   Attr{Ino: ino, Kind: kind, Mode: mode, Links: 1, UID: c.UID, GID: c.GID, Atime: now, Mtime: now, Ctime: now},
+		Attr:   Attr{Ino: ino, Kind: kind, Mode: mode, Links: 1, UID: c.UID, GID: c.groupIn(dir), Atime: now, Mtime: now, Ctime: now},
 		parent: dir.Ino, name: []byte(name),
 	}
 	n.Project = dir.Project
 	if kind == Directory {
 		n.Links = 2
 	}
-	if dir.Mode&setGID != 0 {
-		if n.GID = dir.GID; kind == Directory {
-			n.Mode |= setGID
-		}
+	if kind == Directory {
+		n.Mode |= dir.Mode & setGID
 	}
 	return n
 }

@@ -336,7 +336,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 		if err := cmp.Or(given.check(tx), f.judgeSlot(tx, c, t, p, s, cond)); err != nil {
 			return err
 		}
-		fresh := f.newInode(c, content.Ino, Regular, objectMode(tx, d.inode, s.link), d.inode, p.name)
+		fresh := f.newInode(c, content.Ino, Regular, objectMode(tx, c, d.inode, s.link), d.inode, p.name)
 		n = content
 		n.Attr, n.parent, n.name = fresh.Attr, fresh.parent, fresh.name
 		n.Size = content.Size

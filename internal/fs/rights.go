@@ -37,7 +37,7 @@ func (c Caller) mayLink(a Attr) bool {
 // objectMode is the mode of an object that is put into dir, in place of whatever
 // is there. What the directory lets its users do, they may do with its objects,
 // but an object is never more open than the file that it replaces.
-func objectMode(tx *txn.Tx, dir *inode, replaced link) uint32 {
+func objectMode(tx *txn.Tx, c Caller, dir *inode, replaced link) uint32 {
 	mode := dir.Mode & 0o666
 	if dir.Mode&sticky != 0 { // Others may not replace the object, so neither may they write it.
 		mode &^= 0o022
@@ -45,7 +45,20 @@ func objectMode(tx *txn.Tx, dir *inode, replaced link) uint32 {
 	if replaced.kind == Regular {
 		if old := watchInode(tx, replaced.ino, nil); old.exists() {
 			mode &= old.Mode | 0o600
+			// In another group, a member of the old one may count among the others, and the reverse.
+			if c.groupIn(dir) != old.GID {
+				hadBoth := old.Mode & (old.Mode >> 3) & 0o007
+				mode &= 0o600 | hadBoth<<3 | hadBoth
+			}
 		}
 	}
 	return mode
+}
+
+// groupIn returns the group of what c makes in dir.
+func (c Caller) groupIn(dir *inode) uint32 {
+	if dir.Mode&setGID != 0 {
+		return dir.GID
+	}
+	return c.GID
 }

@@ -178,3 +178,19 @@ func TestADeleteBucketThatIsRefusedDeletesNothing(t *testing.T) {
 	r.chmod("team/roots", 0o777)
 	r.want("204", owner.do(r.a, "DELETE", "/team", ""))
 }
+
+func TestAPutOverAFileOfAnotherGroupOpensItToNobody(t *testing.T) {
+	const staff, auditors = 100, 500
+	r := newRig(t)
+	keyOf := func(uid, gid uint32) *rig {
+		return r.as(must(r.a.keys.Create(t.Context(), access.Key{UID: uid, GID: gid, Grants: map[string]access.Rights{bucket: access.ReadWrite}})))
+	}
+	owner := keyOf(1000, staff)
+	for mode, keptOut := range map[uint32]*rig{0o640: keyOf(2000, staff), 0o604: keyOf(3000, auditors)} {
+		owner.put("report", "first")
+		must(r.a.fs.SetAttr(t.Context(), fs.Caller{}, r.lookup("bucket/report").Ino, fs.Change{GID: new(uint32(auditors)), Mode: &mode}))
+		r.want("AccessDenied", keptOut.do(r.a, "GET", "/bucket/report", ""))
+		owner.put("report", "second")
+		r.want("AccessDenied", keptOut.do(r.a, "GET", "/bucket/report", ""))
+	}
+}
