@@ -27,6 +27,8 @@ const (
 	maxLinksFollowed = 40
 	// maxNamesFollowed bounds the size of the transaction. A target can have 2,048 names.
 	maxNamesFollowed = maxKeyDepth + 128
+	// maxTargetBytes bounds the targets of one walk together, and so its memory.
+	maxTargetBytes = 8 << 10
 	// linksAtOnce bounds the links that a listing follows side by side.
 	linksAtOnce = 16
 )
@@ -37,7 +39,7 @@ func (f *FS) followLinks(tx *txn.Tx, c Caller, t trail, key string) (destination
 	dirs := []Ino{t.bucket()}
 	named := t.named
 	names := strings.Split(key, "/")
-	linksFollowed := 0
+	linksFollowed, targetBytes := 0, 0
 	for steps := 0; len(names) > 0; steps++ {
 		name, dir := names[0], dirs[len(dirs)-1]
 		names = names[1:]
@@ -72,7 +74,12 @@ func (f *FS) followLinks(tx *txn.Tx, c Caller, t trail, key string) (destination
 			if err != nil {
 				return destination{}, err
 			}
-			names = slices.Concat(target, names)
+			targetBytes += len(target)
+			namesInAll := steps + len(names) + strings.Count(target, "/")
+			if targetBytes > maxTargetBytes || namesInAll > maxNamesFollowed {
+				return destination{}, ErrNotFound
+			}
+			names = append(strings.Split(target, "/"), names...)
 		case found.kind == Regular && len(names) == 0:
 			return destination{link: found.link, named: named}, nil
 		default:
@@ -82,21 +89,21 @@ func (f *FS) followLinks(tx *txn.Tx, c Caller, t trail, key string) (destination
 	return destination{link: link{ino: dirs[len(dirs)-1], kind: Directory}, named: named}, nil
 }
 
-// relativeTarget returns the names in a link's target. An absolute one is a path on
+// relativeTarget returns a link's target. An absolute one is a path on
 // some client, and means nothing here.
-func relativeTarget(tx *txn.Tx, ino Ino) ([]string, error) {
+func relativeTarget(tx *txn.Tx, ino Ino) (string, error) {
 	n := decodeInode(ino, tx.Get(ino.key()))
 	if !n.exists() {
-		return nil, dangling(ino)
+		return "", dangling(ino)
 	}
 	target, err := n.readBlob(tx)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	if len(target) == 0 || target[0] == '/' {
-		return nil, ErrNotFound
+		return "", ErrNotFound
 	}
-	return strings.Split(string(target), "/"), nil
+	return string(target), nil
 }
 
 func (t trail) bucket() Ino { return t.dirs[1] }

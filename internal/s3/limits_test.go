@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -131,5 +133,26 @@ func TestAnAbandonedUploadLeavesTheQueue(t *testing.T) {
 	upload.SetDeadline(time.Now().Add(5 * time.Second))
 	if _, err := io.ReadAll(upload); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Error("the upload still waits, with its bytes in the kernel, although its client has hung up")
+	}
+}
+
+// It is not parallel, since it counts what the whole process allocates.
+func TestFollowingLongLinksTakesLittleMemory(t *testing.T) {
+	r := newSerialRig(t)
+	for i := range 40 {
+		r.symlink(fmt.Sprint("link", i), fmt.Sprint("link", i+1, strings.Repeat("/", 4000)))
+	}
+	least := uint64(math.MaxUint64) // The cluster's upkeep allocates too, now and then.
+	for range 20 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		if _, err := r.a.fs.Head(t.Context(), fs.Caller{}, bucket, "link0"); !errors.Is(err, fs.ErrNotFound) {
+			t.Fatal(err)
+		}
+		runtime.ReadMemStats(&after)
+		least = min(least, after.TotalAlloc-before.TotalAlloc)
+	}
+	if least > 1<<20 {
+		t.Errorf("a HEAD allocates %d KiB", least>>10)
 	}
 }

@@ -90,6 +90,10 @@ func must[T any](v T, err error) T {
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
+	return newSerialRig(t)
+}
+
+func newSerialRig(t *testing.T) *rig {
 	c := clustertest.New(t, clustertest.Options{Instant: true})
 	r := &rig{T: t, cluster: c, a: newFrontend(t, c, false), b: newFrontend(t, c, true)}
 	r.root = r.newKey(0, map[string]access.Rights{access.AllBuckets: access.ReadWrite})
