@@ -234,9 +234,7 @@ func (h *Holder) Acquire(ctx context.Context, from Share, bytes int64) error {
 	bytes = min(bytes, s.clientLimit)
 
 	b.mu.Lock()
-	hasRoom := q.used+bytes <= s.clientLimit && s.used+bytes <= s.limit && b.used+bytes <= b.limit
-	if hasRoom && s.waiting.Len() == 0 && !b.exhausted {
-		h.charge(from, bytes)
+	if h.tryCharge(from, bytes) {
 		b.mu.Unlock()
 		return nil
 	}
@@ -271,6 +269,24 @@ func (h *Holder) Acquire(ctx context.Context, from Share, bytes int64) error {
 	}
 	b.grantAll()
 	return err
+}
+
+// TryAcquire takes memory only if that needs no wait.
+func (h *Holder) TryAcquire(from Share, bytes int64) bool {
+	h.budget.mu.Lock()
+	defer h.budget.mu.Unlock()
+	return h.tryCharge(from, min(bytes, h.budget.shares[from].clientLimit))
+}
+
+func (h *Holder) tryCharge(from Share, bytes int64) bool {
+	b := h.budget
+	s := &b.shares[from]
+	hasRoom := h.client.queues[from].used+bytes <= s.clientLimit && s.used+bytes <= s.limit && b.used+bytes <= b.limit
+	if !hasRoom || s.waiting.Len() > 0 || b.exhausted {
+		return false
+	}
+	h.charge(from, bytes)
+	return true
 }
 
 func (w *waiter) wait(ctx context.Context) error {

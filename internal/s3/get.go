@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -116,22 +117,33 @@ func (r *request) selectPart(s *selection) error {
 	return nil
 }
 
+// errMustWait ends the lookup of a long body for which there is no memory yet.
+var errMustWait = errors.New("the download must wait for its turn")
+
+// getObject pays for a long body before it maps the file. A map can take hundreds
+// of KiB, and any number of requests may be waiting.
 func (r *request) getObject() error {
+	downloading := price{flow.Downloads, fs.StreamMemory}
 	d := &download{request: r}
 	_, body, err := r.fs.Get(r.ctx, r.caller, r.bucket, r.key, func(o fs.Object) (offset, length int64, err error) {
 		d.selected, err = r.selectFrom(o)
+		mustPay := err == nil && d.selected.length > fs.StreamMemory && r.paid.share != downloading.share
+		if mustPay && !r.tryPay(downloading) {
+			err = errMustWait
+		}
 		return d.selected.offset, d.selected.length, err
 	})
+	if errors.Is(err, errMustWait) {
+		if err := r.pay(downloading); err != nil {
+			return err
+		}
+		return r.getObject()
+	}
 	if err != nil {
 		return r.explain(&d.selected, err)
 	}
 	if body.Len() == 0 {
 		return r.respondWith(&d.selected)
-	}
-	if body.Len() > fs.StreamMemory {
-		if err := r.pay(price{flow.Downloads, fs.StreamMemory}); err != nil {
-			return err
-		}
 	}
 	_, err = body.WriteTo(d)
 	return err

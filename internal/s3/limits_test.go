@@ -156,3 +156,34 @@ func TestFollowingLongLinksTakesLittleMemory(t *testing.T) {
 		t.Errorf("a HEAD allocates %d KiB", least>>10)
 	}
 }
+
+// That it returns what was put meanwhile shows that it had not mapped its object.
+func TestADownloadThatWaitsHoldsNothingOfItsObject(t *testing.T) {
+	r := newRig(t)
+	r.put("k", random(2*fs.StreamMemory))
+	sameKey := r.a.budget.Join("key "+r.root.ID, func(error) {})
+	defer sameKey.Leave()
+	all := r.a.budget.ClientLimit(flow.Downloads)
+	must(0, sameKey.Acquire(t.Context(), flow.Downloads, all))
+
+	answer := make(chan reply)
+	go func() { answer <- r.do(r.a, "GET", "/bucket/k", "") }()
+	r.awaitWaiter(flow.Downloads)
+	newer := random(2 * fs.StreamMemory)
+	r.want("200", r.do(r.b, "PUT", "/bucket/k", newer))
+	sameKey.Release(flow.Downloads, all)
+	if r.want("200", <-answer).body != newer {
+		t.Error("it returns the object that it found before it waited")
+	}
+}
+
+// awaitWaiter returns once a request waits for a share of the first front-end, which lets nobody pass it.
+func (r *rig) awaitWaiter(share flow.Share) {
+	probe := r.a.budget.Join("probe", func(error) {})
+	defer probe.Leave()
+	for start := time.Now(); probe.TryAcquire(share, 0); time.Sleep(time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			r.Fatal("no request waits")
+		}
+	}
+}

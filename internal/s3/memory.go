@@ -73,7 +73,7 @@ func (r *request) pay(p price) error {
 			r.memory.Departed = r.conn.PeerClosed
 		}
 	}
-	p.bytes = min(p.bytes+flow.StackCost, r.budget.ClientLimit(p.share))
+	p = r.withStack(p)
 	r.timer.Pause() // the budget times those that it keeps waiting
 	defer r.timer.Start()
 	if err := r.memory.Acquire(r.ctx, p.share, p.bytes); err != nil {
@@ -81,6 +81,21 @@ func (r *request) pay(p price) error {
 	}
 	r.paid = p
 	return nil
+}
+
+// tryPay is pay for a request that has paid before, and must not wait now.
+func (r *request) tryPay(p price) bool {
+	p = r.withStack(p)
+	if !r.memory.TryAcquire(p.share, p.bytes) {
+		return false
+	}
+	r.refund()
+	r.paid = p
+	return true
+}
+
+func (r *request) withStack(p price) price {
+	return price{p.share, min(p.bytes+flow.StackCost, r.budget.ClientLimit(p.share))}
 }
 
 // refundBlock gives back the memory for a body that has been stored. Giving an object
