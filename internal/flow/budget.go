@@ -135,6 +135,9 @@ func NewBudget(bytes int64) *Budget {
 		s.limit = bytes / budgetParts * shareRules[i].parts
 		s.clientLimit = s.limit - s.limit/sparedOneIn
 	}
+	// One document can cost nearly half of its share. If another client left less than
+	// that, it would wait for as long as that client liked, and all behind it too.
+	b.shares[Documents].clientLimit = b.shares[Documents].limit / 2
 	return b
 }
 

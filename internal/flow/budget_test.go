@@ -149,3 +149,14 @@ func TestOnlyAStalledHolderThatIsInTheWayIsDropped(t *testing.T) {
 		}
 	})
 }
+
+func TestOneClientLeavesRoomForAnothersLargestDocument(t *testing.T) {
+	b := NewBudget(DefaultBudget)
+	const largest = 27 << 20
+	greedy, honest := b.Join("greedy", nil), b.Join("honest", nil)
+	for greedy.TryAcquire(Documents, 1<<20) {
+	}
+	if !honest.TryAcquire(Documents, largest) {
+		t.Errorf("one client holds %d MiB, and keeps out another", b.Used()>>20)
+	}
+}

@@ -231,6 +231,7 @@ func (r *request) readDocument(claimed claim, into any) error {
 	if err != nil {
 		return err
 	}
+	r.due = time.Now().Add(documentTime)
 	text, err := io.ReadAll(io.LimitReader(c, maxDocument+1))
 	if err != nil {
 		return err

@@ -24,6 +24,10 @@ const abandonedAfter = 250 * time.Millisecond
 // is to keep memory that others are waiting for.
 const minProgress = 256 << 10
 
+// documentTime is how long an XML body's bytes count as progress. It holds far more memory than
+// it has bytes, and with padded chunks it could keep above minProgress for hours.
+const documentTime = 3 * time.Second
+
 // A wire carries the two bodies of an exchange. It counts their bytes, limits
 // silence, and dates the request.
 type wire struct {
@@ -42,6 +46,8 @@ type wire struct {
 	dated          time.Time // when it had certainly arrived
 	lastRead       time.Time // when the last Read began, or else the exchange
 	received, sent int64
+	// due, unless it is zero, is when the request's body counts as stalled however it moves.
+	due time.Time
 }
 
 func (w *wire) open(out http.ResponseWriter, r *http.Request) {
@@ -81,7 +87,8 @@ func (w *wire) Read(p []byte) (int, error) {
 	w.timer.Pause()
 	n, err := w.in.Read(p)
 	w.timer.Start()
-	w.memory.Receiving.End(isProgress(w.received, n))
+	isOverdue := !w.due.IsZero() && now.After(w.due)
+	w.memory.Receiving.End(!isOverdue && isProgress(w.received, n))
 	w.lastRead = now
 	w.received += int64(n)
 	w.counting().Progress(w.sent, w.received)

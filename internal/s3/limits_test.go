@@ -3,6 +3,7 @@ package s3_test
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -186,4 +188,30 @@ func (r *rig) awaitWaiter(share flow.Share) {
 			r.Fatal("no request waits")
 		}
 	}
+}
+
+func TestEndlessDocumentsMakeWay(t *testing.T) {
+	r := newRig(t)
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	// Each chunk takes 505 bytes to bring one, so the body lasts for hours and never stalls.
+	chunks := strings.Repeat(strings.Repeat("0", 499)+"1\r\n \r\n", 64)
+	body, feed := io.Pipe()
+	endless := r.request(r.a, "POST", "/bucket?delete", "", "X-Amz-Content-Sha256: STREAMING-UNSIGNED-PAYLOAD-TRAILER").WithContext(ctx)
+	endless.Body, endless.ContentLength = body, -1
+	senders.Go(func() { replyOf(r.a.client.Do(endless)) })
+	senders.Go(func() {
+		defer feed.Close()
+		for err := error(nil); err == nil && ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			_, err = io.WriteString(feed, chunks)
+		}
+	})
+	for r.a.budget.Used() < r.a.budget.ClientLimit(flow.Documents) && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+
+	listing := r.request(r.a, "GET", "/bucket", "").WithContext(ctx)
+	r.want("200", replyOf(r.a.client.Do(listing)))
 }
