@@ -159,6 +159,11 @@ func (r *request) lowerHoistedHeaders() {
 			r.http.Header[name] = values
 		}
 	}
+	// The JavaScript SDK presigns a PUT before it has the body, with the checksum of none.
+	const crc32OfNothing = "AAAAAA=="
+	if r.query.Get("x-amz-checksum-crc32") == crc32OfNothing {
+		r.http.Header.Del("X-Amz-Checksum-Crc32")
+	}
 }
 
 // authorize checks that the request's key has one of the rights in a bucket.
