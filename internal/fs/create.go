@@ -172,6 +172,11 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 			return Attr{}, Delta{}, err
 		}
 	}
+	if repeated {
+		if err := f.closeDirAgain(ctx, dir); err != nil {
+			return Attr{}, Delta{}, err
+		}
+	}
 	attr, err := f.GetAttr(ctx, existing)
 	if errors.Is(err, ErrStale) { // removed since: the answer stands
 		attr, err = Attr{Ino: existing, Kind: spec.Kind, UID: c.UID, GID: c.GID}, nil
@@ -222,6 +227,7 @@ func (f *FS) Link(ctx context.Context, c Caller, ino, dir Ino, name string) (Att
 		attr = Attr{}
 		s := f.getSlot(tx, dir, name)
 		if _, repeated := s.repeats(tx, c); repeated {
+			d.repeatedIn = dir
 			return nil
 		}
 		target := watchInode(tx, ino, nil)

@@ -47,6 +47,8 @@ type dirChange struct {
 	needsBusy Time
 	busyEnds  Time
 	subdirs   int
+	// repeatedIn is the directory, if another copy of the request has made the change.
+	repeatedIn Ino
 	// terms counts the times that the change has declared the directory busy.
 	terms int
 }
@@ -238,6 +240,9 @@ func (f *FS) meetEntries(ctx context.Context, n *inode) error {
 // closeDir follows the commit. If that was slow, the directory's times may have
 // stopped before the entry appeared, and must move once more before the ack.
 func (f *FS) closeDir(ctx context.Context, d *dirChange) error {
+	if d.repeatedIn != 0 {
+		return f.closeDirAgain(ctx, d.repeatedIn)
+	}
 	if d.needsBusy == 0 {
 		return nil
 	}
@@ -255,6 +260,16 @@ func (f *FS) closeDir(ctx context.Context, d *dirChange) error {
 		return f.moveCtime(ctx, d.Ino)
 	}
 	return err
+}
+
+// closeDirAgain is closeDir for a request that was sent again. Its first copy may not have got so far.
+// Only a directory that has been busy can have changed without its inode.
+func (f *FS) closeDirAgain(ctx context.Context, dir Ino) error {
+	n, err := f.readInode(txn.WithoutRequest(ctx), dir)
+	if err != nil || n.busyUntil == 0 || n.busyUntil-f.now() > busyMargin {
+		return ignoring(err, ErrStale)
+	}
+	return f.moveCtime(ctx, dir)
 }
 
 // moveCtime makes clients drop what they have cached of a directory, and keeps its mtime.

@@ -96,6 +96,9 @@ type path struct {
 	name string // empty if the key ends in "/"
 }
 
+// isBucket reports whether a path has no key, as that of an upload's part has not.
+func (p path) isBucket() bool { return len(p.dirs) == 1 && p.name == "" }
+
 func parsePath(bucket, key string) (path, error) {
 	if checkName(bucket) != nil || isDots(bucket) {
 		return path{}, ErrNoBucket
@@ -162,6 +165,10 @@ func (f *FS) follow(ctx context.Context, tx *txn.Tx, c *Caller, p path) (trail, 
 		}
 		t.dirs = append(t.dirs, e.ino)
 		t.named = max(t.named, e.written)
+	}
+	if !p.isBucket() {
+		// The rename of a directory fences nothing below it, and must take no late change with it.
+		tx.HoldWatches()
 	}
 	f.meetDeadEnds(tx, t, p)
 	return t, f.leasePath(ctx, tx, *c, t, p)

@@ -84,12 +84,17 @@ func (o *owner) outcomeIn(leaf tree.Leaf) (outcome, error) {
 	return pending, nil
 }
 
-func (db *DB) outcome(ctx context.Context, o *owner) (outcome, error) {
+// outcome also returns the doublings of patience that a claim asks for, in the intent on its anchor.
+func (db *DB) outcome(ctx context.Context, o *owner) (_ outcome, doublings uint64, _ error) {
 	leaf, err := db.tree.Read(ctx, o.anchor)
 	if err != nil {
-		return pending, err
+		return pending, 0, err
 	}
-	return o.outcomeIn(leaf)
+	if claim := o.claimIn(leaf); claim != nil {
+		doublings = claim.aborts
+	}
+	result, err := o.outcomeIn(leaf)
+	return result, doublings, err
 }
 
 // abort makes sure that a transaction has committed or never will, and says which.

@@ -1,0 +1,158 @@
+package txn_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"shoal/internal/cluster"
+	"shoal/internal/txn"
+	"shoal/test/stack"
+)
+
+// A claimLog is what all the workers have seen. A register is some records, which hold a count and a gate.
+type claimLog struct {
+	sync.Mutex
+	acked    uint64               // the latest gate that was acked
+	versions map[[2]uint64]uint64 // (register, count) -> the gate under which it was made
+	reads    [][3]uint64          // register, count, gate acked before the read
+}
+
+type claimer struct {
+	*frontend
+	log *claimLog
+}
+
+func claimPair(v []byte) (a, b uint64) {
+	if v == nil {
+		return
+	}
+	return binary.BigEndian.Uint64(v), binary.BigEndian.Uint64(v[8:])
+}
+func claimValue(a, b uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, a), b)
+}
+
+var claimRegs = [][]string{{"a"}, {"c", "x"}, {"m", "n", "z"}}
+
+func (p claimer) note(r int, v []byte) error {
+	c, g := claimPair(v)
+	p.log.Lock()
+	defer p.log.Unlock()
+	k := [2]uint64{uint64(r), c}
+	if old, ok := p.log.versions[k]; ok && old != g {
+		return fmt.Errorf("two versions %v", k)
+	}
+	p.log.versions[k] = g
+	return nil
+}
+
+func (p claimer) Step(worker int, random *rand.Rand) error {
+	r := random.IntN(len(claimRegs))
+	keys := claimRegs[r]
+	switch choice := random.IntN(40); {
+	case choice < 2:
+		return p.tidy()
+	case choice < 7:
+		return p.Cut(p.ctx, []byte{"bcghmnxz"[random.IntN(8)]})
+	case choice < 20:
+		var made []byte
+		err := p.Run(p.ctx, func(tx *txn.Tx) error {
+			seen := bytes.Clone(tx.Peek([]byte("g")))
+			tx.HoldWatches()
+			tx.Watch([]byte("g"), func(v []byte) bool { return bytes.Equal(v, seen) })
+			g, _ := claimPair(seen)
+			c, _ := claimPair(tx.Get([]byte(keys[0])))
+			made = claimValue(c+1, g)
+			for _, k := range keys {
+				tx.Put([]byte(k), made)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return p.note(r, made)
+	case choice < 28:
+		var g uint64
+		err := p.Run(p.ctx, func(tx *txn.Tx) error {
+			g, _ = claimPair(tx.Get([]byte("g")))
+			g++
+			tx.HoldWatches()
+			tx.Watch([]byte(keys[0]), func([]byte) bool { return true }) // a cycle of claims
+			tx.Put([]byte("g"), claimValue(g, 0))
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		p.log.Lock()
+		p.log.acked = max(p.log.acked, g)
+		p.log.Unlock()
+	}
+	p.log.Lock()
+	gate := p.log.acked
+	var least uint64
+	for k := range p.log.versions {
+		if k[0] == uint64(r) {
+			least = max(least, k[1])
+		}
+	}
+	p.log.Unlock()
+	var v []byte
+	var err error
+	switch key := []byte(keys[random.IntN(len(keys))]); random.IntN(3) {
+	case 0:
+		v, err = p.Get(p.ctx, key)
+	case 1:
+		err = p.Scan(p.ctx, []byte("a"), []byte("zz"), func(k, value []byte) bool {
+			if bytes.Equal(k, key) {
+				v = value
+			}
+			return true
+		})
+	default:
+		err = p.Run(p.ctx, func(tx *txn.Tx) error {
+			v = tx.Get(key)
+			for _, k := range keys {
+				if !bytes.Equal(tx.Get([]byte(k)), v) {
+					return errors.New("the records of one change differ")
+				}
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		return err
+	}
+	c, _ := claimPair(v)
+	if c < least {
+		return errors.New("a read has gone back")
+	}
+	p.log.Lock()
+	p.log.reads = append(p.log.reads, [3]uint64{uint64(r), c, gate})
+	p.log.Unlock()
+	return p.note(r, v)
+}
+
+// Changes that watch a gate are made in a storm, with splits, merges and sweeps. Once the gate has
+// moved and a record has been read, no change that saw the old gate may follow.
+// Reads must also be current and whole.
+func TestNoClaimIsSeenToComeLate(t *testing.T) {
+	stack.EverySeed(t, func(w *stack.World, random *rand.Rand) {
+		log := &claimLog{versions: map[[2]uint64]uint64{}}
+		w.Storm(random, func(s *cluster.Session) (stack.Layer, error) {
+			f, err := open(s)
+			return claimer{f, log}, err
+		})
+		for _, read := range log.reads {
+			if g, ok := log.versions[[2]uint64{read[0], read[1] + 1}]; ok && g < read[2] {
+				w.Fatalf("record %d was read at version %d under gate %d, and then changed under gate %d", read[0], read[1], read[2], g)
+			}
+		}
+	})
+}

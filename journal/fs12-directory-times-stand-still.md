@@ -1,0 +1,13 @@
+# FS12, FENCE3: an acked name could appear in a directory whose times stood still
+
+**How it showed.** The last create of a storm was paused. A client listed the directory meanwhile, and kept that listing, since the times did not move when the name appeared. The review of 7fcd523 found it in simulation.
+
+**Cause.** A change to a busy directory leaves it to `closeDir` to move the times again. That gave up if its request was too old, and a resent call did not come to it at all.
+
+**Fix.** Both now move the ctime, and keep the mtime, which a newer request may have set. That covers a resent create, link, remove, rename and removal of a tree.
+
+**Tests.** `internal/fs`: `AResentChangeMovesItsDirectorysTimes`, `ASlowCreateMovesTheTimesOfARenamedDirectory`, `ACreateThatOutlivesAStopMovesItsDirectorysTimes`.
+
+**Cost.** A resent call reads its directory, and changes it if it has ever been busy.
+
+**What is left,** by reading. An S3 DELETE whose first copy landed late, on a front-end that then died, is acked by a retry that finds no key and moves nothing.

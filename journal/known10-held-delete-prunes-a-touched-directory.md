@@ -1,0 +1,11 @@
+# KNOWN10: a held DELETE removed a directory that had been touched since the DELETE was acked
+
+**How it showed.** One copy of a DELETE was held after it had removed the key, and another was acked. An NFS client touched the empty directory. The first copy woke, and pruned it. The review of 7fcd523 found it in simulation.
+
+**Cause.** Pruning tolerates the merged stamps that other deletes leave on a directory, and a touch leaves the same.
+
+**Fix.** A directory whose mtime is set is no longer implied, as one whose mode is set is not.
+
+**Test.** `internal/fs`: `AHeldDeleteLeavesADirectoryThatWasTouchedSince`.
+
+**Cost.** Such a directory outlasts its last key, like one that was made over NFS.

@@ -1,0 +1,86 @@
+package projects
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"shoal/internal/fs"
+	"shoal/internal/project"
+	"shoal/test/stack"
+)
+
+// stillHolds reports whether a file can still be read, and holds the given bytes.
+func stillHolds(l *lab, ino fs.Ino, data string) bool {
+	into := make([]byte, len(data)+1)
+	n, _, err := l.b.Read(l.Context(), root, ino, 0, into)
+	return err == nil && string(into[:n]) == data
+}
+
+// The file is seen in its old place after the removal has been acked, so its rename did not come first.
+func TestAFrozenRenameDestroysNoFileOutsideARemovedTree(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(l.b.addProject("/p", project.Settings{}))
+		l.Must(l.b.build("/p", checkpoint+" safe/ safe/f=precious"))
+		l.Must(l.b.Scatter(l.Context(), func([]byte) bool { return true }))
+		ino := l.attr("/p/safe/f").Ino
+		moving := pause(l.a.Host, func() error { return l.a.rename("/p/safe/f", "/p/ckpt/d/f") })
+		time.Sleep(time.Second) // Its client gives up.
+		l.Must(l.b.removeTree("/p/ckpt"))
+		wasOutside := l.either(errorOf(l.b.find("/p/safe/f")), fs.ErrNotFound)
+		l.either(moving.Wake(), fs.ErrStale, fs.ErrTooOld, fs.ErrNotFound)
+		l.Must(l.b.finishRemovals())
+		if wasOutside && !stillHolds(l, ino, "precious") {
+			l.Fatalf("the file was outside the tree after the removal, and has been deleted; /p holds %q", l.picture("/p"))
+		}
+	})
+}
+
+// The client gives up a move into the drop box, finds the tree in its place, and saves a file there.
+func TestAHeldRemovalHidesNoNewerWrite(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(l.b.addProject("/p", project.Settings{}))
+		l.Must(l.b.build("/p", checkpoint))
+		l.Must(l.b.Scatter(l.Context(), func([]byte) bool { return true }))
+		removing := pause(l.a.Host, func() error { return l.a.rename("/p/ckpt", "/p/.trash/ckpt") })
+		time.Sleep(time.Second)
+		saved := l.either(l.b.write("/p/ckpt/d/new", "acked"), fs.ErrNotFound)
+		l.either(removing.Wake(), fs.ErrTooOld)
+		if !saved {
+			return
+		}
+		if _, err := l.b.find("/p/ckpt/d/new"); err != nil {
+			l.Errorf("after the front-end has woken, the acked file gives: %v", err)
+		}
+		l.either(l.b.put("/p/ckpt/next", "1"), fs.ErrTooOld)
+		l.Must(l.b.finishRemovals())
+		if _, err := l.b.find("/p/ckpt/d/new"); err != nil {
+			l.Errorf("the acked file never returns to its path; /p holds %q", l.picture("/p"))
+		}
+	})
+}
+
+// A user regrets a removal, and stops it with a chmod from inside the tree. What is left comes back, and she writes to it.
+func TestAPausedRemovalLeavesATreeThatWasPutBackAlone(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(errors.Join(l.b.mkdir("/p", 0o777), l.b.addProject("/p", project.Settings{})))
+		asAlice := l.b.as(alice)
+		l.Must(asAlice.build("/p", "run/ run/d/ run/d/e/ run/d/e/f=old"))
+		inside := l.attr("/p/run/d").Ino
+		chmod := func(mode uint32) error {
+			return errorOf(asAlice.SetAttr(l.Context(), asAlice.caller(), inside, fs.Change{Mode: &mode}))
+		}
+		l.Must(asAlice.rename("/p/run", "/p/.trash/run"))
+		l.Must(l.b.Scatter(l.Context(), func([]byte) bool { return true }))
+		finishing := pause(l.a.Host, l.a.finishRemovals)
+		l.either(chmod(0), fs.ErrStale)
+		l.Must(l.b.finishRemovals())
+		l.either(chmod(0o755), fs.ErrStale)
+		time.Sleep(time.Second)
+		saved := l.either(asAlice.write("/p/run/d/e/f", "new"), fs.ErrNotFound)
+		l.Must(finishing.Wake())
+		if saved {
+			l.expect("/p/run/d", "e/ e/f=new")
+		}
+	})
+}
