@@ -104,6 +104,26 @@ func TestRequestsThatALinkLostForSomeSecondsStayOld(t *testing.T) {
 	}
 }
 
+// The cut ends before the front-end would reset the connection, and keep-alives are answered
+// again. But TCP has backed off, and sends the requests again only after 6.4 s.
+func TestRequestsThatComeLongAfterACutStayOld(t *testing.T) {
+	r := rig.Start(t, smallCluster)
+	wires := r.Wires(0)
+	var plays []*play
+	for _, s := range shortStories {
+		plays = append(plays, stage(r, s, wires.Link(), "behind a partition"))
+	}
+	for _, p := range plays {
+		p.connect(t)
+	}
+	r.Phase("away", rig.Dropped)
+	wires.Cut()
+	sendAndMoveOn(t, r, plays, 3*time.Second, func() {
+		r.Sleep(600 * time.Millisecond)
+		wires.Heal()
+	})
+}
+
 // slowLink connects to a front-end as over a link that carries so many bytes a second.
 func slowLink(t *testing.T, address string, rate, sendBuffer int) nfsclient.Client {
 	ethernet := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
