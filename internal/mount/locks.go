@@ -142,7 +142,6 @@ func (fs *fileSystem) writerOf(f *openFile, in *fuse.WriteIn) *nfsclient.Cred {
 	if lease == (nfsclient.Lease{}) {
 		return f.cred
 	}
-	// Write-behind joins only writes whose credentials are the very same.
 	cred := f.leasedCred.Load()
 	if cred == nil || cred.Lease != lease {
 		cred = new(*f.cred)

@@ -56,6 +56,7 @@ func TestMount(t *testing.T) {
 		"RandomOperationsMatchALocalFile":       randomOperationsMatchALocalFile,
 		"AppendsSurviveLookups":                 appendsSurviveLookups,
 		"MachinesThatAppendInTurnLoseNothing":   machinesThatAppendInTurnLoseNothing,
+		"AReaderOfAGrowingLogSeesNoZeros":       aReaderOfAGrowingLogSeesNoZeros,
 		"ManyWritersShareLittleMemory":          manyWritersShareLittleMemory,
 		"CloseReportsALostWrite":                closeReportsALostWrite,
 		"UnlinkedFilesStayReadable":             unlinkedFilesStayReadable,

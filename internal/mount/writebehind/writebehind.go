@@ -7,6 +7,9 @@
 // Invariant: the blocks that a file keeps never overlap. A write over a block that
 // has been sent waits until that block is durable. So blocks may be sent, and sent
 // again elsewhere, in any order, and old bytes never land on newer ones.
+//
+// A reader who follows a log must still not find a hole where a block is on its way. So a
+// block that continues another waits until that is durable, unless both are a whole MiB.
 package writebehind
 
 import (
@@ -69,12 +72,17 @@ type block struct {
 	buffer *memory.Buffer
 	cred   *nfsclient.Cred
 
+	// isWaiting says that it is ready, and will be sent after the block that it continues.
+	isWaiting bool
+
 	// Who has it, while it is unstable.
 	link     *pool.Link
 	verifier nfsclient.Verifier
 }
 
 func (b *block) end() int64 { return b.offset + int64(len(b.buffer.Bytes)) }
+
+func (b *block) isWhole() bool { return len(b.buffer.Bytes) == memory.MaxBuffer }
 
 // limit is the offset up to which the block may grow.
 func (b *block) limit() int64 { return b.offset - b.offset%memory.MaxBuffer + memory.MaxBuffer }
@@ -187,7 +195,7 @@ func (f *File) add(ctx context.Context, cred *nfsclient.Cred, offset int64, data
 // extendFilling puts bytes into the block that is being filled, if they belong there.
 func (f *File) extendFilling(cred *nfsclient.Cred, offset int64, data []byte) bool {
 	b := f.filling
-	if b == nil || b.cred != cred || offset < b.offset || offset > b.end() {
+	if b == nil || !isSameWriter(b.cred, cred) || offset < b.offset || offset > b.end() {
 		return false
 	}
 	size := max(len(b.buffer.Bytes), int(offset-b.offset)+len(data))
@@ -203,6 +211,10 @@ func (f *File) extendFilling(cred *nfsclient.Cred, offset int64, data []byte) bo
 	b.buffer.Bytes = b.buffer.Bytes[:size]
 	copy(b.buffer.Bytes[offset-b.offset:], data)
 	return true
+}
+
+func isSameWriter(a, b *nfsclient.Cred) bool {
+	return a == b || (a.UID == b.UID && a.GID == b.GID && a.Lease == b.Lease && slices.Equal(a.Groups, b.Groups))
 }
 
 // startBlock sends the block that is being filled, and starts another with data.
@@ -291,9 +303,37 @@ func (f *File) hurryOldBlocks() {
 }
 
 func (f *File) sendFilling(how nfsclient.Stability) {
-	if f.filling != nil {
-		f.startSending(f.filling, how)
-		f.filling = nil
+	b := f.filling
+	if b == nil {
+		return
+	}
+	f.filling = nil
+	if b.isWaiting = f.mustWait(b); b.isWaiting {
+		f.hurry()
+	} else {
+		f.startSending(b, how)
+	}
+}
+
+func (f *File) mustWait(b *block) bool {
+	return slices.ContainsFunc(f.blocks[:slices.Index(f.blocks, b)], func(earlier *block) bool {
+		isStream := earlier.isWhole() && b.isWhole() && !earlier.isWaiting
+		return earlier.end() == b.offset && !isStream
+	})
+}
+
+// sendWaiting sends the blocks whose turn has come.
+func (f *File) sendWaiting() {
+	for _, b := range f.blocks {
+		if !b.isWaiting || f.mustWait(b) {
+			continue
+		}
+		b.isWaiting = false
+		if b.isWhole() {
+			f.startSending(b, nfsclient.Unstable)
+		} else {
+			f.startSending(b, nfsclient.FileSync)
+		}
 	}
 }
 
@@ -404,6 +444,7 @@ func (f *File) retire(b *block, refusal error) {
 	f.blocks = slices.DeleteFunc(f.blocks, func(other *block) bool { return other == b })
 	b.buffer.Release()
 	f.lastActive = time.Now()
+	f.sendWaiting()
 	if len(f.blocks) == 0 {
 		f.link = nil
 	}

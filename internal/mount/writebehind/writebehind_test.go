@@ -121,3 +121,23 @@ func TestARefusalIsKeptForThoseWhoCameBeforeIt(t *testing.T) {
 		t.Errorf("a later writer is told %v", err)
 	}
 }
+
+// Two users write the lines of one log in turn, so each line is a block.
+func TestShortBlocksLandInTheirOrder(t *testing.T) {
+	s := newScene(t, 1)
+	const lines, length = 200, 80
+	line := bytes.Repeat([]byte("x"), length)
+	for i := range lines {
+		if err := s.Write(t.Context(), &nfsclient.Cred{UID: uint32(i % 2)}, int64(i*length), line); err != nil {
+			t.Fatal(err)
+		}
+		s.model = append(s.model, line...)
+		s.mu.Lock()
+		sending := s.sending
+		s.mu.Unlock()
+		if sending > 1 {
+			t.Fatalf("%d lines are on their way at once", sending)
+		}
+	}
+	s.flushAndCompare()
+}
