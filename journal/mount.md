@@ -25,7 +25,7 @@ A client that resends at once, gets its ack, and writes the same bytes again has
 | Time out each call | A write may queue for seconds in a healthy front-end. Resending it feeds the overload |
 | Resend as soon as the connection breaks | Safe only if the process is dead. A reset from a firewall says nothing about that |
 | Always wait half a second | Safe, but a kill would then cost more than half a second |
-| **Wait, unless the front-end has hung up on every call and its port refuses connections** | Chosen. It then holds nothing of ours |
+| **Wait, unless the front-end has hung up on every call and its port refuses connections** | Chosen at first. But [a balancer looks the same](mount6-held-write.md), so the mount now always waits |
 
 **Wrong guess:** that one hang-up and a refused connection mean a dead process. A front-end that gets SIGTERM closes its port and its idle
 connections at once, and goes on with the WRITEs from another connection. The mount reset that one too, and resent them within milliseconds.

@@ -185,9 +185,13 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
+	closedAt := fs.pool.Now()
 	err := fs.releaseLocksOf(r.ctx, in.LockOwner, f)
 	if f.writable {
 		err = cmp.Or(f.sync(r.ctx), err)
+	}
+	if f.writable && r.ctx.Err() != nil {
+		f.disownWrites(closedAt)
 	}
 	return fs.status(err)
 }
@@ -206,6 +210,31 @@ func (f *openFile) sync(ctx context.Context) error {
 	return f.node.writes.FailureSince(f.opened)
 }
 
+// disownWrites is for a program that is about to be reaped with its bytes still here.
+func (f *openFile) disownWrites(asOf nfsclient.Date) {
+	f.node.writes.Disown(f.cred, asOf)
+	f.node.writes.Disown(f.leasedCred.Load(), asOf)
+}
+
+// syncLast is sync for the bytes that a mapping has left. No call waits for those, so their
+// program may end at any time.
+func (f *openFile) syncLast(ctx context.Context) error {
+	const firstCheck = 50 * time.Millisecond
+	releasedAt := f.node.writes.Pool.Now()
+	for wait := firstCheck; ; wait = min(2*wait, killCheckInterval) {
+		waiting, cancel := context.WithTimeout(ctx, wait)
+		err := f.sync(waiting)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
+		if hasEnded(f.lockable.Opener) {
+			f.disownWrites(releasedAt)
+			return f.sync(ctx)
+		}
+	}
+}
+
 // Release comes some time after an open file's last descriptor and mapping have gone.
 func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	fs.release(context.Background(), fs.files.remove(in.Fh))
@@ -219,7 +248,7 @@ func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 	f.reads.Drop()
 	if f.writable {
 		// A mapping may have been written since the last close.
-		if err := f.sync(ctx); err != nil {
+		if err := f.syncLast(ctx); err != nil {
 			fs.logger.Warn("some writes to a file were lost", "inode", n.ino, "error", err)
 		}
 	}

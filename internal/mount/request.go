@@ -125,6 +125,12 @@ func hasFatalSignal(thread uint32) bool {
 	return false
 }
 
+// hasEnded is false for a thread in a namespace that this process cannot see, whose number is 0.
+func hasEnded(thread uint32) bool {
+	state := statusField(threadStatus(thread), "State")
+	return thread != 0 && (len(state) == 0 || state[0] == 'Z')
+}
+
 func threadStatus(thread uint32) []byte {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
 	return status

@@ -64,7 +64,7 @@ func (all *refusals) take(c *rpc.Call, args []byte) (firstReceived time.Time) {
 // serveMindingAge serves a call, and sees to it that one which is refused for its age can get through later.
 func (r *request) serveMindingAge(p *procedure, ino fs.Ino, args []byte) error {
 	isRename := p.name == "rename"
-	if isRename && !r.InDoubt {
+	if isRename && !r.InDoubt && !r.WasDelayed {
 		r.caller.InsistsSince = r.refusedRenames.take(r.Call, args)
 	}
 	err := p.serve(r, ino)

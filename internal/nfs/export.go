@@ -205,6 +205,7 @@ func (e *export) identify(caller *fs.Caller, c *rpc.Call) {
 	who := &c.Credential
 	caller.UID, caller.GID, caller.Groups, caller.Arrived = who.UID, who.GID, who.Groups, c.Arrived
 	caller.Received = c.Received
+	caller.FirstSent = c.FirstSent
 	caller.RightsChanged = e.changed
 	caller.Order = fs.Order{Connection: c.Connection, Position: c.Position}
 	if e.RootSquash {

@@ -104,6 +104,7 @@ func NewServer(o Options) *Server {
 		rpc.Program{Number: nlmProgram, Version: nlmVersion, Serve: s.serveNLM, ShowsRights: s.showsNLMRights, InOrder: true},
 		rpc.Program{Number: leaseProgram, Version: leaseVersion, Serve: s.serveLeases, ShowsRights: s.showsRights},
 	)
+	s.rpc.UseClock(o.DB.Now)
 	return s
 }
 

@@ -44,9 +44,11 @@ func (c *Cred) stamp() uint32 {
 type Client struct {
 	Transport
 	Cred Cred
-	// XID, unless zero, is used in place of a fresh xid. It is for tests that
-	// retransmit by hand.
+	// XID, unless zero, is used in place of a fresh xid. It is for callers that
+	// retransmit by themselves.
 	XID uint32
+	// Departure, if not nil, dates the changes that are sent after it.
+	Departure *Departure
 }
 
 // Dial returns a Client, acting as root, over one connection with no time-out.
@@ -128,6 +130,7 @@ func (c Client) headerFor(program, version, procedure uint32) encoder {
 
 func (c Client) exchange(ctx context.Context, call *Call) decoder {
 	call.XID = (&decoder{rest: call.Message}).u32()
+	call.Departure = c.Departure
 	if err := c.RoundTrip(ctx, call); err != nil {
 		return decoder{err: err}
 	}

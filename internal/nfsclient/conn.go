@@ -37,6 +37,17 @@ type Call struct {
 	Payload *io.SectionReader // if not nil, a WRITE's data, sent after Message and padded
 	Sink    []byte            // if not nil, receives a READ's data, which Reply then lacks
 	Reply   []byte            // the procedure's results
+
+	// These are for a connection that has a Clock.
+	Departure *Departure // or nil
+	// FirstUnanswered, unless 0, is the date of a copy that may have taken effect. The server
+	// refuses the call once it is too late to tell.
+	FirstUnanswered Date
+
+	// Last is set by a Conn.
+	Last Copy
+
+	reading Date // of the server's clock, in the last reply
 }
 
 // Transport carries calls to a server. It is safe for concurrent use.
@@ -50,6 +61,7 @@ type Transport interface {
 type Conn struct {
 	socket  net.Conn
 	silence failover.Policy
+	clock   *Clock        // or nil
 	sending chan struct{} // a lock that can be waited for with a context
 
 	// The sender's own.
@@ -80,8 +92,14 @@ func DialConn(ctx context.Context, addr string, timeout time.Duration) (*Conn, e
 }
 
 // NewConn is DialConn for a socket that is connected already. It takes the socket over.
-func NewConn(socket *net.TCPConn, timeout time.Duration) *Conn {
+func NewConn(socket *net.TCPConn, timeout time.Duration) *Conn { return newConn(socket, timeout, nil) }
+
+// NewDatingConn returns a connection with no time-out, which dates its changes by clock, and sets that.
+func NewDatingConn(socket *net.TCPConn, clock *Clock) *Conn { return newConn(socket, 0, clock) }
+
+func newConn(socket *net.TCPConn, timeout time.Duration, clock *Clock) *Conn {
 	c := &Conn{
+		clock:   clock,
 		socket:  socket,
 		silence: failover.Policy{Timeout: timeout},
 		sending: make(chan struct{}, 1),
@@ -110,6 +128,16 @@ func (c *Conn) Close() error {
 // abandoned. The connection survives that, unless the call was half sent or
 // its reply half received.
 func (c *Conn) RoundTrip(ctx context.Context, call *Call) error {
+	call.Last = Copy{}
+	call.reading = 0
+	err := c.sendAndWait(ctx, call)
+	if err == nil && call.reading != 0 && c.clock != nil {
+		c.clock.learn(call.reading, call.Last.SentAt)
+	}
+	return err
+}
+
+func (c *Conn) sendAndWait(ctx context.Context, call *Call) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
@@ -144,9 +172,10 @@ func (c *Conn) send(ctx context.Context, call *Call) {
 	case <-ctx.Done():
 		return
 	}
+	message := call.date(c.clock)
 	if call.Payload == nil {
-		c.record = binary.BigEndian.AppendUint32(c.record[:0], lastFragment|uint32(len(call.Message)))
-		c.record = append(c.record, call.Message...)
+		c.record = binary.BigEndian.AppendUint32(c.record[:0], lastFragment|uint32(len(message)))
+		c.record = append(c.record, message...)
 		if c.raw.Write(c.offer); len(c.record) == 0 {
 			return
 		}
@@ -165,7 +194,7 @@ func (c *Conn) send(ctx context.Context, call *Call) {
 		}
 	}()
 
-	if err := c.writeRecord(call); err != nil {
+	if err := c.writeRecord(call, message); err != nil {
 		c.fail(cmp.Or(context.Cause(ctx), err))
 	}
 }
@@ -190,7 +219,7 @@ type inMemory struct {
 	bytes []byte
 }
 
-func (c *Conn) writeRecord(call *Call) error {
+func (c *Conn) writeRecord(call *Call, message []byte) error {
 	if call.Payload == nil {
 		_, err := c.socket.Write(c.record)
 		return err
@@ -199,8 +228,8 @@ func (c *Conn) writeRecord(call *Call) error {
 	defer pieces.Put(buffer)
 	var framing [8]byte // the record mark, then zeros to pad with
 	pad := padding(int(size))
-	binary.BigEndian.PutUint32(framing[:], lastFragment|uint32(len(call.Message)+int(size)+pad))
-	record := append(make(net.Buffers, 0, 4), framing[:4], call.Message)
+	binary.BigEndian.PutUint32(framing[:], lastFragment|uint32(len(message)+int(size)+pad))
+	record := append(make(net.Buffers, 0, 4), framing[:4], message)
 	source, _, _ := call.Payload.Outer()
 	if whole, ok := source.(inMemory); ok {
 		record = append(record, whole.bytes, framing[4:4+pad])

@@ -18,6 +18,13 @@ func (call *Call) ChangesNothing() bool {
 	return false
 }
 
+// MustHappenOnce reports whether a call changes names or attributes. A second copy of
+// such a call may act on another file than the first did.
+func (call *Call) MustHappenOnce() bool {
+	program, procedure := call.target()
+	return program == ProgramNFS && !call.ChangesNothing() && procedure != procWrite && procedure != procCommit
+}
+
 // Deferred reports whether a call was answered with NFS3ERR_JUKEBOX, and so is to
 // be sent again.
 func (call *Call) Deferred() bool {

@@ -81,9 +81,12 @@ func (r *replyReader) decode(call *Call) error {
 	r.require(r.u32() == typeReply)
 	denied := r.u32() != 0
 	if !denied {
-		r.u32() // the verifier's flavour
+		flavour := r.u32()
 		if n := int(r.u32()); r.require(n <= maxAuthSize) {
 			r.fill(r.scratch[:n+padding(n)])
+			if flavour == verifierDates && n == readingSize {
+				call.reading = Date(binary.BigEndian.Uint64(r.scratch[:]))
+			}
 		}
 	}
 	if code := r.u32(); denied || code != 0 {

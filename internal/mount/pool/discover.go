@@ -85,7 +85,7 @@ func (p *Pool) mountThrough(ctx context.Context, seed string) (listed []string, 
 	if err != nil {
 		return nil, err
 	}
-	client := nfsclient.Client{Transport: nfsclient.NewConn(socket, 0), Cred: p.options.Cred}
+	client := nfsclient.Client{Transport: nfsclient.NewDatingConn(socket, &p.clock), Cred: p.options.Cred}
 	defer client.Close()
 	if p.root, err = client.Mount(ctx, p.options.Path); err != nil {
 		return nil, err
@@ -93,15 +93,20 @@ func (p *Pool) mountThrough(ctx context.Context, seed string) (listed []string, 
 	if listed, err = client.Frontends(ctx, p.root); err != nil {
 		return nil, err
 	}
+	if err := client.Null(ctx); err != nil { // which sets the clock
+		return nil, err
+	}
 	p.dialer.source = socket.LocalAddr().(*net.TCPAddr).IP
 	return listed, nil
 }
 
-// follow reads the list of front-ends from one of them at random, again and again.
+// follow reads the list of front-ends, and the time, from one of them at random, again and again.
 func (p *Pool) follow() {
 	for sleep(p.life, listInterval) {
 		ctx, cancel := context.WithTimeout(p.life, probeTimeout)
-		listed, err := p.Client(p.options.Cred, Affinity(rand.Uint64())).Frontends(ctx, p.root)
+		client := p.Client(p.options.Cred, Affinity(rand.Uint64()))
+		_ = client.Null(ctx) // It only sets the clock, which may wait for the next turn.
+		listed, err := client.Frontends(ctx, p.root)
 		cancel()
 		if err == nil {
 			p.adopt(listed)
@@ -211,7 +216,7 @@ func (p *Pool) probe(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	client := nfsclient.Client{Transport: nfsclient.NewConn(socket, 0), Cred: p.options.Cred}
+	client := nfsclient.Client{Transport: nfsclient.NewDatingConn(socket, &p.clock), Cred: p.options.Cred}
 	defer client.Close()
 	_, err = client.Frontends(ctx, p.root)
 	return err

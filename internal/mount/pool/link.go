@@ -56,8 +56,6 @@ type Link struct {
 	heard   atomic.Bool   // from the front-end, since the last tick
 	pinging atomic.Bool   // a ping has no answer yet
 	used    chan struct{} // wakes watch
-	// abandoned says that a call was cut off by something other than the front-end.
-	abandoned atomic.Bool
 }
 
 // A channel is a connection that is made when it is needed.
@@ -88,7 +86,8 @@ func (l *Link) Close() error { return nil }
 // NFS3ERR_JUKEBOX. If it fails with nfsclient.ErrBroken, the link has ended, and
 // it is safe to send the call elsewhere at once.
 //
-// A change is not abandoned when ctx ends, or it could overtake the caller's next.
+// A change is not abandoned when ctx ends, or it could overtake the caller's next. One whose
+// program has departed is not sent again after NFS3ERR_JUKEBOX, since it would be no younger.
 func (l *Link) RoundTrip(ctx context.Context, call *nfsclient.Call) error {
 	return endless.Run(ctx, func() (retry bool, err error) {
 		if call.ChangesNothing() {
@@ -97,13 +96,14 @@ func (l *Link) RoundTrip(ctx context.Context, call *nfsclient.Call) error {
 			<-l.settled
 		}
 		if err == nil && call.Deferred() {
-			return true, nfsclient.ErrJukebox
+			return !call.Last.IsOrphan && !l.pool.isTooLateFor(call), nfsclient.ErrJukebox
 		}
 		return false, err
 	})
 }
 
 func (l *Link) attempt(ctx context.Context, call *nfsclient.Call) error {
+	call.Last = nfsclient.Copy{}
 	l.waiting.Add(1)
 	defer l.waiting.Add(-1)
 	select {
@@ -114,7 +114,7 @@ func (l *Link) attempt(ctx context.Context, call *nfsclient.Call) error {
 		return fmt.Errorf("%w: %w", nfsclient.ErrBroken, err)
 	}
 	channel := l.channelFor(call)
-	conn, err := channel.enter(l.dialPrivileged)
+	conn, err := channel.enter(l.dialPrivileged, &l.pool.clock)
 	if err != nil {
 		l.end(err)
 		return err
@@ -122,9 +122,6 @@ func (l *Link) attempt(ctx context.Context, call *nfsclient.Call) error {
 	defer channel.leave()
 	err = conn.RoundTrip(ctx, call)
 	if errors.Is(err, nfsclient.ErrBroken) {
-		if !hungUp(err) {
-			l.abandoned.Store(true)
-		}
 		l.end(err)
 	} else if ctx.Err() == nil {
 		l.heard.Store(true)
@@ -147,7 +144,7 @@ func (l *Link) dialPrivileged() (*net.TCPConn, error) {
 }
 
 // enter replaces a connection that broke while nobody was using it.
-func (c *channel) enter(dial func() (*net.TCPConn, error)) (*nfsclient.Conn, error) {
+func (c *channel) enter(dial func() (*net.TCPConn, error), clock *nfsclient.Clock) (*nfsclient.Conn, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.conn == nil || (c.users == 0 && c.conn.Err() != nil) {
@@ -155,7 +152,7 @@ func (c *channel) enter(dial func() (*net.TCPConn, error)) (*nfsclient.Conn, err
 		if err != nil {
 			return nil, err
 		}
-		c.conn = nfsclient.NewConn(socket, 0)
+		c.conn = nfsclient.NewDatingConn(socket, clock)
 	}
 	c.users++
 	return c.conn, nil
@@ -234,7 +231,7 @@ func (l *Link) hasAlternative() bool {
 
 func (l *Link) ping() {
 	defer l.pinging.Store(false)
-	conn, err := l.pings.enter(func() (*net.TCPConn, error) { return l.pool.dialer.dial(l.life, l.address) })
+	conn, err := l.pings.enter(func() (*net.TCPConn, error) { return l.pool.dialer.dial(l.life, l.address) }, &l.pool.clock)
 	if err != nil {
 		return
 	}
@@ -246,10 +243,15 @@ func (l *Link) ping() {
 
 // settle resets the connections of a link that has ended, and waits until its
 // changes may be sent elsewhere.
+//
+// A port that refuses connections does not cut the wait short. That is also how a balancer
+// or a firewall looks, behind which the front-end may only be paused.
 func (l *Link) settle() {
 	defer close(l.settled)
 	cause := context.Cause(l.life)
-	holdsNothing := hungUp(cause) && l.awaitLastCalls()
+	if hungUp(cause) {
+		l.awaitLastCalls()
+	}
 	for _, c := range l.channels() {
 		c.close()
 	}
@@ -257,28 +259,18 @@ func (l *Link) settle() {
 		return
 	}
 	l.pool.options.Logger.Warn("gave up a front-end; its calls go to the others", "frontend", l.address, "reason", cause)
-
-	patience, cancel := context.WithTimeout(l.pool.life, Patience)
-	defer cancel()
-	if holdsNothing && l.stopsListening(patience) {
-		return
-	}
-	<-patience.Done()
+	sleep(l.pool.life, Patience)
 }
 
-// awaitLastCalls reports whether the front-end soon answers or hangs up on every call.
+// awaitLastCalls gives the front-end a moment to answer or hang up on every call.
 // One that is stopping in good order closes its port and its idle connections first,
 // and so looks dead while it is still carrying out calls from the other connections.
-func (l *Link) awaitLastCalls() bool {
+func (l *Link) awaitLastCalls() {
 	const poll = 2 * time.Millisecond
 	ctx, cancel := context.WithTimeout(l.pool.life, Patience)
 	defer cancel()
-	for l.waiting.Load() > 0 {
-		if !sleep(ctx, poll) {
-			return false
-		}
+	for l.waiting.Load() > 0 && sleep(ctx, poll) {
 	}
-	return !l.abandoned.Load()
 }
 
 func hungUp(err error) bool {
@@ -288,24 +280,6 @@ func hungUp(err error) bool {
 		}
 	}
 	return false
-}
-
-// stopsListening reports whether the front-end's port refuses connections. A process
-// that has hung up and has no listener has ended, and will never wake. One that is
-// being killed may close its listener last, so this tries a few times.
-func (l *Link) stopsListening(ctx context.Context) bool {
-	for pause := 5 * time.Millisecond; ; pause *= 2 {
-		socket, err := l.pool.dialer.dial(ctx, l.address)
-		if errors.Is(err, syscall.ECONNREFUSED) {
-			return true
-		}
-		if err == nil {
-			socket.Close()
-		}
-		if !sleep(ctx, pause) {
-			return false
-		}
-	}
 }
 
 // Err returns nil until the link has ended.

@@ -7,9 +7,15 @@
 // arrived txn.Patience apart. So giving up a front-end takes three steps:
 //
 //  1. Its connections are reset, which discards what they have not yet sent.
-//  2. Its changes wait out that time, unless its process is known to have ended.
+//  2. Its changes wait out that time.
 //  3. They go to another front-end with the same xid, from the same address. By
 //     those the cluster knows a change that has taken effect already.
+//
+// The network may hold a copy for any time, and deliver it before the reset. So each
+// bears the date of its sending, by the cluster's clock, and is judged by that.
+//
+// The cluster forgets after two minutes which changes have taken effect. A change of names
+// or attributes that has had no answer for nearly that long fails, and is not sent again.
 //
 // The obvious design times out each call. But a write may queue for seconds in a
 // healthy front-end, and sending it again would add to the overload. So calls have
@@ -17,6 +23,7 @@
 package pool
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -32,6 +39,12 @@ import (
 // ErrClosed fails the calls of a pool that has been closed.
 var ErrClosed = errors.New("the mount has ended")
 
+// ErrOutcomeUnknown fails a change that may have taken effect.
+var ErrOutcomeUnknown = errors.New("a change had no answer, and it is too late to ask whether it was made")
+
+// ResendLimit is a little less than txn.StampLifetime, for which the cluster remembers its changes.
+const ResendLimit = 110 * time.Second
+
 // endless repeats an attempt until it is answered, as a hard NFS mount does.
 var endless = failover.Policy{Patience: math.MaxInt64}
 
@@ -41,6 +54,8 @@ type Options struct {
 	Path   string   // the directory to mount
 	Cred   nfsclient.Cred
 	Logger *slog.Logger
+	// ResendLimit is for tests. 0 means the constant.
+	ResendLimit time.Duration
 }
 
 // A Pool is one mount's links to the front-ends. It is safe for concurrent use.
@@ -48,6 +63,7 @@ type Pool struct {
 	options Options
 	root    nfsclient.Handle
 	dialer  dialer
+	clock   nfsclient.Clock
 	salt    maphash.Seed // so that mounts differ in which front-end they prefer
 
 	life    context.Context
@@ -63,6 +79,7 @@ type Pool struct {
 // Open mounts a directory through the first seed that answers, and finds the other
 // front-ends. ctx bounds only the opening.
 func Open(ctx context.Context, o Options) (*Pool, error) {
+	o.ResendLimit = cmp.Or(o.ResendLimit, ResendLimit)
 	p := &Pool{options: o, salt: maphash.MakeSeed(), frontends: map[string]*frontend{}, changed: make(chan struct{})}
 	listed, err := p.mount(ctx)
 	if err != nil {
@@ -100,6 +117,9 @@ func (p *Pool) Close() {
 
 // Root returns the handle of the mounted directory.
 func (p *Pool) Root() nfsclient.Handle { return p.root }
+
+// Now returns the cluster's time, or 0 if its front-ends are too old to tell it.
+func (p *Pool) Now() nfsclient.Date { return p.clock.Now() }
 
 // Addresses returns those of the front-ends that take new calls.
 func (p *Pool) Addresses() (addresses []string) {
@@ -160,12 +180,29 @@ type anyFrontend struct {
 func (t anyFrontend) Close() error { return nil }
 
 func (t anyFrontend) RoundTrip(ctx context.Context, call *nfsclient.Call) error {
+	var unanswered time.Time // when the first copy was sent that may have taken effect
 	return endless.Run(ctx, func() (retry bool, err error) {
 		link, err := t.pool.Pick(ctx, t.affinity)
 		if err != nil {
 			return false, err
 		}
+		if !unanswered.IsZero() && time.Since(unanswered) > t.pool.options.ResendLimit {
+			return false, ErrOutcomeUnknown
+		}
 		err = link.RoundTrip(ctx, call)
-		return errors.Is(err, nfsclient.ErrBroken), err
+		if errors.Is(err, nfsclient.ErrJukebox) && t.pool.isTooLateFor(call) {
+			return false, ErrOutcomeUnknown
+		}
+		isBroken := errors.Is(err, nfsclient.ErrBroken)
+		if isBroken && unanswered.IsZero() && call.MustHappenOnce() {
+			unanswered = call.Last.SentAt
+			call.FirstUnanswered = call.Last.Date
+		}
+		return isBroken, err
 	})
+}
+
+// isTooLateFor reports whether the cluster will go on refusing a call for the age of its first copy.
+func (p *Pool) isTooLateFor(call *nfsclient.Call) bool {
+	return call.FirstUnanswered != 0 && time.Duration(p.Now()-call.FirstUnanswered) > p.options.ResendLimit
 }

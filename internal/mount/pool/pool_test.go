@@ -22,6 +22,9 @@ func TestPatienceIsTheClusters(t *testing.T) {
 	if pool.Patience < txn.Patience {
 		t.Errorf("the mount waits %v, and the cluster needs %v", pool.Patience, txn.Patience)
 	}
+	if pool.ResendLimit >= txn.StampLifetime {
+		t.Errorf("the mount sends again for %v, and the cluster forgets after %v", pool.ResendLimit, txn.StampLifetime)
+	}
 }
 
 func TestCallsSpreadOverFrontendsThatJoin(t *testing.T) {
@@ -48,6 +51,8 @@ func TestAChangeGoesElsewhereWithItsXIDAndOnlyAfterAWait(t *testing.T) {
 	for name, fault := range map[string]func(*pooltest.Frontend){
 		"frozen":  (*pooltest.Frontend).Freeze,
 		"hung up": (*pooltest.Frontend).HangUp,
+		// A balancer that is restarted looks so, whatever has become of the front-end behind it.
+		"port closed": func(f *pooltest.Frontend) { f.Kill() },
 		// The mount's pings and other calls find it gone, while it still holds the write.
 		"draining": func(f *pooltest.Frontend) { f.Drain() },
 	} {
@@ -101,5 +106,16 @@ func TestACallWaitsForAFrontendUntilItsCallerGivesUp(t *testing.T) {
 	defer cancel()
 	if err := write(ctx, p, 0); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("got %v, want the caller's own time-out", err)
+	}
+}
+
+func TestARemovalIsNotSentAgainOnceTheClusterMayHaveForgottenIt(t *testing.T) {
+	t.Parallel()
+	c := pooltest.New(t, 1)
+	c.ResendLimit = pool.Patience / 2
+	p := c.Open()
+	_, err := p.Client(nfsclient.Cred{}, 0).Remove(t.Context(), p.Root(), "name")
+	if !errors.Is(err, pool.ErrOutcomeUnknown) || c.Removals() != 1 {
+		t.Errorf("got %v, after %d removals", err, c.Removals())
 	}
 }

@@ -71,6 +71,11 @@ type block struct {
 	offset int64
 	buffer *memory.Buffer
 	cred   *nfsclient.Cred
+	// joiners are the other open files that have bytes in it.
+	joiners []*nfsclient.Cred
+	// xid is that of every copy, so that only one takes effect.
+	xid       uint32
+	departure nfsclient.Departure
 
 	// isWaiting says that it is ready, and will be sent after the block that it continues.
 	isWaiting bool
@@ -81,6 +86,10 @@ type block struct {
 }
 
 func (b *block) end() int64 { return b.offset + int64(len(b.buffer.Bytes)) }
+
+func (b *block) hasBytesOf(writer *nfsclient.Cred) bool {
+	return b.cred == writer || slices.Contains(b.joiners, writer)
+}
 
 func (b *block) isWhole() bool { return len(b.buffer.Bytes) == memory.MaxBuffer }
 
@@ -154,6 +163,23 @@ func (f *File) Flush(ctx context.Context) error {
 	return f.drain(ctx)
 }
 
+// ErrOvertaken is the failure of bytes that were disowned, and that the cluster has refused for their age.
+var ErrOvertaken = errors.New("the writes of a program that has ended were dropped, since the file may have changed after it")
+
+// Disown is for a writer that has gone, and that wrote nothing after the given date. Nobody
+// waits for its blocks, so its job may be run again elsewhere before they reach the cluster.
+// They are still sent, but as of that date, and are dropped if they would undo anything newer.
+func (f *File) Disown(writer *nfsclient.Cred, asOf nfsclient.Date) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, b := range f.blocks {
+		if b.hasBytesOf(writer) {
+			b.departure.Record(asOf)
+		}
+	}
+	f.sendFilling(nfsclient.FileSync) // Later bytes must not join it.
+}
+
 // takeTurn locks both turn and mu.
 func (f *File) takeTurn(ctx context.Context) error {
 	select {
@@ -210,6 +236,9 @@ func (f *File) extendFilling(cred *nfsclient.Cred, offset int64, data []byte) bo
 	}
 	b.buffer.Bytes = b.buffer.Bytes[:size]
 	copy(b.buffer.Bytes[offset-b.offset:], data)
+	if !b.hasBytesOf(cred) {
+		b.joiners = append(b.joiners, cred)
+	}
 	return true
 }
 
@@ -239,7 +268,7 @@ func (f *File) startBlock(ctx context.Context, cred *nfsclient.Cred, offset int6
 		return err
 	}
 	buffer.Bytes = append(buffer.Bytes[:0], data...)
-	f.filling = &block{offset: offset, buffer: buffer, cred: cred}
+	f.filling = &block{offset: offset, buffer: buffer, cred: cred, xid: nfsclient.NewXID()}
 	f.blocks = append(f.blocks, f.filling)
 	if f.timer == nil {
 		f.timer = time.AfterFunc(maxDelay, f.hurryOldBlocks)
@@ -366,9 +395,14 @@ func (f *File) send(b *block, how nfsclient.Stability) (*pool.Link, nfsclient.Wr
 		if err != nil {
 			return nil, nfsclient.WriteResult{}, err
 		}
-		result, err := link.Client(cred).Write(ctx, f.Handle, uint64(b.offset), b.buffer.Bytes, how)
+		client := link.Client(cred).WithXID(b.xid)
+		client.Departure = &b.departure
+		result, err := client.Write(ctx, f.Handle, uint64(b.offset), b.buffer.Bytes, how)
 		if errors.Is(err, nfsclient.ErrBroken) {
 			continue
+		}
+		if errors.Is(err, nfsclient.ErrJukebox) {
+			err = ErrOvertaken
 		}
 		if err == nil && result.Count != len(b.buffer.Bytes) {
 			err = io.ErrShortWrite // Shoal takes a block whole or not at all.

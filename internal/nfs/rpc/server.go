@@ -31,6 +31,7 @@ type Server struct {
 	logger   *slog.Logger
 	budget   *flow.Budget
 	workers  workers
+	now      func() time.Time // the cluster's clock, or nil
 
 	mu       sync.Mutex
 	conns    map[*conn]struct{}

@@ -4,6 +4,7 @@ package pooltest
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -23,6 +24,7 @@ import (
 const (
 	procNull   = 0
 	procWrite  = 7
+	procRemove = 12
 	procCommit = 21
 	maxHandle  = 64
 )
@@ -30,11 +32,14 @@ const (
 // A Cluster is safe for concurrent use.
 type Cluster struct {
 	t testing.TB
+	// ResendLimit is for the pools that are opened later.
+	ResendLimit time.Duration
 
 	mu        sync.Mutex
 	frontends []*Frontend
 	durable   []byte
 	writes    []Write
+	removals  int
 	refusal   nfsclient.Status
 }
 
@@ -79,7 +84,7 @@ func New(t testing.TB, n int) *Cluster {
 // Open returns a pool that has a link to every front-end, and lasts as long as the test.
 func (c *Cluster) Open() *pool.Pool {
 	addresses := c.addresses()
-	p, err := pool.Open(c.t.Context(), pool.Options{Seeds: addresses[:1], Path: "/", Logger: slog.New(slog.DiscardHandler)})
+	p, err := pool.Open(c.t.Context(), pool.Options{Seeds: addresses[:1], Path: "/", ResendLimit: c.ResendLimit, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -165,6 +170,12 @@ func (c *Cluster) Writes() (writes []Write) {
 	return writes
 }
 
+// Removals counts the REMOVEs that have been carried out. The first gets no reply.
+func (c *Cluster) Removals() (count int) {
+	c.locked(func() { count = c.removals })
+	return count
+}
+
 // RefuseWrites makes every WRITE fail with a status, or succeed again if that is 0.
 func (c *Cluster) RefuseWrites(s nfsclient.Status) { c.locked(func() { c.refusal = s }) }
 
@@ -241,6 +252,12 @@ func (f *Frontend) serveNFS(ctx context.Context, call *rpc.Call) error {
 	case procNull:
 	case procWrite:
 		f.write(call)
+	case procRemove:
+		c.removals++
+		if c.removals == 1 {
+			return errors.New("the first removal's reply is lost")
+		}
+		call.Reply.Uint32(0, 0, 0)
 	case procCommit:
 		for _, e := range f.unstable {
 			c.store(e)

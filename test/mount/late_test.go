@@ -1,0 +1,90 @@
+package mount
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+)
+
+// A job's machine loses its network, the job is killed, and another machine runs it again.
+func TestAProgramThatHasDiedOverwritesNothingNewer(t *testing.T) {
+	s, network := newDistantScene(t)
+	job := exec.Command("dd", "of="+s.here+"/checkpoint", "bs=64k", "status=none")
+	input := must(job.StdinPipe())
+	s.check(job.Start())
+	must(input.Write([]byte("old")))
+	s.eventually("the job has started", func() bool {
+		info, err := os.Stat(s.there + "/checkpoint")
+		return err == nil && info.Size() > 0
+	})
+	network.isCut.Store(true)
+	must(input.Write(bytes.Repeat([]byte("old"), mib))) // The pipe holds far less.
+	s.check(job.Process.Kill())
+	s.awaitEnd("the job", job.Wait)
+
+	newer := bytes.Repeat([]byte("NEW"), mib/2)
+	s.write(s.there+"/checkpoint", newer)
+	network.heal()
+	must(os.Stat(s.here + "/checkpoint")) // which waits for whatever the mount still holds
+	s.wantContent(s.there+"/checkpoint", newer)
+}
+
+// This job has closed its file, and writes through a mapping. So its end waits for nothing.
+func TestAMappingThatAProgramHasLeftOverwritesNothingNewer(t *testing.T) {
+	const script = `
+import ctypes, os, sys
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+file = os.open(sys.argv[1], os.O_RDWR)
+page = libc.mmap(None, ctypes.c_size_t(4096), 3, 1, file, ctypes.c_long(0))
+os.close(file)
+ctypes.memmove(page, b"old", 3)
+print(flush=True)
+input()
+`
+	s, network := newDistantScene(t)
+	s.requireProgram("python3")
+	s.write(s.there+"/file", []byte("---"))
+	job := exec.Command("python3", "-c", script, s.here+"/file")
+	input, output := must(job.StdinPipe()), must(job.StdoutPipe())
+	s.check(job.Start())
+	must(output.Read(make([]byte, 1)))
+	network.isCut.Store(true)
+	must(fmt.Fprintln(input))
+	s.awaitEnd("the job", job.Wait)
+
+	time.Sleep(2 * time.Second) // The kernel reports the end of a mapping in the background.
+	s.write(s.there+"/file", []byte("NEW"))
+	network.heal()
+	must(os.Stat(s.here + "/file"))
+	s.wantContent(s.there+"/file", []byte("NEW"))
+}
+
+// The network delivers a WRITE long after the mount has sent it again, and has gone on. If
+// the copy is given another xid, only its date stands against it.
+func TestAWriteThatTheNetworkHeldOverwritesNothing(t *testing.T) {
+	s, network := newDistantScene(t)
+	file := s.open(s.here+"/file", os.O_WRONLY|os.O_CREATE|os.O_SYNC)
+	network.keepsWrite.Store(true)
+	held := make(chan []byte, 1)
+	go func() {
+		held <- <-network.keptWrite
+		network.hangUp()
+	}()
+	must(file.WriteAt([]byte("1"), 0))
+	must(file.WriteAt([]byte("2"), 0))
+
+	write := <-held
+	for range 2 {
+		conn := must(net.Dial("tcp", s.File.Frontends[0].NFS))
+		writeRecord(conn, write)
+		readRecord(conn)
+		conn.Close()
+		s.wantContent(s.there+"/file", []byte("2"))
+		write[0]++
+	}
+}

@@ -1,0 +1,144 @@
+package mount
+
+import (
+	"encoding/binary"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"shoal/internal/local"
+	"shoal/internal/local/localtest"
+	"shoal/internal/mount/mounttest"
+	"shoal/internal/nfsclient"
+)
+
+// A network is the only way from one mount to a front-end. It empties the list of
+// front-ends, so the mount keeps to it.
+type network struct {
+	listener net.Listener
+	// isCut loses everything.
+	isCut atomic.Bool
+	// keepsWrite makes it keep the next WRITE, in place of passing it on.
+	keepsWrite atomic.Bool
+	keptWrite  chan []byte
+
+	mu    sync.Mutex
+	conns []net.Conn
+}
+
+// newDistantScene starts a cluster, and mounts it twice. here is behind the network.
+func newDistantScene(t *testing.T) (scene, *network) {
+	mounttest.Require(t)
+	if testing.Short() {
+		t.Skip("needs a cluster")
+	}
+	t.Parallel()
+	binary := localtest.Binary(t)
+	s := scene{T: t, binary: binary, path: "/", Cluster: localtest.Start(t, local.Options{Binary: binary, Shape: local.Shape{Frontends: 1}})}
+	n := &network{listener: must(net.Listen("tcp", "127.0.0.1:0")), keptWrite: make(chan []byte, 1)}
+	t.Cleanup(func() {
+		n.listener.Close()
+		n.hangUp()
+	})
+	go func() {
+		for near, err := n.listener.Accept(); err == nil; near, err = n.listener.Accept() {
+			go n.join(near, s.File.Frontends[0].NFS)
+		}
+	}()
+	s.there = mounttest.Start(t, binary, s.source()).Dir
+	s.here = mounttest.Start(t, binary, "nfs://"+n.listener.Addr().String()+"/").Dir
+	t.Cleanup(n.heal)
+	return s, n
+}
+
+func (n *network) join(near net.Conn, frontend string) {
+	const procWrite = 7
+	defer near.Close()
+	far, err := net.Dial("tcp", frontend)
+	if err != nil {
+		return
+	}
+	n.mu.Lock()
+	n.conns = append(n.conns, near, far)
+	n.mu.Unlock()
+	word := binary.BigEndian.Uint32
+	var listings sync.Map // by xid
+	go func() {
+		defer far.Close()
+		n.carry(far, near, func(call []byte) []byte {
+			program, procedure := word(call[12:]), word(call[20:])
+			if program == nfsclient.ProgramFrontends {
+				listings.Store(word(call), true)
+			}
+			if program == nfsclient.ProgramNFS && procedure == procWrite && n.keepsWrite.Swap(false) {
+				n.keptWrite <- call
+				return nil
+			}
+			return call
+		})
+	}()
+	n.carry(near, far, func(reply []byte) []byte {
+		if _, isListing := listings.LoadAndDelete(word(reply)); isListing {
+			const headerAndStatus = 28
+			return append(reply[:headerAndStatus], 0, 0, 0, 0)
+		}
+		return reply
+	})
+}
+
+func (n *network) carry(to, from net.Conn, edit func(record []byte) []byte) {
+	for record := readRecord(from); record != nil; record = readRecord(from) {
+		if record = edit(record); record != nil && !n.isCut.Load() {
+			writeRecord(to, record)
+		}
+	}
+}
+
+const lastFragment = 1 << 31
+
+// readRecord returns nil when the connection has ended.
+func readRecord(from net.Conn) []byte {
+	var mark uint32
+	if binary.Read(from, binary.BigEndian, &mark) != nil {
+		return nil
+	}
+	record := make([]byte, mark&^lastFragment)
+	if _, err := io.ReadFull(from, record); err != nil {
+		return nil
+	}
+	return record
+}
+
+func writeRecord(to net.Conn, record []byte) {
+	to.Write(append(binary.BigEndian.AppendUint32(nil, lastFragment|uint32(len(record))), record...))
+}
+
+func (n *network) hangUp() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, conn := range n.conns {
+		conn.Close()
+	}
+	n.conns = nil
+}
+
+// heal ends a cut. Nothing that was sent during it is delivered.
+func (n *network) heal() {
+	n.hangUp()
+	n.isCut.Store(false)
+}
+
+// awaitEnd fails the test unless wait returns in time.
+func (s scene) awaitEnd(what string, wait func() error) {
+	s.Helper()
+	done := make(chan error, 1)
+	go func() { done <- wait() }()
+	select {
+	case <-done:
+	case <-time.After(patience / 2):
+		s.Fatalf("%s has not ended", what)
+	}
+}
