@@ -124,6 +124,7 @@ type replica struct {
 func (r replica) untouched() bool    { return r.stored.blank() }
 func (r replica) reserved() bool     { return r.header.blank() && !r.stored.blank() }
 func (r replica) lacksVersion() bool { return r.header.blank() || r.garbled }
+func (r replica) hasVersion() bool   { return !r.lacksVersion() }
 
 // holding returns the replica of a member that has a sound copy of p.
 func holding(p *image) replica { return replica{stored: *p.header(), header: *p.header(), image: p} }

@@ -50,41 +50,101 @@ func (g group) changes(old, next *image) []fabric.Patch {
 
 // ScrubRecent scrubs the cells of t that any member has had written in the given epoch or
 // later. For epoch 0 those are all that were ever written.
+//
+// An old disk's slab may have been another group's then. That group's pages pass for damaged
+// copies, and where this group has written nothing they would stay for good. Their marks show them.
 func (s *Store) ScrubRecent(ctx context.Context, t Tract, epoch uint64) error {
 	before, err := s.Scrub(ctx, t.Ledger)
 	if err != nil {
 		return err
 	}
-	cells := t.Written(before.Body())
-	if epoch != 0 {
-		latest, err := s.readMarks(ctx, t.Ledger, len(cells)+1)
+	written := t.Written(before.Body())
+	var cells []Addr
+	_, err = s.retryIn(ctx, t.Ledger, func(g group) (*Page, error) {
+		marks, err := s.readMarks(g, t.cells)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		cells = slices.DeleteFunc(cells, func(a Addr) bool { return uint64(latest[a-t.Ledger]) < epoch })
+		cells = slices.DeleteFunc(slices.Clone(written), func(a Addr) bool { return !g.needsScrub(marks, uint32(a-t.Ledger), epoch) })
+		return nil, s.eraseLeftovers(g, marks, uint32(len(written)+1))
+	})
+	if err != nil {
+		return err
 	}
 	return s.scrubCells(ctx, t, before, cells, nil, nil)
 }
 
-// readMarks returns, for count cells from first on, the latest mark on any member.
-func (s *Store) readMarks(ctx context.Context, first Addr, count int) ([]uint32, error) {
-	latest := make([]uint32, count)
-	_, err := s.retryIn(ctx, first, func(g group) (*Page, error) {
-		ops := make([]cluster.Op, len(g.Members))
-		for i, x := range g.Members {
-			ops[i] = g.read(i, make([]byte, count*markSize))
-			ops[i].Offset = g.m.Layout.SlabOffset(x.Slab) + markOffset(g.m, first.index())
-		}
-		s.session.Do(g.m, ops)
-		if err := firstError(ops); err != nil {
-			return nil, err
-		}
-		for _, op := range ops {
-			for i := range latest {
-				latest[i] = max(latest[i], binary.LittleEndian.Uint32(op.Into[i*markSize:]))
+// A markTable is one member's marks for a tract.
+type markTable []byte
+
+func (t markTable) of(cell uint32) uint64 {
+	return uint64(binary.LittleEndian.Uint32(t[cell*markSize:]))
+}
+
+// readMarks returns each member's marks for count cells, from that of g on.
+func (s *Store) readMarks(g group, count uint32) ([]markTable, error) {
+	marks := make([]markTable, len(g.Members))
+	ops := make([]cluster.Op, len(g.Members))
+	for i, x := range g.Members {
+		marks[i] = make(markTable, count*markSize)
+		ops[i] = g.read(i, marks[i])
+		ops[i].Offset = g.m.Layout.SlabOffset(x.Slab) + markOffset(g.m, g.addr.index())
+	}
+	s.session.Do(g.m, ops)
+	return marks, firstError(ops)
+}
+
+// needsScrub reports whether a cell is recent, or is marked though a Full member has never had it.
+func (g group) needsScrub(marks []markTable, cell uint32, epoch uint64) bool {
+	var latest uint64
+	unknownToFull := false
+	for i, x := range g.Members {
+		latest = max(latest, marks[i].of(cell))
+		unknownToFull = unknownToFull || x.State == cluster.Full && marks[i].of(cell) == 0
+	}
+	return latest >= epoch || latest != 0 && unknownToFull
+}
+
+// eraseLeftovers zeroes the garbled headers that members which are not Full have in marked
+// cells, from reach on. Nothing had been written there when the ledger was read, and a first
+// version cannot have been completed since without replacing that header.
+func (s *Store) eraseLeftovers(g group, marks []markTable, reach uint32) error {
+	for i, x := range g.Members {
+		var marked []group
+		for cell := reach; x.State != cluster.Full && int(cell)*markSize < len(marks[i]); cell++ {
+			if marks[i].of(cell) != 0 {
+				at := g
+				at.addr += Addr(cell)
+				marked = append(marked, at)
 			}
 		}
-		return nil, nil
-	})
-	return latest, err
+		for batch := range slices.Chunk(marked, parallelism) {
+			if err := s.eraseGarbled(batch, i); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// eraseGarbled makes one member's copy of some cells blank, if its header is garbled.
+func (s *Store) eraseGarbled(cells []group, member int) error {
+	m := cells[0].m
+	headers := make([]header, len(cells))
+	reads := make([]cluster.Op, len(cells))
+	for i, g := range cells {
+		reads[i] = g.read(member, headers[i][:])
+	}
+	if s.session.Do(m, reads); firstError(reads) != nil {
+		return firstError(reads)
+	}
+	var swaps []cluster.Op
+	for i, g := range cells {
+		if g.inspectHeader(&headers[i]).garbled {
+			noMark := fabric.Patch{Offset: g.mark().Offset, Data: blankImage[:markSize]}
+			swaps = append(swaps, g.swap(member, &headers[i], []fabric.Patch{{Data: blankImage[:headerSize]}, noMark}, nil))
+		}
+	}
+	s.session.Do(m, swaps)
+	return firstError(slices.DeleteFunc(swaps, func(op cluster.Op) bool { return op.Err == fabric.ErrMismatch }))
 }

@@ -113,7 +113,7 @@ func (s *Store) reserveEmpty(g group, replicas []replica) error {
 		if r.reserved() {
 			takeovers = max(takeovers, min(r.stored.takeovers()+1, maxGraceDoublings))
 		}
-		if r.untouched() && g.Members[i].State == cluster.Full && !neverWritten(replicas) {
+		if r.untouched() && g.Members[i].State == cluster.Full && slices.ContainsFunc(replicas, replica.hasVersion) {
 			zeroed = append(zeroed, g.Members[i].Drive)
 		}
 	}

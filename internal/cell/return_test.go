@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/cell"
 	"shoal/internal/cluster"
+	"shoal/internal/fabric"
 	"shoal/test/stack"
 )
 
@@ -118,6 +119,52 @@ func TestAMemberThatReturnsUndoesNoAckedUpdate(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		if got := entriesSeenBy(s, s.b); !slices.Contains(got, 2) {
 			s.Errorf("update 2 was acked, and the cell held %v. Now that the enclosure is back, it holds %v", acked, got)
+		}
+	})
+}
+
+// plantLeftovers puts what looks like another group's pages into the first member, in every cell
+// that the scene's group has never written. It returns the first of them.
+func (s *scene) plantLeftovers() cell.Addr {
+	m, g := s.b.session.Map(), groupOfScene(s)
+	tract := cell.Tracts(m, s.addr.Group())[0]
+	ledger, err := s.b.Read(s.Context(), tract.Ledger)
+	s.Must(err)
+	first := int64(len(tract.Written(ledger.Body())) + 1)
+	count := cell.Count(m) / int64(len(m.Groups))
+	slab, drive := m.Layout.SlabOffset(g.Members[0].Slab), s.members[0]
+	page := drive.Peek(fabric.Fast, drive.offset, cell.Size)
+	for i := first; i < count; i++ {
+		drive.Poke(fabric.Fast, slab+i*cell.Size, page)
+		drive.Poke(fabric.Fast, slab+count*cell.Size+4*i, []byte{1, 0, 0, 0})
+	}
+	return tract.Ledger + cell.Addr(first)
+}
+
+func TestAnOldDiskKeepsNoPagesOfAnotherGroup(t *testing.T) {
+	play(t, func(s *scene) {
+		unused := s.plantLeftovers()
+		s.members[0].Touch()
+		letTheMapNotice()
+		rebuildGroup(s)
+		s.members[1].Empty()
+		s.members[2].Empty()
+		letTheMapNotice()
+		if page, err := s.b.Read(s.Context(), unused); err != nil || !page.Empty() {
+			s.Errorf("two drives are lost, and a cell that was never written gives: %v", err)
+		}
+	})
+}
+
+func TestAGarbledHeaderInAnUnusedCellCastsNoDoubtOnOtherDrives(t *testing.T) {
+	play(t, func(s *scene) {
+		_, err := s.b.Read(s.Context(), s.plantLeftovers())
+		s.Must(err)
+		letTheMapNotice()
+		for _, x := range groupOfScene(s).Members[1:] {
+			if x.State != cluster.Full {
+				s.Errorf("drive %d is %v", x.Drive, x.State)
+			}
 		}
 	})
 }

@@ -133,6 +133,9 @@ func (s *Store) Claim(ctx context.Context, body []byte) (Addr, error) {
 			}
 			return claimed
 		})
+		if errors.Is(err, ErrDamaged) {
+			continue // any other cell will do
+		}
 		if err != nil || claimed {
 			return a, err
 		}
