@@ -55,6 +55,8 @@ func (st strip) condition(m *cluster.Map, written uint64, now time.Time) conditi
 		return away
 	case d.State != cluster.Up:
 		return lost
+	case st.zone >= m.Layout.BufferZones+d.BulkZones: // the drive has been replaced by a smaller one
+		return lost
 	case st.verified == 0 || d.Blanked > st.verified:
 		return lacking
 	case d.Doubted() > st.verified || d.MayLack(written, st.verified):

@@ -261,3 +261,19 @@ func TestFilesCanBeReadWhenNoSlabIsFree(t *testing.T) {
 		}
 	})
 }
+
+func TestASmallerReplacementDriveIsRebuilt(t *testing.T) {
+	operate(t, clustertest.Options{}, func(s *site) {
+		s.store(100, 1<<20)
+		s.awaitHealth()
+		const zones = 16
+		l := s.frontend.Session.Map().Layout
+		s.Enclosure(0).Drive(0).Replace(l.ZoneOffset(l.BufferZones-1) + l.BufferZoneSize + zones*l.BulkZoneSize)
+		time.Sleep(10 * time.Second)
+		if d := s.frontend.Session.Map().Drives[0]; d.State != cluster.Up || d.BulkZones != zones {
+			s.Fatalf("the replacement is %+v", d)
+		}
+		s.awaitHealth()
+		s.Must(s.readBack())
+	})
+}

@@ -66,6 +66,14 @@ func (d *Drive) Touch() {
 // Empty puts a blank, working drive in this one's place.
 func (d *Drive) Empty() { d.world.change(d.empty) }
 
+// Replace is Empty, with a drive of another size.
+func (d *Drive) Replace(size int64) {
+	d.world.change(func() {
+		d.size = size
+		d.empty()
+	})
+}
+
 func (d *Drive) empty() {
 	d.contents = contents{media: d.world.random.Uint64() | 1, spaces: [2]space{{}, {}}}
 	d.lost = false
