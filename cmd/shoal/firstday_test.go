@@ -135,11 +135,7 @@ func TestHardwareShowsWhereEachDriveIsAndWhatIsWrong(t *testing.T) {
 	c, o := startCluster(t, local.Shape{Frontends: 1})
 	o.store()
 	contains(t, o.await("").Text(false), "Any 1 enclosure can be lost")
-	stdout, _, _ := shoal("drain", "enc3", "--cluster", o.path)
-	contains(t, stdout, "will then stop if it loses an enclosure")
-	if jargon := regexp.MustCompile("group|witness|strip").FindString(stdout); jargon != "" {
-		t.Errorf("a preview speaks of a %s:\n%s", jargon, stdout)
-	}
+	o.refused("too little room for metadata", "drain", "enc3", "--yes")
 
 	// A file in the directory's place is one that the enclosure cannot open again.
 	broken := c.File.Enclosures[1].Drives[2]

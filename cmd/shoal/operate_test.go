@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -148,7 +149,11 @@ func TestReplaceAnEnclosure(t *testing.T) {
 		t.Fatalf("a preview has changed the cluster:\n%s", s.Text(false))
 	}
 
-	o.run("replace", "enc1", "--with", servers, "--yes")
+	stdout := o.run("replace", "enc1", "--with", servers, "--yes")
+	contains(t, stdout, "will then stop if it loses an enclosure")
+	if jargon := regexp.MustCompile("group|witness|strip").FindString(stdout); jargon != "" {
+		t.Errorf("a preview speaks of a %s:\n%s", jargon, stdout)
+	}
 	c.Enclosures[1].Kill()
 	if s := o.status(); !s.Healthy || slices.ContainsFunc(s.Enclosures, func(e admin.Enclosure) bool { return e.Name == "enc1" }) {
 		t.Errorf("the old enclosure is still needed:\n%s", s.Text(false))
@@ -188,7 +193,8 @@ func TestDeclareLostAfterAPowerCut(t *testing.T) {
 	o.verify()
 	o.await("")
 	o.run("drain", "enc3", "--yes")
-	if s := o.status(); len(s.Problems) > 0 {
+	// Nine drives are left for the metadata of twelve.
+	if s := o.status(); !s.Healthy || len(s.Problems) != 1 || !has(s, admin.SpareRoomLow) {
 		t.Errorf("in the end:\n%s", s.Text(false))
 	}
 }

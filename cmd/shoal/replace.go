@@ -44,7 +44,7 @@ A drive that has failed needs no command: put a blank one in its place.`,
 				}
 				// The drain begins before the growth has ended, since it is by the drain
 				// that a second run knows of the first.
-				if _, err := c.apply(ctx, s.Session, cluster.AddEnclosure(servers)); err != nil {
+				if _, err := c.apply(ctx, s.Session, cluster.AddReplacement(servers, drives)); err != nil {
 					return err
 				}
 				return c.drain(ctx, s.Layers(), drives, nameOfOld(s.Session.Map(), drives, names[0]))

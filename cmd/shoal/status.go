@@ -24,7 +24,7 @@ const (
 
 func newStatusCommand() *cobra.Command {
 	var t target
-	var asJSON, watch, hardware bool
+	var asJSON, watch, hardware, allUp bool
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Say whether the data is safe, and what to do if not",
@@ -51,7 +51,7 @@ if the cluster serves and has its full redundancy.`,
 			default:
 				fmt.Print(s.Text(colourful()))
 			}
-			if err == nil && !s.Healthy {
+			if err == nil && (!s.Healthy || allUp && !s.AllUp()) {
 				return errReported
 			}
 			return err
@@ -61,7 +61,9 @@ if the cluster serves and has its full redundancy.`,
 	f.BoolVar(&asJSON, "json", false, "print JSON; with --watch, a line a second")
 	f.BoolVarP(&watch, "watch", "w", false, "keep the report up to date until interrupted")
 	f.BoolVar(&hardware, "hardware", false, "list every node and drive; it takes longer, to learn how full each is")
+	f.BoolVar(&allUp, "all-up", false, "also exit with 1 while an enclosure or a drive is down, though what it held has been rebuilt")
 	cmd.MarkFlagsMutuallyExclusive("watch", "hardware")
+	cmd.MarkFlagsMutuallyExclusive("watch", "all-up")
 	t.register(cmd)
 	return cmd
 }

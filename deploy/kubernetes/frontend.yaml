@@ -31,7 +31,7 @@ spec:
           imagePullPolicy: IfNotPresent
           args:
             - frontend
-            - --seed=enc0:9100,enc1:9100,enc2:9100
+            - --seed=enc0:9100,enc0:9101,enc1:9100,enc1:9101,enc2:9100,enc2:9101
             - --admin=:9002
             - --admin-token-file=/etc/shoal/admin.token
             - --log-json

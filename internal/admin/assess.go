@@ -114,7 +114,7 @@ func displaced(in *cluster.Inspection, d cluster.Drive) bool {
 
 // readable reports whether the map is true and lets the whole tree be read.
 func readable(in *cluster.Inspection) bool {
-	return in.Quorum && !in.Behind && in.Map.Tolerance() >= 0 &&
+	return in.Quorum && !in.Behind && in.Map.CopyTolerance() >= 0 &&
 		!slices.ContainsFunc(in.Map.Drives, func(d cluster.Drive) bool { _, recorded := observe(in, d); return !recorded })
 }
 
@@ -194,9 +194,18 @@ func (a *assessment) judgeRedundancy() bool {
 	h := a.contents.health
 	witnessesMissing := len(a.Witnesses) - a.intactWitnesses()
 	rotting := count(a.Map.Drives, func(d cluster.Drive) bool { return d.OnProbation(a.Now) })
-	canLose := max(0, min(a.Map.Tolerance(), h.Margin(), fullRedundancy-max(witnessesMissing, h.MostDoubted, rotting)))
+	byCopies := max(0, min(a.Map.CopyTolerance(), h.Margin(), fullRedundancy-max(witnessesMissing, h.MostDoubted, rotting)))
+	canLose := max(0, min(byCopies, a.Map.Tolerance()))
+	if canLose < byCopies {
+		// Redundancy is as it was, and so are reads after such a loss.
+		severity, loss := Notice, "two more drives"
+		if canLose == 0 {
+			severity, loss = Degraded, "one more drive"
+		}
+		a.report(SpareRoomLow, severity, "after losing %s, some metadata could have no room for its copies, and take no writes", loss)
+	}
 	a.CanLose = &canLose
-	a.CanLoseEnclosure = new(canLose == fullRedundancy && a.Map.CanLoseEnclosure())
+	a.CanLoseEnclosure = new(byCopies == fullRedundancy && a.Map.CanLoseEnclosure())
 
 	left := Rebuild{
 		BytesLeft:  h.ToRebuild + h.ToVerify,
@@ -225,13 +234,16 @@ func (a *assessment) judgeRedundancy() bool {
 	if witnessesMissing > 0 {
 		short = append(short, fmt.Sprintf("%d of the map's %d copies are missing", witnessesMissing, len(a.Witnesses)))
 	}
+	if len(short) == 0 && h.Margin() >= 0 && byCopies < fullRedundancy {
+		short = append(short, "data on doubted drives has yet to be moved or verified")
+	}
 	a.reportAll(RedundancyReduced, Degraded, "%s", short)
-	return len(short) == 0 && canLose == fullRedundancy
+	return len(short) == 0 && byCopies == fullRedundancy
 }
 
 // judgeHardware holds dead hardware against the cluster only while it is missed.
 func (a *assessment) judgeHardware(protected bool) {
-	var down, deadPaths, split, lost, restarted, rotted, draining, skewed []string
+	var down, deadPaths, lone, split, lost, restarted, rotted, draining, skewed []string
 	recentlyDown := false
 	for id, e := range a.Map.Enclosures {
 		if len(e.Servers) == 0 {
@@ -243,6 +255,9 @@ func (a *assessment) judgeHardware(protected bool) {
 			shown.State, down = Down, append(down, shown.Name)
 		} else if probe.Skew.Abs() > cluster.MaxClockSkew {
 			skewed = append(skewed, fmt.Sprintf("%s by %v", shown.Name, probe.Skew.Round(time.Millisecond)))
+		}
+		if len(slices.Compact(slices.Sorted(slices.Values(e.Servers)))) < cluster.MinServers {
+			lone = append(lone, shown.Name)
 		}
 		if probe.TwoMachines {
 			split = append(split, fmt.Sprintf("%s (%s)", shown.Name, strings.Join(e.Servers, " and ")))
@@ -290,6 +305,7 @@ func (a *assessment) judgeHardware(protected bool) {
 	a.reportAll(DriveMisplaced, Degraded, "%s", a.Misplaced())
 	a.reportAll(DriveLost, missed(!protected), "lost %s", lost)
 	a.reportAll(ServerDown, Degraded, "no answer from %s", deadPaths)
+	a.reportAll(ServerMissing, Degraded, "the map has only one server for %s", lone)
 	a.reportAll(DriveRestarted, Degraded, "not yet back in use: %s", restarted)
 	a.reportAll(DriveRotted, Notice, "bad bytes were found on %s", rotted)
 	a.reportAll(DriveDraining, Notice, "emptying %s", draining)
@@ -412,6 +428,8 @@ func (a *assessment) conclude() {
 		a.Summary = "Some requests wait or fail. Nothing is known to be lost."
 	case a.CanLose == nil:
 		a.Summary = "It is not yet known how many more drives can be lost."
+	case *a.CanLose == 0 && slices.ContainsFunc(a.Problems, func(p Problem) bool { return p.Code == SpareRoomLow }):
+		a.Summary = "Serving, but losing one more drive could stop writes."
 	default:
 		serving := "Serving"
 		if a.Delays != nil {

@@ -69,6 +69,8 @@ var faults = []struct {
 	{"a front-end is dead", func(e *evidence) { e.Peers[3].Silent = time.Minute }, Healthy, []Code{FrontendDown}},
 	{"a server is dead", func(e *evidence) { e.Enclosures[10].Report.Paths[1] = false }, Degraded, []Code{ServerDown}},
 	{"a server leads elsewhere", func(e *evidence) { e.Enclosures[9].TwoMachines = true }, Degraded, []Code{ServersDisagree}},
+	{"an enclosure has one server", func(e *evidence) { e.Map.Enclosures[8].Servers = e.Map.Enclosures[8].Servers[:1] }, Degraded, []Code{ServerMissing}},
+	{"a draining drive is doubted", func(e *evidence) { e.contents.health.MostDoubted = 1 }, Degraded, []Code{RedundancyReduced}},
 	{"a lost drive has been rebuilt", loseDrive, Healthy, []Code{DriveLost}},
 	{"a lost drive is missed", func(e *evidence) { loseDrive(e); e.contents.health.CanLose[1].Segments = 1 }, Degraded, []Code{RedundancyReduced, DriveLost}},
 	{"the map has not heard of a loss", func(e *evidence) { e.Enclosures[11].Report.Drives[0].Lost = true }, Degraded, []Code{RedundancyUnknown, DriveLost}},
@@ -211,5 +213,16 @@ func TestLargestNoteFitsAHeartbeat(t *testing.T) {
 	}
 	if n := len(l.note()); n > cluster.MaxNote {
 		t.Errorf("a note can take %d bytes", n)
+	}
+}
+
+func TestHardwareThatIsNoLongerMissedIsStillNotUp(t *testing.T) {
+	e := wholeCluster()
+	if s := assess(e); !s.AllUp() {
+		t.Errorf("a whole cluster is:\n%s", s.Text(false))
+	}
+	silence(&e, 23, time.Hour)
+	if s := assess(e); !s.Healthy || s.AllUp() {
+		t.Errorf("with an enclosure down, all up is %v:\n%s", s.AllUp(), s.Text(false))
 	}
 }

@@ -29,11 +29,13 @@ const (
 	NoFrontend          Code = "NO_FRONTEND"
 	EnclosureDown       Code = "ENCLOSURE_DOWN"
 	ServerDown          Code = "SERVER_DOWN"
+	ServerMissing       Code = "SERVER_MISSING"
 	ServersDisagree     Code = "SERVERS_DISAGREE"
 	DriveLost           Code = "DRIVE_LOST"
 	DriveMisplaced      Code = "DRIVE_MISPLACED"
 	DriveRestarted      Code = "DRIVE_RESTARTED"
 	RedundancyReduced   Code = "REDUNDANCY_REDUCED"
+	SpareRoomLow        Code = "SPARE_ROOM_LOW"
 	RedundancyUnknown   Code = "REDUNDANCY_UNKNOWN"
 	RequestsSlow        Code = "REQUESTS_SLOW"
 	ClockSkew           Code = "CLOCK_SKEW"
@@ -60,11 +62,13 @@ var nextSteps = map[Code]string{
 	NoFrontend:          "Start a front-end. If one runs, its /healthz says why it does not serve.",
 	EnclosureDown:       "Start it and its servers. If it is gone for good, 'shoal drain' removes it.",
 	ServerDown:          "Start the server, or mend the network to it.",
+	ServerMissing:       "Start a second server, and name both with 'shoal readdress'.",
 	ServersDisagree:     "Stop the server that leads to the wrong machine, then mend its address or its --socket.",
 	DriveLost:           "Put a blank drive in its place, or retire it with 'shoal drain'.",
 	DriveMisplaced:      "Put each drive back where it belongs, or mend the order of --drive. Nothing on them is touched.",
 	DriveRestarted:      "Wait a moment: any running front-end takes the drive back into use.",
 	RedundancyReduced:   "The front-ends rebuild by themselves; follow with 'shoal status --watch'.",
+	SpareRoomLow:        "Bring back the missing hardware, or add drives with 'shoal grow'.",
 	RedundancyUnknown:   "Mend the other problems, or ask again when the cluster is less busy.",
 	RequestsSlow:        "Mend the other problems first. The runbook says what each kind of wait means.",
 	ClockSkew:           "Synchronise the enclosures' clocks, with chrony for instance.",

@@ -8,6 +8,7 @@
 package admin
 
 import (
+	"slices"
 	"time"
 
 	"shoal/internal/cluster"
@@ -131,4 +132,10 @@ type Drive struct {
 	Error string `json:"error,omitempty"`
 	// Fill is the share of its room for data and buffer that is taken. It is nil unless it was asked for.
 	Fill *float64 `json:"fill,omitempty"`
+}
+
+// AllUp reports whether no enclosure or drive is missing. A healthy cluster may lack some,
+// once it has rebuilt what they held.
+func (s Status) AllUp() bool {
+	return !slices.ContainsFunc(s.Problems, func(p Problem) bool { return p.Code == EnclosureDown || p.Code == DriveLost })
 }

@@ -30,12 +30,16 @@ type Change struct {
 //
 // It passes over the slots of retired drives. An empty directory keeps such a slot's
 // place, and the enclosure cannot tell that from a new drive.
-func AddEnclosure(servers []string) Change { return addEnclosure(servers, false) }
+func AddEnclosure(servers []string) Change { return addEnclosure(servers, false, nil) }
 
 // RefillEnclosure is AddEnclosure for an operator who has put new drives in the slots of retired ones.
-func RefillEnclosure(servers []string) Change { return addEnclosure(servers, true) }
+func RefillEnclosure(servers []string) Change { return addEnclosure(servers, true, nil) }
 
-func addEnclosure(servers []string, refill bool) Change {
+// AddReplacement is AddEnclosure for drives that take the place of old ones. Groups are never
+// removed, so it adds none for those, or each replacement would leave fewer slabs for heirs.
+func AddReplacement(servers []string, old []DriveID) Change { return addEnclosure(servers, false, old) }
+
+func addEnclosure(servers []string, refill bool, replaced []DriveID) Change {
 	return Change{apply: func(s *Session, d *draft) error {
 		l := newLinks(s.links.fabric)
 		defer l.close()
@@ -70,9 +74,24 @@ func addEnclosure(servers []string, refill bool) Change {
 		if err := d.addDrives(servers, report, slots); err != nil {
 			return refuse("%w", err)
 		}
-		d.addGroups()
+		d.addGroups(replaced)
+		d.spareSlabs()
 		return nil
 	}}
+}
+
+// spareSlabs takes back groups that have just been added, while they leave too few slabs for heirs.
+func (d *draft) spareSlabs() {
+	for len(d.Groups) > len(d.base.Groups) && !d.hasSlabsToSpare(Copies-1) {
+		if end := project(d.Map); end.Tolerance() == end.CopyTolerance() {
+			return
+		}
+		for _, x := range d.Groups[len(d.Groups)-1].Members {
+			d.taken[x.Drive] &^= 1 << x.Slab
+			d.load[x.Drive]--
+		}
+		d.Groups = d.Groups[:len(d.Groups)-1]
+	}
 }
 
 // Drain starts to empty drives, which serve until they are removed.
@@ -104,6 +123,9 @@ func Drain(drives ...DriveID) Change {
 				return refuse("%d parts of the metadata on %s could not move: the other drives have no room, or those parts are out of service",
 					members, d.DriveName(id))
 			}
+		}
+		if left := end.Tolerance(); left < end.CopyTolerance() && left < project(d.base).Tolerance() {
+			return refuse("the other drives would have too little room for metadata: losing %d of them could stop writes; add hardware first", left+1)
 		}
 		return nil
 	}}

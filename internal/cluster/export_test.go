@@ -11,3 +11,14 @@ func EnableFeatureOfLaterBuild(f Feature) Change {
 		return nil
 	}}
 }
+
+// FillWithDeadSessions leaves the map as a loop of crashes does, in which nobody lives to evict.
+func FillWithDeadSessions() Change {
+	return Change{apply: func(_ *Session, d *draft) error {
+		for slot := range uint16(MaxSessions) {
+			d.Sessions = append(d.Sessions, SessionInfo{ID: d.NextSession, Slot: slot})
+			d.NextSession++
+		}
+		return nil
+	}}
+}

@@ -146,13 +146,22 @@ func firstMap(o FormatOptions, reports []fabric.Report) (*Map, error) {
 			return nil, err
 		}
 	}
-	d.addGroups()
+	d.addGroups(nil)
 	d.appointWitnesses()
-	// Nothing is stored yet, so any move that the policy wants is free now.
-	for id, g := range project(d.Map).Groups {
-		d.Groups[id].Members = g.Members
+	for {
+		// Nothing is stored yet, so any move that the policy wants is free now.
+		for id, g := range project(d.Map).Groups {
+			d.Groups[id].Members = g.Members
+		}
+		spreadFirsts(d.Map)
+		if d.Tolerance() == d.CopyTolerance() {
+			break
+		}
+		// Few or uneven enclosures leave heirs few places to go, so more slabs must stay free.
+		if d.Groups = d.Groups[:len(d.Groups)-1]; len(d.Groups) == 0 {
+			return nil, errors.New("losing two drives could leave too few enclosures for three copies of the metadata: add drives")
+		}
 	}
-	spreadFirsts(d.Map)
 	return d.Map, nil
 }
 

@@ -192,6 +192,10 @@ func (s *Session) takeStock() {
 		}
 	}
 	s.standing.Store(next)
+	// The session's time never goes back, so it would wait for as long as the step. A new one has a new clock.
+	if next.clock == errClockWentBack && s.clock.now().Sub(s.clock.estimate()) > evictAfter {
+		s.Abandon(next.clock)
+	}
 }
 
 // isolated returns why the session's view of the cluster is not to be trusted, or nil.

@@ -11,7 +11,7 @@ var (
 	sessionsGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "shoal_cluster_sessions", Help: "Live sessions in the map."})
 	toleranceGauge = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "shoal_cluster_tolerance_drives", Help: "Drives that the metadata and the map can lose; -1 if some is out of reach."})
+		Name: "shoal_cluster_tolerance_drives", Help: "Drives that the metadata and the map can lose, and still be read; -1 if some is out of reach."})
 	epochsChosen = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shoal_cluster_proposals_won_total", Help: "Maps that this front-end had chosen."})
 	proposalsLost = promauto.NewCounter(prometheus.CounterOpts{

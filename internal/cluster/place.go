@@ -25,6 +25,9 @@ const maxDrives = 1536
 func (d *draft) addDrives(servers []string, report fabric.Report, slots []uint8) error {
 	e := d.enclosureAt(servers)
 	if e < 0 {
+		if err := checkServerCount(servers); err != nil {
+			return err
+		}
 		e = len(d.Enclosures)
 		d.Enclosures = append(d.Enclosures, d.newEnclosure(servers))
 	}
@@ -69,10 +72,11 @@ func (m *Map) enclosureAt(servers []string) int {
 
 // addGroups makes empty groups, up to three for every two drives. That uses 4.5
 // of a drive's 8 slabs, and leaves room to lose a third of the drives.
-func (d *draft) addGroups() {
+// It does not count those that are about to be drained.
+func (d *draft) addGroups(replaced []DriveID) {
 	drives := 0
-	for _, drive := range d.Drives {
-		drives += bit(drive.State == Up && !drive.Draining)
+	for id, drive := range d.Drives {
+		drives += bit(drive.State == Up && !drive.Draining && !slices.Contains(replaced, DriveID(id)))
 	}
 	for len(d.Groups) < drives*3/2 {
 		id := GroupID(len(d.Groups))

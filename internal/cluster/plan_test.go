@@ -17,7 +17,7 @@ func testMap(enclosures, drives int) *Map {
 		reports = make([]fabric.Report, enclosures)
 	)
 	for e := range reports {
-		o.Enclosures = append(o.Enclosures, []string{fmt.Sprint("enc", e)})
+		o.Enclosures = append(o.Enclosures, []string{fmt.Sprint("enc", e, ":0"), fmt.Sprint("enc", e, ":1")})
 		for slot := range drives {
 			reports[e].Drives = append(reports[e].Drives, fabric.DriveReport{Size: 256 << 20, Media: uint64(1 + e*drives + slot), Incarnation: 1})
 		}

@@ -13,9 +13,6 @@ func Readdress(id EnclosureID, servers []string) Change {
 		if int(id) >= len(d.Enclosures) || len(d.Enclosures[id].Servers) == 0 {
 			return refuse("there is no %s", id.Name())
 		}
-		if len(servers) == 0 || len(slices.Compact(slices.Sorted(slices.Values(servers)))) < len(servers) {
-			return refuse("name each of the servers of %s once", id.Name())
-		}
 		l := newLinks(s.links.fabric)
 		defer l.close()
 		for _, server := range servers {
@@ -29,6 +26,24 @@ func Readdress(id EnclosureID, servers []string) Change {
 			if found, ok := d.recognise(report); !ok || found != id {
 				return refuse("%s does not lead to the drives of %s: check its address and its --socket", server, id.Name())
 			}
+		}
+		if err := checkServerCount(servers); err != nil {
+			return refuse("%w", err)
+		}
+		// A copy of the enclosure has the same drives. If it and the original were both in
+		// use, even by different front-ends for a moment, each witness on them would vote twice.
+		running := slices.Clone(servers)
+		for _, server := range d.Enclosures[id].Servers {
+			if slices.Contains(servers, server) {
+				continue
+			}
+			report, err := l.to([]string{server}).Probe()
+			if found, ok := d.recognise(report); err == nil && ok && found == id {
+				running = append(running, server)
+			}
+		}
+		if err := compareServers(l, running, fabric.Link.Probe); err != nil {
+			return refuse("%w; if one is a copy of the other, stop it first", err)
 		}
 		d.Enclosures[id] = Enclosure{Servers: servers, Origin: d.Enclosures[id].origin()}
 		if len(d.signpost().Data) > maxSignpost {

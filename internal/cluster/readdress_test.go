@@ -62,3 +62,23 @@ func TestCanLoseEnclosureAgreesWithLosingOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerIsNotMovedToACopyOfItsEnclosure(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		tool, original, clone := s.Observe(s.T), s.Enclosure(3), s.AddEnclosure()
+		for slot := range 3 {
+			clone.Drive(slot).RollBack(original.Drive(slot).Snapshot())
+		}
+		s.refused(tool, Readdress(3, []string{original.Addresses()[0], clone.Addresses()[1]}), "lead to different enclosures")
+		s.refused(tool, Readdress(3, clone.Addresses()), "lead to different enclosures")
+	})
+}
+
+func TestAnEnclosureIsNotLeftWithOneServer(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		tool, known, fresh := s.Observe(s.T), s.Enclosure(3).Addresses(), s.AddEnclosure().Addresses()
+		s.refused(tool, Readdress(3, known[:1]), "needs two servers")
+		s.refused(tool, AddEnclosure(fresh[:1]), "needs two servers")
+		s.refused(tool, AddEnclosure([]string{fresh[0], fresh[0]}), "needs two servers")
+	})
+}

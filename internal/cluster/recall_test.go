@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"shoal/internal/fabric"
@@ -33,8 +34,17 @@ type groupHistory struct {
 	story []string
 }
 
+// historyMaps has a first map for each number of drives, since a format takes milliseconds.
+var historyMaps sync.Map
+
 func newGroupHistory(drives int) *groupHistory {
-	h := &groupHistory{m: testMap(drives, 1), outages: make([]outage, drives), slabs: make([][SlabsPerDrive]uint64, drives)}
+	first, ok := historyMaps.Load(drives)
+	if !ok {
+		first, _ = historyMaps.LoadOrStore(drives, testMap(drives, 1))
+	}
+	m := first.(*Map).successor()
+	m.Epoch--
+	h := &groupHistory{m: m, outages: make([]outage, drives), slabs: make([][SlabsPerDrive]uint64, drives)}
 	h.m.Groups = []Group{{Config: 1, Members: []Member{{Drive: 0}, {Drive: 1}, {Drive: 2}}}}
 	for _, d := range h.m.Drives {
 		h.devices = append(h.devices, fabric.DriveReport{Size: 256 << 20, Media: d.Media, Incarnation: d.Incarnation})

@@ -97,7 +97,7 @@ func onBenchWith(t *testing.T, o sim.Options, script func(*bench)) {
 		b.model = &model{t: t, maps: make(map[uint64]*Map)}
 		err := Format(t.Context(), b.NewHost(), FormatOptions{Enclosures: b.Addresses(), Seed: 1})
 		if err == nil {
-			b.first, err = discover(t.Context(), newLinks(b.NewHost()), newDice(1), b.Addresses()[0])
+			b.first, err = discover(t.Context(), newLinks(b.NewHost()), newDice(1), b.Addresses()[0], nil)
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -296,7 +296,7 @@ func cutShortAChangeOfWitness(t *testing.T, seed uint64) {
 			b.drive(2).Empty()
 
 			links := newLinks(b.NewHost())
-			hint, err := discover(b.Context(), links, newDice(1), b.Addresses()[3])
+			hint, err := discover(b.Context(), links, newDice(1), b.Addresses()[3], nil)
 			if err == nil {
 				_, err = b.try(newRegister(links, newDice(2), hint, b.learn), sign("cold start"))
 			}

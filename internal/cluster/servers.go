@@ -4,17 +4,30 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"shoal/internal/fabric"
 )
 
-// ErrTwoMachines means that an enclosure's servers lead to different drives. A
-// link uses whichever server it likes, so those drives would keep replacing each other.
+// ErrTwoMachines means that an enclosure's servers lead to different drives. If
+// both were used, those drives would keep replacing each other.
 var ErrTwoMachines = errors.New("lead to different enclosures")
+
+// MinServers is how many servers an enclosure needs.
+const MinServers = 2
 
 // compareTimeout bounds what a frozen server can add to an inspection.
 const compareTimeout = 500 * time.Millisecond
+
+// checkServerCount refuses an enclosure that could not lose a server.
+func checkServerCount(servers []string) error {
+	distinct := len(slices.Compact(slices.Sorted(slices.Values(servers))))
+	if distinct < MinServers || distinct < len(servers) {
+		return fmt.Errorf("%q: an enclosure needs two servers, so that one can fail: name each of them once", linkKey(servers))
+	}
+	return nil
+}
 
 // compareServers asks through each server by itself, and fails with
 // ErrTwoMachines if two lead to different enclosures. It fails too if one does not answer.
@@ -30,25 +43,11 @@ func compareServers(l *links, servers []string, probe func(fabric.Link) (fabric.
 			}
 			reports[turn] = report
 		}
-		if missesADrive(reports[0], reports[1], reports[2]) {
+		if fabric.MissesADrive(reports[0], reports[1], reports[2]) {
 			return fmt.Errorf("%s and %s %w", servers[0], servers[i], ErrTwoMachines)
 		}
 	}
 	return nil
-}
-
-// missesADrive reports whether a drive that ran all the time from before to after
-// is absent from a report that was made in between.
-func missesADrive(before, between, after fabric.Report) bool {
-	for slot, d := range before.Drives {
-		shows := func(r fabric.Report) bool {
-			return slot < len(r.Drives) && !r.Drives[slot].Lost && r.Drives[slot].Incarnation == d.Incarnation
-		}
-		if shows(before) && shows(after) && !shows(between) {
-			return true
-		}
-	}
-	return false
 }
 
 // compareServers finds the enclosures whose servers lead to different machines.
@@ -56,13 +55,12 @@ func (in *Inspection) compareServers(ctx context.Context, l *links) {
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
 	split, _ := gather(ctx, enclosureIDs(in.Map.Enclosures), func(e EnclosureID) (bool, error) {
-		var answering []string
-		for i, works := range in.Enclosures[e].Report.Paths {
-			if works {
-				answering = append(answering, in.Map.Enclosures[e].Servers[i])
-			}
+		// A link shows a server as down if it leads astray, so those are asked too.
+		servers := in.Map.Enclosures[e].Servers
+		if in.Enclosures[e].Err != nil {
+			return false, nil
 		}
-		return errors.Is(compareServers(l, answering, fabric.Link.Probe), ErrTwoMachines), nil
+		return errors.Is(compareServers(l, servers, fabric.Link.Probe), ErrTwoMachines), nil
 	}, nil)
 	for e, twoMachines := range split {
 		in.Enclosures[e].TwoMachines = twoMachines

@@ -27,8 +27,8 @@ func TestFailedEnclosureLeavesTheMapAndComesBack(t *testing.T) {
 				return enclosureIs(1, Silent)(m) && allUsable(m)
 			})
 			s.Logf("frozen=%v: out of the map after %v", frozen, took)
-			if m := s.settle(s.sessions[0]); m.Tolerance() != 2 {
-				s.Errorf("tolerance is %d after the rebuild", m.Tolerance())
+			if m := s.settle(s.sessions[0]); m.CopyTolerance() != 2 {
+				s.Errorf("tolerance is %d after the rebuild", m.CopyTolerance())
 			}
 			repair()
 			s.within(time.Second, "enclosure up", enclosureIs(1, Up))

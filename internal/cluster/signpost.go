@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"shoal/internal/codec"
 	"shoal/internal/fabric"
@@ -16,6 +18,7 @@ import (
 var (
 	ErrNotFormatted  = errors.New("these enclosures hold no cluster: format them first")
 	ErrFormatVersion = errors.New("this build of Shoal cannot read the cluster")
+	errTwoClusters   = errors.New("the seeds lead to different clusters: take out those that have moved")
 	errNoSeeds       = errors.New("no server's address was given")
 )
 
@@ -151,35 +154,55 @@ func Misconfigured(err error) bool {
 
 // incurable reports whether waiting cannot help with a failure to find the cluster.
 func incurable(err error) bool {
-	return Misconfigured(err) || errors.Is(err, errNoSeeds) || errors.Is(err, ErrNotFormatted)
+	return Misconfigured(err) || errors.Is(err, errNoSeeds) || errors.Is(err, errTwoClusters) || errors.Is(err, ErrNotFormatted)
 }
 
-// askSeeds returns the signpost of the first seed to show one. Its failure is
-// incurable only if every seed's is.
-func askSeeds(ctx context.Context, f fabric.Fabric, addresses []string) (signpost, error) {
+// secondOpinion is how long the other seeds are waited for, once one has shown a signpost.
+const secondOpinion = 200 * time.Millisecond
+
+// askSeeds returns a signpost of the given cluster. For cluster 0 it returns that of the seeds,
+// which must agree: a seed's machine may have gone to another cluster that has the same key.
+// Its failure is incurable only if every seed's is.
+func askSeeds(ctx context.Context, f fabric.Fabric, addresses []string, cluster uint64) (signpost, error) {
 	seeds := newLinks(f)
 	defer seeds.close()
 	type answer struct {
 		post signpost
 		err  error
 	}
-	answers, _ := gather(ctx, addresses, func(address string) (answer, error) {
-		post, err := readSignposts(ctx, seeds, address)
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	answers, _ := gather(asking, addresses, func(address string) (answer, error) {
+		post, err := readSignposts(asking, seeds, address)
+		if err == nil && cluster != 0 && post.cluster != cluster {
+			err = errors.New("it leads to another cluster")
+		}
+		if err == nil {
+			time.AfterFunc(secondOpinion, stop)
+		}
 		return answer{post, err}, nil
-	}, func(answers map[string]answer) bool {
-		return slices.ContainsFunc(slices.Collect(maps.Values(answers)), func(a answer) bool { return a.err == nil })
-	})
+	}, nil)
+
+	var found signpost
+	var foundAt string
 	failure := context.Cause(ctx)
 	for _, address := range addresses {
 		switch a, ok := answers[address]; {
 		case !ok:
-		case a.err == nil:
-			return a.post, nil
-		case failure == nil || incurable(failure):
-			failure = fmt.Errorf("server %s: %w", address, a.err)
+		case a.err != nil:
+			if failure == nil || incurable(failure) {
+				failure = fmt.Errorf("server %s: %w", address, a.err)
+			}
+		case foundAt == "":
+			found, foundAt = a.post, address
+		case a.post.cluster != found.cluster:
+			return signpost{}, fmt.Errorf("%w: compare %s and %s", errTwoClusters, foundAt, address)
 		}
 	}
-	return signpost{}, failure
+	if foundAt == "" {
+		return signpost{}, cmp.Or(failure, fabric.ErrUnreachable)
+	}
+	return found, nil
 }
 
 // A record is the header of a drive that is, or once was, a witness.
@@ -244,18 +267,36 @@ func locate(ctx context.Context, l *links, seeds []string) ([]record, error) {
 	if len(seeds) == 0 {
 		return nil, errNoSeeds
 	}
-	post, err := askSeeds(ctx, l.fabric, seeds)
+	post, err := askSeeds(ctx, l.fabric, seeds, 0)
 	if err != nil {
 		return nil, err
 	}
 	return findRecords(ctx, l, post), nil
 }
 
+// locateAgain is locate for a process that has been in a cluster, and must not stray into another.
+func locateAgain(ctx context.Context, l *links, seeds []string, former *Map) ([]record, error) {
+	post, err := askSeeds(ctx, l.fabric, seeds, former.ID)
+	if err == nil {
+		return findRecords(ctx, l, post), nil
+	}
+	if records := findRecords(ctx, l, signpost{former.ID, former.Enclosures}); len(records) > 0 {
+		return records, nil
+	}
+	return nil, err
+}
+
 // discover returns the latest map that a drive in reach has accepted, chosen or
 // not. It tries until ctx ends.
-func discover(ctx context.Context, l *links, d *dice, seeds []string) (m *Map, failure error) {
+func discover(ctx context.Context, l *links, d *dice, seeds []string, former *Map) (m *Map, failure error) {
 	for attempt := 0; ; attempt++ {
-		records, err := locate(ctx, l, seeds)
+		var records []record
+		var err error
+		if former == nil {
+			records, err = locate(ctx, l, seeds)
+		} else {
+			records, err = locateAgain(ctx, l, seeds, former)
+		}
 		if err == nil {
 			m, err = latestReadable(records)
 		}

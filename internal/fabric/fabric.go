@@ -219,3 +219,17 @@ type Backing struct {
 	// Refusing says that an Op has ended with ErrNoSpace within RefusalMemory.
 	Refusing bool
 }
+
+// MissesADrive reports whether a drive that ran all the time from before to after
+// is absent from a report that was made in between. That one is then another enclosure's.
+func MissesADrive(before, between, after Report) bool {
+	for slot, d := range before.Drives {
+		shows := func(r Report) bool {
+			return slot < len(r.Drives) && !r.Drives[slot].Lost && r.Drives[slot].Incarnation == d.Incarnation
+		}
+		if shows(before) && shows(after) && !shows(between) {
+			return true
+		}
+	}
+	return false
+}

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -83,13 +84,13 @@ type frontend struct {
 	watchdog        *arrival.Watchdog
 	console         *admin.Console
 	nfsServer       atomic.Pointer[nfs.Server] // nil while none serves
-	joined          bool                       // at least once, so the key and the seeds were right
+	lastMap         *cluster.Map               // of the last session; nil until one has shown that the key and the seeds were right
 	meter           activity.Meter
 }
 
 // Run serves, in one session after another, until ctx ends. It then answers the
 // requests in flight, leaves the cluster and returns nil. It fails only if it can
-// never have worked: with the wrong key, or the wrong version.
+// never work: with the wrong key, or as a build that cannot read the cluster.
 func Run(ctx context.Context, o Options) error {
 	o.Logger, o.HintBytes = cmp.Or(o.Logger, slog.Default()), cmp.Or(o.HintBytes, DefaultHints)
 	conns := flow.NewTable(flow.ConnectionLimit())
@@ -123,7 +124,8 @@ func Run(ctx context.Context, o Options) error {
 		if ctx.Err() != nil {
 			break
 		}
-		if cluster.Misconfigured(err) && !f.joined {
+		// A feature is enabled for good, so only another build can help.
+		if errors.Is(err, cluster.ErrFormatVersion) || cluster.Misconfigured(err) && f.lastMap == nil {
 			return err
 		}
 		f.Logger.Warn("out of service; joining again", "reason", err)
@@ -169,12 +171,12 @@ func (f *frontend) float(ctx context.Context) (context.Context, context.CancelFu
 // session joins the cluster and serves until the session or ctx ends. It returns why.
 func (f *frontend) session(ctx context.Context) error {
 	joining, cancel := context.WithTimeout(ctx, joinTimeout)
-	stack, err := Open(joining, f.Fabric, cluster.Options{Name: f.Name, Profile: f.profile(), Seeds: f.Seeds, Logger: f.Logger}, f.HintBytes)
+	stack, err := Open(joining, f.Fabric, cluster.Options{Name: f.Name, Profile: f.profile(), Seeds: f.Seeds, Former: f.lastMap, Logger: f.Logger}, f.HintBytes)
 	cancel()
 	if err != nil {
 		return err
 	}
-	f.joined = true
+	defer func() { f.lastMap = stack.Session.Map() }()
 	sessions.Inc()
 	stack.DB.Watch(f.watchdog)
 	// An update whose outcome is in doubt outlasts its context, and waits for the

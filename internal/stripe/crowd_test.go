@@ -349,7 +349,8 @@ func TestAClusterMovesToDrivesOfAnotherSize(t *testing.T) {
 					old = append(old, cluster.DriveID(d))
 				}
 				for range 4 {
-					c[0].addEnclosure(size)
+					_, err := c[0].session.Apply(r.ctx, cluster.AddReplacement(r.AddEnclosureOf(size).Addresses(), old[:9]))
+					r.must(err)
 				}
 				letMapSettle()
 				_, err := c[0].session.Apply(r.ctx, cluster.Drain(old[:9]...))

@@ -234,7 +234,7 @@ func (r *run) healed() error {
 
 func checkWhole(m *cluster.Map) error {
 	isDown := func(d cluster.Drive) bool { return d.State != cluster.Up }
-	if m.Tolerance() < 2 || slices.ContainsFunc(m.Drives, isDown) {
+	if m.CopyTolerance() < 2 || slices.ContainsFunc(m.Drives, isDown) {
 		return fmt.Errorf("the map is not whole: %+v", m)
 	}
 	return nil

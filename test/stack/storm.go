@@ -159,7 +159,7 @@ func (w *World) Rebuild(s *cluster.Session, cells *cell.Store) {
 			rebuilt[cluster.GroupID(id)] = g.Config
 		}
 		w.Must(s.Rebuilt(context.Background(), rebuilt))
-		if tolerance := s.Map().Tolerance(); tolerance < 2 {
+		if tolerance := s.Map().CopyTolerance(); tolerance < 2 {
 			return fmt.Errorf("the map tolerates %d lost drives", tolerance)
 		}
 		return nil

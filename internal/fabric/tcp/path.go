@@ -137,7 +137,7 @@ func (l *link) revive(server int) {
 		timeout := time.AfterFunc(trialTimeout, func() { p.fail(errSilent) })
 		err := p.ping()
 		timeout.Stop()
-		if err == nil && l.bringUp(p) {
+		if err == nil && l.admit(p) {
 			return
 		}
 		p.stop()

@@ -56,6 +56,7 @@ type call struct {
 	done    *sync.WaitGroup
 	sent    bool // at least partly, on some path
 	detours int
+	pinned  bool   // to its path, with which it fails
 	share   *share // of the window, if it is a large write
 }
 
@@ -77,6 +78,10 @@ type link struct {
 	echoes      atomic.Uint64          // pings that have been answered, on paths that were up
 	watching    atomic.Bool            // the watch goroutine is running
 	closed      chan struct{}
+
+	// compared says that the paths that are up have been seen to lead to one enclosure.
+	compared  atomic.Bool
+	comparing sync.Mutex
 
 	serverRelease atomic.Pointer[string] // from the latest handshake
 
@@ -138,7 +143,7 @@ func (l *link) offer(c call) bool {
 
 // reroute finds another way for a call whose path went down.
 func (l *link) reroute(c call) {
-	if c.detours++; c.op.Verb == wire.Ping || c.detours > maxDetours {
+	if c.detours++; c.op.Verb == wire.Ping || c.pinned || c.detours > maxDetours {
 		c.finish(fabric.ErrUnreachable)
 		return
 	}
@@ -153,6 +158,7 @@ var reportBuffers = sync.Pool{New: func() any { return new([wire.MaxReportSize]b
 
 func (l *link) Probe() (fabric.Report, error) {
 	l.pingUnused()
+	l.comparePaths()
 	buffer := reportBuffers.Get().(*[wire.MaxReportSize]byte)
 	defer reportBuffers.Put(buffer)
 	op := fabric.Op{Verb: wire.Probe, Urgent: true, Into: buffer[:]}
