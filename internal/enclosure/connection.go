@@ -48,7 +48,7 @@ func (e *Enclosure) serveConn(ctx context.Context, conn net.Conn, _ wire.Traffic
 func (e *Enclosure) dispatch(r *request) {
 	o, outcome := r.outbox, error(nil)
 	switch {
-	case r.Verb == wire.Ping:
+	case r.Verb == wire.Ping, r.Verb == wire.DataSums:
 	case r.Verb == wire.Probe:
 		body := getBuffer(wire.MaxReportSize)
 		body.bytes = wire.AppendReport(body.bytes[:0], e.report())

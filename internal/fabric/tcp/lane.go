@@ -148,6 +148,12 @@ func (ln *lane) converse() error {
 		return err
 	}
 	p.link.serverRelease.Store(&serverRelease)
+	var hasDataSums bool
+	if ln.kind == bulkWriteLane || ln.kind == urgentLane { // No other carries a Bulk write.
+		if hasDataSums, err = wire.AskForDataSums(greeted); err != nil {
+			return err
+		}
+	}
 	var conn io.ReadWriter = greeted
 	if greeted == bare { // there is no TLS
 		conn, err = socket.Adopt(bare)
@@ -157,14 +163,14 @@ func (ln *lane) converse() error {
 	}
 	context.AfterFunc(p.ctx, ln.wakeSender)
 	var sender sync.WaitGroup
-	sender.Go(func() { p.fail(ln.send(conn)) })
+	sender.Go(func() { p.fail(ln.send(conn, hasDataSums)) })
 	err = ln.receive(conn, bare)
 	p.fail(err)
 	sender.Wait()
 	return err
 }
 
-func (ln *lane) send(conn io.Writer) error {
+func (ln *lane) send(conn io.Writer, hasDataSums bool) error {
 	var (
 		calls []call
 		batch wire.Batch
@@ -192,7 +198,7 @@ func (ln *lane) send(conn io.Writer) error {
 		}
 		tags = ln.sent.reserve(tags[:0], len(calls))
 		for rest, tags := calls, tags; len(rest) > 0; {
-			n := encode(&batch, rest, tags)
+			n := encode(&batch, rest, tags, hasDataSums)
 			ln.sent.enter(rest[:n], tags)
 			rest, tags = rest[n:], tags[n:]
 
@@ -217,11 +223,12 @@ func (ln *lane) send(conn io.Writer) error {
 
 // encode adds calls to batch, each with its tag, until it is full, and
 // returns how many it took.
-func encode(batch *wire.Batch, calls []call, tags []uint32) (n int) {
+func encode(batch *wire.Batch, calls []call, tags []uint32, hasDataSums bool) (n int) {
 	var counts [len(opsByVerb)]int
 	for ; n < len(calls) && batch.Len() < maxBatch; n++ {
 		r := wire.RequestFor(calls[n].op)
 		r.Tag = tags[n]
+		r.HasDataSum = hasDataSums && r.Space == fabric.Bulk && len(r.Patches) > 0
 		batch.AddRequest(&r)
 		counts[min(int(r.Verb), len(counts)-1)]++
 	}

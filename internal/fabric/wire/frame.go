@@ -2,8 +2,9 @@
 // replies the other, matched by tag and answered in any order.
 //
 // Numbers are little-endian and checksums are CRC-32C. A header has a checksum
-// of its own, so that a damaged length is never believed. Bulk bytes have none:
-// their users check them end to end, and nobody in between need touch them.
+// of its own, so that a damaged length is never believed. The body's leaves out
+// Bulk bytes. Those that are read need none, since their users check them end to end.
+// But nobody reads a write before its ack, so that has a data sum: see AskForDataSums.
 //
 // A request:
 //
@@ -14,6 +15,7 @@
 //	64  owner (8)
 //	72  compared bytes
 //	    for each patch: offset (8), length (8, top bit set for zeros)
+//	    for a Bulk write, optionally: data sum (8), only the top bit (8); this counts as a patch
 //	    the patches' data
 //
 // A reply:
@@ -38,6 +40,7 @@ const (
 	Ping     fabric.Verb = 0x80 + iota // answered with nothing
 	Probe                              // answered with a report
 	Describe                           // answered with a fabric.Description
+	DataSums                           // answered with nothing, by an enclosure that checks them
 )
 
 const (
@@ -74,6 +77,8 @@ type Request struct {
 	Patches []fabric.Patch
 	Offset  int64
 	Length  int
+	// HasDataSum is for Bulk writes. Only an enclosure that has answered DataSums can take one.
+	HasDataSum bool
 
 	table []byte // backs Compare.Data after Decode
 }
@@ -145,6 +150,15 @@ func (b *Batch) AddRequest(r *Request) {
 		}
 		b.bytes = le.AppendUint64(le.AppendUint64(b.bytes, uint64(p.Offset)), length)
 	}
+	patchCount := len(r.Patches)
+	if r.HasDataSum {
+		var dataSum uint32
+		for _, p := range r.Patches {
+			dataSum = checksum(dataSum, p.Data)
+		}
+		b.bytes = le.AppendUint64(le.AppendUint64(b.bytes, uint64(dataSum)), zerosBit)
+		patchCount++
+	}
 	sum := checksum(0, b.bytes[start+requestHeaderSize:])
 	for _, p := range r.Patches {
 		if p.Zeros != 0 {
@@ -170,7 +184,7 @@ func (b *Batch) AddRequest(r *Request) {
 	le.PutUint64(h[40:], r.Guard.Incarnation)
 	le.PutUint64(h[48:], uint64(r.Compare.Offset))
 	le.PutUint32(h[56:], uint32(len(r.Compare.Data)))
-	le.PutUint32(h[60:], uint32(len(r.Patches)))
+	le.PutUint32(h[60:], uint32(patchCount))
 	le.PutUint64(h[64:], r.Owner)
 	le.PutUint32(h, checksum(0, h[4:]))
 }
@@ -213,8 +227,38 @@ func (r *Request) Decode(in *bufio.Reader, alloc func(n int) []byte) error {
 		return ErrCorrupt
 	}
 	r.Compare.Data = r.table[:compareLength]
-	r.decodePatches(r.table[compareLength:], data)
+	patches, dataSum, hasDataSum := cutDataSum(r.table[compareLength:])
+	if hasDataSum && dataSum != checksum(0, data) {
+		return ErrCorrupt
+	}
+	r.HasDataSum = hasDataSum
+	r.decodePatches(patches, data)
 	return nil
+}
+
+// cutDataSum takes the data sum, if there is one, off a table of patches. It has the
+// form of a patch of no zeros, which is never sent otherwise.
+func cutDataSum(table []byte) (patches []byte, sum uint32, found bool) {
+	last := len(table) - patchHeaderSize
+	if last < 0 || le.Uint64(table[last+8:]) != zerosBit {
+		return table, 0, false
+	}
+	return table[:last], le.Uint32(table[last:]), true
+}
+
+// AskForDataSums reports whether the enclosure behind a new connection checks data sums. One
+// of version 4 does not. A connection never outlives its enclosure, so the answer stays true.
+func AskForDataSums(conn io.ReadWriter) (bool, error) {
+	var b Batch
+	b.AddRequest(&Request{Verb: DataSums})
+	if err := b.Flush(conn); err != nil {
+		return false, err
+	}
+	reply, err := DecodeReply(bufio.NewReaderSize(conn, ReplyHeaderSize))
+	if err == nil && reply.Length > 0 {
+		err = ErrCorrupt
+	}
+	return err == nil && reply.Err == nil, err
 }
 
 // requestLengths reports false if the header asks for more than any request may.

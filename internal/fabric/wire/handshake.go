@@ -16,6 +16,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -27,13 +28,15 @@ import (
 // The handshake, in which each side proves that it holds the cluster's key:
 //
 //	dialer    hello
-//	listener  hello, proof, release
-//	dialer    proof
+//	listener  hello, proof, release, route
+//	dialer    proof, route
 //
 //	hello = magic (8)  version (2)  TLS (1)  traffic (1)  oldest version (2)  nonce (18)
 //	proof = HMAC-SHA256(key, role, dialer's hello, listener's hello, users)
 //	users = dialer's uid (4)  listener's uid (4) on a unix socket, and else nothing
 //	release = the listener's, padded with zeros (48); it is only ever shown to operators
+//	route = HMAC-SHA256(key, role, both hellos, the dialer's address and port, the listener's),
+//	        on TCP without TLS if both ends have version 5, and else nothing
 //
 // The hello keeps this shape in every version, so that a mismatch can be named.
 // Without TLS, what follows is open to whoever can tamper with the network.
@@ -42,6 +45,12 @@ import (
 // restarts, and pass the handshake on between it and a server. So each end asks
 // the kernel who is at the other, and the proofs agree only if no third user is
 // in between. The two ends need not be the same user, nor know each other's.
+//
+// Any local user can likewise take a server's port while it restarts, and pass the
+// handshake on to another server, or to the same one once it is back. So each end says
+// which connection it sees. If the two differ, something is in between. That may only
+// be address translation, so they do not refuse each other: they go on with TLS, of
+// which whoever is in between can read and change nothing.
 const (
 	magic       = "shoalfab"
 	helloSize   = 32
@@ -54,6 +63,9 @@ const (
 
 	// firstRangeVersion is the first whose hello names an oldest version.
 	firstRangeVersion = 4
+
+	// firstRouteVersion is the first whose handshake has routes.
+	firstRouteVersion = 5
 
 	// handshakeTimeout is how long a stranger may hold a connection.
 	handshakeTimeout = 5 * time.Second
@@ -72,16 +84,15 @@ const MaxSmall = 32 << 10
 
 // Credentials admit their holder to a cluster's fabric.
 type Credentials struct {
-	key []byte
-	tls *tls.Config // nil for none
+	key       []byte
+	alwaysTLS bool
+	tls       func() *tls.Config
 }
 
 // NewCredentials derives credentials from the cluster's key.
 func NewCredentials(key []byte, useTLS bool) *Credentials {
-	c := &Credentials{key: bytes.Clone(key)}
-	if useTLS {
-		c.tls = tlsConfig(c.mac("tls identity"))
-	}
+	c := &Credentials{key: bytes.Clone(key), alwaysTLS: useTLS}
+	c.tls = sync.OnceValue(func() *tls.Config { return tlsConfig(c.mac("tls identity")) })
 	return c
 }
 
@@ -125,10 +136,15 @@ func (c *Credentials) greet(conn net.Conn, t Traffic, peerRelease []byte) (net.C
 	if _, err := io.ReadFull(conn, peerRelease); err != nil {
 		return nil, err
 	}
-	if _, err := conn.Write(c.mac("dialer", ours, theirs, users)); err != nil {
+	ownRoute, wantedRoute := c.routes(ours, theirs, conn.LocalAddr(), conn.RemoteAddr())
+	isDirect, err := receives(conn, wantedRoute)
+	if err != nil {
 		return nil, err
 	}
-	return c.secure(conn, tls.Client)
+	if _, err := conn.Write(slices.Concat(c.mac("dialer", ours, theirs, users), ownRoute)); err != nil {
+		return nil, err
+	}
+	return c.secure(conn, isDirect, tls.Client)
 }
 
 // Admit performs the listener's handshake, and returns the connection to use.
@@ -156,13 +172,32 @@ func (c *Credentials) admit(conn net.Conn, theirs []byte) (net.Conn, error) {
 	}
 	ownRelease := make([]byte, releaseSize)
 	copy(ownRelease, release.Version())
-	if _, err := conn.Write(slices.Concat(ours, c.mac("listener", theirs, ours, users), ownRelease)); err != nil {
+	wantedRoute, ownRoute := c.routes(theirs, ours, conn.RemoteAddr(), conn.LocalAddr())
+	if _, err := conn.Write(slices.Concat(ours, c.mac("listener", theirs, ours, users), ownRelease, ownRoute)); err != nil {
 		return nil, err
 	}
 	if err := expect(conn, c.mac("dialer", theirs, ours, users)); err != nil {
 		return nil, err
 	}
-	return c.secure(conn, tls.Server)
+	isDirect, err := receives(conn, wantedRoute)
+	if err != nil {
+		return nil, err
+	}
+	return c.secure(conn, isDirect, tls.Server)
+}
+
+// routes returns what each end sends if it sees the given addresses, or nothing if this
+// handshake has no routes. The proofs cover the hellos, so nobody can make an end seem older.
+func (c *Credentials) routes(dialerHello, listenerHello []byte, dialer, listener net.Addr) (fromDialer, fromListener []byte) {
+	version := min(le.Uint16(dialerHello[versionAt:]), le.Uint16(listenerHello[versionAt:]))
+	if _, isTCP := dialer.(*net.TCPAddr); !isTCP || c.alwaysTLS || version < firstRouteVersion {
+		return nil, nil
+	}
+	var addresses []byte
+	for _, a := range []*net.TCPAddr{dialer.(*net.TCPAddr), listener.(*net.TCPAddr)} {
+		addresses = le.AppendUint16(append(addresses, a.IP.To16()...), uint16(a.Port))
+	}
+	return c.mac("route of the dialer", dialerHello, listenerHello, addresses), c.mac("route of the listener", dialerHello, listenerHello, addresses)
 }
 
 // usersOf returns the encoded uids at this end of a unix socket and at the other.
@@ -191,7 +226,7 @@ func (c *Credentials) hello(t Traffic) []byte {
 	copy(h, magic)
 	le.PutUint16(h[versionAt:], Version)
 	le.PutUint16(h[oldestAt:], OldestVersion)
-	if c.tls != nil {
+	if c.alwaysTLS {
 		h[tlsAt] = 1
 	}
 	h[trafficAt] = byte(t)
@@ -226,21 +261,25 @@ func (c *Credentials) mac(purpose string, parts ...[]byte) []byte {
 }
 
 func expect(conn net.Conn, proof []byte) error {
-	got := make([]byte, len(proof))
-	if _, err := io.ReadFull(conn, got); err != nil {
-		return err
-	}
-	if !hmac.Equal(got, proof) {
+	agrees, err := receives(conn, proof)
+	if err == nil && !agrees {
 		return fabric.ErrWrongKey
 	}
-	return nil
+	return err
 }
 
-func (c *Credentials) secure(conn net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn) (net.Conn, error) {
-	if c.tls == nil {
+// receives reads as many bytes as want has, and reports whether they are those.
+func receives(conn net.Conn, want []byte) (bool, error) {
+	got := make([]byte, len(want))
+	_, err := io.ReadFull(conn, got)
+	return hmac.Equal(got, want), err
+}
+
+func (c *Credentials) secure(conn net.Conn, isDirect bool, wrap func(net.Conn, *tls.Config) *tls.Conn) (net.Conn, error) {
+	if isDirect && !c.alwaysTLS {
 		return conn, nil
 	}
-	secured := wrap(conn, c.tls)
+	secured := wrap(conn, c.tls())
 	return secured, secured.Handshake()
 }
 

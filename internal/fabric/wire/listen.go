@@ -36,6 +36,7 @@ func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logg
 
 	var strangers lobby
 	refusals := rate.Sometimes{First: loggedRefusals, Interval: time.Second}
+	var warnOfRelay sync.Once
 	for {
 		conn, err := ln.Accept()
 		switch {
@@ -56,6 +57,11 @@ func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logg
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			member, traffic, err := c.Admit(conn)
 			strangers.leave(seat, conn)
+			if err == nil && member != conn && !c.alwaysTLS {
+				warnOfRelay.Do(func() {
+					log.Warn("something relays connections, or translates their addresses; they are encrypted, which takes more CPU", "peer", conn.RemoteAddr())
+				})
+			}
 			if err == nil {
 				handle(ctx, member, traffic)
 			} else if !errors.Is(err, io.EOF) && !errors.As(err, new(*net.OpError)) {

@@ -81,7 +81,11 @@ func firstRequest(b []byte) (Frame, error) {
 	if fabric.Space(b[18]) != fabric.Fast {
 		summed = summed[:tableLength]
 	}
-	if checksum(0, summed) != le.Uint32(b[4:]) || !accountsFor(summed[le.Uint32(b[56:]):tableLength], dataLength) {
+	patches := summed[le.Uint32(b[56:]):tableLength]
+	if checksum(0, summed) != le.Uint32(b[4:]) || !accountsFor(patches, dataLength) {
+		return nil, ErrCorrupt
+	}
+	if _, sum, found := cutDataSum(patches); found && sum != checksum(0, b[size-dataLength:size]) {
 		return nil, ErrCorrupt
 	}
 	return b[:size], nil

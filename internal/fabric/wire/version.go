@@ -3,11 +3,13 @@ package wire
 // This build can talk to any whose range of versions overlaps with its own.
 //
 // A server passes requests on without translating them, and merges those of many
-// front-ends. So no version is agreed for a connection, and a frame means the same
-// in every version. A new version may only add verbs. An enclosure answers a verb
-// that it does not know with fabric.ErrInvalid, and the sender must then do without.
-// A release that can no longer do without raises OldestVersion.
+// front-ends. So no version of the frames is agreed for a connection, and a frame means
+// the same in every version. A new version may add verbs, and forms that a verb shows to be
+// understood. An enclosure answers a verb that it does not know with fabric.ErrInvalid, and
+// the sender must then do without. A release that can no longer do without raises OldestVersion.
+//
+// Version 5 adds the checksum of Bulk writes, and the handshake's proof of addresses.
 const (
-	Version       = 4
+	Version       = 5
 	OldestVersion = 4
 )

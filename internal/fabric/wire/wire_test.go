@@ -85,6 +85,25 @@ func TestEveryFlippedBitIsCaught(t *testing.T) {
 	check(encodeRequest(sample), func(b []byte) error { _, err := decodeRequest(b); return err })
 }
 
+func TestEveryFlippedBitOfABulkWriteIsCaught(t *testing.T) {
+	want := Request{
+		Verb: fabric.CAS, Space: fabric.Bulk, HasDataSum: true,
+		Compare: fabric.Patch{Offset: 5, Data: []byte("old")}, Patches: []fabric.Patch{{Offset: 4096, Data: []byte("a strip")}},
+	}
+	frame := encodeRequest(want)
+	if got, err := decodeRequest(frame); err != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %+v, and %v", got, err)
+	}
+	for bit := range 8 * len(frame) {
+		damaged := bytes.Clone(frame)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		_, relayErr := firstRequest(damaged)
+		if _, err := decodeRequest(damaged); err != ErrCorrupt || relayErr != ErrCorrupt {
+			t.Fatalf("bit %d: %v, and at a server %v", bit, err, relayErr)
+		}
+	}
+}
+
 // resum gives a mutated frame good checksums, so that fuzzing gets past them.
 func resum(frame []byte, headerSize int) []byte {
 	if frame = bytes.Clone(frame); len(frame) >= headerSize {
