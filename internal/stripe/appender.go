@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"shoal/internal/cluster"
-	"shoal/internal/fabric"
 	"shoal/internal/txn"
 )
 
@@ -278,10 +277,8 @@ func (s *Store) writeStripe(ctx context.Context, b *batch) error {
 	if err == nil && seg.tier() == bulk {
 		s.load.observe(m, sent, ops)
 	}
-	for i := range ops {
-		if errors.Is(ops[i].Err, fabric.ErrNoSpace) {
-			s.space.markUnbacked(m, seg.strips[i].place)
-		}
+	if err != nil {
+		s.space.noteRefusals(m, seg.places(), ops)
 	}
 	return err
 }

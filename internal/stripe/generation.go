@@ -83,6 +83,7 @@ func (s *Store) seize(ctx context.Context, m *cluster.Map, id SegmentID, places 
 		}
 		standing := seg.places()
 		var swaps []cluster.Op
+		var swapped []place
 		for i, p := range places {
 			seen, word := reads[i].Into, p.word(m, r)
 			switch {
@@ -93,9 +94,12 @@ func (s *Store) seize(ctx context.Context, m *cluster.Map, id SegmentID, places 
 				return errFenced
 			default:
 				swaps = append(swaps, p.swapWord(m, seen, r))
+				swapped = append(swapped, p)
 			}
 		}
-		if err := s.doAll(ctx, m, swaps); !errors.Is(err, fabric.ErrMismatch) {
+		err = s.doAll(ctx, m, swaps)
+		s.space.noteRefusals(m, swapped, swaps)
+		if !errors.Is(err, fabric.ErrMismatch) {
 			return err
 		}
 	}

@@ -160,8 +160,10 @@ func (w *mender) mendRows(ctx context.Context, rows rowRange) error {
 	scrubbedBytes.Add(float64(g.read.count() * rows.count() * g.block))
 
 	var ops []cluster.Op
+	var places []place
 	var bytes int
 	write := func(to place, strip int, r rowRange) {
+		places = append(places, to)
 		ops = append(ops, to.write(w.m, w.seg.tier(), mending, r.first, g.blocks(strip, r)))
 		bytes += r.count() * g.block
 	}
@@ -194,6 +196,7 @@ func (w *mender) mendRows(ctx context.Context, rows rowRange) error {
 		return err
 	}
 	if err := w.doAll(ctx, w.m, ops); err != nil {
+		w.space.noteRefusals(w.m, places, ops)
 		return err
 	}
 	rebuiltBytes.Add(float64(bytes))

@@ -295,7 +295,7 @@ func (sp *space) pickPlaceIn(m *cluster.Map, sh *share, own arenaID, suits func(
 		order = append(order, i)
 	}
 	for _, i := range order {
-		usable := sp.usable(m, arenaChoice{id: sh.id(i)}, sh.arenas[i].arena)
+		usable := sp.usable(m, arenaChoice{id: sh.id(i), onlyWritten: true}, sh.arenas[i].arena)
 		start := int(sp.session.Random() % uint64(len(usable)))
 		best, mostZones := cluster.DriveID(0), 0
 		for n := range usable {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shoal/internal/cluster"
+	"shoal/internal/fabric"
 	"shoal/internal/pace"
 )
 
@@ -209,42 +210,70 @@ func (t *tender) probe(ctx context.Context, m *cluster.Map, p *patient) error {
 	})
 }
 
+// maxRefusals bounds the times that one call of restore finds no room on a drive's host,
+// and moves strips elsewhere. After that it moves the data.
+const maxRefusals = 3
+
 // restore gives a segment its full redundancy: strip by strip if each has a
 // drive to be on, or else by moving its data into narrower stripes.
 func (t *tender) restore(ctx context.Context, id SegmentID) error {
-	seg, err := t.fetch(ctx, id)
-	if err != nil || seg.state == empty {
-		return err
-	}
-	m, err := t.mapFor(ctx, seg)
-	if err != nil {
-		return err
-	}
-	var homeless error
-	for i := range seg.strips {
-		st := seg.strips[i]
-		if st.incoming.claimed() && (!up(m, st.incoming.drive) || m.Drives[st.incoming.drive].Draining) {
-			if seg, err = t.redirect(ctx, m, seg, i, place{}); err != nil {
-				return err
-			}
+	for refusals := 0; ; refusals++ {
+		seg, err := t.fetch(ctx, id)
+		if err != nil || seg.state == empty {
+			return err
 		}
-		if d := seg.diagnose(m, t.session.Now()); (d.leaving &^ d.moving).has(i) {
-			if next, err := t.rehome(ctx, m, seg, i, func(cluster.DriveID) bool { return true }); err == nil {
-				seg = next
-			} else if homeless = err; !errors.Is(err, errNoRoom) {
-				return err
-			}
+		m, err := t.mapFor(ctx, seg)
+		if err != nil {
+			return err
 		}
-	}
+		seg, homeless, err := t.placeStrips(ctx, m, seg, refusals > 0)
+		if err != nil {
+			return err
+		}
 
-	if homeless == nil || seg.state == open || t.space.width(m, bulk, forUpkeep) < minWidth {
+		canNarrow := seg.state != open && t.space.width(m, bulk, forUpkeep) >= minWidth
+		if canNarrow && (homeless != nil || refusals == maxRefusals) {
+			break
+		}
 		err = t.mend(ctx, id, false)
-		if !errors.Is(err, ErrDamaged) {
+		if errors.Is(err, ErrDamaged) {
+			break
+		}
+		if !errors.Is(err, fabric.ErrNoSpace) || refusals == maxRefusals {
 			return cmp.Or(err, homeless)
 		}
 	}
 	defer t.moved.beginLongCopy()()
 	return t.evacuate(ctx, []SegmentID{id}, t.moved, rebuiltBytes)
+}
+
+// placeStrips finds a zone for each strip that must move. If there is none for some strip,
+// homeless says why. After a refusal, strips also leave the zones for which a full host has
+// had no room. Until then they stay, since a strip that is only verified needs none.
+func (t *tender) placeStrips(ctx context.Context, m *cluster.Map, seg *segment, wasRefused bool) (_ *segment, homeless, err error) {
+	isRefused := func(p place) bool { return wasRefused && t.space.isUnbacked(m, p) }
+	for i := range seg.strips {
+		st := seg.strips[i]
+		if st.incoming.claimed() && (!takesStrips(m, st.incoming.drive) || isRefused(st.incoming)) {
+			if seg, err = t.redirect(ctx, m, seg, i, place{}); err != nil {
+				return nil, nil, err
+			}
+		}
+		d := seg.diagnose(m, t.session.Now())
+		mustMove := d.leaving.has(i) || isRefused(st.place)
+		if !mustMove || d.moving.has(i) {
+			continue
+		}
+		switch next, err := t.rehome(ctx, m, seg, i, func(cluster.DriveID) bool { return true }); {
+		case err == nil:
+			seg = next
+		case errors.Is(err, errNoRoom):
+			homeless = err
+		default:
+			return nil, nil, err
+		}
+	}
+	return seg, homeless, nil
 }
 
 // rehome claims a zone for a strip to move to, on a drive that suits.

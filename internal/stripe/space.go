@@ -229,6 +229,22 @@ func (sp *space) markUnbacked(m *cluster.Map, p place) {
 	sp.unbacked[id] = zones
 }
 
+func (sp *space) isUnbacked(m *cluster.Map, p place) bool {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	id, bit := p.arena(m)
+	return sp.unbacked[id].on(p.drive)&bit != 0
+}
+
+// noteRefusals marks the places whose ops have found no room. There is an op for each place.
+func (sp *space) noteRefusals(m *cluster.Map, places []place, ops []cluster.Op) {
+	for i := range ops {
+		if errors.Is(ops[i].Err, fabric.ErrNoSpace) {
+			sp.markUnbacked(m, places[i])
+		}
+	}
+}
+
 // blame notes that an op has failed.
 func (sp *space) blame(m *cluster.Map, d cluster.DriveID, cause error) {
 	sp.mu.Lock()
@@ -245,6 +261,12 @@ func (sp *space) blame(m *cluster.Map, d cluster.DriveID, cause error) {
 	default:
 		sp.shunned[d] = now.Add(shunTime)
 	}
+}
+
+func (sp *space) isHostFull(d cluster.DriveID) bool {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	return time.Now().Before(sp.hostFull[d])
 }
 
 // anyHostFull reports whether some drive's host is taken to be full.

@@ -221,6 +221,41 @@ func TestRedundancyReturnsByItself(t *testing.T) {
 	}
 }
 
+// fillHost leaves a drive room only for metadata, as a real one's ballast does.
+func (f *frontEnd) fillHost(d cluster.DriveID) {
+	m, drive := f.session.Map(), f.drive(d)
+	keep := func(at int64, length int) { drive.Poke(fabric.Fast, at, drive.Peek(fabric.Fast, at, length)) }
+	keep(0, int(m.Layout.SlabOffset(cluster.SlabsPerDrive-1)+m.Layout.SlabSize))
+	drive.SetFull(true)
+}
+
+// Each enclosure has three drives, of which a stripe takes two.
+func TestARebuildGoesRoundAFullHost(t *testing.T) {
+	for name, fault := range map[string]func(f *frontEnd){
+		"the only drive that fits is on it": func(f *frontEnd) {
+			f.fillHost(3)
+			f.drive(4).Lose()
+		},
+		"a blank drive is on it": func(f *frontEnd) {
+			f.drive(3).Empty()
+			letMapSettle()
+			f.fillHost(3)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, tiny, func(r *rig) {
+				f := r.join()
+				f.createMany(30, mib)
+				r.letClose()
+				fault(f)
+				letMapSettle()
+				r.within(30*time.Second, f.tending().sound)
+				f.verifyAll()
+			})
+		})
+	}
+}
+
 func TestLosingAnEnclosureNarrowsTheStripes(t *testing.T) {
 	scenario(t, clustertest.Options{}, func(r *rig) {
 		a, b := r.join().tending(), r.join().tending()
