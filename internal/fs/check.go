@@ -142,7 +142,9 @@ func (f *FS) Check(ctx context.Context, progress func()) (*Census, error) {
 			earlier[p] = true
 		}
 		if census, err = f.takeCensus(ctx, progress); err == nil {
-			census.Problems = slices.DeleteFunc(census.Problems, func(p Problem) bool { return !earlier[p] })
+			// No race makes records look lost. They are kept even if the gap now follows
+			// another inode, since a repair must know that the census is not whole.
+			census.Problems = slices.DeleteFunc(census.Problems, func(p Problem) bool { return !earlier[p] && p.Fault != LostRecords })
 		}
 	}
 	return census, err
@@ -164,7 +166,11 @@ func (f *FS) takeCensus(ctx context.Context, progress func()) (*Census, error) {
 	var owner Ino
 	lost := func(from []byte, err error) {
 		if !errors.Is(err, txn.ErrMalformed) {
-			report(Problem{Fault: LostRecords, Ino: owner, Detail: fmt.Sprintf("from key %x: %v", from, err)})
+			p := Problem{Fault: LostRecords, Detail: fmt.Sprintf("from key %x: %v", from, err)}
+			if len(from) > 0 && from[0] == keyspace.Inodes {
+				p.Ino = owner // whose records may go on into the gap
+			}
+			report(p)
 			return
 		}
 		p := Problem{Fault: BadRecord, Detail: err.Error()}

@@ -267,7 +267,11 @@ func (c *Checker) checkNamespace(ctx context.Context) (*fs.Census, error) {
 			continue
 		}
 		for _, p := range census.Problems {
-			c.add(Problem{Damaged, string(p.Fault), census.Path(p.Ino), p.Detail})
+			problem := Problem{Severity: Damaged, Fault: string(p.Fault), Detail: p.Detail}
+			if p.Ino != 0 {
+				problem.Path = census.Path(p.Ino)
+			}
+			c.add(problem)
 		}
 		r := &c.report
 		r.Directories, r.Files, r.Bytes, r.Garbage = census.Directories, census.Files, census.Bytes, census.Garbage

@@ -1,0 +1,68 @@
+package fsck_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"shoal/internal/cell"
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fs"
+	"shoal/internal/fsck"
+	"shoal/internal/keyspace"
+	"shoal/internal/tree"
+	"shoal/test/stack"
+)
+
+// A page with some names of a wide directory cannot be read, while another job creates files.
+// Their files look as if they had no name, but must not be given one in /lost+found.
+func TestNothingIsRepairedWhileRecordsAreMissing(t *testing.T) {
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+		ctx, s := w.Context(), newScene(w)
+		w.Must(s.Widen(ctx, s.e))
+		for i := range 20 {
+			_, _, err := s.Create(ctx, root, s.e, fmt.Sprint("rank", i), fs.Spec{Kind: fs.Regular})
+			w.Must(err)
+		}
+		names := s.records(keyspace.Lanes)
+		// A later front-end finds the files named, and notes that in them.
+		s.Session.Close()
+		s.Frontend = w.Start().WithUpkeep()
+		time.Sleep(time.Minute)
+		s.Session.Close()
+		s.Frontend = w.Start()
+		w.Must(s.DB.Cut(ctx, names[5].Key))
+		w.Must(s.DB.Cut(ctx, names[10].Key))
+		w.Must(stack.EveryPage(s.Session, s.DB.Cells(), func(a cell.Addr, page *cell.Page) error {
+			if records := tree.LeafRecords(page.Body()); len(records) > 0 && bytes.Equal(records[0].Key, names[5].Key) {
+				s.rotPage(a, 3)
+			}
+			return nil
+		}))
+
+		var stop atomic.Bool
+		var job sync.WaitGroup
+		job.Go(func() {
+			for i := 0; !stop.Load(); i++ {
+				if _, _, err := s.Create(ctx, root, s.other, fmt.Sprint(i), fs.Spec{Kind: fs.Regular}); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+		report := s.check(true)
+		stop.Store(true)
+		job.Wait()
+		if report.Repaired > 0 {
+			t.Errorf("%d problems were repaired", report.Repaired)
+		}
+		lost := slices.IndexFunc(report.Problems, func(p fsck.Problem) bool { return p.Fault == string(fs.LostRecords) })
+		if lost < 0 || report.Problems[lost].Path != "" {
+			t.Errorf("the lost names should be reported, and no file blamed: %+v", report.Problems)
+		}
+	})
+}
