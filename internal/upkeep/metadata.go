@@ -155,11 +155,17 @@ func (k *keeper) sweep(ctx context.Context) (time.Duration, error) {
 	tidy := func(a cell.Addr, page *cell.Page) error {
 		return k.db.Tidy(ctx, m, a, page, func(records []txn.Record) error { return k.fs.Sweep(ctx, m, records) })
 	}
+	var tracts []cell.Tract
 	for id := range m.Groups {
-		for _, t := range cell.Tracts(m, cluster.GroupID(id)) {
-			if ctx.Err() == nil && m.Usable(m.Groups[id]) && k.session.Owns(uint64(t.Ledger)) {
-				err = errors.Join(err, k.db.Cells().ScrubTract(ctx, t, rest, tidy))
-			}
+		if m.Usable(m.Groups[id]) {
+			tracts = append(tracts, cell.Tracts(m, cluster.GroupID(id))...)
+		}
+	}
+	// A session may end before its pass does, so each pass begins somewhere else.
+	first := k.session.Random() % uint64(max(len(tracts), 1))
+	for _, t := range slices.Concat(tracts[first:], tracts[:first]) {
+		if ctx.Err() == nil && k.session.Owns(uint64(t.Ledger)) {
+			err = errors.Join(err, k.db.Cells().ScrubTract(ctx, t, rest, tidy))
 		}
 	}
 	return time.Until(start.Add(sweepPeriod * 3 / 4)), err
