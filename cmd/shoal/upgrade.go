@@ -1,11 +1,13 @@
 package main
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"shoal/internal/cluster"
+	"shoal/internal/frontend"
 )
 
 func newUpgradeCommand() *cobra.Command {
@@ -26,6 +28,10 @@ Afterwards a build that lacks the features refuses to join.`,
 			if len(s.Map().MissingFeatures()) == 0 {
 				fmt.Println("The cluster has every feature of this build already.")
 				return nil
+			}
+			// Opening the namespace refuses the clusters that no upgrade can make readable.
+			if err := c.withStack(cmd, observer, func(context.Context, *frontend.Stack) error { return nil }); err != nil {
+				return err
 			}
 			_, err = c.apply(cmd.Context(), s, cluster.EnableFeatures(), "older builds can never read the cluster again")
 			return err

@@ -1,6 +1,11 @@
 package fs
 
 import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/keyspace"
 	"shoal/internal/txn"
@@ -54,4 +59,28 @@ func checkRecord(key, value []byte) error {
 		return txn.ErrMalformed
 	}
 	return r.End()
+}
+
+// maxRecordsBeforeAChunk bounds the search of checkChunkKeys. Every file that is not empty has a chunk.
+const maxRecordsBeforeAChunk = 100_000
+
+// checkChunkKeys refuses a cluster that numbers the chunks of its files upwards. Some builds
+// before commit ad61e82 did, under the same versions as this one. Its files would read as
+// holes, and upkeep would free their data. All its chunks are numbered alike, so one tells.
+func checkChunkKeys(ctx context.Context, db *txn.DB) error {
+	var refusal error
+	records := 0
+	inodes := []byte{keyspace.Inodes}
+	err := db.Salvage(ctx, inodes, keyspace.End(inodes), func(key, _ []byte) bool {
+		records++
+		if len(key) != len(Root.chunkKey(0)) || key[inodeKeySize] != chunkRecord {
+			return records < maxRecordsBeforeAChunk
+		}
+		if keyNumber(key) < MaxFileSize/chunkSize {
+			refusal = fmt.Errorf("%w: its files have the format of a build before commit ad61e82; copy the data out with that build, and format again",
+				cluster.ErrFormatVersion)
+		}
+		return false
+	}, func([]byte, error) {}) // Damage is for fsck to report.
+	return cmp.Or(refusal, err)
 }

@@ -22,6 +22,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/cluster"
 	"shoal/internal/clusterfile"
 )
 
@@ -47,6 +48,9 @@ type Options struct {
 	OnDeath func(*Node, *os.ProcessState)
 	// OnHang, if not nil, hears of each node that Stop had to kill, because it would not stop.
 	OnHang func(*Node)
+	// Format, if not nil, formats a new cluster in this program's place. An earlier
+	// Binary needs that, since this program would enable features that it lacks.
+	Format func(ctx context.Context, keyFile string, o cluster.FormatOptions) error
 	// DieWithParent kills the nodes if this process ends without Stop.
 	DieWithParent bool
 }
@@ -105,20 +109,20 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 		c.Shape.Frontends, c.File.Frontends = 0, c.File.Frontends[:0]
 	}
 	c.makeNodes(p, &o)
-	if err := c.start(ctx, p); err != nil {
+	if err := c.start(ctx, p, &o); err != nil {
 		return nil, err
 	}
 	return c, nil
 }
 
-func (c *Cluster) start(ctx context.Context, p *plan) error {
+func (c *Cluster) start(ctx context.Context, p *plan, o *Options) error {
 	for _, tier := range [][]*Node{c.Enclosures, slices.Concat(c.Servers...)} {
 		if err := startAll(ctx, tier, len(tier)); err != nil {
 			return err
 		}
 	}
 	if !p.formatted() {
-		if err := provision(ctx, p, c.File); err != nil {
+		if err := provision(ctx, p, c.File, o); err != nil {
 			return err
 		}
 	}

@@ -15,7 +15,7 @@ import (
 
 // provision does for a new cluster what an operator would do with `shoal format`,
 // `shoal export add` and `shoal key create`, and records that it is done.
-func provision(ctx context.Context, p *plan, c *clusterfile.Cluster) error {
+func provision(ctx context.Context, p *plan, c *clusterfile.Cluster, o *Options) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	key, err := clusterfile.ReadKey(c.KeyFile)
@@ -32,7 +32,12 @@ func provision(ctx context.Context, p *plan, c *clusterfile.Cluster) error {
 		}
 		format.Enclosures = append(format.Enclosures, servers)
 	}
-	if err := cluster.Format(ctx, f, format); err != nil {
+	if o.Format != nil {
+		err = o.Format(ctx, c.KeyFile, format)
+	} else {
+		err = cluster.Format(ctx, f, format)
+	}
+	if err != nil {
 		return fmt.Errorf("cannot format with %s: %w", p.hardware(), err)
 	}
 

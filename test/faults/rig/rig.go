@@ -111,7 +111,9 @@ func Start(t *testing.T, o local.Options) *Rig {
 	t.Parallel()
 	clusters <- struct{}{}
 	t.Cleanup(func() { <-clusters })
-	o.Binary = binary
+	if o.Binary == "" {
+		o.Binary = binary
+	}
 	r := &Rig{Cluster: localtest.Start(t, o), Record: history.New(), t: t}
 	r.ctx, r.cancel = context.WithCancel(t.Context())
 	t.Cleanup(r.report)
@@ -184,3 +186,6 @@ func (r *Rig) report() {
 		}
 	}
 }
+
+// Binary returns the path of the build under test.
+func Binary() string { return binary }

@@ -1,0 +1,121 @@
+package upgrade
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"shoal/internal/cluster"
+	"shoal/internal/local"
+	"shoal/test/faults/rig"
+)
+
+// lastRelease is the commit from which clusters will be upgraded to this tree. Move it at each release.
+const lastRelease = "7fcd523"
+
+// buildCommit takes its source from the repository's history.
+func buildCommit(t *testing.T, commit string) string {
+	source, err := exec.Command("git", "-C", "../../..", "archive", commit, "go.mod", "go.sum", "cmd", "internal").Output()
+	if err != nil {
+		t.Skipf("it needs git, and a history that has %s: %v", commit, err)
+	}
+	dir := t.TempDir()
+	binary := filepath.Join(dir, "shoal")
+	unpack := exec.Command("tar", "-x")
+	unpack.Stdin = bytes.NewReader(source)
+	build := exec.Command("go", "build", "-buildvcs=false",
+		"-ldflags", "-X shoal/internal/fabric/release.version="+commit, "-o", binary, "./cmd/shoal")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	for _, step := range []*exec.Cmd{unpack, build} {
+		step.Dir = dir
+		if out, err := step.CombinedOutput(); err != nil {
+			t.Fatalf("build %s: %v\n%s", commit, err, out)
+		}
+	}
+	return binary
+}
+
+// startAs runs a cluster that an earlier build has formatted.
+func startAs(t *testing.T, binary string, frontends int) operator {
+	format := func(ctx context.Context, keyFile string, o cluster.FormatOptions) error {
+		args := []string{"format", "--yes", "--key-file", keyFile, "--buffer-size", fmt.Sprint(o.BufferSize)}
+		for _, servers := range o.Enclosures {
+			args = append(args, strings.Join(servers, ","))
+		}
+		if out, err := exec.CommandContext(ctx, binary, args...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, out)
+		}
+		return nil
+	}
+	return operator{rig.Start(t, local.Options{Binary: binary, Format: format, Shape: local.Shape{Frontends: frontends}}), t}
+}
+
+// moveTo restarts every node as the given build. One front-end goes first and the other
+// last, so that each build's front-end meets the other's servers and enclosures.
+func (o operator) moveTo(binary string) {
+	o.restartFrontend(0, binary)
+	for e := range o.Enclosures {
+		o.restartServer(e, 0, binary)
+		o.restartEnclosure(e, binary)
+		o.restartServer(e, 1, binary)
+	}
+	o.restartFrontend(1, binary)
+}
+
+func (o operator) mustRun(binary string, args ...string) {
+	o.t.Helper()
+	if out, err := o.run(binary, args...); err != nil {
+		o.t.Fatalf("shoal %q: %v\n%s", args, err, out)
+	}
+}
+
+// A change of format that has no feature shows here: one build misreads what the other wrote.
+func TestUpgradeFromTheLastReleaseAndBack(t *testing.T) {
+	old, current := buildCommit(t, lastRelease), rig.Binary()
+	o := startAs(t, old, 2)
+	o.StartLoad()
+	o.Work()
+
+	o.Phase("every node upgraded", rig.Dropped)
+	o.moveTo(current)
+	o.mustRun(current, "fsck")
+
+	o.Phase("every node goes back", rig.Dropped)
+	o.moveTo(old)
+	o.mustRun(old, "fsck")
+
+	o.Phase("the front-ends upgraded again, and the features enabled", rig.Dropped)
+	o.restartFrontend(0, current)
+	o.restartFrontend(1, current)
+	o.mustRun(current, "upgrade", "--yes")
+	o.Work()
+	o.Finish()
+}
+
+// That build has the same versions as the last release, but another format for its files.
+func TestAClusterOfAnUnreleasedFormatIsRefused(t *testing.T) {
+	old, current := buildCommit(t, "c402a56"), rig.Binary()
+	o := startAs(t, old, 1)
+	c := o.Client()
+	key := rig.Key{Dir: c.Dir("kept"), Name: "checkpoint"}
+	c.Must("put", c.Put(rig.OverS3, key, 1<<20))
+	o.Frontends[0].Stop()
+
+	const refusal = "before commit ad61e82"
+	o.refused(refusal, current, "upgrade", "--yes")
+	o.refused(refusal, current, "fsck", "--repair")
+	ctx, cancel := context.WithTimeout(t.Context(), rig.Patience)
+	defer cancel()
+	frontend := exec.CommandContext(ctx, current, o.File.Frontends[0].Argv[1:]...)
+	if out, err := frontend.CombinedOutput(); ctx.Err() != nil || !strings.Contains(string(out), refusal) {
+		t.Errorf("a front-end ended with %v:\n%s", err, out)
+	}
+
+	o.Restart(o.Frontends...)
+	o.Client().Get(rig.OverS3, key)
+}
