@@ -8,7 +8,7 @@ Found by the review of 7fcd523, twice.
 
 **Fix.** `Body.open` starts again, conditions included, if the tag has gone or the ctime has moved since. After four attempts it fails with `503`.
 A log that grows all the time is still served: the last attempt is content if the file is longer, and no extent in the range has a stamp later than the ctime that it describes.
-Only there could an overwrite that was already on its way pass unseen.
+An overwrite that was already on its way could pass unseen there, so that answer has [an ETag of its own](sec10-new-bytes-under-the-old-etag.md).
 
 **Tests.** `TestADownloadHasTheBytesThatItsDescriptionIsOf` in `internal/fs`. `TestALogThatKeepsGrowingCanBeDownloaded` guards the exception.
 

@@ -53,6 +53,9 @@ type Object struct {
 	// Changed is when its key last came to hold other bytes, or later. Unlike Mtime it does not go
 	// back when an older file, or a directory of them, is moved into place, or a link is turned.
 	Changed Time
+	// Nonce is not 0 if Get has found the file being written all the time. Its ctime then
+	// does not tell of all its bytes, and no validator may be made from that alone.
+	Nonce uint64
 
 	isLinked bool // Get came to it through a symbolic link
 }
@@ -263,6 +266,10 @@ func (f *FS) get(ctx context.Context, c Caller, bucket, key string, choose func(
 			}
 			o = n.object(to.named)
 			o.isLinked = to.isLinked
+			if attempt >= maxOpens && len(o.Tag) == 0 {
+				o.Nonce = f.session.Random() | 1
+				o.Changed = max(o.Changed, f.now())
+			}
 			o.Meta, err = n.readBlob(tx)
 			if err != nil {
 				return err
@@ -280,6 +287,11 @@ func (f *FS) get(ctx context.Context, c Caller, bucket, key string, choose func(
 		wasWritten := errors.Is(err, errChangedInRead) && attempt < maxOpens
 		if !wasWritten && !errors.Is(err, errCut) {
 			return o, body, err
+		}
+		if half, ok := errors.AsType[*halfWrites](err); ok {
+			if err := f.outwait(ctx, half, attempt > 1); err != nil {
+				return Object{}, nil, err
+			}
 		}
 	}
 }

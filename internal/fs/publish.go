@@ -155,7 +155,7 @@ func (f *FS) publish(ctx context.Context, file *unstableFile, batch []*unstableW
 	for _, w := range batch[1:] {
 		request.Absorb(w.request)
 	}
-	p := publication{fs: f, file: file, left: slices.SortedFunc(slices.Values(batch), compareOffsets)}
+	p := publication{fs: f, file: file, unfinished: map[string]uint64{}, left: slices.SortedFunc(slices.Values(batch), compareOffsets)}
 	p.end = p.left[len(batch)-1].end
 	for _, w := range batch {
 		p.bytes += w.end - w.offset
@@ -194,6 +194,9 @@ type publication struct {
 	end   int64            // of the last write
 	bytes int64            // of all the writes
 
+	// unfinished has the id of the last write that has left an unfinished receipt, by its key.
+	unfinished map[string]uint64
+
 	wroteInode bool
 	size       int64 // of the file, once the inode is written
 }
@@ -204,10 +207,13 @@ func (p *publication) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if p.wroteInode {
-		return nil
+	if !p.wroteInode {
+		if err := p.fs.mergeIntoInode(ctx, p.file.seen.Ino, p.touch); err != nil {
+			return err
+		}
 	}
-	return p.fs.mergeIntoInode(ctx, p.file.seen.Ino, p.touch)
+	p.fs.finishReceipts(p.unfinished)
+	return nil
 }
 
 // cleanUp follows a failure that came after some chunks were written. If that was a
@@ -263,11 +269,17 @@ func (p *publication) writeNextChunks(ctx context.Context) error {
 		}
 		return nil
 	})
-	if err == nil {
-		p.left = p.left[count:]
-		p.wroteInode = withInode
+	if err != nil {
+		return err
 	}
-	return err
+	for _, w := range p.left[:count] {
+		if !withInode && w.id != 0 {
+			p.unfinished[string(ino.receiptsKey(w.offset))] = w.id
+		}
+	}
+	p.left = p.left[count:]
+	p.wroteInode = withInode
+	return nil
 }
 
 // countInNextLeaf returns how many writes go in the next transaction. No write is divided,

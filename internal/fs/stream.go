@@ -36,7 +36,8 @@ const maxOpens = 4
 // open takes the mapping that Get has begun for the range, and maps its first window. It fails
 // with errChangedInRead if that may hold bytes which are newer than the object's description.
 //
-// A log may grow during every attempt. So the last is content if it shows no write within the range.
+// A file may be written during every attempt. So the last, whose description is for once only, is
+// content if the range is of one moment, or shows no write.
 func (b *Body) open(isLastAttempt bool) error {
 	b.start = b.from
 	b.end = b.to
@@ -44,13 +45,14 @@ func (b *Body) open(isLastAttempt bool) error {
 	if err := b.f.mapRest(b.ctx, &b.mapping, maxWindowExtents); err != nil {
 		return err
 	}
+	isAtRest := b.scanned == nil || sameContent(&b.inode, b.scanned)
 	switch {
-	case b.scanned == nil || sameContent(&b.inode, b.scanned):
+	case isLastAttempt && (isAtRest || b.hasOnlyGrown()):
 		return nil
-	case isLastAttempt && b.hasOnlyGrown():
-		return nil
+	case !isAtRest:
+		return errChangedInRead
 	}
-	return errChangedInRead
+	return b.f.checkFinished(b.ctx, &b.mapping)
 }
 
 func (b *Body) hasOnlyGrown() bool {
@@ -72,7 +74,7 @@ func (b *Body) slide() error {
 	if !sameContent(&b.inode, &current) {
 		return errChangedInRead
 	}
-	return nil
+	return b.f.checkFinished(b.ctx, &b.mapping)
 }
 
 // sameContent reports whether a file is known not to have been written. A write
@@ -162,7 +164,7 @@ func (b *Body) read(offset int64, into []byte) error {
 	}
 	// The bytes may only have been moved.
 	var m mapping
-	return b.f.readMapped(b.ctx, &m, into, b.f.fill, func(tx *txn.Tx) (err error) {
+	err = b.f.readMapped(b.ctx, &m, into, b.f.fill, func(tx *txn.Tx) (err error) {
 		n := decodeInode(b.Ino, tx.Get(b.Ino.key()))
 		if !sameContent(&b.inode, &n) {
 			return errChangedInRead
@@ -170,4 +172,8 @@ func (b *Body) read(offset int64, into []byte) error {
 		m, err = b.f.mapRange(b.ctx, tx, &n, offset, offset+int64(len(into)))
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	return b.f.checkFinished(b.ctx, &m)
 }

@@ -167,9 +167,15 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 				expired = append(expired, r)
 			}
 		case isReceiptsKey(r.Key):
-			if all := decodeReceipts(r.Value); forgotten(all.latest(), now) {
-				expired = append(expired, r)
+			all := decodeReceipts(r.Value)
+			if !forgotten(all.latest(), now) {
+				continue
 			}
+			// Its writer was lost between the two steps, and the write was never sent again.
+			if kind == chunkRecord && all.endsUnfinished() && f.announceWrite(ctx, ino, 0) != nil {
+				continue
+			}
+			expired = append(expired, r)
 		case ino != owner:
 			owner = ino
 			work.Go(func() error {

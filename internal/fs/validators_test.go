@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"shoal/internal/codec"
 	"shoal/internal/fs"
 	"shoal/internal/keyspace"
+	"shoal/internal/txn"
 	"shoal/test/stack"
 )
 
@@ -219,6 +221,89 @@ func TestAReadOfAnObjectOfPartsShowsAVersionThatExisted(t *testing.T) {
 		s.Must(reading.Wake())
 		if got := string(data[:n]); !slices.Contains([]string{"1:aaa", "1:aaabbb", "2:aaabbb"}, got) {
 			s.Errorf("the read returned %q, and the end of the file", got)
+		}
+	})
+}
+
+// validate downloads the start of a file, and notes it under what an ETag would be made of.
+func (s *scene) validate(seen map[[2]int64]string, key string) {
+	s.Helper()
+	o, body, err := s.b.Get(s.Context(), root, bucket, key, func(fs.Object) (_, _ int64, _ error) { return 1024, 3, nil })
+	s.Must(err)
+	var got strings.Builder
+	_, err = body.WriteTo(&got)
+	s.Must(err)
+	etag := [2]int64{int64(o.Ctime), int64(o.Nonce)}
+	if earlier, known := seen[etag]; known && earlier != got.String() {
+		s.Fatalf("one ETag has stood for %q and for %q", earlier, got.String())
+	}
+	seen[etag] = got.String()
+}
+
+// The write is paused, and another moves the ctime. It then takes one more step, and is lost.
+func TestNewBytesNeverShowUnderTheOldETag(t *testing.T) {
+	atEveryStep(t, "", func(s *scene, pause stack.Pause) {
+		s.largeFile("f")
+		seen := map[[2]int64]string{}
+		s.validate(seen, "f")
+		writing := s.interrupt(pause, s.write("f", 1024, "new"), s.caller())
+		s.validate(seen, "f")
+		s.do(s.write("f", 2*mib, "elsewhere"))
+		s.validate(seen, "f")
+		if writing.Caught {
+			s.a.Host.Resume()
+			time.Sleep(300 * time.Microsecond) // about one round trip
+		}
+		s.a.Host.Kill()
+		s.validate(seen, "f")
+		time.Sleep(7 * time.Second)
+		s.validate(seen, "f")
+	})
+}
+
+func TestADownloadLeavesTheETagOfAFinishedWriteAlone(t *testing.T) {
+	play(t, func(s *scene) {
+		s.largeFile("f")
+		s.do(s.write("f", 1024, "new"))
+		before, seen := s.stat("f"), map[[2]int64]string{}
+		s.validate(seen, "f")
+		time.Sleep(txn.StampLifetime + time.Second)
+		s.sweep()
+		if s.validate(seen, "f"); s.stat("f") != before || len(seen) != 1 {
+			s.Errorf("the file was %+v, and is %+v", before, s.stat("f"))
+		}
+	})
+}
+
+// Nobody sends the write again, or downloads the file.
+func TestTheSweepMovesTheTimesForAWriteThatWasLostHalfWay(t *testing.T) {
+	atEveryStep(t, "", func(s *scene, pause stack.Pause) {
+		ino := s.largeFile("f")
+		var cache pageCache
+		cache.open(s, s.b, ino)
+		s.interrupt(pause, s.write("f", 1024, "new"), s.caller())
+		s.evict()
+		isCurrent := func() bool { return bytes.Equal(cache.open(s, s.b, ino), new(pageCache).open(s, s.b, ino)) }
+		if isCurrent() {
+			return
+		}
+		time.Sleep(txn.StampLifetime)
+		if s.sweep(); !isCurrent() {
+			s.Error("a client keeps the old bytes")
+		}
+	})
+}
+
+func TestAWriteThatIsSentAgainDoesNotHideTheWritesOfOthers(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("f=one")
+		ino, c := s.ino("f"), s.caller()
+		cached := s.stat("f")
+		s.Must(s.write("f", 0, "1")(s.a, c)) // The reply is lost.
+		s.do(s.write("f", 1, "2"))
+		delta, err := s.b.Write(s.Context(), c, ino, 0, []byte("1"))
+		if s.Must(err); delta.Before.Ino == 0 || delta.Before.Ctime == cached.Ctime {
+			s.Errorf("the reply lets the client keep its cache: %+v", delta)
 		}
 	})
 }

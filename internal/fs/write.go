@@ -242,6 +242,9 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 	if errors.Is(err, ErrStale) {
 		f.reap(remains{records: ino})
 	}
+	if err == nil && c.OpID != 0 {
+		f.finishReceipts(map[string]uint64{string(ino.receiptsKey(offset)): c.OpID})
+	}
 	return delta, err
 }
 

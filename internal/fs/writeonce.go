@@ -234,8 +234,14 @@ func (f *FS) answerIfRepeated(ctx context.Context, c Caller, ino Ino, offset, en
 	case found == nil:
 		return Delta{}, failure
 	case found.unfinished: // The first copy's front-end may have been lost between the two steps.
-		return f.finishLateWrite(ctx, c, ino, offset, end, *found)
+		delta, err := f.finishLateWrite(ctx, c, ino, offset, end, *found)
+		if err == nil {
+			f.finishReceipts(map[string]uint64{string(ino.receiptsKey(offset)): c.OpID})
+		}
+		return delta, err
 	}
+	// Others may have written since. Linux would take a reply with no attributes from before to
+	// mean that they have not. These cannot be the ones that it has cached, so it drops its pages.
 	attr, err := f.GetAttr(ctx, ino)
-	return Delta{After: attr}, err
+	return Delta{Before: attr, After: attr}, err
 }

@@ -87,6 +87,9 @@ func tagOf(o *fs.Object) tag {
 		return t
 	}
 	identity := make(codec.Writer, 0, 24).Word(uint64(o.Ino)).Word(uint64(o.Size)).Word(uint64(o.Ctime))
+	if o.Nonce != 0 {
+		identity = identity.Word(o.Nonce)
+	}
 	return tag{md5: md5.Sum(identity), parts: 1}
 }
 

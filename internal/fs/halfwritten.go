@@ -1,0 +1,147 @@
+package fs
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/pace"
+	"shoal/internal/txn"
+)
+
+// Between a write's two steps its bytes are there, and the file's ctime has not moved. If its
+// front-end is paused or lost, that lasts. An ETag comes from the ctime, so a download must
+// not show such bytes under it. There are two signs of them:
+//
+//  1. An extent has a later stamp than the ctime. That is not enough, since another change
+//     may have moved the ctime after the write was received, and before its chunks changed.
+//  2. The last receipt of a chunk is unfinished. Its writer marks it as finished after the
+//     second step. Earlier receipts do not matter: the ctime has then moved since them too.
+//
+// A download that finds either waits a little, and then moves the ctime itself. So does the
+// sweep, before it forgets an unfinished receipt.
+
+const (
+	// halfWrittenFor is how long after its write an extent's receipts are worth a look. The sweep has been by then.
+	halfWrittenFor = Time(5 * memory)
+	// secondStepTime is ample for a writer that is not held up.
+	secondStepTime = 20 * time.Millisecond
+)
+
+// finishReceipts notes, in the background, that the second step of some writes is done. It is given
+// their ids by the keys of their receipts. If it fails, the ctime only moves once more than it need.
+func (f *FS) finishReceipts(ids map[string]uint64) {
+	if len(ids) == 0 || !f.session.Map().Has(cluster.WriteReceipts) {
+		return
+	}
+	var keys [][]byte
+	for _, key := range slices.Sorted(maps.Keys(ids)) {
+		keys = append(keys, []byte(key))
+	}
+	f.later(func(ctx context.Context) error {
+		_ = f.byLeaf(ctx, keys, func(tx *txn.Tx, i int) error {
+			editLastReceipt(tx, keys[i], ids[string(keys[i])], func(all *receipts) { all.last().unfinished = false })
+			return nil
+		}, nil)
+		return nil
+	})
+}
+
+// editLastReceipt makes tx edit a chunk's receipts, if the last has this id and is unfinished.
+func editLastReceipt(tx *txn.Tx, key []byte, id uint64, edit func(*receipts)) {
+	tx.Rewrite(key, func(old []byte) ([]byte, error) {
+		all := decodeReceipts(old)
+		if !all.endsUnfinished() || all.last().id != id {
+			return bytes.Clone(old), nil
+		}
+		edit(&all)
+		if value := all.encode(); len(value) <= txn.MaxValue {
+			return value, nil
+		}
+		return bytes.Clone(old), nil // The sweep will come.
+	})
+}
+
+func (all *receipts) last() *receipt { return &all.list[len(all.list)-1] }
+
+func (all *receipts) endsUnfinished() bool { return len(all.list) > 0 && all.last().unfinished }
+
+// halfWrites are the signs that a mapping may have bytes which its inode does not tell of.
+type halfWrites struct {
+	ino Ino
+	// latest is the latest stamp of its extents.
+	latest Time
+	// ids are those of the unfinished receipts, by their keys.
+	ids map[string]uint64
+}
+
+func (*halfWrites) Error() string { return errChangedInRead.Error() }
+func (*halfWrites) Unwrap() error { return errChangedInRead }
+
+// checkFinished fails with errChangedInRead, which may be halfWrites, unless the ctime of a
+// mapping's inode tells of all its bytes.
+func (f *FS) checkFinished(ctx context.Context, m *mapping) error {
+	if len(m.tag) > 0 {
+		return nil // The write that drops a tag takes one step.
+	}
+	found := &halfWrites{ino: m.Ino, ids: map[string]uint64{}}
+	for _, e := range m.extents {
+		found.latest = max(found.latest, timeOf(e.written.Time()))
+	}
+	if found.latest <= m.Ctime && f.now()-found.latest > halfWrittenFor {
+		return nil
+	}
+	first, end := m.Ino.chunkSpan(max(0, m.from-MaxWrite), m.to) // A receipt is where its write begins.
+	err := f.db.Scan(ctx, first, end, func(key, value []byte) bool {
+		if !isReceiptsKey(key) {
+			return true
+		}
+		if all := decodeReceipts(value); all.endsUnfinished() {
+			found.ids[string(key)] = all.last().id
+		}
+		return true
+	})
+	if err != nil {
+		return translate(err)
+	}
+	// A write may have finished since the mapping was made.
+	switch current, err := f.readInode(ctx, m.Ino); {
+	case err != nil:
+		return ignoring(err, ErrStale)
+	case current.Ctime != m.Ctime:
+		return errChangedInRead
+	case found.latest > m.Ctime || len(found.ids) > 0:
+		return found
+	}
+	return nil
+}
+
+// outwait gives half-done writes time to finish or, if they have had that, moves the ctime for them.
+func (f *FS) outwait(ctx context.Context, half *halfWrites, hadTime bool) error {
+	if !hadTime {
+		return pace.Sleep(ctx, secondStepTime)
+	}
+	if err := f.announceWrite(ctx, half.ino, half.latest); err != nil {
+		return err
+	}
+	// A write that is sent again must still set the size. So its receipt stays unfinished, and another follows it.
+	return f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
+		for _, key := range slices.Sorted(maps.Keys(half.ids))[:min(len(half.ids), maxChunksAtOnce)] {
+			editLastReceipt(tx, []byte(key), half.ids[key], func(all *receipts) {
+				all.list = append(all.list, receipt{at: all.latest() + microsecond})
+			})
+		}
+		return nil
+	})
+}
+
+// announceWrite tells clients that a file has changed, and no earlier than at the given time.
+func (f *FS) announceWrite(ctx context.Context, ino Ino, since Time) error {
+	return ignoring(f.rewriteInode(ctx, ino, func(n *inode) error {
+		n.changedLate(max(f.now(), since))
+		return nil
+	}), ErrStale)
+}
