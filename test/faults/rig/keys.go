@@ -79,6 +79,24 @@ func (c *Client) overwrite(p Protocol, q request[struct{}], ops ...history.Op) e
 	return err
 }
 
+// writeOnce sends a WRITE until it is answered, and records it as one operation from its first
+// sending on. Whichever copy gets through first takes effect, and no other may.
+func (c *Client) writeOnce(q request[struct{}], ops ...history.Op) error {
+	call := c.rig.Record.Now()
+	var outcome history.Outcome
+	q.abandoned = func(time.Duration) { outcome = history.Abandoned }
+	defer func() { // do ends the goroutine if the client gives up for good.
+		for i := 0; i < len(ops) && outcome != ""; i++ {
+			c.record(ops[i], OverNFS, call, outcome)
+		}
+	}()
+	_, _, err := q.do(c)
+	if err == nil {
+		outcome = history.Done
+	}
+	return err
+}
+
 func s3Request(payload int, send func(context.Context, *s3client.Client) error) request[struct{}] {
 	return request[struct{}]{payload: payload, send: func(ctx context.Context, l *Link) (struct{}, error) {
 		return struct{}{}, send(ctx, l.S3)

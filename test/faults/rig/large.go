@@ -193,7 +193,7 @@ func (w *LargeFiles) writeWindow(c *Client, f *largeFile, first, end int) {
 	for _, i := range lost {
 		// New content tells the second sending from a late effect of the first.
 		op := f.op(history.Write, first+i, c.rig.NewValue())
-		c.Must("WRITE", c.overwrite(OverNFS, writeRequest(f.handle, (first+i)*largeBlock, history.Content(op.Value, largeBlock)), op))
+		c.Must("WRITE", c.writeOnce(writeRequest(f.handle, (first+i)*largeBlock, history.Content(op.Value, largeBlock)), op))
 	}
 }
 

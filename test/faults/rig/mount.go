@@ -194,7 +194,7 @@ func (c *Client) writeThroughMount(k Key, offset int, data []byte, ops []history
 }
 
 // mayHaveBeenResent reports whether a mount may have sent a WRITE twice since a time.
-// Both copies may then take effect, as they may for the rig's own clients. That takes
+// Both copies may then take effect, since it sends unstable writes again as new calls. That takes
 // a broken connection, or a request that was held for long enough to be refused.
 func (r *Rig) mayHaveBeenResent(since time.Duration) bool {
 	const leastHold = 350 * time.Millisecond

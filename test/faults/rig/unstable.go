@@ -60,7 +60,7 @@ func (w *appends) Step(c *Client) {
 	if movesOn {
 		op = w.op(history.Write, block, c.rig.NewValue())
 		data = history.Content(op.Value, unstableBlock)
-		c.Must("WRITE", c.overwrite(OverNFS, writeRequest(w.file, block*unstableBlock, data), op))
+		c.Must("WRITE", c.writeOnce(writeRequest(w.file, block*unstableBlock, data), op))
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()

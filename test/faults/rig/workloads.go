@@ -180,7 +180,7 @@ func (w *blocks) Step(c *Client) {
 		c.writeThroughMount(w.key, first*blockSize, data, ops)
 		return
 	}
-	c.Must("WRITE", c.overwrite(OverNFS, writeRequest(w.file, first*blockSize, data), ops...))
+	c.Must("WRITE", c.writeOnce(writeRequest(w.file, first*blockSize, data), ops...))
 }
 
 func (w *blocks) read(c *Client, p Protocol, first, count int) {
