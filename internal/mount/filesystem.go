@@ -45,6 +45,8 @@ type fileSystem struct {
 	mu       sync.Mutex
 	nodes    map[uint64]*node // by inode number
 	unlinked map[hiddenName]*node
+	// unlinkedDirs are those that have hidden names, by their own handles.
+	unlinkedDirs map[string]*hiddenFile
 }
 
 func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
@@ -71,6 +73,7 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		writeBudget:   memory.NewBudget(o.Memory / 2),
 		nodes:         map[uint64]*node{},
 		unlinked:      map[hiddenName]*node{},
+		unlinkedDirs:  map[string]*hiddenFile{},
 	}
 	fs.root = fs.retain(frontends.Root(), attr, 0)
 	fs.root.id = fuse.FUSE_ROOT_ID

@@ -112,12 +112,7 @@ func (fs *fileSystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name str
 func (fs *fileSystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
 	defer r.end()
-	client := r.client(r.node.affinityOf(name))
-	_, err := client.Rmdir(r.ctx, r.node.handle, name)
-	if errors.Is(err, nfsclient.ErrNotEmpty) && r.moveHiddenFilesOutOf(name) {
-		_, err = client.Rmdir(r.ctx, r.node.handle, name)
-	}
-	return fs.status(err)
+	return fs.status(r.rmdir(name))
 }
 
 func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {

@@ -255,8 +255,9 @@ func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 	n.naming.Lock()
 	defer n.naming.Unlock()
 	n.opens--
-	if n.opens == 0 && n.hidden != nil {
-		fs.removeHidden(ctx, n, n.hidden)
+	if hidden := n.hidden; n.opens == 0 && hidden != nil {
+		fs.removeHidden(ctx, n, hidden)
 		fs.setHidden(n, nil)
+		fs.removeHiddenDirs(ctx, hidden.dir)
 	}
 }

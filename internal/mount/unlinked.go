@@ -13,6 +13,7 @@ import (
 // The cluster does not know which files are open, and frees one with its last name.
 // So a file that is open here gets a hidden name in place of that, until it is closed.
 // This mount does not list or count the hidden name. Other clients see it.
+// A directory that holds only such names is hidden in turn: see rmdir.go.
 
 const hiddenPrefix = ".shoal-unlinked-"
 
@@ -23,7 +24,7 @@ func newHiddenName() hiddenName {
 	return hiddenName(fmt.Sprintf("%s%016x", hiddenPrefix, rand.Uint64()))
 }
 
-// A hiddenFile says where an unlinked file is kept, and who may remove it.
+// A hiddenFile says where an unlinked file or directory is kept, and who may remove it.
 type hiddenFile struct {
 	dir  nfsclient.Handle
 	name hiddenName
@@ -136,6 +137,11 @@ func (fs *fileSystem) hidesName(name string) bool {
 	}
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
+	for _, dir := range fs.unlinkedDirs {
+		if dir.name == hiddenName(name) {
+			return true
+		}
+	}
 	return fs.unlinked[hiddenName(name)] != nil
 }
 
@@ -146,37 +152,4 @@ func (fs *fileSystem) removeHidden(ctx context.Context, n *node, hidden *hiddenF
 	if err != nil && !errors.Is(err, nfsclient.ErrNoEnt) && !errors.Is(err, nfsclient.ErrStale) {
 		fs.logger.Warn("an unlinked file is left behind", "name", hidden.name, "error", err)
 	}
-}
-
-// moveHiddenFilesOutOf lets a directory that looks empty be removed, by moving this
-// mount's hidden files to its parent. It reports whether another try may succeed.
-func (r *request) moveHiddenFilesOutOf(name string) bool {
-	client := r.client(r.node.affinityOf(name))
-	dir, err := client.Lookup(r.ctx, r.node.handle, name)
-	if err != nil {
-		return false
-	}
-	for _, n := range r.fs.hiddenIn(dir.Handle) {
-		n.naming.Lock()
-		if old := n.hidden; old != nil { // unless it has been closed meanwhile
-			_, _, err := client.Rename(r.ctx, old.dir, string(old.name), r.node.handle, string(old.name))
-			if err == nil {
-				r.fs.setHidden(n, &hiddenFile{dir: r.node.handle, name: old.name, cred: client.Cred})
-			}
-		}
-		n.naming.Unlock()
-	}
-	// Even if none was found, one may have been removed since the first try.
-	return true
-}
-
-func (fs *fileSystem) hiddenIn(dir nfsclient.Handle) (nodes []*node) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	for _, n := range fs.unlinked {
-		if string(n.hidden.dir) == string(dir) {
-			nodes = append(nodes, n)
-		}
-	}
-	return nodes
 }

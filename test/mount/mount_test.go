@@ -57,6 +57,7 @@ func TestMount(t *testing.T) {
 		"AppendsSurviveLookups":                 appendsSurviveLookups,
 		"MachinesThatAppendInTurnLoseNothing":   machinesThatAppendInTurnLoseNothing,
 		"AReaderOfAGrowingLogSeesNoZeros":       aReaderOfAGrowingLogSeesNoZeros,
+		"AnUnlinkedFileStaysBehindItsDirectory": anUnlinkedFileStaysBehindItsDirectory,
 		"ManyWritersShareLittleMemory":          manyWritersShareLittleMemory,
 		"CloseReportsALostWrite":                closeReportsALostWrite,
 		"UnlinkedFilesStayReadable":             unlinkedFilesStayReadable,
@@ -441,4 +442,27 @@ func machinesThatAppendInTurnLoseNothing(s scene) {
 	}
 	s.check(errors.Join(logs[0].Close(), logs[1].Close()))
 	s.wantContent(s.there+"/log", want)
+}
+
+func anUnlinkedFileStaysBehindItsDirectory(s scene) {
+	s.check(os.Mkdir(s.here+"/private", 0o700))
+	s.check(os.Mkdir(s.here+"/private/inner", 0o755))
+	s.write(s.here+"/private/inner/token", []byte("secret"))
+	file := s.open(s.here+"/private/inner/token", os.O_RDONLY)
+	s.check(os.Remove(file.Name()))
+	s.write(s.there+"/private/inner/another", nil)
+	s.wantError(syscall.Rmdir(s.here+"/private/inner"), syscall.ENOTEMPTY)
+
+	s.check(os.RemoveAll(s.here + "/private"))
+	if names := s.names(s.here); len(names) > 0 {
+		s.Errorf("the mount lists %q", names)
+	}
+	for _, name := range s.names(s.there) {
+		if mode := must(os.Stat(s.there + "/" + name)).Mode(); mode != fs.ModeDir|0o700 {
+			s.Errorf("other machines find %s, with the mode %v", name, mode)
+		}
+	}
+	must(file.Read(make([]byte, len("secret"))))
+	s.check(file.Close())
+	s.eventually("the directories are gone", func() bool { return len(s.names(s.there)) == 0 })
 }

@@ -1,0 +1,120 @@
+package mount
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"shoal/internal/nfsclient"
+)
+
+// A directory that holds only this mount's hidden names looks empty here, and so rmdir must
+// succeed. It gets a hidden name itself, and goes with the last of them. Moving its files out
+// instead would open them to users whom the directory's mode had kept away.
+
+func (r *request) rmdir(name string) error {
+	client := r.client(r.node.affinityOf(name))
+	_, err := client.Rmdir(r.ctx, r.node.handle, name)
+	if !errors.Is(err, nfsclient.ErrNotEmpty) {
+		return err
+	}
+	dir, err := client.Lookup(r.ctx, r.node.handle, name)
+	if err != nil {
+		return err
+	}
+	// The kernel has locked the directory, so this mount hides nothing more in it meanwhile.
+	ours := r.fs.hiddenNamesIn(dir.Handle)
+	if len(ours) == 0 { // The last may have gone since the first try.
+		_, err = client.Rmdir(r.ctx, r.node.handle, name)
+		return err
+	}
+	if !r.holdsOnly(client, name, dir.Handle, ours) {
+		return nfsclient.ErrNotEmpty
+	}
+
+	hidden := &hiddenFile{dir: r.node.handle, name: newHiddenName(), cred: client.Cred}
+	if _, _, err := client.Rename(r.ctx, r.node.handle, name, hidden.dir, string(hidden.name)); err != nil {
+		return err
+	}
+	// Another client may have made a file in it, or replaced it, just before the rename.
+	if !r.holdsOnly(client, string(hidden.name), dir.Handle, ours) {
+		if _, _, err := client.Rename(r.ctx, hidden.dir, string(hidden.name), r.node.handle, name); err != nil {
+			r.fs.logger.Warn("a directory that is not empty is left under another name", "name", name, "now", hidden.name, "error", err)
+		}
+		return nfsclient.ErrNotEmpty
+	}
+	r.fs.setHiddenDir(dir.Handle, hidden)
+	r.fs.removeHiddenDirs(r.ctx, dir.Handle) // Its last file may have been closed meanwhile.
+	return nil
+}
+
+// holdsOnly reports whether a name leads to dir, and that has no entries but the given ones.
+func (r *request) holdsOnly(client nfsclient.Client, name string, dir nfsclient.Handle, ours map[hiddenName]bool) bool {
+	found, err := client.Lookup(r.ctx, r.node.handle, name)
+	if err != nil || !bytes.Equal(found.Handle, dir) {
+		return false
+	}
+	for cursor := (nfsclient.Cursor{}); ; {
+		page, err := client.ReadDirPlus(r.ctx, dir, cursor, listingSize)
+		if err != nil {
+			return false
+		}
+		for _, e := range page.Entries {
+			if e.Name != "." && e.Name != ".." && !ours[hiddenName(e.Name)] {
+				return false
+			}
+			cursor.Cookie = e.Cookie
+		}
+		if page.EOF {
+			return true
+		}
+	}
+}
+
+func (fs *fileSystem) hiddenNamesIn(dir nfsclient.Handle) map[hiddenName]bool {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	names := map[hiddenName]bool{}
+	for name, n := range fs.unlinked {
+		if bytes.Equal(n.hidden.dir, dir) {
+			names[name] = true
+		}
+	}
+	for _, hidden := range fs.unlinkedDirs {
+		if bytes.Equal(hidden.dir, dir) {
+			names[hidden.name] = true
+		}
+	}
+	return names
+}
+
+func (fs *fileSystem) setHiddenDir(dir nfsclient.Handle, hidden *hiddenFile) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if hidden == nil {
+		delete(fs.unlinkedDirs, string(dir))
+	} else {
+		fs.unlinkedDirs[string(dir)] = hidden
+	}
+}
+
+func (fs *fileSystem) hiddenDir(dir nfsclient.Handle) *hiddenFile {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return fs.unlinkedDirs[string(dir)]
+}
+
+// removeHiddenDirs removes dir if it is hidden and holds no hidden name any more, and then
+// likewise the directory that it was in.
+func (fs *fileSystem) removeHiddenDirs(ctx context.Context, dir nfsclient.Handle) {
+	for hidden := fs.hiddenDir(dir); hidden != nil && len(fs.hiddenNamesIn(dir)) == 0; hidden = fs.hiddenDir(dir) {
+		cred := hidden.cred
+		cred.Lease = nfsclient.Lease{} // It may have outlived the lock under which it was removed.
+		_, err := fs.pool.Client(cred, fs.root.affinity).Rmdir(ctx, hidden.dir, string(hidden.name))
+		if err != nil && !errors.Is(err, nfsclient.ErrNoEnt) && !errors.Is(err, nfsclient.ErrStale) {
+			fs.logger.Warn("a removed directory is left behind", "name", hidden.name, "error", err)
+		}
+		fs.setHiddenDir(dir, nil)
+		dir = hidden.dir
+	}
+}
