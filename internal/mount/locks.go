@@ -37,7 +37,7 @@ func (fs *fileSystem) lockRequest(in *fuse.LkIn) locks.Request {
 		File: fs.files.get(in.Fh).lockable, Owner: in.Owner, Process: in.Lk.Pid, IsFlock: in.LkFlags&fuse.LK_FLOCK != 0,
 		Range: lock.Range{Start: in.Lk.Start, End: in.Lk.End + 1, Mode: lockModes[in.Lk.Typ]},
 	}
-	if in.Lk.End >= lastByte-1 {
+	if in.Lk.End >= lastByte {
 		r.End = lock.ToEnd
 	}
 	return r

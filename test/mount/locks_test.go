@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -42,6 +43,7 @@ func TestLocks(t *testing.T) {
 
 		"AShellHoldsTheLockThatFlockTakes":   aShellHoldsTheLockThatFlockTakes,
 		"AnAppendUnderALockTellsWhereItWent": anAppendUnderALockTellsWhereItWent,
+		"TheLastTwoBytesAreLockedApart":      theLastTwoBytesAreLockedApart,
 		"AChildCannotTruncateUnderALostLock": aChildCannotTruncateUnderALostLock,
 		"AnyDescriptorsUnlockFlushesPages":   anyDescriptorsUnlockFlushesPages,
 	} {
@@ -308,5 +310,12 @@ func anAppendUnderALockTellsWhereItWent(s scene) {
 			s.Errorf("a record ends at %d, but its writer is told %d", want, got)
 		}
 		s.check(flock(log, unix.F_UNLCK, false))
+	}
+}
+
+func theLastTwoBytesAreLockedApart(s scene) {
+	for i, dir := range []string{s.here, s.there} {
+		oneByte := unix.Flock_t{Type: unix.F_WRLCK, Start: math.MaxInt64 - int64(i), Len: 1}
+		s.check(unix.FcntlFlock(s.open(dir+"/file", readWrite).Fd(), unix.F_SETLK, &oneByte))
 	}
 }
