@@ -54,6 +54,10 @@ func (fs *fileSystem) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *
 		if e.Handle == nil || e.Name == "." || e.Name == ".." {
 			return true
 		}
+		// This mount may have removed or replaced the name since the page was read.
+		if r.node.lostNameSince(askedAt) {
+			return true
+		}
 		// An inode that the kernel knows may have been changed through this mount
 		// since the page was read. Its entry is left empty, which changes nothing.
 		if n := fs.retainIfKnown(e.FileID); n != nil {

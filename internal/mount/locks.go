@@ -109,12 +109,16 @@ func (r *request) setLock(f *openFile, want locks.Request) error {
 	// Every reader of an HDF5 corpus takes a lock, which must not empty a cache that is current.
 	if _, err := fs.refresh(r.ctx, f.node); err != nil || !f.node.pagesAreCurrent() {
 		fs.dropPages(f.node)
+	} else {
+		fs.dropAttributes(f.node) // The kernel's size may be older than its pages.
 	}
 	return nil
 }
 
 // dropPages has the kernel write back a file's dirty pages, and forget its pages and attributes.
 func (fs *fileSystem) dropPages(n *node) { fs.server.InodeNotify(n.id, 0, 0) }
+
+func (fs *fileSystem) dropAttributes(n *node) { fs.server.InodeNotify(n.id, -1, 0) }
 
 // releaseLocksOf releases a process's fcntl locks on a file, as any close by it must.
 func (fs *fileSystem) releaseLocksOf(ctx context.Context, owner uint64, f *openFile) error {

@@ -106,12 +106,14 @@ func (fs *fileSystem) fillEntry(n *node, attr nfsclient.Attr, out *fuse.EntryOut
 func (fs *fileSystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
 	defer r.end()
+	defer r.node.noteLostName()
 	return fs.status(r.unlink(name))
 }
 
 func (fs *fileSystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
 	defer r.end()
+	defer r.node.noteLostName()
 	return fs.status(r.rmdir(name))
 }
 
@@ -121,5 +123,8 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName,
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
-	return fs.status(r.rename(oldName, fs.node(in.Newdir), newName))
+	newDir := fs.node(in.Newdir)
+	defer r.node.noteLostName()
+	defer newDir.noteLostName()
+	return fs.status(r.rename(oldName, newDir, newName))
 }

@@ -42,6 +42,8 @@ type node struct {
 	pagesGeneration uint64
 	// goneAt is when it was found to have been removed, unless it has been seen since.
 	goneAt time.Time
+	// lostNameAt is when this mount last removed or replaced a name in it.
+	lostNameAt time.Time
 	// lastSubdirectory is the name that was last looked up in it, if that was a directory.
 	lastSubdirectory string
 }
@@ -130,6 +132,18 @@ func (n *node) dropReadAhead() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.generation++
+}
+
+func (dir *node) noteLostName() {
+	dir.mu.Lock()
+	defer dir.mu.Unlock()
+	dir.lostNameAt = time.Now()
+}
+
+func (dir *node) lostNameSince(t time.Time) bool {
+	dir.mu.Lock()
+	defer dir.mu.Unlock()
+	return !dir.lostNameAt.Before(t)
 }
 
 func (n *node) markGone() {

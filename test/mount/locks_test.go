@@ -44,6 +44,7 @@ func TestLocks(t *testing.T) {
 		"AShellHoldsTheLockThatFlockTakes":   aShellHoldsTheLockThatFlockTakes,
 		"AnAppendUnderALockTellsWhereItWent": anAppendUnderALockTellsWhereItWent,
 		"TheLastTwoBytesAreLockedApart":      theLastTwoBytesAreLockedApart,
+		"ALockMakesACachedFileCurrent":       aLockMakesACachedFileCurrent,
 		"AChildCannotTruncateUnderALostLock": aChildCannotTruncateUnderALostLock,
 		"AnyDescriptorsUnlockFlushesPages":   anyDescriptorsUnlockFlushesPages,
 	} {
@@ -317,5 +318,20 @@ func theLastTwoBytesAreLockedApart(s scene) {
 	for i, dir := range []string{s.here, s.there} {
 		oneByte := unix.Flock_t{Type: unix.F_WRLCK, Start: math.MaxInt64 - int64(i), Len: 1}
 		s.check(unix.FcntlFlock(s.open(dir+"/file", readWrite).Fd(), unix.F_SETLK, &oneByte))
+	}
+}
+
+func aLockMakesACachedFileCurrent(s scene) {
+	cached := mounttest.Start(s, s.binary, s.source(), "-o", "ro,cache=1h").Dir + "/file"
+	writer := s.open(s.there+"/file", readWrite|os.O_SYNC)
+	must(writer.WriteString("first"))
+	must(os.Stat(cached))
+	must(writer.WriteString(", second"))
+	must(os.ReadFile(cached)) // This may be stale.
+
+	file := s.open(cached, os.O_RDONLY)
+	s.check(flock(file, unix.F_RDLCK, true))
+	if got := string(must(io.ReadAll(file))); got != "first, second" {
+		s.Errorf("under a lock the file reads as %q", got)
 	}
 }

@@ -58,6 +58,7 @@ func TestMount(t *testing.T) {
 		"MachinesThatAppendInTurnLoseNothing":   machinesThatAppendInTurnLoseNothing,
 		"AReaderOfAGrowingLogSeesNoZeros":       aReaderOfAGrowingLogSeesNoZeros,
 		"AnUnlinkedFileStaysBehindItsDirectory": anUnlinkedFileStaysBehindItsDirectory,
+		"AListingBringsNoOldNameIntoTheCache":   aListingBringsNoOldNameIntoTheCache,
 		"ManyWritersShareLittleMemory":          manyWritersShareLittleMemory,
 		"CloseReportsALostWrite":                closeReportsALostWrite,
 		"UnlinkedFilesStayReadable":             unlinkedFilesStayReadable,
@@ -465,4 +466,25 @@ func anUnlinkedFileStaysBehindItsDirectory(s scene) {
 	must(file.Read(make([]byte, len("secret"))))
 	s.check(file.Close())
 	s.eventually("the directories are gone", func() bool { return len(s.names(s.there)) == 0 })
+}
+
+func aListingBringsNoOldNameIntoTheCache(s scene) {
+	for i := range 300 {
+		s.write(fmt.Sprintf("%s/%03d", s.there, i), nil)
+	}
+	order := must(s.open(s.there, os.O_RDONLY).Readdirnames(0))
+	dir := mounttest.Start(s, s.binary, s.source(), "-o", "cache=1h").Dir
+	listing := s.open(dir, os.O_RDONLY)
+	must(listing.Readdirnames(1))
+
+	// These are on the page that the mount has read, but the kernel has not been given them.
+	replaced, removed := dir+"/"+order[250], dir+"/"+order[251]
+	s.write(dir+"/draft", []byte("newer"))
+	s.check(errors.Join(os.Rename(dir+"/draft", replaced), os.Remove(removed)))
+	time.Sleep(200 * time.Millisecond) // The bug shows only once the kernel has forgotten the old inodes.
+	must(listing.Readdirnames(0))
+
+	_, err := os.Stat(removed)
+	s.wantError(err, syscall.ENOENT)
+	s.wantContent(replaced, []byte("newer"))
 }
