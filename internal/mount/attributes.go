@@ -31,6 +31,9 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
 	attr, err := r.currentAttr()
+	if err == nil && r.node.needsPagesDropped(attr) {
+		fs.dropPages(r.node)
+	}
 	fs.fillAttr(r.node, attr, &out.Attr)
 	out.SetTimeout(fs.timeoutOf(r.node))
 	return fs.status(err)
@@ -159,7 +162,32 @@ func (n *node) noteTold(a nfsclient.Attr) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.mayHaveOldPages = n.mayHaveOldPages || changedUnseen(n.told, a)
 	n.told = a
+}
+
+// changedUnseen reports whether a file may have other bytes without the kernel's noticing. That
+// compares only the size and the mtime, which programs such as rsync set back.
+func changedUnseen(told, now nfsclient.Attr) bool {
+	return now.Type == nfsclient.Regular && now.Size == told.Size && now.Mtime == told.Mtime && now.Ctime != told.Ctime
+}
+
+// needsPagesDropped is for a stat that is about to be answered with a. If it returns true,
+// the caller must drop the pages first.
+//
+// The kernel then discards that answer's attributes. So if they bring any other news, the
+// pages wait for the next stat.
+func (n *node) needsPagesDropped(a nfsclient.Attr) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	told := n.told
+	hasOtherNews := a.Size != told.Size || a.Mode != told.Mode || a.UID != told.UID || a.GID != told.GID || a.Links != told.Links
+	if hasOtherNews || !(n.mayHaveOldPages || changedUnseen(told, a)) {
+		return false
+	}
+	n.mayHaveOldPages = false
+	n.told.Ctime = a.Ctime
+	return true
 }
 
 func (fs *fileSystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {

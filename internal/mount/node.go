@@ -36,6 +36,8 @@ type node struct {
 	askedAt time.Time      // when that was asked for
 	// told is what the kernel last heard, with the size raised by its own writes since.
 	told nfsclient.Attr
+	// mayHaveOldPages says that it has been told of a change that it does not take for a write.
+	mayHaveOldPages bool
 	// generation changes whenever the file's bytes may have.
 	generation uint64
 	// pagesGeneration is the generation in which the kernel last dropped its pages.

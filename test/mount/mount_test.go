@@ -59,6 +59,7 @@ func TestMount(t *testing.T) {
 		"AReaderOfAGrowingLogSeesNoZeros":       aReaderOfAGrowingLogSeesNoZeros,
 		"AnUnlinkedFileStaysBehindItsDirectory": anUnlinkedFileStaysBehindItsDirectory,
 		"AListingBringsNoOldNameIntoTheCache":   aListingBringsNoOldNameIntoTheCache,
+		"AMappingIsCurrentAfterAStat":           aMappingIsCurrentAfterAStat,
 		"ManyWritersShareLittleMemory":          manyWritersShareLittleMemory,
 		"CloseReportsALostWrite":                closeReportsALostWrite,
 		"UnlinkedFilesStayReadable":             unlinkedFilesStayReadable,
@@ -487,4 +488,30 @@ func aListingBringsNoOldNameIntoTheCache(s scene) {
 	_, err := os.Stat(removed)
 	s.wantError(err, syscall.ENOENT)
 	s.wantContent(replaced, []byte("newer"))
+}
+
+// cp -p and rsync -t --inplace can leave a file's size and mtime as they were.
+func aMappingIsCurrentAfterAStat(s scene) {
+	put := func(content string) {
+		when := time.Unix(1_700_000_000, 0)
+		s.write(s.there+"/file", []byte(content))
+		s.check(os.Chtimes(s.there+"/file", when, when))
+	}
+	put("old")
+	file := s.open(s.here+"/file", os.O_RDONLY)
+	pages := must(unix.Mmap(int(file.Fd()), 0, len("old"), unix.PROT_READ, unix.MAP_SHARED))
+	defer unix.Munmap(pages)
+	want := func(content string) {
+		s.Helper()
+		if string(pages) != content {
+			s.Errorf("the mapping holds %q, and the file %q", pages, content)
+		}
+	}
+	want("old")
+	put("new")
+	must(os.Stat(s.here + "/file"))
+	want("new")
+	put("3rd")
+	must(file.Stat())
+	want("3rd")
 }
