@@ -24,6 +24,7 @@ const (
 )
 
 func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	defer fs.countTransfer()()
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
 	n, err := fs.read(r.ctx, fs.files.get(in.Fh), in.Flags, int64(in.Offset), buffer[:in.Size])
@@ -77,6 +78,7 @@ func (fs *fileSystem) fetch(ctx context.Context, f *openFile, offset int64, p []
 var errEmptyRead = errors.New("a READ returned no bytes before the end of the file")
 
 func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	defer fs.countTransfer()()
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
 	if err := fs.write(r.ctx, fs.files.get(in.Fh), in, data); err != nil {

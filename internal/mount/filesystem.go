@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -41,6 +42,8 @@ type fileSystem struct {
 	files handleTable[*openFile]
 	dirs  handleTable[*openDir]
 	early earlyLookups
+	// transfers counts the reads, writes and last closes that are being served.
+	transfers atomic.Int64
 
 	mu       sync.Mutex
 	nodes    map[uint64]*node // by inode number
@@ -64,7 +67,6 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		pool:          frontends,
-		locks:         locks.New(frontends, self, o.Logger),
 		logger:        flow.Throttle(o.Logger),
 		cache:         o.Cache,
 		dirCache:      max(o.Cache, o.DirCache),
@@ -75,6 +77,7 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		unlinked:      map[hiddenName]*node{},
 		unlinkedDirs:  map[string]*hiddenFile{},
 	}
+	fs.locks = locks.New(frontends, self, fs.isBacklogged, o.Logger)
 	fs.root = fs.retain(frontends.Root(), attr, 0)
 	fs.root.id = fuse.FUSE_ROOT_ID
 	o.Logger.Info("found the cluster", "source", o.Source, "frontends", len(frontends.Addresses()))
@@ -85,6 +88,14 @@ func (fs *fileSystem) Init(server *fuse.Server) {
 	fs.server = server
 	fs.mapsDirectFiles = server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }
+
+func (fs *fileSystem) countTransfer() (end func()) {
+	fs.transfers.Add(1)
+	return func() { fs.transfers.Add(-1) }
+}
+
+// isBacklogged reports whether the kernel may have more transfers than it sends at once.
+func (fs *fileSystem) isBacklogged() bool { return fs.transfers.Load() >= maxBackground/2 }
 
 // close does what the kernel would have asked for, had it not been unmounted first.
 func (fs *fileSystem) close() {

@@ -186,6 +186,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
 	closedAt := fs.pool.Now()
+	defer fs.locks.NoteClose(f.lockable)
 	err := fs.releaseLocksOf(r.ctx, in.LockOwner, f)
 	if f.writable {
 		err = cmp.Or(f.sync(r.ctx), err)
@@ -237,6 +238,7 @@ func (f *openFile) syncLast(ctx context.Context) error {
 
 // Release comes some time after an open file's last descriptor and mapping have gone.
 func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	defer fs.countTransfer()()
 	fs.release(context.Background(), fs.files.remove(in.Fh))
 }
 

@@ -41,12 +41,14 @@ func TestLocks(t *testing.T) {
 		"ChangesUnderABrokenLockFail":   changesUnderABrokenLockFail,
 		"AnUnlockFlushesTheFilesBeside": anUnlockFlushesTheFilesBeside,
 
-		"AShellHoldsTheLockThatFlockTakes":   aShellHoldsTheLockThatFlockTakes,
-		"AnAppendUnderALockTellsWhereItWent": anAppendUnderALockTellsWhereItWent,
-		"TheLastTwoBytesAreLockedApart":      theLastTwoBytesAreLockedApart,
-		"ALockMakesACachedFileCurrent":       aLockMakesACachedFileCurrent,
-		"AChildCannotTruncateUnderALostLock": aChildCannotTruncateUnderALostLock,
-		"AnyDescriptorsUnlockFlushesPages":   anyDescriptorsUnlockFlushesPages,
+		"AShellHoldsTheLockThatFlockTakes":       aShellHoldsTheLockThatFlockTakes,
+		"AnAppendUnderALockTellsWhereItWent":     anAppendUnderALockTellsWhereItWent,
+		"TheLastTwoBytesAreLockedApart":          theLastTwoBytesAreLockedApart,
+		"ALockMakesACachedFileCurrent":           aLockMakesACachedFileCurrent,
+		"ALateReportOfACloseIsWaitedFor":         aLateReportOfACloseIsWaitedFor,
+		"AnOwnersNumberMayPassToAnotherOpenFile": anOwnersNumberMayPassToAnotherOpenFile,
+		"AChildCannotTruncateUnderALostLock":     aChildCannotTruncateUnderALostLock,
+		"AnyDescriptorsUnlockFlushesPages":       anyDescriptorsUnlockFlushesPages,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := scene{t, cluster, binary, "/" + name, filepath.Join(here, name), filepath.Join(there, name)}

@@ -48,6 +48,9 @@ type File struct {
 	Opener uint32
 	// Flush returns once the writes to the file are durable, or have been refused.
 	Flush func()
+
+	// closedAt is when a descriptor of it was last closed. It is under the table's lock.
+	closedAt time.Time
 }
 
 // A Request asks for a lock, or for its release.
@@ -74,6 +77,8 @@ type Table struct {
 	size     atomic.Int64
 	families families
 	awaits   *semaphore.Weighted
+	// isBacklogged reports whether the kernel may be holding back its reports of last closes.
+	isBacklogged func() bool
 
 	mu       sync.Mutex
 	holdings map[uint64]map[uint64]*holding // by inode, and then by owner
@@ -90,6 +95,10 @@ type holding struct {
 	// The rest is under the table's lock.
 	users  int
 	ranges lock.Ranges
+	// byFile divides ranges by the open file that each was last taken through. The kernel numbers
+	// the owner of an flock or OFD lock by its open file's address, and may give that to a new one
+	// before it has reported the old one's last close.
+	byFile map[*File]lock.Ranges
 	lease  *lease // nil while it holds nothing
 	// These are of the latest request for a lock.
 	file    *File
@@ -102,9 +111,10 @@ type holding struct {
 }
 
 // New returns an empty table. It talks to the cluster only once a lock is asked for.
-func New(p *pool.Pool, self nfsclient.Cred, logger *slog.Logger) *Table {
+func New(p *pool.Pool, self nfsclient.Cred, isBacklogged func() bool, logger *slog.Logger) *Table {
 	return &Table{
-		pool: p, leases: newLeases(p, self, logger), logger: logger, awaits: semaphore.NewWeighted(maxAwaits),
+		isBacklogged: isBacklogged,
+		pool:         p, leases: newLeases(p, self, logger), logger: logger, awaits: semaphore.NewWeighted(maxAwaits),
 		holdings: map[uint64]map[uint64]*holding{}, writers: map[*holding]struct{}{},
 	}
 }
@@ -125,7 +135,12 @@ func (t *Table) Test(ctx context.Context, r Request) (*nfsclient.Lock, error) {
 		return nil, err
 	}
 	defer t.leases.put(l)
-	return t.client(r.File).TestLock(ctx, r.File.Handle, l.id, r.wire())
+	hadClosedRivals := t.hasClosedRivals(r)
+	conflict, err := t.client(r.File).TestLock(ctx, r.File.Handle, l.id, r.wire())
+	if conflict != nil && hadClosedRivals && t.awaitClosedRivals(ctx, r) {
+		return t.client(r.File).TestLock(ctx, r.File.Handle, l.id, r.wire())
+	}
+	return conflict, err
 }
 
 func (t *Table) client(f *File) nfsclient.Client { return t.pool.Client(f.Cred, f.Affinity) }
@@ -136,7 +151,14 @@ func (t *Table) Lock(ctx context.Context, r Request) error {
 	if err := t.awaitClosings(ctx, r.File.Ino); err != nil {
 		return err
 	}
-	err := t.inTurn(ctx, t.use(r.File.Ino, r.Owner), func(h *holding) error { return t.lock(ctx, h, r) })
+	try := func() error {
+		return t.inTurn(ctx, t.use(r.File.Ino, r.Owner), func(h *holding) error { return t.lock(ctx, h, r) })
+	}
+	hadClosedRivals := t.hasClosedRivals(r)
+	err := try()
+	if errors.Is(err, ErrConflict) && hadClosedRivals && t.awaitClosedRivals(ctx, r) {
+		err = try()
+	}
 	// As on Linux, an flock that cannot change its mode is given up. Otherwise two readers
 	// that both want to write would wait for each other for ever.
 	if errors.Is(err, ErrConflict) && r.IsFlock {
@@ -186,11 +208,7 @@ func (t *Table) Release(f *File) {
 	defer close(closed)
 	for _, h := range t.beginClosing(f, closed) {
 		t.inTurn(context.Background(), h, func(h *holding) error {
-			// The kernel numbers such an owner by its address, which a new open file may have by now.
-			if t.fileOf(h) != f {
-				return nil
-			}
-			err := t.unlock(h, Request{File: f, Owner: h.owner, Range: lock.Range{End: lock.ToEnd}})
+			err := t.unlockTakenThrough(h, f)
 			if err != nil {
 				t.logger.Error("could not release the lock of a closed file; see 'shoal locks list'", "inode", f.Ino, "error", err)
 			}
@@ -203,7 +221,7 @@ func (t *Table) beginClosing(f *File, closed chan struct{}) (closing []*holding)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, h := range t.holdings[f.Ino] {
-		if h.file == f {
+		if h.file == f || h.byFile[f] != nil {
 			h.users++
 			h.closing = closed
 			closing = append(closing, h)
@@ -212,10 +230,18 @@ func (t *Table) beginClosing(f *File, closed chan struct{}) (closing []*holding)
 	return closing
 }
 
-func (t *Table) fileOf(h *holding) *File {
+func (t *Table) unlockTakenThrough(h *holding, f *File) (err error) {
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	return h.file
+	taken := h.byFile[f]
+	if len(h.byFile) == 1 && taken != nil {
+		taken = lock.Ranges{{End: lock.ToEnd}} // One call will do.
+	}
+	t.mu.Unlock()
+	for _, r := range taken {
+		r.Mode = lock.Unlocked
+		err = errors.Join(err, t.unlock(h, Request{File: f, Owner: h.owner, Range: r}))
+	}
+	return err
 }
 
 // awaitClosings is needed because close(2) returns before the kernel reports a last close.
@@ -299,7 +325,7 @@ func (t *Table) unlock(h *holding, r Request) error {
 	t.flush(h)
 	err := t.set(h, l, r)
 	if errors.Is(err, nfsclient.ErrExpired) {
-		t.record(h, l, r.Range)
+		t.record(h, l, r)
 		return nil
 	}
 	return err
@@ -317,15 +343,20 @@ func (t *Table) set(h *holding, l *lease, r Request) error {
 	case !granted:
 		return ErrConflict
 	}
-	t.record(h, l, r.Range)
+	t.record(h, l, r)
 	return nil
 }
 
 // record also makes the holding use its lease for as long as it holds anything.
-func (t *Table) record(h *holding, l *lease, change lock.Range) {
+func (t *Table) record(h *holding, l *lease, change Request) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	h.ranges = h.ranges.With(change)
+	h.ranges = h.ranges.With(change.Range)
+	for f, taken := range h.byFile {
+		h.byFile[f] = taken.With(lock.Range{Start: change.Start, End: change.End, Mode: lock.Unlocked})
+	}
+	h.byFile[change.File] = h.byFile[change.File].With(change.Range)
+	maps.DeleteFunc(h.byFile, func(_ *File, taken lock.Ranges) bool { return len(taken) == 0 })
 	switch {
 	case len(h.ranges) > 0 && h.lease == nil:
 		h.lease = l
@@ -357,7 +388,7 @@ func (t *Table) use(ino, owner uint64) *holding {
 	defer t.mu.Unlock()
 	h := t.holdings[ino][owner]
 	if h == nil {
-		h = &holding{ino: ino, owner: owner}
+		h = &holding{ino: ino, owner: owner, byFile: map[*File]lock.Ranges{}}
 		if t.holdings[ino] == nil {
 			t.holdings[ino] = map[uint64]*holding{}
 		}
