@@ -95,7 +95,12 @@ func Start(ctx context.Context, o Options) (*Mount, error) {
 		server.Serve()
 		fs.close()
 	}()
-	if err := raiseKernelReadAhead(o.Dir); err != nil {
+	device, err := deviceOf(o.Dir)
+	if err == nil {
+		fs.locks.SetDevice(device)
+		err = raiseKernelReadAhead(device)
+	}
+	if err != nil {
 		o.Logger.Info("mapped files will be read in smaller pieces", "reason", err)
 	}
 	return m, nil
@@ -181,12 +186,14 @@ func fuseOptions(o Options) *fuse.MountOptions {
 	}
 }
 
-// raiseKernelReadAhead goes through sysfs, because FUSE itself can only lower it.
-func raiseKernelReadAhead(dir string) error {
+func deviceOf(dir string) (uint64, error) {
 	var stat unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &stat); err != nil {
-		return err
-	}
-	device := fmt.Sprintf("%d:%d", stat.Dev_major, stat.Dev_minor)
-	return os.WriteFile(filepath.Join("/sys/class/bdi", device, "read_ahead_kb"), []byte(strconv.Itoa(kernelReadAhead>>10)), 0)
+	err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &stat)
+	return unix.Mkdev(stat.Dev_major, stat.Dev_minor), err
+}
+
+// raiseKernelReadAhead goes through sysfs, because FUSE itself can only lower it.
+func raiseKernelReadAhead(device uint64) error {
+	name := fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))
+	return os.WriteFile(filepath.Join("/sys/class/bdi", name, "read_ahead_kb"), []byte(strconv.Itoa(kernelReadAhead>>10)), 0)
 }

@@ -186,7 +186,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
 	closedAt := fs.pool.Now()
-	defer fs.locks.NoteClose(f.lockable)
+	defer fs.locks.NoteClose(f.lockable, in.Pid)
 	err := fs.releaseLocksOf(r.ctx, in.LockOwner, f)
 	if f.writable {
 		err = cmp.Or(f.sync(r.ctx), err)

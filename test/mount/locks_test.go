@@ -2,6 +2,7 @@ package mount
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -47,6 +48,7 @@ func TestLocks(t *testing.T) {
 		"ALockMakesACachedFileCurrent":           aLockMakesACachedFileCurrent,
 		"ALateReportOfACloseIsWaitedFor":         aLateReportOfACloseIsWaitedFor,
 		"AnOwnersNumberMayPassToAnotherOpenFile": anOwnersNumberMayPassToAnotherOpenFile,
+		"AJobThatInheritedAnFlockIsFenced":       aJobThatInheritedAnFlockIsFenced,
 		"AChildCannotTruncateUnderALostLock":     aChildCannotTruncateUnderALostLock,
 		"AnyDescriptorsUnlockFlushesPages":       anyDescriptorsUnlockFlushesPages,
 	} {
@@ -336,4 +338,27 @@ func aLockMakesACachedFileCurrent(s scene) {
 	if got := string(must(io.ReadAll(file))); got != "first, second" {
 		s.Errorf("under a lock the file reads as %q", got)
 	}
+}
+
+// The shell that took the lock has ended, and has left it to the job that it started.
+func aJobThatInheritedAnFlockIsFenced(s scene) {
+	s.requireProgram("flock")
+	const script = `exec 9>"$0/locked" 8<&0 && flock 9 && { (read broken <&8; printf stale >"$0/beside") & }`
+	jobsInput, input, err := os.Pipe()
+	s.check(err)
+	defer input.Close()
+	output, jobsOutput, err := os.Pipe()
+	s.check(err)
+	defer output.Close()
+	shell := exec.Command("sh", "-c", script, s.here)
+	shell.Stdin, shell.Stdout, shell.Stderr = jobsInput, jobsOutput, jobsOutput
+	s.check(errors.Join(shell.Run(), jobsInput.Close(), jobsOutput.Close()))
+
+	s.breakLocksOn("/locked")
+	s.check(flock(s.open(s.there+"/locked", readWrite), unix.F_WRLCK, false))
+	s.write(s.there+"/beside", []byte("new"))
+	s.write(s.here+"/unrelated", []byte("is not under the lock"))
+	must(fmt.Fprintln(input))
+	must(io.ReadAll(output))
+	s.wantContent(s.there+"/beside", []byte("new"))
 }

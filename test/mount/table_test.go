@@ -51,7 +51,7 @@ func aLateReportOfACloseIsWaitedFor(s scene) {
 	closed = open()
 	s.check(table.Lock(s.Context(), oneByte(closed, 1, 0)))
 	s.wantError(table.Lock(s.Context(), oneByte(open(), 2, 0)), locks.ErrConflict)
-	table.NoteClose(closed)
+	table.NoteClose(closed, 0)
 	s.check(table.Lock(s.Context(), oneByte(open(), 2, 0)))
 }
 

@@ -20,14 +20,22 @@ const (
 	reportPoll     = 2 * time.Millisecond
 )
 
-// NoteClose is for each close(2) of a descriptor.
-func (t *Table) NoteClose(f *File) {
-	if t.IsEmpty() {
+// NoteClose is for each close(2) of a descriptor, by the given thread.
+func (t *Table) NoteClose(f *File, thread uint32) {
+	if !t.mayHaveLocksOn(f.Ino) {
 		return
 	}
+	family := t.families.of(thread)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	f.closedAt = time.Now()
+	t.noteHolderClosed(f, family)
+}
+
+func (t *Table) mayHaveLocksOn(ino uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.holdings[ino]) > 0
 }
 
 // awaitClosedRivals reports whether it is worth asking again.

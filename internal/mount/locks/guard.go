@@ -17,7 +17,8 @@ import (
 //
 //   - it is to the locked file, by the process or through the open file that took the lock; or
 //   - it is to anything on this mount, by a process that holds the lock exclusively. With
-//     flock, that includes the process's descendants.
+//     flock, that includes the process's descendants. Once it has closed its descriptor, as
+//     by ending, that includes whoever has the file open, and their descendants.
 //
 // Such a change carries the lock's lease, and the cluster refuses it once that has ended.
 
@@ -37,6 +38,7 @@ func (t *Table) LeaseFor(c Change) nfsclient.Lease {
 		return nfsclient.Lease{}
 	}
 	family := t.families.of(c.Thread)
+	open := t.openInFamily(family)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var chosen *lease
@@ -50,12 +52,12 @@ func (t *Table) LeaseFor(c Change) nfsclient.Lease {
 		}
 	}
 	for _, h := range t.holdings[c.Ino] {
-		if h.lease != nil && (c.Thread == 0 || h.file == c.File || h.isHeldBy(family)) {
+		if h.lease != nil && (c.Thread == 0 || h.file == c.File || h.isHeldBy(family) || h.isLeftTo(open)) {
 			cover(h)
 		}
 	}
 	for h := range t.writers {
-		if h.isHeldBy(family) {
+		if h.isHeldBy(family) || h.isLeftTo(open) {
 			cover(h)
 		}
 	}

@@ -74,9 +74,10 @@ type Table struct {
 	leases *leases
 	logger *slog.Logger
 	// size counts the holdings, so that a mount which has none need not take mu.
-	size     atomic.Int64
-	families families
-	awaits   *semaphore.Weighted
+	size      atomic.Int64
+	families  families
+	openFiles openFiles
+	awaits    *semaphore.Weighted
 	// isBacklogged reports whether the kernel may be holding back its reports of last closes.
 	isBacklogged func() bool
 
@@ -104,6 +105,8 @@ type holding struct {
 	file    *File
 	process uint32
 	isFlock bool
+	// isLeft says that the process has closed its descriptor of an flock: see heirs.go.
+	isLeft bool
 	// written are the open files that have been written under it since its last release.
 	written map[*File]struct{}
 	// closing, if not nil, is closed once the last close of a file has been dealt with.
@@ -288,6 +291,7 @@ func (t *Table) lock(ctx context.Context, h *holding, r Request) error {
 	holder := t.holderOf(r)
 	t.mu.Lock()
 	h.file, h.process, h.isFlock = r.File, holder, r.IsFlock
+	h.isLeft = false
 	held, l := h.ranges, h.lease
 	t.mu.Unlock()
 	// If the caller has been killed, its file may be closed already, and nothing would
