@@ -227,9 +227,11 @@ func (p *Pool) link(ctx context.Context, f *frontend, refuses bool) {
 	p.update(func() {
 		f.refuses = refuses
 		if f.link != nil {
+			f.link.refuses.Store(refuses)
 			return
 		}
 		link := newLink(ctx, p, f.address)
+		link.refuses.Store(refuses)
 		f.link = link
 		p.workers.Go(func() {
 			link.watch()

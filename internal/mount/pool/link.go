@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io"
-	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -56,6 +55,8 @@ type Link struct {
 	heard   atomic.Bool   // from the front-end, since the last tick
 	pinging atomic.Bool   // a ping has no answer yet
 	used    chan struct{} // wakes watch
+	// refuses is the frontend's field of that name.
+	refuses atomic.Bool
 }
 
 // A channel is a connection that is made when it is needed.
@@ -114,7 +115,7 @@ func (l *Link) attempt(ctx context.Context, call *nfsclient.Call) error {
 		return fmt.Errorf("%w: %w", nfsclient.ErrBroken, err)
 	}
 	channel := l.channelFor(call)
-	conn, err := channel.enter(l.dialPrivileged, &l.pool.clock)
+	conn, err := channel.enter(l.connect)
 	if err != nil {
 		l.end(err)
 		return err
@@ -139,20 +140,42 @@ func (l *Link) channelFor(call *nfsclient.Call) *channel {
 	return &l.calls
 }
 
-func (l *Link) dialPrivileged() (*net.TCPConn, error) {
-	return l.pool.dialer.dialPrivileged(l.life, l.address)
+// connect probes each new connection. While the link was idle its address may have passed
+// to another cluster, whose ESTALE a program would take for the loss of its file.
+func (l *Link) connect() (*nfsclient.Conn, error) {
+	socket, err := l.pool.dialer.dialPrivileged(l.life, l.address)
+	if err != nil {
+		return nil, err
+	}
+	conn := nfsclient.NewDatingConn(socket, &l.pool.clock)
+	if l.refuses.Load() {
+		return conn, nil // It is used only when no other can be, so that programs get the refusal.
+	}
+	if _, err := (nfsclient.Client{Transport: conn, Cred: l.pool.options.Cred}).Frontends(l.life, l.pool.root); err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("%w: %w", nfsclient.ErrBroken, err)
+	}
+	return conn, nil
+}
+
+func (l *Link) connectForPings() (*nfsclient.Conn, error) {
+	socket, err := l.pool.dialer.dial(l.life, l.address)
+	if err != nil {
+		return nil, err
+	}
+	return nfsclient.NewDatingConn(socket, &l.pool.clock), nil
 }
 
 // enter replaces a connection that broke while nobody was using it.
-func (c *channel) enter(dial func() (*net.TCPConn, error), clock *nfsclient.Clock) (*nfsclient.Conn, error) {
+func (c *channel) enter(connect func() (*nfsclient.Conn, error)) (*nfsclient.Conn, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.conn == nil || (c.users == 0 && c.conn.Err() != nil) {
-		socket, err := dial()
+		conn, err := connect()
 		if err != nil {
 			return nil, err
 		}
-		c.conn = nfsclient.NewDatingConn(socket, clock)
+		c.conn = conn
 	}
 	c.users++
 	return c.conn, nil
@@ -231,7 +254,7 @@ func (l *Link) hasAlternative() bool {
 
 func (l *Link) ping() {
 	defer l.pinging.Store(false)
-	conn, err := l.pings.enter(func() (*net.TCPConn, error) { return l.pool.dialer.dial(l.life, l.address) }, &l.pool.clock)
+	conn, err := l.pings.enter(l.connectForPings)
 	if err != nil {
 		return
 	}

@@ -119,3 +119,20 @@ func TestARemovalIsNotSentAgainOnceTheClusterMayHaveForgottenIt(t *testing.T) {
 		t.Errorf("got %v, after %d removals", err, c.Removals())
 	}
 }
+
+func TestNoCallGoesToAnAddressThatHasPassedToAnotherCluster(t *testing.T) {
+	t.Parallel()
+	c := pooltest.New(t, 2)
+	p := c.Open()
+	c.Frontends()[1].Defect()
+	for affinity := range pool.Affinity(32) {
+		if err := write(t.Context(), p, affinity); err != nil {
+			t.Fatal(err)
+		}
+	}
+
+	c.Frontends()[0].Defect()
+	if err := write(t.Context(), p, 0); !errors.Is(err, nfsclient.ErrStale) {
+		t.Errorf("when all refuse, a write ends with %v", err)
+	}
+}

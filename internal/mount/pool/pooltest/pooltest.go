@@ -63,6 +63,7 @@ type Frontend struct {
 	verifier uint64
 	unstable []extent
 	frozen   bool
+	foreign  bool
 	delay    time.Duration
 	hangUps  []context.CancelFunc
 }
@@ -202,6 +203,20 @@ func (f *Frontend) HangUp() {
 	})
 }
 
+// Defect restarts the front-end for another cluster, to which every handle is stale.
+func (f *Frontend) Defect() {
+	f.cluster.locked(func() { f.foreign = true })
+	f.HangUp()
+}
+
+func (f *Frontend) answersStale(call *rpc.Call) (isForeign bool) {
+	f.cluster.locked(func() { isForeign = f.foreign })
+	if isForeign {
+		call.Reply.Uint32(uint32(nfsclient.ErrStale), 0, 0)
+	}
+	return isForeign
+}
+
 func serveMount(_ context.Context, call *rpc.Call) error {
 	call.Reply.Uint32(0)
 	call.Reply.String("the handle")
@@ -210,6 +225,9 @@ func serveMount(_ context.Context, call *rpc.Call) error {
 }
 
 func (f *Frontend) serveFrontends(ctx context.Context, call *rpc.Call) error {
+	if f.answersStale(call) {
+		return nil
+	}
 	addresses := f.cluster.addresses()
 	call.Reply.Uint32(0, uint32(len(addresses)))
 	for _, address := range addresses {
@@ -235,6 +253,9 @@ func (f *Frontend) hold(ctx context.Context, d time.Duration) error {
 }
 
 func (f *Frontend) serveNFS(ctx context.Context, call *rpc.Call) error {
+	if f.answersStale(call) {
+		return nil
+	}
 	c := f.cluster
 	var delay time.Duration
 	if call.Procedure == procWrite {
