@@ -211,6 +211,8 @@ type account struct {
 	holdings int
 	answers  []answer // oldest first
 	tickets  []ticket // oldest first
+
+	grown int // is not stored: the bytes that its holdings have gained since it was read
 }
 
 // An account keeps this many of each, and then forgets the oldest. A copy of a request

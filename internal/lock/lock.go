@@ -87,13 +87,17 @@ type Manager struct {
 	hasRoom func() bool
 	queues  queues
 	turns   turns
+	shares  shares
 }
 
 // Open returns the locks of a cluster. New locks are refused while hasRoom returns false.
 func Open(s *cluster.Session, db *txn.DB, hasRoom func() bool) *Manager {
 	db.Expect(keyspace.Locks, checkRecord)
 	db.Declare(keyspace.Locks, txn.Region{Unit: summaryKeySize})
-	return &Manager{session: s, db: db, hasRoom: hasRoom, queues: newQueues(), turns: turns{byAccount: map[string]*turn{}}}
+	return &Manager{
+		session: s, db: db, hasRoom: hasRoom, queues: newQueues(), turns: turns{byAccount: map[string]*turn{}},
+		shares: shares{limit: MaxBytesPerAddress, grown: map[string]int{}},
+	}
 }
 
 // Test returns a lock that is in the way of want, or nil if there is none.
@@ -148,8 +152,12 @@ var (
 // It needs no stamp however late it is, since the ticket shows that the client still waits.
 func (m *Manager) Claim(ctx context.Context, want Lock) (granted bool, _ error) {
 	key := accountKey(want.Owner.Client, want.File)
+	if m.hasUsedItsShare(want.Address) {
+		return false, ErrTooMany
+	}
+	var a account
 	err := m.runInTurn(txn.WithoutRequest(ctx), key, func(tx *txn.Tx) (err error) {
-		a := decodeAccount(tx.Get(key))
+		a = decodeAccount(tx.Get(key))
 		switch {
 		case a.hasTicket(ticketFor(want)):
 		case isHeld(tx, want):
@@ -162,6 +170,9 @@ func (m *Manager) Claim(ctx context.Context, want Lock) (granted bool, _ error) 
 		}
 		return err
 	})
+	if err == nil {
+		m.shares.note(want.Address, a.grown)
+	}
 	return granted && err == nil, translate(err)
 }
 
@@ -170,6 +181,8 @@ func (m *Manager) Claim(ctx context.Context, want Lock) (granted bool, _ error) 
 func (m *Manager) answer(ctx context.Context, r Request, want Lock, decide func(*txn.Tx, *account) (bool, error)) (verdict bool, _ error) {
 	key := accountKey(want.Owner.Client, want.File)
 	takes := want.Mode != Unlocked
+	isOverShare := takes && m.hasUsedItsShare(want.Address)
+	var a account
 	r.Guard = nil // watchClient does that work, at less cost.
 	err := m.runInTurn(txn.WithRequest(ctx, m.db.NewRequest(r.Arrival)), key, func(tx *txn.Tx) (err error) {
 		if err := watchClient(tx, want.Owner.Client); err != nil {
@@ -177,12 +190,12 @@ func (m *Manager) answer(ctx context.Context, r Request, want Lock, decide func(
 			return err
 		}
 		old := tx.Get(key)
-		a := decodeAccount(old)
+		a = decodeAccount(old)
 		var isRepeat bool
 		if verdict, isRepeat = a.verdictOf(r.ID); isRepeat {
 			return nil
 		}
-		if !m.hasRoom() && (takes || old == nil) {
+		if isOverShare || (!m.hasRoom() && (takes || old == nil)) {
 			tx.TraceOnlyExisting()
 			if takes {
 				return ErrTooMany
@@ -201,6 +214,7 @@ func (m *Manager) answer(ctx context.Context, r Request, want Lock, decide func(
 	if err != nil {
 		return false, translate(err)
 	}
+	m.shares.note(want.Address, a.grown)
 	if verdict {
 		m.queues.nudge(want.File)
 	}
@@ -247,6 +261,7 @@ func (m *Manager) replaceHolding(tx *txn.Tx, a *account, old, next holding, isCl
 	if bytes.Equal(tx.Get(key), value) {
 		return nil
 	}
+	a.grown += next.size() - old.size()
 	a.holdings += next.ranges.count() - old.ranges.count()
 	if len(value) > txn.MaxValue || a.holdings > MaxOwnersPerFileAndClient {
 		return ErrTooMany

@@ -455,6 +455,40 @@ func TestLimits(t *testing.T) {
 	})
 }
 
+func TestOneAddressCannotTakeAllTheRoomForLocks(t *testing.T) {
+	run(t, 1, func(w *world) {
+		const limit, leastSize = 4000, 40
+		frontends := []*frontend{w.start(), w.start()}
+		for _, f := range frontends {
+			f.locks.SetBytesPerAddress(limit)
+		}
+		from := func(address string, n int) lock.Lock {
+			l := whole(lock.File(1+n), host(n), lock.Shared) // A client can name itself as it likes.
+			l.Address = address
+			return l
+		}
+		var taken []lock.Lock
+		for n := range 500 {
+			time.Sleep(100 * time.Millisecond)
+			l := from("10.0.0.66", n)
+			if _, err := frontends[n%2].locks.Set(ctx, w.call(), l); !errors.Is(err, lock.ErrTooMany) {
+				w.Must(err)
+				taken = append(taken, l)
+			}
+		}
+		if len(taken) > 2*limit/leastSize {
+			w.Fatalf("one address has %d locks", len(taken))
+		}
+		w.set(frontends[0], from("10.0.0.1", 1000), true)
+
+		for _, l := range taken {
+			w.set(frontends[0], released(l), true)
+		}
+		time.Sleep(2 * time.Second)
+		w.set(frontends[1], taken[0], true)
+	})
+}
+
 func TestFsckFindsBrokenLocks(t *testing.T) {
 	// The keys are those of two accounts, the summary and two holdings, in that order.
 	const summary, firstHolding, secondHolding = 2, 3, 4

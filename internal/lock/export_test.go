@@ -1,0 +1,4 @@
+package lock
+
+// SetBytesPerAddress lets a test reach that limit with a few locks.
+func (m *Manager) SetBytesPerAddress(limit int) { m.shares.limit = limit }
