@@ -96,6 +96,17 @@ func (d diagnosis) needy() stripSet { return d.in[suspect] | d.in[lacking] | d.l
 
 func (d diagnosis) readable() bool { return (d.in[away] | d.in[lost]).count() <= parityStrips }
 
+// isBeyondMending reports whether a segment lacks more strips than parity can restore,
+// and none of those is on a drive that is worth waiting for.
+func (seg *segment) isBeyondMending(m *cluster.Map, d diagnosis) bool {
+	for i, st := range seg.strips {
+		if (d.in[away] | d.in[lost]).has(i) && !m.Drives[st.drive].Gone() {
+			return false
+		}
+	}
+	return seg.state == closed && !d.readable()
+}
+
 // keepRebuilding restores the redundancy that the map says is missing or in doubt.
 func (t *tender) keepRebuilding(ctx context.Context) {
 	var seen *cluster.Map
@@ -153,7 +164,7 @@ func (t *tender) rebuild(ctx context.Context, m *cluster.Map) (records int, busy
 			if seg.state == empty || !seg.knownTo(m) {
 				return
 			}
-			if d := seg.diagnose(m, now); (d.needy() != 0 || seg.damaged) && d.readable() {
+			if d := seg.diagnose(m, now); (d.needy() != 0 || seg.damaged) && (d.readable() || seg.isBeyondMending(m, d)) {
 				if busy = true; t.ready("rebuild", seg.id) {
 					patients = append(patients, &patient{seg.id, d.margin(), d.in[suspect] != 0})
 				}
@@ -225,6 +236,11 @@ func (t *tender) restore(ctx context.Context, id SegmentID) error {
 		m, err := t.mapFor(ctx, seg)
 		if err != nil {
 			return err
+		}
+		// Pieces that lie wholly on the other strips can still be read, but have no redundancy.
+		// The rest stay where they are, in case a drive comes back.
+		if seg.isBeyondMending(m, seg.diagnose(m, t.session.Now())) {
+			break
 		}
 		seg, homeless, err := t.placeStrips(ctx, m, seg, refusals > 0)
 		if err != nil {

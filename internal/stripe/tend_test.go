@@ -337,6 +337,50 @@ func TestTooManyLossesDestroyNothing(t *testing.T) {
 	})
 }
 
+func TestWhatSurvivesThreeLostDrivesIsProtectedAgain(t *testing.T) {
+	for _, remedy := range []string{"the damaged files are deleted", "a drive comes back"} {
+		t.Run(remedy, func(t *testing.T) {
+			scenario(t, clustertest.Options{Enclosures: 5, Seed: 1}, func(r *rig) {
+				f := r.join()
+				files := f.createMany(120, smallWrite) // enough that the cleaner leaves their segment alone
+				r.letClose()
+				seg, m := f.segmentOf(files[0]), f.session.Map()
+				// These three are in two enclosures, so that the metadata survives them.
+				byEnclosure := slices.SortedFunc(slices.Values(seg.strips), func(a, b strip) int {
+					return int(m.Drives[a.drive].Enclosure) - int(m.Drives[b.drive].Enclosure)
+				})
+				for _, st := range byEnclosure[:3] {
+					f.drive(st.drive).Lose()
+					letMapSettle()
+				}
+				f.tending()
+				time.Sleep(10 * time.Second)
+
+				var damaged []uint64
+				for _, file := range files {
+					if err := f.verify(r.ctx, file); errors.Is(err, ErrDamaged) {
+						damaged = append(damaged, file)
+					} else if err != nil || f.segmentOf(file).id == seg.id {
+						r.Fatalf("file %d has not been moved, and reads with %v", file, err)
+					}
+				}
+				if len(damaged) == 0 || len(damaged) == len(files) {
+					r.Fatalf("%d files of %d are damaged", len(damaged), len(files))
+				}
+				if remedy == "a drive comes back" {
+					f.drive(byEnclosure[0].drive).Recover()
+				} else {
+					for _, file := range damaged {
+						f.remove(file)
+					}
+				}
+				r.within(time.Minute, f.sound)
+				f.verifyAll()
+			})
+		})
+	}
+}
+
 func TestIdleUpkeepIsCheap(t *testing.T) {
 	scenario(t, clustertest.Options{}, func(r *rig) {
 		f := r.join().tending()
