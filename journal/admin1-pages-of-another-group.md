@@ -7,8 +7,8 @@ and the group's rebuild never ended. The tester of the operator's tools found it
 Each looked like a damaged copy, and when its cell was first claimed, only blank heirs were left to say otherwise.
 
 **Fix.** A rebuild reads the marks of the whole tract. Where a member that is not Full has a mark and a garbled header in a cell that the group has never used, it zeroes them.
-A claim also passes over a damaged cell.
+A claim also passes over a damaged cell. And a retired enclosure's drives are no longer admitted in a later one at the same addresses.
 
-**Test.** `internal/cell`: `AnOldDiskKeepsNoPagesOfAnotherGroup`.
+**Tests.** `internal/cell`: `AnOldDiskKeepsNoPagesOfAnotherGroup` and `LeftoversDoNotMakeAGroupWaitForItsAbsentee`. `internal/cluster`: `ARetiredEnclosuresDrivesDoNotFitItsSuccessor`.
 
 **Cost.** A rebuild or a restart reads four bytes from each member for every cell, where it read them only for those in use. No change of format.

@@ -349,15 +349,19 @@ func (g group) weigh(replicas []replica) confidence {
 // needsAbsentee reports whether the page may have an acked version that only an absentee
 // still holds. That is so if every Full member has lost its copy.
 func (g group) needsAbsentee(replicas []replica) bool {
-	if !g.m.HasCopyElsewhere(*g.Group) || neverWritten(replicas) {
+	if !g.m.HasCopyElsewhere(*g.Group) {
 		return false
 	}
+	wasWritten := false
 	for i, r := range replicas {
-		if g.Members[i].State == cluster.Full && !r.rotten && !r.untouched() {
+		isFull := g.Members[i].State == cluster.Full
+		if isFull && !r.rotten && !r.untouched() {
 			return false
 		}
+		// On any other member, a garbled header may be all that is left of another group's page.
+		wasWritten = wasWritten || r.hasVersion() || isFull && r.garbled
 	}
-	return true
+	return wasWritten
 }
 
 // condemn gives a cell up, if its copies are still as they were. They were not

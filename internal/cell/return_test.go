@@ -1,6 +1,7 @@
 package cell_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -166,5 +167,18 @@ func TestAGarbledHeaderInAnUnusedCellCastsNoDoubtOnOtherDrives(t *testing.T) {
 				s.Errorf("drive %d is %v", x.Drive, x.State)
 			}
 		}
+	})
+}
+
+func TestLeftoversDoNotMakeAGroupWaitForItsAbsentee(t *testing.T) {
+	play(t, func(s *scene) {
+		unused := s.plantLeftovers()
+		s.members[0].Touch()
+		s.Enclosure(s.members[1].enclosure).Freeze()
+		time.Sleep(5 * time.Second)
+		ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+		defer cancel()
+		_, err := s.b.Read(ctx, unused)
+		s.Must(err)
 	})
 }

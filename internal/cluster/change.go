@@ -161,7 +161,8 @@ func Remove(drives ...DriveID) Change {
 			}
 			drive.State, drive.Since, drive.Draining = Removed, d.seen.now, false
 			if len(d.DrivesOf(drive.Enclosure)) == 0 {
-				d.Enclosures[drive.Enclosure].Servers = nil
+				// The origin is kept, so that its drives cannot pass for those of a successor at its addresses.
+				d.Enclosures[drive.Enclosure] = Enclosure{Origin: d.Enclosures[drive.Enclosure].origin()}
 			}
 		}
 		return nil

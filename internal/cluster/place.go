@@ -192,7 +192,7 @@ func (d *draft) startMoves() (started bool) {
 		}
 	}
 	for id, g := range d.Groups {
-		if len(g.Members) != Copies || !d.Usable(g) {
+		if len(g.Members) != Copies || len(g.Absent) > 0 || !d.Usable(g) {
 			continue
 		}
 		for _, x := range slices.SortedStableFunc(slices.Values(g.Members), func(a, b Member) int { return d.load[b.Drive] - d.load[a.Drive] }) {
@@ -202,7 +202,7 @@ func (d *draft) startMoves() (started bool) {
 			}
 			rest := without(g.Members, x)
 			// A drive that keeps rotting may never be Full again, and must still be drained.
-			isRotting := draining && x.Rotted && len(g.Absent) == 0 && (Group{Members: rest}).Whole()
+			isRotting := draining && x.Rotted && (Group{Members: rest}).Whole()
 			if !g.Whole() && !isRotting {
 				continue
 			}

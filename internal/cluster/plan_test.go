@@ -273,3 +273,18 @@ func BenchmarkPlanAtFullSize(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(body)), "map-bytes")
 }
+
+func TestARetiredEnclosuresDrivesDoNotFitItsSuccessor(t *testing.T) {
+	m := testMap(5, 3)
+	retired, servers := m.DrivesOf(4), m.Enclosures[4].Servers
+	for _, change := range []Change{Drain(retired...), Remove(retired...)} {
+		next, err := change.plan(nil, m, healthy(m))
+		if err != nil {
+			t.Fatal(err)
+		}
+		m = project(next)
+	}
+	if ownerAt(m.ID, m.newEnclosure(servers), 0) == m.Drives[retired[0]].Owner {
+		t.Error("a new enclosure at the same addresses would admit them")
+	}
+}
