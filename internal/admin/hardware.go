@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"shoal/internal/cluster"
+	"shoal/internal/stripe"
 )
 
 const (
 	progressInterval = 500 * time.Millisecond
 	// settleTime without a group on the move means that the front-ends have no more to start.
 	settleTime = 3 * time.Second
-	// maxFillAfterDrain leaves room for stripes that get narrower, and so take more space.
+	// maxFillAfterDrain leaves room for rebuilding.
 	maxFillAfterDrain = 0.8
 )
 
@@ -45,17 +46,19 @@ func (l Layers) FillAfterDrain(ctx context.Context, drives []cluster.DriveID) (f
 	if err != nil {
 		return 0, err
 	}
-	var zones, staying float64
-	for id, d := range l.Session.Map().Drives {
-		if d.State == cluster.Up && !d.Draining {
-			zones += float64(d.BulkZones)
-			if !slices.Contains(drives, cluster.DriveID(id)) {
-				staying += float64(d.BulkZones)
+	m := l.Session.Map()
+	var serving, staying []cluster.DriveID
+	for i, d := range m.Drives {
+		if id := cluster.DriveID(i); d.State == cluster.Up && !d.Draining {
+			serving = append(serving, id)
+			if !slices.Contains(drives, id) {
+				staying = append(staying, id)
 			}
 		}
 	}
-	fill := Space{usage.Capacity - usage.Free, usage.Capacity}.Fill() * zones / staying
-	if staying < zones && fill > maxFillAfterDrain {
+	shrinkage := float64(stripe.DataZones(m, serving)) / float64(max(stripe.DataZones(m, staying), 1))
+	fill := Space{usage.Capacity - usage.Free, usage.Capacity}.Fill() * shrinkage
+	if len(staying) < len(serving) && fill > maxFillAfterDrain {
 		return 0, fmt.Errorf("%w: the other drives would be %.0f%% full, and rebuilding needs room: delete data or add hardware first", cluster.ErrRefused, 100*fill)
 	}
 	return fill, nil

@@ -49,6 +49,16 @@ func (t tier) dataBlocks(m *cluster.Map, room []int64) int64 {
 	return dataIn(int64(best))
 }
 
+// DataZones returns how many zones' worth of data some drives can hold, after parity. An enclosure
+// takes only so much of each stripe, so one that is larger than the others adds less than its size.
+func DataZones(m *cluster.Map, drives []cluster.DriveID) int64 {
+	zones := make([]int64, len(m.Drives))
+	for _, id := range drives {
+		zones[id] = int64(m.Drives[id].BulkZones)
+	}
+	return bulk.dataBlocks(m, zones)
+}
+
 // widest returns the width of the widest stripe on drives with so much room.
 func (t tier) widest(m *cluster.Map, room []int64) (width int) {
 	strips := make([]int, len(m.Enclosures))

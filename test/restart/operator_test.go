@@ -277,3 +277,24 @@ func TestASmallerReplacementDriveIsRebuilt(t *testing.T) {
 		s.Must(s.readBack())
 	})
 }
+
+// An enclosure takes at most two strips of a stripe, so most of the large one's room is of no use.
+func TestADrainForetellsTheFillWithDrivesOfTwoSizes(t *testing.T) {
+	operate(t, clustertest.Options{Enclosures: 3}, func(s *site) {
+		tool := s.tool()
+		defer tool.Close()
+		old := tool.Session.Map().DrivesOf(0)
+		_, err := tool.Session.Apply(s.Context(), cluster.AddReplacement(s.AddEnclosureOf(4<<30).Addresses(), old))
+		s.Must(err)
+		s.store(100, 1<<20)
+		time.Sleep(time.Minute)
+		used := s.awaitHealth().Data.Used
+		foretold, err := tool.Layers().FillAfterDrain(s.Context(), old)
+		s.Must(err)
+		s.Must(s.drain(5*time.Minute, "enc0"))
+		time.Sleep(time.Minute)
+		if fill := float64(used) / float64(s.awaitHealth().Data.Capacity); fill > 1.25*foretold {
+			s.Errorf("what was in use takes %.1f%%, and %.1f%% was foretold", 100*fill, 100*foretold)
+		}
+	})
+}
