@@ -4,8 +4,8 @@
 
 **Cause.** The silence replaced its members by blank heirs. The drain counted only members, and so neither the copies that were kept on the enclosure nor the heirs that were still empty.
 
-**Fix.** The map refuses to remove a drive on which a group keeps a copy (`Map.Backs`). The command also waits until every group has three filled members.
+**Fix.** The map refuses to remove a drive on which a group keeps a copy (`Map.Backs`). The command also waits until each group that had a copy there has three filled members.
 
 **Test.** `test/restart`: `DrainedHardwareIsNotNeeded`.
 
-**Cost.** A drain lasts until every rebuild of metadata has ended, whatever began it. No change of format.
+**Cost.** A drain lasts until those rebuilds have ended. Without the feature `absent-members` it waits for every rebuild of metadata. No change of format.

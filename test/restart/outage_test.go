@@ -16,6 +16,7 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -323,4 +324,25 @@ func TestDrivesThatAreReopenedBringTheirMetadataBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Three drives are at fault, so the page is lost. The group's other pages are copied, but
+// the heir never counts, and the group stays on its two doubted copies.
+func TestOneLostPageDoesNotStopItsGroupsRebuild(t *testing.T) {
+	openbug.Certain(t, "CORE10", "has not been rebuilt")
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+		f := w.Start()
+		store(w, f, "bucket", 1)
+		m := f.Session.Map()
+		id, pages := fullestGroup(w, f)
+		members := m.Groups[id].Members
+		rot(w, m, members[0], pages[0])
+		rot(w, m, members[1], pages[0])
+		w.Drive(m, members[2].Drive).Empty()
+		f.WithUpkeep()
+		time.Sleep(2 * time.Minute)
+		if g := f.Session.Map().Groups[id]; slices.ContainsFunc(g.Members, func(x cluster.Member) bool { return x.State == cluster.Wiped }) {
+			w.Errorf("one page is lost, and two minutes later its group has not been rebuilt: %+v", g.Members)
+		}
+	})
 }
