@@ -5,8 +5,9 @@ the cluster needs", though the new drive held data. The tester of the operator's
 
 **Cause.** The command drains the drives that the name meant before the growth, and printed the name.
 
-**Fix.** If the name has come to mean more drives, the old ones are named one by one.
+**Fix.** An enclosure cannot replace itself: the command refuses, and says to grow, and then drain the old drives by name.
+A first fix only changed the message, and missed [GROUP1](group1-second-replace-drained-the-new-drives.md).
 
-**Test.** `TestReplaceDoesNotCallAnEnclosureRemovedThatHasTheNewDrives` in `test/faults/operator`.
+**Test.** `TestAnEnclosureCannotReplaceItself` in `test/faults/operator`.
 
 **Cost.** None.

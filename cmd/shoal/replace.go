@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -35,8 +36,15 @@ A drive that has failed needs no command: put a blank one in its place.`,
 				if err != nil {
 					return err
 				}
-				if old := m.Drives[drives[0]]; len(servers) == 0 {
-					servers = m.Enclosures[old.Enclosure].Servers
+				old := m.Drives[drives[0]]
+				oldServers := m.Enclosures[old.Enclosure].Servers
+				staysInPlace := len(servers) == 0 || slices.ContainsFunc(servers, func(s string) bool { return slices.Contains(oldServers, s) })
+				if staysInPlace && names[0] == old.Enclosure.Name() {
+					// The name would come to mean the new drives too, and a second run would drain them.
+					return fmt.Errorf("%s cannot replace itself; name a new enclosure with --with, or run 'shoal grow' and then drain its old drives by their names", names[0])
+				}
+				if len(servers) == 0 {
+					servers = oldServers
 					p, err := s.Session.Preview(ctx, cluster.AddEnclosure(servers))
 					if err == nil && len(p.After.Drives) == len(p.Before.Drives) && !old.Draining {
 						return fmt.Errorf("the enclosure at %s has no new drive; restart it with one more --drive, or name a new enclosure with --with. If the new drive has been added already, run 'shoal drain %s'", strings.Join(servers, ","), names[0])
@@ -47,24 +55,11 @@ A drive that has failed needs no command: put a blank one in its place.`,
 				if _, err := c.apply(ctx, s.Session, cluster.AddReplacement(servers, drives)); err != nil {
 					return err
 				}
-				return c.drain(ctx, s.Layers(), drives, nameOfOld(s.Session.Map(), drives, names[0]))
+				return c.drain(ctx, s.Layers(), drives, names[0])
 			})
 		},
 	}
 	cmd.Flags().StringSliceVar(&servers, "with", nil, "the `servers` of the enclosure that has the new drives (default the old one's)")
 	c.register(cmd)
 	return cmd
-}
-
-// nameOfOld returns what to call the drives that go. The name that was typed will not do if it is that
-// of an enclosure which has the new drives too: whoever hears that it is removed may wipe it.
-func nameOfOld(m *cluster.Map, old []cluster.DriveID, typed string) string {
-	if named, _ := admin.FindDrives(m, []string{typed}); len(named) == len(old) {
-		return typed
-	}
-	var names []string
-	for _, id := range old {
-		names = append(names, m.DriveName(id))
-	}
-	return "the old hardware (" + strings.Join(names, ", ") + ")"
 }

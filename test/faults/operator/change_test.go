@@ -28,6 +28,11 @@ func mustChange(t *testing.T, r *rig.Rig, args ...string) string {
 	return string(output)
 }
 
+func serversOf(r *rig.Rig, e int) string {
+	servers := r.File.Enclosures[e].Servers
+	return servers[0].Addr + "," + servers[1].Addr
+}
+
 // plugInDrive starts a stopped enclosure with one more drive.
 func plugInDrive(t *testing.T, r *rig.Rig, e int) {
 	r.File.Enclosures[e].Argv = append(r.File.Enclosures[e].Argv, "--drive", t.TempDir())
@@ -58,12 +63,16 @@ func TestAnInterruptedReplaceCanBeRunAgain(t *testing.T) {
 	}
 }
 
-func TestReplaceDoesNotCallAnEnclosureRemovedThatHasTheNewDrives(t *testing.T) {
+// The enclosure would be called removed while its new drive is in use, and a second run would drain that too.
+func TestAnEnclosureCannotReplaceItself(t *testing.T) {
 	r := rig.Start(t, local.Options{})
 	r.Enclosures[2].Stop()
 	plugInDrive(t, r, 2)
-	if said := mustChange(t, r, "replace", "enc2"); strings.Contains(said, "Removed enc2.") {
-		t.Errorf("enc2/drive3 is in use, and yet:\n%s", said)
+	for _, with := range [][]string{nil, {"--with", serversOf(r, 2)}} {
+		said, err := change(t, r, append([]string{"replace", "enc2"}, with...)...).CombinedOutput()
+		if err == nil || !strings.Contains(string(said), "cannot replace itself") {
+			t.Fatalf("with %q: %v:\n%s", with, err, said)
+		}
 	}
 }
 
@@ -74,7 +83,7 @@ func TestAPlaceholderIsNotTakenForANewDrive(t *testing.T) {
 	r.Drive(2, 0).Empty() // The device has gone, and an empty directory keeps its place.
 	plugInDrive(t, r, 2)
 
-	servers := r.File.Enclosures[2].Servers[0].Addr + "," + r.File.Enclosures[2].Servers[1].Addr
+	servers := serversOf(r, 2)
 	if said := mustChange(t, r, "grow", servers); strings.Contains(said, "enc2/drive0 is added") {
 		t.Fatalf("adding enc2/drive3 has put the placeholder of enc2/drive0 to use too:\n%s", said)
 	}
