@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -69,7 +70,23 @@ func (r *request) put(draft *fs.Draft, t tag, meta []byte, source *fs.Source) (f
 	return r.fs.Put(r.ctx, r.caller, r.bucket, r.key, draft, label, r.writeCondition())
 }
 
+// maxCopyAttempts bounds how often a copy is begun, if its source keeps changing.
+const maxCopyAttempts = 3
+
+// copyObject starts again if the source has changed, and so judges its conditions anew.
 func (r *request) copyObject() error {
+	for attempt := 1; ; attempt++ {
+		err := r.copyOnce()
+		if !errors.Is(err, fs.ErrChanged) || attempt == maxCopyAttempts {
+			return err
+		}
+		if err := r.pay(copying(r)); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *request) copyOnce() error {
 	bucket, key, err := r.copySource()
 	if err != nil {
 		return err
