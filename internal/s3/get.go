@@ -199,6 +199,7 @@ func (r *request) setValidators(s *selection) {
 func (r *request) respondWith(s *selection) error {
 	r.setValidators(s)
 	r.setMetadata(currentMeta(&s.object))
+	r.setMtime(&s.object)
 	r.set("Accept-Ranges", "bytes")
 	r.set("Content-Length", strconv.FormatInt(s.length, 10))
 	if len(r.query) > 0 {

@@ -215,17 +215,22 @@ const mtimeHeader = "x-amz-meta-mtime"
 // currentMeta is an object's Meta, as far as that describes its present bytes. Once a file has
 // been written through NFS, the stored headers are of the old ones: tools keep an mtime and an
 // MD5 there, and believe them before all else. Only its type and its tags stay.
-//
-// Such a file shows its own mtime instead, since Last-Modified is not that.
 func currentMeta(o *fs.Object) []byte {
 	if len(o.Tag) > 0 {
 		return o.Meta
 	}
 	headers, tags := meta.Decode(o.Meta)
 	headers = slices.DeleteFunc(headers, func(h meta.Field) bool { return h.Key != "Content-Type" })
-	mtime := o.Mtime.Std()
-	headers = append(headers, meta.Field{Key: mtimeHeader, Value: fmt.Sprintf("%d.%09d", mtime.Unix(), mtime.Nanosecond())})
 	return meta.Encode(headers, tags)
+}
+
+// setMtime shows the mtime of a file that has been written through NFS, since Last-Modified
+// is not that. It is not stored, so a copy does not take it along.
+func (r *request) setMtime(o *fs.Object) {
+	if len(o.Tag) == 0 {
+		mtime := o.Mtime.Std()
+		r.set(mtimeHeader, fmt.Sprintf("%d.%09d", mtime.Unix(), mtime.Nanosecond()))
+	}
 }
 
 // setMetadata turns what metadata encoded back into headers.

@@ -19,10 +19,10 @@ func TestNewBytesAreNotDescribedByTheOldObjectsHeaders(t *testing.T) {
 	must(r.a.fs.SetAttr(r.Context(), fs.Caller{}, file, fs.Change{Mtime: new(fs.Time(1600000000_000000123))}))
 	r.want("200", r.do(r.a, "PUT", "/bucket/copy", "", "X-Amz-Copy-Source: bucket/config"))
 
-	for _, key := range []string{"config", "copy"} {
+	for key, mtime := range map[string]string{"config": "1600000000.000000123", "copy": ""} {
 		got := r.want("200", r.do(r.b, "HEAD", "/bucket/"+key, ""))
 		for name, want := range map[string]string{
-			"X-Amz-Meta-Mtime": "1600000000.000000123", "X-Amz-Meta-Md5chksum": "", "Content-Encoding": "",
+			"X-Amz-Meta-Mtime": mtime, "X-Amz-Meta-Md5chksum": "", "Content-Encoding": "",
 			"Content-Type": "text/yaml", "X-Amz-Tagging-Count": "1",
 		} {
 			if got.header.Get(name) != want {
