@@ -6,11 +6,11 @@ Found by the review of 7fcd523, twice.
 
 **Cause.** Any growth was allowed below the quota, and the sum has 64 bits.
 
-**Fix.** A negative sum is over the quota. And between two refreshes, a front-end lets a project's files leap by steps of 1 GiB or more only up to the whole quota, all together.
+**Fix.** A negative sum is over the quota. And between two refreshes, a front-end lets a project's files leap by steps of 1 GiB or more only up to 1 PiB, or the whole quota if that is more, all together.
 That covers a truncate, a write, a create and a move. A bound on each file alone would not do, since 32,768 files of 500 TiB wrap right round.
 
 Sparse files that were there before the quota was set are not bounded. If they add up to 16 EiB, the sum is still wrong.
 
 **Tests.** `TestSparseFilesDoNotTurnAQuotaOff`, in `test/projects`.
 
-**Cost.** A sparse file that is longer than the quota is refused at once. No format has changed.
+**Cost.** A sparse file that is longer than both the quota and 1 PiB is refused at once. No format has changed.

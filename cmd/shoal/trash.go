@@ -89,6 +89,9 @@ to the trash. Below PATH, a name that is in use is left alone unless --replace i
 				if errors.Is(err, fs.ErrNotFound) {
 					return fmt.Errorf("the trash holds nothing to restore at %s; 'shoal trash list' shows what it holds", printablePath(path))
 				}
+				if errors.Is(err, fs.ErrPutBackAside) {
+					return err
+				}
 				if err != nil {
 					return fmt.Errorf("%w; run the command again to restore the rest", err)
 				}

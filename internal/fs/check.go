@@ -324,7 +324,7 @@ func (f *FS) lostAndFound(ctx context.Context, top Ino) (Attr, error) {
 	mode := uint32(0o700)
 	name := "lost+found"
 	for suffix := 1; ; suffix++ {
-		_, _, err := f.Create(ctx, Caller{}, top, name, Spec{Kind: Directory, Attrs: Change{Mode: &mode}, ignoresQuota: true})
+		_, _, err := f.Create(ctx, Caller{}, top, name, Spec{Kind: Directory, Attrs: Change{Mode: &mode}, ignoresQuota: true, flags: isLostAndFound})
 		if ignoring(err, ErrExists) != nil {
 			return Attr{}, err
 		}

@@ -139,7 +139,7 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 		n.apply(c, spec.Attrs)
 		n.Mode |= inherited
 		n.cuts = 0
-		n.flags = 0
+		n.flags = spec.flags
 		if deadEnd != nil {
 			n.flags = implied
 			n.lease.until = n.Ctime + pathLeaseTerm // A change by key is about to pass through.

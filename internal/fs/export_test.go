@@ -55,3 +55,6 @@ func (f *FS) LeaveImplied(ctx context.Context, dir Ino) error {
 		return nil
 	})
 }
+
+// Slide maps a download's next window, and spares a test the reading of the last.
+func (b *Body) Slide() error { return b.slide() }

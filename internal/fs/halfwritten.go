@@ -37,32 +37,32 @@ func (f *FS) finishReceipts(ids map[string]uint64) {
 	if len(ids) == 0 || !f.session.Map().Has(cluster.WriteReceipts) {
 		return
 	}
-	var keys [][]byte
-	for _, key := range slices.Sorted(maps.Keys(ids)) {
-		keys = append(keys, []byte(key))
-	}
 	f.later(func(ctx context.Context) error {
-		_ = f.byLeaf(ctx, keys, func(tx *txn.Tx, i int) error {
-			editLastReceipt(tx, keys[i], ids[string(keys[i])], func(all *receipts) { all.last().unfinished = false })
-			return nil
-		}, nil)
+		_ = f.editLastReceipts(ctx, ids, func(all *receipts) { all.last().unfinished = false })
 		return nil
 	})
 }
 
-// editLastReceipt makes tx edit a chunk's receipts, if the last has this id and is unfinished.
-func editLastReceipt(tx *txn.Tx, key []byte, id uint64, edit func(*receipts)) {
-	tx.Rewrite(key, func(old []byte) ([]byte, error) {
-		all := decodeReceipts(old)
-		if !all.endsUnfinished() || all.last().id != id {
-			return bytes.Clone(old), nil
-		}
-		edit(&all)
-		if value := all.encode(); len(value) <= txn.MaxValue {
-			return value, nil
-		}
-		return bytes.Clone(old), nil // The sweep will come.
-	})
+// editLastReceipts edits the receipts under each key, if the last has the given id and is unfinished.
+func (f *FS) editLastReceipts(ctx context.Context, ids map[string]uint64, edit func(*receipts)) error {
+	var keys [][]byte
+	for _, key := range slices.Sorted(maps.Keys(ids)) {
+		keys = append(keys, []byte(key))
+	}
+	return f.byLeaf(ctx, keys, func(tx *txn.Tx, i int) error {
+		tx.Rewrite(keys[i], func(old []byte) ([]byte, error) {
+			all := decodeReceipts(old)
+			if !all.endsUnfinished() || all.last().id != ids[string(keys[i])] {
+				return bytes.Clone(old), nil
+			}
+			edit(&all)
+			if value := all.encode(); len(value) <= txn.MaxValue {
+				return value, nil
+			}
+			return bytes.Clone(old), nil // The sweep will come.
+		})
+		return nil
+	}, nil)
 }
 
 func (all *receipts) last() *receipt { return &all.list[len(all.list)-1] }
@@ -128,13 +128,8 @@ func (f *FS) outwait(ctx context.Context, half *halfWrites, hadTime bool) error 
 		return err
 	}
 	// A write that is sent again must still set the size. So its receipt stays unfinished, and another follows it.
-	return f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
-		for _, key := range slices.Sorted(maps.Keys(half.ids))[:min(len(half.ids), maxChunksAtOnce)] {
-			editLastReceipt(tx, []byte(key), half.ids[key], func(all *receipts) {
-				all.list = append(all.list, receipt{at: all.latest() + microsecond})
-			})
-		}
-		return nil
+	return f.editLastReceipts(ctx, half.ids, func(all *receipts) {
+		all.list = append(all.list, receipt{at: all.latest() + microsecond})
 	})
 }
 

@@ -239,6 +239,7 @@ func (l *lister) listOne(n *inode, key string, named Time) error {
 	case l.isPast(key):
 	case l.c.May(n.Attr, MayRead|MayExecute):
 		l.enter(n, key, named)
+	case n.is(isLostAndFound): // Shoal has put it there, and must not thereby end the bucket's listings.
 	default:
 		return fmt.Errorf("list %q: %w", key, ErrAccess)
 	}

@@ -48,14 +48,23 @@ func (n *inode) isProjectTop() bool { return n.exists() && n.Project == n.Ino }
 // adoptions is what a session knows of the projects that are being added.
 type adoptions struct {
 	// pending says that a project with a trash was still being added when the session last looked.
-	pending atomic.Bool
+	pending   atomic.Bool
+	hasLooked atomic.Bool
 
 	mu sync.Mutex
 	// finished holds those whose tops need not be read again.
 	finished map[Ino]bool
 }
 
-func (f *FS) isAdopting() bool { return f.adoptions.pending.Load() }
+// isAdopting looks first if the session has never done so, as a tool's has not. If that fails, it assumes so.
+func (f *FS) isAdopting(ctx context.Context) bool {
+	if !f.adoptions.hasLooked.Load() {
+		if _, err := f.RefreshProjects(txn.WithoutRequest(ctx)); err != nil {
+			return true
+		}
+	}
+	return f.adoptions.pending.Load()
+}
 
 // RefreshProjects renews what the session remembers of the projects, and returns them.
 func (f *FS) RefreshProjects(ctx context.Context) (map[project.ID]project.Project, error) {
@@ -89,6 +98,7 @@ func (f *FS) RefreshProjects(ctx context.Context) (map[project.ID]project.Projec
 	defer a.mu.Unlock()
 	a.finished = finished
 	a.pending.Store(pending)
+	a.hasLooked.Store(true)
 	return projects, nil
 }
 

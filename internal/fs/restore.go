@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -49,7 +50,7 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 	if err != nil {
 		return Restoration{}, err
 	}
-	r := &restorer{f: f, ctx: ctx, trashedDirs: map[Ino]*TrashItem{}, homes: map[Ino]Ino{}}
+	r := &restorer{f: f, ctx: ctx, since: o.Since, trashedDirs: map[Ino]*TrashItem{}, homes: map[Ino]Ino{}}
 	for i, item := range items {
 		if item.Kind == Directory {
 			r.trashedDirs[item.Ino] = &items[i]
@@ -81,6 +82,13 @@ func (r *restorer) chooseOrResume(items []TrashItem, top string, o RestoreOption
 		r.done.Resumed = plan.began
 		return plan.left(items), nil
 	}
+	if err := findPutBackAside(items, top, o); err != nil {
+		return nil, err
+	}
+	items, err = r.withoutEarlierLosses(items, top, o)
+	if err != nil {
+		return nil, err
+	}
 	chosen := r.choose(items, top, o)
 	if len(chosen) == 0 {
 		return nil, ErrNotFound
@@ -88,9 +96,63 @@ func (r *restorer) chooseOrResume(items []TrashItem, top string, o RestoreOption
 	return chosen, r.f.writePlan(r.ctx, prefix, items, chosen)
 }
 
+// ErrPutBackAside refuses a restore whose tree now has another name, since its own had been
+// taken when a part of it was put back.
+var ErrPutBackAside = errors.New("a part of the tree was put back under another name, and the rest is in the trash under that")
+
+// findPutBackAside fails if that is so of what was last deleted at top.
+func findPutBackAside(items []TrashItem, top string, o RestoreOptions) error {
+	var aside *TrashItem
+	var latestHere Time
+	for i, item := range items {
+		switch {
+		case item.expired || (o.Before != 0 && item.Deleted >= o.Before):
+		case isWithin(item.Path, top):
+			if item.withTree || item.Path == top {
+				latestHere = max(latestHere, item.Deleted)
+			}
+		case item.withTree && isWithin(formerPath(item.Path), top) && (aside == nil || item.Deleted > aside.Deleted):
+			aside = &items[i]
+		}
+	}
+	if aside == nil || aside.Deleted <= latestHere || aside.Deleted < o.Since {
+		return nil
+	}
+	names := strings.Split(aside.Path, "/")
+	return fmt.Errorf("%w: restore %q", ErrPutBackAside, strings.Join(names[:strings.Count(top, "/")+1], "/"))
+}
+
+// withoutEarlierLosses is for a removed tree that has been put back in part. Its directories are
+// then not in the trash, to tell choose what had been deleted from them before the removal.
+func (r *restorer) withoutEarlierLosses(items []TrashItem, top string, o RestoreOptions) ([]TrashItem, error) {
+	var removedAt Time
+	for _, item := range items {
+		isMember := item.withTree && !item.isTreeTop && item.inPutBack
+		if isMember && isWithin(item.Path, top) && item.Path != top && (o.Before == 0 || item.Deleted < o.Before) {
+			removedAt = max(removedAt, item.Deleted)
+		}
+	}
+	if removedAt == 0 {
+		return items, nil
+	}
+	var dir inode
+	found, err := r.f.Find(r.ctx, Caller{}, top)
+	if err == nil {
+		dir, err = r.f.readInode(r.ctx, found.Ino)
+	}
+	return slices.DeleteFunc(slices.Clone(items), func(item TrashItem) bool {
+		return item.Deleted < removedAt && (item.inPutBack || dir.is(wasShut))
+	}), ignoring(err, ErrNotFound, ErrStale, ErrNotDir)
+}
+
 // restoreAll brings back directories first, then files, and last the further names of files.
 func (r *restorer) restoreAll(chosen []*TrashItem, top string, replace bool) error {
 	var files, names []*TrashItem
+	for _, item := range chosen {
+		if dir := r.trashedDirs[item.Ino]; dir != nil {
+			dir.isChosen = true
+		}
+	}
 	for _, item := range chosen {
 		dir := item.parent
 		switch {
@@ -118,6 +180,7 @@ func (r *restorer) restoreAll(chosen []*TrashItem, top string, replace bool) err
 type restorer struct {
 	f           *FS
 	ctx         context.Context
+	since       Time
 	trashedDirs map[Ino]*TrashItem
 	// homes says where the former contents of a directory go. 0 means nowhere.
 	homes map[Ino]Ino
@@ -194,6 +257,7 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 	case n.standsFor != 0:
 		err = r.f.restoreName(r.ctx, &n, dir, replace)
 	default:
+		n.setFlag(marked, n.is(marked) || r.restoresKey(item, &n))
 		err = r.f.relink(r.ctx, &n, dir, name, replace, nil)
 	}
 	if errors.Is(err, ErrStale) {
@@ -206,7 +270,9 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 		// that shows them to nobody who could not see them before. A new bucket may be public,
 		// whatever its mode.
 		other, _, lookupErr := r.f.Lookup(r.ctx, Caller{}, dir, name)
-		if lookupErr == nil && other.Kind == Directory && other.Mode == n.Mode && other.UID == n.UID && other.GID == n.GID {
+		// Nor may a project that was below it come to lie inside another.
+		wouldNest := n.is(wasAboveTrash) && !n.isProjectTop() && other.Project != 0 && other.Project != n.Project
+		if lookupErr == nil && !wouldNest && other.Kind == Directory && other.Mode == n.Mode && other.UID == n.UID && other.GID == n.GID {
 			return other.Ino, nil
 		}
 	}
@@ -227,6 +293,12 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 		r.done.Bytes += item.Size
 	}
 	return item.Ino, nil
+}
+
+// restoresKey reports whether a directory is to be a key again, as it was before that was deleted.
+func (r *restorer) restoresKey(item *TrashItem, dir *inode) bool {
+	oldest := max(r.since, r.f.now()-(item.Expires-item.Deleted))
+	return dir.is(wasMarked) && item.isChosen && !item.withTree && dir.markedAt >= oldest
 }
 
 var (
@@ -313,10 +385,11 @@ func (f *FS) relink(ctx context.Context, past *inode, dir Ino, name string, repl
 				}
 				n.Project = id
 			}
-			if n.is(wasMarked) && n.is(trashed) && !n.is(removedWithTree) {
-				n.flags |= marked
+			if n.is(trashed) {
+				n.flags |= past.flags & marked
+				n.flags &^= wasShut // One that is put back keeps it: see withoutEarlierLosses.
 			}
-			n.flags &^= removed | removedWithTree | wasShut | wasMarked
+			n.flags &^= removed | removedWithTree | wasTreeTop | wasMarked
 			n.parent, n.name, n.dying = dir, []byte(name), 0
 			n.claim()
 			n.changed(f.now())

@@ -108,13 +108,16 @@ func (r *removal) spares(tx *txn.Tx, s *slot) bool {
 	if s.kind == Directory {
 		return false
 	}
-	switch n := decodeInode(s.ino, tx.Get(s.ino.key())); {
-	case n.Links > 1:
-		return false // The file does not go with this name.
-	case n.namesLost != s.namesLost:
-		// The loss of another name, perhaps to these very deletes, has moved its ctime.
-		return n.Mtime > cutoff && n.Mtime <= n.Ctime
-	default:
-		return n.Ctime > cutoff
+	// A file that has other names does not go with this one.
+	n := decodeInode(s.ino, tx.Get(s.ino.key()))
+	return n.Links == 1 && n.Ctime > cutoff
+}
+
+// linkLostAt is the time to give a file that loses one of several names to c. The deletes of a removal
+// move its ctime only by the least step, so that it still tells whether a client has changed the file.
+func (f *FS) linkLostAt(c Caller) Time {
+	if c.removal != nil {
+		return 0
 	}
+	return f.now()
 }

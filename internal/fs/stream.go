@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,7 +75,21 @@ func (b *Body) slide() error {
 	if !sameContent(&b.inode, &current) {
 		return errChangedInRead
 	}
-	return b.f.checkFinished(b.ctx, &b.mapping)
+	return b.checkMidway(&b.mapping)
+}
+
+// checkMidway is checkFinished for a download that has begun, and so cannot start again. It
+// moves the ctime for all the file's half-done writes, so that the client's next one succeeds.
+func (b *Body) checkMidway(m *mapping) error {
+	err := b.f.checkFinished(b.ctx, m)
+	if _, isHalfDone := errors.AsType[*halfWrites](err); !isHalfDone {
+		return err
+	}
+	whole := mapping{inode: m.inode, to: m.Size, extents: m.extents}
+	if half, ok := errors.AsType[*halfWrites](b.f.checkFinished(b.ctx, &whole)); ok {
+		return cmp.Or(b.f.outwait(b.ctx, half, true), err)
+	}
+	return err
 }
 
 // sameContent reports whether a file is known not to have been written. A write
@@ -175,5 +190,5 @@ func (b *Body) read(offset int64, into []byte) error {
 	if err != nil {
 		return err
 	}
-	return b.f.checkFinished(b.ctx, &m)
+	return b.checkMidway(&m)
 }

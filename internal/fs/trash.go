@@ -28,7 +28,7 @@ func wantsTrash(tx *txn.Tx, id Ino) bool { return project.WantsTrash(tx, project
 // unlinkToTrash does the work of unlink, if a trash is to keep what the slot names.
 func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChange, s *slot) bool {
 	id := d.Project
-	if id == 0 && f.isAdopting() {
+	if id == 0 && f.isAdopting(ctx) {
 		id = projectAbove(tx, d.inode)
 	}
 	if s.kind == Directory {
@@ -64,7 +64,7 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 		case n.hasOtherNames() != past.hasOtherNames():
 			return nil, txn.Retry()
 		case n.hasOtherNames():
-			n.loseLink(f.now())
+			n.loseLink(f.linkLostAt(c))
 		default:
 			n.claim()
 			n.namesLost++
@@ -231,14 +231,20 @@ type TrashItem struct {
 	parent    Ino
 	standsFor Ino
 	withTree  bool
+	isTreeTop bool
+	// inPutBack says that its directory was in a removed tree, and has been put back.
+	inPutBack bool
 	expired   bool
+	isChosen  bool // by a restore
 }
 
 // Trash lists what is in the trash at a clean path or below it, by path and then by
 // age. A removed tree appears piece by piece as it is taken apart. It checks no permissions.
 func (f *FS) Trash(ctx context.Context, path string) ([]TrashItem, error) {
 	items, err := f.trashAround(ctx, path)
-	return slices.DeleteFunc(items, func(item TrashItem) bool { return item.expired || !isWithin(item.Path, path) }), err
+	return slices.DeleteFunc(items, func(item TrashItem) bool {
+		return item.expired || (!isWithin(item.Path, path) && !isWithin(formerPath(item.Path), path))
+	}), err
 }
 
 // trashAround returns the items at a path, below it or above it, even if they have expired.
@@ -289,7 +295,8 @@ func (f *FS) trashAround(ctx context.Context, path string) ([]TrashItem, error) 
 			items = append(items, TrashItem{
 				Path: string(n.name), Ino: ino, Kind: n.Kind, UID: n.UID, Size: n.usage().TrashBytes,
 				Deleted: n.removedAt, Expires: n.removedAt + Time(period),
-				parent: n.parent, standsFor: n.standsFor, withTree: n.is(removedWithTree), expired: hasExpired(n.removedAt, period, now),
+				parent: n.parent, standsFor: n.standsFor, withTree: n.is(removedWithTree), isTreeTop: n.is(wasTreeTop),
+				expired: hasExpired(n.removedAt, period, now),
 			})
 		})
 	})
@@ -302,8 +309,11 @@ func (f *FS) trashAround(ctx context.Context, path string) ([]TrashItem, error) 
 		if items[i].Path, err = paths.pathIn(ctx, items[i].parent, []byte(items[i].Path)); err != nil {
 			return nil, err
 		}
+		items[i].inPutBack = paths.putBack[items[i].parent]
 	}
-	items = slices.DeleteFunc(items, func(item TrashItem) bool { return !overlap(item.Path, path) })
+	items = slices.DeleteFunc(items, func(item TrashItem) bool {
+		return !overlap(item.Path, path) && !isWithin(formerPath(item.Path), path)
+	})
 	slices.SortFunc(items, func(a, b TrashItem) int {
 		return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.Deleted, b.Deleted), cmp.Compare(a.Ino, b.Ino))
 	})

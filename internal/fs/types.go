@@ -204,6 +204,7 @@ type Spec struct {
 	Verifier uint64
 
 	ignoresQuota bool
+	flags        flags
 }
 
 // A DirEntry is one name in a directory.

@@ -169,7 +169,7 @@ func (f *FS) mayExtend(n *inode, size int64) error {
 // A project's usage is some seconds old. Writers pass the quota meanwhile by what they can write,
 // but a sparse file can leap to any length at once. A few such would make the sum wrap round,
 // and so turn the quota off. Therefore between two refreshes a session lets a project's files
-// leap by no more than its whole quota, all together.
+// leap by no more than maxLeaps, or its whole quota if that is more, all together.
 type leaps struct {
 	mu     sync.Mutex
 	files  map[Ino]leap
@@ -182,8 +182,12 @@ type leap struct {
 	from, to int64
 }
 
-// minLeap is small enough that lesser steps cannot add up to an overflow within days.
-const minLeap = 1 << 30
+const (
+	// minLeap is small enough that lesser steps cannot add up to an overflow within days.
+	minLeap = 1 << 30
+	// maxLeaps is far beyond honest use, and yet 8,192 such periods are needed to overflow.
+	maxLeaps = 1 << 50
+)
 
 func (l *leaps) forget() {
 	l.mu.Lock()
@@ -209,7 +213,7 @@ func (f *FS) mayGain(id, file Ino, from, to int64) error {
 	}
 	after := leap{id, min(before.from, from), max(before.to, to)}
 	gain := (after.to - after.from) - (before.to - before.from)
-	if gain > quota-l.totals[id] {
+	if gain > max(quota, maxLeaps)-l.totals[id] {
 		return ErrQuota
 	}
 	if l.files == nil {

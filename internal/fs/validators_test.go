@@ -307,3 +307,22 @@ func TestAWriteThatIsSentAgainDoesNotHideTheWritesOfOthers(t *testing.T) {
 		}
 	})
 }
+
+// A download maps 4 GiB at a time, and the write is beyond those.
+func TestALongFileCanBeDownloadedAgainAfterAWriteWasLostHalfWay(t *testing.T) {
+	atEveryStep(t, "", func(s *scene, pause stack.Pause) {
+		const far = 5 << 30
+		s.do(s.create("f"))
+		s.do(s.write("f", far, "old"))
+		s.scatter()
+		s.interrupt(pause, s.write("f", far, "new"), s.caller())
+		s.evict()
+		mapAll := func() error {
+			_, body, err := s.b.Get(s.Context(), root, bucket, "f", whole)
+			s.Must(err)
+			return body.Slide()
+		}
+		s.either(mapAll(), fs.ErrChanged)
+		s.Must(mapAll())
+	})
+}

@@ -149,6 +149,8 @@ const maxSpeltPath = 4096
 type atlas struct {
 	f      *FS
 	places map[Ino]place
+	// putBack holds those that were in a removed tree, and are not in the trash.
+	putBack map[Ino]bool
 }
 
 // A place is where a directory is.
@@ -166,14 +168,14 @@ func (p place) child(name string) place {
 	return place{path: p.path + "/" + name}
 }
 
-func (f *FS) newAtlas() *atlas { return &atlas{f, map[Ino]place{Root: {}}} }
+func (f *FS) newAtlas() *atlas { return &atlas{f, map[Ino]place{Root: {}}, map[Ino]bool{}} }
 
 // pathIn returns the path of a name in a directory. In a very long one, the middle
 // stands as the depth and the number of dir. So two names never share a path, and
 // a directory's still sorts before those of its contents.
 func (a *atlas) pathIn(ctx context.Context, dir Ino, name []byte) (string, error) {
 	at, err := a.placeOf(ctx, dir)
-	if at.below > 0 {
+	if len(at.path) > maxSpeltPath {
 		return fmt.Sprintf("%s/...%09d-levels-%x/%s", at.path, at.below, uint64(dir), name), err
 	}
 	return at.path + "/" + string(name), err
@@ -188,6 +190,9 @@ func (a *atlas) placeOf(ctx context.Context, dir Ino) (place, error) {
 		n, err := a.f.readInode(ctx, dir)
 		if ignoring(err, ErrStale) != nil {
 			return place{}, err
+		}
+		if n.is(wasShut) && !n.is(removed) {
+			a.putBack[dir] = true
 		}
 		if err == nil {
 			climbed = append(climbed, DirEntry{Name: string(n.name), Ino: dir})

@@ -87,3 +87,11 @@ func TestAFileStaysInItsProjectWhenItsNameOutsideIsRenamed(t *testing.T) {
 		l.expectUsage("/p", project.Usage{Bytes: 3, Files: 1})
 	})
 }
+
+// A tool has a new session, which does no upkeep.
+func TestAToolsDeleteGoesToTheTrashOfAProjectThatIsBeingAdded(t *testing.T) {
+	whileAdding(t, func(l *lab) {
+		l.Must(user{l.Start(), root}.removeTree("/p/other/d/f"))
+		l.expectTrash("/p", "/p/other/d/f")
+	})
+}

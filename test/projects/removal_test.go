@@ -326,22 +326,22 @@ func TestAPausedCreateIsNotAckedAfterItsTreesRemoval(t *testing.T) {
 func TestAFileThatIsWrittenAfterItsTreesRemovalIsPutBack(t *testing.T) {
 	t.Parallel()
 	playWithoutUpkeep(t, func(l *lab) {
-		l.Must(l.b.build("/", checkpoint+" ckpt/twice=3 ckpt/shared=4"))
+		l.Must(l.b.build("/", checkpoint+" ckpt/twice=3 ckpt/shared=4 ckpt/untouched=5"))
 		l.Must(errors.Join(l.b.link("/ckpt/twice", "/ckpt/d/twice"), l.b.link("/ckpt/shared", "/best")))
+		l.Must(l.b.link("/ckpt/untouched", "/ckpt/d/untouched"))
 		once, twice := l.attr("/ckpt/d/b").Ino, l.attr("/ckpt/twice").Ino
 		l.Must(l.b.removeTree("/ckpt"))
 		for _, file := range []fs.Ino{once, twice} {
 			l.Must(errorOf(l.a.Write(l.Context(), l.a.caller(), file, 0, []byte("new"))))
+			l.Must(errorOf(l.a.SetAttr(l.Context(), l.a.caller(), file, fs.Change{Mtime: new(fs.Time(1))}))) // as cp -p does
 		}
-		l.Must(errorOf(l.a.SetAttr(l.Context(), l.a.caller(), once, fs.Change{Mtime: new(fs.Time(1))}))) // as cp -p does
-		l.Must(l.a.remove("/best"))                                                                      // This saves nothing.
 		l.Must(l.b.finishRemovals())
 		l.expect("/ckpt", "d/ d/b=new d/twice=new")
 
 		// What has been put back can be used, and removed again.
 		l.Must(l.a.write("/ckpt/d/c", "5"))
 		l.Must(errors.Join(l.b.removeTree("/ckpt"), l.b.finishRemovals()))
-		l.expect("/", "")
+		l.expect("/", "best=4")
 		l.expectClean()
 	})
 }
@@ -363,6 +363,8 @@ func TestLeftoversStayUnderTheirQuota(t *testing.T) {
 		l.refused(errorOf(asAlice.Write(l.Context(), asAlice.caller(), kept, 3, []byte("4"))), fs.ErrQuota)
 		l.refused(errorOf(asAlice.find("/p/lost+found/run")), fs.ErrAccess)
 		l.expect("/p/lost+found", "run/ run/keep/ run/keep/f=123")
+		_, _, err := l.b.List(l.Context(), bob, "p", fs.Query{Limit: 10})
+		l.Must(err)
 		l.expectClean()
 	})
 }

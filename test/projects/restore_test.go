@@ -170,3 +170,57 @@ func TestKeysThatEndInASlashComeBackFromTheTrash(t *testing.T) {
 		}
 	})
 }
+
+func TestATreeWhosePathsGrowVeryLongComesBackWhole(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(l.b.addProject("/p", withTrash))
+		dir := "/p/t"
+		for range 22 {
+			l.Must(errors.Join(l.b.mkdir(dir, 0o755), l.b.write(dir+"/f", "1")))
+			dir += "/" + strings.Repeat("n", 250)
+		}
+		before := l.picture("/p")
+		l.Must(errors.Join(l.b.removeTree("/p/t"), l.b.restore("/p/t")))
+		l.expect("/p", before)
+	})
+}
+
+// The directory of a running job is removed by mistake, and the job goes on writing its log.
+func TestATreeThatWasPutBackInPartCanBeRestored(t *testing.T) {
+	t.Parallel()
+	for _, isMadeAgain := range []bool{false, true} {
+		playWithoutUpkeep(t, func(l *lab) {
+			l.Must(l.b.addProject("/p", withTrash))
+			l.Must(errors.Join(l.b.build("/p", "run/ run/stale=0"), l.b.removeTree("/p/run"), l.b.finishRemovals()))
+			l.Must(l.b.build("/p", "run/ run/w=1 run/old=1 run/logs/ run/logs/log=1 run/logs/old=1"))
+			log := l.attr("/p/run/logs/log").Ino
+			l.Must(errors.Join(l.b.remove("/p/run/old"), l.b.remove("/p/run/logs/old"), l.b.removeTree("/p/run")))
+			l.Must(errorOf(l.a.Write(l.Context(), l.a.caller(), log, 1, []byte("2"))))
+			top := "/p/run"
+			if isMadeAgain {
+				l.Must(l.b.mkdir(top, 0o755))
+				err := l.b.restore(top)
+				l.refused(err, fs.ErrPutBackAside)
+				top = strings.Split(err.Error(), `"`)[1]
+			}
+			l.Must(l.b.restore(top))
+			l.expect(top, "logs/ logs/log=12 w=1")
+		})
+	}
+}
+
+func TestAFilesRestoreDoesNotBringBackItsDirectorysKey(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.put("/p/d/", ""), l.b.put("/p/d/f", "1")))
+		l.Must(errors.Join(l.b.deleteKey("/p/d/"), l.b.deleteKey("/p/d/f"), l.b.restore("/p/d/f")))
+		l.refused(errorOf(l.b.Head(l.Context(), root, "p", "d/")), fs.ErrNotFound)
+	})
+}
+
+func TestAProjectIsNotRestoredIntoOneThatHasTakenItsPlace(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/x/a/p", withTrash), l.b.removeTree("/x/a"), l.b.finishRemovals()))
+		l.Must(errors.Join(l.b.addProject("/x/y", project.Settings{}), l.b.rename("/x/y", "/x/a"), l.b.restore("/x/a/p")))
+		l.expect("/x", "a/")
+	})
+}

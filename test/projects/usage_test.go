@@ -388,3 +388,14 @@ func TestAFileThatWasMovedIntoAFullProjectCannotBeExtended(t *testing.T) {
 		l.refused(errorOf(l.a.Write(l.Context(), root, file, 3, []byte("4"))), fs.ErrQuota)
 	})
 }
+
+func TestSparseFilesThatComeAndGoDoNotUseUpAQuota(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(l.b.addProject("/p", project.Settings{Quota: 10 << 30}))
+		l.learnUsage()
+		for range 5 {
+			l.Must(errors.Join(l.a.write("/p/f", ""), l.a.change("/p/f", fs.Change{Size: new(int64(4 << 30))}), l.a.remove("/p/f")))
+		}
+	})
+}
