@@ -7,7 +7,7 @@ Found by the review of 7fcd523, with the AWS CLI.
 **Cause.** `Last-Modified` was the file's mtime, which a rename keeps and `cp -p` sets back.
 
 **Fix.** It is now `fs.Object.Changed`: the latest of the file's ctime, and the times at which the directories and links in its key were given their names. So it also moves when
-a directory is renamed into place, or a link is turned. Reads, listings and the conditions of writes all use it. A file that was written over NFS shows its mtime as `x-amz-meta-mtime`, so rclone still keeps that.
+a directory is renamed into place, or a link is turned. Reads, listings and the conditions of writes all use it, and so do the ages of lifecycle rules. A file that was written over NFS shows its mtime as `x-amz-meta-mtime`, so rclone still keeps that.
 
 **Test.** `TestAKeyThatLeadsToAnOlderFileIsNotCalledUnmodified` in `internal/s3`. The case with the AWS CLI was run again, and passes.
 

@@ -78,7 +78,8 @@ func (r Rule) mayExpire(key string, o fs.Object, now time.Time) bool {
 		return false
 	case r.Days > 0:
 		// Mtime alone will not do. A file that cp -p or tar has only just restored has an old one.
-		return hasAged(max(o.Mtime, o.Ctime), r.Days, now)
+		// Nor will Ctime, if a directory of old files has only just been renamed under the rule.
+		return hasAged(max(o.Mtime, o.Ctime, o.Changed), r.Days, now)
 	}
 	return r.ExpiresObjects() && !now.Before(r.Date)
 }
