@@ -22,8 +22,9 @@ func (fs *fileSystem) endOf(ctx context.Context, n *node) (int64, error) {
 }
 
 // raiseKernelSize tells the kernel how far other machines have extended a file, so that it
-// sets the file position rightly after the next append. FUSE has only one way to do that
-// unasked: to store the last byte in the kernel's pages. The caller must then drop those.
+// sets the file position rightly after the next append, and so that sendfile reaches the end.
+// FUSE has only one way to do that unasked: to store the last byte in the kernel's pages.
+// The caller must then drop those.
 func (fs *fileSystem) raiseKernelSize(ctx context.Context, f *openFile) {
 	end, err := fs.endOf(ctx, f.node)
 	if err != nil || uint64(end) <= f.node.sizeInKernel() {
@@ -32,6 +33,7 @@ func (fs *fileSystem) raiseKernelSize(ctx context.Context, f *openFile) {
 	last := make([]byte, 1)
 	if n, _ := fs.fetch(ctx, f, end-1, last); n == len(last) {
 		fs.server.InodeNotifyStoreCache(f.node.id, end-1, last)
+		f.node.noteKernelWrote(uint64(end))
 	}
 }
 

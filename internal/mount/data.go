@@ -27,6 +27,9 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	defer fs.countTransfer()()
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
+	if isForPages(in) {
+		r.node.hasPages.Store(true)
+	}
 	n, err := fs.read(r.ctx, fs.files.get(in.Fh), in.Flags, int64(in.Offset), buffer[:in.Size])
 	if err != nil {
 		return nil, fs.status(err)
@@ -101,8 +104,7 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, in *fuse.WriteIn, 
 	if err := f.node.writes.FailureSince(f.opened); err != nil {
 		return err
 	}
-	err = f.node.writes.Write(ctx, cred, offset, data)
-	f.node.dropReadAhead()
+	err = fs.store(ctx, f.node, cred, offset, data, in.WriteFlags&fuse.WRITE_CACHE != 0)
 	f.node.noteKernelWrote(in.Offset + uint64(len(data)))
 	if err == nil && (isAppend(in) || in.Flags&syscall.O_DSYNC != 0) {
 		return f.sync(ctx)

@@ -154,6 +154,12 @@ func (t *handleTable[T]) remove(fh uint64) T {
 	return v
 }
 
+func (t *handleTable[T]) all() []T {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Collect(maps.Values(t.open))
+}
+
 func (t *handleTable[T]) removeAll() []T {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -98,7 +98,7 @@ func (r *request) setLock(f *openFile, want locks.Request) error {
 	if err := fs.locks.Lock(r.ctx, want); err != nil {
 		return err
 	}
-	if f.appends {
+	if f.appends || fs.cache == 0 {
 		fs.raiseKernelSize(r.ctx, f)
 	}
 	if fs.cache == 0 || f.appends {

@@ -9,7 +9,8 @@
 //     show its absence: a read, a stat, or a change of attributes.
 //   - Read-ahead belongs to one open file. It is dropped when this mount writes the
 //     file, or learns that another has, and is checked after readAheadTrust.
-//   - The kernel's pages exist only for mmap, and are dropped by each open.
+//   - The kernel's pages exist only for mmap and sendfile. They are dropped by each
+//     open, and when the file is found to have changed. See pages.go.
 //
 // It uses go-fuse's raw interface. The cluster's inode numbers are never reused, so
 // they serve as the kernel's node ids, and the mount needs no tree of names.
@@ -92,7 +93,12 @@ func Start(ctx context.Context, o Options) (*Mount, error) {
 	m := &Mount{server: server, ended: make(chan struct{})}
 	go func() {
 		defer close(m.ended)
+		serving, stop := context.WithCancel(context.Background())
+		if o.Cache == 0 {
+			go fs.watchOpenFiles(serving)
+		}
 		server.Serve()
+		stop()
 		fs.close()
 	}()
 	device, err := deviceOf(o.Dir)

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"hash/maphash"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
 
 	"shoal/internal/mount/pool"
 	"shoal/internal/mount/writebehind"
@@ -31,7 +33,13 @@ type node struct {
 	opens  int
 	hidden *hiddenFile // if it has been unlinked while open
 
+	// hasPages says that the kernel has read some of its pages, since it was last open nowhere.
+	hasPages atomic.Bool
+	// storing is held while bytes are patched and given to write-behind. See pages.go.
+	storing *semaphore.Weighted
+
 	mu      sync.Mutex
+	patches []*patch       // the earliest first
 	attr    nfsclient.Attr // the latest that the cluster has told
 	askedAt time.Time      // when that was asked for
 	// told is what the kernel last heard, with the size raised by its own writes since.
@@ -75,6 +83,7 @@ func (fs *fileSystem) retain(handle nfsclient.Handle, attr nfsclient.Attr, affin
 	if n == nil {
 		n = &node{id: attr.FileID, ino: attr.FileID, kind: attr.Type, handle: bytes.Clone(handle), affinity: affinity, attr: attr, generation: 1}
 		if attr.Type == nfsclient.Regular {
+			n.storing = semaphore.NewWeighted(1)
 			n.writes = writebehind.New(writebehind.Options{Pool: fs.pool, Budget: fs.writeBudget, Handle: n.handle, Affinity: affinity})
 		}
 		fs.nodes[n.ino] = n

@@ -23,12 +23,15 @@ const openedForExec = 0x20
 type openFile struct {
 	node     *node
 	cred     *nfsclient.Cred
+	readable bool
 	writable bool
 	appends  bool // it was opened with O_APPEND
 	reads    *readahead.Reader
 	// opened is where the file's failures stood. Any later one fails every write,
 	// fsync and close of this open file, so a child's close cannot swallow it.
 	opened writebehind.Mark
+
+	isReleased atomic.Bool
 
 	lockable *locks.File
 	// leasedCred is cred with the lease of the last write that was made under a lock.
@@ -85,6 +88,7 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 	fs.retainIfKnown(n.ino)
 
 	f := &openFile{node: n, cred: r.credential(), writable: isWritable(flags), opened: n.writes.Mark()}
+	f.readable = flags&syscall.O_ACCMODE != syscall.O_WRONLY
 	f.appends = flags&syscall.O_APPEND != 0
 	f.reads = readahead.New(func(ctx context.Context, offset int64, p []byte) (int, error) {
 		return fs.fetch(ctx, f, offset, p)
@@ -103,6 +107,9 @@ func (fs *fileSystem) pageFlags(f *openFile) uint32 {
 			return fuse.FOPEN_KEEP_CACHE
 		}
 		return 0
+	}
+	if fs.cache == 0 {
+		f.node.pagesAreCurrent() // This open drops them.
 	}
 	if fs.mapsDirectFiles {
 		return fuse.FOPEN_DIRECT_IO
@@ -244,6 +251,7 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 
 func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 	n := f.node
+	f.isReleased.Store(true)
 	defer fs.forget(n, 1)
 	fs.locks.Release(f.lockable)
 	defer fs.locks.Forget(f.lockable)
@@ -257,6 +265,9 @@ func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 	n.naming.Lock()
 	defer n.naming.Unlock()
 	n.opens--
+	if n.opens == 0 && fs.cache == 0 {
+		n.hasPages.Store(false) // The next open drops them.
+	}
 	if hidden := n.hidden; n.opens == 0 && hidden != nil {
 		fs.removeHidden(ctx, n, hidden)
 		fs.setHidden(n, nil)

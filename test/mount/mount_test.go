@@ -63,6 +63,8 @@ func TestMount(t *testing.T) {
 		"ManyWritersShareLittleMemory":          manyWritersShareLittleMemory,
 		"CloseReportsALostWrite":                closeReportsALostWrite,
 		"UnlinkedFilesStayReadable":             unlinkedFilesStayReadable,
+		"WritesSurviveAMappingOfTheirPage":      writesSurviveAMappingOfTheirPage,
+		"SendfileSeesWhatWasAckedElsewhere":     sendfileSeesWhatWasAckedElsewhere,
 		"ListingsAreComplete":                   listingsAreComplete,
 		"PermissionsApply":                      permissionsApply,
 		"ExportsApply":                          exportsApply,
