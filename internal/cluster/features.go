@@ -30,9 +30,12 @@ const AbsentMembers Feature = "absent-members"
 // ExactRestores adds the plans of restores, and the inodes that keep one name of several in the trash.
 const ExactRestores Feature = "exact-restores"
 
+// HiddenLinks has an inode count the names under which native mounts keep it open.
+const HiddenLinks Feature = "hidden-links"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
-var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores}
+var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks}
 
 // KnownFeatures returns the features of this build. A new cluster has them all.
 func KnownFeatures() []Feature { return slices.Clone(knownFeatures) }

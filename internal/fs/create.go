@@ -216,8 +216,21 @@ func (f *FS) acceptExisting(ctx context.Context, tx *txn.Tx, c Caller, s *slot, 
 
 // Link gives an inode another name.
 func (f *FS) Link(ctx context.Context, c Caller, ino, dir Ino, name string) (Attr, Delta, error) {
+	return f.LinkBeside(ctx, c, ino, dir, name, "")
+}
+
+// LinkBeside is Link, for a caller who may know of a name that the inode has in dir. Whoever
+// could rename that may give the file a hidden name beside it, as a mount does before replacing it.
+func (f *FS) LinkBeside(ctx context.Context, c Caller, ino, dir Ino, name, beside string) (Attr, Delta, error) {
 	if err := checkName(name); err != nil {
 		return Attr{}, Delta{}, err
+	}
+	couldRename := func(tx *txn.Tx, d *dirChange) bool {
+		if !isHidden(name) || checkName(beside) != nil {
+			return false
+		}
+		s := f.getSlot(tx, dir, beside)
+		return s.ino == ino && s.kind == Regular && c.mayDisplace(tx, d, s) == nil
 	}
 	ctx = f.begin(ctx, c)
 	var d dirChange
@@ -238,7 +251,9 @@ func (f *FS) Link(ctx context.Context, c Caller, ino, dir Ino, name string) (Att
 			return ErrStale
 		case s.ino != 0 || isDots(name):
 			return ErrExists
-		case target.Kind == Directory || !c.mayLink(target.Attr):
+		case target.Kind == Directory:
+			return ErrNotOwner
+		case !c.mayLink(target.Attr) && !couldRename(tx, &d):
 			return ErrNotOwner
 		}
 		id, err := f.projectOfLink(tx, target, d.inode)
@@ -251,6 +266,7 @@ func (f *FS) Link(ctx context.Context, c Caller, ino, dir Ino, name string) (Att
 				return ErrTooManyLinks
 			}
 			n.Links++
+			f.gainName(n, name)
 			n.claim()
 			n.changed(f.now())
 			attr = n.Attr

@@ -15,7 +15,7 @@ import (
 //	| kind | flags | mode | links | uid | gid | size | ctime | mtime | atime |
 //	[ parent | name ] [ holes ] [ device ] [ verifier ] [ tag | blob size | blob ]
 //	[ layout | burst | busy until | dying | marked at | lease ] [ cuts ] [ upload | parts | base size ]
-//	[ names lost ] [ touches ] [ project ] [ drop box ] [ removed at ] [ stands for ]
+//	[ names lost ] [ touches ] [ project ] [ drop box ] [ removed at ] [ stands for ] [ hidden links ]
 type inode struct {
 	Attr
 	flags flags
@@ -103,6 +103,7 @@ const (
 	wasMarked       // a directory whose key has been deleted, and that keeps its label for a restore
 	isLostAndFound  // a directory for a project's leftovers, which hides no keys from a listing
 	wasTreeTop      // the top of a removed tree, in the trash
+	hasHiddenLinks  // worked out by encode
 
 	// removed inodes have no name, and clients are told that they no longer exist.
 	removed = trashed | detached
@@ -130,6 +131,7 @@ func (n *inode) encode() []byte {
 	n.setFlag(inProject, n.Project != 0)
 	n.setFlag(hasDropBox, n.dropBox != 0)
 	n.setFlag(isKeptName, n.standsFor != 0)
+	n.setFlag(hasHiddenLinks, n.HiddenLinks != 0)
 	w := make(codec.Writer, 0, 64+len(n.name)+len(n.tag)+len(n.blob)).Byte(byte(n.Kind)).Uint(uint64(n.flags)).
 		Uint(uint64(n.Mode)).Uint(uint64(n.Links)).Uint(uint64(n.UID)).Uint(uint64(n.GID)).Int(n.Size).
 		Word(uint64(n.Ctime)).Int(int64(n.Mtime - n.Ctime)).Int(int64(n.Atime - n.Ctime))
@@ -180,6 +182,9 @@ func (n *inode) encode() []byte {
 	}
 	if n.is(isKeptName) {
 		w = w.Uint(uint64(n.standsFor))
+	}
+	if n.is(hasHiddenLinks) {
+		w = w.Uint(uint64(n.HiddenLinks))
 	}
 	return w
 }
@@ -245,6 +250,9 @@ func readInodeRecord(r *codec.Reader, ino Ino) (n inode) {
 	}
 	if n.is(isKeptName) {
 		n.standsFor = Ino(r.Uint())
+	}
+	if n.is(hasHiddenLinks) {
+		n.HiddenLinks = uint32(r.Uint())
 	}
 	return n
 }

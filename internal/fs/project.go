@@ -284,6 +284,8 @@ func (f *FS) arrive(tx *txn.Tx, moving *slot, source, target *dirChange, name st
 			n.name = []byte(name)
 			return n.mayMoveTo(to)
 		}
+		n.loseName(moving.name)
+		f.gainName(n, name)
 		if n.Project != to && from != to {
 			if n.Links > 1 {
 				return ErrCrossProject

@@ -58,6 +58,7 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 	}
 	tx.Edit(s.ino.key(), func(old []byte) ([]byte, error) {
 		n := decodeInode(s.ino, old)
+		n.loseName(s.name)
 		switch {
 		case !n.exists():
 			return nil, dangling(s.ino)

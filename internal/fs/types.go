@@ -163,6 +163,7 @@ type Attr struct {
 	Kind                Kind
 	Mode                uint32 // 0o7777 at most
 	Links               uint32
+	HiddenLinks         uint32 // how many of Links are hidden names: see hidden.go
 	UID, GID            uint32
 	Size                int64
 	Holes               int64  // how much of Size is known never to have been written: see holes.go

@@ -32,7 +32,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	defer r.end()
 	attr, err := r.currentAttr()
 	if err == nil && r.node.needsPagesDropped(attr) {
-		fs.dropPages(r.node)
+		err = fs.dropPages(r.ctx, r.node)
 	}
 	fs.fillAttr(r.node, attr, &out.Attr)
 	out.SetTimeout(fs.timeoutOf(r.node))
@@ -151,6 +151,7 @@ func (fs *fileSystem) fillAttr(n *node, a nfsclient.Attr, out *fuse.Attr) {
 		Mtime: uint64(a.Mtime.Sec), Mtimensec: a.Mtime.Nsec,
 		Ctime: uint64(a.Ctime.Sec), Ctimensec: a.Ctime.Nsec,
 	}
+	// A cluster without the feature hidden-links counts the hidden name.
 	if out.Nlink > 0 && fs.isHidden(n) {
 		out.Nlink--
 	}

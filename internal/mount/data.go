@@ -82,9 +82,15 @@ var errEmptyRead = errors.New("a READ returned no bytes before the end of the fi
 
 func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	defer fs.countTransfer()()
-	r := fs.begin(cancel, &in.InHeader)
+	f := fs.files.get(in.Fh)
+	var r *request
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		r = fs.beginWriteBack(f, &in.InHeader)
+	} else {
+		r = fs.begin(cancel, &in.InHeader)
+	}
 	defer r.end()
-	if err := fs.write(r.ctx, fs.files.get(in.Fh), in, data); err != nil {
+	if err := fs.write(r.ctx, f, in, data); err != nil {
 		return 0, fs.status(err)
 	}
 	return uint32(len(data)), fuse.OK

@@ -90,7 +90,9 @@ func (r *request) setLock(f *openFile, want locks.Request) error {
 	// This may give up a lock under which mapped pages were written, perhaps through another
 	// open file. Only where files are cached is a reader's lock taken to cover no writes.
 	if want.Mode != lock.Exclusive && (f.writable || fs.cache == 0) {
-		fs.dropPages(f.node)
+		if err := fs.dropPages(r.ctx, f.node); err != nil {
+			return err
+		}
 	}
 	if want.Mode == lock.Unlocked {
 		return fs.locks.Unlock(r.ctx, want)
@@ -103,20 +105,20 @@ func (r *request) setLock(f *openFile, want locks.Request) error {
 	}
 	if fs.cache == 0 || f.appends {
 		f.node.dropReadAhead()
-		fs.dropPages(f.node)
-		return nil
+		return fs.dropPages(r.ctx, f.node)
 	}
 	// Every reader of an HDF5 corpus takes a lock, which must not empty a cache that is current.
-	if _, err := fs.refresh(r.ctx, f.node); err != nil || !f.node.pagesAreCurrent() {
-		fs.dropPages(f.node)
-	} else {
-		fs.dropAttributes(f.node) // The kernel's size may be older than its pages.
+	attr, err := fs.refresh(r.ctx, f.node)
+	hasGrown := attr.Size > f.node.sizeInKernel()
+	if hasGrown {
+		fs.raiseKernelSize(r.ctx, f)
 	}
+	if err != nil || !f.node.pagesAreCurrent() || hasGrown {
+		return fs.dropPages(r.ctx, f.node)
+	}
+	fs.dropAttributes(f.node) // The kernel's size may be older than its pages.
 	return nil
 }
-
-// dropPages has the kernel write back a file's dirty pages, and forget its pages and attributes.
-func (fs *fileSystem) dropPages(n *node) { fs.server.InodeNotify(n.id, 0, 0) }
 
 func (fs *fileSystem) dropAttributes(n *node) { fs.server.InodeNotify(n.id, -1, 0) }
 

@@ -68,6 +68,8 @@ type Options struct {
 // A Mount is a file system that is being served.
 type Mount struct {
 	server *fuse.Server
+	dir    string
+	device uint64 // by which it is told from another mount at dir
 	ended  chan struct{}
 }
 
@@ -90,7 +92,7 @@ func Start(ctx context.Context, o Options) (*Mount, error) {
 		fs.pool.Close()
 		return nil, fmt.Errorf("the kernel would not mount %s: %w; run as root, or install fusermount3", o.Dir, err)
 	}
-	m := &Mount{server: server, ended: make(chan struct{})}
+	m := &Mount{server: server, dir: o.Dir, ended: make(chan struct{})}
 	go func() {
 		defer close(m.ended)
 		serving, stop := context.WithCancel(context.Background())
@@ -103,6 +105,7 @@ func Start(ctx context.Context, o Options) (*Mount, error) {
 	}()
 	device, err := deviceOf(o.Dir)
 	if err == nil {
+		m.device = device
 		fs.locks.SetDevice(device)
 		err = raiseKernelReadAhead(device)
 	}
@@ -117,6 +120,10 @@ func (m *Mount) Ended() <-chan struct{} { return m.ended }
 
 // Unmount fails if the mount is in use. Otherwise it waits for its end.
 func (m *Mount) Unmount() error {
+	// Unmounting goes by the path, which may lead to this mount's successor by now.
+	if device, _ := deviceOf(m.dir); device != m.device {
+		return fmt.Errorf("this mount is no longer the one at %s, and ends when it has been detached and is out of use", m.dir)
+	}
 	if err := m.server.Unmount(); err != nil {
 		return err
 	}
@@ -171,7 +178,7 @@ func fuseOptions(o Options) *fuse.MountOptions {
 	isRoot := os.Geteuid() == 0
 	return &fuse.MountOptions{
 		Name:              "shoal",
-		FsName:            o.Source.String(),
+		FsName:            cmp.Or(o.Source.AsGiven, o.Source.String()),
 		DirectMountStrict: isRoot,
 		AllowOther:        isRoot,
 		// The front-ends check every call. The kernel must check too, since it opens
@@ -192,6 +199,7 @@ func fuseOptions(o Options) *fuse.MountOptions {
 	}
 }
 
+// deviceOf makes no call to the file system at dir.
 func deviceOf(dir string) (uint64, error) {
 	var stat unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &stat)

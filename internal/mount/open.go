@@ -271,6 +271,7 @@ func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 	if hidden := n.hidden; n.opens == 0 && hidden != nil {
 		fs.removeHidden(ctx, n, hidden)
 		fs.setHidden(n, nil)
+		n.markGone() // An open may have looked up its old name, and be waiting for n.naming.
 		fs.removeHiddenDirs(ctx, hidden.dir)
 	}
 }

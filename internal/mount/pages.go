@@ -70,8 +70,13 @@ func (n *node) removePatch(p *patch) {
 	n.patches = slices.DeleteFunc(n.patches, func(other *patch) bool { return other == p })
 }
 
-// dropRange has the kernel write back and forget some pages, or all if length is 0. That may
-// wait for the cluster, and goes on in the background if ctx ends.
+// dropPages has the kernel write back a file's dirty pages, and forget its pages and attributes.
+// That may wait for the cluster, and goes on in the background if ctx ends.
+func (fs *fileSystem) dropPages(ctx context.Context, n *node) error {
+	return fs.dropRange(ctx, n, 0, 0)
+}
+
+// dropRange is dropPages for some bytes, or for all if length is 0.
 func (fs *fileSystem) dropRange(ctx context.Context, n *node, offset, length int64) error {
 	dropped := make(chan struct{})
 	go func() {
@@ -134,6 +139,6 @@ func (fs *fileSystem) showChanges(ctx context.Context, f *openFile) {
 		fs.raiseKernelSize(ctx, f)
 	}
 	if hasChanged := !n.pagesAreCurrent(); hasGrown || (hasChanged && n.hasPages.Load()) {
-		_ = fs.dropRange(ctx, n, 0, 0) // It fails only if the mount is ending.
+		_ = fs.dropPages(ctx, n) // It fails only if the mount is ending.
 	}
 }

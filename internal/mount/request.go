@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -41,10 +42,22 @@ type request struct {
 
 // begin starts a request, which the caller must end.
 func (fs *fileSystem) begin(interrupted <-chan struct{}, in *fuse.InHeader) *request {
-	ctx, cancel := context.WithCancelCause(context.Background())
 	thread := in.Pid
-	watch := time.AfterFunc(killCheckInterval, func() {
-		for ctx.Err() == nil && !isBeingKilled(thread, interrupted) {
+	return fs.beginUntil(func() bool { return isBeingKilled(thread, interrupted) }, killCheckInterval, in)
+}
+
+// beginWriteBack is begin for the kernel's pages. No thread is their caller, but one that is dying
+// waits until its mapping has been written back, and the pages may come one at a time.
+func (fs *fileSystem) beginWriteBack(f *openFile, in *fuse.InHeader) *request {
+	const firstCheck = 10 * time.Millisecond
+	isKilled := func() bool { return len(fs.pool.Addresses()) == 0 && diesOfSignal(f.lockable.Opener) }
+	return fs.beginUntil(isKilled, firstCheck, in)
+}
+
+func (fs *fileSystem) beginUntil(isKilled func() bool, firstCheck time.Duration, in *fuse.InHeader) *request {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	watch := time.AfterFunc(firstCheck, func() {
+		for ctx.Err() == nil && !isKilled() {
 			time.Sleep(killCheckInterval)
 		}
 		cancel(errKilled)
@@ -113,16 +126,22 @@ func diesOfSignal(thread uint32) bool {
 	return status.Signaled() && !isOnlyStopped
 }
 
-// hasFatalSignal relies on Linux, which turns any such into a pending SIGKILL.
+// hasFatalSignal looks for SIGKILL, into which Linux turns most fatal signals, and for
+// those that dump core, which it leaves as they are.
 func hasFatalSignal(thread uint32) bool {
 	status := threadStatus(thread)
-	for _, name := range []string{"SigPnd", "ShdPnd"} {
-		pending, _ := strconv.ParseUint(string(statusField(status, name)), 16, 64)
-		if pending&(1<<(syscall.SIGKILL-1)) != 0 {
-			return true
-		}
+	signals := func(name string) uint64 {
+		set, _ := strconv.ParseUint(string(statusField(status, name)), 16, 64)
+		return set
 	}
-	return false
+	pending := signals("SigPnd") | signals("ShdPnd")
+	handled := signals("SigBlk") | signals("SigIgn") | signals("SigCgt")
+	return slices.ContainsFunc(fatalSignals, func(s syscall.Signal) bool { return pending&^handled&(1<<(s-1)) != 0 })
+}
+
+var fatalSignals = []syscall.Signal{
+	syscall.SIGKILL, syscall.SIGQUIT, syscall.SIGILL, syscall.SIGTRAP, syscall.SIGABRT, syscall.SIGBUS,
+	syscall.SIGFPE, syscall.SIGSEGV, syscall.SIGXCPU, syscall.SIGXFSZ, syscall.SIGSYS,
 }
 
 // hasEnded is false for a thread in a namespace that this process cannot see, whose number is 0.

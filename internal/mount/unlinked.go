@@ -94,7 +94,7 @@ func (r *request) rename(name string, newDir *node, newName string) error {
 	var hidden *hiddenFile
 	if v.needsHiding() {
 		hidden = &hiddenFile{dir: newDir.handle, name: newHiddenName(), cred: client.Cred}
-		if _, err := client.Link(r.ctx, v.node.handle, hidden.dir, string(hidden.name)); err != nil {
+		if _, err := client.LinkBeside(r.ctx, v.node.handle, hidden.dir, string(hidden.name), newName); err != nil {
 			hidden = nil
 		}
 	}

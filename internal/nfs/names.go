@@ -44,6 +44,7 @@ func (r *request) lookup(dir fs.Ino) error {
 	if err != nil {
 		return err
 	}
+	r.noteFound(dir, name)
 	r.putHandle(found.Ino)
 	r.putOptionalAttr(found)
 	r.putOptionalAttr(dirAttr)
@@ -111,6 +112,9 @@ func (r *request) makeInode(dir fs.Ino, name string, spec fs.Spec) error {
 		return err
 	}
 	attr, delta, err := r.fs.Create(r.ctx, r.caller, dir, name, spec)
+	if err == nil && spec.Reuse && spec.Attrs.Size == nil && attr.Size > 0 {
+		err = r.warnOfExisting(dir, name)
+	}
 	r.Reply.Bool(true)
 	r.putHandle(attr.Ino)
 	r.putOptionalAttr(attr)
@@ -143,12 +147,20 @@ func (r *request) rename(fromDir fs.Ino) error {
 	return err
 }
 
+// A native mount may follow the arguments of LINK with linkBeside, and a name that the file has in
+// that directory. Older front-ends ignore both. See fs.LinkBeside.
+const linkBeside = 0x53484231 // "SHB1", whose last byte is the version
+
 func (r *request) link(ino fs.Ino) error {
 	dir, name, err := r.decodeDestination()
 	if err != nil {
 		return err
 	}
-	attr, delta, err := r.fs.Link(r.ctx, r.caller, ino, dir, name)
+	var beside string
+	if len(r.Args.Rest()) > 0 && r.Args.Uint32() == linkBeside {
+		beside = r.decodeName()
+	}
+	attr, delta, err := r.fs.LinkBeside(r.ctx, r.caller, ino, dir, name, beside)
 	r.putOptionalAttr(attr)
 	r.putDelta(delta)
 	return err

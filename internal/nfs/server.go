@@ -12,7 +12,9 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"time"
 
+	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -53,6 +55,7 @@ type Options struct {
 // A Server serves one session's namespace.
 type Server struct {
 	refusedRenames refusals
+	warnedCreates  *otter.Cache[clientsName, time.Time] // when each was refused
 	fs             *fs.FS
 	locks          *lock.Manager
 	callbacks      callbacks
@@ -90,6 +93,7 @@ func NewServer(o Options) *Server {
 		logger:    cmp.Or(o.Logger, slog.Default()),
 		slowLines: rate.NewLimiter(slowLinesPerSecond, slowLinesAtOnce),
 
+		warnedCreates:    newWarnedCreates(),
 		isBehindBalancer: o.BehindBalancer,
 		unstableMemory:   o.Budget.Allowance(flow.Unstable),
 	}

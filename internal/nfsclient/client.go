@@ -29,15 +29,20 @@ type Cred struct {
 	// has returned its verifier, and otherwise sends it again before it reports success.
 	// Without that promise, the server makes every write durable.
 	Resends bool
+	// IsLinux is for tests that play the part of Linux's own client.
+	IsLinux bool
 }
 
-// stamp is a field of AUTH_SYS that other servers ignore.
+// stamp is a field of AUTH_SYS that other servers ignore. Shoal takes a 0 there for Linux.
 func (c *Cred) stamp() uint32 {
-	const stampResends = 0x53485253
-	if c.Resends {
+	const stampResends, stampPlain = 0x53485253, 0x5348434C
+	switch {
+	case c.Resends:
 		return stampResends
+	case c.IsLinux:
+		return 0
 	}
-	return 0
+	return stampPlain
 }
 
 // Client issues procedures. It is a small value: copy it to vary a field.

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"syscall"
 	"testing"
+	"time"
 
 	"shoal/internal/local"
 	"shoal/internal/local/localtest"
@@ -99,4 +101,41 @@ func TestAClosedFileSurvivesFrontendsThatFailedDuringItsWrites(t *testing.T) {
 	s.check(errors.Join(input.Close(), writer.Wait()))
 	restartAll((*local.Node).Kill)
 	s.wantContent(path, want)
+}
+
+func TestAFatalSignalEndsTheWaitForAFrontend(t *testing.T) {
+	const start = `
+import mmap, os, resource, sys
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+file = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+os.ftruncate(file, 16 << 20)
+`
+	// More pages than write-behind takes.
+	const scatter = `
+pages = mmap.mmap(file, 0)
+pages.madvise(mmap.MADV_RANDOM)
+os.lockf(file, os.F_LOCK, 0)
+for i in range(200): pages[i << 16] = 1
+`
+	for name, c := range map[string]struct {
+		before, during string
+		signal         syscall.Signal
+	}{
+		"SIGQUIT in fstat":     {"", "os.fstat(file)", syscall.SIGQUIT},
+		"SIGKILL in an unlock": {scatter, "os.lockf(file, os.F_ULOCK, 0)", syscall.SIGKILL},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, network := newDistantScene(t)
+			s.requireProgram("python3")
+			program := exec.Command("python3", "-c", start+c.before+"print(flush=True)\ninput()\n"+c.during, s.here+"/file")
+			input, output := must(program.StdinPipe()), must(program.StdoutPipe())
+			s.check(program.Start())
+			must(output.Read(make([]byte, 1)))
+			network.isCut.Store(true)
+			must(input.Write([]byte("\n")))
+			time.Sleep(time.Second)
+			s.check(program.Process.Signal(c.signal))
+			s.awaitEnd("the program", program.Wait)
+		})
+	}
 }

@@ -28,3 +28,13 @@ for size in 2 3000; do # a directory within one page of the tree, and one of man
 	touch "$A/$size/later"
 	(($(count "$B/$size") == size + 1))
 done
+
+# A client that takes a name for absent truncates the file that another has made since, or appends to it.
+for name in overwritten appended; do
+	[[ ! -e $A/$name ]]
+	echo "the first, which is longer" >"$B/$name"
+done
+echo second >"$A/overwritten"
+echo second >>"$A/appended"
+[[ $(<"$B/overwritten") == second ]]
+[[ $(tail -n 1 "$B/appended") == second ]]

@@ -1,0 +1,65 @@
+package nfs
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"shoal/internal/fs"
+)
+
+// Before 6.10, Linux does not look a name up again for O_CREAT if it has once found it absent.
+// It sends an UNCHECKED CREATE with no size, takes success to mean that the file is new, and
+// skips O_TRUNC. If another client has made the file since, its tail would stay.
+//
+// So such a CREATE of a file that has bytes gets NFS3ERR_STALE, after which Linux tries once
+// more. An older one then looks the name up, and truncates. A newer one has put the size in its
+// CREATE if it wants one, and sends the same again, which must now succeed. Other clients may
+// not try again, and are not refused.
+
+const (
+	maxWarnedCreates = 64 << 10
+	// warningMemory is how long Linux's second try may take to come.
+	warningMemory = time.Minute
+)
+
+// A clientsName is a name as one client uses it.
+type clientsName struct {
+	client netip.Addr
+	dirEntry
+}
+
+func newWarnedCreates() *otter.Cache[clientsName, time.Time] {
+	return otter.Must(&otter.Options[clientsName, time.Time]{MaximumSize: maxWarnedCreates})
+}
+
+// triesAgainIfStale reports whether the client seems to be Linux, whose credentials have no
+// stamp. Behind a balancer its second try may reach another front-end, and be refused again.
+func (r *request) triesAgainIfStale() bool {
+	return r.Credential.Stamp == 0 && len(r.Credential.Machine) > 0 && !r.isBehindBalancer
+}
+
+// warnOfExisting judges a CREATE that has found a file with bytes, and has left it as it was.
+func (r *request) warnOfExisting(dir fs.Ino, name string) error {
+	if !r.triesAgainIfStale() {
+		return nil
+	}
+	key := clientsName{r.Peer.Addr(), dirEntry{dir, name}}
+	if warned, ok := r.warnedCreates.GetIfPresent(key); ok && time.Since(warned) < warningMemory {
+		return nil
+	}
+	r.warnedCreates.Set(key, time.Now())
+	return fs.ErrStale
+}
+
+// noteFound is for a LOOKUP that has succeeded. A later CREATE is then not the second try.
+func (r *request) noteFound(dir fs.Ino, name string) {
+	if !r.triesAgainIfStale() {
+		return
+	}
+	key := clientsName{r.Peer.Addr(), dirEntry{dir, name}}
+	if _, ok := r.warnedCreates.GetIfPresent(key); ok {
+		r.warnedCreates.Invalidate(key)
+	}
+}

@@ -1,0 +1,59 @@
+package nfs
+
+import (
+	"testing"
+
+	"shoal/internal/fs"
+	nfs3 "shoal/internal/nfsclient"
+)
+
+func TestLinuxIsToldThatTheFileItWouldCreateHasBytes(t *testing.T) {
+	a, other, root := newCluster(t).mountTwice()
+	linux := a.As(nfs3.Cred{Machine: "node", IsLinux: true})
+	file := must(other.Create(ctx, root, "file", nfs3.SetAttr{})).Handle
+	must(linux.Create(ctx, root, "file", mode(0o644))) // There is nothing to truncate yet.
+	must(other.Write(ctx, file, 0, []byte("bytes"), nfs3.FileSync))
+
+	// An older Linux tries again by a LOOKUP, and must be told again the next time.
+	refused(t, nfs3.ErrStale)(linux.Create(ctx, root, "file", mode(0o644)))
+	must(linux.Lookup(ctx, root, "file"))
+	refused(t, nfs3.ErrStale)(linux.Create(ctx, root, "file", mode(0o644)))
+	// A newer one tries again by the same call, perhaps for two programs.
+	must(linux.Create(ctx, root, "file", mode(0o644)))
+	must(linux.Create(ctx, root, "file", mode(0o644)))
+
+	must(other.As(nfs3.Cred{Machine: "libnfs"}).Create(ctx, root, "file", mode(0o644)))
+	equal(t, contents(a, file), "bytes")
+}
+
+func TestOnlyWhoeverCouldRenameAFileMayKeepItByAHiddenLink(t *testing.T) {
+	const hidden = fs.HiddenPrefix + "1"
+	a, _, root := newCluster(t).mountTwice()
+	colleague := a.As(nfs3.Cred{UID: 5678, GID: 5678})
+	team := must(a.Mkdir(ctx, root, "team", mode(0o777))).Handle
+	scratch := must(a.Mkdir(ctx, root, "scratch", mode(0o1777))).Handle
+	model := must(a.Create(ctx, team, "model", mode(0o644))).Handle
+	private := must(a.Create(ctx, scratch, "private", mode(0o644))).Handle
+
+	refused(t, nfs3.ErrPerm)(colleague.LinkBeside(ctx, private, scratch, hidden, "private"))
+	refused(t, nfs3.ErrPerm)(colleague.LinkBeside(ctx, private, team, hidden, "model"))
+	refused(t, nfs3.ErrPerm)(colleague.LinkBeside(ctx, model, team, "plain", "model"))
+	refused(t, nfs3.ErrPerm)(colleague.Link(ctx, model, team, hidden))
+	must(colleague.LinkBeside(ctx, model, team, hidden, "model"))
+}
+
+func TestHiddenNamesAreNotCountedAsLinks(t *testing.T) {
+	const first, second = fs.HiddenPrefix + "1", fs.HiddenPrefix + "2"
+	a, b, root := newCluster(t).mountTwice()
+	file := must(a.Create(ctx, root, "file", nfs3.SetAttr{})).Handle
+	links := func() uint32 { return must(b.GetAttr(ctx, file)).Links }
+
+	must(a.Link(ctx, file, root, first))
+	equal(t, links(), 1)
+	equal(t, rename(a, root, "file", root, second), nil)
+	equal(t, links(), 0)
+	equal(t, rename(a, root, second, root, "rescued"), nil)
+	equal(t, links(), 1)
+	must(a.Remove(ctx, root, first))
+	equal(t, links(), 1)
+}

@@ -1,0 +1,65 @@
+package mount
+
+import (
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+func readersOutliveRenamesOverTheirFile(s scene) {
+	s.write(s.here+"/file", []byte("content"))
+	var reads atomic.Int64
+	var isStopping atomic.Bool
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer isStopping.Store(true)
+	reader.Go(func() {
+		for ; !isStopping.Load(); reads.Add(1) {
+			if got, err := os.ReadFile(s.here + "/file"); string(got) != "content" && !s.Failed() {
+				s.Errorf("read %q: %v", got, err)
+			}
+		}
+	})
+	for range 50 {
+		s.write(s.here+"/draft", []byte("content"))
+		s.check(os.Rename(s.here+"/draft", s.here+"/file"))
+		// The kernel starts an open again only once, so each must meet only one rename.
+		before := reads.Load()
+		s.eventually("the reader has gone on", func() bool { return reads.Load() > before })
+	}
+}
+
+func aColleaguesReplacedFileStaysReadable(s scene) {
+	const author, colleague, group = 1234, 5678, 100
+	s.write(s.here+"/model", []byte("old"))
+	s.check(errors.Join(os.Chown(s.here+"/model", author, group), os.Chown(s.here, author, group), os.Chmod(s.here, 0o775)))
+	reader := s.open(s.here+"/model", os.O_RDONLY)
+	replace := exec.Command("sh", "-c", `echo new >"$0/draft" && mv -f "$0/draft" "$0/model"`, s.here)
+	replace.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: colleague, Gid: group}}
+	s.check(replace.Run())
+	if got, err := io.ReadAll(reader); string(got) != "old" {
+		s.Errorf("the open file reads as %q, %v", got, err)
+	}
+}
+
+// Whoever gets the lock on a lock file checks so that its last holder has not removed it.
+func anUnlinkedFileHasNoLinksAnywhere(s scene) {
+	for how, remove := range map[string]func() error{
+		"unlink": func() error { return os.Remove(s.here + "/lock") },
+		"rename": func() error { return os.Rename(s.here+"/other", s.here+"/lock") },
+	} {
+		s.write(s.here+"/other", nil)
+		holder := s.open(s.here+"/lock", os.O_RDWR|os.O_CREATE)
+		waiter := s.open(s.there+"/lock", os.O_RDWR)
+		s.check(remove())
+		for _, file := range []*os.File{holder, waiter} {
+			if links := must(file.Stat()).Sys().(*syscall.Stat_t).Nlink; links != 0 {
+				s.Errorf("after the %s, %s has %d links", how, file.Name(), links)
+			}
+		}
+	}
+}
