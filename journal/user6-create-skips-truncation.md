@@ -9,6 +9,6 @@ and lets them through until they look the name up (`internal/nfs/existing.go`). 
 
 **What remains.** A front-end with `--behind-balancer` refuses nobody. With several connections the second try could reach another front-end, and an ordinary `open` on a newer kernel would fail. So there the bug stays, for kernels before 6.10.
 
-**Test.** `internal/nfs`: `LinuxIsToldThatTheFileItWouldCreateHasBytes`. `test/clients/nfs/linux-visibility.sh` has the case for the real client.
+**Test.** `internal/nfs`: `LinuxIsToldThatTheFileItWouldCreateHasBytes`. `test/clients/nfs/linux-visibility.sh` has the case for the real client. The tester's script passes under Linux 6.1 and 6.12, and so do appends to such a file.
 
 **Cost.** One or two more round trips for such an open. Shoal's own client now has a stamp.

@@ -8,4 +8,4 @@
 
 **Tests.** `test/mount`: `AnUnlinkedFileHasNoLinksAnywhere`. `internal/nfs`: `HiddenNamesAreNotCountedAsLinks`.
 
-**Cost.** A new field of the inode, under the feature `hidden-links`. `ls -l` on another machine shows a hidden file with 0 links.
+**Cost.** A new field of the inode, under the feature `hidden-links`. `ls -l` on another machine shows a hidden file with 0 links. Linux 6.1's NFS client can remove such a file, but not open it by that name.

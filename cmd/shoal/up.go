@@ -132,7 +132,8 @@ func up(ctx context.Context, o local.Options, command []string) (err error) {
 func mountCommand(nfsAddress string, hasPortmapper bool) string {
 	host, port, _ := net.SplitHostPort(nfsAddress)
 	line := func(options string) string {
-		return fmt.Sprintf("sudo mount -t nfs -o vers=3,tcp,%slookupcache=positive,port=%[2]s,mountport=%[2]s %s:/ /mnt/shoal", options, port, host)
+		return fmt.Sprintf("sudo mount -t nfs -o vers=3,tcp,%slookupcache=positive,sloppy,noalignwrite,port=%[2]s,mountport=%[2]s %s:/ /mnt/shoal", options, port, host) +
+			"\n  # Before Linux 6.12, machines that write parts of one page of a file need O_SYNC. See docs/nfs.md."
 	}
 	if hasPortmapper {
 		return line("")

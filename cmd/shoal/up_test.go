@@ -62,7 +62,7 @@ func TestUpRefusesInOneLineAndLeavesNothingRunning(t *testing.T) {
 
 func TestUpPrintsAMountThatSeesNewFilesAndWarnsOfLocks(t *testing.T) {
 	c := &local.Cluster{File: &clusterfile.Cluster{Frontends: []clusterfile.Frontend{{NFS: "127.0.0.1:9001"}}}}
-	for _, want := range []string{",lookupcache=positive,", "With nolock, flock and fcntl exclude nobody"} {
+	for _, want := range []string{",lookupcache=positive,", ",sloppy,noalignwrite,", "With nolock, flock and fcntl exclude nobody"} {
 		if text := howToConnect(c, local.Options{}); !strings.Contains(text, want) {
 			t.Errorf("%q is missing from:\n%s", want, text)
 		}
