@@ -191,9 +191,9 @@ func (o *oracle) wakings() []waking {
 	return []waking{wakesAfter, wakesLongAfter, wakesBefore, wakesDuring, wakesRacing}
 }
 
-// canBeResent leaves out WRITE, of which each copy is carried out.
+// canBeResent reports whether the held request is an NFS call that succeeds.
 func (o *oracle) canBeResent() bool {
-	return o.held.isCall && o.heldFirst.heldAnswer == nil && !strings.HasPrefix(o.held.name, "WRITE")
+	return o.held.isCall && o.heldFirst.heldAnswer == nil
 }
 
 func (o *oracle) settings() (all []setting) {
