@@ -6,7 +6,8 @@ The review of 7fcd523 found it on real processes.
 **Cause.** `arrival` took an empty socket for proof that the client had sent nothing.
 
 **Fix.** Keep-alives go each second. A connection whose client has missed one is *in doubt*: its requests are dated from when the client was last heard, until TCP must have retransmitted them.
-If that has a request refused, the connection is closed, so that the repetition comes on one with sound dates. An NFS call then gets no answer, and keeps its xid. An S3 answer says `Connection: close`.
+An S3 answer then says `Connection: close`, so that the next request comes on a connection with sound dates. An NFS connection is closed only if it has a change refused after 15 s of doubt.
+At first it was closed at once, which spares Linux its 5 s of sleep. But a front-end on a starved machine then broke connections where no front-end had failed, and `EnclosureKilled` failed for it.
 
 **Tests.** `faults/abandoned`: `RequestsThatALinkLostForSomeSecondsStayOld`. `internal/arrival`: `RequestsAfterAMissedProbeAreDatedFromWhenTheClientWasLastHeard`.
 

@@ -10,6 +10,6 @@ for half a second, or 64 MiB have. Overload alone keeps the old guess, since a c
 
 **Tests.** `faults/abandoned`: `AWriteBehindAClosedWindowStaysOld`. `internal/arrival`: `ABacklogFromAnAbsenceStaysOldHoweverSlowlyItComes`, `AConnectionThatIsNeverIdleOutgrowsABacklog`.
 
-**Cost.** A connection that stays in doubt is closed at its first refusal, after 115 s at the latest. Not measured.
+**Cost.** A connection that stays in doubt is closed at its first refusal after 15 s, and so after 115 s at the latest. Not measured.
 
 **What is left.** A backlog that stands still for half a second, as when one packet is lost twice, or that is over 64 MiB.

@@ -17,6 +17,8 @@ const (
 	// A refusal is remembered for longer than the 5 s after which Linux repeats a call.
 	refusalMemory = 30 * time.Second
 	maxRefusals   = 4096
+	// Most doubts about a connection's dates end by themselves, well within longestDoubt.
+	longestDoubt = 15 * time.Second
 )
 
 // refusals are the renames that have lately been refused for their age. Every call on a
@@ -70,7 +72,7 @@ func (r *request) serveMindingAge(p *procedure, ino fs.Ino, args []byte) error {
 	err := p.serve(r, ino)
 	switch {
 	case !errors.Is(err, fs.ErrTooOld):
-	case r.InDoubt:
+	case r.InDoubt && r.Received.Sub(r.Arrived) > longestDoubt:
 		// A repetition on this connection would look as old. One on a new connection will not.
 		return rpc.ErrReconnect
 	case isRename:
