@@ -81,6 +81,25 @@ func TestAHeldDeleteLeavesADirectoryThatWasTouchedSince(t *testing.T) {
 	})
 }
 
+// The first copy is slow to prune, and the second finds no key.
+func TestNoDirectoryIsPrunedAfterARetriedDeleteWasAcked(t *testing.T) {
+	atEveryStep(t, "a/b/f=old", func(s *scene, pause stack.Pause) {
+		sleeper := s.interrupt(pause, s.delete("a/b/f"), s.caller())
+		time.Sleep(time.Second)
+		s.do(s.delete("a/b/f"))
+		s.expect("")
+		s.wakeToNoEffect(sleeper)
+	})
+}
+
+func TestARepeatedDeleteKeepsADirectoryThatARemoveHasEmptied(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("d/f=old d/g=old")
+		s.do(s.delete("d/f"), s.remove("d/g"), s.delete("d/f"))
+		s.expect("d/")
+	})
+}
+
 // The front-end is paused, and dies just after it has woken. The client sends its call again.
 func TestAResentChangeMovesItsDirectorysTimes(t *testing.T) {
 	for name, change := range map[string]func(*scene) request{

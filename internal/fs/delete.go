@@ -29,10 +29,11 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 	var u unlinking
 	var found bool
 	var deleted []byte // the key of the entry
+	var last *slot     // the last name of the path, if the key is absent
 	err := f.runDelete(ctx, func(tx *txn.Tx) (err error) {
 		d.reset()
 		u.remains = remains{}
-		found = false
+		found, last = false, nil
 		if t, err = f.follow(ctx, tx, &c, p); err != nil {
 			return err
 		}
@@ -43,7 +44,8 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 			return err
 		}
 		if !t.reaches(p) {
-			return f.deleteAbsent(ctx, tx, c, t, p, cond)
+			last, err = f.deleteAbsent(ctx, tx, c, t, p, cond)
+			return err
 		}
 		if p.name == "" {
 			found = true
@@ -54,7 +56,8 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 			return err
 		}
 		if found = s.kind == Regular || s.kind == Symlink; !found {
-			return f.deleteAbsent(ctx, tx, c, t, p, cond)
+			last, err = f.deleteAbsent(ctx, tx, c, t, p, cond)
+			return err
 		}
 		if guard != nil {
 			if err := guard(tx, t, s); err != nil {
@@ -68,6 +71,9 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 		deleted = s.key
 		return f.touchDir(ctx, tx, &d, 0)
 	})
+	if err == nil && last != nil && last.prunes {
+		return f.finishPruning(ctx, c, t, p, last)
+	}
 	if err != nil || !found {
 		return err
 	}
@@ -83,24 +89,25 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 }
 
 // deleteAbsent is the delete of a key that holds nothing. Its ack rests on its trace.
-func (f *FS) deleteAbsent(ctx context.Context, tx *txn.Tx, c Caller, t trail, p path, cond Condition) error {
+// It returns the last name of the path that it has read, or nil.
+func (f *FS) deleteAbsent(ctx context.Context, tx *txn.Tx, c Caller, t trail, p path, cond Condition) (*slot, error) {
 	if refusal := cond.judge(tx, destination{}); refusal != nil {
-		return cmp.Or(f.traceKey(ctx, tx, c, t, p), refusal)
+		return nil, cmp.Or(f.traceKey(ctx, tx, c, t, p), refusal)
 	}
 	s, err := f.slotForTrace(ctx, tx, c, t, p)
 	switch {
 	case s == nil:
-		return err
+		return nil, err
 	case !f.onlyDeletes.Load():
 		f.stampKey(tx, s, t, p)
 	case s.written == 0:
 		// There is no end to the names that do not exist, so their stamps must leave
 		// the rest of the reserve to deletes that make room.
-		return translate(txn.ErrFull)
+		return nil, translate(txn.ErrFull)
 	case s.kind != Directory:
 		tx.Stamp(s.key) // This stands for every key below the name, and adds no record.
 	}
-	return nil
+	return s, nil
 }
 
 func (f *FS) unmark(ctx context.Context, tx *txn.Tx, c Caller, t trail, cond Condition) error {
@@ -184,6 +191,39 @@ func (f *FS) hasNeighbour(ctx context.Context, key []byte) (found bool, err erro
 	return found, err
 }
 
+// finishPruning is for a delete that has found the tombstone of another. That one may be a slow
+// copy of itself, which would go on to prune a directory after the client has had its answer.
+func (f *FS) finishPruning(ctx context.Context, c Caller, t trail, p path, tombstone *slot) error {
+	view := f.db.View(txn.WithoutRequest(ctx))
+	dir, err := viewInode(view, t.last())
+	if err == nil && !dir.prunable() {
+		return nil
+	}
+	// A directory that some other kind of request has emptied since must stay.
+	isDue := true
+	if err == nil {
+		err = f.scanEntries(ctx, view, &dir, 0, func(_, value []byte) bool {
+			e := decodeEntry(value)
+			isDue = e.ino == 0 && (e.prunes || e.written < tombstone.written)
+			return isDue
+		})
+	}
+	if err = ignoring(err, ErrStale); err != nil || !isDue {
+		return translate(err)
+	}
+	return f.prune(ctx, c, t, path{dirs: p.dirs[:len(t.dirs)-1], name: tombstone.name})
+}
+
+// wasPruned reports whether a name has gone with the pruning of another delete, or its directory has gone.
+func (f *FS) wasPruned(ctx context.Context, dir Ino, name string) (pruned bool, _ error) {
+	err := f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
+		key, _ := f.locate(tx, dir, name)
+		pruned = decodeEntry(tx.Get(key)).prunes || !watchInode(tx, dir, nil).exists()
+		return nil
+	})
+	return pruned, err
+}
+
 // prune removes the implied directories at the end of a trail that are empty,
 // as far as c may. Listings hide any that are left behind. If the key that was
 // deleted is a directory's own, that one need not be implied.
@@ -204,6 +244,13 @@ func (f *FS) prune(ctx context.Context, c Caller, t trail, p path) error {
 			}
 			return n.prunable() && !n.keepsOutMoreThan(watchInode(tx, t.dirs[i], nil))
 		})
+		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrStale) {
+			// Another delete may be just ahead, and this one must not be acked before the rest have gone.
+			var pruned bool
+			if pruned, err = f.wasPruned(ctx, t.dirs[i], p.dirs[i]); !pruned {
+				break
+			}
+		}
 	}
 	return translate(ignoring(err, ErrNotEmpty, ErrNotFound, ErrStale, ErrAccess, ErrNotOwner, ErrTooOld))
 }
