@@ -157,7 +157,9 @@ func (a *assessment) judgeService() {
 	}
 	if n := count(groups, func(g cluster.Group) bool { return !a.beyondHope(g) && !a.Map.Usable(g) }); n > 0 {
 		awaited := "a drive with room for another copy"
-		if a.anySilent() {
+		if !slices.ContainsFunc(groups, func(g cluster.Group) bool { return !a.beyondHope(g) && !a.Map.Readable(g) }) {
+			awaited += ", and serve only reads"
+		} else if a.anySilent() {
 			awaited = "a silent drive"
 		} else if slices.ContainsFunc(a.Map.Drives, func(d cluster.Drive) bool { return d.Misplaced && !d.Gone() }) {
 			awaited = "a misplaced drive"

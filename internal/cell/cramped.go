@@ -84,7 +84,7 @@ func (s *Store) readCramped(g group) (*Page, error) {
 }
 
 // rememberIncomplete is remember for a version that some member lacks. Its hint is of
-// no configuration, so that no update starts from it.
+// no configuration and no members, so that it is ReadOnly and no update starts from it.
 func (s *Store) rememberIncomplete(g group, version *image) *Page {
 	g.Group = new(cluster.Group)
 	return s.remember(g, version, nil)

@@ -187,13 +187,19 @@ func (p *image) includes(id cluster.SessionID, counter uint64) (included, known 
 
 // A Page is one value of a cell, which every member once held.
 type Page struct {
-	image  *image
-	config uint32    // of the group, when every member held it
-	found  time.Time // when this session first saw it
+	image    *image
+	config   uint32    // of the group, when every member held it
+	found    time.Time // when this session first saw it
+	readOnly bool
 }
 
 // Body returns the page's contents, which must not be changed.
 func (p *Page) Body() []byte { return p.image.body() }
+
+// ReadOnly reports whether the page was read without its third copy, for which there is no room.
+// No update has then been made in the group's present configuration, and none of an earlier
+// one can still take effect.
+func (p *Page) ReadOnly() bool { return p.readOnly }
 
 // Same reports whether two pages of one cell are the same version.
 func (p *Page) Same(o *Page) bool { return *p.image.header() == *o.image.header() }

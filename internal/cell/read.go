@@ -241,5 +241,5 @@ func (s *Store) conclude(look *glance) (*Page, error) {
 }
 
 func (g group) page(complete *image) *Page {
-	return &Page{image: complete, config: g.Config, found: time.Now()}
+	return &Page{image: complete, config: g.Config, found: time.Now(), readOnly: g.Short()}
 }

@@ -239,6 +239,12 @@ func (g Group) Whole() bool {
 	return !slices.ContainsFunc(g.Members, func(x Member) bool { return x.State != Full })
 }
 
+// ReconfiguredSince reports whether any group has another configuration than in an earlier map.
+func (m *Map) ReconfiguredSince(earlier *Map) bool {
+	sameConfig := func(a, b Group) bool { return a.Config == b.Config }
+	return m != earlier && !slices.EqualFunc(m.Groups, earlier.Groups, sameConfig)
+}
+
 // DrivesOf returns an enclosure's drives, other than those Removed.
 func (m *Map) DrivesOf(e EnclosureID) []DriveID {
 	var ids []DriveID

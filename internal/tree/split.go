@@ -93,7 +93,7 @@ func (t *Tree) divide(ctx context.Context, old place, why *plan) error {
 		case !won && p.addr != 0:
 			err = errors.Join(err, t.free(ctx, p.pointer()))
 		case won && old.pointer != rootPointer:
-			go t.post(ctx, place{p.pointer(), p.node(), true})
+			go t.post(ctx, place{pointer: p.pointer(), node: p.node(), fresh: true})
 		}
 	}
 	if won {

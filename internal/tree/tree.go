@@ -63,11 +63,15 @@ func Open(ctx context.Context, session *cluster.Session, cells *cell.Store) (*Tr
 
 // A Leaf is one value of a leaf node. It never changes.
 type Leaf struct {
-	n    node
-	addr cell.Addr
+	n        node
+	addr     cell.Addr
+	readOnly bool
 }
 
-func (p place) leaf() Leaf { return Leaf{p.node, p.addr} }
+func (p place) leaf() Leaf { return Leaf{p.node, p.addr, p.readOnly} }
+
+// ReadOnly is that of the leaf's cell.Page, if the leaf came from Read.
+func (l Leaf) ReadOnly() bool { return l.readOnly }
 
 func (l Leaf) pointer() pointer { return pointer{l.addr, l.n.birth()} }
 
@@ -109,7 +113,8 @@ func (l Leaf) Barrier() uint64 { return l.n.barrier() }
 type place struct {
 	pointer
 	node
-	fresh bool // read from the media just now, not from a hint
+	fresh    bool // read from the media just now, not from a hint
+	readOnly bool
 }
 
 // alive reports whether the pointer still led to a node of the tree.
@@ -143,7 +148,7 @@ func (t *Tree) fetch(ctx context.Context, p pointer, read reader) (place, error)
 	if err != nil {
 		return place{}, err
 	}
-	found := place{p, page.Body(), true}
+	found := place{pointer: p, node: page.Body(), fresh: true, readOnly: page.ReadOnly()}
 	if p == rootPointer && !found.exists() {
 		return place{}, fmt.Errorf("the root of the tree is missing: %w", cell.ErrDamaged)
 	}
@@ -337,7 +342,7 @@ func (t *Tree) RaiseAbove(ctx context.Context, key []byte, floor uint64) (Leaf, 
 	if err != nil {
 		return Leaf{}, err
 	}
-	return Leaf{raised, at}, nil
+	return Leaf{n: raised, addr: at}, nil
 }
 
 // Apply calls decide with the leaf that covers first and last, and atomically

@@ -2,14 +2,20 @@ package txn_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"shoal/internal/cell"
 	"shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric"
 	"shoal/internal/txn"
 	"shoal/test/stack"
 )
@@ -153,6 +159,53 @@ func TestNoClaimIsSeenToComeLate(t *testing.T) {
 			if g, ok := log.versions[[2]uint64{read[0], read[1] + 1}]; ok && g < read[2] {
 				w.Fatalf("record %d was read at version %d under gate %d, and then changed under gate %d", read[0], read[1], read[2], g)
 			}
+		}
+	})
+}
+
+// The owner is paused just before it decides. Its leaf then loses a copy, for which no host has room.
+func TestAClaimOnALeafWithoutRoomHoldsUpNoReader(t *testing.T) {
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+		owner, reader := join(w), join(w)
+		m, err := owner.session.Refresh(w.Context())
+		w.Must(err)
+		key, attempts := []byte("key"), 0
+		w.Must(owner.Run(owner.ctx, func(tx *txn.Tx) error {
+			tx.Put(key, []byte("old"))
+			return nil
+		}))
+		time.Sleep(time.Second)
+
+		// So small a tree is all in its root. The first swap of each member places the claim.
+		var swaps atomic.Int32
+		deciding := func(_ int, op *fabric.Op) bool {
+			return op.Verb == fabric.CAS && len(op.Patches) > 0 && !op.Urgent && swaps.Add(1) == cluster.Copies+1
+		}
+		sleeper := stack.Interrupt(owner.host, owner.host.PauseBefore(deciding), func() error {
+			return owner.Run(owner.ctx, func(tx *txn.Tx) error {
+				attempts++
+				tx.CommitWhileYoung()
+				tx.Put(key, []byte("new"))
+				return nil
+			})
+		})
+		setFull := func(full bool) {
+			for id := range m.Drives {
+				w.Drive(m, cluster.DriveID(id)).SetFull(full)
+			}
+		}
+		setFull(true)
+		w.Drive(m, m.Groups[cell.Root.Group()].Members[0].Drive).Lose()
+		time.Sleep(time.Second)
+
+		ctx, cancel := context.WithTimeout(reader.ctx, time.Second)
+		defer cancel()
+		if value, err := reader.Get(ctx, key); string(value) != "old" {
+			w.Fatalf("the reader got %q, %v", value, err)
+		}
+		setFull(false)
+		if err := sleeper.Wake(); err == nil && attempts == 1 {
+			w.Error("the claim was decided, after a reader had passed it")
 		}
 	})
 }
