@@ -4,7 +4,7 @@
 
 **Cause.** A second run knows of the first only by the old drive's draining, which began after the growth had ended.
 
-**Fix.** The drain begins as soon as the new drive is in the map. If the command ends between those two changes, as when the second is declined, the next run's refusal names `shoal drain`, which finishes the job.
+**Fix.** The growth and the drain are one change of the map, with one question. A first fix made them one after the other, and its tester interrupted it between the two.
 
 **Test.** `TestAnInterruptedReplaceCanBeRunAgain` in `test/faults/operator`.
 

@@ -48,7 +48,12 @@ func (c *changeFlags) drain(ctx context.Context, l admin.Layers, drives []cluste
 	if err != nil {
 		return err
 	}
-	_, err = c.apply(ctx, l.Session, cluster.Drain(drives...),
+	return c.empty(ctx, l, cluster.Drain(drives...), drives, name, fill)
+}
+
+// empty makes a change that drains some drives, and follows it until they are removed.
+func (c *changeFlags) empty(ctx context.Context, l admin.Layers, change cluster.Change, drives []cluster.DriveID, name string, fill float64) error {
+	_, err := c.apply(ctx, l.Session, change,
 		fmt.Sprintf("the other drives end up about %.0f%% full", 100*fill), name+" is removed once it is empty")
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ func newReplaceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "replace ENCLOSURE|DRIVE [--with SERVER,SERVER]",
 		Short: "Add new hardware, then drain and remove the old",
-		Long: `Is 'shoal grow' followed by 'shoal drain'. For an enclosure, start the new one
+		Long: `Is 'shoal grow' and 'shoal drain' in one step. For an enclosure, start the new one
 and name its servers. For a drive, restart its enclosure with the new drive at
 the end of the list.
 
@@ -43,19 +43,24 @@ A drive that has failed needs no command: put a blank one in its place.`,
 					// The name would come to mean the new drives too, and a second run would drain them.
 					return fmt.Errorf("%s cannot replace itself; name a new enclosure with --with, or run 'shoal grow' and then drain its old drives by their names", names[0])
 				}
-				if len(servers) == 0 {
+				isUnnamed := len(servers) == 0
+				if isUnnamed {
 					servers = oldServers
-					p, err := s.Session.Preview(ctx, cluster.AddEnclosure(servers))
-					if err == nil && len(p.After.Drives) == len(p.Before.Drives) && !old.Draining {
-						return fmt.Errorf("the enclosure at %s has no new drive; restart it with one more --drive, or name a new enclosure with --with. If the new drive has been added already, run 'shoal drain %s'", strings.Join(servers, ","), names[0])
-					}
 				}
-				// The drain begins before the growth has ended, since it is by the drain
-				// that a second run knows of the first.
-				if _, err := c.apply(ctx, s.Session, cluster.AddReplacement(servers, drives)); err != nil {
+				growth := cluster.AddReplacement(servers, drives)
+				p, err := s.Session.Preview(ctx, growth)
+				if err != nil {
 					return err
 				}
-				return c.drain(ctx, s.Layers(), drives, names[0])
+				if isUnnamed && len(p.After.Drives) == len(p.Before.Drives) && !old.Draining {
+					return fmt.Errorf("the enclosure at %s has no new drive; restart it with one more --drive, or name a new enclosure with --with. If the new drive has been added already, run 'shoal drain %s'", strings.Join(servers, ","), names[0])
+				}
+				fill, err := s.Layers().FillAfterReplacement(ctx, p.After, drives)
+				if err != nil {
+					return err
+				}
+				// These are one change, since it is by the drain that a second run knows of the first.
+				return c.empty(ctx, s.Layers(), growth.Then(cluster.Drain(drives...)), drives, names[0], fill)
 			})
 		},
 	}

@@ -42,26 +42,32 @@ func FindDrives(m *cluster.Map, names []string) (ids []cluster.DriveID, err erro
 // FillAfterDrain estimates how full the data space would be without some drives,
 // and refuses if the rest could not take their data.
 func (l Layers) FillAfterDrain(ctx context.Context, drives []cluster.DriveID) (float64, error) {
+	return l.FillAfterReplacement(ctx, l.Session.Map(), drives)
+}
+
+// FillAfterReplacement is FillAfterDrain for a map that may have more drives than the current one.
+func (l Layers) FillAfterReplacement(ctx context.Context, grown *cluster.Map, drives []cluster.DriveID) (float64, error) {
 	usage, err := l.Data.Usage(ctx)
 	if err != nil {
 		return 0, err
 	}
 	m := l.Session.Map()
-	var serving, staying []cluster.DriveID
-	for i, d := range m.Drives {
-		if id := cluster.DriveID(i); d.State == cluster.Up && !d.Draining {
-			serving = append(serving, id)
-			if !slices.Contains(drives, id) {
-				staying = append(staying, id)
-			}
-		}
-	}
-	shrinkage := float64(stripe.DataZones(m, serving)) / float64(max(stripe.DataZones(m, staying), 1))
+	staying := slices.DeleteFunc(servingDrives(grown), func(id cluster.DriveID) bool { return slices.Contains(drives, id) })
+	shrinkage := float64(stripe.DataZones(m, servingDrives(m))) / float64(max(stripe.DataZones(grown, staying), 1))
 	fill := Space{usage.Capacity - usage.Free, usage.Capacity}.Fill() * shrinkage
-	if len(staying) < len(serving) && fill > maxFillAfterDrain {
+	if len(staying) < len(servingDrives(grown)) && fill > maxFillAfterDrain {
 		return 0, fmt.Errorf("%w: the other drives would be %.0f%% full, and rebuilding needs room: delete data or add hardware first", cluster.ErrRefused, 100*fill)
 	}
 	return fill, nil
+}
+
+func servingDrives(m *cluster.Map) (ids []cluster.DriveID) {
+	for id, d := range m.Drives {
+		if d.State == cluster.Up && !d.Draining {
+			ids = append(ids, cluster.DriveID(id))
+		}
+	}
+	return ids
 }
 
 // FinishDrain waits until nothing needs some draining drives, and removes them.

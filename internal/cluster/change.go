@@ -24,6 +24,16 @@ type Change struct {
 	apply  func(*Session, *draft) error
 }
 
+// Then returns both changes as one, so that no map has only the first.
+func (c Change) Then(next Change) Change {
+	return Change{slices.Concat(c.drives, next.drives), func(s *Session, d *draft) error {
+		if err := c.apply(s, d); err != nil {
+			return err
+		}
+		return next.apply(s, d)
+	}}
+}
+
 // AddEnclosure adds the enclosure behind the given servers, with new groups for
 // its drives; members and witnesses then move to it by themselves. Given an
 // enclosure that is in the map already, it adds the drives that are new.

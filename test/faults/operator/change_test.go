@@ -1,7 +1,7 @@
 package operator
 
 import (
-	"bufio"
+	"fmt"
 	"os"
 	"os/exec"
 	"slices"
@@ -45,21 +45,24 @@ func TestAnInterruptedReplaceCanBeRunAgain(t *testing.T) {
 	r.Enclosures[2].Stop()
 	plugInDrive(t, r, 2)
 
+	start := time.Now()
 	first := change(t, r, "replace", "enc2/drive0")
-	output, err := first.StdoutPipe()
-	if err == nil {
-		err = first.Start()
-	}
-	if err != nil {
+	if err := first.Start(); err != nil {
 		t.Fatal(err)
 	}
-	for lines := bufio.NewScanner(output); lines.Scan(); {
-		if strings.Contains(lines.Text(), "go on if you interrupt") {
-			first.Process.Signal(os.Interrupt)
+	for hasNewDrive := false; !hasNewDrive; r.Sleep(0) {
+		var status struct{ Enclosures []struct{ Drives []any } }
+		r.Report(&status, "status") // It fails unless the cluster is healthy.
+		hasNewDrive = strings.Contains(fmt.Sprint(status), "enc2/drive3")
+		if time.Since(start) > rig.Patience {
+			t.Fatal("the new drive is not in the map")
 		}
 	}
-	if first.Wait() != nil { // It may have finished before the signal came.
-		mustChange(t, r, "replace", "enc2/drive0")
+	first.Process.Signal(os.Interrupt)
+	first.Wait()
+	// The first run may have removed the drive before the signal came.
+	if said, err := change(t, r, "replace", "enc2/drive0").CombinedOutput(); err != nil && !strings.Contains(string(said), "has no enc2/drive0") {
+		t.Errorf("run again, it says: %s", said)
 	}
 }
 
