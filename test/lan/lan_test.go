@@ -1,0 +1,57 @@
+// Package lan tests floating addresses and the shipped balancer, with every machine in a
+// network namespace of its own. Each test is a script, whose first lines say what it does.
+package lan
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+
+	"shoal/test/openbug"
+)
+
+func runScript(t *testing.T, name string, tools ...string) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	for _, tool := range append(tools, "ip", "jq", "curl", "python3") {
+		if _, err := exec.LookPath(tool); err != nil {
+			t.Skip("needs ", tool)
+		}
+	}
+	cmd := exec.CommandContext(t.Context(), "test/lan/"+name)
+	cmd.Dir = "../.."
+	if output, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%v:\n%s", err, output)
+	}
+}
+
+func TestAHolderThatStuttersUndoesNoAckedWrite(t *testing.T) {
+	openbug.OnRequest(t, "EDGE2", `WRONG: stutter \d+ undid acked writes`)
+	runScript(t, "stuttering-holder.sh")
+}
+
+func TestAnAddressLeavesAHolderThatNoClientCanReach(t *testing.T) {
+	openbug.OnRequest(t, "EDGE3", `WRONG: \S+ has not answered`)
+	runScript(t, "deaf-holder.sh")
+}
+
+func TestAMountOutlivesTheFrontendOnItsOwnMachine(t *testing.T) {
+	openbug.OnRequest(t, "EDGE4", `WRONG: the mount hangs`)
+	runScript(t, "mount-beside-a-frontend.sh")
+}
+
+func TestARebootReleasesLocksThroughAFloatingAddress(t *testing.T) {
+	openbug.OnRequest(t, "EDGE5", `WRONG: the lock outlives the reboot`)
+	runScript(t, "reboot-behind-a-firewall.sh", "nft", "sm-notify")
+}
+
+func TestAMountWorksThroughABalancer(t *testing.T) {
+	openbug.OnRequest(t, "EDGE6", `WRONG: (the mount is refused|.*Permission denied)`)
+	runScript(t, "mount-through-a-balancer.sh", "haproxy")
+}
+
+func TestLocksExcludeEachOtherBehindABalancer(t *testing.T) {
+	openbug.OnRequest(t, "EDGE8", `balancer: the twins: granted granted`)
+	runScript(t, "locks-behind-a-balancer.sh", "haproxy")
+}

@@ -1,0 +1,38 @@
+#!/bin/bash
+# NLM through deploy/haproxy.cfg, with port 111 added as docs/operating.md asks.
+# (a) Two machines with one host name ask for one exclusive lock. Only one may get it.
+# (b) A waiter that cannot be called back must not be given the lock.
+# The control is the same calls, sent straight to a front-end.
+#
+# Run as root from the project's root. It needs haproxy, iproute2, jq, curl and python3, and takes about 20 s.
+frontend_flags() { echo --portmap :111 --behind-balancer; }
+source test/lan/lan.bash
+
+# The balancer is 10.0.2.50, and has the shipped file with only the front-ends' names changed.
+machine balancer 10.0.2.50
+sed -E 's/ fe([0-9]):/ 10.0.2.10\1:/' deploy/haproxy.cfg >$tmp/haproxy.cfg
+if ! grep -q 'bind :111' $tmp/haproxy.cfg; then
+	printf '\nlisten portmap\n    bind :111\n' >>$tmp/haproxy.cfg
+	for n in 0 1 2; do echo "    server fe$n 10.0.2.10$n:111 port 9002" >>$tmp/haproxy.cfg; done
+fi
+on balancer haproxy -db -f $tmp/haproxy.cfg >$tmp/haproxy.log 2>&1 &
+eventually curl -s --noproxy '*' 10.0.2.50:9000
+machine twin 10.0.2.21
+"$shoal" export add / --network 10.0.2.0/24 --no-root-squash --any-port >/dev/null
+sleep 3
+ask() { on "$1" python3 -c "import rpc; c = rpc.Client('$2', '$3'); f = c.create('$2-$4'); print(c.$5 or '', end='')"; }
+trial() {
+	local twins waiter
+	twins="$(ask client "$1" ubuntu a 'lock(f)') $(ask twin "$1" ubuntu a 'lock(f)')"
+	[[ "$(ask client "$1" holder b 'lock(f)') $(ask twin "$1" waiter b 'lock(f, True)')" == 'granted blocked' ]] || undecided "nobody waits"
+	ask client "$1" holder b 'unlock(f)'
+	sleep 2
+	waiter=$(ask client "$1" third b 'lock(f)')
+	echo "the twins: $twins; a newcomer, while the waiter sleeps: $waiter"
+}
+control=$(trial 10.0.2.100)
+echo "control:  $control"
+[[ $control == *': granted denied;'*': granted' ]] || undecided "the control failed"
+balanced=$(trial 10.0.2.50)
+echo "balancer: $balanced"
+[[ $balanced == "$control" ]] || { echo "WRONG: locks behave otherwise behind the balancer" && exit 1; }
