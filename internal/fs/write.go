@@ -251,7 +251,7 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 // finishLateWrite is the second step of a write that has stored its bytes, and has been
 // overtaken or sent again since. A refusal would make the client write again bytes that
 // readers have seen come and go. So it is never refused for its age, and instead keeps
-// whatever size, mtime and mode a newer request has set.
+// whatever size and mtime a newer request has set.
 func (f *FS) finishLateWrite(ctx context.Context, c Caller, ino Ino, offset, end int64, r receipt) (delta Delta, _ error) {
 	edit := inodeEdit(ino, func(n *inode) error {
 		delta.Before = n.Attr
@@ -261,6 +261,10 @@ func (f *FS) finishLateWrite(ctx context.Context, c Caller, ino Ino, offset, end
 			n.changedLate(f.now())
 		}
 		if n.cuts == r.cuts {
+			if end > n.Size {
+				// Whoever has given the file privileges since cannot have seen these bytes.
+				n.contentChanged(c)
+			}
 			n.setSize(max(n.Size, end))
 			n.noteWritten(end - offset)
 		} else {

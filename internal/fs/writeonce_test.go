@@ -114,6 +114,34 @@ func TestAWokenWritePutsNoBytesUnderNewPrivileges(t *testing.T) {
 	}
 }
 
+// The bytes may be stored already, but beyond the end, where root does not see them.
+func TestALateAppendLeavesNoNewBytesUnderPrivileges(t *testing.T) {
+	for _, fate := range []string{"woken", "resent"} {
+		t.Run(fate, func(t *testing.T) {
+			atEveryStep(t, "f=good", func(s *scene, pause stack.Pause) {
+				ino, write, user := s.ino("f"), s.write("f", 4, "evil"), s.caller()
+				user.UID = 1000
+				_, err := s.b.SetAttr(s.Context(), root, ino, fs.Change{UID: &user.UID})
+				s.Must(err)
+				writing := s.interrupt(pause, write, resent(user))
+				time.Sleep(time.Second)
+				_, err = s.b.SetAttr(s.Context(), s.caller(), ino, fs.Change{UID: new(uint32(0)), Mode: new(uint32(0o4755))})
+				s.Must(err)
+				checked := s.picture()
+				if fate == "woken" {
+					err = writing.Wake()
+				} else {
+					s.a.Host.Kill()
+					err = write(s.b, resent(user))
+				}
+				if now := s.picture(); now != checked && s.stat("f").Mode&0o4000 != 0 {
+					s.Errorf("%q has become %q, and is still setuid; the write got: %v", checked, now, err)
+				}
+			})
+		})
+	}
+}
+
 // Several front-ends at once put far more receipts on one chunk than its record holds.
 func TestWritesToABusyChunkAreRememberedUntilTheyAreSwept(t *testing.T) {
 	play(t, func(s *scene) {
