@@ -23,6 +23,7 @@ The fault tests' model had each copy of a WRITE take effect in its own interval,
 
 **Cost.** A format, behind the feature `write-receipts`. A WRITE takes no more round trips or syncs until its chunk's record is full. It keeps some 15 to 50 bytes of metadata for two minutes, until the sweep comes by,
 and the front-end hashes its bytes. In simulation, 64 writers who keep overwriting 8 MiB in blocks of 4 KiB made 10,000 writes a second, against 20,700.
+On real processes, `bench overwrite --layouts shared --range-size 2MiB` made 2,100 and 2,300, against 3,000 and 3,200 on 7fcd523. That includes the cost of moving the times at every write, which came with it.
 The tester of the fix found that 74,000 overwrites took 8% of the metadata of the smallest cluster, so one that small can be filled by overwrites alone, until the sweep.
 
 **What is left.** A copy that finishes the second step moves the file's times once more. Bytes that a client writes again after a COMMIT has found another verifier are a new call.

@@ -45,3 +45,15 @@ func TestARequestBehindAFullAcceptQueueIsDatedFromWhenItWasSent(t *testing.T) {
 		}
 	}
 }
+
+func TestADistantClientIsNotTakenForOneThatWasHeldUp(t *testing.T) {
+	const roundTrip = 600 * time.Millisecond
+	micros := uint32(roundTrip.Microseconds())
+	info := &unix.TCPInfo{Rtt: micros, Min_rtt: micros}
+	if took := slowHandshake(info); took != 0 {
+		t.Errorf("its handshake counts as held up for %v", took)
+	}
+	if limit := missedProbeAfter(info); limit <= keepAlive.Idle+roundTrip {
+		t.Errorf("it has missed a probe after %v, before its answer can have come", limit)
+	}
+}
