@@ -12,7 +12,8 @@ import (
 
 // A merge freezes a node, and takes effect with the CAS by which its left
 // neighbour absorbs it. A frozen node never changes, so anybody can do that,
-// and a search that meets one does, rather than wait. The rest, dropping the
+// and a search that meets one does, rather than wait, unless it only reads and
+// there is no room to write. The rest, dropping the
 // parent's pointer and freeing the cell, holds up no search: all the merges under
 // one parent contend for it.
 
@@ -80,8 +81,8 @@ func (t *Tree) Tidy(ctx context.Context, m *cluster.Map, addr cell.Addr, page *c
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	left, err := t.current(ctx, target{n.low(), true}, n.level(), t.cells.Read)
-	if err != nil || n.count() > 0 && left.used()+n.used() > crowded {
+	left, err := t.current(ctx, target{key: n.low(), below: true}, n.level(), t.cells.Read)
+	if err != nil || left.readOnly || n.count() > 0 && left.used()+n.used() > crowded {
 		return err
 	}
 	if n.count() > 0 && !t.mayMerge() {
@@ -125,7 +126,7 @@ func (t *Tree) mayMerge() bool {
 
 // absorb gives a frozen node's keys to its left neighbour, unless that has been done.
 func (t *Tree) absorb(ctx context.Context, gone place) error {
-	_, err := t.edit(ctx, target{gone.low(), true}, gone.level(), func(left node) verdict {
+	_, err := t.edit(ctx, target{key: gone.low(), below: true}, gone.level(), func(left node) verdict {
 		if left.right() != gone.pointer {
 			return verdict{}
 		}

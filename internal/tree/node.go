@@ -277,6 +277,8 @@ func (n node) insert(i int, r Record) {
 type target struct {
 	key   []byte
 	below bool
+	// isReading says that the search may end at a frozen node, and need not finish its merge.
+	isReading bool
 }
 
 func (n node) covers(t target) bool {

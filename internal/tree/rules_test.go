@@ -4,12 +4,14 @@ package tree_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"shoal/internal/cell"
+	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/tree"
 	"shoal/test/stack"
@@ -242,4 +244,43 @@ func TestStaleHintsDoNotPutBackThePointersOfMergedLeaves(t *testing.T) {
 			w.Error("a read changed the parent")
 		}
 	})
+}
+
+// Wherever a merge stops, every host then fills, and the left leaf and the root each lose a drive.
+func TestAReaderPassesAMergeThatHasNoRoom(t *testing.T) {
+	t.Parallel()
+	for step, pause := range stack.EveryPause() {
+		stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+			a, b, m := join(w), join(w), newModel(func([]byte) bool { return true })
+			for _, key := range []string{"a", "n", "y"} {
+				w.Must(m.set(b, key, small))
+			}
+			w.Must(b.Cut(b.ctx, []byte("m"), []byte("x")))
+			left, _ := b.leafFrom(w, "a")
+			addr, page := b.leafFrom(w, "m")
+			w.Must(m.compare(a)) // for its hints
+			pause(a.host, func() error { return a.Tidy(a.ctx, a.session.Map(), addr, page) })
+			a.host.Kill()
+
+			now := b.session.Map()
+			for id := range now.Drives {
+				w.Drive(now, cluster.DriveID(id)).SetFull(true)
+			}
+			for _, at := range []cell.Addr{left, cell.Root} {
+				w.Drive(now, now.Groups[at.Group()].Members[0].Drive).Lose()
+			}
+			time.Sleep(time.Second)
+
+			reader := join(w)
+			ctx, cancel := context.WithTimeout(reader.ctx, time.Minute)
+			defer cancel()
+			for _, key := range []string{"a", "n", "y"} {
+				if leaf, err := reader.Read(ctx, []byte(key)); err != nil || !bytes.Equal(leaf.Get([]byte(key)), small) {
+					w.Fatalf("step %d: %q cannot be read: %v", step, key, err)
+				}
+			}
+			reader.ctx = ctx
+			w.Must(m.compare(reader))
+		})
+	}
 }

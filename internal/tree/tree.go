@@ -10,6 +10,7 @@ package tree
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -115,7 +116,12 @@ type place struct {
 	node
 	fresh    bool // read from the media just now, not from a hint
 	readOnly bool
+	// heldBy is set for a frozen node that was seen to be still in the chain: see stepRight.
+	heldBy *link
 }
+
+// A link is an open node's pointer to a run of frozen ones.
+type link struct{ from, to pointer }
 
 // alive reports whether the pointer still led to a node of the tree.
 func (p place) alive() bool { return p.exists() && p.state() != frozen }
@@ -195,8 +201,12 @@ func (t *Tree) descend(ctx context.Context, parent place, at target) (child plac
 		}
 	}
 	// A frozen node's keys are, or are about to be, with a node to its left.
-	for i >= 0 && child.exists() && !child.alive() {
-		t.buryLater(child)
+	// So are those of one that has been freed, if a reader cannot drop the pointer to it.
+	passesDead := at.isReading && (parent.heldBy != nil || t.isReadOnly(parent))
+	for i >= 0 && !child.alive() && (child.exists() || passesDead) {
+		if child.exists() {
+			t.buryLater(child)
+		}
 		if i--; i >= 0 {
 			if child, err = t.load(ctx, parent.child(i)); err != nil {
 				return place{}, err
@@ -205,17 +215,17 @@ func (t *Tree) descend(ctx context.Context, parent place, at target) (child plac
 	}
 	switch {
 	case i < 0: // the first child has been absorbed by a node under another parent
-		child, err = t.find(ctx, target{parent.low(), true}, parent.level()-1)
+		child, err = t.find(ctx, target{key: parent.low(), below: true, isReading: at.isReading}, parent.level()-1)
 	case !child.exists():
 		err = orStale(t.unlink(ctx, parent.key(i), child.pointer, parent.level()))
 	}
 	for steps := 0; err == nil && !child.covers(at); steps++ {
-		if steps > 0 { // a split into many, of which the parent may have heard by now
+		if steps > 0 && parent.heldBy == nil { // a split into many, of which the parent may have heard by now
 			if err := t.checkRoute(ctx, parent, at); err != nil {
 				return place{}, err
 			}
 		}
-		child, err = t.stepRight(ctx, child)
+		child, err = t.stepRight(ctx, child, at)
 	}
 	return child, err
 }
@@ -229,7 +239,18 @@ func (t *Tree) checkRoute(ctx context.Context, parent place, at target) error {
 	return err
 }
 
-func (t *Tree) stepRight(ctx context.Context, p place) (place, error) {
+// isReadOnly reports whether a node's page had no room for its third copy when it was last read.
+func (t *Tree) isReadOnly(p place) bool {
+	hint := t.cells.Hint(p.addr)
+	return p.readOnly || hint != nil && hint.ReadOnly()
+}
+
+// stepRight returns the next node of the chain. If that is frozen, it finishes the merge first.
+//
+// But that takes a write, and perhaps a split, for which there may never be room. A reader then
+// uses the frozen node itself. That never changes, so its records were current at the moment
+// when the open node to its left was seen not to have absorbed it.
+func (t *Tree) stepRight(ctx context.Context, p place, at target) (place, error) {
 	next, err := t.load(ctx, p.right())
 	if err != nil {
 		return place{}, err
@@ -238,10 +259,16 @@ func (t *Tree) stepRight(ctx context.Context, p place) (place, error) {
 		t.postLater(next)
 		return next, nil
 	}
-	now, err := t.fetch(ctx, p.pointer, t.cells.Read)
+	held := cmp.Or(p.heldBy, &link{p.pointer, next.pointer})
+	now, err := t.fetch(ctx, held.from, t.cells.Read)
 	switch {
-	case err != nil || !now.alive() || now.right() != next.pointer:
+	case err != nil || !now.alive() || now.right() != held.to:
 		return place{}, orStale(err)
+	case next.exists() && at.isReading && (now.readOnly || now.used()+next.used() > crowded):
+		t.buryLater(next)
+		next.fresh = true
+		next.heldBy = held
+		return next, nil
 	case next.exists():
 		t.buryLater(next)
 		return place{}, orStale(t.absorb(ctx, next))
@@ -272,19 +299,19 @@ func (t *Tree) current(ctx context.Context, at target, level int, read reader) (
 // Hint returns a leaf that covered key at some time, and whether that time was
 // during the call.
 func (t *Tree) Hint(ctx context.Context, key []byte) (l Leaf, fresh bool, err error) {
-	p, err := t.find(ctx, target{key: key}, 0)
+	p, err := t.find(ctx, target{key: key, isReading: true}, 0)
 	return p.leaf(), p.fresh, err
 }
 
 // Read returns the leaf that covers key, as it was at some time during the call.
 func (t *Tree) Read(ctx context.Context, key []byte) (Leaf, error) {
-	at := target{key: key}
+	at := target{key: key, isReading: true}
 	for {
 		p, err := t.find(ctx, at, 0)
 		if err == nil && !p.fresh {
 			p, err = t.fetch(ctx, p.pointer, t.cells.Read)
 		}
-		if err != nil || p.holds(at, 0) {
+		if err != nil || p.holds(at, 0) || p.heldBy != nil {
 			return p.leaf(), err
 		}
 	}

@@ -56,7 +56,7 @@ func (t *Tree) Walk(ctx context.Context, from, to []byte, access Access, visit f
 // starts guesses, from one parent, where up to limit leaves in [from, to) begin.
 func (t *Tree) starts(ctx context.Context, from, to []byte, limit int) ([][]byte, error) {
 	starts := [][]byte{from}
-	parent, err := t.find(ctx, target{key: from}, 1)
+	parent, err := t.find(ctx, target{key: from, isReading: true}, 1)
 	if err != nil || parent.level() != 1 {
 		return starts, err
 	}
@@ -121,7 +121,7 @@ func (t *Tree) readVia(ctx context.Context, keys [][]byte, due func(parent cell.
 // from before a split, and claim keys that it knows nothing of.
 func (t *Tree) locate(ctx context.Context, keys [][]byte, level int) (firsts [][]byte, nodes []pointer, err error) {
 	for _, key := range keys {
-		at := target{key: key}
+		at := target{key: key, isReading: true}
 		parent, err := t.find(ctx, at, level+1)
 		if err != nil {
 			return nil, nil, err
