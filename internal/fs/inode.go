@@ -82,7 +82,7 @@ const (
 	implied     // a directory that exists only to hold keys
 	marked      // a directory that is itself a key
 	uncounted   // a directory whose Links is no longer kept
-	mtimePinned // a busy directory whose Mtime has been set since
+	mtimePinned // a busy directory whose Mtime has been set since, or a file whose Mtime was set after its last write began
 	isUpload
 	isPart
 	completed // an upload whose parent is the object made from it
@@ -289,6 +289,14 @@ func (n *inode) changed(now Time) {
 func (n *inode) modified(now Time) {
 	n.changed(now)
 	n.Mtime = n.Ctime
+	n.unpinFile()
+}
+
+// unpinFile lets the writes that are under way move a file's mtime. See changedLate.
+func (n *inode) unpinFile() {
+	if n.Kind == Regular {
+		n.flags &^= mtimePinned
+	}
 }
 
 // claim notes that an inode has a name, or had one.

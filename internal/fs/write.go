@@ -173,7 +173,7 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		// Nobody may see new bytes under the old size, tag or privileges.
 		straddles := offset < past.Size && past.Size < end
 		atOnce = straddles || past.isVouchedFor() || tx.Together(ino.key(), ino.chunkKey(offset))
-		needsStamp := !atOnce && !stamped && !tx.IsStamped(ino.key())
+		needsStamp := !atOnce && !stamped && (past.is(mtimePinned) || !tx.IsStamped(ino.key()))
 		if needsStamp || d.extents == nil {
 			tx.Forget()
 			return chore(func() error {
@@ -284,12 +284,13 @@ func (f *FS) finishLateWrite(ctx context.Context, c Caller, ino Ino, offset, end
 }
 
 // changedLate moves the times for bytes that may have appeared after a newer request. Clients
-// would otherwise keep the old ones in their caches. That request may have set the mtime.
+// would otherwise keep the old ones in their caches. If that request has set the mtime, it stays.
+// The times alone cannot tell: a chmod or an unlink leaves the mtime behind the ctime too.
 func (n *inode) changedLate(now Time) {
-	if n.Mtime == n.Ctime {
-		n.modified(now)
-	} else {
+	if n.is(mtimePinned) {
 		n.changed(now)
+	} else {
+		n.modified(now)
 	}
 }
 
@@ -301,7 +302,12 @@ func (f *FS) prepareWrite(ctx context.Context, c Caller, ino Ino, offset int64, 
 	}
 	var stamping errgroup.Group
 	if stamp {
-		stamping.Go(func() error { return f.mergeIntoInode(ctx, ino, func(*inode) error { return nil }) })
+		stamping.Go(func() error {
+			return f.mergeIntoInode(ctx, ino, func(n *inode) error {
+				n.unpinFile()
+				return nil
+			})
+		})
 	}
 	var err error
 	if d.extents == nil {

@@ -64,6 +64,33 @@ func TestAResentWriteSetsTheSizeThatItsFirstCopyDidNot(t *testing.T) {
 	})
 }
 
+// A chmod falls between the write's two steps. A backup that goes by the mtime must still see the write.
+func TestALateWriteMovesTheMtimeUnlessThatHasBeenSetSince(t *testing.T) {
+	for _, fate := range []string{"woken", "resent"} {
+		t.Run(fate, func(t *testing.T) {
+			atEveryStep(t, "f=old", func(s *scene, pause stack.Pause) {
+				ino, write, first := s.ino("f"), s.write("f", 0, "new"), s.caller()
+				longAgo := fs.Time(time.Hour)
+				_, err := s.a.SetAttr(s.Context(), s.caller(), ino, fs.Change{Mtime: &longAgo})
+				s.Must(err)
+				writing := s.interrupt(pause, write, resent(first))
+				time.Sleep(time.Second)
+				_, err = s.b.SetAttr(s.Context(), s.caller(), ino, fs.Change{Mode: new(uint32(0o600))})
+				s.Must(err)
+				if fate == "woken" {
+					err = writing.Wake()
+				} else {
+					s.a.Host.Kill()
+					err = write(s.b, resent(first))
+				}
+				if err == nil && s.stat("f").Mtime == longAgo {
+					s.Error("the write is acked, and the mtime has not moved")
+				}
+			})
+		})
+	}
+}
+
 func TestAWriteThatHasTakenEffectIsNotRefused(t *testing.T) {
 	atEveryStep(t, "f=old", func(s *scene, pause stack.Pause) {
 		ino := s.ino("f")
