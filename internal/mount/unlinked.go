@@ -86,7 +86,8 @@ func (r *request) unlink(name string) error {
 }
 
 // rename keeps the file that it replaces by a link, since moving that aside would
-// leave the name absent for a moment. If the link is refused, the file is lost.
+// leave the name absent for a moment. If there is no room for the link, the rename fails.
+// Any other refusal is from an older front-end, or the rename will meet it too.
 func (r *request) rename(name string, newDir *node, newName string) error {
 	v, done := r.findVictim(newDir, newName)
 	defer done()
@@ -94,7 +95,11 @@ func (r *request) rename(name string, newDir *node, newName string) error {
 	var hidden *hiddenFile
 	if v.needsHiding() {
 		hidden = &hiddenFile{dir: newDir.handle, name: newHiddenName(), cred: client.Cred}
-		if _, err := client.LinkBeside(r.ctx, v.node.handle, hidden.dir, string(hidden.name), newName); err != nil {
+		_, err := client.LinkBeside(r.ctx, v.node.handle, hidden.dir, string(hidden.name), newName)
+		if errors.Is(err, nfsclient.ErrNoSpc) || errors.Is(err, nfsclient.ErrDQuot) {
+			return err
+		}
+		if err != nil {
 			hidden = nil
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"shoal/internal/fs"
 	nfs3 "shoal/internal/nfsclient"
+	"shoal/test/openbug"
 )
 
 func TestLinuxIsToldThatTheFileItWouldCreateHasBytes(t *testing.T) {
@@ -56,4 +57,22 @@ func TestHiddenNamesAreNotCountedAsLinks(t *testing.T) {
 	equal(t, links(), 1)
 	must(a.Remove(ctx, root, first))
 	equal(t, links(), 1)
+}
+
+func TestLinuxIsToldOfAFileWithBytesBehindABalancerToo(t *testing.T) {
+	openbug.Certain(t, "USER6", `got <nil>, want NFS3ERR_STALE`)
+	c := newCluster(t)
+	c.servers[0].isBehindBalancer = true
+	a, other, root := c.mountTwice()
+	file := must(other.Create(ctx, root, "file", nfs3.SetAttr{})).Handle
+	must(other.Write(ctx, file, 0, []byte("bytes"), nfs3.FileSync))
+	refused(t, nfs3.ErrStale)(a.As(nfs3.Cred{Machine: "node", IsLinux: true}).Create(ctx, root, "file", mode(0o644)))
+}
+
+func TestTheNameUnderWhichLinuxKeepsAnUnlinkedFileIsNotCounted(t *testing.T) {
+	openbug.Certain(t, "USER7", `got 1, want 0`)
+	a, b, root := newCluster(t).mountTwice()
+	file := must(a.Create(ctx, root, "lock", nfs3.SetAttr{})).Handle
+	equal(t, rename(a, root, "lock", root, ".nfs000000000000000200000001"), nil)
+	equal(t, must(b.GetAttr(ctx, file)).Links, 0)
 }

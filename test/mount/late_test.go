@@ -3,7 +3,6 @@ package mount
 import (
 	"bytes"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"testing"
@@ -80,10 +79,7 @@ func TestAWriteThatTheNetworkHeldOverwritesNothing(t *testing.T) {
 
 	write := <-held
 	for range 2 {
-		conn := must(net.Dial("tcp", s.File.Frontends[0].NFS))
-		writeRecord(conn, write)
-		readRecord(conn)
-		conn.Close()
+		s.deliver(write)
 		s.wantContent(s.there+"/file", []byte("2"))
 		write[0]++
 	}

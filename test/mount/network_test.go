@@ -24,6 +24,8 @@ type network struct {
 	// keepsWrite makes it keep the next WRITE, in place of passing it on.
 	keepsWrite atomic.Bool
 	keptWrite  chan []byte
+	// refusesLinks answers each LINK as a cluster would whose metadata is full.
+	refusesLinks atomic.Bool
 
 	mu    sync.Mutex
 	conns []net.Conn
@@ -55,7 +57,7 @@ func newDistantScene(t *testing.T) (scene, *network) {
 }
 
 func (n *network) join(near net.Conn, frontend string) {
-	const procWrite = 7
+	const procNull, procWrite, procLink = 0, 7, 15
 	defer near.Close()
 	far, err := net.Dial("tcp", frontend)
 	if err != nil {
@@ -65,7 +67,7 @@ func (n *network) join(near net.Conn, frontend string) {
 	n.conns = append(n.conns, near, far)
 	n.mu.Unlock()
 	word := binary.BigEndian.Uint32
-	var listings sync.Map // by xid
+	var listings, links sync.Map // by xid
 	go func() {
 		defer far.Close()
 		n.carry(far, near, func(call []byte) []byte {
@@ -77,6 +79,10 @@ func (n *network) join(near net.Conn, frontend string) {
 				n.keptWrite <- call
 				return nil
 			}
+			if program == nfsclient.ProgramNFS && procedure == procLink && n.refusesLinks.Load() {
+				links.Store(word(call), true)
+				binary.BigEndian.PutUint32(call[20:], procNull)
+			}
 			return call
 		})
 	}()
@@ -84,6 +90,10 @@ func (n *network) join(near net.Conn, frontend string) {
 		if _, isListing := listings.LoadAndDelete(word(reply)); isListing {
 			const headerAndStatus = 28
 			return append(reply[:headerAndStatus], 0, 0, 0, 0)
+		}
+		if _, isLink := links.LoadAndDelete(word(reply)); isLink {
+			noAttributes := make([]byte, 12)
+			return append(binary.BigEndian.AppendUint32(reply, uint32(nfsclient.ErrNoSpc)), noAttributes...)
 		}
 		return reply
 	})
@@ -129,6 +139,14 @@ func (n *network) hangUp() {
 func (n *network) heal() {
 	n.hangUp()
 	n.isCut.Store(false)
+}
+
+// deliver gives the front-end a call that the network has kept, and throws its reply away.
+func (s scene) deliver(call []byte) {
+	conn := must(net.Dial("tcp", s.File.Frontends[0].NFS))
+	defer conn.Close()
+	writeRecord(conn, call)
+	readRecord(conn)
 }
 
 // awaitEnd fails the test unless wait returns in time.

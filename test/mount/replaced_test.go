@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"testing"
 )
 
 func readersOutliveRenamesOverTheirFile(s scene) {
@@ -61,5 +62,17 @@ func anUnlinkedFileHasNoLinksAnywhere(s scene) {
 				s.Errorf("after the %s, %s has %d links", how, file.Name(), links)
 			}
 		}
+	}
+}
+
+func TestARenameFailsIfThereIsNoRoomToKeepTheOpenFile(t *testing.T) {
+	s, network := newDistantScene(t)
+	s.write(s.here+"/model", []byte("old"))
+	s.write(s.here+"/draft", []byte("new"))
+	reader := s.open(s.here+"/model", os.O_RDONLY)
+	network.refusesLinks.Store(true)
+	s.wantError(os.Rename(s.here+"/draft", s.here+"/model"), syscall.ENOSPC)
+	if got, err := io.ReadAll(reader); string(got) != "old" {
+		t.Errorf("the open file reads as %q, %v", got, err)
 	}
 }

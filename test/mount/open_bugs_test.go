@@ -1,0 +1,170 @@
+package mount
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"shoal/test/openbug"
+)
+
+func TestAppendsThatOverlapOnTwoMachinesAreAllKept(t *testing.T) {
+	openbug.OnRequest(t, "MOUNT1", `\d+ of 400 appends were kept`)
+	s, _ := newDistantScene(t)
+	var writers sync.WaitGroup
+	for _, dir := range []string{s.here, s.there} {
+		log := s.open(dir+"/log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+		writers.Go(func() {
+			for range 200 {
+				must(log.WriteString("x"))
+			}
+		})
+	}
+	writers.Wait()
+	if kept := must(os.Stat(s.here + "/log")).Size(); kept != 400 {
+		t.Errorf("%d of 400 appends were kept", kept)
+	}
+}
+
+func TestAnAppendWithoutALockTellsWhereItWent(t *testing.T) {
+	openbug.OnRequest(t, "USER3", `the record ends at 20, but its writer is told 10`)
+	s, _ := newDistantScene(t)
+	log := s.open(s.here+"/log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	must(s.open(s.there+"/log", os.O_WRONLY|os.O_APPEND).WriteString("0123456789"))
+	must(log.WriteString("0123456789"))
+	if end := must(log.Seek(0, io.SeekCurrent)); end != 20 {
+		t.Errorf("the record ends at 20, but its writer is told %d", end)
+	}
+}
+
+func TestAWriteTakesEffectOnceAfterALongOutage(t *testing.T) {
+	openbug.OnRequest(t, "MOUNT5", `the write that was read and replaced has come back`)
+	s, network := newDistantScene(t)
+	file := s.open(s.here+"/file", os.O_WRONLY|os.O_CREATE|os.O_SYNC)
+	network.keepsWrite.Store(true)
+	written := make(chan error, 1)
+	go func() {
+		_, err := file.WriteString("old")
+		written <- err
+	}()
+	write := <-network.keptWrite
+	network.isCut.Store(true)
+	s.deliver(write)
+	s.wantContent(s.there+"/file", []byte("old"))
+	must(s.open(s.there+"/file", os.O_WRONLY|os.O_SYNC).WriteString("NEW"))
+
+	time.Sleep(2*time.Minute + 5*time.Second)
+	must(s.open(s.there+"/file", os.O_WRONLY|os.O_SYNC).WriteString("NEW"))
+	network.heal()
+	<-written
+	if string(must(os.ReadFile(s.there+"/file"))) != "NEW" {
+		t.Error("the write that was read and replaced has come back")
+	}
+}
+
+func TestAMappingIsCurrentAfterAStatThatAlsoFindsANewMode(t *testing.T) {
+	openbug.OnRequest(t, "MOUNT8", `after a stat, the mapping still holds "old"`)
+	s, _ := newDistantScene(t)
+	put := func(content string, mode os.FileMode) {
+		when := time.Unix(1_700_000_000, 0)
+		file := s.open(s.there+"/file", os.O_WRONLY|os.O_CREATE)
+		must(file.WriteString(content))
+		s.check(errors.Join(file.Chmod(mode), file.Close(), os.Chtimes(s.there+"/file", when, when)))
+	}
+	put("old", 0o644)
+	file := s.open(s.here+"/file", os.O_RDONLY)
+	pages := must(unix.Mmap(int(file.Fd()), 0, len("old"), unix.PROT_READ, unix.MAP_SHARED))
+	defer unix.Munmap(pages)
+	if string(pages) != "old" {
+		t.Fatalf("got %q", pages)
+	}
+	put("new", 0o600)
+	must(file.Stat())
+	if string(pages) != "new" {
+		t.Errorf("after a stat, the mapping still holds %q", pages)
+	}
+}
+
+func TestSendfileIsSoonCurrentAmongManyOpenFiles(t *testing.T) {
+	openbug.OnRequest(t, "USER5", `\d+ files are still old`)
+	s, _ := newDistantScene(t)
+	var files []*os.File
+	for i := range 1000 {
+		s.write(fmt.Sprint(s.there, "/", i), []byte("old"))
+		files = append(files, s.open(fmt.Sprint(s.here, "/", i), os.O_RDONLY))
+		sent(files[i])
+	}
+	const changed = 20
+	for i := range changed {
+		s.write(fmt.Sprint(s.there, "/", i), []byte("new"))
+	}
+	time.Sleep(3 * time.Second)
+	old := 0
+	for _, file := range files[:changed] {
+		if sent(file) == "old" {
+			old++
+		}
+	}
+	if old > 0 {
+		t.Errorf("%d files are still old", old)
+	}
+}
+
+func TestAnOpenOutlivesManyRenamesInARow(t *testing.T) {
+	openbug.OnRequest(t, "USER4", `open \S+: stale file handle`)
+	s, _ := newDistantScene(t)
+	s.write(s.there+"/file", nil)
+	s.check(os.Mkdir(s.there+"/drafts", 0o755))
+	const drafts = 1000
+	for i := range drafts {
+		s.write(fmt.Sprint(s.there, "/drafts/", i), nil)
+	}
+	var isStopping atomic.Bool
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer isStopping.Store(true)
+	for range 8 {
+		readers.Go(func() {
+			for !isStopping.Load() {
+				if _, err := os.ReadFile(s.there + "/file"); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	for i := 0; i < drafts && !t.Failed(); i++ {
+		s.check(os.Rename(fmt.Sprint(s.there, "/drafts/", i), s.there+"/file"))
+	}
+}
+
+// It needs "test/clients/with-linux-nfs --install", whose kernel is older than 6.12.
+func TestAnOlderLinuxKeepsItsNeighboursBytes(t *testing.T) {
+	openbug.OnRequest(t, "CLIENT5", `1000 acked bytes have become zeros`)
+	const ranks = `
+import os
+files = [os.open(f"/mnt/{rank}/file", os.O_CREAT | os.O_WRONLY) for rank in (0, 1)]
+for rank, file in enumerate(files):
+    os.pwrite(file, b"x" * 1000, rank * 1000)
+    os.close(file)
+`
+	s, _ := newDistantScene(t)
+	_, port, _ := strings.Cut(s.File.Frontends[0].NFS, ":")
+	guest := exec.Command("../clients/with-linux-nfs", "-o", "sloppy,noalignwrite", port+","+port, "/", "--", "/usr/bin/python3", "-c", ranks)
+	if output, err := guest.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	if zeros := bytes.Count(must(os.ReadFile(s.there+"/file")), []byte{0}); zeros > 0 {
+		t.Errorf("%d acked bytes have become zeros", zeros)
+	}
+}
