@@ -5,7 +5,8 @@
 **Cause.** [Reads go on without a third copy](core3-reads-without-room.md), and writes do not. But a reader that meets a claim must abort it, which is a write.
 
 **Fix.** A leaf can come to lack room only through a new configuration of its group. So a claim is now decided only if no group has changed since it began.
-One whose anchor is read-only can then never commit, and a reader passes it. A reader that had already begun its abort still waits, until its client tries again.
+One whose anchor is read-only can then never commit, and a reader passes it. A reader that had already begun its abort still waits, until its client tries again:
+`AReaderThatWaitsForAClaimGoesOnIfItsLeafLosesACopy` shows that, and is marked as expected to fail.
 Status also says that such groups wait for room, where it had blamed a silent drive.
 
 **Test.** `internal/txn`: `AClaimOnALeafWithoutRoomHoldsUpNoReader`.

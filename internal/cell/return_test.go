@@ -9,7 +9,9 @@ import (
 
 	"shoal/internal/cell"
 	"shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -180,5 +182,27 @@ func TestLeftoversDoNotMakeAGroupWaitForItsAbsentee(t *testing.T) {
 		defer cancel()
 		_, err := s.b.Read(ctx, unused)
 		s.Must(err)
+	})
+}
+
+// Two enclosures are silent, which the promises count as two drives, and the third copy is zeroed.
+func TestAZeroedPageIsNotTakenForBlankWhileItsOtherCopiesAreAway(t *testing.T) {
+	openbug.Certain(t, "REPAIR7", "reads as never written")
+	stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 8}, func(w *stack.World) {
+		f := join(w)
+		a, m := f.claim(), f.session.Map()
+		members := m.Groups[a.Group()].Members
+		for _, x := range members[:2] {
+			w.Enclosure(int(m.Drives[x.Drive].Enclosure)).Freeze()
+		}
+		time.Sleep(5 * time.Second)
+		at := m.Layout.SlabOffset(members[2].Slab) + int64(uint32(a))*cell.Size
+		w.Drive(m, members[2].Drive).Poke(fabric.Fast, at, make([]byte, cell.Size))
+
+		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+		defer cancel()
+		if page, err := f.Read(ctx, a); err == nil && page.Empty() {
+			w.Error("a page that was acked reads as never written")
+		}
 	})
 }

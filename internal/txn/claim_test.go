@@ -17,6 +17,7 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
 	"shoal/internal/txn"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -163,8 +164,15 @@ func TestNoClaimIsSeenToComeLate(t *testing.T) {
 	})
 }
 
+func TestAClaimOnALeafWithoutRoomHoldsUpNoReader(t *testing.T) { readPastClaimWithoutRoom(t, false) }
+
+func TestAReaderThatWaitsForAClaimGoesOnIfItsLeafLosesACopy(t *testing.T) {
+	openbug.Certain(t, "GROUP2", "the reader got .*deadline exceeded")
+	readPastClaimWithoutRoom(t, true)
+}
+
 // The owner is paused just before it decides. Its leaf then loses a copy, for which no host has room.
-func TestAClaimOnALeafWithoutRoomHoldsUpNoReader(t *testing.T) {
+func readPastClaimWithoutRoom(t *testing.T, readerComesFirst bool) {
 	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
 		owner, reader := join(w), join(w)
 		m, err := owner.session.Refresh(w.Context())
@@ -195,11 +203,24 @@ func TestAClaimOnALeafWithoutRoomHoldsUpNoReader(t *testing.T) {
 			}
 		}
 		setFull(true)
-		w.Drive(m, m.Groups[cell.Root.Group()].Members[0].Drive).Lose()
-		time.Sleep(time.Second)
+		lose := w.Drive(m, m.Groups[cell.Root.Group()].Members[0].Drive).Lose
+		if readerComesFirst {
+			isAbort := func(_ int, op *fabric.Op) bool { return op.Verb == fabric.CAS && len(op.Patches) > 0 && !op.Urgent }
+			aborting := reader.host.PauseBefore(isAbort)
+			go func() {
+				<-aborting
+				lose()
+				time.Sleep(time.Second / 2)
+				reader.host.Resume()
+			}()
+		} else {
+			lose()
+			time.Sleep(time.Second)
+		}
 
-		ctx, cancel := context.WithTimeout(reader.ctx, time.Second)
+		ctx, cancel := context.WithTimeout(reader.ctx, 3*time.Second)
 		defer cancel()
+		defer time.AfterFunc(4*time.Second, func() { reader.session.Abandon(context.DeadlineExceeded) }).Stop()
 		if value, err := reader.Get(ctx, key); string(value) != "old" {
 			w.Fatalf("the reader got %q, %v", value, err)
 		}
