@@ -10,4 +10,4 @@
 
 **Cost.** A resent call reads its directory, and changes it if it has ever been busy.
 
-**What is left,** by reading. An S3 DELETE whose first copy landed late, on a front-end that then died, is acked by a retry that finds no key and moves nothing.
+**Not shown.** The retry of an S3 DELETE finds no key, and moves nothing. A first copy that was paused at any write, and killed at any of 39 moments after waking, left no stale times for it to miss.

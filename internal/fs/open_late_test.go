@@ -1,0 +1,40 @@
+package fs_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"shoal/internal/fs"
+	"shoal/test/openbug"
+)
+
+func TestARequestThatIsHeldOnlyBrieflyOverwritesNothing(t *testing.T) {
+	openbug.Certain(t, "KNOWN1", `the bucket holds "f=stale"`)
+	play(t, func(s *scene) {
+		s.build("f=old")
+		held := s.receivedCaller()
+		time.Sleep(150 * time.Millisecond)
+		s.do(s.put("f", "new"))
+		s.either(s.put("f", "stale")(s.a, held), fs.ErrTooOld)
+		s.expect("f=new")
+	})
+}
+
+func TestACreateThatWasRefusedForSpaceMakesNothingLater(t *testing.T) {
+	openbug.OnRequest(t, "KNOWN9", `the held copy has made the file`)
+	playFull(t, func(s *fullScene) {
+		s.fillWith(fs.Spec{Kind: fs.Regular})
+		s.a, s.b = s.b, s.a // The one that is stopped has yet to find that space is short.
+		create := s.create("refused")
+		err := s.stopWith(create, time.Second, func() {
+			time.Sleep(patience)
+			if err := create(s.b, s.caller()); !errors.Is(err, fs.ErrNoSpace) {
+				s.Fatalf("the second copy got: %v", err)
+			}
+		})
+		if err == nil {
+			s.Error("the held copy has made the file")
+		}
+	})
+}
