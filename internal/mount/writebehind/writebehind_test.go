@@ -5,10 +5,12 @@ import (
 	"errors"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"shoal/internal/mount/memory"
 	"shoal/internal/mount/pool/pooltest"
 	"shoal/internal/nfsclient"
+	"shoal/test/openbug"
 )
 
 const budget = 8 * memory.MaxBuffer
@@ -139,5 +141,23 @@ func TestShortBlocksLandInTheirOrder(t *testing.T) {
 			t.Fatalf("%d lines are on their way at once", sending)
 		}
 	}
+	s.flushAndCompare()
+}
+
+func TestWholeBlocksLandInTheirOrder(t *testing.T) {
+	openbug.OnRequest(t, "MOUNT15", `the second block has been taken before the first`)
+	s := newScene(t, 1)
+	frontend := s.cluster.Frontends()[0]
+	frontend.Delay(500 * time.Millisecond)
+	s.write(0, memory.MaxBuffer)
+	pooltest.Await(t, "the first block has arrived", func() bool { return len(s.cluster.Writes()) > 0 })
+	frontend.Delay(0)
+	s.write(memory.MaxBuffer, memory.MaxBuffer)
+	time.Sleep(250 * time.Millisecond)
+	s.mu.Lock()
+	if s.sending == 1 && len(s.unstable) == 1 {
+		t.Error("the second block has been taken before the first")
+	}
+	s.mu.Unlock()
 	s.flushAndCompare()
 }

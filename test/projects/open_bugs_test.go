@@ -1,0 +1,97 @@
+package projects
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"shoal/internal/fs"
+	"shoal/internal/project"
+	"shoal/test/openbug"
+	"shoal/test/stack"
+)
+
+// beginAdding lets a list /p as a project, if it gets so far before it is killed.
+func (l *lab) beginAdding(pause stack.Pause, s project.Settings) (isListed bool) {
+	pause(l.a.Host, func() error { return l.a.addProject("/p", s) })
+	l.a.Host.Kill()
+	p, err := l.b.Ledger().Get(l.Context(), project.ID(l.attr("/p").Ino))
+	l.Must(err)
+	return p.ID != 0
+}
+
+// The front-end has last looked at the projects just before the command began.
+func TestATrashHoldsFromTheFirstMoment(t *testing.T) {
+	openbug.OnRequest(t, "FS5", `the trash holds "", want "/p/d/f"`)
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(errors.Join(l.b.build("/", "p/ p/d/ p/d/f=1"), errorOf(l.b.Projects(l.Context()))))
+		if l.beginAdding(pause, withTrash) {
+			l.Must(l.b.remove("/p/d/f"))
+			l.expectTrash("/p", "/p/d/f")
+		}
+	})
+}
+
+func TestAQuotaHoldsWhileItsProjectIsAdded(t *testing.T) {
+	openbug.OnRequest(t, "FS5", `a full project has taken a file`)
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(l.b.build("/", "p/ p/d/"))
+		if !l.beginAdding(pause, project.Settings{Quota: 1}) {
+			return
+		}
+		l.Must(l.b.write("/p/f", "full"))
+		l.recount(l.b)
+		l.Must(errorOf(l.b.Projects(l.Context())))
+		if l.either(l.b.write("/p/d/g", "more"), fs.ErrQuota) {
+			l.Error("a full project has taken a file")
+		}
+	})
+}
+
+func TestSparseFilesThatAreOlderThanAQuotaDoNotTurnItOff(t *testing.T) {
+	openbug.Certain(t, "FS10", `a project of 16 EiB is below its quota`)
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(l.b.mkdir("/p", 0o755))
+		for i := range 16 {
+			name := fmt.Sprint("/p/", i)
+			l.Must(errors.Join(l.b.write(name, ""), l.b.change(name, fs.Change{Size: new(int64(fs.MaxFileSize))})))
+		}
+		l.Must(l.b.addProject("/p", project.Settings{Quota: 100}))
+		l.learnUsage()
+		if l.either(l.b.write("/p/f", "1"), fs.ErrQuota) {
+			l.Error("a project of 16 EiB is below its quota")
+		}
+	})
+}
+
+func TestAFileLeavesItsProjectWithItsLastNameThere(t *testing.T) {
+	openbug.Certain(t, "ADMIN4", `/p is said to use {Bytes:3`)
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.build("/", "p/ p/f=123"), l.b.link("/p/f", "/f"), l.b.addProject("/p", project.Settings{}), l.b.remove("/p/f")))
+		l.learnUsage()
+		l.expectUsage("/p", project.Usage{})
+	})
+}
+
+func TestTheKeyOfADirectoryThatStayedComesBackFromTheTrash(t *testing.T) {
+	openbug.Certain(t, "ADMIN8", `the key has not come back`)
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.put("/p/d/", ""), l.b.put("/p/d/f", "1"), l.b.deleteKey("/p/d/")))
+		l.either(l.b.restore("/p/d"), fs.ErrNotFound)
+		if _, err := l.b.Head(l.Context(), root, "p", "d/"); err != nil {
+			l.Error("the key has not come back:", err)
+		}
+	})
+}
+
+func TestATreeThatWasPutBackAsideIsRestoredToItsPath(t *testing.T) {
+	openbug.Certain(t, "TREE2", `put back under another name`)
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "run/ run/w=1 run/log=1")))
+		log := l.attr("/p/run/log").Ino
+		l.Must(errors.Join(l.b.removeTree("/p/run"), l.b.mkdir("/p/run", 0o755)))
+		l.Must(errorOf(l.a.Write(l.Context(), l.a.caller(), log, 1, []byte("2"))))
+		l.Must(l.b.restore("/p/run"))
+		l.expect("/p/run", "w=1", "log=12 w=1")
+	})
+}
