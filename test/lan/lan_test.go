@@ -55,3 +55,8 @@ func TestLocksExcludeEachOtherBehindABalancer(t *testing.T) {
 	openbug.OnRequest(t, "EDGE8", `balancer: the twins: granted granted`)
 	runScript(t, "locks-behind-a-balancer.sh", "haproxy")
 }
+
+func TestASlowDownloadEndsThroughABalancer(t *testing.T) {
+	openbug.OnRequest(t, "DOOR2", `WRONG: the balancer cuts a client`)
+	runScript(t, "slow-download-through-a-balancer.sh", "haproxy")
+}

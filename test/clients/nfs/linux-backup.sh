@@ -22,3 +22,9 @@ diff -r --no-dereference "$PROJECT" "$RESTORED"
 cp project.tar last.tar
 if PROJECT=$A/missing "$REPO/test/clients/follow" "$REPO/docs/backup.md" tar; then exit 1; fi
 cmp project.tar last.tar
+
+# One that cannot even begin its archive fails too, and does not go on to restore the last.
+rm project.tar.new
+ln -s missing/archive project.tar.new
+if RESTORED=$B/again "$REPO/test/clients/follow" "$REPO/docs/backup.md" tar; then exit 1; fi
+[[ ! -e $B/again ]]
