@@ -6,6 +6,6 @@
 
 **Fix.** Both are checked before anything goes. The emptying is still not one transaction: if a file or a mode arrives during it, the request is refused after some links have gone. Only a caller with the right to remove them all can cause that.
 
-**Test.** `internal/s3`: `ADeleteBucketThatIsRefusedDeletesNothing`.
+**Test.** `internal/s3`: `ADeleteBucketThatIsRefusedDeletesNothing`. `ADeleteBucketThatAnObjectInterruptsDeletesNothing` shows what remains, and is marked as expected to fail.
 
 **Cost.** Unless it is root's, the request reads each link and directory once more. Not measured.

@@ -60,3 +60,8 @@ func TestASlowDownloadEndsThroughABalancer(t *testing.T) {
 	openbug.OnRequest(t, "DOOR2", `WRONG: the balancer cuts a client`)
 	runScript(t, "slow-download-through-a-balancer.sh", "haproxy")
 }
+
+func TestAShortCutBehindABalancerUndoesNoAckedPut(t *testing.T) {
+	openbug.OnRequest(t, "EDGE1", `WRONG: \d+ of 32 newer objects are gone`)
+	runScript(t, "short-cut-behind-a-balancer.sh", "haproxy")
+}

@@ -1,0 +1,36 @@
+package s3_test
+
+import (
+	"fmt"
+	"testing"
+
+	"shoal/internal/fs"
+	"shoal/test/openbug"
+)
+
+// DeleteBucket removes links one by one. An object that arrives meanwhile has it refused halfway.
+func TestADeleteBucketThatAnObjectInterruptsDeletesNothing(t *testing.T) {
+	openbug.OnRequest(t, "SEC6", `was refused, and \d+ links have gone`)
+	const links = 500
+	r := newRig(t)
+	for i := range links {
+		r.symlink(fmt.Sprint("link", i), "/mnt/corpus")
+	}
+	dir := r.lookup(bucket).Ino
+	namesLeft := func() int {
+		page, _ := r.b.fs.ReadDir(t.Context(), fs.Caller{}, dir, 0, 2*links)
+		return len(page.Entries)
+	}
+	if namesLeft() != links {
+		t.Fatalf("one page has %d names", namesLeft())
+	}
+
+	answer := make(chan reply, 1)
+	go func() { answer <- r.do(r.a, "DELETE", "/bucket", "") }()
+	for namesLeft() == links && len(answer) == 0 {
+	}
+	r.do(r.b, "PUT", "/bucket/k", "content")
+	if got := <-answer; got.outcome != "204" && namesLeft() < links {
+		t.Errorf("the DELETE got %s. It was refused, and %d links have gone", got.outcome, links+1-namesLeft())
+	}
+}
