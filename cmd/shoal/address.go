@@ -38,6 +38,9 @@ func newAddressAddCommand(t *target) *cobra.Command {
 			}
 			return floating.Add(ctx, s.DB, addrs...)
 		})
+	// --force adds addresses without probing them; there is no gain to measure. It is off because a front-end
+	// would take the traffic of a host that has one. Turn it on if the probe cannot run and you know that they
+	// are free. No journal entry covers the probe; journal/floating-addresses.md covers the pool.
 	cmd.Flags().BoolVar(&force, "force", false, "do not ask the network whether a host has the addresses")
 	return cmd
 }

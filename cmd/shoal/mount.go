@@ -36,6 +36,11 @@ const (
 
 var (
 	// kernelOptions are passed on to the kernel.
+	//
+	// They change rights, and no gain was measured. Give ro or noexec to forbid what is allowed by
+	// default. suid and dev are off because they trust whoever can write to the cluster; allow_other, unless
+	// root mounts, because it lets other users in. Turn those on only where such people are trusted. No
+	// journal entry covers them; see docs/mount.md.
 	kernelOptions = []string{"ro", "exec", "noexec", "suid", "nosuid", "dev", "nodev", "allow_other"}
 	// ignoredOptions are meant for mount(8) or systemd, or are how it is anyway.
 	ignoredOptions = []string{
@@ -76,7 +81,13 @@ For /etc/fstab, link /sbin/mount.shoal to this program, and write:
 	}
 	f := cmd.Flags()
 	f.SortFlags = false
+	// --cache serves a second read from the kernel's memory; that gain was not measured. It is off because
+	// other clients' changes may go unseen for that long. Turn it on for a corpus that does not change. No
+	// journal entry covers it; see docs/mount.md.
 	f.DurationVar(&o.Cache, "cache", 0, "keep names, attributes and data for this long; for files that do not change")
+	// --dir-cache cuts a stat four directories deep from 7 round trips to 2. It is off because another
+	// client's rename or chmod of a directory may go unseen for that long. Turn it on for many small files in
+	// directories that stay as they are. See journal/mount.md.
 	f.DurationVar(&o.DirCache, "dir-cache", 0, "keep only directories' names and attributes for this long; long paths then cost nothing")
 	f.Var((*byteSize)(&o.Memory), "memory", "memory for write-behind and read-ahead")
 	f.DurationVar(&o.wait, "wait", 10*time.Second, "how long to try to reach the cluster before giving up")

@@ -49,6 +49,8 @@ func (t *target) register(cmd *cobra.Command) {
 	f.StringVar(&t.file, "cluster", defaultClusterFile(), "the cluster's `file`; $"+clusterVariable+" sets the default")
 	f.StringSliceVar(&t.seeds, "seed", nil, "instead of --cluster: "+seedUsage)
 	f.StringVar(&t.keyFile, "key-file", "", "`file` that holds the cluster's key (default that of --cluster, or "+defaultKeyFile+")")
+	// --fabric-tls encrypts the fabric. It is off because it costs CPU (not measured). Turn it on everywhere
+	// if the network is not trusted. See journal/sec16-taking-a-servers-port.md.
 	f.BoolVar(&t.tls, "fabric-tls", false, fabricTLSUsage)
 }
 

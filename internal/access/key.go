@@ -34,6 +34,10 @@ const AllBuckets = "*"
 
 // Anonymous is the id of the key that stands for requests with no signature. It exists
 // once it has been granted something, can only read, and acts as the user stranger.
+//
+// A grant to it lets clients read a bucket with no key; there is no gain to measure. It has none by
+// default, because anybody who reaches the S3 port could read. Grant it only buckets that are meant to be
+// public. See journal/s3-users.md.
 const Anonymous = "anonymous"
 
 // stranger is the uid and the gid of the anonymous key. To Linux it means "no id", so no file

@@ -18,23 +18,32 @@ import (
 type Feature string
 
 // WriteReceipts adds the records by which a write that is sent again takes effect only once.
+// knownFeatures says when it is off. See journal/known8-resent-write.md.
 const WriteReceipts Feature = "write-receipts"
 
 // NLMOwnersByAddress makes the address that an NLM client called a part of a lock's owner.
+// knownFeatures says when it is off. See journal/mount3-nlm-owners-by-address.md.
 const NLMOwnersByAddress Feature = "nlm-owners-by-address"
 
 // AbsentMembers lets a group remember every member that it has replaced, and have
 // from one to MaxMembers members: see absent.go.
+// knownFeatures says when it is off. See journal/repair1-replaced-copies.md.
 const AbsentMembers Feature = "absent-members"
 
 // ExactRestores adds the plans of restores, and the inodes that keep one name of several in the trash.
+// knownFeatures says when it is off. See journal/fs4-restore-run-again.md.
 const ExactRestores Feature = "exact-restores"
 
 // HiddenLinks has an inode count the names under which native mounts keep it open.
+// knownFeatures says when it is off. See journal/user7-removed-lock-file.md.
 const HiddenLinks Feature = "hidden-links"
 
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
+//
+// An upgraded cluster has the new ones off, so that its nodes can go back to the old build. They fix bugs;
+// no gain in speed was measured. Turn them on with 'shoal upgrade' once every node runs this build. See
+// journal/upgrades.md.
 var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks}
 
 // KnownFeatures returns the features of this build. A new cluster has them all.
