@@ -3,6 +3,7 @@ package enclosure
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"sync"
 
 	"shoal/internal/fabric"
@@ -125,9 +126,19 @@ func (r *ring) commit(record []byte, position, epoch uint64) error {
 	return r.sync()
 }
 
+// readIntact fails at a bad block, whose garbage would pass for the end of the log. Fast may
+// have the later records already, so a replay that ended there would leave older bytes over them.
+func (r *ring) readIntact(p []byte, offset int64) error {
+	bad, err := r.readAt(p, dataStart+offset)
+	if bad != nil {
+		return fmt.Errorf("%s cannot be replayed while its block at %d is unreadable", r.name, bad[0]*blockSize)
+	}
+	return err
+}
+
 // load returns the record at position, in scratch, or nil if the log ends there.
 func (r *ring) load(position uint64, scratch []byte) (record []byte, epoch uint64, err error) {
-	if err := r.transfer(scratch[:blockSize], position, r.read); err != nil {
+	if err := r.transfer(scratch[:blockSize], position, r.readIntact); err != nil {
 		return nil, 0, err
 	}
 	length := le.Uint32(scratch[4:])
@@ -137,7 +148,7 @@ func (r *ring) load(position uint64, scratch []byte) (record []byte, epoch uint6
 	}
 	record = scratch[:length]
 	if length > blockSize {
-		if err := r.transfer(record[blockSize:], position+blockSize, r.read); err != nil {
+		if err := r.transfer(record[blockSize:], position+blockSize, r.readIntact); err != nil {
 			return nil, 0, err
 		}
 	}

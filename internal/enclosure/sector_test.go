@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/fabrictest"
+	"shoal/test/openbug"
 )
 
 var (
@@ -79,6 +80,9 @@ func TestABadBlockInTheDrivesOwnRecordsCostsNoContents(t *testing.T) {
 		{logName, superblockOffset(0)}, {logName, superblockOffset(1)}, {logName, dataStart},
 	} {
 		for _, when := range []string{"running", "stopped"} {
+			if place.offset == dataStart && when == "stopped" {
+				continue // It might hold a record: see TestABadBlockInTheLogNeverEndsItsReplay.
+			}
 			t.Run(fmt.Sprint(place, when), func(t *testing.T) {
 				t.Parallel()
 				disk := newFakeDisk(1)
@@ -134,4 +138,44 @@ func TestADiskThatFailsEveryReadForAMomentLosesNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+// withLoggedWrites returns a stopped drive's disk, whose log begins with three records.
+// Each fills two blocks, and writes the same place: with a, with b, and then with c.
+func withLoggedWrites(t *testing.T) *fakeDisk {
+	disk := newFakeDisk(1)
+	r := onFakes(t, calm, disk)
+	for _, letter := range []byte("abc") {
+		r.expect(nil, write(fabric.Fast, at(0, fill(letter, blockSize))))
+	}
+	r.stop()
+	return disk
+}
+
+func TestABadBlockInTheLogNeverEndsItsReplay(t *testing.T) {
+	for block := range int64(6) {
+		t.Run(fmt.Sprint(block), func(t *testing.T) {
+			t.Parallel()
+			disk := withLoggedWrites(t)
+			disk.wearOut(logName, dataStart+block*blockSize)
+			r := onFakes(t, brisk, disk, newFakeDisk(2)) // An enclosure needs one drive that opens.
+			before := r.drive()
+			disk.locked(func() { clear(disk.names[logName].bad) })
+			if before.Lost {
+				r.awaitReopening(before)
+			}
+			r.expectBytes(fabric.Fast, 0, []byte(fill('c', blockSize)))
+		})
+	}
+}
+
+func TestABlockOfTheLogThatStaysBadDoesNotCostTheWholeDrive(t *testing.T) {
+	openbug.Certain(t, "DRIVE1", "the drive does not open")
+	disk := withLoggedWrites(t)
+	disk.wearOut(logName, dataStart+2*blockSize)
+	r := onFakes(t, calm, disk, newFakeDisk(2))
+	if r.drive().Lost {
+		t.Fatal("the drive does not open")
+	}
+	r.expectBytes(fabric.Fast, 0, []byte(fill('c', blockSize)))
 }
