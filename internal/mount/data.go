@@ -34,6 +34,9 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	if err != nil {
 		return nil, fs.status(err)
 	}
+	if isForPages(in) {
+		r.node.notePagesRead(int64(in.Offset), int64(in.Size), int64(in.Offset)+int64(n))
+	}
 	return fuse.ReadResultData(buffer[:n]), fuse.OK
 }
 

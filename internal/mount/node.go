@@ -42,6 +42,8 @@ type node struct {
 	patches []*patch       // the earliest first
 	attr    nfsclient.Attr // the latest that the cluster has told
 	askedAt time.Time      // when that was asked for
+	// paddings go by the number of their page. See padding.go.
+	paddings map[int64]*padding
 	// told is what the kernel last heard, with the size raised by its own writes since.
 	told nfsclient.Attr
 	// mayHaveOldPages says that it has been told of a change that it does not take for a write.

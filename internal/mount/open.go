@@ -265,6 +265,9 @@ func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 	n.naming.Lock()
 	defer n.naming.Unlock()
 	n.opens--
+	if n.opens == 0 {
+		n.forgetPaddings() // An open for writing drops the pages.
+	}
 	if n.opens == 0 && fs.cache == 0 {
 		n.hasPages.Store(false) // The next open drops them.
 	}

@@ -52,8 +52,14 @@ func (fs *fileSystem) store(ctx context.Context, n *node, cred *nfsclient.Cred, 
 	} else if fs.mapsDirectFiles {
 		n.patches = append(n.patches, own)
 	}
+	parts := n.partsToWrite(offset, data, isFromPages)
 	n.mu.Unlock()
-	err := n.writes.Write(ctx, cred, offset, data)
+	var err error
+	for _, part := range parts {
+		if err = n.writes.Write(ctx, cred, part.offset, part.data); err != nil {
+			break
+		}
+	}
 	n.dropReadAhead()
 	n.storing.Release(1)
 

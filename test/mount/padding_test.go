@@ -1,0 +1,81 @@
+package mount
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// withDirtyHeader runs do while a program has stored into its mapping of a file's first six bytes.
+func withDirtyHeader(s scene, file *os.File, do func()) {
+	const script = `
+import mmap
+header = mmap.mmap(3, 6)
+header[:] = b"HEADER"
+print(flush=True)
+input()
+header.flush()
+`
+	s.requireProgram("python3")
+	job := exec.Command("python3", "-c", script)
+	job.ExtraFiles = []*os.File{file}
+	input, output := must(job.StdinPipe()), must(job.StdoutPipe())
+	s.check(job.Start())
+	must(output.Read(make([]byte, 1)))
+	do()
+	must(input.Write([]byte("\n")))
+	s.awaitEnd("the job", job.Wait)
+}
+
+// A program keeps a header in a mapping, and another machine appends to the file.
+func TestADirtyHeaderZeroesNothingThatWasAppendedElsewhere(t *testing.T) {
+	const want = "HEADER and a record"
+	s, _ := newDistantScene(t)
+	sink := s.open(t.TempDir()+"/sink", os.O_WRONLY|os.O_CREATE)
+	waysToLearnTheSize := map[string]func(*os.File){
+		"stat": func(file *os.File) { must(file.Stat()) },
+		"lock": func(file *os.File) { s.check(flock(file, unix.F_WRLCK, true)) },
+		"wait": func(file *os.File) {
+			s.eventually("the kernel has the new size", func() bool {
+				return must(unix.Sendfile(int(sink.Fd()), int(file.Fd()), new(int64), mib)) == len(want)
+			})
+		},
+	}
+	for name, learnSize := range waysToLearnTheSize {
+		s.write(s.there+"/"+name, []byte("header"))
+		file := s.open(s.here+"/"+name, os.O_RDWR)
+		withDirtyHeader(s, file, func() {
+			appender := s.open(s.there+"/"+name, os.O_WRONLY|os.O_APPEND)
+			must(appender.WriteString(" and a record"))
+			s.check(appender.Close())
+			learnSize(file)
+		})
+		if got := string(must(os.ReadFile(s.there + "/" + name))); got != want {
+			t.Errorf("after a %s, the file holds %q", name, got)
+		}
+	}
+}
+
+// A write to a later page extends the file, and leaves the kernel its padded page.
+func TestStoresIntoWhatWasPaddingAreKept(t *testing.T) {
+	const script = `
+import mmap, os, sys
+file = os.open(sys.argv[1], os.O_RDWR)
+header = mmap.mmap(file, 6)
+header[:] = b"HEADER"
+os.pwrite(file, b"end", 1 << 16)
+page = mmap.mmap(file, 12)
+for record in b"a\0bc\0d", b"\0x\0c\0\0":
+    page[6:] = record
+    page.flush()
+    assert open(sys.argv[2], "rb").read(12) == b"HEADER" + record
+`
+	s, _ := newDistantScene(t)
+	s.requireProgram("python3")
+	s.write(s.there+"/file", []byte("header"))
+	if output, err := exec.Command("python3", "-c", script, s.here+"/file", s.there+"/file").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+}
