@@ -204,7 +204,9 @@ func readPastClaimWithoutRoom(t *testing.T, readerComesFirst bool) {
 		}
 		setFull(true)
 		lose := w.Drive(m, m.Groups[cell.Root.Group()].Members[0].Drive).Lose
+		patience := time.Second
 		if readerComesFirst {
+			patience = 3 * time.Second // The loss falls within the read.
 			isAbort := func(_ int, op *fabric.Op) bool { return op.Verb == fabric.CAS && len(op.Patches) > 0 && !op.Urgent }
 			aborting := reader.host.PauseBefore(isAbort)
 			go func() {
@@ -218,7 +220,7 @@ func readPastClaimWithoutRoom(t *testing.T, readerComesFirst bool) {
 			time.Sleep(time.Second)
 		}
 
-		ctx, cancel := context.WithTimeout(reader.ctx, 3*time.Second)
+		ctx, cancel := context.WithTimeout(reader.ctx, patience)
 		defer cancel()
 		defer time.AfterFunc(4*time.Second, func() { reader.session.Abandon(context.DeadlineExceeded) }).Stop()
 		if value, err := reader.Get(ctx, key); string(value) != "old" {
