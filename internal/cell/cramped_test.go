@@ -1,0 +1,44 @@
+package cell_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"shoal/test/openbug"
+)
+
+func (s *scene) setHostsFull(full bool) {
+	for _, e := range s.Enclosures() {
+		for slot := range 3 {
+			e.Drive(slot).SetFull(full)
+		}
+	}
+}
+
+// An update that is never acked reaches the first two members. The third is away when a
+// reader is shown it, and no other drive has room for a copy. Then the two drives fail.
+func TestWhatAReaderWasShownWithoutRoomSurvivesTwoDrives(t *testing.T) {
+	openbug.OnRequest(t, "CORE3", `a reader was shown \[1\], and the next is shown \[\]`)
+	for name, full := range map[string]bool{"control: with room": false, "without room": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				s.addUpTo(1, 1)
+				s.a.host.Kill()
+				s.setHostsFull(full)
+				s.members[2].Lose()
+				time.Sleep(10 * time.Second)
+				shown := entriesSeenBy(s, s.b)
+
+				s.members[2].Recover()
+				time.Sleep(10 * time.Second)
+				s.members[0].Lose()
+				s.members[1].Lose()
+				time.Sleep(10 * time.Second)
+				if next := entriesSeenBy(s, join(s.World)); !slices.Equal(next, shown) {
+					s.Errorf("a reader was shown %v, and the next is shown %v", shown, next)
+				}
+			})
+		})
+	}
+}
