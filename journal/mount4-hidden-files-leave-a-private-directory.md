@@ -8,4 +8,4 @@
 
 **Test.** `test/mount`: `AnUnlinkedFileStaysBehindItsDirectory`.
 
-**Cost.** Such an `rmdir` lists the directory twice, and so needs the right to read it. A client that still has the directory's handle can make a file in it, which then keeps the hidden name in being.
+**Cost.** Such an `rmdir` lists the directory twice, and so needs the right to read it. At first it also let other clients [save files in the hidden directory](fuse1-save-into-hidden-directory.md).

@@ -122,6 +122,9 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 		if errors.Is(refusal, ErrStale) {
 			return refusal
 		}
+		if deadEnd == nil && d.isGoneFor(name) { // A key spells the hidden name out.
+			return ErrStale
+		}
 		if existing = s.ino; existing != 0 && c.mayUseDir(d.inode, MayExecute) == nil {
 			if refusal != nil {
 				tx.LeaveNoTrace() // No copy of this request could have made the name.
@@ -247,7 +250,7 @@ func (f *FS) LinkBeside(ctx context.Context, c Caller, ino, dir Ino, name, besid
 		switch err := f.openDir(tx, c, dir, &d); {
 		case err != nil:
 			return err
-		case !target.exists() || target.is(removed):
+		case !target.exists() || target.is(removed) || d.isGoneFor(name):
 			return ErrStale
 		case s.ino != 0 || isDots(name):
 			return ErrExists

@@ -403,6 +403,9 @@ func (f *FS) lookup(ctx context.Context, c Caller, dir Ino, name string) (found,
 			if ino == 0 && name == DropBoxName {
 				ino = d.dropBox
 			}
+			if ino == 0 && d.isGoneFor(name) {
+				return ErrStale
+			}
 			if ino == 0 {
 				return ErrNotFound
 			}

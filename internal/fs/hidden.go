@@ -1,9 +1,11 @@
 package fs
 
 import (
+	"context"
 	"strings"
 
 	"shoal/internal/cluster"
+	"shoal/internal/txn"
 )
 
 // HiddenPrefix starts the name under which a native mount keeps a file that has been
@@ -27,4 +29,32 @@ func (n *inode) loseName(name string) {
 	if isHidden(name) && n.HiddenLinks > 0 {
 		n.HiddenLinks--
 	}
+}
+
+// isHiddenDir reports whether a mount has removed a directory, and keeps it for its open files.
+func (n *inode) isHiddenDir() bool { return n.Kind == Directory && isHidden(string(n.name)) }
+
+// isGoneFor reports whether a client that wants a new name in a directory must get ErrStale,
+// as it would if the directory had really been removed. It has come by a cached handle, and
+// must look its path up again, or its file would be saved where nobody finds it. Hidden names
+// are let in, so that a copy of the tree can be made.
+func (n *inode) isGoneFor(name string) bool { return n.isHiddenDir() && !isHidden(name) }
+
+// fenceHiddenDir follows a rename to a hidden name. Those who change a busy directory only
+// read its inode, so one of them could still add a name after the mount's last listing.
+func (f *FS) fenceHiddenDir(ctx context.Context, parent Ino, name string) error {
+	ctx = txn.WithoutRequest(ctx)
+	var moved link
+	err := f.run(ctx, func(tx *txn.Tx) error {
+		moved = f.resolve(tx, parent, name, f.now())
+		return nil
+	})
+	if err != nil || moved.kind != Directory {
+		return err
+	}
+	dir, err := f.readInode(ctx, moved.ino)
+	if err != nil {
+		return ignoring(err, ErrStale)
+	}
+	return translate(f.fenceEntries(ctx, &dir, func(_, _ []byte) bool { return true }))
 }

@@ -311,6 +311,7 @@ func (n *inode) claim() {
 func (n *inode) sameAccess(o *inode) bool {
 	const placeFlags = removed | wasShut
 	samePlace := n.Ino == o.Ino && n.Project == o.Project && n.flags&placeFlags == o.flags&placeFlags
+	samePlace = samePlace && n.isHiddenDir() == o.isHiddenDir()
 	return samePlace && n.Mode == o.Mode && n.UID == o.UID && n.GID == o.GID && n.Shared == o.Shared
 }
 

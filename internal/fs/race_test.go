@@ -440,3 +440,44 @@ func TestAWriteStampsItsInodeBeforeItsBytesAppear(t *testing.T) {
 		}
 	})
 }
+
+// A mount hides a directory, lists it, and takes it for removed if it has no new name.
+func TestHidingABusyDirectoryAgainstAPausedCreate(t *testing.T) {
+	const hidden = fs.HiddenPrefix + "1"
+	atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
+		s.busyElsewhere("d")
+		dir := s.ino("d")
+		sleeper := s.interrupt(pause, s.create("d/f"), root)
+		s.Must(s.rename("d", hidden)(s.b, root))
+		wasListed := len(s.items(dir, "")) > 0
+		if wasMade := s.either(sleeper.Wake(), fs.ErrStale); wasMade != wasListed {
+			s.Fatalf("the file was made: %v; it was listed: %v", wasMade, wasListed)
+		}
+	})
+}
+
+func TestAHiddenDirectoryTakesOnlyHiddenNames(t *testing.T) {
+	const hidden = fs.HiddenPrefix + "1"
+	play(t, func(s *scene) {
+		s.build("d/ f=data")
+		dir := s.ino("d")
+		lookUp := func(f *stack.Frontend, c fs.Caller) error {
+			_, _, err := f.Lookup(s.Context(), c, dir, "absent")
+			return err
+		}
+		late := []request{lookUp, s.create("d/file"), s.mkdir("d/dir"), s.link("f", "d/link"), s.rename("f", "d/moved")}
+		s.Must(s.create("d/seen")(s.a, s.caller())) // so that a has an old copy of the directory
+		s.do(s.rename("d", hidden))
+		for i, r := range late {
+			if err := r(s.a, s.caller()); !errors.Is(err, fs.ErrStale) {
+				s.Fatalf("request %d: got %v, want %v", i, err, fs.ErrStale)
+			}
+		}
+		s.do(s.create(hidden+"/"+hidden), s.remove(hidden+"/"+hidden), s.remove(hidden+"/seen"))
+
+		s.do(s.rename(hidden, "d"))
+		for _, r := range late[1:] {
+			s.Must(r(s.a, s.caller()))
+		}
+	})
+}
