@@ -102,7 +102,7 @@ const (
 	wasAboveTrash   // a directory outside projects, below which a project may have been removed: see keeperOf
 	wasMarked       // a directory whose key has been deleted, and that keeps its label for a restore
 	isLostAndFound  // a directory for a project's leftovers, which hides no keys from a listing
-	wasTreeTop      // the top of a removed tree, in the trash
+	wasTreeTop      // the top of a removed tree, in the trash or put back
 	hasHiddenLinks  // worked out by encode
 
 	// removed inodes have no name, and clients are told that they no longer exist.

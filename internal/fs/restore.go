@@ -124,24 +124,30 @@ func findPutBackAside(items []TrashItem, top string, o RestoreOptions) error {
 
 // withoutEarlierLosses is for a removed tree that has been put back in part. Its directories are
 // then not in the trash, to tell choose what had been deleted from them before the removal.
+// There may be several such trees below top, and each has its own instant.
 func (r *restorer) withoutEarlierLosses(items []TrashItem, top string, o RestoreOptions) ([]TrashItem, error) {
-	var removedAt Time
+	removedAt := map[Ino]Time{}
 	for _, item := range items {
 		isMember := item.withTree && !item.isTreeTop && item.inPutBack
 		if isMember && isWithin(item.Path, top) && item.Path != top && (o.Before == 0 || item.Deleted < o.Before) {
-			removedAt = max(removedAt, item.Deleted)
+			removedAt[item.tree] = max(removedAt[item.tree], item.Deleted)
 		}
 	}
-	if removedAt == 0 {
+	if len(removedAt) == 0 {
 		return items, nil
 	}
-	var dir inode
+	var here place
+	paths := r.f.newAtlas()
 	found, err := r.f.Find(r.ctx, Caller{}, top)
 	if err == nil {
-		dir, err = r.f.readInode(r.ctx, found.Ino)
+		here, err = paths.placeOf(r.ctx, found.Ino)
 	}
 	return slices.DeleteFunc(slices.Clone(items), func(item TrashItem) bool {
-		return item.Deleted < removedAt && (item.inPutBack || dir.is(wasShut))
+		at, isKnown := removedAt[item.tree]
+		if !isKnown {
+			at = removedAt[here.tree] // It may be of an earlier directory at top.
+		}
+		return item.Deleted < at && (item.inPutBack || paths.putBack[found.Ino])
 	}), ignoring(err, ErrNotFound, ErrStale, ErrNotDir)
 }
 
@@ -390,6 +396,7 @@ func (f *FS) relink(ctx context.Context, past *inode, dir Ino, name string, repl
 				n.flags &^= wasShut // One that is put back keeps it: see withoutEarlierLosses.
 			}
 			n.flags &^= removed | removedWithTree | wasTreeTop | wasMarked
+			n.setFlag(wasTreeTop, past.is(detached))
 			n.parent, n.name, n.dying = dir, []byte(name), 0
 			n.claim()
 			n.changed(f.now())

@@ -42,7 +42,7 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 		noteTrashBelow(tx, d.inode)
 	}
 	trash := func(n *inode) {
-		n.flags |= trashed
+		n.flags = n.flags&^wasTreeTop | trashed
 		n.Project, n.parent, n.name, n.removedAt = id, s.dir, []byte(s.name), f.now()
 		if c.removal != nil {
 			n.flags |= removedWithTree
@@ -235,8 +235,10 @@ type TrashItem struct {
 	isTreeTop bool
 	// inPutBack says that its directory was in a removed tree, and has been put back.
 	inPutBack bool
-	expired   bool
-	isChosen  bool // by a restore
+	// tree is the top of the nearest tree above it that has been put back, or 0.
+	tree     Ino
+	expired  bool
+	isChosen bool // by a restore
 }
 
 // Trash lists what is in the trash at a clean path or below it, by path and then by
@@ -311,6 +313,7 @@ func (f *FS) trashAround(ctx context.Context, path string) ([]TrashItem, error) 
 			return nil, err
 		}
 		items[i].inPutBack = paths.putBack[items[i].parent]
+		items[i].tree = paths.places[items[i].parent].tree
 	}
 	items = slices.DeleteFunc(items, func(item TrashItem) bool {
 		return !overlap(item.Path, path) && !isWithin(formerPath(item.Path), path)

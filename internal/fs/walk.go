@@ -159,13 +159,15 @@ type place struct {
 	path string
 	// below is how many levels it lies below that one.
 	below int
+	// tree is the top of the nearest tree that has been put back, at the directory or above it, or 0.
+	tree Ino
 }
 
 func (p place) child(name string) place {
 	if len(p.path) > maxSpeltPath {
-		return place{p.path, p.below + 1}
+		return place{p.path, p.below + 1, p.tree}
 	}
-	return place{path: p.path + "/" + name}
+	return place{path: p.path + "/" + name, tree: p.tree}
 }
 
 func (f *FS) newAtlas() *atlas { return &atlas{f, map[Ino]place{Root: {}}, map[Ino]bool{}} }
@@ -182,7 +184,12 @@ func (a *atlas) pathIn(ctx context.Context, dir Ino, name []byte) (string, error
 }
 
 func (a *atlas) placeOf(ctx context.Context, dir Ino) (place, error) {
-	var climbed []DirEntry
+	type step struct {
+		ino       Ino
+		name      string
+		isTreeTop bool
+	}
+	var climbed []step
 	at, known := a.places[dir]
 	for !known {
 		// Renames between the reads could otherwise lead round in a circle.
@@ -195,14 +202,18 @@ func (a *atlas) placeOf(ctx context.Context, dir Ino) (place, error) {
 			a.putBack[dir] = true
 		}
 		if err == nil {
-			climbed = append(climbed, DirEntry{Name: string(n.name), Ino: dir})
+			climbed = append(climbed, step{dir, string(n.name), n.is(wasTreeTop)})
 			dir = n.parent
 		}
 		at, known = a.places[dir]
 	}
 	for _, e := range slices.Backward(climbed) {
-		at = at.child(e.Name)
-		a.places[e.Ino] = at
+		at = at.child(e.name)
+		// One that has been moved out of its tree counts as a tree of its own.
+		if a.putBack[e.ino] && (e.isTreeTop || at.tree == 0) {
+			at.tree = e.ino
+		}
+		a.places[e.ino] = at
 	}
 	return at, nil
 }

@@ -224,3 +224,32 @@ func TestAProjectIsNotRestoredIntoOneThatHasTakenItsPlace(t *testing.T) {
 		l.expect("/x", "a/")
 	})
 }
+
+// The directories of two running jobs are removed in turn, and each job goes on writing its log.
+func TestTwoTreesThatWerePutBackInPartAreBothRestored(t *testing.T) {
+	t.Parallel()
+	for _, isInPutBack := range []bool{false, true} {
+		playWithoutUpkeep(t, func(l *lab) {
+			removeWhileWriting := func(tree, log string) {
+				file := l.attr(tree + log).Ino
+				l.Must(l.b.removeTree(tree))
+				l.Must(errorOf(l.a.Write(l.Context(), l.a.caller(), file, 1, []byte("2"))))
+				l.Must(l.b.finishRemovals())
+			}
+			l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "jobs/ jobs/log=1")))
+			if isInPutBack {
+				removeWhileWriting("/p/jobs", "/log")
+			}
+			l.Must(l.b.remove("/p/jobs/log"))
+			for _, job := range []string{"/p/jobs/a", "/p/jobs/b"} {
+				l.Must(errors.Join(l.b.mkdir(job, 0o755), l.b.build(job, "old=1 d/ d/log=1 d/w=1 d/e/ d/e/w=1")))
+				l.Must(l.b.remove(job + "/old"))
+				removeWhileWriting(job, "/d/log")
+			}
+			l.Must(l.b.restore("/p/jobs"))
+			for _, job := range []string{"/p/jobs/a", "/p/jobs/b"} {
+				l.expect(job, "d/ d/e/ d/e/w=1 d/log=12 d/w=1")
+			}
+		})
+	}
+}
