@@ -2,9 +2,13 @@ package mount
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 // The kernel appends at the size that it last heard of, however long ago that was. So an
@@ -14,6 +18,22 @@ import (
 
 func isAppend(in *fuse.WriteIn) bool {
 	return in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
+}
+
+// declinesToAppend reports whether a thread waits in pwritev2 with RWF_NOAPPEND. FUSE passes
+// the flags of the open file, and not those of the call. It is false if /proc does not tell.
+func declinesToAppend(thread uint32) bool {
+	const patience = time.Second // for a thread that has sent its write, and is about to sleep
+	for start := time.Now(); time.Since(start) < patience; time.Sleep(100 * time.Microsecond) {
+		call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
+		if string(call) == "running\n" {
+			continue
+		}
+		var number, other, flags uint64
+		_, err := fmt.Sscan(string(call), &number, &other, &other, &other, &other, &other, &flags)
+		return err == nil && number == unix.SYS_PWRITEV2 && flags&unix.RWF_NOAPPEND != 0
+	}
+	return false
 }
 
 func (fs *fileSystem) endOf(ctx context.Context, n *node) (int64, error) {
@@ -41,6 +61,16 @@ func (n *node) noteKernelWrote(end uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.told.Size = max(n.told.Size, end)
+}
+
+// noteShortRead follows the kernel, which lowers its size to where a read of its pages has
+// ended, unless the file has grown meanwhile.
+func (n *node) noteShortRead(end, sizeBefore uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.told.Size <= sizeBefore {
+		n.told.Size = min(n.told.Size, end)
+	}
 }
 
 func (n *node) sizeInKernel() uint64 {

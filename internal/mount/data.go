@@ -30,12 +30,16 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	if isForPages(in) {
 		r.node.hasPages.Store(true)
 	}
+	sizeBefore := r.node.sizeInKernel()
 	n, err := fs.read(r.ctx, fs.files.get(in.Fh), in.Flags, int64(in.Offset), buffer[:in.Size])
 	if err != nil {
 		return nil, fs.status(err)
 	}
 	if isForPages(in) {
 		r.node.notePagesRead(int64(in.Offset), int64(in.Size), int64(in.Offset)+int64(n))
+		if n < int(in.Size) {
+			r.node.noteShortRead(in.Offset+uint64(n), sizeBefore)
+		}
 	}
 	return fuse.ReadResultData(buffer[:n]), fuse.OK
 }
@@ -103,8 +107,12 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, in *fuse.WriteIn, 
 	cred := fs.writerOf(f, in)
 	offset := int64(in.Offset)
 	if isAppend(in) {
-		if offset, err = fs.endOf(ctx, f.node); err != nil {
+		end, err := fs.endOf(ctx, f.node)
+		if err != nil {
 			return err
+		}
+		if end != offset && !declinesToAppend(in.Pid) {
+			offset = end
 		}
 	}
 	if offset > maxFileSize-int64(len(data)) {

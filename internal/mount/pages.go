@@ -140,6 +140,9 @@ func (fs *fileSystem) showChanges(ctx context.Context, f *openFile) {
 			return
 		}
 	}
+	if n.isOnlyRemoved(attr) {
+		return // Its pages may soon be the only copy that a running program has.
+	}
 	hasGrown := attr.Size > n.sizeInKernel()
 	if hasGrown {
 		fs.raiseKernelSize(ctx, f)
@@ -147,4 +150,11 @@ func (fs *fileSystem) showChanges(ctx context.Context, f *openFile) {
 	if hasChanged := !n.pagesAreCurrent(); hasGrown || (hasChanged && n.hasPages.Load()) {
 		_ = fs.dropPages(ctx, n) // It fails only if the mount is ending.
 	}
+}
+
+// isOnlyRemoved reports whether a file has lost its last name, and seems otherwise as the kernel knows it.
+func (n *node) isOnlyRemoved(a nfsclient.Attr) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return a.Links == 0 && a.Size == n.told.Size && a.Mtime == n.told.Mtime && !n.mayHaveOldPages
 }

@@ -168,3 +168,28 @@ for rank, file in enumerate(files):
 		t.Errorf("%d acked bytes have become zeros", zeros)
 	}
 }
+
+func TestAnAppendUnderALockTellsWhereItWentAfterATruncation(t *testing.T) {
+	openbug.OnRequest(t, "FUSE5", `the position is 1003 in a file of 3 bytes`)
+	s, _ := newDistantScene(t)
+	s.write(s.there+"/log", randomBytes(1000))
+	log := s.open(s.here+"/log", os.O_WRONLY|os.O_APPEND)
+	s.check(os.Truncate(s.there+"/log", 0))
+	s.check(flock(log, unix.F_WRLCK, true))
+	must(log.WriteString("abc"))
+	if at := must(log.Seek(0, io.SeekCurrent)); at != 3 {
+		t.Fatalf("the position is %d in a file of 3 bytes", at)
+	}
+}
+
+func TestAWriteWithRWFAppendOverwritesNothing(t *testing.T) {
+	openbug.OnRequest(t, "FUSE6", `the file holds "heree"`)
+	s, _ := newDistantScene(t)
+	file := s.open(s.here+"/file", os.O_WRONLY|os.O_CREATE)
+	s.write(s.there+"/file", []byte("there"))
+	must(unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("here")}, 0, unix.RWF_APPEND))
+	s.check(file.Close())
+	if got := string(must(os.ReadFile(s.there + "/file"))); got != "therehere" {
+		t.Errorf("the file holds %q", got)
+	}
+}
