@@ -100,7 +100,7 @@ func observe(in *cluster.Inspection, d cluster.Drive) (state cluster.DriveState,
 		return d.State, true
 	case probe.Err != nil:
 		return cluster.Silent, d.State == cluster.Silent
-	case int(d.Slot) >= len(probe.Report.Drives) || probe.Report.Drives[d.Slot].Lost || displaced(in, d):
+	case int(d.Slot) >= len(probe.Report.Drives) || probe.Report.Drives[d.Slot].Lost || displaced(in, d) || tooSmall(in, d):
 		return cluster.Lost, d.State == cluster.Lost
 	}
 	return cluster.Up, d.State == cluster.Up && probe.Report.Drives[d.Slot].Incarnation == d.Incarnation
@@ -110,6 +110,12 @@ func observe(in *cluster.Inspection, d cluster.Drive) (state cluster.DriveState,
 func displaced(in *cluster.Inspection, d cluster.Drive) bool {
 	found := in.Enclosures[d.Enclosure].Report.Drives
 	return int(d.Slot) < len(found) && d.Excludes(found[d.Slot])
+}
+
+// tooSmall reports whether the device in a drive's slot is one that the map will never take.
+func tooSmall(in *cluster.Inspection, d cluster.Drive) bool {
+	found := in.Enclosures[d.Enclosure].Report.Drives
+	return int(d.Slot) < len(found) && !found[d.Slot].Lost && in.Map.IsTooSmall(d, found[d.Slot])
 }
 
 // readable reports whether the map is true and lets the whole tree be read.
@@ -277,6 +283,8 @@ func (a *assessment) judgeHardware(protected bool) {
 				drive.State, recentlyDown = Silent, recentlyDown || a.Now.Sub(d.Since) < writtenOff
 			case displaced(a.Inspection, d):
 				drive.State = Lost // and not to be replaced by a blank one, as DriveLost would advise
+			case state == cluster.Lost && tooSmall(a.Inspection, d):
+				drive.State, lost = Lost, append(lost, drive.Name+" (its replacement is too small)")
 			case state == cluster.Lost:
 				drive.State, lost = Lost, append(lost, drive.Name)
 			case !recorded:

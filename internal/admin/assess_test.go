@@ -72,6 +72,10 @@ var faults = []struct {
 	{"an enclosure has one server", func(e *evidence) { e.Map.Enclosures[8].Servers = e.Map.Enclosures[8].Servers[:1] }, Degraded, []Code{ServerMissing}},
 	{"a draining drive is doubted", func(e *evidence) { e.contents.health.MostDoubted = 1 }, Degraded, []Code{RedundancyReduced}},
 	{"a lost drive has been rebuilt", loseDrive, Healthy, []Code{DriveLost}},
+	{"a replacement is too small", func(e *evidence) {
+		e.Map.Layout.BulkZoneSize, e.Map.Drives[69].State = 1<<20, cluster.Lost
+		e.Enclosures[23].Report.Drives[0] = fabric.DriveReport{Media: 7, Incarnation: 2, Size: 1 << 20}
+	}, Healthy, []Code{DriveLost}},
 	{"a lost drive is missed", func(e *evidence) { loseDrive(e); e.contents.health.CanLose[1].Segments = 1 }, Degraded, []Code{RedundancyReduced, DriveLost}},
 	{"the map has not heard of a loss", func(e *evidence) { e.Enclosures[11].Report.Drives[0].Lost = true }, Degraded, []Code{RedundancyUnknown, DriveLost}},
 	{"the map has not heard of a restart", func(e *evidence) { e.Enclosures[12].Report.Drives[0].Incarnation++ }, Degraded, []Code{RedundancyUnknown, DriveRestarted}},

@@ -114,7 +114,12 @@ func (o observations) revise(m *Map, id DriveID) Drive {
 // admits reports whether the device in d's slot can serve as d. One that has
 // served a later epoch would refuse every Op.
 func (m *Map) admits(d Drive, r fabric.DriveReport) bool {
-	return r.Media == d.Media || (m.Layout.bulkZones(r.Size) > 0 && r.Epoch <= m.Epoch)
+	return r.Media == d.Media || (!m.IsTooSmall(d, r) && r.Epoch <= m.Epoch)
+}
+
+// IsTooSmall reports whether the device in d's slot is a replacement that has no room for data.
+func (m *Map) IsTooSmall(d Drive, r fabric.DriveReport) bool {
+	return r.Media != d.Media && m.Layout.bulkZones(r.Size) == 0
 }
 
 // restart brings d Up as the device reported.
