@@ -132,7 +132,31 @@ func (d *drive) writeRound() error {
 	if err := d.bulk.file.Sync(); err != nil {
 		return err
 	}
+	if d.bulk.isWorn.Load() {
+		if err := d.refuseUnreadableWrites(); err != nil {
+			return err
+		}
+	}
 	return d.bulk.verify()
+}
+
+// refuseUnreadableWrites reads the round back from the disk. A place that has not kept its write
+// is as useless as one that the host has no room for, and front-ends move a strip out of either.
+// Losing the drive instead would let one block cost all the others.
+func (d *drive) refuseUnreadableWrites() error {
+	for _, r := range d.writing {
+		if r.outcome != nil {
+			continue
+		}
+		written := r.Patches[0]
+		err := d.bulk.file.ReadDirect(allocateAligned(len(written.Data)), dataStart+written.Offset)
+		if isMediaError(err) {
+			r.outcome = fabric.ErrNoSpace
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *request) readsUnder(write *request) bool {

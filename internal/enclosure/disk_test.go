@@ -38,7 +38,7 @@ type inode struct {
 	modified        time.Time       // only as set
 	cache, saved    map[int64]*page // a nil page is allocated zeros; pages never change
 	dirty           map[int64]bool
-	bad             map[int64]bool
+	bad             map[int64]bool // true if a write cures it
 }
 
 var errKilled = errors.New("process was killed")
@@ -66,6 +66,12 @@ func (d *fakeDisk) wearOut(name string, offset int64) {
 		}
 		n.bad[offset/blockSize] = true
 	})
+}
+
+// wearOutForGood makes a bad page that takes writes, and stays bad.
+func (d *fakeDisk) wearOutForGood(name string, offset int64) {
+	d.wearOut(name, offset)
+	d.locked(func() { d.names[name].bad[offset/blockSize] = false })
 }
 
 func (d *fakeDisk) badPages() (count int) {
@@ -282,7 +288,9 @@ func (f fakeFile) heal(offset, length int64) error {
 			return syscall.EIO
 		}
 	}
-	maps.DeleteFunc(f.bad, func(i int64, _ bool) bool { return offset <= i*blockSize && i*blockSize < offset+length })
+	maps.DeleteFunc(f.bad, func(i int64, isCurable bool) bool {
+		return isCurable && offset <= i*blockSize && i*blockSize < offset+length
+	})
 	return nil
 }
 

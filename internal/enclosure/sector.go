@@ -20,6 +20,7 @@ import (
 //   - A block is bad only if it fails twice, some time apart, while the disk reads other
 //     blocks. A disk that fails every read loses the drive instead, until it is reopened.
 //     Otherwise one pause of shared storage would make every copy look rotten at once.
+//   - A write need not cure a bad block. So once Bulk has had one, its writes are read back.
 //   - The log's records are the exception. A drive does not open until it can read them all.
 const (
 	// garbage is not zero, since zeros would say that a page or a mark was never written.
@@ -130,6 +131,7 @@ func (a *area) salvage(p []byte, offset int64, cause error) (bad []int64, _ erro
 		part, _ := partIn(block, p, offset)
 		fillWithGarbage(part)
 	}
+	a.isWorn.Store(true)
 	a.judge.report(a.name, bad)
 	return bad, nil
 }

@@ -179,3 +179,32 @@ func TestABlockOfTheLogThatStaysBadDoesNotCostTheWholeDrive(t *testing.T) {
 	}
 	r.expectBytes(fabric.Fast, 0, []byte(fill('c', blockSize)))
 }
+
+func TestABulkWriteThatDoesNotCureABadBlockIsRefused(t *testing.T) {
+	disk := newFakeDisk(1)
+	r := withContents(t, calm, disk)
+	before := r.drive()
+	disk.wearOutForGood(bulkName, dataStart)
+	r.expectBytes(fabric.Bulk, 0, []byte(badBlock))
+	r.expect(fabric.ErrNoSpace, write(fabric.Bulk, at(0, goodBlock+goodBlock)))
+	r.expect(nil, write(fabric.Bulk, at(blockSize, goodBlock)))
+	if r.drive() != before {
+		t.Error("the drive did not stay up")
+	}
+}
+
+func TestAFastWriteThatDoesNotCureABadBlockIsNotTakenForDurable(t *testing.T) {
+	openbug.Certain(t, "DRIVE2", "an acked write cannot be read")
+	disk := newFakeDisk(1)
+	r := withContents(t, calm, disk)
+	disk.wearOutForGood(fastName, dataStart)
+	r.expectBytes(fabric.Fast, 0, []byte(badBlock))
+	if fabrictest.Do(r.link, write(fabric.Fast, at(0, goodBlock))) != nil {
+		return
+	}
+	r.stop()
+	r = onFakes(t, calm, disk, newFakeDisk(2))
+	if !r.drive().Lost && string(r.read(fabric.Fast, 0, blockSize)) != goodBlock {
+		t.Error("an acked write cannot be read")
+	}
+}
