@@ -202,6 +202,11 @@ func (f *FS) takeUnstable(ctx context.Context, c Caller, ino Ino, offset int64, 
 	if err != nil {
 		return 0, err
 	}
+	// Write lowers the flag before it stores any bytes. If this session died in the middle of
+	// publishing, whoever finished the write would take the mtime for one that was set after it.
+	if seen.is(mtimePinned) {
+		return 0, errMustBeDurable
+	}
 	if err := f.mayExtend(seen, w.end); err != nil {
 		return 0, err
 	}

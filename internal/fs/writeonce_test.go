@@ -91,6 +91,34 @@ func TestALateWriteMovesTheMtimeUnlessThatHasBeenSetSince(t *testing.T) {
 	}
 }
 
+// The same for an unstable write, whose front-end dies while it publishes. The client sends it again as a durable one.
+func TestAResentUnstableWriteMovesAnMtimeThatWasSetBeforeIt(t *testing.T) {
+	atEveryStep(t, "f=old", func(s *scene, pause stack.Pause) {
+		s.do(s.write("f", 0, "two")) // A file that still has its ETag takes no unstable write.
+		ino, data, first := s.ino("f"), pieces("n"), s.caller()
+		longAgo := fs.Time(time.Hour)
+		_, err := s.a.SetAttr(s.Context(), s.caller(), ino, fs.Change{Mtime: &longAgo})
+		s.Must(err)
+		s.interrupt(pause, func(f *stack.Frontend, c fs.Caller) error {
+			if _, err := f.WriteUnstable(s.Context(), c, ino, 3, data, plenty()); err != nil {
+				return err
+			}
+			_, _, err := f.Commit(s.Context(), ino)
+			return err
+		}, resent(first))
+		time.Sleep(time.Second)
+		s.a.Host.Kill()
+		_, err = s.b.SetAttr(s.Context(), s.caller(), ino, fs.Change{Mode: new(uint32(0o600))})
+		s.Must(err)
+		_, err = s.b.Check(s.Context(), func() {}) // with fresh hints, b finds the receipt at its first attempt
+		s.Must(err)
+		s.Must(s.write("f", 3, string(data))(s.b, resent(first)))
+		if s.stat("f").Mtime == longAgo {
+			s.Error("the write is acked, and the mtime has not moved")
+		}
+	})
+}
+
 func TestAWriteThatHasTakenEffectIsNotRefused(t *testing.T) {
 	atEveryStep(t, "f=old", func(s *scene, pause stack.Pause) {
 		ino := s.ino("f")
