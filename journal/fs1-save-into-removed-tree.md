@@ -15,7 +15,7 @@ which is put back. They spare what has changed since 100 ms after the removal, a
 the 100 ms that Shoal requires, nothing older than the removal is spared, and nothing newer than its ack is deleted. The same rule covers
 the directories of a tree that takes over 5 s to flag.
 
-The ctime cannot tell a write from the loss of another name. So a file also comes back if a client removes its last name outside the tree in those seconds.
+The ctime cannot tell a write from the loss of another name, so [the inode keeps the one before](again3-removed-tree-comes-back.md).
 
 **Tests.** `TestNothingCanBeSavedInARemovedTree`, `TestARemovalThatIsSentAgainShutsItsTree`, `TestAPausedCreateIsNotAckedAfterItsTreesRemoval` and
 `TestAFileThatIsWrittenAfterItsTreesRemovalIsPutBack`, in `test/projects`.

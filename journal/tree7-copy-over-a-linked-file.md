@@ -6,6 +6,6 @@ Found by the tester of the fix.
 
 **Cause.** [FS1's fix](fs1-save-into-removed-tree.md) judged such a file by its mtime, because the removal's own deletes moved its ctime.
 
-**Fix.** Those now move it by a nanosecond, and every file is judged by its ctime. So a file also comes back if a client removes its last name outside the tree before the deletes reach it.
+**Fix.** Those now move it by a nanosecond, and every file is judged by its ctime. That caused [AGAIN3](again3-removed-tree-comes-back.md).
 
 **Test.** `TestAFileThatIsWrittenAfterItsTreesRemovalIsPutBack`, in `test/projects`.

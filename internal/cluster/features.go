@@ -38,13 +38,17 @@ const ExactRestores Feature = "exact-restores"
 // knownFeatures says when it is off. See journal/user7-removed-lock-file.md.
 const HiddenLinks Feature = "hidden-links"
 
+// SaveTimes has an inode keep the ctime that it had before it lost one of several names.
+// knownFeatures says when it is off. See journal/again3-removed-tree-comes-back.md.
+const SaveTimes Feature = "save-times"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
 // An upgraded cluster has the new ones off, so that its nodes can go back to the old build. They fix bugs;
 // no gain in speed was measured. Turn them on with 'shoal upgrade' once every node runs this build. See
 // journal/upgrades.md.
-var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks}
+var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks, SaveTimes}
 
 // KnownFeatures returns the features of this build. A new cluster has them all.
 func KnownFeatures() []Feature { return slices.Clone(knownFeatures) }

@@ -16,6 +16,7 @@ import (
 //	[ parent | name ] [ holes ] [ device ] [ verifier ] [ tag | blob size | blob ]
 //	[ layout | burst | busy until | dying | marked at | lease ] [ cuts ] [ upload | parts | base size ]
 //	[ names lost ] [ touches ] [ project ] [ drop box ] [ removed at ] [ stands for ] [ hidden links ]
+//	[ saved at ]
 type inode struct {
 	Attr
 	flags flags
@@ -28,6 +29,8 @@ type inode struct {
 
 	// namesLost counts the times that one of its names was moved or removed. See resolve.
 	namesLost uint64
+	// savedAt, if not 0, is an earlier Ctime, since which the file has only lost names. See lastSaved.
+	savedAt Time
 
 	verifier uint64
 	tag      []byte
@@ -104,6 +107,7 @@ const (
 	isLostAndFound  // a directory for a project's leftovers, which hides no keys from a listing
 	wasTreeTop      // the top of a removed tree, in the trash or put back
 	hasHiddenLinks  // worked out by encode
+	hasSavedAt      // likewise
 
 	// removed inodes have no name, and clients are told that they no longer exist.
 	removed = trashed | detached
@@ -132,6 +136,7 @@ func (n *inode) encode() []byte {
 	n.setFlag(hasDropBox, n.dropBox != 0)
 	n.setFlag(isKeptName, n.standsFor != 0)
 	n.setFlag(hasHiddenLinks, n.HiddenLinks != 0)
+	n.setFlag(hasSavedAt, n.savedAt != 0)
 	w := make(codec.Writer, 0, 64+len(n.name)+len(n.tag)+len(n.blob)).Byte(byte(n.Kind)).Uint(uint64(n.flags)).
 		Uint(uint64(n.Mode)).Uint(uint64(n.Links)).Uint(uint64(n.UID)).Uint(uint64(n.GID)).Int(n.Size).
 		Word(uint64(n.Ctime)).Int(int64(n.Mtime - n.Ctime)).Int(int64(n.Atime - n.Ctime))
@@ -185,6 +190,9 @@ func (n *inode) encode() []byte {
 	}
 	if n.is(hasHiddenLinks) {
 		w = w.Uint(uint64(n.HiddenLinks))
+	}
+	if n.is(hasSavedAt) {
+		w = w.Word(uint64(n.savedAt))
 	}
 	return w
 }
@@ -254,6 +262,9 @@ func readInodeRecord(r *codec.Reader, ino Ino) (n inode) {
 	if n.is(hasHiddenLinks) {
 		n.HiddenLinks = uint32(r.Uint())
 	}
+	if n.is(hasSavedAt) {
+		n.savedAt = Time(r.Word())
+	}
 	return n
 }
 
@@ -284,6 +295,7 @@ func (n *inode) attr(now Time) Attr {
 func (n *inode) changed(now Time) {
 	a := n.attr(now)
 	n.Mtime, n.Ctime = a.Mtime, max(now, a.Ctime+1)
+	n.savedAt = 0
 }
 
 func (n *inode) modified(now Time) {

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -110,8 +111,11 @@ func (r *removal) spares(tx *txn.Tx, s *slot) bool {
 	}
 	// A file that has other names does not go with this one.
 	n := decodeInode(s.ino, tx.Get(s.ino.key()))
-	return n.Links == 1 && n.Ctime > cutoff
+	return n.Links == 1 && n.lastSaved() > cutoff
 }
+
+// lastSaved is a time since which nothing has happened to a file but the loss of names.
+func (n *inode) lastSaved() Time { return cmp.Or(n.savedAt, n.Ctime) }
 
 // linkLostAt is the time to give a file that loses one of several names to c. The deletes of a removal
 // move its ctime only by the least step, so that it still tells whether a client has changed the file.

@@ -65,7 +65,7 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 		case n.hasOtherNames() != past.hasOtherNames():
 			return nil, txn.Retry()
 		case n.hasOtherNames():
-			n.loseLink(f.linkLostAt(c))
+			f.loseLink(c, &n)
 		default:
 			n.claim()
 			n.namesLost++

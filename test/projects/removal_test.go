@@ -3,6 +3,7 @@ package projects
 import (
 	"errors"
 	"fmt"
+	"path"
 	"strings"
 	"testing"
 	"time"
@@ -335,13 +336,14 @@ func TestAFileThatIsWrittenAfterItsTreesRemovalIsPutBack(t *testing.T) {
 			l.Must(errorOf(l.a.Write(l.Context(), l.a.caller(), file, 0, []byte("new"))))
 			l.Must(errorOf(l.a.SetAttr(l.Context(), l.a.caller(), file, fs.Change{Mtime: new(fs.Time(1))}))) // as cp -p does
 		}
+		l.Must(l.a.remove("/best")) // This saves nothing.
 		l.Must(l.b.finishRemovals())
 		l.expect("/ckpt", "d/ d/b=new d/twice=new")
 
 		// What has been put back can be used, and removed again.
 		l.Must(l.a.write("/ckpt/d/c", "5"))
 		l.Must(errors.Join(l.b.removeTree("/ckpt"), l.b.finishRemovals()))
-		l.expect("/", "best=4")
+		l.expect("/", "")
 		l.expectClean()
 	})
 }
@@ -367,4 +369,28 @@ func TestLeftoversStayUnderTheirQuota(t *testing.T) {
 		l.Must(err)
 		l.expectClean()
 	})
+}
+
+// Snapshots share their files, as after rsync --link-dest. One is removed at once, and the others file by file.
+func TestLosingItsOtherNamesNeitherSparesAFileNorHidesAWrite(t *testing.T) {
+	t.Parallel()
+	for _, settings := range []project.Settings{{}, withTrash} {
+		playWithoutUpkeep(t, func(l *lab) {
+			backdate := fs.Change{Mtime: new(fs.Time(1))}
+			l.Must(errors.Join(l.b.addProject("/p", settings), l.b.build("/p", "a/ a/idle=1 a/written=1 b/ c/")))
+			others := []string{"/p/b/idle", "/p/c/idle", "/p/b/written", "/p/c/written"}
+			for _, name := range others {
+				l.Must(errors.Join(l.b.link("/p/a/"+path.Base(name), name), l.b.change(name, backdate)))
+			}
+			written := l.attr("/p/a/written").Ino
+			l.Must(errors.Join(l.b.removeTree("/p/a"), l.a.remove("/p/b/written")))
+			l.Must(errorOf(l.a.Write(l.Context(), l.a.caller(), written, 0, []byte("new"))))
+			l.Must(errorOf(l.a.SetAttr(l.Context(), l.a.caller(), written, backdate)))
+			l.Must(errors.Join(l.a.remove("/p/c/written"), l.a.remove("/p/b/idle"), l.a.remove("/p/c/idle")))
+			l.Must(l.b.finishRemovals())
+			l.expect("/p", "a/ a/written=new b/ c/")
+			l.learnUsage()
+			l.expectClean()
+		})
+	}
 }
