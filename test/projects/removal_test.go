@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/fs"
 	"shoal/internal/project"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -393,4 +394,13 @@ func TestLosingItsOtherNamesNeitherSparesAFileNorHidesAWrite(t *testing.T) {
 			l.expectClean()
 		})
 	}
+}
+
+func TestRenamingAnotherNameOfAFileDoesNotBringItsRemovedTreeBack(t *testing.T) {
+	openbug.OnRequest(t, "AGAIN3", `a/ a/idle=1 b/ b/renamed=1`)
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/p", "a/ a/idle=1 b/"), l.b.link("/p/a/idle", "/p/b/idle")))
+		l.Must(errors.Join(l.b.removeTree("/p/a"), l.a.rename("/p/b/idle", "/p/b/renamed"), l.b.finishRemovals()))
+		l.expect("/p", "b/ b/renamed=1")
+	})
 }
