@@ -7,7 +7,7 @@ Found by the tester of the fix.
 **Cause.** [TREE7's fix](tree7-copy-over-a-linked-file.md) judged every file by its ctime, which a client's unlink of another name moves. It also took the assertion against this out of a test.
 
 **Fix.** Such an unlink keeps the earlier ctime in the inode, every other change drops it, and the removal judges by it. The mtime would not do, since `cp -p` sets it back.
-Without the feature, or while metadata is so short that creates are refused, nothing is kept and the file still comes back. So it does if the other name is renamed, which a marked test shows.
+Without the feature, or while metadata is so short that creates are refused, nothing is kept and the file still comes back. So it does if the other name is renamed first, which a marked test shows.
 
 **Tests.** `TestLosingItsOtherNamesNeitherSparesAFileNorHidesAWrite`, and `TestAFileThatIsWrittenAfterItsTreesRemovalIsPutBack`, which has its assertion again. Both are in `test/projects`.
 

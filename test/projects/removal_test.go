@@ -396,11 +396,12 @@ func TestLosingItsOtherNamesNeitherSparesAFileNorHidesAWrite(t *testing.T) {
 	}
 }
 
-func TestRenamingAnotherNameOfAFileDoesNotBringItsRemovedTreeBack(t *testing.T) {
-	openbug.OnRequest(t, "AGAIN3", `a/ a/idle=1 b/ b/renamed=1`)
+func TestRenamingAndDeletingAnotherNameOfAFileDoesNotBringItsRemovedTreeBack(t *testing.T) {
+	openbug.OnRequest(t, "AGAIN3", `holds "a/ a/idle=1 b/"`)
 	playWithoutUpkeep(t, func(l *lab) {
 		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/p", "a/ a/idle=1 b/"), l.b.link("/p/a/idle", "/p/b/idle")))
-		l.Must(errors.Join(l.b.removeTree("/p/a"), l.a.rename("/p/b/idle", "/p/b/renamed"), l.b.finishRemovals()))
-		l.expect("/p", "b/ b/renamed=1")
+		l.Must(errors.Join(l.b.removeTree("/p/a"), l.a.rename("/p/b/idle", "/p/b/renamed")))
+		l.Must(errors.Join(l.a.remove("/p/b/renamed"), l.b.finishRemovals()))
+		l.expect("/p", "b/")
 	})
 }
