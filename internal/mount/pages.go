@@ -67,7 +67,9 @@ func (fs *fileSystem) store(ctx context.Context, n *node, cred *nfsclient.Cred, 
 	if err != nil || isFromPages || !fs.mapsDirectFiles || !n.hasPages.Load() {
 		return err
 	}
-	return fs.dropRange(ctx, n, offset, int64(len(data)))
+	// A write beyond the end makes the last page's padding part of the file, so that page goes too.
+	from := min(offset, int64(n.sizeInKernel()))
+	return fs.dropRange(ctx, n, from, offset+int64(len(data))-from)
 }
 
 func (n *node) removePatch(p *patch) {

@@ -79,3 +79,32 @@ for record in b"a\0bc\0d", b"\0x\0c\0\0":
 		t.Fatalf("%v: %s", err, output)
 	}
 }
+
+// A store is written even if it repeats an earlier one, since another machine may have written in between.
+func TestWhatWasPaddingIsOrdinaryOnceAWriteHasExtendedTheFile(t *testing.T) {
+	const script = `
+import ctypes, mmap, os, sys
+libc = ctypes.CDLL(None) # Python's own mmap would stat the file, and map no more than its size.
+libc.mmap.restype = ctypes.c_void_p
+file = os.open(sys.argv[1], os.O_RDWR)
+address = libc.mmap(None, ctypes.c_size_t(4096), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0))
+page = (ctypes.c_char * 4096).from_address(address)
+def store():
+    page[100:104] = b"here"
+    assert libc.msync(page, ctypes.c_size_t(4096), 4) == 0 # MS_SYNC
+assert page[:6] == b"header"
+os.pwrite(file, b"end", 1 << 16)
+store()
+other = os.open(sys.argv[2], os.O_RDWR)
+os.pwrite(other, b"away", 100)
+os.close(other)
+store()
+assert open(sys.argv[2], "rb").read()[100:104] == b"here", "the last store is lost"
+`
+	s, _ := newDistantScene(t)
+	s.requireProgram("python3")
+	s.write(s.there+"/file", []byte("header"))
+	if output, err := exec.Command("python3", "-c", script, s.here+"/file", s.there+"/file").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+}
