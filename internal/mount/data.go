@@ -121,7 +121,7 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, in *fuse.WriteIn, 
 	if err := f.node.writes.FailureSince(f.opened); err != nil {
 		return err
 	}
-	err = fs.store(ctx, f.node, cred, offset, data, in.WriteFlags&fuse.WRITE_CACHE != 0)
+	err = fs.store(ctx, f.node, cred, f.writers.processOf(in), offset, data, in.WriteFlags&fuse.WRITE_CACHE != 0)
 	f.node.noteKernelWrote(in.Offset + uint64(len(data)))
 	if err == nil && (isAppend(in) || in.Flags&syscall.O_DSYNC != 0) {
 		return f.sync(ctx)

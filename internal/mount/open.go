@@ -36,6 +36,7 @@ type openFile struct {
 	lockable *locks.File
 	// leasedCred is cred with the lease of the last write that was made under a lock.
 	leasedCred atomic.Pointer[nfsclient.Cred]
+	writers    writerCache
 }
 
 func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -199,7 +200,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		err = cmp.Or(f.sync(r.ctx), err)
 	}
 	if f.writable && r.ctx.Err() != nil {
-		f.disownWrites(closedAt)
+		f.disownWrites(goneWith(in.Pid), closedAt)
 	}
 	return fs.status(err)
 }
@@ -219,9 +220,9 @@ func (f *openFile) sync(ctx context.Context) error {
 }
 
 // disownWrites is for a program that is about to be reaped with its bytes still here.
-func (f *openFile) disownWrites(asOf nfsclient.Date) {
-	f.node.writes.Disown(f.cred, asOf)
-	f.node.writes.Disown(f.leasedCred.Load(), asOf)
+func (f *openFile) disownWrites(hasGone func(process uint32) bool, asOf nfsclient.Date) {
+	f.node.writes.Disown(f.cred, hasGone, asOf)
+	f.node.writes.Disown(f.leasedCred.Load(), hasGone, asOf)
 }
 
 // syncLast is sync for the bytes that a mapping has left. No call waits for those, so their
@@ -237,7 +238,7 @@ func (f *openFile) syncLast(ctx context.Context) error {
 			return err
 		}
 		if hasEnded(f.lockable.Opener) {
-			f.disownWrites(releasedAt)
+			f.disownWrites(func(uint32) bool { return true }, releasedAt)
 			return f.sync(ctx)
 		}
 	}

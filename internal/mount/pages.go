@@ -38,7 +38,7 @@ func (p *patch) applyTo(offset int64, data []byte) {
 func isForPages(in *fuse.ReadIn) bool { return in.ReadFlags&fuse.READ_LOCKOWNER == 0 }
 
 // store gives bytes to write-behind. It may change those that come from the kernel's pages.
-func (fs *fileSystem) store(ctx context.Context, n *node, cred *nfsclient.Cred, offset int64, data []byte, isFromPages bool) error {
+func (fs *fileSystem) store(ctx context.Context, n *node, cred *nfsclient.Cred, process uint32, offset int64, data []byte, isFromPages bool) error {
 	own := &patch{offset, data}
 	defer n.removePatch(own)
 	if err := n.storing.Acquire(ctx, 1); err != nil {
@@ -56,7 +56,7 @@ func (fs *fileSystem) store(ctx context.Context, n *node, cred *nfsclient.Cred, 
 	n.mu.Unlock()
 	var err error
 	for _, part := range parts {
-		if err = n.writes.Write(ctx, cred, part.offset, part.data); err != nil {
+		if err = n.writes.Write(ctx, cred, process, part.offset, part.data); err != nil {
 			break
 		}
 	}

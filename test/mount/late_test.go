@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -83,4 +84,50 @@ func TestAWriteThatTheNetworkHeldOverwritesNothing(t *testing.T) {
 		s.wantContent(s.there+"/file", []byte("2"))
 		write[0]++
 	}
+}
+
+// A child that has inherited its parent's log, and has written nothing, is killed in an outage.
+// Bytes that were disowned would be dropped, for the truncation here as for their age in a long one.
+func TestAKilledChildLosesNoneOfItsParentsBytes(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	log := s.open(s.here+"/log", os.O_WRONLY|os.O_CREATE)
+	child := exec.Command("sleep", "600")
+	child.Stdout = log
+	s.check(child.Start())
+	network.isCut.Store(true)
+	must(log.WriteString("before\n"))
+	s.check(child.Process.Kill())
+	s.awaitEnd("the child", child.Wait)
+	time.Sleep(time.Second)
+	s.write(s.there+"/log", []byte("other"))
+	network.heal()
+
+	s.check(log.Sync())
+	must(log.WriteString("after\n"))
+	s.check(log.Close())
+	s.wantContent(s.there+"/log", []byte("before\nafter\n"))
+}
+
+// The parent has written through the same open file, and lives on.
+func TestAKilledChildOfALivingWriterOverwritesNothingNewer(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	output := s.open(s.here+"/checkpoint", os.O_WRONLY|os.O_CREATE)
+	child := exec.Command("dd", "bs=64k", "status=none")
+	child.Stdout = output
+	input := must(child.StdinPipe())
+	s.check(child.Start())
+	must(output.WriteString("header"))
+	s.check(output.Sync())
+	network.isCut.Store(true)
+	must(input.Write(bytes.Repeat([]byte("old"), mib))) // The pipe holds far less.
+	s.check(child.Process.Kill())
+	s.awaitEnd("the child", child.Wait)
+
+	time.Sleep(time.Second)
+	newer := bytes.Repeat([]byte("NEW"), mib/2)
+	s.write(s.there+"/checkpoint", newer)
+	network.heal()
+	must(os.Stat(s.here + "/checkpoint")) // which waits for whatever the mount still holds
+	s.wantContent(s.there+"/checkpoint", newer)
+	s.wantError(output.Close(), syscall.EIO)
 }

@@ -33,11 +33,17 @@ type network struct {
 
 // newDistantScene starts a cluster, and mounts it twice. here is behind the network.
 func newDistantScene(t *testing.T) (scene, *network) {
+	t.Parallel()
+	return newLoneDistantScene(t)
+}
+
+// newLoneDistantScene is for a test that holds unsent bytes in this process during a cut. It runs
+// alone, since every program that another test starts would close that file, and wait for them.
+func newLoneDistantScene(t *testing.T) (scene, *network) {
 	mounttest.Require(t)
 	if testing.Short() {
 		t.Skip("needs a cluster")
 	}
-	t.Parallel()
 	binary := localtest.Binary(t)
 	s := scene{T: t, binary: binary, path: "/", Cluster: localtest.Start(t, local.Options{Binary: binary, Shape: local.Shape{Frontends: 1}})}
 	n := &network{listener: must(net.Listen("tcp", "127.0.0.1:0")), keptWrite: make(chan []byte, 1)}

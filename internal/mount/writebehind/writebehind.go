@@ -73,6 +73,8 @@ type block struct {
 	cred   *nfsclient.Cred
 	// joiners are the other open files that have bytes in it.
 	joiners []*nfsclient.Cred
+	// processes are those that have bytes in it.
+	processes []uint32
 	// xid is that of every copy, so that only one takes effect.
 	xid       uint32
 	departure nfsclient.Departure
@@ -130,15 +132,15 @@ func (f *File) ActiveSince(t time.Time) bool {
 }
 
 // Write copies data, to be written as the given user. It fails only if ctx ends,
-// and may then have taken a part.
-func (f *File) Write(ctx context.Context, cred *nfsclient.Cred, offset int64, data []byte) error {
+// and may then have taken a part. The process is noted for Disown.
+func (f *File) Write(ctx context.Context, cred *nfsclient.Cred, process uint32, offset int64, data []byte) error {
 	if err := f.takeTurn(ctx); err != nil {
 		return err
 	}
 	defer f.endTurn()
 	for len(data) > 0 {
 		size := min(len(data), int(memory.MaxBuffer-offset%memory.MaxBuffer))
-		if err := f.add(ctx, cred, offset, data[:size]); err != nil {
+		if err := f.add(ctx, cred, process, offset, data[:size]); err != nil {
 			return err
 		}
 		offset += int64(size)
@@ -169,11 +171,13 @@ var ErrOvertaken = errors.New("the writes of a program that has ended were dropp
 // Disown is for a writer that has gone, and that wrote nothing after the given date. Nobody
 // waits for its blocks, so its job may be run again elsewhere before they reach the cluster.
 // They are still sent, but as of that date, and are dropped if they would undo anything newer.
-func (f *File) Disown(writer *nfsclient.Cred, asOf nfsclient.Date) {
+//
+// Several processes may share an open file. A block is spared if none of its own has gone.
+func (f *File) Disown(writer *nfsclient.Cred, hasGone func(process uint32) bool, asOf nfsclient.Date) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, b := range f.blocks {
-		if b.hasBytesOf(writer) {
+		if b.hasBytesOf(writer) && slices.ContainsFunc(b.processes, hasGone) {
 			b.departure.Record(asOf)
 		}
 	}
@@ -197,7 +201,7 @@ func (f *File) endTurn() {
 }
 
 // add takes bytes that lie within one aligned MiB.
-func (f *File) add(ctx context.Context, cred *nfsclient.Cred, offset int64, data []byte) error {
+func (f *File) add(ctx context.Context, cred *nfsclient.Cred, process uint32, offset int64, data []byte) error {
 	end := offset + int64(len(data))
 	overlapsSent := slices.ContainsFunc(f.blocks, func(b *block) bool {
 		return b != f.filling && b.offset < end && offset < b.end()
@@ -211,6 +215,9 @@ func (f *File) add(ctx context.Context, cred *nfsclient.Cred, offset int64, data
 		if err := f.startBlock(ctx, cred, offset, data); err != nil {
 			return err
 		}
+	}
+	if !slices.Contains(f.filling.processes, process) {
+		f.filling.processes = append(f.filling.processes, process)
 	}
 	if f.filling.end() == f.filling.limit() {
 		f.sendFilling(nfsclient.Unstable)

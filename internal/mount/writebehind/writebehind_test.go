@@ -36,7 +36,7 @@ func newScene(t *testing.T, frontends int) *scene {
 func (s *scene) write(offset, size int) {
 	s.model = append(s.model, make([]byte, max(0, offset+size-len(s.model)))...)
 	s.random.Read(s.model[offset : offset+size])
-	if err := s.Write(s.Context(), &s.cred, int64(offset), s.model[offset:offset+size]); err != nil {
+	if err := s.Write(s.Context(), &s.cred, 0, int64(offset), s.model[offset:offset+size]); err != nil {
 		s.Fatal(err)
 	}
 }
@@ -130,7 +130,7 @@ func TestShortBlocksLandInTheirOrder(t *testing.T) {
 	const lines, length = 200, 80
 	line := bytes.Repeat([]byte("x"), length)
 	for i := range lines {
-		if err := s.Write(t.Context(), &nfsclient.Cred{UID: uint32(i % 2)}, int64(i*length), line); err != nil {
+		if err := s.Write(t.Context(), &nfsclient.Cred{UID: uint32(i % 2)}, 0, int64(i*length), line); err != nil {
 			t.Fatal(err)
 		}
 		s.model = append(s.model, line...)
