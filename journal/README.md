@@ -85,3 +85,182 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [faults](faults.md) | The promises checked from outside, the bugs found, and a review of the tests that were changed |
 | [unsteady-tests](unsteady-tests.md) | Tests that failed now and then, and why |
 | [final-audit](final-audit.md) | The promises checked again, after the last fixes |
+| [audit-of-the-fixes](audit-of-the-fixes.md) | An outside audit of 7fcd523 and of the fixes since, and the tests that those fixes changed |
+
+## Bugs
+
+One file for each bug that has been worked on since 7fcd523: how it showed, who found it, its cause, its fix, its test and the price.
+[The README](../README.md#known-issues) lists those that are still open, wholly or in part.
+
+| ID | What went wrong |
+|---|---|
+| [ADMIN1](admin1-pages-of-another-group.md) | After an old drive was put back, two lost drives left pages damaged for good |
+| [ADMIN2](admin2-survivors-never-protected.md) | After three dead drives, the files that survived were never protected again |
+| [ADMIN3](admin3-sound-drives-blamed-for-rot.md) | After one old drive was put back, status said again and again that sound drives rotted |
+| [ADMIN4](admin4-file-leaves-its-project.md) | A file stopped counting when its name outside the project was renamed |
+| [ADMIN5](admin5-restore-nests-projects.md) | A restore nested projects, and then neither could be changed |
+| [ADMIN6](admin6-replace-called-a-live-enclosure-removed.md) | `shoal replace enc2` said that enc2 was removed, while it was in use |
+| [ADMIN7](admin7-upload-before-its-project.md) | An upload that was begun before `project add` had no quota |
+| [ADMIN8](admin8-directory-keys-in-the-trash.md) | Keys that end in `/` did not come back from the trash |
+| [ADMIN9](admin9-drain-estimate.md) | With drives of two sizes, `drain` foretold 73%, and left the cluster full |
+| [AGAIN1](again1-restore-of-two-trees-put-back.md) | Of two removed trees that were put back in part, a restore of the directory above left out the earlier |
+| [AGAIN2](again2-unstable-write-left-the-mtime.md) | An unstable write that was sent again could leave the mtime as it had been set before |
+| [AGAIN3](again3-removed-tree-comes-back.md) | A removed tree came back if the other names of its files were deleted just afterwards |
+| [AUDIT8](audit8-renames-onto-one-name.md) | Renames onto one name starved |
+| [AUDIT10](audit10-link-during-adoption.md) | While `project add` ran, a hard link within the tree failed with EXDEV |
+| [AUDIT11](audit11-extend-after-a-move.md) | A file that was moved into a full project could be extended past its quota |
+| [CI1](ci1-seeds-did-not-repeat.md) | A seed of the simulation did not always repeat, so CI failed on unchanged code |
+| [CLIENT1](client1-one-ctime-for-two-writes.md) | Linux clients that wrote one file at once kept each other's old bytes |
+| [CLIENT2](client2-old-metadata-on-new-bytes.md) | A file that was rewritten over NFS kept the old object's mtime and MD5, so backups skipped it |
+| [CLIENT3](client3-last-modified-goes-back.md) | A key's `Last-Modified` went back when a file was renamed over it |
+| [CLIENT4](client4-listing-marker.md) | One name that XML cannot carry made a listing skip other keys, or never end |
+| [CLIENT5](client5-neighbouring-bytes.md) | Linux clients that wrote neighbouring bytes put zeros over each other's |
+| [CORE1](core1-returning-member.md) | A member that returned during a drain lacked an acked update, or undid one |
+| [CORE3, OPS2, DATA3](core3-reads-without-room.md) | With a drive's host full, a restart or one lost drive stopped all reads |
+| [CORE4, OPS3](core4-no-slabs-for-heirs.md) | Status said that any two drives could be lost, when losing them stopped the metadata |
+| [CORE5](core5-no-room-for-a-session.md) | After 1,024 quick crashes no front-end could ever join again |
+| [CORE6](core6-clocks-set-back-during-a-pause.md) | A front-end that slept through a backward step of the clocks overwrote newer data |
+| [CORE7](core7-clocks-put-back.md) | When the enclosures' clocks were put back, every front-end stopped for as long as the step |
+| [CORE8](core8-empty-tree-after-recovery.md) | After `shoal recover`, a front-end planted an empty tree over the real one |
+| [CORE10](core10-lost-page-stops-a-rebuild.md) | One lost page keeps its group's rebuild from ending |
+| [DATA1](data1-negative-shortfall.md) | After an enclosure had been slow, a front-end never stored a large write again |
+| [DATA2](data2-full-xfs.md) | On a full XFS, a drive refused to rewrite pages that already had their space |
+| [DATA4, REPAIR5](data4-disks-that-pause.md) | When disks paused, sound data was called lost |
+| [DATA6](data6-rebuild-on-a-full-host.md) | One drive on a full host kept stripes from ever being rebuilt |
+| [DOOR1](door1-backup-that-never-began.md) | The tar recipe succeeded although it had made no archive |
+| [DOOR2](door2-balancer-cuts-slow-downloads.md) | The shipped HAProxy cuts slow downloads |
+| [DOOR3](door3-unlocks-fill-the-metadata.md) | A reader that holds no lock can still stop all locking |
+| [DRIVE1](drive1-bad-sector-in-the-log.md) | An unreadable sector in the log made the opening destroy a sound shoal.fast |
+| [DRIVE2](drive2-sectors-that-stay-bad.md) | Sectors that stayed unreadable after a rewrite were counted as mended |
+| [DRIVE3](drive3-replacement-too-small.md) | A replacement that was too small left status saying "wait a moment" for ever |
+| [EDGE1](edge1-balancer-keeps-lost-clients.md) | Behind the shipped HAProxy, a request that its client gave up destroyed newer objects |
+| [EDGE7](edge7-balancer-cuts-a-drain.md) | The shipped HAProxy cut the transfers that a stopping front-end would have finished |
+| [EDGE9](edge9-javascript-presigned-put.md) | PUTs to URLs that the JavaScript SDK presigns by default were refused |
+| [EDGE10](edge10-mount-a-stacks.md) | Each `mount -a` stacked another native mount on the directory |
+| [FENCE2](fence2-packets-lost-during-a-stop.md) | A paused machine whose clock went on still overwrote newer data |
+| [FS1, AUDIT5](fs1-save-into-removed-tree.md) | What was saved into a tree after `rm -r` was acked, and then deleted |
+| [FS2](fs2-listing-shows-half-a-file.md) | An S3 listing showed a key with a size that it never had |
+| [FS3, SEC5](fs3-pruning-undoes-chmod.md) | A private directory turned public again with its last key |
+| [FS4](fs4-restore-run-again.md) | Running an interrupted restore again undid it, or mixed in older files |
+| [FS5](fs5-no-trash-during-adoption.md) | Until `project add` had reached them, files had no trash, and one deep tree made that permanent |
+| [FS6](fs6-rename-into-a-removed-tree.md) | A frozen rename moved a file into a removed tree, where it was deleted |
+| [FS7](fs7-paused-expiry.md) | A paused expiry deleted a file that had been moved to safety |
+| [FS8](fs8-held-removal.md) | A held move into `.trash` took away files that were saved after it was given up |
+| [FS10, SEC13](fs10-sparse-files-and-quotas.md) | Eight sparse files turned a project's quota off |
+| [FS11](fs11-miswritten-lifecycle-filter.md) | A lifecycle filter that was miswritten expired the whole bucket |
+| [FS12, FENCE3](fs12-directory-times-stand-still.md) | An acked name could appear in a directory whose times stood still |
+| [FS13](fs13-directories-above-projects.md) | After `rm -r` of a directory above projects, the trash seemed to hold nothing |
+| [FS14, AUDIT9](fs14-restore-lacks-hard-links.md) | A restored tree lacked the names of files that had others |
+| [FS15, SEC9](fs15-download-newer-than-its-etag.md) | A download could have newer bytes than its ETag |
+| [FS16](fs16-write-under-new-privileges.md) | A woken write changed a file after `chown` and `chmod u+s`, and left no sign |
+| [FS17](fs17-paused-removal.md) | A paused removal deleted a file that had been put back and written since |
+| [FS18](fs18-leftovers-outside-the-quota.md) | Leftovers in `/lost+found` could be written with no quota |
+| [FULL1](full1-witnesses-on-full-hosts.md) | Witnesses move to drives that have no room for the map |
+| [FUSE1](fuse1-save-into-hidden-directory.md) | After `rm -r out; mkdir out`, another machine's files went into the old directory |
+| [FUSE2](fuse2-padding-over-an-append.md) | A dirty mapping wrote zeros over what another machine had appended |
+| [FUSE3](fuse3-killed-child-disowns-parents-bytes.md) | A child that was killed in an outage made its living parent lose its bytes |
+| [FUSE4](fuse4-slow-link-starves-chmod.md) | Behind a slow link, a `chmod` of a file that another machine keeps writing does not end |
+| [FUSE5](fuse5-size-after-a-truncation.md) | After another machine truncated a file, `sendfile` stayed short, and an append's position was too high |
+| [FUSE6](fuse6-flags-of-pwritev2.md) | `pwritev2` with `RWF_NOAPPEND` appended, and with `RWF_APPEND` overwrote |
+| [FUSE7](fuse7-pages-of-a-removed-file.md) | The mount emptied the mapping of a file that had been removed elsewhere |
+| [GROUP1](group1-second-replace-drained-the-new-drives.md) | `shoal replace enc1`, interrupted and run again, drained the new drives too |
+| [GROUP2](group2-claims-without-room.md) | With no room for a third copy, reads of keys that had a PUT in flight hung |
+| [GROUP3](group3-merges-without-room.md) | With the hosts full and one drive lost, a few acked keys still could not be read |
+| [HEART1](heart1-retransmission-after-a-cut.md) | A request that the network held for over 5 s overwrote newer data |
+| [HEART2](heart2-full-accept-queue.md) | Requests behind a frozen front-end's full accept queue counted as new |
+| [KNOWN1, AUDIT1](known1-grace-of-a-held-request.md) | A woken front-end overwrote whatever was sent within 350 ms after the request that it held |
+| [KNOWN2, AUDIT2](known2-cut-off-from-clients.md) | A front-end that was cut off from its clients for some seconds carried out their abandoned requests |
+| [KNOWN3, CORE2](known3-paused-machine.md) | A front-end whose virtual machine was paused overwrote newer data |
+| [KNOWN4, AUDIT6](known4-change-below-a-renamed-directory.md) | A held PUT or DELETE changed a directory after that was renamed, and read, under its new name |
+| [KNOWN5](known5-rename-of-a-dead-front-end.md) | The rename of a front-end that was killed carried away a PUT that was acked after its death |
+| [KNOWN6](known6-busy-mount-cannot-rename.md) | The rename of a directory was refused for as long as its mount was busy |
+| [KNOWN7, AUDIT4, FENCE6](known7-behind-a-closed-window.md) | Requests that waited behind a front-end's closed window counted as new |
+| [KNOWN8, AUDIT3](known8-resent-write.md) | A WRITE that was sent again took effect twice |
+| [KNOWN9, AUDIT7](known9-refused-call-takes-effect.md) | A call that was refused took effect afterwards |
+| [KNOWN10](known10-held-delete-prunes-a-touched-directory.md) | A held DELETE removed a directory that had been touched since the DELETE was acked |
+| [KNOWN12](known12-put-if-absent-replaces-a-link.md) | `If-None-Match: *` destroyed a symbolic link |
+| [KNOWN13, MOUNT12](known13-the-cut-did-nothing.md) | The fault tests cut no front-end off |
+| [LAST1, LAST2](last1-store-into-former-padding.md) | A store into what had been a page's padding was skipped, or took seconds |
+| [LATE1](late1-late-append-under-privileges.md) | A late or resent WRITE added a user's bytes to a file that root had since made setuid |
+| [LATE2](late2-distant-client-in-doubt.md) | Over a link with a round trip of half a second, a move into `.trash` was never answered |
+| [MOUNT1](mount1-stale-append.md) | An append overwrote what another machine had appended and had acked |
+| [MOUNT2](mount2-dead-programs-writes.md) | The writes of a program that had died landed later, over a newer file |
+| [MOUNT3](mount3-nlm-owners-by-address.md) | Two processes of one Linux client held the same exclusive lock |
+| [MOUNT4](mount4-hidden-files-leave-a-private-directory.md) | `rm -r` of a private directory published the files in it that were still open |
+| [MOUNT5](mount5-unlink-made-twice.md) | After two minutes without a network, one `unlink` removed two files |
+| [MOUNT6](mount6-held-write.md) | A WRITE that the mount had given up overwrote its later, acked writes |
+| [MOUNT7](mount7-colleagues-replaced-file.md) | Replacing a colleague's file killed its readers on the same mount |
+| [MOUNT8](mount8-mapping-stays-stale.md) | A mapping stayed stale after `stat`, if the file's size and mtime were as before |
+| [MOUNT9](mount9-cache-misses-own-changes.md) | With `cache`, a mount missed its own changes, and a lock did not make a file current |
+| [MOUNT10](mount10-late-report-of-a-close.md) | A closed file's lock was held against its own machine, and OFD ranges could stay held |
+| [MOUNT11](mount11-inherited-flock.md) | A job that inherited an `flock` was not fenced, once the shell that took it had ended |
+| [MOUNT13](mount13-locks-of-one-address.md) | One client of a read-only export could stop all locking in the cluster |
+| [MOUNT14](mount14-lock-on-the-last-byte-but-one.md) | A lock on byte 2⁶³-2 was taken to reach the end of the file |
+| [MOUNT15](mount15-tail-reads-zeros.md) | `tail -f` read zeros that nobody wrote |
+| [MOUNT16](mount16-fatal-signals.md) | Some fatal signals did not end the wait for a front-end |
+| [MOUNT17](mount17-sigterm-unmounts-successor.md) | SIGTERM to a mount that had been detached unmounted its successor |
+| [OPS1](ops1-unstable-writes-flag.md) | With `--unstable-writes`, Linux's `close` returned 0 for bytes that the cluster did not have |
+| [OPS4](ops4-seeds-that-are-down.md) | With the documented seeds, losing one server of each enclosure kept front-ends out |
+| [OPS5](ops5-drain-ends-early.md) | `drain` said that hardware could go while metadata had only two copies |
+| [OPS8](ops8-drive-erased.md) | An enclosure erased a drive when one of its files was missing |
+| [OPS9](ops9-healthy-with-less-redundancy.md) | Status was healthy while only one more drive could go |
+| [OPS10](ops10-sigterm-in-an-outage.md) | A front-end did not stop on SIGTERM while the enclosures were away |
+| [OPS11](ops11-placeholder-taken-for-a-drive.md) | A retired drive's placeholder was taken for a new drive |
+| [OPS12](ops12-interrupted-replace.md) | An interrupted `shoal replace` could not be run again |
+| [OPS13](ops13-dead-enclosure-still-answers.md) | After a power cut, `declare-lost` said that a dead enclosure still answered |
+| [RACE1](race1-write-damaged-on-its-way.md) | A large write that was damaged on its way to a drive was acked |
+| [RACE2](race2-panics-went-unseen.md) | The fault tests passed while front-ends panicked |
+| [RACE3](race3-early-free-went-unseen.md) | No test noticed if a segment was let go before a file pointed into it |
+| [REPAIR1](repair1-replaced-copies.md) | After a short outage, one old disk or one rotten page lost acked metadata |
+| [REPAIR2](repair2-rot-during-a-rebuild.md) | Rot that was found while a drive's metadata was being rebuilt was forgotten |
+| [REPAIR3](repair3-ack-after-a-mend.md) | A mender called a strip whole that lacked a write which was acked just afterwards |
+| [REPAIR4](repair4-bad-sectors.md) | One dead drive and two bad sectors, in different pages or stripes, lost data |
+| [REPAIR6](repair6-reopened-drives.md) | A drive that was reopened after a hang had its sound metadata thrown away |
+| [REPAIR7](repair7-zeroed-page-with-copies-away.md) | A zeroed page passes for a blank one while its other copies are away |
+| [SEC1](sec1-unbounded-admin-ports.md) | Anybody could run an enclosure or a server out of memory through its metrics port |
+| [SEC2, FS9](sec2-deep-paths-exhaust-memory.md) | One user's deep directory exhausted the memory of front-ends |
+| [SEC3](sec3-strangers-as-nobody.md) | Requests with no signature read the private files of every client's root |
+| [SEC4](sec4-reads-take-turns.md) | One key's downloads kept everybody else's reads waiting |
+| [SEC6](sec6-refused-delete-bucket.md) | A DeleteBucket that was refused with 403 had deleted the bucket's links and directories |
+| [SEC7](sec7-moved-directory-stays-shared.md) | A directory that was moved out of a shared bucket stayed shared |
+| [SEC10](sec10-new-bytes-under-the-old-etag.md) | Between a WRITE's two steps, new bytes showed under the old ETag |
+| [SEC11](sec11-waiting-gets-hold-maps.md) | GETs that waited for the budget held their file's map, for which nobody paid |
+| [SEC12](sec12-slow-documents.md) | One key with two slow connections stopped every listing, completion and batch delete on a front-end |
+| [SEC14](sec14-put-changes-the-group.md) | A PUT over a file of another group opened it to the key's own group |
+| [SEC15](sec15-long-links.md) | A HEAD through 40 long links held megabytes, and paid for 32 KiB |
+| [SEC16](sec16-taking-a-servers-port.md) | A local user who took a server's port got the raw drives |
+| [SIZE1](size1-cleaning-in-circles.md) | On large drives, cleaning copied the same data round and round |
+| [SIZE2, DATA5](size2-repairs-start-again.md) | A repair that took over two minutes started again, and might never end |
+| [SIZE3](size3-wipe-stops-a-drive.md) | Wiping a slab that had been used stopped its drive, and one lost drive then took the others with it |
+| [SIZE4, OPS7](size4-smaller-replacement-drive.md) | A replacement that was smaller than the failed drive was never rebuilt |
+| [SIZE6](size6-sweep-starts-at-the-first-page.md) | Every session began the sweep at the first page, so the last might never be swept |
+| [SIZE8](size8-map-too-large-for-a-power-cut.md) | `format` and `grow` accepted a cluster whose map could not record a power cut |
+| [SIZE9](size9-metadata-full-too-early.md) | Metadata was declared full when 60 to 70% of it was in use |
+| [TIMES1](times1-late-write-left-the-mtime.md) | A write that finished late was acked, and left the file's mtime as it was |
+| [TOOL1](tool1-older-format-read-as-zeros.md) | An older build's cluster was opened, served as zeros, and freed |
+| [TOOL2](tool2-backup-recipes.md) | The rclone recipe followed links to directories and dropped keys, while its check passed |
+| [TOOL3](tool3-front-end-joins-another-cluster.md) | After a pause, a front-end joined another cluster, and acked writes there |
+| [TOOL4](tool4-longer-note.md) | A longer heartbeat note made old front-ends refuse writes |
+| [TOOL5](tool5-upgrade-loop.md) | The documented upgrade loop passed an enclosure that did not start, and took out the next |
+| [TOOL6](tool6-enclosure-with-one-server.md) | An enclosure could be left with one server, while status said "fully protected" |
+| [TOOL7](tool7-old-front-end-never-exits.md) | An old front-end that was paused across `shoal upgrade` never exited |
+| [TOOL8](tool8-address-passes-to-another-cluster.md) | A mount gave ESTALE when a front-end's address passed to another cluster |
+| [TOOL9](tool9-server-leads-to-a-copy.md) | A server that led to a copy of its enclosure split the map, and acked writes were lost |
+| [TREE1](tree1-restore-stops-at-long-paths.md) | A restore silently left out all that lay below 4 KiB of path |
+| [TREE2](tree2-restore-of-a-tree-put-back-in-part.md) | A tree could not be restored as it was, if one of its files was written after its removal |
+| [TREE3](tree3-lost-and-found-ends-listings.md) | A project's `lost+found` made every listing of its bucket fail |
+| [TREE4](tree4-quota-refuses-an-empty-project.md) | A project that was empty got EDQUOT |
+| [TREE5](tree5-old-directory-key-comes-back.md) | Restoring one file brought back a directory key that had been deleted earlier |
+| [TREE6](tree6-restore-into-a-renamed-project.md) | A restore still nested projects |
+| [TREE7](tree7-copy-over-a-linked-file.md) | `cp -p` over a file of a removed tree was acked and deleted, if the file had ever had another name |
+| [TREE8](tree8-tool-skips-the-trash.md) | While a project was being added, `shoal rm` deleted a file for good |
+| [TREE9](tree9-long-download-after-a-lost-write.md) | After a front-end had died, a file of over 4 GiB could not be downloaded |
+| [USER1](user1-self-copy-undoes-a-write.md) | A copy of an object onto itself undid a write that was acked meanwhile |
+| [USER2](user2-write-under-a-mapping.md) | On one mount, a `write` and `fsync` was lost to a mapping of its page |
+| [USER4](user4-reader-of-a-replaced-file.md) | On one mount, a rename over a file killed a reader that had just opened it |
+| [USER5](user5-sendfile-stays-stale.md) | `sendfile` and `copy_file_range` gave old bytes without limit, and a short file under a lock |
+| [USER6](user6-create-skips-truncation.md) | Over Linux's NFS client, overwriting another client's file left its tail |
+| [USER7](user7-removed-lock-file.md) | A lock file that its holder removed let two machines in at once |
+| [WRITE1](write1-repair-with-records-missing.md) | `fsck --repair` acted although pages were missing, and tidying up then destroyed files |
+| [WRITE2](write2-read-of-parts-mixes-versions.md) | An NFS READ of a multipart object could return a version that never existed |
+| [WRITE3](write3-completion-from-fewer-parts.md) | A second completion that named fewer parts was acked, and not carried out |
