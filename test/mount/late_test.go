@@ -12,7 +12,7 @@ import (
 
 // A job's machine loses its network, the job is killed, and another machine runs it again.
 func TestAProgramThatHasDiedOverwritesNothingNewer(t *testing.T) {
-	s, network := newDistantScene(t)
+	s, network := newLoneDistantScene(t)
 	job := exec.Command("dd", "of="+s.here+"/checkpoint", "bs=64k", "status=none")
 	input := must(job.StdinPipe())
 	s.check(job.Start())
@@ -46,7 +46,7 @@ ctypes.memmove(page, b"old", 3)
 print(flush=True)
 input()
 `
-	s, network := newDistantScene(t)
+	s, network := newLoneDistantScene(t)
 	s.requireProgram("python3")
 	s.write(s.there+"/file", []byte("---"))
 	job := exec.Command("python3", "-c", script, s.here+"/file")
@@ -67,7 +67,7 @@ input()
 // The network delivers a WRITE long after the mount has sent it again, and has gone on. If
 // the copy is given another xid, only its date stands against it.
 func TestAWriteThatTheNetworkHeldOverwritesNothing(t *testing.T) {
-	s, network := newDistantScene(t)
+	s, network := newLoneDistantScene(t)
 	file := s.open(s.here+"/file", os.O_WRONLY|os.O_CREATE|os.O_SYNC)
 	network.keepsWrite.Store(true)
 	held := make(chan []byte, 1)

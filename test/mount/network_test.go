@@ -37,8 +37,9 @@ func newDistantScene(t *testing.T) (scene, *network) {
 	return newLoneDistantScene(t)
 }
 
-// newLoneDistantScene is for a test that holds unsent bytes in this process during a cut. It runs
-// alone, since every program that another test starts would close that file, and wait for them.
+// newLoneDistantScene is for a test that cuts the network, or has it keep a write. It runs alone.
+// A program that another test starts inherits this process's files, and closes them as it begins.
+// It would wait there for the unsent bytes, and meanwhile keep open the sockets that hangUp closes.
 func newLoneDistantScene(t *testing.T) (scene, *network) {
 	mounttest.Require(t)
 	if testing.Short() {

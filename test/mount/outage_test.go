@@ -125,7 +125,7 @@ for i in range(200): pages[i << 16] = 1
 		"SIGKILL in an unlock": {scatter, "os.lockf(file, os.F_ULOCK, 0)", syscall.SIGKILL},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, network := newDistantScene(t)
+			s, network := newLoneDistantScene(t)
 			s.requireProgram("python3")
 			program := exec.Command("python3", "-c", start+c.before+"print(flush=True)\ninput()\n"+c.during, s.here+"/file")
 			input, output := must(program.StdinPipe()), must(program.StdoutPipe())
