@@ -138,6 +138,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [EDGE9](edge9-javascript-presigned-put.md) | PUTs to URLs that the JavaScript SDK presigns by default were refused |
 | [EDGE10](edge10-mount-a-stacks.md) | Each `mount -a` stacked another native mount on the directory |
 | [FENCE2](fence2-packets-lost-during-a-stop.md) | A paused machine whose clock went on still overwrote newer data |
+| [FINAL1](final1-exiting-child-of-a-killed-job.md) | An exiting child of a killed job overwrote a newer file |
 | [FS1, AUDIT5](fs1-save-into-removed-tree.md) | What was saved into a tree after `rm -r` was acked, and then deleted |
 | [FS2](fs2-listing-shows-half-a-file.md) | An S3 listing showed a key with a size that it never had |
 | [FS3, SEC5](fs3-pruning-undoes-chmod.md) | A private directory turned public again with its last key |

@@ -1,6 +1,9 @@
 package mount
 
 import (
+	"bytes"
+	"fmt"
+	"os"
 	"strconv"
 	"sync/atomic"
 
@@ -47,6 +50,20 @@ func goneWith(thread uint32) func(process uint32) bool {
 		if process == unknownProcess || killed == unknownProcess {
 			return true
 		}
-		return process == killed || hasEnded(process)
+		return process == killed || hasEnded(process) || isExiting(process)
 	}
+}
+
+// isExiting is true of a process that waits in its last close. No signal reaches it there,
+// so it outlasts the killing of its job.
+func isExiting(process uint32) bool {
+	const flagsField = 6 // of those that follow the program's name: see proc_pid_stat(5)
+	const exiting = 0x4  // PF_EXITING
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", process))
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	if len(fields) <= flagsField {
+		return true
+	}
+	flags, _ := strconv.ParseUint(string(fields[flagsField]), 10, 64)
+	return flags&exiting != 0
 }

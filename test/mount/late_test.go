@@ -131,3 +131,38 @@ func TestAKilledChildOfALivingWriterOverwritesNothingNewer(t *testing.T) {
 	s.wantContent(s.there+"/checkpoint", newer)
 	s.wantError(output.Close(), syscall.EIO)
 }
+
+// A worker has written and is exiting, so it waits in its last close, where no signal reaches it.
+func TestAnExitingChildOfAKilledJobOverwritesNothingNewer(t *testing.T) {
+	const script = `
+import os, sys, time
+file = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+print(flush=True)
+input()
+if os.fork() == 0:
+    os.write(file, b"old" * 100)
+    os._exit(0)
+time.sleep(1)
+print(flush=True)
+time.sleep(600)
+`
+	s, network := newLoneDistantScene(t)
+	s.requireProgram("python3")
+	job := exec.Command("python3", "-c", script, s.here+"/file")
+	job.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	input, output := must(job.StdinPipe()), must(job.StdoutPipe())
+	s.check(job.Start())
+	must(output.Read(make([]byte, 1)))
+	network.isCut.Store(true)
+	must(input.Write([]byte("\n")))
+	must(output.Read(make([]byte, 1)))
+	s.check(syscall.Kill(-job.Process.Pid, syscall.SIGKILL))
+	s.awaitEnd("the job", job.Wait)
+
+	time.Sleep(time.Second)
+	newer := bytes.Repeat([]byte("NEW"), 2000)
+	s.write(s.there+"/file", newer)
+	network.heal()
+	must(os.Stat(s.here + "/file")) // which waits for whatever the mount still holds
+	s.wantContent(s.there+"/file", newer)
+}
