@@ -55,6 +55,7 @@ type appender struct {
 
 	shortSince time.Time // the first failure to find room since a stripe was stored
 	refused    time.Time // when writes were last turned away for it
+	drought    drought
 }
 
 // A part is some bytes of a request.
@@ -234,7 +235,7 @@ func (a *appender) run(b *batch) {
 		a.failed(writeErr)
 	default:
 		a.demand -= b.bytes
-		a.shortSince = time.Time{}
+		a.foundRoom()
 		b.seg.acked = max(b.seg.acked, b.rows.end)
 		for i, p := range b.parts {
 			if !p.ended {

@@ -43,6 +43,8 @@ const (
 	fullPatience      = 6 * time.Second
 	maxFullPatience   = 30 * time.Second
 	knownFullPatience = 250 * time.Millisecond
+	// A drought is forgotten after droughtMemory in which no writer lacked room.
+	droughtMemory = 2 * maxFullPatience
 )
 
 // errOverflow sends a small write past the buffer.
@@ -219,6 +221,7 @@ func (a *appender) failed(cause error) {
 	if a.shortSince.IsZero() {
 		a.shortSince = now
 	}
+	a.drought.lack(now)
 	a.store.alarms.starve(a.tier)
 	if a.tier == buffer {
 		a.refuse(errOverflow)
@@ -237,7 +240,33 @@ func (a *appender) deadline(now time.Time) time.Time {
 	if knownFull || a.privilege != forClients { // upkeep would be waiting for itself
 		return a.shortSince.Add(knownFullPatience)
 	}
-	return a.shortSince.Add(min(fullPatience+max(progress.Sub(a.shortSince), 0), maxFullPatience))
+	forProgress := max(progress.Sub(a.shortSince), 0)
+	allowed := max(maxFullPatience-a.shortSince.Sub(a.drought.since), fullPatience)
+	return a.shortSince.Add(min(fullPatience+forProgress, allowed))
+}
+
+// A drought is a series of shortages, which share one maxFullPatience. A shortage
+// ends when its writers give up or are refused, and every overwrite in the cluster
+// counts as progress. If each had the whole patience anew, a client that waits for
+// less and then sends its write again would never get an answer.
+type drought struct {
+	since, last time.Time // the first and the latest failure to find room
+}
+
+func (d *drought) lack(now time.Time) {
+	if now.Sub(d.last) >= droughtMemory {
+		d.since = now
+	}
+	d.last = now
+}
+
+// foundRoom ends the shortage. The drought goes on if writes have lately been
+// refused, since a full cluster also finds room for a segment now and then.
+func (a *appender) foundRoom() {
+	a.shortSince = time.Time{}
+	if time.Since(a.refused) >= maxFullPatience {
+		a.drought = drought{}
+	}
 }
 
 func (a *appender) refuse(err error) {

@@ -15,6 +15,7 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
+	"shoal/internal/pace"
 )
 
 func TestEverySizeReadsBackThroughAnotherFrontEnd(t *testing.T) {
@@ -273,6 +274,48 @@ func TestAFullClusterRefusesAndRecovers(t *testing.T) {
 		a.createMany(len(files)/5, mib)
 		b.verifyAll()
 	})
+}
+
+// Overwrites elsewhere make it seem that space is on its way back, though none comes.
+// A client that never waits as long as maxFullPatience must still get its answer.
+func TestAWriterThatKeepsTryingIsToldThatTheClusterIsFull(t *testing.T) {
+	for name, frontEnds := range map[string]int{"at one front-end": 1, "at three in turn": 3} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, tiny, func(r *rig) {
+				const clientPatience = 15 * time.Second
+				var fronts []*frontEnd
+				for range frontEnds {
+					fronts = append(fronts, r.join().tending())
+				}
+				for _, f := range fronts {
+					f.fill()
+				}
+				time.Sleep(5 * time.Minute) // the refusals are forgotten
+
+				overwriting, stop := context.WithCancel(r.ctx)
+				defer stop()
+				go func() {
+					for pace.Sleep(overwriting, time.Second) == nil {
+						fronts[0].alarms.progress()
+					}
+				}()
+				for try := 0; try < 5; try++ {
+					ctx, giveUp := context.WithTimeout(r.ctx, clientPatience)
+					file := r.lastFile.Add(1)
+					err := fronts[try%frontEnds].writeAt(ctx, file, 0, noise(file, mib))
+					giveUp()
+					if errors.Is(err, ErrFull) {
+						return
+					}
+					if !errors.Is(err, context.DeadlineExceeded) {
+						r.Fatalf("a write to a full cluster ended with %v", err)
+					}
+					time.Sleep(100 * time.Millisecond)
+				}
+				r.Error("five tries got no answer")
+			})
+		})
+	}
 }
 
 func TestWritingManyTimesTheCapacityNeverFails(t *testing.T) {
