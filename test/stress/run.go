@@ -60,6 +60,9 @@ type runner struct {
 	logs     string // the directory for the output of failed runs, once there is one
 }
 
+// searchableByAll is the mode of a test's $TMPDIR and of its parent. Some tests act as other users.
+const searchableByAll = 0o711
+
 // runAll builds the tests and runs each as often as the options say, or until ctx ends.
 func runAll(ctx context.Context, o options, tests []test, progress io.Writer) ([]*tally, error) {
 	scratch, err := os.MkdirTemp("", "stress")
@@ -67,6 +70,9 @@ func runAll(ctx context.Context, o options, tests []test, progress io.Writer) ([
 		return nil, err
 	}
 	defer os.RemoveAll(scratch)
+	if err := os.Chmod(scratch, searchableByAll); err != nil {
+		return nil, err
+	}
 	r := &runner{options: o, scratch: scratch, progress: progress}
 
 	var tallies []*tally
@@ -140,6 +146,9 @@ func (r *runner) runOnce(ctx context.Context, t *tally, seed uint64) error {
 		return err
 	}
 	defer os.RemoveAll(tmp)
+	if err := os.Chmod(tmp, searchableByAll); err != nil {
+		return err
+	}
 	args := []string{"-test.v", "-test.paniconexit0", "-test.run=^" + t.name + "$" + t.subtests, "-test.timeout=" + r.timeout.String()}
 	if t.race {
 		args = append(args, "-test.short")
