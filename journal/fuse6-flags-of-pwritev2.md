@@ -4,10 +4,12 @@
 
 **Cause.** FUSE passes the flags of the open file, and not those of the call.
 
-**Fix.** Before it moves an append to another offset than the kernel's, the mount reads the caller's flags in `/proc/TID/syscall`.
+**Fix.** For every write, the mount reads the caller's flags in `/proc/TID/syscall`. A write with `RWF_APPEND` is then [an append like any other](mount1-stale-append.md).
 
-**What remains.** That needs the right to trace the caller, and does not see `io_uring` or AIO. `RWF_APPEND` is not mended: it looks like any write at the end of a file, so each of those would have to read `/proc`. That was not tried.
+**No fix left to try.** `/proc` does not show the flags of `io_uring` or AIO, or anything of a process that the mount may not trace. The kernel builds a WRITE's flags from the open file's, with only `O_DSYNC` and `O_SYNC` added
+(`fuse_write_flags` in `fs/fuse/file.c`), and has turned `RWF_APPEND` into an offset by then. So such a write reaches the mount exactly as a `pwrite` at the kernel's size does, and the two must end up in different places.
+Refusing both, whenever the file has grown elsewhere, would refuse the first write of a rank that shares a checkpoint file with others. The same holds for `RWF_NOAPPEND` and an append.
 
-**Test.** `test/mount`: `AWriteWithRWFNoAppendGoesToItsOffset`. `AWriteWithRWFAppendOverwritesNothing` is expected to fail.
+**Tests.** `test/mount`: `AWriteWithRWFNoAppendGoesToItsOffset` and `AWriteWithRWFAppendOverwritesNothing`. `AnAsynchronousWriteWithRWFAppendOverwritesNothing` is expected to fail.
 
-**Cost.** One read of `/proc` for an append that follows another machine's, and up to a second if it came by AIO from a thread that never sleeps. Not measured.
+**Cost.** Every `write` takes about 25 µs more. In two runs each on four cores, one of 100 bytes took 113 and 109 µs against 89 and 88, and one of 4 KiB 134 and 114 against 101 and 87.

@@ -13,6 +13,8 @@ import (
 // would win in no order, and one that had lost for long would be refused for the stamp of a
 // later winner. That can still happen to one that waits long, since other sessions have queues
 // too. But its repetition counts as old as the first copy, and so goes to the front.
+//
+// The appends to one file take turns likewise, under the empty name in that file.
 type turns struct {
 	mu sync.Mutex
 	// waiting has an entry for each name whose turn is taken, with the oldest waiter first.

@@ -120,10 +120,19 @@ func checkWrite(offset int64, data []byte) error {
 // write. That would be wrong of one that was given up before the write was sent. So
 // the inode gets the write's stamp before the chunks change, and refuses any such.
 func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []byte) (Delta, error) {
+	return f.write(ctx, c, ino, offset, data, false)
+}
+
+// write is Write, or one attempt of Append, which fails with errEndMoved unless the file ends at offset.
+func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []byte, isAppend bool) (Delta, error) {
 	if err := checkWrite(offset, data); err != nil {
 		return Delta{}, err
 	}
 	end := offset + int64(len(data))
+	receiptAt := offset
+	if isAppend {
+		receiptAt = appendReceipts
+	}
 	ctx = f.begin(ctx, c)
 	if err := f.flushRange(ctx, ino, offset, end); err != nil {
 		return Delta{}, err
@@ -150,7 +159,7 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		delta.After = n.Attr
 	}
 	err := f.run(ctx, func(tx *txn.Tx) (err error) {
-		if earlier = f.findReceipt(tx, ino, offset, c.OpID); earlier != nil {
+		if earlier = f.findReceipt(tx, ino, receiptAt, c.OpID); earlier != nil {
 			tx.LeaveNoTrace() // The receipt stops every other copy.
 			return errRepeated
 		}
@@ -172,7 +181,7 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		}
 		// Nobody may see new bytes under the old size, tag or privileges.
 		straddles := offset < past.Size && past.Size < end
-		atOnce = straddles || past.isVouchedFor() || tx.Together(ino.key(), ino.chunkKey(offset))
+		atOnce = isAppend || straddles || past.isVouchedFor() || tx.Together(ino.key(), ino.chunkKey(offset))
 		needsStamp := !atOnce && !stamped && (past.is(mtimePinned) || !tx.IsStamped(ino.key()))
 		if needsStamp || d.extents == nil {
 			tx.Forget()
@@ -208,11 +217,14 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 				return value, nil
 			})
 		}
-		f.leaveReceipt(ctx, tx, ino, offset, receipt{id: c.OpID, unfinished: !atOnce, cuts: past.cuts})
+		f.leaveReceipt(ctx, tx, ino, receiptAt, receipt{id: c.OpID, unfinished: !atOnce, cuts: past.cuts})
 		if atOnce {
 			mergeInode(tx, ino, func(n *inode) error {
 				if !notCutSince(past, n) {
 					return txn.Retry()
+				}
+				if isAppend && n.Size != offset {
+					return errEndMoved
 				}
 				touch(n)
 				return nil
@@ -222,7 +234,7 @@ func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 	})
 	f.settle(d, err == nil)
 	if err != nil {
-		return f.answerIfRepeated(ctx, c, ino, offset, end, earlier, err)
+		return f.answerIfRepeated(ctx, c, ino, receiptAt, end, earlier, err)
 	}
 	if len(data) == 0 {
 		return Delta{}, nil

@@ -3,37 +3,74 @@ package mount
 import (
 	"context"
 	"fmt"
-	"os"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"shoal/internal/nfsclient"
 )
 
-// The kernel appends at the size that it last heard of, however long ago that was. So an
-// append asks the cluster where the file ends. It is also durable before it returns: if it
-// waited in write-behind, another machine could append at the same offset meanwhile, and
-// have its acked bytes overwritten.
+// The kernel appends at the size that it last heard of, however long ago that was. So the mount
+// ignores that offset, and has the cluster put the bytes at the end. They are durable before the
+// call returns: if they waited in write-behind, a later append on another machine could go first.
 
+// isAppend goes by the flags of the call where it can. FUSE passes only those of the open file.
 func isAppend(in *fuse.WriteIn) bool {
-	return in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		return false
+	}
+	flags := flagsOfCall(in.Pid)
+	return flags&unix.RWF_APPEND != 0 || (in.Flags&syscall.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0)
 }
 
-// declinesToAppend reports whether a thread waits in pwritev2 with RWF_NOAPPEND. FUSE passes
-// the flags of the open file, and not those of the call. It is false if /proc does not tell.
-func declinesToAppend(thread uint32) bool {
-	const patience = time.Second // for a thread that has sent its write, and is about to sleep
-	for start := time.Now(); time.Since(start) < patience; time.Sleep(100 * time.Microsecond) {
-		call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
-		if string(call) == "running\n" {
-			continue
-		}
-		var number, other, flags uint64
-		_, err := fmt.Sscan(string(call), &number, &other, &other, &other, &other, &other, &flags)
-		return err == nil && number == unix.SYS_PWRITEV2 && flags&unix.RWF_NOAPPEND != 0
+// append sends bytes that the kernel believes to go at the given offset. To the kernel's pages
+// they are like another machine's, so a mapping's padding does not cover them: see padding.go.
+func (fs *fileSystem) append(ctx context.Context, f *openFile, cred *nfsclient.Cred, process uint32, believedOffset int64, data []byte) error {
+	n := f.node
+	if !f.isDirect {
+		n.noteInPages(believedOffset, data)
 	}
-	return false
+	err := n.writes.Append(ctx, cred, process, data)
+	n.dropReadAhead()
+	// A write that has come through the pages holds their locks.
+	if err != nil || !f.isDirect || !n.hasPages.Load() {
+		return err
+	}
+	return fs.dropRange(ctx, n, believedOffset, 0)
+}
+
+// flagsOfCall returns those of the pwritev2 in which a thread waits. It returns 0 for any other
+// call, and if /proc does not tell. Every write pays for it, so it keeps to few system calls.
+func flagsOfCall(thread uint32) (flags uint64) {
+	const patience = time.Second // for a thread that has sent its write, and is about to sleep
+	file, err := unix.Open("/proc/"+strconv.Itoa(int(thread))+"/syscall", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0
+	}
+	defer unix.Close(file)
+	var line [256]byte
+	for start := time.Now(); time.Since(start) < patience; {
+		length, err := unix.Pread(file, line[:], 0)
+		if err != nil {
+			return 0
+		}
+		number, arguments, _ := strings.Cut(string(line[:length]), " ")
+		switch number {
+		case "running\n":
+			unix.Nanosleep(&unix.Timespec{Nsec: 1}, nil) // It may be waiting for this very core.
+		case strconv.Itoa(unix.SYS_PWRITEV2):
+			var other uint64
+			_, _ = fmt.Sscan(arguments, &other, &other, &other, &other, &other, &flags)
+			return flags
+		default:
+			return 0
+		}
+	}
+	return 0
 }
 
 func (fs *fileSystem) endOf(ctx context.Context, n *node) (int64, error) {

@@ -104,26 +104,23 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 }
 
 func (fs *fileSystem) write(ctx context.Context, f *openFile, in *fuse.WriteIn, data []byte) (err error) {
-	cred := fs.writerOf(f, in)
 	offset := int64(in.Offset)
-	if isAppend(in) {
-		end, err := fs.endOf(ctx, f.node)
-		if err != nil {
-			return err
-		}
-		if end != offset && !declinesToAppend(in.Pid) {
-			offset = end
-		}
-	}
 	if offset > maxFileSize-int64(len(data)) {
 		return nfsclient.ErrFBig
 	}
 	if err := f.node.writes.FailureSince(f.opened); err != nil {
 		return err
 	}
-	err = fs.store(ctx, f.node, cred, f.writers.processOf(in), offset, data, in.WriteFlags&fuse.WRITE_CACHE != 0)
+	cred, process := fs.writerOf(f, in), f.writers.processOf(in)
+	mustSync := in.Flags&syscall.O_DSYNC != 0
+	if isAppend(in) {
+		mustSync = true
+		err = fs.append(ctx, f, cred, process, offset, data)
+	} else {
+		err = fs.store(ctx, f, cred, process, offset, data, in.WriteFlags&fuse.WRITE_CACHE != 0)
+	}
 	f.node.noteKernelWrote(in.Offset + uint64(len(data)))
-	if err == nil && (isAppend(in) || in.Flags&syscall.O_DSYNC != 0) {
+	if err == nil && mustSync {
 		return f.sync(ctx)
 	}
 	return err

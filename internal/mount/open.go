@@ -26,6 +26,7 @@ type openFile struct {
 	readable bool
 	writable bool
 	appends  bool // it was opened with O_APPEND
+	isDirect bool // its reads and writes go round the kernel's pages
 	reads    *readahead.Reader
 	// opened is where the file's failures stood. Any later one fails every write,
 	// fsync and close of this open file, so a child's close cannot swallow it.
@@ -95,8 +96,9 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 		return fs.fetch(ctx, f, offset, p)
 	}, fs.readBudget)
 	f.lockable = f.asLockable(r.caller.Pid)
-	out.Fh = fs.files.add(f)
 	out.OpenFlags = fs.pageFlags(f)
+	f.isDirect = out.OpenFlags&fuse.FOPEN_DIRECT_IO != 0
+	out.Fh = fs.files.add(f)
 	return nil
 }
 
@@ -112,7 +114,9 @@ func (fs *fileSystem) pageFlags(f *openFile) uint32 {
 	if fs.cache == 0 {
 		f.node.pagesAreCurrent() // This open drops them.
 	}
-	if fs.mapsDirectFiles {
+	// The pages would cut an append in two where it crosses from one to the next, and another machine's
+	// could come in between. A file that cannot be read cannot be mapped, so any kernel will do.
+	if fs.mapsDirectFiles || (f.appends && !f.readable) {
 		return fuse.FOPEN_DIRECT_IO
 	}
 	return 0

@@ -78,6 +78,13 @@ func (n *node) partsToWrite(offset int64, data []byte, isFromPages bool) []patch
 	return slices.DeleteFunc(parts, func(part patch) bool { return len(part.data) == 0 })
 }
 
+// noteInPages is for bytes that the kernel has put in its pages, and that no write-back is to send.
+func (n *node) noteInPages(offset int64, data []byte) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.partsToWrite(offset, data, false)
+}
+
 func (p *padding) set(at int64, b byte) (hasChanged bool) {
 	if p.known == nil {
 		p.known = make([]byte, p.end()-p.offset)

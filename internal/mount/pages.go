@@ -38,7 +38,8 @@ func (p *patch) applyTo(offset int64, data []byte) {
 func isForPages(in *fuse.ReadIn) bool { return in.ReadFlags&fuse.READ_LOCKOWNER == 0 }
 
 // store gives bytes to write-behind. It may change those that come from the kernel's pages.
-func (fs *fileSystem) store(ctx context.Context, n *node, cred *nfsclient.Cred, process uint32, offset int64, data []byte, isFromPages bool) error {
+func (fs *fileSystem) store(ctx context.Context, f *openFile, cred *nfsclient.Cred, process uint32, offset int64, data []byte, isFromPages bool) error {
+	n := f.node
 	own := &patch{offset, data}
 	defer n.removePatch(own)
 	if err := n.storing.Acquire(ctx, 1); err != nil {
@@ -49,7 +50,7 @@ func (fs *fileSystem) store(ctx context.Context, n *node, cred *nfsclient.Cred, 
 		for _, p := range n.patches {
 			p.applyTo(offset, data)
 		}
-	} else if fs.mapsDirectFiles {
+	} else if f.isDirect {
 		n.patches = append(n.patches, own)
 	}
 	parts := n.partsToWrite(offset, data, isFromPages)
@@ -64,7 +65,7 @@ func (fs *fileSystem) store(ctx context.Context, n *node, cred *nfsclient.Cred, 
 	n.storing.Release(1)
 
 	// Before Linux 6.6 the write has come through the pages, and holds their locks.
-	if err != nil || isFromPages || !fs.mapsDirectFiles || !n.hasPages.Load() {
+	if err != nil || isFromPages || !f.isDirect || !n.hasPages.Load() {
 		return err
 	}
 	// A write beyond the end makes the last page's padding part of the file, so that page goes too.
@@ -84,7 +85,7 @@ func (fs *fileSystem) dropPages(ctx context.Context, n *node) error {
 	return fs.dropRange(ctx, n, 0, 0)
 }
 
-// dropRange is dropPages for some bytes, or for all if length is 0.
+// dropRange is dropPages for some bytes, or for all from offset on if length is 0.
 func (fs *fileSystem) dropRange(ctx context.Context, n *node, offset, length int64) error {
 	dropped := make(chan struct{})
 	go func() {

@@ -1,6 +1,8 @@
 package nfs
 
 import (
+	"math"
+
 	"shoal/internal/fs"
 	"shoal/internal/nfs/rpc"
 	"shoal/internal/nfs/xdr"
@@ -18,6 +20,10 @@ const (
 // stampResends is the stamp in the credential of a client that sends lost writes
 // again before it lets close or fsync return, as shoal mount does.
 const stampResends = 0x53485253
+
+// offsetOfAppends, in a WRITE of shoal mount, asks for the end of the file, wherever that is when
+// the write takes effect. Builds that lack this refuse it with NFS3ERR_FBIG.
+const offsetOfAppends = math.MaxUint64
 
 func decodeRange(d *xdr.Decoder) (offset int64, count int) {
 	return decodeOffset(d), int(min(d.Uint32(), maxTransfer))
@@ -54,6 +60,8 @@ func (r *request) mayAnswerUnstable() bool {
 
 // write makes the data durable, unless it may be unstable and fs takes it so.
 func (r *request) write(ino fs.Ino) error {
+	ahead := r.Args
+	isAppend := ahead.Uint64() == offsetOfAppends && r.Credential.Stamp == stampResends
 	offset, count := decodeRange(&r.Args)
 	stability := r.Args.UpTo(fileSync)
 	data := r.Args.Opaque(2 * maxTransfer)
@@ -67,9 +75,13 @@ func (r *request) write(ino fs.Ino) error {
 	var err error
 	// A client asks for a lone write to be stable, to spare itself the COMMIT.
 	r.caller.InBurst = stability == unstable
-	if stability == unstable && r.mayAnswerUnstable() {
+	switch {
+	case isAppend:
+		result.Delta, err = r.fs.Append(r.ctx, r.caller, ino, data[:count])
+		result.Verifier = r.fs.Verifier(ino)
+	case stability == unstable && r.mayAnswerUnstable():
 		result, err = r.fs.WriteUnstable(r.ctx, r.caller, ino, offset, data[:count], r.unstableMemory)
-	} else {
+	default:
 		result.Delta, err = r.fs.Write(r.ctx, r.caller, ino, offset, data[:count])
 		result.Verifier = r.fs.Verifier(ino)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"math"
 )
 
 const (
@@ -97,6 +98,10 @@ func (c Client) Read(ctx context.Context, h Handle, offset uint64, p []byte) (Re
 	}
 	return result, d.end()
 }
+
+// OffsetOfAppends makes a Shoal server put a Write at the end of the file, if the Cred has
+// Resends. A server that cannot do so refuses it with ErrFBig.
+const OffsetOfAppends = math.MaxUint64
 
 // Write writes p, or as much of it as the result says. Data that the server
 // calls Unstable is durable only after a Commit that returns the same verifier.

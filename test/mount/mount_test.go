@@ -56,6 +56,7 @@ func TestMount(t *testing.T) {
 		"RandomOperationsMatchALocalFile":       randomOperationsMatchALocalFile,
 		"AppendsSurviveLookups":                 appendsSurviveLookups,
 		"MachinesThatAppendInTurnLoseNothing":   machinesThatAppendInTurnLoseNothing,
+		"AppendsThatOverlapAreAllKept":          appendsThatOverlapAreAllKept,
 		"AReaderOfAGrowingLogSeesNoZeros":       aReaderOfAGrowingLogSeesNoZeros,
 		"AnUnlinkedFileStaysBehindItsDirectory": anUnlinkedFileStaysBehindItsDirectory,
 		"AListingBringsNoOldNameIntoTheCache":   aListingBringsNoOldNameIntoTheCache,

@@ -12,29 +12,12 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"shoal/test/openbug"
 )
-
-func TestAppendsThatOverlapOnTwoMachinesAreAllKept(t *testing.T) {
-	openbug.OnRequest(t, "MOUNT1", `\d+ of 400 appends were kept`)
-	s, _ := newDistantScene(t)
-	var writers sync.WaitGroup
-	for _, dir := range []string{s.here, s.there} {
-		log := s.open(dir+"/log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
-		writers.Go(func() {
-			for range 200 {
-				must(log.WriteString("x"))
-			}
-		})
-	}
-	writers.Wait()
-	if kept := must(os.Stat(s.here + "/log")).Size(); kept != 400 {
-		t.Errorf("%d of 400 appends were kept", kept)
-	}
-}
 
 func TestAnAppendWithoutALockTellsWhereItWent(t *testing.T) {
 	openbug.OnRequest(t, "USER3", `the record ends at 20, but its writer is told 10`)
@@ -182,12 +165,28 @@ func TestAnAppendUnderALockTellsWhereItWentAfterATruncation(t *testing.T) {
 	}
 }
 
-func TestAWriteWithRWFAppendOverwritesNothing(t *testing.T) {
+func TestAnAsynchronousWriteWithRWFAppendOverwritesNothing(t *testing.T) {
 	openbug.OnRequest(t, "FUSE6", `the file holds "heree"`)
 	s, _ := newDistantScene(t)
 	file := s.open(s.here+"/file", os.O_WRONLY|os.O_CREATE)
 	s.write(s.there+"/file", []byte("there"))
-	must(unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("here")}, 0, unix.RWF_APPEND))
+
+	const commandWrite = 1
+	data := []byte("here")
+	request := &struct { // struct iocb
+		_               uint64
+		_, flags        uint32
+		command, _      uint16
+		descriptor      uint32
+		data            *byte
+		length, _, _, _ uint64
+	}{flags: unix.RWF_APPEND, command: commandWrite, descriptor: uint32(file.Fd()), data: &data[0], length: uint64(len(data))}
+	var queue uintptr
+	unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&queue)), 0)
+	if _, _, err := unix.Syscall(unix.SYS_IO_SUBMIT, queue, 1, uintptr(unsafe.Pointer(&request))); err != 0 {
+		t.Fatal(err)
+	}
+	unix.Syscall(unix.SYS_IO_DESTROY, queue, 0, 0) // which waits for the write
 	s.check(file.Close())
 	if got := string(must(os.ReadFile(s.there + "/file"))); got != "therehere" {
 		t.Errorf("the file holds %q", got)

@@ -32,6 +32,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"shoal/internal/failover"
 	"shoal/internal/nfsclient"
 )
@@ -144,12 +146,23 @@ type Affinity uint64
 // Pick returns the link that an affinity prefers, and waits if there is none. It uses
 // rendezvous hashing, so a front-end that comes or goes moves only its own share.
 func (p *Pool) Pick(ctx context.Context, affinity Affinity) (*Link, error) {
+	return p.pickBest(ctx, func(link *Link) uint64 {
+		return maphash.Comparable(p.salt, [2]uint64{link.addressHash, uint64(affinity)})
+	})
+}
+
+// PickInCommon is Pick, but every mount prefers the same front-end for a file.
+func (p *Pool) PickInCommon(ctx context.Context, file nfsclient.Handle) (*Link, error) {
+	return p.pickBest(ctx, func(link *Link) uint64 { return xxhash.Sum64String(link.address + string(file)) })
+}
+
+func (p *Pool) pickBest(ctx context.Context, scoreOf func(*Link) uint64) (*Link, error) {
 	for {
 		links, changed := p.current()
 		var best *Link
 		var bestScore uint64
 		for _, link := range links {
-			score := maphash.Comparable(p.salt, [2]uint64{link.addressHash, uint64(affinity)})
+			score := scoreOf(link)
 			if score >= bestScore && link.life.Err() == nil {
 				best, bestScore = link, score
 			}

@@ -78,6 +78,11 @@ type block struct {
 	// xid is that of every copy, so that only one takes effect.
 	xid       uint32
 	departure nfsclient.Departure
+	// sentOffset is the offset in its WRITE. An append has no other.
+	sentOffset uint64
+	isAppend   bool
+	// firstUnanswered is the earliest copy that may have taken effect, if there is any.
+	firstUnanswered nfsclient.Copy
 
 	// isWaiting says that it is ready, and will be sent after the block that it continues.
 	isWaiting bool
@@ -204,7 +209,7 @@ func (f *File) endTurn() {
 func (f *File) add(ctx context.Context, cred *nfsclient.Cred, process uint32, offset int64, data []byte) error {
 	end := offset + int64(len(data))
 	overlapsSent := slices.ContainsFunc(f.blocks, func(b *block) bool {
-		return b != f.filling && b.offset < end && offset < b.end()
+		return b.isAppend || (b != f.filling && b.offset < end && offset < b.end())
 	})
 	if overlapsSent {
 		if err := f.drain(ctx); err != nil {
@@ -275,7 +280,7 @@ func (f *File) startBlock(ctx context.Context, cred *nfsclient.Cred, offset int6
 		return err
 	}
 	buffer.Bytes = append(buffer.Bytes[:0], data...)
-	f.filling = &block{offset: offset, buffer: buffer, cred: cred, xid: nfsclient.NewXID()}
+	f.filling = &block{offset: offset, sentOffset: uint64(offset), buffer: buffer, cred: cred, xid: nfsclient.NewXID()}
 	f.blocks = append(f.blocks, f.filling)
 	if f.timer == nil {
 		f.timer = time.AfterFunc(maxDelay, f.hurryOldBlocks)
@@ -398,15 +403,19 @@ func (f *File) send(b *block, how nfsclient.Stability) (*pool.Link, nfsclient.Wr
 	cred := *b.cred
 	cred.Resends = true
 	for {
-		link, err := f.currentLink(ctx)
+		link, err := f.linkFor(ctx, b)
 		if err != nil {
 			return nil, nfsclient.WriteResult{}, err
 		}
-		client := link.Client(cred).WithXID(b.xid)
-		client.Departure = &b.departure
-		result, err := client.Write(ctx, f.Handle, uint64(b.offset), b.buffer.Bytes, how)
+		client := nfsclient.Client{Transport: copier{link, b}, Cred: cred, XID: b.xid, Departure: &b.departure}
+		result, err := client.Write(ctx, f.Handle, b.sentOffset, b.buffer.Bytes, how)
 		if errors.Is(err, nfsclient.ErrBroken) {
 			continue
+		}
+		if b.needsOffset(err) {
+			if err = f.placeAtEnd(b); err == nil {
+				continue
+			}
 		}
 		if errors.Is(err, nfsclient.ErrJukebox) {
 			err = ErrOvertaken
@@ -418,7 +427,24 @@ func (f *File) send(b *block, how nfsclient.Stability) (*pool.Link, nfsclient.Wr
 	}
 }
 
-func (f *File) currentLink(ctx context.Context) (*pool.Link, error) {
+// A copier sends the copies of one block, and notes the first that has no answer.
+type copier struct {
+	*pool.Link
+	block *block
+}
+
+func (c copier) RoundTrip(ctx context.Context, call *nfsclient.Call) error {
+	err := c.Link.RoundTrip(ctx, call)
+	if errors.Is(err, nfsclient.ErrBroken) && c.block.firstUnanswered.SentAt.IsZero() {
+		c.block.firstUnanswered = call.Last
+	}
+	return err
+}
+
+func (f *File) linkFor(ctx context.Context, b *block) (*pool.Link, error) {
+	if b.isAppend {
+		return f.Pool.PickInCommon(ctx, f.Handle) // There the appends of all mounts queue, and do not race.
+	}
 	f.mu.Lock()
 	link := f.link
 	f.mu.Unlock()
