@@ -12,6 +12,11 @@
 // that is paused reads nothing; and one that is cut off falls silent after
 // lapseAfter, while the others wait for takeAfter.
 //
+// A holder may come back just after an heir has found it silent. So it answers again
+// only once it has enrolled for a new term, and has then read its claims. The heir's
+// CAS expects the term that it saw before the silence began. Either that CAS fails,
+// or the holder finds the address gone.
+//
 // Clients should meet silence during a move, and then one reset. Linux waits
 // three seconds after a refused connection, and a minute for a reply that will
 // never come. So an address goes before its connections do, and the heir, which
@@ -19,6 +24,7 @@
 package floating
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -64,11 +70,23 @@ type member struct {
 	session *cluster.Session
 	db      *txn.DB
 
+	// A term lasts from an enrolment until the host is next in doubt.
+	term      uint64
+	termBegan time.Time // before its record was written; zero before the first
+	lastBeat  time.Time // as of the last call of trouble
+
 	tenures    map[netip.Addr]*tenure
+	seenTerms  map[cluster.SessionID]seenTerm
 	unfitSince map[cluster.SessionID]time.Time
 	able       []cluster.SessionID // the members that can hold addresses
 	ableSince  time.Time
 	lively     map[cluster.SessionID]bool // serving, and heard in the latest round of heartbeats
+}
+
+// A seenTerm is a member's record, and since when this session has seen it unchanged.
+type seenTerm struct {
+	enrolment []byte
+	since     time.Time
 }
 
 // A tenure is the time for which a claim names this session.
@@ -129,7 +147,11 @@ func every(ctx context.Context, interval time.Duration, do func()) {
 
 // trouble returns why the others may be about to take this session's addresses, or nil.
 func (m *member) trouble() error {
-	if m.session.SinceBeat() > lapseAfter {
+	silence, earlierBeat := m.session.SinceBeat(), m.lastBeat
+	m.lastBeat = time.Now().Add(-silence)
+	// A gap in the heartbeats may have ended during a pause that was too short to notice.
+	hadGap := !earlierBeat.IsZero() && m.lastBeat.Sub(earlierBeat) > lapseAfter
+	if silence > lapseAfter || hadGap {
 		return errOutOfTouch
 	}
 	return m.session.Serving()
@@ -139,7 +161,8 @@ func (m *member) trouble() error {
 func (m *member) round(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
-	asOf, flows := time.Now(), m.host.flows()
+	failures := []error{m.beginTerm(ctx)}
+	flows := m.host.flows()
 	p, err := readPool(ctx, m.db)
 	if err != nil {
 		return err
@@ -149,29 +172,36 @@ func (m *member) round(ctx context.Context) error {
 			m.lose(addr)
 		}
 	}
-	failures := []error{m.enrol(ctx, &p)}
-	m.judge(p.members)
+	failures = append(failures, m.dropMembers(ctx, p))
+	m.judge(p)
 	for i, heir := range spread(p.claims, m.able) {
 		c := p.claims[i]
-		if err := m.tend(ctx, c, heir, flows[c.addr], asOf); err != errMoved && err != errDoubt {
+		if err := m.tend(ctx, c, heir, flows[c.addr]); err != errMoved && err != errDoubt {
 			failures = append(failures, err)
 		}
 	}
 	return errors.Join(failures...)
 }
 
-// enrol keeps this session among the members for as long as it can hold
+// beginTerm enrols this session afresh, if its term is over and it is sound again.
+func (m *member) beginTerm(ctx context.Context) error {
+	now := time.Now()
+	if m.host.isSoundSince(m.termBegan) || !m.host.isSoundSince(now) {
+		return nil
+	}
+	m.term++
+	err := put(ctx, m.db, memberKey(m.session.ID()), memberValue(m.term))
+	if err == nil {
+		m.termBegan = now
+	}
+	return err
+}
+
+// dropMembers takes this session off the members while it cannot hold
 // addresses, and clears away those that have been evicted.
-func (m *member) enrol(ctx context.Context, p *pool) error {
+func (m *member) dropMembers(ctx context.Context, p pool) error {
 	self := m.session.ID()
-	_, ailing := m.host.standing()
-	switch at, enrolled := slices.BinarySearch(p.members, self); {
-	case !enrolled && ailing < lapseAfter:
-		if err := put(ctx, m.db, memberKey(self), []byte{formatVersion}); err != nil {
-			return err
-		}
-		p.members = slices.Insert(p.members, at, self)
-	case enrolled && ailing > takeAfter:
+	if _, ailing := m.host.standing(); p.enrolments[self] != nil && ailing > takeAfter {
 		return put(ctx, m.db, memberKey(self), nil)
 	}
 	for _, id := range p.members {
@@ -184,7 +214,8 @@ func (m *member) enrol(ctx context.Context, p *pool) error {
 
 // judge works out which members are able. Those that are silent or out of
 // service are not, but only a front-end that has itself been steady can tell.
-func (m *member) judge(members []cluster.SessionID) {
+func (m *member) judge(pool pool) {
+	m.noteTerms(pool)
 	steady, _ := m.host.standing()
 	failed, unfitSince := map[cluster.SessionID]bool{}, map[cluster.SessionID]time.Time{}
 	clear(m.lively)
@@ -198,17 +229,29 @@ func (m *member) judge(members []cluster.SessionID) {
 			}
 			unfitSince[p.ID], unfit = since, time.Since(since)
 		}
-		failed[p.ID] = steady >= lapseAfter && max(p.Silent, min(unfit, steady)) >= takeAfter
+		// Only what came after a term's beginning shows that the term is over.
+		absent := min(max(p.Silent, min(unfit, steady)), time.Since(m.seenTerms[p.ID].since))
+		failed[p.ID] = steady >= lapseAfter && absent >= takeAfter
 	}
 	m.unfitSince = unfitSince
-	able := slices.DeleteFunc(members, func(id cluster.SessionID) bool { return failed[id] || m.session.Map().Evicted(id) })
+	able := slices.DeleteFunc(pool.members, func(id cluster.SessionID) bool { return failed[id] || m.session.Map().Evicted(id) })
 	if !slices.Equal(able, m.able) {
 		m.able, m.ableSince = able, time.Now()
 	}
 }
 
-// tend takes the next step with one address, whose claim was read after asOf.
-func (m *member) tend(ctx context.Context, c claim, heir cluster.SessionID, flows []flow, asOf time.Time) error {
+func (m *member) noteTerms(p pool) {
+	terms := make(map[cluster.SessionID]seenTerm, len(p.enrolments))
+	for id, enrolment := range p.enrolments {
+		if terms[id] = m.seenTerms[id]; !bytes.Equal(terms[id].enrolment, enrolment) {
+			terms[id] = seenTerm{enrolment, time.Now()}
+		}
+	}
+	m.seenTerms = terms
+}
+
+// tend takes the next step with one address, whose claim was read after the term's enrolment.
+func (m *member) tend(ctx context.Context, c claim, heir cluster.SessionID, flows []flow) error {
 	self := m.session.ID()
 	if c.holder != self {
 		if m.tenures[c.addr] != nil || len(flows) > 0 {
@@ -217,7 +260,7 @@ func (m *member) tend(ctx context.Context, c claim, heir cluster.SessionID, flow
 		if heir != self || slices.Contains(m.able, c.holder) {
 			return nil
 		}
-		if err := c.pass(ctx, m.db, self); err != nil {
+		if err := c.take(ctx, m.db, self, m.seenTerms[c.holder].enrolment); err != nil {
 			return err
 		}
 		m.session.Logger().Info("took a floating address", "address", c.addr, "from", c.holder)
@@ -233,17 +276,17 @@ func (m *member) tend(ctx context.Context, c claim, heir cluster.SessionID, flow
 	if heir != self && time.Since(m.ableSince) >= settleTime && (m.lively[heir] || heir != 0 && !t.lowered.IsZero()) {
 		return m.give(ctx, c, t, heir)
 	}
-	return m.hold(ctx, c, t, flows, asOf)
+	return m.hold(ctx, c, t, flows)
 }
 
 // hold answers at an address, tells the network so, and records who is connected.
-func (m *member) hold(ctx context.Context, c claim, t *tenure, flows []flow, asOf time.Time) error {
+func (m *member) hold(ctx context.Context, c claim, t *tenure, flows []flow) error {
 	if !m.host.answers(c.addr) {
 		recorded, err := readFlows(ctx, m.db, c.addr)
 		if err != nil {
 			return err
 		}
-		if err := m.host.raise(c.addr, asOf); err != nil {
+		if err := m.host.raise(c.addr, m.termBegan); err != nil {
 			return err
 		}
 		*t = tenure{raised: time.Now(), inherited: recorded, recorded: recorded}
@@ -254,7 +297,7 @@ func (m *member) hold(ctx context.Context, c claim, t *tenure, flows []flow, asO
 		t.inherited = nil
 	}
 	if insisting || time.Since(t.announced) >= remindInterval {
-		err = m.host.announce(c.addr, t.inherited, asOf)
+		err = m.host.announce(c.addr, t.inherited, m.termBegan)
 		t.announced = time.Now()
 	}
 	return cmp.Or(m.record(ctx, c, t, flows), err)

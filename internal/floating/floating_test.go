@@ -42,6 +42,7 @@ type station struct {
 	machine   *sim.Host
 	stop      func()
 	unplugged bool
+	onRaise   func() // is called once, when it next begins to answer at an address
 }
 
 func newSegment(t *testing.T, addresses int) *segment {
@@ -107,6 +108,10 @@ func (s *station) raise(addr netip.Addr) error {
 	}
 	s.holders[addr] = s
 	s.raises++
+	if s.onRaise != nil {
+		s.onRaise()
+		s.onRaise = nil
+	}
 	return nil
 }
 
@@ -183,6 +188,50 @@ func TestReturningHolderTakesNothing(t *testing.T) {
 			t.Errorf("%d addresses moved", moved)
 		}
 		s.after(rebalanced, 2, 2, 2)
+	})
+}
+
+// The heir judges the holder silent once, and then takes its addresses one by one.
+// The holder comes back after the first, while the heir is held up for a moment.
+func TestAHolderThatReturnsDuringATakeoverNeverSharesAnAddress(t *testing.T) {
+	for heldUp := time.Duration(0); heldUp < 600*time.Millisecond; heldUp += 50 * time.Millisecond {
+		t.Run(heldUp.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newSegment(t, 4)
+				stations := s.start(2)
+				holder, heir := stations[0], stations[1]
+				s.after(rebalanced, 2, 2)
+				tookOne := make(chan struct{})
+				s.mu.Lock()
+				heir.onRaise = func() {
+					heir.machine.Pause()
+					close(tookOne)
+				}
+				s.mu.Unlock()
+				holder.machine.Pause()
+				<-tookOne
+				holder.machine.Resume()
+				time.Sleep(heldUp)
+				heir.machine.Resume()
+				s.after(2*rebalanced, 2, 2)
+			})
+		})
+	}
+}
+
+// The heir hears heartbeats less often than it reads the pool. So it can find that
+// the holder has enrolled again, and still believe that it is silent.
+func TestAHolderThatReturnsJustBeforeATakeoverNeverSharesAnAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSegment(t, 4)
+		holder := s.start(2)[0]
+		s.after(rebalanced, 2, 2)
+		for away := lapseAfter; away < takeAfter+lapseAfter; away += 13 * time.Millisecond {
+			holder.machine.Pause()
+			time.Sleep(away)
+			holder.machine.Resume()
+			s.after(rebalanced+time.Second, 2, 2)
+		}
 	})
 }
 

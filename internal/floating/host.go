@@ -113,7 +113,7 @@ func (h *Host) noticePause() {
 	}
 }
 
-// doubt lowers every address, until its claim has been read again.
+// doubt lowers every address, until a new term has begun and its claim has been read again.
 func (h *Host) doubt(reason error) {
 	if len(h.raised) > 0 && reason != net.ErrClosed {
 		h.logger.Warn("no longer answering at the floating addresses", "reason", reason)
@@ -132,6 +132,13 @@ func (h *Host) standing() (steady, ailing time.Duration) {
 	defer h.mu.Unlock()
 	h.noticePause()
 	return h.vouched.Sub(h.doubted), time.Since(h.vouched)
+}
+
+// isSoundSince reports whether the front-end has been sound without a break since t.
+func (h *Host) isSoundSince(t time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.trusts(t)
 }
 
 // trusts reports whether a claim that was read after asOf still counts.

@@ -18,7 +18,7 @@ import (
 // The records, all big-endian. Members and claims lie together, since every
 // front-end reads them several times a second. Flows are read only by an heir.
 //
-//	member  'b' 1 session:4           version:1
+//	member  'b' 1 session:4           version:1 term:8 (earlier builds neither write nor read it)
 //	claim   'b' 2 address:4           version:1 holder:4 (0 for none)
 //	flows   'b' 3 address:4 part:1    version:1 { client:4 client port:2 port:2 }...
 const (
@@ -45,6 +45,8 @@ func key(kind byte, rest ...byte) []byte { return append([]byte{keyspace.Address
 func memberKey(id cluster.SessionID) []byte { return be.AppendUint32(key(memberKind), uint32(id)) }
 func claimKey(addr netip.Addr) []byte       { return key(claimKind, addr.AsSlice()...) }
 
+func memberValue(term uint64) []byte { return be.AppendUint64([]byte{formatVersion}, term) }
+
 func claimValue(holder cluster.SessionID) []byte {
 	return be.AppendUint32([]byte{formatVersion}, uint32(holder))
 }
@@ -59,16 +61,21 @@ type claim struct {
 type pool struct {
 	claims  []claim
 	members []cluster.SessionID
+	// enrolments has the record of each member.
+	enrolments map[cluster.SessionID][]byte
 }
 
 func readPool(ctx context.Context, db *txn.DB) (p pool, _ error) {
 	var malformed error
+	p.enrolments = map[cluster.SessionID][]byte{}
 	err := db.Scan(ctx, key(memberKind), key(flowsKind), func(key, value []byte) bool {
 		switch {
 		case len(key) != 6 || value[0] != formatVersion || key[1] == claimKind && len(value) != 5:
 			malformed = errFormat
 		case key[1] == memberKind:
-			p.members = append(p.members, cluster.SessionID(be.Uint32(key[2:])))
+			id := cluster.SessionID(be.Uint32(key[2:]))
+			p.members = append(p.members, id)
+			p.enrolments[id] = bytes.Clone(value)
 		default:
 			p.claims = append(p.claims, claim{netip.AddrFrom4([4]byte(key[2:])), cluster.SessionID(be.Uint32(value[1:]))})
 		}
@@ -84,13 +91,26 @@ func (p pool) has(addr netip.Addr) bool {
 
 // pass gives an address to heir, provided that its claim is still c.
 func (c claim) pass(ctx context.Context, db *txn.DB, heir cluster.SessionID) error {
+	return db.Run(ctx, func(tx *txn.Tx) error { return c.passIn(tx, heir) })
+}
+
+// take is pass for an heir that has given the holder up. It also needs the holder's
+// record as a member to be what it was then, or still absent if enrolment is nil.
+func (c claim) take(ctx context.Context, db *txn.DB, heir cluster.SessionID, enrolment []byte) error {
 	return db.Run(ctx, func(tx *txn.Tx) error {
-		if !bytes.Equal(tx.Get(claimKey(c.addr)), claimValue(c.holder)) {
+		if !bytes.Equal(tx.Get(memberKey(c.holder)), enrolment) {
 			return errMoved
 		}
-		tx.Put(claimKey(c.addr), claimValue(heir))
-		return nil
+		return c.passIn(tx, heir)
 	})
+}
+
+func (c claim) passIn(tx *txn.Tx, heir cluster.SessionID) error {
+	if !bytes.Equal(tx.Get(claimKey(c.addr)), claimValue(c.holder)) {
+		return errMoved
+	}
+	tx.Put(claimKey(c.addr), claimValue(heir))
+	return nil
 }
 
 func put(ctx context.Context, db *txn.DB, key, value []byte) error {
