@@ -16,6 +16,7 @@ type area struct {
 	size    int64
 	changed atomic.Bool // since the label was last stamped
 	isWorn  atomic.Bool // a bad block has been met since the opening
+	doubted doubtedSet  // only Fast looks at it
 
 	mu     sync.Mutex
 	label  label  // as last written, or as found at opening; blank if that was damaged

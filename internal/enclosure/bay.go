@@ -45,6 +45,10 @@ func (b *bay) unlock() {
 }
 
 func (b *bay) start() error {
+	var worn wornOutError
+	if last := b.failure.Load(); last != nil && errors.As(*last, &worn) && worn.persistsIn(b.dir) {
+		return worn
+	}
 	s, err := openStore(b.dir, b.size, b.hasFailed, b.log)
 	b.hasFailed = err != nil
 	if err == nil {

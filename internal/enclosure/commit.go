@@ -212,7 +212,7 @@ func (d *drive) applyGroup(group []entry) error {
 }
 
 func (d *drive) needsCheckpoint() bool {
-	if d.claimant != d.owner.Load() {
+	if d.claimant != d.owner.Load() || d.fast.hasUnrecordedSpare() {
 		return true
 	}
 	return d.settled > d.tail && (d.ringFull || d.head-d.tail >= uint64(d.log.size/2))

@@ -63,6 +63,10 @@ type fastArea struct {
 	wipes   wipeSet
 	known   [knownChunks]atomic.Int64 // 1 + a chunk's number, at that number's place
 	scratch [maxSpan]byte             // for apply
+
+	spared         *sparedFile // the area's file
+	recordedSpares atomic.Pointer[spareTable]
+	isReplaying    bool
 }
 
 var zeroChunk [chunkSize]byte

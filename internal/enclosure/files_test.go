@@ -104,7 +104,7 @@ func TestTampering(t *testing.T) {
 				switch when {
 				case "unwatched": // so that the patrol must notice
 					for _, a := range r.bays[0].drive.Load().areas() {
-						a.file.(*hostFile).stopWatching()
+						stopWatching(a.file)
 					}
 				case "stopped":
 					r.stop()
@@ -157,7 +157,7 @@ func testMissingFile(t *testing.T, name, reason, when, remedy string) {
 	switch when {
 	case "unwatched": // so that the patrol must notice
 		for _, a := range r.bays[0].drive.Load().areas() {
-			a.file.(*hostFile).stopWatching()
+			stopWatching(a.file)
 		}
 	case "stopped":
 		r.stop()
@@ -273,4 +273,11 @@ func TestRefusals(t *testing.T) {
 			}
 		})
 	}
+}
+
+func stopWatching(f file) {
+	if spared, ok := f.(*sparedFile); ok {
+		f = spared.file
+	}
+	f.(*hostFile).stopWatching()
 }

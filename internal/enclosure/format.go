@@ -10,7 +10,7 @@ import (
 // A drive is a directory of four files:
 //
 //	shoal.log      | label | superblock | superblock | ... | ring of records  |
-//	shoal.fast     | label |                           ... | Fast, sparse     |
+//	shoal.fast     | label | spares                    ... | Fast, sparse     |
 //	shoal.bulk     | label |                           ... | Bulk, sparse     |
 //	shoal.ballast  space held back for when the host is full
 //	               0       4K           8K                 64K
@@ -88,10 +88,16 @@ type superblock struct {
 	epoch       uint64 // as of tail
 	owner       uint64 // as in fabric.Op; 0 until the first one writes
 	checkpoint  uint64 // drawn at random; Fast's label must name it
+	// Earlier builds write zeros here. They then find the moved blocks bad, as they are.
+	spares spareTable
 }
 
 func (s *superblock) words() []*uint64 {
-	return []*uint64{&s.sequence, &s.media, &s.size, &s.ringSize, &s.incarnation, &s.tail, &s.epoch, &s.owner, &s.checkpoint}
+	words := []*uint64{&s.sequence, &s.media, &s.size, &s.ringSize, &s.incarnation, &s.tail, &s.epoch, &s.owner, &s.checkpoint}
+	for i := range s.spares {
+		words = append(words, &s.spares[i])
+	}
+	return words
 }
 
 func superblockOffset(which int) int64 { return int64(1+which) * blockSize }

@@ -21,6 +21,7 @@ import (
 //     blocks. A disk that fails every read loses the drive instead, until it is reopened.
 //     Otherwise one pause of shared storage would make every copy look rotten at once.
 //   - A write need not cure a bad block. So once Bulk has had one, its writes are read back.
+//     Fast moves such a block to a spare: see spare.go.
 //   - The log's records are the exception. A drive does not open until it can read them all.
 const (
 	// garbage is not zero, since zeros would say that a page or a mark was never written.
@@ -54,6 +55,15 @@ func (j *sectorJudge) diskReads() bool {
 	return slices.ContainsFunc([]int64{0, superblockOffset(0), superblockOffset(1)}, func(offset int64) bool {
 		return f.ReadDirect(block, offset) == nil
 	})
+}
+
+// blamesBlock reports whether a read of one block has failed through that block's fault.
+// It returns the read's error if that has any other cause.
+func (j *sectorJudge) blamesBlock(readErr error) (bool, error) {
+	if isMediaError(readErr) && j.diskReads() {
+		return true, nil
+	}
+	return false, readErr
 }
 
 func (j *sectorJudge) report(name string, bad []int64) {
@@ -131,6 +141,7 @@ func (a *area) salvage(p []byte, offset int64, cause error) (bad []int64, _ erro
 		part, _ := partIn(block, p, offset)
 		fillWithGarbage(part)
 	}
+	a.doubted.add(bad)
 	a.isWorn.Store(true)
 	a.judge.report(a.name, bad)
 	return bad, nil

@@ -193,18 +193,54 @@ func TestABulkWriteThatDoesNotCureABadBlockIsRefused(t *testing.T) {
 	}
 }
 
-func TestAFastWriteThatDoesNotCureABadBlockIsNotTakenForDurable(t *testing.T) {
-	openbug.Certain(t, "DRIVE2", "an acked write cannot be read")
+func TestAFastWriteThatDoesNotCureABadBlockIsKeptInASpare(t *testing.T) {
 	disk := newFakeDisk(1)
 	r := withContents(t, calm, disk)
-	disk.wearOutForGood(fastName, dataStart)
-	r.expectBytes(fabric.Fast, 0, []byte(badBlock))
-	if fabrictest.Do(r.link, write(fabric.Fast, at(0, goodBlock))) != nil {
-		return
+	before := r.drive()
+	written := fill('a', blockSize) + fill('b', blockSize) + fill('c', blockSize)
+	disk.wearOutForGood(fastName, dataStart+blockSize)
+	disk.wearOutForGood(fastName, blockSize) // and so is the first spare
+	r.expectBytes(fabric.Fast, blockSize, []byte(badBlock))
+	r.expect(nil, write(fabric.Fast, at(0, written)))
+	r.expect(nil, cas(fabric.Fast, at(blockSize, "bb"), at(blockSize-2, "word")))
+	want := []byte(written[:blockSize-2] + "word" + written[blockSize+2:])
+	r.expectBytes(fabric.Fast, 0, want)
+	if r.drive() != before {
+		t.Error("the drive did not stay up")
 	}
+
+	d := r.bays[0].drive.Load()
+	fabrictest.Eventually(t, "a checkpoint records the spare", func() bool { return !d.fast.hasUnrecordedSpare() })
+	for range 2 { // with the writes in the log, and then without
+		disk.cutPower()
+		r.stop()
+		r = onFakes(t, calm, disk)
+		r.expectBytes(fabric.Fast, 0, want)
+	}
+
+	r.expect(nil, write(fabric.Fast, fabric.Patch{Zeros: chunkSize}))
+	r.expect(nil, write(fabric.Fast, at(1<<20, "later")))
 	r.stop()
-	r = onFakes(t, calm, disk, newFakeDisk(2))
-	if !r.drive().Lost && string(r.read(fabric.Fast, 0, blockSize)) != goodBlock {
-		t.Error("an acked write cannot be read")
+	onFakes(t, calm, disk).expectBytes(fabric.Fast, blockSize, make([]byte, blockSize))
+}
+
+func TestADriveThatRunsOutOfSparesIsLostUntilItsBlocksCanBeRead(t *testing.T) {
+	disk := newFakeDisk(1)
+	r := withContents(t, brisk, disk)
+	before := r.drive()
+	const worn = dataStart / blockSize // one more than there are spares
+	for block := range int64(worn) {
+		disk.wearOutForGood(fastName, dataStart+block*blockSize)
 	}
+	r.expectBytes(fabric.Fast, 0, []byte(strings.Repeat(badBlock, worn)))
+	written := fill('w', worn*blockSize)
+	r.expect(nil, write(fabric.Fast, at(0, written)))
+	fabrictest.Eventually(t, "the drive is lost", func() bool { return r.drive().Lost })
+	time.Sleep(10 * brisk.quiet)
+	if !r.drive().Lost {
+		t.Fatal("the drive is back, and cannot read an acked write")
+	}
+	disk.locked(func() { clear(disk.names[fastName].bad) })
+	r.awaitReopening(before)
+	r.expectBytes(fabric.Fast, 0, []byte(written))
 }

@@ -189,6 +189,7 @@ func (s *store) recover(afterFailure bool) error {
 			return err
 		}
 	}
+	s.fast.useSpares(s.super.spares)
 	s.fast.ballast.open(s.dir, s.log.size)
 	touched := s.checkUntouched() // before the replay touches Fast
 	if err := s.replay(); err != nil {
@@ -228,6 +229,8 @@ func (s *store) readSuperblock() error {
 func (s *store) replay() error {
 	scratch := getBuffer(maxRecordSize)
 	defer scratch.release()
+	s.fast.isReplaying = true
+	defer func() { s.fast.isReplaying = false }()
 	s.log.incarnation = s.super.incarnation
 	for position := s.super.tail; ; {
 		if s.start.head = position; s.fast.wipes.isEmpty() {
@@ -281,6 +284,7 @@ func (s *store) format(size int64) error {
 			return err
 		}
 	}
+	s.fast.useSpares(spareTable{})
 	s.fast.ballast.open(s.dir, s.log.size)
 	for _, a := range s.areas() {
 		if err := a.file.Sync(); err != nil {
@@ -318,15 +322,24 @@ func (s *store) begin() error {
 	if err != nil {
 		return err
 	}
-	return s.checkpoint(tail, epoch)
+	if err := s.checkpoint(tail, epoch); err != nil {
+		return err
+	}
+	if s.discontinuity == nil {
+		return nil
+	}
+	// The cluster is about to verify the drive, and must see what the disk has kept of the replay.
+	return s.fast.file.DropCache()
 }
 
 // checkpoint frees the log before tail, whose records have all been applied.
 // The copies are written in turn, so that a crash can tear only one.
 func (s *store) checkpoint(tail, epoch uint64) error {
+	spares := s.fast.spared.table.Load() // before the sync, which must cover their contents
 	if err := s.syncFast(); err != nil {
 		return err
 	}
+	s.super.spares = *spares
 	s.super.sequence++
 	s.super.tail, s.super.epoch = tail, epoch
 	sector := seal(superblockMagic, s.super.words()...)
@@ -335,6 +348,7 @@ func (s *store) checkpoint(tail, epoch uint64) error {
 			return err
 		}
 	}
+	s.fast.recordedSpares.Store(spares)
 	return nil
 }
 

@@ -1,0 +1,219 @@
+package enclosure
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// A write does not always cure a bad block. A write to Fast is acked from the log, so it cannot
+// be refused for that, and the page cache would hide the loss from every reader. So the drive
+// does as a controller would:
+//
+//  1. It remembers the blocks of Fast that it has found bad.
+//  2. Before it applies a write to one, it writes that block and reads it back from the disk.
+//  3. If that fails, the block moves to a spare. The spares lie between Fast's label and its data.
+//  4. A checkpoint follows at once, and records the move in the superblock.
+//
+// A drive that has no spare left is lost, so that the cluster rebuilds it elsewhere. It stays
+// lost until the block can be read, or the enclosure is restarted.
+//
+// In this file, offsets and the numbers of blocks count from the start of the Fast file.
+const (
+	spareBlocks = dataStart/blockSize - 1
+	// maxDoubted bounds the bad blocks that are remembered. One that is forgotten is found by its next read.
+	maxDoubted = 64 << 10
+)
+
+// A spareTable has the block for which each spare stands, and then zeros.
+// A block whose spare has worn out as well is in it again, further on.
+type spareTable [spareBlocks]uint64
+
+// placeOf returns where a block's bytes are.
+func (t *spareTable) placeOf(block int64) int64 {
+	for i, moved := range slices.Backward(t[:]) {
+		if moved != 0 && moved == uint64(block) {
+			return int64(1 + i)
+		}
+	}
+	return block
+}
+
+// A sparedFile is the Fast file, with some blocks moved to spares. Only the committer moves them.
+type sparedFile struct {
+	file
+	table atomic.Pointer[spareTable]
+}
+
+// transfer applies do to the pieces of p, each at the place where it is kept.
+func (f *sparedFile) transfer(p []byte, offset int64, do func([]byte, int64) error) error {
+	table, blocks := f.table.Load(), blocksOf(spanAt(offset, len(p)))
+	isTouched := func(moved uint64) bool { return moved != 0 && blocks.lo <= int64(moved) && int64(moved) < blocks.hi }
+	if table[0] == 0 || !slices.ContainsFunc(table[:], isTouched) {
+		return do(p, offset)
+	}
+	for block := blocks.lo; block < blocks.hi; block++ {
+		part, at := partIn(block, p, offset)
+		if err := do(part, table.placeOf(block)*blockSize+at%blockSize); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *sparedFile) ReadAt(p []byte, offset int64) (int, error) {
+	return len(p), f.transfer(p, offset, func(part []byte, at int64) error {
+		_, err := f.file.ReadAt(part, at)
+		return err
+	})
+}
+
+func (f *sparedFile) WriteAt(p []byte, offset int64) (int, error) {
+	return len(p), f.transfer(p, offset, func(part []byte, at int64) error {
+		_, err := f.file.WriteAt(part, at)
+		return err
+	})
+}
+
+func (f *sparedFile) ReadCached(p []byte, offset int64) error {
+	return f.transfer(p, offset, f.file.ReadCached)
+}
+
+func (f *sparedFile) ReadDirect(p []byte, offset int64) error {
+	return f.transfer(p, offset, f.file.ReadDirect)
+}
+
+func (f *sparedFile) Punch(offset, length int64) error {
+	for _, moved := range f.table.Load() {
+		lo, hi := max(offset, int64(moved)*blockSize), min(offset+length, int64(moved+1)*blockSize)
+		if moved == 0 || lo >= hi {
+			continue
+		}
+		if _, err := f.WriteAt(zeroChunk[:hi-lo], lo); err != nil {
+			return err
+		}
+	}
+	return f.file.Punch(offset, length)
+}
+
+// A doubtedSet is the blocks that have been found bad, and not tried since.
+type doubtedSet struct {
+	mu     sync.Mutex
+	blocks map[int64]bool
+}
+
+func (d *doubtedSet) add(blocks []int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.blocks == nil || len(d.blocks) >= maxDoubted {
+		d.blocks = map[int64]bool{}
+	}
+	for _, block := range blocks {
+		d.blocks[block] = true
+	}
+}
+
+// take removes a block, and reports whether it was there.
+func (d *doubtedSet) take(block int64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	isDoubted := d.blocks[block]
+	delete(d.blocks, block)
+	return isDoubted
+}
+
+// wornOutError is the offset of a block that keeps nothing, and for which there is no spare.
+type wornOutError int64
+
+func (e wornOutError) Error() string {
+	return fmt.Sprintf("%s has more than %d blocks that stay unreadable after they are written, the last at %d: replace the drive",
+		fastName, spareBlocks, int64(e))
+}
+
+// persistsIn reports whether the drive in dir still cannot read the block.
+func (e wornOutError) persistsIn(dir directory) bool {
+	f, err := dir.Open(fastName, false)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	return isMediaError(f.ReadDirect(allocateAligned(blockSize), int64(e)))
+}
+
+// useSpares must be called once the file is open, before any of its data is touched.
+func (f *fastArea) useSpares(table spareTable) {
+	f.spared = &sparedFile{file: f.file}
+	f.spared.table.Store(&table)
+	f.recordedSpares.Store(&table)
+	f.file = f.spared
+}
+
+// hasUnrecordedSpare reports whether a block has moved since the last checkpoint.
+func (f *fastArea) hasUnrecordedSpare() bool { return f.spared.table.Load() != f.recordedSpares.Load() }
+
+// write is area.write, into blocks that will keep it. Its offset counts from dataStart.
+func (f *fastArea) write(p []byte, offset int64) error {
+	blocks := blocksOf(spanAt(dataStart+offset, len(p)))
+	if err := f.tryDoubted(blocks); err != nil {
+		return err
+	}
+	if err := f.area.write(p, offset); err != nil {
+		return err
+	}
+	// A write to a part of a block may itself be the first to find it bad.
+	return f.tryDoubted(blocks)
+}
+
+func (f *fastArea) tryDoubted(blocks span) error {
+	if !f.isWorn.Load() {
+		return nil
+	}
+	for block := blocks.lo; block < blocks.hi; block++ {
+		if !f.doubted.take(block) {
+			continue
+		}
+		if err := f.makeSound(block); err != nil {
+			f.doubted.add([]int64{block}) // The write is made again if the host was full.
+			return err
+		}
+	}
+	return nil
+}
+
+// makeSound leaves what a block reads as in a place from which it has been read back.
+func (f *fastArea) makeSound(block int64) error {
+	contents := make([]byte, blockSize)
+	isBad, err := f.judge.blamesBlock(f.readBlock(block, contents, block*blockSize))
+	if err != nil {
+		return err
+	}
+	if isBad {
+		fillWithGarbage(contents)
+	}
+	table := f.spared.table.Load()
+	for {
+		at := table.placeOf(block) * blockSize
+		if _, err := f.spared.file.WriteAt(contents, at); err != nil {
+			return err
+		}
+		isBad, err := f.judge.blamesBlock(f.spared.file.ReadDirect(allocateAligned(blockSize), at))
+		if err != nil {
+			return err
+		}
+		if !isBad {
+			f.spared.table.Store(table)
+			return nil
+		}
+		free := slices.Index(table[:], 0)
+		if free < 0 && f.isReplaying {
+			return nil // The drive must open. The next read finds the block bad.
+		}
+		if free < 0 {
+			return wornOutError(at)
+		}
+		next := *table
+		next[free] = uint64(block)
+		table = &next
+	}
+}
