@@ -11,5 +11,15 @@ The new incarnation then put the rest of the log out of reach.
 **Test.** `TestABadBlockInTheLogNeverEndsItsReplay`, in `internal/enclosure`.
 One case of `TestABadBlockInTheDrivesOwnRecordsCostsNoContents` wanted an opening to take a bad block for the log's end, and was dropped.
 
-**Cost, and what is still open.** If the sector never reads again, the drive never opens, also as on 7fcd523. `TestABlockOfTheLogThatStaysBadDoesNotCostTheWholeDrive` shows that.
-Skipping the record is not safe, since nobody knows which pages it changed, or whether Fast has them. A checkpoint at each clean stop would narrow this, and has not been tried.
+## A sector that never reads again
+
+With that fix the drive never opened, so one sector counted as a whole drive.
+
+**Fix.** A clean stop now takes a checkpoint, so the next opening needs no record. After a crash, the enclosure waits 20 s for the sector. The replay then goes on at the next record that it can read.
+Records begin at blocks, and carry their position, so it can be found. Only what the lost record wrote can be old afterwards. Nobody knows what that is, so the drive opens with epoch 0,
+and the cluster verifies all of it, as it would an old disk. A log with dozens of bad blocks is a failed disk's, and is waited for without end.
+
+**Tests.** `TestACleanStopLeavesNothingInTheLog` and `TestABlockOfTheLogThatStaysBadCostsOnlyItsRecord`. Three older tests relied on a clean stop leaving records in the log, and now kill the drive instead.
+
+**Cost.** A clean stop syncs `shoal.fast`, which the next opening used to do; not measured. A record that has been given up does not come back with its sector.
+If all three drives of a page lose the record of the same update, that update is lost, as it would be with three old disks.

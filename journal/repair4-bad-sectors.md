@@ -10,7 +10,7 @@ drives at fault, yet a third or more of the objects could not be read.
 - A block is bad only if it fails twice, 50 ms apart, while the disk can read the start of the log. A disk that fails every read loses the drive, as before, and keeps its bytes.
 - A read never writes. Overwriting the block on the spot would be simpler, but could race with a write, and would destroy what a passing fault had only hidden.
 - A write to part of a bad block replaces the rest with 0xff. That covers the labels and superblocks too.
-- A bad block in the log ended its replay at first. That [lost data](drive1-bad-sector-in-the-log.md), so the drive now waits for it.
+- A bad block in the log ended its replay at first. That [lost data](drive1-bad-sector-in-the-log.md), so the drive now waits for it, and then skips only that record.
 
 **Tests.** In `internal/enclosure`: `TestADeadDriveAndTwoBadSectorsLoseNothing`, with a front-end on real enclosures over a fake disk, and those of `sector_test.go`.
 The simulation has the fault as `Drive.WearOut`: `TestTwoMoreDrivesCanBeLostOnceBadSectorsHaveBeenMended`, in `test/restart`. That shows only what front-ends make of such blocks.

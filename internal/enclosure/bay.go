@@ -26,6 +26,8 @@ type bay struct {
 	drive atomic.Pointer[drive] // nil while there is none
 	// hasFailed says that the disk has failed, or the files were changed under a drive, since one was last opened.
 	hasFailed bool
+	// logUnreadableSince is when the openings began to fail at a bad block in the log, or zero.
+	logUnreadableSince time.Time
 	// failure is why the drive was last lost, or could not be opened.
 	failure atomic.Pointer[error]
 }
@@ -49,8 +51,15 @@ func (b *bay) start() error {
 	if last := b.failure.Load(); last != nil && errors.As(*last, &worn) && worn.persistsIn(b.dir) {
 		return worn
 	}
-	s, err := openStore(b.dir, b.size, b.hasFailed, b.log)
+	isWaiting := !b.logUnreadableSince.IsZero()
+	known := past{hasFailed: b.hasFailed, hasWaitedForLog: isWaiting && time.Since(b.logUnreadableSince) >= b.timing.unreadableLog}
+	s, err := openStore(b.dir, b.size, known, b.log)
 	b.hasFailed = err != nil
+	if !errors.Is(err, errUnreadableRecord) {
+		b.logUnreadableSince = time.Time{}
+	} else if !isWaiting {
+		b.logUnreadableSince = time.Now()
+	}
 	if err == nil {
 		b.drive.Store(startDrive(s, b.timing))
 	}
@@ -98,7 +107,10 @@ func (b *bay) outlive(ctx context.Context, d *drive) {
 	b.drive.Store(nil)
 	d.workers.Wait()
 	if d.failure == errClosed {
-		if err := d.recordStop(); err != nil {
+		if err := d.emptyLog(); err != nil {
+			b.log.Warn("cannot empty the drive's log; the next opening will replay it", "err", err)
+			d.recordFailure()
+		} else if err := d.recordStop(); err != nil {
 			b.log.Warn("writes to the drive's files while it is stopped will go unnoticed until the scrub", "err", err)
 		}
 	} else {

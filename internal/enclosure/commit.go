@@ -240,3 +240,17 @@ func (d *drive) checkpointLoop() error {
 	}
 	return d.failure
 }
+
+// emptyLog takes a last checkpoint, so that the next opening needs nothing from the log.
+// The drive's workers must have ended.
+func (d *drive) emptyLog() error {
+	// The kernel reports a lost write only once, so a sync after a failed one proves nothing.
+	if d.lastIOError != nil || d.settled == d.super.tail {
+		return d.lastIOError
+	}
+	// The checkpoint's new label would hide that Fast has just been overwritten.
+	if err := d.fast.verify(); err != nil {
+		return err
+	}
+	return d.checkpoint(d.settled, d.settledEpoch)
+}

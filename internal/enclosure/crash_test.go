@@ -159,6 +159,7 @@ func TestCrashWhileWritingSuperblocks(t *testing.T) {
 	eachCrash(t, func(disk *fakeDisk) {
 		r := onFakes(t, calm, disk)
 		r.expect(nil, write(fabric.Fast, at(0, "kept")))
+		disk.kill()
 		r.stop()
 	}, func(r *rig, _ *fabric.DriveReport) { r.expectBytes(fabric.Fast, 0, []byte("kept")) })
 }
@@ -268,6 +269,7 @@ func TestRecordsBeyondDamageAreNeverReplayed(t *testing.T) {
 	for _, s := range []string{"one", "two", "bad"} {
 		r.expect(nil, write(fabric.Fast, at(0, s)))
 	}
+	disk.kill()
 	r.stop()
 	log := disk.names[logName]
 	second := clone(log.cache[dataStart/blockSize+1])
@@ -279,6 +281,7 @@ func TestRecordsBeyondDamageAreNeverReplayed(t *testing.T) {
 	for _, s := range []string{"new", "end"} { // up to where the stale record lies
 		r.expect(nil, write(fabric.Fast, at(0, s)))
 	}
+	disk.kill()
 	r.stop()
 	onFakes(t, calm, disk).expectBytes(fabric.Fast, 0, []byte("end"))
 }

@@ -42,6 +42,8 @@ type drive struct {
 	compared [fabric.MaxCompare]byte
 	memo     *memo
 	traffic  traffic
+	// lastIOError is set even if the drive had been closed by then.
+	lastIOError error
 	commitState
 	bulkState
 }

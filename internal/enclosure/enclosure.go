@@ -105,7 +105,8 @@ func (e *Enclosure) startDrives(paths []string) error {
 			}
 		}
 	}
-	if !slices.Contains(failures, nil) {
+	willOpen := func(err error) bool { return err == nil || errors.Is(err, errUnreadableRecord) }
+	if !slices.ContainsFunc(failures, willOpen) {
 		return fmt.Errorf("no drive can be opened: %w", failures[0])
 	}
 	for i, err := range failures {
@@ -135,8 +136,8 @@ func (e *Enclosure) report() fabric.Report {
 	return r
 }
 
-// Close releases the drives. It has nothing to save, since all that was acked
-// is durable, and is best called once Serve has returned.
+// Close releases the drives. All that was acked is durable already.
+// It is best called once Serve has returned.
 func (e *Enclosure) Close() error {
 	e.stop()
 	stopped := make(chan struct{})

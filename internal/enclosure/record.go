@@ -126,12 +126,14 @@ func (r *ring) commit(record []byte, position, epoch uint64) error {
 	return r.sync()
 }
 
+var errUnreadableRecord = errors.New("the log cannot be replayed")
+
 // readIntact fails at a bad block, whose garbage would pass for the end of the log. Fast may
 // have the later records already, so a replay that ended there would leave older bytes over them.
 func (r *ring) readIntact(p []byte, offset int64) error {
 	bad, err := r.readAt(p, dataStart+offset)
 	if bad != nil {
-		return fmt.Errorf("%s cannot be replayed while its block at %d is unreadable", r.name, bad[0]*blockSize)
+		return fmt.Errorf("%w while the block at %d of %s is unreadable", errUnreadableRecord, bad[0]*blockSize, r.name)
 	}
 	return err
 }

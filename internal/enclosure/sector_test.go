@@ -10,7 +10,6 @@ import (
 
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/fabrictest"
-	"shoal/test/openbug"
 )
 
 var (
@@ -66,6 +65,7 @@ func TestABadBlockCanBeComparedAndWrittenInPart(t *testing.T) {
 	}
 
 	// The replay meets the same.
+	disk.kill()
 	r.stop()
 	disk.wearOut(fastName, dataStart)
 	onFakes(t, calm, disk).expectBytes(fabric.Fast, 0, want)
@@ -140,7 +140,7 @@ func TestADiskThatFailsEveryReadForAMomentLosesNothing(t *testing.T) {
 	}
 }
 
-// withLoggedWrites returns a stopped drive's disk, whose log begins with three records.
+// withLoggedWrites returns a killed drive's disk, whose log begins with three records.
 // Each fills two blocks, and writes the same place: with a, with b, and then with c.
 func withLoggedWrites(t *testing.T) *fakeDisk {
 	disk := newFakeDisk(1)
@@ -148,6 +148,7 @@ func withLoggedWrites(t *testing.T) *fakeDisk {
 	for _, letter := range []byte("abc") {
 		r.expect(nil, write(fabric.Fast, at(0, fill(letter, blockSize))))
 	}
+	disk.kill()
 	r.stop()
 	return disk
 }
@@ -169,15 +170,50 @@ func TestABadBlockInTheLogNeverEndsItsReplay(t *testing.T) {
 	}
 }
 
-func TestABlockOfTheLogThatStaysBadDoesNotCostTheWholeDrive(t *testing.T) {
-	openbug.Certain(t, "DRIVE1", "the drive does not open")
-	disk := withLoggedWrites(t)
-	disk.wearOut(logName, dataStart+2*blockSize)
-	r := onFakes(t, calm, disk, newFakeDisk(2))
-	if r.drive().Lost {
-		t.Fatal("the drive does not open")
+func TestACleanStopLeavesNothingInTheLog(t *testing.T) {
+	disk := newFakeDisk(1)
+	r := onFakes(t, calm, disk)
+	for _, letter := range []byte("abc") {
+		r.expect(nil, write(fabric.Fast, at(0, fill(letter, blockSize))))
 	}
-	r.expectBytes(fabric.Fast, 0, []byte(fill('c', blockSize)))
+	r.expect(nil, write(fabric.Fast, at(1<<20, "once this is acked, the others have been applied")))
+	r.stop()
+	disk.cutPower()
+	for block := range int64(6) {
+		disk.wearOut(logName, dataStart+block*blockSize)
+	}
+	onFakes(t, calm, disk).expectBytes(fabric.Fast, 0, []byte(fill('c', blockSize)))
+}
+
+func TestABlockOfTheLogThatStaysBadCostsOnlyItsRecord(t *testing.T) {
+	const letters = "abc"
+	for block := range 2*len(letters) + 1 { // Each record has two blocks, and the last block is beyond them.
+		t.Run(fmt.Sprint(block), func(t *testing.T) {
+			t.Parallel()
+			disk := newFakeDisk(uint64(block))
+			r := onFakes(t, calm, disk)
+			guard := fabric.Guard{Incarnation: r.drive().Incarnation, Epoch: 7}
+			r.expect(nil, &fabric.Op{Guard: guard, Into: make([]byte, 1)}) // which takes the log's first block
+			for i, letter := range []byte(letters) {
+				r.expect(nil, write(fabric.Fast, at(int64(i)*blockSize, fill(letter, blockSize))))
+			}
+			disk.cutPower()
+			r.stop()
+			disk.wearOutForGood(logName, dataStart+int64(1+block)*blockSize)
+
+			impatient := brisk
+			impatient.unreadableLog = brisk.quiet
+			r = onFakes(t, impatient, disk)
+			if epoch := r.awaitReopening(fabric.DriveReport{}).Epoch; epoch != 0 {
+				t.Errorf("the drive vouches for all before epoch %d", epoch)
+			}
+			for i, letter := range []byte(letters) {
+				if i != block/2 {
+					r.expectBytes(fabric.Fast, int64(i)*blockSize, []byte(fill(letter, blockSize)))
+				}
+			}
+		})
+	}
 }
 
 func TestABulkWriteThatDoesNotCureABadBlockIsRefused(t *testing.T) {

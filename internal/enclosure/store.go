@@ -59,15 +59,22 @@ func checkNames(dir directory) error {
 	return err
 }
 
+// A past is what a bay knows of the drive that it is about to open.
+type past struct {
+	// After a failure, the page cache may hold bytes that the disk does not, and is distrusted. So are the files.
+	hasFailed bool
+	// hasWaitedForLog says that records which still cannot be read are to be given up.
+	hasWaitedForLog bool
+}
+
 // openStore recovers the drive in dir under a new incarnation. If there is no
-// trace of a drive, it formats one of the given size. After a failure, the page
-// cache may hold bytes that the disk does not, and is distrusted. So are the files.
-func openStore(dir directory, size int64, afterFailure bool, log *slog.Logger) (*store, error) {
+// trace of a drive, it formats one of the given size.
+func openStore(dir directory, size int64, known past, log *slog.Logger) (*store, error) {
 	if err := checkNames(dir); err != nil {
 		return nil, err
 	}
 	s := newStore(dir, log)
-	err := s.recover(afterFailure)
+	err := s.recover(known)
 	if errors.Is(err, errUnusable) {
 		s.close()
 		if err := checkErasable(dir, err); err != nil {
@@ -164,7 +171,7 @@ func (s *store) areaSize(a *area) int64 {
 	return int64(s.super.size)
 }
 
-func (s *store) recover(afterFailure bool) error {
+func (s *store) recover(known past) error {
 	for i, a := range s.areas() {
 		if err := s.openFile(a, fileNames[i], false); err != nil {
 			return err
@@ -175,7 +182,7 @@ func (s *store) recover(afterFailure bool) error {
 		if err := a.file.Sync(); err != nil {
 			return err
 		}
-		if afterFailure {
+		if known.hasFailed {
 			if err := a.file.DropCache(); err != nil {
 				return err
 			}
@@ -192,13 +199,13 @@ func (s *store) recover(afterFailure bool) error {
 	s.fast.useSpares(s.super.spares)
 	s.fast.ballast.open(s.dir, s.log.size)
 	touched := s.checkUntouched() // before the replay touches Fast
-	if err := s.replay(); err != nil {
+	if known.hasFailed {
+		touched = errFailedWhileServing
+	}
+	if err := s.replay(known.hasWaitedForLog); err != nil {
 		return err
 	}
-	s.discontinuity = cmp.Or(touched, s.checkLabels())
-	if afterFailure {
-		s.discontinuity = errFailedWhileServing
-	}
+	s.discontinuity = cmp.Or(s.discontinuity, touched, s.checkLabels())
 	return nil
 }
 
@@ -225,21 +232,44 @@ func (s *store) readSuperblock() error {
 	return nil
 }
 
+// maxUnreadable bounds the times that a replay may pass a bad block. A log with more is a failed disk's.
+const maxUnreadable = 64
+
 // replay applies the log's intact prefix to Fast.
-func (s *store) replay() error {
+//
+// A bad block fails it, unless maySkip is set. It then goes on at the next record that can be
+// read. Only the places that the lost record wrote may be old afterwards. Nobody knows which
+// those are, so the drive vouches for nothing, and the cluster verifies all that it holds.
+func (s *store) replay(maySkip bool) error {
 	scratch := getBuffer(maxRecordSize)
 	defer scratch.release()
 	s.fast.isReplaying = true
 	defer func() { s.fast.isReplaying = false }()
 	s.log.incarnation = s.super.incarnation
+	s.start.head = s.super.tail
+	var unreadable int
+	var searchUntil uint64 // the last position at which the record after a lost one may begin
 	for position := s.super.tail; ; {
-		if s.start.head = position; s.fast.wipes.isEmpty() {
+		if s.fast.wipes.isEmpty() {
 			s.start.settledEpoch = s.super.epoch
 		}
 		record, epoch, err := s.log.load(position, scratch.bytes)
-		if record == nil {
+		switch {
+		case errors.Is(err, errUnreadableRecord) && maySkip && unreadable < maxUnreadable:
+			unreadable++
+			s.discontinuity = err
+			searchUntil = position + maxRecordSize
+		case err != nil:
 			return err
 		}
+		if record == nil && position < searchUntil {
+			position += blockSize
+			continue
+		}
+		if record == nil {
+			return nil
+		}
+		searchUntil = 0
 		patches, err := decodePatches(record[recordHeaderSize:], s.super.size)
 		if err != nil {
 			return fmt.Errorf("%w: %w", errUnusable, err)
@@ -249,6 +279,7 @@ func (s *store) replay() error {
 		}
 		s.super.epoch = epoch
 		position += uint64(padded(int64(len(record))))
+		s.start.head = position
 	}
 }
 
