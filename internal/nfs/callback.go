@@ -106,18 +106,34 @@ func (c callbacks) dialLockManager(r route) (net.Conn, error) {
 		return nil, err
 	}
 	defer portmapper.Close()
-	var args xdr.Encoder
-	args.Uint32(nlmProgram, nlmVersion, protocolTCP, 0)
 	deadline := time.Now().Add(c.timeout)
-	results, err := callClient(portmapper, deadline, service{program: portmapProgram, version: portmapVersion}, portmapGetPort, args)
+	port, err := askForPort(portmapper, deadline, nlmProgram, nlmVersion)
 	if err != nil {
-		return nil, fmt.Errorf("ask its portmapper: %w", err)
+		return nil, err
 	}
-	port := results.UpTo(math.MaxUint16)
 	if port == 0 {
 		return nil, errors.New("its portmapper knows no lock manager")
 	}
-	return c.dial(r, uint16(port))
+	// A balancer leads back to a front-end. No kernel serves NFS and NLM on one port, as that does.
+	nfsPort, err := askForPort(portmapper, deadline, nfsProgram, nfsVersion)
+	if err != nil {
+		return nil, err
+	}
+	if nfsPort == port {
+		return nil, errors.New("its address is a balancer's")
+	}
+	return c.dial(r, port)
+}
+
+// askForPort returns 0 if the program is not served.
+func askForPort(portmapper net.Conn, deadline time.Time, program, version uint32) (uint16, error) {
+	var args xdr.Encoder
+	args.Uint32(program, version, protocolTCP, 0)
+	results, err := callClient(portmapper, deadline, service{program: portmapProgram, version: portmapVersion}, portmapGetPort, args)
+	if err != nil {
+		return 0, fmt.Errorf("ask its portmapper: %w", err)
+	}
+	return uint16(results.UpTo(math.MaxUint16)), nil
 }
 
 func (c callbacks) dial(r route, port uint16) (net.Conn, error) {

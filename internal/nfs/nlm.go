@@ -166,10 +166,8 @@ func (r *request) doNLM(dated lock.Request, args *nlmArgs) (status nlmStatus, co
 	use := [...]lockUse{nlmTest: looks, nlmLock: takes, nlmCancel: givesUp, nlmUnlock: givesUp}[r.Procedure]
 	r.Args = args.atHandle
 	err = r.serveLock(args.lock(r.Procedure, r.Peer.Addr()), use, func(want lock.Lock) (err error) {
-		if !r.isBehindBalancer {
-			if want.Owner, err = r.locks.OwnerAt(r.ctx, want, r.Local); err != nil {
-				return err
-			}
+		if want.Owner, err = r.nlmOwner(want); err != nil {
+			return err
 		}
 		var succeeded bool
 		switch {
@@ -194,6 +192,18 @@ func (r *request) doNLM(dated lock.Request, args *nlmArgs) (status nlmStatus, co
 		return 0, nil, err
 	}
 	return status, conflict, nil
+}
+
+// nlmOwner tells apart the owners that have one address, host name and number.
+func (r *request) nlmOwner(want lock.Lock) (lock.Owner, error) {
+	switch {
+	case r.Relayed.From.IsValid():
+		// Machines behind one balancer may have the same name.
+		return r.locks.OwnerAt(r.ctx, want, r.Relayed.From, r.Relayed.To)
+	case r.isBehindBalancer:
+		return want.Owner, nil
+	}
+	return r.locks.OwnerAt(r.ctx, want, r.Local)
 }
 
 // lockOrBlock serves a LOCK whose client is willing to wait.

@@ -1,11 +1,17 @@
 package nfs
 
 import (
+	"log/slog"
 	"net"
 	"net/netip"
+	"strings"
 	"testing"
+	"time"
 
+	"shoal/internal/flow"
+	"shoal/internal/nfs/rpc"
 	nfs3 "shoal/internal/nfsclient"
+	"shoal/test/openbug"
 )
 
 // firstLockerAt is the first process to take a lock on one machine's mount of an address.
@@ -51,4 +57,60 @@ func TestALockFromBeforeAnUpgradeCanBeReleased(t *testing.T) {
 	equal(t, upgraded.ask(whole), nlmOK)
 	equal(t, upgraded.ask(whole.as(nlmUnlock)), nlmOK)
 	equal(t, rival.ask(whole), nlmOK)
+}
+
+// cloneAt is the first process to take a lock on a machine at 10.0.0.n, behind a balancer that says so.
+func (c *testCluster) cloneAt(frontend int, n byte) nlmClient {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	socket := must(net.Dial("tcp", listener.Addr().String()))
+	header := []byte("\r\n\r\n\x00\r\nQUIT\n\x21\x11\x00\x0c")
+	must(socket.Write(append(header, 10, 0, 0, n, 10, 0, 0, 50, 3, n, 8, 1)))
+	client := nfs3.Client{Transport: nfs3.NewConn(socket.(*net.TCPConn), 0)}
+	c.t.Cleanup(func() { client.Close() })
+	go c.servers[frontend].ServeConn(ctx, disguised{must(listener.Accept()), netip.MustParseAddrPort("127.0.0.1:700")})
+	return nlmClient{client, "ubuntu", 0, 3}
+}
+
+func TestMachinesOfOneNameExcludeEachOtherBehindABalancer(t *testing.T) {
+	c, _, _, whole := lockFixture(t, 0)
+	first, second := c.cloneAt(0, 1), c.cloneAt(0, 2)
+	equal(t, first.ask(whole), nlmOK)
+	equal(t, second.ask(whole), nlmDenied)
+	equal(t, second.ask(whole.as(nlmUnlock)), nlmOK)
+	equal(t, second.ask(whole), nlmDenied)
+	equal(t, c.cloneAt(1, 1).ask(whole.as(nlmUnlock)), nlmOK)
+	equal(t, second.ask(whole), nlmOK)
+}
+
+// One machine that connects again, and asks for a lock that it holds, sends the very same calls.
+func TestMachinesOfOneNameExcludeEachOtherBehindAProxyThatHidesThem(t *testing.T) {
+	openbug.Certain(t, "EDGE8", "both machines hold the lock")
+	c, _, _, whole := lockFixture(t, 0)
+	equal(t, c.firstLockerAt(0, "127.0.0.3").ask(whole), nlmOK)
+	if c.firstLockerAt(1, "127.0.0.3").ask(whole) == nlmOK {
+		t.Error("both machines hold the lock")
+	}
+}
+
+// The lock would be claimed for a waiter that never hears of it.
+func TestAFrontendBehindTheClientsAddressIsNotCalledBack(t *testing.T) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	own := listener.Addr().(*net.TCPAddr).AddrPort()
+	ports := portmap{
+		{service{nfsProgram, nfsVersion, protocolTCP}, uint32(own.Port())},
+		{service{nlmProgram, nlmVersion, protocolTCP}, uint32(own.Port())},
+	}
+	server := rpc.NewServer(slog.New(slog.DiscardHandler), flow.NewBudget(0),
+		rpc.Program{Number: portmapProgram, Version: portmapVersion, Serve: ports.serve})
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			server.ServeConn(t.Context(), conn)
+		}
+	}()
+	c := callbacks{timeout: time.Minute, portmapPort: own.Port()}
+	if _, err := c.dialLockManager(route{own.Addr(), own.Addr()}); err == nil || !strings.Contains(err.Error(), "balancer") {
+		t.Errorf("the call back began with %v", err)
+	}
 }

@@ -61,7 +61,7 @@ func TestAMountWorksThroughABalancer(t *testing.T) {
 }
 
 func TestLocksExcludeEachOtherBehindABalancer(t *testing.T) {
-	openbug.OnRequest(t, "EDGE8", `balancer: the twins: granted granted`)
+	skipUnlessLong(t)
 	runScript(t, "locks-behind-a-balancer.sh", "haproxy")
 }
 

@@ -1,0 +1,54 @@
+package rpc
+
+import (
+	"bufio"
+	"encoding/binary"
+	"io"
+	"net/netip"
+)
+
+// A balancer may begin a connection with a header of HAProxy's PROXY protocol, version 2:
+//
+//	| signature (12) | version and command | family and transport | length (2) | source | destination | ... |
+//
+// No call begins like that, since it would be far too large. Anybody can send such a header,
+// so it gives no rights. It only tells apart the clients that share the peer's address.
+const (
+	proxySignature = "\r\n\r\n\x00\r\nQUIT\n"
+	proxyCommand   = 0x21
+	proxyTCP4      = 0x11
+	proxyTCP6      = 0x21
+)
+
+// A Relayed is a client's own connection to a balancer, as that describes it.
+type Relayed struct{ From, To netip.Addr }
+
+// readProxyHeader consumes the header if there is one. Without one, or its addresses, it returns zero.
+func readProxyHeader(in *bufio.Reader) (Relayed, error) {
+	if mark, err := in.Peek(markSize); string(mark) != proxySignature[:markSize] {
+		return Relayed{}, err
+	}
+	var header struct {
+		Signature       [len(proxySignature)]byte
+		Command, Family byte
+		Length          uint16
+	}
+	if err := binary.Read(in, binary.BigEndian, &header); err != nil {
+		return Relayed{}, err
+	}
+	size := map[byte]int{proxyTCP4: 4, proxyTCP6: 16}[header.Family]
+	if header.Command != proxyCommand {
+		size = 0
+	}
+	if string(header.Signature[:]) != proxySignature || int(header.Length) < 2*size {
+		return Relayed{}, errNotACall
+	}
+	addresses := make([]byte, 2*size)
+	if _, err := io.ReadFull(in, addresses); err != nil {
+		return Relayed{}, err
+	}
+	from, _ := netip.AddrFromSlice(addresses[:size])
+	to, _ := netip.AddrFromSlice(addresses[size:])
+	_, err := in.Discard(int(header.Length) - len(addresses))
+	return Relayed{from.Unmap(), to.Unmap()}, err
+}
