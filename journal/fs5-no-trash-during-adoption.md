@@ -6,12 +6,16 @@ Found by the review of 7fcd523.
 
 **Cause.** A delete went by its directory's project alone, and the walk ended at its bound on depth.
 
-**Fix.** While a front-end knows that a project with a trash is being added, a delete in a directory with no project climbs to look for one. It learns of that within 2 s, as it does of quotas.
-To be sure at once, every delete outside projects would have to read one shared record. A removed tree is adopted before it is taken apart.
+**Fix.** While a project is being added, a delete in a directory with no project climbs to look for one, to any depth. A removed tree is adopted before it is taken apart.
+At first a front-end learnt of such a project only within 2 s, and deletes were final until then. Now the root directory counts the projects that have been begun,
+and every delete outside projects watches that count (`fs/adoptions.go`). Once such a project is full, creates, PUTs, new uploads and moves climb too, and are refused.
 A directory that is too deep for one walk gets another, and upkeep goes on to the other projects after an error.
 
-The quota still applies to a directory only once it has been reached.
+**Tests.** In `test/projects`: `ATrashHoldsFromTheFirstMoment`, `ATrashHoldsWhileItsProjectIsAdded`, `ATrashHoldsAtAnyDepthWhileItsProjectIsAdded`, `AQuotaHoldsWhileItsProjectIsAdded` and `ATreeOfAnyDepthCanBecomeAProject`.
 
-**Tests.** `TestATrashHoldsWhileItsProjectIsAdded` and `TestATreeOfAnyDepthCanBecomeAProject`, in `test/projects`.
+**Cost.** Every delete outside projects reads one shared page. In `test/costs` an NFS remove takes three more ops, and in a small directory three trips where it took two. An S3 DELETE costs what it did. Throughput was not measured.
+While a project is being added, each such delete reads the directories above it. The count is in a field that directories did not use, and needs no feature. A tool of an earlier build does not raise it, and is noticed within 2 s as before.
 
-**Cost.** While such a project is being added, each delete outside projects reads the directories above it, up to 1,024. No format has changed.
+**No fix left to try.** A file that has not been counted yet can grow past the quota, which a marked test shows. A WRITE carries only the file's handle, and a file does not know its directories.
+So until the walk has come to it, it cannot be told from a file outside the project. To refuse or hold all of those would stop every other writer in the cluster, for days if the tree is large.
+The outcome is the same as if the write had come just before the command. An upload in progress is adopted last, and its parts are let through until then in the same way.

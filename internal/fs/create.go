@@ -34,7 +34,7 @@ func (f *FS) writeBirth(ctx context.Context, b *birth, n inode) error {
 	if err := f.mayGrow(); err != nil {
 		return err
 	}
-	if err := f.mayAdd(&n); err != nil && !b.ignoresQuota {
+	if err := f.mayAdd(ctx, &n); err != nil && !b.ignoresQuota {
 		return err
 	}
 	f.numbers.births.Add(1)

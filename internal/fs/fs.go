@@ -46,7 +46,7 @@ type FS struct {
 	ledger  *project.Ledger
 
 	numbers     numbers
-	adoptions   adoptions
+	adoptions   atomic.Pointer[adoptions] // nil until the session has looked
 	leaps       leaps
 	blocks      blocks
 	reads       *turnstile

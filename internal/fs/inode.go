@@ -48,6 +48,7 @@ type inode struct {
 	lease    pathLease
 
 	// cuts counts the times that a file's size has been set, or an upload has changed.
+	// The root directory has another count here: see projectsBegun.
 	cuts uint64
 
 	// touches are the ids of a few requests that only set times to the present. See touch.

@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"shoal/internal/project"
 	"shoal/internal/txn"
@@ -27,8 +25,7 @@ import (
 //     they are adopted, and last the flag comes off. A directory with the flag cannot
 //     move, so whoever resumes the adoption finds all that is left to do.
 //
-// Until then an inode with no project may be in one. A delete, which needs to know of its
-// trash, and a link both climb the tree to find out.
+// Until then an inode with no project may be in one. Whoever needs to know climbs the tree: see adoptions.
 
 // ErrNested refuses a project that would lie inside another, or have one inside it.
 var ErrNested = errors.New("projects cannot be nested")
@@ -45,70 +42,16 @@ type Project struct {
 
 func (n *inode) isProjectTop() bool { return n.exists() && n.Project == n.Ino }
 
-// adoptions is what a session knows of the projects that are being added.
-type adoptions struct {
-	// pending says that a project with a trash was still being added when the session last looked.
-	pending   atomic.Bool
-	hasLooked atomic.Bool
-
-	mu sync.Mutex
-	// finished holds those whose tops need not be read again.
-	finished map[Ino]bool
-}
-
-// isAdopting looks first if the session has never done so, as a tool's has not. If that fails, it assumes so.
-func (f *FS) isAdopting(ctx context.Context) bool {
-	if !f.adoptions.hasLooked.Load() {
-		if _, err := f.RefreshProjects(txn.WithoutRequest(ctx)); err != nil {
-			return true
-		}
-	}
-	return f.adoptions.pending.Load()
-}
-
-// RefreshProjects renews what the session remembers of the projects, and returns them.
-func (f *FS) RefreshProjects(ctx context.Context) (map[project.ID]project.Project, error) {
-	a := &f.adoptions
-	projects, err := f.ledger.Refresh(ctx)
-	if err != nil {
-		return nil, translate(err)
-	}
-	f.leaps.forget()
-	finished := map[Ino]bool{}
-	var doubtful []Ino
-	a.mu.Lock()
-	for _, id := range slices.Sorted(maps.Keys(projects)) {
-		if a.finished[Ino(id)] {
-			finished[Ino(id)] = true
-		} else if projects[id].Trash > 0 {
-			doubtful = append(doubtful, Ino(id))
-		}
-	}
-	a.mu.Unlock()
-	tops, err := readInodes(f.db.View(ctx), doubtful)
-	if err != nil {
-		return nil, translate(err)
-	}
-	pending := false
-	for i, top := range tops {
-		finished[doubtful[i]] = !top.is(adopting)
-		pending = pending || top.is(adopting)
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.finished = finished
-	a.pending.Store(pending)
-	a.hasLooked.Store(true)
-	return projects, nil
-}
-
 // projectAbove returns the project of the nearest directory that has one, from dir upwards, or 0.
-func projectAbove(tx *txn.Tx, dir *inode) Ino {
+func projectAbove(tx *txn.Tx, dir *inode) Ino { return watchUpToProject(tx, dir).Project }
+
+// watchUpToProject returns that directory, or else the last that it has come to.
+func watchUpToProject(tx *txn.Tx, dir *inode) *inode {
 	sameParent := func(past, current *inode) bool { return past.parent == current.parent }
 	for depth := 0; dir.exists() && dir.Project == 0 && dir.parent != Root && depth < maxAncestors; depth++ {
 		dir = watchInode(tx, dir.parent, sameParent)
 	}
-	return dir.Project
+	return dir
 }
 
 // projectOfLink returns the project that a file has once it is linked into dir, or refuses that.
@@ -243,6 +186,7 @@ func (f *FS) configureProject(ctx context.Context, top Ino, change func(*project
 		}
 		tx.Refuse(f.mayGrow())
 		tx.Put(box.key(), f.newDropBox(box, top).encode())
+		countNewProject(tx)
 		tx.Rewrite(top.key(), inodeEdit(top, func(n *inode) error {
 			n.Project, n.dropBox = top, box
 			n.flags |= adopting

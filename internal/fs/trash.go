@@ -27,10 +27,7 @@ func wantsTrash(tx *txn.Tx, id Ino) bool { return project.WantsTrash(tx, project
 
 // unlinkToTrash does the work of unlink, if a trash is to keep what the slot names.
 func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChange, s *slot) bool {
-	id := d.Project
-	if id == 0 && f.isAdopting(ctx) {
-		id = projectAbove(tx, d.inode)
-	}
+	id := f.projectForDelete(ctx, tx, d.inode)
 	if s.kind == Directory {
 		dir := decodeInode(s.ino, tx.Get(s.ino.key()))
 		id = f.trashFor(ctx, tx, &dir, id)

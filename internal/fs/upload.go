@@ -131,6 +131,9 @@ func (f *FS) StartUpload(ctx context.Context, c Caller, bucket, key string, meta
 		if err := c.mayUseDir(dir, MayWrite|MayExecute); err != nil {
 			return err
 		}
+		if dir.Project == 0 { // The upload's inode names only its bucket.
+			tx.Refuse(f.withinPendingQuota(ctx, Root, dir.Ino))
+		}
 		n := inode{Attr: Attr{Ino: b.ino, Kind: Regular, UID: c.UID, Project: dir.Project}, flags: isUpload, parent: t.dirs[1]}
 		b.with = n.setBlob(meta)
 		f.prepare(ctx, tx, b, &n)

@@ -148,9 +148,12 @@ func (f *FS) withinQuota(id Ino) error {
 
 // mayAdd applies the quota to a new inode. An upload may always be completed,
 // since its parts have been counted already.
-func (f *FS) mayAdd(n *inode) error {
+func (f *FS) mayAdd(ctx context.Context, n *inode) error {
 	if n.upload != 0 {
 		return nil
+	}
+	if n.Project == 0 {
+		return f.withinPendingQuota(ctx, Root, n.parent)
 	}
 	return f.mayGain(n.Project, n.Ino, 0, n.Holes)
 }

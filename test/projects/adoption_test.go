@@ -2,6 +2,7 @@ package projects
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"shoal/internal/fs"
@@ -93,5 +94,60 @@ func TestAToolsDeleteGoesToTheTrashOfAProjectThatIsBeingAdded(t *testing.T) {
 	whileAdding(t, func(l *lab) {
 		l.Must(user{l.Start(), root}.removeTree("/p/other/d/f"))
 		l.expectTrash("/p", "/p/other/d/f")
+	})
+}
+
+// beginAdding lets a list /p as a project, if it gets so far before it is killed.
+func (l *lab) beginAdding(pause stack.Pause, s project.Settings) (isListed bool) {
+	pause(l.a.Host, func() error { return l.a.addProject("/p", s) })
+	l.a.Host.Kill()
+	p, err := l.b.Ledger().Get(l.Context(), project.ID(l.attr("/p").Ino))
+	l.Must(err)
+	return p.ID != 0
+}
+
+// The front-end has last looked at the projects just before the command began.
+func TestATrashHoldsFromTheFirstMoment(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(errors.Join(l.b.build("/", "p/ p/d/ p/d/f=1"), errorOf(l.b.Projects(l.Context()))))
+		if l.beginAdding(pause, withTrash) {
+			l.Must(l.b.remove("/p/d/f"))
+			l.expectTrash("/p", "/p/d/f")
+		}
+	})
+}
+
+func TestAQuotaHoldsWhileItsProjectIsAdded(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(l.b.build("/", "p/ p/d/ p/d/e/ p/d/empty= out/ out/f=1"))
+		if !l.beginAdding(pause, project.Settings{Quota: 1}) {
+			return
+		}
+		l.Must(l.b.write("/p/f", "full"))
+		l.recount(l.b)
+		l.Must(errorOf(l.b.Projects(l.Context())))
+		if l.either(l.b.write("/p/d/g", "more"), fs.ErrQuota) {
+			l.Error("a full project has taken a file")
+		}
+		l.refused(l.b.put("/p/d/g", "more"), fs.ErrQuota)
+		l.refused(errorOf(l.b.startUpload("/p/d/g")), fs.ErrQuota)
+		l.refused(l.b.rename("/out/f", "/p/d/g"), fs.ErrQuota)
+		l.Must(errors.Join(l.b.rename("/p/d/empty", "/p/d/e/empty"), l.b.write("/out/g", "1")))
+	})
+}
+
+func TestATrashHoldsAtAnyDepthWhileItsProjectIsAdded(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(l.b.mkdir("/p", 0o777))
+		bottom := l.dig("/p", "d", 1100)
+		_, _, err := l.b.Create(l.Context(), root, bottom, "f", fs.Spec{Kind: fs.Regular})
+		l.Must(err)
+		go l.a.addProject("/p", withTrash)
+		for l.attr("/p").Project == 0 {
+		}
+		l.a.Host.Kill()
+		l.Must(errorOf(l.b.Remove(l.Context(), root, bottom, "f")))
+		l.expectTrash("/p", "/p"+strings.Repeat("/d", 1100)+"/f")
 	})
 }

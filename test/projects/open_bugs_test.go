@@ -11,43 +11,6 @@ import (
 	"shoal/test/stack"
 )
 
-// beginAdding lets a list /p as a project, if it gets so far before it is killed.
-func (l *lab) beginAdding(pause stack.Pause, s project.Settings) (isListed bool) {
-	pause(l.a.Host, func() error { return l.a.addProject("/p", s) })
-	l.a.Host.Kill()
-	p, err := l.b.Ledger().Get(l.Context(), project.ID(l.attr("/p").Ino))
-	l.Must(err)
-	return p.ID != 0
-}
-
-// The front-end has last looked at the projects just before the command began.
-func TestATrashHoldsFromTheFirstMoment(t *testing.T) {
-	openbug.OnRequest(t, "FS5", `the trash holds "", want "/p/d/f"`)
-	atEveryWrite(t, func(l *lab, pause stack.Pause) {
-		l.Must(errors.Join(l.b.build("/", "p/ p/d/ p/d/f=1"), errorOf(l.b.Projects(l.Context()))))
-		if l.beginAdding(pause, withTrash) {
-			l.Must(l.b.remove("/p/d/f"))
-			l.expectTrash("/p", "/p/d/f")
-		}
-	})
-}
-
-func TestAQuotaHoldsWhileItsProjectIsAdded(t *testing.T) {
-	openbug.OnRequest(t, "FS5", `a full project has taken a file`)
-	atEveryWrite(t, func(l *lab, pause stack.Pause) {
-		l.Must(l.b.build("/", "p/ p/d/"))
-		if !l.beginAdding(pause, project.Settings{Quota: 1}) {
-			return
-		}
-		l.Must(l.b.write("/p/f", "full"))
-		l.recount(l.b)
-		l.Must(errorOf(l.b.Projects(l.Context())))
-		if l.either(l.b.write("/p/d/g", "more"), fs.ErrQuota) {
-			l.Error("a full project has taken a file")
-		}
-	})
-}
-
 func TestSparseFilesThatAreOlderThanAQuotaDoNotTurnItOff(t *testing.T) {
 	openbug.Certain(t, "FS10", `a project of 16 EiB is below its quota`)
 	playWithoutUpkeep(t, func(l *lab) {
@@ -93,5 +56,21 @@ func TestATreeThatWasPutBackAsideIsRestoredToItsPath(t *testing.T) {
 		l.Must(errorOf(l.a.Write(l.Context(), l.a.caller(), log, 1, []byte("2"))))
 		l.Must(l.b.restore("/p/run"))
 		l.expect("/p/run", "w=1", "log=12 w=1")
+	})
+}
+
+func TestAFileThatIsNotCountedYetCannotGrowInAFullProject(t *testing.T) {
+	openbug.OnRequest(t, "FS5", `a file has grown in a full project`)
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(l.b.build("/", "p/ p/d/ p/d/old="))
+		if !l.beginAdding(pause, project.Settings{Quota: 1}) {
+			return
+		}
+		l.Must(l.b.write("/p/f", "full"))
+		l.recount(l.b)
+		l.Must(errorOf(l.b.Projects(l.Context())))
+		if l.either(l.b.write("/p/d/old", "more"), fs.ErrQuota) {
+			l.Error("a file has grown in a full project")
+		}
 	})
 }
