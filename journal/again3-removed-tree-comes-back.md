@@ -6,9 +6,10 @@ Found by the tester of the fix.
 
 **Cause.** [TREE7's fix](tree7-copy-over-a-linked-file.md) judged every file by its ctime, which a client's unlink of another name moves. It also took the assertion against this out of a test.
 
-**Fix.** Such an unlink keeps the earlier ctime in the inode, every other change drops it, and the removal judges by it. The mtime would not do, since `cp -p` sets it back.
-Without the feature, or while metadata is so short that creates are refused, nothing is kept and the file still comes back. So it does if the other name is renamed first, which a marked test shows.
+**Fix.** Such an unlink, or a link or rename of another name, keeps the earlier ctime in the inode, every other change drops it, and the removal judges by it. The mtime would not do, since `cp -p` sets it back.
+At first that left out links and renames, and unlinks while metadata was short. With metadata at 90% the inode still may not grow, so the ctime then moves by only a nanosecond. Without the feature, the file still comes back.
 
-**Tests.** `TestLosingItsOtherNamesNeitherSparesAFileNorHidesAWrite`, and `TestAFileThatIsWrittenAfterItsTreesRemovalIsPutBack`, which has its assertion again. Both are in `test/projects`.
+**Tests.** In `test/projects`: `LosingItsOtherNamesNeitherSparesAFileNorHidesAWrite`, `RenamingAndDeletingAnotherNameOfAFileDoesNotBringItsRemovedTreeBack`,
+`LosingAnotherNameWhileMetadataIsFullDoesNotBringARemovedTreeBack`, and `AFileThatIsWrittenAfterItsTreesRemovalIsPutBack`, which has its assertion again.
 
-**Cost.** A new field of 8 bytes in such an inode, behind the feature `save-times`, so it takes `shoal upgrade`.
+**Cost.** A new field of 8 bytes in the inode of any file that has been linked, behind the feature `save-times`, so it takes `shoal upgrade`.

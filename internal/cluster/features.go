@@ -38,7 +38,7 @@ const ExactRestores Feature = "exact-restores"
 // knownFeatures says when it is off. See journal/user7-removed-lock-file.md.
 const HiddenLinks Feature = "hidden-links"
 
-// SaveTimes has an inode keep the ctime that it had before it lost one of several names.
+// SaveTimes has an inode keep the ctime that it had before one of several names changed.
 // knownFeatures says when it is off. See journal/again3-removed-tree-comes-back.md.
 const SaveTimes Feature = "save-times"
 

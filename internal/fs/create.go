@@ -271,7 +271,7 @@ func (f *FS) LinkBeside(ctx context.Context, c Caller, ino, dir Ino, name, besid
 			n.Links++
 			f.gainName(n, name)
 			n.claim()
-			n.changed(f.now())
+			f.namesChanged(c, n)
 			attr = n.Attr
 			return nil
 		})

@@ -29,7 +29,7 @@ type inode struct {
 
 	// namesLost counts the times that one of its names was moved or removed. See resolve.
 	namesLost uint64
-	// savedAt, if not 0, is an earlier Ctime, since which the file has only lost names. See lastSaved.
+	// savedAt, if not 0, is an earlier Ctime, since which only the file's names have changed. See lastSaved.
 	savedAt Time
 
 	verifier uint64

@@ -22,7 +22,7 @@ const (
 	// metadataLimit is the share of the cells that may be filled with anything.
 	metadataLimit = 0.85
 	// clearingLimit is the share that may be filled by changes which help to make
-	// room, but make an inode a few bytes longer. See mayWiden.
+	// room, but make an inode a few bytes longer, or keep a name in the trash. See mayWiden.
 	clearingLimit = 0.90
 	// bytesPerFile is about what a file with one extent takes in the cells.
 	bytesPerFile = 280
@@ -45,6 +45,12 @@ func (f *FS) Usage(ctx context.Context) (Usage, error) {
 		Bytes: data.Capacity, FreeBytes: data.Free,
 		Files: limit * cell.Size / bytesPerFile, FreeFiles: max(0, limit-used) * cell.Size / bytesPerFile,
 	}, translate(err)
+}
+
+// PretendMetadataIsFull lets tests reach metadataLimit and clearingLimit at once. It lasts until Usage is called.
+func (f *FS) PretendMetadataIsFull(tight, onlyDeletes bool) {
+	f.tight.Store(tight)
+	f.onlyDeletes.Store(onlyDeletes)
 }
 
 func (f *FS) mayGrow() error {

@@ -365,8 +365,11 @@ func (f *FS) relink(ctx context.Context, past *inode, dir Ino, name string, repl
 		}
 		if s.ino != 0 {
 			mayReplace := replace && s.kind != Directory && past.Kind != Directory
-			if !mayReplace || !f.unlinkToTrash(ctx, tx, Caller{}, &d, s) {
+			if !mayReplace {
 				return ErrExists
+			}
+			if isKept, err := f.unlinkToTrash(ctx, tx, Caller{}, &d, s); !isKept {
+				return cmp.Or(err, ErrExists)
 			}
 		}
 		if also != nil {
@@ -395,11 +398,15 @@ func (f *FS) relink(ctx context.Context, past *inode, dir Ino, name string, repl
 				n.flags |= past.flags & marked
 				n.flags &^= wasShut // One that is put back keeps it: see withoutEarlierLosses.
 			}
+			if n.is(removed) {
+				n.changed(f.now())
+			} else {
+				f.namesChanged(c, n)
+			}
 			n.flags &^= removed | removedWithTree | wasTreeTop | wasMarked
 			n.setFlag(wasTreeTop, past.is(detached))
 			n.parent, n.name, n.dying = dir, []byte(name), 0
 			n.claim()
-			n.changed(f.now())
 			return nil
 		})
 		f.setSlot(tx, Caller{}, s, past.link())

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"shoal/internal/cluster"
 	"shoal/internal/pace"
 	"shoal/internal/txn"
 )
@@ -114,14 +115,21 @@ func (r *removal) spares(tx *txn.Tx, s *slot) bool {
 	return n.Links == 1 && n.lastSaved() > cutoff
 }
 
-// lastSaved is a time since which nothing has happened to a file but the loss of names.
+// lastSaved is a time since which nothing has happened to a file but changes of its names.
 func (n *inode) lastSaved() Time { return cmp.Or(n.savedAt, n.Ctime) }
 
-// linkLostAt is the time to give a file that loses one of several names to c. The deletes of a removal
-// move its ctime only by the least step, so that it still tells whether a client has changed the file.
-func (f *FS) linkLostAt(c Caller) Time {
-	if c.removal != nil {
-		return 0
+// namesChanged moves the ctime of a file that gains, loses or changes one of several names. Another
+// may be in a removed tree, whose deletes must not take this for a write. So lastSaved stays: either the
+// inode keeps its ctime in savedAt, or the ctime moves only by the least step, which needs no room.
+func (f *FS) namesChanged(c Caller, n *inode) {
+	savedAt, now := n.savedAt, f.now()
+	hasField := f.session.Map().Has(cluster.SaveTimes)
+	lacksRoom := hasField && savedAt == 0 && f.onlyDeletes.Load()
+	if c.removal != nil || lacksRoom {
+		now = 0
+	} else if hasField {
+		savedAt = n.lastSaved()
 	}
-	return f.now()
+	n.changed(now)
+	n.savedAt = savedAt
 }

@@ -3,6 +3,8 @@ package fs
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -26,14 +28,14 @@ import (
 func wantsTrash(tx *txn.Tx, id Ino) bool { return project.WantsTrash(tx, project.ID(id)) }
 
 // unlinkToTrash does the work of unlink, if a trash is to keep what the slot names.
-func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChange, s *slot) bool {
+func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChange, s *slot) (isKept bool, _ error) {
 	id := f.projectForDelete(ctx, tx, d.inode)
 	if s.kind == Directory {
 		dir := decodeInode(s.ino, tx.Get(s.ino.key()))
 		id = f.trashFor(ctx, tx, &dir, id)
 	}
 	if !wantsTrash(tx, id) {
-		return false
+		return false, nil
 	}
 	if s.kind == Directory && d.Project == 0 {
 		noteTrashBelow(tx, d.inode)
@@ -47,8 +49,11 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 		}
 	}
 	past := decodeInode(s.ino, tx.Peek(s.ino.key()))
-	// When metadata is short, the reserve is for tombstones.
-	if past.hasOtherNames() && f.session.Map().Has(cluster.ExactRestores) && f.mayGrow() == nil {
+	if past.hasOtherNames() && f.session.Map().Has(cluster.ExactRestores) {
+		if f.onlyDeletes.Load() {
+			tx.Get(s.ino.key()) // The refusal must not rest on a hint.
+			return false, errNoRoomForName
+		}
 		name := inode{Attr: past.Attr}
 		trash(&name)
 		f.keepName(tx, &name)
@@ -70,8 +75,12 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 		}
 		return n.encode(), nil
 	})
-	return true
+	return true, nil
 }
+
+// errNoRoomForName refuses the delete of one name of several, when the rest of the reserve is
+// needed for tombstones. That delete would free nothing, and a restore would lack the name.
+var errNoRoomForName = fmt.Errorf("%w to keep a hard link in the trash; empty the trash, or turn it off", ErrNoSpace)
 
 func (n *inode) hasOtherNames() bool { return n.Kind != Directory && n.Links > 1 }
 
@@ -329,22 +338,26 @@ func (f *FS) FinishRemovalsAround(ctx context.Context, path string) error {
 		return err
 	}
 	paths := f.newAtlas()
+	var unfinished error
 	for _, top := range tops {
 		was, err := paths.pathIn(ctx, top.parent, top.name)
 		if err == nil && overlap(was, path) {
 			err = f.FinishRemoval(ctx, top.Ino)
 		}
-		if err != nil {
+		if errors.Is(err, errNoRoomForName) {
+			unfinished = err
+		} else if err != nil {
 			return err
 		}
 	}
-	return nil
+	return unfinished
 }
 
 // EmptyTrash deletes for good what is in the trash at a clean path or below it, and
 // returns that. It checks no permissions.
 func (f *FS) EmptyTrash(ctx context.Context, path string) (freed project.Usage, _ error) {
-	if err := f.FinishRemovalsAround(ctx, path); err != nil {
+	// A removal that waits for room must not keep this from making some.
+	if err := ignoring(f.FinishRemovalsAround(ctx, path), errNoRoomForName); err != nil {
 		return freed, err
 	}
 	items, err := f.trashAround(ctx, path)

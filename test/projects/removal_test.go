@@ -10,7 +10,6 @@ import (
 
 	"shoal/internal/fs"
 	"shoal/internal/project"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -397,10 +396,11 @@ func TestLosingItsOtherNamesNeitherSparesAFileNorHidesAWrite(t *testing.T) {
 }
 
 func TestRenamingAndDeletingAnotherNameOfAFileDoesNotBringItsRemovedTreeBack(t *testing.T) {
-	openbug.OnRequest(t, "AGAIN3", `holds "a/ a/idle=1 b/"`)
+	t.Parallel()
 	playWithoutUpkeep(t, func(l *lab) {
 		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/p", "a/ a/idle=1 b/"), l.b.link("/p/a/idle", "/p/b/idle")))
 		l.Must(errors.Join(l.b.removeTree("/p/a"), l.a.rename("/p/b/idle", "/p/b/renamed")))
+		l.Must(errors.Join(l.a.link("/p/b/renamed", "/p/b/linked"), l.a.remove("/p/b/linked")))
 		l.Must(errors.Join(l.a.remove("/p/b/renamed"), l.b.finishRemovals()))
 		l.expect("/p", "b/")
 	})
