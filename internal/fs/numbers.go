@@ -33,6 +33,9 @@ type numbers struct {
 
 func (i Ino) session() cluster.SessionID { return cluster.SessionID(i >> sessionShift) }
 
+// IsDirectory needs no read, since the number tells.
+func (i Ino) IsDirectory() bool { return i&fileBit == 0 }
+
 func firstIno(s cluster.SessionID) Ino { return Ino(s) << sessionShift }
 
 func (f *FS) fileIno(serial uint64) Ino { return firstIno(f.session.ID()) | fileBit | Ino(serial) }

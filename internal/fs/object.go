@@ -93,6 +93,17 @@ func (cond Condition) judge(tx *txn.Tx, to destination) error {
 	return cond(&o)
 }
 
+// asSeenBy shows cond no more of a file than a listing would show c. Otherwise c could
+// test guesses at the digest of a file that it may not read.
+func (cond Condition) asSeenBy(c Caller) Condition {
+	return func(current *Object) error {
+		if current != nil && !c.May(current.Attr, MayRead) {
+			current.Tag = nil
+		}
+		return cond(current)
+	}
+}
+
 // A path is a bucket, then the directories of a key, then its last name.
 type path struct {
 	dirs []string

@@ -130,7 +130,7 @@ func (f *FS) judgeSlot(tx *txn.Tx, c Caller, t trail, p path, s *slot, cond Cond
 			return err
 		}
 	}
-	if err := cond.judge(tx, object); err != nil {
+	if err := cond.asSeenBy(c).judge(tx, object); err != nil {
 		return err
 	}
 	// cond was shown nothing, so it has not agreed to the loss of what is there.

@@ -245,6 +245,28 @@ func (f *FS) PathOf(ctx context.Context, dir Ino) (string, error) {
 	return top + "/" + strings.Join(names, "/"), nil
 }
 
+// VisitAncestors visits the parent of a directory, and so on up to Root, until visit returns
+// false. It ends early at one that no longer exists, and fails with ErrStale if dir is such.
+func (f *FS) VisitAncestors(ctx context.Context, dir Ino, visit func(Ino) bool) error {
+	// viewDepth keeps the view small. It also ends any circle that renames between its reads have made.
+	const viewDepth = 256
+	view := f.db.View(ctx)
+	for depth := 0; dir != Root; depth++ {
+		if depth%viewDepth == 0 {
+			view.Forget()
+		}
+		n, err := viewInode(view, dir)
+		if err != nil && depth > 0 {
+			return ignoring(err, ErrStale)
+		}
+		if err != nil || !visit(n.parent) {
+			return err
+		}
+		dir = n.parent
+	}
+	return nil
+}
+
 // isWithin reports whether a clean path is top, or lies below it.
 func isWithin(path, top string) bool {
 	rest, ok := strings.CutPrefix(path, strings.TrimSuffix(top, "/"))

@@ -16,9 +16,6 @@ const (
 	createExclusive
 )
 
-// maxDepth bounds the climb from a directory to the root of its export.
-const maxDepth = 4096
-
 // decodeName reads a name or a path. One that is too long is for fs to refuse,
 // and is cut only so as not to be copied whole.
 func (r *request) decodeName() string {
@@ -39,7 +36,8 @@ func (r *request) lookup(dir fs.Ino) error {
 		r.failureAttr = dirAttr // by which the client knows how long to believe it
 	}
 	if err == nil && name == ".." {
-		err = r.checkInExport(found.Ino)
+		// To stop at the export's root is not enough: dir may just have been moved elsewhere.
+		err = r.checkInExport(found.Ino, 0)
 	}
 	if err != nil {
 		return err
@@ -49,25 +47,6 @@ func (r *request) lookup(dir fs.Ino) error {
 	r.putOptionalAttr(found)
 	r.putOptionalAttr(dirAttr)
 	return nil
-}
-
-// checkInExport keeps ".." from being a way out. Stopping at the export's root
-// is not enough: a client may hold a directory that has been moved elsewhere.
-func (r *request) checkInExport(dir fs.Ino) error {
-	if r.export.root == fs.Root {
-		return nil
-	}
-	for depth := 0; depth < maxDepth && dir != fs.Root; depth++ {
-		if dir == r.export.root {
-			return nil
-		}
-		parent, _, err := r.fs.Lookup(r.ctx, fs.Caller{}, dir, "..")
-		if err != nil {
-			return err
-		}
-		dir = parent.Ino
-	}
-	return fs.ErrAccess
 }
 
 func (r *request) create(dir fs.Ino) error {
@@ -171,6 +150,9 @@ func (r *request) decodeDestination() (dir fs.Ino, name string, err error) {
 	h, err := r.decodeHandle()
 	if err == nil && h.export != r.export.id {
 		err = errCrossExport
+	}
+	if err == nil {
+		err = r.checkHandleInExport(h.ino)
 	}
 	name = r.decodeName()
 	return h.ino, name, cmp.Or(r.Args.Err(), err)

@@ -117,8 +117,34 @@ func TestNoWayOutOfAnExport(t *testing.T) {
 	}
 
 	equal(t, rename(admin, inside, "sub", root, "moved"), nil)
-	refused(t, nfs3.ErrAccess)(client.Lookup(ctx, sub, ".."))
-	equal(t, len(must(client.ReadDirPlus(ctx, sub, nfs3.Cursor{}, 4096)).Entries[1].Handle), 0)
+	refused(t, nfs3.ErrStale)(client.Lookup(ctx, sub, ".."))
+	if page, err := client.ReadDirPlus(ctx, sub, nfs3.Cursor{}, 4096); !errors.Is(err, nfs3.ErrStale) {
+		equal(t, len(must(page, err).Entries[1].Handle), 0)
+	}
+}
+
+func TestTheHandlesOfADirectoryEndWhenItLeavesItsExport(t *testing.T) {
+	c := newCluster(t)
+	inside := c.share(Export{Path: "/data"})
+	admin, _, root := c.mountTwice()
+	client := c.dial(1, labUser)
+	top := must(client.Mount(ctx, "/data"))
+	moved := must(client.Mkdir(ctx, top, "moved", mode(0o777))).Handle
+	below := must(client.Mkdir(ctx, moved, "below", mode(0o777))).Handle
+	stays := must(client.Mkdir(ctx, top, "stays", mode(0o777))).Handle
+	file := must(client.Create(ctx, below, "file", mode(0o666))).Handle
+	must(client.Link(ctx, file, stays, "file"))
+
+	equal(t, rename(admin, inside, "moved", root, "outside"), nil)
+	time.Sleep(exportsExpiry)
+	for _, dir := range []nfs3.Handle{moved, below} {
+		everyProcedure(t, client, dir, nfs3.ErrStale, func(procedure) bool { return true })
+		refused(t, nfs3.ErrStale)(client.Link(ctx, file, dir, "link"))
+		equal[error](t, rename(client, stays, "file", dir, "renamed"), nfs3.ErrStale)
+	}
+
+	equal(t, rename(admin, root, "outside", inside, "back"), nil)
+	must(client.Lookup(ctx, below, "file"))
 }
 
 func TestReadOnlyExport(t *testing.T) {

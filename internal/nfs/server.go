@@ -62,6 +62,7 @@ type Server struct {
 	leasePace      leasePace
 	heldCalls      *semaphore.Weighted
 	exports        exportCache
+	exportedDirs   *otter.Cache[exportedDir, time.Time] // when each was seen
 	sealer         sealer
 	clusterID      uint64
 	frontends      func() []string
@@ -93,6 +94,7 @@ func NewServer(o Options) *Server {
 		logger:    cmp.Or(o.Logger, slog.Default()),
 		slowLines: rate.NewLimiter(slowLinesPerSecond, slowLinesAtOnce),
 
+		exportedDirs:     newExportedDirs(),
 		warnedCreates:    newWarnedCreates(),
 		isBehindBalancer: o.BehindBalancer,
 		unstableMemory:   o.Budget.Allowance(flow.Unstable),

@@ -117,6 +117,9 @@ func (r *request) serve() error {
 	return r.operation.run(r)
 }
 
+// listsByPrefix are the operations whose URL, if its prefix is not signed, would show its holder every name.
+var listsByPrefix = map[string]bool{"ListBuckets": true, "ListObjects": true, "ListObjectVersions": true, "ListMultipartUploads": true}
+
 func (r *request) authenticate() (err error) {
 	r.signature, err = sigv4.Parse(r.http, r.query)
 	if errors.Is(err, sigv4.ErrAnonymous) {
@@ -131,6 +134,9 @@ func (r *request) authenticate() (err error) {
 	}
 	if err = r.verifier.Verify(&r.signature, r.http, r.query, r.credential.Secret, r.began); err != nil {
 		return err
+	}
+	if r.signature.IsVersion2() && listsByPrefix[r.operation.name] {
+		return errInvalidRequest.saying("Signature Version 2 does not sign what a listing is to show. Use AWS4-HMAC-SHA256.")
 	}
 	r.caller.UID, r.caller.GID = r.credential.UID, r.credential.GID
 	r.caller.RightsChanged = r.credential.Changed

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	miniosigner "github.com/minio/minio-go/v7/pkg/signer"
 )
 
 func TestAPresignedChecksumCountsUnlessItIsThatOfNoBody(t *testing.T) {
@@ -20,4 +21,20 @@ func TestAPresignedChecksumCountsUnlessItIsThatOfNoBody(t *testing.T) {
 		r.want(want, replyOf(r.a.client.Do(put)))
 	}
 	r.wantContent("k", "content")
+}
+
+func TestAURLOfVersion2ListsNothingAndLastsAWeekAtMost(t *testing.T) {
+	const day = 24 * 60 * 60
+	r := newRig(t)
+	r.put("shared/k", "content")
+	key := must(r.credentials(t.Context()))
+	get := func(target string, seconds int64) reply {
+		unsigned := must(http.NewRequest("GET", r.a.server.URL+target, nil))
+		return replyOf(r.a.client.Do(miniosigner.PreSignV2(*unsigned, key.AccessKeyID, key.SecretAccessKey, seconds, false)))
+	}
+	r.want("200", get("/bucket/shared/k", 7*day))
+	r.want("AuthorizationQueryParametersError", get("/bucket/shared/k", 8*day))
+	for _, listing := range []string{"/?", "/bucket/?", "/bucket/?list-type=2&", "/bucket/?versions&", "/bucket/?uploads&"} {
+		r.want("InvalidRequest", get(listing+"prefix=shared", 60))
+	}
 }

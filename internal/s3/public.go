@@ -71,16 +71,43 @@ func (r *request) isPublic(a fs.Attr) (bool, error) {
 	return key.Rights(r.bucket)&access.Read != access.None && stranger.May(a, fs.MayRead), nil
 }
 
-// checkCannedACL refuses public-read in a bucket that is not public. Other values have been judged already.
+// checkCannedACL refuses an ACL that would not hold. Unknown values have been refused already.
 func (r *request) checkCannedACL() error {
-	if !strings.EqualFold(r.header(aclHeader), publicRead) {
+	canned := r.header(aclHeader)
+	if canned == "" {
 		return nil
 	}
-	public, err := r.isPublic(fs.Attr{Mode: 0o444})
-	if err == nil && !public {
+	isBucketPublic, err := r.isPublic(fs.Attr{Mode: 0o444})
+	wantsPublic := strings.EqualFold(canned, publicRead)
+	switch {
+	case err != nil || wantsPublic == isBucketPublic:
+		return err
+	case wantsPublic:
 		return errAccessDenied.saying("Only an operator can make a bucket public: shoal key grant %s %s=read", access.Anonymous, r.bucket)
 	}
-	return err
+	if exposed, err := r.makesSomethingPublic(); err != nil || !exposed {
+		return err
+	}
+	return errAccessDenied.saying("An operator has made this bucket public, so the ACL %s would not hold. Ask for %s, or use a directory of mode 0700.", canned, publicRead)
+}
+
+// makesSomethingPublic reports whether strangers could read what the request makes in a public bucket.
+func (r *request) makesSomethingPublic() (bool, error) {
+	switch r.operation.name {
+	case "CreateBucket":
+		_, err := r.findBucket()
+		if errors.Is(err, fs.ErrNoBucket) {
+			return true, nil
+		}
+		return false, err
+	case "PutObject", "CopyObject", "CreateMultipartUpload":
+		key, err := r.keys.Lookup(r.ctx, access.Anonymous)
+		if err != nil {
+			return false, err
+		}
+		return r.fs.CouldReadIfPut(r.ctx, fs.Caller{UID: key.UID, GID: key.GID}, r.bucket, r.key)
+	}
+	return false, nil
 }
 
 // subject returns the attributes of the object that the request names, or else of its bucket.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
+
 	"shoal/internal/access"
 	"shoal/internal/fs"
 	"shoal/internal/nfs/rpc"
@@ -193,4 +195,41 @@ func TestAPutOverAFileOfAnotherGroupOpensItToNobody(t *testing.T) {
 		owner.put("report", "second")
 		r.want("AccessDenied", keptOut.do(r.a, "GET", "/bucket/report", ""))
 	}
+}
+
+func TestAnObjectThatWouldBePublicCannotBePutAsPrivate(t *testing.T) {
+	const private = "X-Amz-Acl: private"
+	r := newRig(t)
+	r.want("200", r.do(r.a, "PUT", "/bucket/closed/k", "secret", private))
+	r.chmod("bucket/closed", 0o700)
+	r.grantToAnonymous(access.Read)
+
+	r.want("AccessDenied", r.do(r.a, "PUT", "/bucket/k", "secret", private))
+	r.want("AccessDenied", r.do(r.a, "PUT", "/bucket/new/k", "secret", "X-Amz-Acl: bucket-owner-full-control"))
+	r.want("AccessDenied", r.do(r.a, "PUT", "/bucket/k", "", private, "X-Amz-Copy-Source: bucket/closed/k"))
+	r.want("AccessDenied", r.do(r.a, "POST", "/bucket/k?uploads", "", private))
+	r.want("NoSuchKey", r.unsigned("GET /bucket/k"))
+
+	r.want("200", r.do(r.a, "PUT", "/bucket", "", private)) // It exists, so this changes nothing.
+	r.want("200", r.do(r.a, "PUT", "/bucket/closed/new/k", "secret", private))
+	r.want("AccessDenied", r.unsigned("GET /bucket/closed/new/k"))
+
+	if err := r.a.keys.Grant(t.Context(), access.Anonymous, "future", access.Read); err != nil {
+		t.Fatal(err)
+	}
+	r.want("AccessDenied", r.do(r.a, "PUT", "/future", "", private))
+}
+
+func TestAConditionTestsNoGuessAtAFileThatCannotBeRead(t *testing.T) {
+	r := newRig(t)
+	rightGuess := r.put("secret", "1234")
+	r.chmod("bucket/secret", 0o600)
+	r.symlink("link", "secret")
+	other := r.as(r.newKey(1001, map[string]access.Rights{bucket: access.ReadWrite}))
+	for _, key := range []string{"link", "secret"} {
+		r.want("PreconditionFailed", other.do(r.a, "PUT", "/bucket/"+key, "", "If-Match: "+rightGuess))
+		r.want("PreconditionFailed", other.do(r.a, "DELETE", "/bucket/"+key, "", "If-Match: "+rightGuess))
+	}
+	listed, err := other.aws(r.a).ListObjectsV2(t.Context(), &awss3.ListObjectsV2Input{Bucket: new(bucket), Prefix: new("secret")})
+	r.want("204", other.do(r.a, "DELETE", "/bucket/secret", "", "If-Match: "+*must(listed, err).Contents[0].ETag))
 }

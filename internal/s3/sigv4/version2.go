@@ -28,6 +28,9 @@ var signedParameters = []string{
 	"storageClass", "tagging", "torrent", "uploadId", "uploads", "versionId", "versioning", "versions", "website",
 }
 
+// IsVersion2 reports whether s covers only signedParameters.
+func (s *Signature) IsVersion2() bool { return s.isVersion2 }
+
 func parseVersion2(query url.Values) (Signature, error) {
 	s := Signature{
 		KeyID: query.Get("AWSAccessKeyId"), Presigned: true, isVersion2: true,
@@ -81,10 +84,18 @@ func (s *Signature) verifyVersion2(r *http.Request, query url.Values, hostBucket
 	}
 	for _, path := range paths {
 		if signedWithSHA1(s.value, secret, string(head)+path+signedQuery(query)) {
-			return nil
+			return checkLifeLeft(s.time.Sub(now))
 		}
 	}
 	return ErrMismatch
+}
+
+// checkLifeLeft gives a URL no longer a life than one of version 4. It does not say when it was signed.
+func checkLifeLeft(left time.Duration) error {
+	if left > maxLifetime+maxSkew {
+		return fmt.Errorf("%w: Expires must be at most a week ahead", ErrMalformedQuery)
+	}
+	return nil
 }
 
 func signedWithSHA1(claimed, secret, text string) bool {

@@ -40,7 +40,7 @@ status, body, headers = fetch(url)
 assert (status, body, headers["Content-Disposition"]) == (200, b"odd", 'attachment; filename="a b"')
 assert fetch(url, "DELETE")[0] == fetch(url.replace("run/", "ran/"))[0] == fetch(url + "&tagging")[0] == 403
 assert fetch(presign("get_object", expires=-5, Key="run/empty"))[0] == 403
-assert b"run/empty" in fetch(presign("list_objects", Prefix="run/"))[1]
+assert fetch(presign("list_objects", Prefix="run/"))[0] == 400  # its prefix is not signed
 url = presign("put_object", Key="up", ContentType="text/plain", Metadata={"step": "7"})
 assert fetch(url, "PUT", b"sent", **{"Content-Type": "text/plain", "x-amz-copy-source": "shared/run/empty"})[0] == 403
 assert fetch(url + "&x-amz-copy-source=shared/run/empty", "PUT", b"sent", **{"Content-Type": "text/plain"})[0] == 403
