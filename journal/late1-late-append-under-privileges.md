@@ -7,8 +7,9 @@ The tester of the fix for [KNOWN8](known8-resent-write.md) found it on real proc
 
 **Fix.** If that step extends the file, the write takes effect then, and drops the privileges as any write does.
 
-**Test.** `internal/fs`: `ALateAppendLeavesNoNewBytesUnderPrivileges`.
+That left the bytes of a killed append beyond the end of the file. They showed in place of zeros when a write or a truncate extended it.
+So now a write that extends a file changes its chunks and its size in one transaction, and so does each piece of a batch of unstable writes. The first rule stays for the writes of earlier builds.
 
-**Cost.** None.
+**Tests.** `internal/fs`: `ALateAppendLeavesNoNewBytesUnderPrivileges`, `AKilledAppendLeavesNoBytesInALaterHole` and `AKilledUnstableAppendLeavesNoBytesInALaterHole`.
 
-**What is left,** by reading, and as before: the bytes of a killed append stay beyond the end until the next truncate, and show if root itself extends the file past them.
+**Cost.** None where a file's last chunks share its inode's leaf, as they nearly always do. Elsewhere an append is a transaction over two leaves. No format has changed. Bytes that an earlier build has left beyond a file's end stay there.

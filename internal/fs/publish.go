@@ -156,9 +156,7 @@ func (f *FS) publish(ctx context.Context, file *unstableFile, batch []*unstableW
 		request.Absorb(w.request)
 	}
 	p := publication{fs: f, file: file, unfinished: map[string]uint64{}, left: slices.SortedFunc(slices.Values(batch), compareOffsets)}
-	p.end = p.left[len(batch)-1].end
 	for _, w := range batch {
-		p.bytes += w.end - w.offset
 		err = cmp.Or(err, w.err)
 	}
 	if err == nil {
@@ -187,18 +185,18 @@ func extentsOfWrites(writes []*unstableWrite) (list extents) {
 
 // A publication is a batch on its way into the tree: first the chunks, a leaf at a
 // time, and then the inode. If the last chunks share its leaf, one CAS changes both.
+// Chunks that extend the file never go without the inode: see Write.
 type publication struct {
-	fs    *FS
-	file  *unstableFile
-	left  []*unstableWrite // that the file does not point at yet, in order
-	end   int64            // of the last write
-	bytes int64            // of all the writes
+	fs   *FS
+	file *unstableFile
+	left []*unstableWrite // that the file does not point at yet, in order
+	// unnoted counts the bytes that the file points at, and that its inode does not tell of yet.
+	unnoted int64
 
 	// unfinished has the id of the last write that has left an unfinished receipt, by its key.
 	unfinished map[string]uint64
 
-	wroteInode bool
-	size       int64 // of the file, once the inode is written
+	size int64 // of the file, once the inode is written
 }
 
 func (p *publication) run(ctx context.Context) error {
@@ -207,8 +205,8 @@ func (p *publication) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if !p.wroteInode {
-		if err := p.fs.mergeIntoInode(ctx, p.file.seen.Ino, p.touch); err != nil {
+	if p.unnoted > 0 {
+		if err := p.fs.mergeIntoInode(ctx, p.file.seen.Ino, p.touch(0, p.unnoted)); err != nil {
 			return err
 		}
 	}
@@ -236,6 +234,7 @@ func (p *publication) writeNextChunks(ctx context.Context) error {
 	seen := &p.file.seen
 	ino := seen.Ino
 	var count int
+	var unnoted int64
 	var withInode bool
 	err := p.fs.run(ctx, func(tx *txn.Tx) error {
 		past, err := p.fs.watchForWrite(tx, p.file.writer, ino, func(past, current *inode) bool {
@@ -257,15 +256,19 @@ func (p *publication) writeNextChunks(ctx context.Context) error {
 			tx.Rewrite(ino.chunkKey(start), fillHoles(start, list.within(start, start+chunkSize)))
 			list = list.within(start+chunkSize, MaxFileSize)
 		}
-		withInode = count == len(p.left) && tx.Together(ino.key(), ino.chunkKey(p.left[0].offset))
+		end := p.left[count-1].end
+		isLastAndNear := count == len(p.left) && tx.Together(ino.key(), ino.chunkKey(p.left[0].offset))
+		withInode = isLastAndNear || end > past.Size
+		unnoted = p.unnoted
 		for _, w := range p.left[:count] {
+			unnoted += w.end - w.offset
 			if p.fs.findReceipt(tx, ino, w.offset, w.id) != nil {
 				return errRepeated
 			}
 			p.fs.leaveReceipt(ctx, tx, ino, w.offset, receipt{id: w.id, unfinished: !withInode, cuts: seen.cuts})
 		}
 		if withInode {
-			mergeInode(tx, ino, p.touch)
+			mergeInode(tx, ino, p.touch(end, unnoted))
 		}
 		return nil
 	})
@@ -278,7 +281,10 @@ func (p *publication) writeNextChunks(ctx context.Context) error {
 		}
 	}
 	p.left = p.left[count:]
-	p.wroteInode = withInode
+	p.unnoted = unnoted
+	if withInode {
+		p.unnoted = 0
+	}
 	return nil
 }
 
@@ -318,15 +324,17 @@ func fillHoles(start int64, top extents) txn.Edit {
 	}
 }
 
-// touch is the edit of the inode. It also leaves the batch's stamp there, which stops
-// a truncate that was given up before the writes were sent.
-func (p *publication) touch(n *inode) error {
-	if !p.file.seen.stillHoldsFor(n) {
-		return errFileChanged
+// touch returns the edit of the inode, for so many bytes up to end. It also leaves the batch's
+// stamp there, which stops a truncate that was given up before the writes were sent.
+func (p *publication) touch(end, bytes int64) func(*inode) error {
+	return func(n *inode) error {
+		if !p.file.seen.stillHoldsFor(n) {
+			return errFileChanged
+		}
+		n.modified(p.fs.now())
+		n.setSize(max(n.Size, end))
+		n.noteWritten(bytes)
+		p.size = n.Size
+		return nil
 	}
-	n.modified(p.fs.now())
-	n.setSize(max(n.Size, p.end))
-	n.noteWritten(p.bytes)
-	p.size = n.Size
-	return nil
 }

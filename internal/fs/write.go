@@ -112,7 +112,9 @@ func checkWrite(offset int64, data []byte) error {
 // Write stores data, which it does not keep, and then points the file at it.
 //
 // Where the chunks share the inode's leaf, as the last ones do, one CAS changes both.
-// Elsewhere the chunks go first, and the inode follows. It must, even if another writer has
+// A write that extends the file always changes both at once. If its front-end died in between,
+// its bytes would lie beyond the end, and show when the file was next extended.
+// Otherwise the chunks go first, and the inode follows. It must, even if another writer has
 // just moved its times. A client keeps its cache for as long as the replies to its own
 // changes account for all that the times have done, so no ctime may stand for two writes.
 //
@@ -180,8 +182,8 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 			grantedIn = past.Project
 		}
 		// Nobody may see new bytes under the old size, tag or privileges.
-		straddles := offset < past.Size && past.Size < end
-		atOnce = isAppend || straddles || past.isVouchedFor() || tx.Together(ino.key(), ino.chunkKey(offset))
+		// Only a cut shortens the file, so a write that does not extend past never will.
+		atOnce = isAppend || end > past.Size || past.isVouchedFor() || tx.Together(ino.key(), ino.chunkKey(offset))
 		needsStamp := !atOnce && !stamped && (past.is(mtimePinned) || !tx.IsStamped(ino.key()))
 		if needsStamp || d.extents == nil {
 			tx.Forget()

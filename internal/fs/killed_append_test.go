@@ -5,13 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
 // A front-end dies in an append, which leaves the size as it was. Another client then extends the file.
 func TestAKilledAppendLeavesNoBytesInALaterHole(t *testing.T) {
-	openbug.OnRequest(t, "LATE1", `the hole holds the bytes of the killed append`)
 	for _, how := range []string{"write", "truncate"} {
 		t.Run(how, func(t *testing.T) {
 			atEveryStep(t, "f=good", func(s *scene, pause stack.Pause) {
@@ -32,4 +30,23 @@ func TestAKilledAppendLeavesNoBytesInALaterHole(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAKilledUnstableAppendLeavesNoBytesInALaterHole(t *testing.T) {
+	atEveryStep(t, "", func(s *scene, pause stack.Pause) {
+		s.do(s.create("f"))
+		s.do(s.write("f", 0, string(pieces("a"))))
+		s.scatter()
+		ino := s.ino("f")
+		s.hold(s.a, ino, 1, "b")
+		pause(s.a.Host, func() error {
+			_, _, err := s.a.Commit(s.Context(), ino)
+			return err
+		})
+		s.evict()
+		if s.stat("f").Size == piece {
+			s.do(s.truncate("f", 2*piece))
+			s.expectPieces(s.b, ino, "a.")
+		}
+	})
 }
