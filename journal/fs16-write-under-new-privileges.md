@@ -5,10 +5,12 @@ user's bytes, was still setuid root, and had the same ctime. The review of 7fcd5
 
 **Cause.** A write only watches the inode, and a change of mode fenced nothing. The write's second step was then refused without touching the inode.
 
-**Fix.** A SETATTR that sets setuid or setgid on a file fences its chunks before it is acked, as a truncate does. The second step of a write is [never refused](known8-resent-write.md), so it always moves the ctime.
+**Fix.** A SETATTR that sets setuid or setgid on a file fences its chunks before it is acked, as a truncate does.
+So does one that may take away somebody's right to write it. At first those did not, and a paused write landed after a `chmod a-w`, a `chown` or a `chgrp`.
+A paused create in a busy directory had the same hole, so a change of that directory's mode or owner fences its entries.
+The second step of a write is [never refused](known8-resent-write.md), so it always moves the ctime.
 To drop the privileges in that step would have undone the newer `chmod`, which `AWokenWriteKeepsANewerMtimeAndMode` forbids.
 
-**Test.** `internal/fs`: `AWokenWritePutsNoBytesUnderNewPrivileges`.
+**Tests.** `internal/fs`: `AWokenWritePutsNoBytesUnderNewPrivileges`, `AWokenWriteDoesNotLandAfterItsRightHasBeenTakenAway` and `AWokenCreateDoesNotLandAfterItsRightHasBeenTakenAway`.
 
-**Cost.** Such a SETATTR takes a swap for each leaf of the file's chunks. Not measured. Other changes of mode or owner fence nothing, since files may be huge. So a write that was
-allowed when it was checked may still land after a `chmod a-w`, as through a descriptor that was opened before.
+**Cost.** Such a SETATTR takes a swap for each leaf of the file's chunks, or about one for 30 MiB, up to 64 at a time. In a wide directory that was busy in the last two minutes it takes 1,024 or more. Not measured.

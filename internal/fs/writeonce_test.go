@@ -169,6 +169,48 @@ func TestAWokenWritePutsNoBytesUnderNewPrivileges(t *testing.T) {
 	}
 }
 
+func TestAWokenWriteDoesNotLandAfterItsRightHasBeenTakenAway(t *testing.T) {
+	user := fs.Caller{UID: 1000, GID: 1000}
+	for name, c := range map[string]struct{ before, after fs.Change }{
+		"chmod": {fs.Change{Mode: new(uint32(0o666))}, fs.Change{Mode: new(uint32(0o444))}},
+		"chown": {fs.Change{UID: &user.UID}, fs.Change{UID: new(uint32(0))}},
+		"chgrp": {fs.Change{Mode: new(uint32(0o664)), GID: &user.GID}, fs.Change{GID: new(uint32(0))}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atEveryStep(t, "f=good", func(s *scene, pause stack.Pause) {
+				_, err := s.b.SetAttr(s.Context(), root, s.ino("f"), c.before)
+				s.Must(err)
+				writing := s.interrupt(pause, s.write("f", 0, "evil"), resent(user))
+				time.Sleep(time.Second)
+				_, err = s.b.SetAttr(s.Context(), s.caller(), s.ino("f"), c.after)
+				s.Must(err)
+				checked := s.picture()
+				s.either(writing.Wake(), fs.ErrAccess, fs.ErrTooOld)
+				s.expect(checked)
+			})
+		})
+	}
+}
+
+// Those who change a busy directory only watch its inode, as a write does a file's.
+func TestAWokenCreateDoesNotLandAfterItsRightHasBeenTakenAway(t *testing.T) {
+	atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
+		chmod := func(mode uint32) {
+			_, err := s.b.SetAttr(s.Context(), s.caller(), s.ino("d"), fs.Change{Mode: &mode})
+			s.Must(err)
+		}
+		chmod(0o777)
+		s.makeBusy("d")
+		s.scatter()
+		creating := s.interrupt(pause, s.create("d/f"), resent(fs.Caller{UID: 1000, GID: 1000}))
+		time.Sleep(time.Second)
+		chmod(0o555)
+		checked := s.picture()
+		s.either(creating.Wake(), fs.ErrAccess, fs.ErrTooOld)
+		s.expect(checked)
+	})
+}
+
 // The bytes may be stored already, but beyond the end, where root does not see them.
 func TestALateAppendLeavesNoNewBytesUnderPrivileges(t *testing.T) {
 	for _, fate := range []string{"woken", "resent"} {
