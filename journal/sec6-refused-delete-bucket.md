@@ -4,8 +4,12 @@
 
 **Cause.** `RemoveBucket` emptied the bucket before it judged the right to the bucket itself, and judged the rights to each directory only when it got there.
 
-**Fix.** Both are checked before anything goes. The emptying is still not one transaction: if a file or a mode arrives during it, the request is refused after some links have gone. Only a caller with the right to remove them all can cause that.
+**Fix.** Both are checked before anything goes. That left a file or a mode that arrived during the emptying, which had the request refused after some links had gone.
+So the request now closes every directory of the bucket, checks again, and only then deletes (`fs/closing.go`). Changes that come meanwhile are told to try again.
+Only a caller who has passed the first check closes anything. The emptying is still not one transaction, so a request that gets no answer or a 503 may have done a part of it, and its repetition does the rest.
 
-**Test.** `internal/s3`: `ADeleteBucketThatIsRefusedDeletesNothing`. `ADeleteBucketThatAnObjectInterruptsDeletesNothing` shows what remains, and is marked as expected to fail.
+**Tests.** `internal/s3`: `ADeleteBucketThatIsRefusedDeletesNothing` and `ADeleteBucketThatAnObjectInterruptsDeletesNothing`.
+`internal/fs`: `ARemovalOfABucketThatIsRefusedHasDeletedNothing` and `ABucketOpensAgainIfItsRemovalDies`.
 
-**Cost.** Unless it is root's, the request reads each link and directory once more. Not measured.
+**Cost.** The request reads each link and directory several times, and each directory costs about three more swaps. Not measured. If its front-end stops, the bucket takes no changes until that is evicted, which takes about 6 s.
+The mark is in a field that directories did not use, and needs no feature: a front-end of an earlier build ignores it, as if there were none.

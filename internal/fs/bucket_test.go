@@ -46,7 +46,45 @@ func TestAnEmptyDirectoryThatAppearsMeanwhileDoesNotKeepABucket(t *testing.T) {
 	atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
 		mkdir := s.mkdir("e")
 		sleeper := s.interrupt(pause, s.removeBucket, root)
-		s.either(mkdir(s.b, root), fs.ErrStale)
+		s.either(mkdir(s.b, root), fs.ErrStale, fs.ErrTooOld)
 		s.Must(sleeper.Wake())
+	})
+}
+
+func TestARemovalOfABucketThatIsRefusedHasDeletedNothing(t *testing.T) {
+	for name, arrive := range map[string]func(*scene) request{
+		"a key":    func(s *scene) request { return s.put("e/new/f", "1") },
+		"a marker": func(s *scene) request { return s.put("e/", "") },
+		"a file":   func(s *scene) request { return s.create("e/f") },
+		"a rename": func(s *scene) request {
+			return func(f *stack.Frontend, c fs.Caller) error {
+				_, _, err := f.Rename(s.Context(), c, fs.Root, bucket, fs.Root, "moved")
+				return err
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atEveryStep(t, "d/ e/", func(s *scene, pause stack.Pause) {
+				top, d, change := s.ino("."), s.ino("d"), arrive(s)
+				sleeper := s.interrupt(pause, s.removeBucket, root)
+				s.either(change(s.b, root), fs.ErrStale, fs.ErrTooOld, fs.ErrNoBucket, fs.ErrNotFound)
+				if s.either(sleeper.Wake(), fs.ErrNotEmpty, fs.ErrNoBucket) {
+					return
+				}
+				// Both are still there, and are open again.
+				for _, dir := range []fs.Ino{top, d} {
+					_, _, err := s.b.Create(s.Context(), root, dir, "later", fs.Spec{Kind: fs.Regular})
+					s.Must(err)
+				}
+			})
+		})
+	}
+}
+
+func TestABucketOpensAgainIfItsRemovalDies(t *testing.T) {
+	atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
+		s.interrupt(pause, s.removeBucket, root)
+		s.evict()
+		s.either(s.put("d/f", "1")(s.b, s.caller()), fs.ErrNoBucket)
 	})
 }

@@ -314,6 +314,13 @@ var errHoldsKeys = fmt.Errorf("%w: it holds keys", ErrNotEmpty)
 
 // pruneBelow empties a directory that holds nothing but directories and links that may go.
 func (f *FS) pruneBelow(ctx context.Context, c Caller, dir Ino, mayGo func(*inode) bool) error {
+	if err := f.mayPruneBelow(ctx, c, dir, mayGo); err != nil {
+		return err
+	}
+	return f.pruneLevels(ctx, c, dir, mayGo, maxKeyDepth)
+}
+
+func (f *FS) mayPruneBelow(ctx context.Context, c Caller, dir Ino, mayGo func(*inode) bool) error {
 	view := f.db.View(ctx)
 	n, err := viewInode(view, dir)
 	if err != nil {
@@ -322,10 +329,7 @@ func (f *FS) pruneBelow(ctx context.Context, c Caller, dir Ino, mayGo func(*inod
 	if occupied, err := f.holdsKeys(ctx, view, &n, mayGo, maxKeyDepth); err != nil || occupied {
 		return cmp.Or(translate(err), errHoldsKeys)
 	}
-	if err := f.mayEmpty(ctx, c, n.Attr, maxKeyDepth); err != nil {
-		return err
-	}
-	return f.pruneLevels(ctx, c, dir, mayGo, maxKeyDepth)
+	return f.mayEmpty(ctx, c, n.Attr, maxKeyDepth)
 }
 
 // mayEmpty checks that c has the rights for all that pruneLevels would do. Otherwise a
@@ -401,14 +405,9 @@ func (f *FS) RemoveBucket(ctx context.Context, c Caller, bucket string) error {
 	ctx = f.begin(ctx, c)
 	for round := 1; ; round++ {
 		ino, err := f.findBucket(ctx, c, bucket)
-		// Nothing may go for a caller whom remove will then refuse.
-		if err == nil && f.mayRemoveBucket(ctx, c, ino) {
-			err = f.pruneBelow(ctx, c, ino, func(n *inode) bool { return !n.is(marked) })
-		}
-		holdsKeys := errors.Is(err, errHoldsKeys)
-		// A bucket that holds keys is refused by remove too, which leaves a trace of that.
-		if err == nil || errors.Is(err, ErrNotEmpty) {
-			_, err = f.remove(ctx, c, Root, bucket, entry{}, requireDirectory)
+		var holdsKeys bool
+		if err == nil {
+			holdsKeys, err = f.emptyAndRemove(ctx, c, bucket, ino)
 		}
 		switch {
 		case err == nil:
@@ -421,6 +420,47 @@ func (f *FS) RemoveBucket(ctx context.Context, c Caller, bucket string) error {
 			return err
 		}
 	}
+}
+
+// emptyAndRemove is one round of RemoveBucket. See closing.go.
+func (f *FS) emptyAndRemove(ctx context.Context, c Caller, name string, bucket Ino) (holdsKeys bool, _ error) {
+	closure := &closure{f: f, bucket: bucket}
+	defer closure.open()
+	c.emptiesBucket = true
+	err := f.emptyBucket(ctx, c, name, closure)
+	holdsKeys = errors.Is(err, errHoldsKeys)
+	if errors.Is(err, errClosedByAnother) {
+		return false, ErrTooOld
+	}
+	// A bucket that holds keys is refused by remove too, which leaves a trace of that.
+	if err == nil || errors.Is(err, ErrNotEmpty) {
+		_, err = f.remove(ctx, c, Root, name, entry{}, requireDirectory)
+	}
+	return holdsKeys, err
+}
+
+// emptyBucket deletes nothing for a caller whom remove will then refuse.
+func (f *FS) emptyBucket(ctx context.Context, c Caller, name string, closure *closure) error {
+	bucket := closure.bucket
+	mayGo := func(n *inode) bool { return !n.is(marked) }
+	// A request that is bound to be refused must hold up no writer.
+	if !f.mayRemoveBucket(ctx, c, bucket) {
+		return nil
+	}
+	if err := f.mayPruneBelow(ctx, c, bucket, mayGo); err != nil {
+		return err
+	}
+	if page, err := f.ReadDir(ctx, Caller{}, bucket, 0, 1); err != nil || len(page.Entries) == 0 {
+		return err
+	}
+	if err := closure.closeAll(ctx); err != nil || !f.mayRemoveBucket(ctx, c, bucket) {
+		return err
+	}
+	// It may have been renamed before it was closed.
+	if named, err := f.findBucket(ctx, c, name); err != nil || named != bucket {
+		return err
+	}
+	return f.pruneBelow(ctx, c, bucket, mayGo)
 }
 
 func (f *FS) mayRemoveBucket(ctx context.Context, c Caller, bucket Ino) bool {

@@ -48,7 +48,7 @@ type inode struct {
 	lease    pathLease
 
 	// cuts counts the times that a file's size has been set, or an upload has changed.
-	// The root directory has another count here: see projectsBegun.
+	// Directories keep other numbers here: see projectsBegun and closedBy.
 	cuts uint64
 
 	// touches are the ids of a few requests that only set times to the present. See touch.
@@ -324,7 +324,7 @@ func (n *inode) claim() {
 func (n *inode) sameAccess(o *inode) bool {
 	const placeFlags = removed | wasShut
 	samePlace := n.Ino == o.Ino && n.Project == o.Project && n.flags&placeFlags == o.flags&placeFlags
-	samePlace = samePlace && n.isHiddenDir() == o.isHiddenDir()
+	samePlace = samePlace && n.isHiddenDir() == o.isHiddenDir() && n.closedBy() == o.closedBy()
 	return samePlace && n.Mode == o.Mode && n.UID == o.UID && n.GID == o.GID && n.Shared == o.Shared
 }
 

@@ -5,12 +5,10 @@ import (
 	"testing"
 
 	"shoal/internal/fs"
-	"shoal/test/openbug"
 )
 
-// DeleteBucket removes links one by one. An object that arrives meanwhile has it refused halfway.
+// DeleteBucket removes links one by one. An object that arrives meanwhile must not have it refused halfway.
 func TestADeleteBucketThatAnObjectInterruptsDeletesNothing(t *testing.T) {
-	openbug.OnRequest(t, "SEC6", `was refused, and \d+ links have gone`)
 	const links = 500
 	r := newRig(t)
 	for i := range links {
