@@ -115,8 +115,7 @@ In a scenario that begins with `map/`, a fault strikes only the hardware, and pa
 Such a search also keeps the marks by which a rebuild passes over a cell. Its further faults are in `check_policy_test.go`: outages, drives that are given up and reopened, drains,
 full hosts, and having no free slab. In every state the cell must be readable as things stand, unless a drive is silent, and must serve every call once all are back.
 
-Silent drives do not count against the two, so a call may fail while they are away, but may never lie. The exception is a header that was zeroed or garbled. A mender's reservation can then
-hide the damage, so a drive that has been away does count there, as [the promises](../docs/promises.md) say.
+Silent drives do not count against the two, so a call may fail while they are away, but may never lie. Since [REPAIR7](repair7-zeroed-page-with-copies-away.md), that holds beside a zeroed or garbled header too.
 The map learns of a fault at once, and of rot only from a call that runs alone. Sessions still keep old maps.
 
 ## The layers above

@@ -36,6 +36,9 @@ type findings struct {
 
 func (s *Store) audit(g group) (findings, error) {
 	replicas, err := s.survey(g)
+	if err == nil && !g.hasSoundFullMember(replicas) {
+		err = s.confirmUnwritten(g)
+	}
 	if err != nil {
 		return findings{}, err
 	}

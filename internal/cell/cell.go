@@ -19,7 +19,8 @@
 //  8. A version is copied only in the epoch that made it, and each member notes that
 //     epoch, so that any one of them can say what a restarted one may lack: see recent.go.
 //  9. While a member that has left may return, a version of an earlier configuration is
-//     reissued before it is returned, and only a Full member can vouch for a page.
+//     reissued before it is returned, and only a Full member can vouch for a page. It vouches
+//     for a blank one only if its mark agrees.
 //
 // There is one exception to the first rule. If a third copy cannot be made, because no drive
 // has a slab or a member's host is full, reads go on from the copies that exist: see cramped.go.

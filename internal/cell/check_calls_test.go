@@ -90,6 +90,8 @@ type order struct {
 	drive uint8
 	chart chartID
 	into  int
+	// These concern the cell's mark, which is kept apart from its page.
+	setsMark, readsMark bool
 }
 
 // A reply is what came of an order. The zero value is none yet.
@@ -233,7 +235,8 @@ func (m *machine) replay(c call, past []exchange) stepID {
 		rotten     uint8
 	}
 	var key any = p
-	if s := &p.at; !s.returned && !p.within("condemn") && !slices.ContainsFunc(s.orders, func(o orderID) bool { return m.order(o).Patches != nil }) {
+	comparesReads := p.within("condemn") || p.within("confirmUnwritten")
+	if s := &p.at; !s.returned && !comparesReads && !slices.ContainsFunc(s.orders, func(o orderID) bool { return m.order(o).Patches != nil }) {
 		c.hint, c.hintConfig = 0, 0
 		k := memory{c, p.stack, [maxMembers]orderID{}, p.bid, min(p.edits, 2), p.nonce(), s.chart, s.hint, s.hintConfig, s.rotten}
 		copy(k.orders[:], s.orders)
@@ -313,14 +316,17 @@ func (p *puppet) Do(m *cluster.Map, ops []cluster.Op) {
 }
 
 func (m *machine) orderID(under *cluster.Map, op cluster.Op) orderID {
-	o := order{fabric.Op{Verb: op.Verb}, uint8(op.Drive), chartID(under.NextSession), len(op.Into)}
+	o := order{Op: fabric.Op{Verb: op.Verb}, drive: uint8(op.Drive), chart: chartID(under.NextSession), into: len(op.Into)}
+	o.readsMark = len(op.Into) == markSize
 	o.Compare.Data = slices.Clone(op.Compare.Data)
 	key := fmt.Append(nil, o.Verb, o.drive, o.chart, o.into, string(o.Compare.Data))
 	for _, patch := range op.Patches {
-		if len(patch.Data) == markSize {
-			continue // the model always scrubs the cell, and so needs no marks
-		}
 		patch.Offset -= op.Offset
+		if isInMark := patch.Offset < 0 || patch.Offset >= Size; isInMark {
+			o.setsMark = len(patch.Data) == markSize && m.chart(o.chart).plan != 0
+			key = fmt.Append(key, " ", o.setsMark)
+			continue
+		}
 		o.Patches = append(o.Patches, fabric.Patch{Offset: patch.Offset, Data: m.pages.values[m.bytesID(patch.Data)]})
 		key = fmt.Append(key, " ", patch.Offset, m.bytesID(patch.Data))
 	}

@@ -54,16 +54,12 @@ func (h hardware) isAway(drive uint8) bool { return (h.silent|h.lost)&(1<<drive)
 const everyDrive = 1<<maxDrives - 1
 
 // isWithinBudget notes whether calls may now fail, and reports whether they must still not lie.
-// Silent drives do not count against the two, except beside a header that was destroyed:
-// zeros, or a mender's reservation in their place, pass for a page that was never written.
+// Silent drives do not count against the two.
 func (k *checker) isWithinBudget(w *world) bool {
 	h := k.chart(w.chart).hardware
 	w.wasAway |= h.silent | h.lost // a session may hold the map of an outage after that has ended
 	if w.hurt|h.lost != 0 && bits.OnesCount8(w.hurt|w.wasAway) > maxHurt {
 		w.strained = true
-	}
-	if w.erased {
-		return bits.OnesCount8(w.hurt|w.wasAway) <= maxHurt
 	}
 	return bits.OnesCount8(w.hurt|h.lost) <= maxHurt
 }
@@ -87,6 +83,9 @@ func (k *checker) adoptPolicy(w *world) {
 	for id := range maxDrives {
 		m.Drives = append(m.Drives, cluster.Drive{Enclosure: cluster.EnclosureID(id), Media: mediaOf(id, 0), Incarnation: 1, Started: 1, Blanked: 1})
 		w.disks[id].epoch = 1
+		if w.disks[id].page != k.blank {
+			w.disks[id].mark = 1
+		}
 	}
 	k.replanned = map[replanning]replanned{}
 	w.chart = k.chartOf(c, m)
@@ -295,11 +294,12 @@ func (k *checker) rebuild(w *world) bool {
 	if g.Whole() || !m.Usable(g) || w.strained && c.hardware.silent != 0 {
 		return false
 	}
-	isRecent := false
+	var marks []markTable
 	for _, s := range c.members() {
 		w.disks[s.drive].epoch = c.epoch // by the read of its marks
-		isRecent = isRecent || uint64(w.disks[s.drive].mark) >= g.RecentFrom()
+		marks = append(marks, markTable{w.disks[s.drive].mark, 0, 0, 0})
 	}
+	isRecent := group{Group: &g}.needsScrub(marks, 0, g.RecentFrom())
 	if isRecent {
 		if c.hardware.full != 0 {
 			return false

@@ -37,7 +37,6 @@ type world struct {
 	// strained says that more than two drives have been hurt or away at once. A call may then fail.
 	strained bool
 	wasAway  uint8 // a bit for each drive that has been
-	erased   bool  // with the real policy, a header has been zeroed or garbled
 }
 
 // stray drops the order if there are too many, as the network might have.
@@ -184,7 +183,6 @@ func (k *checker) apply(w *world, m move) bool {
 		}
 		ok := k.inflict(w, m.fault, int(m.who), int(m.which))
 		if k.policy != sketched {
-			w.erased = w.erased || m.fault == zeroing || m.fault == garbling
 			ok = ok && k.isWithinBudget(w)
 		}
 		if w.faults++; w.faults >= k.lastRollBack {
@@ -307,6 +305,10 @@ func (k *checker) land(w *world, id orderID) (seen bytesID, _ outcome) {
 	if guard.plan != 0 && k.plans.values[guard.plan].Drives[o.drive].State != cluster.Up {
 		return 0, refused
 	}
+	if o.readsMark {
+		d.epoch = guard.epoch
+		return k.bytesID([]byte{d.mark, 0, 0, 0}), applied
+	}
 	key := [2]uint32{uint32(id), uint32(d.page)}
 	l, known := k.landings[key]
 	if !known {
@@ -329,7 +331,9 @@ func (k *checker) land(w *world, id orderID) (seen bytesID, _ outcome) {
 		if d.page == k.blank && k.chart(w.chart).hardware.full&(1<<o.drive) != 0 {
 			return 0, noSpace
 		}
-		d.mark = guard.epoch
+		if o.setsMark {
+			d.mark = guard.epoch
+		}
 	}
 	k.write(w, o.drive, l.page)
 	return l.seen, l.outcome
@@ -394,6 +398,9 @@ func describeVersion(h []byte) string {
 
 func (k *checker) describe(id orderID) string {
 	o := k.order(id)
+	if o.readsMark {
+		return fmt.Sprintf("read of the mark on drive %d", o.drive)
+	}
 	if o.Patches == nil {
 		return fmt.Sprintf("read of drive %d", o.drive)
 	}

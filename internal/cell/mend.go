@@ -206,6 +206,9 @@ func (s *Store) mend(g group, c care) (*image, error) {
 // examine is survey, and makes sure that the newest sound replica has all that was acked.
 func (s *Store) examine(g group) ([]replica, error) {
 	replicas, err := s.survey(g)
+	if err == nil && !g.hasSoundFullMember(replicas) {
+		err = s.confirmUnwritten(g)
+	}
 	if err != nil || untouched(replicas) {
 		return replicas, err
 	}

@@ -222,7 +222,7 @@ func (s *Store) conclude(look *glance) (*Page, error) {
 	switch best := newest(replicas); {
 	case winner != nil:
 	case look.care == quick && neverWritten(replicas), untouched(replicas):
-		winner = blankImage
+		winner, err = blankImage, s.confirmUnwritten(g)
 	case best != nil && best.image != nil && g.trustworthy(replicas, best, look.care):
 		winner, err = best.image, s.complete(g, best.image, replicas)
 	case best != nil && best.image != nil && g.trustworthy(replicas, best, agreed):

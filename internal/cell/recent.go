@@ -14,7 +14,7 @@ import (
 //
 //	| cell 0 | cell 1 | ... | mark 0 | mark 1 | ... |
 //
-// A mark is the epoch in which its cell was last written on that member. It changes in
+// A mark is the epoch in which that member was last given a version of the cell. It changes in
 // the same Op as the page. Drives refuse earlier epochs, so it never goes back.
 //
 // An old copy has forgotten its marks along with its pages, so the marks of all the
@@ -22,6 +22,9 @@ import (
 // must get a version in the same epoch. Suppose that a version of epoch 5 had reached two
 // members, and a reader copied it to the third in epoch 9. If that one were rolled back to
 // epoch 8, no mark would be left to say that it lacked anything. So the reader reissues it.
+//
+// A reservation leaves the mark as it is. So a mark also tells a copy that has been lost from
+// one that was never written, whatever has since been put in its place: see confirmUnwritten.
 //
 // Marks have no checksum. One that rots is on a drive that is at fault.
 const markSize = 4 // an epoch every second would last over a century
@@ -32,10 +35,68 @@ func markOffset(m *cluster.Map, index uint32) int64 {
 
 // mark returns the patch that sets the cell's mark, at an offset from the cell's own.
 func (g group) mark() fabric.Patch {
+	mark := g.m.Epoch
+	if !showsVersion(mark) {
+		mark++ // A mark that is too high costs only a scrub.
+	}
 	return fabric.Patch{
 		Offset: markOffset(g.m, g.addr.index()) - int64(g.addr.index())*Size,
-		Data:   binary.LittleEndian.AppendUint32(nil, uint32(g.m.Epoch)),
+		Data:   binary.LittleEndian.AppendUint32(nil, uint32(mark)),
 	}
+}
+
+// roomForMark returns a patch that makes a sparse drive find room for the cell's mark. It writes
+// only the highest byte, which is 0 for the first 16 million epochs.
+func (g group) roomForMark() fabric.Patch {
+	mark := g.mark()
+	return fabric.Patch{Offset: mark.Offset + markSize - 1, Data: mark.Data[markSize-1:]}
+}
+
+// showsVersion reports whether a mark has more than roomForMark can have written.
+func showsVersion(mark uint64) bool { return mark%(1<<24) != 0 }
+
+// confirmUnwritten is for a cell of which no Full member was seen to have a sound version. Zeros or a
+// reservation may have taken the place of one, and only an absentee may still have that. So
+// if the group has an absentee, the marks must agree that those members never had a version.
+func (s *Store) confirmUnwritten(g group) error {
+	if !g.m.HasCopyElsewhere(*g.Group) {
+		return nil
+	}
+	marks, err := s.readMarks(g, 1)
+	if err != nil {
+		return err
+	}
+	var marked []int
+	for i, x := range g.Members {
+		if x.State == cluster.Full && showsVersion(marks[i].of(0)) {
+			marked = append(marked, i)
+		}
+	}
+	if marked == nil {
+		return nil
+	}
+	// A first version may have come between the caller's read and that of the marks.
+	replicas, err := s.survey(g)
+	if err != nil {
+		return err
+	}
+	if g.hasSoundFullMember(replicas) {
+		return errRaced
+	}
+	// Once the map doubts every Full member, it takes the absentees back.
+	for _, i := range marked {
+		s.session.ReportRot(g.m, g.Members[i].Drive)
+	}
+	return errCopyAway
+}
+
+func (g group) hasSoundFullMember(replicas []replica) bool {
+	for i, r := range replicas {
+		if g.Members[i].State == cluster.Full && r.hasVersion() && !r.rotten {
+			return true
+		}
+	}
+	return false
 }
 
 // changes returns the patches that take a member from old, which may be nil, to next.
@@ -95,14 +156,15 @@ func (s *Store) readMarks(g group, count uint32) ([]markTable, error) {
 }
 
 // needsScrub reports whether a cell is recent, or is marked though a Full member has never had it.
+// A cell with no mark may have been reserved at any time, so it counts as recent.
 func (g group) needsScrub(marks []markTable, cell uint32, epoch uint64) bool {
 	var latest uint64
 	unknownToFull := false
 	for i, x := range g.Members {
 		latest = max(latest, marks[i].of(cell))
-		unknownToFull = unknownToFull || x.State == cluster.Full && marks[i].of(cell) == 0
+		unknownToFull = unknownToFull || x.State == cluster.Full && !showsVersion(marks[i].of(cell))
 	}
-	return latest >= epoch || latest != 0 && unknownToFull
+	return latest >= epoch || !showsVersion(latest) || unknownToFull
 }
 
 // eraseLeftovers zeroes the garbled headers that members which are not Full have in marked

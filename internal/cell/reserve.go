@@ -64,7 +64,7 @@ func (s *Store) reserve(g group, replicas []replica, reservation *header, wanted
 	reservationsTotal.Inc()
 	// The second patch touches the page's other block of 4 KiB, so that it has room too.
 	// The third does that for the mark.
-	patches := []fabric.Patch{{Data: reservation[:]}, {Offset: Size / 2, Data: blankImage[:1]}, g.mark()}
+	patches := []fabric.Patch{{Data: reservation[:]}, {Offset: Size / 2, Data: blankImage[:1]}, g.roomForMark()}
 	var ops []cluster.Op
 	for i, r := range replicas {
 		if wanted(r) {
@@ -164,6 +164,9 @@ func (s *Store) reserveNew(g group) (*image, error) {
 	replicas := make([]replica, len(g.Members))
 	if err := s.reserve(g, replicas, s.newReservation(g, 0, 0), replica.untouched); err != nil {
 		return nil, fullIfNoSpace(err)
+	}
+	if err := s.confirmUnwritten(g); err != nil {
+		return nil, err
 	}
 	base := new(image)
 	*base.header() = replicas[0].stored

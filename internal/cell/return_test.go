@@ -11,7 +11,6 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -185,24 +184,57 @@ func TestLeftoversDoNotMakeAGroupWaitForItsAbsentee(t *testing.T) {
 	})
 }
 
-// Two enclosures are silent, which the promises count as two drives, and the third copy is zeroed.
+// Two enclosures are silent, and the third copy of a page is zeroed. Each call must wait for them.
 func TestAZeroedPageIsNotTakenForBlankWhileItsOtherCopiesAreAway(t *testing.T) {
-	openbug.Certain(t, "REPAIR7", "reads as never written")
-	stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 8}, func(w *stack.World) {
-		f := join(w)
-		a, m := f.claim(), f.session.Map()
-		members := m.Groups[a.Group()].Members
-		for _, x := range members[:2] {
-			w.Enclosure(int(m.Drives[x.Drive].Enclosure)).Freeze()
-		}
-		time.Sleep(5 * time.Second)
-		at := m.Layout.SlabOffset(members[2].Slab) + int64(uint32(a))*cell.Size
-		w.Drive(m, members[2].Drive).Poke(fabric.Fast, at, make([]byte, cell.Size))
+	for name, call := range map[string]func(context.Context, *frontend, cell.Addr) (*cell.Page, error){
+		"read":  func(ctx context.Context, f *frontend, a cell.Addr) (*cell.Page, error) { return f.Read(ctx, a) },
+		"scrub": func(ctx context.Context, f *frontend, a cell.Addr) (*cell.Page, error) { return f.Scrub(ctx, a) },
+		"update": func(ctx context.Context, f *frontend, a cell.Addr) (*cell.Page, error) {
+			return f.Update(ctx, a, cell.IsEmpty)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 8}, func(w *stack.World) {
+				f := join(w)
+				a, m := f.claim(), f.session.Map()
+				members := m.Groups[a.Group()].Members
+				for _, x := range members[:2] {
+					enclosure := w.Enclosure(int(m.Drives[x.Drive].Enclosure))
+					enclosure.Freeze()
+					time.AfterFunc(20*time.Second, enclosure.Thaw)
+				}
+				time.Sleep(5 * time.Second)
+				at := m.Layout.SlabOffset(members[2].Slab) + int64(uint32(a))*cell.Size
+				w.Drive(m, members[2].Drive).Poke(fabric.Fast, at, make([]byte, cell.Size))
 
-		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+				ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+				defer cancel()
+				page, err := call(ctx, f, a)
+				w.Must(err)
+				if page.Empty() {
+					w.Error("a page that was acked reads as never written")
+				}
+			})
+		})
+	}
+}
+
+// A front-end has reserved a new cell, and dies with the enclosure of one member. That is no damage.
+func TestAFirstWriteThatWasCutShortMakesNobodyWaitForAnAbsentee(t *testing.T) {
+	play(t, func(s *scene) {
+		unused := s.addr + 30
+		isVersion := func(_ int, op *fabric.Op) bool { return len(op.Patches) > 0 && len(op.Patches[0].Data) == cell.Size }
+		stack.Interrupt(s.a.host, s.a.host.PauseBefore(isVersion), func() error {
+			_, err := s.a.Update(s.Context(), unused, cell.IsEmpty)
+			return err
+		})
+		s.a.host.Kill()
+		s.Enclosure(s.members[0].enclosure).Kill()
+		time.Sleep(5 * time.Second)
+
+		ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
 		defer cancel()
-		if page, err := f.Read(ctx, a); err == nil && page.Empty() {
-			w.Error("a page that was acked reads as never written")
-		}
+		_, err := s.b.Update(ctx, unused, cell.IsEmpty)
+		s.Must(err)
 	})
 }
