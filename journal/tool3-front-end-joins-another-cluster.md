@@ -4,9 +4,13 @@
 
 **Cause.** Each session began from the seeds, and took the first answer.
 
-**Fix.** A front-end passes over seeds that lead to another cluster than its last session's. A new process, or a tool, waits up to 200 ms after the first answer for those of the other seeds,
-and refuses to join if they disagree. It cannot know better if only the wrong seed answers in that time.
+**Fix.** A front-end passes over seeds that lead to another cluster than its last session's. A new process, or a tool, refuses to join if its seeds disagree.
 
-**Test.** `internal/cluster`: `NobodyJoinsAnotherClusterThroughASeedThatHasMoved`.
+At first it gave the other seeds 200 ms to say so, and still joined the wrong cluster if its own were slow or down. But a signpost lists its cluster's servers, with the addresses under which retired ones joined.
+So a seed that shows no signpost now agrees only if the cluster that was found knows its address. Any other is waited for, and the join is refused if it fails.
+The wrong cluster can now be joined only if every seed leads to it or is listed by it. Nothing that the process was given then points elsewhere.
 
-**Cost.** While a seed is down, a join or a status takes 200 ms longer.
+**Tests.** `internal/cluster`: `NobodyJoinsAnotherClusterThroughASeedThatHasMoved`, and `ANewProcessJoinsNoOtherClusterWhileItsOwnSeedsAreSlow` and `...AreDown`.
+
+**Cost.** While a seed is down, a join or a status takes 200 ms longer. If that seed is misspelt, or is another name for a server, no new process can join until it is corrected or comes back.
+The error names it, and a front-end warns of such seeds while they still work.

@@ -7,8 +7,15 @@
 **Fix.** `readdress` compares the new servers with each other, and with the old ones that still answer. A name or a `--socket` can lead astray too, so a link compares its paths
 whenever one comes up, and keeps only one if they differ (`fabric/tcp/strays.go`). Between an enclosure and its copy, it keeps the one that has served the later epoch.
 
-**What is left.** A link can compare only servers that answer it within 200 ms. If the right enclosure is down while a server leads to a copy, the copy is used, as an old disk would be.
+**The second fix.** A link can compare only servers that answer it. To a front-end that reaches only the copy, that is the enclosure after a restart, and it is used as old disks would be.
+In a partition the map could thus still split, if the enclosure had three witnesses: two quorums then shared only those. Now the votes of such an enclosure count in full only if a drive of it has the incarnation
+that the map records. Otherwise the proposer must also hear from enough other witnesses to meet every rival quorum (`cluster/copies.go`). One that is reported lost counts as heard.
+
+That covers a copy of any one enclosure. Copies of two at once, each side of a partition reaching only its own, look like a power cut after which one enclosure stays down. That must be served, so it is not covered.
 
 **Tests.** `internal/cluster`: `AServerIsNotMovedToACopyOfItsEnclosure`. `internal/fabric/tcp`: `ALinkKeepsToOneEnclosure`.
+For the second fix, `test/restart`: `AServerThatLeadsToACopyLosesNothingInAPartition`, and `internal/cluster`: `ThreeEnclosuresComeBackFromAPowerCut`.
 
 **Cost.** Three probes for each new link, and for each path that comes back. With a server down, `shoal status` takes up to half a second longer. No change of protocol.
+While an enclosure has three witnesses, a change of the map takes four more round trips, by count. If it restarts while another with two is silent, the cluster waits for that one, or for `shoal recover`.
+That can happen with three enclosures, or with four of which one is already down.

@@ -88,7 +88,7 @@ const (
 // withStack runs use in a session of its own.
 func (t *target) withStack(cmd *cobra.Command, as role, use func(context.Context, *frontend.Stack) error) error {
 	stack, err := join(t, cmd, func(ctx context.Context, f fabric.Fabric) (*frontend.Stack, error) {
-		return frontend.Open(ctx, f, t.sessionOptions(cmd, as), toolHints)
+		return frontend.OpenWithin(ctx, toolJoinTimeout, f, t.sessionOptions(cmd, as), toolHints)
 	})
 	if err != nil {
 		return err
@@ -100,6 +100,8 @@ func (t *target) withStack(cmd *cobra.Command, as role, use func(context.Context
 // observe returns a bare session, for which the tree need not be readable.
 func (t *target) observe(cmd *cobra.Command) (*cluster.Session, error) {
 	return join(t, cmd, func(ctx context.Context, f fabric.Fabric) (*cluster.Session, error) {
+		ctx, cancel := context.WithTimeout(ctx, toolJoinTimeout)
+		defer cancel()
 		return cluster.Join(ctx, f, t.sessionOptions(cmd, observer))
 	})
 }
@@ -109,9 +111,7 @@ func join[T any](t *target, cmd *cobra.Command, open func(context.Context, fabri
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(cmd.Context(), toolJoinTimeout)
-	defer cancel()
-	joined, err := open(ctx, f)
+	joined, err := open(cmd.Context(), f)
 	if cluster.Misconfigured(err) {
 		return nil, err
 	}

@@ -149,7 +149,9 @@ func (a *assessment) beyondHope(g cluster.Group) bool {
 }
 
 func (a *assessment) judgeService() {
-	if !a.Quorum {
+	if a.MayBeCopy {
+		a.report(NoQuorum, Unavailable, "an enclosure with three of the map's witnesses has restarted while another is silent, so it cannot be told from a copy")
+	} else if !a.Quorum {
 		a.report(NoQuorum, Unavailable, "only %d of the map's %d witnesses answer and are intact", a.intactWitnesses(), len(a.Witnesses))
 	} else if a.Behind {
 		a.report(MapRolledBack, Unavailable, "drives have served a later map than any witness remembers")

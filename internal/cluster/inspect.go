@@ -16,6 +16,9 @@ type Inspection struct {
 	Map *Map
 	// Quorum says that enough witnesses are intact for the map to be read and changed.
 	Quorum bool
+	// MayBeCopy says that there is no Quorum only because an enclosure with three witnesses has
+	// restarted while another is silent: see copies.go.
+	MayBeCopy bool
 	// Behind says that a drive has served a later epoch than any witness
 	// remembers. Unless such a witness comes back, only Recover can help.
 	Behind bool
@@ -91,6 +94,13 @@ func inspect(ctx context.Context, l *links, records []record) (*Inspection, erro
 	// In this order, a witness that seems to be behind a drive really is.
 	in.probe(ctx, l)
 	in.hearWitnesses(ctx, l)
+	chosen := m.Epoch - 1
+	if slices.ContainsFunc(records, func(r record) bool { return r.past(m.Epoch) }) {
+		chosen = m.Epoch
+	}
+	if in.Quorum && in.mayRestOnCopy(chosen) {
+		in.Quorum, in.MayBeCopy = false, true
+	}
 	descriptions := make(chan map[Path]fabric.Description)
 	paths := in.workingPaths()
 	go func() { descriptions <- describePaths(ctx, l, m, paths) }()

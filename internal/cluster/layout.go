@@ -1,6 +1,10 @@
 package cluster
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"shoal/internal/fabric"
+)
 
 // A Layout divides every drive in the same way. It is fixed at format.
 //
@@ -19,7 +23,7 @@ const (
 	// SlabsPerDrive includes the spare slabs that replace lost members.
 	SlabsPerDrive = 8
 
-	reservedSize    = 2 << 20 // the witness record, signpost, heartbeats and bulletins
+	reservedSize    = fabric.Preallocated // the witness record, signpost, heartbeats and bulletins
 	generationsSize = 4 << 20
 	// MaxZones bounds a drive's buffer and bulk zones together.
 	MaxZones = generationsSize / 8

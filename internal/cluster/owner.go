@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"slices"
+	"strings"
 
 	"shoal/internal/fabric"
 )
@@ -26,6 +27,11 @@ import (
 const ownerPlaceBits = 1<<32 - 1
 
 func (e Enclosure) origin() string { return cmp.Or(e.Origin, linkKey(e.Servers)) }
+
+// firstServers returns the addresses with which the enclosure joined.
+func (e Enclosure) firstServers() []string {
+	return strings.Split(strings.TrimRight(e.origin(), "+"), ",")
+}
 
 // newEnclosure returns one whose drives cannot be taken for those of an enclosure that has moved away from its addresses.
 func (m *Map) newEnclosure(servers []string) Enclosure {

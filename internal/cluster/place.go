@@ -140,9 +140,10 @@ func (d *draft) pickHeir(group GroupID, beside []Member, eligible func(DriveID) 
 const minRoom = 4 << 20
 
 // hasRoom reports whether a drive can take pages that it has not held before, as far as is known.
-func (d *draft) hasRoom(id DriveID) bool {
-	drive := d.Drives[id]
-	backings := d.seen.reports[drive.Enclosure].Backings
+func (d *draft) hasRoom(id DriveID) bool { return d.seen.hasRoom(d.Drives[id]) }
+
+func (o observations) hasRoom(drive Drive) bool {
+	backings := o.reports[drive.Enclosure].Backings
 	if int(drive.Slot) >= len(backings) {
 		return true
 	}
@@ -243,6 +244,9 @@ func (d *draft) pickWitness() (best DriveID, ok bool) {
 	count := d.witnessesPerEnclosure()
 	for i, drive := range d.Drives {
 		id := DriveID(i)
+		if d.seen.mapWasRefused && !d.hasRoom(id) {
+			continue
+		}
 		if d.answers(id) && !drive.Draining && !slices.Contains(d.Witnesses, id) &&
 			(!ok || count[drive.Enclosure] < count[d.Drives[best].Enclosure]) {
 			best, ok = id, true

@@ -22,6 +22,8 @@ type observations struct {
 	dead []SessionID
 	// noSpace lists the drives on which a slab could not be wiped.
 	noSpace []DriveID
+	// mapWasRefused says that a drive had no room for the map, when it was to become a witness.
+	mapWasRefused bool
 	// rot has the latest epoch in which this session found rot on each drive.
 	rot map[DriveID]uint64
 }

@@ -94,7 +94,7 @@ func (r *register) change(ctx context.Context, apply edit) (*Map, error) {
 			if next, err = apply(v.chosen); err != nil || next == nil {
 				return v.chosen, err
 			}
-			r.induct(ctx, v.chosen, next)
+			_ = r.induct(ctx, v.chosen, next) // the audit repairs a witness that stays blank
 			var won *Map
 			if won, err = r.propose(ctx, next, v.headers); won == next || errors.Is(err, errTooLarge) {
 				return won, err
@@ -146,7 +146,7 @@ func (r *register) look(ctx context.Context) (view, error) {
 
 		headers, err := r.ask(ctx, guide, guide.Witnesses, func(p port, _ DriveID) (header, error) {
 			return p.readHeader()
-		}, guide.Witnesses)
+		}, nil, guide.Witnesses)
 		_, best := top(headers)
 		if best.chosen && best.epoch > known {
 			m, err := r.fetch(guide, headers)
@@ -187,7 +187,7 @@ func (r *register) propose(ctx context.Context, m *Map, seen map[DriveID]header)
 	r.mu.Unlock()
 
 	prepare := promise(b, m.Epoch)
-	promises, err := r.send(ctx, m, m.electorate(), seen, func(DriveID) rule { return prepare }, m.electorate())
+	promises, err := r.vote(ctx, m, m.electorate(), seen, func(DriveID) rule { return prepare }, m.electorate())
 	if err != nil {
 		return nil, err
 	}
@@ -203,7 +203,7 @@ func (r *register) propose(ctx context.Context, m *Map, seen map[DriveID]header)
 	proposal := accepting(b, m.Epoch, body)
 	everyone := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.electorate(), m.Witnesses))))
 
-	accepted, err := r.send(ctx, m, everyone, promises, func(id DriveID) rule {
+	accepted, err := r.vote(ctx, m, everyone, promises, func(id DriveID) rule {
 		return accept(proposal, body, !slices.Contains(m.electorate(), id))
 	}, m.electorate(), m.Witnesses)
 	if err != nil {
@@ -236,19 +236,19 @@ func except(drives, others []DriveID) []DriveID {
 // long. The wait for it comes before the first phase: with a promise in hand, it would
 // outlast the rivals' patience, and they would all displace each other for ever.
 // Whoever finishes another's proposal need not wait, since its author has done this.
-func (r *register) induct(ctx context.Context, base, m *Map) {
+func (r *register) induct(ctx context.Context, base, m *Map) error {
 	newcomers := except(m.Witnesses, m.electorate())
 	if len(newcomers) == 0 {
-		return
+		return nil
 	}
 	body, err := encodeMap(base)
 	if err != nil {
-		return
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, inductionTime)
 	defer cancel()
 	copyOfBase := commit(accepting(ballot{}, base.Epoch, body), body)
-	_, _ = gather(ctx, newcomers, func(id DriveID) (header, error) {
+	_, err = gather(ctx, newcomers, func(id DriveID) (header, error) {
 		p := r.links.port(m, id)
 		h, err := p.readHeader()
 		if err != nil {
@@ -256,6 +256,7 @@ func (r *register) induct(ctx context.Context, base, m *Map) {
 		}
 		return p.update(h, copyOfBase)
 	}, nil)
+	return err
 }
 
 // promise is Paxos's first phase.
@@ -309,21 +310,38 @@ func (h header) past(epoch uint64) bool { return h.epoch > epoch || h.epoch == e
 // send applies a rule at each of the given witnesses, until a quorum of each of
 // the sets has obeyed.
 func (r *register) send(ctx context.Context, m *Map, to []DriveID, seen map[DriveID]header, ruleFor func(DriveID) rule, sets ...[]DriveID) (map[DriveID]header, error) {
-	return r.ask(ctx, m, to, func(p port, id DriveID) (h header, err error) {
-		h, ok := seen[id]
-		if !ok {
-			if h, err = p.readHeader(); err != nil {
-				return h, err
-			}
-		}
-		return p.update(h, func(h header) (header, []byte, error) { return ruleFor(id)(r.judge(id, h)) })
-	}, sets...)
+	return r.ask(ctx, m, to, func(p port, id DriveID) (header, error) { return r.apply(p, id, seen, ruleFor(id)) }, nil, sets...)
 }
 
-// ask gathers headers until those that are not blank make a quorum of each set.
-func (r *register) ask(ctx context.Context, m *Map, to []DriveID, question func(port, DriveID) (header, error), sets ...[]DriveID) (map[DriveID]header, error) {
-	enough := func(headers map[DriveID]header) bool {
+// vote is send for the two phases that choose m, in which a copy of an enclosure must
+// not pass for the original: see copies.go.
+func (r *register) vote(ctx context.Context, m *Map, to []DriveID, seen map[DriveID]header, ruleFor func(DriveID) rule, sets ...[]DriveID) (map[DriveID]header, error) {
+	poll := &poll{m: m, links: r.links}
+	return r.ask(ctx, m, to, func(p port, id DriveID) (header, error) {
+		return poll.ask(id, func() (header, error) { return r.apply(p, id, seen, ruleFor(id)) })
+	}, poll.check, sets...)
+}
+
+// apply applies a rule at one witness.
+func (r *register) apply(p port, id DriveID, seen map[DriveID]header, rule rule) (h header, err error) {
+	h, ok := seen[id]
+	if !ok {
+		if h, err = p.readHeader(); err != nil {
+			return h, err
+		}
+	}
+	return p.update(h, func(h header) (header, []byte, error) { return rule(r.judge(id, h)) })
+}
+
+// ask gathers headers until those that are not blank make a quorum of each set, and check,
+// unless it is nil, has nothing against them.
+func (r *register) ask(ctx context.Context, m *Map, to []DriveID, question func(port, DriveID) (header, error),
+	check func(map[DriveID]header) error, sets ...[]DriveID) (map[DriveID]header, error) {
+	areQuorums := func(headers map[DriveID]header) bool {
 		return !slices.ContainsFunc(sets, func(set []DriveID) bool { return votes(set, headers) < quorum })
+	}
+	enough := func(headers map[DriveID]header) bool {
+		return areQuorums(headers) && (check == nil || check(headers) == nil)
 	}
 	headers, err := gather(ctx, to, func(id DriveID) (header, error) {
 		h, err := question(r.links.port(m, id), id)
@@ -334,6 +352,8 @@ func (r *register) ask(ctx context.Context, m *Map, to []DriveID, question func(
 		return headers, nil
 	case errors.Is(err, errContended), ctx.Err() != nil:
 		return headers, cmp.Or(err, context.Cause(ctx))
+	case areQuorums(headers):
+		return headers, check(headers)
 	}
 	return headers, fmt.Errorf("%w: %w", ErrNoQuorum, cmp.Or(err, errBlank))
 }

@@ -157,11 +157,25 @@ func incurable(err error) bool {
 	return Misconfigured(err) || errors.Is(err, errNoSeeds) || errors.Is(err, errTwoClusters) || errors.Is(err, ErrNotFormatted)
 }
 
-// secondOpinion is how long the other seeds are waited for, once one has shown a signpost.
+// knows reports whether an address is that of one of the cluster's servers, or was when its enclosure joined.
+func (s signpost) knows(address string) bool {
+	return slices.ContainsFunc(s.enclosures, func(e Enclosure) bool {
+		return slices.Contains(e.Servers, address) || slices.Contains(e.firstServers(), address)
+	})
+}
+
+// strangers returns the addresses that the signpost does not know.
+func (s signpost) strangers(addresses []string) []string {
+	return slices.DeleteFunc(slices.Clone(addresses), s.knows)
+}
+
+// secondOpinion is how long the other seeds are waited for, once one has shown a signpost that knows them.
 const secondOpinion = 200 * time.Millisecond
 
 // askSeeds returns a signpost of the given cluster. For cluster 0 it returns that of the seeds,
 // which must agree: a seed's machine may have gone to another cluster that has the same key.
+// The seeds of the right cluster may be down just then. So a seed that shows no signpost
+// agrees only if the cluster that was found knows it as one of its own servers.
 // Its failure is incurable only if every seed's is.
 func askSeeds(ctx context.Context, f fabric.Fabric, addresses []string, cluster uint64) (signpost, error) {
 	seeds := newLinks(f)
@@ -177,7 +191,7 @@ func askSeeds(ctx context.Context, f fabric.Fabric, addresses []string, cluster 
 		if err == nil && cluster != 0 && post.cluster != cluster {
 			err = errors.New("it leads to another cluster")
 		}
-		if err == nil {
+		if err == nil && (cluster != 0 || len(post.strangers(addresses)) == 0) {
 			time.AfterFunc(secondOpinion, stop)
 		}
 		return answer{post, err}, nil
@@ -201,6 +215,12 @@ func askSeeds(ctx context.Context, f fabric.Fabric, addresses []string, cluster 
 	}
 	if foundAt == "" {
 		return signpost{}, cmp.Or(failure, fabric.ErrUnreachable)
+	}
+	for _, address := range found.strangers(addresses) {
+		if a, ok := answers[address]; cluster == 0 && (!ok || a.err != nil) {
+			return signpost{}, fmt.Errorf("seed %s leads to a cluster that has no server %s, and that seed leads nowhere, "+
+				"so they may be of different clusters: take the wrong one off the seeds", foundAt, address)
+		}
 	}
 	return found, nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -174,6 +175,10 @@ func (s *Session) rearrange(ctx context.Context, policy func(*Map, observations)
 			o := s.observeAfresh(ctx, base)
 			o.noSpace = noSpace
 			next, err := policy(base, o)
+			if err == nil && next != nil && s.newWitnessRefuses(ctx, base, next, o) {
+				o.mapWasRefused = true
+				next, err = policy(base, o)
+			}
 			if err != nil || next == nil {
 				return nil, err
 			}
@@ -196,6 +201,17 @@ func (s *Session) rearrange(ctx context.Context, policy func(*Map, observations)
 			return m, err
 		}
 	}
+}
+
+// newWitnessRefuses reports whether next moves a witness to a drive that has no room for the map.
+// That one would stay blank, while the witness that it replaces may come back whole.
+// A drive on a full host often has room set aside, so it is tried.
+func (s *Session) newWitnessRefuses(ctx context.Context, base, next *Map, o observations) bool {
+	hostIsFull := func(id DriveID) bool { return !o.hasRoom(next.Drives[id]) }
+	if !slices.ContainsFunc(except(next.Witnesses, base.Witnesses), hostIsFull) {
+		return false
+	}
+	return errors.Is(s.register.induct(ctx, base, next), fabric.ErrNoSpace)
 }
 
 // wipeSlabs zeroes the slabs that next assigns. It does so under base's epoch,

@@ -226,6 +226,7 @@ func TestAHungDriveIsLostAndHoldsUpNoOther(t *testing.T) {
 }
 
 func TestAFullHost(t *testing.T) {
+	const start = fabric.Preallocated
 	disk := newFakeDisk(1)
 	r := onFakes(t, brisk, disk)
 	before, strip := r.drive(), fill('x', blockSize)
@@ -234,26 +235,34 @@ func TestAFullHost(t *testing.T) {
 
 	r.expect(fabric.ErrNoSpace, write(fabric.Bulk, at(blockSize, strip)))
 	r.expect(nil, write(fabric.Bulk, at(0, strip)))
-	r.expect(fabric.ErrNoSpace, write(fabric.Fast, at(0, fill('x', 2*maxBallastWrite))))
+	r.expect(fabric.ErrNoSpace, write(fabric.Fast, at(start, fill('x', 2*maxBallastWrite))))
 
 	// Small writes go on until the ballast is gone, and where they have been before.
 	chunk := int64(0)
-	for ; fabrictest.Do(r.link, write(fabric.Fast, at(chunk*chunkSize, "page"))) == nil; chunk++ {
+	for ; fabrictest.Do(r.link, write(fabric.Fast, at(start+chunk*chunkSize, "page"))) == nil; chunk++ {
 	}
 	if chunk != minRingSize/2/chunkSize {
 		t.Fatalf("the ballast lasted for %d chunks", chunk)
 	}
-	r.expect(fabric.ErrNoSpace, write(fabric.Fast, at(chunk*chunkSize, "page")))
-	r.expect(nil, write(fabric.Fast, at(0, "again")))
+	r.expect(fabric.ErrNoSpace, write(fabric.Fast, at(start+chunk*chunkSize, "page")))
+	r.expect(nil, write(fabric.Fast, at(start, "again")))
 	if r.drive() != before {
 		t.Fatal("the drive did not stay up")
 	}
 	r.stop()
 
 	r = onFakes(t, calm, disk)
-	r.expectBytes(fabric.Fast, 0, []byte("again"))
-	r.expect(nil, write(fabric.Fast, fabric.Patch{Zeros: chunk * chunkSize}))
+	r.expectBytes(fabric.Fast, start, []byte("again"))
+	r.expect(nil, write(fabric.Fast, fabric.Patch{Offset: start, Zeros: chunk * chunkSize}))
 	fabrictest.Eventually(t, "wiping frees space", func() bool {
 		return fabrictest.Do(r.link, write(fabric.Bulk, at(blockSize, strip))) == nil
 	})
+}
+
+// The cluster's map lies there. It is too large for the ballast, and grows after every power cut.
+func TestTheStartOfFastHasRoomOnAFullHost(t *testing.T) {
+	disk := newFakeDisk(1)
+	r := onFakes(t, brisk, disk)
+	disk.locked(func() { disk.freePages = 0 })
+	r.expect(nil, write(fabric.Fast, at(fabric.Preallocated-4*chunkSize, fill('m', 4*chunkSize))))
 }

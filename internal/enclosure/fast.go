@@ -115,6 +115,12 @@ func (f *fastArea) reserve(patches []fabric.Patch, useBallast bool) error {
 	return nil
 }
 
+// setRoomAside takes the space that must be there when the host is full, as far as the host has any.
+func (f *fastArea) setRoomAside() {
+	_ = f.allocate(0, min(fabric.Preallocated, f.size)) // the next checkpoint tries again
+	f.ballast.refill()
+}
+
 // apply writes patches in order. Only one caller may be at it.
 func (f *fastArea) apply(patches []fabric.Patch) error {
 	return f.withBallast(func() error { return f.tryApply(patches) })

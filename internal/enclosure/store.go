@@ -343,7 +343,7 @@ func (s *store) begin() error {
 			return err
 		}
 	}
-	s.fast.ballast.refill()
+	s.fast.setRoomAside()
 	if err := s.dir.Sync(); err != nil {
 		return err
 	}
@@ -400,7 +400,7 @@ func (s *store) inspect() error {
 			return err
 		}
 	}
-	s.fast.ballast.refill()
+	s.fast.setRoomAside()
 	s.measureBacking()
 	return nil
 }

@@ -43,6 +43,9 @@ const (
 	MaxTransfer = 4 << 20
 	// MaxFastWrite bounds the bytes that one Op writes to Fast.
 	MaxFastWrite = 1 << 20
+	// Preallocated is how much of the start of Fast a drive takes from its host before it is
+	// written, if the host has room. The cluster's map lies there, and must be able to grow.
+	Preallocated = 2 << 20
 	// MaxCompare bounds the bytes that one Op compares.
 	MaxCompare = 256
 )

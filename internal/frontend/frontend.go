@@ -170,9 +170,8 @@ func (f *frontend) float(ctx context.Context) (context.Context, context.CancelFu
 
 // session joins the cluster and serves until the session or ctx ends. It returns why.
 func (f *frontend) session(ctx context.Context) error {
-	joining, cancel := context.WithTimeout(ctx, joinTimeout)
-	stack, err := Open(joining, f.Fabric, cluster.Options{Name: f.Name, Profile: f.profile(), Seeds: f.Seeds, Former: f.lastMap, Logger: f.Logger}, f.HintBytes)
-	cancel()
+	o := cluster.Options{Name: f.Name, Profile: f.profile(), Seeds: f.Seeds, Former: f.lastMap, Logger: f.Logger}
+	stack, err := OpenWithin(ctx, joinTimeout, f.Fabric, o, f.HintBytes)
 	if err != nil {
 		return err
 	}

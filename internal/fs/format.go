@@ -61,20 +61,21 @@ func checkRecord(key, value []byte) error {
 	return r.End()
 }
 
-// maxRecordsBeforeAChunk bounds the search of checkChunkKeys. Every file that is not empty has a chunk.
-const maxRecordsBeforeAChunk = 100_000
-
-// checkChunkKeys refuses a cluster that numbers the chunks of its files upwards. Some builds
+// CheckFormat refuses a cluster that numbers the chunks of its files upwards. Some builds
 // before commit ad61e82 did, under the same versions as this one. Its files would read as
 // holes, and upkeep would free their data. All its chunks are numbered alike, so one tells.
-func checkChunkKeys(ctx context.Context, db *txn.DB) error {
+//
+// It must be called before Open. Any number of empty files may come before that chunk, so ctx should have no deadline.
+func CheckFormat(ctx context.Context, m *cluster.Map, db *txn.DB) error {
+	// A cluster that has a feature was formatted by a later build, or has passed this check in its upgrade.
+	if len(m.Features) > 0 {
+		return nil
+	}
 	var refusal error
-	records := 0
 	inodes := []byte{keyspace.Inodes}
 	err := db.Salvage(ctx, inodes, keyspace.End(inodes), func(key, _ []byte) bool {
-		records++
 		if len(key) != len(Root.chunkKey(0)) || key[inodeKeySize] != chunkRecord {
-			return records < maxRecordsBeforeAChunk
+			return true
 		}
 		if keyNumber(key) < MaxFileSize/chunkSize {
 			refusal = fmt.Errorf("%w: its files have the format of a build before commit ad61e82; copy the data out with that build, and format again",

@@ -75,12 +75,6 @@ type FS struct {
 
 // Open returns the namespace, and creates its root if it is new.
 func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Store) (*FS, error) {
-	// A cluster that has a feature was formatted by a later build, or has passed this check in its upgrade.
-	if len(s.Map().Features) == 0 {
-		if err := checkChunkKeys(ctx, db); err != nil {
-			return nil, err
-		}
-	}
 	f := &FS{
 		session: s, db: db, data: data, reapers: make(chan struct{}, maxReapers), claims: rate.NewLimiter(claimRate, claimRate),
 		reads: newTurnstile(), uploads: newUploadGate(), writes: newFairGate(),

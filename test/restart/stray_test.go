@@ -4,25 +4,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
 // One server of enc0 leads to a copy of it. Each of two front-ends reaches only one of the
 // twins, so no link can compare them, and only one of the two other enclosures.
 func TestAServerThatLeadsToACopyLosesNothingInAPartition(t *testing.T) {
-	openbug.OnRequest(t, "TOOL9", `\d+ of \d+ acked files are gone`)
 	stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 3}, func(w *stack.World) {
 		a, b := w.Start().WithUpkeep(), w.Start().WithUpkeep()
 		var acked []string
 		save := func(f *stack.Frontend, prefix string) {
-			ctx, cancel := context.WithTimeout(w.Context(), 20*time.Second)
-			defer cancel()
+			ctx := w.Context()
+			defer time.AfterFunc(20*time.Second, func() { f.Session.Abandon(context.DeadlineExceeded) }).Stop()
 			for i := range 50 {
 				name := fmt.Sprint(prefix, i)
 				if _, _, err := f.Create(ctx, fs.Caller{}, fs.Root, name, fs.Spec{Kind: fs.Regular}); err != nil {
@@ -45,6 +44,9 @@ func TestAServerThatLeadsToACopyLosesNothingInAPartition(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		save(a, "a")
 		save(b, "b")
+		if !slices.Contains(acked, "b49") {
+			w.Error("the front-end that reaches the original has stopped")
+		}
 		a.Host.Kill()
 		b.Host.Kill()
 		clone.Kill()

@@ -1,15 +1,16 @@
 package cluster_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	. "shoal/internal/cluster"
-	"shoal/test/openbug"
+	"shoal/internal/cluster/clustertest"
 )
 
 func TestANewProcessJoinsNoOtherClusterWhileItsOwnSeedsAreSlow(t *testing.T) {
-	openbug.OnRequest(t, "TOOL3", `it has joined the other cluster`)
 	for name, slow := range map[string]bool{"control: prompt": false, "slow": true} {
 		t.Run(name, func(t *testing.T) {
 			play(t, 1, func(s *scene) {
@@ -38,7 +39,6 @@ func TestANewProcessJoinsNoOtherClusterWhileItsOwnSeedsAreSlow(t *testing.T) {
 
 // While an enclosure is away, its witnesses move to drives whose hosts have no room for the map.
 func TestWitnessesThatMovedWhileHostsWereFullSurviveTwoDrives(t *testing.T) {
-	openbug.OnRequest(t, "FULL1", `nobody can join: .*witnesses are intact`)
 	for name, full := range map[string]bool{"control: with room": false, "without room": true} {
 		t.Run(name, func(t *testing.T) {
 			play(t, 1, func(s *scene) {
@@ -64,6 +64,56 @@ func TestWitnessesThatMovedWhileHostsWereFullSurviveTwoDrives(t *testing.T) {
 				if _, err := s.tryJoin(Options{}); err != nil {
 					s.Error("two drives are lost, and nobody can join:", err)
 				}
+			})
+		})
+	}
+}
+
+func TestANewProcessJoinsNoOtherClusterWhileItsOwnSeedsAreDown(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		own := s.Enclosure(0)
+		var others [][]string
+		for range Copies {
+			others = append(others, s.AddEnclosure().Addresses())
+		}
+		s.must(Format(s.Context(), s.NewHost(), FormatOptions{Enclosures: others}))
+		own.Kill()
+		_, err := s.tryJoin(Options{Seeds: slices.Concat(others[0], own.Addresses())})
+		if err == nil || !strings.Contains(err.Error(), "may be of different clusters") {
+			s.Errorf("only the seeds that have moved answer, and the outcome of a join is: %v", err)
+		}
+		_, err = s.tryJoin(Options{Seeds: slices.Concat(own.Addresses(), s.Enclosure(1).Addresses()[:1])})
+		s.must(err)
+	})
+}
+
+// The rule against copies of an enclosure must not get in the way of what is promised, nor of a recovery.
+func TestThreeEnclosuresComeBackFromAPowerCut(t *testing.T) {
+	for _, fault := range []string{"two witnesses are lost", "an enclosure stays down"} {
+		t.Run(fault, func(t *testing.T) {
+			playOn(t, clustertest.Options{Seed: 1, Enclosures: 3}, 1, func(s *scene) {
+				m := s.latest()
+				s.killFrontends()
+				for _, e := range s.Enclosures() {
+					e.Kill()
+					e.Restart()
+				}
+				if fault == "two witnesses are lost" {
+					for _, id := range m.Witnesses {
+						if m.Drives[id].Enclosure == 2 {
+							s.Drive(m, id).Lose()
+						}
+					}
+				} else {
+					s.Enclosure(2).Kill()
+					if _, err := s.tryJoin(Options{}); err == nil {
+						s.Fatal("the map has been changed by what may be a copy")
+					}
+					_, err := Recover(s.Context(), s.NewHost(), s.Seeds())
+					s.must(err)
+				}
+				_, err := s.tryJoin(Options{})
+				s.must(err)
 			})
 		})
 	}
