@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"shoal/internal/cluster"
 	"shoal/internal/txn"
 )
 
@@ -145,6 +146,8 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 		n.flags = spec.flags
 		if deadEnd != nil {
 			n.flags = implied
+			// Every build that knows this feature takes the flag implied off in a chown.
+			n.setFlag(keepsFirstOwner, !spec.Shared && f.session.Map().Has(cluster.SaveTimes))
 			n.lease.until = n.Ctime + pathLeaseTerm // A change by key is about to pass through.
 		}
 		n.Shared = spec.Shared

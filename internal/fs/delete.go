@@ -156,6 +156,10 @@ func (n *inode) keepsOutMoreThan(parent *inode) bool {
 	return hasNarrowerMode || isForAnotherGroup || (parent.Shared && !n.Shared)
 }
 
+// mayHaveBeenGivenAway reports whether an earlier build may have given an implied directory another
+// owner. That left no sign, unless the directory was Shared until then.
+func (n *inode) mayHaveBeenGivenAway() bool { return !n.Shared && !n.is(keepsFirstOwner) }
+
 // exportedDirs returns the directories that NFS clients may have mounted. They are never pruned,
 // since an export is tied to its inode. Package nfs writes these records, and checks them.
 func (f *FS) exportedDirs(ctx context.Context) (map[Ino]bool, error) {
@@ -242,7 +246,7 @@ func (f *FS) prune(ctx context.Context, c Caller, t trail, p path) error {
 			case isNamed:
 				return n.isDeletable()
 			}
-			return n.prunable() && !n.keepsOutMoreThan(watchInode(tx, t.dirs[i], nil))
+			return n.prunable() && !n.mayHaveBeenGivenAway() && !n.keepsOutMoreThan(watchInode(tx, t.dirs[i], nil))
 		})
 		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrStale) {
 			// Another delete may be just ahead, and this one must not be acked before the rest have gone.

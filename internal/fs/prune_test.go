@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"shoal/internal/fs"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -186,8 +185,7 @@ func TestADirectoryThatWasMadePrivateUnderAnEarlierBuildOutlastsItsLastKey(t *te
 }
 
 func TestADirectoryThatWasGivenAwayUnderAnEarlierBuildOutlastsItsLastKey(t *testing.T) {
-	openbug.Certain(t, "FS3", `the bucket holds "", want`)
-	stage(t, func(s *scene) {
+	play(t, func(s *scene) {
 		s.build("d/f=1")
 		_, err := s.b.SetAttr(s.Context(), root, s.ino("d"), fs.Change{UID: &alice.UID})
 		s.Must(errors.Join(err, s.b.LeaveImplied(s.Context(), s.ino("d"))))
