@@ -42,13 +42,17 @@ const HiddenLinks Feature = "hidden-links"
 // knownFeatures says when it is off. See journal/again3-removed-tree-comes-back.md.
 const SaveTimes Feature = "save-times"
 
+// WideTotals lets a project's record hold sums of 2^64 bytes and more.
+// knownFeatures says when it is off. See journal/fs10-sparse-files-and-quotas.md.
+const WideTotals Feature = "wide-totals"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
 // An upgraded cluster has the new ones off, so that its nodes can go back to the old build. They fix bugs;
 // no gain in speed was measured. Turn them on with 'shoal upgrade' once every node runs this build. See
 // journal/upgrades.md.
-var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks, SaveTimes}
+var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks, SaveTimes, WideTotals}
 
 // KnownFeatures returns the features of this build. A new cluster has them all.
 func KnownFeatures() []Feature { return slices.Clone(knownFeatures) }

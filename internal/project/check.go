@@ -47,9 +47,11 @@ func (l *Ledger) Check(ctx context.Context) ([]Problem, error) {
 	return problems, err
 }
 
-func (l *Ledger) sumTallies(ctx context.Context) (map[ID]Usage, error) {
-	sums := map[ID]Usage{}
-	err := scanTallies(ctx, l.db.Scan, everyInode, func(t tallyID, u Usage) { sums[t.project] = sums[t.project].Plus(u) })
+func (l *Ledger) sumTallies(ctx context.Context) (map[ID]total, error) {
+	sums := map[ID]total{}
+	err := scanTallies(ctx, l.db.Scan, everyInode, func(t tallyID, u Usage) {
+		sums[t.project] = sums[t.project].replacing(Usage{}, u).storableIn(l.session.Map())
+	})
 	return sums, err
 }
 
@@ -65,8 +67,8 @@ func (l *Ledger) checkTotals(ctx context.Context, before map[ID]Project) (proble
 		return nil, err
 	}
 	for _, id := range slices.Sorted(maps.Keys(after)) {
-		if p := after[id]; p == before[id] && p.Usage != sums[id] {
-			detail := fmt.Sprintf("its tallies add up to %+v, but its total says %+v", sums[id], p.Usage)
+		if p := after[id]; p == before[id] && p.total != sums[id] {
+			detail := fmt.Sprintf("its tallies add up to %+v, but its total says %+v", sums[id].usage(), p.Usage)
 			problems = append(problems, Problem{Project: id, Detail: detail, isTotal: true})
 		}
 	}
@@ -144,7 +146,7 @@ func (l *Ledger) repairTotal(ctx context.Context, id ID) (repaired bool, _ error
 		p := decodeProject(id, tx.Get(id.key()))
 		repaired = p == before
 		if repaired {
-			p.Usage = sums[id]
+			p.total = sums[id]
 			tx.Put(id.key(), p.next())
 		}
 		return nil

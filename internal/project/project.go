@@ -58,14 +58,11 @@ type Usage struct {
 	TrashItems int64 `json:"trash_items"`
 }
 
-// Plus returns the sum of two usages.
+// Plus returns the sum of two usages. Sparse files can have more bytes than a number
+// holds, and those sums then stay at the greatest.
 func (u Usage) Plus(v Usage) Usage {
-	return Usage{u.Bytes + v.Bytes, u.Files + v.Files, u.TrashBytes + v.TrashBytes, u.TrashItems + v.TrashItems}
-}
-
-// Minus returns their difference.
-func (u Usage) Minus(v Usage) Usage {
-	return Usage{u.Bytes - v.Bytes, u.Files - v.Files, u.TrashBytes - v.TrashBytes, u.TrashItems - v.TrashItems}
+	add := func(a, b int64) int64 { return wideSum{low: uint64(a)}.plus(b).clamped() }
+	return Usage{add(u.Bytes, v.Bytes), u.Files + v.Files, add(u.TrashBytes, v.TrashBytes), u.TrashItems + v.TrashItems}
 }
 
 func (u Usage) append(w codec.Writer) codec.Writer {
@@ -76,18 +73,19 @@ func readUsage(r *codec.Reader) Usage { return Usage{r.Int(), r.Int(), r.Int(), 
 
 // A Project is stored as varints.
 //
-//	| revision | quota | trash | bytes | files | trash bytes | trash items |
+//	| revision | quota | trash | bytes | files | trash bytes | trash items | [ high bytes | high trash bytes ]
 type Project struct {
 	ID ID // 0 if there is no such project
 	Settings
+	// Usage shows the total, as far as its numbers reach.
 	Usage
+	total total
 	// revision rises with every change, so that the record never has an old value again.
 	revision uint64
 }
 
-// IsOverQuota reports whether the project's writers are to be refused. Sparse
-// files can make the sum overflow, and it is then negative.
-func (p Project) IsOverQuota() bool { return p.Quota > 0 && (p.Bytes >= p.Quota || p.Bytes < 0) }
+// IsOverQuota reports whether the project's writers are to be refused.
+func (p Project) IsOverQuota() bool { return p.Quota > 0 && p.Bytes >= p.Quota }
 
 func (id ID) key() []byte { return codec.Writer{keyspace.Projects}.Word(uint64(id)) }
 
@@ -95,13 +93,14 @@ const projectKeySize = 1 + 8
 
 // next returns the record's next value.
 func (p Project) next() []byte {
-	return p.Usage.append(codec.Writer(nil).Uint(p.revision + 1).Int(p.Quota).Int(int64(p.Trash)))
+	return p.total.append(codec.Writer(nil).Uint(p.revision + 1).Int(p.Quota).Int(int64(p.Trash)))
 }
 
 func readProject(r *codec.Reader, id ID) Project {
 	p := Project{ID: id, revision: r.Uint()}
 	p.Settings = Settings{Quota: r.Int(), Trash: time.Duration(r.Int())}
-	p.Usage = readUsage(r)
+	p.total = readTotal(r)
+	p.Usage = p.total.usage()
 	return p
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/cluster"
 	"shoal/internal/txn"
 )
 
@@ -192,7 +193,7 @@ func (l *Ledger) correct(ctx context.Context, ranges []*rangeCount, countedAt ti
 		}
 		err := l.db.Run(ctx, func(tx *txn.Tx) error {
 			for _, r := range ranges[:end] {
-				r.unsure = !r.correct(tx, countedAt)
+				r.unsure = !r.correct(tx, l.session.Map(), countedAt)
 			}
 			return nil
 		})
@@ -206,7 +207,7 @@ func (l *Ledger) correct(ctx context.Context, ranges []*rangeCount, countedAt ti
 
 // correct reports whether tx puts all the range's tallies right. It leaves them alone if
 // another session has written them since they were read, as that may have seen more.
-func (r *rangeCount) correct(tx *txn.Tx, countedAt time.Time) (isComplete bool) {
+func (r *rangeCount) correct(tx *txn.Tx, m *cluster.Map, countedAt time.Time) (isComplete bool) {
 	due := r.due[:min(len(r.due), maxCorrections)]
 	isOutdated := func(c correction) bool { return decodeTally(tx.Get(c.key())) != c.stored }
 	if !bytes.Equal(tx.Get(receiptKey(r.first)), r.receipt) || slices.ContainsFunc(due, isOutdated) {
@@ -214,7 +215,7 @@ func (r *rangeCount) correct(tx *txn.Tx, countedAt time.Time) (isComplete bool) 
 	}
 	for _, c := range due {
 		tx.Put(c.key(), encodeTally(c.counted))
-		addToTotal(tx, c.project, c.counted.Minus(c.stored))
+		correctTotal(tx, m, c)
 	}
 	isComplete = len(due) == len(r.due)
 	tx.Put(receiptKey(r.first), receipt{countedAt, isComplete}.encode())

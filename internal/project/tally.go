@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/keyspace"
 	"shoal/internal/txn"
@@ -124,13 +125,14 @@ func spansOf(ranges []uint64) (spans []Span) {
 	return spans
 }
 
-func addToTotal(tx *txn.Tx, id ID, change Usage) {
+func correctTotal(tx *txn.Tx, m *cluster.Map, c correction) {
+	id := c.project
 	tx.Rewrite(id.key(), func(old []byte) ([]byte, error) {
 		if old == nil {
 			return nil, nil // The project has been dropped.
 		}
 		p := decodeProject(id, old)
-		p.Usage = p.Usage.Plus(change)
+		p.total = p.total.replacing(c.stored, c.counted).storableIn(m)
 		return p.next(), nil
 	})
 }

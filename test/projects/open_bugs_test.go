@@ -2,7 +2,6 @@ package projects
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"shoal/internal/fs"
@@ -10,22 +9,6 @@ import (
 	"shoal/test/openbug"
 	"shoal/test/stack"
 )
-
-func TestSparseFilesThatAreOlderThanAQuotaDoNotTurnItOff(t *testing.T) {
-	openbug.Certain(t, "FS10", `a project of 16 EiB is below its quota`)
-	playWithoutUpkeep(t, func(l *lab) {
-		l.Must(l.b.mkdir("/p", 0o755))
-		for i := range 16 {
-			name := fmt.Sprint("/p/", i)
-			l.Must(errors.Join(l.b.write(name, ""), l.b.change(name, fs.Change{Size: new(int64(fs.MaxFileSize))})))
-		}
-		l.Must(l.b.addProject("/p", project.Settings{Quota: 100}))
-		l.learnUsage()
-		if l.either(l.b.write("/p/f", "1"), fs.ErrQuota) {
-			l.Error("a project of 16 EiB is below its quota")
-		}
-	})
-}
 
 func TestAFileLeavesItsProjectWithItsLastNameThere(t *testing.T) {
 	openbug.Certain(t, "ADMIN4", `/p is said to use {Bytes:3`)

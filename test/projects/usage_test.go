@@ -399,3 +399,32 @@ func TestSparseFilesThatComeAndGoDoNotUseUpAQuota(t *testing.T) {
 		}
 	})
 }
+
+// One front-end's files share a tally. With a front-end each, it is the total that overflows.
+func TestSparseFilesThatAreOlderThanAQuotaDoNotTurnItOff(t *testing.T) {
+	t.Parallel()
+	for _, filesEach := range []int{16, 4} {
+		playWithoutUpkeep(t, func(l *lab) {
+			l.Must(l.b.mkdir("/p", 0o755))
+			var maker user
+			for i := range 16 {
+				if i%filesEach == 0 {
+					maker = user{l.Start(), root}
+				}
+				name := fmt.Sprint("/p/", i)
+				l.Must(errors.Join(maker.write(name, ""), maker.change(name, fs.Change{Size: new(int64(fs.MaxFileSize))})))
+			}
+			l.Must(l.b.addProject("/p", project.Settings{Quota: 100}))
+			l.learnUsage()
+			l.refused(l.b.write("/p/f", "1"), fs.ErrQuota)
+			l.expectClean()
+
+			for i := range 16 {
+				l.Must(l.b.remove(fmt.Sprint("/p/", i)))
+			}
+			l.learnUsage()
+			l.expectUsage("/p", project.Usage{})
+			l.Must(l.b.write("/p/f", "1"))
+		})
+	}
+}
