@@ -6,8 +6,8 @@ Found by the tester of the operator's tools.
 
 **Cause.** `unmark` dropped both before the directory went to the trash.
 
-**Fix.** In a project with a trash the directory keeps its label, out of sight, and a flag. A restore of the directory makes it a key again. If the directory never went, since it held other keys, the key does not come back.
+**Fix.** In a project with a trash the directory keeps its label, out of sight, and a flag. A restore of the directory makes it a key again. A directory that stays, since it holds other keys, counts as an item of the trash under the key's path (`fs/trashedkey.go`). So the key is listed, restored and expired like the rest.
 
-**Tests.** `TestKeysThatEndInASlashComeBackFromTheTrash`, in `test/projects`.
+**Tests.** `TestKeysThatEndInASlashComeBackFromTheTrash`, `TestTheKeyOfADirectoryThatStayedComesBackFromTheTrash` and `TestTheKeyOfADirectoryThatStayedIsAnItemOfTheTrash`, in `test/projects`.
 
-**Cost.** A flag, which needs no feature.
+**Cost.** Two flags. The second changes what the tallies count, so it is behind the feature `keys-in-trash`.

@@ -46,13 +46,17 @@ const SaveTimes Feature = "save-times"
 // knownFeatures says when it is off. See journal/fs10-sparse-files-and-quotas.md.
 const WideTotals Feature = "wide-totals"
 
+// KeysInTrash counts a directory whose key has been deleted as an item of its project's trash.
+// knownFeatures says when it is off. See journal/admin8-directory-keys-in-the-trash.md.
+const KeysInTrash Feature = "keys-in-trash"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
 // An upgraded cluster has the new ones off, so that its nodes can go back to the old build. They fix bugs;
 // no gain in speed was measured. Turn them on with 'shoal upgrade' once every node runs this build. See
 // journal/upgrades.md.
-var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks, SaveTimes, WideTotals}
+var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks, SaveTimes, WideTotals, KeysInTrash}
 
 // KnownFeatures returns the features of this build. A new cluster has them all.
 func KnownFeatures() []Feature { return slices.Clone(knownFeatures) }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/keyspace"
 	"shoal/internal/txn"
@@ -116,10 +117,11 @@ func (f *FS) unmark(ctx context.Context, tx *txn.Tx, c Caller, t trail, cond Con
 	if err := cmp.Or(c.mayUseDir(past, MayWrite), cond.judge(tx, t.end())); err != nil {
 		return err
 	}
-	keepsLabel := wantsTrash(tx, past.Project)
+	keepsLabel := wantsTrash(tx, f.projectForDelete(ctx, tx, past))
 	mergeInode(tx, dir, func(n *inode) error {
 		n.stampMark(txn.RequestOf(ctx), !n.prunable())
 		n.setFlag(wasMarked, keepsLabel && n.is(marked|wasMarked))
+		n.setFlag(keyInTrash, n.is(wasMarked) && f.session.Map().Has(cluster.KeysInTrash))
 		n.flags &^= marked
 		if !keepsLabel {
 			n.tag = nil

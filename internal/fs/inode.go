@@ -109,6 +109,7 @@ const (
 	wasTreeTop      // the top of a removed tree, in the trash or put back
 	hasHiddenLinks  // worked out by encode
 	hasSavedAt      // likewise
+	keyInTrash      // a directory whose deleted key is an item of the trash: see trashedkey.go
 	keepsFirstOwner // an implied directory that is known not to have been given away: see mayHaveBeenGivenAway
 
 	// removed inodes have no name, and clients are told that they no longer exist.

@@ -52,7 +52,7 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 	}
 	r := &restorer{f: f, ctx: ctx, since: o.Since, trashedDirs: map[Ino]*TrashItem{}, homes: map[Ino]Ino{}}
 	for i, item := range items {
-		if item.Kind == Directory {
+		if item.Kind == Directory && !item.isKey() {
 			r.trashedDirs[item.Ino] = &items[i]
 		}
 	}
@@ -151,7 +151,7 @@ func (r *restorer) withoutEarlierLosses(items []TrashItem, top string, o Restore
 	}), ignoring(err, ErrNotFound, ErrStale, ErrNotDir)
 }
 
-// restoreAll brings back directories first, then files, and last the further names of files.
+// restoreAll brings back directories first, then files, and last the further names of files and the keys of directories.
 func (r *restorer) restoreAll(chosen []*TrashItem, top string, replace bool) error {
 	var files, names []*TrashItem
 	for _, item := range chosen {
@@ -162,6 +162,8 @@ func (r *restorer) restoreAll(chosen []*TrashItem, top string, replace bool) err
 	for _, item := range chosen {
 		dir := item.parent
 		switch {
+		case item.isKey():
+			names = append(names, item)
 		case item.Kind == Directory:
 			dir = item.Ino
 		case item.standsFor != 0:
@@ -256,6 +258,8 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 	name := item.Path[strings.LastIndexByte(item.Path, '/')+1:]
 	switch {
 	case err != nil:
+	case item.isKey():
+		err = r.f.restoreKey(r.ctx, item.Ino)
 	case !n.is(removed):
 		return item.Ino, nil // Another restore has come first.
 	case dir == 0 || !n.is(trashed):
@@ -271,7 +275,7 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 			return 0, ignoring(again, ErrStale) // It has been purged since it was listed.
 		}
 	}
-	if errors.Is(err, ErrExists) && item.Kind == Directory && dir != 0 && dir != Root {
+	if errors.Is(err, ErrExists) && item.Kind == Directory && !item.isKey() && dir != 0 && dir != Root {
 		// The contents may go into the directory that has taken its name, but only if
 		// that shows them to nobody who could not see them before. A new bucket may be public,
 		// whatever its mode.
@@ -403,7 +407,10 @@ func (f *FS) relink(ctx context.Context, past *inode, dir Ino, name string, repl
 			} else {
 				f.namesChanged(c, n)
 			}
-			n.flags &^= removed | removedWithTree | wasTreeTop | wasMarked
+			if n.is(marked) || !n.is(keyInTrash) {
+				n.flags &^= wasMarked | keyInTrash
+			}
+			n.flags &^= removed | removedWithTree | wasTreeTop
 			n.setFlag(wasTreeTop, past.is(detached))
 			n.parent, n.name, n.dying = dir, []byte(name), 0
 			n.claim()

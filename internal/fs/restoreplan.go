@@ -115,7 +115,7 @@ func (f *FS) findPlan(ctx context.Context, prefix []byte) (whole *restorePlan, _
 // plan was made. The command then means that newer tree.
 func (p *restorePlan) isOutdated(items []TrashItem, top string) bool {
 	return slices.ContainsFunc(items, func(item TrashItem) bool {
-		return item.Kind == Directory && item.Deleted > p.began && isWithin(top, item.Path)
+		return item.Kind == Directory && !item.isKey() && item.Deleted > p.began && isWithin(top, item.Path)
 	})
 }
 

@@ -178,8 +178,8 @@ func (f *FS) passOn(ctx context.Context, dir *inode) (bool, error) {
 
 // mayHaveExpired guesses, from memory, whether expire has anything to do.
 func (f *FS) mayHaveExpired(n *inode, now Time) bool {
-	if n.is(trashed) {
-		return hasExpired(n.removedAt, f.ledger.Recall(project.ID(n.Project)).Trash, now)
+	if item := n.asInTrash(); item.is(trashed) {
+		return hasExpired(item.removedAt, f.ledger.Recall(project.ID(n.Project)).Trash, now)
 	}
 	return n.is(isDropBox)
 }
@@ -193,6 +193,7 @@ func (f *FS) expire(ctx context.Context, n *inode) error {
 	if n.is(isDropBox) {
 		return f.dropProject(ctx, n)
 	}
+	n = new(n.asInTrash())
 	if n.is(wasAboveTrash) && !n.isProjectTop() {
 		if isNeeded, err := f.passOn(ctx, n); isNeeded || err != nil {
 			return err
@@ -216,6 +217,8 @@ func (f *FS) purge(ctx context.Context, ino Ino, removedAt Time, isDue func(*txn
 			if n.is(trashed) && n.removedAt == removedAt {
 				purged = *n
 				n.Ino = 0
+			} else if n.hasKeyInTrash() && n.markedAt == removedAt {
+				n.dropKeyInTrash()
 			}
 			return nil
 		})
@@ -297,7 +300,7 @@ func (f *FS) trashAround(ctx context.Context, path string) ([]TrashItem, error) 
 	var items []TrashItem
 	err = inParallel(spans, maxWalkers, func(s project.Span) error {
 		return scanInodes(ctx, f.db.Scan, s, func(ino Ino, value []byte) {
-			n := decodeInode(ino, value)
+			n := decodeInode(ino, value).asInTrash()
 			period, wanted := periods[project.ID(n.Project)]
 			if !n.is(trashed) || !wanted {
 				return

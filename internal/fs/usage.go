@@ -22,7 +22,7 @@ func (n *inode) usage() (u project.Usage) {
 		bytes = n.Size
 	}
 	switch {
-	case n.is(trashed):
+	case n.is(trashed) || n.hasKeyInTrash():
 		return project.Usage{TrashBytes: bytes, TrashItems: 1}
 	case n.Kind == Directory || n.is(completed):
 		return u

@@ -19,17 +19,6 @@ func TestAFileLeavesItsProjectWithItsLastNameThere(t *testing.T) {
 	})
 }
 
-func TestTheKeyOfADirectoryThatStayedComesBackFromTheTrash(t *testing.T) {
-	openbug.Certain(t, "ADMIN8", `the key has not come back`)
-	playWithoutUpkeep(t, func(l *lab) {
-		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.put("/p/d/", ""), l.b.put("/p/d/f", "1"), l.b.deleteKey("/p/d/")))
-		l.either(l.b.restore("/p/d"), fs.ErrNotFound)
-		if _, err := l.b.Head(l.Context(), root, "p", "d/"); err != nil {
-			l.Error("the key has not come back:", err)
-		}
-	})
-}
-
 func TestATreeThatWasPutBackAsideIsRestoredToItsPath(t *testing.T) {
 	openbug.Certain(t, "TREE2", `put back under another name`)
 	playWithoutUpkeep(t, func(l *lab) {
