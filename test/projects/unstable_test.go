@@ -56,9 +56,17 @@ func TestAFileGoesIntoTheTrashWhileItsWritesArePublished(t *testing.T) {
 
 		attr, committed, err := l.a.Commit(l.Context(), file)
 		l.Must(err)
+		// Its size must tell of just those writes that an extension shows to be there.
+		l.Must(l.b.change("/p/f", fs.Change{Size: new(int64((writes + 1) * stride))}))
 		want := int64(len("old"))
-		if committed == verifier {
-			want = writes*stride + piece
+		for offset, first := int64(stride), make([]byte, 1); offset <= writes*stride; offset += stride {
+			_, _, err := l.b.Read(l.Context(), root, file, offset, first)
+			l.Must(err)
+			if first[0] != 0 {
+				want = offset + piece
+			} else if committed == verifier {
+				l.Fatalf("the committed write at %d is missing", offset)
+			}
 		}
 		if attr.Size != want {
 			l.Fatalf("the file has %d bytes, want %d", attr.Size, want)
