@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
 	"shoal/internal/txn"
@@ -51,6 +49,13 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 		return Restoration{}, err
 	}
 	r := &restorer{f: f, ctx: ctx, since: o.Since, trashedDirs: map[Ino]*TrashItem{}, homes: map[Ino]Ino{}}
+	aside := findPutBackAside(items, top, o)
+	if aside != nil {
+		if err := r.mayRejoin(aside); err != nil {
+			return Restoration{}, err
+		}
+		items = aside.membersAmong(items)
+	}
 	for i, item := range items {
 		if item.Kind == Directory && !item.isKey() {
 			r.trashedDirs[item.Ino] = &items[i]
@@ -58,8 +63,14 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 	}
 	prefix := planPrefix(top, o)
 	chosen, err := r.chooseOrResume(items, top, o, prefix)
+	if err == nil && aside != nil {
+		err = r.rejoin(aside, o.Replace)
+	}
 	if err == nil {
 		err = r.restoreAll(chosen, top, o.Replace)
+	}
+	if err == nil && aside != nil {
+		err = r.removeEmptied(aside)
 	}
 	if err == nil {
 		err = f.dropPlans(ctx, prefix)
@@ -82,9 +93,6 @@ func (r *restorer) chooseOrResume(items []TrashItem, top string, o RestoreOption
 		r.done.Resumed = plan.began
 		return plan.left(items), nil
 	}
-	if err := findPutBackAside(items, top, o); err != nil {
-		return nil, err
-	}
 	items, err = r.withoutEarlierLosses(items, top, o)
 	if err != nil {
 		return nil, err
@@ -94,32 +102,6 @@ func (r *restorer) chooseOrResume(items []TrashItem, top string, o RestoreOption
 		return nil, ErrNotFound
 	}
 	return chosen, r.f.writePlan(r.ctx, prefix, items, chosen)
-}
-
-// ErrPutBackAside refuses a restore whose tree now has another name, since its own had been
-// taken when a part of it was put back.
-var ErrPutBackAside = errors.New("a part of the tree was put back under another name, and the rest is in the trash under that")
-
-// findPutBackAside fails if that is so of what was last deleted at top.
-func findPutBackAside(items []TrashItem, top string, o RestoreOptions) error {
-	var aside *TrashItem
-	var latestHere Time
-	for i, item := range items {
-		switch {
-		case item.expired || (o.Before != 0 && item.Deleted >= o.Before):
-		case isWithin(item.Path, top):
-			if item.withTree || item.Path == top {
-				latestHere = max(latestHere, item.Deleted)
-			}
-		case item.withTree && isWithin(formerPath(item.Path), top) && (aside == nil || item.Deleted > aside.Deleted):
-			aside = &items[i]
-		}
-	}
-	if aside == nil || aside.Deleted <= latestHere || aside.Deleted < o.Since {
-		return nil
-	}
-	names := strings.Split(aside.Path, "/")
-	return fmt.Errorf("%w: restore %q", ErrPutBackAside, strings.Join(names[:strings.Count(top, "/")+1], "/"))
 }
 
 // withoutEarlierLosses is for a removed tree that has been put back in part. Its directories are
@@ -255,7 +237,7 @@ func (r *restorer) liveHome(dir Ino) (Ino, error) {
 // restore puts an item into dir. It returns what then stands for it there, or 0.
 func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) {
 	n, err := r.f.readInode(r.ctx, item.Ino)
-	name := item.Path[strings.LastIndexByte(item.Path, '/')+1:]
+	name := lastName(item.Path)
 	switch {
 	case err != nil:
 	case item.isKey():
@@ -282,7 +264,7 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 		other, _, lookupErr := r.f.Lookup(r.ctx, Caller{}, dir, name)
 		// Nor may a project that was below it come to lie inside another.
 		wouldNest := n.is(wasAboveTrash) && !n.isProjectTop() && other.Project != 0 && other.Project != n.Project
-		if lookupErr == nil && !wouldNest && other.Kind == Directory && other.Mode == n.Mode && other.UID == n.UID && other.GID == n.GID {
+		if lookupErr == nil && !wouldNest && admitsTheSame(other, n.Attr) {
 			return other.Ino, nil
 		}
 	}
@@ -303,6 +285,11 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 		r.done.Bytes += item.Size
 	}
 	return item.Ino, nil
+}
+
+// admitsTheSame reports whether two directories let in the same users.
+func admitsTheSame(a, b Attr) bool {
+	return a.Kind == Directory && b.Kind == Directory && a.Mode == b.Mode && a.UID == b.UID && a.GID == b.GID
 }
 
 // restoresKey reports whether a directory is to be a key again, as it was before that was deleted.

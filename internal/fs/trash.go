@@ -328,12 +328,14 @@ func (f *FS) trashAround(ctx context.Context, path string) ([]TrashItem, error) 
 		items[i].tree = paths.places[items[i].parent].tree
 	}
 	items = slices.DeleteFunc(items, func(item TrashItem) bool {
-		return !overlap(item.Path, path) && !isWithin(formerPath(item.Path), path)
+		return !overlap(item.Path, path) && !overlap(formerPath(item.Path), path)
 	})
-	slices.SortFunc(items, func(a, b TrashItem) int {
-		return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.Deleted, b.Deleted), cmp.Compare(a.Ino, b.Ino))
-	})
+	slices.SortFunc(items, byPathAndAge)
 	return items, nil
+}
+
+func byPathAndAge(a, b TrashItem) int {
+	return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.Deleted, b.Deleted), cmp.Compare(a.Ino, b.Ino))
 }
 
 // FinishRemovalsAround takes apart the removed trees that were at a clean path, below it

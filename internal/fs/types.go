@@ -109,6 +109,8 @@ type Caller struct {
 
 	// isBelowUnshared says that the request has come down through a directory that is not Shared.
 	isBelowUnshared bool
+	// neverReplaces makes a rename fail with ErrExists if its new name is taken.
+	neverReplaces bool
 	// emptiesBucket is set for the deletes that follow the closing of a bucket.
 	emptiesBucket bool
 	// removal is set for the deletes that take a removed tree apart.

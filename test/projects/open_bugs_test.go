@@ -19,18 +19,6 @@ func TestAFileLeavesItsProjectWithItsLastNameThere(t *testing.T) {
 	})
 }
 
-func TestATreeThatWasPutBackAsideIsRestoredToItsPath(t *testing.T) {
-	openbug.Certain(t, "TREE2", `put back under another name`)
-	playWithoutUpkeep(t, func(l *lab) {
-		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "run/ run/w=1 run/log=1")))
-		log := l.attr("/p/run/log").Ino
-		l.Must(errors.Join(l.b.removeTree("/p/run"), l.b.mkdir("/p/run", 0o755)))
-		l.Must(errorOf(l.a.Write(l.Context(), l.a.caller(), log, 1, []byte("2"))))
-		l.Must(l.b.restore("/p/run"))
-		l.expect("/p/run", "w=1", "log=12 w=1")
-	})
-}
-
 func TestAFileThatIsNotCountedYetCannotGrowInAFullProject(t *testing.T) {
 	openbug.OnRequest(t, "FS5", `a file has grown in a full project`)
 	atEveryWrite(t, func(l *lab, pause stack.Pause) {

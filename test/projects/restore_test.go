@@ -198,7 +198,7 @@ func TestATreeThatWasPutBackInPartCanBeRestored(t *testing.T) {
 			l.Must(errorOf(l.a.Write(l.Context(), l.a.caller(), log, 1, []byte("2"))))
 			top := "/p/run"
 			if isMadeAgain {
-				l.Must(l.b.mkdir(top, 0o755))
+				l.Must(l.b.mkdir(top, 0o777)) // which is open to more users than the tree was
 				err := l.b.restore(top)
 				l.refused(err, fs.ErrPutBackAside)
 				top = strings.Split(err.Error(), `"`)[1]
@@ -282,5 +282,61 @@ func TestTheKeyOfADirectoryThatStayedIsAnItemOfTheTrash(t *testing.T) {
 		}
 		l.expect("/p", "d/ d/f=1")
 		l.expectClean()
+	})
+}
+
+// putBackAside removes a running job's directory. The job makes some directories again, and writes its old log.
+func (l *lab) putBackAside(madeAgain string) {
+	l.Must(l.b.addProject("/p", withTrash))
+	l.Must(errors.Join(l.b.build("/p", "run/ run/stale=0"), l.b.removeTree("/p/run"), l.b.finishRemovals()))
+	l.Must(l.b.build("/p", "run/ run/w=1 run/old=1 run/d/ run/d/f=1 run/logs/ run/logs/log=1 run/logs/idle=1"))
+	log := l.attr("/p/run/logs/log").Ino
+	l.Must(errors.Join(l.b.remove("/p/run/old"), l.b.removeTree("/p/run"), l.b.build("/p", madeAgain)))
+	l.Must(errors.Join(errorOf(l.b.Write(l.Context(), l.b.caller(), log, 1, []byte("2"))), l.b.finishRemovals()))
+}
+
+const restoredRun = "d/ d/f=1 logs/ logs/idle=1 logs/log=12 w=1"
+
+func TestATreeThatWasPutBackAsideIsRestoredToItsPath(t *testing.T) {
+	t.Parallel()
+	for _, madeAgain := range []string{"run/", "run/ run/logs/ run/d/"} {
+		playWithoutUpkeep(t, func(l *lab) {
+			l.putBackAside(madeAgain)
+			l.Must(l.b.restore("/p/run/d/f"))
+			l.expect("/p/run/d", "f=1")
+			l.Must(l.b.restore("/p/run"))
+			l.expect("/p/run", restoredRun)
+			if all := l.picture("/p"); strings.Contains(all, "not-removed") {
+				l.Errorf("the project holds %s", all)
+			}
+			l.learnUsage()
+			l.expectClean()
+		})
+	}
+}
+
+func TestARestoreOfATreeThatWasPutBackAsideReplacesNoNewerFile(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.putBackAside("run/ run/w=new run/logs/ run/logs/log=new")
+		done, err := l.b.Restore(l.Context(), "/p/run", fs.RestoreOptions{})
+		if l.Must(err); !slices.Equal(done.Skipped, []string{"/p/run/logs/log", "/p/run/w"}) {
+			l.Errorf("it has skipped %q", done.Skipped)
+		}
+		l.expect("/p/run", "d/ d/f=1 logs/ logs/idle=1 logs/log=new w=new")
+		l.Must(errorOf(l.b.Restore(l.Context(), "/p/run", fs.RestoreOptions{Replace: true})))
+		l.expect("/p/run", restoredRun)
+	})
+}
+
+func TestAnInterruptedRestoreOfATreeThatWasPutBackAsideCarriesOn(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.putBackAside("run/")
+		restoring := pause(l.a.Host, func() error { return l.a.restore("/p/run") })
+		l.a.Host.Kill()
+		if restoring.Caught && l.picture("/p/run") != restoredRun {
+			l.Must(l.b.restore("/p/run"))
+		}
+		l.expect("/p/run", restoredRun)
 	})
 }
