@@ -1,6 +1,6 @@
-# LEAD2: a URL of SigV2 listed the whole bucket, and for any time
+# APP9: a URL of SigV2 listed the whole bucket, and for any time
 
-A lead of the review of 7fcd523. It repeated every time.
+A lead of the review of 7fcd523. The second tester of the clients repeated it every time.
 
 **How it showed.** Whoever was given a URL to list one prefix could take the prefix out. A URL could also be made to last for years.
 

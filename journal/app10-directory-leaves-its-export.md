@@ -1,6 +1,6 @@
-# LEAD3: the handle of a directory outlived its move out of an export
+# APP10: the handle of a directory outlived its move out of an export
 
-A lead of the review of 7fcd523. It repeated every time.
+A lead of the review of 7fcd523. The second tester of the clients repeated it every time.
 
 **How it showed.** A directory was moved from an export to a place that its clients could not mount. With its old handle they could list, read and change all that was put there later.
 

@@ -1,6 +1,6 @@
-# LEAD1: in a public bucket, an object that was put as `private` was public
+# APP8: in a public bucket, an object that was put as `private` was public
 
-A lead of the review of 7fcd523. It repeated every time.
+A lead of the review of 7fcd523. The second tester of the clients repeated it every time.
 
 **How it showed.** A PUT, a copy or an upload with `x-amz-acl: private` succeeded, and anybody could read the object.
 
