@@ -1,24 +1,47 @@
 # KNOWN1, AUDIT1: a woken front-end overwrote whatever was sent within 350 ms after the request that it held
 
 **How it showed.** Freeze a front-end, send it a PUT, put newer data through another 200 ms later, and thaw it: the newer, acked data was gone, 10 times of 10.
-So too after a cut from the enclosures. The review of 7fcd523 found it, and so did its audit.
+So too after a cut from the enclosures. The review of 7fcd523 found it, and so did its audit. After the first fix, a cut of 170 ms still undid 103 of the audit's changes,
+and a front-end that woke within 350 ms of a request's arrival undid some.
 
-**Cause.** `txn.Request` ignored every stamp before its deadline, however long it had been held since.
+**Cause.** `txn.Request` ignored every stamp before its deadline, however long it had been held since, and whatever had held it.
 
-**Fix.** The grace now lasts only while a request is young. Once it is 350 ms old, any conflicting stamp after its *cutoff* refuses it (rule 6 of `txn/request.go`).
+**Fix.** The grace now lasts only while a request is young. Once it is old, any conflicting stamp after its *cutoff* refuses it (rule 6 of `txn/request.go`).
+It is old after 350 ms, or as soon as its front-end has been *held* since it arrived. `arrival.Watchdog` knows of three kinds of hold.
+
+| The front-end | Is found to be held when |
+|---|---|
+| Is paused | The process has given no sign of life for 40 ms |
+| Is cut off from an enclosure | A connection of the fabric that is owed an answer has been silent for 40 ms |
+| Is cut off from its clients | [Two probes are lost](known2-cut-off-from-clients.md) |
 
 | The request | Its cutoff | Why no sooner |
 |---|---|---|
-| Was read promptly | 10 ms after its own stamp | A PUT that queued with a DELETE was refused for a few microseconds between two clocks |
+| Was read promptly | 2 ms after its own stamp | A PUT that queued with a DELETE was refused for a few microseconds between two clocks |
 | Was read late | 100 ms after its arrival | An idle connection looks 50 ms old, and its own earlier calls are unsigned |
-| Lay in its socket during a stop of 250 ms | Its arrival | |
+| Lay in its socket during a stop | 2 ms after its arrival, or after the stop began | The same. After a stop of under 150 ms the kernel's timestamp gives its arrival, so that it is not refused for what its client did just before |
 
+A delete that finds its key absent now always leaves its own stamp. One from the 50 ms before used to do, and let a PUT that was held between the two land.
 After a stop of 1.5 s [everything that was held is refused](known9-refused-call-takes-effect.md). The rename of a directory needs [a claim](known5-rename-of-a-dead-front-end.md) too.
 
-**Tests.** `internal/fs`: `APausedRequestKeepsWhatCameJustAfter`, `APausedRequestUndoesNoChangeThatItOnlyDependsOn`, `AStoppedFrontendKeepsWhatCameAMomentAfterAnUnreadRequest`.
-`faults/abandoned`: `AWokenFrontendKeepsWhatCameJustAfterItsRequest`. The simulation tells its front-ends of half of their freezes.
+**A wrong guess.** At first every hold of 40 ms counted. But a front-end that is short of CPU is held all the time, and in the audit one of 64 renames onto one name then took 15 s and 23 tries.
+So a record on which a brief hold has caused a refusal is *contested* for 8 s, and for later requests only a hold of 150 ms counts there (`txn/contested.go`). The slowest then took 6.4 s and 2 tries, on five cores that ran another part too.
 
-**Cost.** Under overload, more of the requests that replace the same thing are refused, and sent again. Not measured. No format changes.
+**Tests.** `internal/fs`: `ABrieflyStoppedFrontendOverwritesNothing`, `APutThatIsHeldBetweenTwoDeletesUndoesNeither`, `ARequestThatIsAlwaysHeldBrieflyGetsThroughAtItsSecondTry`, `APausedRequestKeepsWhatCameJustAfter`.
+`faults/abandoned`: `ABrieflyFrozenFrontendKeepsWhatCameAfterItsRequest`, `AWokenFrontendKeepsWhatCameJustAfterItsRequest`. `test/lan`: `AFrontendThatIsBrieflyCutOffOverwritesNothing`, which needs `-long`.
+The audit's parts `stale`, `frontends` and `cutoff` find no breach.
 
-**What is left.** A request that commits within 350 ms of its arrival is still not refused. So the audit's cut from the enclosures of 170 ms still undoes newer changes. To narrow that means refusing
-honest requests on every hot key, and was not tried here. Gaps below the cutoff, plus what the two clocks differ by, remain for longer holds.
+**Cost.** Under overload, or beside slow drives, more of the requests that replace the same thing are refused, and sent again. The first copy of a move into `.trash`, or of the rename of a directory that S3 is using, is refused if a sync takes 40 ms.
+The training cycle, with 1,000 writers on 16 front-ends and five cores, had no request refused, and took as long as before. An idle front-end wakes 100 times a second, not 20. No format changes.
+
+**What is left.** A hold of under 40 ms, or under 150 ms on a contested record, after which the request commits within its 350 ms. A change within 2 ms of the request, plus what the two clocks differ by.
+`AFrontendThatIsStoppedForAMomentOverwritesNothing` shows the first, and is marked as expected to fail.
+
+**No fix left to try.** The bounds can be moved, at a price, but none can be made zero.
+
+- *The clocks.* Suppose that A is paused before it reads request R, and that N goes through B. If N was sent just before R, then R must land, and if just after, it must not. All that A can learn of the order is two readings of two clocks.
+  Within their error both cases look the same, so A must lose N in one, or refuse R in the other. And a client that alternates between front-ends always sends R just after N.
+- *The length of the hold.* Every process waits for a processor, and every request for a drive. A pause that is no longer than those is in no way different, so to count it is to give no request any grace.
+  That was tried. With 64 clients that rename onto one name, in simulation and with no fault, one was refused 42 times in a row, against 2. Each refusal costs Linux's client 5 s.
+- *Giving way* acks an overtaken request without writing it, as a PUT already does for a rival PUT. That spares a refusal, but only where nobody can tell that the request did not come first. It does not hold for a
+  rename, a create, a truncate or anything with a condition, and those alone would starve as above.

@@ -1,7 +1,7 @@
-# KNOWN2, AUDIT2: a front-end that was cut off from its clients for some seconds carried out their abandoned requests
+# KNOWN2, AUDIT2: a front-end that was cut off from its clients carried out their abandoned requests
 
 **How it showed.** A link was down for 2 s. A client gave its request up, left the connection open, and wrote something newer elsewhere. When the link healed, 18 of 30 kinds of request undid that.
-The review of 7fcd523 found it on real processes.
+The review of 7fcd523 found it on real processes. After the first fix, the audit's cut of 0.8 s still undid 104 changes.
 
 **Cause.** `arrival` took an empty socket for proof that the client had sent nothing.
 
@@ -9,9 +9,21 @@ The review of 7fcd523 found it on real processes.
 An S3 answer then says `Connection: close`, so that the next request comes on a connection with sound dates. An NFS connection is closed only if it has a change refused after 15 s of doubt.
 At first it was closed at once, which spares Linux its 5 s of sleep. But a front-end on a starved machine then broke connections where no front-end had failed, and `EnclosureKilled` failed for it.
 
-**Tests.** `faults/abandoned`: `RequestsThatALinkLostForSomeSecondsStayOld`. `internal/arrival`: `RequestsAfterAMissedProbeAreDatedFromWhenTheClientWasLastHeard`.
+Linux sends keep-alives no more often than that, so a briefer cut needs a probe of another kind (`arrival/prober.go`). A port that hears no client asks one every 50 ms, by trying to connect to the port that its connection comes from.
+The client's kernel refuses at once. If two probes in a row are lost, and no other client is heard meanwhile, all the port's connections are in doubt from the start of the silence.
+A client whose firewall drops the probes is never relied on, and nor is one that is over 25 ms away.
 
-**Cost.** Twice as many keep-alives on idle connections, and a reconnection after some faults. Not measured.
+**Tests.** `faults/abandoned`: `RequestsThatALinkLostForSomeSecondsStayOld`. `internal/arrival`: `RequestsAfterAMissedProbeAreDatedFromWhenTheClientWasLastHeard`, `ARequestThatFollowsABriefCutFromAllClientsIsDatedFromBeforeIt`,
+`SilenceAloneAgesNoRequest`. `test/lan`: `AFrontendThatIsBrieflyCutOffOverwritesNothing`, which needs `-long`. The audit's part `stale` finds no breach.
 
-**What is left.** A cut of under 1.3 s may miss no probe, since Linux sends them no more often than each second. The late bytes are then those of an honest call, and the audit's cut of 0.8 s still shows it.
-The only way left is to date every request on an idle connection a second back, which would refuse clients that use several connections in turn.
+**Cost.** Twice as many keep-alives on idle connections, and a reconnection after some faults. The NFS and S3 ports each send about 20 SYNs a second while they have clients and hear none, and one a second otherwise. Speed was not measured.
+
+**What is left.** Packets of one client, or of some, that are lost for under 1.3 s, and a cut from all of them of under 200 ms. `RequestsThatALinkLostForUnderASecondStayOld` shows that, and is marked as expected to fail.
+The native mount [dates its own changes](mount6-held-write.md), and is not affected.
+
+**No fix left to try.** Take two runs. In one, a client sends R, its packet is lost, it gives R up, N is acked, and TCP then retransmits R. In the other, N is acked, and the client then sends R for the first time.
+The front-end gets the same bytes at the same instant in both: a retransmission bears a fresh TCP timestamp, and NFSv3 and S3 have no date that is finer than a second, or from a clock that can be trusted.
+No probe helps, since only R's own packet need be lost. So it must let R undo N in the first run, or refuse an honest R in the second.
+
+To refuse means dating every request on a quiet connection some 2 s back. A client with several connections would then be refused whatever it did to a file that it had just made, and so would the ranks of a job in a directory
+that one of them has just made. On NFS the repetition comes 5 s later, on a connection that is quiet again, so a change to anything that others keep changing would never end.

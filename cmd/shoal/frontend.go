@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"shoal/internal/arrival"
 	"shoal/internal/changelog"
 	"shoal/internal/fabric/tcp"
 	"shoal/internal/floating"
@@ -113,7 +114,10 @@ func (o *frontendFlags) run(ctx context.Context) error {
 		return err
 	}
 	o.ClusterKey = key
-	o.Fabric = tcp.New(tcp.Options{Key: key, TLS: o.fabricTLS})
+	watching, stopWatching := context.WithCancel(context.WithoutCancel(ctx)) // A drain must be watched too.
+	defer stopWatching()
+	o.Watchdog = arrival.NewWatchdog(watching)
+	o.Fabric = tcp.New(tcp.Options{Key: key, TLS: o.fabricTLS, OnSilence: o.Watchdog.NoteSilence})
 	if err := o.readSecrets(); err != nil {
 		return err
 	}

@@ -82,6 +82,11 @@ func (t *Table) Listen(l *net.TCPListener) net.Listener {
 	return &listener{arrival.Listen(l, t.Watchdog), t}
 }
 
+// ListenForChanges is Listen for a port on which clients ask for changes. It needs a Watchdog.
+func (t *Table) ListenForChanges(l *net.TCPListener) net.Listener {
+	return &listener{arrival.ListenAndProbe(l, t.Watchdog), t}
+}
+
 type listener struct {
 	net.Listener
 	table *Table

@@ -59,6 +59,9 @@ type Options struct {
 	ClusterKey []byte // unseals the secrets of access keys, and seals file handles
 	HintBytes  int64  // 0 means DefaultHints
 	Logger     *slog.Logger
+	// Watchdog must run until Run returns, and be told when Fabric is silent. If it is nil, Run
+	// makes one, which finds only the longer cuts from the enclosures.
+	Watchdog *arrival.Watchdog
 
 	// The listeners, which Run closes.
 	S3, NFS, Admin *net.TCPListener
@@ -81,7 +84,6 @@ type frontend struct {
 	Options
 	s3Door, nfsDoor *door
 	budget          *flow.Budget
-	watchdog        *arrival.Watchdog
 	console         *admin.Console
 	nfsServer       atomic.Pointer[nfs.Server] // nil while none serves
 	lastMap         *cluster.Map               // of the last session; nil until one has shown that the key and the seeds were right
@@ -94,12 +96,14 @@ type frontend struct {
 func Run(ctx context.Context, o Options) error {
 	o.Logger, o.HintBytes = cmp.Or(o.Logger, slog.Default()), cmp.Or(o.HintBytes, DefaultHints)
 	conns := flow.NewTable(flow.ConnectionLimit())
-	watching, stopWatching := context.WithCancel(context.WithoutCancel(ctx)) // A drain must be watched too.
-	defer stopWatching()
-	conns.Watchdog = arrival.NewWatchdog(watching)
+	if o.Watchdog == nil {
+		watching, stopWatching := context.WithCancel(context.WithoutCancel(ctx))
+		defer stopWatching()
+		o.Watchdog = arrival.NewWatchdog(watching)
+	}
+	conns.Watchdog = o.Watchdog
 	f := &frontend{
-		watchdog: conns.Watchdog,
-		Options:  o, s3Door: newDoor(conns.Listen(o.S3)), nfsDoor: newDoor(conns.Listen(o.NFS)),
+		Options: o, s3Door: newDoor(conns.ListenForChanges(o.S3)), nfsDoor: newDoor(conns.ListenForChanges(o.NFS)),
 		budget:  flow.NewBudget(flow.DefaultBudget),
 		console: admin.NewConsole(admin.Options{Fabric: o.Fabric, Seeds: o.Seeds, Token: o.AdminToken}),
 	}
@@ -177,7 +181,7 @@ func (f *frontend) session(ctx context.Context) error {
 	}
 	defer func() { f.lastMap = stack.Session.Map() }()
 	sessions.Inc()
-	stack.DB.Watch(f.watchdog)
+	stack.DB.Watch(f.Watchdog)
 	// An update whose outcome is in doubt outlasts its context, and waits for the
 	// enclosures. If they are away, only the end of the session lets us stop.
 	defer context.AfterFunc(ctx, func() {
@@ -222,7 +226,7 @@ func (f *frontend) reportCuts(s *cluster.Session) {
 		case <-ticks.C:
 		}
 		if s.MissesAnEnclosure() {
-			f.watchdog.NoteCutOff()
+			f.Watchdog.NoteCutOff()
 		}
 	}
 }

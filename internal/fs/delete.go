@@ -136,7 +136,7 @@ func (f *FS) unmark(ctx context.Context, tx *txn.Tx, c Caller, t trail, cond Con
 // of its own, so that it does not conflict with the changes to the entries.
 func (n *inode) stampMark(r *txn.Request, differs bool) {
 	if differs {
-		r.Replaces(txn.StampAt(n.markedAt.Std()))
+		r.Replaces(n.Ino.key(), txn.StampAt(n.markedAt.Std()))
 	}
 	if differs || !r.StampedBy(n.markedAt.Std()) {
 		n.markedAt = max(n.markedAt, timeOf(r.Stamp().Time()))

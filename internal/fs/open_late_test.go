@@ -9,14 +9,15 @@ import (
 	"shoal/test/openbug"
 )
 
-func TestARequestThatIsHeldOnlyBrieflyOverwritesNothing(t *testing.T) {
+// No front-end can tell so short a stop from a wait for a processor.
+func TestAFrontendThatIsStoppedForAMomentOverwritesNothing(t *testing.T) {
 	openbug.Certain(t, "KNOWN1", `the bucket holds "f=stale"`)
 	play(t, func(s *scene) {
 		s.build("f=old")
-		held := s.receivedCaller()
-		time.Sleep(150 * time.Millisecond)
-		s.do(s.put("f", "new"))
-		s.either(s.put("f", "stale")(s.a, held), fs.ErrTooOld)
+		s.either(s.stopWith(s.put("f", "stale"), 30*time.Millisecond, func() {
+			time.Sleep(10 * time.Millisecond)
+			s.do(s.put("f", "new"))
+		}), fs.ErrTooOld)
 		s.expect("f=new")
 	})
 }

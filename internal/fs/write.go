@@ -194,13 +194,14 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		}
 		for i, start := 0, chunkStart(offset); start < end; i, start = i+1, start+chunkSize {
 			top := d.within(start, start+chunkSize)
-			tx.Rewrite(ino.chunkKey(start), func(old []byte) ([]byte, error) {
+			key := ino.chunkKey(start)
+			tx.Rewrite(key, func(old []byte) ([]byte, error) {
 				list := decodeChunk(start, old)
 				under := list.within(offset, end)
 				// A stamp is never taken over as it is, or the chunk could get an old value again.
 				written := request.Stamp()
 				for _, e := range under {
-					request.Replaces(e.written)
+					request.Replaces(key, e.written)
 					written = written.After(e.written)
 				}
 				for i := range top {

@@ -68,7 +68,9 @@ func (w *wire) open(out http.ResponseWriter, r *http.Request) {
 func (w *wire) date() {
 	w.dated = time.Now()
 	w.arrived = w.dated
-	if w.conn != nil {
+	if c, ok := w.conn.(*flow.Conn); ok {
+		w.arrived = c.LastArrived() // net/http does not say whether it has read ahead, but no SDK pipelines.
+	} else if w.conn != nil {
 		w.arrived = w.conn.Arrived()
 	}
 }

@@ -6,6 +6,10 @@ import (
 	"time"
 )
 
+// A request has its grace so that honest rivals, whose clients all still wait, do not refuse each
+// other. A front-end that is paused or cut off must overwrite nothing newer, however soon a client
+// gives up. So every request that was in it at the time loses its grace: but see contested.go.
+//
 // Stamps are no guard if a newer answer left none, or if a request's age is wrong.
 //
 // A refusal for lack of space leaves no stamp. So a request that was held through a long stop
@@ -17,16 +21,18 @@ import (
 // leap of the enclosures' time, which refuses every request in flight. The session may not have
 // found the leap yet, so a request with a reason to suspect one has it ask before the commit.
 
-const (
-	// A request that was in its socket during a shortStop has its arrival as its cutoff.
-	shortStop = 250 * time.Millisecond
-	longStop  = 1500 * time.Millisecond
-)
+const longStop = 1500 * time.Millisecond
 
-// A Watchdog knows when the process was stopped.
+// A Watchdog knows when the front-end was paused or cut off.
 type Watchdog interface {
 	// Woke returns when it last woke from a stop of at least that length, or the zero time.
 	Woke(stoppedFor time.Duration) time.Time
+	// LastHeld returns the latest time at which it seemed paused or cut off, however briefly, and
+	// the latest at which that was more than a busy processor or a slow drive. Either may be zero.
+	LastHeld() (perhaps, surely time.Time)
+	// FirstStopSince returns the start of the first time since t in which it could not read
+	// requests, or the zero time. That start may be before t.
+	FirstStopSince(t time.Time) time.Time
 }
 
 // Watch has requests judged by the stops that w finds.
@@ -35,6 +41,28 @@ func (db *DB) Watch(w Watchdog) { db.watchdog.Store(&w) }
 func (db *DB) woke(stoppedFor time.Duration) time.Time {
 	if w := db.watchdog.Load(); w != nil {
 		return (*w).Woke(stoppedFor)
+	}
+	return time.Time{}
+}
+
+// wasHeld reports whether the front-end has been paused or cut off since r arrived. That does not
+// count for a request which was redated: it must get through even if every sync looks like a cut.
+func (r *Request) wasHeld() (perhaps, surely bool) {
+	if !r.ages() || r.isRedated {
+		return false, false
+	}
+	w := r.db.watchdog.Load()
+	if w == nil {
+		return false, false
+	}
+	lastPerhaps, lastSurely := (*w).LastHeld()
+	return r.arrived.Before(lastPerhaps), r.arrived.Before(lastSurely)
+}
+
+// firstStop returns when the front-end first ceased to read requests since r arrived, or the zero time.
+func (r *Request) firstStop() time.Time {
+	if w := r.db.watchdog.Load(); w != nil && r.ages() {
+		return (*w).FirstStopSince(r.arrived)
 	}
 	return time.Time{}
 }
@@ -64,7 +92,8 @@ func (r *Request) noteReplaced(s Stamp) {
 }
 
 func (r *Request) lookForFuture(s Stamp) {
-	if s.at <= r.stamp.at || !s.Time().After(r.db.session.Now().Add(sameInstant)) {
+	const usualClockError = 10 * time.Millisecond
+	if s.at <= r.stamp.at || !s.Time().After(r.db.session.Now().Add(usualClockError)) {
 		return
 	}
 	if f := r.foreseen.Load(); f == nil || s.at > f.stamp {
@@ -77,7 +106,7 @@ func (r *Request) doubtsClock() (since time.Time) {
 	if !r.ages() {
 		return since
 	}
-	if r.replacesStamped.Load() && r.IsOld() {
+	if r.replacesStamped.Load() && r.IsOverdue() {
 		since = r.arrived.Add(grace)
 	}
 	if f := r.foreseen.Load(); f != nil && f.met.After(since) {

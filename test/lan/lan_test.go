@@ -74,3 +74,8 @@ func TestAShortCutBehindABalancerUndoesNoAckedPut(t *testing.T) {
 	openbug.OnRequest(t, "EDGE1", `WRONG: \d+ of 32 newer objects are gone`)
 	runScript(t, "short-cut-behind-a-balancer.sh", "haproxy")
 }
+
+func TestAFrontendThatIsBrieflyCutOffOverwritesNothing(t *testing.T) {
+	skipUnlessLong(t)
+	runScript(t, "briefly-cut-off.sh")
+}

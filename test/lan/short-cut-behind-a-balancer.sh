@@ -13,24 +13,6 @@ sed -E 's/ fe([0-9]):/ 10.0.2.10\1:/' deploy/haproxy.cfg >$tmp/haproxy.cfg
 on balancer haproxy -db -f $tmp/haproxy.cfg >$tmp/haproxy.log 2>&1 &
 eventually curl -s --noproxy '*' 10.0.2.50:9000
 export $("$shoal" key create k --uid 0 --gid 0 --grant '*=read-write' 2>/dev/null)
-cat >$tmp/s3.py <<'END'
-import hashlib, hmac, http.client, os, sys, time
-def send(conn, method, path, body=b''):
-    stamp = time.strftime('%Y%m%dT%H%M%SZ', time.gmtime())
-    head = {'host': f'{conn.host}:{conn.port}', 'x-amz-content-sha256': hashlib.sha256(body).hexdigest(), 'x-amz-date': stamp}
-    scope, key = f'{stamp[:8]}/us-east-1/s3/aws4_request', ('AWS4' + os.environ['AWS_SECRET_ACCESS_KEY']).encode()
-    text = '\n'.join([method, path, '', *(f'{k}:{v}' for k, v in head.items()), '', ';'.join(head), head['x-amz-content-sha256']])
-    for step in *scope.split('/'), '\n'.join(['AWS4-HMAC-SHA256', stamp, scope, hashlib.sha256(text.encode()).hexdigest()]):
-        key = hmac.digest(key, step.encode(), 'sha256')
-    head['authorization'] = f"AWS4-HMAC-SHA256 Credential={os.environ['AWS_ACCESS_KEY_ID']}/{scope}, SignedHeaders={';'.join(head)}, Signature={key.hex()}"
-    conn.request(method, path, body, head)
-def call(conn, *request):
-    send(conn, *request)
-    answer = conn.getresponse()
-    return answer.status, answer.read()
-def connect(host):
-    return http.client.HTTPConnection(host, 9000, timeout=30)
-END
 cat >$tmp/trial.py <<'END'
 import ctypes, os, subprocess, sys, time
 from s3 import call, connect, send

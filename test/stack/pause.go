@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"shoal/internal/arrival"
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
 )
@@ -68,6 +69,23 @@ func (all *Stops) Woke(stoppedFor time.Duration) time.Time {
 	for _, s := range slices.Backward(all.stops) {
 		if s.length >= stoppedFor {
 			return s.woke
+		}
+	}
+	return time.Time{}
+}
+
+// LastHeld implements txn.Watchdog.
+func (all *Stops) LastHeld() (perhaps, surely time.Time) {
+	return all.Woke(arrival.ShortestHold), all.Woke(arrival.SureHold)
+}
+
+// FirstStopSince implements txn.Watchdog.
+func (all *Stops) FirstStopSince(t time.Time) time.Time {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, s := range all.stops {
+		if s.woke.After(t) && s.length >= arrival.ShortestHold {
+			return s.woke.Add(-s.length)
 		}
 	}
 	return time.Time{}

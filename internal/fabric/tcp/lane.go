@@ -79,6 +79,8 @@ type lane struct {
 	outstanding atomic.Int32
 	heard       atomic.Bool // bytes have arrived since the last tick
 	silence     int         // the watch's own
+	// quietFrom is the uptime at which bytes last arrived, or at which it began to await some.
+	quietFrom atomic.Int64
 
 	mu      sync.Mutex
 	queue   []call // bounded by callers, whose memory it points to
@@ -98,6 +100,9 @@ func (ln *lane) enqueue(c call) bool {
 	if ln.ended {
 		ln.mu.Unlock()
 		return false
+	}
+	if ln.outstanding.Load() == 0 {
+		ln.quietFrom.Store(int64(uptime()))
 	}
 	ln.outstanding.Add(1)
 	ln.queue = append(ln.queue, c)
@@ -245,7 +250,7 @@ func (ln *lane) receive(conn io.Reader, bare net.Conn) error {
 	if ln.kind == smallLane {
 		size = smallReadBuffer
 	}
-	source := ear{conn, &ln.heard}
+	source := ear{conn, ln}
 	in := bufio.NewReaderSize(source, size)
 	for {
 		reply, err := wire.DecodeReply(in)
@@ -290,8 +295,8 @@ func queueing(conn net.Conn) time.Duration {
 
 // An ear notes that bytes arrive, even in the middle of a long reply.
 type ear struct {
-	conn  io.Reader
-	heard *atomic.Bool
+	conn io.Reader
+	lane *lane
 }
 
 func (e ear) Read(b []byte) (int, error) {
@@ -302,7 +307,10 @@ func (e ear) Read(b []byte) (int, error) {
 
 func (e ear) hear(bytes int) {
 	if bytes > 0 {
-		e.heard.Store(true)
+		now := uptime()
+		e.lane.reportSilence(now)
+		e.lane.quietFrom.Store(int64(now))
+		e.lane.heard.Store(true)
 		receivedBytes.Add(float64(bytes))
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/wire"
@@ -26,18 +27,25 @@ const maxDetours = 8
 type Options struct {
 	Key []byte // the cluster's
 	TLS bool   // must agree with the servers
+	// OnSilence, if not nil, is called when a connection with Ops outstanding has been silent
+	// for 40 ms or more: at each tick while that lasts, and before the Op that ends it is done.
+	OnSilence func(length time.Duration)
 }
 
 // New returns a fabric that reaches enclosures over TCP.
 func New(opts Options) fabric.Fabric {
-	return network{wire.NewCredentials(opts.Key, opts.TLS)}
+	return network{wire.NewCredentials(opts.Key, opts.TLS), opts.OnSilence}
 }
 
-type network struct{ credentials *wire.Credentials }
+type network struct {
+	credentials *wire.Credentials
+	onSilence   func(time.Duration)
+}
 
 func (n network) Dial(servers []string) fabric.Link {
 	l := &link{
 		credentials: n.credentials,
+		onSilence:   n.onSilence,
 		window:      newWindow(),
 		servers:     servers,
 		paths:       make([]atomic.Pointer[path], len(servers)),
@@ -70,6 +78,7 @@ func (c call) finish(err error) {
 
 type link struct {
 	credentials *wire.Credentials
+	onSilence   func(time.Duration) // or nil
 	window      *window
 	servers     []string
 	paths       []atomic.Pointer[path] // by server; nil while down; stored under mu

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -53,6 +54,26 @@ func TestMarksResentOps(t *testing.T) {
 	r.servers[0].Freeze()
 	if fabrictest.Do(link, &a, &b); a.Err != nil || b.Err != nil || a.Resent == b.Resent {
 		t.Fatalf("got %v and %v, resent %v and %v", a.Err, b.Err, a.Resent, b.Resent)
+	}
+}
+
+func TestReportsASilenceBeforeTheOpThatItHeldIsDone(t *testing.T) {
+	t.Parallel()
+	r := smallRig(t, false)
+	var reports atomic.Int64
+	link := r.dial(tcp.Options{Key: key, OnSilence: func(time.Duration) { reports.Add(1) }})
+	defer link.Close()
+	var op fabric.Op
+	fabrictest.Do(link, &op)
+	r.enclosure.Freeze()
+	before := reports.Load()
+	var done sync.WaitGroup
+	done.Add(1)
+	link.Start(&op, &done)
+	time.Sleep(41 * time.Millisecond)
+	r.enclosure.Thaw()
+	if done.Wait(); reports.Load() == before {
+		t.Error("the silence was not reported")
 	}
 }
 

@@ -29,6 +29,9 @@ const (
 	failOverEchoes = 4
 )
 
+// briefSilence is the least that Options.OnSilence hears of. It may be only a slow drive.
+const briefSilence = 40 * time.Millisecond
+
 var errSilent = errors.New("no answer")
 
 var processStart = time.Now()
@@ -53,6 +56,9 @@ func (l *link) watch() {
 			silence = 0
 		} else {
 			silence++
+		}
+		if silence >= pingAfter && l.onSilence != nil {
+			l.onSilence(time.Duration(silence-1) * tick) // Its calls may be parked, and so on no lane.
 		}
 		if silence >= unreachableAfter {
 			l.giveUp()
@@ -98,6 +104,9 @@ func (p *path) listen() (heard bool) {
 		ln := &p.lanes[i]
 		laneHeard, laneWaiting := ln.heard.Swap(false), ln.outstanding.Load() > 0
 		heard, waiting = heard || laneHeard, waiting || laneWaiting
+		if laneWaiting {
+			ln.reportSilence(uptime())
+		}
 		if ln.silence++; laneHeard || !laneWaiting {
 			ln.silence = 0
 		} else if ln.silence >= laneStuckAfter {
@@ -112,6 +121,15 @@ func (p *path) listen() (heard bool) {
 		p.echoesBefore = p.link.echoes.Load()
 	}
 	return heard
+}
+
+// reportSilence is called for a lane that awaits an answer, or has until now.
+func (ln *lane) reportSilence(now time.Duration) {
+	report := ln.path.link.onSilence
+	length := now - time.Duration(ln.quietFrom.Load())
+	if report != nil && length >= briefSilence {
+		report(length)
+	}
 }
 
 func (l *link) busy() bool {

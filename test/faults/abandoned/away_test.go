@@ -70,6 +70,18 @@ func TestAWokenFrontendKeepsWhatCameJustAfterItsRequest(t *testing.T) {
 	})
 }
 
+// The front-end wakes well within the grace, unless this machine is busy.
+func TestABrieflyFrozenFrontendKeepsWhatCameAfterItsRequest(t *testing.T) {
+	r := rig.Start(t, smallCluster)
+	var plays []*play
+	for _, s := range shortStories {
+		plays = append(plays, stage(r, s, r.Link(0), "in a socket").connect(t))
+	}
+	r.Phase("frozen", rig.Dropped)
+	r.Freeze(r.Frontends[0])
+	sendAndMoveOn(t, r, plays, 50*time.Millisecond, func() { r.Thaw(r.Frontends[0]) })
+}
+
 // A machine that is paused loses packets too. The requests then come when TCP next retransmits
 // them, which is after the front-end has woken and found its sockets empty.
 func TestRequestsThatALinkLostForSomeSecondsStayOld(t *testing.T) {

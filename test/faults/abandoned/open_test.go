@@ -8,7 +8,7 @@ import (
 	"shoal/test/openbug"
 )
 
-// The cut is over before any keep-alive has been missed.
+// The cut is of these connections alone, and is over before any keep-alive has been missed.
 func TestRequestsThatALinkLostForUnderASecondStayOld(t *testing.T) {
 	openbug.OnRequest(t, "KNOWN2", `the held request changed the newer, acked`)
 	r := rig.Start(t, smallCluster)

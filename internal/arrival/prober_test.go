@@ -1,0 +1,112 @@
+package arrival
+
+import (
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A quietListener has idle clients, whose probes are answered unless they are cut off.
+type quietListener struct {
+	prober
+	clients []netip.AddrPort
+	cutOff  atomic.Int32 // how many of the first clients
+	sweeps  int
+	probes  atomic.Int32
+}
+
+func newQuietListener(t *testing.T, clients int) *quietListener {
+	l := &quietListener{}
+	for port := range uint16(clients) {
+		l.clients = append(l.clients, netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), port))
+	}
+	l.watchdog = NewWatchdog(t.Context())
+	t.Cleanup(func() { time.Sleep(pulse) }) // for its goroutine to end
+	l.answers = func(client netip.AddrPort) bool {
+		l.probes.Add(1)
+		return int32(client.Port()) >= l.cutOff.Load()
+	}
+	return l
+}
+
+func (l *quietListener) pass(d time.Duration) {
+	for range d / sweepInterval {
+		time.Sleep(sweepInterval)
+		l.sweep(func() netip.AddrPort {
+			l.sweeps++
+			return l.clients[(l.sweeps-1)%len(l.clients)]
+		})
+		synctest.Wait()
+	}
+}
+
+// dateOfRequest is for one that comes now, on a connection that has been idle since opened.
+func (l *quietListener) dateOfRequest(opened time.Time) time.Time {
+	h := history{floor: time.Now(), emptyAt: time.Now(), opened: opened}
+	l.noteBytes()
+	l.warn(&h)
+	return h.read(time.Now(), 100, true)
+}
+
+func TestARequestThatFollowsABriefCutFromAllClientsIsDatedFromBeforeIt(t *testing.T) {
+	for _, lasts := range []time.Duration{150 * time.Millisecond, 800 * time.Millisecond, 3 * longestProbed / 4} {
+		for _, retransmittedAfter := range []time.Duration{0, lasts} {
+			synctest.Test(t, func(t *testing.T) {
+				l, opened := newQuietListener(t, 3), time.Now()
+				l.pass(time.Second)
+				began := time.Now()
+				l.cutOff.Store(3)
+				l.pass(lasts)
+				l.cutOff.Store(0)
+				l.pass(retransmittedAfter * 9 / 10)
+				if date := l.dateOfRequest(opened); date.After(began) {
+					t.Errorf("after a cut of %v, a request is dated %v into it", lasts, date.Sub(began))
+				}
+				if _, surely := l.watchdog.LastHeld(); !surely.After(began) || l.watchdog.FirstStopSince(began).After(began) {
+					t.Error("the watchdog does not know of the cut")
+				}
+			})
+		}
+	}
+}
+
+func TestSilenceAloneAgesNoRequest(t *testing.T) {
+	for name, cutOff := range map[string][2]int32{"all answer": {0, 0}, "none ever answers": {2, 2}, "the witness goes": {0, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			l, opened := newQuietListener(t, 2), time.Now()
+			l.cutOff.Store(cutOff[0])
+			l.pass(searchInterval / 2)
+			l.cutOff.Store(cutOff[1])
+			for range 20 {
+				l.pass(time.Second)
+				if age := time.Since(l.dateOfRequest(opened)); age != 0 {
+					t.Fatalf("%s: a request is %v old", name, age)
+				}
+			}
+		})
+	}
+}
+
+func TestABusyListenerHardlyProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newQuietListener(t, 100)
+		const lasts = 10 * time.Second
+		for range lasts / sweepInterval {
+			time.AfterFunc(sweepInterval-time.Millisecond, l.noteBytes)
+			l.pass(sweepInterval)
+		}
+		if probes := l.probes.Load(); probes > int32(lasts/searchInterval) {
+			t.Errorf("it sent %d probes in %v", probes, lasts)
+		}
+	})
+}
+
+func TestAClientsKernelAnswersAKnock(t *testing.T) {
+	_, peer := connect(t)
+	if !knock(peer.LocalAddr().(*net.TCPAddr).AddrPort()) {
+		t.Error("it did not")
+	}
+}
