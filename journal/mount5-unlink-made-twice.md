@@ -7,9 +7,11 @@
 **Fix.** A change of names or attributes is not sent again once 110 s have passed since its first copy that had no answer. It fails with EIO. Calls that were never sent go on waiting.
 The last copy could itself be held until the id is forgotten, so each also [bears the date](mount6-held-write.md) of that first one, and the commit refuses it 115 s after that.
 
-**What remains.** A WRITE of a living program is still sent again after two minutes. Failing it would end every checkpoint that was under way. It cannot reach another file, and its `close` has not returned,
-so it may come last. But a reader who saw it before another client's overwrite will see it come back.
+**Writes.** That fix left a WRITE to be sent again for ever, so bytes that had been read and overwritten could come back. A block is now *in doubt* from its first copy that had no answer, or only an unstable one, and later copies bear that date.
+After 110 s the mount asks for the file's ctime. If that is more than the clocks' error before the first copy, no copy has taken effect, and the block is sent as a new one. Otherwise it fails with EIO (`internal/mount/writebehind/doubt.go`).
 
 **Tests.** `internal/mount/pool`: `ARemovalIsNotSentAgainOnceTheClusterMayHaveForgottenIt`. `internal/nfs`: `ACopyIsRefusedOnceTheFirstMayHaveBeenForgotten`.
+`internal/mount/writebehind`: `AWriteIsNotSentAgainOnceTheClusterMayHaveForgottenIt` and `WritesOutliveALongOutageIfTheFileHasNotChanged`. `test/mount`, with `-long-outage`: `AWriteTakesEffectOnceAfterALongOutage`.
 
-**Cost.** An outage of over 110 s fails the changes of names and attributes that were in flight when it began.
+**Cost.** An outage of over 110 s fails the changes of names and attributes that were in flight when it began. It also fails the files that were being streamed then, since the mount cannot tell its own changes of their ctime from another machine's.
+A slow writer's file is kept, and so is whatever had not been sent.

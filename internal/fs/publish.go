@@ -24,6 +24,7 @@ var (
 	errFileChanged = errors.New("the file's attributes have been set since the write was answered")
 	errNotAHole    = errors.New("the bytes have been written by another request")
 	errFragmented  = errors.New("a chunk has too many extents")
+	errAfterLoss   = errors.New("an earlier write to the file has been lost")
 )
 
 // stillHoldsFor reports whether a write that was judged by n may be published under later.
@@ -110,7 +111,8 @@ func (u *unstableWrites) finish(file *unstableFile, batch []*unstableWrite, size
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if err != nil {
-		u.markLossy(ino) // before any Commit learns that the writes have finished
+		// This comes before any Commit learns that the writes have finished.
+		u.markLossy(ino, slices.MaxFunc(batch, compareOffsets).end)
 	}
 	for _, w := range batch {
 		file.storedBytes -= w.end - w.offset
@@ -158,6 +160,9 @@ func (f *FS) publish(ctx context.Context, file *unstableFile, batch []*unstableW
 	p := publication{fs: f, file: file, unfinished: map[string]uint64{}, left: slices.SortedFunc(slices.Values(batch), compareOffsets)}
 	for _, w := range batch {
 		err = cmp.Or(err, w.err)
+	}
+	if err == nil && f.unstable.lostEnd(file.seen.Ino) != 0 {
+		err = errAfterLoss // Its client will send this batch again too, since the verifier has changed.
 	}
 	if err == nil {
 		err = p.run(txn.WithRequest(ctx, request))

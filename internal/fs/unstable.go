@@ -34,6 +34,8 @@ import (
 //     published under its own deadline and stamp.
 //  4. A client that sends its writes again finishes. A file that has lost a write takes only
 //     durable ones from then on, which also report whatever error caused the loss.
+//  5. A write that continues an unstable one is not shown without it, or a reader who follows
+//     the file would find zeros. If the first is lost, the second is dropped too.
 //
 // Any write that cannot be unstable is simply made durable, as a client must allow.
 // Among those are all that overlap an earlier one, which is flushed first.
@@ -82,7 +84,8 @@ type unstableWrites struct {
 	minLength int64
 	// verifier is that of all files but the lossy ones, whose verifier is the next number.
 	verifier Verifier
-	lossy    map[Ino]struct{}
+	// lossy has the end of the furthest write that each such file has lost.
+	lossy map[Ino]int64
 }
 
 // An unstableFile is a file that has unstable writes.
@@ -128,7 +131,7 @@ func newUnstableWrites(s *cluster.Session) *unstableWrites {
 	// covers that. Each session leaves room after its verifier for those that follow.
 	const spread = 0x9e3779b97f4a7c15
 	verifier := Verifier(uint64(s.ID())*spread + uint64(s.Now().UnixNano()))
-	return &unstableWrites{files: map[Ino]*unstableFile{}, lossy: map[Ino]struct{}{}, verifier: verifier, minLength: minUnstable}
+	return &unstableWrites{files: map[Ino]*unstableFile{}, lossy: map[Ino]int64{}, verifier: verifier, minLength: minUnstable}
 }
 
 // AllowShortUnstableWrites lets tests with small files reach this code.
@@ -154,14 +157,21 @@ func (u *unstableWrites) isLossy(ino Ino) bool {
 	return lossy
 }
 
+// lostEnd returns 0 if the file has lost no write.
+func (u *unstableWrites) lostEnd(ino Ino) int64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.lossy[ino]
+}
+
 // markLossy changes a file's verifier. Changing the session's would be as safe, but
 // would make all its clients send everything again, so it is the last resort.
-func (u *unstableWrites) markLossy(ino Ino) {
+func (u *unstableWrites) markLossy(ino Ino, lostEnd int64) {
 	if len(u.lossy) >= maxLossyFiles {
 		clear(u.lossy)
 		u.verifier += 2
 	}
-	u.lossy[ino] = struct{}{}
+	u.lossy[ino] = max(u.lossy[ino], lostEnd)
 }
 
 // Commit waits for a file's unstable writes, and returns its attributes and its verifier.
@@ -182,9 +192,31 @@ func (f *FS) WriteUnstable(ctx context.Context, c Caller, ino Ino, offset int64,
 		unstableBytes.Add(float64(len(data)))
 		return WriteResult{Unstable: true, Verifier: verifier}, nil
 	}
+	if isDropped, err := f.dropAfterLoss(ctx, ino, offset, offset+int64(len(data))); isDropped || err != nil {
+		// The verifier is one that this file has had, and will not have again.
+		return WriteResult{Unstable: true, Verifier: f.Verifier(ino) - 1}, err
+	}
 	// Write finds the reason again, if it is one to refuse the client for.
 	delta, err := f.Write(ctx, c, ino, offset, data)
 	return WriteResult{Delta: delta, Verifier: f.Verifier(ino)}, err
+}
+
+// dropAfterLoss waits for any unstable write that ends at offset. If that has been lost, and the
+// file stops short of offset, the write of [offset, end) counts as lost too. That happens only
+// once to each, so rule 4 holds.
+func (f *FS) dropAfterLoss(ctx context.Context, ino Ino, offset, end int64) (isDropped bool, _ error) {
+	u := f.unstable
+	if err := f.flushRange(ctx, ino, offset-1, offset); err != nil || offset == 0 || offset == end || u.lostEnd(ino) != offset {
+		return false, err
+	}
+	n, err := f.readInode(ctx, ino)
+	if err != nil || n.Size >= offset {
+		return false, ignoring(err, ErrStale)
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.markLossy(ino, end)
+	return true, nil
 }
 
 var errMustBeDurable = errors.New("the write cannot be unstable")

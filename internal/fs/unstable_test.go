@@ -402,3 +402,34 @@ func TestABurstOfDurableWritesSharesStripes(t *testing.T) {
 		t.Error("the burst should take far fewer")
 	}
 }
+
+// A reader who follows the file must find no zeros where the first piece is to be.
+func TestADurableWriteWaitsForTheUnstableOneThatItContinues(t *testing.T) {
+	play(t, func(s *scene) {
+		file := s.newFile("f")
+		s.hold(s.a, file, 0, "a")
+		_, err := s.a.WriteUnstable(s.Context(), s.caller(), file, piece, pieces("b"), &allowance{})
+		s.Must(err)
+		s.expectPieces(s.b, file, "ab")
+	})
+}
+
+func TestAWriteThatContinuesALostOneIsDroppedToo(t *testing.T) {
+	play(t, func(s *scene) {
+		file := s.newFile("f")
+		s.hold(s.a, file, 0, "a")
+		s.do(s.truncate("f", 0))
+		second := s.writeUnstable(s.a, file, 1, "b")
+		s.commit(s.a, file)
+		third := s.writeUnstable(s.a, file, 2, "c")
+		s.expectPieces(s.b, file, "")
+		for _, wrote := range []fs.WriteResult{second, third} {
+			if !wrote.Unstable || wrote.Verifier == s.commit(s.a, file) {
+				s.Errorf("the client is not told to send the write again: %+v", wrote)
+			}
+		}
+		if s.writeUnstable(s.a, file, 2, "c").Unstable {
+			t.Error("a write is dropped a second time")
+		}
+	})
+}

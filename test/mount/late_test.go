@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -165,4 +166,39 @@ time.sleep(600)
 	network.heal()
 	must(os.Stat(s.here + "/file")) // which waits for whatever the mount still holds
 	s.wantContent(s.there+"/file", newer)
+}
+
+var longOutage = flag.Bool("long-outage", false, "run the test that outlasts the cluster's memory of a write")
+
+// Package writebehind has quick tests of the same.
+func TestAWriteTakesEffectOnceAfterALongOutage(t *testing.T) {
+	if !*longOutage {
+		t.Skip("takes over two minutes: give -long-outage")
+	}
+	s, network := newLoneDistantScene(t)
+	file := s.open(s.here+"/file", os.O_WRONLY|os.O_CREATE|os.O_SYNC)
+	log := s.open(s.here+"/log", os.O_WRONLY|os.O_CREATE)
+	time.Sleep(time.Second)
+	network.keepsWrite.Store(true)
+	written := make(chan error, 1)
+	go func() {
+		_, err := file.WriteString("old")
+		written <- err
+	}()
+	write := <-network.keptWrite
+	network.isCut.Store(true)
+	must(log.WriteString("kept"))
+	s.deliver(write)
+	s.wantContent(s.there+"/file", []byte("old"))
+	must(s.open(s.there+"/file", os.O_WRONLY|os.O_SYNC).WriteString("NEW"))
+
+	time.Sleep(2*time.Minute + 5*time.Second)
+	must(s.open(s.there+"/file", os.O_WRONLY|os.O_SYNC).WriteString("NEW"))
+	network.heal()
+	s.wantError(<-written, syscall.EIO)
+	if string(must(os.ReadFile(s.there+"/file"))) != "NEW" {
+		t.Error("the write that was read and replaced has come back")
+	}
+	s.check(log.Close())
+	s.wantContent(s.there+"/log", []byte("kept"))
 }

@@ -11,7 +11,7 @@ import (
 
 // This is tail -f, here and elsewhere, of a log that programs on one machine write line by line.
 func aReaderOfAGrowingLogSeesNoZeros(s scene) {
-	const maxLines = 25_000 // Two blocks of a whole MiB each may land in either order.
+	const maxLines = 25_000
 	for name, writers := range map[string]struct{ count, flags int }{
 		"appended":   {4, os.O_APPEND},
 		"shared":     {4, 0},

@@ -30,31 +30,6 @@ func TestAnAppendWithoutALockTellsWhereItWent(t *testing.T) {
 	}
 }
 
-func TestAWriteTakesEffectOnceAfterALongOutage(t *testing.T) {
-	openbug.OnRequest(t, "MOUNT5", `the write that was read and replaced has come back`)
-	s, network := newDistantScene(t)
-	file := s.open(s.here+"/file", os.O_WRONLY|os.O_CREATE|os.O_SYNC)
-	network.keepsWrite.Store(true)
-	written := make(chan error, 1)
-	go func() {
-		_, err := file.WriteString("old")
-		written <- err
-	}()
-	write := <-network.keptWrite
-	network.isCut.Store(true)
-	s.deliver(write)
-	s.wantContent(s.there+"/file", []byte("old"))
-	must(s.open(s.there+"/file", os.O_WRONLY|os.O_SYNC).WriteString("NEW"))
-
-	time.Sleep(2*time.Minute + 5*time.Second)
-	must(s.open(s.there+"/file", os.O_WRONLY|os.O_SYNC).WriteString("NEW"))
-	network.heal()
-	<-written
-	if string(must(os.ReadFile(s.there+"/file"))) != "NEW" {
-		t.Error("the write that was read and replaced has come back")
-	}
-}
-
 func TestAMappingIsCurrentAfterAStatThatAlsoFindsANewMode(t *testing.T) {
 	openbug.OnRequest(t, "MOUNT8", `after a stat, the mapping still holds "old"`)
 	s, _ := newDistantScene(t)

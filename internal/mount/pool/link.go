@@ -18,6 +18,8 @@ const (
 	// Patience is txn.Patience: how long after a change's arrival a front-end can
 	// be sure to tell it from a newer one.
 	Patience = 500 * time.Millisecond
+	// ClockError is txn.ClockError: how far the clocks of two front-ends may differ.
+	ClockError = 100 * time.Millisecond
 
 	// Silence is counted in ticks, and not by the clock. So a mount that was itself
 	// paused does not blame the front-ends.

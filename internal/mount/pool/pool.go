@@ -14,8 +14,8 @@
 // The network may hold a copy for any time, and deliver it before the reset. So each
 // bears the date of its sending, by the cluster's clock, and is judged by that.
 //
-// The cluster forgets after two minutes which changes have taken effect. A change of names
-// or attributes that has had no answer for nearly that long fails, and is not sent again.
+// The cluster forgets after two minutes which changes have taken effect. A change that has
+// had no answer for nearly that long fails, and is not sent again.
 //
 // The obvious design times out each call. But a write may queue for seconds in a
 // healthy front-end, and sending it again would add to the overload. So calls have
@@ -216,6 +216,13 @@ func (t anyFrontend) RoundTrip(ctx context.Context, call *nfsclient.Call) error 
 }
 
 // isTooLateFor reports whether the cluster will go on refusing a call for the age of its first copy.
-func (p *Pool) isTooLateFor(call *nfsclient.Call) bool {
-	return call.FirstUnanswered != 0 && time.Duration(p.Now()-call.FirstUnanswered) > p.options.ResendLimit
+func (p *Pool) isTooLateFor(call *nfsclient.Call) bool { return p.isLongAgo(call.FirstUnanswered) }
+
+func (p *Pool) isLongAgo(date nfsclient.Date) bool {
+	return date != 0 && time.Duration(p.Now()-date) > p.options.ResendLimit
+}
+
+// MayHaveForgotten reports whether it is too late for the cluster to tell if a copy took effect.
+func (p *Pool) MayHaveForgotten(sent nfsclient.Copy) bool {
+	return time.Since(sent.SentAt) > p.options.ResendLimit || p.isLongAgo(sent.Date)
 }

@@ -22,6 +22,9 @@ func TestPatienceIsTheClusters(t *testing.T) {
 	if pool.Patience < txn.Patience {
 		t.Errorf("the mount waits %v, and the cluster needs %v", pool.Patience, txn.Patience)
 	}
+	if pool.ClockError < txn.ClockError {
+		t.Errorf("the mount allows for clocks that differ by %v, and the cluster for %v", pool.ClockError, txn.ClockError)
+	}
 	if pool.ResendLimit >= txn.StampLifetime {
 		t.Errorf("the mount sends again for %v, and the cluster forgets after %v", pool.ResendLimit, txn.StampLifetime)
 	}

@@ -29,7 +29,7 @@ func (f *File) Append(ctx context.Context, cred *nfsclient.Cred, process uint32,
 	b := &block{isAppend: true, buffer: buffer, cred: cred, processes: []uint32{process}, xid: nfsclient.NewXID()}
 	b.sentOffset = nfsclient.OffsetOfAppends
 	f.blocks = append(f.blocks, b)
-	f.startSending(b, nfsclient.FileSync)
+	f.enqueue(b, nfsclient.FileSync)
 	return f.drain(ctx)
 }
 
@@ -41,7 +41,10 @@ func (b *block) needsOffset(refusal error) bool {
 // placeAtEnd makes an append a plain write at the file's present size. That is all that an older
 // cluster can do, although another machine may choose the same offset at the same moment.
 func (f *File) placeAtEnd(b *block) error {
-	if b.firstUnanswered.Date != 0 {
+	f.mu.Lock()
+	firstInDoubt := b.firstInDoubt
+	f.mu.Unlock()
+	if firstInDoubt.Date != 0 {
 		return pool.ErrOutcomeUnknown // A newer front-end may have carried out an earlier copy.
 	}
 	attr, err := f.Pool.Client(*b.cred, f.Affinity).GetAttr(context.Background(), f.Handle)

@@ -8,8 +8,8 @@
 // has been sent waits until that block is durable. So blocks may be sent, and sent
 // again elsewhere, in any order, and old bytes never land on newer ones.
 //
-// A reader who follows a log must still not find a hole where a block is on its way. So a
-// block that continues another waits until that is durable, unless both are a whole MiB.
+// order.go says why some blocks wait for others all the same, and doubt.go when a block
+// may no longer be sent again.
 package writebehind
 
 import (
@@ -48,6 +48,8 @@ type File struct {
 	Options
 	// turn admits one Write or Flush at a time, so that a flush has an end.
 	turn chan struct{}
+	// settling is held while old doubts are looked into. It is locked before mu.
+	settling sync.Mutex
 
 	mu       sync.Mutex
 	blocks   []*block
@@ -55,6 +57,8 @@ type File struct {
 	link     *pool.Link // takes all the blocks, so that front-ends do not race for the inode
 	sending  int        // blocks whose WRITE has no answer yet
 	unstable []*block   // blocks that wait for a COMMIT
+	// knownSize is the file's by the last durable write, or 0 if the blocks have run out since.
+	knownSize int64
 	// committing says that a COMMIT has no answer yet.
 	committing bool
 	// hurried says that somebody waits for the blocks to become durable.
@@ -81,11 +85,14 @@ type block struct {
 	// sentOffset is the offset in its WRITE. An append has no other.
 	sentOffset uint64
 	isAppend   bool
-	// firstUnanswered is the earliest copy that may have taken effect, if there is any.
-	firstUnanswered nfsclient.Copy
+	// firstInDoubt is the earliest copy that may have taken effect, if there is any.
+	firstInDoubt nfsclient.Copy
+	// isGivenUp says that it is too late to tell whether that copy did.
+	isGivenUp bool
 
 	// isWaiting says that it is ready, and will be sent after the block that it continues.
 	isWaiting bool
+	how       nfsclient.Stability
 
 	// Who has it, while it is unstable.
 	link     *pool.Link
@@ -349,96 +356,34 @@ func (f *File) sendFilling(how nfsclient.Stability) {
 		return
 	}
 	f.filling = nil
-	if b.isWaiting = f.mustWait(b); b.isWaiting {
-		f.hurry()
-	} else {
-		f.startSending(b, how)
-	}
+	f.enqueue(b, how)
+	f.commitIfDue()
 }
 
-func (f *File) mustWait(b *block) bool {
-	return slices.ContainsFunc(f.blocks[:slices.Index(f.blocks, b)], func(earlier *block) bool {
-		isStream := earlier.isWhole() && b.isWhole() && !earlier.isWaiting
-		return earlier.end() == b.offset && !isStream
-	})
-}
-
-// sendWaiting sends the blocks whose turn has come.
-func (f *File) sendWaiting() {
-	for _, b := range f.blocks {
-		if !b.isWaiting || f.mustWait(b) {
-			continue
-		}
-		b.isWaiting = false
-		if b.isWhole() {
-			f.startSending(b, nfsclient.Unstable)
-		} else {
-			f.startSending(b, nfsclient.FileSync)
+// send is the one place from which a mount sends a WRITE. It returns the link that it used,
+// which is the given one unless that is nil. It has no context, since the program has been
+// told that its bytes were taken.
+func (f *File) send(b *block, how nfsclient.Stability, link *pool.Link) (_ *pool.Link, result nfsclient.WriteResult, err error) {
+	if link == nil {
+		if link, err = f.linkFor(context.Background(), b); err != nil {
+			return nil, result, err
 		}
 	}
-}
-
-func (f *File) startSending(b *block, how nfsclient.Stability) {
-	f.sending++
-	go func() {
-		link, result, err := f.send(b, how)
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.sending--
-		if err != nil || result.Committed == nfsclient.FileSync {
-			f.retire(b, err)
-		} else {
-			b.link = link
-			b.verifier = result.Verifier
-			f.unstable = append(f.unstable, b)
+	result, err = f.sendCopy(link, b, how)
+	if b.needsOffset(err) {
+		if err = f.placeAtEnd(b); err == nil {
+			result, err = f.sendCopy(link, b, how)
 		}
-		f.commitIfDue()
-	}()
-}
-
-// send is the one place from which a mount sends a WRITE. It goes on until some
-// front-end answers, and returns which.
-func (f *File) send(b *block, how nfsclient.Stability) (*pool.Link, nfsclient.WriteResult, error) {
-	ctx := context.Background() // The program has been told that its bytes were taken.
-	cred := *b.cred
-	cred.Resends = true
-	for {
-		link, err := f.linkFor(ctx, b)
-		if err != nil {
-			return nil, nfsclient.WriteResult{}, err
-		}
-		client := nfsclient.Client{Transport: copier{link, b}, Cred: cred, XID: b.xid, Departure: &b.departure}
-		result, err := client.Write(ctx, f.Handle, b.sentOffset, b.buffer.Bytes, how)
-		if errors.Is(err, nfsclient.ErrBroken) {
-			continue
-		}
-		if b.needsOffset(err) {
-			if err = f.placeAtEnd(b); err == nil {
-				continue
-			}
-		}
-		if errors.Is(err, nfsclient.ErrJukebox) {
-			err = ErrOvertaken
-		}
-		if err == nil && result.Count != len(b.buffer.Bytes) {
-			err = io.ErrShortWrite // Shoal takes a block whole or not at all.
-		}
-		return link, result, err
 	}
-}
-
-// A copier sends the copies of one block, and notes the first that has no answer.
-type copier struct {
-	*pool.Link
-	block *block
-}
-
-func (c copier) RoundTrip(ctx context.Context, call *nfsclient.Call) error {
-	err := c.Link.RoundTrip(ctx, call)
-	if errors.Is(err, nfsclient.ErrBroken) && c.block.firstUnanswered.SentAt.IsZero() {
-		c.block.firstUnanswered = call.Last
+	if err == nil && result.Count != len(b.buffer.Bytes) {
+		err = io.ErrShortWrite // Shoal takes a block whole or not at all.
 	}
-	return err
+	return link, result, err
+}
+
+// mustResend is true if the front-end has gone, or if the block's doubt has grown old on the way.
+func mustResend(err error) bool {
+	return errors.Is(err, nfsclient.ErrBroken) || errors.Is(err, nfsclient.ErrJukebox)
 }
 
 func (f *File) linkFor(ctx context.Context, b *block) (*pool.Link, error) {
@@ -492,11 +437,14 @@ func (f *File) commit(link *pool.Link, blocks []*block) {
 	defer f.mu.Unlock()
 	f.committing = false
 	for _, b := range blocks {
+		b.link = nil // Nothing may follow a block that turns out to be lost.
+	}
+	for _, b := range blocks {
 		if isDurable(b) {
 			f.retire(b, nil)
 		} else {
 			// A stable write cannot be lost again, and if it is refused its reply says why.
-			f.startSending(b, nfsclient.FileSync)
+			f.enqueue(b, nfsclient.FileSync)
 		}
 	}
 	f.commitIfDue()
@@ -514,6 +462,7 @@ func (f *File) retire(b *block, refusal error) {
 	f.sendWaiting()
 	if len(f.blocks) == 0 {
 		f.link = nil
+		f.knownSize = 0
 	}
 	if f.sending == 0 && len(f.unstable) == 0 {
 		f.hurried = false

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"shoal/internal/mount/memory"
+	"shoal/internal/mount/pool"
 	"shoal/internal/mount/pool/pooltest"
 	"shoal/internal/nfsclient"
-	"shoal/test/openbug"
 )
 
 const budget = 8 * memory.MaxBuffer
@@ -27,7 +27,10 @@ type scene struct {
 
 func newScene(t *testing.T, frontends int) *scene {
 	t.Parallel()
-	cluster := pooltest.New(t, frontends)
+	return newSceneIn(t, pooltest.New(t, frontends))
+}
+
+func newSceneIn(t *testing.T, cluster *pooltest.Cluster) *scene {
 	p := cluster.Open()
 	file := New(Options{Pool: p, Budget: memory.NewBudget(budget), Handle: p.Root()})
 	return &scene{T: t, File: file, cluster: cluster, random: rand.NewChaCha8([32]byte{})}
@@ -93,11 +96,7 @@ func TestUnstableWritesThatAreLostAreSentAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t, 2)
 			s.write(0, 3*memory.MaxBuffer)
-			pooltest.Await(t, "the writes are answered", func() bool {
-				s.mu.Lock()
-				defer s.mu.Unlock()
-				return s.sending == 0
-			})
+			s.awaitAnswers()
 			fault(s.cluster.Writes()[0].Frontend)
 			s.write(3*memory.MaxBuffer, memory.MaxBuffer)
 			s.write(100, 100) // which the old bytes must not cover again
@@ -145,7 +144,6 @@ func TestShortBlocksLandInTheirOrder(t *testing.T) {
 }
 
 func TestWholeBlocksLandInTheirOrder(t *testing.T) {
-	openbug.OnRequest(t, "MOUNT15", `the second block has been taken before the first`)
 	s := newScene(t, 1)
 	frontend := s.cluster.Frontends()[0]
 	frontend.Delay(500 * time.Millisecond)
@@ -153,11 +151,62 @@ func TestWholeBlocksLandInTheirOrder(t *testing.T) {
 	pooltest.Await(t, "the first block has arrived", func() bool { return len(s.cluster.Writes()) > 0 })
 	frontend.Delay(0)
 	s.write(memory.MaxBuffer, memory.MaxBuffer)
-	time.Sleep(250 * time.Millisecond)
-	s.mu.Lock()
-	if s.sending == 1 && len(s.unstable) == 1 {
-		t.Error("the second block has been taken before the first")
-	}
-	s.mu.Unlock()
 	s.flushAndCompare()
+	if s.cluster.HadHole() {
+		t.Error("the file has had a hole")
+	}
+}
+
+func TestNoBlockOvertakesThoseThatWereLostWithTheirFrontend(t *testing.T) {
+	s := newScene(t, 2)
+	s.write(0, 3*memory.MaxBuffer)
+	s.awaitAnswers()
+	s.cluster.Writes()[0].Frontend.Kill()
+	s.write(3*memory.MaxBuffer, 2*memory.MaxBuffer)
+	s.flushAndCompare()
+	if s.cluster.HadHole() {
+		t.Error("the file has had a hole")
+	}
+}
+
+func (s *scene) awaitAnswers() {
+	pooltest.Await(s, "the writes are answered", func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.sending == 0
+	})
+}
+
+// leaveInDoubt has a front-end read two blocks, and hang up when the cluster may have forgotten them.
+func leaveInDoubt(t *testing.T, meanwhile func(*pooltest.Cluster)) *scene {
+	t.Parallel()
+	cluster := pooltest.NewWithClock(t, 1, time.Now)
+	cluster.ResendLimit = 2 * time.Second
+	s, frontend := newSceneIn(t, cluster), cluster.Frontends()[0]
+	frontend.Delay(time.Hour)
+	s.write(100, 3)
+	s.write(0, 3)
+	s.mu.Lock()
+	s.sendFilling(nfsclient.FileSync)
+	s.mu.Unlock()
+	pooltest.Await(t, "the blocks have arrived", func() bool { return len(cluster.Writes()) == 2 })
+	frontend.Delay(0)
+	meanwhile(cluster)
+	time.Sleep(cluster.ResendLimit)
+	frontend.HangUp()
+	return s
+}
+
+func TestAWriteIsNotSentAgainOnceTheClusterMayHaveForgottenIt(t *testing.T) {
+	s := leaveInDoubt(t, func(c *pooltest.Cluster) { c.Overwrite([]byte("NEW")) })
+	if err := errors.Join(s.Flush(t.Context()), s.FailureSince(0)); !errors.Is(err, pool.ErrOutcomeUnknown) {
+		t.Errorf("the writer is told %v", err)
+	}
+	if got := s.cluster.Durable(); string(got) != "NEW" {
+		t.Errorf("the file holds %q", got)
+	}
+}
+
+func TestWritesOutliveALongOutageIfTheFileHasNotChanged(t *testing.T) {
+	leaveInDoubt(t, func(*pooltest.Cluster) {}).flushAndCompare()
 }

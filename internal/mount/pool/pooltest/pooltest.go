@@ -22,16 +22,18 @@ import (
 )
 
 const (
-	procNull   = 0
-	procWrite  = 7
-	procRemove = 12
-	procCommit = 21
-	maxHandle  = 64
+	procNull    = 0
+	procGetAttr = 1
+	procWrite   = 7
+	procRemove  = 12
+	procCommit  = 21
+	maxHandle   = 64
 )
 
 // A Cluster is safe for concurrent use.
 type Cluster struct {
-	t testing.TB
+	t   testing.TB
+	now func() time.Time // or nil
 	// ResendLimit is for the pools that are opened later.
 	ResendLimit time.Duration
 
@@ -41,6 +43,8 @@ type Cluster struct {
 	writes    []Write
 	removals  int
 	refusal   nfsclient.Status
+	changedAt time.Time
+	hadHole   bool
 }
 
 // A Write is a WRITE that some front-end has read.
@@ -73,9 +77,12 @@ type extent struct {
 	data   []byte
 }
 
-// New starts a cluster of n front-ends.
-func New(t testing.TB, n int) *Cluster {
-	c := &Cluster{t: t}
+// New starts a cluster of n front-ends. They do not tell the time, as old ones do not.
+func New(t testing.TB, n int) *Cluster { return NewWithClock(t, n, nil) }
+
+// NewWithClock starts front-ends that tell the time.
+func NewWithClock(t testing.TB, n int, now func() time.Time) *Cluster {
+	c := &Cluster{t: t, now: now, changedAt: time.Unix(1, 0)}
 	for range n {
 		c.Add()
 	}
@@ -125,6 +132,7 @@ func (c *Cluster) Add() *Frontend {
 		rpc.Program{Number: nfsclient.ProgramMount, Version: 3, Serve: serveMount},
 		rpc.Program{Number: nfsclient.ProgramFrontends, Version: 1, Serve: f.serveFrontends},
 	)
+	server.UseClock(c.now)
 	f.Drain = func() {
 		listener.Close()
 		go server.Drain()
@@ -164,6 +172,15 @@ func (c *Cluster) Durable() (content []byte) {
 	c.locked(func() { content = slices.Clone(c.durable) })
 	return content
 }
+
+// HadHole reports whether any write has become durable beyond the end of the file.
+func (c *Cluster) HadHole() (had bool) {
+	c.locked(func() { had = c.hadHole })
+	return had
+}
+
+// Overwrite is another machine's durable write at the start of the file.
+func (c *Cluster) Overwrite(data []byte) { c.locked(func() { c.store(extent{data: data}) }) }
 
 // Writes returns those so far, in order of arrival.
 func (c *Cluster) Writes() (writes []Write) {
@@ -271,6 +288,12 @@ func (f *Frontend) serveNFS(ctx context.Context, call *rpc.Call) error {
 	defer c.mu.Unlock()
 	switch call.Procedure {
 	case procNull:
+	case procGetAttr:
+		const regular, wordsBeforeCtime = 1, 19
+		attr := [wordsBeforeCtime]uint32{regular}
+		call.Reply.Uint32(0)
+		call.Reply.Uint32(attr[:]...)
+		call.Reply.Uint32(uint32(c.changedAt.Unix()), uint32(c.changedAt.Nanosecond()))
 	case procWrite:
 		f.write(call)
 	case procRemove:
@@ -311,6 +334,8 @@ func (f *Frontend) write(call *rpc.Call) {
 }
 
 func (c *Cluster) store(e extent) {
+	c.changedAt = time.Now()
+	c.hadHole = c.hadHole || e.offset > len(c.durable)
 	c.durable = append(c.durable, make([]byte, max(0, e.offset+len(e.data)-len(c.durable)))...)
 	copy(c.durable[e.offset:], e.data)
 }

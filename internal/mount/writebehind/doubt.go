@@ -1,0 +1,94 @@
+package writebehind
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"shoal/internal/mount/pool"
+	"shoal/internal/nfsclient"
+)
+
+// A block is in doubt once a copy of it has had no answer, or only an unstable one. That copy may
+// have taken effect, been read, and been overwritten by another machine. For two minutes the
+// cluster would know a second copy by its receipt. After that it would write the bytes again.
+//
+// So a block that has been in doubt for that long is sent again only if the file has not changed at
+// all since before its first copy, which then cannot have taken effect. Otherwise it fails.
+
+// A copier sends a block through one link, and notes when.
+type copier struct {
+	*pool.Link
+	firstInDoubt nfsclient.Date
+	sent         nfsclient.Copy
+}
+
+func (c *copier) RoundTrip(ctx context.Context, call *nfsclient.Call) error {
+	call.FirstUnanswered = c.firstInDoubt
+	err := c.Link.RoundTrip(ctx, call)
+	c.sent = call.Last
+	return err
+}
+
+func (b *block) isInDoubt() bool { return !b.firstInDoubt.SentAt.IsZero() }
+
+// sendCopy sends a block to one front-end, unless it is too late for that.
+func (f *File) sendCopy(link *pool.Link, b *block, how nfsclient.Stability) (nfsclient.WriteResult, error) {
+	f.settleOldDoubts()
+	f.mu.Lock()
+	via := &copier{Link: link, firstInDoubt: b.firstInDoubt.Date}
+	isGivenUp := b.isGivenUp
+	f.mu.Unlock()
+	if isGivenUp {
+		return nfsclient.WriteResult{}, pool.ErrOutcomeUnknown
+	}
+
+	client := nfsclient.Client{Transport: via, Cred: *b.cred, XID: b.xid, Departure: &b.departure}
+	client.Cred.Resends = true
+	result, err := client.Write(context.Background(), f.Handle, b.sentOffset, b.buffer.Bytes, how)
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	isUnstable := err == nil && result.Committed != nfsclient.FileSync
+	if (isUnstable || errors.Is(err, nfsclient.ErrBroken)) && !b.isInDoubt() {
+		b.firstInDoubt = via.sent
+	}
+	if errors.Is(err, nfsclient.ErrJukebox) && via.sent.IsOrphan {
+		err = ErrOvertaken
+	}
+	return result, err
+}
+
+// settleOldDoubts looks at the file once for all its blocks, before any of them changes it.
+func (f *File) settleOldDoubts() {
+	f.settling.Lock()
+	defer f.settling.Unlock()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for slices.ContainsFunc(f.blocks, f.hasOldDoubt) {
+		f.mu.Unlock()
+		asked := nfsclient.Copy{SentAt: time.Now(), Date: f.Pool.Now()}
+		attr, err := f.Pool.Client(nfsclient.Cred{}, f.Affinity).GetAttr(context.Background(), f.Handle)
+		f.mu.Lock()
+		for _, b := range f.blocks {
+			switch {
+			case !b.isInDoubt() || b.firstInDoubt.SentAt.After(asked.SentAt):
+			case err == nil && isBefore(attr.Ctime, b.firstInDoubt.Date):
+				b.firstInDoubt = asked // A copy that is still on its way will leave a later receipt.
+			case f.hasOldDoubt(b):
+				b.isGivenUp = true
+			}
+		}
+	}
+}
+
+func (f *File) hasOldDoubt(b *block) bool {
+	return b.isInDoubt() && !b.isGivenUp && f.Pool.MayHaveForgotten(b.firstInDoubt)
+}
+
+// isBefore is false if the date is unknown.
+func isBefore(t nfsclient.Time, date nfsclient.Date) bool {
+	latest := time.Unix(int64(t.Sec), int64(t.Nsec)).Add(pool.ClockError)
+	return latest.UnixNano() < int64(date)
+}

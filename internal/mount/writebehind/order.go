@@ -1,0 +1,81 @@
+package writebehind
+
+import (
+	"slices"
+
+	"shoal/internal/mount/pool"
+	"shoal/internal/nfsclient"
+)
+
+// A reader who follows a file must not find a hole where a block is on its way. So a block that
+// continues another waits until that is durable. Two blocks of a whole MiB may go sooner:
+//
+//   - If the first lies within the file, no hole can come of it, and they go side by side.
+//   - If a front-end has taken the first as unstable, the second may follow it there. That
+//     front-end shows neither before the other, and drops the second if it has lost the first.
+
+// enqueue has a block sent, or sent again, as soon as its turn has come.
+func (f *File) enqueue(b *block, how nfsclient.Stability) {
+	b.link = nil
+	b.how = how
+	b.isWaiting = true
+	f.sendWaiting()
+	if b.isWaiting && !b.isWhole() {
+		b.how = nfsclient.FileSync // Whatever continues it will wait for that.
+	}
+}
+
+// sendWaiting sends the blocks whose turn has come.
+func (f *File) sendWaiting() {
+	for i, b := range f.blocks {
+		if !b.isWaiting {
+			continue
+		}
+		earlier := blockEndingAt(f.blocks[:i], b.offset)
+		isStream := earlier != nil && earlier.isWhole() && b.isWhole()
+		switch {
+		case earlier == nil || (isStream && earlier.end() <= f.knownSize):
+			f.startSending(b, nil)
+		case isStream && earlier.link == nil: // It has yet to be answered.
+		case isStream && earlier.link.Err() == nil:
+			f.startSending(b, earlier.link)
+		default:
+			f.hurried = true
+		}
+	}
+}
+
+func blockEndingAt(blocks []*block, offset int64) *block {
+	for _, b := range slices.Backward(blocks) {
+		if b.end() == offset {
+			return b
+		}
+	}
+	return nil
+}
+
+// startSending sends a block through the given link, or through any if that is nil.
+func (f *File) startSending(b *block, only *pool.Link) {
+	b.isWaiting = false
+	f.sending++
+	how := b.how
+	go func() {
+		link, result, err := f.send(b, how, only)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.sending--
+		switch {
+		case mustResend(err):
+			f.enqueue(b, how)
+		case err != nil || result.Committed == nfsclient.FileSync:
+			f.knownSize = int64(result.File.After.Size)
+			f.retire(b, err)
+		default:
+			b.link = link
+			b.verifier = result.Verifier
+			f.unstable = append(f.unstable, b)
+			f.sendWaiting()
+		}
+		f.commitIfDue()
+	}()
+}
