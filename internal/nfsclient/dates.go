@@ -61,10 +61,22 @@ func (c *Clock) learn(reading Date, asked time.Time) {
 // A Departure says when the program that wanted some changes was last there. Copies that are
 // sent later bear that date, so the cluster refuses them if they would undo anything newer.
 // It is safe for concurrent use.
-type Departure struct{ at atomic.Int64 }
+type Departure struct {
+	at         atomic.Int64
+	latestDate atomic.Int64 // of the copies that have been postdated
+}
 
 // Record notes the departure, unless an earlier one is known.
 func (d *Departure) Record(at Date) { d.at.CompareAndSwap(0, int64(at)) }
+
+// LatestDate returns that of the last postdated copy, or 0. None that is sent after Record is postdated.
+func (d *Departure) LatestDate() Date { return Date(d.latestDate.Load()) }
+
+func (d *Departure) notePostdated(date Date) {
+	if d != nil {
+		d.latestDate.Store(max(d.latestDate.Load(), int64(date))) // Its copies go one at a time.
+	}
+}
 
 // date returns 0 while the program is there.
 func (d *Departure) date() Date {
@@ -81,6 +93,8 @@ type Copy struct {
 	Date   Date
 	// IsOrphan says that Date is that of a Departure, so another copy would be no younger.
 	IsOrphan bool
+	// Transit is how long after Date the server read it, or 0 if that is unknown.
+	Transit time.Duration
 }
 
 // date notes that a copy of the call is being sent, and returns its message.
@@ -95,6 +109,11 @@ func (call *Call) date(clock *Clock) []byte {
 	}
 	// The clock is read first. A departure that is recorded just after is then no earlier than the date.
 	now := clock.Now()
+	postdated := now
+	if now != 0 && call.Postdate > 0 {
+		postdated += Date(call.Postdate)
+		call.Departure.notePostdated(postdated) // Whoever records a departure that this copy misses will see it.
+	}
 	departed := call.Departure.date()
 	call.Last.Date = cmp.Or(departed, now)
 	call.Last.IsOrphan = departed != 0
@@ -103,6 +122,6 @@ func (call *Call) date(clock *Clock) []byte {
 	credentialSize := int(binary.BigEndian.Uint32(call.Message[beforeCredential-4:]))
 	verifier := beforeCredential + credentialSize + padding(credentialSize)
 	e := append(make(encoder, 0, len(call.Message)+datesSize), call.Message[:verifier]...)
-	e = e.u32(verifierDates).u32(datesSize).u64(uint64(call.Last.Date)).u64(uint64(call.FirstUnanswered))
+	e = e.u32(verifierDates).u32(datesSize).u64(uint64(cmp.Or(departed, postdated))).u64(uint64(call.FirstUnanswered))
 	return append(e, call.Message[verifier+emptyVerifier:]...)
 }

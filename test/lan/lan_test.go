@@ -56,7 +56,7 @@ func TestARebootReleasesLocksThroughAFloatingAddress(t *testing.T) {
 }
 
 func TestAMountWorksThroughABalancer(t *testing.T) {
-	openbug.OnRequest(t, "EDGE6", `WRONG: (the mount is refused|.*Permission denied)`)
+	skipUnlessLong(t)
 	runScript(t, "mount-through-a-balancer.sh", "haproxy")
 }
 

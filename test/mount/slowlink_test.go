@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	"shoal/internal/mount/mounttest"
-	"shoal/test/openbug"
 )
 
 // delayed returns an address that leads to another, and holds all bytes for a time on the way there.
@@ -50,9 +50,8 @@ func (s scene) delayed(address string, delay time.Duration) string {
 	return listener.Addr().String()
 }
 
-// A machine whose link has a long queue changes the mode of a file that another keeps writing.
+// A machine whose link has a long queue changes the mode of a file that another keeps writing, and those very bytes.
 func TestAMountBehindASlowLinkGetsItsTurn(t *testing.T) {
-	openbug.OnRequest(t, "FUSE4", `chmod has not ended while the other machine was busy`)
 	s, network := newDistantScene(t)
 	address := s.delayed(network.listener.Addr().String(), 700*time.Millisecond)
 	far := mounttest.Start(t, s.binary, "nfs://"+address+"/", "--dir-cache", "1h", "--wait", "1m").Dir
@@ -60,14 +59,21 @@ func TestAMountBehindASlowLinkGetsItsTurn(t *testing.T) {
 	busy := s.open(s.there+"/shared", os.O_WRONLY)
 
 	done := make(chan error, 1)
-	go func() { done <- os.Chmod(far+"/shared", 0o664) }()
-	for start := time.Now(); len(done) == 0 && time.Since(start) < 20*time.Second; {
+	go func() {
+		file, err := os.OpenFile(far+"/shared", os.O_WRONLY|os.O_SYNC, 0)
+		if err == nil {
+			_, err = file.WriteString("y")
+			err = errors.Join(err, file.Chmod(0o664), file.Close())
+		}
+		done <- err
+	}()
+	for start := time.Now(); len(done) == 0 && time.Since(start) < patience/2; {
 		must(busy.WriteAt([]byte("x"), 0))
 		s.check(busy.Sync())
 		time.Sleep(10 * time.Millisecond)
 	}
 	if len(done) == 0 {
-		t.Error("chmod has not ended while the other machine was busy")
+		t.Error("the write and the chmod have not ended while the other machine was busy")
 	}
 	s.check(<-done)
 }

@@ -173,15 +173,20 @@ func (p *Pool) bestRank() int {
 
 // keepLinked gives a front-end a link whenever it is needed and answers a probe.
 // No call is sent to an address before that, so one that is unreachable delays nobody.
+//
+// An address that the mount was not given, and that has only ever refused it, counts as
+// unreachable. The export may admit only a balancer, and calls must then wait for that.
 func (p *Pool) keepLinked(ctx context.Context, f *frontend) {
 	pause := firstProbePause
+	mayRefuse := slices.Contains(p.options.Seeds, f.address)
 	for p.awaitNeed(ctx, f) {
 		err := p.probe(ctx, f.address)
 		_, refuses := errors.AsType[nfsclient.Status](err)
-		if err == nil || refuses {
+		if err == nil || (refuses && mayRefuse) {
 			p.link(ctx, f, refuses)
 		}
 		if err == nil {
+			mayRefuse = true
 			pause = firstProbePause
 		}
 		sleep(ctx, pause/2+rand.N(pause/2))

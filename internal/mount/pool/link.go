@@ -30,6 +30,9 @@ const (
 	giveUpAfter     = 15
 	lastResortAfter = 200
 
+	// maxPostdate is as long as the slowest link takes that is not given up.
+	maxPostdate = lastResortAfter * tick
+
 	// idleLimit closes the connections of a link that is not being used, so that
 	// thousands of idle mounts cost the front-ends nothing.
 	idleLimit = 30 * time.Second
@@ -91,14 +94,20 @@ func (l *Link) Close() error { return nil }
 //
 // A change is not abandoned when ctx ends, or it could overtake the caller's next. One whose
 // program has departed is not sent again after NFS3ERR_JUKEBOX, since it would be no younger.
+//
+// Behind a slow link every copy arrives old, and is refused for as long as others keep changing
+// the file. So the next is postdated by the time that the last took to arrive. That is a promise
+// to wait for it, just as if it had been sent that much later.
 func (l *Link) RoundTrip(ctx context.Context, call *nfsclient.Call) error {
 	return endless.Run(ctx, func() (retry bool, err error) {
 		if call.ChangesNothing() {
 			err = l.attempt(ctx, call)
 		} else if err = l.attempt(context.WithoutCancel(ctx), call); errors.Is(err, nfsclient.ErrBroken) {
 			<-l.settled
+			sleep(l.pool.life, time.Until(call.Last.SentAt.Add(call.Postdate+Patience)))
 		}
 		if err == nil && call.Deferred() {
+			call.Postdate = min(max(call.Last.Transit, 0), maxPostdate)
 			return !call.Last.IsOrphan && !l.pool.isTooLateFor(call), nfsclient.ErrJukebox
 		}
 		return false, err

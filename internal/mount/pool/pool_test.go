@@ -3,6 +3,7 @@ package pool_test
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -137,5 +138,58 @@ func TestNoCallGoesToAnAddressThatHasPassedToAnotherCluster(t *testing.T) {
 	c.Frontends()[0].Defect()
 	if err := write(t.Context(), p, 0); !errors.Is(err, nfsclient.ErrStale) {
 		t.Errorf("when all refuse, a write ends with %v", err)
+	}
+}
+
+// postdating sends each call as if its last copy had been refused after that long on its way.
+type postdating struct {
+	nfsclient.Transport
+	transit time.Duration
+}
+
+func (p postdating) RoundTrip(ctx context.Context, call *nfsclient.Call) error {
+	call.Postdate = p.transit
+	return p.Transport.RoundTrip(ctx, call)
+}
+
+func TestAPostdatedChangeIsWaitedForThatMuchLonger(t *testing.T) {
+	t.Parallel()
+	const transit = 2 * time.Second
+	c := pooltest.NewWithClock(t, 1, time.Now)
+	p, frontend := c.Open(), c.Frontends()[0]
+	client := nfsclient.Client{Transport: postdating{p.Client(nfsclient.Cred{}, 0).Transport, transit}}
+	frontend.Delay(time.Hour)
+	start, done := time.Now(), make(chan error)
+	go func() {
+		_, err := client.Write(t.Context(), p.Root(), 0, []byte("x"), nfsclient.FileSync)
+		done <- err
+	}()
+	pooltest.Await(t, "the write arrives", func() bool { return len(c.Writes()) > 0 })
+	frontend.Delay(0)
+	frontend.HangUp()
+	if err := <-done; err != nil {
+		t.Fatal(err)
+	}
+	if gap := c.Writes()[1].Arrived.Sub(start); gap < transit+txn.Patience {
+		t.Errorf("the write was sent again after %v", gap)
+	}
+}
+
+// The export admits only the balancer, so the front-ends refuse what comes to them directly.
+func TestNoCallGoesToAFrontendThatHasNeverAdmittedTheMount(t *testing.T) {
+	t.Parallel()
+	c := pooltest.New(t, 2)
+	balancer, direct := c.Frontends()[0], c.Frontends()[1]
+	direct.Defect()
+	p, err := pool.Open(t.Context(), pool.Options{Seeds: []string{balancer.Address}, Path: "/", Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Close()
+	balancer.Kill()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if err := write(ctx, p, 0); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("while the balancer is away, a write ends with %v", err)
 	}
 }

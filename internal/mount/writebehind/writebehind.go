@@ -185,15 +185,22 @@ var ErrOvertaken = errors.New("the writes of a program that has ended were dropp
 // They are still sent, but as of that date, and are dropped if they would undo anything newer.
 //
 // Several processes may share an open file. A block is spared if none of its own has gone.
+//
+// Disown waits until any copy that was postdated is old enough to be told from what follows.
 func (f *File) Disown(writer *nfsclient.Cred, hasGone func(process uint32) bool, asOf nfsclient.Date) {
+	var latest nfsclient.Date
 	f.mu.Lock()
-	defer f.mu.Unlock()
 	for _, b := range f.blocks {
 		if b.hasBytesOf(writer) && slices.ContainsFunc(b.processes, hasGone) {
 			b.departure.Record(asOf)
+			latest = max(latest, b.departure.LatestDate())
 		}
 	}
 	f.sendFilling(nfsclient.FileSync) // Later bytes must not join it.
+	f.mu.Unlock()
+	if latest != 0 {
+		time.Sleep(time.Duration(latest-f.Pool.Now()) + pool.Patience)
+	}
 }
 
 // takeTurn locks both turn and mu.
