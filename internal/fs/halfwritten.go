@@ -31,16 +31,14 @@ const (
 	secondStepTime = 20 * time.Millisecond
 )
 
-// finishReceipts notes, in the background, that the second step of some writes is done. It is given
-// their ids by the keys of their receipts. If it fails, the ctime only moves once more than it need.
+// finishReceipts notes that the second step of some writes is done. It is given their ids by the
+// keys of their receipts. It comes before the ack: a front-end that stopped in between would have
+// the file's times move long after its last write. If it fails, that is all the harm.
 func (f *FS) finishReceipts(ids map[string]uint64) {
 	if len(ids) == 0 || !f.session.Map().Has(cluster.WriteReceipts) {
 		return
 	}
-	f.later(func(ctx context.Context) error {
-		_ = f.editLastReceipts(ctx, ids, func(all *receipts) { all.last().unfinished = false })
-		return nil
-	})
+	_ = f.editLastReceipts(f.session.Context(), ids, func(all *receipts) { all.last().unfinished = false })
 }
 
 // editLastReceipts edits the receipts under each key, if the last has the given id and is unfinished.

@@ -275,6 +275,22 @@ func TestADownloadLeavesTheETagOfAFinishedWriteAlone(t *testing.T) {
 	})
 }
 
+// The front-end is lost at the moment that it has acked the write.
+func TestTheTimesOfAnAckedWriteOutlastItsFrontEnd(t *testing.T) {
+	play(t, func(s *scene) {
+		s.largeFile("f")
+		s.Must(s.write("f", 1024, "new")(s.a, s.caller()))
+		s.a.Host.Kill()
+		time.Sleep(7 * time.Second)
+		before, seen := s.stat("f"), map[[2]int64]string{}
+		s.validate(seen, "f")
+		time.Sleep(txn.StampLifetime + time.Second)
+		if s.sweep(); s.stat("f") != before {
+			s.Errorf("the file was %+v, and is %+v", before, s.stat("f"))
+		}
+	})
+}
+
 // Nobody sends the write again, or downloads the file.
 func TestTheSweepMovesTheTimesForAWriteThatWasLostHalfWay(t *testing.T) {
 	atEveryStep(t, "", func(s *scene, pause stack.Pause) {
