@@ -30,6 +30,11 @@ func (c *changeFlags) register(cmd *cobra.Command) {
 
 // apply previews a change, with the given remarks, and makes it once confirmed.
 func (c *changeFlags) apply(ctx context.Context, s *cluster.Session, change cluster.Change, remarks ...string) (*cluster.Preview, error) {
+	return c.applyIfStill(ctx, s, change, func() error { return nil }, remarks...)
+}
+
+// applyIfStill is apply with a check that follows the question, which may have waited long for its answer.
+func (c *changeFlags) applyIfStill(ctx context.Context, s *cluster.Session, change cluster.Change, check func() error, remarks ...string) (*cluster.Preview, error) {
 	p, err := s.Preview(ctx, change)
 	if err != nil {
 		return nil, err
@@ -42,6 +47,9 @@ func (c *changeFlags) apply(ctx context.Context, s *cluster.Session, change clus
 		remarks = append(remarks, "WARNING: the cluster will then stop if it loses an enclosure")
 	}
 	if err := c.confirm(ctx, p, remarks...); err != nil {
+		return nil, err
+	}
+	if err := check(); err != nil {
 		return nil, err
 	}
 	_, err = s.Apply(ctx, change)

@@ -44,16 +44,21 @@ it held has been rebuilt.`,
 }
 
 func (c *changeFlags) drain(ctx context.Context, l admin.Layers, drives []cluster.DriveID, name string) error {
-	fill, err := l.FillAfterDrain(ctx, drives)
-	if err != nil {
-		return err
-	}
-	return c.empty(ctx, l, cluster.Drain(drives...), drives, name, fill)
+	estimateFill := func() (float64, error) { return l.FillAfterDrain(ctx, drives) }
+	return c.empty(ctx, l, cluster.Drain(drives...), drives, name, estimateFill)
 }
 
 // empty makes a change that drains some drives, and follows it until they are removed.
-func (c *changeFlags) empty(ctx context.Context, l admin.Layers, change cluster.Change, drives []cluster.DriveID, name string, fill float64) error {
-	_, err := c.apply(ctx, l.Session, change,
+func (c *changeFlags) empty(ctx context.Context, l admin.Layers, change cluster.Change, drives []cluster.DriveID, name string, estimateFill func() (float64, error)) error {
+	fill, err := estimateFill()
+	if err != nil {
+		return err
+	}
+	hasRoom := func() error {
+		_, err := estimateFill()
+		return err
+	}
+	_, err = c.applyIfStill(ctx, l.Session, change, hasRoom,
 		fmt.Sprintf("the other drives end up about %.0f%% full", 100*fill), name+" is removed once it is empty")
 	if err != nil {
 		return err

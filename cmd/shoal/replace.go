@@ -55,12 +55,15 @@ A drive that has failed needs no command: put a blank one in its place.`,
 				if isUnnamed && len(p.After.Drives) == len(p.Before.Drives) && !old.Draining {
 					return fmt.Errorf("the enclosure at %s has no new drive; restart it with one more --drive, or name a new enclosure with --with. If the new drive has been added already, run 'shoal drain %s'", strings.Join(servers, ","), names[0])
 				}
-				fill, err := s.Layers().FillAfterReplacement(ctx, p.After, drives)
-				if err != nil {
-					return err
+				estimateFill := func() (float64, error) {
+					p, err := s.Session.Preview(ctx, growth)
+					if err != nil {
+						return 0, err
+					}
+					return s.Layers().FillAfterReplacement(ctx, p.After, drives)
 				}
 				// These are one change, since it is by the drain that a second run knows of the first.
-				return c.empty(ctx, s.Layers(), growth.Then(cluster.Drain(drives...)), drives, names[0], fill)
+				return c.empty(ctx, s.Layers(), growth.Then(cluster.Drain(drives...)), drives, names[0], estimateFill)
 			})
 		},
 	}

@@ -52,13 +52,40 @@ func (l Layers) FillAfterReplacement(ctx context.Context, grown *cluster.Map, dr
 		return 0, err
 	}
 	m := l.Session.Map()
+	coming, err := l.dataYetToMove(ctx, m)
+	if err != nil {
+		return 0, err
+	}
 	staying := slices.DeleteFunc(servingDrives(grown), func(id cluster.DriveID) bool { return slices.Contains(drives, id) })
 	shrinkage := float64(stripe.DataZones(m, servingDrives(m))) / float64(max(stripe.DataZones(grown, staying), 1))
-	fill := Space{usage.Capacity - usage.Free, usage.Capacity}.Fill() * shrinkage
+	fill := Space{usage.Capacity - usage.Free + coming, usage.Capacity}.Fill() * shrinkage
 	if len(staying) < len(servingDrives(grown)) && fill > maxFillAfterDrain {
 		return 0, fmt.Errorf("%w: the other drives would be %.0f%% full, and rebuilding needs room: delete data or add hardware first", cluster.ErrRefused, 100*fill)
 	}
 	return fill, nil
+}
+
+// dataYetToMove estimates the clients' bytes that are on draining or lost drives. Usage
+// leaves those drives out, but the serving ones will have to take what they hold.
+func (l Layers) dataYetToMove(ctx context.Context, m *cluster.Map) (int64, error) {
+	serving := servingDrives(m)
+	if len(serving) == count(m.Drives, func(d cluster.Drive) bool { return d.State != cluster.Removed }) {
+		return 0, nil
+	}
+	health, err := l.Data.Health(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var rawBytes, servingZones int64
+	for id, bytes := range health.DriveBytes[:len(m.Drives)] {
+		if slices.Contains(serving, cluster.DriveID(id)) {
+			servingZones += int64(m.Drives[id].BulkZones)
+		} else {
+			rawBytes += bytes
+		}
+	}
+	afterParity := float64(stripe.DataZones(m, serving)) / float64(max(servingZones, 1))
+	return int64(float64(rawBytes) * afterParity), nil
 }
 
 func servingDrives(m *cluster.Map) (ids []cluster.DriveID) {

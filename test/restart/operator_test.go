@@ -278,6 +278,30 @@ func TestASmallerReplacementDriveIsRebuilt(t *testing.T) {
 	})
 }
 
+// The second drain is asked for before the first has moved anything.
+func TestADrainCountsTheDataThatAnotherHasYetToMove(t *testing.T) {
+	operate(t, clustertest.Options{Enclosures: 8}, func(s *site) {
+		s.store(200, 1<<20)
+		time.Sleep(time.Minute)
+		s.awaitHealth()
+		s.frontend.Host.Kill()
+		tool := s.tool()
+		defer tool.Close()
+		m := tool.Session.Map()
+		first, second := slices.Concat(m.DrivesOf(0), m.DrivesOf(1)), m.DrivesOf(2)
+		time.Sleep(time.Minute)
+		together, err := tool.Layers().FillAfterDrain(s.Context(), slices.Concat(first, second))
+		s.Must(err)
+		_, err = tool.Session.Apply(s.Context(), cluster.Drain(first...))
+		s.Must(err)
+		inTurn, err := tool.Layers().FillAfterDrain(s.Context(), second)
+		s.Must(err)
+		if inTurn < 0.95*together || inTurn > 1.15*together {
+			s.Errorf("%.1f%% is foretold for one drain of them all, and %.1f%% for two", 100*together, 100*inTurn)
+		}
+	})
+}
+
 // An enclosure takes at most two strips of a stripe, so most of the large one's room is of no use.
 func TestADrainForetellsTheFillWithDrivesOfTwoSizes(t *testing.T) {
 	operate(t, clustertest.Options{Enclosures: 3}, func(s *site) {
