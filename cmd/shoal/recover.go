@@ -16,7 +16,8 @@ func newRecoverCommand() *cobra.Command {
 		Long: `Forces a new map on a cluster that has lost its quorum of witnesses for good,
 from the latest copy that is left. This is outside Shoal's promises: acked
 writes may be lost. Stop the front-ends first, and start every enclosure that
-still works. Hardware that is left out must be wiped before it runs again.`,
+still works. Hardware that is left out may have the only copies of some data. If
+it is mended later, start it as it is, one enclosure at a time.`,
 		Args: wantArgs(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx := cmd.Context()

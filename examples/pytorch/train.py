@@ -35,7 +35,10 @@ def make_corpus(corpus):
     for i in range(dist.get_rank(), SAMPLES, dist.get_world_size()):
         path = corpus / f"{i:04}.pt"
         if not path.exists():
-            torch.save(torch.randn(ROWS, FEATURES, generator=torch.Generator().manual_seed(i)), path)
+            # A job that is killed must leave no half of a sample under its final name.
+            partial = path.with_suffix(".partial")
+            torch.save(torch.randn(ROWS, FEATURES, generator=torch.Generator().manual_seed(i)), partial)
+            partial.rename(path)
     dist.barrier()
 
 

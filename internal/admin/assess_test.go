@@ -197,6 +197,19 @@ func TestEveryCodeIsInTheRunbook(t *testing.T) {
 	}
 }
 
+// Hardware that a recovery has left out may have the only copies of acked data.
+func TestNobodyIsToldToWipeWhatARecoveryLeftOut(t *testing.T) {
+	for _, path := range []string{"../../docs/operating.md", "../../cmd/shoal/recover.go"} {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if words := strings.Join(strings.Fields(string(text)), " "); strings.Contains(words, "must be wiped") || !strings.Contains(words, "start it as it is") {
+			t.Errorf("%s does not say to start such hardware unwiped", path)
+		}
+	}
+}
+
 func TestTrafficIsThatOfAllRequests(t *testing.T) {
 	var fast, slow load
 	fast.read, fast.requests[2] = 1000, 980 // up to 0.4 ms

@@ -23,8 +23,14 @@ cp project.tar last.tar
 if PROJECT=$A/missing "$REPO/test/clients/follow" "$REPO/docs/backup.md" tar; then exit 1; fi
 cmp project.tar last.tar
 
+# So does one of a project that is not mounted, and one that meets another.
+mkdir unmounted
+if PROJECT=$PWD/unmounted "$REPO/test/clients/follow" "$REPO/docs/backup.md" tar; then exit 1; fi
+if RESTORED=$B/second flock project.lock "$REPO/test/clients/follow" "$REPO/docs/backup.md" tar; then exit 1; fi
+cmp project.tar last.tar
+
 # One that cannot even begin its archive fails too, and does not go on to restore the last.
-rm project.tar.new
+rm -f project.tar.new
 ln -s missing/archive project.tar.new
 if RESTORED=$B/again "$REPO/test/clients/follow" "$REPO/docs/backup.md" tar; then exit 1; fi
 [[ ! -e $B/again ]]
