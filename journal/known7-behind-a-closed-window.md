@@ -3,13 +3,15 @@
 **How it showed.** WRITEs or pipelined PUTs lay in their client's socket while a front-end was frozen, or cut off from the enclosures (FENCE6). They came slowly, or from a large send buffer, and overwrote newer files.
 The review of 7fcd523 found it on real processes, and so did its audit.
 
-**Cause.** `arrival` guessed from its pace that the backlog had ended.
+**Cause.** `arrival` guessed from its pace that the backlog had ended. The first fix only guessed more carefully: after half a second of silence, or 64 MiB. A packet that was lost twice defeated that.
 
-**Fix.** It no longer guesses if the socket was full for 500 ms while the front-end was stopped, or missed an enclosure. The connection is then [in doubt](known2-cut-off-from-clients.md) until nothing at all has come
-for half a second, or 64 MiB have. Overload alone keeps the old guess, since a crowd would otherwise be made to reconnect at its worst moment.
+**Fix.** It no longer guesses. A connection may have a backlog if its socket was full for 500 ms while the front-end was stopped, or missed an enclosure. It also may if 16 KiB come just after
+a cut from the client, a slow handshake, or a stop of 1.25 s, in which a paused machine would have lost packets. It is then [in doubt](known2-cut-off-from-clients.md) until more has been read than any send buffer of Linux's can hold, which is 2 GiB.
+Usually it is closed long before: an S3 connection after its next answer, and an NFS one at its first refusal after 15 s, or at its first call after a minute. The client's new connection has sound dates.
+Overload alone keeps the old guess, since a crowd would otherwise be made to reconnect at its worst moment.
 
-**Tests.** `faults/abandoned`: `AWriteBehindAClosedWindowStaysOld`. `internal/arrival`: `ABacklogFromAnAbsenceStaysOldHoweverSlowlyItComes`, `AConnectionThatIsNeverIdleOutgrowsABacklog`.
+**Tests.** `faults/abandoned`: `AWriteBehindAClosedWindowStaysOld`. `internal/arrival`: `ABacklogThatStandsStillStaysOld`, `ABacklogThatACutFromTheClientLeftStaysOld`, `AConnectionThatIsNeverIdleOutgrowsEvenTheLargestBacklog`.
+`internal/nfs/rpc`: `AConnectionThatStaysInDoubtIsClosed`.
 
-**Cost.** A connection that stays in doubt is closed at its first refusal after 15 s, and so after 115 s at the latest. Not measured.
-
-**What is left.** A backlog that stands still for half a second, as when one packet is lost twice, or that is over 64 MiB.
+**Cost.** After such a fault, an NFS client that was writing connects again once. Until then, for up to 15 s, it is refused a change to what others have changed since the fault.
+An upload that was under way, and needs over 115 s more for under 2 GiB, is refused, and must be sent again. Not measured.

@@ -213,19 +213,49 @@ func TestABacklogFromAnAbsenceStaysOldHoweverSlowlyItComes(t *testing.T) {
 			t.Fatalf("after %v the backlog is %v old", s.now.Sub(began), age)
 		}
 	}
-	s.sweeps(silentSweeps + 1)
-	if age := s.drain(100); age != 0 {
-		t.Errorf("a request after a silence is %v old", age)
-	}
 }
 
-func TestAConnectionThatIsNeverIdleOutgrowsABacklog(t *testing.T) {
+// One packet of the backlog is lost again and again, while keep-alives are answered.
+func TestABacklogThatStandsStillStaysOld(t *testing.T) {
 	s := newScript()
+	began := s.now
 	s.pass(time.Second)
 	s.lastAway = s.now
 	s.drain(128 << 10)
-	for range marks + 3 {
+	for _, stall := range []time.Duration{600 * time.Millisecond, time.Minute} {
+		s.sweeps(int(stall/sweepInterval) + 1)
+		if age := s.drain(1000); age != s.now.Sub(began) {
+			t.Errorf("after a stall of %v, the rest of the backlog is %v old", stall, age)
+		}
+	}
+}
+
+func TestABacklogThatACutFromTheClientLeftStaysOld(t *testing.T) {
+	s := newScript()
+	heard := s.now
+	s.sweeps(40)
+	s.sawSilence(heard, s.now)
+	for range 1000 {
 		s.sweeps(1)
+		if age := s.drain(4 << 10); age != s.now.Sub(heard) {
+			t.Fatalf("after %v the backlog is %v old", s.now.Sub(heard), age)
+		}
+	}
+}
+
+func TestAConnectionThatIsNeverIdleOutgrowsEvenTheLargestBacklog(t *testing.T) {
+	s := newScript()
+	began := s.now
+	s.pass(time.Second)
+	s.lastAway = s.now
+	for range 2 << 30 / markStride {
+		s.pass(time.Millisecond)
+		if age := s.drain(markStride); age != s.now.Sub(began) {
+			t.Fatalf("after %d bytes the backlog is %v old", s.position, age)
+		}
+	}
+	for range 2 * marks {
+		s.pass(time.Millisecond)
 		s.drain(markStride)
 	}
 	if s.floor.Before(s.faultEnded) {

@@ -17,7 +17,7 @@ const (
 	// A refusal is remembered for longer than the 5 s after which Linux repeats a call.
 	refusalMemory = 30 * time.Second
 	maxRefusals   = 4096
-	// Most doubts about a connection's dates end by themselves, well within longestDoubt.
+	// Unless a fault has left a backlog, doubts about a connection's dates end well within longestDoubt.
 	longestDoubt = 15 * time.Second
 )
 
@@ -63,6 +63,11 @@ func (all *refusals) take(c *rpc.Call, args []byte) (firstReceived time.Time) {
 	return firstReceived
 }
 
+// needsNewConnection reports whether the repetition of a call that is too old would look as old on this one.
+func (r *request) needsNewConnection() bool {
+	return r.InDoubt && r.Received.Sub(r.Arrived) > longestDoubt
+}
+
 // serveMindingAge serves a call, and sees to it that one which is refused for its age can get through later.
 func (r *request) serveMindingAge(p *procedure, ino fs.Ino, args []byte) error {
 	isRename := p.name == "rename"
@@ -72,8 +77,7 @@ func (r *request) serveMindingAge(p *procedure, ino fs.Ino, args []byte) error {
 	err := p.serve(r, ino)
 	switch {
 	case !errors.Is(err, fs.ErrTooOld):
-	case r.InDoubt && r.Received.Sub(r.Arrived) > longestDoubt:
-		// A repetition on this connection would look as old. One on a new connection will not.
+	case r.needsNewConnection():
 		return rpc.ErrReconnect
 	case isRename:
 		r.refusedRenames.note(r.Call, args, cmp.Or(r.caller.InsistsSince, r.Received))

@@ -384,6 +384,34 @@ func TestOldCallIsServedOnlyIfItsClientWaits(t *testing.T) {
 	}
 }
 
+// A doubtedConn dates everything from a fault.
+type doubtedConn struct {
+	net.Conn
+	fault time.Time
+}
+
+func (c doubtedConn) Arrived() time.Time { return c.fault }
+func (doubtedConn) PeerClosed() bool     { return false }
+func (doubtedConn) IsInDoubt() bool      { return true }
+
+func TestAConnectionThatStaysInDoubtIsClosed(t *testing.T) {
+	inBubble(t, smallBudget, func(t *testing.T, f *fixture) {
+		near, far := net.Pipe()
+		go f.ServeConn(f.ctx, doubtedConn{far, time.Now()})
+		c := client{near, bufio.NewReader(near)}
+		c.Write(record(echo(1, nil)))
+		if c.receive() == nil {
+			t.Fatal("it was closed at once")
+		}
+		time.Sleep(endlessDoubt + time.Second)
+		c.Write(record(echo(2, nil)))
+		if c.receive() != nil {
+			t.Error("it is still served")
+		}
+		time.Sleep(reconnectLimit)
+	})
+}
+
 // A healedConn dates everything now, and its client has hung up.
 type healedConn struct{ net.Conn }
 
