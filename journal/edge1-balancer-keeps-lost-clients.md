@@ -2,11 +2,17 @@
 
 **How it showed.** A client was cut off for 10 s, and gave up its PUTs and DELETEs. Another machine put newer objects. When the network returned, 27 to 32 of 32 were replaced or gone. Found by the review of 7fcd523.
 
-**Cause.** A front-end resets a client that has been out of reach for 5 s, but behind a balancer it sees only the balancer. `deploy/haproxy.cfg` probed no client, so TCP delivered the old requests, and they looked new.
+**Cause.** A front-end finds out that a client has been out of reach, but behind a balancer it sees only the balancer. `deploy/haproxy.cfg` probed no client, so TCP delivered the old requests, and they looked new.
 
-**Fix.** HAProxy probes idle clients, and `tcp-ut` ends a connection whose bytes go unacknowledged, during which no probes are sent. Either takes 5 s. docs/operating.md asks that of any balancer.
-**What remains:** after a cut of under 5 s, a request that was given up can still land through a balancer, which hides from the front-end both the cut and the close. `test/lan` shows that in `AShortCutBehindABalancerUndoesNoAckedPut`, marked as expected to fail.
+**Fix.** HAProxy probes an idle client each second, and resets it if one probe is lost. No probes are sent while bytes go unacknowledged. On the NFS port `tcp-ut` sees to that, and on the S3 port [two time-outs of HTTP](door2-balancer-cuts-slow-downloads.md).
+Each takes 2 s. The first fix took 5 s. docs/operating.md asks that of any balancer.
 
-**Test.** `cmd/shoal`: `TheShippedBalancerDropsClientsThatAreOutOfReach` checks only the settings, since CI has no HAProxy. The case above was run again by hand, with HAProxy 2.6 in network namespaces, and lost nothing.
+**Tests.** `cmd/shoal`: `TheShippedBalancerDropsClientsThatAreOutOfReach` checks only the settings, since CI has no HAProxy. `test/lan`: `AShortCutBehindABalancerUndoesNoAckedPut`, which needs `-long`.
+With HAProxy 2.6, a cut of 3 s lost 12 objects of 12 under the first fix, and cuts of 2.1 and 3 s now lose none. The NFS port was not tried.
 
-**Cost.** A client that is out of reach for 5 s must connect again. Linux applies `tcp-ut` to a closed window too, so a download whose client reads nothing for 5 s is cut. The file says how to avoid that with a sysctl.
+**Cost.** A client that is out of reach for 2 s, or whose one probe is lost, must connect again.
+
+**What is left.** After a cut of under 2 s, a request that was given up can still land. `ACutOfUnderASecondBehindABalancerUndoesNoAckedPut` shows that, and is marked as expected to fail.
+
+**No fix left to try.** The balancer gets the same bytes at the same instant as it would from an honest client, [as a front-end does](known2-cut-off-from-clients.md), and passes them on before a close that follows them can have come.
+Linux sends no keep-alive sooner than after a second, and gives none less than a second to be answered. Shorter time-outs would move the bound for S3, and refuse clients that are only slow, but a request that is lost once comes 200 ms late under any of them.

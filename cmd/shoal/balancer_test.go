@@ -21,15 +21,25 @@ func balancerSettings(t *testing.T) (lines []string) {
 
 func TestTheShippedBalancerDropsClientsThatAreOutOfReach(t *testing.T) {
 	settings := balancerSettings(t)
-	for _, probe := range []string{"option clitcpka", "clitcpka-idle 2s", "clitcpka-intvl 1s", "clitcpka-cnt 3"} {
+	for _, probe := range []string{"option clitcpka", "clitcpka-idle 1s", "clitcpka-intvl 1s", "clitcpka-cnt 1"} {
 		if !slices.Contains(settings, probe) {
 			t.Errorf("%q is missing", probe)
 		}
 	}
-	for _, line := range settings {
-		if strings.HasPrefix(line, "bind ") && !strings.Contains(line, " tcp-ut 5s") {
-			t.Errorf("%q keeps a client that is owed bytes", line)
+	for _, limit := range []string{
+		"bind :2049 tcp-ut 2s", "mode http", "timeout http-keep-alive 2s", "timeout http-request 2s",
+		"http-request wait-for-body time 2s at-least 1 if { req.hdr(expect) -m found }",
+	} {
+		if !slices.Contains(settings, limit) {
+			t.Errorf("without %q it keeps a client that is owed bytes", limit)
 		}
+	}
+}
+
+// Linux applies tcp-ut to a closed window too.
+func TestTheShippedBalancerKeepsAClientThatReadsSlowly(t *testing.T) {
+	if !slices.Contains(balancerSettings(t), "bind :9000") {
+		t.Error("the S3 port has options")
 	}
 }
 

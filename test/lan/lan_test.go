@@ -6,6 +6,7 @@ import (
 	"flag"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"shoal/test/openbug"
@@ -19,7 +20,8 @@ func skipUnlessLong(t *testing.T) {
 	}
 }
 
-func runScript(t *testing.T, name string, tools ...string) {
+// runScript takes a script's name, and any arguments after it.
+func runScript(t *testing.T, command string, tools ...string) {
 	if os.Geteuid() != 0 {
 		t.Skip("needs root")
 	}
@@ -28,7 +30,8 @@ func runScript(t *testing.T, name string, tools ...string) {
 			t.Skip("needs ", tool)
 		}
 	}
-	cmd := exec.CommandContext(t.Context(), "test/lan/"+name)
+	words := strings.Fields(command)
+	cmd := exec.CommandContext(t.Context(), "test/lan/"+words[0], words[1:]...)
 	cmd.Dir = "../.."
 	if output, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%v:\n%s", err, output)
@@ -66,13 +69,18 @@ func TestLocksExcludeEachOtherBehindABalancer(t *testing.T) {
 }
 
 func TestASlowDownloadEndsThroughABalancer(t *testing.T) {
-	openbug.OnRequest(t, "DOOR2", `WRONG: the balancer cuts a client`)
+	skipUnlessLong(t)
 	runScript(t, "slow-download-through-a-balancer.sh", "haproxy")
 }
 
 func TestAShortCutBehindABalancerUndoesNoAckedPut(t *testing.T) {
-	openbug.OnRequest(t, "EDGE1", `WRONG: \d+ of 32 newer objects are gone`)
-	runScript(t, "short-cut-behind-a-balancer.sh", "haproxy")
+	skipUnlessLong(t)
+	runScript(t, "short-cut-behind-a-balancer.sh 3", "haproxy")
+}
+
+func TestACutOfUnderASecondBehindABalancerUndoesNoAckedPut(t *testing.T) {
+	openbug.OnRequest(t, "EDGE1", `WRONG: \d+ of 12 newer objects are gone`)
+	runScript(t, "short-cut-behind-a-balancer.sh 0.8", "haproxy")
 }
 
 func TestAFrontendThatIsBrieflyCutOffOverwritesNothing(t *testing.T) {

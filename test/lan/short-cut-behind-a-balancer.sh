@@ -1,7 +1,7 @@
 #!/bin/bash
-# An S3 client behind the shipped balancer loses its network for 3 s. It gives up its PUTs, and closes their
-# connections. Another machine then puts newer objects, which must still be there when the network is back.
-# The control is the same requests, sent straight to a front-end.
+# An S3 client behind the shipped balancer loses its network for as many seconds as the argument says. It gives up its
+# PUTs, and leaves their connections open. Another machine then puts newer objects, which must still be there when the
+# network is back. The cut finds each connection idle, or owed the acknowledgement of an answer or of a "100 Continue".
 #
 # Run as root from the project's root. It needs haproxy, iproute2, curl and python3, and takes about 30 s.
 frontend_flags() { :; }
@@ -14,32 +14,38 @@ on balancer haproxy -db -f $tmp/haproxy.cfg >$tmp/haproxy.log 2>&1 &
 eventually curl -s --noproxy '*' 10.0.2.50:9000
 export $("$shoal" key create k --uid 0 --gid 0 --grant '*=read-write' 2>/dev/null)
 cat >$tmp/trial.py <<'END'
-import ctypes, os, subprocess, sys, time
-from s3 import call, connect, send
+import ctypes, os, socket, subprocess, sys, time
+from s3 import call, connect, send, signed
+BALANCER, lasts = '10.0.2.50', float(sys.argv[1])
 def enter(path): assert ctypes.CDLL(None).setns(os.open(path, os.O_RDONLY), 0) == 0
-hosts = {'balancer': '10.0.2.50', 'control': '10.0.2.100'}
+def link(*words): subprocess.run(['ip', 'link', 'set', 'client-lan', *words], check=True)
+def delay_ack(conn): conn.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
 enter('/run/netns/client')
-trials = [(way, f'/b/{way}-{n}', connect(hosts[way])) for way in hosts for n in range(32)]
-for _, key, conn in trials: assert call(conn, 'PUT', key, b'first')[0] == 200
-time.sleep(0.3)  # for the last answer's acknowledgement
+trials = {state: [(f'/b/{state}-{n}', connect(BALANCER)) for n in range(4)] for state in ('idle', 'answered', 'continued')}
+every = sum(trials.values(), [])
+for key, conn in every: assert call(conn, 'PUT', key, b'first')[0] == 200
 enter('/proc/1/ns/net')
-subprocess.run('ip link set client-lan nomaster'.split(), check=True)
-heals = time.monotonic() + 3
-for _, key, conn in trials: send(conn, 'PUT', key, b'abandoned')
-time.sleep(1.5)
-for _, _, conn in trials: conn.close()
-time.sleep(0.5)
-other = connect(hosts['balancer'])
-for _, key, _ in trials: assert call(other, 'PUT', key, b'newer')[0] == 200
+time.sleep(0.3)  # for the last answer's acknowledgement
+for key, conn in trials['answered']:
+    send(conn, 'HEAD', key)
+    delay_ack(conn)
+for key, conn in trials['continued']:
+    conn.request('PUT', key, None, signed(conn, 'PUT', key, b'abandoned') | {'Expect': '100-continue', 'Content-Length': '9'})
+    delay_ack(conn)
+for _, conn in trials['answered']: conn.getresponse().read()
+for _, conn in trials['continued']: assert b' 100 ' in conn.sock.recv(100)
+link('nomaster')
+heals = time.monotonic() + lasts
+for key, conn in trials['idle'] + trials['answered']: send(conn, 'PUT', key, b'abandoned')
+for _, conn in trials['continued']: conn.send(b'abandoned')
+time.sleep(0.6)
+for key, _ in every: assert call(connect(BALANCER), 'PUT', key, b'newer')[0] == 200
 time.sleep(max(heals - time.monotonic(), 0))
-subprocess.run('ip link set client-lan master lan'.split(), check=True)
-time.sleep(8)  # for TCP's next retransmission
-undone = [way for way, key, _ in trials if call(other, 'GET', key) != (200, b'newer')]
-if 'control' in undone:
-    print('UNDECIDED: the control has lost objects')
-    sys.exit(2)
+link('master', 'lan')
+time.sleep(2 * lasts + 2)  # for TCP's next retransmission
+undone = [key for key, _ in every if call(connect(BALANCER), 'GET', key) != (200, b'newer')]
 if undone:
-    print(f'WRONG: {len(undone)} of 32 newer objects are gone')
+    print(f'WRONG: {len(undone)} of {len(every)} newer objects are gone:', *undone)
     sys.exit(3)
 END
-python3 $tmp/trial.py || exit $(($? == 3 ? 1 : 2))
+python3 $tmp/trial.py "$1" || exit $(($? == 3 ? 1 : 2))
