@@ -104,7 +104,7 @@ func (r *restorer) chooseOrResume(items []TrashItem, top string, o RestoreOption
 	return chosen, r.f.writePlan(r.ctx, prefix, items, chosen)
 }
 
-// withoutEarlierLosses is for a removed tree that has been put back in part. Its directories are
+// withoutEarlierLosses is for a removed tree that has been put back, or restored, in part. Its directories are
 // then not in the trash, to tell choose what had been deleted from them before the removal.
 // There may be several such trees below top, and each has its own instant.
 func (r *restorer) withoutEarlierLosses(items []TrashItem, top string, o RestoreOptions) ([]TrashItem, error) {
@@ -129,7 +129,7 @@ func (r *restorer) withoutEarlierLosses(items []TrashItem, top string, o Restore
 		if !isKnown {
 			at = removedAt[here.tree] // It may be of an earlier directory at top.
 		}
-		return item.Deleted < at && (item.inPutBack || paths.putBack[found.Ino])
+		return item.Deleted < at && (isKnown || item.inPutBack || paths.putBack[found.Ino])
 	}), ignoring(err, ErrNotFound, ErrStale, ErrNotDir)
 }
 
@@ -250,6 +250,8 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 		err = r.f.restoreName(r.ctx, &n, dir, replace)
 	default:
 		n.setFlag(marked, n.is(marked) || r.restoresKey(item, &n))
+		// The rest of its tree is still in the trash, as if this had been put back: see withoutEarlierLosses.
+		n.setFlag(wasShut, n.Kind == Directory && item.withTree && !item.isChosen)
 		err = r.f.relink(r.ctx, &n, dir, name, replace, nil)
 	}
 	if errors.Is(err, ErrStale) {
@@ -387,7 +389,7 @@ func (f *FS) relink(ctx context.Context, past *inode, dir Ino, name string, repl
 			}
 			if n.is(trashed) {
 				n.flags |= past.flags & marked
-				n.flags &^= wasShut // One that is put back keeps it: see withoutEarlierLosses.
+				n.setFlag(wasShut, past.is(wasShut))
 			}
 			if n.is(removed) {
 				n.changed(f.now())
@@ -398,7 +400,7 @@ func (f *FS) relink(ctx context.Context, past *inode, dir Ino, name string, repl
 				n.flags &^= wasMarked | keyInTrash
 			}
 			n.flags &^= removed | removedWithTree | wasTreeTop
-			n.setFlag(wasTreeTop, past.is(detached))
+			n.setFlag(wasTreeTop, past.is(detached) || (past.is(wasTreeTop) && past.is(wasShut)))
 			n.parent, n.name, n.dying = dir, []byte(name), 0
 			n.claim()
 			return nil

@@ -340,3 +340,17 @@ func TestAnInterruptedRestoreOfATreeThatWasPutBackAsideCarriesOn(t *testing.T) {
 		l.expect("/p/run", restoredRun)
 	})
 }
+
+func TestATreeIsRestoredAsItWasAfterAPartOfItHasBeen(t *testing.T) {
+	t.Parallel()
+	for _, part := range []string{"/p/a/sub/keep", "/p/a/sub"} {
+		for _, rest := range []string{"/p/a", "/p"} {
+			playWithoutUpkeep(t, func(l *lab) {
+				l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "a/ a/w=1 a/bad=1 a/sub/ a/sub/keep=1 a/sub/secret=1")))
+				l.Must(errors.Join(l.b.remove("/p/a/bad"), l.b.remove("/p/a/sub/secret"), l.b.removeTree("/p/a")))
+				l.Must(errors.Join(l.b.restore(part), l.b.restore(rest)))
+				l.expect("/p/a", "sub/ sub/keep=1 w=1")
+			})
+		}
+	}
+}
