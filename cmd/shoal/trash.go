@@ -85,6 +85,8 @@ to the trash. Below PATH, a name that is in use is left alone unless --replace i
 			}
 			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error {
 				options := fs.RestoreOptions{Since: since.at, Before: before.at, Period: since.text + "/" + before.text, Replace: replace}
+				var printErr error
+				options.Report = func(done fs.Restoration) { printErr = printRestoration(done, asJSON) }
 				done, err := s.FS.Restore(ctx, path, options)
 				if errors.Is(err, fs.ErrNotFound) {
 					return fmt.Errorf("the trash holds nothing to restore at %s; 'shoal trash list' shows what it holds", printablePath(path))
@@ -95,8 +97,8 @@ to the trash. Below PATH, a name that is in use is left alone unless --replace i
 				if err != nil {
 					return fmt.Errorf("%w; run the command again to restore the rest", err)
 				}
-				if err := printRestoration(done, asJSON); err != nil || done.Unlinkable == nil {
-					return err
+				if printErr != nil || done.Unlinkable == nil {
+					return printErr
 				}
 				return fmt.Errorf("%s hard links such as %s could not be restored, since their files have been deleted for good or moved to another project",
 					humanize.Comma(int64(len(done.Unlinkable))), printablePath(done.Unlinkable[0]))

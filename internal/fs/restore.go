@@ -22,6 +22,9 @@ type RestoreOptions struct {
 	// Replace lets the files below the path take the place of those that have their names
 	// now, which then go to the trash. The file at the path itself always does.
 	Replace bool
+	// Report, if not nil, is given the outcome before the restore forgets its choice. A command that
+	// is killed before it has said that it is done must find that choice when it is run again.
+	Report func(Restoration)
 }
 
 // A Restoration says what a restore did.
@@ -72,16 +75,22 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 	if err == nil && aside != nil {
 		err = r.removeEmptied(aside)
 	}
-	if err == nil {
-		err = f.dropPlans(ctx, prefix)
-	}
 	slices.Sort(r.done.Skipped)
 	slices.Sort(r.done.Unlinkable)
 	foundNothing := r.done.Files+r.done.Directories == 0 && r.done.Skipped == nil && r.done.Unlinkable == nil
-	if err == nil && foundNothing && r.done.Resumed == 0 {
-		err = ErrNotFound
+	if err != nil {
+		return r.done, err
 	}
-	return r.done, err
+	if foundNothing && r.done.Resumed == 0 {
+		return r.done, cmp.Or(f.dropPlans(ctx, prefix), ErrNotFound)
+	}
+	if o.Report != nil {
+		o.Report(r.done)
+	}
+	// An error would ask for another run, which would undo this one if the plan had gone after all.
+	// A plan that stays only makes the next run say that it has finished this one.
+	_ = f.dropPlans(ctx, prefix)
+	return r.done, nil
 }
 
 func (r *restorer) chooseOrResume(items []TrashItem, top string, o RestoreOptions, prefix []byte) ([]*TrashItem, error) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -353,4 +354,18 @@ func TestATreeIsRestoredAsItWasAfterAPartOfItHasBeen(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestARestoreThatIsKilledBeforeItsReportIsNotUndoneByAnother(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.put("/p/f", "good"), l.b.put("/p/f", "bad")))
+		var hasReported atomic.Bool
+		options := fs.RestoreOptions{Replace: true, Report: func(fs.Restoration) { hasReported.Store(true) }}
+		pause(l.a.Host, func() error { return errorOf(l.a.Restore(l.a.Session.Context(), "/p", options)) })
+		l.a.Host.Kill()
+		if !hasReported.Load() {
+			l.Must(errorOf(l.b.Restore(l.Context(), "/p", options)))
+		}
+		l.expect("/p", "f=good")
+	})
 }
