@@ -34,6 +34,26 @@ func (n *inode) loseName(name string) {
 // isHiddenDir reports whether a mount has removed a directory, and keeps it for its open files.
 func (n *inode) isHiddenDir() bool { return n.Kind == Directory && isHidden(string(n.name)) }
 
+// formerNamePrefix starts the name in the inode of a hidden directory, and the name that it had
+// follows. To programs that is what was removed, so it is what the trash must show.
+const formerNamePrefix = HiddenPrefix + "/"
+
+// renameDir gives a directory's inode the name of its new entry.
+func (n *inode) renameDir(name string, staysInParent bool) {
+	former := n.ownName()
+	if isHidden(name) && staysInParent && !isHidden(former) {
+		name = formerNamePrefix + former
+	}
+	n.name = []byte(name)
+}
+
+// ownName is a directory's name, or if it is hidden, the one that it had.
+func (n *inode) ownName() string { return strings.TrimPrefix(string(n.name), formerNamePrefix) }
+
+func (n *inode) hasFormerName() bool {
+	return n.Kind == Directory && strings.HasPrefix(string(n.name), formerNamePrefix)
+}
+
 // isGoneFor reports whether a client that wants a new name in a directory must get ErrStale,
 // as it would if the directory had really been removed. It has come by a cached handle, and
 // must look its path up again, or its file would be saved where nobody finds it. Hidden names

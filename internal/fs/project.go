@@ -94,7 +94,7 @@ func (f *FS) Projects(ctx context.Context) (list []Project, _ error) {
 		if !top.exists() {
 			continue // The sweep will drop its record.
 		}
-		path, err := paths.pathIn(ctx, top.parent, top.name)
+		path, err := paths.pathIn(ctx, top.parent, []byte(top.ownName()))
 		if err != nil {
 			return nil, err
 		}
@@ -225,7 +225,7 @@ func (f *FS) arrive(tx *txn.Tx, moving *slot, source, target *dirChange, name st
 	from, to := source.Project, target.Project
 	editInode(tx, moving.ino, func(n *inode) error {
 		if n.Kind == Directory {
-			n.name = []byte(name)
+			n.renameDir(name, source.Ino == target.Ino)
 			return n.mayMoveTo(to)
 		}
 		n.loseName(moving.name)

@@ -41,8 +41,12 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 		noteTrashBelow(tx, d.inode)
 	}
 	trash := func(n *inode) {
+		name := s.name
+		if n.hasFormerName() {
+			name = n.ownName()
+		}
 		n.flags = n.flags&^wasTreeTop | trashed
-		n.Project, n.parent, n.name, n.removedAt = id, s.dir, []byte(s.name), f.now()
+		n.Project, n.parent, n.name, n.removedAt = id, s.dir, []byte(name), f.now()
 		if c.removal != nil {
 			n.flags |= removedWithTree
 			n.removedAt = c.removal.at

@@ -202,7 +202,7 @@ func (a *atlas) placeOf(ctx context.Context, dir Ino) (place, error) {
 			a.putBack[dir] = true
 		}
 		if err == nil {
-			climbed = append(climbed, step{dir, string(n.name), n.is(wasTreeTop)})
+			climbed = append(climbed, step{dir, n.ownName(), n.is(wasTreeTop)})
 			dir = n.parent
 		}
 		at, known = a.places[dir]
@@ -235,7 +235,7 @@ func (f *FS) PathOf(ctx context.Context, dir Ino) (string, error) {
 		if n.Kind != Directory {
 			return "", ErrNotDir
 		}
-		names = append(names, string(n.name))
+		names = append(names, n.ownName())
 		dir = n.parent
 	}
 	if dir == Root {

@@ -369,3 +369,24 @@ func TestARestoreThatIsKilledBeforeItsReportIsNotUndoneByAnother(t *testing.T) {
 		l.expect("/p", "f=good")
 	})
 }
+
+// A native mount removes a tree in which a file is open by hiding that file, and each directory above it.
+func TestATreeThatAMountHasHiddenKeepsItsPathInTheTrash(t *testing.T) {
+	const log, logs, run = fs.HiddenPrefix + "1", fs.HiddenPrefix + "2", fs.HiddenPrefix + "3"
+	t.Parallel()
+	for _, isClosed := range []bool{true, false} {
+		for _, madeAgain := range []string{"", "run/"} {
+			playWithoutUpkeep(t, func(l *lab) {
+				l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "run/ run/w=1 run/logs/ run/logs/idle=2 run/logs/log=3")))
+				l.Must(errors.Join(l.b.remove("/p/run/w"), l.b.remove("/p/run/logs/idle"), l.b.rename("/p/run/logs/log", "/p/run/logs/"+log)))
+				l.Must(errors.Join(l.b.rename("/p/run/logs", "/p/run/"+logs), l.b.rename("/p/run", "/p/"+run)))
+				l.expectTrash("/p/run", "/p/run/logs/idle /p/run/w")
+				if isClosed {
+					l.Must(errors.Join(l.b.remove("/p/"+run+"/"+logs+"/"+log), l.b.rmdir("/p/"+run+"/"+logs), l.b.rmdir("/p/"+run)))
+				}
+				l.Must(errors.Join(l.b.build("/p", madeAgain), l.b.restore("/p/run"), l.b.write("/p/run/logs/new", "4")))
+				l.expect("/p/run", "logs/ logs/"+log+"=3 logs/idle=2 logs/new=4 w=1")
+			})
+		}
+	}
+}
