@@ -59,9 +59,12 @@ func (r *request) createBucket() error {
 		return errInvalidLocation
 	}
 	spec := fs.Spec{Kind: fs.Directory, Attrs: fs.Change{Mode: new(uint32(bucketMode))}, Shared: true}
-	_, _, err := r.fs.Create(r.ctx, r.caller, fs.Root, r.bucket, spec)
-	if errors.Is(err, fs.ErrExists) || errors.Is(err, fs.ErrAccess) {
-		err = r.judgeExistingBucket(err)
+	err := errBucketHasGone
+	for err == errBucketHasGone {
+		_, _, err = r.fs.Create(r.ctx, r.caller, fs.Root, r.bucket, spec)
+		if errors.Is(err, fs.ErrExists) || errors.Is(err, fs.ErrAccess) {
+			err = r.judgeExistingBucket(err)
+		}
 	}
 	if err != nil {
 		return err
@@ -80,17 +83,22 @@ func (r *request) sharesIn(bucket fs.Attr) bool {
 // retry through another front-end then succeeds, and so do tools like rclone,
 // which create a bucket before they use it.
 func (r *request) judgeExistingBucket(refusal error) error {
-	existing, err := r.findBucket()
+	existing, _, err := r.fs.Lookup(r.ctx, r.caller, fs.Root, r.bucket)
 	switch {
-	case err == nil && (existing.UID == r.caller.UID || r.sharesIn(existing)):
-		return nil
-	case err != nil && !errors.Is(err, fs.ErrNoBucket):
+	case errors.Is(err, fs.ErrNotFound) && errors.Is(refusal, fs.ErrExists):
+		return errBucketHasGone
+	case errors.Is(err, fs.ErrNotFound):
+		return refusal
+	case err != nil:
 		return err
-	case err == nil || errors.Is(refusal, fs.ErrExists):
-		return errBucketExists
+	case existing.Kind == fs.Directory && (existing.UID == r.caller.UID || r.sharesIn(existing)):
+		return nil
 	}
-	return refusal
+	return errBucketExists
 }
+
+// errBucketHasGone has a create tried again. That ends, at the latest, when the request is too old.
+var errBucketHasGone = errors.New("the bucket has been deleted since its name was found taken")
 
 func (r *request) headBucket() error {
 	if _, err := r.findBucket(); err != nil {

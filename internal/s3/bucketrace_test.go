@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 
 	"shoal/internal/fs"
@@ -31,4 +32,21 @@ func TestADeleteBucketThatAnObjectInterruptsDeletesNothing(t *testing.T) {
 	if got := <-answer; got.outcome != "204" && namesLeft() < links {
 		t.Errorf("the DELETE got %s. It was refused, and %d links have gone", got.outcome, links+1-namesLeft())
 	}
+}
+
+func TestAnOwnersCreateBucketSucceedsWhileItsBucketIsDeleted(t *testing.T) {
+	r := newRig(t)
+	var clients sync.WaitGroup
+	for range 4 {
+		clients.Go(func() {
+			for range 100 {
+				// A request that is held up on a busy machine may be told to come again.
+				if got := r.do(r.a, "PUT", "/mine", ""); got.outcome != "SlowDown" {
+					r.want("200", got)
+				}
+				r.do(r.b, "DELETE", "/mine", "")
+			}
+		})
+	}
+	clients.Wait()
 }
