@@ -17,6 +17,8 @@ import (
 // more. An older one then looks the name up, and truncates. A newer one has put the size in its
 // CREATE if it wants one, and sends the same again, which must now succeed. Other clients may
 // not try again, and are not refused.
+//
+// Behind a balancer the second try may reach another front-end, so the refusal is stored too.
 
 const (
 	maxWarnedCreates = 64 << 10
@@ -26,18 +28,24 @@ const (
 
 // A clientsName is a name as one client uses it.
 type clientsName struct {
-	client netip.Addr
+	client  netip.Addr
+	machine string // for clients that share a balancer's address
 	dirEntry
 }
 
-func newWarnedCreates() *otter.Cache[clientsName, time.Time] {
-	return otter.Must(&otter.Options[clientsName, time.Time]{MaximumSize: maxWarnedCreates})
+// A warnedCreate is a refusal that this front-end has given.
+type warnedCreate struct {
+	at     time.Time
+	stored *fs.Warning // or nil
 }
 
-// triesAgainIfStale reports whether the client seems to be Linux, whose credentials have no
-// stamp. Behind a balancer its second try may reach another front-end, and be refused again.
+func newWarnedCreates() *otter.Cache[clientsName, warnedCreate] {
+	return otter.Must(&otter.Options[clientsName, warnedCreate]{MaximumSize: maxWarnedCreates})
+}
+
+// triesAgainIfStale reports whether the client seems to be Linux, whose credentials have no stamp.
 func (r *request) triesAgainIfStale() bool {
-	return r.Credential.Stamp == 0 && len(r.Credential.Machine) > 0 && !r.isBehindBalancer
+	return r.Credential.Stamp == 0 && len(r.Credential.Machine) > 0
 }
 
 // warnOfExisting judges a CREATE that has found a file with bytes, and has left it as it was.
@@ -45,11 +53,20 @@ func (r *request) warnOfExisting(dir fs.Ino, name string) error {
 	if !r.triesAgainIfStale() {
 		return nil
 	}
-	key := clientsName{r.Peer.Addr(), dirEntry{dir, name}}
-	if warned, ok := r.warnedCreates.GetIfPresent(key); ok && time.Since(warned) < warningMemory {
+	key := clientsName{r.Peer.Addr(), string(r.Credential.Machine), dirEntry{dir, name}}
+	if r.isBehindBalancer {
+		client := append(r.Peer.Addr().AsSlice(), r.Credential.Machine...)
+		stored, isDue, err := r.fs.Warn(r.ctx, r.caller, client, dir, name)
+		if err != nil || !isDue {
+			return err
+		}
+		r.warnedCreates.Set(key, warnedCreate{time.Now(), &stored})
+		return fs.ErrStale
+	}
+	if warned, ok := r.warnedCreates.GetIfPresent(key); ok && time.Since(warned.at) < warningMemory {
 		return nil
 	}
-	r.warnedCreates.Set(key, time.Now())
+	r.warnedCreates.Set(key, warnedCreate{at: time.Now()})
 	return fs.ErrStale
 }
 
@@ -58,8 +75,14 @@ func (r *request) noteFound(dir fs.Ino, name string) {
 	if !r.triesAgainIfStale() {
 		return
 	}
-	key := clientsName{r.Peer.Addr(), dirEntry{dir, name}}
-	if _, ok := r.warnedCreates.GetIfPresent(key); ok {
-		r.warnedCreates.Invalidate(key)
+	key := clientsName{r.Peer.Addr(), string(r.Credential.Machine), dirEntry{dir, name}}
+	warned, ok := r.warnedCreates.GetIfPresent(key)
+	if !ok {
+		return
+	}
+	r.warnedCreates.Invalidate(key)
+	if warned.stored != nil {
+		// This is only for a second mount on the same machine, so it must not fail the lookup.
+		_ = r.fs.ForgetWarning(r.ctx, *warned.stored)
 	}
 }

@@ -60,13 +60,24 @@ func TestHiddenNamesAreNotCountedAsLinks(t *testing.T) {
 }
 
 func TestLinuxIsToldOfAFileWithBytesBehindABalancerToo(t *testing.T) {
-	openbug.Certain(t, "USER6", `got <nil>, want NFS3ERR_STALE`)
 	c := newCluster(t)
-	c.servers[0].isBehindBalancer = true
-	a, other, root := c.mountTwice()
-	file := must(other.Create(ctx, root, "file", nfs3.SetAttr{})).Handle
-	must(other.Write(ctx, file, 0, []byte("bytes"), nfs3.FileSync))
-	refused(t, nfs3.ErrStale)(a.As(nfs3.Cred{Machine: "node", IsLinux: true}).Create(ctx, root, "file", mode(0o644)))
+	c.servers[0].isBehindBalancer, c.servers[1].isBehindBalancer = true, true
+	a, b, root := c.mountTwice()
+	node, neighbour := nfs3.Cred{Machine: "node", IsLinux: true}, nfs3.Cred{Machine: "neighbour", IsLinux: true}
+	file := must(b.Create(ctx, root, "file", nfs3.SetAttr{})).Handle
+	must(b.Write(ctx, file, 0, []byte("bytes"), nfs3.FileSync))
+
+	// The second try of a newer Linux reaches another front-end.
+	refused(t, nfs3.ErrStale)(a.As(node).Create(ctx, root, "file", mode(0o644)))
+	must(b.As(node).Create(ctx, root, "file", mode(0o644)))
+	refused(t, nfs3.ErrStale)(a.As(neighbour).Create(ctx, root, "file", mode(0o644)))
+
+	// An older one may have found the name absent again, and its lookups may have gone anywhere.
+	equal(t, rename(b, root, "file", root, "away"), nil)
+	equal(t, rename(b, root, "away", root, "file"), nil)
+	refused(t, nfs3.ErrStale)(a.As(node).Create(ctx, root, "file", mode(0o644)))
+	must(a.As(node).Lookup(ctx, root, "file"))
+	refused(t, nfs3.ErrStale)(b.As(node).Create(ctx, root, "file", mode(0o644)))
 }
 
 func TestTheNameUnderWhichLinuxKeepsAnUnlinkedFileIsNotCounted(t *testing.T) {

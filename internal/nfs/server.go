@@ -55,7 +55,7 @@ type Options struct {
 // A Server serves one session's namespace.
 type Server struct {
 	refusedRenames refusals
-	warnedCreates  *otter.Cache[clientsName, time.Time] // when each was refused
+	warnedCreates  *otter.Cache[clientsName, warnedCreate]
 	fs             *fs.FS
 	locks          *lock.Manager
 	callbacks      callbacks
