@@ -4,8 +4,14 @@
 
 **Cause.** A file that is unlinked while open is kept under a hidden name. Only the mount that hid it left that name out of the count of links.
 
-**Fix.** The inode counts its hidden names, and NFS leaves them out for every client (`internal/fs/hidden.go`). The `.nfsXXXX` names of Linux's own client still count, as on any server.
+**Fix.** The inode counts its hidden names, and NFS leaves them out for every client (`internal/fs/hidden.go`).
+Linux's own client hides such a file as `.nfsXXXX`. The inode notes which host did that, and the name is left out for all others. Under Linux 6.1 their `fstat` then gives ESTALE, as for any file that was deleted elsewhere.
 
-**Tests.** `test/mount`: `AnUnlinkedFileHasNoLinksAnywhere`. `internal/nfs`: `HiddenNamesAreNotCountedAsLinks`.
+**Tests.** `test/mount`: `AnUnlinkedFileHasNoLinksAnywhere`. `internal/nfs`: `HiddenNamesAreNotCountedAsLinks` and `TheNameUnderWhichLinuxKeepsAnUnlinkedFileIsNotCountedElsewhere`. The second case was also run by hand under Linux 6.1, with two host names.
 
-**Cost.** A new field of the inode, under the feature `hidden-links`. `ls -l` on another machine shows a hidden file with 0 links. Linux 6.1's NFS client can remove such a file, but not open it by that name.
+**Cost.** Two new fields of the inode, under the features `hidden-links` and `linux-hidden-links`. `ls -l` on another machine shows a hidden file with 0 links. Linux 6.1's NFS client can remove such a file, but not open it by that name.
+
+**No fix left to try.** Programs on the machine that unlinked the file still see one link, which a marked test shows. Leaving the name out for that machine too was built, and run under Linux 6.1.
+The second `fstat` of a file that a program had made and unlinked gave ESTALE, and so did an open of `/proc/self/fd/N`. That breaks every temporary file.
+The waiter and the owner of a temporary file share one cached inode in that kernel, so no answer can suit both. To refuse locks on such a file would break programs that lock a file after unlinking it, and the server sees the same calls from both.
+No mount option turns the hiding off.

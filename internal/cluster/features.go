@@ -50,13 +50,17 @@ const WideTotals Feature = "wide-totals"
 // knownFeatures says when it is off. See journal/admin8-directory-keys-in-the-trash.md.
 const KeysInTrash Feature = "keys-in-trash"
 
+// LinuxHiddenLinks has an inode say which machine's Linux client keeps it open under a hidden name.
+// knownFeatures says when it is off. See journal/user7-removed-lock-file.md.
+const LinuxHiddenLinks Feature = "linux-hidden-links"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
 // An upgraded cluster has the new ones off, so that its nodes can go back to the old build. They fix bugs;
 // no gain in speed was measured. Turn them on with 'shoal upgrade' once every node runs this build. See
 // journal/upgrades.md.
-var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks, SaveTimes, WideTotals, KeysInTrash}
+var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks, SaveTimes, WideTotals, KeysInTrash, LinuxHiddenLinks}
 
 // KnownFeatures returns the features of this build. A new cluster has them all.
 func KnownFeatures() []Feature { return slices.Clone(knownFeatures) }

@@ -2,7 +2,10 @@ package fs
 
 import (
 	"context"
+	"fmt"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"shoal/internal/cluster"
 	"shoal/internal/txn"
@@ -15,8 +18,40 @@ const HiddenPrefix = ".shoal-unlinked-"
 
 func isHidden(name string) bool { return strings.HasPrefix(name, HiddenPrefix) }
 
-// ShownLinks is the count of links that clients are told.
-func (a Attr) ShownLinks() uint32 { return a.Links - min(a.HiddenLinks, a.Links) }
+// ShownLinks is the count of links that a machine is told.
+func (a Attr) ShownLinks(to Machine) uint32 {
+	hidden := a.HiddenLinks
+	if a.HiddenBy != 0 && a.HiddenBy != to {
+		hidden++
+	}
+	return a.Links - min(hidden, a.Links)
+}
+
+// Linux's NFS client hides such a file too, under a name of its own. It gives ESTALE to an fstat of a file
+// with no links, which would break every temporary file. So that name is left out only for other machines.
+
+// A Machine is a hash of a client's host name. 0 is none.
+type Machine uint32
+
+// MachineOf returns the Machine of a host name.
+func MachineOf(name []byte) Machine { return Machine(xxhash.Sum64(name) | 1) }
+
+// isHiddenByLinuxAs reports whether a name is one that Linux would give this file:
+// ".nfs", its number, and a counter. A copy of such a file has another number.
+func (n *inode) isHiddenByLinuxAs(name string) bool {
+	const prefix, numberDigits, counterDigits = ".nfs", 16, 8
+	if len(name) != len(prefix)+numberDigits+counterDigits || !strings.HasPrefix(name, prefix) {
+		return false
+	}
+	return strings.HasPrefix(name[len(prefix):], fmt.Sprintf("%016x", uint64(n.Ino)))
+}
+
+// noteIfHiddenByLinux is for a rename. Only one such name is left out, and none once any has gone.
+func (f *FS) noteIfHiddenByLinux(c Caller, n *inode, name string) {
+	if n.Kind == Regular && n.HiddenBy == 0 && n.isHiddenByLinuxAs(name) && f.session.Map().Has(cluster.LinuxHiddenLinks) {
+		n.HiddenBy = c.Machine
+	}
+}
 
 func (f *FS) gainName(n *inode, name string) {
 	if n.Kind == Regular && isHidden(name) && f.session.Map().Has(cluster.HiddenLinks) {
@@ -28,6 +63,9 @@ func (f *FS) gainName(n *inode, name string) {
 func (n *inode) loseName(name string) {
 	if isHidden(name) && n.HiddenLinks > 0 {
 		n.HiddenLinks--
+	}
+	if n.isHiddenByLinuxAs(name) {
+		n.HiddenBy = 0
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 //	[ parent | name ] [ holes ] [ device ] [ verifier ] [ tag | blob size | blob ]
 //	[ layout | burst | busy until | dying | marked at | lease ] [ cuts ] [ upload | parts | base size ]
 //	[ names lost ] [ touches ] [ project ] [ drop box ] [ removed at ] [ stands for ] [ hidden links ]
-//	[ saved at ]
+//	[ saved at ] [ hidden by ]
 type inode struct {
 	Attr
 	flags flags
@@ -111,6 +111,7 @@ const (
 	hasSavedAt      // likewise
 	keyInTrash      // a directory whose deleted key is an item of the trash: see trashedkey.go
 	keepsFirstOwner // an implied directory that is known not to have been given away: see mayHaveBeenGivenAway
+	hasHiddenBy     // worked out by encode
 
 	// removed inodes have no name, and clients are told that they no longer exist.
 	removed = trashed | detached
@@ -140,6 +141,7 @@ func (n *inode) encode() []byte {
 	n.setFlag(isKeptName, n.standsFor != 0)
 	n.setFlag(hasHiddenLinks, n.HiddenLinks != 0)
 	n.setFlag(hasSavedAt, n.savedAt != 0)
+	n.setFlag(hasHiddenBy, n.HiddenBy != 0)
 	w := make(codec.Writer, 0, 64+len(n.name)+len(n.tag)+len(n.blob)).Byte(byte(n.Kind)).Uint(uint64(n.flags)).
 		Uint(uint64(n.Mode)).Uint(uint64(n.Links)).Uint(uint64(n.UID)).Uint(uint64(n.GID)).Int(n.Size).
 		Word(uint64(n.Ctime)).Int(int64(n.Mtime - n.Ctime)).Int(int64(n.Atime - n.Ctime))
@@ -196,6 +198,9 @@ func (n *inode) encode() []byte {
 	}
 	if n.is(hasSavedAt) {
 		w = w.Word(uint64(n.savedAt))
+	}
+	if n.is(hasHiddenBy) {
+		w = w.Uint(uint64(n.HiddenBy))
 	}
 	return w
 }
@@ -267,6 +272,9 @@ func readInodeRecord(r *codec.Reader, ino Ino) (n inode) {
 	}
 	if n.is(hasSavedAt) {
 		n.savedAt = Time(r.Word())
+	}
+	if n.is(hasHiddenBy) {
+		n.HiddenBy = Machine(r.Uint())
 	}
 	return n
 }

@@ -221,7 +221,7 @@ func (f *FS) dropProject(ctx context.Context, box *inode) error {
 }
 
 // arrive makes tx tell an inode that is being renamed where it now is.
-func (f *FS) arrive(tx *txn.Tx, moving *slot, source, target *dirChange, name string) {
+func (f *FS) arrive(tx *txn.Tx, c Caller, moving *slot, source, target *dirChange, name string) {
 	from, to := source.Project, target.Project
 	editInode(tx, moving.ino, func(n *inode) error {
 		if n.Kind == Directory {
@@ -230,6 +230,7 @@ func (f *FS) arrive(tx *txn.Tx, moving *slot, source, target *dirChange, name st
 		}
 		n.loseName(moving.name)
 		f.gainName(n, name)
+		f.noteIfHiddenByLinux(c, n, name)
 		if n.Project != to && from != to {
 			if n.Links > 1 {
 				return ErrCrossProject

@@ -77,6 +77,8 @@ var (
 type Caller struct {
 	UID, GID uint32
 	Groups   []uint32
+	// Machine is set for a request over NFS.
+	Machine Machine
 	// HasGrant says that an operator has let the caller write in this very bucket. See Attr.Shared.
 	HasGrant bool
 	// Arrived is the earliest time, by time.Now, at which the last byte of the
@@ -167,7 +169,8 @@ type Attr struct {
 	Kind                Kind
 	Mode                uint32 // 0o7777 at most
 	Links               uint32
-	HiddenLinks         uint32 // how many of Links are hidden names: see hidden.go
+	HiddenLinks         uint32  // how many of Links are hidden names: see hidden.go
+	HiddenBy            Machine // whose Linux client has hidden another, or 0
 	UID, GID            uint32
 	Size                int64
 	Holes               int64  // how much of Size is known never to have been written: see holes.go

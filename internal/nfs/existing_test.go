@@ -1,6 +1,7 @@
 package nfs
 
 import (
+	"fmt"
 	"testing"
 
 	"shoal/internal/fs"
@@ -80,10 +81,33 @@ func TestLinuxIsToldOfAFileWithBytesBehindABalancerToo(t *testing.T) {
 	refused(t, nfs3.ErrStale)(b.As(node).Create(ctx, root, "file", mode(0o644)))
 }
 
-func TestTheNameUnderWhichLinuxKeepsAnUnlinkedFileIsNotCounted(t *testing.T) {
-	openbug.Certain(t, "USER7", `got 1, want 0`)
+// hideAsLinuxDoes makes a file, and renames it as Linux does if it is unlinked while open.
+func hideAsLinuxDoes(t *testing.T, c nfs3.Client, dir nfs3.Handle) (file nfs3.Handle, hidden string) {
+	file = must(c.Create(ctx, dir, "lock", nfs3.SetAttr{})).Handle
+	hidden = fmt.Sprintf(".nfs%016x%08x", must(c.GetAttr(ctx, file)).FileID, 1)
+	equal(t, rename(c, dir, "lock", dir, hidden), nil)
+	return file, hidden
+}
+
+func TestTheNameUnderWhichLinuxKeepsAnUnlinkedFileIsNotCountedElsewhere(t *testing.T) {
 	a, b, root := newCluster(t).mountTwice()
-	file := must(a.Create(ctx, root, "lock", nfs3.SetAttr{})).Handle
-	equal(t, rename(a, root, "lock", root, ".nfs000000000000000200000001"), nil)
+	a, b = a.As(nfs3.Cred{Machine: "holder", IsLinux: true}), b.As(nfs3.Cred{Machine: "waiter", IsLinux: true})
+	file, hidden := hideAsLinuxDoes(t, a, root)
 	equal(t, must(b.GetAttr(ctx, file)).Links, 0)
+	equal(t, must(a.GetAttr(ctx, file)).Links, 1) // With none, its fstat would fail.
+	equal(t, rename(b, root, hidden, root, "rescued"), nil)
+	equal(t, must(b.GetAttr(ctx, file)).Links, 1)
+
+	// rsync gives its copy of such a file the same name.
+	copied := must(a.Create(ctx, root, "copy", nfs3.SetAttr{})).Handle
+	equal(t, rename(a, root, "copy", root, hidden), nil)
+	equal(t, must(b.GetAttr(ctx, copied)).Links, 1)
+}
+
+func TestTheNameUnderWhichLinuxKeepsAnUnlinkedFileIsNotCountedOnItsOwnMachine(t *testing.T) {
+	openbug.Certain(t, "USER7", `got 1, want 0`)
+	a, _, root := newCluster(t).mountTwice()
+	a = a.As(nfs3.Cred{Machine: "holder", IsLinux: true})
+	file, _ := hideAsLinuxDoes(t, a, root)
+	equal(t, must(a.GetAttr(ctx, file)).Links, 0)
 }

@@ -204,6 +204,7 @@ func (e *export) narrowest(addr netip.Addr) int {
 func (e *export) identify(caller *fs.Caller, c *rpc.Call) {
 	who := &c.Credential
 	caller.UID, caller.GID, caller.Groups, caller.Arrived = who.UID, who.GID, who.Groups, c.Arrived
+	caller.Machine = fs.MachineOf(who.Machine)
 	caller.Received = c.Received
 	caller.FirstSent = c.FirstSent
 	caller.RightsChanged = e.changed
