@@ -3,10 +3,13 @@ package fs_test
 // The removal of a bucket, against what may appear in it.
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"shoal/internal/fs"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -46,7 +49,7 @@ func TestAnEmptyDirectoryThatAppearsMeanwhileDoesNotKeepABucket(t *testing.T) {
 	atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
 		mkdir := s.mkdir("e")
 		sleeper := s.interrupt(pause, s.removeBucket, root)
-		s.either(mkdir(s.b, root), fs.ErrStale, fs.ErrTooOld)
+		s.either(mkdir(s.b, root), fs.ErrStale)
 		s.Must(sleeper.Wake())
 	})
 }
@@ -67,8 +70,9 @@ func TestARemovalOfABucketThatIsRefusedHasDeletedNothing(t *testing.T) {
 			atEveryStep(t, "d/ e/", func(s *scene, pause stack.Pause) {
 				top, d, change := s.ino("."), s.ino("d"), arrive(s)
 				sleeper := s.interrupt(pause, s.removeBucket, root)
-				s.either(change(s.b, root), fs.ErrStale, fs.ErrTooOld, fs.ErrNoBucket, fs.ErrNotFound)
-				if s.either(sleeper.Wake(), fs.ErrNotEmpty, fs.ErrNoBucket) {
+				s.either(change(s.b, root), fs.ErrStale, fs.ErrNoBucket, fs.ErrNotFound)
+				err := sleeper.Wake()
+				if s.either(err, fs.ErrNotEmpty, fs.ErrNoBucket, fs.ErrTooOld) || errors.Is(err, fs.ErrTooOld) {
 					return
 				}
 				// Both are still there, and are open again.
@@ -81,10 +85,45 @@ func TestARemovalOfABucketThatIsRefusedHasDeletedNothing(t *testing.T) {
 	}
 }
 
+func TestARemovalOfABucketThatIsPausedAndThenRefusedHasDeletedNothing(t *testing.T) {
+	openbug.OnRequest(t, "SEC6", `the bucket holds "f=1", want`)
+	atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
+		sleeper := s.interrupt(pause, s.removeBucket, root)
+		isPut := s.either(s.put("f", "1")(s.b, root), fs.ErrNoBucket)
+		s.either(sleeper.Wake(), fs.ErrNotEmpty, fs.ErrTooOld)
+		if isPut {
+			s.expect("d/ f=1")
+		}
+	})
+}
+
+func TestAnObjectThatArrivesWhileABucketIsEmptiedWaitsForTheOutcome(t *testing.T) {
+	play(t, func(s *scene) {
+		const links = 1000
+		for i := range links {
+			s.do(s.making(fmt.Sprint(i), fs.Spec{Kind: fs.Symlink, Target: "/elsewhere"}))
+		}
+		dir := s.ino(".")
+		removed := make(chan error)
+		go func() { removed <- s.removeBucket(s.a, root) }()
+		for left := links; left == links; {
+			page, err := s.b.ReadDir(s.Context(), root, dir, 0, links)
+			s.Must(err)
+			left = len(page.Entries)
+		}
+		began := time.Now()
+		err := s.put("f", "1")(s.b, root)
+		s.Must(<-removed)
+		if waited := time.Since(began); !errors.Is(err, fs.ErrNoBucket) || waited < 400*time.Millisecond {
+			s.Errorf("after %v, the put got %v", waited, err)
+		}
+	})
+}
+
 func TestABucketOpensAgainIfItsRemovalDies(t *testing.T) {
 	atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
 		s.interrupt(pause, s.removeBucket, root)
-		s.evict()
+		s.a.Host.Kill()
 		s.either(s.put("d/f", "1")(s.b, s.caller()), fs.ErrNoBucket)
 	})
 }

@@ -409,11 +409,42 @@ const maxBucketRounds = 4
 // file left in it, its symbolic links are no keys either, and go with it.
 func (f *FS) RemoveBucket(ctx context.Context, c Caller, bucket string) error {
 	ctx = f.begin(ctx, c)
+	c.emptiesBucket = true
+	r := &bucketRemoval{f: f, c: c, name: bucket, closure: f.newClosure()}
+	err := r.run(ctx)
+	if err == nil || r.closed == 0 {
+		return err
+	}
+	_ = f.reopen(ctx, r.closed, r.closure) // Otherwise the next writer will.
+	// Writers have got in, because this was held up. A refusal would say that it has done nothing.
+	if r.hasDeleted && ignoring(err, ErrNotEmpty, ErrAccess, ErrNotOwner, ErrNoBucket) == nil {
+		return ErrTooOld
+	}
+	return err
+}
+
+// A bucketRemoval is one call of RemoveBucket. See closing.go.
+type bucketRemoval struct {
+	f       *FS
+	c       Caller
+	name    string
+	closure uint64
+	// closed is the bucket, once the removal has begun to close it.
+	closed     Ino
+	hasDeleted bool
+}
+
+func (r *bucketRemoval) run(ctx context.Context) error {
+	f := r.f
 	for round := 1; ; round++ {
-		ino, err := f.findBucket(ctx, c, bucket)
-		var holdsKeys bool
+		ino, err := f.findBucket(ctx, r.c, r.name)
 		if err == nil {
-			holdsKeys, err = f.emptyAndRemove(ctx, c, bucket, ino)
+			err = r.empty(ctx, ino)
+		}
+		holdsKeys := errors.Is(err, errHoldsKeys)
+		// A bucket that holds keys is refused by remove too, which leaves a trace of that.
+		if err == nil || errors.Is(err, ErrNotEmpty) {
+			_, err = f.remove(ctx, r.c, Root, r.name, entry{}, requireDirectory)
 		}
 		switch {
 		case err == nil:
@@ -428,26 +459,9 @@ func (f *FS) RemoveBucket(ctx context.Context, c Caller, bucket string) error {
 	}
 }
 
-// emptyAndRemove is one round of RemoveBucket. See closing.go.
-func (f *FS) emptyAndRemove(ctx context.Context, c Caller, name string, bucket Ino) (holdsKeys bool, _ error) {
-	closure := &closure{f: f, bucket: bucket}
-	defer closure.open()
-	c.emptiesBucket = true
-	err := f.emptyBucket(ctx, c, name, closure)
-	holdsKeys = errors.Is(err, errHoldsKeys)
-	if errors.Is(err, errClosedByAnother) {
-		return false, ErrTooOld
-	}
-	// A bucket that holds keys is refused by remove too, which leaves a trace of that.
-	if err == nil || errors.Is(err, ErrNotEmpty) {
-		_, err = f.remove(ctx, c, Root, name, entry{}, requireDirectory)
-	}
-	return holdsKeys, err
-}
-
-// emptyBucket deletes nothing for a caller whom remove will then refuse.
-func (f *FS) emptyBucket(ctx context.Context, c Caller, name string, closure *closure) error {
-	bucket := closure.bucket
+// empty deletes nothing for a caller whom remove will then refuse.
+func (r *bucketRemoval) empty(ctx context.Context, bucket Ino) error {
+	f, c := r.f, r.c
 	mayGo := func(n *inode) bool { return !n.is(marked) }
 	// A request that is bound to be refused must hold up no writer.
 	if !f.mayRemoveBucket(ctx, c, bucket) {
@@ -459,14 +473,18 @@ func (f *FS) emptyBucket(ctx context.Context, c Caller, name string, closure *cl
 	if page, err := f.ReadDir(ctx, Caller{}, bucket, 0, 1); err != nil || len(page.Entries) == 0 {
 		return err
 	}
-	if err := closure.closeAll(ctx); err != nil || !f.mayRemoveBucket(ctx, c, bucket) {
-		return err
-	}
-	// It may have been renamed before it was closed.
-	if named, err := f.findBucket(ctx, c, name); err != nil || named != bucket {
-		return err
-	}
-	return f.pruneBelow(ctx, c, bucket, mayGo)
+	r.closed = bucket
+	return f.whileClosed(ctx, bucket, r.closure, func() error {
+		// It may have been renamed, or have changed hands, before it was closed.
+		if named, err := f.findBucket(ctx, c, r.name); err != nil || named != bucket || !f.mayRemoveBucket(ctx, c, bucket) {
+			return err
+		}
+		if err := f.mayPruneBelow(ctx, c, bucket, mayGo); err != nil {
+			return err
+		}
+		r.hasDeleted = true
+		return f.pruneLevels(ctx, c, bucket, mayGo, maxKeyDepth)
+	})
 }
 
 func (f *FS) mayRemoveBucket(ctx context.Context, c Caller, bucket Ino) bool {

@@ -73,7 +73,7 @@ func (f *FS) openDir(tx *txn.Tx, c Caller, dir Ino, d *dirChange) error {
 	if c.isShutOut(tx, d.inode) {
 		return ErrStale
 	}
-	return cmp.Or(c.mayUseDir(d.inode, MayWrite|MayExecute), f.refuseIfClosed(c, d.inode))
+	return cmp.Or(c.mayUseDir(d.inode, MayWrite|MayExecute), c.refuseIfClosed(d.inode))
 }
 
 func (c Caller) mayUseDir(n *inode, want Permission) error {

@@ -25,7 +25,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
@@ -60,7 +59,6 @@ type FS struct {
 	keepingBusy singleflight.Group // by directory
 	implying    singleflight.Group // directories that keys imply, being made
 	spilling    singleflight.Group // by the key of a chunk's receipts
-	closures    sync.Map           // the *closure of each bucket that is being emptied
 	renames     turns
 	appends     turns
 	// These say that metadata has reached lockLimit, metadataLimit and clearingLimit.

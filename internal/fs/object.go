@@ -473,7 +473,7 @@ func (f *FS) makePath(ctx context.Context, tx *txn.Tx, c *Caller, p path, cond C
 		return t, cmp.Or(f.traceKey(ctx, tx, *c, t, p), refusal)
 	}
 	parent := watchInode(tx, dir, nil)
-	if err := cmp.Or(c.mayUseDir(parent, MayWrite|MayExecute), f.refuseIfClosed(*c, parent)); err != nil {
+	if err := cmp.Or(c.mayUseDir(parent, MayWrite|MayExecute), c.refuseIfClosed(parent)); err != nil {
 		return t, err
 	}
 	return t, chore(func() error {
@@ -513,7 +513,7 @@ func (f *FS) mark(ctx context.Context, c Caller, p path, label Label, cond Condi
 			return err
 		}
 		past := watchInode(tx, t.last(), nil)
-		if err := cmp.Or(c.mayUseDir(past, MayWrite), f.refuseIfClosed(c, past), given.check(tx), cond.judge(tx, t.end())); err != nil {
+		if err := cmp.Or(c.mayUseDir(past, MayWrite), c.refuseIfClosed(past), given.check(tx), cond.judge(tx, t.end())); err != nil {
 			return err
 		}
 		tx.Refuse(f.mayGrow())

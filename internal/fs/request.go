@@ -69,6 +69,8 @@ func (f *FS) run(ctx context.Context, body func(*txn.Tx) error) error {
 		c, due := err.(chore)
 		if due {
 			err = c()
+		} else if dir, isClosed := errors.AsType[closedDir](err); isClosed {
+			err, due = f.awaitOpen(ctx, Ino(dir)), true
 		}
 		if err != nil || !due {
 			return translate(err)
@@ -82,7 +84,8 @@ func (f *FS) run(ctx context.Context, body func(*txn.Tx) error) error {
 // request that is too old has had no answer but to come again.
 func deservesTrace(result error) bool {
 	_, isChore := result.(chore)
-	return !isChore && !errors.Is(result, ErrAccess) && !errors.Is(result, ErrNotOwner) && !errors.Is(result, ErrStale) &&
+	_, isClosed := result.(closedDir)
+	return !isChore && !isClosed && !errors.Is(result, ErrAccess) && !errors.Is(result, ErrNotOwner) && !errors.Is(result, ErrStale) &&
 		!errors.Is(result, ErrTooOld)
 }
 

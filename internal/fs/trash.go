@@ -73,9 +73,6 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 		case n.hasOtherNames():
 			f.loseLink(c, &n)
 		default:
-			if n.closedBy() != 0 {
-				n.cuts = 0
-			}
 			n.claim()
 			n.namesLost++
 			trash(&n)

@@ -43,6 +43,6 @@ func (f *FS) restoreKey(ctx context.Context, dir Ino) error {
 		n.flags = n.flags&^(keyInTrash|wasMarked) | marked
 		n.dying = 0
 		n.modified(f.now())
-		return f.refuseIfClosed(Caller{}, n)
+		return Caller{}.refuseIfClosed(n)
 	})
 }
