@@ -38,18 +38,21 @@ func (f *bitFlipper) interpose(t *testing.T, r *rig.Rig, enclosure int) {
 			if err != nil {
 				return
 			}
-			go f.relay(near, hidden)
+			go f.relay(r, near, hidden)
 		}
 	}()
 }
 
-func (f *bitFlipper) relay(near net.Conn, to string) {
+func (f *bitFlipper) relay(r *rig.Rig, near net.Conn, to string) {
 	defer near.Close()
 	far, err := net.Dial("tcp", to)
 	if err != nil {
 		return
 	}
 	defer far.Close()
+	if _, err := r.Greet(near, far); err != nil {
+		return
+	}
 	go func() {
 		defer near.Close()
 		io.Copy(near, far)

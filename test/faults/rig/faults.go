@@ -99,12 +99,13 @@ func (d Drive) Empty() {
 	}
 }
 
-// Remove takes the drive's directory away, so that no blank drive comes in its place.
+// Remove takes the drive's directory away, so that no blank drive comes in its place. It leaves
+// a link to nowhere, since the enclosures of a local cluster make any directory that is missing.
 func (d Drive) Remove() {
-	// A running enclosure would format the directory as soon as it was empty.
-	elsewhere := d.dir + ".removed"
-	d.rig.must(os.Rename(d.dir, elsewhere))
-	d.rig.must(os.RemoveAll(elsewhere))
+	elsewhere := Drive{dir: d.dir + ".removed"}
+	d.rig.must(os.Symlink("nowhere", elsewhere.dir))
+	d.Exchange(elsewhere)
+	d.rig.must(os.RemoveAll(elsewhere.dir))
 }
 
 // Exchange puts each of two drives in the other's place.

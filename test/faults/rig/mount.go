@@ -180,25 +180,12 @@ func (c *Client) readThroughMount(k Key, offset, size int) ([]byte, error) {
 	return data, err
 }
 
-// writeThroughMount overwrites bytes in place, and closes the file.
+// writeThroughMount overwrites bytes in place, and closes the file. However often
+// the mount sends them, they must take effect once.
 func (c *Client) writeThroughMount(k Key, offset int, data []byte, ops []history.Op) {
 	call := c.rig.Record.Now()
 	c.Must("write "+k.String(), writeAndClose(c.pathOf(k), offset, data))
-	mayHaveResent := c.rig.mayHaveBeenResent(call)
 	for _, op := range ops {
-		if mayHaveResent {
-			c.record(op, OverMount, call, history.Abandoned)
-		}
 		c.record(op, OverMount, call, history.Done)
 	}
-}
-
-// mayHaveBeenResent reports whether a mount may have sent a WRITE twice since a time.
-// Both copies may then take effect, since it sends unstable writes again as new calls. That takes
-// a broken connection, or a request that was held for long enough to be refused.
-func (r *Rig) mayHaveBeenResent(since time.Duration) bool {
-	const leastHold = 350 * time.Millisecond
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.Record.Now()-since >= leastHold || slices.Contains(r.phases[len(r.phases)-1].allowed, Dropped)
 }

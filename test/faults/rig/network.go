@@ -13,10 +13,13 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 
+	"shoal/internal/clusterfile"
+	"shoal/internal/fabric/wire"
 	"shoal/internal/local"
 )
 
@@ -30,6 +33,8 @@ type Network struct {
 	changed *sync.Cond
 	cut     map[route]bool
 	open    map[route]int // connections; a route is absent until it has had one
+	// These delay answers: to small requests, and to all that pass through the first server of an enclosure.
+	metadataDelay, serverDelay time.Duration
 }
 
 type route struct{ frontend, enclosure int }
@@ -52,7 +57,7 @@ func (r *Rig) Interpose() *Network {
 			hidden := strings.Replace(server.Addr, "127.0.0.1", "127.0.0.2", 1)
 			server.Argv[slices.Index(server.Argv, "--listen")+1] = hidden
 			r.Launch(r.Servers[e][s])
-			go n.relay(listener, hidden, e)
+			go n.relay(listener, hidden, e, s)
 		}
 	}
 	r.Restart(r.Frontends...)
@@ -91,6 +96,34 @@ func (n *Network) count(via route, change int) {
 	n.open[via] += change
 }
 
+// SlowMetadata holds each answer to a small request for d, as slow drives would. Heartbeats
+// and probes have connections of their own, so the front-ends can still tell the time.
+func (n *Network) SlowMetadata(d time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.metadataDelay = d
+}
+
+// SlowFirstServers holds all the answers of each enclosure's first server for d, as a congested
+// switch would. It is sure to slow only the connections that are made afterwards.
+func (n *Network) SlowFirstServers(d time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.serverDelay = d
+}
+
+func (n *Network) delay(server int, traffic wire.Traffic) (d time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if traffic == wire.SmallMessages {
+		d += n.metadataDelay
+	}
+	if server == 0 {
+		d += n.serverDelay
+	}
+	return d
+}
+
 // Heal ends every cut.
 func (n *Network) Heal() {
 	n.mu.Lock()
@@ -99,7 +132,7 @@ func (n *Network) Heal() {
 	n.changed.Broadcast()
 }
 
-func (n *Network) relay(listener net.Listener, to string, enclosure int) {
+func (n *Network) relay(listener net.Listener, to string, enclosure, server int) {
 	for {
 		near, err := listener.Accept()
 		if err != nil {
@@ -116,9 +149,50 @@ func (n *Network) relay(listener net.Listener, to string, enclosure int) {
 			}
 			defer far.Close()
 			defer context.AfterFunc(n.rig.t.Context(), func() { far.Close() })()
-			go n.carry(near, far, via)
+			n.awaitHealing(via)
+			traffic, err := n.rig.Greet(near, far)
+			if err != nil {
+				return
+			}
+			delay := func() time.Duration { return n.delay(server, traffic) }
+			if traffic == wire.SmallMessages || delay() > 0 {
+				go n.carrySlowly(near, far, via, delay)
+			} else {
+				go n.carry(near, far, via)
+			}
 			n.carry(far, near, via)
 		}()
+	}
+}
+
+// Greet makes a handshake with each end of a relayed connection, so that both take it for a
+// direct one. If the relay only passed their handshake on, they would notice it and turn to TLS.
+// The test would then miss the code that clusters run by default.
+func (r *Rig) Greet(near, far net.Conn) (wire.Traffic, error) {
+	key, err := clusterfile.ReadKey(r.File.KeyFile)
+	if err != nil {
+		return 0, err
+	}
+	credentials := wire.NewCredentials(key, false)
+	admitted, traffic, err := credentials.Admit(near)
+	if err != nil {
+		return 0, err
+	}
+	greeted, err := credentials.Greet(far, traffic)
+	if err != nil {
+		return 0, err
+	}
+	if admitted != near || greeted != far {
+		r.t.Error("a relayed connection has turned to TLS")
+	}
+	return traffic, nil
+}
+
+func (n *Network) awaitHealing(via route) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for n.cut[via] {
+		n.changed.Wait()
 	}
 }
 
@@ -127,11 +201,7 @@ func (n *Network) carry(to, from net.Conn, via route) {
 	buffer := make([]byte, 64<<10)
 	for {
 		size, err := from.Read(buffer)
-		n.mu.Lock()
-		for n.cut[via] {
-			n.changed.Wait()
-		}
-		n.mu.Unlock()
+		n.awaitHealing(via)
 		if err != nil {
 			return
 		}
@@ -139,6 +209,34 @@ func (n *Network) carry(to, from net.Conn, via route) {
 			return
 		}
 	}
+}
+
+// carrySlowly is carry, but adds a delay. It goes on reading meanwhile, so delays do not add up.
+func (n *Network) carrySlowly(to, from net.Conn, via route, delay func() time.Duration) {
+	type packet struct {
+		data []byte
+		due  time.Time
+	}
+	const maxHeld = 256
+	held := make(chan packet, maxHeld)
+	go func() {
+		defer close(held)
+		buffer := make([]byte, 64<<10)
+		for {
+			size, err := from.Read(buffer)
+			if err != nil {
+				return
+			}
+			held <- packet{slices.Clone(buffer[:size]), time.Now().Add(delay())}
+		}
+	}()
+	defer to.(*net.TCPConn).CloseWrite()
+	for p := range held {
+		time.Sleep(time.Until(p.due))
+		n.awaitHealing(via)
+		to.Write(p.data) // If this fails, the other direction ends the connection.
+	}
+	n.awaitHealing(via)
 }
 
 // frontendAt returns the front-end at the other end of conn, or -1.
