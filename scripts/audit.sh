@@ -22,6 +22,11 @@
 #   stale      requests that frozen or cut-off front-ends carry out late
 #   late       requests that are overtaken within 200 ms, resent, or refused and then let go
 #   repair     outages, drains and bad servers, together with faults of drives
+#   dead       drives die, and are not replaced, for as long as status allows
+#   slow       slow drives, slow servers, and links that stutter
+#   resent     odd writes and truncations, sent again much later, while front-ends fail
+#   rejoin     front-ends are evicted again and again
+#   ends       a front-end stops just after an ack, and a mount is killed
 #   ordinary   no fault: removed trees, appends, and what one protocol shows of the other
 #   space      a full cluster and a full host
 #   cycle      the training cycle, races, and a rolling upgrade
@@ -34,7 +39,7 @@ set -uo pipefail
 cd "$(dirname "$0")/.."
 seed=$1
 parts=("${@:2}")
-((${#parts[@]})) || parts=(control unstable restarts projects locks storms outages wide drives rot crashes operator hardware stale late repair ordinary space cycle)
+((${#parts[@]})) || parts=(control unstable restarts projects locks storms outages wide drives rot crashes operator hardware stale late repair dead slow resent rejoin ends ordinary space cycle)
 
 # A test that cannot mount is skipped, which must not pass for an audit.
 ((EUID == 0)) && [[ -c /dev/fuse ]] || { echo "audit.sh needs root and /dev/fuse" >&2; exit 2; }
@@ -42,6 +47,11 @@ parts=("${@:2}")
 # faults PACKAGE FLAG... runs tests of a package in test/faults.
 faults() {
 	go test "./test/faults/$1" -count 1 -v -timeout 15m -faults.all -faults.seed "$seed" -faults.logs "$logs" "${@:2}" || verdict=FAILED
+}
+
+# A test that is marked as showing an open bug is always skipped here. scripts/open-bugs.sh runs it.
+skipped_a_test() {
+	(($(grep -c -e '--- SKIP' "$1") > $(grep -c -E ' (was not tried: run scripts/open-bugs.sh|is still open: )' "$1")))
 }
 
 part_control() { faults audit -audit -run Control; }
@@ -60,6 +70,11 @@ part_hardware() { faults hardware; }
 part_stale() { for package in frontends abandoned impatient cutoff mounts; do faults $package; done; }
 part_late() { faults audit -audit -run ^TestLate; }
 part_repair() { faults audit -audit -run ^TestRepair; }
+part_dead() { faults audit -audit -run ^TestDrivesDie; }
+part_slow() { faults audit -audit -run '^TestSlow|Stutter'; }
+part_resent() { faults audit -audit -run ^TestResent; }
+part_rejoin() { faults audit -audit -run ^TestEvicted; }
+part_ends() { faults audit -audit -run '^TestStopping|^TestAKilledMount'; }
 part_ordinary() { faults audit -audit -run ^TestOrdinary; }
 part_space() { faults space -faults.rounds 2 -timeout 40m; }
 part_cycle() { for package in cycle races directories upgrade; do faults $package; done; }
@@ -79,7 +94,7 @@ status=0
 for part in "${parts[@]}"; do
 	verdict=passed start=$SECONDS
 	"part_$part" >"$logs/$part.log" 2>&1
-	[[ $verdict == passed ]] && grep -q -e '--- SKIP' "$logs/$part.log" && verdict=INCOMPLETE
+	[[ $verdict == passed ]] && skipped_a_test "$logs/$part.log" && verdict=INCOMPLETE
 	[[ $verdict == passed ]] || status=1
 	awk -v head="$part $verdict in $((SECONDS - start)) s" '
 		/ operations checked, / { clusters++; operations += $(NF - 5); wrong += $(NF - 2) }

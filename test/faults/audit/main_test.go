@@ -1,5 +1,5 @@
 // Package audit holds the long tests of unstable writes, restarts, projects, locks,
-// late requests, repair and ordinary use.
+// late requests, repair, slow hardware and ordinary use.
 // They run only with -audit, which scripts/audit.sh gives them.
 package audit
 
