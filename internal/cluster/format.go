@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	cryptorand "crypto/rand"
@@ -73,14 +74,21 @@ func Format(ctx context.Context, f fabric.Fabric, o FormatOptions) error {
 	if err != nil {
 		return err
 	}
+	turn, err := takeTurn(l, m)
+	if err != nil {
+		return err
+	}
 	// Signposts come last: until they give the drives their owners, a format that
 	// was cut short can be run again.
 	if _, err := gather(ctx, m.Witnesses, func(id DriveID) (any, error) {
 		p := l.port(m, id)
 		p.owner = 0
-		return nil, p.install(m)
+		return nil, p.install(m, func(header) error { return cmp.Or(p.checkUnformatted(), turn.check()) })
 	}, nil); err != nil {
 		return fmt.Errorf("write the first map: %w", err)
+	}
+	if err := turn.swap(m.signpost().Data); err != nil {
+		return err
 	}
 	if _, err := gather(ctx, m.upDrives(), func(id DriveID) (any, error) {
 		return nil, l.port(m, id).write(m.signpost())
@@ -88,6 +96,74 @@ func Format(ctx context.Context, f fabric.Fabric, o FormatOptions) error {
 		return fmt.Errorf("write the signposts: %w", err)
 	}
 	return nil
+}
+
+var errOvertaken = errors.New("another format of these drives has begun since this one")
+
+// A formatTurn is the right to format some drives. A format that seems to have died may only be paused,
+// and two may be started at once. So each puts a random token where one drive's signpost will be,
+// over that of any earlier format. It replaces a witness's header only if it still has the turn after
+// it has read that. It takes effect with the swap of its token for the signpost, after which nobody can take the turn.
+type formatTurn struct {
+	port
+	token []byte
+}
+
+func takeTurn(l *links, m *Map) (*formatTurn, error) {
+	// Rivals choose the same drive, in whatever order they were given the enclosures.
+	first := slices.MinFunc(m.upDrives(), func(a, b DriveID) int { return cmp.Compare(m.Drives[a].Media, m.Drives[b].Media) })
+	t := &formatTurn{port: l.port(m, first)}
+	t.owner = 0
+	var err error
+	if t.token, err = t.read(signpostOffset, signpostPrefix); err != nil {
+		return nil, err
+	}
+	if err := t.checkUnformatted(); err != nil {
+		return nil, fmt.Errorf("%s: %w", m.DriveName(first), err)
+	}
+	token := make([]byte, signpostPrefix)
+	cryptorand.Read(token)
+	return t, t.swap(token)
+}
+
+// swap replaces the token by next, which begins with the next token.
+func (t *formatTurn) swap(next []byte) error {
+	found := make([]byte, signpostPrefix)
+	err := t.do(fabric.Op{
+		Verb:    fabric.CAS,
+		Compare: fabric.Patch{Offset: signpostOffset, Data: t.token},
+		Patches: []fabric.Patch{{Offset: signpostOffset, Data: next}},
+		Offset:  signpostOffset,
+		Into:    found,
+	})
+	t.token = next[:signpostPrefix]
+	if !errors.Is(err, fabric.ErrMismatch) {
+		return err
+	}
+	if bytes.Equal(found, t.token) { // The swap was sent twice.
+		return nil
+	}
+	return errOvertaken
+}
+
+func (t *formatTurn) check() error {
+	found, err := t.read(signpostOffset, signpostPrefix)
+	if err == nil && !bytes.Equal(found, t.token) {
+		return errOvertaken
+	}
+	return err
+}
+
+// checkUnformatted returns ErrFormatted if the drive has a signpost.
+func (p port) checkUnformatted() error {
+	_, err := p.readSignpost()
+	switch {
+	case err == nil || errors.Is(err, ErrFormatVersion):
+		return ErrFormatted
+	case errors.Is(err, ErrNotFormatted):
+		return nil
+	}
+	return err
 }
 
 // awaitReport probes an enclosure until it answers.
@@ -104,11 +180,11 @@ func awaitReport(ctx context.Context, link fabric.Link) (fabric.Report, error) {
 // and that they will accept the given epoch.
 func checkBlank(link fabric.Link, report fabric.Report, slots []uint8, epoch uint64) error {
 	for _, slot := range slots {
-		_, err := port{link: link, slot: slot}.readSignpost()
-		if err == nil || errors.Is(err, ErrFormatVersion) || report.Drives[slot].Epoch > epoch {
+		err := port{link: link, slot: slot}.checkUnformatted()
+		if errors.Is(err, ErrFormatted) || report.Drives[slot].Epoch > epoch {
 			return fmt.Errorf("drive %d %w: empty it to use it afresh", slot, ErrFormatted)
 		}
-		if !errors.Is(err, ErrNotFormatted) {
+		if err != nil {
 			return fmt.Errorf("drive %d: %w", slot, err)
 		}
 	}

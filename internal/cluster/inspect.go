@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -212,17 +213,21 @@ func Recover(ctx context.Context, f fabric.Fabric, seeds []string) (*Map, error)
 		return nil, err
 	}
 	m := p.After
-	var ports []port // former witnesses too, so that they lead to the new map
-	for _, r := range records {
-		ports = append(ports, r.port)
-	}
+	targets := records // former witnesses too, so that they lead to the new map
 	for _, id := range m.Witnesses {
 		if m.Drives[id].State == Up {
-			ports = append(ports, l.port(m, id))
+			targets = append(targets, record{port: l.port(m, id)})
 		}
 	}
-	for _, p := range ports {
-		if err := p.install(m); err != nil {
+	// They are written in turn, so that of two recoveries the later stops at the first.
+	for _, seen := range targets {
+		isAsSeen := func(h header) error {
+			if h.blank || h.sameBody(seen.header) {
+				return nil
+			}
+			return errors.New("the map has changed since this recovery began")
+		}
+		if err := seen.install(m, isAsSeen); err != nil {
 			return nil, fmt.Errorf("write the recovered map; run the recovery again: %w", err)
 		}
 	}

@@ -1,13 +1,18 @@
 package cluster_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	. "shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric"
+	"shoal/internal/fabric/sim"
 )
 
 func TestANewProcessJoinsNoOtherClusterWhileItsOwnSeedsAreSlow(t *testing.T) {
@@ -115,6 +120,81 @@ func TestThreeEnclosuresComeBackFromAPowerCut(t *testing.T) {
 				_, err := s.tryJoin(Options{})
 				s.must(err)
 			})
+		})
+	}
+}
+
+// pausedAt runs a tool on a host that is paused before its n'th Op. It returns nil if the tool ends
+// sooner, and otherwise a function that lets it go on to its end.
+func pausedAt(host *sim.Host, n int32, tool func() error) (wake func() error) {
+	var ops atomic.Int32
+	paused, ended := host.PauseBefore(func(int, *fabric.Op) bool { return ops.Add(1) == n }), make(chan error, 1)
+	go func() { ended <- tool() }()
+	select {
+	case <-ended:
+		return nil
+	case <-paused:
+	}
+	time.Sleep(time.Second / 10) // for the Ops that had left
+	return func() error {
+		host.Resume()
+		return <-ended
+	}
+}
+
+func TestOfTwoFormatsOneMakesTheClusterWhereverTheFirstIsPaused(t *testing.T) {
+	for n, more := int32(1), true; more; n++ {
+		synctest.Test(t, func(t *testing.T) {
+			w := sim.New(sim.Options{Seed: 1})
+			defer w.Close()
+			first, o := w.NewHost(), FormatOptions{Enclosures: w.Addresses()}
+			wake := pausedAt(first, n, func() error { return Format(t.Context(), first, o) })
+			if more = wake != nil; !more {
+				return
+			}
+			reversed := slices.Clone(o.Enclosures)
+			slices.Reverse(reversed)
+			secondErr := Format(t.Context(), w.NewHost(), FormatOptions{Enclosures: reversed})
+			if firstErr := wake(); (firstErr == nil) == (secondErr == nil) {
+				t.Fatalf("Op %d: the first format says %v, and the second %v", n, firstErr, secondErr)
+			}
+			in, err := Inspect(t.Context(), w.NewHost(), o.Enclosures[0])
+			if err != nil {
+				t.Fatalf("Op %d: %v", n, err)
+			}
+			if slices.ContainsFunc(in.Witnesses, func(w WitnessStatus) bool { return w.Err != nil }) {
+				t.Fatalf("Op %d: the witnesses are %+v", n, in.Witnesses)
+			}
+		})
+	}
+}
+
+func TestARecoveryThatWakesAfterAnotherRollsNothingBack(t *testing.T) {
+	for n, more := int32(1), true; more; n++ {
+		playOn(t, clustertest.Options{Seed: 1, Enclosures: 6}, 0, func(s *scene) {
+			s.Enclosure(0).Kill()
+			s.Enclosure(1).Kill()
+			first := s.NewHost()
+			wake := pausedAt(first, n, func() error {
+				_, err := Recover(s.Context(), first, s.Enclosure(2).Addresses())
+				return err
+			})
+			if more = wake != nil; !more {
+				return
+			}
+			if _, err := Recover(s.Context(), s.NewHost(), s.Seeds()); !errors.Is(err, ErrRefused) {
+				s.must(err)
+			}
+			session := s.join()
+			s.must(session.Renew(session.Map()))
+			_ = wake() // It need not fail, if it had all but finished.
+			in, err := Inspect(s.Context(), s.NewHost(), s.Seeds())
+			s.must(err)
+			for _, w := range in.Witnesses {
+				if w.Err == nil && w.Epoch < session.Map().Epoch-1 {
+					s.Fatalf("Op %d: the session is at epoch %d, and the witnesses are %+v", n, session.Map().Epoch, in.Witnesses)
+				}
+			}
 		})
 	}
 }

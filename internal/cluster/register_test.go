@@ -104,7 +104,7 @@ func onBenchWith(t *testing.T, o sim.Options, script func(*bench)) {
 		}
 		b.first.Groups = nil // which only slow the test down
 		for _, id := range b.first.Witnesses {
-			_ = newLinks(b.NewHost()).port(b.first, id).install(b.first)
+			_ = newLinks(b.NewHost()).port(b.first, id).install(b.first, func(header) error { return nil })
 		}
 		script(b)
 		b.checkDescent()

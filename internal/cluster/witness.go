@@ -181,16 +181,26 @@ func encodeMap(m *Map) ([]byte, error) {
 	return body, err
 }
 
-// install makes the witness hold a chosen map, whatever it held before.
-func (p port) install(m *Map) error {
+// install makes the witness hold a chosen map, outside Paxos. Its caller may have been paused since
+// it decided to. So mayReplace is asked about the header, and the swap expects that very one.
+func (p port) install(m *Map, mayReplace func(header) error) error {
 	body, err := encodeMap(m)
 	if err != nil {
 		return err
 	}
-	h := accepting(ballot{}, m.Epoch, body)
-	h.chosen = true
-	raw := p.encodeHeader(h)
-	return p.write(fabric.Patch{Offset: headerOffset, Data: raw[:]}, fabric.Patch{Offset: bodyOffset, Data: body})
+	installed := accepting(ballot{}, m.Epoch, body)
+	installed.chosen = true
+	found, err := p.readHeader()
+	if err != nil {
+		return err
+	}
+	_, err = p.update(found, func(h header) (header, []byte, error) {
+		if h.chosen && h.sameBody(installed) {
+			return h, body, nil
+		}
+		return installed, body, mayReplace(h)
+	})
+	return err
 }
 
 // A rule is what an acceptor does on a message: given its header, the next one
