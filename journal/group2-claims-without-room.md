@@ -5,10 +5,12 @@
 **Cause.** [Reads go on without a third copy](core3-reads-without-room.md), and writes do not. But a reader that meets a claim must abort it, which is a write.
 
 **Fix.** A leaf can come to lack room only through a new configuration of its group. So a claim is now decided only if no group has changed since it began.
-One whose anchor is read-only can then never commit, and a reader passes it. A reader that had already begun its abort still waits, until its client tries again:
-`AReaderThatWaitsForAClaimGoesOnIfItsLeafLosesACopy` shows that, and is marked as expected to fail.
+One whose anchor is read-only can then never commit, and a reader passes it. 
+Two cases were left at first. A reader that had already begun its abort waited with it. The abort now runs beside the reader, who looks at the anchor every 100 ms.
+And a leaf that was frozen for [a merge without room](group3-merges-without-room.md) could take no abort. Freezing a leaf now raises its barrier, which is the abort.
+
 Status also says that such groups wait for room, where it had blamed a silent drive.
 
-**Test.** `internal/txn`: `AClaimOnALeafWithoutRoomHoldsUpNoReader`.
+**Tests.** `internal/txn`: `AClaimOnALeafWithoutRoomHoldsUpNoReader`, `AReaderThatWaitsForAClaimGoesOnIfItsLeafLosesACopy` and `AClaimInAMergeWithoutRoomHoldsUpNoReader`.
 
-**Cost.** The claims that are in flight when any group changes start again. Not measured. No change of format.
+**Cost.** The claims that are in flight when any group changes start again, and so do the transactions that have read a leaf when it is merged. Not measured. No change of format.

@@ -6,7 +6,7 @@
 
 **Fix.** If the neighbour is read-only, or might have to be split, a reader uses the frozen node itself. It likewise passes a dead pointer in a parent that is read-only. No merge begins into a read-only node.
 
-**What is left.** A reader that meets a [claim](group2-claims-without-room.md) whose anchor is in such a frozen leaf still waits, unless that leaf is read-only too.
+A [claim](group2-claims-without-room.md) whose anchor is in such a frozen leaf has been aborted by the freeze.
 
 **Test.** `internal/tree`: `AReaderPassesAMergeThatHasNoRoom`.
 
