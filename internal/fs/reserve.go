@@ -24,6 +24,8 @@ const (
 	// clearingLimit is the share that may be filled by changes which help to make
 	// room, but make an inode a few bytes longer, or keep a name in the trash. See mayWiden.
 	clearingLimit = 0.90
+	// From lockLimit on, the sweep packs leaves, until no more than packedLimit of the cells are in use.
+	packedLimit = 0.70
 	// bytesPerFile is about what a file with one extent takes in the cells.
 	bytesPerFile = 280
 )
@@ -39,6 +41,11 @@ func (f *FS) Usage(ctx context.Context) (Usage, error) {
 	f.noLocks.Store(used >= int64(float64(total)*lockLimit))
 	f.tight.Store(used >= limit)
 	f.onlyDeletes.Store(used >= int64(float64(total)*clearingLimit))
+	if f.noLocks.Load() {
+		f.db.SetPacking(true)
+	} else if used <= int64(float64(total)*packedLimit) {
+		f.db.SetPacking(false)
+	}
 	f.measured.Store(true)
 	data, err := f.data.Usage(ctx)
 	return Usage{

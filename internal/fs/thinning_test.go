@@ -8,13 +8,11 @@ import (
 
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
 // Metadata is full. A third of all the files are deleted, and the tombstones are given time to go.
 func TestWritingResumesAfterAThirdOfTheFilesAreDeleted(t *testing.T) {
-	openbug.OnRequest(t, "CORE9", `files were deleted, only \d+ more can be made`)
 	for name, isDoomed := range map[string]func(i, files int) bool{
 		"control: the oldest third": func(i, files int) bool { return i < files/3 },
 		"every third":               func(i, _ int) bool { return i%3 == 0 },

@@ -72,7 +72,8 @@ func (t *Tree) Tidy(ctx context.Context, m *cluster.Map, addr cell.Addr, page *c
 			return t.free(ctx, p.pointer)
 		}
 	}
-	if len(n.low()) == 0 || n.used() > sparse || t.keeps(m, n.low()) {
+	isPacking := t.packing.Load() && n.level() == 0
+	if len(n.low()) == 0 || (n.used() > sparse && !isPacking) || t.keeps(m, n.low()) {
 		return nil
 	}
 	select {
@@ -81,6 +82,9 @@ func (t *Tree) Tidy(ctx context.Context, m *cluster.Map, addr cell.Addr, page *c
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
+	if isPacking {
+		return t.pack(ctx, m, n.low())
+	}
 	left, err := t.current(ctx, target{key: n.low(), below: true}, n.level(), t.cells.Read)
 	if err != nil || left.readOnly || n.count() > 0 && left.used()+n.used() > crowded {
 		return err
@@ -88,12 +92,20 @@ func (t *Tree) Tidy(ctx context.Context, m *cluster.Map, addr cell.Addr, page *c
 	if n.count() > 0 && !t.mayMerge() {
 		return nil
 	}
-	page, err = t.cells.Update(ctx, addr, func(body []byte) bool {
+	return t.merge(ctx, p, sparse)
+}
+
+// merge gives a node's keys to its left neighbour, unless it has grown beyond limit bytes.
+func (t *Tree) merge(ctx context.Context, p place, limit int) error {
+	page, err := t.cells.Update(ctx, p.addr, func(body []byte) bool {
 		now := place{pointer: p.pointer, node: body}
-		if !now.exists() || now.state() != open || now.used() > sparse {
+		if !now.exists() || now.state() != open || now.used() > limit {
 			return false
 		}
 		now.setState(frozen)
+		// Nobody can raise the barrier from here until the merge ends, and that may have to wait
+		// for room. Whoever would need it raised, to shut out a paused writer, finds that done.
+		now.raiseBarrierAbove(0)
 		return true
 	})
 	if err != nil {

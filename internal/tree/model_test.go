@@ -165,7 +165,10 @@ func (p peer) Step(worker int, random *rand.Rand) error {
 	}
 }
 
-func TestTheTreeIsAnOrderedMap(t *testing.T) {
+func TestTheTreeIsAnOrderedMap(t *testing.T)                { checkInAStorm(t, false) }
+func TestTheTreeIsAnOrderedMapWhileItIsPacked(t *testing.T) { checkInAStorm(t, true) }
+
+func checkInAStorm(t *testing.T, packing bool) {
 	stack.EverySeed(t, func(w *stack.World, random *rand.Rand) {
 		var models []*model
 		for worker := range stack.Workers {
@@ -173,6 +176,9 @@ func TestTheTreeIsAnOrderedMap(t *testing.T) {
 		}
 		w.Storm(random, func(s *cluster.Session) (stack.Layer, error) {
 			f, err := open(s)
+			if err == nil {
+				f.SetPacking(packing)
+			}
 			return peer{f, models}, err
 		})
 		judge := join(w)

@@ -39,6 +39,7 @@ type Tree struct {
 	posting sync.Map           // of pointers on their way to a parent
 	burying sync.Map           // of pointers to frozen nodes that searches have met
 	merges  ration
+	packing atomic.Bool
 	merging chan struct{}               // a semaphore
 	plans   sync.Map                    // by the first byte of the body that a round of edits has just sealed
 	regions [256]atomic.Pointer[Region] // by the first byte of a key

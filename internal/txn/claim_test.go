@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,8 +17,8 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
+	"shoal/internal/tree"
 	"shoal/internal/txn"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -167,7 +168,6 @@ func TestNoClaimIsSeenToComeLate(t *testing.T) {
 func TestAClaimOnALeafWithoutRoomHoldsUpNoReader(t *testing.T) { readPastClaimWithoutRoom(t, false) }
 
 func TestAReaderThatWaitsForAClaimGoesOnIfItsLeafLosesACopy(t *testing.T) {
-	openbug.Certain(t, "GROUP2", "the reader got .*deadline exceeded")
 	readPastClaimWithoutRoom(t, true)
 }
 
@@ -231,4 +231,86 @@ func readPastClaimWithoutRoom(t *testing.T, readerComesFirst bool) {
 			w.Error("the claim was decided, after a reader had passed it")
 		}
 	})
+}
+
+// The owner is paused just before it decides. Its leaf is then frozen for a merge, and the
+// neighbour that must absorb it loses a copy, for which no host has room.
+func TestAClaimInAMergeWithoutRoomHoldsUpNoReader(t *testing.T) {
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+		owner, merger := join(w), join(w)
+		key, attempts := []byte("key"), 0
+		w.Must(owner.Run(owner.ctx, func(tx *txn.Tx) error {
+			tx.Put([]byte("a"), []byte("neighbour"))
+			tx.Put(key, []byte("old"))
+			return nil
+		}))
+		w.Must(owner.Cut(owner.ctx, []byte("z")))
+		// Each session takes its cells from one group, so the two leaves are in different ones.
+		w.Must(merger.Cut(merger.ctx, []byte("k")))
+		time.Sleep(time.Second)
+		m, err := owner.session.Refresh(w.Context())
+		w.Must(err)
+		_, err = owner.Get(owner.ctx, key) // Its first swap must not be from a stale hint.
+		w.Must(err)
+
+		afterOneSwap := func() func(int, *fabric.Op) bool {
+			var swaps atomic.Int32
+			return func(_ int, op *fabric.Op) bool {
+				return op.Verb == fabric.CAS && len(op.Patches) > 0 && !op.Urgent && swaps.Add(1) == cluster.Copies+1
+			}
+		}
+		sleeper := stack.Interrupt(owner.host, owner.host.PauseBefore(afterOneSwap()), func() error {
+			return owner.Run(owner.ctx, func(tx *txn.Tx) error {
+				attempts++
+				tx.CommitWhileYoung()
+				tx.Put(key, []byte("new"))
+				return nil
+			})
+		})
+		claimed, page := merger.leafWith(w, key)
+		left, _ := merger.leafWith(w, []byte("a"))
+		_, err = merger.Cells().Read(merger.ctx, claimed) // for the same reason
+		w.Must(err)
+		stack.Interrupt(merger.host, merger.host.PauseBefore(afterOneSwap()), func() error {
+			return merger.Tidy(merger.ctx, m, claimed, page, func([]txn.Record) error { return nil })
+		})
+		merger.host.Kill()
+
+		reader := join(w)
+		setFull := func(full bool) {
+			for id := range m.Drives {
+				w.Drive(m, cluster.DriveID(id)).SetFull(full)
+			}
+		}
+		setFull(true)
+		onlyLeft := slices.DeleteFunc(slices.Clone(m.Groups[left.Group()].Members), func(x cluster.Member) bool {
+			return slices.ContainsFunc(m.Groups[claimed.Group()].Members, func(y cluster.Member) bool { return y.Drive == x.Drive })
+		})
+		if len(onlyLeft) == 0 {
+			w.Skip("by chance, both leaves are on the same drives")
+		}
+		w.Drive(m, onlyLeft[0].Drive).Lose()
+		time.Sleep(time.Second)
+
+		ctx, cancel := context.WithTimeout(reader.ctx, time.Second)
+		defer cancel()
+		if value, err := reader.Get(ctx, key); string(value) != "old" {
+			w.Fatalf("the reader got %q, %v", value, err)
+		}
+		setFull(false)
+		if err := sleeper.Wake(); err == nil && attempts == 1 {
+			w.Error("the claim was decided, after a reader had passed it")
+		}
+	})
+}
+
+// leafWith returns the cell of the leaf that has a key.
+func (f *frontend) leafWith(w *stack.World, key []byte) (addr cell.Addr, page *cell.Page) {
+	w.Must(stack.EveryPage(f.session, f.Cells(), func(a cell.Addr, p *cell.Page) error {
+		if slices.ContainsFunc(tree.LeafRecords(p.Body()), func(r tree.Record) bool { return bytes.Equal(r.Key, key) }) {
+			addr, page = a, p
+		}
+		return nil
+	}))
+	return addr, page
 }
