@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"shoal/internal/cluster"
-	"shoal/test/openbug"
 )
 
 // A cluster with 30 front-ends is full. It loses two drives of one enclosure, and is given two blank
 // ones of the same size in their place. Nobody deletes anything. Its data must get its redundancy back.
 func TestAFullClusterIsRebuiltOntoNewDrives(t *testing.T) {
-	openbug.OnRequest(t, "KNOWN11", `after 4m0s: health is .*ToRebuild:[1-9]\d*`)
 	scenario(t, small, func(r *rig) {
 		c := r.joinCrowd(30)
 		c.fill(256 * kib)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -271,15 +272,53 @@ func (sp *space) pickSegment(m *cluster.Map, choice arenaChoice, a arena) *segme
 // pickPlace picks a zone for a strip of a segment to move to, on a drive that
 // suits. The place has no generation yet.
 func (sp *space) pickPlace(ctx context.Context, m *cluster.Map, id SegmentID, suits func(cluster.DriveID) bool) (place, error) {
-	for sh, err := range sp.shares(ctx, m, id.tier(), forUpkeep, maxLenders) {
-		if err != nil {
-			return place{}, err
-		}
-		if p, ok := sp.pickPlaceIn(m, sh, id.arena(), suits); ok {
-			return p, nil
+	if !slices.ContainsFunc(sp.accepting(m), suits) {
+		return place{}, errNoRoom
+	}
+	withRoom, others := sp.shares(ctx, m, id.tier(), forUpkeep, maxLenders), sp.everyShare(ctx, m, id.tier())
+	for _, shares := range []iter.Seq2[*share, error]{withRoom, others} {
+		for sh, err := range shares {
+			if err != nil {
+				return place{}, err
+			}
+			if p, ok := sp.pickPlaceIn(m, sh, id.arena(), suits); ok {
+				return p, nil
+			}
 		}
 	}
 	return place{}, errNoRoom
+}
+
+// searchRest is how many times as long as a vain search of every share has taken a session goes without another.
+const searchRest = 4
+
+// everyShare yields the shares of all seats. Reports count only the room for whole segments, so they do
+// not show the zones of a new drive in a full cluster. It begins with the share that was last borrowed
+// from, and yields only that soon after a search that found nothing.
+func (sp *space) everyShare(ctx context.Context, m *cluster.Map, t tier) iter.Seq2[*share, error] {
+	return func(yield func(*share, error) bool) {
+		began := time.Now()
+		sp.mu.Lock()
+		last, isResting := sp.borrowed[t], began.Before(sp.nextSearch)
+		sp.mu.Unlock()
+		if last != nil && !yield(sp.refresh(ctx, &sp.borrowed[t], last.arenaRange, viewAge)) {
+			return
+		}
+		seats := seatOf(sp.session).of
+		if isResting || seats == 1 {
+			return
+		}
+		first := int(sp.session.Random() % uint64(seats))
+		for n := range seats {
+			other := seat{index: (first + n) % seats, of: seats}
+			if !yield(sp.refresh(ctx, &sp.borrowed[t], other.home(m.Layout, t), viewAge)) {
+				return
+			}
+		}
+		sp.mu.Lock()
+		defer sp.mu.Unlock()
+		sp.nextSearch = time.Now().Add(searchRest * time.Since(began))
+	}
 }
 
 // pickPlaceIn tries the segment's own arena first, where the move takes one CAS.
@@ -296,13 +335,14 @@ func (sp *space) pickPlaceIn(m *cluster.Map, sh *share, own arenaID, suits func(
 	}
 	for _, i := range order {
 		usable := sp.usable(m, arenaChoice{id: sh.id(i), onlyWritten: true}, sh.arenas[i].arena)
-		start := int(sp.session.Random() % uint64(len(usable)))
-		best, mostZones := cluster.DriveID(0), 0
-		for n := range usable {
-			d := cluster.DriveID((start + n) % len(usable))
-			if zones := bits.OnesCount64(usable[d]); zones > mostZones && suits(d) {
-				best = d
-				mostZones = zones
+		// Equal drives must have equal chances. If one of two new drives filled up first, a
+		// segment that needs a zone on each would stay without.
+		best, mostZones, bestLuck := cluster.DriveID(0), 0, uint64(0)
+		salt := sp.session.Random()
+		for d := range cluster.DriveID(len(usable)) {
+			zones, luck := bits.OnesCount64(usable[d]), rand.NewPCG(salt, uint64(d)).Uint64()
+			if cmp.Or(cmp.Compare(zones, mostZones), cmp.Compare(luck, bestLuck)) > 0 && suits(d) {
+				best, mostZones, bestLuck = d, zones, luck
 			}
 		}
 		if mostZones == 0 || sh.arenas[i].unusable {

@@ -52,6 +52,8 @@ type space struct {
 	shunned, hostFull map[cluster.DriveID]time.Time
 	// unbacked are the zones for which a full host has had no room.
 	unbacked map[arenaID]zoneSet
+	// nextSearch is when everyShare may read them all again.
+	nextSearch time.Time
 }
 
 func newSpace(session *cluster.Session, db *txn.DB, lag *lagWatch) *space {
