@@ -1,12 +1,14 @@
-# CORE10: one lost page keeps its group's rebuild from ending
+# CORE10: one lost page kept its group's rebuild from ending
 
-**Still open, but narrowed.** It takes three faults in one page. The review of 7fcd523 found it by reading.
+**How it showed.** The group's heir never became Full, so status stayed degraded, and the drives that the group was on could not be drained. It takes three faults in one page. The review of 7fcd523 found it by reading.
 
-**How it shows.** The group's heir never becomes Full, so status stays degraded, and the drives that the group was on cannot be drained.
+**Cause.** The rebuild could not pass over the page. Once the heir was Full, its zeros would have passed for a page that was never written, and an error would have turned into a wrong answer.
 
-**What has changed.** The rebuild now goes on to the group's other tracts, so the heir gets every other page, unless the lost one is a ledger. The group then gives way to the others.
+**Fix.** The rebuild writes the page off (`cell/lost.go`). Each copy that is blank, or is known to lack acked updates, gets a tombstone: a garbled header of a known form, which is not reported as rot. Damaged copies stay as they are.
+The page goes on reading as damaged, however often its group is moved. If it is a ledger, every cell of its tract is scrubbed.
+While a lost drive may still come back with a sound copy, nothing is written off. The rebuild then waits until that drive is back, or has been replaced or drained, and the log says so.
 
-**Why it is not fixed.** If the heir became Full, its zeros would pass for a page that was never written, and an error would turn into a wrong answer.
-A garbled header in their place would be reported as rot at every sweep. It needs a new kind of page, which says that its contents are lost.
+**Tests.** `test/restart`: `OneLostPageDoesNotStopItsGroupsRebuild` and `APageIsNotWrittenOffWhileALostDriveMayComeBack`. The scrubs of [the model check](cell-model.md) now write pages off too, so it would find one that was given up wrongly.
 
-**Test.** `test/restart`: `OneLostPageDoesNotStopItsGroupsRebuild`, which is marked as expected to fail.
+**Cost.** Once the drives with the page's remains have been replaced, status is healthy again. Only `shoal fsck`, the sweep's log and the errors of its readers then tell of the loss.
+No feature is needed: earlier builds take a tombstone for rot.

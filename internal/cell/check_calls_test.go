@@ -69,7 +69,7 @@ type verb byte
 const (
 	reading  verb = 'r'
 	settling verb = 's'
-	scouring verb = 'm' // Scrub, which also rebuilds the group if nothing fails meanwhile
+	scouring verb = 'm' // a scrub that writes off a lost page, and also rebuilds the group if nothing fails meanwhile
 	updating verb = 'u'
 	trying   verb = 't' // an update that gives up if its edit is called again
 )
@@ -270,7 +270,7 @@ func (p *puppet) run(store *Store) {
 	case settling:
 		page, s.err = store.Settle(ctx, checked)
 	case scouring:
-		page, s.err = store.Scrub(ctx, checked)
+		page, s.err = store.scrubOrWriteOff(ctx, checked)
 	default:
 		page, s.err = store.Update(ctx, checked, p.edit)
 	}

@@ -20,7 +20,7 @@ func (s *scene) setHostsFull(full bool) {
 // reader is shown it, and no other drive has room for a copy. Then the two drives fail.
 func TestWhatAReaderWasShownWithoutRoomSurvivesTwoDrives(t *testing.T) {
 	openbug.OnRequest(t, "CORE3", `a reader was shown \[1\], and the next is shown \[\]`)
-	for name, full := range map[string]bool{"control: with room": false, "without room": true} {
+	for name, full := range map[string]bool{"control: with room": false, "control: the third catches up": true, "without room": true} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *scene) {
 				s.addUpTo(1, 1)
@@ -32,6 +32,9 @@ func TestWhatAReaderWasShownWithoutRoomSurvivesTwoDrives(t *testing.T) {
 
 				s.members[2].Recover()
 				time.Sleep(10 * time.Second)
+				if name == "control: the third catches up" {
+					rebuildGroup(s)
+				}
 				s.members[0].Lose()
 				s.members[1].Lose()
 				time.Sleep(10 * time.Second)

@@ -29,10 +29,14 @@ func (s *Store) survey(g group) ([]replica, error) {
 
 // reportRot leaves out the rot that the verification of a member has yet to reach. That
 // reissues every page, so it has gone by one whose version is of the current configuration.
+// The rot in a page that has been written off stays, so it is not let begin a rebuild again.
 func (s *Store) reportRot(g group, replicas []replica) {
+	if slices.ContainsFunc(replicas, g.isTombstone) && !g.Whole() {
+		return
+	}
 	for i := range replicas {
 		r, x := &replicas[i], g.Members[i]
-		if !r.rotten {
+		if !r.rotten || g.isTombstone(*r) {
 			continue
 		}
 		version := &r.header

@@ -3,6 +3,7 @@ package cell
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"shoal/internal/cluster"
@@ -110,16 +111,21 @@ func (g group) changes(old, next *image) []fabric.Patch {
 }
 
 // ScrubRecent scrubs the cells of t that any member has had written in the given epoch or
-// later. For epoch 0 those are all that were ever written.
+// later. For epoch 0 those are all that were ever written. It writes off those that are lost: see lost.go.
 //
 // An old disk's slab may have been another group's then. That group's pages pass for damaged
 // copies, and where this group has written nothing they would stay for good. Their marks show them.
 func (s *Store) ScrubRecent(ctx context.Context, t Tract, epoch uint64) error {
-	before, err := s.Scrub(ctx, t.Ledger)
-	if err != nil {
+	before, err := s.scrubOrWriteOff(ctx, t.Ledger)
+	var written []Addr
+	switch {
+	case err == nil:
+		written = t.Written(before.Body())
+	case errors.Is(err, errWrittenOff): // Any cell may have been written.
+		written = t.Written(binary.LittleEndian.AppendUint32(nil, t.cells))
+	default:
 		return err
 	}
-	written := t.Written(before.Body())
 	var cells []Addr
 	_, err = s.retryIn(ctx, t.Ledger, func(g group) (*Page, error) {
 		marks, err := s.readMarks(g, t.cells)
@@ -132,7 +138,7 @@ func (s *Store) ScrubRecent(ctx context.Context, t Tract, epoch uint64) error {
 	if err != nil {
 		return err
 	}
-	return s.scrubCells(ctx, t, before, cells, nil, nil)
+	return s.scrubCells(ctx, t, before, cells, s.scrubOrWriteOff, nil, nil)
 }
 
 // A markTable is one member's marks for a tract.

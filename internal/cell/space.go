@@ -242,11 +242,12 @@ func (s *Store) ScrubTract(ctx context.Context, t Tract, pace func(), visit func
 	if err != nil {
 		return err
 	}
-	return s.scrubCells(ctx, t, before, t.Written(before.Body()), pace, visit)
+	return s.scrubCells(ctx, t, before, t.Written(before.Body()), s.Scrub, pace, visit)
 }
 
-// scrubCells is ScrubTract for some cells of t, whose ledger was before.
-func (s *Store) scrubCells(ctx context.Context, t Tract, before *Page, cells []Addr, pace func(), visit func(Addr, *Page) error) error {
+// scrubCells is ScrubTract for some cells of t, whose ledger was before, or has been written off if that is nil.
+func (s *Store) scrubCells(ctx context.Context, t Tract, before *Page, cells []Addr,
+	scrub func(context.Context, Addr) (*Page, error), pace func(), visit func(Addr, *Page) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	inUse := make([]bool, len(cells))
@@ -260,7 +261,12 @@ func (s *Store) scrubCells(ctx context.Context, t Tract, before *Page, cells []A
 			return cmp.Or(workers.Wait(), context.Cause(ctx))
 		}
 		workers.Go(func() error {
-			page, err := s.Scrub(ctx, a)
+			page, err := scrub(ctx, a)
+			if errors.Is(err, errWrittenOff) {
+				s.session.Logger().Error("a metadata page is lost, and its group is rebuilt without it: run shoal fsck", "cell", a)
+				inUse[i] = true
+				return nil
+			}
 			if errors.Is(err, ErrCramped) {
 				stop(err) // the other cells would fare no better
 			}
@@ -270,7 +276,7 @@ func (s *Store) scrubCells(ctx context.Context, t Tract, before *Page, cells []A
 			return visit(a, page)
 		})
 	}
-	if err := workers.Wait(); err != nil {
+	if err := workers.Wait(); err != nil || before == nil {
 		return err
 	}
 	_, err := s.Update(ctx, t.Ledger, func(body []byte) (changed bool) {

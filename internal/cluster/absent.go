@@ -56,6 +56,12 @@ func (m *Map) survives(a Absentee) bool {
 	return !drive.Gone() && drive.Media == a.Media
 }
 
+// MayReturn reports whether an absentee's drive is still in its place, and nobody has asked to retire it.
+func (m *Map) MayReturn(a Absentee) bool {
+	drive := m.Drives[a.Drive]
+	return drive.State != Removed && !drive.Draining && drive.Media == a.Media
+}
+
 // keepsOn reports whether a group has an absentee on the media that a drive has now.
 func (m *Map) keepsOn(g Group, id DriveID) bool {
 	return slices.ContainsFunc(g.Absent, func(a Absentee) bool { return a.Drive == id && a.Media == m.Drives[id].Media })

@@ -16,7 +16,6 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -326,10 +325,50 @@ func TestDrivesThatAreReopenedBringTheirMetadataBack(t *testing.T) {
 	}
 }
 
-// Three drives are at fault, so the page is lost. The group's other pages are copied, but
-// the heir never counts, and the group stays on its two doubted copies.
+// Three drives are at fault, so the page is lost. The group must be rebuilt all the same, and the
+// page must go on reading as lost when the drives with its remains have been replaced too.
 func TestOneLostPageDoesNotStopItsGroupsRebuild(t *testing.T) {
-	openbug.Certain(t, "CORE10", "has not been rebuilt")
+	for _, lost := range []string{"a leaf", "a ledger"} {
+		t.Run(lost, func(t *testing.T) {
+			stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+				f := w.Start()
+				store(w, f, "bucket", 1)
+				m := f.Session.Map()
+				id, pages := fullestGroup(w, f)
+				page, other := pages[0], pages[len(pages)-1]
+				if lost == "a ledger" {
+					page = cell.Tracts(m, id)[0].Ledger
+				}
+				members := m.Groups[id].Members
+				rot(w, m, members[0], page)
+				rot(w, m, members[1], page)
+				w.Drive(m, members[2].Drive).Empty()
+				f.WithUpkeep()
+				time.Sleep(2 * time.Minute)
+				if g := f.Session.Map().Groups[id]; slices.ContainsFunc(g.Members, func(x cluster.Member) bool { return x.State == cluster.Wiped }) {
+					w.Fatalf("one page is lost, and two minutes later its group has not been rebuilt: %+v", g.Members)
+				}
+
+				w.Drive(m, members[0].Drive).Empty()
+				w.Drive(m, members[1].Drive).Empty()
+				time.Sleep(2 * time.Minute)
+				if g := f.Session.Map().Groups[id]; !g.Whole() {
+					w.Errorf("the group has not been rebuilt again: %+v", g.Members)
+				}
+				cells := cell.Open(f.Session, 0)
+				if _, err := cells.Read(w.Context(), page); !errors.Is(err, cell.ErrDamaged) {
+					w.Errorf("a read of the lost page gives: %v", err)
+				}
+				if p, err := cells.Read(w.Context(), other); err != nil || p.Empty() {
+					w.Errorf("another page of the group is gone: %v", err)
+				}
+			})
+		})
+	}
+}
+
+// The rebuild would give up the last sound copy, on a drive that is only lost for a while.
+func TestAPageIsNotWrittenOffWhileALostDriveMayComeBack(t *testing.T) {
 	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
 		f := w.Start()
 		store(w, f, "bucket", 1)
@@ -338,11 +377,12 @@ func TestOneLostPageDoesNotStopItsGroupsRebuild(t *testing.T) {
 		members := m.Groups[id].Members
 		rot(w, m, members[0], pages[0])
 		rot(w, m, members[1], pages[0])
-		w.Drive(m, members[2].Drive).Empty()
+		w.Drive(m, members[2].Drive).Lose()
 		f.WithUpkeep()
 		time.Sleep(2 * time.Minute)
-		if g := f.Session.Map().Groups[id]; slices.ContainsFunc(g.Members, func(x cluster.Member) bool { return x.State == cluster.Wiped }) {
-			w.Errorf("one page is lost, and two minutes later its group has not been rebuilt: %+v", g.Members)
-		}
+		w.Drive(m, members[2].Drive).Recover()
+		time.Sleep(time.Minute)
+		_, err := cell.Open(f.Session, 0).Read(w.Context(), pages[0])
+		w.Must(err)
 	})
 }

@@ -1,0 +1,78 @@
+package cell
+
+// A page whose copies are all damaged must not keep its group's other pages from being rebuilt.
+// But once an heir is Full, its zeros would pass for a page that was never written. So the rebuild
+// first writes the page off: each copy that could come to be trusted gets a tombstone for a header.
+//
+// A tombstone is a garbled header of a known form, so it reads as damage, also to earlier builds.
+// Damaged copies are left as they are, and a sound one that turns up still mends the page.
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"shoal/internal/cluster"
+	"shoal/internal/fabric"
+)
+
+var errWrittenOff = fmt.Errorf("%w, and it has been written off", ErrDamaged)
+
+func (g group) tombstone() *header {
+	h := new(header)
+	copy(h[:], "lost")
+	binary.LittleEndian.PutUint32(h[20:], ^h.sum(g.m.ID, g.addr))
+	return h
+}
+
+func (g group) isTombstone(r replica) bool { return r.garbled && r.stored == *g.tombstone() }
+
+// scrubOrWriteOff is Scrub for a rebuild. After errWrittenOff, the members may become Full.
+func (s *Store) scrubOrWriteOff(ctx context.Context, a Addr) (*Page, error) {
+	page, err := s.Scrub(ctx, a)
+	if !errors.Is(err, ErrDamaged) {
+		return page, err
+	}
+	_, err = s.retryIn(ctx, a, func(g group) (*Page, error) { return nil, s.writeOff(g) })
+	return nil, err
+}
+
+// writeOff always fails: with errWrittenOff if it has done its work.
+func (s *Store) writeOff(g group) error {
+	// The end of the rebuild would give up the absentees, and a lost drive may yet be reopened.
+	if slices.ContainsFunc(g.Absent, g.m.MayReturn) {
+		return fmt.Errorf("%w; bring back the group's lost drive, or else replace or drain it", g.damaged())
+	}
+	replicas, err := s.survey(g)
+	if err != nil {
+		return err
+	}
+	if _, trust := g.restore(replicas); trust != unfounded || untouched(replicas) {
+		return g.damaged() // It has changed since the scrub, and the next rebuild will see to it.
+	}
+	if err := s.condemn(g, replicas); !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	// The copies that are not rotten are blank, or are known to lack acked updates.
+	var ops []cluster.Op
+	for i, r := range replicas {
+		if !r.rotten {
+			ops = append(ops, g.swap(i, &r.stored, []fabric.Patch{{Data: g.tombstone()[:]}, g.mark()}, nil))
+		}
+	}
+	if ops != nil {
+		s.session.Do(g.m, ops)
+	}
+	switch err := firstError(ops); {
+	case err == nil:
+		return fmt.Errorf("%v: %w", g.addr, errWrittenOff)
+	case errors.Is(err, fabric.ErrMismatch):
+		return errRaced
+	case errors.Is(err, fabric.ErrNoSpace):
+		return fmt.Errorf("%v: %w: %w", g.addr, ErrCramped, err)
+	default:
+		return err
+	}
+}
