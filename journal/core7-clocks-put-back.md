@@ -8,4 +8,8 @@
 
 **Test.** `internal/cluster`: `ASessionEndsWhenTheClocksGoFarBack`.
 
-**Cost.** Stamps from before the step lie in the future. By reading, until time has caught up with them they refuse any slow request that meets them, and its client must send it again.
+**Still open.** Stamps from before the step lie in the future. Until time has caught up with them, they refuse any request of over 350 ms that meets them, and its client must send it again.
+`internal/txn`: `ASlowRequestIsServedAfterTheClocksWerePutBack` shows that, and is marked as expected to fail.
+
+Such a stamp cannot just be ignored. A writer keeps the later of its own stamp and the old one, so it may hide that of a newer request, which a held one would then overwrite.
+Every writer would first have to replace stamps from the far future, in records and in extents, behind a new feature. That has not been tried: it would put promise 3 at risk for the sake of a refusal.

@@ -381,6 +381,9 @@ func (a *assessment) filling(id cluster.DriveID) bool {
 }
 
 func (a *assessment) judgeFrontends() {
+	if used := a.Map.NextSession; used > cluster.MaxSessionID/8 {
+		a.report(SessionsLow, Notice, "%d of the cluster's %d session numbers have been used", used-1, cluster.MaxSessionID)
+	}
 	var down []string
 	for _, p := range a.Peers {
 		if p.Tool {

@@ -48,6 +48,7 @@ const (
 	DriveRotted         Code = "DRIVE_ROTTED"
 	DriveDraining       Code = "DRIVE_DRAINING"
 	UpgradeUnfinished   Code = "UPGRADE_UNFINISHED"
+	SessionsLow         Code = "SESSIONS_LOW"
 )
 
 var nextSteps = map[Code]string{
@@ -81,6 +82,7 @@ var nextSteps = map[Code]string{
 	DriveRotted:         "The front-ends verify and mend all of it. If it rots again, retire it with 'shoal drain'.",
 	DriveDraining:       "'shoal drain' follows it to the end; with --cancel it keeps the drive.",
 	UpgradeUnfinished:   "Restart the other nodes with the new build, one at a time. Then run 'shoal upgrade'.",
+	SessionsLow:         "Stop whatever keeps restarting. Once they are gone nothing can join: read the runbook.",
 }
 
 // nextStepIfNeeded stands in for that of missing hardware without which something cannot be read.

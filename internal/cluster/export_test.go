@@ -22,3 +22,12 @@ func FillWithDeadSessions() Change {
 		return nil
 	}}
 }
+
+// UseUpSessionNumbers leaves the map as days of restarts in a loop do.
+func UseUpSessionNumbers() Change {
+	return Change{apply: func(_ *Session, d *draft) error {
+		d.NextSession = MaxSessionID + 1
+		d.Sessions = nil
+		return nil
+	}}
+}

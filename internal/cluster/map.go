@@ -17,7 +17,7 @@ import (
 const (
 	MaxEnclosures = 256
 	MaxSessions   = 1024 // live at once
-	maxSessionID  = 1<<24 - 1
+	MaxSessionID  = 1<<24 - 1
 )
 
 const (

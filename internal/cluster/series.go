@@ -39,7 +39,7 @@ func (s *Session) NextSeries(ctx context.Context) (Series, error) {
 			return nil, ErrEvicted
 		case base.Sessions[i].Series() > known:
 			return nil, nil // Another session has finished this one's proposal.
-		case base.NextSession > maxSessionID:
+		case base.NextSession > MaxSessionID:
 			return nil, errNoSeries
 		}
 		next := base.successor()

@@ -1,0 +1,38 @@
+package txn_test
+
+import (
+	"testing"
+	"time"
+
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/txn"
+	"shoal/test/openbug"
+	"shoal/test/stack"
+)
+
+// A record was written before the clocks were put back by an hour. Ten minutes later a slow request changes it.
+func TestASlowRequestIsServedAfterTheClocksWerePutBack(t *testing.T) {
+	openbug.Certain(t, "CORE7", "older than what it would replace")
+	for name, step := range map[string]time.Duration{"control: no step": 0, "an hour back": -time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+				writeSlowly := func() error {
+					f := join(w)
+					time.Sleep(time.Second)
+					request := f.NewRequest(txn.Arrival{Arrived: time.Now()})
+					time.Sleep(time.Second)
+					return f.Run(txn.WithRequest(f.ctx, request), func(tx *txn.Tx) error {
+						tx.Put([]byte("key"), number(1))
+						return nil
+					})
+				}
+				w.Must(writeSlowly())
+				for _, e := range w.Enclosures() {
+					e.SkewClock(step)
+				}
+				time.Sleep(10 * time.Minute)
+				w.Must(writeSlowly())
+			})
+		})
+	}
+}
