@@ -125,7 +125,10 @@ func (l Layers) FinishDrain(ctx context.Context, drives []cluster.DriveID, progr
 		if progress(total-left, total); left > 0 {
 			return false, nil
 		}
-		_, err = l.Session.Apply(ctx, cluster.Remove(drives...))
+		_, err = l.Session.Apply(ctx, cluster.RemoveIfUnusedSince(m, drives...))
+		if errors.Is(err, cluster.ErrUsedSince) {
+			return false, nil
+		}
 		return true, err
 	})
 }

@@ -77,6 +77,9 @@ func addEnclosure(servers []string, refill bool, replaced []DriveID) Change {
 		if len(slots) == 0 && e < 0 {
 			return refuse("enclosure at %s has no working drive", linkKey(servers))
 		}
+		if slot, found := d.brokenNewSlot(e, report); found && len(slots) == 0 && replaced == nil {
+			return refuse("drive %d of %s is new, and does not work: see the enclosure's log", slot, EnclosureID(e).Name())
+		}
 		// An earlier attempt may have raised the drives' epoch, by wiping slabs.
 		if err := checkBlank(link, report, slots, d.base.Epoch); err != nil {
 			return refuse("enclosure at %s: %w", linkKey(servers), err)
@@ -88,6 +91,17 @@ func addEnclosure(servers []string, refill bool, replaced []DriveID) Change {
 		d.spareSlabs()
 		return nil
 	}}
+}
+
+// brokenNewSlot finds a drive that an enclosure has lost, and that has never been in the map.
+func (d *draft) brokenNewSlot(enclosure int, report fabric.Report) (slot int, found bool) {
+	for slot, drive := range report.Drives {
+		isHere := func(x Drive) bool { return int(x.Enclosure) == enclosure && int(x.Slot) == slot }
+		if drive.Lost && !slices.ContainsFunc(d.Drives, isHere) {
+			return slot, true
+		}
+	}
+	return 0, false
 }
 
 // spareSlabs takes back groups that have just been added, while they leave too few slabs for heirs.
@@ -145,7 +159,11 @@ func Drain(drives ...DriveID) Change {
 func Undrain(drives ...DriveID) Change {
 	return Change{drives, func(_ *Session, d *draft) error {
 		for _, id := range drives {
-			d.Drives[id].Draining = false
+			drive := &d.Drives[id]
+			if drive.Draining && drive.State == Up {
+				drive.Since = d.seen.now // See RemoveIfUnusedSince.
+			}
+			drive.Draining = false
 		}
 		return nil
 	}}
@@ -177,6 +195,22 @@ func Remove(drives ...DriveID) Change {
 		}
 		return nil
 	}}
+}
+
+// ErrUsedSince means that a drive may have taken data since it was found to be empty.
+var ErrUsedSince = errors.New("the drive has been back in use")
+
+// RemoveIfUnusedSince is Remove for drives that were draining, and held no data, under an earlier
+// map. It fails with ErrUsedSince if the drain may have been cancelled and begun again since.
+func RemoveIfUnusedSince(checked *Map, drives ...DriveID) Change {
+	return Change{drives, func(_ *Session, d *draft) error {
+		for _, id := range drives {
+			if now := d.base.Drives[id]; now.State != Removed && !now.Since.Equal(checked.Drives[id].Since) {
+				return ErrUsedSince
+			}
+		}
+		return nil
+	}}.Then(Remove(drives...))
 }
 
 // DeclareLost says that drives which do not answer will not come back, so that
@@ -230,6 +264,9 @@ func (s *Session) Preview(ctx context.Context, c Change) (*Preview, error) {
 		return nil, err
 	}
 	next, err := c.plan(s, base, s.observeAfresh(ctx, base))
+	if s.isOutdatedRefusal(ctx, base, err) {
+		return s.Preview(ctx, c)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -243,10 +280,27 @@ func (s *Session) Preview(ctx context.Context, c Change) (*Preview, error) {
 // Apply makes a change, and returns a map that has it. The front-ends then move
 // whatever must move.
 func (s *Session) Apply(ctx context.Context, c Change) (*Map, error) {
-	m, err := s.rearrange(ctx, func(base *Map, o observations) (*Map, error) { return c.plan(s, base, o) })
+	var planned *Map
+	m, err := s.rearrange(ctx, func(base *Map, o observations) (*Map, error) {
+		planned = base
+		return c.plan(s, base, o)
+	})
+	if s.isOutdatedRefusal(ctx, planned, err) {
+		return s.Apply(ctx, c)
+	}
 	if err != nil {
 		return nil, err
 	}
 	s.mendSignposts(m)
 	return m, nil
+}
+
+// isOutdatedRefusal reports whether drives were found to hold a cluster, and have perhaps
+// just been added to this one. The refusal would tell the operator to empty them.
+func (s *Session) isOutdatedRefusal(ctx context.Context, base *Map, err error) bool {
+	if base == nil || !errors.Is(err, ErrFormatted) {
+		return false
+	}
+	latest, err := s.Refresh(ctx)
+	return err == nil && len(latest.Drives) > len(base.Drives)
 }

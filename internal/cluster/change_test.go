@@ -9,6 +9,7 @@ import (
 	"time"
 
 	. "shoal/internal/cluster"
+	"shoal/internal/fabric"
 )
 
 func (s *scene) apply(tool *Session, c Change) *Map {
@@ -101,6 +102,47 @@ func TestChangesThatBreakAPromiseAreRefused(t *testing.T) {
 		if s.apply(tool, Undrain(0)).Drives[0].Draining {
 			s.Error("the drive is still draining")
 		}
+	})
+}
+
+func TestADrainThatWasCancelledMeanwhileIsNotTakenForDone(t *testing.T) {
+	play(t, 2, func(s *scene) {
+		tool := s.Observe(s.T)
+		s.apply(tool, Drain(0))
+		checked := s.settle(s.sessions[0])
+		s.apply(tool, Undrain(0))
+		s.apply(tool, Drain(0))
+		checkedAgain := s.settle(s.sessions[0])
+		if _, err := tool.Apply(s.Context(), RemoveIfUnusedSince(checked, 0)); !errors.Is(err, ErrUsedSince) {
+			s.Errorf("the drive may have taken data since it was found empty, and its removal gave %v", err)
+		}
+		s.apply(tool, RemoveIfUnusedSince(checkedAgain, 0))
+	})
+}
+
+func TestAGrowthThatAnotherOvertakesDoesNotCallItsDrivesForeign(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		host, growth := s.NewHost(), AddEnclosure(s.AddEnclosure().Addresses())
+		tool, err := s.JoinFrom(s.Context(), s.T, host, Options{Observer: true})
+		s.must(err)
+		paused := host.PauseBefore(func(enclosure int, _ *fabric.Op) bool { return enclosure == 4 })
+		outcome := make(chan error)
+		go func() {
+			_, err := tool.Apply(s.Context(), growth)
+			outcome <- err
+		}()
+		<-paused
+		s.apply(s.Observe(s.T), growth)
+		s.settle(s.sessions[0])
+		host.Resume()
+		s.must(<-outcome)
+	})
+}
+
+func TestAGrowthOntoADriveThatDoesNotWorkIsRefused(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		s.Enclosure(0).AddDrive().Lose()
+		s.refused(s.Observe(s.T), AddEnclosure(s.Enclosure(0).Addresses()), "does not work")
 	})
 }
 

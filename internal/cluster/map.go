@@ -71,7 +71,7 @@ type Drive struct {
 	Slot      uint8
 	Owner     uint64     // what the device in Slot must say of itself: see owner.go
 	State     DriveState `json:",omitzero"`
-	Since     time.Time  `json:",omitzero"` // when State last changed
+	Since     time.Time  `json:",omitzero"` // when State last changed, or a drain was cancelled
 	Draining  bool       `json:",omitzero"` // serves, but is being emptied and takes nothing new
 	// Misplaced drives are Lost only because the devices have been mixed up. Their
 	// contents are rebuilt elsewhere, and what cannot be is waited for.

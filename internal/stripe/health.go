@@ -58,8 +58,10 @@ func (s *Store) Health(ctx context.Context) (Health, error) {
 	m, now := s.session.Map(), s.session.Now()
 	h := Health{DriveBytes: make([]int64, len(m.Drives))}
 	for t := range tier(tiers) {
+		metUnknownDrive := false
 		_, err := s.space.scan(ctx, t.everyArena(m.Layout), func(seg *segment) {
 			if !seg.knownTo(m) {
+				metUnknownDrive = true
 				return
 			}
 			for _, p := range seg.places() {
@@ -69,6 +71,15 @@ func (s *Store) Health(ctx context.Context) (Health, error) {
 		})
 		if err != nil {
 			return Health{}, err
+		}
+		// Drives were added during the scan. A segment that has begun to move there still
+		// has strips on the old ones, and a drain must not take those for empty.
+		if metUnknownDrive {
+			if latest, err := s.session.Refresh(ctx); err != nil {
+				return Health{}, err
+			} else if len(latest.Drives) > len(m.Drives) {
+				return s.Health(ctx)
+			}
 		}
 	}
 	return h, nil

@@ -14,8 +14,10 @@ import (
 	"shoal/internal/admin"
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric/sim"
 	"shoal/internal/frontend"
 	"shoal/internal/fs"
+	"shoal/internal/stripe"
 	"shoal/test/stack"
 )
 
@@ -275,6 +277,37 @@ func TestASmallerReplacementDriveIsRebuilt(t *testing.T) {
 		}
 		s.awaitHealth()
 		s.Must(s.readBack())
+	})
+}
+
+// A drain takes a scan that finds nothing on its drives for proof that they are empty.
+func TestAScanThatAGrowthOvertakesMissesNoSegment(t *testing.T) {
+	operate(t, clustertest.Options{}, func(s *site) {
+		host := s.NewHost()
+		tool, err := frontend.Open(s.Context(), host, cluster.Options{Seeds: s.seeds(), Observer: true, Tool: true}, 1<<20)
+		s.Must(err)
+		defer tool.Close()
+		paused := host.PauseBefore(sim.Nth(1))
+		scanned := make(chan stripe.Health)
+		go func() {
+			health, err := tool.Layers().Data.Health(s.Context())
+			if err != nil {
+				s.Error(err)
+			}
+			scanned <- health
+		}()
+		<-paused
+		_, err = s.frontend.Session.Apply(s.Context(), cluster.AddEnclosure(s.AddEnclosure().Addresses()))
+		s.Must(err)
+		s.store(100, 1<<20)
+		time.Sleep(time.Minute)
+		s.frontend.Host.Kill()
+		host.Resume()
+		overtaken := <-scanned
+		fresh, err := tool.Layers().Data.Health(s.Context())
+		if s.Must(err); !slices.Equal(overtaken.DriveBytes, fresh.DriveBytes) {
+			s.Errorf("the drives hold %v, and the scan found %v", fresh.DriveBytes, overtaken.DriveBytes)
+		}
 	})
 }
 
