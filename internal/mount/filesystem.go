@@ -38,10 +38,11 @@ type fileSystem struct {
 	// bypass its pages. Linux can since 6.6.
 	mapsDirectFiles bool
 
-	root  *node
-	files handleTable[*openFile]
-	dirs  handleTable[*openDir]
-	early earlyLookups
+	root    *node
+	files   handleTable[*openFile]
+	dirs    handleTable[*openDir]
+	early   earlyLookups
+	reopens reopens
 	// transfers counts the reads, writes and last closes that are being served.
 	transfers atomic.Int64
 
@@ -75,6 +76,7 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		writeBudget:   memory.NewBudget(o.Memory / 2),
 		nodes:         map[uint64]*node{},
 		unlinked:      map[hiddenName]*node{},
+		reopens:       reopens{byThread: map[uint32]*reopen{}},
 		unlinkedDirs:  map[string]*hiddenFile{},
 	}
 	fs.locks = locks.New(frontends, self, fs.isBacklogged, o.Logger)
@@ -106,6 +108,7 @@ func (fs *fileSystem) close() {
 	for _, f := range fs.files.removeAll() {
 		fs.release(ctx, f)
 	}
+	fs.endAllReopens()
 	fs.locks.Close(ctx)
 }
 

@@ -16,11 +16,17 @@ const permissionBits = 0o7777
 func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	r := fs.begin(cancel, in)
 	defer r.end()
-	found, askedAt, err := r.lookup(name)
-	if err == nil {
-		_, err = r.enter(name, found, askedAt, out)
+	for {
+		found, askedAt, err := r.lookup(name)
+		if err != nil {
+			return fs.status(err)
+		}
+		n, err := r.enter(name, found, askedAt, out)
+		if err != nil || n.kind != nfsclient.Regular || !fs.isReopening(in.Pid) || fs.keepForReopen(in.Pid, n) {
+			return fs.status(err)
+		}
+		fs.forget(n, 1)
 	}
-	return fs.status(err)
 }
 
 func (fs *fileSystem) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {

@@ -43,12 +43,18 @@ type openFile struct {
 func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
+	var err error
 	if exportMayRefuse(r.node, r.caller.Uid, in.Flags) {
-		if err := r.checkAccess(r.node, in.Flags); err != nil {
-			return fs.status(err)
-		}
+		err = r.checkAccess(r.node, in.Flags)
 	}
-	return fs.status(r.open(r.node, in.Flags, out))
+	if err == nil {
+		err = r.open(r.node, in.Flags, out)
+	}
+	fs.endReopen(in.Pid)
+	if errors.Is(err, nfsclient.ErrStale) {
+		fs.expectReopen(in.Pid)
+	}
+	return fs.status(err)
 }
 
 // exportMayRefuse reports whether the cluster may refuse an open that the kernel has
@@ -81,13 +87,10 @@ func (r *request) checkAccess(n *node, flags uint32) error {
 // open fails with ErrStale if the file is gone, and the kernel then looks up its name again.
 func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 	fs := r.fs
-	n.naming.Lock()
-	defer n.naming.Unlock()
-	if n.isGone() && flags&syscall.O_CREAT == 0 { // A create must not be made twice.
+	isCreate := flags&syscall.O_CREAT != 0 // A create must not be made twice.
+	if !fs.noteOpened(n, isCreate) {
 		return nfsclient.ErrStale
 	}
-	n.opens++
-	fs.retainIfKnown(n.ino)
 
 	f := &openFile{node: n, cred: r.credential(), writable: isWritable(flags), opened: n.writes.Mark()}
 	f.readable = flags&syscall.O_ACCMODE != syscall.O_WRONLY
@@ -257,7 +260,6 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 	n := f.node
 	f.isReleased.Store(true)
-	defer fs.forget(n, 1)
 	fs.locks.Release(f.lockable)
 	defer fs.locks.Forget(f.lockable)
 	f.reads.Drop()
@@ -267,6 +269,24 @@ func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 			fs.logger.Warn("some writes to a file were lost", "inode", n.ino, "error", err)
 		}
 	}
+	fs.noteClosed(ctx, n)
+}
+
+// noteOpened keeps a file, even without a name, until noteClosed. It returns false, and does
+// nothing, if the file has gone and that matters.
+func (fs *fileSystem) noteOpened(n *node, evenIfGone bool) bool {
+	n.naming.Lock()
+	defer n.naming.Unlock()
+	if n.isGone() && !evenIfGone {
+		return false
+	}
+	n.opens++
+	fs.retainIfKnown(n.ino)
+	return true
+}
+
+func (fs *fileSystem) noteClosed(ctx context.Context, n *node) {
+	defer fs.forget(n, 1)
 	n.naming.Lock()
 	defer n.naming.Unlock()
 	n.opens--

@@ -8,8 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 	"unsafe"
@@ -75,34 +73,6 @@ func TestSendfileIsSoonCurrentAmongManyOpenFiles(t *testing.T) {
 	}
 	if old > 0 {
 		t.Errorf("%d files are still old", old)
-	}
-}
-
-func TestAnOpenOutlivesManyRenamesInARow(t *testing.T) {
-	openbug.OnRequest(t, "USER4", `open \S+: stale file handle`)
-	s, _ := newDistantScene(t)
-	s.write(s.there+"/file", nil)
-	s.check(os.Mkdir(s.there+"/drafts", 0o755))
-	const drafts = 1000
-	for i := range drafts {
-		s.write(fmt.Sprint(s.there, "/drafts/", i), nil)
-	}
-	var isStopping atomic.Bool
-	var readers sync.WaitGroup
-	defer readers.Wait()
-	defer isStopping.Store(true)
-	for range 8 {
-		readers.Go(func() {
-			for !isStopping.Load() {
-				if _, err := os.ReadFile(s.there + "/file"); err != nil {
-					t.Error(err)
-					return
-				}
-			}
-		})
-	}
-	for i := 0; i < drafts && !t.Failed(); i++ {
-		s.check(os.Rename(fmt.Sprint(s.there, "/drafts/", i), s.there+"/file"))
 	}
 }
 

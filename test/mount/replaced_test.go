@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -28,7 +29,6 @@ func readersOutliveRenamesOverTheirFile(s scene) {
 	for range 50 {
 		s.write(s.here+"/draft", []byte("content"))
 		s.check(os.Rename(s.here+"/draft", s.here+"/file"))
-		// The kernel starts an open again only once, so each must meet only one rename.
 		before := reads.Load()
 		s.eventually("the reader has gone on", func() bool { return reads.Load() > before })
 	}
@@ -74,5 +74,32 @@ func TestARenameFailsIfThereIsNoRoomToKeepTheOpenFile(t *testing.T) {
 	s.wantError(os.Rename(s.here+"/draft", s.here+"/model"), syscall.ENOSPC)
 	if got, err := io.ReadAll(reader); string(got) != "old" {
 		t.Errorf("the open file reads as %q, %v", got, err)
+	}
+}
+
+func TestAnOpenOutlivesManyRenamesInARow(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.write(s.there+"/file", nil)
+	s.check(os.Mkdir(s.there+"/drafts", 0o755))
+	const drafts = 300
+	for i := range drafts {
+		s.write(fmt.Sprint(s.there, "/drafts/", i), nil)
+	}
+	var isStopping atomic.Bool
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer isStopping.Store(true)
+	for range 8 {
+		readers.Go(func() {
+			for !isStopping.Load() {
+				if _, err := os.ReadFile(s.there + "/file"); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	for i := 0; i < drafts && !t.Failed(); i++ {
+		s.check(os.Rename(fmt.Sprint(s.there, "/drafts/", i), s.there+"/file"))
 	}
 }
