@@ -4,10 +4,9 @@
 
 **Cause.** A short read of its pages lowers the kernel's size. The mount did not know, and so saw no need to raise it. Nothing lowers that size at a lock.
 
-**Fix.** The mount follows the kernel's size down after a short read.
+**Fix.** The mount keeps bounds on the kernel's size, and a short read lowers the lower one. FUSE has no notice that lowers a size. So when a lock, a `stat` or the mount's own check finds that an open file has shrunk,
+the mount [forces a stat](app1-kernel-ignores-a-stat.md) through the descriptor of a program that has it open.
 
-**What remains.** The position. FUSE has no notice that lowers a size, and the mount has no path by which to `stat` the file itself.
+**Tests.** `test/mount`: `SendfileFollowsAFileThatShrankAndGrew` and `AnAppendUnderALockTellsWhereItWentAfterATruncation`.
 
-**Test.** `test/mount`: `SendfileFollowsAFileThatShrankAndGrew`. `AnAppendUnderALockTellsWhereItWentAfterATruncation` is expected to fail.
-
-**Cost.** No call is added, but the raise that was missing.
+**Cost.** A process is started each time that another machine truncates a file which is open here. Not measured.

@@ -10,4 +10,4 @@
 
 **Test.** `test/mount`: `AProgramKeepsItsMappedPagesWhenTheFileIsRemovedElsewhere`.
 
-**Cost.** A file that is overwritten with its size and mtime kept, and removed before the next check, keeps its old pages as in MOUNT8.
+**Cost.** A file that is overwritten with its size and mtime kept, and removed before the next check, keeps its old pages until a `stat`.

@@ -13,7 +13,7 @@ An append that is slower than its rivals would lose that race for ever. So a fro
 
 A front-end of an earlier build refuses the offset, as does a cluster without `write-receipts`. The mount then does as the first fix did. If an earlier copy had no answer, it fails with EIO instead.
 
-When a lock is granted on a file that is open for appending, the mount raises the kernel's size, by storing the file's last byte in its pages. Without a lock the position is [USER3](user3-position-after-an-append.md).
+When a lock is granted on a file that is open for appending, the mount tells the kernel its size. Without a lock the position is [USER3](user3-position-after-an-append.md).
 
 **Tests.** `test/mount`: `AppendsThatOverlapAreAllKept`, `AnAppendWhoseReplyIsLostIsMadeOnce`, `MachinesThatAppendInTurnLoseNothing` and `AnAppendUnderALockTellsWhereItWent`.
 `internal/fs`: `APausedAppendOverwritesNoOther`, `AResentAppendTakesEffectOnce`, `APausedAppendLeavesNoHoleInATruncatedFile` and `ASlowAppendGetsItsTurnAmongQuickOnes`.

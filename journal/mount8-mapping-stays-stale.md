@@ -4,8 +4,9 @@
 
 **Cause.** Only the kernel dropped pages at a `stat`, and it compares the size and the mtime, not the ctime.
 
-**Fix.** The mount remembers what it last told the kernel, and drops the pages before it answers a `stat` in which only the ctime has moved. The kernel discards such an answer's attributes, so if an `fstat` also brings a new mode, owner or link count, the pages go at the next one.
+**Fix.** Before it answers a `stat` of an open file whose ctime has moved, the mount drops the pages itself. A first fix did so only if the reply had no other news, since the kernel then ignores the reply.
+Now [nothing depends on that reply](app1-kernel-ignores-a-stat.md), so a new mode, owner or link count makes no difference.
 
-**Test.** `test/mount`: `AMappingIsCurrentAfterAStat`.
+**Tests.** `test/mount`: `AMappingIsCurrentAfterAStat` and `AMappingIsCurrentAfterAStatThatFindsANewMode`.
 
 **Cost.** A `chmod`, a `link` or a `rename` of a file now costs its cached pages too.

@@ -6,9 +6,12 @@
 
 **Fix.** Without `cache`, the mount checks each file that is open for reading every second. If it has changed, the kernel's size is raised and its pages are dropped. Taking a lock raises the size too.
 
-**What remains.** A mount checks 64 files a second, so with more than that open and idle, a change takes longer to show. It does not check a file while it is itself writing it. The mount cannot tell `sendfile` from `mmap`,
-nor see a call that the kernel answers alone, and without a bound 4,000 clients with many files open would use up the cluster.
+That fix checked only 64 files a second, and none that this mount was writing. Now one call has the attributes of 256 files (`ATTRS` in `internal/nfs/frontends.go`), and every open file is checked every second.
+Nothing but asking can help, since the kernel answers a `sendfile` at the end of the file, or from its pages, without a call to the mount.
 
-**Test.** `test/mount`: `SendfileSeesWhatWasAckedElsewhere`.
+A file that has lost its last name, and has its old size and mtime, [keeps its pages](fuse7-pages-of-a-removed-file.md). Towards a front-end of an earlier build, the mount checks 64 files a second as before.
 
-**Cost.** Up to 64 GETATTRs a second from each mount, and one for each lock that is granted. A mapping is read again after any change to its file, also one that this mount made. Not measured.
+**Tests.** `test/mount`: `SendfileSeesWhatWasAckedElsewhere`, `SendfileIsSoonCurrentAmongManyOpenFiles` and `SendfileFollowsAFileThatThisMountKeepsWriting`. `internal/nfs`: `TheAttributesOfManyFilesComeInOneCall`.
+
+**Cost.** The cluster reads the inode of every open file of every mount once a second, with no bound but that each mount has one such call at a time. 4,000 mounts with 1,000 open files each would ask for 4 million a second, in 16,000 calls,
+so mount a corpus with `cache`, which checks nothing. A file that is open for reading and is being written is flushed every second, and its mapping is read again. Not measured at scale.

@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newUpCommand(),
 		newMountCommand(),
+		newStatForMountCommand(),
 		newEnclosureCommand(),
 		newServerCommand(),
 		newFormatCommand(),

@@ -30,6 +30,8 @@ const (
 	// on descriptor 3 how mounting went.
 	backgroundVariable = "SHOAL_MOUNT_IN_BACKGROUND"
 	mountedReport      = "mounted"
+	// statForMount is a command that only a mount runs.
+	statForMount = "stat-for-mount"
 
 	mountHeapHeadroom = 32 << 20
 )
@@ -58,7 +60,7 @@ type mountFlags struct {
 }
 
 func newMountCommand() *cobra.Command {
-	o := mountFlags{Options: mount.Options{Memory: mount.DefaultMemory}}
+	o := mountFlags{Options: mount.Options{Memory: mount.DefaultMemory, StatCommand: []string{"/proc/self/exe", statForMount}}}
 	cmd := &cobra.Command{
 		Use:   "mount nfs://HOST:PORT/PATH DIR",
 		Short: "Mount a directory through all the front-ends",
@@ -100,6 +102,16 @@ For /etc/fstab, link /sbin/mount.shoal to this program, and write:
 		f.MarkHidden(name)
 	}
 	return cmd
+}
+
+func newStatForMountCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    statForMount + " PATH",
+		Short:  "Have the kernel ask a mount for a file's attributes",
+		Hidden: true,
+		Args:   wantArgs(1, 1),
+		RunE:   func(_ *cobra.Command, args []string) error { return mount.Stat(args[0]) },
+	}
 }
 
 // commandLine returns the program's arguments. Run as a mount helper, it is "shoal mount".

@@ -30,10 +30,9 @@ var typeBits = map[nfsclient.FileType]uint32{
 func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
+	askedAt := time.Now()
 	attr, err := r.currentAttr()
-	if err == nil && r.node.needsPagesDropped(attr) {
-		err = fs.dropPages(r.ctx, r.node)
-	}
+	r.node.noteTold(attr, askedAt)
 	fs.fillAttr(r.node, attr, &out.Attr)
 	out.SetTimeout(fs.timeoutOf(r.node))
 	return fs.status(err)
@@ -43,7 +42,7 @@ func (r *request) currentAttr() (nfsclient.Attr, error) {
 	if r.node.kind == nfsclient.Directory {
 		return r.directoryAttr()
 	}
-	attr, err := r.fs.refresh(r.ctx, r.node)
+	attr, err := r.fs.refreshKernel(r.ctx, r.node, r.caller.Pid, true)
 	if errors.Is(err, nfsclient.ErrStale) {
 		// Another client has removed or replaced the file, perhaps since this very stat
 		// looked up its name. A local file system would show it with no links.
@@ -94,6 +93,13 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		r.file = f.lockable
 	}
 	attr, err := r.setAttr(r.node, change)
+	if err == nil && attr.Type == nfsclient.Regular {
+		r.node.awaitRaise()
+		r.node.editKernelView(func(k *kernelView) { // This is the one reply that the kernel never ignores.
+			k.noteTaken(attr, time.Now())
+			k.noteReaches(attr.Size)
+		})
+	}
 	fs.fillAttr(r.node, attr, &out.Attr)
 	out.SetTimeout(fs.timeoutOf(r.node))
 	return fs.status(err)
@@ -142,7 +148,6 @@ func wireTime(seconds int64, nanoseconds uint32) *nfsclient.Time {
 
 func (fs *fileSystem) fillAttr(n *node, a nfsclient.Attr, out *fuse.Attr) {
 	const sectorSize = 512
-	n.noteTold(a)
 	*out = fuse.Attr{
 		Ino: a.FileID, Size: a.Size, Blocks: a.Used / sectorSize, Blksize: preferredTransfer,
 		Mode: typeBits[a.Type] | a.Mode, Nlink: a.Links, Owner: fuse.Owner{Uid: a.UID, Gid: a.GID},
@@ -157,38 +162,15 @@ func (fs *fileSystem) fillAttr(n *node, a nfsclient.Attr, out *fuse.Attr) {
 	}
 }
 
-func (n *node) noteTold(a nfsclient.Attr) {
-	if a.Type == 0 {
-		return // The call has failed.
+// noteTold takes it that the kernel heeds a reply about a file that is not open. See kernel.go.
+func (n *node) noteTold(a nfsclient.Attr, askedAt time.Time) {
+	switch {
+	case a.Type == 0: // The call has failed.
+	case n.opens.Load() == 0:
+		n.editKernelView(func(k *kernelView) { k.noteTaken(a, askedAt) })
+	default:
+		n.editKernelView(func(k *kernelView) { k.noteOffered(a.Size, askedAt) })
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.mayHaveOldPages = n.mayHaveOldPages || changedUnseen(n.told, a)
-	n.told = a
-}
-
-// changedUnseen reports whether a file may have other bytes without the kernel's noticing. That
-// compares only the size and the mtime, which programs such as rsync set back.
-func changedUnseen(told, now nfsclient.Attr) bool {
-	return now.Type == nfsclient.Regular && now.Size == told.Size && now.Mtime == told.Mtime && now.Ctime != told.Ctime
-}
-
-// needsPagesDropped is for a stat that is about to be answered with a. If it returns true,
-// the caller must drop the pages first.
-//
-// The kernel then discards that answer's attributes. So if they bring any other news, the
-// pages wait for the next stat.
-func (n *node) needsPagesDropped(a nfsclient.Attr) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	told := n.told
-	hasOtherNews := a.Size != told.Size || a.Mode != told.Mode || a.UID != told.UID || a.GID != told.GID || a.Links != told.Links
-	if hasOtherNews || !(n.mayHaveOldPages || changedUnseen(told, a)) {
-		return false
-	}
-	n.mayHaveOldPages = false
-	n.told.Ctime = a.Ctime
-	return true
 }
 
 func (fs *fileSystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {

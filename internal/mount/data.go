@@ -30,16 +30,13 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	if isForPages(in) {
 		r.node.hasPages.Store(true)
 	}
-	sizeBefore := r.node.sizeInKernel()
+	askedAt := time.Now()
 	n, err := fs.read(r.ctx, fs.files.get(in.Fh), in.Flags, int64(in.Offset), buffer[:in.Size])
 	if err != nil {
 		return nil, fs.status(err)
 	}
 	if isForPages(in) {
-		r.node.notePagesRead(int64(in.Offset), int64(in.Size), int64(in.Offset)+int64(n))
-		if n < int(in.Size) {
-			r.node.noteShortRead(in.Offset+uint64(n), sizeBefore)
-		}
+		r.node.notePagesRead(int64(in.Offset), int64(in.Size), buffer[:n], askedAt)
 	}
 	return fuse.ReadResultData(buffer[:n]), fuse.OK
 }
@@ -119,9 +116,23 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, in *fuse.WriteIn, 
 	} else {
 		err = fs.store(ctx, f, cred, process, offset, data, in.WriteFlags&fuse.WRITE_CACHE != 0)
 	}
-	f.node.noteKernelWrote(in.Offset + uint64(len(data)))
 	if err == nil && mustSync {
-		return f.sync(ctx)
+		err = f.sync(ctx)
+	}
+	if err == nil && in.WriteFlags&fuse.WRITE_CACHE == 0 {
+		f.endWrite(ctx, in.Pid, in.Offset+uint64(len(data)))
 	}
 	return err
+}
+
+// endWrite comes just before a program's write is answered, and the kernel raises its size to end.
+func (f *openFile) endWrite(ctx context.Context, thread uint32, end uint64) {
+	n := f.node
+	n.lastWriter.Store(thread)
+	if f.isDirect {
+		n.awaitForcedStat(ctx)
+	} else {
+		n.hasPages.Store(true) // It holds the locks of some, which a stat may need.
+	}
+	n.editKernelView(func(k *kernelView) { k.noteReaches(end) })
 }

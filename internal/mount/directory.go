@@ -66,7 +66,7 @@ func (fs *fileSystem) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *
 		}
 		n := fs.retain(e.Handle, e.Attr, r.node.affinityOf(e.Name))
 		n.observe(e.Attr, askedAt)
-		fs.fillEntry(n, e.Attr, entry)
+		fs.fillEntry(n, e.Attr, askedAt, entry)
 		return true
 	}))
 }

@@ -28,7 +28,9 @@ type fileSystem struct {
 	// How long the kernel may keep what it is told of files, and of directories.
 	cache, dirCache time.Duration
 	// self is who the mount acts as in calls that need no rights.
-	self nfsclient.Cred
+	self        nfsclient.Cred
+	statCommand []string
+	device      atomic.Uint64 // 0 until it is mounted
 
 	readBudget, writeBudget *memory.Budget
 
@@ -72,6 +74,7 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		cache:         o.Cache,
 		dirCache:      max(o.Cache, o.DirCache),
 		self:          self,
+		statCommand:   o.StatCommand,
 		readBudget:    memory.NewBudget(o.Memory / 2),
 		writeBudget:   memory.NewBudget(o.Memory / 2),
 		nodes:         map[uint64]*node{},

@@ -100,20 +100,11 @@ func (r *request) setLock(f *openFile, want locks.Request) error {
 	if err := fs.locks.Lock(r.ctx, want); err != nil {
 		return err
 	}
-	if f.appends || fs.cache == 0 {
-		fs.raiseKernelSize(r.ctx, f)
-	}
-	if fs.cache == 0 || f.appends {
-		f.node.dropReadAhead()
-		return fs.dropPages(r.ctx, f.node)
-	}
 	// Every reader of an HDF5 corpus takes a lock, which must not empty a cache that is current.
-	attr, err := fs.refresh(r.ctx, f.node)
-	hasGrown := attr.Size > f.node.sizeInKernel()
-	if hasGrown {
-		fs.raiseKernelSize(r.ctx, f)
+	if fs.cache == 0 {
+		f.node.dropReadAhead()
 	}
-	if err != nil || !f.node.pagesAreCurrent() || hasGrown {
+	if _, err := fs.refreshKernel(r.ctx, f.node, r.caller.Pid, false); err != nil {
 		return fs.dropPages(r.ctx, f.node)
 	}
 	fs.dropAttributes(f.node) // The kernel's size may be older than its pages.

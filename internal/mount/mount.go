@@ -10,7 +10,7 @@
 //   - Read-ahead belongs to one open file. It is dropped when this mount writes the
 //     file, or learns that another has, and is checked after readAheadTrust.
 //   - The kernel's pages exist only for mmap and sendfile. They are dropped by each
-//     open, and when the file is found to have changed. See pages.go.
+//     open, and when the file is found to have changed. See kernel.go and pages.go.
 //
 // It uses go-fuse's raw interface. The cluster's inode numbers are never reused, so
 // they serve as the kernel's node ids, and the mount needs no tree of names.
@@ -62,7 +62,9 @@ type Options struct {
 	Memory int64
 	// KernelOptions are such as "ro" and "noexec".
 	KernelOptions []string
-	Logger        *slog.Logger
+	// StatCommand, with a path added, starts a process that calls Stat. See forcestat.go.
+	StatCommand []string
+	Logger      *slog.Logger
 }
 
 // A Mount is a file system that is being served.
@@ -106,6 +108,7 @@ func Start(ctx context.Context, o Options) (*Mount, error) {
 	device, err := deviceOf(o.Dir)
 	if err == nil {
 		m.device = device
+		fs.device.Store(device)
 		fs.locks.SetDevice(device)
 		err = raiseKernelReadAhead(device)
 	}

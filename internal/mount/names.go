@@ -98,15 +98,19 @@ func (r *request) enter(name string, object nfsclient.Object, askedAt time.Time,
 			return nil, err
 		}
 	}
-	r.fs.fillEntry(n, attr, out)
+	r.fs.fillEntry(n, attr, askedAt, out)
 	return n, nil
 }
 
-func (fs *fileSystem) fillEntry(n *node, attr nfsclient.Attr, out *fuse.EntryOut) {
+func (fs *fileSystem) fillEntry(n *node, attr nfsclient.Attr, askedAt time.Time, out *fuse.EntryOut) {
+	n.noteTold(attr, askedAt)
 	out.NodeId = n.id
 	fs.fillAttr(n, attr, &out.Attr)
 	out.SetEntryTimeout(fs.timeoutOf(n))
-	out.SetAttrTimeout(fs.timeoutOf(n))
+	// If an open file has changed, a stat must go on to GetAttr, which brings the kernel up to date.
+	if n.opens.Load() == 0 || n.pagesAreCurrent() {
+		out.SetAttrTimeout(fs.timeoutOf(n))
+	}
 }
 
 func (fs *fileSystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {

@@ -30,28 +30,30 @@ type node struct {
 
 	// naming is held while a file is opened or closed, or loses a name.
 	naming sync.Mutex
-	opens  int
-	hidden *hiddenFile // if it has been unlinked while open
+	opens  atomic.Int32 // may be read without it
+	hidden *hiddenFile  // if it has been unlinked while open
 
 	// hasPages says that the kernel has read some of its pages, since it was last open nowhere.
 	hasPages atomic.Bool
 	// storing is held while bytes are patched and given to write-behind. See pages.go.
 	storing *semaphore.Weighted
+	// raising is held by raiseKernelSize, and forcing by forceStat.
+	raising, forcing *semaphore.Weighted
+	// lastWriter is a thread that has had the file open.
+	lastWriter atomic.Uint32
+	// isBeingUpdated is for watchOpenFiles.
+	isBeingUpdated atomic.Bool
 
 	mu      sync.Mutex
 	patches []*patch       // the earliest first
 	attr    nfsclient.Attr // the latest that the cluster has told
 	askedAt time.Time      // when that was asked for
+	toldAt  time.Time      // and when it came
 	// paddings go by the number of their page. See padding.go.
 	paddings map[int64]*padding
-	// told is what the kernel last heard, with the size raised by its own writes since.
-	told nfsclient.Attr
-	// mayHaveOldPages says that it has been told of a change that it does not take for a write.
-	mayHaveOldPages bool
+	kernel   kernelView
 	// generation changes whenever the file's bytes may have.
 	generation uint64
-	// pagesGeneration is the generation in which the kernel last dropped its pages.
-	pagesGeneration uint64
 	// goneAt is when it was found to have been removed, unless it has been seen since.
 	goneAt time.Time
 	// lostNameAt is when this mount last removed or replaced a name in it.
@@ -86,6 +88,9 @@ func (fs *fileSystem) retain(handle nfsclient.Handle, attr nfsclient.Attr, affin
 		n = &node{id: attr.FileID, ino: attr.FileID, kind: attr.Type, handle: bytes.Clone(handle), affinity: affinity, attr: attr, generation: 1}
 		if attr.Type == nfsclient.Regular {
 			n.storing = semaphore.NewWeighted(1)
+			n.raising = semaphore.NewWeighted(1)
+			n.forcing = semaphore.NewWeighted(1)
+			n.kernel = kernelView{minSize: attr.Size, maxSize: attr.Size, rights: rightsOf(attr)}
 			n.writes = writebehind.New(writebehind.Options{Pool: fs.pool, Budget: fs.writeBudget, Handle: n.handle, Affinity: affinity})
 		}
 		fs.nodes[n.ino] = n
@@ -126,12 +131,18 @@ func (n *node) observe(attr nfsclient.Attr, askedAt time.Time) {
 	if attr.Size != n.attr.Size || attr.Mtime != n.attr.Mtime || attr.Ctime != n.attr.Ctime {
 		n.generation++
 	}
-	n.attr = attr
-	n.askedAt = askedAt
+	isOvertaken := askedAt.Before(n.toldAt) && isEarlier(attr.Ctime, n.attr.Ctime)
+	if !isOvertaken {
+		n.attr = attr
+		n.askedAt = askedAt
+		n.toldAt = time.Now()
+	}
 	if askedAt.After(n.goneAt) {
 		n.goneAt = time.Time{} // It was moved just before its old name was removed.
 	}
 }
+
+func isEarlier(a, b nfsclient.Time) bool { return a.Sec < b.Sec || (a.Sec == b.Sec && a.Nsec < b.Nsec) }
 
 // latest returns what the cluster last told of the node.
 func (n *node) latest() (attr nfsclient.Attr, askedAt time.Time, generation uint64) {

@@ -48,6 +48,9 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 		err = r.checkAccess(r.node, in.Flags)
 	}
 	if err == nil {
+		err = fs.showChanges(r.ctx, r.node)
+	}
+	if err == nil {
 		err = r.open(r.node, in.Flags, out)
 	}
 	fs.endReopen(in.Pid)
@@ -114,25 +117,12 @@ func (fs *fileSystem) pageFlags(f *openFile) uint32 {
 		}
 		return 0
 	}
-	if fs.cache == 0 {
-		f.node.pagesAreCurrent() // This open drops them.
-	}
 	// The pages would cut an append in two where it crosses from one to the next, and another machine's
 	// could come in between. A file that cannot be read cannot be mapped, so any kernel will do.
 	if fs.mapsDirectFiles || (f.appends && !f.readable) {
 		return fuse.FOPEN_DIRECT_IO
 	}
 	return 0
-}
-
-// pagesAreCurrent reports whether the file is unchanged since the kernel last dropped
-// its pages. If not, the caller must have them dropped now.
-func (n *node) pagesAreCurrent() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	current := n.pagesGeneration == n.generation
-	n.pagesGeneration = n.generation
-	return current
 }
 
 func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
@@ -280,7 +270,7 @@ func (fs *fileSystem) noteOpened(n *node, evenIfGone bool) bool {
 	if n.isGone() && !evenIfGone {
 		return false
 	}
-	n.opens++
+	n.opens.Add(1)
 	fs.retainIfKnown(n.ino)
 	return true
 }
@@ -289,14 +279,14 @@ func (fs *fileSystem) noteClosed(ctx context.Context, n *node) {
 	defer fs.forget(n, 1)
 	n.naming.Lock()
 	defer n.naming.Unlock()
-	n.opens--
-	if n.opens == 0 {
+	isLast := n.opens.Add(-1) == 0
+	if isLast {
 		n.forgetPaddings() // An open for writing drops the pages.
 	}
-	if n.opens == 0 && fs.cache == 0 {
+	if isLast && fs.cache == 0 {
 		n.hasPages.Store(false) // The next open drops them.
 	}
-	if hidden := n.hidden; n.opens == 0 && hidden != nil {
+	if hidden := n.hidden; isLast && hidden != nil {
 		fs.removeHidden(ctx, n, hidden)
 		fs.setHidden(n, nil)
 		n.markGone() // An open may have looked up its old name, and be waiting for n.naming.

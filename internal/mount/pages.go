@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -69,7 +68,7 @@ func (fs *fileSystem) store(ctx context.Context, f *openFile, cred *nfsclient.Cr
 		return err
 	}
 	// A write beyond the end makes the last page's padding part of the file, so that page goes too.
-	from := min(offset, int64(n.sizeInKernel()))
+	from := min(offset, int64(n.inKernel().minSize))
 	return fs.dropRange(ctx, n, from, offset+int64(len(data))-from)
 }
 
@@ -87,77 +86,20 @@ func (fs *fileSystem) dropPages(ctx context.Context, n *node) error {
 
 // dropRange is dropPages for some bytes, or for all from offset on if length is 0.
 func (fs *fileSystem) dropRange(ctx context.Context, n *node, offset, length int64) error {
-	dropped := make(chan struct{})
+	return inBackground(ctx, func() { fs.server.InodeNotify(n.id, offset, length) })
+}
+
+// inBackground waits for a notice to the kernel, unless ctx ends first.
+func inBackground(ctx context.Context, notify func()) error {
+	done := make(chan struct{})
 	go func() {
-		defer close(dropped)
-		fs.server.InodeNotify(n.id, offset, length)
+		defer close(done)
+		notify()
 	}()
 	select {
-	case <-dropped:
+	case <-done:
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-}
-
-// sendfile and copy_file_range trust the kernel's pages and its size, and may not call the mount
-// at all. So the files that are open for reading are checked in turn for others' changes.
-const (
-	checkInterval = time.Second
-	// checkPause bounds what one mount asks of the cluster, to 64 calls a second.
-	checkPause = time.Second / 64
-)
-
-// watchOpenFiles returns when ctx ends.
-func (fs *fileSystem) watchOpenFiles(ctx context.Context) {
-	rounds := time.NewTicker(checkInterval)
-	defer rounds.Stop()
-	for {
-		select {
-		case <-rounds.C:
-		case <-ctx.Done():
-			return
-		}
-		checked := map[*node]bool{}
-		for _, f := range fs.files.all() {
-			if f.readable && !checked[f.node] && !f.isReleased.Load() && ctx.Err() == nil {
-				checked[f.node] = true
-				fs.showChanges(ctx, f)
-			}
-		}
-	}
-}
-
-// showChanges brings the kernel's pages and size up to date.
-func (fs *fileSystem) showChanges(ctx context.Context, f *openFile) {
-	n := f.node
-	// This mount's own writes move the file's times too, and must not keep emptying a mapping.
-	if n.isGone() || n.writes.ActiveSince(time.Now().Add(-checkInterval/2)) {
-		return
-	}
-	attr, askedAt, _ := n.latest()
-	if time.Since(askedAt) > checkInterval/2 {
-		time.Sleep(checkPause)
-		var err error
-		if attr, err = fs.refresh(ctx, n); err != nil {
-			return
-		}
-	}
-	if n.isOnlyRemoved(attr) {
-		return // Its pages may soon be the only copy that a running program has.
-	}
-	hasGrown := attr.Size > n.sizeInKernel()
-	if hasGrown {
-		fs.raiseKernelSize(ctx, f)
-	}
-	if hasChanged := !n.pagesAreCurrent(); hasGrown || (hasChanged && n.hasPages.Load()) {
-		_ = fs.dropPages(ctx, n) // It fails only if the mount is ending.
-	}
-}
-
-// isOnlyRemoved reports whether a file has lost its last name, and seems otherwise as the kernel knows it.
-func (n *node) isOnlyRemoved(a nfsclient.Attr) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return a.Links == 0 && a.Size == n.told.Size && a.Mtime == n.told.Mtime && !n.mayHaveOldPages
 }

@@ -37,7 +37,7 @@ type victim struct {
 	isLastName bool
 }
 
-func (v victim) needsHiding() bool { return v.node != nil && v.isLastName && v.node.opens > 0 }
+func (v victim) needsHiding() bool { return v.node != nil && v.isLastName && v.node.opens.Load() > 0 }
 
 // findVictim keeps the file from being opened or closed until done is called.
 func (r *request) findVictim(dir *node, name string) (_ victim, done func()) {

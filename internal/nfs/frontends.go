@@ -14,36 +14,49 @@ import (
 //
 //	0  NULL
 //	1  LIST(nfs_fh3) -> nfsstat3, and if that is NFS3_OK, string addresses<>
+//	2  ATTRS(nfs_fh3, nfs_fh3 files<256>) -> nfsstat3, and if that is NFS3_OK, a post_op_attr for each
+//
+// ATTRS lets a mount check all its open files for changes. It has none for a file that has gone.
 const (
 	frontendsProgram, frontendsVersion = 0x20534801, 1
 
-	frontendsNull = 0
-	frontendsList = 1
+	frontendsNull  = 0
+	frontendsList  = 1
+	frontendsAttrs = 2
+
+	maxAttrsAtOnce = 256
 
 	// maxFrontendList bounds the addresses in a reply, in bytes.
 	maxFrontendList = 64 << 10
 )
 
 func frontendsPayload(procedure uint32, _ xdr.Decoder) int {
-	if procedure == frontendsList {
+	switch procedure {
+	case frontendsList:
 		return maxFrontendList
+	case frontendsAttrs:
+		return maxAttrsAtOnce * optionalAttrSize
 	}
 	return 0
 }
 
 func (s *Server) serveFrontends(ctx context.Context, c *rpc.Call) error {
+	var p *procedure
 	switch c.Procedure {
 	case frontendsNull:
 		return nil
 	case frontendsList:
+		p = &listFrontends
+	case frontendsAttrs:
+		p = &getAttrs
 	default:
 		return rpc.ErrNoProcedure
 	}
-	// The list goes through request.serve, so only a client of an export gets it.
+	// These go through request.serve, so only a client of an export is answered.
 	r := &request{Server: s, Call: c, ctx: ctx}
 	unanswered := c.Reply
 	c.Reply.Uint32(uint32(statusOK))
-	err := r.serve(&listFrontends)
+	err := r.serve(p)
 	if status, known := statusOf(err); known {
 		c.Reply = unanswered
 		c.Reply.Uint32(uint32(status))
@@ -77,4 +90,28 @@ func (r *request) listFrontends(fs.Ino) error {
 		r.Reply.String(address)
 	}
 	return nil
+}
+
+var getAttrs = procedure{name: "getattrs", serve: (*request).getAttrs, effect: reads}
+
+func (r *request) getAttrs(fs.Ino) error {
+	inos := make([]fs.Ino, r.Args.UpTo(maxAttrsAtOnce))
+	for i := range inos {
+		h, err := r.decodeHandle()
+		if err != nil {
+			return err
+		}
+		if h.export != r.export.id {
+			return errCrossExport
+		}
+		inos[i] = h.ino
+	}
+	if err := r.Args.Err(); err != nil {
+		return err
+	}
+	attrs, err := r.fs.GetAttrs(r.ctx, inos)
+	for _, attr := range attrs {
+		r.putOptionalAttr(attr)
+	}
+	return err
 }

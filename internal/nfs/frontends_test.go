@@ -2,6 +2,7 @@ package nfs
 
 import (
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,4 +20,15 @@ func TestOnlyClientsOfAnExportLearnOfTheFrontends(t *testing.T) {
 	equal(t, strings.Join(must(c.dial(0, "10.0.0.7:40000").Frontends(ctx, root)), " "), "10.0.0.1:2049")
 	refused(t, nfs3.ErrAccess)(c.dial(0, "10.0.1.7:40000").Frontends(ctx, root))
 	refused(t, nfs3.ErrBadHandle)(local.Frontends(ctx, nfs3.Handle("forged")))
+}
+
+func TestTheAttributesOfManyFilesComeInOneCall(t *testing.T) {
+	a, _, root := newCluster(t).mountTwice()
+	kept, gone := must(a.Create(ctx, root, "kept", nfs3.SetAttr{})), must(a.Create(ctx, root, "gone", nfs3.SetAttr{}))
+	must(a.Remove(ctx, root, "gone"))
+	handles := append(slices.Repeat([]nfs3.Handle{kept.Handle}, nfs3.MaxGetAttrs-1), gone.Handle)
+	attrs := must(a.GetAttrs(ctx, root, handles))
+	equal(t, attrs[0], must(a.GetAttr(ctx, kept.Handle)))
+	equal(t, attrs[len(attrs)-1], nfs3.Attr{})
+	refused(t, nfs3.ErrBadHandle)(a.GetAttrs(ctx, root, []nfs3.Handle{[]byte("forged")}))
 }

@@ -8,6 +8,10 @@ const ProgramFrontends = 0x20534801
 const (
 	frontendsVersion = 1
 	frontendsList    = 1
+	frontendsAttrs   = 2
+
+	// MaxGetAttrs bounds the files of one GetAttrs.
+	MaxGetAttrs = 256
 )
 
 // Frontends returns the NFS addresses of the cluster's front-ends. Any handle
@@ -18,4 +22,22 @@ func (c Client) Frontends(ctx context.Context, h Handle) (addresses []string, er
 		addresses = append(addresses, d.string())
 	}
 	return addresses, d.end()
+}
+
+// GetAttrs returns the attributes of many files of the export that h is in. One that has gone has
+// none. An older front-end answers with an RPCError.
+func (c Client) GetAttrs(ctx context.Context, h Handle, files []Handle) ([]Attr, error) {
+	e := c.headerFor(ProgramFrontends, frontendsVersion, frontendsAttrs).opaque(h).u32(uint32(len(files)))
+	for _, file := range files {
+		e = e.opaque(file)
+	}
+	d := c.run(ctx, e)
+	attrs := make([]Attr, len(files))
+	for i := range attrs {
+		attrs[i] = d.optionalAttr()
+	}
+	if err := d.end(); err != nil {
+		return nil, err
+	}
+	return attrs, nil
 }

@@ -64,7 +64,7 @@ func newLoneDistantScene(t *testing.T) (scene, *network) {
 }
 
 func (n *network) join(near net.Conn, frontend string) {
-	const procNull, procWrite, procLink = 0, 7, 15
+	const procNull, procList, procWrite, procLink = 0, 1, 7, 15
 	defer near.Close()
 	far, err := net.Dial("tcp", frontend)
 	if err != nil {
@@ -79,7 +79,7 @@ func (n *network) join(near net.Conn, frontend string) {
 		defer far.Close()
 		n.carry(far, near, func(call []byte) []byte {
 			program, procedure := word(call[12:]), word(call[20:])
-			if program == nfsclient.ProgramFrontends {
+			if program == nfsclient.ProgramFrontends && procedure == procList {
 				listings.Store(word(call), true)
 			}
 			if program == nfsclient.ProgramNFS && procedure == procWrite && n.keepsWrite.Swap(false) {

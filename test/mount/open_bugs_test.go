@@ -2,14 +2,11 @@ package mount
 
 import (
 	"bytes"
-	"errors"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"strings"
 	"testing"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -25,54 +22,6 @@ func TestAnAppendWithoutALockTellsWhereItWent(t *testing.T) {
 	must(log.WriteString("0123456789"))
 	if end := must(log.Seek(0, io.SeekCurrent)); end != 20 {
 		t.Errorf("the record ends at 20, but its writer is told %d", end)
-	}
-}
-
-func TestAMappingIsCurrentAfterAStatThatAlsoFindsANewMode(t *testing.T) {
-	openbug.OnRequest(t, "MOUNT8", `after a stat, the mapping still holds "old"`)
-	s, _ := newDistantScene(t)
-	put := func(content string, mode os.FileMode) {
-		when := time.Unix(1_700_000_000, 0)
-		file := s.open(s.there+"/file", os.O_WRONLY|os.O_CREATE)
-		must(file.WriteString(content))
-		s.check(errors.Join(file.Chmod(mode), file.Close(), os.Chtimes(s.there+"/file", when, when)))
-	}
-	put("old", 0o644)
-	file := s.open(s.here+"/file", os.O_RDONLY)
-	pages := must(unix.Mmap(int(file.Fd()), 0, len("old"), unix.PROT_READ, unix.MAP_SHARED))
-	defer unix.Munmap(pages)
-	if string(pages) != "old" {
-		t.Fatalf("got %q", pages)
-	}
-	put("new", 0o600)
-	must(file.Stat())
-	if string(pages) != "new" {
-		t.Errorf("after a stat, the mapping still holds %q", pages)
-	}
-}
-
-func TestSendfileIsSoonCurrentAmongManyOpenFiles(t *testing.T) {
-	openbug.OnRequest(t, "USER5", `\d+ files are still old`)
-	s, _ := newDistantScene(t)
-	var files []*os.File
-	for i := range 1000 {
-		s.write(fmt.Sprint(s.there, "/", i), []byte("old"))
-		files = append(files, s.open(fmt.Sprint(s.here, "/", i), os.O_RDONLY))
-		sent(files[i])
-	}
-	const changed = 20
-	for i := range changed {
-		s.write(fmt.Sprint(s.there, "/", i), []byte("new"))
-	}
-	time.Sleep(3 * time.Second)
-	old := 0
-	for _, file := range files[:changed] {
-		if sent(file) == "old" {
-			old++
-		}
-	}
-	if old > 0 {
-		t.Errorf("%d files are still old", old)
 	}
 }
 
@@ -94,19 +43,6 @@ for rank, file in enumerate(files):
 	}
 	if zeros := bytes.Count(must(os.ReadFile(s.there+"/file")), []byte{0}); zeros > 0 {
 		t.Errorf("%d acked bytes have become zeros", zeros)
-	}
-}
-
-func TestAnAppendUnderALockTellsWhereItWentAfterATruncation(t *testing.T) {
-	openbug.OnRequest(t, "FUSE5", `the position is 1003 in a file of 3 bytes`)
-	s, _ := newDistantScene(t)
-	s.write(s.there+"/log", randomBytes(1000))
-	log := s.open(s.here+"/log", os.O_WRONLY|os.O_APPEND)
-	s.check(os.Truncate(s.there+"/log", 0))
-	s.check(flock(log, unix.F_WRLCK, true))
-	must(log.WriteString("abc"))
-	if at := must(log.Seek(0, io.SeekCurrent)); at != 3 {
-		t.Fatalf("the position is %d in a file of 3 bytes", at)
 	}
 }
 

@@ -1,0 +1,90 @@
+package mount
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// The kernel takes a smaller size, or other rights, only from the reply to a call of its own. So
+// the mount has some process stat the file, through a descriptor of any program that has it open.
+//
+// That process must be another. A thread of this one that was waiting for its own mount when it
+// was killed would never end, and would keep every other caller waiting too.
+
+// maxForcedStats bounds the attempts, each of which is lost if a notice falls into it.
+const maxForcedStats = 4
+
+// Stat has the kernel ask for a file's attributes. It is for Options.StatCommand.
+func Stat(path string) error {
+	return unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+}
+
+// forceStat reports whether the kernel now has the file's rights, and no more than its size.
+func (fs *fileSystem) forceStat(ctx context.Context, n *node, thread uint32) bool {
+	path := fs.findDescriptor(n, thread)
+	if path == "" || len(fs.statCommand) == 0 || n.forcing.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer n.forcing.Release(1)
+	for attempt := 0; ; attempt++ {
+		askedAt := time.Now()
+		attr, err := fs.refresh(ctx, n)
+		has, isOpen := fs.peek(n, path)
+		if err != nil || !isOpen {
+			return false
+		}
+		if has.Size <= attr.Size && rightsOf(attr) == (rights{uint32(has.Mode) & permissionBits, has.Uid, has.Gid}) {
+			n.editKernelView(func(k *kernelView) { k.noteTaken(attr, askedAt) })
+			return true
+		}
+		if attempt == maxForcedStats {
+			return false
+		}
+		stat := exec.CommandContext(ctx, fs.statCommand[0], slices.Concat(fs.statCommand[1:], []string{path})...)
+		_ = stat.Run() // The next look tells whether it has worked.
+	}
+}
+
+// awaitForcedStat keeps a write from ending during a forced stat, which the kernel would then ignore.
+func (n *node) awaitForcedStat(ctx context.Context) {
+	if n.forcing.Acquire(ctx, 1) == nil {
+		n.forcing.Release(1)
+	}
+}
+
+// findDescriptor returns a path in /proc, or "" if no process that the mount may look at has the file open.
+func (fs *fileSystem) findDescriptor(n *node, caller uint32) string {
+	threads := []uint32{caller, n.lastWriter.Load()}
+	for _, f := range fs.files.all() {
+		if f.node == n && !slices.Contains(threads, f.lockable.Opener) {
+			threads = append(threads, f.lockable.Opener)
+		}
+	}
+	for _, thread := range threads {
+		dir := fmt.Sprintf("/proc/%d/fd/", thread)
+		descriptors, _ := os.ReadDir(dir)
+		for _, d := range descriptors {
+			if _, isOpen := fs.peek(n, dir+d.Name()); isOpen {
+				return dir + d.Name()
+			}
+		}
+	}
+	return ""
+}
+
+// peek returns what the kernel has for a path, if that leads to n. The kernel asks no file system.
+func (fs *fileSystem) peek(n *node, path string) (stat unix.Statx_t, isNode bool) {
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &stat)
+	return stat, err == nil && stat.Ino == n.ino && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == fs.device.Load()
+}
+
+func isOwnChild(thread uint32) bool {
+	return string(statusField(threadStatus(thread), "PPid")) == strconv.Itoa(os.Getpid())
+}

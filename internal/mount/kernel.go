@@ -1,0 +1,170 @@
+package mount
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"shoal/internal/nfsclient"
+)
+
+// The kernel keeps a size, rights and pages for each file, even when it is told to cache nothing.
+// mmap, sendfile, appends, write-backs and checks of rights all go by those.
+//
+// The obvious design leaves them to the replies to GETATTR and LOOKUP. But the kernel ignores a reply
+// if a write, a notice or another reply has ended since it asked, and the mount cannot tell. So
+// for a file that is open, the mount counts on no reply, and brings the kernel up to date itself:
+//
+//   - A larger size goes by raiseKernelSize.
+//   - Other bytes go by dropPages.
+//   - FUSE has no notice for a smaller size, or for other rights. Those go by forceStat.
+
+// A kernelView is what the mount knows of the kernel's copy of a file.
+type kernelView struct {
+	// The kernel's size lies between these.
+	minSize, maxSize uint64
+	// reachedAt is when it was last raised. It then ignores whatever it had asked for before.
+	reachedAt time.Time
+	rights    rights
+	// shown and generation are the node's as of the last time that the kernel's pages were dropped.
+	shown      nfsclient.Attr
+	generation uint64
+}
+
+type rights struct{ mode, uid, gid uint32 }
+
+func rightsOf(a nfsclient.Attr) rights { return rights{a.Mode, a.UID, a.GID} }
+
+func (n *node) inKernel() kernelView {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.kernel
+}
+
+func (n *node) editKernelView(edit func(*kernelView)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	edit(&n.kernel)
+}
+
+// noteOffered is for a size that the kernel may take or ignore, and when that was asked for.
+func (k *kernelView) noteOffered(size uint64, askedAt time.Time) {
+	k.noteShortRead(size, askedAt)
+	k.maxSize = max(k.maxSize, size)
+}
+
+// noteShortRead is for the end of a read of its pages, to which the kernel may lower its size.
+func (k *kernelView) noteShortRead(end uint64, askedAt time.Time) {
+	if askedAt.After(k.reachedAt) {
+		k.minSize = min(k.minSize, end)
+	}
+}
+
+// noteTaken is for attributes that the kernel has, unless its size is smaller.
+func (k *kernelView) noteTaken(a nfsclient.Attr, askedAt time.Time) {
+	if askedAt.After(k.reachedAt) {
+		k.maxSize = a.Size
+	}
+	k.noteOffered(a.Size, askedAt)
+	k.rights = rightsOf(a)
+}
+
+// noteReaches is for a size to which the kernel raises its own.
+func (k *kernelView) noteReaches(size uint64) {
+	k.minSize = max(k.minSize, size)
+	k.maxSize = max(k.maxSize, size)
+	k.reachedAt = time.Now()
+}
+
+// refreshKernel is refresh, and also brings the kernel up to date if the file is open. thread is
+// that of the caller, or 0. isStat says that the kernel will be given the result.
+func (fs *fileSystem) refreshKernel(ctx context.Context, n *node, thread uint32, isStat bool) (nfsclient.Attr, error) {
+	askedAt := time.Now()
+	before := n.inKernel() // A write that ends after this may be missing from attr.
+	attr, err := fs.refresh(ctx, n)
+	if err != nil || n.opens.Load() == 0 {
+		return attr, err
+	}
+	hasShrunk := attr.Size < before.maxSize
+	if hasShrunk || rightsOf(attr) != before.rights {
+		if isOwnChild(thread) {
+			return attr, nil // This is the stat that is being forced, and nothing may disturb it.
+		}
+		if isForced := fs.forceStat(ctx, n, thread); !isForced && isStat {
+			// Only this reply is left to do it, and any notice would have it ignored.
+			n.editKernelView(func(k *kernelView) { k.noteTaken(attr, askedAt) })
+			if hasShrunk {
+				return attr, nil
+			}
+		}
+	}
+	return attr, fs.showChanges(ctx, n)
+}
+
+// showChanges gives the kernel the growth and the new bytes that the mount knows of.
+func (fs *fileSystem) showChanges(ctx context.Context, n *node) error {
+	attr, _, generation := n.latest()
+	kernel := n.inKernel()
+	hasGrown := attr.Size > kernel.minSize
+	if hasGrown {
+		if err := fs.raiseKernelSize(ctx, n); err != nil {
+			return err
+		}
+	}
+	// What was the padding of the last page is part of the file now, so growth drops the pages too.
+	if (hasGrown || generation != kernel.generation) && n.hasPages.Load() {
+		if err := fs.dropPages(ctx, n); err != nil {
+			return err
+		}
+	}
+	n.editKernelView(func(k *kernelView) {
+		if generation >= k.generation {
+			k.shown = attr
+			k.generation = generation
+		}
+	})
+	return nil
+}
+
+// pagesAreCurrent reports whether the file seems unchanged since showChanges.
+func (n *node) pagesAreCurrent() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.kernel.generation == n.generation
+}
+
+// raiseKernelSize uses the only notice that moves a size: the one that stores bytes in the kernel's
+// pages. A real byte would land on whatever a mapping has just stored there. So it offers one
+// that cannot be read. The kernel raises its size first, and then fails to copy the byte.
+func (fs *fileSystem) raiseKernelSize(ctx context.Context, n *node) error {
+	unreadable, err := unreadableByte()
+	if err != nil {
+		return err
+	}
+	if err := n.raising.Acquire(ctx, 1); err != nil {
+		return context.Cause(ctx)
+	}
+	return inBackground(ctx, func() {
+		defer n.raising.Release(1)
+		if attr, _, _ := n.latest(); attr.Size > 0 {
+			fs.server.InodeNotifyStoreCache(n.id, int64(attr.Size)-1, unreadable)
+			n.editKernelView(func(k *kernelView) { k.noteReaches(attr.Size) })
+		}
+	})
+}
+
+var unreadableByte = sync.OnceValues(func() ([]byte, error) {
+	return unix.Mmap(-1, 0, 1, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+})
+
+// awaitRaise keeps a raise to the size from before a truncation from coming after that. It does not
+// wait long: a raise that is slow has set the size, and may need a page that the truncation holds up.
+func (n *node) awaitRaise() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	if n.raising.Acquire(ctx, 1) == nil {
+		n.raising.Release(1)
+	}
+}

@@ -1,0 +1,17 @@
+# APP1: `cp` made a short copy after `open` and `stat`, while another process wrote the file
+
+**How it showed.** Another machine extended a file, while a process here wrote other bytes of it every millisecond. `cp` then left out the new part, and a mapping stayed old or got SIGBUS, 20 times of 20. Found by the second tester of the clients.
+
+**Cause.** The kernel ignores the reply to a GETATTR or a LOOKUP if a write, a notice or another reply has ended since it asked. `stat` still shows the reply, but the kernel keeps its size, rights and pages. The mount took every reply for heeded.
+
+**Fix.** For an open file the mount counts on no reply (`internal/mount/kernel.go`). It keeps a lower and an upper bound on the kernel's size. At each `open`, `stat` and lock, and every second, it does what is needed of three things:
+
+- It raises the size, by [a notice that stores nothing](app12-lock-destroys-a-mapped-byte.md).
+- It drops the pages.
+- If the file has shrunk, or has another mode or owner, it holds back the ends of writes, and has a child process `stat` the file through `/proc`. It then checks what the kernel has. A thread of its own would be cheaper, but could never end if the mount were killed meanwhile.
+
+That replaced the special cases for MOUNT8 and USER5. A mount that may not look at the descriptors of the programs that have the file open leaves the third to the reply, as before.
+
+**Test.** `test/mount`: `AStatTellsTheKernelDespiteABusyWriter`.
+
+**Cost.** A notice for each growth, and a process for each truncation, `chmod` or `chown` that another machine makes of a file which is open here. Not measured.
