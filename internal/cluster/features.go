@@ -54,13 +54,17 @@ const KeysInTrash Feature = "keys-in-trash"
 // knownFeatures says when it is off. See journal/user7-removed-lock-file.md.
 const LinuxHiddenLinks Feature = "linux-hidden-links"
 
+// NamesOutside has a file of a project count the names that it had elsewhere when it was adopted.
+// knownFeatures says when it is off. See journal/admin4-file-leaves-its-project.md.
+const NamesOutside Feature = "names-outside"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
 // An upgraded cluster has the new ones off, so that its nodes can go back to the old build. They fix bugs;
 // no gain in speed was measured. Turn them on with 'shoal upgrade' once every node runs this build. See
 // journal/upgrades.md.
-var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks, SaveTimes, WideTotals, KeysInTrash, LinuxHiddenLinks}
+var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks, SaveTimes, WideTotals, KeysInTrash, LinuxHiddenLinks, NamesOutside}
 
 // KnownFeatures returns the features of this build. A new cluster has them all.
 func KnownFeatures() []Feature { return slices.Clone(knownFeatures) }

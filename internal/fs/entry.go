@@ -82,6 +82,8 @@ type entry struct {
 	// prunes says that the entry is the tombstone of a request which removes any
 	// implied directory that it leaves empty.
 	prunes bool
+	// isFoundInside says that an adoption has taken this name off its file's namesOutside.
+	isFoundInside bool
 	// written rises with every change, even if the writers' clocks disagree.
 	written Time
 	// spilled is when the last of the ops in records of their own was made.
@@ -113,7 +115,8 @@ const maxOps = 8
 const (
 	hasDeadline = 0x80
 	byPruner    = 0x40
-	entryFlags  = hasDeadline | byPruner
+	foundInside = 0x20
+	entryFlags  = hasDeadline | byPruner | foundInside
 )
 
 func (e *entry) encode() []byte {
@@ -129,6 +132,9 @@ func (e *entry) encode() []byte {
 	}
 	if e.prunes {
 		kind |= byPruner
+	}
+	if e.isFoundInside {
+		kind |= foundInside
 	}
 	w := make(codec.Writer, 0, 32+16*len(e.ops)).Byte(kind).Uint(uint64(e.ino)).Uint(e.namesLost).
 		Word(uint64(e.written))
@@ -164,6 +170,7 @@ func readEntry(r *codec.Reader) (e entry) {
 	kind := r.Byte()
 	e.kind = Kind(kind &^ entryFlags)
 	e.prunes = kind&byPruner != 0
+	e.isFoundInside = kind&foundInside != 0
 	e.ino, e.namesLost, e.written = Ino(r.Uint()), r.Uint(), Time(r.Word())
 	if kind&hasDeadline != 0 {
 		e.putDeadline = e.written + Time(r.Int())

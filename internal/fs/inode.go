@@ -16,7 +16,7 @@ import (
 //	[ parent | name ] [ holes ] [ device ] [ verifier ] [ tag | blob size | blob ]
 //	[ layout | burst | busy until | dying | marked at | lease ] [ cuts ] [ upload | parts | base size ]
 //	[ names lost ] [ touches ] [ project ] [ drop box ] [ removed at ] [ stands for ] [ hidden links ]
-//	[ saved at ] [ hidden by ]
+//	[ saved at ] [ hidden by ] [ names outside ]
 type inode struct {
 	Attr
 	flags flags
@@ -31,6 +31,8 @@ type inode struct {
 	namesLost uint64
 	// savedAt, if not 0, is an earlier Ctime, since which only the file's names have changed. See lastSaved.
 	savedAt Time
+	// namesOutside counts names that are not known to be in its project. See outside.go.
+	namesOutside uint32
 
 	verifier uint64
 	tag      []byte
@@ -112,6 +114,8 @@ const (
 	keyInTrash      // a directory whose deleted key is an item of the trash: see trashedkey.go
 	keepsFirstOwner // an implied directory that is known not to have been given away: see mayHaveBeenGivenAway
 	hasHiddenBy     // worked out by encode
+	hasNamesOutside // likewise
+	hasLeftProject  // a file that has lost its last name in a project, which a restore may give back
 
 	// removed inodes have no name, and clients are told that they no longer exist.
 	removed = trashed | detached
@@ -142,6 +146,7 @@ func (n *inode) encode() []byte {
 	n.setFlag(hasHiddenLinks, n.HiddenLinks != 0)
 	n.setFlag(hasSavedAt, n.savedAt != 0)
 	n.setFlag(hasHiddenBy, n.HiddenBy != 0)
+	n.setFlag(hasNamesOutside, n.namesOutside != 0)
 	w := make(codec.Writer, 0, 64+len(n.name)+len(n.tag)+len(n.blob)).Byte(byte(n.Kind)).Uint(uint64(n.flags)).
 		Uint(uint64(n.Mode)).Uint(uint64(n.Links)).Uint(uint64(n.UID)).Uint(uint64(n.GID)).Int(n.Size).
 		Word(uint64(n.Ctime)).Int(int64(n.Mtime - n.Ctime)).Int(int64(n.Atime - n.Ctime))
@@ -201,6 +206,9 @@ func (n *inode) encode() []byte {
 	}
 	if n.is(hasHiddenBy) {
 		w = w.Uint(uint64(n.HiddenBy))
+	}
+	if n.is(hasNamesOutside) {
+		w = w.Uint(uint64(n.namesOutside))
 	}
 	return w
 }
@@ -275,6 +283,9 @@ func readInodeRecord(r *codec.Reader, ino Ino) (n inode) {
 	}
 	if n.is(hasHiddenBy) {
 		n.HiddenBy = Machine(r.Uint())
+	}
+	if n.is(hasNamesOutside) {
+		n.namesOutside = uint32(r.Uint())
 	}
 	return n
 }

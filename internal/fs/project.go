@@ -241,7 +241,9 @@ func (f *FS) arrive(tx *txn.Tx, c Caller, moving *slot, source, target *dirChang
 		}
 		// A file with several names stays with the first project that took it.
 		if n.Links == 1 || n.Project == 0 {
-			n.Project = to
+			n.Project, n.namesOutside = to, 0
+		} else if n.Project == to {
+			n.leaveCount(source.inode, moving)
 		}
 		return nil
 	})
@@ -393,10 +395,15 @@ func (f *FS) adoptEntry(ctx context.Context, dir Ino, e DirEntry) error {
 		if f.resolve(tx, dir, e.Name, f.now()).ino != e.Ino {
 			return nil
 		}
+		if past := decodeInode(e.Ino, tx.Peek(e.Ino.key())); past.hasOtherNames() {
+			f.adoptLinkedFile(tx, parent, e)
+			return nil
+		}
 		tx.Rewrite(e.Ino.key(), inodeEdit(e.Ino, func(n *inode) error {
-			// A file with several names stays with the first project that took it.
-			isShared := n.Kind != Directory && n.Links > 1 && n.Project != 0
-			if n.Project == parent.Project || n.isProjectTop() || isShared {
+			if n.hasOtherNames() {
+				return txn.Retry()
+			}
+			if n.Project == parent.Project || n.isProjectTop() {
 				return nil
 			}
 			n.Project = parent.Project

@@ -427,6 +427,10 @@ func (f *FS) relink(ctx context.Context, past *inode, dir Ino, name string, repl
 				return ErrStale
 			}
 			if !n.is(removed) {
+				if n.Project == 0 && id != 0 && n.is(hasLeftProject) {
+					n.Project, n.namesOutside = id, n.Links
+					n.flags &^= hasLeftProject
+				}
 				if n.Project != id || n.Links >= MaxLinks {
 					return errUnlinkable
 				}

@@ -71,7 +71,7 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 		case n.hasOtherNames() != past.hasOtherNames():
 			return nil, txn.Retry()
 		case n.hasOtherNames():
-			f.loseLink(c, &n)
+			f.loseLink(c, &n, d.inode, s)
 		default:
 			n.claim()
 			n.namesLost++

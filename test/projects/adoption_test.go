@@ -151,3 +151,46 @@ func TestATrashHoldsAtAnyDepthWhileItsProjectIsAdded(t *testing.T) {
 		l.expectTrash("/p", "/p"+strings.Repeat("/d", 1100)+"/f")
 	})
 }
+
+// The adoption is paused at each write, while another does it all again, and names change.
+func TestAFileLeavesItsProjectWithItsLastNameThere(t *testing.T) {
+	for name, meanwhile := range map[string]func(*lab) error{
+		"nothing":  func(*lab) error { return nil },
+		"a delete": func(l *lab) error { return l.b.remove("/p/d/extra") },
+		"a rename": func(l *lab) error {
+			return errors.Join(l.b.rename("/p/d/extra", "/p/d/x"), l.b.rename("/p/d/x", "/p/d/extra"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atEveryWrite(t, func(l *lab, pause stack.Pause) {
+				l.Must(l.b.build("/", "p/ p/f=123 p/d/"))
+				l.Must(errors.Join(l.b.link("/p/f", "/p/d/f"), l.b.link("/p/f", "/p/d/extra"), l.b.link("/p/f", "/f"), l.b.link("/p/f", "/g")))
+				adding := pause(l.a.Host, func() error { return l.a.addProject("/p", project.Settings{}) })
+				l.Must(errors.Join(meanwhile(l), l.b.addProject("/p", project.Settings{}), adding.Wake()))
+				l.either(l.b.remove("/p/d/extra"), fs.ErrNotFound)
+				l.Must(errors.Join(l.b.remove("/g"), l.b.remove("/p/f")))
+				l.learnUsage()
+				l.expectUsage("/p", project.Usage{Bytes: 3, Files: 1})
+				l.Must(l.b.remove("/p/d/f"))
+				l.learnUsage()
+				l.expectUsage("/p", project.Usage{})
+			})
+		})
+	}
+}
+
+func TestAFileThatHasLeftItsProjectComesBackWithItsName(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.build("/", "p/ p/f=123"), l.b.link("/p/f", "/f"), l.b.addProject("/p", withTrash)))
+		for range 2 {
+			l.Must(l.b.remove("/p/f"))
+			l.learnUsage()
+			l.expectUsage("/p", project.Usage{TrashItems: 1})
+			l.Must(l.b.restore("/p/f"))
+			l.learnUsage()
+			l.expectUsage("/p", project.Usage{Bytes: 3, Files: 1})
+		}
+		l.expectClean()
+	})
+}

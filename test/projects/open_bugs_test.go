@@ -10,15 +10,6 @@ import (
 	"shoal/test/stack"
 )
 
-func TestAFileLeavesItsProjectWithItsLastNameThere(t *testing.T) {
-	openbug.Certain(t, "ADMIN4", `/p is said to use {Bytes:3`)
-	playWithoutUpkeep(t, func(l *lab) {
-		l.Must(errors.Join(l.b.build("/", "p/ p/f=123"), l.b.link("/p/f", "/f"), l.b.addProject("/p", project.Settings{}), l.b.remove("/p/f")))
-		l.learnUsage()
-		l.expectUsage("/p", project.Usage{})
-	})
-}
-
 func TestAFileThatIsNotCountedYetCannotGrowInAFullProject(t *testing.T) {
 	openbug.OnRequest(t, "FS5", `a file has grown in a full project`)
 	atEveryWrite(t, func(l *lab, pause stack.Pause) {
@@ -32,5 +23,15 @@ func TestAFileThatIsNotCountedYetCannotGrowInAFullProject(t *testing.T) {
 		if l.either(l.b.write("/p/d/old", "more"), fs.ErrQuota) {
 			l.Error("a file has grown in a full project")
 		}
+	})
+}
+
+func TestAFileWithNamesInTwoProjectsPassesToTheSecond(t *testing.T) {
+	openbug.Certain(t, "ADMIN4", `/q is said to use {Bytes:0`)
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.build("/", "p/ p/f=123 q/"), l.b.link("/p/f", "/q/f")))
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.addProject("/q", project.Settings{}), l.b.remove("/p/f")))
+		l.learnUsage()
+		l.expectUsage("/q", project.Usage{Bytes: 3, Files: 1})
 	})
 }
