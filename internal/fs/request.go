@@ -31,6 +31,7 @@ func (f *FS) beginRename(ctx context.Context, c Caller) (_ context.Context, asAr
 	asRead := c.arrival()
 	asRead.Arrived = c.Received
 	asRead.IsRedated = true
+	asRead.InsistedFor = c.Received.Sub(c.InsistsSince)
 	return txn.WithRequest(ctx, f.db.NewRequest(asRead)), f.db.NewRequest(c.arrival())
 }
 

@@ -1,10 +1,15 @@
 package projects
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric/sim"
 	"shoal/internal/fs"
 	"shoal/internal/project"
 	"shoal/test/stack"
@@ -57,6 +62,40 @@ func TestAHeldRemovalHidesNoNewerWrite(t *testing.T) {
 		if _, err := l.b.find("/p/ckpt/d/new"); err != nil {
 			l.Errorf("the acked file never returns to its path; /p holds %q", l.picture("/p"))
 		}
+	})
+}
+
+// No claim is made within the grace, and readers keep meeting it. The client waits as Linux does.
+func TestATreeCanBeMovedIntoTheTrashOnSlowDrives(t *testing.T) {
+	t.Parallel()
+	prices := sim.Direct
+	prices.Sync = 400 * time.Millisecond
+	stack.Run(t, clustertest.Options{Prices: &prices}, func(w *stack.World) {
+		l := &lab{w, user{w.Start(), root}, user{w.Start(), root}}
+		l.Must(l.b.addProject("/p", project.Settings{}))
+		l.Must(l.b.build("/p", "ckpt/ ckpt/f=1"))
+		top, trash := l.attr("/p").Ino, l.attr("/p/.trash").Ino
+		var reading sync.WaitGroup
+		defer reading.Wait()
+		ctx, stop := context.WithCancel(l.Context())
+		defer stop()
+		reading.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+				_, err := l.b.find("/p/ckpt/f")
+				l.either(err, fs.ErrNotFound, fs.ErrStale)
+			}
+		})
+		var c fs.Caller
+		for range 3 {
+			c.Arrived, c.Received = time.Now(), time.Now()
+			_, _, err := l.a.Rename(l.Context(), c, top, "ckpt", trash, "ckpt")
+			if l.either(err, fs.ErrTooOld) {
+				return
+			}
+			c.InsistsSince = cmp.Or(c.InsistsSince, c.Received)
+			time.Sleep(5 * time.Second)
+		}
+		l.Error("it was refused three times")
 	})
 }
 
