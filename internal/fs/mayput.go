@@ -3,6 +3,7 @@ package fs
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"shoal/internal/txn"
 )
@@ -44,4 +45,53 @@ func (f *FS) CouldReadIfPut(ctx context.Context, c Caller, bucket, key string) (
 		return err
 	})
 	return could, ignoring(err, ErrAccess)
+}
+
+// CheckPut fails with ErrTooOld if a put by c would now be refused for what newer requests have done.
+func (f *FS) CheckPut(ctx context.Context, c Caller, bucket, key string) error {
+	p, err := parsePath(bucket, key)
+	if err != nil {
+		return err
+	}
+	ctx = f.begin(ctx, c)
+	return f.checkStamps(ctx, func(tx *txn.Tx) (replaced [][]byte, _ error) {
+		t, err := f.follow(ctx, tx, &c, p)
+		if err != nil || !t.reaches(p) || p.name == "" {
+			return nil, err
+		}
+		s := f.getSlot(tx, t.last(), p.name)
+		watchInode(tx, s.dir, nil)
+		if s.ino == 0 {
+			return [][]byte{s.key}, nil
+		}
+		return [][]byte{s.key, s.ino.key()}, nil
+	})
+}
+
+// CheckPart is CheckPut for a part of an upload.
+func (f *FS) CheckPart(ctx context.Context, c Caller, bucket, key string, id Ino, number int) error {
+	ctx = f.begin(ctx, c)
+	if _, _, err := f.findUpload(ctx, c, bucket, key, id); err != nil {
+		return err
+	}
+	return f.checkStamps(ctx, func(*txn.Tx) ([][]byte, error) {
+		return [][]byte{id.numbered(partRecord, uint64(number))}, nil
+	})
+}
+
+// checkStamps has a request meet the stamps of all that find reads, and of the records that it would replace.
+func (f *FS) checkStamps(ctx context.Context, find func(*txn.Tx) (replaced [][]byte, _ error)) error {
+	request := txn.RequestOf(ctx)
+	err := f.run(ctx, func(tx *txn.Tx) error {
+		tx.LeaveNoTrace()
+		replaced, err := find(tx)
+		if slices.ContainsFunc(replaced, func(key []byte) bool { return tx.Overtakes(request, key) }) {
+			return ErrTooOld
+		}
+		return err
+	})
+	if err == nil && request.Refused() {
+		return ErrTooOld
+	}
+	return err
 }

@@ -188,11 +188,12 @@ func (g *guardedReader) Read(p []byte) (int, error) {
 }
 
 // stage stores c, and verifies it. The caller must discard the draft.
-func (r *request) stage(c *content) (*fs.Draft, tag, error) {
+// It stops as soon as allowed returns an error.
+func (r *request) stage(c *content, allowed func() error) (*fs.Draft, tag, error) {
 	if c.Size > maxContent {
 		return nil, tag{}, errEntityTooLarge
 	}
-	draft, err := r.fs.Stage(r.ctx, &guardedReader{in: c, allowed: r.reauthorize}, c.Size, c.observe)
+	draft, err := r.fs.Stage(r.ctx, &guardedReader{in: c, allowed: allowed}, c.Size, c.observe)
 	if err != nil {
 		return nil, tag{}, err
 	}
@@ -222,7 +223,7 @@ func (r *request) stageBody(required checksum.Algorithm) (*fs.Draft, tag, error)
 	if err != nil {
 		return nil, tag{}, err
 	}
-	return r.stage(c)
+	return r.stage(c, r.reauthorize)
 }
 
 // readDocument verifies the request's body and, unless it is empty, decodes it.

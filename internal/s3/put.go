@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"shoal/internal/access"
 	"shoal/internal/delay"
@@ -120,7 +121,9 @@ func (r *request) copyOnce() error {
 			return err
 		}
 	}
-	draft, t, err := r.stageCopy(body, cmp.Or(algorithm, tagOf(&source).algorithm))
+	draft, t, err := r.stageCopy(body, cmp.Or(algorithm, tagOf(&source).algorithm), func() error {
+		return r.fs.CheckPut(r.ctx, r.caller, r.bucket, r.key)
+	})
 	if err != nil {
 		return err
 	}
@@ -179,15 +182,32 @@ func (r *request) openSource(bucket, key, byteRange string) (fs.Object, *fs.Body
 
 // stageCopy is stage for the source of a copy. The bytes are written anew,
 // because an extent belongs to one inode.
-func (r *request) stageCopy(source *fs.Body, algorithm checksum.Algorithm) (*fs.Draft, tag, error) {
+func (r *request) stageCopy(source *fs.Body, algorithm checksum.Algorithm, checkTarget func() error) (*fs.Draft, tag, error) {
 	out, in := io.Pipe()
 	defer out.Close()
 	go func() {
 		_, err := source.WriteTo(progressWriter{in, &r.timer})
 		in.CloseWithError(err)
 	}()
-	return r.stage(newContent(sigv4.Payload{Reader: out, Size: source.Len()}, algorithm))
+	lastChecked := r.dated
+	return r.stage(newContent(sigv4.Payload{Reader: out, Size: source.Len()}, algorithm), func() error {
+		if now := time.Now(); now.Sub(lastChecked) > renewCopyAfter {
+			if err := cmp.Or(r.confirm(), checkTarget()); err != nil {
+				return err
+			}
+			r.arrived, r.dated = lastChecked, now
+			r.dateCaller()
+			lastChecked = now
+		}
+		return r.reauthorize()
+	})
 }
+
+// A request is refused before the stamps that may have overtaken it are dropped, and a copy can
+// take longer than that. So after each renewCopyAfter it looks at the stamps of its target. If none
+// is newer, and its client is still there, it is as if it had arrived later. It is dated from the
+// look before, since a change that was received just before this one may have yet to commit.
+const renewCopyAfter = 20 * time.Second
 
 // A progressWriter starts a timer anew with each write, since a copy that is long but
 // moving is not slow.

@@ -95,7 +95,7 @@ func (r *request) aboutUpload(root string, u fs.Upload) *document {
 }
 
 // putPart adds what stage yields to the request's upload.
-func (r *request) putPart(stage func(checksum.Algorithm) (*fs.Draft, tag, error)) (fs.Part, tag, error) {
+func (r *request) putPart(stage func(u fs.Upload, number int) (*fs.Draft, tag, error)) (fs.Part, tag, error) {
 	number, err := r.partNumber()
 	if err != nil {
 		return fs.Part{}, tag{}, err
@@ -104,7 +104,7 @@ func (r *request) putPart(stage func(checksum.Algorithm) (*fs.Draft, tag, error)
 	if err != nil {
 		return fs.Part{}, tag{}, err
 	}
-	draft, t, err := stage(planOf(u).algorithm)
+	draft, t, err := stage(u, number)
 	if r.sourceBucket != "" && isRefusal(err) {
 		err = cmp.Or(r.fs.RefusePart(r.ctx, r.caller, u, number), err)
 	}
@@ -117,7 +117,9 @@ func (r *request) putPart(stage func(checksum.Algorithm) (*fs.Draft, tag, error)
 }
 
 func (r *request) uploadPart() error {
-	_, t, err := r.putPart(r.stageBody)
+	_, t, err := r.putPart(func(u fs.Upload, _ int) (*fs.Draft, tag, error) {
+		return r.stageBody(planOf(u).algorithm)
+	})
 	if err != nil {
 		return err
 	}
@@ -131,12 +133,14 @@ func (r *request) uploadPartCopy() error {
 	if err != nil {
 		return err
 	}
-	part, t, err := r.putPart(func(algorithm checksum.Algorithm) (*fs.Draft, tag, error) {
+	part, t, err := r.putPart(func(u fs.Upload, number int) (*fs.Draft, tag, error) {
 		_, body, err := r.openSource(bucket, key, r.header(copySourceHeader+"-Range"))
 		if err != nil {
 			return nil, tag{}, err
 		}
-		return r.stageCopy(body, algorithm)
+		return r.stageCopy(body, planOf(u).algorithm, func() error {
+			return r.fs.CheckPart(r.ctx, r.caller, r.bucket, r.key, u.ID, number)
+		})
 	})
 	if err != nil {
 		return err
