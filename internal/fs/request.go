@@ -49,9 +49,15 @@ func (f *FS) run(ctx context.Context, body func(*txn.Tx) error) error {
 	changes := &usageChanges{ledger: f.ledger}
 	defer changes.release()
 	inspect := changes.inspect
+	// A shortage is mostly found by a chore or a commit, which leave no trace. Another front-end may
+	// hold a copy of the request, and carry that out once there is room. So the body is run once more, for its trace.
+	var shortage error
 	guarded := func(tx *txn.Tx) error {
 		tx.Inspect(inspect)
 		err := body(tx)
+		if _, isChore := err.(chore); shortage != nil && (isChore || (err == nil && tx.Writes())) {
+			err = shortage
+		}
 		if err == nil && tx.Writes() && !txn.Attributed(ctx) {
 			panic("fs: a change belongs neither to a request nor to upkeep")
 		}
@@ -73,10 +79,21 @@ func (f *FS) run(ctx context.Context, body func(*txn.Tx) error) error {
 		} else if dir, isClosed := errors.AsType[closedDir](err); isClosed {
 			err, due = f.awaitOpen(ctx, Ino(dir)), true
 		}
-		if err != nil || !due {
-			return translate(err)
+		err = translate(err)
+		if shortage == nil && f.mayTraceShortage(ctx, err) {
+			shortage = err
+		} else if err != nil || !due {
+			return err
 		}
 	}
+}
+
+// IsShortage reports whether a request was refused for lack of space, or by a quota.
+func IsShortage(err error) bool { return errors.Is(err, ErrNoSpace) || errors.Is(err, ErrQuota) }
+
+// mayTraceShortage reports whether err is a shortage, and there is room in the metadata for its trace.
+func (f *FS) mayTraceShortage(ctx context.Context, err error) bool {
+	return IsShortage(err) && txn.RequestOf(ctx) != nil && !errors.Is(err, txn.ErrFull) && f.mayGrow() == nil
 }
 
 // deservesTrace reports whether a transaction that ends so may stamp what it read.

@@ -236,6 +236,17 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		return nil
 	})
 	f.settle(d, err == nil)
+	if f.mayTraceShortage(ctx, err) {
+		// Only a replacing stamp stops a held copy of a write, which merges with all else.
+		stopper := ino.chunkKey(offset)
+		if isAppend {
+			stopper = ino.receiptsKey(receiptAt)
+		}
+		err = cmp.Or(f.run(ctx, func(tx *txn.Tx) error {
+			tx.Stamp(stopper)
+			return nil
+		}), err)
+	}
 	if err != nil {
 		return f.answerIfRepeated(ctx, c, ino, receiptAt, end, earlier, err)
 	}

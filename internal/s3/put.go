@@ -28,7 +28,17 @@ const (
 
 var errDirectoryWithContent = errInvalidRequest.saying("A key that ends in a slash is a directory, and cannot have content.")
 
-func (r *request) putObject() error {
+func (r *request) putObject() error { return r.makeShortageFinal(r.putBody()) }
+
+// makeShortageFinal keeps a copy of the request that is held elsewhere from taking effect once there is room.
+func (r *request) makeShortageFinal(err error) error {
+	if !fs.IsShortage(err) {
+		return err
+	}
+	return cmp.Or(r.fs.RefusePut(r.ctx, r.caller, r.bucket, r.key), err)
+}
+
+func (r *request) putBody() error {
 	if r.query.Has("partNumber") {
 		return errInvalidRequest.saying("A part needs an uploadId.")
 	}
@@ -79,7 +89,7 @@ func (r *request) copyObject() error {
 	for attempt := 1; ; attempt++ {
 		err := r.copyOnce()
 		if !errors.Is(err, fs.ErrChanged) || attempt == maxCopyAttempts {
-			return err
+			return r.makeShortageFinal(err)
 		}
 		if err := r.pay(copying(r)); err != nil {
 			return err

@@ -105,7 +105,7 @@ func (r *request) putPart(stage func(u fs.Upload, number int) (*fs.Draft, tag, e
 		return fs.Part{}, tag{}, err
 	}
 	draft, t, err := stage(u, number)
-	if r.sourceBucket != "" && isRefusal(err) {
+	if fs.IsShortage(err) || (r.sourceBucket != "" && isRefusal(err)) {
 		err = cmp.Or(r.fs.RefusePart(r.ctx, r.caller, u, number), err)
 	}
 	if err != nil {
@@ -113,6 +113,9 @@ func (r *request) putPart(stage func(u fs.Upload, number int) (*fs.Draft, tag, e
 	}
 	defer draft.Discard()
 	part, err := r.fs.PutPart(r.ctx, r.caller, r.bucket, r.key, u.ID, number, draft, t.encode())
+	if fs.IsShortage(err) {
+		err = cmp.Or(r.fs.RefusePart(r.ctx, r.caller, u, number), err)
+	}
 	return part, t, err
 }
 

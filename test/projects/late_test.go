@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -63,6 +64,40 @@ func TestAHeldRemovalHidesNoNewerWrite(t *testing.T) {
 			l.Errorf("the acked file never returns to its path; /p holds %q", l.picture("/p"))
 		}
 	})
+}
+
+// A front-end is paused with one copy of a request. The other refuses the next, and the quota is then lifted.
+func TestARefusalByAQuotaIsFinal(t *testing.T) {
+	for name, request := range map[string]func(user) error{
+		"create": func(u user) error { return u.mkdir("/p/new", 0o755) },
+		"write": func(u user) error {
+			file, err := u.find("/p/f")
+			return cmp.Or(err, errorOf(u.Write(u.Session.Context(), u.caller(), file.Ino, 1, []byte("more"))))
+		},
+		"truncate": func(u user) error { return u.change("/p/f", fs.Change{Size: new(int64(5))}) },
+		"rename":   func(u user) error { return u.rename("/q/g", "/p/g") },
+		"put":      func(u user) error { return u.put("/p/key", "1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atEveryWrite(t, func(l *lab, pause stack.Pause) {
+				l.Must(errors.Join(l.b.addProject("/p", project.Settings{Quota: 100}), l.b.addProject("/q", project.Settings{})))
+				l.Must(errors.Join(l.b.write("/p/f", "1"), l.b.write("/q/g", "1")))
+				l.learnUsage()
+				held := pause(l.a.Host, func() error { return request(l.a) })
+				l.Must(l.b.write("/p/large", strings.Repeat("x", 100)))
+				time.Sleep(time.Second)
+				l.recount(l.b)
+				l.Must(errorOf(l.b.Projects(l.Context())))
+				refusal := request(l.b)
+				l.Must(l.b.remove("/p/large"))
+				before := l.picture("/p")
+				l.either(held.Wake(), fs.ErrTooOld)
+				if after := l.picture("/p"); errors.Is(refusal, fs.ErrQuota) && after != before {
+					l.Errorf("after the refusal, %q became %q", before, after)
+				}
+			})
+		})
+	}
 }
 
 // No claim is made within the grace, and readers keep meeting it. The client waits as Linux does.
