@@ -26,4 +26,5 @@ and the front-end hashes its bytes. In simulation, 64 writers who keep overwriti
 On real processes, `bench overwrite --layouts shared --range-size 2MiB` made 2,100 and 2,300, against 3,000 and 3,200 on 7fcd523. That includes the cost of moving the times at every write, which came with it.
 The tester of the fix found that 74,000 overwrites took 8% of the metadata of the smallest cluster, so one that small can be filled by overwrites alone, until the sweep.
 
-**What is left.** A copy that finishes the second step moves the file's times once more. Bytes that a client writes again after a COMMIT has found another verifier are a new call.
+**Nothing is left.** Bytes that were written again after a COMMIT had found another verifier used to be a new call. But only the native mount is given unstable writes, and since [MOUNT6](mount6-held-write.md) every copy of a block has one id,
+which `AWriteThatIsSentAgainAsStableTakesEffectOnce` in `internal/nfs` checks. A copy that finds the second step unfinished still moves the file's times, perhaps for the second time. That is now [always before the ack](pulse2-times-move-after-a-front-end-stops.md), while the write is still in progress, and it keeps an mtime that has been set since.
