@@ -197,9 +197,14 @@ func (s *scene) expectRenewed(cached fs.DirPage, dir string) {
 
 // Each client writes a file of its own and renames it to one name, again and again. It repeats a refused call at once.
 func TestRenamesOntoOneNameDoNotStarve(t *testing.T) {
+	renameOntoOneName(t, 0, 4*time.Second)
+}
+
+// renameOntoOneName has a crowd do so, whose clients pause after each refusal. No rename may take longer than limit.
+func renameOntoOneName(t *testing.T, pause, limit time.Duration) {
 	t.Parallel()
 	stageWithSyncs(t, 2*time.Millisecond, func(s *scene) {
-		const clients, lasts, limit = 64, 8 * time.Second, 4 * time.Second
+		const clients, lasts = 64, 8 * time.Second
 		frontends := []*stack.Frontend{s.a, s.b, s.Start(), s.Start()}
 		dir, end := s.ino("."), time.Now().Add(lasts)
 		waits := make([]time.Duration, clients)
@@ -215,6 +220,9 @@ func TestRenamesOntoOneNameDoNotStarve(t *testing.T) {
 						c.Arrived = time.Now()
 						_, _, err = f.Rename(s.Context(), c, dir, name, dir, "latest")
 						c.InsistsSince = began
+						if errors.Is(err, fs.ErrTooOld) {
+							time.Sleep(pause)
+						}
 					}
 					if err != nil {
 						s.Error(err)
