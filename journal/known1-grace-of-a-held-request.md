@@ -34,14 +34,14 @@ The audit's parts `stale`, `frontends` and `cutoff` find no breach.
 **Cost.** Under overload, or beside slow drives, more of the requests that replace the same thing are refused, and sent again. The first copy of a move into `.trash`, or of the rename of a directory that S3 is using, is refused if a sync takes 40 ms.
 The training cycle, with 1,000 writers on 16 front-ends and five cores, had no request refused, and took as long as before. An idle front-end wakes 100 times a second, not 20. No format changes.
 
-**What is left.** A hold of under 40 ms, or under 150 ms on a contested record, after which the request commits within its 350 ms. A change within 2 ms of the request, plus what the two clocks differ by.
+**What is left.** A hold of under 40 ms, or under 150 ms on a contested record, after which the request commits within its 350 ms. A change within 2 ms of the request, plus what the two clocks differ by, [unless the hold was a stop of 250 ms](run11-clocks-that-differ.md).
 `AFrontendThatIsStoppedForAMomentOverwritesNothing` shows the first, and is marked as expected to fail.
 
 **No fix left to try.** The bounds can be moved, at a price, but none can be made zero.
 
 - *The clocks.* Suppose that A is paused before it reads request R, and that N goes through B. If N was sent just before R, then R must land, and if just after, it must not. All that A can learn of the order is two readings of two clocks.
-  Within their error both cases look the same, so A must lose N in one, or refuse R in the other. And a client that alternates between front-ends always sends R just after N.
+  Within their error both cases look the same, so A must lose N in one, or refuse R in the other. A client that alternates between front-ends always sends R just after N. So R is refused after a stop that is surely one, but not whenever a drive is slow.
 - *The length of the hold.* Every process waits for a processor, and every request for a drive. A pause that is no longer than those is in no way different, so to count it is to give no request any grace.
   That was tried. With 64 clients that rename onto one name, in simulation and with no fault, one was refused 42 times in a row, against 2. Each refusal costs Linux's client 5 s.
 - *Giving way* acks an overtaken request without writing it, as a PUT already does for a rival PUT. That spares a refusal, but only where nobody can tell that the request did not come first. It does not hold for a
-  rename, a create, a truncate or anything with a condition, and those alone would starve as above.
+  rename, a create, a truncate or anything with a condition, and those alone would starve as above. And to give way by the stamps alone [would lose acked writes](pulse4-slow-put.md).

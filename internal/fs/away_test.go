@@ -157,6 +157,7 @@ func TestAStoppedFrontendKeepsWhatCameAMomentAfterAnUnreadRequest(t *testing.T) 
 // Another copy may have been refused meanwhile for lack of space, which leaves no stamp.
 func TestOnlyALongStopRefusesARequestThatMeetsNoStamp(t *testing.T) {
 	play(t, func(s *scene) {
+		time.Sleep(patience) // The bucket's own stamp must be well in the past.
 		s.Must(s.stopWith(s.create("brief"), time.Second, func() {}))
 		s.either(s.stopWith(s.create("long"), 2*time.Second, func() {}), fs.ErrTooOld)
 		s.expect("brief=")

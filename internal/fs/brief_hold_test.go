@@ -35,6 +35,20 @@ func TestABrieflyStoppedFrontendOverwritesNothing(t *testing.T) {
 	}
 }
 
+// The other front-end's clock is behind, so the newer put's stamp is the earlier.
+func TestAStoppedFrontendOverwritesNothingThoughTheClocksDiffer(t *testing.T) {
+	play(t, func(s *scene) {
+		const later, behind = 10 * time.Millisecond, 300 * time.Millisecond
+		s.build("f=old")
+		time.Sleep(time.Second)
+		s.either(s.stopWith(s.put("f", "stale"), 250*time.Millisecond, func() {
+			time.Sleep(later)
+			s.Must(s.put("f", "new")(s.b, fs.Caller{Received: time.Now().Add(-behind)}))
+		}), fs.ErrTooOld)
+		s.expect("f=new")
+	})
+}
+
 // The second delete finds the key absent already, and the first one's stamp is older than the put.
 func TestAPutThatIsHeldBetweenTwoDeletesUndoesNeither(t *testing.T) {
 	play(t, func(s *scene) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"shoal/internal/cluster"
 )
 
 // A request has its grace so that honest rivals, whose clients all still wait, do not refuse each
@@ -21,7 +23,15 @@ import (
 // leap of the enclosures' time, which refuses every request in flight. The session may not have
 // found the leap yet, so a request with a reason to suspect one has it ask before the commit.
 
-const longStop = 1500 * time.Millisecond
+const (
+	// A request that was held through a realStop gets no benefit of the doubt about the clocks.
+	realStop = 250 * time.Millisecond
+	longStop = 1500 * time.Millisecond
+
+	// worstClockError is how far two front-ends' clocks can differ before status says anything. Each may
+	// follow an enclosure that is cluster.MaxClockSkew from the median, and misread that by half as much.
+	worstClockError = 3 * cluster.MaxClockSkew
+)
 
 // A Watchdog knows when the front-end was paused or cut off.
 type Watchdog interface {
@@ -65,6 +75,11 @@ func (r *Request) firstStop() time.Time {
 		return (*w).FirstStopSince(r.arrived)
 	}
 	return time.Time{}
+}
+
+// mayFollow reports whether s would be later than r's cutoff, but for an error of the clocks.
+func (r *Request) mayFollow(s Stamp) bool {
+	return s.at > r.cutoff-micros(worstClockError.Microseconds()) && s != r.stamp && !r.follows(s)
 }
 
 // sleptThroughAFault applies rule 7.
