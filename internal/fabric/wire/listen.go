@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 
 const (
 	// maxStrangers bounds the connections that have yet to prove themselves. A
-	// new one displaces the oldest, so that idlers cannot shut out members.
+	// new one displaces another, so that idlers cannot shut out members.
 	maxStrangers = 1024
 	// acceptPause is the wait after a failure to accept, as for want of descriptors.
 	acceptPause = 50 * time.Millisecond
@@ -34,7 +35,7 @@ func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logg
 	defer cancel()
 	context.AfterFunc(ctx, func() { ln.Close() })
 
-	var strangers lobby
+	strangers := lobby{sources: map[string]*source{}}
 	refusals := rate.Sometimes{First: loggedRefusals, Interval: time.Second}
 	var warnOfRelay sync.Once
 	for {
@@ -51,12 +52,12 @@ func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logg
 			continue
 		}
 		congestion.TuneForFabric(conn)
-		seat := strangers.enter(conn)
+		strangers.enter(conn)
 		handlers.Go(func() {
 			defer conn.Close()
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			member, traffic, err := c.Admit(conn)
-			strangers.leave(seat, conn)
+			strangers.leave(conn)
 			if err == nil && member != conn && !c.alwaysTLS {
 				warnOfRelay.Do(func() {
 					log.Warn("something relays connections, or translates their addresses; they are encrypted, which takes more CPU", "peer", conn.RemoteAddr())
@@ -71,28 +72,65 @@ func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logg
 	}
 }
 
-// A lobby holds the latest connections until their handshakes end.
+// A lobby holds connections until their handshakes end.
 type lobby struct {
-	mu    sync.Mutex
-	seats [maxStrangers]net.Conn
-	next  int
+	mu      sync.Mutex
+	seats   []seat // oldest first
+	sources map[string]*source
 }
 
-func (l *lobby) enter(conn net.Conn) (seat int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	seat, l.next = l.next, (l.next+1)%maxStrangers
-	if oldest := l.seats[seat]; oldest != nil {
-		oldest.Close()
+type seat struct {
+	conn   net.Conn
+	source *source
+}
+
+// A source is a host, or on a unix socket a user.
+type source struct {
+	name  string
+	seats int
+}
+
+func sourceOf(conn net.Conn) string {
+	if host, isTCP := conn.RemoteAddr().(*net.TCPAddr); isTCP {
+		return string(host.IP.To16())
 	}
-	l.seats[seat] = conn
-	return seat
+	_, user, _ := usersOf(conn) // The handshake meets the same error.
+	return string(user)
 }
 
-func (l *lobby) leave(seat int, conn net.Conn) {
+// enter makes room at the cost of the source that has most seats. If the oldest of all had to
+// go, one host that connected quickly enough would let no other finish its handshake.
+func (l *lobby) enter(conn net.Conn) {
+	name := sourceOf(conn)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.seats[seat] == conn {
-		l.seats[seat] = nil
+	if l.sources[name] == nil {
+		l.sources[name] = &source{name: name}
+	}
+	l.sources[name].seats++
+	l.seats = append(l.seats, seat{conn, l.sources[name]})
+	if len(l.seats) > maxStrangers {
+		displaced := slices.MaxFunc(l.seats, func(a, b seat) int { return a.source.seats - b.source.seats }).conn
+		l.vacate(displaced)
+		displaced.Close()
+	}
+}
+
+func (l *lobby) leave(conn net.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.vacate(conn)
+}
+
+func (l *lobby) vacate(conn net.Conn) {
+	i := slices.IndexFunc(l.seats, func(s seat) bool { return s.conn == conn })
+	if i < 0 {
+		return
+	}
+	from := l.seats[i].source
+	l.seats = slices.Delete(l.seats, i, i+1)
+	from.seats--
+	if from.seats == 0 {
+		delete(l.sources, from.name)
 	}
 }
