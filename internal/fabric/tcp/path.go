@@ -32,8 +32,9 @@ type path struct {
 	ctx    context.Context // ends when the path goes down
 	stop   context.CancelFunc
 
-	pinging atomic.Bool
-	heardAt atomic.Int64 // the uptime of the last tick in which bytes arrived; 0 for never
+	pinging   atomic.Bool
+	examining atomic.Bool  // see trial.go
+	heardAt   atomic.Int64 // the uptime of the last tick in which bytes arrived; 0 for never
 
 	// The watch's own.
 	silence      int    // ticks spent waiting without hearing anything
@@ -137,7 +138,7 @@ func (l *link) revive(server int) {
 		timeout := time.AfterFunc(trialTimeout, func() { p.fail(errSilent) })
 		err := p.ping()
 		timeout.Stop()
-		if err == nil && l.admit(p) {
+		if err == nil && l.isFitToReturn(server) && l.admit(p) {
 			return
 		}
 		p.stop()

@@ -2,8 +2,12 @@ package tcp_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
+	"io"
+	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -141,5 +145,87 @@ func TestManyLargeReads(t *testing.T) {
 		if op.Err != nil || !bytes.HasPrefix(data[op.Offset:], op.Into) {
 			t.Fatalf("a read of %d bytes went wrong: %v", len(op.Into), op.Err)
 		}
+	}
+}
+
+// loseLargePackets relays to a server. Once isBroken is set, a connection that has carried its
+// handshake stalls at the first bytes, in the given direction, that would not fit a small packet.
+func loseLargePackets(t *testing.T, server string, ofRequests bool, isBroken *atomic.Bool) string {
+	const mtu, handshakeBytes = 1400, 4 << 10
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	carry := func(to, from net.Conn, loses bool) {
+		defer to.Close()
+		for buffer, carried := make([]byte, 64<<10), 0; ; {
+			n, err := from.Read(buffer)
+			carried += n
+			if loses && isBroken.Load() && n > mtu && carried > handshakeBytes {
+				io.Copy(io.Discard, from)
+				return
+			}
+			if _, writeErr := to.Write(buffer[:n]); err != nil || writeErr != nil {
+				return
+			}
+		}
+	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			far, err := net.Dial("tcp", server)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			go carry(far, near, ofRequests)
+			go carry(near, far, !ofRequests)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestAServerThatLosesLargePacketsIsLeftOutUntilItIsMended(t *testing.T) {
+	for name, op := range map[string]fabric.Op{
+		"requests": {Verb: fabric.Write, Patches: []fabric.Patch{{Data: make([]byte, 256<<10)}}},
+		"replies":  {Into: make([]byte, 256<<10)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := smallRig(t, false)
+			var isBroken atomic.Bool
+			isBroken.Store(true)
+			bad := loseLargePackets(t, r.servers[0].role.Address, name == "requests", &isBroken)
+			link := tcp.New(tcp.Options{Key: key}).Dial([]string{bad, r.servers[1].role.Address})
+			defer link.Close()
+			paths := func() []bool {
+				report, _ := link.Probe() // which also keeps small messages coming
+				return report.Paths
+			}
+			var loading sync.WaitGroup
+			defer loading.Wait()
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			loading.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+					again := op
+					fabrictest.Do(link, &again)
+				}
+			})
+
+			// Without its trial, the server would be back within 10 ms of each failure.
+			const leftOutFor = time.Second
+			for start, lastIn := time.Now(), time.Now(); time.Since(lastIn) < leftOutFor; time.Sleep(20 * time.Millisecond) {
+				if !slices.Equal(paths(), []bool{false, true}) {
+					lastIn = time.Now()
+				}
+				if time.Since(start) > time.Minute {
+					link.Close()
+					t.Fatal("the server is still in use")
+				}
+			}
+			isBroken.Store(false)
+			fabrictest.Eventually(t, "the server is back", func() bool { return slices.Equal(paths(), []bool{true, true}) })
+		})
 	}
 }

@@ -111,6 +111,8 @@ func (p *path) listen() (heard bool) {
 			ln.silence = 0
 		} else if ln.silence >= laneStuckAfter {
 			p.fail(errSilent)
+		} else if ln.silence >= laneDoubtedAfter {
+			p.startExamination()
 		}
 	}
 	if heard {
