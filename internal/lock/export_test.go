@@ -2,3 +2,6 @@ package lock
 
 // SetBytesPerAddress lets a test reach that limit with a few locks.
 func (m *Manager) SetBytesPerAddress(limit int) { m.shares.limit = limit }
+
+// SetAccountBytesPerSecond lets a test reach that limit with a few requests.
+func (m *Manager) SetAccountBytesPerSecond(limit int) { m.allowances.bytesPerSecond = limit }

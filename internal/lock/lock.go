@@ -88,6 +88,8 @@ type Manager struct {
 	queues  queues
 	turns   turns
 	shares  shares
+
+	allowances allowances
 }
 
 // Open returns the locks of a cluster. New locks are refused while hasRoom returns false.
@@ -96,7 +98,8 @@ func Open(s *cluster.Session, db *txn.DB, hasRoom func() bool) *Manager {
 	db.Declare(keyspace.Locks, txn.Region{Unit: summaryKeySize})
 	return &Manager{
 		session: s, db: db, hasRoom: hasRoom, queues: newQueues(), turns: turns{byAccount: map[string]*turn{}},
-		shares: shares{limit: MaxBytesPerAddress, grown: map[string]int{}},
+		shares:     shares{limit: MaxBytesPerAddress, grown: map[string]int{}},
+		allowances: allowances{bytesPerSecond: accountBytesPerSecond, earned: map[string]time.Time{}, debtors: map[string]int{}},
 	}
 }
 
@@ -180,9 +183,13 @@ func (m *Manager) Claim(ctx context.Context, want Lock) (granted bool, _ error) 
 // has been answered before, and commits the verdict together with what decide wrote.
 func (m *Manager) answer(ctx context.Context, r Request, want Lock, decide func(*txn.Tx, *account) (bool, error)) (verdict bool, _ error) {
 	key := accountKey(want.Owner.Client, want.File)
+	if err := m.allowances.await(ctx, want.Address); err != nil {
+		return false, err
+	}
 	takes := want.Mode != Unlocked
 	isOverShare := takes && m.hasUsedItsShare(want.Address)
 	var a account
+	var cost int
 	r.Guard = nil // watchClient does that work, at less cost.
 	err := m.runInTurn(txn.WithRequest(ctx, m.db.NewRequest(r.Arrival)), key, func(tx *txn.Tx) (err error) {
 		if err := watchClient(tx, want.Owner.Client); err != nil {
@@ -208,9 +215,12 @@ func (m *Manager) answer(ctx context.Context, r Request, want Lock, decide func(
 		}
 		a.remember(r.ID, verdict, m.session.Now())
 		a.boot = max(a.boot, want.Boot)
-		tx.Put(key, a.encode())
+		next := a.encode()
+		cost = costOf(old, next)
+		tx.Put(key, next)
 		return nil
 	})
+	m.allowances.charge(want.Address, cost) // even after an error, whose change may have been made
 	if err != nil {
 		return false, translate(err)
 	}

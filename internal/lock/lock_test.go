@@ -489,6 +489,32 @@ func TestOneAddressCannotTakeAllTheRoomForLocks(t *testing.T) {
 	})
 }
 
+func TestOneAddressCannotFillTheRoomForLocksWithRequests(t *testing.T) {
+	run(t, 1, func(w *world) {
+		const bytesPerSecond, leastSize, siege = 100, 40, 2 * time.Minute
+		f := w.start()
+		f.locks.SetAccountBytesPerSecond(bytesPerSecond)
+		from := func(address string, n int) lock.Lock {
+			l := whole(lock.File(1+n), host(n), lock.Exclusive)
+			l.Address = address
+			return l
+		}
+		for n, start := 1, time.Now(); time.Since(start) < siege; n++ {
+			w.set(f, released(from("10.0.0.66", n)), true)
+			time.Sleep(50 * time.Millisecond)
+		}
+		const saved = time.Minute
+		if accounts, most := len(w.keys(f)), int((siege+saved).Seconds())*bytesPerSecond/leastSize; accounts > most {
+			w.Fatalf("one address has left %d accounts, and may leave %d", accounts, most)
+		}
+		start := time.Now()
+		w.set(f, from("10.0.0.1", 0), true)
+		if waited := time.Since(start); waited > 100*time.Millisecond {
+			w.Fatalf("another address waited for %v", waited)
+		}
+	})
+}
+
 func TestFsckFindsBrokenLocks(t *testing.T) {
 	// The keys are those of two accounts, the summary and two holdings, in that order.
 	const summary, firstHolding, secondHolding = 2, 3, 4

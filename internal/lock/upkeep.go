@@ -112,19 +112,29 @@ func (m *Manager) sweepAccounts(ctx context.Context) error {
 	deletes.SetLimit(sweepBatch)
 	prefix := []byte{keyspace.Locks, accountRecord}
 	err := m.db.Scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
-		if a := decodeAccount(value); a.holdings == 0 && a.used.Before(oldest) {
+		a := decodeAccount(value)
+		if !a.used.Before(oldest) {
+			return true
+		}
+		// One that counts holdings stays, but its ids and tickets are as stale as any.
+		var next []byte
+		if a.holdings != 0 {
+			a.answers, a.tickets = nil, nil
+			next = a.encode()
+		}
+		if !bytes.Equal(next, value) {
 			key, value = slices.Clone(key), slices.Clone(value) // They would keep their whole leaf.
-			deletes.Go(func() error { return m.deleteIfUnchanged(ctx, key, value) })
+			deletes.Go(func() error { return m.replaceIfUnchanged(ctx, key, value, next) })
 		}
 		return true
 	})
 	return cmp.Or(deletes.Wait(), err)
 }
 
-func (m *Manager) deleteIfUnchanged(ctx context.Context, key, value []byte) error {
+func (m *Manager) replaceIfUnchanged(ctx context.Context, key, value, next []byte) error {
 	return m.db.Run(ctx, func(tx *txn.Tx) error {
 		if bytes.Equal(tx.Get(key), value) {
-			tx.Put(key, nil)
+			tx.Put(key, next)
 		}
 		return nil
 	})

@@ -81,6 +81,9 @@ func (s *Server) clientRebooted(ctx context.Context, peer netip.AddrPort, host s
 		return fs.ErrAccess
 	}
 	lockRequests.WithLabelValues("nlm_reboot").Inc()
+	if err := s.locks.AdmitReboot(ctx, peer.Addr().String()); err != nil {
+		return err
+	}
 	if err := s.locks.Rebooted(ctx, lock.HostID(peer.Addr(), host), boot); err != nil {
 		return err
 	}

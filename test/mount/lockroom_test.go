@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,14 +16,17 @@ import (
 	"shoal/internal/local/localtest"
 	"shoal/internal/mount/mounttest"
 	"shoal/internal/nfsclient"
-	"shoal/test/openbug"
 )
 
+var lockSiege = flag.Bool("lock-siege", false, "besiege the locks for four minutes")
+
 // One client of a read-only export unlocks files that it has never locked. Each pair of a lease
-// and a file leaves an account for two or three minutes, which no address is charged for.
+// and a file leaves an account for two or three minutes.
 // It takes about 4,000 requests a second to fill this cluster, so a slow machine will not show it.
 func TestAReadersUnlocksLeaveRoomForEverybodysLocks(t *testing.T) {
-	openbug.OnRequest(t, "DOOR3", `nobody gets a lock: no locks available`)
+	if !*lockSiege {
+		t.Skip("needs -lock-siege")
+	}
 	const files, leasesAtOnce, siege = 1024, 128, 4 * time.Minute
 	mounttest.Require(t)
 	binary := localtest.Binary(t)
