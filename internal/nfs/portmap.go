@@ -1,13 +1,16 @@
 package nfs
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"shoal/internal/flow"
 	"shoal/internal/nfs/rpc"
@@ -37,7 +40,7 @@ func ServePortmap(ctx context.Context, addr string, nfsPort int, current func() 
 		return fmt.Errorf("portmapper: %w", err)
 	}
 	defer stream.Close()
-	datagrams, err := net.ListenPacket("udp", stream.Addr().String())
+	datagrams, err := (&net.ListenConfig{Control: noteDestinations}).ListenPacket(ctx, "udp", stream.Addr().String())
 	if err != nil {
 		return fmt.Errorf("portmapper: %w", err)
 	}
@@ -86,17 +89,45 @@ func answerDatagrams(ctx context.Context, server *rpc.Server, socket *net.UDPCon
 	defer calls.Wait()
 	for {
 		buffer := make([]byte, maxDatagram)
-		n, peer, err := socket.ReadFromUDPAddrPort(buffer)
+		control := make([]byte, unix.CmsgSpace(unix.SizeofInet6Pktinfo))
+		n, controlSize, _, peer, err := socket.ReadMsgUDPAddrPort(buffer, control)
 		if err != nil {
 			return err
 		}
 		calls.Go(func() error {
 			if reply, err := server.Answer(ctx, peer, buffer[:n]); err == nil && len(reply) <= n {
-				socket.WriteToUDPAddrPort(reply, peer)
+				socket.WriteMsgUDPAddrPort(reply, fromDestination(control[:controlSize]), peer)
 			}
 			return nil
 		})
 	}
+}
+
+// noteDestinations has the kernel tell which address each datagram was sent to.
+func noteDestinations(network, _ string, raw syscall.RawConn) error {
+	level, option := unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO // which covers IPv4 too
+	if network == "udp4" {
+		level, option = unix.IPPROTO_IP, unix.IP_PKTINFO
+	}
+	var err error
+	controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), level, option, 1) })
+	return cmp.Or(controlErr, err)
+}
+
+// fromDestination turns a call's control message into one that sends the reply from the address
+// that was called. The kernel would never choose a floating one, and a client's firewall drops
+// a reply from any other.
+func fromDestination(control []byte) []byte {
+	messages, _ := unix.ParseSocketControlMessage(control)
+	for _, m := range messages {
+		switch {
+		case m.Header.Level == unix.IPPROTO_IP && len(m.Data) >= unix.SizeofInet4Pktinfo:
+			return unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: [4]byte(m.Data[4:])})
+		case m.Header.Level == unix.IPPROTO_IPV6 && len(m.Data) >= unix.SizeofInet6Pktinfo:
+			return unix.PktInfo6(&unix.Inet6Pktinfo{Addr: [16]byte(m.Data)})
+		}
+	}
+	return nil
 }
 
 type service struct{ program, version, protocol uint32 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shoal/internal/flow"
+	"shoal/internal/nfs/rpc"
 )
 
 func TestPortmap(t *testing.T) {
@@ -62,5 +63,27 @@ func TestPortmap(t *testing.T) {
 	stop()
 	if err := <-ended; err != nil {
 		t.Error(err)
+	}
+}
+
+// A connected socket drops a reply from any other address, as a stateful firewall does.
+func TestThePortmapperAnswersFromTheAddressThatWasCalled(t *testing.T) {
+	for _, network := range []string{"udp", "udp4"} {
+		t.Run(network, func(t *testing.T) {
+			socket := must((&net.ListenConfig{Control: noteDestinations}).ListenPacket(t.Context(), network, ":0")).(*net.UDPConn)
+			defer socket.Close()
+			server := rpc.NewServer(slog.New(slog.DiscardHandler), flow.NewBudget(0),
+				rpc.Program{Number: portmapProgram, Version: portmapVersion, Serve: portmap{}.serve})
+			go answerDatagrams(t.Context(), server, socket)
+
+			second := net.UDPAddr{IP: net.IPv4(127, 0, 0, 9), Port: socket.LocalAddr().(*net.UDPAddr).Port}
+			client := must(net.DialUDP("udp", nil, &second))
+			defer client.Close()
+			must(client.Write(words(1, 0, 2, portmapProgram, portmapVersion, portmapNull, 0, 0, 0, 0)))
+			client.SetReadDeadline(time.Now().Add(30 * time.Second))
+			if _, err := client.Read(make([]byte, maxDatagram)); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
