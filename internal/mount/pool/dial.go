@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 
@@ -29,6 +30,42 @@ type dialer struct {
 	// source is the address that the mount was first made from. The cluster knows a
 	// call that is sent again by its sender's address, so that must never change.
 	source net.IP
+}
+
+// fixedSources returns the addresses to try in place of source, if that may be a floating one.
+// Those have no network around them. First come the machine's own addresses on the network
+// that source lies in, and then those by which it reaches the front-ends.
+func fixedSources(source net.IP, own []net.Addr, frontends []string) (sources []net.IP) {
+	mayFloat := false
+	for _, a := range own {
+		network, ok := a.(*net.IPNet)
+		if !ok || !network.Contains(source) {
+			continue
+		}
+		if ones, bits := network.Mask.Size(); ones == bits {
+			mayFloat = true
+		} else {
+			sources = append(sources, network.IP)
+		}
+	}
+	if !mayFloat || source.To4() == nil {
+		return nil
+	}
+	for _, address := range frontends {
+		route, err := net.Dial("udp4", address) // It sends nothing.
+		if err != nil {
+			continue
+		}
+		if from := route.LocalAddr().(*net.UDPAddr).IP; !slices.ContainsFunc(sources, from.Equal) {
+			sources = append(sources, from)
+		}
+		route.Close()
+	}
+	// A machine's fixed address may have no network either, as in some clouds.
+	if slices.ContainsFunc(sources, source.Equal) {
+		return nil
+	}
+	return sources
 }
 
 // dialPrivileged connects from a port below 1024, which exports demand by default.

@@ -62,7 +62,7 @@ func (f *frontend) rank() int {
 func (p *Pool) mount(ctx context.Context) (listed []string, err error) {
 	for {
 		for _, seed := range p.options.Seeds {
-			listed, err = p.mountThrough(ctx, seed)
+			listed, err = p.mountFromFixedAddress(ctx, seed)
 			if !errors.Is(err, nfsclient.ErrBroken) && !errors.Is(err, context.DeadlineExceeded) {
 				return listed, err
 			}
@@ -77,6 +77,24 @@ func (p *Pool) mount(ctx context.Context) (listed []string, err error) {
 
 // ErrUnreachable means that no seed answered while the pool was being opened.
 var ErrUnreachable = errors.New("no front-end answers")
+
+// mountFromFixedAddress chooses the mount's source address. For a seed that this machine has
+// itself, the kernel chooses that very address. If it floats, no connection could be made once
+// it had moved. So the mount is made again, from another address that the exports admit.
+func (p *Pool) mountFromFixedAddress(ctx context.Context, seed string) (listed []string, err error) {
+	p.dialer.source = nil
+	if listed, err = p.mountThrough(ctx, seed); err != nil {
+		return nil, err
+	}
+	own, _ := net.InterfaceAddrs() // Without them, the source stays as it is.
+	for _, source := range fixedSources(p.dialer.source, own, listed) {
+		p.dialer.source = source
+		if listed, err = p.mountThrough(ctx, seed); err == nil {
+			break
+		}
+	}
+	return listed, err
+}
 
 func (p *Pool) mountThrough(ctx context.Context, seed string) (listed []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
