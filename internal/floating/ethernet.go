@@ -23,17 +23,20 @@ const lifetime = 2 * time.Second
 
 // A port is a network interface of this machine.
 type port struct {
-	link    netlink.Link
-	bearer  netlink.Link // has the addresses: an anchor, or else link
-	anchor  *os.File
-	netlink *netlink.Handle
-	frames  *packet.Conn // sends only
-	packets int          // a raw IP socket, which sends only
+	link      netlink.Link
+	bearer    netlink.Link // has the addresses: an anchor, or else link
+	anchor    *os.File
+	netlink   *netlink.Handle
+	frames    *packet.Conn // sends only
+	packets   int          // a raw IP socket, which sends only
+	arp       int          // a packet socket: see arp.go
+	fixed     []netip.Addr // the interface's own addresses
+	fixedAsOf time.Time
 }
 
 // Open returns a host whose addresses are reached through the named interface.
 func Open(name string, logger *slog.Logger) (*Host, error) {
-	p := &port{packets: -1}
+	p := &port{packets: -1, arp: -1}
 	if err := p.open(name, logger); err != nil {
 		p.close()
 		if errors.Is(err, unix.EPERM) {
@@ -61,6 +64,9 @@ func (p *port) open(name string, logger *slog.Logger) error {
 	if p.packets, err = unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.IPPROTO_RAW); err != nil {
 		return err
 	}
+	if err := p.openARP(); err != nil {
+		return err
+	}
 	// No interface has this address, but only the privileged are told so.
 	if err := p.remove(p.link, netip.AddrFrom4([4]byte{255, 255, 255, 254})); err != nil {
 		return err
@@ -77,11 +83,16 @@ func (p *port) open(name string, logger *slog.Logger) error {
 func (p *port) clear() error {
 	found, err := p.netlink.AddrList(p.link, netlink.FAMILY_V4)
 	for _, a := range found {
-		if ones, bits := a.Mask.Size(); ones == bits && a.ValidLft >= 0 && a.ValidLft <= int(lifetime.Seconds()) {
+		if isFloating(a) {
 			err = cmp.Or(err, p.remove(p.link, netip.AddrFrom4([4]byte(a.IP.To4()))))
 		}
 	}
 	return err
+}
+
+func isFloating(a netlink.Addr) bool {
+	ones, bits := a.Mask.Size()
+	return ones == bits && a.ValidLft >= 0 && a.ValidLft <= int(lifetime.Seconds())
 }
 
 func (p *port) close() {
@@ -96,6 +107,9 @@ func (p *port) close() {
 	}
 	if p.packets >= 0 {
 		unix.Close(p.packets)
+	}
+	if p.arp >= 0 {
+		unix.Close(p.arp)
 	}
 }
 

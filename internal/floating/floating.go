@@ -31,6 +31,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/cluster"
@@ -74,6 +75,10 @@ type member struct {
 	term      uint64
 	termBegan time.Time // before its record was written; zero before the first
 	lastBeat  time.Time // as of the last call of trouble
+
+	hearing      hearing
+	namedContact contact // in its record
+	isDeaf       atomic.Bool
 
 	tenures    map[netip.Addr]*tenure
 	seenTerms  map[cluster.SessionID]seenTerm
@@ -154,6 +159,9 @@ func (m *member) trouble() error {
 	if silence > lapseAfter || hadGap {
 		return errOutOfTouch
 	}
+	if m.isDeaf.Load() {
+		return errDeaf
+	}
 	return m.session.Serving()
 }
 
@@ -174,6 +182,7 @@ func (m *member) round(ctx context.Context) error {
 	}
 	failures = append(failures, m.dropMembers(ctx, p))
 	m.judge(p)
+	m.listen(p)
 	for i, heir := range spread(p.claims, m.able) {
 		c := p.claims[i]
 		if err := m.tend(ctx, c, heir, flows[c.addr]); err != errMoved && err != errDoubt {
@@ -183,16 +192,18 @@ func (m *member) round(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
-// beginTerm enrols this session afresh, if its term is over and it is sound again.
+// beginTerm enrols this session afresh, if it is sound, and its term is over or its contact has changed.
 func (m *member) beginTerm(ctx context.Context) error {
 	now := time.Now()
-	if m.host.isSoundSince(m.termBegan) || !m.host.isSoundSince(now) {
+	contact := m.hearing.contact
+	isCurrent := m.host.isSoundSince(m.termBegan) && contact == m.namedContact
+	if isCurrent || !m.host.isSoundSince(now) {
 		return nil
 	}
 	m.term++
-	err := put(ctx, m.db, memberKey(m.session.ID()), memberValue(m.term))
+	err := put(ctx, m.db, memberKey(m.session.ID()), memberValue(m.term, contact))
 	if err == nil {
-		m.termBegan = now
+		m.termBegan, m.namedContact = now, contact
 	}
 	return err
 }

@@ -29,6 +29,8 @@ type segment struct {
 	holders map[netip.Addr]*station
 	vacated map[netip.Addr]vacancy
 	raises  int
+	// client is a host on switch 0, which every front-end has talked to. It may be zero.
+	client netip.Addr
 }
 
 type vacancy struct {
@@ -42,7 +44,10 @@ type station struct {
 	machine   *sim.Host
 	stop      func()
 	unplugged bool
-	onRaise   func() // is called once, when it next begins to answer at an address
+	// A station hears only what is on its own switch.
+	onSwitch int
+	answers  []neighbour
+	onRaise  func() // is called once, when it next begins to answer at an address
 }
 
 func newSegment(t *testing.T, addresses int) *segment {
@@ -76,7 +81,9 @@ func (s *segment) start(n int) (stations []*station) {
 		ctx, cancel := context.WithCancel(s.Context())
 		var running sync.WaitGroup
 		st := &station{segment: s, machine: machine, stop: func() { cancel(); running.Wait() }}
-		running.Go(func() { newHost(st, slog.New(slog.DiscardHandler)).Run(ctx, session, db) })
+		host := newHost(st, slog.New(slog.DiscardHandler))
+		host.noteClient(s.client)
+		running.Go(func() { host.Run(ctx, session, db) })
 		s.Cleanup(running.Wait)
 		stations = append(stations, st)
 	}
@@ -93,6 +100,39 @@ func (s *station) check() error {
 		return errors.New("no carrier")
 	}
 	return nil
+}
+
+// aSwitch is the address at which each switch answers for itself.
+var aSwitch = netip.MustParseAddr("10.0.0.1")
+
+func (s *station) hasFixed(netip.Addr) bool { return false }
+
+func (s *station) neighbours() []neighbour {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.client.IsValid() {
+		return nil
+	}
+	return []neighbour{{addr: s.client}, {addr: aSwitch}}
+}
+
+func (s *station) ask(neighbours []neighbour) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, n := range neighbours {
+		holder := s.holders[n.addr]
+		isHeld := holder != nil && holder != s && holder.onSwitch == s.onSwitch
+		if isHeld || n.addr == aSwitch || (n.addr == s.client && s.onSwitch == 0) {
+			s.answers = append(s.answers, n)
+		}
+	}
+}
+
+func (s *station) takeAnswers() (answers []neighbour) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	answers, s.answers = s.answers, nil
+	return answers
 }
 
 func (s *station) raise(addr netip.Addr) error {
@@ -233,6 +273,57 @@ func TestAHolderThatReturnsJustBeforeATakeoverNeverSharesAnAddress(t *testing.T)
 			s.after(rebalanced+time.Second, 2, 2)
 		}
 	})
+}
+
+func TestAddressesLeaveThoseThatHearLessThanOthers(t *testing.T) {
+	client := netip.MustParseAddr("10.0.0.20")
+	for name, c := range map[string]struct {
+		before, after netip.Addr // the client
+		switches      []int      // of each station, after the fault
+		want          []int
+	}{
+		"one is cut off":                {client, client, []int{1, 0, 0}, []int{3, 3}},
+		"one is cut off, with no hosts": {switches: []int{1, 0, 0}, want: []int{3, 3}},
+		"one of two is cut off":         {client, client, []int{1, 0}, []int{6}},
+		"two lose their uplink":         {client, client, []int{1, 1, 0}, []int{6}},
+		"all lose their uplink":         {client, client, []int{1, 1, 1}, []int{2, 2, 2}},
+		"all are cut off":               {client, client, []int{1, 2, 3}, []int{2, 2, 2}},
+		"the client leaves":             {before: client, switches: []int{0, 0, 0}, want: []int{2, 2, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newSegment(t, 6)
+				s.client = c.before
+				stations := s.start(len(c.switches))
+				even := slices.Repeat([]int{6 / len(stations)}, len(stations))
+				s.after(2*rebalanced, even...)
+				rewire := func(switches []int) {
+					s.mu.Lock()
+					defer s.mu.Unlock()
+					s.client = c.after
+					for i, st := range stations {
+						st.onSwitch = switches[i]
+					}
+				}
+				rewire(c.switches)
+				if moved := s.after(10*time.Second, c.want...); moved > 0 && len(c.want) == len(stations) {
+					t.Errorf("%d addresses were raised", moved)
+				}
+				if moved := s.after(20*time.Second, c.want...); moved > 0 {
+					t.Errorf("%d addresses were raised later", moved)
+				}
+				s.mu.Lock()
+				for addr, holder := range s.holders {
+					if holder.onSwitch != 0 && slices.Contains(c.switches, 0) {
+						t.Errorf("%v is out of reach", addr)
+					}
+				}
+				s.mu.Unlock()
+				rewire(make([]int, len(stations)))
+				s.after(2*rebalanced, even...)
+			})
+		})
+	}
 }
 
 func TestPoolChanges(t *testing.T) {

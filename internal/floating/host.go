@@ -25,6 +25,13 @@ type network interface {
 	// announce draws an address's traffic here, and prompts the clients of some
 	// flows to find out whether their connections still exist.
 	announce(netip.Addr, []flow) error
+	// neighbours returns the hosts that the machine has lately talked to.
+	neighbours() []neighbour
+	// ask sends ARP requests. takeAnswers returns who has replied since it was last called.
+	ask([]neighbour)
+	takeAnswers() []neighbour
+	// hasFixed reports whether an address is one of the machine's own that do not float.
+	hasFixed(netip.Addr) bool
 	close()
 }
 
@@ -45,9 +52,10 @@ type Host struct {
 	network network                  // nil once closed
 	raised  map[netip.Addr]time.Time // when each was last renewed
 	conns   map[Conn]struct{}
-	kept    int       // of conns, when the closed ones were last forgotten
-	vouched time.Time // when the front-end was last known to be sound
-	doubted time.Time // and when last not
+	clients []netip.Addr // the last few that have connected
+	kept    int          // of conns, when the closed ones were last forgotten
+	vouched time.Time    // when the front-end was last known to be sound
+	doubted time.Time    // and when last not
 }
 
 func newHost(n network, logger *slog.Logger) *Host {
@@ -78,6 +86,7 @@ func (h *Host) Track(c Conn) bool {
 		h.forgetClosed()
 	}
 	h.conns[c] = struct{}{}
+	h.noteClient(endpoint(c.RemoteAddr()).Addr())
 	_, floats := h.raised[endpoint(c.LocalAddr()).Addr()]
 	return floats
 }

@@ -18,7 +18,7 @@ import (
 // The records, all big-endian. Members and claims lie together, since every
 // front-end reads them several times a second. Flows are read only by an heir.
 //
-//	member  'b' 1 session:4           version:1 term:8 (earlier builds neither write nor read it)
+//	member  'b' 1 session:4           version:1 term:8 worth:1 contact:4 or 0 (earlier builds have only the version)
 //	claim   'b' 2 address:4           version:1 holder:4 (0 for none)
 //	flows   'b' 3 address:4 part:1    version:1 { client:4 client port:2 port:2 }...
 const (
@@ -45,7 +45,19 @@ func key(kind byte, rest ...byte) []byte { return append([]byte{keyspace.Address
 func memberKey(id cluster.SessionID) []byte { return be.AppendUint32(key(memberKind), uint32(id)) }
 func claimKey(addr netip.Addr) []byte       { return key(claimKind, addr.AsSlice()...) }
 
-func memberValue(term uint64) []byte { return be.AppendUint64([]byte{formatVersion}, term) }
+func memberValue(term uint64, c contact) []byte {
+	value := be.AppendUint64([]byte{formatVersion}, term)
+	return append(append(value, byte(c.worth)), c.addr.AsSlice()...)
+}
+
+// contactIn returns zero if a member's record names no contact.
+func contactIn(value []byte) contact {
+	const at, size = 9, 5
+	if len(value) < at+size {
+		return contact{}
+	}
+	return contact{netip.AddrFrom4([4]byte(value[at+1:])), worth(value[at])}
+}
 
 func claimValue(holder cluster.SessionID) []byte {
 	return be.AppendUint32([]byte{formatVersion}, uint32(holder))

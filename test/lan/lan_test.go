@@ -44,17 +44,17 @@ func TestAHolderThatStuttersUndoesNoAckedWrite(t *testing.T) {
 }
 
 func TestAnAddressLeavesAHolderThatNoClientCanReach(t *testing.T) {
-	openbug.OnRequest(t, "EDGE3", `WRONG: \S+ has not answered`)
+	skipUnlessLong(t)
 	runScript(t, "deaf-holder.sh")
 }
 
 func TestAMountOutlivesTheFrontendOnItsOwnMachine(t *testing.T) {
-	openbug.OnRequest(t, "EDGE4", `WRONG: the mount hangs`)
+	skipUnlessLong(t)
 	runScript(t, "mount-beside-a-frontend.sh")
 }
 
 func TestARebootReleasesLocksThroughAFloatingAddress(t *testing.T) {
-	openbug.OnRequest(t, "EDGE5", `WRONG: the lock outlives the reboot`)
+	skipUnlessLong(t)
 	runScript(t, "reboot-behind-a-firewall.sh", "nft", "sm-notify")
 }
 
