@@ -45,15 +45,23 @@ type Problem struct {
 	links uint32
 }
 
-// A Census is what one scan of the namespace found.
-type Census struct {
+// Counts are the totals of a namespace.
+type Counts struct {
 	Files, Directories, Bytes int64
 	// Garbage counts inodes with no name yet, and records with no inode any
 	// more. Work in progress looks like that, and Sweep frees the rest.
-	Garbage  int64
+	Garbage int64
+}
+
+// A Census is what was found in the namespace.
+type Census struct {
+	Counts
 	Problems []Problem
 
-	inodes map[Ino]*tally
+	// inodes has the directories, and some files: see checkbatches.go.
+	inodes  map[Ino]*tally
+	batches batches          // of a first scan
+	exact   map[batchID]bool // of a further one
 	// atHome holds the names that wide directories have at home.
 	atHome map[nameIn]bool
 	// removals holds the removed trees that are due to be taken apart.
@@ -105,8 +113,13 @@ func (c *Census) tally(ino Ino) *tally {
 	return c.inodes[ino]
 }
 
+func (c *Census) isExact(ino Ino) bool { return c.exact[batchIDOf(ino)] }
+
+func (t *tally) canHoldNames() bool { return t.kind == Directory && t.flags&trashed == 0 }
+
 // Path returns a path of an inode, or of the object that it is a part of. A path
-// that is too deep to be a key starts from the number of an inode.
+// that is too deep to be a key starts from the number of an inode. So does that
+// of a file which has no Problem, and has not been given to FindNames.
 func (c *Census) Path(ino Ino) string {
 	var names []string
 	for range min(len(c.inodes), maxKeyDepth) {
@@ -131,8 +144,8 @@ func (c *Census) Path(ino Ino) string {
 }
 
 // Check scans the namespace, and changes nothing. A scan is no snapshot, so it
-// keeps only the problems that several in a row agree on. It needs about 150
-// bytes of memory for each file. It calls progress for each record that it reads.
+// keeps only the problems that several in a row agree on. It needs about 200
+// bytes of memory for each directory, and a bounded amount for all the files. It calls progress for each record that it reads.
 func (f *FS) Check(ctx context.Context, progress func()) (*Census, error) {
 	const scans = 3
 	census, err := f.takeCensus(ctx, progress)
@@ -147,14 +160,24 @@ func (f *FS) Check(ctx context.Context, progress func()) (*Census, error) {
 			census.Problems = slices.DeleteFunc(census.Problems, func(p Problem) bool { return !earlier[p] && p.Fault != LostRecords })
 		}
 	}
-	return census, err
+	if err != nil {
+		return nil, err
+	}
+	var troubled []Ino
+	for _, p := range census.Problems {
+		troubled = append(troubled, p.Ino)
+	}
+	return census, f.FindNames(ctx, census, troubled, progress)
 }
 
 // maxChunkChecks bounds the chunks whose extents are being looked up at once.
 const maxChunkChecks = 512
 
-func (f *FS) takeCensus(ctx context.Context, progress func()) (*Census, error) {
-	c := &Census{inodes: map[Ino]*tally{}, atHome: map[nameIn]bool{}}
+// scanNamespace keeps tallies for the directories, and for the files of the exact batches.
+// Without those it is a census's first scan, which sums up the files and checks their extents.
+func (f *FS) scanNamespace(ctx context.Context, exact map[batchID]bool, progress func()) (*Census, error) {
+	c := &Census{inodes: map[Ino]*tally{}, atHome: map[nameIn]bool{}, batches: batches{}, exact: exact}
+	isFirst := exact == nil
 	var mu sync.Mutex
 	report := func(p Problem) {
 		mu.Lock()
@@ -164,6 +187,12 @@ func (f *FS) takeCensus(ctx context.Context, progress func()) (*Census, error) {
 	var pieces errgroup.Group
 	pieces.SetLimit(maxChunkChecks)
 	var owner Ino
+	var ownersTally *tally
+	finishOwner := func() {
+		if isFirst && ownersTally != nil && ownersTally.kind != Directory {
+			c.sumInode(owner, *ownersTally)
+		}
+	}
 	lost := func(from []byte, err error) {
 		if !errors.Is(err, txn.ErrMalformed) {
 			p := Problem{Fault: LostRecords, Detail: fmt.Sprintf("from key %x: %v", from, err)}
@@ -183,7 +212,12 @@ func (f *FS) takeCensus(ctx context.Context, progress func()) (*Census, error) {
 		progress()
 		switch ino, kind, _ := parseKey(key); {
 		case kind == 0:
-			n, t := decodeInode(ino, value), c.tally(ino)
+			finishOwner()
+			n, t := decodeInode(ino, value), new(tally)
+			if n.Kind == Directory || c.isExact(ino) {
+				t = c.tally(ino)
+			}
+			ownersTally = t
 			owner, t.kind, t.flags, t.links, t.ctime, t.parent = ino, n.Kind, n.flags, n.Links, n.Ctime, n.parent
 			t.project = n.Project
 			if n.Kind == Regular && !n.is(isPart|isUpload|trashed) {
@@ -194,19 +228,23 @@ func (f *FS) takeCensus(ctx context.Context, progress func()) (*Census, error) {
 		case kind == entryRecord:
 			hidden := c.isHidden(ino, key) // It must see tombstones too, which hide as well as names.
 			if child, kind := decodeTarget(value); child != 0 {
-				t := c.tally(child)
-				t.names, t.dir, t.name, t.namedKind = t.names+1, ino, keyName(key), kind
+				if kind == Directory || c.isExact(child) {
+					t := c.tally(child)
+					t.names, t.dir, t.name, t.namedKind = t.names+1, ino, keyName(key), kind
+				} else if isFirst {
+					c.sumName(c.tally(ino), child, kind)
+				}
 				c.tally(ino).subdirs += uint32(subdirs(kind))
 				if hidden {
-					report(Problem{Fault: HiddenEntry, Ino: child, Detail: fmt.Sprintf("no lookup finds its name %q in directory %#x", t.name, uint64(ino))})
+					report(Problem{Fault: HiddenEntry, Ino: child, Detail: fmt.Sprintf("no lookup finds its name %q in directory %#x", keyName(key), uint64(ino))})
 				}
 			}
 		case isReceiptsKey(key):
 		case kind != opRecord && ino != owner:
 			c.Garbage++
 		case kind == blobRecord:
-			c.tally(ino).blobMissing -= int32(len(value))
-		case kind == chunkRecord:
+			ownersTally.blobMissing -= int32(len(value))
+		case kind == chunkRecord && isFirst:
 			pieces.Go(func() error { return f.checkChunk(ctx, key, value, report) })
 		}
 		return true
@@ -216,23 +254,11 @@ func (f *FS) takeCensus(ctx context.Context, progress func()) (*Census, error) {
 		c.removals = append(c.removals, parseRemovalKey(key))
 		return true
 	}, lost)
-	for _, prefix := range [][]byte{{keyspace.Inodes}, {keyspace.Lanes}} {
-		if err == nil {
-			err = f.db.Salvage(ctx, prefix, keyspace.End(prefix), visit, lost)
-		}
+	if err == nil {
+		err = f.salvageNamespace(ctx, visit, lost)
 	}
-	if err = cmp.Or(err, pieces.Wait()); err != nil {
-		return nil, err
-	}
-	c.findLoops()
-	for ino, t := range c.inodes {
-		if p := c.judge(ino, t); p.Fault != "" {
-			p.Ino, p.ctime = ino, t.ctime
-			report(p)
-		}
-	}
-	slices.SortFunc(c.Problems, func(a, b Problem) int { return cmp.Compare(a.Ino, b.Ino) })
-	return c, nil
+	finishOwner()
+	return c, cmp.Or(err, pieces.Wait())
 }
 
 func (f *FS) checkChunk(ctx context.Context, key, value []byte, report func(Problem)) error {
@@ -249,18 +275,19 @@ func (f *FS) checkChunk(ctx context.Context, key, value []byte, report func(Prob
 	return nil
 }
 
-func (c *Census) judge(ino Ino, t *tally) Problem {
+// judge also adds the inode to counts. dir is the tally of t.dir, if it has a name.
+func (c *Census) judge(ino Ino, t, dir *tally, counts *Counts) Problem {
 	if t.names == 0 && t.flags&(trashed|isDropBox) != 0 {
 		return Problem{}
 	}
 	if _, isDue := slices.BinarySearch(c.removals, ino); isDue && t.names == 0 && t.flags&detached != 0 {
-		c.Garbage++
+		counts.Garbage++
 		return Problem{}
 	}
 	if t.kind == Directory {
-		c.Directories++
+		counts.Directories++
 	} else if t.names > 0 {
-		c.Files++
+		counts.Files++
 	}
 	wantLinks := t.names
 	if t.kind == Directory {
@@ -274,9 +301,9 @@ func (c *Census) judge(ino Ino, t *tally) Problem {
 	case t.kind == 0 || t.flags&(isUpload|isPart) != 0:
 		return Problem{} // its entries are reported as unreachable
 	case t.names == 0 && t.flags&unclaimed != 0:
-		c.Garbage++
+		counts.Garbage++
 		return Problem{}
-	case ino != Root && (t.names == 0 || c.inodes[t.dir].kind != Directory || c.inodes[t.dir].flags&trashed != 0):
+	case ino != Root && (t.names == 0 || !dir.canHoldNames()):
 		return Problem{Fault: Unreachable, Detail: "no directory names it", dir: t.dir, name: t.name}
 	case t.kind == Directory && ino != Root && (t.names != 1 || t.parent != t.dir):
 		return Problem{Fault: WrongParent, Detail: fmt.Sprintf("it has %d names, and its parent is %#x", t.names, uint64(t.parent)), dir: t.dir}
@@ -286,15 +313,14 @@ func (c *Census) judge(ino Ino, t *tally) Problem {
 		return Problem{Fault: Unreachable, Detail: "it is inside itself", dir: t.dir, name: t.name}
 	case t.names > 0 && t.flags&removed != 0:
 		return Problem{Fault: DanglingEntry, Detail: "the name is of an inode that has been removed", dir: t.dir, name: t.name}
-	case ino != Root && c.isInWrongProject(ino, t):
+	case ino != Root && isInWrongProject(ino, t, dir):
 		return Problem{Fault: WrongProject, Detail: fmt.Sprintf("it counts towards project %#x", uint64(t.project)), dir: t.dir, name: t.name}
 	}
 	return Problem{}
 }
 
 // isInWrongProject excuses a file that has, or may have had, a name somewhere else.
-func (c *Census) isInWrongProject(ino Ino, t *tally) bool {
-	dir := c.inodes[t.dir]
+func isInWrongProject(ino Ino, t, dir *tally) bool {
 	if t.project == dir.project || t.project == ino || dir.flags&adopting != 0 {
 		return false
 	}

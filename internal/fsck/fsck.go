@@ -335,7 +335,16 @@ func (c *Checker) checkUsage(ctx context.Context, census *fs.Census) error {
 func (c *Checker) checkData(ctx context.Context, census *fs.Census) error {
 	const unit = "segments of data"
 	c.reach(Progress{Unit: unit})
+	var problems []stripe.Problem
+	var files []fs.Ino
 	err := c.Data.Check(ctx, c.FS.Index(), func(p stripe.Problem) {
+		problems = append(problems, p)
+		files = append(files, fs.Ino(p.Piece.File))
+	}, func(done, of int) { c.reach(Progress{unit, done, of}) })
+
+	c.reach(Progress{Unit: "records, for the names of damaged files"})
+	err = cmp.Or(err, c.FS.FindNames(ctx, census, files, c.step))
+	for _, p := range problems {
 		found := Problem{Severity: Damaged, Fault: string(p.Fault), Detail: p.Detail}
 		if p.Fault == stripe.Degraded {
 			found.Severity = Degraded
@@ -344,7 +353,7 @@ func (c *Checker) checkData(ctx context.Context, census *fs.Census) error {
 			found.Path = census.Path(fs.Ino(p.Piece.File))
 		}
 		c.add(found)
-	}, func(done, of int) { c.reach(Progress{unit, done, of}) })
+	}
 	if err != nil {
 		return fmt.Errorf("check the data: %w", err)
 	}

@@ -7,13 +7,11 @@ import (
 
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
 // The plan has 40 billion files. A machine of 1 TB can then spend 25 bytes on each.
 func TestFsckFitsInMemory(t *testing.T) {
-	openbug.OnRequest(t, "SIZE5", `fsck holds \d+ bytes for each file`)
 	c := clustertest.New(t, clustertest.Options{Seed: 1, Instant: true, DriveSize: 1 << 30})
 	w := &stack.World{T: t, Cluster: c}
 	f, err := w.StartOn(t.Context(), c.NewHost(), 1<<20)
@@ -35,10 +33,19 @@ func TestFsckFitsInMemory(t *testing.T) {
 		return int64(m.HeapAlloc)
 	}
 	before := heap()
-	census, err := f.Check(t.Context(), func() {})
+	var records, peak int64
+	census, err := f.Check(t.Context(), func() {
+		if records++; records%(files/4) == 0 {
+			peak = max(peak, heap())
+		}
+	})
 	w.Must(err)
-	each := (heap() - before) / files
+	if census.Files != files || len(census.Problems) > 0 {
+		t.Errorf("it found %d files, and %v", census.Files, census.Problems)
+	}
+	each := (max(peak, heap()) - before) / files
 	runtime.KeepAlive(census)
+	t.Logf("%d bytes for each file", each)
 	if each > 25 {
 		t.Fatalf("fsck holds %d bytes for each file: %d GB for a billion, and %.1f TB for 40 billion", each, each, float64(each)*40/1000)
 	}

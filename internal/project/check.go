@@ -77,7 +77,7 @@ func (l *Ledger) checkTotals(ctx context.Context, before map[ID]Project) (proble
 
 // checkTallies returns the corrections that are due, and that nobody is going to make.
 func (l *Ledger) checkTallies(ctx context.Context) ([]correction, error) {
-	suspects, err := l.corrections(ctx, everyInode)
+	suspects, err := l.allCorrections(ctx)
 	for look := 0; look < checkLooks && len(suspects) > 0 && err == nil; look++ {
 		if err = pace.Sleep(ctx, checkInterval); err == nil {
 			suspects, err = l.lookAgain(ctx, suspects)
@@ -152,4 +152,31 @@ func (l *Ledger) repairTotal(ctx context.Context, id ID) (repaired bool, _ error
 		return nil
 	})
 	return repaired && err == nil, err
+}
+
+// talliesAtOnce bounds the tallies that a check holds in memory.
+const talliesAtOnce = 1 << 20
+
+// allCorrections is corrections for every inode, one span at a time.
+func (l *Ledger) allCorrections(ctx context.Context) (all []correction, _ error) {
+	var ends []uint64
+	var seen int
+	err := scanTallies(ctx, l.db.Scan, everyInode, func(t tallyID, _ Usage) {
+		seen++
+		if seen%talliesAtOnce == 0 {
+			ends = append(ends, t.first)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	from := everyInode.From
+	for _, to := range append(ends, everyInode.To) {
+		some, err := l.corrections(ctx, Span{from, to})
+		if err != nil {
+			return nil, err
+		}
+		all, from = append(all, some...), to
+	}
+	return all, nil
 }
