@@ -49,9 +49,9 @@ func (n network) Dial(servers []string) fabric.Link {
 		window:      newWindow(),
 		servers:     servers,
 		paths:       make([]atomic.Pointer[path], len(servers)),
-		favourite:   rand.Uint32(),
 		closed:      make(chan struct{}),
 	}
+	l.favourite.Store(rand.Uint32())
 	for i := range servers {
 		l.paths[i].Store(l.newPath(i))
 	}
@@ -82,10 +82,11 @@ type link struct {
 	window      *window
 	servers     []string
 	paths       []atomic.Pointer[path] // by server; nil while down; stored under mu
-	favourite   uint32                 // picks the server for small Ops, which batch best together
+	favourite   atomic.Uint32          // picks the server for small Ops, which batch best together
 	turn        atomic.Uint32          // picks the server for large ones
 	echoes      atomic.Uint64          // pings that have been answered, on paths that were up
 	watching    atomic.Bool            // the watch goroutine is running
+	racing      atomic.Bool            // see favourite.go
 	closed      chan struct{}
 
 	// compared says that the paths that are up have been seen to lead to one enclosure.
@@ -137,7 +138,7 @@ func (l *link) route(c call) {
 }
 
 func (l *link) offer(c call) bool {
-	kind, first := kindOf(c.op), l.favourite
+	kind, first := kindOf(c.op), l.favourite.Load()
 	if kind > smallLane && (kind != bulkReadLane || c.op.ReadLength() > maxSampleRead) {
 		first = l.turn.Add(1)
 	}
@@ -173,6 +174,7 @@ func (l *link) Probe() (fabric.Report, error) {
 	op := fabric.Op{Verb: wire.Probe, Urgent: true, Into: buffer[:]}
 	var done sync.WaitGroup
 	done.Add(1)
+	defer time.AfterFunc(slowProbe, l.startRace).Stop()
 	l.route(call{op: &op, done: &done})
 	if done.Wait(); op.Err != nil {
 		return fabric.Report{}, op.Err

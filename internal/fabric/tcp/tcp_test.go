@@ -152,13 +152,8 @@ func TestManyLargeReads(t *testing.T) {
 // handshake stalls at the first bytes, in the given direction, that would not fit a small packet.
 func loseLargePackets(t *testing.T, server string, ofRequests bool, isBroken *atomic.Bool) string {
 	const mtu, handshakeBytes = 1400, 4 << 10
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { listener.Close() })
-	carry := func(to, from net.Conn, loses bool) {
-		defer to.Close()
+	return relayTo(t, server, func(to, from net.Conn, isRequests bool) {
+		loses := isRequests == ofRequests
 		for buffer, carried := make([]byte, 64<<10), 0; ; {
 			n, err := from.Read(buffer)
 			carried += n
@@ -170,7 +165,16 @@ func loseLargePackets(t *testing.T, server string, ofRequests bool, isBroken *at
 				return
 			}
 		}
+	})
+}
+
+// relayTo returns an address whose connections carry takes to a server, in each direction.
+func relayTo(t *testing.T, server string, carry func(to, from net.Conn, isRequests bool)) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
 	}
+	t.Cleanup(func() { listener.Close() })
 	go func() {
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
 			far, err := net.Dial("tcp", server)
@@ -178,8 +182,8 @@ func loseLargePackets(t *testing.T, server string, ofRequests bool, isBroken *at
 				near.Close()
 				continue
 			}
-			go carry(far, near, ofRequests)
-			go carry(near, far, !ofRequests)
+			go func() { carry(far, near, true); far.Close() }()
+			go func() { carry(near, far, false); near.Close() }()
 		}
 	}()
 	return listener.Addr().String()
@@ -228,4 +232,36 @@ func TestAServerThatLosesLargePacketsIsLeftOutUntilItIsMended(t *testing.T) {
 			fabrictest.Eventually(t, "the server is back", func() bool { return slices.Equal(paths(), []bool{true, true}) })
 		})
 	}
+}
+
+func TestProbesLeaveAServerThatIsSlowButAnswers(t *testing.T) {
+	const delay, links = 120 * time.Millisecond, 12 // Each link picks its first server by chance.
+	r := smallRig(t, false)
+	slow := relayTo(t, r.servers[0].role.Address, func(to, from net.Conn, isRequests bool) {
+		for buffer := make([]byte, 64<<10); ; {
+			n, err := from.Read(buffer)
+			if !isRequests {
+				time.Sleep(delay)
+			}
+			if _, writeErr := to.Write(buffer[:n]); err != nil || writeErr != nil {
+				return
+			}
+		}
+	})
+	var probing sync.WaitGroup
+	for range links {
+		probing.Go(func() {
+			link := tcp.New(tcp.Options{Key: key}).Dial([]string{slow, r.servers[1].role.Address})
+			defer link.Close()
+			for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(10 * time.Millisecond) {
+				asked := time.Now()
+				report, _ := link.Probe()
+				if time.Since(asked) < delay && slices.Equal(report.Paths, []bool{true, true}) {
+					return
+				}
+			}
+			t.Error("a link still probes through the slow server")
+		})
+	}
+	probing.Wait()
 }
