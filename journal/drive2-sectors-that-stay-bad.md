@@ -10,7 +10,7 @@ already move a strip to another zone. Losing the whole drive instead would have 
 
 **Test.** `TestABulkWriteThatDoesNotCureABadBlockIsRefused`, in `internal/enclosure`. The tester's case, on real processes, now loses nothing.
 
-**Cost.** Such a drive reads all that it writes to Bulk, until it is next opened. That was not measured. Front-ends take its refusals for those of a full host.
+**Cost.** Such a drive reads all that it writes to Bulk, [for good](run2-wear-forgotten-at-a-restart.md). That was not measured. Front-ends take its refusals for those of a full host.
 
 ## The same in Fast
 

@@ -14,9 +14,9 @@ type area struct {
 	file    file
 	name    string
 	size    int64
-	changed atomic.Bool // since the label was last stamped
-	isWorn  atomic.Bool // a bad block has been met since the opening
-	doubted doubtedSet  // only Fast looks at it
+	changed atomic.Bool   // since the label was last stamped
+	wear    atomic.Uint64 // as the next label will have it
+	doubted doubtedSet    // only Fast looks at it
 
 	mu     sync.Mutex
 	label  label  // as last written, or as found at opening; blank if that was damaged
@@ -45,8 +45,20 @@ func (a *area) adopt(media uint64, size int64) error {
 	if intact && a.label.media != media {
 		return fmt.Errorf("%w: %s is from another drive", errUnusable, a.name)
 	}
+	a.noteWear(a.label.wear)
 	return err
 }
+
+// noteWear has the patrol put the wear in the label, if it has risen.
+func (a *area) noteWear(wear uint64) {
+	for old := a.wear.Load(); old < wear; old = a.wear.Load() {
+		if a.wear.CompareAndSwap(old, wear) {
+			a.changed.Store(true)
+		}
+	}
+}
+
+func (a *area) isWorn() bool { return a.wear.Load() >= hasHadBadBlock }
 
 // stamp gives the label a new stamp. That need not be durable: only this run will look.
 func (a *area) stamp() error { return a.relabel(func(*label) {}) }
@@ -57,6 +69,7 @@ func (a *area) relabel(change func(*label)) error {
 	defer a.mu.Unlock()
 	change(&a.label)
 	a.label.stamp = randomID()
+	a.label.wear = a.wear.Load()
 	a.sealed = seal(labelMagic, a.label.words()...)
 	return a.writeAt(a.sealed, 0)
 }

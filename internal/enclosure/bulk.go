@@ -129,10 +129,16 @@ func (d *drive) writeRound() error {
 	}
 	d.effort.Begin(0)
 	defer d.effort.End()
+	isWorn := d.bulk.isWorn()
+	if isWorn { // The label must say so before a refusal lets the bad place be freed.
+		if err := d.bulk.stamp(); err != nil {
+			return err
+		}
+	}
 	if err := d.bulk.file.Sync(); err != nil {
 		return err
 	}
-	if d.bulk.isWorn.Load() {
+	if isWorn {
 		if err := d.refuseUnreadableWrites(); err != nil {
 			return err
 		}

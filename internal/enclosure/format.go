@@ -115,10 +115,19 @@ type label struct {
 	// stopped is 0, or the time of modification, in Unix seconds, that a clean stop left on the file.
 	// After a failure it is stoppedByFailure.
 	stopped uint64
+	// wear only rises. Earlier builds write 0.
+	wear uint64
 }
 
+// How far a file's disk is worn. The bad places may be free by the next opening, so that no
+// read would find them again before they were trusted with a write.
+const (
+	hasHadBadBlock = 1 + iota
+	hasRunOutOfSpares
+)
+
 func (l *label) words() []*uint64 {
-	return []*uint64{&l.media, &l.stamp, &l.checkpoint, &l.formerCheckpoint, &l.epoch, &l.stopped}
+	return []*uint64{&l.media, &l.stamp, &l.checkpoint, &l.formerCheckpoint, &l.epoch, &l.stopped, &l.wear}
 }
 
 // randomID is never 0, which guards take to mean "not checked".

@@ -20,7 +20,7 @@ import (
 //   - A block is bad only if it fails twice, some time apart, while the disk reads other
 //     blocks. A disk that fails every read loses the drive instead, until it is reopened.
 //     Otherwise one pause of shared storage would make every copy look rotten at once.
-//   - A write need not cure a bad block. So once Bulk has had one, its writes are read back.
+//   - A write need not cure a bad block. So once Bulk has had one, its writes are read back for good.
 //     Fast moves such a block to a spare: see spare.go.
 //   - The log's records are the exception. An opening waits for them: see replay.
 const (
@@ -142,7 +142,7 @@ func (a *area) salvage(p []byte, offset int64, cause error) (bad []int64, _ erro
 		fillWithGarbage(part)
 	}
 	a.doubted.add(bad)
-	a.isWorn.Store(true)
+	a.noteWear(hasHadBadBlock)
 	a.judge.report(a.name, bad)
 	return bad, nil
 }

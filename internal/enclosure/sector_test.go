@@ -280,3 +280,34 @@ func TestADriveThatRunsOutOfSparesIsLostUntilItsBlocksCanBeRead(t *testing.T) {
 	r.awaitReopening(before)
 	r.expectBytes(fabric.Fast, 0, []byte(written))
 }
+
+// The bad places are free by then, so nothing reads them before they are written again.
+func TestADriveRemembersThatItIsWornWhenItIsOpenedAgain(t *testing.T) {
+	t.Run("Bulk", func(t *testing.T) {
+		disk := newFakeDisk(1)
+		r := withContents(t, calm, disk)
+		disk.wearOutForGood(bulkName, dataStart)
+		r.expectBytes(fabric.Bulk, 0, []byte(badBlock))
+		for range 3 {
+			r.expect(fabric.ErrNoSpace, write(fabric.Bulk, at(0, goodBlock)))
+			disk.cutPower()
+			r.stop()
+			r = onFakes(t, calm, disk)
+		}
+	})
+	t.Run("Fast", func(t *testing.T) {
+		disk := newFakeDisk(1)
+		r := withContents(t, calm, disk)
+		const worn = dataStart / blockSize // one more than there are spares
+		for block := range int64(2 * worn) {
+			disk.wearOutForGood(fastName, dataStart+block*blockSize)
+		}
+		r.expectBytes(fabric.Fast, 0, []byte(strings.Repeat(badBlock, worn)))
+		for _, offset := range []int64{0, worn * blockSize} {
+			r.expect(nil, write(fabric.Fast, at(offset, fill('w', worn*blockSize))))
+			fabrictest.Eventually(t, "the drive is lost", func() bool { return r.bays[0].failure.Load() != nil })
+			r.stop()
+			r = onFakes(t, calm, disk)
+		}
+	})
+}

@@ -17,7 +17,8 @@ import (
 //  4. A checkpoint follows at once, and records the move in the superblock.
 //
 // A drive that has no spare left is lost, so that the cluster rebuilds it elsewhere. It stays
-// lost until the block can be read, or the enclosure is restarted.
+// lost until the block can be read, or the enclosure is restarted. From then on it
+// tries every block that it writes.
 //
 // In this file, offsets and the numbers of blocks count from the start of the Fast file.
 const (
@@ -166,11 +167,12 @@ func (f *fastArea) write(p []byte, offset int64) error {
 }
 
 func (f *fastArea) tryDoubted(blocks span) error {
-	if !f.isWorn.Load() {
+	if !f.isWorn() {
 		return nil
 	}
+	doubtsAll := f.wear.Load() >= hasRunOutOfSpares && !f.isReplaying
 	for block := blocks.lo; block < blocks.hi; block++ {
-		if !f.doubted.take(block) {
+		if !f.doubted.take(block) && !doubtsAll {
 			continue
 		}
 		if err := f.makeSound(block); err != nil {
@@ -210,6 +212,7 @@ func (f *fastArea) makeSound(block int64) error {
 			return nil // The drive must open. The next read finds the block bad.
 		}
 		if free < 0 {
+			f.noteWear(hasRunOutOfSpares)
 			return wornOutError(at)
 		}
 		next := *table
