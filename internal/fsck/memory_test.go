@@ -12,6 +12,9 @@ import (
 
 // The plan has 40 billion files. A machine of 1 TB can then spend 25 bytes on each.
 func TestFsckFitsInMemory(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes minutes under the race detector")
+	}
 	c := clustertest.New(t, clustertest.Options{Seed: 1, Instant: true, DriveSize: 1 << 30})
 	w := &stack.World{T: t, Cluster: c}
 	f, err := w.StartOn(t.Context(), c.NewHost(), 1<<20)
