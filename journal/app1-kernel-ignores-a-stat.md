@@ -15,3 +15,5 @@ That replaced the special cases for MOUNT8 and USER5. A mount that may not look 
 **Test.** `test/mount`: `AStatTellsTheKernelDespiteABusyWriter`.
 
 **Cost.** A notice for each growth, and a process for each truncation, `chmod` or `chown` that another machine makes of a file which is open here. Not measured.
+
+By hand, on Linux 6.1: appends from two mounts, the position under a lock after a truncation, a dirty header and `sendfile` after growth were all right.
