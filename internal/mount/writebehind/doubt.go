@@ -53,6 +53,7 @@ func (f *File) sendCopy(link *pool.Link, b *block, how nfsclient.Stability) (nfs
 	isUnstable := err == nil && result.Committed != nfsclient.FileSync
 	if (isUnstable || errors.Is(err, nfsclient.ErrBroken)) && !b.isInDoubt() {
 		b.firstInDoubt = via.sent
+		f.lastLook.renew(b) // Another block of the same link may have been quicker, and changed the file since.
 	}
 	if errors.Is(err, nfsclient.ErrJukebox) && via.sent.IsOrphan {
 		err = ErrOvertaken
@@ -71,16 +72,31 @@ func (f *File) settleOldDoubts() {
 		asked := nfsclient.Copy{SentAt: time.Now(), Date: f.Pool.Now()}
 		attr, err := f.Pool.Client(nfsclient.Cred{}, f.Affinity).GetAttr(context.Background(), f.Handle)
 		f.mu.Lock()
+		if err == nil {
+			f.lastLook = look{asked, attr.Ctime}
+		}
 		for _, b := range f.blocks {
-			switch {
-			case !b.isInDoubt() || b.firstInDoubt.SentAt.After(asked.SentAt):
-			case err == nil && isBefore(attr.Ctime, b.firstInDoubt.Date):
-				b.firstInDoubt = asked // A copy that is still on its way will leave a later receipt.
-			case f.hasOldDoubt(b):
+			if !f.lastLook.renew(b) && f.hasOldDoubt(b) && b.firstInDoubt.SentAt.Before(asked.SentAt) {
 				b.isGivenUp = true
 			}
 		}
 	}
+}
+
+// A look is a file's ctime, and when that was asked for.
+type look struct {
+	asked nfsclient.Copy
+	ctime nfsclient.Time
+}
+
+// renew dates a block's doubt from the look, if that shows that no copy had taken effect by then.
+// One that is still on its way will leave a later receipt.
+func (l look) renew(b *block) bool {
+	isRenewed := b.isInDoubt() && b.firstInDoubt.SentAt.Before(l.asked.SentAt) && isBefore(l.ctime, b.firstInDoubt.Date)
+	if isRenewed {
+		b.firstInDoubt = l.asked
+	}
+	return isRenewed
 }
 
 func (f *File) hasOldDoubt(b *block) bool {

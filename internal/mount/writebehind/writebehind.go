@@ -59,6 +59,7 @@ type File struct {
 	unstable []*block   // blocks that wait for a COMMIT
 	// knownSize is the file's by the last durable write, or 0 if the blocks have run out since.
 	knownSize int64
+	lastLook  look // of settleOldDoubts
 	// committing says that a COMMIT has no answer yet.
 	committing bool
 	// hurried says that somebody waits for the blocks to become durable.
