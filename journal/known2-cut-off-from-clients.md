@@ -10,7 +10,7 @@ An S3 answer then says `Connection: close`, so that the next request comes on a 
 At first it was closed at once, which spares Linux its 5 s of sleep. But a front-end on a starved machine then broke connections where no front-end had failed, and `EnclosureKilled` failed for it.
 
 Linux sends keep-alives no more often than that, so a briefer cut needs a probe of another kind (`arrival/prober.go`). A port that hears no client asks one every 50 ms, by trying to connect to the port that its connection comes from.
-The client's kernel refuses at once. If two probes in a row are lost, and no other client is heard meanwhile, all the port's connections are in doubt from the start of the silence.
+The client's kernel refuses at once, and ours keeps the answer, so a front-end that is short of CPU takes no probe for lost. If two probes in a row are lost, and no other client is heard meanwhile, all the port's connections are in doubt from the start of the silence.
 A client whose firewall drops the probes is never relied on, and nor is one that is over 25 ms away.
 
 **Tests.** `faults/abandoned`: `RequestsThatALinkLostForSomeSecondsStayOld`. `internal/arrival`: `RequestsAfterAMissedProbeAreDatedFromWhenTheClientWasLastHeard`, `ARequestThatFollowsABriefCutFromAllClientsIsDatedFromBeforeIt`,

@@ -1,13 +1,13 @@
 package arrival
 
 import (
-	"errors"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -30,12 +30,12 @@ const (
 // it asks a client that is known to answer. If two probes in a row are lost, and nothing else is
 // heard meanwhile, the whole silence counts as a cut.
 //
-// Whatever ends the silence records the cut, before any request is dated. So no request can
-// outrun the prober. A nil prober finds nothing.
+// Only the kernel says whether a probe has been answered, so a process that is short of CPU finds
+// no false cuts. Whatever ends the silence records the cut, before any request is dated. So no
+// request can outrun the prober. A nil prober finds nothing.
 type prober struct {
 	watchdog *Watchdog
-	// answers sends a probe, and waits for its outcome.
-	answers func(netip.AddrPort) bool
+	send     func(client netip.AddrPort) (probe, error)
 
 	// lastHeard counts from the watchdog's start.
 	lastHeard atomic.Int64
@@ -43,11 +43,25 @@ type prober struct {
 
 	mu sync.Mutex
 	// witness is the client that has last answered a probe, if it is valid.
-	witness netip.AddrPort
-	// unanswered counts the probes of the witness since lastHeard.
-	unanswered  int
-	secondProbe time.Time
-	nextSearch  time.Time
+	witness    netip.AddrPort
+	nextSearch time.Time
+	// pending has the probes since lastHeard, the oldest first. timedOut counts the witness's
+	// probes that have been taken out of it.
+	pending  []sentProbe
+	timedOut int
+}
+
+// A probe is one that has been sent. Neither method waits.
+type probe interface {
+	isAnswered() bool
+	close()
+}
+
+type sentProbe struct {
+	probe
+	client    netip.AddrPort
+	at        time.Time
+	toWitness bool
 }
 
 // sweep sends the probes that are due. anyClient may return the zero address.
@@ -58,38 +72,70 @@ func (p *prober) sweep(anyClient func() netip.AddrPort) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
+	lost := p.collect(now)
 	silence := now.Sub(p.heardAt())
 	if silence > longestProbed {
-		p.witness, p.unanswered = netip.AddrPort{}, 0
+		p.witness = netip.AddrPort{}
+		p.timedOut = 0
 	}
 	// The witness may have been switched off, and then another's answer shows that there is no cut.
-	if p.unanswered > 0 || !now.Before(p.nextSearch) {
+	if (lost > 0 && p.witness.IsValid()) || !now.Before(p.nextSearch) {
 		if client := anyClient(); client.IsValid() {
 			p.nextSearch = now.Add(searchInterval)
-			go p.probe(client)
+			p.ask(client, false)
 		}
 	}
-	if silence < probeAfter || !p.witness.IsValid() {
-		return
+	if silence >= probeAfter && p.witness.IsValid() {
+		p.ask(p.witness, true)
 	}
-	p.unanswered++
-	if p.unanswered == 2 {
-		p.secondProbe = now
+}
+
+// ask needs p.mu. A probe that cannot be sent is not a lost one.
+func (p *prober) ask(client netip.AddrPort, toWitness bool) {
+	before := time.Now()
+	if sent, err := p.send(client); err == nil {
+		p.pending = append(p.pending, sentProbe{sent, client, before, toWitness})
 	}
-	go p.probe(p.witness)
+}
+
+// collect takes in the answers, and returns how many of the witness's probes have been lost since
+// the last. It needs p.mu.
+func (p *prober) collect(now time.Time) (lost int) {
+	lost = p.timedOut
+	var pending []sentProbe
+	for _, sent := range p.pending {
+		age := now.Sub(sent.at)
+		if sent.isAnswered() {
+			p.endSilence(sent.at, lost)
+			p.witness = sent.client
+			closeAll(append(pending, sent))
+			pending, lost = nil, 0
+			continue
+		}
+		isLost := sent.toWitness && age >= lostAfter
+		if isLost {
+			lost++
+		}
+		if age < probeTimeout {
+			pending = append(pending, sent)
+			continue
+		}
+		sent.close()
+		if isLost {
+			p.timedOut++
+		}
+	}
+	p.pending = pending
+	return lost
+}
+
+func closeAll(probes []sentProbe) {
+	for _, sent := range probes {
+		sent.close()
+	}
 }
 
 func (p *prober) heardAt() time.Time { return p.watchdog.start.Add(time.Duration(p.lastHeard.Load())) }
-
-func (p *prober) probe(client netip.AddrPort) {
-	if !p.answers(client) {
-		return
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.endSilence()
-	p.witness = client
-}
 
 // noteBytes says that some have just been read from a client.
 func (p *prober) noteBytes() {
@@ -98,23 +144,40 @@ func (p *prober) noteBytes() {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.endSilence()
+	now := time.Now()
+	p.endSilence(now, p.collect(now))
+	for i := range p.pending {
+		p.pending[i].toWitness = false // Their loss no longer counts, but an answer still names a witness.
+	}
 }
 
-// endSilence needs p.mu.
-func (p *prober) endSilence() {
-	now := time.Now()
-	// The sweeps end with the last connection, so unanswered may be from long ago.
-	silence := now.Sub(p.heardAt())
-	if p.unanswered >= 2 && now.Sub(p.secondProbe) >= lostAfter && silence < 2*longestProbed {
-		cut := stop{woke: now, length: silence}
+// endSilence says that a client was heard at the given time, or later. It needs p.mu.
+func (p *prober) endSilence(heard time.Time, lostProbes int) {
+	if lostProbes >= 2 {
+		now := time.Now()
+		cut := stop{woke: now, length: now.Sub(p.heardAt())}
 		p.watchdog.noteCutFromClients(cut)
 		p.lastCut.Store(&cut)
 		// A witness that has gone for good must not make every silence a cut.
-		p.witness, p.nextSearch = netip.AddrPort{}, now
+		p.witness = netip.AddrPort{}
+		p.nextSearch = now
 	}
-	p.unanswered = 0
-	p.lastHeard.Store(int64(now.Sub(p.watchdog.start)))
+	p.timedOut = 0
+	p.lastHeard.Store(int64(later(heard, p.heardAt()).Sub(p.watchdog.start)))
+}
+
+// rest says that the listener has no connections left, and so no sweeps.
+func (p *prober) rest() {
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	closeAll(p.pending)
+	p.pending = nil
+	p.timedOut = 0
+	p.witness = netip.AddrPort{}
+	p.nextSearch = time.Time{}
 }
 
 // warn tells a history of the latest cut.
@@ -127,15 +190,40 @@ func (p *prober) warn(h *history) {
 	}
 }
 
-// knock tries to connect to the port that a client's own connection comes from. Nothing listens
-// there, so its kernel refuses, unless a firewall drops the packet. That needs no privilege.
-func knock(client netip.AddrPort) (isAnswered bool) {
-	c, err := net.DialTimeout("tcp", client.String(), probeTimeout)
-	if err == nil {
-		c.Close()
+// A knock is a socket that tries to connect to the port that a client's own connection comes from. Nothing
+// listens there, so its kernel refuses, unless a firewall drops the packet. That needs no privilege.
+type knock int
+
+func sendKnock(client netip.AddrPort) (probe, error) {
+	addr, port := client.Addr().Unmap(), int(client.Port())
+	family := unix.AF_INET6
+	var to unix.Sockaddr = &unix.SockaddrInet6{Addr: addr.As16(), Port: port}
+	if addr.Is4() {
+		family = unix.AF_INET
+		to = &unix.SockaddrInet4{Addr: addr.As4(), Port: port}
 	}
-	return err == nil || errors.Is(err, syscall.ECONNREFUSED)
+	fd, err := unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	// Any other failure, such as the lack of a route while a link is down, makes it a lost probe.
+	if err := unix.Connect(fd, to); err == unix.EADDRNOTAVAIL || err == unix.ENOBUFS {
+		unix.Close(fd)
+		return nil, err
+	}
+	return knock(fd), nil
 }
+
+// isAnswered reports a refusal only once, since the kernel then forgets it.
+func (k knock) isAnswered() bool {
+	if failure, err := unix.GetsockoptInt(int(k), unix.SOL_SOCKET, unix.SO_ERROR); err == nil && failure == int(unix.ECONNREFUSED) {
+		return true
+	}
+	_, notConnected := unix.Getpeername(int(k))
+	return notConnected == nil
+}
+
+func (k knock) close() { unix.Close(int(k)) }
 
 // remotePeer returns the address of a connection's client, or the zero one if it is on this machine.
 func remotePeer(c *net.TCPConn) netip.AddrPort {

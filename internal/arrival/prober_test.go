@@ -25,12 +25,18 @@ func newQuietListener(t *testing.T, clients int) *quietListener {
 	}
 	l.watchdog = NewWatchdog(t.Context())
 	t.Cleanup(func() { time.Sleep(pulse) }) // for its goroutine to end
-	l.answers = func(client netip.AddrPort) bool {
+	l.send = func(client netip.AddrPort) (probe, error) {
 		l.probes.Add(1)
-		return int32(client.Port()) >= l.cutOff.Load()
+		return fatedProbe(int32(client.Port()) >= l.cutOff.Load()), nil
 	}
 	return l
 }
+
+// A fatedProbe is answered at once, or never.
+type fatedProbe bool
+
+func (p fatedProbe) isAnswered() bool { return bool(p) }
+func (fatedProbe) close()             {}
 
 func (l *quietListener) pass(d time.Duration) {
 	for range d / sweepInterval {
@@ -90,6 +96,20 @@ func TestSilenceAloneAgesNoRequest(t *testing.T) {
 	}
 }
 
+// The kernel has the answers, however late the process comes to look.
+func TestAProcessThatSeldomRunsFindsNoCut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, opened := newQuietListener(t, 2), time.Now()
+		for i := range 20 {
+			l.pass(sweepInterval)
+			time.Sleep(time.Duration(i) * 100 * time.Millisecond)
+			if age := time.Since(l.dateOfRequest(opened)); age != 0 {
+				t.Fatalf("a request is %v old", age)
+			}
+		}
+	})
+}
+
 func TestABusyListenerHardlyProbes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newQuietListener(t, 100)
@@ -106,7 +126,11 @@ func TestABusyListenerHardlyProbes(t *testing.T) {
 
 func TestAClientsKernelAnswersAKnock(t *testing.T) {
 	_, peer := connect(t)
-	if !knock(peer.LocalAddr().(*net.TCPAddr).AddrPort()) {
-		t.Error("it did not")
+	sent := must(sendKnock(peer.LocalAddr().(*net.TCPAddr).AddrPort()))
+	defer sent.close()
+	for deadline := time.Now().Add(time.Minute); !sent.isAnswered(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it did not")
+		}
 	}
 }
