@@ -21,6 +21,7 @@ It is old after 350 ms, or as soon as its front-end has been *held* since it arr
 | Was read late | 100 ms after its arrival | An idle connection looks 50 ms old, and its own earlier calls are unsigned |
 | Lay in its socket during a stop | 2 ms after its arrival, or after the stop began | The same. After a stop of under 150 ms the kernel's timestamp gives its arrival, so that it is not refused for what its client did just before |
 
+An S3 body that lay unread, because its request was waiting for the enclosures, is stamped by when the kernel last received data. The audit once had a completion land without that.
 A delete that finds its key absent now always leaves its own stamp. One from the 50 ms before used to do, and let a PUT that was held between the two land.
 After a stop of 1.5 s [everything that was held is refused](known9-refused-call-takes-effect.md). The rename of a directory needs [a claim](known5-rename-of-a-dead-front-end.md) too.
 

@@ -75,6 +75,20 @@ func (w *wire) date() {
 	}
 }
 
+// dateByBody dates the request again, once its body has been read. That may have lain unread
+// while the front-end was cut off, and the request must not seem newer than one that came meanwhile.
+func (w *wire) dateByBody() {
+	const worthAsking = 10 * time.Millisecond
+	headerRead := w.dated
+	w.date()
+	if c, ok := w.conn.(*flow.Conn); ok && w.dated.Sub(headerRead) > worthAsking {
+		w.dated = c.ReceivedBy()
+		if w.dated.Before(w.arrived) {
+			w.dated = w.arrived
+		}
+	}
+}
+
 // Read reads the request's body, and reports failures as the client should see them.
 func (w *wire) Read(p []byte) (int, error) {
 	if w.in == http.NoBody {
@@ -98,7 +112,7 @@ func (w *wire) Read(p []byte) (int, error) {
 	case err == nil:
 	case err == io.EOF:
 		w.in = http.NoBody // net/http now watches the connection: a new deadline would cancel the request
-		w.date()
+		w.dateByBody()
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		err = errRequestTimeout
 	default:
