@@ -10,3 +10,5 @@ When the network returned, the child's bytes overwrote the newer, acked file, 5 
 **Test.** `TestAnExitingChildOfAKilledJobOverwritesNothingNewer` in `test/mount`.
 
 **Cost.** A read of `/proc` for each writer, at such a kill.
+
+**Since then.** [Writers are asked at each sending](app2-writers-are-asked-at-each-sending.md), which has replaced this rule.

@@ -14,3 +14,5 @@ Dropping the blocks at once would be simpler. But a killed program's log would t
 
 **Cost.** Disowned bytes, which were never acked, are also dropped after 115 s, or by a front-end that has been stopped for 1.5 s since their date. Other descriptors of the file on that mount then get EIO.
 A front-end of an earlier build ignores the date.
+
+**Since then.** [Writers are asked at each sending](app2-writers-are-asked-at-each-sending.md), which has replaced the reliance on `close`, and the dropping of bytes for their age alone.

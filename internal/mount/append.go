@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"shoal/internal/mount/writebehind"
 	"shoal/internal/nfsclient"
 )
 
@@ -29,12 +30,12 @@ func isAppend(in *fuse.WriteIn) bool {
 
 // append sends bytes that the kernel believes to go at the given offset. To the kernel's pages
 // they are like another machine's, so a mapping's padding does not cover them: see padding.go.
-func (fs *fileSystem) append(ctx context.Context, f *openFile, cred *nfsclient.Cred, process uint32, believedOffset int64, data []byte) error {
+func (fs *fileSystem) append(ctx context.Context, f *openFile, cred *nfsclient.Cred, origin writebehind.Origin, believedOffset int64, data []byte) error {
 	n := f.node
 	if !f.isDirect {
 		n.noteInPages(believedOffset, data)
 	}
-	err := n.writes.Append(ctx, cred, process, data)
+	err := n.writes.Append(ctx, cred, origin, data)
 	n.dropReadAhead()
 	// A write that has come through the pages holds their locks.
 	if err != nil || !f.isDirect || !n.hasPages.Load() {

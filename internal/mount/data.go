@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/mount/pool"
 	"shoal/internal/mount/readahead"
+	"shoal/internal/mount/writebehind"
 	"shoal/internal/nfsclient"
 )
 
@@ -87,20 +88,21 @@ var errEmptyRead = errors.New("a READ returned no bytes before the end of the fi
 func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	defer fs.countTransfer()()
 	f := fs.files.get(in.Fh)
-	var r *request
+	var err error
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		r = fs.beginWriteBack(f, &in.InHeader)
+		err = fs.writeBack(f, in, data)
 	} else {
-		r = fs.begin(cancel, &in.InHeader)
+		r := fs.begin(cancel, &in.InHeader)
+		defer r.end()
+		err = fs.write(r.ctx, f, f.writers.originOf(in.Pid), in, data)
 	}
-	defer r.end()
-	if err := fs.write(r.ctx, f, in, data); err != nil {
+	if err != nil {
 		return 0, fs.status(err)
 	}
 	return uint32(len(data)), fuse.OK
 }
 
-func (fs *fileSystem) write(ctx context.Context, f *openFile, in *fuse.WriteIn, data []byte) (err error) {
+func (fs *fileSystem) write(ctx context.Context, f *openFile, origin writebehind.Origin, in *fuse.WriteIn, data []byte) (err error) {
 	offset := int64(in.Offset)
 	if offset > maxFileSize-int64(len(data)) {
 		return nfsclient.ErrFBig
@@ -108,13 +110,13 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, in *fuse.WriteIn, 
 	if err := f.node.writes.FailureSince(f.opened); err != nil {
 		return err
 	}
-	cred, process := fs.writerOf(f, in), f.writers.processOf(in)
+	cred := fs.writerOf(f, in)
 	mustSync := in.Flags&syscall.O_DSYNC != 0
 	if isAppend(in) {
 		mustSync = true
-		err = fs.append(ctx, f, cred, process, offset, data)
+		err = fs.append(ctx, f, cred, origin, offset, data)
 	} else {
-		err = fs.store(ctx, f, cred, process, offset, data, in.WriteFlags&fuse.WRITE_CACHE != 0)
+		err = fs.store(ctx, f, cred, origin, offset, data, in.WriteFlags&fuse.WRITE_CACHE != 0)
 	}
 	if err == nil && mustSync {
 		err = f.sync(ctx)

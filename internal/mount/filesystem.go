@@ -45,6 +45,8 @@ type fileSystem struct {
 	dirs    handleTable[*openDir]
 	early   earlyLookups
 	reopens reopens
+	// killed has threads whose calls have lately been given up, by their number modulo its length.
+	killed [64]atomic.Uint32
 	// transfers counts the reads, writes and last closes that are being served.
 	transfers atomic.Int64
 

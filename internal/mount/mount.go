@@ -101,6 +101,7 @@ func Start(ctx context.Context, o Options) (*Mount, error) {
 		if o.Cache == 0 {
 			go fs.watchOpenFiles(serving)
 		}
+		go fs.watchMappers(serving)
 		server.Serve()
 		stop()
 		fs.close()

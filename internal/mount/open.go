@@ -38,6 +38,8 @@ type openFile struct {
 	// leasedCred is cred with the lease of the last write that was made under a lock.
 	leasedCred atomic.Pointer[nfsclient.Cred]
 	writers    writerCache
+	// mapper is nil unless it is open for both reading and writing.
+	mapper *mapper
 }
 
 func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -102,6 +104,9 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 		return fs.fetch(ctx, f, offset, p)
 	}, fs.readBudget)
 	f.lockable = f.asLockable(r.caller.Pid)
+	if f.readable && f.writable {
+		f.mapper = n.mappers.add(r.caller.Pid)
+	}
 	out.OpenFlags = fs.pageFlags(f)
 	f.isDirect = out.OpenFlags&fuse.FOPEN_DIRECT_IO != 0
 	out.Fh = fs.files.add(f)
@@ -197,7 +202,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		err = cmp.Or(f.sync(r.ctx), err)
 	}
 	if f.writable && r.ctx.Err() != nil {
-		f.disownWrites(goneWith(in.Pid), closedAt)
+		f.node.writes.Disown(goneWith(in.Pid), closedAt)
 	}
 	return fs.status(err)
 }
@@ -216,31 +221,6 @@ func (f *openFile) sync(ctx context.Context) error {
 	return f.node.writes.FailureSince(f.opened)
 }
 
-// disownWrites is for a program that is about to be reaped with its bytes still here.
-func (f *openFile) disownWrites(hasGone func(process uint32) bool, asOf nfsclient.Date) {
-	f.node.writes.Disown(f.cred, hasGone, asOf)
-	f.node.writes.Disown(f.leasedCred.Load(), hasGone, asOf)
-}
-
-// syncLast is sync for the bytes that a mapping has left. No call waits for those, so their
-// program may end at any time.
-func (f *openFile) syncLast(ctx context.Context) error {
-	const firstCheck = 50 * time.Millisecond
-	releasedAt := f.node.writes.Pool.Now()
-	for wait := firstCheck; ; wait = min(2*wait, killCheckInterval) {
-		waiting, cancel := context.WithTimeout(ctx, wait)
-		err := f.sync(waiting)
-		cancel()
-		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
-			return err
-		}
-		if hasEnded(f.lockable.Opener) {
-			f.disownWrites(func(uint32) bool { return true }, releasedAt)
-			return f.sync(ctx)
-		}
-	}
-}
-
 // Release comes some time after an open file's last descriptor and mapping have gone.
 func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	defer fs.countTransfer()()
@@ -250,12 +230,13 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 	n := f.node
 	f.isReleased.Store(true)
+	n.mappers.remove(f.mapper)
 	fs.locks.Release(f.lockable)
 	defer fs.locks.Forget(f.lockable)
 	f.reads.Drop()
 	if f.writable {
 		// A mapping may have been written since the last close.
-		if err := f.syncLast(ctx); err != nil {
+		if err := f.sync(ctx); err != nil {
 			fs.logger.Warn("some writes to a file were lost", "inode", n.ino, "error", err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"shoal/internal/mount/writebehind"
 	"shoal/internal/nfsclient"
 )
 
@@ -37,7 +38,7 @@ func (p *patch) applyTo(offset int64, data []byte) {
 func isForPages(in *fuse.ReadIn) bool { return in.ReadFlags&fuse.READ_LOCKOWNER == 0 }
 
 // store gives bytes to write-behind. It may change those that come from the kernel's pages.
-func (fs *fileSystem) store(ctx context.Context, f *openFile, cred *nfsclient.Cred, process uint32, offset int64, data []byte, isFromPages bool) error {
+func (fs *fileSystem) store(ctx context.Context, f *openFile, cred *nfsclient.Cred, origin writebehind.Origin, offset int64, data []byte, isFromPages bool) error {
 	n := f.node
 	own := &patch{offset, data}
 	defer n.removePatch(own)
@@ -56,7 +57,7 @@ func (fs *fileSystem) store(ctx context.Context, f *openFile, cred *nfsclient.Cr
 	n.mu.Unlock()
 	var err error
 	for _, part := range parts {
-		if err = n.writes.Write(ctx, cred, process, part.offset, part.data); err != nil {
+		if err = n.writes.Write(ctx, cred, origin, part.offset, part.data); err != nil {
 			break
 		}
 	}

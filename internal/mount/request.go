@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -23,6 +22,8 @@ const (
 	maxGroups = 16
 	// killCheckInterval is how often a slow request looks whether its caller has been killed.
 	killCheckInterval = 500 * time.Millisecond
+	// promptKillCheck is when it first looks, if a dying program may have many such requests in a row.
+	promptKillCheck = 10 * time.Millisecond
 )
 
 var errKilled = errors.New("the caller has been killed")
@@ -43,14 +44,19 @@ type request struct {
 // begin starts a request, which the caller must end.
 func (fs *fileSystem) begin(interrupted <-chan struct{}, in *fuse.InHeader) *request {
 	thread := in.Pid
-	return fs.beginUntil(func() bool { return isBeingKilled(thread, interrupted) }, killCheckInterval, in)
-}
-
-// beginWriteBack is begin for the kernel's pages. No thread is their caller, but one that is dying
-// waits until its mapping has been written back, and the pages may come one at a time.
-func (fs *fileSystem) beginWriteBack(f *openFile, in *fuse.InHeader) *request {
-	const firstCheck = 10 * time.Millisecond
-	isKilled := func() bool { return len(fs.pool.Addresses()) == 0 && diesOfSignal(f.lockable.Opener) }
+	// A dying process closes its files one at a time, and only the first need wait to be sure.
+	lastKilled := &fs.killed[int(thread)%len(fs.killed)]
+	firstCheck := killCheckInterval
+	if lastKilled.Load() == thread {
+		firstCheck = promptKillCheck
+	}
+	isKilled := func() bool {
+		if !isBeingKilled(thread, interrupted) {
+			return false
+		}
+		lastKilled.Store(thread)
+		return true
+	}
 	return fs.beginUntil(isKilled, firstCheck, in)
 }
 
@@ -103,7 +109,7 @@ func groupsOf(thread uint32) (groups []uint32) {
 func isBeingKilled(thread uint32, interrupted <-chan struct{}) bool {
 	select {
 	case <-interrupted:
-		if hasFatalSignal(thread) {
+		if hasFatalSignal(threadStatus(thread)) {
 			return true
 		}
 	default:
@@ -126,28 +132,25 @@ func diesOfSignal(thread uint32) bool {
 	return status.Signaled() && !isOnlyStopped
 }
 
-// hasFatalSignal looks for SIGKILL, into which Linux turns most fatal signals, and for
-// those that dump core, which it leaves as they are.
-func hasFatalSignal(thread uint32) bool {
-	status := threadStatus(thread)
+// hasFatalSignal reports whether a pending signal will end the process. Linux turns most such into
+// SIGKILL, but not those that dump core, nor any for a thread that has a signal pending already.
+func hasFatalSignal(status []byte) bool {
 	signals := func(name string) uint64 {
 		set, _ := strconv.ParseUint(string(statusField(status, name)), 16, 64)
 		return set
 	}
 	pending := signals("SigPnd") | signals("ShdPnd")
 	handled := signals("SigBlk") | signals("SigIgn") | signals("SigCgt")
-	return slices.ContainsFunc(fatalSignals, func(s syscall.Signal) bool { return pending&^handled&(1<<(s-1)) != 0 })
+	for _, s := range harmlessSignals {
+		handled |= 1 << (s - 1)
+	}
+	return pending&^handled != 0
 }
 
-var fatalSignals = []syscall.Signal{
-	syscall.SIGKILL, syscall.SIGQUIT, syscall.SIGILL, syscall.SIGTRAP, syscall.SIGABRT, syscall.SIGBUS,
-	syscall.SIGFPE, syscall.SIGSEGV, syscall.SIGXCPU, syscall.SIGXFSZ, syscall.SIGSYS,
-}
-
-// hasEnded is false for a thread in a namespace that this process cannot see, whose number is 0.
-func hasEnded(thread uint32) bool {
-	state := statusField(threadStatus(thread), "State")
-	return thread != 0 && (len(state) == 0 || state[0] == 'Z')
+// harmlessSignals are those whose default is not to end the process.
+var harmlessSignals = []syscall.Signal{
+	syscall.SIGCHLD, syscall.SIGCONT, syscall.SIGURG, syscall.SIGWINCH,
+	syscall.SIGSTOP, syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU,
 }
 
 func threadStatus(thread uint32) []byte {

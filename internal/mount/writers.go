@@ -2,68 +2,139 @@ package mount
 
 import (
 	"bytes"
-	"fmt"
-	"os"
 	"strconv"
+	"sync"
 	"sync/atomic"
+	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
+	"shoal/internal/mount/writebehind"
 )
 
-// A child shares its parent's open files. When one of them is killed, only the bytes that it
-// wrote may be disowned. So each write is noted with its process, where FUSE tells only the thread.
+// Write-behind asks whether the writers of its blocks are still there: see its departure.go. A child
+// shares its parent's open files, so a writer is a process, where FUSE tells only the thread.
+//
+// Only /proc/PID/status is read here. /proc/PID/stat would wait for a process that is in execve,
+// which may be closing a file, and so be waiting for the very block that asks.
 
-// unknownProcess stands for the writer of a mapped page, or one that this process cannot see.
-// It is taken to have gone with any that is killed, since its bytes must not undo newer ones.
-const unknownProcess = 0
+// A presence says how far a process is from its end.
+type presence uint8
+
+const (
+	// A process that is exiting is present for as long as its parent may be waiting, and would
+	// take its status to mean that its files are durable. No signal reaches it in its last close,
+	// so only the loss of that parent shows that its job has been killed.
+	present presence = iota
+	leaving
+	ended
+)
+
+// presenceTrust is how long one look at /proc is used.
+const presenceTrust = 20 * time.Millisecond
+
+// A process is safe for concurrent use.
+type process struct {
+	id     uint32
+	parent uint32 // when it was first seen
+
+	mu       sync.Mutex
+	presence presence
+	lookedAt time.Time
+}
+
+// processOf returns nil for a thread in a namespace that this process cannot see.
+func processOf(thread uint32) *process {
+	status := threadStatus(thread)
+	id := statusNumber(status, "Tgid")
+	if id == 0 {
+		return nil
+	}
+	return &process{id: id, parent: statusNumber(status, "PPid"), lookedAt: time.Now()}
+}
+
+func (p *process) IsThere() bool { return p.look() == present }
+
+func (p *process) look() presence {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	// An end is final, since the number may be given to another.
+	if p.presence == ended || time.Since(p.lookedAt) < presenceTrust {
+		return p.presence
+	}
+	lookedAt := time.Now()
+	status := threadStatus(p.id)
+	switch {
+	case hasEnded(status):
+		p.presence = ended
+	case hasFatalSignal(status):
+		p.presence = leaving
+	case !isExiting(status) || p.isAwaited(status):
+		p.presence = present
+	default:
+		p.presence = leaving
+	}
+	p.lookedAt = lookedAt
+	return p.presence
+}
+
+// hasEnded is false while any thread is left, which may be closing the files.
+func hasEnded(status []byte) bool {
+	state := statusField(status, "State")
+	return len(state) == 0 || (state[0] == 'Z' && statusNumber(status, "Threads") <= 1)
+}
+
+// isExiting goes by a process's memory, which is the first thing that it gives up.
+func isExiting(status []byte) bool { return len(statusField(status, "VmSize")) == 0 }
+
+// isAwaited reports whether the process still has the parent that started it.
+func (p *process) isAwaited(status []byte) bool {
+	if statusNumber(status, "PPid") != p.parent {
+		return false
+	}
+	if p.parent == 0 {
+		return true // It is in a namespace that this process cannot see.
+	}
+	parent := threadStatus(p.parent)
+	// It may have been adopted before it was first seen. Its own parent would share
+	// its session, unless it leads one.
+	session := statusNumber(status, "NSsid")
+	isAdopted := session != p.id && session != statusNumber(parent, "NSsid")
+	return !isAdopted && !isExiting(parent) && !hasFatalSignal(parent)
+}
+
+func statusNumber(status []byte, name string) uint32 {
+	first, _, _ := bytes.Cut(statusField(status, name), []byte("\t")) // Some have one for each namespace.
+	number, _ := strconv.ParseUint(string(first), 10, 32)
+	return uint32(number)
+}
 
 // A writerCache saves most writes a look at /proc. It is safe for concurrent use.
 type writerCache [64]atomic.Pointer[writingThread]
 
-type writingThread struct{ thread, process uint32 }
+type writingThread struct {
+	id      uint32
+	process *process // or nil
+	origin  writebehind.Origin
+}
 
-func (c *writerCache) processOf(in *fuse.WriteIn) uint32 {
-	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		return unknownProcess
-	}
-	slot := &c[int(in.Pid)%len(c)]
+func (c *writerCache) originOf(thread uint32) writebehind.Origin {
+	slot := &c[int(thread)%len(c)]
 	known := slot.Load()
-	if known == nil || known.thread != in.Pid {
-		known = &writingThread{in.Pid, processOfThread(in.Pid)}
+	if known == nil || known.id != thread || (known.process != nil && known.process.look() == ended) {
+		known = &writingThread{id: thread, process: processOf(thread)}
+		if known.process != nil {
+			known.origin.Writers = []writebehind.Writer{known.process}
+		}
 		slot.Store(known)
 	}
-	return known.process
+	return known.origin
 }
 
-func processOfThread(thread uint32) uint32 {
-	process, err := strconv.ParseUint(string(statusField(threadStatus(thread), "Tgid")), 10, 32)
-	if err != nil {
-		return unknownProcess
+// goneWith returns a test of whether a writer has gone, now that the given thread is dying.
+// Any mapped page may be of its writing, and must not undo newer bytes.
+func goneWith(thread uint32) func(writebehind.Writer) bool {
+	dying := statusNumber(threadStatus(thread), "Tgid")
+	return func(w writebehind.Writer) bool {
+		p, isProcess := w.(*process)
+		return !isProcess || p.id == dying || !p.IsThere()
 	}
-	return uint32(process)
-}
-
-// goneWith returns a test of whether a writer has gone, now that the given thread is being killed.
-func goneWith(thread uint32) func(process uint32) bool {
-	killed := processOfThread(thread)
-	return func(process uint32) bool {
-		if process == unknownProcess || killed == unknownProcess {
-			return true
-		}
-		return process == killed || hasEnded(process) || isExiting(process)
-	}
-}
-
-// isExiting is true of a process that waits in its last close. No signal reaches it there,
-// so it outlasts the killing of its job.
-func isExiting(process uint32) bool {
-	const flagsField = 6 // of those that follow the program's name: see proc_pid_stat(5)
-	const exiting = 0x4  // PF_EXITING
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", process))
-	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
-	if len(fields) <= flagsField {
-		return true
-	}
-	flags, _ := strconv.ParseUint(string(fields[flagsField]), 10, 64)
-	return flags&exiting != 0
 }

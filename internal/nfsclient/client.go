@@ -53,7 +53,7 @@ type Client struct {
 	// retransmit by themselves.
 	XID uint32
 	// Departure, if not nil, dates the changes that are sent after it.
-	Departure *Departure
+	Departure Departure
 }
 
 // Dial returns a Client, acting as root, over one connection with no time-out.

@@ -39,7 +39,7 @@ type Call struct {
 	Reply   []byte            // the procedure's results
 
 	// These are for a connection that has a Clock.
-	Departure *Departure // or nil
+	Departure Departure // or nil
 	// FirstUnanswered, unless 0, is the date of a copy that may have taken effect. The server
 	// refuses the call once it is too late to tell.
 	FirstUnanswered Date

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -58,33 +57,10 @@ func (c *Clock) learn(reading Date, asked time.Time) {
 	}
 }
 
-// A Departure says when the program that wanted some changes was last there. Copies that are
-// sent later bear that date, so the cluster refuses them if they would undo anything newer.
-// It is safe for concurrent use.
-type Departure struct {
-	at         atomic.Int64
-	latestDate atomic.Int64 // of the copies that have been postdated
-}
-
-// Record notes the departure, unless an earlier one is known.
-func (d *Departure) Record(at Date) { d.at.CompareAndSwap(0, int64(at)) }
-
-// LatestDate returns that of the last postdated copy, or 0. None that is sent after Record is postdated.
-func (d *Departure) LatestDate() Date { return Date(d.latestDate.Load()) }
-
-func (d *Departure) notePostdated(date Date) {
-	if d != nil {
-		d.latestDate.Store(max(d.latestDate.Load(), int64(date))) // Its copies go one at a time.
-	}
-}
-
-// date returns 0 while the program is there.
-func (d *Departure) date() Date {
-	if d == nil {
-		return 0
-	}
-	return Date(d.at.Load())
-}
+// A Departure is asked, as each copy of a change goes into the socket, when the program that wanted it
+// was last there. It returns 0 if that is still so. Otherwise the copy bears that date, and the cluster
+// refuses it if it would undo anything newer. postdated is the date that it bears if not.
+type Departure func(now, postdated Date) Date
 
 // A Copy describes one sending of a call.
 type Copy struct {
@@ -107,14 +83,16 @@ func (call *Call) date(clock *Clock) []byte {
 	if _, procedure := call.target(); call.ChangesNothing() && procedure != procNull {
 		return call.Message
 	}
-	// The clock is read first. A departure that is recorded just after is then no earlier than the date.
+	// The clock is read first. A program that is found to be there was then there at that date.
 	now := clock.Now()
 	postdated := now
 	if now != 0 && call.Postdate > 0 {
 		postdated += Date(call.Postdate)
-		call.Departure.notePostdated(postdated) // Whoever records a departure that this copy misses will see it.
 	}
-	departed := call.Departure.date()
+	var departed Date
+	if call.Departure != nil {
+		departed = call.Departure(now, postdated)
+	}
 	call.Last.Date = cmp.Or(departed, now)
 	call.Last.IsOrphan = departed != 0
 

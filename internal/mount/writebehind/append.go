@@ -13,7 +13,7 @@ import (
 
 // Append is Write and Flush for bytes that go to the end of the file, wherever other machines have
 // left that. If ctx ends, they may still be on their way. There may be at most memory.MaxBuffer.
-func (f *File) Append(ctx context.Context, cred *nfsclient.Cred, process uint32, data []byte) error {
+func (f *File) Append(ctx context.Context, cred *nfsclient.Cred, origin Origin, data []byte) error {
 	if err := f.takeTurn(ctx); err != nil {
 		return err
 	}
@@ -26,9 +26,10 @@ func (f *File) Append(ctx context.Context, cred *nfsclient.Cred, process uint32,
 		return err
 	}
 	buffer.Bytes = append(buffer.Bytes[:0], data...)
-	b := &block{isAppend: true, buffer: buffer, cred: cred, processes: []uint32{process}, xid: nfsclient.NewXID()}
+	b := &block{isAppend: true, buffer: buffer, cred: cred}
 	b.sentOffset = nfsclient.OffsetOfAppends
-	f.blocks = append(f.blocks, b)
+	f.keep(b)
+	f.noteOrigin(b, origin)
 	f.enqueue(b, nfsclient.FileSync)
 	return f.drain(ctx)
 }

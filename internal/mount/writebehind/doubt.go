@@ -44,9 +44,12 @@ func (f *File) sendCopy(link *pool.Link, b *block, how nfsclient.Stability) (nfs
 		return nfsclient.WriteResult{}, pool.ErrOutcomeUnknown
 	}
 
-	client := nfsclient.Client{Transport: via, Cred: *b.cred, XID: b.xid, Departure: &b.departure}
+	client := nfsclient.Client{Transport: via, Cred: *b.cred, XID: b.xid, Departure: f.departureOf(b)}
 	client.Cred.Resends = true
 	result, err := client.Write(context.Background(), f.Handle, b.sentOffset, b.buffer.Bytes, how)
+	if errors.Is(err, nfsclient.ErrJukebox) && via.sent.IsOrphan && !f.renewOrphans(b, via.sent.Date) {
+		return result, ErrOvertaken
+	}
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -54,9 +57,6 @@ func (f *File) sendCopy(link *pool.Link, b *block, how nfsclient.Stability) (nfs
 	if (isUnstable || errors.Is(err, nfsclient.ErrBroken)) && !b.isInDoubt() {
 		b.firstInDoubt = via.sent
 		f.lastLook.renew(b) // Another block of the same link may have been quicker, and changed the file since.
-	}
-	if errors.Is(err, nfsclient.ErrJukebox) && via.sent.IsOrphan {
-		err = ErrOvertaken
 	}
 	return result, err
 }

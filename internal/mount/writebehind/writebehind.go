@@ -8,8 +8,8 @@
 // has been sent waits until that block is durable. So blocks may be sent, and sent
 // again elsewhere, in any order, and old bytes never land on newer ones.
 //
-// order.go says why some blocks wait for others all the same, and doubt.go when a block
-// may no longer be sent again.
+// order.go says why some blocks wait for others all the same, doubt.go when a block
+// may no longer be sent again, and departure.go what becomes of it when its program has gone.
 package writebehind
 
 import (
@@ -28,6 +28,8 @@ import (
 const (
 	// maxBlocks bounds the blocks that one file keeps, and so leaves memory for others.
 	maxBlocks = 128
+	// maxStretchedBlocks is the bound after Stretch.
+	maxStretchedBlocks = 4096
 	// commitBlocks is how many unstable blocks are worth a COMMIT.
 	commitBlocks = 32
 	// maxDelay is how long a block waits to be filled, or for a COMMIT.
@@ -62,6 +64,9 @@ type File struct {
 	lastLook  look // of settleOldDoubts
 	// committing says that a COMMIT has no answer yet.
 	committing bool
+	// isStretched lasts until the blocks have run out.
+	isStretched bool
+	exit        exit
 	// hurried says that somebody waits for the blocks to become durable.
 	hurried    bool
 	timer      *time.Timer   // runs while there are blocks
@@ -76,13 +81,16 @@ type block struct {
 	offset int64
 	buffer *memory.Buffer
 	cred   *nfsclient.Cred
-	// joiners are the other open files that have bytes in it.
-	joiners []*nfsclient.Cred
-	// processes are those that have bytes in it.
-	processes []uint32
+	// writers are those who have bytes in it.
+	writers []Writer
+	// wantedAt is the latest time at which they are all known to have been there.
+	wantedAt nfsclient.Date
+	// isOrphan says that one of them has gone since.
+	isOrphan bool
+	// postdatedTo is the latest date that a postdated copy has borne, or 0.
+	postdatedTo nfsclient.Date
 	// xid is that of every copy, so that only one takes effect.
-	xid       uint32
-	departure nfsclient.Departure
+	xid uint32
 	// sentOffset is the offset in its WRITE. An append has no other.
 	sentOffset uint64
 	isAppend   bool
@@ -101,10 +109,6 @@ type block struct {
 }
 
 func (b *block) end() int64 { return b.offset + int64(len(b.buffer.Bytes)) }
-
-func (b *block) hasBytesOf(writer *nfsclient.Cred) bool {
-	return b.cred == writer || slices.Contains(b.joiners, writer)
-}
 
 func (b *block) isWhole() bool { return len(b.buffer.Bytes) == memory.MaxBuffer }
 
@@ -145,15 +149,15 @@ func (f *File) ActiveSince(t time.Time) bool {
 }
 
 // Write copies data, to be written as the given user. It fails only if ctx ends,
-// and may then have taken a part. The process is noted for Disown.
-func (f *File) Write(ctx context.Context, cred *nfsclient.Cred, process uint32, offset int64, data []byte) error {
+// and may then have taken a part.
+func (f *File) Write(ctx context.Context, cred *nfsclient.Cred, origin Origin, offset int64, data []byte) error {
 	if err := f.takeTurn(ctx); err != nil {
 		return err
 	}
 	defer f.endTurn()
 	for len(data) > 0 {
 		size := min(len(data), int(memory.MaxBuffer-offset%memory.MaxBuffer))
-		if err := f.add(ctx, cred, process, offset, data[:size]); err != nil {
+		if err := f.add(ctx, cred, origin, offset, data[:size]); err != nil {
 			return err
 		}
 		offset += int64(size)
@@ -178,30 +182,20 @@ func (f *File) Flush(ctx context.Context) error {
 	return f.drain(ctx)
 }
 
-// ErrOvertaken is the failure of bytes that were disowned, and that the cluster has refused for their age.
-var ErrOvertaken = errors.New("the writes of a program that has ended were dropped, since the file may have changed after it")
-
-// Disown is for a writer that has gone, and that wrote nothing after the given date. Nobody
-// waits for its blocks, so its job may be run again elsewhere before they reach the cluster.
-// They are still sent, but as of that date, and are dropped if they would undo anything newer.
-//
-// Several processes may share an open file. A block is spared if none of its own has gone.
-//
-// Disown waits until any copy that was postdated is old enough to be told from what follows.
-func (f *File) Disown(writer *nfsclient.Cred, hasGone func(process uint32) bool, asOf nfsclient.Date) {
-	var latest nfsclient.Date
+// NoteLoss is for bytes that were dropped before they came here. Every open file hears of it.
+func (f *File) NoteLoss(cause error) {
 	f.mu.Lock()
-	for _, b := range f.blocks {
-		if b.hasBytesOf(writer) && slices.ContainsFunc(b.processes, hasGone) {
-			b.departure.Record(asOf)
-			latest = max(latest, b.departure.LatestDate())
-		}
-	}
-	f.sendFilling(nfsclient.FileSync) // Later bytes must not join it.
-	f.mu.Unlock()
-	if latest != 0 {
-		time.Sleep(time.Duration(latest-f.Pool.Now()) + pool.Patience)
-	}
+	defer f.mu.Unlock()
+	f.failures++
+	f.failure = cause
+}
+
+// Stretch lets the file keep more blocks, for a write that can neither wait nor be dropped.
+func (f *File) Stretch() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.isStretched = len(f.blocks) > 0
+	f.noteProgress()
 }
 
 // takeTurn locks both turn and mu.
@@ -221,7 +215,7 @@ func (f *File) endTurn() {
 }
 
 // add takes bytes that lie within one aligned MiB.
-func (f *File) add(ctx context.Context, cred *nfsclient.Cred, process uint32, offset int64, data []byte) error {
+func (f *File) add(ctx context.Context, cred *nfsclient.Cred, origin Origin, offset int64, data []byte) error {
 	end := offset + int64(len(data))
 	overlapsSent := slices.ContainsFunc(f.blocks, func(b *block) bool {
 		return b.isAppend || (b != f.filling && b.offset < end && offset < b.end())
@@ -236,9 +230,7 @@ func (f *File) add(ctx context.Context, cred *nfsclient.Cred, process uint32, of
 			return err
 		}
 	}
-	if !slices.Contains(f.filling.processes, process) {
-		f.filling.processes = append(f.filling.processes, process)
-	}
+	f.noteOrigin(f.filling, origin)
 	if f.filling.end() == f.filling.limit() {
 		f.sendFilling(nfsclient.Unstable)
 	}
@@ -263,9 +255,6 @@ func (f *File) extendFilling(cred *nfsclient.Cred, offset int64, data []byte) bo
 	}
 	b.buffer.Bytes = b.buffer.Bytes[:size]
 	copy(b.buffer.Bytes[offset-b.offset:], data)
-	if !b.hasBytesOf(cred) {
-		b.joiners = append(b.joiners, cred)
-	}
 	return true
 }
 
@@ -282,7 +271,7 @@ func (f *File) startBlock(ctx context.Context, cred *nfsclient.Cred, offset int6
 		}
 	}
 	f.sendFilling(nfsclient.Unstable)
-	if err := f.awaitFewerBlocks(ctx, maxBlocks); err != nil {
+	if err := f.await(ctx, f.hasRoom); err != nil {
 		return err
 	}
 	// A block that continues the one before it will probably be filled too.
@@ -295,12 +284,23 @@ func (f *File) startBlock(ctx context.Context, cred *nfsclient.Cred, offset int6
 		return err
 	}
 	buffer.Bytes = append(buffer.Bytes[:0], data...)
-	f.filling = &block{offset: offset, sentOffset: uint64(offset), buffer: buffer, cred: cred, xid: nfsclient.NewXID()}
-	f.blocks = append(f.blocks, f.filling)
+	f.filling = &block{offset: offset, sentOffset: uint64(offset), buffer: buffer, cred: cred}
+	f.keep(f.filling)
+	return nil
+}
+
+// keep adds a new block to the file's.
+func (f *File) keep(b *block) {
+	b.xid = nfsclient.NewXID()
+	b.wantedAt = f.Pool.Now()
+	f.blocks = append(f.blocks, b)
 	if f.timer == nil {
 		f.timer = time.AfterFunc(maxDelay, f.hurryOldBlocks)
 	}
-	return nil
+}
+
+func (f *File) hasRoom() bool {
+	return len(f.blocks) < maxBlocks || (f.isStretched && len(f.blocks) < maxStretchedBlocks)
 }
 
 // takeBuffer may wait for other files' blocks to go, which their timers see to.
@@ -318,11 +318,11 @@ func (f *File) takeBuffer(ctx context.Context, size int) (*memory.Buffer, error)
 func (f *File) drain(ctx context.Context) error {
 	f.sendFilling(nfsclient.FileSync)
 	f.hurry()
-	return f.awaitFewerBlocks(ctx, 1)
+	return f.await(ctx, func() bool { return len(f.blocks) == 0 })
 }
 
-func (f *File) awaitFewerBlocks(ctx context.Context, than int) error {
-	for len(f.blocks) >= than {
+func (f *File) await(ctx context.Context, isDone func() bool) error {
+	for !isDone() {
 		f.mu.Unlock()
 		select {
 		case <-f.progress:
@@ -350,6 +350,7 @@ func (f *File) hurryOldBlocks() {
 	if len(f.blocks) == 0 {
 		return
 	}
+	f.lookForWriters()
 	// A block that is alone has waited long enough. Among others, it is still being filled.
 	if len(f.blocks) == 1 {
 		f.sendFilling(nfsclient.FileSync)
@@ -463,6 +464,8 @@ func (f *File) retire(b *block, refusal error) {
 	if refusal != nil {
 		f.failures++
 		f.failure = refusal
+	} else {
+		f.exit.noteStored(f.Pool.Now())
 	}
 	f.blocks = slices.DeleteFunc(f.blocks, func(other *block) bool { return other == b })
 	b.buffer.Release()
@@ -471,10 +474,15 @@ func (f *File) retire(b *block, refusal error) {
 	if len(f.blocks) == 0 {
 		f.link = nil
 		f.knownSize = 0
+		f.isStretched = false
 	}
 	if f.sending == 0 && len(f.unstable) == 0 {
 		f.hurried = false
 	}
+	f.noteProgress()
+}
+
+func (f *File) noteProgress() {
 	select {
 	case f.progress <- struct{}{}:
 	default:

@@ -39,7 +39,7 @@ func newSceneIn(t *testing.T, cluster *pooltest.Cluster) *scene {
 func (s *scene) write(offset, size int) {
 	s.model = append(s.model, make([]byte, max(0, offset+size-len(s.model)))...)
 	s.random.Read(s.model[offset : offset+size])
-	if err := s.Write(s.Context(), &s.cred, 0, int64(offset), s.model[offset:offset+size]); err != nil {
+	if err := s.Write(s.Context(), &s.cred, Origin{}, int64(offset), s.model[offset:offset+size]); err != nil {
 		s.Fatal(err)
 	}
 }
@@ -129,7 +129,7 @@ func TestShortBlocksLandInTheirOrder(t *testing.T) {
 	const lines, length = 200, 80
 	line := bytes.Repeat([]byte("x"), length)
 	for i := range lines {
-		if err := s.Write(t.Context(), &nfsclient.Cred{UID: uint32(i % 2)}, 0, int64(i*length), line); err != nil {
+		if err := s.Write(t.Context(), &nfsclient.Cred{UID: uint32(i % 2)}, Origin{}, int64(i*length), line); err != nil {
 			t.Fatal(err)
 		}
 		s.model = append(s.model, line...)
@@ -209,4 +209,34 @@ func TestAWriteIsNotSentAgainOnceTheClusterMayHaveForgottenIt(t *testing.T) {
 
 func TestWritesOutliveALongOutageIfTheFileHasNotChanged(t *testing.T) {
 	leaveInDoubt(t, func(*pooltest.Cluster) {}).flushAndCompare()
+}
+
+type goneWriter struct{}
+
+func (goneWriter) IsThere() bool { return false }
+
+// The cluster refuses the first copy, as it does any that is over two minutes old.
+func TestARefusedOrphanIsDroppedOnlyIfItsFileHasChanged(t *testing.T) {
+	for want, wantErr := range map[string]error{"old": nil, "NEW": ErrOvertaken} {
+		t.Run(want, func(t *testing.T) {
+			t.Parallel()
+			s := newSceneIn(t, pooltest.NewWithClock(t, 1, time.Now))
+			pooltest.Await(t, "the time is known", func() bool { return s.Pool.Now() != 0 })
+			s.cluster.RefuseWrites(nfsclient.ErrJukebox)
+			if err := s.Write(t.Context(), &s.cred, Origin{Writers: []Writer{goneWriter{}}}, 0, []byte("old")); err != nil {
+				t.Fatal(err)
+			}
+			if wantErr != nil {
+				s.cluster.Overwrite([]byte("NEW"))
+			}
+			pooltest.Await(t, "it has been refused", func() bool { return len(s.cluster.Writes()) > 1 || s.FailureSince(0) != nil })
+			s.cluster.RefuseWrites(0)
+			if err := errors.Join(s.Flush(t.Context()), s.FailureSince(0)); !errors.Is(err, wantErr) {
+				t.Errorf("the file's writers are told %v", err)
+			}
+			if got := s.cluster.Durable(); string(got) != want {
+				t.Errorf("the file holds %q", got)
+			}
+		})
+	}
 }

@@ -1,0 +1,170 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"shoal/internal/mount/writebehind"
+	"shoal/internal/nfsclient"
+)
+
+// The kernel names no writer of a mapped page, and sends it under whichever open file was mapped last.
+// A process that ends has all the file's dirty pages written back, whoever dirtied them, and waits for that.
+// So a page is taken to be of every program that can have mapped the file for writing.
+
+var errPagesDropped = errors.New("the dirty pages of a file were dropped, to let a killed program end")
+
+// A mapper stands for the programs that share a file which is open for reading and writing.
+// That is its opener, and once the opener has ended by itself, whoever has inherited the file.
+type mapper struct {
+	opener *process // or nil
+	// leftAt is when the opener was first seen to be leaving, or 0.
+	leftAt     atomic.Int64
+	isReleased atomic.Bool
+}
+
+// opener and heirs are a mapper's writers, before and after its opener's end.
+type (
+	opener struct{ *mapper }
+	heirs  struct{ *mapper }
+)
+
+func (o opener) IsThere() bool { return o.opener.IsThere() }
+func (h heirs) IsThere() bool  { return !h.isReleased.Load() }
+
+// look returns the presence of the opener.
+func (m *mapper) look(now nfsclient.Date) presence {
+	state := m.opener.look()
+	switch state {
+	case present:
+		m.leftAt.Store(0)
+	case leaving:
+		m.leftAt.CompareAndSwap(0, int64(now))
+	case ended:
+	}
+	return state
+}
+
+// mappers are those of one node. They are safe for concurrent use.
+type mappers struct {
+	mu   sync.Mutex
+	list []*mapper // replaced at each change
+}
+
+// add returns nil if the opener cannot be seen.
+func (all *mappers) add(thread uint32) *mapper {
+	m := &mapper{opener: processOf(thread)}
+	if m.opener == nil {
+		return nil
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.list = append(slices.Clip(all.list), m)
+	return m
+}
+
+func (all *mappers) remove(m *mapper) {
+	if m == nil {
+		return
+	}
+	m.isReleased.Store(true)
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.list = slices.DeleteFunc(slices.Clone(all.list), func(other *mapper) bool { return other == m })
+}
+
+func (all *mappers) current() []*mapper {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.list
+}
+
+// origin says whose a page is that the kernel sends now. If all its mappers are leaving,
+// it was dirtied before they began to, however long the kernel has held it since.
+func (all *mappers) origin(now nfsclient.Date) (origin writebehind.Origin) {
+	var isAnyThere bool
+	for _, m := range all.current() {
+		state := m.look(now)
+		leftAt := nfsclient.Date(m.leftAt.Load())
+		if state == ended {
+			origin.Writers = append(origin.Writers, heirs{m})
+		} else {
+			origin.Writers = append(origin.Writers, opener{m})
+		}
+		if state == leaving {
+			origin.LeftAt = max(origin.LeftAt, leftAt)
+		}
+		isAnyThere = isAnyThere || leftAt == 0
+	}
+	if isAnyThere {
+		origin.LeftAt = 0
+	}
+	return origin
+}
+
+// census reports whether any mapper is dying of a signal, and whether any other may still want its pages.
+func (all *mappers) census() (isAnyKilled, isAnySpared bool) {
+	for _, m := range all.current() {
+		switch {
+		case m.opener.look() == ended:
+			isAnySpared = isAnySpared || m.leftAt.Load() == 0
+		case diesOfSignal(m.opener.id):
+			isAnyKilled = true
+		default:
+			isAnySpared = true
+		}
+	}
+	return isAnyKilled, isAnySpared
+}
+
+// writeBack is Write for the kernel's pages, which may come one at a time. A killed program must
+// end although no front-end can be reached. So write-behind makes room for them. If that is not
+// enough they are dropped, but only if they can be nobody else's.
+func (fs *fileSystem) writeBack(f *openFile, in *fuse.WriteIn, data []byte) error {
+	n := f.node
+	var hasStretched bool
+	mayDrop := func() bool {
+		if len(fs.pool.Addresses()) > 0 {
+			return false
+		}
+		isAnyKilled, isAnySpared := n.mappers.census()
+		if isAnyKilled && !hasStretched {
+			hasStretched = true
+			n.writes.Stretch()
+			return false
+		}
+		return isAnyKilled && !isAnySpared
+	}
+	r := fs.beginUntil(mayDrop, promptKillCheck, &in.InHeader)
+	defer r.end()
+	err := fs.write(r.ctx, f, n.mappers.origin(fs.pool.Now()), in, data)
+	if errors.Is(err, errKilled) {
+		n.writes.NoteLoss(errPagesDropped) // The kernel takes them for clean, and tells only one descriptor.
+	}
+	return err
+}
+
+// watchMappers notes when mappers begin to leave, since their pages may wait in the kernel
+// behind those of other files for as long as an outage lasts. It returns when ctx ends.
+func (fs *fileSystem) watchMappers(ctx context.Context) {
+	rounds := time.NewTicker(killCheckInterval)
+	defer rounds.Stop()
+	for {
+		select {
+		case <-rounds.C:
+		case <-ctx.Done():
+			return
+		}
+		for _, f := range fs.files.all() {
+			if f.mapper != nil && f.node.hasPages.Load() {
+				f.mapper.look(fs.pool.Now())
+			}
+		}
+	}
+}

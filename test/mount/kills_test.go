@@ -1,0 +1,264 @@
+package mount
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// These tests end programs while their mount is cut off.
+
+// A pythonJob is a script in a process group of its own. It calls step() to wait for the test.
+type pythonJob struct {
+	scene
+	*exec.Cmd
+	input  io.Writer
+	output io.Reader
+}
+
+const jobPrelude = `
+import ctypes, os, signal, sys, threading, time
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+def mapped(file, size):
+    pages = (ctypes.c_char * size).from_address(libc.mmap(None, ctypes.c_size_t(size), 3, 1, file, ctypes.c_long(0)))
+    pages[:]
+    return pages
+def step():
+    os.write(1, b"%10d" % os.getpid())
+    os.read(0, 1)
+`
+
+func (s scene) startJob(script string, args ...string) pythonJob {
+	s.requireProgram("python3")
+	cmd := exec.Command("python3", append([]string{"-c", jobPrelude + script}, args...)...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.Stderr = os.Stderr
+	j := pythonJob{s, cmd, must(cmd.StdinPipe()), must(cmd.StdoutPipe())}
+	s.check(cmd.Start())
+	s.Cleanup(func() { cmd.Process.Kill() })
+	return j
+}
+
+// awaitStep returns the process that has come to one.
+func (j pythonJob) awaitStep() int {
+	number := make([]byte, 10)
+	must(io.ReadFull(j.output, number))
+	return must(strconv.Atoi(strings.TrimSpace(string(number))))
+}
+
+func (j pythonJob) goOn() { must(j.input.Write([]byte("\n"))) }
+
+func (j pythonJob) kill() { j.check(syscall.Kill(-j.Process.Pid, syscall.SIGKILL)) }
+
+func (s scene) awaitExiting(process int) {
+	s.eventually("the process is exiting", func() bool {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", process))
+		return !bytes.Contains(status, []byte("VmSize"))
+	})
+}
+
+// rerun saves the files on the other machine, heals the network, and checks that they stay as they are.
+func (s scene) rerun(network *network, content []byte, names ...string) {
+	s.Helper()
+	time.Sleep(time.Second) // Changes that are closer together may go in either order.
+	for _, name := range names {
+		s.write(s.there+"/"+name, content)
+	}
+	network.heal()
+	for _, name := range names {
+		must(os.Stat(s.here + "/" + name)) // which waits for whatever the mount still holds
+		s.wantContent(s.there+"/"+name, content)
+	}
+}
+
+// Nothing but the loss of its parent shows that the job has been killed: the two share no file.
+func TestAProgramThatWasExitingWhenItsJobWasKilledOverwritesNothingNewer(t *testing.T) {
+	const script = `
+if os.fork():
+    time.sleep(600)
+file = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+step()
+os.write(file, b"old")
+os._exit(0)
+`
+	s, network := newLoneDistantScene(t)
+	job := s.startJob(script, s.here+"/file")
+	program := job.awaitStep()
+	network.isCut.Store(true)
+	job.goOn()
+	s.awaitExiting(program)
+	job.kill()
+	s.awaitEnd("the job", job.Wait)
+	s.rerun(network, []byte("NEWER"), "file")
+}
+
+// A worker's exit status stands for its close. Bytes that were disowned would be
+// dropped, for the chmod here as for their age in a long outage.
+func TestAWorkerThatExitsKeepsItsBytesAlthoughAHelperIsKilled(t *testing.T) {
+	const script = `
+file = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+helper = os.fork()
+if helper == 0:
+    time.sleep(600)
+closed, report = os.pipe()
+worker = os.fork()
+if worker == 0:
+    os.read(closed, 1)
+    step()
+    os.write(file, b"result")
+    os._exit(0)
+os.close(file)
+os.write(1, b"%10d" % helper)
+os.write(report, b".")
+os.waitpid(helper, 0)
+os.write(1, b"%10d" % helper)
+sys.exit(os.waitpid(worker, 0)[1] != 0)
+`
+	s, network := newLoneDistantScene(t)
+	job := s.startJob(script, s.here+"/file")
+	helper, worker := job.awaitStep(), job.awaitStep()
+	network.isCut.Store(true)
+	job.goOn()
+	s.awaitExiting(worker)
+	s.check(syscall.Kill(helper, syscall.SIGKILL))
+	job.awaitStep()
+
+	time.Sleep(time.Second)
+	s.check(os.Chmod(s.there+"/file", 0o600))
+	network.heal()
+	s.check(job.Wait())
+	s.wantContent(s.there+"/file", []byte("result"))
+}
+
+// A dying process closes its files one at a time.
+func TestAKilledProgramWithManyFilesOverwritesNothingNewer(t *testing.T) {
+	const script = `
+if os.fork():
+    time.sleep(600)
+files = [os.open(sys.argv[1] + "/" + name, os.O_WRONLY | os.O_CREAT) for name in sys.argv[2:]]
+step()
+for file in files:
+    os.write(file, b"old")
+step()
+`
+	s, network := newLoneDistantScene(t)
+	var names []string
+	for i := range 40 {
+		names = append(names, strconv.Itoa(i))
+	}
+	job := s.startJob(script, append([]string{s.here}, names...)...)
+	job.awaitStep()
+	network.isCut.Store(true)
+	job.goOn()
+	job.awaitStep()
+	job.kill()
+	s.awaitEnd("the job", job.Wait)
+	s.rerun(network, []byte("NEWER"), names...)
+}
+
+// scatter dirties more pages than write-behind takes of one file.
+const scatter = `
+def scatter(pages, letter):
+    for i in range(300):
+        pages[i * 8192] = letter
+`
+
+// The thread that opened the file has ended. The kernel's reports in the background wait behind a neighbour's pages.
+func TestTheMappedPagesOfAKilledProgramOverwriteNothingNewer(t *testing.T) {
+	const script = scatter + `
+def load():
+    global pages
+    pages = mapped(os.open(sys.argv[1], os.O_RDWR), 4 << 20)
+thread = threading.Thread(target=load)
+thread.start()
+thread.join()
+step()
+scatter(pages, b"o")
+step()
+libc.msync(pages, 4 << 20, 4)
+`
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", make([]byte, 4*mib))
+	s.write(s.there+"/other", make([]byte, 4*mib))
+	job, neighbour := s.startJob(script, s.here+"/file"), s.startJob(script, s.here+"/other")
+	job.awaitStep()
+	neighbour.awaitStep()
+	network.isCut.Store(true)
+	for _, j := range []pythonJob{job, neighbour} {
+		j.goOn()
+		j.awaitStep()
+	}
+	job.kill()
+	s.awaitExiting(job.Process.Pid)
+	neighbour.goOn()
+
+	newer := bytes.Repeat([]byte("N"), 4*mib)
+	time.Sleep(time.Second)
+	s.rerun(network, newer, "file")
+	s.awaitEnd("the job", job.Wait)
+	s.check(neighbour.Wait())
+	must(os.Stat(s.here + "/file"))
+	s.wantContent(s.there+"/file", newer)
+}
+
+// The dying program has all the file's pages written back, under its own open file.
+func TestAKilledProgramLosesNoneOfAnothersMappedPages(t *testing.T) {
+	const script = scatter + `
+file = os.open(sys.argv[1], os.O_RDWR)
+pages = mapped(file, 4 << 20)
+step()
+scatter(pages, b"L")
+step()
+libc.munmap(pages, 4 << 20)
+os.close(file)
+`
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", make([]byte, 4*mib))
+	living := s.startJob(script, s.here+"/file")
+	living.awaitStep()
+	victim := s.startJob(script, s.here+"/file")
+	victim.awaitStep()
+	living.goOn()
+	living.awaitStep()
+	network.isCut.Store(true)
+	victim.kill()
+	s.awaitEnd("the killed program", victim.Wait)
+
+	network.heal()
+	living.goOn()
+	s.check(living.Wait())
+	if saved := bytes.Count(must(os.ReadFile(s.there+"/file")), []byte("L")); saved != 300 {
+		t.Errorf("%d pages of 300 were saved", saved)
+	}
+}
+
+// Linux turns SIGTERM into SIGKILL only for a thread that has no signal pending.
+func TestAFatalSignalEndsAWaitThatAHandledOneHasInterrupted(t *testing.T) {
+	const script = `
+signal.signal(signal.SIGUSR1, lambda *_: None)
+file = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+step()
+os.write(file, b"bytes")
+os.write(1, b"%10d" % 0)
+os.fsync(file)
+`
+	s, network := newLoneDistantScene(t)
+	job := s.startJob(script, s.here+"/file")
+	job.awaitStep()
+	network.isCut.Store(true)
+	job.goOn()
+	job.awaitStep()
+	for _, signal := range []syscall.Signal{syscall.SIGUSR1, syscall.SIGTERM} {
+		time.Sleep(time.Second)
+		s.check(job.Process.Signal(signal))
+	}
+	s.awaitEnd("the program", job.Wait)
+}
