@@ -156,6 +156,9 @@ func (fs *fileSystem) fillAttr(n *node, a nfsclient.Attr, out *fuse.Attr) {
 		Mtime: uint64(a.Mtime.Sec), Mtimensec: a.Mtime.Nsec,
 		Ctime: uint64(a.Ctime.Sec), Ctimensec: a.Ctime.Nsec,
 	}
+	if a.Type == nfsclient.Directory && fs.dirCache > 0 {
+		n.search.told.Store(new(rightsOf(a)))
+	}
 	// A cluster without the feature hidden-links counts the hidden name.
 	if out.Nlink > 0 && fs.isHidden(n) {
 		out.Nlink--

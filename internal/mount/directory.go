@@ -21,12 +21,20 @@ type openDir struct {
 	cookie  uint64            // of the last entry that the kernel was given
 	entries []nfsclient.Entry // that follow it
 	atEnd   bool              // no more follow those
+	attr    nfsclient.Attr    // that came with them
 	askedAt time.Time
 }
 
 func (fs *fileSystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
+	// A cached name may lead to a directory that has gone. The kernel looks it up
+	// again if an open fails with ESTALE, but not if a listing does.
+	if fs.dirCache > 0 {
+		if _, err := fs.refresh(r.ctx, r.node); err != nil {
+			return fs.status(err)
+		}
+	}
 	out.Fh = fs.dirs.add(&openDir{cred: r.credential()})
 	return fuse.OK
 }
@@ -39,14 +47,14 @@ func (fs *fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { ret
 func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
-	return fs.status(r.list(in, func(e nfsclient.Entry, _ time.Time) bool { return out.AddDirEntry(dirEntryOf(e)) }))
+	return fs.status(r.list(in, func(e nfsclient.Entry, _ nfsclient.Attr, _ time.Time) bool { return out.AddDirEntry(dirEntryOf(e)) }))
 }
 
 // ReadDirPlus also gives the kernel each entry's attributes, as a lookup would.
 func (fs *fileSystem) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
-	return fs.status(r.list(in, func(e nfsclient.Entry, askedAt time.Time) bool {
+	return fs.status(r.list(in, func(e nfsclient.Entry, dirAttr nfsclient.Attr, askedAt time.Time) bool {
 		entry := out.AddDirLookupEntry(dirEntryOf(e))
 		if entry == nil {
 			return false
@@ -66,7 +74,7 @@ func (fs *fileSystem) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *
 		}
 		n := fs.retain(e.Handle, e.Attr, r.node.affinityOf(e.Name))
 		n.observe(e.Attr, askedAt)
-		fs.fillEntry(n, e.Attr, askedAt, entry)
+		r.fillEntry(n, e.Attr, dirAttr, askedAt, entry)
 		return true
 	}))
 }
@@ -76,7 +84,7 @@ func dirEntryOf(e nfsclient.Entry) fuse.DirEntry {
 }
 
 // list offers entries until one does not fit, or a page has been used up.
-func (r *request) list(in *fuse.ReadIn, offer func(e nfsclient.Entry, askedAt time.Time) (fits bool)) error {
+func (r *request) list(in *fuse.ReadIn, offer func(e nfsclient.Entry, dirAttr nfsclient.Attr, askedAt time.Time) (fits bool)) error {
 	d := r.fs.dirs.get(in.Fh)
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -93,7 +101,7 @@ func (r *request) list(in *fuse.ReadIn, offer func(e nfsclient.Entry, askedAt ti
 		}
 		e := d.entries[0]
 		if !r.fs.hidesName(e.Name) {
-			if !offer(e, d.askedAt) {
+			if !offer(e, d.attr, d.askedAt) {
 				break
 			}
 			offered = true
@@ -114,5 +122,6 @@ func (d *openDir) readPage(r *request) error {
 	}
 	d.entries = page.Entries
 	d.atEnd = page.EOF
+	d.attr = page.Dir
 	return nil
 }

@@ -98,15 +98,18 @@ func (r *request) enter(name string, object nfsclient.Object, askedAt time.Time,
 			return nil, err
 		}
 	}
-	r.fs.fillEntry(n, attr, askedAt, out)
+	r.fillEntry(n, attr, object.Dir.After, askedAt, out)
 	return n, nil
 }
 
-func (fs *fileSystem) fillEntry(n *node, attr nfsclient.Attr, askedAt time.Time, out *fuse.EntryOut) {
+func (r *request) fillEntry(n *node, attr, dirAttr nfsclient.Attr, askedAt time.Time, out *fuse.EntryOut) {
+	fs := r.fs
 	n.noteTold(attr, askedAt)
 	out.NodeId = n.id
 	fs.fillAttr(n, attr, &out.Attr)
-	out.SetEntryTimeout(fs.timeoutOf(n))
+	if timeout := fs.timeoutOf(n); timeout > 0 && r.mayKeepNames(dirAttr) {
+		out.SetEntryTimeout(timeout)
+	}
 	// If an open file has changed, a stat must go on to GetAttr, which brings the kernel up to date.
 	if n.opens.Load() == 0 || n.pagesAreCurrent() {
 		out.SetAttrTimeout(fs.timeoutOf(n))

@@ -38,6 +38,7 @@ type node struct {
 	// storing is held while bytes are patched and given to write-behind. See pages.go.
 	storing *semaphore.Weighted
 	mappers mappers
+	search  searchRights
 	// raising is held by raiseKernelSize, and forcing by forceStat.
 	raising, forcing *semaphore.Weighted
 	// lastWriter is a thread that has had the file open.

@@ -42,15 +42,16 @@ func TestLocks(t *testing.T) {
 		"ChangesUnderABrokenLockFail":   changesUnderABrokenLockFail,
 		"AnUnlockFlushesTheFilesBeside": anUnlockFlushesTheFilesBeside,
 
-		"AShellHoldsTheLockThatFlockTakes":       aShellHoldsTheLockThatFlockTakes,
-		"AnAppendUnderALockTellsWhereItWent":     anAppendUnderALockTellsWhereItWent,
-		"TheLastTwoBytesAreLockedApart":          theLastTwoBytesAreLockedApart,
-		"ALockMakesACachedFileCurrent":           aLockMakesACachedFileCurrent,
-		"ALateReportOfACloseIsWaitedFor":         aLateReportOfACloseIsWaitedFor,
-		"AnOwnersNumberMayPassToAnotherOpenFile": anOwnersNumberMayPassToAnotherOpenFile,
-		"AJobThatInheritedAnFlockIsFenced":       aJobThatInheritedAnFlockIsFenced,
-		"AChildCannotTruncateUnderALostLock":     aChildCannotTruncateUnderALostLock,
-		"AnyDescriptorsUnlockFlushesPages":       anyDescriptorsUnlockFlushesPages,
+		"AShellHoldsTheLockThatFlockTakes":        aShellHoldsTheLockThatFlockTakes,
+		"AnAppendUnderALockTellsWhereItWent":      anAppendUnderALockTellsWhereItWent,
+		"TheLastTwoBytesAreLockedApart":           theLastTwoBytesAreLockedApart,
+		"ALockMakesACachedFileCurrent":            aLockMakesACachedFileCurrent,
+		"ALateReportOfACloseIsWaitedFor":          aLateReportOfACloseIsWaitedFor,
+		"AnOwnersNumberMayPassToAnotherOpenFile":  anOwnersNumberMayPassToAnotherOpenFile,
+		"AJobThatInheritedAnFlockIsFenced":        aJobThatInheritedAnFlockIsFenced,
+		"AJobThatWasDetachedUnderAnFlockIsFenced": aJobThatWasDetachedUnderAnFlockIsFenced,
+		"AChildCannotTruncateUnderALostLock":      aChildCannotTruncateUnderALostLock,
+		"AnyDescriptorsUnlockFlushesPages":        anyDescriptorsUnlockFlushesPages,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := scene{t, cluster, binary, "/" + name, filepath.Join(here, name), filepath.Join(there, name)}
@@ -338,6 +339,24 @@ func aLockMakesACachedFileCurrent(s scene) {
 	if got := string(must(io.ReadAll(file))); got != "first, second" {
 		s.Errorf("under a lock the file reads as %q", got)
 	}
+}
+
+// The shell that took the lock lives on, but the job's own parent has ended.
+func aJobThatWasDetachedUnderAnFlockIsFenced(s scene) {
+	s.requireProgram("flock")
+	const script = `exec 9>"$0/locked" 8<&0 && flock 9 &&
+		{ ( (read broken <&8; printf stale >"$0/beside") & ) ; echo; } | cat; true`
+	shell := exec.Command("sh", "-c", script, s.here)
+	input, output := must(shell.StdinPipe()), must(shell.StdoutPipe())
+	s.check(shell.Start())
+	must(output.Read(make([]byte, 1)))
+
+	s.breakLocksOn("/locked")
+	s.check(flock(s.open(s.there+"/locked", readWrite), unix.F_WRLCK, false))
+	s.write(s.there+"/beside", []byte("new"))
+	must(fmt.Fprintln(input))
+	s.check(shell.Wait()) // Its cat ends with the job.
+	s.wantContent(s.there+"/beside", []byte("new"))
 }
 
 // The shell that took the lock has ended, and has left it to the job that it started.

@@ -17,8 +17,8 @@ import (
 //
 //   - it is to the locked file, by the process or through the open file that took the lock; or
 //   - it is to anything on this mount, by a process that holds the lock exclusively. With
-//     flock, that includes the process's descendants. Once it has closed its descriptor, as
-//     by ending, that includes whoever has the file open, and their descendants.
+//     flock, that includes the process's descendants. Once any of them has closed its descriptor,
+//     as by ending, that includes whoever has the file open, and their descendants.
 //
 // Such a change carries the lock's lease, and the cluster refuses it once that has ended.
 

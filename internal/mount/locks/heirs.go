@@ -3,6 +3,7 @@ package locks
 import (
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,10 +18,11 @@ import (
 // SetDevice tells the table which device the mount is.
 func (t *Table) SetDevice(device uint64) { t.openFiles.device.Store(device) }
 
-// noteHolderClosed marks the flocks that a process has left to others, by closing f.
+// noteHolderClosed marks the flocks that a process may have left to others, by closing f. That is
+// their holder or any descendant of it, since whichever ends cuts its own children off from the holder.
 func (t *Table) noteHolderClosed(f *File, family []uint32) {
 	for _, h := range t.holdings[f.Ino] {
-		if h.isFlock && h.file == f && len(family) > 0 && family[0] == h.process {
+		if h.isFlock && h.file == f && slices.Contains(family, h.process) {
 			h.isLeft = true
 		}
 	}

@@ -105,7 +105,7 @@ type holding struct {
 	file    *File
 	process uint32
 	isFlock bool
-	// isLeft says that the process has closed its descriptor of an flock: see heirs.go.
+	// isLeft says that the process or a descendant has closed its descriptor of an flock: see heirs.go.
 	isLeft bool
 	// written are the open files that have been written under it since its last release.
 	written map[*File]struct{}

@@ -1,0 +1,52 @@
+package mount
+
+import (
+	"sync/atomic"
+
+	"shoal/internal/nfsclient"
+)
+
+// The cluster checks the right to search a directory at each lookup. A name that the kernel keeps is
+// looked up once for all users, and the kernel then goes by the directory's cached mode. So:
+//
+//   - No name is kept under a mode or owner that the cluster has just said to be out of date.
+//   - No name is kept in a directory that root may not search, since the kernel would let it.
+
+// searchRights are those of one directory. They are safe for concurrent use.
+type searchRights struct {
+	// told is what the kernel has last been told, or nil.
+	told atomic.Pointer[rights]
+	// ofRoot is what the cluster has last said of root, or nil.
+	ofRoot atomic.Pointer[rootsAccess]
+}
+
+type rootsAccess struct {
+	under     rights
+	maySearch bool
+}
+
+// mayKeepNames is given the attributes of the request's directory that came with some names.
+func (r *request) mayKeepNames(attr nfsclient.Attr) bool {
+	const searchableByAll = 0o111
+	dir, current := r.node, rightsOf(attr)
+	if r.fs.dirCache == 0 || attr.Type == 0 {
+		return false
+	}
+	if told := dir.search.told.Load(); told == nil || *told != current {
+		r.fs.dropAttributes(dir)
+	}
+	if attr.Mode&searchableByAll == searchableByAll {
+		return true
+	}
+	root := dir.search.ofRoot.Load()
+	if root == nil || root.under != current {
+		client := r.fs.pool.Client(nfsclient.Cred{Machine: r.fs.self.Machine}, dir.affinity)
+		granted, err := client.Access(r.ctx, dir.handle, nfsclient.AccessLookup)
+		if err != nil {
+			return false
+		}
+		root = &rootsAccess{under: current, maySearch: granted != 0}
+		dir.search.ofRoot.Store(root)
+	}
+	return root.maySearch
+}
