@@ -9,3 +9,5 @@
 **Test.** `TestAKilledProgramLosesNoneOfAnothersMappedPages` in `test/mount`.
 
 **Cost.** If there is still no room, and another such program lives, the killed one ends only when a front-end can be reached.
+
+**Still open** is that wait, which also comes if write-behind holds an earlier version of a page. `TestAKilledProgramEndsAlthoughAnotherHasDirtiedItsFile` shows it. To end it by dropping the pages was the worse bug.

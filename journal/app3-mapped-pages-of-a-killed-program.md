@@ -9,3 +9,6 @@
 **Test.** `TestTheMappedPagesOfAKilledProgramOverwriteNothingNewer` in `test/mount`.
 
 **Cost.** Twice a second, a read of `/proc` for each such open file that has pages. That was not measured.
+
+**Still open.** A child that has inherited only the mapping makes no call that names it. If it is killed while the opener lives, its pages count as the opener's. `TestThePagesOfAKilledChildOfALivingMapperOverwriteNothingNewer` shows it.
+Left to try: never to give a page a later date than its arrival in the mount, at the price of EIO for living programs whose mapped file another machine changes during an outage.

@@ -73,3 +73,64 @@ func TestAnAsynchronousWriteWithRWFAppendOverwritesNothing(t *testing.T) {
 		t.Errorf("the file holds %q", got)
 	}
 }
+
+func TestSyncfsMakesWritesDurable(t *testing.T) {
+	openbug.OnRequest(t, "APP7", `syncfs has returned, and the cluster has 0 bytes`)
+	s, _ := newDistantScene(t)
+	file := s.open(s.here+"/file", os.O_WRONLY|os.O_CREATE)
+	must(file.WriteString("bytes"))
+	s.check(unix.Syncfs(int(file.Fd())))
+	if size := must(os.Stat(s.there + "/file")).Size(); size == 0 {
+		t.Errorf("syncfs has returned, and the cluster has %d bytes", size)
+	}
+}
+
+// The child has only the mapping, so the mount never hears of it.
+func TestThePagesOfAKilledChildOfALivingMapperOverwriteNothingNewer(t *testing.T) {
+	openbug.OnRequest(t, "APP3", `holds 3 bytes that are not the 3 written`)
+	const script = `
+file = os.open(sys.argv[1], os.O_RDWR)
+pages = mapped(file, 3)
+os.close(file)
+step()
+if os.fork() == 0:
+    pages[:] = b"old"
+    os.kill(os.getpid(), signal.SIGKILL)
+os.wait()
+step()
+`
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", []byte("---"))
+	job := s.startJob(script, s.here+"/file")
+	job.awaitStep()
+	network.isCut.Store(true)
+	job.goOn()
+	job.awaitStep()
+	s.rerun(network, []byte("NEW"), "file")
+}
+
+// The page must wait for its own earlier version, and is the living program's to keep.
+func TestAKilledProgramEndsAlthoughAnotherHasDirtiedItsFile(t *testing.T) {
+	openbug.OnRequest(t, "APP16", `the killed program has not ended`)
+	const dirtier = `
+pages = mapped(os.open(sys.argv[1], os.O_RDWR), 4096)
+step()
+for version in b"one", b"two":
+    pages[:3] = version
+    step()
+`
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", make([]byte, 4096))
+	var jobs []pythonJob
+	for range 3 {
+		jobs = append(jobs, s.startJob(dirtier, s.here+"/file"))
+		jobs[len(jobs)-1].awaitStep()
+	}
+	network.isCut.Store(true)
+	for _, victim := range jobs[1:] {
+		jobs[0].goOn()
+		jobs[0].awaitStep()
+		victim.kill()
+		s.awaitEnd("the killed program", victim.Wait)
+	}
+}
