@@ -25,8 +25,12 @@ type adoptions struct {
 // projectsBegun is that count. It takes the place of cuts, which a directory has no use for.
 func projectsBegun(root *inode) uint64 { return root.cuts }
 
-func countNewProject(tx *txn.Tx) {
+// countNewProject fails with errProjectsChanged unless the count is as given.
+func countNewProject(tx *txn.Tx, begun uint64) {
 	tx.Rewrite(Root.key(), inodeEdit(Root, func(root *inode) error {
+		if projectsBegun(root) != begun {
+			return errProjectsChanged
+		}
 		root.cuts++
 		return nil
 	}))
@@ -133,4 +137,12 @@ func (f *FS) withinPendingQuota(ctx context.Context, from, dir Ino) error {
 		return err
 	}
 	return f.withinQuota(target)
+}
+
+// entersPendingProject reports whether a move leads into a project that has yet to reach its target.
+// A directory must not, since it may be another project's top, or hold one. Its move pins the
+// directories above the target, so it cannot slip past the beginning of a project there.
+func entersPendingProject(tx *txn.Tx, source, target *inode) bool {
+	id := projectAbove(tx, target)
+	return id != 0 && id != projectAbove(tx, source)
 }

@@ -111,16 +111,9 @@ func (f *FS) AddProject(ctx context.Context, path string, change func(*project.S
 	if path == "/" {
 		return Project{}, ErrInvalid
 	}
-	others, err := f.Projects(ctx)
-	if err != nil {
-		return Project{}, err
-	}
-	if err := refuseNesting(others, path); err != nil {
-		return Project{}, err
-	}
-	top, err := f.makeDirectories(ctx, path)
-	if err == nil {
-		err = f.configureProject(ctx, top, change)
+	top, err := f.beginProject(ctx, path, change)
+	for errors.Is(err, errProjectsChanged) {
+		top, err = f.beginProject(ctx, path, change)
 	}
 	if err == nil {
 		err = f.Adopt(ctx, top)
@@ -133,6 +126,50 @@ func (f *FS) AddProject(ctx context.Context, path string, change func(*project.S
 	}
 	added, err := f.ledger.Get(ctx, project.ID(top))
 	return Project{Project: added, Path: path}, translate(err)
+}
+
+var errProjectsChanged = errors.New("another project has been begun since they were listed")
+
+// beginProject is the part of AddProject that comes before the adoption.
+func (f *FS) beginProject(ctx context.Context, path string, change func(*project.Settings)) (Ino, error) {
+	root, err := f.readInode(ctx, Root)
+	if err != nil {
+		return 0, err
+	}
+	others, err := f.Projects(ctx)
+	if err = cmp.Or(err, refuseNesting(others, path)); err != nil {
+		return 0, err
+	}
+	top, err := f.makeDirectories(ctx, path)
+	if err != nil {
+		return 0, err
+	}
+	return top, f.configureProject(ctx, top, change, others, projectsBegun(&root))
+}
+
+// holdApart makes tx depend on top being neither inside nor above a project. A rename may have
+// brought that about since refuseNesting compared their paths.
+func holdApart(tx *txn.Tx, top Ino, others []Project) error {
+	tx.HoldWatches()
+	sameParent := func(past, current *inode) bool { return past.parent == current.parent }
+	if projectAbove(tx, watchInode(tx, top, sameParent)) != 0 {
+		return ErrNested
+	}
+	seen := map[Ino]bool{Root: true}
+	for _, p := range others {
+		for dir, depth := Ino(p.ID), 0; !seen[dir] && depth < maxAncestors; depth++ {
+			if dir == top {
+				return ErrNested
+			}
+			seen[dir] = true
+			n := watchInode(tx, dir, sameParent)
+			if !n.exists() || n.is(removed) {
+				break
+			}
+			dir = n.parent
+		}
+	}
+	return nil
 }
 
 func refuseNesting(projects []Project, path string) error {
@@ -169,8 +206,8 @@ func (f *FS) makeDirectories(ctx context.Context, path string) (Ino, error) {
 }
 
 // configureProject changes a project's settings. If top is no project yet, it becomes
-// one whose adoption has just begun.
-func (f *FS) configureProject(ctx context.Context, top Ino, change func(*project.Settings)) error {
+// one whose adoption has just begun. The others were listed after so many had been begun.
+func (f *FS) configureProject(ctx context.Context, top Ino, change func(*project.Settings), others []Project, begun uint64) error {
 	box := f.newIno(Directory)
 	return f.run(f.begin(ctx, Caller{}), func(tx *txn.Tx) error {
 		past := watchInode(tx, top, nil)
@@ -184,9 +221,12 @@ func (f *FS) configureProject(ctx context.Context, top Ino, change func(*project
 		if past.isProjectTop() {
 			return nil
 		}
+		if err := holdApart(tx, top, others); err != nil {
+			return err
+		}
 		tx.Refuse(f.mayGrow())
 		tx.Put(box.key(), f.newDropBox(box, top).encode())
-		countNewProject(tx)
+		countNewProject(tx, begun)
 		tx.Rewrite(top.key(), inodeEdit(top, func(n *inode) error {
 			n.Project, n.dropBox = top, box
 			n.flags |= adopting

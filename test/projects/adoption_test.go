@@ -194,3 +194,23 @@ func TestAFileThatHasLeftItsProjectComesBackWithItsName(t *testing.T) {
 		l.expectClean()
 	})
 }
+
+func TestProjectsDoNotNestWhileOneIsAdded(t *testing.T) {
+	for name, nest := range map[string]func(*lab) error{
+		"another is added inside":        func(l *lab) error { return l.b.addProject("/a/p/x/y", withTrash) },
+		"another is added above":         func(l *lab) error { return l.b.addProject("/a", withTrash) },
+		"another is moved in":            func(l *lab) error { return l.b.rename("/d/q", "/a/p/x/y/q") },
+		"what holds another is moved in": func(l *lab) error { return l.b.rename("/d", "/a/p/x/y/d") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atEveryWrite(t, func(l *lab, pause stack.Pause) {
+				l.Must(errors.Join(l.b.build("/", "a/ a/p/ a/p/x/ a/p/x/y/"), l.b.addProject("/d/q", withTrash)))
+				adding := pause(l.a.Host, func() error { return l.a.addProject("/a/p", withTrash) })
+				isNested := l.either(nest(l), fs.ErrNested, fs.ErrCrossProject)
+				if isAdded := l.either(adding.Wake(), fs.ErrNested); isAdded == isNested {
+					l.Errorf("both have succeeded, or neither: %v", isAdded)
+				}
+			})
+		})
+	}
+}
