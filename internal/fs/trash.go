@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"shoal/internal/cluster"
@@ -297,40 +296,53 @@ func (f *FS) trashAround(ctx context.Context, path string) ([]TrashItem, error) 
 	}
 
 	now := f.now()
-	var mu sync.Mutex
+	isAround := func(p string) bool { return overlap(p, path) || overlap(formerPath(p), path) }
+	turn := make(chan struct{}, 1) // a lock that is held across reads
 	var items []TrashItem
+	paths := f.newAtlas()
+	// Each span's items are sifted at once, since the whole trash of a project may not fit in memory.
+	keepThoseAround := func(found []TrashItem) error {
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		for _, item := range found {
+			dir, err := paths.placeOf(ctx, item.parent)
+			if err != nil {
+				return err
+			}
+			if !isAround(dir.path) {
+				continue
+			}
+			// So far, Path holds only the last name.
+			if item.Path, err = paths.pathIn(ctx, item.parent, []byte(item.Path)); err != nil {
+				return err
+			}
+			item.inPutBack, item.tree = paths.putBack[item.parent], dir.tree
+			if isAround(item.Path) {
+				items = append(items, item)
+			}
+		}
+		return nil
+	}
 	err = inParallel(spans, maxWalkers, func(s project.Span) error {
-		return scanInodes(ctx, f.db.Scan, s, func(ino Ino, value []byte) {
+		var found []TrashItem
+		err := scanInodes(ctx, f.db.Scan, s, func(ino Ino, value []byte) {
 			n := decodeInode(ino, value).asInTrash()
 			period, wanted := periods[project.ID(n.Project)]
 			if !n.is(trashed) || !wanted {
 				return
 			}
-			mu.Lock()
-			defer mu.Unlock()
-			items = append(items, TrashItem{
+			found = append(found, TrashItem{
 				Path: string(n.name), Ino: ino, Kind: n.Kind, UID: n.UID, Size: n.usage().TrashBytes,
 				Deleted: n.removedAt, Expires: n.removedAt + Time(period),
 				parent: n.parent, standsFor: n.standsFor, withTree: n.is(removedWithTree), isTreeTop: n.is(wasTreeTop),
 				expired: hasExpired(n.removedAt, period, now),
 			})
 		})
+		return cmp.Or(err, keepThoseAround(found))
 	})
 	if err != nil {
 		return nil, translate(err)
 	}
-	paths := f.newAtlas()
-	for i := range items {
-		// So far, Path holds only the last name.
-		if items[i].Path, err = paths.pathIn(ctx, items[i].parent, []byte(items[i].Path)); err != nil {
-			return nil, err
-		}
-		items[i].inPutBack = paths.putBack[items[i].parent]
-		items[i].tree = paths.places[items[i].parent].tree
-	}
-	items = slices.DeleteFunc(items, func(item TrashItem) bool {
-		return !overlap(item.Path, path) && !overlap(formerPath(item.Path), path)
-	})
 	slices.SortFunc(items, byPathAndAge)
 	return items, nil
 }

@@ -2,6 +2,8 @@ package projects
 
 import (
 	"errors"
+	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -241,6 +243,30 @@ func TestPathsInADeepTreeAreBounded(t *testing.T) {
 		l.Must(l.b.restore("/p"))
 		if back, _, err := l.b.Lookup(l.Context(), root, dir.Ino, "f"); err != nil || back.Ino != file.Ino {
 			l.Fatalf("the file has not come back: %v", err)
+		}
+	})
+}
+
+// It is not parallel, since it counts the allocations of the whole process.
+func TestListingOnePathOfTheTrashTakesNoMemoryForThePathsOfOthers(t *testing.T) {
+	playWithoutUpkeep(t, func(l *lab) {
+		const files, pathLength = 2000, 15 * 251
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "one=1 big/")))
+		bottom := l.dig("/p/big", strings.Repeat("d", 250), 15)
+		for i := range files {
+			_, _, err := l.b.Create(l.Context(), root, bottom, fmt.Sprint(i), fs.Spec{Kind: fs.Regular})
+			l.Must(err)
+		}
+		l.Must(errors.Join(l.b.removeTree("/p/big"), l.b.finishRemovals(), l.b.remove("/p/one")))
+		time.Sleep(time.Second)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		l.expectTrash("/p/one", "/p/one")
+		runtime.ReadMemStats(&after)
+		if allocated := after.TotalAlloc - before.TotalAlloc; allocated > files*pathLength {
+			l.Errorf("it has allocated %d bytes", allocated)
+		} else {
+			l.Log("ALLOC", allocated)
 		}
 	})
 }
