@@ -122,6 +122,7 @@ func (t *tally) canHoldNames() bool { return t.kind == Directory && t.flags&tras
 // of a file which has no Problem, and has not been given to FindNames.
 func (c *Census) Path(ino Ino) string {
 	var names []string
+	var note string
 	for range min(len(c.inodes), maxKeyDepth) {
 		t := c.inodes[ino]
 		if ino == Root || t == nil {
@@ -131,6 +132,9 @@ func (c *Census) Path(ino Ino) string {
 			ino = t.parent
 		} else if t.dir != 0 {
 			names, ino = append(names, t.name), t.dir
+		} else if t.flags&removed != 0 {
+			names, ino = append(names, t.name), t.parent
+			note = " (in the trash)"
 		} else {
 			break
 		}
@@ -140,7 +144,7 @@ func (c *Census) Path(ino Ino) string {
 		top = fmt.Sprintf("<inode %#x>", uint64(ino))
 	}
 	slices.Reverse(names)
-	return cmp.Or(strings.Join(append([]string{top}, names...), "/"), "/")
+	return cmp.Or(strings.Join(append([]string{top}, names...), "/"), "/") + note
 }
 
 // Check scans the namespace, and changes nothing. A scan is no snapshot, so it
@@ -220,6 +224,9 @@ func (f *FS) scanNamespace(ctx context.Context, exact map[batchID]bool, progress
 			ownersTally = t
 			owner, t.kind, t.flags, t.links, t.ctime, t.parent = ino, n.Kind, n.flags, n.Links, n.Ctime, n.parent
 			t.project = n.Project
+			if n.is(removed) && t.names == 0 {
+				t.name = string(n.name)
+			}
 			if n.Kind == Regular && !n.is(isPart|isUpload|trashed) {
 				c.Bytes += n.Size
 			}

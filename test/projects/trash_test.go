@@ -265,8 +265,19 @@ func TestListingOnePathOfTheTrashTakesNoMemoryForThePathsOfOthers(t *testing.T) 
 		runtime.ReadMemStats(&after)
 		if allocated := after.TotalAlloc - before.TotalAlloc; allocated > files*pathLength {
 			l.Errorf("it has allocated %d bytes", allocated)
-		} else {
-			l.Log("ALLOC", allocated)
+		}
+	})
+}
+
+func TestFsckGivesThePathOfAFileInTheTrash(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "d/ d/f=1")))
+		file := l.attr("/p/d/f").Ino
+		l.Must(errors.Join(l.b.remove("/p/d/f"), l.b.rmdir("/p/d")))
+		census, err := l.b.Check(l.Context(), func() {})
+		if l.Must(err); census.Path(file) != "/p/d/f (in the trash)" {
+			l.Errorf("its path is %q", census.Path(file))
 		}
 	})
 }
