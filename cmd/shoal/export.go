@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,7 +79,17 @@ func addExport(ctx context.Context, s *frontend.Stack, e nfs.Export, replace boo
 	if err != nil {
 		return err
 	}
-	return printExports(slices.DeleteFunc(exports, func(other nfs.Export) bool { return other.Path != path.Clean(e.Path) }), false)
+	exports = slices.DeleteFunc(exports, func(other nfs.Export) bool { return other.Path != path.Clean(e.Path) })
+	return cmp.Or(printExports(exports, false), warnOfEarlierPaths(ctx, s, e.Path))
+}
+
+// warnOfEarlierPaths fails if a change to an export leaves its directory open by other rules.
+func warnOfEarlierPaths(ctx context.Context, s *frontend.Stack, dir string) error {
+	earlier, err := nfs.EarlierPaths(ctx, s.DB, s.FS, dir)
+	if err != nil || earlier == nil {
+		return err
+	}
+	return fmt.Errorf("%s is still exported under a path that it had before, by the rules of that; withdraw it with 'shoal export remove %s'", dir, earlier[0])
 }
 
 func printExports(exports []nfs.Export, asJSON bool) error {
@@ -140,10 +151,13 @@ func newExportRemoveCommand(t *target) *cobra.Command {
 				return errors.New("--network is empty; leave it out to withdraw the export from everybody")
 			}
 			err = t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error {
+				var err error
 				if len(networks) == 0 {
-					return nfs.RemoveExport(ctx, s.DB, args[0])
+					err = nfs.RemoveExport(ctx, s.DB, args[0])
+				} else {
+					err = nfs.RemoveNetworks(ctx, s.DB, args[0], networks)
 				}
-				return nfs.RemoveNetworks(ctx, s.DB, args[0], networks)
+				return errors.Join(err, warnOfEarlierPaths(ctx, s, args[0]))
 			})
 			if errors.Is(err, nfs.ErrNoExport) {
 				return fmt.Errorf("%w; 'shoal export list' shows them", err)

@@ -93,6 +93,22 @@ func TestExportAddKeepsOtherNetworks(t *testing.T) {
 	}
 }
 
+func TestCommandsFailIfTheyLeaveWiderRightsThanTheyWereGiven(t *testing.T) {
+	_, o := startCluster(t, local.Shape{Frontends: 1})
+	o.refused("grants add up", "key", "grant", "root", "corpus=none")
+	o.run("key", "grant", "anonymous", "corpus=read")
+	o.run("key", "grant", "anonymous", "corpus=none")
+
+	o.run("mkdir", "/old", "--uid", "0", "--gid", "0")
+	o.run("export", "add", "/old", "--network", "10.0.0.0/8")
+	client, root := o.mount(0)
+	_, _, err := client.Rename(t.Context(), root, "old", root, "new")
+	o.must(err)
+	o.refused("shoal export remove /old", "export", "add", "/new", "--network", "10.0.0.0/8", "--read-only", "--replace")
+	o.refused("shoal export remove /old", "export", "remove", "/new")
+	o.run("export", "remove", "/old")
+}
+
 // This follows "Changing the cluster's key" in docs/operating.md.
 func TestKeysGoByNameAndTheClustersKeyCanBeChanged(t *testing.T) {
 	c, o := startCluster(t, local.Shape{Frontends: 1})
@@ -100,7 +116,7 @@ func TestKeysGoByNameAndTheClustersKeyCanBeChanged(t *testing.T) {
 	create := []string{"key", "create", "root", "--uid", "0", "--gid", "0", "--grant", "*=read", "--json"}
 	o.refused("already exists, as "+o.file.AccessKey, create...)
 	o.refused("'shoal key list' shows them", "key", "revoke", "nobody")
-	o.run("key", "grant", "root", "corpus=read")
+	o.run("key", "grant", "root", "corpus=read-write")
 
 	for _, n := range slices.Backward(c.Nodes()) {
 		n.Stop()

@@ -175,7 +175,17 @@ func newKeyGrantCommand(t *target) *cobra.Command {
 				return err
 			}
 			return t.withKey(cmd, args[0], func(ctx context.Context, keys *access.Keys, id string) error {
-				return keys.Grant(ctx, id, bucket, rights)
+				if err := keys.Grant(ctx, id, bucket, rights); err != nil {
+					return err
+				}
+				key, err := keys.Lookup(ctx, id)
+				if errors.Is(err, access.ErrNoKey) { // The anonymous key exists only while it has a grant.
+					return nil
+				}
+				if err == nil && key.Rights(bucket) != rights {
+					return fmt.Errorf("the grant has been set, but grants add up: by its grant on *, the key still has %v rights in %s", key.Rights(bucket), bucket)
+				}
+				return err
 			})
 		},
 	}

@@ -312,3 +312,23 @@ func loadExports(ctx context.Context, db *txn.DB) (exports []*export, err error)
 	}
 	return exports, nil
 }
+
+// EarlierPaths returns the other paths under which the directory at dir is exported. An export
+// stays with its directory, so those still open it after a rename.
+func EarlierPaths(ctx context.Context, db *txn.DB, files *fs.FS, dir string) (paths []string, _ error) {
+	dir = path.Clean(dir)
+	root, err := walk(ctx, files, fs.Caller{}, fs.Root, dir)
+	if errors.Is(err, fs.ErrNotFound) || errors.Is(err, fs.ErrNotDir) || errors.Is(err, fs.ErrNameTooLong) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	exports, err := loadExports(ctx, db)
+	for _, e := range exports {
+		if e.root == root && e.Path != dir {
+			paths = append(paths, e.Path)
+		}
+	}
+	return slices.Compact(paths), err
+}
