@@ -11,3 +11,10 @@
 **Cost.** One more swap, and a round of probes. Not measured.
 
 **What is left.** A client that writes through a handle below the top, and looks nothing up, does not meet the claim. If the paused removal then commits, what it wrote is spared and put back, as before.
+Each front-end's upkeep reads the removals every 2 s, and so aborts a claim that is still open then. The marked test runs without upkeep.
+It also counts a front-end that is paused after its commit, and before it has [shut the directories](fs1-save-into-removed-tree.md). Nothing that was saved is lost in either case.
+
+**A second attempt, which was not kept.** Every change waited, before its ack, for a read of the removals that was at most 100 ms old. That aborts a paused claim.
+The marked test then failed at 62 steps, where it had failed at 63. And a paused removal held up a create in an unrelated directory for 209 ms, where that had taken 6 ms. Every writer in the cluster would depend on one page.
+
+**What is left to try.** Flag the directories before the commit, so that a create below meets the claim. That was not built. It cannot be done for a large tree within the time that the claim has, and does nothing for a write to an existing file, which does not know its directories.
