@@ -21,7 +21,8 @@ It is old after 350 ms, or as soon as its front-end has been *held* since it arr
 | Was read late | 100 ms after its arrival | An idle connection looks 50 ms old, and its own earlier calls are unsigned |
 | Lay in its socket during a stop | 2 ms after its arrival, or after the stop began | The same. After a stop of under 150 ms the kernel's timestamp gives its arrival, so that it is not refused for what its client did just before |
 
-An S3 body that lay unread, because its request was waiting for the enclosures, is stamped by when the kernel last received data. The audit once had a completion land without that.
+An S3 body that lay unread, as it does while its request waits for memory or for its key, is stamped by when the kernel last received data.
+Before that, one run of `stale` in four had a completion land on a WRITE that was sent 80 ms after it. That its body lay unread is inferred: its header may have too, and that is not mended. Three runs since were clean.
 A delete that finds its key absent now always leaves its own stamp. One from the 50 ms before used to do, and let a PUT that was held between the two land.
 After a stop of 1.5 s [everything that was held is refused](known9-refused-call-takes-effect.md). The rename of a directory needs [a claim](known5-rename-of-a-dead-front-end.md) too.
 
@@ -30,7 +31,7 @@ So a record on which a brief hold has caused a refusal is *contested* for 8 s, a
 
 **Tests.** `internal/fs`: `ABrieflyStoppedFrontendOverwritesNothing`, `APutThatIsHeldBetweenTwoDeletesUndoesNeither`, `ARequestThatIsAlwaysHeldBrieflyGetsThroughAtItsSecondTry`, `APausedRequestKeepsWhatCameJustAfter`.
 `faults/abandoned`: `ABrieflyFrozenFrontendKeepsWhatCameAfterItsRequest`, `AWokenFrontendKeepsWhatCameJustAfterItsRequest`. `test/lan`: `AFrontendThatIsBrieflyCutOffOverwritesNothing`, which needs `-long`.
-The audit's parts `stale`, `frontends` and `cutoff` find no breach.
+The audit's parts `stale`, `held`, `races`, `frontends` and `cutoff` found no other breach.
 
 **Cost.** Under overload, or beside slow drives, more of the requests that replace the same thing are refused, and sent again. The first copy of a move into `.trash`, or of the rename of a directory that S3 is using, is refused if a sync takes 40 ms.
 The training cycle, with 1,000 writers on 16 front-ends and five cores, had no request refused, and took as long as before. An idle front-end wakes 100 times a second, not 20. No format changes.
