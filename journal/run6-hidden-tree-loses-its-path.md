@@ -6,8 +6,10 @@ Found by the second tester of the operator's tools. The fix for [MOUNT4](mount4-
 
 **Cause.** The mount hides each directory above an open file by a rename, and the paths in the trash follow a directory's renames.
 
-**Fix.** The inode of a directory that is renamed to a hidden name keeps the name that it had, and the trash uses that. If the file is still open, a restore gives the directory its name again.
+**Fix.** The inode of a directory that is renamed to a hidden name keeps the name that it had, and goes to the trash under that when the file is closed.
 
 **Test.** `test/projects`: `ATreeThatAMountHasHiddenKeepsItsPathInTheTrash`.
 
-**Cost.** Such a restore searches the directory above for the hidden name. The mount is unchanged. No feature is needed, since the name in the inode still begins as a hidden one does.
+**Cost.** The mount is unchanged. No feature is needed, since the name in the inode still begins as a hidden one does.
+
+**What is left.** While the file is open, the tree is not at its path, which a marked test shows. A restore that gave the hidden directory its name again was built, and [undone](spade1-hidden-directory-takes-a-newer-path.md).

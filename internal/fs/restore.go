@@ -235,54 +235,12 @@ func (r *restorer) home(dir Ino) (home Ino, err error) {
 }
 
 func (r *restorer) liveHome(dir Ino) (Ino, error) {
-	n, err := r.f.readInode(r.ctx, dir)
+	_, err := r.f.readInode(r.ctx, dir)
 	if errors.Is(err, ErrStale) {
 		found, err := r.f.lostAndFound(r.ctx, Root)
 		return found.Ino, err
 	}
-	if err == nil && n.hasFormerName() {
-		return r.unhide(&n)
-	}
 	return dir, err
-}
-
-// unhide is home for a directory that a mount has removed, and keeps for a file that is still open.
-func (r *restorer) unhide(dir *inode) (Ino, error) {
-	parent, err := r.home(dir.parent)
-	if err != nil || parent == 0 {
-		return 0, err
-	}
-	hiddenName, err := r.f.findName(r.ctx, dir)
-	if err == nil {
-		_, _, err = r.f.Rename(r.ctx, Caller{neverReplaces: true}, dir.parent, hiddenName, parent, dir.ownName())
-	}
-	if !errors.Is(err, ErrExists) {
-		return dir.Ino, err
-	}
-	other, _, err := r.f.Lookup(r.ctx, Caller{}, parent, dir.ownName())
-	if !mayTakeIn(parent, other, dir.Attr) {
-		return 0, ignoring(err, ErrNotFound)
-	}
-	return other.Ino, nil
-}
-
-// findName returns the name of a directory's entry. If there is none, the restore must be run again.
-func (f *FS) findName(ctx context.Context, dir *inode) (name string, _ error) {
-	view := f.db.View(ctx)
-	parent, err := viewInode(view, dir.parent)
-	if err != nil {
-		return "", err
-	}
-	err = f.scanEntries(ctx, view, &parent, 0, func(key, value []byte) bool {
-		if ino, _ := decodeTarget(value); ino == dir.Ino {
-			name = keyName(key)
-		}
-		return name == ""
-	})
-	if err == nil && name == "" {
-		err = ErrChanged
-	}
-	return name, translate(err)
 }
 
 // restore puts an item into dir. It returns what then stands for it there, or 0.

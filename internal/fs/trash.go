@@ -40,12 +40,13 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 		noteTrashBelow(tx, d.inode)
 	}
 	trash := func(n *inode) {
-		name := s.name
-		if n.hasFormerName() {
-			name = n.ownName()
+		name, at := s.name, f.now()
+		// To programs it went when it was hidden, and a newer directory may have had its name since.
+		if n.hasFormerName() && c.removal == nil {
+			name, at = n.ownName(), s.written
 		}
 		n.flags = n.flags&^wasTreeTop | trashed
-		n.Project, n.parent, n.name, n.removedAt = id, s.dir, []byte(name), f.now()
+		n.Project, n.parent, n.name, n.removedAt = id, s.dir, []byte(name), at
 		if c.removal != nil {
 			n.flags |= removedWithTree
 			n.removedAt = c.removal.at

@@ -202,7 +202,7 @@ func (a *atlas) placeOf(ctx context.Context, dir Ino) (place, error) {
 			a.putBack[dir] = true
 		}
 		if err == nil {
-			climbed = append(climbed, step{dir, n.ownName(), n.is(wasTreeTop)})
+			climbed = append(climbed, step{dir, string(n.name), n.is(wasTreeTop)})
 			dir = n.parent
 		}
 		at, known = a.places[dir]

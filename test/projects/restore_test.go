@@ -370,23 +370,36 @@ func TestARestoreThatIsKilledBeforeItsReportIsNotUndoneByAnother(t *testing.T) {
 	})
 }
 
-// A native mount removes a tree in which a file is open by hiding that file, and each directory above it.
+// hideRun makes and removes /p/exp/run as a native mount does if its log is open. It returns what follows the close.
+func (l *lab) hideRun() (closeLog func()) {
+	const log, run = fs.HiddenPrefix + "1", "/p/exp/" + fs.HiddenPrefix + "2"
+	l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "exp/ exp/run/ exp/run/w=1 exp/run/log=")))
+	l.Must(errors.Join(l.b.remove("/p/exp/run/w"), l.b.rename("/p/exp/run/log", "/p/exp/run/"+log), l.b.rename("/p/exp/run", run)))
+	return func() { l.Must(errors.Join(l.b.remove(run+"/"+log), l.b.rmdir(run))) }
+}
+
 func TestATreeThatAMountHasHiddenKeepsItsPathInTheTrash(t *testing.T) {
-	const log, logs, run = fs.HiddenPrefix + "1", fs.HiddenPrefix + "2", fs.HiddenPrefix + "3"
+	play(t, func(l *lab) {
+		l.hideRun()()
+		l.Must(l.b.restore("/p/exp/run"))
+		l.expect("/p/exp/run", fs.HiddenPrefix+"1= w=1")
+	})
+}
+
+func TestAHiddenDirectoryDoesNotTakeThePlaceOfANewerOneInTheTrash(t *testing.T) {
 	t.Parallel()
-	for _, isClosed := range []bool{true, false} {
-		for _, madeAgain := range []string{"", "run/"} {
-			playWithoutUpkeep(t, func(l *lab) {
-				l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "run/ run/w=1 run/logs/ run/logs/idle=2 run/logs/log=3")))
-				l.Must(errors.Join(l.b.remove("/p/run/w"), l.b.remove("/p/run/logs/idle"), l.b.rename("/p/run/logs/log", "/p/run/logs/"+log)))
-				l.Must(errors.Join(l.b.rename("/p/run/logs", "/p/run/"+logs), l.b.rename("/p/run", "/p/"+run)))
-				l.expectTrash("/p/run", "/p/run/logs/idle /p/run/w")
-				if isClosed {
-					l.Must(errors.Join(l.b.remove("/p/"+run+"/"+logs+"/"+log), l.b.rmdir("/p/"+run+"/"+logs), l.b.rmdir("/p/"+run)))
-				}
-				l.Must(errors.Join(l.b.build("/p", madeAgain), l.b.restore("/p/run"), l.b.write("/p/run/logs/new", "4")))
-				l.expect("/p/run", "logs/ logs/"+log+"=3 logs/idle=2 logs/new=4 w=1")
-			})
-		}
+	for _, isRemovedAtOnce := range []bool{false, true} {
+		playWithoutUpkeep(t, func(l *lab) {
+			closeLog := l.hideRun()
+			l.Must(l.a.build("/p/exp", "run/ run/w=2"))
+			if isRemovedAtOnce {
+				l.Must(errors.Join(l.b.removeTree("/p/exp"), l.b.restore("/p/exp")))
+			} else {
+				l.Must(errors.Join(l.b.remove("/p/exp/run/w"), l.b.rmdir("/p/exp/run")))
+				closeLog()
+				l.Must(l.b.restore("/p/exp/run"))
+			}
+			l.expect("/p/exp/run", "w=2")
+		})
 	}
 }
