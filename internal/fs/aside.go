@@ -50,13 +50,15 @@ func findPutBackAside(items []TrashItem, top string, o RestoreOptions) *asideTre
 	return &asideTree{path: path, former: formerPath(path), removedAt: member.Deleted, wanted: top}
 }
 
-// membersAmong returns the items that went with the tree, under their former paths.
+// membersAmong returns the items that went with the tree, under their former paths,
+// and those that have been deleted at the wanted path since.
 func (t *asideTree) membersAmong(items []TrashItem) (members []TrashItem) {
 	for _, item := range items {
+		isLater := item.Deleted > t.removedAt && overlap(item.Path, t.wanted)
 		if isWithin(item.Path, t.path) {
 			item.Path = t.former + item.Path[len(t.path):]
 		}
-		if item.withTree && item.Deleted == t.removedAt {
+		if isLater || (item.withTree && item.Deleted == t.removedAt) {
 			members = append(members, item)
 		}
 	}

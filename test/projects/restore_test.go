@@ -403,3 +403,12 @@ func TestAHiddenDirectoryDoesNotTakeThePlaceOfANewerOneInTheTrash(t *testing.T) 
 		})
 	}
 }
+
+func TestARestoreOfATreeThatWasPutBackAsidePrefersWhatWasDeletedLater(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.putBackAside("run/ run/w=new run/notes=new")
+		l.Must(errors.Join(l.b.remove("/p/run/w"), l.b.remove("/p/run/notes"), l.b.restore("/p/run")))
+		l.expect("/p/run", "d/ d/f=1 logs/ logs/idle=1 logs/log=12 notes=new w=new")
+	})
+}
