@@ -66,7 +66,8 @@ type FS struct {
 	// warmLeaves is how many leaves of the shared lanes WarmLanes has fetched.
 	warmLeaves int
 	// measured says that Usage has been called, and so that those can be believed.
-	measured atomic.Bool
+	measured    atomic.Bool
+	nextMeasure atomic.Int64 // a Time: see measureIfDue
 	// maxEntriesMet is the constant of that name, unless a test has lowered it.
 	maxEntriesMet int64
 }

@@ -3,6 +3,7 @@ package fs
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"shoal/internal/cell"
@@ -47,6 +48,7 @@ func (f *FS) Usage(ctx context.Context) (Usage, error) {
 		f.db.SetPacking(false)
 	}
 	f.measured.Store(true)
+	f.nextMeasure.Store(int64(f.now() + maxMeasureAge))
 	data, err := f.data.Usage(ctx)
 	return Usage{
 		Bytes: data.Capacity, FreeBytes: data.Free,
@@ -58,6 +60,19 @@ func (f *FS) Usage(ctx context.Context) (Usage, error) {
 func (f *FS) PretendMetadataIsFull(tight, onlyDeletes bool) {
 	f.tight.Store(tight)
 	f.onlyDeletes.Store(onlyDeletes)
+	f.nextMeasure.Store(math.MaxInt64)
+}
+
+// maxMeasureAge is how long a removal goes by what Usage last found.
+const maxMeasureAge = Time(2 * time.Second)
+
+// measureIfDue is for work that can fill the reserve in a tool's session, which does no upkeep.
+func (f *FS) measureIfDue(ctx context.Context) error {
+	if int64(f.now()) < f.nextMeasure.Load() {
+		return nil
+	}
+	_, err := f.Usage(ctx)
+	return err
 }
 
 func (f *FS) mayGrow() error {

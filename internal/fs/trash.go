@@ -53,7 +53,8 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 		}
 	}
 	past := decodeInode(s.ino, tx.Peek(s.ino.key()))
-	if past.hasOtherNames() && f.session.Map().Has(cluster.ExactRestores) {
+	keepsLinks := f.session.Map().Has(cluster.ExactRestores) && (c.removal == nil || !c.removal.keepsNoLinks)
+	if past.hasOtherNames() && keepsLinks {
 		if f.onlyDeletes.Load() {
 			tx.Get(s.ino.key()) // The refusal must not rest on a hint.
 			return false, errNoRoomForName
@@ -355,6 +356,11 @@ func byPathAndAge(a, b TrashItem) int {
 // FinishRemovalsAround takes apart the removed trees that were at a clean path, below it
 // or above it. All that they held is then in the trash, if it is ever to be.
 func (f *FS) FinishRemovalsAround(ctx context.Context, path string) error {
+	return f.finishRemovalsAround(ctx, path, false)
+}
+
+// finishRemovalsAround keeps no hard links of the trees within path, if its trash is about to be emptied.
+func (f *FS) finishRemovalsAround(ctx context.Context, path string, isToBeEmptied bool) error {
 	tops, err := f.detachedTops(ctx)
 	if err != nil {
 		return err
@@ -364,7 +370,7 @@ func (f *FS) FinishRemovalsAround(ctx context.Context, path string) error {
 	for _, top := range tops {
 		was, err := paths.pathIn(ctx, top.parent, top.name)
 		if err == nil && overlap(was, path) {
-			err = f.FinishRemoval(ctx, top.Ino)
+			err = f.finishRemoval(ctx, top.Ino, isToBeEmptied && isWithin(was, path))
 		}
 		if errors.Is(err, errNoRoomForName) {
 			unfinished = err
@@ -379,7 +385,7 @@ func (f *FS) FinishRemovalsAround(ctx context.Context, path string) error {
 // returns that. It checks no permissions.
 func (f *FS) EmptyTrash(ctx context.Context, path string) (freed project.Usage, _ error) {
 	// A removal that waits for room must not keep this from making some.
-	if err := ignoring(f.FinishRemovalsAround(ctx, path), errNoRoomForName); err != nil {
+	if err := ignoring(f.finishRemovalsAround(ctx, path, true), errNoRoomForName); err != nil {
 		return freed, err
 	}
 	items, err := f.trashAround(ctx, path)

@@ -58,12 +58,25 @@ func TestAHardLinkThatTheTrashHasNoRoomForIsNotDeleted(t *testing.T) {
 		l.refused(l.b.remove("/p/step/weights"), fs.ErrNoSpace)
 		l.Must(l.b.removeTree("/p/step"))
 		l.refused(l.b.finishRemovals(), fs.ErrNoSpace)
-		l.Must(errorOf(l.b.EmptyTrash(l.Context(), "/p")))
+		l.Must(errorOf(l.b.EmptyTrash(l.Context(), "/p/step/other")))
+		l.Must(errorOf(l.b.EmptyTrash(l.Context(), "/p/old")))
 		l.expectTrash("/p", "")
 		l.expect("/p", "best=1")
 
 		l.b.PretendMetadataIsFull(false, false)
 		l.Must(l.b.restore("/p/step"))
 		l.expect("/p", "best=1 step/ step/weights=1")
+	})
+}
+
+func TestEmptyingTheTrashEndsARemovalThatWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "step/ step/weights=1")))
+		l.Must(errors.Join(l.b.link("/p/step/weights", "/p/best"), l.b.removeTree("/p/step")))
+		l.b.PretendMetadataIsFull(true, true)
+		l.Must(errors.Join(errorOf(l.b.EmptyTrash(l.Context(), "/p")), l.b.finishRemovals()))
+		l.expectTrash("/p", "")
+		l.expect("/p", "best=1")
 	})
 }
