@@ -97,7 +97,7 @@ func (cond Condition) judge(tx *txn.Tx, to destination) error {
 // test guesses at the digest of a file that it may not read.
 func (cond Condition) asSeenBy(c Caller) Condition {
 	return func(current *Object) error {
-		if current != nil && !c.May(current.Attr, MayRead) {
+		if current != nil && (c.IsWriteOnly || !c.May(current.Attr, MayRead)) {
 			current.Tag = nil
 		}
 		return cond(current)

@@ -79,6 +79,8 @@ type Caller struct {
 	Groups   []uint32
 	// Machine is set for a request over NFS.
 	Machine Machine
+	// IsWriteOnly says that the caller may read nothing in this bucket, whatever the modes.
+	IsWriteOnly bool
 	// HasGrant says that an operator has let the caller write in this very bucket. See Attr.Shared.
 	HasGrant bool
 	// Arrived is the earliest time, by time.Now, at which the last byte of the

@@ -29,7 +29,8 @@ func TestADeleteBucketThatAnObjectInterruptsDeletesNothing(t *testing.T) {
 	for namesLeft() == links && len(answer) == 0 {
 	}
 	r.do(r.b, "PUT", "/bucket/k", "content")
-	if got := <-answer; got.outcome != "204" && namesLeft() < links {
+	// A 503 is no refusal, and follows if this machine stalls. Package fs tests the wait in virtual time.
+	if got := <-answer; got.outcome != "204" && got.outcome != "SlowDown" && namesLeft() < links {
 		t.Errorf("the DELETE got %s. It was refused, and %d links have gone", got.outcome, links+1-namesLeft())
 	}
 }

@@ -142,6 +142,7 @@ func (r *request) authenticate() (err error) {
 	r.caller.RightsChanged = r.credential.Changed
 	r.countAs(r.credential)
 	r.caller.HasGrant = r.isGrantedByName()
+	r.caller.IsWriteOnly = r.credential.Rights(r.bucket)&access.Read == access.None
 	if r.signature.Presigned {
 		r.lowerHoistedHeaders()
 	}
@@ -197,6 +198,7 @@ func (r *request) confirm() error {
 	}
 	err := r.reauthorize()
 	r.caller.HasGrant = r.isGrantedByName()
+	r.caller.IsWriteOnly = r.credential.Rights(r.bucket)&access.Read == access.None
 	return err
 }
 

@@ -233,3 +233,11 @@ func TestAConditionTestsNoGuessAtAFileThatCannotBeRead(t *testing.T) {
 	listed, err := other.aws(r.a).ListObjectsV2(t.Context(), &awss3.ListObjectsV2Input{Bucket: new(bucket), Prefix: new("secret")})
 	r.want("204", other.do(r.a, "DELETE", "/bucket/secret", "", "If-Match: "+*must(listed, err).Contents[0].ETag))
 }
+
+func TestAKeyThatMayOnlyWriteTestsNoGuessAtAnObject(t *testing.T) {
+	r := newRig(t)
+	rightGuess := r.put("pin", "1234")
+	writer := r.as(r.newKey(1001, map[string]access.Rights{bucket: access.Write}))
+	r.want("PreconditionFailed", writer.do(r.a, "PUT", "/bucket/pin", "1234", "If-Match: "+rightGuess))
+	r.want("200", writer.do(r.a, "PUT", "/bucket/pin", "1234", "If-Match: *"))
+}
