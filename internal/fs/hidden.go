@@ -2,7 +2,7 @@ package fs
 
 import (
 	"context"
-	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -28,7 +28,8 @@ func (a Attr) ShownLinks(to Machine) uint32 {
 }
 
 // Linux's NFS client hides such a file too, under a name of its own. It gives ESTALE to an fstat of a file
-// with no links, which would break every temporary file. So that name is left out only for other machines.
+// with no links, which would break every temporary file. So that name is left out only for other machines,
+// and only of a file that is locked. Their tar or cp cannot open a file with no links.
 
 // A Machine is a hash of a client's host name. 0 is none.
 type Machine uint32
@@ -36,19 +37,22 @@ type Machine uint32
 // MachineOf returns the Machine of a host name.
 func MachineOf(name []byte) Machine { return Machine(xxhash.Sum64(name) | 1) }
 
-// isHiddenByLinuxAs reports whether a name is one that Linux would give this file:
-// ".nfs", its number, and a counter. A copy of such a file has another number.
-func (n *inode) isHiddenByLinuxAs(name string) bool {
+// HiddenByLinuxAs returns the file to which Linux would give a name, or 0. It is made
+// of ".nfs", the file's number, and a counter. A copy of such a file has another number.
+func HiddenByLinuxAs(name string) Ino {
 	const prefix, numberDigits, counterDigits = ".nfs", 16, 8
 	if len(name) != len(prefix)+numberDigits+counterDigits || !strings.HasPrefix(name, prefix) {
-		return false
+		return 0
 	}
-	return strings.HasPrefix(name[len(prefix):], fmt.Sprintf("%016x", uint64(n.Ino)))
+	number, _ := strconv.ParseUint(name[len(prefix):][:numberDigits], 16, 64)
+	return Ino(number)
 }
+
+func (n *inode) isHiddenByLinuxAs(name string) bool { return HiddenByLinuxAs(name) == n.Ino }
 
 // noteIfHiddenByLinux is for a rename. Only one such name is left out, and none once any has gone.
 func (f *FS) noteIfHiddenByLinux(c Caller, n *inode, name string) {
-	if n.Kind == Regular && n.HiddenBy == 0 && n.isHiddenByLinuxAs(name) && f.session.Map().Has(cluster.LinuxHiddenLinks) {
+	if c.MovesLockedFile && n.HiddenBy == 0 && n.isHiddenByLinuxAs(name) && f.session.Map().Has(cluster.LinuxHiddenLinks) {
 		n.HiddenBy = c.Machine
 	}
 }

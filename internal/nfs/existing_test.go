@@ -81,9 +81,10 @@ func TestLinuxIsToldOfAFileWithBytesBehindABalancerToo(t *testing.T) {
 	refused(t, nfs3.ErrStale)(b.As(node).Create(ctx, root, "file", mode(0o644)))
 }
 
-// hideAsLinuxDoes makes a file, and renames it as Linux does if it is unlinked while open.
+// hideAsLinuxDoes makes a file, locks it, and renames it as Linux does if it is unlinked while open.
 func hideAsLinuxDoes(t *testing.T, c nfs3.Client, dir nfs3.Handle) (file nfs3.Handle, hidden string) {
 	file = must(c.Create(ctx, dir, "lock", nfs3.SetAttr{})).Handle
+	equal(t, nlmClient{Client: c, host: "holder"}.ask(nlmRequest{procedure: nlmLock, file: file, exclusive: true}), nlmOK)
 	hidden = fmt.Sprintf(".nfs%016x%08x", must(c.GetAttr(ctx, file)).FileID, 1)
 	equal(t, rename(c, dir, "lock", dir, hidden), nil)
 	return file, hidden
@@ -97,6 +98,11 @@ func TestTheNameUnderWhichLinuxKeepsAnUnlinkedFileIsNotCountedElsewhere(t *testi
 	equal(t, must(a.GetAttr(ctx, file)).Links, 1) // With none, its fstat would fail.
 	equal(t, rename(b, root, hidden, root, "rescued"), nil)
 	equal(t, must(b.GetAttr(ctx, file)).Links, 1)
+
+	// Linux cannot open a file with no links, so a backup would fail on every temporary file.
+	temporary := must(a.Create(ctx, root, "temporary", nfs3.SetAttr{})).Handle
+	equal(t, rename(a, root, "temporary", root, fmt.Sprintf(".nfs%016x%08x", must(a.GetAttr(ctx, temporary)).FileID, 2)), nil)
+	equal(t, must(b.GetAttr(ctx, temporary)).Links, 1)
 
 	// rsync gives its copy of such a file the same name.
 	copied := must(a.Create(ctx, root, "copy", nfs3.SetAttr{})).Handle

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"shoal/internal/fs"
+	"shoal/internal/lock"
 	"shoal/internal/nfs/rpc"
 )
 
@@ -119,6 +120,15 @@ func (r *request) rename(fromDir fs.Ino) error {
 	toDir, toName, err := r.decodeDestination()
 	if err != nil {
 		return err
+	}
+	if hidden := fs.HiddenByLinuxAs(toName); hidden != 0 {
+		err := r.locks.List(r.ctx, lock.File(hidden), func(lock.Lock) bool {
+			r.caller.MovesLockedFile = true
+			return false
+		})
+		if err != nil {
+			return err
+		}
 	}
 	from, to, err := r.fs.Rename(r.ctx, r.caller, fromDir, fromName, toDir, toName)
 	r.putDelta(from)
