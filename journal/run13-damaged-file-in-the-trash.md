@@ -8,4 +8,4 @@ Found by the second tester of the operator's tools.
 
 **Test.** `test/projects`: `FsckGivesThePathOfAFileInTheTrash`.
 
-**Cost.** `fsck` keeps the names of what is in the trash.
+**Cost.** `fsck` keeps the names of the directories in the trash.

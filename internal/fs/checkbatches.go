@@ -115,6 +115,9 @@ func (f *FS) FindNames(ctx context.Context, c *Census, inodes []Ino, progress fu
 			if n := decodeInode(ino, value); n.is(isPart | completed) {
 				c.tally(ino).flags, c.tally(ino).parent = n.flags, n.parent
 				ino = n.parent
+			} else if n.is(trashed) { // It has no entry, and remembers its name itself.
+				t := c.tally(ino)
+				t.flags, t.parent, t.name = n.flags, n.parent, string(n.name)
 			}
 		}
 	}

@@ -276,7 +276,9 @@ func TestFsckGivesThePathOfAFileInTheTrash(t *testing.T) {
 		file := l.attr("/p/d/f").Ino
 		l.Must(errors.Join(l.b.remove("/p/d/f"), l.b.rmdir("/p/d")))
 		census, err := l.b.Check(l.Context(), func() {})
-		if l.Must(err); census.Path(file) != "/p/d/f (in the trash)" {
+		l.Must(err)
+		l.Must(l.b.FindNames(l.Context(), census, []fs.Ino{file}, func() {}))
+		if census.Path(file) != "/p/d/f (in the trash)" {
 			l.Errorf("its path is %q", census.Path(file))
 		}
 	})
