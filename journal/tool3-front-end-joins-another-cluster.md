@@ -8,7 +8,7 @@
 
 At first it gave the other seeds 200 ms to say so, and still joined the wrong cluster if its own were slow or down. But a signpost lists its cluster's servers, with the addresses under which retired ones joined.
 So a seed that shows no signpost now agrees only if the cluster that was found knows its address. Any other is waited for, and the join is refused if it fails.
-The wrong cluster can now be joined only if every seed leads to it or is listed by it. Nothing that the process was given then points elsewhere.
+[KEEL2](keel2-right-seeds-refused.md) has what was wrong with that at first. The wrong cluster can now be joined only if every seed leads to it, is listed by it, or is blank. Nothing that the process was given then points elsewhere.
 
 **Tests.** `internal/cluster`: `NobodyJoinsAnotherClusterThroughASeedThatHasMoved`, and `ANewProcessJoinsNoOtherClusterWhileItsOwnSeedsAreSlow` and `...AreDown`.
 

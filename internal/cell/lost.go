@@ -5,9 +5,10 @@ package cell
 // first writes the page off: each copy that could come to be trusted gets a tombstone for a header.
 //
 // A tombstone is a garbled header of a known form, so it reads as damage, also to earlier builds.
-// Damaged copies are left as they are, and a sound one that turns up still mends the page.
+// Damaged copies keep their bodies, and a sound one that turns up still mends the page.
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -29,6 +30,13 @@ func (g group) tombstone() *header {
 
 func (g group) isTombstone(r replica) bool { return r.garbled && r.stored == *g.tombstone() }
 
+// wasReadable is false if a drive may have failed to read the copy, and so may yet find it sound.
+// It gives bytes of 0xff for such a block.
+func (r replica) wasReadable() bool {
+	unread := bytes.Repeat([]byte{0xff}, headerSize)
+	return !bytes.Equal(r.stored[:], unread) && (r.remains == nil || !bytes.Contains(r.remains[:], unread))
+}
+
 // scrubOrWriteOff is Scrub for a rebuild. After errWrittenOff, the members may become Full.
 func (s *Store) scrubOrWriteOff(ctx context.Context, a Addr) (*Page, error) {
 	page, err := s.Scrub(ctx, a)
@@ -41,9 +49,13 @@ func (s *Store) scrubOrWriteOff(ctx context.Context, a Addr) (*Page, error) {
 
 // writeOff always fails: with errWrittenOff if it has done its work.
 func (s *Store) writeOff(g group) error {
+	// Without the feature, the map does not list every former member that may have a sound copy.
+	if !g.m.Has(cluster.AbsentMembers) {
+		return fmt.Errorf("%w; bring back any drive that is away, and run shoal upgrade", g.damaged())
+	}
 	// The end of the rebuild would give up the absentees, and a lost drive may yet be reopened.
 	if slices.ContainsFunc(g.Absent, g.m.MayReturn) {
-		return fmt.Errorf("%w; bring back the group's lost drive, or else replace or drain it", g.damaged())
+		return fmt.Errorf("%w; bring back the group's lost drive, or else put a blank one in its place", g.damaged())
 	}
 	replicas, err := s.survey(g)
 	if err != nil {
@@ -57,9 +69,18 @@ func (s *Store) writeOff(g group) error {
 	}
 	// The copies that are not rotten are blank, or are known to lack acked updates.
 	var ops []cluster.Op
+	bury := func(i int) {
+		ops = append(ops, g.swap(i, &replicas[i].stored, []fabric.Patch{{Data: g.tombstone()[:]}, g.mark()}, nil))
+	}
 	for i, r := range replicas {
 		if !r.rotten {
-			ops = append(ops, g.swap(i, &r.stored, []fabric.Patch{{Data: g.tombstone()[:]}, g.mark()}, nil))
+			bury(i)
+		}
+	}
+	// If all are rotten, one needs a tombstone all the same, or every sweep would report them again.
+	if ops == nil && !slices.ContainsFunc(replicas, g.isTombstone) {
+		if i := slices.IndexFunc(replicas, replica.wasReadable); i >= 0 {
+			bury(i)
 		}
 	}
 	if ops != nil {

@@ -29,14 +29,14 @@ func (s *Store) survey(g group) ([]replica, error) {
 
 // reportRot leaves out the rot that the verification of a member has yet to reach. That
 // reissues every page, so it has gone by one whose version is of the current configuration.
-// The rot in a page that has been written off stays, so it is not let begin a rebuild again.
+// The rot in a page that has been written off stays, and is no news.
 func (s *Store) reportRot(g group, replicas []replica) {
-	if slices.ContainsFunc(replicas, g.isTombstone) && !g.Whole() {
+	if slices.ContainsFunc(replicas, g.isTombstone) {
 		return
 	}
 	for i := range replicas {
 		r, x := &replicas[i], g.Members[i]
-		if !r.rotten || g.isTombstone(*r) {
+		if !r.rotten {
 			continue
 		}
 		version := &r.header

@@ -56,10 +56,10 @@ func (m *Map) survives(a Absentee) bool {
 	return !drive.Gone() && drive.Media == a.Media
 }
 
-// MayReturn reports whether an absentee's drive is still in its place, and nobody has asked to retire it.
+// MayReturn reports whether an absentee's drive is still in its place, even if it is lost or being drained.
 func (m *Map) MayReturn(a Absentee) bool {
 	drive := m.Drives[a.Drive]
-	return drive.State != Removed && !drive.Draining && drive.Media == a.Media
+	return drive.State != Removed && drive.Media == a.Media
 }
 
 // keepsOn reports whether a group has an absentee on the media that a drive has now.

@@ -190,7 +190,7 @@ func Remove(drives ...DriveID) Change {
 			drive.State, drive.Since, drive.Draining = Removed, d.seen.now, false
 			if len(d.DrivesOf(drive.Enclosure)) == 0 {
 				// The origin is kept, so that its drives cannot pass for those of a successor at its addresses.
-				d.Enclosures[drive.Enclosure] = Enclosure{Origin: d.Enclosures[drive.Enclosure].origin()}
+				d.Enclosures[drive.Enclosure] = d.Enclosures[drive.Enclosure].movedTo(nil)
 			}
 		}
 		return nil

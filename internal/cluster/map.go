@@ -63,6 +63,9 @@ type Enclosure struct {
 	Servers []string // none, once the enclosure has been removed
 	// Origin is what its drives' owners are made from, if that is not Servers: see owner.go.
 	Origin string `json:",omitempty"`
+	// FormerServers are the last addresses that it has had since, which may still be among somebody's
+	// seeds. They need no Feature: a build that drops them only has those seeds taken for strangers.
+	FormerServers []string `json:",omitempty"`
 }
 
 // A Drive is the map's view of one device.

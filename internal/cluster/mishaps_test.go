@@ -198,3 +198,65 @@ func TestARecoveryThatWakesAfterAnotherRollsNothingBack(t *testing.T) {
 		})
 	}
 }
+
+// growBehindTheFirstEnclosure adds two enclosures while the first is down, so that its signposts lack them.
+// It then stops the front-ends, and starts that enclosure. It returns every server as a seed.
+func (s *scene) growBehindTheFirstEnclosure() (seeds []string) {
+	s.Enclosure(0).Kill()
+	time.Sleep(5 * time.Second)
+	for range 2 {
+		_, err := s.sessions[0].Apply(s.Context(), AddEnclosure(s.AddEnclosure().Addresses()))
+		s.must(err)
+	}
+	s.settle(s.sessions[0])
+	s.killFrontends()
+	s.Enclosure(0).Restart()
+	return slices.Concat(s.Addresses()...)
+}
+
+func TestASeedThatIsDownKeepsNobodyOutThoughASignpostLacksIt(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		seeds := s.growBehindTheFirstEnclosure()
+		s.Enclosure(5).Server(1).Kill()
+		_, err := s.tryJoin(Options{Seeds: []string{seeds[0], seeds[len(seeds)-1]}})
+		s.must(err)
+	})
+}
+
+func TestASeedWithBlankDrivesKeepsNobodyOut(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		_, err := s.tryJoin(Options{Seeds: slices.Concat(s.Seeds(), s.AddEnclosure().Addresses())})
+		s.must(err)
+	})
+}
+
+func TestARecoveryFindsTheWitnessesThatASignpostLacks(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		seeds := s.growBehindTheFirstEnclosure()
+		s.Enclosure(1).Kill()
+		s.Enclosure(2).Kill()
+		_, err := Recover(s.Context(), s.NewHost(), seeds[:1])
+		s.must(err)
+	})
+}
+
+func TestAFormatThatDiesLeavesAClusterOrCanBeRunAgain(t *testing.T) {
+	for n, more := int32(1), true; more; n++ {
+		synctest.Test(t, func(t *testing.T) {
+			w := sim.New(sim.Options{Seed: 1})
+			defer w.Close()
+			first, o := w.NewHost(), FormatOptions{Enclosures: w.Addresses()}
+			wake := pausedAt(first, n, func() error { return Format(t.Context(), first, o) })
+			if more = wake != nil; !more {
+				return
+			}
+			defer wake()
+			if Format(t.Context(), w.NewHost(), o) == nil {
+				return
+			}
+			if _, err := Inspect(t.Context(), w.NewHost(), slices.Concat(o.Enclosures...)); err != nil {
+				t.Fatalf("Op %d: %v", n, err)
+			}
+		})
+	}
+}

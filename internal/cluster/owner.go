@@ -28,10 +28,24 @@ const ownerPlaceBits = 1<<32 - 1
 
 func (e Enclosure) origin() string { return cmp.Or(e.Origin, linkKey(e.Servers)) }
 
-// firstServers returns the addresses with which the enclosure joined.
-func (e Enclosure) firstServers() []string {
-	return strings.Split(strings.TrimRight(e.origin(), "+"), ",")
+// wasAt reports whether one of the enclosure's servers is or was at an address, as far as is known.
+func (e Enclosure) wasAt(address string) bool {
+	first := strings.Split(strings.TrimRight(e.origin(), "+"), ",")
+	return slices.Contains(slices.Concat(e.Servers, e.FormerServers, first), address)
 }
+
+// movedTo returns the enclosure with other servers, or with none if it has been retired.
+func (e Enclosure) movedTo(servers []string) Enclosure {
+	moved := Enclosure{Servers: servers, Origin: e.origin()}
+	for _, address := range slices.Concat(e.Servers, e.FormerServers) {
+		if !moved.wasAt(address) && len(moved.FormerServers) < maxFormerServers {
+			moved.FormerServers = append(moved.FormerServers, address)
+		}
+	}
+	return moved
+}
+
+const maxFormerServers = 8
 
 // newEnclosure returns one whose drives cannot be taken for those of an enclosure that has moved away from its addresses.
 func (m *Map) newEnclosure(servers []string) Enclosure {

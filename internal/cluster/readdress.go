@@ -45,7 +45,7 @@ func Readdress(id EnclosureID, servers []string) Change {
 		if err := compareServers(l, running, fabric.Link.Probe); err != nil {
 			return refuse("%w; if one is a copy of the other, stop it first", err)
 		}
-		d.Enclosures[id] = Enclosure{Servers: servers, Origin: d.Enclosures[id].origin()}
+		d.Enclosures[id] = d.Enclosures[id].movedTo(servers)
 		if len(d.signpost().Data) > maxSignpost {
 			return refuse("the map has no room for addresses so long")
 		}

@@ -122,6 +122,9 @@ func readSignposts(ctx context.Context, l *links, seed string) (best signpost, e
 // checkHome makes sure that the drive which bears the signpost, and was found
 // behind seed, is in the enclosure that owns it.
 func (s signpost) checkHome(l *links, seed string, drive fabric.DriveReport) error {
+	if drive.Owner == 0 { // A format has died just after it took effect.
+		return nil
+	}
 	home := s.serversOf(drive.Owner)
 	if slices.Contains(home, seed) {
 		return nil
@@ -131,7 +134,17 @@ func (s signpost) checkHome(l *links, seed string, drive fabric.DriveReport) err
 	if err == nil && slices.ContainsFunc(report.Drives, func(d fabric.DriveReport) bool { return d.Incarnation == drive.Incarnation }) {
 		return nil
 	}
-	return fmt.Errorf("its drives are misplaced: they belong to the enclosure at %s", linkKey(home))
+	return misplacedError{s.cluster, home}
+}
+
+// A misplacedError says that a seed's drives are of a cluster that expects them behind other servers.
+type misplacedError struct {
+	cluster uint64
+	home    []string
+}
+
+func (e misplacedError) Error() string {
+	return "its drives are misplaced: they belong to the enclosure at " + linkKey(e.home)
 }
 
 // serversOf returns the servers of the enclosure in which an owner's place is.
@@ -157,27 +170,28 @@ func incurable(err error) bool {
 	return Misconfigured(err) || errors.Is(err, errNoSeeds) || errors.Is(err, errTwoClusters) || errors.Is(err, ErrNotFormatted)
 }
 
-// knows reports whether an address is that of one of the cluster's servers, or was when its enclosure joined.
-func (s signpost) knows(address string) bool {
-	return slices.ContainsFunc(s.enclosures, func(e Enclosure) bool {
-		return slices.Contains(e.Servers, address) || slices.Contains(e.firstServers(), address)
+// strangers returns the addresses that are of none of the cluster's servers, past or present.
+func (s signpost) strangers(addresses []string) []string {
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+		return slices.ContainsFunc(s.enclosures, func(e Enclosure) bool { return e.wasAt(address) })
 	})
 }
 
-// strangers returns the addresses that the signpost does not know.
-func (s signpost) strangers(addresses []string) []string {
-	return slices.DeleteFunc(slices.Clone(addresses), s.knows)
+// lacks returns those of the enclosures that the signpost does not lead to.
+func (s signpost) lacks(enclosures []Enclosure) []Enclosure {
+	return slices.DeleteFunc(slices.Clone(enclosures), func(e Enclosure) bool {
+		return slices.ContainsFunc(s.enclosures, func(known Enclosure) bool { return slices.Equal(known.Servers, e.Servers) })
+	})
 }
 
 // secondOpinion is how long the other seeds are waited for, once one has shown a signpost that knows them.
 const secondOpinion = 200 * time.Millisecond
 
-// askSeeds returns a signpost of the given cluster. For cluster 0 it returns that of the seeds,
-// which must agree: a seed's machine may have gone to another cluster that has the same key.
-// The seeds of the right cluster may be down just then. So a seed that shows no signpost
-// agrees only if the cluster that was found knows it as one of its own servers.
+// askSeeds returns all that the seeds' signposts say of the given cluster, since any of them may be out of date.
+// For cluster 0 the seeds must agree: a seed's machine may have gone to another cluster that has the same key.
+// It also returns the seeds that may be of another cluster, for all that they have shown.
 // Its failure is incurable only if every seed's is.
-func askSeeds(ctx context.Context, f fabric.Fabric, addresses []string, cluster uint64) (signpost, error) {
+func askSeeds(ctx context.Context, f fabric.Fabric, addresses []string, cluster uint64) (found signpost, unheard []string, _ error) {
 	seeds := newLinks(f)
 	defer seeds.close()
 	type answer struct {
@@ -197,7 +211,6 @@ func askSeeds(ctx context.Context, f fabric.Fabric, addresses []string, cluster 
 		return answer{post, err}, nil
 	}, nil)
 
-	var found signpost
 	var foundAt string
 	failure := context.Cause(ctx)
 	for _, address := range addresses {
@@ -210,19 +223,23 @@ func askSeeds(ctx context.Context, f fabric.Fabric, addresses []string, cluster 
 		case foundAt == "":
 			found, foundAt = a.post, address
 		case a.post.cluster != found.cluster:
-			return signpost{}, fmt.Errorf("%w: compare %s and %s", errTwoClusters, foundAt, address)
+			return signpost{}, nil, fmt.Errorf("%w: compare %s and %s", errTwoClusters, foundAt, address)
+		default:
+			found.enclosures = slices.Concat(found.enclosures, found.lacks(a.post.enclosures))
 		}
 	}
 	if foundAt == "" {
-		return signpost{}, cmp.Or(failure, fabric.ErrUnreachable)
+		return signpost{}, nil, cmp.Or(failure, fabric.ErrUnreachable)
 	}
-	for _, address := range found.strangers(addresses) {
-		if a, ok := answers[address]; cluster == 0 && (!ok || a.err != nil) {
-			return signpost{}, fmt.Errorf("seed %s leads to a cluster that has no server %s, and that seed leads nowhere, "+
-				"so they may be of different clusters: take the wrong one off the seeds", foundAt, address)
+	for _, address := range addresses {
+		a, ok := answers[address]
+		var misplaced misplacedError
+		isOwn := errors.As(a.err, &misplaced) && misplaced.cluster == found.cluster
+		if !ok || (a.err != nil && !isOwn && !errors.Is(a.err, ErrNotFormatted)) {
+			unheard = append(unheard, address)
 		}
 	}
-	return found, nil
+	return found, unheard, nil
 }
 
 // A record is the header of a drive that is, or once was, a witness.
@@ -253,8 +270,12 @@ func findRecords(ctx context.Context, l *links, post signpost) []record {
 	for _, e := range slices.Sorted(maps.Keys(found)) {
 		all = append(all, found[e]...)
 	}
-	slices.SortStableFunc(all, func(a, b record) int { return b.compare(a.header) })
-	return all
+	return topFirst(all)
+}
+
+func topFirst(records []record) []record {
+	slices.SortStableFunc(records, func(a, b record) int { return b.compare(a.header) })
+	return records
 }
 
 func enclosureIDs(enclosures []Enclosure) (ids []EnclosureID) {
@@ -287,16 +308,33 @@ func locate(ctx context.Context, l *links, seeds []string) ([]record, error) {
 	if len(seeds) == 0 {
 		return nil, errNoSeeds
 	}
-	post, err := askSeeds(ctx, l.fabric, seeds, 0)
+	post, unheard, err := askSeeds(ctx, l.fabric, seeds, 0)
 	if err != nil {
 		return nil, err
 	}
-	return findRecords(ctx, l, post), nil
+	// The maps may lead on to enclosures that the signposts lack, and those to later maps.
+	var records []record
+	for further := post.enclosures; len(further) > 0; {
+		records = topFirst(append(records, findRecords(ctx, l, signpost{post.cluster, further})...))
+		m, err := latestReadable(records)
+		if err != nil {
+			return nil, err
+		}
+		unheard = signpost{m.ID, m.Enclosures}.strangers(unheard)
+		further = post.lacks(m.Enclosures)
+		post.enclosures = slices.Concat(post.enclosures, further)
+	}
+	// The seeds of the right cluster may be down just when one that has moved answers.
+	if strangers := post.strangers(unheard); len(strangers) > 0 {
+		return nil, fmt.Errorf("seed %s does not answer, and the cluster that other seeds lead to has had no such server, "+
+			"so they may be of different clusters: take the wrong ones off the seeds", strangers[0])
+	}
+	return records, nil
 }
 
 // locateAgain is locate for a process that has been in a cluster, and must not stray into another.
 func locateAgain(ctx context.Context, l *links, seeds []string, former *Map) ([]record, error) {
-	post, err := askSeeds(ctx, l.fabric, seeds, former.ID)
+	post, _, err := askSeeds(ctx, l.fabric, seeds, former.ID)
 	if err == nil {
 		return findRecords(ctx, l, post), nil
 	}

@@ -16,6 +16,7 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -369,20 +370,92 @@ func TestOneLostPageDoesNotStopItsGroupsRebuild(t *testing.T) {
 
 // The rebuild would give up the last sound copy, on a drive that is only lost for a while.
 func TestAPageIsNotWrittenOffWhileALostDriveMayComeBack(t *testing.T) {
+	for name, draining := range map[string]bool{"in service": false, "being drained": true} {
+		t.Run(name, func(t *testing.T) {
+			stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+				f := w.Start()
+				third, _, page := rotTwoCopies(w, f)
+				if draining {
+					_, err := f.Session.Apply(w.Context(), cluster.Drain(third))
+					w.Must(err)
+				}
+				drive := w.Drive(f.Session.Map(), third)
+				drive.Lose()
+				f.WithUpkeep()
+				time.Sleep(2 * time.Minute)
+				drive.Recover()
+				time.Sleep(time.Minute)
+				_, err := cell.Open(f.Session, 0).Read(w.Context(), page)
+				w.Must(err)
+			})
+		})
+	}
+}
+
+// rotTwoCopies damages a page on all its drives but the third.
+func rotTwoCopies(w *stack.World, f *stack.Frontend) (third cluster.DriveID, _ cluster.GroupID, _ cell.Addr) {
+	store(w, f, "bucket", 1)
+	m := f.Session.Map()
+	id, pages := fullestGroup(w, f)
+	members := m.Groups[id].Members
+	rot(w, m, members[0], pages[0])
+	rot(w, m, members[1], pages[0])
+	return members[2].Drive, id, pages[0]
+}
+
+// The third drive is dead, and is retired without a blank one in its place.
+func TestOneLostPageDoesNotKeepADeadDriveFromBeingRetired(t *testing.T) {
+	openbug.Certain(t, "CORE10", "has not been rebuilt")
 	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
 		f := w.Start()
-		store(w, f, "bucket", 1)
-		m := f.Session.Map()
-		id, pages := fullestGroup(w, f)
-		members := m.Groups[id].Members
-		rot(w, m, members[0], pages[0])
-		rot(w, m, members[1], pages[0])
-		w.Drive(m, members[2].Drive).Lose()
+		third, id, _ := rotTwoCopies(w, f)
+		w.Drive(f.Session.Map(), third).Lose()
+		time.Sleep(5 * time.Second)
+		_, err := f.Session.Apply(w.Context(), cluster.Drain(third))
+		w.Must(err)
 		f.WithUpkeep()
 		time.Sleep(2 * time.Minute)
-		w.Drive(m, members[2].Drive).Recover()
+		if g := f.Session.Map().Groups[id]; len(g.Absent) > 0 {
+			w.Errorf("one page is lost, and two minutes later its group has not been rebuilt: %+v", g)
+		}
+	})
+}
+
+// rotEveryCopy loses a page of the fullest group.
+func rotEveryCopy(w *stack.World, f *stack.Frontend, choose func(cluster.GroupID, []cell.Addr) cell.Addr) {
+	store(w, f, "bucket", 1)
+	m := f.Session.Map()
+	id, pages := fullestGroup(w, f)
+	page := choose(id, pages)
+	for _, x := range m.Groups[id].Members {
+		at := m.Layout.SlabOffset(x.Slab) + int64(uint32(page))*cell.Size
+		w.Drive(m, x.Drive).Flip(fabric.Fast, at+cell.Size-1)
+	}
+}
+
+func TestALostPageHasItsDrivesVerifiedOnlyOnce(t *testing.T) {
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+		f := w.Start()
+		rotEveryCopy(w, f, func(_ cluster.GroupID, pages []cell.Addr) cell.Addr { return pages[0] })
+		f.WithUpkeep()
+		time.Sleep(2 * time.Minute)
+		before := f.Session.Map()
 		time.Sleep(time.Minute)
-		_, err := cell.Open(f.Session, 0).Read(w.Context(), pages[0])
-		w.Must(err)
+		if f.Session.Map().ReconfiguredSince(before) {
+			w.Error("the page is still reported as new rot")
+		}
+	})
+}
+
+func TestALostLedgerIsMadeAnew(t *testing.T) {
+	openbug.Certain(t, "KEEL5", "the space cannot be measured")
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+		f := w.Start()
+		rotEveryCopy(w, f, func(id cluster.GroupID, _ []cell.Addr) cell.Addr { return cell.Tracts(f.Session.Map(), id)[0].Ledger })
+		f.WithUpkeep()
+		time.Sleep(2 * time.Minute)
+		if _, _, err := cell.Open(f.Session, 0).Usage(w.Context()); err != nil {
+			w.Error("the space cannot be measured:", err)
+		}
 	})
 }
