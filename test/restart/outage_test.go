@@ -360,7 +360,10 @@ func TestOneLostPageDoesNotStopItsGroupsRebuild(t *testing.T) {
 				if _, err := cells.Read(w.Context(), page); !errors.Is(err, cell.ErrDamaged) {
 					w.Errorf("a read of the lost page gives: %v", err)
 				}
-				if p, err := cells.Read(w.Context(), other); err != nil || p.Empty() {
+				// The other may have been merged away and freed, but it then still has a version.
+				neverWritten, err := cells.Read(w.Context(), cell.At(id, uint32(cell.Count(m))/uint32(len(m.Groups))-1))
+				w.Must(err)
+				if p, err := cells.Read(w.Context(), other); err != nil || p.Same(neverWritten) {
 					w.Errorf("another page of the group is gone: %v", err)
 				}
 			})
