@@ -49,6 +49,16 @@ func (p *port) neighbours() (known []neighbour) {
 	return known
 }
 
+func (p *port) nextHop(to netip.Addr) netip.Addr {
+	routes, _ := p.netlink.RouteGet(to.AsSlice())
+	for _, route := range routes {
+		if router, ok := netip.AddrFromSlice(route.Gw.To4()); ok {
+			return router
+		}
+	}
+	return to
+}
+
 func (p *port) fixedAddresses() []netip.Addr {
 	if time.Since(p.fixedAsOf) < time.Second {
 		return p.fixed

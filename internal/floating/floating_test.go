@@ -31,6 +31,8 @@ type segment struct {
 	raises  int
 	// client is a host on switch 0, which every front-end has talked to. It may be zero.
 	client netip.Addr
+	// farClient is beyond a router, which is every switch. It may be zero.
+	farClient netip.Addr
 }
 
 type vacancy struct {
@@ -83,6 +85,7 @@ func (s *segment) start(n int) (stations []*station) {
 		st := &station{segment: s, machine: machine, stop: func() { cancel(); running.Wait() }}
 		host := newHost(st, slog.New(slog.DiscardHandler))
 		host.noteClient(s.client)
+		host.noteClient(s.farClient)
 		running.Go(func() { host.Run(ctx, session, db) })
 		s.Cleanup(running.Wait)
 		stations = append(stations, st)
@@ -106,6 +109,13 @@ func (s *station) check() error {
 var aSwitch = netip.MustParseAddr("10.0.0.1")
 
 func (s *station) hasFixed(netip.Addr) bool { return false }
+
+func (s *station) nextHop(to netip.Addr) netip.Addr {
+	if to.IsValid() && to == s.farClient {
+		return aSwitch
+	}
+	return to
+}
 
 func (s *station) neighbours() []neighbour {
 	s.mu.Lock()
@@ -324,6 +334,21 @@ func TestAddressesLeaveThoseThatHearLessThanOthers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestThoseThatHearTheClientsRouterKeepTheirAddresses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSegment(t, 6)
+		s.client, s.farClient = netip.MustParseAddr("10.0.0.20"), netip.MustParseAddr("10.9.0.20")
+		stations := s.start(3)
+		s.after(2*rebalanced, 2, 2, 2)
+		s.mu.Lock()
+		stations[1].onSwitch, stations[2].onSwitch = 1, 1 // The first is left alone with the near client.
+		s.mu.Unlock()
+		if moved := s.after(30*time.Second, 2, 2, 2); moved > 0 {
+			t.Errorf("%d addresses were raised", moved)
+		}
+	})
 }
 
 func TestPoolChanges(t *testing.T) {

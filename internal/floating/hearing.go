@@ -7,6 +7,9 @@ package floating
 // When a switch's uplink fails, the front-ends on it go on hearing each other, and perhaps the
 // switch. So a client is the best contact, and a floating address the worst. A member is deaf if
 // it cannot find as good a contact as another member has. So if all are cut off, none is deaf.
+//
+// A router that leads to a client counts as that client. Otherwise a member that was cut off
+// with one client would outdo those that reach all the others through the router.
 
 import (
 	"errors"
@@ -67,7 +70,7 @@ func (m *member) listen(p pool) {
 	if h.unanswered > dropContactAfter {
 		h.contact = contact{}
 	}
-	others, clients := m.othersContacts(p), m.host.recentClients()
+	others, clients := m.othersContacts(p), m.host.waysToClients()
 	worthOf := func(addr netip.Addr) worth {
 		switch {
 		case p.has(addr):
@@ -177,8 +180,15 @@ func (h *Host) noteClient(addr netip.Addr) {
 	}
 }
 
-func (h *Host) recentClients() []netip.Addr {
+// waysToClients returns the recent clients, with routers in place of those that are beyond them.
+func (h *Host) waysToClients() (hops []netip.Addr) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return slices.Clone(h.clients)
+	if h.network == nil {
+		return nil
+	}
+	for _, client := range h.clients {
+		hops = append(hops, h.network.nextHop(client))
+	}
+	return hops
 }

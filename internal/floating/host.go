@@ -27,6 +27,8 @@ type network interface {
 	announce(netip.Addr, []flow) error
 	// neighbours returns the hosts that the machine has lately talked to.
 	neighbours() []neighbour
+	// nextHop returns the router that leads to a host, or that host if it takes none.
+	nextHop(netip.Addr) netip.Addr
 	// ask sends ARP requests. takeAnswers returns who has replied since it was last called.
 	ask([]neighbour)
 	takeAnswers() []neighbour
