@@ -48,9 +48,19 @@ func TestAnAddressLeavesAHolderThatNoClientCanReach(t *testing.T) {
 	runScript(t, "deaf-holder.sh")
 }
 
+func TestAddressesStayWithThoseThatHearTheClientsRouter(t *testing.T) {
+	skipUnlessLong(t)
+	runScript(t, "clients-beyond-a-router.sh")
+}
+
 func TestAMountOutlivesTheFrontendOnItsOwnMachine(t *testing.T) {
 	skipUnlessLong(t)
 	runScript(t, "mount-beside-a-frontend.sh")
+}
+
+func TestAMountWorksThroughATunnel(t *testing.T) {
+	skipUnlessLong(t)
+	runScript(t, "mount-through-a-tunnel.sh")
 }
 
 func TestARebootReleasesLocksThroughAFloatingAddress(t *testing.T) {

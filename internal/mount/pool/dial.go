@@ -35,7 +35,12 @@ type dialer struct {
 // fixedSources returns the addresses to try in place of source, if that may be a floating one.
 // Those have no network around them. First come the machine's own addresses on the network
 // that source lies in, and then those by which it reaches the front-ends.
-func fixedSources(source net.IP, own []net.Addr, frontends []string) (sources []net.IP) {
+func fixedSources(source, seed net.IP, own []net.Addr, frontends []string) (sources []net.IP) {
+	// The kernel chooses a floating address only to reach that very address. A tunnel's
+	// has no network either, and may be the only one from which the seed can be reached.
+	if !source.Equal(seed) {
+		return nil
+	}
 	mayFloat := false
 	for _, a := range own {
 		network, ok := a.(*net.IPNet)

@@ -83,39 +83,41 @@ var ErrUnreachable = errors.New("no front-end answers")
 // it had moved. So the mount is made again, from another address that the exports admit.
 func (p *Pool) mountFromFixedAddress(ctx context.Context, seed string) (listed []string, err error) {
 	p.dialer.source = nil
-	if listed, err = p.mountThrough(ctx, seed); err != nil {
+	listed, reached, err := p.mountThrough(ctx, seed)
+	if err != nil {
 		return nil, err
 	}
 	own, _ := net.InterfaceAddrs() // Without them, the source stays as it is.
-	for _, source := range fixedSources(p.dialer.source, own, listed) {
+	for _, source := range fixedSources(p.dialer.source, reached, own, listed) {
 		p.dialer.source = source
-		if listed, err = p.mountThrough(ctx, seed); err == nil {
+		if listed, _, err = p.mountThrough(ctx, seed); err == nil {
 			break
 		}
 	}
 	return listed, err
 }
 
-func (p *Pool) mountThrough(ctx context.Context, seed string) (listed []string, err error) {
+// mountThrough also returns the address at which it has reached the seed.
+func (p *Pool) mountThrough(ctx context.Context, seed string) (listed []string, reached net.IP, err error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	socket, err := p.dialer.dialPrivileged(ctx, seed)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	client := nfsclient.Client{Transport: nfsclient.NewDatingConn(socket, &p.clock), Cred: p.options.Cred}
 	defer client.Close()
 	if p.root, err = client.Mount(ctx, p.options.Path); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if listed, err = client.Frontends(ctx, p.root); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := client.Null(ctx); err != nil { // which sets the clock
-		return nil, err
+		return nil, nil, err
 	}
 	p.dialer.source = socket.LocalAddr().(*net.TCPAddr).IP
-	return listed, nil
+	return listed, socket.RemoteAddr().(*net.TCPAddr).IP, nil
 }
 
 // follow reads the list of front-ends, and the time, from one of them at random, again and again.
