@@ -11,3 +11,6 @@ Found by the tester of [the fix for RUN6](run6-hidden-tree-loses-its-path.md), w
 **Test.** `test/projects`: `AHiddenDirectoryDoesNotTakeThePlaceOfANewerOneInTheTrash`.
 
 **Cost.** A part of RUN6 is open again.
+
+**What is left of SPADE3** is older than that fix. A directory that is itself open when it is removed stays dead in the kernel, and a restore brings back the same inode. A marked test shows it.
+The mount could give the kernel a new generation for a directory that it has removed. That was not tried.

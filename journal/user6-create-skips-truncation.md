@@ -10,6 +10,6 @@ and lets them through until they look the name up (`internal/nfs/existing.go`). 
 Behind a balancer the second try may reach another front-end, so at first nobody was refused there. Now the refusal is stored beside the directory for two minutes (`fs/warning.go`).
 It is for one address and host name, and for one meaning of the name. An old kernel can find the name absent again only if that has changed.
 
-**Test.** `internal/nfs`: `LinuxIsToldThatTheFileItWouldCreateHasBytes` and `LinuxIsToldOfAFileWithBytesBehindABalancerToo`. `test/clients/nfs/linux-visibility.sh` has the case for the real client. The tester's script passes under Linux 6.1 and 6.12, and so do appends to such a file.
+**Test.** `internal/nfs`: `LinuxIsToldThatTheFileItWouldCreateHasBytes` and `LinuxIsToldOfAFileWithBytesBehindABalancerToo`. `test/clients/nfs/linux-visibility.sh` has the case for the real client. The tester's script passes under Linux 6.1 and 6.12, and so do appends to such a file. That was without a balancer.
 
 **Cost.** One or two more round trips for such an open. Behind a balancer it also takes a write or two, and gets `ENOSPC` if metadata is at 90%. No format has changed. Shoal's own client now has a stamp.

@@ -144,3 +144,19 @@ func TestADirectoryThatAnotherMachineHasMovedCanBeMovedOn(t *testing.T) {
 	s.check(unix.Rename(s.there+"/todo/job", s.there+"/running/job"))
 	s.check(unix.Rename(s.here+"/running/job", s.here+"/done/job")) // os.Rename might stat it first.
 }
+
+func TestADirectoryThatWasRemovedWhileOpenCanBeUsedOnceItIsRestored(t *testing.T) {
+	openbug.OnRequest(t, "SPADE3", `the restored directory lists \[\]`)
+	s, _ := newDistantScene(t)
+	shoal := func(args ...string) { s.check(exec.Command(s.binary, append(args, "--cluster", s.Path)...).Run()) }
+	shoal("project", "add", "/p", "--trash", "1d")
+	dir := s.here + "/p/w"
+	s.check(os.Mkdir(dir, 0o755))
+	s.write(dir+"/result", []byte("1"))
+	s.open(dir, os.O_RDONLY)
+	s.check(os.RemoveAll(dir))
+	shoal("trash", "restore", "/p/w")
+	if entries, _ := os.ReadDir(dir); len(entries) != 1 {
+		t.Errorf("the restored directory lists %v", entries)
+	}
+}
