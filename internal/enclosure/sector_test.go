@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/fabrictest"
+	"shoal/test/openbug"
 )
 
 var (
@@ -213,6 +214,43 @@ func TestABlockOfTheLogThatStaysBadCostsOnlyItsRecord(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// withoutRecord opens a killed drive once it has given up one of its records. Each fills
+// two blocks. The first two write the start of Fast, with a and then b, and the others go elsewhere.
+func withoutRecord(t *testing.T, lost, records int64) *rig {
+	disk := newFakeDisk(1)
+	r := onFakes(t, calm, disk)
+	for i := range records {
+		r.expect(nil, write(fabric.Fast, at(max(i-1, 0)*blockSize, fill('a'+byte(i), blockSize))))
+	}
+	d := r.bays[0].drive.Load()
+	fabrictest.Eventually(t, "all is applied", func() bool {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return len(d.pending) == 0
+	})
+	disk.kill()
+	r.stop()
+	disk.wearOutForGood(logName, dataStart+2*lost*blockSize)
+
+	impatient := brisk
+	impatient.unreadableLog = brisk.quiet
+	r = onFakes(t, impatient, disk)
+	r.awaitReopening(fabric.DriveReport{})
+	return r
+}
+
+func TestALostRecordThatFastHasAlreadyIsNotUndone(t *testing.T) {
+	want := fill('b', blockSize) + fill('c', blockSize)
+	withoutRecord(t, 1, 3).expectBytes(fabric.Fast, 0, []byte(want))
+}
+
+func TestALostLastRecordThatFastHasAlreadyIsNotUndone(t *testing.T) {
+	openbug.Certain(t, "RIM1", "an acked write is undone")
+	if string(withoutRecord(t, 1, 2).read(fabric.Fast, 0, blockSize)) != fill('b', blockSize) {
+		t.Error("an acked write is undone")
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+
+	"shoal/internal/fabric"
 )
 
 // A store is a drive's files: it formats them, recovers them after a crash, and
@@ -241,24 +243,58 @@ const maxUnreadable = 64
 // read. Only the places that the lost record wrote may be old afterwards. Nobody knows which
 // those are, so the drive vouches for nothing, and the cluster verifies all that it holds.
 func (s *store) replay(maySkip bool) error {
-	scratch := getBuffer(maxRecordSize)
-	defer scratch.release()
+	// Fast may have the lost record already, and the earlier ones would lay older bytes over it.
+	// So nothing is applied until the whole log has been read. If Fast has a record from after
+	// a gap, it is taken to have all that came before the gap.
+	var from uint64
+	err := s.readLog(maySkip, func(r loggedRecord) error {
+		if r.lastGap > from && s.fast.holds(r.patches) {
+			from = r.lastGap
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+
 	s.fast.isReplaying = true
 	defer func() { s.fast.isReplaying = false }()
+	s.start.head, s.start.settledEpoch = s.super.tail, s.super.epoch
+	return s.readLog(maySkip, func(r loggedRecord) error {
+		if r.end > from {
+			if err := s.fast.apply(r.patches); err != nil {
+				return err
+			}
+		}
+		s.start.head, s.super.epoch = r.end, r.epoch
+		if s.fast.wipes.isEmpty() {
+			s.start.settledEpoch = r.epoch
+		}
+		return nil
+	})
+}
+
+type loggedRecord struct {
+	patches    []fabric.Patch
+	epoch, end uint64
+	lastGap    uint64 // the position of the last unreadable record before this one, or 0
+}
+
+// readLog calls visit with each record that a replay can read. The patches last only for that call.
+func (s *store) readLog(maySkip bool, visit func(loggedRecord) error) error {
+	scratch := getBuffer(maxRecordSize)
+	defer scratch.release()
 	s.log.incarnation = s.super.incarnation
-	s.start.head = s.super.tail
 	var unreadable int
+	var lastGap uint64
 	var searchUntil uint64 // the last position at which the record after a lost one may begin
 	for position := s.super.tail; ; {
-		if s.fast.wipes.isEmpty() {
-			s.start.settledEpoch = s.super.epoch
-		}
 		record, epoch, err := s.log.load(position, scratch.bytes)
 		switch {
 		case errors.Is(err, errUnreadableRecord) && maySkip && unreadable < maxUnreadable:
 			unreadable++
 			s.discontinuity = err
-			searchUntil = position + maxRecordSize
+			lastGap, searchUntil = position, position+maxRecordSize
 		case err != nil:
 			return err
 		}
@@ -274,12 +310,10 @@ func (s *store) replay(maySkip bool) error {
 		if err != nil {
 			return fmt.Errorf("%w: %w", errUnusable, err)
 		}
-		if err := s.fast.apply(patches); err != nil {
+		position += uint64(padded(int64(len(record))))
+		if err := visit(loggedRecord{patches, epoch, position, lastGap}); err != nil {
 			return err
 		}
-		s.super.epoch = epoch
-		position += uint64(padded(int64(len(record))))
-		s.start.head = position
 	}
 }
 
