@@ -4,6 +4,10 @@
 
 **Cause,** inferred and not traced. The kernel still has the entry `a/r`. A lookup moves such an entry to the new name, but cannot while a rename between directories holds the kernel's lock on renames.
 
-**Still open.** No fix was tried. A lookup that finds a known directory under another parent could have the old entry invalidated. It must not wait for that, since the rename may hold the old parent's lock.
+**Fix.** The mount remembers where the kernel has each directory. If a lookup finds one under another parent, and `/proc` shows the caller to be in a rename, the old entry is dropped first (`internal/mount/moved.go`).
 
-**Test.** `test/mount`: `ADirectoryThatAnotherMachineHasMovedCanBeMovedOn`, which is expected to fail.
+**What remains.** An entry that is in use stays although it is dropped, and the rename still fails. A new node id for the directory would mend that, but node ids are inode numbers throughout the mount. That was not tried.
+
+**Tests.** `test/mount`: `AMovedDirectoryCanBeMovedOn`. `AnOpenDirectoryThatAnotherMachineHasMovedCanBeMovedOn` is expected to fail.
+
+**Cost.** A rename back into the old parent waits 0.2 s, and can fail once if the mount is very slow. Whatever is mounted below the old entry is detached, as a lookup of the old name would have done.

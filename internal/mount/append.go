@@ -44,32 +44,35 @@ func (fs *fileSystem) append(ctx context.Context, f *openFile, cred *nfsclient.C
 	return fs.dropRange(ctx, n, believedOffset, 0)
 }
 
-// flagsOfCall returns those of the pwritev2 in which a thread waits. It returns 0 for any other
-// call, and if /proc does not tell. Every write pays for it, so it keeps to few system calls.
+// flagsOfCall returns those of the pwritev2 in which a thread waits, or 0 for any other call.
 func flagsOfCall(thread uint32) (flags uint64) {
-	const patience = time.Second // for a thread that has sent its write, and is about to sleep
+	if number, arguments := callOf(thread); number == unix.SYS_PWRITEV2 {
+		var other uint64
+		_, _ = fmt.Sscan(arguments, &other, &other, &other, &other, &other, &flags)
+	}
+	return flags
+}
+
+// callOf returns the system call in which a thread waits, or -1 if /proc does not tell.
+// Every write pays for it, so it keeps to few system calls itself.
+func callOf(thread uint32) (number int, arguments string) {
+	const patience = time.Second // for a thread that has sent its request, and is about to sleep
 	file, err := unix.Open("/proc/"+strconv.Itoa(int(thread))+"/syscall", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return 0
+		return -1, ""
 	}
 	defer unix.Close(file)
 	var line [256]byte
 	for start := time.Now(); time.Since(start) < patience; {
 		length, err := unix.Pread(file, line[:], 0)
 		if err != nil {
-			return 0
+			break
 		}
-		number, arguments, _ := strings.Cut(string(line[:length]), " ")
-		switch number {
-		case "running\n":
-			unix.Nanosleep(&unix.Timespec{Nsec: 1}, nil) // It may be waiting for this very core.
-		case strconv.Itoa(unix.SYS_PWRITEV2):
-			var other uint64
-			_, _ = fmt.Sscan(arguments, &other, &other, &other, &other, &other, &flags)
-			return flags
-		default:
-			return 0
+		first, arguments, _ := strings.Cut(string(line[:length]), " ")
+		if number, err := strconv.Atoi(first); err == nil {
+			return number, arguments
 		}
+		unix.Nanosleep(&unix.Timespec{Nsec: 1}, nil) // It is running, or waiting for this very core.
 	}
-	return 0
+	return -1, ""
 }

@@ -53,6 +53,8 @@ type fileSystem struct {
 	mu       sync.Mutex
 	nodes    map[uint64]*node // by inode number
 	unlinked map[hiddenName]*node
+	// directories are those that the kernel has entries for. See moved.go.
+	directories map[place]*node
 	// unlinkedDirs are those that have hidden names, by their own handles.
 	unlinkedDirs map[string]*hiddenFile
 }
@@ -82,6 +84,7 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		nodes:         map[uint64]*node{},
 		unlinked:      map[hiddenName]*node{},
 		reopens:       reopens{byThread: map[uint32]*reopen{}},
+		directories:   map[place]*node{},
 		unlinkedDirs:  map[string]*hiddenFile{},
 	}
 	fs.locks = locks.New(frontends, self, fs.isBacklogged, o.Logger)

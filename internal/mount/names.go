@@ -98,6 +98,9 @@ func (r *request) enter(name string, object nfsclient.Object, askedAt time.Time,
 			return nil, err
 		}
 	}
+	if n.kind == nfsclient.Directory {
+		r.noteDirectoryAt(name, n)
+	}
 	r.fillEntry(n, attr, object.Dir.After, askedAt, out)
 	return n, nil
 }
@@ -139,5 +142,9 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName,
 	newDir := fs.node(in.Newdir)
 	defer r.node.noteLostName()
 	defer newDir.noteLostName()
-	return fs.status(r.rename(oldName, newDir, newName))
+	err := r.rename(oldName, newDir, newName)
+	if err == nil {
+		fs.noteRenamed(place{r.node.id, oldName}, place{newDir.id, newName})
+	}
+	return fs.status(err)
 }

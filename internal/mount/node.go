@@ -27,6 +27,8 @@ type node struct {
 	// references counts the kernel's lookups, and the mount's own uses. It is under
 	// the file system's lock.
 	references uint64
+	// place is where the kernel last had it, if it is a directory. It is under that lock too.
+	place place
 
 	// naming is held while a file is opened or closed, or loses a name.
 	naming sync.Mutex
@@ -118,6 +120,7 @@ func (fs *fileSystem) forget(n *node, references uint64) {
 	n.references -= references
 	if n.references == 0 && n != fs.root {
 		delete(fs.nodes, n.ino)
+		fs.setPlaceLocked(n, place{})
 	}
 }
 

@@ -61,6 +61,7 @@ func TestMount(t *testing.T) {
 		"AnUnlinkedFileStaysBehindItsDirectory":    anUnlinkedFileStaysBehindItsDirectory,
 		"AListingBringsNoOldNameIntoTheCache":      aListingBringsNoOldNameIntoTheCache,
 		"AMappingIsCurrentAfterAStat":              aMappingIsCurrentAfterAStat,
+		"AMovedDirectoryCanBeMovedOn":              aDirectoryThatAnotherMachineHasMovedCanBeMovedOn,
 		"ManyWritersShareLittleMemory":             manyWritersShareLittleMemory,
 		"CloseReportsALostWrite":                   closeReportsALostWrite,
 		"UnlinkedFilesStayReadable":                unlinkedFilesStayReadable,

@@ -135,12 +135,13 @@ for version in b"one", b"two":
 	}
 }
 
-func TestADirectoryThatAnotherMachineHasMovedCanBeMovedOn(t *testing.T) {
+func TestAnOpenDirectoryThatAnotherMachineHasMovedCanBeMovedOn(t *testing.T) {
 	openbug.OnRequest(t, "KEEL7", `stale file handle`)
 	s, _ := newDistantScene(t)
 	for _, dir := range []string{"/todo", "/running", "/done", "/todo/job"} {
 		s.check(unix.Mkdir(s.here+dir, 0o755))
 	}
+	s.open(s.here+"/todo/job", os.O_RDONLY)
 	s.check(unix.Rename(s.there+"/todo/job", s.there+"/running/job"))
 	s.check(unix.Rename(s.here+"/running/job", s.here+"/done/job")) // os.Rename might stat it first.
 }

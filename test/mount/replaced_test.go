@@ -103,3 +103,16 @@ func TestAnOpenOutlivesManyRenamesInARow(t *testing.T) {
 		s.check(os.Rename(fmt.Sprint(s.there, "/drafts/", i), s.there+"/file"))
 	}
 }
+
+func aDirectoryThatAnotherMachineHasMovedCanBeMovedOn(s scene) {
+	for _, dir := range []string{"/todo", "/running", "/done", "/todo/job"} {
+		s.check(os.Mkdir(s.here+dir, 0o755))
+	}
+	s.write(s.here+"/todo/job/input", nil)
+	for _, from := range []string{"/todo/job", "/done/job"} {
+		s.check(syscall.Rename(s.there+from, s.there+"/running/job"))
+		// os.Rename might stat it first. The second time, the rename holds the old parent's
+		// lock, and the kernel's one further attempt races with the dropping of the old entry.
+		s.eventually("it is renamed", func() bool { return syscall.Rename(s.here+"/running/job", s.here+"/done/job") == nil })
+	}
+}
