@@ -19,7 +19,10 @@ func (f *FS) begin(ctx context.Context, c Caller) context.Context {
 }
 
 func (c Caller) arrival() txn.Arrival {
-	return txn.Arrival{Arrived: c.Arrived, Received: c.Received, FirstSent: c.FirstSent, Order: c.Order, Guard: c.Guard, DependsOn: c.RightsChanged}
+	return txn.Arrival{
+		Arrived: c.Arrived, Received: c.Received, FirstSent: c.FirstSent, Checked: c.Checked,
+		Order: c.Order, Guard: c.Guard, DependsOn: c.RightsChanged,
+	}
 }
 
 // beginRename is begin, but dates a rename whose client insists on it from when it was read.

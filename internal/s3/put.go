@@ -205,7 +205,8 @@ func (r *request) stageCopy(source *fs.Body, algorithm checksum.Algorithm, check
 			if err := cmp.Or(r.confirm(), checkTarget()); err != nil {
 				return err
 			}
-			r.arrived, r.dated = lastChecked, now
+			r.caller.Checked = lastChecked
+			r.dated = now // Its own stamp must not have expired by the time that it is written.
 			r.dateCaller()
 			lastChecked = now
 		}
@@ -215,8 +216,8 @@ func (r *request) stageCopy(source *fs.Body, algorithm checksum.Algorithm, check
 
 // A request is refused before the stamps that may have overtaken it are dropped, and a copy can
 // take longer than that. So after each renewCopyAfter it looks at the stamps of its target. If none
-// is newer, and its client is still there, it is as if it had arrived later. It is dated from the
-// look before, since a change that was received just before this one may have yet to commit.
+// is newer, and its client is still there, it may go on. It keeps its date of arrival, since a
+// change that was sent just after it may be slow, and commit only after any number of looks.
 const renewCopyAfter = 20 * time.Second
 
 // A progressWriter starts a timer anew with each write, since a copy that is long but

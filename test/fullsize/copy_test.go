@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http/httptest"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,6 +46,27 @@ func TestALongCopyUndoesNoNewerPut(t *testing.T) {
 		reply := ask("PUT", "copy", "b/source")
 		if code := <-put; code != 200 || reply.Code != 503 {
 			s.Errorf("the newer PUT got %d, and the copy %d", code, reply.Code)
+		}
+	})
+}
+
+// The newer put takes so long that the copy has looked at its target twice by then.
+func TestALongCopyUndoesNoNewerPutThatIsSlow(t *testing.T) {
+	run(t, 0, func(s *site) {
+		ctx := s.Context()
+		draft, err := s.f.Stage(ctx, strings.NewReader("newer"), 5, nil)
+		s.Must(err)
+		ask := s.prepareCopy(1<<30, time.Second)
+		put := make(chan error)
+		time.AfterFunc(time.Second, func() {
+			c := fs.Caller{Arrived: time.Now(), Received: time.Now()}
+			time.Sleep(time.Minute)
+			_, err := s.f.Put(ctx, c, "b", "copy", draft, fs.Label{}, nil)
+			put <- err
+		})
+		reply := ask("PUT", "copy", "b/source")
+		if err := <-put; err != nil || reply.Code != 503 {
+			s.Errorf("the newer put got %v, and the copy %d", err, reply.Code)
 		}
 	})
 }
