@@ -11,12 +11,12 @@ At first it was closed at once, which spares Linux its 5 s of sleep. But a front
 
 Linux sends keep-alives no more often than that, so a briefer cut needs a probe of another kind (`arrival/prober.go`). A port that hears no client asks one every 50 ms, by trying to connect to the port that its connection comes from.
 The client's kernel refuses at once, and ours keeps the answer, so a front-end that is short of CPU takes no probe for lost. If two probes in a row are lost, and no other client is heard meanwhile, all the port's connections are in doubt from the start of the silence.
-A client whose firewall drops the probes is never relied on, and nor is one that is over 25 ms away.
+A client whose firewall drops the probes, or [rations its answers](tardy2-firewall-looks-like-a-cut.md), is never relied on, and nor is one that is over 25 ms away.
 
 **Tests.** `faults/abandoned`: `RequestsThatALinkLostForSomeSecondsStayOld`. `internal/arrival`: `RequestsAfterAMissedProbeAreDatedFromWhenTheClientWasLastHeard`, `ARequestThatFollowsABriefCutFromAllClientsIsDatedFromBeforeIt`,
 `SilenceAloneAgesNoRequest`. `test/lan`: `AFrontendThatIsBrieflyCutOffOverwritesNothing`, which needs `-long`. The audit's part `stale` finds no breach.
 
-**Cost.** Twice as many keep-alives on idle connections, and a reconnection after some faults. The NFS and S3 ports each send about 20 SYNs a second while they have clients and hear none, and one a second otherwise. Speed was not measured.
+**Cost.** Twice as many keep-alives on idle connections, and a reconnection after some faults. The NFS and S3 ports each send about 20 SYNs a second while they have clients and hear none, and ten more a second in any case. Speed was not measured.
 
 **What is left.** Packets of one client, or of some, that are lost for under 1.3 s, and a cut from all of them of under 200 ms. `RequestsThatALinkLostForUnderASecondStayOld` shows that, and is marked as expected to fail.
 The native mount [dates its own changes](mount6-held-write.md), and is not affected.

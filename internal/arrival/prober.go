@@ -3,6 +3,7 @@ package arrival
 import (
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,9 @@ const (
 	probeTimeout = 500 * time.Millisecond
 	// Each searchInterval a client is probed at random, so that one who answers is known.
 	searchInterval = time.Second
+	// A search sends searchVolley probes at once, and all must be answered. A firewall that rejects them
+	// answers six, and then one a second. With such a witness every silence would look like a cut.
+	searchVolley = 10
 	// A silence of longestProbed is left to the keep-alives, which can tell whose it is.
 	longestProbed = 2 * time.Second
 )
@@ -57,6 +61,26 @@ type probe interface {
 	close()
 }
 
+// A volley is answered once all its probes have been. It holds those that have not.
+type volley []probe
+
+func (v *volley) isAnswered() bool {
+	*v = slices.DeleteFunc(*v, func(p probe) bool {
+		isAnswered := p.isAnswered()
+		if isAnswered {
+			p.close()
+		}
+		return isAnswered
+	})
+	return len(*v) == 0
+}
+
+func (v *volley) close() {
+	for _, p := range *v {
+		p.close()
+	}
+}
+
 type sentProbe struct {
 	probe
 	client    netip.AddrPort
@@ -92,10 +116,21 @@ func (p *prober) sweep(anyClient func() netip.AddrPort) {
 
 // ask needs p.mu. A probe that cannot be sent is not a lost one.
 func (p *prober) ask(client netip.AddrPort, toWitness bool) {
-	before := time.Now()
-	if sent, err := p.send(client); err == nil {
-		p.pending = append(p.pending, sentProbe{sent, client, before, toWitness})
+	count := searchVolley
+	if toWitness {
+		count = 1
 	}
+	before := time.Now()
+	var sent volley
+	for range count {
+		one, err := p.send(client)
+		if err != nil {
+			sent.close()
+			return
+		}
+		sent = append(sent, one)
+	}
+	p.pending = append(p.pending, sentProbe{&sent, client, before, toWitness})
 }
 
 // collect takes in the answers, and returns how many of the witness's probes have been lost since

@@ -96,6 +96,29 @@ func TestSilenceAloneAgesNoRequest(t *testing.T) {
 	}
 }
 
+// A firewall that rejects connections answers six at once, and then one a second.
+func TestAClientThatRationsItsAnswersAgesNoRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const burst = 6
+		l, opened := newQuietListener(t, 1), time.Now()
+		var refilled time.Time
+		l.send = func(netip.AddrPort) (probe, error) {
+			next := later(refilled, time.Now()).Add(time.Second)
+			if time.Until(next) > burst*time.Second {
+				return fatedProbe(false), nil
+			}
+			refilled = next
+			return fatedProbe(true), nil
+		}
+		for range 40 {
+			l.pass(300 * time.Millisecond)
+			if age := time.Since(l.dateOfRequest(opened)); age != 0 {
+				t.Fatalf("a request is %v old", age)
+			}
+		}
+	})
+}
+
 // The kernel has the answers, however late the process comes to look.
 func TestAProcessThatSeldomRunsFindsNoCut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -118,7 +141,7 @@ func TestABusyListenerHardlyProbes(t *testing.T) {
 			time.AfterFunc(sweepInterval-time.Millisecond, l.noteBytes)
 			l.pass(sweepInterval)
 		}
-		if probes := l.probes.Load(); probes > int32(lasts/searchInterval) {
+		if probes := l.probes.Load(); probes > searchVolley*int32(lasts/searchInterval) {
 			t.Errorf("it sent %d probes in %v", probes, lasts)
 		}
 	})

@@ -1,0 +1,12 @@
+# TARDY2: a client's firewall made every silence look like a cut
+
+**How it showed.** A lone client rejected incoming connections, with the `reject` of nftables. It put a key through two front-ends in turn, three times a second, and 16 of 51 PUTs got `503 SlowDown`.
+A limit of one SYN a second did the same. With no firewall, or one that drops, none did. Found by the tester of the fix of [KNOWN2](known2-cut-off-from-clients.md), which caused it, on real processes.
+
+**Cause.** Linux sends six ICMP errors to a host at once, and then one a second. So the client answered a probe, became the witness, and lost the next ones. That put all the port's connections in doubt, again and again.
+
+**Fix.** A client becomes the witness only if it answers ten probes that are sent at once. Both firewalls then gave 200 for every PUT.
+
+**Test.** `internal/arrival`: `AClientThatRationsItsAnswersAgesNoRequest`.
+
+**Cost.** The search for a witness sends ten SYNs a second from each port, where it sent one.
