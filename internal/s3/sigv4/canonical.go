@@ -63,7 +63,12 @@ func appendHeaderValue(b []byte, r *http.Request, name string) []byte {
 	case "transfer-encoding":
 		return append(b, strings.Join(r.TransferEncoding, ",")...)
 	}
-	for i, value := range headerValues(r.Header, name) {
+	values := headerValues(r.Header, name)
+	if name == "expect" && len(values) == 0 {
+		// A proxy has answered it, and taken it out. It can have had no other value.
+		return append(b, "100-continue"...)
+	}
+	for i, value := range values {
 		if i > 0 {
 			b = append(b, ',')
 		}

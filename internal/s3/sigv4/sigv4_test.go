@@ -3,12 +3,16 @@ package sigv4
 import (
 	"bufio"
 	"bytes"
+	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"hash"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -107,6 +111,42 @@ func TestAwkwardRequestsVerify(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A proxy that answers "Expect: 100-continue" itself does not pass that header on.
+func TestASignedExpectHeaderMayHaveBeenTakenOut(t *testing.T) {
+	r := newRequest(t, "/b/k", nil)
+	r.Header.Set("Expect", "100-continue")
+	r.Header.Set("X-Amz-Content-Sha256", unsignedPayload)
+	head, _ := onWire(t, signAllHeaders(r))
+	for _, head := range []string{head, strings.Replace(head, "Expect: 100-continue\r\n", "", 1)} {
+		if _, _, err := receive(head, http.NoBody); err != nil {
+			t.Errorf("%v:\n%s", err, head)
+		}
+	}
+}
+
+// signAllHeaders is for those that the SDK's signer leaves out. r must have no query.
+func signAllHeaders(r *http.Request) *http.Request {
+	stamp := time.Now().UTC().Format("20060102T150405Z")
+	r.Header.Set("X-Amz-Date", stamp)
+	r.Header.Set("Host", r.Host)
+	var names, lines []string
+	for _, name := range slices.Sorted(maps.Keys(r.Header)) {
+		names = append(names, strings.ToLower(name))
+		lines = append(lines, strings.ToLower(name)+":"+r.Header.Get(name)+"\n")
+	}
+	signed, scope := strings.Join(names, ";"), stamp[:8]+"/"+region+"/s3/aws4_request"
+	canonical := strings.Join([]string{r.Method, r.URL.Path, "", strings.Join(lines, ""), signed, unsignedPayload}, "\n")
+	text := fmt.Sprintf("AWS4-HMAC-SHA256\n%s\n%s\n%x", stamp, scope, sha256.Sum256([]byte(canonical)))
+	key := []byte("AWS4" + secret)
+	for _, step := range append(strings.Split(scope, "/"), text) {
+		mac := hmac.New(sha256.New, key)
+		mac.Write([]byte(step))
+		key = mac.Sum(nil)
+	}
+	r.Header.Set("Authorization", fmt.Sprintf("AWS4-HMAC-SHA256 Credential=%s/%s, SignedHeaders=%s, Signature=%x", keyID, scope, signed, key))
+	return r
 }
 
 func TestRefusals(t *testing.T) {
