@@ -16,7 +16,7 @@ A client whose firewall drops the probes, or [rations its answers](tardy2-firewa
 **Tests.** `faults/abandoned`: `RequestsThatALinkLostForSomeSecondsStayOld`. `internal/arrival`: `RequestsAfterAMissedProbeAreDatedFromWhenTheClientWasLastHeard`, `ARequestThatFollowsABriefCutFromAllClientsIsDatedFromBeforeIt`,
 `SilenceAloneAgesNoRequest`. `test/lan`: `AFrontendThatIsBrieflyCutOffOverwritesNothing`, which needs `-long`. The audit's part `stale` finds no breach.
 
-**Cost.** Twice as many keep-alives on idle connections, and a reconnection after some faults. The NFS and S3 ports each send about 20 SYNs a second while they have clients and hear none, and ten more a second in any case. Speed was not measured.
+**Cost.** Twice as many keep-alives on idle connections, and a reconnection after some faults. The NFS and S3 ports each send about 20 SYNs a second while they have clients and hear none, and up to ten more a second in any case. Speed was not measured.
 
 **What is left.** Packets of one client, or of some, that are lost for under 1.3 s, and a cut from all of them of under 200 ms. `RequestsThatALinkLostForUnderASecondStayOld` shows that, and is marked as expected to fail.
 The native mount [dates its own changes](mount6-held-write.md), and is not affected.

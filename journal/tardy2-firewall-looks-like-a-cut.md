@@ -9,4 +9,7 @@ A limit of one SYN a second did the same. With no firewall, or one that drops, n
 
 **Test.** `internal/arrival`: `AClientThatRationsItsAnswersAgesNoRequest`.
 
-**Cost.** The search for a witness sends ten SYNs a second from each port, where it sent one.
+**Cost.** The search for a witness sends up to ten SYNs a second from each port, where it sent one.
+
+**What is left.** A firewall that allows a burst of ten or more, but fewer than the 20 probes of a second. With a burst of 20, and 10 a second, 10 of 55 PUTs were refused.
+`AClientThatRationsItsAnswersAfterManyAgesNoRequest` shows that, and is marked as expected to fail. To distrust a witness after a cut would end it, but would miss a real cut that came soon after another, which loses data.

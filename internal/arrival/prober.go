@@ -19,7 +19,7 @@ const (
 	probeTimeout = 500 * time.Millisecond
 	// Each searchInterval a client is probed at random, so that one who answers is known.
 	searchInterval = time.Second
-	// A search sends searchVolley probes at once, and all must be answered. A firewall that rejects them
+	// A machine becomes the witness by answering searchVolley probes at once. A firewall that rejects them
 	// answers six, and then one a second. With such a witness every silence would look like a cut.
 	searchVolley = 10
 	// A silence of longestProbed is left to the keep-alives, which can tell whose it is.
@@ -117,7 +117,7 @@ func (p *prober) sweep(anyClient func() netip.AddrPort) {
 // ask needs p.mu. A probe that cannot be sent is not a lost one.
 func (p *prober) ask(client netip.AddrPort, toWitness bool) {
 	count := searchVolley
-	if toWitness {
+	if client.Addr() == p.witness.Addr() {
 		count = 1
 	}
 	before := time.Now()

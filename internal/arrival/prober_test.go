@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"shoal/test/openbug"
 )
 
 // A quietListener has idle clients, whose probes are answered unless they are cut off.
@@ -98,13 +100,26 @@ func TestSilenceAloneAgesNoRequest(t *testing.T) {
 
 // A firewall that rejects connections answers six at once, and then one a second.
 func TestAClientThatRationsItsAnswersAgesNoRequest(t *testing.T) {
+	expectNoAgeWithRation(t, 6, time.Second)
+}
+
+func TestAClientThatAllowsEnoughProbesAgesNoRequest(t *testing.T) {
+	expectNoAgeWithRation(t, 20, time.Second/25)
+}
+
+func TestAClientThatRationsItsAnswersAfterManyAgesNoRequest(t *testing.T) {
+	openbug.Certain(t, "TARDY2", `a request is .* old`)
+	expectNoAgeWithRation(t, 20, time.Second/5)
+}
+
+// expectNoAgeWithRation has a lone client answer a burst of probes, and then one in each interval.
+func expectNoAgeWithRation(t *testing.T, burst int, interval time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		const burst = 6
 		l, opened := newQuietListener(t, 1), time.Now()
 		var refilled time.Time
 		l.send = func(netip.AddrPort) (probe, error) {
-			next := later(refilled, time.Now()).Add(time.Second)
-			if time.Until(next) > burst*time.Second {
+			next := later(refilled, time.Now()).Add(interval)
+			if time.Until(next) > time.Duration(burst)*interval {
 				return fatedProbe(false), nil
 			}
 			refilled = next
@@ -141,7 +156,7 @@ func TestABusyListenerHardlyProbes(t *testing.T) {
 			time.AfterFunc(sweepInterval-time.Millisecond, l.noteBytes)
 			l.pass(sweepInterval)
 		}
-		if probes := l.probes.Load(); probes > searchVolley*int32(lasts/searchInterval) {
+		if probes := l.probes.Load(); probes > searchVolley+int32(lasts/searchInterval) {
 			t.Errorf("it sent %d probes in %v", probes, lasts)
 		}
 	})
