@@ -50,7 +50,9 @@ func (t *Tree) packStep(ctx context.Context, m *cluster.Map, key []byte) (next [
 	if err != nil || left.readOnly {
 		return nil, err
 	}
-	room := packed - left.used()
+	// Only a sparse node may be frozen. Its neighbour may grow before it absorbs it, and a
+	// larger one need not fit beside even a single record, however often that neighbour is split.
+	room := min(packed-left.used(), sparse)
 	if leaf.count() == 0 {
 		return nil, t.merge(ctx, leaf, leaf.used())
 	}

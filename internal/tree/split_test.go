@@ -4,6 +4,7 @@ package tree_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -146,5 +147,29 @@ func TestAnEditThatFitsIsNotHeldUpByTheSealOfItsOwnRound(t *testing.T) {
 		}
 		m.records["c2"] = small
 		w.Must(m.compare(b))
+	})
+}
+
+// The packer has seen room in a leaf, which then takes one record that no split can make smaller.
+func TestAMergeEndsThoughItsNeighbourGrowsWhileItIsPacked(t *testing.T) {
+	play(t, func(w *stack.World, a, b *frontend, m *model) {
+		a.SetPacking(true)
+		for _, pause := range stack.PausesAt(isSwap) {
+			w.Must(m.set(b, "a", small))
+			for _, key := range []string{"m1", "m2", "m3", "m4", "m5", "m6"} {
+				w.Must(m.set(b, key, make([]byte, cell.BodySize/8)))
+			}
+			w.Must(b.Cut(b.ctx, []byte("m")))
+			w.Must(m.compare(a)) // Tidy goes by hints.
+			ctx, cancel := context.WithTimeout(a.ctx, 10*time.Second)
+			packer := *a
+			packer.ctx = ctx
+			sleeper := pause(a.host, func() error { _, err := packer.tidy(); return err })
+			w.Must(m.set(b, "a", make([]byte, tree.MaxRecord-1)))
+			w.Must(sleeper.Wake())
+			cancel()
+			w.Must(m.compare(b))
+			m.clear(w, b)
+		}
 	})
 }
