@@ -149,6 +149,8 @@ func (fs *fileSystem) raiseKernelSize(ctx context.Context, n *node) error {
 	return inBackground(ctx, func() {
 		defer n.raising.Release(1)
 		if attr, _, _ := n.latest(); attr.Size > 0 {
+			// A lookup that is answered meanwhile must not offer less, and lower the size again.
+			n.editKernelView(func(k *kernelView) { k.maxSize = max(k.maxSize, attr.Size) })
 			fs.server.InodeNotifyStoreCache(n.id, int64(attr.Size)-1, unreadable)
 			n.editKernelView(func(k *kernelView) { k.noteReaches(attr.Size) })
 		}

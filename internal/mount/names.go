@@ -107,6 +107,13 @@ func (r *request) enter(name string, object nfsclient.Object, askedAt time.Time,
 
 func (r *request) fillEntry(n *node, attr, dirAttr nfsclient.Attr, askedAt time.Time, out *fuse.EntryOut) {
 	fs := r.fs
+	// The growth of an open file is left to showChanges. If the kernel took it from this reply, the mount
+	// could not count on that. It would take the new pages for padding, and drop zeros that are stored there.
+	known := n.inKernel().maxSize
+	hidesGrowth := n.opens.Load() > 0 && attr.Size > known
+	if hidesGrowth {
+		attr.Size = known
+	}
 	n.noteTold(attr, askedAt)
 	out.NodeId = n.id
 	fs.fillAttr(n, attr, &out.Attr)
@@ -114,7 +121,7 @@ func (r *request) fillEntry(n *node, attr, dirAttr nfsclient.Attr, askedAt time.
 		out.SetEntryTimeout(timeout)
 	}
 	// If an open file has changed, a stat must go on to GetAttr, which brings the kernel up to date.
-	if n.opens.Load() == 0 || n.pagesAreCurrent() {
+	if !hidesGrowth && (n.opens.Load() == 0 || n.pagesAreCurrent()) {
 		out.SetAttrTimeout(fs.timeoutOf(n))
 	}
 }

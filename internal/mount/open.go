@@ -196,6 +196,10 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
 	closedAt := fs.pool.Now()
+	// If a call of this thread has been given up, it has been dying since before that.
+	if f.writable && fs.lastKilled(in.Pid).Load() != in.Pid {
+		f.node.writes.NoteClose(isProcessOf(in.Pid), closedAt)
+	}
 	defer fs.locks.NoteClose(f.lockable, in.Pid)
 	err := fs.releaseLocksOf(r.ctx, in.LockOwner, f)
 	if f.writable {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -45,7 +46,7 @@ type request struct {
 func (fs *fileSystem) begin(interrupted <-chan struct{}, in *fuse.InHeader) *request {
 	thread := in.Pid
 	// A dying process closes its files one at a time, and only the first need wait to be sure.
-	lastKilled := &fs.killed[int(thread)%len(fs.killed)]
+	lastKilled := fs.lastKilled(thread)
 	firstCheck := killCheckInterval
 	if lastKilled.Load() == thread {
 		firstCheck = promptKillCheck
@@ -58,6 +59,10 @@ func (fs *fileSystem) begin(interrupted <-chan struct{}, in *fuse.InHeader) *req
 		return true
 	}
 	return fs.beginUntil(isKilled, firstCheck, in)
+}
+
+func (fs *fileSystem) lastKilled(thread uint32) *atomic.Uint32 {
+	return &fs.killed[int(thread)%len(fs.killed)]
 }
 
 func (fs *fileSystem) beginUntil(isKilled func() bool, firstCheck time.Duration, in *fuse.InHeader) *request {

@@ -2,6 +2,9 @@ package mount
 
 import (
 	"bytes"
+	"fmt"
+	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -41,11 +44,12 @@ type process struct {
 	lookedAt time.Time
 }
 
-// processOf returns nil for a thread in a namespace that this process cannot see.
+// processOf returns nil for a thread in a namespace that this process cannot see. So it does for one of
+// the kernel's own, such as a loop device's. That never has memory, and would always seem to be exiting.
 func processOf(thread uint32) *process {
 	status := threadStatus(thread)
 	id := statusNumber(status, "Tgid")
-	if id == 0 {
+	if id == 0 || isExiting(status) {
 		return nil
 	}
 	return &process{id: id, parent: statusNumber(status, "PPid"), lookedAt: time.Now()}
@@ -67,7 +71,7 @@ func (p *process) look() presence {
 		p.presence = ended
 	case hasFatalSignal(status):
 		p.presence = leaving
-	case !isExiting(status) || p.isAwaited(status):
+	case !isExiting(status) || p.isAwaited(status) || p.hasLivingThread():
 		p.presence = present
 	default:
 		p.presence = leaving
@@ -84,6 +88,16 @@ func hasEnded(status []byte) bool {
 
 // isExiting goes by a process's memory, which is the first thing that it gives up.
 func isExiting(status []byte) bool { return len(statusField(status, "VmSize")) == 0 }
+
+// hasLivingThread is for a process whose first thread is exiting. The others may go on without it.
+func (p *process) hasLivingThread() bool {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", p.id))
+	return slices.ContainsFunc(threads, func(thread os.DirEntry) bool {
+		id, _ := strconv.ParseUint(thread.Name(), 10, 32)
+		status := threadStatus(uint32(id))
+		return !isExiting(status) && !hasFatalSignal(status)
+	})
+}
 
 // isAwaited reports whether the process still has the parent that started it.
 func (p *process) isAwaited(status []byte) bool {
@@ -127,6 +141,15 @@ func (c *writerCache) originOf(thread uint32) writebehind.Origin {
 		slot.Store(known)
 	}
 	return known.origin
+}
+
+// isProcessOf returns a test of whether a writer is the process of the given thread.
+func isProcessOf(thread uint32) func(writebehind.Writer) bool {
+	group := sync.OnceValue(func() uint32 { return statusNumber(threadStatus(thread), "Tgid") })
+	return func(w writebehind.Writer) bool {
+		p, isProcess := w.(*process)
+		return isProcess && (p.id == thread || p.id == group())
+	}
 }
 
 // goneWith returns a test of whether a writer has gone, now that the given thread is dying.

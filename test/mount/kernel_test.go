@@ -21,6 +21,7 @@ func TestTheKernelIsKeptCurrent(t *testing.T) {
 		"AnAppendUnderALockTellsWhereItWentAfterATruncation":     anAppendUnderALockTellsWhereItWentAfterATruncation,
 		"ALockDestroysNoByteOfAMapping":                          aLockDestroysNoByteOfAMapping,
 		"AWriteBackZeroesNothingThatWasReadBeyondTheKernelsSize": aWriteBackZeroesNothingThatWasReadBeyondTheKernelsSize,
+		"ZerosAreStoredAfterALookupOfAFileThatHasGrown":          zerosAreStoredAfterALookupOfAFileThatHasGrown,
 		"AStatTellsTheKernelDespiteABusyWriter":                  aStatTellsTheKernelDespiteABusyWriter,
 		"SendfileFollowsAFileThatThisMountKeepsWriting":          sendfileFollowsAFileThatThisMountKeepsWriting,
 	} {
@@ -133,6 +134,24 @@ for learn_size in os.utime, os.fstat, lambda file: os.ftruncate(file, 100):
     page[7:10] = bytes(3)
     msync(page)
     assert read(there).startswith(b"HEADER \0\0\0 a record"), read(there)
+`)
+}
+
+// The zeros are stored by a read, which fails where a plain store would get SIGBUS.
+func zerosAreStoredAfterALookupOfAFileThatHasGrown(s scene) {
+	s.runPython(`
+write(there, b"header")
+file = os.open(here, os.O_RDWR)
+pages = mapped(file, 12288)
+write(there, b"x" * 12000, "ab")
+os.open(here, os.O_PATH)
+def clear():
+    return libc.read(os.open("/dev/zero", os.O_RDONLY), ctypes.byref(pages, 9000), 4) == 4
+if not clear():
+    os.fstat(file)
+    assert clear()
+msync(pages)
+assert read(there)[8999:9005] == b"x\0\0\0\0x", read(there)[8999:9005]
 `)
 }
 

@@ -138,6 +138,39 @@ sys.exit(os.waitpid(worker, 0)[1] != 0)
 	s.wantContent(s.there+"/file", []byte("result"))
 }
 
+// Its first thread looks like a process that is exiting, and has lost its parent.
+func TestADaemonKeepsItsBytesAlthoughItsFirstThreadHasEnded(t *testing.T) {
+	const script = `
+if os.fork():
+    time.sleep(600)
+def work():
+    file = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+    step()
+    os.write(file, b"result")
+    step()
+    try: os.close(file)
+    finally: step(); os._exit(0)
+threading.Thread(target=work).start()
+libc.pthread_exit(0)
+`
+	s, network := newLoneDistantScene(t)
+	job := s.startJob(script, s.here+"/file")
+	defer job.Wait()
+	defer job.kill()
+	s.awaitExiting(job.awaitStep())
+	s.check(job.Process.Kill())
+	network.isCut.Store(true)
+	job.goOn()
+	job.awaitStep()
+
+	time.Sleep(time.Second)
+	s.check(os.Chmod(s.there+"/file", 0o600))
+	network.heal()
+	job.goOn()
+	job.awaitStep()
+	s.wantContent(s.there+"/file", []byte("result"))
+}
+
 // A dying process closes its files one at a time.
 func TestAKilledProgramWithManyFilesOverwritesNothingNewer(t *testing.T) {
 	const script = `

@@ -142,6 +142,22 @@ func (f *File) renewOrphans(refused *block, date nfsclient.Date) bool {
 	return refused.wantedAt > date
 }
 
+// NoteClose is for a writer's close, which may be the one that it makes by ending. Its blocks would then
+// bear the date of the last look, and be refused for what another machine did while it still ran.
+//
+// One that was last seen long ago may have been ending ever since, and its blocks keep their date.
+func (f *File) NoteClose(isCloser func(Writer) bool, at nfsclient.Date) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	isAnotherGone := func(w Writer) bool { return !isCloser(w) && !w.IsThere() }
+	for _, b := range f.blocks {
+		wasJustSeen := time.Duration(at-b.wantedAt) < 2*maxDelay
+		if wasJustSeen && slices.ContainsFunc(b.writers, isCloser) && !slices.ContainsFunc(b.writers, isAnotherGone) {
+			b.wantedAt = max(b.wantedAt, at)
+		}
+	}
+}
+
 // Disown is for writers that are known to have gone by the given date, whatever they say themselves.
 // It waits until any copy of their blocks that was postdated is old enough to be told from what follows.
 func (f *File) Disown(hasGone func(Writer) bool, asOf nfsclient.Date) {

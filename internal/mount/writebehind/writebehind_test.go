@@ -11,6 +11,7 @@ import (
 	"shoal/internal/mount/pool"
 	"shoal/internal/mount/pool/pooltest"
 	"shoal/internal/nfsclient"
+	"shoal/test/openbug"
 )
 
 const budget = 8 * memory.MaxBuffer
@@ -238,5 +239,46 @@ func TestARefusedOrphanIsDroppedOnlyIfItsFileHasChanged(t *testing.T) {
 				t.Errorf("the file holds %q", got)
 			}
 		})
+	}
+}
+
+// Another machine may have renamed the file just before that close, while the program still ran.
+func TestTheBytesOfAProgramThatEndsAreDatedByItsClose(t *testing.T) {
+	t.Parallel()
+	s := newSceneIn(t, pooltest.NewWithClock(t, 1, time.Now))
+	pooltest.Await(t, "the time is known", func() bool { return s.Pool.Now() != 0 })
+	s.cluster.Frontends()[0].Delay(time.Hour)
+	if err := s.Write(t.Context(), &s.cred, Origin{Writers: []Writer{goneWriter{}}}, 0, []byte("x")); err != nil {
+		t.Fatal(err)
+	}
+	s.mu.Lock()
+	departure := s.departureOf(s.blocks[0])
+	s.mu.Unlock()
+	now := s.Pool.Now()
+	closedAt := departure(now, now) + nfsclient.Date(maxDelay)
+
+	everybody, nobody := func(Writer) bool { return true }, func(Writer) bool { return false }
+	s.NoteClose(everybody, closedAt)
+	s.NoteClose(nobody, closedAt+1)
+	s.NoteClose(everybody, closedAt+nfsclient.Date(time.Minute))
+	if date := departure(now, now); date != closedAt {
+		t.Errorf("they are dated %v after it", time.Duration(date-closedAt))
+	}
+}
+
+// Neither copy can have taken effect, since no front-end of this cluster chooses the offset of an append.
+func TestAnAppendOutlivesTheLossOfAnOldFrontend(t *testing.T) {
+	openbug.OnRequest(t, "MOOR4", `the append fails`)
+	s := newSceneIn(t, pooltest.NewWithClock(t, 1, time.Now))
+	pooltest.Await(t, "the time is known", func() bool { return s.Pool.Now() != 0 })
+	frontend := s.cluster.Frontends()[0]
+	frontend.Delay(time.Hour)
+	done := make(chan error, 1)
+	go func() { done <- s.Append(t.Context(), &s.cred, Origin{}, []byte("line")) }()
+	pooltest.Await(t, "the append has arrived", func() bool { return len(s.cluster.Writes()) > 0 })
+	frontend.Delay(0)
+	frontend.HangUp()
+	if err := errors.Join(<-done, s.FailureSince(0)); err != nil {
+		t.Errorf("the append fails: %v", err)
 	}
 }

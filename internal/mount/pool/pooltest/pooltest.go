@@ -320,8 +320,12 @@ func (f *Frontend) write(call *rpc.Call) {
 	e := extent{offset: int(call.Args.Uint64())}
 	count, how := call.Args.Uint32(), call.Args.Uint32()
 	e.data = slices.Clone(call.Args.Opaque(count))
-	call.Reply.Uint32(uint32(f.cluster.refusal), 0, 0)
-	if f.cluster.refusal != 0 {
+	refusal := f.cluster.refusal
+	if uint64(e.offset) == nfsclient.OffsetOfAppends {
+		refusal = nfsclient.ErrFBig // as from an old front-end
+	}
+	call.Reply.Uint32(uint32(refusal), 0, 0)
+	if refusal != 0 {
 		return
 	}
 	if nfsclient.Stability(how) == nfsclient.Unstable {
