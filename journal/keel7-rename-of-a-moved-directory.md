@@ -4,10 +4,13 @@
 
 **Cause,** inferred and not traced. The kernel still has the entry `a/r`. A lookup moves such an entry to the new name, but cannot while a rename between directories holds the kernel's lock on renames.
 
-**Fix.** The mount remembers where the kernel has each directory. If a lookup finds one under another parent, and `/proc` shows the caller to be in a rename, the old entry is dropped first (`internal/mount/moved.go`).
+**First fix.** The old entry was dropped before such a lookup was answered. But an entry that is in use stays, although it is dropped.
 
-**What remains.** An entry that is in use stays although it is dropped, and the rename still fails. A new node id for the directory would mend that, but node ids are inode numbers throughout the mount. That was not tried.
+**Fix.** The mount remembers where the kernel has each directory, also from a listing. If a lookup finds one under another parent, and `/proc` shows the caller to be in a rename, the kernel is given a spare id for it (`internal/mount/moved.go`).
+It takes that for another directory, and renames it. The next lookup puts the first entry in its place.
 
-**Tests.** `test/mount`: `AMovedDirectoryCanBeMovedOn`. `AnOpenDirectoryThatAnotherMachineHasMovedCanBeMovedOn` is expected to fail.
+**What remains.** A mount that may not trace its caller cannot tell a rename's lookup from any other. To give them all the spare id would let programs open the second entry, and two of them could then hold one `flock` on the directory.
 
-**Cost.** A rename back into the old parent waits 0.2 s, and can fail once if the mount is very slow. Whatever is mounted below the old entry is detached, as a lookup of the old name would have done.
+**Tests.** `test/mount`: `AMovedDirectoryCanBeMovedOn` and `AnOpenDirectoryThatAnotherMachineHasMovedCanBeMovedOn`. `AMountThatMayNotTraceCanMoveAMovedDirectoryOn` is expected to fail.
+
+**Cost.** A rename into or out of such a directory can wait 0.2 s for each of its two names.

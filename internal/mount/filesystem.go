@@ -53,6 +53,9 @@ type fileSystem struct {
 	mu       sync.Mutex
 	nodes    map[uint64]*node // by inode number
 	unlinked map[hiddenName]*node
+	// spareIDs are the other ids by which the kernel may know directories. See ids.go.
+	spareIDs     map[uint64]*node
+	spareIDsMade uint64
 	// directories are those that the kernel has entries for. See moved.go.
 	directories map[place]*node
 	// unlinkedDirs are those that have hidden names, by their own handles.
@@ -84,12 +87,13 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		nodes:         map[uint64]*node{},
 		unlinked:      map[hiddenName]*node{},
 		reopens:       reopens{byThread: map[uint32]*reopen{}},
+		spareIDs:      map[uint64]*node{},
 		directories:   map[place]*node{},
 		unlinkedDirs:  map[string]*hiddenFile{},
 	}
 	fs.locks = locks.New(frontends, self, fs.isBacklogged, o.Logger)
 	fs.root = fs.retain(frontends.Root(), attr, 0)
-	fs.root.id = fuse.FUSE_ROOT_ID
+	fs.root.currentID.Store(fuse.FUSE_ROOT_ID)
 	o.Logger.Info("found the cluster", "source", o.Source, "frontends", len(frontends.Addresses()))
 	return fs, nil
 }

@@ -151,7 +151,7 @@ func (fs *fileSystem) raiseKernelSize(ctx context.Context, n *node) error {
 		if attr, _, _ := n.latest(); attr.Size > 0 {
 			// A lookup that is answered meanwhile must not offer less, and lower the size again.
 			n.editKernelView(func(k *kernelView) { k.maxSize = max(k.maxSize, attr.Size) })
-			fs.server.InodeNotifyStoreCache(n.id, int64(attr.Size)-1, unreadable)
+			fs.server.InodeNotifyStoreCache(n.id(), int64(attr.Size)-1, unreadable)
 			n.editKernelView(func(k *kernelView) { k.noteReaches(attr.Size) })
 		}
 	})

@@ -111,7 +111,7 @@ func (r *request) setLock(f *openFile, want locks.Request) error {
 	return nil
 }
 
-func (fs *fileSystem) dropAttributes(n *node) { fs.server.InodeNotify(n.id, -1, 0) }
+func (fs *fileSystem) dropAttributes(n *node) { fs.server.InodeNotify(n.id(), -1, 0) }
 
 // releaseLocksOf releases a process's fcntl locks on a file, as any close by it must.
 func (fs *fileSystem) releaseLocksOf(ctx context.Context, owner uint64, f *openFile) error {

@@ -13,7 +13,7 @@
 //     open, and when the file is found to have changed. See kernel.go and pages.go.
 //
 // It uses go-fuse's raw interface. The cluster's inode numbers are never reused, so
-// they serve as the kernel's node ids, and the mount needs no tree of names.
+// they serve as the kernel's node ids, and the mount needs no tree of names. ids.go has the exceptions.
 package mount
 
 import (

@@ -98,10 +98,10 @@ func (r *request) enter(name string, object nfsclient.Object, askedAt time.Time,
 			return nil, err
 		}
 	}
-	if n.kind == nfsclient.Directory {
-		r.noteDirectoryAt(name, n)
-	}
 	r.fillEntry(n, attr, object.Dir.After, askedAt, out)
+	if n.kind == nfsclient.Directory {
+		r.placeDirectory(name, n, out)
+	}
 	return n, nil
 }
 
@@ -115,7 +115,7 @@ func (r *request) fillEntry(n *node, attr, dirAttr nfsclient.Attr, askedAt time.
 		attr.Size = known
 	}
 	n.noteTold(attr, askedAt)
-	out.NodeId = n.id
+	out.NodeId = n.id()
 	fs.fillAttr(n, attr, &out.Attr)
 	if timeout := fs.timeoutOf(n); timeout > 0 && r.mayKeepNames(dirAttr) {
 		out.SetEntryTimeout(timeout)
@@ -137,7 +137,11 @@ func (fs *fileSystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name stri
 	r := fs.begin(cancel, in)
 	defer r.end()
 	defer r.node.noteLostName()
-	return fs.status(r.rmdir(name))
+	err := r.rmdir(name)
+	if err == nil {
+		fs.noteRemovedAt(place{r.nodeID, name})
+	}
+	return fs.status(err)
 }
 
 func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
@@ -151,7 +155,11 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName,
 	defer newDir.noteLostName()
 	err := r.rename(oldName, newDir, newName)
 	if err == nil {
-		fs.noteRenamed(place{r.node.id, oldName}, place{newDir.id, newName})
+		from, to := place{r.nodeID, oldName}, place{in.Newdir, newName}
+		fs.noteRemovedAt(to)
+		fs.noteRenamed(from, to)
+		r.dropOtherEntry(r.node, from)
+		r.dropOtherEntry(newDir, to)
 	}
 	return fs.status(err)
 }

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
 
 	"shoal/internal/mount/pool"
@@ -17,7 +16,6 @@ import (
 
 // A node is an inode that the kernel knows of.
 type node struct {
-	id       uint64 // for the kernel; the inode number, except in the root
 	ino      uint64
 	kind     nfsclient.FileType
 	handle   nfsclient.Handle
@@ -29,6 +27,9 @@ type node struct {
 	references uint64
 	// place is where the kernel last had it, if it is a directory. It is under that lock too.
 	place place
+	// lastingIDs are the spare ones that have been its currentID. They are under that lock too. See ids.go.
+	lastingIDs []uint64
+	currentID  atomic.Uint64
 
 	// naming is held while a file is opened or closed, or loses a name.
 	naming sync.Mutex
@@ -74,22 +75,14 @@ func (dir *node) affinityOf(name string) pool.Affinity {
 	return pool.Affinity(dir.ino ^ maphash.String(nameSeed, name))
 }
 
-func (fs *fileSystem) node(id uint64) *node {
-	if id == fuse.FUSE_ROOT_ID {
-		return fs.root
-	}
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	return fs.nodes[id]
-}
-
 // retain returns the node of an inode, with one more reference to it.
 func (fs *fileSystem) retain(handle nfsclient.Handle, attr nfsclient.Attr, affinity pool.Affinity) *node {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	n := fs.nodes[attr.FileID]
 	if n == nil {
-		n = &node{id: attr.FileID, ino: attr.FileID, kind: attr.Type, handle: bytes.Clone(handle), affinity: affinity, attr: attr, generation: 1}
+		n = &node{ino: attr.FileID, kind: attr.Type, handle: bytes.Clone(handle), affinity: affinity, attr: attr, generation: 1}
+		n.currentID.Store(n.ino)
 		if attr.Type == nfsclient.Regular {
 			n.storing = semaphore.NewWeighted(1)
 			n.raising = semaphore.NewWeighted(1)
@@ -121,10 +114,11 @@ func (fs *fileSystem) forget(n *node, references uint64) {
 	if n.references == 0 && n != fs.root {
 		delete(fs.nodes, n.ino)
 		fs.setPlaceLocked(n, place{})
+		for _, id := range n.lastingIDs {
+			delete(fs.spareIDs, id)
+		}
 	}
 }
-
-func (fs *fileSystem) Forget(id, lookups uint64) { fs.forget(fs.node(id), lookups) }
 
 // observe takes in attributes that were asked for at the given time.
 func (n *node) observe(attr nfsclient.Attr, askedAt time.Time) {

@@ -87,7 +87,7 @@ func (fs *fileSystem) dropPages(ctx context.Context, n *node) error {
 
 // dropRange is dropPages for some bytes, or for all from offset on if length is 0.
 func (fs *fileSystem) dropRange(ctx context.Context, n *node, offset, length int64) error {
-	return inBackground(ctx, func() { fs.server.InodeNotify(n.id, offset, length) })
+	return inBackground(ctx, func() { fs.server.InodeNotify(n.id(), offset, length) })
 }
 
 // inBackground waits for a notice to the kernel, unless ctx ends first.

@@ -33,6 +33,7 @@ var errKilled = errors.New("the caller has been killed")
 type request struct {
 	fs     *fileSystem
 	node   *node
+	nodeID uint64 // by which the kernel has named it
 	caller fuse.Caller
 	// ctx ends only if the caller is killed. Programs do not expect EINTR from a
 	// file system, so other signals wait, as on a hard NFS mount.
@@ -77,7 +78,7 @@ func (fs *fileSystem) beginUntil(isKilled func() bool, firstCheck time.Duration,
 		watch.Stop()
 		cancel(nil)
 	}
-	return &request{fs: fs, node: fs.node(in.NodeId), caller: in.Caller, ctx: ctx, end: end}
+	return &request{fs: fs, node: fs.node(in.NodeId), nodeID: in.NodeId, caller: in.Caller, ctx: ctx, end: end}
 }
 
 // credential returns who the caller is. FUSE does not tell its other groups.

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"shoal/internal/mount/mounttest"
 	"shoal/test/openbug"
 )
 
@@ -135,29 +136,15 @@ for version in b"one", b"two":
 	}
 }
 
-func TestAnOpenDirectoryThatAnotherMachineHasMovedCanBeMovedOn(t *testing.T) {
+func TestAMountThatMayNotTraceCanMoveAMovedDirectoryOn(t *testing.T) {
 	openbug.OnRequest(t, "KEEL7", `stale file handle`)
 	s, _ := newDistantScene(t)
+	untracing := t.TempDir() + "/shoal"
+	s.check(os.WriteFile(untracing, []byte("#!/bin/sh\nexec setpriv --bounding-set -sys_ptrace "+s.binary+` "$@"`), 0o755))
+	s.here = mounttest.Start(t, untracing, s.source()).Dir
 	for _, dir := range []string{"/todo", "/running", "/done", "/todo/job"} {
 		s.check(unix.Mkdir(s.here+dir, 0o755))
 	}
-	s.open(s.here+"/todo/job", os.O_RDONLY)
 	s.check(unix.Rename(s.there+"/todo/job", s.there+"/running/job"))
 	s.check(unix.Rename(s.here+"/running/job", s.here+"/done/job")) // os.Rename might stat it first.
-}
-
-func TestADirectoryThatWasRemovedWhileOpenCanBeUsedOnceItIsRestored(t *testing.T) {
-	openbug.OnRequest(t, "SPADE3", `the restored directory lists \[\]`)
-	s, _ := newDistantScene(t)
-	shoal := func(args ...string) { s.check(exec.Command(s.binary, append(args, "--cluster", s.Path)...).Run()) }
-	shoal("project", "add", "/p", "--trash", "1d")
-	dir := s.here + "/p/w"
-	s.check(os.Mkdir(dir, 0o755))
-	s.write(dir+"/result", []byte("1"))
-	s.open(dir, os.O_RDONLY)
-	s.check(os.RemoveAll(dir))
-	shoal("trash", "restore", "/p/w")
-	if entries, _ := os.ReadDir(dir); len(entries) != 1 {
-		t.Errorf("the restored directory lists %v", entries)
-	}
 }

@@ -1,0 +1,63 @@
+package mount
+
+import (
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// The kernel knows a node by an id, which is usually its inode number. But it has one entry for
+// each directory, and sometimes that entry is of no use. The directory then gets a spare id, which
+// the kernel takes for another directory. Programs still see the same inode number.
+//
+//   - The kernel holds a directory that it has removed for dead, for as long as anything uses it.
+//     If it is restored from the trash, it must come back under a new id.
+//   - A rename cannot move an entry that another machine has made wrong: see moved.go.
+
+// Spare ids count up from firstSpareID. An inode number begins with that of a session, which is never 0.
+const firstSpareID = 1 << 32
+
+// id is what a lookup tells the kernel.
+func (n *node) id() uint64 { return n.currentID.Load() }
+
+func (fs *fileSystem) node(id uint64) *node {
+	if id == fuse.FUSE_ROOT_ID {
+		return fs.root
+	}
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if n := fs.nodes[id]; n != nil {
+		return n
+	}
+	return fs.spareIDs[id]
+}
+
+// addSpareID needs fs.mu. Unless the id is added to lastingIDs, it is good for only one lookup.
+func (fs *fileSystem) addSpareID(dir *node) uint64 {
+	id := firstSpareID + fs.spareIDsMade
+	fs.spareIDsMade++
+	fs.spareIDs[id] = dir
+	return id
+}
+
+// noteRemovedAt gives a new id to the directory that the kernel had at a place, if there was one.
+func (fs *fileSystem) noteRemovedAt(at place) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if dir := fs.directories[at]; dir != nil {
+		fs.setPlaceLocked(dir, place{})
+		id := fs.addSpareID(dir)
+		dir.lastingIDs = append(dir.lastingIDs, id)
+		dir.currentID.Store(id)
+	}
+}
+
+func (fs *fileSystem) Forget(id, lookups uint64) {
+	n := fs.node(id)
+	fs.mu.Lock()
+	if !slices.Contains(n.lastingIDs, id) {
+		delete(fs.spareIDs, id)
+	}
+	fs.mu.Unlock()
+	fs.forget(n, lookups)
+}

@@ -1,0 +1,90 @@
+package mount
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"shoal/internal/mount/mounttest"
+)
+
+// These tests rename by unix.Rename, since os.Rename might stat a name first.
+
+// withAndWithoutCache runs a test twice, each time in an empty directory.
+func (s scene) withAndWithoutCache(test func(scene)) {
+	for name, here := range map[string]string{"plain": s.here, "cached": mounttest.Start(s, s.binary, s.source(), "--cache", "24h").Dir} {
+		s.Run(name, func(t *testing.T) {
+			s := scene{t, s.Cluster, s.binary, "/" + name, here + "/" + name, s.there + "/" + name}
+			s.check(os.Mkdir(s.here, 0o755))
+			test(s)
+		})
+	}
+}
+
+func (s scene) mkdirs(top string, dirs ...string) {
+	s.Helper()
+	for _, dir := range dirs {
+		s.check(os.Mkdir(top+dir, 0o755))
+	}
+}
+
+func TestAnOpenDirectoryThatAnotherMachineHasMovedCanBeMovedOn(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.withAndWithoutCache(func(s scene) {
+		s.mkdirs(s.here, "/todo", "/running", "/done", "/todo/job", "/todo/job/logs")
+		s.write(s.here+"/todo/job/result.tmp", []byte("1"))
+		job := s.open(s.here+"/todo/job", os.O_RDONLY)
+		s.open(s.here+"/todo/job/logs", os.O_RDONLY)
+		s.check(unix.Flock(int(job.Fd()), unix.LOCK_EX))
+		s.check(unix.Rename(s.there+"/todo/job", s.there+"/running/job"))
+
+		s.check(unix.Rename(s.here+"/running/job/result.tmp", s.here+"/running/job/result"))
+		s.wantError(unix.Fstatat(int(job.Fd()), "result.tmp", new(unix.Stat_t), 0), unix.ENOENT)
+		s.check(unix.Rename(s.here+"/running/job/logs", s.here+"/done/logs"))
+		s.check(unix.Rename(s.here+"/running/job", s.here+"/todo/again"))
+		s.check(unix.Rename(s.here+"/todo/again", s.here+"/done/job"))
+		s.wantContent(s.here+"/done/job/result", []byte("1"))
+		// The kernel locks directories by itself, so this shows that it has only one again.
+		s.wantError(unix.Flock(int(s.open(s.here+"/done/job", os.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EAGAIN)
+
+		s.mkdirs(s.there, "/todo/listed")
+		must(os.ReadDir(s.here + "/todo"))
+		s.check(unix.Rename(s.there+"/todo/listed", s.there+"/running/listed"))
+		s.check(unix.Rename(s.here+"/running/listed", s.here+"/done/listed"))
+	})
+}
+
+func TestADirectoryThatWasRemovedWhileOpenCanBeUsedOnceItIsRestored(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.withAndWithoutCache(func(s scene) {
+		shoal := func(args ...string) {
+			if output, err := exec.Command(s.binary, append(args, "--cluster", s.Path)...).CombinedOutput(); err != nil {
+				s.Fatalf("%v: %s", err, output)
+			}
+		}
+		shoal("project", "add", s.path, "--trash", "1d")
+		dir := s.here + "/w"
+		s.check(os.Mkdir(dir, 0o755))
+		s.write(dir+"/result", []byte("1"))
+		for _, remove := range []func(){
+			func() { s.check(unix.Rmdir(dir)) },
+			func() {
+				s.mkdirs(s.here, "/other")
+				s.check(unix.Rename(s.here+"/other", dir))
+				s.check(unix.Rename(dir, s.here+"/other"))
+			},
+		} {
+			s.open(dir, os.O_RDONLY)
+			s.check(os.Remove(dir + "/result"))
+			remove()
+			shoal("trash", "restore", s.path+"/w")
+			if entries, _ := os.ReadDir(dir); len(entries) != 1 {
+				s.Fatalf("the restored directory lists %v", entries)
+			}
+			s.check(os.Remove(dir + "/result"))
+			s.write(dir+"/result", []byte("2"))
+		}
+	})
+}
