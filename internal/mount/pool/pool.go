@@ -32,8 +32,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"shoal/internal/failover"
 	"shoal/internal/nfsclient"
 )
@@ -149,11 +147,6 @@ func (p *Pool) Pick(ctx context.Context, affinity Affinity) (*Link, error) {
 	return p.pickBest(ctx, func(link *Link) uint64 {
 		return maphash.Comparable(p.salt, [2]uint64{link.addressHash, uint64(affinity)})
 	})
-}
-
-// PickInCommon is Pick, but every mount prefers the same front-end for a file.
-func (p *Pool) PickInCommon(ctx context.Context, file nfsclient.Handle) (*Link, error) {
-	return p.pickBest(ctx, func(link *Link) uint64 { return xxhash.Sum64String(link.address + string(file)) })
 }
 
 func (p *Pool) pickBest(ctx context.Context, scoreOf func(*Link) uint64) (*Link, error) {

@@ -380,7 +380,7 @@ func (f *File) send(b *block, how nfsclient.Stability, link *pool.Link) (_ *pool
 	}
 	result, err = f.sendCopy(link, b, how)
 	if b.needsOffset(err) {
-		if err = f.placeAtEnd(b); err == nil {
+		if err = f.placeRefused(link, b); err == nil {
 			result, err = f.sendCopy(link, b, how)
 		}
 	}
@@ -397,7 +397,7 @@ func mustResend(err error) bool {
 
 func (f *File) linkFor(ctx context.Context, b *block) (*pool.Link, error) {
 	if b.isAppend {
-		return f.Pool.PickInCommon(ctx, f.Handle) // There the appends of all mounts queue, and do not race.
+		return f.linkForAppend(ctx, b)
 	}
 	f.mu.Lock()
 	link := f.link

@@ -11,7 +11,6 @@ import (
 	"shoal/internal/mount/pool"
 	"shoal/internal/mount/pool/pooltest"
 	"shoal/internal/nfsclient"
-	"shoal/test/openbug"
 )
 
 const budget = 8 * memory.MaxBuffer
@@ -263,22 +262,5 @@ func TestTheBytesOfAProgramThatEndsAreDatedByItsClose(t *testing.T) {
 	s.NoteClose(everybody, closedAt+nfsclient.Date(time.Minute))
 	if date := departure(now, now); date != closedAt {
 		t.Errorf("they are dated %v after it", time.Duration(date-closedAt))
-	}
-}
-
-// Neither copy can have taken effect, since no front-end of this cluster chooses the offset of an append.
-func TestAnAppendOutlivesTheLossOfAnOldFrontend(t *testing.T) {
-	openbug.OnRequest(t, "MOOR4", `the append fails`)
-	s := newSceneIn(t, pooltest.NewWithClock(t, 1, time.Now))
-	pooltest.Await(t, "the time is known", func() bool { return s.Pool.Now() != 0 })
-	frontend := s.cluster.Frontends()[0]
-	frontend.Delay(time.Hour)
-	done := make(chan error, 1)
-	go func() { done <- s.Append(t.Context(), &s.cred, Origin{}, []byte("line")) }()
-	pooltest.Await(t, "the append has arrived", func() bool { return len(s.cluster.Writes()) > 0 })
-	frontend.Delay(0)
-	frontend.HangUp()
-	if err := errors.Join(<-done, s.FailureSince(0)); err != nil {
-		t.Errorf("the append fails: %v", err)
 	}
 }

@@ -28,6 +28,8 @@ const (
 	procRemove  = 12
 	procCommit  = 21
 	maxHandle   = 64
+
+	procGetAttrs = 2 // of the front-ends' own program
 )
 
 // A Cluster is safe for concurrent use.
@@ -37,14 +39,15 @@ type Cluster struct {
 	// ResendLimit is for the pools that are opened later.
 	ResendLimit time.Duration
 
-	mu        sync.Mutex
-	frontends []*Frontend
-	durable   []byte
-	writes    []Write
-	removals  int
-	refusal   nfsclient.Status
-	changedAt time.Time
-	hadHole   bool
+	mu            sync.Mutex
+	frontends     []*Frontend
+	durable       []byte
+	writes        []Write
+	removals      int
+	refusal       nfsclient.Status
+	changedAt     time.Time
+	hadHole       bool
+	keepsReceipts bool
 }
 
 // A Write is a WRITE that some front-end has read.
@@ -68,6 +71,7 @@ type Frontend struct {
 	unstable []extent
 	frozen   bool
 	foreign  bool
+	isOld    bool
 	delay    time.Duration
 	hangUps  []context.CancelFunc
 }
@@ -197,6 +201,12 @@ func (c *Cluster) Removals() (count int) {
 // RefuseWrites makes every WRITE fail with a status, or succeed again if that is 0.
 func (c *Cluster) RefuseWrites(s nfsclient.Status) { c.locked(func() { c.refusal = s }) }
 
+// KeepReceipts lets the front-ends that are not old choose the offsets of appends.
+func (c *Cluster) KeepReceipts() { c.locked(func() { c.keepsReceipts = true }) }
+
+// SetOld says whether the front-end is of a build that knows neither appends nor GetAttrs.
+func (f *Frontend) SetOld(isOld bool) { f.cluster.locked(func() { f.isOld = isOld }) }
+
 // Freeze makes the front-end answer nothing more.
 func (f *Frontend) Freeze() { f.cluster.locked(func() { f.frozen = true }) }
 
@@ -245,11 +255,25 @@ func (f *Frontend) serveFrontends(ctx context.Context, call *rpc.Call) error {
 	if f.answersStale(call) {
 		return nil
 	}
+	if call.Procedure == procGetAttrs {
+		return f.getAttrs(ctx, call)
+	}
 	addresses := f.cluster.addresses()
 	call.Reply.Uint32(0, uint32(len(addresses)))
 	for _, address := range addresses {
 		call.Reply.String(address)
 	}
+	return f.hold(ctx, 0)
+}
+
+// getAttrs answers only for an empty list of files.
+func (f *Frontend) getAttrs(ctx context.Context, call *rpc.Call) error {
+	var isOld bool
+	f.cluster.locked(func() { isOld = f.isOld })
+	if isOld {
+		return rpc.ErrNoProcedure
+	}
+	call.Reply.Uint32(0)
 	return f.hold(ctx, 0)
 }
 
@@ -289,8 +313,8 @@ func (f *Frontend) serveNFS(ctx context.Context, call *rpc.Call) error {
 	switch call.Procedure {
 	case procNull:
 	case procGetAttr:
-		const regular, wordsBeforeCtime = 1, 19
-		attr := [wordsBeforeCtime]uint32{regular}
+		const regular, sizeWord, wordsBeforeCtime = 1, 6, 19
+		attr := [wordsBeforeCtime]uint32{regular, sizeWord: uint32(len(c.durable))}
 		call.Reply.Uint32(0)
 		call.Reply.Uint32(attr[:]...)
 		call.Reply.Uint32(uint32(c.changedAt.Unix()), uint32(c.changedAt.Nanosecond()))
@@ -322,7 +346,10 @@ func (f *Frontend) write(call *rpc.Call) {
 	e.data = slices.Clone(call.Args.Opaque(count))
 	refusal := f.cluster.refusal
 	if uint64(e.offset) == nfsclient.OffsetOfAppends {
-		refusal = nfsclient.ErrFBig // as from an old front-end
+		e.offset = len(f.cluster.durable)
+		if f.isOld || !f.cluster.keepsReceipts {
+			refusal = nfsclient.ErrFBig
+		}
 	}
 	call.Reply.Uint32(uint32(refusal), 0, 0)
 	if refusal != 0 {

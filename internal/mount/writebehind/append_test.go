@@ -1,0 +1,63 @@
+package writebehind
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"shoal/internal/mount/pool/pooltest"
+)
+
+// startLostAppend makes a file, and returns once an append to it has reached a front-end that will not answer.
+func (s *scene) startLostAppend() (holder *pooltest.Frontend, awaitEnd func()) {
+	s.write(0, 10)
+	s.flushAndCompare()
+	before := len(s.cluster.Writes())
+	for _, f := range s.cluster.Frontends() {
+		f.Delay(time.Hour)
+	}
+	done := make(chan error, 1)
+	go func() { done <- s.Append(s.Context(), &s.cred, Origin{}, []byte("line")) }()
+	pooltest.Await(s.T, "the append has arrived", func() bool { return len(s.cluster.Writes()) > before })
+	for _, f := range s.cluster.Frontends() {
+		f.Delay(0)
+	}
+	return s.cluster.Writes()[before].Frontend, func() {
+		if err := errors.Join(<-done, s.FailureSince(0)); err != nil {
+			s.Fatalf("the append fails: %v", err)
+		}
+		s.model = append(s.model, "line"...)
+		s.flushAndCompare()
+	}
+}
+
+func TestAnAppendOutlivesTheLossOfAFrontendDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	for name, isOld := range map[string]bool{"OfAnOldBuild": true, "WithoutReceipts": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSceneIn(t, pooltest.NewWithClock(t, 1, time.Now))
+			s.cluster.Frontends()[0].SetOld(isOld)
+			holder, awaitEnd := s.startLostAppend()
+			holder.HangUp()
+			awaitEnd()
+		})
+	}
+}
+
+// Through an old one it could go over another machine's append, or be made twice.
+func TestAnAppendKeepsToTheOnlyNewFrontend(t *testing.T) {
+	t.Parallel()
+	s := newSceneIn(t, pooltest.NewWithClock(t, 8, time.Now))
+	s.cluster.KeepReceipts()
+	for _, f := range s.cluster.Frontends()[1:] {
+		f.SetOld(true)
+	}
+	holder, awaitEnd := s.startLostAppend()
+	holder.HangUp()
+	awaitEnd()
+	writes := s.cluster.Writes()
+	if only := s.cluster.Frontends()[0]; holder != only || writes[len(writes)-1].Frontend != only {
+		t.Error("it has gone to an old one")
+	}
+}
