@@ -10,5 +10,18 @@
 
 **Cost.** Twice a second, a read of `/proc` for each such open file that has pages. That was not measured.
 
-**Still open.** A child that has inherited only the mapping makes no call that names it. If it is killed while the opener lives, its pages count as the opener's. `TestThePagesOfAKilledChildOfALivingMapperOverwriteNothingNewer` shows it.
-Left to try: never to give a page a later date than its arrival in the mount, at the price of EIO for living programs whose mapped file another machine changes during an outage.
+## If another program that maps the file lives
+
+**How it showed.** A child that had inherited only the mapping was killed, and its page went over the rerun's. And if a second program had the file open, the pages that had waited for room through the outage were dated by the end of their wait.
+
+**Fix.** A child cannot end before its dirty pages have reached the mount. So the mount lists the descendants of the file's openers as each page comes (`internal/mount/descendants.go`).
+If one of them, or an opener, is killed, and an outage has held calls up since, the file is looked at before anything is sent. If it has changed, the page bears the date of the kill (`internal/mount/writebehind/sharers.go`).
+
+Without an outage, or if the file is unchanged, the kill is forgotten. Pools of workers are commonly ended by SIGTERM, and their parent wants their pages.
+
+**Tests.** `test/mount`: `ThePagesOfAKilledChildOfALivingMapperOverwriteNothingNewer`, `TheWaitingPagesOfAKilledProgramOverwriteNothingNewer` and `AParentKeepsThePagesOfKilledChildrenIfNobodyElseWrites`. `internal/mount`: `ADescendantLeavesOnlyIfItIsKilled`.
+
+**Cost.** The mount cannot tell whose a page is, nor whether a descendant maps the file. So a living program can get EIO if, in one outage, any of its descendants is killed and the file is changed elsewhere.
+The lists of children in `/proc` are read for each batch of pages, and twice a second. That was not measured.
+
+**What the kernel must provide.** `/proc/PID/task/TID/children`, which the common distributions' kernels have. Before Linux 6.15 nothing tells how a process ended once it has been reaped, so a child counts as killed only if the mount sees it dying. It does if the child's own exit writes the page back. No older kernel was tried.

@@ -40,11 +40,12 @@ type fileSystem struct {
 	// bypass its pages. Linux can since 6.6.
 	mapsDirectFiles bool
 
-	root    *node
-	files   handleTable[*openFile]
-	dirs    handleTable[*openDir]
-	early   earlyLookups
-	reopens reopens
+	root     *node
+	files    handleTable[*openFile]
+	dirs     handleTable[*openDir]
+	early    earlyLookups
+	reopens  reopens
+	families families
 	// killed has threads whose calls have lately been given up, by their number modulo its length.
 	killed [64]atomic.Uint32
 	// transfers counts the reads, writes and last closes that are being served.

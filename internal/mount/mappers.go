@@ -38,6 +38,9 @@ type (
 func (o opener) IsThere() bool { return o.opener.IsThere() }
 func (h heirs) IsThere() bool  { return !h.isReleased.Load() }
 
+// LeftAt makes an opener a writebehind.Sharer.
+func (o opener) LeftAt() nfsclient.Date { return nfsclient.Date(o.leftAt.Load()) }
+
 // look returns the presence of the opener.
 func (m *mapper) look(now nfsclient.Date) presence {
 	state := m.opener.look()
@@ -96,6 +99,7 @@ func (all *mappers) origin(now nfsclient.Date) (origin writebehind.Origin) {
 			origin.Writers = append(origin.Writers, heirs{m})
 		} else {
 			origin.Writers = append(origin.Writers, opener{m})
+			origin.Sharers = append(origin.Sharers, opener{m})
 		}
 		if state == leaving {
 			origin.LeftAt = max(origin.LeftAt, leftAt)
@@ -128,13 +132,17 @@ func (all *mappers) census() (isAnyKilled, isAnySpared bool) {
 // enough they are dropped, but only if they can be nobody else's.
 func (fs *fileSystem) writeBack(f *openFile, in *fuse.WriteIn, data []byte) error {
 	n := f.node
+	origin := n.mappers.origin(fs.pool.Now())
+	descendants := fs.descendantsOfMappers(n)
+	origin.Sharers = append(origin.Sharers, descendants...)
+	isKilled := func(d writebehind.Sharer) bool { return d.LeftAt() != 0 }
 	var hasStretched bool
 	mayDrop := func() bool {
 		if len(fs.pool.Addresses()) > 0 {
 			return false
 		}
 		isAnyKilled, isAnySpared := n.mappers.census()
-		if isAnyKilled && !hasStretched {
+		if !hasStretched && (isAnyKilled || slices.ContainsFunc(descendants, isKilled)) {
 			hasStretched = true
 			n.writes.Stretch()
 			return false
@@ -143,15 +151,26 @@ func (fs *fileSystem) writeBack(f *openFile, in *fuse.WriteIn, data []byte) erro
 	}
 	r := fs.beginUntil(mayDrop, promptKillCheck, &in.InHeader)
 	defer r.end()
-	err := fs.write(r.ctx, f, n.mappers.origin(fs.pool.Now()), in, data)
+	err := fs.write(r.ctx, f, origin, in, data)
 	if errors.Is(err, errKilled) {
 		n.writes.NoteLoss(errPagesDropped) // The kernel takes them for clean, and tells only one descriptor.
 	}
 	return err
 }
 
-// watchMappers notes when mappers begin to leave, since their pages may wait in the kernel
-// behind those of other files for as long as an outage lasts. It returns when ctx ends.
+func (fs *fileSystem) descendantsOfMappers(n *node) (descendants []writebehind.Sharer) {
+	isListed := map[uint32]bool{}
+	for _, m := range n.mappers.current() {
+		if !isListed[m.opener.id] && m.opener.look() != ended {
+			isListed[m.opener.id] = true
+			descendants = append(descendants, fs.descendantsOf(m.opener)...)
+		}
+	}
+	return descendants
+}
+
+// watchMappers notes when mappers and their descendants begin to leave, since their pages may wait
+// in the kernel behind those of other files for as long as an outage lasts. It returns when ctx ends.
 func (fs *fileSystem) watchMappers(ctx context.Context) {
 	rounds := time.NewTicker(killCheckInterval)
 	defer rounds.Stop()
@@ -161,10 +180,15 @@ func (fs *fileSystem) watchMappers(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		openers := map[uint32]*process{}
 		for _, f := range fs.files.all() {
-			if f.mapper != nil && f.node.hasPages.Load() {
-				f.mapper.look(fs.pool.Now())
+			if f.mapper != nil && f.node.hasPages.Load() && f.mapper.look(fs.pool.Now()) != ended {
+				openers[f.mapper.opener.id] = f.mapper.opener
 			}
 		}
+		for _, p := range openers {
+			fs.descendantsOf(p)
+		}
+		fs.families.prune()
 	}
 }

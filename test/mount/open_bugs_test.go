@@ -86,30 +86,6 @@ func TestSyncfsMakesWritesDurable(t *testing.T) {
 	}
 }
 
-// The child has only the mapping, so the mount never hears of it.
-func TestThePagesOfAKilledChildOfALivingMapperOverwriteNothingNewer(t *testing.T) {
-	openbug.OnRequest(t, "APP3", `holds 3 bytes that are not the 3 written`)
-	const script = `
-file = os.open(sys.argv[1], os.O_RDWR)
-pages = mapped(file, 3)
-os.close(file)
-step()
-if os.fork() == 0:
-    pages[:] = b"old"
-    os.kill(os.getpid(), signal.SIGKILL)
-os.wait()
-step()
-`
-	s, network := newLoneDistantScene(t)
-	s.write(s.there+"/file", []byte("---"))
-	job := s.startJob(script, s.here+"/file")
-	job.awaitStep()
-	network.isCut.Store(true)
-	job.goOn()
-	job.awaitStep()
-	s.rerun(network, []byte("NEW"), "file")
-}
-
 // The page must wait for its own earlier version, and is the living program's to keep.
 func TestAKilledProgramEndsAlthoughAnotherHasDirtiedItsFile(t *testing.T) {
 	openbug.OnRequest(t, "APP16", `the killed program has not ended`)

@@ -171,6 +171,7 @@ func (p *Pool) remember(address string) {
 func (p *Pool) update(change func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.prolongOutage()
 	change()
 	best := p.bestRank()
 	p.links = nil
@@ -260,6 +261,7 @@ func (p *Pool) link(ctx context.Context, f *frontend, refuses bool) {
 		f.link = link
 		p.workers.Go(func() {
 			link.watch()
+			p.noteOutage(0)
 			p.update(func() { f.link = nil })
 			link.settle()
 		})

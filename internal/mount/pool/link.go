@@ -248,6 +248,9 @@ func (l *Link) watchCalls() {
 		if silence >= pingAfter && l.pinging.CompareAndSwap(false, true) {
 			go l.ping()
 		}
+		if silence >= giveUpAfter {
+			l.pool.noteOutage(time.Duration(silence) * tick)
+		}
 		if silence >= lastResortAfter || (silence >= giveUpAfter && l.hasAlternative()) {
 			l.end(errSilent)
 		}

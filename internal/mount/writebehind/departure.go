@@ -35,6 +35,8 @@ type Origin struct {
 	Writers []Writer
 	// LeftAt, unless 0, says that the writers have gone already, and when.
 	LeftAt nfsclient.Date
+	// Sharers are for a mapped page. See sharers.go.
+	Sharers []Sharer
 }
 
 // ErrOvertaken is the failure of an orphan.
@@ -44,6 +46,11 @@ func (f *File) noteOrigin(b *block, origin Origin) {
 	for _, w := range origin.Writers {
 		if !slices.Contains(b.writers, w) {
 			b.writers = append(b.writers, w)
+		}
+	}
+	for _, s := range origin.Sharers {
+		if !slices.Contains(b.sharers, s) {
+			b.sharers = append(b.sharers, s)
 		}
 	}
 	if origin.LeftAt != 0 {
@@ -75,8 +82,11 @@ func (b *block) orphan(noLaterThan nfsclient.Date) {
 	b.wantedAt = min(b.wantedAt, noLaterThan)
 }
 
-// lookForWriters must be given a time from before the call.
-func (b *block) lookForWriters(now nfsclient.Date) {
+// lookForWritersOf must be given a time from before the call.
+func (f *File) lookForWritersOf(b *block, now nfsclient.Date) {
+	if since := f.heldSince(b); since != 0 {
+		b.orphan(since)
+	}
 	hasGone := func(w Writer) bool { return !w.IsThere() }
 	b.isOrphan = b.isOrphan || slices.ContainsFunc(b.writers, hasGone)
 	if !b.isOrphan {
@@ -88,7 +98,7 @@ func (b *block) lookForWriters(now nfsclient.Date) {
 func (f *File) lookForWriters() {
 	now := f.Pool.Now()
 	for _, b := range f.blocks {
-		b.lookForWriters(now)
+		f.lookForWritersOf(b, now)
 	}
 	f.sendFillingIfOrphan()
 }
@@ -104,7 +114,7 @@ func (f *File) departureOf(b *block) nfsclient.Departure {
 	return func(now, postdated nfsclient.Date) nfsclient.Date {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		b.lookForWriters(now)
+		f.lookForWritersOf(b, now)
 		if b.isOrphan {
 			return b.wantedAt
 		}
@@ -129,17 +139,32 @@ func (f *File) renewOrphans(refused *block, date nfsclient.Date) bool {
 	if refused.wantedAt > date {
 		return true
 	}
+	f.renewIfUnchanged()
+	return refused.wantedAt > date
+}
+
+// renewIfUnchanged needs settling and mu, and unlocks mu while it asks for the file's ctime.
+func (f *File) renewIfUnchanged() {
 	f.lookForWriters()
 	f.mu.Unlock()
 	askedAt := f.Pool.Now()
 	attr, err := f.Pool.Client(nfsclient.Cred{}, f.Affinity).GetAttr(context.Background(), f.Handle)
 	f.mu.Lock()
+	f.lookedAt = askedAt
+	if err != nil {
+		return
+	}
+	var heldSince nfsclient.Date
 	for _, b := range f.blocks {
-		if err == nil && b.isOrphan && isBefore(attr.Ctime, b.wantedAt) {
+		heldSince = earlier(heldSince, f.heldSince(b))
+		if b.isOrphan && isBefore(attr.Ctime, b.wantedAt) {
 			b.wantedAt = max(b.wantedAt, askedAt)
+			b.renewedAt = askedAt
 		}
 	}
-	return refused.wantedAt > date
+	if isBefore(attr.Ctime, heldSince) {
+		f.unchangedUntil = askedAt
+	}
 }
 
 // NoteClose is for a writer's close, which may be the one that it makes by ending. Its blocks would then

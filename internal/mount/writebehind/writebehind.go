@@ -10,6 +10,7 @@
 //
 // order.go says why some blocks wait for others all the same, doubt.go when a block
 // may no longer be sent again, and departure.go what becomes of it when its program has gone.
+// sharers.go adds to that for mapped pages.
 package writebehind
 
 import (
@@ -62,6 +63,9 @@ type File struct {
 	// knownSize is the file's by the last durable write, or 0 if the blocks have run out since.
 	knownSize int64
 	lastLook  look // of settleOldDoubts
+	// lookedAt is when renewIfUnchanged last asked. unchangedUntil is when it last found
+	// that nobody had changed the file since a sharer had left.
+	lookedAt, unchangedUntil nfsclient.Date
 	// committing says that a COMMIT has no answer yet.
 	committing bool
 	// isStretched lasts until the blocks have run out.
@@ -87,6 +91,9 @@ type block struct {
 	wantedAt nfsclient.Date
 	// isOrphan says that one of them has gone since.
 	isOrphan bool
+	// renewedAt is when its file was last found unchanged since wantedAt, or 0.
+	renewedAt nfsclient.Date
+	sharers   []Sharer
 	// postdatedTo is the latest date that a postdated copy has borne, or 0.
 	postdatedTo nfsclient.Date
 	// xid is that of every copy, so that only one takes effect.

@@ -1,0 +1,155 @@
+package mount
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"shoal/internal/mount/writebehind"
+	"shoal/internal/nfsclient"
+)
+
+// A child inherits its parent's mappings, and makes no call that names it. But it cannot end before
+// its dirty pages have come here. So whoever dirtied a page can still be found when the page comes.
+//
+// /proc/PID/maps would tell which children map the file. It is not read, since it can wait
+// for a process that is in munmap, and so for the very page that asks.
+
+// A descendant is a writebehind.Sharer that leaves only by being killed. It is safe for concurrent use.
+type descendant struct {
+	id  uint32
+	now func() nfsclient.Date
+	// handle is a pidfd, or nil. It is closed once the process has ended, or by the collector.
+	handle *os.File
+
+	mu       sync.Mutex
+	lookedAt time.Time
+	seenAt   nfsclient.Date // when it was last known not to have been killed
+	isKilled bool
+	hasEnded bool
+}
+
+func newDescendant(id uint32, now func() nfsclient.Date) *descendant {
+	d := &descendant{id: id, now: now, seenAt: now()}
+	if handle, err := unix.PidfdOpen(int(id), 0); err == nil {
+		d.handle = os.NewFile(uintptr(handle), "pidfd")
+	}
+	return d
+}
+
+func (d *descendant) LeftAt() nfsclient.Date {
+	leftAt, _ := d.look()
+	return leftAt
+}
+
+func (d *descendant) look() (leftAt nfsclient.Date, isOver bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.hasEnded && time.Since(d.lookedAt) >= presenceTrust {
+		d.lookedAt = time.Now()
+		now := d.now()
+		status := threadStatus(d.id)
+		d.hasEnded = hasEnded(status)
+		// Only an exiting process with one thread is sure not to be in execve: see writers.go.
+		mayReadStat := statusNumber(status, "Threads") == 1
+		if isExiting(status) && (hasFatalSignal(status) || (mayReadStat && diesOfSignal(d.id))) {
+			d.isKilled = true
+		}
+		if d.hasEnded && d.wasReapedAfterSignal() {
+			d.isKilled = true
+		}
+		if !d.isKilled {
+			d.seenAt = now
+		}
+	}
+	if d.isKilled {
+		return d.seenAt, d.hasEnded
+	}
+	return 0, d.hasEnded
+}
+
+// wasReapedAfterSignal closes the handle. It is always false before Linux 6.15.
+func (d *descendant) wasReapedAfterSignal() bool {
+	if d.handle == nil {
+		return false
+	}
+	defer d.handle.Close()
+	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
+	err := unix.IoctlPidfdInfo(int(d.handle.Fd()), &info)
+	return err == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0 && syscall.WaitStatus(info.Exit_code).Signaled()
+}
+
+// A family is the descendants of one process. It is safe for concurrent use.
+type family struct {
+	// isUsed is for families.prune.
+	isUsed atomic.Bool
+
+	mu       sync.Mutex
+	members  map[uint32]*descendant
+	listed   []writebehind.Sharer // replaced at each listing
+	listedAt time.Time
+}
+
+// list returns those that had not ended when it was called. Calls that overlap share the work.
+func (f *family) list(ancestor uint32, now func() nfsclient.Date) []writebehind.Sharer {
+	calledAt := time.Now()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.listedAt.After(calledAt) {
+		return f.listed
+	}
+	f.listedAt = time.Now()
+	for _, id := range appendDescendants(nil, ancestor) {
+		if f.members[id] == nil {
+			f.members[id] = newDescendant(id, now)
+		}
+	}
+	// One that has lost its parent stays a member.
+	f.listed = nil
+	for id, d := range f.members {
+		if _, isOver := d.look(); isOver {
+			delete(f.members, id)
+		} else {
+			f.listed = append(f.listed, d)
+		}
+	}
+	return f.listed
+}
+
+func appendDescendants(ids []uint32, parent uint32) []uint32 {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", parent))
+	for _, thread := range threads {
+		children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/children", parent, thread.Name()))
+		for field := range bytes.FieldsSeq(children) {
+			id, _ := strconv.ParseUint(string(field), 10, 32)
+			ids = appendDescendants(append(ids, uint32(id)), uint32(id))
+		}
+	}
+	return ids
+}
+
+// families has those of the processes that have opened mapped files, by their numbers.
+type families struct{ sync.Map }
+
+func (fs *fileSystem) descendantsOf(p *process) []writebehind.Sharer {
+	known, _ := fs.families.LoadOrStore(p.id, &family{members: map[uint32]*descendant{}})
+	f := known.(*family)
+	f.isUsed.Store(true)
+	return f.list(p.id, fs.pool.Now)
+}
+
+// prune forgets those that have not been asked for since it last ran.
+func (all *families) prune() {
+	for id, f := range all.Range {
+		if !f.(*family).isUsed.Swap(false) {
+			all.Delete(id)
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package mount
+
+import (
+	"bytes"
+	"os"
+	"testing"
+	"time"
+)
+
+// These tests kill one of several programs that map a file, while their mount is cut off.
+
+// The child has only the mapping, and so makes no call that names it.
+func TestThePagesOfAKilledChildOfALivingMapperOverwriteNothingNewer(t *testing.T) {
+	const script = `
+file = os.open(sys.argv[1], os.O_RDWR)
+pages = mapped(file, 3)
+os.close(file)
+step()
+if os.fork() == 0:
+    pages[:] = b"old"
+    os.kill(os.getpid(), signal.SIGKILL)
+os.wait()
+step()
+`
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", []byte("---"))
+	job := s.startJob(script, s.here+"/file")
+	job.awaitStep()
+	network.isCut.Store(true)
+	job.goOn()
+	job.awaitStep()
+	s.rerun(network, []byte("NEW"), "file")
+}
+
+// The first 128 pages are stored. The others have waited for room, and come in only after the outage.
+func TestTheWaitingPagesOfAKilledProgramOverwriteNothingNewer(t *testing.T) {
+	const script = scatter + `
+pages = mapped(os.open(sys.argv[1], os.O_RDWR), 4 << 20)
+step()
+scatter(pages, b"o")
+step()
+`
+	const tail = 160 * 8192
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", make([]byte, 4*mib))
+	job, living := s.startJob(script, s.here+"/file"), s.startJob(script, s.here+"/file")
+	job.awaitStep()
+	living.awaitStep()
+	network.isCut.Store(true)
+	job.goOn()
+	job.awaitStep()
+	job.kill()
+	s.awaitExiting(job.Process.Pid)
+
+	time.Sleep(2 * time.Second)
+	rerun := s.open(s.there+"/file", os.O_WRONLY)
+	must(rerun.WriteAt(bytes.Repeat([]byte("N"), 4*mib-tail), tail))
+	s.check(rerun.Close())
+	network.heal()
+	s.awaitEnd("the job", job.Wait)
+	if old := bytes.Count(must(os.ReadFile(s.here + "/file"))[tail:], []byte("o")); old > 0 {
+		t.Errorf("%d pages have gone over newer bytes", old)
+	}
+}
+
+// That is how a pool of workers ends. The second version of the page must not be refused for the first.
+func TestAParentKeepsThePagesOfKilledChildrenIfNobodyElseWrites(t *testing.T) {
+	const script = `
+pages = mapped(os.open(sys.argv[1], os.O_RDWR), 3)
+step()
+for version in b"one", b"two":
+    child = os.fork()
+    if child == 0:
+        pages[:] = version
+        os.kill(os.getpid(), signal.SIGTERM)
+    if version == b"one":
+        os.wait()
+os.write(1, b"%10d" % child)
+os.wait()
+sys.exit(libc.msync(pages, 3, 4) != 0)
+`
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", []byte("---"))
+	job := s.startJob(script, s.here+"/file")
+	job.awaitStep()
+	time.Sleep(time.Second) // A change that is closer to the kill may have come after it.
+	network.isCut.Store(true)
+	job.goOn()
+	s.awaitExiting(job.awaitStep())
+	time.Sleep(time.Second)
+	network.heal()
+	s.check(job.Wait())
+	s.wantContent(s.there+"/file", []byte("two"))
+}
