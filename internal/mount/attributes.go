@@ -86,13 +86,17 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
 	change := changeOf(in)
+	var attr nfsclient.Attr
+	var err error
 	if fh, isOpen := in.GetFh(); isOpen && change.Size != nil {
 		// ftruncate has the rights of the open file, and is made under its locks.
 		f := fs.files.get(fh)
 		r.cred = f.cred
 		r.file = f.lockable
+		attr, err = r.truncate(f, change)
+	} else {
+		attr, err = r.setAttr(r.node, change, nil)
 	}
-	attr, err := r.setAttr(r.node, change)
 	if err == nil && attr.Type == nfsclient.Regular {
 		r.node.awaitRaise()
 		r.node.editKernelView(func(k *kernelView) { // This is the one reply that the kernel never ignores.
@@ -106,12 +110,12 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 }
 
 // setAttr flushes first, or an earlier write could undo a truncation or move a time.
-func (r *request) setAttr(n *node, change nfsclient.SetAttr) (nfsclient.Attr, error) {
+func (r *request) setAttr(n *node, change nfsclient.SetAttr, ifCtime *nfsclient.Time) (nfsclient.Attr, error) {
 	if err := n.flush(r.ctx); err != nil {
 		return nfsclient.Attr{}, err
 	}
 	askedAt := time.Now()
-	changed, err := r.client(n.affinity).SetAttr(r.ctx, n.handle, change, nil)
+	changed, err := r.client(n.affinity).SetAttr(r.ctx, n.handle, change, ifCtime)
 	n.dropReadAhead()
 	n.observe(changed.After, askedAt)
 	return changed.After, err

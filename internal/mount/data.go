@@ -97,6 +97,7 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		err = fs.write(r.ctx, f, f.writers.originOf(in.Pid), in, data)
 	}
 	if err != nil {
+		f.sizeAtFailure.Store(new(f.node.inKernel().minSize))
 		return 0, fs.status(err)
 	}
 	return uint32(len(data)), fuse.OK

@@ -33,6 +33,8 @@ type openFile struct {
 	opened writebehind.Mark
 
 	isReleased atomic.Bool
+	// sizeAtFailure is the least that the kernel's size was when a write last failed, or nil. See truncate.go.
+	sizeAtFailure atomic.Pointer[uint64]
 
 	lockable *locks.File
 	// leasedCred is cred with the lease of the last write that was made under a lock.
@@ -107,7 +109,7 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 	if f.readable && f.writable {
 		f.mapper = n.mappers.add(r.caller.Pid)
 	}
-	out.OpenFlags = fs.pageFlags(f)
+	out.OpenFlags = fs.pageFlags(f, flags)
 	f.isDirect = out.OpenFlags&fuse.FOPEN_DIRECT_IO != 0
 	out.Fh = fs.files.add(f)
 	return nil
@@ -115,11 +117,16 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 
 // pageFlags says how the kernel is to use its pages for a file that is being opened.
 // Going round them is faster, and leaves only one cache to keep current.
-func (fs *fileSystem) pageFlags(f *openFile) uint32 {
+func (fs *fileSystem) pageFlags(f *openFile, flags uint32) uint32 {
 	if fs.cache > 0 && !f.writable {
 		if f.node.pagesAreCurrent() {
 			return fuse.FOPEN_KEEP_CACHE
 		}
+		return 0
+	}
+	// O_DIRECT goes round them by itself, and the kernel then asks for the size before each read.
+	// Otherwise it would end an asynchronous read at the size that it last heard of.
+	if flags&syscall.O_DIRECT != 0 && !f.writable {
 		return 0
 	}
 	// The pages would cut an append in two where it crosses from one to the next, and another machine's
@@ -180,7 +187,7 @@ func (r *request) openExisting(name string, flags uint32, out *fuse.CreateOut) e
 		return err
 	}
 	if flags&syscall.O_TRUNC != 0 {
-		if file.Attr, err = r.setAttr(n, nfsclient.SetAttr{Size: new(uint64(0))}); err != nil {
+		if file.Attr, err = r.setAttr(n, nfsclient.SetAttr{Size: new(uint64(0))}, nil); err != nil {
 			return err
 		}
 	}

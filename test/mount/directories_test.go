@@ -33,7 +33,11 @@ func (s scene) mkdirs(top string, dirs ...string) {
 func TestAnOpenDirectoryThatAnotherMachineHasMovedCanBeMovedOn(t *testing.T) {
 	s, _ := newDistantScene(t)
 	s.withAndWithoutCache(func(s scene) {
-		s.mkdirs(s.here, "/todo", "/running", "/done", "/todo/job", "/todo/job/logs")
+		s.mkdirs(s.here, "/todo", "/running", "/done", "/todo/first", "/todo/job", "/todo/job/logs")
+		s.open(s.here+"/todo/first", os.O_RDONLY)
+		s.check(unix.Rename(s.there+"/todo/first", s.there+"/running/first"))
+		s.check(unix.Rename(s.here+"/running/first", s.here+"/done/first"))
+
 		s.write(s.here+"/todo/job/result.tmp", []byte("1"))
 		job := s.open(s.here+"/todo/job", os.O_RDONLY)
 		s.open(s.here+"/todo/job/logs", os.O_RDONLY)

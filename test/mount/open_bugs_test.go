@@ -7,11 +7,9 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
-	"shoal/internal/mount/mounttest"
 	"shoal/test/openbug"
 )
 
@@ -52,23 +50,7 @@ func TestAnAsynchronousWriteWithRWFAppendOverwritesNothing(t *testing.T) {
 	s, _ := newDistantScene(t)
 	file := s.open(s.here+"/file", os.O_WRONLY|os.O_CREATE)
 	s.write(s.there+"/file", []byte("there"))
-
-	const commandWrite = 1
-	data := []byte("here")
-	request := &struct { // struct iocb
-		_               uint64
-		_, flags        uint32
-		command, _      uint16
-		descriptor      uint32
-		data            *byte
-		length, _, _, _ uint64
-	}{flags: unix.RWF_APPEND, command: commandWrite, descriptor: uint32(file.Fd()), data: &data[0], length: uint64(len(data))}
-	var queue uintptr
-	unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&queue)), 0)
-	if _, _, err := unix.Syscall(unix.SYS_IO_SUBMIT, queue, 1, uintptr(unsafe.Pointer(&request))); err != 0 {
-		t.Fatal(err)
-	}
-	unix.Syscall(unix.SYS_IO_DESTROY, queue, 0, 0) // which waits for the write
+	s.asynchronously(aioWrite, file, []byte("here"), 0, unix.RWF_APPEND)
 	s.check(file.Close())
 	if got := string(must(os.ReadFile(s.there + "/file"))); got != "therehere" {
 		t.Errorf("the file holds %q", got)
@@ -115,12 +97,16 @@ for version in b"one", b"two":
 func TestAMountThatMayNotTraceCanMoveAMovedDirectoryOn(t *testing.T) {
 	openbug.OnRequest(t, "KEEL7", `stale file handle`)
 	s, _ := newDistantScene(t)
-	untracing := t.TempDir() + "/shoal"
-	s.check(os.WriteFile(untracing, []byte("#!/bin/sh\nexec setpriv --bounding-set -sys_ptrace "+s.binary+` "$@"`), 0o755))
-	s.here = mounttest.Start(t, untracing, s.source()).Dir
+	s.here = s.mountUntracing()
 	for _, dir := range []string{"/todo", "/running", "/done", "/todo/job"} {
 		s.check(unix.Mkdir(s.here+dir, 0o755))
 	}
 	s.check(unix.Rename(s.there+"/todo/job", s.there+"/running/job"))
 	s.check(unix.Rename(s.here+"/running/job", s.here+"/done/job")) // os.Rename might stat it first.
+}
+
+func TestAnAsynchronousDirectReadOfAWritableFileSeesItsGrowth(t *testing.T) {
+	openbug.OnRequest(t, "GUEST2", `a read of what was just saved gives 0`)
+	s, _ := newDistantScene(t)
+	s.followAsynchronously(os.O_RDWR)
 }

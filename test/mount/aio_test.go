@@ -1,0 +1,104 @@
+package mount
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"os/exec"
+	"runtime"
+	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"shoal/internal/mount/mounttest"
+)
+
+const aioRead, aioWrite = 0, 1
+
+// asynchronously makes a transfer as libaio does, and returns its count, or its errno negated.
+func (s scene) asynchronously(command uint16, file *os.File, data []byte, offset uint64, flags uint32) int64 {
+	s.Helper()
+	var pins runtime.Pinner
+	defer pins.Unpin()
+	request := &struct { // struct iocb
+		_                    uint64
+		_, flags             uint32
+		command, _           uint16
+		descriptor           uint32
+		data                 *byte
+		length, offset, _, _ uint64
+	}{flags: flags, command: command, descriptor: uint32(file.Fd()), data: &data[0], length: uint64(len(data)), offset: offset}
+	pins.Pin(request)
+	var queue uintptr
+	if _, _, err := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&queue)), 0); err != 0 {
+		s.Skipf("this kernel offers no AIO: %v", err)
+	}
+	defer unix.Syscall(unix.SYS_IO_DESTROY, queue, 0, 0)
+	if _, _, err := unix.Syscall(unix.SYS_IO_SUBMIT, queue, 1, uintptr(unsafe.Pointer(&request))); err != 0 {
+		s.Fatal(err)
+	}
+	var event struct{ _, _, result, _ int64 } // struct io_event
+	for {
+		if _, _, err := unix.Syscall6(unix.SYS_IO_GETEVENTS, queue, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0); err != unix.EINTR {
+			return event.result
+		}
+	}
+}
+
+// mountUntracing makes a mount that cannot see in which system call this process is.
+func (s scene) mountUntracing() string {
+	s.requireProgram("setpriv")
+	wrapper := s.TempDir() + "/shoal"
+	// A program that is being written by this process may be busy, since its forks share the descriptor.
+	script := "#!/bin/sh\nexec setpriv --bounding-set -sys_ptrace " + s.binary + ` "$@"`
+	s.check(exec.Command("sh", "-c", `echo "$1" >"$0" && chmod +x "$0"`, wrapper, script).Run())
+	return mounttest.Start(s, wrapper, s.source()).Dir
+}
+
+// The kernel follows the failure with a truncation to the size that it knows.
+func TestAFailedAsynchronousWriteCutsNothingOff(t *testing.T) {
+	s, _ := newDistantScene(t)
+	untracing := s.mountUntracing()
+	unreadable := must(unix.Mmap(-1, 0, 4096, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS))
+	defer unix.Munmap(unreadable)
+	for _, here := range []string{s.here, untracing} {
+		for offset, data := range map[uint64][]byte{1 << 60: []byte("too far"), 0: unreadable} {
+			file := s.open(here+"/file", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+			s.write(s.there+"/file", []byte("saved"))
+			if result := s.asynchronously(aioWrite, file, data, offset, 0); result >= 0 {
+				t.Fatalf("the write gives %d", result)
+			}
+			s.wantContent(s.there+"/file", []byte("saved"))
+			s.check(file.Close())
+		}
+
+		// A program may ask for just the same. Where it cannot be seen to, it may have to ask twice.
+		file := s.open(here+"/file", os.O_WRONLY|os.O_TRUNC)
+		s.write(s.there+"/file", []byte("saved"))
+		err := file.Truncate(0)
+		if err != nil && here == untracing {
+			err = file.Truncate(0)
+		}
+		s.check(errors.Join(err, file.Close()))
+		s.wantContent(s.there+"/file", nil)
+	}
+}
+
+func TestAnAsynchronousDirectReadSeesTheGrowthOfItsFile(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.followAsynchronously(os.O_RDONLY)
+}
+
+func (s scene) followAsynchronously(access int) {
+	const block = 4096
+	writer := s.open(s.there+"/file", os.O_WRONLY|os.O_CREATE|os.O_SYNC)
+	reader := s.open(s.here+"/file", access|unix.O_DIRECT)
+	for i := range uint64(10) {
+		saved, got := randomBytes(block), make([]byte, block)
+		must(writer.Write(saved))
+		if result := s.asynchronously(aioRead, reader, got, i*block, 0); !bytes.Equal(got, saved) {
+			s.Fatalf("a read of what was just saved gives %d", result)
+		}
+	}
+}
