@@ -9,7 +9,7 @@ half a second after its date, and so does the `close` of a program that is kille
 
 A stamp for the mode alone would have mended `chmod`, but not a write of bytes that another machine keeps writing.
 
-**Tests.** `test/mount`: `AMountBehindASlowLinkGetsItsTurn`, with a write and a `chmod`. `internal/mount/pool`: `APostdatedChangeIsWaitedForThatMuchLonger`.
+**Tests.** `test/mount`: `AMountBehindASlowLinkGetsItsTurn`, with a write and a `chmod`, and `TimedChmodBehindASlowLink`. `internal/mount/pool`: `APostdatedChangeIsWaitedForThatMuchLonger`.
 
 **Cost.** Such a change takes two round trips. If its front-end then fails, it waits up to 10 s longer. If the mount's own process is killed while a postdated copy is on its way, nobody keeps the promise,
 and the copy can land on a change that was made during that journey. No front-end could tell it from the copy of a mount that lives.

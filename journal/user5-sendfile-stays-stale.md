@@ -11,7 +11,7 @@ Nothing but asking can help, since the kernel answers a `sendfile` at the end of
 
 A file that has lost its last name, and has its old size and mtime, [keeps its pages](fuse7-pages-of-a-removed-file.md). Towards a front-end of an earlier build, the mount checks 64 files a second as before.
 
-**Tests.** `test/mount`: `SendfileSeesWhatWasAckedElsewhere`, `SendfileIsSoonCurrentAmongManyOpenFiles` and `SendfileFollowsAFileThatThisMountKeepsWriting`. `internal/nfs`: `TheAttributesOfManyFilesComeInOneCall`.
+**Tests.** `test/mount`: `SendfileSeesWhatWasAckedElsewhere`, `SendfileIsSoonCurrentAmongManyOpenFiles`, `TimedSendfileAmongManyOpenFiles` and `SendfileFollowsAFileThatThisMountKeepsWriting`. `internal/nfs`: `TheAttributesOfManyFilesComeInOneCall`.
 
 **Cost.** The cluster reads the inode of every open file of every mount once a second, with no bound but that each mount has one such call at a time. 4,000 mounts with 1,000 open files each would ask for 4 million a second, in 16,000 calls,
 so mount a corpus with `cache`, which checks nothing. A file that is open for reading and is being written is flushed every second, and its mapping is read again. Not measured at scale.

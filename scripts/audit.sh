@@ -28,6 +28,7 @@
 #   rejoin     front-ends are evicted again and again
 #   ends       a front-end stops just after an ack, and a mount is killed
 #   ordinary   no fault: removed trees, appends, and what one protocol shows of the other
+#   timed      how soon a mount shows a change, and gets its turn behind a slow link
 #   space      a full cluster and a full host
 #   cycle      the training cycle, races, and a rolling upgrade
 #
@@ -39,7 +40,7 @@ set -uo pipefail
 cd "$(dirname "$0")/.."
 seed=$1
 parts=("${@:2}")
-((${#parts[@]})) || parts=(control unstable restarts projects locks storms outages wide drives rot crashes operator hardware stale late repair dead slow resent rejoin ends ordinary space cycle)
+((${#parts[@]})) || parts=(control unstable restarts projects locks storms outages wide drives rot crashes operator hardware stale late repair dead slow resent rejoin ends ordinary timed space cycle)
 
 # A test that cannot mount is skipped, which must not pass for an audit.
 ((EUID == 0)) && [[ -c /dev/fuse ]] || { echo "audit.sh needs root and /dev/fuse" >&2; exit 2; }
@@ -76,6 +77,7 @@ part_resent() { faults audit -audit -run ^TestResent; }
 part_rejoin() { faults audit -audit -run ^TestEvicted; }
 part_ends() { faults audit -audit -run '^TestStopping|^TestAKilledMount'; }
 part_ordinary() { faults audit -audit -run ^TestOrdinary; }
+part_timed() { go test ./test/mount -count 1 -v -timed -run ^TestTimed || verdict=FAILED; }
 part_space() { faults space -faults.rounds 2 -timeout 40m; }
 part_cycle() { for package in cycle races directories upgrade; do faults $package; done; }
 

@@ -81,7 +81,7 @@ func TestAnOpenOutlivesManyRenamesInARow(t *testing.T) {
 	s, _ := newDistantScene(t)
 	s.write(s.there+"/file", nil)
 	s.check(os.Mkdir(s.there+"/drafts", 0o755))
-	const drafts = 200
+	const drafts = 1000
 	for i := range drafts {
 		s.write(fmt.Sprint(s.there, "/drafts/", i), nil)
 	}
