@@ -13,6 +13,8 @@ One case of `TestABadBlockInTheDrivesOwnRecordsCostsNoContents` wanted an openin
 
 ## A sector that never reads again
 
+*[RIM1's second fix](rim1-lost-record-undone.md#the-second-fix) has since put parity, and an operator's word, in the place of the wait of 20 s.*
+
 With that fix the drive never opened, so one sector counted as a whole drive.
 
 **Fix.** A clean stop now takes a checkpoint, so the next opening needs no record. After a crash, the enclosure waits 20 s for the sector. The replay then goes on at the next record that it can read.

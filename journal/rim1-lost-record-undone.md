@@ -13,7 +13,19 @@ That is evidence, not proof: a power cut may have come in the middle of a write-
 
 **Cost.** Each opening reads the log twice, the second time from the page cache; not measured.
 
-**Still open.** If Fast has no later record, the earlier ones are applied, and may undo the lost one. Bytes that differ from theirs may be older or newer, and nothing on the drive says which.
-After a power cut, the lost record may be nowhere else on the drive. `TestALostLastRecordThatFastHasAlreadyIsNotUndone` is marked as expected to fail.
-Records that also named the places which the one before had written would settle the first case. That changes the format, and has not been tried.
-Waiting without end, as before, would put the whole drive out of reach for one sector.
+## The second fix
+
+**What was left.** If Fast had no later record, the earlier ones were applied, and could undo the lost one. After a power cut the lost record might be nowhere else on the drive. And it was given up after 20 s, even if its sector read again later.
+Nothing on the drive could say which bytes were right, so no better guess would do. The record itself had to survive.
+
+**Fix.**
+- A block of parity follows each record, in the same write (`enclosure/parity.go`). So any one bad block costs nothing, and the drive opens at once, with its epoch.
+- A bad block just beyond the log's end is known for that, since no parity follows it.
+- A record with two bad blocks is waited for without end, as on 4766841. The cluster meanwhile rebuilds the drive elsewhere. Only an operator gives such a record up, by making a file `shoal.skip-unreadable`. The first fix then applies.
+
+A parity block is also a valid record with no patches, so an earlier build can replay the log. That was tried in both directions with 7fcd523, 4766841 and 1d64709.
+
+**Tests.** `internal/enclosure`: `TestABlockOfTheLogThatStaysBadCostsNothing`, `TestALostLastRecordThatFastHasAlreadyIsNotUndone`, `TestARecordWithTwoBadBlocksIsWaitedFor` and `TestARecordThatAnOperatorGivesUpCostsNoOther`.
+
+**Cost.** Each commit writes 4 KiB more, which doubles a small one, and so its share of checkpoints and of the log's wear. On a busy machine, the time of a commit did not change by more than the noise.
+A drive with two bad blocks in one record, or at the log's end and within 2 MiB of it, counts as a lost drive until an operator acts. So does one with a single bad block in a log that an earlier build wrote.

@@ -26,8 +26,6 @@ type bay struct {
 	drive atomic.Pointer[drive] // nil while there is none
 	// hasFailed says that the disk has failed, or the files were changed under a drive, since one was last opened.
 	hasFailed bool
-	// logUnreadableSince is when the openings began to fail at a bad block in the log, or zero.
-	logUnreadableSince time.Time
 	// failure is why the drive was last lost, or could not be opened.
 	failure atomic.Pointer[error]
 }
@@ -51,15 +49,8 @@ func (b *bay) start() error {
 	if last := b.failure.Load(); last != nil && errors.As(*last, &worn) && worn.persistsIn(b.dir) {
 		return worn
 	}
-	isWaiting := !b.logUnreadableSince.IsZero()
-	known := past{hasFailed: b.hasFailed, hasWaitedForLog: isWaiting && time.Since(b.logUnreadableSince) >= b.timing.unreadableLog}
-	s, err := openStore(b.dir, b.size, known, b.log)
+	s, err := openStore(b.dir, b.size, b.hasFailed, b.log)
 	b.hasFailed = err != nil
-	if !errors.Is(err, errUnreadableRecord) {
-		b.logUnreadableSince = time.Time{}
-	} else if !isWaiting {
-		b.logUnreadableSince = time.Now()
-	}
 	if err == nil {
 		b.drive.Store(startDrive(s, b.timing))
 	}

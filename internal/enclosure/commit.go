@@ -93,19 +93,19 @@ func (d *drive) commitLoop() error {
 }
 
 // nextGroup returns how many pending entries fit in a record, and a bound on
-// that record's size.
+// that record's footprint.
 func (d *drive) nextGroup() (n int, size int64) {
-	size = recordHeaderSize
+	length := recordHeaderSize
 	for ; n < len(d.pending); n++ {
 		if e := &d.pending[n]; e.writes() {
-			more := int64(e.request.DataLength() + len(e.request.Patches)*maxPatchOverhead)
-			if size+more > maxRecordSize {
+			more := e.request.DataLength() + len(e.request.Patches)*maxPatchOverhead
+			if footprint(length+more) > maxRecordSize {
 				break
 			}
-			size += more
+			length += more
 		}
 	}
-	return n, padded(size)
+	return n, footprint(length)
 }
 
 // commit takes group, which others only ever append to, through steps 2 to 4.
@@ -197,7 +197,7 @@ func (d *drive) appendRecord(group []entry, size int64, position, epoch uint64) 
 		return 0, err
 	}
 	// Syncing a file that has been removed succeeds, but keeps nothing.
-	return padded(int64(len(record))), d.fast.verify()
+	return footprint(len(record)), d.fast.verify()
 }
 
 func (d *drive) applyGroup(group []entry) error {

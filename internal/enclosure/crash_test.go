@@ -272,9 +272,9 @@ func TestRecordsBeyondDamageAreNeverReplayed(t *testing.T) {
 	disk.kill()
 	r.stop()
 	log := disk.names[logName]
-	second := clone(log.cache[dataStart/blockSize+1])
+	second := clone(log.cache[dataStart/blockSize+2])
 	second[recordHeaderSize] ^= 1
-	log.cache[dataStart/blockSize+1] = second
+	log.cache[dataStart/blockSize+2] = second
 
 	r = onFakes(t, calm, disk)
 	r.expectBytes(fabric.Fast, 0, []byte("one"))

@@ -16,13 +16,11 @@ type timing struct {
 	stalled   time.Duration // without progress, before a full backlog refuses
 	hung      time.Duration // in one I/O, before the drive is lost
 	punchRest time.Duration // between two turns at a wipe
-	// unreadableLog is how long a record of the log is waited for, before the drive opens without it.
-	unreadableLog time.Duration
 }
 
 var defaultTiming = timing{
 	patrol: 100 * time.Millisecond, quiet: 400 * time.Millisecond,
-	stalled: 3 * time.Second, hung: 20 * time.Second, punchRest: punchTurn, unreadableLog: 20 * time.Second,
+	stalled: 3 * time.Second, hung: 20 * time.Second, punchRest: punchTurn,
 }
 
 var errHung = errors.New("the disk has stopped answering")

@@ -29,6 +29,8 @@ const (
 	bulkName    = "shoal.bulk"
 	ballastName = "shoal.ballast"
 	aliasName   = "shoal.opening" // a second name of each, for a moment
+	// An operator makes a file of this name to have the drive open without the records that it cannot read.
+	consentName = "shoal.skip-unreadable"
 
 	sectorSize = 512
 	blockSize  = 4096
@@ -90,6 +92,8 @@ type superblock struct {
 	checkpoint  uint64 // drawn at random; Fast's label must name it
 	// Earlier builds write zeros here. They then find the moved blocks bad, as they are.
 	spares spareTable
+	// parity is 1 if this incarnation's records have it. Earlier builds write 0.
+	parity uint64
 }
 
 func (s *superblock) words() []*uint64 {
@@ -97,7 +101,7 @@ func (s *superblock) words() []*uint64 {
 	for i := range s.spares {
 		words = append(words, &s.spares[i])
 	}
-	return words
+	return append(words, &s.parity)
 }
 
 func superblockOffset(which int) int64 { return int64(1+which) * blockSize }

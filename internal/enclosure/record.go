@@ -16,6 +16,7 @@ import (
 //	16  position (8)                         epoch (8)
 //	32  for each patch: offset, 2*length (+1 for zeros) as varints, then its data
 //	    padding to a whole block, so that no write touches an earlier record
+//	    a block of parity: see parity.go
 //
 // Positions count bytes, and never wrap. A record counts
 // only if it has the superblock's incarnation and the position at which replay
@@ -23,7 +24,7 @@ import (
 // torn or damaged record can never be replayed later.
 const (
 	recordHeaderSize = 32
-	maxRecordSize    = 2 << 20 // holds the largest request
+	maxRecordSize    = 2 << 20 // holds the largest request, and its parity
 	maxPatchOverhead = 2 * binary.MaxVarintLen64
 
 	minRingSize = 2 * maxRecordSize
@@ -83,6 +84,7 @@ func decodePatches(body []byte, size uint64) (patches []fabric.Patch, err error)
 type ring struct {
 	area
 	incarnation uint64
+	hasParity   bool // for load; an earlier build may have written the log
 
 	// The kernel reports a lost write to only one caller of fsync, so commits
 	// and checkpoints take turns, and a failure is remembered for the other.
@@ -109,21 +111,61 @@ func (r *ring) transfer(p []byte, position uint64, do func([]byte, int64) error)
 }
 
 // commit completes record, which starts with room for its header and has room
-// for its padding, and makes it durable at position.
+// for its whole footprint, and makes it durable at position.
 func (r *ring) commit(record []byte, position, epoch uint64) error {
-	le.PutUint32(record[4:], uint32(len(record)))
-	le.PutUint64(record[8:], r.incarnation)
-	le.PutUint64(record[16:], position)
-	le.PutUint64(record[24:], epoch)
-	le.PutUint32(record, checksum(record[4:]))
-	blocks := record[:padded(int64(len(record)))]
-	clear(blocks[len(record):])
+	blocks := record[:footprint(len(record))]
+	record = makeRoomForSpill(record)
+	r.putHeader(record, position, epoch)
+	parityAt := len(blocks) - blockSize
+	clear(blocks[len(record):parityAt])
+	r.putHeader(blocks[parityAt:][:recordHeaderSize], position+uint64(parityAt), epoch)
+	addParity(blocks[:parityAt], blocks[parityAt:])
+
 	r.syncing.Lock()
 	defer r.syncing.Unlock()
 	if err := r.transfer(blocks, position, r.writeDirect); err != nil {
 		return err
 	}
 	return r.sync()
+}
+
+func (r *ring) putHeader(record []byte, position, epoch uint64) {
+	le.PutUint32(record[4:], uint32(len(record)))
+	le.PutUint64(record[8:], r.incarnation)
+	le.PutUint64(record[16:], position)
+	le.PutUint64(record[24:], epoch)
+	le.PutUint32(record, checksum(record[4:]))
+}
+
+func lengthOf(record []byte) uint32 { return le.Uint32(record[4:]) }
+func epochOf(record []byte) uint64  { return le.Uint64(record[24:]) }
+
+// hasHeader reports whether a block begins the record that belongs at position.
+func (r *ring) hasHeader(block []byte, position uint64) bool {
+	if length := lengthOf(block); length < recordHeaderSize || length > maxRecordSize {
+		return false
+	}
+	return le.Uint64(block[8:]) == r.incarnation && le.Uint64(block[16:]) == position
+}
+
+// recordIn returns the record at the start of scratch, or nil unless it is whole and belongs at position.
+func (r *ring) recordIn(scratch []byte, position uint64) []byte {
+	if !r.hasHeader(scratch, position) {
+		return nil
+	}
+	record := scratch[:lengthOf(scratch)]
+	if le.Uint32(record) != checksum(record[4:]) {
+		return nil
+	}
+	return record
+}
+
+// next returns the position that follows a record.
+func (r *ring) next(position uint64, record []byte) uint64 {
+	if r.hasParity {
+		return position + uint64(footprint(len(record)))
+	}
+	return position + uint64(padded(int64(len(record))))
 }
 
 var errUnreadableRecord = errors.New("the log cannot be replayed")
@@ -139,23 +181,16 @@ func (r *ring) readIntact(p []byte, offset int64) error {
 }
 
 // load returns the record at position, in scratch, or nil if the log ends there.
-func (r *ring) load(position uint64, scratch []byte) (record []byte, epoch uint64, err error) {
-	if err := r.transfer(scratch[:blockSize], position, r.readIntact); err != nil {
-		return nil, 0, err
+func (r *ring) load(position uint64, scratch []byte) ([]byte, error) {
+	err := r.transfer(scratch[:blockSize], position, r.readIntact)
+	if err == nil && r.hasHeader(scratch, position) && lengthOf(scratch) > blockSize {
+		err = r.transfer(scratch[blockSize:lengthOf(scratch)], position+blockSize, r.readIntact)
 	}
-	length := le.Uint32(scratch[4:])
-	if length < recordHeaderSize || length > maxRecordSize ||
-		le.Uint64(scratch[8:]) != r.incarnation || le.Uint64(scratch[16:]) != position {
-		return nil, 0, nil
+	if errors.Is(err, errUnreadableRecord) && r.hasParity {
+		return r.reconstruct(position, scratch)
 	}
-	record = scratch[:length]
-	if length > blockSize {
-		if err := r.transfer(record[blockSize:], position+blockSize, r.readIntact); err != nil {
-			return nil, 0, err
-		}
+	if err != nil {
+		return nil, err
 	}
-	if le.Uint32(record) != checksum(record[4:]) {
-		return nil, 0, nil
-	}
-	return record, le.Uint64(record[24:]), nil
+	return r.recordIn(scratch, position), nil
 }

@@ -20,7 +20,7 @@ var (
 	testKey = []byte("key")
 	// Tests that are not about patrols must not have them change the files.
 	calm  = timing{patrol: time.Hour, quiet: time.Hour, stalled: time.Hour, hung: time.Hour}
-	brisk = timing{patrol: 5 * time.Millisecond, quiet: 50 * time.Millisecond, stalled: time.Hour, hung: time.Hour, unreadableLog: time.Hour}
+	brisk = timing{patrol: 5 * time.Millisecond, quiet: 50 * time.Millisecond, stalled: time.Hour, hung: time.Hour}
 )
 
 // A rig is an enclosure with a link straight to it.

@@ -22,7 +22,7 @@ import (
 //     Otherwise one pause of shared storage would make every copy look rotten at once.
 //   - A write need not cure a bad block. So once Bulk has had one, its writes are read back for good.
 //     Fast moves such a block to a spare: see spare.go.
-//   - The log's records are the exception. An opening waits for them: see replay.
+//   - The log's records are the exception. They have parity, and if that is not enough, an opening waits: see replay.
 const (
 	// garbage is not zero, since zeros would say that a page or a mark was never written.
 	garbage = 0xff

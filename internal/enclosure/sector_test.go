@@ -2,6 +2,7 @@ package enclosure
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -10,7 +11,6 @@ import (
 
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/fabrictest"
-	"shoal/test/openbug"
 )
 
 var (
@@ -81,9 +81,6 @@ func TestABadBlockInTheDrivesOwnRecordsCostsNoContents(t *testing.T) {
 		{logName, superblockOffset(0)}, {logName, superblockOffset(1)}, {logName, dataStart},
 	} {
 		for _, when := range []string{"running", "stopped"} {
-			if place.offset == dataStart && when == "stopped" {
-				continue // It might hold a record: see TestABadBlockInTheLogNeverEndsItsReplay.
-			}
 			t.Run(fmt.Sprint(place, when), func(t *testing.T) {
 				t.Parallel()
 				disk := newFakeDisk(1)
@@ -142,7 +139,7 @@ func TestADiskThatFailsEveryReadForAMomentLosesNothing(t *testing.T) {
 }
 
 // withLoggedWrites returns a killed drive's disk, whose log begins with three records.
-// Each fills two blocks, and writes the same place: with a, with b, and then with c.
+// Each fills recordBlocks, and writes the same place: with a, with b, and then with c.
 func withLoggedWrites(t *testing.T) *fakeDisk {
 	disk := newFakeDisk(1)
 	r := onFakes(t, calm, disk)
@@ -155,7 +152,7 @@ func withLoggedWrites(t *testing.T) *fakeDisk {
 }
 
 func TestABadBlockInTheLogNeverEndsItsReplay(t *testing.T) {
-	for block := range int64(6) {
+	for block := range int64(3 * recordBlocks) {
 		t.Run(fmt.Sprint(block), func(t *testing.T) {
 			t.Parallel()
 			disk := withLoggedWrites(t)
@@ -180,36 +177,123 @@ func TestACleanStopLeavesNothingInTheLog(t *testing.T) {
 	r.expect(nil, write(fabric.Fast, at(1<<20, "once this is acked, the others have been applied")))
 	r.stop()
 	disk.cutPower()
-	for block := range int64(6) {
+	for block := range int64(3 * recordBlocks) {
 		disk.wearOut(logName, dataStart+block*blockSize)
 	}
 	onFakes(t, calm, disk).expectBytes(fabric.Fast, 0, []byte(fill('c', blockSize)))
 }
 
-func TestABlockOfTheLogThatStaysBadCostsOnlyItsRecord(t *testing.T) {
-	const letters = "abc"
-	for block := range 2*len(letters) + 1 { // Each record has two blocks, and the last block is beyond them.
-		t.Run(fmt.Sprint(block), func(t *testing.T) {
+// recordBlocks is how much of the log the write of one block takes, with its parity.
+const recordBlocks = 3
+
+func wearOutLog(disk *fakeDisk, blocks ...int64) {
+	for _, block := range blocks {
+		disk.wearOutForGood(logName, dataStart+block*blockSize)
+	}
+}
+
+func TestABlockOfTheLogThatStaysBadCostsNothing(t *testing.T) {
+	const overhead = recordHeaderSize + 3 // with a patch's offset and length
+	// In the middle two, the record leaves just enough padding for the parity, and just too little.
+	for _, length := range []int{200, blockSize - overhead - paritySpill, blockSize - overhead - paritySpill + 1, 2 * blockSize} {
+		blocks := 2 * footprint(overhead+length) / blockSize
+		for block := range blocks + 1 { // The last is beyond the two records.
+			for crashName, crash := range map[string]func(*fakeDisk){"kill": (*fakeDisk).kill, "power cut": (*fakeDisk).cutPower} {
+				t.Run(fmt.Sprint(length, "/", block, "/", crashName), func(t *testing.T) {
+					t.Parallel()
+					disk := newFakeDisk(uint64(block))
+					r := onFakes(t, calm, disk)
+					written := make([]byte, 1+length)
+					rand.NewChaCha8([32]byte{}).Read(written)
+					r.expect(nil, write(fabric.Fast, at(0, string(written[:1])+fill('a', length-1))))
+					r.expect(nil, write(fabric.Fast, at(1, string(written[1:]))))
+					crash(disk)
+					r.stop()
+					wearOutLog(disk, block)
+
+					r = onFakes(t, calm, disk)
+					r.expectBytes(fabric.Fast, 0, written)
+				})
+			}
+		}
+	}
+}
+
+func TestALogThatAnEarlierBuildWroteIsReplayed(t *testing.T) {
+	disk := newFakeDisk(1)
+	r := onFakes(t, calm, disk)
+	d := r.bays[0].drive.Load()
+	// Such a build also takes each block of parity for a record, as this one must here.
+	d.mu.Lock()
+	d.super.parity = 0
+	must(t, d.checkpoint(0, 0))
+	d.mu.Unlock()
+	var want string
+	for length := blockSize - 2*paritySpill - 8; length < blockSize-paritySpill+2; length++ {
+		next := fill(byte(length), length)
+		r.expect(nil, write(fabric.Fast, at(int64(len(want)), next)))
+		want += next
+	}
+	disk.cutPower()
+	r.stop()
+	onFakes(t, calm, disk).expectBytes(fabric.Fast, 0, []byte(want))
+}
+
+// Fast has the last record, and the earlier ones would undo it.
+func TestARecordWithTwoBadBlocksIsWaitedFor(t *testing.T) {
+	const last = 2 * recordBlocks
+	for _, bad := range [][]int64{{last, last + 1}, {last, last + 2}, {last + 1, last + 2}} {
+		t.Run(fmt.Sprint(bad), func(t *testing.T) {
 			t.Parallel()
-			disk := newFakeDisk(uint64(block))
+			disk := withLoggedWrites(t)
+			disk.cutPower()
+			wearOutLog(disk, bad...)
+			r := onFakes(t, brisk, disk)
+			time.Sleep(10 * brisk.quiet)
+			if !r.drive().Lost {
+				t.Fatal("the drive has opened without the record")
+			}
+			disk.locked(func() { clear(disk.names[logName].bad) })
+			r.awaitReopening(fabric.DriveReport{})
+			r.expectBytes(fabric.Fast, 0, []byte(fill('c', blockSize)))
+		})
+	}
+}
+
+// skipRecord makes one record of a stopped drive unreadable, and opens it with an operator's consent.
+func skipRecord(t *testing.T, disk *fakeDisk, firstBlock int64) *rig {
+	wearOutLog(disk, firstBlock, firstBlock+1)
+	dir, _ := disk.open("")
+	_, err := dir.Open(consentName, true)
+	must(t, err)
+	r := onFakes(t, calm, disk)
+	if files, _ := dir.List(); files[consentName] != "" {
+		t.Error("the consent has outlived the log that it was for")
+	}
+	return r
+}
+
+func TestARecordThatAnOperatorGivesUpCostsNoOther(t *testing.T) {
+	const letters = "abc"
+	for lost := range len(letters) + 1 { // The last is beyond the records.
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			t.Parallel()
+			disk := newFakeDisk(uint64(lost))
 			r := onFakes(t, calm, disk)
 			guard := fabric.Guard{Incarnation: r.drive().Incarnation, Epoch: 7}
-			r.expect(nil, &fabric.Op{Guard: guard, Into: make([]byte, 1)}) // which takes the log's first block
+			r.expect(nil, &fabric.Op{Guard: guard, Into: make([]byte, 1)}) // which takes the log's first two blocks
 			for i, letter := range []byte(letters) {
 				r.expect(nil, write(fabric.Fast, at(int64(i)*blockSize, fill(letter, blockSize))))
 			}
 			disk.cutPower()
 			r.stop()
-			disk.wearOutForGood(logName, dataStart+int64(1+block)*blockSize)
 
-			impatient := brisk
-			impatient.unreadableLog = brisk.quiet
-			r = onFakes(t, impatient, disk)
-			if epoch := r.awaitReopening(fabric.DriveReport{}).Epoch; epoch != 0 {
+			r = skipRecord(t, disk, int64(2+lost*recordBlocks))
+			if epoch := r.drive().Epoch; epoch != 0 {
 				t.Errorf("the drive vouches for all before epoch %d", epoch)
 			}
 			for i, letter := range []byte(letters) {
-				if i != block/2 {
+				if i != lost {
 					r.expectBytes(fabric.Fast, int64(i)*blockSize, []byte(fill(letter, blockSize)))
 				}
 			}
@@ -217,9 +301,9 @@ func TestABlockOfTheLogThatStaysBadCostsOnlyItsRecord(t *testing.T) {
 	}
 }
 
-// withoutRecord opens a killed drive once it has given up one of its records. Each fills
-// two blocks. The first two write the start of Fast, with a and then b, and the others go elsewhere.
-func withoutRecord(t *testing.T, lost, records int64) *rig {
+// withAppliedWrites returns a killed drive's disk, whose Fast has all that its log has. The first
+// two records write the start of Fast, with a and then b, and the others go elsewhere.
+func withAppliedWrites(t *testing.T, records int64) *fakeDisk {
 	disk := newFakeDisk(1)
 	r := onFakes(t, calm, disk)
 	for i := range records {
@@ -233,25 +317,18 @@ func withoutRecord(t *testing.T, lost, records int64) *rig {
 	})
 	disk.kill()
 	r.stop()
-	disk.wearOutForGood(logName, dataStart+2*lost*blockSize)
-
-	impatient := brisk
-	impatient.unreadableLog = brisk.quiet
-	r = onFakes(t, impatient, disk)
-	r.awaitReopening(fabric.DriveReport{})
-	return r
+	return disk
 }
 
 func TestALostRecordThatFastHasAlreadyIsNotUndone(t *testing.T) {
 	want := fill('b', blockSize) + fill('c', blockSize)
-	withoutRecord(t, 1, 3).expectBytes(fabric.Fast, 0, []byte(want))
+	skipRecord(t, withAppliedWrites(t, 3), recordBlocks).expectBytes(fabric.Fast, 0, []byte(want))
 }
 
 func TestALostLastRecordThatFastHasAlreadyIsNotUndone(t *testing.T) {
-	openbug.Certain(t, "RIM1", "an acked write is undone")
-	if string(withoutRecord(t, 1, 2).read(fabric.Fast, 0, blockSize)) != fill('b', blockSize) {
-		t.Error("an acked write is undone")
-	}
+	disk := withAppliedWrites(t, 2)
+	wearOutLog(disk, recordBlocks)
+	onFakes(t, calm, disk).expectBytes(fabric.Fast, 0, []byte(fill('b', blockSize)))
 }
 
 func TestABulkWriteThatDoesNotCureABadBlockIsRefused(t *testing.T) {

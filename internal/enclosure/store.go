@@ -54,29 +54,23 @@ var fileNames = []string{logName, fastName, bulkName, ballastName}
 func checkNames(dir directory) error {
 	files, err := dir.List()
 	for _, name := range slices.Sorted(maps.Keys(files)) {
-		if !slices.Contains(fileNames, name) && name != aliasName && name != "lost+found" {
+		if !slices.Contains(fileNames, name) && name != aliasName && name != consentName && name != "lost+found" {
 			return refusal(fmt.Sprintf("holds %q, which is not Shoal's: name an empty directory for each drive", name))
 		}
 	}
 	return err
 }
 
-// A past is what a bay knows of the drive that it is about to open.
-type past struct {
-	// After a failure, the page cache may hold bytes that the disk does not, and is distrusted. So are the files.
-	hasFailed bool
-	// hasWaitedForLog says that records which still cannot be read are to be given up.
-	hasWaitedForLog bool
-}
-
 // openStore recovers the drive in dir under a new incarnation. If there is no
 // trace of a drive, it formats one of the given size.
-func openStore(dir directory, size int64, known past, log *slog.Logger) (*store, error) {
+//
+// After a failure, the page cache may hold bytes that the disk does not, and is distrusted. So are the files.
+func openStore(dir directory, size int64, hasFailed bool, log *slog.Logger) (*store, error) {
 	if err := checkNames(dir); err != nil {
 		return nil, err
 	}
 	s := newStore(dir, log)
-	err := s.recover(known)
+	err := s.recover(hasFailed)
 	if errors.Is(err, errUnusable) {
 		s.close()
 		if err := checkErasable(dir, err); err != nil {
@@ -173,7 +167,7 @@ func (s *store) areaSize(a *area) int64 {
 	return int64(s.super.size)
 }
 
-func (s *store) recover(known past) error {
+func (s *store) recover(hasFailed bool) error {
 	for i, a := range s.areas() {
 		if err := s.openFile(a, fileNames[i], false); err != nil {
 			return err
@@ -184,7 +178,7 @@ func (s *store) recover(known past) error {
 		if err := a.file.Sync(); err != nil {
 			return err
 		}
-		if known.hasFailed {
+		if hasFailed {
 			if err := a.file.DropCache(); err != nil {
 				return err
 			}
@@ -201,10 +195,18 @@ func (s *store) recover(known past) error {
 	s.fast.useSpares(s.super.spares)
 	s.fast.ballast.open(s.dir, s.log.size)
 	touched := s.checkUntouched() // before the replay touches Fast
-	if known.hasFailed {
+	if hasFailed {
 		touched = errFailedWhileServing
 	}
-	if err := s.replay(known.hasWaitedForLog); err != nil {
+	files, err := s.dir.List()
+	if err != nil {
+		return err
+	}
+	_, maySkip := files[consentName]
+	if err := s.replay(maySkip); errors.Is(err, errUnreadableRecord) && !maySkip {
+		return fmt.Errorf("%w. Nothing has been given up; if it stays so, and the drive's contents are needed, "+
+			"make an empty file %s in its directory to open it without that record", err, consentName)
+	} else if err != nil {
 		return err
 	}
 	s.discontinuity = cmp.Or(s.discontinuity, touched, s.checkLabels())
@@ -239,9 +241,10 @@ const maxUnreadable = 64
 
 // replay applies the log's intact prefix to Fast.
 //
-// A bad block fails it, unless maySkip is set. It then goes on at the next record that can be
-// read. Only the places that the lost record wrote may be old afterwards. Nobody knows which
-// those are, so the drive vouches for nothing, and the cluster verifies all that it holds.
+// A record that its parity cannot restore fails it, for as long as it takes: the blocks may read
+// again, and the record's other copies may be gone. Only an operator sets maySkip. The replay then goes
+// on at the next record that can be read, and the places that the lost one wrote may be old or torn. Nobody
+// knows which those are, so the drive vouches for nothing, and the cluster verifies all that it holds.
 func (s *store) replay(maySkip bool) error {
 	// Fast may have the lost record already, and the earlier ones would lay older bytes over it.
 	// So nothing is applied until the whole log has been read. If Fast has a record from after
@@ -285,11 +288,12 @@ func (s *store) readLog(maySkip bool, visit func(loggedRecord) error) error {
 	scratch := getBuffer(maxRecordSize)
 	defer scratch.release()
 	s.log.incarnation = s.super.incarnation
+	s.log.hasParity = s.super.parity != 0
 	var unreadable int
 	var lastGap uint64
 	var searchUntil uint64 // the last position at which the record after a lost one may begin
 	for position := s.super.tail; ; {
-		record, epoch, err := s.log.load(position, scratch.bytes)
+		record, err := s.log.load(position, scratch.bytes)
 		switch {
 		case errors.Is(err, errUnreadableRecord) && maySkip && unreadable < maxUnreadable:
 			unreadable++
@@ -297,6 +301,10 @@ func (s *store) readLog(maySkip bool, visit func(loggedRecord) error) error {
 			lastGap, searchUntil = position, position+maxRecordSize
 		case err != nil:
 			return err
+		}
+		if len(record) == recordHeaderSize && searchUntil != 0 {
+			// It has no patches, and may be a block of parity, so the search goes on.
+			record, searchUntil = nil, position+2*blockSize
 		}
 		if record == nil && position < searchUntil {
 			position += blockSize
@@ -310,8 +318,8 @@ func (s *store) readLog(maySkip bool, visit func(loggedRecord) error) error {
 		if err != nil {
 			return fmt.Errorf("%w: %w", errUnusable, err)
 		}
-		position += uint64(padded(int64(len(record))))
-		if err := visit(loggedRecord{patches, epoch, position, lastGap}); err != nil {
+		position = s.log.next(position, record)
+		if err := visit(loggedRecord{patches, epochOf(record), position, lastGap}); err != nil {
 			return err
 		}
 	}
@@ -383,11 +391,16 @@ func (s *store) begin() error {
 	}
 	s.log.incarnation = randomID()
 	s.super.incarnation = s.log.incarnation
+	s.super.parity = 1
 	tail, epoch, err := s.carryWipesOver()
 	if err != nil {
 		return err
 	}
 	if err := s.checkpoint(tail, epoch); err != nil {
+		return err
+	}
+	// The operator's consent was for the log that has just ended.
+	if err := s.dir.Remove(consentName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if s.discontinuity == nil {

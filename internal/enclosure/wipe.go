@@ -86,7 +86,7 @@ func (w *wipeSet) remove(s span) {
 	w.ranges = slices.Replace(w.ranges, i, j, slices.DeleteFunc(ends, func(end span) bool { return end.lo >= end.hi })...)
 }
 
-// restatement returns a record, with room for its header and its padding, that wipes what is unpunched.
+// restatement returns a record, with room for its whole footprint, that wipes what is unpunched.
 func (f *fastArea) restatement() []byte {
 	record := allocateAligned(int(f.restatementSize()))[:recordHeaderSize]
 	return appendPatches(record, f.wipes.within(span{0, f.size}))
@@ -94,7 +94,7 @@ func (f *fastArea) restatement() []byte {
 
 // restatementSize is a bound on how much of the log that takes.
 func (f *fastArea) restatementSize() int64 {
-	return padded(int64(recordHeaderSize + len(f.wipes.ranges)*maxPatchOverhead))
+	return footprint(recordHeaderSize + len(f.wipes.ranges)*maxPatchOverhead)
 }
 
 // makeWay zeroes what is unpunched of the chunks that s touches. It writes the zeros, since
@@ -185,7 +185,7 @@ func (d *drive) restate() {
 	record, position, epoch := d.fast.restatement(), d.head, d.epoch.Load()
 	if d.unlocked(func() error { return d.log.commit(record, position, epoch) }) == nil {
 		d.settled = position
-		d.advance(padded(int64(len(record))))
+		d.advance(footprint(len(record)))
 	}
 }
 
@@ -206,6 +206,6 @@ func (s *store) carryWipesOver() (tail, epoch uint64, _ error) {
 		return 0, s.start.epoch, nil
 	}
 	record := s.fast.restatement()
-	s.start.head = end + uint64(padded(int64(len(record))))
+	s.start.head = end + uint64(footprint(len(record)))
 	return end, s.start.settledEpoch, s.log.commit(record, end, s.start.epoch)
 }
