@@ -8,4 +8,4 @@
 
 **Test.** `test/restart`: `APageIsNotWrittenOffWhileALostDriveMayComeBack`, for the drain. The other form was tried only with the tester's script, on real processes.
 
-**Cost.** CORE10 is open again in those cases.
+**Cost.** In those cases the rebuild waits for `shoal upgrade`, or for [`shoal declare-lost`](core10-lost-page-stops-a-rebuild.md#the-second-fix).

@@ -9,4 +9,4 @@ So a page that is unreadable on all three drives is still reported at each sweep
 
 **Test.** `test/restart`: `ALostPageHasItsDrivesVerifiedOnlyOnce`.
 
-**Cost.** Status is healthy once the page has been written off. Only `shoal fsck`, the sweep's log and the errors of its readers tell of the loss.
+**Cost.** Status was healthy once the page had been written off, until [the map came to list it](core10-lost-page-stops-a-rebuild.md#the-second-fix).

@@ -16,7 +16,8 @@ func newDeclareLostCommand() *cobra.Command {
 		Short: "Stop waiting for hardware that will not come back",
 		Long: `Metadata that has no trusted copy in reach, as after a power cut, waits for each
 of its silent drives, because one of them may hold the latest writes. A time-out
-cannot prove that a drive is gone; with this command you say so.`,
+cannot prove that a drive is gone; with this command you say so. A page whose
+other copies are damaged likewise waits for a lost drive, and is then written off.`,
 		Example: "  shoal declare-lost enc2",
 		Args:    wantArgs(1, math.MaxInt),
 		RunE: func(cmd *cobra.Command, names []string) error {
@@ -31,7 +32,7 @@ cannot prove that a drive is gone; with this command you say so.`,
 				return err
 			}
 			_, err = c.apply(cmd.Context(), s, cluster.DeclareLost(drives...),
-				"if other drives have also been put back from old copies, acked writes may be lost")
+				"if other drives have also rotted or been put back from old copies, acked writes may be lost")
 			return err
 		},
 	}

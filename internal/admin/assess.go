@@ -70,6 +70,7 @@ func assess(e evidence) Status {
 	a.Epoch, a.Traffic = e.Map.Epoch, clusterTraffic(e.Peers)
 	a.judgeService()
 	protected := a.judgeRedundancy()
+	a.judgePages()
 	a.judgeHardware(protected)
 	a.judgeFrontends()
 	a.judgeDelays()
@@ -135,7 +136,7 @@ func (a *assessment) anySilent() bool {
 // mayReturn reports whether a drive is out of reach, but not written off. An
 // enclosure keeps trying to reopen a lost drive, until a blank one takes its place.
 func (a *assessment) mayReturn(d cluster.Drive) bool {
-	return d.State == cluster.Silent || d.State == cluster.Lost && a.Inspection.Enclosures[d.Enclosure].Err == nil
+	return d.State == cluster.Silent || d.State == cluster.Lost && !d.GivenUp && a.Inspection.Enclosures[d.Enclosure].Err == nil
 }
 
 // beyondHope reports whether no drive that may return has a group's cells.
@@ -191,6 +192,27 @@ func (a *assessment) judgeService() {
 	if missing.Segments > 0 {
 		a.report(DataUnavailable, severity, "about %s of data has more than two strips missing", Size(missing.Bytes))
 	}
+}
+
+// judgePages tells of the single pages that scrubs could not read.
+func (a *assessment) judgePages() {
+	isAwaited := func(p cluster.LostPage) bool {
+		if !a.Map.Has(cluster.AbsentMembers) { // Nothing says where its other copies were.
+			return slices.ContainsFunc(a.Map.Drives, a.mayReturn)
+		}
+		return slices.ContainsFunc(a.Map.Groups[p.Group].Absent, a.Map.MayReturn)
+	}
+	isLost := func(p cluster.LostPage) bool { return p.WrittenOff || !isAwaited(p) }
+	if n := count(a.Map.LostPages, isLost); n > 0 && !a.has(MetadataLost) {
+		a.report(MetadataLost, Damaged, "at least %d pages of metadata have no sound copy left", n)
+	}
+	if n := count(a.Map.LostPages, isAwaited); n > 0 && !a.has(MetadataUnavailable) {
+		a.report(MetadataUnavailable, Unavailable, "at least %d pages of metadata are damaged, and their rebuild waits for a lost drive to come back", n)
+	}
+}
+
+func (a *assessment) has(code Code) bool {
+	return slices.ContainsFunc(a.Problems, func(p Problem) bool { return p.Code == code })
 }
 
 // judgeRedundancy reports whether everything is known to be fully protected.
@@ -443,7 +465,7 @@ func (a *assessment) conclude() {
 		a.Summary = "Some requests wait or fail. Nothing is known to be lost."
 	case a.CanLose == nil:
 		a.Summary = "It is not yet known how many more drives can be lost."
-	case *a.CanLose == 0 && slices.ContainsFunc(a.Problems, func(p Problem) bool { return p.Code == SpareRoomLow }):
+	case *a.CanLose == 0 && a.has(SpareRoomLow):
 		a.Summary = "Serving, but losing one more drive could stop writes."
 	default:
 		serving := "Serving"

@@ -62,6 +62,8 @@ type session interface {
 	Do(*cluster.Map, []cluster.Op)
 	Await(ctx context.Context, m *cluster.Map, cause error) error
 	ReportRot(*cluster.Map, cluster.DriveID)
+	NoteLost(context.Context, cluster.LostPage) error
+	NoteSound(context.Context, cluster.GroupID, uint32) error
 	Abandon(cause error)
 	Context() context.Context
 	Logger() *slog.Logger

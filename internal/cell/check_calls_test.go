@@ -364,3 +364,6 @@ func (p *puppet) Abandon(error)            {} // the call then fails
 func (p *puppet) Context() context.Context { return context.Background() }
 func (p *puppet) Logger() *slog.Logger     { return slog.New(slog.DiscardHandler) }
 func (p *puppet) Random() uint64           { return 0 }
+
+func (p *puppet) NoteLost(context.Context, cluster.LostPage) error         { return nil }
+func (p *puppet) NoteSound(context.Context, cluster.GroupID, uint32) error { return nil }

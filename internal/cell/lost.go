@@ -6,6 +6,7 @@ package cell
 //
 // A tombstone is a garbled header of a known form, so it reads as damage, also to earlier builds.
 // Damaged copies keep their bodies, and a sound one that turns up still mends the page.
+// The map lists such pages, so that status goes on telling of them once their groups are whole.
 
 import (
 	"bytes"
@@ -55,7 +56,7 @@ func (s *Store) writeOff(g group) error {
 	}
 	// The end of the rebuild would give up the absentees, and a lost drive may yet be reopened.
 	if slices.ContainsFunc(g.Absent, g.m.MayReturn) {
-		return fmt.Errorf("%w; bring back the group's lost drive, or else put a blank one in its place", g.damaged())
+		return fmt.Errorf("%w; bring back the group's lost drive, or else give it up with shoal declare-lost", g.damaged())
 	}
 	replicas, err := s.survey(g)
 	if err != nil {
@@ -96,4 +97,53 @@ func (s *Store) writeOff(g group) error {
 	default:
 		return err
 	}
+}
+
+// noteOutcome tells the map whether a scrub has found a cell to be lost.
+func (s *Store) noteOutcome(ctx context.Context, a Addr, scrubErr error) error {
+	switch {
+	case scrubErr == nil:
+		return s.session.NoteSound(ctx, a.Group(), a.index())
+	case errors.Is(scrubErr, ErrDamaged):
+		return s.session.NoteLost(ctx, cluster.LostPage{Group: a.Group(), Cell: a.index(), WrittenOff: errors.Is(scrubErr, errWrittenOff)})
+	}
+	return nil
+}
+
+// scrubLedger is Scrub for a ledger, and makes one that is lost anew.
+func (s *Store) scrubLedger(ctx context.Context, t Tract) (*Page, error) {
+	page, err := s.Scrub(ctx, t.Ledger)
+	if !errors.Is(err, ErrDamaged) {
+		return page, err
+	}
+	if _, err := s.retryIn(ctx, t.Ledger, func(g group) (*Page, error) { return nil, s.remakeLedger(g, t) }); err != nil {
+		return nil, err
+	}
+	return s.Scrub(ctx, t.Ledger)
+}
+
+// remakeLedger gives one member a new version of a lost ledger, from which any reader mends the others.
+//
+// The version says that every cell may have been written. That is true whatever the lost one said,
+// and stays true, and the bits are only a guide. So it may replace any version, however late it
+// lands, and needs no reservation. Nor may it have one: if its maker died then, the reserved
+// member would pass for a ledger that was never written, and no rebuild would copy its cells.
+func (s *Store) remakeLedger(g group, t Tract) error {
+	replicas, err := s.survey(g)
+	if err != nil {
+		return err
+	}
+	if _, trust := g.restore(replicas); trust != unfounded || untouched(replicas) {
+		return nil // Another session has done it, or a copy has come back.
+	}
+	s.session.Logger().Warn("a ledger of free metadata pages is lost, and is made anew; no file is affected", "cell", g.addr)
+	remade := new(image)
+	binary.LittleEndian.PutUint32(remade.body(), t.cells)
+	// Any member may have forgotten what it granted.
+	remade.seal(g, highestCounter(replicas)+largestStep, 0)
+	err = s.placeBid(g, g.swap(0, &replicas[0].stored, g.changes(nil, remade), nil))
+	if errors.Is(err, fabric.ErrNoSpace) {
+		return fmt.Errorf("%v: %w: %w", g.addr, ErrCramped, err)
+	}
+	return err
 }

@@ -3,7 +3,6 @@ package cell
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"slices"
 
 	"shoal/internal/cluster"
@@ -116,23 +115,20 @@ func (g group) changes(old, next *image) []fabric.Patch {
 // An old disk's slab may have been another group's then. That group's pages pass for damaged
 // copies, and where this group has written nothing they would stay for good. Their marks show them.
 func (s *Store) ScrubRecent(ctx context.Context, t Tract, epoch uint64) error {
-	before, err := s.scrubOrWriteOff(ctx, t.Ledger)
-	var written []Addr
-	switch {
-	case err == nil:
-		written = t.Written(before.Body())
-	case errors.Is(err, errWrittenOff): // Any cell may have been written.
-		written = t.Written(binary.LittleEndian.AppendUint32(nil, t.cells))
-	default:
+	before, err := s.scrubLedger(ctx, t)
+	if err != nil {
 		return err
 	}
+	written := t.Written(before.Body())
 	var cells []Addr
 	_, err = s.retryIn(ctx, t.Ledger, func(g group) (*Page, error) {
 		marks, err := s.readMarks(g, t.cells)
 		if err != nil {
 			return nil, err
 		}
-		cells = slices.DeleteFunc(slices.Clone(written), func(a Addr) bool { return !g.needsScrub(marks, uint32(a-t.Ledger), epoch) })
+		cells = slices.DeleteFunc(slices.Clone(written), func(a Addr) bool {
+			return !g.needsScrub(marks, uint32(a-t.Ledger), epoch) && !g.m.ListsAsLost(a.Group(), a.index())
+		})
 		return nil, s.eraseLeftovers(g, marks, uint32(len(written)+1))
 	})
 	if err != nil {

@@ -42,6 +42,8 @@ const (
 	// rivals cannot keep each other from finishing, however slow the drives are.
 	reservationGrace  = 5 * time.Millisecond
 	maxGraceDoublings = 9
+	// largestStep bounds the leap of a counter, of which receipts hold only 32 bits.
+	largestStep = 1 << 24
 )
 
 // isReservation relies on configurations being numbered from 1. The header must be intact.
@@ -145,7 +147,6 @@ func (s *Store) reserveEmpty(g group, replicas []replica) error {
 // or else left a reservation that is still to be seen. So the step is 256 times as
 // large for each such member, which clears a run of over a hundred dead menders.
 func aboveForgotten(replicas []replica) uint64 {
-	const largestStep = 1 << 24 // receipts hold only 32 bits of a counter
 	step := uint64(1)
 	for _, r := range replicas {
 		if r.lacksVersion() {

@@ -238,14 +238,14 @@ func (s *Store) Free(ctx context.Context, a Addr, doomed func(body []byte) bool)
 // pace before each cell, and visit, from many goroutines, with each one in use;
 // either may be nil. It carries on past damaged cells, and then returns ErrDamaged.
 func (s *Store) ScrubTract(ctx context.Context, t Tract, pace func(), visit func(Addr, *Page) error) error {
-	before, err := s.Scrub(ctx, t.Ledger)
+	before, err := s.scrubLedger(ctx, t)
 	if err != nil {
 		return err
 	}
 	return s.scrubCells(ctx, t, before, t.Written(before.Body()), s.Scrub, pace, visit)
 }
 
-// scrubCells is ScrubTract for some cells of t, whose ledger was before, or has been written off if that is nil.
+// scrubCells is ScrubTract for some cells of t, whose ledger was before.
 func (s *Store) scrubCells(ctx context.Context, t Tract, before *Page, cells []Addr,
 	scrub func(context.Context, Addr) (*Page, error), pace func(), visit func(Addr, *Page) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
@@ -262,6 +262,9 @@ func (s *Store) scrubCells(ctx context.Context, t Tract, before *Page, cells []A
 		}
 		workers.Go(func() error {
 			page, err := scrub(ctx, a)
+			if err := s.noteOutcome(ctx, a, err); err != nil {
+				return err
+			}
 			if errors.Is(err, errWrittenOff) {
 				s.session.Logger().Error("a metadata page is lost, and its group is rebuilt without it: run shoal fsck", "cell", a)
 				inUse[i] = true
@@ -276,7 +279,7 @@ func (s *Store) scrubCells(ctx context.Context, t Tract, before *Page, cells []A
 			return visit(a, page)
 		})
 	}
-	if err := workers.Wait(); err != nil || before == nil {
+	if err := workers.Wait(); err != nil {
 		return err
 	}
 	_, err := s.Update(ctx, t.Ledger, func(body []byte) (changed bool) {

@@ -56,10 +56,11 @@ func (m *Map) survives(a Absentee) bool {
 	return !drive.Gone() && drive.Media == a.Media
 }
 
-// MayReturn reports whether an absentee's drive is still in its place, even if it is lost or being drained.
+// MayReturn reports whether an absentee's drive is still in its place, even if it is lost or being drained,
+// and no operator has given it up.
 func (m *Map) MayReturn(a Absentee) bool {
 	drive := m.Drives[a.Drive]
-	return drive.State != Removed && drive.Media == a.Media
+	return drive.State != Removed && !drive.GivenUp && drive.Media == a.Media
 }
 
 // keepsOn reports whether a group has an absentee on the media that a drive has now.

@@ -215,7 +215,7 @@ func RemoveIfUnusedSince(checked *Map, drives ...DriveID) Change {
 
 // DeclareLost says that drives which do not answer will not come back, so that
 // their groups stop waiting for them. If those groups' other members are old
-// disks, acked writes are then lost.
+// disks, acked writes are then lost. So are the pages whose other copies are damaged.
 func DeclareLost(drives ...DriveID) Change {
 	return Change{drives, func(_ *Session, d *draft) error {
 		for _, id := range drives {
@@ -227,6 +227,7 @@ func DeclareLost(drives ...DriveID) Change {
 			if drive.State < Lost {
 				drive.State, drive.Since = Lost, d.seen.now
 			}
+			drive.GivenUp = drive.State == Lost
 		}
 		return nil
 	}}

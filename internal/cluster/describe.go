@@ -32,6 +32,8 @@ func Describe(from, to *Map) (lines []string) {
 			say("%s is misplaced", name)
 		case is.State != was.State:
 			say("%s is %v", name, is.State)
+		case is.GivenUp && !was.GivenUp:
+			say("%s is no longer waited for", name)
 		case is.Draining && !was.Draining:
 			say("%s is draining", name)
 		case was.Draining && !is.Draining:

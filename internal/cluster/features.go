@@ -97,8 +97,9 @@ func EnableFeatures() Change {
 					s.Name, s.Release, knownFeatures[s.KnownFeatures])
 			}
 		}
+		d.forgetForebearsGivenUp()
 		if !d.Has(AbsentMembers) && slices.ContainsFunc(d.Groups, Group.reliesOnForebears) {
-			return refuse("some metadata is being rebuilt: wait until 'shoal status' says healthy")
+			return refuse("some metadata is being rebuilt: wait until 'shoal status' says healthy, or mend what it reports")
 		}
 		d.Features = slices.Concat(d.Features, missing)
 		return nil

@@ -43,6 +43,19 @@ func (g Group) reliesOnForebears() bool {
 	return g.hasForebears() || slices.ContainsFunc(g.Members, func(x Member) bool { return x.Recalled })
 }
 
+// forgetForebearsGivenUp drops the lines whose drives an operator has given up, or replaced by blank
+// ones. A lost page keeps its group's rebuild from ending, and with it the upgrade that would end it.
+func (d *draft) forgetForebearsGivenUp() {
+	mayReturn := func(f FormerMember) bool { return d.MayReturn(Absentee{Member{Drive: f.Drive}, f.Media}) }
+	for _, g := range d.Groups {
+		for i := range g.Members {
+			if x := &g.Members[i]; !slices.ContainsFunc(x.forebears(), mayReturn) {
+				x.Succeeds, x.Via, x.SucceededAt = FormerMember{}, FormerMember{}, 0
+			}
+		}
+	}
+}
+
 func (x Member) descendsFrom(id DriveID) bool {
 	return slices.ContainsFunc(x.forebears(), func(f FormerMember) bool { return f.Drive == id })
 }

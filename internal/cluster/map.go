@@ -56,6 +56,9 @@ type Map struct {
 	Witnesses []DriveID
 	// FormerWitnesses are those of the last epoch, if this one changed them.
 	FormerWitnesses []DriveID `json:",omitzero"`
+	// LostPages are some of the cells that cannot be read. They need no Feature:
+	// if a build drops them, the next sweep lists them again.
+	LostPages []LostPage `json:",omitempty"`
 }
 
 // An Enclosure is a set of drives that can fail together.
@@ -78,7 +81,10 @@ type Drive struct {
 	Draining  bool       `json:",omitzero"` // serves, but is being emptied and takes nothing new
 	// Misplaced drives are Lost only because the devices have been mixed up. Their
 	// contents are rebuilt elsewhere, and what cannot be is waited for.
-	Misplaced   bool `json:",omitzero"`
+	Misplaced bool `json:",omitzero"`
+	// GivenUp is an operator's word that a Lost drive will not come back. It needs
+	// no Feature: if a build drops it, the cluster only waits for that drive again.
+	GivenUp     bool `json:",omitzero"`
 	Media       uint64
 	Incarnation uint64
 	// Started is the epoch that recorded Incarnation.
@@ -309,6 +315,9 @@ func (m *Map) check() error {
 		for x := range g.copies() {
 			bad = bad || unknown(x.Drive) || x.Slab >= SlabsPerDrive || x.State > Wiped
 		}
+	}
+	for _, p := range m.LostPages {
+		bad = bad || int(p.Group) >= len(m.Groups)
 	}
 	for _, s := range m.Sessions {
 		bad = bad || s.Slot >= MaxSessions

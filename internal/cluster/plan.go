@@ -128,6 +128,7 @@ func (m *Map) IsTooSmall(d Drive, r fabric.DriveReport) bool {
 func (m *Map) restart(d Drive, r fabric.DriveReport) Drive {
 	d.State = Up
 	d.Misplaced = false
+	d.GivenUp = false
 	if r.Incarnation != d.Incarnation || r.Media != d.Media {
 		d = d.restartedIn(m.Epoch+1, r)
 	}

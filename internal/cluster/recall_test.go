@@ -270,3 +270,20 @@ func TestAbsenteesAreNotEnabledOverForebears(t *testing.T) {
 		t.Errorf("after the rebuild: %v", err)
 	}
 }
+
+// With a lost page the rebuild cannot end before the upgrade, so the upgrade must not wait for it.
+func TestAnUpgradeDoesNotWaitForAForebearThatWasGivenUp(t *testing.T) {
+	h := newGroupHistory(witnessCount)
+	h.m.Features = nil
+	h.outages[0] = silent
+	h.advance(t, "drive 0 is silent")
+	if _, err := EnableFeatures().plan(nil, h.m, h.observe()); err == nil {
+		t.Fatal("the upgrade forgets a copy that may come back")
+	}
+	next, err := DeclareLost(0).Then(EnableFeatures()).plan(nil, h.m, h.observe())
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.m = next
+	h.advance(t, "it is given up")
+}

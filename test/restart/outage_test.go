@@ -16,7 +16,6 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -357,7 +356,11 @@ func TestOneLostPageDoesNotStopItsGroupsRebuild(t *testing.T) {
 					w.Errorf("the group has not been rebuilt again: %+v", g.Members)
 				}
 				cells := cell.Open(f.Session, 0)
-				if _, err := cells.Read(w.Context(), page); !errors.Is(err, cell.ErrDamaged) {
+				var want error // A ledger is made anew.
+				if lost == "a leaf" {
+					want = cell.ErrDamaged
+				}
+				if _, err := cells.Read(w.Context(), page); !errors.Is(err, want) {
 					w.Errorf("a read of the lost page gives: %v", err)
 				}
 				// The other may have been merged away and freed, but it then still has a version.
@@ -406,9 +409,16 @@ func rotTwoCopies(w *stack.World, f *stack.Frontend) (third cluster.DriveID, _ c
 	return members[2].Drive, id, pages[0]
 }
 
+func expectProblem(w *stack.World, f *stack.Frontend, verdict admin.Severity, code admin.Code) {
+	w.Helper()
+	s := statusOf(w, f)
+	if s.Verdict != verdict || !slices.ContainsFunc(s.Problems, func(p admin.Problem) bool { return p.Code == code }) {
+		w.Errorf("status should be %s, with %s, and says: %s", verdict, code, s.Text(false))
+	}
+}
+
 // The third drive is dead, and is retired without a blank one in its place.
 func TestOneLostPageDoesNotKeepADeadDriveFromBeingRetired(t *testing.T) {
-	openbug.Certain(t, "CORE10", "has not been rebuilt")
 	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
 		f := w.Start()
 		third, id, _ := rotTwoCopies(w, f)
@@ -417,11 +427,52 @@ func TestOneLostPageDoesNotKeepADeadDriveFromBeingRetired(t *testing.T) {
 		_, err := f.Session.Apply(w.Context(), cluster.Drain(third))
 		w.Must(err)
 		f.WithUpkeep()
-		time.Sleep(2 * time.Minute)
-		if g := f.Session.Map().Groups[id]; len(g.Absent) > 0 {
-			w.Errorf("one page is lost, and two minutes later its group has not been rebuilt: %+v", g)
+		time.Sleep(time.Minute)
+		if pages := f.Session.Map().LostPages; len(pages) != 1 || pages[0].WrittenOff {
+			w.Errorf("while the drive may come back, the map lists %+v", pages)
 		}
+
+		preview, err := f.Session.Preview(w.Context(), cluster.DeclareLost(third))
+		w.Must(err)
+		if len(preview.Steps) == 0 {
+			w.Error("the tool would say that there is nothing to change")
+		}
+		_, err = f.Session.Apply(w.Context(), cluster.DeclareLost(third))
+		w.Must(err)
+		time.Sleep(time.Minute)
+		if g := f.Session.Map().Groups[id]; len(g.Absent) > 0 {
+			w.Errorf("one page is lost, and a minute later its group has not been rebuilt: %+v", g)
+		}
+		_, err = f.Session.Apply(w.Context(), cluster.Remove(third))
+		w.Must(err)
 	})
+}
+
+func TestStatusTellsOfALostPageUntilItCanBeRead(t *testing.T) {
+	for _, fate := range []string{"comes back", "is replaced"} {
+		t.Run("its third drive "+fate, func(t *testing.T) {
+			stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+				f := w.Start()
+				third, _, _ := rotTwoCopies(w, f)
+				drive := w.Drive(f.Session.Map(), third)
+				drive.Lose()
+				f.WithUpkeep()
+				time.Sleep(time.Minute)
+				expectProblem(w, f, admin.Unavailable, admin.MetadataUnavailable)
+
+				if fate == "is replaced" {
+					drive.Empty()
+				}
+				drive.Recover()
+				time.Sleep(2 * time.Minute)
+				if fate == "is replaced" {
+					expectProblem(w, f, admin.Damaged, admin.MetadataLost)
+				} else {
+					w.Must(protected(w, f))
+				}
+			})
+		})
+	}
 }
 
 // rotEveryCopy loses a page of the fullest group.
@@ -451,14 +502,26 @@ func TestALostPageHasItsDrivesVerifiedOnlyOnce(t *testing.T) {
 }
 
 func TestALostLedgerIsMadeAnew(t *testing.T) {
-	openbug.Certain(t, "KEEL5", "the space cannot be measured")
 	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
 		f := w.Start()
-		rotEveryCopy(w, f, func(id cluster.GroupID, _ []cell.Addr) cell.Addr { return cell.Tracts(f.Session.Map(), id)[0].Ledger })
+		var ledger cell.Addr
+		rotEveryCopy(w, f, func(id cluster.GroupID, _ []cell.Addr) cell.Addr {
+			ledger = cell.Tracts(f.Session.Map(), id)[0].Ledger
+			return ledger
+		})
 		f.WithUpkeep()
 		time.Sleep(2 * time.Minute)
 		if _, _, err := cell.Open(f.Session, 0).Usage(w.Context()); err != nil {
 			w.Error("the space cannot be measured:", err)
 		}
+		w.Must(protected(w, f))
+
+		// Rebuilds go by the new ledger.
+		m := f.Session.Map()
+		for _, x := range m.Groups[ledger.Group()].Members {
+			w.Drive(m, x.Drive).Empty()
+			time.Sleep(time.Minute)
+		}
+		w.Must(readAll(w))
 	})
 }
