@@ -9,3 +9,8 @@
 **Test.** `internal/fabric/tcp`: `ProbesLeaveAServerThatIsSlowButAnswers`.
 
 **Cost.** Three pings a second on a link whose probes are slow. A link does not turn back once its first server is quick again, so small requests may stay unevenly spread until front-ends restart.
+
+## A false CLOCK_SKEW
+
+`shoal status` probes each enclosure once, and took the reading to be from the middle of the round trip. An answer that was over 200 ms late thus passed for a clock that was off.
+Status now counts only the difference that the round trips cannot explain. `internal/cluster`: `ASlowAnswerIsNotTakenForAClockThatIsOff`. A skew of less than half a slow round trip goes unreported.

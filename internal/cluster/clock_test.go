@@ -30,3 +30,30 @@ func TestTheTimeIsKnownOnlyFromPromptAnswersOfMostEnclosures(t *testing.T) {
 		expect("once its own clock may have strayed", errClockUnknown)
 	})
 }
+
+func TestASlowAnswerIsNotTakenForAClockThatIsOff(t *testing.T) {
+	const slow = 400 * time.Millisecond
+	for name, roundTrips := range map[string][]time.Duration{
+		"one is slow":  {slow, time.Millisecond, time.Millisecond, time.Millisecond},
+		"all are slow": {slow, slow, 2 * slow, slow},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const wrong = 3 // whose clock really is off
+			c := newClock()
+			for e, roundTrip := range roundTrips {
+				asked, reading := c.uptime(), time.Now() // All the delay is on the way back.
+				if e == wrong {
+					reading = reading.Add(-time.Second)
+				}
+				time.Sleep(roundTrip)
+				c.sample(EnclosureID(e), reading, asked, c.uptime())
+			}
+			_ = c.adjust(len(roundTrips))
+			for e := range EnclosureID(len(roundTrips)) {
+				if skew := c.skew(e); (skew.Abs() > MaxClockSkew) != (e == wrong) {
+					t.Errorf("%s: the clock of %s seems %v ahead", name, e.Name(), skew)
+				}
+			}
+		})
+	}
+}

@@ -45,7 +45,7 @@ type WitnessStatus struct {
 // An EnclosureStatus is the outcome of one probe.
 type EnclosureStatus struct {
 	Report fabric.Report
-	Skew   time.Duration // how far its clock is ahead of the cluster's
+	Skew   time.Duration // how far its clock is ahead of the cluster's, beyond what a slow answer explains
 	Err    error
 	// TwoMachines says that its servers lead to different enclosures, so that
 	// Report may be the wrong one's.
