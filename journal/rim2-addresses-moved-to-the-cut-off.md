@@ -11,3 +11,6 @@ The two other front-ends stepped down, and no address answered the clients beyon
 
 **Cost, and limits.** Up to 16 look-ups of a route for each round of ARP requests; not measured. A front-end that still hears its clients' router keeps its addresses, even if that router is cut off with it.
 Addresses follow the clients that are known: front-ends that have had none since they started still yield to one that is cut off with a client.
+
+**Still open.** That last case is. To ARP it looks just like EDGE3's, in which the front-ends that hear only a switch are the ones that are cut off, and must yield.
+`TestThoseThatHaveHadNoClientKeepTheirAddressesFromOneThatIsCutOff` shows it, and is marked as expected to fail.

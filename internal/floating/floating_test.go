@@ -17,6 +17,7 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric/sim"
 	"shoal/internal/txn"
+	"shoal/test/openbug"
 )
 
 // A segment is a simulated Ethernet, which checks the package's invariant.
@@ -44,6 +45,7 @@ type vacancy struct {
 type station struct {
 	*segment
 	machine   *sim.Host
+	host      *Host
 	stop      func()
 	unplugged bool
 	// A station hears only what is on its own switch.
@@ -84,6 +86,7 @@ func (s *segment) start(n int) (stations []*station) {
 		var running sync.WaitGroup
 		st := &station{segment: s, machine: machine, stop: func() { cancel(); running.Wait() }}
 		host := newHost(st, slog.New(slog.DiscardHandler))
+		st.host = host
 		host.noteClient(s.client)
 		host.noteClient(s.farClient)
 		running.Go(func() { host.Run(ctx, session, db) })
@@ -348,6 +351,28 @@ func TestThoseThatHearTheClientsRouterKeepTheirAddresses(t *testing.T) {
 		if moved := s.after(30*time.Second, 2, 2, 2); moved > 0 {
 			t.Errorf("%d addresses were raised", moved)
 		}
+	})
+}
+
+// The clients beyond the router have yet to come.
+func TestThoseThatHaveHadNoClientKeepTheirAddressesFromOneThatIsCutOff(t *testing.T) {
+	openbug.Certain(t, "RIM2", `the shares are \[6\]`)
+	synctest.Test(t, func(t *testing.T) {
+		s := newSegment(t, 6)
+		stations := s.start(3)
+		near := netip.MustParseAddr("10.0.0.20")
+		s.mu.Lock()
+		s.client = near
+		s.mu.Unlock()
+		first := stations[0].host
+		first.mu.Lock()
+		first.noteClient(near)
+		first.mu.Unlock()
+		s.after(2*rebalanced, 2, 2, 2)
+		s.mu.Lock()
+		stations[1].onSwitch, stations[2].onSwitch = 1, 1
+		s.mu.Unlock()
+		s.after(30*time.Second, 2, 2, 2)
 	})
 }
 
