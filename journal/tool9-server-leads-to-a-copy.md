@@ -11,7 +11,13 @@ whenever one comes up, and keeps only one if they differ (`fabric/tcp/strays.go`
 In a partition the map could thus still split, if the enclosure had three witnesses: two quorums then shared only those. Now the votes of such an enclosure count in full only if a drive of it has the incarnation
 that the map records. Otherwise the proposer must also hear from enough other witnesses to meet every rival quorum (`cluster/copies.go`). One that is reported lost counts as heard.
 
-That covers a copy of any one enclosure. Copies of two at once, each side of a partition reaching only its own, look like a power cut after which one enclosure stays down. That must be served, so it is not covered.
+**Still open.** That covers a copy of any one enclosure. With copies of two at once, and each side of a partition reaching only its own, the map still splits.
+`test/restart`: `ServersThatLeadToTwoCopiesDoNotSplitTheMap` shows that, and is marked as expected to fail.
+
+A copy has the same bytes as its original, so the copies' side sees exactly what it would if those two had restarted while a third was down. Whatever stops the one stops the other.
+That was built: every restarted witness was doubted, and no map was chosen while the doubted and the silent together made a quorum. The test above passed.
+But after a power cut from which one enclosure did not return, nothing could join, and `shoal declare-lost` hung: `SilentMemberIsKeptWhileNoneIsFull` failed, and `DeclareLostAfterAPowerCut` did not end.
+The only way out was `shoal recover`, which can itself lose data. That fault is far more likely than two clones, so the attempt was left out.
 
 **Tests.** `internal/cluster`: `AServerIsNotMovedToACopyOfItsEnclosure`. `internal/fabric/tcp`: `ALinkKeepsToOneEnclosure`.
 For the second fix, `test/restart`: `AServerThatLeadsToACopyLosesNothingInAPartition`, and `internal/cluster`: `ThreeEnclosuresComeBackFromAPowerCut`.

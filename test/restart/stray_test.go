@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -63,6 +64,36 @@ func TestAServerThatLeadsToACopyLosesNothingInAPartition(t *testing.T) {
 		}
 		if gone > 0 {
 			w.Errorf("%d of %d acked files are gone", gone, len(acked))
+		}
+	})
+}
+
+// Each of two front-ends reaches one twin of two enclosures, and one of the two others.
+func TestServersThatLeadToTwoCopiesDoNotSplitTheMap(t *testing.T) {
+	openbug.Certain(t, "TOOL9", "2 front-ends have made the same directory")
+	stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 4}, func(w *stack.World) {
+		a, b := w.Start().WithUpkeep(), w.Start().WithUpkeep()
+		const firstClone = 4
+		for e := range 2 {
+			original, clone := w.Enclosure(e), w.AddEnclosure()
+			for slot := range 3 {
+				clone.Drive(slot).RollBack(original.Drive(slot).Snapshot())
+			}
+			a.Host.Cut(e, 2)
+			b.Host.Cut(firstClone+e, 3)
+			original.Server(1).LeadTo(clone)
+		}
+		time.Sleep(time.Minute)
+		acked := 0
+		for _, f := range []*stack.Frontend{a, b} {
+			giveUp := time.AfterFunc(20*time.Second, func() { f.Session.Abandon(context.DeadlineExceeded) })
+			if _, _, err := f.Create(w.Context(), fs.Caller{}, fs.Root, "only one", fs.Spec{Kind: fs.Directory}); err == nil {
+				acked++
+			}
+			giveUp.Stop()
+		}
+		if acked != 1 {
+			w.Errorf("%d front-ends have made the same directory", acked)
 		}
 	})
 }
