@@ -10,15 +10,25 @@
 - A group for which no drive has a slab goes on with fewer members, and serves only reads. Nothing is ever acked with fewer than three copies.
 - A rebuild that finds no room gives way to the other groups, and is tried again after 10 s.
 
-**No fix left to try.** One thing remains. Member C is away, no drive has room for its heir, and a read returns a version that was never acked from A and B. If both fail before C has caught up, readers get C's older version.
+**Still open.** One thing remains. Member C is away, no drive has room for its heir, and a read returns a version that was never acked from A and B. If both fail before C has caught up, readers get C's older version.
 `internal/cell`: `WhatAReaderWasShownWithoutRoomSurvivesTwoDrives` shows that, and is marked as expected to fail. By [the promises](../docs/promises.md) C still counts, so three drives are at fault, and nothing acked is lost.
-This is an argument, and none of these was built. Only one of the two reads can be changed:
 
-- *The first read could wait, or return the older version.* But A and B hold the same bytes whether or not the writer's third swap landed and was acked. So acked data would be unreadable, or go back, after the loss of one drive.
-  A note of the ack on A and B does not help, since the writer can die between the two, unless each ack waits for a second round of syncs. Even then the note may reach only the drive that is lost.
-- *The first read could leave a third copy, or a trace.* That takes room for each page that is read, and there is none. The ballast is such room, and this is what happens once it has gone.
-- *The second read could be refused.* C holds the same bytes whichever pages were read, so all that the map could record is that the group has served reads without room. Every page of the group would have to be refused, for good if A and B are dead.
-  That gives up all its acked data, of which C has a sound copy, for a change that no client was promised.
+**Why no reader can do better.** Take two histories. In *acked*, an update reaches A, B and C, and is acked. In *unacked*, its writer dies before it reaches C. Both then go on as above.
+
+1. A and B hold the same bytes in both (`TwoMembersCannotTellWhetherAnUpdateWasAcked`). So the first reader, which cannot reach C, does the same in both.
+2. In *acked*, one drive is lost, so that reader must return the new version. It therefore does in *unacked* too.
+3. In *unacked*, the new version is then only on A and B, since there is no room elsewhere. A page is any 7 KiB, and any number may be read, so the map cannot keep them either.
+4. Once A and B are lost, the second reader can thus only return C's version, or fail. The page's other records were acked, and only two drives are lost, so it must not fail.
+
+Step 1 holds for any order of the three swaps, since one member is always the last. Steps 2 and 4 were each given up in turn, to see the price:
+
+| Built | Outcome |
+|---|---|
+| The first reader waits for room | Acked data cannot be read after the loss of one drive, which is the bug at the top of this entry. The model check finds that in `map/quiet:u,r:H@.,W:0:6` |
+| The map notes that the group has been short of room, and then does not trust C alone | The older version is no longer shown. But every page of the group is lost, also in *acked*, where C has all of it: `WhatWasAckedSurvivesReadsWithoutRoomAndTwoDrives` fails |
+
+What remains is another protocol for writes, in which all three members keep a version beside the old one before any shows it. That was not built.
+It would double the round trips and the syncs of every change of metadata, and need room for both versions, for the sake of a change that no client was promised.
 
 **Tests.** `test/restart`: `AFullHostDoesNotStopReads` and `FilesCanBeReadWhenNoSlabIsFree`. [The model check](cell-model.md#with-the-real-policy) has full hosts and a lack of slabs among its faults.
 

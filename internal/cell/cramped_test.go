@@ -1,10 +1,12 @@
 package cell_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
+	"shoal/internal/fabric"
 	"shoal/test/openbug"
 )
 
@@ -44,4 +46,41 @@ func TestWhatAReaderWasShownWithoutRoomSurvivesTwoDrives(t *testing.T) {
 			})
 		})
 	}
+}
+
+// This and the next test are why the one above cannot pass: see journal/core3-reads-without-room.md.
+func TestTwoMembersCannotTellWhetherAnUpdateWasAcked(t *testing.T) {
+	play(t, func(s *scene) {
+		slabs := func() (both []byte) {
+			m := s.a.session.Map()
+			for i, x := range m.Groups[s.addr.Group()].Members[:2] {
+				both = append(both, s.members[i].Peek(fabric.Fast, m.Layout.SlabOffset(x.Slab), int(m.Layout.SlabSize))...)
+			}
+			return both
+		}
+		writer := s.addUpTo(1, 1)
+		unacked := slabs()
+		s.Must(writer.Wake())
+		if !bytes.Equal(slabs(), unacked) {
+			s.Error("an ack leaves a trace, which a reader without room could go by")
+		}
+	})
+}
+
+func TestWhatWasAckedSurvivesReadsWithoutRoomAndTwoDrives(t *testing.T) {
+	play(t, func(s *scene) {
+		s.add(s.a, 1)
+		s.a.host.Kill()
+		s.setHostsFull(true)
+		s.members[2].Lose()
+		time.Sleep(10 * time.Second)
+		s.expect(s.b, 1)
+
+		s.members[2].Recover()
+		time.Sleep(10 * time.Second)
+		s.members[0].Lose()
+		s.members[1].Lose()
+		time.Sleep(10 * time.Second)
+		s.expect(join(s.World), 1)
+	})
 }
