@@ -18,7 +18,7 @@ One case of `TestABadBlockInTheDrivesOwnRecordsCostsNoContents` wanted an openin
 With that fix the drive never opened, so one sector counted as a whole drive.
 
 **Fix.** A clean stop now takes a checkpoint, so the next opening needs no record. After a crash, the enclosure waits 20 s for the sector. The replay then goes on at the next record that it can read.
-Records begin at blocks, and carry their position, so it can be found. (It [begins there](rim1-lost-record-undone.md) if Fast has all that came before.) Only what the lost record wrote can be old afterwards. Nobody knows what that is, so the drive opens with epoch 0,
+Records begin at blocks, and carry their position, so it can be found. Only what the lost record wrote can be old afterwards. Nobody knows what that is, so the drive opens with epoch 0,
 and the cluster verifies all of it, as it would an old disk. A log with dozens of bad blocks is a failed disk's, and is waited for without end.
 
 **Tests.** `TestACleanStopLeavesNothingInTheLog` and `TestABlockOfTheLogThatStaysBadCostsOnlyItsRecord`. Three older tests relied on a clean stop leaving records in the log, and now kill the drive instead.

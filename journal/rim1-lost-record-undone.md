@@ -21,7 +21,7 @@ Nothing on the drive could say which bytes were right, so no better guess would 
 **Fix.**
 - A block of parity follows each record, in the same write (`enclosure/parity.go`). So any one bad block costs nothing, and the drive opens at once, with its epoch.
 - A bad block just beyond the log's end is known for that, since no parity follows it.
-- A record with two bad blocks is waited for without end, as on 4766841. The cluster meanwhile rebuilds the drive elsewhere. Only an operator gives such a record up, by making a file `shoal.skip-unreadable`. The first fix then applies.
+- A record with two bad blocks is waited for without end, as on 4766841. The cluster meanwhile rebuilds the drive elsewhere. Only an operator gives such a record up, by making a file `shoal.skip-unreadable`. The first fix [has been taken out](probe1-write-back-that-had-only-begun.md).
 
 A parity block is also a valid record with no patches, so an earlier build can replay the log. That was tried in both directions with 7fcd523, 4766841 and 1d64709.
 

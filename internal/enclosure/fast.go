@@ -1,7 +1,6 @@
 package enclosure
 
 import (
-	"bytes"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -125,18 +124,6 @@ func (f *fastArea) setRoomAside() {
 // apply writes patches in order. Only one caller may be at it.
 func (f *fastArea) apply(patches []fabric.Patch) error {
 	return f.withBallast(func() error { return f.tryApply(patches) })
-}
-
-// holds reports whether patches show that they have been applied. Zeros show nothing.
-func (f *fastArea) holds(patches []fabric.Patch) (isShown bool) {
-	for _, p := range patches {
-		found := make([]byte, len(p.Data))
-		if f.read(found, p.Offset) != nil || !bytes.Equal(found, p.Data) {
-			return false
-		}
-		isShown = isShown || len(bytes.TrimLeft(p.Data, "\x00")) > 0
-	}
-	return isShown
 }
 
 // withBallast makes a change that has been acked, and so cannot be refused.

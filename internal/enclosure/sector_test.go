@@ -301,6 +301,15 @@ func TestARecordThatAnOperatorGivesUpCostsNoOther(t *testing.T) {
 	}
 }
 
+func (r *rig) awaitApplied() {
+	d := r.bays[0].drive.Load()
+	fabrictest.Eventually(r, "all is applied", func() bool {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return len(d.pending) == 0
+	})
+}
+
 // withAppliedWrites returns a killed drive's disk, whose Fast has all that its log has. The first
 // two records write the start of Fast, with a and then b, and the others go elsewhere.
 func withAppliedWrites(t *testing.T, records int64) *fakeDisk {
@@ -309,12 +318,7 @@ func withAppliedWrites(t *testing.T, records int64) *fakeDisk {
 	for i := range records {
 		r.expect(nil, write(fabric.Fast, at(max(i-1, 0)*blockSize, fill('a'+byte(i), blockSize))))
 	}
-	d := r.bays[0].drive.Load()
-	fabrictest.Eventually(t, "all is applied", func() bool {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		return len(d.pending) == 0
-	})
+	r.awaitApplied()
 	disk.kill()
 	r.stop()
 	return disk
@@ -322,13 +326,37 @@ func withAppliedWrites(t *testing.T, records int64) *fakeDisk {
 
 func TestALostRecordThatFastHasAlreadyIsNotUndone(t *testing.T) {
 	want := fill('b', blockSize) + fill('c', blockSize)
-	skipRecord(t, withAppliedWrites(t, 3), recordBlocks).expectBytes(fabric.Fast, 0, []byte(want))
+	disk := withAppliedWrites(t, 3)
+	wearOutLog(disk, recordBlocks)
+	onFakes(t, calm, disk).expectBytes(fabric.Fast, 0, []byte(want))
 }
 
 func TestALostLastRecordThatFastHasAlreadyIsNotUndone(t *testing.T) {
 	disk := withAppliedWrites(t, 2)
 	wearOutLog(disk, recordBlocks)
 	onFakes(t, calm, disk).expectBytes(fabric.Fast, 0, []byte(fill('b', blockSize)))
+}
+
+// The power fails when the kernel has written back only the start of Fast, where the heartbeats are.
+func TestAWriteBackThatHasOnlyBegunCostsNoRecord(t *testing.T) {
+	const page = 1 << 20
+	for name, reopen := range map[string]func(*fakeDisk) *rig{
+		"one bad block":        func(disk *fakeDisk) *rig { wearOutLog(disk, recordBlocks); return onFakes(t, calm, disk) },
+		"a record is given up": func(disk *fakeDisk) *rig { return skipRecord(t, disk, recordBlocks) },
+	} {
+		disk := newFakeDisk(1)
+		r := onFakes(t, calm, disk)
+		for i, offset := range []int64{page, 0, 0} {
+			r.expect(nil, write(fabric.Fast, at(offset, fill('a'+byte(i), blockSize))))
+		}
+		r.awaitApplied()
+		disk.kill()
+		r.stop()
+		disk.locked(func() { disk.names[fastName].cache[(dataStart+page)/blockSize] = nil })
+		if got := reopen(disk).read(fabric.Fast, page, blockSize); string(got) != fill('a', blockSize) {
+			t.Errorf("%s: a record from before the bad one is lost", name)
+		}
+	}
 }
 
 func TestABulkWriteThatDoesNotCureABadBlockIsRefused(t *testing.T) {

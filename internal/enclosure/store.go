@@ -245,29 +245,16 @@ const maxUnreadable = 64
 // again, and the record's other copies may be gone. Only an operator sets maySkip. The replay then goes
 // on at the next record that can be read, and the places that the lost one wrote may be old or torn. Nobody
 // knows which those are, so the drive vouches for nothing, and the cluster verifies all that it holds.
+//
+// Every other record is applied. That Fast has a later one does not show that it has the earlier
+// ones, since the power may have failed in the middle of a write-back.
 func (s *store) replay(maySkip bool) error {
-	// Fast may have the lost record already, and the earlier ones would lay older bytes over it.
-	// So nothing is applied until the whole log has been read. If Fast has a record from after
-	// a gap, it is taken to have all that came before the gap.
-	var from uint64
-	err := s.readLog(maySkip, func(r loggedRecord) error {
-		if r.lastGap > from && s.fast.holds(r.patches) {
-			from = r.lastGap
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-
 	s.fast.isReplaying = true
 	defer func() { s.fast.isReplaying = false }()
 	s.start.head, s.start.settledEpoch = s.super.tail, s.super.epoch
 	return s.readLog(maySkip, func(r loggedRecord) error {
-		if r.end > from {
-			if err := s.fast.apply(r.patches); err != nil {
-				return err
-			}
+		if err := s.fast.apply(r.patches); err != nil {
+			return err
 		}
 		s.start.head, s.super.epoch = r.end, r.epoch
 		if s.fast.wipes.isEmpty() {
@@ -280,7 +267,6 @@ func (s *store) replay(maySkip bool) error {
 type loggedRecord struct {
 	patches    []fabric.Patch
 	epoch, end uint64
-	lastGap    uint64 // the position of the last unreadable record before this one, or 0
 }
 
 // readLog calls visit with each record that a replay can read. The patches last only for that call.
@@ -290,7 +276,6 @@ func (s *store) readLog(maySkip bool, visit func(loggedRecord) error) error {
 	s.log.incarnation = s.super.incarnation
 	s.log.hasParity = s.super.parity != 0
 	var unreadable int
-	var lastGap uint64
 	var searchUntil uint64 // the last position at which the record after a lost one may begin
 	for position := s.super.tail; ; {
 		record, err := s.log.load(position, scratch.bytes)
@@ -298,7 +283,7 @@ func (s *store) readLog(maySkip bool, visit func(loggedRecord) error) error {
 		case errors.Is(err, errUnreadableRecord) && maySkip && unreadable < maxUnreadable:
 			unreadable++
 			s.discontinuity = err
-			lastGap, searchUntil = position, position+maxRecordSize
+			searchUntil = position + maxRecordSize
 		case err != nil:
 			return err
 		}
@@ -319,7 +304,7 @@ func (s *store) readLog(maySkip bool, visit func(loggedRecord) error) error {
 			return fmt.Errorf("%w: %w", errUnusable, err)
 		}
 		position = s.log.next(position, record)
-		if err := visit(loggedRecord{patches, epochOf(record), position, lastGap}); err != nil {
+		if err := visit(loggedRecord{patches, epochOf(record), position}); err != nil {
 			return err
 		}
 	}
