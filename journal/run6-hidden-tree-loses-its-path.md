@@ -12,4 +12,8 @@ Found by the second tester of the operator's tools. The fix for [MOUNT4](mount4-
 
 **Cost.** The mount is unchanged. No feature is needed, since the name in the inode still begins as a hidden one does.
 
-**What is left.** While the file is open, the tree is not at its path, which a marked test shows. A restore that gave the hidden directory its name again was built, and [undone](spade1-hidden-directory-takes-a-newer-path.md).
+**While the file is open.** The directory is not in the trash yet. Paths in the trash now go by its former name, and a restore chooses among such directories and those in the trash alike, by when each was removed. One that is chosen gets its name back.
+A first attempt left them out of that choice, and was [undone](spade1-hidden-directory-takes-a-newer-path.md). This also needs the mount's fix for SPADE3: on a mount of an earlier build the restored directory is empty until the file is closed.
+
+The tests are `ATreeThatAMountHasHiddenCanBeRestoredWhileItsFileIsOpen` and `ARestoreChoosesTheLaterOfAHiddenDirectoryAndOneInTheTrash` in `test/projects`, and `ATreeThatIsRestoredWhileItsFileIsOpenCanBeUsed` in `test/mount`.
+A restore reads the whole parent of each such directory, to find its hidden name.

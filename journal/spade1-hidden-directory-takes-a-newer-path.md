@@ -10,7 +10,7 @@ Found by the tester of [the fix for RUN6](run6-hidden-tree-loses-its-path.md), w
 
 **Test.** `test/projects`: `AHiddenDirectoryDoesNotTakeThePlaceOfANewerOneInTheTrash`.
 
-**Cost.** A part of RUN6 is open again.
+**Cost.** A part of RUN6 was open again, until its second fix.
 
 **The rest of SPADE3** was older than that fix. A directory that is itself open when it is removed stays dead in the kernel, and a restore brings back the same inode.
 So the mount now gives a directory that it has removed, or replaced by a rename, a new id for the kernel (`internal/mount/ids.go`). A program that had it open still has the dead one, as on a local file system.

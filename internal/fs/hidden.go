@@ -2,6 +2,7 @@ package fs
 
 import (
 	"context"
+	"errors"
 	"strconv"
 	"strings"
 
@@ -94,6 +95,48 @@ func (n *inode) ownName() string { return strings.TrimPrefix(string(n.name), for
 
 func (n *inode) hasFormerName() bool {
 	return n.Kind == Directory && strings.HasPrefix(string(n.name), formerNamePrefix)
+}
+
+// hiddenAround returns the hidden directories at a path, below it or above it, that an atlas has come across.
+// To programs they have been removed, so a restore chooses among them as if they were in the trash already.
+func (f *FS) hiddenAround(ctx context.Context, paths *atlas, path string) (items []TrashItem, _ error) {
+	for _, dir := range paths.hidden {
+		was, err := paths.pathIn(ctx, dir.parent, []byte(dir.ownName()))
+		if err != nil {
+			return nil, err
+		}
+		if !overlap(was, path) {
+			continue
+		}
+		item := TrashItem{Path: was, Ino: dir.Ino, Kind: Directory, UID: dir.UID, parent: dir.parent}
+		item.hiddenName, item.Deleted, err = f.findEntry(ctx, &dir)
+		if err == nil {
+			items = append(items, item)
+		} else if !errors.Is(err, ErrStale) { // Its parent may have been lost.
+			return nil, err
+		}
+	}
+	return items, nil
+}
+
+// findEntry returns the name of a directory's entry, and when that was written.
+// It fails with ErrChanged if there is none any more.
+func (f *FS) findEntry(ctx context.Context, dir *inode) (name string, written Time, _ error) {
+	view := f.db.View(ctx)
+	parent, err := viewInode(view, dir.parent)
+	if err != nil {
+		return "", 0, err
+	}
+	err = f.scanEntries(ctx, view, &parent, 0, func(key, value []byte) bool {
+		if e := decodeEntry(value); e.ino == dir.Ino {
+			name, written = keyName(key), e.written
+		}
+		return name == ""
+	})
+	if err == nil && name == "" {
+		err = ErrChanged
+	}
+	return name, written, translate(err)
 }
 
 // isGoneFor reports whether a client that wants a new name in a directory must get ErrStale,

@@ -94,7 +94,7 @@ func (f *FS) Projects(ctx context.Context) (list []Project, _ error) {
 		if !top.exists() {
 			continue // The sweep will drop its record.
 		}
-		path, err := paths.pathIn(ctx, top.parent, top.name)
+		path, err := paths.pathIn(ctx, top.parent, []byte(top.ownName()))
 		if err != nil {
 			return nil, err
 		}

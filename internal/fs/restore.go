@@ -47,7 +47,7 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 	if err := f.FinishRemovalsAround(ctx, top); err != nil {
 		return Restoration{}, err
 	}
-	items, err := f.trashAround(ctx, top)
+	items, err := f.restorableAround(ctx, top)
 	if err != nil {
 		return Restoration{}, err
 	}
@@ -91,6 +91,24 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 	// A plan that stays only makes the next run say that it has finished this one.
 	_ = f.dropPlans(ctx, prefix)
 	return r.done, nil
+}
+
+// restorableAround lists the trash again if a hidden directory goes there meanwhile.
+func (f *FS) restorableAround(ctx context.Context, top string) ([]TrashItem, error) {
+	const maxListings = 8
+	for listings := 1; ; listings++ {
+		paths := f.newAtlas()
+		items, err := f.trashAround(ctx, paths, top)
+		if err != nil {
+			return nil, err
+		}
+		hidden, err := f.hiddenAround(ctx, paths, top)
+		if !errors.Is(err, ErrChanged) || listings == maxListings {
+			items = append(items, hidden...)
+			slices.SortFunc(items, byPathAndAge)
+			return items, err
+		}
+	}
 }
 
 func (r *restorer) chooseOrResume(items []TrashItem, top string, o RestoreOptions, prefix []byte) ([]*TrashItem, error) {
@@ -251,6 +269,11 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 	case err != nil:
 	case item.isKey():
 		err = r.f.restoreKey(r.ctx, item.Ino)
+	case item.hiddenName != "" && n.hasFormerName() && !n.is(removed):
+		if err = r.unhide(item, dir); errors.Is(err, ErrNotFound) {
+			item.hiddenName = "" // It has gone to the trash, or been restored, just now.
+			return r.restore(item, dir, replace)
+		}
 	case !n.is(removed):
 		return item.Ino, nil // Another restore has come first.
 	case dir == 0 || !n.is(trashed):
@@ -296,6 +319,14 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 		r.done.Bytes += item.Size
 	}
 	return item.Ino, nil
+}
+
+func (r *restorer) unhide(item *TrashItem, dir Ino) error {
+	if dir == 0 {
+		return ErrExists
+	}
+	_, _, err := r.f.Rename(r.ctx, Caller{neverReplaces: true}, item.parent, item.hiddenName, dir, lastName(item.Path))
+	return err
 }
 
 // admitsTheSame reports whether two directories let in the same users.

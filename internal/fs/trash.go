@@ -253,19 +253,21 @@ type TrashItem struct {
 	tree     Ino
 	expired  bool
 	isChosen bool // by a restore
+	// hiddenName is that of a directory which is not in the trash yet: see hiddenAround.
+	hiddenName string
 }
 
 // Trash lists what is in the trash at a clean path or below it, by path and then by
 // age. A removed tree appears piece by piece as it is taken apart. It checks no permissions.
 func (f *FS) Trash(ctx context.Context, path string) ([]TrashItem, error) {
-	items, err := f.trashAround(ctx, path)
+	items, err := f.trashAround(ctx, f.newAtlas(), path)
 	return slices.DeleteFunc(items, func(item TrashItem) bool {
 		return item.expired || (!isWithin(item.Path, path) && !isWithin(formerPath(item.Path), path))
 	}), err
 }
 
 // trashAround returns the items at a path, below it or above it, even if they have expired.
-func (f *FS) trashAround(ctx context.Context, path string) ([]TrashItem, error) {
+func (f *FS) trashAround(ctx context.Context, paths *atlas, path string) ([]TrashItem, error) {
 	projects, err := f.Projects(ctx)
 	if err != nil {
 		return nil, err
@@ -301,7 +303,6 @@ func (f *FS) trashAround(ctx context.Context, path string) ([]TrashItem, error) 
 	isAround := func(p string) bool { return overlap(p, path) || overlap(formerPath(p), path) }
 	turn := make(chan struct{}, 1) // a lock that is held across reads
 	var items []TrashItem
-	paths := f.newAtlas()
 	// Each span's items are sifted at once, since the whole trash of a project may not fit in memory.
 	keepThoseAround := func(found []TrashItem) error {
 		turn <- struct{}{}
@@ -388,7 +389,7 @@ func (f *FS) EmptyTrash(ctx context.Context, path string) (freed project.Usage, 
 	if err := ignoring(f.finishRemovalsAround(ctx, path, true), errNoRoomForName); err != nil {
 		return freed, err
 	}
-	items, err := f.trashAround(ctx, path)
+	items, err := f.trashAround(ctx, f.newAtlas(), path)
 	if err != nil {
 		return freed, err
 	}

@@ -151,6 +151,8 @@ type atlas struct {
 	places map[Ino]place
 	// putBack holds those that were in a removed tree, and are not in the trash.
 	putBack map[Ino]bool
+	// hidden holds those that a mount has removed, and keeps for a file that is still open.
+	hidden []inode
 }
 
 // A place is where a directory is.
@@ -170,7 +172,9 @@ func (p place) child(name string) place {
 	return place{path: p.path + "/" + name, tree: p.tree}
 }
 
-func (f *FS) newAtlas() *atlas { return &atlas{f, map[Ino]place{Root: {}}, map[Ino]bool{}} }
+func (f *FS) newAtlas() *atlas {
+	return &atlas{f: f, places: map[Ino]place{Root: {}}, putBack: map[Ino]bool{}}
+}
 
 // pathIn returns the path of a name in a directory. In a very long one, the middle
 // stands as the depth and the number of dir. So two names never share a path, and
@@ -201,8 +205,11 @@ func (a *atlas) placeOf(ctx context.Context, dir Ino) (place, error) {
 		if n.is(wasShut) && !n.is(removed) {
 			a.putBack[dir] = true
 		}
+		if n.hasFormerName() && !n.is(removed) {
+			a.hidden = append(a.hidden, n)
+		}
 		if err == nil {
-			climbed = append(climbed, step{dir, string(n.name), n.is(wasTreeTop)})
+			climbed = append(climbed, step{dir, n.ownName(), n.is(wasTreeTop)})
 			dir = n.parent
 		}
 		at, known = a.places[dir]

@@ -30,6 +30,14 @@ func (s scene) mkdirs(top string, dirs ...string) {
 	}
 }
 
+// operate runs one of the operator's commands.
+func (s scene) operate(args ...string) {
+	s.Helper()
+	if output, err := exec.Command(s.binary, append(args, "--cluster", s.Path)...).CombinedOutput(); err != nil {
+		s.Fatalf("%v: %s", err, output)
+	}
+}
+
 func TestAnOpenDirectoryThatAnotherMachineHasMovedCanBeMovedOn(t *testing.T) {
 	s, _ := newDistantScene(t)
 	s.withAndWithoutCache(func(s scene) {
@@ -63,12 +71,7 @@ func TestAnOpenDirectoryThatAnotherMachineHasMovedCanBeMovedOn(t *testing.T) {
 func TestADirectoryThatWasRemovedWhileOpenCanBeUsedOnceItIsRestored(t *testing.T) {
 	s, _ := newDistantScene(t)
 	s.withAndWithoutCache(func(s scene) {
-		shoal := func(args ...string) {
-			if output, err := exec.Command(s.binary, append(args, "--cluster", s.Path)...).CombinedOutput(); err != nil {
-				s.Fatalf("%v: %s", err, output)
-			}
-		}
-		shoal("project", "add", s.path, "--trash", "1d")
+		s.operate("project", "add", s.path, "--trash", "1d")
 		dir := s.here + "/w"
 		s.check(os.Mkdir(dir, 0o755))
 		s.write(dir+"/result", []byte("1"))
@@ -83,12 +86,31 @@ func TestADirectoryThatWasRemovedWhileOpenCanBeUsedOnceItIsRestored(t *testing.T
 			s.open(dir, os.O_RDONLY)
 			s.check(os.Remove(dir + "/result"))
 			remove()
-			shoal("trash", "restore", s.path+"/w")
+			s.operate("trash", "restore", s.path+"/w")
 			if entries, _ := os.ReadDir(dir); len(entries) != 1 {
 				s.Fatalf("the restored directory lists %v", entries)
 			}
 			s.check(os.Remove(dir + "/result"))
 			s.write(dir+"/result", []byte("2"))
 		}
+	})
+}
+
+func TestATreeThatIsRestoredWhileItsFileIsOpenCanBeUsed(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.withAndWithoutCache(func(s scene) {
+		s.operate("project", "add", s.path, "--trash", "1d")
+		s.mkdirs(s.here, "/run", "/run/logs")
+		s.write(s.here+"/run/logs/idle", []byte("1"))
+		log := s.open(s.here+"/run/logs/log", os.O_RDWR|os.O_CREATE)
+		for range 2 {
+			s.check(os.RemoveAll(s.here + "/run"))
+			s.operate("trash", "restore", s.path+"/run")
+			s.wantContent(s.here+"/run/logs/idle", []byte("1"))
+			s.write(s.here+"/run/logs/new", []byte("2"))
+		}
+		s.check(log.Close())
+		s.eventually("the hidden file has gone", func() bool { return len(must(os.ReadDir(s.there+"/run/logs"))) == 2 })
+		s.wantContent(s.there+"/run/logs/new", []byte("2"))
 	})
 }

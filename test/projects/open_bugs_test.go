@@ -35,11 +35,3 @@ func TestAFileWithNamesInTwoProjectsPassesToTheSecond(t *testing.T) {
 		l.expectUsage("/q", project.Usage{Bytes: 3, Files: 1})
 	})
 }
-
-func TestATreeThatAMountHasHiddenCanBeRestoredWhileItsFileIsOpen(t *testing.T) {
-	openbug.Certain(t, "RUN6", `the trash holds "", want "/p/exp/run/w"`)
-	playWithoutUpkeep(t, func(l *lab) {
-		l.hideRun()
-		l.expectTrash("/p/exp/run", "/p/exp/run/w")
-	})
-}
