@@ -16,7 +16,7 @@ already move a strip to another zone. Losing the whole drive instead would have 
 
 A write there is acked from the log, before it reaches its place, and the page cache then hid that the disk had not kept it.
 
-**Fix.** The drive remembers the blocks that it has found bad. Before it applies a write to one, it writes the block and reads it back from the disk. If that fails, the block moves to one of 15 spares,
+**Fix.** The drive remembers the blocks that it has found bad. Before it applies a write to one, it writes the block and reads it back from the disk. If that fails, the block moves to one of 15 spares ([now 463](probe2-too-few-spares.md)),
 and a checkpoint records that at once (`enclosure/spare.go`). A drive with no spare left is lost, so the cluster rebuilds it elsewhere. It stays lost until the block can be read, or the enclosure is restarted.
 
 Two simpler ways were rejected on paper. Refusing the write would leave that page of metadata unwritable for good, since no member is replaced for a refusal.

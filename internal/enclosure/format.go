@@ -10,7 +10,7 @@ import (
 // A drive is a directory of four files:
 //
 //	shoal.log      | label | superblock | superblock | ... | ring of records  |
-//	shoal.fast     | label | spares                    ... | Fast, sparse     |
+//	shoal.fast     | label | spares                    ... | Fast, sparse     | spares |
 //	shoal.bulk     | label |                           ... | Bulk, sparse     |
 //	shoal.ballast  space held back for when the host is full
 //	               0       4K           8K                 64K
@@ -94,14 +94,44 @@ type superblock struct {
 	spares spareTable
 	// parity is 1 if this incarnation's records have it. Earlier builds write 0.
 	parity uint64
+	// farSum is 0, or vouches for the table of far spares, which follows the sector.
+	farSum uint64
 }
 
 func (s *superblock) words() []*uint64 {
 	words := []*uint64{&s.sequence, &s.media, &s.size, &s.ringSize, &s.incarnation, &s.tail, &s.epoch, &s.owner, &s.checkpoint}
-	for i := range s.spares {
+	for i := range nearSpares {
 		words = append(words, &s.spares[i])
 	}
-	return append(words, &s.parity)
+	return append(words, &s.parity, &s.farSum)
+}
+
+func farSumOf(table []byte) uint64 { return 1<<32 | uint64(checksum(table)) }
+
+// encode returns the superblock's sector, and the rest of its block if a far spare is in use.
+func (s *superblock) encode() []byte {
+	var table []byte
+	s.farSum = 0
+	if far := s.spares[nearSpares:]; far[0] != 0 {
+		for _, block := range far {
+			table = le.AppendUint64(table, block)
+		}
+		s.farSum = farSumOf(table)
+	}
+	return append(seal(superblockMagic, s.words()...), table...)
+}
+
+// decode fills s from a block, if that is intact.
+func (s *superblock) decode(block []byte) (intact bool, err error) {
+	intact, err = unseal(block[:sectorSize], superblockMagic, s.words()...)
+	if !intact || s.farSum == 0 {
+		return intact, err
+	}
+	table := block[sectorSize:]
+	for i := range farSpares {
+		s.spares[nearSpares+i] = le.Uint64(table[8*i:])
+	}
+	return s.farSum == farSumOf(table), nil
 }
 
 func superblockOffset(which int) int64 { return int64(1+which) * blockSize }

@@ -403,11 +403,54 @@ func TestAFastWriteThatDoesNotCureABadBlockIsKeptInASpare(t *testing.T) {
 	onFakes(t, calm, disk).expectBytes(fabric.Fast, blockSize, make([]byte, blockSize))
 }
 
+func TestManyMoreBlocksThanThereAreNearSparesCanStayBad(t *testing.T) {
+	const worn = 100
+	disk := newFakeDisk(1)
+	r := onFakes(t, calm, disk)
+	before := r.drive()
+	var written []byte
+	for block := range int64(worn) {
+		disk.wearOutForGood(fastName, dataStart+block*blockSize)
+		written = append(written, fill(byte(block), blockSize)...)
+	}
+	r.expectBytes(fabric.Fast, 0, []byte(strings.Repeat(badBlock, worn)))
+	r.expect(nil, write(fabric.Fast, at(0, string(written))))
+	d := r.bays[0].drive.Load()
+	fabrictest.Eventually(t, "the write is applied, and its spares recorded", func() bool {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return d.failure != nil || len(d.pending) == 0 && !d.fast.hasUnrecordedSpare()
+	})
+	if r.drive() != before {
+		t.Fatal("the drive did not stay up")
+	}
+	for which := range 2 { // Either superblock will do, and one with a damaged table is not used.
+		disk.cutPower()
+		r.stop()
+		disk.locked(func() {
+			log, index := disk.names[logName], superblockOffset(which)/blockSize
+			damaged := clone(log.cache[index])
+			damaged[sectorSize] ^= 1
+			log.cache[index] = damaged
+		})
+		r = onFakes(t, calm, disk)
+		r.expectBytes(fabric.Fast, 0, written)
+	}
+}
+
+// wearOutFarSpares leaves a drive only the spares that lie before its data.
+func wearOutFarSpares(disk *fakeDisk) {
+	for i := range int64(farSpares) {
+		disk.wearOutForGood(fastName, dataStart+testDriveSize+i*blockSize)
+	}
+}
+
 func TestADriveThatRunsOutOfSparesIsLostUntilItsBlocksCanBeRead(t *testing.T) {
 	disk := newFakeDisk(1)
 	r := withContents(t, brisk, disk)
 	before := r.drive()
-	const worn = dataStart / blockSize // one more than there are spares
+	wearOutFarSpares(disk)
+	const worn = dataStart / blockSize // one more than there are spares left
 	for block := range int64(worn) {
 		disk.wearOutForGood(fastName, dataStart+block*blockSize)
 	}
@@ -441,7 +484,8 @@ func TestADriveRemembersThatItIsWornWhenItIsOpenedAgain(t *testing.T) {
 	t.Run("Fast", func(t *testing.T) {
 		disk := newFakeDisk(1)
 		r := withContents(t, calm, disk)
-		const worn = dataStart / blockSize // one more than there are spares
+		wearOutFarSpares(disk)
+		const worn = dataStart / blockSize // one more than there are spares left
 		for block := range int64(2 * worn) {
 			disk.wearOutForGood(fastName, dataStart+block*blockSize)
 		}

@@ -13,7 +13,8 @@ import (
 //
 //  1. It remembers the blocks of Fast that it has found bad.
 //  2. Before it applies a write to one, it writes that block and reads it back from the disk.
-//  3. If that fails, the block moves to a spare. The spares lie between Fast's label and its data.
+//  3. If that fails, the block moves to a spare. The near spares lie between Fast's label and its
+//     data. The far ones lie beyond its data, and lengthen the file as they come into use.
 //  4. A checkpoint follows at once, and records the move in the superblock.
 //
 // A drive that has no spare left is lost, so that the cluster rebuilds it elsewhere. It stays
@@ -22,7 +23,9 @@ import (
 //
 // In this file, offsets and the numbers of blocks count from the start of the Fast file.
 const (
-	spareBlocks = dataStart/blockSize - 1
+	nearSpares  = dataStart/blockSize - 1
+	farSpares   = (blockSize - sectorSize) / 8 // as many as the rest of a superblock's block can list
+	spareBlocks = nearSpares + farSpares
 	// maxDoubted bounds the bad blocks that are remembered. One that is forgotten is found by its next read.
 	maxDoubted = 64 << 10
 )
@@ -31,32 +34,45 @@ const (
 // A block whose spare has worn out as well is in it again, further on.
 type spareTable [spareBlocks]uint64
 
-// placeOf returns where a block's bytes are.
-func (t *spareTable) placeOf(block int64) int64 {
-	for i, moved := range slices.Backward(t[:]) {
-		if moved != 0 && moved == uint64(block) {
-			return int64(1 + i)
-		}
+// used returns the part of the table that is in use.
+func (t *spareTable) used() []uint64 {
+	if free := slices.Index(t[:], 0); free >= 0 {
+		return t[:free]
 	}
-	return block
+	return t[:]
 }
 
 // A sparedFile is the Fast file, with some blocks moved to spares. Only the committer moves them.
 type sparedFile struct {
 	file
-	table atomic.Pointer[spareTable]
+	table    atomic.Pointer[spareTable]
+	firstFar int64 // the first block beyond the data
+}
+
+// placeOf returns where a block's bytes are, by a table.
+func (f *sparedFile) placeOf(t *spareTable, block int64) int64 {
+	for i, moved := range slices.Backward(t.used()) {
+		switch {
+		case moved != uint64(block):
+		case i < nearSpares:
+			return int64(1 + i)
+		default:
+			return f.firstFar + int64(i-nearSpares)
+		}
+	}
+	return block
 }
 
 // transfer applies do to the pieces of p, each at the place where it is kept.
 func (f *sparedFile) transfer(p []byte, offset int64, do func([]byte, int64) error) error {
 	table, blocks := f.table.Load(), blocksOf(spanAt(offset, len(p)))
-	isTouched := func(moved uint64) bool { return moved != 0 && blocks.lo <= int64(moved) && int64(moved) < blocks.hi }
-	if table[0] == 0 || !slices.ContainsFunc(table[:], isTouched) {
+	isTouched := func(moved uint64) bool { return blocks.lo <= int64(moved) && int64(moved) < blocks.hi }
+	if !slices.ContainsFunc(table.used(), isTouched) {
 		return do(p, offset)
 	}
 	for block := blocks.lo; block < blocks.hi; block++ {
 		part, at := partIn(block, p, offset)
-		if err := do(part, table.placeOf(block)*blockSize+at%blockSize); err != nil {
+		if err := do(part, f.placeOf(table, block)*blockSize+at%blockSize); err != nil {
 			return err
 		}
 	}
@@ -86,9 +102,9 @@ func (f *sparedFile) ReadDirect(p []byte, offset int64) error {
 }
 
 func (f *sparedFile) Punch(offset, length int64) error {
-	for _, moved := range f.table.Load() {
+	for _, moved := range f.table.Load().used() {
 		lo, hi := max(offset, int64(moved)*blockSize), min(offset+length, int64(moved+1)*blockSize)
-		if moved == 0 || lo >= hi {
+		if lo >= hi {
 			continue
 		}
 		if _, err := f.WriteAt(zeroChunk[:hi-lo], lo); err != nil {
@@ -144,10 +160,20 @@ func (e wornOutError) persistsIn(dir directory) bool {
 
 // useSpares must be called once the file is open, before any of its data is touched.
 func (f *fastArea) useSpares(table spareTable) {
-	f.spared = &sparedFile{file: f.file}
+	f.spared = &sparedFile{file: f.file, firstFar: (dataStart + padded(f.size)) / blockSize}
 	f.spared.table.Store(&table)
 	f.recordedSpares.Store(&table)
 	f.file = f.spared
+}
+
+// checkFarSpares fails if the file has been cut short of those that are in use.
+func (f *fastArea) checkFarSpares() error {
+	far := int64(len(f.spared.table.Load().used()) - nearSpares)
+	size, err := f.file.Size()
+	if err == nil && far > 0 && size < (f.spared.firstFar+far)*blockSize {
+		return fmt.Errorf("%w: %s is too short", errUnusable, f.name)
+	}
+	return err
 }
 
 // hasUnrecordedSpare reports whether a block has moved since the last checkpoint.
@@ -195,7 +221,7 @@ func (f *fastArea) makeSound(block int64) error {
 	}
 	table := f.spared.table.Load()
 	for {
-		at := table.placeOf(block) * blockSize
+		at := f.spared.placeOf(table, block) * blockSize
 		if _, err := f.spared.file.WriteAt(contents, at); err != nil {
 			return err
 		}

@@ -193,6 +193,9 @@ func (s *store) recover(hasFailed bool) error {
 		}
 	}
 	s.fast.useSpares(s.super.spares)
+	if err := s.fast.checkFarSpares(); err != nil {
+		return err
+	}
 	s.fast.ballast.open(s.dir, s.log.size)
 	touched := s.checkUntouched() // before the replay touches Fast
 	if hasFailed {
@@ -214,15 +217,15 @@ func (s *store) recover(hasFailed bool) error {
 }
 
 func (s *store) readSuperblock() error {
-	sector := make([]byte, sectorSize)
+	block := make([]byte, blockSize)
 	for which := range 2 {
-		if _, err := s.log.readAt(sector, superblockOffset(which)); err == io.EOF {
+		if _, err := s.log.readAt(block, superblockOffset(which)); err == io.EOF {
 			break
 		} else if err != nil {
 			return err
 		}
 		var candidate superblock
-		intact, err := unseal(sector, superblockMagic, candidate.words()...)
+		intact, err := candidate.decode(block)
 		if err != nil {
 			return err
 		}
@@ -355,7 +358,7 @@ func (s *store) format(size int64) error {
 	s.super.sequence = 1
 	s.super.incarnation = randomID()
 	s.doubted = 1
-	return s.writeSuperblock(seal(superblockMagic, s.super.words()...), 0)
+	return s.writeSuperblock(s.super.encode(), 0)
 }
 
 // begin starts a new incarnation, whose log has nothing but the wipes that are unfinished.
@@ -405,9 +408,9 @@ func (s *store) checkpoint(tail, epoch uint64) error {
 	s.super.spares = *spares
 	s.super.sequence++
 	s.super.tail, s.super.epoch = tail, epoch
-	sector := seal(superblockMagic, s.super.words()...)
+	encoded := s.super.encode()
 	for _, which := range [...]int{s.doubted, 1 - s.doubted} {
-		if err := s.writeSuperblock(sector, which); err != nil {
+		if err := s.writeSuperblock(encoded, which); err != nil {
 			return err
 		}
 	}
@@ -415,10 +418,10 @@ func (s *store) checkpoint(tail, epoch uint64) error {
 	return nil
 }
 
-func (s *store) writeSuperblock(sector []byte, which int) error {
+func (s *store) writeSuperblock(encoded []byte, which int) error {
 	s.log.syncing.Lock()
 	defer s.log.syncing.Unlock()
-	if err := s.log.writeAt(sector, superblockOffset(which)); err != nil {
+	if err := s.log.writeAt(encoded, superblockOffset(which)); err != nil {
 		return err
 	}
 	return s.log.sync()
