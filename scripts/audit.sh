@@ -3,7 +3,7 @@
 #
 #   scripts/audit.sh SEED [PART...]
 #
-# With no PART it runs them all, in turn. Each takes under 8 minutes on 8 cores, with one
+# With no PART it runs them all, in turn. Most take under 8 minutes on 8 cores, with one
 # cluster at a time, and parts may run side by side.
 #
 #   control    every drive is rolled back, and the checker must notice
@@ -18,7 +18,7 @@
 #   rot        the same with flipped bits
 #   crashes    the same in a crash of everything
 #   operator   drives in the wrong places, and what "healthy" means
-#   hardware   servers and enclosures lost, within the budget and beyond it
+#   hardware   servers and enclosures lost, within the budget and beyond it; a server that loses packets
 #   stale      requests that frozen or cut-off front-ends carry out late
 #   late       requests that are overtaken within 200 ms, resent, or refused and then let go
 #   repair     outages, drains and bad servers, together with faults of drives
@@ -27,6 +27,10 @@
 #   resent     odd writes and truncations, sent again much later, while front-ends fail
 #   rejoin     front-ends are evicted again and again
 #   ends       a front-end stops just after an ack, and a mount is killed
+#   manifests  conditional puts, copies and completions race for a key, while front-ends fail
+#   packing    the metadata is kept full, and is packed, while front-ends fail
+#   networks   floating addresses and the balancer; takes 15 minutes, and needs haproxy, nft and sm-notify
+#   lasting    a reader besieges the locks, and a mount is cut off, each for minutes
 #   ordinary   no fault: removed trees, appends, and what one protocol shows of the other
 #   timed      how soon a mount shows a change, and gets its turn behind a slow link
 #   space      a full cluster and a full host
@@ -40,7 +44,7 @@ set -uo pipefail
 cd "$(dirname "$0")/.."
 seed=$1
 parts=("${@:2}")
-((${#parts[@]})) || parts=(control unstable restarts projects locks storms outages wide drives rot crashes operator hardware stale late repair dead slow resent rejoin ends ordinary timed space cycle)
+((${#parts[@]})) || parts=(control unstable restarts projects locks storms outages wide drives rot crashes operator hardware stale late repair dead slow resent rejoin ends manifests packing networks lasting ordinary timed space cycle)
 
 # A test that cannot mount is skipped, which must not pass for an audit.
 ((EUID == 0)) && [[ -c /dev/fuse ]] || { echo "audit.sh needs root and /dev/fuse" >&2; exit 2; }
@@ -48,6 +52,11 @@ parts=("${@:2}")
 # faults PACKAGE FLAG... runs tests of a package in test/faults.
 faults() {
 	go test "./test/faults/$1" -count 1 -v -timeout 15m -faults.all -faults.seed "$seed" -faults.logs "$logs" "${@:2}" || verdict=FAILED
+}
+
+# elsewhere PACKAGE FLAG... runs tests of a package in test, which take no seed.
+elsewhere() {
+	go test "./test/$1" -count 1 -v -timeout 30m "${@:2}" || verdict=FAILED
 }
 
 # A test that is marked as showing an open bug is always skipped here. scripts/open-bugs.sh runs it.
@@ -67,7 +76,7 @@ part_drives() { faults drives -run 'WhileRunning/(emptied|rolled)|WholeBudget' -
 part_rot() { faults drives -run WhileRunning -skip 'WhileRunning/(emptied|rolled)' -faults.large; }
 part_crashes() { faults drives -run Crash -faults.large; }
 part_operator() { faults operator; }
-part_hardware() { faults hardware; }
+part_hardware() { faults hardware -bad-server; }
 part_stale() { for package in frontends abandoned impatient cutoff mounts; do faults $package; done; }
 part_late() { faults audit -audit -run ^TestLate; }
 part_repair() { faults audit -audit -run ^TestRepair; }
@@ -76,8 +85,12 @@ part_slow() { faults audit -audit -run '^TestSlow|Stutter'; }
 part_resent() { faults audit -audit -run ^TestResent; }
 part_rejoin() { faults audit -audit -run ^TestEvicted; }
 part_ends() { faults audit -audit -run '^TestStopping|^TestAKilledMount'; }
+part_manifests() { faults audit -audit -run ^TestConditional; }
+part_packing() { faults audit -audit -run ^TestFullMetadata; }
+part_networks() { elsewhere lan -long; }
+part_lasting() { elsewhere mount -lock-siege -long-outage -run 'AReadersUnlocks|AfterALongOutage'; }
 part_ordinary() { faults audit -audit -run ^TestOrdinary; }
-part_timed() { go test ./test/mount -count 1 -v -timed -run ^TestTimed || verdict=FAILED; }
+part_timed() { elsewhere mount -timed -run ^TestTimed; }
 part_space() { faults space -faults.rounds 2 -timeout 40m; }
 part_cycle() { for package in cycle races directories upgrade; do faults $package; done; }
 
