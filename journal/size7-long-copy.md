@@ -4,7 +4,7 @@
 
 **Cause.** A copy is dated by its header, and any request is refused before the stamps that may have overtaken it are dropped.
 
-**Fix.** Every 20 s a copy, of an object or a part, checks that its client is still there, and that no newer request has changed its target. The limit of 115 s then counts from the check before. At first its whole date moved, which was [TARDY1](tardy1-long-copy-undoes-slow-put.md).
+**Fix.** Every 20 s a copy, of an object or a part, checks that its client is still there, and that no newer request has changed its target. It may then go on for 55 s more. At first its whole date moved, which was [TARDY1](tardy1-long-copy-undoes-slow-put.md).
 To date it from its end alone would let it undo a newer PUT.
 
 **Tests.** `test/fullsize`: `ALongCopySucceeds`, `ALongCopyOfAPartSucceeds`, `ALongCopyUndoesNoNewerPut`.

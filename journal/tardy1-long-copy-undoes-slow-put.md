@@ -5,10 +5,11 @@ Found by the tester of the fix of [SIZE7](size7-long-copy.md), which caused it, 
 
 **Cause.** Each look at its target moved the copy's arrival up to the look before. A stamp says when a request was received, so that of one which took over 20 s to commit then seemed older than the copy.
 
-**Fix.** The copy keeps its date of arrival. A look moves only its own stamp, and the time from which the limit of 115 s counts.
+**Fix.** The copy keeps its date of arrival. A look only lets it go on for longer.
 
-**Test.** `test/fullsize`: `ALongCopyUndoesNoNewerPutThatIsSlow`.
+That left a rival which took over 100 s to commit. Its stamp expired within 20 s, and a sweep could drop it between two looks. Now no stamp is over a minute old when it commits:
+a request that has taken over 30 s writes a later one than its own (`txn/lasting.go`). A copy of over 115 s is refused unless it has looked in the last 55 s.
 
-**Cost.** Not measured.
+**Tests.** `test/fullsize`: `ALongCopyUndoesNoNewerPutThatIsSlow`. `internal/fs`: `ALongCopyUndoesNoNewerDeleteThatTakesAlmostTwoMinutes`.
 
-**Not tried.** A change that takes over 100 s to commit leaves a stamp that expires within 20 s. A sweep could drop that between two looks.
+**Cost.** Requests that have queued together for over 30 s can refuse each other, if one replaces what another depends on. A commit that takes 30 s may start again. A long copy is refused if one block takes 35 s.

@@ -154,6 +154,33 @@ func TestAStoppedFrontendKeepsWhatCameAMomentAfterAnUnreadRequest(t *testing.T) 
 	})
 }
 
+// A copy looks at its target every 20 s. A newer delete takes so long that its own stamp would
+// expire between two looks.
+func TestALongCopyUndoesNoNewerDeleteThatTakesAlmostTwoMinutes(t *testing.T) {
+	play(t, func(s *scene) {
+		time.Sleep(time.Second)
+		copier := s.caller()
+		copier.Received = copier.Arrived
+		time.Sleep(time.Second)
+		deleter := s.caller()
+		deleter.Received = deleter.Arrived
+		time.AfterFunc(110*time.Second, func() { s.Must(s.delete("f")(s.b, deleter)) })
+		time.Sleep(5 * time.Second)
+		for range 7 {
+			time.Sleep(20 * time.Second)
+			s.sweep()
+			s.a.DB.Cells().ForgetHints()
+			looking := time.Now()
+			if !s.either(s.a.CheckPut(s.Context(), copier, bucket, "f"), fs.ErrTooOld) {
+				return
+			}
+			copier.Checked = looking
+		}
+		s.either(s.put("f", "stale")(s.a, copier), fs.ErrTooOld)
+		s.expect("")
+	})
+}
+
 // Another copy may have been refused meanwhile for lack of space, which leaves no stamp.
 func TestOnlyALongStopRefusesARequestThatMeetsNoStamp(t *testing.T) {
 	play(t, func(s *scene) {

@@ -94,7 +94,7 @@ type Caller struct {
 	Order    Order
 	// FirstSent, unless zero, is when an earlier copy was sent, which may have taken effect.
 	FirstSent time.Time
-	// Checked, unless zero, is a time by which CheckPut or CheckPart has found nothing newer.
+	// Checked, unless zero, is the start of the last CheckPut or CheckPart that found nothing newer.
 	Checked time.Time
 	// RightsChanged is the stamp of the export or the access key that lets the caller in.
 	RightsChanged txn.Stamp

@@ -205,9 +205,7 @@ func (r *request) stageCopy(source *fs.Body, algorithm checksum.Algorithm, check
 			if err := cmp.Or(r.confirm(), checkTarget()); err != nil {
 				return err
 			}
-			r.caller.Checked = lastChecked
-			r.dated = now // Its own stamp must not have expired by the time that it is written.
-			r.dateCaller()
+			r.caller.Checked = now
 			lastChecked = now
 		}
 		return r.reauthorize()

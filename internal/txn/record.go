@@ -110,9 +110,9 @@ func (tx *Tx) changeRecord(old record, value []byte, changed bool, c conflict) r
 		return record{}
 	case !changed && r.isOn(old, c):
 	case c == merging:
-		next.merged = r.restamp(old.merged)
+		next.merged = r.restamp(old.merged, tx.stamp)
 	default:
-		next.replaced = r.restamp(old.replaced)
+		next.replaced = r.restamp(old.replaced, tx.stamp)
 		if next.merged.at <= next.replaced.at && !r.overtakenBy(next.merged) {
 			next.merged = Stamp{}
 		}
