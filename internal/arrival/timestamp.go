@@ -8,6 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Bytes that cannot have waited for longer than worthStamping are dated by when they are read.
+const worthStamping = time.Millisecond
+
 // enableTimestamps has the kernel date the packets of a listener's connections.
 // If that fails, readStamped returns no dates, and requests only look older.
 func enableTimestamps(l *net.TCPListener) {
@@ -18,9 +21,11 @@ func enableTimestamps(l *net.TCPListener) {
 
 // readStamped is unix.Read, and also returns when the last packet that it read from arrived, or
 // the zero time. The kernel joins packets that wait together, and keeps the latest of their dates.
-func readStamped(fd int, into []byte) (n int, arrived time.Time, err error) {
-	var stamp struct{ Seconds, Nanoseconds int64 }
-	control := make([]byte, unix.CmsgSpace(binary.Size(stamp)))
+// No unread byte may be older than floor.
+func readStamped(fd int, into []byte, floor time.Time) (n int, arrived time.Time, err error) {
+	const stampSize = 16 // seconds and nanoseconds
+	var room [64]byte
+	control := room[:unix.CmsgSpace(stampSize)]
 	n, controlLength, _, _, err := unix.Recvmsg(fd, into, control, 0)
 	if err != nil || controlLength < len(control) {
 		return n, arrived, err
@@ -29,10 +34,11 @@ func readStamped(fd int, into []byte) (n int, arrived time.Time, err error) {
 	if malformed != nil || header.Level != unix.SOL_SOCKET || header.Type != unix.SO_TIMESTAMPNS_NEW {
 		return n, arrived, nil
 	}
-	_, _ = binary.Decode(data, binary.NativeEndian, &stamp) // Its length is known.
+	stamp := time.Unix(int64(binary.NativeEndian.Uint64(data)), int64(binary.NativeEndian.Uint64(data[8:])))
 	// The kernel's date is by the wall clock, and all others here by the monotonic one.
 	now := time.Now()
-	if age := now.Sub(time.Unix(stamp.Seconds, stamp.Nanoseconds)); age >= 0 {
+	step := now.Round(0).Sub(floor.Round(0)) - now.Sub(floor)
+	if age := now.Sub(stamp); age >= 0 && step.Abs() < worthStamping {
 		arrived = now.Add(-age)
 	}
 	return n, arrived, nil

@@ -74,6 +74,9 @@ func (r *request) serveMindingAge(p *procedure, ino fs.Ino, args []byte) error {
 	if isRename && !r.InDoubt && !r.WasDelayed {
 		r.caller.InsistsSince = r.refusedRenames.take(r.Call, args)
 	}
+	if !r.caller.InsistsSince.IsZero() {
+		r.caller.Received = r.Received // It may have waited long behind its connection's other calls.
+	}
 	err := p.serve(r, ino)
 	switch {
 	case !errors.Is(err, fs.ErrTooOld):

@@ -205,7 +205,7 @@ func (e *export) identify(caller *fs.Caller, c *rpc.Call) {
 	who := &c.Credential
 	caller.UID, caller.GID, caller.Groups, caller.Arrived = who.UID, who.GID, who.Groups, c.Arrived
 	caller.Machine = fs.MachineOf(who.Machine)
-	caller.Received = c.Received
+	caller.Received = c.ArrivedBy
 	caller.FirstSent = c.FirstSent
 	caller.RightsChanged = e.changed
 	caller.Order = fs.Order{Connection: c.Connection, Position: c.Position}

@@ -64,7 +64,7 @@ func (r *request) hold(limit time.Duration) (_ context.Context, end func(), ok b
 // lockRequest dates a call, whose arguments are all of args.
 func (r *request) lockRequest(args []byte) lock.Request {
 	order := txn.Order{Connection: r.Connection, Position: r.Position}
-	return lock.Request{Arrival: txn.Arrival{Arrived: r.Arrived, Received: r.Received, Order: order}, ID: operationID(r.Call, args)}
+	return lock.Request{Arrival: txn.Arrival{Arrived: r.Arrived, Received: r.ArrivedBy, Order: order}, ID: operationID(r.Call, args)}
 }
 
 // asDamage gives the damage that package lock reports the status of any other.

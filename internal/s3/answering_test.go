@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/flow"
 	"shoal/internal/s3"
+	"shoal/internal/txn"
 )
 
 // An answerWatcher is a connection that notes how much had been sent at each call of Answering.
@@ -43,4 +44,17 @@ func TestAConnectionHearsOfAnAnswerBeforeItsClientDoes(t *testing.T) {
 			t.Errorf("%s %s (%d): Answering was called after %v bytes", request.Method, request.RequestURI, conn.answer.Code, conn.sent)
 		}
 	}
+}
+
+// The front-end runs, but is slow to come to a delete. A newer put is sent just after that has arrived.
+func TestARequestThatIsTakenUpLateUndoesNothingThatCameJustAfterIt(t *testing.T) {
+	r := newRig(t)
+	r.put("f", "old")
+	r.a.pause.Store(new(func() {
+		time.Sleep(50 * time.Millisecond)
+		r.put("f", "new")
+		time.Sleep(txn.Patience)
+	}))
+	r.want("SlowDown", r.do(r.a, "DELETE", "/bucket/f", ""))
+	r.wantContent("f", "new")
 }

@@ -70,22 +70,9 @@ func (w *wire) date() {
 	w.arrived = w.dated
 	if c, ok := w.conn.(*flow.Conn); ok {
 		w.arrived = c.LastArrived() // net/http does not say whether it has read ahead, but no SDK pipelines.
+		w.dated = c.ReceivedBy()
 	} else if w.conn != nil {
 		w.arrived = w.conn.Arrived()
-	}
-}
-
-// dateByBody dates the request again, once its body has been read. That may have lain unread
-// while the front-end was cut off, and the request must not seem newer than one that came meanwhile.
-func (w *wire) dateByBody() {
-	const worthAsking = 10 * time.Millisecond
-	headerRead := w.dated
-	w.date()
-	if c, ok := w.conn.(*flow.Conn); ok && w.dated.Sub(headerRead) > worthAsking {
-		w.dated = c.ReceivedBy()
-		if w.dated.Before(w.arrived) {
-			w.dated = w.arrived
-		}
 	}
 }
 
@@ -112,7 +99,7 @@ func (w *wire) Read(p []byte) (int, error) {
 	case err == nil:
 	case err == io.EOF:
 		w.in = http.NoBody // net/http now watches the connection: a new deadline would cancel the request
-		w.dateByBody()
+		w.date()
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		err = errRequestTimeout
 	default:

@@ -384,6 +384,28 @@ func TestOldCallIsServedOnlyIfItsClientWaits(t *testing.T) {
 	}
 }
 
+func TestACallThatLayUnreadIsKnownToHaveComeLongBefore(t *testing.T) {
+	const unreadFor = 100 * time.Millisecond
+	l, waited := listen(t), make(chan time.Duration, 1)
+	server := NewServer(slog.New(slog.DiscardHandler), flow.NewBudget(smallBudget), Program{
+		Number: testProgram, Version: testVersion, Payload: payload, ShowsRights: new(fixture).showsRights,
+		Serve: func(_ context.Context, c *Call) error {
+			waited <- c.Received.Sub(c.ArrivedBy)
+			return nil
+		},
+	})
+	for range 50 { // The kernel takes a moment to begin dating packets.
+		dial(t, l).Write(record(echo(1, nil)))
+		time.Sleep(unreadFor)
+		conn, _ := l.Accept()
+		go server.ServeConn(t.Context(), conn)
+		if <-waited > unreadFor/2 {
+			return
+		}
+	}
+	t.Error("it is dated by when it was read")
+}
+
 // A doubtedConn dates everything from a fault.
 type doubtedConn struct {
 	net.Conn
