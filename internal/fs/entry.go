@@ -257,7 +257,7 @@ func (f *FS) setSlot(tx *txn.Tx, c Caller, s *slot, to link) {
 // recent requests and that of c.
 func (f *FS) succeed(tx *txn.Tx, c Caller, s *slot, next entry) txn.Edit {
 	if next.ino != 0 {
-		tx.Refuse(f.mayGrow())
+		f.grow(tx)
 		tx.Refuse(keepDropBoxName(tx, s))
 	}
 	now := f.now()

@@ -30,7 +30,7 @@ func (f *FS) EditMeta(ctx context.Context, c Caller, bucket, key string, edit fu
 		if len(meta) > MaxMeta || (n.Kind == Directory && len(meta) > maxInlineBlob) {
 			return ErrTooLarge
 		}
-		tx.Refuse(f.mayGrow())
+		f.grow(tx)
 		rewriteOverflow(tx, n.Ino, old, meta)
 		if n.Kind == Directory {
 			mergeInode(tx, n.Ino, func(n *inode) error {

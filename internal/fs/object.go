@@ -516,7 +516,7 @@ func (f *FS) mark(ctx context.Context, c Caller, p path, label Label, cond Condi
 		if err := cmp.Or(c.mayUseDir(past, MayWrite), c.refuseIfClosed(past), given.check(tx), cond.judge(tx, t.end())); err != nil {
 			return err
 		}
-		tx.Refuse(f.mayGrow())
+		f.grow(tx)
 		mergeInode(tx, t.last(), func(n *inode) error {
 			same := n.is(marked) && bytes.Equal(n.tag, label.Tag) && bytes.Equal(n.blob, label.Meta)
 			n.stampMark(txn.RequestOf(ctx), !same)

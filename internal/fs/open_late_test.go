@@ -1,7 +1,6 @@
 package fs_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -46,24 +45,6 @@ func overtakeSlowPut(t *testing.T, newerSent, receivedBy, served time.Duration) 
 		time.Sleep(served - time.Since(c.Arrived))
 		s.either(s.put("f", "stale")(s.a, c), fs.ErrTooOld)
 		s.expect("f=new")
-	})
-}
-
-func TestACreateThatWasRefusedForSpaceMakesNothingLater(t *testing.T) {
-	openbug.OnRequest(t, "KNOWN9", `the held copy has made the file`)
-	playFull(t, func(s *fullScene) {
-		s.fillWith(fs.Spec{Kind: fs.Regular})
-		s.a, s.b = s.b, s.a // The one that is stopped has yet to find that space is short.
-		create := s.create("refused")
-		err := s.stopWith(create, time.Second, func() {
-			time.Sleep(patience)
-			if err := create(s.b, s.caller()); !errors.Is(err, fs.ErrNoSpace) {
-				s.Fatalf("the second copy got: %v", err)
-			}
-		})
-		if err == nil {
-			s.Error("the held copy has made the file")
-		}
 	})
 }
 

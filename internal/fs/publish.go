@@ -251,6 +251,7 @@ func (p *publication) writeNextChunks(ctx context.Context) error {
 		if !seen.stillHoldsFor(past) {
 			return errFileChanged
 		}
+		tx.NeedsRoom(growthTrace)
 		count = p.countInNextLeaf(tx)
 		list := extentsOfWrites(p.left[:count])
 		for i := range list {

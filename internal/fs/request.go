@@ -66,11 +66,15 @@ func (f *FS) run(ctx context.Context, body func(*txn.Tx) error) error {
 		}
 		// The trace of a refusal takes room, and the reserve is for deletes.
 		refused := err != nil
+		lacksRoom := f.tight.Load() || errors.Is(err, txn.ErrFull)
 		switch {
-		case !deservesTrace(err) || (refused && f.onlyDeletes.Load()):
+		case !deservesTrace(err) || (refused && f.onlyDeletes.Load()) || errors.Is(err, txn.ErrFull):
 			tx.LeaveNoTrace()
-		case refused && f.tight.Load():
+		case refused && lacksRoom:
 			tx.TraceOnlyExisting()
+		}
+		if lacksRoom && tx.Request() != nil && (IsShortage(err) || errors.Is(err, errRefusedAbove)) {
+			tx.ShareTrace(f.highestFenceLevel())
 		}
 		return err
 	}
@@ -83,7 +87,7 @@ func (f *FS) run(ctx context.Context, body func(*txn.Tx) error) error {
 			err, due = f.awaitOpen(ctx, Ino(dir)), true
 		}
 		err = translate(err)
-		if shortage == nil && f.mayTraceShortage(ctx, err) {
+		if shortage == nil && IsShortage(err) && txn.RequestOf(ctx) != nil {
 			shortage = err
 		} else if err != nil || !due {
 			return err
@@ -93,11 +97,6 @@ func (f *FS) run(ctx context.Context, body func(*txn.Tx) error) error {
 
 // IsShortage reports whether a request was refused for lack of space, or by a quota.
 func IsShortage(err error) bool { return errors.Is(err, ErrNoSpace) || errors.Is(err, ErrQuota) }
-
-// mayTraceShortage reports whether err is a shortage, and there is room in the metadata for its trace.
-func (f *FS) mayTraceShortage(ctx context.Context, err error) bool {
-	return IsShortage(err) && txn.RequestOf(ctx) != nil && !errors.Is(err, txn.ErrFull) && f.mayGrow() == nil
-}
 
 // deservesTrace reports whether a transaction that ends so may stamp what it read.
 // A chore is no answer yet, and a caller who lacks the right may write nothing. An

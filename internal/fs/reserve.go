@@ -82,17 +82,34 @@ func (f *FS) mayGrow() error {
 	return nil
 }
 
+// The refusals for lack of room leave their traces on two dead ends of the root, which no key leads to.
+// The changes that help to make room have their own, or the refusals of others would starve them.
+var (
+	growthTrace   = Root.numbered(deadEndRecord, 0)
+	clearingTrace = Root.numbered(deadEndRecord, 1)
+)
+
+// grow refuses a transaction unless the tree may grow.
+func (f *FS) grow(tx *txn.Tx) {
+	tx.NeedsRoom(growthTrace)
+	tx.Refuse(f.mayGrow())
+}
+
 // mayWiden is mayGrow for a change of attributes. An inode's numbers are varints,
 // so nearly any change can make it longer, and changing every file could double the
 // tree. But whoever has to make room may need to shorten a file, or to chmod a
 // directory before emptying it, so those two go on for longer.
 func (f *FS) mayWiden(n *inode, change Change) error {
-	shortens := change.Size != nil && *change.Size < n.Size
-	unlocks := n.Kind == Directory && change.Mode != nil
-	if (shortens || unlocks) && !f.onlyDeletes.Load() {
+	if change.helpsToClear(n) && !f.onlyDeletes.Load() {
 		return nil
 	}
 	return f.mayGrow()
+}
+
+func (change Change) helpsToClear(n *inode) bool {
+	shortens := change.Size != nil && *change.Size < n.Size
+	unlocks := n.Kind == Directory && change.Mode != nil
+	return shortens || unlocks
 }
 
 // runDelete is run for a transaction that removes a name. If there is no room

@@ -90,6 +90,7 @@ func (f *FS) RefusePut(ctx context.Context, c Caller, bucket, key string) error 
 	}
 	ctx = f.begin(ctx, c)
 	err = f.run(ctx, func(tx *txn.Tx) error {
+		tx.NeedsRoom(growthTrace)
 		t, err := f.follow(ctx, tx, &c, p)
 		switch {
 		case err != nil:
@@ -104,9 +105,10 @@ func (f *FS) RefusePut(ctx context.Context, c Caller, bucket, key string) error 
 
 // traceMark is traceKey for a key that ends in a slash, and whose directory exists.
 func (f *FS) traceMark(tx *txn.Tx, c Caller, dir Ino) error {
-	if err := cmp.Or(c.mayUseDir(watchInode(tx, dir, nil), MayWrite), f.mayGrow()); err != nil {
+	if err := c.mayUseDir(watchInode(tx, dir, nil), MayWrite); err != nil {
 		return err
 	}
+	f.grow(tx)
 	mergeInode(tx, dir, func(n *inode) error {
 		n.stampMark(tx.Request(), false)
 		return nil
@@ -117,6 +119,7 @@ func (f *FS) traceMark(tx *txn.Tx, c Caller, dir Ino) error {
 // RefusePart is RefusePut for a part of an upload that c has found with Upload.
 func (f *FS) RefusePart(ctx context.Context, c Caller, u Upload, number int) error {
 	err := f.run(f.begin(ctx, c), func(tx *txn.Tx) error {
+		tx.NeedsRoom(growthTrace)
 		tx.Get(u.ID.numbered(partRecord, uint64(number)))
 		return errRefusedAbove
 	})

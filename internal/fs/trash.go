@@ -55,6 +55,7 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 	past := decodeInode(s.ino, tx.Peek(s.ino.key()))
 	keepsLinks := f.session.Map().Has(cluster.ExactRestores) && (c.removal == nil || !c.removal.keepsNoLinks)
 	if past.hasOtherNames() && keepsLinks {
+		tx.NeedsRoom(clearingTrace)
 		if f.onlyDeletes.Load() {
 			tx.Get(s.ino.key()) // The refusal must not rest on a hint.
 			return false, errNoRoomForName

@@ -263,6 +263,7 @@ func (f *FS) PutPart(ctx context.Context, c Caller, bucket, key string, id Ino, 
 	p := Part{Number: number, Size: d.size, Tag: tag, ino: d.ino}
 	var replaced Part
 	err = f.run(ctx, func(tx *txn.Tx) error {
+		tx.NeedsRoom(growthTrace)
 		var growth int64
 		project := decodeInode(id, tx.Peek(id.key())).Project
 		if project != 0 { // The parts count as the upload's size, towards the quota.

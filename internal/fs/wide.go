@@ -196,6 +196,11 @@ func (f *FS) Widen(ctx context.Context, dir Ino) (err error) {
 // This one is a time, so it is above the levels of the directories that went earlier.
 func (n *inode) fenceLevel() txn.Level { return txn.Level(max(n.busyUntil, 0)) }
 
+// highestFenceLevel is above every directory's. It is the same in all sessions for a minute at a time.
+func (f *FS) highestFenceLevel() txn.Level {
+	return txn.Level(timeOf(f.session.Now().Truncate(time.Minute).Add(2 * time.Minute)))
+}
+
 // Work that another session has begun on a directory is given so long to end
 // before it is done again. Eighty sessions that all fenced the same leaves at once
 // would only get in each other's way.

@@ -192,6 +192,7 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 				return f.prepareWrite(ctx, c, ino, offset, data, &d, needsStamp)
 			})
 		}
+		tx.NeedsRoom(growthTrace)
 		for i, start := 0, chunkStart(offset); start < end; i, start = i+1, start+chunkSize {
 			top := d.within(start, start+chunkSize)
 			key := ino.chunkKey(start)
@@ -236,16 +237,12 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		return nil
 	})
 	f.settle(d, err == nil)
-	if f.mayTraceShortage(ctx, err) {
-		// Only a replacing stamp stops a held copy of a write, which merges with all else.
+	if IsShortage(err) {
 		stopper := ino.chunkKey(offset)
 		if isAppend {
 			stopper = ino.receiptsKey(receiptAt)
 		}
-		err = cmp.Or(f.run(ctx, func(tx *txn.Tx) error {
-			tx.Stamp(stopper)
-			return nil
-		}), err)
+		err = cmp.Or(f.refuseWrite(ctx, stopper), err)
 	}
 	if err != nil {
 		return f.answerIfRepeated(ctx, c, ino, receiptAt, end, earlier, err)
@@ -272,6 +269,17 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		f.finishReceipts(map[string]uint64{string(ino.receiptsKey(offset)): c.OpID})
 	}
 	return delta, err
+}
+
+// refuseWrite is RefusePut for a write that would change the given record. Only a replacing stamp
+// stops a held copy of a write, which merges with all else.
+func (f *FS) refuseWrite(ctx context.Context, key []byte) error {
+	err := f.run(ctx, func(tx *txn.Tx) error {
+		tx.NeedsRoom(growthTrace)
+		tx.Stamp(key)
+		return errRefusedAbove
+	})
+	return ignoring(err, errRefusedAbove)
 }
 
 // finishLateWrite is the second step of a write that has stored its bytes, and has been

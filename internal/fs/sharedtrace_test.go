@@ -1,0 +1,103 @@
+package fs_test
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"shoal/internal/fs"
+	"shoal/test/stack"
+)
+
+func TestACreateThatWasRefusedForSpaceMakesNothingLater(t *testing.T) {
+	playFull(t, func(s *fullScene) {
+		s.fillWith(fs.Spec{Kind: fs.Regular})
+		s.a, s.b = s.b, s.a // The one that is stopped has yet to find that space is short.
+		create := s.create("refused")
+		err := s.stopWith(create, time.Second, func() {
+			time.Sleep(patience)
+			if err := create(s.b, s.caller()); !errors.Is(err, fs.ErrNoSpace) {
+				s.Fatalf("the second copy got: %v", err)
+			}
+		})
+		if err == nil {
+			s.Error("the held copy has made the file")
+		}
+	})
+}
+
+// The first copy is paused at each of its steps, in a front-end that has yet to find that space is short.
+func TestARefusalForLackOfMetadataSpaceIsFinal(t *testing.T) {
+	// S3 stages a body before it has a transaction, and so must make the refusal final itself.
+	put := func(s *scene, key string) request {
+		return func(f *stack.Frontend, c fs.Caller) error {
+			err := s.put(key, "new")(f, c)
+			if fs.IsShortage(err) {
+				s.Must(f.RefusePut(s.Context(), c, bucket, key))
+			}
+			return err
+		}
+	}
+	for name, tell := range map[string]func(*scene) request{
+		"create":          func(s *scene) request { return s.create("d/new") },
+		"rename":          func(s *scene) request { return s.rename("f", "d/new") },
+		"write":           func(s *scene) request { return s.write("f", 0, "new") },
+		"shorten":         func(s *scene) request { return s.truncate("f", 1) },
+		"lengthen":        func(s *scene) request { return s.truncate("f", 5) },
+		"put":             func(s *scene) request { return put(s, "d/new") },
+		"put, with mkdir": func(s *scene) request { return put(s, "e/new") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atEveryStep(t, "d/ f=old", func(s *scene, pause stack.Pause) {
+				time.Sleep(time.Second)
+				held, c := tell(s), s.caller()
+				sleeper := s.interrupt(pause, held, c)
+				time.Sleep(patience)
+				s.b.PretendMetadataIsFull(true, true)
+				if s.either(held(s.b, fs.Caller{Arrived: time.Now(), OpID: c.OpID}), fs.ErrNoSpace) {
+					s.Must(sleeper.Wake()) // It had taken effect already.
+					return
+				}
+				s.wakeToNoEffect(sleeper)
+			})
+		})
+	}
+}
+
+// The drives are slow, so every request is overdue.
+func TestRefusalsForLackOfSpaceStarveNothingThatMakesRoom(t *testing.T) {
+	t.Parallel()
+	stageWithSyncs(t, 100*time.Millisecond, func(s *scene) {
+		s.build("d/ d/f=old d/g=old")
+		s.scatter()
+		s.b.PretendMetadataIsFull(true, false)
+		var stop atomic.Bool
+		var refused sync.WaitGroup
+		for i := range 24 {
+			f := s.Start()
+			f.PretendMetadataIsFull(true, false)
+			create := s.making("d/"+[]string{"f.tmp", "g.tmp"}[i%2], fs.Spec{Kind: fs.Regular})
+			refused.Go(func() {
+				for !stop.Load() {
+					if err := create(f, fs.Caller{Arrived: time.Now()}); !errors.Is(err, fs.ErrNoSpace) {
+						s.Errorf("a create got %v", err)
+						return
+					}
+				}
+			})
+		}
+		defer refused.Wait()
+		defer stop.Store(true)
+		time.Sleep(2 * time.Second)
+		for i, makeRoom := range []request{s.truncate("d/f", 0), s.remove("d/f"), s.delete("d/g")} {
+			c := s.caller()
+			time.Sleep(time.Second)
+			s.Must(makeRoom(s.b, c))
+			if took := time.Since(c.Arrived); took > 4*time.Second {
+				s.Errorf("change %d took %v", i, took)
+			}
+		}
+	})
+}

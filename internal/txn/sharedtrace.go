@@ -1,0 +1,98 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+)
+
+// A refusal for lack of room cannot leave its trace on the records that it read, since that would
+// take room. But a held copy of its request must not take effect afterwards. So all such refusals
+// share one record for their traces:
+//
+//  1. A change that needs room looks at that record, if its request is overdue when it has read
+//     its own. A request that is not has no other copy yet.
+//  2. A refusal stamps the shared record, and then fences one of the change's own records.
+//  3. It then runs again, in case the other copy has committed first.
+//
+// A held copy that read its record before the fence starts again. One that reads it afterwards is
+// overdue, and meets the stamp. So does every other slow change that needs room, and its client
+// sends it again. Deletes do not look.
+
+// NeedsRoom says that the change would be refused if room were short, and names the record that
+// such refusals share. The key must never have a value. If there are several calls, the change
+// looks at all their records, and a refusal stamps the last.
+func (tx *Tx) NeedsRoom(sharedTrace []byte) { tx.sharedTraces = append(tx.sharedTraces, sharedTrace) }
+
+// ShareTrace says that, should the transaction write nothing, it is a refusal which must be final
+// but has no room for a trace. That takes a call of NeedsRoom, and fences the first record that the
+// transaction has named. No writer may be ignoring fences above the given level.
+func (tx *Tx) ShareTrace(level Level) {
+	tx.sharesTrace = true
+	tx.refusalLevel = level
+}
+
+// meetSharedTrace is step 1.
+func (tx *Tx) meetSharedTrace() {
+	if len(tx.sharedTraces) == 0 || !tx.request.IsOverdue() {
+		return
+	}
+	for _, key := range tx.sharedTraces {
+		tx.WatchAbsent(key)
+	}
+}
+
+// concludeSharingTrace is steps 2 and 3.
+func (tx *Tx) concludeSharingTrace() error {
+	if err := tx.confirmReads(); err != nil {
+		return err
+	}
+	isFenced := func(it item) bool { return bytes.Equal(it.key, tx.fenced) }
+	if len(tx.items) == 0 || slices.ContainsFunc(tx.items, isFenced) {
+		return nil
+	}
+	err := tx.db.Run(tx.ctx, func(stamping *Tx) error {
+		stamping.Get(tx.sharedTraces[len(tx.sharedTraces)-1])
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	tx.fenced = tx.items[0].key
+	if err := tx.db.fenceSparingly(WithoutRequest(tx.ctx), tx.fenced, tx.refusalLevel); err != nil {
+		return err
+	}
+	tx.leaves = tx.leaves[:0]
+	return errRetry
+}
+
+// A fence makes the deletes in its leaf start again, and those are what ends a shortage. So between
+// two fences of a leaf there is time for several swaps, however many requests are being refused.
+const (
+	swapsBetweenFences = 8
+	minBetweenFences   = 10 * time.Millisecond
+	maxBetweenFences   = 10 * time.Second
+)
+
+// fenceSparingly is FenceAt for one record. It waits first, and any fence that comes meanwhile will do.
+func (db *DB) fenceSparingly(ctx context.Context, key []byte, level Level) error {
+	before, err := db.tree.Read(ctx, key)
+	if err != nil {
+		return err
+	}
+	wait := swapsBetweenFences * time.Duration(db.lastFenceTook.Load())
+	time.Sleep(min(max(wait, minBetweenFences), maxBetweenFences))
+	after, err := db.tree.Read(ctx, key)
+	if err != nil {
+		return err
+	}
+	if after.Barrier() <= max(before.Barrier(), uint64(level)) {
+		began := time.Now()
+		if _, err := db.tree.RaiseAbove(ctx, key, uint64(level)); err != nil {
+			return err
+		}
+		db.lastFenceTook.Store(int64(time.Since(began)))
+	}
+	return db.Settle(ctx, key, append(bytes.Clone(key), 0), func(_, _ []byte) bool { return true })
+}
