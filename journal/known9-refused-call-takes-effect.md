@@ -10,13 +10,20 @@ The bound is above the stalls of `HonestRequestsAreServedUnderOverload`.
 A refusal by a quota, or for lack of room for data, now leaves a trace as any other answer does, so it is final whatever held the other copy. `fs.run` runs the transaction once more for that.
 A WRITE stamps its first chunk, and an S3 upload that is refused before it has a transaction stamps its key or its part.
 
-**Tests.** `test/projects`: `ARefusalByAQuotaIsFinal`. `test/stale`: `ARightThatIsGivenLaterDoesNotServeAHeldRequest`. `internal/fs`: `OnlyALongStopRefusesARequestThatMeetsNoStamp`.
+Once metadata is 85% full, a trace for each refusal would spend the reserve that deletes need. So those refusals share one record, which every overdue change that needs room looks at (`txn/sharedtrace.go`).
+A look cannot stop a swap that is already on its way, so the refusal also fences the change's own leaf. That makes the deletes there start again, so it waits first, and any other fence of the leaf in that time will do.
+Without the wait, a delete beside 24 front-ends that were being refused took 3.8 s and not 1.2, with syncs of 100 ms. Truncates have a record of their own, or the refusals of creates would starve them.
+
+**Tests.** `test/projects`: `ARefusalByAQuotaIsFinal`. `test/stale`: `ARightThatIsGivenLaterDoesNotServeAHeldRequest`. `internal/fs`: `OnlyALongStopRefusesARequestThatMeetsNoStamp`,
+`ARefusalForLackOfMetadataSpaceIsFinal`, `ACreateThatWasRefusedForSpaceMakesNothingLater`, `RefusalsForLackOfSpaceStarveNothingThatMakesRoom`.
 
 **Cost.** Requests that have waited 350 ms when their export or key is changed are sent again. A front-end that is stopped for 1.5 s again and again serves few changes: see `shoal_arrival_stops_total`.
 A refusal by a quota, or for lack of room for data, takes a swap, and may leave a record for two minutes. Not measured.
+A refusal for lack of metadata space takes a swap, and a wait of eight swaps or 10 ms. Any change that needs room and has waited 350 ms reads one more page, the same for all of them, which a session's changes do together.
+It is sent again if such a refusal has been given meanwhile. No format changes. A front-end of an earlier build neither stamps nor looks.
 
-**What is left.** A refusal because metadata is 85% full, if the other copy is held by a shorter stop, or by a cut. `ACreateThatWasRefusedForSpaceMakesNothingLater` shows it, and is marked as expected to fail.
-So also a refusal because an export had been removed, if it is added again as soon.
+**What is left.** A call that was let in just before its export or key lost the right, if it is held by a shorter stop, or by a cut, and its repetition is refused.
+`test/stale`: `ACallThatWasRefusedForAWithdrawnRightChangesNothingLater` shows it, and is marked as expected to fail.
 
-A trace for each such refusal would spend the reserve that deletes need. To refuse whatever any hold has touched would not do either: it misses a swap that is already on its way, and starves a front-end whose drives are slow.
-One way has not been built. The refusing front-end could stamp one record for the whole cluster, which old requests that need room would look at, and then fence the request's leaves. Each refusal would then make the deletes in that leaf start again.
+That refusal comes before any transaction, so it has no leaf to fence, and to give it one would let a stranger make others' changes start again.
+One way has not been built. A withdrawal could wait until every session has ended the requests that it had let in, or has been evicted, and the front-ends would delay their refusals until then.

@@ -118,8 +118,8 @@ was to stop a held PUT, and the PUT made its directory afresh.
 
 ## What is left
 
-A refusal for permission or space leaves no trace. If the obstacle goes, a held copy of that request can still take effect. It is
-overtaken by a newer chmod, and it replaces nothing newer in any case. Once metadata is 85% full a refusal stamps only records that
+A refusal for permission leaves no trace. A held copy of that request is overtaken by a newer chmod, and it replaces nothing newer in any case.
+[A refusal for space is final](known9-refused-call-takes-effect.md). Once metadata is 85% full any other refusal stamps only records that
 exist, and at 90% none, since even those traces lengthen records.
 
 Nothing records when a busy directory last changed. So a slow SETATTR of its mtime, just after a storm, fences and reads the entries to

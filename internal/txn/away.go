@@ -14,7 +14,7 @@ import (
 //
 // Stamps are no guard if a newer answer left none, or if a request's age is wrong.
 //
-// A refusal for lack of metadata space leaves no stamp. So a request that was held through a long stop
+// A refusal for a right that has been withdrawn leaves no stamp. So a request that was held through a long stop
 // of its process is refused whatever the stamps say. Its client sends it again if it still waits.
 // A shorter stop is left to the stamps, or a process that is starved of CPU would serve nobody.
 //
