@@ -11,3 +11,4 @@ An overtaken rename cannot give way as a PUT does: a reader could see its source
 **Test.** `internal/fs`: `RenamesOntoOneNameDoNotStarve`.
 
 **Cost.** None that was measured. A rename that waits 350 ms is still refused, and one that is repeated through another front-end loses its place.
+[PULSE5](pulse5-renames-onto-a-busy-name.md) has since ordered the renames of all front-ends, and a repetition no longer goes to the front.

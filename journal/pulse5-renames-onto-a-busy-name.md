@@ -1,19 +1,24 @@
-# PULSE5: a rename onto a busy name can still be refused for over 10 s
+# PULSE5: a rename onto a busy name could be refused for over 10 s
 
 **How it showed.** Of 64 clients that renamed onto one name, on five overloaded cores, one took 12 s and 7 tries while others got through. Found by the second tester of the core. It is what [AUDIT8](audit8-renames-onto-one-name.md) left.
 
-**Cause.** A name is replaced once in a few syncs, and each front-end has a queue of its own. A rename that has waited 350 ms is refused for any later one that has won, as promise 3 demands.
-Those that were refused together come back together, and only as many as fit into 350 ms get through.
+**Cause.** A name is replaced once in a few syncs, and each front-end had a queue of its own. A rename that has waited 350 ms is refused for any later one that has won, as promise 3 demands.
+Those that were refused together came back together, and only as many as fit into 350 ms got through.
 
-**Still open.** Two fixes were tried in simulation, with 64 clients, 4 front-ends and syncs of 2 ms, for 20 s.
+**Fix.** The renames of all front-ends go in the order of their stamps, so none meets a later one however long it waits. One that has rivals writes a *ticket* beside the directory, and waits until no earlier ticket is left (`fs/tickets.go`).
+No rule of promise 3 changes. A ticket decides only the order, and those of a front-end that makes no progress for a second are thrown away.
 
-| The slowest rename, if a refused client | Sleeps 0.1 s | Sleeps 5 s |
+| The slowest of 64 renames, in simulation with syncs of 2 ms, if a refused client sleeps 5 s | 4 front-ends | 16 front-ends |
 |---|---|---|
-| As it is | 4.2 s | 22 s |
-| A rename that will be refused ends its turn at once | 4.0 s | 27 s |
-| Refusals are delayed at random, by up to 4 s | 10.3 s | 16 s |
+| Without tickets | 16 s | 17 to 22 s |
+| With them | 0.9 to 1.3 s | 1.3 to 1.5 s |
 
-A rename cannot give way by itself, as a PUT does: a reader could see its source outlast the rename that is said to have replaced it. It could in the very transaction of a younger rename of its own front-end,
-which would then remove all their sources at once. That has not been built. It would put several callers' rights, op ids and stamps into one transaction.
+While the queue first forms, a few can still be refused once, and then take 7 s. In the audit's part `crowd`, on real processes, the slowest took 1.2 s, and none was refused.
 
-**Test.** `internal/fs`: `RenamesOntoOneNameDoNotStarveClientsThatSleep`, which is marked as expected to fail.
+Two earlier attempts failed: to end at once the turn of a rename that will be refused (27 s, against 22), and to delay refusals at random (16 s).
+A rename cannot give way as a PUT does: a reader could see its source outlast the rename that is said to have replaced it.
+
+**Tests.** `internal/fs`: `RenamesOntoOneNameDoNotStarveClientsThatSleep`, `RenamesOntoOneNameThroughManyFrontendsDoNotStarve`, `TheTicketsOfALostFrontendHoldARenameUpOnlyBriefly`.
+
+**Cost.** A rename onto a name that was replaced in the last 2 s takes one more read. One that has rivals takes two more swaps, and reads up to 1,000 times a second while it is its front-end's first.
+The name is replaced about as often as before. A front-end that is lost with tickets holds that name up for a second. Other changes to the name, and front-ends of earlier builds, take no tickets, and still have the waiting renames refused.

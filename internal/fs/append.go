@@ -44,7 +44,7 @@ func (f *FS) Append(ctx context.Context, c Caller, ino Ino, data []byte) (Delta,
 		return Delta{}, err
 	}
 	since := f.now()
-	endTurn, err := f.appends.take(ctx, nameIn{ino, ""}, time.Now())
+	endTurn, err := f.appends.take(ctx, nameIn{ino, ""}, time.Now(), nil)
 	if err != nil {
 		return Delta{}, err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -181,7 +182,7 @@ func TestALongCopyUndoesNoNewerDeleteThatTakesAlmostTwoMinutes(t *testing.T) {
 	})
 }
 
-// Another copy may have been refused meanwhile for lack of space, which leaves no stamp.
+// Another copy may have been refused meanwhile for lack of a right, which leaves no stamp.
 func TestOnlyALongStopRefusesARequestThatMeetsNoStamp(t *testing.T) {
 	play(t, func(s *scene) {
 		time.Sleep(patience) // The bucket's own stamp must be well in the past.
@@ -225,15 +226,57 @@ func (s *scene) expectRenewed(cached fs.DirPage, dir string) {
 
 // Each client writes a file of its own and renames it to one name, again and again. It repeats a refused call at once.
 func TestRenamesOntoOneNameDoNotStarve(t *testing.T) {
-	renameOntoOneName(t, 0, 4*time.Second)
+	renameOntoOneName(t, 4, 0, 4*time.Second)
+}
+
+// Linux's client sleeps for 5 s after each refusal.
+func TestRenamesOntoOneNameDoNotStarveClientsThatSleep(t *testing.T) {
+	renameOntoOneName(t, 4, 5*time.Second, 10*time.Second)
+}
+
+func TestRenamesOntoOneNameThroughManyFrontendsDoNotStarve(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates many front-ends")
+	}
+	renameOntoOneName(t, 12, 5*time.Second, 10*time.Second)
+}
+
+// The front-end's renames have taken tickets, since they wait for each other.
+func TestTheTicketsOfALostFrontendHoldARenameUpOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	stageWithSyncs(t, 2*time.Millisecond, func(s *scene) {
+		const queued = 30
+		s.build("latest=old mine=new")
+		var renames []request
+		for i := range queued {
+			name := fmt.Sprint("rank", i)
+			s.Must(s.create(name)(s.a, s.caller()))
+			renames = append(renames, s.rename(name, "latest"))
+		}
+		for _, rename := range renames {
+			go rename(s.a, s.caller())
+		}
+		time.Sleep(50 * time.Millisecond)
+		s.a.Host.Kill()
+		began := time.Now()
+		s.do(s.rename("mine", "latest"))
+		if took := time.Since(began); took < time.Second || took > 3*time.Second {
+			s.Errorf("the rename took %v", took)
+		}
+		s.expectSound()
+	})
 }
 
 // renameOntoOneName has a crowd do so, whose clients pause after each refusal. No rename may take longer than limit.
-func renameOntoOneName(t *testing.T, pause, limit time.Duration) {
+func renameOntoOneName(t *testing.T, frontendCount int, pause, limit time.Duration) {
 	t.Parallel()
 	stageWithSyncs(t, 2*time.Millisecond, func(s *scene) {
 		const clients, lasts = 64, 8 * time.Second
-		frontends := []*stack.Frontend{s.a, s.b, s.Start(), s.Start()}
+		frontends := []*stack.Frontend{s.a, s.b}
+		for len(frontends) < frontendCount {
+			frontends = append(frontends, s.Start())
+		}
+		var done, refused atomic.Int64
 		dir, end := s.ino("."), time.Now().Add(lasts)
 		waits := make([]time.Duration, clients)
 		var renaming sync.WaitGroup
@@ -249,6 +292,7 @@ func renameOntoOneName(t *testing.T, pause, limit time.Duration) {
 						_, _, err = f.Rename(s.Context(), c, dir, name, dir, "latest")
 						c.InsistsSince = began
 						if errors.Is(err, fs.ErrTooOld) {
+							refused.Add(1)
 							time.Sleep(pause)
 						}
 					}
@@ -256,11 +300,13 @@ func renameOntoOneName(t *testing.T, pause, limit time.Duration) {
 						s.Error(err)
 						return
 					}
+					done.Add(1)
 					waits[i] = max(waits[i], time.Since(began))
 				}
 			})
 		}
 		renaming.Wait()
+		s.Logf("%d renames were made, with %d refusals", done.Load(), refused.Load())
 		if s.Logf("the slowest rename took %v", slices.Max(waits)); slices.Max(waits) > limit {
 			s.Fail()
 		}

@@ -47,9 +47,3 @@ func overtakeSlowPut(t *testing.T, newerSent, receivedBy, served time.Duration) 
 		s.expect("f=new")
 	})
 }
-
-// Linux's client sleeps for 5 s after each refusal.
-func TestRenamesOntoOneNameDoNotStarveClientsThatSleep(t *testing.T) {
-	openbug.OnRequest(t, "PULSE5", `the slowest rename took [1-9]\d\.`)
-	renameOntoOneName(t, 5*time.Second, 10*time.Second)
-}

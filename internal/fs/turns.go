@@ -9,10 +9,8 @@ import (
 
 // turns make a session's renames onto one name go one at a time, the oldest first.
 //
-// They all conflict, so only one of them could win each round anyway. But left to race, they
-// would win in no order, and one that had lost for long would be refused for the stamp of a
-// later winner. That can still happen to one that waits long, since other sessions have queues
-// too. But its repetition counts as old as the first copy, and so goes to the front.
+// They all conflict, so only one of them could win each round anyway. Tickets keep that order
+// between sessions, and only the rename that has the turn watches them: see tickets.go.
 //
 // The appends to one file take turns likewise, under the empty name in that file.
 type turns struct {
@@ -27,11 +25,15 @@ type turnWaiter struct {
 }
 
 // take waits for the turn at a name, and returns the function that ends it, however often it is called.
-func (t *turns) take(ctx context.Context, name nameIn, since time.Time) (end func(), _ error) {
+// If it has to wait, it first calls beforeWaiting, unless that is nil.
+func (t *turns) take(ctx context.Context, name nameIn, since time.Time, beforeWaiting func()) (end func(), _ error) {
 	end = sync.OnceFunc(func() { t.pass(name) })
 	w := t.join(name, since)
 	if w == nil {
 		return end, nil
+	}
+	if beforeWaiting != nil {
+		beforeWaiting()
 	}
 	select {
 	case <-w.called:
@@ -42,6 +44,13 @@ func (t *turns) take(ctx context.Context, name nameIn, since time.Time) (end fun
 		end() // The turn has come meanwhile.
 	}
 	return nil, context.Cause(ctx)
+}
+
+// yield is for the holder of a turn. It lets any older waiters have theirs first.
+func (t *turns) yield(name nameIn, since time.Time) {
+	w := t.join(name, since)
+	t.pass(name)
+	<-w.called
 }
 
 // join returns nil if the turn was free.

@@ -99,8 +99,8 @@ type Caller struct {
 	// RightsChanged is the stamp of the export or the access key that lets the caller in.
 	RightsChanged txn.Stamp
 	// InsistsSince is set for a rename that repeats one which was refused for its age, if no fault
-	// has held it. It is when the first copy was received, and gives the rename its place in a queue.
-	// The rename also takes with it whatever was written to its source before it was read. On a
+	// has held it. It is when the first copy was received.
+	// The rename takes with it whatever was written to its source before it was read. On a
 	// connection that is never idle, a source that keeps changing could otherwise never move.
 	InsistsSince time.Time
 	// OpID, if not 0, is the same in every retransmission of a request. Create, Link,

@@ -1,0 +1,191 @@
+package fs
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"shoal/internal/txn"
+)
+
+// A rename that has waited 350 ms is refused for the stamp of any later one that has replaced its
+// name. So if many sessions race for one name, some renames are refused again and again. If they go in
+// the order of their stamps, none is refused however long it waits.
+//
+// So a rename that has rivals writes a ticket, and waits until there is no earlier one. A ticket is no
+// lock: nothing but the order rests on it, and those of a session that makes no progress are thrown away.
+// It is stored as the id of a request is, beside the directory, so every build can read it and sweeps it away.
+//
+//	key:   | Inodes | directory | 'a' | hash of the name, 16 bits | stamp in nanoseconds, 48 bits |
+//	value: an entry that was written at the stamp, and has the session for its inode
+const (
+	ticketTimeMask = 1<<48 - 1
+	// Up to ticketJitter is added to a stamp, to part those of calls that came in one packet.
+	ticketJitter = 100 * time.Microsecond
+	// A rename looks for tickets if its name has been replaced within busyNameFor.
+	busyNameFor = Time(2 * time.Second)
+	// After eagerLooks it has lost a race, and takes a ticket even if it finds none.
+	eagerLooks = 2
+	// It looks again after ticketPoll for each ticket that is ahead, up to maxAhead, and later if the first is slow.
+	ticketPoll = time.Millisecond
+	maxAhead   = 64
+	// The first ticket is given ticketPatience, and time for swapsPerRename, to go.
+	ticketPatience = time.Second
+	swapsPerRename = 8
+)
+
+// A queuer is a rename's place among those onto its name.
+type queuer struct {
+	f       *FS
+	caller  Caller
+	request *txn.Request
+	name    nameIn
+	stamp   Time
+
+	hasTicket bool
+	swapTook  time.Duration // that of its ticket
+	looks     int
+	// lookedAfter is when the name had last been written, at the last look.
+	lookedAfter Time
+}
+
+type ticket struct {
+	key     []byte
+	session Ino
+}
+
+func (f *FS) newQueuer(ctx context.Context, c Caller, name nameIn) *queuer {
+	request := txn.RequestOf(ctx)
+	jitter := Time(f.session.Random() % uint64(ticketJitter))
+	return &queuer{f: f, caller: c, request: request, name: name, stamp: timeOf(request.Stamp().Time()) + jitter}
+}
+
+func (q *queuer) ticketNumber(stamp Time) uint64 {
+	hash := q.f.hashName(q.name.name) << (64 - cookieBits)
+	return hash&^ticketTimeMask | uint64(stamp)&ticketTimeMask
+}
+
+func (q *queuer) ticketKey() []byte { return q.name.dir.numbered(opRecord, q.ticketNumber(q.stamp)) }
+
+// takeTicket does nothing unless the caller may replace a file under the name.
+// A failure costs only the rename's place.
+func (q *queuer) takeTicket(ctx context.Context) {
+	if q.hasTicket || q.f.mayGrow() != nil {
+		return
+	}
+	began := time.Now()
+	err := q.f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
+		dir := decodeInode(q.name.dir, tx.Peek(q.name.dir.key()))
+		if err := q.caller.mayUseDir(&dir, MayWrite|MayExecute); err != nil {
+			return err
+		}
+		if !isQueuedFor(q.f.peekEntry(tx, q.name.dir, q.name.name).link) {
+			return ErrNotFound
+		}
+		recordOp(tx, q.name.dir, op{id: q.ticketNumber(q.stamp), at: q.stamp, ino: Ino(q.f.session.ID())})
+		return nil
+	})
+	q.hasTicket = err == nil
+	q.swapTook = time.Since(began)
+}
+
+// A directory can be replaced only while it is empty, and its rename may have to be young.
+func isQueuedFor(target link) bool { return target.ino != 0 && target.kind != Directory }
+
+// leave gives the ticket up, in the background. If that fails, a rival throws it away.
+func (q *queuer) leave() {
+	if q.hasTicket {
+		q.hasTicket = false
+		go q.f.putAll(txn.WithoutRequest(q.f.session.Context()), []record{{key: q.ticketKey()}})
+	}
+}
+
+// choreBefore returns the wait that is due before the rename replaces a slot, or nil.
+func (q *queuer) choreBefore(ctx context.Context, target *slot) error {
+	isBusy := q.hasTicket || q.f.now()-target.written < busyNameFor
+	if !isBusy || !isQueuedFor(target.link) || target.written == q.lookedAfter {
+		return nil
+	}
+	return chore(func() error {
+		ctx := txn.WithoutRequest(ctx)
+		q.lookedAfter = target.written
+		if err := q.await(ctx); err != nil || !q.hasTicket {
+			return err
+		}
+		return q.renewHints(ctx, target.key)
+	})
+}
+
+// renewHints reads what the rename will replace. All those behind it would wait for a commit that failed.
+func (q *queuer) renewHints(ctx context.Context, key []byte) error {
+	value, err := q.f.db.Get(ctx, key)
+	e := decodeEntry(value)
+	if err != nil || e.ino == 0 {
+		return err
+	}
+	q.lookedAfter = e.written
+	_, err = q.f.db.Get(ctx, e.ino.key())
+	return err
+}
+
+// await returns when the rename is the first. It must hold its session's turn at the name.
+func (q *queuer) await(ctx context.Context) error {
+	q.looks++
+	if !q.hasTicket && q.looks <= eagerLooks {
+		if rivals, err := q.scan(ctx, ticketTimeMask, 1); err != nil || len(rivals) == 0 {
+			return err
+		}
+	}
+	q.takeTicket(ctx)
+
+	var first string
+	var firstSince time.Time
+	for !q.request.Refused() {
+		ahead, err := q.scan(ctx, q.ticketNumber(q.stamp), maxAhead)
+		if err != nil || len(ahead) == 0 {
+			return err
+		}
+		if first != string(ahead[0].key) {
+			first = string(ahead[0].key)
+			firstSince = time.Now()
+		}
+		if time.Since(firstSince) > ticketPatience+swapsPerRename*q.swapTook {
+			if err := q.throwAway(ctx, ahead[0].session); err != nil {
+				return ignoring(err, ErrNoSpace)
+			}
+		}
+		time.Sleep(time.Duration(len(ahead))*ticketPoll + time.Since(firstSince)/swapsPerRename)
+		// The first may be of this session, and be waiting for the turn.
+		q.f.renames.yield(q.name, q.stamp.Std())
+	}
+	return nil
+}
+
+// scan returns up to limit of the name's tickets whose times are before that in the given number.
+func (q *queuer) scan(ctx context.Context, before uint64, limit int) (tickets []ticket, _ error) {
+	from := q.ticketNumber(0)
+	to := from | before&ticketTimeMask
+	err := q.f.db.Scan(ctx, q.name.dir.numbered(opRecord, from), q.name.dir.numbered(opRecord, to), func(key, value []byte) bool {
+		// The id of a request may happen to lie among them.
+		if e := decodeEntry(value); keyNumber(key) == q.ticketNumber(e.written) {
+			tickets = append(tickets, ticket{key, e.ino})
+		}
+		return len(tickets) < limit
+	})
+	return tickets, translate(err)
+}
+
+// throwAway deletes a session's tickets for the name.
+func (q *queuer) throwAway(ctx context.Context, session Ino) error {
+	all, err := q.scan(ctx, ticketTimeMask, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	var deletions []record
+	for _, t := range all {
+		if t.session == session {
+			deletions = append(deletions, record{key: t.key})
+		}
+	}
+	return q.f.putAll(ctx, deletions)
+}
