@@ -48,3 +48,10 @@ func TestTheShippedBalancerLetsAFrontendDrain(t *testing.T) {
 		t.Error("it takes a front-end that drains for a failed one")
 	}
 }
+
+// The old process checks no front-end, so it would never cut its clients loose from a frozen one.
+func TestTheShippedBalancerEndsItsOldProcessAfterAReload(t *testing.T) {
+	if !slices.Contains(balancerSettings(t), "hard-stop-after 30s") {
+		t.Error("it keeps its NFS clients for ever")
+	}
+}
