@@ -20,5 +20,5 @@ A rename cannot give way as a PUT does: a reader could see its source outlast th
 
 **Tests.** `internal/fs`: `RenamesOntoOneNameDoNotStarveClientsThatSleep`, `RenamesOntoOneNameThroughManyFrontendsDoNotStarve`, `TheTicketsOfALostFrontendHoldARenameUpOnlyBriefly`.
 
-**Cost.** A rename onto a name that was replaced in the last 2 s takes one more read. One that has rivals takes two more swaps, and reads up to 1,000 times a second while it is its front-end's first.
+**Cost.** A rename onto a name that was replaced in the last 2 s takes two more reads. One that has rivals takes two more swaps, and reads up to 1,000 times a second while it is its front-end's first.
 The name is replaced about as often as before. A front-end that is lost with tickets holds that name up for a second. Other changes to the name, and front-ends of earlier builds, take no tickets, and still have the waiting renames refused.
