@@ -13,7 +13,7 @@ No rule of promise 3 changes. A ticket decides only the order, and those of a fr
 | Without tickets | 16 s | 17 to 22 s |
 | With them | 0.9 to 1.3 s | 1.3 to 1.5 s |
 
-While the queue first forms, a few can still be refused once, and then take 7 s. In the audit's part `crowd`, on real processes, the slowest took 1.2 s, and none was refused.
+Those are the runs with no refusal. In about a third, a few renames were refused once while the queue first formed, and so took up to 7.1 s. In the audit's part `crowd`, on real processes, the slowest took 1.2 s, and none was refused.
 
 Two earlier attempts failed: to end at once the turn of a rename that will be refused (27 s, against 22), and to delay refusals at random (16 s).
 A rename cannot give way as a PUT does: a reader could see its source outlast the rename that is said to have replaced it.
