@@ -176,6 +176,8 @@ func (f *filler) fill() (manifest, error) {
 	}
 	f.fillObjects()
 	f.fillFiles()
+	f.fillHiddenNames()
+	f.fillFormerServers()
 	m.BucketSettings = f.fillBucketSettings()
 	m.Handle = f.handle(m.HandlePath)
 
@@ -185,7 +187,8 @@ func (f *filler) fill() (manifest, error) {
 	const trashed = "/project/deleted"
 	f.put("/project/stays", 5000)
 	f.put(trashed, 20_000)
-	m.Usage = map[string]usage{"/project": {Bytes: 5000, Files: 1}}
+	m.Usage = map[string]usage{"/project": {Bytes: 5000, Files: 1}, "/adopted": {Bytes: 110, Files: 2}}
+	f.fillAdoptedProject(trashDays)
 	f.do(func() error { return f.survey(f.ctx, f.root, "", m.Files) })
 	for path, data := range f.written {
 		f.do(func() error {
@@ -198,6 +201,7 @@ func (f *filler) fill() (manifest, error) {
 	f.do(func() error { return f.s3.Delete(f.ctx, "project", path.Base(trashed)) })
 	m.Trashed[trashed] = m.Files[trashed]
 	delete(m.Files, trashed)
+	f.do(func() error { return eventually(f.ctx, func() error { return f.expectUsage(f.ctx, m.Usage) }) })
 	f.do(func() error { return f.awaitHealth(f.ctx) })
 	return m, f.err
 }
@@ -264,7 +268,6 @@ func (f *filler) fillFiles() {
 	f.writeAt("/objects/uploaded", 1<<20, 500)
 
 	files, patched := f.handle("/files"), f.handle("/files/patched")
-	ignoring := func(_ nfsclient.Object, err error) error { return err }
 	f.do(func() error { return ignoring(f.nfs.Link(f.ctx, patched, files, "second name")) })
 	f.do(func() error { return ignoring(f.nfs.Symlink(f.ctx, files, "link", "patched", nfsclient.SetAttr{})) })
 	f.do(func() error {
@@ -276,5 +279,77 @@ func (f *filler) fillFiles() {
 	f.widen("/files/wide")
 	for rank := range 100 {
 		f.writeAt(fmt.Sprint("/files/wide/rank-", rank), 0, 1+40*rank)
+	}
+}
+
+func ignoring[T any](_ T, err error) error { return err }
+
+func (f *filler) rename(dir nfsclient.Handle, from, to string) {
+	f.do(func() error {
+		_, _, err := f.nfs.As(nfsclient.Cred{Machine: "kept", IsLinux: true}).Rename(f.ctx, dir, from, dir, to)
+		return err
+	})
+}
+
+// fillHiddenNames does what a native mount, and Linux's client, do with a file that is unlinked while open.
+func (f *filler) fillHiddenNames() {
+	files := f.handle("/files")
+	for _, name := range []string{"open", "locked"} {
+		f.writeAt("/files/"+name, 0, 10)
+		file := f.handle("/files/" + name)
+		f.do(func() error { return ignoring(f.nfs.Link(f.ctx, file, files, "going")) })
+		hidden := fs.HiddenPrefix + "1"
+		if name == "locked" {
+			f.do(func() error {
+				attr, err := f.nfs.GetAttr(f.ctx, file)
+				hidden = fmt.Sprintf(".nfs%016x%08x", attr.FileID, 1)
+				return err
+			})
+			f.lock(file)
+		}
+		f.rename(files, "going", hidden)
+	}
+}
+
+func (f *filler) lock(file nfsclient.Handle) {
+	f.do(func() error {
+		lease, _, err := f.nfs.NewLease(f.ctx, file)
+		if err != nil {
+			return err
+		}
+		return ignoring(f.nfs.SetLock(f.ctx, file, lease, nfsclient.Lock{End: nfsclient.ToEnd, Mode: nfsclient.Exclusive}))
+	})
+}
+
+// fillFormerServers gives an enclosure other names for its servers, and then its own again.
+func (f *filler) fillFormerServers() {
+	var servers []string
+	for _, s := range f.File.Enclosures[0].Servers {
+		servers = append(servers, s.Addr)
+	}
+	own := strings.Join(servers, ",")
+	f.command("readdress enc0 --yes " + strings.ReplaceAll(own, "127.0.0.1", "localhost"))
+	f.command("readdress enc0 --yes " + own)
+}
+
+// fillAdoptedProject makes a project of a tree in which a file has a name outside. Its trash
+// gets the key of a directory, and sparse files whose sizes add up to more than 2^64.
+func (f *filler) fillAdoptedProject(trashDays int) {
+	f.do(func() error { return f.s3.CreateBucket(f.ctx, "adopted") })
+	f.put("/adopted/linked", 100)
+	top, linked, files := f.handle("/adopted"), f.handle("/adopted/linked"), f.handle("/files")
+	f.do(func() error { return ignoring(f.nfs.Link(f.ctx, linked, files, "name outside")) })
+	f.command(fmt.Sprintf("project add /adopted --trash %dd", trashDays))
+
+	f.put("/adopted/folder/file", 10)
+	f.do(func() error { return ignoring(f.s3.Put(f.ctx, "adopted", "folder/", nil)) })
+	f.do(func() error { return f.s3.Delete(f.ctx, "adopted", "folder/") })
+
+	for i := range 17 {
+		name := fmt.Sprint("sparse-", i)
+		f.do(func() error {
+			return ignoring(f.nfs.Create(f.ctx, top, name, nfsclient.SetAttr{Size: new(uint64(fs.MaxFileSize))}))
+		})
+		f.do(func() error { return ignoring(f.nfs.Remove(f.ctx, top, name)) })
 	}
 }
