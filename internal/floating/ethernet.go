@@ -152,8 +152,12 @@ func (p *port) announce(addr netip.Addr, flows []flow) error {
 		return fmt.Errorf("announce %v: %w", addr, err)
 	}
 	for _, f := range flows {
-		// One that is not sent is as one that is lost: the next round sends another.
-		_ = unix.Sendto(p.packets, tickle(addr, f), 0, &unix.SockaddrInet4{Addr: f.client.Addr().As4()})
+		// Linux's stateful firewall drops a bare acknowledgement that is outside the window. It lets
+		// one with SYN through, in case it has itself lost track. Other firewalls may do the opposite.
+		for _, flags := range []byte{flagACK, flagSYN | flagACK} {
+			// One that is not sent is as one that is lost: the next round sends another.
+			_ = unix.Sendto(p.packets, tickle(addr, f, flags), 0, &unix.SockaddrInet4{Addr: f.client.Addr().As4()})
+		}
 	}
 	return nil
 }
@@ -169,13 +173,16 @@ func gratuitousARP(mac net.HardwareAddr, addr netip.Addr) ([]byte, error) {
 	return frame, cmp.Or(err, frameErr)
 }
 
-// tickle returns an IP packet with a bare TCP acknowledgement, whose sequence
+// These are flags of a TCP segment.
+const flagSYN, flagACK = 0x02, 0x10
+
+// tickle returns an IP packet with an empty TCP segment, whose sequence
 // numbers are zero. A reset would need the right ones, which died with the old
 // holder. But the client corrects this packet, and if our kernel knows no such
 // connection it answers the correction with a reset that fits. A connection that
 // is alive comes to no harm.
-func tickle(from netip.Addr, f flow) []byte {
-	const headerSize, ttl, ack, window = 20, 64, 0x10, 1024
+func tickle(from netip.Addr, f flow, flags byte) []byte {
+	const headerSize, ttl, window = 20, 64, 1024
 	b := make([]byte, 2*headerSize)
 	ip, tcp := b[:headerSize], b[headerSize:]
 
@@ -186,7 +193,7 @@ func tickle(from netip.Addr, f flow) []byte {
 
 	be.PutUint16(tcp[0:], f.port)
 	be.PutUint16(tcp[2:], f.client.Port())
-	tcp[12], tcp[13] = headerSize/4<<4, ack
+	tcp[12], tcp[13] = headerSize/4<<4, flags
 	be.PutUint16(tcp[14:], window)
 
 	// The checksum covers the protocol, the length, both addresses and the segment.

@@ -68,6 +68,11 @@ func TestARebootReleasesLocksThroughAFloatingAddress(t *testing.T) {
 	runScript(t, "reboot-behind-a-firewall.sh", "nft", "sm-notify")
 }
 
+func TestAClientBehindAFirewallLeavesAFrozenHolder(t *testing.T) {
+	skipUnlessLong(t)
+	runScript(t, "frozen-holder-behind-a-firewall.sh", "nft")
+}
+
 func TestAMountWorksThroughABalancer(t *testing.T) {
 	skipUnlessLong(t)
 	runScript(t, "mount-through-a-balancer.sh", "haproxy")
