@@ -86,6 +86,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [unsteady-tests](unsteady-tests.md) | Tests that failed now and then, and why |
 | [final-audit](final-audit.md) | The promises checked again, after the last fixes |
 | [audit-of-the-fixes](audit-of-the-fixes.md) | An outside audit of 7fcd523 and of the fixes since, and the tests that those fixes changed |
+| [leads](leads.md) | What became of the suspicions that had no reproducer |
 
 ## Bugs
 

@@ -115,6 +115,7 @@ func TestKeysGoByNameAndTheClustersKeyCanBeChanged(t *testing.T) {
 	o.store()
 	create := []string{"key", "create", "root", "--uid", "0", "--gid", "0", "--grant", "*=read", "--json"}
 	o.refused("already exists, as "+o.file.AccessKey, create...)
+	o.refused("twice", "key", "create", "twofold", "--uid", "1", "--gid", "1", "--grant", "corpus=read", "--grant", "corpus=write")
 	o.refused("'shoal key list' shows them", "key", "revoke", "nobody")
 	o.run("key", "grant", "root", "corpus=read-write")
 

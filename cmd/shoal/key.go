@@ -94,6 +94,9 @@ the three has a default.`,
 				if err != nil {
 					return err
 				}
+				if _, isRepeated := k.Grants[bucket]; isRepeated {
+					return fmt.Errorf("--grant names %s twice; give it once, such as %[1]s=read-write", bucket)
+				}
 				k.Grants[bucket] = rights
 			}
 			if secretFromStdin {

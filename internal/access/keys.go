@@ -138,6 +138,9 @@ func (ks *Keys) Grant(ctx context.Context, id, bucket string, rights Rights) err
 	return ks.editEverywhere(ctx, id, func(old []byte) ([]byte, error) {
 		k, err := decode(ks.sealer, id, old)
 		if id == Anonymous && errors.Is(err, ErrNoKey) {
+			if old != nil {
+				return nil, fmt.Errorf("%w: its grants were made under another cluster key; revoke it, and make them again", ErrNoKey)
+			}
 			k, err = newAnonymousKey(), nil
 		}
 		if err != nil {

@@ -139,3 +139,15 @@ func TestTheAnonymousKeyOfAnEarlierBuildOwnsNothing(t *testing.T) {
 		t.Errorf("it acts as %d:%d", found.UID, found.GID)
 	}
 }
+
+func TestAGrantAfterAChangeOfTheClustersKeyDropsNoOther(t *testing.T) {
+	before, _ := twoFrontends(t)
+	check(t, before.Grant(t.Context(), Anonymous, "corpus", Read), nil)
+	after := Open(before.db, []byte("another key"))
+	check(t, after.Grant(t.Context(), Anonymous, "models", Read), ErrNoKey)
+	if keys, err := after.List(t.Context()); err != nil || len(keys) != 1 || keys[0].Rights("corpus") != Read {
+		t.Errorf("the keys are %+v, %v", keys, err)
+	}
+	check(t, after.Revoke(t.Context(), Anonymous), nil)
+	check(t, after.Grant(t.Context(), Anonymous, "models", Read), nil)
+}

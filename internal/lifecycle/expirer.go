@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,6 +61,7 @@ type walk struct {
 	began    time.Time
 	prefixes []string // that are left
 	after    string   // the last key seen under the first of them
+	failure  error    // of the first key that could not be expired
 }
 
 // Step takes each bucket that is due one page further, so that a large one does not hold
@@ -81,6 +83,9 @@ func (e *Expirer) Step(ctx context.Context) (time.Duration, error) {
 			if err = unlessOvertaken(err); err != nil {
 				failures = errors.Join(failures, fmt.Errorf("bucket %s: %w", w.bucket, err))
 				w.due = time.Now().Add(minRest)
+			}
+			if w.failure != nil {
+				failures = errors.Join(failures, fmt.Errorf("bucket %s: %w", w.bucket, w.failure))
 			}
 			w.bucket = ""
 			continue
@@ -194,7 +199,9 @@ func (e *Expirer) expirePage(ctx context.Context, w *walk) error {
 	} else {
 		w.prefixes, w.after = w.prefixes[1:], ""
 	}
-	return errors.Join(deletes.Wait(), e.Pay(ctx, cost))
+	// The walk goes on. If it began again, a key that always fails would shield all that follow it.
+	w.failure = cmp.Or(w.failure, deletes.Wait())
+	return e.Pay(ctx, cost)
 }
 
 func (e *Expirer) expire(ctx context.Context, w *walk, key string) error {

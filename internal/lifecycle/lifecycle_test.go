@@ -3,6 +3,7 @@ package lifecycle_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,8 +11,10 @@ import (
 	"shoal/internal/changelog"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
+	"shoal/internal/keyspace"
 	"shoal/internal/lifecycle"
 	"shoal/internal/s3/meta"
+	"shoal/internal/txn"
 	"shoal/test/stack"
 )
 
@@ -120,6 +123,30 @@ func TestWhatExpires(t *testing.T) {
 		s.expect("keep/a keep/tagged off/a size/small tmp/file-link tmp/roots/a tmpfile")
 		s.Must(s.walk(s.Frontend, 6*day))
 		s.expect("keep/a off/a size/small tmp/file-link tmp/roots/a tmpfile")
+	})
+}
+
+func TestADamagedObjectKeepsNoOtherFromExpiring(t *testing.T) {
+	play(t, func(s *scene) {
+		longValue := strings.Repeat("z", 4000)
+		s.put(owner, "a-damaged", "x", meta.Field{Key: "note", Value: longValue})
+		var lost []byte
+		s.Must(s.DB.Scan(s.Context(), []byte{keyspace.Inodes}, []byte{keyspace.Inodes + 1}, func(key, value []byte) bool {
+			if strings.Contains(string(value), longValue[:100]) {
+				lost = slices.Clone(key)
+			}
+			return true
+		}))
+		s.Must(s.DB.Run(s.Context(), func(tx *txn.Tx) error { tx.Put(lost, nil); return nil }))
+		s.put(owner, "b-sound", "x", scratch...)
+		s.setRules(
+			lifecycle.Rule{Enabled: true, Prefix: "a", Tags: scratch, Days: 1},
+			lifecycle.Rule{Enabled: true, Prefix: "b", Tags: scratch, Days: 1},
+		)
+		if err := s.walk(s.Frontend, 3*day); err == nil {
+			t.Error("the damage was not reported")
+		}
+		s.expect("a-damaged")
 	})
 }
 

@@ -1,4 +1,4 @@
-# RUN15: `key grant` and `export` succeeded, and left rights that they seemed to take away
+# RUN17: `key grant` and `export` succeeded, and left rights that they seemed to take away
 
 Found by the second tester of the operator's tools.
 

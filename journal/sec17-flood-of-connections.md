@@ -1,4 +1,4 @@
-# One host's flood of connections could keep others from a server
+# SEC17: one host's flood of connections could keep others from a server
 
 **How it showed.** Reading `wire.Serve` for what a stranger can take from the fabric's ports. It was not tried on real processes.
 

@@ -1,0 +1,38 @@
+# What became of the leads
+
+2027-01-06. The review of 7fcd523 ended in suspicions that had no reproducer. Testers who wrote none of the code tried them on real processes.
+
+| Lead | Outcome |
+|---|---|
+| A drain ends early if hardware is added during its last scan | [RUN10](run10-drain-overtaken-by-a-growth.md) |
+| `syncfs` returns while a mount holds written bytes | [APP7](app7-syncfs.md) |
+| Front-ends' clocks differ by more than stamps assume | [RUN11](run11-clocks-that-differ.md) |
+| CreateBucket races with DeleteBucket | [APP6](app6-create-bucket-races-a-delete.md) |
+| `private` in a public bucket | [APP8](app8-private-in-a-public-bucket.md) |
+| A SigV2 URL lists the bucket | [APP9](app9-sigv2-lists-everything.md) |
+| Sixteen strangers block `/metrics` | Gone with [SEC1](sec1-unbounded-admin-ports.md). Beside 300 stalling connections to a front-end, all 64 scrapes were answered within 0.02 s |
+| A directory's handle outlives its export | [APP10](app10-directory-leaves-its-export.md) |
+| A condition tests guesses at an MD5 | [APP11](app11-conditions-guess-an-md5.md) |
+| One damaged page stops a rebuild | [CORE10](core10-lost-page-stops-a-rebuild.md) |
+| On full hosts the map cannot grow | [FULL1](full1-witnesses-on-full-hosts.md) |
+| Session numbers end | [CORE11](core11-session-numbers-run-out.md) |
+| A lifecycle walk starts again after any error | [CREW7](crew7-one-key-stops-expiry.md) |
+| `shoal trash` holds the whole trash in memory | [RUN12](run12-whole-trash-in-memory.md) |
+| `HOST_FULL` after everything was deleted | No bug. Drives do not give space back to their hosts, so the notice is true. Status exited 0, and 296 of 300 objects could be written again |
+| A paused `format` overwrites a later map | [RUN1](run1-paused-format.md) |
+| The runbook wipes what would bring data back | [RUN3](run3-runbook-wipes-the-last-copies.md) |
+| The tar recipe overwrites the only backup | [RUN9](run9-tar-recipe-replaces-the-backup.md) |
+| `recover` from an old map forgets features | CREW4 |
+| `format` refuses a drive that has just been wiped | CREW5 |
+| `key grant anonymous` drops other grants | [CREW6](crew6-grants-dropped-in-silence.md) |
+| With `cache`, one user reads another's private file | [APP5](app5-cached-name-in-a-private-directory.md) |
+| The PyTorch example keeps a torn sample | [APP4](app4-torn-sample-in-the-example.md) |
+| A lock taken before a reboot's report revives old ranges | GUEST4 |
+| A client's firewall drops the heir's prompts | [GUEST5](guest5-firewall-drops-the-prompt.md) |
+| A reload of HAProxy | GUEST3. Fifteen reloads lost none of 9,173 acked PUTs |
+| An implied directory's export dies with its last key | Part of [FS3](fs3-pruning-undoes-chmod.md) |
+
+## Newer leads, not yet settled
+
+Later testers read these, or saw them once.
+
