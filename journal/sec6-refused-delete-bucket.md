@@ -14,6 +14,15 @@ Only a caller who has passed the first check closes anything.
 **Cost.** The request reads each link and directory several times, and each directory costs two more swaps. It writes the bucket's inode every 20 ms. Not measured. If its front-end stops, changes in the bucket wait 200 ms.
 The mark is in a field that directories did not use, and needs no feature: a front-end of an earlier build ignores it, as if there were none.
 
-**No fix left to try.** If the request stands still for 200 ms, writers get in. It then answers 503 if it has begun to delete, and a marked test shows that its repetition is refused with some directories gone.
-Keeping the bucket closed until the front-end is evicted was built first, once with refusals and once with waits. `test/stale` rejected both, since one paused front-end then holds up the others. Neither helps if it dies.
-One transaction cannot hold any number of links. To detach the bucket at once, as `shoal rm -r` does, would take along an object that was acked after the last check, which is worse.
+**The second fix.** If the request stood still for 200 ms, or its front-end died, writers got in, and its repetition was refused with some directories gone.
+Keeping the bucket closed until the front-end is evicted had been built twice, and `test/stale` rejected both, since one paused front-end then holds up the others.
+
+Now nothing is deleted while the bucket has its name. One transaction detaches it, as `shoal rm -r` would, but only if its inode still has the closure (`fs/bucket.go`). A writer that has waited long enough takes that off
+before it opens its own directory. So either the writer wins and the whole bucket stays, or the removal wins and the writer finds no bucket. The request then takes the bucket apart, or upkeep does if it dies.
+That deletes only links and directories, and to the trash they are ordinary deletes. The request first meets the stamps of all of them, so a held one takes nothing newer.
+
+Its tests are in `internal/fs`: `ARemovalOfABucketThatIsPausedAndThenRefusedHasDeletedNothing`, `AFileThatIsSavedWhileTheRemovalOfItsBucketIsPausedKeepsAllOfIt`, `ARemovalOfABucketThatDiesLeavesAllOfItOrNone`
+and `AHeldRemovalOfABucketTakesNothingThatHasChangedSince`. In `test/projects`: `ARestoreOfABucketBringsBackTheKeysThatWereDeletedBeforeIt`.
+
+It costs the feature `atomic-bucket-removal`, since the writers of earlier builds do not open the bucket first. Until `shoal upgrade` the first fix stands alone.
+A bucket that is not quite empty takes one more read for each link and directory, and three more transactions. Not measured.

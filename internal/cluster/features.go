@@ -58,13 +58,17 @@ const LinuxHiddenLinks Feature = "linux-hidden-links"
 // knownFeatures says when it is off. See journal/admin4-file-leaves-its-project.md.
 const NamesOutside Feature = "names-outside"
 
+// AtomicBucketRemoval takes a bucket away at one instant, with its links and its empty directories.
+// knownFeatures says when it is off. See journal/sec6-refused-delete-bucket.md.
+const AtomicBucketRemoval Feature = "atomic-bucket-removal"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
 // An upgraded cluster has the new ones off, so that its nodes can go back to the old build. They fix bugs;
 // no gain in speed was measured. Turn them on with 'shoal upgrade' once every node runs this build. See
 // journal/upgrades.md.
-var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks, SaveTimes, WideTotals, KeysInTrash, LinuxHiddenLinks, NamesOutside}
+var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks, SaveTimes, WideTotals, KeysInTrash, LinuxHiddenLinks, NamesOutside, AtomicBucketRemoval}
 
 // KnownFeatures returns the features of this build. A new cluster has them all.
 func KnownFeatures() []Feature { return slices.Clone(knownFeatures) }

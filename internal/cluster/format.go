@@ -26,6 +26,8 @@ type FormatOptions struct {
 	MetadataShare float64
 	// Seed, if not 0, fixes the cluster's ID and Secret. It is for tests.
 	Seed uint64
+	// Without are features to leave off, as after an upgrade. It is for tests.
+	Without []Feature
 }
 
 const (
@@ -206,7 +208,8 @@ func firstMap(o FormatOptions, reports []fabric.Report) (*Map, error) {
 		return nil, fmt.Errorf("a cluster needs at least %d drives, and these enclosures have %d", witnessCount, drives)
 	}
 	buffer := cmp.Or(o.BufferSize, defaultBufferSize) * int64(len(reports)) / drives
-	blank := &Map{NextSession: 1, Features: KnownFeatures(), Layout: newLayout(smallest, buffer, cmp.Or(o.MetadataShare, defaultMetadataShare)).withArenas(drives, smallest)}
+	features := slices.DeleteFunc(KnownFeatures(), func(f Feature) bool { return slices.Contains(o.Without, f) })
+	blank := &Map{NextSession: 1, Features: features, Layout: newLayout(smallest, buffer, cmp.Or(o.MetadataShare, defaultMetadataShare)).withArenas(drives, smallest)}
 
 	var seed [32]byte
 	if le.PutUint64(seed[:], o.Seed); o.Seed == 0 {

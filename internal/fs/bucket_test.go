@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/cluster"
 	"shoal/internal/fs"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -32,17 +32,19 @@ func (s *scene) removeBucket(f *stack.Frontend, c fs.Caller) error {
 }
 
 func TestARemovalOfABucketPausedAtAnyStepKeepsANewerPart(t *testing.T) {
-	atEveryStep(t, "", func(s *scene, pause stack.Pause) {
-		u, err := s.b.StartUpload(s.Context(), s.caller(), bucket, "f", nil)
-		s.Must(err)
-		sleeper := s.interrupt(pause, s.removeBucket, s.caller())
-		time.Sleep(patience)
-		acked := s.either(putPart(s.b, s.caller(), "f", u.ID, 1, []byte("new")), fs.ErrNoBucket)
-		s.either(sleeper.Wake(), fs.ErrTooOld)
-		if parts, err := s.b.Parts(s.Context(), root, bucket, "f", u.ID); acked && len(parts) != 1 {
-			s.Fatalf("the acked part has gone: %v", err)
-		}
-	})
+	atEveryStep(t, "", removeBucketUnderANewerPart)
+}
+
+func removeBucketUnderANewerPart(s *scene, pause stack.Pause) {
+	u, err := s.b.StartUpload(s.Context(), s.caller(), bucket, "f", nil)
+	s.Must(err)
+	sleeper := s.interrupt(pause, s.removeBucket, s.caller())
+	time.Sleep(patience)
+	acked := s.either(putPart(s.b, s.caller(), "f", u.ID, 1, []byte("new")), fs.ErrNoBucket)
+	s.either(sleeper.Wake(), fs.ErrTooOld)
+	if parts, err := s.b.Parts(s.Context(), root, bucket, "f", u.ID); acked && len(parts) != 1 {
+		s.Fatalf("the acked part has gone: %v", err)
+	}
 }
 
 func TestAnEmptyDirectoryThatAppearsMeanwhileDoesNotKeepABucket(t *testing.T) {
@@ -86,7 +88,6 @@ func TestARemovalOfABucketThatIsRefusedHasDeletedNothing(t *testing.T) {
 }
 
 func TestARemovalOfABucketThatIsPausedAndThenRefusedHasDeletedNothing(t *testing.T) {
-	openbug.OnRequest(t, "SEC6", `the bucket holds "f=1", want`)
 	atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
 		sleeper := s.interrupt(pause, s.removeBucket, root)
 		isPut := s.either(s.put("f", "1")(s.b, root), fs.ErrNoBucket)
@@ -97,8 +98,96 @@ func TestARemovalOfABucketThatIsPausedAndThenRefusedHasDeletedNothing(t *testing
 	})
 }
 
-func TestAnObjectThatArrivesWhileABucketIsEmptiedWaitsForTheOutcome(t *testing.T) {
+func TestAFileThatIsSavedWhileTheRemovalOfItsBucketIsPausedKeepsAllOfIt(t *testing.T) {
+	atEveryStep(t, "d/ d/e/", func(s *scene, pause stack.Pause) {
+		s.do(s.making("link", fs.Spec{Kind: fs.Symlink, Target: "/elsewhere"}))
+		e, create := s.ino("d/e"), s.create("d/e/f")
+		sleeper := s.interrupt(pause, s.removeBucket, root)
+		s.either(s.b.CloseLate(s.Context(), e), fs.ErrStale)
+		isSaved := s.either(create(s.b, s.caller()), fs.ErrStale)
+		if isRemoved := s.either(sleeper.Wake(), fs.ErrNotEmpty); isRemoved == isSaved {
+			s.Fatalf("the file was saved: %v; the bucket was removed: %v", isSaved, isRemoved)
+		}
+		if isSaved {
+			s.do(s.remove("link"))
+			s.expect("d/ d/e/ d/e/f=")
+		}
+	})
+}
+
+func TestARemovalOfABucketThatDiesLeavesAllOfItOrNone(t *testing.T) {
+	atEveryStep(t, "d/ e/", func(s *scene, pause stack.Pause) {
+		d := s.ino("d")
+		s.interrupt(pause, s.removeBucket, root)
+		s.a.Host.Kill()
+		if s.either(s.put("f", "1")(s.b, s.caller()), fs.ErrNoBucket) {
+			s.expect("d/ e/ f=1")
+			return
+		}
+		s.Must(s.b.FinishRemovalsAround(s.Context(), "/"))
+		s.expectError(errorOf(s.b.GetAttr(s.Context(), d)), fs.ErrStale)
+	})
+}
+
+func TestAHeldRemovalOfABucketTakesNothingThatHasChangedSince(t *testing.T) {
+	chown := func(p string) func(*scene) request {
+		return func(s *scene) request {
+			return func(f *stack.Frontend, c fs.Caller) error {
+				return errorOf(f.SetAttr(s.Context(), c, s.ino(p), fs.Change{UID: &alice.UID}))
+			}
+		}
+	}
+	for name, change := range map[string]func(*scene) request{
+		"a new directory":     func(s *scene) request { return s.mkdir("d/e/new") },
+		"a new link":          func(s *scene) request { return s.making("d/e/new", fs.Spec{Kind: fs.Symlink, Target: "t"}) },
+		"a directory's owner": chown("d/e"),
+		"a link's owner":      chown("d/link"),
+		"a new upload": func(s *scene) request {
+			return func(f *stack.Frontend, c fs.Caller) error {
+				return errorOf(f.StartUpload(s.Context(), c, bucket, "f", nil))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				s.build("d/ d/e/")
+				s.do(s.making("d/link", fs.Spec{Kind: fs.Symlink, Target: "/elsewhere"}))
+				time.Sleep(patience)
+				held := s.caller()
+				time.Sleep(patience)
+				s.do(change(s))
+				s.expectError(s.removeBucket(s.a, held), fs.ErrTooOld)
+				s.ino("d/e")
+				s.ino("d/link")
+			})
+		})
+	}
+}
+
+func TestARemovalOfABucketWithADirectoryPausedAtAnyStepKeepsANewerPart(t *testing.T) {
+	atEveryStep(t, "d/", removeBucketUnderANewerPart)
+}
+
+func TestAnObjectThatArrivesInAClosedBucketWaitsForTheOutcome(t *testing.T) {
 	play(t, func(s *scene) {
+		for i := range 200 {
+			s.do(s.mkdir(fmt.Sprint(i)))
+		}
+		dir := s.ino(".")
+		removed := make(chan error, 1)
+		go func() { removed <- s.removeBucket(s.a, root) }()
+		for isClosed, err := false, error(nil); !isClosed; isClosed, err = s.b.IsClosed(s.Context(), dir) {
+			s.Must(err)
+		}
+		s.expectError(s.put("f", "1")(s.b, root), fs.ErrNoBucket)
+		s.Must(<-removed)
+	})
+}
+
+// Until the upgrade, the links go one by one.
+func TestAnObjectThatArrivesWhileABucketIsEmptiedWaitsForTheOutcome(t *testing.T) {
+	t.Parallel()
+	stage(t, func(s *scene) {
 		const links = 1000
 		for i := range links {
 			s.do(s.making(fmt.Sprint(i), fs.Spec{Kind: fs.Symlink, Target: "/elsewhere"}))
@@ -117,7 +206,7 @@ func TestAnObjectThatArrivesWhileABucketIsEmptiedWaitsForTheOutcome(t *testing.T
 		if waited := time.Since(began); !errors.Is(err, fs.ErrNoBucket) || waited < 400*time.Millisecond {
 			s.Errorf("after %v, the put got %v", waited, err)
 		}
-	})
+	}, cluster.AtomicBucketRemoval)
 }
 
 func TestABucketOpensAgainIfItsRemovalDies(t *testing.T) {
@@ -127,3 +216,5 @@ func TestABucketOpensAgainIfItsRemovalDies(t *testing.T) {
 		s.either(s.put("d/f", "1")(s.b, s.caller()), fs.ErrNoBucket)
 	})
 }
+
+func errorOf[T any](_ T, err error) error { return err }

@@ -8,18 +8,22 @@ import (
 	"shoal/internal/txn"
 )
 
-// The removal of a bucket deletes its links and its empty directories one by one. A file or a
-// mode that arrived meanwhile would have it refused halfway. So it first closes the bucket:
+// A bucket may hold any number of links and empty directories, which go with it. Its removal must
+// neither take along a file that arrives meanwhile, nor be refused halfway. So it closes the bucket:
 //
 //  1. From the top down, each directory gets the number of the closure, and its entries
 //     are fenced. Whoever saw it open has then committed, or must start again.
-//  2. The removal looks again for keys, and at its rights. If it is refused, it has deleted nothing.
-//  3. At its end it opens the bucket, if that is left. The marks below then count for nothing.
+//  2. The removal looks again for keys, and at its rights.
+//  3. One transaction detaches the bucket, if that still has the closure. Until then nothing has
+//     been deleted. Afterwards any session can take the bucket apart: see removetree.go.
 //
 // A change to a closed directory waits for as long as the removal keeps raising a count in the
-// bucket's inode. If that stands still the change opens the directory, since a front-end that is
-// paused must hold up nobody. The deletes are ordinary ones, so no file is lost by that, nor
-// by the writers of earlier builds, who ignore all this.
+// bucket's inode. If that stands still the change opens the bucket, and only then its directory,
+// since a front-end that is paused must hold up nobody. Step 3 then fails. The marks that are left
+// below an open bucket count for nothing.
+//
+// The writers of earlier builds do not keep to this. So until the feature AtomicBucketRemoval is on,
+// step 3 is a series of ordinary deletes. Those lose no file, but one can stop them halfway.
 //
 // Both numbers are kept in cuts, which a directory has no use for.
 //
@@ -76,8 +80,15 @@ func (f *FS) awaitOpen(ctx context.Context, dir Ino) error {
 		if top.cuts != count {
 			count, counted = top.cuts, time.Now()
 		}
-		if top.closedBy() != n.closedBy() || top.is(removed) || asked.Sub(counted) > closurePatience {
+		// Any closure of the bucket counts, since a paused removal can put its mark over a newer one's.
+		switch {
+		case top.is(detached):
+			return f.reopenAsShut(ctx, dir, n.closedBy())
+		case top.closedBy() == 0 || top.is(removed):
 			return f.reopen(ctx, dir, n.closedBy())
+		case asked.Sub(counted) > closurePatience:
+			// The caller comes back for dir, and then finds the bucket open or detached.
+			return f.reopen(ctx, bucket, top.closedBy())
 		}
 	}
 	return ignoring(err, ErrStale)
@@ -87,6 +98,17 @@ func (f *FS) reopen(ctx context.Context, dir Ino, closure uint64) error {
 	return ignoring(f.rewriteInode(ctx, dir, func(n *inode) error {
 		if n.closedBy() == closure {
 			n.cuts = 0
+		}
+		return nil
+	}), ErrStale)
+}
+
+// reopenAsShut is reopen for a directory whose bucket has been detached. See shut.go.
+func (f *FS) reopenAsShut(ctx context.Context, dir Ino, closure uint64) error {
+	return ignoring(f.rewriteInode(ctx, dir, func(n *inode) error {
+		if n.closedBy() == closure {
+			n.cuts = 0
+			n.flags |= wasShut
 		}
 		return nil
 	}), ErrStale)

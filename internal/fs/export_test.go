@@ -3,6 +3,8 @@ package fs
 import (
 	"context"
 	"time"
+
+	"shoal/internal/txn"
 )
 
 // LimitEntriesMet spares a test the making of maxEntriesMet entries.
@@ -58,3 +60,15 @@ func (f *FS) LeaveImplied(ctx context.Context, dir Ino) error {
 
 // Slide maps a download's next window, and spares a test the reading of the last.
 func (b *Body) Slide() error { return b.slide() }
+
+// IsClosed reports whether the removal of a bucket has marked a directory.
+func (f *FS) IsClosed(ctx context.Context, dir Ino) (bool, error) {
+	n, err := f.readInode(ctx, dir)
+	return n.closedBy() != 0, err
+}
+
+// CloseLate marks a directory as a removal of its bucket would that has woken from a pause.
+func (f *FS) CloseLate(ctx context.Context, dir Ino) error {
+	_, err := f.markClosed(txn.WithoutRequest(ctx), dir, f.newClosure(), false)
+	return err
+}

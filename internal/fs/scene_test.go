@@ -61,8 +61,8 @@ func play(t *testing.T, script func(*scene)) {
 	stage(t, script)
 }
 
-func stage(t *testing.T, script func(*scene)) {
-	stack.Run(t, clustertest.Options{Enclosures: 3}, func(w *stack.World) {
+func stage(t *testing.T, script func(*scene), without ...cluster.Feature) {
+	stack.Run(t, clustertest.Options{Enclosures: 3, Without: without}, func(w *stack.World) {
 		s := &scene{World: w, a: w.Start(), b: w.Start()}
 		_, _, err := s.b.Create(w.Context(), root, fs.Root, bucket, fs.Spec{Kind: fs.Directory})
 		w.Must(err)

@@ -110,6 +110,9 @@ func (r *removal) spares(tx *txn.Tx, s *slot) bool {
 	if s.kind == Directory {
 		return false
 	}
+	if r.isOfBucket {
+		return s.kind != Symlink // No file should be there, and the caller had no right to delete one.
+	}
 	// A file that has other names does not go with this one.
 	n := decodeInode(s.ino, tx.Get(s.ino.key()))
 	return n.Links == 1 && n.lastSaved() > cutoff

@@ -48,7 +48,7 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 		n.flags = n.flags&^wasTreeTop | trashed
 		n.Project, n.parent, n.name, n.removedAt = id, s.dir, []byte(name), at
 		if c.removal != nil {
-			n.flags |= removedWithTree
+			n.setFlag(removedWithTree, !c.removal.isOfBucket)
 			n.removedAt = c.removal.at
 		}
 	}

@@ -58,6 +58,20 @@ func TestRemovingABucketAbortsItsUploads(t *testing.T) {
 	})
 }
 
+// This is what 'aws s3 rb --force' does.
+func TestARestoreOfABucketBringsBackTheKeysThatWereDeletedBeforeIt(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(l.b.addProject("/bucket", project.Settings{Trash: time.Hour}))
+		l.Must(l.b.build("/bucket", "d/ d/f=1 g=2"))
+		l.Must(errors.Join(l.b.deleteKey("/bucket/d/f"), l.b.deleteKey("/bucket/g")))
+		l.Must(l.a.RemoveBucket(l.Context(), l.a.caller(), "bucket"))
+		l.expectTrash("/bucket", "/bucket /bucket/d /bucket/d/f /bucket/g")
+		l.Must(l.b.restore("/bucket"))
+		l.expect("/bucket", "d/ d/f=1 g=2")
+		l.Must(l.b.write("/bucket/d/new", "3"))
+	})
+}
+
 func TestTheDropBoxRemovesOnlyWhatItsUserMay(t *testing.T) {
 	play(t, func(l *lab) {
 		l.Must(l.b.addProject("/p", project.Settings{}))

@@ -37,6 +37,8 @@ type Options struct {
 	Prices *sim.Prices
 	// Instant makes healthy Ops take no time.
 	Instant bool
+	// Without are features to leave off.
+	Without []cluster.Feature
 	// Logger gets the sessions' logs, which by default are dropped.
 	Logger *slog.Logger
 }
@@ -61,6 +63,7 @@ func New(t testing.TB, o Options) *Cluster {
 	t.Cleanup(w.Close)
 	if err := cluster.Format(context.Background(), w.NewHost(), cluster.FormatOptions{
 		Enclosures: w.Addresses(), BufferSize: o.BufferSize, MetadataShare: o.MetadataShare, Seed: o.Seed<<1 | 1,
+		Without: o.Without,
 	}); err != nil {
 		t.Fatalf("format: %v", err)
 	}
