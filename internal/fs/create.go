@@ -26,9 +26,13 @@ type birth struct {
 
 // prepare makes tx wait for the inode to have been written as want.
 func (f *FS) prepare(ctx context.Context, tx *txn.Tx, b *birth, want *inode) {
-	if !b.written.sameAccess(want) || b.written.parent != want.parent {
+	if !b.isWrittenAs(want) {
 		tx.First(func() error { return f.writeBirth(ctx, b, *want) })
 	}
+}
+
+func (b *birth) isWrittenAs(want *inode) bool {
+	return b.written.sameAccess(want) && b.written.parent == want.parent
 }
 
 func (f *FS) writeBirth(ctx context.Context, b *birth, n inode) error {

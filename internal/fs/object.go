@@ -373,6 +373,10 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 		f.prepare(ctx, tx, b, &n)
 		if unconditional {
 			if err := rivals.giveWay(ctx, f, s); err != nil {
+				rivals.gaveWayAt, rivals.trash = f.now(), 0
+				if id := f.projectForDelete(ctx, tx, d.inode); wantsTrash(tx, id) {
+					rivals.trash = id
+				}
 				return err
 			}
 		}
@@ -398,7 +402,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 		err = f.run(ctx, body)
 	}
 	if errors.Is(err, errOverwritten) {
-		return n.object(0), nil
+		return n.object(0), rivals.keepLoser(ctx, f, b, n)
 	}
 	if err != nil {
 		return Object{}, err
@@ -411,7 +415,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 // A rivalry is an unconditional put's struggle for a key that many are putting.
 // If the put sees the key, and later sees that another such put has replaced it,
 // no reader can tell that it did not come just before that one. It is then acked
-// without writing, so each winner lets all its rivals go and none of them starves.
+// without changing the key, so each winner lets all its rivals go and none of them starves.
 type rivalry struct {
 	request  *txn.Request
 	attempts int
@@ -419,6 +423,9 @@ type rivalry struct {
 	// The entry with this key was last written at this time, when the put looked.
 	key     []byte
 	written Time
+	// trash, if not 0, is the project that keeps what the key loses.
+	trash     Ino
+	gaveWayAt Time
 }
 
 const (
@@ -449,6 +456,27 @@ func (r *rivalry) giveWay(ctx context.Context, f *FS, s *slot) error {
 		return errOverwritten
 	}
 	return nil
+}
+
+// keepLoser puts the inode of a put that has given way where the winner would have: in the trash,
+// if there is one. That writes no record which the rivals share.
+func (r *rivalry) keepLoser(ctx context.Context, f *FS, b *birth, loser inode) error {
+	if r.trash == 0 {
+		return nil
+	}
+	if !b.isWrittenAs(&loser) {
+		if err := f.writeBirth(ctx, b, loser); err != nil {
+			return err
+		}
+	}
+	err := f.rewriteInode(ctx, b.ino, func(n *inode) error {
+		n.flags |= trashed
+		n.claim()
+		n.Project, n.removedAt = r.trash, r.gaveWayAt
+		return nil
+	})
+	b.named = err == nil
+	return err
 }
 
 func (r *rivalry) worthWaiting() bool {

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -131,6 +132,49 @@ func TestWhichVersionsComeBack(t *testing.T) {
 		l.Must(l.b.rename("/p/d", "/p/e"))
 		l.expectTrash("/p/e", "/p/e/f /p/e/f /p/e/tmp")
 		l.expectClean()
+	})
+}
+
+func TestTheTrashKeepsEveryOneOfOverlappingPuts(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		const writers, puts = 6, 10
+		l.Must(l.b.addProject("/p", withTrash))
+		var acked []string
+		var mu sync.Mutex
+		var crowd sync.WaitGroup
+		for writer := range writers {
+			u := user{l.Start(), root}
+			crowd.Go(func() {
+				for i := range puts {
+					data := fmt.Sprint(writer, "-", i)
+					if l.either(u.put("/p/key", data), fs.ErrTooOld) {
+						mu.Lock()
+						acked = append(acked, "key="+data)
+						mu.Unlock()
+					}
+				}
+			})
+		}
+		crowd.Wait()
+		time.Sleep(time.Second) // for the inodes of refused puts to go
+
+		var kept []string
+		for i := 0; ; i++ {
+			kept = append(kept, l.picture("/p"))
+			l.Must(l.b.rename("/p/key", fmt.Sprint("/", i)))
+			if !l.either(l.b.restore("/p/key"), fs.ErrNotFound) {
+				break
+			}
+		}
+		slices.Sort(acked)
+		slices.Sort(kept)
+		if !slices.Equal(acked, kept) {
+			l.Errorf("%d versions were acked, and %d kept: %q", len(acked), len(kept), kept)
+		}
+		if census, err := l.b.Check(l.Context(), func() {}); err != nil || len(census.Problems) > 0 {
+			l.Errorf("the namespace is not sound: %+v, %v", census, err)
+		}
 	})
 }
 
