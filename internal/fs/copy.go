@@ -43,7 +43,7 @@ func (f *FS) requireUnchanged(ctx context.Context, tx *txn.Tx, c Caller, read So
 	if err != nil {
 		return err
 	}
-	meta, err := n.readBlob(tx) // EditMeta leaves Ctime alone.
+	meta, err := f.readMeta(ctx, tx, n) // EditMeta leaves Ctime alone.
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ type inode struct {
 	parent Ino
 	name   []byte
 
-	// namesLost counts the times that one of its names was moved or removed. See resolve.
+	// namesLost counts the times that one of its names was moved or removed. See resolve, and readMeta.
 	namesLost uint64
 	// savedAt, if not 0, is an earlier Ctime, since which only the file's names have changed. See lastSaved.
 	savedAt Time
@@ -435,11 +435,16 @@ func (n *inode) setBlob(blob []byte) (overflow []record) {
 	return overflow
 }
 
+// readBlob is for a blob that never changes. See readMeta.
 func (n *inode) readBlob(tx *txn.Tx) ([]byte, error) {
 	blob := bytes.Clone(n.blob)
 	for i := len(blob); i < n.blobSize; i += txn.MaxValue {
 		blob = append(blob, tx.Get(n.Ino.numbered(blobRecord, uint64(i)))...)
 	}
+	return n.requireWhole(blob)
+}
+
+func (n *inode) requireWhole(blob []byte) ([]byte, error) {
 	if len(blob) != n.blobSize {
 		return nil, fmt.Errorf("%w: inode %#x has %d bytes of a blob of %d", ErrDamaged, uint64(n.Ino), len(blob), n.blobSize)
 	}

@@ -22,7 +22,7 @@ func (f *FS) EditMeta(ctx context.Context, c Caller, bucket, key string, edit fu
 		if err != nil {
 			return err
 		}
-		old, err := n.readBlob(tx)
+		old, err := f.readMeta(ctx, tx, n)
 		if err != nil {
 			return err
 		}
@@ -41,11 +41,43 @@ func (f *FS) EditMeta(ctx context.Context, c Caller, bucket, key string, edit fu
 			return nil
 		}
 		editInode(tx, n.Ino, func(n *inode) error {
+			if max(len(old), len(meta)) > maxInlineBlob {
+				n.namesLost++ // See readMeta.
+			}
 			n.setBlob(meta)
 			return nil
 		})
 		return nil
 	})
+}
+
+// readMeta returns the Meta of an object whose inode tx has read.
+//
+// A long one has records of its own, and edits can bring an earlier value of them back. A transaction
+// confirms each read by its value alone, so it could join the records of two versions. Instead each
+// such edit raises a count in the inode, and the records are read afresh between two reads of that.
+// The count is namesLost, since a rise in that only makes others look again.
+func (f *FS) readMeta(ctx context.Context, tx *txn.Tx, n *inode) ([]byte, error) {
+	if n.blobSize == len(n.blob) {
+		return n.readBlob(tx)
+	}
+	var meta []byte
+	from, to := n.Ino.numbered(blobRecord, 0), n.Ino.numbered(blobRecord, uint64(n.blobSize))
+	err := f.db.Scan(ctx, from, to, func(_, value []byte) bool {
+		meta = append(meta, value...)
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	after, err := f.readInode(ctx, n.Ino)
+	if ignoring(err, ErrStale) != nil {
+		return nil, err
+	}
+	if !after.exists() || after.namesLost != n.namesLost || after.blobSize != n.blobSize {
+		return nil, chore(func() error { return nil })
+	}
+	return n.requireWhole(meta)
 }
 
 // findToEdit is findObject for a change, and follows no link.
@@ -101,14 +133,12 @@ func stampInode(tx *txn.Tx, ino Ino) {
 	mergeInode(tx, ino, func(*inode) error { return nil })
 }
 
-// rewriteOverflow changes the records of an inode's blob that differ between two values of it.
+// rewriteOverflow replaces the records of an inode's blob.
 func rewriteOverflow(tx *txn.Tx, ino Ino, old, next []byte) {
 	scratch := inode{Attr: Attr{Ino: ino}}
 	before, after := scratch.setBlob(old), scratch.setBlob(next)
-	for i, r := range after {
-		if i >= len(before) || !bytes.Equal(r.value, before[i].value) {
-			tx.Put(r.key, r.value)
-		}
+	for _, r := range after {
+		tx.Put(r.key, r.value)
 	}
 	for _, r := range before[min(len(before), len(after)):] {
 		tx.Put(r.key, nil)

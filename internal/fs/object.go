@@ -281,7 +281,7 @@ func (f *FS) get(ctx context.Context, c Caller, bucket, key string, choose func(
 				o.Nonce = f.session.Random() | 1
 				o.Changed = max(o.Changed, f.now())
 			}
-			o.Meta, err = n.readBlob(tx)
+			o.Meta, err = f.readMeta(ctx, tx, n)
 			if err != nil {
 				return err
 			}

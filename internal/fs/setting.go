@@ -173,7 +173,7 @@ func (f *FS) Expire(ctx context.Context, by Setting, bucket, key string, isDue f
 		}
 		n := decodeInode(s.ino, tx.Get(s.ino.key()))
 		o := n.object(t.named)
-		o.Meta, err = n.readBlob(tx)
+		o.Meta, err = f.readMeta(ctx, tx, &n)
 		if err == nil && !isDue(o) {
 			err = ErrChanged
 		}
