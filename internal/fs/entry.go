@@ -155,6 +155,14 @@ func decodeTarget(value []byte) (Ino, Kind) {
 	return Ino(r.Uint()), kind
 }
 
+// decodeLink is decodeTarget, with the time at which the entry was written.
+func decodeLink(value []byte) (to link, written Time) {
+	r := codec.NewReader(value)
+	to.kind = Kind(r.Byte() &^ entryFlags)
+	to.ino, to.namesLost = Ino(r.Uint()), r.Uint()
+	return to, Time(r.Word())
+}
+
 func decodeEntry(value []byte) entry {
 	r := codec.NewReader(value)
 	return readEntry(&r)

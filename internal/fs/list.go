@@ -34,38 +34,67 @@ type Listed struct {
 // List returns one page of keys, and whether there are more. It fails with
 // ErrAccess if it would have to look into a directory that c may not list: a
 // client that mirrors the bucket would take the missing keys for deleted.
+//
+// It is no snapshot. But each key held its object at some moment during the call, so what is
+// found through a directory counts only if that is still in its place afterwards.
 func (f *FS) List(ctx context.Context, c Caller, bucket string, q Query) (page []Listed, more bool, err error) {
 	base := q.Prefix[:strings.LastIndexByte(q.Prefix, '/')+1]
+	start, err := f.findPrefix(ctx, c, bucket, base, q.SkipLinks)
+	for range maxListings {
+		if err != nil || start.dir == nil || len(q.Prefix)-len(base) > MaxName {
+			return nil, false, err
+		}
+		l := &lister{f: f, ctx: ctx, view: f.db.View(ctx), c: start.c, trail: start.trail, Query: q}
+		failure := translate(l.list(start.dir, base, start.named))
+		if failure != nil && !errors.Is(failure, ErrAccess) {
+			return nil, false, failure
+		}
+		before := start.destination
+		start, err = f.findPrefix(ctx, c, bucket, base, q.SkipLinks)
+		switch {
+		case err != nil || start.destination != before:
+		case failure != nil:
+			return nil, false, failure
+		default:
+			return l.page[:min(len(l.page), q.Limit)], l.full(), nil
+		}
+	}
+	return nil, false, ErrChanged
+}
+
+// maxListings bounds how often a page is begun again, because its prefix has come to lead elsewhere.
+const maxListings = 32
+
+// A listStart is the directory that a listing's prefix leads to.
+type listStart struct {
+	destination
+	dir   *inode // or nil
+	trail trail
+	c     Caller // as it is there
+}
+
+func (f *FS) findPrefix(ctx context.Context, c Caller, bucket, base string, skipsLinks bool) (start listStart, err error) {
 	p, badPrefix := parsePath(bucket, base)
 	if errors.Is(badPrefix, ErrNoBucket) {
-		return nil, false, badPrefix
+		return start, badPrefix
 	}
-	var dir *inode
-	var t trail
-	var to destination
 	err = f.run(ctx, func(tx *txn.Tx) (err error) {
-		dir = nil
-		t, err = f.follow(ctx, tx, &c, p)
-		if err != nil || badPrefix != nil || (t.linked && q.SkipLinks) {
+		start = listStart{c: c}
+		start.trail, err = f.follow(ctx, tx, &start.c, p)
+		if err != nil || badPrefix != nil || (start.trail.linked && skipsLinks) {
 			return err
 		}
-		to, err = f.findAtEnd(tx, c, t, p)
+		to, err := f.findAtEnd(tx, start.c, start.trail, p)
 		if err != nil {
 			return ignoring(err, ErrNotFound)
 		}
-		dir = watchInode(tx, to.ino, func(past, current *inode) bool {
+		start.destination = to
+		start.dir = watchInode(tx, to.ino, func(past, current *inode) bool {
 			return past.flags == current.flags && past.layout == current.layout
 		})
-		return c.mayUseDir(dir, MayRead|MayExecute)
+		return start.c.mayUseDir(start.dir, MayRead|MayExecute)
 	})
-	if err != nil || dir == nil || len(q.Prefix)-len(base) > MaxName {
-		return nil, false, err
-	}
-	l := &lister{f: f, ctx: ctx, view: f.db.View(ctx), c: c, trail: t, Query: q}
-	if err := l.list(dir, base, to.named); err != nil {
-		return nil, false, translate(err)
-	}
-	return l.page[:min(len(l.page), q.Limit)], l.full(), nil
+	return start, err
 }
 
 type lister struct {
@@ -77,6 +106,15 @@ type lister struct {
 	Query
 	page   []Listed
 	levels []*level // the outermost first
+	// sources are the directories below the prefix that the page rests on, and that are yet to be checked.
+	sources []source
+}
+
+// A source is a directory as it was while it had the name that base ends with.
+type source struct {
+	dir       Ino
+	namesLost uint64
+	base      string // with which all its keys start
 }
 
 // full says that the page has one more key than was asked for.
@@ -85,15 +123,53 @@ func (l *lister) full() bool { return len(l.page) > l.Limit }
 func (l *lister) emit(item Listed) {
 	if item.Key > l.After {
 		l.page, l.After = append(l.page, item), item.Key
+		l.relyOnLevels()
 	}
+}
+
+func (l *lister) relyOnLevels() {
+	for i := len(l.levels) - 1; i >= 0 && !l.levels[i].isReliedOn; i-- {
+		l.levels[i].isReliedOn = true
+		if at := l.levels[i]; len(at.base) > len(l.Prefix) {
+			l.sources = append(l.sources, at.source)
+		}
+	}
+}
+
+// dropMoved takes out of the page what was found below a directory that has lost its name since.
+// That may have been made at its new place. No directory can be replaced while it holds
+// anything, so each of those keys was absent at some moment. It reports whether there was any such.
+func (l *lister) dropMoved() (hasDropped bool, _ error) {
+	inos := make([]Ino, len(l.sources))
+	for i, s := range l.sources {
+		inos[i] = s.dir
+	}
+	l.view.Forget()
+	dirs, err := readInodes(l.view, inos)
+	if err != nil {
+		return false, err
+	}
+	for i, s := range l.sources {
+		if !dirs[i].exists() || dirs[i].namesLost != s.namesLost {
+			l.page = slices.DeleteFunc(l.page, func(item Listed) bool { return strings.HasPrefix(item.Key, s.base) })
+			l.levels = slices.DeleteFunc(l.levels, func(at *level) bool { return strings.HasPrefix(at.base, s.base) })
+			hasDropped = true
+		}
+	}
+	l.sources = nil
+	for _, at := range l.levels {
+		at.isReliedOn = false
+	}
+	return hasDropped, nil
 }
 
 // A level is a directory that a listing is in the middle of.
 type level struct {
-	dir    Ino
+	source
 	layout layout
-	base   string // with which all its keys start
-	named  Time   // see destination
+	named  Time // see destination
+	// isReliedOn says that it has been added to the lister's sources.
+	isReliedOn bool
 	// last is the key, less base, of the last child that has been visited.
 	last string
 
@@ -111,6 +187,23 @@ const maxLevelsReadAhead = 16
 // no deeper than a key can reach.
 func (l *lister) list(dir *inode, base string, named Time) error {
 	l.enter(dir, base, named)
+	for {
+		failure := l.fill()
+		if failure != nil && !errors.Is(failure, ErrAccess) {
+			return failure
+		}
+		hasDropped, err := l.dropMoved()
+		switch {
+		case err != nil || !hasDropped:
+			return cmp.Or(err, failure)
+		case failure != nil:
+			return ErrChanged // The directory that may not be listed may be one that has been moved away.
+		}
+	}
+}
+
+// fill emits keys until the page is full, or there are no more.
+func (l *lister) fill() error {
 	for len(l.levels) > 0 && !l.full() {
 		at := l.levels[len(l.levels)-1]
 		if len(at.batch) == 0 {
@@ -136,10 +229,10 @@ func (l *lister) enter(dir *inode, base string, named Time) {
 	}
 	if len(l.levels) >= maxLevelsReadAhead {
 		outer := l.levels[len(l.levels)-maxLevelsReadAhead]
-		*outer = level{dir: outer.dir, layout: outer.layout, base: outer.base, named: outer.named, last: outer.last}
+		*outer = level{source: outer.source, layout: outer.layout, named: outer.named, isReliedOn: outer.isReliedOn, last: outer.last}
 	}
 	if !l.isPast(base) {
-		l.levels = append(l.levels, &level{dir: dir.Ino, layout: dir.layout, base: base, named: named})
+		l.levels = append(l.levels, &level{source: source{dir.Ino, dir.namesLost, base}, layout: dir.layout, named: named})
 	}
 }
 
@@ -173,6 +266,9 @@ func (l *lister) readAhead(at *level) (err error) {
 	}
 	at.inodes, err = readInodes(l.view, inos)
 	if err == nil {
+		err = l.forgetRenamed(at)
+	}
+	if err == nil {
 		err = l.replaceLinks(at)
 	}
 	for i := range at.inodes { // Each would otherwise keep its whole leaf in memory.
@@ -182,6 +278,39 @@ func (l *lister) readAhead(at *level) (err error) {
 		n.blob = nil
 	}
 	return err
+}
+
+// forgetRenamed takes out of a batch the inodes that may have lost their names before they were read.
+// Few have lost any name since their entries were made, and only the entries of those are read again.
+func (l *lister) forgetRenamed(at *level) error {
+	var doubted []int
+	var keys [][]byte
+	for i, c := range at.batch {
+		if n := &at.inodes[i]; c.kind != Symlink && n.exists() && n.namesLost != c.namesLost {
+			keyOf := at.dir.homeKey
+			if c.isInLane {
+				keyOf = at.dir.laneKey
+			}
+			doubted, keys = append(doubted, i), append(keys, keyOf(l.f.laneOfName(c.name()), c.name()))
+		}
+	}
+	if doubted == nil {
+		return nil
+	}
+	view := l.f.db.View(l.ctx)
+	if err := view.Prefetch(keys); err != nil {
+		return err
+	}
+	for j, i := range doubted {
+		value, err := view.Get(keys[j])
+		if err != nil {
+			return err
+		}
+		if e := decodeEntry(value); e.link != at.batch[i].link || e.written != at.batch[i].written {
+			at.inodes[i] = inode{}
+		}
+	}
+	return nil
 }
 
 // visitNext takes the first child from a level's batch, and emits or enters it.
@@ -197,7 +326,7 @@ func (l *lister) visitNext(at *level) error {
 	if !n.exists() && c.kind == Symlink {
 		return nil
 	}
-	if !n.exists() { // replaced since its entry was read: the key may well be there
+	if !n.exists() { // replaced or moved since its entry was read: the key may well be there
 		err := l.f.run(l.ctx, func(tx *txn.Tx) error {
 			n = inode{}
 			key, _ := l.f.locate(tx, at.dir, c.name())
@@ -232,6 +361,9 @@ func (l *lister) listOne(n *inode, key string, named Time) error {
 			if occupied, err := l.f.holdsKeys(l.ctx, l.view, n, (*inode).prunable, maxKeyDepth); err != nil || !occupied {
 				return err
 			}
+			if common == key {
+				l.sources = append(l.sources, source{n.Ino, n.namesLost, key})
+			}
 		}
 		l.emit(Listed{Key: common, Common: true})
 	case n.Kind == Regular:
@@ -241,6 +373,7 @@ func (l *lister) listOne(n *inode, key string, named Time) error {
 		l.enter(n, key, named)
 	case n.is(isLostAndFound): // Shoal has put it there, and must not thereby end the bucket's listings.
 	default:
+		l.relyOnLevels()
 		return fmt.Errorf("list %q: %w", key, ErrAccess)
 	}
 	return nil
@@ -284,9 +417,11 @@ func (f *FS) holdsKeys(ctx context.Context, view *txn.View, dir *inode, negligib
 
 // A child is an entry, under the key that orders it: a directory's ends in "/".
 type child struct {
-	key  string
-	ino  Ino
-	kind Kind
+	key string
+	link
+	// written and isInLane tell its entry from any later one, and where that is.
+	written  Time
+	isInLane bool
 	// named is 0 for a file, whose ctime stands for it. See destination.
 	named Time
 	// rest, if not nil, bounds the entries after this one in its lane. The
@@ -296,8 +431,8 @@ type child struct {
 
 func childOf(key string, entry []byte) child {
 	c := child{key: key}
-	if c.ino, c.kind = decodeTarget(entry); c.kind == Directory {
-		c.named = decodeEntry(entry).written
+	if c.link, c.written = decodeLink(entry); c.kind == Directory {
+		c.named = c.written
 	}
 	return c
 }
@@ -328,8 +463,8 @@ func (l *lister) children(at *level, prefix, after string) (*merge, error) {
 	case err != nil:
 	case smallHome:
 		err = l.view.Scan(from, to, func(key, value []byte) bool {
-			if name := keyName(key); strings.HasPrefix(name, prefix) {
-				m.add(name, value, nil)
+			if strings.HasPrefix(keyName(key), prefix) {
+				m.add(key, value, nil)
 			}
 			return true
 		})
@@ -348,11 +483,12 @@ func (l *lister) addLanes(m *merge, keyOf func(lane uint16, name string) []byte,
 	// The directory "a" sorts after the file "a.txt", but is stored before it.
 	for n := max(1, len(prefix)); n < len(start); n++ {
 		if start[n] < '/' && strings.HasPrefix(start, prefix) {
-			value, err := l.view.Get(keyOf(l.f.laneOfName(start[:n]), start[:n]))
+			key := keyOf(l.f.laneOfName(start[:n]), start[:n])
+			value, err := l.view.Get(key)
 			if err != nil {
 				return err
 			}
-			m.add(start[:n], value, nil)
+			m.add(key, value, nil)
 		}
 	}
 	starts := make([][]byte, lanes)
@@ -368,9 +504,9 @@ func (l *lister) addLanes(m *merge, keyOf func(lane uint16, name string) []byte,
 
 // add puts an entry in the heap, if it is a file, a directory or a link. It is not
 // yet known which of the other two a link leads to, so it takes the places of both.
-func (m *merge) add(name string, value []byte, rest *[2][]byte) bool {
-	c := childOf(name, value)
-	c.rest = rest
+func (m *merge) add(key, value []byte, rest *[2][]byte) bool {
+	c := childOf(keyName(key), value)
+	c.rest, c.isInLane = rest, key[0] == keyspace.Lanes
 	if c.kind != Regular && c.kind != Directory && c.kind != Symlink {
 		return false
 	}
@@ -388,7 +524,7 @@ func (m *merge) add(name string, value []byte, rest *[2][]byte) bool {
 func (m *merge) advance(rest *[2][]byte) error {
 	return m.view.Scan(rest[0], rest[1], func(key, value []byte) bool {
 		rest[0] = append(key[:len(key):len(key)], 0)
-		return !m.add(keyName(key), value, rest)
+		return !m.add(key, value, rest)
 	})
 }
 

@@ -1,0 +1,82 @@
+package fs_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"shoal/internal/fs"
+	"shoal/test/stack"
+)
+
+// Something is moved away while a listing is paused, and is changed only at its new place.
+func TestAListingShowsNothingThatWasSavedElsewhere(t *testing.T) {
+	for name, c := range map[string]struct {
+		query       fs.Query
+		moved, made string
+		// The listing must be one of these.
+		want []string
+	}{
+		"a directory": {
+			fs.Query{Prefix: "p/"}, "p/m", "away/sub/never",
+			[]string{"[p/a:1 p/m/f:1 p/z:1]", "[p/a:1 p/z:1]"},
+		},
+		"a directory that fills the page": {
+			fs.Query{Prefix: "p/", Limit: 2}, "p/m", "away/g",
+			[]string{"[p/a:1 p/m/f:1] more", "[p/a:1 p/z:1]"},
+		},
+		"a directory above the prefix": {
+			fs.Query{Prefix: "p/m/"}, "p", "away/m/never",
+			[]string{"[p/m/f:1]", "[]"},
+		},
+		"a directory with no keys": {
+			fs.Query{Prefix: "p/m/", Delimiter: "/"}, "p/m/sub", "away/never",
+			[]string{"[p/m/f:1]"},
+		},
+		"a file": {
+			fs.Query{Prefix: "p/m/"}, "p/m/f", "",
+			[]string{"[p/m/f:1]", "[]"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if c.query.Limit == 0 {
+				c.query.Limit = 10
+			}
+			for step, pause := range stack.EveryPause() {
+				stage(t, func(s *scene) {
+					s.build("p/a=1 p/m/f=1 p/m/sub/gone=1 p/z=1")
+					s.vacate("p/m/sub/gone")
+					s.scatter()
+					var got string
+					listing := s.interrupt(pause, func(f *stack.Frontend, caller fs.Caller) error {
+						page, more, err := f.List(s.Context(), caller, bucket, c.query)
+						got = describePage(page, more)
+						return err
+					}, root)
+					s.do(s.rename(c.moved, "away"))
+					if c.made == "" {
+						s.do(s.write("away", 0, "longer"))
+					} else {
+						s.do(s.create(c.made))
+					}
+					s.Must(listing.Wake())
+					if !slices.Contains(c.want, got) {
+						s.Errorf("paused at step %d, the listing is %s", step, got)
+					}
+				})
+			}
+		})
+	}
+}
+
+func describePage(page []fs.Listed, more bool) string {
+	var items []string
+	for _, item := range page {
+		items = append(items, fmt.Sprint(item.Key, ":", item.Object.Size))
+	}
+	if more {
+		return fmt.Sprint(items, " more")
+	}
+	return fmt.Sprint(items)
+}
