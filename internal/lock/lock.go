@@ -162,6 +162,8 @@ func (m *Manager) Claim(ctx context.Context, want Lock) (granted bool, _ error) 
 	err := m.runInTurn(txn.WithoutRequest(ctx), key, func(tx *txn.Tx) (err error) {
 		a = decodeAccount(tx.Get(key))
 		switch {
+		case decodeHolding(want.File, want.Owner, tx.Get(holdingKey(want.File, want.Owner))).Boot > want.Boot:
+			return ErrNotWanted // The waiter has died in a reboot, and a new process has its number.
 		case a.hasTicket(ticketFor(want)):
 		case isHeld(tx, want):
 			return ErrAlreadyHeld
@@ -250,15 +252,20 @@ func (m *Manager) set(ctx context.Context, tx *txn.Tx, a *account, want Lock) (g
 	}
 
 	next := old
-	next.ranges = old.ranges.With(want.Range)
 	if want.Mode != Unlocked {
+		if old.Boot < want.Boot {
+			// Owners are numbered afresh at each boot, and its report may be yet to come.
+			// That would spare the dead owner's ranges, if they got the new number.
+			next.ranges = nil
+		}
 		a.removeTicket(ticketFor(want))
 		next.Holder = want.Holder
 		next.Since = old.Since
-		if len(old.ranges) == 0 {
+		if len(next.ranges) == 0 {
 			next.Since = m.session.Now()
 		}
 	}
+	next.ranges = next.ranges.With(want.Range)
 	return true, m.replaceHolding(tx, a, old, next, isClear)
 }
 

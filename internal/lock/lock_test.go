@@ -148,6 +148,33 @@ func TestNoLockOutlivesAReboot(t *testing.T) {
 	})
 }
 
+func TestAnOwnerInheritsNothingFromItsNamesakeOfAnEarlierBoot(t *testing.T) {
+	run(t, 1, func(w *world) {
+		f := w.start()
+		part := func(client lock.ClientID, start uint64, boot uint32) lock.Lock {
+			l := whole(1, client, lock.Exclusive)
+			l.Start, l.End, l.Boot = start, start+1, boot
+			return l
+		}
+		held, awaited, rival, fresh := part(host(0), 0, 3), part(host(0), 10, 3), part(host(1), 10, 1), part(host(0), 20, 5)
+		w.set(f, held, true)
+		w.set(f, rival, true)
+		_, err := f.locks.SetOrReserve(ctx, w.call(), awaited)
+		w.Must(err)
+
+		// All this comes before the news of the reboot.
+		w.set(f, fresh, true)
+		w.set(f, released(rival), true)
+		if granted, _ := f.locks.Claim(ctx, awaited); granted {
+			w.Error("a waiter of the earlier boot has been given its lock")
+		}
+		w.Must(f.locks.Rebooted(ctx, host(0), fresh.Boot))
+		if got := w.held(f, 1); len(got) != 1 || got[0].Range != fresh.Range {
+			w.Fatalf("got %+v", got)
+		}
+	})
+}
+
 func TestACancelledWaiterIsNeverGrantedUnawares(t *testing.T) {
 	forEachPause(t, func(w *world, held, other *frontend, file lock.File, pause stack.Pause) {
 		l, rival := whole(file, host(0), lock.Exclusive), whole(file, host(1), lock.Shared)
