@@ -286,9 +286,13 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 		n.setFlag(wasShut, n.Kind == Directory && item.withTree && !item.isChosen)
 		err = r.f.relink(r.ctx, &n, dir, name, replace, nil)
 	}
-	if errors.Is(err, ErrStale) {
-		if _, again := r.f.readInode(r.ctx, item.Ino); again != nil {
-			return 0, ignoring(again, ErrStale) // It has been purged since it was listed.
+	if errors.Is(err, ErrStale) || errors.Is(err, ErrExists) {
+		current, again := r.f.readInode(r.ctx, item.Ino)
+		if again != nil {
+			return 0, ignoring(again, ErrStale) // It has been purged since it was listed, or its name restored.
+		}
+		if !current.is(removed) && !item.isKey() {
+			return item.Ino, nil // Another restore has won the race.
 		}
 	}
 	if errors.Is(err, ErrExists) && item.Kind == Directory && !item.isKey() && dir != 0 && dir != Root {

@@ -48,6 +48,24 @@ func TestARestoreOfATreeCanBeRunAgain(t *testing.T) {
 }
 
 // The plan is too long for one record, and "since" has moved on when the command is run again.
+func TestARestoreSkipsNothingThatAnotherHasRestored(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "t/ t/f=1"), l.b.link("/p/t/f", "/p/t/g")))
+		l.Must(errors.Join(l.b.removeTree("/p/t"), l.b.finishRemovals()))
+		var done fs.Restoration
+		loser := pause(l.a.Host, func() (err error) {
+			done, err = l.a.Restore(l.Context(), "/p/t", fs.RestoreOptions{})
+			return err
+		})
+		l.either(l.b.restore("/p/t"), fs.ErrNotFound)
+		l.either(loser.Wake(), fs.ErrNotFound)
+		l.expect("/p", "t/ t/f=1 t/g=1")
+		if done.Skipped != nil || done.Unlinkable != nil {
+			l.Errorf("the paused restore reports %+v", done)
+		}
+	})
+}
+
 func TestALargeRestoreIsResumedOnce(t *testing.T) {
 	t.Parallel()
 	playWithoutUpkeep(t, func(l *lab) {
