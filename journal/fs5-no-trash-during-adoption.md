@@ -16,6 +16,9 @@ A directory that is too deep for one walk gets another, and upkeep goes on to th
 **Cost.** Every delete outside projects reads one shared page. In `test/costs` an NFS remove takes three more ops, and in a small directory three trips where it took two. An S3 DELETE costs what it did. Throughput was not measured.
 While a project is being added, each such delete reads the directories above it. The count is in a field that directories did not use, and needs no feature. A tool of an earlier build does not raise it, and is noticed within 2 s as before.
 
+**Uploads.** One that is in progress is adopted last, and its parts were let through until then, unless the project was its whole bucket. But it has a key. So while a project that is being added is full, each part outside projects follows its key and climbs, and is refused if it lies there.
+The test is `AnUploadThatIsNotCountedYetCannotGrowInAFullProject`. It costs nothing at other times.
+
 **No fix left to try.** A file that has not been counted yet can grow past the quota, which a marked test shows. A WRITE carries only the file's handle, and a file does not know its directories.
 So until the walk has come to it, it cannot be told from a file outside the project. To refuse or hold all of those would stop every other writer in the cluster, for days if the tree is large.
-The outcome is the same as if the write had come just before the command. An upload in progress is adopted last, and its parts are let through until then in the same way.
+The outcome is the same as if the write had come just before the command.

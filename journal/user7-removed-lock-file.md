@@ -15,3 +15,6 @@ Linux's own client hides such a file as `.nfsXXXX`. If the file is locked then, 
 The second `fstat` of a file that a program had made and unlinked gave ESTALE, and so did an open of `/proc/self/fd/N`. That breaks every temporary file.
 The waiter and the owner of a temporary file share one cached inode in that kernel, so no answer can suit both. To refuse locks on such a file would break programs that lock a file after unlinking it, and the server sees the same calls from both.
 No mount option turns the hiding off.
+
+A file that nobody has locked when it is unlinked keeps its link for other machines too. The server sees the same RENAME for every temporary file, and Linux 6.1 cannot open a name with no links, so `tar` or `cp` of such a directory would fail.
+Nor would hiding it mend a lock file: a program that removes one without holding its lock lets two in on a local file system too.

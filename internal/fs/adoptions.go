@@ -139,6 +139,26 @@ func (f *FS) withinPendingQuota(ctx context.Context, from, dir Ino) error {
 	return f.withinQuota(target)
 }
 
+// keyWithinPendingQuota is withinPendingQuota for an upload, which is adopted last. Unlike a file, it knows its path.
+func (f *FS) keyWithinPendingQuota(ctx context.Context, bucket, key string) error {
+	if !f.isAnyPendingProjectFull() {
+		return nil
+	}
+	p, err := parsePath(bucket, key)
+	if err != nil {
+		return err
+	}
+	var t trail
+	err = f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) (err error) {
+		t, err = f.follow(ctx, tx, new(Caller), p)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return f.withinPendingQuota(ctx, Root, t.last())
+}
+
 // entersPendingProject reports whether a move leads into a project that has yet to reach its target.
 // A directory must not, since it may be another project's top, or hold one. Its move pins the
 // directories above the target, so it cannot slip past the beginning of a project there.

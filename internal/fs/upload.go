@@ -252,6 +252,11 @@ func (f *FS) PutPart(ctx context.Context, c Caller, bucket, key string, id Ino, 
 	if err = cmp.Or(err, Label{Tag: tag}.check(), f.withinQuota(upload.Project)); err != nil {
 		return Part{}, err
 	}
+	if upload.Project == 0 {
+		if err := f.keyWithinPendingQuota(ctx, bucket, key); err != nil {
+			return Part{}, err
+		}
+	}
 	if number < 1 || number > MaxParts {
 		return Part{}, ErrInvalid
 	}

@@ -136,6 +136,27 @@ func TestAQuotaHoldsWhileItsProjectIsAdded(t *testing.T) {
 	})
 }
 
+func TestAnUploadThatIsNotCountedYetCannotGrowInAFullProject(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(l.b.build("/", "bucket/ bucket/p/ bucket/p/d/"))
+		inside, err := l.b.startUpload("/bucket/p/d/new/f")
+		l.Must(err)
+		outside, err := l.b.startUpload("/bucket/f")
+		l.Must(err)
+		pause(l.a.Host, func() error { return l.a.addProject("/bucket/p", project.Settings{Quota: 1}) })
+		l.a.Host.Kill()
+		projects, err := l.b.Projects(l.Context())
+		if l.Must(err); len(projects) == 0 {
+			return
+		}
+		l.Must(l.b.write("/bucket/p/f", "full"))
+		l.recount(l.b)
+		l.Must(errorOf(l.b.Projects(l.Context())))
+		l.refused(inside.putPart(1, "more"), fs.ErrQuota)
+		l.Must(outside.putPart(1, "more"))
+	})
+}
+
 func TestATrashHoldsAtAnyDepthWhileItsProjectIsAdded(t *testing.T) {
 	t.Parallel()
 	playWithoutUpkeep(t, func(l *lab) {
