@@ -116,6 +116,7 @@ const (
 	hasHiddenBy     // worked out by encode
 	hasNamesOutside // likewise
 	hasLeftProject  // a file that has lost its last name in a project, which a restore may give back
+	mayBeRemoved    // a directory whose tree a request has set out to remove: see forewarn
 
 	// removed inodes have no name, and clients are told that they no longer exist.
 	removed = trashed | detached
@@ -343,7 +344,7 @@ func (n *inode) claim() {
 
 // sameAccess reports whether a permission check of one holds for the other.
 func (n *inode) sameAccess(o *inode) bool {
-	const placeFlags = removed | wasShut
+	const placeFlags = removed | wasShut | mayBeRemoved
 	samePlace := n.Ino == o.Ino && n.Project == o.Project && n.flags&placeFlags == o.flags&placeFlags
 	samePlace = samePlace && n.isHiddenDir() == o.isHiddenDir() && n.closedBy() == o.closedBy()
 	return samePlace && n.Mode == o.Mode && n.UID == o.UID && n.GID == o.GID && n.Shared == o.Shared

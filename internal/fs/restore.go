@@ -438,6 +438,7 @@ func (f *FS) relink(ctx context.Context, past *inode, dir Ino, name string, repl
 			if n.is(trashed) {
 				n.flags |= past.flags & marked
 				n.setFlag(wasShut, past.is(wasShut))
+				n.flags &^= mayBeRemoved
 			}
 			if n.is(removed) {
 				n.changed(f.now())

@@ -66,6 +66,24 @@ func TestAHeldRemovalHidesNoNewerWrite(t *testing.T) {
 	})
 }
 
+// The client has a handle below the top, and looks nothing up.
+func TestAHeldRemovalHidesNothingThatWasMadeThroughAHandle(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(l.b.addProject("/p", project.Settings{}))
+		l.Must(l.b.build("/p", checkpoint))
+		l.Must(l.b.Scatter(l.Context(), func([]byte) bool { return true }))
+		inside := l.attr("/p/ckpt/d").Ino
+		removing := pause(l.a.Host, func() error { return l.a.rename("/p/ckpt", "/p/.trash/ckpt") })
+		time.Sleep(time.Second)
+		_, _, err := l.b.Create(l.Context(), l.b.caller(), inside, "new", fs.Spec{Kind: fs.Regular})
+		saved := l.either(err, fs.ErrStale)
+		l.either(removing.Wake(), fs.ErrTooOld)
+		if _, err := l.b.find("/p/ckpt/d/new"); saved && err != nil {
+			l.Errorf("after the front-end has woken, the acked file gives: %v", err)
+		}
+	})
+}
+
 // A front-end is paused with one copy of a request. The other refuses the next, and the quota is then lifted.
 func TestARefusalByAQuotaIsFinal(t *testing.T) {
 	for name, request := range map[string]func(user) error{
