@@ -15,5 +15,11 @@ The file leaves the project when it has no others, and comes back if one is rest
 
 **Cost.** A field of the inode and a flag of the entry, behind the feature `names-outside`. Adopting a file with several names writes each of its entries too. Not measured.
 
-**What is left.** If its other name is in a second project, the file does not pass to that, which a marked test shows. That would take a count for each project, in a record of bounded size. It was not tried.
-A file that was adopted without the feature has no count. Nothing leads from a file to its names, so only a walk of the project could make one.
+**The second fix.** If its other name was in a second project, the file did not pass to that. A count for each project would not fit in the inode.
+Instead an adoption that finds a file taken notes the name in a record beside it, and so do renames, links and restores from then on (`fs/foreign.go`). When the file leaves its project, each such name that is still there is adopted as any would be.
+That follows the ack of the delete, and the sweep does it if the front-end dies. A name of such a file can be restored in any of its projects.
+
+The tests are `AFileWithNamesInTwoProjectsPassesToTheSecond`, which was the marked one, and `AFileCountsTowardsOneProjectInWhichItHasAName`. It costs the feature `foreign-names`, and a record for each such name, which stays until the file goes. Not measured.
+
+**What is left.** A file that was adopted without these features has no count and no notes, which a marked test shows. Nothing leads from a file to its names, so only another walk of every project could make them.
+That was not built. The count is kept right during a walk by the flags that the first adoption puts on directories, and by flags on entries that are set only once. A second walk would need a generation in both.

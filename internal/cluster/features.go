@@ -62,13 +62,17 @@ const NamesOutside Feature = "names-outside"
 // knownFeatures says when it is off. See journal/sec6-refused-delete-bucket.md.
 const AtomicBucketRemoval Feature = "atomic-bucket-removal"
 
+// ForeignNames notes the names that a file has in other projects than its own.
+// knownFeatures says when it is off. See journal/admin4-file-leaves-its-project.md.
+const ForeignNames Feature = "foreign-names"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
 // An upgraded cluster has the new ones off, so that its nodes can go back to the old build. They fix bugs;
 // no gain in speed was measured. Turn them on with 'shoal upgrade' once every node runs this build. See
 // journal/upgrades.md.
-var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks, SaveTimes, WideTotals, KeysInTrash, LinuxHiddenLinks, NamesOutside, AtomicBucketRemoval}
+var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks, SaveTimes, WideTotals, KeysInTrash, LinuxHiddenLinks, NamesOutside, AtomicBucketRemoval, ForeignNames}
 
 // KnownFeatures returns the features of this build. A new cluster has them all.
 func KnownFeatures() []Feature { return slices.Clone(knownFeatures) }

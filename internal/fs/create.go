@@ -270,6 +270,9 @@ func (f *FS) LinkBeside(ctx context.Context, c Caller, ino, dir Ino, name, besid
 		if err != nil {
 			return err
 		}
+		if id != 0 && target.is(hasForeignNames) {
+			f.noteForeignName(tx, ino, nameIn{dir, name})
+		}
 		mergeInode(tx, ino, func(n *inode) error {
 			n.Project = id
 			if n.Links >= MaxLinks {

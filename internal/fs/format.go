@@ -49,6 +49,9 @@ func checkRecord(key, value []byte) error {
 	case opRecord:
 		readEntry(&r)
 		r.Require(len(rest) == numberSize)
+	case foreignRecord:
+		readForeignName(&r)
+		r.Require(len(rest) == numberSize)
 	case layoutRecord:
 		readPart(&r)
 		r.Require(len(rest) == numberSize+indexSize)

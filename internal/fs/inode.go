@@ -117,6 +117,7 @@ const (
 	hasNamesOutside // likewise
 	hasLeftProject  // a file that has lost its last name in a project, which a restore may give back
 	mayBeRemoved    // a directory whose tree a request has set out to remove: see forewarn
+	hasForeignNames // a file that has had names in several projects at once: see foreign.go
 
 	// removed inodes have no name, and clients are told that they no longer exist.
 	removed = trashed | detached

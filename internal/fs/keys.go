@@ -14,6 +14,7 @@ const (
 	deadEndRecord = 'd'
 	entryRecord   = 'e'
 	layoutRecord  = 'l'
+	foreignRecord = 'n'
 	partRecord    = 'p'
 	// The receipts that have not been spilled are among the chunks: see writeonce.go.
 	spilledReceiptRecord = 'w'

@@ -14,7 +14,7 @@ import (
 // find. So a file that has no more names than that can leave: if one is inside, it will be adopted
 // again. Wherever there is doubt the count falls, and the file then only stays too long.
 
-// adoptLinkedFile is adoptEntry for a file with several names. It stays with the first project that took it.
+// adoptLinkedFile is adoptEntry for a file with several names. It stays with the first project that took it: see foreign.go.
 func (f *FS) adoptLinkedFile(tx *txn.Tx, parent *inode, e DirEntry) {
 	s := f.getSlot(tx, parent.Ino, e.Name)
 	isDue := func(n *inode) bool {
@@ -22,7 +22,21 @@ func (f *FS) adoptLinkedFile(tx *txn.Tx, parent *inode, e DirEntry) {
 		isFurtherName := n.Project == parent.Project && n.namesOutside > 0 && !s.isFoundInside
 		return isFirstName || isFurtherName
 	}
+	isForeign := func(n *inode) bool {
+		return n.Project != 0 && n.Project != parent.Project && f.isForeignIn(n, parent.Project)
+	}
 	past := watchInode(tx, e.Ino, func(past, current *inode) bool { return current.hasOtherNames() && isDue(past) == isDue(current) })
+	if s.ino == e.Ino && isForeign(past) {
+		f.noteForeignName(tx, e.Ino, nameIn{parent.Ino, e.Name})
+		tx.Rewrite(e.Ino.key(), inodeEdit(e.Ino, func(n *inode) error {
+			if !isForeign(n) {
+				return txn.Retry()
+			}
+			n.flags |= hasForeignNames
+			return f.mayGrow()
+		}))
+		return
+	}
 	if s.ino != e.Ino || !isDue(past) {
 		return
 	}

@@ -263,6 +263,10 @@ func (f *FS) dropProject(ctx context.Context, box *inode) error {
 // arrive makes tx tell an inode that is being renamed where it now is.
 func (f *FS) arrive(tx *txn.Tx, c Caller, moving *slot, source, target *dirChange, name string) {
 	from, to := source.Project, target.Project
+	isForeign := f.isForeignIn(new(decodeInode(moving.ino, tx.Peek(moving.ino.key()))), to)
+	if isForeign {
+		f.moveForeignName(tx, moving.ino, nameIn{moving.dir, moving.name}, nameIn{target.Ino, name})
+	}
 	editInode(tx, moving.ino, func(n *inode) error {
 		if n.Kind == Directory {
 			n.renameDir(name, source.Ino == target.Ino)
@@ -279,8 +283,14 @@ func (f *FS) arrive(tx *txn.Tx, c Caller, moving *slot, source, target *dirChang
 				return err
 			}
 		}
+		if f.isForeignIn(n, to) != isForeign {
+			return txn.Retry()
+		}
+		if isForeign {
+			n.flags |= hasForeignNames
+		}
 		// A file with several names stays with the first project that took it.
-		if n.Links == 1 || n.Project == 0 {
+		if n.Links == 1 || (n.Project == 0 && !isForeign) {
 			n.Project, n.namesOutside = to, 0
 		} else if n.Project == to {
 			n.leaveCount(source.inode, moving)

@@ -87,6 +87,11 @@ func (f *FS) run(ctx context.Context, body func(*txn.Tx) error) error {
 			err, due = f.awaitOpen(ctx, Ino(dir)), true
 		}
 		err = translate(err)
+		if err == nil && !due {
+			for _, file := range changes.strays {
+				f.later(func(ctx context.Context) error { return ignoring(f.adoptStray(ctx, file), ErrNoSpace) })
+			}
+		}
 		if shortage == nil && IsShortage(err) && txn.RequestOf(ctx) != nil {
 			shortage = err
 		} else if err != nil || !due {

@@ -415,6 +415,10 @@ func (f *FS) relink(ctx context.Context, past *inode, dir Ino, name string, repl
 			}
 		}
 		id := d.Project
+		mayCross := past.is(hasForeignNames) && id != 0
+		if mayCross {
+			f.noteForeignName(tx, past.Ino, nameIn{dir, name})
+		}
 		editInode(tx, past.Ino, func(n *inode) error {
 			if !n.isPlacedAs(past) {
 				return ErrStale
@@ -424,12 +428,15 @@ func (f *FS) relink(ctx context.Context, past *inode, dir Ino, name string, repl
 					n.Project, n.namesOutside = id, n.Links
 					n.flags &^= hasLeftProject
 				}
-				if n.Project != id || n.Links >= MaxLinks {
+				if (n.Project != id && !mayCross) || n.Links >= MaxLinks {
 					return errUnlinkable
 				}
 				n.Links++
+				if n.Project != id && n.Project != 0 {
+					n.namesOutside++
+				}
 			}
-			if !n.isProjectTop() && n.Project != id {
+			if n.is(removed) && !n.isProjectTop() && n.Project != id {
 				if n.is(detached) {
 					return ErrCrossProject // What is below it must be adopted first.
 				}

@@ -157,6 +157,9 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 			if f.mayHaveExpired(&n, now) {
 				work.Go(func() error { return f.expire(ctx, &n) })
 			}
+			if n.isStray() {
+				work.Go(func() error { return ignoring(f.adoptStray(ctx, ino), ErrNoSpace) })
+			}
 			if suspect := n.is(unclaimed) && m.Evicted(ino.session()); n.is(cutting|completed) || suspect && n.is(isUpload|isPart) {
 				examine(ino)
 			} else if suspect {

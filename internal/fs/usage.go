@@ -57,6 +57,8 @@ type usageChanges struct {
 	ledger *project.Ledger
 	mu     sync.Mutex
 	held   []Ino
+	// strays are the files that it may take out of their projects, and that may have names in others.
+	strays []Ino
 }
 
 // inspect is a txn.Inspector.
@@ -70,6 +72,9 @@ func (c *usageChanges) inspect(key, old, new []byte) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if n := decodeInode(ino, new); n.isStray() && !slices.Contains(c.strays, ino) {
+		c.strays = append(c.strays, ino)
+	}
 	if slices.Contains(c.held, ino) {
 		return nil
 	}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
 	"shoal/internal/project"
 	"shoal/test/openbug"
@@ -26,12 +28,14 @@ func TestAFileThatIsNotCountedYetCannotGrowInAFullProject(t *testing.T) {
 	})
 }
 
-func TestAFileWithNamesInTwoProjectsPassesToTheSecond(t *testing.T) {
-	openbug.Certain(t, "ADMIN4", `/q is said to use {Bytes:0`)
-	playWithoutUpkeep(t, func(l *lab) {
-		l.Must(errors.Join(l.b.build("/", "p/ p/f=123 q/"), l.b.link("/p/f", "/q/f")))
-		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.addProject("/q", project.Settings{}), l.b.remove("/p/f")))
+func TestAFileThatWasAdoptedBeforeTheUpgradeLeavesItsProjectWithItsLastNameThere(t *testing.T) {
+	openbug.Certain(t, "ADMIN4", `/p is said to use {Bytes:3`)
+	stack.Run(t, clustertest.Options{Enclosures: 3, Without: []cluster.Feature{cluster.NamesOutside}}, func(w *stack.World) {
+		l := &lab{w, user{w.Start(), root}, user{w.Start(), root}}
+		l.Must(errors.Join(l.b.build("/", "p/ p/f=123"), l.b.link("/p/f", "/f"), l.b.addProject("/p", project.Settings{})))
+		l.Must(errorOf(l.b.Session.Apply(l.Context(), cluster.EnableFeatures())))
+		l.Must(l.b.remove("/p/f"))
 		l.learnUsage()
-		l.expectUsage("/q", project.Usage{Bytes: 3, Files: 1})
+		l.expectUsage("/p", project.Usage{})
 	})
 }

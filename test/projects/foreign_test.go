@@ -1,0 +1,108 @@
+package projects
+
+// Files that have names in several projects.
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"testing"
+	"time"
+
+	"shoal/internal/cell"
+	"shoal/internal/project"
+	"shoal/internal/txn"
+	"shoal/test/stack"
+)
+
+func TestAFileWithNamesInTwoProjectsPassesToTheSecond(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(errors.Join(l.b.build("/", "p/ p/f=123 q/"), l.b.link("/p/f", "/q/f")))
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.addProject("/q", project.Settings{})))
+		removing := pause(l.a.Host, func() error {
+			defer time.Sleep(time.Second) // The file passes on after the ack.
+			return l.a.remove("/p/f")
+		})
+		if removing.Caught {
+			l.a.Host.Kill()
+			time.Sleep(maxAge)
+			_ = l.b.remove("/p/f")
+			l.sweepOnce()
+			l.a = user{l.Start(), root}
+		}
+		l.b.WithUpkeep()
+		time.Sleep(2 * maxAge)
+		l.expectUsage("/p", project.Usage{})
+		l.expectUsage("/q", project.Usage{Bytes: 3, Files: 1})
+	})
+}
+
+func (l *lab) sweepOnce() {
+	ctx := l.Context()
+	l.Must(errorOf(l.b.Session.Refresh(ctx)))
+	m, err := l.b.Session.Seal(ctx)
+	l.Must(err)
+	l.Must(stack.EveryPage(l.b.Session, l.b.DB.Cells(), func(a cell.Addr, page *cell.Page) error {
+		return l.b.DB.Tidy(ctx, m, a, page, func(records []txn.Record) error { return l.b.Sweep(ctx, m, records) })
+	}))
+}
+
+// Its names in three projects, and outside them, are deleted, restored and renamed at random.
+func TestAFileCountsTowardsOneProjectInWhichItHasAName(t *testing.T) {
+	t.Parallel()
+	tops := []string{"/p", "/q", "/r"}
+	for seed := range uint64(20) {
+		playWithoutUpkeep(t, func(l *lab) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			live, deleted := []string{"/p/a", "/p/b", "/q/a", "/q/b", "/r/a", "/r/b", "/out/a"}, []string(nil)
+			l.Must(l.b.build("/", "p/ q/ r/ out/ p/a=123"))
+			for _, name := range live[1:] {
+				l.Must(l.b.link("/p/a", name))
+			}
+			for _, top := range tops {
+				l.Must(l.b.addProject(top, withTrash))
+			}
+			take := func(names *[]string) string {
+				i := random.IntN(len(*names))
+				name := (*names)[i]
+				*names = slices.Delete(*names, i, i+1)
+				return name
+			}
+			for step := 0; step < 25 && len(live) > 0; step++ {
+				switch choice := random.IntN(5); {
+				case choice == 0 && len(deleted) > 0:
+					name := take(&deleted)
+					l.Must(l.b.restore(name))
+					live = append(live, name)
+				case choice == 1:
+					name := take(&live)
+					live = append(live, path.Join(path.Dir(name), fmt.Sprint(step)))
+					l.Must(l.b.rename(name, live[len(live)-1]))
+				default:
+					name := take(&live)
+					l.Must(l.b.remove(name))
+					if path.Dir(name) != "/out" {
+						deleted = append(deleted, name)
+					}
+				}
+				time.Sleep(time.Second)
+				l.learnUsage()
+				var counting, naming []string
+				for _, top := range tops {
+					if l.usage(top).Files > 0 {
+						counting = append(counting, top)
+					}
+					if slices.ContainsFunc(live, func(name string) bool { return path.Dir(name) == top }) {
+						naming = append(naming, top)
+					}
+				}
+				if len(counting) != min(1, len(naming)) || (len(counting) == 1 && !slices.Contains(naming, counting[0])) {
+					l.Fatalf("seed %d, step %d: it has the names %q, and counts towards %q", seed, step, live, counting)
+				}
+			}
+			l.expectClean()
+		})
+	}
+}
