@@ -20,8 +20,10 @@ Keeping the bucket closed until the front-end is evicted had been built twice, a
 Now nothing is deleted while the bucket has its name. One transaction detaches it, as `shoal rm -r` would, but only if its inode still has the closure (`fs/bucket.go`). A writer that has waited long enough takes that off
 before it opens its own directory. So either the writer wins and the whole bucket stays, or the removal wins and the writer finds no bucket. The request then takes the bucket apart, or upkeep does if it dies.
 That deletes only links and directories, and to the trash they are ordinary deletes. The request first meets the stamps of all of them, so a held one takes nothing newer.
+`test/stale` then found that a `chmod` through a handle was still acked in the detached bucket. A directory of any removed tree now gives that `ESTALE`. A link cannot tell where it is, so one whose owner or times are set
+after the request's deadline is spared: the bucket comes back with that link alone, and the answer is a 503.
 
-Its tests are in `internal/fs`: `ARemovalOfABucketThatIsPausedAndThenRefusedHasDeletedNothing`, `AFileThatIsSavedWhileTheRemovalOfItsBucketIsPausedKeepsAllOfIt`, `ARemovalOfABucketThatDiesLeavesAllOfItOrNone`
+Its tests are in `internal/fs`: `ARemovalOfABucketThatIsPausedAndThenRefusedHasDeletedNothing`, `AFileThatIsSavedWhileTheRemovalOfItsBucketIsPausedKeepsAllOfIt`, `ARemovalOfABucketThatDiesLeavesAllOfItOrNone`, `ARemovalOfABucketPausedAtAnyStepKeepsANewerOwner`
 and `AHeldRemovalOfABucketTakesNothingThatHasChangedSince`. In `test/projects`: `ARestoreOfABucketBringsBackTheKeysThatWereDeletedBeforeIt`.
 
 It costs the feature `atomic-bucket-removal`, since the writers of earlier builds do not open the bucket first. Until `shoal upgrade` the first fix stands alone.

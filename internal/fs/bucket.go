@@ -40,6 +40,8 @@ type bucketRemoval struct {
 	closure    uint64
 	hasDeleted bool
 	isDetached bool
+	// metAt is when it began to meet the stamps of the bucket's contents.
+	metAt Time
 }
 
 var errReopened = errors.New("a writer has opened the bucket")
@@ -52,9 +54,7 @@ func (r *bucketRemoval) run(ctx context.Context) error {
 			err = r.empty(ctx, ino)
 		}
 		if r.isDetached {
-			// If this fails, the bucket has gone all the same, and upkeep does the rest.
-			_ = f.FinishRemoval(ctx, ino)
-			return nil
+			return r.finish(ctx, ino)
 		}
 		holdsKeys := errors.Is(err, errHoldsKeys)
 		// A bucket that holds keys is refused by remove too, which leaves a trace of that.
@@ -128,6 +128,7 @@ func (r *bucketRemoval) empty(ctx context.Context, bucket Ino) error {
 // would if it deleted each item itself. It marks the bucket as dying: see meetUploads.
 func (r *bucketRemoval) meetContents(ctx context.Context, bucket Ino) error {
 	f := r.f
+	r.metAt = f.now()
 	meet := func(e DirEntry) error {
 		key := e.Ino.key() // Unlike a read, a scan meets merged stamps.
 		return translate(f.db.Scan(ctx, key, append(key, 0), func(_, _ []byte) bool { return false }))
@@ -168,6 +169,10 @@ func (r *bucketRemoval) detach(ctx context.Context, bucket Ino) error {
 		}
 		// The caller's rights have been checked, and may rest on a grant, which the record cannot hold.
 		byRoot := &removal{top: bucket, at: f.now(), isOfBucket: true}
+		if !c.Arrived.IsZero() {
+			// A link does not know its directory, so the closure keeps no change of its owner or its times out.
+			byRoot.deadline = max(timeOf(tx.Request().Deadline()), r.metAt)
+		}
 		editInode(tx, bucket, func(n *inode) error {
 			if n.closedBy() != r.closure || n.dying != r.closure {
 				return errReopened
@@ -189,6 +194,17 @@ func (r *bucketRemoval) detach(ctx context.Context, bucket Ino) error {
 	}
 	r.isDetached = err == nil
 	return err
+}
+
+// finish takes a detached bucket apart. If that fails the bucket has gone all the same, and upkeep does the rest.
+func (r *bucketRemoval) finish(ctx context.Context, bucket Ino) error {
+	if r.f.FinishRemoval(ctx, bucket) != nil {
+		return nil
+	}
+	if _, err := r.f.GetAttr(txn.WithoutRequest(ctx), bucket); err == nil {
+		return ErrTooOld // It has been put back, with a link that a newer request has changed.
+	}
+	return nil
 }
 
 func (f *FS) mayRemoveBucket(ctx context.Context, c Caller, bucket Ino) bool {

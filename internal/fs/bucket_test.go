@@ -164,6 +164,24 @@ func TestAHeldRemovalOfABucketTakesNothingThatHasChangedSince(t *testing.T) {
 	}
 }
 
+func TestARemovalOfABucketPausedAtAnyStepKeepsANewerOwner(t *testing.T) {
+	for _, name := range []string{"d", "link"} {
+		t.Run(name, func(t *testing.T) {
+			atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
+				s.do(s.making("link", fs.Spec{Kind: fs.Symlink, Target: "/elsewhere"}))
+				ino := s.ino(name)
+				sleeper := s.interrupt(pause, s.removeBucket, s.caller())
+				time.Sleep(patience)
+				isAcked := s.either(errorOf(s.b.SetAttr(s.Context(), s.caller(), ino, fs.Change{UID: &alice.UID})), fs.ErrStale)
+				isRemoved := s.either(sleeper.Wake(), fs.ErrTooOld)
+				if isAcked && (isRemoved || s.ino(name) != ino) {
+					s.Fatal("the bucket has been removed with a newer change")
+				}
+			})
+		})
+	}
+}
+
 func TestARemovalOfABucketWithADirectoryPausedAtAnyStepKeepsANewerPart(t *testing.T) {
 	atEveryStep(t, "d/", removeBucketUnderANewerPart)
 }

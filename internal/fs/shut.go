@@ -135,6 +135,11 @@ func (c Caller) isShutOut(tx *txn.Tx, dir *inode) bool {
 	return false
 }
 
+// isShutOutOf is isShutOut for a change to the attributes of any inode.
+func (c Caller) isShutOutOf(tx *txn.Tx, ino Ino) bool {
+	return ino.IsDirectory() && c.isShutOut(tx, watchInode(tx, ino, nil))
+}
+
 // spares reports whether the deletes must leave a name, or its file, that has changed since the cutoff.
 func (r *removal) spares(tx *txn.Tx, s *slot) bool {
 	cutoff := r.cutoff()
@@ -144,8 +149,8 @@ func (r *removal) spares(tx *txn.Tx, s *slot) bool {
 	if s.kind == Directory {
 		return false
 	}
-	if r.isOfBucket {
-		return s.kind != Symlink // No file should be there, and the caller had no right to delete one.
+	if r.isOfBucket && s.kind != Symlink {
+		return true // No file should be there, and the caller had no right to delete one.
 	}
 	// A file that has other names does not go with this one.
 	n := decodeInode(s.ino, tx.Get(s.ino.key()))
