@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"shoal/internal/cluster"
 	"shoal/internal/txn"
@@ -203,6 +204,9 @@ func subdirs(kind Kind) int {
 
 func (spec *Spec) truncates() bool { return spec.Reuse && spec.Attrs.Size != nil }
 
+// ErrProtected is an ErrExists. See Spec.SparesProtected.
+var ErrProtected = fmt.Errorf("%w, and is write-protected", ErrExists)
+
 // acceptExisting is the create that finds its name taken.
 func (f *FS) acceptExisting(ctx context.Context, tx *txn.Tx, c Caller, s *slot, spec Spec) error {
 	switch {
@@ -210,11 +214,20 @@ func (f *FS) acceptExisting(ctx context.Context, tx *txn.Tx, c Caller, s *slot, 
 		return ErrExists
 	case spec.truncates():
 		editInode(tx, s.ino, func(n *inode) error {
+			// An owner is exempt from the mode only for the sake of what it has open. This is the open.
+			if !c.May(n.Attr, MayWrite) {
+				return ErrAccess
+			}
 			_, err := f.setAttr(ctx, c, n, Change{Size: spec.Attrs.Size})
 			return err
 		})
 		// The entry keeps the request's id, so that a repetition does not truncate again.
 		f.setSlot(tx, c, s, s.link)
+		return nil
+	case spec.Reuse && spec.SparesProtected && c.UID != 0:
+		if file := watchInode(tx, s.ino, nil); c.owns(file.Attr) && !c.May(file.Attr, MayWrite) {
+			return ErrProtected
+		}
 		return nil
 	case spec.Reuse:
 		return nil

@@ -214,6 +214,8 @@ type Spec struct {
 	Shared bool
 	// Reuse accepts an existing regular file, and applies only Attrs.Size to it.
 	Reuse bool
+	// SparesProtected makes Reuse fail with ErrProtected for a file of the caller's own that it may not write.
+	SparesProtected bool
 	// Verifier, if not 0, accepts an existing file that was created with it.
 	Verifier uint64
 

@@ -18,6 +18,10 @@ import (
 // CREATE if it wants one, and sends the same again, which must now succeed. Other clients may
 // not try again, and are not refused.
 //
+// Linux checks no rights either after such a success, and a WRITE is let through for a file's owner
+// whatever its mode. So its owner's CREATE of a write-protected file gets the same refusal, and the
+// second try gets NFS3ERR_EXIST. A newer Linux then looks the name up, and checks for itself.
+//
 // Behind a balancer the second try may reach another front-end, so the refusal is stored too.
 
 const (
@@ -48,7 +52,7 @@ func (r *request) triesAgainIfStale() bool {
 	return r.Credential.Stamp == 0 && len(r.Credential.Machine) > 0
 }
 
-// warnOfExisting judges a CREATE that has found a file with bytes, and has left it as it was.
+// warnOfExisting judges a CREATE that has found a file with bytes or a protected one, and has left it as it was.
 func (r *request) warnOfExisting(dir fs.Ino, name string) error {
 	if !r.triesAgainIfStale() {
 		return nil

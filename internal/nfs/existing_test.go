@@ -28,6 +28,19 @@ func TestLinuxIsToldThatTheFileItWouldCreateHasBytes(t *testing.T) {
 	equal(t, contents(a, file), "bytes")
 }
 
+func TestACreateDoesNotOpenItsOwnersWriteProtectedFile(t *testing.T) {
+	a, _, root := newCluster(t).mountTwice()
+	dir := must(a.Mkdir(ctx, root, "dir", mode(0o777))).Handle
+	owner := a.As(nfs3.Cred{UID: 5678, GID: 5678, Machine: "node", IsLinux: true})
+	file := must(owner.Create(ctx, dir, "file", mode(0o444))).Handle
+	must(owner.Write(ctx, file, 0, []byte("bytes"), nfs3.FileSync))
+
+	refused(t, nfs3.ErrAccess)(owner.Create(ctx, dir, "file", nfs3.SetAttr{Size: new(uint64(0))}))
+	equal(t, contents(a, file), "bytes")
+	refused(t, nfs3.ErrStale)(owner.Create(ctx, dir, "file", mode(0o644)))
+	refused(t, nfs3.ErrExist)(owner.Create(ctx, dir, "file", mode(0o644)))
+}
+
 func TestOnlyWhoeverCouldRenameAFileMayKeepItByAHiddenLink(t *testing.T) {
 	const hidden = fs.HiddenPrefix + "1"
 	a, _, root := newCluster(t).mountTwice()

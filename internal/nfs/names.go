@@ -60,6 +60,7 @@ func (r *request) create(dir fs.Ino) error {
 		spec.Verifier = r.caller.OpID
 	} else {
 		spec.Attrs, spec.Reuse = decodeChange(&r.Args), how == createUnchecked
+		spec.SparesProtected = r.triesAgainIfStale()
 	}
 	return r.makeInode(dir, name, spec)
 }
@@ -92,8 +93,9 @@ func (r *request) makeInode(dir fs.Ino, name string, spec fs.Spec) error {
 		return err
 	}
 	attr, delta, err := r.fs.Create(r.ctx, r.caller, dir, name, spec)
-	if err == nil && spec.Reuse && spec.Attrs.Size == nil && attr.Size > 0 {
-		err = r.warnOfExisting(dir, name)
+	hasKeptBytes := err == nil && spec.Reuse && spec.Attrs.Size == nil && attr.Size > 0
+	if hasKeptBytes || errors.Is(err, fs.ErrProtected) {
+		err = cmp.Or(r.warnOfExisting(dir, name), err)
 	}
 	r.Reply.Bool(true)
 	r.putHandle(attr.Ino)
