@@ -64,7 +64,7 @@ SIGTERM answers the requests in flight first.`,
 	// because one machine's mounts of two addresses may then hold the same lock, and Linux before 6.10 may
 	// skip an O_TRUNC. Turn it on only if NFS clients lock through a balancer. See
 	// journal/mount3-nlm-owners-by-address.md and journal/user6-create-skips-truncation.md.
-	f.BoolVar(&o.BehindBalancer, "behind-balancer", false, "NFS clients that take locks come through a balancer; give it to all front-ends or to none")
+	f.BoolVar(&o.BehindBalancer, "behind-balancer", false, "NFS clients come through a balancer; give it to all front-ends or to none")
 	f.StringVar(&o.s3, "s3", ":9000", "`address` for S3")
 	// --s3-cert and --s3-cert-key encrypt S3, at a cost that was not measured. They are off because only the
 	// operator can supply a certificate. Turn them on where the clients' network is not trusted. No journal

@@ -23,6 +23,7 @@ import (
 // second try gets NFS3ERR_EXIST. A newer Linux then looks the name up, and checks for itself.
 //
 // Behind a balancer the second try may reach another front-end, so the refusal is stored too.
+// A PROXY header shows that there is one, and so does the operator's flag.
 
 const (
 	maxWarnedCreates = 64 << 10
@@ -58,7 +59,7 @@ func (r *request) warnOfExisting(dir fs.Ino, name string) error {
 		return nil
 	}
 	key := clientsName{r.Peer.Addr(), string(r.Credential.Machine), dirEntry{dir, name}}
-	if r.isBehindBalancer {
+	if r.isBehindBalancer || r.Relayed.From.IsValid() {
 		client := append(r.Peer.Addr().AsSlice(), r.Credential.Machine...)
 		stored, isDue, err := r.fs.Warn(r.ctx, r.caller, client, dir, name)
 		if err != nil || !isDue {

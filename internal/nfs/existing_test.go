@@ -94,6 +94,16 @@ func TestLinuxIsToldOfAFileWithBytesBehindABalancerToo(t *testing.T) {
 	refused(t, nfs3.ErrStale)(b.As(node).Create(ctx, root, "file", mode(0o644)))
 }
 
+// With nconnect, the second try goes by another connection.
+func TestLinuxIsToldOnlyOnceBehindABalancerThatSendsAProxyHeader(t *testing.T) {
+	c := newCluster(t)
+	a, _, root := c.mountTwice()
+	must(a.Write(ctx, must(a.Create(ctx, root, "file", nfs3.SetAttr{})).Handle, 0, []byte("bytes"), nfs3.FileSync))
+	node := nfs3.Cred{Machine: "node", IsLinux: true}
+	refused(t, nfs3.ErrStale)(c.cloneAt(0, 1).As(node).Create(ctx, root, "file", mode(0o644)))
+	must(c.cloneAt(1, 1).As(node).Create(ctx, root, "file", mode(0o644)))
+}
+
 // hideAsLinuxDoes makes a file, locks it, and renames it as Linux does if it is unlinked while open.
 func hideAsLinuxDoes(t *testing.T, c nfs3.Client, dir nfs3.Handle) (file nfs3.Handle, hidden string) {
 	file = must(c.Create(ctx, dir, "lock", nfs3.SetAttr{})).Handle
