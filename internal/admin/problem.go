@@ -56,7 +56,7 @@ var nextSteps = map[Code]string{
 	DataDamaged:         "'shoal fsck' names the files. Read the runbook before swapping old drives back: new data is on their replacements.",
 	ClusterUnreachable:  "Check that the seeds' servers and enclosures run, and that the key is right.",
 	WrongBuild:          "Use the build that the cluster's nodes run. The cluster itself may be well.",
-	NoQuorum:            "Start the missing enclosures. If they are gone for good: 'shoal recover'.",
+	NoQuorum:            "Start the missing enclosures. If they are gone for good, or a recovery was cut short: 'shoal recover'.",
 	MapRolledBack:       "Put the newer drives back. If they are gone for good: 'shoal recover'.",
 	MetadataUnavailable: "Bring back the missing hardware. If it is gone: 'shoal declare-lost', then 'shoal grow' if room is short.",
 	DataUnavailable:     "Bring back the missing enclosures or drives. Do not wipe them.",

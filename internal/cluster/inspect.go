@@ -212,6 +212,14 @@ func Recover(ctx context.Context, f fabric.Fabric, seeds []string) (*Map, error)
 	if err != nil {
 		return nil, err
 	}
+	// One witness with the new map outranks all the others. If this recovery died then, and the
+	// missing witnesses came back, they could go on without that one, and be rolled back when it
+	// returned. So first the witnesses in reach lose their votes, which the missing ones would need.
+	for _, seen := range records {
+		if err := seen.retire(); err != nil {
+			return nil, fmt.Errorf("retire the old map; run the recovery again: %w", err)
+		}
+	}
 	m := p.After
 	targets := records // former witnesses too, so that they lead to the new map
 	for _, id := range m.Witnesses {
@@ -222,16 +230,30 @@ func Recover(ctx context.Context, f fabric.Fabric, seeds []string) (*Map, error)
 	// They are written in turn, so that of two recoveries the later stops at the first.
 	for _, seen := range targets {
 		isAsSeen := func(h header) error {
-			if h.blank || h.sameBody(seen.header) {
+			if h = seen.decodeRecord(h.raw[:]); h.blank || h.sameBody(seen.header) {
 				return nil
 			}
-			return errors.New("the map has changed since this recovery began")
+			return errMapChanged
 		}
 		if err := seen.install(m, isAsSeen); err != nil {
 			return nil, fmt.Errorf("write the recovered map; run the recovery again: %w", err)
 		}
 	}
 	return m, nil
+}
+
+var errMapChanged = errors.New("the map has changed since this recovery began")
+
+// retire takes the witness's vote away, unless it has accepted another map since r was read.
+func (r record) retire() error {
+	_, err := r.update(r.header, func(h header) (header, []byte, error) {
+		if h = r.decodeRecord(h.raw[:]); h.blank || !h.sameBody(r.header) {
+			return h, nil, errMapChanged
+		}
+		h.retired = true
+		return h, nil, nil
+	})
+	return err
 }
 
 func planRecovery(ctx context.Context, l *links, seeds []string) (*Preview, []record, error) {

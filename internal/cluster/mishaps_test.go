@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -196,6 +197,48 @@ func TestARecoveryThatWakesAfterAnotherRollsNothingBack(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The enclosures that were missed come back, while one that the recovery may have written to is down.
+func TestARecoveryThatIsCutShortRollsNothingBackLater(t *testing.T) {
+	for _, down := range []int{2, 3} {
+		for n, more := int32(1), true; more; n++ {
+			playOn(t, clustertest.Options{Seed: 1}, 0, func(s *scene) {
+				s.Enclosure(0).Kill()
+				s.Enclosure(1).Kill()
+				tool := s.NewHost()
+				ctx, cancel := context.WithCancel(s.Context())
+				defer cancel()
+				wake := pausedAt(tool, n, func() error {
+					_, err := Recover(ctx, tool, s.Enclosure(2).Addresses())
+					return err
+				})
+				if more = wake != nil; !more {
+					return
+				}
+				tool.Kill()
+				cancel()
+				_ = wake()
+				s.Enclosure(down).Kill()
+				s.Enclosure(0).Restart()
+				s.Enclosure(1).Restart()
+
+				wantEnclosures := 4
+				if session, err := s.tryJoin(Options{}); err == nil {
+					s.apply(session, AddEnclosure(s.AddEnclosure().Addresses()))
+					wantEnclosures++
+				}
+				s.killFrontends()
+				s.Enclosure(down).Restart()
+				if _, err := Recover(s.Context(), s.NewHost(), s.Seeds()); !errors.Is(err, ErrRefused) {
+					s.must(err)
+				}
+				if got := len(s.join().Map().Enclosures); got != wantEnclosures {
+					s.Fatalf("Op %d: the map has %d enclosures, and had %d", n, got, wantEnclosures)
+				}
+			})
+		}
 	}
 }
 

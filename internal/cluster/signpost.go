@@ -260,7 +260,8 @@ func findRecords(ctx context.Context, l *links, post signpost) []record {
 			return portAt(slot).readHeader()
 		}, nil)
 		for _, slot := range slices.Sorted(maps.Keys(headers)) {
-			if h := headers[slot]; !h.blank {
+			raw := headers[slot].raw
+			if h := portAt(slot).decodeRecord(raw[:]); !h.blank {
 				records = append(records, record{portAt(slot), h})
 			}
 		}

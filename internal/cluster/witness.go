@@ -21,14 +21,16 @@ func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 // A header is a witness's state as a Paxos acceptor. The map that it accepted
 // follows it, as JSON, and one CAS on the header changes both. Little-endian:
 //
-//	0     4         5        6    8         16         24      32      40      48       52    56  64
-//	| crc | version | chosen | -- | cluster | promised | nonce | epoch | round | length | sum | - |
+//	0     4         5        6         7   8         16         24      32      40      48       52    56  64
+//	| crc | version | chosen | retired | - | cluster | promised | nonce | epoch | round | length | sum | - |
 //
 // A header that fails its checksum, or belongs to another cluster, is blank:
-// the witness has forgotten, and has no vote.
+// the witness has forgotten, and has no vote. One that a recovery has retired has
+// none either, and earlier builds take it for blank. Its map can still be read.
 type header struct {
-	raw   [headerSize]byte // as read
-	blank bool
+	raw     [headerSize]byte // as read
+	blank   bool
+	retired bool
 
 	promised ballot
 	// The accepted map: its epoch, the round that proposed it, whether it is
@@ -55,6 +57,7 @@ var le = binary.LittleEndian
 func (p port) encodeHeader(h header) (b [headerSize]byte) {
 	b[4] = formatVersion
 	b[5] = byte(bit(h.chosen))
+	b[6] = byte(bit(h.retired))
 	le.PutUint64(b[8:], p.cluster)
 	le.PutUint64(b[16:], h.promised.round)
 	le.PutUint64(b[24:], h.promised.nonce)
@@ -66,10 +69,21 @@ func (p port) encodeHeader(h header) (b [headerSize]byte) {
 	return b
 }
 
+// decodeHeader returns a header as it counts in a vote.
 func (p port) decodeHeader(b []byte) header {
+	h := p.decodeRecord(b)
+	if h.retired {
+		return header{raw: h.raw, blank: true, retired: true}
+	}
+	return h
+}
+
+// decodeRecord returns a header for those who look for a copy of the map.
+func (p port) decodeRecord(b []byte) header {
 	h := header{
 		raw:      [headerSize]byte(b),
 		chosen:   b[5] == 1,
+		retired:  b[6] == 1,
 		promised: ballot{le.Uint64(b[16:]), le.Uint64(b[24:])},
 		epoch:    le.Uint64(b[32:]),
 		round:    le.Uint64(b[40:]),
@@ -83,7 +97,7 @@ func (p port) decodeHeader(b []byte) header {
 }
 
 // garbled tells a damaged header from one that was never written.
-func (h header) garbled() bool { return h.blank && h.raw != [headerSize]byte{} }
+func (h header) garbled() bool { return h.blank && !h.retired && h.raw != [headerSize]byte{} }
 
 // compare orders headers by epoch. Within one, a chosen map outranks the rest,
 // and then the later round.
@@ -142,7 +156,7 @@ func (p port) readBody(h header) ([]byte, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case !p.decodeHeader(b).sameBody(h):
+	case !p.decodeRecord(b).sameBody(h):
 		return nil, errContended
 	case checksum(b[headerSize:]) != h.sum:
 		return nil, errRotten
