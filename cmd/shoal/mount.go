@@ -91,6 +91,9 @@ For /etc/fstab, link /sbin/mount.shoal to this program, and write:
 	// client's rename or chmod of a directory may go unseen for that long. Turn it on for many small files in
 	// directories that stay as they are. See journal/mount.md.
 	f.DurationVar(&o.DirCache, "dir-cache", 0, "keep only directories' names and attributes for this long; long paths then cost nothing")
+	// --write-behind is off because sync and syncfs never reach the mount, and so would return while it
+	// holds bytes. Turn it on for programs that close or fsync their files. journal/app7-syncfs.md has the gain.
+	f.BoolVar(&o.WriteBehind, "write-behind", false, "let writes return before they are durable; much faster, but only close and fsync wait for them, and sync does not")
 	f.Var((*byteSize)(&o.Memory), "memory", "memory for write-behind and read-ahead")
 	f.DurationVar(&o.wait, "wait", 10*time.Second, "how long to try to reach the cluster before giving up")
 	f.StringVar(&o.logFile, "log-file", "", "append the log to this `file`, not to the system's log")
@@ -129,6 +132,8 @@ func (o *mountFlags) parse(flags *pflag.FlagSet, source, dir string) (err error)
 		case slices.Contains(kernelOptions, option):
 			o.KernelOptions = append(o.KernelOptions, option)
 		case slices.Contains(ignoredOptions, name), strings.HasPrefix(name, "x-"):
+		case option == "write-behind":
+			o.WriteBehind = true
 		case hasValue && flags.Lookup(name) != nil:
 			if err := flags.Set(name, value); err != nil {
 				return err

@@ -112,17 +112,18 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, origin writebehind
 		return err
 	}
 	cred := fs.writerOf(f, in)
-	mustSync := in.Flags&syscall.O_DSYNC != 0
+	isFromPages := in.WriteFlags&fuse.WRITE_CACHE != 0
+	mustSync := in.Flags&syscall.O_DSYNC != 0 || (!fs.writesBehind && !isFromPages)
 	if isAppend(in) {
 		mustSync = true
 		err = fs.append(ctx, f, cred, origin, offset, data)
 	} else {
-		err = fs.store(ctx, f, cred, origin, offset, data, in.WriteFlags&fuse.WRITE_CACHE != 0)
+		err = fs.store(ctx, f, cred, origin, offset, data, isFromPages)
 	}
 	if err == nil && mustSync {
 		err = f.sync(ctx)
 	}
-	if err == nil && in.WriteFlags&fuse.WRITE_CACHE == 0 {
+	if err == nil && !isFromPages {
 		f.endWrite(ctx, in.Pid, in.Offset+uint64(len(data)))
 	}
 	return err

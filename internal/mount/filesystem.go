@@ -27,6 +27,8 @@ type fileSystem struct {
 	logger *slog.Logger
 	// How long the kernel may keep what it is told of files, and of directories.
 	cache, dirCache time.Duration
+	// writesBehind is Options.WriteBehind.
+	writesBehind bool
 	// self is who the mount acts as in calls that need no rights.
 	self        nfsclient.Cred
 	statCommand []string
@@ -81,6 +83,7 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		logger:        flow.Throttle(o.Logger),
 		cache:         o.Cache,
 		dirCache:      max(o.Cache, o.DirCache),
+		writesBehind:  o.WriteBehind,
 		self:          self,
 		statCommand:   o.StatCommand,
 		readBudget:    memory.NewBudget(o.Memory / 2),

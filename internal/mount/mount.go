@@ -6,7 +6,8 @@
 // three places, and each is dropped or flushed at the calls that must not see it:
 //
 //   - Write-behind is flushed by close and fsync, and before any call that would
-//     show its absence: a read, a stat, or a change of attributes.
+//     show its absence: a read, a stat, or a change of attributes. Unless
+//     Options.WriteBehind is set, it is also flushed by each write.
 //   - Read-ahead belongs to one open file. It is dropped when this mount writes the
 //     file, or learns that another has, and is checked after readAheadTrust.
 //   - The kernel's pages exist only for mmap and sendfile. They are dropped by each
@@ -58,6 +59,9 @@ type Options struct {
 	Cache time.Duration
 	// DirCache is the same for the names and attributes of directories alone.
 	DirCache time.Duration
+	// WriteBehind lets a write return before its bytes are durable. Linux does not
+	// pass sync or syncfs on to the mount, so those then leave such bytes as they are.
+	WriteBehind bool
 	// Memory bounds write-behind and read-ahead, which get half each. 0 means DefaultMemory.
 	Memory int64
 	// KernelOptions are such as "ro" and "noexec".

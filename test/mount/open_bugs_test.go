@@ -57,17 +57,6 @@ func TestAnAsynchronousWriteWithRWFAppendOverwritesNothing(t *testing.T) {
 	}
 }
 
-func TestSyncfsMakesWritesDurable(t *testing.T) {
-	openbug.OnRequest(t, "APP7", `syncfs has returned, and the cluster has 0 bytes`)
-	s, _ := newDistantScene(t)
-	file := s.open(s.here+"/file", os.O_WRONLY|os.O_CREATE)
-	must(file.WriteString("bytes"))
-	s.check(unix.Syncfs(int(file.Fd())))
-	if size := must(os.Stat(s.there + "/file")).Size(); size == 0 {
-		t.Errorf("syncfs has returned, and the cluster has %d bytes", size)
-	}
-}
-
 // The page must wait for its own earlier version, and is the living program's to keep.
 func TestAKilledProgramEndsAlthoughAnotherHasDirtiedItsFile(t *testing.T) {
 	openbug.OnRequest(t, "APP16", `the killed program has not ended`)
@@ -109,4 +98,20 @@ func TestAnAsynchronousDirectReadOfAWritableFileSeesItsGrowth(t *testing.T) {
 	openbug.OnRequest(t, "GUEST2", `a read of what was just saved gives 0`)
 	s, _ := newDistantScene(t)
 	s.followAsynchronously(os.O_RDWR)
+}
+
+func TestSyncfsMakesMappedPagesDurable(t *testing.T) {
+	openbug.OnRequest(t, "APP7", `syncfs has returned, and the cluster has "---"`)
+	const script = `
+file = os.open(sys.argv[1], os.O_RDWR)
+mapped(file, 3)[:] = b"new"
+libc.syncfs(file)
+step()
+`
+	s, _ := newDistantScene(t)
+	s.write(s.there+"/file", []byte("---"))
+	s.startJob(script, s.here+"/file").awaitStep()
+	if got := string(must(os.ReadFile(s.there + "/file"))); got != "new" {
+		t.Errorf("syncfs has returned, and the cluster has %q", got)
+	}
 }

@@ -53,12 +53,13 @@ type Mount struct {
 	Process *os.Process
 }
 
-// Start mounts a source until the test ends.
+// Start mounts a source until the test ends. It asks for write-behind, which has more ways to
+// go wrong, unless the flags say otherwise.
 func Start(t testing.TB, binary, source string, flags ...string) Mount {
 	t.Helper()
 	Require(t)
 	dir := Dir(t)
-	cmd := exec.Command(binary, append([]string{"mount", "--foreground", "--wait", endLimit.String(), source, dir}, flags...)...)
+	cmd := exec.Command(binary, append([]string{"mount", "--foreground", "--write-behind", "--wait", endLimit.String(), source, dir}, flags...)...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	stderr, err := cmd.StderrPipe()
 	if err == nil {

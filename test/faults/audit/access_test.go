@@ -86,7 +86,7 @@ func TestAKilledMountLosesNothingThatWasSynced(t *testing.T) {
 // mountToKill is for a mount that does not end cleanly, as those of the rig must.
 func mountToKill(t *testing.T, r *rig.Rig) (dir string, kill func()) {
 	dir = mounttest.Dir(t)
-	mount := exec.Command(rig.Binary(), "mount", "--foreground", "nfs://"+r.File.Frontends[0].NFS+r.File.Export, dir)
+	mount := exec.Command(rig.Binary(), "mount", "--foreground", "--write-behind", "nfs://"+r.File.Frontends[0].NFS+r.File.Export, dir)
 	if err := mount.Start(); err != nil {
 		t.Fatal(err)
 	}
