@@ -107,9 +107,10 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 	}, fs.readBudget)
 	f.lockable = f.asLockable(r.caller.Pid)
 	if f.readable && f.writable {
+		fs.mappableFiles.Add(1)
 		f.mapper = n.mappers.add(r.caller.Pid)
 	}
-	out.OpenFlags = fs.pageFlags(f, flags)
+	out.OpenFlags = fs.pageFlags(f, flags, r.caller.Pid)
 	f.isDirect = out.OpenFlags&fuse.FOPEN_DIRECT_IO != 0
 	out.Fh = fs.files.add(f)
 	return nil
@@ -117,7 +118,7 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 
 // pageFlags says how the kernel is to use its pages for a file that is being opened.
 // Going round them is faster, and leaves only one cache to keep current.
-func (fs *fileSystem) pageFlags(f *openFile, flags uint32) uint32 {
+func (fs *fileSystem) pageFlags(f *openFile, flags, thread uint32) uint32 {
 	if fs.cache > 0 && !f.writable {
 		if f.node.pagesAreCurrent() {
 			return fuse.FOPEN_KEEP_CACHE
@@ -127,6 +128,10 @@ func (fs *fileSystem) pageFlags(f *openFile, flags uint32) uint32 {
 	// O_DIRECT goes round them by itself, and the kernel then asks for the size before each read.
 	// Otherwise it would end an asynchronous read at the size that it last heard of.
 	if flags&syscall.O_DIRECT != 0 && !f.writable {
+		return 0
+	}
+	// See pinned.go. execve may hold a lock that the look at its mappings needs.
+	if !f.writable && flags&openedForExec == 0 && fs.mapsForWriting(thread) {
 		return 0
 	}
 	// The pages would cut an append in two where it crosses from one to the next, and another machine's
@@ -242,6 +247,9 @@ func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 	n := f.node
 	f.isReleased.Store(true)
 	n.mappers.remove(f.mapper)
+	if f.readable && f.writable {
+		fs.mappableFiles.Add(-1)
+	}
 	fs.locks.Release(f.lockable)
 	defer fs.locks.Forget(f.lockable)
 	f.reads.Drop()

@@ -115,3 +115,8 @@ step()
 		t.Errorf("syncfs has returned, and the cluster has %q", got)
 	}
 }
+
+func TestBytesThatAreReadIntoAMappingFromAnEarlierOpenAreKept(t *testing.T) {
+	openbug.OnRequest(t, "GUEST6", `the bytes that were read into the mapping are lost`)
+	readIntoMapping(t, true)
+}
