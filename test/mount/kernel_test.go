@@ -19,6 +19,7 @@ func TestTheKernelIsKeptCurrent(t *testing.T) {
 	for name, test := range map[string]func(scene){
 		"AMappingIsCurrentAfterAStatThatFindsANewMode":           aMappingIsCurrentAfterAStatThatFindsANewMode,
 		"AnAppendUnderALockTellsWhereItWentAfterATruncation":     anAppendUnderALockTellsWhereItWentAfterATruncation,
+		"AnMtimeOutlastsAnEarlierStoreIntoAMapping":              anMtimeOutlastsAnEarlierStoreIntoAMapping,
 		"ALockDestroysNoByteOfAMapping":                          aLockDestroysNoByteOfAMapping,
 		"AWriteBackZeroesNothingThatWasReadBeyondTheKernelsSize": aWriteBackZeroesNothingThatWasReadBeyondTheKernelsSize,
 		"ZerosAreStoredAfterALookupOfAFileThatHasGrown":          zerosAreStoredAfterALookupOfAFileThatHasGrown,
@@ -134,6 +135,17 @@ for learn_size in os.utime, os.fstat, lambda file: os.ftruncate(file, 100):
     page[7:10] = bytes(3)
     msync(page)
     assert read(there).startswith(b"HEADER \0\0\0 a record"), read(there)
+`)
+}
+
+func anMtimeOutlastsAnEarlierStoreIntoAMapping(s scene) {
+	s.runPython(`
+write(there, b"old")
+pages = mapped(os.open(here, os.O_RDWR), 4096)
+pages[:3] = b"new"
+os.utime(here, (5, 5))
+msync(pages)
+assert (read(there), os.stat(there).st_mtime) == (b"new", 5), os.stat(there)
 `)
 }
 

@@ -120,3 +120,22 @@ func TestBytesThatAreReadIntoAMappingFromAnEarlierOpenAreKept(t *testing.T) {
 	openbug.OnRequest(t, "GUEST6", `the bytes that were read into the mapping are lost`)
 	readIntoMapping(t, true)
 }
+
+func TestTheParentOfAnOpenDirectoryFollowsItsMove(t *testing.T) {
+	openbug.OnRequest(t, "GUEST10", `no such file or directory`)
+	s, _ := newDistantScene(t)
+	s.mkdirs(s.here, "/old", "/old/dir", "/new")
+	dir := s.open(s.here+"/old/dir", os.O_RDONLY)
+	s.check(unix.Rename(s.there+"/old/dir", s.there+"/new/dir"))
+	s.check(unix.Mkdirat(int(dir.Fd()), "../sibling", 0o755))
+	s.check(unix.Rmdir(s.there + "/new/sibling"))
+}
+
+func TestADirectoryWhoseOnlyFileIsUnlinkedCanBeReplaced(t *testing.T) {
+	openbug.OnRequest(t, "GUEST10", `directory not empty`)
+	s, _ := newDistantScene(t)
+	s.mkdirs(s.here, "/old", "/new")
+	s.open(s.here+"/old/file", os.O_WRONLY|os.O_CREATE)
+	s.check(os.Remove(s.here + "/old/file"))
+	s.check(unix.Rename(s.here+"/new", s.here+"/old"))
+}
