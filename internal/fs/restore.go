@@ -291,7 +291,8 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 		if again != nil {
 			return 0, ignoring(again, ErrStale) // It has been purged since it was listed, or its name restored.
 		}
-		if !current.is(removed) && !item.isKey() {
+		isStillHidden := item.hiddenName != "" && current.hasFormerName()
+		if !current.is(removed) && !item.isKey() && !isStillHidden {
 			return item.Ino, nil // Another restore has won the race.
 		}
 	}
