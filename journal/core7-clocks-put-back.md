@@ -13,3 +13,4 @@
 
 Such a stamp cannot just be ignored. A writer keeps the later of its own stamp and the old one, so it may hide that of a newer request, which a held one would then overwrite.
 Every writer would first have to replace stamps from the far future, in records and in extents, behind a new feature. That has not been tried: it would put promise 3 at risk for the sake of a refusal.
+To have the refused request lower the stamp to the present would need no feature, and its repetition would pass. But a write trusts a stamp in a hint, since stamps only grow, and would then leave none of its own.
