@@ -62,6 +62,11 @@ func (l Layers) FillAfterReplacement(ctx context.Context, grown *cluster.Map, dr
 	if len(staying) < len(servingDrives(grown)) && fill > maxFillAfterDrain {
 		return 0, fmt.Errorf("%w: the other drives would be %.0f%% full, and rebuilding needs room: delete data or add hardware first", cluster.ErrRefused, 100*fill)
 	}
+	// A silent drive may only be restarting. Nobody waits for one whose replacement is at hand.
+	isReplaced := len(grown.Drives) > len(m.Drives)
+	if !isReplaced && slices.ContainsFunc(drives, m.MayServeAgain) && fill > maxFillAfterDrain {
+		return 0, fmt.Errorf("%w: the other drives would be %.0f%% full: %s", cluster.ErrRefused, 100*fill, cluster.IfSilentForGood)
+	}
 	return fill, nil
 }
 

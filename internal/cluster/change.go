@@ -118,16 +118,21 @@ func (d *draft) spareSlabs() {
 	}
 }
 
+// MayServeAgain reports whether a drive is out of service only because it is silent.
+func (m *Map) MayServeAgain(id DriveID) bool {
+	return m.Drives[id].State == Silent && !m.Drives[id].Draining
+}
+
+// IfSilentForGood ends the refusal of a drain of such a drive.
+const IfSilentForGood = "add hardware first, or if the silent drives are gone for good, run 'shoal declare-lost' on them"
+
 // Drain starts to empty drives, which serve until they are removed.
 func Drain(drives ...DriveID) Change {
 	return Change{drives, func(_ *Session, d *draft) error {
-		inService := false
+		inService, isSilent := false, slices.ContainsFunc(drives, d.MayServeAgain)
 		for _, id := range drives {
 			inService = inService || d.Drives[id].State == Up && !d.Drives[id].Draining
 			d.Drives[id].Draining = d.Drives[id].State != Removed
-		}
-		if !inService {
-			return nil
 		}
 		var enclosures enclosureSet
 		remaining := 0
@@ -137,9 +142,16 @@ func Drain(drives ...DriveID) Change {
 				remaining++
 			}
 		}
-		if n := len(enclosures.list()); remaining < witnessCount || n < Copies {
-			return refuse("that would leave %d working drives in %d enclosures, and the cluster needs %d in %d: add hardware first",
-				remaining, n, witnessCount, Copies)
+		if n := len(enclosures.list()); (inService || isSilent) && (remaining < witnessCount || n < Copies) {
+			advice := "add hardware first"
+			if !inService {
+				advice = IfSilentForGood
+			}
+			return refuse("that would leave %d working drives in %d enclosures, and the cluster needs %d in %d: %s",
+				remaining, n, witnessCount, Copies, advice)
+		}
+		if !inService {
+			return nil
 		}
 		end := project(d.Map)
 		for _, id := range drives {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	. "shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
 )
 
@@ -102,6 +103,18 @@ func TestChangesThatBreakAPromiseAreRefused(t *testing.T) {
 		if s.apply(tool, Undrain(0)).Drives[0].Draining {
 			s.Error("the drive is still draining")
 		}
+	})
+}
+
+func TestADrainThatLeavesTooFewEnclosuresIsRefusedWhileItsOwnIsSilent(t *testing.T) {
+	playOn(t, clustertest.Options{Seed: 1, Enclosures: 3}, 1, func(s *scene) {
+		const silent = 2 // which has only two witnesses
+		tool, drives := s.Observe(s.T), s.latest().DrivesOf(silent)
+		s.Enclosure(silent).Kill()
+		s.within(time.Minute, "it is silent", enclosureIs(silent, Silent))
+		s.refused(tool, Drain(drives...), "declare-lost")
+		s.apply(tool, DeclareLost(drives...))
+		s.apply(tool, Drain(drives...))
 	})
 }
 

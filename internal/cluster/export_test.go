@@ -31,3 +31,11 @@ func UseUpSessionNumbers() Change {
 		return nil
 	}}
 }
+
+// ForgetFeatures leaves the map as that of a cluster which has yet to be upgraded.
+func ForgetFeatures() Change {
+	return Change{apply: func(_ *Session, d *draft) error {
+		d.Features = nil
+		return nil
+	}}
+}

@@ -2,8 +2,10 @@ package cluster_test
 
 import (
 	"testing"
+	"time"
 
 	. "shoal/internal/cluster"
+	"shoal/internal/fabric/sim"
 	"shoal/test/openbug"
 )
 
@@ -15,5 +17,47 @@ func TestAFrontendCanJoinAfterAnyNumberOfSessions(t *testing.T) {
 		s.must(err)
 		_, err = s.tryJoin(Options{})
 		s.must(err)
+	})
+}
+
+func TestARecoveryFromAnOldMapKeepsTheFeatures(t *testing.T) {
+	openbug.Certain(t, "CREW4", "earlier builds can join again")
+	play(t, 1, func(s *scene) {
+		m := s.apply(s.sessions[0], ForgetFeatures())
+		old := map[DriveID]sim.Snapshot{}
+		for _, id := range m.Witnesses {
+			old[id] = s.Drive(m, id).Snapshot()
+		}
+		s.apply(s.sessions[0], EnableFeatures())
+		_, err := s.sessions[0].Seal(s.Context())
+		s.must(err)
+		s.killFrontends()
+		for id, snapshot := range old {
+			s.Drive(m, id).RollBack(snapshot)
+		}
+		m, err = Recover(s.Context(), s.NewHost(), s.Seeds())
+		s.must(err)
+		if len(m.MissingFeatures()) > 0 {
+			s.Error("earlier builds can join again")
+		}
+	})
+}
+
+func TestAnEvictedSessionLeavesARetiredDriveBlank(t *testing.T) {
+	openbug.Certain(t, "CREW5", "the blank drive has been claimed")
+	play(t, 2, func(s *scene) {
+		m := s.latest()
+		retired := m.Witnesses[0]
+		s.hosts[1].Pause()
+		s.apply(s.sessions[0], Drain(retired))
+		s.settle(s.sessions[0])
+		s.apply(s.sessions[0], Remove(retired))
+		s.Drive(m, retired).Empty()
+		s.hosts[1].Resume()
+		time.Sleep(10 * time.Second)
+		drive := m.Drives[retired]
+		if s.inspect().Enclosures[drive.Enclosure].Report.Drives[drive.Slot].Owner != 0 {
+			s.Error("the blank drive has been claimed")
+		}
 	})
 }

@@ -335,6 +335,31 @@ func TestADrainCountsTheDataThatAnotherHasYetToMove(t *testing.T) {
 	})
 }
 
+func TestADrainThatLacksRoomIsRefusedWhileItsEnclosureRestarts(t *testing.T) {
+	operate(t, clustertest.Options{DriveSize: 96 << 20}, func(s *site) {
+		tool := s.tool()
+		defer tool.Close()
+		drives := tool.Session.Map().DrivesOf(3)
+		for fill := 0.0; fill < 0.75; {
+			s.store(8, 1<<20)
+			time.Sleep(5 * time.Second)
+			status := s.status()
+			fill = status.Data.Fill()
+		}
+		s.Enclosure(3).Kill()
+		time.Sleep(5 * time.Second)
+		_, err := tool.Session.Refresh(s.Context())
+		s.Must(err)
+		if _, err := tool.Layers().FillAfterDrain(s.Context(), drives); !errors.Is(err, cluster.ErrRefused) {
+			s.Errorf("a drain of the silent enclosure gets: %v", err)
+		}
+		_, err = tool.Session.Apply(s.Context(), cluster.DeclareLost(drives...))
+		s.Must(err)
+		_, err = tool.Layers().FillAfterDrain(s.Context(), drives)
+		s.Must(err)
+	})
+}
+
 // An enclosure takes at most two strips of a stripe, so most of the large one's room is of no use.
 func TestADrainForetellsTheFillWithDrivesOfTwoSizes(t *testing.T) {
 	operate(t, clustertest.Options{Enclosures: 3}, func(s *site) {
