@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -255,14 +256,19 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		return delta, nil
 	}
 
+	var isTrashed bool
 	err = f.mergeIntoInode(ctx, ino, func(n *inode) error {
+		isTrashed = n.is(trashed)
 		touch(n)
 		return nil
 	})
+	if err == nil && isTrashed {
+		err = errWrittenToTrash
+	}
 	if errors.Is(err, ErrTooOld) {
 		delta, err = f.finishLateWrite(ctx, c, ino, offset, end, receipt{at: timeOf(request.Stamp().Time()), cuts: past.cuts})
 	}
-	if errors.Is(err, ErrStale) {
+	if errors.Is(err, ErrStale) && !errors.Is(err, errWrittenToTrash) {
 		f.reap(remains{records: ino})
 	}
 	if err == nil && c.OpID != 0 {
@@ -282,12 +288,18 @@ func (f *FS) refuseWrite(ctx context.Context, key []byte) error {
 	return ignoring(err, errRefusedAbove)
 }
 
+// errWrittenToTrash refuses a write whose file has gone to the trash between its two steps. Whoever
+// replaced the file may have judged it unchanged. Its times move all the same, for the sake of a restore.
+var errWrittenToTrash = fmt.Errorf("%w: it has gone to the trash", ErrStale)
+
 // finishLateWrite is the second step of a write that has stored its bytes, and has been
 // overtaken or sent again since. A refusal would make the client write again bytes that
 // readers have seen come and go. So it is never refused for its age, and instead keeps
 // whatever size and mtime a newer request has set.
 func (f *FS) finishLateWrite(ctx context.Context, c Caller, ino Ino, offset, end int64, r receipt) (delta Delta, _ error) {
+	var isTrashed bool
 	edit := inodeEdit(ino, func(n *inode) error {
+		isTrashed = n.is(trashed)
 		delta.Before = n.Attr
 		if n.Ctime < r.at-Time(cluster.MaxClockSkew) {
 			n.modified(f.now())
@@ -311,6 +323,9 @@ func (f *FS) finishLateWrite(ctx context.Context, c Caller, ino Ino, offset, end
 		tx.Rewrite(ino.key(), edit)
 		return nil
 	})
+	if err == nil && isTrashed {
+		err = errWrittenToTrash
+	}
 	if err != nil {
 		return Delta{}, err
 	}

@@ -178,6 +178,38 @@ func TestTheTrashKeepsEveryOneOfOverlappingPuts(t *testing.T) {
 	})
 }
 
+// The write changes its chunk first, and its inode second.
+func TestAWriteAndAPutThatJudgesTheOlderBytesAreNotBothAcked(t *testing.T) {
+	for name, held := range map[string]time.Duration{"briefly": 0, "until it is old": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			atEveryWrite(t, func(l *lab, pause stack.Pause) {
+				l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.write("/p/f", "old")))
+				l.Must(l.b.Scatter(l.Context(), func([]byte) bool { return true }))
+				seen := l.attr("/p/f")
+				isUnchanged := func(current *fs.Object) error {
+					if current.Ctime != seen.Ctime {
+						return fs.ErrChanged
+					}
+					return nil
+				}
+				writing := pause(l.a.Host, func() error { return errorOf(l.a.Write(l.Context(), l.a.caller(), seen.Ino, 0, []byte("new"))) })
+				time.Sleep(held)
+				isPut := l.either(l.b.withDraft("put", func(d *fs.Draft) error {
+					return errorOf(l.b.Put(l.Context(), l.b.caller(), "p", "f", d, fs.Label{}, isUnchanged))
+				}), fs.ErrChanged)
+				if isWritten := l.either(writing.Wake(), fs.ErrStale, fs.ErrTooOld); isWritten && isPut {
+					l.Fatal("both were acked, and the write is lost")
+				}
+				if isPut {
+					time.Sleep(time.Second)
+					l.Must(l.b.restore("/p/f"))
+					l.expect("/p", "f=old", "f=new")
+				}
+			})
+		})
+	}
+}
+
 func TestTheTrashExpiresOrIsEmptied(t *testing.T) {
 	play(t, func(l *lab) {
 		const period = 4 * maxAge
