@@ -371,7 +371,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 		n.Attr, n.parent, n.name = fresh.Attr, fresh.parent, fresh.name
 		n.Size = content.Size
 		f.prepare(ctx, tx, b, &n)
-		if unconditional {
+		if unconditional && c.mayTradePlaces(tx, d.inode, s) {
 			if err := rivals.giveWay(ctx, f, s); err != nil {
 				rivals.gaveWayAt, rivals.trash = f.now(), 0
 				if id := f.projectForDelete(ctx, tx, d.inode); wantsTrash(tx, id) {
@@ -438,6 +438,12 @@ const (
 )
 
 var errOverwritten = errors.New("a concurrent put has overwritten this one")
+
+// mayTradePlaces reports whether c's put could have come just before the one that has written a slot.
+// Under the sticky bit, one user's may be allowed to replace what another's is not.
+func (c Caller) mayTradePlaces(tx *txn.Tx, dir *inode, s *slot) bool {
+	return dir.Mode&sticky == 0 || s.ino == 0 || watchInode(tx, s.ino, nil).UID == c.UID
+}
 
 // giveWay returns errOverwritten if the put need not write the slot.
 func (r *rivalry) giveWay(ctx context.Context, f *FS, s *slot) error {
