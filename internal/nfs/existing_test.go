@@ -3,6 +3,7 @@ package nfs
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"shoal/internal/fs"
 	nfs3 "shoal/internal/nfsclient"
@@ -102,6 +103,42 @@ func TestLinuxIsToldOnlyOnceBehindABalancerThatSendsAProxyHeader(t *testing.T) {
 	node := nfs3.Cred{Machine: "node", IsLinux: true}
 	refused(t, nfs3.ErrStale)(c.cloneAt(0, 1).As(node).Create(ctx, root, "file", mode(0o644)))
 	must(c.cloneAt(1, 1).As(node).Create(ctx, root, "file", mode(0o644)))
+}
+
+// remakeDirectory returns the handles of a directory that has gone, and of its successor, whose file "log" has bytes.
+func remakeDirectory(c nfs3.Client, root nfs3.Handle) (old, current nfs3.Handle) {
+	old = must(c.Mkdir(ctx, root, "out", mode(0o777))).Handle
+	must(c.Rmdir(ctx, root, "out"))
+	current = must(c.Mkdir(ctx, root, "out", mode(0o777))).Handle
+	must(c.Write(ctx, must(c.Create(ctx, current, "log", nfs3.SetAttr{})).Handle, 0, []byte("bytes"), nfs3.FileSync))
+	return old, current
+}
+
+func TestLinuxIsNotRefusedInTheTryThatAStaleDirectoryHasLeftIt(t *testing.T) {
+	a, other, root := newCluster(t).mountTwice()
+	linux := a.As(nfs3.Cred{Machine: "node", IsLinux: true})
+	old, current := remakeDirectory(other, root)
+	began := time.Now()
+	refused(t, nfs3.ErrStale)(linux.Create(ctx, old, "log", mode(0o644)))
+	if _, err := linux.Create(ctx, current, "log", mode(0o644)); err != nil && time.Since(began) < secondTryTime {
+		t.Errorf("the second try got %v", err)
+	}
+
+	// An older Linux looks the name up in its second try, and must be told the next time.
+	must(linux.Lookup(ctx, current, "log"))
+	refused(t, nfs3.ErrStale)(linux.Create(ctx, current, "log", mode(0o644)))
+}
+
+func TestLinuxIsNotRefusedInThatTryThroughAnotherFrontend(t *testing.T) {
+	c := newCluster(t)
+	a, _, root := c.mountTwice()
+	old, current := remakeDirectory(a, root)
+	node := nfs3.Cred{Machine: "node", IsLinux: true}
+	began := time.Now()
+	refused(t, nfs3.ErrStale)(c.cloneAt(0, 1).As(node).Create(ctx, old, "log", mode(0o644)))
+	if _, err := c.cloneAt(1, 1).As(node).Create(ctx, current, "log", mode(0o644)); err != nil && time.Since(began) < secondTryTime {
+		t.Errorf("the second try got %v", err)
+	}
 }
 
 // hideAsLinuxDoes makes a file, locks it, and renames it as Linux does if it is unlinked while open.
