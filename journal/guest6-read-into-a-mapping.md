@@ -12,4 +12,4 @@ The mount has pages dropped when their file changes, and the kernel drops them a
 **Cost.** Each such read takes one more round trip. While any file is open for both reading and writing, each `open` for reading looks at its caller's `/proc/PID/maps`. Neither was measured.
 
 **Still open.** A source that was opened before the mapping was made, for writing too, with `O_DIRECT`, or on another native mount is still read into pinned pages. `BytesThatAreReadIntoAMappingFromAnEarlierOpenAreKept` is expected to fail.
-Left to try: to read every file through the kernel's pages. That would not help `O_DIRECT`, which pins its buffer on any file system.
+Left to try: to read every file through the kernel's pages. A build that does so for read-only opens passed `test/mount` once. It was not run under faults, where a read could then mix pages of two versions, and is not in use. It would not help `O_DIRECT`, which pins its buffer on any file system.

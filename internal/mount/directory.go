@@ -76,7 +76,7 @@ func (fs *fileSystem) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *
 		n.observe(e.Attr, askedAt)
 		r.fillEntry(n, e.Attr, dirAttr, askedAt, entry)
 		if n.kind == nfsclient.Directory {
-			r.placeDirectory(e.Name, n, entry)
+			r.placeDirectory(e.Name, n, askedAt, entry)
 		}
 		return true
 	}))

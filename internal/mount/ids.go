@@ -1,9 +1,12 @@
 package mount
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"shoal/internal/nfsclient"
 )
 
 // The kernel knows a node by an id, which is usually its inode number. But it has one entry for
@@ -40,11 +43,24 @@ func (fs *fileSystem) addSpareID(dir *node) uint64 {
 	return id
 }
 
-// noteRemovedAt gives a new id to the directory that the kernel had at a place, if there was one.
-func (fs *fileSystem) noteRemovedAt(at place) {
+// noteRemovedAt gives a new id to the directory that the request has removed or replaced at a place.
+// The one that was last seen there may only have been moved away, and must not be split in two.
+func (r *request) noteRemovedAt(at place) {
+	fs := r.fs
+	fs.mu.Lock()
+	dir := fs.directories[at]
+	fs.mu.Unlock()
+	if dir == nil {
+		return
+	}
+	if fs.hiddenDir(dir.handle) == nil {
+		if _, err := fs.refresh(r.ctx, dir); !errors.Is(err, nfsclient.ErrStale) {
+			return
+		}
+	}
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	if dir := fs.directories[at]; dir != nil {
+	if dir.references > 0 {
 		fs.setPlaceLocked(dir, place{})
 		id := fs.addSpareID(dir)
 		dir.lastingIDs = append(dir.lastingIDs, id)

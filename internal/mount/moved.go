@@ -26,7 +26,7 @@ type place struct {
 }
 
 // placeDirectory finishes the entry that tells the kernel that a name leads to a directory.
-func (r *request) placeDirectory(name string, dir *node, out *fuse.EntryOut) {
+func (r *request) placeDirectory(name string, dir *node, askedAt time.Time, out *fuse.EntryOut) {
 	fs := r.fs
 	fs.mu.Lock()
 	old := dir.place
@@ -36,6 +36,9 @@ func (r *request) placeDirectory(name string, dir *node, out *fuse.EntryOut) {
 
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
+	if askedAt.Before(dir.renamedAt) {
+		return // This mount has renamed it since the cluster was asked, and the kernel knows.
+	}
 	at := place{r.nodeID, name}
 	if !needsOtherID {
 		fs.setPlaceLocked(dir, at)
@@ -73,6 +76,7 @@ func (fs *fileSystem) noteRenamed(from, to place) {
 	defer fs.mu.Unlock()
 	if dir := fs.directories[from]; dir != nil {
 		fs.setPlaceLocked(dir, to)
+		dir.renamedAt = time.Now()
 	}
 }
 

@@ -100,7 +100,7 @@ func (r *request) enter(name string, object nfsclient.Object, askedAt time.Time,
 	}
 	r.fillEntry(n, attr, object.Dir.After, askedAt, out)
 	if n.kind == nfsclient.Directory {
-		r.placeDirectory(name, n, out)
+		r.placeDirectory(name, n, askedAt, out)
 	}
 	return n, nil
 }
@@ -139,7 +139,7 @@ func (fs *fileSystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name stri
 	defer r.node.noteLostName()
 	err := r.rmdir(name)
 	if err == nil {
-		fs.noteRemovedAt(place{r.nodeID, name})
+		r.noteRemovedAt(place{r.nodeID, name})
 	}
 	return fs.status(err)
 }
@@ -156,7 +156,7 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName,
 	err := r.rename(oldName, newDir, newName)
 	if err == nil {
 		from, to := place{r.nodeID, oldName}, place{in.Newdir, newName}
-		fs.noteRemovedAt(to)
+		r.noteRemovedAt(to)
 		fs.noteRenamed(from, to)
 		r.dropOtherEntry(r.node, from)
 		r.dropOtherEntry(newDir, to)

@@ -27,6 +27,8 @@ type node struct {
 	references uint64
 	// place is where the kernel last had it, if it is a directory. It is under that lock too.
 	place place
+	// renamedAt is when this mount last changed that, and is under the same lock.
+	renamedAt time.Time
 	// lastingIDs are the spare ones that have been its currentID. They are under that lock too. See ids.go.
 	lastingIDs []uint64
 	currentID  atomic.Uint64

@@ -79,7 +79,9 @@ func (r *request) directoryAttr() (nfsclient.Attr, error) {
 func (r *request) lookup(name string) (_ nfsclient.Object, askedAt time.Time, _ error) {
 	dir := r.node
 	early := r.fs.early.take(r.caller.Pid)
-	if early.dir == dir && early.name == name && time.Since(early.askedAt) < earlyLookupLife {
+	// The kernel would move a directory that this mount has renamed since back to its old name.
+	isOutdated := time.Since(early.askedAt) >= earlyLookupLife || dir.lostNameSince(early.askedAt)
+	if early.dir == dir && early.name == name && !isOutdated {
 		return early.found, early.askedAt, nil
 	}
 	askedAt = time.Now()

@@ -1,8 +1,11 @@
 package mount
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -66,6 +69,51 @@ func TestAnOpenDirectoryThatAnotherMachineHasMovedCanBeMovedOn(t *testing.T) {
 		s.check(unix.Rename(s.there+"/todo/listed", s.there+"/running/listed"))
 		s.check(unix.Rename(s.here+"/running/listed", s.here+"/done/listed"))
 	})
+}
+
+// wantLocked checks that the kernel takes path for a directory that lockDirectory has locked.
+func (s scene) wantLocked(path string) {
+	s.Helper()
+	s.wantError(unix.Flock(int(s.open(path, os.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EAGAIN)
+}
+
+func (s scene) lockDirectory(path string) {
+	s.check(unix.Flock(int(s.open(path, os.O_RDONLY).Fd()), unix.LOCK_EX))
+}
+
+func TestADirectoryThatWasMovedAsideIsNotTakenForReplaced(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.mkdirs(s.here, "/current", "/new")
+	s.lockDirectory(s.here + "/current")
+	s.check(unix.Rename(s.there+"/current", s.there+"/old"))
+	s.check(unix.Rename(s.here+"/new", s.here+"/current"))
+	s.wantLocked(s.here + "/old")
+}
+
+// A lookup that the cluster has answered before a rename can end after it.
+func TestLookupsThatOverlapItsRenamesSplitNoDirectory(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.mkdirs(s.here, "/current", "/aside", "/kept")
+	var isStopping atomic.Bool
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer isStopping.Store(true)
+	for range 4 {
+		readers.Go(func() {
+			for !isStopping.Load() {
+				os.Stat(s.here + "/current")
+			}
+		})
+	}
+	for i := range 30 {
+		s.mkdirs(s.here, "/new")
+		s.lockDirectory(s.here + "/current")
+		aside, kept := fmt.Sprint(s.here, "/aside/", i), fmt.Sprint(s.here, "/kept/", i)
+		s.check(unix.Rename(s.here+"/current", aside))
+		s.check(unix.Rename(s.here+"/new", s.here+"/current"))
+		s.check(unix.Rename(aside, kept))
+		s.wantLocked(kept)
+	}
 }
 
 func TestADirectoryThatWasRemovedWhileOpenCanBeUsedOnceItIsRestored(t *testing.T) {
