@@ -6,9 +6,12 @@
 
 **Fix.** For every write, the mount reads the caller's flags in `/proc/TID/syscall`. A write with `RWF_APPEND` is then [an append like any other](mount1-stale-append.md).
 
-**No fix left to try.** `/proc` does not show the flags of `io_uring` or AIO, or anything of a process that the mount may not trace. The kernel builds a WRITE's flags from the open file's, with only `O_DSYNC` and `O_SYNC` added
+**What remains.** `/proc/TID/syscall` does not show the flags of `io_uring` or AIO, or anything of a process that the mount may not trace. The kernel builds a WRITE's flags from the open file's, with only `O_DSYNC` and `O_SYNC` added
 (`fuse_write_flags` in `fs/fuse/file.c`), and has turned `RWF_APPEND` into an offset by then. So such a write reaches the mount exactly as a `pwrite` at the kernel's size does, and the two must end up in different places.
 Refusing both, whenever the file has grown elsewhere, would refuse the first write of a rank that shares a checkpoint file with others. The same holds for `RWF_NOAPPEND` and an append.
+
+So no fix is possible for a caller that the mount may not trace, or for `io_uring`, whose program may reuse an entry once it has been submitted. AIO's flags do stay in the caller's memory during `io_submit`.
+The mount could read them there, and pick the write's own among those of the batch. That was not tried.
 
 **Tests.** `test/mount`: `AWriteWithRWFNoAppendGoesToItsOffset` and `AWriteWithRWFAppendOverwritesNothing`. `AnAsynchronousWriteWithRWFAppendOverwritesNothing` is expected to fail.
 
