@@ -139,3 +139,28 @@ func TestADirectoryWhoseOnlyFileIsUnlinkedCanBeReplaced(t *testing.T) {
 	s.check(os.Remove(s.here + "/old/file"))
 	s.check(unix.Rename(s.here+"/new", s.here+"/old"))
 }
+
+func TestAReaderWithAMappingFindsNoZerosInAGrowingLog(t *testing.T) {
+	openbug.OnRequest(t, "DOCK4", `a reader has found zeros`)
+	const script = `
+end = time.time() + 100
+log = os.open(sys.argv[2] + "/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+for reader in range(16):
+    if os.fork() == 0:
+        index = os.open(f"{sys.argv[1]}/index{reader}", os.O_RDWR | os.O_CREAT)
+        os.ftruncate(index, 4096)
+        mapped(index, 4096)
+        file = os.open(sys.argv[1] + "/log", os.O_RDONLY)
+        while time.time() < end:
+            if 0 in os.read(file, 65536):
+                os.kill(0, signal.SIGKILL)
+        os._exit(0)
+while time.time() < end:
+    os.write(log, b"a line of the log")
+    time.sleep(0.002)
+`
+	s, _ := newDistantScene(t)
+	if err := s.startJob(script, s.here, s.there).Wait(); err != nil && err.Error() == "signal: killed" {
+		t.Error("a reader has found zeros")
+	}
+}

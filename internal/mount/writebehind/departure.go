@@ -157,12 +157,12 @@ func (f *File) renewIfUnchanged() {
 	var heldSince nfsclient.Date
 	for _, b := range f.blocks {
 		heldSince = earlier(heldSince, f.heldSince(b))
-		if b.isOrphan && isBefore(attr.Ctime, b.wantedAt) {
+		if b.isOrphan && f.isUnchangedSince(attr.Ctime, b.wantedAt) {
 			b.wantedAt = max(b.wantedAt, askedAt)
 			b.renewedAt = askedAt
 		}
 	}
-	if isBefore(attr.Ctime, heldSince) {
+	if f.isUnchangedSince(attr.Ctime, heldSince) {
 		f.unchangedUntil = askedAt
 	}
 }

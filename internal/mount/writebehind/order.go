@@ -69,6 +69,7 @@ func (f *File) startSending(b *block, only *pool.Link) {
 			f.enqueue(b, how)
 		case err != nil || result.Committed == nfsclient.FileSync:
 			f.knownSize = int64(result.File.After.Size)
+			b.ctime = result.File.After.Ctime
 			f.retire(b, err)
 		default:
 			b.link = link

@@ -38,11 +38,29 @@ func (f *File) heldSince(b *block) (since nfsclient.Date) {
 	if since == 0 {
 		return 0
 	}
-	since = max(since, outage.Start, f.unchangedUntil, b.renewedAt)
+	since = max(since, outage.Start, f.unchangedUntil, b.renewedAt, f.lastPage.storedAt)
 	if since > outage.End {
 		return 0
 	}
 	return since
+}
+
+// A storedPage is the latest that no outage had held up. Its successors must not be refused for it.
+type storedPage struct {
+	storedAt nfsclient.Date
+	ctime    nfsclient.Time // of the file just then, if that is known
+}
+
+func (f *File) notePageStored(b *block) {
+	if len(b.sharers) > 0 && !b.isOrphan && f.heldSince(b) == 0 {
+		f.lastPage = storedPage{f.Pool.Now(), b.ctime}
+	}
+}
+
+// isUnchangedSince is true also if the last change was that page, and came too shortly before for the clocks to tell.
+func (f *File) isUnchangedSince(ctime nfsclient.Time, date nfsclient.Date) bool {
+	isOwn := f.lastPage.storedAt != 0 && f.lastPage.storedAt <= date && ctime == f.lastPage.ctime
+	return isOwn || isBefore(ctime, date)
 }
 
 // earlier takes 0 for no date.

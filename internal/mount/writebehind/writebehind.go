@@ -66,6 +66,7 @@ type File struct {
 	// lookedAt is when renewIfUnchanged last asked. unchangedUntil is when it last found
 	// that nobody had changed the file since a sharer had left.
 	lookedAt, unchangedUntil nfsclient.Date
+	lastPage                 storedPage
 	// committing says that a COMMIT has no answer yet.
 	committing bool
 	// isStretched lasts until the blocks have run out.
@@ -94,6 +95,8 @@ type block struct {
 	// renewedAt is when its file was last found unchanged since wantedAt, or 0.
 	renewedAt nfsclient.Date
 	sharers   []Sharer
+	// ctime is the file's in the answer to a durable write of it.
+	ctime nfsclient.Time
 	// postdatedTo is the latest date that a postdated copy has borne, or 0.
 	postdatedTo nfsclient.Date
 	// xid is that of every copy, so that only one takes effect.
@@ -473,6 +476,7 @@ func (f *File) retire(b *block, refusal error) {
 		f.failure = refusal
 	} else {
 		f.exit.noteStored(f.Pool.Now())
+		f.notePageStored(b)
 	}
 	f.blocks = slices.DeleteFunc(f.blocks, func(other *block) bool { return other == b })
 	b.buffer.Release()
