@@ -342,7 +342,7 @@ func (l *lister) visitNext(at *level) error {
 			return err
 		}
 	}
-	return l.listOne(&n, at.base+c.key, max(at.named, c.named))
+	return l.listOne(&n, at.base+c.key, max(at.named, c.named), c.kind == Symlink)
 }
 
 // commonPrefix returns the prefix that stands for a key in the listing, or "".
@@ -354,10 +354,11 @@ func (l *lister) commonPrefix(key string) string {
 	return key[:len(l.Prefix)+cut+len(l.Delimiter)]
 }
 
-func (l *lister) listOne(n *inode, key string, named Time) error {
+func (l *lister) listOne(n *inode, key string, named Time, isLink bool) error {
 	switch common := l.commonPrefix(key); {
 	case common != "":
-		if common > l.After && n.prunable() {
+		// A link may have been turned since it was followed, so its target's fate says nothing of it.
+		if common > l.After && n.prunable() && !isLink {
 			if occupied, err := l.f.holdsKeys(l.ctx, l.view, n, (*inode).prunable, maxKeyDepth); err != nil || !occupied {
 				return err
 			}

@@ -70,6 +70,28 @@ func TestAListingShowsNothingThatWasSavedElsewhere(t *testing.T) {
 	}
 }
 
+func TestAListingKeepsALinkThatIsTurnedMeanwhile(t *testing.T) {
+	t.Parallel()
+	for step, pause := range stack.EveryPause() {
+		stage(t, func(s *scene) {
+			s.build("p/ old/f=1 new/f=1")
+			s.do(s.making("p/latest", fs.Spec{Kind: fs.Symlink, Target: "../old"}), s.making("next", fs.Spec{Kind: fs.Symlink, Target: "../new"}))
+			s.scatter()
+			var got string
+			listing := s.interrupt(pause, func(f *stack.Frontend, caller fs.Caller) error {
+				page, more, err := f.List(s.Context(), caller, bucket, fs.Query{Prefix: "p/", Delimiter: "/", Limit: 10})
+				got = describePage(page, more)
+				return err
+			}, root)
+			s.do(s.rename("next", "p/latest"), s.rename("old", "away"))
+			s.Must(listing.Wake())
+			if got != "[p/latest/:0]" {
+				s.Errorf("paused at step %d, the listing is %s", step, got)
+			}
+		})
+	}
+}
+
 func describePage(page []fs.Listed, more bool) string {
 	var items []string
 	for _, item := range page {
