@@ -6,10 +6,8 @@ Found by a tester of the clients. The fix for [USER6](user6-create-skips-truncat
 
 **Cause.** Linux repeats an open only once. The old directory's handle used that up, so the deliberate refusal of its CREATE in the new one reached the program.
 
-**Fix.** A client whose CREATE has met a stale directory is not refused for that name in the next 5 s, or until it looks the name up, as an older Linux does in its second try (`nfs/existing.go`).
-Behind a balancer that is stored beside the export's root, as the refusals are beside their directories.
+**An attempt, which was undone.** A client whose CREATE had met a stale directory was not refused for that name, in any directory, for 5 s or until it looked the name up. That mended the case under Linux 6.12.
+But its tester found SHELF2: if the directory has simply gone, Linux 6.1 never looks the name up, and USER6 was back for those 5 s. A file kept its old tail, five times of five. Wrong data is worse than an error.
+`LinuxIsStillToldOfAFileAfterItHasMetAStaleDirectoryElsewhere` guards against that, and a marked test shows GUEST9.
 
-**Tests.** `internal/nfs`: `LinuxIsNotRefusedInTheTryThatAStaleDirectoryHasLeftIt` and `LinuxIsNotRefusedInThatTryThroughAnotherFrontend`.
-
-**Cost.** Behind a balancer, a write for each such stale CREATE, and one more read for each CREATE of a file with bytes. No format has changed.
-If an older Linux's LOOKUP goes through another front-end, the exemption lasts its whole 5 s, in which that machine is not guarded against USER6 for that one name.
+**What is left to try.** Waive the refusal only in the directory that the client's next LOOKUP finds, and end that at a LOOKUP which finds nothing. That was not built.

@@ -2,7 +2,6 @@ package fs
 
 import (
 	"context"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -36,26 +35,6 @@ func (f *FS) Warn(ctx context.Context, c Caller, client []byte, dir Ino, name st
 		return nil
 	})
 	return w, isDue, err
-}
-
-// A waiver says that a client is not to be warned of a name in any directory below top. It is stored as a Warning is.
-func waiverID(client []byte, name string) uint64 {
-	return xxhash.Sum64(codec.Writer(nil).Bytes(client).String(name)) | 1
-}
-
-// Waive stores a waiver, which ForgetWarning removes.
-func (f *FS) Waive(ctx context.Context, client []byte, top Ino, name string) (Warning, error) {
-	id := waiverID(client, name)
-	return Warning{top.numbered(opRecord, id)}, f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
-		recordOp(tx, top, op{id: id, at: f.now()})
-		return f.mayGrow()
-	})
-}
-
-// IsWaived reports whether a waiver has been stored within the given time.
-func (f *FS) IsWaived(ctx context.Context, client []byte, top Ino, name string, within time.Duration) (bool, error) {
-	value, err := f.db.Get(txn.WithoutRequest(ctx), top.numbered(opRecord, waiverID(client, name)))
-	return value != nil && f.now()-decodeEntry(value).written < Time(within), translate(err)
 }
 
 // ForgetWarning has the client warned again the next time.

@@ -22,9 +22,6 @@ import (
 // whatever its mode. So its owner's CREATE of a write-protected file gets the same refusal, and the
 // second try gets NFS3ERR_EXIST. A newer Linux then looks the name up, and checks for itself.
 //
-// Linux tries again only once. If its directory was stale, it has used that try up, and an older one
-// looks the name up in it. So for a few seconds, or until it does that, it is not refused for that name anywhere.
-//
 // Behind a balancer the second try may reach another front-end, so the refusal is stored too.
 // A PROXY header shows that there is one, and so does the operator's flag.
 
@@ -32,9 +29,6 @@ const (
 	maxWarnedCreates = 64 << 10
 	// warningMemory is how long Linux's second try may take to come.
 	warningMemory = time.Minute
-	// secondTryTime is the same after a stale directory. It is short, since it holds for any directory.
-	secondTryTime = 5 * time.Second
-	anyDirectory  = fs.Ino(0)
 )
 
 // A clientsName is a name as one client uses it.
@@ -59,45 +53,15 @@ func (r *request) triesAgainIfStale() bool {
 	return r.Credential.Stamp == 0 && len(r.Credential.Machine) > 0
 }
 
-func (r *request) clientsName(dir fs.Ino, name string) clientsName {
-	return clientsName{r.Peer.Addr(), string(r.Credential.Machine), dirEntry{dir, name}}
-}
-
-// noteStaleCreate is for a CREATE whose directory has gone.
-func (r *request) noteStaleCreate(name string) {
-	if !r.triesAgainIfStale() {
-		return
-	}
-	note := warnedCreate{at: time.Now()}
-	if r.mayChangeFrontends() {
-		// If this fails, the second try is only refused.
-		if stored, err := r.fs.Waive(r.ctx, r.clientBytes(), r.export.root, name); err == nil {
-			note.stored = &stored
-		}
-	}
-	r.warnedCreates.Set(r.clientsName(anyDirectory, name), note)
-}
-
-func (r *request) mayChangeFrontends() bool { return r.isBehindBalancer || r.Relayed.From.IsValid() }
-
-func (r *request) clientBytes() []byte {
-	return append(r.Peer.Addr().AsSlice(), r.Credential.Machine...)
-}
-
 // warnOfExisting judges a CREATE that has found a file with bytes or a protected one, and has left it as it was.
 func (r *request) warnOfExisting(dir fs.Ino, name string) error {
 	if !r.triesAgainIfStale() {
 		return nil
 	}
-	if stale, ok := r.warnedCreates.GetIfPresent(r.clientsName(anyDirectory, name)); ok && time.Since(stale.at) < secondTryTime {
-		return nil
-	}
-	key := r.clientsName(dir, name)
-	if r.mayChangeFrontends() {
-		if isWaived, err := r.fs.IsWaived(r.ctx, r.clientBytes(), r.export.root, name, secondTryTime); isWaived || err != nil {
-			return err
-		}
-		stored, isDue, err := r.fs.Warn(r.ctx, r.caller, r.clientBytes(), dir, name)
+	key := clientsName{r.Peer.Addr(), string(r.Credential.Machine), dirEntry{dir, name}}
+	if r.isBehindBalancer || r.Relayed.From.IsValid() {
+		client := append(r.Peer.Addr().AsSlice(), r.Credential.Machine...)
+		stored, isDue, err := r.fs.Warn(r.ctx, r.caller, client, dir, name)
 		if err != nil || !isDue {
 			return err
 		}
@@ -112,12 +76,11 @@ func (r *request) warnOfExisting(dir fs.Ino, name string) error {
 }
 
 // noteFound is for a LOOKUP that has succeeded. A later CREATE is then not the second try.
-// With anyDirectory, it is for any LOOKUP.
 func (r *request) noteFound(dir fs.Ino, name string) {
 	if !r.triesAgainIfStale() {
 		return
 	}
-	key := r.clientsName(dir, name)
+	key := clientsName{r.Peer.Addr(), string(r.Credential.Machine), dirEntry{dir, name}}
 	warned, ok := r.warnedCreates.GetIfPresent(key)
 	if !ok {
 		return

@@ -3,7 +3,6 @@ package nfs
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"shoal/internal/fs"
 	nfs3 "shoal/internal/nfsclient"
@@ -115,30 +114,24 @@ func remakeDirectory(c nfs3.Client, root nfs3.Handle) (old, current nfs3.Handle)
 }
 
 func TestLinuxIsNotRefusedInTheTryThatAStaleDirectoryHasLeftIt(t *testing.T) {
+	openbug.Certain(t, "GUEST9", "the second try got")
 	a, other, root := newCluster(t).mountTwice()
 	linux := a.As(nfs3.Cred{Machine: "node", IsLinux: true})
 	old, current := remakeDirectory(other, root)
-	began := time.Now()
 	refused(t, nfs3.ErrStale)(linux.Create(ctx, old, "log", mode(0o644)))
-	if _, err := linux.Create(ctx, current, "log", mode(0o644)); err != nil && time.Since(began) < secondTryTime {
+	if _, err := linux.Create(ctx, current, "log", mode(0o644)); err != nil {
 		t.Errorf("the second try got %v", err)
 	}
-
-	// An older Linux looks the name up in its second try, and must be told the next time.
-	must(linux.Lookup(ctx, current, "log"))
-	refused(t, nfs3.ErrStale)(linux.Create(ctx, current, "log", mode(0o644)))
 }
 
-func TestLinuxIsNotRefusedInThatTryThroughAnotherFrontend(t *testing.T) {
-	c := newCluster(t)
-	a, _, root := c.mountTwice()
-	old, current := remakeDirectory(a, root)
-	node := nfs3.Cred{Machine: "node", IsLinux: true}
-	began := time.Now()
-	refused(t, nfs3.ErrStale)(c.cloneAt(0, 1).As(node).Create(ctx, old, "log", mode(0o644)))
-	if _, err := c.cloneAt(1, 1).As(node).Create(ctx, current, "log", mode(0o644)); err != nil && time.Since(began) < secondTryTime {
-		t.Errorf("the second try got %v", err)
-	}
+func TestLinuxIsStillToldOfAFileAfterItHasMetAStaleDirectoryElsewhere(t *testing.T) {
+	a, other, root := newCluster(t).mountTwice()
+	linux := a.As(nfs3.Cred{Machine: "node", IsLinux: true})
+	gone := must(other.Mkdir(ctx, root, "gone", mode(0o777))).Handle
+	must(other.Rmdir(ctx, root, "gone"))
+	_, dir := remakeDirectory(other, root)
+	refused(t, nfs3.ErrStale)(linux.Create(ctx, gone, "log", mode(0o644)))
+	refused(t, nfs3.ErrStale)(linux.Create(ctx, dir, "log", mode(0o644)))
 }
 
 // hideAsLinuxDoes makes a file, locks it, and renames it as Linux does if it is unlinked while open.

@@ -32,7 +32,6 @@ func (r *request) lookup(dir fs.Ino) error {
 	if name == ".." && dir == r.export.root {
 		name = "."
 	}
-	r.noteFound(anyDirectory, name)
 	found, dirAttr, err := r.fs.Lookup(r.ctx, r.caller, dir, name)
 	if errors.Is(err, fs.ErrNotFound) {
 		r.failureAttr = dirAttr // by which the client knows how long to believe it
@@ -94,9 +93,6 @@ func (r *request) makeInode(dir fs.Ino, name string, spec fs.Spec) error {
 		return err
 	}
 	attr, delta, err := r.fs.Create(r.ctx, r.caller, dir, name, spec)
-	if spec.Reuse && errors.Is(err, fs.ErrStale) {
-		r.noteStaleCreate(name)
-	}
 	hasKeptBytes := err == nil && spec.Reuse && spec.Attrs.Size == nil && attr.Size > 0
 	if hasKeptBytes || errors.Is(err, fs.ErrProtected) {
 		err = cmp.Or(r.warnOfExisting(dir, name), err)
