@@ -282,8 +282,21 @@ func (c *instance) checkAsKept(ctx context.Context, m manifest) error {
 }
 
 func (c *instance) checkInUse(ctx context.Context, m manifest) error {
-	if _, err := c.tool(ctx, "upgrade --yes"); err != nil {
+	// The map may still list a session of the build that made the cluster. Until that has been
+	// evicted, an upgrade to features which it lacks is rightly refused.
+	var failure error
+	err := eventually(ctx, func() error {
+		_, failure = c.tool(ctx, "upgrade --yes")
+		if failure != nil && strings.Contains(failure.Error(), "lacks the feature") {
+			return failure
+		}
+		return nil
+	})
+	if err != nil {
 		return err
+	}
+	if failure != nil {
+		return failure
 	}
 	if time.Now().After(m.TrashedUntil) {
 		m.Trashed = nil
@@ -318,6 +331,6 @@ func (c *instance) checkInUse(ctx context.Context, m manifest) error {
 	if err := c.awaitHealth(ctx); err != nil {
 		return err
 	}
-	_, err := c.tool(ctx, "fsck")
+	_, err = c.tool(ctx, "fsck")
 	return err
 }
