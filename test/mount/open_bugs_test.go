@@ -164,3 +164,14 @@ while time.time() < end:
 		t.Error("a reader has found zeros")
 	}
 }
+
+// A mount that may not trace sees AIO as any mount sees io_uring.
+func TestAFailedAsynchronousWriteUndoesNoTruncation(t *testing.T) {
+	openbug.OnRequest(t, "DOCK5", `holds 5 bytes that are not the 0 written`)
+	s, _ := newDistantScene(t)
+	s.write(s.there+"/file", []byte("saved"))
+	file := s.open(s.mountUntracing()+"/file", os.O_WRONLY)
+	s.check(os.Truncate(s.there+"/file", 0))
+	s.asynchronously(aioWrite, file, []byte("too far"), 1<<60, 0)
+	s.wantContent(s.there+"/file", nil)
+}
