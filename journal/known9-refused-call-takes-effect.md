@@ -20,10 +20,33 @@ Without the wait, a delete beside 24 front-ends that were being refused took 3.8
 **Cost.** Requests that have waited 350 ms when their export or key is changed are sent again. A front-end that is stopped for 1.5 s again and again serves few changes: see `shoal_arrival_stops_total`.
 A refusal by a quota, or for lack of room for data, takes a swap, and may leave a record for two minutes. Not measured.
 A refusal for lack of metadata space takes a swap, and a wait of eight swaps or 10 ms. Any change that needs room and has waited 350 ms reads one more page, the same for all of them, which a session's changes do together.
-Three runs of `shoal bench creates`, with 2,000 writers on four cores, were no slower for that. It is sent again if such a refusal has been given meanwhile. No format changes. A front-end of an earlier build neither stamps nor looks. If not one cell is left, and its leaf is full, the shared record cannot be stamped either.
+Three runs of `shoal bench creates`, with 2,000 writers on four cores, were no slower for that. It is sent again if such a refusal has been given meanwhile. No format changes.
 
-**What is left.** A call that was let in just before its export or key lost the right, if it is held by a shorter stop, or by a cut, and its repetition is refused.
-`test/stale`: `ACallThatWasRefusedForAWithdrawnRightChangesNothingLater` shows it, and is marked as expected to fail.
+## A right that is withdrawn between two copies
 
-That refusal comes before any transaction, so it has no leaf to fence, and to give it one would let a stranger make others' changes start again.
-One way has not been built. A withdrawal could wait until every session has ended the requests that it had let in, or has been evicted, and the front-ends would delay their refusals until then.
+The author of the fix above found that a call which had been let in could still commit, after its export had become read-only and its repetition had been refused.
+
+**A way that would not work.** A withdrawal could wait until every session had ended the requests that it had let in, or had been evicted. But an eviction does not undo a swap that has reached one drive of three.
+Reads pass over that swap, and the next update of the page completes it. `ACallWhoseFrontendWasEvictedChangesNothingAfterItsRefusal` shows a file going 30 s after its front-end died. So that was not built: only a swap on the call's own page decides it.
+
+**Fix.** The refusal now leaves a trace on the call's own name, inode or chunk (`fs/withdrawn.go`), in a transaction that can write no value. S3 does so for a request about one object.
+A trace has the slow changes of others sent again, so strangers get none. The client must still be able to read there, its export or key must have changed within two minutes, and the permissions must allow the change.
+Also, an export that was removed and added again had no stamp, so it served a held call that had been refused in between. Every export now has one.
+
+**Tests.** `test/stale`: `ARequestThatWasRefusedAsReadOnlyChangesNothingLater` (`-every-withdrawal` takes every such request in every scene, and has not been run to its end), `OnlyAClientThatMayHaveJustLostItsRightLeavesATrace`, `AnExportThatIsAddedAgainDoesNotServeAHeldRequest`.
+
+**Cost.** In those two minutes each such refusal takes a swap, and may leave a record for two minutes more. A client that may only read can then have others' slow changes sent again, even if it never could write,
+since the record does not say what the rights were before. Not measured. No format changes.
+
+## What is left
+
+Each of these has a test that is marked as expected to fail.
+
+| The refusal | Why it is not final | Test |
+|---|---|---|
+| The export, its network or the key has been removed, or the key has no right left in the bucket | The client is a stranger, and a revoked key's signature cannot even be checked. Nor is there a trace for a newly squashed root, for S3 requests about a bucket, a part or many keys, or once metadata is too full for traces | `test/stale`: `ACallThatWasRefusedForAWithdrawnRightChangesNothingLater`, `ACallWhoseFrontendWasEvictedChangesNothingAfterItsRefusal` |
+| The first copy had taken effect before the right went | The repetition is refused without a look at the ids of recent calls. To serve it if its id is known would be unsafe: a client can choose a call whose id collides | `test/stale`: `ACallThatHasTakenEffectKeepsItsAnswerWhenItsRightGoes` |
+| Not one cell is left, and the shared record's leaf is full | The stamp has no room. To withhold the answer until it has would hang every writer of a full cluster | `internal/fs`: `ARefusalIsFinalWhenNotOneCellIsLeft` |
+| A front-end of an earlier build gives it, or holds the other copy | That build neither stamps nor looks at the shared record. This ends with the upgrade | `test/faults/upgrade`: `ARefusalByTheLastReleaseIsFinal`, for a right |
+
+Two ways have not been tried. A repetition whose id is known could be answered with a bare success, without being served. And the shared records could be given their room in advance, which needs a new format.

@@ -2,6 +2,7 @@ package fs
 
 import (
 	"context"
+	"encoding/binary"
 	"time"
 
 	"shoal/internal/txn"
@@ -71,4 +72,21 @@ func (f *FS) IsClosed(ctx context.Context, dir Ino) (bool, error) {
 func (f *FS) CloseLate(ctx context.Context, dir Ino) error {
 	_, err := f.markClosed(txn.WithoutRequest(ctx), dir, f.newClosure(), false)
 	return err
+}
+
+// UseEveryCell leaves the session no cell, and no room for another stamp beside the shared traces.
+func (f *FS) UseEveryCell(ctx context.Context) error {
+	fill := func(ctx context.Context, add func(*txn.Tx, uint64)) (err error) {
+		for n := uint64(2); err == nil; n++ {
+			err = f.db.Run(ctx, func(tx *txn.Tx) error { add(tx, n); return nil })
+		}
+		return ignoring(translate(err), ErrNoSpace)
+	}
+	err := fill(ctx, func(tx *txn.Tx, n uint64) {
+		tx.Put(binary.BigEndian.AppendUint64([]byte{0xfe}, n), make([]byte, txn.MaxValue))
+	})
+	if err != nil {
+		return err
+	}
+	return fill(f.db.Stamping(ctx), func(tx *txn.Tx, n uint64) { tx.Stamp(Root.numbered(deadEndRecord, n)) })
 }

@@ -47,3 +47,23 @@ func overtakeSlowPut(t *testing.T, newerSent, receivedBy, served time.Duration) 
 		s.expect("f=new")
 	})
 }
+
+// The refusal cannot even stamp the record that all such refusals share.
+func TestARefusalIsFinalWhenNotOneCellIsLeft(t *testing.T) {
+	openbug.Certain(t, "KNOWN9", `the held copy has made the file`)
+	playFull(t, func(s *fullScene) {
+		s.build("d/")
+		s.scatter()
+		create := s.create("d/refused")
+		s.Must(s.b.UseEveryCell(s.Context()))
+		s.b.PretendMetadataIsFull(true, true)
+		time.Sleep(time.Second)
+		err := s.stopWith(create, time.Second, func() {
+			time.Sleep(patience)
+			s.expectError(create(s.b, s.caller()), fs.ErrNoSpace)
+		})
+		if err == nil {
+			s.Error("the held copy has made the file")
+		}
+	})
+}

@@ -239,11 +239,7 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 	})
 	f.settle(d, err == nil)
 	if IsShortage(err) {
-		stopper := ino.chunkKey(offset)
-		if isAppend {
-			stopper = ino.receiptsKey(receiptAt)
-		}
-		err = cmp.Or(f.refuseWrite(ctx, stopper), err)
+		err = cmp.Or(f.refuseWrite(ctx, writeStopper(ino, offset, isAppend)), err)
 	}
 	if err != nil {
 		return f.answerIfRepeated(ctx, c, ino, receiptAt, end, earlier, err)
@@ -275,6 +271,14 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		f.finishReceipts(map[string]uint64{string(ino.receiptsKey(offset)): c.OpID})
 	}
 	return delta, err
+}
+
+// writeStopper returns a record that every copy of a write would change.
+func writeStopper(ino Ino, offset int64, isAppend bool) []byte {
+	if isAppend {
+		return ino.receiptsKey(appendReceipts)
+	}
+	return ino.chunkKey(offset)
 }
 
 // refuseWrite is RefusePut for a write that would change the given record. Only a replacing stamp

@@ -60,8 +60,7 @@ func (r *request) mayAnswerUnstable() bool {
 
 // write makes the data durable, unless it may be unstable and fs takes it so.
 func (r *request) write(ino fs.Ino) error {
-	ahead := r.Args
-	isAppend := ahead.Uint64() == offsetOfAppends && r.Credential.Stamp == stampResends
+	isAppend := r.isAppend()
 	offset, count := decodeRange(&r.Args)
 	stability := r.Args.UpTo(fileSync)
 	data := r.Args.Opaque(2 * maxTransfer)
@@ -97,6 +96,12 @@ func (r *request) write(ino fs.Ino) error {
 	r.Reply.Uint64(uint64(result.Verifier))
 	r.writtenBytes = count
 	return nil
+}
+
+// isAppend looks at the offset of a WRITE, which must be the next argument.
+func (r *request) isAppend() bool {
+	ahead := r.Args
+	return ahead.Uint64() == offsetOfAppends && r.Credential.Stamp == stampResends
 }
 
 // commit covers the whole file, whatever range the client names.

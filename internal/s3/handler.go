@@ -179,6 +179,9 @@ func (r *request) authorize(bucket string, anyOf access.Rights) error {
 		if r.isAnonymous() {
 			return errNotPublic
 		}
+		if err := r.stopOtherCopies(bucket); err != nil {
+			return err
+		}
 		return errAccessDenied.saying("This access key has no %v rights in this bucket.", anyOf)
 	}
 	// Such a name would lead out of the bucket that the rights are for.
@@ -186,6 +189,28 @@ func (r *request) authorize(bucket string, anyOf access.Rights) error {
 		return errInvalidBucketName
 	}
 	return nil
+}
+
+// changesObject are the operations that a trace on their key stops.
+var changesObject = map[string]bool{
+	"PutObject": true, "CopyObject": true, "CompleteMultipartUpload": true, "DeleteObject": true,
+	"PutObjectTagging": true, "DeleteObjectTagging": true,
+}
+
+// stopOtherCopies precedes a refusal for the lack of a right in a bucket. If the key has only just lost
+// the right to write, another front-end may have let in a copy of the request: see fs.MayHaveLostRights.
+func (r *request) stopOtherCopies(bucket string) error {
+	mayOnlyRead := bucket == r.bucket && r.credential.Rights(bucket) == access.Read
+	if !mayOnlyRead || !changesObject[r.operation.name] || !r.fs.MayHaveLostRights(r.caller) {
+		return nil
+	}
+	asBefore := r.caller
+	asBefore.HasGrant = r.credential.Grants[bucket] != access.None
+	err := r.fs.RefusePut(r.ctx, asBefore, bucket, r.key)
+	if isRefusal(err) {
+		return nil // It would have met the other copy too.
+	}
+	return err
 }
 
 // confirm comes between the last byte of a request and its replacing or removing anything.

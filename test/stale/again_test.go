@@ -6,11 +6,8 @@ import (
 	"time"
 
 	"shoal/internal/access"
-	"shoal/internal/fabric"
 	"shoal/internal/nfs"
 	"shoal/internal/nfsclient"
-	"shoal/test/openbug"
-	"shoal/test/stack"
 )
 
 var (
@@ -69,43 +66,28 @@ func TestARepeatedCallAgesLikeAnyOther(t *testing.T) {
 // Another copy of the request was refused for the lack of that right, which leaves no stamp.
 func TestARightThatIsGivenLaterDoesNotServeAHeldRequest(t *testing.T) {
 	plainSetting.run(t, 1, func(st *stage) {
-		export := func(readOnly bool) {
-			st.Must(nfs.AddExport(st.Context(), st.b.DB, st.b.FS, nfs.Export{Path: "/", Networks: nfs.Loopback(), ReadOnly: readOnly}))
-		}
 		dir := st.newClient(builder, st.b).lookup(directory).Handle
-		export(true)
-		held := nfsclient.Client{Transport: st.queued(func() { export(false) }), Cred: owner}
+		st.export(true)
+		held := nfsclient.Client{Transport: st.queued(func() { st.export(false) }), Cred: owner}
 		if _, err := held.Remove(st.Context(), dir, "f"); !isDeferral(err) {
 			st.Errorf("the REMOVE got: %v", err)
 		}
 
-		grant := func(rights access.Rights) {
-			st.Must(st.b.keys.Grant(st.Context(), heldUser.key().ID, access.AllBuckets, rights))
-		}
-		grant(access.Read)
-		if _, err := st.queued(func() { grant(access.ReadWrite) }).http(heldUser, "DELETE", target, nil); !isDeferral(err) {
+		st.grant(access.Read)
+		if _, err := st.queued(func() { st.grant(access.ReadWrite) }).http(heldUser, "DELETE", target, nil); !isDeferral(err) {
 			st.Errorf("the DELETE got: %v", err)
 		}
 	})
 }
 
-// The first copy has been let in, and its front-end is then cut off in the middle of the commit.
-func TestACallThatWasRefusedForAWithdrawnRightChangesNothingLater(t *testing.T) {
-	openbug.Certain(t, "KNOWN9", `the held copy has removed the file`)
+// Another copy of the request was refused while there was no export.
+func TestAnExportThatIsAddedAgainDoesNotServeAHeldRequest(t *testing.T) {
 	plainSetting.run(t, 1, func(st *stage) {
 		dir := st.newClient(builder, st.b).lookup(directory).Handle
-		remove := func(f *frontend) error {
-			c := nfsclient.Client{Transport: route{frontend: f}, Cred: owner}
-			_, err := c.Remove(st.Context(), dir, "f")
-			return err
-		}
-		isSwap := func(_ int, op *fabric.Op) bool { return len(op.Patches) > 0 }
-		sleeper := stack.Interrupt(st.a.Host, st.a.Host.PauseBefore(isSwap), func() error { return remove(st.a) })
-		st.Must(nfs.AddExport(st.Context(), st.b.DB, st.b.FS, nfs.Export{Path: "/", Networks: nfs.Loopback(), ReadOnly: true}))
-		time.Sleep(2 * time.Second) // for the other front-end to hear of that
-		refusal := remove(st.b)
-		if refusal != nil && sleeper.Wake() == nil {
-			st.Errorf("the held copy has removed the file, after the other got: %v", refusal)
+		st.Must(nfs.RemoveExport(st.Context(), st.b.DB, "/"))
+		held := nfsclient.Client{Transport: st.queued(func() { st.export(false) }), Cred: owner}
+		if _, err := held.Remove(st.Context(), dir, "f"); !isDeferral(err) {
+			st.Errorf("the REMOVE got: %v", err)
 		}
 	})
 }

@@ -1,0 +1,85 @@
+package fs
+
+import (
+	"context"
+
+	"shoal/internal/txn"
+)
+
+// A client may lose the right to write between two copies of one request. The first has been let
+// in, and its swap may be on its way, so nothing but a trace on its own records can stop it. The
+// protocol refuses the second before it has a transaction, and so must ask for that trace.
+//
+// A trace makes the slow changes of others start again. So it is left only for a client that may
+// still read there, whose rights have changed lately, and whom the permissions would let make the
+// change. Nothing here writes a value, and a refusal that finds no room for its trace stands.
+
+// MayHaveLostRights reports whether c's rights have changed so lately that another front-end may
+// hold a copy of its request from before. If so, one of the Refuse methods must precede a refusal.
+func (f *FS) MayHaveLostRights(c Caller) bool {
+	return f.db.Now().Sub(c.RightsChanged.Time()) < txn.StampLifetime
+}
+
+// RefuseName is RefusePut for a request that would make, remove or move a name.
+func (f *FS) RefuseName(ctx context.Context, c Caller, dir Ino, name string) error {
+	if checkName(name) != nil || isDots(name) {
+		return nil // No copy of the request can succeed.
+	}
+	return f.leaveTrace(ctx, c, func(tx *txn.Tx) error {
+		d := watchInode(tx, dir, nil)
+		if err := c.mayUseDir(d, MayWrite|MayExecute); err != nil {
+			return err
+		}
+		// A create may truncate the file, and only read its name.
+		if s := f.getSlot(tx, dir, name); s.kind != Directory {
+			tx.Stamp(s.key)
+		}
+		return nil
+	})
+}
+
+// RefuseSetAttr is RefusePut for a change of attributes.
+func (f *FS) RefuseSetAttr(ctx context.Context, c Caller, ino Ino, change Change) error {
+	if change == (Change{IfCtime: change.IfCtime}) {
+		return nil
+	}
+	return f.leaveTrace(ctx, c, func(tx *txn.Tx) error {
+		n := watchInode(tx, ino, nil)
+		if !n.exists() {
+			return ErrStale
+		}
+		if err := c.mayChange(n, change); err != nil {
+			return err
+		}
+		tx.Stamp(ino.key())
+		return nil
+	})
+}
+
+// RefuseWrite is RefusePut for a write at an offset, or for an append.
+func (f *FS) RefuseWrite(ctx context.Context, c Caller, ino Ino, offset int64, isAppend bool) error {
+	if isAppend {
+		offset = 0
+	}
+	if offset < 0 || offset >= MaxFileSize {
+		return nil
+	}
+	return f.leaveTrace(ctx, c, func(tx *txn.Tx) error {
+		if err := c.mayUseFile(watchInode(tx, ino, nil), MayWrite); err != nil {
+			return err
+		}
+		tx.Stamp(writeStopper(ino, offset, isAppend))
+		return nil
+	})
+}
+
+// leaveTrace stamps the records that read names, unless it fails.
+func (f *FS) leaveTrace(ctx context.Context, c Caller, read func(*txn.Tx) error) error {
+	err := f.run(f.begin(ctx, c), func(tx *txn.Tx) error {
+		if read(tx) != nil {
+			tx.LeaveNoTrace()
+		}
+		return errRefusedAbove
+	})
+	return ignoring(err, errRefusedAbove, ErrStale, ErrNoSpace, ErrTooOld)
+}

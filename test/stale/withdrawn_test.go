@@ -1,0 +1,187 @@
+package stale
+
+import (
+	"errors"
+	"flag"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"shoal/internal/access"
+	"shoal/internal/fabric"
+	"shoal/internal/fs"
+	"shoal/internal/nfs"
+	"shoal/internal/nfsclient"
+	"shoal/internal/s3client"
+	"shoal/internal/txn"
+	"shoal/test/openbug"
+	"shoal/test/stack"
+)
+
+var everyWithdrawal = flag.Bool("every-withdrawal", false, "withdraw the right of every request that leaves a trace, in every scene")
+
+func (st *stage) export(readOnly bool) {
+	st.Must(nfs.AddExport(st.Context(), st.b.DB, st.b.FS, nfs.Export{Path: "/", Networks: nfs.Loopback(), ReadOnly: readOnly}))
+}
+
+func (st *stage) grant(rights access.Rights) {
+	st.Must(st.b.keys.Grant(st.Context(), heldUser.key().ID, access.AllBuckets, rights))
+}
+
+// makeReadOnly returns once both front-ends would refuse the held user's changes.
+func (st *stage) makeReadOnly() {
+	st.export(true)
+	st.grant(access.Read)
+}
+
+func isSwap(op *fabric.Op) bool { return len(op.Patches) > 0 }
+
+// The first copy has been let in, and its front-end is then cut off at each of its writes.
+func TestARequestThatWasRefusedAsReadOnlyChangesNothingLater(t *testing.T) {
+	settings := []setting{plainSetting}
+	names := []string{"WRITE inside", "SETATTR of mode", "CREATE that truncates", "LINK to a sibling", "REMOVE", "RENAME away", "PUT", "DELETE"}
+	if *everyWithdrawal {
+		settings = nil
+		for _, s := range scenes {
+			settings = append(settings, setting{scene: s, layout: oneLeaf}, setting{scene: s, layout: busy, builtByA: true})
+		}
+	}
+	for _, k := range requests {
+		leavesNone := strings.Contains(k.name, "Bucket") || strings.Contains(k.name, "Upload") && k.name != "CompleteMultipartUpload" || k.name == "DeleteObjects"
+		if leavesNone || !*everyWithdrawal && !slices.Contains(names, k.name) {
+			continue
+		}
+		t.Run(k.name, func(t *testing.T) {
+			t.Parallel()
+			for _, s := range settings {
+				for step, pause := range stack.PausesAt(isSwap) {
+					s.run(t, 1, func(st *stage) {
+						if changed := st.refuseAsReadOnly(k, pause); len(changed) > 0 {
+							st.Errorf("%s, %s, step %d: the held copy has changed %v", s.scene.name, s.layout, step, changed)
+						}
+					})
+				}
+			}
+		})
+	}
+}
+
+// refuseAsReadOnly returns what the held copy of a request changes after the refusal of the next.
+func (st *stage) refuseAsReadOnly(k kind, pause stack.Pause) map[fact]bool {
+	held, err := st.newClient(heldUser, st.a).prepare(k)
+	if err != nil {
+		return nil // The scene lacks its file.
+	}
+	since := st.b.justBeforeNow()
+	sleeper := pause(st.a.Host, func() error { return held(route{frontend: st.a}) })
+	st.makeReadOnly()
+	if err := held(route{frontend: st.b}); !errors.Is(err, nfsclient.ErrROFS) && s3client.CodeOf(err) != "AccessDenied" {
+		st.Fatalf("the second copy got: %v", err)
+	}
+	before := st.observe(st.b, since).facts
+	hadTarget := st.hasTarget()
+	_ = sleeper.Wake()
+	changed := before.differences(st.observe(st.b, since).facts)
+	// A DELETE that had removed its key before the refusal goes on to prune the key's directory.
+	hadDeleted := strings.HasPrefix(k.name, "DELETE") && !hadTarget
+	maps.DeleteFunc(changed, func(f fact, differs bool) bool { return !differs || hadDeleted && f.path == directory })
+	return changed
+}
+
+// A trace would have the slow requests of others sent again.
+func TestOnlyAClientThatMayHaveJustLostItsRightLeavesATrace(t *testing.T) {
+	for name, c := range map[string]struct {
+		uid    uint32
+		rights access.Rights
+		since  time.Duration
+	}{
+		"long ago":           {uid, access.Read, txn.StampLifetime},
+		"with no permission": {uid + 1, access.None, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			plainSetting.run(t, 1, func(st *stage) {
+				dir := st.newClient(builder, st.b).lookup(directory).Handle
+				st.export(true)
+				st.grant(c.rights)
+				time.Sleep(c.since)
+				_, err := st.queued(func() {
+					refused := nfsclient.Client{Transport: route{frontend: st.b}, Cred: nfsclient.Cred{UID: c.uid, GID: 99}}
+					if _, err := refused.Remove(st.Context(), dir, "f"); !errors.Is(err, nfsclient.ErrROFS) {
+						st.Errorf("the REMOVE got: %v", err)
+					}
+					if _, err := (route{frontend: st.b}).http(heldUser, "DELETE", target, nil); s3client.CodeOf(err) != "AccessDenied" {
+						st.Errorf("the DELETE got: %v", err)
+					}
+				}).http(newerUser, "PUT", target, []byte("slow"))
+				st.Must(err)
+			})
+		})
+	}
+}
+
+// prepareRemove returns a REMOVE of the target, whose copies all have one xid.
+func (st *stage) prepareRemove() (viaA, viaB func() error) {
+	held, err := st.newClient(heldUser, st.a).prepare(remove(target))
+	st.Must(err)
+	return func() error { return held(route{frontend: st.a}) }, func() error { return held(route{frontend: st.b}) }
+}
+
+func (st *stage) hasTarget() (found bool) {
+	st.walk(st.b, fs.Root, "", func(path string, _ fs.Attr) { found = found || path == target })
+	return found
+}
+
+// Its client is a stranger by then, and may leave no trace.
+func TestACallThatWasRefusedForAWithdrawnRightChangesNothingLater(t *testing.T) {
+	openbug.Certain(t, "KNOWN9", `the held copy has removed the file`)
+	plainSetting.run(t, 1, func(st *stage) {
+		first, second := st.prepareRemove()
+		sleeper := stack.Interrupt(st.a.Host, st.a.Host.PauseBefore(func(_ int, op *fabric.Op) bool { return isSwap(op) }), first)
+		st.Must(nfs.RemoveExport(st.Context(), st.b.DB, "/"))
+		time.Sleep(2 * time.Second) // for the other front-end to hear of that
+		if refusal := second(); refusal != nil && sleeper.Wake() == nil {
+			st.Errorf("the held copy has removed the file, after the other got: %v", refusal)
+		}
+	})
+}
+
+// Its swap has reached one drive of three. So to wait for the eviction would not make the refusal final.
+func TestACallWhoseFrontendWasEvictedChangesNothingAfterItsRefusal(t *testing.T) {
+	openbug.Certain(t, "KNOWN9", `the file has gone after`)
+	for _, pause := range stack.PausesAt(isSwap) {
+		plainSetting.run(t, 1, func(st *stage) {
+			first, second := st.prepareRemove()
+			sleeper := pause(st.a.Host, first)
+			st.a.Host.Kill()
+			st.a.Session.Abandon(errors.New("killed"))
+			_ = sleeper.Wake()
+			time.Sleep(30 * time.Second)
+			if !st.b.Session.Map().Evicted(st.a.Session.ID()) {
+				st.Fatal("it has not been evicted")
+			}
+			st.Must(nfs.RemoveExport(st.Context(), st.b.DB, "/"))
+			refusal := second()
+			wasKept := st.hasTarget()
+			// The next update or scrub of the page would do this.
+			st.Must(st.b.DB.Settle(st.Context(), []byte{0}, []byte{0xff}, func(_, _ []byte) bool { return true }))
+			if refusal != nil && wasKept && !st.hasTarget() {
+				st.Errorf("the file has gone after the REMOVE got: %v", refusal)
+			}
+		})
+	}
+}
+
+// Only the reply was lost.
+func TestACallThatHasTakenEffectKeepsItsAnswerWhenItsRightGoes(t *testing.T) {
+	openbug.Certain(t, "KNOWN9", `the file is removed, and the repetition got`)
+	plainSetting.run(t, 1, func(st *stage) {
+		first, second := st.prepareRemove()
+		st.Must(first())
+		st.makeReadOnly()
+		if err := second(); err != nil {
+			st.Errorf("the file is removed, and the repetition got: %v", err)
+		}
+	})
+}
