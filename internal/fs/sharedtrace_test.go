@@ -101,3 +101,35 @@ func TestRefusalsForLackOfSpaceStarveNothingThatMakesRoom(t *testing.T) {
 		}
 	})
 }
+
+// One fence takes long, and another front-end then keeps fencing that leaf.
+func TestOneSlowFenceDoesNotDelayEveryLaterRefusal(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("d/")
+		s.scatter()
+		create := s.create("d/new")
+		refuse := func(f *stack.Frontend) time.Duration {
+			began := time.Now()
+			s.expectError(create(f, fs.Caller{Arrived: began}), fs.ErrNoSpace)
+			return time.Since(began)
+		}
+		s.a.PretendMetadataIsFull(true, true)
+		s.b.PretendMetadataIsFull(true, true)
+		var stop atomic.Bool
+		var refused sync.WaitGroup
+		defer refused.Wait()
+		defer stop.Store(true)
+
+		s.a.DB.PretendFenceTook(1300 * time.Millisecond)
+		refused.Go(func() {
+			for !stop.Load() {
+				refuse(s.b)
+			}
+		})
+		for range 3 {
+			if took := refuse(s.a); took > time.Second {
+				s.Errorf("a refusal took %v", took)
+			}
+		}
+	})
+}

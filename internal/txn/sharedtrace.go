@@ -82,12 +82,18 @@ func (db *DB) fenceSparingly(ctx context.Context, key []byte, level Level) error
 		return err
 	}
 	wait := swapsBetweenFences * time.Duration(db.lastFenceTook.Load())
-	time.Sleep(min(max(wait, minBetweenFences), maxBetweenFences))
-	after, err := db.tree.Read(ctx, key)
-	if err != nil {
-		return err
+	due := time.Now().Add(min(max(wait, minBetweenFences), maxBetweenFences))
+	// It looks meanwhile. The last fence may have met a stall, and only a fence of its own would correct that.
+	var isFenced bool
+	for pause := minBetweenFences; !isFenced && time.Now().Before(due); pause *= 2 {
+		time.Sleep(min(pause, time.Until(due)))
+		after, err := db.tree.Read(ctx, key)
+		if err != nil {
+			return err
+		}
+		isFenced = after.Barrier() > max(before.Barrier(), uint64(level))
 	}
-	if after.Barrier() <= max(before.Barrier(), uint64(level)) {
+	if !isFenced {
 		began := time.Now()
 		if _, err := db.tree.RaiseAbove(ctx, key, uint64(level)); err != nil {
 			return err
@@ -96,3 +102,6 @@ func (db *DB) fenceSparingly(ctx context.Context, key []byte, level Level) error
 	}
 	return db.Settle(ctx, key, append(bytes.Clone(key), 0), func(_, _ []byte) bool { return true })
 }
+
+// PretendFenceTook lets tests have a stall meet a fence.
+func (db *DB) PretendFenceTook(d time.Duration) { db.lastFenceTook.Store(int64(d)) }
