@@ -44,7 +44,7 @@ Each of these has a test that is marked as expected to fail.
 
 | The refusal | Why it is not final | Test |
 |---|---|---|
-| The export, its network or the key has been removed, or the key has no right left in the bucket | The client is a stranger, and a revoked key's signature cannot even be checked. Nor is there a trace for a newly squashed root, for S3 requests about a bucket, a part or many keys, or once metadata is too full for traces | `test/stale`: `ACallThatWasRefusedForAWithdrawnRightChangesNothingLater`, `ACallWhoseFrontendWasEvictedChangesNothingAfterItsRefusal` |
+| The export, its network or the key has been removed, or the key has no right left in the bucket | The client is a stranger, and a revoked key's signature cannot even be checked. Nor is there a trace for a newly squashed root, for S3 requests about a bucket, a part or many keys, for the directory that a DELETE under way goes on to remove, or once metadata is too full for traces | `test/stale`: `ACallThatWasRefusedForAWithdrawnRightChangesNothingLater`, `ACallWhoseFrontendWasEvictedChangesNothingAfterItsRefusal` |
 | The first copy had taken effect before the right went | The repetition is refused without a look at the ids of recent calls. To serve it if its id is known would be unsafe: a client can choose a call whose id collides | `test/stale`: `ACallThatHasTakenEffectKeepsItsAnswerWhenItsRightGoes` |
 | Not one cell is left, and the shared record's leaf is full | The stamp has no room. To withhold the answer until it has would hang every writer of a full cluster | `internal/fs`: `ARefusalIsFinalWhenNotOneCellIsLeft` |
 | A front-end of an earlier build gives it, or holds the other copy | That build neither stamps nor looks at the shared record. This ends with the upgrade | `test/faults/upgrade`: `ARefusalByTheLastReleaseIsFinal`, for a right |

@@ -21,4 +21,4 @@ A rename cannot give way as a PUT does: a reader could see its source outlast th
 **Tests.** `internal/fs`: `RenamesOntoOneNameDoNotStarveClientsThatSleep`, `RenamesOntoOneNameThroughManyFrontendsDoNotStarve`, `TheTicketsOfALostFrontendHoldARenameUpOnlyBriefly`.
 
 **Cost.** A rename onto a name that was replaced in the last 2 s takes two more reads. One that has rivals takes two more swaps, and reads up to 1,000 times a second while it is its front-end's first.
-In three runs of `shoal bench replace` on four cores, the name was replaced 150 to 157 times a second, against 169 to 273. The slowest rename took 0.2 s, against 1.6 to 3.1 s. A front-end that is lost with tickets holds that name up for a second. Other changes to the name, and front-ends of earlier builds, take no tickets, and still have the waiting renames refused.
+In three runs of `shoal bench replace` on four cores, the name was replaced 150 to 157 times a second, against 169 to 273. The slowest rename took 0.2 s, against 1.6 to 3.1 s. A front-end that is lost with tickets holds that name up for a second. Other changes to the name, and front-ends of earlier builds, take no tickets, and still have the waiting renames refused: see [WAKE1](wake1-tickets-against-a-rival-with-none.md).

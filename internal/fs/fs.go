@@ -60,6 +60,7 @@ type FS struct {
 	implying    singleflight.Group // directories that keys imply, being made
 	spilling    singleflight.Group // by the key of a chunk's receipts
 	renames     turns
+	races       races
 	appends     turns
 	// These say that metadata has reached lockLimit, metadataLimit and clearingLimit.
 	noLocks, tight, onlyDeletes atomic.Bool

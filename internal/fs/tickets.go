@@ -1,8 +1,11 @@
 package fs
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/txn"
@@ -13,7 +16,7 @@ import (
 // the order of their stamps, none is refused however long it waits.
 //
 // So a rename that has rivals writes a ticket, and waits until there is no earlier one. A ticket is no
-// lock: nothing but the order rests on it, and those of a session that makes no progress are thrown away.
+// lock: nothing but the order rests on it, and those of a session that is too slow are thrown away.
 // It is stored as the id of a request is, beside the directory, so every build can read it and sweeps it away.
 //
 //	key:   | Inodes | directory | 'a' | hash of the name, 16 bits | stamp in nanoseconds, 48 bits |
@@ -29,10 +32,60 @@ const (
 	// It looks again after ticketPoll for each ticket that is ahead, up to maxAhead, and later if the first is slow.
 	ticketPoll = time.Millisecond
 	maxAhead   = 64
-	// The first ticket is given ticketPatience, and time for swapsPerRename, to go.
+	// A session's tickets are given ticketPatience in all to go, and time for swapsPerRename each.
 	ticketPatience = time.Second
 	swapsPerRename = 8
+	// racePeriod divides the cluster's time. See races.
+	racePeriod = Time(8 * time.Second)
 )
+
+// races says, by a hash of each name, until when the session's renames onto it take no tickets.
+//
+// A queue is no use against a rival that takes none, such as a put. Its stamps refuse all who have
+// waited, and in a queue all do. So once renames keep being refused in spite of their tickets, the
+// session's renames race, and the young ones win. They refuse the queues of other sessions in turn.
+// So all races end at one instant, the end of a racePeriod, or the sessions would keep each other racing.
+type races [256]race
+
+type race struct {
+	end     atomic.Int64 // a Time
+	refused atomic.Int64 // the Time at which a rename was lately refused in spite of its ticket
+}
+
+func (q *queuer) race() *race {
+	all := &q.f.races
+	return &all[(q.f.hashName(q.name.name)^uint64(q.name.dir))%uint64(len(all))]
+}
+
+func (q *queuer) isRacing() bool {
+	left := Time(q.race().end.Load()) - q.f.now()
+	return 0 < left && left <= racePeriod // A later end is from before the clock was set back.
+}
+
+// since places the rename among those of its session. In a race, a repetition counts as old as the first copy.
+func (q *queuer) since() time.Time {
+	if !q.isRacing() {
+		return q.stamp.Std()
+	}
+	insistedFor := q.caller.Received.Sub(cmp.Or(q.caller.InsistsSince, q.caller.Received))
+	return q.stamp.Std().Add(-insistedFor)
+}
+
+// noteOutcome starts a race, if that is due. A rename from an earlier period may have lost to its race.
+func (q *queuer) noteOutcome(err error) {
+	now, end := q.f.now(), q.stamp-q.stamp%racePeriod+racePeriod
+	if !q.hasTicket || !errors.Is(err, ErrTooOld) || now >= end {
+		return
+	}
+	r := q.race()
+	switch earlier := Time(r.refused.Load()); {
+	case earlier < now-2*racePeriod || earlier > now:
+		r.refused.Store(int64(now)) // A few are refused whenever a queue first forms.
+	case earlier < q.stamp:
+		r.refused.Store(int64(now))
+		r.end.Store(int64(end))
+	}
+}
 
 // A queuer is a rename's place among those onto its name.
 type queuer struct {
@@ -70,7 +123,7 @@ func (q *queuer) ticketKey() []byte { return q.name.dir.numbered(opRecord, q.tic
 // takeTicket does nothing unless the caller may replace a file under the name.
 // A failure costs only the rename's place.
 func (q *queuer) takeTicket(ctx context.Context) {
-	if q.hasTicket || q.f.mayGrow() != nil {
+	if q.hasTicket || q.isRacing() || q.f.mayGrow() != nil {
 		return
 	}
 	began := time.Now()
@@ -103,7 +156,7 @@ func (q *queuer) leave() {
 // choreBefore returns the wait that is due before the rename replaces a slot, or nil.
 func (q *queuer) choreBefore(ctx context.Context, target *slot) error {
 	isBusy := q.hasTicket || q.f.now()-target.written < busyNameFor
-	if !isBusy || !isQueuedFor(target.link) || target.written == q.lookedAfter {
+	if !isBusy || q.isRacing() || !isQueuedFor(target.link) || target.written == q.lookedAfter {
 		return nil
 	}
 	return chore(func() error {
@@ -140,17 +193,24 @@ func (q *queuer) await(ctx context.Context) error {
 
 	var first string
 	var firstSince time.Time
-	for !q.request.Refused() {
+	overdrawn := map[Ino]time.Duration{} // by session
+	for lastLook := time.Now(); !q.request.Refused() && !q.isRacing(); {
 		ahead, err := q.scan(ctx, q.ticketNumber(q.stamp), maxAhead)
 		if err != nil || len(ahead) == 0 {
 			return err
 		}
+		owner := ahead[0].session
 		if first != string(ahead[0].key) {
 			first = string(ahead[0].key)
 			firstSince = time.Now()
+			overdrawn[owner] -= swapsPerRename * q.swapTook
+		} else {
+			overdrawn[owner] += time.Since(lastLook)
 		}
-		if time.Since(firstSince) > ticketPatience+swapsPerRename*q.swapTook {
-			if err := q.throwAway(ctx, ahead[0].session); err != nil {
+		lastLook = time.Now()
+		if overdrawn[owner] > ticketPatience {
+			delete(overdrawn, owner)
+			if err := q.throwAway(ctx, owner); err != nil {
 				return ignoring(err, ErrNoSpace)
 			}
 		}

@@ -1,0 +1,117 @@
+package fs_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"shoal/internal/fs"
+	"shoal/test/openbug"
+	"shoal/test/stack"
+)
+
+// The drives are so slow that every rename in a queue is overdue, and meets the stamp of a later put.
+func TestPutsOfABusyNameDoNotStopEveryRenameOntoIt(t *testing.T) {
+	if made, _ := renameAmongPuts(t); made < 45 {
+		t.Errorf("only %d renames were made", made)
+	}
+}
+
+// The renames race, and so the same clients can lose again and again.
+func TestPutsOfABusyNameStarveNoRenameOntoIt(t *testing.T) {
+	openbug.OnRequest(t, "WAKE1", `a client was refused for`)
+	if _, longest := renameAmongPuts(t); longest > 30*time.Second {
+		t.Errorf("a client was refused for %v", longest)
+	}
+}
+
+// renameAmongPuts returns how many renames a crowd makes, and the longest time for which one is refused.
+func renameAmongPuts(t *testing.T) (made int64, longest time.Duration) {
+	t.Parallel()
+	stageWithSyncs(t, 20*time.Millisecond, func(s *scene) {
+		const clients, lasts = 64, 64 * time.Second
+		waits := make([]time.Duration, clients)
+		s.build("latest=old")
+		frontends := []*stack.Frontend{s.a, s.b, s.Start(), s.Start()}
+		dir, end := s.ino("."), time.Now().Add(lasts)
+		var done atomic.Int64
+		var renaming sync.WaitGroup
+		for i := range clients {
+			f, name := frontends[i%len(frontends)], fmt.Sprint("rank", i)
+			renaming.Go(func() {
+				var since time.Time
+				for time.Now().Before(end) {
+					if since.IsZero() {
+						s.Must(s.create(name)(f, fs.Caller{}))
+					}
+					c := fs.Caller{Arrived: time.Now(), Received: time.Now(), InsistsSince: since}
+					_, _, err := f.Rename(s.Context(), c, dir, name, dir, "latest")
+					if s.either(err, fs.ErrTooOld) {
+						since = time.Time{}
+						if time.Now().Before(end) {
+							done.Add(1)
+						}
+						continue
+					}
+					if since.IsZero() {
+						since = c.Received
+					}
+					waits[i] = max(waits[i], time.Since(since))
+					time.Sleep(100 * time.Millisecond)
+				}
+			})
+		}
+		for time.Now().Before(end) {
+			s.either(s.put("latest", "put")(s.b, fs.Caller{Arrived: time.Now()}), fs.ErrTooOld)
+			time.Sleep(100 * time.Millisecond)
+		}
+		renaming.Wait()
+		made, longest = done.Load(), slices.Max(waits)
+	})
+	return made, longest
+}
+
+// The front-end makes progress, so none of its tickets is the first for long.
+func TestTheTicketsOfASlowFrontendHoldARenameUpOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	stageWithSyncs(t, 2*time.Millisecond, func(s *scene) {
+		const queued = 30
+		s.build("latest=old mine=new")
+		var renames []request
+		for i := range queued {
+			name := fmt.Sprint("rank", i)
+			s.Must(s.create(name)(s.a, s.caller()))
+			renames = append(renames, s.rename(name, "latest"))
+		}
+		var renaming sync.WaitGroup
+		for _, rename := range renames {
+			c := s.caller()
+			renaming.Go(func() {
+				if err := rename(s.a, c); err != nil && !errors.Is(err, fs.ErrTooOld) {
+					s.Error(err)
+				}
+			})
+		}
+		time.Sleep(50 * time.Millisecond)
+		var stop atomic.Bool
+		renaming.Go(func() {
+			for !stop.Load() {
+				s.a.Host.Pause()
+				time.Sleep(98 * time.Millisecond)
+				s.a.Host.Resume()
+				time.Sleep(2 * time.Millisecond)
+			}
+		})
+		began := time.Now()
+		s.do(s.rename("mine", "latest"))
+		if s.Logf("the rename took %v", time.Since(began)); time.Since(began) > 3*time.Second {
+			s.Fail()
+		}
+		stop.Store(true)
+		renaming.Wait()
+	})
+}
