@@ -31,9 +31,8 @@ Reads pass over that swap, and the next update of the page completes it. `ACallW
 
 **Fix.** The refusal now leaves a trace on the call's own name, inode or chunk (`fs/withdrawn.go`), in a transaction that can write no value. S3 does so for a request about one object.
 A trace has the slow changes of others sent again, so strangers get none. The client must still be able to read there, its export or key must have changed within two minutes, and the permissions must allow the change.
-Also, an export that was removed and added again had no stamp, so it served a held call that had been refused in between. Every export now has one.
 
-**Tests.** `test/stale`: `ARequestThatWasRefusedAsReadOnlyChangesNothingLater` (`-every-withdrawal` takes every such request in every scene, and has not been run to its end), `OnlyAClientThatMayHaveJustLostItsRightLeavesATrace`, `AnExportThatIsAddedAgainDoesNotServeAHeldRequest`.
+**Tests.** `test/stale`: `ARequestThatWasRefusedAsReadOnlyChangesNothingLater` (`-every-withdrawal` takes every such request in every scene, and has not been run to its end), `OnlyAClientThatMayHaveJustLostItsRightLeavesATrace`.
 
 **Cost.** In those two minutes each such refusal takes a swap, and may leave a record for two minutes more. A client that may only read can then have others' slow changes sent again, even if it never could write,
 since the record does not say what the rights were before. Not measured. No format changes.
@@ -45,6 +44,7 @@ Each of these has a test that is marked as expected to fail.
 | The refusal | Why it is not final | Test |
 |---|---|---|
 | The export, its network or the key has been removed, or the key has no right left in the bucket | The client is a stranger, and a revoked key's signature cannot even be checked. Nor is there a trace for a newly squashed root, for S3 requests about a bucket, a part or many keys, for the directory that a DELETE under way goes on to remove, or once metadata is too full for traces | `test/stale`: `ACallThatWasRefusedForAWithdrawnRightChangesNothingLater`, `ACallWhoseFrontendWasEvictedChangesNothingAfterItsRefusal` |
+| The export had been removed, and is added again while a copy is held | A new export has no stamp. To give it one was tried: it refuses honest calls that are dated before it, and lets the clients of a new read-only export leave traces | `test/stale`: `AnExportThatIsAddedAgainDoesNotServeAHeldRequest` |
 | The first copy had taken effect before the right went | The repetition is refused without a look at the ids of recent calls. To serve it if its id is known would be unsafe: a client can choose a call whose id collides | `test/stale`: `ACallThatHasTakenEffectKeepsItsAnswerWhenItsRightGoes` |
 | Not one cell is left, and the shared record's leaf is full | The stamp has no room. To withhold the answer until it has would hang every writer of a full cluster | `internal/fs`: `ARefusalIsFinalWhenNotOneCellIsLeft` |
 | A front-end of an earlier build gives it, or holds the other copy | That build neither stamps nor looks at the shared record. This ends with the upgrade | `test/faults/upgrade`: `ARefusalByTheLastReleaseIsFinal`, for a right |

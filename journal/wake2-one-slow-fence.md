@@ -6,6 +6,6 @@
 
 **Fix.** It looks at the leaf while it waits, at doubling intervals, and stops at the first other fence.
 
-**Test.** `internal/fs`: `OneSlowFenceDoesNotDelayEveryLaterRefusal`.
+**Test.** `internal/fs`: `OneSlowFenceDoesNotDelayEveryLaterRefusal`. A rerun of the tester's case showed no delay, but proves little: room came free during it, and the refusals ended.
 
 **Cost.** Up to ten reads for a refusal's wait, in place of one. If nobody else fences, the first refusals after such a stall still wait up to 10 s.

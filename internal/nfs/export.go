@@ -83,8 +83,12 @@ func putRule(ctx context.Context, db *txn.DB, files *fs.FS, e Export, keep func(
 		if countNetworks(rules) > MaxNetworks {
 			return fmt.Errorf("export %s: it can have at most %d networks; use wider ones", e.Path, MaxNetworks)
 		}
-		// Even a new export needs its stamp. It may have been removed, and have refused calls since.
-		tx.Put(key, encodeRules(root, rules))
+		value := encodeRules(root, rules)
+		if tx.Get(key) == nil { // A new export has refused nobody, and needs no stamp.
+			tx.Rewrite(key, func([]byte) ([]byte, error) { return value, nil })
+		} else {
+			tx.Put(key, value)
+		}
 		return nil
 	})
 }

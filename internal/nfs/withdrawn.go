@@ -1,10 +1,6 @@
 package nfs
 
-import (
-	"cmp"
-
-	"shoal/internal/fs"
-)
+import "shoal/internal/fs"
 
 // refuseAsReadOnly answers a call that would change a read-only export. If that has only just become
 // so, it first stops any copy of the call that another front-end has let in: see fs.MayHaveLostRights.
@@ -13,13 +9,17 @@ func (r *request) refuseAsReadOnly(p *procedure, ino fs.Ino) error {
 	if isLock := p.name == ""; isLock || !r.fs.MayHaveLostRights(r.caller) {
 		return errReadOnly
 	}
-	if err := r.checkHandleInExport(ino); err != nil {
+	err := r.stopOtherCopies(ino)
+	if _, isSure := statusOf(err); err != nil && !isSure {
 		return err
 	}
-	return cmp.Or(r.stopOtherCopies(ino), errReadOnly)
+	return errReadOnly // Any other refusal would have met the other copy too.
 }
 
 func (r *request) stopOtherCopies(ino fs.Ino) error {
+	if err := r.checkHandleInExport(ino); err != nil {
+		return err
+	}
 	switch r.Procedure {
 	case procSetAttr:
 		change := decodeChange(&r.Args)
