@@ -5,7 +5,7 @@ All three drives were lost within seconds, and up to a quarter of the GETs faile
 
 **Cause.** That fix had only 15 spares, and the front-ends' mending used them up at once.
 
-**Fix.** 448 more spares lie beyond the end of `shoal.fast`, which grows only as they are used. The rest of each superblock's block lists them (`enclosure/spare.go`).
+**Fix.** 448 more spares lie beyond the end of `shoal.fast`, which grew only as they were used ([until FLINT1](flint1-spares-on-a-full-host.md)). The rest of each superblock's block lists them (`enclosure/spare.go`).
 
 A drive with more than 463 such blocks, nearly 2 MiB, still counts as a failed drive. Keeping it open for reads alone was rejected on paper: a page cannot be read until its bad copy has been mended, and one member may not refuse an update that another has taken.
 

@@ -119,6 +119,7 @@ func (f *fastArea) reserve(patches []fabric.Patch, useBallast bool) error {
 func (f *fastArea) setRoomAside() {
 	_ = f.allocate(0, min(fabric.Preallocated, f.size)) // the next checkpoint tries again
 	f.ballast.refill()
+	f.reserveSpares()
 }
 
 // apply writes patches in order. Only one caller may be at it.

@@ -438,6 +438,26 @@ func TestManyMoreBlocksThanThereAreNearSparesCanStayBad(t *testing.T) {
 	}
 }
 
+// Another program takes whatever space comes free, so the ballast is of no use.
+func TestBlocksMoveToSparesOnAHostThatIsKeptFull(t *testing.T) {
+	disk := newFakeDisk(1)
+	r := withContents(t, calm, disk)
+	const worn = 2 * nearSpares
+	for block := range int64(worn) {
+		disk.wearOutForGood(fastName, dataStart+block*blockSize)
+	}
+	r.expectBytes(fabric.Fast, 0, []byte(strings.Repeat(badBlock, worn)))
+	disk.setIntercept(func(string, string) error {
+		disk.locked(func() { disk.freePages = 0 })
+		return nil
+	})
+	written := fill('w', worn*blockSize)
+	r.expect(nil, write(fabric.Fast, at(0, written)))
+	r.expect(nil, write(fabric.Fast, at(int64(len(written)), "next"))) // which waits for the moves
+	r.stop()
+	onFakes(t, calm, disk).expectBytes(fabric.Fast, 0, []byte(written))
+}
+
 // wearOutFarSpares leaves a drive only the spares that lie before its data.
 func wearOutFarSpares(disk *fakeDisk) {
 	for i := range int64(farSpares) {

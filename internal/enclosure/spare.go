@@ -14,7 +14,7 @@ import (
 //  1. It remembers the blocks of Fast that it has found bad.
 //  2. Before it applies a write to one, it writes that block and reads it back from the disk.
 //  3. If that fails, the block moves to a spare. The near spares lie between Fast's label and its
-//     data. The far ones lie beyond its data, and lengthen the file as they come into use.
+//     data. The far ones lie beyond its data. Space is set aside for all of them beforehand.
 //  4. A checkpoint follows at once, and records the move in the superblock.
 //
 // A drive that has no spare left is lost, so that the cluster rebuilds it elsewhere. It stays
@@ -174,6 +174,17 @@ func (f *fastArea) checkFarSpares() error {
 		return fmt.Errorf("%w: %s is too short", errUnusable, f.name)
 	}
 	return err
+}
+
+// reserveSpares takes the spares' space from the host, as far as it has any. A block moves after
+// its write has been acked, so a move that found the host full would lose the drive.
+func (f *fastArea) reserveSpares() {
+	if f.checkFarSpares() != nil {
+		return // Lengthening the file would put zeros in the place of what has been cut off.
+	}
+	// The next patrol tries again.
+	_ = f.file.Allocate(blockSize, nearSpares*blockSize)
+	_ = f.file.Allocate(f.spared.firstFar*blockSize, farSpares*blockSize)
 }
 
 // hasUnrecordedSpare reports whether a block has moved since the last checkpoint.

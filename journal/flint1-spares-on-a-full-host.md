@@ -1,0 +1,18 @@
+# FLINT1: a move to a spare lost the whole drive on a full host
+
+**How it showed.** The tester of the fix for [PROBE2](probe2-too-few-spares.md) gave three drives 40 sectors of `shoal.fast` each that no write cured, while another program took whatever space came free.
+No page had two bad copies. The drives were lost over and over, and up to a tenth of the GETs got 500. 4766841 served them all.
+In one run, 5 of 200 still failed ten seconds after room was made. That was not seen again, and has not been explained.
+
+**Cause.** The spares were holes in the file. A block moves after its write has been acked, so the move could not be refused. It spent 64 KiB of ballast for 4 KiB, the other program took the rest,
+and once the ballast was gone the next move lost the drive.
+
+**Fix.** A drive takes the space for all its spares when it opens, and at every patrol, after its ballast (`reserveSpares`). It does not lengthen a file that has been cut short of a spare in use.
+
+Leaving the block bad when there is no space was rejected on paper: the page cache would hide the lost write, as in [DRIVE2](drive2-sectors-that-stay-bad.md).
+
+**Test.** `internal/enclosure`: `TestBlocksMoveToSparesOnAHostThatIsKeptFull`.
+
+**Cost.** 1.8 MiB of the host for each drive, and three more system calls for each patrol. `shoal.fast` is longer, which earlier builds accept.
+Like the ballast, the space can be set aside only if the host has had that much free at some time since this build first opened the drive.
+On a full host, status counts that space as free for metadata, so its figure can be 1.8 MiB too high for each drive.
