@@ -12,6 +12,7 @@
 #   projects   usage, quota, rm -r and the trash, while front-ends fail
 #   locks      locks between mounts, while front-ends and mounts fail
 #   storms     all faults at random, with mounts and large files, in a project
+#   durable    mounts with no options, whose every write is durable, through storms and lost front-ends
 #   outages    the same, with an enclosure among the faults
 #   wide       each fault among 16 front-ends, while crowds fill directories
 #   drives     two drives emptied or rolled back, and then two more, with large files
@@ -44,7 +45,7 @@ set -uo pipefail
 cd "$(dirname "$0")/.."
 seed=$1
 parts=("${@:2}")
-((${#parts[@]})) || parts=(control unstable restarts projects locks storms outages wide drives rot crashes operator hardware stale late repair dead slow resent rejoin ends manifests packing networks lasting ordinary timed space cycle)
+((${#parts[@]})) || parts=(control unstable restarts projects locks storms durable outages wide drives rot crashes operator hardware stale late repair dead slow resent rejoin ends manifests packing networks lasting ordinary timed space cycle)
 
 # A test that cannot mount is skipped, which must not pass for an audit.
 ((EUID == 0)) && [[ -c /dev/fuse ]] || { echo "audit.sh needs root and /dev/fuse" >&2; exit 2; }
@@ -70,6 +71,7 @@ part_restarts() { faults audit -audit -run OldCopies; }
 part_projects() { faults audit -audit -run Project; }
 part_locks() { faults audit -audit -run Lock; }
 part_storms() { faults storm -run Storms/^two -faults.mounts 2 -faults.large -faults.project; }
+part_durable() { faults storm -run Storms/^two -faults.mounts 2 -faults.large -faults.durable; faults mounts -faults.durable; }
 part_outages() { faults storm -run Storms -skip Storms/^two -faults.mounts 2 -faults.large -faults.project; }
 part_wide() { faults storm -run Crowds -wide; }
 part_drives() { faults drives -run 'WhileRunning/(emptied|rolled)|WholeBudget' -faults.large; }

@@ -35,7 +35,7 @@ func (r *Rig) Mount(n int) {
 
 // PrivateMount mounts the export through a front-end. The workloads do not use it.
 func (r *Rig) PrivateMount(frontend int) mounttest.Mount {
-	return mounttest.Start(r.t, binary, "nfs://"+r.File.Frontends[frontend].NFS+r.File.Export)
+	return mounttest.Start(r.t, binary, "nfs://"+r.File.Frontends[frontend].NFS+r.File.Export, fmt.Sprint("--write-behind=", !*durable))
 }
 
 // picksMount draws no random number in a test that has no mounts.

@@ -31,6 +31,7 @@ var (
 	thinkTime = flag.Duration("faults.think", defaultThinkTime, "a client's mean pause between operations")
 	all       = flag.Bool("faults.all", false, "run every variant, even on a machine with few cores")
 	mounts    = flag.Int("faults.mounts", 0, "give every cluster this many native mounts, which then carry half of its load")
+	durable   = flag.Bool("faults.durable", false, "make native mounts without write-behind, as they are by default")
 	large     = flag.Bool("faults.large", false, "add large files with unstable writes to the usual load")
 	project   = flag.Bool("faults.project", false, "make the bucket a project, with a quota and a trash that soon expires")
 	logs      = flag.String("faults.logs", "", "a `directory` that keeps the nodes' logs of failed tests")
