@@ -11,5 +11,5 @@ The count alone would not do: a record's hint can be older than the inode's, and
 
 **Test.** `internal/fs`: `MetaThatGoesBackAndForthIsReadWhole`.
 
-**Cost.** Two more round trips for a GET, HEAD or copy of an object with that much metadata, and an edit writes all its records. Not measured.
+**Cost.** Two more round trips for a GET, HEAD or copy of an object with that much metadata, and an edit writes all its records. In short runs on a busy machine, under steady overwrites or edits of tags, such GETs fell to as little as a quarter of their rate, and the slowest edit took 3 s where it had taken 0.8 s.
 There is no new format. During an upgrade, edits through a front-end of an earlier build raise no count.
