@@ -107,9 +107,35 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [AGAIN1](again1-restore-of-two-trees-put-back.md) | Of two removed trees that were put back in part, a restore of the directory above left out the earlier |
 | [AGAIN2](again2-unstable-write-left-the-mtime.md) | An unstable write that was sent again could leave the mtime as it had been set before |
 | [AGAIN3](again3-removed-tree-comes-back.md) | A removed tree came back if the other names of its files were deleted just afterwards |
+| [APP1](app1-kernel-ignores-a-stat.md) | `cp` made a short copy after `open` and `stat`, while another process wrote the file |
+| [APP2](app2-writers-are-asked-at-each-sending.md) | A program that was exiting when its job was killed overwrote the job's rerun |
+| [APP3](app3-mapped-pages-of-a-killed-program.md) | The mapped pages of a killed program overwrote the job's rerun |
+| [APP4](app4-torn-sample-in-the-example.md) | The PyTorch example kept a torn sample |
+| [APP5](app5-cached-name-in-a-private-directory.md) | With `cache`, a user read a file in another's private directory |
+| [APP6](app6-create-bucket-races-a-delete.md) | An owner's CreateBucket that raced a DeleteBucket was told that the name was another user's |
+| [APP7](app7-syncfs.md) | `syncfs` returns while the mount still holds the bytes |
+| [APP8](app8-private-in-a-public-bucket.md) | In a public bucket, an object that was put as `private` was public |
+| [APP9](app9-sigv2-lists-everything.md) | A URL of SigV2 listed the whole bucket, and for any time |
+| [APP10](app10-directory-leaves-its-export.md) | The handle of a directory outlived its move out of an export |
+| [APP11](app11-conditions-guess-an-md5.md) | A condition tested guesses at the MD5 of a file that its caller could not read |
+| [APP12](app12-lock-destroys-a-mapped-byte.md) | A lock destroyed a byte that a mapping had just stored |
+| [APP13](app13-page-read-beyond-the-kernels-size.md) | A mapping's write-back put zeros over what another machine had appended |
+| [APP14](app14-fatal-signal-after-a-handled-one.md) | After a handled signal, SIGTERM no longer ended a wait |
+| [APP15](app15-store-beyond-the-kernels-size.md) | A synced store was dropped, and rights were judged by an old mode |
+| [APP16](app16-kill-drops-anothers-pages.md) | A kill during an outage dropped a living process's mapped pages |
+| [APP17](app17-cached-directory-made-again.md) | With `dir-cache`, a directory that was made again could not be listed |
+| [APP18](app18-killed-with-many-files.md) | A killed program with many open files overwrote the job's rerun |
+| [APP19](app19-exit-status-without-the-bytes.md) | A program exited with 0, and its bytes were dropped because another was killed |
+| [APP20](app20-detached-job-under-an-flock.md) | A job that was detached under a living holder's `flock` was not fenced |
+| [APP21](app21-check-spoils-a-stat.md) | The mount's own check of open files made `lseek` to the end return an old size |
 | [AUDIT8](audit8-renames-onto-one-name.md) | Renames onto one name starved |
 | [AUDIT10](audit10-link-during-adoption.md) | While `project add` ran, a hard link within the tree failed with EXDEV |
 | [AUDIT11](audit11-extend-after-a-move.md) | A file that was moved into a full project could be extended past its quota |
+| [BEAT1](beat1-overlapping-puts-and-the-trash.md) | PUTs that overlapped on one key were acked, and missing from the trash |
+| [BEAT2](beat2-listing-follows-a-moved-directory.md) | A listing showed keys that never existed |
+| [BEAT3](beat3-tags-that-come-back.md) | Tags that went back and forth were read as a mixture, or as damaged |
+| [BEAT4](beat4-write-into-the-trash.md) | In a project with a trash, a write and a PUT with `If-Match` of the older bytes were both acked |
+| [BEAT5](beat5-giving-way-under-the-sticky-bit.md) | In a sticky directory, a PUT over another user's key was acked while its owner kept replacing it |
 | [CI1](ci1-seeds-did-not-repeat.md) | A seed of the simulation did not always repeat, so CI failed on unchanged code |
 | [CLIENT1](client1-one-ctime-for-two-writes.md) | Linux clients that wrote one file at once kept each other's old bytes |
 | [CLIENT2](client2-old-metadata-on-new-bytes.md) | A file that was rewritten over NFS kept the old object's mtime and MD5, so backups skipped it |
@@ -123,23 +149,44 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [CORE6](core6-clocks-set-back-during-a-pause.md) | A front-end that slept through a backward step of the clocks overwrote newer data |
 | [CORE7](core7-clocks-put-back.md) | When the enclosures' clocks were put back, every front-end stopped for as long as the step |
 | [CORE8](core8-empty-tree-after-recovery.md) | After `shoal recover`, a front-end planted an empty tree over the real one |
-| [CORE10](core10-lost-page-stops-a-rebuild.md) | One lost page keeps its group's rebuild from ending |
+| [CORE9](core9-thinned-files-free-no-room.md) | With metadata full, deleting files here and there freed no room |
+| [CORE10](core10-lost-page-stops-a-rebuild.md) | One lost page kept its group's rebuild from ending |
+| [CORE11](core11-session-numbers-run-out.md) | Session numbers run out |
+| [CREW1](crew1-two-restores-at-once.md) | Two restores at once each said that the other's files had stayed in the trash |
+| [CREW2](crew2-recovery-cut-short.md) | A recovery that was cut short rolled a serving cluster back later |
+| [CREW3](crew3-drain-of-a-silent-enclosure.md) | A drain that lacked room was accepted while its enclosure restarted |
+| [CREW4](crew4-recovery-forgets-features.md) | A recovery from an old map forgets the features |
+| [CREW5](crew5-evicted-session-claims-a-drive.md) | A front-end that wakes claims a drive that has been wiped |
+| [CREW6](crew6-grants-dropped-in-silence.md) | Two commands dropped a key's grants in silence |
+| [CREW7](crew7-one-key-stops-expiry.md) | One object that could not be expired kept all later ones from expiring |
 | [DATA1](data1-negative-shortfall.md) | After an enclosure had been slow, a front-end never stored a large write again |
 | [DATA2](data2-full-xfs.md) | On a full XFS, a drive refused to rewrite pages that already had their space |
 | [DATA4, REPAIR5](data4-disks-that-pause.md) | When disks paused, sound data was called lost |
 | [DATA6](data6-rebuild-on-a-full-host.md) | One drive on a full host kept stripes from ever being rebuilt |
+| [DOCK1, DOCK2](dock1-living-directory-split-in-two.md) | A directory that had been moved aside was split in two |
+| [DOCK3](dock3-page-refused-for-its-own-version.md) | A mapped page was dropped for its own earlier version |
+| [DOCK4](dock4-zeros-from-a-growing-file.md) | A program with a writable mapping read zeros from a growing file |
+| [DOCK5](dock5-failed-write-undoes-a-truncation.md) | A failed write through `io_uring` undoes another machine's truncation |
+| [DOCK6](dock6-directory-of-open-files.md) | A tree that is restored while a file is open lacks the directories that held only open files |
 | [DOOR1](door1-backup-that-never-began.md) | The tar recipe succeeded although it had made no archive |
-| [DOOR2](door2-balancer-cuts-slow-downloads.md) | The shipped HAProxy cuts slow downloads |
-| [DOOR3](door3-unlocks-fill-the-metadata.md) | A reader that holds no lock can still stop all locking |
+| [DOOR2](door2-balancer-cuts-slow-downloads.md) | The shipped HAProxy cut slow downloads |
+| [DOOR3](door3-unlocks-fill-the-metadata.md) | A reader that holds no lock could stop all locking |
 | [DRIVE1](drive1-bad-sector-in-the-log.md) | An unreadable sector in the log made the opening destroy a sound shoal.fast |
 | [DRIVE2](drive2-sectors-that-stay-bad.md) | Sectors that stayed unreadable after a rewrite were counted as mended |
 | [DRIVE3](drive3-replacement-too-small.md) | A replacement that was too small left status saying "wait a moment" for ever |
 | [EDGE1](edge1-balancer-keeps-lost-clients.md) | Behind the shipped HAProxy, a request that its client gave up destroyed newer objects |
+| [EDGE2](edge2-two-holders.md) | A floating address was taken from a holder that served again |
+| [EDGE3](edge3-deaf-holder.md) | A front-end that was cut off from its clients kept its floating addresses |
+| [EDGE4](edge4-mount-from-a-floating-address.md) | A native mount on a front-end's machine hung when a floating address moved |
+| [EDGE5](edge5-portmapper-answers-from-elsewhere.md) | Through a floating address, a client with a firewall kept its locks after a reboot |
+| [EDGE6](edge6-mount-through-a-balancer.md) | A native mount whose export admitted only a balancer was refused |
 | [EDGE7](edge7-balancer-cuts-a-drain.md) | The shipped HAProxy cut the transfers that a stopping front-end would have finished |
+| [EDGE8](edge8-one-name-behind-a-balancer.md) | Behind a balancer, machines with one host name held the same exclusive lock |
 | [EDGE9](edge9-javascript-presigned-put.md) | PUTs to URLs that the JavaScript SDK presigns by default were refused |
 | [EDGE10](edge10-mount-a-stacks.md) | Each `mount -a` stacked another native mount on the directory |
 | [FENCE2](fence2-packets-lost-during-a-stop.md) | A paused machine whose clock went on still overwrote newer data |
 | [FINAL1](final1-exiting-child-of-a-killed-job.md) | An exiting child of a killed job overwrote a newer file |
+| [FLINT1](flint1-spares-on-a-full-host.md) | A move to a spare lost the whole drive on a full host |
 | [FS1, AUDIT5](fs1-save-into-removed-tree.md) | What was saved into a tree after `rm -r` was acked, and then deleted |
 | [FS2](fs2-listing-shows-half-a-file.md) | An S3 listing showed a key with a size that it never had |
 | [FS3, SEC5](fs3-pruning-undoes-chmod.md) | A private directory turned public again with its last key |
@@ -157,22 +204,39 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [FS16](fs16-write-under-new-privileges.md) | A woken write changed a file after `chown` and `chmod u+s`, and left no sign |
 | [FS17](fs17-paused-removal.md) | A paused removal deleted a file that had been put back and written since |
 | [FS18](fs18-leftovers-outside-the-quota.md) | Leftovers in `/lost+found` could be written with no quota |
-| [FULL1](full1-witnesses-on-full-hosts.md) | Witnesses move to drives that have no room for the map |
+| [FULL1](full1-witnesses-on-full-hosts.md) | Witnesses moved to drives that had no room for the map |
 | [FULL2](full2-write-in-a-full-cluster.md) | In a nearly full cluster, a WRITE that was sent again and again got no answer |
 | [FUSE1](fuse1-save-into-hidden-directory.md) | After `rm -r out; mkdir out`, another machine's files went into the old directory |
 | [FUSE2](fuse2-padding-over-an-append.md) | A dirty mapping wrote zeros over what another machine had appended |
 | [FUSE3](fuse3-killed-child-disowns-parents-bytes.md) | A child that was killed in an outage made its living parent lose its bytes |
-| [FUSE4](fuse4-slow-link-starves-chmod.md) | Behind a slow link, a `chmod` of a file that another machine keeps writing does not end |
+| [FUSE4](fuse4-slow-link-starves-chmod.md) | Behind a slow link, a `chmod` of a file that another machine keeps writing did not end |
 | [FUSE5](fuse5-size-after-a-truncation.md) | After another machine truncated a file, `sendfile` stayed short, and an append's position was too high |
 | [FUSE6](fuse6-flags-of-pwritev2.md) | `pwritev2` with `RWF_NOAPPEND` appended, and with `RWF_APPEND` overwrote |
 | [FUSE7](fuse7-pages-of-a-removed-file.md) | The mount emptied the mapping of a file that had been removed elsewhere |
 | [GROUP1](group1-second-replace-drained-the-new-drives.md) | `shoal replace enc1`, interrupted and run again, drained the new drives too |
 | [GROUP2](group2-claims-without-room.md) | With no room for a third copy, reads of keys that had a PUT in flight hung |
 | [GROUP3](group3-merges-without-room.md) | With the hosts full and one drive lost, a few acked keys still could not be read |
+| [GUEST1](guest1-failed-asynchronous-write.md) | An asynchronous write that failed cut off what other machines had saved |
+| [GUEST2](guest2-asynchronous-read-at-the-end.md) | An asynchronous read with `O_DIRECT` ended where the file no longer did |
+| [GUEST3](guest3-reload-of-the-balancer.md) | After a reload of the shipped HAProxy, NFS clients hung for as long as their front-end was frozen |
+| [GUEST4](guest4-ranges-of-an-earlier-boot.md) | Ranges that were locked before a reboot were never released |
+| [GUEST5](guest5-firewall-drops-the-prompt.md) | A client with a firewall was not told that its front-end's address had moved |
+| [GUEST6](guest6-read-into-a-mapping.md) | Bytes that were read straight into a mapping were lost |
+| [GUEST7](guest7-write-protected-file.md) | From Linux 6.12, `echo new >file` destroyed its owner's write-protected file |
+| [GUEST8](guest8-second-try-behind-a-balancer.md) | Behind the shipped HAProxy, Linux 6.12 with `nconnect` could not open existing files with `O_CREAT` |
+| [GUEST9](guest9-second-try-used-up.md) | Linux 6.12 could not append to a file in a directory that another machine had replaced |
+| [GUEST10](guest10-three-differences.md) | Three differences between a native mount and a local file system |
 | [HEART1](heart1-retransmission-after-a-cut.md) | A request that the network held for over 5 s overwrote newer data |
 | [HEART2](heart2-full-accept-queue.md) | Requests behind a frozen front-end's full accept queue counted as new |
+| [KEEL1](keel1-page-written-off-too-soon.md) | The rebuild wrote off a page whose sound copy was only away |
+| [KEEL2](keel2-right-seeds-refused.md) | The right seeds kept every front-end out, with one server down |
+| [KEEL3](keel3-recovery-stops-half-way.md) | `shoal recover` stopped half-way, and said that the map had changed |
+| [KEEL4](keel4-lost-page-reported-for-ever.md) | A page that was written off had its drives verified again and again |
+| [KEEL5](keel5-lost-ledger.md) | A lost ledger was never made anew |
+| [KEEL6](keel6-format-dies-after-its-swap.md) | A format that died just after it took effect could be neither used nor run again |
+| [KEEL7](keel7-rename-of-a-moved-directory.md) | A mount cannot rename a directory that another machine has moved |
 | [KNOWN1, AUDIT1](known1-grace-of-a-held-request.md) | A woken front-end overwrote whatever was sent within 350 ms after the request that it held |
-| [KNOWN2, AUDIT2](known2-cut-off-from-clients.md) | A front-end that was cut off from its clients for some seconds carried out their abandoned requests |
+| [KNOWN2, AUDIT2](known2-cut-off-from-clients.md) | A front-end that was cut off from its clients carried out their abandoned requests |
 | [KNOWN3, CORE2](known3-paused-machine.md) | A front-end whose virtual machine was paused overwrote newer data |
 | [KNOWN4, AUDIT6](known4-change-below-a-renamed-directory.md) | A held PUT or DELETE changed a directory after that was renamed, and read, under its new name |
 | [KNOWN5](known5-rename-of-a-dead-front-end.md) | The rename of a front-end that was killed carried away a PUT that was acked after its death |
@@ -181,11 +245,16 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [KNOWN8, AUDIT3](known8-resent-write.md) | A WRITE that was sent again took effect twice |
 | [KNOWN9, AUDIT7](known9-refused-call-takes-effect.md) | A call that was refused took effect afterwards |
 | [KNOWN10](known10-held-delete-prunes-a-touched-directory.md) | A held DELETE removed a directory that had been touched since the DELETE was acked |
+| [KNOWN11](known11-full-cluster-never-rebuilt.md) | A full cluster did not finish rebuilding, even onto new drives |
 | [KNOWN12](known12-put-if-absent-replaces-a-link.md) | `If-None-Match: *` destroyed a symbolic link |
 | [KNOWN13, MOUNT12](known13-the-cut-did-nothing.md) | The fault tests cut no front-end off |
 | [LAST1, LAST2](last1-store-into-former-padding.md) | A store into what had been a page's padding was skipped, or took seconds |
 | [LATE1](late1-late-append-under-privileges.md) | A late or resent WRITE added a user's bytes to a file that root had since made setuid |
 | [LATE2](late2-distant-client-in-doubt.md) | Over a link with a round trip of half a second, a move into `.trash` was never answered |
+| [MOOR1](moor1-bytes-of-a-program-that-ends.md) | A program that ended without `close` lost its last bytes, with no fault |
+| [MOOR2](moor2-zeros-after-a-lookup.md) | Zeros that a mapping stored were dropped after a lookup |
+| [MOOR3](moor3-writers-without-memory.md) | Writes through a loop device were taken for those of a program that had ended |
+| [MOOR4](moor4-appends-through-old-front-ends.md) | An append fails with EIO when a front-end of an earlier build is lost |
 | [MOUNT1](mount1-stale-append.md) | An append overwrote what another machine had appended and had acked |
 | [MOUNT2](mount2-dead-programs-writes.md) | The writes of a program that had died landed later, over a newer file |
 | [MOUNT3](mount3-nlm-owners-by-address.md) | Two processes of one Linux client held the same exclusive lock |
@@ -205,12 +274,21 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [OPS1](ops1-unstable-writes-flag.md) | With `--unstable-writes`, Linux's `close` returned 0 for bytes that the cluster did not have |
 | [OPS4](ops4-seeds-that-are-down.md) | With the documented seeds, losing one server of each enclosure kept front-ends out |
 | [OPS5](ops5-drain-ends-early.md) | `drain` said that hardware could go while metadata had only two copies |
+| [OPS6](ops6-server-loses-large-packets.md) | One server that lost large packets all but stopped the cluster |
 | [OPS8](ops8-drive-erased.md) | An enclosure erased a drive when one of its files was missing |
 | [OPS9](ops9-healthy-with-less-redundancy.md) | Status was healthy while only one more drive could go |
 | [OPS10](ops10-sigterm-in-an-outage.md) | A front-end did not stop on SIGTERM while the enclosures were away |
 | [OPS11](ops11-placeholder-taken-for-a-drive.md) | A retired drive's placeholder was taken for a new drive |
 | [OPS12](ops12-interrupted-replace.md) | An interrupted `shoal replace` could not be run again |
 | [OPS13](ops13-dead-enclosure-still-answers.md) | After a power cut, `declare-lost` said that a dead enclosure still answered |
+| [PACK1](pack1-merge-never-ends.md) | A merge that the packer had begun could never end |
+| [PROBE1](probe1-write-back-that-had-only-begun.md) | One unreadable sector and a power cut dropped all the log before it |
+| [PROBE2](probe2-too-few-spares.md) | The sixteenth bad sector lost a whole drive |
+| [PULSE1](pulse1-trash-on-slow-drives.md) | With slow metadata, a move into `.trash` was refused for ever |
+| [PULSE2](pulse2-times-move-after-a-front-end-stops.md) | After a front-end stopped, a file that nobody wrote changed its mtime and its ETag |
+| [PULSE3](pulse3-slow-servers-hide-the-time.md) | One slow server in each enclosure kept front-ends out of service |
+| [PULSE4](pulse4-slow-put.md) | A PUT that had been given up landed on one that was sent 145 ms after it |
+| [PULSE5](pulse5-renames-onto-a-busy-name.md) | A rename onto a busy name could be refused for over 10 s |
 | [RACE1](race1-write-damaged-on-its-way.md) | A large write that was damaged on its way to a drive was acked |
 | [RACE2](race2-panics-went-unseen.md) | The fault tests passed while front-ends panicked |
 | [RACE3](race3-early-free-went-unseen.md) | No test noticed if a segment was let go before a file pointed into it |
@@ -219,7 +297,27 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [REPAIR3](repair3-ack-after-a-mend.md) | A mender called a strip whole that lacked a write which was acked just afterwards |
 | [REPAIR4](repair4-bad-sectors.md) | One dead drive and two bad sectors, in different pages or stripes, lost data |
 | [REPAIR6](repair6-reopened-drives.md) | A drive that was reopened after a hang had its sound metadata thrown away |
-| [REPAIR7](repair7-zeroed-page-with-copies-away.md) | A zeroed page passes for a blank one while its other copies are away |
+| [REPAIR7](repair7-zeroed-page-with-copies-away.md) | A zeroed page passed for a blank one while its other copies were away |
+| [RIM1](rim1-lost-record-undone.md) | A replay that gave up a record tore pages that were whole |
+| [RIM2](rim2-addresses-moved-to-the-cut-off.md) | On a routed network, all floating addresses moved to a front-end that was cut off |
+| [RIM3](rim3-mount-through-a-tunnel.md) | A native mount could not be made through a tunnel |
+| [RUN1](run1-paused-format.md) | A paused or second `format` destroyed the map |
+| [RUN2](run2-wear-forgotten-at-a-restart.md) | After a restart, data was moved back onto sectors that keep nothing |
+| [RUN3](run3-runbook-wipes-the-last-copies.md) | The runbook said to wipe the only copies of acked data |
+| [RUN4](run4-paused-recovery.md) | A paused `recover` rolled back the map of a serving cluster |
+| [RUN5](run5-restore-in-two-steps.md) | After a restore of one file of a removed tree, that of the tree brought back what had been deleted earlier |
+| [RUN6](run6-hidden-tree-loses-its-path.md) | `rm -rf` on a native mount lost the whole tree's path in the trash, if one of its files was open |
+| [RUN7](run7-restore-killed-at-its-end.md) | A restore that was killed in its last step was undone by running it again |
+| [RUN8](run8-overlapping-drains.md) | Drains that overlapped each passed the check for room, and together filled the cluster |
+| [RUN9](run9-tar-recipe-replaces-the-backup.md) | The tar recipe could replace the only backup by an empty or a torn one |
+| [RUN10](run10-drain-overtaken-by-a-growth.md) | A drain removed an enclosure that still held data, if hardware was added during its scan |
+| [RUN11](run11-clocks-that-differ.md) | Two front-ends' clocks differed by over 100 ms, and a held PUT overwrote one that was sent 135 ms later |
+| [RUN12](run12-whole-trash-in-memory.md) | Listing or restoring one file held its project's whole trash in memory |
+| [RUN13](run13-damaged-file-in-the-trash.md) | A damaged file in the trash kept status at DAMAGED, and fsck gave it no path |
+| [RUN14](run14-projects-nest.md) | Projects could come to be nested, and the outer one's trash did not hold in the inner |
+| [RUN15](run15-grow-onto-a-broken-drive.md) | `shoal grow` said that the new drives were in use, and had added none |
+| [RUN16](run16-overtaken-growth-says-empty-the-drives.md) | A `grow` that was paused told the operator to empty drives that were in service |
+| [RUN17](run17-rights-that-stay.md) | `key grant` and `export` succeeded, and left rights that they seemed to take away |
 | [SEC1](sec1-unbounded-admin-ports.md) | Anybody could run an enclosure or a server out of memory through its metrics port |
 | [SEC2, FS9](sec2-deep-paths-exhaust-memory.md) | One user's deep directory exhausted the memory of front-ends |
 | [SEC3](sec3-strangers-as-nobody.md) | Requests with no signature read the private files of every client's root |
@@ -232,13 +330,24 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SEC14](sec14-put-changes-the-group.md) | A PUT over a file of another group opened it to the key's own group |
 | [SEC15](sec15-long-links.md) | A HEAD through 40 long links held megabytes, and paid for 32 KiB |
 | [SEC16](sec16-taking-a-servers-port.md) | A local user who took a server's port got the raw drives |
+| [SEC17](sec17-flood-of-connections.md) | One host's flood of connections could keep others from a server |
 | [SIZE1](size1-cleaning-in-circles.md) | On large drives, cleaning copied the same data round and round |
 | [SIZE2, DATA5](size2-repairs-start-again.md) | A repair that took over two minutes started again, and might never end |
 | [SIZE3](size3-wipe-stops-a-drive.md) | Wiping a slab that had been used stopped its drive, and one lost drive then took the others with it |
 | [SIZE4, OPS7](size4-smaller-replacement-drive.md) | A replacement that was smaller than the failed drive was never rebuilt |
+| [SIZE5](size5-fsck-needs-memory-for-each-file.md) | `shoal fsck` could not be run on billions of files |
 | [SIZE6](size6-sweep-starts-at-the-first-page.md) | Every session began the sweep at the first page, so the last might never be swept |
+| [SIZE7](size7-long-copy.md) | An S3 copy that took over 115 s was carried out in full, and then always refused |
 | [SIZE8](size8-map-too-large-for-a-power-cut.md) | `format` and `grow` accepted a cluster whose map could not record a power cut |
 | [SIZE9](size9-metadata-full-too-early.md) | Metadata was declared full when 60 to 70% of it was in use |
+| [SPADE1, SPADE3, SPADE5](spade1-hidden-directory-takes-a-newer-path.md) | A directory that a mount had hidden took the place of a newer one in a restore |
+| [SPADE2](spade2-aside-hides-later-deletes.md) | Once a tree had come back aside, a restore of its path passed over all later deletes |
+| [SPADE4](spade4-tar-fails-on-hidden-files.md) | `tar` and `cp -a` failed on other Linux machines while any file of the tree was unlinked and open |
+| [SPADE6](spade6-write-only-key-guesses.md) | A key with only `write` could test guesses at an object's MD5 |
+| [SPADE7](spade7-full-trash-of-hard-links.md) | With full metadata, `trash empty` and `trash restore` hung on a removed tree of hard links |
+| [TARDY1](tardy1-long-copy-undoes-slow-put.md) | A long copy could undo a newer change that was slow |
+| [TARDY2](tardy2-firewall-looks-like-a-cut.md) | A client's firewall made every silence look like a cut |
+| [TARDY3](tardy3-signed-expect.md) | A PUT that signed its `Expect` header got 403 through the shipped balancer |
 | [TIMES1](times1-late-write-left-the-mtime.md) | A write that finished late was acked, and left the file's mtime as it was |
 | [TOOL1](tool1-older-format-read-as-zeros.md) | An older build's cluster was opened, served as zeros, and freed |
 | [TOOL2](tool2-backup-recipes.md) | The rclone recipe followed links to directories and dropped keys, while its check passed |
@@ -260,10 +369,13 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [TREE9](tree9-long-download-after-a-lost-write.md) | After a front-end had died, a file of over 4 GiB could not be downloaded |
 | [USER1](user1-self-copy-undoes-a-write.md) | A copy of an object onto itself undid a write that was acked meanwhile |
 | [USER2](user2-write-under-a-mapping.md) | On one mount, a `write` and `fsync` was lost to a mapping of its page |
+| [USER3](user3-position-after-an-append.md) | The file position after an append pointed at another machine's record |
 | [USER4](user4-reader-of-a-replaced-file.md) | On one mount, a rename over a file killed a reader that had just opened it |
 | [USER5](user5-sendfile-stays-stale.md) | `sendfile` and `copy_file_range` gave old bytes without limit, and a short file under a lock |
 | [USER6](user6-create-skips-truncation.md) | Over Linux's NFS client, overwriting another client's file left its tail |
 | [USER7](user7-removed-lock-file.md) | A lock file that its holder removed let two machines in at once |
+| [WAKE1, WAKE3](wake1-tickets-against-a-rival-with-none.md) | Tickets stopped the renames onto a name that was also put, or that a slow front-end queued for |
+| [WAKE2](wake2-one-slow-fence.md) | After one stall, every refusal for lack of metadata space took 10 s |
 | [WRITE1](write1-repair-with-records-missing.md) | `fsck --repair` acted although pages were missing, and tidying up then destroyed files |
 | [WRITE2](write2-read-of-parts-mixes-versions.md) | An NFS READ of a multipart object could return a version that never existed |
 | [WRITE3](write3-completion-from-fewer-parts.md) | A second completion that named fewer parts was acked, and not carried out |

@@ -15,4 +15,5 @@ Leaving the block bad when there is no space was rejected on paper: the page cac
 
 **Cost.** 1.8 MiB of the host for each drive, and three more system calls for each patrol. `shoal.fast` is longer, which earlier builds accept.
 Like the ballast, the space can be set aside only if the host has had that much free at some time since this build first opened the drive.
+For that remainder, `TestABlockMovesToASpareOnAHostThatNeverHadRoom` is expected to fail. Taking the space from the ballast has not been tried.
 On a full host, status counts that space as free for metadata, so its figure can be 1.8 MiB too high for each drive.

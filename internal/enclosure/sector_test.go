@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/fabrictest"
+	"shoal/test/openbug"
 )
 
 var (
@@ -456,6 +457,27 @@ func TestBlocksMoveToSparesOnAHostThatIsKeptFull(t *testing.T) {
 	r.expect(nil, write(fabric.Fast, at(int64(len(written)), "next"))) // which waits for the moves
 	r.stop()
 	onFakes(t, calm, disk).expectBytes(fabric.Fast, 0, []byte(written))
+}
+
+// An earlier build set nothing aside for the spares, and the host has been full ever since.
+func TestABlockMovesToASpareOnAHostThatNeverHadRoom(t *testing.T) {
+	openbug.Certain(t, "FLINT1", `drive is lost`)
+	disk := newFakeDisk(1)
+	r := withContents(t, calm, disk)
+	disk.setIntercept(func(string, string) error {
+		disk.locked(func() { disk.freePages = 0 })
+		return nil
+	})
+	disk.locked(func() {
+		disk.freePages = 0
+		for spare := range int64(nearSpares) {
+			delete(disk.names[fastName].cache, 1+spare)
+		}
+	})
+	disk.wearOutForGood(fastName, dataStart)
+	r.expectBytes(fabric.Fast, 0, []byte(badBlock))
+	r.expect(nil, write(fabric.Fast, at(0, fill('w', blockSize))))
+	r.expect(nil, write(fabric.Fast, at(blockSize, "next"))) // which waits for the move
 }
 
 // wearOutFarSpares leaves a drive only the spares that lie before its data.
