@@ -98,6 +98,10 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		attr, err = r.setAttr(r.node, change, nil)
 	}
 	if err == nil && attr.Type == nfsclient.Regular {
+		// This reply raises the kernel's size too. During a truncation, a dirty page could not be dropped.
+		if change.Size == nil {
+			_ = fs.dropPadding(r.ctx, r.node, attr.Size) // It fails only if the caller has been killed.
+		}
 		r.node.awaitRaise()
 		r.node.editKernelView(func(k *kernelView) { // This is the one reply that the kernel never ignores.
 			k.noteTaken(attr, time.Now())

@@ -109,11 +109,14 @@ func (fs *fileSystem) showChanges(ctx context.Context, n *node) error {
 	kernel := n.inKernel()
 	hasGrown := attr.Size > kernel.minSize
 	if hasGrown {
-		if err := fs.raiseKernelSize(ctx, n); err != nil {
+		if err := fs.dropPadding(ctx, n, attr.Size); err != nil {
+			return err
+		}
+		if err := fs.raiseKernelSize(ctx, n, attr.Size); err != nil {
 			return err
 		}
 	}
-	// What was the padding of the last page is part of the file now, so growth drops the pages too.
+	// The kernel may have cleared the end of the last page since, so growth drops the pages again.
 	if (hasGrown || generation != kernel.generation) && n.hasPages.Load() {
 		if err := fs.dropPages(ctx, n); err != nil {
 			return err
@@ -128,6 +131,18 @@ func (fs *fileSystem) showChanges(ctx context.Context, n *node) error {
 	return nil
 }
 
+// dropPadding must come before the kernel's size is raised to size, which the node has observed. A read
+// of the pages may run at any moment, and would copy the last page's padding as soon as that lay below
+// the kernel's size. The drop waits for pages that are being read. One that is read later has every
+// byte up to size, but perhaps no more.
+func (fs *fileSystem) dropPadding(ctx context.Context, n *node, size uint64) error {
+	from := n.inKernel().minSize
+	if size <= from || !n.hasPages.Load() {
+		return nil
+	}
+	return fs.dropRange(ctx, n, int64(from), 0)
+}
+
 // pagesAreCurrent reports whether the file seems unchanged since showChanges.
 func (n *node) pagesAreCurrent() bool {
 	n.mu.Lock()
@@ -138,7 +153,8 @@ func (n *node) pagesAreCurrent() bool {
 // raiseKernelSize uses the only notice that moves a size: the one that stores bytes in the kernel's
 // pages. A real byte would land on whatever a mapping has just stored there. So it offers one
 // that cannot be read. The kernel raises its size first, and then fails to copy the byte.
-func (fs *fileSystem) raiseKernelSize(ctx context.Context, n *node) error {
+// It raises it to limit, or to the file's size if that is less.
+func (fs *fileSystem) raiseKernelSize(ctx context.Context, n *node, limit uint64) error {
 	unreadable, err := unreadableByte()
 	if err != nil {
 		return err
@@ -148,11 +164,12 @@ func (fs *fileSystem) raiseKernelSize(ctx context.Context, n *node) error {
 	}
 	return inBackground(ctx, func() {
 		defer n.raising.Release(1)
-		if attr, _, _ := n.latest(); attr.Size > 0 {
+		attr, _, _ := n.latest()
+		if size := min(attr.Size, limit); size > 0 {
 			// A lookup that is answered meanwhile must not offer less, and lower the size again.
-			n.editKernelView(func(k *kernelView) { k.maxSize = max(k.maxSize, attr.Size) })
-			fs.server.InodeNotifyStoreCache(n.id(), int64(attr.Size)-1, unreadable)
-			n.editKernelView(func(k *kernelView) { k.noteReaches(attr.Size) })
+			n.editKernelView(func(k *kernelView) { k.maxSize = max(k.maxSize, size) })
+			fs.server.InodeNotifyStoreCache(n.id(), int64(size)-1, unreadable)
+			n.editKernelView(func(k *kernelView) { k.noteReaches(size) })
 		}
 	})
 }

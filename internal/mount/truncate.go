@@ -44,16 +44,26 @@ func (r *request) truncate(f *openFile, change nfsclient.SetAttr) (nfsclient.Att
 			return attr, err
 		}
 		if attr.Size > size {
-			// The kernel writes no page back during a truncation, so this may have to end in the background.
-			ctx, cancel := context.WithTimeout(r.ctx, time.Second)
-			_ = r.fs.showChanges(ctx, n)
-			cancel()
+			r.showGrowth(n, attr.Size)
 			return attr, errStaleTruncation
 		}
 		if attr, err = r.setAttr(n, change, &attr.Ctime); !errors.Is(err, nfsclient.ErrNotSync) {
 			return attr, err
 		}
 	}
+}
+
+// showGrowth is showChanges during a truncation, when the kernel writes no page back. A dirty page
+// then holds up the drop, which ends in the background, and the size is raised without it.
+func (r *request) showGrowth(n *node, size uint64) {
+	ctx, cancel := context.WithTimeout(r.ctx, time.Second)
+	defer cancel()
+	if r.fs.showChanges(ctx, n) == nil {
+		return
+	}
+	ctx, cancel = context.WithTimeout(r.ctx, time.Second)
+	defer cancel()
+	_ = r.fs.raiseKernelSize(ctx, n, size)
 }
 
 func isOfIOUring(thread uint32) bool {

@@ -140,20 +140,26 @@ func TestADirectoryWhoseOnlyFileIsUnlinkedCanBeReplaced(t *testing.T) {
 	s.check(unix.Rename(s.here+"/new", s.here+"/old"))
 }
 
-func TestAReaderWithAMappingFindsNoZerosInAGrowingLog(t *testing.T) {
+func TestAReaderFindsNoZerosInAGrowingLogWhoseModeIsBeingSet(t *testing.T) {
 	openbug.OnRequest(t, "DOCK4", `a reader has found zeros`)
 	const script = `
 end = time.time() + 100
 log = os.open(sys.argv[2] + "/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-for reader in range(16):
+for child in range(4):
     if os.fork() == 0:
-        index = os.open(f"{sys.argv[1]}/index{reader}", os.O_RDWR | os.O_CREAT)
+        index = os.open(f"{sys.argv[1]}/index{child}", os.O_RDWR | os.O_CREAT)
         os.ftruncate(index, 4096)
         mapped(index, 4096)
         file = os.open(sys.argv[1] + "/log", os.O_RDONLY)
+        output, input = os.pipe()
+        at = 0
         while time.time() < end:
-            if 0 in os.read(file, 65536):
-                os.kill(0, signal.SIGKILL)
+            if child < 2:
+                os.fchmod(file, 0o644)
+            elif count := os.sendfile(input, file, at, 4000):
+                if 0 in os.read(output, count):
+                    os.kill(0, signal.SIGKILL)
+                at += max(0, count - 10)
         os._exit(0)
 while time.time() < end:
     os.write(log, b"a line of the log")

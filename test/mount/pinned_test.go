@@ -40,3 +40,31 @@ sys.exit(libc.msync(pages, 4096, 4) != 0)
 }
 
 func TestBytesThatAreReadIntoAMappingAreKept(t *testing.T) { readIntoMapping(t, false) }
+
+// The reader waits at the end of the log with sendfile, which reads the same pages as read does, but asks the
+// mount nothing. So it copies as soon as the kernel's size is raised. A long log makes dropping it all slow.
+func TestAReaderWithAMappingFindsNoZerosAtTheEndOfAGrowingLog(t *testing.T) {
+	const script = `
+line = b"a line of the log"
+index = os.open(sys.argv[1] + "/index", os.O_RDWR)
+pages = mapped(index, 4096)
+file = os.open(sys.argv[1] + "/log", os.O_RDONLY)
+log = os.open(sys.argv[2] + "/log", os.O_WRONLY | os.O_APPEND)
+output, input = os.pipe()
+for raises in [os.fstat, lambda file: os.fchmod(file, 0o644)] * 5:
+    os.lseek(file, 0, os.SEEK_SET)
+    end = 0
+    while got := os.read(file, 1 << 20): end += len(got)
+    os.write(log, line)
+    call = threading.Thread(target=raises, args=(file,))
+    call.start()
+    while os.sendfile(input, file, end, 100) == 0: pass
+    if (got := os.read(output, 100)) != line:
+        sys.exit(f"the reader has found {got}")
+    call.join()
+`
+	s, _ := newDistantScene(t)
+	s.write(s.there+"/index", make([]byte, 4096))
+	s.write(s.there+"/log", randomBytes(4<<20+1))
+	s.check(s.startJob(script, s.here, s.there).Wait())
+}
