@@ -127,7 +127,10 @@ func (l *Link) attempt(ctx context.Context, call *nfsclient.Call) error {
 		return fmt.Errorf("%w: %w", nfsclient.ErrBroken, err)
 	}
 	channel := l.channelFor(call)
-	conn, err := channel.enter(l.connect)
+	conn, err := channel.enterUnlessDone(ctx, l.connect)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
 	if err != nil {
 		l.end(err)
 		return err
@@ -191,6 +194,46 @@ func (c *channel) enter(connect func() (*nfsclient.Conn, error)) (*nfsclient.Con
 	}
 	c.users++
 	return c.conn, nil
+}
+
+// enterUnlessDone is enter for a caller that may be killed. A frozen front-end holds up a new
+// connection until its link is given up. Others may need that connection, so the attempt goes on.
+func (c *channel) enterUnlessDone(ctx context.Context, connect func() (*nfsclient.Conn, error)) (*nfsclient.Conn, error) {
+	if conn := c.enterIfConnected(); conn != nil {
+		return conn, nil
+	}
+	var conn *nfsclient.Conn
+	entered := make(chan error)
+	go func() {
+		var err error
+		conn, err = c.enter(connect)
+		select {
+		case entered <- err:
+		case <-ctx.Done():
+			if err == nil {
+				c.leave()
+			}
+		}
+	}()
+	select {
+	case err := <-entered:
+		return conn, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// enterIfConnected returns nil if it would have to wait.
+func (c *channel) enterIfConnected() *nfsclient.Conn {
+	if !c.mu.TryLock() {
+		return nil
+	}
+	defer c.mu.Unlock()
+	if c.conn == nil || c.conn.Err() != nil {
+		return nil
+	}
+	c.users++
+	return c.conn
 }
 
 func (c *channel) leave() {

@@ -113,6 +113,22 @@ func TestACallWaitsForAFrontendUntilItsCallerGivesUp(t *testing.T) {
 	}
 }
 
+func TestAReadThatIsGivenUpDoesNotWaitForItsConnection(t *testing.T) {
+	t.Parallel()
+	c := pooltest.New(t, 1)
+	link, err := c.Open().Pick(t.Context(), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Frontends()[0].Freeze()
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, err = link.Client(nfsclient.Cred{}).Read(ctx, nfsclient.Handle("file"), 0, make([]byte, 1))
+	if !errors.Is(err, context.DeadlineExceeded) || link.Err() != nil {
+		t.Errorf("got %v, want the caller's own time-out before the link is given up", err)
+	}
+}
+
 func TestARemovalIsNotSentAgainOnceTheClusterMayHaveForgottenIt(t *testing.T) {
 	t.Parallel()
 	c := pooltest.New(t, 1)
