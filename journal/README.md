@@ -168,6 +168,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [DOCK4](dock4-zeros-from-a-growing-file.md) | A program with a writable mapping read zeros from a growing file |
 | [DOCK5](dock5-failed-write-undoes-a-truncation.md) | A failed write through `io_uring` undoes another machine's truncation |
 | [DOCK6](dock6-directory-of-open-files.md) | A tree that is restored while a file is open lacks the directories that held only open files |
+| [DOCK7](dock7-killed-reader-waits-for-a-connection.md) | A killed reader waited for a connection to a frozen front-end |
 | [DOOR1](door1-backup-that-never-began.md) | The tar recipe succeeded although it had made no archive |
 | [DOOR2](door2-balancer-cuts-slow-downloads.md) | The shipped HAProxy cut slow downloads |
 | [DOOR3](door3-unlocks-fill-the-metadata.md) | A reader that holds no lock could stop all locking |
