@@ -1,13 +1,18 @@
 # An outside audit of 7fcd523, and of the fixes since
 
 2027-01-06. The audit is a black box that imports nothing from Shoal. Every node is a process in a network namespace of its own, and it checks
-103 of [the 118 promises](../test/faults/PROMISES.md) against what its clients sent and got back. These are its three whole runs, all on a busy machine.
+103 of [the 118 promises](../test/faults/PROMISES.md) against what its clients sent and got back. These are its whole runs, all on a busy machine.
 
 | Commit | Seed | Operations | Broken |
 |---|---|---|---|
 | 7fcd523 | 677219717 | 831,048 | 12 promises: P1, P5, P6, P8, P9, P17, P23, P28, P75, P95, P99 and P118 |
 | 44526ab | 20270106 | 556,991 | P9, by a hold of 0.1 s (KNOWN1) |
-| 69fb11f, the last fix | 1 | 735,831 | P8, by holds under 350 ms (KNOWN1). P9, by a cut of 0.9 s (KNOWN2). P28 and P35, by [FULL2](full2-write-in-a-full-cluster.md) |
+| 69fb11f | 1 | 735,831 | P8, by holds under 350 ms (KNOWN1). P9, by a cut of 0.9 s (KNOWN2). P28 and P35, by [FULL2](full2-write-in-a-full-cluster.md) |
+| 4766841 | 2702 | Not kept | P9 and P28 |
+| a8f0640 | 3101 | Not kept | None |
+| d944fd7 | 245155 | 602,332 | None |
+
+A run with no breach does not show that there is none: in the same hour as that of d944fd7, its tester found five by reading, none of which needs a fault (BEAT1 to BEAT5).
 
 A run at 83d38d6 was stopped after twelve parts. In it, status once said `SPACE_FULL` two minutes after deletes. That did not repeat in four more tries, and is unexplained.
 
@@ -26,4 +31,18 @@ Somebody who had not written the change checked each of these.
 | `TestAFileThatIsWrittenAfterItsTreesRemovalIsPutBack`, `TestAClaimOnALeafWithoutRoomHoldsUpNoReader` | A later fix had dropped an assertion from one, and raised a limit in the other | Weaker. **Both restored** |
 | The mount's tests that cut the network | They now run alone. Another test's child held the relay's sockets, and one hung in two runs of six | As strict |
 
-The rig's relay now makes the fabric turn to TLS (SEC16), so the tests that cut a front-end off no longer cover the plain path.
+These were changed after 4766841, and checked in the same way, by reading.
+
+| Test | Why | Verdict |
+|---|---|---|
+| The mount's tests of USER4, USER5 and FUSE4 | They had been given longer limits or less work, to suit CI | Weaker. **All restored.** Two run only in `scripts/audit.sh`'s part `timed` |
+| `TestADeleteBucketThatAnObjectInterruptsDeletesNothing` | It had come to accept a 503 with links gone | Weaker. Replaced by a stricter one in virtual time |
+| `TestABusyListenerHardlyProbes` | TARDY2's fix needs one volley of probes | The old bound, and that volley |
+| `TestBytesThatLayUnreadAreKnownToHaveComeLongBefore` | It now goes by packets' timestamps | The same upper bound, and 1 ms more for two clocks |
+| Those of bad blocks in the log, of spares, and of lost pages | They accepted the loss of an acked record, or followed the old layout | As strict, or stricter |
+| Two in `arrival`, and those of USER7, TREE2 and APP10 | They asserted a bug, or what its fix has changed on purpose | Accepted |
+| TOOL1's | A real old binary has become planted records | The same property, but less of the system |
+| The marked tests of KNOWN9 and DOCK4 | Their first cases are fixed | Each case has a test that passes, and the mark is on what is left |
+| `test/kept` | An upgrade is rightly refused until the session of the cluster's maker has been evicted | It is repeated for that refusal alone |
+| All that make a mount | They now ask for `write-behind`, which was the default before APP7 | The same workload. `scripts/audit.sh`'s part `durable` runs the new default through faults, but CI does not |
+| The costs of a removal and of a listing | The prices of FS5 and BEAT2 | Looser, as recorded costs |

@@ -22,17 +22,35 @@
 | A paused `format` overwrites a later map | [RUN1](run1-paused-format.md) |
 | The runbook wipes what would bring data back | [RUN3](run3-runbook-wipes-the-last-copies.md) |
 | The tar recipe overwrites the only backup | [RUN9](run9-tar-recipe-replaces-the-backup.md) |
-| `recover` from an old map forgets features | CREW4 |
-| `format` refuses a drive that has just been wiped | CREW5 |
+| `recover` from an old map forgets features | [CREW4](crew4-recovery-forgets-features.md) |
+| `format` refuses a drive that has just been wiped | [CREW5](crew5-evicted-session-claims-a-drive.md) |
 | `key grant anonymous` drops other grants | [CREW6](crew6-grants-dropped-in-silence.md) |
 | With `cache`, one user reads another's private file | [APP5](app5-cached-name-in-a-private-directory.md) |
 | The PyTorch example keeps a torn sample | [APP4](app4-torn-sample-in-the-example.md) |
-| A lock taken before a reboot's report revives old ranges | GUEST4 |
+| A lock taken before a reboot's report revives old ranges | [GUEST4](guest4-ranges-of-an-earlier-boot.md) |
 | A client's firewall drops the heir's prompts | [GUEST5](guest5-firewall-drops-the-prompt.md) |
-| A reload of HAProxy | GUEST3. Fifteen reloads lost none of 9,173 acked PUTs |
+| A reload of HAProxy | [GUEST3](guest3-reload-of-the-balancer.md). Fifteen reloads lost none of 9,173 acked PUTs |
 | An implied directory's export dies with its last key | Part of [FS3](fs3-pruning-undoes-chmod.md) |
 
 ## Newer leads, not yet settled
 
 Later testers read these, or saw them once.
 
+- `fsck` said "damaged" of sound files while all the enclosures were restarting, and did not wait for `--patience`. Seen once.
+- After every ledger had rotted three times, status spoke of unverified data for over 40 s. Seen once.
+- An old copy of `shoal.fast` alone, from before a far spare was used, is refused as too short, so the drive waits for an operator.
+- `export add /a` for a new `/a` replaces the export of the old directory, which was renamed away, without a word.
+- `trash restore PATH` may be refused for good once `PATH.not-removed-*` has itself been removed.
+- A hidden directory enters the trash with the time at which it was hidden, and so can expire before its file.
+- `trash list` shows 0 B for a replaced file that was open on a native mount, and prints a directory's key with two slashes.
+- A PUT's ctime is that of its first attempt, so `Last-Modified` may be earlier than that of the version which it replaces.
+- A listing with a delimiter may leave out an implied prefix that was never empty. It did not in 2,450 listings without a fault.
+- A front-end that dies just after CompleteMultipartUpload leaves the unused parts until the object goes.
+- A GET of a key that is overwritten all the time starves on a front-end that hardly runs.
+- A signed `Expect: 100-Continue`, with a capital C, gets 403 through the shipped HAProxy. Seen once.
+- A queue of renames onto one name that is over 30 s long, or a batch of unstable writes that old, may be refused for stamps that it should pass.
+- While two machines move the same directories between parents, about 1% of a native mount's calls in them get ESTALE.
+- A program that is killed in an outage, in the middle of a rename over an open file, leaves `.shoal-unlinked-*` for good.
+- Linux's NFS client loses stores into a mapping's last, partial page after a `pwrite` has extended the file. It seems to be Linux's own bug, but nobody has looked at the wire.
+- The rclone recipe fails on keys with U+201B, and a copy into a directory loses the user metadata `tier`, `btime`, `atime` and `content-type`.
+- CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend.

@@ -16,5 +16,5 @@ Whoever is in between can then read and change nothing.
 
 **Tests.** `TestWhoeverRelaysAHandshakeCanReadAndSendNothing` and `TestADirectConnectionIsNotEncrypted`, in `internal/fabric/wire`.
 
-**Cost.** A connection through a proxy or NAT now costs what `--fabric-tls` does. That includes those of the fault tests that cut a front-end off, whose network is a relay.
+**Cost.** A connection through a proxy or NAT now costs what `--fabric-tls` does.
 The hole stays open while any server, front-end or tool of version 4 is running. Somebody who can forge packets on the network is still kept out only by `--fabric-tls`.
