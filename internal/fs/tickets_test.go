@@ -16,7 +16,7 @@ import (
 
 // The drives are so slow that every rename in a queue is overdue, and meets the stamp of a later put.
 func TestPutsOfABusyNameDoNotStopEveryRenameOntoIt(t *testing.T) {
-	if made, _ := renameAmongPuts(t); made < 45 {
+	if made, _ := renameAmongPuts(t, 20*time.Millisecond); made < 45 {
 		t.Errorf("only %d renames were made", made)
 	}
 }
@@ -24,15 +24,27 @@ func TestPutsOfABusyNameDoNotStopEveryRenameOntoIt(t *testing.T) {
 // The renames race, and so the same clients can lose again and again.
 func TestPutsOfABusyNameStarveNoRenameOntoIt(t *testing.T) {
 	openbug.OnRequest(t, "WAKE1", `a client was refused for`)
-	if _, longest := renameAmongPuts(t); longest > 30*time.Second {
+	if _, longest := renameAmongPuts(t, 20*time.Millisecond); longest > 30*time.Second {
 		t.Errorf("a client was refused for %v", longest)
 	}
 }
 
+// The queue is so slow that its refusals come too late in a period to start a race.
+func TestPutsOfABusyNameDoNotStopASlowQueueOfRenames(t *testing.T) {
+	openbug.OnRequest(t, "TAIL2", `only \d+ renames were made`)
+	for range 8 { // The count varies much.
+		t.Run("", func(t *testing.T) {
+			if made, _ := renameAmongPuts(t, 120*time.Millisecond); made < 12 {
+				t.Errorf("only %d renames were made", made)
+			}
+		})
+	}
+}
+
 // renameAmongPuts returns how many renames a crowd makes, and the longest time for which one is refused.
-func renameAmongPuts(t *testing.T) (made int64, longest time.Duration) {
+func renameAmongPuts(t *testing.T, syncTakes time.Duration) (made int64, longest time.Duration) {
 	t.Parallel()
-	stageWithSyncs(t, 20*time.Millisecond, func(s *scene) {
+	stageWithSyncs(t, syncTakes, func(s *scene) {
 		const clients, lasts = 64, 64 * time.Second
 		waits := make([]time.Duration, clients)
 		s.build("latest=old")
