@@ -346,6 +346,8 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SPADE4](spade4-tar-fails-on-hidden-files.md) | `tar` and `cp -a` failed on other Linux machines while any file of the tree was unlinked and open |
 | [SPADE6](spade6-write-only-key-guesses.md) | A key with only `write` could test guesses at an object's MD5 |
 | [SPADE7](spade7-full-trash-of-hard-links.md) | With full metadata, `trash empty` and `trash restore` hung on a removed tree of hard links |
+| [TAIL1](tail1-recovery-cut-short-twice.md) | A recovery that was cut short twice rolls a serving cluster back later |
+| [TAIL2](tail2-a-slow-queue-seldom-races.md) | A slow queue of renames seldom gets to race |
 | [TARDY1](tardy1-long-copy-undoes-slow-put.md) | A long copy could undo a newer change that was slow |
 | [TARDY2](tardy2-firewall-looks-like-a-cut.md) | A client's firewall made every silence look like a cut |
 | [TARDY3](tardy3-signed-expect.md) | A PUT that signed its `Expect` header got 403 through the shipped balancer |

@@ -9,7 +9,8 @@ The reply to a `chmod` or `utimes` raised the size in the same way.
 **Fix.** The last page is dropped before the raise too (`dropPadding`). It may be read in again at once, but then has every byte that the mount knew of before the drop, and the size is raised no further than that.
 Readers that spun on the end of a log with `sendfile` found zeros in 69,833 of 5.6 million calls before, and in none of 7.6 million after.
 
-**Test.** `test/mount`: `AReaderWithAMappingFindsNoZerosAtTheEndOfAGrowingLog`.
+**Test.** `test/mount`: `AReaderWithAMappingFindsNoZerosAtTheEndOfAGrowingLog`, which failed ten runs of ten without the fix, and passed ten with it.
+It then found zeros once in CI, on a busy machine. So the fix only narrows the bug, and that test is marked as showing it. On a quiet machine it usually passes.
 
 **Cost.** One more notice to the kernel when a file that has pages is found to have grown. It was not measured.
 

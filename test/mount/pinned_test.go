@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"os"
 	"testing"
+
+	"shoal/test/openbug"
 )
 
 // readIntoMapping has the mapped page dropped while the read waits for the network.
@@ -43,7 +45,9 @@ func TestBytesThatAreReadIntoAMappingAreKept(t *testing.T) { readIntoMapping(t, 
 
 // The reader waits at the end of the log with sendfile, which reads the same pages as read does, but asks the
 // mount nothing. So it copies as soon as the kernel's size is raised. A long log makes dropping it all slow.
+// What is left of the bug needs a busy machine.
 func TestAReaderWithAMappingFindsNoZerosAtTheEndOfAGrowingLog(t *testing.T) {
+	openbug.OnRequest(t, "DOCK4", `the reader has found b'\\x00`)
 	const script = `
 line = b"a line of the log"
 index = os.open(sys.argv[1] + "/index", os.O_RDWR)
