@@ -11,8 +11,12 @@
 | 4766841 | 2702 | Not kept | P9 and P28 |
 | a8f0640 | 3101 | Not kept | None |
 | d944fd7 | 245155 | 602,332 | None |
+| 115b6de, the last fix | 140627 | 1,026,381 | P9, once, by a one-way cut of 3.8 s. That is [beyond KNOWN2's bounds](known2-cut-off-from-clients.md), and unexplained |
 
 A run with no breach does not show that there is none: in the same hour as that of d944fd7, its tester found five by reading, none of which needs a fault (BEAT1 to BEAT5).
+
+At 115b6de, twelve power cuts on XFS lost nothing, and the parts `durable`, `timed` and `ends` of `scripts/audit.sh` passed. At 4766841, 14 of its 19 parts passed, three skipped marked tests, and `repair` and `wide` failed.
+Those two were put down to the rig's relay, which has since been mended, and to an overloaded machine. The whole script has not been run since.
 
 A run at 83d38d6 was stopped after twelve parts. In it, status once said `SPACE_FULL` two minutes after deletes. That did not repeat in four more tries, and is unexplained.
 
