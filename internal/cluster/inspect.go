@@ -215,11 +215,8 @@ func Recover(ctx context.Context, f fabric.Fabric, seeds []string) (*Map, error)
 	// One witness with the new map outranks all the others. If this recovery died then, and the
 	// missing witnesses came back, they could go on without that one, and be rolled back when it
 	// returned. So first the witnesses in reach lose their votes, which the missing ones would need.
-	for _, seen := range records {
-		if err := seen.retire(); err != nil {
-			return nil, fmt.Errorf("retire the old map; run the recovery again: %w", err)
-		}
-	}
+	// A later recovery may not reach that one either. So every drive that is to get the new map
+	// is first told its epoch, and any one of them makes a later recovery leap beyond it.
 	m := p.After
 	targets := records // former witnesses too, so that they lead to the new map
 	for _, id := range m.Witnesses {
@@ -227,13 +224,18 @@ func Recover(ctx context.Context, f fabric.Fabric, seeds []string) (*Map, error)
 			targets = append(targets, record{port: l.port(m, id)})
 		}
 	}
+	for _, seen := range targets {
+		if err := seen.retire(m.Epoch); err != nil {
+			return nil, fmt.Errorf("retire the old map; run the recovery again: %w", err)
+		}
+	}
 	// They are written in turn, so that of two recoveries the later stops at the first.
 	for _, seen := range targets {
 		isAsSeen := func(h header) error {
-			if h = seen.decodeRecord(h.raw[:]); h.blank || h.sameBody(seen.header) {
+			if h = seen.decodeRecord(h.raw[:]); h.blank {
 				return nil
 			}
-			return errMapChanged
+			return seen.checkUnchanged(h, m.Epoch)
 		}
 		if err := seen.install(m, isAsSeen); err != nil {
 			return nil, fmt.Errorf("write the recovered map; run the recovery again: %w", err)
@@ -244,13 +246,29 @@ func Recover(ctx context.Context, f fabric.Fabric, seeds []string) (*Map, error)
 
 var errMapChanged = errors.New("the map has changed since this recovery began")
 
-// retire takes the witness's vote away, unless it has accepted another map since r was read.
-func (r record) retire() error {
+// checkUnchanged fails if h shows that the drive has accepted another map since r was read,
+// or has been retired by a recovery that goes beyond the given epoch.
+func (r record) checkUnchanged(h header, epoch uint64) error {
+	if !h.sameBody(r.header) || h.retiredFor() > epoch {
+		return errMapChanged
+	}
+	return nil
+}
+
+// retire takes the drive's vote away, and notes the epoch that the recovery is about to install.
+// A drive that had no map gets a header that describes none.
+func (r record) retire(epoch uint64) error {
 	_, err := r.update(r.header, func(h header) (header, []byte, error) {
-		if h = r.decodeRecord(h.raw[:]); h.blank || !h.sameBody(r.header) {
-			return h, nil, errMapChanged
+		if h = r.decodeRecord(h.raw[:]); h.blank {
+			h = header{}
 		}
-		h.retired = true
+		if h.retiredFor() == epoch { // It is both a former witness and a new one.
+			return h, nil, nil
+		}
+		if err := r.checkUnchanged(h, epoch); err != nil {
+			return h, nil, err
+		}
+		h.retired, h.promised = true, ballot{nonce: epoch}
 		return h, nil, nil
 	})
 	return err
@@ -281,7 +299,11 @@ func planRecovery(ctx context.Context, l *links, seeds []string) (*Preview, []re
 		}
 	}
 	latest := max(records[0].epoch, in.Map.Epoch, in.driveEpoch())
-	after, err := recovered(in.Map, latest+recoveryLeap, o)
+	highest := latest
+	for _, r := range records {
+		highest = max(highest, r.retiredFor())
+	}
+	after, err := recovered(in.Map, highest+recoveryLeap, o)
 	if err != nil {
 		return nil, nil, err
 	}

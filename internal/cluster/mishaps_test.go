@@ -242,6 +242,119 @@ func TestARecoveryThatIsCutShortRollsNothingBackLater(t *testing.T) {
 	}
 }
 
+func TestRecoveriesThatAreCutShortTwiceRollNothingBackLater(t *testing.T) {
+	for name, cuts := range map[string]int{"control": 1, "twice": 2} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, clustertest.Options{Seed: 1}, 0, func(s *scene) {
+				s.Enclosure(0).Kill()
+				s.Enclosure(1).Kill()
+				for range cuts {
+					s.recoverOneWitness(s.Enclosure(2).Addresses())
+				}
+				s.Enclosure(2).Kill()
+				s.Enclosure(0).Restart()
+				s.Enclosure(1).Restart()
+				s.recoverAndGrow()
+				s.expectGrowthToOutlast(2)
+			})
+		})
+	}
+}
+
+// The last recovery reaches none of the old witnesses that the others did, only drives that they meant to appoint.
+func TestARecoveryLearnsOfUnfinishedOnesFromTheirNewWitnesses(t *testing.T) {
+	playOn(t, clustertest.Options{Seed: 1, Enclosures: 12}, 0, func(s *scene) {
+		m := s.inspect().Map
+		var homes []int
+		for _, id := range m.Witnesses {
+			homes = append(homes, int(m.Drives[id].Enclosure))
+		}
+		slices.Sort(homes)
+		reached, missed := homes[:3], homes[3:]
+		for _, e := range missed {
+			s.Enclosure(e).Kill()
+		}
+		for range 2 {
+			s.recoverOneWitness(s.Enclosure(reached[0]).Addresses())
+		}
+		for _, e := range reached {
+			s.Enclosure(e).Kill()
+		}
+		for _, e := range missed {
+			s.Enclosure(e).Restart()
+		}
+		s.recoverAndGrow()
+		s.expectGrowthToOutlast(reached...)
+	})
+}
+
+// The first recovery must not wipe out what the second has noted, for the second's map may be on a drive that it cannot see.
+func TestARecoveryThatWakesGivesWayToALaterOneThatWasCutShort(t *testing.T) {
+	playOn(t, clustertest.Options{Seed: 1, Enclosures: 8}, 0, func(s *scene) {
+		for e := range 4 {
+			s.Enclosure(e).Kill()
+		}
+		first, ended := s.NewHost(), make(chan error)
+		paused := first.PauseBefore(func(_ int, op *fabric.Op) bool { return installsAMap(op) })
+		go func() {
+			_, err := Recover(s.Context(), first, s.Enclosure(4).Addresses())
+			ended <- err
+		}()
+		<-paused
+		s.Enclosure(0).Restart()
+		s.recoverOneWitness(s.Enclosure(0).Addresses())
+		s.Enclosure(0).Kill()
+		first.Resume()
+		if err := <-ended; err == nil {
+			s.Error("the earlier recovery has finished, with a map that the later one's outranks")
+		}
+	})
+}
+
+func installsAMap(op *fabric.Op) bool { return op.Verb == fabric.CAS && len(op.Patches) > 1 }
+
+// recoverOneWitness kills a recovery once it has written its map to one witness.
+func (s *scene) recoverOneWitness(seeds []string) {
+	tool := s.NewHost()
+	ctx, cancel := context.WithCancel(s.Context())
+	var installs atomic.Int32
+	paused := tool.PauseBefore(func(_ int, op *fabric.Op) bool { return installsAMap(op) && installs.Add(1) == 2 })
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		_, _ = Recover(ctx, tool, seeds)
+	}()
+	<-paused
+	tool.Kill()
+	cancel()
+	tool.Resume()
+	<-ended
+}
+
+func (s *scene) recoverAndGrow() {
+	s.Helper()
+	_, err := Recover(s.Context(), s.NewHost(), slices.Concat(s.Addresses()...))
+	s.must(err)
+	session, err := s.tryJoin(Options{Seeds: slices.Concat(s.Addresses()...)})
+	s.must(err)
+	s.apply(session, AddEnclosure(s.AddEnclosure().Addresses()))
+	s.killFrontends()
+}
+
+// expectGrowthToOutlast starts some enclosures again, and expects the map to keep every one that there is.
+func (s *scene) expectGrowthToOutlast(returning ...int) {
+	s.Helper()
+	for _, e := range returning {
+		s.Enclosure(e).Restart()
+	}
+	if _, err := Recover(s.Context(), s.NewHost(), s.Seeds()); !errors.Is(err, ErrRefused) {
+		s.must(err)
+	}
+	if len(s.join().Map().Enclosures) != len(s.Enclosures()) {
+		s.Error("the map has lost an enclosure")
+	}
+}
+
 // growBehindTheFirstEnclosure adds two enclosures while the first is down, so that its signposts lack them.
 // It then stops the front-ends, and starts that enclosure. It returns every server as a seed.
 func (s *scene) growBehindTheFirstEnclosure() (seeds []string) {

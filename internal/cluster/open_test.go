@@ -1,15 +1,10 @@
 package cluster_test
 
 import (
-	"context"
-	"errors"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	. "shoal/internal/cluster"
-	"shoal/internal/cluster/clustertest"
-	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
 	"shoal/test/openbug"
 )
@@ -65,54 +60,4 @@ func TestAnEvictedSessionLeavesARetiredDriveBlank(t *testing.T) {
 			s.Error("the blank drive has been claimed")
 		}
 	})
-}
-
-func TestRecoveriesThatAreCutShortTwiceRollNothingBackLater(t *testing.T) {
-	openbug.OnRequest(t, "TAIL1", "the map has lost an enclosure")
-	for name, cuts := range map[string]int{"control": 1, "twice": 2} {
-		t.Run(name, func(t *testing.T) {
-			playOn(t, clustertest.Options{Seed: 1}, 0, func(s *scene) {
-				s.Enclosure(0).Kill()
-				s.Enclosure(1).Kill()
-				for range cuts {
-					s.recoverOneWitness(s.Enclosure(2).Addresses())
-				}
-				s.Enclosure(2).Kill()
-				s.Enclosure(0).Restart()
-				s.Enclosure(1).Restart()
-				_, err := Recover(s.Context(), s.NewHost(), s.Seeds())
-				s.must(err)
-				s.apply(s.join(), AddEnclosure(s.AddEnclosure().Addresses()))
-
-				s.killFrontends()
-				s.Enclosure(2).Restart()
-				if _, err := Recover(s.Context(), s.NewHost(), s.Seeds()); !errors.Is(err, ErrRefused) {
-					s.must(err)
-				}
-				if len(s.join().Map().Enclosures) != 5 {
-					s.Error("the map has lost an enclosure")
-				}
-			})
-		})
-	}
-}
-
-// recoverOneWitness kills a recovery once it has written its map to one witness.
-func (s *scene) recoverOneWitness(seeds []string) {
-	tool := s.NewHost()
-	ctx, cancel := context.WithCancel(s.Context())
-	var installs atomic.Int32
-	paused := tool.PauseBefore(func(_ int, op *fabric.Op) bool {
-		return op.Verb == fabric.CAS && len(op.Patches) > 1 && installs.Add(1) == 2
-	})
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		_, _ = Recover(ctx, tool, seeds)
-	}()
-	<-paused
-	tool.Kill()
-	cancel()
-	tool.Resume()
-	<-ended
 }

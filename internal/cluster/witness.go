@@ -27,6 +27,7 @@ func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 // A header that fails its checksum, or belongs to another cluster, is blank:
 // the witness has forgotten, and has no vote. One that a recovery has retired has
 // none either, and earlier builds take it for blank. Its map can still be read.
+// In place of a promise it has round 0, and for a nonce the epoch of the recovery's map.
 type header struct {
 	raw     [headerSize]byte // as read
 	blank   bool
@@ -94,6 +95,15 @@ func (p port) decodeRecord(b []byte) header {
 		return header{raw: h.raw, blank: true}
 	}
 	return h
+}
+
+// retiredFor returns the epoch of the map that a recovery was about to install, or 0.
+// Earlier builds left the last promise in place, and no promise has round 0.
+func (h header) retiredFor() uint64 {
+	if !h.retired || h.promised.round != 0 {
+		return 0
+	}
+	return h.promised.nonce
 }
 
 // garbled tells a damaged header from one that was never written.
