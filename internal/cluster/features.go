@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -90,6 +92,30 @@ func (m *Map) checkFeatures() error {
 		}
 	}
 	return nil
+}
+
+// withPostedFeatures returns m with the features that the signposts in reach say have been enabled since.
+// Their records may be anywhere, so the builds that lack them must stay out.
+func withPostedFeatures(ctx context.Context, l *links, m *Map) (*Map, error) {
+	var drives []DriveID
+	for _, e := range enclosureIDs(m.Enclosures) {
+		drives = append(drives, m.DrivesOf(e)...)
+	}
+	// A recovery is made with whichever drives answer.
+	lists, _ := gather(ctx, drives, func(id DriveID) ([]Feature, error) { return l.port(m, id).readFeatures() }, nil)
+	posted := &Map{Features: slices.Concat(slices.Collect(maps.Values(lists))...)}
+	if err := posted.checkFeatures(); err != nil {
+		return nil, err
+	}
+	next := *m
+	for _, f := range m.MissingFeatures() {
+		// That feature would misread such a map, and can wait for the next upgrade.
+		isPremature := f == AbsentMembers && slices.ContainsFunc(m.Groups, Group.reliesOnForebears)
+		if posted.Has(f) && !isPremature {
+			next.Features = append(slices.Clip(next.Features), f)
+		}
+	}
+	return &next, context.Cause(ctx)
 }
 
 // EnableFeatures enables every feature of this build, for good.

@@ -3,10 +3,13 @@ package cluster_test
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
 	. "shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric/sim"
 )
 
 func TestABuildRefusesAFeatureThatItLacksAtOnce(t *testing.T) {
@@ -29,6 +32,60 @@ func TestABuildRefusesAFeatureThatItLacksAtOnce(t *testing.T) {
 		}
 		if watcher.Context().Err() == nil {
 			s.Error("a session lives on under a map that it cannot read")
+		}
+	})
+}
+
+func TestARecoveryFromAnOldMapKeepsTheFeatures(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		m := s.apply(s.sessions[0], ForgetFeatures())
+		old := map[DriveID]sim.Snapshot{}
+		for _, id := range m.Witnesses {
+			old[id] = s.Drive(m, id).Snapshot()
+		}
+		s.apply(s.sessions[0], EnableFeatures())
+		_, err := s.sessions[0].Seal(s.Context())
+		s.must(err)
+		s.killFrontends()
+		for id, snapshot := range old {
+			s.Drive(m, id).RollBack(snapshot)
+		}
+		m, err = Recover(s.Context(), s.NewHost(), s.Seeds())
+		s.must(err)
+		if len(m.MissingFeatures()) > 0 {
+			s.Error("earlier builds can join again")
+		}
+	})
+}
+
+// The earlier builds may be the only ones that its front-ends have.
+func TestARecoveryEnablesNoFeatureThatWasOff(t *testing.T) {
+	playOn(t, clustertest.Options{Seed: 1, Without: KnownFeatures()[1:]}, 0, func(s *scene) {
+		s.Enclosure(0).Kill()
+		s.Enclosure(1).Kill()
+		m, err := Recover(s.Context(), s.NewHost(), s.Enclosure(2).Addresses())
+		s.must(err)
+		if !slices.Equal(m.Features, KnownFeatures()[:1]) {
+			s.Errorf("the features are %v", m.Features)
+		}
+	})
+}
+
+func TestABuildDoesNotRecoverAClusterThatHadAFeatureWhichItLacks(t *testing.T) {
+	play(t, 0, func(s *scene) {
+		m := s.inspect().Map
+		old := map[DriveID]sim.Snapshot{}
+		for _, id := range m.Witnesses {
+			old[id] = s.Drive(m, id).Snapshot()
+		}
+		s.apply(s.Observe(s.T), EnableFeatureOfLaterBuild("time-travel"))
+		for id, snapshot := range old {
+			s.Drive(m, id).RollBack(snapshot)
+		}
+		s.Enclosure(0).Kill()
+		s.Enclosure(1).Kill()
+		if _, err := Recover(s.Context(), s.NewHost(), s.Enclosure(2).Addresses()); !errors.Is(err, ErrFormatVersion) {
+			s.Errorf("the recovery says %v", err)
 		}
 	})
 }

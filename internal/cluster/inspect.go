@@ -303,7 +303,11 @@ func planRecovery(ctx context.Context, l *links, seeds []string) (*Preview, []re
 	for _, r := range records {
 		highest = max(highest, r.retiredFor())
 	}
-	after, err := recovered(in.Map, highest+recoveryLeap, o)
+	base, err := withPostedFeatures(ctx, l, in.Map)
+	if err != nil {
+		return nil, nil, err
+	}
+	after, err := recovered(base, highest+recoveryLeap, o)
 	if err != nil {
 		return nil, nil, err
 	}

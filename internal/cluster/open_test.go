@@ -5,7 +5,6 @@ import (
 	"time"
 
 	. "shoal/internal/cluster"
-	"shoal/internal/fabric/sim"
 	"shoal/test/openbug"
 )
 
@@ -17,29 +16,6 @@ func TestAFrontendCanJoinAfterAnyNumberOfSessions(t *testing.T) {
 		s.must(err)
 		_, err = s.tryJoin(Options{})
 		s.must(err)
-	})
-}
-
-func TestARecoveryFromAnOldMapKeepsTheFeatures(t *testing.T) {
-	openbug.Certain(t, "CREW4", "earlier builds can join again")
-	play(t, 1, func(s *scene) {
-		m := s.apply(s.sessions[0], ForgetFeatures())
-		old := map[DriveID]sim.Snapshot{}
-		for _, id := range m.Witnesses {
-			old[id] = s.Drive(m, id).Snapshot()
-		}
-		s.apply(s.sessions[0], EnableFeatures())
-		_, err := s.sessions[0].Seal(s.Context())
-		s.must(err)
-		s.killFrontends()
-		for id, snapshot := range old {
-			s.Drive(m, id).RollBack(snapshot)
-		}
-		m, err = Recover(s.Context(), s.NewHost(), s.Seeds())
-		s.must(err)
-		if len(m.MissingFeatures()) > 0 {
-			s.Error("earlier builds can join again")
-		}
 	})
 }
 

@@ -23,10 +23,12 @@ var (
 )
 
 // A signpost, on every drive, leads from any one server to all the witnesses.
-// It is only a hint, and may be out of date.
+// It is only a hint, and may be out of date. A list of the features that have been enabled
+// follows it, for a recovery that has only older maps. Earlier builds neither read nor write that.
 //
 //	0     4        8         9
 //	| crc | length | version | cluster (8) | for each enclosure: count, servers' addresses, origin |
+//	| crc | length | cluster (8) | the name of each feature |
 type signpost struct {
 	cluster    uint64
 	enclosures []Enclosure
@@ -43,13 +45,24 @@ func (m *Map) signpost() fabric.Patch {
 		}
 		w = w.String(e.Origin)
 	}
-	le.PutUint32(w[4:], uint32(len(w)-signpostPrefix))
-	le.PutUint32(w[0:], checksum(w[4:]))
-	return fabric.Patch{Offset: signpostOffset, Data: w}
+	features := make(codec.Writer, signpostPrefix).Word(m.ID)
+	for _, f := range m.Features {
+		features = features.String(string(f))
+	}
+	return fabric.Patch{Offset: signpostOffset, Data: slices.Concat(withPrefix(w), withPrefix(features))}
 }
 
+// withPrefix fills in the checksum and the length for which b begins with room.
+func withPrefix(b []byte) []byte {
+	le.PutUint32(b[4:], uint32(len(b)-signpostPrefix))
+	le.PutUint32(b[0:], checksum(b[4:]))
+	return b
+}
+
+func isIntact(b []byte) bool { return len(b) > signpostPrefix && le.Uint32(b) == checksum(b[4:]) }
+
 func decodeSignpost(b []byte) (s signpost, err error) {
-	if len(b) <= signpostPrefix || le.Uint32(b) != checksum(b[4:]) {
+	if !isIntact(b) {
 		return s, ErrNotFormatted
 	}
 	r := codec.NewReader(b[signpostPrefix:])
@@ -68,15 +81,41 @@ func decodeSignpost(b []byte) (s signpost, err error) {
 	return s, r.Err()
 }
 
-func (p port) readSignpost() (signpost, error) {
-	b, err := p.read(signpostOffset, signpostPrefix)
-	if err == nil {
-		b, err = p.read(signpostOffset, signpostPrefix+int(min(le.Uint32(b[4:]), maxSignpost)))
+// readPrefixed returns what withPrefix made, unchecked.
+func (p port) readPrefixed(offset int64) ([]byte, error) {
+	b, err := p.read(offset, signpostPrefix)
+	if err != nil {
+		return nil, err
 	}
+	return p.read(offset, signpostPrefix+int(min(le.Uint32(b[4:]), maxSignpost)))
+}
+
+func (p port) readSignpost() (signpost, error) {
+	b, err := p.readPrefixed(signpostOffset)
 	if err != nil {
 		return signpost{}, err
 	}
 	return decodeSignpost(b)
+}
+
+// readFeatures returns the list that follows the signpost, if there is one.
+func (p port) readFeatures() (features []Feature, _ error) {
+	post, err := p.readPrefixed(signpostOffset)
+	if err != nil {
+		return nil, err
+	}
+	list, err := p.readPrefixed(signpostOffset + int64(len(post)))
+	if err != nil || !isIntact(list) {
+		return nil, err
+	}
+	r := codec.NewReader(list[signpostPrefix:])
+	if r.Word() != p.cluster {
+		return nil, nil
+	}
+	for r.More() {
+		features = append(features, Feature(r.Bytes()))
+	}
+	return features, r.Err()
 }
 
 // workingSlots lists the drives of a report that are not lost.
