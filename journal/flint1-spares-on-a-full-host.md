@@ -15,5 +15,10 @@ Leaving the block bad when there is no space was rejected on paper: the page cac
 
 **Cost.** 1.8 MiB of the host for each drive, and three more system calls for each patrol. `shoal.fast` is longer, which earlier builds accept.
 Like the ballast, the space can be set aside only if the host has had that much free at some time since this build first opened the drive.
-For that remainder, `TestABlockMovesToASpareOnAHostThatNeverHadRoom` is expected to fail. Taking the space from the ballast has not been tried.
 On a full host, status counts that space as free for metadata, so its figure can be 1.8 MiB too high for each drive.
+
+**A host that never had room.** A move that finds no space now gives up one chunk of ballast, and with its next system call takes all of it, for 16 spares (`buySpares`).
+Even the smallest ballast is then enough for every spare. Before, the least was enough for 32, and lay free while the bad sector was tried again. `TestTheBallastPaysForManySparesOnAHostThatNeverHadRoom` shows that.
+
+**Still open.** The ballast may have been used up, or another program may win the space between those two calls, every time. `TestABlockMovesToASpareOnAHostThatNeverHadRoom` has such a program. It still fails with `buySpares`, and is marked as expected to.
+ext4 and XFS have no common call that hands blocks from one file to another, so no such fix can close that gap. Keeping spares in `shoal.ballast` itself would, but only while there is ballast. It was not built: earlier builds cut that file short at will, and would destroy acked data.

@@ -1,6 +1,7 @@
 package enclosure
 
 import (
+	"errors"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -130,6 +131,13 @@ func (f *fastArea) apply(patches []fabric.Patch) error {
 // withBallast makes a change that has been acked, and so cannot be refused.
 func (f *fastArea) withBallast(change func() error) error {
 	err := change()
+	var lacking spareSpaceError
+	for bought := int64(0); errors.As(err, &lacking) && lacking.at > bought; err = change() {
+		if f.buySpares(lacking.at) != nil {
+			break
+		}
+		bought = lacking.at
+	}
 	if isNoSpace(err) { // a punch or a crash took back what was reserved
 		err = f.ballast.spendOn(change)
 	}

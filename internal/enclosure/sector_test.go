@@ -480,6 +480,37 @@ func TestABlockMovesToASpareOnAHostThatNeverHadRoom(t *testing.T) {
 	r.expect(nil, write(fabric.Fast, at(blockSize, "next"))) // which waits for the move
 }
 
+// The other program takes what comes free, but not within a system call or two.
+func TestTheBallastPaysForManySparesOnAHostThatNeverHadRoom(t *testing.T) {
+	disk := newFakeDisk(1)
+	r := withContents(t, calm, disk)
+	const worn = 100
+	for block := range int64(worn) {
+		disk.wearOutForGood(fastName, dataStart+block*blockSize)
+	}
+	r.expectBytes(fabric.Fast, 0, []byte(strings.Repeat(badBlock, worn)))
+	disk.setIntercept(func(call, _ string) error {
+		if call == "read" || call == "read direct" {
+			disk.locked(func() { disk.freePages = 0 })
+		}
+		return nil
+	})
+	disk.locked(func() {
+		disk.freePages = 0
+		for spare := range int64(nearSpares) {
+			delete(disk.names[fastName].cache, 1+spare)
+		}
+		for spare := range int64(farSpares) {
+			delete(disk.names[fastName].cache, (dataStart+testDriveSize)/blockSize+spare)
+		}
+	})
+	written := fill('w', worn*blockSize)
+	r.expect(nil, write(fabric.Fast, at(0, written)))
+	r.expect(nil, write(fabric.Fast, at(int64(len(written)), "next"))) // which waits for the moves
+	r.stop()
+	onFakes(t, calm, disk).expectBytes(fabric.Fast, 0, []byte(written))
+}
+
 // wearOutFarSpares leaves a drive only the spares that lie before its data.
 func wearOutFarSpares(disk *fakeDisk) {
 	for i := range int64(farSpares) {

@@ -187,6 +187,24 @@ func (f *fastArea) reserveSpares() {
 	_ = f.file.Allocate(f.spared.firstFar*blockSize, farSpares*blockSize)
 }
 
+// A spareSpaceError says that the host has no space for the spare at an offset.
+type spareSpaceError struct {
+	error
+	at int64
+}
+
+func (e spareSpaceError) Unwrap() error { return e.error }
+
+// buySpares spends ballast on the spare at an offset, and on those that follow it. Ballast
+// comes free a chunk at a time, and whatever is not taken at once may go to another program.
+func (f *fastArea) buySpares(at int64) error {
+	end := int64(dataStart)
+	if at >= dataStart {
+		end = (f.spared.firstFar + farSpares) * blockSize
+	}
+	return f.ballast.spendOn(func() error { return f.file.Allocate(at, min(chunkSize, end-at)) })
+}
+
 // hasUnrecordedSpare reports whether a block has moved since the last checkpoint.
 func (f *fastArea) hasUnrecordedSpare() bool { return f.spared.table.Load() != f.recordedSpares.Load() }
 
@@ -233,7 +251,11 @@ func (f *fastArea) makeSound(block int64) error {
 	table := f.spared.table.Load()
 	for {
 		at := f.spared.placeOf(table, block) * blockSize
-		if _, err := f.spared.file.WriteAt(contents, at); err != nil {
+		_, err := f.spared.file.WriteAt(contents, at)
+		if isNoSpace(err) && at != block*blockSize {
+			return spareSpaceError{err, at}
+		}
+		if err != nil {
 			return err
 		}
 		isBad, err := f.judge.blamesBlock(f.spared.file.ReadDirect(allocateAligned(blockSize), at))
