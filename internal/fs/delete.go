@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"shoal/internal/cluster"
 	"shoal/internal/codec"
@@ -200,24 +201,54 @@ func (f *FS) hasNeighbour(ctx context.Context, key []byte) (found bool, err erro
 // finishPruning is for a delete that has found the tombstone of another. That one may be a slow
 // copy of itself, which would go on to prune a directory after the client has had its answer.
 func (f *FS) finishPruning(ctx context.Context, c Caller, t trail, p path, tombstone *slot) error {
-	view := f.db.View(txn.WithoutRequest(ctx))
-	dir, err := viewInode(view, t.last())
-	if err == nil && !dir.prunable() {
-		return nil
-	}
+	found, err := f.survey(t.last())
 	// A directory that some other kind of request has emptied since must stay.
-	isDue := true
-	if err == nil {
-		err = f.scanEntries(ctx, view, &dir, 0, func(_, value []byte) bool {
-			e := decodeEntry(value)
-			isDue = e.ino == 0 && (e.prunes || e.written < tombstone.written)
-			return isDue
-		})
-	}
-	if err = ignoring(err, ErrStale); err != nil || !isDue {
-		return translate(err)
+	isEmptiedByAnother := found.lastRemoval != 0 && found.lastRemoval >= tombstone.written
+	if err = ignoring(err, ErrStale); err != nil || found.stays || isEmptiedByAnother {
+		return err
 	}
 	return f.prune(ctx, c, t, path{dirs: p.dirs[:len(t.dirs)-1], name: tombstone.name})
+}
+
+// A survey is what a delete has found of a directory that it may have to prune.
+type survey struct {
+	number uint64 // in the order in which the session began them
+	// stays says that the directory holds a name, or is not only implied.
+	stays bool
+	// lastRemoval is the date of the latest tombstone that no delete has left, or 0.
+	lastRemoval Time
+}
+
+// survey reads a directory until it finds a name, starting after the call.
+//
+// An emptied directory has to be read whole, which takes a thousand leaves if it is wide. If each key of a
+// batch did that for itself, the batch could outlast its client's patience, and then so would every
+// repetition of it. So a session's deletes share their surveys.
+func (f *FS) survey(dir Ino) (survey, error) {
+	ctx := f.session.Context()
+	read := func() (any, error) {
+		s := survey{number: f.surveysBegun.Add(1)}
+		view := f.db.View(ctx)
+		n, err := viewInode(view, dir)
+		if s.stays = err == nil && !n.prunable(); err != nil || s.stays {
+			return s, err
+		}
+		err = f.scanEntries(ctx, view, &n, 0, func(_, value []byte) bool {
+			e := decodeEntry(value)
+			if s.stays = e.ino != 0; !s.stays && !e.prunes {
+				s.lastRemoval = max(s.lastRemoval, e.written)
+			}
+			return !s.stays
+		})
+		return s, err
+	}
+	// One that had begun already may have seen the very name that the caller has deleted.
+	for earlier := f.surveysBegun.Load(); ; {
+		result, err, _ := f.surveying.Do(fmt.Sprint(dir), read)
+		if s := result.(survey); s.number > earlier {
+			return s, translate(err)
+		}
+	}
 }
 
 // wasPruned reports whether a name has gone with the pruning of another delete, or its directory has gone.
@@ -241,7 +272,13 @@ func (f *FS) prune(ctx context.Context, c Caller, t trail, p path) error {
 	exported, err := f.exportedDirs(ctx)
 	for i := len(p.dirs) - 1; i > 0 && err == nil; i-- {
 		isNamed := p.name == "" && i == len(p.dirs)-1
-		err = f.pruneOne(ctx, c.identity(), t.dirs[i], p.dirs[i], func(tx *txn.Tx, n *inode) bool {
+		if !isNamed {
+			found, err := f.survey(t.dirs[i+1])
+			if err = ignoring(err, ErrStale); err != nil || found.stays {
+				return err
+			}
+		}
+		err = f.pruneInTurn(ctx, c.identity(), t.dirs[i], p.dirs[i], func(tx *txn.Tx, n *inode) bool {
 			switch {
 			case exported[n.Ino]:
 				return false
@@ -259,6 +296,18 @@ func (f *FS) prune(ctx context.Context, c Caller, t trail, p path) error {
 		}
 	}
 	return translate(ignoring(err, ErrNotEmpty, ErrNotFound, ErrStale, ErrAccess, ErrNotOwner, ErrTooOld))
+}
+
+// pruneInTurn is pruneOne for one of many deletes that have emptied a directory together.
+// All but the first then find it gone, and need not fence its leaves. Their waiting also holds back
+// the rest of their batch, where each absent key would reprieve the directory, and undo the fence.
+func (f *FS) pruneInTurn(ctx context.Context, c Caller, dir Ino, name string, mayGo func(*txn.Tx, *inode) bool) error {
+	endTurn, err := f.prunings.take(ctx, nameIn{dir, name}, time.Now(), nil)
+	if err != nil {
+		return err
+	}
+	defer endTurn()
+	return f.pruneOne(ctx, c, dir, name, mayGo)
 }
 
 // otherDeletes is what a delete tolerates while it prunes. The last of many to

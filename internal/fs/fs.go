@@ -59,9 +59,13 @@ type FS struct {
 	keepingBusy singleflight.Group // by directory
 	implying    singleflight.Group // directories that keys imply, being made
 	spilling    singleflight.Group // by the key of a chunk's receipts
+	surveying   singleflight.Group // by directory
 	renames     turns
 	races       races
 	appends     turns
+	prunings    turns
+	// surveysBegun numbers the surveys.
+	surveysBegun atomic.Uint64
 	// These say that metadata has reached lockLimit, metadataLimit and clearingLimit.
 	noLocks, tight, onlyDeletes atomic.Bool
 	// warmLeaves is how many leaves of the shared lanes WarmLanes has fetched.

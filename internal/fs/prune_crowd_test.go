@@ -1,0 +1,72 @@
+package fs_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/fs"
+	"shoal/internal/keyspace"
+	"shoal/test/stack"
+)
+
+const (
+	batchKeys  = 250
+	laneLeaves = 512
+)
+
+// fillWide makes d a wide directory with a batch of keys, and the key "last".
+func (s *scene) fillWide() {
+	s.build("d/last=")
+	s.do(s.widen("d"))
+	for lane := 0; lane < 1024; lane += 1024 / laneLeaves {
+		s.Must(s.b.DB.Cut(s.Context(), binary.BigEndian.AppendUint16([]byte{keyspace.Lanes}, uint16(lane))))
+	}
+	for i := range batchKeys {
+		s.do(s.put(fmt.Sprint("d/", i), ""))
+	}
+}
+
+// deleteBatch deletes those keys through a, as DeleteObjects does, and returns how many Ops that took.
+func (s *scene) deleteBatch() int64 {
+	before, c := s.a.Host.Stats().Ops, fs.Caller{Arrived: time.Now()}
+	var deletes errgroup.Group
+	deletes.SetLimit(64)
+	for i := range batchKeys {
+		deletes.Go(func() error { return s.delete(fmt.Sprint("d/", i))(s.a, c) })
+	}
+	s.Must(deletes.Wait())
+	return s.a.Host.Stats().Ops - before
+}
+
+// The batch's client has lost patience with a front-end that was pruning. If the repetition
+// went through the whole directory for each key, it would lose patience with every other too.
+func TestARepeatedBatchOfDeletesDoesNotReadItsDirectoryForEachKey(t *testing.T) {
+	play(t, func(s *scene) {
+		s.fillWide()
+		s.deleteBatch()
+		s.deleteWithoutPruning("d/last")
+		time.Sleep(10 * time.Second)
+		if ops := s.deleteBatch(); ops > batchKeys*laneLeaves {
+			s.Errorf("%d keys in %d leaves took %d Ops", batchKeys, laneLeaves, ops)
+		}
+		s.expect("")
+	})
+}
+
+// deleteWithoutPruning deletes a key through a front-end that dies as soon as it is gone.
+func (s *scene) deleteWithoutPruning(key string) {
+	for _, pause := range stack.EveryPause() {
+		dying := s.Start()
+		sleeper := pause(dying.Host, func() error { return s.delete(key)(dying, s.caller()) })
+		dying.Host.Kill()
+		sleeper.Wake()
+		if _, err := s.b.Head(s.Context(), root, bucket, key); err != nil {
+			break
+		}
+	}
+	s.expect("d/")
+}
