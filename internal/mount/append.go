@@ -20,11 +20,11 @@ import (
 // call returns: if they waited in write-behind, a later append on another machine could go first.
 
 // isAppend goes by the flags of the call where it can. FUSE passes only those of the open file.
-func isAppend(in *fuse.WriteIn) bool {
+func (fs *fileSystem) isAppend(n *node, in *fuse.WriteIn) bool {
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return false
 	}
-	flags := flagsOfCall(in.Pid)
+	flags := fs.flagsOfCall(n, in)
 	return flags&unix.RWF_APPEND != 0 || (in.Flags&syscall.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0)
 }
 
@@ -44,11 +44,15 @@ func (fs *fileSystem) append(ctx context.Context, f *openFile, cred *nfsclient.C
 	return fs.dropRange(ctx, n, believedOffset, 0)
 }
 
-// flagsOfCall returns those of the pwritev2 in which a thread waits, or 0 for any other call.
-func flagsOfCall(thread uint32) (flags uint64) {
-	if number, arguments := callOf(thread); number == unix.SYS_PWRITEV2 {
-		var other uint64
+// flagsOfCall returns those of the pwritev2 or io_submit that a WRITE comes from, or 0 for any other call.
+func (fs *fileSystem) flagsOfCall(n *node, in *fuse.WriteIn) (flags uint64) {
+	var other, count, list uint64
+	switch number, arguments := callOf(in.Pid); number {
+	case unix.SYS_PWRITEV2:
 		_, _ = fmt.Sscan(arguments, &other, &other, &other, &other, &other, &flags)
+	case unix.SYS_IO_SUBMIT:
+		_, _ = fmt.Sscan(arguments, &other, &count, &list)
+		flags = fs.flagsOfBatch(n, in, count, list)
 	}
 	return flags
 }

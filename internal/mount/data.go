@@ -97,7 +97,7 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		err = fs.write(r.ctx, f, f.writers.originOf(in.Pid), in, data)
 	}
 	if err != nil {
-		f.sizeAtFailure.Store(new(f.node.inKernel().minSize))
+		f.kernelAtFailure.Store(new(f.node.inKernel()))
 		return 0, fs.status(err)
 	}
 	return uint32(len(data)), fuse.OK
@@ -114,7 +114,7 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, origin writebehind
 	cred := fs.writerOf(f, in)
 	isFromPages := in.WriteFlags&fuse.WRITE_CACHE != 0
 	mustSync := in.Flags&syscall.O_DSYNC != 0 || (!fs.writesBehind && !isFromPages)
-	if isAppend(in) {
+	if fs.isAppend(f.node, in) {
 		mustSync = true
 		err = fs.append(ctx, f, cred, origin, offset, data)
 	} else {

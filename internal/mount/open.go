@@ -33,8 +33,8 @@ type openFile struct {
 	opened writebehind.Mark
 
 	isReleased atomic.Bool
-	// sizeAtFailure is the least that the kernel's size was when a write last failed, or nil. See truncate.go.
-	sizeAtFailure atomic.Pointer[uint64]
+	// kernelAtFailure is what the kernel had when a write last failed, or nil. See truncate.go.
+	kernelAtFailure atomic.Pointer[kernelView]
 
 	lockable *locks.File
 	// leasedCred is cred with the lease of the last write that was made under a lock.

@@ -12,27 +12,34 @@ import (
 )
 
 // When an asynchronous write beyond the end of a file fails, the kernel truncates the file to the size
-// that it knows. That would cut off what other machines have written since. Its request is exactly
+// that it knows. That would undo what other machines have written or truncated since. Its request is exactly
 // that of an ftruncate, and only /proc tells them apart, if it can.
 //
 // Where it cannot, a truncation to the kernel's own size is refused if it would shorten the file. The kernel
 // ignores the refusal. A program that did ask can ask again, since the kernel is told the size first.
+//
+// One that would lengthen the file is refused only if it follows a failed write, or comes through io_uring.
+// To refuse them all would fail ranks that each open one file with O_TRUNC, and then give it its size.
 
-var errStaleTruncation = errors.New("a truncation to the size that this machine last knew was refused, since the file has grown")
+var errStaleTruncation = errors.New("a truncation to the size that this machine last knew was refused, since the file has another by now")
 
 // truncate serves a change of size that is made through an open file.
 func (r *request) truncate(f *openFile, change nfsclient.SetAttr) (nfsclient.Attr, error) {
 	n, size := f.node, *change.Size
 	kernel := n.inKernel()
-	if atFailure := f.sizeAtFailure.Swap(nil); atFailure != nil {
-		kernel.minSize = min(kernel.minSize, *atFailure) // It may have been raised since the kernel asked.
+	atFailure := f.kernelAtFailure.Swap(nil)
+	if atFailure != nil { // Its size may have been changed since it asked.
+		kernel.minSize = min(kernel.minSize, atFailure.minSize)
+		kernel.maxSize = max(kernel.maxSize, atFailure.maxSize)
 	}
 	isKernelsSize := kernel.minSize <= size && size <= kernel.maxSize
 	if !isKernelsSize {
 		return r.setAttr(n, change, nil)
 	}
+	mayLengthen := atFailure == nil
 	switch call, _ := callOf(r.caller.Pid); {
-	case isOfIOUring(r.caller.Pid): // It shows the call in which it was made.
+	case isOfIOUring(r.caller.Pid) || call == unix.SYS_IO_URING_ENTER: // Its threads show the call in which they were made.
+		mayLengthen = false
 	case call == unix.SYS_FTRUNCATE:
 		return r.setAttr(n, change, nil)
 	case call == unix.SYS_IO_SUBMIT:
@@ -45,6 +52,9 @@ func (r *request) truncate(f *openFile, change nfsclient.SetAttr) (nfsclient.Att
 		}
 		if attr.Size > size {
 			r.showGrowth(n, attr.Size)
+			return attr, errStaleTruncation
+		}
+		if attr.Size < size && !mayLengthen {
 			return attr, errStaleTruncation
 		}
 		if attr, err = r.setAttr(n, change, &attr.Ctime); !errors.Is(err, nfsclient.ErrNotSync) {

@@ -14,28 +14,47 @@ import (
 	"shoal/internal/mount/mounttest"
 )
 
-const aioRead, aioWrite = 0, 1
+const aioRead, aioWrite, aioWriteVector = 0, 1, 8
+
+// An aioRequest is Linux's struct iocb.
+type aioRequest struct {
+	_                    uint64
+	_, flags             uint32
+	command, _           uint16
+	descriptor           uint32
+	data                 unsafe.Pointer
+	length, offset, _, _ uint64
+}
+
+func newAIORequest(command uint16, file *os.File, data []byte, offset uint64, flags uint32) *aioRequest {
+	r := &aioRequest{flags: flags, command: command, descriptor: uint32(file.Fd()), data: unsafe.Pointer(&data[0]), length: uint64(len(data)), offset: offset}
+	if command == aioWriteVector {
+		r.data = unsafe.Pointer(&[]unix.Iovec{{Base: &data[0], Len: 1}, {Base: &data[1], Len: r.length - 1}}[0])
+		r.length = 2
+	}
+	return r
+}
 
 // asynchronously makes a transfer as libaio does, and returns its count, or its errno negated.
 func (s scene) asynchronously(command uint16, file *os.File, data []byte, offset uint64, flags uint32) int64 {
 	s.Helper()
+	return s.submit(newAIORequest(command, file, data, offset, flags))
+}
+
+// submit makes a batch of transfers, and returns the result of the first.
+func (s scene) submit(batch ...*aioRequest) int64 {
+	s.Helper()
 	var pins runtime.Pinner
 	defer pins.Unpin()
-	request := &struct { // struct iocb
-		_                    uint64
-		_, flags             uint32
-		command, _           uint16
-		descriptor           uint32
-		data                 *byte
-		length, offset, _, _ uint64
-	}{flags: flags, command: command, descriptor: uint32(file.Fd()), data: &data[0], length: uint64(len(data)), offset: offset}
-	pins.Pin(request)
+	for _, request := range batch {
+		pins.Pin(request)
+	}
 	var queue uintptr
-	if _, _, err := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&queue)), 0); err != 0 {
+	if _, _, err := unix.Syscall(unix.SYS_IO_SETUP, uintptr(len(batch)), uintptr(unsafe.Pointer(&queue)), 0); err != 0 {
 		s.Skipf("this kernel offers no AIO: %v", err)
 	}
-	defer unix.Syscall(unix.SYS_IO_DESTROY, queue, 0, 0)
-	if _, _, err := unix.Syscall(unix.SYS_IO_SUBMIT, queue, 1, uintptr(unsafe.Pointer(&request))); err != 0 {
+	defer unix.Syscall(unix.SYS_IO_DESTROY, queue, 0, 0) // It waits for the others.
+	if _, _, err := unix.Syscall(unix.SYS_IO_SUBMIT, queue, uintptr(len(batch)), uintptr(unsafe.Pointer(&batch[0]))); err != 0 {
 		s.Fatal(err)
 	}
 	var event struct{ _, _, result, _ int64 } // struct io_event
@@ -82,6 +101,53 @@ func TestAFailedAsynchronousWriteCutsNothingOff(t *testing.T) {
 		}
 		s.check(errors.Join(err, file.Close()))
 		s.wantContent(s.there+"/file", nil)
+	}
+}
+
+// A mount that may not trace sees AIO as any mount sees io_uring.
+func TestAFailedAsynchronousWriteUndoesNoTruncation(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.failAfterTruncation([]byte("too far"), 1<<60)
+}
+
+func (s scene) failAfterTruncation(data []byte, offset uint64) {
+	s.write(s.there+"/file", []byte("saved"))
+	file := s.open(s.mountUntracing()+"/file", os.O_WRONLY)
+	s.check(os.Truncate(s.there+"/file", 0))
+	s.asynchronously(aioWrite, file, data, offset, 0)
+	s.wantContent(s.there+"/file", nil)
+
+	s.check(file.Truncate(5)) // A program may ask for just the same.
+	s.wantContent(s.there+"/file", make([]byte, 5))
+}
+
+func TestEachAsynchronousWriteGoesWhereItsFlagsSay(t *testing.T) {
+	s, _ := newDistantScene(t)
+	if os.Geteuid() != 0 {
+		t.Skip("the mount must be allowed to trace its caller")
+	}
+	for _, command := range []uint16{aioWrite, aioWriteVector} {
+		// These are not watched, so the kernel takes them for empty.
+		file := s.open(s.here+"/file", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+		other := s.open(s.here+"/other", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+		s.write(s.there+"/file", []byte("saved there,"))
+		s.write(s.there+"/other", []byte("saved there,"))
+		s.submit(
+			newAIORequest(command, file, []byte("here,"), 0, unix.RWF_APPEND),
+			newAIORequest(command, other, []byte("SAVED"), 0, 0),
+			newAIORequest(command, file, []byte("SA"), 0, 0),
+			newAIORequest(command, file, []byte("again"), 0, unix.RWF_APPEND))
+		s.check(errors.Join(file.Close(), other.Close()))
+		s.wantContent(s.there+"/file", []byte("SAved there,here,again"))
+		s.wantContent(s.there+"/other", []byte("SAVED there,"))
+
+		log := s.open(s.here+"/other", appending)
+		if _, err := unix.Pwritev2(int(log.Fd()), [][]byte{[]byte("S")}, 0, unix.RWF_NOAPPEND); err == unix.EOPNOTSUPP {
+			continue // Linux has had it since 6.9.
+		}
+		s.submit(newAIORequest(command, log, []byte("here"), 0, 0), newAIORequest(command, log, []byte("sa"), 0, unix.RWF_NOAPPEND))
+		s.check(log.Close())
+		s.wantContent(s.there+"/other", []byte("saVED there,here"))
 	}
 }
 

@@ -45,10 +45,11 @@ for rank, file in enumerate(files):
 	}
 }
 
-func TestAnAsynchronousWriteWithRWFAppendOverwritesNothing(t *testing.T) {
+// A mount that may not trace sees AIO as any mount sees io_uring.
+func TestAnUntracedWriteWithRWFAppendOverwritesNothing(t *testing.T) {
 	openbug.OnRequest(t, "FUSE6", `the file holds "heree"`)
 	s, _ := newDistantScene(t)
-	file := s.open(s.here+"/file", os.O_WRONLY|os.O_CREATE)
+	file := s.open(s.mountUntracing()+"/file", os.O_WRONLY|os.O_CREATE)
 	s.write(s.there+"/file", []byte("there"))
 	s.asynchronously(aioWrite, file, []byte("here"), 0, unix.RWF_APPEND)
 	s.check(file.Close())
@@ -171,13 +172,10 @@ while time.time() < end:
 	}
 }
 
-// A mount that may not trace sees AIO as any mount sees io_uring.
-func TestAFailedAsynchronousWriteUndoesNoTruncation(t *testing.T) {
+// Such a write fails before it reaches the mount.
+func TestAnUntracedWriteFromABadAddressUndoesNoTruncation(t *testing.T) {
 	openbug.OnRequest(t, "DOCK5", `holds 5 bytes that are not the 0 written`)
 	s, _ := newDistantScene(t)
-	s.write(s.there+"/file", []byte("saved"))
-	file := s.open(s.mountUntracing()+"/file", os.O_WRONLY)
-	s.check(os.Truncate(s.there+"/file", 0))
-	s.asynchronously(aioWrite, file, []byte("too far"), 1<<60, 0)
-	s.wantContent(s.there+"/file", nil)
+	unreadable := must(unix.Mmap(-1, 0, 4096, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS))
+	s.failAfterTruncation(unreadable, 0)
 }
