@@ -11,7 +11,7 @@
 | 4766841 | 2702 | Not kept | P9 and P28 |
 | a8f0640 | 3101 | Not kept | None |
 | d944fd7 | 245155 | 602,332 | None |
-| 115b6de, the last fix | 140627 | 1,026,381 | P9, once, by a one-way cut of 3.8 s. That is [beyond KNOWN2's bounds](known2-cut-off-from-clients.md), and unexplained |
+| 115b6de, the last fix | 140627 | 1,026,381 | P9, once, by two one-way cuts in a row ([LULL1](lull1-back-off-through-two-cuts.md)) |
 
 A run with no breach does not show that there is none: in the same hour as that of d944fd7, its tester found five by reading, none of which needs a fault (BEAT1 to BEAT5).
 

@@ -21,9 +21,7 @@ A client whose firewall drops the probes, or [rations its answers](tardy2-firewa
 **What is left.** Packets of one client, or of some, that are lost for under 1.3 s, and a cut from all of them of under 200 ms. `RequestsThatALinkLostForUnderASecondStayOld` shows that, and is marked as expected to fail.
 The native mount [dates its own changes](mount6-held-write.md), and is not affected.
 
-**One breach beyond those bounds, which is open.** The [outside audit](audit-of-the-fixes.md) of 115b6de, with seed 140627, dropped all packets from the clients to one front-end for 3.8 s, on a busy machine.
-A PUT was sent to it 65 ms into that cut, given up after 150 ms, and left open. A newer PUT of the key was acked elsewhere, and the older one was there at the end.
-Three more runs of the part `cutoff` with that seed found nothing. The cause is not known, nor whether a recent change brought it, such as that to packets' timestamps in 6ddd94b. It has no test of its own yet, and no fix has been tried.
+**Breaches beyond those bounds.** The [outside audit](audit-of-the-fixes.md) of 115b6de found one, which was [LULL1](lull1-back-off-through-two-cuts.md). The search for its siblings found [LULL2](lull2-one-way-cut.md). Both are fixed.
 
 **No fix left to try for the short cuts.** Take two runs. In one, a client sends R, its packet is lost, it gives R up, N is acked, and TCP then retransmits R. In the other, N is acked, and the client then sends R for the first time.
 The front-end gets the same bytes at the same instant in both: a retransmission bears a fresh TCP timestamp, and NFSv3 and S3 have no date that is finer than a second, or from a clock that can be trusted.

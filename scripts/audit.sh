@@ -21,6 +21,7 @@
 #   operator   drives in the wrong places, and what "healthy" means
 #   hardware   servers and enclosures lost, within the budget and beyond it; a server that loses packets
 #   stale      requests that frozen or cut-off front-ends carry out late
+#   backoff    requests that TCP holds through two cuts, or through a one-way cut
 #   late       requests that are overtaken within 200 ms, resent, or refused and then let go
 #   repair     outages, drains and bad servers, together with faults of drives
 #   dead       drives die, and are not replaced, for as long as status allows
@@ -45,7 +46,7 @@ set -uo pipefail
 cd "$(dirname "$0")/.."
 seed=$1
 parts=("${@:2}")
-((${#parts[@]})) || parts=(control unstable restarts projects locks storms durable outages wide drives rot crashes operator hardware stale late repair dead slow resent rejoin ends manifests packing networks lasting ordinary timed space cycle)
+((${#parts[@]})) || parts=(control unstable restarts projects locks storms durable outages wide drives rot crashes operator hardware stale backoff late repair dead slow resent rejoin ends manifests packing networks lasting ordinary timed space cycle)
 
 # A test that cannot mount is skipped, which must not pass for an audit.
 ((EUID == 0)) && [[ -c /dev/fuse ]] || { echo "audit.sh needs root and /dev/fuse" >&2; exit 2; }
@@ -79,7 +80,8 @@ part_rot() { faults drives -run WhileRunning -skip 'WhileRunning/(emptied|rolled
 part_crashes() { faults drives -run Crash -faults.large; }
 part_operator() { faults operator; }
 part_hardware() { faults hardware -bad-server; }
-part_stale() { for package in frontends abandoned impatient cutoff mounts; do faults $package; done; }
+part_stale() { for package in frontends abandoned impatient cutoff mounts; do faults $package -skip ^TestBackOff; done; }
+part_backoff() { faults abandoned -back-off -run ^TestBackOff; }
 part_late() { faults audit -audit -run ^TestLate; }
 part_repair() { faults audit -audit -run ^TestRepair; }
 part_dead() { faults audit -audit -run ^TestDrivesDie; }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +19,9 @@ import (
 // answering keep-alives. But a socket that signs its packets (RFC 2385), while
 // its peer does not, is cut off both ways, and needs no privileges.
 type Wires struct {
+	// SegmentSize, unless it is 0, bounds the packets of later connections. Loopback's are 64 KiB.
+	SegmentSize int
+
 	rig   *Rig
 	entry clusterfile.Frontend
 
@@ -38,9 +42,25 @@ func (w *Wires) Link() *Link { return w.rig.linkTo(w.entry) }
 // Cut loses the packets of the connections made so far.
 func (w *Wires) Cut() { w.sign("cut") }
 
-// Heal ends the loss, and waits until all that the clients sent has been retransmitted, or refused.
-func (w *Wires) Heal() {
+// CutReplies loses only the packets that the front-end sends.
+func (w *Wires) CutReplies() {
+	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}
+	w.eachSocket(func(fd int) {
+		w.rig.must(unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+	})
+}
+
+// Mend ends the loss.
+func (w *Wires) Mend() {
 	w.sign("")
+	w.eachSocket(func(fd int) {
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) // It may have none.
+	})
+}
+
+// Heal is Mend, and waits until all that the clients sent has been retransmitted, or refused.
+func (w *Wires) Heal() {
+	w.Mend()
 	for _, socket := range w.sockets {
 		for unsent := 1; unsent > 0; w.rig.Sleep(10 * time.Millisecond) {
 			control(socket, func(fd int) {
@@ -57,16 +77,24 @@ func (w *Wires) sign(key string) {
 	signature := unix.TCPMD5Sig{Addr: unix.SockaddrStorage{Family: unix.AF_INET}, Keylen: uint16(len(key))}
 	copy(signature.Addr.Data[2:], net.IPv4(127, 0, 0, 1).To4()) // after the port
 	copy(signature.Key[:], key)
+	w.eachSocket(func(fd int) {
+		if err := unix.SetsockoptTCPMD5Sig(fd, unix.IPPROTO_TCP, unix.TCP_MD5SIG, &signature); err != nil && key != "" {
+			w.rig.cancel()
+			w.rig.t.Skipf("this kernel cannot sign TCP packets: %v", err)
+		}
+	})
+}
+
+func (w *Wires) eachSocket(use func(fd int)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, socket := range w.sockets {
-		control(socket, func(fd int) {
-			if err := unix.SetsockoptTCPMD5Sig(fd, unix.IPPROTO_TCP, unix.TCP_MD5SIG, &signature); err != nil && key != "" {
-				w.rig.cancel()
-				w.rig.t.Skipf("this kernel cannot sign TCP packets: %v", err)
-			}
-		})
+		control(socket, use)
 	}
+}
+
+func (w *Wires) limitSegments(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, w.SegmentSize) })
 }
 
 func control(socket *net.TCPConn, use func(fd int)) {
@@ -87,7 +115,7 @@ func (w *Wires) relay(to string) string {
 			if err != nil {
 				return
 			}
-			conn, err := net.Dial("tcp", to)
+			conn, err := (&net.Dialer{Control: w.limitSegments}).Dial("tcp", to)
 			if err != nil {
 				near.Close()
 				continue

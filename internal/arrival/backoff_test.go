@@ -1,0 +1,201 @@
+package arrival
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A link plays one client's TCP, and the front-end's kernel, to a connection that has no socket.
+// Its times count from the start, at which the client was last heard.
+type link struct {
+	conn  Conn
+	start time.Time
+	now   time.Duration
+	info  unix.TCPInfo
+
+	lastData, lastAck, lastProbe time.Duration
+	// cuts are the times in which the front-end's packets are lost.
+	cuts []linkCut
+}
+
+type linkCut struct {
+	begins, ends time.Duration
+	isBothWays   bool
+}
+
+func newLink(cuts ...linkCut) *link {
+	l := &link{start: time.Now(), cuts: cuts}
+	l.conn.history = history{floor: l.start, emptyAt: l.start, opened: l.start}
+	return l
+}
+
+func (l *link) time() time.Time { return l.start.Add(l.now) }
+
+// carries reports whether the client's packets get through just now, and whether the front-end's do.
+func (l *link) carries() (in, out bool) {
+	for _, cut := range l.cuts {
+		if l.now >= cut.begins && l.now < cut.ends {
+			return !cut.isBothWays, false
+		}
+	}
+	return true, true
+}
+
+// idle plays keep-alives and sweeps for at least so long.
+func (l *link) idle(d time.Duration) {
+	const tick = 10 * time.Millisecond
+	for end := l.now + d; l.now < end; {
+		l.now += tick
+		if l.now-max(l.lastAck, l.lastProbe) >= keepAlive.Idle {
+			l.lastProbe = l.now
+			l.info.Probes++
+			if _, isAnswered := l.carries(); isAnswered {
+				l.lastAck, l.info.Probes = l.now, 0
+			}
+		}
+		if l.now%sweepInterval == 0 {
+			l.sweep()
+		}
+	}
+}
+
+func (l *link) sweep() {
+	l.conn.history.caughtWaiting()
+	l.conn.history.sawEmpty(l.time())
+	if (watched{&l.conn, l.conn.history.position}).takeCheck(l.time()) {
+		l.info.Last_data_recv = uint32((l.now - l.lastData).Milliseconds())
+		l.info.Last_ack_recv = uint32((l.now - l.lastAck).Milliseconds())
+		l.conn.nextCheck = l.conn.judgePeer(l.time(), &l.info, true)
+	}
+}
+
+// deliver has a packet arrive, and returns its date if its bytes are new.
+func (l *link) deliver(isNew bool) (date time.Duration) {
+	const size = 100
+	l.info.Data_segs_in++
+	l.lastAck, l.info.Probes = l.now, 0
+	if !isNew {
+		return 0
+	}
+	l.lastData = l.now
+	l.info.Bytes_received += size
+	return l.conn.history.read(l.time(), size, true).Sub(l.start)
+}
+
+// sendTwo sends a packet until it is acknowledged, and returns the date of one that waited behind it.
+func (l *link) sendTwo() (date time.Duration) {
+	isNew := true
+	for wait := 210 * time.Millisecond; ; wait *= 2 {
+		in, out := l.carries()
+		if in {
+			l.deliver(isNew)
+			isNew = false
+		}
+		if out {
+			return l.deliver(true)
+		}
+		l.idle(wait + wait/9) // The kernel's timers are late.
+	}
+}
+
+func TestARequestThatBacksOffThroughTwoCutsStaysOld(t *testing.T) {
+	const step, sent = 170 * time.Millisecond, 60 * time.Millisecond
+	// A keep-alive is missed in any cut of this length.
+	const noticed = doubtAfter + sweepInterval
+	for first := noticed; first < silenceLimit; first += step {
+		for lull := step; lull < 4*time.Second; lull += step {
+			for second := noticed; second < silenceLimit; second += step {
+				for _, isBothWays := range []bool{true, false} {
+					l := newLink(linkCut{0, first, true}, linkCut{first + lull, first + lull + second, isBothWays})
+					l.idle(sent)
+					if date := l.sendTwo(); date > sent {
+						t.Fatalf("with the cuts %v, a request that came at %v is dated %v", l.cuts, l.now, date)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestARequestBehindOneThatIsNeverAcknowledgedStaysOld(t *testing.T) {
+	const sent = 3 * time.Second
+	for lasts := doubtAfter; lasts < 2*silenceLimit; lasts += 70 * time.Millisecond {
+		l := newLink(linkCut{sent, sent + lasts, false})
+		l.idle(sent)
+		if date := l.sendTwo(); date > sent {
+			t.Fatalf("after a one-way cut of %v, a request is dated %v into it", lasts, date-sent)
+		}
+	}
+}
+
+func TestARepetitionAgesNothingOnceTheClientHasHadAnAnswer(t *testing.T) {
+	l := newLink()
+	l.deliver(true)
+	l.idle(2 * recountAfter)
+	l.deliver(false)
+	l.info.Bytes_acked += 100
+	l.idle(doubtAfter)
+	if age := l.now - l.deliver(true); age > sweepInterval {
+		t.Errorf("the next request is %v old", age)
+	}
+}
+
+func TestAKeepAliveThatRepeatsAByteAgesNothing(t *testing.T) {
+	l := newLink()
+	l.deliver(true)
+	l.idle(time.Minute)
+	l.deliver(false)
+	l.idle(doubtAfter)
+	if age := l.now - l.deliver(true); age > sweepInterval {
+		t.Errorf("the next request is %v old", age)
+	}
+}
+
+// The machine was paused, so its kernel has reset no connection.
+func TestARequestThatBacksOffThroughALongStopStaysOld(t *testing.T) {
+	const stopped, retransmitted = 7 * time.Second, 13500 * time.Millisecond
+	s := newScript()
+	s.pass(stopped)
+	s.sawStop(stop{woke: s.now, length: stopped})
+	s.sweeps(int((retransmitted - stopped) / sweepInterval))
+	if age := s.drain(100); age != retransmitted {
+		t.Errorf("the request is %v old", age)
+	}
+}
+
+func TestTheWaitForABackOffEnds(t *testing.T) {
+	const stopped = time.Minute
+	for name, c := range map[string]struct {
+		requests int
+		within   time.Duration
+	}{"idle": {0, stopped * 5 / 4}, "in use": {2, silenceLimit + time.Second}} {
+		s := newScript()
+		s.pass(stopped)
+		s.sawStop(stop{woke: s.now, length: stopped})
+		for range c.requests {
+			s.sweeps(1)
+			s.drain(100)
+		}
+		s.sweeps(int(c.within / sweepInterval))
+		if age := s.drain(100); age != 0 {
+			t.Errorf("%s: after %v a request is still %v old", name, c.within, age)
+		}
+	}
+}
+
+// The second cut began before the first one's doubt had ended, but is noticed only afterwards.
+func TestACutThatIsNoticedLateRestoresTheLastDoubt(t *testing.T) {
+	s := newScript()
+	began := s.now
+	s.sweeps(40)
+	s.sawSilence(began, s.now)
+	s.sweeps(45)
+	heard := s.now
+	s.sweeps(int(doubtAfter / sweepInterval))
+	s.sawSilence(heard, s.now)
+	if age := s.drain(100); age != s.now.Sub(began) {
+		t.Errorf("a request that the first cut may have held is %v old", age)
+	}
+}
