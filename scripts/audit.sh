@@ -34,19 +34,22 @@
 #   networks   floating addresses and the balancer; takes 15 minutes, and needs haproxy, nft and sm-notify
 #   lasting    a reader besieges the locks, and a mount is cut off, each for minutes
 #   ordinary   no fault: removed trees, appends, and what one protocol shows of the other
+#   overlaps   listings, tags, conditions and the trash, while other clients change the same keys
+#   stranded   a restart on a full host; a front-end whose seeds have died
 #   timed      how soon a mount shows a change, and gets its turn behind a slow link
 #   space      a full cluster and a full host
 #   cycle      the training cycle, races, and a rolling upgrade
 #
 # It prints a line for each part, and exits with 1 if any failed or skipped a test. The full output,
 # and the nodes' logs of a test that failed, go to $AUDIT_LOGS, or else to a new directory.
+# With $AUDIT_COMMIT, this tree's tests run on that commit's build, which shows what they catch.
 # Needs Go, root and FUSE, and 8 GiB in $TMPDIR for each part that runs at once.
 set -uo pipefail
 [[ ${1-} =~ ^[0-9]+$ ]] || { sed -n '2,/^set/s/^# \?//p' "$0" >&2; exit 2; }
 cd "$(dirname "$0")/.."
 seed=$1
 parts=("${@:2}")
-((${#parts[@]})) || parts=(control unstable restarts projects locks storms durable outages wide drives rot crashes operator hardware stale backoff late repair dead slow resent rejoin ends manifests packing networks lasting ordinary timed space cycle)
+((${#parts[@]})) || parts=(control unstable restarts projects locks storms durable outages wide drives rot crashes operator hardware stale backoff late repair dead slow resent rejoin ends manifests packing networks lasting ordinary overlaps stranded timed space cycle)
 
 # A test that cannot mount is skipped, which must not pass for an audit.
 ((EUID == 0)) && [[ -c /dev/fuse ]] || { echo "audit.sh needs root and /dev/fuse" >&2; exit 2; }
@@ -64,6 +67,22 @@ elsewhere() {
 # A test that is marked as showing an open bug is always skipped here. scripts/open-bugs.sh runs it.
 skipped_a_test() {
 	(($(grep -c -e '--- SKIP' "$1") > $(grep -c -E ' (was not tried: run scripts/open-bugs.sh|is still open: )' "$1")))
+}
+
+# build_earlier COMMIT makes $SHOAL_BINARY run that commit's build. One that lacks the flag
+# --write-behind is not given it: its mounts always write behind.
+build_earlier() {
+	mkdir "$build/source" && git archive "$1" go.mod go.sum cmd internal | tar -x -C "$build/source" || return
+	go -C "$build/source" build -buildvcs=false -o "$SHOAL_BINARY" ./cmd/shoal || return
+	export SHOAL_BINARY_IS_EARLIER=1
+	[[ $("$SHOAL_BINARY" mount --help) == *--write-behind* ]] && return
+	mv "$SHOAL_BINARY" "$SHOAL_BINARY.real"
+	cat >"$SHOAL_BINARY" <<-'END'
+		#!/usr/bin/env bash
+		for argument; do shift; [[ $argument == --write-behind* ]] || set -- "$@" "$argument"; done
+		exec "$0.real" "$@"
+	END
+	chmod +x "$SHOAL_BINARY"
 }
 
 part_control() { faults audit -audit -run Control; }
@@ -94,6 +113,8 @@ part_packing() { faults audit -audit -run ^TestFullMetadata; }
 part_networks() { elsewhere lan -long; }
 part_lasting() { elsewhere mount -lock-siege -long-outage -run 'AReadersUnlocks|AfterALongOutage'; }
 part_ordinary() { faults audit -audit -run ^TestOrdinary; }
+part_overlaps() { faults audit -audit -run ^TestOverlapping; }
+part_stranded() { faults audit -audit -run ^TestStranded; }
 part_timed() { elsewhere mount -timed -run ^TestTimed; }
 part_space() { faults space -faults.rounds 2 -timeout 40m; }
 part_cycle() { for package in cycle races directories upgrade; do faults $package; done; }
@@ -106,8 +127,12 @@ logs=$(realpath "${AUDIT_LOGS:-$(mktemp -d)}") && mkdir -p "$logs" || exit
 build=$(mktemp -d) || exit
 trap 'rm -rf "$build"' EXIT
 export SHOAL_BINARY=$build/shoal
-go build -o "$SHOAL_BINARY" ./cmd/shoal || exit
-echo "commit $(git describe --always --dirty), seed $seed, logs in $logs"
+if [[ ${AUDIT_COMMIT-} ]]; then
+	build_earlier "$AUDIT_COMMIT" || exit
+else
+	go build -o "$SHOAL_BINARY" ./cmd/shoal || exit
+fi
+echo "commit ${AUDIT_COMMIT:-$(git describe --always --dirty)}, seed $seed, logs in $logs"
 
 status=0
 for part in "${parts[@]}"; do

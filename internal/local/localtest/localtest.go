@@ -3,12 +3,16 @@ package localtest
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
+	"shoal/internal/cluster"
 	"shoal/internal/local"
 )
 
@@ -26,6 +30,20 @@ func Binary(t testing.TB) string {
 	return binary
 }
 
+// FormatWith has an earlier build format a cluster, which then has only the features that it knows.
+func FormatWith(binary string) func(context.Context, string, cluster.FormatOptions) error {
+	return func(ctx context.Context, keyFile string, o cluster.FormatOptions) error {
+		args := []string{"format", "--yes", "--key-file", keyFile, "--buffer-size", fmt.Sprint(o.BufferSize)}
+		for _, servers := range o.Enclosures {
+			args = append(args, strings.Join(servers, ","))
+		}
+		if out, err := exec.CommandContext(ctx, binary, args...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, out)
+		}
+		return nil
+	}
+}
+
 // Start runs a cluster, on free ports and small drives unless o says otherwise,
 // until the test ends. A node fails the test if it ends by itself, if it does not stop
 // when it is told to, or if its log shows a panic.
@@ -33,6 +51,9 @@ func Start(t testing.TB, o local.Options) *local.Cluster {
 	t.Helper()
 	if o.Binary == "" {
 		o.Binary = Binary(t)
+	}
+	if o.Format == nil && os.Getenv("SHOAL_BINARY_IS_EARLIER") != "" { // See scripts/audit.sh.
+		o.Format = FormatWith(o.Binary)
 	}
 	o.Dir = cmp.Or(o.Dir, t.TempDir())
 	o.DriveSize = cmp.Or(o.DriveSize, local.MinDriveSize)

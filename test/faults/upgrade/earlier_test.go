@@ -3,15 +3,14 @@ package upgrade
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"shoal/internal/cluster"
 	"shoal/internal/local"
+	"shoal/internal/local/localtest"
 	"shoal/test/faults/rig"
 )
 
@@ -42,17 +41,7 @@ func buildCommit(t *testing.T, commit string) string {
 
 // startAs runs a cluster that an earlier build has formatted.
 func startAs(t *testing.T, binary string, frontends int) operator {
-	format := func(ctx context.Context, keyFile string, o cluster.FormatOptions) error {
-		args := []string{"format", "--yes", "--key-file", keyFile, "--buffer-size", fmt.Sprint(o.BufferSize)}
-		for _, servers := range o.Enclosures {
-			args = append(args, strings.Join(servers, ","))
-		}
-		if out, err := exec.CommandContext(ctx, binary, args...).CombinedOutput(); err != nil {
-			return fmt.Errorf("%w: %s", err, out)
-		}
-		return nil
-	}
-	return operator{rig.Start(t, local.Options{Binary: binary, Format: format, Shape: local.Shape{Frontends: frontends}}), t}
+	return operator{rig.Start(t, local.Options{Binary: binary, Format: localtest.FormatWith(binary), Shape: local.Shape{Frontends: frontends}}), t}
 }
 
 // moveTo restarts every node as the given build. One front-end goes first and the other
