@@ -27,8 +27,16 @@ Step 1 holds for any order of the three swaps, since one member is always the la
 | The first reader waits for room | Acked data cannot be read after the loss of one drive, which is the bug at the top of this entry. The model check finds that in `map/quiet:u,r:H@.,W:0:6` |
 | The map notes that the group has been short of room, and then does not trust C alone | The older version is no longer shown. But every page of the group is lost, also in *acked*, where C has all of it: `WhatWasAckedSurvivesReadsWithoutRoomAndTwoDrives` fails |
 
-What remains is another protocol for writes, in which all three members keep a version beside the old one before any shows it. That was not built.
-It would double the round trips and the syncs of every change of metadata, and need room for both versions, for the sake of a change that no client was promised.
+Step 1 can be escaped only by another protocol for writes, in which all three members keep a version beside the old one before any shows it. Two such were built, and run on the simulated cluster.
+In both, each cell has a *shadow* beyond the buffer zones, and a group with no Full member promotes a shadow that is newer than its page.
+
+| Built | Outcome |
+|---|---|
+| Swap the first member, which picks the winner. Then write the others' shadows, and then swap them | The writer dies between the two shadows. The reader is shown the first member's version, of which C has nothing, so the bug is still there. It cannot pass over that version, since the second member may be an old disk. A create takes 6 round trips and 6 syncs, against 2 and 2 |
+| Write all three shadows, and then swap as before | The marked test passes, once its pause is made to pass over the shadows. But a rival that has lost overwrites C's shadow, which is then promoted: one reader was shown `[9 1]` and the next `[9 2]`. That is the old wrong answer, and an update that never won as well. A create takes 4 and 4 |
+
+**What is left to try.** The shadows would need an arbitration of their own, with forks and dead writers to be resolved there too. That is a second copy of the cell's protocol, which the model check would have to learn.
+It would at least double the round trips, the syncs and the space of all metadata, in layouts that were fixed at format without that space. No smaller fix is known, and this one is riskier than the bug.
 
 **Tests.** `test/restart`: `AFullHostDoesNotStopReads` and `FilesCanBeReadWhenNoSlabIsFree`. [The model check](cell-model.md#with-the-real-policy) has full hosts and a lack of slabs among its faults.
 
