@@ -14,3 +14,6 @@ Addresses follow the clients that are known: front-ends that have had none since
 
 **Still open.** That last case is. To ARP it looks just like EDGE3's, in which the front-ends that hear only a switch are the ones that are cut off, and must yield.
 `TestThoseThatHaveHadNoClientKeepTheirAddressesFromOneThatIsCutOff` shows it, and is marked as expected to fail.
+
+Two rules were weighed, and not built. If one that has had no client never yielded, a front-end that starts in the wrong VLAN would keep its addresses for good.
+If its default router counted as a client, so would one on a routing switch that has lost its uplink. Each only trades this bug for EDGE3. To tell the two apart, the operator would have to name a host beyond the router.

@@ -43,6 +43,7 @@ type heart struct {
 	touched    time.Duration // when a quorum last answered, or the session joined
 	counted    time.Duration // up to when the peers' silence has been counted
 	hurryUntil time.Duration
+	waryUntil  time.Duration // see mayBeEvicted
 }
 
 // standing is what a session concludes from its heartbeats and probes.
@@ -117,8 +118,14 @@ func (s *Session) round(ctx context.Context, b beat) {
 	complete := func(stored map[DriveID]bool) bool {
 		return len(stored) >= quorum && !slices.ContainsFunc(readers, func(id DriveID) bool { return !stored[id] })
 	}
+	isWary := s.mayBeEvicted()
 	stored, _ := gather(ctx, m.Witnesses, func(id DriveID) (stored bool, err error) {
 		p := s.links.port(m, id)
+		if isWary {
+			if err := p.checkWasWitness(); err != nil {
+				return false, err
+			}
+		}
 		if !s.observer() {
 			// A full disk is no reason to stop serving reads and deletes.
 			if err = p.write(patches...); err != nil && !errors.Is(err, fabric.ErrNoSpace) {
@@ -153,6 +160,28 @@ func (s *Session) round(ctx context.Context, b beat) {
 	}
 	s.takeStock()
 	s.planStale.raise()
+}
+
+// mayBeEvicted reports whether the session has been silent for long enough, and has not
+// been back for long enough to find out. Its witnesses may have been retired and wiped
+// meanwhile, and a heartbeat would claim such a drive for this cluster.
+func (s *Session) mayBeEvicted() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.clock.uptime()
+	if !s.observer() && now-s.heart.touched > evictAfter {
+		s.heart.waryUntil = now + evictAfter
+	}
+	return now < s.heart.waryUntil
+}
+
+// checkWasWitness fails if the drive's header has never been written.
+func (p port) checkWasWitness() error {
+	h, err := p.readHeader()
+	if err == nil && h.raw == [headerSize]byte{} {
+		return errBlank
+	}
+	return err
 }
 
 // readers returns the witnesses whose turn it is to be read, passing over those

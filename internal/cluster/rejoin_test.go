@@ -3,11 +3,14 @@ package cluster_test
 import (
 	"context"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	. "shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric"
 )
 
 func (s *scene) tryJoin(o Options) (*Session, error) {
@@ -73,6 +76,37 @@ func TestNobodyJoinsAnotherClusterThroughASeedThatHasMoved(t *testing.T) {
 			if again.Map().ID != mine.ID {
 				s.Errorf("with the seeds %v, it has joined the other cluster", seeds)
 			}
+		}
+	})
+}
+
+// Nothing that it sent before is still on its way.
+func TestASessionThatWasLongCutOffLeavesARetiredDriveBlank(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		var isCutOff atomic.Bool
+		s.joinThrough(func(l fabric.Link, op *fabric.Op, done *sync.WaitGroup) {
+			if !isCutOff.Load() {
+				l.Start(op, done)
+				return
+			}
+			op.End(fabric.ErrUnreachable)
+			done.Done()
+		})
+		m := s.latest()
+		retired := m.Witnesses[0]
+		isCutOff.Store(true)
+		s.apply(s.sessions[0], Drain(retired))
+		s.settle(s.sessions[0])
+		s.apply(s.sessions[0], Remove(retired))
+		s.Drive(m, retired).Empty()
+		isCutOff.Store(false)
+		time.Sleep(10 * time.Second)
+		drive := m.Drives[retired]
+		if s.inspect().Enclosures[drive.Enclosure].Report.Drives[drive.Slot].Owner != 0 {
+			s.Error("the blank drive has been claimed")
+		}
+		if s.sessions[1].Context().Err() == nil {
+			s.Error("the session has not learned of its eviction")
 		}
 	})
 }
