@@ -139,6 +139,8 @@ func printReport(r fsck.Report) {
 	switch r.Verdict {
 	case fsck.Degraded:
 		fmt.Println("No data is lost. Running front-ends will restore the copies; 'shoal status' shows their progress.")
+	case fsck.Unavailable:
+		fmt.Println("These files need drives that did not answer, and may be sound. Bring those back, and run 'shoal fsck' again.")
 	case fsck.Damaged:
 		fmt.Println("Bring back any missing hardware first. Then run 'shoal fsck --repair', and restore the files that it still names.")
 	}

@@ -31,9 +31,14 @@ const (
 	// Degraded: everything reads right, but from fewer copies than it should.
 	// Front-ends mend that by themselves.
 	Degraded Verdict = "degraded"
+	// Unavailable: nothing is known to be lost, but some data needs drives that do not answer.
+	Unavailable Verdict = "unavailable"
 	// Damaged: something is lost, or an invariant is broken.
 	Damaged Verdict = "damaged"
 )
+
+// verdicts has the worst last.
+var verdicts = []Verdict{Clean, Degraded, Unavailable, Damaged}
 
 // A Problem is one finding.
 type Problem struct {
@@ -151,7 +156,7 @@ func (c *Checker) add(p Problem) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.report.Problems = append(c.report.Problems, p)
-	if c.report.Verdict != Damaged {
+	if slices.Index(verdicts, p.Severity) > slices.Index(verdicts, c.report.Verdict) {
 		c.report.Verdict = p.Severity
 	}
 }
@@ -346,8 +351,11 @@ func (c *Checker) checkData(ctx context.Context, census *fs.Census) error {
 	err = cmp.Or(err, c.FS.FindNames(ctx, census, files, c.step))
 	for _, p := range problems {
 		found := Problem{Severity: Damaged, Fault: string(p.Fault), Detail: p.Detail}
-		if p.Fault == stripe.Degraded {
+		switch p.Fault {
+		case stripe.Degraded:
 			found.Severity = Degraded
+		case stripe.Unavailable:
+			found.Severity = Unavailable
 		}
 		if p.Piece.File != 0 {
 			found.Path = census.Path(fs.Ino(p.Piece.File))

@@ -66,3 +66,26 @@ func TestNothingIsRepairedWhileRecordsAreMissing(t *testing.T) {
 		}
 	})
 }
+
+// The disks pause, so that the map has nothing against them.
+func TestDataThatIsOutOfReachIsNotCalledDamaged(t *testing.T) {
+	for outage, want := range map[time.Duration]fsck.Verdict{3 * time.Second: fsck.Clean, time.Hour: fsck.Unavailable} {
+		t.Run(outage.String(), func(t *testing.T) {
+			stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+				s := newScene(w)
+				stall := func(isStalled bool) {
+					for _, e := range w.Enclosures() {
+						for slot := range 3 {
+							e.Drive(slot).SetStalled(isStalled)
+						}
+					}
+				}
+				stall(true)
+				defer time.AfterFunc(outage, func() { stall(false) }).Stop()
+				if report := s.check(false); report.Verdict != want {
+					t.Errorf("the report is %+v", report)
+				}
+			})
+		})
+	}
+}

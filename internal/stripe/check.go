@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"shoal/internal/cluster"
 	"shoal/internal/codec"
@@ -50,6 +52,10 @@ const (
 	// zoneLooks is how often a zone must look wrong before it is reported. The
 	// scans are not atomic, and a running cluster is not still.
 	zoneLooks = 3
+	// A segment is read again, segmentLooks times and lookPause apart, while drives fail
+	// that the map has as Up. They have restarted, say, or the network was away.
+	segmentLooks = 30
+	lookPause    = time.Second
 )
 
 // ErrNoBackRef means that upkeep does not know of a piece, and would free it.
@@ -74,8 +80,9 @@ func (s *Store) Check(ctx context.Context, index Index, report func(Problem), pr
 		return err
 	}
 	done := 0
+	var hasWaitedInVain atomic.Bool
 	return each(ids, maxChecks, func(id SegmentID) error {
-		if err := s.checkSegment(ctx, index, id, serial); err != nil {
+		if err := s.checkSegment(ctx, index, id, &hasWaitedInVain, serial); err != nil {
 			return err
 		}
 		mu.Lock()
@@ -224,14 +231,28 @@ func (s *Store) checkBackRefs(ctx context.Context, report func(Problem)) error {
 	})
 }
 
-// checkSegment reports on a segment whose zones stayed its own throughout.
-func (s *Store) checkSegment(ctx context.Context, index Index, id SegmentID, report func(Problem)) error {
+// checkSegment reports on a segment whose zones stayed its own throughout. Once one segment
+// has waited in vain for a drive, no other does, or the check might never end.
+func (s *Store) checkSegment(ctx context.Context, index Index, id SegmentID, hasWaitedInVain *atomic.Bool, report func(Problem)) error {
 	var inspected *segment
 	var found inspection
-	for {
+	for looks := 1; ; looks++ {
 		seg, err := s.fetch(ctx, id)
 		if err == nil && (inspected == nil || !seg.samePlaces(inspected)) {
-			if found, err = s.inspect(ctx, index, seg); err == nil && len(found.problems) > 0 {
+			found, err = s.inspect(ctx, index, seg)
+			if found.isInterrupted && looks >= segmentLooks {
+				hasWaitedInVain.Store(true)
+			}
+			if found.isInterrupted && !hasWaitedInVain.Load() {
+				select {
+				case <-time.After(lookPause):
+					inspected, found = nil, inspection{}
+					continue
+				case <-ctx.Done():
+					return context.Cause(ctx)
+				}
+			}
+			if err == nil && len(found.problems) > 0 {
 				inspected = seg
 				continue
 			}
@@ -255,6 +276,8 @@ type inspection struct {
 	rows     int          // that were read
 	problems []Problem
 	rotten   stripSet // strips with bad blocks, although m has no doubt of them
+	// isInterrupted says that a drive has not served its strip, although m has it as Up.
+	isInterrupted bool
 }
 
 func (s *Store) inspect(ctx context.Context, index Index, seg *segment) (inspection, error) {
@@ -310,7 +333,11 @@ func (s *Store) inspect(ctx context.Context, index Index, seg *segment) (inspect
 		}
 	}
 	var drives []string
+	isInterrupted := false
 	for i, st := range seg.strips {
+		if silent.has(i) && m.Drives[st.drive].State == cluster.Up {
+			isInterrupted = true
+		}
 		if bad.has(i) {
 			drives = append(drives, driveName(m, st.drive))
 		}
@@ -318,7 +345,7 @@ func (s *Store) inspect(ctx context.Context, index Index, seg *segment) (inspect
 	if drives != nil {
 		found(Degraded, Piece{}, "blocks are bad or missing on %s", strings.Join(drives, ", "))
 	}
-	return inspection{m, extent.count(), problems, bad & trusted}, nil
+	return inspection{m, extent.count(), problems, bad & trusted, isInterrupted}, nil
 }
 
 // yields reports whether some blocks of a row are enough to give a strip's.

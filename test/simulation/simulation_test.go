@@ -219,7 +219,7 @@ func (r *run) healed() error {
 		return err
 	}
 	report, err := f.Fsck(f.Session.Context(), false)
-	if report.Verdict == fsck.Damaged {
+	if report.Verdict == fsck.Damaged || report.Verdict == fsck.Unavailable {
 		r.Fatalf("fsck: %+v", report)
 	}
 	if err == nil && report.Verdict != fsck.Clean {
