@@ -62,6 +62,8 @@ type Census struct {
 	inodes  map[Ino]*tally
 	batches batches          // of a first scan
 	exact   map[batchID]bool // of a further one
+	// uploads holds the unfinished ones that FindNames has come to.
+	uploads map[Ino]Upload
 	// atHome holds the names that wide directories have at home.
 	atHome map[nameIn]bool
 	// removals holds the removed trees that are due to be taken apart.
@@ -130,6 +132,9 @@ func (c *Census) Path(ino Ino) string {
 		}
 		if t.flags&(isPart|completed) != 0 {
 			ino = t.parent
+		} else if u, ok := c.uploads[ino]; ok {
+			names, ino = append(names, u.Key), t.parent
+			note = fmt.Sprintf(" (unfinished upload %s)", u.Name())
 		} else if t.dir != 0 {
 			names, ino = append(names, t.name), t.dir
 		} else if t.flags&removed != 0 {
@@ -180,7 +185,7 @@ const maxChunkChecks = 512
 // scanNamespace keeps tallies for the directories, and for the files of the exact batches.
 // Without those it is a census's first scan, which sums up the files and checks their extents.
 func (f *FS) scanNamespace(ctx context.Context, exact map[batchID]bool, progress func()) (*Census, error) {
-	c := &Census{inodes: map[Ino]*tally{}, atHome: map[nameIn]bool{}, batches: batches{}, exact: exact}
+	c := &Census{inodes: map[Ino]*tally{}, uploads: map[Ino]Upload{}, atHome: map[nameIn]bool{}, batches: batches{}, exact: exact}
 	isFirst := exact == nil
 	var mu sync.Mutex
 	report := func(p Problem) {

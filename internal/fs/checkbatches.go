@@ -115,6 +115,10 @@ func (f *FS) FindNames(ctx context.Context, c *Census, inodes []Ino, progress fu
 			if n := decodeInode(ino, value); n.is(isPart | completed) {
 				c.tally(ino).flags, c.tally(ino).parent = n.flags, n.parent
 				ino = n.parent
+			} else if n.is(isUpload) {
+				if err := f.findUploadsName(ctx, c, n); err != nil {
+					return err
+				}
 			} else if n.is(trashed) { // It has no entry, and remembers its name itself.
 				t := c.tally(ino)
 				t.flags, t.parent, t.name = n.flags, n.parent, string(n.name)
@@ -133,6 +137,19 @@ func (f *FS) FindNames(ctx context.Context, c *Census, inodes []Ino, progress fu
 		}
 		return true
 	}, func([]byte, error) {}) // The census has reported what is lost.
+}
+
+// findUploadsName has an unfinished upload go by its bucket and its key.
+func (f *FS) findUploadsName(ctx context.Context, c *Census, n inode) error {
+	value, err := f.db.Get(ctx, uploadKey(n.parent, n.Ino))
+	if err != nil && !errors.Is(err, txn.ErrDamaged) && !errors.Is(err, txn.ErrMalformed) {
+		return err
+	}
+	if value != nil {
+		c.tally(n.Ino).parent = n.parent
+		c.uploads[n.Ino] = decodeUpload(n.Ino, value)
+	}
+	return nil
 }
 
 func (f *FS) salvageNamespace(ctx context.Context, visit txn.Visitor, lost func(from []byte, err error)) error {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"shoal/internal/cluster"
@@ -31,6 +32,10 @@ type Upload struct {
 	Started Time
 	Meta    []byte // not in listings
 }
+
+// Name is what clients call an upload: its start, then its inode, in hex. Names therefore
+// sort by age, and a listing can resume after an upload that no longer exists.
+func (u Upload) Name() string { return fmt.Sprintf("%016x%016x", uint64(u.Started), uint64(u.ID)) }
 
 // Uploads are sharded by the session that started them, so that when every rank of
 // a job starts one in the same bucket, each session has a leaf to itself.

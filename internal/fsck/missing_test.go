@@ -89,3 +89,22 @@ func TestDataThatIsOutOfReachIsNotCalledDamaged(t *testing.T) {
 		})
 	}
 }
+
+func TestADamagedPartIsNamedByItsUpload(t *testing.T) {
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+		ctx, s := w.Context(), newScene(w)
+		upload, err := s.StartUpload(ctx, root, "d", "new/model", nil)
+		w.Must(err)
+		draft, err := s.Stage(ctx, bytes.NewReader(content), int64(len(content)), func([]byte) {})
+		w.Must(err)
+		_, err = s.PutPart(ctx, root, "d", upload.Key, upload.ID, 1, draft, nil)
+		w.Must(err)
+		time.Sleep(5 * time.Second) // for its segment to close
+		s.rotData(len(w.Enclosures()))
+
+		want, problems := "/d/new/model (unfinished upload "+upload.Name()+")", s.check(false).Problems
+		if !slices.ContainsFunc(problems, func(p fsck.Problem) bool { return p.Path == want }) {
+			t.Errorf("the problems are %+v", problems)
+		}
+	})
+}

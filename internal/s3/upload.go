@@ -2,7 +2,6 @@ package s3
 
 import (
 	"cmp"
-	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -17,10 +16,6 @@ const (
 	maxParts    = fs.MaxParts
 	minPartSize = 5 << 20
 )
-
-// uploadID is an upload's start, then its inode, in hex. Ids therefore sort by
-// age, and a listing can resume after an upload that no longer exists.
-func uploadID(u fs.Upload) string { return fmt.Sprintf("%016x%016x", uint64(u.Started), uint64(u.ID)) }
 
 // uploadIno decodes the request's uploadId.
 func (r *request) uploadIno() (fs.Ino, error) {
@@ -90,7 +85,7 @@ func (r *request) aboutUpload(root string, u fs.Upload) *document {
 	d := newDocument(root)
 	d.text("Bucket", r.bucket)
 	d.text("Key", r.key)
-	d.text("UploadId", uploadID(u))
+	d.text("UploadId", u.Name())
 	return d
 }
 
@@ -289,7 +284,7 @@ func (p *uploadPage) consider(u fs.Upload) {
 	if !ok {
 		return
 	}
-	entry := listedUpload{u, uploadID(u)}
+	entry := listedUpload{u, u.Name()}
 	if i := strings.Index(rest, p.Delimiter); i >= 0 && p.Delimiter != "" {
 		entry = listedUpload{Upload: fs.Upload{Key: p.Prefix + rest[:i] + p.Delimiter}}
 	}
