@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -34,7 +35,7 @@ it held has been rebuilt.`,
 					_, err := c.apply(ctx, s.Session, cluster.Undrain(drives...))
 					return err
 				}
-				return c.drain(ctx, s.Layers(), drives, strings.Join(names, " and "))
+				return c.drain(ctx, s.Layers(), drives, names)
 			})
 		},
 	}
@@ -43,13 +44,14 @@ it held has been rebuilt.`,
 	return cmd
 }
 
-func (c *changeFlags) drain(ctx context.Context, l admin.Layers, drives []cluster.DriveID, name string) error {
+func (c *changeFlags) drain(ctx context.Context, l admin.Layers, drives []cluster.DriveID, names []string) error {
 	estimateFill := func() (float64, error) { return l.FillAfterDrain(ctx, drives) }
-	return c.empty(ctx, l, cluster.Drain(drives...), drives, name, estimateFill)
+	return c.empty(ctx, l, cluster.Drain(drives...), drives, names, estimateFill)
 }
 
 // empty makes a change that drains some drives, and follows it until they are removed.
-func (c *changeFlags) empty(ctx context.Context, l admin.Layers, change cluster.Change, drives []cluster.DriveID, name string, estimateFill func() (float64, error)) error {
+func (c *changeFlags) empty(ctx context.Context, l admin.Layers, change cluster.Change, drives []cluster.DriveID, names []string, estimateFill func() (float64, error)) error {
+	name := strings.Join(names, " and ")
 	fill, err := estimateFill()
 	if err != nil {
 		return err
@@ -64,8 +66,22 @@ func (c *changeFlags) empty(ctx context.Context, l admin.Layers, change cluster.
 		return err
 	}
 	err = follow(ctx, "Emptying "+name, func(progress admin.Progress) error { return l.FinishDrain(ctx, drives, progress) })
-	if err == nil {
-		fmt.Printf("Removed %s. It holds nothing that the cluster needs.\n", name)
+	if err != nil {
+		return err
 	}
-	return err
+	if err := checkRemoved(l.Session.Map(), names); err != nil {
+		return err
+	}
+	fmt.Printf("Removed %s. It holds nothing that the cluster needs.\n", name)
+	return nil
+}
+
+// checkRemoved fails if an enclosure has been given drives since its name was looked up.
+func checkRemoved(m *cluster.Map, names []string) error {
+	for e := range cluster.EnclosureID(len(m.Enclosures)) {
+		if left := m.DrivesOf(e); len(left) > 0 && slices.Contains(names, e.Name()) {
+			return fmt.Errorf("%s is still in use, since %s has joined it meanwhile: keep it running, or run 'shoal drain %[1]s'", e.Name(), m.DriveName(left[0]))
+		}
+	}
+	return nil
 }

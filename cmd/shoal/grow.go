@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -41,7 +42,7 @@ them while the cluster serves. To add a front-end, just start one.`,
 				return err
 			}
 			return c.withStack(cmd, observer, func(ctx context.Context, s *frontend.Stack) error {
-				return followGrowth(ctx, s.Layers(), p)
+				return followGrowth(ctx, s.Layers(), servers, p)
 			})
 		},
 	}
@@ -54,10 +55,28 @@ them while the cluster serves. To add a front-end, just start one.`,
 	return cmd
 }
 
-func followGrowth(ctx context.Context, l admin.Layers, p *cluster.Preview) error {
+func followGrowth(ctx context.Context, l admin.Layers, servers []string, p *cluster.Preview) error {
 	err := follow(ctx, "Spreading metadata", func(progress admin.Progress) error { return l.FinishGrowth(ctx, p, progress) })
 	if err == nil {
-		fmt.Println("The new drives are in use. Old data spreads onto them in the background.")
+		fmt.Println(describeGrowth(ctx, l.Session, servers, p))
 	}
 	return err
+}
+
+// describeGrowth says what a finished growth has done. To add nothing is no failure: it may be a second run.
+func describeGrowth(ctx context.Context, s *cluster.Session, servers []string, p *cluster.Preview) string {
+	if len(p.After.Drives) > len(p.Before.Drives) {
+		return "The new drives are in use. Old data spreads onto them in the background."
+	}
+	const nothing = "This run has added no drive."
+	refill, err := s.Preview(ctx, cluster.RefillEnclosure(servers))
+	if err != nil || len(refill.After.Drives) == len(refill.Before.Drives) {
+		return nothing
+	}
+	var passedOver []string
+	for id := len(refill.Before.Drives); id < len(refill.After.Drives); id++ {
+		passedOver = append(passedOver, refill.After.DriveName(cluster.DriveID(id)))
+	}
+	return fmt.Sprintf("%s It has passed over the slots of retired drives: %s. If those all hold real drives now, give --refill.",
+		nothing, strings.Join(passedOver, ", "))
 }

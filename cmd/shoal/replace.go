@@ -63,7 +63,7 @@ A drive that has failed needs no command: put a blank one in its place.`,
 					return s.Layers().FillAfterReplacement(ctx, p.After, drives)
 				}
 				// These are one change, since it is by the drain that a second run knows of the first.
-				return c.empty(ctx, s.Layers(), growth.Then(cluster.Drain(drives...)), drives, names[0], estimateFill)
+				return c.empty(ctx, s.Layers(), growth.Then(cluster.Drain(drives...)), drives, names, estimateFill)
 			})
 		},
 	}
