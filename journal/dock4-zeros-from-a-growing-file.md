@@ -9,14 +9,19 @@ The reply to a `chmod` or `utimes` raised the size in the same way.
 **Fix.** The last page is dropped before the raise too (`dropPadding`). It may be read in again at once, but then has every byte that the mount knew of before the drop, and the size is raised no further than that.
 Readers that spun on the end of a log with `sendfile` found zeros in 69,833 of 5.6 million calls before, and in none of 7.6 million after.
 
-**Test.** `test/mount`: `AReaderWithAMappingFindsNoZerosAtTheEndOfAGrowingLog`, which failed ten runs of ten without the fix, and passed ten with it.
-It then found zeros once in CI, on a busy machine. So the fix only narrows the bug, and that test is marked as showing it. On a quiet machine it usually passes.
+**Second cause.** The test of that fix found zeros once in CI, on a busy machine. The kernel takes its size from the reply to every change of attributes, and if that is larger, newer kernels then clear the bytes between the old size and the new.
+They do so in the page itself, which a reader may have by then. A reader that kept the last page cached found zeros in 4 of 177 rounds with `fchmod`, in 64 of 115 with an `ftruncate` that extended the file, and in none with `fstat`.
 
-**Cost.** One more notice to the kernel when a file that has pages is found to have grown. It was not measured.
+**Second fix.** The mount shows the growth before it answers, so that the reply leaves the size as it is. Nor does the reply to a `chmod` offer less than a raise that has overtaken it in the mount.
+That reader then found none in 306 rounds with `fchmod` and 154 with `ftruncate`.
+
+**Tests.** `test/mount`, with `-timed`: `TimedAReaderWithAMappingFindsNoZerosAtTheEndOfAGrowingLog` and `TimedAChangeOfAttributesShowsNoZerosInAGrowingLog`. Each failed without its fix.
+
+**Cost.** More notices to the kernel when a file that has pages is found to have grown. They were not measured. An `ftruncate` that finds such growth waits a second or two if the file has dirty pages.
 
 **Still open.**
 
-- With two programs that called `fchmod` without pause, such readers still found zeros in 93 of 4.1 million calls. The likely cause, not traced: the kernel never ignores that reply, so one that a raise has overtaken lowers the size and clears the end of a page that is being read.
-  The mount cannot tell when a reply has been taken in, and so cannot hold the next raise until then. `AReaderFindsNoZerosInAGrowingLogWhoseModeIsBeingSet` is expected to fail.
-- By reading: a truncation that extends the file raises the size with no drop before it, since the kernel writes no dirty page back meanwhile.
+- A `chmod` gets its reply, and waits for a core before it takes that in. If the size is raised meanwhile, the reply lowers it again, and the kernel clears the end of a page that may be being read.
+  Nothing in FUSE tells the mount when a reply has been taken in. `AReaderFindsNoZerosAfterAChmodThatWasHeldUp` is expected to fail.
 - By reading: Linux takes a page first and looks at the size afterwards. A reader that is preempted between the two, for the whole of the drop and the raise, still copies the padding. The runs above had `preempt=none`.
+  No fix is possible: the mount cannot see who holds a page, and the only notice that puts bytes into one raises the size first.

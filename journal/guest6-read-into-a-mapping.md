@@ -7,9 +7,23 @@ The mount has pages dropped when their file changes, and the kernel drops them a
 
 **Fix.** If a process has a file of the mount mapped for writing, what it then opens for reading is read through the kernel's pages (`internal/mount/pinned.go`). Nothing is pinned then.
 
-**Test.** `test/mount`: `BytesThatAreReadIntoAMappingAreKept`.
+**Second fix.** That left a source that was opened before the mapping was made, for writing too, or with `O_DIRECT`. For a read of one of those, the mount now finds the caller's buffer in `/proc` (`internal/mount/buffer.go`).
+If that lies in a shared mapping of one of its files, it writes the bytes to that file before it answers, as for a `pwrite`. The pinned page no longer matters.
+With four workers that each opened the source first, 166 of 256 samples were wrong before, 250 of 335 with `O_RDWR`, and 125 of 256 with `O_DIRECT`. None were after.
 
-**Cost.** Each such read takes one more round trip. While any file is open for both reading and writing, each `open` for reading looks at its caller's `/proc/PID/maps`. Neither was measured.
+| Other ways | Why not |
+|---|---|
+| Read every file through the kernel's pages | Built. It passed `test/mount` once, but would give every reader [DOCK4](dock4-zeros-from-a-growing-file.md), and does not help `O_DIRECT` |
+| Hold a drop until the reads in flight are answered | The kernel drops pages by itself, and pins a buffer before the mount hears of the read |
+| Write the bytes into the caller's memory | The mount would wait for its own page faults, and could then never be killed |
 
-**Still open.** A source that was opened before the mapping was made, for writing too, with `O_DIRECT`, or on another native mount is still read into pinned pages. `BytesThatAreReadIntoAMappingFromAnEarlierOpenAreKept` is expected to fail.
-Left to try: to read every file through the kernel's pages. A build that does so for read-only opens passed `test/mount` once. It was not run under faults, where a read could then mix pages of two versions, and is not in use. It would not help `O_DIRECT`, which pins its buffer on any file system.
+**Tests.** `test/mount`: `BytesThatAreReadIntoAMappingAreKept`, `BytesThatAreReadIntoAMappingFromAnEarlierOpenAreKept` and `EveryKindOfReadFillsJustItsPartOfAMapping`.
+
+**Cost.** A read through the pages takes one more round trip. While any file is open for both reading and writing, each `open` for reading looks at its caller's `/proc/PID/maps`.
+Once the kernel has read pages of such a file, every other `read` on the mount looks at `/proc` too. Those were not measured.
+A read that takes the second way is slow, since its pages are written back one by one. On a busy machine, 16 MiB took 2.7 s against 0.3 s in reads of 64 KiB, and 1.0 s against 0.5 s in reads of 4 MiB.
+
+**Still open.**
+
+- The second fix needs the right to trace the caller, and finds no buffer for AIO or `io_uring`. It also needs Linux 6.11, which can be asked for the mapping at one address. To read a large program's whole list of mappings would cost each `read` milliseconds.
+- A source on another native mount, or a local file with `O_DIRECT`, is read with no word to the mount that has the mapping. `BytesThatAreReadIntoAMappingFromAnotherMountAreKept` is expected to fail.

@@ -98,12 +98,18 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		attr, err = r.setAttr(r.node, change, nil)
 	}
 	if err == nil && attr.Type == nfsclient.Regular {
-		// This reply raises the kernel's size too. During a truncation, a dirty page could not be dropped.
-		if change.Size == nil {
-			_ = fs.dropPadding(r.ctx, r.node, attr.Size) // It fails only if the caller has been killed.
+		// The kernel takes its size from this reply, and clears the bytes between the old and the new
+		// in a page that may be being read. So only a truncation's reply is to change that size.
+		keepsSize := change.Size == nil && r.node.hasPages.Load()
+		if keepsSize && attr.Size > r.node.inKernel().minSize {
+			_ = fs.showChanges(r.ctx, r.node) // It fails only if the caller has been killed.
 		}
 		r.node.awaitRaise()
+		latest, _, _ := r.node.latest()
 		r.node.editKernelView(func(k *kernelView) { // This is the one reply that the kernel never ignores.
+			if keepsSize {
+				attr.Size = max(attr.Size, min(k.minSize, latest.Size))
+			}
 			k.noteTaken(attr, time.Now())
 			k.noteReaches(attr.Size)
 		})
@@ -128,6 +134,10 @@ func (r *request) setAttr(n *node, change nfsclient.SetAttr, ifCtime *nfsclient.
 	changed, err := r.client(n.affinity).SetAttr(r.ctx, n.handle, change, ifCtime)
 	n.dropReadAhead()
 	n.observe(changed.After, askedAt)
+	// The reply to a truncation would show the bytes that other machines have appended as zeros, for a moment.
+	if err == nil && change.Size != nil && n.hasPages.Load() && min(changed.SizeBefore, *change.Size) > n.inKernel().minSize {
+		r.showGrowth(n, *change.Size)
+	}
 	return changed.After, err
 }
 

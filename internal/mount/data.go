@@ -30,6 +30,7 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	defer r.end()
 	if isForPages(in) {
 		r.node.hasPages.Store(true)
+		r.node.mappers.notePagesRead(&fs.mappedFiles)
 	}
 	askedAt := time.Now()
 	n, err := fs.read(r.ctx, fs.files.get(in.Fh), in.Flags, int64(in.Offset), buffer[:in.Size])
@@ -38,6 +39,8 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	}
 	if isForPages(in) {
 		r.node.notePagesRead(int64(in.Offset), int64(in.Size), buffer[:n], askedAt)
+	} else if err := r.storeInMappings(in, buffer[:n]); err != nil {
+		return nil, fs.status(err)
 	}
 	return fuse.ReadResultData(buffer[:n]), fuse.OK
 }

@@ -23,6 +23,7 @@ var errPagesDropped = errors.New("the dirty pages of a file were dropped, to let
 // A mapper stands for the programs that share a file which is open for reading and writing.
 // That is its opener, and once the opener has ended by itself, whoever has inherited the file.
 type mapper struct {
+	file   *openFile
 	opener *process // or nil
 	// leftAt is when the opener was first seen to be leaving, or 0.
 	leftAt     atomic.Int64
@@ -58,11 +59,13 @@ func (m *mapper) look(now nfsclient.Date) presence {
 type mappers struct {
 	mu   sync.Mutex
 	list []*mapper // replaced at each change
+	// arePagesRead says that the kernel has read some since the list was last empty.
+	arePagesRead bool
 }
 
 // add returns nil if the opener cannot be seen.
-func (all *mappers) add(thread uint32) *mapper {
-	m := &mapper{opener: processOf(thread)}
+func (all *mappers) add(f *openFile, thread uint32) *mapper {
+	m := &mapper{file: f, opener: processOf(thread)}
 	if m.opener == nil {
 		return nil
 	}
@@ -72,7 +75,17 @@ func (all *mappers) add(thread uint32) *mapper {
 	return m
 }
 
-func (all *mappers) remove(m *mapper) {
+// notePagesRead and remove count the files that may be mapped.
+func (all *mappers) notePagesRead(mappedFiles *atomic.Int64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if len(all.list) > 0 && !all.arePagesRead {
+		all.arePagesRead = true
+		mappedFiles.Add(1)
+	}
+}
+
+func (all *mappers) remove(m *mapper, mappedFiles *atomic.Int64) {
 	if m == nil {
 		return
 	}
@@ -80,6 +93,10 @@ func (all *mappers) remove(m *mapper) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.list = slices.DeleteFunc(slices.Clone(all.list), func(other *mapper) bool { return other == m })
+	if len(all.list) == 0 && all.arePagesRead {
+		all.arePagesRead = false
+		mappedFiles.Add(-1)
+	}
 }
 
 func (all *mappers) current() []*mapper {

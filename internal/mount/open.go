@@ -106,12 +106,12 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 		return fs.fetch(ctx, f, offset, p)
 	}, fs.readBudget)
 	f.lockable = f.asLockable(r.caller.Pid)
-	if f.readable && f.writable {
-		fs.mappableFiles.Add(1)
-		f.mapper = n.mappers.add(r.caller.Pid)
-	}
 	out.OpenFlags = fs.pageFlags(f, flags, r.caller.Pid)
 	f.isDirect = out.OpenFlags&fuse.FOPEN_DIRECT_IO != 0
+	if f.readable && f.writable {
+		fs.mappableFiles.Add(1)
+		f.mapper = n.mappers.add(f, r.caller.Pid)
+	}
 	out.Fh = fs.files.add(f)
 	return nil
 }
@@ -246,7 +246,7 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 	n := f.node
 	f.isReleased.Store(true)
-	n.mappers.remove(f.mapper)
+	n.mappers.remove(f.mapper, &fs.mappedFiles)
 	if f.readable && f.writable {
 		fs.mappableFiles.Add(-1)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
@@ -14,6 +15,10 @@ import (
 //
 // So a program that has a file of this mount mapped for writing reads the files that it then opens
 // through the kernel's pages. It copies from those, and a page that has been dropped is faulted in again.
+//
+// That leaves the files that it had open already, or opens for writing or with O_DIRECT. If one of those
+// is read into a mapping, the mount writes the bytes to the mapped file before it answers, as for a
+// pwrite. That is slower. It drops the pinned pages itself, so what the kernel puts in them does not matter.
 
 // mapsForWriting is false for a process that the mount may not look at. It may wait for the write-back
 // of the process's pages.
@@ -30,4 +35,50 @@ func (fs *fileSystem) mapsForWriting(thread uint32) bool {
 		}
 	}
 	return false
+}
+
+// storeInMappings is given the answer to a READ that goes round the kernel's pages.
+func (r *request) storeInMappings(in *fuse.ReadIn, data []byte) error {
+	if r.fs.mappedFiles.Load() == 0 || len(data) == 0 {
+		return nil
+	}
+	maps, err := unix.Open(fmt.Sprintf("/proc/%d/maps", in.Pid), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil // The mount may not look at this process.
+	}
+	defer unix.Close(maps)
+	for _, place := range bufferOf(r.node, in, len(data)) {
+		for at, end := place.address, place.address+place.length; at < end; {
+			m, isFound := nextSharedMapping(maps, at)
+			if !isFound || m.start >= end {
+				break
+			}
+			from, to := max(at, m.start), min(end, m.end)
+			if unix.Mkdev(m.major, m.minor) == r.fs.device.Load() {
+				if err := r.storeInMapped(m.ino, m.offset+from-m.start, data[from-place.address:to-place.address]); err != nil {
+					return err
+				}
+			}
+			at = to
+		}
+		data = data[place.length:]
+	}
+	return nil
+}
+
+// storeInMapped goes by any open file that can have been mapped, as a write-back does.
+func (r *request) storeInMapped(ino, offset uint64, data []byte) error {
+	n := r.fs.retainIfKnown(ino)
+	if n == nil {
+		return nil // It has been unmapped meanwhile.
+	}
+	defer r.fs.forget(n, 1)
+	mappers, size := n.mappers.current(), n.inKernel().maxSize
+	if len(mappers) == 0 || offset >= size {
+		return nil
+	}
+	data = data[:min(uint64(len(data)), size-offset)] // A store does not extend its file.
+	f := mappers[len(mappers)-1].file
+	cred := r.fs.writerOf(f, &fuse.WriteIn{WriteFlags: fuse.WRITE_CACHE})
+	return r.fs.store(r.ctx, f, cred, f.writers.originOf(r.caller.Pid), int64(offset), data, false)
 }

@@ -117,9 +117,12 @@ step()
 	}
 }
 
-func TestBytesThatAreReadIntoAMappingFromAnEarlierOpenAreKept(t *testing.T) {
+func TestBytesThatAreReadIntoAMappingFromAnotherMountAreKept(t *testing.T) {
 	openbug.OnRequest(t, "GUEST6", `the bytes that were read into the mapping are lost`)
-	readIntoMapping(t, true)
+	s, network := newLoneDistantScene(t)
+	source := s.here
+	s.here = s.there
+	readIntoMapping(s, network, source, false)
 }
 
 func TestTheParentOfAnOpenDirectoryFollowsItsMove(t *testing.T) {
@@ -141,35 +144,39 @@ func TestADirectoryWhoseOnlyFileIsUnlinkedCanBeReplaced(t *testing.T) {
 	s.check(unix.Rename(s.here+"/new", s.here+"/old"))
 }
 
-func TestAReaderFindsNoZerosInAGrowingLogWhoseModeIsBeingSet(t *testing.T) {
-	openbug.OnRequest(t, "DOCK4", `a reader has found zeros`)
+// The fchmod gets its reply, and then waits for a core while the log grows. When it goes
+// on, the kernel clears the new line in a page that the reader has in its pipe already.
+func TestAReaderFindsNoZerosAfterAChmodThatWasHeldUp(t *testing.T) {
+	openbug.OnRequest(t, "DOCK4", `the reader has found b'\\x00`)
 	const script = `
-end = time.time() + 100
-log = os.open(sys.argv[2] + "/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-for child in range(4):
+line = b"a line of the log"
+file = os.open(sys.argv[1] + "/log", os.O_RDONLY)
+log = os.open(sys.argv[2] + "/log", os.O_WRONLY | os.O_APPEND)
+output, input = os.pipe()
+core = min(os.sched_getaffinity(0))
+parent = os.getpid()
+for child in range(5):
     if os.fork() == 0:
-        index = os.open(f"{sys.argv[1]}/index{child}", os.O_RDWR | os.O_CREAT)
-        os.ftruncate(index, 4096)
-        mapped(index, 4096)
-        file = os.open(sys.argv[1] + "/log", os.O_RDONLY)
-        output, input = os.pipe()
-        at = 0
-        while time.time() < end:
-            if child < 2:
+        os.sched_setaffinity(0, [core])
+        if child == 0:
+            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        while os.getppid() == parent:
+            if child == 0:
                 os.fchmod(file, 0o644)
-            elif count := os.sendfile(input, file, at, 4000):
-                if 0 in os.read(output, count):
-                    os.kill(0, signal.SIGKILL)
-                at += max(0, count - 10)
         os._exit(0)
-while time.time() < end:
-    os.write(log, b"a line of the log")
-    time.sleep(0.002)
+deadline = time.time() + 100
+while time.time() < deadline:
+    end = os.fstat(log).st_size
+    os.write(log, line)
+    os.fstat(file)
+    count = os.sendfile(input, file, end, 100)
+    time.sleep(0.1)
+    if count and (got := os.read(output, count)) != line:
+        sys.exit(f"the reader has found {got}")
 `
 	s, _ := newDistantScene(t)
-	if err := s.startJob(script, s.here, s.there).Wait(); err != nil && err.Error() == "signal: killed" {
-		t.Error("a reader has found zeros")
-	}
+	s.write(s.there+"/log", []byte("."))
+	s.check(s.startJob(script, s.here, s.there).Wait())
 }
 
 // Such a write fails before it reaches the mount.

@@ -5,13 +5,13 @@ import (
 	"os"
 	"testing"
 
-	"shoal/test/openbug"
+	"golang.org/x/sys/unix"
 )
 
 // readIntoMapping has the mapped page dropped while the read waits for the network.
-func readIntoMapping(t *testing.T, opensSourceFirst bool) {
+func readIntoMapping(s scene, network *network, sourceDir string, opensSourceFirst bool) {
 	const script = `
-def open_source(): return os.open(sys.argv[1] + "/source", os.O_RDONLY)
+def open_source(): return os.open(sys.argv[3] + "/source", os.O_RDONLY)
 source = sys.argv[2] == "first" and open_source()
 file = os.open(sys.argv[1] + "/file", os.O_RDWR)
 pages = mapped(file, 4096)
@@ -25,11 +25,10 @@ os.write(1, b"%10d" % 0)
 reader.join()
 sys.exit(libc.msync(pages, 4096, 4) != 0)
 `
-	s, network := newLoneDistantScene(t)
 	sample := randomBytes(4096)
 	s.write(s.there+"/source", sample)
 	s.write(s.there+"/file", make([]byte, 4096))
-	job := s.startJob(script, s.here, map[bool]string{true: "first", false: "last"}[opensSourceFirst])
+	job := s.startJob(script, s.here, map[bool]string{true: "first", false: "last"}[opensSourceFirst], sourceDir)
 	job.awaitStep()
 	network.isCut.Store(true)
 	job.goOn()
@@ -37,17 +36,71 @@ sys.exit(libc.msync(pages, 4096, 4) != 0)
 	network.heal()
 	s.check(job.Wait())
 	if !bytes.Equal(must(os.ReadFile(s.there+"/file")), sample) {
-		t.Error("the bytes that were read into the mapping are lost")
+		s.Error("the bytes that were read into the mapping are lost")
 	}
 }
 
-func TestBytesThatAreReadIntoAMappingAreKept(t *testing.T) { readIntoMapping(t, false) }
+func TestBytesThatAreReadIntoAMappingAreKept(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	readIntoMapping(s, network, s.here, false)
+}
+
+func TestBytesThatAreReadIntoAMappingFromAnEarlierOpenAreKept(t *testing.T) {
+	requireMappingQueries(t)
+	s, network := newLoneDistantScene(t)
+	readIntoMapping(s, network, s.here, true)
+}
+
+func requireMappingQueries(t *testing.T) {
+	const procmapQuery = 0xc0686611
+	maps := must(os.Open("/proc/self/maps"))
+	defer maps.Close()
+	if _, _, err := unix.Syscall(unix.SYS_IOCTL, maps.Fd(), procmapQuery, 0); err == unix.ENOTTY || os.Geteuid() != 0 {
+		t.Skip("needs Linux 6.11, and a mount that may trace its caller")
+	}
+}
+
+// The mount works out for itself where such bytes go, and must put them nowhere else.
+func TestEveryKindOfReadFillsJustItsPartOfAMapping(t *testing.T) {
+	const script = `
+import mmap
+source = os.open(sys.argv[1] + "/source", os.O_RDWR)
+sample = open(sys.argv[2] + "/source", "rb").read()
+file = os.open(sys.argv[1] + "/file", os.O_RDWR)
+size, skipped = os.fstat(file).st_size, 8192
+want = bytearray(size)
+address = libc.mmap(None, ctypes.c_size_t(size), 3, 1, file, ctypes.c_long(skipped))
+pages = memoryview((ctypes.c_char * size).from_address(address)).cast("B")
+def expect(at, offset, length): want[skipped + at:skipped + at + length] = sample[offset:offset + length]
+
+os.lseek(source, 7, os.SEEK_SET)
+libc.read(source, ctypes.c_void_p(address + 1), 100)
+expect(1, 7, 100)
+libc.pread(source, ctypes.c_void_p(address + 200), 5000, ctypes.c_long(3))
+expect(200, 3, 5000)
+os.readv(source, [pages[6000:6010], bytearray(5), pages[5990:5995]])
+expect(6000, 107, 10), expect(5990, 122, 5)
+os.preadv(source, [bytearray(1 << 20), pages[7000:7100]], 11) # It takes two READs.
+expect(7000, 11 + (1 << 20), 100)
+os.preadv(source, [pages[8000:8100]], len(sample) - 10) # The source ends.
+expect(8000, len(sample) - 10, 10)
+os.preadv(source, [pages[size - skipped - 10:size - skipped + 10]], 0) # The mapped file ends.
+expect(size - skipped - 10, 0, 10)
+os.preadv(source, [mmap.mmap(file, 4096, mmap.MAP_PRIVATE)], 0)
+assert pages[:size - skipped] == want[skipped:], "the mapping is wrong"
+os.fsync(file)
+assert open(sys.argv[2] + "/file", "rb").read() == want, "the file is wrong"
+`
+	s, _ := newDistantScene(t)
+	s.write(s.there+"/source", randomBytes(mib+1000))
+	s.write(s.there+"/file", make([]byte, 20000))
+	s.check(s.startJob(script, s.here, s.there).Wait())
+}
 
 // The reader waits at the end of the log with sendfile, which reads the same pages as read does, but asks the
 // mount nothing. So it copies as soon as the kernel's size is raised. A long log makes dropping it all slow.
-// What is left of the bug needs a busy machine.
-func TestAReaderWithAMappingFindsNoZerosAtTheEndOfAGrowingLog(t *testing.T) {
-	openbug.OnRequest(t, "DOCK4", `the reader has found b'\\x00`)
+func TestTimedAReaderWithAMappingFindsNoZerosAtTheEndOfAGrowingLog(t *testing.T) {
+	requireQuietMachine(t)
 	const script = `
 line = b"a line of the log"
 index = os.open(sys.argv[1] + "/index", os.O_RDWR)
@@ -70,5 +123,31 @@ for raises in [os.fstat, lambda file: os.fchmod(file, 0o644)] * 5:
 	s, _ := newDistantScene(t)
 	s.write(s.there+"/index", make([]byte, 4096))
 	s.write(s.there+"/log", randomBytes(4<<20+1))
+	s.check(s.startJob(script, s.here, s.there).Wait())
+}
+
+// The reader keeps the last page cached, and so has it in its pipe when the kernel takes in the reply.
+func TestTimedAChangeOfAttributesShowsNoZerosInAGrowingLog(t *testing.T) {
+	requireQuietMachine(t)
+	const script = `
+line = b"a line of the log"
+file = os.open(sys.argv[1] + "/log", os.O_RDONLY)
+writer = os.open(sys.argv[1] + "/log", os.O_WRONLY)
+log = os.open(sys.argv[2] + "/log", os.O_WRONLY | os.O_APPEND)
+output, input = os.pipe()
+def extend(): os.ftruncate(writer, end + len(line))
+def chmod(): os.fchmod(writer, 0o644)
+for change in [extend, chmod] * 200:
+    end = os.fstat(file).st_size
+    os.write(log, line)
+    call = threading.Thread(target=change)
+    call.start()
+    while os.sendfile(input, file, end - 1, 100) == 1: os.read(output, 1)
+    if (got := os.read(output, 100)[1:]) != line:
+        sys.exit(f"during {change.__name__}, the reader has found {got}")
+    call.join()
+`
+	s, _ := newDistantScene(t)
+	s.write(s.there+"/log", []byte("."))
 	s.check(s.startJob(script, s.here, s.there).Wait())
 }
