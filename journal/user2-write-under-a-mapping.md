@@ -6,6 +6,6 @@
 
 **Fix.** After a write to a file that has pages, and before it returns, the mount has the kernel drop that range. Pages that are written back meanwhile get the write's bytes laid over them (`internal/mount/pages.go`).
 
-**Test.** `test/mount`: `WritesSurviveAMappingOfTheirPage`. It was run on Linux 7.3 only. Before 6.6 there is one copy of a page, and no such race.
+**Test.** `test/mount`: `WritesSurviveAMappingOfTheirPage`. It was run on Linux 7.3 only. Older kernels turned out to have [races of their own](moor5-writes-before-linux-6-6.md).
 
 **Cost.** One more call to the kernel for each write to a file that is, or has lately been, mapped. Not measured.

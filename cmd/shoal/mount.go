@@ -99,6 +99,9 @@ For /etc/fstab, link /sbin/mount.shoal to this program, and write:
 	f.StringVar(&o.logFile, "log-file", "", "append the log to this `file`, not to the system's log")
 	f.BoolVar(&o.foreground, "foreground", false, "stay until unmounted, and log to standard error")
 	f.StringSliceVarP(&o.options, "options", "o", nil, "as in fstab: ro, noexec, or any flag above as `name=value`")
+	// --as-on-old-linux is for tests, which cannot choose their kernel. See journal/moor5-writes-before-linux-6-6.md.
+	f.BoolVar(&o.AsOnOldLinux, "as-on-old-linux", false, "")
+	f.MarkHidden("as-on-old-linux")
 	// mount(8) hands these on to its helpers.
 	for name, letter := range map[string]string{"no-mtab": "n", "sloppy": "s", "verbose": "v"} {
 		f.BoolP(name, letter, false, "")

@@ -37,7 +37,7 @@ func (fs *fileSystem) append(ctx context.Context, f *openFile, cred *nfsclient.C
 	}
 	err := n.writes.Append(ctx, cred, origin, data)
 	n.dropReadAhead()
-	// A write that has come through the pages holds their locks.
+	// It has come through the pages only if it got its flag after the open, and may hold the lock of one.
 	if err != nil || !f.isDirect || !n.hasPages.Load() {
 		return err
 	}

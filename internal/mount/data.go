@@ -31,6 +31,8 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	if isForPages(in) {
 		r.node.hasPages.Store(true)
 		r.node.mappers.notePagesRead(&fs.mappedFiles)
+		r.node.noteReadingPages(int64(in.Offset), int64(in.Size))
+		defer fs.beginPageTransfer(r.node, in.Pid, in.Offset, in.Size, true)()
 	}
 	askedAt := time.Now()
 	n, err := fs.read(r.ctx, fs.files.get(in.Fh), in.Flags, int64(in.Offset), buffer[:in.Size])
@@ -93,6 +95,7 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	f := fs.files.get(in.Fh)
 	var err error
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		defer fs.beginPageTransfer(f.node, 0, in.Offset, in.Size, false)()
 		err = fs.writeBack(f, in, data)
 	} else {
 		r := fs.begin(cancel, &in.InHeader)
@@ -121,7 +124,7 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, origin writebehind
 		mustSync = true
 		err = fs.append(ctx, f, cred, origin, offset, data)
 	} else {
-		err = fs.store(ctx, f, cred, origin, offset, data, isFromPages)
+		err = fs.store(ctx, f, cred, origin, in.Pid, offset, data, isFromPages)
 	}
 	if err == nil && mustSync {
 		err = f.sync(ctx)
@@ -139,7 +142,7 @@ func (f *openFile) endWrite(ctx context.Context, thread uint32, end uint64) {
 	if f.isDirect {
 		n.awaitForcedStat(ctx)
 	} else {
-		n.hasPages.Store(true) // It holds the locks of some, which a stat may need.
+		n.hasPages.Store(true) // It may hold the lock of one, which a stat may need.
 	}
 	n.editKernelView(func(k *kernelView) { k.noteReaches(end) })
 }

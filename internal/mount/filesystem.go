@@ -36,11 +36,13 @@ type fileSystem struct {
 
 	readBudget, writeBudget *memory.Budget
 
-	// Set by Init, before any request.
+	// Init finishes these, before any request.
 	server *fuse.Server
 	// mapsDirectFiles says that the kernel can map a file whose reads and writes
 	// bypass its pages. Linux can since 6.6.
 	mapsDirectFiles bool
+	// copiesWriteBacks is for lingering.go.
+	copiesWriteBacks bool
 
 	root     *node
 	files    handleTable[*openFile]
@@ -82,22 +84,23 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		return nil, err
 	}
 	fs := &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(),
-		pool:          frontends,
-		logger:        flow.Throttle(o.Logger),
-		cache:         o.Cache,
-		dirCache:      max(o.Cache, o.DirCache),
-		writesBehind:  o.WriteBehind,
-		self:          self,
-		statCommand:   o.StatCommand,
-		readBudget:    memory.NewBudget(o.Memory / 2),
-		writeBudget:   memory.NewBudget(o.Memory / 2),
-		nodes:         map[uint64]*node{},
-		unlinked:      map[hiddenName]*node{},
-		reopens:       reopens{byThread: map[uint32]*reopen{}},
-		spareIDs:      map[uint64]*node{},
-		directories:   map[place]*node{},
-		unlinkedDirs:  map[string]*hiddenFile{},
+		RawFileSystem:   fuse.NewDefaultRawFileSystem(),
+		pool:            frontends,
+		logger:          flow.Throttle(o.Logger),
+		cache:           o.Cache,
+		dirCache:        max(o.Cache, o.DirCache),
+		writesBehind:    o.WriteBehind,
+		self:            self,
+		mapsDirectFiles: !o.AsOnOldLinux,
+		statCommand:     o.StatCommand,
+		readBudget:      memory.NewBudget(o.Memory / 2),
+		writeBudget:     memory.NewBudget(o.Memory / 2),
+		nodes:           map[uint64]*node{},
+		unlinked:        map[hiddenName]*node{},
+		reopens:         reopens{byThread: map[uint32]*reopen{}},
+		spareIDs:        map[uint64]*node{},
+		directories:     map[place]*node{},
+		unlinkedDirs:    map[string]*hiddenFile{},
 	}
 	fs.locks = locks.New(frontends, self, fs.isBacklogged, o.Logger)
 	fs.root = fs.retain(frontends.Root(), attr, 0)
@@ -108,7 +111,10 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 
 func (fs *fileSystem) Init(server *fuse.Server) {
 	fs.server = server
-	fs.mapsDirectFiles = server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+	if server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP == 0 {
+		fs.mapsDirectFiles = false
+	}
+	fs.copiesWriteBacks = !fs.mapsDirectFiles || server.KernelSettings().Minor < waitingVersion
 }
 
 func (fs *fileSystem) countTransfer() (end func()) {

@@ -64,6 +64,8 @@ type Options struct {
 	WriteBehind bool
 	// Memory bounds write-behind and read-ahead, which get half each. 0 means DefaultMemory.
 	Memory int64
+	// AsOnOldLinux has files opened as they must be before Linux 6.6. It is for tests.
+	AsOnOldLinux bool
 	// KernelOptions are such as "ro" and "noexec".
 	KernelOptions []string
 	// StatCommand, with a path added, starts a process that calls Stat. See forcestat.go.

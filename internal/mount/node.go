@@ -43,7 +43,9 @@ type node struct {
 	// storing is held while bytes are patched and given to write-behind. See pages.go.
 	storing *semaphore.Weighted
 	mappers mappers
-	search  searchRights
+	// pageTraffic is followed only before Linux 6.6.
+	pageTraffic pageTraffic
+	search      searchRights
 	// raising is held by raiseKernelSize, and forcing by forceStat.
 	raising, forcing *semaphore.Weighted
 	// lastWriter is a thread that has had the file open.
@@ -56,6 +58,8 @@ type node struct {
 	attr    nfsclient.Attr // the latest that the cluster has told
 	askedAt time.Time      // when that was asked for
 	toldAt  time.Time      // and when it came
+	// lingering patches each lie within a page. See lingering.go.
+	lingering []patch
 	// paddings go by the number of their page. See padding.go.
 	paddings map[int64]*padding
 	kernel   kernelView

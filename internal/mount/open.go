@@ -134,9 +134,10 @@ func (fs *fileSystem) pageFlags(f *openFile, flags, thread uint32) uint32 {
 	if !f.writable && flags&openedForExec == 0 && fs.mapsForWriting(thread) {
 		return 0
 	}
-	// The pages would cut an append in two where it crosses from one to the next, and another machine's
-	// could come in between. A file that cannot be read cannot be mapped, so any kernel will do.
-	if fs.mapsDirectFiles || (f.appends && !f.readable) {
+	// An older kernel then refuses a shared mapping, which a file that cannot be read has no use for. One that
+	// appends must do without. The pages would show its bytes where the kernel believes the end to be, and
+	// would cut an append in two where it crosses from one to the next.
+	if fs.mapsDirectFiles || !f.readable || (f.appends && f.writable) {
 		return fuse.FOPEN_DIRECT_IO
 	}
 	return 0
@@ -281,7 +282,8 @@ func (fs *fileSystem) noteClosed(ctx context.Context, n *node) {
 	defer n.naming.Unlock()
 	isLast := n.opens.Add(-1) == 0
 	if isLast {
-		n.forgetPaddings() // An open for writing drops the pages.
+		n.forgetPages() // An open for writing drops the pages.
+		n.pageTraffic.forgetReadsBefore(time.Now())
 	}
 	if isLast && fs.cache == 0 {
 		n.hasPages.Store(false) // The next open drops them.

@@ -70,10 +70,11 @@ func (n *node) padFrom(end int64) {
 	n.padAt(end)
 }
 
-func (n *node) forgetPaddings() {
+func (n *node) forgetPages() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.paddings = nil
+	n.lingering = nil
 }
 
 // partsToWrite returns all of a program's write, and a write-back without its unchanged

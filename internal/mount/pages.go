@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -38,7 +39,7 @@ func (p *patch) applyTo(offset int64, data []byte) {
 func isForPages(in *fuse.ReadIn) bool { return in.ReadFlags&fuse.READ_LOCKOWNER == 0 }
 
 // store gives bytes to write-behind. It may change those that come from the kernel's pages.
-func (fs *fileSystem) store(ctx context.Context, f *openFile, cred *nfsclient.Cred, origin writebehind.Origin, offset int64, data []byte, isFromPages bool) error {
+func (fs *fileSystem) store(ctx context.Context, f *openFile, cred *nfsclient.Cred, origin writebehind.Origin, thread uint32, offset int64, data []byte, isFromPages bool) error {
 	n := f.node
 	own := &patch{offset, data}
 	defer n.removePatch(own)
@@ -47,10 +48,9 @@ func (fs *fileSystem) store(ctx context.Context, f *openFile, cred *nfsclient.Cr
 	}
 	n.mu.Lock()
 	if isFromPages {
-		for _, p := range n.patches {
-			p.applyTo(offset, data)
-		}
-	} else if f.isDirect {
+		n.applyPatches(offset, data)
+	} else {
+		n.endLingering(offset, int64(len(data)))
 		n.patches = append(n.patches, own)
 	}
 	parts := n.partsToWrite(offset, data, isFromPages)
@@ -64,13 +64,30 @@ func (fs *fileSystem) store(ctx context.Context, f *openFile, cred *nfsclient.Cr
 	n.dropReadAhead()
 	n.storing.Release(1)
 
-	// Before Linux 6.6 the write has come through the pages, and holds their locks.
-	if err != nil || isFromPages || !f.isDirect || !n.hasPages.Load() {
+	if err != nil || isFromPages || !n.hasPages.Load() {
 		return err
+	}
+	end := offset + int64(len(data))
+	if !f.isDirect && !n.pageTraffic.noteWrite(thread, offset, end) {
+		return nil
+	}
+	fs.linger(n, offset, data)
+	if !f.isDirect {
+		return fs.dropRefetched(ctx, n, offset, end)
 	}
 	// A write beyond the end makes the last page's padding part of the file, so that page goes too.
 	from := min(offset, int64(n.inKernel().minSize))
-	return fs.dropRange(ctx, n, from, offset+int64(len(data))-from)
+	return fs.dropRange(ctx, n, from, end-from)
+}
+
+// applyPatches is for a write-back. It needs n.mu.
+func (n *node) applyPatches(offset int64, data []byte) {
+	for _, p := range n.lingering {
+		p.applyTo(offset, data)
+	}
+	for _, p := range n.patches {
+		p.applyTo(offset, data)
+	}
 }
 
 func (n *node) removePatch(p *patch) {
@@ -82,7 +99,12 @@ func (n *node) removePatch(p *patch) {
 // dropPages has the kernel write back a file's dirty pages, and forget its pages and attributes.
 // That may wait for the cluster, and goes on in the background if ctx ends.
 func (fs *fileSystem) dropPages(ctx context.Context, n *node) error {
-	return fs.dropRange(ctx, n, 0, 0)
+	began := time.Now()
+	err := fs.dropRange(ctx, n, 0, 0)
+	if err == nil {
+		n.pageTraffic.forgetReadsBefore(began)
+	}
+	return err
 }
 
 // dropRange is dropPages for some bytes, or for all from offset on if length is 0.

@@ -80,5 +80,5 @@ func (r *request) storeInMapped(ino, offset uint64, data []byte) error {
 	data = data[:min(uint64(len(data)), size-offset)] // A store does not extend its file.
 	f := mappers[len(mappers)-1].file
 	cred := r.fs.writerOf(f, &fuse.WriteIn{WriteFlags: fuse.WRITE_CACHE})
-	return r.fs.store(r.ctx, f, cred, f.writers.originOf(r.caller.Pid), int64(offset), data, false)
+	return r.fs.store(r.ctx, f, cred, f.writers.originOf(r.caller.Pid), r.caller.Pid, int64(offset), data, false)
 }

@@ -1,0 +1,90 @@
+package mount
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"strconv"
+	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"shoal/internal/mount/mounttest"
+)
+
+func TestAsOnOldLinux(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux").Dir
+	stoppable := mounttest.Start(t, s.binary, s.source())
+	for name, test := range map[string]func(scene){
+		"AWriteOutlastsARefetchOfItsPage":      func(s scene) { aWriteOutlastsARefetchOfItsPage(s, stoppable) },
+		"AWriteToPartOfAnUncachedPageEnds":     aWriteToPartOfAnUncachedPageEnds,
+		"AppendsAndPlainWritesGoRoundThePages": appendsAndPlainWritesGoRoundThePages,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := s
+			s.T = t
+			test(s)
+		})
+	}
+}
+
+// The write's second page comes from a mount that is stopped. That holds it up after the kernel has copied the first.
+func aWriteOutlastsARefetchOfItsPage(s scene, stoppable mounttest.Mount) {
+	const script = `
+here, stoppable, server = sys.argv[1], sys.argv[2], int(sys.argv[3])
+file = os.open(here + "/file", os.O_RDWR)
+pages = mapped(file, 8192)
+source = os.open(stoppable + "/source", os.O_RDONLY)
+late = (ctypes.c_char * 4096).from_address(libc.mmap(None, ctypes.c_size_t(4096), 1, 2, source, ctypes.c_long(0)))
+os.kill(server, signal.SIGSTOP)
+def is_stopped(thread): return "stopped" in open(f"/proc/{server}/task/{thread}/status").read()
+while not all(map(is_stopped, os.listdir(f"/proc/{server}/task"))): time.sleep(0.01)
+writer = threading.Thread(target=os.pwritev, args=(file, [b"n" * 4096, late], 0))
+writer.start()
+while "D (disk sleep)" not in open(f"/proc/self/task/{writer.native_id}/status").read(): time.sleep(0.01)
+time.sleep(0.1)
+os.open(here + "/file", os.O_RDONLY) # which drops the pages
+pages[0] = b"n"
+os.kill(server, signal.SIGCONT)
+writer.join()
+sys.exit(libc.msync(pages, 8192, 4) != 0)
+`
+	s.write(s.there+"/file", make([]byte, 8192))
+	s.write(s.there+"/source", bytes.Repeat([]byte("n"), 4096))
+	s.check(s.startJob(script, s.here, stoppable.Dir, strconv.Itoa(stoppable.Process.Pid)).Wait())
+	s.wantContent(s.there+"/file", bytes.Repeat([]byte("n"), 8192))
+}
+
+// The mount takes the page for cached, but the writer has it locked.
+func aWriteToPartOfAnUncachedPageEnds(s scene) {
+	const script = `
+file = os.open(sys.argv[1], os.O_RDWR)
+reader = threading.Thread(target=os.pread, args=(file, 3, 0))
+reader.start()
+reader.join()
+os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+os.pwrite(file, b"new", 0)
+os.close(file)
+`
+	s.write(s.there+"/part", []byte("old bytes"))
+	s.check(s.startJob(script, s.here+"/part").Wait())
+	s.wantContent(s.there+"/part", []byte("new bytes"))
+}
+
+// No reader can then find bytes in a page that the file does not have there, or zeros in their place.
+func appendsAndPlainWritesGoRoundThePages(s scene) {
+	for _, flags := range []int{os.O_WRONLY, os.O_RDWR | os.O_APPEND} {
+		s.write(s.there+"/log", nil)
+		writer, reader := s.open(s.here+"/log", flags), s.open(s.here+"/log", os.O_RDONLY)
+		must(writer.Write(randomBytes(2 * os.Getpagesize())))
+		mapping := must(unix.Mmap(int(reader.Fd()), 0, os.Getpagesize(), unix.PROT_READ, unix.MAP_SHARED))
+		var isCached byte
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), 1, uintptr(unsafe.Pointer(&isCached)))
+		s.check(errors.Join(unix.Munmap(mapping), writer.Close(), reader.Close()))
+		if errno != 0 || isCached != 0 {
+			s.Errorf("with the flags %#x, the write has gone through a page (%v)", flags, errno)
+		}
+	}
+}
