@@ -2,7 +2,6 @@ package fs
 
 import (
 	"context"
-	"errors"
 	"strconv"
 	"strings"
 
@@ -97,10 +96,12 @@ func (n *inode) hasFormerName() bool {
 	return n.Kind == Directory && strings.HasPrefix(string(n.name), formerNamePrefix)
 }
 
-// hiddenAround returns the hidden directories at a path, below it or above it, that an atlas has come across.
+// hiddenAround returns the hidden directories at a path, below it or above it, that an atlas has come across,
+// and those within them.
 // To programs they have been removed, so a restore chooses among them as if they were in the trash already.
 func (f *FS) hiddenAround(ctx context.Context, paths *atlas, path string) (items []TrashItem, _ error) {
-	for _, dir := range paths.hidden {
+	for i := 0; i < len(paths.hidden); i++ { // The list grows.
+		dir := paths.hidden[i]
 		was, err := paths.pathIn(ctx, dir.parent, []byte(dir.ownName()))
 		if err != nil {
 			return nil, err
@@ -112,11 +113,33 @@ func (f *FS) hiddenAround(ctx context.Context, paths *atlas, path string) (items
 		item.hiddenName, item.Deleted, err = f.findEntry(ctx, &dir)
 		if err == nil {
 			items = append(items, item)
-		} else if !errors.Is(err, ErrStale) { // Its parent may have been lost.
+			err = f.placeHiddenIn(ctx, paths, &dir)
+		}
+		if ignoring(err, ErrStale) != nil { // Its parent may have been lost.
 			return nil, err
 		}
 	}
 	return items, nil
+}
+
+// placeHiddenIn shows an atlas the hidden directories in dir. Nothing in the trash leads to one that held only open files.
+func (f *FS) placeHiddenIn(ctx context.Context, paths *atlas, dir *inode) error {
+	var inner []Ino
+	err := f.scanEntries(ctx, f.db.View(ctx), dir, 0, func(key, value []byte) bool {
+		if e := decodeEntry(value); e.ino != 0 && e.kind == Directory && isHidden(keyName(key)) {
+			inner = append(inner, e.ino)
+		}
+		return true
+	})
+	if err != nil {
+		return translate(err)
+	}
+	for _, ino := range inner {
+		if _, err := paths.placeOf(ctx, ino); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // findEntry returns the name of a directory's entry, and when that was written.

@@ -39,16 +39,3 @@ func TestAFileThatWasAdoptedBeforeTheUpgradeLeavesItsProjectWithItsLastNameThere
 		l.expectUsage("/p", project.Usage{})
 	})
 }
-
-func TestARestoreOfAHiddenTreeBringsBackADirectoryThatHeldOnlyOpenFiles(t *testing.T) {
-	openbug.Certain(t, "DOCK6", `the directory gives`)
-	const log, logs, run = fs.HiddenPrefix + "1", fs.HiddenPrefix + "2", fs.HiddenPrefix + "3"
-	playWithoutUpkeep(t, func(l *lab) {
-		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "run/ run/w=1 run/logs/ run/logs/log=3")))
-		l.Must(errors.Join(l.b.remove("/p/run/w"), l.b.rename("/p/run/logs/log", "/p/run/logs/"+log)))
-		l.Must(errors.Join(l.b.rename("/p/run/logs", "/p/run/"+logs), l.b.rename("/p/run", "/p/"+run), l.b.restore("/p/run")))
-		if _, err := l.b.find("/p/run/logs"); err != nil {
-			l.Errorf("after the restore, the directory gives: %v", err)
-		}
-	})
-}

@@ -419,6 +419,17 @@ func TestATreeThatAMountHasHiddenCanBeRestoredWhileItsFileIsOpen(t *testing.T) {
 	}
 }
 
+func TestARestoreOfAHiddenTreeBringsBackADirectoryThatHeldOnlyOpenFiles(t *testing.T) {
+	const log, day, logs, run = fs.HiddenPrefix + "1", fs.HiddenPrefix + "2", fs.HiddenPrefix + "3", fs.HiddenPrefix + "4"
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "run/ run/w=1 run/logs/ run/logs/day/ run/logs/day/log=3")))
+		l.Must(errors.Join(l.b.remove("/p/run/w"), l.b.rename("/p/run/logs/day/log", "/p/run/logs/day/"+log), l.b.rename("/p/run/logs/day", "/p/run/logs/"+day)))
+		l.Must(errors.Join(l.b.rename("/p/run/logs", "/p/run/"+logs), l.b.rename("/p/run", "/p/"+run), l.b.restore("/p/run")))
+		l.expect("/p/run", "logs/ logs/day/ logs/day/"+log+"=3 w=1")
+	})
+}
+
 // Nothing of the other directory of that name may come back with it.
 func TestARestoreChoosesTheLaterOfAHiddenDirectoryAndOneInTheTrash(t *testing.T) {
 	t.Parallel()
