@@ -37,6 +37,18 @@ A trace has the slow changes of others sent again, so strangers get none. The cl
 **Cost.** In those two minutes each such refusal takes a swap, and may leave a record for two minutes more. A client that may only read can then have others' slow changes sent again, even if it never could write,
 since the record does not say what the rights were before. Not measured. No format changes.
 
+## A call that had taken effect, and an export that is added again
+
+**How it showed.** A REMOVE took effect, its reply was lost, and the export was made read-only. The repetition got `NFS3ERR_ROFS`.
+And a call that was refused while its export was gone took effect from a held copy, once the export was back. The author of the fixes above found both.
+
+**Fix.** Once it has left its trace, a refusal for a read-only export looks for the call's id. If that is known, the call succeeds (`nfs/withdrawn.go`). It is not served again, since a client can choose a call whose id collides.
+A new export now has a stamp, unless it is read-only: that kind lets no change in, and its clients must leave no traces.
+
+**Tests.** `test/stale`: `EveryKindOfCallKeepsItsAnswerWhenItsExportTurnsReadOnly`, `ACallThatHasTakenEffectKeepsItsAnswerWhenItsRightGoes`, `AnExportThatIsAddedAgainDoesNotServeAHeldRequest`.
+
+**Cost.** One more read for each such refusal, in the two minutes after a change to the export. A call that is dated before its export was added is sent again, if it has waited 350 ms. No format changes.
+
 ## What is left
 
 Each of these has a test that is marked as expected to fail.
@@ -44,9 +56,9 @@ Each of these has a test that is marked as expected to fail.
 | The refusal | Why it is not final | Test |
 |---|---|---|
 | The export, its network or the key has been removed, or the key has no right left in the bucket | The client is a stranger, and a revoked key's signature cannot even be checked. Nor is there a trace for a newly squashed root, for S3 requests about a bucket, a part or many keys, for the directory that a DELETE under way goes on to remove, or once metadata is too full for traces | `test/stale`: `ACallThatWasRefusedForAWithdrawnRightChangesNothingLater`, `ACallWhoseFrontendWasEvictedChangesNothingAfterItsRefusal` |
-| The export had been removed, and is added again while a copy is held | A new export has no stamp. To give it one was tried: it refuses honest calls that are dated before it, and lets the clients of a new read-only export leave traces | `test/stale`: `AnExportThatIsAddedAgainDoesNotServeAHeldRequest` |
-| The first copy had taken effect before the right went | The repetition is refused without a look at the ids of recent calls. To serve it if its id is known would be unsafe: a client can choose a call whose id collides | `test/stale`: `ACallThatHasTakenEffectKeepsItsAnswerWhenItsRightGoes` |
+| The first copy had taken effect before the client was shut out | A stranger is told nothing, and S3 has no ids by which to know a repetition. A WRITE whose front-end was lost between its two steps is refused too | `test/stale`: `ACallThatHasTakenEffectKeepsItsAnswerWhenItsExportGoes` |
 | Not one cell is left, and the shared record's leaf is full | The stamp has no room. To withhold the answer until it has would hang every writer of a full cluster | `internal/fs`: `ARefusalIsFinalWhenNotOneCellIsLeft` |
 | A front-end of an earlier build gives it, or holds the other copy | That build neither stamps nor looks at the shared record. This ends with the upgrade | `test/faults/upgrade`: `ARefusalByTheLastReleaseIsFinal`, for a right |
 
-Two ways have not been tried. A repetition whose id is known could be answered with a bare success, without being served. And the shared records could be given their room in advance, which needs a new format.
+Two ways have not been tried. The shared records could be given their room in advance, which needs a new format.
+And a client that has just been shut out could be told to try again for two minutes, until every held copy is too old. Its programs would hang for that long, and a swap that has reached one drive could still land afterwards.

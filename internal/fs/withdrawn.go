@@ -2,6 +2,7 @@ package fs
 
 import (
 	"context"
+	"slices"
 
 	"shoal/internal/txn"
 )
@@ -71,6 +72,73 @@ func (f *FS) RefuseWrite(ctx context.Context, c Caller, ino Ino, offset int64, i
 		tx.Stamp(writeStopper(ino, offset, isAppend))
 		return nil
 	})
+}
+
+// The first copy may also have taken effect already, and then its answer stands. The Recall methods
+// look for its id, and must follow the Refuse methods, after which no copy can commit. They carry
+// out nothing of the request: a client can choose a call whose id collides with that of another.
+
+// RecallName reports whether c's request has made or removed a name. It also returns the inode that was named.
+func (f *FS) RecallName(ctx context.Context, c Caller, dir Ino, name string) (named Ino, isDone bool, _ error) {
+	if checkName(name) != nil {
+		return 0, false, nil
+	}
+	ctx = txn.WithoutRequest(ctx)
+	err := f.run(ctx, func(tx *txn.Tx) error {
+		named, isDone = f.getSlot(tx, dir, name).repeats(tx, c)
+		return nil
+	})
+	if err == nil && isDone {
+		err = f.closeDirAgain(ctx, dir)
+	}
+	return named, isDone, err
+}
+
+// RecallRename reports whether c's request has moved a name.
+func (f *FS) RecallRename(ctx context.Context, c Caller, fromDir Ino, fromName string, toDir Ino) (isDone bool, _ error) {
+	_, isDone, err := f.RecallName(ctx, c, fromDir, fromName)
+	if err != nil || !isDone || toDir == fromDir {
+		return isDone, err
+	}
+	ctx = txn.WithoutRequest(ctx)
+	target, err := f.readInode(ctx, toDir)
+	if err == nil && target.is(isDropBox) {
+		return true, f.shutAgain(ctx, fromDir, fromName)
+	}
+	return true, f.closeDirAgain(ctx, toDir)
+}
+
+// RecallSetAttr reports whether c's request has changed an inode's attributes.
+func (f *FS) RecallSetAttr(ctx context.Context, c Caller, ino Ino) (isDone bool, _ error) {
+	ctx = txn.WithoutRequest(ctx)
+	err := f.run(ctx, func(tx *txn.Tx) error {
+		n := decodeInode(ino, tx.Get(ino.key()))
+		isDone = slices.Contains(n.touches, c.OpID) || tx.Get(ino.numbered(opRecord, c.OpID)) != nil
+		return nil
+	})
+	if err != nil || !isDone {
+		return false, err
+	}
+	// The first copy's front-end may have been lost before these steps.
+	if err := ignoring(f.finishCut(ctx, ino), ErrStale); err != nil {
+		return false, err
+	}
+	return true, f.fenceWriters(ctx, ino)
+}
+
+// RecallWrite reports whether c's write has taken effect in full.
+func (f *FS) RecallWrite(ctx context.Context, c Caller, ino Ino, offset int64, isAppend bool) (isDone bool, _ error) {
+	if isAppend {
+		offset = appendReceipts
+	} else if offset >= MaxFileSize {
+		return false, nil
+	}
+	err := f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
+		found := f.findReceipt(tx, ino, offset, c.OpID)
+		isDone = found != nil && !found.unfinished
+		return nil
+	})
+	return isDone, err
 }
 
 // leaveTrace stamps the records that read names, unless it fails.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/fs"
 	nfs3 "shoal/internal/nfsclient"
 	"shoal/internal/txn"
 )
@@ -26,9 +27,23 @@ func (c *testCluster) dialDating() (nfs3.Client, *nfs3.Clock) {
 	return client, clock
 }
 
+// mountOldExport leaves no stamp on the export, which would refuse every call that is dated before it.
+func (c *testCluster) mountOldExport() (nfs3.Client, nfs3.Handle) {
+	record := encodeRules(fs.Root, []Export{{Path: "/", Networks: Loopback()}})
+	err := c.db.Run(ctx, func(tx *txn.Tx) error {
+		tx.Put(exportKey("/"), record)
+		return nil
+	})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	client := c.dial(0, "127.0.0.1:40000")
+	return client, must(client.Mount(ctx, "/"))
+}
+
 func TestACallIsDatedByItsClient(t *testing.T) {
 	c := newCluster(t)
-	fresh, _, root := c.mountTwice()
+	fresh, root := c.mountOldExport()
 	late, clock := c.dialDating()
 	late.Departure = func(nfs3.Date, nfs3.Date) nfs3.Date { return clock.Now() - nfs3.Date(10*time.Second) }
 

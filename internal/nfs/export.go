@@ -84,7 +84,9 @@ func putRule(ctx context.Context, db *txn.DB, files *fs.FS, e Export, keep func(
 			return fmt.Errorf("export %s: it can have at most %d networks; use wider ones", e.Path, MaxNetworks)
 		}
 		value := encodeRules(root, rules)
-		if tx.Get(key) == nil { // A new export has refused nobody, and needs no stamp.
+		// The stamp stops a held call whose other copy was refused for the lack of the export.
+		// A new one that is read-only needs none, and its clients must not leave traces.
+		if tx.Get(key) == nil && e.ReadOnly {
 			tx.Rewrite(key, func([]byte) ([]byte, error) { return value, nil })
 		} else {
 			tx.Put(key, value)

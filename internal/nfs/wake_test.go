@@ -20,7 +20,7 @@ func (heldConn) PeerClosed() bool     { return false }
 
 func TestACallIsDatedByItsConnection(t *testing.T) {
 	c := newCluster(t)
-	fresh, _, root := c.mountTwice()
+	fresh, root := c.mountOldExport()
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	held := must(nfs3.Dial(ctx, listener.Addr().String()))

@@ -8,7 +8,6 @@ import (
 	"shoal/internal/access"
 	"shoal/internal/nfs"
 	"shoal/internal/nfsclient"
-	"shoal/test/openbug"
 )
 
 var (
@@ -83,7 +82,6 @@ func TestARightThatIsGivenLaterDoesNotServeAHeldRequest(t *testing.T) {
 
 // Another copy of the request was refused while there was no export.
 func TestAnExportThatIsAddedAgainDoesNotServeAHeldRequest(t *testing.T) {
-	openbug.Certain(t, "KNOWN9", `the REMOVE got: <nil>`)
 	plainSetting.run(t, 1, func(st *stage) {
 		dir := st.newClient(builder, st.b).lookup(directory).Handle
 		st.Must(nfs.RemoveExport(st.Context(), st.b.DB, "/"))

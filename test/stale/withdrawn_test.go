@@ -75,12 +75,15 @@ func (st *stage) refuseAsReadOnly(k kind, pause stack.Pause) map[fact]bool {
 		return nil // The scene lacks its file.
 	}
 	since := st.b.justBeforeNow()
+	initial := st.observe(st.b, since).facts
 	sleeper := pause(st.a.Host, func() error { return held(route{frontend: st.a}) })
 	st.makeReadOnly()
-	if err := held(route{frontend: st.b}); !errors.Is(err, nfsclient.ErrROFS) && s3client.CodeOf(err) != "AccessDenied" {
+	err = held(route{frontend: st.b})
+	before := st.observe(st.b, since).facts
+	isRecalled := err == nil && len(initial.differences(before)) > 0 // The first copy has taken effect.
+	if !isRecalled && !errors.Is(err, nfsclient.ErrROFS) && s3client.CodeOf(err) != "AccessDenied" {
 		st.Fatalf("the second copy got: %v", err)
 	}
-	before := st.observe(st.b, since).facts
 	hadTarget := st.hasTarget()
 	_ = sleeper.Wake()
 	changed := before.differences(st.observe(st.b, since).facts)
@@ -175,11 +178,60 @@ func TestACallWhoseFrontendWasEvictedChangesNothingAfterItsRefusal(t *testing.T)
 
 // Only the reply was lost.
 func TestACallThatHasTakenEffectKeepsItsAnswerWhenItsRightGoes(t *testing.T) {
-	openbug.Certain(t, "KNOWN9", `the file is removed, and the repetition got`)
 	plainSetting.run(t, 1, func(st *stage) {
 		first, second := st.prepareRemove()
 		st.Must(first())
 		st.makeReadOnly()
+		if err := second(); err != nil {
+			st.Errorf("the file is removed, and the repetition got: %v", err)
+		}
+	})
+}
+
+// The repetition changes nothing, and a call that was never made is still refused.
+func TestEveryKindOfCallKeepsItsAnswerWhenItsExportTurnsReadOnly(t *testing.T) {
+	for _, k := range requests {
+		procedure, _, _ := strings.Cut(k.name, " ")
+		isNFS := slices.Contains(strings.Fields("WRITE SETATTR CREATE MKDIR SYMLINK MKNOD REMOVE RMDIR RENAME LINK"), procedure)
+		if !isNFS {
+			continue
+		}
+		t.Run(k.name, func(t *testing.T) {
+			t.Parallel()
+			plainSetting.run(t, 1, func(st *stage) {
+				call, err := st.newClient(heldUser, st.a).prepare(k)
+				st.Must(err)
+				other, err := st.newClient(newerUser, st.a).prepare(k)
+				st.Must(err)
+				since := st.b.justBeforeNow()
+				initial := st.observe(st.b, since).facts
+				if call(route{frontend: st.a}) != nil || len(initial.differences(st.observe(st.b, since).facts)) == 0 {
+					return // It has no effect in this scene.
+				}
+				st.makeReadOnly()
+				before := st.observe(st.b, since).facts
+				if err := call(route{frontend: st.b}); err != nil {
+					st.Errorf("the repetition got: %v", err)
+				}
+				if err := other(route{frontend: st.b}); !errors.Is(err, nfsclient.ErrROFS) {
+					st.Errorf("another call got: %v", err)
+				}
+				if changed := before.differences(st.observe(st.b, since).facts); len(changed) > 0 {
+					st.Errorf("they have changed %v", changed)
+				}
+			})
+		})
+	}
+}
+
+// Its client is a stranger by then, and is told nothing.
+func TestACallThatHasTakenEffectKeepsItsAnswerWhenItsExportGoes(t *testing.T) {
+	openbug.Certain(t, "KNOWN9", `the file is removed, and the repetition got`)
+	plainSetting.run(t, 1, func(st *stage) {
+		first, second := st.prepareRemove()
+		st.Must(first())
+		st.Must(nfs.RemoveExport(st.Context(), st.b.DB, "/"))
+		time.Sleep(2 * time.Second) // for the other front-end to hear of that
 		if err := second(); err != nil {
 			st.Errorf("the file is removed, and the repetition got: %v", err)
 		}
