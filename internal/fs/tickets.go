@@ -45,6 +45,10 @@ const (
 // waited, and in a queue all do. So once renames keep being refused in spite of their tickets, the
 // session's renames race, and the young ones win. They refuse the queues of other sessions in turn.
 // So all races end at one instant, the end of a racePeriod, or the sessions would keep each other racing.
+//
+// A slow queue's refusals come too seldom, and too late in a period, for that rule. But a put shows
+// in the entry, and cannot be the work of another session's race. So if a put refuses a rename,
+// the race starts at once, and takes in the next period.
 type races [256]race
 
 type race struct {
@@ -59,7 +63,7 @@ func (q *queuer) race() *race {
 
 func (q *queuer) isRacing() bool {
 	left := Time(q.race().end.Load()) - q.f.now()
-	return 0 < left && left <= racePeriod // A later end is from before the clock was set back.
+	return 0 < left && left <= 2*racePeriod // A later end is from before the clock was set back.
 }
 
 // since places the rename among those of its session. In a race, a repetition counts as old as the first copy.
@@ -74,16 +78,25 @@ func (q *queuer) since() time.Time {
 // noteOutcome starts a race, if that is due. A rename from an earlier period may have lost to its race.
 func (q *queuer) noteOutcome(err error) {
 	now, end := q.f.now(), q.stamp-q.stamp%racePeriod+racePeriod
-	if !q.hasTicket || !errors.Is(err, ErrTooOld) || now >= end {
+	if !errors.Is(err, ErrTooOld) {
 		return
 	}
 	r := q.race()
+	if q.metLaterPut && (q.hasTicket || q.isRacing()) {
+		r.end.Store(int64(now - now%racePeriod + 2*racePeriod))
+		return
+	}
+	if !q.hasTicket || now >= end {
+		return
+	}
 	switch earlier := Time(r.refused.Load()); {
 	case earlier < now-2*racePeriod || earlier > now:
 		r.refused.Store(int64(now)) // A few are refused whenever a queue first forms.
 	case earlier < q.stamp:
 		r.refused.Store(int64(now))
-		r.end.Store(int64(end))
+		if !q.isRacing() {
+			r.end.Store(int64(end))
+		}
 	}
 }
 
@@ -100,6 +113,8 @@ type queuer struct {
 	looks     int
 	// lookedAfter is when the name had last been written, at the last look.
 	lookedAfter Time
+	// metLaterPut says that a put has replaced the name since the rename was received.
+	metLaterPut bool
 }
 
 type ticket struct {
@@ -155,6 +170,9 @@ func (q *queuer) leave() {
 
 // choreBefore returns the wait that is due before the rename replaces a slot, or nil.
 func (q *queuer) choreBefore(ctx context.Context, target *slot) error {
+	if target.putDeadline != 0 && target.written > q.stamp {
+		q.metLaterPut = true
+	}
 	isBusy := q.hasTicket || q.f.now()-target.written < busyNameFor
 	if !isBusy || q.isRacing() || !isQueuedFor(target.link) || target.written == q.lookedAfter {
 		return nil

@@ -2,6 +2,7 @@ package fs_test
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,6 +14,8 @@ import (
 	"shoal/test/openbug"
 	"shoal/test/stack"
 )
+
+var slowQueue = flag.Bool("slow-queue", false, "count the renames of a slow queue, which takes a minute and depends on the scheduler")
 
 // The drives are so slow that every rename in a queue is overdue, and meets the stamp of a later put.
 func TestPutsOfABusyNameDoNotStopEveryRenameOntoIt(t *testing.T) {
@@ -29,9 +32,11 @@ func TestPutsOfABusyNameStarveNoRenameOntoIt(t *testing.T) {
 	}
 }
 
-// The queue is so slow that its refusals come too late in a period to start a race.
+// The queue is so slow that its refusals come in a later period than the renames did.
 func TestPutsOfABusyNameDoNotStopASlowQueueOfRenames(t *testing.T) {
-	openbug.OnRequest(t, "TAIL2", `only \d+ renames were made`)
+	if !*slowQueue {
+		t.Skip("needs -slow-queue")
+	}
 	for range 8 { // The count varies much.
 		t.Run("", func(t *testing.T) {
 			if made, _ := renameAmongPuts(t, 120*time.Millisecond); made < 12 {
