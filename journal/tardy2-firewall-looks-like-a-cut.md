@@ -13,3 +13,6 @@ A limit of one SYN a second did the same. With no firewall, or one that drops, n
 
 **What is left.** A firewall that allows a burst of ten or more, but fewer than the 20 probes of a second. With a burst of 20, and 10 a second, 10 of 55 PUTs were refused.
 `AClientThatRationsItsAnswersAfterManyAgesNoRequest` shows that, and is marked as expected to fail. To distrust a witness after a cut would end it, but would miss a real cut that came soon after another, which loses data.
+
+**A second attempt failed.** The volley was doubled, up to 40, whenever a cut came within 10 s of the last. In simulation, a burst of 30 with 10 answers a second still gave false cuts for ever.
+The one answer that ends a false cut keeps its client as the witness, so that client never meets the larger volley. It could be made to, but a real cut that swallowed the volley would then leave the port with no witness.
