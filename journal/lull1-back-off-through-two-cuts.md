@@ -22,9 +22,10 @@ The fault has been there since the fix for [KNOWN2](known2-cut-off-from-clients.
 - The first packet after a cut may be the only one for as long again, if its acknowledgement is lost. The doubt now allows for that.
 - A machine that is paused resets no connection, so the limit of 5.5 s was too short after a pause of 7 s.
 - Linux's timers may be late by an eighth, which half a second did not cover for long waits.
+- A cut just before or after a [pause in which the machine's clock stood still](known3-paused-machine.md) was counted without that pause. The watchdog is now told of it. That was found by reading, and has not been tried on a real virtual machine.
 - [LULL2](lull2-one-way-cut.md).
 
-**Tests.** `internal/arrival`, on a clock of their own: `ARequestThatBacksOffThroughTwoCutsStaysOld`, `ARequestThatBacksOffThroughALongStopStaysOld`, `ACutThatIsNoticedLateRestoresTheLastDoubt`, `TheWaitForABackOffEnds`.
+**Tests.** `internal/arrival`, on a clock of their own: `ARequestThatBacksOffThroughTwoCutsStaysOld`, `ARequestThatBacksOffThroughALongStopStaysOld`, `ACutThatIsNoticedLateRestoresTheLastDoubt`, `ARequestThatBacksOffThroughACutAndAnUnseenPauseStaysOld`, `TheWaitForABackOffEnds`.
 `faults/abandoned`: `BackOffThroughTwoCutsOverwritesNothing` plays the audit's schedule on real processes, and lost data in each of its three cases without the fix. It needs `-back-off`, and is `scripts/audit.sh`'s part `backoff`.
 
 **Cost.** A connection that is idle through several cuts, or a stop of over 5 s, stays in doubt for longer: up to about two minutes after the last. A change on it is then more often told to try again. No format changes.

@@ -50,10 +50,14 @@ func (b *backOff) sawLoss(oldest, ended time.Time) {
 }
 
 func (b *backOff) awaitTryAfter(failed time.Time) {
-	age := min(failed.Sub(b.oldest), longestBackOff)
+	b.until = later(b.until, failed.Add(backOffAfter(failed.Sub(b.oldest))))
+}
+
+// backOffAfter bounds the wait for the next try of a packet that is so old.
+func backOffAfter(age time.Duration) time.Duration {
+	age = min(age, longestBackOff)
 	// Linux's timers may be late by an eighth.
-	wait := age + max(firstRetransmission, firstRetransmission/2+age/8)
-	b.until = later(b.until, failed.Add(wait))
+	return age + max(firstRetransmission, firstRetransmission/2+age/8)
 }
 
 // sawDelivery records that bytes were read at t, from a socket that had been empty at emptyAt.

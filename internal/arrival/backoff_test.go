@@ -1,7 +1,9 @@
 package arrival
 
 import (
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -197,5 +199,51 @@ func TestACutThatIsNoticedLateRestoresTheLastDoubt(t *testing.T) {
 	s.sawSilence(heard, s.now)
 	if age := s.drain(100); age != s.now.Sub(began) {
 		t.Errorf("a request that the first cut may have held is %v old", age)
+	}
+}
+
+// The pause takes no time by the script's clock. Either way, the request comes 13.5 s after it was sent.
+func TestARequestThatBacksOffThroughACutAndAnUnseenPauseStaysOld(t *testing.T) {
+	const cut, lull, paused, waited = 3500 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second, 13500 * time.Millisecond
+	for _, isCutFirst := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			s, w := newScript(), newWatchdog()
+			pass := func(d time.Duration) {
+				for range d / sweepInterval {
+					time.Sleep(sweepInterval)
+					w.warn(&s.history)
+					s.sweeps(1)
+				}
+			}
+			faults := []func(){
+				func() {
+					heard := s.now
+					pass(cut)
+					s.sawSilence(heard, s.now)
+				},
+				func() { w.NotePause(s.now.Add(-paused)) },
+			}
+			if !isCutFirst {
+				slices.Reverse(faults)
+			}
+			faults[0]()
+			pass(lull)
+			faults[1]()
+			pass(waited - cut - lull - paused)
+			if age := s.drain(100); age < waited {
+				t.Errorf("with the cut first: %v, the request is only %v old", isCutFirst, age)
+			}
+		})
+	}
+}
+
+// The enclosures' clocks may only have been set forward.
+func TestAnUnseenPauseAlonePutsNoConnectionInDoubt(t *testing.T) {
+	s := newScript()
+	s.sweeps(100)
+	s.sawPause(stop{woke: s.now, length: time.Second})
+	s.sweeps(1)
+	if age := s.drain(100); age != 0 {
+		t.Errorf("a request is %v old", age)
 	}
 }

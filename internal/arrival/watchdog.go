@@ -46,6 +46,8 @@ type Watchdog struct {
 	stops atomic.Pointer[[]stop]
 	// recent has the latest stops and cuts from clients, in the order of their ends.
 	recent atomic.Pointer[[]stop]
+	// lastPause is the latest time in which the machine's clock may have stood still, or nil.
+	lastPause atomic.Pointer[stop]
 }
 
 type stop struct {
@@ -187,6 +189,16 @@ func (w *Watchdog) NoteCutOff() {
 	w.noteNow(&w.lastSureCut)
 }
 
+// NotePause says that the machine may have been paused at some time since the given one, while its
+// clock stood still. It may be told of one pause many times, and takes the zero time for none.
+func (w *Watchdog) NotePause(since time.Time) {
+	if last := w.lastPause.Load(); since.IsZero() || (last != nil && last.began().Equal(since)) {
+		return
+	}
+	now := time.Now()
+	w.lastPause.Store(&stop{woke: now, length: now.Sub(since)})
+}
+
 // NoteSilence says that some enclosure has owed an answer for so long, and has sent nothing.
 func (w *Watchdog) NoteSilence(length time.Duration) {
 	w.noteNow(&w.lastSilence)
@@ -207,6 +219,9 @@ func (w *Watchdog) warn(h *history) {
 		if s.length >= longHoldUp {
 			h.sawStop(s)
 		}
+	}
+	if pause := w.lastPause.Load(); pause != nil {
+		h.sawPause(*pause)
 	}
 }
 

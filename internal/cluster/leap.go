@@ -29,6 +29,15 @@ func (l *Leap) Backdate(arrived time.Time) time.Time {
 	return arrived
 }
 
+// Since returns the earliest time at which the machine can have been paused, had its clock run on.
+// It returns the zero time if l is nil, or is a leap backwards.
+func (l *Leap) Since() time.Time {
+	if l == nil {
+		return time.Time{}
+	}
+	return l.since
+}
+
 // lookForLeap is called with c.mu held, before the clock is adjusted. It counts inexact samples
 // too: the answers to a machine that has just woken are slow, and must show the leap all the same.
 func (c *clock) lookForLeap(uptime time.Duration) {

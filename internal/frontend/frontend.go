@@ -215,7 +215,7 @@ func (f *frontend) session(ctx context.Context) error {
 	}
 }
 
-// reportCuts tells the watchdog whenever an enclosure is out of reach, until the session ends.
+// reportCuts tells the watchdog whenever an enclosure is out of reach, or its time has leapt, until the session ends.
 func (f *frontend) reportCuts(s *cluster.Session) {
 	ticks := time.NewTicker(cutInterval)
 	defer ticks.Stop()
@@ -228,6 +228,7 @@ func (f *frontend) reportCuts(s *cluster.Session) {
 		if s.MissesAnEnclosure() {
 			f.Watchdog.NoteCutOff()
 		}
+		f.Watchdog.NotePause(s.LastLeap().Since())
 	}
 }
 
