@@ -103,7 +103,11 @@ func (l *link) sendTwo() (date time.Duration) {
 }
 
 func TestARequestThatBacksOffThroughTwoCutsStaysOld(t *testing.T) {
-	const step, sent = 170 * time.Millisecond, 60 * time.Millisecond
+	const sent = 60 * time.Millisecond
+	step := 170 * time.Millisecond
+	if testing.Short() {
+		step *= 3
+	}
 	// A keep-alive is missed in any cut of this length.
 	const noticed = doubtAfter + sweepInterval
 	for first := noticed; first < silenceLimit; first += step {
