@@ -90,3 +90,11 @@ func (f *FS) UseEveryCell(ctx context.Context) error {
 	}
 	return fill(f.db.Stamping(ctx), func(tx *txn.Tx, n uint64) { tx.Stamp(Root.numbered(deadEndRecord, n)) })
 }
+
+// PartsKeptBy lists the parts that an upload owns, even if it has been completed.
+func (f *FS) PartsKeptBy(ctx context.Context, upload Ino) ([]Part, error) {
+	return f.scanParts(ctx, upload, partRecord)
+}
+
+// IsInodeKey tells an inode's own record from those that follow it.
+func IsInodeKey(key []byte) bool { return len(key) == len(Root.key()) }

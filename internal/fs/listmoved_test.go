@@ -92,6 +92,28 @@ func TestAListingKeepsALinkThatIsTurnedMeanwhile(t *testing.T) {
 	}
 }
 
+// The next key is put before the last is deleted, so the prefix is never empty.
+func TestAListingKeepsAPrefixWhoseKeysAreReplacedMeanwhile(t *testing.T) {
+	t.Parallel()
+	for step, pause := range stack.EveryPause() {
+		stage(t, func(s *scene) {
+			s.build("p/1/f=1")
+			s.Must(s.b.Scatter(s.Context(), fs.IsInodeKey))
+			var got string
+			listing := s.interrupt(pause, func(f *stack.Frontend, caller fs.Caller) error {
+				page, more, err := f.List(s.Context(), caller, bucket, fs.Query{Delimiter: "/", Limit: 10})
+				got = describePage(page, more)
+				return err
+			}, root)
+			s.do(s.put("p/2/f", "2"), s.delete("p/1/f"))
+			s.Must(listing.Wake())
+			if got != "[p/:0]" {
+				s.Errorf("paused at step %d, the listing is %s", step, got)
+			}
+		})
+	}
+}
+
 func describePage(page []fs.Listed, more bool) string {
 	var items []string
 	for _, item := range page {
