@@ -32,6 +32,7 @@
 | A reload of HAProxy | [GUEST3](guest3-reload-of-the-balancer.md). Fifteen reloads lost none of 9,173 acked PUTs |
 | An implied directory's export dies with its last key | Part of [FS3](fs3-pruning-undoes-chmod.md) |
 | A listing with a delimiter leaves out a prefix that was never empty | [SILT2](silt2-listing-loses-a-prefix.md) |
+| A front-end that dies just after CompleteMultipartUpload leaves the unused parts | [SILT6](silt6-unused-parts.md) |
 
 ## Newer leads, not yet settled
 
@@ -45,7 +46,6 @@ Later testers read these, or saw them once.
 - A hidden directory enters the trash with the time at which it was hidden, and so can expire before its file.
 - `trash list` shows 0 B for a replaced file that was open on a native mount, and prints a directory's key with two slashes.
 - A PUT's ctime is that of its first attempt, so `Last-Modified` may be earlier than that of the version which it replaces.
-- A front-end that dies just after CompleteMultipartUpload leaves the unused parts until the object goes.
 - A GET of a key that is overwritten all the time starves on a front-end that hardly runs.
 - A signed `Expect: 100-Continue`, with a capital C, gets 403 through the shipped HAProxy. Seen once.
 - A queue of renames onto one name that is over 30 s long, or a batch of unstable writes that old, may be refused for stamps that it should pass.

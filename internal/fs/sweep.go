@@ -266,14 +266,51 @@ func (f *FS) sweepInode(ctx context.Context, m *cluster.Map, ino Ino) error {
 		return f.finishCut(ctx, ino)
 	case n.is(completed):
 		object, err := f.readInode(ctx, n.parent)
-		if err = ignoring(err, ErrStale); err != nil || object.exists() && (object.baseSize > 0 || object.Size == 0) {
+		if err = ignoring(err, ErrStale); err != nil {
 			return err
+		}
+		if object.exists() && (object.baseSize > 0 || object.Size == 0) {
+			return f.dropUnusedParts(ctx, &n, &object)
 		}
 		return f.dropUpload(ctx, ino, n.parent)
 	case n.is(unclaimed) && m.Evicted(ino.session()):
 		return f.sweepUnclaimed(ctx, &n)
 	}
 	return nil
+}
+
+// dropUnusedParts frees the parts that a completion has left out, in case its front-end died first.
+// An upload's cuts count the parts that were put, so few can have any. They are cleared here, so none is searched twice.
+func (f *FS) dropUnusedParts(ctx context.Context, upload, object *inode) error {
+	if upload.cuts <= uint64(object.parts) {
+		return nil
+	}
+	layout, err := f.scanParts(ctx, object.Ino, layoutRecord)
+	if err != nil {
+		return err
+	}
+	isUsed := map[Ino]bool{}
+	var size int64
+	for _, p := range layout {
+		isUsed[p.ino] = true
+		size += p.Size
+	}
+	if size < object.baseSize || len(layout) < max(object.parts, 1) {
+		return nil // The object is going, or is damaged.
+	}
+	parts, err := f.scanParts(ctx, upload.Ino, partRecord)
+	for _, p := range parts {
+		if err == nil && !isUsed[p.ino] {
+			err = f.dropPart(ctx, upload.Ino.numbered(partRecord, uint64(p.Number)))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return f.rewriteInode(ctx, upload.Ino, func(n *inode) error {
+		n.cuts = 0
+		return nil
+	})
 }
 
 // sweepUnclaimed frees an inode whose maker died before naming it. Whatever
