@@ -33,6 +33,8 @@
 | An implied directory's export dies with its last key | Part of [FS3](fs3-pruning-undoes-chmod.md) |
 | A listing with a delimiter leaves out a prefix that was never empty | [SILT2](silt2-listing-loses-a-prefix.md) |
 | A front-end that dies just after CompleteMultipartUpload leaves the unused parts | [SILT6](silt6-unused-parts.md) |
+| A PUT's `Last-Modified` is earlier than that of the version which it replaces | [SILT1](silt1-last-modified-goes-back.md) |
+| A GET of a key that is overwritten all the time starves | [SILT8](silt8-slow-reader-starves.md), which is open |
 
 ## Newer leads, not yet settled
 
@@ -45,8 +47,6 @@ Later testers read these, or saw them once.
 - `trash restore PATH` may be refused for good once `PATH.not-removed-*` has itself been removed.
 - A hidden directory enters the trash with the time at which it was hidden, and so can expire before its file.
 - `trash list` shows 0 B for a replaced file that was open on a native mount, and prints a directory's key with two slashes.
-- A PUT's ctime is that of its first attempt, so `Last-Modified` may be earlier than that of the version which it replaces.
-- A GET of a key that is overwritten all the time starves on a front-end that hardly runs.
 - A signed `Expect: 100-Continue`, with a capital C, gets 403 through the shipped HAProxy. Seen once.
 - A queue of renames onto one name that is over 30 s long, or a batch of unstable writes that old, may be refused for stamps that it should pass.
 - While two machines move the same directories between parents, about 1% of a native mount's calls in them get ESTALE.

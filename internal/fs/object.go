@@ -380,6 +380,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 				return err
 			}
 		}
+		f.dateAfter(ctx, tx, b, &n, s)
 		if s.ino != 0 {
 			if err := f.unlink(ctx, tx, c, &d, s, &u); err != nil {
 				return err
@@ -410,6 +411,29 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 	b.named = true
 	f.reap(u.remains)
 	return b.written.object(0), f.closeDir(ctx, &d)
+}
+
+// dateAfter follows prepare, and keeps a key's Last-Modified from going back. An inode is written before
+// it is named, and the slot may change in between. That header counts in seconds, so the inode is
+// written again only if such a change came in a later second, and a crowd of puts hardly pays.
+func (f *FS) dateAfter(ctx context.Context, tx *txn.Tx, b *birth, n *inode, s *slot) {
+	isLater := func(a, b Time) bool { return a.Std().Unix() > b.Std().Unix() }
+	replacedAt := s.written
+	if s.ino != 0 {
+		replacedAt = max(replacedAt, decodeInode(s.ino, tx.Peek(s.ino.key())).Ctime)
+	}
+	ctime := n.Ctime
+	if b.isWrittenAs(n) {
+		ctime = b.written.Ctime
+	}
+	if isLater(replacedAt, ctime) {
+		n.Ctime = max(n.Ctime, replacedAt) // That may be by a faster clock.
+		ctime = n.Ctime
+		tx.First(func() error { return f.writeBirth(ctx, b, *n) })
+	}
+	if s.ino != 0 {
+		tx.Watch(s.ino.key(), func(value []byte) bool { return !isLater(decodeInode(s.ino, value).Ctime, ctime) })
+	}
 }
 
 // A rivalry is an unconditional put's struggle for a key that many are putting.

@@ -18,6 +18,7 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/keyspace"
 	"shoal/internal/txn"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -340,5 +341,64 @@ func TestALongFileCanBeDownloadedAgainAfterAWriteWasLostHalfWay(t *testing.T) {
 		}
 		s.either(mapAll(), fs.ErrChanged)
 		s.Must(mapAll())
+	})
+}
+
+// A put is paused, and a change that had arrived before it is carried out a second later.
+func TestAPutIsNeverOlderThanWhatItReplaces(t *testing.T) {
+	t.Parallel()
+	for _, isWrite := range []bool{false, true} {
+		for step, pause := range stack.PausesAt(swapsOnly) {
+			stage(t, func(s *scene) {
+				s.build("key=old")
+				change := s.put("key", "first")
+				if isWrite {
+					change = s.write("key", 0, "first")
+				}
+				earlier := fs.Caller{Arrived: time.Now(), Received: time.Now()}
+				putting := s.interrupt(pause, s.put("key", "second"), root)
+				time.Sleep(time.Second)
+				s.either(change(s.b, earlier), fs.ErrTooOld, fs.ErrStale)
+				before, err := s.b.Head(s.Context(), root, bucket, "key")
+				s.Must(err)
+				s.either(putting.Wake(), fs.ErrTooOld)
+				after, err := s.b.Head(s.Context(), root, bucket, "key")
+				if s.Must(err); after.Changed.Std().Unix() < before.Changed.Std().Unix() {
+					s.Errorf("paused at step %d, with a write %t, the key's time has gone back by %v", step, isWrite, time.Duration(before.Changed-after.Changed))
+				}
+			})
+		}
+	}
+}
+
+// The front-end is so slow that each version has been deleted by the time that it has read the key's entry.
+func TestASlowFrontendCanReadAKeyThatIsPutAllTheTime(t *testing.T) {
+	openbug.OnRequest(t, "SILT8", `the read took`)
+	play(t, func(s *scene) {
+		s.build("key=old")
+		began := time.Now()
+		var running sync.WaitGroup
+		keep := func(do func()) {
+			running.Go(func() {
+				for time.Since(began) < 5*time.Second {
+					do()
+				}
+			})
+		}
+		keep(func() {
+			s.Must(put(s.b, root, "key", []byte("new")))
+			time.Sleep(time.Millisecond)
+		})
+		keep(func() {
+			s.a.Host.Pause()
+			time.Sleep(4 * time.Millisecond)
+			s.a.Host.Resume()
+			time.Sleep(50 * time.Microsecond)
+		})
+		_, err := s.a.Head(s.Context(), root, bucket, "key")
+		if s.Must(err); time.Since(began) > 4*time.Second {
+			s.Errorf("the read took %v", time.Since(began))
+		}
+		running.Wait()
 	})
 }
