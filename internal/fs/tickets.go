@@ -13,7 +13,7 @@ import (
 
 // A rename that has waited 350 ms is refused for the stamp of any later one that has replaced its
 // name. So if many sessions race for one name, some renames are refused again and again. If they go in
-// the order of their stamps, none is refused however long it waits.
+// the order of their stamps, none is refused, unless it waits so long that a winner must write a later stamp than its own.
 //
 // So a rename that has rivals writes a ticket, and waits until there is no earlier one. A ticket is no
 // lock: nothing but the order rests on it, and those of a session that is too slow are thrown away.

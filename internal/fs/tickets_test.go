@@ -46,11 +46,30 @@ func TestPutsOfABusyNameDoNotStopASlowQueueOfRenames(t *testing.T) {
 	}
 }
 
+// The queue takes about a minute, and each winner's stamp refuses all who have waited for 30 s.
+func TestAVeryLongQueueOfRenamesStarvesNone(t *testing.T) {
+	openbug.OnRequest(t, "SILT9", `a client was refused for`)
+	crowd := renamingCrowd{clients: 128, lasts: 4 * time.Minute, syncTakes: 60 * time.Millisecond}
+	if _, longest := crowd.run(t); longest > 3*time.Minute {
+		t.Errorf("a client was refused for %v", longest)
+	}
+}
+
 // renameAmongPuts returns how many renames a crowd makes, and the longest time for which one is refused.
 func renameAmongPuts(t *testing.T, syncTakes time.Duration) (made int64, longest time.Duration) {
+	return renamingCrowd{clients: 64, lasts: 64 * time.Second, syncTakes: syncTakes, isAmongPuts: true}.run(t)
+}
+
+type renamingCrowd struct {
+	clients          int
+	lasts, syncTakes time.Duration
+	isAmongPuts      bool
+}
+
+func (crowd renamingCrowd) run(t *testing.T) (made int64, longest time.Duration) {
 	t.Parallel()
-	stageWithSyncs(t, syncTakes, func(s *scene) {
-		const clients, lasts = 64, 64 * time.Second
+	stageWithSyncs(t, crowd.syncTakes, func(s *scene) {
+		clients, lasts := crowd.clients, crowd.lasts
 		waits := make([]time.Duration, clients)
 		s.build("latest=old")
 		frontends := []*stack.Frontend{s.a, s.b, s.Start(), s.Start()}
@@ -82,7 +101,7 @@ func renameAmongPuts(t *testing.T, syncTakes time.Duration) (made int64, longest
 				}
 			})
 		}
-		for time.Now().Before(end) {
+		for crowd.isAmongPuts && time.Now().Before(end) {
 			s.either(s.put("latest", "put")(s.b, fs.Caller{Arrived: time.Now()}), fs.ErrTooOld)
 			time.Sleep(100 * time.Millisecond)
 		}
