@@ -37,6 +37,7 @@
 | A GET of a key that is overwritten all the time starves | [SILT8](silt8-slow-reader-starves.md), which is open |
 | A queue of renames onto one name that is over 30 s long is refused | [SILT9](silt9-very-long-queue-of-renames.md), which is open |
 | A batch of unstable writes that is 30 s old is refused for its own stamp | Only read. It errs on the safe side: such a batch is dropped, and its COMMIT has the client send it again |
+| A signed `Expect: 100-Continue` gets 403 through the shipped HAProxy | [SILT7](silt7-expect-with-a-capital.md) |
 
 ## Newer leads, not yet settled
 
@@ -49,7 +50,6 @@ Later testers read these, or saw them once.
 - `trash restore PATH` may be refused for good once `PATH.not-removed-*` has itself been removed.
 - A hidden directory enters the trash with the time at which it was hidden, and so can expire before its file.
 - `trash list` shows 0 B for a replaced file that was open on a native mount, and prints a directory's key with two slashes.
-- A signed `Expect: 100-Continue`, with a capital C, gets 403 through the shipped HAProxy. Seen once.
 - While two machines move the same directories between parents, about 1% of a native mount's calls in them get ESTALE.
 - A program that is killed in an outage, in the middle of a rename over an open file, leaves `.shoal-unlinked-*` for good.
 - Linux's NFS client loses stores into a mapping's last, partial page after a `pwrite` has extended the file. It seems to be Linux's own bug, but nobody has looked at the wire.

@@ -11,13 +11,15 @@ import (
 // appendCanonicalRequest appends the text whose hash the client signed:
 //
 //	method \n path \n query \n (name:value \n)... \n names \n payload
-func appendCanonicalRequest(b []byte, s *Signature, r *http.Request, query url.Values, appendPath func([]byte, *url.URL) []byte) []byte {
+//
+// expect stands for an Expect header that is signed but absent.
+func appendCanonicalRequest(b []byte, s *Signature, r *http.Request, query url.Values, appendPath func([]byte, *url.URL) []byte, expect string) []byte {
 	b = appendLines(b, r.Method)
 	b = append(appendPath(b, r.URL), '\n')
 	b = append(appendCanonicalQuery(b, query), '\n')
 	for name := range strings.SplitSeq(s.headers, ";") {
 		b = append(append(b, name...), ':')
-		b = append(appendHeaderValue(b, r, name), '\n')
+		b = append(appendHeaderValue(b, r, name, expect), '\n')
 	}
 	return append(appendLines(b, "", s.headers), s.payload...)
 }
@@ -55,7 +57,7 @@ func appendCanonicalQuery(b []byte, query url.Values) []byte {
 }
 
 // appendHeaderValue joins a header's values with commas, and squeezes their spaces.
-func appendHeaderValue(b []byte, r *http.Request, name string) []byte {
+func appendHeaderValue(b []byte, r *http.Request, name, expect string) []byte {
 	// net/http takes these two out of the map.
 	switch name {
 	case "host":
@@ -65,8 +67,7 @@ func appendHeaderValue(b []byte, r *http.Request, name string) []byte {
 	}
 	values := headerValues(r.Header, name)
 	if name == "expect" && len(values) == 0 {
-		// A proxy has answered it, and taken it out. It can have had no other value.
-		return append(b, "100-continue"...)
+		return append(b, expect...)
 	}
 	for i, value := range values {
 		if i > 0 {

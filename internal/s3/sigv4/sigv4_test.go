@@ -126,6 +126,19 @@ func TestASignedExpectHeaderMayHaveBeenTakenOut(t *testing.T) {
 	}
 }
 
+func TestASignedExpectHeaderThatWasTakenOutMayHaveHadACapital(t *testing.T) {
+	r := newRequest(t, "/b/k", nil)
+	r.Header.Set("Expect", "100-Continue")
+	r.Header.Set("X-Amz-Content-Sha256", unsignedPayload)
+	head, _ := onWire(t, signAllHeaders(r))
+	if _, _, err := receive(strings.Replace(head, "Expect: 100-Continue\r\n", "", 1), http.NoBody); err != nil {
+		t.Error(err)
+	}
+	if _, _, err := receive(strings.Replace(head, "100-Continue", "100-continue", 1), http.NoBody); !errors.Is(err, ErrMismatch) {
+		t.Errorf("a header that has been changed gives %v", err)
+	}
+}
+
 // signAllHeaders is for those that the SDK's signer leaves out. r must have no query.
 func signAllHeaders(r *http.Request) *http.Request {
 	stamp := time.Now().UTC().Format("20060102T150405Z")

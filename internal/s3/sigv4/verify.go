@@ -119,12 +119,16 @@ func deriveKey(secret, scope string) *signingKey {
 func (k *signingKey) signedRequest(s *Signature, r *http.Request, query url.Values) bool {
 	w := k.signers.Get().(*signer)
 	defer k.signers.Put(w)
-	signedWith := func(appendPath func([]byte, *url.URL) []byte) bool {
-		w.scratch = appendCanonicalRequest(w.scratch[:0], s, r, query, appendPath)
+	signedWith := func(appendPath func([]byte, *url.URL) []byte, expect string) bool {
+		w.scratch = appendCanonicalRequest(w.scratch[:0], s, r, query, appendPath, expect)
 		return w.signed(s, s.value, algorithm, sha256.Sum256(w.scratch))
 	}
-	// Some clients, such as curl, sign the path as they spell it.
-	return signedWith(appendCanonicalPath) || signedWith(appendPathAsSent)
+	signedExpecting := func(expect string) bool {
+		// Some clients, such as curl, sign the path as they spell it.
+		return signedWith(appendCanonicalPath, expect) || signedWith(appendPathAsSent, expect)
+	}
+	// A proxy that answers an Expect header takes it out. It has only one value, which clients spell in two ways.
+	return signedExpecting("100-continue") || (s.covers("expect") && signedExpecting("100-Continue"))
 }
 
 // signedPiece checks the signature of a chunk or of the trailer.
