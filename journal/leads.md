@@ -38,6 +38,7 @@
 | A queue of renames onto one name that is over 30 s long is refused | [SILT9](silt9-very-long-queue-of-renames.md), which is open |
 | A batch of unstable writes that is 30 s old is refused for its own stamp | Only read. It errs on the safe side: such a batch is dropped, and its COMMIT has the client send it again |
 | A signed `Expect: 100-Continue` gets 403 through the shipped HAProxy | [SILT7](silt7-expect-with-a-capital.md) |
+| `export add` replaces the export of a directory that was renamed away | [SILT3](silt3-export-of-a-renamed-directory.md) |
 
 ## Newer leads, not yet settled
 
@@ -46,7 +47,6 @@ Later testers read these, or saw them once.
 - `fsck` said "damaged" of sound files while all the enclosures were restarting, and did not wait for `--patience`. Seen once.
 - After every ledger had rotted three times, status spoke of unverified data for over 40 s. Seen once.
 - An old copy of `shoal.fast` alone, from before a far spare was used, is refused as too short, so the drive waits for an operator.
-- `export add /a` for a new `/a` replaces the export of the old directory, which was renamed away, without a word.
 - `trash restore PATH` may be refused for good once `PATH.not-removed-*` has itself been removed.
 - A hidden directory enters the trash with the time at which it was hidden, and so can expire before its file.
 - `trash list` shows 0 B for a replaced file that was open on a native mount, and prints a directory's key with two slashes.

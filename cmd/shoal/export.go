@@ -72,6 +72,9 @@ func addExport(ctx context.Context, s *frontend.Stack, e nfs.Export, replace boo
 	if errors.Is(err, fs.ErrNotFound) {
 		return fmt.Errorf("%w; make it first, with 'shoal mkdir %s'", err, e.Path)
 	}
+	if errors.Is(err, nfs.ErrExportMoved) {
+		return fmt.Errorf("%w; give --replace to withdraw that export, whose mounts then go stale", err)
+	}
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,9 @@ const (
 // ErrNoExport means that a path is not exported.
 var ErrNoExport = errors.New("no such export")
 
+// ErrExportMoved means that a path still exports the directory that had it before.
+var ErrExportMoved = errors.New("the directory that had this path has been renamed, and is still exported under it")
+
 // An Export lets some clients mount a directory, and any directory below it. A path
 // may have several, called its rules. They share their file handles, and a client is
 // judged by the one with the narrowest network that holds its address.
@@ -54,8 +57,44 @@ func AddExport(ctx context.Context, db *txn.DB, files *fs.FS, e Export) error {
 }
 
 // ExtendExport is AddExport, but networks that e does not name keep their rules.
+// It fails with ErrExportMoved if it would make the mounts of another directory stale.
 func ExtendExport(ctx context.Context, db *txn.DB, files *fs.FS, e Export) error {
+	if err := refuseIfMoved(ctx, db, files, e.Path); err != nil {
+		return fmt.Errorf("export %s: %w", e.Path, err)
+	}
 	return putRule(ctx, db, files, e, func(old []Export) []Export { return withoutNetworks(old, e.Networks) })
+}
+
+// refuseIfMoved leaves it to putRule to judge the path, and to mend a damaged record.
+func refuseIfMoved(ctx context.Context, db *txn.DB, files *fs.FS, dir string) error {
+	if len(dir) > MaxExportPath {
+		return nil
+	}
+	key := exportKey(dir)
+	value, err := db.Get(ctx, key)
+	if err != nil || value == nil {
+		return err
+	}
+	exported, _, err := decodeRules(key, value)
+	if err != nil {
+		return nil
+	}
+	current, err := walk(ctx, files, fs.Caller{}, fs.Root, path.Clean(dir))
+	if err != nil || current == exported {
+		return err
+	}
+	where, err := files.PathOf(ctx, exported)
+	if err == nil {
+		// A directory in the trash, or in a removed tree, has a path that does not lead to it.
+		current, err = walk(ctx, files, fs.Caller{}, fs.Root, where)
+	}
+	switch {
+	case err == nil && current == exported:
+		return fmt.Errorf("%w; it is now %q", ErrExportMoved, where)
+	case errors.Is(err, fs.ErrStale) || errors.Is(err, fs.ErrNotFound) || errors.Is(err, fs.ErrNotDir) || errors.Is(err, fs.ErrDamaged):
+		return nil
+	}
+	return err
 }
 
 func putRule(ctx context.Context, db *txn.DB, files *fs.FS, e Export, keep func(old []Export) []Export) error {

@@ -60,3 +60,21 @@ func TestAnExportedDirectoryOutlastsItsLastKey(t *testing.T) {
 	equal(t, put("team/data/g"), nil)
 	must(client.Lookup(ctx, mounted, "g"))
 }
+
+func TestANewDirectoryDoesNotTakeTheExportOfARenamedOneUnasked(t *testing.T) {
+	c := newCluster(t)
+	a, _, root := c.mountTwice()
+	rule := Export{Path: "/a", Networks: Loopback()}
+	extend := func() error { return ExtendExport(ctx, c.db, c.servers[0].fs, rule) }
+	must(a.Mkdir(ctx, root, "a", mode(0o777)))
+	equal(t, extend(), nil)
+	must(a.Rmdir(ctx, root, "a"))
+	must(a.Mkdir(ctx, root, "a", mode(0o777)))
+	equal(t, extend(), nil)
+
+	equal(t, rename(a, root, "a", root, "old"), nil)
+	must(a.Mkdir(ctx, root, "a", mode(0o777)))
+	equal(t, errors.Is(extend(), ErrExportMoved), true)
+	equal(t, AddExport(ctx, c.db, c.servers[0].fs, rule), nil)
+	equal(t, extend(), nil)
+}
