@@ -39,6 +39,9 @@
 | A batch of unstable writes that is 30 s old is refused for its own stamp | Only read. It errs on the safe side: such a batch is dropped, and its COMMIT has the client send it again |
 | A signed `Expect: 100-Continue` gets 403 through the shipped HAProxy | [SILT7](silt7-expect-with-a-capital.md) |
 | `export add` replaces the export of a directory that was renamed away | [SILT3](silt3-export-of-a-renamed-directory.md) |
+| `trash restore` is refused for good once `PATH.not-removed-*` has been removed | Not for good, but it led to [SILT4](silt4-restore-refused-after-a-restore.md) |
+| `trash list` shows 0 B, or two slashes | [SILT5](silt5-trash-list.md) |
+| A hidden directory expires before its file | No bug. By then the whole period has passed since the program removed both. The file is kept for longer, and was listed and restored under `/lost+found` |
 
 ## Newer leads, not yet settled
 
@@ -47,9 +50,6 @@ Later testers read these, or saw them once.
 - `fsck` said "damaged" of sound files while all the enclosures were restarting, and did not wait for `--patience`. Seen once.
 - After every ledger had rotted three times, status spoke of unverified data for over 40 s. Seen once.
 - An old copy of `shoal.fast` alone, from before a far spare was used, is refused as too short, so the drive waits for an operator.
-- `trash restore PATH` may be refused for good once `PATH.not-removed-*` has itself been removed.
-- A hidden directory enters the trash with the time at which it was hidden, and so can expire before its file.
-- `trash list` shows 0 B for a replaced file that was open on a native mount, and prints a directory's key with two slashes.
 - While two machines move the same directories between parents, about 1% of a native mount's calls in them get ESTALE.
 - A program that is killed in an outage, in the middle of a rename over an open file, leaves `.shoal-unlinked-*` for good.
 - Linux's NFS client loses stores into a mapping's last, partial page after a `pwrite` has extended the file. It seems to be Linux's own bug, but nobody has looked at the wire.

@@ -92,3 +92,11 @@ func TestProjects(t *testing.T) {
 	o.refused("nothing to restore", "trash", "restore", "/corpus/inline")
 	o.run("fsck")
 }
+
+func TestTheTrashListsADirectoryAndItsKeyWithOneSlash(t *testing.T) {
+	for _, path := range []string{"/p/d", "/p/d/"} {
+		if row := (trashReport{Path: path, Directory: true}).row(); !strings.HasSuffix(row, "\t/p/d/") {
+			t.Errorf("%s is listed as %q", path, row)
+		}
+	}
+}

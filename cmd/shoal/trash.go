@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -32,7 +33,7 @@ type trashReport struct {
 
 func (r trashReport) row() string {
 	name := printablePath(r.Path)
-	if r.Directory {
+	if r.Directory && !strings.HasSuffix(r.Path, "/") { // The key of a directory has its slash already.
 		name += "/"
 	}
 	return fmt.Sprintf("%s\t%s\t%d\t%s\t%s", r.Deleted.Format(time.RFC3339), r.Expires.Format(time.RFC3339), r.UID, inBytes(r.Bytes), name)
@@ -56,7 +57,7 @@ func newTrashListCommand(t *target) *cobra.Command {
 				}
 				reports := make([]trashReport, len(items))
 				for i, item := range items {
-					reports[i] = trashReport{item.Path, item.Kind == fs.Directory, item.Size, item.UID, item.Deleted.Std(), item.Expires.Std()}
+					reports[i] = trashReport{item.Path, item.Kind == fs.Directory, item.Length, item.UID, item.Deleted.Std(), item.Expires.Std()}
 				}
 				return printList(reports, asJSON, "DELETED\tEXPIRES\tOWNER\tSIZE\tPATH", trashReport.row)
 			})

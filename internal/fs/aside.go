@@ -23,17 +23,18 @@ type asideTree struct {
 	emptied []nameIn
 }
 
-// ErrPutBackAside refuses the restore of such a tree to its former path, if others might see it there.
-var ErrPutBackAside = errors.New("a part of the tree was put back under another name, and what has its old name cannot take it in")
+// ErrPutBackAside refuses the restore of such a tree to its former path, if others might see it there, or if that part has gone.
+var ErrPutBackAside = errors.New("a part of the tree was put back under another name")
 
 // findPutBackAside returns nil unless such a tree is what was last deleted at top.
 func findPutBackAside(items []TrashItem, top string, o RestoreOptions) *asideTree {
 	var member *TrashItem
-	var latestHere Time
+	var latestHere, lastLossHere Time
 	for i, item := range items {
 		switch {
 		case item.expired || (o.Before != 0 && item.Deleted >= o.Before):
 		case isWithin(item.Path, top):
+			lastLossHere = max(lastLossHere, item.Deleted)
 			if item.withTree || item.Path == top {
 				latestHere = max(latestHere, item.Deleted)
 			}
@@ -47,7 +48,29 @@ func findPutBackAside(items []TrashItem, top string, o RestoreOptions) *asideTre
 	}
 	end := asideSuffixes.FindStringIndex(member.Path)[1]
 	path := strings.TrimSuffix(member.Path[:end], "/")
-	return &asideTree{path: path, former: formerPath(path), removedAt: member.Deleted, wanted: top}
+	t := &asideTree{path: path, former: formerPath(path), removedAt: member.Deleted, wanted: top}
+	if lastLossHere > t.removedAt && t.hasBeenRestored(items) {
+		return nil
+	}
+	return t
+}
+
+// hasBeenRestored reports whether the tree's top has been emptied and removed, as a restore leaves it.
+// All that is then left of a removal in it are whole trees, which had been removed by themselves.
+func (t *asideTree) hasBeenRestored(items []TrashItem) (isEmptied bool) {
+	hasOwnTop := map[Time]bool{}
+	for _, item := range items { // A tree's top comes before the rest of it.
+		switch {
+		case !isWithin(item.Path, t.path):
+		case item.Path == t.path && !item.withTree:
+			isEmptied = true
+		case item.isTreeTop && item.Path != t.path:
+			hasOwnTop[item.Deleted] = true
+		case item.withTree && !hasOwnTop[item.Deleted]:
+			return false
+		}
+	}
+	return isEmptied
 }
 
 // membersAmong returns the items that went with the tree, under their former paths,
@@ -76,10 +99,12 @@ func mayTakeIn(parent Ino, other, dir Attr) bool {
 
 // mayRejoin finds the tree's top, and fails with ErrPutBackAside if that cannot go back.
 func (r *restorer) mayRejoin(t *asideTree) error {
-	refusal := fmt.Errorf("%w: restore %q", ErrPutBackAside, t.path+strings.TrimPrefix(t.wanted, t.former))
+	instead := t.path + strings.TrimPrefix(t.wanted, t.former)
+	refusal := fmt.Errorf("%w, and what has its old name cannot take it in: restore %q", ErrPutBackAside, instead)
+	hasGone := fmt.Errorf("%w, and has been removed there: restore %q first", ErrPutBackAside, instead)
 	found, err := r.f.Find(r.ctx, Caller{}, t.path)
 	if err != nil {
-		return cmp.Or(ignoring(err, ErrNotFound, ErrNotDir, ErrStale), refusal)
+		return cmp.Or(ignoring(err, ErrNotFound, ErrNotDir, ErrStale), hasGone)
 	}
 	top, err := r.f.readInode(r.ctx, found.Ino)
 	if err != nil || top.Kind != Directory {

@@ -240,9 +240,12 @@ type TrashItem struct {
 	Ino     Ino
 	Kind    Kind
 	UID     uint32
-	Size    int64
 	Deleted Time
 	Expires Time
+	// Size is what it counts for in the trash. That is 0 for a name that stands for a file with others.
+	Size int64
+	// Length, which only Trash gives, is that of the file which a restore would bring back.
+	Length int64
 
 	parent    Ino
 	standsFor Ino
@@ -262,9 +265,24 @@ type TrashItem struct {
 // age. A removed tree appears piece by piece as it is taken apart. It checks no permissions.
 func (f *FS) Trash(ctx context.Context, path string) ([]TrashItem, error) {
 	items, err := f.trashAround(ctx, f.newAtlas(), path)
-	return slices.DeleteFunc(items, func(item TrashItem) bool {
+	if err != nil {
+		return nil, err
+	}
+	items = slices.DeleteFunc(items, func(item TrashItem) bool {
 		return item.expired || (!isWithin(item.Path, path) && !isWithin(formerPath(item.Path), path))
-	}), err
+	})
+	var names []*TrashItem
+	for i := range items {
+		items[i].Length = items[i].Size
+		if items[i].standsFor != 0 && items[i].Kind == Regular {
+			names = append(names, &items[i])
+		}
+	}
+	return items, inParallel(names, maxTrashChanges, func(name *TrashItem) error {
+		file, err := f.readInode(ctx, name.standsFor)
+		name.Length = file.Size
+		return ignoring(err, ErrStale, ErrDamaged)
+	})
 }
 
 // trashAround returns the items at a path, below it or above it, even if they have expired.

@@ -477,3 +477,53 @@ func TestARestoreOfATreeThatWasPutBackAsidePrefersWhatWasDeletedLater(t *testing
 		l.expect("/p/run", "d/ d/f=1 logs/ logs/idle=1 logs/log=12 notes=new w=new")
 	})
 }
+
+// A tree that had been removed from it earlier stays in the trash, under the other name.
+func TestATreeThatWasPutBackAsideStopsNoLaterRestore(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "run/ run/w=1 run/step/ run/step/f=1 run/log=1")))
+		log := l.attr("/p/run/log").Ino
+		l.Must(errors.Join(l.b.removeTree("/p/run/step"), l.b.finishRemovals(), l.b.removeTree("/p/run"), l.b.build("/p", "run/")))
+		l.Must(errors.Join(errorOf(l.b.Write(l.Context(), l.b.caller(), log, 1, []byte("2"))), l.b.restore("/p/run")))
+		l.Must(errors.Join(l.b.remove("/p/run/w"), l.b.restore("/p/run")))
+		l.expect("/p", "run/ run/log=12 run/w=1")
+	})
+}
+
+// A restore that brought back only the later deletion would seem to have restored the tree.
+func TestARestoreSaysWhereATreeIsWhosePartWasPutBackAsideAndRemoved(t *testing.T) {
+	t.Parallel()
+	for _, isRemovedAtOnce := range []bool{false, true} {
+		playWithoutUpkeep(t, func(l *lab) {
+			l.putBackAside("run/ run/later=")
+			aside := "/p/" + strings.TrimSuffix(strings.Fields(l.picture("/p"))[0], "/")
+			if isRemovedAtOnce {
+				l.Must(l.b.removeTree(aside))
+			} else {
+				l.Must(errors.Join(l.b.remove(aside+"/logs/log"), l.b.rmdir(aside+"/logs"), l.b.rmdir(aside)))
+			}
+			l.Must(l.b.remove("/p/run/later"))
+			err := l.b.restore("/p/run")
+			l.refused(err, fs.ErrPutBackAside)
+			l.Must(l.b.restore(strings.Split(err.Error(), `"`)[1]))
+			if isRemovedAtOnce {
+				l.Must(l.b.restore("/p/run"))
+				l.expect("/p/run/d", "f=1")
+			} else {
+				l.expect(aside+"/d", "f=1")
+			}
+		})
+	}
+}
+
+func TestTheTrashShowsTheLengthOfAFileThatHasOtherNames(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.write("/p/f", "123"), l.b.link("/p/f", "/p/g"), l.b.remove("/p/f")))
+		items, err := l.b.Trash(l.Context(), "/p")
+		if l.Must(err); len(items) != 1 || items[0].Length != 3 || items[0].Size != 0 {
+			l.Errorf("the trash holds %+v", items)
+		}
+	})
+}
