@@ -35,6 +35,8 @@ type Restoration struct {
 	// Unlinkable are names of files that had others, and that have since been deleted for good or
 	// moved to another project.
 	Unlinkable []string
+	// MayBeIncomplete says that some of a tree may have been deleted for good before it could be restored.
+	MayBeIncomplete bool
 	// Resumed, if not 0, is when the restore began that this one has carried on with.
 	Resumed Time
 }
@@ -118,7 +120,9 @@ func (r *restorer) chooseOrResume(items []TrashItem, top string, o RestoreOption
 	}
 	if plan != nil && !plan.isOutdated(items, top) {
 		r.done.Resumed = plan.began
-		return plan.left(items), nil
+		left := plan.left(items)
+		r.done.MayBeIncomplete = isTooLateFor(left, plan.began)
+		return left, nil
 	}
 	items, err = r.withoutEarlierLosses(items, top, o)
 	if err != nil {
@@ -128,7 +132,9 @@ func (r *restorer) chooseOrResume(items []TrashItem, top string, o RestoreOption
 	if len(chosen) == 0 {
 		return nil, ErrNotFound
 	}
-	return chosen, r.f.writePlan(r.ctx, prefix, items, chosen)
+	err = r.f.writePlan(r.ctx, prefix, items, chosen)
+	r.done.MayBeIncomplete = isTooLateFor(chosen, r.f.now())
+	return chosen, err
 }
 
 // withoutEarlierLosses is for a removed tree that has been put back, or restored, in part. Its directories are
@@ -288,6 +294,11 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 	}
 	if errors.Is(err, ErrStale) || errors.Is(err, ErrExists) {
 		current, again := r.f.readInode(r.ctx, item.Ino)
+		if errors.Is(again, ErrStale) && item.withTree && item.standsFor == 0 {
+			r.mu.Lock()
+			r.done.MayBeIncomplete = true
+			r.mu.Unlock()
+		}
 		if again != nil {
 			return 0, ignoring(again, ErrStale) // It has been purged since it was listed, or its name restored.
 		}

@@ -1,12 +1,15 @@
 package fs
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"shoal/internal/cluster"
@@ -18,7 +21,7 @@ import (
 // A restore changes the trash from which it chooses. What it has displaced is then the latest
 // at its path, and a tree's directories no longer say when the tree was removed. So one that is
 // run again cannot choose again. It writes down its choice before it changes anything, and the
-// same command carries on with that until it has come to the end.
+// same command carries on with that until it has come to the end. Meanwhile none of those items expires.
 //
 // A plan is stored in pieces, and counts only while all are there. Its items are in the order of
 // their inodes, and each number is relative to the one before.
@@ -159,4 +162,70 @@ func (f *FS) dropPlans(ctx context.Context, prefix []byte) error {
 			return nil
 		}, nil)
 	})
+}
+
+// withoutPlanned leaves out the inodes that a restore has chosen and has yet to bring back. Their
+// time must have been found to be up before this call: see isTooLateFor.
+func (f *FS) withoutPlanned(ctx context.Context, due []inode) ([]inode, error) {
+	view := f.db.View(ctx)
+	from := []byte{keyspace.Restores}
+	end := keyspace.End(from)
+	for len(due) > 0 {
+		var plan storedPlan
+		err := view.Scan(from, end, func(key, value []byte) bool {
+			r := codec.NewReader(value)
+			plan = storedPlan{view, slices.Clone(key[:min(len(key), planKeySize-8)]), int(r.Uint())}
+			return false
+		})
+		if err == nil && plan.prefix == nil {
+			break
+		}
+		due = slices.DeleteFunc(due, func(n inode) (isPlanned bool) {
+			if err == nil {
+				isPlanned, err = plan.holds(n.Ino, n.asInTrash().removedAt)
+			}
+			return isPlanned
+		})
+		if err = translate(err); errors.Is(err, ErrDamaged) {
+			break // No restore can read it either, and it must not keep all trash for ever.
+		} else if err != nil {
+			return nil, err
+		}
+		from = keyspace.End(plan.prefix)
+	}
+	return due, nil
+}
+
+// A storedPlan is one that is searched where it lies, since it may have millions of items.
+type storedPlan struct {
+	view   *txn.View
+	prefix []byte // of its pieces' keys
+	pieces int
+}
+
+func (p storedPlan) holds(ino Ino, deleted Time) (_ bool, failure error) {
+	var found []byte // the last piece that begins no later than ino
+	sort.Search(p.pieces, func(i int) bool {
+		value, err := p.view.Get(codec.Writer(slices.Clone(p.prefix)).Word(uint64(i)))
+		failure = cmp.Or(failure, err)
+		r := codec.NewReader(value)
+		r.Uint() // pieces
+		r.Uint() // count
+		isBeyond := value == nil || Ino(r.Uint()) > ino
+		if !isBeyond {
+			found = value
+		}
+		return isBeyond
+	})
+	piece := restorePlan{items: map[Ino]Time{}}
+	piece.readPiece(new(codec.NewReader(found)))
+	at, isPlanned := piece.items[ino]
+	return isPlanned && at == deleted, failure
+}
+
+// isTooLateFor reports whether the sweep may have begun on a chosen tree before a plan, which was
+// written at the given time, could keep it. What it took may never have been listed.
+func isTooLateFor(chosen []*TrashItem, written Time) bool {
+	const clockError = Time(300 * time.Millisecond)
+	return slices.ContainsFunc(chosen, func(item *TrashItem) bool { return item.withTree && item.Expires < written+clockError })
 }

@@ -134,7 +134,7 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 	examine := func(ino Ino) {
 		work.Go(func() error { return ignoring(f.sweepInode(ctx, m, ino), ErrStale) })
 	}
-	var suspects []inode
+	var suspects, expiring []inode
 	var expired []txn.Record
 	var owner Ino // of the last record whose inode has been accounted for
 	for _, r := range records {
@@ -154,8 +154,10 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 		case kind == 0:
 			owner = ino
 			n := decodeInode(ino, r.Value)
-			if f.mayHaveExpired(&n, now) {
+			if isDue := f.mayHaveExpired(&n, now); isDue && n.is(isDropBox) {
 				work.Go(func() error { return f.expire(ctx, &n) })
+			} else if isDue {
+				expiring = append(expiring, n)
 			}
 			if n.isStray() {
 				work.Go(func() error { return ignoring(f.adoptStray(ctx, ino), ErrNoSpace) })
@@ -189,6 +191,10 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 			})
 		}
 	}
+	expiring, planErr := f.withoutPlanned(ctx, expiring)
+	for _, n := range expiring {
+		work.Go(func() error { return f.expire(ctx, &n) })
+	}
 	keys := make([][]byte, len(expired))
 	for i, r := range expired {
 		keys[i] = r.Key
@@ -199,7 +205,7 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 		}
 		return nil
 	}, nil)
-	return cmp.Or(err, f.claimNamed(ctx, suspects, examine), f.ledger.Sweep(ctx, records), work.Wait())
+	return cmp.Or(err, planErr, f.claimNamed(ctx, suspects, examine), f.ledger.Sweep(ctx, records), work.Wait())
 }
 
 // claimNamed claims those of a leaf's inodes that it finds under their first

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/internal/project"
 	"shoal/test/stack"
@@ -524,6 +525,69 @@ func TestTheTrashShowsTheLengthOfAFileThatHasOtherNames(t *testing.T) {
 		items, err := l.b.Trash(l.Context(), "/p")
 		if l.Must(err); len(items) != 1 || items[0].Length != 3 || items[0].Size != 0 {
 			l.Errorf("the trash holds %+v", items)
+		}
+	})
+}
+
+// Its plan has several pieces. What it has not chosen expires as ever.
+func TestWhatARestoreHasChosenDoesNotExpire(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		const files, period = 1000, 10 * time.Second
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "d/ other=")))
+		for i := range files {
+			l.Must(l.b.write(fmt.Sprint("/p/d/", i), ""))
+		}
+		l.Must(errors.Join(l.b.removeTree("/p/d"), l.b.finishRemovals(), l.b.remove("/p/other")))
+		l.Must(l.b.addProject("/p", project.Settings{Trash: period}))
+		go l.a.Restore(l.Context(), "/p/d", fs.RestoreOptions{})
+		for errorOf(l.b.find("/p/d")) != nil {
+			time.Sleep(time.Millisecond)
+		}
+		l.a.Host.Kill()
+		time.Sleep(period)
+		l.Must(errorOf(l.b.Projects(l.Context())))
+		l.sweepOnce()
+
+		done, err := l.b.Restore(l.Context(), "/p/d", fs.RestoreOptions{})
+		l.Must(err)
+		if back := len(strings.Fields(l.picture("/p/d"))); back != files || done.MayBeIncomplete {
+			l.Errorf("%d files are back, and the restore gives %+v", back, done)
+		}
+		l.Must(l.b.addProject("/p", withTrash))
+		l.expectTrash("/p", "")
+	})
+}
+
+func TestARestoreSaysIfSomeOfItsTreeHasGoneMeanwhile(t *testing.T) {
+	t.Parallel()
+	for step, pause := range stack.PausesAt(func(op *fabric.Op) bool { return len(op.Patches) > 0 && !op.Urgent }) {
+		playWithoutUpkeep(t, func(l *lab) {
+			l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "d/ d/f=1 d/g=2"), l.b.removeTree("/p/d"), l.b.finishRemovals()))
+			var done fs.Restoration
+			restoring := pause(l.a.Host, func() (err error) {
+				done, err = l.a.Restore(l.Context(), "/p/d", fs.RestoreOptions{})
+				return err
+			})
+			l.Must(errors.Join(errorOf(l.b.EmptyTrash(l.Context(), "/p/d/g")), restoring.Wake()))
+			if got := l.picture("/p/d"); done.MayBeIncomplete != (got != "f=1 g=2") {
+				l.Errorf("paused at step %d, it brings back %q, and gives %+v", step, got, done)
+			}
+		})
+	}
+}
+
+// The sweep may delete files before the restore has listed them, so that it never knows of them.
+func TestARestoreSaysIfItsTreeExpiresBeforeItHasChosen(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: 2 * time.Second}), l.b.build("/p", "d/ d/f=1")))
+		l.Must(errors.Join(l.b.removeTree("/p/d"), l.b.finishRemovals()))
+		items, err := l.b.Trash(l.Context(), "/p/d")
+		l.Must(err)
+		time.Sleep(items[0].Expires.Std().Sub(l.b.Session.Now()) - 100*time.Millisecond)
+		if done, err := l.b.Restore(l.Context(), "/p/d", fs.RestoreOptions{}); err != nil || !done.MayBeIncomplete {
+			l.Errorf("the restore gives %+v, %v", done, err)
 		}
 	})
 }
