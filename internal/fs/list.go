@@ -329,10 +329,11 @@ func (l *lister) visitNext(at *level) error {
 		return nil
 	}
 	if !n.exists() { // replaced or moved since its entry was read: the key may well be there
+		var found child
 		err := l.f.run(l.ctx, func(tx *txn.Tx) error {
 			n = inode{}
 			key, _ := l.f.locate(tx, at.dir, c.name())
-			if found := childOf(c.key, tx.Get(key)); found.kind == c.kind {
+			if found = childOf(c.key, tx.Get(key)); found.kind == c.kind {
 				n, c.named = decodeInode(found.ino, tx.Get(found.ino.key())), found.named
 				if !n.exists() {
 					return dangling(found.ino)
@@ -340,6 +341,10 @@ func (l *lister) visitNext(at *level) error {
 			}
 			return nil
 		})
+		if err == nil && c.kind == Regular && found.kind == Symlink && !l.SkipLinks {
+			c.kind = Symlink
+			n, c.named, err = l.f.readLinked(l.ctx, l.c, l.trail, at.base+c.key)
+		}
 		if err != nil || !n.exists() {
 			return err
 		}

@@ -114,6 +114,30 @@ func TestAListingKeepsAPrefixWhoseKeysAreReplacedMeanwhile(t *testing.T) {
 	}
 }
 
+func TestAListingKeepsAKeyThatTurnsFromAFileToALinkOrBack(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][2]string{{"p/latest", "next"}, {"next", "p/latest"}} {
+		for step, pause := range stack.EveryPause() {
+			stage(t, func(s *scene) {
+				s.build("p/ model=1 " + names[0] + "=2")
+				s.do(s.making(names[1], fs.Spec{Kind: fs.Symlink, Target: "../model"}))
+				s.Must(s.b.Scatter(s.Context(), fs.IsInodeKey))
+				var got string
+				listing := s.interrupt(pause, func(f *stack.Frontend, caller fs.Caller) error {
+					page, more, err := f.List(s.Context(), caller, bucket, fs.Query{Prefix: "p/", Limit: 10})
+					got = describePage(page, more)
+					return err
+				}, root)
+				s.do(s.rename("next", "p/latest"))
+				s.Must(listing.Wake())
+				if got != "[p/latest:1]" {
+					s.Errorf("with the file at %s, paused at step %d, the listing is %s", names[0], step, got)
+				}
+			})
+		}
+	}
+}
+
 func describePage(page []fs.Listed, more bool) string {
 	var items []string
 	for _, item := range page {
