@@ -374,8 +374,22 @@ var errPartsChanged = errors.New("a part was put meanwhile")
 // returns the object, for as long as that exists.
 func (f *FS) CompleteUpload(ctx context.Context, c Caller, bucket, key string, id Ino, choose Chooser, cond Condition) (Object, error) {
 	ctx = f.begin(ctx, c)
+	var refusal error
+	noting := cond
+	if cond != nil {
+		noting = func(current *Object) error {
+			refusal = cond(current)
+			return refusal
+		}
+	}
 	for {
-		o, err := f.complete(ctx, c, bucket, key, id, choose, cond)
+		o, err := f.complete(ctx, c, bucket, key, id, choose, noting)
+		if refusal != nil && errors.Is(err, refusal) {
+			// What the condition has met may be the work of another copy of this request.
+			if o, again := f.repeatCompletion(txn.WithoutRequest(ctx), c, bucket, key, id, choose); !errors.Is(again, ErrNoUpload) {
+				return o, again
+			}
+		}
 		if errors.Is(err, ErrNoUpload) {
 			return f.repeatCompletion(txn.WithoutRequest(ctx), c, bucket, key, id, choose)
 		}

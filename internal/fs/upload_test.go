@@ -31,3 +31,32 @@ func TestTheSweepFreesThePartsThatACompletionLeftOut(t *testing.T) {
 		}
 	})
 }
+
+func TestARepeatedCompletionDoesNotFailItsConditionForItsOwnObject(t *testing.T) {
+	ifAbsent := func(current *fs.Object) error {
+		if current != nil {
+			return fs.ErrExists
+		}
+		return nil
+	}
+	all := func(_ fs.Upload, parts []fs.Part) ([]fs.Part, fs.Label, error) { return parts, fs.Label{}, nil }
+	completion := func(s *scene, data string) request {
+		u, err := s.b.StartUpload(s.Context(), root, bucket, "key", nil)
+		s.Must(err)
+		s.Must(putPart(s.b, root, "key", u.ID, 1, []byte(data)))
+		return func(f *stack.Frontend, c fs.Caller) error {
+			_, err := f.CompleteUpload(s.Context(), c, bucket, "key", u.ID, all, ifAbsent)
+			return err
+		}
+	}
+	atEveryStep(t, "", func(s *scene, pause stack.Pause) {
+		complete, rival := completion(s, "first"), completion(s, "rival")
+		completing := s.interrupt(pause, complete, root)
+		s.Must(complete(s.b, root))
+		s.Must(completing.Wake())
+		if s.either(rival(s.b, root), fs.ErrExists) {
+			s.Error("the completion of another upload has passed")
+		}
+		s.expect("key=first")
+	})
+}
