@@ -24,6 +24,10 @@ import (
 //
 // Behind a balancer the second try may reach another front-end, so the refusal is stored too.
 // A PROXY header shows that there is one, and so does the operator's flag.
+//
+// The refusal reaches the program if a stale directory has used that try up. So it is spared a
+// connection that has brought a CREATE with a size, which only a newer Linux sends. Nothing less
+// certain will do: a connection has one kernel, but an address or a host name may have several.
 
 const (
 	maxWarnedCreates = 64 << 10
@@ -46,6 +50,24 @@ type warnedCreate struct {
 
 func newWarnedCreates() *otter.Cache[clientsName, warnedCreate] {
 	return otter.Must(&otter.Options[clientsName, warnedCreate]{MaximumSize: maxWarnedCreates})
+}
+
+// newTruncatingConnections returns a set of connections, by number. To forget one is safe.
+func newTruncatingConnections() *otter.Cache[uint64, struct{}] {
+	return otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: maxWarnedCreates})
+}
+
+// mightSkipTruncation notes what an UNCHECKED CREATE shows of its client, and reports whether that may be an older Linux.
+func (r *request) mightSkipTruncation(spec *fs.Spec) bool {
+	if !r.triesAgainIfStale() {
+		return false
+	}
+	_, isNewer := r.truncatingConnections.GetIfPresent(r.Connection)
+	if !isNewer && spec.Attrs.Size != nil {
+		r.truncatingConnections.Set(r.Connection, struct{}{})
+		return false
+	}
+	return !isNewer
 }
 
 // triesAgainIfStale reports whether the client seems to be Linux, whose credentials have no stamp.

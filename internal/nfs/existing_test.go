@@ -124,6 +124,20 @@ func TestLinuxIsNotRefusedInTheTryThatAStaleDirectoryHasLeftIt(t *testing.T) {
 	}
 }
 
+func TestALinuxThatHasShownThatItTruncatesIsNotRefused(t *testing.T) {
+	c := newCluster(t)
+	a, other, root := c.mountTwice()
+	node := nfs3.Cred{Machine: "node", IsLinux: true}
+	old, current := remakeDirectory(other, root)
+	must(a.As(node).Create(ctx, root, "saved", nfs3.SetAttr{Size: new(uint64(0))}))
+	refused(t, nfs3.ErrStale)(a.As(node).Create(ctx, old, "log", mode(0o644)))
+	must(a.As(node).Create(ctx, current, "log", mode(0o644)))
+
+	// That machine may have booted an older Linux.
+	again, _, _ := c.mountTwice()
+	refused(t, nfs3.ErrStale)(again.As(node).Create(ctx, current, "log", mode(0o644)))
+}
+
 func TestLinuxIsStillToldOfAFileAfterItHasMetAStaleDirectoryElsewhere(t *testing.T) {
 	a, other, root := newCluster(t).mountTwice()
 	linux := a.As(nfs3.Cred{Machine: "node", IsLinux: true})

@@ -93,8 +93,8 @@ func (r *request) makeInode(dir fs.Ino, name string, spec fs.Spec) error {
 		return err
 	}
 	attr, delta, err := r.fs.Create(r.ctx, r.caller, dir, name, spec)
-	hasKeptBytes := err == nil && spec.Reuse && spec.Attrs.Size == nil && attr.Size > 0
-	if hasKeptBytes || errors.Is(err, fs.ErrProtected) {
+	mayLeaveTail := spec.Reuse && r.mightSkipTruncation(&spec) && err == nil && attr.Size > 0
+	if mayLeaveTail || errors.Is(err, fs.ErrProtected) {
 		err = cmp.Or(r.warnOfExisting(dir, name), err)
 	}
 	r.Reply.Bool(true)

@@ -73,8 +73,9 @@ type Server struct {
 	changes        *changeRecorder // nil if there is no log
 	rpc            *rpc.Server
 
-	isBehindBalancer bool
-	unstableMemory   fs.Memory
+	truncatingConnections *otter.Cache[uint64, struct{}]
+	isBehindBalancer      bool
+	unstableMemory        fs.Memory
 }
 
 // NewServer returns a server, which holds no resources while it has no connections.
@@ -94,10 +95,11 @@ func NewServer(o Options) *Server {
 		logger:    cmp.Or(o.Logger, slog.Default()),
 		slowLines: rate.NewLimiter(slowLinesPerSecond, slowLinesAtOnce),
 
-		exportedDirs:     newExportedDirs(),
-		warnedCreates:    newWarnedCreates(),
-		isBehindBalancer: o.BehindBalancer,
-		unstableMemory:   o.Budget.Allowance(flow.Unstable),
+		exportedDirs:          newExportedDirs(),
+		warnedCreates:         newWarnedCreates(),
+		truncatingConnections: newTruncatingConnections(),
+		isBehindBalancer:      o.BehindBalancer,
+		unstableMemory:        o.Budget.Allowance(flow.Unstable),
 	}
 	if s.frontends == nil {
 		s.frontends = func() []string { return nil }
