@@ -21,5 +21,12 @@ That follows the ack of the delete, and the sweep does it if the front-end dies.
 
 The tests are `AFileWithNamesInTwoProjectsPassesToTheSecond`, which was the marked one, and `AFileCountsTowardsOneProjectInWhichItHasAName`. It costs the feature `foreign-names`, and a record for each such name, which stays until the file goes. Not measured.
 
-**What is left.** A file that was adopted without these features has no count and no notes, which a marked test shows. Nothing leads from a file to its names, so only another walk of every project could make them.
-That was not built. The count is kept right during a walk by the flags that the first adoption puts on directories, and by flags on entries that are set only once. A second walk would need a generation in both.
+**The third fix** is for a file that was adopted without these features, and so has no count and no notes. `shoal upgrade` now walks the whole namespace once it has enabled them (`fs/recount.go`).
+A second adoption would have needed generations in its flags. This walk needs none: it collects the names that are outside, and raises the count to those that it finds again while the file loses no name.
+So it can be repeated, with `shoal upgrade --count-links`, and never counts too many.
+
+The tests are `AFileThatWasAdoptedBeforeTheUpgradeLeavesItsProjectWithItsLastNameThere`, which was the marked one, and `TheCountAfterAnUpgradeLeavesOutANameThatGoesMeanwhile`.
+That one upgrade reads every inode, if the cluster has a project, and keeps the names outside in memory. Not measured.
+
+**What is left.** The walk is no snapshot, so it can miss a name that is moved or restored meanwhile, which a marked test shows. Another walk finds it.
+No walk can be sure without stopping renames, and to repeat it until nothing is found would only make a miss rarer.

@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"shoal/internal/cell"
+	"shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric"
 	"shoal/internal/project"
 	"shoal/internal/txn"
 	"shoal/test/stack"
@@ -103,6 +106,66 @@ func TestAFileCountsTowardsOneProjectInWhichItHasAName(t *testing.T) {
 				}
 			}
 			l.expectClean()
+		})
+	}
+}
+
+func beforeUpgrade(t *testing.T, script func(*lab)) {
+	stack.Run(t, clustertest.Options{Enclosures: 3, Without: []cluster.Feature{cluster.NamesOutside, cluster.ForeignNames}}, func(w *stack.World) {
+		script(&lab{w, user{w.Start(), root}, user{w.Start(), root}})
+	})
+}
+
+func (l *lab) enableFeatures() {
+	l.Must(errorOf(l.b.Session.Apply(l.Context(), cluster.EnableFeatures())))
+	l.Must(errorOf(l.a.Session.Refresh(l.Context())))
+}
+
+// Any number of its names may have gone before the count, which is made twice.
+func TestAFileThatWasAdoptedBeforeTheUpgradeLeavesItsProjectWithItsLastNameThere(t *testing.T) {
+	t.Parallel()
+	names := []string{"/p/f", "/out/f", "/p/g", "/q/f", "/q/g"}
+	keeperAfter := []string{"/p", "/p", "/q", "/q", ""}
+	for goneBefore := range len(names) + 1 {
+		beforeUpgrade(t, func(l *lab) {
+			l.Must(l.b.build("/", "p/ q/ out/ out/stays=123"))
+			for _, name := range names {
+				l.Must(l.b.link("/out/stays", name))
+			}
+			l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.addProject("/q", project.Settings{})))
+			for i := range len(names) + 1 {
+				if i == goneBefore {
+					l.enableFeatures()
+					l.Must(errors.Join(l.a.CountNamesOutside(l.Context()), l.b.CountNamesOutside(l.Context())))
+				}
+				if i > 0 && i >= goneBefore {
+					time.Sleep(time.Second)
+					l.learnUsage()
+					for _, top := range []string{"/p", "/q"} {
+						if counts := l.usage(top).Files == 1; counts != (top == keeperAfter[i-1]) {
+							l.Errorf("%d names went before the count, and %d in all: %s uses %+v", goneBefore, i, top, l.usage(top))
+						}
+					}
+				}
+				if i < len(names) {
+					l.Must(l.b.remove(names[i]))
+				}
+			}
+			l.expectClean()
+		})
+	}
+}
+
+func TestTheCountAfterAnUpgradeLeavesOutANameThatGoesMeanwhile(t *testing.T) {
+	t.Parallel()
+	for _, pause := range stack.PausesAt(func(op *fabric.Op) bool { return len(op.Patches) > 0 && !op.Urgent }) {
+		beforeUpgrade(t, func(l *lab) {
+			l.Must(errors.Join(l.b.build("/", "p/ p/f=123"), l.b.link("/p/f", "/f"), l.b.addProject("/p", project.Settings{})))
+			l.enableFeatures()
+			counting := pause(l.a.Host, func() error { return l.a.CountNamesOutside(l.Context()) })
+			l.Must(errors.Join(l.b.remove("/f"), counting.Wake()))
+			l.learnUsage()
+			l.expectUsage("/p", project.Usage{Bytes: 3, Files: 1})
 		})
 	}
 }

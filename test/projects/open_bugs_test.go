@@ -4,8 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"shoal/internal/cluster"
-	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
 	"shoal/internal/project"
 	"shoal/test/openbug"
@@ -28,14 +26,17 @@ func TestAFileThatIsNotCountedYetCannotGrowInAFullProject(t *testing.T) {
 	})
 }
 
-func TestAFileThatWasAdoptedBeforeTheUpgradeLeavesItsProjectWithItsLastNameThere(t *testing.T) {
-	openbug.Certain(t, "ADMIN4", `/p is said to use {Bytes:3`)
-	stack.Run(t, clustertest.Options{Enclosures: 3, Without: []cluster.Feature{cluster.NamesOutside}}, func(w *stack.World) {
-		l := &lab{w, user{w.Start(), root}, user{w.Start(), root}}
-		l.Must(errors.Join(l.b.build("/", "p/ p/f=123"), l.b.link("/p/f", "/f"), l.b.addProject("/p", project.Settings{})))
-		l.Must(errorOf(l.b.Session.Apply(l.Context(), cluster.EnableFeatures())))
-		l.Must(l.b.remove("/p/f"))
-		l.learnUsage()
-		l.expectUsage("/p", project.Usage{})
-	})
+// The name outside is moved from a directory that the walk has yet to read to one that it has read.
+func TestTheCountAfterAnUpgradeFindsANameThatIsMovedMeanwhile(t *testing.T) {
+	openbug.OnRequest(t, "ADMIN4", `/p is said to use {Bytes:3`)
+	for _, pause := range stack.EveryPause() {
+		beforeUpgrade(t, func(l *lab) {
+			l.Must(errors.Join(l.b.build("/", "p/ p/f=123 out/"), l.b.link("/p/f", "/out/f"), l.b.addProject("/p", project.Settings{})))
+			l.enableFeatures()
+			counting := pause(l.a.Host, func() error { return l.a.CountNamesOutside(l.Context()) })
+			l.Must(errors.Join(l.b.rename("/out/f", "/f"), counting.Wake(), l.b.remove("/p/f")))
+			l.learnUsage()
+			l.expectUsage("/p", project.Usage{})
+		})
+	}
 }
