@@ -49,3 +49,5 @@ build which made it could see. Its 8 drives of 256 MiB pack into half a MiB, bec
 
 The map records the servers' addresses, so it always runs on the same ports, and tests take turns at them. A network namespace would avoid that, but the
 test would then be skipped wherever it lacked the privilege, and this is not a test to skip.
+
+The third was made by bdbae9a. It adds a file with names in two projects (`foreign-names`), and a bucket whose removal has been committed but not finished (`atomic-bucket-removal`).

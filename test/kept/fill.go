@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 	"shoal/internal/fabric/tcp"
 	"shoal/internal/frontend"
 	"shoal/internal/fs"
+	"shoal/internal/keyspace"
 	"shoal/internal/local"
 	"shoal/internal/nfsclient"
 	"shoal/internal/s3client"
@@ -154,19 +156,24 @@ func (f *filler) widen(absolute string) {
 		if err != nil {
 			return err
 		}
-		key, err := clusterfile.ReadKey(f.File.KeyFile)
-		if err != nil {
-			return err
-		}
-		const hintBytes = 16 << 20
-		o := cluster.Options{Name: "kept", Tool: true, Seeds: f.File.Seeds, Logger: slog.New(slog.DiscardHandler)}
-		stack, err := frontend.Open(f.ctx, tcp.New(tcp.Options{Key: key}), o, hintBytes)
-		if err != nil {
-			return err
-		}
-		defer stack.Close()
-		return stack.FS.Widen(f.ctx, fs.Ino(attr.FileID))
+		return f.withStack(func(s *frontend.Stack) error { return s.FS.Widen(f.ctx, fs.Ino(attr.FileID)) })
 	})
+}
+
+// withStack joins the cluster as a tool, which does no upkeep.
+func (f *filler) withStack(use func(*frontend.Stack) error) error {
+	key, err := clusterfile.ReadKey(f.File.KeyFile)
+	if err != nil {
+		return err
+	}
+	const hintBytes = 16 << 20
+	o := cluster.Options{Name: "kept", Tool: true, Seeds: f.File.Seeds, Logger: slog.New(slog.DiscardHandler)}
+	stack, err := frontend.Open(f.ctx, tcp.New(tcp.Options{Key: key}), o, hintBytes)
+	if err != nil {
+		return err
+	}
+	defer stack.Close()
+	return use(stack)
 }
 
 func (f *filler) fill() (manifest, error) {
@@ -189,6 +196,7 @@ func (f *filler) fill() (manifest, error) {
 	f.put(trashed, 20_000)
 	m.Usage = map[string]usage{"/project": {Bytes: 5000, Files: 1}, "/adopted": {Bytes: 110, Files: 2}}
 	f.fillAdoptedProject(trashDays)
+	f.fillSharedFile(&m)
 	f.do(func() error { return f.survey(f.ctx, f.root, "", m.Files) })
 	for path, data := range f.written {
 		f.do(func() error {
@@ -203,6 +211,7 @@ func (f *filler) fill() (manifest, error) {
 	delete(m.Files, trashed)
 	f.do(func() error { return eventually(f.ctx, func() error { return f.expectUsage(f.ctx, m.Usage) }) })
 	f.do(func() error { return f.awaitHealth(f.ctx) })
+	f.fillRemovedBucket()
 	return m, f.err
 }
 
@@ -352,4 +361,53 @@ func (f *filler) fillAdoptedProject(trashDays int) {
 		})
 		f.do(func() error { return ignoring(f.nfs.Remove(f.ctx, top, name)) })
 	}
+}
+
+// fillSharedFile gives a file names in two projects. It counts towards the first.
+func (f *filler) fillSharedFile(m *manifest) {
+	f.do(func() error {
+		return errors.Join(f.s3.CreateBucket(f.ctx, "lender"), f.s3.CreateBucket(f.ctx, "borrower"))
+	})
+	m.SharedFile = "/lender/shared"
+	f.put(m.SharedFile, 70)
+	file, borrower := f.handle(m.SharedFile), f.handle("/borrower")
+	f.do(func() error { return ignoring(f.nfs.Link(f.ctx, file, borrower, "shared")) })
+	f.command("project add /lender")
+	f.command("project add /borrower")
+	counted := usage{Bytes: 70, Files: 1}
+	m.Usage["/lender"], m.Usage["/borrower"] = counted, usage{}
+	m.UsageOnceUnshared = map[string]usage{"/lender": {}, "/borrower": counted}
+}
+
+// fillRemovedBucket leaves a bucket that has been detached, and not yet taken apart.
+// It comes last, since it stops the front-end, whose upkeep would finish that.
+func (f *filler) fillRemovedBucket() {
+	const bucket, links = "removed", 200
+	f.do(func() error { return f.s3.CreateBucket(f.ctx, bucket) })
+	dir := f.handle("/" + bucket)
+	for i := range links {
+		f.do(func() error {
+			return ignoring(f.nfs.Symlink(f.ctx, dir, fmt.Sprint(i), "nowhere", nfsclient.SetAttr{}))
+		})
+	}
+	f.do(func() error {
+		return f.withStack(func(s *frontend.Stack) error {
+			local.Freeze(f.Frontends...)
+			removing, interrupt := context.WithCancel(f.ctx)
+			defer interrupt()
+			go func() {
+				defer interrupt()
+				for ignoring(s.FS.Find(removing, fs.Caller{}, "/"+bucket)) == nil {
+				}
+			}()
+			err := s.FS.RemoveBucket(removing, fs.Caller{}, bucket)
+			outcome := fmt.Errorf("the bucket's removal was not interrupted; try again (%v)", err)
+			removals := []byte{keyspace.Removals}
+			err = s.DB.Scan(f.ctx, removals, keyspace.End(removals), func(_, _ []byte) bool {
+				outcome = nil
+				return false
+			})
+			return errors.Join(err, outcome)
+		})
+	})
 }

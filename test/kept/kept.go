@@ -54,6 +54,9 @@ type manifest struct {
 	// Listings are words that some commands must still print, by command.
 	Listings       map[string][]string
 	BucketSettings []bucketSetting
+	// SharedFile, if not empty, has a name in another project too. UsageOnceUnshared must follow its deletion.
+	SharedFile        string
+	UsageOnceUnshared map[string]usage
 }
 
 // A bucketSetting is some text that a GET of a bucket's subresource must still return.
@@ -328,9 +331,23 @@ func (c *instance) checkInUse(ctx context.Context, m manifest) error {
 	if err := c.expectFiles(ctx, want); err != nil {
 		return err
 	}
+	if err := c.checkSharedFile(ctx, m); err != nil {
+		return err
+	}
 	if err := c.awaitHealth(ctx); err != nil {
 		return err
 	}
 	_, err = c.tool(ctx, "fsck")
 	return err
+}
+
+func (c *instance) checkSharedFile(ctx context.Context, m manifest) error {
+	if m.SharedFile == "" {
+		return nil
+	}
+	bucket, key, _ := strings.Cut(m.SharedFile[1:], "/")
+	if err := c.s3.Delete(ctx, bucket, key); err != nil {
+		return err
+	}
+	return eventually(ctx, func() error { return c.expectUsage(ctx, m.UsageOnceUnshared) })
 }
