@@ -103,6 +103,8 @@ type tally struct {
 	dir       Ino
 	name      string
 	namedKind Kind
+	// See doubtSubdirs.
+	wasBusy, mayBeMiscounted bool
 	// See findLoops.
 	inLoop      bool
 	climbedFrom Ino
@@ -236,6 +238,7 @@ func (f *FS) scanNamespace(ctx context.Context, exact map[batchID]bool, progress
 				c.Bytes += n.Size
 			}
 			t.layout = n.layout
+			t.wasBusy = n.busyUntil != 0
 			t.blobMissing = int32(n.blobSize - len(n.blob))
 		case kind == entryRecord:
 			hidden := c.isHidden(ino, key) // It must see tombstones too, which hide as well as names.
@@ -319,7 +322,7 @@ func (c *Census) judge(ino Ino, t, dir *tally, counts *Counts) Problem {
 		return Problem{Fault: Unreachable, Detail: "no directory names it", dir: t.dir, name: t.name}
 	case t.kind == Directory && ino != Root && (t.names != 1 || t.parent != t.dir):
 		return Problem{Fault: WrongParent, Detail: fmt.Sprintf("it has %d names, and its parent is %#x", t.names, uint64(t.parent)), dir: t.dir}
-	case t.links != wantLinks && t.flags&uncounted == 0:
+	case t.links != wantLinks && t.flags&uncounted == 0 && !t.mayBeMiscounted:
 		return Problem{Fault: WrongLinks, Detail: fmt.Sprintf("it counts %d links, but has %d", t.links, wantLinks), links: wantLinks}
 	case t.kind == Directory && t.inLoop:
 		return Problem{Fault: Unreachable, Detail: "it is inside itself", dir: t.dir, name: t.name}
@@ -337,6 +340,19 @@ func isInWrongProject(ino Ino, t, dir *tally) bool {
 		return false
 	}
 	return t.kind == Directory || (t.links == 1 && t.flags&hasLostNames == 0)
+}
+
+// doubtSubdirs marks the directories whose subdirectories the scan may have miscounted. It can
+// meet a renamed entry twice, or not at all. That changes the Ctime of the subdirectory, so further scans
+// do not confirm its problem. But it leaves that of a busy parent alone, which would be blamed and
+// "repaired". If the subdirectory's problem is real, the parent is judged once that has been mended.
+func (c *Census) doubtSubdirs() {
+	for ino, t := range c.inodes {
+		needsName := t.kind == Directory && ino != Root && t.flags&(trashed|isDropBox|detached) == 0
+		if parent := c.inodes[t.parent]; needsName && t.names != 1 && parent != nil {
+			parent.mayBeMiscounted = parent.wasBusy
+		}
+	}
 }
 
 // findLoops marks the directories that are inside themselves. It climbs from each

@@ -194,6 +194,7 @@ func (f *FS) takeCensus(ctx context.Context, progress func()) (*Census, error) {
 // judgeAll adds to c the verdicts on some of the tallies of a scan.
 func (c *Census) judgeAll(scan *Census, isWanted func(Ino) bool) {
 	scan.findLoops()
+	scan.doubtSubdirs()
 	for ino, t := range scan.inodes {
 		if !isWanted(ino) {
 			continue

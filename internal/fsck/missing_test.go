@@ -108,3 +108,61 @@ func TestADamagedPartIsNamedByItsUpload(t *testing.T) {
 		}
 	})
 }
+
+// A scan can meet a renamed entry twice, or not at all, and a busy directory's inode shows no sign of that.
+func TestSubdirectoriesThatAreBeingRenamedAreNotMiscounted(t *testing.T) {
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+		ctx, s := w.Context(), newScene(w)
+		name := func(job, i int) string { return fmt.Sprint("job", job, ".", i%10) }
+		const renamers = 4
+		for job := range renamers { // before it is busy, so that it counts them
+			_, _, err := s.Create(ctx, root, s.d, name(job, 0), fs.Spec{Kind: fs.Directory})
+			w.Must(err)
+		}
+		for i := range 70 { // enough to make it busy
+			_, _, err := s.Create(ctx, root, s.d, fmt.Sprint(i), fs.Spec{Kind: fs.Regular})
+			w.Must(err)
+		}
+		for i, entry := range s.records(append(inodeKey(s.d), 'e')...) {
+			if i%4 == 0 {
+				w.Must(s.DB.Cut(ctx, entry.Key))
+			}
+		}
+		var stop atomic.Bool
+		var jobs sync.WaitGroup
+		defer jobs.Wait()
+		defer stop.Store(true)
+		for job := range renamers {
+			jobs.Go(func() {
+				for i := 0; !stop.Load(); i++ {
+					s.rename(s.d, name(job, i), s.d, name(job, i+1))
+				}
+			})
+		}
+		checker := w.Start()
+		for n := range 100 {
+			census, err := checker.Check(ctx, func() {})
+			w.Must(err)
+			if len(census.Problems) > 0 {
+				t.Errorf("check %d finds %+v", n, census.Problems)
+				return
+			}
+		}
+	})
+}
+
+func TestTheWrongCountOfABusyDirectoryIsStillFound(t *testing.T) {
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+		s := newScene(w)
+		for i := range 70 {
+			_, _, err := s.Create(w.Context(), root, s.d, fmt.Sprint(i), fs.Spec{Kind: fs.Regular})
+			w.Must(err)
+		}
+		old := s.inode(s.d)
+		s.rename(s.d, "e", s.other, "e")
+		s.plant(old)
+		if problems := s.check(false).Problems; len(problems) != 1 || problems[0].Fault != string(fs.WrongLinks) {
+			t.Errorf("the problems are %+v", problems)
+		}
+	})
+}
