@@ -16,11 +16,12 @@ import (
 // Delete removes a key, and the directories that only it implied. A missing
 // key is no error, unless cond says so.
 func (f *FS) Delete(ctx context.Context, c Caller, bucket, key string, cond Condition) error {
-	return f.delete(ctx, c, bucket, key, cond, nil)
+	return f.delete(ctx, c, bucket, key, cond, nil, nil)
 }
 
 // delete lets guard, unless it is nil, forbid the removal of a file or a link, atomically with it.
-func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Condition, guard func(*txn.Tx, trail, *slot) error) error {
+// It leaves its pruning to batch, unless that is nil.
+func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Condition, batch *DeleteBatch, guard func(*txn.Tx, trail, *slot) error) error {
 	p, badKey := parsePath(bucket, key)
 	if errors.Is(badKey, ErrNoBucket) {
 		return badKey
@@ -32,6 +33,7 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 	var found bool
 	var deleted []byte // the key of the entry
 	var last *slot     // the last name of the path, if the key is absent
+	var early earlyDeadEnd
 	err := f.runDelete(ctx, func(tx *txn.Tx) (err error) {
 		d.reset()
 		u.remains = remains{}
@@ -46,7 +48,7 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 			return err
 		}
 		if !t.reaches(p) {
-			last, err = f.deleteAbsent(ctx, tx, c, t, p, cond)
+			last, err = f.deleteAbsent(ctx, tx, c, t, p, cond, &early)
 			return err
 		}
 		if p.name == "" {
@@ -58,7 +60,7 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 			return err
 		}
 		if found = s.kind == Regular || s.kind == Symlink; !found {
-			last, err = f.deleteAbsent(ctx, tx, c, t, p, cond)
+			last, err = f.deleteAbsent(ctx, tx, c, t, p, cond, &early)
 			return err
 		}
 		if guard != nil {
@@ -74,7 +76,7 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 		return f.touchDir(ctx, tx, &d, 0)
 	})
 	if err == nil && last != nil && last.prunes {
-		return f.finishPruning(ctx, c, t, p, last)
+		return batch.pruneOnce(t, p, last, func() error { return f.finishPruning(ctx, c, t, p, last) })
 	}
 	if err != nil || !found {
 		return err
@@ -87,12 +89,12 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 	if occupied, err := f.hasNeighbour(ctx, deleted); occupied || err != nil {
 		return translate(err)
 	}
-	return f.prune(ctx, c, t, p)
+	return batch.pruneOnce(t, p, nil, func() error { return f.prune(ctx, c, t, p) })
 }
 
 // deleteAbsent is the delete of a key that holds nothing. Its ack rests on its trace.
 // It returns the last name of the path that it has read, or nil.
-func (f *FS) deleteAbsent(ctx context.Context, tx *txn.Tx, c Caller, t trail, p path, cond Condition) (*slot, error) {
+func (f *FS) deleteAbsent(ctx context.Context, tx *txn.Tx, c Caller, t trail, p path, cond Condition, early *earlyDeadEnd) (*slot, error) {
 	if refusal := cond.judge(tx, destination{}); refusal != nil {
 		return nil, cmp.Or(f.traceKey(ctx, tx, c, t, p), refusal)
 	}
@@ -100,6 +102,8 @@ func (f *FS) deleteAbsent(ctx context.Context, tx *txn.Tx, c Caller, t trail, p 
 	switch {
 	case s == nil:
 		return nil, err
+	case !f.onlyDeletes.Load() && !t.reaches(p):
+		return s, f.stampDeadEnd(ctx, tx, s, f.deadEndKey(t, p, len(t.dirs)-1), early)
 	case !f.onlyDeletes.Load():
 		f.stampKey(tx, s, t, p)
 	case s.written == 0:

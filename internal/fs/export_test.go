@@ -98,3 +98,6 @@ func (f *FS) PartsKeptBy(ctx context.Context, upload Ino) ([]Part, error) {
 
 // IsInodeKey tells an inode's own record from those that follow it.
 func IsInodeKey(key []byte) bool { return len(key) == len(Root.key()) }
+
+// Due counts the prunings that Prune would do.
+func (b *DeleteBatch) Due() int { return len(b.due) }

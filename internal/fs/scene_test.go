@@ -62,7 +62,11 @@ func play(t *testing.T, script func(*scene)) {
 }
 
 func stage(t *testing.T, script func(*scene), without ...cluster.Feature) {
-	stack.Run(t, clustertest.Options{Enclosures: 3, Without: without}, func(w *stack.World) {
+	stageOn(t, clustertest.Options{Enclosures: 3, Without: without}, script)
+}
+
+func stageOn(t *testing.T, o clustertest.Options, script func(*scene)) {
+	stack.Run(t, o, func(w *stack.World) {
 		s := &scene{World: w, a: w.Start(), b: w.Start()}
 		_, _, err := s.b.Create(w.Context(), root, fs.Root, bucket, fs.Spec{Kind: fs.Directory})
 		w.Must(err)

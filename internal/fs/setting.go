@@ -166,7 +166,7 @@ func (f *FS) Expire(ctx context.Context, by Setting, bucket, key string, isDue f
 		}
 		return nil
 	}
-	return f.delete(ctx, c, bucket, key, exists, func(tx *txn.Tx, t trail, s *slot) (err error) {
+	return f.delete(ctx, c, bucket, key, exists, nil, func(tx *txn.Tx, t trail, s *slot) (err error) {
 		tx.LeaveNoTrace() // Nobody is told of a refusal, so none need be final.
 		if s.kind != Regular || t.bucket() != by.Bucket {
 			return ErrChanged

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -75,6 +76,39 @@ func (f *FS) stampKey(tx *txn.Tx, s *slot, t trail, p path) {
 	case s.kind != Directory: // The puts of other keys depend on a directory's name.
 		tx.Stamp(s.key)
 	}
+}
+
+// An earlyDeadEnd is one request's attempt to stamp a dead end ahead of its transaction.
+type earlyDeadEnd struct {
+	isTried bool
+	stamped []byte // the key, if it succeeded
+}
+
+// stampDeadEnd is stampKey for a key below the missing name s.
+//
+// If the two records are in different leaves, one transaction would put an intent on the
+// name. All the keys below it share that, so their deletes would go one at a time. Instead
+// the dead end is stamped first, by itself. Stamps only grow, so whoever makes the directory
+// after tx has found it missing will meet that stamp, just as if tx had written it.
+func (f *FS) stampDeadEnd(ctx context.Context, tx *txn.Tx, s *slot, deadEnd []byte, early *earlyDeadEnd) error {
+	if bytes.Equal(early.stamped, deadEnd) {
+		return nil
+	}
+	if early.isTried || tx.Together(s.key, deadEnd) {
+		tx.Stamp(deadEnd)
+		return nil
+	}
+	return chore(func() error {
+		early.isTried = true
+		err := f.db.Run(ctx, func(tx *txn.Tx) error {
+			tx.Stamp(deadEnd)
+			return nil
+		})
+		if err == nil {
+			early.stamped = deadEnd
+		}
+		return ignoring(err, txn.ErrFull) // A delete would wait for room if its chore lacked that.
+	})
 }
 
 // errRefusedAbove ends a transaction that is run only for its trace.

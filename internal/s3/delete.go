@@ -1,10 +1,13 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/xml"
 	"net/http"
 
 	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/fs"
 )
 
 const (
@@ -52,12 +55,13 @@ func (r *request) deleteObjects() error {
 		return err
 	}
 
+	deletes := r.fs.NewDeleteBatch(r.caller, r.bucket)
 	var group errgroup.Group
 	group.SetLimit(deletesAtOnce)
 	for i := range batch.Objects {
-		group.Go(func() error { return r.deleteOne(&batch.Objects[i]) })
+		group.Go(func() error { return r.deleteOne(deletes, &batch.Objects[i]) })
 	}
-	if err := group.Wait(); err != nil {
+	if err := cmp.Or(group.Wait(), deletes.Prune()); err != nil {
 		return err
 	}
 
@@ -71,10 +75,10 @@ func (r *request) deleteObjects() error {
 }
 
 // deleteOne records a refusal in o, and fails only if the outcome is unknown.
-func (r *request) deleteOne(o *deletion) error {
+func (r *request) deleteOne(deletes *fs.DeleteBatch, o *deletion) error {
 	err := checkVersion(o.VersionID)
 	if err == nil {
-		err = r.fs.Delete(r.ctx, r.caller, r.bucket, o.Key, o.condition())
+		err = deletes.Delete(r.ctx, o.Key, o.condition())
 	}
 	if o.refusal = translate(err); o.refusal != nil {
 		return nil

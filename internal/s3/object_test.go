@@ -1,6 +1,7 @@
 package s3_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -145,6 +146,17 @@ func TestBatchDeleteReportsEachKey(t *testing.T) {
 	r.want("MalformedXML", r.do(r.b, "POST", "/bucket?delete", "<Delete>"+strings.Repeat("<Object><Key>d/2</Key></Object>", 1001)+"</Delete>"))
 	r.want("BadDigest", r.do(r.b, "POST", "/bucket?delete", "<Delete><Object><Key>d/2</Key></Object></Delete>", "X-Amz-Checksum-Crc32: AAAAAA=="))
 	r.wantContent("d/2", "x")
+}
+
+func TestBatchDeletePrunes(t *testing.T) {
+	r := newRig(t)
+	r.put("d/1", "x")
+	r.put("d/2", "x")
+	batch := "<Delete><Object><Key>d/1</Key></Object><Object><Key>d/2</Key></Object></Delete>"
+	r.want("200", r.do(r.a, "POST", "/bucket?delete", batch))
+	if _, err := r.b.fs.Find(t.Context(), fs.Caller{}, "/bucket/d"); !errors.Is(err, fs.ErrNotFound) {
+		t.Errorf("looking for the emptied directory gave %v", err)
+	}
 }
 
 func TestKeysArePaths(t *testing.T) {
