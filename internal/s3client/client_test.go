@@ -129,3 +129,28 @@ func TestRefusalsKeepTheirCodes(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestABatchSendsAgainOnlyTheKeysThatWereDeferred(t *testing.T) {
+	bodies := make(chan string, 3)
+	deferOnce := func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		bodies <- string(body)
+		refusal := ""
+		if strings.Contains(string(body), "quiet") {
+			refusal = "<Error><Key>busy</Key><Code>SlowDown</Code></Error>"
+		}
+		io.WriteString(w, "<DeleteResult>"+refusal+"</DeleteResult>")
+	}
+	keys := []string{"quiet", "busy"}
+	patient := newClient(t, Config{Policy: failover.Policy{Patience: time.Hour}}, deferOnce)
+	if err := patient.DeleteBatch(t.Context(), "b", keys); err != nil {
+		t.Fatal(err)
+	}
+	<-bodies
+	if again := <-bodies; !strings.Contains(again, "busy") {
+		t.Errorf("it sent %s", again)
+	}
+	if err := newClient(t, Config{}, deferOnce).DeleteBatch(t.Context(), "b", keys); StatusOf(err) != http.StatusServiceUnavailable {
+		t.Errorf("a client that repeats nothing got %v", err)
+	}
+}

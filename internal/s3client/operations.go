@@ -77,7 +77,32 @@ func (c *Client) Copy(ctx context.Context, fromBucket, fromKey, bucket, key stri
 }
 
 // DeleteBatch removes up to MaxBatch objects, and reports the first that it could not.
+// A key that is refused with SlowDown is treated as if its own DELETE had been: it is sent again.
 func (c *Client) DeleteBatch(ctx context.Context, bucket string, keys []string) error {
+	return c.config.Policy.Run(ctx, func() (retry bool, _ error) {
+		failures, err := c.deleteKeys(ctx, bucket, keys)
+		if err != nil || len(failures) == 0 {
+			return false, err
+		}
+		keys = nil
+		for _, f := range failures {
+			if f.Code != "SlowDown" {
+				return false, f.withStatus(http.StatusOK)
+			}
+			keys = append(keys, f.Key)
+		}
+		return true, failures[0].withStatus(http.StatusServiceUnavailable)
+	})
+}
+
+// A keyFailure is the refusal of one key of a batch.
+type keyFailure struct{ Key, Code, Message string }
+
+func (f keyFailure) withStatus(status int) error {
+	return fmt.Errorf("delete %s: %w", f.Key, &Error{Status: status, Code: f.Code, Message: f.Message})
+}
+
+func (c *Client) deleteKeys(ctx context.Context, bucket string, keys []string) ([]keyFailure, error) {
 	var body bytes.Buffer
 	body.WriteString("<Delete><Quiet>true</Quiet>")
 	for _, key := range keys {
@@ -89,17 +114,13 @@ func (c *Client) DeleteBatch(ctx context.Context, bucket string, keys []string) 
 	sum := md5.Sum(body.Bytes())
 
 	var result struct {
-		Failures []struct{ Key, Code, Message string } `xml:"Error"`
+		Failures []keyFailure `xml:"Error"`
 	}
 	err := c.doXML(ctx, Request{
 		Method: http.MethodPost, Bucket: bucket, Query: []Field{{Name: "delete"}}, Body: body.Bytes(),
 		Header: []Field{{"content-md5", base64.StdEncoding.EncodeToString(sum[:])}},
 	}, &result)
-	if err == nil && len(result.Failures) > 0 {
-		first := result.Failures[0]
-		return fmt.Errorf("delete %s: %w", first.Key, &Error{Status: http.StatusOK, Code: first.Code, Message: first.Message})
-	}
-	return err
+	return result.Failures, err
 }
 
 // ListOptions selects a page of a listing. Zero fields are not sent.
