@@ -1,10 +1,12 @@
 package rig
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"shoal/internal/nfsclient"
 	"shoal/test/faults/history"
 )
 
@@ -28,11 +30,14 @@ func (r *Rig) Phase(name string, allowed ...Failure) {
 		allowed = append(allowed, Dropped)
 	}
 	r.phases = append(r.phases, &phase{
-		name: name, began: r.Record.Now(), allowed: append(allowed, TimedOut, Deferred), failures: map[Failure]int{},
+		name: name, began: r.Record.Now(), allowed: append(allowed, TimedOut, Deferred, starved), failures: map[Failure]int{},
 	})
 }
 
 func (r *Rig) noteFailure(f Failure, frontend int, err error) {
+	if f == Dropped && r.wasStarved(frontend, err) {
+		f = starved
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.phases[len(r.phases)-1]
@@ -44,6 +49,33 @@ func (r *Rig) noteFailure(f Failure, frontend int, err error) {
 	if p.failures[f] == 1 && (!allowed || f == Failed) {
 		say("at %.3f, in %q: an error reached a client of fe%d: %v", r.Record.Now().Seconds(), p.name, frontend, err)
 	}
+}
+
+// starved stands for Dropped where the machine has held a front-end up, and the test has not.
+const starved Failure = "closed by a starved front-end"
+
+// wasStarved reports whether err is a close that promise 3 demands. A front-end that has not read an
+// NFS connection for half a second may be unable to date its calls, and then closes it. A busy machine
+// can bring that about in any phase. So each close that the front-end has counted as such excuses one
+// broken connection, but only once the machine has stopped it, or has kept a client waiting too long.
+func (r *Rig) wasStarved(frontend int, err error) bool {
+	r.mu.Lock()
+	isAllowed := slices.Contains(r.phases[len(r.phases)-1].allowed, Dropped)
+	hasTimedOut := slices.ContainsFunc(r.phases, func(p *phase) bool { return p.failures[TimedOut] > 0 })
+	r.mu.Unlock()
+	if isAllowed || !errors.Is(err, nfsclient.ErrBroken) {
+		return false
+	}
+	// A front-end that does not answer has counted nothing.
+	stops, _ := r.metricOf(frontend, "shoal_arrival_stops_total")
+	closes, _ := r.metricOf(frontend, "shoal_nfs_reconnects_total")
+	if stops == 0 && !hasTimedOut {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.excused[frontend]++
+	return r.excused[frontend] <= closes
 }
 
 func (r *Rig) noteStep(began time.Duration) {

@@ -105,6 +105,8 @@ type Rig struct {
 
 	mu     sync.Mutex
 	phases []*phase
+	// excused counts, by front-end, the broken connections that wasStarved has accounted for.
+	excused map[int]float64
 }
 
 // Start runs a cluster until the test ends, in parallel with other tests.
@@ -115,7 +117,7 @@ func Start(t *testing.T, o local.Options) *Rig {
 	if o.Binary == "" {
 		o.Binary = binary
 	}
-	r := &Rig{Cluster: localtest.Start(t, o), Record: history.New(), t: t}
+	r := &Rig{Cluster: localtest.Start(t, o), Record: history.New(), t: t, excused: map[int]float64{}}
 	r.ctx, r.cancel = context.WithCancel(t.Context())
 	t.Cleanup(r.report)
 	r.Phase("start")
