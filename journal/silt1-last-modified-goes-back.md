@@ -1,6 +1,6 @@
 # SILT1: a PUT could move its key's `Last-Modified` back
 
-Suspected by the third tester of the core, and shown in virtual time.
+Suspected by a tester of S3, and shown in virtual time.
 
 **How it showed.** A PUT was paused, and a change that had arrived before it was carried out a second later. The PUT then rightly replaced that, but was dated a second earlier.
 A cache that asks with `If-Modified-Since` would keep the old bytes.

@@ -1,6 +1,6 @@
 # SILT2: a listing with a delimiter left out a prefix that was never empty
 
-Suspected by the third tester of the core, and shown in virtual time by a lister that is paused at each of its reads. A tester of S3 showed it on real processes too, with pauses of 100 ms (KELP1).
+Suspected by a tester of S3, and shown in virtual time by a lister that is paused at each of its reads. Another showed it on real processes too, with pauses of 100 ms (KELP1).
 
 **How it showed.** `p/2/f` was put, and then `p/1/f` deleted. A listing of the bucket that ran meanwhile had no `p/`.
 

@@ -1,6 +1,6 @@
 # SILT6: the parts that a completion left out could stay for as long as the object
 
-Suspected by the third tester of the core, and shown in virtual time.
+Suspected by a tester of S3, and shown in virtual time.
 
 **How it showed.** A front-end was killed just after it had committed CompleteMultipartUpload. The parts that the client had not named kept their space.
 

@@ -1,6 +1,6 @@
 # SILT8: a front-end that hardly runs cannot read a key that is put all the time
 
-Seen by the tester of the fix for BEAT3, on real processes. It is open, and a marked test shows it in virtual time.
+Seen by a tester of the fixes to S3, on real processes. It is open, and a marked test shows it in virtual time.
 
 **How it shows.** A key is put 550 times a second, and the reader's front-end runs for 50 µs in every 4 ms. The read ends only when the puts do. With no pauses, the slowest of 920 reads took 5 ms.
 No answer is wrong, and other keys can be read.

@@ -1,6 +1,6 @@
 # SILT9: a queue of renames that takes over 30 s starves some of them
 
-Suspected by the tester of the fix for AUDIT8. It is open, and a marked test shows it in virtual time.
+Suspected by the tester of the fix for PULSE5. It is open, and a marked test shows it in virtual time.
 
 **How it shows.** 128 clients rename onto one name for four minutes, on drives that take 60 ms to sync. 480 renames are made and 580 are told to try again, each after waiting for over 30 s. Some client never gets through.
 
