@@ -66,10 +66,22 @@ func TestStatusFollowsTheClusterDown(t *testing.T) {
 		t.Fatalf("a new cluster is:\n%s", s.Text(false))
 	}
 
+	// Status forgets a front-end once it is evicted. On a busy machine that can come before its first look.
 	c.Frontends[1].Kill()
-	if s := o.await(admin.FrontendDown); !s.Healthy {
-		t.Errorf("losing a front-end matters:\n%s", s.Text(false))
-	}
+	eventually(t, string(admin.FrontendDown), func() bool {
+		s := o.status()
+		isSeen := has(s, admin.FrontendDown)
+		if isSeen && !s.Healthy {
+			t.Errorf("losing a front-end matters:\n%s", s.Text(false))
+		}
+		if !isSeen && len(s.Frontends) == 1 {
+			if err := c.Frontends[1].Start(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			c.Frontends[1].Kill()
+		}
+		return isSeen
+	})
 	c.Servers[1][0].Kill()
 	if s := o.status(); s.Healthy || !has(s, admin.ServerDown) {
 		t.Errorf("with a dead server:\n%s", s.Text(false))

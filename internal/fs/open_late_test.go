@@ -48,9 +48,9 @@ func overtakeSlowPut(t *testing.T, newerSent, receivedBy, served time.Duration) 
 	})
 }
 
-// The refusal cannot even stamp the record that all such refusals share.
+// The refusal cannot even stamp the record that all such refusals share. About one run in 200 does not show that.
 func TestARefusalIsFinalWhenNotOneCellIsLeft(t *testing.T) {
-	openbug.Certain(t, "KNOWN9", `the held copy has made the file`)
+	openbug.OnRequest(t, "KNOWN9", `the held copy has made the file`)
 	playFull(t, func(s *fullScene) {
 		s.build("d/")
 		s.scatter()
