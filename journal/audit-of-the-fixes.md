@@ -11,7 +11,8 @@
 | 4766841 | 2702 | Not kept | P9 and P28 |
 | a8f0640 | 3101 | Not kept | None |
 | d944fd7 | 245155 | 602,332 | None |
-| 115b6de, the last fix | 140627 | 1,026,381 | P9, once, by two one-way cuts in a row ([LULL1](lull1-back-off-through-two-cuts.md)) |
+| 115b6de | 140627 | 1,026,381 | P9, once, by two one-way cuts in a row ([LULL1](lull1-back-off-through-two-cuts.md)) |
+| bdbae9a | 1607331 | 409,728 | None |
 
 A run with no breach does not show that there is none: in the same hour as that of d944fd7, its tester found five by reading, none of which needs a fault (BEAT1 to BEAT5).
 
@@ -19,6 +20,30 @@ At 115b6de, twelve power cuts on XFS lost nothing, and the parts `durable`, `tim
 Those two were put down to the rig's relay, which has since been mended, and to an overloaded machine. The whole script has not been run since.
 
 A run at 83d38d6 was stopped after twelve parts. In it, status once said `SPACE_FULL` two minutes after deletes. That did not repeat in four more tries, and is unexplained.
+
+## The project's own audit, on the old code and the new
+
+`AUDIT_COMMIT=7fcd523 scripts/audit.sh 1607 PART` runs this tree's tests on the old build. Eight of the nine parts that were tried fail there, none for a missing flag or feature.
+The bugs are named from their symptoms. The new code is eb3f774, but for `overlaps` and `stranded`, which ran on bdbae9a.
+
+| Part | At 7fcd523 | New code |
+|---|---|---|
+| `late` | Held requests undo newer ones (KNOWN1, KNOWN2, KNOWN4), a resent WRITE does (KNOWN8), and a refused REMOVE takes effect (KNOWN9) | Passed |
+| `resent` | Wrong bytes (KNOWN8) | Passed |
+| `ordinary` | Five tests of six fail: FS1, FS3, MOUNT1, and CLIENT1 to CLIENT3 | Passed |
+| `repair` | Metadata is lost (REPAIR1), drives are erased (OPS8), an acked PUT cannot be read (RACE1), and a rebuild never ends (SIZE4) | Failed once, and passed once: see below |
+| `dead` | Clients get no answer for three minutes, in two shapes of three (CORE4) | Passed |
+| `slow` | Front-ends do not serve (PULSE3), and a move into `.trash` never gets through (PULSE1) | Passed |
+| `overlaps`, which is new | FS2, WRITE3, and BEAT1 to BEAT4 with USER1. BEAT2 showed in one run of two | Passed |
+| `stranded`, which is new | Reads hang on a full host (CORE3), and a front-end stays out (OPS4) | Passed |
+| `ends` | Passes, so it shows nothing about that build | Not run |
+
+On eb3f774, `wide`, `control`, `restarts`, `projects`, `locks`, `manifests`, `rejoin` and `packing` passed too. Its drives were in memory. The other parts were not run.
+
+`repair` failed at 647d333, with its drives on a disk that other work had stalled. No operation was wrong, but four enclosures had not ended 15 s after SIGTERM, though each had printed that its disk had stopped answering.
+The run that passed had the same seed, and its drives in memory. The old build's `repair` and `dead` ran on that disk during the same stall, which may have had a part in their failures by waiting.
+
+A test of FS6 on real processes was written, did not fail at 7fcd523, and was left out. Nothing in the script pauses a virtual machine, steps a clock or cuts the power.
 
 ## The tests that the fixes changed
 
