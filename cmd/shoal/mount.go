@@ -61,6 +61,7 @@ type mountFlags struct {
 
 func newMountCommand() *cobra.Command {
 	o := mountFlags{Options: mount.Options{Memory: mount.DefaultMemory, StatCommand: []string{"/proc/self/exe", statForMount}}}
+	o.SyncCommand = []string{"/proc/self/exe", statForMount, "--sync"}
 	cmd := &cobra.Command{
 		Use:   "mount nfs://HOST:PORT/PATH DIR",
 		Short: "Mount a directory through all the front-ends",
@@ -111,13 +112,21 @@ For /etc/fstab, link /sbin/mount.shoal to this program, and write:
 }
 
 func newStatForMountCommand() *cobra.Command {
-	return &cobra.Command{
+	var syncs bool
+	cmd := &cobra.Command{
 		Use:    statForMount + " PATH",
 		Short:  "Have the kernel ask a mount for a file's attributes",
 		Hidden: true,
 		Args:   wantArgs(1, 1),
-		RunE:   func(_ *cobra.Command, args []string) error { return mount.Stat(args[0]) },
+		RunE: func(_ *cobra.Command, args []string) error {
+			if syncs {
+				return mount.Sync(args[0])
+			}
+			return mount.Stat(args[0])
+		},
 	}
+	cmd.Flags().BoolVar(&syncs, "sync", false, "have it finish the file's write-backs instead")
+	return cmd
 }
 
 // commandLine returns the program's arguments. Run as a mount helper, it is "shoal mount".

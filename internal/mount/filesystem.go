@@ -32,6 +32,7 @@ type fileSystem struct {
 	// self is who the mount acts as in calls that need no rights.
 	self        nfsclient.Cred
 	statCommand []string
+	syncCommand []string
 	device      atomic.Uint64 // 0 until it is mounted
 
 	readBudget, writeBudget *memory.Budget
@@ -41,7 +42,7 @@ type fileSystem struct {
 	// mapsDirectFiles says that the kernel can map a file whose reads and writes
 	// bypass its pages. Linux can since 6.6.
 	mapsDirectFiles bool
-	// copiesWriteBacks is for lingering.go.
+	// copiesWriteBacks is for lingering.go and awaitWriteBacks.
 	copiesWriteBacks bool
 
 	root     *node
@@ -93,6 +94,7 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		self:            self,
 		mapsDirectFiles: !o.AsOnOldLinux,
 		statCommand:     o.StatCommand,
+		syncCommand:     o.SyncCommand,
 		readBudget:      memory.NewBudget(o.Memory / 2),
 		writeBudget:     memory.NewBudget(o.Memory / 2),
 		nodes:           map[uint64]*node{},

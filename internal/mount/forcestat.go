@@ -26,6 +26,34 @@ func Stat(path string) error {
 	return unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
 }
 
+// Sync has the kernel wait for a file's write-backs. It is for Options.SyncCommand.
+func Sync(path string) error {
+	file, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(file)
+	return unix.Fsync(file)
+}
+
+// awaitWriteBacks follows dropPages, which before Linux 6.16 does not wait for those that the kernel
+// had begun by itself. No notice does, but an fsync does. The caller must not hold the file's inode lock.
+func (fs *fileSystem) awaitWriteBacks(ctx context.Context, n *node, thread uint32) error {
+	if !fs.copiesWriteBacks || len(fs.syncCommand) == 0 || !n.mappers.mayBeMapped() || !fs.mapsForWriting(thread) {
+		return nil
+	}
+	path := fs.findDescriptor(n, thread)
+	if path == "" {
+		return nil
+	}
+	sync := exec.CommandContext(ctx, fs.syncCommand[0], slices.Concat(fs.syncCommand[1:], []string{path})...)
+	return inBackground(ctx, func() {
+		if err := sync.Run(); err != nil && ctx.Err() == nil {
+			fs.logger.Warn("a lock is given up, although some mapped pages may not have been written", "inode", n.ino, "error", err)
+		}
+	})
+}
+
 // forceStat reports whether the kernel now has the file's rights, and no more than its size.
 func (fs *fileSystem) forceStat(ctx context.Context, n *node, thread uint32) bool {
 	path := fs.findDescriptor(n, thread)

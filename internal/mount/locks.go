@@ -93,6 +93,9 @@ func (r *request) setLock(f *openFile, want locks.Request) error {
 		if err := fs.dropPages(r.ctx, f.node); err != nil {
 			return err
 		}
+		if err := fs.awaitWriteBacks(r.ctx, f.node, r.caller.Pid); err != nil {
+			return err
+		}
 	}
 	if want.Mode == lock.Unlocked {
 		return fs.locks.Unlock(r.ctx, want)

@@ -85,6 +85,12 @@ func (all *mappers) notePagesRead(mappedFiles *atomic.Int64) {
 	}
 }
 
+func (all *mappers) mayBeMapped() bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.arePagesRead
+}
+
 func (all *mappers) remove(m *mapper, mappedFiles *atomic.Int64) {
 	if m == nil {
 		return

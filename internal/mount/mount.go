@@ -70,6 +70,8 @@ type Options struct {
 	KernelOptions []string
 	// StatCommand, with a path added, starts a process that calls Stat. See forcestat.go.
 	StatCommand []string
+	// SyncCommand is the same for Sync.
+	SyncCommand []string
 	Logger      *slog.Logger
 }
 

@@ -51,6 +51,9 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	if exportMayRefuse(r.node, r.caller.Uid, in.Flags) {
 		err = r.checkAccess(r.node, in.Flags)
 	}
+	if errors.Is(err, nfsclient.ErrAccess) && !isWritable(in.Flags) && isOwnChild(in.Pid) {
+		err = nil // It is awaitWriteBacks's, and reads nothing.
+	}
 	if err == nil {
 		err = fs.showChanges(r.ctx, r.node)
 	}

@@ -19,6 +19,7 @@ func TestAsOnOldLinux(t *testing.T) {
 	stoppable := mounttest.Start(t, s.binary, s.source())
 	for name, test := range map[string]func(scene){
 		"AWriteOutlastsARefetchOfItsPage":      func(s scene) { aWriteOutlastsARefetchOfItsPage(s, stoppable) },
+		"AnUnlockWaitsForWriteBacks":           anUnlockWaitsForWriteBacks,
 		"AWriteToPartOfAnUncachedPageEnds":     aWriteToPartOfAnUncachedPageEnds,
 		"AppendsAndPlainWritesGoRoundThePages": appendsAndPlainWritesGoRoundThePages,
 	} {
@@ -87,4 +88,23 @@ func appendsAndPlainWritesGoRoundThePages(s scene) {
 			s.Errorf("with the flags %#x, the write has gone through a page (%v)", flags, errno)
 		}
 	}
+}
+
+// A newer kernel would wait for them anyway. So the test looks for what makes an older one wait: another process opens the file.
+func anUnlockWaitsForWriteBacks(s scene) {
+	const script = `
+import fcntl
+IN_OPEN = 0x20
+file = os.open(sys.argv[1], os.O_RDWR)
+pages = mapped(file, 3)
+fcntl.flock(file, fcntl.LOCK_EX)
+pages[:] = b"new"
+opens = libc.inotify_init1(os.O_NONBLOCK)
+libc.inotify_add_watch(opens, sys.argv[1].encode(), IN_OPEN)
+fcntl.flock(file, fcntl.LOCK_UN)
+os.read(opens, 4096)
+assert open(sys.argv[2], "rb").read() == b"new"
+`
+	s.write(s.there+"/locked", []byte("old"))
+	s.check(s.startJob(script, s.here+"/locked", s.there+"/locked").Wait())
 }

@@ -1,0 +1,15 @@
+# MOOR10: before Linux 6.16, a lock was released before its mapped pages had been written
+
+**How it showed.** Two mounts took turns to add to mapped counters under `flock`. On Linux 6.12, the counters came to between 103 and 105 after 105 turns. Found by a tester of the clients.
+
+**Cause,** inferred from [MOOR9](moor9-late-write-back.md). An unlock counted on a drop to bring every dirty page to the mount. On those kernels a drop does not wait for a write-back that has begun already.
+
+**Fix.** No notice waits for those, but an `fsync` does. So if the caller has a writable mapping, the mount runs its own binary to `fsync` the file through `/proc` before it gives up a lock (`awaitWriteBacks`).
+On Linux 6.12, every counter was then right in four runs of 37 to 42 turns.
+
+**Test.** `test/mount`: `AsOnOldLinux/AnUnlockWaitsForWriteBacks`. A newer kernel cannot show the loss, so it checks only that the other process opens the file.
+
+**Cost.** Before Linux 6.16, such a program's unlocks and shared locks each start a process, if the file is open for writing and has pages. That includes SQLite with a write-ahead log. It was not measured.
+
+**Limits of the fix.** If the mount may not look at the process that unlocks, or only another process has the file mapped, it is as before.
+By reading, such a write-back can also move an mtime that has just been set. The kernel holds the inode's lock then, which an `fsync` needs. No test shows either.
