@@ -5,8 +5,13 @@ Found by the third tester of the clients.
 **An mtime that was set after a store into a mapping was lost.** The dirty page reached the cluster later, and moved it. The mount now has the pages written back first, which drops them too.
 The test is `AnMtimeOutlastsAnEarlierStoreIntoAMapping` in `test/mount`.
 
-**Still open: `..` of a directory that another machine has moved is its old parent.** The kernel answers that from its own entries, and asks the mount only for the directory's attributes, to check the caller's rights.
-The mount could look for the new parent then, and have the new path looked up, at the price of a call for each such check. That was not tried. `TheParentOfAnOpenDirectoryFollowsItsMove` is expected to fail.
+**A `rename` over a directory whose only files were unlinked but open got ENOTEMPTY.** Hiding that directory first, as `rmdir` does, would leave its name absent for a moment.
+So the mount now moves those files to a new hidden directory beside it, which only the caller may enter, and tries again (`vacate`). The test is `ADirectoryWhoseOnlyFileIsUnlinkedCanBeReplaced`.
+A `rename` that is refused for a directory that is not empty takes one more round trip.
 
-**Still open: a `rename` over a directory whose only files are unlinked but open gets ENOTEMPTY.** The mount could hide that directory first, as `rmdir` does. But the name would be absent for a moment, and renames must be atomic.
-That was not tried. `ADirectoryWhoseOnlyFileIsUnlinkedCanBeReplaced` is expected to fail.
+**Still open: that refusal remains if the directory holds a hidden subdirectory,** or the caller may not move its files. Such a subdirectory would lose its path in the trash by a move, which was RUN6.
+`ADirectoryWhoseOnlySubdirectoryIsRemovedCanBeReplaced` is expected to fail.
+
+**Still open: `..` of a directory that another machine has moved is its old parent.** The kernel answers that from its own entries, and asks the mount only for the directory's attributes, to check the caller's rights.
+No notice moves an entry. The mount could look for the new parent at each such check, find its path by listing each directory above it, and have another process look that up.
+That would add a call for every directory in every path, and was not tried. `TheParentOfAnOpenDirectoryFollowsItsMove` is expected to fail.

@@ -154,6 +154,9 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName,
 	defer r.node.noteLostName()
 	defer newDir.noteLostName()
 	err := r.rename(oldName, newDir, newName)
+	if errors.Is(err, nfsclient.ErrNotEmpty) && r.vacate(r.client(newDir.affinityOf(newName)), newDir, newName) {
+		err = r.rename(oldName, newDir, newName)
+	}
 	if err == nil {
 		from, to := place{r.nodeID, oldName}, place{in.Newdir, newName}
 		r.noteRemovedAt(to)

@@ -28,7 +28,7 @@ func (r *request) rmdir(name string) error {
 		_, err = client.Rmdir(r.ctx, r.node.handle, name)
 		return err
 	}
-	if !r.holdsOnly(client, name, dir.Handle, ours) {
+	if !r.holdsOnly(client, r.node, name, dir.Handle, ours) {
 		return nfsclient.ErrNotEmpty
 	}
 
@@ -37,7 +37,7 @@ func (r *request) rmdir(name string) error {
 		return err
 	}
 	// Another client may have made a file in it, or replaced it, just before the rename.
-	if !r.holdsOnly(client, string(hidden.name), dir.Handle, ours) {
+	if !r.holdsOnly(client, r.node, string(hidden.name), dir.Handle, ours) {
 		if _, _, err := client.Rename(r.ctx, hidden.dir, string(hidden.name), r.node.handle, name); err != nil {
 			r.fs.logger.Warn("a directory that is not empty is left under another name", "name", name, "now", hidden.name, "error", err)
 		}
@@ -48,9 +48,52 @@ func (r *request) rmdir(name string) error {
 	return nil
 }
 
+// vacate lets a rename replace a directory that holds only this mount's hidden files. Hiding the directory would leave its
+// name absent for a moment. So they are moved to a new hidden one beside it, which only the caller may enter.
+// It reports whether the rename is worth another try.
+func (r *request) vacate(client nfsclient.Client, parent *node, name string) bool {
+	dir, err := client.Lookup(r.ctx, parent.handle, name)
+	if err != nil {
+		return false
+	}
+	ours := r.fs.hiddenNamesIn(dir.Handle)
+	if len(ours) == 0 || !r.holdsOnly(client, parent, name, dir.Handle, ours) {
+		return false
+	}
+	hidden := &hiddenFile{dir: parent.handle, name: newHiddenName(), cred: client.Cred}
+	shelter, err := client.Mkdir(r.ctx, hidden.dir, string(hidden.name), withMode(0o700))
+	if err != nil {
+		return false
+	}
+	for name := range ours {
+		r.moveHidden(client, &hiddenFile{dir: shelter.Handle, name: name, cred: client.Cred})
+	}
+	r.fs.setHiddenDir(shelter.Handle, hidden)
+	r.fs.removeHiddenDirs(r.ctx, shelter.Handle) // It may have got none, or they may have been closed meanwhile.
+	return true
+}
+
+// moveHidden does nothing if the name is a directory's, or the caller may not move it.
+func (r *request) moveHidden(client nfsclient.Client, to *hiddenFile) {
+	r.fs.mu.Lock()
+	n := r.fs.unlinked[to.name]
+	r.fs.mu.Unlock()
+	if n == nil {
+		return
+	}
+	n.naming.Lock()
+	defer n.naming.Unlock()
+	if n.hidden == nil || n.hidden.name != to.name {
+		return // It has been closed.
+	}
+	if _, _, err := client.Rename(r.ctx, n.hidden.dir, string(to.name), to.dir, string(to.name)); err == nil {
+		r.fs.setHidden(n, to)
+	}
+}
+
 // holdsOnly reports whether a name leads to dir, and that has no entries but the given ones.
-func (r *request) holdsOnly(client nfsclient.Client, name string, dir nfsclient.Handle, ours map[hiddenName]bool) bool {
-	found, err := client.Lookup(r.ctx, r.node.handle, name)
+func (r *request) holdsOnly(client nfsclient.Client, parent *node, name string, dir nfsclient.Handle, ours map[hiddenName]bool) bool {
+	found, err := client.Lookup(r.ctx, parent.handle, name)
 	if err != nil || !bytes.Equal(found.Handle, dir) {
 		return false
 	}

@@ -135,12 +135,12 @@ func TestTheParentOfAnOpenDirectoryFollowsItsMove(t *testing.T) {
 	s.check(unix.Rmdir(s.there + "/new/sibling"))
 }
 
-func TestADirectoryWhoseOnlyFileIsUnlinkedCanBeReplaced(t *testing.T) {
+func TestADirectoryWhoseOnlySubdirectoryIsRemovedCanBeReplaced(t *testing.T) {
 	openbug.OnRequest(t, "GUEST10", `directory not empty`)
 	s, _ := newDistantScene(t)
-	s.mkdirs(s.here, "/old", "/new")
-	s.open(s.here+"/old/file", os.O_WRONLY|os.O_CREATE)
-	s.check(os.Remove(s.here + "/old/file"))
+	s.mkdirs(s.here, "/old", "/old/logs", "/new")
+	s.open(s.here+"/old/logs/file", os.O_WRONLY|os.O_CREATE)
+	s.check(os.RemoveAll(s.here + "/old/logs"))
 	s.check(unix.Rename(s.here+"/new", s.here+"/old"))
 }
 

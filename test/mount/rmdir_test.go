@@ -1,10 +1,13 @@
 package mount
 
 import (
+	"io"
 	"os"
+	"shoal/internal/mount/mounttest"
+	"slices"
 	"testing"
 
-	"shoal/internal/mount/mounttest"
+	"golang.org/x/sys/unix"
 )
 
 // One machine clears a directory whose log is still open there. Another has the directory cached.
@@ -20,4 +23,24 @@ func TestAFileMadeAfterItsDirectoryWasRecreatedIsInTheNewOne(t *testing.T) {
 	s.write(worker+"/out/result", []byte("second run"))
 	s.check(log.Close())
 	s.wantContent(s.there+"/out/result", []byte("second run"))
+}
+
+func TestADirectoryWhoseOnlyFileIsUnlinkedCanBeReplaced(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.mkdirs(s.here, "/old", "/new")
+	s.write(s.here+"/old/file", []byte("still open"))
+	s.write(s.here+"/old/other", nil)
+	file := s.open(s.here+"/old/file", os.O_RDONLY)
+	s.check(os.Remove(s.here + "/old/file"))
+	s.wantError(unix.Rename(s.here+"/new", s.here+"/old"), unix.ENOTEMPTY)
+	s.check(os.Remove(s.here + "/old/other"))
+	s.check(unix.Rename(s.here+"/new", s.here+"/old"))
+	if got := string(must(io.ReadAll(file))); got != "still open" {
+		t.Errorf("the open file holds %q", got)
+	}
+	if names := s.names(s.here); !slices.Equal(names, []string{"old"}) {
+		t.Errorf("the parent lists %q", names)
+	}
+	s.check(file.Close())
+	s.eventually("nothing is left of the file", func() bool { return len(s.names(s.there)) == 1 })
 }
