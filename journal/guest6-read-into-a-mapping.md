@@ -11,6 +11,8 @@ The mount has pages dropped when their file changes, and the kernel drops them a
 If that lies in a shared mapping of one of its files, it writes the bytes to that file before it answers, as for a `pwrite`. The pinned page no longer matters.
 With four workers that each opened the source first, 166 of 256 samples were wrong before, 250 of 335 with `O_RDWR`, and 125 of 256 with `O_DIRECT`. None were after.
 
+**Third fix.** On Linux 6.11 or later, the first fix also counts a mapping on any other mount of FUSE or NFS. The test is `BytesThatAreReadIntoAMappingFromAnotherMountAreKept`. Every `open` for reading now asks `/proc` about that, which was not measured.
+
 | Other ways | Why not |
 |---|---|
 | Read every file through the kernel's pages | Built. It passed `test/mount` once, but would give every reader [DOCK4](dock4-zeros-from-a-growing-file.md), and does not help `O_DIRECT` |
@@ -26,4 +28,6 @@ A read that takes the second way is slow, since its pages are written back one b
 **Still open.**
 
 - The second fix needs the right to trace the caller, and finds no buffer for AIO or `io_uring`. It also needs Linux 6.11, which can be asked for the mapping at one address. To read a large program's whole list of mappings would cost each `read` milliseconds.
-- A source on another native mount, or a local file with `O_DIRECT`, is read with no word to the mount that has the mapping. `BytesThatAreReadIntoAMappingFromAnotherMountAreKept` is expected to fail.
+- A source on another native mount that was opened first, for writing too or with `O_DIRECT`, is read with no word to the mount that has the mapping. `BytesThatAreReadIntoAMappingFromAnEarlierOpenOnAnotherMountAreKept` is expected to fail.
+  The source's mount could open the mapped file through `/proc`, and write to it. Every `read` on every mount would then have to look for its buffer, and one mount would wait for another. That was not built.
+- For a local file with `O_DIRECT` no fix is possible, since no mount hears of the read.

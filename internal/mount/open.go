@@ -134,7 +134,7 @@ func (fs *fileSystem) pageFlags(f *openFile, flags, thread uint32) uint32 {
 		return 0
 	}
 	// See pinned.go. execve may hold a lock that the look at its mappings needs.
-	if !f.writable && flags&openedForExec == 0 && fs.mapsForWriting(thread) {
+	if !f.writable && flags&openedForExec == 0 && (mapsRemoteFile(thread) || fs.mapsForWriting(thread)) {
 		return 0
 	}
 	// An older kernel then refuses a shared mapping, which a file that cannot be read has no use for. One that

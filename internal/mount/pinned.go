@@ -13,7 +13,7 @@ import (
 // answers. If that buffer is a mapped page of another file, and is dropped meanwhile, the bytes go into
 // a page that belongs to no file. The kernel drops such pages by itself, at each mmap for one.
 //
-// So a program that has a file of this mount mapped for writing reads the files that it then opens
+// So a program that has a file of this mount, or of another, mapped for writing reads the files that it then opens
 // through the kernel's pages. It copies from those, and a page that has been dropped is faulted in again.
 //
 // That leaves the files that it had open already, or opens for writing or with O_DIRECT. If one of those
@@ -37,12 +37,37 @@ func (fs *fileSystem) mapsForWriting(thread uint32) bool {
 	return false
 }
 
+// mapsRemoteFile is mapsForWriting for any mount of FUSE or NFS, which all drop pages. It is false before Linux 6.11.
+func mapsRemoteFile(thread uint32) bool {
+	maps, err := openMaps(thread)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(maps)
+	var lastMinor uint32
+	for m, isFound := nextSharedMapping(maps, 0); isFound; m, isFound = nextSharedMapping(maps, m.end) {
+		if m.major != 0 || m.minor == lastMinor {
+			continue
+		}
+		// Of the file systems with no device, those that keep their files in memory have no such entry.
+		if unix.Access(fmt.Sprintf("/sys/class/bdi/0:%d", m.minor), unix.F_OK) == nil {
+			return true
+		}
+		lastMinor = m.minor
+	}
+	return false
+}
+
+func openMaps(thread uint32) (int, error) {
+	return unix.Open(fmt.Sprintf("/proc/%d/maps", thread), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+}
+
 // storeInMappings is given the answer to a READ that goes round the kernel's pages.
 func (r *request) storeInMappings(in *fuse.ReadIn, data []byte) error {
 	if r.fs.mappedFiles.Load() == 0 || len(data) == 0 {
 		return nil
 	}
-	maps, err := unix.Open(fmt.Sprintf("/proc/%d/maps", in.Pid), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	maps, err := openMaps(in.Pid)
 	if err != nil {
 		return nil // The mount may not look at this process.
 	}

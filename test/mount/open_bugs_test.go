@@ -117,12 +117,12 @@ step()
 	}
 }
 
-func TestBytesThatAreReadIntoAMappingFromAnotherMountAreKept(t *testing.T) {
+func TestBytesThatAreReadIntoAMappingFromAnEarlierOpenOnAnotherMountAreKept(t *testing.T) {
 	openbug.OnRequest(t, "GUEST6", `the bytes that were read into the mapping are lost`)
 	s, network := newLoneDistantScene(t)
 	source := s.here
 	s.here = s.there
-	readIntoMapping(s, network, source, false)
+	readIntoMapping(s, network, source, true)
 }
 
 func TestTheParentOfAnOpenDirectoryFollowsItsMove(t *testing.T) {

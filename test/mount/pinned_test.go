@@ -51,6 +51,14 @@ func TestBytesThatAreReadIntoAMappingFromAnEarlierOpenAreKept(t *testing.T) {
 	readIntoMapping(s, network, s.here, true)
 }
 
+func TestBytesThatAreReadIntoAMappingFromAnotherMountAreKept(t *testing.T) {
+	requireMappingQueries(t)
+	s, network := newLoneDistantScene(t)
+	source := s.here
+	s.here = s.there
+	readIntoMapping(s, network, source, false)
+}
+
 func requireMappingQueries(t *testing.T) {
 	const procmapQuery = 0xc0686611
 	maps := must(os.Open("/proc/self/maps"))
