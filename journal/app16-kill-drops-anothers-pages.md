@@ -11,3 +11,6 @@
 **Cost.** If there is still no room, and another such program lives, the killed one ends only when a front-end can be reached.
 
 **Still open** is that wait, which also comes if write-behind holds an earlier version of a page. `TestAKilledProgramEndsAlthoughAnotherHasDirtiedItsFile` shows it. To end it by dropping the pages was the worse bug.
+
+The kernel holds the dying process until each page has been answered for, and then takes that page for clean. So the mount must keep it or lose it, and beyond the bound on its memory no fix is possible.
+For an earlier version of a page one is: write-behind could keep both, and send them in order. But all that it does after a failure rests on its blocks never overlapping. That was not built.

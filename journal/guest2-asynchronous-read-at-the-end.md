@@ -11,3 +11,8 @@
 **Cost.** Each such read takes one more round trip.
 
 **What remains.** A descriptor that may also write, or that got `O_DIRECT` from `fcntl`, is as before. `AnAsynchronousDirectReadOfAWritableFileSeesItsGrowth` is expected to fail.
+
+**An attempt that failed.** A build left `O_RDWR` with `O_DIRECT` to the kernel's usual path too. The mount then took that file's writes to have come through the pages, and did not drop those.
+With another process storing into a mapping of the same page, 88 of 528 synced writes were lost, against none of 515 without it.
+It could tell the two kinds of write apart one by one. But `fcntl` can take `O_DIRECT` away, and those writes would then need [the means of old kernels](moor5-writes-before-linux-6-6.md), which are not exact. That was not built.
+For a descriptor that gets the flag from `fcntl` no fix is possible: its path was chosen at the `open`, and the kernel ends the read without a call.

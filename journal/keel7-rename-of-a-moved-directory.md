@@ -11,6 +11,10 @@ It takes that for another directory, and renames it. The next lookup puts the fi
 
 **What remains.** A mount that may not trace its caller cannot tell a rename's lookup from any other. To give them all the spare id would let programs open the second entry, and two of them could then hold one `flock` on the directory.
 
+**An attempt that failed.** The kernel tries a call once more after ESTALE, so a build gave the spare id only to a thread's second lookup of a moved directory. All of 10 renames then succeeded.
+But the first lookup also fails while any other rename between directories is under way on the mount. With a program that made those without pause, 24 of 30 such directories had two holders of one `flock`.
+Without that build, 17 of those 30 calls of `open` got ESTALE, and 18 on a mount that may trace. The refusal is the smaller harm.
+
 **Tests.** `test/mount`: `AMovedDirectoryCanBeMovedOn` and `AnOpenDirectoryThatAnotherMachineHasMovedCanBeMovedOn`. `AMountThatMayNotTraceCanMoveAMovedDirectoryOn` is expected to fail.
 
 **Cost.** A rename into or out of such a directory can wait 0.2 s for each of its two names.
