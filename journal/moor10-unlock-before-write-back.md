@@ -4,12 +4,13 @@
 
 **Cause,** inferred from [MOOR9](moor9-late-write-back.md). An unlock counted on a drop to bring every dirty page to the mount. On those kernels a drop does not wait for a write-back that has begun already.
 
-**Fix.** No notice waits for those, but an `fsync` does. So if the caller has a writable mapping, the mount runs its own binary to `fsync` the file through `/proc` before it gives up a lock (`awaitWriteBacks`).
+**Fix.** No notice waits for those, but an `fsync` does. So if the file may be mapped for writing, the mount runs its own binary to `fsync` the file through `/proc` before it gives up a lock (`awaitWriteBacks`).
 On Linux 6.12, every counter was then right in four runs of 37 to 42 turns.
 
 **Test.** `test/mount`: `AsOnOldLinux/AnUnlockWaitsForWriteBacks`. A newer kernel cannot show the loss, so it checks only that the other process opens the file.
 
-**Cost.** Before Linux 6.16, such a program's unlocks and shared locks each start a process, if the file is open for writing and has pages. That includes SQLite with a write-ahead log. It was not measured.
+**Cost.** Before Linux 6.16, each unlock and shared lock of such a file starts a process. That includes SQLite with a write-ahead log. It was not measured.
 
-**Limits of the fix.** If the mount may not look at the process that unlocks, or only another process has the file mapped, it is as before.
-By reading, such a write-back can also move an mtime that has just been set. The kernel holds the inode's lock then, which an `fsync` needs. No test shows either.
+**Still open.** A mount that may not look at the program has no path by which to open the file, and no other way to make the kernel wait. `AnUntracedUnlockWaitsForWriteBacksOnOldLinux` is expected to fail, by the same sign as the test above.
+Before 6.6 every file that is read has pages, so there the mount waits only if the caller itself has a writable mapping.
+By reading, such a write-back can also move an mtime that has just been set. The kernel holds the inode's lock then, which an `fsync` needs.

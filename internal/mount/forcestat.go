@@ -39,7 +39,11 @@ func Sync(path string) error {
 // awaitWriteBacks follows dropPages, which before Linux 6.16 does not wait for those that the kernel
 // had begun by itself. No notice does, but an fsync does. The caller must not hold the file's inode lock.
 func (fs *fileSystem) awaitWriteBacks(ctx context.Context, n *node, thread uint32) error {
-	if !fs.copiesWriteBacks || len(fs.syncCommand) == 0 || !n.mappers.mayBeMapped() || !fs.mapsForWriting(thread) {
+	if !fs.copiesWriteBacks || len(fs.syncCommand) == 0 || !n.mappers.mayBeMapped() {
+		return nil
+	}
+	// Before Linux 6.6 every file that is read has pages, and its unlocks must not all start a process.
+	if !fs.mapsDirectFiles && !fs.mapsForWriting(thread) {
 		return nil
 	}
 	path := fs.findDescriptor(n, thread)

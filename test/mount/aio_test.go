@@ -66,13 +66,13 @@ func (s scene) submit(batch ...*aioRequest) int64 {
 }
 
 // mountUntracing makes a mount that cannot see in which system call this process is.
-func (s scene) mountUntracing() string {
+func (s scene) mountUntracing(flags ...string) string {
 	s.requireProgram("setpriv")
 	wrapper := s.TempDir() + "/shoal"
 	// A program that is being written by this process may be busy, since its forks share the descriptor.
 	script := "#!/bin/sh\nexec setpriv --bounding-set -sys_ptrace " + s.binary + ` "$@"`
 	s.check(exec.Command("sh", "-c", `echo "$1" >"$0" && chmod +x "$0"`, wrapper, script).Run())
-	return mounttest.Start(s, wrapper, s.source()).Dir
+	return mounttest.Start(s, wrapper, s.source(), flags...).Dir
 }
 
 // The kernel follows the failure with a truncation to the size that it knows.

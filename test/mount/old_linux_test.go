@@ -102,7 +102,7 @@ pages[:] = b"new"
 opens = libc.inotify_init1(os.O_NONBLOCK)
 libc.inotify_add_watch(opens, sys.argv[1].encode(), IN_OPEN)
 fcntl.flock(file, fcntl.LOCK_UN)
-os.read(opens, 4096)
+assert libc.read(opens, ctypes.create_string_buffer(4096), 4096) > 0, "nothing has waited for the write-backs"
 assert open(sys.argv[2], "rb").read() == b"new"
 `
 	s.write(s.there+"/locked", []byte("old"))

@@ -186,3 +186,10 @@ func TestAnUntracedWriteFromABadAddressUndoesNoTruncation(t *testing.T) {
 	unreadable := must(unix.Mmap(-1, 0, 4096, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS))
 	s.failAfterTruncation(unreadable, 0)
 }
+
+func TestAnUntracedUnlockWaitsForWriteBacksOnOldLinux(t *testing.T) {
+	openbug.OnRequest(t, "MOOR10", `nothing has waited for the write-backs`)
+	s, _ := newDistantScene(t)
+	s.here = s.mountUntracing("--as-on-old-linux")
+	anUnlockWaitsForWriteBacks(s)
+}
