@@ -17,11 +17,12 @@ That reader then found none in 306 rounds with `fchmod` and 154 with `ftruncate`
 
 **Tests.** `test/mount`, with `-timed`: `TimedAReaderWithAMappingFindsNoZerosAtTheEndOfAGrowingLog` and `TimedAChangeOfAttributesShowsNoZerosInAGrowingLog`. Each failed without its fix.
 
-**Cost.** More notices to the kernel when a file that has pages is found to have grown. They were not measured. An `ftruncate` that finds such growth waits a second or two if the file has dirty pages.
+**Cost.** More notices to the kernel when a file that has pages is found to have grown. They were not measured.
 
 **Still open.**
 
 - A `chmod` gets its reply, and waits for a core before it takes that in. If the size is raised meanwhile, the reply lowers it again, and the kernel clears the end of a page that may be being read.
   Nothing in FUSE tells the mount when a reply has been taken in. `AReaderFindsNoZerosAfterAChmodThatWasHeldUp` is expected to fail.
+- An `ftruncate` that extends a file which is open there for reading and writing still shows the zeros for a moment. A dirty page cannot be dropped then, and [the attempt was worse](swell2-extension-with-a-dirty-page.md).
 - By reading: Linux takes a page first and looks at the size afterwards. A reader that is preempted between the two, for the whole of the drop and the raise, still copies the padding. The runs above had `preempt=none`.
   No fix is possible: the mount cannot see who holds a page, and the only notice that puts bytes into one raises the size first.

@@ -5,7 +5,7 @@
 **Cause,** inferred from [MOOR9](moor9-late-write-back.md). An unlock counted on a drop to bring every dirty page to the mount. On those kernels a drop does not wait for a write-back that has begun already.
 
 **Fix.** No notice waits for those, but an `fsync` does. So if the file may be mapped for writing, the mount runs its own binary to `fsync` the file through `/proc` before it gives up a lock (`awaitWriteBacks`).
-On Linux 6.12, every counter was then right in four runs of 37 to 42 turns.
+On Linux 6.12, every counter was then right in six runs of 36 to 42 turns. With a process that kept starting write-backs, the counters came to between 83 and 95 after 97 turns without the fix, and to 34 after 34 with it.
 
 **Test.** `test/mount`: `AsOnOldLinux/AnUnlockWaitsForWriteBacks`. A newer kernel cannot show the loss, so it checks only that the other process opens the file.
 

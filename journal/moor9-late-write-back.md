@@ -4,4 +4,4 @@
 
 **Cause.** A drop of a page does not wait for a write-back that the kernel has begun by itself. That came after the write's patch had gone.
 
-**Fix, test and cost.** Those of [MOOR5](moor5-writes-before-linux-6-6.md)'s second cause. MOOR9NUMBERS
+**Fix, test and cost.** Those of [MOOR5](moor5-writes-before-linux-6-6.md)'s second cause. On Linux 6.12, none of 608 writes of the tester's script was then lost.

@@ -73,6 +73,10 @@ func callOf(thread uint32) (number int, arguments string) {
 			break
 		}
 		first, arguments, _ := strings.Cut(string(line[:length]), " ")
+		// A thread of io_uring shows, all its life, the call in which it was made. But it has no stack pointer or program counter.
+		if strings.HasSuffix(arguments, " 0x0 0x0\n") && first != "-1" {
+			return unix.SYS_IO_URING_ENTER, ""
+		}
 		if number, err := strconv.Atoi(first); err == nil {
 			return number, arguments
 		}

@@ -135,8 +135,12 @@ func (r *request) setAttr(n *node, change nfsclient.SetAttr, ifCtime *nfsclient.
 	n.dropReadAhead()
 	n.observe(changed.After, askedAt)
 	// The reply to a truncation would show the bytes that other machines have appended as zeros, for a moment.
-	if err == nil && change.Size != nil && n.hasPages.Load() && min(changed.SizeBefore, *change.Size) > n.inKernel().minSize {
-		r.showGrowth(n, *change.Size)
+	// That is left so if a page may be dirty, since it could not be dropped now.
+	hasGrown := err == nil && change.Size != nil && min(changed.SizeBefore, *change.Size) > n.inKernel().minSize
+	if hasGrown && n.hasPages.Load() && !n.mappers.mayBeMapped() {
+		ctx, cancel := context.WithTimeout(r.ctx, time.Second) // A mapper that the mount cannot see is not listed.
+		defer cancel()
+		_ = r.fs.showChanges(ctx, n)
 	}
 	return changed.After, err
 }

@@ -27,10 +27,11 @@ func bufferOf(n *node, in *fuse.ReadIn, length int) (places []span) {
 	default:
 		return nil
 	}
+	position, isOfNode := positionOf(n, in.Pid, uint32(descriptor))
 	if number == unix.SYS_READ || number == unix.SYS_READV || start == atPosition {
-		start = positionOf(n, in.Pid, uint32(descriptor))
+		start = position
 	}
-	if in.Offset < start {
+	if !isOfNode || in.Offset < start {
 		return nil
 	}
 	// The kernel divides a large call into several READs.
@@ -48,15 +49,10 @@ func bufferOf(n *node, in *fuse.ReadIn, length int) (places []span) {
 }
 
 // positionOf returns a descriptor's file position, which stays as it is until a call ends.
-// It returns one beyond any file if that is not a descriptor of n.
-func positionOf(n *node, thread, descriptor uint32) uint64 {
+func positionOf(n *node, thread, descriptor uint32) (position uint64, isOfNode bool) {
 	info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", thread, descriptor))
-	var position uint64
 	_, err := fmt.Sscanf(string(info), "pos: %d", &position)
-	if err != nil || string(statusField(info, "ino")) != strconv.FormatUint(n.ino, 10) {
-		return ^uint64(0)
-	}
-	return position
+	return position, err == nil && string(statusField(info, "ino")) == strconv.FormatUint(n.ino, 10)
 }
 
 // A mapping is Linux's struct procmap_query.

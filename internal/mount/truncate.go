@@ -38,7 +38,7 @@ func (r *request) truncate(f *openFile, change nfsclient.SetAttr) (nfsclient.Att
 	}
 	mayLengthen := atFailure == nil
 	switch call, _ := callOf(r.caller.Pid); {
-	case isOfIOUring(r.caller.Pid) || call == unix.SYS_IO_URING_ENTER: // Its threads show the call in which they were made.
+	case isOfIOUring(r.caller.Pid) || call == unix.SYS_IO_URING_ENTER:
 		mayLengthen = false
 	case call == unix.SYS_FTRUNCATE:
 		return r.setAttr(n, change, nil)

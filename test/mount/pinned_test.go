@@ -159,3 +159,20 @@ for change in [extend, chmod] * 200:
 	s.write(s.there+"/log", []byte("."))
 	s.check(s.startJob(script, s.here, s.there).Wait())
 }
+
+// The kernel writes no page back during a truncation, so a drop would wait until it was given up.
+func TestTimedAFileWithADirtyPageIsExtendedAtOnce(t *testing.T) {
+	requireQuietMachine(t)
+	const script = `
+file = os.open(sys.argv[1] + "/file", os.O_RDWR)
+pages = mapped(file, 100)
+with open(sys.argv[2] + "/file", "ab") as other: other.write(b"appended")
+pages[0] = 1
+began = time.time()
+os.ftruncate(file, 200)
+assert time.time() - began < 0.9, "the ftruncate has waited"
+`
+	s, _ := newDistantScene(t)
+	s.write(s.there+"/file", make([]byte, 100))
+	s.check(s.startJob(script, s.here, s.there).Wait())
+}
