@@ -1,12 +1,15 @@
 # SWELL1: the bytes of a read through `io_uring` were written over a mapped file
 
 **How it showed.** A program read samples into its heap through `io_uring`, and meanwhile read a local file into a mapping with `pread`. In 15 runs of 15 the mapped file held bytes of the samples.
-Found by the tester of [the second fix for GUEST6](guest6-read-into-a-mapping.md), which caused it.
+Found by the tester of [an attempt at GUEST6](guest6-read-into-a-mapping.md), which caused it.
 
 **Cause.** A worker of `io_uring` shows in `/proc`, all its life, the call during which it was made. The mount took that `pread`'s buffer for the worker's. By reading, a worker's write could be taken for an append in the same way.
 
-**Fix.** `callOf` knows such a thread by its lack of a stack pointer and a program counter, so none of its callers is misled. A read's descriptor must also be one of the file that is being read. The tester's case then passed 15 runs of 15.
+**Fix.** `callOf` knows such a thread by its lack of a stack pointer and a program counter, so none of its callers is misled. The tester's case then passed 15 runs of 15.
+The tester found a second way to the same harm (SWELL5), and the attempt was taken out. The mount no longer writes what is read.
 
 **Test.** `internal/mount`: `AThreadOfIOUringIsNotTakenToBeInTheCallThatMadeIt`.
 
-**Cost.** While a file may be mapped, each `pread` reads one more file in `/proc`.
+**Cost.** None.
+
+**Limit,** by reading. A linked write of `io_uring` can be made by the program's own thread, on its way out of a `pwritev2` or an `io_submit`. It is then given that call's [flags](fuse6-flags-of-pwritev2.md).

@@ -30,7 +30,7 @@ type aioRequest struct {
 const aioWrite, aioWriteVector = 1, 8
 
 // A span is a piece of another process's memory, and is laid out as struct iovec.
-type span struct{ address, length uint64 }
+type span struct{ _, length uint64 }
 
 // flagsOfBatch returns RWF_APPEND or RWF_NOAPPEND if a WRITE has that flag, or else 0.
 func (fs *fileSystem) flagsOfBatch(n *node, in *fuse.WriteIn, count, list uint64) (flags uint64) {

@@ -30,7 +30,7 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	defer r.end()
 	if isForPages(in) {
 		r.node.hasPages.Store(true)
-		r.node.mappers.notePagesRead(&fs.mappedFiles)
+		r.node.mappers.notePagesRead()
 		r.node.noteReadingPages(int64(in.Offset), int64(in.Size))
 		defer fs.beginPageTransfer(r.node, in.Pid, in.Offset, in.Size, true)()
 	}
@@ -41,8 +41,6 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	}
 	if isForPages(in) {
 		r.node.notePagesRead(int64(in.Offset), int64(in.Size), buffer[:n], askedAt)
-	} else if err := r.storeInMappings(in, buffer[:n]); err != nil {
-		return nil, fs.status(err)
 	}
 	return fuse.ReadResultData(buffer[:n]), fuse.OK
 }

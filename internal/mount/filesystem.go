@@ -55,8 +55,6 @@ type fileSystem struct {
 	killed [64]atomic.Uint32
 	// mappableFiles counts those that are open for both reading and writing.
 	mappableFiles atomic.Int64
-	// mappedFiles counts the inodes of those, once the kernel has read some of their pages.
-	mappedFiles atomic.Int64
 	// transfers counts the reads, writes and last closes that are being served.
 	transfers atomic.Int64
 

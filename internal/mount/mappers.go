@@ -23,7 +23,6 @@ var errPagesDropped = errors.New("the dirty pages of a file were dropped, to let
 // A mapper stands for the programs that share a file which is open for reading and writing.
 // That is its opener, and once the opener has ended by itself, whoever has inherited the file.
 type mapper struct {
-	file   *openFile
 	opener *process // or nil
 	// leftAt is when the opener was first seen to be leaving, or 0.
 	leftAt     atomic.Int64
@@ -64,8 +63,8 @@ type mappers struct {
 }
 
 // add returns nil if the opener cannot be seen.
-func (all *mappers) add(f *openFile, thread uint32) *mapper {
-	m := &mapper{file: f, opener: processOf(thread)}
+func (all *mappers) add(thread uint32) *mapper {
+	m := &mapper{opener: processOf(thread)}
 	if m.opener == nil {
 		return nil
 	}
@@ -75,14 +74,10 @@ func (all *mappers) add(f *openFile, thread uint32) *mapper {
 	return m
 }
 
-// notePagesRead and remove count the files that may be mapped.
-func (all *mappers) notePagesRead(mappedFiles *atomic.Int64) {
+func (all *mappers) notePagesRead() {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if len(all.list) > 0 && !all.arePagesRead {
-		all.arePagesRead = true
-		mappedFiles.Add(1)
-	}
+	all.arePagesRead = len(all.list) > 0
 }
 
 func (all *mappers) mayBeMapped() bool {
@@ -91,7 +86,7 @@ func (all *mappers) mayBeMapped() bool {
 	return all.arePagesRead
 }
 
-func (all *mappers) remove(m *mapper, mappedFiles *atomic.Int64) {
+func (all *mappers) remove(m *mapper) {
 	if m == nil {
 		return
 	}
@@ -99,9 +94,8 @@ func (all *mappers) remove(m *mapper, mappedFiles *atomic.Int64) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.list = slices.DeleteFunc(slices.Clone(all.list), func(other *mapper) bool { return other == m })
-	if len(all.list) == 0 && all.arePagesRead {
+	if len(all.list) == 0 {
 		all.arePagesRead = false
-		mappedFiles.Add(-1)
 	}
 }
 

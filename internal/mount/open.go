@@ -113,7 +113,7 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 	f.isDirect = out.OpenFlags&fuse.FOPEN_DIRECT_IO != 0
 	if f.readable && f.writable {
 		fs.mappableFiles.Add(1)
-		f.mapper = n.mappers.add(f, r.caller.Pid)
+		f.mapper = n.mappers.add(r.caller.Pid)
 	}
 	out.Fh = fs.files.add(f)
 	return nil
@@ -250,7 +250,7 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 	n := f.node
 	f.isReleased.Store(true)
-	n.mappers.remove(f.mapper, &fs.mappedFiles)
+	n.mappers.remove(f.mapper)
 	if f.readable && f.writable {
 		fs.mappableFiles.Add(-1)
 	}

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"unsafe"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
@@ -15,10 +15,6 @@ import (
 //
 // So a program that has a file of this mount, or of another, mapped for writing reads the files that it then opens
 // through the kernel's pages. It copies from those, and a page that has been dropped is faulted in again.
-//
-// That leaves the files that it had open already, or opens for writing or with O_DIRECT. If one of those
-// is read into a mapping, the mount writes the bytes to the mapped file before it answers, as for a
-// pwrite. That is slower. It drops the pinned pages itself, so what the kernel puts in them does not matter.
 
 // mapsForWriting is false for a process that the mount may not look at. It may wait for the write-back
 // of the process's pages.
@@ -39,7 +35,7 @@ func (fs *fileSystem) mapsForWriting(thread uint32) bool {
 
 // mapsRemoteFile is mapsForWriting for any mount of FUSE or NFS, which all drop pages. It is false before Linux 6.11.
 func mapsRemoteFile(thread uint32) bool {
-	maps, err := openMaps(thread)
+	maps, err := unix.Open(fmt.Sprintf("/proc/%d/maps", thread), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return false
 	}
@@ -58,52 +54,26 @@ func mapsRemoteFile(thread uint32) bool {
 	return false
 }
 
-func openMaps(thread uint32) (int, error) {
-	return unix.Open(fmt.Sprintf("/proc/%d/maps", thread), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+// A mapping is Linux's struct procmap_query.
+type mapping struct {
+	size, wanted, from uint64
+
+	_, end       uint64
+	_            [4]uint64
+	major, minor uint32
+	_            [3]uint64
 }
 
-// storeInMappings is given the answer to a READ that goes round the kernel's pages.
-func (r *request) storeInMappings(in *fuse.ReadIn, data []byte) error {
-	if r.fs.mappedFiles.Load() == 0 || len(data) == 0 {
-		return nil
-	}
-	maps, err := openMaps(in.Pid)
-	if err != nil {
-		return nil // The mount may not look at this process.
-	}
-	defer unix.Close(maps)
-	for _, place := range bufferOf(r.node, in, len(data)) {
-		for at, end := place.address, place.address+place.length; at < end; {
-			m, isFound := nextSharedMapping(maps, at)
-			if !isFound || m.start >= end {
-				break
-			}
-			from, to := max(at, m.start), min(end, m.end)
-			if unix.Mkdev(m.major, m.minor) == r.fs.device.Load() {
-				if err := r.storeInMapped(m.ino, m.offset+from-m.start, data[from-place.address:to-place.address]); err != nil {
-					return err
-				}
-			}
-			at = to
+// nextSharedMapping finds in /proc/PID/maps the first that is of a file, is writable, and ends beyond
+// an address. It finds none before Linux 6.11. To read the whole list at each open would be too slow.
+func nextSharedMapping(maps int, address uint64) (m mapping, isFound bool) {
+	const procmapQuery = 0xc0686611
+	const writable, shared, coveringOrNext, ofFile = 0x02, 0x08, 0x10, 0x20
+	m = mapping{size: uint64(unsafe.Sizeof(m)), wanted: writable | shared | coveringOrNext | ofFile, from: address}
+	for {
+		_, _, err := unix.Syscall(unix.SYS_IOCTL, uintptr(maps), procmapQuery, uintptr(unsafe.Pointer(&m)))
+		if err != unix.EINTR {
+			return m, err == 0
 		}
-		data = data[place.length:]
 	}
-	return nil
-}
-
-// storeInMapped goes by any open file that can have been mapped, as a write-back does.
-func (r *request) storeInMapped(ino, offset uint64, data []byte) error {
-	n := r.fs.retainIfKnown(ino)
-	if n == nil {
-		return nil // It has been unmapped meanwhile.
-	}
-	defer r.fs.forget(n, 1)
-	mappers, size := n.mappers.current(), n.inKernel().maxSize
-	if len(mappers) == 0 || offset >= size {
-		return nil
-	}
-	data = data[:min(uint64(len(data)), size-offset)] // A store does not extend its file.
-	f := mappers[len(mappers)-1].file
-	cred := r.fs.writerOf(f, &fuse.WriteIn{WriteFlags: fuse.WRITE_CACHE})
-	return r.fs.store(r.ctx, f, cred, f.writers.originOf(r.caller.Pid), r.caller.Pid, int64(offset), data, false)
 }

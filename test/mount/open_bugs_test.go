@@ -117,12 +117,10 @@ step()
 	}
 }
 
-func TestBytesThatAreReadIntoAMappingFromAnEarlierOpenOnAnotherMountAreKept(t *testing.T) {
+func TestBytesThatAreReadIntoAMappingFromAnEarlierOpenAreKept(t *testing.T) {
 	openbug.OnRequest(t, "GUEST6", `the bytes that were read into the mapping are lost`)
 	s, network := newLoneDistantScene(t)
-	source := s.here
-	s.here = s.there
-	readIntoMapping(s, network, source, true)
+	readIntoMapping(s, network, s.here, true)
 }
 
 func TestTheParentOfAnOpenDirectoryFollowsItsMove(t *testing.T) {

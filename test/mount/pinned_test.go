@@ -45,12 +45,6 @@ func TestBytesThatAreReadIntoAMappingAreKept(t *testing.T) {
 	readIntoMapping(s, network, s.here, false)
 }
 
-func TestBytesThatAreReadIntoAMappingFromAnEarlierOpenAreKept(t *testing.T) {
-	requireMappingQueries(t)
-	s, network := newLoneDistantScene(t)
-	readIntoMapping(s, network, s.here, true)
-}
-
 func TestBytesThatAreReadIntoAMappingFromAnotherMountAreKept(t *testing.T) {
 	requireMappingQueries(t)
 	s, network := newLoneDistantScene(t)
@@ -66,43 +60,6 @@ func requireMappingQueries(t *testing.T) {
 	if _, _, err := unix.Syscall(unix.SYS_IOCTL, maps.Fd(), procmapQuery, 0); err == unix.ENOTTY || os.Geteuid() != 0 {
 		t.Skip("needs Linux 6.11, and a mount that may trace its caller")
 	}
-}
-
-// The mount works out for itself where such bytes go, and must put them nowhere else.
-func TestEveryKindOfReadFillsJustItsPartOfAMapping(t *testing.T) {
-	const script = `
-import mmap
-source = os.open(sys.argv[1] + "/source", os.O_RDWR)
-sample = open(sys.argv[2] + "/source", "rb").read()
-file = os.open(sys.argv[1] + "/file", os.O_RDWR)
-size, skipped = os.fstat(file).st_size, 8192
-want = bytearray(size)
-address = libc.mmap(None, ctypes.c_size_t(size), 3, 1, file, ctypes.c_long(skipped))
-pages = memoryview((ctypes.c_char * size).from_address(address)).cast("B")
-def expect(at, offset, length): want[skipped + at:skipped + at + length] = sample[offset:offset + length]
-
-os.lseek(source, 7, os.SEEK_SET)
-libc.read(source, ctypes.c_void_p(address + 1), 100)
-expect(1, 7, 100)
-libc.pread(source, ctypes.c_void_p(address + 200), 5000, ctypes.c_long(3))
-expect(200, 3, 5000)
-os.readv(source, [pages[6000:6010], bytearray(5), pages[5990:5995]])
-expect(6000, 107, 10), expect(5990, 122, 5)
-os.preadv(source, [bytearray(1 << 20), pages[7000:7100]], 11) # It takes two READs.
-expect(7000, 11 + (1 << 20), 100)
-os.preadv(source, [pages[8000:8100]], len(sample) - 10) # The source ends.
-expect(8000, len(sample) - 10, 10)
-os.preadv(source, [pages[size - skipped - 10:size - skipped + 10]], 0) # The mapped file ends.
-expect(size - skipped - 10, 0, 10)
-os.preadv(source, [mmap.mmap(file, 4096, mmap.MAP_PRIVATE)], 0)
-assert pages[:size - skipped] == want[skipped:], "the mapping is wrong"
-os.fsync(file)
-assert open(sys.argv[2] + "/file", "rb").read() == want, "the file is wrong"
-`
-	s, _ := newDistantScene(t)
-	s.write(s.there+"/source", randomBytes(mib+1000))
-	s.write(s.there+"/file", make([]byte, 20000))
-	s.check(s.startJob(script, s.here, s.there).Wait())
 }
 
 // The reader waits at the end of the log with sendfile, which reads the same pages as read does, but asks the
