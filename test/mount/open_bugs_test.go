@@ -35,13 +35,37 @@ for rank, file in enumerate(files):
     os.close(file)
 `
 	s, _ := newDistantScene(t)
-	_, port, _ := strings.Cut(s.File.Frontends[0].NFS, ":")
-	guest := exec.Command("../clients/with-linux-nfs", "-o", "sloppy,noalignwrite", port+","+port, "/", "--", "/usr/bin/python3", "-c", ranks)
-	if output, err := guest.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
+	s.onTwoLinuxMounts("sloppy,noalignwrite", ranks)
 	if zeros := bytes.Count(must(os.ReadFile(s.there+"/file")), []byte{0}); zeros > 0 {
 		t.Errorf("%d acked bytes have become zeros", zeros)
+	}
+}
+
+// It needs "test/clients/with-linux-nfs --install". In the control, the idle descriptor is only for reading.
+func TestAnOpenOnLinuxSeesNewBytesBesideAnIdleWriter(t *testing.T) {
+	openbug.OnRequest(t, "MOOR8", `a new open reads b'old \\x00\\x00'`)
+	const script = `
+import os, pathlib, sys
+for flags in os.O_RDONLY, os.O_WRONLY:
+    here, there = (pathlib.Path(f"/mnt/{machine}/file{flags}") for machine in (0, 1))
+    there.write_bytes(b"old ")
+    os.open(here, flags)
+    here.read_bytes()
+    there.write_bytes(b"new B ")
+    if (got := here.read_bytes()) != b"new B ":
+        sys.exit(f"a new open reads {got}" if flags == os.O_WRONLY else f"the control reads {got}")
+`
+	s, _ := newDistantScene(t)
+	s.onTwoLinuxMounts("lookupcache=none,actimeo=0,sloppy,noalignwrite", script)
+}
+
+// onTwoLinuxMounts runs a Python script with Linux's own client at /mnt/0 and /mnt/1.
+func (s scene) onTwoLinuxMounts(options, script string) {
+	s.Helper()
+	_, port, _ := strings.Cut(s.File.Frontends[0].NFS, ":")
+	guest := exec.Command("../clients/with-linux-nfs", "-o", options, port+","+port, "/", "--", "/usr/bin/python3", "-c", script)
+	if output, err := guest.CombinedOutput(); err != nil {
+		s.Fatalf("%v: %s", err, output)
 	}
 }
 
