@@ -74,8 +74,10 @@ func (r *Rig) wasStarved(frontend int, err error) bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	// Clients come here in any order, so another may have read a later count.
+	r.closes[frontend] = max(r.closes[frontend], closes)
 	r.excused[frontend]++
-	return r.excused[frontend] <= closes
+	return r.excused[frontend] <= r.closes[frontend]
 }
 
 func (r *Rig) noteStep(began time.Duration) {

@@ -105,8 +105,8 @@ type Rig struct {
 
 	mu     sync.Mutex
 	phases []*phase
-	// excused counts, by front-end, the broken connections that wasStarved has accounted for.
-	excused map[int]float64
+	// These count, by front-end, the closes that wasStarved knows of, and the broken connections that it has accounted for.
+	closes, excused map[int]float64
 }
 
 // Start runs a cluster until the test ends, in parallel with other tests.
@@ -117,7 +117,7 @@ func Start(t *testing.T, o local.Options) *Rig {
 	if o.Binary == "" {
 		o.Binary = binary
 	}
-	r := &Rig{Cluster: localtest.Start(t, o), Record: history.New(), t: t, excused: map[int]float64{}}
+	r := &Rig{Cluster: localtest.Start(t, o), Record: history.New(), t: t, closes: map[int]float64{}, excused: map[int]float64{}}
 	r.ctx, r.cancel = context.WithCancel(t.Context())
 	t.Cleanup(r.report)
 	r.Phase("start")
