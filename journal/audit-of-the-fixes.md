@@ -75,3 +75,21 @@ These were changed after 4766841, and checked in the same way, by reading.
 | `test/kept` | An upgrade is rightly refused until the session of the cluster's maker has been evicted | It is repeated for that refusal alone |
 | All that make a mount | They now ask for `write-behind`, which was the default before APP7 | The same workload. `scripts/audit.sh`'s part `durable` runs the new default through faults, but CI does not |
 | The costs of a removal and of a listing | The prices of FS5 and BEAT2 | Looser, as recorded costs |
+
+These were changed after bdbae9a. A second reader, who had written none of them, checked each. Where no planted bug or old build is named, that was by reading.
+
+| Test | Why | Verdict |
+|---|---|---|
+| `TestRetransmissionsHappenOnce` | It could resend after the two minutes that are promised ([SLOW3](slow3-fault-tests-on-a-starved-machine.md)) | The old one was wrong. The new one fails if restarted front-ends do not recognise a call. It skips only the calls that are 100 s old, and `scripts/audit.sh` counts that as a failure. But it resends sooner, so **`TestAnIdIsRememberedForNearlyTwoMinutes` was added**, which fails with a memory of 30 s |
+| The rig's excuse for a closed NFS connection | A starved front-end closes some on purpose | The old rule was wrong. A planted close that is not counted still fails. **Weaker in one way:** once a client has timed out, needless closes pass if they are counted, and 38 planted ones did. So the two rules for closing, of 15 s and a minute, **now have tests of their own**, which fail if either is cut to a second. A race in the excuse, which could have failed a sound run, was mended too |
+| `TestARequestThatWasRefusedAsReadOnlyChangesNothingLater` | It demanded a refusal of a call that had taken effect, which is KNOWN9 | **Weaker:** it passed with a front-end that ignored read-only exports. **Made strict:** a success is accepted only over NFS, and only if the first copy was let go as far as a write. It now fails with that front-end |
+| `TestStatusFollowsTheClusterDown` | The killed front-end could be evicted before status looked | As strict: it must still see `FRONTEND_DOWN`, in a healthy cluster, within the same time |
+| The deadlines in `.ci/run` | One ended a sound run on a slow host | Accepted. They only end hangs, and no test's own limit has changed |
+| The mount's marked tests of FUSE6, DOCK5, GUEST6 and DOCK4 | Their first cases are fixed | As strict. Four plain tests that took their place fail on a build from before the fixes. The first three marks still show their bugs. DOCK4's was not run, and its plain tests run only in the audit's part `timed` |
+| The marked tests of CREW4, TAIL1, DOCK6, ADMIN4, and two of KNOWN9 | They are fixed | The same assertions or more, as plain tests. ADMIN4's now runs the count that `shoal upgrade` does |
+| `TestARefusalIsFinalWhenNotOneCellIsLeft` | It missed its open bug about once in 200 runs | Accepted. It is unchanged, and runs on request |
+| `TestPutsOfABusyNameDoNotStopASlowQueueOfRenames` | TAIL2 is fixed | The same limits and workload. But it needs `-slow-queue`, which no script gives, and it failed once in 60 runs with the fix |
+| Two in `nfs` that date calls | They dated calls before their export existed | As strict |
+| The simulation's last fsck | `unavailable` used to be `damaged` | As strict |
+| The rig's batches of deletes | A key that gets SlowDown is sent again | Accepted. The rig has always allowed that answer for a whole request |
+| The rig's wires, `test/kept`, `localtest`, and the audit's part `stale` | They gained cases and options. `stale` skips only new tests, which `backoff` runs | As strict, or stricter |

@@ -245,6 +245,27 @@ func TestAnIdOutlivesLaterChangesToItsName(t *testing.T) {
 	})
 }
 
+// The fault test of this resends as soon as it can, which is within seconds.
+func TestAnIdIsRememberedForNearlyTwoMinutes(t *testing.T) {
+	play(t, func(s *scene) {
+		s.a.WithUpkeep()
+		s.build("f=old")
+		create, createID := s.create("g"), s.caller().OpID
+		remove, removeID := s.remove("f"), s.caller().OpID
+		sendBoth := func() {
+			s.Must(create(s.b, fs.Caller{Arrived: time.Now(), OpID: createID}))
+			s.Must(remove(s.b, fs.Caller{Arrived: time.Now(), OpID: removeID}))
+		}
+		sendBoth()
+		for range 11 {
+			time.Sleep(10 * time.Second)
+			s.do(s.put("f", "new"), s.put("g", "new"), s.remove("g"))
+		}
+		sendBoth()
+		s.expect("f=new")
+	})
+}
+
 // An inode has room for the ids of eight touches.
 func TestAResentTouchTakesEffectOnceHoweverManyFollow(t *testing.T) {
 	for _, before := range []int{0, 7, 8, 20} {

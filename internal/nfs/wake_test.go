@@ -1,11 +1,14 @@
 package nfs
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"testing"
 	"time"
 
+	"shoal/internal/fs"
+	"shoal/internal/nfs/rpc"
 	nfs3 "shoal/internal/nfsclient"
 )
 
@@ -31,4 +34,24 @@ func TestACallIsDatedByItsConnection(t *testing.T) {
 	must(fresh.Create(ctx, root, "newer", nfs3.SetAttr{}))
 	refused(t, nfs3.ErrJukebox)(held.Remove(ctx, root, "newer"))
 	must(held.Create(ctx, root, "unused", nfs3.SetAttr{}))
+}
+
+// The fault tests excuse these closes on a busy machine, so they would not notice needless ones.
+func TestOnlyALongDoubtCostsARefusedCallItsConnection(t *testing.T) {
+	for _, c := range []struct {
+		isInDoubt bool
+		age       time.Duration
+		isClosed  bool
+	}{
+		{false, time.Minute, false},
+		{true, 14 * time.Second, false},
+		{true, 16 * time.Second, true},
+	} {
+		now := time.Now()
+		r := request{Call: &rpc.Call{InDoubt: c.isInDoubt, Arrived: now.Add(-c.age), Received: now}}
+		err := r.serveMindingAge(&procedure{serve: func(*request, fs.Ino) error { return fs.ErrTooOld }}, fs.Root, nil)
+		if errors.Is(err, rpc.ErrReconnect) != c.isClosed {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
 }

@@ -36,6 +36,11 @@ func (st *stage) makeReadOnly() {
 	st.grant(access.Read)
 }
 
+func (k kind) isNFSChange() bool {
+	procedure, _, _ := strings.Cut(k.name, " ")
+	return slices.Contains(strings.Fields("WRITE SETATTR CREATE MKDIR SYMLINK MKNOD REMOVE RMDIR RENAME LINK"), procedure)
+}
+
 func isSwap(op *fabric.Op) bool { return len(op.Patches) > 0 }
 
 // The first copy has been let in, and its front-end is then cut off at each of its writes.
@@ -58,7 +63,7 @@ func TestARequestThatWasRefusedAsReadOnlyChangesNothingLater(t *testing.T) {
 			for _, s := range settings {
 				for step, pause := range stack.PausesAt(isSwap) {
 					s.run(t, 1, func(st *stage) {
-						if changed := st.refuseAsReadOnly(k, pause); len(changed) > 0 {
+						if changed := st.refuseAsReadOnly(k, pause, step > 0); len(changed) > 0 {
 							st.Errorf("%s, %s, step %d: the held copy has changed %v", s.scene.name, s.layout, step, changed)
 						}
 					})
@@ -69,7 +74,8 @@ func TestARequestThatWasRefusedAsReadOnlyChangesNothingLater(t *testing.T) {
 }
 
 // refuseAsReadOnly returns what the held copy of a request changes after the refusal of the next.
-func (st *stage) refuseAsReadOnly(k kind, pause stack.Pause) map[fact]bool {
+// The next may succeed only as the repetition of an NFS call that has taken effect.
+func (st *stage) refuseAsReadOnly(k kind, pause stack.Pause, heldMayHaveWritten bool) map[fact]bool {
 	held, err := st.newClient(heldUser, st.a).prepare(k)
 	if err != nil {
 		return nil // The scene lacks its file.
@@ -80,7 +86,8 @@ func (st *stage) refuseAsReadOnly(k kind, pause stack.Pause) map[fact]bool {
 	st.makeReadOnly()
 	err = held(route{frontend: st.b})
 	before := st.observe(st.b, since).facts
-	isRecalled := err == nil && len(initial.differences(before)) > 0 // The first copy has taken effect.
+	hasTakenEffect := heldMayHaveWritten && len(initial.differences(before)) > 0
+	isRecalled := err == nil && k.isNFSChange() && hasTakenEffect
 	if !isRecalled && !errors.Is(err, nfsclient.ErrROFS) && s3client.CodeOf(err) != "AccessDenied" {
 		st.Fatalf("the second copy got: %v", err)
 	}
@@ -191,9 +198,7 @@ func TestACallThatHasTakenEffectKeepsItsAnswerWhenItsRightGoes(t *testing.T) {
 // The repetition changes nothing, and a call that was never made is still refused.
 func TestEveryKindOfCallKeepsItsAnswerWhenItsExportTurnsReadOnly(t *testing.T) {
 	for _, k := range requests {
-		procedure, _, _ := strings.Cut(k.name, " ")
-		isNFS := slices.Contains(strings.Fields("WRITE SETATTR CREATE MKDIR SYMLINK MKNOD REMOVE RMDIR RENAME LINK"), procedure)
-		if !isNFS {
+		if !k.isNFSChange() {
 			continue
 		}
 		t.Run(k.name, func(t *testing.T) {

@@ -425,8 +425,13 @@ func TestAConnectionThatStaysInDoubtIsClosed(t *testing.T) {
 		if c.receive() == nil {
 			t.Fatal("it was closed at once")
 		}
-		time.Sleep(endlessDoubt + time.Second)
+		time.Sleep(59 * time.Second)
 		c.Write(record(echo(2, nil)))
+		if c.receive() == nil {
+			t.Fatal("it was closed within a minute")
+		}
+		time.Sleep(2 * time.Second)
+		c.Write(record(echo(3, nil)))
 		if c.receive() != nil {
 			t.Error("it is still served")
 		}
