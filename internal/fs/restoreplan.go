@@ -34,6 +34,10 @@ type restorePlan struct {
 	items map[Ino]Time
 }
 
+// onlyNeeded takes the place of that time for an inode that has not been chosen, but must not
+// expire either: a directory above an item, or the file that a name stands for.
+const onlyNeeded Time = 0
+
 const (
 	planPrefixSize = 1 + 16
 	planKeySize    = planPrefixSize + 8 + 8
@@ -137,8 +141,23 @@ func (f *FS) writePlan(ctx context.Context, prefix []byte, items []TrashItem, ch
 		return nil
 	}
 	plan := restorePlan{f.now(), map[Ino]Time{}}
+	parentOf := map[Ino]Ino{} // the directories in the trash that have yet to be needed
 	for _, item := range items {
 		plan.began = max(plan.began, item.Deleted) // That may be by a faster clock.
+		if item.Kind == Directory && !item.isKey() {
+			parentOf[item.Ino] = item.parent
+		}
+	}
+	for _, item := range chosen {
+		if item.standsFor != 0 {
+			plan.items[item.standsFor] = onlyNeeded
+		}
+		for dir := item.parent; parentOf[dir] != 0; {
+			plan.items[dir] = onlyNeeded
+			above := parentOf[dir]
+			delete(parentOf, dir)
+			dir = above
+		}
 	}
 	for _, item := range chosen {
 		plan.items[item.Ino] = item.Deleted
@@ -164,7 +183,7 @@ func (f *FS) dropPlans(ctx context.Context, prefix []byte) error {
 	})
 }
 
-// withoutPlanned leaves out the inodes that a restore has chosen and has yet to bring back. Their
+// withoutPlanned leaves out the inodes that a restore has chosen, or needs, and has yet to bring back. Their
 // time must have been found to be up before this call: see isTooLateFor.
 func (f *FS) withoutPlanned(ctx context.Context, due []inode) ([]inode, error) {
 	view := f.db.View(ctx)
@@ -220,7 +239,7 @@ func (p storedPlan) holds(ino Ino, deleted Time) (_ bool, failure error) {
 	piece := restorePlan{items: map[Ino]Time{}}
 	piece.readPiece(new(codec.NewReader(found)))
 	at, isPlanned := piece.items[ino]
-	return isPlanned && at == deleted, failure
+	return isPlanned && (at == deleted || at == onlyNeeded), failure
 }
 
 // isTooLateFor reports whether the sweep may have begun on a chosen tree before a plan, which was

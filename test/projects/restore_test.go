@@ -591,3 +591,38 @@ func TestARestoreSaysIfItsTreeExpiresBeforeItHasChosen(t *testing.T) {
 		}
 	})
 }
+
+// The restore is killed once it has brought back its first directory, and is run again when all has expired.
+func TestWhatARestoreNeedsDoesNotExpire(t *testing.T) {
+	for name, remove := range map[string]func(*lab) fs.RestoreOptions{
+		"the directories of its files": func(l *lab) fs.RestoreOptions {
+			l.Must(l.b.remove("/p/t/d/e/f"))
+			before := fs.Time(l.b.Session.Now().UnixNano())
+			time.Sleep(time.Second)
+			l.Must(errors.Join(l.b.rmdir("/p/t/d/e"), l.b.rmdir("/p/t/d"), l.b.rmdir("/p/t")))
+			return fs.RestoreOptions{Before: before}
+		},
+		"the files of its links": func(l *lab) fs.RestoreOptions {
+			l.Must(errors.Join(l.b.link("/p/t/d/e/f", "/p/copy"), l.b.removeTree("/p/t"), l.b.finishRemovals(), l.b.remove("/p/copy")))
+			return fs.RestoreOptions{}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playWithoutUpkeep(t, func(l *lab) {
+				const period = 10 * time.Second
+				l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: period}), l.b.build("/p", "t/ t/d/ t/d/e/ t/d/e/f=1")))
+				options := remove(l)
+				go l.a.Restore(l.Context(), "/p/t", options)
+				for errorOf(l.b.find("/p/t")) != nil {
+				}
+				l.a.Host.Kill()
+				time.Sleep(2 * period)
+				l.Must(errorOf(l.b.Projects(l.Context())))
+				l.sweepOnce()
+				l.Must(errorOf(l.b.Restore(l.Context(), "/p/t", options)))
+				l.expect("/p", "t/ t/d/ t/d/e/ t/d/e/f=1")
+			})
+		})
+	}
+}
