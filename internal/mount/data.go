@@ -26,7 +26,7 @@ const (
 
 func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	defer fs.countTransfer()()
-	r := fs.begin(cancel, &in.InHeader)
+	r := fs.beginOrphanable(cancel, &in.InHeader, isForPages(in))
 	defer r.end()
 	if isForPages(in) {
 		r.node.hasPages.Store(true)

@@ -45,6 +45,13 @@ type request struct {
 
 // begin starts a request, which the caller must end.
 func (fs *fileSystem) begin(interrupted <-chan struct{}, in *fuse.InHeader) *request {
+	return fs.beginOrphanable(interrupted, in, false)
+}
+
+// beginOrphanable is begin, and with readsPages is for a READ of the kernel's pages. That can outlast its caller, and
+// keeps them locked. A write that waits for them cannot be killed, so such a READ is given up too if it is slow.
+// The kernel reads the pages again for whoever still wants them.
+func (fs *fileSystem) beginOrphanable(interrupted <-chan struct{}, in *fuse.InHeader, readsPages bool) *request {
 	thread := in.Pid
 	// A dying process closes its files one at a time, and only the first need wait to be sure.
 	lastKilled := fs.lastKilled(thread)
@@ -53,6 +60,9 @@ func (fs *fileSystem) begin(interrupted <-chan struct{}, in *fuse.InHeader) *req
 		firstCheck = promptKillCheck
 	}
 	isKilled := func() bool {
+		if readsPages && hasGone(thread) {
+			return true
+		}
 		if !isBeingKilled(thread, interrupted) {
 			return false
 		}
@@ -122,6 +132,9 @@ func isBeingKilled(thread uint32, interrupted <-chan struct{}) bool {
 	}
 	return diesOfSignal(thread)
 }
+
+// hasGone does not go by /proc, which may hide a living thread.
+func hasGone(thread uint32) bool { return thread != 0 && syscall.Kill(int(thread), 0) == syscall.ESRCH }
 
 // diesOfSignal is false for a process that exits by itself. Its close must go on
 // waiting, or its parent would take its files for durable.

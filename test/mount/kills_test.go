@@ -295,3 +295,38 @@ os.fsync(file)
 	}
 	s.awaitEnd("the program", job.Wait)
 }
+
+// The write waits in the kernel for a page that is being read for a program that has gone.
+func TestAKilledWriterEndsAlthoughAPageIsBeingReadForAnother(t *testing.T) {
+	const script = `
+file = os.open(sys.argv[1], os.O_RDWR)
+page = libc.mmap(None, ctypes.c_size_t(4096), 1, 1, file, ctypes.c_long(0))
+step()
+reader = threading.Thread(target=libc.madvise, args=(ctypes.c_void_p(page), ctypes.c_size_t(4096), 3)) # MADV_WILLNEED
+reader.start()
+reader.join()
+step()
+if sys.argv[2] == "writes":
+    os.pwrite(file, b"new", 0)
+sys.exit(ctypes.string_at(page, 3) != b"old")
+`
+	s, network := newLoneDistantScene(t)
+	var jobs []pythonJob
+	for _, role := range []string{"writes", "reads"} {
+		s.write(s.there+"/"+role, []byte("old"))
+		jobs = append(jobs, s.startJob(script, s.here+"/"+role, role))
+		jobs[len(jobs)-1].awaitStep()
+	}
+	network.isCut.Store(true)
+	for _, job := range jobs {
+		job.goOn()
+		job.awaitStep()
+		job.goOn()
+	}
+	writer, reader := jobs[0], jobs[1]
+	time.Sleep(200 * time.Millisecond) // If the write has not begun by then, the test shows nothing.
+	writer.kill()
+	s.awaitEnd("the killed program", writer.Wait)
+	network.heal()
+	s.check(reader.Wait())
+}

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -214,4 +215,26 @@ func TestAnUntracedUnlockWaitsForWriteBacksOnOldLinux(t *testing.T) {
 	s, _ := newDistantScene(t)
 	s.here = s.mountUntracing("--as-on-old-linux")
 	anUnlockWaitsForWriteBacks(s)
+}
+
+func TestAKilledWriterEndsAlthoughAPageIsBeingReadForALivingProgram(t *testing.T) {
+	openbug.OnRequest(t, "SWELL4", `the killed program has not ended`)
+	const script = `
+file = os.open(sys.argv[1], os.O_RDWR)
+page = libc.mmap(None, ctypes.c_size_t(4096), 1, 1, file, ctypes.c_long(0))
+step()
+os.pwrite(file, b"new", 0) if sys.argv[2] == "writes" else ctypes.string_at(page, 3)
+`
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", []byte("old"))
+	reader, writer := s.startJob(script, s.here+"/file", "reads"), s.startJob(script, s.here+"/file", "writes")
+	reader.awaitStep()
+	writer.awaitStep()
+	network.isCut.Store(true)
+	for _, job := range []pythonJob{reader, writer} {
+		job.goOn()
+		time.Sleep(time.Second)
+	}
+	writer.kill()
+	s.awaitEnd("the killed program", writer.Wait)
 }
