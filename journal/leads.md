@@ -42,16 +42,38 @@
 | `trash restore` is refused for good once `PATH.not-removed-*` has been removed | Not for good, but it led to [SILT4](silt4-restore-refused-after-a-restore.md) |
 | `trash list` shows 0 B, or two slashes | [SILT5](silt5-trash-list.md) |
 | A hidden directory expires before its file | No bug. By then the whole period has passed since the program removed both. The file is kept for longer, and was listed and restored under `/lost+found` |
+| `fsck` says "damaged" of sound files while the enclosures restart | [HELM1](helm1-fsck-during-an-outage.md) |
+| Status speaks of unverified data for over 40 s after the ledgers rot | Not reproduced. In nine rounds under load it was healthy within 8.1 s, with all data right. A failed chore is put off for up to a minute, which would explain it |
+| An old copy of `shoal.fast` alone is refused as too short | It seems to have gone with [FLINT1](flint1-spares-on-a-full-host.md)'s fix, which gives the file its full length at once. One such copy was used without an operator. By reading, one from an earlier build or a full host can still be short |
+| The rclone recipe fails on keys with U+201B, and a copy into a directory loses some user metadata | Both true, and rclone's own. The first fails loudly, and the second passes `rclone check`. [The recipe](../docs/backup.md#a-bucket-with-rclone) now says so |
+| In a batch of AIO, an append overwrites another machine's if a later write's ignored offset is the believed end | Seen once. It is one of the batches that [FUSE6](fuse6-flags-of-pwritev2.md) leaves open |
+| A write of `io_uring` is given the flags of another call | [SWELL1](swell1-worker-of-io-uring.md), for its workers. The rest is in the README under FUSE6 |
 
 ## Newer leads, not yet settled
 
 Later testers read these, or saw them once.
 
-- `fsck` said "damaged" of sound files while all the enclosures were restarting, and did not wait for `--patience`. Seen once.
-- After every ledger had rotted three times, status spoke of unverified data for over 40 s. Seen once.
-- An old copy of `shoal.fast` alone, from before a far spare was used, is refused as too short, so the drive waits for an operator.
-- While two machines move the same directories between parents, about 1% of a native mount's calls in them get ESTALE.
+- While two machines move the same directories between parents, about 1% of a native mount's calls in them get ESTALE. That was seen, and may be [KEEL7](keel7-rename-of-a-moved-directory.md).
 - A program that is killed in an outage, in the middle of a rename over an open file, leaves `.shoal-unlinked-*` for good.
-- Linux's NFS client loses stores into a mapping's last, partial page after a `pwrite` has extended the file. It seems to be Linux's own bug, but nobody has looked at the wire.
-- The rclone recipe fails on keys with U+201B, and a copy into a directory loses the user metadata `tier`, `btime`, `atime` and `content-type`.
-- CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend.
+- Linux's NFS client was seen to lose stores into a mapping's last, partial page after a `pwrite` has extended the file. It seems to be Linux's own bug, but nobody has looked at the wire.
+- CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.
+- Two recoveries that both plan before either notes its epoch choose the same one. If they reach different drives, both may install a map.
+- `shoal readdress` accepted one server under two names, and status then said that all was protected. Seen once.
+- With every drive up, status exited 0 although only one more could be lost (`SPARE_ROOM_LOW`). The runbook allows that, and P104 does not. Seen once.
+- `shoal fsck` called a cluster "degraded" while an enclosure was away for some seconds, or cut off from it alone. That was seen in ten runs.
+- `shoal fsck --repair` could move a directory to `/lost+found` if three scans in a row see a loop that moves of its ancestors have made. It did not in 118 runs.
+- If `--trash` is lengthened after the sweep has begun on a removed tree, a restore may bring back only a part of it, and succeed.
+- A restore passes over files that were deleted one by one, and that expire between its listing and its plan. It succeeds.
+- A restore that is run again after the trash's period may bring a directory back without its key.
+- `shoal trash list` leaves out what an unfinished restore keeps past its period, which stays even after `--trash none`.
+- A second `rclone copy` between two buckets of one remote seemed to drop `Content-Encoding` and `Cache-Control`. CopyObject itself keeps them. Seen once.
+- A flat prefix in a wide directory, whose lanes are read in turn, should have had [SILT2](silt2-listing-loses-a-prefix.md) too. Neither that nor the fix was tried on one.
+- A listing may drop the key `z/` of an empty marked directory, if another is renamed over it meanwhile.
+- If a WRITE's front-end dies between its two steps, NFS readers see its bytes, while a PUT with `If-Match` of the older ETag may still pass.
+- A repeated CompleteMultipartUpload by a key that may only write may get `NoSuchUpload`.
+- A CREATE that took effect gets `NFS3ERR_ROFS` when it is repeated, if its file has been removed and its export made read-only since. That was seen, and is a corner of [KNOWN9](known9-refused-call-takes-effect.md).
+- A DeleteObjects of a key and the directories above it leaves directories that NFS made, where single DELETEs remove them. No listing shows them. That was seen.
+- Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
+- Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`).
+- After a native mount's create has opened a file that existed (`openExisting`), zeros that are stored through a mapping may be taken for padding.
+- If another machine renames a file just as a native mount replaces it, that mount may show the living file with no links.
