@@ -136,7 +136,10 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [BEAT3](beat3-tags-that-come-back.md) | Tags that went back and forth were read as a mixture, or as damaged |
 | [BEAT4](beat4-write-into-the-trash.md) | In a project with a trash, a write and a PUT with `If-Match` of the older bytes were both acked |
 | [BEAT5](beat5-giving-way-under-the-sticky-bit.md) | In a sticky directory, a PUT over another user's key was acked while its owner kept replacing it |
+| [BRINE1](brine1-old-map-counted-up.md) | Front-ends counted a rolled-back map up until the drives took it |
+| [BRINE2](brine2-upload-of-a-moved-bucket.md) | The runbook's abort failed for an upload whose bucket had been moved |
 | [CI1](ci1-seeds-did-not-repeat.md) | A seed of the simulation did not always repeat, so CI failed on unchanged code |
+| [CI2](ci2-a-busy-host.md) | CI failed on a busy host, with code that had passed it |
 | [CLIENT1](client1-one-ctime-for-two-writes.md) | Linux clients that wrote one file at once kept each other's old bytes |
 | [CLIENT2](client2-old-metadata-on-new-bytes.md) | A file that was rewritten over NFS kept the old object's mtime and MD5, so backups skipped it |
 | [CLIENT3](client3-last-modified-goes-back.md) | A key's `Last-Modified` went back when a file was renamed over it |
@@ -155,7 +158,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [CREW1](crew1-two-restores-at-once.md) | Two restores at once each said that the other's files had stayed in the trash |
 | [CREW2](crew2-recovery-cut-short.md) | A recovery that was cut short rolled a serving cluster back later |
 | [CREW3](crew3-drain-of-a-silent-enclosure.md) | A drain that lacked room was accepted while its enclosure restarted |
-| [CREW4](crew4-recovery-forgets-features.md) | A recovery from an old map forgets the features |
+| [CREW4](crew4-recovery-forgets-features.md) | A recovery from an old map forgot the features |
 | [CREW5](crew5-evicted-session-claims-a-drive.md) | A front-end that wakes claims a drive that has been wiped |
 | [CREW6](crew6-grants-dropped-in-silence.md) | Two commands dropped a key's grants in silence |
 | [CREW7](crew7-one-key-stops-expiry.md) | One object that could not be expired kept all later ones from expiring |
@@ -167,7 +170,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [DOCK3](dock3-page-refused-for-its-own-version.md) | A mapped page was dropped for its own earlier version |
 | [DOCK4](dock4-zeros-from-a-growing-file.md) | A program with a writable mapping read zeros from a growing file |
 | [DOCK5](dock5-failed-write-undoes-a-truncation.md) | A failed write through `io_uring` undoes another machine's truncation |
-| [DOCK6](dock6-directory-of-open-files.md) | A tree that is restored while a file is open lacks the directories that held only open files |
+| [DOCK6](dock6-directory-of-open-files.md) | A tree that was restored while a file was open lacked the directories that held only open files |
 | [DOCK7](dock7-killed-reader-waits-for-a-connection.md) | A killed reader waited for a connection to a frozen front-end |
 | [DOOR1](door1-backup-that-never-began.md) | The tar recipe succeeded although it had made no archive |
 | [DOOR2](door2-balancer-cuts-slow-downloads.md) | The shipped HAProxy cut slow downloads |
@@ -229,6 +232,12 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [GUEST10](guest10-three-differences.md) | Three differences between a native mount and a local file system |
 | [HEART1](heart1-retransmission-after-a-cut.md) | A request that the network held for over 5 s overwrote newer data |
 | [HEART2](heart2-full-accept-queue.md) | Requests behind a frozen front-end's full accept queue counted as new |
+| [HELM1](helm1-fsck-during-an-outage.md) | fsck called sound files damaged after a short outage |
+| [HELM2](helm2-restore-meets-expiry.md) | A restore that met the end of the trash's period lost the rest of its tree, and succeeded |
+| [HELM3](helm3-reports-of-drain-and-grow.md) | Drain and grow reported what had not happened |
+| [HELM4](helm4-damaged-part-has-no-name.md) | fsck could not name a damaged part of an unfinished upload |
+| [HELM5](helm5-fsck-miscounts-a-busy-directory.md) | fsck miscounted the subdirectories of a busy directory, and "repaired" the count |
+| [HERD1](herd1-repeated-batch-of-deletes.md) | A repeated DeleteObjects could outlast its client's patience on every front-end |
 | [KEEL1](keel1-page-written-off-too-soon.md) | The rebuild wrote off a page whose sound copy was only away |
 | [KEEL2](keel2-right-seeds-refused.md) | The right seeds kept every front-end out, with one server down |
 | [KEEL3](keel3-recovery-stops-half-way.md) | `shoal recover` stopped half-way, and said that the map had changed |
@@ -236,6 +245,8 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [KEEL5](keel5-lost-ledger.md) | A lost ledger was never made anew |
 | [KEEL6](keel6-format-dies-after-its-swap.md) | A format that died just after it took effect could be neither used nor run again |
 | [KEEL7](keel7-rename-of-a-moved-directory.md) | A mount cannot rename a directory that another machine has moved |
+| [KELP2](kelp2-file-turns-into-a-link.md) | A listing left out a key whose file was being replaced by a link to a file |
+| [KELP3](kelp3-repeated-conditional-completion.md) | A conditional CompleteMultipartUpload that was repeated early got 412 for its own object |
 | [KNOWN1, AUDIT1](known1-grace-of-a-held-request.md) | A woken front-end overwrote whatever was sent within 350 ms after the request that it held |
 | [KNOWN2, AUDIT2](known2-cut-off-from-clients.md) | A front-end that was cut off from its clients carried out their abandoned requests |
 | [KNOWN3, CORE2](known3-paused-machine.md) | A front-end whose virtual machine was paused overwrote newer data |
@@ -252,10 +263,18 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LAST1, LAST2](last1-store-into-former-padding.md) | A store into what had been a page's padding was skipped, or took seconds |
 | [LATE1](late1-late-append-under-privileges.md) | A late or resent WRITE added a user's bytes to a file that root had since made setuid |
 | [LATE2](late2-distant-client-in-doubt.md) | Over a link with a round trip of half a second, a move into `.trash` was never answered |
+| [LULL1](lull1-back-off-through-two-cuts.md) | A PUT that TCP held through two cuts overwrote a newer one |
+| [LULL2](lull2-one-way-cut.md) | A cut of the front-end's packets alone went unnoticed, and a call that it held overwrote newer data |
 | [MOOR1](moor1-bytes-of-a-program-that-ends.md) | A program that ended without `close` lost its last bytes, with no fault |
 | [MOOR2](moor2-zeros-after-a-lookup.md) | Zeros that a mapping stored were dropped after a lookup |
 | [MOOR3](moor3-writers-without-memory.md) | Writes through a loop device were taken for those of a program that had ended |
 | [MOOR4](moor4-appends-through-old-front-ends.md) | An append fails with EIO when a front-end of an earlier build is lost |
+| [MOOR5](moor5-writes-before-linux-6-6.md) | Before Linux 6.6, a mapping missed a write that had been synced, and undid it |
+| [MOOR6](moor6-zeros-before-linux-6-6.md) | Before Linux 6.6, a reader found zeros in a file that its own machine was writing |
+| [MOOR7](moor7-appends-before-linux-6-6.md) | Before Linux 6.6, readers saw an append where it never was |
+| [MOOR8](moor8-idle-writer-keeps-old-pages.md) | Linux's client reads old bytes and zeros while a program there has the file open for writing |
+| [MOOR9](moor9-late-write-back.md) | On Linux 6.12, a mapping undid a write that had been synced |
+| [MOOR10](moor10-unlock-before-write-back.md) | Before Linux 6.16, a lock was released before its mapped pages had been written |
 | [MOUNT1](mount1-stale-append.md) | An append overwrote what another machine had appended and had acked |
 | [MOUNT2](mount2-dead-programs-writes.md) | The writes of a program that had died landed later, over a newer file |
 | [MOUNT3](mount3-nlm-owners-by-address.md) | Two processes of one Linux client held the same exclusive lock |
@@ -293,6 +312,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [RACE1](race1-write-damaged-on-its-way.md) | A large write that was damaged on its way to a drive was acked |
 | [RACE2](race2-panics-went-unseen.md) | The fault tests passed while front-ends panicked |
 | [RACE3](race3-early-free-went-unseen.md) | No test noticed if a segment was let go before a file pointed into it |
+| [REEF1, REEF2](reef1-plan-keeps-too-little.md) | What a restore needed, but had not chosen, still expired |
 | [REPAIR1](repair1-replaced-copies.md) | After a short outage, one old disk or one rotten page lost acked metadata |
 | [REPAIR2](repair2-rot-during-a-rebuild.md) | Rot that was found while a drive's metadata was being rebuilt was forgotten |
 | [REPAIR3](repair3-ack-after-a-mend.md) | A mender called a strip whole that lacked a write which was acked just afterwards |
@@ -332,6 +352,15 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SEC15](sec15-long-links.md) | A HEAD through 40 long links held megabytes, and paid for 32 KiB |
 | [SEC16](sec16-taking-a-servers-port.md) | A local user who took a server's port got the raw drives |
 | [SEC17](sec17-flood-of-connections.md) | One host's flood of connections could keep others from a server |
+| [SILT1](silt1-last-modified-goes-back.md) | A PUT could move its key's `Last-Modified` back |
+| [SILT2](silt2-listing-loses-a-prefix.md) | A listing with a delimiter left out a prefix that was never empty |
+| [SILT3](silt3-export-of-a-renamed-directory.md) | `export add` withdrew the export of a renamed directory without a word |
+| [SILT4](silt4-restore-refused-after-a-restore.md) | Once a tree had been restored from `NAME.not-removed-*`, later restores of its path were refused |
+| [SILT5](silt5-trash-list.md) | `trash list` showed 0 B for a file with other names, and a directory's key with two slashes |
+| [SILT6](silt6-unused-parts.md) | The parts that a completion left out could stay for as long as the object |
+| [SILT7](silt7-expect-with-a-capital.md) | A signed `Expect: 100-Continue` got 403 through the shipped balancer |
+| [SILT8](silt8-slow-reader-starves.md) | A front-end that hardly runs cannot read a key that is put all the time |
+| [SILT9](silt9-very-long-queue-of-renames.md) | A queue of renames that takes over 30 s starves some of them |
 | [SIZE1](size1-cleaning-in-circles.md) | On large drives, cleaning copied the same data round and round |
 | [SIZE2, DATA5](size2-repairs-start-again.md) | A repair that took over two minutes started again, and might never end |
 | [SIZE3](size3-wipe-stops-a-drive.md) | Wiping a slab that had been used stopped its drive, and one lost drive then took the others with it |
@@ -341,12 +370,20 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SIZE7](size7-long-copy.md) | An S3 copy that took over 115 s was carried out in full, and then always refused |
 | [SIZE8](size8-map-too-large-for-a-power-cut.md) | `format` and `grow` accepted a cluster whose map could not record a power cut |
 | [SIZE9](size9-metadata-full-too-early.md) | Metadata was declared full when 60 to 70% of it was in use |
+| [SLOW1](slow1-deletes-of-absent-keys-queue.md) | A repeated DeleteObjects went one key at a time |
+| [SLOW2](slow2-deferred-key-of-a-batch.md) | `shoal bench` gave up on a key that was only deferred |
+| [SLOW3](slow3-fault-tests-on-a-starved-machine.md) | Two things that the fault tests asserted, and Shoal does not promise |
 | [SPADE1, SPADE3, SPADE5](spade1-hidden-directory-takes-a-newer-path.md) | A directory that a mount had hidden took the place of a newer one in a restore |
 | [SPADE2](spade2-aside-hides-later-deletes.md) | Once a tree had come back aside, a restore of its path passed over all later deletes |
 | [SPADE4](spade4-tar-fails-on-hidden-files.md) | `tar` and `cp -a` failed on other Linux machines while any file of the tree was unlinked and open |
 | [SPADE6](spade6-write-only-key-guesses.md) | A key with only `write` could test guesses at an object's MD5 |
 | [SPADE7](spade7-full-trash-of-hard-links.md) | With full metadata, `trash empty` and `trash restore` hung on a removed tree of hard links |
-| [TAIL1](tail1-recovery-cut-short-twice.md) | A recovery that was cut short twice rolls a serving cluster back later |
+| [SPRAY1](spray1-unlock-after-munmap.md) | Before Linux 6.6, an unlock after munmap did not wait for the pages |
+| [SURF1](surf1-large-packets-are-lost.md) | A request whose large packets are lost for seconds overwrites newer data |
+| [SWELL1](swell1-worker-of-io-uring.md) | The bytes of a read through `io_uring` were written over a mapped file |
+| [SWELL2](swell2-extension-with-a-dirty-page.md) | An `ftruncate` that extended a file with a dirty page waited, and showed zeros meanwhile |
+| [SWELL4](swell4-page-read-for-nobody.md) | In an outage, a killed writer waited for a page that was being read for nobody |
+| [TAIL1](tail1-recovery-cut-short-twice.md) | A recovery that was cut short twice rolled a serving cluster back later |
 | [TAIL2](tail2-a-slow-queue-seldom-races.md) | A slow queue of renames seldom gets to race |
 | [TARDY1](tardy1-long-copy-undoes-slow-put.md) | A long copy could undo a newer change that was slow |
 | [TARDY2](tardy2-firewall-looks-like-a-cut.md) | A client's firewall made every silence look like a cut |

@@ -42,10 +42,7 @@ func (fs *fileSystem) awaitWriteBacks(ctx context.Context, n *node, thread uint3
 	if !fs.copiesWriteBacks || len(fs.syncCommand) == 0 || !n.mappers.mayBeMapped() {
 		return nil
 	}
-	// Before Linux 6.6 every file that is read has pages, and its unlocks must not all start a process.
-	if !fs.mapsDirectFiles && !fs.mapsForWriting(thread) {
-		return nil
-	}
+	// The caller need have no mapping now: munmap only starts the write-backs, and the mapping may be another's.
 	path := fs.findDescriptor(n, thread)
 	if path == "" {
 		return nil

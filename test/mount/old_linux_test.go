@@ -99,12 +99,16 @@ file = os.open(sys.argv[1], os.O_RDWR)
 pages = mapped(file, 3)
 fcntl.flock(file, fcntl.LOCK_EX)
 pages[:] = b"new"
+if sys.argv[3] == "unmapped":
+    libc.munmap(ctypes.byref(pages), ctypes.c_size_t(3))
 opens = libc.inotify_init1(os.O_NONBLOCK)
 libc.inotify_add_watch(opens, sys.argv[1].encode(), IN_OPEN)
 fcntl.flock(file, fcntl.LOCK_UN)
 assert libc.read(opens, ctypes.create_string_buffer(4096), 4096) > 0, "nothing has waited for the write-backs"
 assert open(sys.argv[2], "rb").read() == b"new"
 `
-	s.write(s.there+"/locked", []byte("old"))
-	s.check(s.startJob(script, s.here+"/locked", s.there+"/locked").Wait())
+	for _, name := range []string{"mapped", "unmapped"} {
+		s.write(s.there+"/"+name, []byte("old"))
+		s.check(s.startJob(script, s.here+"/"+name, s.there+"/"+name, name).Wait())
+	}
 }
