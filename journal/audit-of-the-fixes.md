@@ -84,7 +84,7 @@ These were changed after bdbae9a. A second reader, who had written none of them,
 | The rig's excuse for a closed NFS connection | A starved front-end closes some on purpose | The old rule was wrong. A planted close that is not counted still fails. **Weaker in one way:** once a client has timed out, needless closes pass if they are counted, and 38 planted ones did. So the two rules for closing, of 15 s and a minute, **now have tests of their own**, which fail if either is cut to a second. A race in the excuse, which could have failed a sound run, was mended too |
 | `TestARequestThatWasRefusedAsReadOnlyChangesNothingLater` | It demanded a refusal of a call that had taken effect, which is KNOWN9 | **Weaker:** it passed with a front-end that ignored read-only exports. **Made strict:** a success is accepted only over NFS, and only if the first copy was let go as far as a write. It now fails with that front-end |
 | `TestStatusFollowsTheClusterDown` | The killed front-end could be evicted before status looked | As strict: it must still see `FRONTEND_DOWN`, in a healthy cluster, within the same time |
-| The deadlines in `.ci/run` | One ended a sound run on a slow host | Accepted. They only end hangs, and no test's own limit has changed |
+| The deadlines and the order of `.ci/run` | A slow host failed sound runs ([CI2](ci2-a-busy-host.md)) | Accepted. The same checks run, with the same flags, though the fault tests now have less load beside them. The deadlines only end hangs, and no test's own limit has changed |
 | The mount's marked tests of FUSE6, DOCK5, GUEST6 and DOCK4 | Their first cases are fixed | As strict. Four plain tests that took their place fail on a build from before the fixes. All four marks still show their bugs. DOCK4's plain tests run only in the audit's part `timed` |
 | GUEST6's tests once more, and GUEST10's | One fix for GUEST6 was undone, and another made. GUEST10's first case of `rename` is fixed | Accepted. The case that is open again has its mark back, and the two that are fixed are plain tests, which fail on the build before. `TestEveryKindOfReadFillsJustItsPartOfAMapping` went with the code that it tested |
 | The marked tests of CREW4, TAIL1, DOCK6, ADMIN4, and two of KNOWN9 | They are fixed | The same assertions or more, as plain tests. ADMIN4's now runs the count that `shoal upgrade` does |
