@@ -18,6 +18,9 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	defer r.end()
 	for {
 		found, askedAt, err := r.lookup(name)
+		if errors.Is(err, nfsclient.ErrStale) && fs.dirCache > 0 {
+			err = r.explainStale(name)
+		}
 		if err != nil {
 			return fs.status(err)
 		}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"shoal/internal/mount/mounttest"
 )
 
@@ -51,4 +53,42 @@ func aCachedDirectoryThatWasMadeAgainIsListed(s scene) {
 	if got := s.names(dir); !slices.Equal(got, []string{"new"}) {
 		s.Errorf("it lists %q", got)
 	}
+}
+
+// remakeCachedDirectory has /top/dir cached in s.here, and then replaces both directories elsewhere.
+func (s scene) remakeCachedDirectory() {
+	s.check(os.MkdirAll(s.there+"/top/dir", 0o755))
+	must(os.Stat(s.here + "/top/dir"))
+	s.check(errors.Join(os.RemoveAll(s.there+"/top"), os.MkdirAll(s.there+"/top/dir/old", 0o755)))
+}
+
+func namesCanBeMadeInACachedDirectoryThatWasMadeAgain(s scene) {
+	s.here = mounttest.Start(s, s.binary, s.source(), "--dir-cache", "24h").Dir
+	s.write(s.here+"/file", nil)
+	mkdir := func(path string) error { return os.Mkdir(path, 0o755) }
+	for _, c := range []struct {
+		name string
+		make func(path string) error
+	}{
+		{"/top/dir/new", mkdir},
+		{"/top/dir/new", func(path string) error { return os.Symlink("target", path) }},
+		{"/top/dir/new", func(path string) error { return os.Link(s.here+"/file", path) }},
+		{"/top/dir/new", func(path string) error { return syscall.Mkfifo(path, 0o644) }},
+		{"/top/dir/new", func(path string) error { return os.WriteFile(path, nil, 0o644) }},
+		{"/top/dir/old/old", mkdir}, // ENOENT for the first "old" would be final.
+	} {
+		s.remakeCachedDirectory()
+		s.check(c.make(s.here + c.name))
+		must(os.Lstat(s.there + c.name))
+		s.check(os.RemoveAll(s.here + "/top"))
+	}
+
+	s.remakeCachedDirectory()
+	mkdir(s.here + "/top/dir/old") // This one meets GULL1.
+	s.wantError(mkdir(s.here+"/top/dir/old"), syscall.EEXIST)
+
+	// Nor is the name absent for a program whose own directory has been moved.
+	top := s.open(s.here+"/top", os.O_RDONLY)
+	s.check(errors.Join(os.RemoveAll(s.there+"/top/dir"), os.MkdirAll(s.there+"/top/dir/new", 0o755), os.Rename(s.there+"/top", s.there+"/moved")))
+	s.check(unix.Fstatat(int(top.Fd()), "dir/new", new(unix.Stat_t), 0))
 }

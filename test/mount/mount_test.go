@@ -77,6 +77,7 @@ func TestMount(t *testing.T) {
 		"ExportsApply":                             exportsApply,
 		"ACachedNameOpensNoPrivateDirectory":       aCachedNameOpensNoPrivateDirectory,
 		"ACachedDirectoryThatWasMadeAgainIsListed": aCachedDirectoryThatWasMadeAgainIsListed,
+		"NamesCanBeMadeInARemadeCachedDirectory":   namesCanBeMadeInACachedDirectoryThatWasMadeAgain,
 		"ACacheServesWhatItHas":                    aCacheServesWhatItHas,
 		"TheHelperMountsInTheBackground":           theHelperMountsInTheBackground,
 		"FailuresAreExplained":                     failuresAreExplained,

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"shoal/internal/mount/mounttest"
 	"shoal/test/openbug"
 )
 
@@ -146,6 +147,15 @@ func TestBytesThatAreReadIntoAMappingFromAnEarlierOpenAreKept(t *testing.T) {
 	openbug.OnRequest(t, "GUEST6", `the bytes that were read into the mapping are lost`)
 	s, network := newLoneDistantScene(t)
 	readIntoMapping(s, network, s.here, true)
+}
+
+func TestACachedDirectoryThatWasMadeAgainCanBeEntered(t *testing.T) {
+	openbug.OnRequest(t, "GULL1", `stale (NFS )?file handle`)
+	s, _ := newDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, s.source(), "--dir-cache", "24h").Dir
+	s.remakeCachedDirectory()
+	dir := s.open(s.here+"/top/dir", unix.O_PATH) // which asks the mount no more than chdir does
+	s.check(unix.Fstatat(int(dir.Fd()), "old", new(unix.Stat_t), 0))
 }
 
 func TestTheParentOfAnOpenDirectoryFollowsItsMove(t *testing.T) {
