@@ -231,6 +231,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [GUEST9](guest9-second-try-used-up.md) | Linux 6.12 could not append to a file in a directory that another machine had replaced |
 | [GUEST10](guest10-three-differences.md) | Three differences between a native mount and a local file system |
 | [GULL1](gull1-cached-directory-made-again.md) | With `dir-cache`, no name could be made in a directory that was made again |
+| [GULL2](gull2-refused-lookup-drops-entry.md) | On Linux 6.1, a refused `stat` by root took the path from another user's directory |
 | [HEART1](heart1-retransmission-after-a-cut.md) | A request that the network held for over 5 s overwrote newer data |
 | [HEART2](heart2-full-accept-queue.md) | Requests behind a frozen front-end's full accept queue counted as new |
 | [HELM1](helm1-fsck-during-an-outage.md) | fsck called sound files damaged after a short outage |

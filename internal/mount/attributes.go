@@ -30,6 +30,9 @@ var typeBits = map[nfsclient.FileType]uint32{
 func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
+	if r.takeLateRefusal() {
+		return fuse.EACCES
+	}
 	askedAt := time.Now()
 	attr, err := r.currentAttr()
 	r.node.noteTold(attr, askedAt)
@@ -55,6 +58,9 @@ func (r *request) currentAttr() (nfsclient.Attr, error) {
 
 // timeoutOf returns how long the kernel may keep a node's name and attributes.
 func (fs *fileSystem) timeoutOf(n *node) time.Duration {
+	if n.isUncacheable.Load() {
+		return 0
+	}
 	if n.kind == nfsclient.Directory {
 		return fs.dirCache
 	}
@@ -85,6 +91,9 @@ func (n *node) flush(ctx context.Context) error {
 func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
+	if r.takeLateRefusal() {
+		return fuse.EACCES
+	}
 	change := changeOf(in)
 	var attr nfsclient.Attr
 	var err error

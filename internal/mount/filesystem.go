@@ -44,11 +44,14 @@ type fileSystem struct {
 	mapsDirectFiles bool
 	// copiesWriteBacks is for lingering.go and awaitWriteBacks.
 	copiesWriteBacks bool
+	// dropsRefusedEntries is for refused.go.
+	dropsRefusedEntries bool
 
 	root     *node
 	files    handleTable[*openFile]
 	dirs     handleTable[*openDir]
 	early    earlyLookups
+	refusals lateRefusals
 	reopens  reopens
 	families families
 	// killed has threads whose calls have lately been given up, by their number modulo its length.
@@ -115,6 +118,7 @@ func (fs *fileSystem) Init(server *fuse.Server) {
 		fs.mapsDirectFiles = false
 	}
 	fs.copiesWriteBacks = !fs.mapsDirectFiles || server.KernelSettings().Minor < waitingVersion
+	fs.dropsRefusedEntries = !fs.mapsDirectFiles || kernelDropsRefusedEntries()
 }
 
 func (fs *fileSystem) countTransfer() (end func()) {

@@ -16,8 +16,14 @@ const permissionBits = 0o7777
 func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	r := fs.begin(cancel, in)
 	defer r.end()
+	if r.takeLateRefusal() {
+		return fuse.EACCES
+	}
 	for {
 		found, askedAt, err := r.lookup(name)
+		if errors.Is(err, nfsclient.ErrAccess) {
+			return fs.status(r.refuseLate(name, out))
+		}
 		if errors.Is(err, nfsclient.ErrStale) && fs.dirCache > 0 {
 			err = r.explainStale(name)
 		}

@@ -50,6 +50,8 @@ type node struct {
 	raising, forcing *semaphore.Weighted
 	// lastWriter is a thread that has had the file open.
 	lastWriter atomic.Uint32
+	// isUncacheable is for refuseLate.
+	isUncacheable atomic.Bool
 	// isBeingUpdated is for watchOpenFiles.
 	isBeingUpdated atomic.Bool
 

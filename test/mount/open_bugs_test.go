@@ -227,6 +227,16 @@ func TestAnUntracedUnlockWaitsForWriteBacksOnOldLinux(t *testing.T) {
 	anUnlockWaitsForWriteBacks(s)
 }
 
+// As in TestARefusedRootTakesNoDirectoryFromItsUser, an older kernel drops the entry if its lookup fails.
+func TestARefusedRootTakesNoFileFromItsUser(t *testing.T) {
+	openbug.OnRequest(t, "GULL2", `home/file: permission denied`)
+	const owner = 1234
+	s := newPrivateHome(t, owner)
+	file := mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux").Dir + "/home/file"
+	s.check(runAs(owner, "stat", file))
+	s.open(file, unix.O_PATH)
+}
+
 func TestAKilledWriterEndsAlthoughAPageIsBeingReadForALivingProgram(t *testing.T) {
 	openbug.OnRequest(t, "SWELL4", `the killed program has not ended`)
 	const script = `
