@@ -12,4 +12,4 @@ For a tree whose files had lost their last names elsewhere, it failed with 193 o
 **Test.** `test/projects`: `WhatARestoreNeedsDoesNotExpire`.
 
 **Cost.** Up to about 20 bytes of the plan for each.
-If `--trash` has been shortened meanwhile, a restore that is run again can say that some of the tree may be missing when none is.
+If `--trash` has been shortened meanwhile, a restore that was run again could say that some of the tree may be missing when none was. That went with [BILGE1](bilge1-restore-after-a-longer-period.md).

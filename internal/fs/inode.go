@@ -45,7 +45,7 @@ type inode struct {
 	burst     uint64
 	busyUntil Time
 	dying     uint64
-	// markedAt is the stamp of the last request that put or deleted the directory as a key.
+	// markedAt is the stamp of the last request that put or deleted the directory as a key. See also onceDueBefore.
 	markedAt Time
 	lease    pathLease
 

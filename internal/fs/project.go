@@ -209,7 +209,9 @@ func (f *FS) makeDirectories(ctx context.Context, path string) (Ino, error) {
 // one whose adoption has just begun. The others were listed after so many had been begun.
 func (f *FS) configureProject(ctx context.Context, top Ino, change func(*project.Settings), others []Project, begun uint64) error {
 	box := f.newIno(Directory)
-	return f.run(f.begin(ctx, Caller{}), func(tx *txn.Tx) error {
+	var noteAgain func(*txn.Tx) error
+	err := f.run(f.begin(ctx, Caller{}), func(tx *txn.Tx) error {
+		noteAgain = nil
 		past := watchInode(tx, top, nil)
 		if err := (Caller{}).mayUseDir(past, MayExecute); err != nil {
 			return err
@@ -217,7 +219,14 @@ func (f *FS) configureProject(ctx context.Context, top Ino, change func(*project
 		if past.Project != 0 && !past.isProjectTop() {
 			return ErrNested
 		}
-		project.Configure(tx, project.ID(top), change)
+		before, after := project.Configure(tx, project.ID(top), change)
+		if past.isProjectTop() && after.Trash > before.Trash {
+			noteAgain = func(tx *txn.Tx) error {
+				f.noteLengthening(tx, past.dropBox, before.Trash)
+				return nil
+			}
+			return noteAgain(tx)
+		}
 		if past.isProjectTop() {
 			return nil
 		}
@@ -236,6 +245,11 @@ func (f *FS) configureProject(ctx context.Context, top Ino, change func(*project
 		}))
 		return nil
 	})
+	if err != nil || noteAgain == nil {
+		return err
+	}
+	// The former period held until the commit, which may have been slow.
+	return f.run(txn.WithoutRequest(ctx), noteAgain)
 }
 
 func (f *FS) newDropBox(ino, top Ino) *inode {
@@ -245,6 +259,8 @@ func (f *FS) newDropBox(ino, top Ino) *inode {
 		flags: isDropBox, parent: top, name: []byte(DropBoxName),
 		// Its times follow the clock, so clients do not go on believing in what they moved there.
 		busyUntil: math.MaxInt64,
+		// A tree that was removed earlier may be half gone, and have its rest kept: see onceDueBefore.
+		markedAt: dueBefore(0, now),
 	}
 }
 

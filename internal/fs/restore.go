@@ -35,7 +35,7 @@ type Restoration struct {
 	// Unlinkable are names of files that had others, and that have since been deleted for good or
 	// moved to another project.
 	Unlinkable []string
-	// MayBeIncomplete says that some of a tree may have been deleted for good before it could be restored.
+	// MayBeIncomplete says that some of what was asked for may have been deleted for good before it could be restored.
 	MayBeIncomplete bool
 	// Resumed, if not 0, is when the restore began that this one has carried on with.
 	Resumed Time
@@ -54,7 +54,16 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 		return Restoration{}, err
 	}
 	r := &restorer{f: f, ctx: ctx, since: o.Since, trashedDirs: map[Ino]*TrashItem{}, homes: map[Ino]Ino{}}
-	aside := findPutBackAside(items, top, o)
+	prefix := planPrefix(top, o)
+	plan, err := f.findPlan(ctx, prefix)
+	if err != nil {
+		return Restoration{}, err
+	}
+	asFirstGiven := o
+	if plan != nil {
+		asFirstGiven.Since = min(o.Since, plan.oldest())
+	}
+	aside := findPutBackAside(items, top, asFirstGiven)
 	if aside != nil {
 		if err := r.mayRejoin(aside); err != nil {
 			return Restoration{}, err
@@ -66,8 +75,12 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 			r.trashedDirs[item.Ino] = &items[i]
 		}
 	}
-	prefix := planPrefix(top, o)
-	chosen, err := r.chooseOrResume(items, top, o, prefix)
+	var chosen []*TrashItem
+	if plan != nil && !plan.isOutdated(items, top) {
+		chosen, err = r.resume(plan, items)
+	} else {
+		chosen, err = r.begin(items, top, o, prefix)
+	}
 	if err == nil && aside != nil {
 		err = r.rejoin(aside, o.Replace)
 	}
@@ -101,6 +114,9 @@ func (f *FS) restorableAround(ctx context.Context, top string) ([]TrashItem, err
 	for listings := 1; ; listings++ {
 		paths := f.newAtlas()
 		items, err := f.trashAround(ctx, paths, top)
+		if err == nil {
+			err = f.reprievePlanned(ctx, items)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -113,18 +129,21 @@ func (f *FS) restorableAround(ctx context.Context, top string) ([]TrashItem, err
 	}
 }
 
-func (r *restorer) chooseOrResume(items []TrashItem, top string, o RestoreOptions, prefix []byte) ([]*TrashItem, error) {
-	plan, err := r.f.findPlan(r.ctx, prefix)
-	if err != nil {
-		return nil, err
+// resume returns what is left to do of a plan.
+func (r *restorer) resume(plan *restorePlan, items []TrashItem) (left []*TrashItem, err error) {
+	left = plan.left(items)
+	r.done.Resumed, r.oldestKey = plan.began, plan.items[oldestKeyNote]
+	tooLate, hasNotes := plan.items[tooLateNote]
+	r.done.MayBeIncomplete = tooLate != 0
+	if !hasNotes { // An earlier build has written it.
+		r.done.MayBeIncomplete, err = r.f.isTooLateFor(r.ctx, left, plan.began)
 	}
-	if plan != nil && !plan.isOutdated(items, top) {
-		r.done.Resumed = plan.began
-		left := plan.left(items)
-		r.done.MayBeIncomplete = isTooLateFor(left, plan.began)
-		return left, nil
-	}
-	items, err = r.withoutEarlierLosses(items, top, o)
+	return left, err
+}
+
+// begin chooses what to restore, and writes that down.
+func (r *restorer) begin(items []TrashItem, top string, o RestoreOptions, prefix []byte) ([]*TrashItem, error) {
+	items, err := r.withoutEarlierLosses(items, top, o)
 	if err != nil {
 		return nil, err
 	}
@@ -132,8 +151,13 @@ func (r *restorer) chooseOrResume(items []TrashItem, top string, o RestoreOption
 	if len(chosen) == 0 {
 		return nil, ErrNotFound
 	}
-	err = r.f.writePlan(r.ctx, prefix, items, chosen)
-	r.done.MayBeIncomplete = isTooLateFor(chosen, r.f.now())
+	var oldestKey Time
+	for _, item := range chosen {
+		if r.wantsKey(item) && (oldestKey == 0 || item.keyDeleted < oldestKey) {
+			oldestKey = item.keyDeleted
+		}
+	}
+	r.done.MayBeIncomplete, err = r.f.writePlan(r.ctx, prefix, newPlan(r.f.now(), items, chosen), chosen, oldestKey)
 	return chosen, err
 }
 
@@ -207,6 +231,8 @@ type restorer struct {
 	trashedDirs map[Ino]*TrashItem
 	// homes says where the former contents of a directory go. 0 means nowhere.
 	homes map[Ino]Ino
+	// oldestKey is the oldestKeyNote of a plan that has been resumed.
+	oldestKey Time
 
 	mu   sync.Mutex
 	done Restoration
@@ -287,14 +313,14 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 	case n.standsFor != 0:
 		err = r.f.restoreName(r.ctx, &n, dir, replace)
 	default:
-		n.setFlag(marked, n.is(marked) || r.restoresKey(item, &n))
+		n.setFlag(marked, n.is(marked) || (n.is(wasMarked) && item.isChosen && r.wantsKey(item)))
 		// The rest of its tree is still in the trash, as if this had been put back: see withoutEarlierLosses.
 		n.setFlag(wasShut, n.Kind == Directory && item.withTree && !item.isChosen)
 		err = r.f.relink(r.ctx, &n, dir, name, replace, nil)
 	}
 	if errors.Is(err, ErrStale) || errors.Is(err, ErrExists) {
 		current, again := r.f.readInode(r.ctx, item.Ino)
-		if errors.Is(again, ErrStale) && item.withTree && item.standsFor == 0 {
+		if errors.Is(again, ErrStale) && !r.isLinkedAgain(item, dir) {
 			r.mu.Lock()
 			r.done.MayBeIncomplete = true
 			r.mu.Unlock()
@@ -350,10 +376,19 @@ func admitsTheSame(a, b Attr) bool {
 	return a.Kind == Directory && b.Kind == Directory && a.Mode == b.Mode && a.UID == b.UID && a.GID == b.GID
 }
 
-// restoresKey reports whether a directory is to be a key again, as it was before that was deleted.
-func (r *restorer) restoresKey(item *TrashItem, dir *inode) bool {
-	oldest := max(r.since, r.f.now()-(item.Expires-item.Deleted))
-	return dir.is(wasMarked) && item.isChosen && !item.withTree && dir.markedAt >= oldest
+// wantsKey reports whether a chosen directory is to be a key again, as it was before that was deleted.
+func (r *restorer) wantsKey(item *TrashItem) bool {
+	wasWanted := r.oldestKey != 0 && item.keyDeleted >= r.oldestKey
+	return wasWanted || (item.keyDeleted != 0 && !item.keyExpired && item.keyDeleted >= r.since)
+}
+
+// isLinkedAgain reports whether an item stood for a name that is now back in dir.
+func (r *restorer) isLinkedAgain(item *TrashItem, dir Ino) bool {
+	if item.standsFor == 0 || dir == 0 {
+		return false
+	}
+	found, _, err := r.f.Lookup(r.ctx, Caller{}, dir, lastName(item.Path))
+	return err == nil && found.Ino == item.standsFor
 }
 
 var (

@@ -5,9 +5,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -24,7 +24,7 @@ import (
 // same command carries on with that until it has come to the end. Meanwhile none of those items expires.
 //
 // A plan is stored in pieces, and counts only while all are there. Its items are in the order of
-// their inodes, and each number is relative to the one before.
+// their inodes, and each number is relative to the one before. The last piece holds only notes.
 //
 //	key    | Restores | hash of the command (16) | began | index |
 //	value  | pieces | count | { inode | deleted } ... |
@@ -37,6 +37,14 @@ type restorePlan struct {
 // onlyNeeded takes the place of that time for an inode that has not been chosen, but must not
 // expire either: a directory above an item, or the file that a name stands for.
 const onlyNeeded Time = 0
+
+// Notes are stored as items, under numbers that no inode has, so earlier builds pass over them.
+const (
+	// oldestKeyNote is when the oldest key was deleted that comes back with its directory, or 0.
+	oldestKeyNote Ino = math.MaxUint64 - 1
+	// tooLateNote is 1 if the sweep may have come before the plan, and else 0.
+	tooLateNote Ino = math.MaxUint64
+)
 
 const (
 	planPrefixSize = 1 + 16
@@ -58,26 +66,21 @@ func planPrefix(top string, o RestoreOptions) []byte {
 
 func planBegan(key []byte) Time { return Time(binary.BigEndian.Uint64(key[planPrefixSize:])) }
 
-func (p *restorePlan) records(prefix []byte) (records []record) {
+func planPieces(items map[Ino]Time) (pieces []codec.Writer) {
 	var piece codec.Writer
-	var pieces []codec.Writer
 	var previous Ino
 	var deleted Time
 	var count uint64
-	for i, ino := range slices.Sorted(maps.Keys(p.items)) {
-		piece = piece.Uint(uint64(ino - previous)).Int(int64(p.items[ino] - deleted))
-		previous, deleted = ino, p.items[ino]
+	for i, ino := range slices.Sorted(maps.Keys(items)) {
+		piece = piece.Uint(uint64(ino - previous)).Int(int64(items[ino] - deleted))
+		previous, deleted = ino, items[ino]
 		count++
-		if len(piece) > maxPlanPiece || i == len(p.items)-1 {
+		if len(piece) > maxPlanPiece || i == len(items)-1 {
 			pieces = append(pieces, append(codec.Writer(nil).Uint(count), piece...))
 			piece, previous, deleted, count = nil, 0, 0, 0
 		}
 	}
-	for i, piece := range pieces {
-		key := codec.Writer(slices.Clone(prefix)).Word(uint64(p.began)).Word(uint64(i))
-		records = append(records, record{key, append(codec.Writer(nil).Uint(uint64(len(pieces))), piece...)})
-	}
-	return records
+	return pieces
 }
 
 // readPiece adds a piece's items to the plan, and returns how many pieces it has in all.
@@ -136,11 +139,19 @@ func (p *restorePlan) left(items []TrashItem) (left []*TrashItem) {
 	return left
 }
 
-func (f *FS) writePlan(ctx context.Context, prefix []byte, items []TrashItem, chosen []*TrashItem) error {
-	if !f.session.Map().Has(cluster.ExactRestores) {
-		return nil
+// oldest returns when the first of the chosen items was deleted.
+func (p *restorePlan) oldest() Time {
+	oldest := p.began
+	for ino, deleted := range p.items {
+		if deleted != onlyNeeded && ino < oldestKeyNote {
+			oldest = min(oldest, deleted)
+		}
 	}
-	plan := restorePlan{f.now(), map[Ino]Time{}}
+	return oldest
+}
+
+func newPlan(now Time, items []TrashItem, chosen []*TrashItem) restorePlan {
+	plan := restorePlan{now, map[Ino]Time{}}
 	parentOf := map[Ino]Ino{} // the directories in the trash that have yet to be needed
 	for _, item := range items {
 		plan.began = max(plan.began, item.Deleted) // That may be by a faster clock.
@@ -162,15 +173,36 @@ func (f *FS) writePlan(ctx context.Context, prefix []byte, items []TrashItem, ch
 	for _, item := range chosen {
 		plan.items[item.Ino] = item.Deleted
 	}
-	if err := f.mayGrow(); err != nil {
-		return err
+	return plan
+}
+
+// writePlan also reports whether the sweep may have come first. That can be judged only once all
+// the items are kept, and a restore that is run again must know it. So the notes are written last.
+func (f *FS) writePlan(ctx context.Context, prefix []byte, plan restorePlan, chosen []*TrashItem, oldestKey Time) (isTooLate bool, err error) {
+	if !f.session.Map().Has(cluster.ExactRestores) {
+		return f.isTooLateFor(ctx, chosen, f.now())
 	}
-	for _, piece := range plan.records(prefix) { // One at a time, since a leaf holds only a few.
-		if err := f.putAll(ctx, []record{piece}); err != nil {
-			return err
+	if err := f.mayGrow(); err != nil {
+		return false, err
+	}
+	pieces := planPieces(plan.items)
+	write := func(index int, piece codec.Writer) error {
+		key := codec.Writer(slices.Clone(prefix)).Word(uint64(plan.began)).Word(uint64(index))
+		return f.putAll(ctx, []record{{key, append(codec.Writer(nil).Uint(uint64(len(pieces)+1)), piece...)}})
+	}
+	for i, piece := range pieces { // One at a time, since a leaf holds only a few.
+		if err := write(i, piece); err != nil {
+			return false, err
 		}
 	}
-	return nil
+	if isTooLate, err = f.isTooLateFor(ctx, chosen, f.now()); err != nil {
+		return false, err
+	}
+	notes := map[Ino]Time{oldestKeyNote: oldestKey, tooLateNote: 0}
+	if isTooLate {
+		notes[tooLateNote] = 1
+	}
+	return isTooLate, write(len(pieces), planPieces(notes)[0])
 }
 
 // dropPlans deletes all the plans of a command.
@@ -186,33 +218,70 @@ func (f *FS) dropPlans(ctx context.Context, prefix []byte) error {
 // withoutPlanned leaves out the inodes that a restore has chosen, or needs, and has yet to bring back. Their
 // time must have been found to be up before this call: see isTooLateFor.
 func (f *FS) withoutPlanned(ctx context.Context, due []inode) ([]inode, error) {
-	view := f.db.View(ctx)
-	from := []byte{keyspace.Restores}
-	end := keyspace.End(from)
-	for len(due) > 0 {
-		var plan storedPlan
-		err := view.Scan(from, end, func(key, value []byte) bool {
-			r := codec.NewReader(value)
-			plan = storedPlan{view, slices.Clone(key[:min(len(key), planKeySize-8)]), int(r.Uint())}
-			return false
-		})
-		if err == nil && plan.prefix == nil {
-			break
-		}
+	if len(due) == 0 {
+		return nil, nil
+	}
+	err := f.visitPlans(ctx, func(plan storedPlan) (err error) {
 		due = slices.DeleteFunc(due, func(n inode) (isPlanned bool) {
 			if err == nil {
 				isPlanned, err = plan.holds(n.Ino, n.asInTrash().removedAt)
 			}
 			return isPlanned
 		})
-		if err = translate(err); errors.Is(err, ErrDamaged) {
-			break // No restore can read it either, and it must not keep all trash for ever.
-		} else if err != nil {
-			return nil, err
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return due, nil
+}
+
+// reprievePlanned gives the expired items that a plan keeps the time at which that plan ends.
+func (f *FS) reprievePlanned(ctx context.Context, items []TrashItem) error {
+	var expired []*TrashItem
+	for i := range items {
+		if items[i].expired {
+			expired = append(expired, &items[i])
+		}
+	}
+	if expired == nil {
+		return nil
+	}
+	return f.visitPlans(ctx, func(plan storedPlan) error {
+		for _, item := range expired {
+			isPlanned, err := plan.holds(item.Ino, item.Deleted)
+			if err != nil {
+				return err
+			}
+			if isPlanned {
+				item.expired, item.Expires = false, max(item.Expires, planBegan(plan.prefix)+planLifetime)
+			}
+		}
+		return nil
+	})
+}
+
+// visitPlans visits the plans of all commands, whole or not.
+func (f *FS) visitPlans(ctx context.Context, visit func(storedPlan) error) error {
+	view := f.db.View(ctx)
+	from := []byte{keyspace.Restores}
+	end := keyspace.End(from)
+	for {
+		var plan storedPlan
+		err := view.Scan(from, end, func(key, value []byte) bool {
+			r := codec.NewReader(value)
+			plan = storedPlan{view, slices.Clone(key[:min(len(key), planKeySize-8)]), int(r.Uint())}
+			return false
+		})
+		if err == nil && plan.prefix != nil {
+			err = visit(plan)
+		}
+		if err != nil || plan.prefix == nil {
+			// No restore can read a damaged plan either, and it must not keep all trash for ever.
+			return ignoring(translate(err), ErrDamaged)
 		}
 		from = keyspace.End(plan.prefix)
 	}
-	return due, nil
 }
 
 // A storedPlan is one that is searched where it lies, since it may have millions of items.
@@ -240,11 +309,4 @@ func (p storedPlan) holds(ino Ino, deleted Time) (_ bool, failure error) {
 	piece.readPiece(new(codec.NewReader(found)))
 	at, isPlanned := piece.items[ino]
 	return isPlanned && (at == deleted || at == onlyNeeded), failure
-}
-
-// isTooLateFor reports whether the sweep may have begun on a chosen tree before a plan, which was
-// written at the given time, could keep it. What it took may never have been listed.
-func isTooLateFor(chosen []*TrashItem, written Time) bool {
-	const clockError = Time(300 * time.Millisecond)
-	return slices.ContainsFunc(chosen, func(item *TrashItem) bool { return item.withTree && item.Expires < written+clockError })
 }

@@ -248,6 +248,7 @@ type TrashItem struct {
 	Length int64
 
 	parent    Ino
+	project   Ino
 	standsFor Ino
 	withTree  bool
 	isTreeTop bool
@@ -257,6 +258,9 @@ type TrashItem struct {
 	tree     Ino
 	expired  bool
 	isChosen bool // by a restore
+	// keyDeleted, if not 0, is when a directory stopped being a key.
+	keyDeleted Time
+	keyExpired bool
 	// hiddenName is that of a directory which is not in the trash yet: see hiddenAround.
 	hiddenName string
 }
@@ -265,6 +269,9 @@ type TrashItem struct {
 // age. A removed tree appears piece by piece as it is taken apart. It checks no permissions.
 func (f *FS) Trash(ctx context.Context, path string) ([]TrashItem, error) {
 	items, err := f.trashAround(ctx, f.newAtlas(), path)
+	if err == nil {
+		err = f.reprievePlanned(ctx, items)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -353,12 +360,16 @@ func (f *FS) trashAround(ctx context.Context, paths *atlas, path string) ([]Tras
 			if !n.is(trashed) || !wanted {
 				return
 			}
-			found = append(found, TrashItem{
+			item := TrashItem{
 				Path: string(n.name), Ino: ino, Kind: n.Kind, UID: n.UID, Size: n.usage().TrashBytes,
 				Deleted: n.removedAt, Expires: n.removedAt + Time(period),
 				parent: n.parent, standsFor: n.standsFor, withTree: n.is(removedWithTree), isTreeTop: n.is(wasTreeTop),
-				expired: hasExpired(n.removedAt, period, now),
-			})
+				project: n.Project, expired: hasExpired(n.removedAt, period, now),
+			}
+			if n.is(wasMarked) && !item.withTree {
+				item.keyDeleted, item.keyExpired = n.markedAt, hasExpired(n.markedAt, period, now)
+			}
+			found = append(found, item)
 		})
 		return cmp.Or(err, keepThoseAround(found))
 	})

@@ -135,12 +135,19 @@ func checkRecord(key, value []byte) error {
 }
 
 // Configure makes tx create a project, or change its settings.
-func Configure(tx *txn.Tx, id ID, change func(*Settings)) {
+func Configure(tx *txn.Tx, id ID, change func(*Settings)) (before, after Settings) {
+	before = decodeProject(id, tx.Peek(id.key())).Settings
+	after = before
+	change(&after)
 	tx.Edit(id.key(), func(old []byte) ([]byte, error) {
 		p := decodeProject(id, old)
-		change(&p.Settings)
+		if p.Settings != before {
+			return nil, txn.Retry()
+		}
+		p.Settings = after
 		return p.next(), nil
 	})
+	return before, after
 }
 
 // Drop makes tx delete a project. Its tallies go as its inodes do.
