@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"strings"
 	"sync"
@@ -43,6 +44,7 @@ type Problem struct {
 	dir   Ino
 	name  string
 	links uint32
+	loop  uint64 // see findLoops
 }
 
 // Counts are the totals of a namespace.
@@ -68,6 +70,8 @@ type Census struct {
 	atHome map[nameIn]bool
 	// removals holds the removed trees that are due to be taken apart.
 	removals []Ino
+	// loops holds the digest of each loop, by the climbedFrom of its members.
+	loops map[Ino]uint64
 }
 
 type nameIn struct {
@@ -108,6 +112,7 @@ type tally struct {
 	// See findLoops.
 	inLoop      bool
 	climbedFrom Ino
+	namesLost   uint64
 }
 
 func (c *Census) tally(ino Ino) *tally {
@@ -230,7 +235,7 @@ func (f *FS) scanNamespace(ctx context.Context, exact map[batchID]bool, progress
 			}
 			ownersTally = t
 			owner, t.kind, t.flags, t.links, t.ctime, t.parent = ino, n.Kind, n.flags, n.Links, n.Ctime, n.parent
-			t.project = n.Project
+			t.project, t.namesLost = n.Project, n.namesLost
 			if n.is(removed) && t.names == 0 {
 				t.name = string(n.name)
 			}
@@ -325,7 +330,7 @@ func (c *Census) judge(ino Ino, t, dir *tally, counts *Counts) Problem {
 	case t.links != wantLinks && t.flags&uncounted == 0 && !t.mayBeMiscounted:
 		return Problem{Fault: WrongLinks, Detail: fmt.Sprintf("it counts %d links, but has %d", t.links, wantLinks), links: wantLinks}
 	case t.kind == Directory && t.inLoop:
-		return Problem{Fault: Unreachable, Detail: "it is inside itself", dir: t.dir, name: t.name}
+		return Problem{Fault: Unreachable, Detail: "it is inside itself", dir: t.dir, name: t.name, loop: c.loops[t.climbedFrom]}
 	case t.names > 0 && t.flags&removed != 0:
 		return Problem{Fault: DanglingEntry, Detail: "the name is of an inode that has been removed", dir: t.dir, name: t.name}
 	case ino != Root && isInWrongProject(ino, t, dir):
@@ -358,7 +363,12 @@ func (c *Census) doubtSubdirs() {
 // findLoops marks the directories that are inside themselves. It climbs from each
 // inode until it meets one that a climb has passed, so it passes each only once.
 // If that climb was this very one, it has gone round a loop.
+//
+// A scan also sees a loop if two directories change places while it runs. Those that lie between
+// the two keep their Ctime, so further scans could confirm their problems. So each problem has a
+// digest of the whole loop, which changes whenever one of its members is moved.
 func (c *Census) findLoops() {
+	c.loops = map[Ino]uint64{}
 	for start, t := range c.inodes {
 		for t != nil && t.climbedFrom == 0 {
 			t.climbedFrom = start
@@ -366,6 +376,7 @@ func (c *Census) findLoops() {
 		}
 		for t != nil && t.climbedFrom == start && !t.inLoop {
 			t.inLoop = true
+			c.loops[start] += maphash.Comparable(nameSeed, [2]uint64{uint64(t.dir), t.namesLost})
 			t = c.inodes[t.dir]
 		}
 	}
