@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -52,8 +53,25 @@ func (b *DeleteBatch) Delete(ctx context.Context, key string, cond Condition) er
 
 // Prune removes the directories that only the deleted keys implied. It must
 // follow every Delete, while their contexts last.
-func (b *DeleteBatch) Prune() error {
-	return inParallel(slices.Collect(maps.Values(b.due)), maxPruningsAtOnce, func(p pruning) error { return p.run() })
+//
+// A directory that is not implied goes only by the pruning of its own key, and only if it is
+// empty by then. So those prunings come after the others, and the deepest come first.
+func (b *DeleteBatch) Prune() (err error) {
+	var implied []pruning
+	namedAtDepth := map[int][]pruning{}
+	for of, p := range b.due {
+		if depth := strings.Count(of.path, "/"); of.isNamed {
+			namedAtDepth[depth] = append(namedAtDepth[depth], p)
+		} else {
+			implied = append(implied, p)
+		}
+	}
+	run := func(p pruning) error { return p.run() }
+	err = inParallel(implied, maxPruningsAtOnce, run)
+	for _, depth := range slices.Backward(slices.Sorted(maps.Keys(namedAtDepth))) {
+		err = cmp.Or(err, inParallel(namedAtDepth[depth], maxPruningsAtOnce, run))
+	}
+	return err
 }
 
 // pruneOnce has Prune call run, or its like for another key. With no batch, it calls run now.

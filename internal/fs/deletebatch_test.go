@@ -68,6 +68,15 @@ func TestABatchPrunesAllThatItsKeysImplied(t *testing.T) {
 	})
 }
 
+// NFS has made some of the directories, so only their own keys remove those.
+func TestABatchRemovesNestedDirectoriesThatItNames(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("a/ a/b/ a/b/implied/f=x a/b/implied/c/ a/b/implied/c/f=x d/ d/implied/f=x e/ e/unnamed/ e/unnamed/f=x")
+		s.do(s.deleteAll("a/b/implied/c/f", "a/b/implied/c/", "a/b/implied/f", "a/b/", "a/", "d/implied/f", "d/", "e/unnamed/f", "e/"))
+		s.expect("e/ e/unnamed/")
+	})
+}
+
 // The first copy has been cut short between its deletes and its pruning.
 func TestARepeatedBatchFinishesThePruning(t *testing.T) {
 	play(t, func(s *scene) {
