@@ -101,3 +101,13 @@ func IsInodeKey(key []byte) bool { return len(key) == len(Root.key()) }
 
 // Due counts the prunings that Prune would do.
 func (b *DeleteBatch) Due() int { return len(b.due) }
+
+// SeparateLanesOf starts a leaf at the shared lane of each name.
+func (f *FS) SeparateLanesOf(ctx context.Context, names ...string) error {
+	for _, name := range names {
+		if err := f.db.Cut(ctx, laneStart(int(f.laneOfName(name)))); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -141,6 +141,8 @@ func (l *lister) relyOnLevels() {
 // dropMoved takes out of the page what was found below a directory that has lost its name since.
 // That may have been made at its new place. No directory can be replaced while it holds
 // anything, so each of those keys was absent at some moment. It reports whether there was any such.
+//
+// The directory's own key stays. It was read under its name, and may have passed straight to another directory.
 func (l *lister) dropMoved() (hasDropped bool, _ error) {
 	inos := make([]Ino, len(l.sources))
 	for i, s := range l.sources {
@@ -153,7 +155,10 @@ func (l *lister) dropMoved() (hasDropped bool, _ error) {
 	}
 	for i, s := range l.sources {
 		if !dirs[i].exists() || dirs[i].namesLost != s.namesLost {
-			l.page = slices.DeleteFunc(l.page, func(item Listed) bool { return strings.HasPrefix(item.Key, s.base) })
+			l.page = slices.DeleteFunc(l.page, func(item Listed) bool {
+				isOwnKey := item.Key == s.base && !item.Common
+				return strings.HasPrefix(item.Key, s.base) && !isOwnKey
+			})
 			l.levels = slices.DeleteFunc(l.levels, func(at *level) bool { return strings.HasPrefix(at.base, s.base) })
 			hasDropped = true
 		}
@@ -325,6 +330,11 @@ func (l *lister) visitNext(at *level) error {
 		return nil
 	}
 	at.last = c.key
+	// The entry is proof enough. If its file has gone since, another may have been put under the same prefix first.
+	if common := l.commonPrefix(at.base + c.key); common != "" && c.kind == Regular {
+		l.emit(Listed{Key: common, Common: true})
+		return nil
+	}
 	if !n.exists() && c.kind == Symlink {
 		return nil
 	}

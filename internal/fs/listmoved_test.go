@@ -3,9 +3,11 @@ package fs_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"shoal/internal/fs"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -147,4 +149,89 @@ func describePage(page []fs.Listed, more bool) string {
 		return fmt.Sprint(items, " more")
 	}
 	return fmt.Sprint(items)
+}
+
+// The next key is in an earlier lane than the last, or in a later one.
+func TestAListingKeepsAWidePrefixWhoseKeysAreReplacedMeanwhile(t *testing.T) {
+	t.Parallel()
+	for _, keys := range [][2]string{{"p/1", "p/2"}, {"p/2", "p/1"}} {
+		for step, pause := range stack.EveryPause() {
+			stage(t, func(s *scene) {
+				s.do(s.put("p/first", "1"))
+				s.do(s.widen("p"), s.put(keys[0], "1"), s.delete("p/first"))
+				s.Must(s.b.SeparateLanesOf(s.Context(), "1", "2"))
+				var got string
+				listing := s.interrupt(pause, func(f *stack.Frontend, caller fs.Caller) error {
+					page, more, err := f.List(s.Context(), caller, bucket, fs.Query{Delimiter: "/", Limit: 10})
+					got = describePage(page, more)
+					return err
+				}, root)
+				s.do(s.put(keys[1], "2"), s.delete(keys[0]))
+				s.Must(listing.Wake())
+				if got != "[p/:0]" {
+					s.Errorf("with %s first, paused at step %d, the listing is %s", keys[0], step, got)
+				}
+			})
+		}
+	}
+}
+
+// replaceKeysUnderADash puts the next key of the prefix "p-", and deletes the last, at each step of a listing.
+func replaceKeysUnderADash(t *testing.T, arrange func(*scene)) {
+	for _, keys := range [][2]string{{"p-1", "p-2"}, {"p-2", "p-1"}} {
+		for step, pause := range stack.EveryPause() {
+			stage(t, func(s *scene) {
+				arrange(s)
+				s.do(s.put(keys[0], "1"))
+				var got string
+				listing := s.interrupt(pause, func(f *stack.Frontend, caller fs.Caller) error {
+					page, more, err := f.List(s.Context(), caller, bucket, fs.Query{Delimiter: "-", Limit: 10})
+					got = describePage(page, more)
+					return err
+				}, root)
+				s.do(s.put(keys[1], "2"), s.delete(keys[0]))
+				s.Must(listing.Wake())
+				if got != "[p-:0]" {
+					s.Errorf("with %s first, paused at step %d, the listing is %s", keys[0], step, got)
+				}
+			})
+		}
+	}
+}
+
+func TestAListingKeepsAPrefixThatEndsInAnotherDelimiter(t *testing.T) {
+	t.Parallel()
+	replaceKeysUnderADash(t, func(*scene) {})
+}
+
+func TestAListingOfAWideDirectoryKeepsAPrefixThatEndsInAnotherDelimiter(t *testing.T) {
+	openbug.Certain(t, "BILGE9", `the listing is \[\]`)
+	replaceKeysUnderADash(t, func(s *scene) {
+		s.do(s.widen("."))
+		s.Must(s.b.SeparateLanesOf(s.Context(), "p-1", "p-2"))
+	})
+}
+
+// The key z/ is there all the time.
+func TestAListingKeepsTheKeyOfADirectoryThatIsReplacedMeanwhile(t *testing.T) {
+	t.Parallel()
+	for _, inside := range []string{"", "z/f=1"} {
+		for step, pause := range stack.EveryPause() {
+			stage(t, func(s *scene) {
+				s.build("next/= z/= " + inside)
+				s.scatter()
+				var got string
+				listing := s.interrupt(pause, func(f *stack.Frontend, caller fs.Caller) error {
+					page, more, err := f.List(s.Context(), caller, bucket, fs.Query{Prefix: "z", Limit: 10})
+					got = describePage(page, more)
+					return err
+				}, root)
+				s.do(s.delete("z/f"), s.rename("next", "z"))
+				s.Must(listing.Wake())
+				if !strings.HasPrefix(got, "[z/:") {
+					s.Errorf("with %q inside, paused at step %d, the listing is %s", inside, step, got)
+				}
+			})
+		}
+	}
 }
