@@ -136,6 +136,13 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [BEAT3](beat3-tags-that-come-back.md) | Tags that went back and forth were read as a mixture, or as damaged |
 | [BEAT4](beat4-write-into-the-trash.md) | In a project with a trash, a write and a PUT with `If-Match` of the older bytes were both acked |
 | [BEAT5](beat5-giving-way-under-the-sticky-bit.md) | In a sticky directory, a PUT over another user's key was acked while its owner kept replacing it |
+| [BILGE1, BILGE2](bilge1-restore-after-a-longer-period.md) | A restore succeeded although the sweep had taken some of its items |
+| [BILGE3, BILGE4, BILGE5](bilge3-restore-run-again-later.md) | A restore that was run again later lost a key, or its path, and the trash's list left out what it kept |
+| [BILGE6](bilge6-loop-that-never-was.md) | `fsck` found a loop that never was |
+| [BILGE7](bilge7-listing-drops-a-directorys-key.md) | A listing dropped the key of a directory that was replaced |
+| [BILGE8](bilge8-batch-leaves-directories.md) | DeleteObjects left directories that single DELETEs remove |
+| [BILGE9](bilge9-prefix-with-another-delimiter.md) | A listing with another delimiter than `/` leaves out a prefix that was never empty |
+| [BILGE10](bilge10-rclone-drops-headers.md) | The rclone recipe dropped `Content-Encoding` and `Cache-Control` from a backup |
 | [BRINE1](brine1-old-map-counted-up.md) | Front-ends counted a rolled-back map up until the drives took it |
 | [BRINE2](brine2-upload-of-a-moved-bucket.md) | The runbook's abort failed for an upload whose bucket had been moved |
 | [CI1](ci1-seeds-did-not-repeat.md) | A seed of the simulation did not always repeat, so CI failed on unchanged code |

@@ -40,6 +40,13 @@
 | A signed `Expect: 100-Continue` gets 403 through the shipped HAProxy | [SILT7](silt7-expect-with-a-capital.md) |
 | `export add` replaces the export of a directory that was renamed away | [SILT3](silt3-export-of-a-renamed-directory.md) |
 | `trash restore` is refused for good once `PATH.not-removed-*` has been removed | Not for good, but it led to [SILT4](silt4-restore-refused-after-a-restore.md) |
+| A restore brings back only a part after `--trash` is lengthened, or passes over files that expire before its plan | [BILGE1, BILGE2](bilge1-restore-after-a-longer-period.md) |
+| A restore that is run again leaves out a directory's key, and `trash list` leaves out what it keeps | [BILGE3, BILGE5](bilge3-restore-run-again-later.md) |
+| `fsck --repair` moves a sound directory to `/lost+found` | [BILGE6](bilge6-loop-that-never-was.md) |
+| A listing drops the key `z/` | [BILGE7](bilge7-listing-drops-a-directorys-key.md) |
+| DeleteObjects leaves directories that single DELETEs remove | [BILGE8](bilge8-batch-leaves-directories.md) |
+| SILT2 in a wide directory | Its fix holds there: `AListingKeepsAWidePrefixWhoseKeysAreReplacedMeanwhile` fails only without it. Other delimiters than `/` have [BILGE9](bilge9-prefix-with-another-delimiter.md), which is open |
+| A second `rclone copy` drops `Content-Encoding` and `Cache-Control` | rclone's own, but our recipe met it: [BILGE10](bilge10-rclone-drops-headers.md) |
 | `trash list` shows 0 B, or two slashes | [SILT5](silt5-trash-list.md) |
 | A hidden directory expires before its file | No bug. By then the whole period has passed since the program removed both. The file is kept for longer, and was listed and restored under `/lost+found` |
 | `fsck` says "damaged" of sound files while the enclosures restart | [HELM1](helm1-fsck-during-an-outage.md) |
@@ -61,18 +68,9 @@ Later testers read these, or saw them once.
 - `shoal readdress` accepted one server under two names, and status then said that all was protected. Seen once.
 - With every drive up, status exited 0 although only one more could be lost (`SPARE_ROOM_LOW`). The runbook allows that, and P104 does not. Seen once.
 - `shoal fsck` called a cluster "degraded" while an enclosure was away for some seconds, or cut off from it alone. That was seen in ten runs.
-- `shoal fsck --repair` could move a directory to `/lost+found` if three scans in a row see a loop that moves of its ancestors have made. It did not in 118 runs.
-- If `--trash` is lengthened after the sweep has begun on a removed tree, a restore may bring back only a part of it, and succeed.
-- A restore passes over files that were deleted one by one, and that expire between its listing and its plan. It succeeds.
-- A restore that is run again after the trash's period may bring a directory back without its key.
-- `shoal trash list` leaves out what an unfinished restore keeps past its period, which stays even after `--trash none`.
-- A second `rclone copy` between two buckets of one remote seemed to drop `Content-Encoding` and `Cache-Control`. CopyObject itself keeps them. Seen once.
-- A flat prefix in a wide directory, whose lanes are read in turn, should have had [SILT2](silt2-listing-loses-a-prefix.md) too. Neither that nor the fix was tried on one.
-- A listing may drop the key `z/` of an empty marked directory, if another is renamed over it meanwhile.
 - If a WRITE's front-end dies between its two steps, NFS readers see its bytes, while a PUT with `If-Match` of the older ETag may still pass.
 - A repeated CompleteMultipartUpload by a key that may only write may get `NoSuchUpload`.
 - A CREATE that took effect gets `NFS3ERR_ROFS` when it is repeated, if its file has been removed and its export made read-only since. That was seen, and is a corner of [KNOWN9](known9-refused-call-takes-effect.md).
-- A DeleteObjects of a key and the directories above it leaves directories that NFS made, where single DELETEs remove them. No listing shows them. That was seen.
 - Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
 - Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`).
 - After a native mount's create has opened a file that existed (`openExisting`), zeros that are stored through a mapping may be taken for padding.

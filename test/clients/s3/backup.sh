@@ -17,3 +17,13 @@ rclone check --download original elsewhere:from-disk
 describe() { rclone lsjson --recursive --files-only --metadata "$1" | jq -c 'map([.Path, .ModTime, .Metadata.step, .MimeType]) | sort'; }
 describe elsewhere:from-vault | grep '"7","text/x-odd"'
 diff <(describe elsewhere:precious) <(describe elsewhere:from-vault)
+
+# A key is put again with the same bytes, so that only its time differs from that of its copy.
+headers() { rclone lsjson --stat --metadata "$1" | jq -c '.Metadata | [."cache-control", ."content-language"]'; }
+for year in 2001 2002; do
+	touch -d "$year-01-01" original/config
+	rclone copyto --ignore-times --header-upload 'Cache-Control: no-store' --header-upload 'Content-Language: fi' original/config elsewhere:headed/config
+	BUCKET=headed BACKUP=elsewhere:headed-vault RESTORED=headed-back "$REPO/test/clients/follow" "$REPO/docs/backup.md" rclone
+	[[ $(headers elsewhere:headed-vault/config) == '["no-store","fi"]' ]]
+	[[ $(headers elsewhere:headed-back/config) == '["no-store","fi"]' ]]
+done
