@@ -137,7 +137,6 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [BEAT4](beat4-write-into-the-trash.md) | In a project with a trash, a write and a PUT with `If-Match` of the older bytes were both acked |
 | [BEAT5](beat5-giving-way-under-the-sticky-bit.md) | In a sticky directory, a PUT over another user's key was acked while its owner kept replacing it |
 | [BILGE1, BILGE2](bilge1-restore-after-a-longer-period.md) | A restore succeeded although the sweep had taken some of its items |
-| [BILGE3, BILGE4, BILGE5](bilge3-restore-run-again-later.md) | A restore that was run again later lost a key, or its path, and the trash's list left out what it kept |
 | [BILGE6](bilge6-loop-that-never-was.md) | `fsck` found a loop that never was |
 | [BILGE7](bilge7-listing-drops-a-directorys-key.md) | A listing dropped the key of a directory that was replaced |
 | [BILGE8](bilge8-batch-leaves-directories.md) | DeleteObjects left directories that single DELETEs remove |
@@ -370,6 +369,8 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SILT7](silt7-expect-with-a-capital.md) | A signed `Expect: 100-Continue` got 403 through the shipped balancer |
 | [SILT8](silt8-slow-reader-starves.md) | A front-end that hardly runs cannot read a key that is put all the time |
 | [SILT9](silt9-very-long-queue-of-renames.md) | A queue of renames that takes over 30 s starves some of them |
+| [SKIFF2, SKIFF4, BILGE5](skiff2-restore-run-again-later.md) | A restore that was run again later lost a key, or its path, and the trash's list left out what it kept |
+| [SKIFF3](skiff3-chosen-files-lose-their-path.md) | A restore that was run again left out files whose directory had gone, and succeeded |
 | [SIZE1](size1-cleaning-in-circles.md) | On large drives, cleaning copied the same data round and round |
 | [SIZE2, DATA5](size2-repairs-start-again.md) | A repair that took over two minutes started again, and might never end |
 | [SIZE3](size3-wipe-stops-a-drive.md) | Wiping a slab that had been used stopped its drive, and one lost drive then took the others with it |

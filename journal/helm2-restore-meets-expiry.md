@@ -12,4 +12,4 @@ If a tree expires between the listing and the plan, or is emptied during the res
 **Tests.** `test/projects`: `WhatARestoreHasChosenDoesNotExpire`, `ARestoreSaysIfItsTreeExpiresBeforeItHasChosen` and `ARestoreSaysIfSomeOfItsTreeHasGoneMeanwhile`.
 
 **Cost.** One more read for each leaf that has expired trash, and a few for each plan. A restore that is never finished keeps its items for 30 days, unless `shoal trash empty` is run.
-Plans need the feature `exact-restores`, and front-ends of earlier builds do not heed them. A restore that is run again does not say what `trash empty` has taken in between.
+Plans need the feature `exact-restores`, and front-ends of earlier builds do not heed them. Until [SKIFF3](skiff3-chosen-files-lose-their-path.md), a restore that was run again did not say what `trash empty` had taken in between.

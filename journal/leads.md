@@ -41,7 +41,7 @@
 | `export add` replaces the export of a directory that was renamed away | [SILT3](silt3-export-of-a-renamed-directory.md) |
 | `trash restore` is refused for good once `PATH.not-removed-*` has been removed | Not for good, but it led to [SILT4](silt4-restore-refused-after-a-restore.md) |
 | A restore brings back only a part after `--trash` is lengthened, or passes over files that expire before its plan | [BILGE1, BILGE2](bilge1-restore-after-a-longer-period.md) |
-| A restore that is run again leaves out a directory's key, and `trash list` leaves out what it keeps | [BILGE3, BILGE5](bilge3-restore-run-again-later.md) |
+| A restore that is run again leaves out a directory's key, and `trash list` leaves out what it keeps | [SKIFF2, BILGE5](skiff2-restore-run-again-later.md) |
 | `fsck --repair` moves a sound directory to `/lost+found` | [BILGE6](bilge6-loop-that-never-was.md) |
 | A listing drops the key `z/` | [BILGE7](bilge7-listing-drops-a-directorys-key.md) |
 | DeleteObjects leaves directories that single DELETEs remove | [BILGE8](bilge8-batch-leaves-directories.md) |

@@ -49,11 +49,11 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 	if err := f.FinishRemovalsAround(ctx, top); err != nil {
 		return Restoration{}, err
 	}
-	items, err := f.restorableAround(ctx, top)
+	items, paths, err := f.restorableAround(ctx, top)
 	if err != nil {
 		return Restoration{}, err
 	}
-	r := &restorer{f: f, ctx: ctx, since: o.Since, trashedDirs: map[Ino]*TrashItem{}, homes: map[Ino]Ino{}}
+	r := &restorer{f: f, ctx: ctx, paths: paths, since: o.Since, trashedDirs: map[Ino]*TrashItem{}, homes: map[Ino]Ino{}}
 	prefix := planPrefix(top, o)
 	plan, err := f.findPlan(ctx, prefix)
 	if err != nil {
@@ -109,7 +109,7 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 }
 
 // restorableAround lists the trash again if a hidden directory goes there meanwhile.
-func (f *FS) restorableAround(ctx context.Context, top string) ([]TrashItem, error) {
+func (f *FS) restorableAround(ctx context.Context, top string) ([]TrashItem, *atlas, error) {
 	const maxListings = 8
 	for listings := 1; ; listings++ {
 		paths := f.newAtlas()
@@ -118,27 +118,15 @@ func (f *FS) restorableAround(ctx context.Context, top string) ([]TrashItem, err
 			err = f.reprievePlanned(ctx, items)
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		hidden, err := f.hiddenAround(ctx, paths, top)
 		if !errors.Is(err, ErrChanged) || listings == maxListings {
 			items = append(items, hidden...)
 			slices.SortFunc(items, byPathAndAge)
-			return items, err
+			return items, paths, err
 		}
 	}
-}
-
-// resume returns what is left to do of a plan.
-func (r *restorer) resume(plan *restorePlan, items []TrashItem) (left []*TrashItem, err error) {
-	left = plan.left(items)
-	r.done.Resumed, r.oldestKey = plan.began, plan.items[oldestKeyNote]
-	tooLate, hasNotes := plan.items[tooLateNote]
-	r.done.MayBeIncomplete = tooLate != 0
-	if !hasNotes { // An earlier build has written it.
-		r.done.MayBeIncomplete, err = r.f.isTooLateFor(r.ctx, left, plan.began)
-	}
-	return left, err
 }
 
 // begin chooses what to restore, and writes that down.
@@ -151,13 +139,17 @@ func (r *restorer) begin(items []TrashItem, top string, o RestoreOptions, prefix
 	if len(chosen) == 0 {
 		return nil, ErrNotFound
 	}
-	var oldestKey Time
+	var names, oldestKey Time
 	for _, item := range chosen {
+		if item.standsFor != 0 {
+			names++
+		}
 		if r.wantsKey(item) && (oldestKey == 0 || item.keyDeleted < oldestKey) {
 			oldestKey = item.keyDeleted
 		}
 	}
-	r.done.MayBeIncomplete, err = r.f.writePlan(r.ctx, prefix, newPlan(r.f.now(), items, chosen), chosen, oldestKey)
+	notes := map[Ino]Time{namesNote: names, oldestKeyNote: oldestKey}
+	r.done.MayBeIncomplete, err = r.f.writePlan(r.ctx, prefix, newPlan(r.f.now(), r.paths, items, chosen), chosen, notes)
 	return chosen, err
 }
 
@@ -227,6 +219,7 @@ func (r *restorer) restoreAll(chosen []*TrashItem, top string, replace bool) err
 type restorer struct {
 	f           *FS
 	ctx         context.Context
+	paths       *atlas
 	since       Time
 	trashedDirs map[Ino]*TrashItem
 	// homes says where the former contents of a directory go. 0 means nowhere.

@@ -40,6 +40,9 @@ const onlyNeeded Time = 0
 
 // Notes are stored as items, under numbers that no inode has, so earlier builds pass over them.
 const (
+	firstNote = namesNote
+	// namesNote counts the chosen items that stand for names of other files.
+	namesNote Ino = math.MaxUint64 - 2
 	// oldestKeyNote is when the oldest key was deleted that comes back with its directory, or 0.
 	oldestKeyNote Ino = math.MaxUint64 - 1
 	// tooLateNote is 1 if the sweep may have come before the plan, and else 0.
@@ -139,35 +142,36 @@ func (p *restorePlan) left(items []TrashItem) (left []*TrashItem) {
 	return left
 }
 
+// chosen returns the inodes that are neither only needed nor notes, in order.
+func (p *restorePlan) chosen() []Ino {
+	isOther := func(ino Ino) bool { return p.items[ino] == onlyNeeded || ino >= firstNote }
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.items)), isOther)
+}
+
 // oldest returns when the first of the chosen items was deleted.
 func (p *restorePlan) oldest() Time {
 	oldest := p.began
-	for ino, deleted := range p.items {
-		if deleted != onlyNeeded && ino < oldestKeyNote {
-			oldest = min(oldest, deleted)
-		}
+	for _, ino := range p.chosen() {
+		oldest = min(oldest, p.items[ino])
 	}
 	return oldest
 }
 
-func newPlan(now Time, items []TrashItem, chosen []*TrashItem) restorePlan {
+// newPlan also keeps the directories that are not in the trash, since they may go there before their files are back.
+func newPlan(now Time, paths *atlas, items []TrashItem, chosen []*TrashItem) restorePlan {
 	plan := restorePlan{now, map[Ino]Time{}}
-	parentOf := map[Ino]Ino{} // the directories in the trash that have yet to be needed
 	for _, item := range items {
 		plan.began = max(plan.began, item.Deleted) // That may be by a faster clock.
-		if item.Kind == Directory && !item.isKey() {
-			parentOf[item.Ino] = item.parent
-		}
 	}
 	for _, item := range chosen {
 		if item.standsFor != 0 {
 			plan.items[item.standsFor] = onlyNeeded
 		}
-		for dir := item.parent; parentOf[dir] != 0; {
+		for dir := item.parent; paths.parents[dir] != 0; dir = paths.parents[dir] {
+			if _, isKept := plan.items[dir]; isKept {
+				break
+			}
 			plan.items[dir] = onlyNeeded
-			above := parentOf[dir]
-			delete(parentOf, dir)
-			dir = above
 		}
 	}
 	for _, item := range chosen {
@@ -178,7 +182,7 @@ func newPlan(now Time, items []TrashItem, chosen []*TrashItem) restorePlan {
 
 // writePlan also reports whether the sweep may have come first. That can be judged only once all
 // the items are kept, and a restore that is run again must know it. So the notes are written last.
-func (f *FS) writePlan(ctx context.Context, prefix []byte, plan restorePlan, chosen []*TrashItem, oldestKey Time) (isTooLate bool, err error) {
+func (f *FS) writePlan(ctx context.Context, prefix []byte, plan restorePlan, chosen []*TrashItem, notes map[Ino]Time) (isTooLate bool, err error) {
 	if !f.session.Map().Has(cluster.ExactRestores) {
 		return f.isTooLateFor(ctx, chosen, f.now())
 	}
@@ -198,7 +202,7 @@ func (f *FS) writePlan(ctx context.Context, prefix []byte, plan restorePlan, cho
 	if isTooLate, err = f.isTooLateFor(ctx, chosen, f.now()); err != nil {
 		return false, err
 	}
-	notes := map[Ino]Time{oldestKeyNote: oldestKey, tooLateNote: 0}
+	notes[tooLateNote] = 0
 	if isTooLate {
 		notes[tooLateNote] = 1
 	}
@@ -224,7 +228,7 @@ func (f *FS) withoutPlanned(ctx context.Context, due []inode) ([]inode, error) {
 	err := f.visitPlans(ctx, func(plan storedPlan) (err error) {
 		due = slices.DeleteFunc(due, func(n inode) (isPlanned bool) {
 			if err == nil {
-				isPlanned, err = plan.holds(n.Ino, n.asInTrash().removedAt)
+				isPlanned, err = plan.holds(n.Ino, n.Kind, n.asInTrash().removedAt)
 			}
 			return isPlanned
 		})
@@ -249,7 +253,7 @@ func (f *FS) reprievePlanned(ctx context.Context, items []TrashItem) error {
 	}
 	return f.visitPlans(ctx, func(plan storedPlan) error {
 		for _, item := range expired {
-			isPlanned, err := plan.holds(item.Ino, item.Deleted)
+			isPlanned, err := plan.holds(item.Ino, item.Kind, item.Deleted)
 			if err != nil {
 				return err
 			}
@@ -291,7 +295,9 @@ type storedPlan struct {
 	pieces int
 }
 
-func (p storedPlan) holds(ino Ino, deleted Time) (_ bool, failure error) {
+// holds reports whether the plan keeps an item. It keeps a directory that has been restored and
+// removed again too, since its files may have yet to come back.
+func (p storedPlan) holds(ino Ino, kind Kind, deleted Time) (_ bool, failure error) {
 	var found []byte // the last piece that begins no later than ino
 	sort.Search(p.pieces, func(i int) bool {
 		value, err := p.view.Get(codec.Writer(slices.Clone(p.prefix)).Word(uint64(i)))
@@ -308,5 +314,5 @@ func (p storedPlan) holds(ino Ino, deleted Time) (_ bool, failure error) {
 	piece := restorePlan{items: map[Ino]Time{}}
 	piece.readPiece(new(codec.NewReader(found)))
 	at, isPlanned := piece.items[ino]
-	return isPlanned && (at == deleted || at == onlyNeeded), failure
+	return isPlanned && (at == deleted || at == onlyNeeded || kind == Directory), failure
 }

@@ -265,6 +265,20 @@ type TrashItem struct {
 	hiddenName string
 }
 
+// newTrashItem leaves only the last name in Path.
+func newTrashItem(n *inode, period time.Duration, now Time) TrashItem {
+	item := TrashItem{
+		Path: string(n.name), Ino: n.Ino, Kind: n.Kind, UID: n.UID, Size: n.usage().TrashBytes,
+		Deleted: n.removedAt, Expires: n.removedAt + Time(period),
+		parent: n.parent, standsFor: n.standsFor, withTree: n.is(removedWithTree), isTreeTop: n.is(wasTreeTop),
+		project: n.Project, expired: hasExpired(n.removedAt, period, now),
+	}
+	if n.is(wasMarked) && !item.withTree {
+		item.keyDeleted, item.keyExpired = n.markedAt, hasExpired(n.markedAt, period, now)
+	}
+	return item
+}
+
 // Trash lists what is in the trash at a clean path or below it, by path and then by
 // age. A removed tree appears piece by piece as it is taken apart. It checks no permissions.
 func (f *FS) Trash(ctx context.Context, path string) ([]TrashItem, error) {
@@ -360,16 +374,7 @@ func (f *FS) trashAround(ctx context.Context, paths *atlas, path string) ([]Tras
 			if !n.is(trashed) || !wanted {
 				return
 			}
-			item := TrashItem{
-				Path: string(n.name), Ino: ino, Kind: n.Kind, UID: n.UID, Size: n.usage().TrashBytes,
-				Deleted: n.removedAt, Expires: n.removedAt + Time(period),
-				parent: n.parent, standsFor: n.standsFor, withTree: n.is(removedWithTree), isTreeTop: n.is(wasTreeTop),
-				project: n.Project, expired: hasExpired(n.removedAt, period, now),
-			}
-			if n.is(wasMarked) && !item.withTree {
-				item.keyDeleted, item.keyExpired = n.markedAt, hasExpired(n.markedAt, period, now)
-			}
-			found = append(found, item)
+			found = append(found, newTrashItem(&n, period, now))
 		})
 		return cmp.Or(err, keepThoseAround(found))
 	})

@@ -149,6 +149,8 @@ const maxSpeltPath = 4096
 type atlas struct {
 	f      *FS
 	places map[Ino]place
+	// parents has those of all the places that exist.
+	parents map[Ino]Ino
 	// putBack holds those that were in a removed tree, and are not in the trash.
 	putBack map[Ino]bool
 	// hidden holds those that a mount has removed, and keeps for a file that is still open.
@@ -173,7 +175,7 @@ func (p place) child(name string) place {
 }
 
 func (f *FS) newAtlas() *atlas {
-	return &atlas{f: f, places: map[Ino]place{Root: {}}, putBack: map[Ino]bool{}}
+	return &atlas{f: f, places: map[Ino]place{Root: {}}, parents: map[Ino]Ino{}, putBack: map[Ino]bool{}}
 }
 
 // pathIn returns the path of a name in a directory. In a very long one, the middle
@@ -210,6 +212,7 @@ func (a *atlas) placeOf(ctx context.Context, dir Ino) (place, error) {
 		}
 		if err == nil {
 			climbed = append(climbed, step{dir, n.ownName(), n.is(wasTreeTop)})
+			a.parents[dir] = n.parent
 			dir = n.parent
 		}
 		at, known = a.places[dir]

@@ -38,12 +38,28 @@ func (l *lab) outlast() {
 	l.sweepOnce()
 }
 
-// killRestore begins a restore, and kills it once a path has come back.
-func (l *lab) killRestore(top string, o fs.RestoreOptions, first string) {
-	go l.a.Restore(l.Context(), top, o)
-	for errorOf(l.b.find(first)) != nil {
-	}
+// killRestore kills a restore where it is paused. It reports whether one path has come back by then, and another has not.
+func (l *lab) killRestore(pause stack.Pause, top string, o fs.RestoreOptions, back, notBack string) bool {
+	pause(l.a.Host, func() error { return errorOf(l.a.Restore(l.Context(), top, o)) })
 	l.a.Host.Kill()
+	// A write that has reached only one drive could otherwise take effect later.
+	time.Sleep(time.Second)
+	inodes := []byte{keyspace.Inodes}
+	l.Must(l.b.DB.Settle(l.Context(), inodes, keyspace.End(inodes), func(_, _ []byte) bool { return true }))
+	return errorOf(l.b.find(back)) == nil && errorOf(l.b.find(notBack)) != nil
+}
+
+func isWrite(op *fabric.Op) bool { return len(op.Patches) > 0 && !op.Urgent }
+
+// halfway plays a script once for each write of a restore. The script reports whether it has caught that restore halfway.
+func halfway(t *testing.T, script func(*lab, stack.Pause) bool) {
+	var wasCaught bool
+	for _, pause := range stack.PausesAt(isWrite) {
+		playWithoutUpkeep(t, func(l *lab) { wasCaught = script(l, pause) || wasCaught })
+	}
+	if !wasCaught {
+		t.Error("the restore was never caught halfway")
+	}
 }
 
 func (l *lab) restoreWith(top string, o fs.RestoreOptions) fs.Restoration {
@@ -87,22 +103,22 @@ func TestARestoreSaysIfAFileExpiresBeforeItIsKept(t *testing.T) {
 	t.Parallel()
 	for how, remove := range waysToRemove {
 		for _, isKilled := range []bool{false, true} {
-			for step, pause := range stack.PausesAt(func(op *fabric.Op) bool { return len(op.Patches) > 0 && !op.Urgent }) {
+			for step, pause := range stack.PausesAt(isWrite) {
 				playWithoutUpkeep(t, func(l *lab) {
 					const period = time.Second
 					l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: period}), l.b.build("/p", "d/ d/f=1 d/g=2")))
 					lost := l.attr("/p/d/f").Ino
 					l.Must(remove(l.b))
-					var done fs.Restoration
+					var first, done fs.Restoration
 					restoring := pause(l.a.Host, func() (err error) {
-						done, err = l.a.Restore(l.Context(), "/p/d", fs.RestoreOptions{})
+						first, err = l.a.Restore(l.Context(), "/p/d", fs.RestoreOptions{})
 						return err
 					})
 					time.Sleep(period)
 					l.sweepOnly(lost)
 					if isKilled && restoring.Caught {
 						// Its next write, which may be that of its plan, still lands.
-						trap := l.a.Host.PauseAfter(func(_ int, op *fabric.Op) bool { return len(op.Patches) > 0 && !op.Urgent })
+						trap := l.a.Host.PauseAfter(func(_ int, op *fabric.Op) bool { return isWrite(op) })
 						stack.Interrupt(l.a.Host, trap, restoring.Wake)
 						l.a.Host.Kill()
 						var err error
@@ -111,6 +127,7 @@ func TestARestoreSaysIfAFileExpiresBeforeItIsKept(t *testing.T) {
 						}
 					} else {
 						l.Must(restoring.Wake())
+						done = first
 					}
 					if got := l.picture("/p"); got != "d/ d/f=1 d/g=2" && !done.MayBeIncomplete {
 						l.Errorf("removed %s, paused at step %d, killed: %v. It brings back %q, and gives %+v", how, step, isKilled, got, done)
@@ -124,7 +141,7 @@ func TestARestoreSaysIfAFileExpiresBeforeItIsKept(t *testing.T) {
 func TestARestoreThatIsRunAgainBringsBackTheKeysThatItHadChosen(t *testing.T) {
 	t.Parallel()
 	for _, isRelative := range []bool{false, true} {
-		playWithoutUpkeep(t, func(l *lab) {
+		halfway(t, func(l *lab, pause stack.Pause) bool {
 			// Each time that it is given, "--since 10s" means a later moment.
 			options := func() (o fs.RestoreOptions) {
 				if isRelative {
@@ -139,7 +156,9 @@ func TestARestoreThatIsRunAgainBringsBackTheKeysThatItHadChosen(t *testing.T) {
 			l.Must(errors.Join(l.b.addProject("/p", settings), l.b.put("/p/t/d/old/", ""), l.b.put("/p/t/d/old/f", "1"), l.b.deleteKey("/p/t/d/old/")))
 			time.Sleep(shortPeriod)
 			l.Must(errors.Join(l.b.put("/p/t/d/e/", ""), l.b.deleteKey("/p/t/d/e/"), l.b.deleteKey("/p/t/d/old/f")))
-			l.killRestore("/p/t", options(), "/p/t")
+			if !l.killRestore(pause, "/p/t", options(), "/p/t", "/p/t/d/old/f") {
+				return false
+			}
 			l.outlast()
 
 			done := l.restoreWith("/p/t", options())
@@ -147,6 +166,7 @@ func TestARestoreThatIsRunAgainBringsBackTheKeysThatItHadChosen(t *testing.T) {
 				l.Errorf("the key gets %v, and the restore gives %+v", err, done)
 			}
 			l.refused(errorOf(l.b.Head(l.Context(), root, "p", "t/d/old/")), fs.ErrNotFound)
+			return true
 		})
 	}
 }
@@ -154,10 +174,12 @@ func TestARestoreThatIsRunAgainBringsBackTheKeysThatItHadChosen(t *testing.T) {
 func TestTheTrashListsWhatAnUnfinishedRestoreKeeps(t *testing.T) {
 	t.Parallel()
 	for _, later := range []project.Settings{withShortTrash, {}} {
-		playWithoutUpkeep(t, func(l *lab) {
+		halfway(t, func(l *lab, pause stack.Pause) bool {
 			l.Must(errors.Join(l.b.addProject("/p", withShortTrash), l.b.build("/p", "t/ t/d/ t/d/e/ t/d/e/f=1 other=")))
 			l.Must(errors.Join(l.b.removeTree("/p/t"), l.b.finishRemovals(), l.b.remove("/p/other")))
-			l.killRestore("/p/t", fs.RestoreOptions{}, "/p/t")
+			if !l.killRestore(pause, "/p/t", fs.RestoreOptions{}, "/p/t", "/p/t/d/e/f") {
+				return false
+			}
 			l.Must(l.b.addProject("/p", later))
 			time.Sleep(2 * shortPeriod)
 
@@ -173,6 +195,7 @@ func TestTheTrashListsWhatAnUnfinishedRestoreKeeps(t *testing.T) {
 			l.outlast()
 			l.Must(l.b.restore("/p/t/d"))
 			l.expect("/p", "t/ t/d/ t/d/e/ t/d/e/f=1")
+			return true
 		})
 	}
 }
@@ -201,4 +224,77 @@ func TestARestoreOfATreeThatWasPutBackAsideCarriesOnAfterItsPeriod(t *testing.T)
 			})
 		})
 	}
+}
+
+// The restore is killed when t/d is back but still empty. Something is done to that, and all expires.
+func TestARestoreThatIsRunAgainAccountsForAllThatItChose(t *testing.T) {
+	const whole = "t/ t/d/ t/d/f=1 t/d/g=1 t/h=2"
+	tidy := func(l *lab) error { return l.b.rmdir("/p/t/d") }
+	for name, c := range map[string]struct {
+		isOneByOne   bool
+		meanwhile    func(*lab) error
+		want         string
+		isIncomplete bool
+	}{
+		"nothing":                     {meanwhile: func(*lab) error { return nil }, want: whole},
+		"it is removed":               {meanwhile: tidy, want: whole},
+		"it never went, and goes now": {isOneByOne: true, meanwhile: tidy, want: whole},
+		"it is moved away": {
+			meanwhile: func(l *lab) error { return l.b.rename("/p/t/d", "/p/e") },
+			want:      "e/ e/f=1 e/g=1 t/ t/h=2",
+		},
+		"it is moved away, and removed": {
+			meanwhile: func(l *lab) error { return errors.Join(l.b.rename("/p/t/d", "/p/e"), l.b.rmdir("/p/e")) },
+			want:      "e/ e/f=1 e/g=1 t/ t/h=2",
+		},
+		"it is removed for good": {
+			meanwhile: func(l *lab) error { return errors.Join(l.b.addProject("/p", project.Settings{}), tidy(l)) },
+			want:      "t/ t/h=2", isIncomplete: true,
+		},
+		"its trash is emptied": {
+			meanwhile: func(l *lab) error { return errorOf(l.b.EmptyTrash(l.Context(), "/p/t/d")) },
+			want:      "t/ t/d/ t/h=2", isIncomplete: true,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			halfway(t, func(l *lab, pause stack.Pause) bool {
+				l.Must(errors.Join(l.b.addProject("/p", withShortTrash), l.b.build("/p", "t/ t/d/ t/d/f=1 t/h=2"), l.b.link("/p/t/d/f", "/p/t/d/g")))
+				if c.isOneByOne {
+					l.Must(errors.Join(l.b.remove("/p/t/d/f"), l.b.remove("/p/t/d/g"), l.b.remove("/p/t/h")))
+				} else {
+					l.Must(errors.Join(l.b.removeTree("/p/t"), l.b.finishRemovals()))
+				}
+				if !l.killRestore(pause, "/p/t", fs.RestoreOptions{}, "/p/t/d", "/p/t/d/f") || l.picture("/p/t/d") != "" {
+					return false
+				}
+				l.Must(c.meanwhile(l))
+				l.outlast()
+				done, err := l.b.Restore(l.Context(), "/p/t", fs.RestoreOptions{})
+				if c.isOneByOne && done.Resumed == 0 {
+					return false // It had yet to finish its plan.
+				}
+				l.Must(err)
+				l.expect("/p", c.want)
+				if done.MayBeIncomplete != c.isIncomplete {
+					l.Errorf("the restore gives %+v", done)
+				}
+				return true
+			})
+		})
+	}
+}
+
+// The inode that has stood for a name goes when that is restored, and has not been lost.
+func TestARestoreThatIsRunAgainMissesNoHardLinkThatIsBack(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "t/ t/f=1"), l.b.link("/p/t/f", "/p/t/g"), l.b.link("/p/t/f", "/p/t/h")))
+		l.Must(errors.Join(l.b.removeTree("/p/t"), l.b.finishRemovals()))
+		pause(l.a.Host, func() error { return l.a.restore("/p/t") })
+		l.a.Host.Kill()
+		if done, err := l.b.Restore(l.Context(), "/p/t", fs.RestoreOptions{}); l.either(err, fs.ErrNotFound) && done.MayBeIncomplete {
+			l.Errorf("the restore gives %+v", done)
+		}
+		l.expect("/p", "t/ t/f=1 t/g=1 t/h=1")
+	})
 }

@@ -1,11 +1,11 @@
-# BILGE3, BILGE4, BILGE5: what an unfinished restore keeps past its period
+# SKIFF2, SKIFF4, BILGE5: what an unfinished restore keeps past its period
 
-BILGE3 and BILGE5 were suspected by the tester of the fix for [HELM2](helm2-restore-meets-expiry.md), and BILGE4 was found in looking for their like. All were shown in virtual time.
+The tester of the fix for [REEF1](reef1-plan-keeps-too-little.md) found SKIFF2 and SKIFF4 on real processes. BILGE5 was a lead. All were shown in virtual time too.
 
 **How it showed.** A restore was killed, and the trash's period passed, or `--since 2h` came to mean a later time.
 
-- Run again, it brought a directory back without its key, and succeeded (BILGE3).
-- Run again for a tree of which a part was at `NAME.not-removed-*`, it restored the rest there, and not at `NAME`, and succeeded (BILGE4).
+- Run again, it brought a directory back without its key, and succeeded (SKIFF2).
+- Run again for a tree of which a part was at `NAME.not-removed-*`, it restored the rest there, and not at `NAME`, and succeeded (SKIFF4).
 - `shoal trash list` left out the items that it kept, although they took up room, even after `--trash none` (BILGE5).
 
 **Cause.** Only the sweep and the plan's list of items knew that those had not expired. All else asked the clock.

@@ -1,0 +1,86 @@
+package fs
+
+import (
+	"slices"
+	"strings"
+)
+
+// resume returns what is left to do of a plan, given the items that are around its path now.
+//
+// A chosen item that is not among those need not have been restored. Its directory may have been moved, or
+// it may have been deleted for good. So the inode of each is read, and none is taken to be back on trust.
+func (r *restorer) resume(plan *restorePlan, items []TrashItem) ([]*TrashItem, error) {
+	r.done.Resumed, r.oldestKey = plan.began, plan.items[oldestKeyNote]
+	left := plan.left(items)
+	strays, gone, err := r.findUnlisted(plan, left)
+	if err != nil {
+		return nil, err
+	}
+	left = append(left, strays...)
+	if _, hasNotes := plan.items[tooLateNote]; !hasNotes { // An earlier build has written it.
+		r.done.MayBeIncomplete, err = r.f.isTooLateFor(r.ctx, left, plan.began)
+	} else {
+		// An inode that stands for a name is deleted when that is restored.
+		namesDone := int(plan.items[namesNote])
+		for _, item := range left {
+			if item.standsFor != 0 {
+				namesDone--
+			}
+		}
+		r.done.MayBeIncomplete = plan.items[tooLateNote] != 0 || gone > namesDone
+	}
+	hasLostItsPlace := func(item *TrashItem) bool { return strings.HasPrefix(item.Path, orphanage+"/") }
+	if slices.ContainsFunc(strays, hasLostItsPlace) {
+		r.done.MayBeIncomplete = true
+	}
+	return left, err
+}
+
+// findUnlisted returns the other chosen items that are still in the trash, and counts those that no longer exist.
+func (r *restorer) findUnlisted(plan *restorePlan, listed []*TrashItem) (strays []*TrashItem, gone int, _ error) {
+	const inodesPerRead = 1024
+	isListed := map[Ino]bool{}
+	for _, item := range listed {
+		isListed[item.Ino] = true
+	}
+	unlisted := slices.DeleteFunc(plan.chosen(), func(ino Ino) bool { return isListed[ino] })
+	for batch := range slices.Chunk(unlisted, inodesPerRead) {
+		inodes, err := readInodes(r.f.db.View(r.ctx), batch)
+		if err != nil {
+			return nil, 0, translate(err)
+		}
+		for _, n := range inodes {
+			if !n.exists() {
+				gone++
+			} else if n = n.asInTrash(); n.is(trashed) && n.removedAt == plan.items[n.Ino] {
+				stray, err := r.placeStray(&n)
+				if err != nil {
+					return nil, 0, err
+				}
+				strays = append(strays, stray)
+			}
+		}
+	}
+	return strays, gone, nil
+}
+
+// placeStray returns the item of an inode in the trash, and adds the directories that it needs to trashedDirs.
+func (r *restorer) placeStray(n *inode) (_ *TrashItem, err error) {
+	item := newTrashItem(n, 0, r.f.now())
+	if item.Path, err = r.paths.pathIn(r.ctx, n.parent, n.name); err != nil {
+		return nil, err
+	}
+	if item.Kind == Directory && !item.isKey() {
+		r.trashedDirs[item.Ino] = &item
+	}
+	if _, isKnown := r.homes[item.parent]; isKnown || r.trashedDirs[item.parent] != nil {
+		return &item, nil
+	}
+	dir, err := r.f.readInode(r.ctx, item.parent)
+	if err == nil && dir.is(trashed) {
+		_, err = r.placeStray(&dir)
+	} else if err == nil {
+		r.homes[dir.Ino] = dir.Ino
+	}
+	return &item, ignoring(err, ErrStale)
+}
