@@ -592,7 +592,7 @@ func TestARestoreSaysIfItsTreeExpiresBeforeItHasChosen(t *testing.T) {
 	})
 }
 
-// The restore is killed once it has brought back its first directory, and is run again when all has expired.
+// The restore is killed at each write between its first directory and its file, and is run again when all has expired.
 func TestWhatARestoreNeedsDoesNotExpire(t *testing.T) {
 	for name, remove := range map[string]func(*lab) fs.RestoreOptions{
 		"the directories of its files": func(l *lab) fs.RestoreOptions {
@@ -609,19 +609,19 @@ func TestWhatARestoreNeedsDoesNotExpire(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			playWithoutUpkeep(t, func(l *lab) {
+			halfway(t, func(l *lab, pause stack.Pause) bool {
 				const period = 10 * time.Second
 				l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: period}), l.b.build("/p", "t/ t/d/ t/d/e/ t/d/e/f=1")))
 				options := remove(l)
-				go l.a.Restore(l.Context(), "/p/t", options)
-				for errorOf(l.b.find("/p/t")) != nil {
+				if !l.killRestore(pause, "/p/t", options, "/p/t", "/p/t/d/e/f") {
+					return false
 				}
-				l.a.Host.Kill()
 				time.Sleep(2 * period)
 				l.Must(errorOf(l.b.Projects(l.Context())))
 				l.sweepOnce()
 				l.Must(errorOf(l.b.Restore(l.Context(), "/p/t", options)))
 				l.expect("/p", "t/ t/d/ t/d/e/ t/d/e/f=1")
+				return true
 			})
 		})
 	}
