@@ -360,6 +360,9 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SEC15](sec15-long-links.md) | A HEAD through 40 long links held megabytes, and paid for 32 KiB |
 | [SEC16](sec16-taking-a-servers-port.md) | A local user who took a server's port got the raw drives |
 | [SEC17](sec17-flood-of-connections.md) | One host's flood of connections could keep others from a server |
+| [SHEAR1](shear1-condition-misses-a-half-done-write.md) | A PUT with `If-Match` of the older ETag replaced bytes that NFS clients had read |
+| [SHEAR2](shear2-repeated-completion-may-not-read.md) | A repeated CompleteMultipartUpload got `NoSuchUpload` if its key could not read the object |
+| [SHEAR3](shear3-repeated-create-of-a-removed-file.md) | A repeated CREATE got `NFS3ERR_ROFS`, if its file had been removed |
 | [SILT1](silt1-last-modified-goes-back.md) | A PUT could move its key's `Last-Modified` back |
 | [SILT2](silt2-listing-loses-a-prefix.md) | A listing with a delimiter left out a prefix that was never empty |
 | [SILT3](silt3-export-of-a-renamed-directory.md) | `export add` withdrew the export of a renamed directory without a word |

@@ -48,6 +48,9 @@
 | SILT2 in a wide directory | Its fix holds there: `AListingKeepsAWidePrefixWhoseKeysAreReplacedMeanwhile` fails only without it. Other delimiters than `/` have [BILGE9](bilge9-prefix-with-another-delimiter.md), which is open |
 | A second `rclone copy` drops `Content-Encoding` and `Cache-Control` | rclone's own, but our recipe met it: [BILGE10](bilge10-rclone-drops-headers.md) |
 | `trash list` shows 0 B, or two slashes | [SILT5](silt5-trash-list.md) |
+| A PUT with `If-Match` of the older ETag passes, if a WRITE's front-end has died between its two steps | [SHEAR1](shear1-condition-misses-a-half-done-write.md) |
+| A repeated CompleteMultipartUpload by a key that may only write gets `NoSuchUpload` | Only if the object's mode keeps its owner from reading it: [SHEAR2](shear2-repeated-completion-may-not-read.md) |
+| A repeated CREATE gets `NFS3ERR_ROFS`, if its file has been removed | [SHEAR3](shear3-repeated-create-of-a-removed-file.md) |
 | A hidden directory expires before its file | No bug. By then the whole period has passed since the program removed both. The file is kept for longer, and was listed and restored under `/lost+found` |
 | `fsck` says "damaged" of sound files while the enclosures restart | [HELM1](helm1-fsck-during-an-outage.md) |
 | Status speaks of unverified data for over 40 s after the ledgers rot | Not reproduced. In nine rounds under load it was healthy within 8.1 s, with all data right. A failed chore is put off for up to a minute, which would explain it |
@@ -68,9 +71,6 @@ Later testers read these, or saw them once.
 - `shoal readdress` accepted one server under two names, and status then said that all was protected. Seen once.
 - With every drive up, status exited 0 although only one more could be lost (`SPARE_ROOM_LOW`). The runbook allows that, and P104 does not. Seen once.
 - `shoal fsck` called a cluster "degraded" while an enclosure was away for some seconds, or cut off from it alone. That was seen in ten runs.
-- If a WRITE's front-end dies between its two steps, NFS readers see its bytes, while a PUT with `If-Match` of the older ETag may still pass.
-- A repeated CompleteMultipartUpload by a key that may only write may get `NoSuchUpload`.
-- A CREATE that took effect gets `NFS3ERR_ROFS` when it is repeated, if its file has been removed and its export made read-only since. That was seen, and is a corner of [KNOWN9](known9-refused-call-takes-effect.md).
 - Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
 - Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`).
 - After a native mount's create has opened a file that existed (`openExisting`), zeros that are stored through a mapping may be taken for padding.

@@ -68,7 +68,7 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 				return err
 			}
 		}
-		if err := cmp.Or(f.judgeSlot(tx, c, t, p, s, cond), f.unlink(ctx, tx, c, &d, s, &u)); err != nil {
+		if err := cmp.Or(f.judgeSlot(ctx, tx, c, t, p, s, cond), f.unlink(ctx, tx, c, &d, s, &u)); err != nil {
 			return err
 		}
 		tx.Edit(s.key, f.succeed(tx, c, s, entry{prunes: true}))

@@ -22,13 +22,16 @@ import (
 //     second step. Earlier receipts do not matter: the ctime has then moved since them too.
 //
 // A download that finds either waits a little, and then moves the ctime itself. So does the
-// sweep, before it forgets an unfinished receipt.
+// sweep, before it forgets an unfinished receipt, and a change whose condition rests on the ctime.
 
 const (
 	// halfWrittenFor is how long after its write an extent's receipts are worth a look. The sweep has been by then.
 	halfWrittenFor = Time(5 * memory)
 	// secondStepTime is ample for a writer that is not held up.
 	secondStepTime = 20 * time.Millisecond
+	// mostRecordsJudged bounds what a condition reads of a file that has not been written for minutes.
+	// It is 64 GiB of chunks. The request would be too old by the time that it had read terabytes.
+	mostRecordsJudged = 1 << 18
 )
 
 // finishReceipts notes that the second step of some writes is done. It is given their ids by the
@@ -115,6 +118,65 @@ func (f *FS) checkFinished(ctx context.Context, m *mapping) error {
 		return found
 	}
 	return nil
+}
+
+// requireFinished is for a file that has passed a condition. It returns a chore if that may be only
+// because a half-done write has not moved the ctime. NFS clients may have read that write's bytes,
+// and a put with the ETag from before them would lose an update.
+func (f *FS) requireFinished(ctx context.Context, tx *txn.Tx, file destination, cond Condition) error {
+	if file.kind != Regular {
+		return nil
+	}
+	n := decodeInode(file.ino, tx.Get(file.ino.key()))
+	if !n.exists() || len(n.tag) > 0 {
+		return nil // The write that drops a tag takes one step.
+	}
+	written := n
+	written.changedLate(f.now())
+	if cond(new(written.object(file.named))) == nil {
+		return nil // It would pass anyway, and must not wait for a file that is always being written.
+	}
+	mayBeWritten := tx.HasStamps(file.ino.key())
+	half, err := f.findHalfWrites(ctx, &n, mayBeWritten)
+	if half == nil {
+		return err
+	}
+	return chore(func() error {
+		ctx := txn.WithoutRequest(ctx)
+		if err := f.outwait(ctx, half, false); err != nil {
+			return err
+		}
+		current, err := f.readInode(ctx, n.Ino)
+		if err != nil || current.Ctime != n.Ctime {
+			return ignoring(err, ErrStale)
+		}
+		if half, err = f.findHalfWrites(ctx, &n, mayBeWritten); half == nil {
+			return err
+		}
+		return f.outwait(ctx, half, true)
+	})
+}
+
+// findHalfWrites looks for both signs in all of a file, and returns nil if it finds none.
+func (f *FS) findHalfWrites(ctx context.Context, n *inode, mayBeWritten bool) (*halfWrites, error) {
+	found := &halfWrites{ino: n.Ino, ids: map[string]uint64{}}
+	first, end := n.Ino.chunkSpan(0, n.Size)
+	records := 0
+	err := f.db.Scan(ctx, first, end, func(key, value []byte) bool {
+		if !isReceiptsKey(key) {
+			for _, e := range decodeChunk(keyOffset(key), value) {
+				found.latest = max(found.latest, timeOf(e.written.Time()))
+			}
+		} else if all := decodeReceipts(value); all.endsUnfinished() {
+			found.ids[string(key)] = all.last().id
+		}
+		records++
+		return mayBeWritten || records < mostRecordsJudged
+	})
+	if err != nil || (found.latest <= n.Ctime && len(found.ids) == 0) {
+		return nil, translate(err)
+	}
+	return found, nil
 }
 
 // outwait gives half-done writes time to finish or, if they have had that, moves the ctime for them.

@@ -363,7 +363,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 				return err
 			})
 		}
-		if err := cmp.Or(given.check(tx), f.judgeSlot(tx, c, t, p, s, cond)); err != nil {
+		if err := cmp.Or(given.check(tx), f.judgeSlot(ctx, tx, c, t, p, s, cond)); err != nil {
 			return err
 		}
 		fresh := f.newInode(c, content.Ino, Regular, objectMode(tx, c, d.inode, s.link), d.inode, p.name)

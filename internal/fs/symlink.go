@@ -120,7 +120,7 @@ func (f *FS) linkedFile(tx *txn.Tx, c Caller, t trail, p path) (destination, err
 }
 
 // judgeSlot applies cond to the object that a reader would find under a slot's key.
-func (f *FS) judgeSlot(tx *txn.Tx, c Caller, t trail, p path, s *slot, cond Condition) (err error) {
+func (f *FS) judgeSlot(ctx context.Context, tx *txn.Tx, c Caller, t trail, p path, s *slot, cond Condition) (err error) {
 	if cond == nil {
 		return nil
 	}
@@ -137,7 +137,7 @@ func (f *FS) judgeSlot(tx *txn.Tx, c Caller, t trail, p path, s *slot, cond Cond
 	if s.ino != 0 && object.kind != Regular {
 		return ErrNotAnObject
 	}
-	return nil
+	return f.requireFinished(ctx, tx, object, cond.asSeenBy(c))
 }
 
 // refuseIfLinked keeps a delete from being acked as that of a missing key, if readers

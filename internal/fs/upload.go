@@ -463,9 +463,17 @@ func (f *FS) complete(ctx context.Context, c Caller, bucket, key string, id Ino,
 
 func (f *FS) repeatCompletion(ctx context.Context, c Caller, bucket, key string, id Ino, choose Chooser) (Object, error) {
 	o, err := f.Head(ctx, c, bucket, key)
+	mayRead := !errors.Is(err, ErrAccess)
 	var upload inode
-	if err == nil {
+	if err == nil || !mayRead {
 		upload, err = f.readInode(ctx, id)
+	}
+	if err == nil && !mayRead {
+		// Its owner needed no right to read for the first answer, and is told no more now.
+		if !upload.is(completed) || upload.UID != c.UID {
+			return Object{}, ErrNoUpload
+		}
+		o, err = f.Head(ctx, Caller{}, bucket, key)
 	}
 	var parts []Part
 	if err == nil && upload.is(completed) && upload.parent == o.Ino {

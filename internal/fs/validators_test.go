@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"shoal/internal/codec"
+	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/internal/keyspace"
 	"shoal/internal/txn"
@@ -401,4 +402,67 @@ func TestASlowFrontendCanReadAKeyThatIsPutAllTheTime(t *testing.T) {
 		}
 		running.Wait()
 	})
+}
+
+var errETagChanged = errors.New("the ETag has changed")
+
+// ifCtime is If-Match, for a file that NFS has written.
+func ifCtime(ctime fs.Time) fs.Condition {
+	return func(current *fs.Object) error {
+		if current.Ctime != ctime {
+			return errETagChanged
+		}
+		return nil
+	}
+}
+
+func putIf(f *stack.Frontend, c fs.Caller, key string, cond fs.Condition) error {
+	return withDraft(f, []byte("put"), func(d *fs.Draft) error {
+		_, err := f.Put(f.Session.Context(), c, bucket, key, d, fs.Label{}, cond)
+		return err
+	})
+}
+
+// The write is lost at each of its steps, and NFS readers may have seen its bytes.
+func TestAConditionOnTheOldETagFailsOnceNewBytesCanBeRead(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*scene, fs.Condition) error{
+		"put":    func(s *scene, cond fs.Condition) error { return putIf(s.b, s.caller(), "f", cond) },
+		"delete": func(s *scene, cond fs.Condition) error { return s.b.Delete(s.Context(), s.caller(), bucket, "f", cond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atEveryStep(t, "", func(s *scene, pause stack.Pause) {
+				ino := s.largeFile("f")
+				old := s.stat("f")
+				s.interrupt(pause, s.write("f", 1024, "new"), s.caller())
+				s.evict()
+				isWritten := bytes.Contains(new(pageCache).open(s, s.b, ino), []byte("new"))
+				err := change(s, ifCtime(old.Ctime))
+				if hasPassed := s.either(err, errETagChanged); hasPassed == isWritten {
+					s.Errorf("the new bytes could be read: %t, and the condition has passed: %t", isWritten, hasPassed)
+				}
+			})
+		})
+	}
+}
+
+// The put has looked for half-done writes, and one takes its first step just afterwards.
+func TestAConditionFailsForAWriteThatIsReadWhileItsPutIsUnderWay(t *testing.T) {
+	openbug.Certain(t, "SHEAR1", `the put has replaced bytes that were read`)
+	for _, pause := range stack.PausesAt(swapsOnly) {
+		stage(t, func(s *scene) {
+			ino := s.largeFile("f")
+			putter, cond := s.Start(), ifCtime(s.stat("f").Ctime)
+			s.Must(put(putter, root, "other", nil)) // Its first swaps are for numbers.
+			time.Sleep(time.Second)
+			beforeSwap := putter.Host.PauseBefore(func(_ int, op *fabric.Op) bool { return swapsOnly(op) })
+			putting := stack.Interrupt(putter.Host, beforeSwap, func() error { return putIf(putter, root, "f", cond) })
+			writing := s.interrupt(pause, s.write("f", 1024, "new"), s.caller())
+			isWritten := bytes.Contains(new(pageCache).open(s, s.b, ino), []byte("new")) && s.ino("f") == ino
+			if s.either(putting.Wake(), errETagChanged) && isWritten {
+				s.Error("the put has replaced bytes that were read")
+			}
+			s.either(writing.Wake(), fs.ErrStale, fs.ErrTooOld)
+		})
+	}
 }

@@ -1,6 +1,10 @@
 package nfs
 
-import "shoal/internal/fs"
+import (
+	"errors"
+
+	"shoal/internal/fs"
+)
 
 // refuseAsReadOnly answers a call that would change a read-only export. If that has only just become
 // so, it first stops any copy of the call that another front-end has let in: see fs.MayHaveLostRights.
@@ -83,6 +87,9 @@ func (r *request) putRecalledDelta(ino fs.Ino) error {
 
 func (r *request) putRecalledInode(ino fs.Ino) error {
 	attr, err := r.fs.GetAttr(r.ctx, ino)
+	if errors.Is(err, fs.ErrStale) { // It has been removed since, and the answer stands.
+		attr, err = fs.Attr{}, nil
+	}
 	r.Reply.Bool(true)
 	r.putHandle(ino)
 	r.putOptionalAttr(attr)

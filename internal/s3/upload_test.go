@@ -10,6 +10,8 @@ import (
 
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"shoal/internal/access"
 )
 
 type upload struct {
@@ -145,4 +147,26 @@ func TestACompletionFromFewerPartsIsNoRepetition(t *testing.T) {
 	_, err := u.complete(r.b, one)
 	r.wantCode("NoSuchUpload", err)
 	must(u.complete(r.b, one, two))
+}
+
+func TestAKeyThatMayOnlyWriteCanRepeatACompletion(t *testing.T) {
+	r := newRig(t)
+	writer := r.as(r.newKey(1001, map[string]access.Rights{bucket: access.Write}))
+	stranger := r.as(r.newKey(1002, map[string]access.Rights{bucket: access.Write}))
+	for _, mode := range []uint32{0o777, 0o733, 0o1733, 0o333} {
+		dir := fmt.Sprintf("%o", mode)
+		r.put(dir+"/", "")
+		r.chmod(bucket+"/"+dir, mode)
+		u := writer.startUpload(dir+"/k", "", "")
+		part := u.send(r.a, 1, "data")
+		first := must(u.complete(r.a, part))
+		if again, err := u.complete(r.b, part); err != nil || *again.ETag != *first.ETag {
+			t.Errorf("in a directory of mode %o, the repetition got: %v", mode, err)
+		}
+		if mayRead := mode&0o4 != 0; !mayRead {
+			u.rig = stranger
+			_, err := u.complete(r.b, part)
+			r.wantCode("NoSuchUpload", err)
+		}
+	}
 }

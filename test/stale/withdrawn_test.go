@@ -195,6 +195,22 @@ func TestACallThatHasTakenEffectKeepsItsAnswerWhenItsRightGoes(t *testing.T) {
 	})
 }
 
+func TestACreateWhoseFileHasGoneKeepsItsAnswerWhenItsRightGoes(t *testing.T) {
+	plainSetting.run(t, 1, func(st *stage) {
+		create, err := st.newClient(heldUser, st.a).prepare(createGuarded(sibling))
+		st.Must(err)
+		st.Must(create(route{frontend: st.a}))
+		removal, err := st.newClient(heldUser, st.b).prepare(remove(sibling))
+		st.Must(err)
+		st.Must(removal(route{frontend: st.b}))
+		time.Sleep(time.Second) // for its inode to be deleted
+		st.makeReadOnly()
+		if err := create(route{frontend: st.b}); err != nil {
+			st.Errorf("the file was made, and the repetition got: %v", err)
+		}
+	})
+}
+
 // The repetition changes nothing, and a call that was never made is still refused.
 func TestEveryKindOfCallKeepsItsAnswerWhenItsExportTurnsReadOnly(t *testing.T) {
 	for _, k := range requests {
