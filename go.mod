@@ -2,6 +2,9 @@ module shoal
 
 go 1.26.0
 
+// Package arrival needs options of plain TCP that listeners for Multipath TCP lack.
+godebug multipathtcp=0
+
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/anishathalye/porcupine v1.3.1

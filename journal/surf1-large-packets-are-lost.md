@@ -1,20 +1,50 @@
 # SURF1: a request whose large packets are lost for seconds overwrites newer data
 
-**Still open.** The tester of the fixes for [LULL1](lull1-back-off-through-two-cuts.md) and [LULL2](lull2-one-way-cut.md) showed it on real processes.
+**Fixed, except for a front-end that may not filter its sockets.** The tester of the fixes for [LULL1](lull1-back-off-through-two-cuts.md) and [LULL2](lull2-one-way-cut.md) showed it on real processes.
 
-**How it shows.** A path drops a client's packets of over 1,400 bytes, as a wrong MTU does, for 3 or 10 s. The client gives up a WRITE or a PUT, leaves the connection open, and has a newer one acked elsewhere.
-Once the path is mended, the old request undoes the new. That was so in 36 cases of 36, with 2, 8 and 64 KB. With no loss, or with all its packets lost for 3 s, none of 36 did.
+**How it showed.** A path drops a client's packets of over 1,400 bytes, as a wrong MTU does, for 3 or 10 s. The client gives up a WRITE or a PUT, leaves the connection open, and has a newer one acked elsewhere.
+Once the path is mended, the old request undoes the new.
 
-**Cause.** Keep-alives and their answers are small, so none is missed, and the connection is never in doubt.
+**Cause.** Keep-alives and their answers are small, so none was missed, and the connection was never in doubt.
 
-**What was built.** A short request's last packet is small, and arrives out of order. The socket then has nothing to read, but holds memory (`SO_MEMINFO`). A connection was put in doubt while that lasted, from the check before the gap was first seen.
-That cured all 24 cases of 2 and 8 KB, and none of the 12 of 64 KB, whose tail presumably never leaves the client.
+**Fix** (`arrival/missing.go`). There are two signs that bytes are missing.
 
-It was left out, since it also ages honest requests. An idle connection is checked about once a second, so a gap of 250 ms can count as one of 1.25 s, and any lossy link has those.
-One run of 20 clients with 5% loss had 13 reconnections with it, and two without it had 9 and 13. That is too little to show that it is safe.
+1. A short request's last packet is small, and arrives out of order. The socket then has nothing to read, but holds memory. A connection is in doubt once such a gap has been open for 1.25 s.
+   An earlier attempt counted any gap, however brief, and was left out for aging honest requests.
+2. If no packet of the request arrives, the answers to keep-alives still bear the client's next sequence number. No system call shows that, but a socket filter can act on it.
+   A connection that has had no byte for 0.7 s gets a filter, the *sieve*, which drops bare acknowledgements from beyond the bytes that have arrived. The client then misses its keep-alives, as in any cut, and is reset after 5 s.
 
-**A fix left to try,** for short requests: the same, with a gap that has been seen for all of 1.25 s, and measured on lossy links.
+The sieve holds a fixed number, and is lifted when a byte comes. A stopped process cannot lift it, so the front-end, and no longer its kernel, resets such a connection for missed keep-alives.
+The first number comes from the saved SYN. Go's listeners use Multipath TCP where the kernel has it, and those save none, so `go.mod` turns that off.
 
-**None for the rest.** If no small packet of the request arrives, the front-end sees just what an idle client shows it, as in [KNOWN2](known2-cut-off-from-clients.md). If only the headers do, it sees a slow upload.
+`test/lan/large-packets-are-lost.sh` has PUTs and WRITEs of 2, 2.7, 8 and 64 KB, on connections that have been idle for 0, 1 and 6 s. Of their 24 newer changes, these were undone:
 
-**Test.** `internal/arrival`: `ARequestWhoseLargePacketsAreLostStaysOld`, which is marked as expected to fail. It plays the kernel's counters for a short request, and would have to play its memory too for the fix above.
+| Loss of | Before | With the gap alone | With both |
+|---|---|---|---|
+| 3 s | 24 | 9 | 0 |
+| 10 s | 24 | 9 | 0 |
+
+**Honest clients on lossy links.** For 45 s, 200 clients each wrote 2 to 64 KB to a file of their own, over NFS or S3, through two front-ends in turn. They paused for up to 1.5 s between writes, and 0.5 s after a refusal.
+Packets were lost at random, both ways. Each pair of runs was made side by side, and each cell has the old build first.
+
+| Loss | Writes | Refusals | Broken connections | Slowest write |
+|---|---|---|---|---|
+| 1% | 10,464 / 10,384 | 1,328 / 1,443 | 47 / 50 | 14.4 / 14.1 s |
+| 5% | 8,283 / 8,281 | 4,623 / 4,394 | 163 / 164 | 15.6 / 17.5 s |
+| 5% | 7,953 / 7,848 | 4,780 / 4,593 | 180 / 181 | 15.6 / 17.0 s |
+| 10% | 6,065 / 5,990 | 5,855 / 5,873 | 274 / 271 | 20.1 / 20.4 s |
+| 10% | 5,852 / 6,002 | 5,834 / 5,697 | 285 / 268 | 18.4 / 18.9 s |
+
+No write starved. Both builds refuse many, which is the cost of [KNOWN2](known2-cut-off-from-clients.md)'s fix: one lost keep-alive puts a connection in doubt.
+
+**Tests.** `internal/arrival`: `ARequestWhoseLargePacketsAreLostStaysOld`, `ARequestThatWasLostBeforeTheSieveWasSetStaysOld`, `AGapThatIsSoonFilledAgesNothing`, `AClientWithAByteMissingMissesItsKeepAlives`,
+`ASievePassesAClientThatHasLostNothing`, `AStopWithARequestInAQuietSocketEndsNoConnection`. `test/lan`: `LargePacketsThatAreLostOverwriteNothing`, which needs `-long`.
+
+**Cost.** Each time that a connection falls quiet it gets a filter, which took 17 µs for a shorter program, and some kernel memory. Each check of a quiet connection takes one more system call. Throughput was not measured.
+A client whose large packets are lost for 5 s must connect again. No format changes.
+
+**What is left.** Without a sieve only the gap is seen, and by reading only if the loss lasts for 2.5 s. Recent kernels, such as 7.3, let only a process with `CAP_NET_ADMIN` filter a TCP socket, and the shipped unit does not grant that.
+Nor is there a sieve after a handshake with a SYN cookie. A client's own firewall may refuse a packet before its TCP counts it as sent. A balancer has no sieve for its clients.
+`ARequestThatIsLostWholeStaysOldWithoutASieve` and `test/lan`'s `LargePacketsThatAreLostOverwriteNothingWithoutPrivileges` show the first, and are marked as expected to fail.
+
+In those cases the front-end sees just what an idle client or a slow upload shows it. A large probe would not do: it is the client's packets that must be large, and only a ping can ask for those, which firewalls drop.

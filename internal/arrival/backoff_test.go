@@ -20,6 +20,8 @@ type link struct {
 	lastData, lastAck, lastProbe time.Duration
 	// cuts are the times in which the front-end's packets are lost.
 	cuts []linkCut
+	// hasGap says that the front-end holds a packet that came out of order.
+	hasGap bool
 }
 
 type linkCut struct {
@@ -69,7 +71,8 @@ func (l *link) sweep() {
 	if (watched{&l.conn, l.conn.history.position}).takeCheck(l.time()) {
 		l.info.Last_data_recv = uint32((l.now - l.lastData).Milliseconds())
 		l.info.Last_ack_recv = uint32((l.now - l.lastAck).Milliseconds())
-		l.conn.nextCheck = l.conn.judgePeer(l.time(), &l.info, true)
+		socket := socketState{isEmpty: true, isQuiet: l.now-l.lastData >= watchAfter, hasGap: l.hasGap}
+		l.conn.nextCheck = l.conn.judgePeer(l.time(), &l.info, socket)
 	}
 }
 

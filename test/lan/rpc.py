@@ -7,14 +7,17 @@ class Client:
         self.server, self.name, self.socket = server, name.encode(), None
         reply = self.call(100005, 3, 1, opaque(b'/b'))
         self.dir = reply[8:8 + reply[7]]
-    def call(self, program, version, procedure, args):
+    def record(self, program, version, procedure, args):
         cred = bytes(4) + opaque(self.name) + bytes(12)
         m = struct.pack('>7I', random.getrandbits(32), 0, 2, program, version, procedure, 1) + opaque(cred) + bytes(8) + args
+        return struct.pack('>I', 1 << 31 | len(m)) + m
+    def call(self, *what):
+        record = self.record(*what)
         while True:
             try:
                 self.socket = self.socket or socket.create_connection((self.server, 2049))
                 self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack('qq', 20, 0))
-                self.socket.sendall(struct.pack('>I', 1 << 31 | len(m)) + m)
+                self.socket.sendall(record)
                 (mark,) = struct.unpack('>I', self.socket.recv(4, socket.MSG_WAITALL))
                 reply = self.socket.recv(mark & ~(1 << 31), socket.MSG_WAITALL)[24:]
                 if reply[:4] != struct.pack('>I', 10008): return reply

@@ -1,0 +1,141 @@
+package arrival
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// The link loses large packets alone. A request's short tail arrives out of order, and keep-alives are answered.
+func TestARequestWhoseLargePacketsAreLostStaysOld(t *testing.T) {
+	const held = 13 * time.Second
+	for sent := time.Duration(0); sent < 8*time.Second; sent += 70 * time.Millisecond {
+		l := newLink()
+		l.idle(sent)
+		l.deliver(false)
+		l.hasGap = true
+		l.idle(held)
+		l.hasGap = false
+		if date := l.deliver(true); date > sent {
+			t.Fatalf("a request that was held for %v is dated %v too late", held, date-sent)
+		}
+	}
+}
+
+// The request was lost whole. Its client was then heard once more, before the socket had a sieve.
+func TestARequestThatWasLostBeforeTheSieveWasSetStaysOld(t *testing.T) {
+	const heard, held = watchAfter - sweepInterval, 3 * time.Second
+	l := newLink(linkCut{watchAfter, held, false})
+	l.idle(heard)
+	l.lastAck = l.now
+	l.idle(held - heard)
+	if date := l.deliver(true); date > 0 {
+		t.Errorf("it is dated %v too late", date)
+	}
+}
+
+func TestAGapThatIsSoonFilledAgesNothing(t *testing.T) {
+	const lasts = doubtAfter - 2*sweepInterval
+	for sent := silenceLimit; sent < silenceLimit+2*time.Second; sent += 70 * time.Millisecond {
+		l := newLink()
+		l.idle(sent)
+		l.deliver(false)
+		l.hasGap = true
+		l.idle(lasts)
+		l.hasGap = false
+		if age := l.now - l.deliver(true); age > sweepInterval {
+			t.Fatalf("after a gap of %v, a request is %v old", lasts, age)
+		}
+	}
+}
+
+// connectUnswept returns a connection on which a request has come, and whose sieve is left to the test.
+func connectUnswept(t *testing.T, ip net.IP) (c *Conn, peer *net.TCPConn) {
+	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: ip})
+	if err != nil {
+		t.Skip(err)
+	}
+	l := Listen(tcp, nil)
+	defer l.Close()
+	peer = must(net.Dial("tcp", l.Addr().String())).(*net.TCPConn)
+	c = must(l.Accept()).(*Conn)
+	t.Cleanup(func() { peer.Close(); c.Close() })
+	c.sweeper.remove(c)
+	must(peer.Write([]byte("request")))
+	must(io.ReadFull(c, make([]byte, len("request"))))
+	return c, peer
+}
+
+// setSieve acts as if so many of the bytes that have been read had not come.
+func (c *Conn) setSieve(t *testing.T, missing int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.sieve.isPossible {
+		t.Fatal("the client's first sequence number is not known")
+	}
+	if c.sieve.set(int(c.fd), c.history.position-missing); !c.sieve.isPossible {
+		t.Skip("needs CAP_NET_ADMIN")
+	}
+}
+
+func awaitInfo(t *testing.T, c *Conn, what string, holds func(*unix.TCPInfo) bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(must(c.tcpInfo())); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("waited in vain for %s", what)
+		}
+	}
+}
+
+func isAllAcknowledged(info *unix.TCPInfo) bool { return info.Unacked+info.Notsent_bytes == 0 }
+
+func TestASievePassesAClientThatHasLostNothing(t *testing.T) {
+	t.Parallel()
+	for _, ip := range []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback} {
+		c, _ := connectUnswept(t, ip)
+		c.setSieve(t, 0)
+		must(c.Write([]byte("reply")))
+		awaitInfo(t, c, "an acknowledgement", isAllAcknowledged)
+	}
+}
+
+// The kernel must not reset the connection by itself, since the sieve may only be out of date.
+func TestAClientWithAByteMissingMissesItsKeepAlives(t *testing.T) {
+	t.Parallel()
+	c, peer := connectUnswept(t, net.IPv4(127, 0, 0, 1))
+	c.setSieve(t, 1)
+	awaitInfo(t, c, "missed keep-alives", isOutOfReach)
+
+	must(peer.Write([]byte("x")))
+	must(c.Read(make([]byte, 1)))
+	must(c.Write([]byte("reply")))
+	awaitInfo(t, c, "an acknowledgement", isAllAcknowledged)
+}
+
+func TestAQuietConnectionGetsASieve(t *testing.T) {
+	t.Parallel()
+	c, _ := connect(t)
+	awaitInfo(t, c, "a sieve", func(*unix.TCPInfo) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.sieve.isSet || !c.sieve.isPossible
+	})
+}
+
+// Its sieve is out of date from the moment at which the request comes.
+func TestAStopWithARequestInAQuietSocketEndsNoConnection(t *testing.T) {
+	t.Parallel()
+	server := startChild(t)
+	c := server.dial()
+	time.Sleep(2 * watchAfter)
+	server.stop()
+	sent := c.send(10)
+	time.Sleep(silenceLimit + doubtAfter)
+	server.resume()
+	c.wantDateBy(t, sent)
+	c.send(10)
+	c.date()
+}
