@@ -151,6 +151,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [CLIENT3](client3-last-modified-goes-back.md) | A key's `Last-Modified` went back when a file was renamed over it |
 | [CLIENT4](client4-listing-marker.md) | One name that XML cannot carry made a listing skip other keys, or never end |
 | [CLIENT5](client5-neighbouring-bytes.md) | Linux clients that wrote neighbouring bytes put zeros over each other's |
+| [CORAL1](coral1-unstable-write-over-a-part.md) | An overwrite of a multipart object's bytes was answered as unstable |
 | [CORE1](core1-returning-member.md) | A member that returned during a drain lacked an acked update, or undid one |
 | [CORE3, OPS2, DATA3](core3-reads-without-room.md) | With a drive's host full, a restart or one lost drive stopped all reads |
 | [CORE4, OPS3](core4-no-slabs-for-heirs.md) | Status said that any two drives could be lost, when losing them stopped the metadata |

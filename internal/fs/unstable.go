@@ -304,7 +304,7 @@ func (f *FS) findHole(ctx context.Context, c Caller, ino Ino, w *unstableWrite) 
 			}
 		}
 		_, err := f.watchForWrite(tx, c, ino, func(_, now *inode) bool {
-			current = inode{Attr: now.Attr, flags: now.flags, cuts: now.cuts, tag: slices.Clone(now.tag)}
+			current = inode{Attr: now.Attr, flags: now.flags, cuts: now.cuts, baseSize: now.baseSize, tag: slices.Clone(now.tag)}
 			return true
 		})
 		return err
@@ -314,7 +314,9 @@ func (f *FS) findHole(ctx context.Context, c Caller, ino Ino, w *unstableWrite) 
 	}
 	// Nobody may see new bytes under the old size, tag or privileges. Write sees to that.
 	straddles := w.offset < current.Size && current.Size < w.end
-	if straddles || current.isVouchedFor() || current.is(cutting) || w.request.Refused() {
+	// The parts that an object was completed from are in none of its chunks, but are no hole.
+	overwritesPart := w.offset < current.baseSize
+	if straddles || overwritesPart || current.isVouchedFor() || current.is(cutting) || w.request.Refused() {
 		return nil, errMustBeDurable
 	}
 	return &current, nil

@@ -182,6 +182,17 @@ func TestOverlappingWritesKeepTheirOrder(t *testing.T) {
 	})
 }
 
+func TestAWriteOverAnUploadsPartIsDurable(t *testing.T) {
+	play(t, func(s *scene) {
+		s.do(s.complete("f", string(pieces("ab"))))
+		file := s.ino("f")
+		if s.writeUnstable(s.a, file, 1, "c").Unstable {
+			s.Error("it is unstable")
+		}
+		s.hold(s.a, file, 2, "d")
+	})
+}
+
 func TestWritesAreDurableWhenMemoryIsShort(t *testing.T) {
 	play(t, func(s *scene) {
 		file := s.newFile("f")
