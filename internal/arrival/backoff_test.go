@@ -244,12 +244,39 @@ func TestARequestThatBacksOffThroughACutAndAnUnseenPauseStaysOld(t *testing.T) {
 	}
 }
 
+// Neither pause takes any time by the script's clock. The request comes 13.5 s after it was sent.
+func TestARequestThatBacksOffThroughTwoUnseenPausesStaysOld(t *testing.T) {
+	const first, waited = 3600 * time.Millisecond, 13500 * time.Millisecond
+	for lull, second := range map[time.Duration]time.Duration{1400 * time.Millisecond: 2100 * time.Millisecond, 2400 * time.Millisecond: 1500 * time.Millisecond} {
+		s := newScript()
+		s.sweeps(1)
+		s.sawPause(stop{woke: s.now, length: first})
+		s.sweeps(int(lull / sweepInterval))
+		s.sawPause(stop{woke: s.now, length: second})
+		s.sweeps(int((waited - first - lull - second) / sweepInterval))
+		if age := s.drain(100); age < waited {
+			t.Errorf("after a lull of %v, the request is only %v old", lull, age)
+		}
+	}
+}
+
 // The enclosures' clocks may only have been set forward.
 func TestAnUnseenPauseAlonePutsNoConnectionInDoubt(t *testing.T) {
 	s := newScript()
 	s.sweeps(100)
 	s.sawPause(stop{woke: s.now, length: time.Second})
 	s.sweeps(1)
+	if age := s.drain(100); age != 0 {
+		t.Errorf("a request is %v old", age)
+	}
+}
+
+func TestUnseenPausesThatAreFarApartPutNoConnectionInDoubt(t *testing.T) {
+	s := newScript()
+	for range 3 {
+		s.sweeps(100)
+		s.sawPause(stop{woke: s.now, length: time.Second})
+	}
 	if age := s.drain(100); age != 0 {
 		t.Errorf("a request is %v old", age)
 	}
