@@ -24,12 +24,14 @@
 #   backoff    requests that TCP holds through two cuts, or through a one-way cut
 #   late       requests that are overtaken within 200 ms, resent, or refused and then let go
 #   repair     outages, drains and bad servers, together with faults of drives
+#   commands   drain and grow are killed or paused, and run again, while nodes fail and drives are lost
 #   dead       drives die, and are not replaced, for as long as status allows
 #   slow       slow drives, slow servers, and links that stutter
 #   resent     odd writes and truncations, sent again much later, while front-ends fail
 #   rejoin     front-ends are evicted again and again
 #   ends       a front-end stops just after an ack, and a mount is killed
 #   manifests  conditional puts, copies and completions race for a key, while front-ends fail
+#   links      files with several names are replaced, copied, written and deleted, while front-ends fail
 #   packing    the metadata is kept full, and is packed, while front-ends fail
 #   networks   floating addresses and the balancer; takes 15 minutes, and needs haproxy, nft and sm-notify
 #   lasting    a reader besieges the locks, and a mount is cut off, each for minutes
@@ -49,7 +51,7 @@ set -uo pipefail
 cd "$(dirname "$0")/.."
 seed=$1
 parts=("${@:2}")
-((${#parts[@]})) || parts=(control unstable restarts projects locks storms durable outages wide drives rot crashes operator hardware stale backoff late repair dead slow resent rejoin ends manifests packing networks lasting ordinary overlaps stranded timed space cycle)
+((${#parts[@]})) || parts=(control unstable restarts projects locks storms durable outages wide drives rot crashes operator hardware stale backoff late repair commands dead slow resent rejoin ends manifests links packing networks lasting ordinary overlaps stranded timed space cycle)
 
 # A test that cannot mount is skipped, which must not pass for an audit.
 ((EUID == 0)) && [[ -c /dev/fuse ]] || { echo "audit.sh needs root and /dev/fuse" >&2; exit 2; }
@@ -103,12 +105,14 @@ part_stale() { for package in frontends abandoned impatient cutoff mounts; do fa
 part_backoff() { faults abandoned -back-off -run ^TestBackOff; }
 part_late() { faults audit -audit -run ^TestLate; }
 part_repair() { faults audit -audit -run ^TestRepair; }
+part_commands() { faults audit -audit -run ^TestInterrupted; }
 part_dead() { faults audit -audit -run ^TestDrivesDie; }
 part_slow() { faults audit -audit -run '^TestSlow|Stutter'; }
 part_resent() { faults audit -audit -run ^TestResent; }
 part_rejoin() { faults audit -audit -run ^TestEvicted; }
 part_ends() { faults audit -audit -run '^TestStopping|^TestAKilledMount'; }
 part_manifests() { faults audit -audit -run ^TestConditional; }
+part_links() { faults audit -audit -run ^TestLinked; }
 part_packing() { faults audit -audit -run ^TestFullMetadata; }
 part_networks() { elsewhere lan -long; }
 part_lasting() { elsewhere mount -lock-siege -long-outage -run 'AReadersUnlocks|AfterALongOutage'; }
