@@ -71,6 +71,9 @@ func (fs *fileSystem) fetch(ctx context.Context, f *openFile, offset int64, p []
 	for filled < len(p) {
 		askedAt := time.Now()
 		result, err := client.Read(ctx, n.handle, uint64(offset)+uint64(filled), p[filled:])
+		if errors.Is(err, nfsclient.ErrStale) && fs.cache > 0 {
+			n.markGone() // The next open then has the kernel look up its name again.
+		}
 		if err != nil {
 			return 0, err
 		}

@@ -50,6 +50,8 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	var err error
 	if exportMayRefuse(r.node, r.caller.Uid, in.Flags) {
 		err = r.checkAccess(r.node, in.Flags)
+	} else if fs.mayBeUnreadable(r.node) {
+		_, err = fs.refresh(r.ctx, r.node)
 	}
 	if errors.Is(err, nfsclient.ErrAccess) && !isWritable(in.Flags) && isOwnChild(in.Pid) {
 		err = nil // It is awaitWriteBacks's, and reads nothing.
@@ -65,6 +67,14 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 		fs.expectReopen(in.Pid)
 	}
 	return fs.status(err)
+}
+
+// mayBeUnreadable reports whether a cached name may lead to a file that has gone, and whose bytes are not cached.
+// The kernel looks the name up again if the open fails with ESTALE, but not if a read does.
+func (fs *fileSystem) mayBeUnreadable(n *node) bool {
+	const lookupTrust = 100 * time.Millisecond // A lookup so recent is probably this open's own.
+	attr, askedAt, _ := n.latest()
+	return fs.cache > 0 && attr.Size > 0 && !n.hasPages.Load() && time.Since(askedAt) > lookupTrust
 }
 
 // exportMayRefuse reports whether the cluster may refuse an open that the kernel has

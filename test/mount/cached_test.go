@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -91,4 +92,34 @@ func namesCanBeMadeInACachedDirectoryThatWasMadeAgain(s scene) {
 	top := s.open(s.here+"/top", os.O_RDONLY)
 	s.check(errors.Join(os.RemoveAll(s.there+"/top/dir"), os.MkdirAll(s.there+"/top/dir/new", 0o755), os.Rename(s.there+"/top", s.there+"/moved")))
 	s.check(unix.Fstatat(int(top.Fd()), "dir/new", new(unix.Stat_t), 0))
+}
+
+func aCachedFileThatWasReplacedIsOpenedAfresh(s scene) {
+	s.write(s.there+"/listed", []byte("old"))
+	s.write(s.there+"/read", []byte("old"))
+	dir := mounttest.Start(s, s.binary, s.source(), "--cache", "24h").Dir
+	s.names(dir)
+	s.wantContent(dir+"/read", []byte("old"))
+	old := s.open(dir+"/read", os.O_RDONLY)
+	for _, name := range []string{"/listed", "/read"} {
+		s.write(s.there+"/draft", []byte("new"))
+		s.check(os.Rename(s.there+"/draft", s.there+name))
+	}
+	time.Sleep(200 * time.Millisecond) // An open trusts what the mount has only just heard.
+	// os.ReadFile would stat the file, which hides the bug.
+	wantNew := func(name string) {
+		s.Helper()
+		file := must(unix.Open(dir+name, unix.O_RDONLY|unix.O_CLOEXEC, 0))
+		defer unix.Close(file)
+		got := make([]byte, len("new"))
+		if _, err := unix.Read(file, got); string(got) != "new" {
+			s.Errorf("%s holds %q: %v", name, got, err)
+		}
+	}
+	wantNew("/listed")
+
+	s.check(unix.Fadvise(int(old.Fd()), 0, 0, unix.FADV_DONTNEED))
+	if _, err := old.Read(make([]byte, 1)); err != nil { // The kernel may have kept the page.
+		wantNew("/read")
+	}
 }

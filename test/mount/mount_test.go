@@ -78,6 +78,7 @@ func TestMount(t *testing.T) {
 		"ACachedNameOpensNoPrivateDirectory":       aCachedNameOpensNoPrivateDirectory,
 		"ACachedDirectoryThatWasMadeAgainIsListed": aCachedDirectoryThatWasMadeAgainIsListed,
 		"NamesCanBeMadeInARemadeCachedDirectory":   namesCanBeMadeInACachedDirectoryThatWasMadeAgain,
+		"AReplacedCachedFileIsOpenedAfresh":        aCachedFileThatWasReplacedIsOpenedAfresh,
 		"ACacheServesWhatItHas":                    aCacheServesWhatItHas,
 		"TheHelperMountsInTheBackground":           theHelperMountsInTheBackground,
 		"FailuresAreExplained":                     failuresAreExplained,
