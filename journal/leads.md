@@ -58,6 +58,8 @@
 | The rclone recipe fails on keys with U+201B, and a copy into a directory loses some user metadata | Both true, and rclone's own. The first fails loudly, and the second passes `rclone check`. [The recipe](../docs/backup.md#a-bucket-with-rclone) now says so |
 | In a batch of AIO, an append overwrites another machine's if a later write's ignored offset is the believed end | Seen once. It is one of the batches that [FUSE6](fuse6-flags-of-pwritev2.md) leaves open |
 | A write of `io_uring` is given the flags of another call | [SWELL1](swell1-worker-of-io-uring.md), for its workers. The rest is in the README under FUSE6 |
+| After a native mount's create has opened a file that existed (`openExisting`), zeros that are stored through a mapping are taken for padding | Not reproduced in 71 races |
+| Another machine renames a file just as a native mount replaces it, and that mount shows the living file with no links | [SPUME3](spume3-living-file-with-no-links.md) |
 
 ## Newer leads, not yet settled
 
@@ -73,5 +75,3 @@ Later testers read these, or saw them once.
 - `shoal fsck` called a cluster "degraded" while an enclosure was away for some seconds, or cut off from it alone. That was seen in ten runs.
 - Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
 - Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`).
-- After a native mount's create has opened a file that existed (`openExisting`), zeros that are stored through a mapping may be taken for padding.
-- If another machine renames a file just as a native mount replaces it, that mount may show the living file with no links.

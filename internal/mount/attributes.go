@@ -196,8 +196,7 @@ func (fs *fileSystem) fillAttr(n *node, a nfsclient.Attr, out *fuse.Attr) {
 	if a.Type == nfsclient.Directory && fs.dirCache > 0 {
 		n.search.told.Store(new(rightsOf(a)))
 	}
-	// A cluster without the feature hidden-links counts the hidden name.
-	if out.Nlink > 0 && fs.isHidden(n) {
+	if out.Nlink > 0 && fs.hasCountedHiddenName(n) {
 		out.Nlink--
 	}
 }

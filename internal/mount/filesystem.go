@@ -56,6 +56,8 @@ type fileSystem struct {
 	families families
 	// killed has threads whose calls have lately been given up, by their number modulo its length.
 	killed [64]atomic.Uint32
+	// omitsHiddenLinks says that the cluster has been seen not to count a hidden name. See unlinked.go.
+	omitsHiddenLinks atomic.Bool
 	// mappableFiles counts those that are open for both reading and writing.
 	mappableFiles atomic.Int64
 	// transfers counts the reads, writes and last closes that are being served.

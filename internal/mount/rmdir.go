@@ -87,6 +87,7 @@ func (r *request) moveHidden(client nfsclient.Client, to *hiddenFile) {
 		return // It has been closed.
 	}
 	if _, _, err := client.Rename(r.ctx, n.hidden.dir, string(to.name), to.dir, string(to.name)); err == nil {
+		to.isCounted = n.hidden.isCounted
 		r.fs.setHidden(n, to)
 	}
 }

@@ -29,6 +29,8 @@ type hiddenFile struct {
 	dir  nfsclient.Handle
 	name hiddenName
 	cred nfsclient.Cred
+	// isCounted says that the cluster may count the name as a link, as one without the feature hidden-links does.
+	isCounted bool
 }
 
 // A victim is the file that a name leads to, when that name is about to go.
@@ -69,9 +71,15 @@ func (r *request) unlink(name string) error {
 	client := r.client(r.node.affinityOf(name))
 	if v.needsHiding() {
 		hidden := &hiddenFile{dir: r.node.handle, name: newHiddenName(), cred: client.Cred}
+		hidden.isCounted = !r.fs.omitsHiddenLinks.Load()
 		_, _, err := client.Rename(r.ctx, r.node.handle, name, hidden.dir, string(hidden.name))
+		if err == nil && hidden.isCounted {
+			if attr, err := client.GetAttr(r.ctx, v.node.handle); err == nil && attr.Links == 0 {
+				r.fs.noteNotCounted(hidden)
+			}
+		}
 		if err == nil {
-			r.fs.setHidden(v.node, hidden)
+			r.hide(v.node, hidden)
 		}
 		// A cluster that is too full for a rename must still let files be deleted.
 		if !errors.Is(err, nfsclient.ErrNoSpc) && !errors.Is(err, nfsclient.ErrDQuot) {
@@ -95,7 +103,11 @@ func (r *request) rename(name string, newDir *node, newName string) error {
 	var hidden *hiddenFile
 	if v.needsHiding() {
 		hidden = &hiddenFile{dir: newDir.handle, name: newHiddenName(), cred: client.Cred}
-		_, err := client.LinkBeside(r.ctx, v.node.handle, hidden.dir, string(hidden.name), newName)
+		hidden.isCounted = !r.fs.omitsHiddenLinks.Load()
+		linked, err := client.LinkBeside(r.ctx, v.node.handle, hidden.dir, string(hidden.name), newName)
+		if err == nil && linked.Attr.Links == 1 {
+			r.fs.noteNotCounted(hidden)
+		}
 		if errors.Is(err, nfsclient.ErrNoSpc) || errors.Is(err, nfsclient.ErrDQuot) {
 			return err
 		}
@@ -106,13 +118,31 @@ func (r *request) rename(name string, newDir *node, newName string) error {
 	_, _, err := client.Rename(r.ctx, r.node.handle, name, newDir.handle, newName)
 	switch {
 	case err == nil && hidden != nil:
-		r.fs.setHidden(v.node, hidden)
+		r.hide(v.node, hidden)
 	case err == nil:
 		v.noteRemoved()
 	case hidden != nil:
 		r.fs.removeHidden(r.ctx, v.node, hidden)
 	}
 	return err
+}
+
+// noteNotCounted is for a name that is not yet its file's n.hidden. A feature is never turned off again.
+func (fs *fileSystem) noteNotCounted(hidden *hiddenFile) {
+	hidden.isCounted = false
+	fs.omitsHiddenLinks.Store(true)
+}
+
+// hide needs n.naming. The file has a hidden name already, if another machine gave it a new name just as it got that.
+func (r *request) hide(n *node, hidden *hiddenFile) {
+	earlier := n.hidden
+	if earlier != nil {
+		r.fs.removeHidden(r.ctx, n, earlier)
+	}
+	r.fs.setHidden(n, hidden)
+	if earlier != nil {
+		r.fs.removeHiddenDirs(r.ctx, earlier.dir)
+	}
 }
 
 // setHidden needs n.naming. It changes n.hidden under the file system's lock too,
@@ -129,10 +159,10 @@ func (fs *fileSystem) setHidden(n *node, hidden *hiddenFile) {
 	}
 }
 
-func (fs *fileSystem) isHidden(n *node) bool {
+func (fs *fileSystem) hasCountedHiddenName(n *node) bool {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	return n.hidden != nil
+	return n.hidden != nil && n.hidden.isCounted
 }
 
 // hidesName reports whether a name is one of this mount's hidden ones.

@@ -26,6 +26,8 @@ type network struct {
 	keptWrite  chan []byte
 	// refusesLinks answers each LINK as a cluster would whose metadata is full.
 	refusesLinks atomic.Bool
+	// beforeRename is called once, before the next RENAME is passed on.
+	beforeRename atomic.Pointer[func()]
 
 	mu    sync.Mutex
 	conns []net.Conn
@@ -64,7 +66,7 @@ func newLoneDistantScene(t *testing.T) (scene, *network) {
 }
 
 func (n *network) join(near net.Conn, frontend string) {
-	const procNull, procList, procWrite, procLink = 0, 1, 7, 15
+	const procNull, procList, procWrite, procRename, procLink = 0, 1, 7, 14, 15
 	defer near.Close()
 	far, err := net.Dial("tcp", frontend)
 	if err != nil {
@@ -85,6 +87,11 @@ func (n *network) join(near net.Conn, frontend string) {
 			if program == nfsclient.ProgramNFS && procedure == procWrite && n.keepsWrite.Swap(false) {
 				n.keptWrite <- call
 				return nil
+			}
+			if program == nfsclient.ProgramNFS && procedure == procRename {
+				if race := n.beforeRename.Swap(nil); race != nil {
+					(*race)()
+				}
 			}
 			if program == nfsclient.ProgramNFS && procedure == procLink && n.refusesLinks.Load() {
 				links.Store(word(call), true)

@@ -237,6 +237,19 @@ func TestARefusedRootTakesNoFileFromItsUser(t *testing.T) {
 	s.open(file, unix.O_PATH)
 }
 
+func TestALinkThatRacesWithAMountsFirstUnlinkIsCounted(t *testing.T) {
+	openbug.OnRequest(t, "SPUME3", `the living file has no links`)
+	s, network := newDistantScene(t)
+	s.open(s.here+"/file", os.O_RDONLY|os.O_CREATE)
+	network.beforeRename.Store(new(func() { unix.Link(s.there+"/file", s.there+"/saved") }))
+	s.check(unix.Unlink(s.here + "/file"))
+	var saved unix.Stat_t
+	s.check(unix.Stat(s.here+"/saved", &saved))
+	if saved.Nlink == 0 {
+		t.Error("the living file has no links")
+	}
+}
+
 func TestAKilledWriterEndsAlthoughAPageIsBeingReadForALivingProgram(t *testing.T) {
 	openbug.OnRequest(t, "SWELL4", `the killed program has not ended`)
 	const script = `

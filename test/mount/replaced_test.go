@@ -77,6 +77,37 @@ func TestARenameFailsIfThereIsNoRoomToKeepTheOpenFile(t *testing.T) {
 	}
 }
 
+func TestAnOpenFileThatAnotherMachineSavesFromItsRemovalHasALink(t *testing.T) {
+	s, network := newDistantScene(t)
+	for _, c := range []struct {
+		remove func() error
+		save   func(from, to string) error
+	}{
+		{func() error { return syscall.Rename(s.here+"/draft", s.here+"/file") }, syscall.Rename},
+		{func() error { return syscall.Unlink(s.here + "/file") }, syscall.Link},
+	} {
+		s.write(s.there+"/file", nil)
+		s.write(s.there+"/draft", nil)
+		file := s.open(s.here+"/file", os.O_RDONLY)
+		wantLinks := func(want uint64) {
+			s.Helper()
+			if got := uint64(must(file.Stat()).Sys().(*syscall.Stat_t).Nlink); got != want {
+				s.Fatalf("the file has %d links, want %d", got, want)
+			}
+		}
+		saved := make(chan error, 1)
+		network.beforeRename.Store(new(func() { saved <- c.save(s.there+"/file", s.there+"/saved") }))
+		s.check(c.remove())
+		s.check(<-saved)
+		wantLinks(1)
+
+		s.check(os.Remove(s.here + "/saved"))
+		wantLinks(0)
+		s.check(file.Close())
+		s.eventually("no hidden name is left", func() bool { return len(s.names(s.there)) == 1 })
+	}
+}
+
 func TestAnOpenOutlivesManyRenamesInARow(t *testing.T) {
 	s, _ := newDistantScene(t)
 	s.write(s.there+"/file", nil)
