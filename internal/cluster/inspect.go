@@ -220,16 +220,21 @@ func Recover(ctx context.Context, f fabric.Fabric, seeds []string) (*Map, error)
 	m := p.After
 	targets := records // former witnesses too, so that they lead to the new map
 	for _, id := range m.Witnesses {
-		if m.Drives[id].State == Up {
-			targets = append(targets, record{port: l.port(m, id)})
+		if drive := m.Drives[id]; drive.State == Up {
+			targets = append(targets, record{port: l.port(m, id), incarnation: drive.Incarnation})
 		}
 	}
+	isRetired := make(map[uint64]bool) // by incarnation: a former witness may be a new one too
 	for _, seen := range targets {
+		if isRetired[seen.incarnation] {
+			continue
+		}
+		isRetired[seen.incarnation] = true
 		if err := seen.retire(m.Epoch); err != nil {
 			return nil, fmt.Errorf("retire the old map; run the recovery again: %w", err)
 		}
 	}
-	// They are written in turn, so that of two recoveries the later stops at the first.
+	// They are written in turn, so that this recovery stops at the first note of a later one.
 	for _, seen := range targets {
 		isAsSeen := func(h header) error {
 			if h = seen.decodeRecord(h.raw[:]); h.blank {
@@ -257,16 +262,18 @@ func (r record) checkUnchanged(h header, epoch uint64) error {
 
 // retire takes the drive's vote away, and notes the epoch that the recovery is about to install.
 // A drive that had no map gets a header that describes none.
+//
+// It fails at any note that was made since r was read, for this recovery has not leapt beyond that.
+// Two that plan at once choose the same epoch, or nearly. If both went on, each would install its
+// map on the drives that it alone reaches, and neither map would outrank the other. A note does
+// not say whose it is, so a swap that is sent twice fails too. The recovery can be run again.
 func (r record) retire(epoch uint64) error {
 	_, err := r.update(r.header, func(h header) (header, []byte, error) {
 		if h = r.decodeRecord(h.raw[:]); h.blank {
 			h = header{}
 		}
-		if h.retiredFor() == epoch { // It is both a former witness and a new one.
-			return h, nil, nil
-		}
-		if err := r.checkUnchanged(h, epoch); err != nil {
-			return h, nil, err
+		if !h.sameBody(r.header) || h.retiredFor() != r.retiredFor() {
+			return h, nil, errMapChanged
 		}
 		h.retired, h.promised = true, ballot{nonce: epoch}
 		return h, nil, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -309,6 +310,48 @@ func TestARecoveryThatWakesGivesWayToALaterOneThatWasCutShort(t *testing.T) {
 			s.Error("the earlier recovery has finished, with a map that the later one's outranks")
 		}
 	})
+}
+
+// Both plan before either has noted its epoch. They reach one enclosure in common, and come to it last.
+// If both installed their maps as far as that, the drives would hold two chosen maps of one epoch.
+func TestOfTwoRecoveriesThatPlanAtOnceOnlyOneInstallsAMap(t *testing.T) {
+	for name, shared := range map[string]int{"they share an old witness": 6, "they share only a new one": 7} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, clustertest.Options{Seed: 1, Enclosures: 8}, 0, func(s *scene) {
+				var tools [2]*sim.Host
+				var installs [2]atomic.Int32
+				ended := make(chan error)
+				for i, missed := range [][]int{{3, 4, 5, 6, 7}, {0, 1, 2, 6, 7}} {
+					tools[i] = s.NewHost()
+					tools[i].Cut(slices.DeleteFunc(missed, func(e int) bool { return e == shared })...)
+					hasPlanned := tools[i].PauseBefore(func(_ int, op *fabric.Op) bool { return op.Verb == fabric.CAS })
+					count := func(link fabric.Link, op *fabric.Op, done *sync.WaitGroup) {
+						if installsAMap(op) {
+							installs[i].Add(1)
+						}
+						link.Start(op, done)
+					}
+					go func() {
+						_, err := Recover(s.Context(), detoured{tools[i], count}, s.Enclosure(3*i).Addresses())
+						ended <- err
+					}()
+					<-hasPlanned
+				}
+				// The first is paused again when it has noted its epoch everywhere.
+				hasNoted := tools[0].PauseBefore(func(_ int, op *fabric.Op) bool { return installsAMap(op) })
+				tools[0].Resume()
+				<-hasNoted
+				tools[1].Resume()
+				secondErr := <-ended
+				tools[0].Resume()
+				firstErr := <-ended
+				if installs[0].Load() > 0 && installs[1].Load() > 0 {
+					s.Errorf("both have installed a map. The first says %v, and the second %v", firstErr, secondErr)
+				}
+				s.join()
+			})
+		})
+	}
 }
 
 func installsAMap(op *fabric.Op) bool { return op.Verb == fabric.CAS && len(op.Patches) > 1 }

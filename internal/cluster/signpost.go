@@ -285,6 +285,7 @@ func askSeeds(ctx context.Context, f fabric.Fabric, addresses []string, cluster 
 type record struct {
 	port
 	header
+	incarnation uint64 // the drive's, which tells it from others by whatever address it is reached
 }
 
 // findRecords reads the header of every drive in reach, and returns those that
@@ -301,7 +302,7 @@ func findRecords(ctx context.Context, l *links, post signpost) []record {
 		for _, slot := range slices.Sorted(maps.Keys(headers)) {
 			raw := headers[slot].raw
 			if h := portAt(slot).decodeRecord(raw[:]); !h.blank {
-				records = append(records, record{portAt(slot), h})
+				records = append(records, record{portAt(slot), h, report.Drives[slot].Incarnation})
 			}
 		}
 		return records, err
