@@ -14,6 +14,7 @@ import (
 
 	"shoal/internal/access"
 	"shoal/internal/admin"
+	"shoal/internal/cluster"
 	"shoal/internal/clusterfile"
 	"shoal/internal/local"
 	"shoal/internal/nfsclient"
@@ -201,6 +202,28 @@ func TestServersMoveToOtherAddresses(t *testing.T) {
 	if _, stderr, ok := shoal("key", "list", "--seed", addresses[0], "--key-file", o.file.KeyFile); !ok {
 		t.Errorf("a new address is no good as a seed: %s", stderr)
 	}
+}
+
+func TestOneServerUnderTwoNamesDoesNotPassForTwo(t *testing.T) {
+	c, o := startCluster(t, local.Shape{Frontends: 1})
+	twice := func(address string) string {
+		host, port, _ := net.SplitHostPort(address)
+		return address + "," + net.JoinHostPort("::ffff:"+host, port)
+	}
+	o.refused("are the same server", "readdress", "enc3", twice(c.File.Enclosures[3].Servers[0].Addr), "--yes")
+
+	var blank []string
+	for range cluster.Copies {
+		servers := startEnclosure(t, c.File.KeyFile)
+		eventually(t, "a preview", func() bool {
+			_, stderr, _ := shoal("grow", servers, "--cluster", c.Path)
+			return strings.Contains(stderr, "add --yes")
+		})
+		blank = append(blank, servers)
+	}
+	first, _, _ := strings.Cut(blank[0], ",")
+	o.refused("are the same server", "grow", twice(first), "--yes")
+	refused(t, "are the same server", "format", "--key-file", c.File.KeyFile, twice(first), blank[1], blank[2])
 }
 
 // systemd cannot run here, so this checks what went wrong under it: a file that the

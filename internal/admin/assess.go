@@ -288,7 +288,7 @@ func (a *assessment) judgeHardware(protected bool) {
 		} else if probe.Skew.Abs() > cluster.MaxClockSkew {
 			skewed = append(skewed, fmt.Sprintf("%s by %v", shown.Name, probe.Skew.Round(time.Millisecond)))
 		}
-		if len(slices.Compact(slices.Sorted(slices.Values(e.Servers)))) < cluster.MinServers {
+		if a.CountServers(id) < cluster.MinServers {
 			lone = append(lone, shown.Name)
 		}
 		if probe.TwoMachines {

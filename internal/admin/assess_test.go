@@ -70,6 +70,9 @@ var faults = []struct {
 	{"a server is dead", func(e *evidence) { e.Enclosures[10].Report.Paths[1] = false }, Degraded, []Code{ServerDown}},
 	{"a server leads elsewhere", func(e *evidence) { e.Enclosures[9].TwoMachines = true }, Degraded, []Code{ServersDisagree}},
 	{"an enclosure has one server", func(e *evidence) { e.Map.Enclosures[8].Servers = e.Map.Enclosures[8].Servers[:1] }, Degraded, []Code{ServerMissing}},
+	{"a server has two names", func(e *evidence) {
+		e.Enclosures[7].Descriptions = []fabric.Description{{ServerIdentity: "one"}, {ServerIdentity: "one"}}
+	}, Degraded, []Code{ServerMissing}},
 	{"a draining drive is doubted", func(e *evidence) { e.contents.health.MostDoubted = 1 }, Degraded, []Code{RedundancyReduced}},
 	{"a lost drive has been rebuilt", loseDrive, Healthy, []Code{DriveLost}},
 	{"a replacement is too small", func(e *evidence) {

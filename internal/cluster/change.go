@@ -62,6 +62,9 @@ func addEnclosure(servers []string, refill bool, replaced []DriveID) Change {
 		// An enclosure that is in the map had its servers compared when it joined,
 		// so it may get a new drive while one of them is down.
 		err = compareServers(l, servers, fabric.Link.Probe)
+		if err == nil && e < 0 {
+			err = checkServersDiffer(l, servers)
+		}
 		if errors.Is(err, ErrTwoMachines) || (err != nil && e < 0) {
 			return refuse("enclosure at %s: %w", linkKey(servers), err)
 		}

@@ -57,6 +57,9 @@ func planFormat(ctx context.Context, l *links, o FormatOptions) (*Map, error) {
 			err = compareServers(l, servers, func(link fabric.Link) (fabric.Report, error) { return awaitReport(ctx, link) })
 		}
 		if err == nil {
+			err = checkServersDiffer(l, servers)
+		}
+		if err == nil {
 			err = checkBlank(l.to(servers), report, workingSlots(report), 0)
 		}
 		if err != nil {

@@ -30,6 +30,9 @@ func Readdress(id EnclosureID, servers []string) Change {
 		if err := checkServerCount(servers); err != nil {
 			return refuse("%w", err)
 		}
+		if err := checkServersDiffer(l, servers); err != nil {
+			return refuse("%w", err)
+		}
 		// A copy of the enclosure has the same drives. If it and the original were both in
 		// use, even by different front-ends for a moment, each witness on them would vote twice.
 		running := slices.Clone(servers)

@@ -29,6 +29,34 @@ func checkServerCount(servers []string) error {
 	return nil
 }
 
+// checkServersDiffer refuses two addresses of one server, which checkServerCount cannot see.
+func checkServersDiffer(l *links, servers []string) error {
+	addresses := make(map[string]string) // by identity
+	for _, server := range servers {
+		description, err := describeThrough(l, server)
+		if err != nil {
+			continue // Status will tell, once it answers.
+		}
+		if other, found := addresses[description.ServerIdentity]; found {
+			return fmt.Errorf("%s and %s are the same server: an enclosure needs two servers, so that one can fail", other, server)
+		}
+		addresses[description.ServerIdentity] = server
+	}
+	return nil
+}
+
+// CountServers returns how many servers an enclosure has. Addresses that have been seen to be one server's count once.
+func (in *Inspection) CountServers(e EnclosureID) int {
+	distinct, descriptions := make(map[string]bool), in.Enclosures[e].Descriptions
+	for i, address := range in.Map.Enclosures[e].Servers {
+		if i < len(descriptions) && descriptions[i].ServerIdentity != "" {
+			address = descriptions[i].ServerIdentity
+		}
+		distinct[address] = true
+	}
+	return len(distinct)
+}
+
 // compareServers asks through each server by itself, and fails with
 // ErrTwoMachines if two lead to different enclosures. It fails too if one does not answer.
 func compareServers(l *links, servers []string, probe func(fabric.Link) (fabric.Report, error)) error {
@@ -83,12 +111,15 @@ func describePaths(ctx context.Context, l *links, m *Map, paths []Path) map[Path
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
 	descriptions, _ := gather(ctx, paths, func(p Path) (fabric.Description, error) {
-		server := m.Enclosures[p.Enclosure].Servers[p.Server]
-		link, ok := l.to([]string{server}).(fabric.Describer)
-		if !ok {
-			return fabric.Description{}, errors.ErrUnsupported
-		}
-		return link.Describe()
+		return describeThrough(l, m.Enclosures[p.Enclosure].Servers[p.Server])
 	}, nil)
 	return descriptions
+}
+
+func describeThrough(l *links, server string) (fabric.Description, error) {
+	link, ok := l.to([]string{server}).(fabric.Describer)
+	if !ok {
+		return fabric.Description{}, errors.ErrUnsupported
+	}
+	return link.Describe()
 }

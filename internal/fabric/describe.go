@@ -13,6 +13,8 @@ type Description struct {
 	Drives  []DriveDescription `json:"drives"` // by slot
 	// ServerRelease is that of the server with which the link has last shaken hands.
 	ServerRelease string `json:"-"`
+	// ServerIdentity is that server's too. If two addresses give the same, one server listens at both.
+	ServerIdentity string `json:"-"`
 }
 
 // A DriveDescription says where a drive is on its host, and what is wrong with it.

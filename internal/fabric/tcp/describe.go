@@ -20,7 +20,8 @@ func (l *link) Describe() (fabric.Description, error) {
 		return fabric.Description{}, op.Err
 	}
 	// The answer came over a connection, so there has been a handshake.
-	description := fabric.Description{ServerRelease: *l.serverRelease.Load()}
+	server := l.lastMet.Load()
+	description := fabric.Description{ServerRelease: server.Release, ServerIdentity: server.Identity}
 	if err := json.Unmarshal(op.Into, &description); err != nil {
 		return fabric.Description{}, fmt.Errorf("%w: %w", fabric.ErrUnreachable, err)
 	}

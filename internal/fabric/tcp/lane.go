@@ -148,11 +148,11 @@ func (ln *lane) converse() error {
 	// Reset rather than linger: what the kernel still holds has been resent.
 	bare.(*net.TCPConn).SetLinger(0)
 	context.AfterFunc(p.ctx, func() { bare.Close() })
-	greeted, serverRelease, err := p.link.credentials.Meet(bare, ln.kind.traffic())
+	greeted, server, err := p.link.credentials.Meet(bare, ln.kind.traffic())
 	if err != nil {
 		return err
 	}
-	p.link.serverRelease.Store(&serverRelease)
+	p.link.lastMet.Store(&server)
 	var hasDataSums bool
 	if ln.kind == bulkWriteLane || ln.kind == urgentLane { // No other carries a Bulk write.
 		if hasDataSums, err = wire.AskForDataSums(greeted); err != nil {

@@ -93,7 +93,7 @@ type link struct {
 	compared  atomic.Bool
 	comparing sync.Mutex
 
-	serverRelease atomic.Pointer[string] // from the latest handshake
+	lastMet atomic.Pointer[wire.Peer] // the server of the latest handshake
 
 	mu      sync.Mutex
 	parked  []call // waiting for any path to come up

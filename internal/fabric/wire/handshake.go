@@ -32,6 +32,7 @@ import (
 //	dialer    proof, route
 //
 //	hello = magic (8)  version (2)  TLS (1)  traffic (1)  oldest version (2)  nonce (18)
+//	nonce = identity (6)  random (12); earlier builds send 18 random bytes
 //	proof = HMAC-SHA256(key, role, dialer's hello, listener's hello, users)
 //	users = dialer's uid (4)  listener's uid (4) on a unix socket, and else nothing
 //	release = the listener's, padded with zeros (48); it is only ever shown to operators
@@ -40,6 +41,8 @@ import (
 //
 // The hello keeps this shape in every version, so that a mismatch can be named.
 // Without TLS, what follows is open to whoever can tamper with the network.
+//
+// The identity is drawn when a server begins to listen. It shows that two addresses lead to one server.
 //
 // Any local user can take the name of an abstract socket while the enclosure
 // restarts, and pass the handshake on between it and a server. So each end asks
@@ -59,6 +62,7 @@ const (
 	trafficAt   = 11
 	oldestAt    = 12
 	nonceAt     = 14
+	randomAt    = 20
 	releaseSize = 48
 
 	// firstRangeVersion is the first whose hello names an oldest version.
@@ -85,6 +89,7 @@ const MaxSmall = 32 << 10
 // Credentials admit their holder to a cluster's fabric.
 type Credentials struct {
 	key       []byte
+	identity  [randomAt - nonceAt]byte
 	alwaysTLS bool
 	tls       func() *tls.Config
 }
@@ -92,23 +97,39 @@ type Credentials struct {
 // NewCredentials derives credentials from the cluster's key.
 func NewCredentials(key []byte, useTLS bool) *Credentials {
 	c := &Credentials{key: bytes.Clone(key), alwaysTLS: useTLS}
+	rand.Read(c.identity[:])
 	c.tls = sync.OnceValue(func() *tls.Config { return tlsConfig(c.mac("tls identity")) })
 	return c
 }
 
+// withNewIdentity returns the credentials of one listener.
+func (c Credentials) withNewIdentity() *Credentials {
+	rand.Read(c.identity[:])
+	return &c
+}
+
 // Greet performs the dialer's handshake, and returns the connection to use.
 func (c *Credentials) Greet(conn net.Conn, t Traffic) (net.Conn, error) {
-	return c.greet(conn, t, make([]byte, releaseSize))
+	conn, _, err := c.Meet(conn, t)
+	return conn, err
 }
 
-// Meet is Greet for a caller that wants to know the listener's release.
-func (c *Credentials) Meet(conn net.Conn, t Traffic) (_ net.Conn, peerRelease string, _ error) {
-	padded := make([]byte, releaseSize)
-	conn, err := c.greet(conn, t, padded)
-	return conn, string(bytes.TrimRight(padded, "\x00")), err
+// A Peer is what a listener says of itself in the handshake.
+type Peer struct {
+	Release string
+	// Identity differs between any two servers. That of an earlier build differs each time.
+	Identity string
 }
 
-func (c *Credentials) greet(conn net.Conn, t Traffic, peerRelease []byte) (net.Conn, error) {
+// Meet is Greet for a caller that wants to know who the listener is.
+func (c *Credentials) Meet(conn net.Conn, t Traffic) (net.Conn, Peer, error) {
+	hello, padded := make([]byte, helloSize), make([]byte, releaseSize)
+	conn, err := c.greet(conn, t, hello, padded)
+	return conn, Peer{string(bytes.TrimRight(padded, "\x00")), string(hello[nonceAt:randomAt])}, err
+}
+
+// greet fills theirs with the listener's hello, and peerRelease with its release.
+func (c *Credentials) greet(conn net.Conn, t Traffic, theirs, peerRelease []byte) (net.Conn, error) {
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	defer conn.SetDeadline(time.Time{})
 	self, peer, err := usersOf(conn)
@@ -120,7 +141,6 @@ func (c *Credentials) greet(conn net.Conn, t Traffic, peerRelease []byte) (net.C
 	if _, err := conn.Write(ours); err != nil {
 		return nil, err
 	}
-	theirs := make([]byte, helloSize)
 	if _, err := io.ReadFull(conn, theirs); err != nil {
 		return nil, err
 	}
@@ -230,7 +250,8 @@ func (c *Credentials) hello(t Traffic) []byte {
 		h[tlsAt] = 1
 	}
 	h[trafficAt] = byte(t)
-	rand.Read(h[nonceAt:])
+	copy(h[nonceAt:], c.identity[:])
+	rand.Read(h[randomAt:])
 	return h
 }
 

@@ -29,6 +29,7 @@ const (
 // handshake. When ctx ends it closes ln and every connection, waits for the
 // handlers, whose context has ended too, and returns nil.
 func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logger, handle func(context.Context, net.Conn, Traffic)) error {
+	c = c.withNewIdentity()
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
