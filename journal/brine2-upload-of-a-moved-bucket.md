@@ -4,4 +4,6 @@
 
 **Cause.** An upload belongs to its bucket's inode, and no S3 name leads to a directory that is not at the top. The 404 is right; the runbook lacked a step.
 
-**Fix.** The runbook says to move the directory back to the top first. The abort then works, and status is healthy. No code has changed, so there is no new test.
+**Fix.** The runbook says to move the directory back to the top first. The abort then works, and status is healthy. No code has changed.
+
+**Test.** `test/restart`: `TheRunbookClearsADamagedUploadWhoseBucketWasMoved`. It takes those steps, shows that the abort fails without the move, and fails if the runbook lacks it.

@@ -55,6 +55,7 @@
 | A repeated CREATE gets `NFS3ERR_ROFS`, if its file has been removed | [SHEAR3](shear3-repeated-create-of-a-removed-file.md) |
 | A hidden directory expires before its file | No bug. By then the whole period has passed since the program removed both. The file is kept for longer, and was listed and restored under `/lost+found` |
 | `fsck` says "damaged" of sound files while the enclosures restart | [HELM1](helm1-fsck-during-an-outage.md) |
+| `fsck` says "degraded" while an enclosure is away for some seconds | No bug. The map then has that enclosure as silent, its strips cannot be read, and status says "degraded" too. Once it is back, `fsck` is clean. A check that is cut off from it alone, while a front-end runs, waits and is clean. With no front-end, the check is the only session, so what it sees is what the map records. `test/restart`: `FsckSaysDegradedOnlyWhileTheClusterLacksAnEnclosure` |
 | Status speaks of unverified data for over 40 s after the ledgers rot | Not reproduced. In nine rounds under load it was healthy within 8.1 s, with all data right. A failed chore is put off for up to a minute, which would explain it |
 | An old copy of `shoal.fast` alone is refused as too short | It seems to have gone with [FLINT1](flint1-spares-on-a-full-host.md)'s fix, which gives the file its full length at once. One such copy was used without an operator. By reading, one from an earlier build or a full host can still be short |
 | The rclone recipe fails on keys with U+201B, and a copy into a directory loses some user metadata | Both true, and rclone's own. The first fails loudly, and the second passes `rclone check`. [The recipe](../docs/backup.md#a-bucket-with-rclone) now says so |
@@ -72,6 +73,5 @@ Later testers read these, or saw them once.
 - Linux's NFS client was seen to lose stores into a mapping's last, partial page after a `pwrite` has extended the file. It seems to be Linux's own bug, but nobody has looked at the wire.
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.
 - With every drive up, status exited 0 although only one more could be lost (`SPARE_ROOM_LOW`). The runbook allows that, and P104 does not. Seen once.
-- `shoal fsck` called a cluster "degraded" while an enclosure was away for some seconds, or cut off from it alone. That was seen in ten runs.
 - Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
 - Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`).
