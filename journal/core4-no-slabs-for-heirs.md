@@ -7,7 +7,7 @@
 **Fix.**
 - A group that finds no heir [still serves reads](core3-reads-without-room.md).
 - `Tolerance` counts the free slabs, and if they are scarce tries every drive and every pair through the policy. Above 64 drives it tries no pairs, and then claims only one.
-- Status lowers `can_lose`, and says `SPARE_ROOM_LOW`. While one more drive can go that is a notice, since every page has its three copies. Otherwise the cluster is degraded.
+- Status lowers `can_lose`, and says `SPARE_ROOM_LOW`. The cluster is then degraded. Until [HULL3](hull3-healthy-without-spare-room.md), it was only a notice while one more drive could go.
 - A drain that would bring this about is refused. A format or a growth makes fewer groups until any two drives can go, and a format is refused if none can. `replace` adds none for the drives that it replaces.
 
 **Tests.** `internal/cluster`: `ToleranceCountsTheSlabsThatHeirsNeed`, `ADrainMustLeaveSlabsForHeirs` and `ANewClusterServesWithoutAnyTwoDrives`.

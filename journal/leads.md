@@ -22,6 +22,7 @@
 | A paused `format` overwrites a later map | [RUN1](run1-paused-format.md) |
 | Two recoveries choose the same epoch | [HULL1](hull1-two-recoveries-one-epoch.md) |
 | `readdress` accepts one server under two names | [HULL2](hull2-one-server-under-two-names.md) |
+| Status exits with 0 under `SPARE_ROOM_LOW` | [HULL3](hull3-healthy-without-spare-room.md) |
 | The runbook wipes what would bring data back | [RUN3](run3-runbook-wipes-the-last-copies.md) |
 | The tar recipe overwrites the only backup | [RUN9](run9-tar-recipe-replaces-the-backup.md) |
 | `recover` from an old map forgets features | [CREW4](crew4-recovery-forgets-features.md) |
@@ -72,6 +73,5 @@ Later testers read these, or saw them once.
 - A program that is killed in an outage, in the middle of a rename over an open file, leaves `.shoal-unlinked-*` for good.
 - Linux's NFS client was seen to lose stores into a mapping's last, partial page after a `pwrite` has extended the file. It seems to be Linux's own bug, but nobody has looked at the wire.
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.
-- With every drive up, status exited 0 although only one more could be lost (`SPARE_ROOM_LOW`). The runbook allows that, and P104 does not. Seen once.
 - Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
 - Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`).

@@ -203,10 +203,14 @@ func TestDeclareLostAfterAPowerCut(t *testing.T) {
 	}
 	o.run("declare-lost", "enc3", "--yes")
 	o.verify()
-	o.await("")
+	// Nine drives are left for the metadata of twelve, so only one more can go.
+	lacksOnlySpareRoom := func(s admin.Status) bool {
+		isWorse := func(p admin.Problem) bool { return p.Severity != admin.Notice && p.Code != admin.SpareRoomLow }
+		return has(s, admin.SpareRoomLow) && *s.CanLose == 1 && !slices.ContainsFunc(s.Problems, isWorse)
+	}
+	eventually(t, "the rebuild", func() bool { return lacksOnlySpareRoom(o.status()) })
 	o.run("drain", "enc3", "--yes")
-	// Nine drives are left for the metadata of twelve.
-	if s := o.status(); !s.Healthy || len(s.Problems) != 1 || !has(s, admin.SpareRoomLow) {
+	if s := o.status(); s.Healthy || len(s.Problems) != 1 || !lacksOnlySpareRoom(s) {
 		t.Errorf("in the end:\n%s", s.Text(false))
 	}
 }

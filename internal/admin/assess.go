@@ -229,12 +229,12 @@ func (a *assessment) judgeRedundancy() bool {
 	byCopies := max(0, min(a.Map.CopyTolerance(), h.Margin(), fullRedundancy-max(witnessesMissing, h.MostDoubted, rotting)))
 	canLose := max(0, min(byCopies, a.Map.Tolerance()))
 	if canLose < byCopies {
-		// Redundancy is as it was, and so are reads after such a loss.
-		severity, loss := Notice, "two more drives"
+		// Every page has its copies, and reads would go on. But a healthy verdict promises that writes would too.
+		loss := "two more drives"
 		if canLose == 0 {
-			severity, loss = Degraded, "one more drive"
+			loss = "one more drive"
 		}
-		a.report(SpareRoomLow, severity, "after losing %s, some metadata could have no room for its copies, and take no writes", loss)
+		a.report(SpareRoomLow, Degraded, "after losing %s, some metadata could have no room for its copies, and take no writes", loss)
 	}
 	a.CanLose = &canLose
 	a.CanLoseEnclosure = new(byCopies == fullRedundancy && a.Map.CanLoseEnclosure())

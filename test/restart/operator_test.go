@@ -175,12 +175,41 @@ func TestDrainedHardwareIsNotNeeded(t *testing.T) {
 					s.Drive(m, x.Drive).Lose()
 				}
 				time.Sleep(2 * time.Minute)
-				if status := s.status(); !status.Healthy {
+				// Ten drives are left for the metadata of fifteen.
+				if status := s.status(); !lacksAtMostSpareRoom(status) {
 					s.Errorf("a client gets: %v\n%s", s.readBack(), status.Text(false))
 				}
 			})
 		})
 	}
+}
+
+// lacksAtMostSpareRoom reports whether all is rebuilt, and only the second of two more lost drives could lack heirs.
+func lacksAtMostSpareRoom(status admin.Status) bool {
+	isWorse := func(p admin.Problem) bool { return p.Severity != admin.Notice && p.Code != admin.SpareRoomLow }
+	return status.CanLose != nil && *status.CanLose >= 1 && !slices.ContainsFunc(status.Problems, isWorse)
+}
+
+// Drives fail one by one, and each is rebuilt elsewhere before the next.
+func TestStatusIsHealthyOnlyWhileTwoMoreDrivesCanGo(t *testing.T) {
+	operate(t, clustertest.Options{}, func(s *site) {
+		s.store(100, 0)
+		for e := range s.Enclosures() {
+			s.Enclosure(e).Drive(0).Lose()
+			time.Sleep(time.Minute)
+			status := s.status()
+			if !lacksAtMostSpareRoom(status) || status.Healthy != (*status.CanLose == 2) {
+				s.Fatalf("with %d drives lost:\n%s", e+1, status.Text(false))
+			}
+			if !status.Healthy {
+				_, err := s.frontend.Session.Apply(s.Context(), cluster.AddEnclosure(s.AddEnclosure().Addresses()))
+				s.Must(err)
+				s.awaitHealth()
+				return
+			}
+		}
+		s.Fatal("spare room never ran low")
+	})
 }
 
 // One drive's file system is full. Another drive fails, or an enclosure restarts.
