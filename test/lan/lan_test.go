@@ -53,6 +53,12 @@ func TestAddressesStayWithThoseThatHearTheClientsRouter(t *testing.T) {
 	runScript(t, "clients-beyond-a-router.sh")
 }
 
+func TestAddressesReturnForTheFirstClientsAfterACut(t *testing.T) {
+	skipUnlessLong(t)
+	runScript(t, "first-clients-after-a-cut.sh")
+	runScript(t, "first-clients-after-a-cut.sh stale")
+}
+
 func TestAMountOutlivesTheFrontendOnItsOwnMachine(t *testing.T) {
 	skipUnlessLong(t)
 	runScript(t, "mount-beside-a-frontend.sh")
