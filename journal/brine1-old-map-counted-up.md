@@ -7,7 +7,7 @@ It took old copies of all seven witnesses, which is beyond the two drives that a
 **Cause.** The old witnesses had a quorum. Each front-end joined, was refused by the drives for its old epoch, left, and joined again. Each of those steps added an epoch, until the old map had overtaken the drives. Only status compared the two.
 
 **Fix.** A session that is not in the map, which is a joiner or a tool, proposes nothing while one of the map's own drives has served a later epoch than the map's. The drives are probed first and the witnesses read afterwards, so a reader that is only late is never refused.
-A drive counts only if its media and owner are the map's, so a stranger's does not. `shoal recover` does not pass this way, and its notes raise no drive's epoch. Running sessions are exempt: they notice witnesses that go back by themselves.
+A drive counts only if its media and owner are the map's, so a stranger's does not. `shoal recover` does not pass this way, and its notes raise no drive's epoch. Running sessions notice witnesses that go back by themselves, [unless they have slept](skiff5-sleeper-counts-an-old-map-up.md).
 
 **Tests.** `internal/cluster`: `NobodyCountsUpAMapThatWasRolledBack`, with the controls `AToolThatIsOnlyLateMayChangeTheMap` and `AStrangersDriveOfALaterEpochKeepsNobodyOut`. The case above was run again: the epoch stood still, and with the newer drives back every object was read and `fsck` was clean.
 

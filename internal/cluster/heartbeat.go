@@ -148,6 +148,7 @@ func (s *Session) round(ctx context.Context, b beat) {
 	defer s.mu.Unlock()
 	now := s.clock.uptime()
 	if len(stored) >= quorum {
+		s.noteSilence(now) // This round may have begun before a pause, and must not hide it.
 		s.heart.touched = now
 	} else {
 		beatsFailed.Inc()
@@ -169,10 +170,15 @@ func (s *Session) mayBeEvicted() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.clock.uptime()
+	s.noteSilence(now)
+	return now < s.heart.waryUntil
+}
+
+// noteSilence makes the session wary if no quorum has answered it for long. The caller holds s.mu.
+func (s *Session) noteSilence(now time.Duration) {
 	if !s.observer() && now-s.heart.touched > evictAfter {
 		s.heart.waryUntil = now + evictAfter
 	}
-	return now < s.heart.waryUntil
 }
 
 // checkWasWitness fails if the drive's header has never been written.

@@ -1,8 +1,10 @@
 package cluster_test
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -65,6 +67,59 @@ func TestNobodyCountsUpAMapThatWasRolledBack(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The sleeper is in the old map, and has never seen a later one.
+func TestASessionThatHasSleptSinceTheCopiesWereTakenDoesNotCountThemUp(t *testing.T) {
+	for name, onWaking := range map[string]func(*Session){
+		"it runs on":            func(*Session) {},
+		"it begins a new epoch": func(sleeper *Session) { _ = sleeper.Renew(sleeper.Map()) },
+		"it leaves":             (*Session).Close,
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 1, func(s *scene) {
+				sleeper, host := s.Join(s.T) // which killFrontends spares
+				time.Sleep(time.Second)
+				host.Pause()
+				undo := s.rollBackWitnesses(1)
+				time.Sleep(10 * time.Second)
+				before := s.inspect().Map.Epoch
+				host.Resume()
+				onWaking(sleeper)
+				time.Sleep(20 * time.Second)
+				if in := s.inspect(); !in.Behind || in.Map.Epoch != before {
+					s.Fatalf("the old map has gone from epoch %d to %d, and Behind is %v", before, in.Map.Epoch, in.Behind)
+				}
+				if sleeper.Serving() == nil {
+					s.Error("the sleeper serves under the old map")
+				}
+				undo()
+				_, err := s.tryJoin(Options{})
+				s.must(err)
+			})
+		})
+	}
+}
+
+// Each finds the witnesses restarted, and may find that another has already brought the drives to a later epoch.
+func TestSessionsThatRaceAfterAPowerCutKeepRunning(t *testing.T) {
+	play(t, 6, func(s *scene) {
+		for range 5 {
+			for _, e := range s.Enclosures() {
+				e.Kill()
+				e.Restart()
+			}
+			var racers sync.WaitGroup
+			for _, session := range s.sessions {
+				racers.Go(func() {
+					if err := cmp.Or(session.Reconcile(s.Context()), session.Renew(session.Map())); err != nil {
+						s.Error(err)
+					}
+				})
+			}
+			racers.Wait()
+		}
+	})
 }
 
 func TestAToolThatIsOnlyLateMayChangeTheMap(t *testing.T) {

@@ -48,9 +48,13 @@ func (s *Session) change(ctx context.Context, apply edit) (*Map, error) {
 				return nil, context.Cause(s.life)
 			}
 			if base.Epoch < served {
-				return nil, fmt.Errorf("%w: it is at epoch %d, and a drive has served %d; see MAP_ROLLED_BACK in the runbook", ErrRolledBack, base.Epoch, served)
+				return nil, rolledBack(base, served)
 			}
-			return apply(base)
+			next, err := apply(base)
+			if rollback := s.endIfRolledBack(ctx, base); rollback != nil {
+				return nil, rollback
+			}
+			return next, err
 		}
 	}
 	m, err := s.register.change(ctx, guarded)
@@ -62,34 +66,6 @@ func (s *Session) change(ctx context.Context, apply edit) (*Map, error) {
 		return nil, context.Cause(s.life)
 	}
 	return m, err
-}
-
-// ErrRolledBack means that the witnesses have been put back from old copies.
-var ErrRolledBack = errors.New("the map has been rolled back")
-
-// epochToReach returns the epoch below which the session must not build on a map: the latest
-// that one of the map's own drives was seen to have served. Drives serve only chosen maps, so a
-// quorum that is read afterwards shows that epoch or a later one, unless it is of old copies.
-// Each change to such a map would raise its epoch, until the drives took it for the latest.
-//
-// A session that is in the map has passed this test, and from then on its register notices
-// witnesses that go back. It is exempt, so that no single drive can stop a running cluster's map.
-func (s *Session) epochToReach() (epoch uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.observer() {
-		return 0
-	}
-	for _, d := range s.Map().Drives {
-		seen := s.sightings[d.Enclosure]
-		if seen.err != nil || d.State == Removed || d.Misplaced || int(d.Slot) >= len(seen.report.Drives) {
-			continue
-		}
-		if found := seen.report.Drives[d.Slot]; found.Media == d.Media && found.Owner == d.Owner {
-			epoch = max(epoch, found.Epoch)
-		}
-	}
-	return epoch
 }
 
 // follow fetches the map whenever there is reason to think that it has changed.
