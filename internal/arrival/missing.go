@@ -38,6 +38,13 @@ type socketState struct {
 	// isQuiet says that it is empty, and that no byte has come for watchAfter.
 	isQuiet bool
 	hasGap  bool
+	// isStalled says that the client's window is closed, and that it has taken nothing since the last check.
+	isStalled bool
+}
+
+// awaitsWindow reports whether there are bytes that wait for the client to open its window.
+func awaitsWindow(info *unix.TCPInfo) bool {
+	return info.Snd_wnd == 0 && (info.Unacked > 0 || info.Notsent_bytes > 0)
 }
 
 func (m *missing) look(now time.Time, info *unix.TCPInfo, socket socketState) {
@@ -46,7 +53,9 @@ func (m *missing) look(now time.Time, info *unix.TCPInfo, socket socketState) {
 	if info.Bytes_received != m.received {
 		*m = missing{received: info.Bytes_received}
 	}
-	if socket.isQuiet && m.watchedFrom.IsZero() {
+	if socket.isStalled {
+		m.watchedFrom = time.Time{} // The sieve will pass a client that reads, whatever it has lost.
+	} else if socket.isQuiet && m.watchedFrom.IsZero() {
 		m.watchedFrom = now
 	}
 	if !socket.hasGap {
@@ -85,13 +94,20 @@ func holdsPackets(fd int) bool {
 // A process that is stopped cannot do that. So the kernel is told not to reset the connection
 // for missed keep-alives, and checkPeer does it instead.
 //
+// Even a running process lifts it a moment late. A client that has not read for long may send a request in
+// that moment, and open its window. It says so only once, and the kernel may not ask for two minutes.
+// So the sieve of a stalled client passes whatever opens its window. It is strict again once the client has
+// taken a byte, or a slow reader would never miss a probe.
+//
 // There is no sieve after a handshake with a SYN cookie, or if the kernel keeps filters for those
 // who have CAP_NET_ADMIN, as recent ones do.
 type sieve struct {
 	isPossible bool
 	firstByte  uint32 // the sequence number of the client's first byte
 	isSet      bool
-	lifted     time.Time
+	// passesOpenWindow says that it was set for a stalled client.
+	passesOpenWindow bool
+	lifted           time.Time
 }
 
 // keepSYNs has the kernel keep the first packet of each of a listener's connections, for newSieve.
@@ -134,16 +150,22 @@ func tcpHeader(packet []byte) []byte {
 }
 
 // These are places in TCP's header.
-const sequenceAt, headerSizeAt, flagsAt = 4, 12, 13
+const sequenceAt, headerSizeAt, flagsAt, windowAt = 4, 12, 13, 14
 
 // set is for a socket at which so many bytes have arrived.
-func (s *sieve) set(fd int, received int64) {
-	if s.isSet || !s.isPossible {
+func (s *sieve) set(fd int, received int64, passesOpenWindow bool) {
+	if !s.isPossible || (s.isSet && s.passesOpenWindow == passesOpenWindow) {
 		return
+	}
+	var windowMask uint32
+	if passesOpenWindow {
+		windowMask = 0xffff
 	}
 	const finSynOrReset, negative, wholePacket = 0x07, 1 << 31, 1<<32 - 1
 	// Each jump that is taken leads to the last instruction.
 	program := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_H | unix.BPF_ABS, K: windowAt},
+		{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: windowMask, Jt: 13},
 		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsAt},
 		{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: finSynOrReset, Jt: 11},
 		// Is there anything after the header?
@@ -168,7 +190,7 @@ func (s *sieve) set(fd int, received int64) {
 	if err != nil {
 		return
 	}
-	s.isSet = true
+	s.isSet, s.passesOpenWindow = true, passesOpenWindow
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPCNT, mostProbes) // Any TCP socket takes it.
 }
 
@@ -185,6 +207,8 @@ func (s *sieve) lift(fd int) {
 // It also returns when the sieve was last lifted.
 func (c *Conn) watch(info *unix.TCPInfo, isEmpty bool) (socket socketState, lifted time.Time) {
 	socket.isEmpty = isEmpty
+	socket.isStalled = awaitsWindow(info) && info.Bytes_acked == c.ackedAtCheck
+	c.ackedAtCheck = info.Bytes_acked
 	_ = c.raw.Control(func(fd uintptr) { // A closed connection needs no dates.
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -195,7 +219,7 @@ func (c *Conn) watch(info *unix.TCPInfo, isEmpty bool) (socket socketState, lift
 		} else if time.Duration(info.Last_data_recv)*time.Millisecond >= watchAfter {
 			socket.isQuiet = true
 			socket.hasGap = holdsPackets(int(fd))
-			c.sieve.set(int(fd), c.history.position)
+			c.sieve.set(int(fd), c.history.position, socket.isStalled)
 		}
 		lifted = c.sieve.lifted
 	})

@@ -76,7 +76,7 @@ func (c *Conn) setSieve(t *testing.T, missing int64) {
 	if !c.sieve.isPossible {
 		t.Fatal("the client's first sequence number is not known")
 	}
-	if c.sieve.set(int(c.fd), c.history.position-missing); !c.sieve.isPossible {
+	if c.sieve.set(int(c.fd), c.history.position-missing, false); !c.sieve.isPossible {
 		t.Skip("needs CAP_NET_ADMIN")
 	}
 }
@@ -113,6 +113,45 @@ func TestAClientWithAByteMissingMissesItsKeepAlives(t *testing.T) {
 	must(c.Read(make([]byte, 1)))
 	must(c.Write([]byte("reply")))
 	awaitInfo(t, c, "an acknowledgement", isAllAcknowledged)
+}
+
+// closeWindow sends more than the peer takes, and has the socket checked twice, as if it had long been quiet.
+func (c *Conn) closeWindow(t *testing.T) *unix.TCPInfo {
+	c.setSieve(t, 0)
+	info := must(c.tcpInfo())
+	for ; !awaitsWindow(info); info = must(c.tcpInfo()) {
+		c.SetWriteDeadline(time.Now().Add(sweepInterval))
+		_, _ = c.Write(make([]byte, 1<<20)) // It ends by timing out.
+	}
+	c.watchAsQuiet(info)
+	c.watchAsQuiet(info)
+	return info
+}
+
+func (c *Conn) watchAsQuiet(info *unix.TCPInfo) {
+	info.Last_data_recv = uint32(watchAfter.Milliseconds())
+	c.watch(info, true)
+}
+
+// The next request is not read, so the sieve stays out of date.
+func TestAClientThatSendsAndThenOpensItsWindowGetsItsReplies(t *testing.T) {
+	t.Parallel()
+	c, peer := connectUnswept(t, net.IPv4(127, 0, 0, 1))
+	c.closeWindow(t)
+	before := must(c.tcpInfo()).Bytes_sent
+	must(peer.Write([]byte("request")))
+	go io.Copy(io.Discard, peer)
+	awaitInfo(t, c, "more to be sent", func(info *unix.TCPInfo) bool { return info.Bytes_sent > before || isAllAcknowledged(info) })
+}
+
+func TestASieveIsStrictForAClientThatReadsSlowly(t *testing.T) {
+	t.Parallel()
+	c, _ := connectUnswept(t, net.IPv4(127, 0, 0, 1))
+	info := c.closeWindow(t)
+	info.Bytes_acked++
+	if c.watchAsQuiet(info); !c.sieve.isSet || c.sieve.passesOpenWindow {
+		t.Errorf("the sieve is %+v", c.sieve)
+	}
 }
 
 func TestAQuietConnectionGetsASieve(t *testing.T) {
