@@ -251,6 +251,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [HULL1](hull1-two-recoveries-one-epoch.md) | Two recoveries that planned at once both installed a map of the same epoch |
 | [HULL2](hull2-one-server-under-two-names.md) | One server under two names passed for two |
 | [HULL3](hull3-healthy-without-spare-room.md) | Status exited with 0 while only one more drive could go |
+| [KEDGE1](kedge1-monitor-draws-addresses.md) | A monitor drew floating addresses to a front-end that was cut off |
 | [KEEL1](keel1-page-written-off-too-soon.md) | The rebuild wrote off a page whose sound copy was only away |
 | [KEEL2](keel2-right-seeds-refused.md) | The right seeds kept every front-end out, with one server down |
 | [KEEL3](keel3-recovery-stops-half-way.md) | `shoal recover` stopped half-way, and said that the map had changed |

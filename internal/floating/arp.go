@@ -2,6 +2,7 @@ package floating
 
 import (
 	"encoding/binary"
+	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -12,51 +13,29 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// maxAnswers bounds the packets that are read from a socket at a time.
-	maxAnswers = 1024
-	// wholePacket is what a filter returns to keep a packet.
-	wholePacket = 0xffff
-)
+// maxAnswers bounds the ARP replies that are read at a time.
+const maxAnswers = 1024
 
-// inNetworkOrder returns an EtherType as packet sockets want it.
-func inNetworkOrder(protocol uint16) uint16 {
-	return binary.NativeEndian.Uint16(be.AppendUint16(nil, protocol))
-}
-
-// onlyARP is a filter for ARP packets that lets one operation through.
-func onlyARP(operation arp.Operation) []unix.SockFilter {
-	const operationAt = 6
-	return []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_H | unix.BPF_ABS, K: operationAt},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(operation), Jf: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: wholePacket},
-		{Code: unix.BPF_RET | unix.BPF_K},
-	}
-}
+// arpProtocol is ARP's EtherType in the network's byte order, as packet sockets want it.
+var arpProtocol = binary.NativeEndian.Uint16(be.AppendUint16(nil, unix.ETH_P_ARP))
 
 // openARP opens a socket that gets only replies. A large network is full of requests.
 func (p *port) openARP() (err error) {
-	p.arp, err = p.openPacketSocket(unix.ETH_P_ARP, onlyARP(arp.OperationReply))
-	return err
-}
-
-// openPacketSocket returns -1 if it fails.
-func (p *port) openPacketSocket(protocol uint16, filter []unix.SockFilter) (int, error) {
-	socket, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
-	if err != nil {
-		return -1, err
+	if p.arp, err = unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0); err != nil {
+		return err
 	}
-	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	err = unix.SetsockoptSockFprog(socket, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program)
-	if err == nil {
-		err = unix.Bind(socket, &unix.SockaddrLinklayer{Protocol: inNetworkOrder(protocol), Ifindex: p.link.Attrs().Index})
+	const operationAt, wholePacket = 6, 0xffff
+	onlyReplies := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_H | unix.BPF_ABS, K: operationAt},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(arp.OperationReply), Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: wholePacket},
+		{Code: unix.BPF_RET | unix.BPF_K},
 	}
-	if err != nil {
-		unix.Close(socket)
-		return -1, err
+	filter := unix.SockFprog{Len: uint16(len(onlyReplies)), Filter: &onlyReplies[0]}
+	if err := unix.SetsockoptSockFprog(p.arp, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter); err != nil {
+		return err
 	}
-	return socket, nil
+	return unix.Bind(p.arp, &unix.SockaddrLinklayer{Protocol: arpProtocol, Ifindex: p.link.Attrs().Index})
 }
 
 func (p *port) neighbours() (known []neighbour) {
@@ -95,9 +74,6 @@ func (p *port) fixedAddresses() []netip.Addr {
 func (p *port) hasFixed(addr netip.Addr) bool { return slices.Contains(p.fixedAddresses(), addr) }
 
 // ask treats a request that cannot be sent as one that is lost.
-//
-// The target's hardware address means nothing in a request. It is given as the sender's,
-// so that other front-ends do not take the request for a client's call.
 func (p *port) ask(neighbours []neighbour) {
 	sender := netip.IPv4Unspecified()
 	if fixed := p.fixedAddresses(); len(fixed) > 0 {
@@ -105,11 +81,11 @@ func (p *port) ask(neighbours []neighbour) {
 	}
 	own := p.link.Attrs().HardwareAddr
 	for _, n := range neighbours {
-		request, err := arp.NewPacket(arp.OperationRequest, own, sender, own, n.addr)
+		request, err := arp.NewPacket(arp.OperationRequest, own, sender, make(net.HardwareAddr, len(own)), n.addr)
 		if err != nil {
 			continue
 		}
-		to := unix.SockaddrLinklayer{Protocol: inNetworkOrder(unix.ETH_P_ARP), Ifindex: p.link.Attrs().Index, Halen: uint8(len(own))}
+		to := unix.SockaddrLinklayer{Protocol: arpProtocol, Ifindex: p.link.Attrs().Index, Halen: uint8(len(own))}
 		copy(to.Addr[:], ethernet.Broadcast)
 		copy(to.Addr[:], n.mac)
 		if payload, err := request.MarshalBinary(); err == nil {

@@ -30,7 +30,6 @@ type port struct {
 	frames    *packet.Conn // sends only
 	packets   int          // a raw IP socket, which sends only
 	arp       int          // a packet socket: see arp.go
-	taps      []tap        // see calls.go
 	fixed     []netip.Addr // the interface's own addresses
 	fixedAsOf time.Time
 }
@@ -112,7 +111,6 @@ func (p *port) close() {
 	if p.arp >= 0 {
 		unix.Close(p.arp)
 	}
-	p.closeTaps()
 }
 
 func (p *port) check() error {

@@ -34,8 +34,6 @@ type segment struct {
 	client netip.Addr
 	// farClient is beyond a router, which is every switch. It may be zero.
 	farClient netip.Addr
-	// calls are made again and again, on every switch but 0.
-	calls []call
 }
 
 type vacancy struct {
@@ -148,15 +146,6 @@ func (s *station) takeAnswers() (answers []neighbour) {
 	defer s.mu.Unlock()
 	answers, s.answers = s.answers, nil
 	return answers
-}
-
-func (s *station) overhear(isWanted bool) []call {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !isWanted || s.onSwitch == 0 {
-		return nil
-	}
-	return s.calls
 }
 
 func (s *station) raise(addr netip.Addr) error {
@@ -365,74 +354,24 @@ func TestThoseThatHearTheClientsRouterKeepTheirAddresses(t *testing.T) {
 	})
 }
 
-// cutOffWithTheOnlyClient starts three front-ends, of which some have had the one client so far.
-// The first is then cut off with that client, and gets every address.
-func (s *segment) cutOffWithTheOnlyClient(haveHadIt int) []*station {
-	stations, near := s.start(3), netip.MustParseAddr("10.0.0.20")
-	s.change(func() { s.client = near })
-	for _, st := range stations[:haveHadIt] {
-		st.noteClient(near)
-	}
-	s.after(2*rebalanced, 2, 2, 2)
-	s.change(func() { stations[1].onSwitch, stations[2].onSwitch = 1, 1 })
-	time.Sleep(30 * time.Second)
-	return stations
-}
-
-func (s *segment) change(do func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	do()
-}
-
-func (s *station) noteClient(addr netip.Addr) {
-	s.host.mu.Lock()
-	defer s.host.mu.Unlock()
-	s.host.noteClient(addr)
-}
-
-func TestAddressesReturnToThoseThatHaveHadNoClientWhenOneCalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newSegment(t, 6)
-		stations := s.cutOffWithTheOnlyClient(1)
-		s.change(func() { s.calls = []call{{aSwitch, address(0)}} })
-		s.after(rebalanced, 2, 2, 2)
-		if moved := s.after(2*heedCallFor, 2, 2, 2); moved > 0 {
-			t.Errorf("%d addresses were raised while the calls went on", moved)
-		}
-
-		far := netip.MustParseAddr("10.9.0.20")
-		s.change(func() { s.calls, s.farClient = nil, far })
-		stations[1].noteClient(far)
-		if moved := s.after(2*heedCallFor, 2, 2, 2); moved > 0 {
-			t.Errorf("%d addresses were raised after a client had connected", moved)
-		}
-	})
-}
-
-func TestCallsThatBringNoClientKeepNoAddress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newSegment(t, 6)
-		s.cutOffWithTheOnlyClient(1)
-		forAnotherHost, announcement := call{aSwitch, netip.MustParseAddr("10.0.0.30")}, call{address(0), address(0)}
-		s.change(func() { s.calls = []call{forAnotherHost, announcement, {netip.IPv4Unspecified(), address(0)}} })
-		s.after(rebalanced, 6)
-
-		s.change(func() { s.calls = []call{{aSwitch, address(0)}} })
-		time.Sleep(time.Second)
-		s.change(func() { s.calls = nil })
-		s.after(rebalanced, 2, 2, 2)
-		s.after(heedCallFor, 6)
-	})
-}
-
-// The clients beyond the router come only after the cut.
-func TestAddressesReturnToThoseThatHaveLostTheirClientsWhenOthersCall(t *testing.T) {
+// The clients beyond the router have yet to come.
+func TestThoseThatHaveHadNoClientKeepTheirAddressesFromOneThatIsCutOff(t *testing.T) {
 	openbug.Certain(t, "RIM2", `the shares are \[6\]`)
 	synctest.Test(t, func(t *testing.T) {
 		s := newSegment(t, 6)
-		s.cutOffWithTheOnlyClient(3)
-		s.change(func() { s.calls = []call{{aSwitch, address(0)}} })
+		stations := s.start(3)
+		near := netip.MustParseAddr("10.0.0.20")
+		s.mu.Lock()
+		s.client = near
+		s.mu.Unlock()
+		first := stations[0].host
+		first.mu.Lock()
+		first.noteClient(near)
+		first.mu.Unlock()
+		s.after(2*rebalanced, 2, 2, 2)
+		s.mu.Lock()
+		stations[1].onSwitch, stations[2].onSwitch = 1, 1
+		s.mu.Unlock()
 		s.after(30*time.Second, 2, 2, 2)
 	})
 }

@@ -55,9 +55,8 @@ type hearing struct {
 	contact    contact // zero if there is none
 	mac        net.HardwareAddr
 	lastAsked  time.Time
-	unanswered int       // requests in a row, to the contact
-	outdone    int       // requests in a row, after which another member had a better contact
-	lastCalled time.Time // see calls.go
+	unanswered int // requests in a row, to the contact
+	outdone    int // requests in a row, after which another member had a better contact
 }
 
 // listen takes in the answers to the last requests, and sends the next.
@@ -100,8 +99,7 @@ func (m *member) listen(p pool) {
 	if better == nil {
 		h.outdone = 0
 	}
-	isCalled := m.isCalled(p, clients)
-	m.isDeaf.Store(h.outdone > deafAfter && !isCalled)
+	m.isDeaf.Store(h.outdone > deafAfter)
 
 	asked := m.addOneOf(nil, better)
 	if h.contact.worth == noWorth {

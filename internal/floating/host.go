@@ -32,8 +32,6 @@ type network interface {
 	// ask sends ARP requests. takeAnswers returns who has replied since it was last called.
 	ask([]neighbour)
 	takeAnswers() []neighbour
-	// overhear returns the calls since it was last called. It listens only for as long as that is wanted.
-	overhear(isWanted bool) []call
 	// hasFixed reports whether an address is one of the machine's own that do not float.
 	hasFixed(netip.Addr) bool
 	close()

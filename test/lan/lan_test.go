@@ -53,10 +53,9 @@ func TestAddressesStayWithThoseThatHearTheClientsRouter(t *testing.T) {
 	runScript(t, "clients-beyond-a-router.sh")
 }
 
-func TestAddressesReturnForTheFirstClientsAfterACut(t *testing.T) {
+func TestAMonitorDrawsNoAddressToAFrontendThatIsCutOff(t *testing.T) {
 	skipUnlessLong(t)
-	runScript(t, "first-clients-after-a-cut.sh")
-	runScript(t, "first-clients-after-a-cut.sh stale")
+	runScript(t, "monitor-beside-a-deaf-frontend.sh")
 }
 
 func TestAMountOutlivesTheFrontendOnItsOwnMachine(t *testing.T) {
