@@ -16,4 +16,4 @@ To have the sweep mark each directory that loses an item would be more exact. Bu
 **Tests.** `test/projects`: `ARestoreSaysIfItsItemsHadExpiredBeforeTheTrashWasLengthened` and `ARestoreSaysIfAFileExpiresBeforeItIsKept`.
 
 **Cost.** One more write for each restore, and three reads for each of its projects. One that saves items which had expired fails even if the sweep had taken none.
-In a project where something is always expiring, a restore of everything needs `--since` to succeed. A period that an earlier build's tool lengthens leaves no note.
+In a project where directories or hard links are always expiring, a restore of everything needs `--since` to succeed ([KETCH1](ketch1-restore-fails-under-churn.md)). A period that an earlier build's tool lengthens leaves no note.

@@ -99,7 +99,7 @@ to the trash. Below PATH, a name that is in use is left alone unless --replace i
 					return fmt.Errorf("%w; run the command again to restore the rest", err)
 				}
 				if printErr == nil && done.MayBeIncomplete {
-					return errors.New("some of what was deleted there may be missing, since its time in the trash had ended, or the trash was emptied, before the restore could keep it")
+					return errors.New("some of what was deleted there may be missing, since its time in the trash had ended, or the trash was emptied, before the restore could keep it; the restore has ended, and to run it again could undo it")
 				}
 				if printErr != nil || done.Unlinkable == nil {
 					return printErr

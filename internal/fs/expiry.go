@@ -2,6 +2,7 @@ package fs
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"shoal/internal/project"
@@ -38,6 +39,9 @@ func (f *FS) noteLengthening(tx *txn.Tx, box Ino, former time.Duration) {
 
 // isTooLateFor reports whether any chosen item had been due by the time that its plan was written.
 // The sweep may then have taken others, which were never listed.
+//
+// A file that stands alone may fall due after it was listed. Where files keep being deleted, one always
+// does. It is no part of a whole, and if the sweep takes it, the restore finds that it has gone.
 func (f *FS) isTooLateFor(ctx context.Context, chosen []*TrashItem, written Time) (bool, error) {
 	oldest := map[Ino]Time{}
 	for _, item := range chosen {
@@ -48,7 +52,10 @@ func (f *FS) isTooLateFor(ctx context.Context, chosen []*TrashItem, written Time
 	for id, deleted := range oldest {
 		// The period is read first, since it may be lengthened between the reads.
 		p, err := f.ledger.Get(ctx, project.ID(id))
-		if err != nil || p.Trash == 0 || deleted < dueBefore(p.Trash, written) {
+		isDue := func(item *TrashItem) bool {
+			return item.project == id && !item.standsAlone && item.Deleted < dueBefore(p.Trash, written)
+		}
+		if err != nil || p.Trash == 0 || slices.ContainsFunc(chosen, isDue) {
 			return err == nil, translate(err)
 		}
 		top, err := f.readInode(ctx, id)

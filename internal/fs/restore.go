@@ -141,6 +141,8 @@ func (r *restorer) begin(items []TrashItem, top string, o RestoreOptions, prefix
 	}
 	var names, oldestKey Time
 	for _, item := range chosen {
+		isFile := item.Kind != Directory && item.standsFor == 0
+		item.standsAlone = isFile && !item.withTree && !item.isReprieved && r.trashedDirs[item.parent] == nil
 		if item.standsFor != 0 {
 			names++
 		}

@@ -258,7 +258,8 @@ func (f *FS) reprievePlanned(ctx context.Context, items []TrashItem) error {
 				return err
 			}
 			if isPlanned {
-				item.expired, item.Expires = false, max(item.Expires, planBegan(plan.prefix)+planLifetime)
+				item.expired, item.isReprieved = false, true
+				item.Expires = max(item.Expires, planBegan(plan.prefix)+planLifetime)
 			}
 		}
 		return nil

@@ -258,6 +258,10 @@ type TrashItem struct {
 	tree     Ino
 	expired  bool
 	isChosen bool // by a restore
+	// isReprieved says that it would have expired, but for the plan of a restore.
+	isReprieved bool
+	// standsAlone says that it is a file which was deleted by itself from a directory that has stayed, and that was listed in time.
+	standsAlone bool
 	// keyDeleted, if not 0, is when a directory stopped being a key.
 	keyDeleted Time
 	keyExpired bool

@@ -72,6 +72,7 @@ func (l *lab) restoreWith(top string, o fs.RestoreOptions) fs.Restoration {
 var waysToRemove = map[string]func(user) error{
 	"at once":    func(u user) error { return errors.Join(u.removeTree("/p/d"), u.finishRemovals()) },
 	"one by one": func(u user) error { return errors.Join(u.remove("/p/d/f"), u.remove("/p/d/g"), u.rmdir("/p/d")) },
+	"only files": func(u user) error { return errors.Join(u.remove("/p/d/f"), u.remove("/p/d/g")) },
 }
 
 func TestARestoreSaysIfItsItemsHadExpiredBeforeTheTrashWasLengthened(t *testing.T) {
@@ -297,4 +298,33 @@ func TestARestoreThatIsRunAgainMissesNoHardLinkThatIsBack(t *testing.T) {
 		}
 		l.expect("/p", "t/ t/f=1 t/g=1 t/h=1")
 	})
+}
+
+// Where files keep being deleted, one is always about to expire. A restore that failed for
+// that would be run again, and would then put back the versions that it had replaced.
+func TestARestoreOfSingleFilesFailsOnlyIfOneHasGone(t *testing.T) {
+	t.Parallel()
+	for _, isSwept := range []bool{false, true} {
+		for step, pause := range stack.PausesAt(isWrite) {
+			playWithoutUpkeep(t, func(l *lab) {
+				const period = time.Second
+				l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: period}), l.b.build("/p", "d/ d/f=1 d/g=2")))
+				oldest := l.attr("/p/d/f").Ino
+				l.Must(errors.Join(l.b.remove("/p/d/f"), l.b.remove("/p/d/g")))
+				var done fs.Restoration
+				restoring := pause(l.a.Host, func() (err error) {
+					done, err = l.a.Restore(l.Context(), "/p/d", fs.RestoreOptions{})
+					return err
+				})
+				time.Sleep(period)
+				if isSwept {
+					l.sweepOnly(oldest)
+				}
+				l.Must(restoring.Wake())
+				if got := l.picture("/p"); done.MayBeIncomplete == (got == "d/ d/f=1 d/g=2") {
+					l.Errorf("paused at step %d, swept: %v. It brings back %q, and gives %+v", step, isSwept, got, done)
+				}
+			})
+		}
+	}
 }

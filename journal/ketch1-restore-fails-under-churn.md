@@ -1,0 +1,16 @@
+# KETCH1: where files kept being deleted, a restore failed although all had come back
+
+Found by the tester of the fix for [BILGE2](bilge1-restore-after-a-longer-period.md), on real processes. That fix caused it.
+
+**How it showed.** A client kept putting and deleting temporary keys in a directory. `shoal trash restore --replace` put back a key that had been overwritten there, and exited with 1.
+Run again because of that, it chose afresh, put the bad version back, and could exit with 0.
+
+**Cause.** A restore failed if any item had fallen due by the time that its plan was written, or was within 300 ms of that. Under steady deletes one always is.
+
+**Fix.** That no longer counts for a file that was deleted by itself, from a directory that has stayed, and that had not expired when it was listed. If the sweep takes such a file, the restore finds it gone and fails.
+The error now says that the restore has ended, and is not to be run again.
+
+**Tests.** `test/projects`: `ARestoreOfSingleFilesFailsOnlyIfOneHasGone`. The two tests of BILGE1 and BILGE2 now play such files too.
+
+**Cost.** Of many files that were deleted from a directory that has stayed, a restore brings back those that have yet to expire, and says nothing of the others. It did so before BILGE2's fix.
+Where directories or hard links keep being deleted, a restore still needs `--since` to succeed.
