@@ -20,7 +20,10 @@ type birth struct {
 	// with are records to be written after the inode, or along with it.
 	with []record
 	// settled, if not nil, is called once they have been, or never will be.
-	settled      func()
+	settled func()
+	// failure is why a write of those records has failed. Some may be missing, and are
+	// no longer at hand, so the inode must get neither a name nor a place in the trash.
+	failure      error
 	named        bool
 	ignoresQuota bool
 }
@@ -33,11 +36,11 @@ func (f *FS) prepare(ctx context.Context, tx *txn.Tx, b *birth, want *inode) {
 }
 
 func (b *birth) isWrittenAs(want *inode) bool {
-	return b.written.sameAccess(want) && b.written.parent == want.parent
+	return b.failure == nil && b.written.sameAccess(want) && b.written.parent == want.parent
 }
 
 func (f *FS) writeBirth(ctx context.Context, b *birth, n inode) error {
-	if err := f.mayGrow(); err != nil {
+	if err := cmp.Or(b.failure, f.mayGrow()); err != nil {
 		return err
 	}
 	if err := f.mayAdd(ctx, &n); err != nil && !b.ignoresQuota {
@@ -47,9 +50,9 @@ func (f *FS) writeBirth(ctx context.Context, b *birth, n inode) error {
 	defer f.numbers.births.Add(-1)
 	n.flags |= unclaimed
 	b.written = n
-	err := f.putAll(ctx, append([]record{{n.Ino.key(), n.encode()}}, b.with...))
+	b.failure = f.putAll(ctx, append([]record{{n.Ino.key(), n.encode()}}, b.with...))
 	b.settle()
-	return err
+	return b.failure
 }
 
 func (b *birth) settle() {

@@ -1,12 +1,18 @@
 package fs_test
 
 import (
+	"bytes"
 	"errors"
+	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
+	"shoal/internal/project"
 )
 
 func TestAPutThatTheStickyBitForbidsGivesWayToNobody(t *testing.T) {
@@ -36,4 +42,54 @@ func TestAPutThatTheStickyBitForbidsGivesWayToNobody(t *testing.T) {
 		isDone.Store(true)
 		owners.Wait()
 	})
+}
+
+// A lull is an empty reader that takes its time.
+type lull time.Duration
+
+func (l lull) Read([]byte) (int, error) {
+	time.Sleep(time.Duration(l))
+	return 0, io.EOF
+}
+
+// The body is slow, so its draft has an empty inode. There is no room for the real one and its
+// metadata. While the put makes sure of its refusal, rivals replace the key, and it could give way.
+func TestAPutThatCouldNotWriteItsInodeGivesWayToNobody(t *testing.T) {
+	t.Parallel()
+	// In one turn the put makes a few round trips, and then a rival overtakes it.
+	for _, turn := range []time.Duration{800 * time.Microsecond, 1200 * time.Microsecond} {
+		stageOn(t, clustertest.Options{Seed: 1, Enclosures: 3, MetadataShare: 0.01}, func(s *scene) {
+			_, err := s.b.AddProject(s.Context(), "/"+bucket, func(p *project.Settings) { p.Trash = time.Hour })
+			s.Must(err)
+			rival := s.put("k", "")
+			s.do(rival)
+			const size = 4 << 20
+			body := io.MultiReader(bytes.NewReader(make([]byte, size)), lull(6*time.Second))
+			draft, err := s.a.Stage(s.Context(), body, -1, nil)
+			s.Must(err)
+			defer draft.Discard()
+			s.scatter()
+			s.Must(s.a.UseEveryCell(s.Context()))
+
+			done := make(chan error, 1)
+			go func() {
+				_, err := s.a.Put(s.Context(), s.caller(), bucket, "k", draft, fs.Label{Meta: make([]byte, fs.MaxMeta)}, nil)
+				done <- err
+			}()
+			for turns := 0; turns < 100 && len(done) == 0; turns++ {
+				time.Sleep(turn)
+				s.a.Host.Pause()
+				s.either(rival(s.b, root), fs.ErrNoSpace)
+				s.a.Host.Resume()
+			}
+			if !s.either(<-done, fs.ErrNoSpace, fs.ErrTooOld) {
+				return
+			}
+			trash, err := s.b.Trash(s.Context(), "/"+bucket)
+			s.Must(err)
+			if !slices.ContainsFunc(trash, func(item fs.TrashItem) bool { return item.Size == size }) {
+				s.Errorf("the put was acked, and is not among the %d items of the trash", len(trash))
+			}
+		})
+	}
 }
