@@ -152,6 +152,9 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [CLIENT4](client4-listing-marker.md) | One name that XML cannot carry made a listing skip other keys, or never end |
 | [CLIENT5](client5-neighbouring-bytes.md) | Linux clients that wrote neighbouring bytes put zeros over each other's |
 | [CORAL1](coral1-unstable-write-over-a-part.md) | An overwrite of a multipart object's bytes was answered as unstable |
+| [CORAL2](coral2-put-without-its-inode.md) | A PUT that had no room for its inode was acked, and missing from the trash |
+| [CORAL3](coral3-self-copy-misses-a-half-done-write.md) | A copy of a key onto itself replaced bytes that NFS clients had read |
+| [CORAL4](coral4-copy-onto-another-name.md) | A copy onto another name of its source undid a write |
 | [CORE1](core1-returning-member.md) | A member that returned during a drain lacked an acked update, or undid one |
 | [CORE3, OPS2, DATA3](core3-reads-without-room.md) | With a drive's host full, a restart or one lost drive stopped all reads |
 | [CORE4, OPS3](core4-no-slabs-for-heirs.md) | Status said that any two drives could be lost, when losing them stopped the metadata |

@@ -64,6 +64,9 @@
 | A write of `io_uring` is given the flags of another call | [SWELL1](swell1-worker-of-io-uring.md), for its workers. The rest is in the README under FUSE6 |
 | After a native mount's create has opened a file that existed (`openExisting`), zeros that are stored through a mapping are taken for padding | Not reproduced in 71 races |
 | Another machine renames a file just as a native mount replaces it, and that mount shows the living file with no links | [SPUME3](spume3-living-file-with-no-links.md) |
+| A PUT whose inode could not be written gives way to a rival | [CORAL2](coral2-put-without-its-inode.md) |
+| A write in two steps to a file with a second name races a copy onto itself, or a PUT with `If-Match` | [CORAL3](coral3-self-copy-misses-a-half-done-write.md) for the copy. What is left for both is [SHEAR1](shear1-condition-misses-a-half-done-write.md), which is open |
+| A copy onto a hard link of its source undoes a write | [CORAL4](coral4-copy-onto-another-name.md) |
 
 ## Newer leads, not yet settled
 

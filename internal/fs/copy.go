@@ -18,28 +18,37 @@ type Source struct {
 // If the copy may replace its own source, it fails with ErrChanged unless that is still as it
 // was read. Otherwise it would put the old bytes back over a change that was acked meanwhile.
 func (f *FS) PutCopy(ctx context.Context, c Caller, bucket, key string, d *Draft, label Label, cond Condition, from Source) (Object, error) {
-	mayReplaceSource := from.Bucket == bucket && (from.Key == key || from.isLinked)
-	if !mayReplaceSource {
-		return f.Put(ctx, c, bucket, key, d, label, cond)
-	}
 	ctx = f.begin(ctx, c)
-	return f.putIf(ctx, c, bucket, key, d, label, cond, func(tx *txn.Tx) error {
-		return f.requireUnchanged(ctx, tx, c, from)
-	})
+	given := &premise{holds: func(tx *txn.Tx) error { return f.requireUnchanged(ctx, tx, c, from) }}
+	if isByItsKey := from.Bucket == bucket && (from.Key == key || from.isLinked); !isByItsKey {
+		given.onlyOver = from.Ino // The source may have that key too, or get it meanwhile.
+	}
+	return f.putIf(ctx, c, bucket, key, d, label, cond, given)
 }
 
 // A premise is something that a put depends on, besides what its key holds. It may be nil.
-type premise func(*txn.Tx) error
+type premise struct {
+	holds func(*txn.Tx) error
+	// onlyOver, if not 0, limits it to a put that replaces this file, or a symbolic link, which may lead there.
+	onlyOver Ino
+}
 
-func (p premise) check(tx *txn.Tx) error {
-	if p == nil {
+func (p *premise) alwaysApplies() bool { return p != nil && p.onlyOver == 0 }
+
+// appliesTo reports whether a put that replaces the given link depends on the premise.
+func (p *premise) appliesTo(replaced link) bool {
+	return p.alwaysApplies() || p != nil && (p.onlyOver == replaced.ino || replaced.kind == Symlink)
+}
+
+func (p *premise) check(tx *txn.Tx, replaced link) error {
+	if !p.appliesTo(replaced) {
 		return nil
 	}
-	return p(tx)
+	return p.holds(tx)
 }
 
 func (f *FS) requireUnchanged(ctx context.Context, tx *txn.Tx, c Caller, read Source) error {
-	n, _, err := f.findObject(ctx, tx, c, read.Bucket, read.Key)
+	n, file, err := f.findObject(ctx, tx, c, read.Bucket, read.Key)
 	if err != nil {
 		return err
 	}
@@ -52,5 +61,11 @@ func (f *FS) requireUnchanged(ctx context.Context, tx *txn.Tx, c Caller, read So
 	if n.Ino != read.Ino || wasWritten || !bytes.Equal(meta, read.Meta) {
 		return ErrChanged
 	}
-	return nil
+	// A write between its two steps has changed the bytes, and not yet the Ctime.
+	return f.requireFinished(ctx, tx, file, func(current *Object) error {
+		if current.Ctime != read.Ctime {
+			return ErrChanged
+		}
+		return nil
+	})
 }

@@ -316,7 +316,7 @@ func (f *FS) Put(ctx context.Context, c Caller, bucket, key string, d *Draft, la
 }
 
 // putIf is Put for a request that has begun. It also needs a premise to hold at the commit.
-func (f *FS) putIf(ctx context.Context, c Caller, bucket, key string, d *Draft, label Label, cond Condition, given premise) (Object, error) {
+func (f *FS) putIf(ctx context.Context, c Caller, bucket, key string, d *Draft, label Label, cond Condition, given *premise) (Object, error) {
 	p, err := parsePath(bucket, key)
 	switch err = cmp.Or(err, label.check()); {
 	case err != nil:
@@ -332,13 +332,13 @@ func (f *FS) putIf(ctx context.Context, c Caller, bucket, key string, d *Draft, 
 }
 
 // put gives content a name. also, if not nil, adds to the transaction that does.
-func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode, cond Condition, given premise, also func(*txn.Tx) error) (Object, error) {
+func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode, cond Condition, given *premise, also func(*txn.Tx) error) (Object, error) {
 	var d dirChange
 	var u unlinking
 	var n inode
 	var inTheWay Ino // a directory that could not be pruned
 	request := txn.RequestOf(ctx)
-	unconditional := cond == nil && given == nil && also == nil
+	unconditional := cond == nil && !given.alwaysApplies() && also == nil
 	rivals := rivalry{request: request}
 	body := func(tx *txn.Tx) error {
 		u.remains = remains{}
@@ -363,7 +363,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 				return err
 			})
 		}
-		if err := cmp.Or(given.check(tx), f.judgeSlot(ctx, tx, c, t, p, s, cond)); err != nil {
+		if err := cmp.Or(given.check(tx, s.link), f.judgeSlot(ctx, tx, c, t, p, s, cond)); err != nil {
 			return err
 		}
 		fresh := f.newInode(c, content.Ino, Regular, objectMode(tx, c, d.inode, s.link), d.inode, p.name)
@@ -561,7 +561,7 @@ func ignoring(err error, expected ...error) error {
 }
 
 // mark makes a directory a key in its own right.
-func (f *FS) mark(ctx context.Context, c Caller, p path, label Label, cond Condition, given premise) (o Object, err error) {
+func (f *FS) mark(ctx context.Context, c Caller, p path, label Label, cond Condition, given *premise) (o Object, err error) {
 	if len(label.Meta) > maxInlineBlob {
 		return o, ErrTooLarge
 	}
@@ -571,7 +571,7 @@ func (f *FS) mark(ctx context.Context, c Caller, p path, label Label, cond Condi
 			return err
 		}
 		past := watchInode(tx, t.last(), nil)
-		if err := cmp.Or(c.mayUseDir(past, MayWrite), c.refuseIfClosed(past), given.check(tx), cond.judge(tx, t.end())); err != nil {
+		if err := cmp.Or(c.mayUseDir(past, MayWrite), c.refuseIfClosed(past), given.check(tx, t.end().link), cond.judge(tx, t.end())); err != nil {
 			return err
 		}
 		f.grow(tx)

@@ -1,0 +1,74 @@
+package fs_test
+
+import (
+	"bytes"
+	"testing"
+
+	"shoal/internal/fs"
+	"shoal/test/stack"
+)
+
+// copy reads a source now, and returns the request that puts the given bytes as its copy.
+func (s *scene) copy(from, to, data string) request {
+	source, err := s.b.Head(s.Context(), root, bucket, from)
+	s.Must(err)
+	return func(f *stack.Frontend, c fs.Caller) error {
+		return withDraft(f, []byte(data), func(d *fs.Draft) error {
+			_, err := f.PutCopy(s.Context(), c, bucket, to, d, fs.Label{}, nil, fs.Source{Bucket: bucket, Key: from, Object: source})
+			return err
+		})
+	}
+}
+
+func TestACopyOntoAnotherNameOfItsSourceUndoesNoWrite(t *testing.T) {
+	for name, giveName := range map[string]func(*scene) request{
+		"hard link":     func(s *scene) request { return s.link("f", "g") },
+		"rename":        func(s *scene) request { return s.rename("f", "g") },
+		"symbolic link": func(s *scene) request { return s.making("g", fs.Spec{Kind: fs.Symlink, Target: "f"}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				s.build("f=old")
+				ino, copying := s.ino("f"), s.copy("f", "g", "old")
+				s.do(s.write("f", 0, "new"), giveName(s))
+				s.either(copying(s.a, s.caller()), fs.ErrChanged, fs.ErrNotFound)
+				if g, err := s.b.Head(s.Context(), root, bucket, "g"); err != nil || g.Ino != ino {
+					s.Errorf("the old bytes have replaced the new: %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestACopyOntoAnotherFileIgnoresChangesOfItsSource(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("f=old g=other")
+		copying := s.copy("f", "g", "old")
+		s.do(s.write("f", 0, "new"), copying)
+		s.expect("f=new g=old")
+	})
+}
+
+func TestACopyReplacesAHardLinkOfItsUnchangedSource(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("f=old")
+		s.do(s.link("f", "g"))
+		s.do(s.copy("f", "g", "old"), s.write("f", 0, "new"))
+		s.expect("f=new g=old")
+	})
+}
+
+// The write is paused at each of its steps. Its file has a second name, so it outlives the copy.
+func TestASelfCopyFailsOnceNewBytesCanBeRead(t *testing.T) {
+	atEveryStep(t, "", func(s *scene, pause stack.Pause) {
+		ino := s.largeFile("f")
+		s.do(s.link("f", "g"))
+		copying := s.copy("f", "f", "old")
+		writing := s.interrupt(pause, s.write("f", 1024, "new"), s.caller())
+		isWritten := bytes.Contains(new(pageCache).open(s, s.b, ino), []byte("new"))
+		if s.either(copying(s.b, s.caller()), fs.ErrChanged) && isWritten {
+			s.Error("the copy has put the old bytes back over some that were read")
+		}
+		s.either(writing.Wake(), fs.ErrTooOld)
+	})
+}
