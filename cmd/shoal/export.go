@@ -43,6 +43,9 @@ networks keep theirs. A client is judged by the narrowest network that holds it.
 			if e.Networks, err = parseNetworks(networks); err != nil {
 				return err
 			}
+			if err := refuseMappedNetworks(e.Networks); err != nil {
+				return err
+			}
 			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error { return addExport(ctx, s, e, replace) })
 		},
 	}
@@ -117,6 +120,18 @@ func parseNetwork(text string) (netip.Prefix, error) {
 		return addr.Prefix(addr.BitLen())
 	}
 	return netip.ParsePrefix(text)
+}
+
+// refuseMappedNetworks is for IPv4 that is written as IPv6, as ss shows the clients of a port that has both.
+// Front-ends know those by their IPv4 addresses, so such a rule would match nobody.
+func refuseMappedNetworks(networks []netip.Prefix) error {
+	const mappedBits = 96
+	for _, network := range networks {
+		if addr := network.Masked().Addr(); addr.Is4In6() {
+			return fmt.Errorf("--network %s would match no client; give %s", network, netip.PrefixFrom(addr.Unmap(), network.Bits()-mappedBits))
+		}
+	}
+	return nil
 }
 
 func newExportListCommand(t *target) *cobra.Command {

@@ -110,6 +110,25 @@ func TestCommandsFailIfTheyLeaveWiderRightsThanTheyWereGiven(t *testing.T) {
 	o.run("export", "remove", "/old")
 }
 
+func TestAGrantOnEveryBucketFailsIfItLeavesWiderRightsInOne(t *testing.T) {
+	_, o := startCluster(t, local.Shape{Frontends: 1})
+	o.run("key", "grant", "anonymous", "corpus=read")
+	o.refused("still has read rights in corpus", "key", "grant", "anonymous", "*=none")
+	o.run("key", "grant", "anonymous", "corpus=none")
+	o.run("key", "grant", "anonymous", "*=none")
+
+	o.run("key", "grant", "root", "corpus=read-write")
+	o.refused("still has read-write rights in corpus", "key", "grant", "root", "*=read")
+	o.run("key", "grant", "root", "*=read-write")
+}
+
+func TestAnExportToANetworkThatMatchesNobodyIsRefused(t *testing.T) {
+	_, o := startCluster(t, local.Shape{Frontends: 1})
+	o.refused("give 10.2.0.7/32", "export", "add", "/", "--network", "::ffff:10.2.0.7")
+	o.refused("give 10.1.0.0/16", "export", "add", "/", "--network", "::ffff:10.1.0.0/112")
+	o.run("export", "add", "/", "--network", "::/0")
+}
+
 // This follows "Changing the cluster's key" in docs/operating.md.
 func TestKeysGoByNameAndTheClustersKeyCanBeChanged(t *testing.T) {
 	c, o := startCluster(t, local.Shape{Frontends: 1})

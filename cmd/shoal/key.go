@@ -185,13 +185,33 @@ func newKeyGrantCommand(t *target) *cobra.Command {
 				if errors.Is(err, access.ErrNoKey) { // The anonymous key exists only while it has a grant.
 					return nil
 				}
-				if err == nil && key.Rights(bucket) != rights {
-					return fmt.Errorf("the grant has been set, but grants add up: by its grant on *, the key still has %v rights in %s", key.Rights(bucket), bucket)
+				if err != nil {
+					return err
 				}
-				return err
+				return warnOfWiderRights(key, bucket, rights)
 			})
 		},
 	}
+}
+
+// warnOfWiderRights fails if a key's other grants leave it more than the one that was just set.
+func warnOfWiderRights(key *access.Key, bucket string, rights access.Rights) error {
+	if key.Rights(bucket) != rights {
+		return fmt.Errorf("the grant has been set, but grants add up: by its grant on *, the key still has %v rights in %s", key.Rights(bucket), bucket)
+	}
+	if bucket != access.AllBuckets {
+		return nil
+	}
+	var wider []string
+	for _, name := range slices.Sorted(maps.Keys(key.Grants)) {
+		if key.Rights(name) != rights {
+			wider = append(wider, fmt.Sprintf("%v rights in %s", key.Rights(name), name))
+		}
+	}
+	if len(wider) > 0 {
+		return fmt.Errorf("the grant has been set, but grants add up: by its other grants, the key still has %s", strings.Join(wider, ", "))
+	}
+	return nil
 }
 
 func newKeyRevokeCommand(t *target) *cobra.Command {
