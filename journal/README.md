@@ -320,6 +320,8 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [OPS12](ops12-interrupted-replace.md) | An interrupted `shoal replace` could not be run again |
 | [OPS13](ops13-dead-enclosure-still-answers.md) | After a power cut, `declare-lost` said that a dead enclosure still answered |
 | [PACK1](pack1-merge-never-ends.md) | A merge that the packer had begun could never end |
+| [PIER2](pier2-grant-on-every-bucket.md) | `key grant KEY '*=none'` succeeded, and left the key's rights |
+| [PIER3](pier3-export-to-a-mapped-address.md) | An export to an IPv4 address in IPv6's form was accepted, and matched nobody |
 | [PROBE1](probe1-write-back-that-had-only-begun.md) | One unreadable sector and a power cut dropped all the log before it |
 | [PROBE2](probe2-too-few-spares.md) | The sixteenth bad sector lost a whole drive |
 | [PULSE1](pulse1-trash-on-slow-drives.md) | With slow metadata, a move into `.trash` was refused for ever |
@@ -442,6 +444,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [USER7](user7-removed-lock-file.md) | A lock file that its holder removed let two machines in at once |
 | [WAKE1, WAKE3](wake1-tickets-against-a-rival-with-none.md) | Tickets stopped the renames onto a name that was also put, or that a slow front-end queued for |
 | [WAKE2](wake2-one-slow-fence.md) | After one stall, every refusal for lack of metadata space took 10 s |
+| [WHARF1](wharf1-backup-keeps-old-metadata.md) | A repeated rclone backup kept old user metadata |
 | [WRITE1](write1-repair-with-records-missing.md) | `fsck --repair` acted although pages were missing, and tidying up then destroyed files |
 | [WRITE2](write2-read-of-parts-mixes-versions.md) | An NFS READ of a multipart object could return a version that never existed |
 | [WRITE3](write3-completion-from-fewer-parts.md) | A second completion that named fewer parts was acked, and not carried out |

@@ -6,7 +6,7 @@ Seen once by a tester of S3, and shown on real processes with rclone 1.60.
 
 **Cause.** It is rclone's own. If only the times differ, it copies the target onto itself with `x-amz-metadata-directive: REPLACE`, and sends only the content type and the user metadata. S3 must then drop the rest.
 
-**Fix.** The recipe gives `--no-update-modtime`.
+**Fix.** The recipe gave `--no-update-modtime`. [WHARF1](wharf1-backup-keeps-old-metadata.md)'s `--ignore-times` has since taken its place, and has not the cost below.
 
 **Test.** `test/clients/s3.sh backup`, which follows the recipe.
 

@@ -18,6 +18,14 @@ describe() { rclone lsjson --recursive --files-only --metadata "$1" | jq -c 'map
 describe elsewhere:from-vault | grep '"7","text/x-odd"'
 diff <(describe elsewhere:precious) <(describe elsewhere:from-vault)
 
+# A key gets other metadata, and keeps its bytes.
+rclone copyto --ignore-times --metadata --metadata-set step=8 --metadata-set content-type=text/x-even original/config elsewhere:precious/config
+for backup in elsewhere:vault "$PWD/disk"; do
+	BACKUP=$backup RESTORED=relabelled "$REPO/test/clients/follow" "$REPO/docs/backup.md" rclone
+	describe elsewhere:relabelled | grep '"8","text/x-even"'
+	rclone delete elsewhere:relabelled
+done
+
 # A key is put again with the same bytes, so that only its time differs from that of its copy.
 headers() { rclone lsjson --stat --metadata "$1" | jq -c '.Metadata | [."cache-control", ."content-language"]'; }
 for year in 2001 2002; do
