@@ -449,3 +449,4 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [WRITE2](write2-read-of-parts-mixes-versions.md) | An NFS READ of a multipart object could return a version that never existed |
 | [WRITE3](write3-completion-from-fewer-parts.md) | A second completion that named fewer parts was acked, and not carried out |
 | [YAWL1](yawl1-sieve-drops-a-window-update.md) | A client that had paused in reading waited as long again for its replies |
+| [YAWL2](yawl2-sieve-resets-a-client-that-probes-its-path.md) | A client that finds a wrong MTU by itself could never write |

@@ -12,7 +12,7 @@ Once the path is mended, the old request undoes the new.
 1. A short request's last packet is small, and arrives out of order. The socket then has nothing to read, but holds memory. A connection is in doubt once such a gap has been open for 1.25 s.
    An earlier attempt counted any gap, however brief, and was left out for aging honest requests.
 2. If no packet of the request arrives, the answers to keep-alives still bear the client's next sequence number. No system call shows that, but a socket filter can act on it.
-   A connection that has had no byte for 0.7 s gets a filter, the *sieve*, which drops bare acknowledgements from beyond the bytes that have arrived. The client then misses its keep-alives, as in any cut, and is reset after 5 s.
+   A connection that has had no byte for 0.7 s gets a filter, the *sieve*, which drops bare acknowledgements from beyond the bytes that have arrived. The client then misses its keep-alives, as in any cut, but [is not reset](yawl2-sieve-resets-a-client-that-probes-its-path.md) for two minutes.
 
 The sieve holds a fixed number, and is lifted when a byte comes. A stopped process cannot lift it, so the front-end, and no longer its kernel, resets such a connection for missed keep-alives.
 The first number comes from the saved SYN. Go's listeners use Multipath TCP where the kernel has it, and those save none, so `go.mod` turns that off.
@@ -41,7 +41,8 @@ No write starved. Both builds refuse many, which is the cost of [KNOWN2](known2-
 `ASievePassesAClientThatHasLostNothing`, `AStopWithARequestInAQuietSocketEndsNoConnection`. `test/lan`: `LargePacketsThatAreLostOverwriteNothing`, which needs `-long`.
 
 **Cost.** Each time that a connection falls quiet it gets a filter, which took 17 µs for a shorter program, and some kernel memory. Each check of a quiet connection takes one more system call. Throughput was not measured.
-A client whose large packets are lost for 5 s must connect again. No format changes.
+With 10,000 connections that each made a call every second, which overloaded the front-end, 38 of 70 writes to a file that had just been written elsewhere were refused, against 11 of 84 before. At 3,000 calls a second, none were.
+No format changes.
 
 **What is left.** Without a sieve only the gap is seen, and by reading only if the loss lasts for 2.5 s. Recent kernels, such as 7.3, let only a process with `CAP_NET_ADMIN` filter a TCP socket, and the shipped unit does not grant that.
 Nor is there a sieve after a handshake with a SYN cookie. A client's own firewall may refuse a packet before its TCP counts it as sent. A balancer has no sieve for its clients.

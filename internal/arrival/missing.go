@@ -80,11 +80,14 @@ func (m *missing) gapAge(now time.Time) time.Duration {
 	return now.Sub(m.gapFrom)
 }
 
-// holdsPackets reports whether a socket has any. If there is nothing to read, they came out of order.
-func holdsPackets(fd int) bool {
-	// This is the first of SO_MEMINFO's counts.
-	memory, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MEMINFO)
-	return err == nil && memory > 0
+// countPackets reports whether a socket holds any, and how many it has dropped.
+// If there is nothing to read, those that it holds came out of order.
+func countPackets(fd int) (holdsAny bool, dropped uint32) {
+	var counts [unix.SK_MEMINFO_VARS]uint32 // They stay 0 if the call fails.
+	length := uint32(unsafe.Sizeof(counts))
+	_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&counts)), uintptr(unsafe.Pointer(&length)), 0)
+	return counts[unix.SK_MEMINFO_RMEM_ALLOC] > 0, counts[unix.SK_MEMINFO_DROPS]
 }
 
 // A sieve is a filter on a quiet socket. It drops the bare acknowledgements of a client that has sent more
@@ -107,7 +110,9 @@ type sieve struct {
 	isSet      bool
 	// passesOpenWindow says that it was set for a stalled client.
 	passesOpenWindow bool
-	lifted           time.Time
+	dropped          uint32 // the socket's count at the last check
+	// hidClient is when it may last have dropped the answer of a client that is within reach.
+	hidClient time.Time
 }
 
 // keepSYNs has the kernel keep the first packet of each of a listener's connections, for newSieve.
@@ -200,12 +205,24 @@ func (s *sieve) lift(fd int) {
 	}
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) // It fails only if there is no filter.
 	s.isSet = false
-	s.lifted = time.Now()
+	s.hidClient = time.Now()
+}
+
+// noteDrops keeps a client whose answers are being dropped from seeming out of reach. Its connection stays
+// in doubt, but must not be reset: a client that finds a wrong MTU by itself takes over 6 s to try
+// smaller packets, and starts afresh on each connection.
+func (s *sieve) noteDrops(dropped uint32, info *unix.TCPInfo) {
+	// By then there is a check at every sweep, so the drop is not one from before the silence.
+	isLongSilent := time.Duration(info.Last_ack_recv)*time.Millisecond > silenceLimit/2
+	if s.isSet && isLongSilent && dropped != s.dropped {
+		s.hidClient = time.Now()
+	}
+	s.dropped = dropped
 }
 
 // watch looks for a gap in a quiet socket, and sets its sieve. It lifts that of one with unread bytes.
-// It also returns when the sieve was last lifted.
-func (c *Conn) watch(info *unix.TCPInfo, isEmpty bool) (socket socketState, lifted time.Time) {
+// It also returns when the sieve may last have hidden the client.
+func (c *Conn) watch(info *unix.TCPInfo, isEmpty bool) (socket socketState, hidden time.Time) {
 	socket.isEmpty = isEmpty
 	socket.isStalled = awaitsWindow(info) && info.Bytes_acked == c.ackedAtCheck
 	c.ackedAtCheck = info.Bytes_acked
@@ -218,12 +235,14 @@ func (c *Conn) watch(info *unix.TCPInfo, isEmpty bool) (socket socketState, lift
 			c.sieve.lift(int(fd))
 		} else if time.Duration(info.Last_data_recv)*time.Millisecond >= watchAfter {
 			socket.isQuiet = true
-			socket.hasGap = holdsPackets(int(fd))
+			holdsAny, dropped := countPackets(int(fd))
+			socket.hasGap = holdsAny
+			c.sieve.noteDrops(dropped, info)
 			c.sieve.set(int(fd), c.history.position, socket.isStalled)
 		}
-		lifted = c.sieve.lifted
+		hidden = c.sieve.hidClient
 	})
-	return socket, lifted
+	return socket, hidden
 }
 
 // liftSieve is for a socket that has bytes which nobody may read for a while, or that is about to be closed.

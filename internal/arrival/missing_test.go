@@ -115,6 +115,21 @@ func TestAClientWithAByteMissingMissesItsKeepAlives(t *testing.T) {
 	awaitInfo(t, c, "an acknowledgement", isAllAcknowledged)
 }
 
+// It may be about to try smaller packets.
+func TestAClientThatOnlyTheSieveHidesIsNotReset(t *testing.T) {
+	t.Parallel()
+	c, _ := connectUnswept(t, net.IPv4(127, 0, 0, 1))
+	c.setSieve(t, 1)
+	awaitInfo(t, c, "missed keep-alives", isOutOfReach)
+	c.checkPeer(true)
+	if _, err := c.tcpInfo(); err != nil {
+		t.Fatal(err)
+	}
+	if !c.IsInDoubt() {
+		t.Error("the connection is not in doubt")
+	}
+}
+
 // closeWindow sends more than the peer takes, and has the socket checked twice, as if it had long been quiet.
 func (c *Conn) closeWindow(t *testing.T) *unix.TCPInfo {
 	c.setSieve(t, 0)
