@@ -12,16 +12,6 @@ A `rename` that is refused for a directory that is not empty takes one more roun
 **Still open: that refusal remains if the directory holds a hidden subdirectory,** or the caller may not move its files. Such a subdirectory would lose its path in the trash by a move, which was RUN6.
 `ADirectoryWhoseOnlySubdirectoryIsRemovedCanBeReplaced` is expected to fail.
 
-**`..` of a directory that another machine had moved was its old parent.** The kernel answers that from its own entries, and no notice moves one. But it first asks for the directory's attributes, and a move changes the ctime.
-If that has changed since the directory was last looked up, the mount asks the cluster for the parent. If it is another, the mount finds the new path, and has a process look that up with the caller's rights (`internal/mount/parent.go`).
-The tests are `TestTheParentOfAnOpenDirectoryFollowsItsMove` and `TestTheParentFollowsAMoveToAnotherNameThatOnlyItsUserMaySee`.
-
-A first version waited 5 s for a process that needed a lock which the caller itself held. It also made one attempt, which was lost 11 times in 20 while another program renamed without pause.
-Now a process that has waited 0.2 s for a lock is given up until the next call, and one that fails is started up to eight times. All 20 were then right.
-
-**Cost.** One more round trip for a call by a relative path or a descriptor, if its directory has changed since the last. So each create or unlink of a series in the working directory has one. Whole paths seldom do.
-The first call after a move starts a process, which took up to 0.06 s, and may list the new parent for up to 10 s. With five programs on two mounts that moved four directories without pause,
-they made about 40% fewer calls, and the slowest took 0.74 s in place of 0.19 s. That is from one run of each, on a busy machine.
-
-**Still open: `..` stays the old parent if that lookup cannot be made.** The caller may lack the right to search the new path, or to list a parent in which the name is new. The directory may have left the mount's tree, or the attempts may run out.
-A cluster finds no name by its inode. `TestTheParentOfARenamedDirectoryIsFoundWithoutTheRightToList` is expected to fail.
+**Still open: `..` of a directory that another machine has moved is its old parent.** The kernel answers that from its own entries, and asks the mount only for the directory's attributes, to check the caller's rights.
+No notice moves an entry. A fix was made, which looked for the new parent at that check, and had another process look up the new path.
+It was undone, because it [held up the mount's renames for 10 s and more](foam1-following-a-move-stalls.md). `TheParentOfAnOpenDirectoryFollowsItsMove` is expected to fail.

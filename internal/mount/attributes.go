@@ -43,12 +43,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 
 func (r *request) currentAttr() (nfsclient.Attr, error) {
 	if r.node.kind == nfsclient.Directory {
-		r.noteIfFollower()
-		attr, err := r.directoryAttr()
-		if err == nil {
-			r.followMove(attr.Ctime)
-		}
-		return attr, err
+		return r.directoryAttr()
 	}
 	attr, err := r.fs.refreshKernel(r.ctx, r.node, r.caller.Pid, true)
 	if errors.Is(err, nfsclient.ErrStale) {

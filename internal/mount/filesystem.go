@@ -5,14 +5,12 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sync/semaphore"
 
 	"shoal/internal/flow"
 	"shoal/internal/mount/locks"
@@ -36,12 +34,6 @@ type fileSystem struct {
 	statCommand []string
 	syncCommand []string
 	device      atomic.Uint64 // 0 until it is mounted
-
-	// dir is where it is mounted.
-	dir string
-	// following is held by followMove, and follower is nil at other times.
-	following *semaphore.Weighted
-	follower  atomic.Pointer[follower]
 
 	readBudget, writeBudget *memory.Budget
 
@@ -84,10 +76,6 @@ type fileSystem struct {
 }
 
 func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
-	dir, err := filepath.Abs(o.Dir)
-	if err != nil {
-		return nil, err
-	}
 	machine, _ := os.Hostname()
 	self := nfsclient.Cred{Machine: machine, UID: uint32(os.Geteuid()), GID: uint32(os.Getegid())}
 	frontends, err := pool.Open(ctx, pool.Options{Seeds: o.Source.Addresses, Path: o.Source.Path, Cred: self, Logger: o.Logger})
@@ -110,8 +98,6 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		mapsDirectFiles: !o.AsOnOldLinux,
 		statCommand:     o.StatCommand,
 		syncCommand:     o.SyncCommand,
-		dir:             dir,
-		following:       semaphore.NewWeighted(1),
 		readBudget:      memory.NewBudget(o.Memory / 2),
 		writeBudget:     memory.NewBudget(o.Memory / 2),
 		nodes:           map[uint64]*node{},

@@ -19,7 +19,6 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if r.takeLateRefusal() {
 		return fuse.EACCES
 	}
-	r.noteIfFollower()
 	for {
 		found, askedAt, err := r.lookup(name)
 		if errors.Is(err, nfsclient.ErrAccess) {
@@ -32,9 +31,6 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 			return fs.status(err)
 		}
 		n, err := r.enter(name, found, askedAt, out)
-		if err == nil && n.kind == nfsclient.Directory {
-			n.parentage.Store(&parentage{found.Attr.Ctime, r.node.ino})
-		}
 		if err != nil || n.kind != nfsclient.Regular || !fs.isReopening(in.Pid) || fs.keepForReopen(in.Pid, n) {
 			return fs.status(err)
 		}

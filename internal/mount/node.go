@@ -29,10 +29,6 @@ type node struct {
 	place place
 	// renamedAt is when this mount last changed that, and is under the same lock.
 	renamedAt time.Time
-	// parentage is the latest that the cluster has told, or nil. See parent.go.
-	parentage atomic.Pointer[parentage]
-	// unreachedParent is one to which its entry could not be moved. That is not tried again.
-	unreachedParent atomic.Uint64
 	// lastingIDs are the spare ones that have been its currentID. They are under that lock too. See ids.go.
 	lastingIDs []uint64
 	currentID  atomic.Uint64

@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -162,30 +161,4 @@ func TestATreeThatIsRestoredWhileItsFileIsOpenCanBeUsed(t *testing.T) {
 		s.eventually("the hidden file has gone", func() bool { return len(must(os.ReadDir(s.there+"/run/logs"))) == 2 })
 		s.wantContent(s.there+"/run/logs/new", []byte("2"))
 	})
-}
-
-func TestTheParentOfAnOpenDirectoryFollowsItsMove(t *testing.T) {
-	s, _ := newDistantScene(t)
-	s.mkdirs(s.here, "/old", "/old/dir", "/new")
-	dir := s.open(s.here+"/old/dir", os.O_RDONLY)
-	s.check(unix.Rename(s.there+"/old/dir", s.there+"/new/dir"))
-	s.check(unix.Mkdirat(int(dir.Fd()), "../sibling", 0o755))
-	s.check(unix.Rmdir(s.there + "/new/sibling"))
-}
-
-// findFrom has a user look for a path that starts at an open directory.
-func findFrom(dir *os.File, user uint32, path string) error {
-	cmd := exec.Command("stat", "/proc/self/fd/3/"+path)
-	cmd.ExtraFiles = []*os.File{dir}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: user, Gid: user}}
-	return cmd.Run()
-}
-
-func TestTheParentFollowsAMoveToAnotherNameThatOnlyItsUserMaySee(t *testing.T) {
-	const owner = 1234
-	s := newPrivateHome(t, owner)
-	s.mkdirs(s.there, "/export/dir")
-	dir := s.open(mounttest.Start(s, s.binary, s.source()).Dir+"/dir", os.O_RDONLY)
-	s.check(unix.Rename(s.there+"/export/dir", s.there+"/export/home/run/renamed"))
-	s.check(findFrom(dir, owner, "../../run/file"))
 }

@@ -158,17 +158,14 @@ func TestACachedDirectoryThatWasMadeAgainCanBeEntered(t *testing.T) {
 	s.check(unix.Fstatat(int(dir.Fd()), "old", new(unix.Stat_t), 0))
 }
 
-func TestTheParentOfARenamedDirectoryIsFoundWithoutTheRightToList(t *testing.T) {
-	openbug.OnRequest(t, "GUEST10", `the old parent`)
+func TestTheParentOfAnOpenDirectoryFollowsItsMove(t *testing.T) {
+	openbug.OnRequest(t, "GUEST10", `no such file or directory`)
 	s, _ := newDistantScene(t)
 	s.mkdirs(s.here, "/old", "/old/dir", "/new")
-	s.check(os.Chmod(s.here+"/new", 0o711))
-	s.write(s.here+"/new/marker", nil)
 	dir := s.open(s.here+"/old/dir", os.O_RDONLY)
-	s.check(unix.Rename(s.there+"/old/dir", s.there+"/new/renamed"))
-	if findFrom(dir, 1234, "../marker") != nil {
-		t.Error(`".." is the old parent`)
-	}
+	s.check(unix.Rename(s.there+"/old/dir", s.there+"/new/dir"))
+	s.check(unix.Mkdirat(int(dir.Fd()), "../sibling", 0o755))
+	s.check(unix.Rmdir(s.there + "/new/sibling"))
 }
 
 func TestADirectoryWhoseOnlySubdirectoryIsRemovedCanBeReplaced(t *testing.T) {
