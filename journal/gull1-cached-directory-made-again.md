@@ -8,6 +8,7 @@ So did every relative path after `cd out`. Found by a tester of the clients. It 
 **Fix.** A lookup that finds its directory gone drops that directory's attributes, so the next call that passes it meets ESTALE in time. The mount then asks the cluster for the same path, from the root.
 If that has no such name, the answer is ENOENT. The kernel goes on to the `mkdir` itself, meets ESTALE there, and starts again (`internal/mount/remade.go`).
 ENOENT for every name would be wrong: the lookup may be of the middle of a path, and the new directory may have that name. Nor is it given if a directory above has only been moved, since the caller may be in that.
+Nor is it given [with `cache`](foam2-cached-link-to-a-removed-directory.md), where the first such call still gets ESTALE.
 
 **Test.** `TestMount/NamesCanBeMadeInARemadeCachedDirectory` in `test/mount`.
 

@@ -22,6 +22,10 @@ func (r *request) explainStale(name string) error {
 	// The next call that passes the directory then asks for them, and meets ESTALE in time.
 	r.fs.dropAttributes(r.node)
 
+	// The caller may have come by a cached symbolic link, which now leads to a directory that has the name.
+	if r.fs.cache > 0 {
+		return nfsclient.ErrStale
+	}
 	if r.isAbsentFromPath(name) {
 		return nfsclient.ErrNoEnt
 	}

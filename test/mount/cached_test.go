@@ -123,3 +123,16 @@ func aCachedFileThatWasReplacedIsOpenedAfresh(s scene) {
 		wantNew("/read")
 	}
 }
+
+func aCachedLinkLeadsToItsNewTargetOnceTheOldHasGone(s scene) {
+	s.mkdirs(s.there, "/old", "/new")
+	s.write(s.there+"/old/first", []byte("old"))
+	s.write(s.there+"/old/second", []byte("old"))
+	s.write(s.there+"/new/second", []byte("new"))
+	s.check(errors.Join(os.Symlink("old", s.there+"/current"), os.Symlink("new", s.there+"/next")))
+	dir := mounttest.Start(s, s.binary, s.source(), "--cache", "24h").Dir
+	s.wantContent(dir+"/current/first", []byte("old"))
+
+	s.check(errors.Join(os.Rename(s.there+"/next", s.there+"/current"), os.RemoveAll(s.there+"/old")))
+	s.wantContent(dir+"/current/second", []byte("new"))
+}

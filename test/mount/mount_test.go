@@ -79,6 +79,7 @@ func TestMount(t *testing.T) {
 		"ACachedDirectoryThatWasMadeAgainIsListed": aCachedDirectoryThatWasMadeAgainIsListed,
 		"NamesCanBeMadeInARemadeCachedDirectory":   namesCanBeMadeInACachedDirectoryThatWasMadeAgain,
 		"AReplacedCachedFileIsOpenedAfresh":        aCachedFileThatWasReplacedIsOpenedAfresh,
+		"ACachedLinkLeadsToItsNewTarget":           aCachedLinkLeadsToItsNewTargetOnceTheOldHasGone,
 		"ACacheServesWhatItHas":                    aCacheServesWhatItHas,
 		"TheHelperMountsInTheBackground":           theHelperMountsInTheBackground,
 		"FailuresAreExplained":                     failuresAreExplained,
