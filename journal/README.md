@@ -203,6 +203,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [FLINT1](flint1-spares-on-a-full-host.md) | A move to a spare lost the whole drive on a full host |
 | [FOAM1](foam1-following-a-move-stalls.md) | A fix for `..` held up a native mount's renames |
 | [FOAM2](foam2-cached-link-to-a-removed-directory.md) | With `cache`, a file behind a link that had been repointed was not found |
+| [FOAM3](foam3-late-refusal-is-got-round.md) | A late refusal let callers below a private directory |
 | [FS1, AUDIT5](fs1-save-into-removed-tree.md) | What was saved into a tree after `rm -r` was acked, and then deleted |
 | [FS2](fs2-listing-shows-half-a-file.md) | An S3 listing showed a key with a size that it never had |
 | [FS3, SEC5](fs3-pruning-undoes-chmod.md) | A private directory turned public again with its last key |

@@ -13,7 +13,7 @@ By hand on 6.1, the first case passes. So do two users in a loop against ten kin
 
 **Cost.** A call that asks for no attributes is not refused: `mkdir` of that name gets EEXIST, and an `open` with `O_PATH` succeeds. Only that descriptor's first use is refused.
 So a root who means to can reach a directory that another user has used on this machine, with the rights of the squashed user. It could become that user anyway.
-Nobody gains whom the kernel itself refuses.
+Nobody gains whom the kernel itself refuses. That is open as [FOAM3](foam3-late-refusal-is-got-round.md), since which a caller who overrides modes but cannot change its user is refused at once, and drops the entry.
 
 **Still open: a file's entry is dropped all the same.** `/proc` then shows the file as deleted, and by the kernel's rule a mount over it is detached. Its descriptors go on working.
 The mount does not know by which names the kernel has a file.

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"fmt"
+	"strconv"
 	"sync"
 	"time"
 
@@ -51,8 +52,7 @@ func (r *request) takeLateRefusal() bool {
 func (r *request) refuseLate(name string, out *fuse.EntryOut) error {
 	fs := r.fs
 	// Threads that this process cannot see all have the number 0, and would take each other's refusals.
-	// With a cache, the kernel may have admitted a user by a mode that is out of date.
-	if !fs.dropsRefusedEntries || r.caller.Pid == 0 || (fs.dirCache > 0 && r.caller.Uid != 0) {
+	if !fs.dropsRefusedEntries || r.caller.Pid == 0 || !r.mayBeRefusedLate() {
 		return nfsclient.ErrAccess
 	}
 	fs.mu.Lock()
@@ -77,6 +77,21 @@ func (r *request) refuseLate(name string, out *fuse.EntryOut) error {
 	fs.refusals.put(r.caller, dir)
 	_, err = r.enter(name, nfsclient.Object{Handle: dir.handle, Attr: attr}, askedAt, out)
 	return err
+}
+
+// mayBeRefusedLate is true only of a caller who has another way in, since a late refusal can be got round with O_PATH.
+func (r *request) mayBeRefusedLate() bool {
+	const overridesModes = 1<<unix.CAP_DAC_OVERRIDE | 1<<unix.CAP_DAC_READ_SEARCH
+	capabilities, err := strconv.ParseUint(string(statusField(threadStatus(r.caller.Pid), "CapEff")), 16, 64)
+	if err != nil {
+		return false
+	}
+	if capabilities&(1<<unix.CAP_SETUID) != 0 {
+		// It could become the owner.
+		return r.caller.Uid == 0 || r.fs.dirCache == 0
+	}
+	// The mode itself has admitted it, as for a 17th group. But with a cache, that may be out of date.
+	return capabilities&overridesModes == 0 && r.fs.dirCache == 0
 }
 
 // kernelDropsRefusedEntries is false from Linux 7.3, the earliest that was seen to keep them.

@@ -85,6 +85,26 @@ func TestARefusedRootTakesNoDirectoryFromItsUser(t *testing.T) {
 	}
 }
 
+// A statfs asks for no attributes, so only the lookup can refuse it.
+func TestACallerWhoCannotBecomeTheOwnerIsRefusedAtOnce(t *testing.T) {
+	const owner, stranger = 1234, 1235
+	s := newPrivateHome(t, owner)
+	home := mounttest.Start(s, s.binary, s.source(), "--as-on-old-linux").Dir + "/home"
+	reach := func(path string) error {
+		cmd := exec.Command("stat", "--file-system", path)
+		cmd.SysProcAttr = &syscall.SysProcAttr{
+			Credential:  &syscall.Credential{Uid: stranger, Gid: stranger},
+			AmbientCaps: []uintptr{unix.CAP_DAC_OVERRIDE},
+		}
+		return cmd.Run()
+	}
+	s.check(runAs(owner, "stat", home+"/run"))
+	s.check(reach(home))
+	if reach(home+"/run") == nil {
+		t.Error("the stranger has reached a private directory")
+	}
+}
+
 // The write's second page comes from a mount that is stopped. That holds it up after the kernel has copied the first.
 func aWriteOutlastsARefetchOfItsPage(s scene, stoppable mounttest.Mount) {
 	const script = `

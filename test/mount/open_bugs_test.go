@@ -237,6 +237,25 @@ func TestARefusedRootTakesNoFileFromItsUser(t *testing.T) {
 	s.open(file, unix.O_PATH)
 }
 
+func TestASquashedRootReadsNothingBelowAPrivateDirectory(t *testing.T) {
+	openbug.OnRequest(t, "FOAM3", `root has opened a private file`)
+	const owner = 1234
+	s := newPrivateHome(t, owner)
+	run := mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux").Dir + "/home/run"
+	s.check(runAs(owner, "stat", run))
+	dir, err := unix.Open(run, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(dir)
+	for range 2 { // The first use takes the refusal.
+		if file, err := unix.Openat(dir, "file", unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+			unix.Close(file)
+			t.Fatal("root has opened a private file")
+		}
+	}
+}
+
 func TestALinkThatRacesWithAMountsFirstUnlinkIsCounted(t *testing.T) {
 	openbug.OnRequest(t, "SPUME3", `the living file has no links`)
 	s, network := newDistantScene(t)
