@@ -28,6 +28,9 @@ type FormatOptions struct {
 	Seed uint64
 	// Without are features to leave off, as after an upgrade. It is for tests.
 	Without []Feature
+	// Tolerance, if not nil, is called in place of Map.Tolerance, and must give the
+	// same answers. It is for tests, which format thousands of clusters of one shape.
+	Tolerance func(*Map) int
 }
 
 const (
@@ -230,13 +233,17 @@ func firstMap(o FormatOptions, reports []fabric.Report) (*Map, error) {
 	}
 	d.addGroups(nil)
 	d.appointWitnesses()
+	tolerance := o.Tolerance
+	if tolerance == nil {
+		tolerance = (*Map).Tolerance
+	}
 	for {
 		// Nothing is stored yet, so any move that the policy wants is free now.
 		for id, g := range project(d.Map).Groups {
 			d.Groups[id].Members = g.Members
 		}
 		spreadFirsts(d.Map)
-		if d.Tolerance() == d.CopyTolerance() {
+		if tolerance(d.Map) == d.CopyTolerance() {
 			break
 		}
 		// Few or uneven enclosures leave heirs few places to go, so more slabs must stay free.

@@ -63,7 +63,7 @@ func New(t testing.TB, o Options) *Cluster {
 	t.Cleanup(w.Close)
 	if err := cluster.Format(context.Background(), w.NewHost(), cluster.FormatOptions{
 		Enclosures: w.Addresses(), BufferSize: o.BufferSize, MetadataShare: o.MetadataShare, Seed: o.Seed<<1 | 1,
-		Without: o.Without,
+		Without: o.Without, Tolerance: tolerances.get,
 	}); err != nil {
 		t.Fatalf("format: %v", err)
 	}
