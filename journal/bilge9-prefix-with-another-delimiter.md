@@ -1,21 +1,27 @@
 # BILGE9: a listing with another delimiter than `/` leaves out a prefix that was never empty
 
-Found in looking for the like of [SILT2](silt2-listing-loses-a-prefix.md), in virtual time. A part is open.
+Found in looking for the like of [SILT2](silt2-listing-loses-a-prefix.md), in virtual time.
 
 **How it showed.** `p-2` was put, and then `p-1` deleted. A listing with the delimiter `-` that ran meanwhile had no `p-`.
 
 **Cause.** Such a prefix is no directory, and is listed only if one of its keys is. The listing read the entry of `p-1`, and then found that its file had gone.
 In a directory that spans several leaves, it can also read the place of `p-2` before the put, and that of `p-1` after the delete.
 
-**Fix.** A file's entry is now enough for its prefix. That closes it for the files of a directory whose entries are in one leaf.
+**Fix.** A file's entry is now enough for its prefix. That closed it for the files of a directory whose entries are in one leaf.
 
-**What is open.** Larger directories, and prefixes whose keys lie in several subdirectories. Three ways were worked out, and none was built.
+For larger directories, and keys in several subdirectories, the merge of the lanes now yields tombstones too (`internal/fs/listdoubts.go`). A prefix under which the listing
+meets only records that lead to no key is in doubt. It is searched until two searches in a row read the same records, as for SILT2, and is listed if a search finds a key, or if eight do not agree.
+A search reads every lane, so up to 1,024 prefixes of a directory share one. That also bounds the memory.
 
-- Search each prefix that has a recent tombstone until two searches agree, as for SILT2. In a wide directory that is 2,048 scans for each prefix, so a listing after a large delete would time out.
-  To search a page's prefixes together would avoid that, but needs the merge of the lanes to yield tombstones.
-- Read the page again until two readings agree. They never do while anything in it is being deleted.
-- Compare the readings for each prefix. A page can pass any number of tombstones, so that needs memory without a bound.
+Tombstones are swept after two minutes. So a listing that has been reading a directory for one minute drops what it has read ahead, and goes on from its last child.
 
-**Tests.** `internal/fs`: `AListingKeepsAPrefixThatEndsInAnotherDelimiter`, and `AListingOfAWideDirectoryKeepsAPrefixThatEndsInAnotherDelimiter`, which is marked.
+Two other ways were not built. To read the page until two readings agree never ends while anything in it is being deleted. To compare whole readings for each prefix needs memory without a bound.
 
-**Cost.** None.
+**Not covered.** The searches compare a link's entry, and not the records on the way to its target. A prefix that holds only links could still be missed, if each target is absent
+whenever it is looked for, three times over, while another is there. That was only read, and is among [the leads](leads.md).
+
+**Tests.** `internal/fs`: `AListingKeepsAPrefixThatEndsInAnotherDelimiter`, `AListingOfAWideDirectoryKeepsAPrefixThatEndsInAnotherDelimiter`, `AListingKeepsAPrefixWhoseKeysMoveBetweenSubdirectories`
+and `ASlowListingKeepsAPrefixWhoseTombstoneIsSweptMeanwhile`. `AListingLeavesOutManyPrefixesThatWereEmptiedBeforeIt` checks that a doubt alone lists nothing.
+
+**Cost.** None with the delimiter `/`, or with none. With another, a tombstone can cost as much to pass as its key did, and prefixes that hold no key are read twice more.
+That was not measured. A prefix whose names change during all eight searches is listed, even if none of them was a key.

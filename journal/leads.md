@@ -48,7 +48,7 @@
 | `fsck --repair` moves a sound directory to `/lost+found` | [BILGE6](bilge6-loop-that-never-was.md) |
 | A listing drops the key `z/` | [BILGE7](bilge7-listing-drops-a-directorys-key.md) |
 | DeleteObjects leaves directories that single DELETEs remove | [BILGE8](bilge8-batch-leaves-directories.md) |
-| SILT2 in a wide directory | Its fix holds there: `AListingKeepsAWidePrefixWhoseKeysAreReplacedMeanwhile` fails only without it. Other delimiters than `/` have [BILGE9](bilge9-prefix-with-another-delimiter.md), which is open |
+| SILT2 in a wide directory | Its fix holds there: `AListingKeepsAWidePrefixWhoseKeysAreReplacedMeanwhile` fails only without it. Other delimiters than `/` had [BILGE9](bilge9-prefix-with-another-delimiter.md) |
 | A second `rclone copy` drops `Content-Encoding` and `Cache-Control` | rclone's own, but our recipe met it: [BILGE10](bilge10-rclone-drops-headers.md) |
 | `trash list` shows 0 B, or two slashes | [SILT5](silt5-trash-list.md) |
 | A PUT with `If-Match` of the older ETag passes, if a WRITE's front-end has died between its two steps | [SHEAR1](shear1-condition-misses-a-half-done-write.md) |
@@ -72,6 +72,7 @@
 
 Later testers read these, or saw them once.
 
+- A listing with another delimiter than `/` may leave out a prefix that holds only symbolic links, if their targets come and go in step with all three of its readings. See [BILGE9](bilge9-prefix-with-another-delimiter.md).
 - While two machines move the same directories between parents, about 1% of a native mount's calls in them get ESTALE. That was seen, and may be [KEEL7](keel7-rename-of-a-moved-directory.md).
 - A program that is killed in an outage, in the middle of a rename over an open file, leaves `.shoal-unlinked-*` for good.
 - Linux's NFS client was seen to lose stores into a mapping's last, partial page after a `pwrite` has extended the file. It seems to be Linux's own bug, but nobody has looked at the wire.

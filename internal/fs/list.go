@@ -41,12 +41,13 @@ type Listed struct {
 // found through a directory counts only if that is still in its place afterwards.
 func (f *FS) List(ctx context.Context, c Caller, bucket string, q Query) (page []Listed, more bool, err error) {
 	base := q.Prefix[:strings.LastIndexByte(q.Prefix, '/')+1]
+	began := f.now()
 	start, err := f.findPrefix(ctx, c, bucket, base, q.SkipLinks)
 	for range maxListings {
 		if err != nil || start.dir == nil || len(q.Prefix)-len(base) > MaxName {
 			return nil, false, err
 		}
-		l := &lister{f: f, ctx: ctx, view: f.db.View(ctx), c: start.c, trail: start.trail, Query: q}
+		l := &lister{f: f, ctx: ctx, view: f.db.View(ctx), c: start.c, trail: start.trail, began: began, Query: q}
 		failure := translate(l.list(start.dir, base, start.named))
 		if failure != nil && !errors.Is(failure, ErrAccess) {
 			return nil, false, failure
@@ -105,11 +106,14 @@ type lister struct {
 	view  *txn.View
 	c     Caller
 	trail trail // of the prefix
+	began Time
 	Query
 	page   []Listed
 	levels []*level // the outermost first
 	// sources are the directories below the prefix that the page rests on, and that are yet to be checked.
 	sources []source
+	// doubtCount is the number of doubts in all the levels.
+	doubtCount int
 }
 
 // A source is a directory as it was while it had the name that base ends with.
@@ -179,6 +183,10 @@ type level struct {
 	isReliedOn bool
 	// last is the key, less base, of the last child that has been visited.
 	last string
+	// doubts are the common prefixes, in order, that are yet to be settled.
+	doubts []string
+	// renewed is when takeFreshBatch last began it again, or 0.
+	renewed Time
 
 	// The rest has been read ahead. It can be dropped, and read again from last.
 	children *merge
@@ -219,14 +227,22 @@ func (l *lister) fill() error {
 			}
 		}
 		if len(at.batch) == 0 {
+			if err := l.settle(at); err != nil {
+				return err
+			}
 			l.levels = slices.Delete(l.levels, len(l.levels)-1, len(l.levels))
 			continue
 		}
 		if err := l.visitNext(at); err != nil {
 			return err
 		}
+		if l.doubtCount >= maxDoubts {
+			if err := l.settleAll(); err != nil {
+				return err
+			}
+		}
 	}
-	return nil
+	return l.settleAll()
 }
 
 // enter emits a directory's own key, if it is one, and makes it the innermost level.
@@ -236,7 +252,7 @@ func (l *lister) enter(dir *inode, base string, named Time) {
 	}
 	if len(l.levels) >= maxLevelsReadAhead {
 		outer := l.levels[len(l.levels)-maxLevelsReadAhead]
-		*outer = level{source: outer.source, layout: outer.layout, named: outer.named, isReliedOn: outer.isReliedOn, last: outer.last}
+		outer.children, outer.batch, outer.inodes = nil, nil, nil
 	}
 	if !l.isPast(base) {
 		l.levels = append(l.levels, &level{source: source{dir.Ino, dir.namesLost, base}, layout: dir.layout, named: named})
@@ -248,21 +264,13 @@ func (l *lister) isPast(base string) bool { return l.After > base && !strings.Ha
 
 // readAhead gives a level its next batch, which is empty if it has no more children.
 func (l *lister) readAhead(at *level) (err error) {
-	if at.children == nil {
-		after := at.last
-		if rest, inside := strings.CutPrefix(l.After, at.base); inside {
-			after = max(after, rest)
-		}
-		after, _, _ = strings.Cut(after, "/")
-		prefix := l.Prefix[min(len(at.base), len(l.Prefix)):]
-		at.children, err = l.children(at, prefix, after[:min(len(after), MaxName)])
-		if err != nil {
-			return err
-		}
-	}
-	at.batch, err = at.children.take(l.Limit + 1 - len(l.page))
+	err = l.takeFreshBatch(at)
 	if err != nil || len(at.batch) == 0 {
 		return err
+	}
+	if !slices.ContainsFunc(at.batch, child.mayBeKey) {
+		at.inodes = make([]inode, len(at.batch))
+		return nil
 	}
 	// An inode, and all that is below it, must be read after its name. A leaf that was read
 	// for a neighbour could show a file as it was before it was put, or renamed, into place.
@@ -287,13 +295,30 @@ func (l *lister) readAhead(at *level) (err error) {
 	return err
 }
 
+func (l *lister) takeBatch(at *level) (err error) {
+	if at.children == nil {
+		after := at.last
+		if rest, inside := strings.CutPrefix(l.After, at.base); inside {
+			after = max(after, rest)
+		}
+		after, _, _ = strings.Cut(after, "/")
+		prefix := l.Prefix[min(len(at.base), len(l.Prefix)):]
+		at.children, err = l.children(at, prefix, after[:min(len(after), MaxName)])
+		if err != nil {
+			return err
+		}
+	}
+	at.batch, err = at.children.take(l.Limit + 1 - len(l.page))
+	return err
+}
+
 // forgetRenamed takes out of a batch the inodes that may have lost their names before they were read.
 // Few have lost any name since their entries were made, and only the entries of those are read again.
 func (l *lister) forgetRenamed(at *level) error {
 	var doubted []int
 	var keys [][]byte
 	for i, c := range at.batch {
-		if n := &at.inodes[i]; c.kind != Symlink && n.exists() && n.namesLost != c.namesLost {
+		if n := &at.inodes[i]; c.mayBeKey() && c.kind != Symlink && n.exists() && n.namesLost != c.namesLost {
 			keyOf := at.dir.homeKey
 			if c.isInLane {
 				keyOf = at.dir.laneKey
@@ -330,6 +355,12 @@ func (l *lister) visitNext(at *level) error {
 		return nil
 	}
 	at.last = c.key
+	if c.kind != Regular {
+		l.doubt(at, c)
+	}
+	if !c.mayBeKey() {
+		return nil
+	}
 	// The entry is proof enough. If its file has gone since, another may have been put under the same prefix first.
 	if common := l.commonPrefix(at.base + c.key); common != "" && c.kind == Regular {
 		l.emit(Listed{Key: common, Common: true})
@@ -509,6 +540,9 @@ func (c child) asDirectory() child {
 	return c
 }
 
+// mayBeKey is false for a tombstone or a special file.
+func (c child) mayBeKey() bool { return c.kind == Regular || c.kind == Directory || c.kind == Symlink }
+
 func (c child) name() string { return strings.TrimSuffix(c.key, "/") }
 
 // A merge yields a directory's children in key order, by merging its lanes.
@@ -516,12 +550,14 @@ func (c child) name() string { return strings.TrimSuffix(c.key, "/") }
 type merge struct {
 	view *txn.View
 	heap []child
+	// raisesDoubt says whether to yield the record of a name although it is no key.
+	raisesDoubt func(name string) bool
 }
 
 // children merges the children whose names start with prefix. It may leave out
 // those whose keys are below after.
 func (l *lister) children(at *level, prefix, after string) (*merge, error) {
-	m := &merge{view: l.view}
+	m := &merge{view: l.view, raisesDoubt: func(name string) bool { return l.endsInName(at.base, name) }}
 	from, to := at.dir.span(entryRecord)
 	smallHome, err := l.view.Together(from, to)
 	switch {
@@ -567,12 +603,12 @@ func (l *lister) addLanes(m *merge, keyOf func(lane uint16, name string) []byte,
 	return err
 }
 
-// add puts an entry in the heap, if it is a file, a directory or a link. It is not
-// yet known which of the other two a link leads to, so it takes the places of both.
+// add puts an entry in the heap, if it may be a key or raises a doubt. It is not yet known
+// whether a link leads to a file or to a directory, so it takes the places of both.
 func (m *merge) add(key, value []byte, rest *[2][]byte) bool {
 	c := childOf(keyName(key), value)
 	c.rest, c.isInLane = rest, key[0] == keyspace.Lanes
-	if c.kind != Regular && c.kind != Directory && c.kind != Symlink {
+	if !c.mayBeKey() && (value == nil || !m.raisesDoubt(c.key)) {
 		return false
 	}
 	if c.kind == Symlink {
@@ -593,8 +629,10 @@ func (m *merge) advance(rest *[2][]byte) error {
 	})
 }
 
+// take returns the next n children that may be keys, with the others between them. It stops early at maxDoubts of those.
 func (m *merge) take(n int) (batch []child, err error) {
-	for len(batch) < n && len(m.heap) > 0 && err == nil {
+	others := 0
+	for len(batch)-others < n && others < maxDoubts && len(m.heap) > 0 && err == nil {
 		c := heap.Pop(m).(child)
 		if c.rest != nil {
 			if err = m.advance(c.rest); c.kind == Directory {
@@ -603,6 +641,9 @@ func (m *merge) take(n int) (batch []child, err error) {
 			}
 		}
 		batch = append(batch, c)
+		if !c.mayBeKey() {
+			others++
+		}
 	}
 	return batch, err
 }

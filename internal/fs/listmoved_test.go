@@ -1,13 +1,16 @@
 package fs_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"shoal/internal/fs"
-	"shoal/test/openbug"
+	"shoal/internal/txn"
 	"shoal/test/stack"
 )
 
@@ -205,10 +208,91 @@ func TestAListingKeepsAPrefixThatEndsInAnotherDelimiter(t *testing.T) {
 }
 
 func TestAListingOfAWideDirectoryKeepsAPrefixThatEndsInAnotherDelimiter(t *testing.T) {
-	openbug.Certain(t, "BILGE9", `the listing is \[\]`)
+	t.Parallel()
 	replaceKeysUnderADash(t, func(s *scene) {
 		s.do(s.widen("."))
 		s.Must(s.b.SeparateLanesOf(s.Context(), "p-1", "p-2"))
+	})
+}
+
+// A stallingContext holds up one request at its nth call of Err. To pause its host for minutes would get that evicted.
+type stallingContext struct {
+	context.Context
+	usesLeft atomic.Int64
+	stall    func()
+}
+
+func (c *stallingContext) Err() error {
+	if c.usesLeft.Add(-1) == 0 {
+		c.stall()
+	}
+	return c.Context.Err()
+}
+
+func TestASlowListingKeepsAPrefixWhoseTombstoneIsSweptMeanwhile(t *testing.T) {
+	t.Parallel()
+	for n, hasStalled := int64(1), true; hasStalled; n++ {
+		hasStalled = false
+		stage(t, func(s *scene) {
+			s.build("p-1=1")
+			ctx := &stallingContext{Context: s.Context(), stall: func() {
+				hasStalled = true
+				s.do(s.widen("."), s.put("p-2", "2"), s.delete("p-1"))
+				time.Sleep(txn.StampLifetime + time.Second)
+				s.sweep()
+			}}
+			ctx.usesLeft.Store(n)
+			page, more, err := s.a.List(ctx, root, bucket, fs.Query{Delimiter: "-", Limit: 10})
+			s.Must(err)
+			if got := describePage(page, more); got != "[p-:0]" {
+				s.Errorf("stalled at use %d, the listing is %s", n, got)
+			}
+		})
+	}
+}
+
+// The prefix "d/p-" is never empty, and "d/a-" is empty all the time.
+func TestAListingKeepsAPrefixWhoseKeysMoveBetweenSubdirectories(t *testing.T) {
+	t.Parallel()
+	for limit, want := range map[int]string{1: "[d/p-:0] more", 10: "[d/p-:0 d/r:1]"} {
+		for step, pause := range stack.EveryPause() {
+			stage(t, func(s *scene) {
+				s.build("d/a-1=1 d/p-2/f=1 d/r=1")
+				s.do(s.delete("d/a-1"))
+				s.Must(s.b.Scatter(s.Context(), fs.IsInodeKey))
+				var got string
+				listing := s.interrupt(pause, func(f *stack.Frontend, caller fs.Caller) error {
+					page, more, err := f.List(s.Context(), caller, bucket, fs.Query{Delimiter: "-", Limit: limit})
+					got = describePage(page, more)
+					return err
+				}, root)
+				s.do(s.put("d/p-1/f", "2"), s.delete("d/p-2/f"))
+				s.Must(listing.Wake())
+				if got != want {
+					s.Errorf("paused at step %d, the listing is %s, not %s", step, got, want)
+				}
+			})
+		}
+	}
+}
+
+// There are more such prefixes than a listing keeps in doubt at once.
+func TestAListingLeavesOutManyPrefixesThatWereEmptiedBeforeIt(t *testing.T) {
+	t.Parallel()
+	stage(t, func(s *scene) {
+		s.do(s.widen("."))
+		s.build("0500-kept=1 z-1=1")
+		s.do(s.making("a-link", fs.Spec{Kind: fs.Symlink, Target: "nowhere"}), s.making("b-pipe", fs.Spec{Kind: fs.FIFO}), s.put("c-1/f", "1"))
+		s.vacate("c-1/f")
+		for i := range 1100 {
+			key := fmt.Sprintf("%04d-gone", i)
+			s.do(s.put(key, ""), s.delete(key))
+		}
+		for _, limit := range []int{1, 1000} {
+			if got := s.listKeys(fs.Query{Delimiter: "-", Limit: limit}); !slices.Equal(got, []string{"0500-", "z-"}) {
+				s.Errorf("in pages of %d, the listing is %q", limit, got)
+			}
+		}
 	})
 }
 
