@@ -166,7 +166,13 @@ func (fs *fileSystem) writeBack(f *openFile, in *fuse.WriteIn, data []byte) erro
 		}
 		return isAnyKilled && !isAnySpared
 	}
-	r := fs.beginUntil(mayDrop, promptKillCheck, &in.InHeader)
+	reasonToEnd := func() error {
+		if mayDrop() {
+			return errKilled
+		}
+		return nil
+	}
+	r := fs.beginUntil(reasonToEnd, promptKillCheck, &in.InHeader)
 	defer r.end()
 	err := fs.write(r.ctx, f, origin, in, data)
 	if errors.Is(err, errKilled) {

@@ -50,7 +50,8 @@ func (fs *fileSystem) begin(interrupted <-chan struct{}, in *fuse.InHeader) *req
 
 // beginOrphanable is begin, and with readsPages is for a READ of the kernel's pages. That can outlast its caller, and
 // keeps them locked. A write that waits for them cannot be killed, so such a READ is given up too if it is slow.
-// The kernel reads the pages again for whoever still wants them.
+// The kernel reads the pages again for whoever still wants them. Healthy programs end like that all the time,
+// so it must not cost the others their connection.
 func (fs *fileSystem) beginOrphanable(interrupted <-chan struct{}, in *fuse.InHeader, readsPages bool) *request {
 	thread := in.Pid
 	// A dying process closes its files one at a time, and only the first need wait to be sure.
@@ -59,30 +60,32 @@ func (fs *fileSystem) beginOrphanable(interrupted <-chan struct{}, in *fuse.InHe
 	if lastKilled.Load() == thread {
 		firstCheck = promptKillCheck
 	}
-	isKilled := func() bool {
+	reasonToEnd := func() error {
 		if readsPages && hasGone(thread) {
-			return true
+			return nfsclient.ErrUnwanted
 		}
 		if !isBeingKilled(thread, interrupted) {
-			return false
+			return nil
 		}
 		lastKilled.Store(thread)
-		return true
+		return errKilled
 	}
-	return fs.beginUntil(isKilled, firstCheck, in)
+	return fs.beginUntil(reasonToEnd, firstCheck, in)
 }
 
 func (fs *fileSystem) lastKilled(thread uint32) *atomic.Uint32 {
 	return &fs.killed[int(thread)%len(fs.killed)]
 }
 
-func (fs *fileSystem) beginUntil(isKilled func() bool, firstCheck time.Duration, in *fuse.InHeader) *request {
+func (fs *fileSystem) beginUntil(reasonToEnd func() error, firstCheck time.Duration, in *fuse.InHeader) *request {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	watch := time.AfterFunc(firstCheck, func() {
-		for ctx.Err() == nil && !isKilled() {
-			time.Sleep(killCheckInterval)
+		for ; ctx.Err() == nil; time.Sleep(killCheckInterval) {
+			if reason := reasonToEnd(); reason != nil {
+				cancel(reason)
+				return
+			}
 		}
-		cancel(errKilled)
 	})
 	end := func() {
 		watch.Stop()
@@ -210,7 +213,7 @@ func (fs *fileSystem) status(err error) fuse.Status {
 	if err == nil {
 		return fuse.OK
 	}
-	if errors.Is(err, errKilled) || errors.Is(err, context.Canceled) {
+	if errors.Is(err, errKilled) || errors.Is(err, nfsclient.ErrUnwanted) || errors.Is(err, context.Canceled) {
 		return fuse.EINTR
 	}
 	refusal, _ := errors.AsType[nfsclient.Status](err)

@@ -23,6 +23,10 @@ import (
 // were in flight on it is unknown.
 var ErrBroken = errors.New("connection broken")
 
+// ErrUnwanted is a cause with which a call's context may end. A reply that has begun
+// is then still waited for, since only breaking the connection could stop it.
+var ErrUnwanted = errors.New("nobody waits for the answer")
+
 const (
 	lastFragment = 1 << 31
 	// Small, so that thousands of connections are cheap and most of a READ's
@@ -129,7 +133,7 @@ func (c *Conn) Close() error {
 
 // RoundTrip sends call and waits for its reply. If ctx ends first, the call is
 // abandoned. The connection survives that, unless the call was half sent or
-// its reply half received.
+// its reply half received (but see ErrUnwanted).
 func (c *Conn) RoundTrip(ctx context.Context, call *Call) error {
 	call.Last = Copy{}
 	call.reading = 0
@@ -160,6 +164,9 @@ func (c *Conn) sendAndWait(ctx context.Context, call *Call) error {
 	if c.claim(call.XID) != nil {
 		c.settle()
 		return context.Cause(ctx)
+	}
+	if errors.Is(context.Cause(ctx), ErrUnwanted) {
+		return <-w.done
 	}
 	select {
 	case err := <-w.done:

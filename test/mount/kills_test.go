@@ -330,3 +330,25 @@ sys.exit(ctypes.string_at(page, 3) != b"old")
 	network.heal()
 	s.check(reader.Wait())
 }
+
+func TestAThreadThatEndsWhileItsPageArrivesBreaksNoConnection(t *testing.T) {
+	const script = `
+file = os.open(sys.argv[1], os.O_RDONLY)
+page = libc.mmap(None, ctypes.c_size_t(4096), 1, 1, file, ctypes.c_long(0))
+step()
+reader = threading.Thread(target=libc.madvise, args=(ctypes.c_void_p(page), ctypes.c_size_t(4096), 3)) # MADV_WILLNEED
+reader.start()
+reader.join()
+sys.exit(ctypes.string_at(page, 4096) != b"x" * 4096)
+`
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", bytes.Repeat([]byte("x"), 4096))
+	job := s.startJob(script, s.here+"/file")
+	job.awaitStep()
+	network.stallsPage.Store(true)
+	job.goOn()
+	s.check(job.Wait())
+	if err := <-network.stalled; err != nil {
+		t.Errorf("the mount has hung up on a healthy front-end: %v", err)
+	}
+}

@@ -28,6 +28,9 @@ type network struct {
 	refusesLinks atomic.Bool
 	// beforeRename is called once, before the next RENAME is passed on.
 	beforeRename atomic.Pointer[func()]
+	// stallsPage stops for a while in the middle of the next record that holds a page. stalled gets the error of sending the rest.
+	stallsPage atomic.Bool
+	stalled    chan error
 
 	mu    sync.Mutex
 	conns []net.Conn
@@ -49,7 +52,7 @@ func newLoneDistantScene(t *testing.T) (scene, *network) {
 	}
 	binary := localtest.Binary(t)
 	s := scene{T: t, binary: binary, path: "/", Cluster: localtest.Start(t, local.Options{Binary: binary, Shape: local.Shape{Frontends: 1}})}
-	n := &network{listener: must(net.Listen("tcp", "127.0.0.1:0")), keptWrite: make(chan []byte, 1)}
+	n := &network{listener: must(net.Listen("tcp", "127.0.0.1:0")), keptWrite: make(chan []byte, 1), stalled: make(chan error, 1)}
 	t.Cleanup(func() {
 		n.listener.Close()
 		n.hangUp()
@@ -115,10 +118,23 @@ func (n *network) join(near net.Conn, frontend string) {
 
 func (n *network) carry(to, from net.Conn, edit func(record []byte) []byte) {
 	for record := readRecord(from); record != nil; record = readRecord(from) {
-		if record = edit(record); record != nil && !n.isCut.Load() {
+		if record = edit(record); record == nil || n.isCut.Load() {
+			continue
+		}
+		if len(record) > 4096 && n.stallsPage.Swap(false) {
+			n.stalled <- writeRecordSlowly(to, record)
+		} else {
 			writeRecord(to, record)
 		}
 	}
+}
+
+func writeRecordSlowly(to net.Conn, record []byte) error {
+	half := len(record) / 2
+	to.Write(append(binary.BigEndian.AppendUint32(nil, lastFragment|uint32(len(record))), record[:half]...))
+	time.Sleep(1200 * time.Millisecond) // The mount looks for a request's caller twice a second.
+	_, err := to.Write(record[half:])
+	return err
 }
 
 const lastFragment = 1 << 31
