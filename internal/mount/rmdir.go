@@ -57,7 +57,10 @@ func (r *request) vacate(client nfsclient.Client, parent *node, name string) boo
 		return false
 	}
 	ours := r.fs.hiddenNamesIn(dir.Handle)
-	if len(ours) == 0 || !r.holdsOnly(client, parent, name, dir.Handle, ours) {
+	if len(ours) == 0 {
+		return true // The last may have gone since the first try.
+	}
+	if !r.holdsOnly(client, parent, name, dir.Handle, ours) {
 		return false
 	}
 	hidden := &hiddenFile{dir: parent.handle, name: newHiddenName(), cred: client.Cred}

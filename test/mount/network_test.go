@@ -28,6 +28,8 @@ type network struct {
 	refusesLinks atomic.Bool
 	// beforeRename is called once, before the next RENAME is passed on.
 	beforeRename atomic.Pointer[func()]
+	// afterRename is called once, before the reply to the next RENAME is passed on. Other replies overtake that.
+	afterRename atomic.Pointer[func()]
 	// stallsPage stops for a while in the middle of the next record that holds a page. stalled gets the error of sending the rest.
 	stallsPage atomic.Bool
 	stalled    chan error
@@ -79,7 +81,7 @@ func (n *network) join(near net.Conn, frontend string) {
 	n.conns = append(n.conns, near, far)
 	n.mu.Unlock()
 	word := binary.BigEndian.Uint32
-	var listings, links sync.Map // by xid
+	var listings, links, renames sync.Map // by xid
 	go func() {
 		defer far.Close()
 		n.carry(far, near, func(call []byte) []byte {
@@ -92,6 +94,9 @@ func (n *network) join(near net.Conn, frontend string) {
 				return nil
 			}
 			if program == nfsclient.ProgramNFS && procedure == procRename {
+				if race := n.afterRename.Swap(nil); race != nil {
+					renames.Store(word(call), *race)
+				}
 				if race := n.beforeRename.Swap(nil); race != nil {
 					(*race)()
 				}
@@ -107,6 +112,15 @@ func (n *network) join(near net.Conn, frontend string) {
 		if _, isListing := listings.LoadAndDelete(word(reply)); isListing {
 			const headerAndStatus = 28
 			return append(reply[:headerAndStatus], 0, 0, 0, 0)
+		}
+		if race, isRaced := renames.LoadAndDelete(word(reply)); isRaced {
+			go func() {
+				race.(func())()
+				if !n.isCut.Load() {
+					writeRecord(near, reply)
+				}
+			}()
+			return nil
 		}
 		if _, isLink := links.LoadAndDelete(word(reply)); isLink {
 			noAttributes := make([]byte, 12)

@@ -6,6 +6,7 @@ import (
 	"shoal/internal/mount/mounttest"
 	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -43,4 +44,16 @@ func TestADirectoryWhoseOnlyFileIsUnlinkedCanBeReplaced(t *testing.T) {
 	}
 	s.check(file.Close())
 	s.eventually("nothing is left of the file", func() bool { return len(s.names(s.there)) == 1 })
+}
+
+func TestADirectoryWhoseUnlinkedFileIsClosedMeanwhileCanBeReplaced(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	s.mkdirs(s.here, "/old", "/new")
+	file := s.open(s.here+"/old/file", os.O_RDONLY|os.O_CREATE)
+	s.check(os.Remove(s.here + "/old/file"))
+	network.afterRename.Store(new(func() {
+		file.Close()
+		time.Sleep(300 * time.Millisecond) // If the hidden name has not gone by then, the test shows nothing.
+	}))
+	s.check(unix.Rename(s.here+"/new", s.here+"/old"))
 }
