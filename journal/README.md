@@ -268,6 +268,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [KELP2](kelp2-file-turns-into-a-link.md) | A listing left out a key whose file was being replaced by a link to a file |
 | [KELP3](kelp3-repeated-conditional-completion.md) | A conditional CompleteMultipartUpload that was repeated early got 412 for its own object |
 | [KETCH1](ketch1-restore-fails-under-churn.md) | Where files kept being deleted, a restore failed although all had come back |
+| [KETCH2](ketch2-restore-into-a-removed-tree.md) | A restore skipped files whose directory was being removed, and succeeded |
 | [KNOWN1, AUDIT1](known1-grace-of-a-held-request.md) | A woken front-end overwrote whatever was sent within 350 ms after the request that it held |
 | [KNOWN2, AUDIT2](known2-cut-off-from-clients.md) | A front-end that was cut off from its clients carried out their abandoned requests |
 | [KNOWN3, CORE2](known3-paused-machine.md) | A front-end whose virtual machine was paused overwrote newer data |

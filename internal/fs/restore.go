@@ -87,6 +87,9 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 	if err == nil {
 		err = r.restoreAll(chosen, top, o.Replace)
 	}
+	if err == nil && r.hasLostDirectory {
+		err = errDirectoryRemoved
+	}
 	if err == nil && aside != nil {
 		err = r.removeEmptied(aside)
 	}
@@ -231,7 +234,12 @@ type restorer struct {
 
 	mu   sync.Mutex
 	done Restoration
+	// hasLostDirectory says that an item stays in the trash because its directory has been removed meanwhile.
+	// The restore must then fail, so that its plan keeps that item for the next run.
+	hasLostDirectory bool
 }
+
+var errDirectoryRemoved = errors.New("a directory was removed while its contents were being restored")
 
 // choose picks the latest item for each path at or below top. It is given them by path
 // and then by age, and so meets each directory before what was in it.
@@ -346,9 +354,15 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 	case errors.Is(err, errUnlinkable):
 		r.done.Unlinkable = append(r.done.Unlinkable, item.Path)
 		return 0, nil
+	case errors.Is(err, ErrStale) && item.isKey():
+		r.done.MayBeIncomplete = true // No other run could find it.
+		return 0, nil
+	case errors.Is(err, ErrStale):
+		r.hasLostDirectory = true
+		return 0, nil
 	case err != nil:
 		r.done.Skipped = append(r.done.Skipped, item.Path)
-		return 0, ignoring(err, ErrExists, ErrStale)
+		return 0, ignoring(err, ErrExists)
 	case item.Kind == Directory:
 		r.done.Directories++
 	default:

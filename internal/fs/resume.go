@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"context"
 	"slices"
 	"strings"
 )
@@ -38,30 +39,62 @@ func (r *restorer) resume(plan *restorePlan, items []TrashItem) ([]*TrashItem, e
 
 // findUnlisted returns the other chosen items that are still in the trash, and counts those that no longer exist.
 func (r *restorer) findUnlisted(plan *restorePlan, listed []*TrashItem) (strays []*TrashItem, gone int, _ error) {
-	const inodesPerRead = 1024
 	isListed := map[Ino]bool{}
 	for _, item := range listed {
 		isListed[item.Ino] = true
 	}
 	unlisted := slices.DeleteFunc(plan.chosen(), func(ino Ino) bool { return isListed[ino] })
-	for batch := range slices.Chunk(unlisted, inodesPerRead) {
+	// A stray's directory may be in a tree that was removed just now, elsewhere than at the restore's path.
+	// Nothing can enter it, and it cannot be restored until that tree has been taken apart.
+	above := r.f.newAtlas()
+	_, err := r.visitStrays(plan, unlisted, func(n *inode) error {
+		_, err := above.placeOf(r.ctx, n.parent)
+		return err
+	})
+	if err == nil {
+		err = r.f.finishRemovalsIn(r.ctx, above)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	gone, err = r.visitStrays(plan, unlisted, func(n *inode) error {
+		stray, err := r.placeStray(n)
+		strays = append(strays, stray)
+		return err
+	})
+	return strays, gone, err
+}
+
+// visitStrays visits those of a plan's inodes that are in the trash as it chose them, and counts those that no longer exist.
+func (r *restorer) visitStrays(plan *restorePlan, inos []Ino, visit func(*inode) error) (gone int, _ error) {
+	const inodesPerRead = 1024
+	for batch := range slices.Chunk(inos, inodesPerRead) {
 		inodes, err := readInodes(r.f.db.View(r.ctx), batch)
 		if err != nil {
-			return nil, 0, translate(err)
+			return 0, translate(err)
 		}
 		for _, n := range inodes {
 			if !n.exists() {
 				gone++
 			} else if n = n.asInTrash(); n.is(trashed) && n.removedAt == plan.items[n.Ino] {
-				stray, err := r.placeStray(&n)
-				if err != nil {
-					return nil, 0, err
+				if err := visit(&n); err != nil {
+					return 0, err
 				}
-				strays = append(strays, stray)
 			}
 		}
 	}
-	return strays, gone, nil
+	return gone, nil
+}
+
+// finishRemovalsIn takes apart the removed trees whose tops an atlas has come across.
+func (f *FS) finishRemovalsIn(ctx context.Context, paths *atlas) error {
+	tops, err := f.detachedTops(ctx)
+	for _, top := range tops {
+		if err == nil && paths.parents[top.Ino] != 0 {
+			err = f.FinishRemoval(ctx, top.Ino)
+		}
+	}
+	return err
 }
 
 // placeStray returns the item of an inode in the trash, and adds the directories that it needs to trashedDirs.

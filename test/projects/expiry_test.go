@@ -248,6 +248,16 @@ func TestARestoreThatIsRunAgainAccountsForAllThatItChose(t *testing.T) {
 			meanwhile: func(l *lab) error { return errors.Join(l.b.rename("/p/t/d", "/p/e"), l.b.rmdir("/p/e")) },
 			want:      "e/ e/f=1 e/g=1 t/ t/h=2",
 		},
+		"it is moved into a tree that has yet to be taken apart": {
+			meanwhile: func(l *lab) error {
+				return errors.Join(l.b.build("/p", "x/"), l.b.rename("/p/t/d", "/p/x/d"), l.b.removeTree("/p/x"))
+			},
+			want: "t/ t/h=2 x/ x/d/ x/d/f=1 x/d/g=1",
+		},
+		"it is moved away, and has yet to be taken apart": {
+			meanwhile: func(l *lab) error { return errors.Join(l.b.rename("/p/t/d", "/p/e"), l.b.removeTree("/p/e")) },
+			want:      "e/ e/f=1 e/g=1 t/ t/h=2",
+		},
 		"it is removed for good": {
 			meanwhile: func(l *lab) error { return errors.Join(l.b.addProject("/p", project.Settings{}), tidy(l)) },
 			want:      "t/ t/h=2", isIncomplete: true,
@@ -280,6 +290,31 @@ func TestARestoreThatIsRunAgainAccountsForAllThatItChose(t *testing.T) {
 				if done.MayBeIncomplete != c.isIncomplete {
 					l.Errorf("the restore gives %+v", done)
 				}
+				return true
+			})
+		})
+	}
+}
+
+// The restore is paused when t/d is there but still empty, and that is removed.
+func TestARestoreWhoseDirectoryIsRemovedFailsAndKeepsTheRest(t *testing.T) {
+	for how, remove := range map[string]func(user, string) error{"rmdir": user.rmdir, "as a tree": user.removeTree} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			halfway(t, func(l *lab, pause stack.Pause) bool {
+				l.Must(errors.Join(l.b.addProject("/p", withShortTrash), l.b.build("/p", "t/ t/d/ t/d/e/ t/d/e/f=1 t/h=2")))
+				l.Must(errors.Join(l.b.removeTree("/p/t"), l.b.finishRemovals()))
+				restoring := pause(l.a.Host, func() error { return l.a.restore("/p/t") })
+				isRemoved := errorOf(l.b.find("/p/t/d")) == nil && l.picture("/p/t/d") == "" && remove(l.b, "/p/t/d") == nil
+				err := restoring.Wake()
+				if !isRemoved {
+					return false
+				}
+				if err != nil {
+					l.outlast()
+					l.Must(l.b.restore("/p/t"))
+				}
+				l.expect("/p", "t/ t/d/ t/d/e/ t/d/e/f=1 t/h=2")
 				return true
 			})
 		})
