@@ -13,4 +13,6 @@ The error now says that the restore has ended, and is not to be run again.
 **Tests.** `test/projects`: `ARestoreOfSingleFilesFailsOnlyIfOneHasGone`. The two tests of BILGE1 and BILGE2 now play such files too.
 
 **Cost.** Of many files that were deleted from a directory that has stayed, a restore brings back those that have yet to expire, and says nothing of the others. It did so before BILGE2's fix.
-Where directories or hard links keep being deleted, a restore still needs `--since` to succeed.
+
+**Still open.** Where directories or hard links keep being deleted, a restore needs `--since` to succeed. `ARestoreThatBringsBackAllSucceedsThoughSomeWasAboutToExpire` shows it.
+The sweep leaves no sign of what it takes, so a restore cannot tell a directory that is due and whole from one that has lost files. To excuse those too would bring back [BILGE2](bilge1-restore-after-a-longer-period.md), in which a part of a tree passed for the whole.

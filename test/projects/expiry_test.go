@@ -11,6 +11,7 @@ import (
 	"shoal/internal/keyspace"
 	"shoal/internal/project"
 	"shoal/internal/txn"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -361,5 +362,29 @@ func TestARestoreOfSingleFilesFailsOnlyIfOneHasGone(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Where directories or hard links keep being deleted, one is always about to expire.
+func TestARestoreThatBringsBackAllSucceedsThoughSomeWasAboutToExpire(t *testing.T) {
+	openbug.Certain(t, "KETCH1", "all is back, and the restore gives")
+	for name, path := range map[string]string{"control": "/p/t/f", "directory": "/p/t/d", "hard link": "/p/t/h"} {
+		t.Run(name, func(t *testing.T) {
+			playWithoutUpkeep(t, func(l *lab) {
+				l.Must(errors.Join(l.b.addProject("/p", withShortTrash), l.b.build("/p", "t/ t/d/ t/f=1 t/g=2"), l.b.link("/p/t/g", "/p/t/h")))
+				remove := l.b.remove
+				if l.attr(path).Kind == fs.Directory {
+					remove = l.b.rmdir
+				}
+				l.Must(remove(path))
+				time.Sleep(shortPeriod - 200*time.Millisecond)
+
+				done := l.restoreWith("/p/t", fs.RestoreOptions{})
+				l.expect("/p", "t/ t/d/ t/f=1 t/g=2 t/h=2")
+				if done.MayBeIncomplete {
+					l.Errorf("all is back, and the restore gives %+v", done)
+				}
+			})
+		})
 	}
 }
