@@ -4,6 +4,8 @@ Found on real processes by two testers of the operator's tools, each by themselv
 
 **How it showed.** A key got other user metadata or another content type, and kept its bytes. The next backup, its check and a restore all succeeded, and the restored key had the old ones.
 
+A key that was put again with the same bytes also kept its old time in the copy (KETCH3, found by the tester of the fix for [BILGE10](bilge10-rclone-drops-headers.md), whose `--no-update-modtime` caused it).
+
 **Cause.** rclone skips a key whose size and MD5 agree, and its `check` compares no metadata.
 
 **Fix.** The recipe gives `--ignore-times`, in both directions.

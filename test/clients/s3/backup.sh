@@ -28,10 +28,13 @@ done
 
 # A key is put again with the same bytes, so that only its time differs from that of its copy.
 headers() { rclone lsjson --stat --metadata "$1" | jq -c '.Metadata | [."cache-control", ."content-language"]'; }
+modified() { rclone lsjson --stat "$1" | jq -r .ModTime; }
 for year in 2001 2002; do
-	touch -d "$year-01-01" original/config
+	touch -d "$year-07-01" original/config
 	rclone copyto --ignore-times --header-upload 'Cache-Control: no-store' --header-upload 'Content-Language: fi' original/config elsewhere:headed/config
 	BUCKET=headed BACKUP=elsewhere:headed-vault RESTORED=headed-back "$REPO/test/clients/follow" "$REPO/docs/backup.md" rclone
 	[[ $(headers elsewhere:headed-vault/config) == '["no-store","fi"]' ]]
 	[[ $(headers elsewhere:headed-back/config) == '["no-store","fi"]' ]]
+	[[ $(modified elsewhere:headed-vault/config) == "$year"-* ]]
+	[[ $(modified elsewhere:headed-back/config) == "$year"-* ]]
 done
