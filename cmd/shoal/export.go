@@ -127,9 +127,15 @@ func parseNetwork(text string) (netip.Prefix, error) {
 func refuseMappedNetworks(networks []netip.Prefix) error {
 	const mappedBits = 96
 	for _, network := range networks {
-		if addr := network.Masked().Addr(); addr.Is4In6() {
-			return fmt.Errorf("--network %s would match no client; give %s", network, netip.PrefixFrom(addr.Unmap(), network.Bits()-mappedBits))
+		if !network.Addr().Is4In6() {
+			continue
 		}
+		addr, bits := network.Addr().Unmap(), network.Bits()
+		if bits >= mappedBits {
+			bits -= mappedBits
+		}
+		meant := netip.PrefixFrom(addr, min(bits, addr.BitLen())).Masked()
+		return fmt.Errorf("--network %s would match no IPv4 client; give %s", network, meant)
 	}
 	return nil
 }

@@ -126,6 +126,8 @@ func TestAnExportToANetworkThatMatchesNobodyIsRefused(t *testing.T) {
 	_, o := startCluster(t, local.Shape{Frontends: 1})
 	o.refused("give 10.2.0.7/32", "export", "add", "/", "--network", "::ffff:10.2.0.7")
 	o.refused("give 10.1.0.0/16", "export", "add", "/", "--network", "::ffff:10.1.0.0/112")
+	o.refused("give 10.0.0.0/8", "export", "add", "/", "--network", "::ffff:10.0.0.0/8")
+	o.refused("give 10.2.0.7/32", "export", "add", "/", "--network", "::ffff:10.2.0.7/64")
 	o.run("export", "add", "/", "--network", "::/0")
 }
 
