@@ -13,3 +13,4 @@ A key that was put again with the same bytes also kept its old time in the copy 
 **Test.** `test/clients/s3.sh backup`, which follows the recipe.
 
 **Cost.** Every run sends every key, and so does a restore that is run again. The recipe's check already read them all.
+A backup to a directory needs a new one each time, since rclone leaves the extended attributes of metadata that a key no longer has. That was seen by hand, and no test shows it.
