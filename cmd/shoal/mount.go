@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -114,11 +115,18 @@ For /etc/fstab, link /sbin/mount.shoal to this program, and write:
 func newStatForMountCommand() *cobra.Command {
 	var syncs bool
 	cmd := &cobra.Command{
-		Use:    statForMount + " PATH",
+		Use:    statForMount + " PATH [ID]",
 		Short:  "Have the kernel ask a mount for a file's attributes",
 		Hidden: true,
-		Args:   wantArgs(1, 1),
+		Args:   wantArgs(1, 2),
 		RunE: func(_ *cobra.Command, args []string) error {
+			if syncs && len(args) == 2 {
+				id, err := strconv.ParseUint(args[1], 10, 64)
+				if err != nil {
+					return err
+				}
+				return mount.SyncByID(args[0], id)
+			}
 			if syncs {
 				return mount.Sync(args[0])
 			}

@@ -34,6 +34,7 @@ type fileSystem struct {
 	statCommand []string
 	syncCommand []string
 	device      atomic.Uint64 // 0 until it is mounted
+	dir         string        // where it is mounted
 
 	readBudget, writeBudget *memory.Budget
 
@@ -62,6 +63,8 @@ type fileSystem struct {
 	mappableFiles atomic.Int64
 	// transfers counts the reads, writes and last closes that are being served.
 	transfers atomic.Int64
+	// lateReleases are the last closes that go on after their answers.
+	lateReleases sync.WaitGroup
 
 	mu       sync.Mutex
 	nodes    map[uint64]*node // by inode number
@@ -98,6 +101,7 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		mapsDirectFiles: !o.AsOnOldLinux,
 		statCommand:     o.StatCommand,
 		syncCommand:     o.SyncCommand,
+		dir:             o.Dir,
 		readBudget:      memory.NewBudget(o.Memory / 2),
 		writeBudget:     memory.NewBudget(o.Memory / 2),
 		nodes:           map[uint64]*node{},
@@ -140,6 +144,7 @@ func (fs *fileSystem) close() {
 	for _, f := range fs.files.removeAll() {
 		fs.release(ctx, f)
 	}
+	fs.lateReleases.Wait()
 	fs.endAllReopens()
 	fs.locks.Close(ctx)
 }

@@ -2,6 +2,8 @@ package mount
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -36,23 +38,70 @@ func Sync(path string) error {
 	return unix.Fsync(file)
 }
 
-// awaitWriteBacks follows dropPages, which before Linux 6.16 does not wait for those that the kernel
+// SyncByID is Sync for a file that the kernel knows by an id, on the mount at dir. It changes the working directory.
+func SyncByID(dir string, id uint64) error {
+	// A handle of FUSE has three words: the id's upper half, its lower half, and a generation, which we leave 0.
+	const handleType = 0x81
+	var handle []byte
+	for _, word := range []uint32{uint32(id >> 32), uint32(id), 0} {
+		handle = binary.NativeEndian.AppendUint32(handle, word)
+	}
+	if err := unix.Chdir(dir); err != nil {
+		return err
+	}
+	file, err := unix.OpenByHandleAt(unix.AT_FDCWD, unix.NewFileHandle(handleType, handle), unix.O_RDONLY|unix.O_CLOEXEC)
+	if errors.Is(err, unix.ESTALE) {
+		return nil // The kernel has forgotten the file, or it has been removed.
+	}
+	if err != nil {
+		return err
+	}
+	defer unix.Close(file)
+	return unix.Fsync(file)
+}
+
+// awaitWriteBacks follows dropPages or a munmap, which before Linux 6.16 do not wait for those that the kernel
 // had begun by itself. No notice does, but an fsync does. The caller must not hold the file's inode lock.
 func (fs *fileSystem) awaitWriteBacks(ctx context.Context, n *node, thread uint32) error {
-	if !fs.copiesWriteBacks || len(fs.syncCommand) == 0 || !n.mappers.mayBeMapped() {
+	if !fs.mayHaveLateWriteBacks(n, nil) || len(fs.syncCommand) == 0 {
 		return nil
 	}
 	// The caller need have no mapping now: munmap only starts the write-backs, and the mapping may be another's.
-	path := fs.findDescriptor(n, thread)
-	if path == "" {
-		return nil
+	sync := func(args ...string) error {
+		return exec.CommandContext(ctx, fs.syncCommand[0], slices.Concat(fs.syncCommand[1:], args)...).Run()
 	}
-	sync := exec.CommandContext(ctx, fs.syncCommand[0], slices.Concat(fs.syncCommand[1:], []string{path})...)
+	path := fs.findDescriptor(n, thread)
 	return inBackground(ctx, func() {
-		if err := sync.Run(); err != nil && ctx.Err() == nil {
+		var err error
+		if path != "" {
+			err = sync(path)
+		}
+		// A mapping needs no descriptor, and the one that was found may have been closed since.
+		if (path == "" || err != nil) && fs.mayOpenByID() {
+			err = sync(fs.dir, strconv.FormatUint(n.id(), 10))
+		}
+		if err != nil && ctx.Err() == nil {
 			fs.logger.Warn("a lock is given up, although some mapped pages may not have been written", "inode", n.ino, "error", err)
 		}
 	})
+}
+
+// mayOpenByID reports whether the mount has the capability for SyncByID, and is still at its directory.
+func (fs *fileSystem) mayOpenByID() bool {
+	var sets [2]unix.CapUserData
+	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
+	if err != nil || sets[0].Effective&(1<<unix.CAP_DAC_READ_SEARCH) == 0 {
+		return false
+	}
+	device, err := deviceOf(fs.dir)
+	return err == nil && device == fs.device.Load()
+}
+
+// mayHaveLateWriteBacks leaves out those under one mapper, which may be nil. It does not ask whether pages
+// have been read: before Linux 6.6 a write fills them too, and a mapping then stores into them with no READ.
+func (fs *fileSystem) mayHaveLateWriteBacks(n *node, except *mapper) bool {
+	isOther := func(m *mapper) bool { return m != except }
+	return fs.copiesWriteBacks && n.hasPages.Load() && slices.ContainsFunc(n.mappers.current(), isOther)
 }
 
 // forceStat reports whether the kernel now has the file's rights, and no more than its size.

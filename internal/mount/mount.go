@@ -70,7 +70,7 @@ type Options struct {
 	KernelOptions []string
 	// StatCommand, with a path added, starts a process that calls Stat. See forcestat.go.
 	StatCommand []string
-	// SyncCommand is the same for Sync.
+	// SyncCommand is the same for Sync. If an id follows the path, it is for SyncByID.
 	SyncCommand []string
 	Logger      *slog.Logger
 }

@@ -254,7 +254,19 @@ func (f *openFile) sync(ctx context.Context) error {
 // Release comes some time after an open file's last descriptor and mapping have gone.
 func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	defer fs.countTransfer()()
-	fs.release(context.Background(), fs.files.remove(in.Fh))
+	ctx := context.Background()
+	f := fs.files.remove(in.Fh)
+	if fs.locks.IsEmpty() || !fs.mayHaveLateWriteBacks(f.node, f.mapper) {
+		fs.release(ctx, f)
+		return
+	}
+	// The kernel has waited for the write-backs that it sent under this open file. But it sends them under whichever
+	// was mapped last, so some may still be on their way, and a lock must outlast them. The answer does not wait for
+	// that: until it comes, this request has one of the maxBackground places that those write-backs need.
+	f.lockable.BeforeRelease = func() {
+		_ = fs.awaitWriteBacks(ctx, f.node, f.lockable.Opener) // It fails only if ctx ends.
+	}
+	fs.lateReleases.Go(func() { fs.release(ctx, f) })
 }
 
 func (fs *fileSystem) release(ctx context.Context, f *openFile) {

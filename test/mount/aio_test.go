@@ -67,10 +67,15 @@ func (s scene) submit(batch ...*aioRequest) int64 {
 
 // mountUntracing makes a mount that cannot see in which system call this process is.
 func (s scene) mountUntracing(flags ...string) string {
+	return s.mountWithout("-sys_ptrace", flags...)
+}
+
+// mountWithout takes capabilities as setpriv does.
+func (s scene) mountWithout(capabilities string, flags ...string) string {
 	s.requireProgram("setpriv")
 	wrapper := s.TempDir() + "/shoal"
 	// A program that is being written by this process may be busy, since its forks share the descriptor.
-	script := "#!/bin/sh\nexec setpriv --bounding-set -sys_ptrace " + s.binary + ` "$@"`
+	script := "#!/bin/sh\nexec setpriv --bounding-set " + capabilities + " " + s.binary + ` "$@"`
 	s.check(exec.Command("sh", "-c", `echo "$1" >"$0" && chmod +x "$0"`, wrapper, script).Run())
 	return mounttest.Start(s, wrapper, s.source(), flags...).Dir
 }

@@ -24,6 +24,8 @@ func TestAsOnOldLinux(t *testing.T) {
 	for name, test := range map[string]func(scene){
 		"AWriteOutlastsARefetchOfItsPage":      func(s scene) { aWriteOutlastsARefetchOfItsPage(s, stoppable) },
 		"AnUnlockWaitsForWriteBacks":           anUnlockWaitsForWriteBacks,
+		"AnUnlockWaitsForPagesThatWereNotRead": anUnlockWaitsForPagesThatWereNotRead,
+		"ALastCloseWaitsForWriteBacks":         aLastCloseWaitsForWriteBacks,
 		"AWriteToPartOfAnUncachedPageEnds":     aWriteToPartOfAnUncachedPageEnds,
 		"AppendsAndPlainWritesGoRoundThePages": appendsAndPlainWritesGoRoundThePages,
 	} {
@@ -185,4 +187,70 @@ assert open(sys.argv[2], "rb").read() == b"new"
 		s.write(s.there+"/"+name, []byte("old"))
 		s.check(s.startJob(script, s.here+"/"+name, s.there+"/"+name, name).Wait())
 	}
+}
+
+// watchingOpens goes by the same sign as anUnlockWaitsForWriteBacks.
+const watchingOpens = `
+import fcntl
+def watch_opens():
+    IN_OPEN = 0x20
+    opens = libc.inotify_init1(os.O_NONBLOCK)
+    libc.inotify_add_watch(opens, sys.argv[1].encode(), IN_OPEN)
+    return opens
+def check(opens):
+    assert libc.read(opens, ctypes.create_string_buffer(4096), 4096) > 0, "nothing has waited for the write-backs"
+    assert open(sys.argv[2], "rb").read(3) == b"new"
+`
+
+// A write of a whole page leaves it cached, so the mapping needs no READ.
+func anUnlockWaitsForPagesThatWereNotRead(s scene) {
+	const script = watchingOpens + `
+file = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+fcntl.flock(file, fcntl.LOCK_EX)
+os.write(file, bytes(os.sysconf("SC_PAGESIZE")))
+mapped(file, 3)[:] = b"new"
+opens = watch_opens()
+fcntl.flock(file, fcntl.LOCK_UN)
+check(opens)
+`
+	s.check(s.startJob(script, s.here+"/written", s.there+"/written").Wait())
+}
+
+// The lock goes with the munmap. The page is written back under the other open file, which was mapped last.
+func aLastCloseWaitsForWriteBacks(s scene) {
+	const script = watchingOpens + `
+file, other = os.open(sys.argv[1], os.O_RDWR), os.open(sys.argv[1], os.O_RDWR)
+fcntl.flock(file, fcntl.LOCK_EX)
+pages, idle = mapped(file, 3), mapped(other, 3)
+os.close(file)
+if sys.argv[3] == "both-closed":
+    os.close(other)
+pages[:] = b"new"
+opens = watch_opens()
+libc.munmap(ctypes.byref(pages), ctypes.c_size_t(3))
+fcntl.flock(os.open(sys.argv[2], os.O_RDWR), fcntl.LOCK_EX)
+check(opens)
+`
+	for _, name := range []string{"one-closed", "both-closed"} {
+		if name == "both-closed" {
+			s.requireOpenByHandle()
+		}
+		s.write(s.there+"/"+name, []byte("old"))
+		s.check(s.startJob(script, s.here+"/"+name, s.there+"/"+name, name).Wait())
+	}
+}
+
+func (s scene) requireOpenByHandle() {
+	var sets [2]unix.CapUserData
+	s.check(unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0]))
+	if sets[0].Effective&(1<<unix.CAP_DAC_READ_SEARCH) == 0 {
+		s.Skip("needs CAP_DAC_READ_SEARCH")
+	}
+}
+
+func TestAnUntracedUnlockWaitsForWriteBacksOnOldLinux(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.requireOpenByHandle()
+	s.here = s.mountUntracing("--as-on-old-linux")
+	anUnlockWaitsForWriteBacks(s)
 }

@@ -220,10 +220,10 @@ func TestAnUntracedWriteFromABadAddressUndoesNoTruncation(t *testing.T) {
 	s.failAfterTruncation(unreadable, 0)
 }
 
-func TestAnUntracedUnlockWaitsForWriteBacksOnOldLinux(t *testing.T) {
+func TestAnUnprivilegedUnlockWaitsForWriteBacksOnOldLinux(t *testing.T) {
 	openbug.OnRequest(t, "MOOR10", `nothing has waited for the write-backs`)
 	s, _ := newDistantScene(t)
-	s.here = s.mountUntracing("--as-on-old-linux")
+	s.here = s.mountWithout("-sys_ptrace,-dac_read_search", "--as-on-old-linux")
 	anUnlockWaitsForWriteBacks(s)
 }
 

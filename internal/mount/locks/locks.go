@@ -48,6 +48,8 @@ type File struct {
 	Opener uint32
 	// Flush returns once the writes to the file are durable, or have been refused.
 	Flush func()
+	// BeforeRelease, if set, is called by Release if there are locks to release. Requests for the file's locks wait for it.
+	BeforeRelease func()
 
 	// closedAt is when a descriptor of it was last closed. It is under the table's lock.
 	closedAt time.Time
@@ -209,7 +211,11 @@ func (t *Table) Release(f *File) {
 	}
 	closed := make(chan struct{})
 	defer close(closed)
-	for _, h := range t.beginClosing(f, closed) {
+	closing := t.beginClosing(f, closed)
+	if len(closing) > 0 && f.BeforeRelease != nil {
+		f.BeforeRelease()
+	}
+	for _, h := range closing {
 		t.inTurn(context.Background(), h, func(h *holding) error {
 			err := t.unlockTakenThrough(h, f)
 			if err != nil {
