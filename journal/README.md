@@ -411,6 +411,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SPADE7](spade7-full-trash-of-hard-links.md) | With full metadata, `trash empty` and `trash restore` hung on a removed tree of hard links |
 | [SPRAY1](spray1-unlock-after-munmap.md) | Before Linux 6.6, an unlock after munmap did not wait for the pages |
 | [SPUME1](spume1-rename-races-the-last-close.md) | A rename over an empty directory got ENOTEMPTY if its unlinked file was closed meanwhile |
+| [SPUME2](spume2-zeros-after-a-create.md) | Zeros that a mapping stored were dropped after a create had found the file there |
 | [SPUME3](spume3-living-file-with-no-links.md) | A native mount showed no links for a file that another machine had just renamed |
 | [SPUME5](spume5-exit-gives-up-a-front-end.md) | Behind a slow link, a program that merely ended made a native mount give up a healthy front-end |
 | [SPUME4](spume4-locks-that-did-not-wait.md) | Before Linux 6.16, two more ways to release a lock did not wait for its mapped pages |

@@ -62,7 +62,7 @@
 | The rclone recipe fails on keys with U+201B, and a copy into a directory loses some user metadata | Both true, and rclone's own. The first fails loudly, and the second passes `rclone check`. [The recipe](../docs/backup.md#a-bucket-with-rclone) now says so |
 | In a batch of AIO, an append overwrites another machine's if a later write's ignored offset is the believed end | Seen once. It is one of the batches that [FUSE6](fuse6-flags-of-pwritev2.md) leaves open |
 | A write of `io_uring` is given the flags of another call | [SWELL1](swell1-worker-of-io-uring.md), for its workers. The rest is in the README under FUSE6 |
-| After a native mount's create has opened a file that existed (`openExisting`), zeros that are stored through a mapping are taken for padding | Not reproduced in 71 races |
+| After a native mount's create has opened a file that existed (`openExisting`), zeros that are stored through a mapping are taken for padding | [SPUME2](spume2-zeros-after-a-create.md). It needs `cache`, and a file that the mount has seen while it was shorter |
 | Another machine renames a file just as a native mount replaces it, and that mount shows the living file with no links | [SPUME3](spume3-living-file-with-no-links.md) |
 | A PUT whose inode could not be written gives way to a rival | [CORAL2](coral2-put-without-its-inode.md) |
 | A write in two steps to a file with a second name races a copy onto itself, or a PUT with `If-Match` | [CORAL3](coral3-self-copy-misses-a-half-done-write.md) for the copy. What is left for both is [SHEAR1](shear1-condition-misses-a-half-done-write.md), which is open |

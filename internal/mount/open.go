@@ -209,6 +209,14 @@ func (r *request) openExisting(name string, flags uint32, out *fuse.CreateOut) e
 		if file.Attr, err = r.setAttr(n, nfsclient.SetAttr{Size: new(uint64(0))}, nil); err != nil {
 			return err
 		}
+	} else {
+		// The kernel may have the file from another name, with an older size and older pages. As in Open, the mount
+		// must show it the growth itself, or it would take the new pages for padding. The reply then has that very size.
+		n.observe(file.Attr, askedAt)
+		if err := r.fs.showChanges(r.ctx, n); err != nil {
+			return err
+		}
+		file.Attr = n.inKernel().shown
 	}
 	return r.enterAndOpen(name, file, askedAt, flags, out)
 }

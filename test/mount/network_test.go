@@ -26,6 +26,8 @@ type network struct {
 	keptWrite  chan []byte
 	// refusesLinks answers each LINK as a cluster would whose metadata is full.
 	refusesLinks atomic.Bool
+	// beforeCreate is called once, before the next CREATE is passed on.
+	beforeCreate atomic.Pointer[func()]
 	// beforeRename is called once, before the next RENAME is passed on.
 	beforeRename atomic.Pointer[func()]
 	// afterRename is called once, before the reply to the next RENAME is passed on. Other replies overtake that.
@@ -71,7 +73,7 @@ func newLoneDistantScene(t *testing.T) (scene, *network) {
 }
 
 func (n *network) join(near net.Conn, frontend string) {
-	const procNull, procList, procWrite, procRename, procLink = 0, 1, 7, 14, 15
+	const procNull, procList, procWrite, procCreate, procRename, procLink = 0, 1, 7, 8, 14, 15
 	defer near.Close()
 	far, err := net.Dial("tcp", frontend)
 	if err != nil {
@@ -92,6 +94,11 @@ func (n *network) join(near net.Conn, frontend string) {
 			if program == nfsclient.ProgramNFS && procedure == procWrite && n.keepsWrite.Swap(false) {
 				n.keptWrite <- call
 				return nil
+			}
+			if program == nfsclient.ProgramNFS && procedure == procCreate {
+				if race := n.beforeCreate.Swap(nil); race != nil {
+					(*race)()
+				}
 			}
 			if program == nfsclient.ProgramNFS && procedure == procRename {
 				if race := n.afterRename.Swap(nil); race != nil {

@@ -1,11 +1,14 @@
 package mount
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"shoal/internal/mount/mounttest"
 )
 
 // withDirtyHeader runs do while a program has stored into its mapping of a file's first six bytes.
@@ -107,4 +110,27 @@ assert open(sys.argv[2], "rb").read()[100:104] == b"here", "the last store is lo
 	if output, err := exec.Command("python3", "-c", script, s.here+"/file", s.there+"/file").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
+}
+
+// Another machine fills a file that this one has seen empty, and gives it the name that this one is about to create.
+func TestZerosAreStoredAfterACreateHasFoundAFileThatHasGrown(t *testing.T) {
+	const script = `
+os.open(sys.argv[1] + "/draft", os.O_PATH)
+step()
+file = os.open(sys.argv[1] + "/file", os.O_RDWR | os.O_CREAT)
+pages = mapped(file, 16384)
+assert pages[:] == b"x" * 16384
+pages[:] = bytes(16384)
+sys.exit(libc.msync(pages, 16384, 4) != 0)
+`
+	s, network := newDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--cache", "24h").Dir
+	s.write(s.there+"/draft", nil)
+	job := s.startJob(script, s.here)
+	job.awaitStep()
+	s.write(s.there+"/draft", bytes.Repeat([]byte("x"), 16384))
+	network.beforeCreate.Store(new(func() { unix.Rename(s.there+"/draft", s.there+"/file") }))
+	job.goOn()
+	s.check(job.Wait())
+	s.wantContent(s.there+"/file", make([]byte, 16384))
 }
