@@ -415,6 +415,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SPUME3](spume3-living-file-with-no-links.md) | A native mount showed no links for a file that another machine had just renamed |
 | [SPUME5](spume5-exit-gives-up-a-front-end.md) | Behind a slow link, a program that merely ended made a native mount give up a healthy front-end |
 | [SPUME4](spume4-locks-that-did-not-wait.md) | Before Linux 6.16, two more ways to release a lock did not wait for its mapped pages |
+| [SPUME6](spume6-kill-leaves-hidden-names.md) | A program that was killed in an outage left `.shoal-unlinked-*` behind |
 | [SURF1](surf1-large-packets-are-lost.md) | A request whose large packets are lost for seconds overwrites newer data |
 | [SWELL1](swell1-worker-of-io-uring.md) | The bytes of a read through `io_uring` were written over a mapped file |
 | [SWELL2](swell2-extension-with-a-dirty-page.md) | An `ftruncate` that extended a file with a dirty page waited, and showed zeros meanwhile |

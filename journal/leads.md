@@ -67,6 +67,7 @@
 | A PUT whose inode could not be written gives way to a rival | [CORAL2](coral2-put-without-its-inode.md) |
 | A write in two steps to a file with a second name races a copy onto itself, or a PUT with `If-Match` | [CORAL3](coral3-self-copy-misses-a-half-done-write.md) for the copy. What is left for both is [SHEAR1](shear1-condition-misses-a-half-done-write.md), which is open |
 | A copy onto a hard link of its source undoes a write | [CORAL4](coral4-copy-onto-another-name.md) |
+| A program that is killed in an outage, in the middle of a rename over an open file, leaves `.shoal-unlinked-*` | [SPUME6](spume6-kill-leaves-hidden-names.md) |
 
 ## Newer leads, not yet settled
 
@@ -74,7 +75,6 @@ Later testers read these, or saw them once.
 
 - A listing with another delimiter than `/` may leave out a prefix that holds only symbolic links, if their targets come and go in step with all three of its readings. See [BILGE9](bilge9-prefix-with-another-delimiter.md).
 - While two machines move the same directories between parents, about 1% of a native mount's calls in them get ESTALE. That was seen, and may be [KEEL7](keel7-rename-of-a-moved-directory.md).
-- A program that is killed in an outage, in the middle of a rename over an open file, leaves `.shoal-unlinked-*` for good.
 - Linux's NFS client was seen to lose stores into a mapping's last, partial page after a `pwrite` has extended the file. It seems to be Linux's own bug, but nobody has looked at the wire.
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.
 - Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).

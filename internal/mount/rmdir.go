@@ -33,18 +33,24 @@ func (r *request) rmdir(name string) error {
 	}
 
 	hidden := &hiddenFile{dir: r.node.handle, name: newHiddenName(), cred: client.Cred}
-	if _, _, err := client.Rename(r.ctx, r.node.handle, name, hidden.dir, string(hidden.name)); err != nil {
+	if _, _, err := client.Rename(r.ctx, r.node.handle, name, hidden.dir, string(hidden.name)); err != nil && !isInDoubt(err) {
 		return err
 	}
+	return r.finish(func(r *request) error { return r.adoptHiddenDir(client, name, dir.Handle, hidden, ours) })
+}
+
+// adoptHiddenDir follows the rename that hides dir. If the caller was killed, that may not have taken effect.
+func (r *request) adoptHiddenDir(client nfsclient.Client, name string, dir nfsclient.Handle, hidden *hiddenFile, ours map[hiddenName]bool) error {
 	// Another client may have made a file in it, or replaced it, just before the rename.
-	if !r.holdsOnly(client, r.node, string(hidden.name), dir.Handle, ours) {
-		if _, _, err := client.Rename(r.ctx, hidden.dir, string(hidden.name), r.node.handle, name); err != nil {
+	if !r.holdsOnly(client, r.node, string(hidden.name), dir, ours) {
+		_, _, err := client.Rename(r.ctx, hidden.dir, string(hidden.name), r.node.handle, name)
+		if err != nil && !errors.Is(err, nfsclient.ErrNoEnt) {
 			r.fs.logger.Warn("a directory that is not empty is left under another name", "name", name, "now", hidden.name, "error", err)
 		}
 		return nfsclient.ErrNotEmpty
 	}
-	r.fs.setHiddenDir(dir.Handle, hidden)
-	r.fs.removeHiddenDirs(r.ctx, dir.Handle) // Its last file may have been closed meanwhile.
+	r.fs.setHiddenDir(dir, hidden)
+	r.fs.removeHiddenDirs(r.ctx, dir) // Its last file may have been closed meanwhile.
 	return nil
 }
 
@@ -63,17 +69,22 @@ func (r *request) vacate(client nfsclient.Client, parent *node, name string) boo
 	if !r.holdsOnly(client, parent, name, dir.Handle, ours) {
 		return false
 	}
+	return r.finish(func(r *request) error { return r.shelter(client, parent, ours) }) == nil
+}
+
+// shelter moves hidden files to a new hidden directory in parent.
+func (r *request) shelter(client nfsclient.Client, parent *node, ours map[hiddenName]bool) error {
 	hidden := &hiddenFile{dir: parent.handle, name: newHiddenName(), cred: client.Cred}
 	shelter, err := client.Mkdir(r.ctx, hidden.dir, string(hidden.name), withMode(0o700))
 	if err != nil {
-		return false
+		return err
 	}
 	for name := range ours {
 		r.moveHidden(client, &hiddenFile{dir: shelter.Handle, name: name, cred: client.Cred})
 	}
 	r.fs.setHiddenDir(shelter.Handle, hidden)
 	r.fs.removeHiddenDirs(r.ctx, shelter.Handle) // It may have got none, or they may have been closed meanwhile.
-	return true
+	return nil
 }
 
 // moveHidden does nothing if the name is a directory's, or the caller may not move it.

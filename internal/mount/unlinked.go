@@ -78,7 +78,10 @@ func (r *request) unlink(name string) error {
 				r.fs.noteNotCounted(hidden)
 			}
 		}
-		if err == nil {
+		if isInDoubt(err) {
+			hidden.isCounted = false // The name may not exist. The last close tries to remove it anyway.
+		}
+		if err == nil || isInDoubt(err) {
 			r.hide(v.node, hidden)
 		}
 		// A cluster that is too full for a rename must still let files be deleted.
@@ -111,18 +114,22 @@ func (r *request) rename(name string, newDir *node, newName string) error {
 		if errors.Is(err, nfsclient.ErrNoSpc) || errors.Is(err, nfsclient.ErrDQuot) {
 			return err
 		}
+		if isInDoubt(err) {
+			r.removeHidden(v.node, hidden)
+			return err
+		}
 		if err != nil {
 			hidden = nil
 		}
 	}
 	_, _, err := client.Rename(r.ctx, r.node.handle, name, newDir.handle, newName)
 	switch {
-	case err == nil && hidden != nil:
+	case hidden != nil && (err == nil || isInDoubt(err)): // In doubt too, the link may be the file's last name.
 		r.hide(v.node, hidden)
 	case err == nil:
 		v.noteRemoved()
 	case hidden != nil:
-		r.fs.removeHidden(r.ctx, v.node, hidden)
+		r.removeHidden(v.node, hidden)
 	}
 	return err
 }
@@ -137,11 +144,14 @@ func (fs *fileSystem) noteNotCounted(hidden *hiddenFile) {
 func (r *request) hide(n *node, hidden *hiddenFile) {
 	earlier := n.hidden
 	if earlier != nil {
-		r.fs.removeHidden(r.ctx, n, earlier)
+		r.removeHidden(n, earlier)
 	}
 	r.fs.setHidden(n, hidden)
 	if earlier != nil {
-		r.fs.removeHiddenDirs(r.ctx, earlier.dir)
+		r.finish(func(r *request) error {
+			r.fs.removeHiddenDirs(r.ctx, earlier.dir)
+			return nil
+		})
 	}
 }
 
@@ -178,6 +188,14 @@ func (fs *fileSystem) hidesName(name string) bool {
 		}
 	}
 	return fs.unlinked[hiddenName(name)] != nil
+}
+
+// removeHidden goes on even if the caller is killed.
+func (r *request) removeHidden(n *node, hidden *hiddenFile) {
+	r.finish(func(r *request) error {
+		r.fs.removeHidden(r.ctx, n, hidden)
+		return nil
+	})
 }
 
 func (fs *fileSystem) removeHidden(ctx context.Context, n *node, hidden *hiddenFile) {

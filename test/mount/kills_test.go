@@ -6,8 +6,10 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -350,5 +352,80 @@ sys.exit(ctypes.string_at(page, 4096) != b"x" * 4096)
 	s.check(job.Wait())
 	if err := <-network.stalled; err != nil {
 		t.Errorf("the mount has hung up on a healthy front-end: %v", err)
+	}
+}
+
+// Each program is killed while a RENAME has no answer, so the mount cannot tell whether that took effect.
+func TestAProgramKilledInAnOutageLeavesNoHiddenName(t *testing.T) {
+	const script = `
+os.chdir(sys.argv[1])
+os.mkdir("old")
+os.mkdir("new")
+os.mknod("draft")
+file = os.open("old/file", os.O_RDONLY | os.O_CREAT)
+exec(sys.argv[2])
+step()
+exec(sys.argv[3])
+`
+	const unlink, replace = `os.unlink("old/file")`, `os.rename("draft", "old/file")`
+	s, network := newLoneDistantScene(t)
+	for i, c := range []struct {
+		prepare, call string
+		renames       int // which get their answers
+	}{
+		{"", unlink, 0},
+		{"", replace, 0},
+		{unlink, `os.rmdir("old")`, 0},
+		{unlink, `os.rename("new", "old")`, 1},
+	} {
+		dir := fmt.Sprint("/", i)
+		s.mkdirs(s.here, dir)
+		job := s.startJob(script, s.here+dir, c.prepare, c.call)
+		job.awaitStep()
+		cut := func() { network.isCut.Store(true) }
+		if c.renames > 0 {
+			network.afterRename.Store(new(func() { network.afterRename.Store(&cut) }))
+		} else {
+			network.afterRename.Store(&cut)
+		}
+		job.goOn()
+		s.eventually("the network is cut", network.isCut.Load)
+		job.kill()
+		network.hangUp()
+		s.awaitEnd("the killed program", job.Wait)
+		network.heal()
+		s.eventually(c.call+" has left no hidden name", func() bool {
+			return !s.hasHiddenName(dir) && !s.hasHiddenName(dir+"/old")
+		})
+	}
+}
+
+func (s scene) hasHiddenName(dir string) bool {
+	return len(must(filepath.Glob(s.there+dir+"/.shoal-unlinked-*"))) > 0
+}
+
+// The rename may have taken effect, and the hidden name is then the file's last.
+func TestAnOpenFileOutlivesARenameOverItThatIsKilledInAnOutage(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	cut := func() { network.isCut.Store(true) }
+	for want, hook := range map[string]*atomic.Pointer[func()]{"old": &network.beforeRename, "new": &network.afterRename} {
+		s.write(s.there+"/file", []byte("old"))
+		s.write(s.there+"/draft", []byte("new"))
+		job := s.startJob(`step(); os.rename(*sys.argv[1:])`, s.here+"/draft", s.here+"/file")
+		job.awaitStep()
+		file := s.open(s.here+"/file", os.O_RDONLY)
+		hook.Store(&cut)
+		job.goOn()
+		s.eventually("the network is cut", network.isCut.Load)
+		job.kill()
+		network.hangUp()
+		s.awaitEnd("the killed program", job.Wait)
+		network.heal()
+		if got, err := io.ReadAll(file); string(got) != "old" {
+			t.Errorf("the open file reads as %q, %v", got, err)
+		}
+		s.check(file.Close())
+		s.eventually("no hidden name is left", func() bool { return !s.hasHiddenName("") })
+		s.wantContent(s.here+"/file", []byte(want))
 	}
 }
