@@ -185,6 +185,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [DOOR1](door1-backup-that-never-began.md) | The tar recipe succeeded although it had made no archive |
 | [DOOR2](door2-balancer-cuts-slow-downloads.md) | The shipped HAProxy cut slow downloads |
 | [DOOR3](door3-unlocks-fill-the-metadata.md) | A reader that holds no lock could stop all locking |
+| [DORY1](dory1-copy-onto-an-unrelated-link.md) | A copy of a busy source onto a link to another file was always refused |
 | [DRIVE1](drive1-bad-sector-in-the-log.md) | An unreadable sector in the log made the opening destroy a sound shoal.fast |
 | [DRIVE2](drive2-sectors-that-stay-bad.md) | Sectors that stayed unreadable after a rewrite were counted as mended |
 | [DRIVE3](drive3-replacement-too-small.md) | A replacement that was too small left status saying "wait a moment" for ever |

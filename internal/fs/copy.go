@@ -19,8 +19,14 @@ type Source struct {
 // was read. Otherwise it would put the old bytes back over a change that was acked meanwhile.
 func (f *FS) PutCopy(ctx context.Context, c Caller, bucket, key string, d *Draft, label Label, cond Condition, from Source) (Object, error) {
 	ctx = f.begin(ctx, c)
-	given := &premise{holds: func(tx *txn.Tx) error { return f.requireUnchanged(ctx, tx, c, from) }}
-	if isByItsKey := from.Bucket == bucket && (from.Key == key || from.isLinked); !isByItsKey {
+	isByItsKey := from.Bucket == bucket && (from.Key == key || from.isLinked)
+	given := &premise{holds: func(tx *txn.Tx, replaced link) error {
+		if !isByItsKey && replaced.kind == Symlink && f.leadsElsewhere(ctx, tx, c, bucket, key, from) {
+			return nil
+		}
+		return f.requireUnchanged(ctx, tx, c, from)
+	}}
+	if !isByItsKey {
 		given.onlyOver = from.Ino // The source may have that key too, or get it meanwhile.
 	}
 	return f.putIf(ctx, c, bucket, key, d, label, cond, given)
@@ -28,7 +34,7 @@ func (f *FS) PutCopy(ctx context.Context, c Caller, bucket, key string, d *Draft
 
 // A premise is something that a put depends on, besides what its key holds. It may be nil.
 type premise struct {
-	holds func(*txn.Tx) error
+	holds func(tx *txn.Tx, replaced link) error
 	// onlyOver, if not 0, limits it to a put that replaces this file, or a symbolic link, which may lead there.
 	onlyOver Ino
 }
@@ -44,7 +50,18 @@ func (p *premise) check(tx *txn.Tx, replaced link) error {
 	if !p.appliesTo(replaced) {
 		return nil
 	}
-	return p.holds(tx)
+	return p.holds(tx, replaced)
+}
+
+// leadsElsewhere reports whether a key is known to lead to a file that neither was the source, nor
+// has taken its place. A copy onto it undoes nothing, and must not wait for a busy source to rest.
+func (f *FS) leadsElsewhere(ctx context.Context, tx *txn.Tx, c Caller, bucket, key string, from Source) bool {
+	target, err := f.findKey(ctx, tx, &c, bucket, key)
+	if err != nil || target.ino == from.Ino {
+		return false
+	}
+	source, err := f.findKey(ctx, tx, &c, from.Bucket, from.Key)
+	return err == nil && source.ino != target.ino
 }
 
 func (f *FS) requireUnchanged(ctx context.Context, tx *txn.Tx, c Caller, read Source) error {

@@ -49,6 +49,28 @@ func TestACopyOntoAnotherFileIgnoresChangesOfItsSource(t *testing.T) {
 	})
 }
 
+func TestACopyOntoALinkToAnotherFileIgnoresChangesOfItsSource(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("f=old other=other")
+		s.do(s.making("g", fs.Spec{Kind: fs.Symlink, Target: "other"}), s.making("h", fs.Spec{Kind: fs.Symlink, Target: "other"}))
+		first, second := s.copy("f", "g", "old"), s.copy("f", "h", "old")
+		s.do(s.write("f", 0, "new"), first, s.put("f", "newer"), second)
+		s.expect("f=newer g=old h=old other=other")
+	})
+}
+
+func TestACopyOntoALinkToItsSourceUndoesNoPut(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("f=old")
+		s.do(s.making("g", fs.Spec{Kind: fs.Symlink, Target: "f"}))
+		copying := s.copy("f", "g", "old")
+		s.do(s.put("f", "new"))
+		if s.either(copying(s.a, s.caller()), fs.ErrChanged) {
+			s.Error("the old bytes have replaced the new")
+		}
+	})
+}
+
 func TestACopyReplacesAHardLinkOfItsUnchangedSource(t *testing.T) {
 	play(t, func(s *scene) {
 		s.build("f=old")

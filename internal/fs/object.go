@@ -195,20 +195,25 @@ func (c Caller) maySearch(tx *txn.Tx, dir Ino) error {
 	return c.mayUseDir(watchInode(tx, dir, nil), MayExecute)
 }
 
-// findObject returns the inode of a key, unchanged until the end of tx.
-func (f *FS) findObject(ctx context.Context, tx *txn.Tx, c Caller, bucket, key string) (_ *inode, to destination, _ error) {
+// findKey returns what a key leads to. It does not depend on that inode's content.
+func (f *FS) findKey(ctx context.Context, tx *txn.Tx, c *Caller, bucket, key string) (destination, error) {
 	p, badKey := parsePath(bucket, key)
 	if errors.Is(badKey, ErrNoBucket) {
-		return nil, to, badKey
+		return destination{}, badKey
 	}
-	t, err := f.follow(ctx, tx, &c, p)
+	t, err := f.follow(ctx, tx, c, p)
 	if err != nil {
-		return nil, to, err
+		return destination{}, err
 	}
 	if badKey != nil {
-		return nil, to, ErrNotFound
+		return destination{}, ErrNotFound
 	}
-	to, err = f.findAtEnd(tx, c, t, p)
+	return f.findAtEnd(tx, *c, t, p)
+}
+
+// findObject returns the inode of a key, unchanged until the end of tx.
+func (f *FS) findObject(ctx context.Context, tx *txn.Tx, c Caller, bucket, key string) (*inode, destination, error) {
+	to, err := f.findKey(ctx, tx, &c, bucket, key)
 	if err != nil {
 		return nil, to, err
 	}
