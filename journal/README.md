@@ -85,6 +85,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [faults](faults.md) | The promises checked from outside, the bugs found, and a review of the tests that were changed |
 | [unsteady-tests](unsteady-tests.md) | Tests that failed now and then, and why |
 | [final-audit](final-audit.md) | The promises checked again, after the last fixes |
+| [price-of-the-fixes](price-of-the-fixes.md) | The stall, creates and small writes, timed before and after the fixes since 7fcd523 |
 | [audit-of-the-fixes](audit-of-the-fixes.md) | An outside audit of 7fcd523 and of the fixes since, and the tests that those fixes changed |
 | [leads](leads.md) | What became of the suspicions that had no reproducer |
 

@@ -13,11 +13,15 @@
 | d944fd7 | 245155 | 602,332 | None |
 | 115b6de | 140627 | 1,026,381 | P9, once, by two one-way cuts in a row ([LULL1](lull1-back-off-through-two-cuts.md)) |
 | bdbae9a | 1607331 | 409,728 | None |
+| a2f5a74 | 496884851 | 760,759 | None |
 
 A run with no breach does not show that there is none: in the same hour as that of d944fd7, its tester found five by reading, none of which needs a fault (BEAT1 to BEAT5).
 
 At 115b6de, twelve power cuts on XFS lost nothing, and the parts `durable`, `timed` and `ends` of `scripts/audit.sh` passed. At 4766841, 14 of its 19 parts passed, three skipped marked tests, and `repair` and `wide` failed.
-Those two were put down to the rig's relay, which has since been mended, and to an overloaded machine. The whole script has not been run since.
+Those two were put down to the rig's relay, which has since been mended, and to an overloaded machine.
+
+At a2f5a74, with seed 20270107 and the drives in memory, all its 33 parts passed, and none of 2.07 million operations was wrong. `networks` was run twice, since the first run lacked `sm-notify` and skipped a test.
+The new parts `commands` and `links` passed at 87b7df0. All the marked tests showed their bugs at a2f5a74.
 
 A run at 83d38d6 was stopped after twelve parts. In it, status once said `SPACE_FULL` two minutes after deletes. That did not repeat in four more tries, and is unexplained.
 
@@ -94,3 +98,12 @@ These were changed after bdbae9a. A second reader, who had written none of them,
 | The simulation's last fsck | `unavailable` used to be `damaged` | As strict |
 | The rig's batches of deletes | A key that gets SlowDown is sent again | Accepted. The rig has always allowed that answer for a whole request |
 | The rig's wires, `test/kept`, `localtest`, and the audit's part `stale` | They gained cases and options. `stale` skips only new tests, which `backoff` runs | As strict, or stricter |
+
+These were changed after a2f5a74, and checked in the same way.
+
+| Test | Why | Verdict |
+|---|---|---|
+| `TestWhatARestoreNeedsDoesNotExpire` | Its kill raced with the end of the restore, and came too late in 3 runs of 400 | Sound. It now kills at every write, and fails with either of two planted bugs |
+| `TestDrainedHardwareIsNotNeeded`, `TestDeclareLostAfterAPowerCut` | They expected "healthy" with one drive to spare, which is HULL3 | The old ones were wrong. As strict, and stricter |
+| SURF1's first marked test | It is fixed, and now plays a gap in the socket | As strict. No unit test checks that a real socket reports a gap |
+| The marked tests of RIM2, and of GUEST10's `..` | Fixes removed or unmarked them | RIM2's was not wrong. **Both are back unchanged,** since both fixes were undone |

@@ -80,3 +80,18 @@ Later testers read these, or saw them once.
 - Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
 - Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`).
 - A native mount's rename over a directory that holds only its unlinked, open files was seen once to get ENOTEMPTY in a project over its quota. Once, after such a rename, the file's path in the trash lacked its directory, and restoring the parent brought back a `.shoal-unlinked-*` directory.
+- Keep-alives do not run while a client's window is closed, and its probes back off to two minutes. A cut between two of them may go unnoticed, so that a request which was sent in it looks new.
+- Tags belong to the inode, so a key's hard links share them. That was seen. A lifecycle rule by tag would then expire those too.
+- A restore that is interrupted, and whose own path is then removed, restores only the newer, partial tree when it is run again, and drops its first plan. That was seen, and is deliberate (`isOutdated`).
+- An abandoned restore keeps the directories above it. If they are removed later, they may come back empty in other restores, and fail those.
+- A plan that 4766841 wrote, and whose items that build has let expire, is resumed with nothing brought back, and succeeds. That was seen.
+- An error in the pruning after a DeleteObjects fails the whole request, although its keys have gone.
+- `trash list PATH` shows items under `NAME.not-removed-*`, which `trash empty PATH` may not match.
+- The tar recipe may miss a file that is moved meanwhile into a directory that it has read, and succeed. It was seen to archive `.shoal-unlinked-*`.
+- A repeated rclone backup into one directory keeps metadata that a key has since lost. That was seen, and the recipe now asks for a new directory.
+- A native mount listed its own `.shoal-unlinked-*` in 8 of 977 listings of one run.
+- A late refusal (`refused.go`) that its caller leaves unused may refuse that thread's next, rightful request for the directory.
+- On a native mount, a killed `open` or `rename` may wait out an outage, behind `noteClosed`.
+- Through the shipped HAProxy, 5 of 16 refused PUTs of 8 MiB got a closed connection in place of their error.
+- `go test ./...` failed at 87b7df0, on eight cores that other work shared. `internal/fs` and `test/stale` ran into Go's ten minutes, and four tests of `test/mount` timed out in starting or stopping their clusters.
+  Those two packages need about 600 and 1,500 CPU-seconds.
