@@ -26,6 +26,8 @@ type missing struct {
 	received uint64 // the kernel's count of bytes at the last look
 	// watchedFrom is since when the socket has had a sieve, or would have had if that were possible.
 	watchedFrom time.Time
+	// wasStalled says that the client was stalled at the last look.
+	wasStalled bool
 	// gapFrom is a time by which the present gap had opened, or the zero time if there is none.
 	gapFrom time.Time
 	// wholeAt is the latest time at which the client was heard, and nothing seemed to be missing.
@@ -55,9 +57,12 @@ func (m *missing) look(now time.Time, info *unix.TCPInfo, socket socketState) {
 	}
 	if socket.isStalled {
 		m.watchedFrom = time.Time{} // The sieve will pass a client that reads, whatever it has lost.
-	} else if socket.isQuiet && m.watchedFrom.IsZero() {
+	} else if socket.isQuiet && m.watchedFrom.IsZero() && !m.wasStalled {
+		// The check that ends a stall does not count. Acknowledgements pour in while it makes the sieve
+		// strict, and the last that got through can be dated after now. It would pass for proof.
 		m.watchedFrom = now
 	}
+	m.wasStalled = socket.isStalled
 	if !socket.hasGap {
 		m.gapFrom = time.Time{}
 	} else if m.gapFrom.IsZero() {

@@ -37,6 +37,29 @@ func TestARequestThatWasLostBeforeTheSieveWasSetStaysOld(t *testing.T) {
 	}
 }
 
+// The kernel's ages are in jiffies, so the last packet before the sieve became strict can seem to be after it.
+func TestAPacketThatEndedAStallDoesNotProveThatNothingIsMissing(t *testing.T) {
+	var m missing
+	lastData := time.Now()
+	look := func(at, heard time.Duration, isStalled bool) {
+		info := &unix.TCPInfo{Last_data_recv: uint32(at.Milliseconds()), Last_ack_recv: uint32((at - heard).Milliseconds())}
+		m.look(lastData.Add(at), info, socketState{isEmpty: true, isQuiet: true, isStalled: isStalled})
+	}
+	const opened = 5 * time.Second
+	look(opened-sweepInterval, 0, true)
+	look(opened, opened, false)
+	look(opened+doubtAfter, opened+time.Millisecond, false)
+	if late := m.wholeAt.Sub(lastData); late > 0 {
+		t.Errorf("a lost request would be dated up to %v too late", late)
+	}
+
+	const answered = opened + 2*time.Second
+	look(answered, answered, false)
+	if whole := m.wholeAt.Sub(lastData); whole != answered {
+		t.Errorf("the client passed the strict sieve at %v, and was last whole at %v", answered, whole)
+	}
+}
+
 func TestAGapThatIsSoonFilledAgesNothing(t *testing.T) {
 	const lasts = doubtAfter - 2*sweepInterval
 	for sent := silenceLimit; sent < silenceLimit+2*time.Second; sent += 70 * time.Millisecond {
