@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"shoal/internal/fs"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -56,6 +57,21 @@ func TestACopyOntoALinkToAnotherFileIgnoresChangesOfItsSource(t *testing.T) {
 		first, second := s.copy("f", "g", "old"), s.copy("f", "h", "old")
 		s.do(s.write("f", 0, "new"), first, s.put("f", "newer"), second)
 		s.expect("f=newer g=old h=old other=other")
+	})
+}
+
+// S3 starts a refused copy again a few times. If the source is written during each, it answers 503.
+func TestACopyOntoADanglingLinkIgnoresChangesOfItsSource(t *testing.T) {
+	openbug.Certain(t, "DORY1", `the copy is refused because its source has changed`)
+	play(t, func(s *scene) {
+		s.build("f=old")
+		s.do(s.making("g", fs.Spec{Kind: fs.Symlink, Target: "nowhere"}))
+		copying := s.copy("f", "g", "old")
+		s.do(s.write("f", 0, "new"))
+		if !s.either(copying(s.a, s.caller()), fs.ErrChanged) {
+			s.Fatal("the copy is refused because its source has changed")
+		}
+		s.expect("f=new g=old")
 	})
 }
 
