@@ -336,7 +336,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [PULSE4](pulse4-slow-put.md) | A PUT that had been given up landed on one that was sent 145 ms after it |
 | [PULSE5](pulse5-renames-onto-a-busy-name.md) | A rename onto a busy name could be refused for over 10 s |
 | [PUNT1](punt1-packet-that-ends-a-stall.md) | A client that read on after a pause hid the loss of its request, which overwrote newer data |
-| [PUNT2](punt2-loss-between-window-probes.md) | The loss of a request goes unnoticed while its client has stopped reading |
+| [PUNT2](punt2-loss-between-window-probes.md) | The loss of a request went unnoticed while its client had stopped reading |
 | [RACE1](race1-write-damaged-on-its-way.md) | A large write that was damaged on its way to a drive was acked |
 | [RACE2](race2-panics-went-unseen.md) | The fault tests passed while front-ends panicked |
 | [RACE3](race3-early-free-went-unseen.md) | No test noticed if a segment was let go before a file pointed into it |
