@@ -107,3 +107,5 @@ These were changed after a2f5a74, and checked in the same way.
 | `TestDrainedHardwareIsNotNeeded`, `TestDeclareLostAfterAPowerCut` | They expected "healthy" with one drive to spare, which is HULL3 | The old ones were wrong. As strict, and stricter |
 | SURF1's first marked test | It is fixed, and now plays a gap in the socket | As strict. No unit test checks that a real socket reports a gap |
 | The marked tests of RIM2, and of GUEST10's `..` | Fixes removed or unmarked them | RIM2's was not wrong. **Both are back unchanged,** since both fixes were undone |
+| The marked tests of BILGE9 and MOOR10 | The first is fixed, and so is the second's first case | As strict. MOOR10's mark is on what is left. Its plain test skips without `CAP_DAC_READ_SEARCH` |
+| `test/clients/s3/backup.sh`, and three tests of restores and exports | They gained cases | Stricter |
