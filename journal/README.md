@@ -315,6 +315,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [MOUNT15](mount15-tail-reads-zeros.md) | `tail -f` read zeros that nobody wrote |
 | [MOUNT16](mount16-fatal-signals.md) | Some fatal signals did not end the wait for a front-end |
 | [MOUNT17](mount17-sigterm-unmounts-successor.md) | SIGTERM to a mount that had been detached unmounted its successor |
+| [OAR1](oar1-balancer-holds-a-pipelined-request.md) | The shipped balancer holds a pipelined PUT, which then overwrites newer data |
 | [OPS1](ops1-unstable-writes-flag.md) | With `--unstable-writes`, Linux's `close` returned 0 for bytes that the cluster did not have |
 | [OPS4](ops4-seeds-that-are-down.md) | With the documented seeds, losing one server of each enclosure kept front-ends out |
 | [OPS5](ops5-drain-ends-early.md) | `drain` said that hardware could go while metadata had only two copies |
@@ -413,6 +414,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SPADE4](spade4-tar-fails-on-hidden-files.md) | `tar` and `cp -a` failed on other Linux machines while any file of the tree was unlinked and open |
 | [SPADE6](spade6-write-only-key-guesses.md) | A key with only `write` could test guesses at an object's MD5 |
 | [SPADE7](spade7-full-trash-of-hard-links.md) | With full metadata, `trash empty` and `trash restore` hung on a removed tree of hard links |
+| [SPINDRIFT1](spindrift1-last-closes-start-processes.md) | Last closes on a native mount start processes without limit |
 | [SPRAY1](spray1-unlock-after-munmap.md) | Before Linux 6.6, an unlock after munmap did not wait for the pages |
 | [SPUME1](spume1-rename-races-the-last-close.md) | A rename over an empty directory got ENOTEMPTY if its unlinked file was closed meanwhile |
 | [SPUME2](spume2-zeros-after-a-create.md) | Zeros that a mapping stored were dropped after a create had found the file there |

@@ -109,3 +109,4 @@ These were changed after a2f5a74, and checked in the same way.
 | The marked tests of RIM2, and of GUEST10's `..` | Fixes removed or unmarked them | RIM2's was not wrong. **Both are back unchanged,** since both fixes were undone |
 | The marked tests of BILGE9 and MOOR10 | The first is fixed, and so is the second's first case | As strict. MOOR10's mark is on what is left. Its plain test skips without `CAP_DAC_READ_SEARCH` |
 | `test/clients/s3/backup.sh`, and three tests of restores and exports | They gained cases | Stricter |
+| PUNT2's marked test | It is fixed | The same, without its mark. It fails without the fix |

@@ -95,3 +95,4 @@ Later testers read these, or saw them once.
 - Through the shipped HAProxy, 5 of 16 refused PUTs of 8 MiB got a closed connection in place of their error.
 - `go test ./...` failed at 87b7df0, on eight cores that other work shared. `internal/fs` and `test/stale` ran into Go's ten minutes, and four tests of `test/mount` timed out in starting or stopping their clusters.
   Those two packages need about 600 and 1,500 CPU-seconds.
+- Before Linux 6.16, an unmount just after a last close often logs that a lock is given up although mapped pages may not have been written. Nobody has tried whether that loses any.
