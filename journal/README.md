@@ -316,6 +316,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [MOUNT16](mount16-fatal-signals.md) | Some fatal signals did not end the wait for a front-end |
 | [MOUNT17](mount17-sigterm-unmounts-successor.md) | SIGTERM to a mount that had been detached unmounted its successor |
 | [OAR1](oar1-balancer-holds-a-pipelined-request.md) | The shipped balancer holds a pipelined PUT, which then overwrites newer data |
+| [OAR3](oar3-balancer-cuts-the-tail.md) | The shipped balancer cuts the tail off slow downloads |
 | [OPS1](ops1-unstable-writes-flag.md) | With `--unstable-writes`, Linux's `close` returned 0 for bytes that the cluster did not have |
 | [OPS4](ops4-seeds-that-are-down.md) | With the documented seeds, losing one server of each enclosure kept front-ends out |
 | [OPS5](ops5-drain-ends-early.md) | `drain` said that hardware could go while metadata had only two copies |
@@ -431,6 +432,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [TARDY1](tardy1-long-copy-undoes-slow-put.md) | A long copy could undo a newer change that was slow |
 | [TARDY2](tardy2-firewall-looks-like-a-cut.md) | A client's firewall made every silence look like a cut |
 | [TARDY3](tardy3-signed-expect.md) | A PUT that signed its `Expect` header got 403 through the shipped balancer |
+| [TIDE1](tide1-cut-before-the-first-probe.md) | A brief cut goes unnoticed just after a port's first connection |
 | [TIMES1](times1-late-write-left-the-mtime.md) | A write that finished late was acked, and left the file's mtime as it was |
 | [TOOL1](tool1-older-format-read-as-zeros.md) | An older build's cluster was opened, served as zeros, and freed |
 | [TOOL2](tool2-backup-recipes.md) | The rclone recipe followed links to directories and dropped keys, while its check passed |

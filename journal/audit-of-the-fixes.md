@@ -14,6 +14,7 @@
 | 115b6de | 140627 | 1,026,381 | P9, once, by two one-way cuts in a row ([LULL1](lull1-back-off-through-two-cuts.md)) |
 | bdbae9a | 1607331 | 409,728 | None |
 | a2f5a74 | 496884851 | 760,759 | None |
+| ff1bdf7 | 295616 | 1,071,239 | P9, 102 times, by one cut of 0.8 s ([TIDE1](tide1-cut-before-the-first-probe.md)). Two more runs of that part broke it too |
 
 A run with no breach does not show that there is none: in the same hour as that of d944fd7, its tester found five by reading, none of which needs a fault (BEAT1 to BEAT5).
 

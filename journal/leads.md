@@ -96,3 +96,4 @@ Later testers read these, or saw them once.
 - `go test ./...` failed at 87b7df0, on eight cores that other work shared. `internal/fs` and `test/stale` ran into Go's ten minutes, and four tests of `test/mount` timed out in starting or stopping their clusters.
   Those two packages need about 600 and 1,500 CPU-seconds.
 - Before Linux 6.16, an unmount just after a last close often logs that a lock is given up although mapped pages may not have been written. Nobody has tried whether that loses any.
+- A native mount twice listed too few files 1.2 s after a restore had ended. Four later checks were complete.
