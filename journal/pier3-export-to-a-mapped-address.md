@@ -9,3 +9,5 @@ Found on real processes by a tester of the operator's tools.
 **Fix.** `export add` refuses such a network, and says what to give. At first it missed one with an IPv4 length, such as `::ffff:10.0.0.0/8`, which became `::/8`. `export remove` still takes it, for a rule that exists already. Such a rule is not changed, and `export list` shows it.
 
 **Test.** `cmd/shoal`: `AnExportToANetworkThatMatchesNobodyIsRefused`.
+
+**Cost.** A script that gave such a network now fails.
