@@ -21,7 +21,7 @@ A client whose firewall drops the probes, or [rations its answers](tardy2-firewa
 **What is left.** Packets of one client, or of some, that are lost for under 1.3 s, and a cut from all of them of under 200 ms. `RequestsThatALinkLostForUnderASecondStayOld` shows that, and is marked as expected to fail.
 The native mount [dates its own changes](mount6-held-write.md), and is not affected.
 
-**Breaches beyond those bounds.** The [outside audit](audit-of-the-fixes.md) of 115b6de found one, which was [LULL1](lull1-back-off-through-two-cuts.md). The search for its siblings found [LULL2](lull2-one-way-cut.md). Both are fixed. [SURF1](surf1-large-packets-are-lost.md), a loss of large packets alone, is fixed where a front-end may filter its sockets. The audit of ff1bdf7 found [TIDE1](tide1-cut-before-the-first-probe.md), which is open.
+**Breaches beyond those bounds.** The [outside audit](audit-of-the-fixes.md) of 115b6de found one, which was [LULL1](lull1-back-off-through-two-cuts.md). The search for its siblings found [LULL2](lull2-one-way-cut.md). Both are fixed. [SURF1](surf1-large-packets-are-lost.md), a loss of large packets alone, is fixed where a front-end may filter its sockets. The audit of ff1bdf7 found [TIDE1](tide1-cut-before-the-first-probe.md), which is fixed.
 
 **No fix left to try for the short cuts.** Take two runs. In one, a client sends R, its packet is lost, it gives R up, N is acked, and TCP then retransmits R. In the other, N is acked, and the client then sends R for the first time.
 The front-end gets the same bytes at the same instant in both: a retransmission bears a fresh TCP timestamp, and NFSv3 and S3 have no date that is finer than a second, or from a clock that can be trusted.

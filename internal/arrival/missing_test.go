@@ -1,6 +1,7 @@
 package arrival
 
 import (
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -78,8 +79,11 @@ func TestAGapThatIsSoonFilledAgesNothing(t *testing.T) {
 // connectUnswept returns a connection on which a request has come, and whose sieve is left to the test.
 func connectUnswept(t *testing.T, ip net.IP) (c *Conn, peer *net.TCPConn) {
 	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: ip})
+	if ip.To4() == nil && (errors.Is(err, unix.EADDRNOTAVAIL) || errors.Is(err, unix.EAFNOSUPPORT)) {
+		t.Skip("needs IPv6")
+	}
 	if err != nil {
-		t.Skip(err)
+		t.Fatal(err)
 	}
 	l := Listen(tcp, nil)
 	defer l.Close()

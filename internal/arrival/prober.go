@@ -114,6 +114,21 @@ func (p *prober) sweep(anyClient func() netip.AddrPort) {
 	}
 }
 
+// meet probes a client that has just connected, if a witness is wanted. A cut that begins before
+// there is one looks like silence. Left to the next sweep, that would be any cut in the 50 ms after
+// a listener's first connection, in which a whole job may connect. client may be the zero address.
+func (p *prober) meet(client netip.AddrPort) {
+	if p == nil || !client.IsValid() {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now := time.Now(); !p.witness.IsValid() && !now.Before(p.nextSearch) {
+		p.nextSearch = now.Add(searchInterval)
+		p.ask(client, false)
+	}
+}
+
 // ask needs p.mu. A probe that cannot be sent is not a lost one.
 func (p *prober) ask(client netip.AddrPort, toWitness bool) {
 	count := searchVolley

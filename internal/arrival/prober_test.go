@@ -81,6 +81,59 @@ func TestARequestThatFollowsABriefCutFromAllClientsIsDatedFromBeforeIt(t *testin
 	}
 }
 
+func TestACutJustAfterAListenersFirstClientHasConnectedIsFound(t *testing.T) {
+	for name, before := range map[string]func(*sweeper){
+		"the first ever": func(*sweeper) {},
+		"the first since the last one left": func(s *sweeper) {
+			c := addIdle(s, netip.MustParseAddrPort("192.0.2.2:0"))
+			time.Sleep(searchInterval / 4)
+			s.remove(c)
+			time.Sleep(2 * sweepInterval)
+		},
+		"beside one that cannot be probed": func(s *sweeper) {
+			addIdle(s, netip.AddrPort{})
+			time.Sleep(searchInterval + sweepInterval/2)
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newQuietListener(t, 1)
+			s := &sweeper{watchdog: l.watchdog, prober: &l.prober}
+			before(s)
+			began := time.Now()
+			addIdle(s, l.clients[0])
+			l.cutOff.Store(1)
+			time.Sleep(800 * time.Millisecond)
+			l.cutOff.Store(0)
+			if date := l.dateOfRequest(began); date.After(began) {
+				t.Errorf("%s: a request is dated %v into the cut", name, date.Sub(began))
+			}
+			for _, c := range s.list(nil) {
+				s.remove(c.Conn)
+			}
+			time.Sleep(sweepInterval) // for the sweeper to end
+		})
+	}
+}
+
+// addIdle gives a sweeper a connection that has no socket, and is never due for a check.
+func addIdle(s *sweeper, probeAt netip.AddrPort) *Conn {
+	c := &Conn{fd: -1, sweeper: s, probeAt: probeAt, nextCheck: time.Now().Add(time.Hour)}
+	s.add(c)
+	return c
+}
+
+func TestACrowdThatConnectsIsNotProbedOneByOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newQuietListener(t, 100)
+		for _, client := range l.clients {
+			l.meet(client)
+		}
+		if probes := l.probes.Load(); probes != searchVolley {
+			t.Errorf("it sent %d probes", probes)
+		}
+	})
+}
+
 func TestSilenceAloneAgesNoRequest(t *testing.T) {
 	for name, cutOff := range map[string][2]int32{"all answer": {0, 0}, "none ever answers": {2, 2}, "the witness goes": {0, 1}} {
 		synctest.Test(t, func(t *testing.T) {
