@@ -58,7 +58,7 @@ Each was checked afterwards by someone who had not written the change.
 | Change | Was the test at fault? | As strict? |
 |---|---|---|
 | 674576e: abandoned writes wait in the model's state | Yes: the search timed out, and had found no wrong answer | Yes. Of 50,000 random histories, the new model accepted none that the old one refused, and refused one more |
-| b727ace: the simulation takes a write that extends a file as two steps | Yes. The promises make acked writes visible, and renames and PUTs atomic, but not a write in flight. This is now a [known limit](../docs/operating.md#known-limits) | **No; restored.** See below |
+| b727ace: the simulation takes a write that extends a file as two steps | Yes. The promises make acked writes visible, and renames and PUTs atomic, but not a write in flight. That was a known limit until [LATE1](late1-late-append-under-privileges.md) | **No; restored.** See below |
 | ee5e078: the simulation's own search, in place of Porcupine | Yes: it did not finish | Yes, by reading: the same events, intervals and model |
 | ee5e078: a scenario of `cell` holds back the first Op, not the first swap | A rewrite | Yes, and it now checks that this Op is the swap |
 | 6a445e2: sharper scenarios | Yes: they passed without their rules | Stricter, but one in `tree` had dropped its comparison with the model. Restored |

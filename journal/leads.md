@@ -64,6 +64,7 @@
 | A write of `io_uring` is given the flags of another call | [SWELL1](swell1-worker-of-io-uring.md), for its workers. The rest is in the README under FUSE6 |
 | After a native mount's create has opened a file that existed (`openExisting`), zeros that are stored through a mapping are taken for padding | [SPUME2](spume2-zeros-after-a-create.md). It needs `cache`, and a file that the mount has seen while it was shorter |
 | Another machine renames a file just as a native mount replaces it, and that mount shows the living file with no links | [SPUME3](spume3-living-file-with-no-links.md) |
+| A cut between two probes of a client's closed window goes unnoticed | [PUNT2](punt2-loss-between-window-probes.md) |
 | A PUT whose inode could not be written gives way to a rival | [CORAL2](coral2-put-without-its-inode.md) |
 | A write in two steps to a file with a second name races a copy onto itself, or a PUT with `If-Match` | [CORAL3](coral3-self-copy-misses-a-half-done-write.md) for the copy. What is left for both is [SHEAR1](shear1-condition-misses-a-half-done-write.md), which is open |
 | A copy onto a hard link of its source undoes a write | [CORAL4](coral4-copy-onto-another-name.md) |
@@ -80,7 +81,6 @@ Later testers read these, or saw them once.
 - Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
 - Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`).
 - A native mount's rename over a directory that holds only its unlinked, open files was seen once to get ENOTEMPTY in a project over its quota. Once, after such a rename, the file's path in the trash lacked its directory, and restoring the parent brought back a `.shoal-unlinked-*` directory.
-- Keep-alives do not run while a client's window is closed, and its probes back off to two minutes. A cut between two of them may go unnoticed, so that a request which was sent in it looks new.
 - Tags belong to the inode, so a key's hard links share them. That was seen. A lifecycle rule by tag would then expire those too.
 - A restore that is interrupted, and whose own path is then removed, restores only the newer, partial tree when it is run again, and drops its first plan. That was seen, and is deliberate (`isOutdated`).
 - An abandoned restore keeps the directories above it. If they are removed later, they may come back empty in other restores, and fail those.

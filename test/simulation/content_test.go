@@ -51,8 +51,8 @@ const spans = len(bounds) - 1
 
 // content is the reference model of a file.
 type content struct {
-	// Sizes are in spans. A write that extends a file takes two steps, so until
-	// it is acked a read may find the file shorter than size, but never than shown.
+	// Sizes are in spans. The model lets a write that extends a file take two steps, as it once did:
+	// until it is acked a read may find the file shorter than size, but never than shown.
 	size, shown int
 	stamps      [spans]stamp
 	// unacked has a rune for each write that is between its steps, and has not been cut.
