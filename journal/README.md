@@ -1,7 +1,7 @@
 # Journal
 
 Each entry is one decision or investigation: the problem, the options with their numbers, and the wrong guesses.
-Figures are from the time of writing; [performance](../docs/performance.md) has the present ones.
+Figures are from the time of writing; [performance](../docs/performance.md) has later ones.
 An entry about a decision opens with its date, its status, the decision and its commits.
 The work between 0f42d24 and 6c8090a was combined into the latter, so the commits that are named from that time are not in the history.
 
@@ -147,7 +147,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [BRINE2](brine2-upload-of-a-moved-bucket.md) | The runbook's abort failed for an upload whose bucket had been moved |
 | [CI1](ci1-seeds-did-not-repeat.md) | A seed of the simulation did not always repeat, so CI failed on unchanged code |
 | [CI2](ci2-a-busy-host.md) | CI failed on a busy host, with code that had passed it |
-| [CLIENT1](client1-one-ctime-for-two-writes.md) | Linux clients that wrote one file at once kept each other's old bytes |
+| [CLIENT1, FS19, SEC8](client1-one-ctime-for-two-writes.md) | Linux clients that wrote one file at once kept each other's old bytes |
 | [CLIENT2](client2-old-metadata-on-new-bytes.md) | A file that was rewritten over NFS kept the old object's mtime and MD5, so backups skipped it |
 | [CLIENT3](client3-last-modified-goes-back.md) | A key's `Last-Modified` went back when a file was renamed over it |
 | [CLIENT4](client4-listing-marker.md) | One name that XML cannot carry made a listing skip other keys, or never end |

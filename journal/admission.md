@@ -107,5 +107,5 @@ another benchmark shared its cores, the machine reached `net.ipv4.tcp_mem` and t
 Most of that memory was probably the benchmark's own. At `--size 4GiB --writers 2000` on 4 cores, `ss` showed at most 429 MiB unread in the front-end's sockets,
 and at that moment 4,473 MiB unsent in its clients'. All five runs finished, in 10.6 to 12.6 s, and no connection was dropped as stalled or pushed out.
 
-Two access keys between them can hold the whole of one part of the budget, for as long as each of their transfers moves 128 KiB a second. Sixteen strangers who never read their answers can keep
+Two access keys between them can hold the whole of one part of the budget, for as long as each of their transfers moves 128 KiB a second. Until [SEC1](sec1-unbounded-admin-ports.md), sixteen strangers who never read their answers could keep
 others from `/metrics`.

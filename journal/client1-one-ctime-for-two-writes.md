@@ -1,4 +1,4 @@
-# CLIENT1: Linux clients that wrote one file at once kept each other's old bytes
+# CLIENT1, FS19, SEC8: Linux clients that wrote one file at once kept each other's old bytes
 
 Found by the review of 7fcd523. FS19 and SEC8 are the same shortcut, met with clocks that differ.
 
@@ -22,4 +22,4 @@ These are overwrites of 4 KiB a second in virtual time, one run each, from `go t
 | 400 | 80 | 532 | 374 |
 | 2,000 | 80 | 2,229 | 1,692 |
 
-All of them finish. It was not measured on real processes. No format has changed.
+All of them finish. On real processes [the price was higher](price-of-the-fixes.md). No format has changed.

@@ -13,4 +13,4 @@ A tester of the operator's tools showed it. No data is at risk.
 **Cost.** One more round trip in each of those heartbeats. If three witnesses are blank, so that the map has no quorum, such a session no longer returns to service before the recovery.
 
 **Still open.** A heartbeat that was on its way when the pause or the cut began can still arrive. `AnEvictedSessionLeavesARetiredDriveBlank` shows that, and is marked as expected to fail.
-Only the drive could refuse it, which takes a new kind of write that claims nothing, and so a new version of the protocol. The drive's incarnation will not do: heartbeats must reach a witness that has restarted before the map records that.
+Only the drive could refuse it, which takes a new kind of write that claims nothing, and so a new version of the protocol. That has not been tried. The drive's incarnation will not do: heartbeats must reach a witness that has restarted before the map records that.

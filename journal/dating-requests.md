@@ -47,7 +47,7 @@ A partition can hold a request in the client's own socket, so silent connections
 that stops reading, such as a download piped into something slow. Instead, keep-alives end an idle connection after 5 s of silence. The sweep ends a connection whose data goes unacknowledged
 for as long while its window is open.
 
-**What is left.** A request that the network delays by less than those 5 s is dated from its arrival, and so looks newer than it is.
+**What is left.** A request that the network delays by less than those 5 s is dated from its arrival, and so looks newer than it is. [KNOWN2](known2-cut-off-from-clients.md) has since narrowed that.
 NFS still drops it if the client's close has arrived too. It looks for a close after every silence of 250 ms.
 
 `go test ./internal/arrival` stops a real child process with requests in the socket, in the accept queue, behind a

@@ -13,5 +13,5 @@ Of 16 such copies, 15 got `503 SlowDown`. Before that fix, none did.
 
 **Cost.** A copy onto a symbolic link looks up two more paths. Not timed.
 
-**What is left.** A link that S3 cannot follow, such as an absolute one, may lead to the source on some client. So a copy onto that, or onto a dangling one, still needs its source to rest. Remove the link first.
+**What is left.** A link that S3 cannot follow, such as an absolute one, may lead to the source on some client. So a copy onto that, or onto a dangling one, still needs its source to rest. Remove the link first. No fix for that has been tried.
 `ACopyOntoADanglingLinkIgnoresChangesOfItsSource`, in `internal/fs`, shows the dangling case, and is marked as expected to fail.

@@ -21,7 +21,7 @@ With that fix the drive never opened, so one sector counted as a whole drive.
 Records begin at blocks, and carry their position, so it can be found. Only what the lost record wrote can be old afterwards. Nobody knows what that is, so the drive opens with epoch 0,
 and the cluster verifies all of it, as it would an old disk. A log with dozens of bad blocks is a failed disk's, and is waited for without end.
 
-**Tests.** `TestACleanStopLeavesNothingInTheLog` and `TestABlockOfTheLogThatStaysBadCostsOnlyItsRecord`. Three older tests relied on a clean stop leaving records in the log, and now kill the drive instead.
+**Tests.** `TestACleanStopLeavesNothingInTheLog` and one that has since become `TestABlockOfTheLogThatStaysBadCostsNothing`. Three older tests relied on a clean stop leaving records in the log, and now kill the drive instead.
 
 **Cost.** A clean stop syncs `shoal.fast`, which the next opening used to do; not measured. A record that has been given up does not come back with its sector.
 If all three drives of a page lose the record of the same update, that update is lost, as it would be with three old disks.

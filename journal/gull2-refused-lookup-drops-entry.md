@@ -16,6 +16,6 @@ So a root who means to can reach a directory that another user has used on this 
 Nobody gains whom the kernel itself refuses. That is open as [FOAM3](foam3-late-refusal-is-got-round.md), since which a caller who overrides modes but cannot change its user is refused at once, and drops the entry.
 
 **Still open: a file's entry is dropped all the same.** `/proc` then shows the file as deleted, and by the kernel's rule a mount over it is detached. Its descriptors go on working.
-The mount does not know by which names the kernel has a file.
+The mount does not know by which names the kernel has a file. No fix for that has been tried.
 A directory's entry is dropped too if the mount cannot tell the caller from others, as in a container. So it is with a cache if the caller is not root, since the kernel may have admitted that one by an old mode.
 `TestARefusedRootTakesNoFileFromItsUser` is expected to fail.

@@ -11,6 +11,6 @@ On Linux 6.12, every counter was then right in six runs of 36 to 42 turns. With 
 
 **Cost.** Before Linux 6.16, each unlock and shared lock of such a file starts a process. That includes SQLite with a write-ahead log. It was not measured.
 
-**Still open.** A mount that may not look at the program has no path by which to open the file. Since [SPUME4](spume4-locks-that-did-not-wait.md) it then opens it by its handle, but that needs `CAP_DAC_READ_SEARCH`. `AnUnprivilegedUnlockWaitsForWriteBacksOnOldLinux` is expected to fail, by the same sign as the test above.
+**Still open.** A mount that may not look at the program has no path by which to open the file. Since [SPUME4](spume4-locks-that-did-not-wait.md) it then opens it by its handle, but that needs `CAP_DAC_READ_SEARCH`. `AnUnprivilegedUnlockWaitsForWriteBacksOnOldLinux` is expected to fail, by the same sign as the test above. No further fix has been tried.
 At first the mount waited before 6.6 only if the caller had a writable mapping, which was [SPRAY1](spray1-unlock-after-munmap.md).
 By reading, such a write-back can also move an mtime that has just been set. The kernel holds the inode's lock then, which an `fsync` needs.

@@ -1,6 +1,6 @@
 # PACK1: a merge that the packer had begun could never end
 
-**How it showed.** `TestTheTreeIsAnOrderedMapWhileItIsPacked` stuck in about two runs of three. The lead's run of the tests found it.
+**How it showed.** `TestTheTreeIsAnOrderedMapWhileItIsPacked` stuck in about two runs of three. A run of all the tests found it.
 The fix for [CORE9](core9-thinned-files-free-no-room.md) had caused it, and no release has it.
 
 **Cause.** The packer froze a leaf of up to 13/16 of a page, because its left neighbour had that much room. If the neighbour then took one large record,

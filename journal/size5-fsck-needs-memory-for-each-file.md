@@ -10,4 +10,4 @@ A batch whose sum is not zero is judged by the old rules, in a further scan that
 **Test.** `internal/fsck`: `TestFsckFitsInMemory`, which now also looks during the scan. It finds under one byte for each file. The package's tests of damage were also run once with batches of one inode, and a scan for each.
 
 **Cost, and limits.** A sound cluster at rest takes one scan, as before. One that is being written takes two or more; the time was not measured. Memory still grows with the directories, the segments of data and the problems found.
-Nothing larger than 100,000 files was tried. `shoal trash` was suspected of a like fault, and was not looked at.
+Nothing larger than 100,000 files was tried. `shoal trash` was suspected of a like fault, which was [RUN12](run12-whole-trash-in-memory.md).

@@ -10,5 +10,5 @@
 
 **Cost.** When the cluster is that slow, pages that a short-lived thread had read ahead are fetched twice.
 
-**Still open.** If the program for which the page is being read lives, a killed writer still waits for it. That writer has sent the mount nothing yet, so the mount does not know of it.
+**Still open.** If the program for which the page is being read lives, a killed writer still waits for it. That writer has sent the mount nothing yet, so the mount does not know of it. No fix for that has been tried.
 `AKilledWriterEndsAlthoughAPageIsBeingReadForALivingProgram` is expected to fail.
