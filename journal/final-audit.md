@@ -2,7 +2,7 @@
 
 **Commit 4e497f6: no promise was broken** in 31 runs. The same runs were repeated after the last fix: see the end.
 
-The auditor read the mission, the README and `docs/`, but no source, test or journal, and used only the binary. The
+The auditor read the requirements, the README and `docs/`, but no source, test or journal, and used only the binary. The
 clients (hand-written NFSv3 and SigV4) and the checker are not in this repository. Each run had its own `shoal up`, with
 3 front-ends and 4 enclosures, and at least 20 clients that chose a front-end for each request. After 4 s of silence a
 client repeated its request elsewhere, and mostly left the old socket open.
@@ -84,7 +84,7 @@ flips fell. Since [fixed](rot.md): a drive on which any rot is found, or to whic
 
 **No promise was broken** in 52 runs. One of them, with four drives ruined, failed a check nonetheless: see the findings.
 
-Another auditor, who had also read only the mission, the README and `docs/`, ran the scenarios above unchanged (31 runs, with
+Another auditor, who had also read only the requirements, the README and `docs/`, ran the scenarios above unchanged (31 runs, with
 353,855 requests) and added 16 (21 runs). The first checker allows one writer for a key, lets a refused write take effect, and
 does not judge `fsck` or healing. The new one takes any number of writers. It checks values that are written once for linearizability
 exactly, and others, such as "absent", by necessary conditions. Any unexpected error, dead node, request without an answer in 60 s,
