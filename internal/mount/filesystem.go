@@ -65,6 +65,8 @@ type fileSystem struct {
 	transfers atomic.Int64
 	// lateReleases are the last closes that go on after their answers.
 	lateReleases sync.WaitGroup
+	// closingSyncs has an element for each of those that is in awaitWriteBacks.
+	closingSyncs chan struct{}
 
 	mu       sync.Mutex
 	nodes    map[uint64]*node // by inode number
@@ -104,6 +106,7 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		dir:             o.Dir,
 		readBudget:      memory.NewBudget(o.Memory / 2),
 		writeBudget:     memory.NewBudget(o.Memory / 2),
+		closingSyncs:    make(chan struct{}, maxClosingSyncs),
 		nodes:           map[uint64]*node{},
 		unlinked:        map[hiddenName]*node{},
 		reopens:         reopens{byThread: map[uint32]*reopen{}},

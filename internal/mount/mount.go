@@ -46,6 +46,8 @@ const (
 	kernelReadAhead = 2 << 20
 	// maxBackground bounds the reads and writes of pages that the kernel sends at once.
 	maxBackground = 64
+	// maxClosingSyncs bounds the processes that last closes have running, at about 3 MiB each.
+	maxClosingSyncs = 16
 	// closingLimit is how long a mount that has ended goes on with what it still owes.
 	closingLimit = time.Minute
 )

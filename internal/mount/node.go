@@ -48,6 +48,8 @@ type node struct {
 	search      searchRights
 	// raising is held by raiseKernelSize, and forcing by forceStat.
 	raising, forcing *semaphore.Weighted
+	// closing is held by awaitWriteBacksInTurn.
+	closing sync.Mutex
 	// lastWriter is a thread that has had the file open.
 	lastWriter atomic.Uint32
 	// isUncacheable is for refuseLate.

@@ -271,10 +271,18 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	// The kernel has waited for the write-backs that it sent under this open file. But it sends them under whichever
 	// was mapped last, so some may still be on their way, and a lock must outlast them. The answer does not wait for
 	// that: until it comes, this request has one of the maxBackground places that those write-backs need.
-	f.lockable.BeforeRelease = func() {
-		_ = fs.awaitWriteBacks(ctx, f.node, f.lockable.Opener) // It fails only if ctx ends.
-	}
+	f.lockable.BeforeRelease = func() { fs.awaitWriteBacksInTurn(f) }
 	fs.lateReleases.Go(func() { fs.release(ctx, f) })
+}
+
+// awaitWriteBacksInTurn is for a last close that has been answered, so that nothing else bounds the processes it starts.
+// Each file takes one place at most. Otherwise one with slow write-backs and many readers could take them all.
+func (fs *fileSystem) awaitWriteBacksInTurn(f *openFile) {
+	f.node.closing.Lock()
+	defer f.node.closing.Unlock()
+	fs.closingSyncs <- struct{}{}
+	defer func() { <-fs.closingSyncs }()
+	_ = fs.awaitWriteBacks(context.Background(), f.node, f.lockable.Opener) // It fails only if its context ends.
 }
 
 func (fs *fileSystem) release(ctx context.Context, f *openFile) {

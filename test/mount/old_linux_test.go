@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -238,6 +240,58 @@ check(opens)
 		s.write(s.there+"/"+name, []byte("old"))
 		s.check(s.startJob(script, s.here+"/"+name, s.there+"/"+name, name).Wait())
 	}
+}
+
+// Each process waits for the cluster, so none ends during the cut. No file may take the places of others.
+func TestLastClosesStartFewProcessesOnOldLinux(t *testing.T) {
+	const script = `
+import fcntl
+paths = [f"{sys.argv[1]}/{i % int(sys.argv[2])}" for i in range(24)]
+for path in set(paths):
+    idle = os.open(path, os.O_RDWR | os.O_CREAT)
+    os.write(idle, b"old")
+    os.fsync(idle)
+readers = [os.open(path, os.O_RDONLY) for path in paths]
+for reader in readers:
+    fcntl.flock(reader, fcntl.LOCK_SH)
+    os.read(reader, 3)
+step()
+for reader in readers:
+    os.close(reader)
+step()
+for path in set(paths):
+    fcntl.flock(os.open(path, os.O_RDWR), fcntl.LOCK_EX)
+`
+	s, network := newLoneDistantScene(t)
+	old := mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--as-on-old-linux")
+	t.Cleanup(network.heal)
+	for _, c := range []struct{ files, processes int }{{1, 1}, {24, 16}} {
+		dir := fmt.Sprint("/", c.files)
+		s.mkdirs(s.there, dir)
+		job := s.startJob(script, old.Dir+dir, strconv.Itoa(c.files))
+		job.awaitStep()
+		network.isCut.Store(true)
+		job.goOn()
+		job.awaitStep()
+		s.eventually("the closes wait for write-backs", func() bool { return countChildren(old.Process) >= c.processes })
+		time.Sleep(500 * time.Millisecond) // for any more to start
+		if got := countChildren(old.Process); got > c.processes {
+			t.Errorf("the closes of %d files have started %d processes, want %d", c.files, got, c.processes)
+		}
+		network.heal()
+		job.goOn()
+		s.check(job.Wait())
+	}
+}
+
+func countChildren(parent *os.Process) (count int) {
+	for _, path := range must(filepath.Glob("/proc/[0-9]*/status")) {
+		status, _ := os.ReadFile(path) // It may have ended.
+		if bytes.Contains(status, fmt.Appendf(nil, "\nPPid:\t%d\n", parent.Pid)) {
+			count++
+		}
+	}
+	return count
 }
 
 func (s scene) requireOpenByHandle() {
