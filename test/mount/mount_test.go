@@ -37,6 +37,8 @@ type scene struct {
 	here, there string
 }
 
+func TestMain(m *testing.M) { localtest.Main(m) }
+
 func TestMount(t *testing.T) {
 	mounttest.Require(t)
 	if testing.Short() {

@@ -4,6 +4,7 @@ package localtest
 import (
 	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -24,10 +25,35 @@ func Binary(t testing.TB) string {
 		return binary
 	}
 	binary := filepath.Join(t.TempDir(), "shoal")
-	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "shoal/cmd/shoal").CombinedOutput(); err != nil {
-		t.Fatalf("build shoal: %v\n%s", err, out)
+	if err := build(binary); err != nil {
+		t.Fatal(err)
 	}
 	return binary
+}
+
+// Main is the TestMain of a package in which many tests need a binary. It builds one
+// for them all, since linking it takes seconds.
+func Main(m *testing.M) {
+	if flag.Parse(); os.Getenv("SHOAL_BINARY") == "" && !testing.Short() {
+		dir, err := os.MkdirTemp("", "shoal")
+		if err != nil {
+			panic(err)
+		}
+		defer os.RemoveAll(dir)
+		binary := filepath.Join(dir, "shoal")
+		if err := build(binary); err != nil {
+			panic(err)
+		}
+		os.Setenv("SHOAL_BINARY", binary)
+	}
+	m.Run()
+}
+
+func build(binary string) error {
+	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "shoal/cmd/shoal").CombinedOutput(); err != nil {
+		return fmt.Errorf("build shoal: %w\n%s", err, out)
+	}
+	return nil
 }
 
 // FormatWith has an earlier build format a cluster, which then has only the features that it knows.
