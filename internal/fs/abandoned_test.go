@@ -255,6 +255,7 @@ func TestARefusedCopyIsFinal(t *testing.T) {
 }
 
 func TestAHeldRenameOverAnEmptyDirectoryDoesNotBringBackADeletedKey(t *testing.T) {
+	t.Parallel()
 	for _, key := range []string{"d/f", "d/e/g"} {
 		t.Run(key, func(t *testing.T) {
 			atEveryStep(t, "d/ x/ x/f=old x/e/g=old", func(s *scene, pause stack.Pause) {

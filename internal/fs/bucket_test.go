@@ -57,6 +57,7 @@ func TestAnEmptyDirectoryThatAppearsMeanwhileDoesNotKeepABucket(t *testing.T) {
 }
 
 func TestARemovalOfABucketThatIsRefusedHasDeletedNothing(t *testing.T) {
+	t.Parallel()
 	for name, arrive := range map[string]func(*scene) request{
 		"a key":    func(s *scene) request { return s.put("e/new/f", "1") },
 		"a marker": func(s *scene) request { return s.put("e/", "") },
@@ -165,6 +166,7 @@ func TestAHeldRemovalOfABucketTakesNothingThatHasChangedSince(t *testing.T) {
 }
 
 func TestARemovalOfABucketPausedAtAnyStepKeepsANewerOwner(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"d", "link"} {
 		t.Run(name, func(t *testing.T) {
 			atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {

@@ -16,6 +16,7 @@ import (
 
 // Something is moved away while a listing is paused, and is changed only at its new place.
 func TestAListingShowsNothingThatWasSavedElsewhere(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		query       fs.Query
 		moved, made string

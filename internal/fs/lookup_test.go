@@ -99,6 +99,7 @@ func pausesBefore(counts func(*fabric.Op) bool) iter.Seq2[int, stack.Pause] {
 }
 
 func TestALookupAgainstASlowChange(t *testing.T) {
+	t.Parallel()
 	for name, story := range map[string]struct {
 		change func(*scene) request
 		after  int64

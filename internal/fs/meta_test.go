@@ -12,6 +12,7 @@ import (
 
 // Each record has a leaf of its own, and one read is paused for each of four edits.
 func TestMetaThatGoesBackAndForthIsReadWhole(t *testing.T) {
+	t.Parallel()
 	for name, length := range map[string]int{"of one length": 3 * txn.MaxValue, "of two lengths": 2 * txn.MaxValue} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *scene) {

@@ -184,6 +184,7 @@ func TestTheSweepSparesAFileThatHasLeftItsFirstName(t *testing.T) {
 }
 
 func TestAFrontEndThatDiesLeavesWholeOldOrWholeNewAndNoGarbage(t *testing.T) {
+	t.Parallel()
 	for _, story := range []struct {
 		name, before string
 		request      func(*scene) request

@@ -100,6 +100,7 @@ func (s *fullScene) deleteAll(kind fs.Kind) {
 }
 
 func TestNothingButDeletesSpendsTheReserve(t *testing.T) {
+	t.Parallel()
 	const sparse = 1 << 20
 	files := fs.Spec{Kind: fs.Regular, Attrs: fs.Change{Size: new(int64(sparse))}}
 	directories := fs.Spec{Kind: fs.Directory}

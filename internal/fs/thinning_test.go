@@ -13,6 +13,7 @@ import (
 
 // Metadata is full. A third of all the files are deleted, and the tombstones are given time to go.
 func TestWritingResumesAfterAThirdOfTheFilesAreDeleted(t *testing.T) {
+	t.Parallel()
 	for name, isDoomed := range map[string]func(i, files int) bool{
 		"control: the oldest third": func(i, files int) bool { return i < files/3 },
 		"every third":               func(i, _ int) bool { return i%3 == 0 },

@@ -220,6 +220,7 @@ func TestAnUnstableWriteNeedsTheRightToWrite(t *testing.T) {
 // The client has its answer from a, which is then paused at each step of publishing. It moves
 // to b at once, so the stamps of what it does there cannot tell a that they are newer.
 func TestALateUnstableWriteUndoesNothing(t *testing.T) {
+	t.Parallel()
 	const setMtime = fs.Time(1000)
 	resend := func(s *scene) request { return s.write("f", piece, string(pieces("aaaa"))) }
 	for name, newer := range map[string]struct {

@@ -93,6 +93,7 @@ func (story story) tell(s *scene, hold func(request, fs.Caller) (wake func() err
 }
 
 func TestARequestPausedAtAnyStepChangesNothingLater(t *testing.T) {
+	t.Parallel()
 	for _, story := range stories {
 		t.Run(story.name, func(t *testing.T) {
 			atEveryStep(t, story.before, func(s *scene, pause stack.Pause) {
