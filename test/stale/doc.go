@@ -12,8 +12,8 @@
 //
 // Every run covers every pair. The steps at which the two requests are paused,
 // and the layout of their records, are sampled, because the whole product is far
-// too large. With fewer than eight cores, so are the scenes.
+// too large. So are the scenes, unless -scenes 0 asks for all, as .ci/run does.
 //
-//	go test ./test/stale -samples 10 -sample-seed 7
-//	go test ./test/stale -whole -run 'Pairs/^REMOVE$/^SETATTR_of_mode$'
+//	go test ./test/stale -scenes 0 -samples 10 -sample-seed 7 -timeout 1h
+//	go test ./test/stale -scenes 0 -whole -run 'Pairs/^REMOVE$/^SETATTR_of_mode$'
 package stale

@@ -6,7 +6,6 @@ import (
 	"iter"
 	"maps"
 	"math/rand/v2"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -20,16 +19,9 @@ import (
 var (
 	samples    = flag.Int("samples", 1, "how many random trials each pair gets, in each scene in which its order matters")
 	sampleSeed = flag.Uint64("sample-seed", 0, "the seed of the random trials")
-	sceneLimit = flag.Int("scenes", defaultScenes(), "in how many of its scenes each pair is played")
+	sceneLimit = flag.Int("scenes", 1, "in how many of its scenes each pair is played, or 0 for all; -short plays its few pairs in all")
 	whole      = flag.Bool("whole", false, "play every trial of each pair; choose some pairs with -run")
 )
-
-func defaultScenes() int {
-	if runtime.GOMAXPROCS(0) < 8 {
-		return 2
-	}
-	return len(scenes)
-}
 
 func TestMain(m *testing.M) {
 	// With a laxer collector, these worlds spend a third of their time on page faults.
@@ -81,6 +73,9 @@ func randomFor(name string) *rand.Rand {
 // testPair reports the first trial that fails in each scene, and returns how many it played.
 func testPair(t *testing.T, scenes []*scene, held kind, newer change, random *rand.Rand) (played int64) {
 	scenesLeft := *sceneLimit
+	if scenesLeft == 0 || testing.Short() {
+		scenesLeft = len(scenes)
+	}
 	for _, i := range random.Perm(len(scenes)) {
 		if scenesLeft == 0 {
 			break
