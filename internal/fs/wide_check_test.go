@@ -5,6 +5,7 @@ package fs_test
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"maps"
 	"path"
@@ -18,6 +19,8 @@ import (
 	"shoal/internal/keyspace"
 	"shoal/test/stack"
 )
+
+var everyLayout = flag.Bool("every-layout", false, "try the orders of a widening in every layout, which takes minutes of CPU")
 
 // A paths is the reference model: the names in the bucket, of which "d" is a directory.
 type paths map[string]bool
@@ -123,6 +126,7 @@ func (s *scene) parse(call string) request {
 }
 
 func TestEveryOrderOfWritesAcrossAWidening(t *testing.T) {
+	t.Parallel()
 	// An actor makes the calls that commas separate one after another.
 	for _, c := range []struct {
 		before string
@@ -149,6 +153,9 @@ func TestEveryOrderOfWritesAcrossAWidening(t *testing.T) {
 		}
 		for _, layout := range layouts {
 			if testing.Short() && !strings.HasPrefix(layout, "busy") {
+				continue
+			}
+			if !testing.Short() && !*everyLayout && layout != "busy" {
 				continue
 			}
 			t.Run(strings.Join(c.actors, "; ")+"/"+layout, func(t *testing.T) {
