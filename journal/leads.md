@@ -69,6 +69,7 @@
 | A write in two steps to a file with a second name races a copy onto itself, or a PUT with `If-Match` | [CORAL3](coral3-self-copy-misses-a-half-done-write.md) for the copy. What is left for both is [SHEAR1](shear1-condition-misses-a-half-done-write.md), which is open |
 | A copy onto a hard link of its source undoes a write | [CORAL4](coral4-copy-onto-another-name.md) |
 | A program that is killed in an outage, in the middle of a rename over an open file, leaves `.shoal-unlinked-*` | [SPUME6](spume6-kill-leaves-hidden-names.md) |
+| A lifecycle rule by tag expires the hard links of a tagged key | [MAST1](mast1-tags-of-hard-links.md) |
 
 ## Newer leads, not yet settled
 
@@ -81,7 +82,6 @@ Later testers read these, or saw them once.
 - Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
 - Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`).
 - A native mount's rename over a directory that holds only its unlinked, open files was seen once to get ENOTEMPTY in a project over its quota. Once, after such a rename, the file's path in the trash lacked its directory, and restoring the parent brought back a `.shoal-unlinked-*` directory.
-- Tags belong to the inode, so a key's hard links share them. That was seen. A lifecycle rule by tag would then expire those too.
 - A restore that is interrupted, and whose own path is then removed, restores only the newer, partial tree when it is run again, and drops its first plan. That was seen, and is deliberate (`isOutdated`).
 - An abandoned restore keeps the directories above it. If they are removed later, they may come back empty in other restores, and fail those.
 - A plan that 4766841 wrote, and whose items that build has let expire, is resumed with nothing brought back, and succeeds. That was seen.

@@ -12,6 +12,16 @@ import (
 // be called many times. It takes the rights with which c could copy the object onto itself.
 // The object's times stay, since its ETag and its age may be derived from them.
 func (f *FS) EditMeta(ctx context.Context, c Caller, bucket, key string, edit func([]byte) []byte) error {
+	return f.editMeta(ctx, c, bucket, key, edit, false)
+}
+
+// EditOwnMeta is EditMeta, but fails with ErrHardLinked if it would change a file that has other
+// names. They share its Meta, so a lifecycle rule could delete keys that nobody has tagged.
+func (f *FS) EditOwnMeta(ctx context.Context, c Caller, bucket, key string, edit func([]byte) []byte) error {
+	return f.editMeta(ctx, c, bucket, key, edit, true)
+}
+
+func (f *FS) editMeta(ctx context.Context, c Caller, bucket, key string, edit func([]byte) []byte, sparesOtherNames bool) error {
 	p, err := parsePath(bucket, key)
 	if err != nil {
 		return err
@@ -29,6 +39,9 @@ func (f *FS) EditMeta(ctx context.Context, c Caller, bucket, key string, edit fu
 		meta := edit(bytes.Clone(old))
 		if len(meta) > MaxMeta || (n.Kind == Directory && len(meta) > maxInlineBlob) {
 			return ErrTooLarge
+		}
+		if sparesOtherNames && n.hasOtherNames() && !bytes.Equal(meta, old) {
+			return ErrHardLinked
 		}
 		f.grow(tx)
 		rewriteOverflow(tx, n.Ino, old, meta)

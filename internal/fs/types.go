@@ -65,6 +65,8 @@ var (
 	ErrNoUpload = errors.New("no such upload")
 	// ErrThroughLink refuses a change to a key that names an object only by way of a symbolic link.
 	ErrThroughLink = errors.New("key leads through a symbolic link")
+	// ErrHardLinked refuses a change to one key that would show under a file's other names too.
+	ErrHardLinked = errors.New("file has other names")
 	// ErrNotAnObject refuses a conditional change to a name that is taken by a special file,
 	// or by a symbolic link that leads to no file.
 	ErrNotAnObject = errors.New("name is taken by something that is no object")

@@ -132,7 +132,11 @@ func (r *request) deleteObjectTagging() error {
 }
 
 func (r *request) setObjectTags(tags []meta.Field, status int) error {
-	err := r.fs.EditMeta(r.ctx, r.caller, r.bucket, r.key, func(old []byte) []byte {
+	editMeta := r.fs.EditOwnMeta
+	if len(tags) == 0 {
+		editMeta = r.fs.EditMeta // No rule expires a key for lack of a tag.
+	}
+	err := editMeta(r.ctx, r.caller, r.bucket, r.key, func(old []byte) []byte {
 		headers, _ := meta.Decode(old)
 		return meta.Encode(headers, tags)
 	})

@@ -60,6 +60,30 @@ func TestObjectTags(t *testing.T) {
 	r.want("200", r.do(r.b, "HEAD", "/bucket/file", "", "If-Match: "+etag))
 }
 
+// A lifecycle rule for that tag would delete the other key too.
+func TestTaggingAKeyTagsNoneOfItsHardLinks(t *testing.T) {
+	r := newRig(t)
+	r.want("200", r.do(r.a, "PUT", "/bucket/step-1", "weights", "X-Amz-Tagging: a=1"))
+	bucket := r.lookup("bucket").Ino
+	file, _, err := r.a.fs.Lookup(t.Context(), fs.Caller{}, bucket, "step-1")
+	must(file, err)
+	for _, name := range []string{"best", "latest"} {
+		linked, _, err := r.a.fs.Link(t.Context(), fs.Caller{}, file.Ino, bucket, name)
+		must(linked, err)
+	}
+	r.want("200", r.do(r.a, "PUT", "/bucket/step-1?tagging", tagging("a=1")))
+	r.want("KeyIsLinked", r.do(r.a, "PUT", "/bucket/step-1?tagging", tagging("kind=scratch")))
+	r.wantTags("/bucket/best", "a=1")
+
+	// This is what the refusal advises.
+	r.want("200", r.do(r.a, "PUT", "/bucket/step-1", "", "X-Amz-Copy-Source: bucket/step-1", "X-Amz-Tagging-Directive: REPLACE", "X-Amz-Tagging: kind=scratch"))
+	r.wantTags("/bucket/step-1", "kind=scratch")
+	r.wantTags("/bucket/best", "a=1")
+
+	r.want("204", r.do(r.a, "DELETE", "/bucket/best?tagging", ""))
+	r.wantTags("/bucket/best")
+}
+
 // Together these fill more than a page of the tree, and change in one transaction.
 func TestTheLongestTagsBesideTheLongestMetadata(t *testing.T) {
 	r := newRig(t)
