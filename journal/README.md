@@ -290,6 +290,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LULL1](lull1-back-off-through-two-cuts.md) | A PUT that TCP held through two cuts overwrote a newer one |
 | [LULL2](lull2-one-way-cut.md) | A cut of the front-end's packets alone went unnoticed, and a call that it held overwrote newer data |
 | [MAST1](mast1-tags-of-hard-links.md) | A lifecycle rule by tag deleted the hard links of a key that had been tagged |
+| [MAST2](mast2-tar-misses-a-moved-file.md) | The tar recipe left out a file that was moved meanwhile, and succeeded |
 | [MOOR1](moor1-bytes-of-a-program-that-ends.md) | A program that ended without `close` lost its last bytes, with no fault |
 | [MOOR2](moor2-zeros-after-a-lookup.md) | Zeros that a mapping stored were dropped after a lookup |
 | [MOOR3](moor3-writers-without-memory.md) | Writes through a loop device were taken for those of a program that had ended |

@@ -70,6 +70,8 @@
 | A copy onto a hard link of its source undoes a write | [CORAL4](coral4-copy-onto-another-name.md) |
 | A program that is killed in an outage, in the middle of a rename over an open file, leaves `.shoal-unlinked-*` | [SPUME6](spume6-kill-leaves-hidden-names.md) |
 | A lifecycle rule by tag expires the hard links of a tagged key | [MAST1](mast1-tags-of-hard-links.md) |
+| The tar recipe misses a file that is moved meanwhile, and succeeds | [MAST2](mast2-tar-misses-a-moved-file.md). That it archives `.shoal-unlinked-*` loses nothing, and the recipe now says so |
+| A repeated rclone backup into one directory keeps metadata that a key has lost | Part of [WHARF1](wharf1-backup-keeps-old-metadata.md) |
 
 ## Newer leads, not yet settled
 
@@ -87,8 +89,6 @@ Later testers read these, or saw them once.
 - A plan that 4766841 wrote, and whose items that build has let expire, is resumed with nothing brought back, and succeeds. That was seen.
 - An error in the pruning after a DeleteObjects fails the whole request, although its keys have gone.
 - `trash list PATH` shows items under `NAME.not-removed-*`, which `trash empty PATH` may not match.
-- The tar recipe may miss a file that is moved meanwhile into a directory that it has read, and succeed. It was seen to archive `.shoal-unlinked-*`.
-- A repeated rclone backup into one directory keeps metadata that a key has since lost. That was seen, and the recipe now asks for a new directory.
 - A native mount listed its own `.shoal-unlinked-*` in 8 of 977 listings of one run.
 - A late refusal (`refused.go`) that its caller leaves unused may refuse that thread's next, rightful request for the directory.
 - On a native mount, a killed `open` or `rename` may wait out an outage, behind `noteClosed`.

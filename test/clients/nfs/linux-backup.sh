@@ -29,6 +29,16 @@ if PROJECT=$PWD/unmounted "$REPO/test/clients/follow" "$REPO/docs/backup.md" tar
 if RESTORED=$B/second flock project.lock "$REPO/test/clients/follow" "$REPO/docs/backup.md" tar; then exit 1; fi
 cmp project.tar last.tar
 
+# So does one during which another machine moves a file, from a directory that tar has yet to read into one that it has read.
+mkdir -p "$A"/moving/{a,z}
+head -c 1M /dev/zero >"$A/moving/m"
+touch "$A/moving/z/file"
+echo "[ ! -e $B/moving/z/file ] || mv $B/moving/z/file $B/moving/a" >move.sh
+if PROJECT=$A/moving RESTORED=$B/moved TAR_OPTIONS="--sort=name --checkpoint=50 --checkpoint-action='exec=sh $PWD/move.sh'" \
+	"$REPO/test/clients/follow" "$REPO/docs/backup.md" tar; then exit 1; fi
+[[ -e $B/moving/a/file ]]
+cmp project.tar last.tar
+
 # One that cannot even begin its archive fails too, and does not go on to restore the last.
 rm -f project.tar.new
 ln -s missing/archive project.tar.new

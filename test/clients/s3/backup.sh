@@ -26,6 +26,11 @@ for backup in elsewhere:vault "$PWD/disk"; do
 	rclone delete elsewhere:relabelled
 done
 
+# A key loses its metadata.
+rclone copyto --ignore-times original/config elsewhere:precious/config
+BACKUP=$PWD/disk RESTORED=unlabelled "$REPO/test/clients/follow" "$REPO/docs/backup.md" rclone
+[[ $(rclone lsjson --stat --metadata elsewhere:unlabelled/config | jq .Metadata.step) == null ]]
+
 # A key is put again with the same bytes, so that only its time differs from that of its copy.
 headers() { rclone lsjson --stat --metadata "$1" | jq -c '.Metadata | [."cache-control", ."content-language"]'; }
 modified() { rclone lsjson --stat "$1" | jq -r .ModTime; }
