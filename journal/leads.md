@@ -72,6 +72,10 @@
 | A lifecycle rule by tag expires the hard links of a tagged key | [MAST1](mast1-tags-of-hard-links.md) |
 | The tar recipe misses a file that is moved meanwhile, and succeeds | [MAST2](mast2-tar-misses-a-moved-file.md). That it archives `.shoal-unlinked-*` loses nothing, and the recipe now says so |
 | A repeated rclone backup into one directory keeps metadata that a key has lost | Part of [WHARF1](wharf1-backup-keeps-old-metadata.md) |
+| A plan of an earlier build is resumed with nothing brought back, and succeeds | [MAST3](mast3-plan-of-an-earlier-build.md) |
+| The directories of an abandoned restore come back in others, and fail those | [MAST4](mast4-directories-of-an-abandoned-restore.md) |
+| `trash empty` does not match `NAME.not-removed-*` | [MAST5](mast5-trash-empty-leaves-a-tree.md) |
+| An error in the pruning fails a DeleteObjects whose keys have gone | No bug. In virtual time, a pruning succeeded when it was two minutes late, and when its directory had been written, moved or replaced. By reading, what does fail it gives a closed connection or a 500, neither of which says that nothing was changed, and a single DELETE does the same. `ARepeatedBatchFinishesThePruning` |
 
 ## Newer leads, not yet settled
 
@@ -85,10 +89,6 @@ Later testers read these, or saw them once.
 - Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`).
 - A native mount's rename over a directory that holds only its unlinked, open files was seen once to get ENOTEMPTY in a project over its quota. Once, after such a rename, the file's path in the trash lacked its directory, and restoring the parent brought back a `.shoal-unlinked-*` directory.
 - A restore that is interrupted, and whose own path is then removed, restores only the newer, partial tree when it is run again, and drops its first plan. That was seen, and is deliberate (`isOutdated`).
-- An abandoned restore keeps the directories above it. If they are removed later, they may come back empty in other restores, and fail those.
-- A plan that 4766841 wrote, and whose items that build has let expire, is resumed with nothing brought back, and succeeds. That was seen.
-- An error in the pruning after a DeleteObjects fails the whole request, although its keys have gone.
-- `trash list PATH` shows items under `NAME.not-removed-*`, which `trash empty PATH` may not match.
 - A native mount listed its own `.shoal-unlinked-*` in 8 of 977 listings of one run.
 - A late refusal (`refused.go`) that its caller leaves unused may refuse that thread's next, rightful request for the directory.
 - On a native mount, a killed `open` or `rename` may wait out an outage, behind `noteClosed`.

@@ -138,7 +138,7 @@ func (r *restorer) begin(items []TrashItem, top string, o RestoreOptions, prefix
 	if err != nil {
 		return nil, err
 	}
-	chosen := r.choose(items, top, o)
+	chosen := withoutExpiredDirectories(r.choose(items, top, o), top)
 	if len(chosen) == 0 {
 		return nil, ErrNotFound
 	}
@@ -268,6 +268,21 @@ func (r *restorer) choose(items []TrashItem, top string, o RestoreOptions) (chos
 		isChosen[item.Ino] = true
 	}
 	return chosen
+}
+
+// withoutExpiredDirectories leaves out those below top into which nothing is to come back.
+// They are still in the trash only because an unfinished restore might need them.
+func withoutExpiredDirectories(chosen []*TrashItem, top string) (kept []*TrashItem) {
+	hasContents := map[Ino]bool{}
+	for _, item := range slices.Backward(chosen) {
+		isOnlyNeeded := item.Kind == Directory && item.isReprieved && !item.isInAPlan
+		if !isOnlyNeeded || hasContents[item.Ino] || item.Path == top {
+			hasContents[item.parent] = true
+			kept = append(kept, item)
+		}
+	}
+	slices.Reverse(kept)
+	return kept
 }
 
 // home returns the directory into which the former contents of dir go, or 0 if there is

@@ -228,7 +228,7 @@ func (f *FS) withoutPlanned(ctx context.Context, due []inode) ([]inode, error) {
 	err := f.visitPlans(ctx, func(plan storedPlan) (err error) {
 		due = slices.DeleteFunc(due, func(n inode) (isPlanned bool) {
 			if err == nil {
-				isPlanned, err = plan.holds(n.Ino, n.Kind, n.asInTrash().removedAt)
+				isPlanned, _, err = plan.holds(n.Ino, n.Kind, n.asInTrash().removedAt)
 			}
 			return isPlanned
 		})
@@ -253,12 +253,13 @@ func (f *FS) reprievePlanned(ctx context.Context, items []TrashItem) error {
 	}
 	return f.visitPlans(ctx, func(plan storedPlan) error {
 		for _, item := range expired {
-			isPlanned, err := plan.holds(item.Ino, item.Kind, item.Deleted)
+			isPlanned, isChosen, err := plan.holds(item.Ino, item.Kind, item.Deleted)
 			if err != nil {
 				return err
 			}
 			if isPlanned {
 				item.expired, item.isReprieved = false, true
+				item.isInAPlan = item.isInAPlan || isChosen
 				item.Expires = max(item.Expires, planBegan(plan.prefix)+planLifetime)
 			}
 		}
@@ -296,9 +297,9 @@ type storedPlan struct {
 	pieces int
 }
 
-// holds reports whether the plan keeps an item. It keeps a directory that has been restored and
-// removed again too, since its files may have yet to come back.
-func (p storedPlan) holds(ino Ino, kind Kind, deleted Time) (_ bool, failure error) {
+// holds reports whether the plan keeps an item, and whether it has chosen that. It keeps a directory that
+// has been restored and removed again too, since its files may have yet to come back.
+func (p storedPlan) holds(ino Ino, kind Kind, deleted Time) (isKept, isChosen bool, failure error) {
 	var found []byte // the last piece that begins no later than ino
 	sort.Search(p.pieces, func(i int) bool {
 		value, err := p.view.Get(codec.Writer(slices.Clone(p.prefix)).Word(uint64(i)))
@@ -315,5 +316,6 @@ func (p storedPlan) holds(ino Ino, kind Kind, deleted Time) (_ bool, failure err
 	piece := restorePlan{items: map[Ino]Time{}}
 	piece.readPiece(new(codec.NewReader(found)))
 	at, isPlanned := piece.items[ino]
-	return isPlanned && (at == deleted || at == onlyNeeded || kind == Directory), failure
+	isChosen = isPlanned && at == deleted
+	return isChosen || (isPlanned && (at == onlyNeeded || kind == Directory)), isChosen, failure
 }

@@ -20,6 +20,8 @@ func (r *restorer) resume(plan *restorePlan, items []TrashItem) ([]*TrashItem, e
 	left = append(left, strays...)
 	if _, hasNotes := plan.items[tooLateNote]; !hasNotes { // An earlier build has written it.
 		r.done.MayBeIncomplete, err = r.f.isTooLateFor(r.ctx, left, plan.began)
+		// It does not say which of those stood for names, and that build's sweep has spared none.
+		r.done.MayBeIncomplete = r.done.MayBeIncomplete || gone > 0
 	} else {
 		// An inode that stands for a name is deleted when that is restored.
 		namesDone := int(plan.items[namesNote])

@@ -260,6 +260,8 @@ type TrashItem struct {
 	isChosen bool // by a restore
 	// isReprieved says that it would have expired, but for the plan of a restore.
 	isReprieved bool
+	// isInAPlan says that such a plan has chosen it, and does not merely need it.
+	isInAPlan bool
 	// standsAlone says that it is a file which was deleted by itself from a directory that has stayed, and that was listed in time.
 	standsAlone bool
 	// keyDeleted, if not 0, is when a directory stopped being a key.
@@ -294,7 +296,7 @@ func (f *FS) Trash(ctx context.Context, path string) ([]TrashItem, error) {
 		return nil, err
 	}
 	items = slices.DeleteFunc(items, func(item TrashItem) bool {
-		return item.expired || (!isWithin(item.Path, path) && !isWithin(formerPath(item.Path), path))
+		return item.expired || !isOrWasWithin(item.Path, path)
 	})
 	var names []*TrashItem
 	for i := range items {
@@ -308,6 +310,11 @@ func (f *FS) Trash(ctx context.Context, path string) ([]TrashItem, error) {
 		name.Length = file.Size
 		return ignoring(err, ErrStale, ErrDamaged)
 	})
+}
+
+// isOrWasWithin is isWithin, but also for the former path of a tree that was put back under another name.
+func isOrWasWithin(path, top string) bool {
+	return isWithin(path, top) || isWithin(formerPath(path), top)
 }
 
 // trashAround returns the items at a path, below it or above it, even if they have expired.
@@ -421,7 +428,7 @@ func (f *FS) finishRemovalsAround(ctx context.Context, path string, isToBeEmptie
 	return unfinished
 }
 
-// EmptyTrash deletes for good what is in the trash at a clean path or below it, and
+// EmptyTrash deletes for good what Trash lists at a clean path, and what has expired there. It
 // returns that. It checks no permissions.
 func (f *FS) EmptyTrash(ctx context.Context, path string) (freed project.Usage, _ error) {
 	// A removal that waits for room must not keep this from making some.
@@ -435,7 +442,7 @@ func (f *FS) EmptyTrash(ctx context.Context, path string) (freed project.Usage, 
 	// Directories go last, so that the rest keep their paths if this is interrupted.
 	var files, dirs []TrashItem
 	for _, item := range slices.Backward(items) {
-		if !isWithin(item.Path, path) {
+		if !isOrWasWithin(item.Path, path) {
 			continue
 		}
 		if item.Kind == Directory {

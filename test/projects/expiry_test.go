@@ -1,8 +1,10 @@
 package projects
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -387,4 +389,78 @@ func TestARestoreThatBringsBackAllSucceedsThoughSomeWasAboutToExpire(t *testing.
 			})
 		})
 	}
+}
+
+// dropNotesOfPlan makes the one plan that is stored like those of earlier builds, which had no last piece of notes.
+func (l *lab) dropNotesOfPlan() {
+	var pieces []txn.Record
+	plans := []byte{keyspace.Restores}
+	l.Must(l.b.DB.Scan(l.Context(), plans, keyspace.End(plans), func(key, value []byte) bool {
+		pieces = append(pieces, txn.Record{Key: slices.Clone(key), Value: slices.Clone(value)})
+		return true
+	}))
+	l.Must(l.b.DB.Run(l.Context(), func(tx *txn.Tx) error {
+		const onePiece = 1
+		tx.Put(pieces[0].Key, append([]byte{onePiece}, pieces[0].Value[1:]...))
+		tx.Put(pieces[1].Key, nil)
+		return nil
+	}))
+}
+
+func TestARestoreThatAnEarlierBuildBeganSaysIfItsItemsHaveGone(t *testing.T) {
+	t.Parallel()
+	for _, haveGone := range []bool{false, true} {
+		halfway(t, func(l *lab, pause stack.Pause) bool {
+			l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "t/ t/d/ t/d/f=1")))
+			l.Must(errors.Join(l.b.removeTree("/p/t"), l.b.finishRemovals()))
+			if !l.killRestore(pause, "/p/t", fs.RestoreOptions{}, "/p/t", "/p/t/d/f") {
+				return false
+			}
+			l.dropNotesOfPlan()
+			if haveGone {
+				l.Must(errorOf(l.b.EmptyTrash(l.Context(), "/p")))
+			}
+			if done := l.restoreWith("/p/t", fs.RestoreOptions{}); done.Resumed == 0 || done.MayBeIncomplete != haveGone {
+				l.Errorf("it brings back %q, and gives %+v", l.picture("/p"), done)
+			}
+			return true
+		})
+	}
+}
+
+// The restore of t is killed once its file is back, and is never run again. Its plan keeps the directories above that file.
+func TestAnAbandonedRestoreBringsNoExpiredDirectoryIntoAnother(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", withShortTrash), l.b.build("/p", "t/ t/d/ t/d/f=1 other=2"), l.b.remove("/p/t/d/f")))
+		ctx, kill := context.WithCancel(l.Context())
+		defer kill()
+		l.Must(errorOf(l.b.Restore(ctx, "/p/t", fs.RestoreOptions{Report: func(fs.Restoration) { kill() }})))
+		l.Must(errors.Join(l.b.removeTree("/p/t"), l.b.finishRemovals()))
+		l.outlast()
+		l.expectTrash("/p", "/p/t /p/t/d")
+
+		l.Must(l.b.remove("/p/other"))
+		if done := l.restoreWith("/p", fs.RestoreOptions{}); done.MayBeIncomplete {
+			l.Errorf("the restore gives %+v", done)
+		}
+		l.expect("/p", "other=2")
+	})
+}
+
+// Here the file has yet to come back, so its expired directories are needed.
+func TestWhatAnAbandonedRestoreKeepsComesBackWithItsDirectoriesInAnother(t *testing.T) {
+	t.Parallel()
+	halfway(t, func(l *lab, pause stack.Pause) bool {
+		l.Must(errors.Join(l.b.addProject("/p", withShortTrash), l.b.build("/p", "t/ t/d/ t/d/e/ t/d/e/f=1")))
+		l.Must(errors.Join(l.b.remove("/p/t/d/e/f"), l.b.rmdir("/p/t/d/e")))
+		if !l.killRestore(pause, "/p/t", fs.RestoreOptions{}, "/p/t/d/e", "/p/t/d/e/f") {
+			return false
+		}
+		l.Must(errors.Join(l.b.rmdir("/p/t/d/e"), l.b.rmdir("/p/t/d"), l.b.rmdir("/p/t")))
+		l.outlast()
+		l.Must(l.b.restore("/p"))
+		l.expect("/p", "t/ t/d/ t/d/e/ t/d/e/f=1")
+		return true
+	})
 }

@@ -317,6 +317,20 @@ func (l *lab) putBackAside(madeAgain string) {
 
 const restoredRun = "d/ d/f=1 logs/ logs/idle=1 logs/log=12 w=1"
 
+func TestEmptyingTheTrashTakesAllThatItListsOfATreeThatWasPutBackAside(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.putBackAside("run/")
+		l.Must(errorOf(l.b.EmptyTrash(l.Context(), "/p/run/d")))
+		l.expectTrash("/p/run/d", "")
+		l.Must(l.b.restore("/p/run/w"))
+		live := l.picture("/p")
+		l.Must(errorOf(l.b.EmptyTrash(l.Context(), "/p/run")))
+		l.expectTrash("/p", "")
+		l.expect("/p", live)
+	})
+}
+
 func TestATreeThatWasPutBackAsideIsRestoredToItsPath(t *testing.T) {
 	t.Parallel()
 	for _, madeAgain := range []string{"run/", "run/ run/logs/ run/d/"} {
