@@ -17,10 +17,11 @@ Tombstones are swept after two minutes. So a listing that has been reading a dir
 
 Two other ways were not built. To read the page until two readings agree never ends while anything in it is being deleted. To compare whole readings for each prefix needs memory without a bound.
 
-**Not covered.** The searches compare a link's entry, and not the records on the way to its target. A prefix that holds only links could still be missed, if each target is absent
-whenever it is looked for, three times over, while another is there. That was only read, and is among [the leads](leads.md).
+**Symbolic links.** At first the searches compared only a link's entry. A prefix that held only links was then missed if each target was absent whenever it was looked for, while another was there.
+That was shown in virtual time, with one file that was renamed between the listing's reads. Now the entries and tombstones on the way to each target are compared too.
+The modes of the directories on that way are not, so a link counts as no key whenever the caller may not follow it.
 
-**Tests.** `internal/fs`: `AListingKeepsAPrefixThatEndsInAnotherDelimiter`, `AListingOfAWideDirectoryKeepsAPrefixThatEndsInAnotherDelimiter`, `AListingKeepsAPrefixWhoseKeysMoveBetweenSubdirectories`
+**Tests.** `internal/fs`: `AListingKeepsAPrefixThatEndsInAnotherDelimiter`, `AListingOfAWideDirectoryKeepsAPrefixThatEndsInAnotherDelimiter`, `AListingKeepsAPrefixWhoseKeysMoveBetweenSubdirectories`, `AListingKeepsAPrefixOfLinksWhoseTargetsComeAndGo`
 and `ASlowListingKeepsAPrefixWhoseTombstoneIsSweptMeanwhile`. `AListingLeavesOutManyPrefixesThatWereEmptiedBeforeIt` checks that a doubt alone lists nothing.
 
 **Cost.** None with the delimiter `/`, or with none. With another, a tombstone can cost as much to pass as its key did, and prefixes that hold no key are read twice more.

@@ -76,12 +76,12 @@
 | The directories of an abandoned restore come back in others, and fail those | [MAST4](mast4-directories-of-an-abandoned-restore.md) |
 | `trash empty` does not match `NAME.not-removed-*` | [MAST5](mast5-trash-empty-leaves-a-tree.md) |
 | An error in the pruning fails a DeleteObjects whose keys have gone | No bug. In virtual time, a pruning succeeded when it was two minutes late, and when its directory had been written, moved or replaced. By reading, what does fail it gives a closed connection or a 500, neither of which says that nothing was changed, and a single DELETE does the same. `ARepeatedBatchFinishesThePruning` |
+| A listing with another delimiter leaves out a prefix that holds only symbolic links | Part of [BILGE9](bilge9-prefix-with-another-delimiter.md) |
 
 ## Newer leads, not yet settled
 
 Later testers read these, or saw them once.
 
-- A listing with another delimiter than `/` may leave out a prefix that holds only symbolic links, if their targets come and go in step with all three of its readings. See [BILGE9](bilge9-prefix-with-another-delimiter.md).
 - While two machines move the same directories between parents, about 1% of a native mount's calls in them get ESTALE. That was seen, and may be [KEEL7](keel7-rename-of-a-moved-directory.md).
 - Linux's NFS client was seen to lose stores into a mapping's last, partial page after a `pwrite` has extended the file. It seems to be Linux's own bug, but nobody has looked at the wire.
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.

@@ -167,16 +167,29 @@ func (l *lister) leadsToKey(search *keySearch, path string, to link) (bool, erro
 	case to.kind == Directory && len(path+"/") <= MaxKey:
 		return search.inDirectory(to.ino, maxKeyDepth)
 	case to.kind == Symlink && !l.SkipLinks:
-		for _, key := range []string{path, path + "/"} {
-			if len(key) > MaxKey {
-				break
-			}
-			if n, _, err := l.f.readLinked(l.ctx, l.c, l.trail, key); err != nil || n.exists() {
-				return n.exists(), err
-			}
-		}
+		return l.linkLeadsToKey(search, path)
 	}
 	return false, nil
+}
+
+// linkLeadsToKey adds the names on a link's way to the search. Otherwise two searches would
+// agree although each had missed a target that came and went.
+func (l *lister) linkLeadsToKey(search *keySearch, path string) (bool, error) {
+	if len(path) > MaxKey {
+		return false, nil
+	}
+	var way keySearch
+	var to destination
+	err := l.f.run(l.ctx, func(tx *txn.Tx) (err error) {
+		way = keySearch{}
+		to, err = l.f.followLinksNoting(tx, l.c, l.trail, path, way.note)
+		return err
+	})
+	search.digest += way.digest
+	if err != nil {
+		return false, ignoring(err, ErrNotFound, ErrAccess, ErrStale)
+	}
+	return to.kind == Regular || len(path+"/") <= MaxKey, nil
 }
 
 // scanNames visits a directory's entries and tombstones, from the name first to

@@ -3,12 +3,14 @@ package fs_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/internal/txn"
 	"shoal/test/stack"
@@ -250,6 +252,46 @@ func TestASlowListingKeepsAPrefixWhoseTombstoneIsSweptMeanwhile(t *testing.T) {
 			}
 		})
 	}
+}
+
+// One file is renamed to and fro between the listing's reads, so one of the two links always leads to it.
+func TestAListingKeepsAPrefixOfLinksWhoseTargetsComeAndGo(t *testing.T) {
+	t.Parallel()
+	stage(t, func(s *scene) {
+		s.build("t/ t/1=x")
+		s.do(s.making("p-1", fs.Spec{Kind: fs.Symlink, Target: "t/1"}), s.making("p-2", fs.Spec{Kind: fs.Symlink, Target: "t/2"}))
+		s.scatter()
+		present, absent := "t/1", "t/2"
+		random := rand.New(rand.NewPCG(1, 1))
+		isRead := func(_ int, op *fabric.Op) bool { return len(op.Patches) == 0 && !op.Urgent }
+		for round := range 4 {
+			var got string
+			listed := make(chan error, 1)
+			trap := s.a.Host.PauseBefore(isRead)
+			go func() {
+				page, more, err := s.a.List(s.Context(), root, bucket, fs.Query{Prefix: "p", Delimiter: "-", Limit: 1})
+				got = describePage(page, more)
+				listed <- err
+			}()
+			for isListing := true; isListing; s.a.Host.Resume() {
+				select {
+				case <-trap:
+					if random.IntN(2) == 0 {
+						s.do(s.rename(present, absent))
+						present, absent = absent, present
+					}
+					trap = s.a.Host.PauseAfter(isRead)
+				case err := <-listed:
+					s.a.Host.Disarm()
+					s.Must(err)
+					isListing = false
+				}
+			}
+			if got != "[p-:0]" {
+				s.Fatalf("in round %d, the listing is %s", round, got)
+			}
+		}
+	})
 }
 
 // The prefix "d/p-" is never empty, and "d/a-" is empty all the time.

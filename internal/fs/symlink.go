@@ -36,6 +36,11 @@ const (
 // followLinks returns what a key leads to in a trail's bucket, which is never a link. It returns
 // ErrNotFound if that is nothing, or lies outside the bucket, or takes too many steps to find.
 func (f *FS) followLinks(tx *txn.Tx, c Caller, t trail, key string) (destination, error) {
+	return f.followLinksNoting(tx, c, t, key, func(_, _ []byte) {})
+}
+
+// followLinksNoting shows note the entry, or the tombstone, of each name on the way.
+func (f *FS) followLinksNoting(tx *txn.Tx, c Caller, t trail, key string, note func(key, value []byte)) (destination, error) {
 	dirs := []Ino{t.bucket()}
 	named := t.named
 	names := strings.Split(key, "/")
@@ -61,7 +66,9 @@ func (f *FS) followLinks(tx *txn.Tx, c Caller, t trail, key string) (destination
 		}
 
 		entryKey, _ := f.locate(tx, dir, name)
-		found := decodeEntry(tx.Get(entryKey))
+		value := tx.Get(entryKey)
+		note(entryKey, value)
+		found := decodeEntry(value)
 		if found.kind != Regular {
 			named = max(named, found.written)
 		}
