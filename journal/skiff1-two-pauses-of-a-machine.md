@@ -15,4 +15,5 @@ The tester's two schedules were run again in QEMU. [SURF1](surf1-large-packets-a
 
 **Cost.** After two pauses in quick succession, or two steps of the enclosures' clocks, a front-end's connections are in doubt. No format changes.
 
-**What is left,** by reading. Connections are told of a pause up to 50 ms after the session has found it. A request that arrives in between is dated from the start of that pause alone.
+**A gap in that fix,** found by reading. Connections were told of a pause up to 50 ms after the session had found it, and a request that arrived in between was dated from the start of that pause alone.
+Now the watchdog asks the session at each read (`FollowPauses`), which costs three atomic loads. `ARequestThatComesJustAsASecondPauseIsFoundStaysOld` shows it. That case was not run in QEMU.

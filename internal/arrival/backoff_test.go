@@ -228,7 +228,7 @@ func TestARequestThatBacksOffThroughACutAndAnUnseenPauseStaysOld(t *testing.T) {
 					pass(cut)
 					s.sawSilence(heard, s.now)
 				},
-				func() { w.NotePause(s.now.Add(-paused)) },
+				func() { findPause(w, s.now.Add(-paused)) },
 			}
 			if !isCutFirst {
 				slices.Reverse(faults)
@@ -258,6 +258,30 @@ func TestARequestThatBacksOffThroughTwoUnseenPausesStaysOld(t *testing.T) {
 			t.Errorf("after a lull of %v, the request is only %v old", lull, age)
 		}
 	}
+}
+
+// findPause stands for the session's finding a leap of the enclosures' time.
+func findPause(w *Watchdog, since time.Time) { w.FollowPauses(func() time.Time { return since }) }
+
+func TestARequestThatComesJustAsASecondPauseIsFoundStaysOld(t *testing.T) {
+	const first, lull, second = 3600 * time.Millisecond, 1400 * time.Millisecond, 2100 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		s, w := newScript(), newWatchdog()
+		var since time.Time
+		w.FollowPauses(func() time.Time { return since })
+		for _, paused := range []time.Duration{first, second} {
+			for range lull / sweepInterval {
+				time.Sleep(sweepInterval)
+				w.warn(&s.history)
+				s.sweeps(1)
+			}
+			since = s.now.Add(-paused)
+		}
+		w.warn(&s.history)
+		if age := s.drain(100); age < first+lull+second {
+			t.Errorf("the request is only %v old", age)
+		}
+	})
 }
 
 // The enclosures' clocks may only have been set forward.

@@ -48,6 +48,8 @@ type Watchdog struct {
 	recent atomic.Pointer[[]stop]
 	// lastPause is the latest time in which the machine's clock may have stood still, or nil.
 	lastPause atomic.Pointer[stop]
+	// pausedSince is what FollowPauses was last given, or nil.
+	pausedSince atomic.Pointer[func() time.Time]
 }
 
 type stop struct {
@@ -64,6 +66,7 @@ func NewWatchdog(ctx context.Context) *Watchdog {
 		for ctx.Err() == nil {
 			time.Sleep(pulse)
 			w.noteLife()
+			w.lookForPause()
 		}
 	}()
 	return w
@@ -189,14 +192,25 @@ func (w *Watchdog) NoteCutOff() {
 	w.noteNow(&w.lastSureCut)
 }
 
-// NotePause says that the machine may have been paused at some time since the given one, while its
-// clock stood still. It may be told of one pause many times, and takes the zero time for none.
-func (w *Watchdog) NotePause(since time.Time) {
-	if last := w.lastPause.Load(); since.IsZero() || (last != nil && last.began().Equal(since)) {
-		return
+// FollowPauses gives the watchdog a function that returns the time since which the machine may last have
+// been paused while its clock stood still, or the zero time. That must be quick. It is asked at each read,
+// since a request that comes just after a pause has been found may be as old as an earlier fault.
+func (w *Watchdog) FollowPauses(pausedSince func() time.Time) { w.pausedSince.Store(&pausedSince) }
+
+// lookForPause returns the latest pause, or nil.
+func (w *Watchdog) lookForPause() *stop {
+	last, pausedSince := w.lastPause.Load(), w.pausedSince.Load()
+	if pausedSince == nil {
+		return last
 	}
+	since := (*pausedSince)()
+	if since.IsZero() || (last != nil && last.began().Equal(since)) {
+		return last
+	}
+	// Two callers that both stored it would make one pause look like two.
 	now := time.Now()
-	w.lastPause.Store(&stop{woke: now, length: now.Sub(since)})
+	w.lastPause.CompareAndSwap(last, &stop{woke: now, length: now.Sub(since)})
+	return w.lastPause.Load()
 }
 
 // NoteSilence says that some enclosure has owed an answer for so long, and has sent nothing.
@@ -220,7 +234,7 @@ func (w *Watchdog) warn(h *history) {
 			h.sawStop(s)
 		}
 	}
-	if pause := w.lastPause.Load(); pause != nil {
+	if pause := w.lookForPause(); pause != nil {
 		h.sawPause(*pause)
 	}
 }

@@ -193,6 +193,7 @@ func (f *frontend) session(ctx context.Context) error {
 	defer stack.Close()
 	chores.Go(func() { upkeep.Run(alive, stack.Session, stack.DB, stack.Data, stack.FS, f.Changes) })
 	chores.Go(func() { stack.Locks.Tend(alive) })
+	f.Watchdog.FollowPauses(func() time.Time { return stack.Session.LastLeap().Since() })
 	chores.Go(func() { f.reportCuts(stack.Session) })
 	chores.Go(func() { activity.Publish(stack.Session, &f.meter, stack.projectPath) })
 	if f.Floating != nil {
@@ -215,7 +216,7 @@ func (f *frontend) session(ctx context.Context) error {
 	}
 }
 
-// reportCuts tells the watchdog whenever an enclosure is out of reach, or its time has leapt, until the session ends.
+// reportCuts tells the watchdog whenever an enclosure is out of reach, until the session ends.
 func (f *frontend) reportCuts(s *cluster.Session) {
 	ticks := time.NewTicker(cutInterval)
 	defer ticks.Stop()
@@ -228,7 +229,6 @@ func (f *frontend) reportCuts(s *cluster.Session) {
 		if s.MissesAnEnclosure() {
 			f.Watchdog.NoteCutOff()
 		}
-		f.Watchdog.NotePause(s.LastLeap().Since())
 	}
 }
 
