@@ -77,6 +77,7 @@
 | `trash empty` does not match `NAME.not-removed-*` | [MAST5](mast5-trash-empty-leaves-a-tree.md) |
 | An error in the pruning fails a DeleteObjects whose keys have gone | No bug. In virtual time, a pruning succeeded when it was two minutes late, and when its directory had been written, moved or replaced. By reading, what does fail it gives a closed connection or a 500, neither of which says that nothing was changed, and a single DELETE does the same. `ARepeatedBatchFinishesThePruning` |
 | A listing with another delimiter leaves out a prefix that holds only symbolic links | Part of [BILGE9](bilge9-prefix-with-another-delimiter.md) |
+| Before Linux 6.16, an unmount just after a last close gives up a lock before mapped pages have been written | The pages were lost, with or without a lock: [BOOM1](boom1-unmount-loses-mapped-pages.md) |
 
 ## Newer leads, not yet settled
 
@@ -95,5 +96,4 @@ Later testers read these, or saw them once.
 - Through the shipped HAProxy, 5 of 16 refused PUTs of 8 MiB got a closed connection in place of their error.
 - `go test ./...` failed at 87b7df0, on eight cores that other work shared. `internal/fs` and `test/stale` ran into Go's ten minutes, and four tests of `test/mount` timed out in starting or stopping their clusters.
   Those two packages need about 600 and 1,500 CPU-seconds.
-- Before Linux 6.16, an unmount just after a last close often logs that a lock is given up although mapped pages may not have been written. Nobody has tried whether that loses any.
 - A native mount twice listed too few files 1.2 s after a restore had ended. Four later checks were complete.

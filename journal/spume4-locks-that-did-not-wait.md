@@ -20,4 +20,4 @@ Then no turn lost anything: 20 of the first case and 10 of the second on 6.1, 8 
 
 **Cost.** Before Linux 6.16, such a last close starts a process, which keeps the mount busy until it ends. Before 6.6, so does each unlock of a file that is open for reading and writing and has only been written. Neither was measured. No format or protocol changes.
 
-**Still open,** as MOOR10. The fallback needs `CAP_DAC_READ_SEARCH`, and the mount must still be at its directory. By reading, the mount also does not know of a mapping that was made outside its PID namespace.
+**Still open,** as MOOR10. The fallback needs `CAP_DAC_READ_SEARCH`, and the mount must still be at its directory, or have been there when the file was opened ([BOOM1](boom1-unmount-loses-mapped-pages.md)). By reading, the mount also does not know of a mapping that was made outside its PID namespace.

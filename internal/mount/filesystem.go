@@ -43,7 +43,7 @@ type fileSystem struct {
 	// mapsDirectFiles says that the kernel can map a file whose reads and writes
 	// bypass its pages. Linux can since 6.6.
 	mapsDirectFiles bool
-	// copiesWriteBacks is for lingering.go and awaitWriteBacks.
+	// copiesWriteBacks is for lingering.go, anchor.go and awaitWriteBacks.
 	copiesWriteBacks bool
 	// dropsRefusedEntries is for refused.go.
 	dropsRefusedEntries bool
@@ -55,6 +55,7 @@ type fileSystem struct {
 	refusals lateRefusals
 	reopens  reopens
 	families families
+	anchor   anchor
 	// killed has threads whose calls have lately been given up, by their number modulo its length.
 	killed [64]atomic.Uint32
 	// omitsHiddenLinks says that the cluster has been seen not to count a hidden name. See unlinked.go.
@@ -148,6 +149,7 @@ func (fs *fileSystem) close() {
 		fs.release(ctx, f)
 	}
 	fs.lateReleases.Wait()
+	fs.dropIdleAnchor()
 	fs.endAllReopens()
 	fs.locks.Close(ctx)
 }

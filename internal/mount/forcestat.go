@@ -77,24 +77,23 @@ func (fs *fileSystem) awaitWriteBacks(ctx context.Context, n *node, thread uint3
 			err = sync(path)
 		}
 		// A mapping needs no descriptor, and the one that was found may have been closed since.
-		if (path == "" || err != nil) && fs.mayOpenByID() {
-			err = sync(fs.dir, strconv.FormatUint(n.id(), 10))
+		if (path == "" || err != nil) && mayOpenByID() {
+			if root := fs.rootPath(); root != "" {
+				err = sync(root, strconv.FormatUint(n.id(), 10))
+			}
 		}
-		if err != nil && ctx.Err() == nil {
+		// If the file's last mapper has gone meanwhile, the kernel has waited for the write-backs itself.
+		if err != nil && ctx.Err() == nil && fs.mayHaveLateWriteBacks(n, nil) {
 			fs.logger.Warn("a lock is given up, although some mapped pages may not have been written", "inode", n.ino, "error", err)
 		}
 	})
 }
 
-// mayOpenByID reports whether the mount has the capability for SyncByID, and is still at its directory.
-func (fs *fileSystem) mayOpenByID() bool {
+// mayOpenByID reports whether the mount has the capability for SyncByID.
+func mayOpenByID() bool {
 	var sets [2]unix.CapUserData
 	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
-	if err != nil || sets[0].Effective&(1<<unix.CAP_DAC_READ_SEARCH) == 0 {
-		return false
-	}
-	device, err := deviceOf(fs.dir)
-	return err == nil && device == fs.device.Load()
+	return err == nil && sets[0].Effective&(1<<unix.CAP_DAC_READ_SEARCH) != 0
 }
 
 // mayHaveLateWriteBacks leaves out those under one mapper, which may be nil. It does not ask whether pages

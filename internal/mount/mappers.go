@@ -193,7 +193,8 @@ func (fs *fileSystem) descendantsOfMappers(n *node) (descendants []writebehind.S
 }
 
 // watchMappers notes when mappers and their descendants begin to leave, since their pages may wait
-// in the kernel behind those of other files for as long as an outage lasts. It returns when ctx ends.
+// in the kernel behind those of other files for as long as an outage lasts. It also drops the anchor once there
+// are none. It returns when ctx ends.
 func (fs *fileSystem) watchMappers(ctx context.Context) {
 	rounds := time.NewTicker(killCheckInterval)
 	defer rounds.Stop()
@@ -213,5 +214,6 @@ func (fs *fileSystem) watchMappers(ctx context.Context) {
 			fs.descendantsOf(p)
 		}
 		fs.families.prune()
+		fs.dropIdleAnchor()
 	}
 }

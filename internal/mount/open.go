@@ -124,6 +124,9 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 	if f.readable && f.writable {
 		fs.mappableFiles.Add(1)
 		f.mapper = n.mappers.add(r.caller.Pid)
+		if fs.copiesWriteBacks {
+			fs.holdAnchor()
+		}
 	}
 	out.Fh = fs.files.add(f)
 	return nil

@@ -294,6 +294,57 @@ func countChildren(parent *os.Process) (count int) {
 	return count
 }
 
+func TestAnUnmountLeavesTheKernelItsWriteBacksOnOldLinux(t *testing.T) {
+	s, _ := newLoneDistantScene(t)
+	old := mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux")
+	s.unmountBeforeALastClose(old.Dir, old.Process)
+}
+
+// A newer kernel has sent the pages when munmap returns. So this looks for what an older one needs: the file system
+// outlasts the unmount, if the mount has yet to hear of a last close. That is so here because it has been stopped.
+func (s scene) unmountBeforeALastClose(dir string, server *os.Process) {
+	const script = `
+IN_UNMOUNT = 0x2000
+here, server = sys.argv[1], int(sys.argv[2])
+file = os.open(here + "/file", os.O_RDWR)
+pages = mapped(file, 3)
+os.close(file)
+unmounts = libc.inotify_init1(os.O_NONBLOCK)
+assert libc.inotify_add_watch(unmounts, here.encode(), IN_UNMOUNT) >= 0
+os.kill(server, signal.SIGSTOP)
+def is_stopped(thread): return "stopped" in open(f"/proc/{server}/task/{thread}/status").read()
+while not all(map(is_stopped, os.listdir(f"/proc/{server}/task"))): time.sleep(0.01)
+libc.munmap(ctypes.byref(pages), ctypes.c_size_t(3))
+assert libc.umount(here.encode()) == 0, "the unmount has failed"
+assert libc.read(unmounts, ctypes.create_string_buffer(4096), 4096) < 0, "the unmount has ended the kernel's connection"
+`
+	s.write(s.there+"/file", []byte("old"))
+	s.check(s.startJob(script, dir, strconv.Itoa(server.Pid)).Wait())
+}
+
+// As in aLastCloseWaitsForWriteBacks, but neither a descriptor nor the mount's directory leads to the file.
+func TestALastCloseAfterAnUnmountWaitsForWriteBacksOnOldLinux(t *testing.T) {
+	const script = watchingOpens + `
+MNT_DETACH = 2
+file, other = os.open(sys.argv[1], os.O_RDWR), os.open(sys.argv[1], os.O_RDWR)
+fcntl.flock(file, fcntl.LOCK_EX)
+pages, idle = mapped(file, 3), mapped(other, 3)
+os.close(file)
+os.close(other)
+pages[:] = b"new"
+opens = watch_opens()
+assert libc.umount2(os.path.dirname(sys.argv[1]).encode(), MNT_DETACH) == 0
+libc.munmap(ctypes.byref(pages), ctypes.c_size_t(3))
+fcntl.flock(os.open(sys.argv[2], os.O_RDWR), fcntl.LOCK_EX)
+check(opens)
+`
+	s, _ := newDistantScene(t)
+	s.requireOpenByHandle()
+	s.here = mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux").Dir
+	s.write(s.there+"/file", []byte("old"))
+	s.check(s.startJob(script, s.here+"/file", s.there+"/file").Wait())
+}
+
 func (s scene) requireOpenByHandle() {
 	var sets [2]unix.CapUserData
 	s.check(unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0]))

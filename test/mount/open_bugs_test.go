@@ -227,6 +227,16 @@ func TestAnUnprivilegedUnlockWaitsForWriteBacksOnOldLinux(t *testing.T) {
 	anUnlockWaitsForWriteBacks(s)
 }
 
+// A mount that is not at its directory can make no copy of itself. Nor can one that is not root's.
+func TestTheUnmountOfABoundMountLeavesTheKernelItsWriteBacksOnOldLinux(t *testing.T) {
+	openbug.OnRequest(t, "BOOM1", `the unmount has ended the kernel's connection`)
+	s, _ := newLoneDistantScene(t)
+	old, bound := mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux"), mounttest.Dir(t)
+	s.check(unix.Mount(old.Dir, bound, "", unix.MS_BIND, ""))
+	mounttest.Unmount(old.Dir)
+	s.unmountBeforeALastClose(bound, old.Process)
+}
+
 // As in TestARefusedRootTakesNoDirectoryFromItsUser, an older kernel drops the entry if its lookup fails.
 func TestARefusedRootTakesNoFileFromItsUser(t *testing.T) {
 	openbug.OnRequest(t, "GULL2", `home/file: permission denied`)
