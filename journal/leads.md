@@ -78,6 +78,7 @@
 | An error in the pruning fails a DeleteObjects whose keys have gone | No bug. In virtual time, a pruning succeeded when it was two minutes late, and when its directory had been written, moved or replaced. By reading, what does fail it gives a closed connection or a 500, neither of which says that nothing was changed, and a single DELETE does the same. `ARepeatedBatchFinishesThePruning` |
 | A listing with another delimiter leaves out a prefix that holds only symbolic links | Part of [BILGE9](bilge9-prefix-with-another-delimiter.md) |
 | Before Linux 6.16, an unmount just after a last close gives up a lock before mapped pages have been written | The pages were lost, with or without a lock: [BOOM1](boom1-unmount-loses-mapped-pages.md) |
+| A native mount lists its own `.shoal-unlinked-*` | [BOOM2](boom2-own-hidden-name-is-listed.md) |
 
 ## Newer leads, not yet settled
 
@@ -90,7 +91,6 @@ Later testers read these, or saw them once.
 - Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`).
 - A native mount's rename over a directory that holds only its unlinked, open files was seen once to get ENOTEMPTY in a project over its quota. Once, after such a rename, the file's path in the trash lacked its directory, and restoring the parent brought back a `.shoal-unlinked-*` directory.
 - A restore that is interrupted, and whose own path is then removed, restores only the newer, partial tree when it is run again, and drops its first plan. That was seen, and is deliberate (`isOutdated`).
-- A native mount listed its own `.shoal-unlinked-*` in 8 of 977 listings of one run.
 - A late refusal (`refused.go`) that its caller leaves unused may refuse that thread's next, rightful request for the directory.
 - On a native mount, a killed `open` or `rename` may wait out an outage, behind `noteClosed`.
 - Through the shipped HAProxy, 5 of 16 refused PUTs of 8 MiB got a closed connection in place of their error.

@@ -13,4 +13,7 @@
 
 **Cost.** If the killed rename did not take effect, other clients see the hidden name for as long as the file is open.
 
-**Only read.** A name may still stay if a front-end wakes and makes it just after the mount has tried to remove it, or if the outage lasts beyond the 110 s in which a change can be sent again.
+**Two more cases** were found by reading.
+
+- A removal that had no answer for 110 s was given up, like any change, and the name could stay. It is now made afresh, for up to three such outages, since no other file can have that name. `internal/mount`: `AHiddenNameIsRemovedAfterAnOutageOfAnyLength`.
+- The call that makes the name might arrive just after the mount has tried to remove it. That was tried once for an unlink, with a network that held the RENAME. It did not take effect, and no name stayed.

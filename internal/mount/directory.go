@@ -103,7 +103,7 @@ func (r *request) list(in *fuse.ReadIn, offer func(e nfsclient.Entry, dirAttr nf
 			continue
 		}
 		e := d.entries[0]
-		if !r.fs.hidesName(e.Name) {
+		if !r.omitsName(d.cred, e.Name) {
 			if !offer(e, d.attr, d.askedAt) {
 				break
 			}

@@ -168,8 +168,7 @@ func (fs *fileSystem) removeHiddenDirs(ctx context.Context, dir nfsclient.Handle
 	for hidden := fs.hiddenDir(dir); hidden != nil && len(fs.hiddenNamesIn(dir)) == 0; hidden = fs.hiddenDir(dir) {
 		cred := hidden.cred
 		cred.Lease = nfsclient.Lease{} // It may have outlived the lock under which it was removed.
-		_, err := fs.pool.Client(cred, fs.root.affinity).Rmdir(ctx, hidden.dir, string(hidden.name))
-		if err != nil && !errors.Is(err, nfsclient.ErrNoEnt) && !errors.Is(err, nfsclient.ErrStale) {
+		if err := hidden.remove(ctx, fs.pool.Client(cred, fs.root.affinity).Rmdir); err != nil {
 			fs.logger.Warn("a removed directory is left behind", "name", hidden.name, "error", err)
 		}
 		fs.setHiddenDir(dir, nil)

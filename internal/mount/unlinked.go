@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strings"
 
+	"shoal/internal/mount/pool"
 	"shoal/internal/nfsclient"
 )
 
@@ -190,6 +191,19 @@ func (fs *fileSystem) hidesName(name string) bool {
 	return fs.unlinked[hiddenName(name)] != nil
 }
 
+// omitsName is hidesName for a name that the cluster has listed. The mount may have removed and forgotten it since.
+// Only the cluster can then tell it from another machine's, and a listing may leave out any name that has gone.
+func (r *request) omitsName(cred *nfsclient.Cred, name string) bool {
+	if !strings.HasPrefix(name, hiddenPrefix) {
+		return false
+	}
+	if r.fs.hidesName(name) {
+		return true
+	}
+	_, err := r.fs.pool.Client(*cred, r.node.affinity).Lookup(r.ctx, r.node.handle, name)
+	return errors.Is(err, nfsclient.ErrNoEnt) || errors.Is(err, nfsclient.ErrStale)
+}
+
 // removeHidden goes on even if the caller is killed.
 func (r *request) removeHidden(n *node, hidden *hiddenFile) {
 	r.finish(func(r *request) error {
@@ -201,8 +215,23 @@ func (r *request) removeHidden(n *node, hidden *hiddenFile) {
 func (fs *fileSystem) removeHidden(ctx context.Context, n *node, hidden *hiddenFile) {
 	cred := hidden.cred
 	cred.Lease = nfsclient.Lease{} // The file may have outlived the lock under which it was unlinked.
-	_, err := fs.pool.Client(cred, n.affinity).Remove(ctx, hidden.dir, string(hidden.name))
-	if err != nil && !errors.Is(err, nfsclient.ErrNoEnt) && !errors.Is(err, nfsclient.ErrStale) {
+	if err := hidden.remove(ctx, fs.pool.Client(cred, n.affinity).Remove); err != nil {
 		fs.logger.Warn("an unlinked file is left behind", "name", hidden.name, "error", err)
 	}
+}
+
+// maxHiddenRemovals bounds the calls that try to remove one hidden name, each of which outlasts an outage.
+const maxHiddenRemovals = 3
+
+// remove calls again if an outage has left the outcome unknown. That is safe, since no other file ever gets this name.
+func (h *hiddenFile) remove(ctx context.Context, call func(context.Context, nfsclient.Handle, string) (nfsclient.Change, error)) (err error) {
+	for range maxHiddenRemovals {
+		if _, err = call(ctx, h.dir, string(h.name)); !errors.Is(err, pool.ErrOutcomeUnknown) {
+			break
+		}
+	}
+	if errors.Is(err, nfsclient.ErrNoEnt) || errors.Is(err, nfsclient.ErrStale) {
+		return nil
+	}
+	return err
 }

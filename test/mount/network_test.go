@@ -32,6 +32,8 @@ type network struct {
 	beforeRename atomic.Pointer[func()]
 	// afterRename is called once, before the reply to the next RENAME is passed on. Other replies overtake that.
 	afterRename atomic.Pointer[func()]
+	// afterListing is the same for the next READDIRPLUS.
+	afterListing atomic.Pointer[func()]
 	// stallsPage stops for a while in the middle of the next record that holds a page. stalled gets the error of sending the rest.
 	stallsPage atomic.Bool
 	stalled    chan error
@@ -73,7 +75,7 @@ func newLoneDistantScene(t *testing.T) (scene, *network) {
 }
 
 func (n *network) join(near net.Conn, frontend string) {
-	const procNull, procList, procWrite, procCreate, procRename, procLink = 0, 1, 7, 8, 14, 15
+	const procNull, procList, procWrite, procCreate, procRename, procLink, procReadDirPlus = 0, 1, 7, 8, 14, 15, 17
 	defer near.Close()
 	far, err := net.Dial("tcp", frontend)
 	if err != nil {
@@ -83,7 +85,7 @@ func (n *network) join(near net.Conn, frontend string) {
 	n.conns = append(n.conns, near, far)
 	n.mu.Unlock()
 	word := binary.BigEndian.Uint32
-	var listings, links, renames sync.Map // by xid
+	var listings, links, raced sync.Map // by xid
 	go func() {
 		defer far.Close()
 		n.carry(far, near, func(call []byte) []byte {
@@ -102,10 +104,15 @@ func (n *network) join(near net.Conn, frontend string) {
 			}
 			if program == nfsclient.ProgramNFS && procedure == procRename {
 				if race := n.afterRename.Swap(nil); race != nil {
-					renames.Store(word(call), *race)
+					raced.Store(word(call), *race)
 				}
 				if race := n.beforeRename.Swap(nil); race != nil {
 					(*race)()
+				}
+			}
+			if program == nfsclient.ProgramNFS && procedure == procReadDirPlus {
+				if race := n.afterListing.Swap(nil); race != nil {
+					raced.Store(word(call), *race)
 				}
 			}
 			if program == nfsclient.ProgramNFS && procedure == procLink && n.refusesLinks.Load() {
@@ -120,7 +127,7 @@ func (n *network) join(near net.Conn, frontend string) {
 			const headerAndStatus = 28
 			return append(reply[:headerAndStatus], 0, 0, 0, 0)
 		}
-		if race, isRaced := renames.LoadAndDelete(word(reply)); isRaced {
+		if race, isRaced := raced.LoadAndDelete(word(reply)); isRaced {
 			go func() {
 				race.(func())()
 				if !n.isCut.Load() {

@@ -57,3 +57,20 @@ func TestADirectoryWhoseUnlinkedFileIsClosedMeanwhileCanBeReplaced(t *testing.T)
 	}))
 	s.check(unix.Rename(s.here+"/new", s.here+"/old"))
 }
+
+// The file is closed after the cluster has listed its hidden name, and before that answer arrives.
+func TestAListingShowsNoHiddenNameThatGoesMeanwhile(t *testing.T) {
+	const foreign = ".shoal-unlinked-0123456789abcdef" // as another machine's, which is to be listed
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/"+foreign, nil)
+	file := s.open(s.here+"/file", os.O_RDONLY|os.O_CREATE)
+	s.check(os.Remove(s.here + "/file"))
+	network.afterListing.Store(new(func() {
+		file.Close()
+		s.eventually("the hidden name has gone", func() bool { return len(s.names(s.there)) == 1 })
+		time.Sleep(100 * time.Millisecond) // for the mount to hear of that
+	}))
+	if names := s.names(s.here); !slices.Equal(names, []string{foreign}) {
+		t.Errorf("the listing shows %v", names)
+	}
+}
