@@ -145,6 +145,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [BILGE10](bilge10-rclone-drops-headers.md) | The rclone recipe dropped `Content-Encoding` and `Cache-Control` from a backup |
 | [BOOM1](boom1-unmount-loses-mapped-pages.md) | Before Linux 6.16, an unmount lost the pages that a `munmap` had just begun to write |
 | [BOOM2](boom2-own-hidden-name-is-listed.md) | A native mount listed its own `.shoal-unlinked-*` |
+| [BOOM3](boom3-unused-late-refusal.md) | A late refusal that was left unused refuses a rightful call |
 | [BRINE1](brine1-old-map-counted-up.md) | Front-ends counted a rolled-back map up until the drives took it |
 | [BRINE2](brine2-upload-of-a-moved-bucket.md) | The runbook's abort failed for an upload whose bucket had been moved |
 | [CI1](ci1-seeds-did-not-repeat.md) | A seed of the simulation did not always repeat, so CI failed on unchanged code |

@@ -13,4 +13,6 @@ If it still finds an item's directory removed, it restores the rest, fails, and 
 **Tests.** `test/projects`: two cases of `ARestoreThatIsRunAgainAccountsForAllThatItChose`, and `ARestoreWhoseDirectoryIsRemovedFailsAndKeepsTheRest`.
 
 **Cost.** A restore that is run again reads the inodes of what is back twice, and waits for those removals. It brings back the removed directories that its files need.
-As before, if its own path or a directory above is removed, the next run means that newer tree, and the first choice is no longer kept.
+
+**Still open.** If its own path or a directory above is removed, the next run means that newer tree (`isOutdated`). It can succeed with only that, and the first choice is no longer kept.
+No fix has been tried: the same command is also how one undoes that second removal. `ARestoreWhoseOwnPathIsRemovedAccountsForAllThatItChose` is expected to fail.

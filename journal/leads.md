@@ -79,6 +79,9 @@
 | A listing with another delimiter leaves out a prefix that holds only symbolic links | Part of [BILGE9](bilge9-prefix-with-another-delimiter.md) |
 | Before Linux 6.16, an unmount just after a last close gives up a lock before mapped pages have been written | The pages were lost, with or without a lock: [BOOM1](boom1-unmount-loses-mapped-pages.md) |
 | A native mount lists its own `.shoal-unlinked-*` | [BOOM2](boom2-own-hidden-name-is-listed.md) |
+| A late refusal that its caller leaves unused refuses that thread's next, rightful request | [BOOM3](boom3-unused-late-refusal.md), which is open |
+| A native mount lists too few files after a restore | No listing was short. The tester's walk ignored errors, and its first `open` of a restored directory had got ESTALE. That came in 4 of 80 restores, and both times that it was checked, a rename between directories was under way on that mount: [KEEL7](keel7-rename-of-a-moved-directory.md), which is open |
+| A restore whose own path is removed restores only the newer, partial tree when it is run again | What is left of [KETCH2](ketch2-restore-into-a-removed-tree.md), which is open |
 
 ## Newer leads, not yet settled
 
@@ -90,10 +93,7 @@ Later testers read these, or saw them once.
 - Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
 - Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`).
 - A native mount's rename over a directory that holds only its unlinked, open files was seen once to get ENOTEMPTY in a project over its quota. Once, after such a rename, the file's path in the trash lacked its directory, and restoring the parent brought back a `.shoal-unlinked-*` directory.
-- A restore that is interrupted, and whose own path is then removed, restores only the newer, partial tree when it is run again, and drops its first plan. That was seen, and is deliberate (`isOutdated`).
-- A late refusal (`refused.go`) that its caller leaves unused may refuse that thread's next, rightful request for the directory.
 - On a native mount, a killed `open` or `rename` may wait out an outage, behind `noteClosed`.
 - Through the shipped HAProxy, 5 of 16 refused PUTs of 8 MiB got a closed connection in place of their error.
 - `go test ./...` failed at 87b7df0, on eight cores that other work shared. `internal/fs` and `test/stale` ran into Go's ten minutes, and four tests of `test/mount` timed out in starting or stopping their clusters.
   Those two packages need about 600 and 1,500 CPU-seconds.
-- A native mount twice listed too few files 1.2 s after a restore had ended. Four later checks were complete.

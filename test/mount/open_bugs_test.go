@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -245,6 +246,25 @@ func TestARefusedRootTakesNoFileFromItsUser(t *testing.T) {
 	file := mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux").Dir + "/home/file"
 	s.check(runAs(owner, "stat", file))
 	s.open(file, unix.O_PATH)
+}
+
+// The mkdir ends with its lookup, and so leaves that lookup's refusal for the thread's next request.
+func TestARefusedRootMayStillUseTheDirectoryThatItIsIn(t *testing.T) {
+	openbug.OnRequest(t, "BOOM3", `root is refused its own directory`)
+	const owner = 1234
+	s := newPrivateHome(t, owner)
+	run := mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux").Dir + "/home/run"
+	const script = `
+run, owner = sys.argv[1], int(sys.argv[2])
+os.seteuid(owner)
+os.chdir(run)
+os.seteuid(0)
+os.stat("file")
+try: os.mkdir(run)
+except OSError: pass
+if not os.path.exists("file"): sys.exit("root is refused its own directory")
+`
+	s.check(s.startJob(script, run, strconv.Itoa(owner)).Wait())
 }
 
 func TestASquashedRootReadsNothingBelowAPrivateDirectory(t *testing.T) {

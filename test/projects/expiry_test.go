@@ -324,6 +324,32 @@ func TestARestoreWhoseDirectoryIsRemovedFailsAndKeepsTheRest(t *testing.T) {
 	}
 }
 
+// The second run takes the newer, partial tree for what is meant. In the control, nothing is removed.
+func TestARestoreWhoseOwnPathIsRemovedAccountsForAllThatItChose(t *testing.T) {
+	openbug.Certain(t, "KETCH2", "the restore succeeds with only")
+	for name, isRemoved := range map[string]bool{"control": false, "removed": true} {
+		t.Run(name, func(t *testing.T) {
+			halfway(t, func(l *lab, pause stack.Pause) bool {
+				const whole = "t/ t/d/ t/d/f=1"
+				l.Must(errors.Join(l.b.addProject("/p", withShortTrash), l.b.build("/p", whole)))
+				l.Must(errors.Join(l.b.removeTree("/p/t"), l.b.finishRemovals()))
+				if !l.killRestore(pause, "/p/t", fs.RestoreOptions{}, "/p/t/d", "/p/t/d/f") {
+					return false
+				}
+				l.outlast()
+				if isRemoved {
+					l.Must(errors.Join(l.b.removeTree("/p/t"), l.b.finishRemovals()))
+				}
+				done, err := l.b.Restore(l.Context(), "/p/t", fs.RestoreOptions{})
+				if got := l.picture("/p"); err == nil && !done.MayBeIncomplete && got != whole {
+					l.Errorf("the restore succeeds with only %q", got)
+				}
+				return true
+			})
+		})
+	}
+}
+
 // The inode that has stood for a name goes when that is restored, and has not been lost.
 func TestARestoreThatIsRunAgainMissesNoHardLinkThatIsBack(t *testing.T) {
 	atEveryWrite(t, func(l *lab, pause stack.Pause) {
