@@ -65,6 +65,7 @@
 | After a native mount's create has opened a file that existed (`openExisting`), zeros that are stored through a mapping are taken for padding | [SPUME2](spume2-zeros-after-a-create.md). It needs `cache`, and a file that the mount has seen while it was shorter |
 | Another machine renames a file just as a native mount replaces it, and that mount shows the living file with no links | [SPUME3](spume3-living-file-with-no-links.md) |
 | A cut between two probes of a client's closed window goes unnoticed | [PUNT2](punt2-loss-between-window-probes.md) |
+| A key's hard links share its tags | True, since tags belong to the inode. By reading, a lifecycle rule by tag then expires those too. It is in the README's known issues, and no fix has been tried |
 | A PUT whose inode could not be written gives way to a rival | [CORAL2](coral2-put-without-its-inode.md) |
 | A write in two steps to a file with a second name races a copy onto itself, or a PUT with `If-Match` | [CORAL3](coral3-self-copy-misses-a-half-done-write.md) for the copy. What is left for both is [SHEAR1](shear1-condition-misses-a-half-done-write.md), which is open |
 | A copy onto a hard link of its source undoes a write | [CORAL4](coral4-copy-onto-another-name.md) |
