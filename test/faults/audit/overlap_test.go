@@ -206,6 +206,71 @@ func TestOverlappingWritesOutliveConditionalPuts(t *testing.T) {
 	}
 }
 
+// While "from" is being copied to "to", it is written, and then gets the name "to" itself. The copy
+// may have read the old bytes by then, and must not put them over the new ones.
+func TestOverlappingCopiesOntoTheirSourceUndoNoWrite(t *testing.T) {
+	const size = 2 << 20 // The copy takes longer than the two calls.
+	for name, giveName := range map[string]func(s scene, from, to string) call{
+		"rename": scene.rename,
+		"hard link": func(s scene, from, to string) call {
+			file := s.lookup(s.dir, from)
+			return nfsCall(func(ctx context.Context, n nfsclient.Client) (nfsclient.Object, error) {
+				return n.Link(ctx, file, s.dir.Handle, to)
+			})
+		},
+		"symbolic link": func(s scene, from, to string) call {
+			return nfsCall(func(ctx context.Context, n nfsclient.Client) (nfsclient.Object, error) {
+				return n.Symlink(ctx, s.dir.Handle, to, from, nfsclient.SetAttr{})
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := rig.Start(t, local.Options{})
+			s, s3 := newScene(r), r.Link(0).S3
+			var overtaken int
+			repeatTogether(t, r, func(_ *rig.Client, round int) {
+				from, to := fmt.Sprint("from", round), fmt.Sprint("to", round)
+				s.send(func(ctx context.Context, l *rig.Link) error {
+					_, err := l.S3.Put(ctx, rig.Bucket, s.dir.Prefix+from, make([]byte, size))
+					return err
+				})
+				file, newer, naming := s.lookup(s.dir, from), s.content(), giveName(s, from, to)
+
+				copied := make(chan struct{})
+				go func() {
+					defer close(copied)
+					s3.Copy(t.Context(), rig.Bucket, s.dir.Prefix+from, rig.Bucket, s.dir.Prefix+to) // It may well be refused.
+				}()
+				time.Sleep(time.Duration(s.IntN(4000)) * time.Microsecond)
+				s.Must("WRITE", s.WriteAt(file, 0, newer))
+				err := s.Send(naming)
+				select {
+				case <-copied:
+				default:
+					if err == nil {
+						overtaken++
+					}
+					<-copied
+				}
+
+				if !errors.Is(err, nfsclient.ErrExist) { // Otherwise the copy came first.
+					s.Must(name, err)
+					read, err := rig.S3(s.Client, func(ctx context.Context, s3 *s3client.Client) (s3client.Response, error) {
+						return s3.Get(ctx, rig.Bucket, s.dir.Prefix+to)
+					})
+					s.Must("GET", err)
+					if !bytes.HasPrefix(read.Body, newer) {
+						t.Errorf("a WRITE and a %s were acked, and %s has the bytes from before them", name, to)
+					}
+				}
+				s.send(s.delete(from))
+				s.send(s.delete(to))
+			})
+			wantReached(t, "names given during a copy", overtaken)
+		})
+	}
+}
+
 func TestOverlappingPutsAllReachTheTrash(t *testing.T) {
 	const clients, each = 8, 40
 	r := rig.Start(t, local.Options{})
