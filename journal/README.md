@@ -323,8 +323,8 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [MOUNT15](mount15-tail-reads-zeros.md) | `tail -f` read zeros that nobody wrote |
 | [MOUNT16](mount16-fatal-signals.md) | Some fatal signals did not end the wait for a front-end |
 | [MOUNT17](mount17-sigterm-unmounts-successor.md) | SIGTERM to a mount that had been detached unmounted its successor |
-| [OAR1](oar1-balancer-holds-a-pipelined-request.md) | The shipped balancer holds a pipelined PUT, which then overwrites newer data |
-| [OAR3](oar3-balancer-cuts-the-tail.md) | The shipped balancer cuts the tail off slow downloads |
+| [OAR1](oar1-balancer-holds-a-pipelined-request.md) | The shipped balancer held a pipelined PUT, which then overwrote newer data |
+| [OAR3](oar3-balancer-cuts-the-tail.md) | The shipped balancer cut the tail off slow downloads |
 | [OPS1](ops1-unstable-writes-flag.md) | With `--unstable-writes`, Linux's `close` returned 0 for bytes that the cluster did not have |
 | [OPS4](ops4-seeds-that-are-down.md) | With the documented seeds, losing one server of each enclosure kept front-ends out |
 | [OPS5](ops5-drain-ends-early.md) | `drain` said that hardware could go while metadata had only two copies |
@@ -377,6 +377,8 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [RUN15](run15-grow-onto-a-broken-drive.md) | `shoal grow` said that the new drives were in use, and had added none |
 | [RUN16](run16-overtaken-growth-says-empty-the-drives.md) | A `grow` that was paused told the operator to empty drives that were in service |
 | [RUN17](run17-rights-that-stay.md) | `key grant` and `export` succeeded, and left rights that they seemed to take away |
+| [SCULL1](scull1-cut-in-a-handshake-with-the-balancer.md) | After a cut that began in a handshake with the shipped balancer, an old request overwrote newer data |
+| [SCULL2](scull2-request-after-a-refused-upload.md) | Through the shipped balancer, the request after a refused upload lost its connection |
 | [SEC1](sec1-unbounded-admin-ports.md) | Anybody could run an enclosure or a server out of memory through its metrics port |
 | [SEC2, FS9](sec2-deep-paths-exhaust-memory.md) | One user's deep directory exhausted the memory of front-ends |
 | [SEC3](sec3-strangers-as-nobody.md) | Requests with no signature read the private files of every client's root |

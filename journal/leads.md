@@ -41,6 +41,7 @@
 | A queue of renames onto one name that is over 30 s long is refused | [SILT9](silt9-very-long-queue-of-renames.md), which is open |
 | A batch of unstable writes that is 30 s old is refused for its own stamp | Only read. It errs on the safe side: such a batch is dropped, and its COMMIT has the client send it again |
 | A signed `Expect: 100-Continue` gets 403 through the shipped HAProxy | [SILT7](silt7-expect-with-a-capital.md) |
+| Refused PUTs of 8 MiB get a closed connection through the shipped HAProxy | [SCULL2](scull2-request-after-a-refused-upload.md) |
 | `export add` replaces the export of a directory that was renamed away | [SILT3](silt3-export-of-a-renamed-directory.md) |
 | `trash restore` is refused for good once `PATH.not-removed-*` has been removed | Not for good, but it led to [SILT4](silt4-restore-refused-after-a-restore.md) |
 | A restore brings back only a part after `--trash` is lengthened, or passes over files that expire before its plan | [BILGE1, BILGE2](bilge1-restore-after-a-longer-period.md) |
@@ -95,6 +96,5 @@ Later testers read these, or saw them once.
 - Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`).
 - A native mount's rename over a directory that holds only its unlinked, open files was seen once to get ENOTEMPTY in a project over its quota. Once, after such a rename, the file's path in the trash lacked its directory, and restoring the parent brought back a `.shoal-unlinked-*` directory.
 - On a native mount, a killed `open` or `rename` may wait out an outage, behind `noteClosed`.
-- Through the shipped HAProxy, 5 of 16 refused PUTs of 8 MiB got a closed connection in place of their error.
 - `go test ./...` failed at 87b7df0, on eight cores that other work shared. `internal/fs` and `test/stale` ran into Go's ten minutes, and four tests of `test/mount` timed out in starting or stopping their clusters.
   Those two packages need about 600 and 1,500 CPU-seconds.

@@ -18,4 +18,4 @@ After pauses of 3, 10 and 40 s, a PUT of a key that another client had changed m
 The tester of the fix saw the same for a change made 1.5 s after the download had ended. Over NFS, such a WRITE is refused again and again, until its connection is closed about 15 s after the pause began: 114 times in 12 s, after a pause of 3 s.
 After a slow download of 125 s, 6 of 12 PUTs got one 503 with no rival at all, against 2 of 11 without the fix.
 
-**What is left.** Through the shipped balancer, 26 of 96 PUTs were still undone, against 40 without the fix: see [OAR1](oar1-balancer-holds-a-pipelined-request.md).
+**What it left.** Through the shipped balancer, 26 of 96 PUTs were still undone, against 40 without the fix. None has been since [OAR1](oar1-balancer-holds-a-pipelined-request.md) was fixed.

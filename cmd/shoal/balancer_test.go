@@ -43,6 +43,33 @@ func TestTheShippedBalancerKeepsAClientThatReadsSlowly(t *testing.T) {
 	}
 }
 
+func TestTheShippedBalancerDropsAClientThatWasCutOffInItsHandshake(t *testing.T) {
+	settings := balancerSettings(t)
+	for _, rule := range []string{
+		"tcp-request content reject if { fc_rtt(ms) ge 2000 }",
+		"http-request reject if { http_first_req } { fc_rtt(ms) ge 2000 }",
+	} {
+		if !slices.Contains(settings, rule) {
+			t.Errorf("%q is missing", rule)
+		}
+	}
+}
+
+// Otherwise it would hold a pipelined request behind that answer, or time out with the answer's tail unsent.
+func TestTheShippedBalancerEndsAConnectionWithALargeOrSlowAnswer(t *testing.T) {
+	const rule = "http-response set-header Connection close if { var(sess.waited) -m int gt 100 } || " +
+		"{ var(sess.sent) -m int gt 24576 } || { res.hdr(transfer-encoding) -m found }"
+	if !slices.Contains(balancerSettings(t), rule) {
+		t.Errorf("%q is missing", rule)
+	}
+}
+
+func TestTheShippedBalancerEndsAConnectionWithARefusedUpload(t *testing.T) {
+	if !slices.Contains(balancerSettings(t), "http-response set-header Connection close if { status ge 300 } { method PUT POST }") {
+		t.Error("it closes that connection under the client's next request")
+	}
+}
+
 func TestTheShippedBalancerLetsAFrontendDrain(t *testing.T) {
 	if !slices.Contains(balancerSettings(t), "http-check disable-on-404") {
 		t.Error("it takes a front-end that drains for a failed one")

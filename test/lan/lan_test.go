@@ -93,6 +93,31 @@ func TestASlowDownloadEndsThroughABalancer(t *testing.T) {
 	runScript(t, "slow-download-through-a-balancer.sh", "haproxy")
 }
 
+func TestADownloadThatPausesKeepsItsTailBehindABalancer(t *testing.T) {
+	skipUnlessLong(t)
+	runScript(t, "download-pauses-behind-a-balancer.sh", "haproxy")
+}
+
+func TestARefusedUploadBehindABalancerCostsTheNextRequestNothing(t *testing.T) {
+	skipUnlessLong(t)
+	runScript(t, "refused-upload-behind-a-balancer.sh", "haproxy")
+}
+
+func TestAPipelinedPutBehindABalancerUndoesNoAckedPut(t *testing.T) {
+	skipUnlessLong(t)
+	runScript(t, "pipelined-put-behind-a-balancer.sh", "haproxy")
+}
+
+func TestACutInAHandshakeWithABalancerUndoesNoAckedChange(t *testing.T) {
+	skipUnlessLong(t)
+	runScript(t, "cut-handshake-behind-a-balancer.sh", "haproxy", "nft")
+}
+
+func TestACutInAHandshakeWithABalancerUndoesNoAckedChangeWithoutTimestamps(t *testing.T) {
+	openbug.OnRequest(t, "EDGE1", `WRONG: \d+ of 8 newer changes are gone`)
+	runScript(t, "cut-handshake-behind-a-balancer.sh no-timestamps", "haproxy", "nft")
+}
+
 func TestAShortCutBehindABalancerUndoesNoAckedPut(t *testing.T) {
 	skipUnlessLong(t)
 	runScript(t, "short-cut-behind-a-balancer.sh 3", "haproxy")
