@@ -13,7 +13,7 @@ With HAProxy 2.6, a cut of 3 s lost 12 objects of 12 under the first fix, and cu
 **Cost.** A client that is out of reach for 2 s, or whose one probe is lost, must connect again.
 
 **What is left.** After a cut of under 2 s, a request that was given up can still land. `ACutOfUnderASecondBehindABalancerUndoesNoAckedPut` shows that, and is marked as expected to fail.
-What is left of [OAR1](oar1-balancer-holds-a-pipelined-request.md) and [SCULL1](scull1-cut-in-a-handshake-with-the-balancer.md) is counted here too.
+What is left of [OAR1](oar1-balancer-holds-a-pipelined-request.md) is counted here too.
 
 **No fix left to try.** The balancer gets the same bytes at the same instant as it would from an honest client, [as a front-end does](known2-cut-off-from-clients.md), and passes them on before a close that follows them can have come.
 Linux sends no keep-alive sooner than after a second, and gives none less than a second to be answered. Shorter time-outs would move the bound for S3, and refuse clients that are only slow, but a request that is lost once comes 200 ms late under any of them.

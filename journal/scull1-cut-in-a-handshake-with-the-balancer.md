@@ -7,10 +7,9 @@ Found while fixing [OAR1](oar1-balancer-holds-a-pipelined-request.md), whose fix
 **Cause.** The probes and time-outs that bound [EDGE1](edge1-balancer-keeps-lost-clients.md) to 2 s start only when HAProxy accepts a connection. Its kernel waits a minute for the end of a handshake.
 
 **Fix.** The packet that ends the handshake echoes the timestamp of the first SYN-ACK, so the kernel takes the whole cut for the first round trip. On both ports, HAProxy drops a new connection whose round trip is 2 s or more.
+Without TCP timestamps, Linux measures nothing for a handshake that it had to repeat, and reports a round trip of 0 with a default variance. HAProxy drops those connections too. A system that reports neither loses none.
 
-**Tests.** `test/lan`: `ACutInAHandshakeWithABalancerUndoesNoAckedChange`, which needs `-long`. `cmd/shoal`: `TheShippedBalancerDropsAClientThatWasCutOffInItsHandshake` checks only the settings.
+**Tests.** `test/lan`: `ACutInAHandshakeWithABalancerUndoesNoAckedChange` and `ACutInAHandshakeWithABalancerUndoesNoAckedChangeWithoutTimestamps`, which need `-long`. `cmd/shoal`: `TheShippedBalancerDropsAClientThatWasCutOffInItsHandshake` checks only the settings.
 
-**Cost.** A client whose handshake took 2 s after its SYN had arrived must connect again.
-
-**What is left** is part of EDGE1. Without TCP timestamps, the kernel measures no round trip for a handshake that it had to repeat. `ACutInAHandshakeWithABalancerUndoesNoAckedChangeWithoutTimestamps` shows that, and is marked as expected to fail.
-To drop every connection that has none was not tried: it would shut out all clients on a system that reports none.
+**Cost.** A client whose handshake took 2 s after its SYN had arrived must connect again. Without timestamps, so must one whose handshake lost a packet after its SYN.
+By reading, such a client cannot connect at all while the balancer answers with SYN cookies, as in a flood of SYNs. Linux clients send timestamps by default.

@@ -47,7 +47,9 @@ func TestTheShippedBalancerDropsAClientThatWasCutOffInItsHandshake(t *testing.T)
 	settings := balancerSettings(t)
 	for _, rule := range []string{
 		"tcp-request content reject if { fc_rtt(ms) ge 2000 }",
+		"tcp-request content reject if { fc_rtt(us) eq 0 } { fc_rttvar(ms) gt 0 }",
 		"http-request reject if { http_first_req } { fc_rtt(ms) ge 2000 }",
+		"http-request reject if { http_first_req } { fc_rtt(us) eq 0 } { fc_rttvar(ms) gt 0 }",
 	} {
 		if !slices.Contains(settings, rule) {
 			t.Errorf("%q is missing", rule)

@@ -24,6 +24,7 @@ BALANCER, OTHER = '10.0.2.50', '10.0.2.101'
 def nft(machine, command): subprocess.run(['nsenter', f'--net=/run/netns/{machine}', 'nft', command], check=True)
 def drop(machine, packets): nft(machine, f'table ip cut {{ chain in {{ type filter hook input priority 0; {packets} drop; }}; }}')
 other = Client(OTHER)
+Client(BALANCER).create('after-a-sound-handshake')
 files = {f'/b/write-{n}': other.create(f'write-{n}') for n in range(4)}
 puts = {f'/b/put-{n}': connect(BALANCER) for n in range(4)}
 drop('balancer', 'ip saddr 10.0.2.20 tcp flags & syn == 0')

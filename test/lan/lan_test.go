@@ -114,7 +114,7 @@ func TestACutInAHandshakeWithABalancerUndoesNoAckedChange(t *testing.T) {
 }
 
 func TestACutInAHandshakeWithABalancerUndoesNoAckedChangeWithoutTimestamps(t *testing.T) {
-	openbug.OnRequest(t, "EDGE1", `WRONG: \d+ of 8 newer changes are gone`)
+	skipUnlessLong(t)
 	runScript(t, "cut-handshake-behind-a-balancer.sh no-timestamps", "haproxy", "nft")
 }
 
