@@ -231,7 +231,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [FUSE1](fuse1-save-into-hidden-directory.md) | After `rm -r out; mkdir out`, another machine's files went into the old directory |
 | [FUSE2](fuse2-padding-over-an-append.md) | A dirty mapping wrote zeros over what another machine had appended |
 | [FUSE3](fuse3-killed-child-disowns-parents-bytes.md) | A child that was killed in an outage made its living parent lose its bytes |
-| [FUSE4](fuse4-slow-link-starves-chmod.md) | Behind a slow link, a `chmod` of a file that another machine keeps writing did not end |
+| [FUSE4](fuse4-slow-link-starves-chmod.md) | Behind a slow link, a `chmod` of a file that another machine keeps writing does not end |
 | [FUSE5](fuse5-size-after-a-truncation.md) | After another machine truncated a file, `sendfile` stayed short, and an append's position was too high |
 | [FUSE6](fuse6-flags-of-pwritev2.md) | `pwritev2` with `RWF_NOAPPEND` appended, and with `RWF_APPEND` overwrote |
 | [FUSE7](fuse7-pages-of-a-removed-file.md) | The mount emptied the mapping of a file that had been removed elsewhere |

@@ -1,15 +1,20 @@
-# FUSE4: behind a slow link, a `chmod` of a file that another machine keeps writing did not end
+# FUSE4: behind a slow link, a `chmod` of a file that another machine keeps writing does not end
 
 **How it showed.** With 0.7 s of delay on a mount's link, `chmod` waited for all the 20 s in which another mount wrote the file. It took 1.45 s on 7fcd523. Found by the tester of the fix.
 
 **Cause,** by reading. Since [the fix of MOUNT6](mount6-held-write.md), a change bears the date of its sending. So every copy arrives over half a second old, finds that the file has changed since, and is refused.
 
-**Fix.** The reply to a refused copy tells how long that took to arrive. The next copy is postdated by as much, up to 10 s, and so arrives young. That is a promise to wait: if it has no answer, the mount goes on only
-half a second after its date, and so does the `close` of a program that is killed. A front-end never takes a call for younger than its arrival. Neither the protocol nor the front-end changes.
+**A fix that was undone.** The copy after a refusal was postdated by the time that the last had taken to arrive, up to 10 s, and so arrived young. The mount promised to wait that much longer before it gave the copy up.
+But a mount that is killed keeps no promise. Its copy then landed on what another machine had written and synced a second after the kill. That was first found by reading, and then shown on real mounts.
+Lost data is worse than a wait, so no copy is postdated any more.
 
-A stamp for the mode alone would have mended `chmod`, but not a write of bytes that another machine keeps writing.
+**Why no date can do.** The last thing that a mount sends takes the link's delay to arrive, and the mount may die just after sending it. Neither a reset nor a further round trip tells the front-end so any sooner.
+So a change that was made during that journey must refuse the copy, and one that is made during every journey refuses them all.
 
-**Tests.** `test/mount`: `AMountBehindASlowLinkGetsItsTurn`, with a write and a `chmod`, and `TimedChmodBehindASlowLink`. `internal/mount/pool`: `APostdatedChangeIsWaitedForThatMuchLonger`.
+**What was not tried.** The other writers could be held back for a whole journey, which is a lock that a slow client holds. A stamp for the mode alone would mend `chmod`, but needs a new format, and does nothing for the rest.
 
-**Cost.** Such a change takes two round trips. If its front-end then fails, it waits up to 10 s longer. If the mount's own process is killed while a postdated copy is on its way, nobody keeps the promise,
-and the copy can land on a change that was made during that journey. No front-end could tell it from the copy of a mount that lives.
+**What is open.** With a round trip of over about 350 ms, a change waits for as long as others keep changing what it would replace. A move into `.trash` must be young to claim its tree, and so waits even with no other client.
+Other work is not held up. Behind 0.7 s of delay, these took as long as with postdating: a stream of 40 MiB, an append to a busy log, a write beside busy bytes, and a create, rename and unlink in a busy directory.
+
+**Tests.** `test/mount`: `TheSecondCopyOfAKilledMountsWriteOverwritesNothingNewer` fails with postdating.
+`AMountBehindASlowLinkGetsItsTurn`, `AChmodBehindASlowLinkEnds` and `AMoveIntoTheTrashBehindASlowLinkEnds` passed with it, and are now expected to fail.

@@ -38,7 +38,7 @@
 #   ordinary   no fault: removed trees, appends, and what one protocol shows of the other
 #   overlaps   listings, tags, conditions and the trash, while other clients change the same keys
 #   stranded   a restart on a full host; a front-end whose seeds have died
-#   timed      how soon a mount shows a change, and gets its turn behind a slow link
+#   timed      how soon a mount shows a change
 #   space      a full cluster and a full host
 #   cycle      the training cycle, races, and a rolling upgrade
 #

@@ -45,7 +45,7 @@ func TestACallIsDatedByItsClient(t *testing.T) {
 	c := newCluster(t)
 	fresh, root := c.mountOldExport()
 	late, clock := c.dialDating()
-	late.Departure = func(nfs3.Date, nfs3.Date) nfs3.Date { return clock.Now() - nfs3.Date(10*time.Second) }
+	late.Departure = func(nfs3.Date) nfs3.Date { return clock.Now() - nfs3.Date(10*time.Second) }
 
 	must(fresh.Create(ctx, root, "newer", nfs3.SetAttr{}))
 	refused(t, nfs3.ErrJukebox)(late.Remove(ctx, root, "newer"))

@@ -47,9 +47,6 @@ type Call struct {
 	// FirstUnanswered, unless 0, is the date of a copy that may have taken effect. The server
 	// refuses the call once it is too late to tell.
 	FirstUnanswered Date
-	// Postdate is added to the date of each copy. If one has no answer, the caller must
-	// wait that much longer before it goes on.
-	Postdate time.Duration
 
 	// Last is set by a Conn.
 	Last Copy
@@ -140,9 +137,6 @@ func (c *Conn) RoundTrip(ctx context.Context, call *Call) error {
 	err := c.sendAndWait(ctx, call)
 	if err == nil && call.reading != 0 && c.clock != nil {
 		c.clock.learn(call.reading, call.Last.SentAt)
-		if call.Last.Date != 0 {
-			call.Last.Transit = time.Duration(call.reading - call.Last.Date)
-		}
 	}
 	return err
 }

@@ -59,8 +59,8 @@ func (c *Clock) learn(reading Date, asked time.Time) {
 
 // A Departure is asked, as each copy of a change goes into the socket, when the program that wanted it
 // was last there. It returns 0 if that is still so. Otherwise the copy bears that date, and the cluster
-// refuses it if it would undo anything newer. postdated is the date that it bears if not.
-type Departure func(now, postdated Date) Date
+// refuses it if it would undo anything newer.
+type Departure func(now Date) Date
 
 // A Copy describes one sending of a call.
 type Copy struct {
@@ -69,8 +69,6 @@ type Copy struct {
 	Date   Date
 	// IsOrphan says that Date is that of a Departure, so another copy would be no younger.
 	IsOrphan bool
-	// Transit is how long after Date the server read it, or 0 if that is unknown.
-	Transit time.Duration
 }
 
 // date notes that a copy of the call is being sent, and returns its message.
@@ -85,13 +83,9 @@ func (call *Call) date(clock *Clock) []byte {
 	}
 	// The clock is read first. A program that is found to be there was then there at that date.
 	now := clock.Now()
-	postdated := now
-	if now != 0 && call.Postdate > 0 {
-		postdated += Date(call.Postdate)
-	}
 	var departed Date
 	if call.Departure != nil {
-		departed = call.Departure(now, postdated)
+		departed = call.Departure(now)
 	}
 	call.Last.Date = cmp.Or(departed, now)
 	call.Last.IsOrphan = departed != 0
@@ -100,6 +94,6 @@ func (call *Call) date(clock *Clock) []byte {
 	credentialSize := int(binary.BigEndian.Uint32(call.Message[beforeCredential-4:]))
 	verifier := beforeCredential + credentialSize + padding(credentialSize)
 	e := append(make(encoder, 0, len(call.Message)+datesSize), call.Message[:verifier]...)
-	e = e.u32(verifierDates).u32(datesSize).u64(uint64(cmp.Or(departed, postdated))).u64(uint64(call.FirstUnanswered))
+	e = e.u32(verifierDates).u32(datesSize).u64(uint64(call.Last.Date)).u64(uint64(call.FirstUnanswered))
 	return append(e, call.Message[verifier+emptyVerifier:]...)
 }

@@ -26,6 +26,8 @@ type network struct {
 	keptWrite  chan []byte
 	// refusesLinks answers each LINK as a cluster would whose metadata is full.
 	refusesLinks atomic.Bool
+	// beforeWrite is called once, before the next WRITE is passed on.
+	beforeWrite atomic.Pointer[func()]
 	// beforeCreate is called once, before the next CREATE is passed on.
 	beforeCreate atomic.Pointer[func()]
 	// beforeRename is called once, before the next RENAME is passed on.
@@ -96,6 +98,11 @@ func (n *network) join(near net.Conn, frontend string) {
 			if program == nfsclient.ProgramNFS && procedure == procWrite && n.keepsWrite.Swap(false) {
 				n.keptWrite <- call
 				return nil
+			}
+			if program == nfsclient.ProgramNFS && procedure == procWrite {
+				if race := n.beforeWrite.Swap(nil); race != nil {
+					(*race)()
+				}
 			}
 			if program == nfsclient.ProgramNFS && procedure == procCreate {
 				if race := n.beforeCreate.Swap(nil); race != nil {

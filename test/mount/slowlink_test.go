@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shoal/internal/mount/mounttest"
+	"shoal/test/openbug"
 )
 
 // delayed returns an address that leads to another, and holds all bytes for a time on the way there.
@@ -52,6 +53,7 @@ func (s scene) delayed(address string, delay time.Duration) string {
 
 // A machine whose link has a long queue changes the mode of a file that another keeps writing, and those very bytes.
 func TestAMountBehindASlowLinkGetsItsTurn(t *testing.T) {
+	openbug.OnRequest(t, "FUSE4", `the write and the chmod have not ended`)
 	s, network := newDistantScene(t)
 	address := s.delayed(network.listener.Addr().String(), 700*time.Millisecond)
 	far := mounttest.Start(t, s.binary, "nfs://"+address+"/", "--dir-cache", "1h", "--wait", "1m").Dir
@@ -76,4 +78,60 @@ func TestAMountBehindASlowLinkGetsItsTurn(t *testing.T) {
 		t.Error("the write and the chmod have not ended while the other machine was busy")
 	}
 	s.check(<-done)
+}
+
+// A machine whose link has a long queue changes the mode of a file that another keeps writing.
+func TestAChmodBehindASlowLinkEnds(t *testing.T) {
+	openbug.OnRequest(t, "FUSE4", `chmod has not ended`)
+	s, network := newDistantScene(t)
+	address := s.delayed(network.listener.Addr().String(), 700*time.Millisecond)
+	far := mounttest.Start(t, s.binary, "nfs://"+address+"/", "--dir-cache", "1h", "--wait", "1m").Dir
+	s.write(s.there+"/shared", make([]byte, 4*mib))
+	busy := s.open(s.there+"/shared", os.O_WRONLY)
+
+	done := make(chan error, 1)
+	go func() { done <- os.Chmod(far+"/shared", 0o664) }()
+	for start := time.Now(); len(done) == 0 && time.Since(start) < 20*time.Second; {
+		must(busy.WriteAt([]byte("x"), 0))
+		s.check(busy.Sync())
+		time.Sleep(10 * time.Millisecond)
+	}
+	if len(done) == 0 {
+		t.Error("chmod has not ended while the other machine was busy")
+	}
+	s.check(<-done)
+}
+
+// No other machine takes part. The move must claim its tree while it is young, which no copy is.
+func TestAMoveIntoTheTrashBehindASlowLinkEnds(t *testing.T) {
+	openbug.OnRequest(t, "FUSE4", `the move has not ended`)
+	s, network := newDistantScene(t)
+	s.mkdirs(s.there, "/project", "/project/tree")
+	s.operate("project", "add", "/project", "--trash", "1h")
+	address := s.delayed(network.listener.Addr().String(), 700*time.Millisecond)
+	far := mounttest.Start(t, s.binary, "nfs://"+address+"/project", "--dir-cache", "1h", "--wait", "1m").Dir
+	job := s.startJob(`os.rename(*sys.argv[1:])`, far+"/tree", far+"/.trash/tree")
+	s.awaitEnd("the move", job.Wait)
+}
+
+// The first copy is slow, and is refused for another machine's write. The mount is killed while the second is on its way.
+func TestTheSecondCopyOfAKilledMountsWriteOverwritesNothingNewer(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	far := mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/")
+	s.write(s.there+"/file", []byte("---"))
+	other := s.open(s.there+"/file", os.O_WRONLY|os.O_SYNC)
+	writer := s.open(far.Dir+"/file", os.O_WRONLY|os.O_SYNC)
+	network.beforeWrite.Store(new(func() {
+		time.Sleep(3 * time.Second)
+		must(other.WriteAt([]byte("one"), 0))
+		network.keepsWrite.Store(true)
+	}))
+	go writer.WriteString("old")
+	second := <-network.keptWrite
+	far.Kill()
+
+	time.Sleep(time.Second) // Changes that are closer together may go in either order.
+	must(other.WriteAt([]byte("NEW"), 0))
+	s.deliver(second)
+	s.wantContent(s.there+"/file", []byte("NEW"))
 }

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -51,6 +52,14 @@ var mayMount = sync.OnceValue(func() error {
 type Mount struct {
 	Dir     string
 	Process *os.Process
+
+	isKilled *atomic.Bool
+}
+
+// Kill ends the mount's process at once, which then does not fail the test.
+func (m Mount) Kill() {
+	m.isKilled.Store(true)
+	m.Process.Kill()
 }
 
 // Start mounts a source until the test ends. It asks for write-behind, which has more ways to
@@ -72,6 +81,7 @@ func Start(t testing.TB, binary, source string, flags ...string) Mount {
 	deadline := time.AfterFunc(timeLeft(t), func() { cmd.Process.Kill() })
 
 	var log strings.Builder
+	var isKilled atomic.Bool
 	mounted, ended := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(ended)
@@ -88,7 +98,7 @@ func Start(t testing.TB, binary, source string, flags ...string) Mount {
 		cmd.Process.Signal(syscall.SIGCONT)
 		Unmount(dir)
 		<-ended
-		if err := cmd.Wait(); err != nil {
+		if err := cmd.Wait(); err != nil && !isKilled.Load() {
 			t.Errorf("the mount ended badly: %v", err)
 		}
 		if t.Failed() {
@@ -100,7 +110,7 @@ func Start(t testing.TB, binary, source string, flags ...string) Mount {
 	case <-ended:
 		t.FailNow()
 	}
-	return Mount{Dir: dir, Process: cmd.Process}
+	return Mount{Dir: dir, Process: cmd.Process, isKilled: &isKilled}
 }
 
 // Dir returns a mount point that any user can reach. It is unmounted and removed

@@ -30,9 +30,6 @@ const (
 	giveUpAfter     = 15
 	lastResortAfter = 200
 
-	// maxPostdate is as long as the slowest link takes that is not given up.
-	maxPostdate = lastResortAfter * tick
-
 	// idleLimit closes the connections of a link that is not being used, so that
 	// thousands of idle mounts cost the front-ends nothing.
 	idleLimit = 30 * time.Second
@@ -97,18 +94,17 @@ func (l *Link) Close() error { return nil }
 // program has departed is not sent again after NFS3ERR_JUKEBOX, since it would be no younger.
 //
 // Behind a slow link every copy arrives old, and is refused for as long as others keep changing
-// the file. So the next is postdated by the time that the last took to arrive. That is a promise
-// to wait for it, just as if it had been sent that much later.
+// what it would replace. A later date would get it through. But the mount could be killed while
+// that copy is on its way, and it would then land on what was written after the mount's end.
 func (l *Link) RoundTrip(ctx context.Context, call *nfsclient.Call) error {
 	return endless.Run(ctx, func() (retry bool, err error) {
 		if call.ChangesNothing() {
 			err = l.attempt(ctx, call)
 		} else if err = l.attempt(context.WithoutCancel(ctx), call); errors.Is(err, nfsclient.ErrBroken) {
 			<-l.settled
-			sleep(l.pool.life, time.Until(call.Last.SentAt.Add(call.Postdate+Patience)))
+			sleep(l.pool.life, time.Until(call.Last.SentAt.Add(Patience)))
 		}
 		if err == nil && call.Deferred() {
-			call.Postdate = min(max(call.Last.Transit, 0), maxPostdate)
 			return !call.Last.IsOrphan && !l.pool.isTooLateFor(call), nfsclient.ErrJukebox
 		}
 		return false, err

@@ -157,40 +157,6 @@ func TestNoCallGoesToAnAddressThatHasPassedToAnotherCluster(t *testing.T) {
 	}
 }
 
-// postdating sends each call as if its last copy had been refused after that long on its way.
-type postdating struct {
-	nfsclient.Transport
-	transit time.Duration
-}
-
-func (p postdating) RoundTrip(ctx context.Context, call *nfsclient.Call) error {
-	call.Postdate = p.transit
-	return p.Transport.RoundTrip(ctx, call)
-}
-
-func TestAPostdatedChangeIsWaitedForThatMuchLonger(t *testing.T) {
-	t.Parallel()
-	const transit = 2 * time.Second
-	c := pooltest.NewWithClock(t, 1, time.Now)
-	p, frontend := c.Open(), c.Frontends()[0]
-	client := nfsclient.Client{Transport: postdating{p.Client(nfsclient.Cred{}, 0).Transport, transit}}
-	frontend.Delay(time.Hour)
-	start, done := time.Now(), make(chan error)
-	go func() {
-		_, err := client.Write(t.Context(), p.Root(), 0, []byte("x"), nfsclient.FileSync)
-		done <- err
-	}()
-	pooltest.Await(t, "the write arrives", func() bool { return len(c.Writes()) > 0 })
-	frontend.Delay(0)
-	frontend.HangUp()
-	if err := <-done; err != nil {
-		t.Fatal(err)
-	}
-	if gap := c.Writes()[1].Arrived.Sub(start); gap < transit+txn.Patience {
-		t.Errorf("the write was sent again after %v", gap)
-	}
-}
-
 // The export admits only the balancer, so the front-ends refuse what comes to them directly.
 func TestNoCallGoesToAFrontendThatHasNeverAdmittedTheMount(t *testing.T) {
 	t.Parallel()

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"shoal/internal/mount/pool"
 	"shoal/internal/nfsclient"
 )
 
@@ -111,15 +110,12 @@ func (f *File) sendFillingIfOrphan() {
 }
 
 func (f *File) departureOf(b *block) nfsclient.Departure {
-	return func(now, postdated nfsclient.Date) nfsclient.Date {
+	return func(now nfsclient.Date) nfsclient.Date {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.lookForWritersOf(b, now)
 		if b.isOrphan {
 			return b.wantedAt
-		}
-		if postdated > now {
-			b.postdatedTo = max(b.postdatedTo, postdated)
 		}
 		return 0
 	}
@@ -184,19 +180,13 @@ func (f *File) NoteClose(isCloser func(Writer) bool, at nfsclient.Date) {
 }
 
 // Disown is for writers that are known to have gone by the given date, whatever they say themselves.
-// It waits until any copy of their blocks that was postdated is old enough to be told from what follows.
 func (f *File) Disown(hasGone func(Writer) bool, asOf nfsclient.Date) {
-	var latest nfsclient.Date
 	f.mu.Lock()
+	defer f.mu.Unlock()
 	for _, b := range f.blocks {
 		if slices.ContainsFunc(b.writers, hasGone) {
 			b.orphan(asOf)
-			latest = max(latest, b.postdatedTo)
 		}
 	}
 	f.sendFillingIfOrphan()
-	f.mu.Unlock()
-	if latest != 0 {
-		time.Sleep(time.Duration(latest-f.Pool.Now()) + pool.Patience)
-	}
 }

@@ -97,8 +97,6 @@ type block struct {
 	sharers   []Sharer
 	// ctime is the file's in the answer to a durable write of it.
 	ctime nfsclient.Time
-	// postdatedTo is the latest date that a postdated copy has borne, or 0.
-	postdatedTo nfsclient.Date
 	// xid is that of every copy, so that only one takes effect.
 	xid uint32
 	// sentOffset is the offset in its WRITE. An append has no other.

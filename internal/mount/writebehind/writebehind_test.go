@@ -254,13 +254,13 @@ func TestTheBytesOfAProgramThatEndsAreDatedByItsClose(t *testing.T) {
 	departure := s.departureOf(s.blocks[0])
 	s.mu.Unlock()
 	now := s.Pool.Now()
-	closedAt := departure(now, now) + nfsclient.Date(maxDelay)
+	closedAt := departure(now) + nfsclient.Date(maxDelay)
 
 	everybody, nobody := func(Writer) bool { return true }, func(Writer) bool { return false }
 	s.NoteClose(everybody, closedAt)
 	s.NoteClose(nobody, closedAt+1)
 	s.NoteClose(everybody, closedAt+nfsclient.Date(time.Minute))
-	if date := departure(now, now); date != closedAt {
+	if date := departure(now); date != closedAt {
 		t.Errorf("they are dated %v after it", time.Duration(date-closedAt))
 	}
 }
