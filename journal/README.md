@@ -350,6 +350,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [RACE1](race1-write-damaged-on-its-way.md) | A large write that was damaged on its way to a drive was acked |
 | [RACE2](race2-panics-went-unseen.md) | The fault tests passed while front-ends panicked |
 | [RACE3](race3-early-free-went-unseen.md) | No test noticed if a segment was let go before a file pointed into it |
+| [REACH1](reach1-repeated-change-to-a-removed-file.md) | A repeated SETATTR or WRITE got ESTALE, if its file had been removed |
 | [REEF1, REEF2](reef1-plan-keeps-too-little.md) | What a restore needed, but had not chosen, still expired |
 | [REPAIR1](repair1-replaced-copies.md) | After a short outage, one old disk or one rotten page lost acked metadata |
 | [REPAIR2](repair2-rot-during-a-rebuild.md) | Rot that was found while a drive's metadata was being rebuilt was forgotten |

@@ -130,5 +130,5 @@ Stamps are dropped with those tombstones, so it could no longer tell whether it 
 
 A file keeps the request ids of its last eight touches in its inode, to recognise one that is sent again.
 At first it forgot the oldest, so a touch that was resent after eight others was carried
-out again, and replaced an acked mtime. Now each further id gets a record, until the file has been left alone for two minutes. A touch that gives
+out again, and replaced an acked mtime. Now each id gets a record too, which [outlives the file](reach1-repeated-change-to-a-removed-file.md). A touch that gives
 way to another still writes nothing, so a crowd makes few records: `go test ./test/crowd -v -run Touch` took 2.29 s before, and 2.26 s after.

@@ -55,6 +55,9 @@ func (f *FS) Append(ctx context.Context, c Caller, ino Ino, data []byte) (Delta,
 		}
 		started := time.Now()
 		attr, err := f.GetAttr(ctx, ino)
+		if errors.Is(err, ErrStale) {
+			return f.answerIfRepeated(ctx, c, ino, appendReceipts, 0, nil, err)
+		}
 		if err != nil {
 			return Delta{}, err
 		}

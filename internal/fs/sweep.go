@@ -90,8 +90,8 @@ func (f *FS) dropPart(ctx context.Context, key []byte) error {
 	return f.putAll(ctx, []record{{key: key}})
 }
 
-// dropRecords deletes what followed an inode that is gone. Tombstones and the
-// ids of requests stay until they are forgotten.
+// dropRecords deletes what followed an inode that is gone. Tombstones, receipts
+// and the ids of requests stay until they are forgotten.
 func (f *FS) dropRecords(ctx context.Context, ino Ino) error {
 	from, _ := ino.span(blobRecord)
 	_, to := ino.span(partRecord)
@@ -100,9 +100,9 @@ func (f *FS) dropRecords(ctx context.Context, ino Ino) error {
 		parts.SetLimit(maxFills)
 		var plain [][]byte
 		for _, key := range keys {
-			switch _, kind, _ := parseKey(key); kind {
-			case entryRecord, opRecord:
-			case partRecord:
+			switch _, kind, _ := parseKey(key); {
+			case kind == entryRecord || kind == opRecord || isReceiptsKey(key):
+			case kind == partRecord:
 				parts.Go(func() error { return f.dropPart(ctx, key) })
 			default:
 				plain = append(plain, key)

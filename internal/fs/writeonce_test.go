@@ -12,6 +12,7 @@ import (
 	"shoal/internal/fabric/sim"
 	"shoal/internal/fs"
 	"shoal/internal/keyspace"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -140,6 +141,53 @@ func TestAWriteThatHasTakenEffectIsNotRefused(t *testing.T) {
 	})
 }
 
+func TestAWriteToAFileThatHasGoneIsRememberedUntilItIsSwept(t *testing.T) {
+	play(t, func(s *scene) {
+		before, ino := s.countRecords(), s.largeFile("f")
+		appending := func(f *stack.Frontend, c fs.Caller) error {
+			return errorOf(f.Append(s.Context(), c, ino, []byte("end")))
+		}
+		writes := []request{s.write("f", 1024, "inside"), s.write("f", 1<<20, "beyond"), appending}
+		var firsts []fs.Caller
+		for i, write := range writes {
+			firsts = append(firsts, s.caller())
+			s.Must(write(s.a, firsts[i]))
+		}
+		s.do(s.remove("f"))
+		time.Sleep(100 * time.Second)
+		s.sweep()
+		for i, write := range writes {
+			s.Must(write(s.b, resent(firsts[i])))
+			s.expectError(write(s.b, s.caller()), fs.ErrStale)
+		}
+		s.expectSound()
+
+		time.Sleep(time.Minute)
+		s.sweep()
+		if after := s.countRecords(); after != before {
+			s.Errorf("%d records are left, of %d before the file was made", after, before)
+		}
+	})
+}
+
+// The write's receipt stays unfinished, and does not tell whether the file was replaced for being unchanged.
+func TestAWriteThatWasReadKeepsItsAnswerThoughItsFrontendAndItsFileHaveGone(t *testing.T) {
+	openbug.Certain(t, "REACH1", `its bytes were read, and the repetition got: .*`)
+	for _, pause := range stack.PausesAt(swapsOnly) {
+		stage(t, func(s *scene) {
+			ino := s.largeFile("f")
+			write, first := s.write("f", 1024, "new"), s.caller()
+			s.interrupt(pause, write, first)
+			s.evict()
+			isWritten := bytes.Contains(new(pageCache).open(s, s.b, ino), []byte("new"))
+			s.do(s.remove("f"))
+			if err := write(s.b, resent(first)); isWritten && !s.either(err, fs.ErrStale) {
+				s.Errorf("its bytes were read, and the repetition got: %v", err)
+			}
+		})
+	}
+}
+
 // Root takes over a user's program, makes it setuid, and checks its bytes. The user's write was on its way.
 func TestAWokenWritePutsNoBytesUnderNewPrivileges(t *testing.T) {
 	for name, offset := range map[string]int64{"into a hole": 0, "over bytes": 256 << 10} {
@@ -244,12 +292,7 @@ func TestWritesToABusyChunkAreRememberedUntilTheyAreSwept(t *testing.T) {
 	play(t, func(s *scene) {
 		const writers, each = 16, 40
 		s.build("f=old")
-		records := func() (n int) {
-			inodes := []byte{keyspace.Inodes}
-			s.Must(s.b.DB.Scan(s.Context(), inodes, keyspace.End(inodes), func(_, _ []byte) bool { n++; return true }))
-			return n
-		}
-		before, ino := records(), s.ino("f")
+		before, ino := s.countRecords(), s.ino("f")
 		sendAll := func(frontends ...*stack.Frontend) {
 			var sending sync.WaitGroup
 			for w := range writers {
@@ -274,10 +317,16 @@ func TestWritesToABusyChunkAreRememberedUntilTheyAreSwept(t *testing.T) {
 
 		time.Sleep(time.Minute)
 		s.sweep()
-		if after := records(); after != before {
+		if after := s.countRecords(); after != before {
 			s.Errorf("%d records are left, of %d before the writes", after, before)
 		}
 	})
+}
+
+func (s *scene) countRecords() (n int) {
+	inodes := []byte{keyspace.Inodes}
+	s.Must(s.b.DB.Scan(s.Context(), inodes, keyspace.End(inodes), func(_, _ []byte) bool { n++; return true }))
+	return n
 }
 
 func TestAResentUnstableWriteTakesEffectOnce(t *testing.T) {

@@ -143,6 +143,15 @@ func (r *request) setAttr(n *node, change nfsclient.SetAttr, ifCtime *nfsclient.
 	changed, err := r.client(n.affinity).SetAttr(r.ctx, n.handle, change, ifCtime)
 	n.dropReadAhead()
 	n.observe(changed.After, askedAt)
+	if err == nil && changed.After.Type == 0 {
+		// The call was sent again, and the file has been removed since its first copy took effect.
+		// The kernel would turn a reply without attributes into EIO.
+		changed.After, _, _ = n.latest()
+		changed.After.Links = 0
+		if change.Size != nil {
+			changed.After.Size = *change.Size
+		}
+	}
 	// The reply to a truncation would show the bytes that other machines have appended as zeros, for a moment.
 	// That is left so if a page may be dirty, since it could not be dropped now.
 	hasGrown := err == nil && change.Size != nil && min(changed.SizeBefore, *change.Size) > n.inKernel().minSize

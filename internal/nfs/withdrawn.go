@@ -80,16 +80,21 @@ func (r *request) recall(ino fs.Ino) error {
 // putRecalledDelta gives attributes from before that cannot be the ones which the client has cached.
 // Others may have changed the file since the first copy.
 func (r *request) putRecalledDelta(ino fs.Ino) error {
-	attr, err := r.fs.GetAttr(r.ctx, ino)
+	attr, err := r.recalledAttr(ino)
 	r.putDelta(fs.Delta{Before: attr, After: attr})
 	return err
 }
 
-func (r *request) putRecalledInode(ino fs.Ino) error {
+func (r *request) recalledAttr(ino fs.Ino) (fs.Attr, error) {
 	attr, err := r.fs.GetAttr(r.ctx, ino)
 	if errors.Is(err, fs.ErrStale) { // It has been removed since, and the answer stands.
-		attr, err = fs.Attr{}, nil
+		return fs.Attr{}, nil
 	}
+	return attr, err
+}
+
+func (r *request) putRecalledInode(ino fs.Ino) error {
+	attr, err := r.recalledAttr(ino)
 	r.Reply.Bool(true)
 	r.putHandle(ino)
 	r.putOptionalAttr(attr)

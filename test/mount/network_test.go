@@ -36,6 +36,8 @@ type network struct {
 	afterRename atomic.Pointer[func()]
 	// afterListing is the same for the next READDIRPLUS.
 	afterListing atomic.Pointer[func()]
+	// afterSetAttr is the same for the next SETATTR.
+	afterSetAttr atomic.Pointer[func()]
 	// stallsPage stops for a while in the middle of the next record that holds a page. stalled gets the error of sending the rest.
 	stallsPage atomic.Bool
 	stalled    chan error
@@ -77,7 +79,7 @@ func newLoneDistantScene(t *testing.T) (scene, *network) {
 }
 
 func (n *network) join(near net.Conn, frontend string) {
-	const procNull, procList, procWrite, procCreate, procRename, procLink, procReadDirPlus = 0, 1, 7, 8, 14, 15, 17
+	const procNull, procList, procSetAttr, procWrite, procCreate, procRename, procLink, procReadDirPlus = 0, 1, 2, 7, 8, 14, 15, 17
 	defer near.Close()
 	far, err := net.Dial("tcp", frontend)
 	if err != nil {
@@ -119,6 +121,11 @@ func (n *network) join(near net.Conn, frontend string) {
 			}
 			if program == nfsclient.ProgramNFS && procedure == procReadDirPlus {
 				if race := n.afterListing.Swap(nil); race != nil {
+					raced.Store(word(call), *race)
+				}
+			}
+			if program == nfsclient.ProgramNFS && procedure == procSetAttr {
+				if race := n.afterSetAttr.Swap(nil); race != nil {
 					raced.Store(word(call), *race)
 				}
 			}

@@ -103,6 +103,22 @@ func TestAClosedFileSurvivesFrontendsThatFailedDuringItsWrites(t *testing.T) {
 	s.wantContent(path, want)
 }
 
+// The reply is lost, and another machine replaces the file. After ESTALE the kernel would make the call again, on the new one.
+func TestATruncationWhoseReplyIsLostSparesTheFileThatHasReplacedItsOwn(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", []byte("old"))
+	s.write(s.there+"/next", []byte("new"))
+	replaced := make(chan error, 1)
+	network.afterSetAttr.Store(new(func() {
+		replaced <- os.Rename(s.there+"/next", s.there+"/file")
+		network.hangUp()
+	}))
+	s.check(os.Truncate(s.here+"/file", 1))
+	s.check(<-replaced)
+	s.wantContent(s.there+"/file", []byte("new"))
+	s.wantContent(s.here+"/file", []byte("new"))
+}
+
 func TestAFatalSignalEndsTheWaitForAFrontend(t *testing.T) {
 	const start = `
 import mmap, os, resource, sys

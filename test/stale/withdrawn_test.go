@@ -211,6 +211,35 @@ func TestACreateWhoseFileHasGoneKeepsItsAnswerWhenItsRightGoes(t *testing.T) {
 	})
 }
 
+func TestAChangeToAFileThatHasGoneKeepsItsAnswer(t *testing.T) {
+	for name, k := range map[string]kind{"WRITE": write(0, 1), "chmod": chmod(target), "truncate": resize(2), "touch": touch} {
+		for fate, end := range map[string]kind{"removed": remove(target), "replaced": put(target)} {
+			t.Run(name+", "+fate, func(t *testing.T) {
+				t.Parallel()
+				plainSetting.run(t, 1, func(st *stage) {
+					call, err := st.newClient(heldUser, st.a).prepare(k)
+					st.Must(err)
+					other, err := st.newClient(newerUser, st.a).prepare(k)
+					st.Must(err)
+					st.Must(call(route{frontend: st.a}))
+					st.Must(st.newClient(heldUser, st.b).do(end))
+					time.Sleep(time.Second) // for its records to be deleted
+					if err := call(route{frontend: st.b}); err != nil {
+						st.Errorf("the repetition got: %v", err)
+					}
+					if err := other(route{frontend: st.b}); !errors.Is(err, nfsclient.ErrStale) {
+						st.Errorf("another call got: %v", err)
+					}
+					st.makeReadOnly()
+					if err := call(route{frontend: st.b}); err != nil {
+						st.Errorf("once the export was read-only, the repetition got: %v", err)
+					}
+				})
+			})
+		}
+	}
+}
+
 // The repetition changes nothing, and a call that was never made is still refused.
 func TestEveryKindOfCallKeepsItsAnswerWhenItsExportTurnsReadOnly(t *testing.T) {
 	for _, k := range requests {
