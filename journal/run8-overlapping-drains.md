@@ -4,8 +4,9 @@
 
 **Cause.** The estimate began from the usage of the serving drives, which leaves out what is still on draining and lost ones. It was also made only before the question, which may wait long for its answer.
 
-**Fix.** It adds the data on those drives, and is made again after the question. Two commands that are confirmed within the same moment can still each miss the other. `shoal drain --cancel` undoes either.
+**Fix.** It adds the data on those drives, and is made again after the question.
+Two commands that were confirmed within the same moment could still each miss the other. So the swap of the map now fails if another drain has begun since the estimate, which is then made again (`BeginDrain`, in `admin/hardware.go`).
 
-**Test.** `TestADrainCountsTheDataThatAnotherHasYetToMove`, in `test/restart`. The second estimate has no test of its own.
+**Tests.** `test/restart`: `ADrainCountsTheDataThatAnotherHasYetToMove` and `OfTwoDrainsThatAreConfirmedAtOnceOneIsRefused`.
 
 **Cost.** While a drive is draining or lost, `drain` and `replace` read the record of every segment twice before they begin.

@@ -30,11 +30,15 @@ func (c *changeFlags) register(cmd *cobra.Command) {
 
 // apply previews a change, with the given remarks, and makes it once confirmed.
 func (c *changeFlags) apply(ctx context.Context, s *cluster.Session, change cluster.Change, remarks ...string) (*cluster.Preview, error) {
-	return c.applyIfStill(ctx, s, change, func() error { return nil }, remarks...)
+	apply := func() error {
+		_, err := s.Apply(ctx, change)
+		return err
+	}
+	return c.applyWith(ctx, s, change, apply, remarks...)
 }
 
-// applyIfStill is apply with a check that follows the question, which may have waited long for its answer.
-func (c *changeFlags) applyIfStill(ctx context.Context, s *cluster.Session, change cluster.Change, check func() error, remarks ...string) (*cluster.Preview, error) {
+// applyWith is apply, for a caller that makes the change itself.
+func (c *changeFlags) applyWith(ctx context.Context, s *cluster.Session, change cluster.Change, apply func() error, remarks ...string) (*cluster.Preview, error) {
 	p, err := s.Preview(ctx, change)
 	if err != nil {
 		return nil, err
@@ -49,11 +53,7 @@ func (c *changeFlags) applyIfStill(ctx context.Context, s *cluster.Session, chan
 	if err := c.confirm(ctx, p, remarks...); err != nil {
 		return nil, err
 	}
-	if err := check(); err != nil {
-		return nil, err
-	}
-	_, err = s.Apply(ctx, change)
-	return p, err
+	return p, apply()
 }
 
 func (c *changeFlags) confirm(ctx context.Context, p *cluster.Preview, remarks ...string) error {

@@ -60,7 +60,9 @@ func (c *changeFlags) empty(ctx context.Context, l admin.Layers, change cluster.
 		_, err := estimateFill()
 		return err
 	}
-	_, err = c.applyIfStill(ctx, l.Session, change, hasRoom,
+	// The room is estimated again, since the question may wait long for its answer.
+	begin := func() error { return l.BeginDrain(ctx, change, drives, hasRoom) }
+	_, err = c.applyWith(ctx, l.Session, change, begin,
 		fmt.Sprintf("the other drives end up about %.0f%% full", 100*fill), name+" is removed once it is empty")
 	if err != nil {
 		return err

@@ -102,6 +102,24 @@ func servingDrives(m *cluster.Map) (ids []cluster.DriveID) {
 	return ids
 }
 
+// BeginDrain makes a change that drains some drives, unless hasRoom fails. Another drain may begin
+// between that estimate and the change. Each would count on the other's drives, so it is then made again.
+func (l Layers) BeginDrain(ctx context.Context, change cluster.Change, drives []cluster.DriveID, hasRoom func() error) error {
+	for {
+		checked, err := l.Session.Refresh(ctx)
+		if err != nil {
+			return err
+		}
+		if err := hasRoom(); err != nil {
+			return err
+		}
+		_, err = l.Session.Apply(ctx, cluster.UnlessDrainedSince(checked, drives...).Then(change))
+		if !errors.Is(err, cluster.ErrDrainedSince) {
+			return err
+		}
+	}
+}
+
 // FinishDrain waits until nothing needs some draining drives, and removes them.
 func (l Layers) FinishDrain(ctx context.Context, drives []cluster.DriveID, progress Progress) error {
 	var total int64

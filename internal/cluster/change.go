@@ -154,6 +154,10 @@ func Drain(drives ...DriveID) Change {
 				remaining, n, witnessCount, Copies, advice)
 		}
 		if !inService {
+			// Nobody waits for a silent drive whose replacement is at hand.
+			if isReplaced := len(d.Drives) > len(d.base.Drives); isSilent && !isReplaced {
+				return checkRoomForMetadata(project(withSilentBack(d.base, drives)), project(withSilentBack(d.Map, drives)), IfSilentForGood)
+			}
 			return nil
 		}
 		end := project(d.Map)
@@ -163,8 +167,42 @@ func Drain(drives ...DriveID) Change {
 					members, d.DriveName(id))
 			}
 		}
-		if left := end.Tolerance(); left < end.CopyTolerance() && left < project(d.base).Tolerance() {
-			return refuse("the other drives would have too little room for metadata: losing %d of them could stop writes; add hardware first", left+1)
+		return checkRoomForMetadata(project(d.base), end, "add hardware first")
+	}}
+}
+
+// checkRoomForMetadata compares the maps that a cluster would end with, without a drain and with it.
+func checkRoomForMetadata(without, with *Map, advice string) error {
+	if left := with.Tolerance(); left < with.CopyTolerance() && left < without.Tolerance() {
+		return refuse("the other drives would have too little room for metadata: losing %d of them could stop writes; %s", left+1, advice)
+	}
+	return nil
+}
+
+// withSilentBack returns m as it would be if those of the drives that are silent were only restarting.
+func withSilentBack(m *Map, drives []DriveID) *Map {
+	back := m.successor()
+	for _, id := range drives {
+		if back.Drives[id].State == Silent {
+			back.Drives[id].State = Up
+		}
+	}
+	return back
+}
+
+// ErrDrainedSince means that another drain has begun since the room for this one was estimated.
+var ErrDrainedSince = errors.New("another drain has begun")
+
+// UnlessDrainedSince fails with ErrDrainedSince if a drive that was to stay under an
+// earlier map is now draining or removed, and is not one of the given ones.
+func UnlessDrainedSince(checked *Map, drives ...DriveID) Change {
+	isRetiring := func(d Drive) bool { return d.Draining || d.State == Removed }
+	return Change{apply: func(_ *Session, d *draft) error {
+		for id, now := range d.base.Drives {
+			wasToStay := id < len(checked.Drives) && !isRetiring(checked.Drives[id])
+			if wasToStay && isRetiring(now) && !slices.Contains(drives, DriveID(id)) {
+				return ErrDrainedSince
+			}
 		}
 		return nil
 	}}

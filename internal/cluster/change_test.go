@@ -118,6 +118,21 @@ func TestADrainThatLeavesTooFewEnclosuresIsRefusedWhileItsOwnIsSilent(t *testing
 	})
 }
 
+func TestADrainThatLeavesTooLittleRoomForMetadataIsRefusedWhileItsEnclosureIsSilent(t *testing.T) {
+	playOn(t, clustertest.Options{Seed: 1, Enclosures: 4}, 1, func(s *scene) {
+		const silent = 3
+		tool, drives := s.Observe(s.T), s.latest().DrivesOf(silent)
+		s.refused(tool, Drain(drives...), "too little room for metadata")
+		s.Enclosure(silent).Kill()
+		s.within(time.Minute, "it is silent", enclosureIs(silent, Silent))
+		s.refused(tool, Drain(drives...), "too little room for metadata")
+		s.settle(s.sessions[0])
+		s.refused(tool, Drain(drives...), "declare-lost")
+		s.apply(tool, DeclareLost(drives...))
+		s.apply(tool, Drain(drives...))
+	})
+}
+
 func TestADrainThatWasCancelledMeanwhileIsNotTakenForDone(t *testing.T) {
 	play(t, 2, func(s *scene) {
 		tool := s.Observe(s.T)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -360,6 +361,37 @@ func TestADrainCountsTheDataThatAnotherHasYetToMove(t *testing.T) {
 		s.Must(err)
 		if inTurn < 0.95*together || inTurn > 1.15*together {
 			s.Errorf("%.1f%% is foretold for one drain of them all, and %.1f%% for two", 100*together, 100*inTurn)
+		}
+	})
+}
+
+// There is room for either drain, and not for both. The other begins just after this one's estimate.
+func TestOfTwoDrainsThatAreConfirmedAtOnceOneIsRefused(t *testing.T) {
+	operate(t, clustertest.Options{Enclosures: 8}, func(s *site) {
+		s.store(20, 1<<20)
+		time.Sleep(time.Minute)
+		s.awaitHealth()
+		tool := s.tool()
+		defer tool.Close()
+		ctx, l := s.Context(), tool.Layers()
+		own, other := tool.Session.Map().DrivesOf(0), tool.Session.Map().DrivesOf(1)
+		alone, err := l.FillAfterDrain(ctx, own)
+		s.Must(err)
+		beginOther := sync.OnceFunc(func() {
+			_, err := s.frontend.Session.Apply(ctx, cluster.Drain(other...))
+			s.Must(err)
+		})
+		errNoRoom := errors.New("no room")
+		err = l.BeginDrain(ctx, cluster.Drain(own...), own, func() error {
+			fill, err := l.FillAfterDrain(ctx, own)
+			beginOther()
+			if fill > 1.05*alone {
+				return errNoRoom
+			}
+			return err
+		})
+		if !errors.Is(err, errNoRoom) || tool.Session.Map().Drives[own[0]].Draining {
+			s.Errorf("the second drain gets: %v", err)
 		}
 	})
 }
