@@ -3,7 +3,7 @@
 Found by the tester of the core.
 
 **How it showed.** A SETATTR or a WRITE took effect, and its reply was lost. The file was removed or replaced, and the repetition was refused.
-After that refusal of a call by path, Linux looks the path up again, and so could truncate the file that had replaced the first.
+After that refusal of a call by path, Linux looks the path up again. So on a native mount, one `truncate` also cut the file that had replaced its own, and lost data.
 
 **Cause.** There were four. A repetition that found its id went on to read the file's attributes for its reply, as in [SHEAR3](shear3-repeated-create-of-a-removed-file.md).
 An append read them before it looked for its id. The [receipts](known8-resent-write.md) of a large file were deleted with it. So were the ids of its first eight touches, which were kept only in the inode.
