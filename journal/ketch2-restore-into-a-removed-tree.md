@@ -14,5 +14,13 @@ If it still finds an item's directory removed, it restores the rest, fails, and 
 
 **Cost.** A restore that is run again reads the inodes of what is back twice, and waits for those removals. It brings back the removed directories that its files need.
 
-**Still open.** If its own path or a directory above is removed, the next run means that newer tree (`isOutdated`). It can succeed with only that, and the first choice is no longer kept.
-No fix has been tried: the same command is also how one undoes that second removal. `ARestoreWhoseOwnPathIsRemovedAccountsForAllThatItChose` is expected to fail.
+## Its own path is removed
+
+**How it showed.** If the restore's own path or a directory above was removed, the next run meant that newer tree (`isOutdated`). It succeeded with only that, and dropped the first choice.
+
+**Fix** (`finishOutdated`, in `fs/resume.go`). The same command is also how one undoes that second removal, so it does both: it restores the newer tree, and then carries on with the earlier plan.
+It does so only if the two plans share an inode. Another tree that has merely had the same path comes back alone, as it would have if the first restore had ended.
+
+**Tests.** `test/projects`: `ARestoreWhoseOwnPathIsRemovedAccountsForAllThatItChose` and `ARestoreWhoseOwnPathIsRemovedCanBeInterruptedAgain`.
+
+**Cost.** A restore that is run again reads its plans twice, and lists the trash once more for each that it carries on with. One who had given the first restore up on purpose gets its files too. No format changes.

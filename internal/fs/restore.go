@@ -53,7 +53,7 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 	if err != nil {
 		return Restoration{}, err
 	}
-	r := &restorer{f: f, ctx: ctx, paths: paths, since: o.Since, trashedDirs: map[Ino]*TrashItem{}, homes: map[Ino]Ino{}}
+	r := &restorer{f: f, ctx: ctx, paths: paths, since: o.Since}
 	prefix := planPrefix(top, o)
 	plan, err := f.findPlan(ctx, prefix)
 	if err != nil {
@@ -70,11 +70,7 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 		}
 		items = aside.membersAmong(items)
 	}
-	for i, item := range items {
-		if item.Kind == Directory && !item.isKey() {
-			r.trashedDirs[item.Ino] = &items[i]
-		}
-	}
+	r.noteDirectories(items)
 	var chosen []*TrashItem
 	if plan != nil && !plan.isOutdated(items, top) {
 		chosen, err = r.resume(plan, items)
@@ -87,14 +83,18 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 	if err == nil {
 		err = r.restoreAll(chosen, top, o.Replace)
 	}
+	if err == nil && plan != nil {
+		err = r.finishOutdated(prefix, top, o.Replace)
+	}
 	if err == nil && r.hasLostDirectory {
 		err = errDirectoryRemoved
 	}
 	if err == nil && aside != nil {
 		err = r.removeEmptied(aside)
 	}
-	slices.Sort(r.done.Skipped)
-	slices.Sort(r.done.Unlinkable)
+	// Two plans may have chosen the same item.
+	r.done.Skipped = slices.Compact(slices.Sorted(slices.Values(r.done.Skipped)))
+	r.done.Unlinkable = slices.Compact(slices.Sorted(slices.Values(r.done.Unlinkable)))
 	foundNothing := r.done.Files+r.done.Directories == 0 && r.done.Skipped == nil && r.done.Unlinkable == nil
 	if err != nil {
 		return r.done, err
@@ -128,6 +128,17 @@ func (f *FS) restorableAround(ctx context.Context, top string) ([]TrashItem, *at
 			items = append(items, hidden...)
 			slices.SortFunc(items, byPathAndAge)
 			return items, paths, err
+		}
+	}
+}
+
+// noteDirectories starts from a new listing of the trash.
+func (r *restorer) noteDirectories(items []TrashItem) {
+	r.trashedDirs = map[Ino]*TrashItem{}
+	r.homes = map[Ino]Ino{}
+	for i, item := range items {
+		if item.Kind == Directory && !item.isKey() {
+			r.trashedDirs[item.Ino] = &items[i]
 		}
 	}
 }

@@ -107,7 +107,16 @@ func checkPlanPiece(key, value []byte) error {
 }
 
 // findPlan returns the latest whole plan of a command, or nil.
-func (f *FS) findPlan(ctx context.Context, prefix []byte) (whole *restorePlan, _ error) {
+func (f *FS) findPlan(ctx context.Context, prefix []byte) (*restorePlan, error) {
+	plans, err := f.findPlans(ctx, prefix)
+	if len(plans) == 0 {
+		return nil, err
+	}
+	return plans[len(plans)-1], err
+}
+
+// findPlans returns the whole plans of a command, the oldest first.
+func (f *FS) findPlans(ctx context.Context, prefix []byte) (whole []*restorePlan, _ error) {
 	var plan *restorePlan
 	var found uint64
 	err := f.db.Scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
@@ -117,7 +126,7 @@ func (f *FS) findPlan(ctx context.Context, prefix []byte) (whole *restorePlan, _
 		r := codec.NewReader(value)
 		found++
 		if plan.readPiece(&r) == found {
-			whole = plan
+			whole = append(whole, plan)
 		}
 		return true
 	})
@@ -125,10 +134,19 @@ func (f *FS) findPlan(ctx context.Context, prefix []byte) (whole *restorePlan, _
 }
 
 // isOutdated reports whether a directory at top, or above it, has been removed since the
-// plan was made. The command then means that newer tree.
+// plan was made. The command then means that newer tree first: see finishOutdated.
 func (p *restorePlan) isOutdated(items []TrashItem, top string) bool {
 	return slices.ContainsFunc(items, func(item TrashItem) bool {
 		return item.Kind == Directory && !item.isKey() && item.Deleted > p.began && isWithin(top, item.Path)
+	})
+}
+
+// continues reports whether p brings back something that an earlier plan had restored,
+// or was restoring into, and that has been deleted since.
+func (p *restorePlan) continues(earlier *restorePlan) bool {
+	return slices.ContainsFunc(p.chosen(), func(ino Ino) bool {
+		_, isShared := earlier.items[ino]
+		return isShared && p.items[ino] > earlier.began
 	})
 }
 

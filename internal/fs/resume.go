@@ -39,6 +39,33 @@ func (r *restorer) resume(plan *restorePlan, items []TrashItem) ([]*TrashItem, e
 	return left, err
 }
 
+// finishOutdated follows the restore of a command's latest plan. That may have been only the part of a
+// tree which an earlier run had brought back, and which was then removed. The rest of it follows now.
+func (r *restorer) finishOutdated(prefix []byte, top string, replace bool) error {
+	plans, err := r.f.findPlans(r.ctx, prefix)
+	if err != nil {
+		return err
+	}
+	for i := len(plans) - 1; i > 0 && plans[i].continues(plans[i-1]); i-- {
+		var items []TrashItem
+		if items, r.paths, err = r.f.restorableAround(r.ctx, top); err != nil {
+			return err
+		}
+		r.noteDirectories(items)
+		soFar := r.done
+		left, err := r.resume(plans[i-1], items)
+		if err != nil {
+			return err
+		}
+		r.done.Resumed = soFar.Resumed
+		r.done.MayBeIncomplete = r.done.MayBeIncomplete || soFar.MayBeIncomplete
+		if err := r.restoreAll(left, top, replace); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // findUnlisted returns the other chosen items that are still in the trash, and counts those that no longer exist.
 func (r *restorer) findUnlisted(plan *restorePlan, listed []*TrashItem) (strays []*TrashItem, gone int, _ error) {
 	isListed := map[Ino]bool{}

@@ -324,30 +324,64 @@ func TestARestoreWhoseDirectoryIsRemovedFailsAndKeepsTheRest(t *testing.T) {
 	}
 }
 
-// The second run takes the newer, partial tree for what is meant. In the control, nothing is removed.
+// The second run finds a newer, partial tree at its path. In the control, nothing is removed.
 func TestARestoreWhoseOwnPathIsRemovedAccountsForAllThatItChose(t *testing.T) {
-	openbug.Certain(t, "KETCH2", "the restore succeeds with only")
-	for name, isRemoved := range map[string]bool{"control": false, "removed": true} {
+	const whole = "a/ a/t/ a/t/d/ a/t/d/f=1"
+	remove := func(l *lab, path string) error { return errors.Join(l.b.removeTree(path), l.b.finishRemovals()) }
+	for name, c := range map[string]struct {
+		meanwhile func(*lab) error
+		want      string
+	}{
+		"control":                      {func(*lab) error { return nil }, whole},
+		"removed":                      {func(l *lab) error { return remove(l, "/p/a/t") }, whole},
+		"the directory above, removed": {func(l *lab) error { return remove(l, "/p/a") }, whole},
+		"added to, and removed": {
+			func(l *lab) error { return errors.Join(l.b.write("/p/a/t/g", "2"), remove(l, "/p/a/t")) },
+			whole + " a/t/g=2",
+		},
+		"another tree takes its path, and is removed": {
+			func(l *lab) error {
+				return errors.Join(remove(l, "/p/a/t"), l.b.build("/p/a", "t/ t/g=2"), remove(l, "/p/a/t"))
+			},
+			"a/ a/t/ a/t/g=2",
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			halfway(t, func(l *lab, pause stack.Pause) bool {
-				const whole = "t/ t/d/ t/d/f=1"
-				l.Must(errors.Join(l.b.addProject("/p", withShortTrash), l.b.build("/p", whole)))
-				l.Must(errors.Join(l.b.removeTree("/p/t"), l.b.finishRemovals()))
-				if !l.killRestore(pause, "/p/t", fs.RestoreOptions{}, "/p/t/d", "/p/t/d/f") {
+				l.Must(errors.Join(l.b.addProject("/p", withShortTrash), l.b.build("/p", whole), remove(l, "/p/a/t")))
+				if !l.killRestore(pause, "/p/a/t", fs.RestoreOptions{}, "/p/a/t/d", "/p/a/t/d/f") {
 					return false
 				}
 				l.outlast()
-				if isRemoved {
-					l.Must(errors.Join(l.b.removeTree("/p/t"), l.b.finishRemovals()))
+				l.Must(c.meanwhile(l))
+				if done := l.restoreWith("/p/a/t", fs.RestoreOptions{}); done.MayBeIncomplete {
+					l.Errorf("the restore gives %+v", done)
 				}
-				done, err := l.b.Restore(l.Context(), "/p/t", fs.RestoreOptions{})
-				if got := l.picture("/p"); err == nil && !done.MayBeIncomplete && got != whole {
-					l.Errorf("the restore succeeds with only %q", got)
-				}
+				l.expect("/p", c.want)
 				return true
 			})
 		})
 	}
+}
+
+// The first run ends when t is back, and t/taken is in use. The second is killed at each of its writes.
+func TestARestoreWhoseOwnPathIsRemovedCanBeInterruptedAgain(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "t/ t/f=1 t/taken=2")))
+		l.Must(errors.Join(l.b.remove("/p/t/f"), l.b.remove("/p/t/taken"), l.b.mkdir("/p/t/taken", 0o755)))
+		ctx, kill := context.WithCancel(l.Context())
+		defer kill()
+		l.Must(errorOf(l.b.Restore(ctx, "/p/t", fs.RestoreOptions{Report: func(fs.Restoration) { kill() }})))
+		l.Must(errors.Join(l.b.rename("/p/t/taken", "/p/away"), l.b.removeTree("/p/t"), l.b.finishRemovals()))
+
+		const whole = "away/ t/ t/f=1 t/taken=2"
+		l.killRestore(pause, "/p/t", fs.RestoreOptions{}, "/p/t", "/p/t/taken")
+		if l.picture("/p") != whole {
+			l.Must(l.b.restore("/p/t"))
+		}
+		l.expect("/p", whole)
+	})
 }
 
 // The inode that has stood for a name goes when that is restored, and has not been lost.
