@@ -15,4 +15,16 @@ An inode that stands for a hard link goes when it is restored, so the plan count
 **Tests.** `test/projects`: `ARestoreThatIsRunAgainAccountsForAllThatItChose` and `ARestoreThatIsRunAgainMissesNoHardLinkThatIsBack`.
 
 **Cost.** A restore that is run again reads the inodes of all that is back already. It also fails if one of those has since been deleted for good.
-While it is unfinished, the directories above its items do not expire, nor do their deleted keys. If `shoal trash empty` takes only hard links between two runs, the second does not say so.
+While it is unfinished, the directories above its items do not expire, nor do their deleted keys.
+
+## Only hard links are taken
+
+**How it showed.** If `shoal trash empty` took only hard links between two runs, the second succeeded without them. By the plan's count, they might have been restored.
+
+**Fix** (`notePurge`, in `fs/restoreplan.go`). That command adds a note to each plan whose hard links it takes, and the next run fails once it has restored the rest.
+A restore that had listed such a link, and has only now written its plan, finds the loss itself before it changes anything.
+
+**Test.** `test/projects`: `ARestoreThatIsRunAgainSaysIfTheTrashWasEmptiedOfAHardLink`.
+
+**Cost.** A restore reads the inode of each hard link once more. `shoal trash empty` searches the plans twice. The note is one more piece of a plan, in the same format.
+It is not left by an earlier build, or if not one cell of metadata is free.

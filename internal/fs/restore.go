@@ -349,7 +349,7 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 	}
 	if errors.Is(err, ErrStale) || errors.Is(err, ErrExists) {
 		current, again := r.f.readInode(r.ctx, item.Ino)
-		if errors.Is(again, ErrStale) && !r.isLinkedAgain(item, dir) {
+		if errors.Is(again, ErrStale) && !r.f.isLinkedAgain(r.ctx, item, dir) {
 			r.mu.Lock()
 			r.done.MayBeIncomplete = true
 			r.mu.Unlock()
@@ -418,11 +418,11 @@ func (r *restorer) wantsKey(item *TrashItem) bool {
 }
 
 // isLinkedAgain reports whether an item stood for a name that is now back in dir.
-func (r *restorer) isLinkedAgain(item *TrashItem, dir Ino) bool {
+func (f *FS) isLinkedAgain(ctx context.Context, item *TrashItem, dir Ino) bool {
 	if item.standsFor == 0 || dir == 0 {
 		return false
 	}
-	found, _, err := r.f.Lookup(r.ctx, Caller{}, dir, lastName(item.Path))
+	found, _, err := f.Lookup(ctx, Caller{}, dir, lastName(item.Path))
 	return err == nil && found.Ino == item.standsFor
 }
 

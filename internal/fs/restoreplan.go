@@ -5,11 +5,13 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/cluster"
@@ -45,7 +47,7 @@ const (
 	namesNote Ino = math.MaxUint64 - 2
 	// oldestKeyNote is when the oldest key was deleted that comes back with its directory, or 0.
 	oldestKeyNote Ino = math.MaxUint64 - 1
-	// tooLateNote is 1 if the sweep may have come before the plan, and else 0.
+	// tooLateNote is 1 if the sweep may have come before the plan, or a chosen name has been purged, and else 0.
 	tooLateNote Ino = math.MaxUint64
 )
 
@@ -217,7 +219,11 @@ func (f *FS) writePlan(ctx context.Context, prefix []byte, plan restorePlan, cho
 			return false, err
 		}
 	}
-	if isTooLate, err = f.isTooLateFor(ctx, chosen, f.now()); err != nil {
+	isTooLate, err = f.isTooLateFor(ctx, chosen, f.now())
+	if err == nil && !isTooLate {
+		isTooLate, err = f.hasLostAName(ctx, chosen)
+	}
+	if err != nil {
 		return false, err
 	}
 	notes[tooLateNote] = 0
@@ -225,6 +231,47 @@ func (f *FS) writePlan(ctx context.Context, prefix []byte, plan restorePlan, cho
 		notes[tooLateNote] = 1
 	}
 	return isTooLate, write(len(pieces), planPieces(notes)[0])
+}
+
+// An inode that stands for a name goes when that is restored, just as when it is purged. So a restore
+// that is run again could not tell that the trash has been emptied of one. Whoever empties it tells the
+// plans, both before, in case it is killed, and afterwards. A plan that is written later than that
+// finds the loss itself, in hasLostAName.
+
+// notePurge sets the tooLateNote of each plan that has chosen one of these names. It does so in a
+// further piece, which comes last and does not count towards the whole. A lack of room does not fail it.
+func (f *FS) notePurge(ctx context.Context, items []TrashItem) error {
+	note := append(codec.Writer(nil).Uint(0), planPieces(map[Ino]Time{tooLateNote: 1})[0]...)
+	return f.visitPlans(ctx, func(plan storedPlan) error {
+		for _, item := range items {
+			if item.standsFor == 0 {
+				continue
+			}
+			_, isChosen, err := plan.holds(item.Ino, item.Kind, item.Deleted)
+			if err != nil {
+				return err
+			}
+			if isChosen {
+				key := codec.Writer(slices.Clone(plan.prefix)).Word(math.MaxUint64)
+				return ignoring(f.putAll(ctx, []record{{key, note}}), ErrNoSpace)
+			}
+		}
+		return nil
+	})
+}
+
+// hasLostAName reports whether a chosen name has left the trash since it was listed, and is not back.
+func (f *FS) hasLostAName(ctx context.Context, chosen []*TrashItem) (bool, error) {
+	var isLost atomic.Bool
+	names := slices.DeleteFunc(slices.Clone(chosen), func(item *TrashItem) bool { return item.standsFor == 0 })
+	err := inParallel(names, maxTrashChanges, func(name *TrashItem) error {
+		_, err := f.readInode(ctx, name.Ino)
+		if errors.Is(err, ErrStale) && !f.isLinkedAgain(ctx, name, name.parent) {
+			isLost.Store(true)
+		}
+		return ignoring(err, ErrStale)
+	})
+	return isLost.Load(), err
 }
 
 // dropPlans deletes all the plans of a command.

@@ -456,7 +456,13 @@ func (f *FS) EmptyTrash(ctx context.Context, path string) (freed project.Usage, 
 		return f.purge(ctx, item.Ino, item.Deleted, func(*txn.Tx) bool { return true })
 	}
 	slices.SortFunc(files, func(a, b TrashItem) int { return cmp.Compare(a.Ino, b.Ino) })
+	if err := f.notePurge(ctx, files); err != nil {
+		return freed, err
+	}
 	if err := inParallel(files, maxTrashChanges, purge); err != nil {
+		return freed, err
+	}
+	if err := f.notePurge(ctx, files); err != nil {
 		return freed, err
 	}
 	return freed, inParallel(dirs, maxTrashChanges, purge)

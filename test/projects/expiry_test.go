@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -396,6 +397,34 @@ func TestARestoreThatIsRunAgainMissesNoHardLinkThatIsBack(t *testing.T) {
 		}
 		l.expect("/p", "t/ t/f=1 t/g=1 t/h=1")
 	})
+}
+
+// The restore is paused at each of its writes while the trash is emptied of one hard link. It is killed there, or a few writes later.
+func TestARestoreThatIsRunAgainSaysIfTheTrashWasEmptiedOfAHardLink(t *testing.T) {
+	for writes := range 8 {
+		t.Run(fmt.Sprint(writes, " more writes"), func(t *testing.T) {
+			t.Parallel()
+			halfway(t, func(l *lab, pause stack.Pause) bool {
+				l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "f=1 t/ t/g=2"), l.b.link("/p/f", "/p/t/link")))
+				l.Must(errors.Join(l.b.removeTree("/p/t"), l.b.finishRemovals()))
+				restoring := pause(l.a.Host, func() error { return l.a.restore("/p/t") })
+				l.Must(errorOf(l.b.EmptyTrash(l.Context(), "/p/t/link")))
+				for i := 0; i < writes && restoring.Caught; i++ {
+					trap := l.a.Host.PauseAfter(func(_ int, op *fabric.Op) bool { return isWrite(op) })
+					restoring = stack.Interrupt(l.a.Host, trap, restoring.Wake)
+				}
+				l.a.Host.Kill()
+				done, err := l.b.Restore(l.Context(), "/p/t", fs.RestoreOptions{})
+				if !l.either(err, fs.ErrNotFound) || done.Resumed == 0 {
+					return false
+				}
+				if got := l.picture("/p/t"); got != "g=2 link=1" && !done.MayBeIncomplete {
+					l.Errorf("it brings back %q, and gives %+v", got, done)
+				}
+				return true
+			})
+		})
+	}
 }
 
 // Where files keep being deleted, one is always about to expire. A restore that failed for
