@@ -83,7 +83,7 @@
 | A native mount lists its own `.shoal-unlinked-*` | [BOOM2](boom2-own-hidden-name-is-listed.md) |
 | A late refusal that its caller leaves unused refuses that thread's next, rightful request | [BOOM3](boom3-unused-late-refusal.md), which is open |
 | A native mount lists too few files after a restore | No listing was short. The tester's walk ignored errors, and its first `open` of a restored directory had got ESTALE. That came in 4 of 80 restores, and both times that it was checked, a rename between directories was under way on that mount: [KEEL7](keel7-rename-of-a-moved-directory.md), which is open |
-| A restore whose own path is removed restores only the newer, partial tree when it is run again | What was left of [KETCH2](ketch2-restore-into-a-removed-tree.md), and has been fixed |
+| A restore whose own path is removed restores only the newer, partial tree when it is run again | [KETCH2](ketch2-restore-into-a-removed-tree.md) |
 
 ## Newer leads, not yet settled
 
