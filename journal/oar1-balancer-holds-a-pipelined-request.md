@@ -26,7 +26,8 @@ These are requests a second from 16 clients, with everything on four cores, in t
 | GET of 100 KB | 3,063 and 3,070 | 1,485 and 1,259 |
 | GET of 1 MB | 768 and 864 | 666 and 607 |
 
-A tenth of those connections held a port of the client's in `TIME_WAIT`. By that count, one machine would run out of ports at about 4,500 connections a second.
+With the bound of 24 KiB, `shoal bench read --protocol s3 --patterns samples --readers 16` on a busy machine lost 3 and 9% at a mean size of 1 KiB, 33 and 46% at 100 KiB, and 20 and 42% at 1 MiB.
+A tenth of the new connections held a port of the client's in `TIME_WAIT`. By that count, one machine would run out of ports at about 4,500 connections a second.
 By reading, a client that pipelines after the balancer has closed is reset, and can lose the rest of the answer that it was reading. The SDKs do not pipeline.
 
 **What is left** is part of [EDGE1](edge1-balancer-keeps-lost-clients.md), and was found only by reading. A pipelined request can still be held for 100 ms, or while a front-end is stopped between the head and the end of a short answer.
