@@ -122,6 +122,17 @@ func (c *Conn) Err() error {
 	return c.broken
 }
 
+// Retransmissions returns how often in a row TCP has timed out and sent the same bytes again.
+// A server that is only slow to read causes none. It returns 0 if the kernel does not say.
+func (c *Conn) Retransmissions() (count int) {
+	c.raw.Control(func(fd uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			count = int(info.Retransmits)
+		}
+	})
+	return count
+}
+
 // Close fails the calls in flight.
 func (c *Conn) Close() error {
 	c.fail(net.ErrClosed)

@@ -63,6 +63,18 @@ func TestAMountOutlivesTheFrontendOnItsOwnMachine(t *testing.T) {
 	runScript(t, "mount-beside-a-frontend.sh")
 }
 
+func TestAMountLeavesAFrontendBehindAWrongMTU(t *testing.T) {
+	skipUnlessLong(t)
+	for _, arguments := range []string{"write sent", "write both", "read both"} {
+		t.Run(arguments, func(t *testing.T) { runScript(t, "mount-behind-a-wrong-mtu.sh "+arguments, "nft") })
+	}
+}
+
+func TestAMountLeavesAFrontendWhoseLargeRepliesAreLost(t *testing.T) {
+	openbug.OnRequest(t, "TILLER2", `WRONG: \d+ of 24 programs have not ended`)
+	runScript(t, "mount-behind-a-wrong-mtu.sh read received", "nft")
+}
+
 func TestAMountWorksThroughATunnel(t *testing.T) {
 	skipUnlessLong(t)
 	runScript(t, "mount-through-a-tunnel.sh")

@@ -20,6 +20,8 @@ const (
 	// The pause between such attempts doubles from the first to the longest.
 	firstProbePause   = 20 * time.Millisecond
 	longestProbePause = time.Second
+	// largeProbeSize is more than a jumbo frame holds.
+	largeProbeSize = 10 << 10
 	// An address that has left the list is kept for this long. If every listed
 	// front-end fails, it may be the way back to the cluster.
 	forgetAfter = time.Hour
@@ -197,17 +199,22 @@ func (p *Pool) bestRank() int {
 //
 // An address that the mount was not given, and that has only ever refused it, counts as
 // unreachable. The export may admit only a balancer, and calls must then wait for that.
+//
+// A link may have been lost to a path that carries only small packets. The calls that it held up
+// would come straight back to the next. So that one needs a large probe, unless there is no other.
 func (p *Pool) keepLinked(ctx context.Context, f *frontend) {
 	pause := firstProbePause
 	mayRefuse := slices.Contains(p.options.Seeds, f.address)
+	hasHadLink := false
 	for p.awaitNeed(ctx, f) {
-		err := p.probe(ctx, f.address)
+		err := p.probe(ctx, f.address, hasHadLink && p.hasListedLink())
 		_, refuses := errors.AsType[nfsclient.Status](err)
 		if err == nil || (refuses && mayRefuse) {
 			p.link(ctx, f, refuses)
 		}
 		if err == nil {
 			mayRefuse = true
+			hasHadLink = true
 			pause = firstProbePause
 		}
 		sleep(ctx, pause/2+rand.N(pause/2))
@@ -234,8 +241,14 @@ func (p *Pool) awaitNeed(ctx context.Context, f *frontend) bool {
 	return false
 }
 
+func (p *Pool) hasListedLink() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.bestRank() == rankListed
+}
+
 // probe asks for the list, which only a front-end that serves this mount will give.
-func (p *Pool) probe(ctx context.Context, address string) error {
+func (p *Pool) probe(ctx context.Context, address string, isLarge bool) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	socket, err := p.dialer.dialPrivileged(ctx, address)
@@ -244,6 +257,11 @@ func (p *Pool) probe(ctx context.Context, address string) error {
 	}
 	client := nfsclient.Client{Transport: nfsclient.NewDatingConn(socket, &p.clock), Cred: p.options.Cred}
 	defer client.Close()
+	if isLarge {
+		if err := client.PaddedNull(ctx, largeProbeSize); err != nil {
+			return err
+		}
+	}
 	_, err = client.Frontends(ctx, p.root)
 	return err
 }

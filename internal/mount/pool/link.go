@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -30,12 +31,21 @@ const (
 	giveUpAfter     = 15
 	lastResortAfter = 200
 
+	// A path with a wrong MTU carries pings, and loses large packets. So a front-end is also given
+	// up, if there is another, once TCP has sent the same bytes again maxRetransmissions times.
+	// That takes 6 s or more, and is checked every lossCheckEvery ticks.
+	maxRetransmissions = 5
+	lossCheckEvery     = 20
+
 	// idleLimit closes the connections of a link that is not being used, so that
 	// thousands of idle mounts cost the front-ends nothing.
 	idleLimit = 30 * time.Second
 )
 
-var errSilent = errors.New("it does not answer pings")
+var (
+	errSilent       = errors.New("it does not answer pings")
+	errLosesPackets = errors.New("the same packets are lost again and again: check the MTU of the path to it")
+)
 
 // A Link is the way to one front-end, until that is given up. A front-end that
 // comes back gets a new Link.
@@ -258,6 +268,16 @@ func (c *channel) closeIfIdle() {
 	}
 }
 
+// losesPackets never waits, for the same reason.
+func (c *channel) losesPackets() bool {
+	conn := c.enterIfConnected()
+	if conn == nil {
+		return false
+	}
+	defer c.leave()
+	return conn.Retransmissions() >= maxRetransmissions
+}
+
 func (l *Link) channels() []*channel { return []*channel{&l.calls, &l.reads, &l.writes, &l.pings} }
 
 // watch returns when the link has ended.
@@ -276,10 +296,11 @@ func (l *Link) watch() {
 	}
 }
 
-// watchCalls ends the link if the front-end falls silent while it owes an answer.
-// It returns when no call is waiting.
+// watchCalls ends the link if the front-end falls silent while it owes an answer, or if
+// a call cannot get through to it. It returns when no call is waiting.
 func (l *Link) watchCalls() {
-	for silence := 0; sleep(l.life, tick) && l.waiting.Load() > 0; {
+	silence := 0
+	for ticks := 1; sleep(l.life, tick) && l.waiting.Load() > 0; ticks++ {
 		silence++
 		if l.heard.Swap(false) {
 			silence = 0
@@ -292,6 +313,9 @@ func (l *Link) watchCalls() {
 		}
 		if silence >= lastResortAfter || (silence >= giveUpAfter && l.hasAlternative()) {
 			l.end(errSilent)
+		}
+		if ticks%lossCheckEvery == 0 && slices.ContainsFunc(l.channels(), (*channel).losesPackets) && l.hasAlternative() {
+			l.end(errLosesPackets)
 		}
 	}
 }

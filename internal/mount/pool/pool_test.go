@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -99,6 +100,49 @@ func TestAMountOutlivesTheFrontendThatItWasMadeThrough(t *testing.T) {
 	if !slices.Equal(c.Durable(), []byte("x")) {
 		t.Error("nothing was written")
 	}
+}
+
+// It answers pings and small probes, as one behind a wrong MTU does.
+func TestWritesLeaveAFrontendThatGetsNoLargePackets(t *testing.T) {
+	t.Parallel()
+	c := pooltest.New(t, 2)
+	p := c.Open()
+	lossy := c.Frontends()[1]
+	lossy.LimitPackets(1400)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	for affinity := range pool.Affinity(32) {
+		written := make(chan error, 1) // A change outlasts its context.
+		go func() {
+			_, err := p.Client(nfsclient.Cred{}, affinity).Write(ctx, p.Root(), 0, make([]byte, 8000), nfsclient.FileSync)
+			written <- err
+		}()
+		select {
+		case err := <-written:
+			if err != nil {
+				t.Fatal(err)
+			}
+		case <-ctx.Done():
+			t.Fatal("a write hangs, although the other front-end is sound")
+		}
+	}
+
+	lossy.LimitPackets(math.MaxUint32)
+	pooltest.Await(t, "it is used again", func() bool { return slices.Contains(p.Addresses(), lossy.Address) })
+}
+
+func TestAFrontendThatGetsNoLargePacketsIsBetterThanNone(t *testing.T) {
+	t.Parallel()
+	c := pooltest.New(t, 1)
+	p := c.Open()
+	only := c.Frontends()[0]
+	only.LimitPackets(1400)
+	only.Delay(time.Hour)
+	go write(t.Context(), p, 0)
+	pooltest.Await(t, "a small write arrives", func() bool { return len(c.Writes()) > 0 })
+	only.Delay(0)
+	only.HangUp()
+	pooltest.Await(t, "it arrives again, on a new link", func() bool { return len(c.Writes()) > 1 })
 }
 
 func TestACallWaitsForAFrontendUntilItsCallerGivesUp(t *testing.T) {

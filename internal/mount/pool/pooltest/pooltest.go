@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -13,6 +14,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"shoal/internal/flow"
 	"shoal/internal/mount/pool"
@@ -63,8 +66,9 @@ type Frontend struct {
 	// Kill closes its port and its connections.
 	Kill func()
 	// Drain closes its port and its idle connections, and goes on with the calls that it has.
-	Drain   func()
-	cluster *Cluster
+	Drain    func()
+	cluster  *Cluster
+	listener *net.TCPListener
 
 	// Under the cluster's lock.
 	verifier uint64
@@ -124,7 +128,7 @@ func (c *Cluster) Add() *Frontend {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	f := &Frontend{Address: listener.Addr().String(), cluster: c, verifier: rand.Uint64()}
+	f := &Frontend{Address: listener.Addr().String(), cluster: c, listener: listener, verifier: rand.Uint64()}
 	f.Kill = func() {
 		listener.Close()
 		f.HangUp()
@@ -212,6 +216,27 @@ func (f *Frontend) Freeze() { f.cluster.locked(func() { f.frozen = true }) }
 
 // Delay makes each later WRITE take that long.
 func (f *Frontend) Delay(d time.Duration) { f.cluster.locked(func() { f.delay = d }) }
+
+// LimitPackets makes the front-end's later connections lose every packet of over that
+// many bytes that they are sent, as a wrong MTU does. It may skip the test.
+func (f *Frontend) LimitPackets(bytes uint32) {
+	program := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
+		{Code: unix.BPF_JMP | unix.BPF_JGT | unix.BPF_K, K: bytes, Jf: 1},
+		{Code: unix.BPF_RET}, // drop it
+		{Code: unix.BPF_RET | unix.BPF_K, K: math.MaxUint32},
+	}
+	raw, err := f.listener.SyscallConn()
+	if err != nil {
+		f.cluster.t.Fatal(err)
+	}
+	raw.Control(func(fd uintptr) {
+		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	})
+	if err != nil {
+		f.cluster.t.Skipf("cannot filter packets: %v", err)
+	}
+}
 
 // Forget loses the unstable writes, as a new session would.
 func (f *Frontend) Forget() {
