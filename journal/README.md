@@ -132,6 +132,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [AUDIT8](audit8-renames-onto-one-name.md) | Renames onto one name starved |
 | [AUDIT10](audit10-link-during-adoption.md) | While `project add` ran, a hard link within the tree failed with EXDEV |
 | [AUDIT11](audit11-extend-after-a-move.md) | A file that was moved into a full project could be extended past its quota |
+| [BATTEN1](batten1-hot-key-under-overload.md) | Under heavy overload, a change to a hot key is refused for as long as that lasts |
 | [BEAT1](beat1-overlapping-puts-and-the-trash.md) | PUTs that overlapped on one key were acked, and missing from the trash |
 | [BEAT2](beat2-listing-follows-a-moved-directory.md) | A listing showed keys that never existed |
 | [BEAT3](beat3-tags-that-come-back.md) | Tags that went back and forth were read as a mixture, or as damaged |

@@ -13,3 +13,6 @@ A client is the best contact, then any other host, and then another front-end's 
 
 **Cost, and limits.** About three ARP requests a second from each front-end, and up to nine while it looks for a contact. A member's record has 5 more bytes, which earlier builds ignore.
 It shows only a cut that ARP shows: a firewall, or a fault beyond the router, goes unnoticed. So does a cut that leaves the front-end one client, or one of only two front-ends that have met no other host.
+
+**Still open.** Those cases are. `test/lan`'s `AnAddressLeavesAHolderBehindAFirewall` shows the first, and is marked as expected to fail.
+No fix was tried. To a front-end, clients that a firewall keeps away look like clients that are idle. To move addresses on weaker signs [has done more harm than good](kedge1-monitor-draws-addresses.md).

@@ -12,4 +12,7 @@ An overwrite that was already on its way could pass unseen there, so that answer
 
 **Tests.** `TestADownloadHasTheBytesThatItsDescriptionIsOf` in `internal/fs`. `TestALogThatKeepsGrowingCanBeDownloaded` guards the exception.
 
-**Cost.** None for an object that is at rest. A large file that is being overwritten all the time cannot be downloaded meanwhile. No format has changed.
+**Cost.** None for an object that is at rest. No format has changed.
+
+**Still open,** as the price of that fix. A large file that is being overwritten all the time cannot be downloaded meanwhile. In virtual time, one writer that never paused had 29 or 30 of 30 downloads refused.
+`TestAFileThatKeepsBeingOverwrittenCanBeDownloaded` shows that, and is marked as expected to fail. No fix was tried. A download would need a snapshot of the file, or to hold its writers back.

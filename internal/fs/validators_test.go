@@ -209,6 +209,46 @@ func TestALogThatKeepsGrowingCanBeDownloaded(t *testing.T) {
 	})
 }
 
+func TestAFileThatKeepsBeingOverwrittenCanBeDownloaded(t *testing.T) {
+	openbug.OnRequest(t, "FS15", `all of \d+ downloads were refused`)
+	play(t, func(s *scene) {
+		s.do(s.put("f", string(make([]byte, 17*mib))))
+		s.scatter()
+		for writer := range int64(16) {
+			defer s.keepDoing(s.write("f", writer*mib, "x"), 0)()
+		}
+		const downloads = 30
+		for range downloads {
+			if s.either(s.download("f", io.Discard), fs.ErrChanged) {
+				return
+			}
+		}
+		s.Errorf("all of %d downloads were refused", downloads)
+	})
+}
+
+// keepDoing sends a request through b again and again, with a pause after each, until stop is called.
+func (s *scene) keepDoing(r request, pause time.Duration) (stop func()) {
+	var stopped atomic.Bool
+	var doing sync.WaitGroup
+	send := func() {
+		if err := r(s.b, fs.Caller{Arrived: time.Now(), Received: time.Now()}); err != nil {
+			s.Error(err)
+		}
+	}
+	send()
+	doing.Go(func() {
+		for !stopped.Load() {
+			time.Sleep(pause)
+			send()
+		}
+	})
+	return func() {
+		stopped.Store(true)
+		doing.Wait()
+	}
+}
+
 // A read overlaps two writes, of which the second is sent once the first has been acked.
 func TestAReadOfAnObjectOfPartsShowsAVersionThatExisted(t *testing.T) {
 	t.Parallel()

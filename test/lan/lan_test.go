@@ -48,6 +48,11 @@ func TestAnAddressLeavesAHolderThatNoClientCanReach(t *testing.T) {
 	runScript(t, "deaf-holder.sh")
 }
 
+func TestAnAddressLeavesAHolderBehindAFirewall(t *testing.T) {
+	openbug.OnRequest(t, "EDGE3", `WRONG: \S+ has not answered for`)
+	runScript(t, "holder-behind-a-firewall.sh", "nft")
+}
+
 func TestAddressesStayWithThoseThatHearTheClientsRouter(t *testing.T) {
 	skipUnlessLong(t)
 	runScript(t, "clients-beyond-a-router.sh")
@@ -143,6 +148,16 @@ func TestACutOfUnderASecondBehindABalancerUndoesNoAckedPut(t *testing.T) {
 func TestAFrontendThatIsBrieflyCutOffOverwritesNothing(t *testing.T) {
 	skipUnlessLong(t)
 	runScript(t, "briefly-cut-off.sh")
+}
+
+func TestADistantClientCanMoveATreeIntoTheTrash(t *testing.T) {
+	skipUnlessLong(t)
+	runScript(t, "distant-client.sh 0.6")
+}
+
+func TestAVeryDistantClientCanMoveATreeIntoTheTrash(t *testing.T) {
+	openbug.OnRequest(t, "LATE2", `WRONG: the move has been refused for`)
+	runScript(t, "distant-client.sh 2.5")
 }
 
 func TestLargePacketsThatAreLostOverwriteNothing(t *testing.T) {
