@@ -41,7 +41,7 @@
 | A queue of renames onto one name that is over 30 s long is refused | [SILT9](silt9-very-long-queue-of-renames.md), which is open |
 | A batch of unstable writes that is 30 s old is refused for its own stamp | Only read. It errs on the safe side: such a batch is dropped, and its COMMIT has the client send it again |
 | A signed `Expect: 100-Continue` gets 403 through the shipped HAProxy | [SILT7](silt7-expect-with-a-capital.md) |
-| Refused PUTs of 8 MiB get a closed connection through the shipped HAProxy | [SCULL2](scull2-request-after-a-refused-upload.md) |
+| Refused PUTs of 8 MiB get a closed connection through the shipped HAProxy | [SCULL2, or HALYARD5](scull2-request-after-a-refused-upload.md) |
 | `export add` replaces the export of a directory that was renamed away | [SILT3](silt3-export-of-a-renamed-directory.md) |
 | `trash restore` is refused for good once `PATH.not-removed-*` has been removed | Not for good, but it led to [SILT4](silt4-restore-refused-after-a-restore.md) |
 | A restore brings back only a part after `--trash` is lengthened, or passes over files that expire before its plan | [BILGE1, BILGE2](bilge1-restore-after-a-longer-period.md) |
