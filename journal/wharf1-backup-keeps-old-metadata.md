@@ -9,9 +9,9 @@ A key that was put again with the same bytes also kept its old time in the copy 
 **Cause.** rclone skips a key whose size and MD5 agree, and its `check` compares no metadata.
 
 **Fix.** The recipe gives `--ignore-times`, in both directions.
-In a directory, rclone also left the extended attributes of metadata that a key no longer had. So there the recipe gives `--backup-dir`, and each file is made afresh.
+In a directory, rclone also left the extended attributes of metadata that a key no longer had. So there the recipe makes a new directory for each run. It first gave `--backup-dir`, which caused [YARD2](yard2-interrupted-backup.md).
 
 **Test.** `test/clients/s3.sh backup`, which follows the recipe.
 
 **Cost.** Every run sends every key, and so does a restore that is run again. The recipe's check already read them all.
-A repeated backup to a directory takes twice the room, until `$BACKUP.previous` is deleted.
+Each backup to a directory takes its own room, until it is deleted.

@@ -31,6 +31,12 @@ rclone copyto --ignore-times original/config elsewhere:precious/config
 BACKUP=$PWD/disk RESTORED=unlabelled "$REPO/test/clients/follow" "$REPO/docs/backup.md" rclone
 [[ $(rclone lsjson --stat --metadata elsewhere:unlabelled/config | jq .Metadata.step) == null ]]
 
+# A backup that fails half-way leaves the last one whole.
+if RCLONE_MAX_TRANSFER=1M RCLONE_LOW_LEVEL_RETRIES=1 BACKUP=$PWD/disk RESTORED=cut-short "$REPO/test/clients/follow" "$REPO/docs/backup.md" rclone; then
+	exit 1
+fi
+diff --recursive original disk
+
 # A key is put again with the same bytes, so that only its time differs from that of its copy.
 headers() { rclone lsjson --stat --metadata "$1" | jq -c '.Metadata | [."cache-control", ."content-language"]'; }
 modified() { rclone lsjson --stat "$1" | jq -r .ModTime; }
