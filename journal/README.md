@@ -446,6 +446,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [TARDY3](tardy3-signed-expect.md) | A PUT that signed its `Expect` header got 403 through the shipped balancer |
 | [TIDE1](tide1-cut-before-the-first-probe.md) | A brief cut went unnoticed just after a port's first connection |
 | [TILLER2](tiller2-one-path-with-a-wrong-mtu.md) | One front-end behind a wrong MTU stopped a native mount's writers |
+| [TIDE1, YARD5](tide1-cut-before-the-first-probe.md) | A brief cut went unnoticed just after a port's first connection |
 | [TIMES1](times1-late-write-left-the-mtime.md) | A write that finished late was acked, and left the file's mtime as it was |
 | [TOOL1](tool1-older-format-read-as-zeros.md) | An older build's cluster was opened, served as zeros, and freed |
 | [TOOL2](tool2-backup-recipes.md) | The rclone recipe followed links to directories and dropped keys, while its check passed |

@@ -22,6 +22,8 @@ const (
 	// A machine becomes the witness by answering searchVolley probes at once. A firewall that rejects them
 	// answers six, and then one a second. With such a witness every silence would look like a cut.
 	searchVolley = 10
+	// Up to maxSearches machines are asked at once while there is no witness, since some never answer.
+	maxSearches = 4
 	// A silence of longestProbed is left to the keep-alives, which can tell whose it is.
 	longestProbed = 2 * time.Second
 )
@@ -123,8 +125,16 @@ func (p *prober) meet(client netip.AddrPort) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if now := time.Now(); !p.witness.IsValid() && !now.Before(p.nextSearch) {
+	if p.witness.IsValid() {
+		return
+	}
+	isAsked := slices.ContainsFunc(p.pending, func(sent sentProbe) bool { return sent.client.Addr() == client.Addr() })
+	if now := time.Now(); !now.Before(p.nextSearch) {
 		p.nextSearch = now.Add(searchInterval)
+		p.ask(client, false)
+	} else if !isAsked && len(p.pending) < maxSearches {
+		// Those that were asked may never answer. This must not put the sweep's search off, or a
+		// machine that drops its probes, and keeps connecting, would keep all the others from being asked.
 		p.ask(client, false)
 	}
 }

@@ -94,6 +94,13 @@ func TestACutJustAfterAListenersFirstClientHasConnectedIsFound(t *testing.T) {
 			addIdle(s, netip.AddrPort{})
 			time.Sleep(searchInterval + sweepInterval/2)
 		},
+		"just after one that drops its probes": func(s *sweeper) {
+			send := s.prober.send
+			s.prober.send = func(netip.AddrPort) (probe, error) { return fatedProbe(false), nil }
+			addIdle(s, netip.MustParseAddrPort("192.0.2.2:0"))
+			s.prober.send = send
+			time.Sleep(sweepInterval / 2)
+		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			l := newQuietListener(t, 1)
@@ -129,6 +136,19 @@ func TestACrowdThatConnectsIsNotProbedOneByOne(t *testing.T) {
 			l.meet(client)
 		}
 		if probes := l.probes.Load(); probes != searchVolley {
+			t.Errorf("it sent %d probes", probes)
+		}
+	})
+}
+
+func TestFewMachinesAreProbedAtOnceIfNoneAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newQuietListener(t, 1)
+		l.cutOff.Store(1)
+		for machine := range byte(100) {
+			l.meet(netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, machine}), 0))
+		}
+		if probes := l.probes.Load(); probes > maxSearches*searchVolley {
 			t.Errorf("it sent %d probes", probes)
 		}
 	})
