@@ -229,6 +229,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [FS18](fs18-leftovers-outside-the-quota.md) | Leftovers in `/lost+found` could be written with no quota |
 | [FULL1](full1-witnesses-on-full-hosts.md) | Witnesses moved to drives that had no room for the map |
 | [FULL2](full2-write-in-a-full-cluster.md) | In a nearly full cluster, a WRITE that was sent again and again got no answer |
+| [FULL3](full3-full-but-for-two-segments.md) | Status said `SPACE_LOW` while writes were being refused |
 | [FUSE1](fuse1-save-into-hidden-directory.md) | After `rm -r out; mkdir out`, another machine's files went into the old directory |
 | [FUSE2](fuse2-padding-over-an-append.md) | A dirty mapping wrote zeros over what another machine had appended |
 | [FUSE3](fuse3-killed-child-disowns-parents-bytes.md) | A child that was killed in an outage made its living parent lose its bytes |

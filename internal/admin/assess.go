@@ -37,6 +37,7 @@ type evidence struct {
 type contents struct {
 	health                 stripe.Health
 	data, metadata, buffer Space
+	segmentSize            int64 // see stripe.Usage
 	addresses              []floating.Address
 	driveBytes             []int64 // by DriveID; nil unless the drives were measured
 }

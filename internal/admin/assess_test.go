@@ -105,6 +105,9 @@ var faults = []struct {
 	{"session numbers run low", func(e *evidence) { e.Map.NextSession = 1 << 22 }, Healthy, []Code{SessionsLow}},
 	{"space is low", func(e *evidence) { e.contents.metadata.Used = 11 << 49 }, Healthy, []Code{SpaceLow}},
 	{"space is full", func(e *evidence) { e.contents.data.Used = 6 << 50 }, Degraded, []Code{SpaceFull}},
+	{"some front-ends can get no segment", func(e *evidence) {
+		e.contents.data.Used, e.contents.segmentSize = 6<<50-79<<41, 1<<41
+	}, Degraded, []Code{SpaceFull}},
 	{"a host is full", func(e *evidence) { e.Enclosures[15].Report.Backings = []fabric.Backing{{FileSystem: 1}} }, Healthy, []Code{HostFull}},
 	{"a host refuses writes", func(e *evidence) { e.Enclosures[16].Report.Backings = []fabric.Backing{{Refusing: true}} }, Degraded, []Code{HostFull}},
 	{"data is damaged", func(e *evidence) { e.contents.health.Damaged.Segments = 1 }, Damaged, []Code{DataDamaged}},

@@ -163,12 +163,13 @@ func (m *Monitor) readContents(ctx context.Context, epoch uint64) (*contents, er
 		driveBytes = scanned.DriveBytes
 	}
 	return &contents{
-		driveBytes: driveBytes,
-		addresses:  addresses,
-		health:     health,
-		data:       Space{data.Capacity - data.Free, data.Capacity},
-		buffer:     Space{data.BufferCapacity - data.BufferFree, data.BufferCapacity},
-		metadata:   Space{files.Files - files.FreeFiles, files.Files},
+		driveBytes:  driveBytes,
+		addresses:   addresses,
+		health:      health,
+		segmentSize: data.SegmentSize,
+		data:        Space{data.Capacity - data.Free, data.Capacity},
+		buffer:      Space{data.BufferCapacity - data.BufferFree, data.BufferCapacity},
+		metadata:    Space{files.Files - files.FreeFiles, files.Files},
 	}, nil
 }
 

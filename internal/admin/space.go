@@ -42,6 +42,10 @@ func (a *assessment) judgeSpace() {
 	switch {
 	case fill >= fullFill:
 		a.report(SpaceFull, Degraded, "there is no room for more %s with full protection", name)
+	case a.Data.Fill() >= lowFill && a.Data.Capacity-a.Data.Used < int64(len(a.Frontends))*a.contents.segmentSize:
+		// Each front-end writes into a segment of its own, so some get none. In a
+		// small cluster, that is so while over a hundredth is free.
+		a.report(SpaceFull, Degraded, "there is too little room for every front-end to write")
 	case fill >= lowFill:
 		a.report(SpaceLow, Notice, "%s space is %.0f%% full", name, 100*fill)
 	case a.Buffer.Fill() >= lowFill:

@@ -76,6 +76,8 @@ func (t tier) widest(m *cluster.Map, room []int64) (width int) {
 type Usage struct {
 	Capacity, Free             int64
 	BufferCapacity, BufferFree int64
+	// SegmentSize is how much of Free a session takes for itself before it can write anything.
+	SegmentSize int64
 }
 
 // Usage is a second or two old. A front-end adds up the sessions' reports, and
@@ -103,6 +105,7 @@ func (s *Store) Usage(ctx context.Context) (Usage, error) {
 	backings := s.session.Backings(m)
 	u.Capacity, u.Free = bulk.writable(m, backings, bulk.allot(m, totals[bulk]))
 	u.BufferCapacity, u.BufferFree = buffer.writable(m, backings, buffer.allot(m, totals[buffer]))
+	u.SegmentSize = int64(max(fullWidth(m, bulk)-parityStrips, 0) * bulk.zoneRows(m.Layout) * bulk.payloadSize())
 	return u, nil
 }
 
