@@ -253,6 +253,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [GULL1](gull1-cached-directory-made-again.md) | With `dir-cache`, no name could be made in a directory that was made again |
 | [GULL2](gull2-refused-lookup-drops-entry.md) | On Linux 6.1, a refused `stat` by root took the path from another user's directory |
 | [GULL3](gull3-cached-file-replaced.md) | With `cache`, a file that was replaced after its listing could be opened, but never read |
+| [HALYARD1](halyard1-unlock-of-a-cached-file.md) | With `cache`, an unlock through a read-only descriptor did not flush mapped pages |
 | [HEART1](heart1-retransmission-after-a-cut.md) | A request that the network held for over 5 s overwrote newer data |
 | [HEART2](heart2-full-accept-queue.md) | Requests behind a frozen front-end's full accept queue counted as new |
 | [HELM1](helm1-fsck-during-an-outage.md) | fsck called sound files damaged after a short outage |

@@ -88,8 +88,8 @@ func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status 
 func (r *request) setLock(f *openFile, want locks.Request) error {
 	fs := r.fs
 	// This may give up a lock under which mapped pages were written, perhaps through another
-	// open file. Only where files are cached is a reader's lock taken to cover no writes.
-	if want.Mode != lock.Exclusive && (f.writable || fs.cache == 0) {
+	// open file: flock needs no right to write. Only a cached file that nobody here can write keeps its pages.
+	if want.Mode != lock.Exclusive && (f.writable || fs.cache == 0 || f.node.mappableFiles.Load() > 0) {
 		if err := fs.dropPages(r.ctx, f.node); err != nil {
 			return err
 		}

@@ -43,6 +43,8 @@ type node struct {
 	// storing is held while bytes are patched and given to write-behind. See pages.go.
 	storing *semaphore.Weighted
 	mappers mappers
+	// mappableFiles counts its files that are open for both reading and writing, even by programs that the mount cannot see.
+	mappableFiles atomic.Int32
 	// pageTraffic is followed only before Linux 6.6.
 	pageTraffic pageTraffic
 	search      searchRights

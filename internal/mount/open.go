@@ -123,6 +123,7 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 	f.isDirect = out.OpenFlags&fuse.FOPEN_DIRECT_IO != 0
 	if f.readable && f.writable {
 		fs.mappableFiles.Add(1)
+		n.mappableFiles.Add(1)
 		f.mapper = n.mappers.add(r.caller.Pid)
 		if fs.copiesWriteBacks {
 			fs.holdAnchor()
@@ -294,6 +295,7 @@ func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 	n.mappers.remove(f.mapper)
 	if f.readable && f.writable {
 		fs.mappableFiles.Add(-1)
+		n.mappableFiles.Add(-1)
 	}
 	fs.locks.Release(f.lockable)
 	defer fs.locks.Forget(f.lockable)

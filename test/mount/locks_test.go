@@ -52,6 +52,7 @@ func TestLocks(t *testing.T) {
 		"AJobThatWasDetachedUnderAnFlockIsFenced": aJobThatWasDetachedUnderAnFlockIsFenced,
 		"AChildCannotTruncateUnderALostLock":      aChildCannotTruncateUnderALostLock,
 		"AnyDescriptorsUnlockFlushesPages":        anyDescriptorsUnlockFlushesPages,
+		"AnyUnlockFlushesACachedFilesPages":       anyUnlockFlushesACachedFilesPages,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := scene{t, cluster, binary, "/" + name, filepath.Join(here, name), filepath.Join(there, name)}
@@ -303,6 +304,11 @@ func anyDescriptorsUnlockFlushesPages(s scene) {
 	copy(pages, "new")
 	s.check(flock(locked, unix.F_UNLCK, false))
 	s.wantContent(s.there+"/file", []byte("new"))
+}
+
+func anyUnlockFlushesACachedFilesPages(s scene) {
+	s.here = mounttest.Start(s, s.binary, s.source(), "--cache", "1h").Dir
+	anyDescriptorsUnlockFlushesPages(s)
 }
 
 func anAppendUnderALockTellsWhereItWent(s scene) {
