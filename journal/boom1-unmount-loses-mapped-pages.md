@@ -15,4 +15,4 @@ A plain descriptor of the directory was not tried, since it would fail unmounts 
 
 **Cost.** Before Linux 6.16, the mount's process can outlive an unmount by half a second more, and in an outage for as long as such pages wait. As with write-behind, `umount` returns before they are durable. No format or protocol changes.
 
-**Still open.** The copy needs `CAP_SYS_ADMIN`, and the mount must still be at its directory when the file is opened. `TheUnmountOfABoundMountLeavesTheKernelItsWriteBacksOnOldLinux` is expected to fail.
+**Still open.** The copy needs `CAP_SYS_ADMIN`, and the mount must still be at its directory when the file is opened, and [be able to reach that](gaff1-open-waits-for-the-mount-point.md). `TheUnmountOfABoundMountLeavesTheKernelItsWriteBacksOnOldLinux` is expected to fail.

@@ -1,9 +1,14 @@
 package mount
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,6 +20,12 @@ import (
 // An unmount then still succeeds, but the connection lasts for as long as the copy.
 //
 // A plain descriptor of the directory would need no capability, but would fail the unmount with EBUSY.
+//
+// The kernel copies only a mount that is attached, so the way to it leads through the directories above it. Those
+// may be in a file system that is cut off. So the copy is made in the background, and no lock is held meanwhile.
+
+// anchorPatience is how long opens wait for the copy. It is still made if it takes longer.
+const anchorPatience = time.Second
 
 // An anchor is that copy. It is safe for concurrent use.
 type anchor struct {
@@ -22,6 +33,8 @@ type anchor struct {
 	descriptor int
 	// path leads to it from other processes too. It is "" while there is none.
 	path string
+	// making is nil unless a copy is being made. It ends once that is no longer worth waiting for.
+	making context.Context
 }
 
 // holdAnchor must come after a file has been added to mappableFiles.
@@ -29,20 +42,39 @@ type anchor struct {
 func (fs *fileSystem) holdAnchor() {
 	a := &fs.anchor
 	a.mu.Lock()
+	if a.path == "" && a.making == nil && hasCapability(unix.CAP_SYS_ADMIN) {
+		making, end := context.WithTimeout(context.Background(), anchorPatience)
+		a.making = making
+		go func() {
+			defer end()
+			fs.makeAnchor()
+		}()
+	}
+	making := a.making
+	a.mu.Unlock()
+	if making != nil {
+		<-making.Done()
+	}
+}
+
+func (fs *fileSystem) makeAnchor() {
+	descriptor, err := fs.copyMount()
+	a := &fs.anchor
+	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.path != "" || !fs.isAt(fs.dir) {
-		return
+	a.making = nil
+	if err == nil {
+		a.descriptor, a.path = descriptor, fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), descriptor)
 	}
-	descriptor, err := unix.OpenTree(unix.AT_FDCWD, fs.dir, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+}
+
+func (fs *fileSystem) copyMount() (descriptor int, err error) {
+	dir, _, err := fs.findMount()
 	if err != nil {
-		return
+		return 0, err
 	}
-	path := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), descriptor)
-	if !fs.isAt(path) {
-		unix.Close(descriptor) // An unmount has come between, and this is a copy of what lay below.
-		return
-	}
-	a.descriptor, a.path = descriptor, path
+	defer unix.Close(dir)
+	return unix.OpenTree(dir, "", unix.AT_EMPTY_PATH|unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 }
 
 // dropIdleAnchor is called now and then, and not at each last close, because the kernel takes a while to dissolve a mount.
@@ -65,13 +97,45 @@ func (fs *fileSystem) rootPath() string {
 	fs.anchor.mu.Lock()
 	path := fs.anchor.path
 	fs.anchor.mu.Unlock()
-	if path == "" && fs.isAt(fs.dir) {
-		return fs.dir
+	if path != "" {
+		return path
 	}
+	dir, path, err := fs.findMount()
+	if err != nil {
+		return ""
+	}
+	unix.Close(dir)
 	return path
 }
 
-func (fs *fileSystem) isAt(path string) bool {
-	device, err := deviceOf(path)
-	return err == nil && device == fs.device.Load()
+// findMount returns the first directory on the way to fs.dir that is in this mount. The caller must close it.
+//
+// It goes one name at a time, because the mount may have been bound over a directory above its own. A walk of
+// the whole path would then look up a name in the mount itself, and wait for the very call that is being served.
+func (fs *fileSystem) findMount() (dir int, path string, err error) {
+	const flags = unix.O_PATH | unix.O_DIRECTORY | unix.O_NOFOLLOW | unix.O_CLOEXEC
+	path = "/"
+	if dir, err = unix.Open(path, flags, 0); err != nil {
+		return 0, "", err
+	}
+	for names := strings.Split(fs.dir, "/")[1:]; !fs.contains(dir); names = names[1:] {
+		if len(names) == 0 {
+			unix.Close(dir)
+			return 0, "", errors.New("the mount is no longer at its directory")
+		}
+		next, err := unix.Openat(dir, names[0], flags, 0)
+		unix.Close(dir)
+		if err != nil {
+			return 0, "", err
+		}
+		dir, path = next, filepath.Join(path, names[0])
+	}
+	return dir, path, nil
+}
+
+// contains makes no call to the file system that dir is in.
+func (fs *fileSystem) contains(dir int) bool {
+	var stat unix.Statx_t
+	err := unix.Statx(dir, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &stat)
+	return err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == fs.device.Load()
 }

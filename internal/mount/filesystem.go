@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,7 +35,7 @@ type fileSystem struct {
 	statCommand []string
 	syncCommand []string
 	device      atomic.Uint64 // 0 until it is mounted
-	dir         string        // where it is mounted
+	dir         string        // where it was mounted: an absolute path with no symbolic links
 
 	readBudget, writeBudget *memory.Budget
 
@@ -82,6 +83,10 @@ type fileSystem struct {
 }
 
 func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
+	dir, err := filepath.EvalSymlinks(o.Dir)
+	if err != nil {
+		return nil, err
+	}
 	machine, _ := os.Hostname()
 	self := nfsclient.Cred{Machine: machine, UID: uint32(os.Geteuid()), GID: uint32(os.Getegid())}
 	frontends, err := pool.Open(ctx, pool.Options{Seeds: o.Source.Addresses, Path: o.Source.Path, Cred: self, Logger: o.Logger})
@@ -104,7 +109,7 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		mapsDirectFiles: !o.AsOnOldLinux,
 		statCommand:     o.StatCommand,
 		syncCommand:     o.SyncCommand,
-		dir:             o.Dir,
+		dir:             dir,
 		readBudget:      memory.NewBudget(o.Memory / 2),
 		writeBudget:     memory.NewBudget(o.Memory / 2),
 		closingSyncs:    make(chan struct{}, maxClosingSyncs),

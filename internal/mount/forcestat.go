@@ -38,7 +38,8 @@ func Sync(path string) error {
 	return unix.Fsync(file)
 }
 
-// SyncByID is Sync for a file that the kernel knows by an id, on the mount at dir. It changes the working directory.
+// SyncByID is Sync for a file that the kernel knows by an id, on the mount at dir. It changes the working directory,
+// and needs CAP_DAC_READ_SEARCH.
 func SyncByID(dir string, id uint64) error {
 	// A handle of FUSE has three words: the id's upper half, its lower half, and a generation, which we leave 0.
 	const handleType = 0x81
@@ -77,7 +78,7 @@ func (fs *fileSystem) awaitWriteBacks(ctx context.Context, n *node, thread uint3
 			err = sync(path)
 		}
 		// A mapping needs no descriptor, and the one that was found may have been closed since.
-		if (path == "" || err != nil) && mayOpenByID() {
+		if (path == "" || err != nil) && hasCapability(unix.CAP_DAC_READ_SEARCH) {
 			if root := fs.rootPath(); root != "" {
 				err = sync(root, strconv.FormatUint(n.id(), 10))
 			}
@@ -89,11 +90,11 @@ func (fs *fileSystem) awaitWriteBacks(ctx context.Context, n *node, thread uint3
 	})
 }
 
-// mayOpenByID reports whether the mount has the capability for SyncByID.
-func mayOpenByID() bool {
+// hasCapability is for one of the first 32.
+func hasCapability(capability int) bool {
 	var sets [2]unix.CapUserData
 	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
-	return err == nil && sets[0].Effective&(1<<unix.CAP_DAC_READ_SEARCH) != 0
+	return err == nil && sets[0].Effective&(1<<capability) != 0
 }
 
 // mayHaveLateWriteBacks leaves out those under one mapper, which may be nil. It does not ask whether pages

@@ -55,7 +55,7 @@ const (
 // Options say what to mount, where and how.
 type Options struct {
 	Source Source
-	Dir    string
+	Dir    string // an absolute path
 	// Cache is how long names, attributes and data may be used without asking the
 	// cluster again. It is for files that do not change.
 	Cache time.Duration

@@ -322,6 +322,43 @@ assert libc.read(unmounts, ctypes.create_string_buffer(4096), 4096) < 0, "the un
 	s.check(s.startJob(script, dir, strconv.Itoa(server.Pid)).Wait())
 }
 
+func (s scene) mountOldAt(dir string) mounttest.Mount {
+	s.check(os.Mkdir(dir, 0o755))
+	return mounttest.StartAt(s, s.binary, s.source(), dir, "--as-on-old-linux")
+}
+
+// The mount's way to its own directory leads through itself, whose root the kernel locks for a create.
+func TestAMountThatIsBoundOverItsParentOpensFilesOnOldLinux(t *testing.T) {
+	s, _ := newLoneDistantScene(t)
+	top := mounttest.Dir(t)
+	old := s.mountOldAt(top + "/stage")
+	s.check(unix.Mount(old.Dir, top, "", unix.MS_BIND, ""))
+	// Nothing but a forced unmount would end the deadlock.
+	defer time.AfterFunc(patience, func() { unix.Unmount(top, unix.MNT_FORCE) }).Stop()
+	defer unix.Unmount(top, unix.MNT_DETACH)
+	s.check(s.startJob(`os.close(os.open(sys.argv[1], os.O_RDWR | os.O_CREAT))`, top+"/file").Wait())
+}
+
+func TestAMountInOneThatIsCutOffOpensFilesOnOldLinux(t *testing.T) {
+	const script = `
+os.chdir(sys.argv[1])
+step()
+os.close(os.open("file", os.O_RDWR | os.O_CREAT))
+`
+	s, network := newLoneDistantScene(t)
+	job := s.startJob(script, s.mountOldAt(s.here+"/inner").Dir)
+	job.awaitStep()
+	network.isCut.Store(true)
+	healing := time.AfterFunc(patience, network.heal)
+	job.goOn()
+	err := job.Wait()
+	if !healing.Stop() {
+		t.Fatal("the open has waited for the outer mount")
+	}
+	network.heal()
+	s.check(err)
+}
+
 // As in aLastCloseWaitsForWriteBacks, but neither a descriptor nor the mount's directory leads to the file.
 func TestALastCloseAfterAnUnmountWaitsForWriteBacksOnOldLinux(t *testing.T) {
 	const script = watchingOpens + `

@@ -67,7 +67,12 @@ func (m Mount) Kill() {
 func Start(t testing.TB, binary, source string, flags ...string) Mount {
 	t.Helper()
 	Require(t)
-	dir := Dir(t)
+	return StartAt(t, binary, source, Dir(t), flags...)
+}
+
+// StartAt is Start at a directory that the caller has made. It is removed when the test ends.
+func StartAt(t testing.TB, binary, source, dir string, flags ...string) Mount {
+	t.Helper()
 	cmd := exec.Command(binary, append([]string{"mount", "--foreground", "--write-behind", "--wait", endLimit.String(), source, dir}, flags...)...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	stderr, err := cmd.StderrPipe()
