@@ -300,7 +300,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [MAST2](mast2-tar-misses-a-moved-file.md) | The tar recipe left out a file that was moved meanwhile, and succeeded |
 | [MAST3](mast3-plan-of-an-earlier-build.md) | A restore that an earlier build had begun brought back nothing, and succeeded |
 | [MAST4](mast4-directories-of-an-abandoned-restore.md) | An abandoned restore made others bring back expired directories, and fail |
-| [MAST5](mast5-trash-empty-leaves-a-tree.md) | `trash empty` left items that `trash list` showed at the same path |
+| [MAST5, YARD1, YARD3](mast5-trash-empty-leaves-a-tree.md) | `trash empty` silently left the trash of a tree that was put back under another name, and then took too much of it |
 | [MOOR1](moor1-bytes-of-a-program-that-ends.md) | A program that ended without `close` lost its last bytes, with no fault |
 | [MOOR2](moor2-zeros-after-a-lookup.md) | Zeros that a mapping stored were dropped after a lookup |
 | [MOOR3](moor3-writers-without-memory.md) | Writes through a loop device were taken for those of a program that had ended |

@@ -150,14 +150,18 @@ func newTrashEmptyCommand(t *target) *cobra.Command {
 				return err
 			}
 			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error {
-				freed, err := s.FS.EmptyTrash(ctx, path)
+				done, err := s.FS.EmptyTrash(ctx, path)
+				freed := done.Freed
 				switch {
 				case err != nil:
 					return err
 				case asJSON:
-					return printJSON(map[string]int64{"items": freed.TrashItems, "bytes": freed.TrashBytes})
+					return printJSON(map[string]any{"items": freed.TrashItems, "bytes": freed.TrashBytes, "left": append([]string{}, done.LeftAside...)})
 				}
 				fmt.Printf("deleted %s items (%s)\n", humanize.Comma(freed.TrashItems), inBytes(freed.TrashBytes))
+				for _, aside := range done.LeftAside {
+					fmt.Printf("left the trash of %s, which was put back under that name; to delete it too, empty that path\n", printablePath(aside))
+				}
 				return nil
 			})
 		},

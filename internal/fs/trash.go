@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"shoal/internal/cluster"
@@ -323,10 +324,11 @@ func (f *FS) trashAround(ctx context.Context, paths *atlas, path string) ([]Tras
 	if err != nil {
 		return nil, err
 	}
+	isAround := func(p string) bool { return overlap(p, path) || overlap(formerPath(p), path) }
 	periods := map[project.ID]time.Duration{}
 	view := f.db.View(ctx)
 	for _, p := range projects {
-		if !overlap(p.Path, path) && !overlap(orphanage, path) {
+		if !isAround(p.Path) && !overlap(orphanage, path) {
 			continue
 		}
 		// The directories above a removed project may be in the trash of another.
@@ -351,7 +353,6 @@ func (f *FS) trashAround(ctx context.Context, paths *atlas, path string) ([]Tras
 	}
 
 	now := f.now()
-	isAround := func(p string) bool { return overlap(p, path) || overlap(formerPath(p), path) }
 	turn := make(chan struct{}, 1) // a lock that is held across reads
 	var items []TrashItem
 	// Each span's items are sifted at once, since the whole trash of a project may not fit in memory.
@@ -428,21 +429,33 @@ func (f *FS) finishRemovalsAround(ctx context.Context, path string, isToBeEmptie
 	return unfinished
 }
 
-// EmptyTrash deletes for good what Trash lists at a clean path, and what has expired there. It
-// returns that. It checks no permissions.
-func (f *FS) EmptyTrash(ctx context.Context, path string) (freed project.Usage, _ error) {
+// An Emptying says what EmptyTrash did.
+type Emptying struct {
+	Freed project.Usage
+	// LeftAside are the paths of trees that were put back under other names, and whose items Trash lists at
+	// the emptied path too. Those stay, since some may have been made there, and never have had that path.
+	LeftAside []string
+}
+
+// EmptyTrash deletes for good what is in the trash at a clean path or below it, even if that has expired.
+// It checks no permissions.
+func (f *FS) EmptyTrash(ctx context.Context, path string) (done Emptying, _ error) {
 	// A removal that waits for room must not keep this from making some.
 	if err := ignoring(f.finishRemovalsAround(ctx, path, true), errNoRoomForName); err != nil {
-		return freed, err
+		return done, err
 	}
 	items, err := f.trashAround(ctx, f.newAtlas(), path)
 	if err != nil {
-		return freed, err
+		return done, err
 	}
 	// Directories go last, so that the rest keep their paths if this is interrupted.
 	var files, dirs []TrashItem
+	leftAside := map[string]bool{}
 	for _, item := range slices.Backward(items) {
-		if !isOrWasWithin(item.Path, path) {
+		if !isWithin(item.Path, path) {
+			if isOrWasWithin(item.Path, path) && !item.expired {
+				leftAside[atDepthOf(path, item.Path)] = true
+			}
 			continue
 		}
 		if item.Kind == Directory {
@@ -450,22 +463,29 @@ func (f *FS) EmptyTrash(ctx context.Context, path string) (freed project.Usage, 
 		} else {
 			files = append(files, item)
 		}
-		freed = freed.Plus(project.Usage{TrashBytes: item.Size, TrashItems: 1})
+		done.Freed = done.Freed.Plus(project.Usage{TrashBytes: item.Size, TrashItems: 1})
 	}
+	done.LeftAside = slices.Sorted(maps.Keys(leftAside))
 	purge := func(item TrashItem) error {
 		return f.purge(ctx, item.Ino, item.Deleted, func(*txn.Tx) bool { return true })
 	}
 	slices.SortFunc(files, func(a, b TrashItem) int { return cmp.Compare(a.Ino, b.Ino) })
 	if err := f.notePurge(ctx, files); err != nil {
-		return freed, err
+		return done, err
 	}
 	if err := inParallel(files, maxTrashChanges, purge); err != nil {
-		return freed, err
+		return done, err
 	}
 	if err := f.notePurge(ctx, files); err != nil {
-		return freed, err
+		return done, err
 	}
-	return freed, inParallel(dirs, maxTrashChanges, purge)
+	return done, inParallel(dirs, maxTrashChanges, purge)
+}
+
+// atDepthOf returns the start of path that has as many names as model.
+func atDepthOf(model, path string) string {
+	names := strings.Split(path, "/")
+	return strings.Join(names[:min(len(names), strings.Count(model, "/")+1)], "/")
 }
 
 // maxTrashChanges bounds the items that are being restored, or purged, at once.

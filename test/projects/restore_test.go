@@ -317,17 +317,53 @@ func (l *lab) putBackAside(madeAgain string) {
 
 const restoredRun = "d/ d/f=1 logs/ logs/idle=1 logs/log=12 w=1"
 
-func TestEmptyingTheTrashTakesAllThatItListsOfATreeThatWasPutBackAside(t *testing.T) {
+// The live part holds what the removal had to spare, and work goes on in it.
+func TestEmptyingTheTrashLeavesAndNamesATreeThatWasPutBackAside(t *testing.T) {
 	t.Parallel()
 	playWithoutUpkeep(t, func(l *lab) {
 		l.putBackAside("run/")
-		l.Must(errorOf(l.b.EmptyTrash(l.Context(), "/p/run/d")))
-		l.expectTrash("/p/run/d", "")
-		l.Must(l.b.restore("/p/run/w"))
+		aside := "/p/" + strings.TrimSuffix(strings.Fields(l.picture("/p"))[0], "/")
+		empty := func(path string, left ...string) {
+			l.Helper()
+			done, err := l.b.EmptyTrash(l.Context(), path)
+			if l.Must(err); !slices.Equal(done.LeftAside, left) {
+				l.Errorf("emptying %s says that it has left %q, want %q", path, done.LeftAside, left)
+			}
+		}
+		l.Must(errors.Join(l.b.write(aside+"/results", "3"), l.b.remove(aside+"/results")))
+		empty("/p/run/d", aside+"/d")
+		empty("/p/run", aside)
+		l.Must(l.b.restore(aside + "/results"))
+		l.Must(errors.Join(l.b.removeTree(aside), l.b.finishRemovals()))
+		empty("/p/run", aside)
+		l.Must(l.b.restore(aside))
+		l.expect(aside, "logs/ logs/log=12 results=3")
+
 		live := l.picture("/p")
-		l.Must(errorOf(l.b.EmptyTrash(l.Context(), "/p/run")))
+		empty(aside)
+		empty("/p/run")
 		l.expectTrash("/p", "")
 		l.expect("/p", live)
+	})
+}
+
+func TestAProjectThatWasPutBackAsideIsFoundByItsFormerPath(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "w=1 log=1")))
+		log := l.attr("/p/log").Ino
+		l.Must(errors.Join(l.b.removeTree("/p"), l.b.build("/", "p/")))
+		l.Must(errors.Join(errorOf(l.b.Write(l.Context(), l.b.caller(), log, 1, []byte("2"))), l.b.finishRemovals()))
+		aside := "/" + strings.TrimSuffix(strings.Fields(l.picture("/"))[0], "/")
+
+		l.expectTrash("/p", aside+"/w")
+		l.refused(l.b.restore("/p"), fs.ErrPutBackAside)
+		done, err := l.b.EmptyTrash(l.Context(), "/p")
+		if l.Must(err); !slices.Equal(done.LeftAside, []string{aside}) {
+			l.Errorf("emptying the trash gives %+v", done)
+		}
+		l.Must(errors.Join(l.b.rmdir("/p"), l.b.restore("/p")))
+		l.expect("/", "p/ p/log=12 p/w=1")
 	})
 }
 
