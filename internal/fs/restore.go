@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 
 	"shoal/internal/txn"
@@ -149,7 +150,7 @@ func (r *restorer) begin(items []TrashItem, top string, o RestoreOptions, prefix
 	if err != nil {
 		return nil, err
 	}
-	chosen := withoutExpiredDirectories(r.choose(items, top, o), top)
+	chosen := withoutExpiredDirectories(r.withoutOlderVersions(r.choose(items, top, o)), top)
 	if len(chosen) == 0 {
 		return nil, ErrNotFound
 	}
@@ -189,13 +190,51 @@ func (r *restorer) withoutEarlierLosses(items []TrashItem, top string, o Restore
 	if err == nil {
 		here, err = paths.placeOf(r.ctx, found.Ino)
 	}
+	removedFrom := map[string]Time{}
+	for tree, at := range removedAt {
+		if where := r.paths.places[tree]; where.below == 0 { // Otherwise that is the path of a directory above.
+			removedFrom[where.path] = at
+		}
+	}
 	return slices.DeleteFunc(slices.Clone(items), func(item TrashItem) bool {
 		at, isKnown := removedAt[item.tree]
+		if !isKnown && item.Deleted < latestAtOrAbove(removedFrom, item.Path) {
+			return true // It is of an earlier directory at the path of one of those trees.
+		}
 		if !isKnown {
 			at = removedAt[here.tree] // It may be of an earlier directory at top.
 		}
 		return item.Deleted < at && (isKnown || item.inPutBack || paths.putBack[found.Ino])
 	}), ignoring(err, ErrNotFound, ErrStale, ErrNotDir)
+}
+
+// latestAtOrAbove returns the latest of the times of a path and the directories above it.
+func latestAtOrAbove(times map[string]Time, path string) (latest Time) {
+	for ; path != ""; path = path[:strings.LastIndexByte(path, '/')] {
+		latest = max(latest, times[path])
+	}
+	return latest
+}
+
+// withoutOlderVersions leaves out the rest of a tree that has come back in part, where a later directory
+// of the same path has been chosen. choose would have, if the older one were still in the trash.
+func (r *restorer) withoutOlderVersions(chosen []*TrashItem) []*TrashItem {
+	removedFrom := map[string]Time{}
+	for _, item := range chosen {
+		if item.Kind == Directory && !item.isKey() {
+			removedFrom[item.Path] = item.Deleted
+		}
+	}
+	return slices.DeleteFunc(chosen, func(item *TrashItem) bool {
+		dir := item.parent
+		for depth := 0; r.paths.places[dir].tree != 0 && depth < maxAncestors; depth++ {
+			if r.paths.putBack[dir] && item.Deleted < removedFrom[r.paths.places[dir].path] {
+				return true
+			}
+			dir = r.paths.parents[dir]
+		}
+		return false
+	})
 }
 
 // restoreAll brings back directories first, then files, and last the further names of files and the keys of directories.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/cluster"
@@ -251,6 +252,7 @@ type TrashItem struct {
 	parent    Ino
 	project   Ino
 	standsFor Ino
+	namesLost uint64
 	withTree  bool
 	isTreeTop bool
 	// inPutBack says that its directory was in a removed tree, and has been put back.
@@ -278,7 +280,7 @@ func newTrashItem(n *inode, period time.Duration, now Time) TrashItem {
 		Path: string(n.name), Ino: n.Ino, Kind: n.Kind, UID: n.UID, Size: n.usage().TrashBytes,
 		Deleted: n.removedAt, Expires: n.removedAt + Time(period),
 		parent: n.parent, standsFor: n.standsFor, withTree: n.is(removedWithTree), isTreeTop: n.is(wasTreeTop),
-		project: n.Project, expired: hasExpired(n.removedAt, period, now),
+		project: n.Project, namesLost: n.namesLost, expired: hasExpired(n.removedAt, period, now),
 	}
 	if n.is(wasMarked) && !item.withTree {
 		item.keyDeleted, item.keyExpired = n.markedAt, hasExpired(n.markedAt, period, now)
@@ -438,7 +440,7 @@ type Emptying struct {
 }
 
 // EmptyTrash deletes for good what is in the trash at a clean path or below it, even if that has expired.
-// It checks no permissions.
+// The bytes of a file stay if the trash keeps another of its names. It checks no permissions.
 func (f *FS) EmptyTrash(ctx context.Context, path string) (done Emptying, _ error) {
 	// A removal that waits for room must not keep this from making some.
 	if err := ignoring(f.finishRemovalsAround(ctx, path, true), errNoRoomForName); err != nil {
@@ -466,19 +468,35 @@ func (f *FS) EmptyTrash(ctx context.Context, path string) (done Emptying, _ erro
 		done.Freed = done.Freed.Plus(project.Usage{TrashBytes: item.Size, TrashItems: 1})
 	}
 	done.LeftAside = slices.Sorted(maps.Keys(leftAside))
-	purge := func(item TrashItem) error {
-		return f.purge(ctx, item.Ino, item.Deleted, func(*txn.Tx) bool { return true })
-	}
 	slices.SortFunc(files, func(a, b TrashItem) int { return cmp.Compare(a.Ino, b.Ino) })
-	if err := f.notePurge(ctx, files); err != nil {
+	names, err := f.namesKeptElsewhere(ctx, files)
+	if err != nil {
+		return done, err
+	}
+	namesOf := map[Ino][]Ino{}
+	for _, name := range names {
+		namesOf[name.standsFor] = append(namesOf[name.standsFor], name.Ino)
+	}
+	var spared atomic.Int64
+	purge := func(item TrashItem) error {
+		isHandedOver, err := f.purgeOrHandOver(ctx, item, namesOf[item.Ino])
+		if isHandedOver {
+			spared.Add(item.Size)
+		}
+		return err
+	}
+	// A restore that has chosen one of those names will not find it either, once its file has taken its place.
+	leaving := append(names, files...)
+	if err := f.notePurge(ctx, leaving); err != nil {
 		return done, err
 	}
 	if err := inParallel(files, maxTrashChanges, purge); err != nil {
 		return done, err
 	}
-	if err := f.notePurge(ctx, files); err != nil {
+	if err := f.notePurge(ctx, leaving); err != nil {
 		return done, err
 	}
+	done.Freed.TrashBytes -= spared.Load()
 	return done, inParallel(dirs, maxTrashChanges, purge)
 }
 

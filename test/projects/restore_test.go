@@ -3,6 +3,7 @@ package projects
 import (
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -124,14 +125,65 @@ func TestHardLinksComeBackFromTheTrash(t *testing.T) {
 		l.expectTrash("/p", "")
 
 		l.Must(errors.Join(l.b.remove("/p/best/weights"), l.b.removeTree("/p/step"), errorOf(l.b.EmptyTrash(l.Context(), "/p/step"))))
-		done, err := l.b.Restore(l.Context(), "/p/best", fs.RestoreOptions{})
-		if l.Must(err); !slices.Equal(done.Unlinkable, []string{"/p/best/weights"}) {
-			l.Fatalf("the restore of a link to a file that has gone gives %+v", done)
-		}
+		l.Must(l.b.restore("/p/best"))
+		l.expect("/p", "best/ best/weights=1")
 		time.Sleep(maxAge)
 		l.expectUsage("/p", l.trueUsage("/p"))
 		l.expectClean()
 	})
+}
+
+func TestARestoreNamesAHardLinkWhoseFileHasGone(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "step=1"), l.b.link("/p/step", "/p/best"), l.b.remove("/p/best")))
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.remove("/p/step"), l.b.addProject("/p", withTrash)))
+		if done := l.restoreWith("/p/best", fs.RestoreOptions{}); !slices.Equal(done.Unlinkable, []string{"/p/best"}) {
+			l.Fatalf("the restore of a link to a file that has gone gives %+v", done)
+		}
+	})
+}
+
+// The file is in the trash under the name that it lost last. One command is paused while another does the same.
+func TestEmptyingOnePathSparesTheBytesOfHardLinksAtOthers(t *testing.T) {
+	dirs := []string{"/p/t/a", "/p/t/b", "/p/t/c"}
+	for how, remove := range map[string]func(user) error{
+		"in turn": func(u user) error {
+			return errors.Join(u.remove("/p/t/a/f"), u.remove("/p/t/b/f"), u.remove("/p/t/c/f"))
+		},
+		"at once": func(u user) error { return errors.Join(u.removeTree("/p/t"), u.finishRemovals()) },
+	} {
+		t.Run(how, func(t *testing.T) {
+			atEveryWrite(t, func(l *lab, pause stack.Pause) {
+				l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "t/ t/a/ t/b/ t/c/ t/a/f=bytes")))
+				l.Must(errors.Join(l.b.link("/p/t/a/f", "/p/t/b/f"), l.b.link("/p/t/a/f", "/p/t/c/f"), remove(l.b)))
+				items, err := l.b.Trash(l.Context(), "/p")
+				l.Must(err)
+				holder := path.Dir(items[slices.IndexFunc(items, func(item fs.TrashItem) bool { return item.Size > 0 })].Path)
+
+				var first fs.Emptying
+				emptying := pause(l.a.Host, func() (err error) {
+					first, err = l.a.EmptyTrash(l.Context(), holder)
+					return err
+				})
+				l.Must(errors.Join(errorOf(l.b.EmptyTrash(l.Context(), holder)), emptying.Wake()))
+				if !emptying.Caught && first.Freed.TrashBytes != 0 {
+					l.Errorf("it says that it has freed %+v", first.Freed)
+				}
+				l.expectTrash(holder, "")
+				l.Must(l.b.restore("/p/t"))
+				var others []string
+				for _, dir := range slices.DeleteFunc(slices.Clone(dirs), func(dir string) bool { return dir == holder }) {
+					l.expect(dir, "f=bytes")
+					others = append(others, dir+"/f")
+				}
+				l.expectOneFile(others...)
+				l.expectTrash("/p", "")
+				l.learnUsage()
+				l.expectClean()
+			})
+		})
+	}
 }
 
 func TestProjectsComeBackAfterTheDirectoriesAboveThemAreRemoved(t *testing.T) {
@@ -420,6 +472,30 @@ func TestATreeIsRestoredAsItWasAfterAPartOfItHasBeen(t *testing.T) {
 				l.Must(errors.Join(l.b.remove("/p/a/bad"), l.b.remove("/p/a/sub/secret"), l.b.removeTree("/p/a")))
 				l.Must(errors.Join(l.b.restore(part), l.b.restore(rest)))
 				l.expect("/p/a", "sub/ sub/keep=1 w=1")
+			})
+		}
+	}
+}
+
+// The first restore takes one version of the directory out of the trash, so that it no longer competes there with the other.
+func TestVersionsOfADirectoryAreNotMixedAfterOneFileHasBeenRestored(t *testing.T) {
+	t.Parallel()
+	for first, want := range map[string]string{
+		"manifest":   "manifest=new sub/ sub/shard0=new",
+		"sub/shard0": "manifest=new sub/ sub/shard0=new",
+		"sub/shard2": "manifest=new sub/ sub/shard0=new sub/shard2=old",
+	} {
+		for _, rest := range []string{"/p/job", "/p/job/latest"} {
+			playWithoutUpkeep(t, func(l *lab) {
+				l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "job/")))
+				for _, version := range []string{"manifest=old extra=old sub/ sub/shard0=old sub/shard1=old sub/shard2=old", "manifest=new sub/ sub/shard0=new"} {
+					l.Must(errors.Join(l.b.mkdir("/p/job/latest", 0o755), l.b.build("/p/job/latest", version)))
+					l.Must(errors.Join(l.b.removeTree("/p/job/latest"), l.b.finishRemovals()))
+				}
+				l.Must(errors.Join(l.b.restore("/p/job/latest/"+first), l.b.restore(rest)))
+				if got := l.picture("/p/job/latest"); got != want {
+					l.Errorf("after %s, a restore of %s leaves %q", first, rest, got)
+				}
 			})
 		}
 	}

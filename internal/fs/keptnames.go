@@ -1,0 +1,78 @@
+package fs
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"shoal/internal/project"
+	"shoal/internal/txn"
+)
+
+// A file is in the trash under the last name that it lost, and empty inodes stand for its earlier
+// ones. It outlasts those, unless the trash is emptied at its path alone. Their bytes would then go
+// with it. So instead the file takes the place of the name that is kept longest.
+
+// mayHaveKeptNames is false for a file that has lost only the name which it has in the trash.
+func (item *TrashItem) mayHaveKeptNames() bool { return item.Kind != Directory && item.namesLost > 1 }
+
+// namesKeptElsewhere returns the unexpired names that stand for any of the doomed items, and are not among them.
+// Those that are kept longest come first. A file may have had names in several projects, so it reads the trash of all.
+func (f *FS) namesKeptElsewhere(ctx context.Context, doomed []TrashItem) ([]TrashItem, error) {
+	if !slices.ContainsFunc(doomed, func(item TrashItem) bool { return item.mayHaveKeptNames() }) {
+		return nil, nil
+	}
+	isDoomed := map[Ino]bool{}
+	for _, item := range doomed {
+		isDoomed[item.Ino] = true
+	}
+	spans, err := f.ledger.TrashSpans(ctx, func(project.ID) bool { return true })
+	if err != nil {
+		return nil, translate(err)
+	}
+	var mu sync.Mutex
+	var names []TrashItem
+	err = inParallel(spans, maxWalkers, func(s project.Span) error {
+		return scanInodes(ctx, f.db.Scan, s, func(ino Ino, value []byte) {
+			if n := decodeInode(ino, value); isDoomed[n.standsFor] && !isDoomed[ino] {
+				name := newTrashItem(&n, f.ledger.Recall(project.ID(n.Project)).Trash, f.now())
+				mu.Lock()
+				defer mu.Unlock()
+				names = append(names, name)
+			}
+		})
+	})
+	if err == nil {
+		err = f.reprievePlanned(ctx, names)
+	}
+	names = slices.DeleteFunc(names, func(name TrashItem) bool { return name.expired })
+	slices.SortFunc(names, func(a, b TrashItem) int { return cmp.Compare(b.Expires, a.Expires) })
+	return names, translate(err)
+}
+
+// purgeOrHandOver deletes an item for good, unless it can take the place of one of the given names.
+func (f *FS) purgeOrHandOver(ctx context.Context, item TrashItem, names []Ino) (isHandedOver bool, _ error) {
+	// Another command may have handed it over, and the names of one tree have the same time.
+	isAsListed := func(tx *txn.Tx) bool {
+		return !item.mayHaveKeptNames() || decodeInode(item.Ino, tx.Get(item.Ino.key())).namesLost == item.namesLost
+	}
+	for _, name := range names {
+		err := f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
+			file, kept := decodeInode(item.Ino, tx.Get(item.Ino.key())), decodeInode(name, tx.Get(name.key()))
+			isHandedOver = file.is(trashed) && kept.exists() && isAsListed(tx)
+			if isHandedOver {
+				file.Project, file.parent, file.name, file.removedAt = kept.Project, kept.parent, kept.name, kept.removedAt
+				file.setFlag(removedWithTree, kept.is(removedWithTree))
+				file.namesLost++
+				tx.Put(item.Ino.key(), file.encode())
+				tx.Put(name.key(), nil)
+			}
+			return nil
+		})
+		if err != nil || isHandedOver {
+			return err == nil, err
+		}
+	}
+	return false, f.purge(ctx, item.Ino, item.Deleted, isAsListed)
+}
