@@ -8,7 +8,7 @@ Found by the tester of the operator's tools, on real processes, with no fault.
 
 **Fix** (`fs/keptnames.go`). Such a file now takes the place of the name outside the path that is kept longest, in one transaction.
 
-**Test.** `test/projects`: `EmptyingOnePathSparesTheBytesOfHardLinksAtOthers`. `HardLinksComeBackFromTheTrash` had expected the loss, and now expects the file.
+**Tests.** `test/projects`: `EmptyingOnePathSparesTheBytesOfHardLinksAtOthers` and `ARestoreTakesNoFileFromTheNameThatEmptyingHasLeftIt`. `HardLinksComeBackFromTheTrash` had expected the loss, and now expects the file.
 
-**Cost.** Those bytes are freed only when all their names have been emptied, or have expired. If any file at the path was ever renamed or linked, the command also reads the trash of every project. Not timed.
+**Cost.** Those bytes are freed only when all their names have been emptied, or have expired. If any file at the path was ever renamed or linked, the command also reads the trash of every project. A restore reads the inode of each such file once more. Not timed.
 An unfinished restore that had chosen the other name fails when it is run again, and a new one brings the file back. No format changes.

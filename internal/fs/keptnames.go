@@ -17,6 +17,17 @@ import (
 // mayHaveKeptNames is false for a file that has lost only the name which it has in the trash.
 func (item *TrashItem) mayHaveKeptNames() bool { return item.Kind != Directory && item.namesLost > 1 }
 
+// mayBeOneOfSeveralNames reports whether an item's inode may not tell if it has been purged or restored.
+func (item *TrashItem) mayBeOneOfSeveralNames() bool {
+	return item.standsFor != 0 || item.mayHaveKeptNames()
+}
+
+// hasBeenHandedOver reports whether the trash has been emptied of an item, whose inode is now n, and keeps that under
+// an earlier name. One that has been restored and deleted again has a later time.
+func (item *TrashItem) hasBeenHandedOver(n *inode) bool {
+	return item.mayHaveKeptNames() && n.is(trashed) && n.namesLost != item.namesLost && n.removedAt <= item.Deleted
+}
+
 // namesKeptElsewhere returns the unexpired names that stand for any of the doomed items, and are not among them.
 // Those that are kept longest come first. A file may have had names in several projects, so it reads the trash of all.
 func (f *FS) namesKeptElsewhere(ctx context.Context, doomed []TrashItem) ([]TrashItem, error) {

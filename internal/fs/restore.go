@@ -376,6 +376,8 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 		}
 	case !n.is(removed):
 		return item.Ino, nil // Another restore has come first.
+	case item.hasBeenHandedOver(&n):
+		err = ErrStale
 	case dir == 0 || !n.is(trashed):
 		err = ErrExists
 	case n.standsFor != 0:
@@ -388,6 +390,9 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 	}
 	if errors.Is(err, ErrStale) || errors.Is(err, ErrExists) {
 		current, again := r.f.readInode(r.ctx, item.Ino)
+		if item.hasBeenHandedOver(&current) {
+			again = ErrStale
+		}
 		if errors.Is(again, ErrStale) && !r.f.isLinkedAgain(r.ctx, item, dir) {
 			r.mu.Lock()
 			r.done.MayBeIncomplete = true

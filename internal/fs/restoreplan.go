@@ -244,7 +244,7 @@ func (f *FS) notePurge(ctx context.Context, items []TrashItem) error {
 	note := append(codec.Writer(nil).Uint(0), planPieces(map[Ino]Time{tooLateNote: 1})[0]...)
 	return f.visitPlans(ctx, func(plan storedPlan) error {
 		for _, item := range items {
-			if item.standsFor == 0 {
+			if !item.mayBeOneOfSeveralNames() {
 				continue
 			}
 			_, isChosen, err := plan.holds(item.Ino, item.Kind, item.Deleted)
@@ -263,10 +263,11 @@ func (f *FS) notePurge(ctx context.Context, items []TrashItem) error {
 // hasLostAName reports whether a chosen name has left the trash since it was listed, and is not back.
 func (f *FS) hasLostAName(ctx context.Context, chosen []*TrashItem) (bool, error) {
 	var isLost atomic.Bool
-	names := slices.DeleteFunc(slices.Clone(chosen), func(item *TrashItem) bool { return item.standsFor == 0 })
+	names := slices.DeleteFunc(slices.Clone(chosen), func(item *TrashItem) bool { return !item.mayBeOneOfSeveralNames() })
 	err := inParallel(names, maxTrashChanges, func(name *TrashItem) error {
-		_, err := f.readInode(ctx, name.Ino)
-		if errors.Is(err, ErrStale) && !f.isLinkedAgain(ctx, name, name.parent) {
+		n, err := f.readInode(ctx, name.Ino)
+		isPurged := name.standsFor != 0 && errors.Is(err, ErrStale) && !f.isLinkedAgain(ctx, name, name.parent)
+		if isPurged || name.hasBeenHandedOver(&n) {
 			isLost.Store(true)
 		}
 		return ignoring(err, ErrStale)

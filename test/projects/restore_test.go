@@ -133,6 +133,40 @@ func TestHardLinksComeBackFromTheTrash(t *testing.T) {
 	})
 }
 
+// The restore is paused, or killed, while the trash is emptied of its file.
+func TestARestoreTakesNoFileFromTheNameThatEmptyingHasLeftIt(t *testing.T) {
+	for fate, isKilled := range map[string]bool{"woken": false, "killed": true} {
+		t.Run(fate, func(t *testing.T) {
+			atEveryWrite(t, func(l *lab, pause stack.Pause) {
+				l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "kept=1 t/"), l.b.link("/p/kept", "/p/t/f")))
+				l.Must(errors.Join(l.b.remove("/p/kept"), l.b.removeTree("/p/t"), l.b.finishRemovals()))
+				var first fs.Restoration
+				restoring := pause(l.a.Host, func() (err error) {
+					first, err = l.a.Restore(l.Context(), "/p/t", fs.RestoreOptions{})
+					return err
+				})
+				l.Must(errorOf(l.b.EmptyTrash(l.Context(), "/p/t/f")))
+				var done fs.Restoration
+				if isKilled {
+					l.a.Host.Kill()
+					var err error
+					if done, err = l.b.Restore(l.Context(), "/p/t", fs.RestoreOptions{}); !l.either(err, fs.ErrNotFound) || done.Resumed == 0 {
+						return
+					}
+				} else {
+					l.Must(restoring.Wake())
+					done = first
+				}
+				if l.picture("/p/t") == "" && !done.MayBeIncomplete {
+					l.Errorf("the file is missing, and the restore gives %+v", done)
+				}
+				l.Must(l.b.restore("/p/kept"))
+				l.expect("/p", "kept=1 t/", "kept=1 t/ t/f=1")
+			})
+		})
+	}
+}
+
 func TestARestoreNamesAHardLinkWhoseFileHasGone(t *testing.T) {
 	t.Parallel()
 	playWithoutUpkeep(t, func(l *lab) {
