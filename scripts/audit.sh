@@ -26,6 +26,7 @@
 #   repair     outages, drains and bad servers, together with faults of drives
 #   commands   drain and grow are killed or paused, and run again, while nodes fail and drives are lost
 #   dead       drives die, and are not replaced, for as long as status allows
+#   unwritable the disks of running enclosures refuse writes, and leave some half done
 #   slow       slow drives, slow servers, and links that stutter
 #   resent     odd writes and truncations, sent again much later, while front-ends fail
 #   rejoin     front-ends are evicted again and again
@@ -51,7 +52,7 @@ set -uo pipefail
 cd "$(dirname "$0")/.."
 seed=$1
 parts=("${@:2}")
-((${#parts[@]})) || parts=(control unstable restarts projects locks storms durable outages wide drives rot crashes operator hardware stale backoff late repair commands dead slow resent rejoin ends manifests links packing networks lasting ordinary overlaps stranded timed space cycle)
+((${#parts[@]})) || parts=(control unstable restarts projects locks storms durable outages wide drives rot crashes operator hardware stale backoff late repair commands dead unwritable slow resent rejoin ends manifests links packing networks lasting ordinary overlaps stranded timed space cycle)
 
 # A test that cannot mount is skipped, which must not pass for an audit.
 ((EUID == 0)) && [[ -c /dev/fuse ]] || { echo "audit.sh needs root and /dev/fuse" >&2; exit 2; }
@@ -107,6 +108,7 @@ part_late() { faults audit -audit -run ^TestLate; }
 part_repair() { faults audit -audit -run ^TestRepair; }
 part_commands() { faults audit -audit -run ^TestInterrupted; }
 part_dead() { faults audit -audit -run ^TestDrivesDie; }
+part_unwritable() { faults audit -audit -run ^TestUnwritable; }
 part_slow() { faults audit -audit -run '^TestSlow|Stutter'; }
 part_resent() { faults audit -audit -run ^TestResent; }
 part_rejoin() { faults audit -audit -run ^TestEvicted; }
