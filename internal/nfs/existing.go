@@ -45,6 +45,7 @@ type clientsName struct {
 // A warnedCreate is a refusal that this front-end has given.
 type warnedCreate struct {
 	at     time.Time
+	opID   uint64      // of the refused call
 	stored *fs.Warning // or nil
 }
 
@@ -87,13 +88,15 @@ func (r *request) warnOfExisting(dir fs.Ino, name string) error {
 		if err != nil || !isDue {
 			return err
 		}
-		r.warnedCreates.Set(key, warnedCreate{time.Now(), &stored})
+		r.warnedCreates.Set(key, warnedCreate{time.Now(), r.caller.OpID, &stored})
 		return fs.ErrStale
 	}
-	if warned, ok := r.warnedCreates.GetIfPresent(key); ok && time.Since(warned.at) < warningMemory {
+	// A second try is a new call. If the refused one comes again, its client has not heard the refusal.
+	warned, ok := r.warnedCreates.GetIfPresent(key)
+	if ok && warned.opID != r.caller.OpID && time.Since(warned.at) < warningMemory {
 		return nil
 	}
-	r.warnedCreates.Set(key, warnedCreate{at: time.Now()})
+	r.warnedCreates.Set(key, warnedCreate{at: time.Now(), opID: r.caller.OpID})
 	return fs.ErrStale
 }
 

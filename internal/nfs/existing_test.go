@@ -28,6 +28,21 @@ func TestLinuxIsToldThatTheFileItWouldCreateHasBytes(t *testing.T) {
 	equal(t, contents(a, file), "bytes")
 }
 
+// The refusal is lost with its connection. Linux has not seen it, so it would still skip the truncation.
+func TestARetransmittedCreateIsNotTakenForLinuxsSecondTry(t *testing.T) {
+	for _, isBehindBalancer := range []bool{false, true} {
+		c := newCluster(t)
+		c.servers[0].isBehindBalancer = isBehindBalancer
+		a, other, root := c.mountTwice()
+		must(other.Write(ctx, must(other.Create(ctx, root, "file", nfs3.SetAttr{})).Handle, 0, []byte("bytes"), nfs3.FileSync))
+		linux := a.As(nfs3.Cred{Machine: "node", IsLinux: true})
+		firstTry := linux.WithXID(nfs3.NewXID())
+		refused(t, nfs3.ErrStale)(firstTry.Create(ctx, root, "file", mode(0o644)))
+		refused(t, nfs3.ErrStale)(firstTry.Create(ctx, root, "file", mode(0o644)))
+		must(linux.Create(ctx, root, "file", mode(0o644)))
+	}
+}
+
 func TestACreateDoesNotOpenItsOwnersWriteProtectedFile(t *testing.T) {
 	a, _, root := newCluster(t).mountTwice()
 	dir := must(a.Mkdir(ctx, root, "dir", mode(0o777))).Handle
