@@ -66,11 +66,24 @@ func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	file := fs.node(in.Oldnodeid)
 	return fs.answerWithEntry(cancel, &in.InHeader, name, out, func(r *request, c nfsclient.Client) (nfsclient.Object, error) {
 		linked, err := c.Link(r.ctx, file.handle, r.node.handle, name)
-		if err == nil && linked.Attr.Type == 0 {
-			linked.Attr, _, _ = file.latest() // The answer to a call that was sent twice has none.
+		if err == nil && linked.Attr.Type == 0 { // The answer to a call that was sent twice has none.
+			linked.Attr, err = r.attrAfterLink(file)
 		}
 		return linked, err
 	})
+}
+
+// attrAfterLink asks for a file's attributes. The last that were told may be from
+// before this mount's own writes, and the kernel would keep that size.
+func (r *request) attrAfterLink(file *node) (nfsclient.Attr, error) {
+	attr, err := r.fs.refresh(r.ctx, file)
+	if !errors.Is(err, nfsclient.ErrStale) {
+		return attr, err
+	}
+	// The file has gone since, and the answer stands. After ESTALE the kernel would link its successor.
+	attr, _, _ = file.latest()
+	attr.Size = max(attr.Size, file.inKernel().minSize)
+	return attr, nil
 }
 
 func withMode(mode uint32) nfsclient.SetAttr {

@@ -38,6 +38,8 @@ type network struct {
 	afterListing atomic.Pointer[func()]
 	// afterSetAttr is the same for the next SETATTR.
 	afterSetAttr atomic.Pointer[func()]
+	// afterLink is the same for the next LINK.
+	afterLink atomic.Pointer[func()]
 	// stallsPage stops for a while in the middle of the next record that holds a page. stalled gets the error of sending the rest.
 	stallsPage atomic.Bool
 	stalled    chan error
@@ -126,6 +128,11 @@ func (n *network) join(near net.Conn, frontend string) {
 			}
 			if program == nfsclient.ProgramNFS && procedure == procSetAttr {
 				if race := n.afterSetAttr.Swap(nil); race != nil {
+					raced.Store(word(call), *race)
+				}
+			}
+			if program == nfsclient.ProgramNFS && procedure == procLink {
+				if race := n.afterLink.Swap(nil); race != nil {
 					raced.Store(word(call), *race)
 				}
 			}

@@ -119,6 +119,29 @@ func TestATruncationWhoseReplyIsLostSparesTheFileThatHasReplacedItsOwn(t *testin
 	s.wantContent(s.here+"/file", []byte("new"))
 }
 
+// The reply to the repetition has no attributes, and the kernel keeps whichever it is given in their place.
+func TestALinkWhoseReplyIsLostLeavesACachedFileItsSize(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--cache", "24h").Dir
+	s.write(s.here+"/file", []byte("saved"))
+	network.afterLink.Store(new(network.hangUp))
+	s.check(os.Link(s.here+"/file", s.here+"/link"))
+	s.wantContent(s.here+"/file", []byte("saved"))
+
+	// Nor may a file that has gone meanwhile seem to be empty.
+	s.write(s.here+"/doomed", []byte("saved"))
+	removed := make(chan error, 1)
+	network.afterLink.Store(new(func() {
+		removed <- errors.Join(os.Remove(s.there+"/doomed"), os.Remove(s.there+"/doomed link"))
+		network.hangUp()
+	}))
+	s.check(os.Link(s.here+"/doomed", s.here+"/doomed link"))
+	s.check(<-removed)
+	if got, err := os.ReadFile(s.here + "/doomed"); err == nil && string(got) != "saved" {
+		s.Errorf("the removed file reads as %q", got)
+	}
+}
+
 func TestAFatalSignalEndsTheWaitForAFrontend(t *testing.T) {
 	const start = `
 import mmap, os, resource, sys
