@@ -258,6 +258,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [GULL3](gull3-cached-file-replaced.md) | With `cache`, a file that was replaced after its listing could be opened, but never read |
 | [HALYARD1](halyard1-unlock-of-a-cached-file.md) | With `cache`, an unlock through a read-only descriptor did not flush mapped pages |
 | [HALYARD7](halyard7-resent-create-skips-truncation.md) | Over Linux before 6.10, a resent CREATE left the tail of another client's file |
+| [HALYARD8](halyard8-repeated-create-without-attributes.md) | A native mount gave EIO for a repeated CREATE whose file and right had gone |
 | [HALYARD9](halyard9-resent-link-empties-a-cached-file.md) | With `cache`, a resent `link` made the mount's own file read as empty |
 | [HEART1](heart1-retransmission-after-a-cut.md) | A request that the network held for over 5 s overwrote newer data |
 | [HEART2](heart2-full-accept-queue.md) | Requests behind a frozen front-end's full accept queue counted as new |

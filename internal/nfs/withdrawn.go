@@ -95,11 +95,28 @@ func (r *request) recalledAttr(ino fs.Ino) (fs.Attr, error) {
 
 func (r *request) putRecalledInode(ino fs.Ino) error {
 	attr, err := r.recalledAttr(ino)
+	if attr.Ino == 0 {
+		// It has gone. A native mount needs its number and kind all the same, which fs.Create gives too.
+		attr = fs.Attr{Ino: ino, Kind: r.decodeKindMade(), UID: r.caller.UID, GID: r.caller.GID}
+	}
 	r.Reply.Bool(true)
 	r.putHandle(ino)
 	r.putOptionalAttr(attr)
 	r.putDelta(fs.Delta{})
 	return err
+}
+
+// decodeKindMade returns the kind of inode that the call makes. Its name must have been read.
+func (r *request) decodeKindMade() fs.Kind {
+	switch r.Procedure {
+	case procMkdir:
+		return fs.Directory
+	case procSymlink:
+		return fs.Symlink
+	case procMknod:
+		return fs.Kind(r.Args.UpTo(uint32(fs.FIFO)))
+	}
+	return fs.Regular
 }
 
 func (r *request) stopOtherCopies(ino fs.Ino) error {

@@ -211,6 +211,42 @@ func TestACreateWhoseFileHasGoneKeepsItsAnswerWhenItsRightGoes(t *testing.T) {
 	})
 }
 
+// A native mount can make no entry of a reply that lacks the inode's number or type.
+func TestARepeatedCallSaysWhatItMadeThoughThatAndItsRightHaveGone(t *testing.T) {
+	for _, made := range []nfsclient.FileType{nfsclient.Regular, nfsclient.Directory, nfsclient.Symlink, nfsclient.FIFO} {
+		plainSetting.run(t, 1, func(st *stage) {
+			var reply nfsclient.Object
+			call, err := st.newClient(heldUser, st.a).prepare(atName(sibling, func(c *client, n nfsclient.Client, dir nfsclient.Handle, name string) (err error) {
+				switch made {
+				case nfsclient.Regular:
+					reply, err = n.CreateGuarded(c.Context(), dir, name, nfsclient.SetAttr{})
+				case nfsclient.Directory:
+					reply, err = n.Mkdir(c.Context(), dir, name, nfsclient.SetAttr{})
+				case nfsclient.Symlink:
+					reply, err = n.Symlink(c.Context(), dir, name, "target", nfsclient.SetAttr{})
+				default:
+					reply, err = n.Mknod(c.Context(), dir, name, made, nfsclient.SetAttr{}, 0, 0)
+				}
+				return err
+			}))
+			st.Must(err)
+			st.Must(call(route{frontend: st.a}))
+			first := reply.Attr
+			removal := remove(sibling)
+			if made == nfsclient.Directory {
+				removal = rmdir(sibling)
+			}
+			st.Must(st.newClient(heldUser, st.b).do(removal))
+			time.Sleep(time.Second) // for its inode to be deleted
+			st.makeReadOnly()
+			st.Must(call(route{frontend: st.b}))
+			if got := reply.Attr; got.FileID != first.FileID || got.Type != made {
+				st.Errorf("the call made %+v, and its repetition says %+v", first, got)
+			}
+		})
+	}
+}
+
 func TestAChangeToAFileThatHasGoneKeepsItsAnswer(t *testing.T) {
 	for name, k := range map[string]kind{"WRITE": write(0, 1), "chmod": chmod(target), "truncate": resize(2), "touch": touch} {
 		for fate, end := range map[string]kind{"removed": remove(target), "replaced": put(target)} {
