@@ -122,6 +122,7 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 	var d dirChange
 	var existing Ino
 	var repeated bool
+	var shortage error // that has kept the inode from being written
 	err := f.run(ctx, func(tx *txn.Tx) error {
 		s := f.getSlot(tx, dir, name)
 		if existing, repeated = s.repeats(tx, c); repeated {
@@ -164,7 +165,18 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 		if spec.Kind == Symlink {
 			n.Size, b.with = int64(len(spec.Target)), n.setBlob([]byte(spec.Target))
 		}
-		f.prepare(ctx, tx, b, &n)
+		if !b.isWrittenAs(&n) {
+			tx.First(func() error {
+				err := f.writeBirth(ctx, b, n)
+				if !IsShortage(err) {
+					return err
+				}
+				// Only a hint has said that the name is free, and a file that has it can be truncated
+				// without room. So the next attempt is the one to refuse, once its reads are confirmed.
+				shortage = err
+				return txn.Retry()
+			})
+		}
 		if n.is(implied) {
 			// Every rank of a job implies the same directory, and none overtakes another by it.
 			// But a newer delete of the key does, so its dead end is part of the commit.
@@ -173,7 +185,7 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 		} else {
 			f.setSlot(tx, c, s, n.link())
 		}
-		return f.touchDir(ctx, tx, &d, subdirs(spec.Kind))
+		return cmp.Or(shortage, f.touchDir(ctx, tx, &d, subdirs(spec.Kind)))
 	})
 	switch {
 	case err != nil:

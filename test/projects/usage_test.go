@@ -144,6 +144,21 @@ func TestAnOldHintDoesNotMakeAnOverwriteLookLikeGrowth(t *testing.T) {
 	})
 }
 
+func TestAnOldHintDoesNotMakeATruncationLookLikeANewFile(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(l.b.addProject("/p", project.Settings{Quota: 5}))
+		l.Must(l.b.DB.Cut(l.Context(), []byte{keyspace.DirtyZones})) // Reading the project must not renew the hint.
+		l.Must(errors.Join(l.a.write("/p/f", "1"), l.b.write("/p/log", "12345")))
+		l.recount(l.b)
+		l.Must(errorOf(l.a.Ledger().Refresh(l.Context())))
+		truncating := fs.Spec{Kind: fs.Regular, Reuse: true, Attrs: fs.Change{Size: new(int64(0))}}
+		_, _, err := l.a.Create(l.Context(), l.a.caller(), l.attr("/p").Ino, "log", truncating)
+		l.Must(err)
+		l.expect("/p", "f=1 log=")
+	})
+}
+
 func TestAKilledFrontEndLeavesNoDrift(t *testing.T) {
 	play(t, func(l *lab) {
 		l.Must(l.b.addProject("/p", project.Settings{}))
