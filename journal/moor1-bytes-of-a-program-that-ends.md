@@ -9,4 +9,17 @@ So were those of a program that died of a signal. Found by the tester of the fix
 
 **Test.** `internal/mount/writebehind`: `TheBytesOfAProgramThatEndsAreDatedByItsClose`. The case above was run again on real mounts.
 
-**Cost.** If a killed program takes up to a second to reach its `close`, its bytes count as that much newer. No format or protocol changes.
+**Cost.** No format or protocol changes.
+
+## A killed program that is slow to reach its `close`
+
+**How it showed.** That fix let a killed program's bytes count as up to a second newer than the kill. This was found by reading, and then shown on real mounts: a program whose first `close` was held up on another mount
+put its bytes over a file that had been saved 0.3 s after the kill.
+
+**Fix.** The `close` of a process that has a fatal signal pending dates nothing, so its bytes bear the last time at which it was seen alive. The writers are now looked for ten times a second.
+The bytes of a killed program that ends at once are then still within the cluster's grace, and are not refused for what happened while it ran.
+
+**Test.** `test/mount`: `AKilledProgramThatIsSlowToReachItsCloseOverwritesNothingNewer`.
+
+**Cost.** A read of `/proc` at each `close` of a file that has unsent bytes, and ten a second for each process that has some. That was not measured.
+A killed program's bytes, which were never acked, may be dropped for a change that came just before the kill, if they are also held up.

@@ -234,8 +234,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
 	closedAt := fs.pool.Now()
-	// If a call of this thread has been given up, it has been dying since before that.
-	if f.writable && fs.lastKilled(in.Pid).Load() != in.Pid {
+	if f.writable && f.node.writes.ActiveSince(time.Now()) && !fs.hasBeenKilled(in.Pid) {
 		f.node.writes.NoteClose(isProcessOf(in.Pid), closedAt)
 	}
 	defer fs.locks.NoteClose(f.lockable, in.Pid)
@@ -247,6 +246,12 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		f.node.writes.Disown(goneWith(in.Pid), closedAt)
 	}
 	return fs.status(err)
+}
+
+// hasBeenKilled is for a thread that is closing a file. It may have been dying for any time.
+// The signal that has killed a process stays pending to the end.
+func (fs *fileSystem) hasBeenKilled(thread uint32) bool {
+	return fs.lastKilled(thread).Load() == thread || hasFatalSignal(threadStatus(thread))
 }
 
 func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"shoal/internal/mount/mounttest"
 )
 
 // These tests end programs while their mount is cut off.
@@ -197,6 +199,35 @@ step()
 	job.kill()
 	s.awaitEnd("the job", job.Wait)
 	s.rerun(network, []byte("NEWER"), names...)
+}
+
+// The program's first close is on another mount, and takes half a second to be given up. The file
+// is saved again meanwhile, and must not seem older than the second close.
+func TestAKilledProgramThatIsSlowToReachItsCloseOverwritesNothingNewer(t *testing.T) {
+	const script = `
+files = [os.open(path, os.O_WRONLY | os.O_CREAT) for path in sys.argv[1:]]
+step()
+for file in files:
+    os.write(file, b"old")
+step()
+`
+	s, network := newLoneDistantScene(t)
+	other := mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/").Dir
+	t.Cleanup(network.heal)
+	job := s.startJob(script, other+"/first", s.here+"/file")
+	job.awaitStep()
+	network.isCut.Store(true)
+	job.goOn()
+	job.awaitStep()
+	job.kill()
+	time.Sleep(300 * time.Millisecond) // The clocks may differ by less.
+	s.write(s.there+"/file", []byte("NEW"))
+	s.awaitEnd("the job", job.Wait)
+
+	time.Sleep(time.Second) // A copy that is younger has its grace.
+	network.heal()
+	must(os.Stat(s.here + "/file")) // which waits for whatever the mount still holds
+	s.wantContent(s.there+"/file", []byte("NEW"))
 }
 
 // scatter dirties more pages than write-behind takes of one file.

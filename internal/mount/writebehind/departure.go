@@ -102,6 +102,16 @@ func (f *File) lookForWriters() {
 	f.sendFillingIfOrphan()
 }
 
+func (f *File) watchWriters() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.lookTimer = nil
+	if len(f.blocks) > 0 {
+		f.lookForWriters()
+		f.lookTimer = time.AfterFunc(lookInterval, f.watchWriters)
+	}
+}
+
 // sendFillingIfOrphan keeps later bytes from joining an orphan.
 func (f *File) sendFillingIfOrphan() {
 	if f.filling != nil && f.filling.isOrphan {
@@ -167,6 +177,7 @@ func (f *File) renewIfUnchanged() {
 // bear the date of the last look, and be refused for what another machine did while it still ran.
 //
 // One that was last seen long ago may have been ending ever since, and its blocks keep their date.
+// It is not for one that has been killed, whose job may have been run again while it was dying.
 func (f *File) NoteClose(isCloser func(Writer) bool, at nfsclient.Date) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

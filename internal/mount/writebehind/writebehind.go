@@ -35,6 +35,9 @@ const (
 	commitBlocks = 32
 	// maxDelay is how long a block waits to be filled, or for a COMMIT.
 	maxDelay = 500 * time.Millisecond
+	// lookInterval is how often the writers of blocks are looked for. It is well within the cluster's grace,
+	// so the bytes of a killed program that ends at once are not refused for what was done while it ran.
+	lookInterval = 100 * time.Millisecond
 )
 
 // Options say which file is written, and with what.
@@ -75,6 +78,7 @@ type File struct {
 	// hurried says that somebody waits for the blocks to become durable.
 	hurried    bool
 	timer      *time.Timer   // runs while there are blocks
+	lookTimer  *time.Timer   // so does this
 	progress   chan struct{} // tells the holder of turn that a block has gone
 	lastActive time.Time     // when that last happened
 	failures   Mark
@@ -305,6 +309,9 @@ func (f *File) keep(b *block) {
 	if f.timer == nil {
 		f.timer = time.AfterFunc(maxDelay, f.hurryOldBlocks)
 	}
+	if f.lookTimer == nil {
+		f.lookTimer = time.AfterFunc(lookInterval, f.watchWriters)
+	}
 }
 
 func (f *File) hasRoom() bool {
@@ -358,7 +365,6 @@ func (f *File) hurryOldBlocks() {
 	if len(f.blocks) == 0 {
 		return
 	}
-	f.lookForWriters()
 	// A block that is alone has waited long enough. Among others, it is still being filled.
 	if len(f.blocks) == 1 {
 		f.sendFilling(nfsclient.FileSync)
