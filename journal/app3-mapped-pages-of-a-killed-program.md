@@ -24,4 +24,15 @@ Without an outage, or if the file is unchanged, the kill is forgotten. Pools of 
 **Cost.** The mount cannot tell whose a page is, nor whether a descendant maps the file. So a living program can get EIO if, in one outage, any of its descendants is killed and the file is changed elsewhere.
 The lists of children in `/proc` are read for each batch of pages, and twice a second. That was not measured.
 
-**What the kernel must provide.** `/proc/PID/task/TID/children`, which the common distributions' kernels have. Before Linux 6.15 nothing tells how a process ended once it has been reaped, so a child counts as killed only if the mount sees it dying. It does if the child's own exit writes the page back. No older kernel was tried.
+**What the kernel must provide.** `/proc/PID/task/TID/children`, which the common distributions' kernels have.
+
+## A child that is killed unseen, before Linux 6.15
+
+**How it showed.** Those kernels do not tell how a process ended once it has been reaped, so a child counted as killed only if the mount saw it dying. One whose page had left the kernel already was gone between two looks,
+and that page went over the rerun's. This was found by reading, and then shown on a mount that does without that news. No older kernel was tried.
+
+**Fix.** A descendant whose end the mount has not seen, and cannot learn, counts as killed.
+
+**Test.** `test/mount`: `ThePagesOfAChildThatIsKilledUnseenOverwriteNothingNewerOnOldLinux`.
+
+**Cost.** On those kernels, a descendant that merely ends during an outage can bring its living ancestor the same EIO as one that is killed.

@@ -23,6 +23,9 @@ import (
 // for a process that is in munmap, and so for the very page that asks.
 
 // A descendant is a writebehind.Sharer that leaves only by being killed. It is safe for concurrent use.
+//
+// Before Linux 6.15 nothing tells how a process ended once it has been reaped. One whose end was not seen
+// then counts as killed. That may cost a living program an EIO, where the other guess could undo acked data.
 type descendant struct {
 	id  uint32
 	now func() nfsclient.Date
@@ -34,10 +37,15 @@ type descendant struct {
 	seenAt   nfsclient.Date // when it was last known not to have been killed
 	isKilled bool
 	hasEnded bool
+	// isStatusKnown says that it has been found out how it ends.
+	isStatusKnown bool
 }
 
-func newDescendant(id uint32, now func() nfsclient.Date) *descendant {
+func newDescendant(id uint32, now func() nfsclient.Date, asOnOldLinux bool) *descendant {
 	d := &descendant{id: id, now: now, seenAt: now()}
+	if asOnOldLinux {
+		return d
+	}
 	if handle, err := unix.PidfdOpen(int(id), 0); err == nil {
 		d.handle = os.NewFile(uintptr(handle), "pidfd")
 	}
@@ -59,11 +67,14 @@ func (d *descendant) look() (leftAt nfsclient.Date, isOver bool) {
 		d.hasEnded = hasEnded(status)
 		// Only an exiting process with one thread is sure not to be in execve: see writers.go.
 		mayReadStat := statusNumber(status, "Threads") == 1
-		if isExiting(status) && (hasFatalSignal(status) || (mayReadStat && diesOfSignal(d.id))) {
+		if isExiting(status) && hasFatalSignal(status) {
 			d.isKilled = true
+		} else if isExiting(status) && mayReadStat {
+			d.noteStatus(exitStatusOf(d.id))
 		}
-		if d.hasEnded && d.wasReapedAfterSignal() {
-			d.isKilled = true
+		if d.hasEnded {
+			d.noteStatus(d.statusWhenReaped())
+			d.isKilled = d.isKilled || !d.isStatusKnown
 		}
 		if !d.isKilled {
 			d.seenAt = now
@@ -75,21 +86,30 @@ func (d *descendant) look() (leftAt nfsclient.Date, isOver bool) {
 	return 0, d.hasEnded
 }
 
-// wasReapedAfterSignal closes the handle. It is always false before Linux 6.15.
-func (d *descendant) wasReapedAfterSignal() bool {
+func (d *descendant) noteStatus(status syscall.WaitStatus, isKnown bool) {
+	if isKnown {
+		d.isStatusKnown = true
+		d.isKilled = d.isKilled || status.Signaled()
+	}
+}
+
+// statusWhenReaped closes the handle. It knows nothing before Linux 6.15.
+func (d *descendant) statusWhenReaped() (_ syscall.WaitStatus, isKnown bool) {
 	if d.handle == nil {
-		return false
+		return 0, false
 	}
 	defer d.handle.Close()
 	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
 	err := unix.IoctlPidfdInfo(int(d.handle.Fd()), &info)
-	return err == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0 && syscall.WaitStatus(info.Exit_code).Signaled()
+	return syscall.WaitStatus(info.Exit_code), err == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0
 }
 
 // A family is the descendants of one process. It is safe for concurrent use.
 type family struct {
 	// isUsed is for families.prune.
 	isUsed atomic.Bool
+	// asOnOldLinux has it do without pidfds.
+	asOnOldLinux bool
 
 	mu       sync.Mutex
 	members  map[uint32]*descendant
@@ -108,7 +128,7 @@ func (f *family) list(ancestor uint32, now func() nfsclient.Date) []writebehind.
 	f.listedAt = time.Now()
 	for _, id := range appendDescendants(nil, ancestor) {
 		if f.members[id] == nil {
-			f.members[id] = newDescendant(id, now)
+			f.members[id] = newDescendant(id, now, f.asOnOldLinux)
 		}
 	}
 	// One that has lost its parent stays a member.
@@ -139,7 +159,7 @@ func appendDescendants(ids []uint32, parent uint32) []uint32 {
 type families struct{ sync.Map }
 
 func (fs *fileSystem) descendantsOf(p *process) []writebehind.Sharer {
-	known, _ := fs.families.LoadOrStore(p.id, &family{members: map[uint32]*descendant{}})
+	known, _ := fs.families.LoadOrStore(p.id, &family{members: map[uint32]*descendant{}, asOnOldLinux: !fs.mapsDirectFiles})
 	f := known.(*family)
 	f.isUsed.Store(true)
 	return f.list(p.id, fs.pool.Now)

@@ -160,16 +160,21 @@ func hasGone(thread uint32) bool { return thread != 0 && syscall.Kill(int(thread
 // diesOfSignal is false for a process that exits by itself. Its close must go on
 // waiting, or its parent would take its files for durable.
 func diesOfSignal(thread uint32) bool {
+	status, _ := exitStatusOf(thread)
+	isOnlyStopped := syscall.SIGSTOP <= status.Signal() && status.Signal() <= syscall.SIGTTOU
+	return status.Signaled() && !isOnlyStopped
+}
+
+// exitStatusOf knows nothing of a thread that has been reaped.
+func exitStatusOf(thread uint32) (_ syscall.WaitStatus, isKnown bool) {
 	const exitCodeField = 52 - 3 // proc(5) counts from 1, and the name is the second
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", thread))
 	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
 	if len(fields) <= exitCodeField {
-		return false
+		return 0, false
 	}
 	code, _ := strconv.Atoi(string(fields[exitCodeField]))
-	status := syscall.WaitStatus(code)
-	isOnlyStopped := syscall.SIGSTOP <= status.Signal() && status.Signal() <= syscall.SIGTTOU
-	return status.Signaled() && !isOnlyStopped
+	return syscall.WaitStatus(code), true
 }
 
 // hasFatalSignal reports whether a pending signal will end the process. Linux turns most such into

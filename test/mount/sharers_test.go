@@ -3,8 +3,11 @@ package mount
 import (
 	"bytes"
 	"os"
+	"syscall"
 	"testing"
 	"time"
+
+	"shoal/internal/mount/mounttest"
 )
 
 // These tests kill one of several programs that map a file, while their mount is cut off.
@@ -28,6 +31,36 @@ step()
 	job.awaitStep()
 	network.isCut.Store(true)
 	job.goOn()
+	job.awaitStep()
+	s.rerun(network, []byte("NEW"), "file")
+}
+
+// The page has left the kernel before the kill, so the child ends at once, and is reaped between two looks.
+func TestThePagesOfAChildThatIsKilledUnseenOverwriteNothingNewerOnOldLinux(t *testing.T) {
+	const script = `
+file = os.open(sys.argv[1], os.O_RDWR)
+pages = mapped(file, 3)
+step()
+child = os.fork()
+if child == 0:
+    os.close(file)
+    pages[:] = b"old"
+    libc.munmap(pages, 3)
+    step()
+os.wait()
+step()
+`
+	s, network := newLoneDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--as-on-old-linux").Dir
+	t.Cleanup(network.heal)
+	s.write(s.there+"/file", []byte("---"))
+	job := s.startJob(script, s.here+"/file")
+	job.awaitStep()
+	network.isCut.Store(true)
+	job.goOn()
+	child := job.awaitStep()
+	time.Sleep(1250 * time.Millisecond) // Before Linux 6.16, munmap only starts the write-back.
+	s.check(syscall.Kill(child, syscall.SIGKILL))
 	job.awaitStep()
 	s.rerun(network, []byte("NEW"), "file")
 }
