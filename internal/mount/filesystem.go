@@ -57,6 +57,8 @@ type fileSystem struct {
 	reopens  reopens
 	families families
 	anchor   anchor
+	// lookupPairs is for samerename.go.
+	lookupPairs lookupPairs
 	// killed has threads whose calls have lately been given up, by their number modulo its length.
 	killed [64]atomic.Uint32
 	// omitsHiddenLinks says that the cluster has been seen not to count a hidden name. See unlinked.go.

@@ -16,6 +16,7 @@ import (
 //   - The kernel holds a directory that it has removed for dead, for as long as anything uses it.
 //     If it is restored from the trash, it must come back under a new id.
 //   - A rename cannot move an entry that another machine has made wrong: see moved.go.
+//   - A rename must not take its two names for links to one file: see samerename.go. That alone is for files too.
 
 // Spare ids count up from firstSpareID. An inode number begins with that of a session, which is never 0.
 const firstSpareID = 1 << 32
@@ -36,10 +37,10 @@ func (fs *fileSystem) node(id uint64) *node {
 }
 
 // addSpareID needs fs.mu. Unless the id is added to lastingIDs, it is good for only one lookup.
-func (fs *fileSystem) addSpareID(dir *node) uint64 {
+func (fs *fileSystem) addSpareID(n *node) uint64 {
 	id := firstSpareID + fs.spareIDsMade
 	fs.spareIDsMade++
-	fs.spareIDs[id] = dir
+	fs.spareIDs[id] = n
 	return id
 }
 

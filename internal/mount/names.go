@@ -31,8 +31,12 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 			return fs.status(err)
 		}
 		n, err := r.enter(name, found, askedAt, out)
-		if err != nil || n.kind != nfsclient.Regular || !fs.isReopening(in.Pid) || fs.keepForReopen(in.Pid, n) {
+		if err != nil {
 			return fs.status(err)
+		}
+		if n.kind != nfsclient.Regular || !fs.isReopening(in.Pid) || fs.keepForReopen(in.Pid, n) {
+			r.exposeLostRename(name, n, out)
+			return fuse.OK
 		}
 		fs.forget(n, 1)
 	}

@@ -26,6 +26,8 @@ type network struct {
 	keptWrite  chan []byte
 	// refusesLinks answers each LINK as a cluster would whose metadata is full.
 	refusesLinks atomic.Bool
+	// beforeLookup is called with each LOOKUP, before that is passed on.
+	beforeLookup atomic.Pointer[func(call []byte)]
 	// beforeWrite is called once, before the next WRITE is passed on.
 	beforeWrite atomic.Pointer[func()]
 	// beforeCreate is called once, before the next CREATE is passed on.
@@ -81,7 +83,7 @@ func newLoneDistantScene(t *testing.T) (scene, *network) {
 }
 
 func (n *network) join(near net.Conn, frontend string) {
-	const procNull, procList, procSetAttr, procWrite, procCreate, procRename, procLink, procReadDirPlus = 0, 1, 2, 7, 8, 14, 15, 17
+	const procNull, procList, procSetAttr, procLookup, procWrite, procCreate, procRename, procLink, procReadDirPlus = 0, 1, 2, 3, 7, 8, 14, 15, 17
 	defer near.Close()
 	far, err := net.Dial("tcp", frontend)
 	if err != nil {
@@ -98,6 +100,9 @@ func (n *network) join(near net.Conn, frontend string) {
 			program, procedure := word(call[12:]), word(call[20:])
 			if program == nfsclient.ProgramFrontends && procedure == procList {
 				listings.Store(word(call), true)
+			}
+			if race := n.beforeLookup.Load(); race != nil && program == nfsclient.ProgramNFS && procedure == procLookup {
+				(*race)(call)
 			}
 			if program == nfsclient.ProgramNFS && procedure == procWrite && n.keepsWrite.Swap(false) {
 				n.keptWrite <- call

@@ -320,3 +320,11 @@ os.pwrite(file, b"new", 0) if sys.argv[2] == "writes" else ctypes.string_at(page
 	writer.kill()
 	s.awaitEnd("the killed program", writer.Wait)
 }
+
+func TestOnlyOneOfTwoMachinesMakesTheSameRenameInACachedDirectory(t *testing.T) {
+	openbug.OnRequest(t, "GROMMET1", `the second rename of /task gives <nil>`)
+	s, network := newDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--dir-cache", "1h").Dir
+	s.write(s.there+"/task", nil)
+	s.loseRename(network, "/task", "/claimed")
+}
