@@ -245,6 +245,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [GROUP2](group2-claims-without-room.md) | With no room for a third copy, reads of keys that had a PUT in flight hung |
 | [GROUP3](group3-merges-without-room.md) | With the hosts full and one drive lost, a few acked keys still could not be read |
 | [GROMMET1](grommet1-same-rename-twice.md) | Two machines that made the same rename were both told that they had |
+| [GROMMET2](dock5-failed-write-undoes-a-truncation.md) | A true `ftruncate` gets EIO if the mount cannot tell it from the kernel's own |
 | [GUEST1](guest1-failed-asynchronous-write.md) | An asynchronous write that failed cut off what other machines had saved |
 | [GUEST2](guest2-asynchronous-read-at-the-end.md) | An asynchronous read with `O_DIRECT` ended where the file no longer did |
 | [GUEST3](guest3-reload-of-the-balancer.md) | After a reload of the shipped HAProxy, NFS clients hung for as long as their front-end was frozen |

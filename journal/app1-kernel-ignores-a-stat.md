@@ -10,10 +10,25 @@
 - It drops the pages.
 - If the file has shrunk, or has another mode or owner, it holds back the ends of writes, and has a child process `stat` the file through `/proc`. It then checks what the kernel has. A thread of its own would be cheaper, but could never end if the mount were killed meanwhile.
 
-That replaced the special cases for MOUNT8 and USER5. A mount that may not look at the descriptors of the programs that have the file open leaves the third to the reply, as before.
+That replaced the special cases for MOUNT8 and USER5.
 
 **Test.** `test/mount`: `AStatTellsTheKernelDespiteABusyWriter`.
 
 **Cost.** A notice for each growth, and a process for each truncation, `chmod` or `chown` that another machine makes of a file which is open here. Not measured.
 
 By hand, on Linux 6.1: appends from two mounts, the position under a lock after a truncation, a dirty header and `sendfile` after growth were all right.
+
+## A mount that may not look at its programs
+
+**How it showed.** Such a mount found no descriptor in `/proc`, and left the third thing to the reply. This was known by reading. The same test then failed on a mount without `CAP_SYS_PTRACE`: another user opened a file whose mode had become 0600.
+
+**Fix.** If the file is open for writing, a second child opens it by its id, and holds it for the one that makes the `stat`. That takes `CAP_DAC_READ_SEARCH`.
+A mount that cannot make the kernel take a new mode or owner asks the cluster at each later `open` of that file.
+
+**Tests.** `test/mount`: `AStatTellsTheKernelDespiteABusyWriterThatTheMountMayNotLookAt` and `AnUnprivilegedMountOpensNoFileByItsOldMode`.
+
+**Cost.** One more process for each such change, or one more round trip for each such `open`. Not measured.
+
+**Still open.** Without that capability, or away from its directory, the mount cannot reach the file, and the kernel can keep its old size. By reading, it can also refuse an `open` by the old mode.
+The mount could answer a made-up name in its root with the file. That was not tried: the lookup needs the lock of that directory, which the very call that is being served may hold.
+`AnUnprivilegedMountLearnsOfATruncationDespiteBusyWriters` is expected to fail.

@@ -36,3 +36,8 @@ and that page went over the rerun's. This was found by reading, and then shown o
 **Test.** `test/mount`: `ThePagesOfAChildThatIsKilledUnseenOverwriteNothingNewerOnOldLinux`.
 
 **Cost.** On those kernels, a descendant that merely ends during an outage can bring its living ancestor the same EIO as one that is killed.
+
+## Still open
+
+That EIO refuses a living program its own pages, even if the descendant had stored nothing and the other machine has changed only the mode. No fix was tried: the kernel does not say who has dirtied a page,
+and to send it as the living program's could undo acked data. `test/mount`: `AParentKeepsItsMappedPagesAlthoughAHelperIsKilledInAnOutage` is expected to fail.

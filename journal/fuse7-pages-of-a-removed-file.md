@@ -10,4 +10,10 @@
 
 **Test.** `test/mount`: `AProgramKeepsItsMappedPagesWhenTheFileIsRemovedElsewhere`.
 
-**Cost.** A file that is overwritten with its size and mtime kept, and removed before the next check, keeps its old pages until a `stat`.
+**Still open.** A file that is overwritten with its size and mtime kept, and removed before the next check, keeps its old pages until a `stat`. If nobody holds it open there, it is gone by that check,
+and keeps them whatever its size and mtime were. `SendfileSeesTheLastBytesOfAFileThatHasBeenRemoved` shows both, and is expected to fail.
+
+**What was tried.** Without the fix above, the first case passes and the second still fails, and the program with the library dies again. So it was not undone.
+
+**No fix left to try.** The cluster keeps nothing of a file that has gone, so one that was overwritten in its last second looks just like one that was not. The mount must drop the pages of both or of neither.
+To drop them kills every program whose library another machine replaces.

@@ -15,3 +15,6 @@ After 110 s the mount asks for the file's ctime. If that is more than the clocks
 
 **Cost.** An outage of over 110 s fails the changes of names and attributes that were in flight when it began. It also fails the files that were being streamed then, since the mount cannot tell its own changes of their ctime from another machine's.
 A slow writer's file is kept, and so is whatever had not been sent.
+
+**Still open.** That EIO is a refusal, even of a change that never arrived. No fix was tried: the cluster would have to keep its receipts for as long as any outage may last.
+`test/mount`: `AChangeThatWasInFlightOutlivesALongOutage` is expected to fail.

@@ -63,6 +63,7 @@ type mountFlags struct {
 func newMountCommand() *cobra.Command {
 	o := mountFlags{Options: mount.Options{Memory: mount.DefaultMemory, StatCommand: []string{"/proc/self/exe", statForMount}}}
 	o.SyncCommand = []string{"/proc/self/exe", statForMount, "--sync"}
+	o.HoldCommand = []string{"/proc/self/exe", statForMount, "--hold"}
 	cmd := &cobra.Command{
 		Use:   "mount nfs://HOST:PORT/PATH DIR",
 		Short: "Mount a directory through all the front-ends",
@@ -113,17 +114,20 @@ For /etc/fstab, link /sbin/mount.shoal to this program, and write:
 }
 
 func newStatForMountCommand() *cobra.Command {
-	var syncs bool
+	var syncs, holds bool
 	cmd := &cobra.Command{
 		Use:    statForMount + " PATH [ID]",
 		Short:  "Have the kernel ask a mount for a file's attributes",
 		Hidden: true,
 		Args:   wantArgs(1, 2),
 		RunE: func(_ *cobra.Command, args []string) error {
-			if syncs && len(args) == 2 {
+			if (syncs || holds) && len(args) == 2 {
 				id, err := strconv.ParseUint(args[1], 10, 64)
 				if err != nil {
 					return err
+				}
+				if holds {
+					return mount.HoldByID(args[0], id)
 				}
 				return mount.SyncByID(args[0], id)
 			}
@@ -134,6 +138,7 @@ func newStatForMountCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVar(&syncs, "sync", false, "have it finish the file's write-backs instead")
+	cmd.Flags().BoolVar(&holds, "hold", false, "print a path to the file instead, which lasts until the input ends")
 	return cmd
 }
 

@@ -34,6 +34,7 @@ type fileSystem struct {
 	self        nfsclient.Cred
 	statCommand []string
 	syncCommand []string
+	holdCommand []string
 	device      atomic.Uint64 // 0 until it is mounted
 	dir         string        // where it was mounted: an absolute path with no symbolic links
 
@@ -111,6 +112,7 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		mapsDirectFiles: !o.AsOnOldLinux,
 		statCommand:     o.StatCommand,
 		syncCommand:     o.SyncCommand,
+		holdCommand:     o.HoldCommand,
 		dir:             dir,
 		readBudget:      memory.NewBudget(o.Memory / 2),
 		writeBudget:     memory.NewBudget(o.Memory / 2),

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"slices"
@@ -16,12 +17,16 @@ import (
 
 // The kernel takes a smaller size, or other rights, only from the reply to a call of its own. So
 // the mount has some process stat the file, through a descriptor of any program that has it open.
+// If it may look at none, it has a process of its own open the file by its id.
 //
 // That process must be another. A thread of this one that was waiting for its own mount when it
 // was killed would never end, and would keep every other caller waiting too.
 
 // maxForcedStats bounds the attempts, each of which is lost if a notice falls into it.
 const maxForcedStats = 4
+
+// holdLimit bounds the wait for a process that opens a file by its id.
+const holdLimit = 10 * time.Second
 
 // Stat has the kernel ask for a file's attributes. It is for Options.StatCommand.
 func Stat(path string) error {
@@ -41,16 +46,7 @@ func Sync(path string) error {
 // SyncByID is Sync for a file that the kernel knows by an id, on the mount at dir. It changes the working directory,
 // and needs CAP_DAC_READ_SEARCH.
 func SyncByID(dir string, id uint64) error {
-	// A handle of FUSE has three words: the id's upper half, its lower half, and a generation, which we leave 0.
-	const handleType = 0x81
-	var handle []byte
-	for _, word := range []uint32{uint32(id >> 32), uint32(id), 0} {
-		handle = binary.NativeEndian.AppendUint32(handle, word)
-	}
-	if err := unix.Chdir(dir); err != nil {
-		return err
-	}
-	file, err := unix.OpenByHandleAt(unix.AT_FDCWD, unix.NewFileHandle(handleType, handle), unix.O_RDONLY|unix.O_CLOEXEC)
+	file, err := openByID(dir, id, unix.O_RDONLY)
 	if errors.Is(err, unix.ESTALE) {
 		return nil // The kernel has forgotten the file, or it has been removed.
 	}
@@ -59,6 +55,31 @@ func SyncByID(dir string, id uint64) error {
 	}
 	defer unix.Close(file)
 	return unix.Fsync(file)
+}
+
+// HoldByID prints a path in /proc that leads to such a file until standard input ends. It is for Options.HoldCommand.
+func HoldByID(dir string, id uint64) error {
+	file, err := openByID(dir, id, unix.O_PATH)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(file)
+	fmt.Printf("/proc/%d/fd/%d\n", os.Getpid(), file)
+	_, err = io.Copy(io.Discard, os.Stdin)
+	return err
+}
+
+func openByID(dir string, id uint64, flags int) (int, error) {
+	// A handle of FUSE has three words: the id's upper half, its lower half, and a generation, which we leave 0.
+	const handleType = 0x81
+	var handle []byte
+	for _, word := range []uint32{uint32(id >> 32), uint32(id), 0} {
+		handle = binary.NativeEndian.AppendUint32(handle, word)
+	}
+	if err := unix.Chdir(dir); err != nil {
+		return 0, err
+	}
+	return unix.OpenByHandleAt(unix.AT_FDCWD, unix.NewFileHandle(handleType, handle), flags|unix.O_CLOEXEC)
 }
 
 // awaitWriteBacks follows dropPages or a munmap, which before Linux 6.16 do not wait for those that the kernel
@@ -107,6 +128,11 @@ func (fs *fileSystem) mayHaveLateWriteBacks(n *node, except *mapper) bool {
 // forceStat reports whether the kernel now has the file's rights, and no more than its size.
 func (fs *fileSystem) forceStat(ctx context.Context, n *node, thread uint32) bool {
 	path := fs.findDescriptor(n, thread)
+	if path == "" && fs.isOpenForWriting(n) {
+		holding, release := context.WithCancel(ctx)
+		defer release()
+		path = fs.holdByID(holding, n)
+	}
 	if path == "" || len(fs.statCommand) == 0 || n.forcing.Acquire(ctx, 1) != nil {
 		return false
 	}
@@ -128,6 +154,44 @@ func (fs *fileSystem) forceStat(ctx context.Context, n *node, thread uint32) boo
 		stat := exec.CommandContext(ctx, fs.statCommand[0], slices.Concat(fs.statCommand[1:], []string{path})...)
 		_ = stat.Run() // The next look tells whether it has worked.
 	}
+}
+
+func (fs *fileSystem) isOpenForWriting(n *node) bool {
+	return slices.ContainsFunc(fs.files.all(), func(f *openFile) bool { return f.node == n && f.writable })
+}
+
+// holdByID returns a path in /proc that leads to n until ctx ends, or "".
+// It does not wait long, since the way to the mount may lead through a file system that hangs.
+func (fs *fileSystem) holdByID(ctx context.Context, n *node) string {
+	if len(fs.holdCommand) == 0 || !hasCapability(unix.CAP_DAC_READ_SEARCH) {
+		return ""
+	}
+	found := make(chan string, 1)
+	go func() { found <- fs.startHolder(ctx, n) }()
+	select {
+	case path := <-found:
+		return path
+	case <-time.After(holdLimit):
+	case <-ctx.Done():
+	}
+	return ""
+}
+
+func (fs *fileSystem) startHolder(ctx context.Context, n *node) (path string) {
+	root := fs.rootPath()
+	if root == "" {
+		return ""
+	}
+	args := slices.Concat(fs.holdCommand[1:], []string{root, strconv.FormatUint(n.id(), 10)})
+	holder := exec.CommandContext(ctx, fs.holdCommand[0], args...)
+	_, inputErr := holder.StdinPipe() // which ends the holder if the mount is killed
+	output, outputErr := holder.StdoutPipe()
+	if inputErr != nil || outputErr != nil || holder.Start() != nil {
+		return ""
+	}
+	go holder.Wait()
+	_, _ = fmt.Fscanln(output, &path) // If the holder has failed, there is none.
+	return path
 }
 
 // awaitForcedStat keeps a write from ending during a forced stat, which the kernel would then ignore.

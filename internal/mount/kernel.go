@@ -92,7 +92,11 @@ func (fs *fileSystem) refreshKernel(ctx context.Context, n *node, thread uint32,
 		if isOwnChild(thread) {
 			return attr, nil // This is the stat that is being forced, and nothing may disturb it.
 		}
-		if isForced := fs.forceStat(ctx, n, thread); !isForced && isStat {
+		isForced := fs.forceStat(ctx, n, thread)
+		if !isForced && rightsOf(attr) != before.rights {
+			n.mayHaveOldRights.Store(true)
+		}
+		if !isForced && isStat {
 			// Only this reply is left to do it, and any notice would have it ignored.
 			n.editKernelView(func(k *kernelView) { k.noteTaken(attr, askedAt) })
 			if hasShrunk {

@@ -74,6 +74,8 @@ type Options struct {
 	StatCommand []string
 	// SyncCommand is the same for Sync. If an id follows the path, it is for SyncByID.
 	SyncCommand []string
+	// HoldCommand, with a path and an id added, is the same for HoldByID.
+	HoldCommand []string
 	Logger      *slog.Logger
 }
 

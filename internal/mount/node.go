@@ -54,6 +54,8 @@ type node struct {
 	closing sync.Mutex
 	// lastWriter is a thread that has had the file open.
 	lastWriter atomic.Uint32
+	// mayHaveOldRights says that the kernel may have missed a new mode or owner, and cannot be left to judge an open.
+	mayHaveOldRights atomic.Bool
 	// isUncacheable is for refuseLate.
 	isUncacheable atomic.Bool
 	// isBeingUpdated is for watchOpenFiles.

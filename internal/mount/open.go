@@ -48,7 +48,7 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
 	var err error
-	if exportMayRefuse(r.node, r.caller.Uid, in.Flags) {
+	if exportMayRefuse(r.node, r.caller.Uid, in.Flags) || r.node.mayHaveOldRights.Load() {
 		err = r.checkAccess(r.node, in.Flags)
 	} else if fs.mayBeUnreadable(r.node) {
 		_, err = fs.refresh(r.ctx, r.node)

@@ -198,6 +198,33 @@ for mode in 0o600, 0o644, 0o600, 0o644:
 `)
 }
 
+func TestAStatTellsTheKernelDespiteABusyWriterThatTheMountMayNotLookAt(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.here = s.mountUntracing()
+	aStatTellsTheKernelDespiteABusyWriter(s)
+}
+
+// The mount has no way to make the kernel take the new mode.
+func TestAnUnprivilegedMountOpensNoFileByItsOldMode(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.here = s.mountWithout("-sys_ptrace,-dac_read_search")
+	s.runPython(`
+write(there, bytes(200))
+page = mapped(os.open(here, os.O_RDWR), 200)
+for _ in range(3):
+    keep_doing(keep_writing)
+for _ in range(50):
+    os.chmod(there, 0o644)
+    os.stat(here)
+    page[:]
+    os.chmod(there, 0o600)
+    os.seteuid(1234)
+    try: os.open(here, os.O_RDONLY)
+    except PermissionError: os.seteuid(0)
+    else: sys.exit("another user has opened the file")
+`)
+}
+
 func sendfileFollowsAFileThatThisMountKeepsWriting(s scene) {
 	s.write(s.there+"/file", bytes.Repeat([]byte("o"), 2*os.Getpagesize()))
 	file := s.open(s.here+"/file", os.O_RDWR)

@@ -328,3 +328,94 @@ func TestOnlyOneOfTwoMachinesMakesTheSameRenameInACachedDirectory(t *testing.T) 
 	s.write(s.there+"/task", nil)
 	s.loseRename(network, "/task", "/claimed")
 }
+
+// Such a mount has no way to make the kernel take the new size.
+func TestAnUnprivilegedMountLearnsOfATruncationDespiteBusyWriters(t *testing.T) {
+	openbug.OnRequest(t, "APP1", `sendfile gives 200 bytes of 100`)
+	s, _ := newDistantScene(t)
+	s.here = s.mountWithout("-sys_ptrace,-dac_read_search")
+	s.runPython(`
+write(there, bytes(200))
+file, sink = os.open(here, os.O_RDWR), os.memfd_create("sink")
+for _ in range(3):
+    keep_doing(keep_writing)
+for _ in range(300):
+    for size in 200, 100:
+        os.truncate(there, size)
+        os.fstat(file)
+        count = os.sendfile(sink, file, 0, 4096)
+        assert count == size, f"sendfile gives {count} bytes of {size}"
+`)
+}
+
+// The file is removed before the mount's next check, which comes each second.
+func TestSendfileSeesTheLastBytesOfAFileThatHasBeenRemoved(t *testing.T) {
+	openbug.OnRequest(t, "FUSE7", `sendfile still gives the old bytes`)
+	s, _ := newDistantScene(t)
+	when := time.Unix(1_700_000_000, 0)
+	for _, isKeptOpen := range []bool{true, false, true, false} {
+		s.write(s.there+"/file", []byte("old"))
+		s.check(os.Chtimes(s.there+"/file", when, when))
+		reader, writer := s.open(s.here+"/file", os.O_RDONLY), s.open(s.there+"/file", os.O_WRONLY|os.O_SYNC)
+		sent(reader)
+		must(writer.WriteString("new"))
+		if isKeptOpen {
+			s.check(os.Chtimes(s.there+"/file", when, when))
+		} else {
+			s.check(writer.Close())
+		}
+		s.check(os.Remove(s.there + "/file"))
+		time.Sleep(3 * time.Second)
+		sink := s.open(s.TempDir()+"/sink", os.O_WRONLY|os.O_CREATE)
+		unix.Sendfile(int(sink.Fd()), int(reader.Fd()), new(int64(0)), 3) // ESTALE would be a true answer.
+		if string(must(os.ReadFile(sink.Name()))) == "old" {
+			t.Errorf("sendfile still gives the old bytes (the writer has the file open: %v)", isKeptOpen)
+		}
+	}
+}
+
+// The rename never reaches the cluster, and nothing else changes. It takes two minutes.
+func TestAChangeThatWasInFlightOutlivesALongOutage(t *testing.T) {
+	openbug.OnRequest(t, "MOUNT5", `input/output error`)
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/draft", nil)
+	network.beforeRename.Store(new(func() {
+		network.isCut.Store(true)
+		time.AfterFunc(2*time.Minute, network.heal)
+	}))
+	s.check(unix.Rename(s.here+"/draft", s.here+"/file"))
+}
+
+func TestAnUntracedTruncationToTheSizeThatTheKernelKnowsSucceeds(t *testing.T) {
+	openbug.OnRequest(t, "GROMMET2", `input/output error`)
+	s, _ := newDistantScene(t)
+	file := s.open(s.mountUntracing()+"/file", os.O_WRONLY|os.O_CREATE)
+	s.write(s.there+"/file", []byte("saved"))
+	s.check(file.Truncate(0))
+}
+
+// The child has stored nothing, and the other machine changes only the mode.
+func TestAParentKeepsItsMappedPagesAlthoughAHelperIsKilledInAnOutage(t *testing.T) {
+	openbug.OnRequest(t, "APP3", `msync has failed`)
+	const script = `
+pages = mapped(os.open(sys.argv[1], os.O_RDWR), 3)
+helper = os.fork()
+if helper == 0:
+    time.sleep(600)
+step()
+pages[:] = b"own"
+threading.Timer(1, os.kill, (helper, signal.SIGKILL)).start()
+if libc.msync(pages, 3, 4) != 0:
+    sys.exit("msync has failed")
+`
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", []byte("---"))
+	job := s.startJob(script, s.here+"/file")
+	job.awaitStep()
+	network.isCut.Store(true)
+	job.goOn()
+	time.Sleep(3 * time.Second)
+	s.check(os.Chmod(s.there+"/file", 0o600))
+	network.heal()
+	s.check(job.Wait())
+}
