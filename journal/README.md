@@ -241,6 +241,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [FUSE6](fuse6-flags-of-pwritev2.md) | `pwritev2` with `RWF_NOAPPEND` appended, and with `RWF_APPEND` overwrote |
 | [FUSE7](fuse7-pages-of-a-removed-file.md) | The mount emptied the mapping of a file that had been removed elsewhere |
 | [GAFF1](gaff1-open-waits-for-the-mount-point.md) | Before Linux 6.16, an `open` for reading and writing could hang on the way to the mount's own directory |
+| [GAFF2](gaff2-pages-outlast-their-program.md) | Before Linux 6.16, a killed program's mapped pages overwrote the job's rerun |
 | [GROUP1](group1-second-replace-drained-the-new-drives.md) | `shoal replace enc1`, interrupted and run again, drained the new drives too |
 | [GROUP2](group2-claims-without-room.md) | With no room for a third copy, reads of keys that had a PUT in flight hung |
 | [GROUP3](group3-merges-without-room.md) | With the hosts full and one drive lost, a few acked keys still could not be read |

@@ -2,8 +2,10 @@ package mount
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -18,6 +20,7 @@ import (
 
 // A child inherits its parent's mappings, and makes no call that names it. But it cannot end before
 // its dirty pages have come here. So whoever dirtied a page can still be found when the page comes.
+// Before Linux 6.16 it can, and one that was killed is kept in the list for a while: see mappers.go.
 //
 // /proc/PID/maps would tell which children map the file. It is not read, since it can wait
 // for a process that is in munmap, and so for the very page that asks.
@@ -37,6 +40,7 @@ type descendant struct {
 	seenAt   nfsclient.Date // when it was last known not to have been killed
 	isKilled bool
 	hasEnded bool
+	endedAt  nfsclient.Date // when that was found
 	// isStatusKnown says that it has been found out how it ends.
 	isStatusKnown bool
 }
@@ -53,11 +57,11 @@ func newDescendant(id uint32, now func() nfsclient.Date, asOnOldLinux bool) *des
 }
 
 func (d *descendant) LeftAt() nfsclient.Date {
-	leftAt, _ := d.look()
+	leftAt, _, _ := d.look()
 	return leftAt
 }
 
-func (d *descendant) look() (leftAt nfsclient.Date, isOver bool) {
+func (d *descendant) look() (leftAt, endedAt nfsclient.Date, isEnded bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if !d.hasEnded && time.Since(d.lookedAt) >= presenceTrust {
@@ -73,6 +77,7 @@ func (d *descendant) look() (leftAt nfsclient.Date, isOver bool) {
 			d.noteStatus(exitStatusOf(d.id))
 		}
 		if d.hasEnded {
+			d.endedAt = now
 			d.noteStatus(d.statusWhenReaped())
 			d.isKilled = d.isKilled || !d.isStatusKnown
 		}
@@ -81,9 +86,9 @@ func (d *descendant) look() (leftAt nfsclient.Date, isOver bool) {
 		}
 	}
 	if d.isKilled {
-		return d.seenAt, d.hasEnded
+		return d.seenAt, d.endedAt, d.hasEnded
 	}
-	return 0, d.hasEnded
+	return 0, d.endedAt, d.hasEnded
 }
 
 func (d *descendant) noteStatus(status syscall.WaitStatus, isKnown bool) {
@@ -117,8 +122,9 @@ type family struct {
 	listedAt time.Time
 }
 
-// list returns those that had not ended when it was called. Calls that overlap share the work.
-func (f *family) list(ancestor uint32, now func() nfsclient.Date) []writebehind.Sharer {
+// list returns those that had not ended when it was called, or were killed and ended after drainedAt.
+// Calls that overlap share the work.
+func (f *family) list(ancestor uint32, now func() nfsclient.Date, drainedAt nfsclient.Date) []writebehind.Sharer {
 	calledAt := time.Now()
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -133,11 +139,24 @@ func (f *family) list(ancestor uint32, now func() nfsclient.Date) []writebehind.
 	}
 	// One that has lost its parent stays a member.
 	f.listed = nil
+	var lingering []*descendant // which were killed, and whose pages may still be coming
 	for id, d := range f.members {
-		if _, isOver := d.look(); isOver {
-			delete(f.members, id)
-		} else {
+		switch leftAt, endedAt, isEnded := d.look(); {
+		case !isEnded:
 			f.listed = append(f.listed, d)
+		case leftAt != 0 && endedAt >= drainedAt:
+			lingering = append(lingering, d)
+		default:
+			delete(f.members, id)
+		}
+	}
+	// A backlog can last for ever, so only two are kept. The first dates the pages, and the last lingers longest.
+	slices.SortFunc(lingering, func(a, b *descendant) int { return cmp.Compare(a.LeftAt(), b.LeftAt()) })
+	for i, d := range lingering {
+		if i == 0 || i == len(lingering)-1 {
+			f.listed = append(f.listed, d)
+		} else {
+			delete(f.members, d.id)
 		}
 	}
 	return f.listed
@@ -162,7 +181,7 @@ func (fs *fileSystem) descendantsOf(p *process) []writebehind.Sharer {
 	known, _ := fs.families.LoadOrStore(p.id, &family{members: map[uint32]*descendant{}, asOnOldLinux: !fs.mapsDirectFiles})
 	f := known.(*family)
 	f.isUsed.Store(true)
-	return f.list(p.id, fs.pool.Now)
+	return f.list(p.id, fs.pool.Now, fs.drainedAt())
 }
 
 // prune forgets those that have not been asked for since it last ran.

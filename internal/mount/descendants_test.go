@@ -28,7 +28,7 @@ func TestADescendantLeavesOnlyIfItIsKilled(t *testing.T) {
 			t.Fatal(err)
 		}
 		own := family{members: map[uint32]*descendant{}}
-		found := own.list(uint32(os.Getpid()), func() nfsclient.Date { return 1 })
+		found := own.list(uint32(os.Getpid()), func() nfsclient.Date { return 1 }, 1)
 		if isKilled {
 			child.Process.Kill()
 		}

@@ -68,6 +68,8 @@ type fileSystem struct {
 	mappableFiles atomic.Int64
 	// transfers counts the reads, writes and last closes that are being served.
 	transfers atomic.Int64
+	// withoutBacklogAt is the nfsclient.Date at which the kernel was last known to hold none back. See drainedAt.
+	withoutBacklogAt atomic.Int64
 	// lateReleases are the last closes that go on after their answers.
 	lateReleases sync.WaitGroup
 	// closingSyncs has an element for each of those that is in awaitWriteBacks.

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,10 @@ import (
 // The kernel names no writer of a mapped page, and sends it under whichever open file was mapped last.
 // A process that ends has all the file's dirty pages written back, whoever dirtied them, and waits for that.
 // So a page is taken to be of every program that can have mapped the file for writing.
+//
+// Before Linux 6.16 it does not wait. The kernel sends maxBackground pages at a time, and in an outage keeps the
+// others for as long as that lasts. So there a program that has ended goes on counting among the sharers of
+// the pages that come, until the kernel is seen to have no backlog.
 
 var errPagesDropped = errors.New("the dirty pages of a file were dropped, to let a killed program end")
 
@@ -25,8 +30,10 @@ var errPagesDropped = errors.New("the dirty pages of a file were dropped, to let
 type mapper struct {
 	opener *process // or nil
 	// leftAt is when the opener was first seen to be leaving, or 0.
-	leftAt     atomic.Int64
-	isReleased atomic.Bool
+	leftAt atomic.Int64
+	// seenAt is when it was last seen to be present. endedAt is when it was first seen to have ended, or 0.
+	seenAt, endedAt atomic.Int64
+	isReleased      atomic.Bool
 }
 
 // opener and heirs are a mapper's writers, before and after its opener's end.
@@ -39,7 +46,13 @@ func (o opener) IsThere() bool { return o.opener.IsThere() }
 func (h heirs) IsThere() bool  { return !h.isReleased.Load() }
 
 // LeftAt makes an opener a writebehind.Sharer.
-func (o opener) LeftAt() nfsclient.Date { return nfsclient.Date(o.leftAt.Load()) }
+func (o opener) LeftAt() nfsclient.Date {
+	leftAt := o.leftAt.Load()
+	if leftAt == 0 && o.opener.look() == ended {
+		return nfsclient.Date(o.seenAt.Load()) // It has gone between two looks.
+	}
+	return nfsclient.Date(leftAt)
+}
 
 // look returns the presence of the opener.
 func (m *mapper) look(now nfsclient.Date) presence {
@@ -47,9 +60,11 @@ func (m *mapper) look(now nfsclient.Date) presence {
 	switch state {
 	case present:
 		m.leftAt.Store(0)
+		m.seenAt.Store(int64(now))
 	case leaving:
 		m.leftAt.CompareAndSwap(0, int64(now))
 	case ended:
+		m.endedAt.CompareAndSwap(0, int64(now))
 	}
 	return state
 }
@@ -63,11 +78,12 @@ type mappers struct {
 }
 
 // add returns nil if the opener cannot be seen.
-func (all *mappers) add(thread uint32) *mapper {
+func (all *mappers) add(thread uint32, now nfsclient.Date) *mapper {
 	m := &mapper{opener: processOf(thread)}
 	if m.opener == nil {
 		return nil
 	}
+	m.seenAt.Store(int64(now))
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.list = append(slices.Clip(all.list), m)
@@ -107,7 +123,7 @@ func (all *mappers) current() []*mapper {
 
 // origin says whose a page is that the kernel sends now. If all its mappers are leaving,
 // it was dirtied before they began to, however long the kernel has held it since.
-func (all *mappers) origin(now nfsclient.Date) (origin writebehind.Origin) {
+func (all *mappers) origin(now, drainedAt nfsclient.Date) (origin writebehind.Origin) {
 	var isAnyThere bool
 	for _, m := range all.current() {
 		state := m.look(now)
@@ -116,6 +132,8 @@ func (all *mappers) origin(now nfsclient.Date) (origin writebehind.Origin) {
 			origin.Writers = append(origin.Writers, heirs{m})
 		} else {
 			origin.Writers = append(origin.Writers, opener{m})
+		}
+		if state != ended || nfsclient.Date(m.endedAt.Load()) >= drainedAt {
 			origin.Sharers = append(origin.Sharers, opener{m})
 		}
 		if state == leaving {
@@ -149,7 +167,7 @@ func (all *mappers) census() (isAnyKilled, isAnySpared bool) {
 // enough they are dropped, but only if they can be nobody else's.
 func (fs *fileSystem) writeBack(f *openFile, in *fuse.WriteIn, data []byte) error {
 	n := f.node
-	origin := n.mappers.origin(fs.pool.Now())
+	origin := n.mappers.origin(fs.pool.Now(), fs.drainedAt())
 	descendants := fs.descendantsOfMappers(n)
 	origin.Sharers = append(origin.Sharers, descendants...)
 	isKilled := func(d writebehind.Sharer) bool { return d.LeftAt() != 0 }
@@ -181,6 +199,14 @@ func (fs *fileSystem) writeBack(f *openFile, in *fuse.WriteIn, data []byte) erro
 	return err
 }
 
+// drainedAt returns a date such that all the pages have come of the programs that were found to have ended before it.
+func (fs *fileSystem) drainedAt() nfsclient.Date {
+	if !fs.copiesWriteBacks {
+		return math.MaxInt64
+	}
+	return nfsclient.Date(fs.withoutBacklogAt.Load())
+}
+
 func (fs *fileSystem) descendantsOfMappers(n *node) (descendants []writebehind.Sharer) {
 	isListed := map[uint32]bool{}
 	for _, m := range n.mappers.current() {
@@ -198,11 +224,21 @@ func (fs *fileSystem) descendantsOfMappers(n *node) (descendants []writebehind.S
 func (fs *fileSystem) watchMappers(ctx context.Context) {
 	rounds := time.NewTicker(killCheckInterval)
 	defer rounds.Stop()
+	var quietSince nfsclient.Date // the round before, if that found no backlog
 	for {
 		select {
 		case <-rounds.C:
 		case <-ctx.Done():
 			return
+		}
+		// The kernel may not have refilled its queue yet, so one quiet moment proves nothing.
+		if fs.isBacklogged() {
+			quietSince = 0
+		} else {
+			if quietSince != 0 {
+				fs.withoutBacklogAt.Store(int64(quietSince))
+			}
+			quietSince = fs.pool.Now()
 		}
 		openers := map[uint32]*process{}
 		for _, f := range fs.files.all() {

@@ -124,7 +124,7 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 	if f.readable && f.writable {
 		fs.mappableFiles.Add(1)
 		n.mappableFiles.Add(1)
-		f.mapper = n.mappers.add(r.caller.Pid)
+		f.mapper = n.mappers.add(r.caller.Pid, fs.pool.Now())
 		if fs.copiesWriteBacks {
 			fs.holdAnchor()
 		}

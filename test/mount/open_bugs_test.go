@@ -419,3 +419,31 @@ if libc.msync(pages, 3, 4) != 0:
 	network.heal()
 	s.check(job.Wait())
 }
+
+// Before Linux 6.16, the page of a killed child can wait in the kernel behind other files' pages.
+// On any kernel, its parent can send one so late, and the mount cannot tell the difference.
+func TestThePagesOfAChildThatWasNeverSeenOverwriteNothingNewerOnOldLinux(t *testing.T) {
+	openbug.OnRequest(t, "GAFF2", `holds 3 bytes that are not the 3 written`)
+	const script = `
+pages = mapped(os.open(sys.argv[1], os.O_RDWR), 3)
+step()
+if os.fork() == 0:
+    os.kill(os.getpid(), signal.SIGKILL)
+os.wait()
+pages[:] = b"old"
+step()
+libc.msync(pages, 3, 4)
+step()
+`
+	s, network := newLoneDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--as-on-old-linux").Dir
+	t.Cleanup(network.heal)
+	s.write(s.there+"/file", []byte("---"))
+	job := s.startJob(script, s.here+"/file")
+	job.awaitStep()
+	network.isCut.Store(true)
+	job.goOn()
+	job.awaitStep()
+	job.goOn()
+	s.rerun(network, []byte("NEW"), "file")
+}

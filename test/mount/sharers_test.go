@@ -125,3 +125,58 @@ sys.exit(libc.msync(pages, 3, 4) != 0)
 	s.check(job.Wait())
 	s.wantContent(s.there+"/file", []byte("two"))
 }
+
+// Before Linux 6.16 a program ends without waiting for its pages. So they may wait for room in the mount, or in
+// the kernel, long after it has gone. On any kernel, a child that still has the mapping can send them so late.
+func TestPagesThatOutlastTheirProgramOverwriteNothingNewerOnOldLinux(t *testing.T) {
+	const script = scatter + `
+file = os.open(sys.argv[1], os.O_RDWR)
+pages = mapped(file, 4 << 20)
+os.close(file)
+step()
+helper = os.fork()
+if helper == 0:
+    libc.munmap(pages, 4 << 20)
+    step()
+    os._exit(0)
+if os.fork() == 0:
+    time.sleep(1)
+    scatter(pages, b"o")
+    libc.msync(pages, 4 << 20, 4)
+    os.write(1, b"%10d" % 0)
+    os._exit(0)
+libc.munmap(pages, 4 << 20)
+time.sleep(600)
+`
+	for _, victim := range []string{"opener", "child"} {
+		t.Run(victim, func(t *testing.T) {
+			const tail = 160 * 8192 // The pages before it find room.
+			s, network := newLoneDistantScene(t)
+			s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--as-on-old-linux").Dir
+			t.Cleanup(network.heal)
+			s.write(s.there+"/file", make([]byte, 4*mib))
+			job := s.startJob(script, s.here+"/file")
+			defer job.Wait()
+			defer job.kill()
+			process := job.awaitStep()
+			network.isCut.Store(true)
+			job.goOn()
+			if helper := job.awaitStep(); victim == "child" {
+				process = helper
+			}
+			time.Sleep(2 * time.Second)
+			s.check(syscall.Kill(process, syscall.SIGKILL))
+			s.awaitExiting(process)
+
+			time.Sleep(2 * time.Second)
+			rerun := s.open(s.there+"/file", os.O_WRONLY)
+			must(rerun.WriteAt(bytes.Repeat([]byte("N"), 4*mib-tail), tail))
+			s.check(rerun.Close())
+			network.heal()
+			job.awaitStep()
+			if old := bytes.Count(must(os.ReadFile(s.here + "/file"))[tail:], []byte("o")); old > 0 {
+				t.Errorf("%d pages have gone over newer bytes", old)
+			}
+		})
+	}
+}

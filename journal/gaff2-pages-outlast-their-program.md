@@ -1,0 +1,19 @@
+# GAFF2: before Linux 6.16, a killed program's mapped pages overwrote the job's rerun
+
+**How it showed.** On Linux 6.1 a program mapped a file and closed it. Its mount was cut off, and it dirtied 200 pages and was killed. Another machine rewrote the file 5 s later.
+When the network returned, up to 149 acked pages were overwritten. Found by the tester of the fix for [BOOM1](boom1-unmount-loses-mapped-pages.md), which had widened it.
+
+**Cause.** [The fix of APP3](app3-mapped-pages-of-a-killed-program.md) took it that a program cannot end before its pages have come. On those kernels it does. The pages that the kernel still held were then taken for those of its heirs.
+And those that waited for room in the mount had no date for a program that had gone between two looks.
+
+**Fix.** An opener that has ended has left when it was last seen. On those kernels it, and a descendant that was killed, count among the sharers of every page that comes,
+until the kernel has twice in a row been seen to have no backlog (`internal/mount/mappers.go`).
+
+**Tests.** `test/mount`: `PagesThatOutlastTheirProgramOverwriteNothingNewerOnOldLinux`, in which a child stands in for the old kernel's queue.
+The tester's cases were run again on Linux 6.1: a kill, a kill after `munmap`, and a plain exit, some with an unmount. None of eight runs lost a page, nor did four with a killed child.
+
+**Cost.** On those kernels a living heir can get the EIO of APP3, if the opener has ended in or just before an outage, and another machine has changed the file. On a mount that always has 32 transfers under way, that holds for any later outage too.
+
+**Still open.** A child that has only the mapping may be born and killed between two looks, which come twice a second and with each page of its file. If its pages wait in the kernel behind other files', the mount never hears of it.
+To date all the pages that an outage has held by its start would close that. It was not built: after any failure of a front-end, living programs that take turns at a mapped page would get EIO.
+`ThePagesOfAChildThatWasNeverSeenOverwriteNothingNewerOnOldLinux` is expected to fail.
