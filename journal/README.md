@@ -491,6 +491,6 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [WRITE1](write1-repair-with-records-missing.md) | `fsck --repair` acted although pages were missing, and tidying up then destroyed files |
 | [WRITE2](write2-read-of-parts-mixes-versions.md) | An NFS READ of a multipart object could return a version that never existed |
 | [WRITE3](write3-completion-from-fewer-parts.md) | A second completion that named fewer parts was acked, and not carried out |
-| [YARD2](yard2-interrupted-backup.md) | An interrupted rclone backup emptied the last good one |
+| [YARD2, FATHOM4](yard2-interrupted-backup.md) | An interrupted rclone backup emptied the last good one |
 | [YAWL1](yawl1-sieve-drops-a-window-update.md) | A client that had paused in reading waited as long again for its replies |
 | [YAWL2](yawl2-sieve-resets-a-client-that-probes-its-path.md) | A client that finds a wrong MTU by itself could never write |
