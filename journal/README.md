@@ -207,6 +207,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [FATHOM1](fathom1-two-versions-of-a-directory.md) | After one file had been restored, a restore mixed two versions of a directory |
 | [FATHOM2](fathom2-emptying-takes-anothers-bytes.md) | `trash empty` of one path destroyed the bytes of hard links at another |
 | [FATHOM3](fathom3-truncating-create-at-the-quota.md) | At its project's quota, a CREATE that would truncate a file got `NFS3ERR_DQUOT` |
+| [FATHOM5](fathom5-large-keys-lose-metadata.md) | A backup with rclone dropped the metadata of large keys |
 | [FENCE2](fence2-packets-lost-during-a-stop.md) | A paused machine whose clock went on still overwrote newer data |
 | [FINAL1](final1-exiting-child-of-a-killed-job.md) | An exiting child of a killed job overwrote a newer file |
 | [FLINT1](flint1-spares-on-a-full-host.md) | A move to a spare lost the whole drive on a full host |

@@ -10,3 +10,4 @@ Even without that it writes in place, so files that were in flight were left wit
 **Test.** `test/clients/s3.sh backup` cuts a second run short.
 
 **Cost.** Each backup to a directory takes its own room. A key that has been deleted is in the earlier ones only.
+So is a prefix that an earlier run chose with a filter, as the tester of this fix showed (SHROUD1). The page had not said how to copy one prefix at a time, and now does.

@@ -18,6 +18,10 @@ describe() { rclone lsjson --recursive --files-only --metadata "$1" | jq -c 'map
 describe elsewhere:from-vault | grep '"7","text/x-odd"'
 diff <(describe elsewhere:precious) <(describe elsewhere:from-vault)
 
+# rclone takes another path for large keys. Here that is from 5 MiB, in place of 250.
+RCLONE_MULTI_THREAD_CUTOFF=5M BACKUP=$PWD/disk RESTORED=large "$REPO/test/clients/follow" "$REPO/docs/backup.md" rclone
+describe elsewhere:large | jq -e '.[] | select(.[0] == "step 7/model.pt") | .[2:] == ["7", "text/x-odd"]'
+
 # A key gets other metadata, and keeps its bytes.
 rclone copyto --ignore-times --metadata --metadata-set step=8 --metadata-set content-type=text/x-even original/config elsewhere:precious/config
 for backup in elsewhere:vault "$PWD/disk"; do
