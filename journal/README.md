@@ -304,6 +304,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LAST1, LAST2](last1-store-into-former-padding.md) | A store into what had been a page's padding was skipped, or took seconds |
 | [LATE1](late1-late-append-under-privileges.md) | A late or resent WRITE added a user's bytes to a file that root had since made setuid |
 | [LATE2](late2-distant-client-in-doubt.md) | Over a link with a round trip of half a second, a move into `.trash` was never answered |
+| [LEEWARD1](leeward1-lossy-link-and-no-filter.md) | Under the shipped unit, a very lossy link let an old PUT undo a newer one |
 | [LULL1](lull1-back-off-through-two-cuts.md) | A PUT that TCP held through two cuts overwrote a newer one |
 | [LULL2](lull2-one-way-cut.md) | A cut of the front-end's packets alone went unnoticed, and a call that it held overwrote newer data |
 | [MAST1](mast1-tags-of-hard-links.md) | A lifecycle rule by tag deleted the hard links of a key that had been tagged |

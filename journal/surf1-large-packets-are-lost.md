@@ -44,7 +44,7 @@ No write starved. Both builds refuse many, which is the cost of [KNOWN2](known2-
 With 10,000 connections that each made a call every second, which overloaded the front-end, 38 of 70 writes to a file that had just been written elsewhere were refused, against 11 of 84 before. At 3,000 calls a second, none were.
 No format changes.
 
-**What is left.** Without a sieve only the gap is seen, and by reading only if the loss lasts for 2.5 s. Recent kernels, such as 7.3, let only a process with `CAP_NET_ADMIN` filter a TCP socket, and the shipped unit does not grant that.
+**What is left.** Without a sieve only the gap is seen, and by reading only if the loss lasts for 2.5 s. Recent kernels, such as 7.3, let only a process with `CAP_NET_ADMIN` filter a TCP socket. The shipped unit [now grants that](leeward1-lossy-link-and-no-filter.md), but the Kubernetes file does not.
 Nor is there a sieve after a handshake with a SYN cookie. A client's own firewall may refuse a packet before its TCP counts it as sent. A balancer has no sieve for its clients.
 `ARequestThatIsLostWholeStaysOldWithoutASieve` and `test/lan`'s `LargePacketsThatAreLostOverwriteNothingWithoutPrivileges` show the first, and are marked as expected to fail.
 

@@ -247,6 +247,17 @@ func TestOneServerUnderTwoNamesDoesNotPassForTwo(t *testing.T) {
 	refused(t, "are the same server", "format", "--key-file", c.File.KeyFile, twice(first), blank[1], blank[2])
 }
 
+// Without it, recent kernels refuse the filter by which a front-end notices that a request is being lost.
+func TestTheFrontendsUnitLetsItFilterItsSockets(t *testing.T) {
+	unit, err := os.ReadFile("../../deploy/systemd/shoal-frontend.service")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !regexp.MustCompile(`(?m)^AmbientCapabilities=.*CAP_NET_ADMIN`).Match(unit) {
+		t.Error("it does not grant CAP_NET_ADMIN")
+	}
+}
+
 // systemd cannot run here, so this checks what went wrong under it: a file that the
 // unit's user cannot read, a user that nothing makes, and a node without metrics.
 func TestSystemdUnits(t *testing.T) {
