@@ -307,7 +307,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LEEWARD1](leeward1-lossy-link-and-no-filter.md) | Under the shipped unit, a very lossy link let an old PUT undo a newer one |
 | [LULL1](lull1-back-off-through-two-cuts.md) | A PUT that TCP held through two cuts overwrote a newer one |
 | [LULL2](lull2-one-way-cut.md) | A cut of the front-end's packets alone went unnoticed, and a call that it held overwrote newer data |
-| [MAST1](mast1-tags-of-hard-links.md) | A lifecycle rule by tag deleted the hard links of a key that had been tagged |
+| [MAST1, YARD4](mast1-tags-of-hard-links.md) | A lifecycle rule by tag deleted the hard links of a key that had been tagged |
 | [MAST2](mast2-tar-misses-a-moved-file.md) | The tar recipe left out a file that was moved meanwhile, and succeeded |
 | [MAST3](mast3-plan-of-an-earlier-build.md) | A restore that an earlier build had begun brought back nothing, and succeeded |
 | [MAST4](mast4-directories-of-an-abandoned-restore.md) | An abandoned restore made others bring back expired directories, and fail |

@@ -14,3 +14,21 @@ To have rules pass over files with several names would keep them for ever, thoug
 
 **Cost.** Such a key can be tagged only by a copy onto itself, which gives it a file of its own, and starts its age again. A front-end of an earlier build does not refuse.
 A link to a file that has tags has them too, as a copy would. Removing them removes them under all its names.
+
+## A name that is in the trash
+
+YARD4, which is open. The tester of this fix found it on real processes.
+
+**How it showed.** `best` and `step` were one file. `best` was deleted into the trash, and `step` was tagged. `best` came back with that tag, and the bucket's rule deleted it, into the trash again.
+
+**Cause.** A name in the trash holds no link, so the file does not know of it. It comes back as a new link would, to the file as it is by then.
+
+**No fix has been built.** These were weighed.
+
+| Way | Why not |
+|---|---|
+| Look for such a name when a key is tagged | That reads the whole trash, for a request that any client may send |
+| Flag the file when it loses a name to the trash, and refuse to tag it | Nothing would clear the flag. Every file that was published by a link and an unlink could then never be tagged |
+| Restore the name with its old tags | The names of one file cannot have different tags without a new format |
+
+**Test.** `test/projects`: `ARestoredHardLinkHasNoTagsThatAnotherKeyWasGiven` is expected to fail.

@@ -13,6 +13,7 @@ import (
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/internal/project"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -165,6 +166,20 @@ func TestARestoreTakesNoFileFromTheNameThatEmptyingHasLeftIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARestoredHardLinkHasNoTagsThatAnotherKeyWasGiven(t *testing.T) {
+	openbug.Certain(t, "YARD4", `the restored key has .*`)
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "step=1"), l.b.link("/p/step", "/p/best"), l.b.remove("/p/best")))
+		tag := func([]byte) []byte { return []byte("scratch") }
+		l.either(l.b.EditOwnMeta(l.Context(), l.b.caller(), "p", "step", tag), fs.ErrHardLinked)
+		l.Must(l.b.restore("/p/best"))
+		best, err := l.b.Head(l.Context(), root, "p", "best")
+		if l.Must(err); len(best.Meta) > 0 {
+			l.Errorf("the restored key has %q", best.Meta)
+		}
+	})
 }
 
 func TestARestoreNamesAHardLinkWhoseFileHasGone(t *testing.T) {
