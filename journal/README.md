@@ -265,6 +265,9 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [HALYARD7](halyard7-resent-create-skips-truncation.md) | Over Linux before 6.10, a resent CREATE left the tail of another client's file |
 | [HALYARD8](halyard8-repeated-create-without-attributes.md) | A native mount gave EIO for a repeated CREATE whose file and right had gone |
 | [HALYARD9](halyard9-resent-link-empties-a-cached-file.md) | With `cache`, a resent `link` made the mount's own file read as empty |
+| [HALYARD10](halyard10-replaced-directory-in-the-trash.md) | After a rename over its directory, an unlinked, open file loses that directory in the trash |
+| [HALYARD2](halyard2-closed-file-is-hidden.md) | A file that had been closed before it was deleted was in the trash under a hidden name |
+| [HALYARD4](halyard4-replaced-directory-over-the-quota.md) | Over its quota, a rename over a directory of unlinked, open files gets ENOTEMPTY |
 | [HEART1](heart1-retransmission-after-a-cut.md) | A request that the network held for over 5 s overwrote newer data |
 | [HEART2](heart2-full-accept-queue.md) | Requests behind a frozen front-end's full accept queue counted as new |
 | [HELM1](helm1-fsck-during-an-outage.md) | fsck called sound files damaged after a short outage |

@@ -84,6 +84,8 @@
 | A late refusal that its caller leaves unused refuses that thread's next, rightful request | [BOOM3](boom3-unused-late-refusal.md), which is open |
 | A native mount lists too few files after a restore | No listing was short. The tester's walk ignored errors, and its first `open` of a restored directory had got ESTALE. That came in 4 of 80 restores, and both times that it was checked, a rename between directories was under way on that mount: [KEEL7](keel7-rename-of-a-moved-directory.md), which is open |
 | A restore whose own path is removed restores only the newer, partial tree when it is run again | [KETCH2](ketch2-restore-into-a-removed-tree.md) |
+| Over its quota, a native mount's rename over a directory of unlinked, open files gets ENOTEMPTY | [HALYARD4](halyard4-replaced-directory-over-the-quota.md), which is open |
+| After such a rename, a file's path in the trash lacks its directory | [HALYARD10](halyard10-replaced-directory-in-the-trash.md), which is open |
 
 ## Newer leads, not yet settled
 
@@ -94,7 +96,6 @@ Later testers read these, or saw them once.
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.
 - Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
 - Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`).
-- A native mount's rename over a directory that holds only its unlinked, open files was seen once to get ENOTEMPTY in a project over its quota. Once, after such a rename, the file's path in the trash lacked its directory, and restoring the parent brought back a `.shoal-unlinked-*` directory.
 - On a native mount, a killed `open` or `rename` may wait out an outage, behind `noteClosed`.
 - `go test ./...` failed at 87b7df0, on eight cores that other work shared. `internal/fs` and `test/stale` ran into Go's ten minutes, and four tests of `test/mount` timed out in starting or stopping their clusters.
   Those two packages need about 600 and 1,500 CPU-seconds.

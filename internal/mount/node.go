@@ -68,6 +68,8 @@ type node struct {
 	toldAt  time.Time      // and when it came
 	// lingering patches each lie within a page. See lingering.go.
 	lingering []patch
+	// releases are for awaitReleases. Each is closed when its last close has been served.
+	releases []chan struct{}
 	// paddings go by the number of their page. See padding.go.
 	paddings map[int64]*padding
 	kernel   kernelView

@@ -274,6 +274,7 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	ctx := context.Background()
 	f := fs.files.remove(in.Fh)
 	if fs.locks.IsEmpty() || !fs.mayHaveLateWriteBacks(f.node, f.mapper) {
+		defer f.node.beginRelease()()
 		fs.release(ctx, f)
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 
 	"shoal/internal/mount/pool"
@@ -44,7 +45,11 @@ func (v victim) needsHiding() bool { return v.node != nil && v.isLastName && v.n
 
 // findVictim keeps the file from being opened or closed until done is called.
 func (r *request) findVictim(dir *node, name string) (_ victim, done func()) {
-	found, err := r.client(dir.affinityOf(name)).Lookup(r.ctx, dir.handle, name)
+	client := r.client(dir.affinityOf(name))
+	found, err := client.Lookup(r.ctx, dir.handle, name)
+	if err == nil && r.fs.awaitReleases(r.ctx, found.Attr.FileID) {
+		found, err = client.Lookup(r.ctx, dir.handle, name)
+	}
 	if err != nil || found.Attr.Type != nfsclient.Regular {
 		return victim{}, func() {} // The call that follows meets the same error.
 	}
@@ -57,6 +62,45 @@ func (r *request) findVictim(dir *node, name string) (_ victim, done func()) {
 		n.naming.Unlock()
 		r.fs.forget(n, 1)
 	}
+}
+
+// beginRelease is for a last close that needs nothing more of the kernel. One that awaits write-backs
+// must not be waited for: they need the file's inode lock, which the kernel holds for an unlink.
+func (n *node) beginRelease() (end func()) {
+	ended := make(chan struct{})
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.releases = append(n.releases, ended)
+	return func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.releases = slices.DeleteFunc(n.releases, func(other chan struct{}) bool { return other == ended })
+		close(ended)
+	}
+}
+
+// awaitReleases waits if only last closes keep a file open, and reports whether it has. close(2) returns before they
+// have given up their locks. An unlink that overtook them would hide the file, and the trash would not know its name.
+func (fs *fileSystem) awaitReleases(ctx context.Context, ino uint64) bool {
+	n := fs.retainIfKnown(ino)
+	if n == nil {
+		return false
+	}
+	defer fs.forget(n, 1)
+	n.mu.Lock()
+	releases := slices.Clone(n.releases)
+	n.mu.Unlock()
+	if len(releases) == 0 || int(n.opens.Load()) > len(releases) {
+		return false
+	}
+	for _, ended := range releases {
+		select {
+		case <-ended:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 // noteRemoved makes an open that has looked up the name already look it up again.

@@ -42,6 +42,8 @@ type network struct {
 	afterSetAttr atomic.Pointer[func()]
 	// afterLink is the same for the next LINK.
 	afterLink atomic.Pointer[func()]
+	// afterLock is the same for every call that sets or releases a lock, for as long as it is stored.
+	afterLock atomic.Pointer[func()]
 	// stallsPage stops for a while in the middle of the next record that holds a page. stalled gets the error of sending the rest.
 	stallsPage atomic.Bool
 	stalled    chan error
@@ -84,6 +86,7 @@ func newLoneDistantScene(t *testing.T) (scene, *network) {
 
 func (n *network) join(near net.Conn, frontend string) {
 	const procNull, procList, procSetAttr, procLookup, procWrite, procCreate, procRename, procLink, procReadDirPlus = 0, 1, 2, 3, 7, 8, 14, 15, 17
+	const procSetLock = 5
 	defer near.Close()
 	far, err := net.Dial("tcp", frontend)
 	if err != nil {
@@ -140,6 +143,9 @@ func (n *network) join(near net.Conn, frontend string) {
 				if race := n.afterLink.Swap(nil); race != nil {
 					raced.Store(word(call), *race)
 				}
+			}
+			if race := n.afterLock.Load(); race != nil && program == nfsclient.ProgramLeases && procedure == procSetLock {
+				raced.Store(word(call), *race)
 			}
 			if program == nfsclient.ProgramNFS && procedure == procLink && n.refusesLinks.Load() {
 				links.Store(word(call), true)

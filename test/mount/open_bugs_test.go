@@ -178,6 +178,56 @@ func TestADirectoryWhoseOnlySubdirectoryIsRemovedCanBeReplaced(t *testing.T) {
 	s.check(unix.Rename(s.here+"/new", s.here+"/old"))
 }
 
+// The kernel reports only 64 last closes at a time, and here as many are waiting to give up their locks.
+func TestAFileThatWasClosedInABacklogKeepsItsNameInTheTrash(t *testing.T) {
+	openbug.OnRequest(t, "HALYARD2", `the trash holds nothing to restore`)
+	s, network := newLoneDistantScene(t)
+	s.enterProject("--trash", "1d")
+	files := make([]*os.File, 65)
+	for i := range files {
+		files[i] = s.open(s.here+"/"+strconv.Itoa(i), readWrite)
+		s.check(flock(files[i], unix.F_WRLCK, false))
+	}
+	network.afterLock.Store(new(func() { time.Sleep(2 * time.Second) }))
+	for _, file := range files {
+		s.check(file.Close())
+	}
+	s.check(unix.Unlink(s.here + "/64"))
+	s.eventually("the file has gone", func() bool { return len(s.names(s.there)) == 64 })
+	s.operate("trash", "restore", s.path+"/64")
+}
+
+func TestAnUnlinkedFileKeepsItsReplacedDirectoryInTheTrash(t *testing.T) {
+	openbug.OnRequest(t, "HALYARD10", `the restore has brought back \[".shoal-unlinked-`)
+	s, _ := newLoneDistantScene(t)
+	s.enterProject("--trash", "1d")
+	s.mkdirs(s.here, "/top", "/top/old", "/top/new")
+	file := s.open(s.here+"/top/old/file", readWrite)
+	s.check(unix.Unlink(s.here + "/top/old/file"))
+	s.check(unix.Rename(s.here+"/top/new", s.here+"/top/old"))
+	s.check(file.Close())
+	s.eventually("the file has gone", func() bool { return len(s.names(s.there+"/top")) == 1 })
+	s.operate("trash", "restore", s.path+"/top")
+	if names := s.names(s.there + "/top"); len(names) != 1 {
+		t.Errorf("the restore has brought back %q", names)
+	}
+}
+
+func TestADirectoryWhoseOnlyFileIsUnlinkedCanBeReplacedOverTheQuota(t *testing.T) {
+	openbug.OnRequest(t, "HALYARD4", `directory not empty`)
+	s, _ := newLoneDistantScene(t)
+	s.enterProject("--quota", "1MiB")
+	s.mkdirs(s.here, "/old", "/new")
+	s.open(s.here+"/old/file", readWrite)
+	s.check(unix.Unlink(s.here + "/old/file"))
+	os.WriteFile(s.here+"/large", make([]byte, 2<<20), 0o644) // Its end may be refused.
+	s.eventually("the quota holds", func() bool {
+		unix.Rmdir(s.here + "/probe")
+		return unix.Mkdir(s.here+"/probe", 0o755) == unix.EDQUOT
+	})
+	s.check(unix.Rename(s.here+"/new", s.here+"/old"))
+}
+
 // The fchmod gets its reply, and then waits for a core while the log grows. When it goes
 // on, the kernel clears the new line in a page that the reader has in its pipe already.
 func TestAReaderFindsNoZerosAfterAChmodThatWasHeldUp(t *testing.T) {
