@@ -267,6 +267,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [HALYARD9](halyard9-resent-link-empties-a-cached-file.md) | With `cache`, a resent `link` made the mount's own file read as empty |
 | [HALYARD10](halyard10-replaced-directory-in-the-trash.md) | After a rename over its directory, an unlinked, open file loses that directory in the trash |
 | [HALYARD2](halyard2-closed-file-is-hidden.md) | A file that had been closed before it was deleted was in the trash under a hidden name |
+| [HALYARD3](halyard3-refused-release.md) | A lock whose release had been refused once stayed held after its holder had ended |
 | [HALYARD4](halyard4-replaced-directory-over-the-quota.md) | Over its quota, a rename over a directory of unlinked, open files gets ENOTEMPTY |
 | [HEART1](heart1-retransmission-after-a-cut.md) | A request that the network held for over 5 s overwrote newer data |
 | [HEART2](heart2-full-accept-queue.md) | Requests behind a frozen front-end's full accept queue counted as new |

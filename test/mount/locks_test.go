@@ -62,6 +62,17 @@ func TestLocks(t *testing.T) {
 	}
 }
 
+func TestALockGoesAlthoughItsReleaseWasRefusedForAWhile(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	holder, rival := s.open(s.here+"/file", readWrite), s.open(s.there+"/file", readWrite)
+	s.check(flock(holder, unix.F_WRLCK, false))
+	network.refusesLocks.Store(true)
+	s.check(holder.Close())
+	s.eventually("the release is refused", func() bool { return network.refusedLocks.Load() > 0 })
+	network.refusesLocks.Store(false)
+	s.eventually("the lock is free", func() bool { return flock(rival, unix.F_WRLCK, false) == nil })
+}
+
 // A locker sets one kind of lock on the whole of a file. how is F_RDLCK, F_WRLCK or F_UNLCK.
 type locker func(file *os.File, how int16, wait bool) error
 

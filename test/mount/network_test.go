@@ -28,6 +28,9 @@ type network struct {
 	refusesLinks atomic.Bool
 	// beforeLookup is called with each LOOKUP, before that is passed on.
 	beforeLookup atomic.Pointer[func(call []byte)]
+	// refusesLocks answers each call that sets or releases a lock as if its export had been withdrawn. refusedLocks counts those.
+	refusesLocks atomic.Bool
+	refusedLocks atomic.Int64
 	// beforeWrite is called once, before the next WRITE is passed on.
 	beforeWrite atomic.Pointer[func()]
 	// beforeCreate is called once, before the next CREATE is passed on.
@@ -96,7 +99,7 @@ func (n *network) join(near net.Conn, frontend string) {
 	n.conns = append(n.conns, near, far)
 	n.mu.Unlock()
 	word := binary.BigEndian.Uint32
-	var listings, links, raced sync.Map // by xid
+	var listings, links, locks, raced sync.Map // by xid
 	go func() {
 		defer far.Close()
 		n.carry(far, near, func(call []byte) []byte {
@@ -147,6 +150,10 @@ func (n *network) join(near net.Conn, frontend string) {
 			if race := n.afterLock.Load(); race != nil && program == nfsclient.ProgramLeases && procedure == procSetLock {
 				raced.Store(word(call), *race)
 			}
+			if program == nfsclient.ProgramLeases && procedure == procSetLock && n.refusesLocks.Load() {
+				locks.Store(word(call), true)
+				binary.BigEndian.PutUint32(call[20:], procNull)
+			}
 			if program == nfsclient.ProgramNFS && procedure == procLink && n.refusesLinks.Load() {
 				links.Store(word(call), true)
 				binary.BigEndian.PutUint32(call[20:], procNull)
@@ -167,6 +174,10 @@ func (n *network) join(near net.Conn, frontend string) {
 				}
 			}()
 			return nil
+		}
+		if _, isLock := locks.LoadAndDelete(word(reply)); isLock {
+			n.refusedLocks.Add(1)
+			return binary.BigEndian.AppendUint32(reply, uint32(nfsclient.ErrStale))
 		}
 		if _, isLink := links.LoadAndDelete(word(reply)); isLink {
 			noAttributes := make([]byte, 12)

@@ -33,6 +33,9 @@ const (
 	maxAwaits = 64
 	// crowdedPause is how long a waiter rests instead, when there is no room for its call.
 	crowdedPause = 200 * time.Millisecond
+	// A refused release is repeated after firstReleasePause. The pause then doubles, up to maxReleasePause.
+	firstReleasePause = time.Second
+	maxReleasePause   = 16 * time.Second
 )
 
 // ErrConflict means that another owner's lock is in the way.
@@ -216,13 +219,27 @@ func (t *Table) Release(f *File) {
 		f.BeforeRelease()
 	}
 	for _, h := range closing {
-		t.inTurn(context.Background(), h, func(h *holding) error {
-			err := t.unlockTakenThrough(h, f)
-			if err != nil {
-				t.logger.Error("could not release the lock of a closed file; see 'shoal locks list'", "inode", f.Ino, "error", err)
-			}
-			return err
-		})
+		if err := t.releaseHolding(h, f); err != nil {
+			t.logger.Error("could not release the lock of a closed file, and will try again; see 'shoal locks list'", "inode", f.Ino, "error", err)
+			go t.repeatRelease(h.owner, f)
+		}
+	}
+}
+
+// releaseHolding gives up the caller's use of h.
+func (t *Table) releaseHolding(h *holding, f *File) error {
+	return t.inTurn(context.Background(), h, func(h *holding) error { return t.unlockTakenThrough(h, f) })
+}
+
+// repeatRelease goes on until it succeeds or the mount ends, as when an export has been withdrawn for a while.
+// No program is left to ask again, and the lock keeps its lease alive. If the kernel has given
+// the owner's number to another open file meanwhile, what was taken through that one is left alone.
+func (t *Table) repeatRelease(owner uint64, f *File) {
+	for pause := firstReleasePause; pace.Sleep(t.leases.life, pause) == nil; pause = min(2*pause, maxReleasePause) {
+		h := t.useIfKnown(f.Ino, owner)
+		if h == nil || t.releaseHolding(h, f) == nil {
+			return
+		}
 	}
 }
 
