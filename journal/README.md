@@ -269,6 +269,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [HALYARD2](halyard2-closed-file-is-hidden.md) | A file that had been closed before it was deleted was in the trash under a hidden name |
 | [HALYARD3](halyard3-refused-release.md) | A lock whose release had been refused once stayed held after its holder had ended |
 | [HALYARD4](halyard4-replaced-directory-over-the-quota.md) | Over its quota, a rename over a directory of unlinked, open files gets ENOTEMPTY |
+| [HALYARD6](halyard6-open-behind-a-last-close.md) | In an outage, a killed `open` waited behind the last close of an unlinked file |
 | [HEART1](heart1-retransmission-after-a-cut.md) | A request that the network held for over 5 s overwrote newer data |
 | [HEART2](heart2-full-accept-queue.md) | Requests behind a frozen front-end's full accept queue counted as new |
 | [HELM1](helm1-fsck-during-an-outage.md) | fsck called sound files damaged after a short outage |

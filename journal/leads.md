@@ -86,6 +86,7 @@
 | A restore whose own path is removed restores only the newer, partial tree when it is run again | [KETCH2](ketch2-restore-into-a-removed-tree.md) |
 | Over its quota, a native mount's rename over a directory of unlinked, open files gets ENOTEMPTY | [HALYARD4](halyard4-replaced-directory-over-the-quota.md), which is open |
 | After such a rename, a file's path in the trash lacks its directory | [HALYARD10](halyard10-replaced-directory-in-the-trash.md), which is open |
+| On a native mount, a killed `open` waits out an outage behind a last close | [HALYARD6](halyard6-open-behind-a-last-close.md) |
 
 ## Newer leads, not yet settled
 
@@ -96,6 +97,6 @@ Later testers read these, or saw them once.
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.
 - Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
 - Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`).
-- On a native mount, a killed `open` or `rename` may wait out an outage, behind `noteClosed`.
+- On a native mount, a killed `rename` or `unlink` may wait out an outage behind `noteClosed`, if its file has a hidden name too, and the outage begins just after its lookup.
 - `go test ./...` failed at 87b7df0, on eight cores that other work shared. `internal/fs` and `test/stale` ran into Go's ten minutes, and four tests of `test/mount` timed out in starting or stopping their clusters.
   Those two packages need about 600 and 1,500 CPU-seconds.

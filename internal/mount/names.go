@@ -34,7 +34,7 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		if err != nil {
 			return fs.status(err)
 		}
-		if n.kind != nfsclient.Regular || !fs.isReopening(in.Pid) || fs.keepForReopen(in.Pid, n) {
+		if n.kind != nfsclient.Regular || !fs.isReopening(in.Pid) || fs.keepForReopen(r.ctx, in.Pid, n) {
 			r.exposeLostRename(name, n, out)
 			return fuse.OK
 		}

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bytes"
+	"context"
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
@@ -34,7 +35,7 @@ type node struct {
 	currentID  atomic.Uint64
 
 	// naming is held while a file is opened or closed, or loses a name.
-	naming sync.Mutex
+	naming *semaphore.Weighted
 	opens  atomic.Int32 // may be read without it
 	hidden *hiddenFile  // if it has been unlinked while open
 
@@ -99,6 +100,7 @@ func (fs *fileSystem) retain(handle nfsclient.Handle, attr nfsclient.Attr, affin
 	if n == nil {
 		n = &node{ino: attr.FileID, kind: attr.Type, handle: bytes.Clone(handle), affinity: affinity, attr: attr, generation: 1}
 		n.currentID.Store(n.ino)
+		n.naming = semaphore.NewWeighted(1)
 		if attr.Type == nfsclient.Regular {
 			n.storing = semaphore.NewWeighted(1)
 			n.raising = semaphore.NewWeighted(1)
@@ -134,6 +136,10 @@ func (fs *fileSystem) forget(n *node, references uint64) {
 			delete(fs.spareIDs, id)
 		}
 	}
+}
+
+func (n *node) lockNaming() {
+	_ = n.naming.Acquire(context.Background(), 1) // It fails only if its context ends.
 }
 
 // observe takes in attributes that were asked for at the given time.

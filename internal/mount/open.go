@@ -108,8 +108,8 @@ func (r *request) checkAccess(n *node, flags uint32) error {
 func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 	fs := r.fs
 	isCreate := flags&syscall.O_CREAT != 0 // A create must not be made twice.
-	if !fs.noteOpened(n, isCreate) {
-		return nfsclient.ErrStale
+	if err := fs.noteOpened(r.ctx, n, isCreate); err != nil {
+		return err
 	}
 
 	f := &openFile{node: n, cred: r.credential(), writable: isWritable(flags), opened: n.writes.Mark()}
@@ -315,23 +315,25 @@ func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 	fs.noteClosed(ctx, n)
 }
 
-// noteOpened keeps a file, even without a name, until noteClosed. It returns false, and does
-// nothing, if the file has gone and that matters.
-func (fs *fileSystem) noteOpened(n *node, evenIfGone bool) bool {
-	n.naming.Lock()
-	defer n.naming.Unlock()
+// noteOpened keeps a file, even without a name, until noteClosed. It does nothing if it fails: with
+// ErrStale if the file has gone and that matters, or because ctx ends while a name's removal waits out an outage.
+func (fs *fileSystem) noteOpened(ctx context.Context, n *node, evenIfGone bool) error {
+	if !n.naming.TryAcquire(1) && n.naming.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	defer n.naming.Release(1)
 	if n.isGone() && !evenIfGone {
-		return false
+		return nfsclient.ErrStale
 	}
 	n.opens.Add(1)
 	fs.retainIfKnown(n.ino)
-	return true
+	return nil
 }
 
 func (fs *fileSystem) noteClosed(ctx context.Context, n *node) {
 	defer fs.forget(n, 1)
-	n.naming.Lock()
-	defer n.naming.Unlock()
+	n.lockNaming()
+	defer n.naming.Release(1)
 	isLast := n.opens.Add(-1) == 0
 	if isLast {
 		n.forgetPages() // An open for writing drops the pages.

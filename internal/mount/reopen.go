@@ -2,10 +2,13 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"time"
+
+	"shoal/internal/nfsclient"
 )
 
 // An open is a lookup and then an OPEN, and the file may lose its name in between. The OPEN then
@@ -43,10 +46,10 @@ func (fs *fileSystem) isReopening(thread uint32) bool {
 	return fs.reopens.byThread[thread] != nil
 }
 
-// keepForReopen returns false if the file has gone already.
-func (fs *fileSystem) keepForReopen(thread uint32, n *node) bool {
-	if !fs.noteOpened(n, false) {
-		return false
+// keepForReopen returns false if the file has gone already. It keeps nothing for a caller that is killed.
+func (fs *fileSystem) keepForReopen(ctx context.Context, thread uint32, n *node) bool {
+	if err := fs.noteOpened(ctx, n, false); err != nil {
+		return !errors.Is(err, nfsclient.ErrStale)
 	}
 	unwanted := n
 	fs.reopens.mu.Lock()

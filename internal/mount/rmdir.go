@@ -95,8 +95,8 @@ func (r *request) moveHidden(client nfsclient.Client, to *hiddenFile) {
 	if n == nil {
 		return
 	}
-	n.naming.Lock()
-	defer n.naming.Unlock()
+	n.lockNaming()
+	defer n.naming.Release(1)
 	if n.hidden == nil || n.hidden.name != to.name {
 		return // It has been closed.
 	}

@@ -57,9 +57,9 @@ func (r *request) findVictim(dir *node, name string) (_ victim, done func()) {
 	if n == nil {
 		return victim{}, func() {}
 	}
-	n.naming.Lock()
+	n.lockNaming()
 	return victim{node: n, isLastName: found.Attr.Links == 1}, func() {
-		n.naming.Unlock()
+		n.naming.Release(1)
 		r.fs.forget(n, 1)
 	}
 }

@@ -460,3 +460,30 @@ func TestAnOpenFileOutlivesARenameOverItThatIsKilledInAnOutage(t *testing.T) {
 		s.wantContent(s.here+"/file", []byte(want))
 	}
 }
+
+// The last close removes the file's hidden name, and the open waits for that.
+func TestAKilledOpenEndsBehindTheLastCloseOfAnUnlinkedFile(t *testing.T) {
+	const script = `
+file, path = os.open(sys.argv[1], os.O_RDONLY), os.open(sys.argv[1], os.O_PATH)
+os.unlink(sys.argv[1])
+os.fstat(file)
+step()
+os.close(file)
+time.sleep(0.3)
+step()
+os.open(f"/proc/self/fd/{path}", os.O_RDONLY)
+`
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", nil)
+	cached := mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--cache", "1h").Dir
+	t.Cleanup(network.heal)
+	job := s.startJob(script, cached+"/file")
+	job.awaitStep()
+	network.isCut.Store(true)
+	job.goOn()
+	job.awaitStep()
+	job.goOn()
+	time.Sleep(300 * time.Millisecond) // If the open has not begun by then, the test shows nothing.
+	job.kill()
+	s.awaitEnd("the killed program", job.Wait)
+}
