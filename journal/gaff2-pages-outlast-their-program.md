@@ -15,5 +15,6 @@ The tester's cases were run again on Linux 6.1: a kill, a kill after `munmap`, a
 **Cost.** On those kernels a living heir can get the EIO of APP3, if the opener has ended in or just before an outage, and another machine has changed the file. On a mount that always has 32 transfers under way, that holds for any later outage too.
 
 **Still open.** A child that has only the mapping may be born and killed between two looks, which come twice a second and with each page of its file. If its pages wait in the kernel behind other files', the mount never hears of it.
-To date all the pages that an outage has held by its start would close that. It was not built: after any failure of a front-end, living programs that take turns at a mapped page would get EIO.
+On Linux 6.1 all its 200 pages then went over the rerun's, in two runs of two.
+We tried dating every page that an outage has held by the start of that outage, which closes the case. But a lone, living program that had just made its file then lost its page in a cut of 3 s, and `msync` failed. That is far more common, so it was taken out.
 `ThePagesOfAChildThatWasNeverSeenOverwriteNothingNewerOnOldLinux` is expected to fail.

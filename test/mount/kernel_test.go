@@ -199,6 +199,9 @@ for mode in 0o600, 0o644, 0o600, 0o644:
 }
 
 func TestAStatTellsTheKernelDespiteABusyWriterThatTheMountMayNotLookAt(t *testing.T) {
+	if has, _ := unix.PrctlRetInt(unix.PR_CAPBSET_READ, unix.CAP_DAC_READ_SEARCH, 0, 0, 0); has != 1 {
+		t.Skip("the mount needs CAP_DAC_READ_SEARCH")
+	}
 	s, _ := newDistantScene(t)
 	s.here = s.mountUntracing()
 	aStatTellsTheKernelDespiteABusyWriter(s)
