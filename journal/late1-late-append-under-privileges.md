@@ -12,4 +12,14 @@ So now a write that extends a file changes its chunks and its size in one transa
 
 **Tests.** `internal/fs`: `ALateAppendLeavesNoNewBytesUnderPrivileges`, `AKilledAppendLeavesNoBytesInALaterHole` and `AKilledUnstableAppendLeavesNoBytesInALaterHole`.
 
-**Cost.** None where a file's last chunks share its inode's leaf, as they nearly always do. Elsewhere an append is a transaction over two leaves. No format has changed. Bytes that an earlier build has left beyond a file's end stay there.
+**Cost.** None where a file's last chunks share its inode's leaf, as they nearly always do. Elsewhere an append is a transaction over two leaves. No format has changed.
+
+**Still open.** Bytes that an earlier build has left beyond a file's end stay there, and show in place of zeros when a write or a truncate leaves a hole over them. They are those of a write that was never acked.
+`AnAppendThatAnEarlierBuildLeftHalfDoneLeavesNoBytesInALaterHole` plants them as such a build did, and is expected to fail.
+
+**What was tried.** Once `shoal upgrade` had shut earlier builds out, the sweep cut a file to its own size if it had bytes beyond its end that were minutes old, and had no unfinished receipt.
+A file that was extended after that sweep was right. One that was extended before it was not.
+
+And the attempt lost an acked write. A repetition of the append found its receipt, and so stored nothing. It was paused while one sweep forgot the receipt and the next cut the bytes, and was then acked.
+That is worse than the bug, so the attempt was dropped. `AnAppendThatAnEarlierBuildLeftHalfDoneIsKeptIfItIsSentAgain` fails with it.
+By reading, clearing the bytes at each extension has the same race, and would add a scan to every write that arrives out of order.

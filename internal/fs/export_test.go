@@ -111,3 +111,16 @@ func (f *FS) SeparateLanesOf(ctx context.Context, names ...string) error {
 	}
 	return nil
 }
+
+// AppendHalfway does the first step of an append to a tiny file, as earlier builds did it.
+// That changes the chunk, and leaves the size to a second step.
+func (f *FS) AppendHalfway(ctx context.Context, c Caller, ino Ino, data []byte) error {
+	ctx = f.begin(ctx, c)
+	return f.run(ctx, func(tx *txn.Tx) error {
+		n, key := decodeInode(ino, tx.Get(ino.key())), ino.chunkKey(0)
+		added := extents{{offset: n.Size, inline: data, written: tx.Request().Stamp()}}
+		tx.Put(key, decodeChunk(0, tx.Get(key)).overlay(added).encodeChunk())
+		f.leaveReceipt(ctx, tx, ino, n.Size, receipt{id: c.OpID, unfinished: true, cuts: n.cuts})
+		return nil
+	})
+}

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/fabric"
+	"shoal/internal/fabric/sim"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -48,5 +51,37 @@ func TestAKilledUnstableAppendLeavesNoBytesInALaterHole(t *testing.T) {
 			s.do(s.truncate("f", 2*piece))
 			s.expectPieces(s.b, ino, "a.")
 		}
+	})
+}
+
+func TestAnAppendThatAnEarlierBuildLeftHalfDoneLeavesNoBytesInALaterHole(t *testing.T) {
+	openbug.Certain(t, "LATE1", `the bucket holds "f=goodevil!"`)
+	stage(t, func(s *scene) {
+		s.do(s.create("f"))
+		s.do(s.write("f", 0, "good"))
+		s.Must(s.a.AppendHalfway(s.Context(), s.caller(), s.ino("f"), []byte("evil")))
+		s.evict()
+		s.expect("f=good")
+		s.do(s.write("f", 8, "!"))
+		s.expect("f=good....!")
+	})
+}
+
+// The repetition finds its receipt, and so stores nothing. Whatever clears a file's leftovers must spare its bytes.
+func TestAnAppendThatAnEarlierBuildLeftHalfDoneIsKeptIfItIsSentAgain(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("old=good")
+		s.do(s.rename("old", "f")) // The sweep now knows that it is no draft.
+		first := s.caller()
+		s.Must(s.a.AppendHalfway(s.Context(), first, s.ino("f"), []byte("more")))
+		time.Sleep(4 * time.Minute)
+		beforeSwap := func(host *sim.Host, call func() error) *stack.Sleeper {
+			return stack.Interrupt(host, host.PauseBefore(func(_ int, op *fabric.Op) bool { return swapsOnly(op) && !op.Urgent }), call)
+		}
+		writing := s.interrupt(beforeSwap, s.write("f", 4, "more"), resent(first))
+		s.sweep()
+		s.sweep()
+		s.Must(writing.Wake())
+		s.expect("f=goodmore")
 	})
 }
