@@ -19,5 +19,15 @@ For a file of terabytes that could take longer than a request may live. So the l
 So no acked write is lost. `AConditionFailsForAWriteThatIsReadWhileItsPutIsUnderWay` shows that, and is marked as expected to fail.
 By reading, a lost WRITE can also be missed in a file of over 64 GiB, if the sweep has taken the inode's stamp and has yet to reach the chunk.
 
+**What was tried.** Each of these made the marked test pass, and none was kept.
+
+| Attempt | Why it was not kept |
+|---|---|
+| Every write changes its chunks and its inode in one transaction. That also made [REACH1](reach1-repeated-change-to-a-removed-file.md)'s marked test pass | Writers of one file then wait for each other's intents. `go test ./test/crowd -v -run EverybodyOverwritesOneFile -frontends 20 -turns 2` fell from 864 writes a second to 42, in one run of each, and each took 656 Ops in place of 26. With 80 front-ends and 8 turns it was stopped after 9 minutes, where it takes 30 s |
+| An NFS READ looks for both signs, and moves the ctime before it answers, as a download does | A READ of 4 KiB that were lately written takes 3 round trips in place of 1, and `test/costs` fails |
+| A READ looks only for the first sign, an extent that is newer than the ctime, which costs no round trip | The tests of `internal/fs` and `test/costs` pass. But a READ may then wait 20 ms and write to the inode, and that was not tried under faults on real processes. By reading, it misses a WRITE if another change has moved the ctime while that was on its way, so it only narrows the gap |
+
+The last is the one to take further. It could read the chunks' receipts in the READ's own transaction.
+
 **A fix left to try.** The PUT could mark the inode so that writes take one step, then fence the chunks, and only then look. A tag has that effect on writers, but downloads trust a file that has one.
 So the mark needs a flag of its own, behind a new feature.
