@@ -5,9 +5,10 @@
 **Cause.** That fix gave `--backup-dir`. rclone moves each old file away when it queues its transfer, long before the new copy is whole.
 Even without that it writes in place, so files that were in flight were left with wrong bytes.
 
-**Fix.** Each run makes a new directory, which takes the backup's name only once it has been checked and synced.
+**Fix.** Each run copies into a new directory. Once that has been checked and synced, its files are linked over the backup's, so each of those is always whole.
+
+A first form gave the new directory the backup's name. The restore then lacked whatever that run had not copied, such as the other prefixes (SHROUD1, by the tester of this fix), or everything after a run on an empty bucket (by `test/clients/nfs.sh backup`).
 
 **Test.** `test/clients/s3.sh backup` cuts a second run short.
 
-**Cost.** Each backup to a directory takes its own room. A key that has been deleted is in the earlier ones only.
-So is a prefix that an earlier run chose with a filter, as the tester of this fix showed (SHROUD1). The page had not said how to copy one prefix at a time, and now does.
+**Cost.** A backup to a directory takes twice the room while it runs.
