@@ -211,6 +211,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [FENCE2](fence2-packets-lost-during-a-stop.md) | A paused machine whose clock went on still overwrote newer data |
 | [FINAL1](final1-exiting-child-of-a-killed-job.md) | An exiting child of a killed job overwrote a newer file |
 | [FLINT1](flint1-spares-on-a-full-host.md) | A move to a spare lost the whole drive on a full host |
+| [FLINT2](flint2-patrol-lengthens-a-cut-file.md) | A patrol could hide that `shoal.fast` had been cut short |
 | [FOAM1](foam1-following-a-move-stalls.md) | A fix for `..` held up a native mount's renames |
 | [FOAM2](foam2-cached-link-to-a-removed-directory.md) | With `cache`, a file behind a link that had been repointed was not found |
 | [FOAM3](foam3-late-refusal-is-got-round.md) | A late refusal let callers below a private directory |

@@ -67,6 +67,7 @@ type fastArea struct {
 
 	spared         *sparedFile // the area's file
 	recordedSpares atomic.Pointer[spareTable]
+	hasFarSpares   atomic.Bool // whether their space has been taken from the host
 	isReplaying    bool
 }
 

@@ -192,6 +192,18 @@ func testMissingFile(t *testing.T, name, reason, when, remedy string) {
 	r.expect(nil, write(fabric.Fast, at(0, "works")))
 }
 
+// A patrol looks at the files, and then sets room aside. A file may be cut short between the two.
+func TestSettingRoomAsideDoesNotHideThatAFileWasCutShort(t *testing.T) {
+	dir := t.TempDir()
+	fast := &onHost(t, calm, dir).bays[0].drive.Load().fast
+	stopWatching(fast.file)
+	must(t, os.Truncate(filepath.Join(dir, fastName), 1<<20))
+	fast.setRoomAside()
+	if fast.verify() == nil {
+		t.Error("the file passes for whole, with zeros in the place of what was cut off")
+	}
+}
+
 func TestOwnWritesAndOthersReadsAreNoIntrusion(t *testing.T) {
 	dir := t.TempDir()
 	r := onHost(t, calm, dir)

@@ -179,12 +179,13 @@ func (f *fastArea) checkFarSpares() error {
 // reserveSpares takes the spares' space from the host, as far as it has any. A block moves after
 // its write has been acked, so a move that found the host full would lose the drive.
 func (f *fastArea) reserveSpares() {
-	if f.checkFarSpares() != nil {
-		return // Lengthening the file would put zeros in the place of what has been cut off.
-	}
 	// The next patrol tries again.
 	_ = f.file.Allocate(blockSize, nearSpares*blockSize)
-	_ = f.file.Allocate(f.spared.firstFar*blockSize, farSpares*blockSize)
+	// The far spares lie at the end. If the file has been cut short, even since the patrol looked, taking
+	// them would lengthen it, with zeros in the place of what was cut off. So that is done only once.
+	if !f.hasFarSpares.Load() && f.checkFarSpares() == nil {
+		f.hasFarSpares.Store(f.file.Allocate(f.spared.firstFar*blockSize, farSpares*blockSize) == nil)
+	}
 }
 
 // A spareSpaceError says that the host has no space for the spare at an offset.
