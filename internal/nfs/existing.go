@@ -100,8 +100,9 @@ func (r *request) warnOfExisting(dir fs.Ino, name string) error {
 	return fs.ErrStale
 }
 
-// noteFound is for a LOOKUP that has succeeded. A later CREATE is then not the second try.
-func (r *request) noteFound(dir fs.Ino, name string) {
+// noteLookedUp is for a LOOKUP that has found the name, or found it absent. An older Linux has then
+// used its warning, and a later CREATE must not pass for the second try.
+func (r *request) noteLookedUp(dir fs.Ino, name string) {
 	if !r.triesAgainIfStale() {
 		return
 	}

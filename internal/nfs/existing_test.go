@@ -28,6 +28,24 @@ func TestLinuxIsToldThatTheFileItWouldCreateHasBytes(t *testing.T) {
 	equal(t, contents(a, file), "bytes")
 }
 
+// An older Linux's second try finds the name absent, and makes the file. That is then removed, and another client makes it again.
+func TestLinuxIsToldAgainAfterItsSecondTryHasFoundNoFile(t *testing.T) {
+	for _, isBehindBalancer := range []bool{false, true} {
+		c := newCluster(t)
+		c.servers[0].isBehindBalancer = isBehindBalancer
+		a, other, root := c.mountTwice()
+		linux := a.As(nfs3.Cred{Machine: "node", IsLinux: true})
+		for range 2 {
+			must(other.Write(ctx, must(other.Create(ctx, root, "file", nfs3.SetAttr{})).Handle, 0, []byte("bytes"), nfs3.FileSync))
+			refused(t, nfs3.ErrStale)(linux.Create(ctx, root, "file", mode(0o644)))
+			must(other.Remove(ctx, root, "file"))
+			refused(t, nfs3.ErrNoEnt)(linux.Lookup(ctx, root, "file"))
+			must(linux.Create(ctx, root, "file", mode(0o644)))
+			must(linux.Remove(ctx, root, "file"))
+		}
+	}
+}
+
 // The refusal is lost with its connection. Linux has not seen it, so it would still skip the truncation.
 func TestARetransmittedCreateIsNotTakenForLinuxsSecondTry(t *testing.T) {
 	for _, isBehindBalancer := range []bool{false, true} {

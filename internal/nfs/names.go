@@ -35,6 +35,7 @@ func (r *request) lookup(dir fs.Ino) error {
 	found, dirAttr, err := r.fs.Lookup(r.ctx, r.caller, dir, name)
 	if errors.Is(err, fs.ErrNotFound) {
 		r.failureAttr = dirAttr // by which the client knows how long to believe it
+		r.noteLookedUp(dir, name)
 	}
 	if err == nil && name == ".." {
 		// To stop at the export's root is not enough: dir may just have been moved elsewhere.
@@ -43,7 +44,7 @@ func (r *request) lookup(dir fs.Ino) error {
 	if err != nil {
 		return err
 	}
-	r.noteFound(dir, name)
+	r.noteLookedUp(dir, name)
 	r.putHandle(found.Ino)
 	r.putOptionalAttr(found)
 	r.putOptionalAttr(dirAttr)
