@@ -17,6 +17,9 @@ const (
 )
 
 func (r *request) deleteObject() error {
+	if p := r.preconditions(); p.noneMatch != "" || p.unmodifiedSince != "" {
+		return errNotImplemented.saying("If-None-Match and If-Unmodified-Since are not implemented for deletes.")
+	}
 	if err := r.confirm(); err != nil {
 		return err
 	}

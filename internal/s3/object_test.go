@@ -85,6 +85,33 @@ func TestConditions(t *testing.T) {
 	}
 }
 
+func TestNoChangeIgnoresItsCondition(t *testing.T) {
+	r := newRig(t)
+	past := time.Now().Add(-time.Hour).UTC().Format(http.TimeFormat)
+	for _, c := range []struct{ method, header, outcome string }{
+		{"PUT", "If-Match: ", "InvalidArgument"},
+		{"DELETE", "If-Match: ", "InvalidArgument"},
+		{"DELETE", "If-None-Match: *", "NotImplemented"},
+		{"DELETE", "If-Unmodified-Since: " + past, "NotImplemented"},
+	} {
+		r.put("k", "first")
+		r.want(c.outcome, r.do(r.b, c.method, "/bucket/k", "", c.header))
+		r.wantContent("k", "first")
+	}
+}
+
+func TestChunksAreNotStoredWithTheirFraming(t *testing.T) {
+	r := newRig(t)
+	const framed, encoding, length = "5\r\nbytes\r\n0\r\n\r\n", "Content-Encoding: aws-chunked", "X-Amz-Decoded-Content-Length: 5"
+	r.want("200", r.do(r.a, "PUT", "/bucket/k", framed, encoding, length, "X-Amz-Content-Sha256: STREAMING-UNSIGNED-PAYLOAD-TRAILER"))
+	r.want("InvalidArgument", r.do(r.a, "PUT", "/bucket/k", framed, encoding, length))
+	r.wantContent("k", "bytes")
+
+	// Other stores keep that encoding with an object, and a tool that copies one passes it on.
+	r.want("200", r.do(r.a, "PUT", "/bucket/k", "plain", encoding))
+	r.wantContent("k", "plain")
+}
+
 func TestConditionalWritesAreAtomicAcrossFrontends(t *testing.T) {
 	r := newRig(t)
 	const writers, increments = 8, 10

@@ -178,6 +178,11 @@ func (r *request) refuseUnsupported() error {
 			}
 		}
 	}
+	// A script sends this if it has failed to learn the ETag.
+	hasEmptyMatch := r.http.Header["If-Match"] != nil && r.header("If-Match") == ""
+	if hasEmptyMatch && r.http.Method != http.MethodGet && r.http.Method != http.MethodHead {
+		return errInvalidArgument.saying("If-Match names no ETag.")
+	}
 	return checkVersion(r.query.Get("versionId"))
 }
 

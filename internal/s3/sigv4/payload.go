@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 )
 
 // The values of x-amz-content-sha256 that are not hashes.
@@ -39,8 +40,6 @@ func (p Payload) Trailer(name string) string {
 // Payload decodes body, which holds the bytes of r.Body. s must have been verified.
 func (s *Signature) Payload(r *http.Request, body io.Reader) (Payload, error) {
 	switch s.payload {
-	case unsignedPayload:
-		return Payload{body, r.ContentLength}, nil
 	case signedChunks, signedChunksTrailer, unsignedChunksTrailer:
 		size := int64(-1)
 		if declared := first(r.Header, "X-Amz-Decoded-Content-Length"); declared != "" {
@@ -52,6 +51,12 @@ func (s *Signature) Payload(r *http.Request, body io.Reader) (Payload, error) {
 		}
 		return Payload{newChunkReader(s, body, size), size}, nil
 	}
+	if claimsChunks(r.Header) {
+		return Payload{}, fmt.Errorf("%w: an aws-chunked body needs a STREAMING one", ErrPayloadForm)
+	}
+	if s.payload == unsignedPayload {
+		return Payload{body, r.ContentLength}, nil
+	}
 	if len(s.payload) != 2*sha256.Size {
 		return Payload{}, ErrPayloadForm
 	}
@@ -60,6 +65,13 @@ func (s *Signature) Payload(r *http.Request, body io.Reader) (Payload, error) {
 		return Payload{}, ErrPayloadForm
 	}
 	return Payload{h, r.ContentLength}, nil
+}
+
+// claimsChunks reports whether the headers describe a body that has framing. The encoding alone
+// does not tell: some stores keep it with an object, and a tool that copies one passes it on.
+func claimsChunks(h http.Header) bool {
+	hasEncoding := strings.Contains(strings.Join(h["Content-Encoding"], ","), "aws-chunked")
+	return hasEncoding && first(h, "X-Amz-Decoded-Content-Length") != ""
 }
 
 // A hashedReader reads a body whose SHA-256 was signed.
