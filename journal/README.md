@@ -180,6 +180,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [CUDDY2](cuddy2-warning-outlasts-its-file.md) | Over Linux before 6.10, a CREATE could pass for the second try of an earlier one |
 | [CUDDY3](cuddy3-chunks-stored-with-framing.md) | An aws-chunked body that was not signed as one was stored with its framing |
 | [CUDDY4](cuddy4-conditions-that-were-ignored.md) | Some conditions of a PUT or a DELETE were ignored |
+| [CUDDY1](cuddy1-restore-into-a-shared-directory.md) | A restore let everybody with a grant replace files that a `chmod` had protected |
 | [DATA1](data1-negative-shortfall.md) | After an enclosure had been slow, a front-end never stored a large write again |
 | [DATA2](data2-full-xfs.md) | On a full XFS, a drive refused to rewrite pages that already had their space |
 | [DATA4, REPAIR5](data4-disks-that-pause.md) | When disks paused, sound data was called lost |

@@ -450,9 +450,12 @@ func (r *restorer) unhide(item *TrashItem, dir Ino) error {
 	return err
 }
 
-// admitsTheSame reports whether two directories let in the same users.
-func admitsTheSame(a, b Attr) bool {
-	return a.Kind == Directory && b.Kind == Directory && a.Mode == b.Mode && a.UID == b.UID && a.GID == b.GID
+// admitsTheSame reports whether other lets in the same users as dir, and lets no more of them write.
+func admitsTheSame(other, dir Attr) bool {
+	if other.Shared && !dir.Shared {
+		return false // Everybody with a grant could replace the files there.
+	}
+	return other.Kind == Directory && dir.Kind == Directory && other.Mode == dir.Mode && other.UID == dir.UID && other.GID == dir.GID
 }
 
 // wantsKey reports whether a chosen directory is to be a key again, as it was before that was deleted.

@@ -105,6 +105,25 @@ func TestARestoreShowsNothingToMoreUsers(t *testing.T) {
 	})
 }
 
+// A chmod takes a directory out of the reach of the bucket's grants, even if its mode stays the same.
+func TestARestoreLetsNoMoreUsersChangeItsFiles(t *testing.T) {
+	play(t, func(l *lab) {
+		shared := fs.Spec{Kind: fs.Directory, Attrs: fs.Change{Mode: new(uint32(0o755))}, Shared: true}
+		_, _, err := l.b.Create(l.Context(), root, fs.Root, "p", shared)
+		l.Must(errors.Join(err, l.b.addProject("/p", withTrash), l.b.put("/p/d/f", "1"), l.b.change("/p/d", shared.Attrs)))
+		colleague := l.b.as(fs.Caller{UID: bob.UID, GID: bob.GID, HasGrant: true})
+		l.refused(colleague.put("/p/d/f", "2"), fs.ErrAccess)
+
+		l.Must(errors.Join(l.b.removeTree("/p/d"), l.b.put("/p/d/g", "1")))
+		if done := l.restoreWith("/p/d", fs.RestoreOptions{}); !slices.Equal(done.Skipped, []string{"/p/d", "/p/d/f"}) {
+			l.Fatalf("the restore gives %+v, and the colleague's PUT then %v", done, colleague.put("/p/d/f", "2"))
+		}
+		l.Must(errors.Join(l.b.change("/p/d", shared.Attrs), l.b.restore("/p/d")))
+		l.expect("/p", "d/ d/f=1 d/g=1")
+		l.refused(colleague.put("/p/d/f", "2"), fs.ErrAccess)
+	})
+}
+
 func TestWhichVersionsComeBack(t *testing.T) {
 	play(t, func(l *lab) {
 		l.Must(l.b.addProject("/p", withTrash))
