@@ -181,6 +181,9 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [CUDDY3](cuddy3-chunks-stored-with-framing.md) | An aws-chunked body that was not signed as one was stored with its framing |
 | [CUDDY4](cuddy4-conditions-that-were-ignored.md) | Some conditions of a PUT or a DELETE were ignored |
 | [CUDDY1](cuddy1-restore-into-a-shared-directory.md) | A restore let everybody with a grant replace files that a `chmod` had protected |
+| [CUDDY5](cuddy5-unlink-hides-a-directory.md) | An `unlink` on a native mount can hide a directory that has just taken the name |
+| [CUDDY6](cuddy6-file-expires-before-its-name.md) | A file in the trash can expire before a hard link that is still listed |
+| [CUDDY7](cuddy7-fsck-while-drives-are-lost.md) | `fsck` calls sound files damaged while three drives that may return are lost |
 | [DATA1](data1-negative-shortfall.md) | After an enclosure had been slow, a front-end never stored a large write again |
 | [DATA2](data2-full-xfs.md) | On a full XFS, a drive refused to rewrite pages that already had their space |
 | [DATA4, REPAIR5](data4-disks-that-pause.md) | When disks paused, sound data was called lost |

@@ -11,10 +11,12 @@ import (
 
 	"shoal/internal/cell"
 	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric/sim"
 	"shoal/internal/fs"
 	"shoal/internal/fsck"
 	"shoal/internal/keyspace"
 	"shoal/internal/tree"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -88,6 +90,32 @@ func TestDataThatIsOutOfReachIsNotCalledDamaged(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The drives are lost as they are if their file systems have not been mounted, and come back whole.
+func TestDataOnLostDrivesThatMayReturnIsNotCalledDamaged(t *testing.T) {
+	openbug.Certain(t, "CUDDY7", `sound data is called damaged`)
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+		s := newScene(w)
+		// Three of these have strips of the file. They are in two enclosures, so that the metadata survives them.
+		first, second := w.Enclosures()[0], w.Enclosures()[1]
+		drives := []*sim.Drive{first.Drive(0), first.Drive(1), first.Drive(2), second.Drive(0)}
+		for _, d := range drives {
+			d.Lose()
+			time.Sleep(10 * time.Second)
+		}
+		meanwhile := s.check(false)
+		for _, d := range drives {
+			d.Recover()
+		}
+		time.Sleep(time.Minute)
+		if afterwards := s.check(false); afterwards.Verdict == fsck.Damaged {
+			t.Fatalf("with the drives back, the report is %+v", afterwards)
+		}
+		if meanwhile.Verdict != fsck.Unavailable {
+			t.Errorf("sound data is called %s: %+v", meanwhile.Verdict, meanwhile.Problems)
+		}
+	})
 }
 
 func TestADamagedPartIsNamedByItsUpload(t *testing.T) {

@@ -2,9 +2,11 @@ package mount
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -346,6 +348,24 @@ func TestALinkThatRacesWithAMountsFirstUnlinkIsCounted(t *testing.T) {
 	s.check(unix.Stat(s.here+"/saved", &saved))
 	if saved.Nlink == 0 {
 		t.Error("the living file has no links")
+	}
+}
+
+func TestAnUnlinkHidesNoDirectoryThatHasJustTakenTheName(t *testing.T) {
+	openbug.OnRequest(t, "CUDDY5", `the directory has lost its name`)
+	s, network := newDistantScene(t)
+	file := s.open(s.here+"/out", os.O_RDONLY|os.O_CREATE)
+	s.check(os.Mkdir(s.there+"/draft", 0o755))
+	s.write(s.there+"/draft/result", []byte("saved"))
+	replaced := make(chan error, 1)
+	network.beforeRename.Store(new(func() {
+		replaced <- errors.Join(unix.Unlink(s.there+"/out"), unix.Rename(s.there+"/draft", s.there+"/out"))
+	}))
+	err := unix.Unlink(s.here + "/out")
+	s.check(<-replaced)
+	s.check(file.Close())
+	if names := s.names(s.there); !slices.Contains(names, "out") {
+		t.Errorf("the unlink gives %v, and the directory has lost its name: %q", err, names)
 	}
 }
 

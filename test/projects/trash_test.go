@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/fs"
 	"shoal/internal/project"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -248,6 +249,25 @@ func TestTheTrashExpiresOrIsEmptied(t *testing.T) {
 		time.Sleep(2 * maxAge)
 		l.expectUsage("/p", project.Usage{Files: 1})
 		l.Within(time.Minute, l.b.Swept)
+	})
+}
+
+// The tree is taken apart only after the file's other name has been deleted.
+func TestAFileStaysInTheTrashForAsLongAsItsLastNameToGo(t *testing.T) {
+	openbug.Certain(t, "CUDDY6", `its file has expired`)
+	playWithoutUpkeep(t, func(l *lab) {
+		const period, delay = 30 * maxAge, 24 * maxAge
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: period}), l.b.build("/p", "step/ step/f=1")))
+		l.Must(errors.Join(l.b.link("/p/step/f", "/p/best"), l.b.removeTree("/p/step")))
+		time.Sleep(delay)
+		l.Must(errors.Join(l.b.remove("/p/best"), l.b.finishRemovals()))
+		l.b.WithUpkeep()
+		time.Sleep(period - maxAge)
+		l.expectTrash("/p", "/p/best")
+		if done := l.restoreWith("/p/best", fs.RestoreOptions{}); done.Unlinkable != nil {
+			l.Fatalf("%s is listed, but its file has expired", done.Unlinkable)
+		}
+		l.expect("/p", "best=1")
 	})
 }
 
