@@ -87,16 +87,38 @@
 | Over its quota, a native mount's rename over a directory of unlinked, open files gets ENOTEMPTY | [HALYARD4](halyard4-replaced-directory-over-the-quota.md), which is open |
 | After such a rename, a file's path in the trash lacks its directory | [HALYARD10](halyard10-replaced-directory-in-the-trash.md), which is open |
 | On a native mount, a killed `open` waits out an outage behind a last close | [HALYARD6](halyard6-open-behind-a-last-close.md) |
+| Linux's NFS client loses a store into a mapping's last, partial page after a `pwrite` has extended the file | Linux's own bug, seen on 6.1. No WRITE on the wire has that byte: the page is sent with its old length. [nfs.md](../docs/nfs.md#seeing-what-another-client-wrote) now says so |
+| The audit's front-ends have every capability, and those of the shipped unit do not | That hid [LEEWARD1](leeward1-lossy-link-and-no-filter.md) |
+| An interrupted rclone backup cuts files of the earlier one short, or fails once a key `a` has become `a/b` | Both need a directory that is used twice, which the recipe no longer does: [YARD2](yard2-interrupted-backup.md) |
+| A restore puts the files of a private directory into a shared one | Others could replace them, but read no more than before: [CUDDY1](cuddy1-restore-into-a-shared-directory.md) |
+| The warning to an older Linux outlasts its file, and a later CREATE skips its truncation | [CUDDY2](cuddy2-warning-outlasts-its-file.md) |
+| An aws-chunked body is stored with its framing | [CUDDY3](cuddy3-chunks-stored-with-framing.md) |
+| An empty `If-Match` is ignored, and so are two conditions of a DELETE | [CUDDY4](cuddy4-conditions-that-were-ignored.md) |
+| A native mount's `unlink` hides a directory that has just taken the name | [CUDDY5](cuddy5-unlink-hides-a-directory.md), which is open |
+| A file expires before a hard link that the trash still lists | [CUDDY6](cuddy6-file-expires-before-its-name.md), which is open |
+| `fsck` says "damaged" while the directories of three drives are missing | [CUDDY7](cuddy7-fsck-while-drives-are-lost.md), which is open |
+| A restore gives a new `Last-Modified`, and a file that NFS wrote a new ETag | No bug. [Both follow the ctime](../docs/s3.md#keys-are-paths), which a restore moves as a rename does. An older date would pass a cache's `If-Modified-Since`. The mtime is kept |
+| `trash restore D/x` and then `trash restore D --replace` leave the new `x` beside the old `y` | True, and as documented: the first swap makes the new `x` what was last deleted there. So do deletes in a remade `D`. Nothing is lost. With `--before` a time ahead of the first restore, both old files came back |
+| While six drives kept failing writes and reopening, 39 requests got "damaged beyond repair" for data that was whole afterwards | No bug: beyond two drives, a read is promised only an error. It probably has CUDDY7's cause |
 
 ## Newer leads, not yet settled
 
 Later testers read these, or saw them once.
 
-- While two machines move the same directories between parents, about 1% of a native mount's calls in them get ESTALE. That was seen, and may be [KEEL7](keel7-rename-of-a-moved-directory.md).
-- Linux's NFS client was seen to lose stores into a mapping's last, partial page after a `pwrite` has extended the file. It seems to be Linux's own bug, but nobody has looked at the wire.
+- While two machines move the same directories between parents, some of a native mount's calls in them get ESTALE: 8 of 1,327 opens and 2 of 1,928 renames, but none when only one moved them. No file was lost. That fits [KEEL7](keel7-rename-of-a-moved-directory.md), but was not traced.
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.
 - Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
-- Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`).
+- Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`). 100 runs of fuzzers under 6.1 found nothing, but none slowed a WRITE on purpose.
 - On a native mount, a killed `rename` or `unlink` may wait out an outage behind `noteClosed`, if its file has a hidden name too, and the outage begins just after its lookup.
+- Read: a copy of `a` onto `b` may commit old bytes if `a` is replaced and renamed onto `b` meanwhile, since `premise.onlyOver` covers only the old inode. Stamps should bound that as in [KNOWN1](known1-grace-of-a-held-request.md).
+- Read: a PUT that gives way to a rival (`rivalry.giveWay`) compares only the entry's key. If its directory is renamed away and back during its three attempts, the rival may have put another key.
+- Read: without `cache`, the old size of [HALYARD9](halyard9-resent-link-empties-a-cached-file.md) could reach the kernel through `linkat` of a descriptor, and drop dirty mapped pages. That was before its fix, which may cover it.
+- Read: logging is synchronous, so a stalled pipe on stderr may hang a node.
+- Seen on Linux 6.1, with every change sent twice: `open(O_CREAT)` without `O_EXCL` gets EEXIST if another machine has made a directory or a symbolic link under a name that it had found absent. Linux's own server may do the same.
+- Seen: on a native mount, `fstat` and `fstatvfs` of a directory that it has removed, and `fchmod` of an unlinked FIFO, get ESTALE.
+- Seen: a backup with rclone into a directory does not keep `Expires`, and overwrites an `x-amz-meta-mtime` that rclone cannot parse.
+- Seen: the tar recipe and its restore took 104 s on a native mount for 6 MB of data with 195 MB of holes. `tar --compare` probably reads holes 512 bytes at a time.
+- Seen: a restore of hard links reports "5 files (0 B)". A hard link can be made in a project at its quota, to whose usage it adds nothing.
+- Not tried: NLM with lost replies; Linux 6.12 under the fuzzers; a mount by another user than root; Linux's client and NLM locks across an upgrade; an upgrade with three enclosures, full hosts or bad sectors; `readdress` in the latest tests of the tools; expiry of the trash under load; rclone to another remote.
 - `go test ./...` failed at 87b7df0, on eight cores that other work shared. `internal/fs` and `test/stale` ran into Go's ten minutes, and four tests of `test/mount` timed out in starting or stopping their clusters.
   Those two packages need about 600 and 1,500 CPU-seconds.
