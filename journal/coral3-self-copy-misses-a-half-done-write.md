@@ -13,4 +13,4 @@ If the file had a second name, the WRITE was still acked, and its bytes were onl
 
 **Cost.** Such a copy reads its source's chunk records once more, if NFS wrote it last. Not timed.
 
-**What is left.** SHEAR1's gap between the look and the commit, which is open. By reading, a WRITE in that gap is acked if its file has another name, which keeps the bytes.
+**What is left.** What is left of SHEAR1's gap between the look and the commit. By reading, a WRITE in that gap is acked if its file has another name, which keeps the bytes.

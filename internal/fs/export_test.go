@@ -124,3 +124,13 @@ func (f *FS) AppendHalfway(ctx context.Context, c Caller, ino Ino, data []byte) 
 		return nil
 	})
 }
+
+// IsHalfWritten reports whether a file shows a sign of a write that is between its two steps.
+func (f *FS) IsHalfWritten(ctx context.Context, ino Ino) bool {
+	n, err := f.readInode(ctx, ino)
+	if err != nil {
+		return false
+	}
+	half, _ := f.findHalfWrites(ctx, &n, true)
+	return half != nil
+}

@@ -3,6 +3,7 @@ package fs
 import (
 	"bytes"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -22,13 +23,17 @@ import (
 //     second step. Earlier receipts do not matter: the ctime has then moved since them too.
 //
 // A download that finds either waits a little, and then moves the ctime itself. So does the
-// sweep, before it forgets an unfinished receipt, and a change whose condition rests on the ctime.
+// sweep, before it forgets an unfinished receipt, a change whose condition rests on the ctime, and a Read.
 
 const (
 	// halfWrittenFor is how long after its write an extent's receipts are worth a look. The sweep has been by then.
 	halfWrittenFor = Time(5 * memory)
 	// secondStepTime is ample for a writer that is not held up.
 	secondStepTime = 20 * time.Millisecond
+	// longestReadDelay bounds what a Read spends on a half-done write, if the inode cannot be changed.
+	longestReadDelay = time.Second
+	// maxWatches bounds the attempts of a Read that look at receipts in its own transaction.
+	maxWatches = 2
 	// mostRecordsJudged bounds what a condition reads of a file that has not been written for minutes.
 	// It is 64 GiB of chunks. The request would be too old by the time that it had read terabytes.
 	mostRecordsJudged = 1 << 18
@@ -187,6 +192,11 @@ func (f *FS) outwait(ctx context.Context, half *halfWrites, hadTime bool) error 
 	if err := f.announceWrite(ctx, half.ino, half.latest); err != nil {
 		return err
 	}
+	return f.noteAnnounced(ctx, half)
+}
+
+// noteAnnounced spares later readers the wait for writes that the ctime now tells of.
+func (f *FS) noteAnnounced(ctx context.Context, half *halfWrites) error {
 	// A write that is sent again must still set the size. So its receipt stays unfinished, and another follows it.
 	return f.editLastReceipts(ctx, half.ids, func(all *receipts) {
 		all.list = append(all.list, receipt{at: all.latest() + microsecond})
@@ -199,4 +209,78 @@ func (f *FS) announceWrite(ctx context.Context, ino Ino, since Time) error {
 		n.changedLate(max(f.now(), since))
 		return nil
 	}), ErrStale)
+}
+
+// watchForHalfWrites sets suspect unless a mapping that tx has made is seen to show neither
+// sign. The receipts are read as the transaction is confirmed, which mostly costs nothing.
+func (f *FS) watchForHalfWrites(tx *txn.Tx, m *mapping, attempt int, suspect *bool) {
+	var latest Time
+	for _, e := range m.extents {
+		latest = max(latest, timeOf(e.written.Time()))
+	}
+	*suspect = len(m.tag) == 0 && (m.unscanned || latest > m.Ctime)
+	if *suspect || len(m.tag) > 0 || f.now()-latest > halfWrittenFor {
+		return
+	}
+	// A Read must not come to depend on another leaf. Nor may it starve: absent
+	// records in two leaves that keep changing make a transaction start again.
+	first := chunkStart(max(0, m.from-MaxWrite))
+	if *suspect = attempt > maxWatches || !tx.Together(m.Ino.chunkKey(m.from), m.Ino.receiptsKey(first)); *suspect {
+		return
+	}
+	for start := first; start < m.to; start += chunkSize {
+		tx.Watch(m.Ino.receiptsKey(start), func(value []byte) bool {
+			if all := decodeReceipts(value); all.endsUnfinished() {
+				*suspect = true
+			}
+			return true
+		})
+	}
+}
+
+// awaitCtime holds a Read back until the ctime tells of its bytes. A put may have looked for
+// half-done writes just before this one's first step, and only a new ctime can still stop it.
+// If the put has won, the bytes must not be shown.
+func (f *FS) awaitCtime(ctx context.Context, m mapping) error {
+	// The mapping's inode may be older than its chunks, and only a later move of the ctime counts.
+	n, err := f.readInode(ctx, m.Ino)
+	if err != nil {
+		return err
+	}
+	m.Ctime = n.Ctime
+	limited, cancel := context.WithTimeout(txn.WithoutRequest(ctx), longestReadDelay)
+	defer cancel()
+	_ = f.finishOrAnnounce(limited, &m) // A file that cannot be changed must still be readable.
+	if n, err = f.readInode(ctx, m.Ino); err == nil && n.is(removed) {
+		return ErrStale
+	}
+	return err
+}
+
+// finishOrAnnounce waits for a mapping's half-done writes to finish, or for any change to move
+// the ctime. If neither happens in secondStepTime, it moves the ctime itself.
+func (f *FS) finishOrAnnounce(ctx context.Context, m *mapping) error {
+	for pause := secondStepTime / 32; ; pause *= 2 {
+		err := f.checkFinished(ctx, m)
+		half, isHalfDone := errors.AsType[*halfWrites](err)
+		if !isHalfDone {
+			return ignoring(err, errChangedInRead)
+		}
+		if pause < secondStepTime {
+			if err := pace.Sleep(ctx, pause); err != nil {
+				return err
+			}
+			continue
+		}
+		err = f.rewriteInode(ctx, m.Ino, func(n *inode) error {
+			if n.Ctime == m.Ctime { // A reader that was held up must not move the times long afterwards.
+				n.changedLate(max(f.now(), half.latest))
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return f.noteAnnounced(ctx, half)
+	}
 }

@@ -488,7 +488,6 @@ func TestAConditionOnTheOldETagFailsOnceNewBytesCanBeRead(t *testing.T) {
 
 // The put has looked for half-done writes, and one takes its first step just afterwards.
 func TestAConditionFailsForAWriteThatIsReadWhileItsPutIsUnderWay(t *testing.T) {
-	openbug.Certain(t, "SHEAR1", `the put has replaced bytes that were read`)
 	for _, pause := range stack.PausesAt(swapsOnly) {
 		stage(t, func(s *scene) {
 			ino := s.largeFile("f")
@@ -503,6 +502,132 @@ func TestAConditionFailsForAWriteThatIsReadWhileItsPutIsUnderWay(t *testing.T) {
 				s.Error("the put has replaced bytes that were read")
 			}
 			s.either(writing.Wake(), fs.ErrStale, fs.ErrTooOld)
+		})
+	}
+}
+
+// beforeNextSwap pauses a call just before it changes anything.
+func beforeNextSwap(f *stack.Frontend, call func() error) *stack.Sleeper {
+	return stack.Interrupt(f.Host, f.Host.PauseBefore(func(_ int, op *fabric.Op) bool { return swapsOnly(op) }), call)
+}
+
+// takeFirstStep lets a's paused write go on until it has changed its chunk.
+func (s *scene) takeFirstStep(ino fs.Ino) {
+	for !s.b.IsHalfWritten(s.Context(), ino) {
+		landed := s.a.Host.PauseAfter(func(_ int, op *fabric.Op) bool { return swapsOnly(op) })
+		s.a.Host.Resume()
+		<-landed
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// readBetweenLookAndCommit has a put with If-Match look for half-done writes. A write then takes
+// its first step, and read begins. Another change has moved the ctime since the write arrived, so
+// only its receipt tells of it. The put commits before read is woken.
+func (s *scene) readBetweenLookAndCommit(read func(*stack.Frontend, func() error) *stack.Sleeper, readerWaits time.Duration) {
+	ino, putter, reader := s.largeFile("f"), s.Start(), s.Start()
+	s.Must(put(putter, root, "other", nil)) // Its first swaps are for numbers.
+	time.Sleep(time.Second)
+	c := s.caller()
+	writing := beforeNextSwap(s.a, func() error { return s.write("f", 1024, "new")(s.a, c) })
+	s.do(s.write("f", 2*mib, "elsewhere"))
+	cond := ifCtime(s.stat("f").Ctime)
+	putting := beforeNextSwap(putter, func() error { return putIf(putter, root, "f", cond) })
+	s.takeFirstStep(ino)
+
+	data := make([]byte, 3)
+	reading := read(reader, func() error {
+		_, _, err := reader.Read(s.Context(), root, ino, 1024, data)
+		return err
+	})
+	time.Sleep(readerWaits)
+	hasPassed := s.either(putting.Wake(), errETagChanged)
+	if s.either(reading.Wake(), fs.ErrStale) && hasPassed && string(data) == "new" {
+		s.Error("the put has replaced bytes that were read")
+	}
+	s.either(writing.Wake(), fs.ErrStale, fs.ErrTooOld)
+}
+
+func TestAReadNeverShowsAWriteThatAConditionHasMissed(t *testing.T) {
+	t.Parallel()
+	seen := 0
+	everyTenth := func(*fabric.Op) bool { seen++; return *everyOp || seen%10 == 1 }
+	for _, pause := range stack.PausesAt(everyTenth) {
+		seen = 0
+		stage(t, func(s *scene) {
+			s.readBetweenLookAndCommit(func(f *stack.Frontend, read func() error) *stack.Sleeper {
+				return pause(f.Host, read)
+			}, 50*time.Millisecond)
+		})
+	}
+}
+
+// The reader is held up for so long that it gives up on the ctime, and answers before the put commits.
+func TestAConditionFailsForAWriteWhoseReaderWasHeldUp(t *testing.T) {
+	openbug.Certain(t, "SHEAR1", `the put has replaced bytes that were read`)
+	for _, pause := range stack.EveryPause() {
+		stage(t, func(s *scene) {
+			s.readBetweenLookAndCommit(func(f *stack.Frontend, read func() error) *stack.Sleeper {
+				reading := pause(f.Host, read)
+				time.Sleep(1100 * time.Millisecond)
+				f.Host.Resume()
+				return reading
+			}, 100*time.Millisecond)
+		})
+	}
+}
+
+func TestAFileThatManyKeepWritingIsReadPromptly(t *testing.T) {
+	play(t, func(s *scene) {
+		s.do(s.put("f", string(make([]byte, 4*mib))))
+		ino := s.ino("f")
+		for writer := range int64(8) {
+			s.do(s.write("f", writer*mib/2, "x"))
+		}
+		s.scatter()
+		for writer := range int64(8) {
+			defer s.keepDoing(s.write("f", writer*mib/2, "x"), time.Millisecond)()
+		}
+		for i := range int64(30) {
+			began := time.Now()
+			_, _, err := s.a.Read(s.Context(), root, ino, i*mib/10, make([]byte, 4096))
+			if s.Must(err); time.Since(began) > 100*time.Millisecond {
+				s.Errorf("a read took %v", time.Since(began))
+			}
+		}
+	})
+}
+
+// leaveHalfWritten has a take the first step of a write, and kills it.
+func (s *scene) leaveHalfWritten(ino fs.Ino) {
+	c := s.caller()
+	beforeNextSwap(s.a, func() error { return s.write("f", 1024, "new")(s.a, c) })
+	s.takeFirstStep(ino)
+	s.evict()
+}
+
+func TestAHalfWrittenFileCanBeReadWhileHostsAreFull(t *testing.T) {
+	t.Parallel()
+	for hosts := 1; hosts <= 3; hosts++ {
+		stage(t, func(s *scene) {
+			ino := s.largeFile("f")
+			s.leaveHalfWritten(ino)
+			setFull := func(isFull bool) {
+				for _, e := range s.Enclosures()[:hosts] {
+					for slot := range 3 {
+						e.Drive(slot).SetFull(isFull)
+					}
+				}
+			}
+			setFull(true)
+			defer setFull(false)
+			for range 3 {
+				began, data := time.Now(), make([]byte, 3)
+				_, _, err := s.b.Read(s.Context(), root, ino, 1024, data)
+				if s.Must(err); string(data) != "new" || time.Since(began) > 2*time.Second {
+					s.Errorf("with %d full hosts, a read took %v, and returned %q", hosts, time.Since(began), data)
+				}
+			}
 		})
 	}
 }
