@@ -12,7 +12,14 @@ until the kernel has twice in a row been seen to have no backlog (`internal/moun
 **Tests.** `test/mount`: `PagesThatOutlastTheirProgramOverwriteNothingNewerOnOldLinux`, in which a child stands in for the old kernel's queue.
 The tester's cases were run again on Linux 6.1: a kill, a kill after `munmap`, and a plain exit, some with an unmount. None of eight runs lost a page, nor did four with a killed child.
 
-**Cost.** On those kernels a living heir can get the EIO of APP3, if the opener has ended in or just before an outage, and another machine has changed the file. On a mount that always has 32 transfers under way, that holds for any later outage too.
+**Two regressions (VANG1, VANG2).** The tester of this fix found that the loss of one front-end then gave living programs EIO. One was a daemon that first touched its mapping long after its parent had ended.
+The others took turns at a page, and ran short helpers. A program that had ended took each page back to when it was last seen, and so to before a change that the page's true writer had read.
+Now it takes a page back only as far as the kernel can have held it: with no backlog, not at all (`earliestDate`).
+`test/mount`: `ADaemonKeepsWhatItStoresAfterAnOutageOnOldLinux`, and `internal/mount`: `AnEndedDescendantDatesOnlyPagesThatMayHaveWaited`. The cases of all three bugs then passed on Linux 6.1.
+
+**Cost.** On those kernels a living program can get the EIO of APP3, if the opener or a descendant has ended in or just before an outage, and another machine has changed the file.
+The change must be from about when the page reached the mount, or later, unless the mount has had 32 transfers under way. It can then be from up to a second before that backlog began.
+A backlog takes up to a second to be noticed, so a page that has waited for less can go over a change made in that time.
 
 **Still open.** A child that has only the mapping may be born and killed between two looks, which come twice a second and with each page of its file. If its pages wait in the kernel behind other files', the mount never hears of it.
 On Linux 6.1 all its 200 pages then went over the rerun's, in two runs of two.

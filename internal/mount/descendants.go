@@ -154,7 +154,7 @@ func (f *family) list(ancestor uint32, now func() nfsclient.Date, drainedAt nfsc
 	slices.SortFunc(lingering, func(a, b *descendant) int { return cmp.Compare(a.LeftAt(), b.LeftAt()) })
 	for i, d := range lingering {
 		if i == 0 || i == len(lingering)-1 {
-			f.listed = append(f.listed, d)
+			f.listed = append(f.listed, endedSharer(max(d.LeftAt(), earliestDate(now(), drainedAt))))
 		} else {
 			delete(f.members, d.id)
 		}

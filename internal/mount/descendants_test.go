@@ -40,3 +40,20 @@ func TestADescendantLeavesOnlyIfItIsKilled(t *testing.T) {
 		}
 	}
 }
+
+// Before Linux 6.15 a helper that ends unseen counts as killed. Its parent's later pages must not suffer for that.
+func TestAnEndedDescendantDatesOnlyPagesThatMayHaveWaited(t *testing.T) {
+	const seenAt, endedAt, cameAt = nfsclient.Date(10 * time.Second), nfsclient.Date(20 * time.Second), nfsclient.Date(21 * time.Second)
+	const noProcess = 1<<32 - 1
+	dateOfPage := func(drainedAt nfsclient.Date) nfsclient.Date {
+		helper := &descendant{id: noProcess, seenAt: seenAt, endedAt: endedAt, isKilled: true, hasEnded: true}
+		own := family{members: map[uint32]*descendant{helper.id: helper}}
+		return own.list(noProcess, func() nfsclient.Date { return cameAt }, drainedAt)[0].LeftAt()
+	}
+	if date := dateOfPage(endedAt); date < cameAt {
+		t.Errorf("without a backlog, a page is dated %v before it came", time.Duration(cameAt-date))
+	}
+	if date := dateOfPage(seenAt - 1); date != seenAt {
+		t.Errorf("after a backlog, a page is dated %v after the helper was last seen", time.Duration(date-seenAt))
+	}
+}

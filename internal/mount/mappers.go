@@ -11,6 +11,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"shoal/internal/mount/pool"
 	"shoal/internal/mount/writebehind"
 	"shoal/internal/nfsclient"
 )
@@ -21,7 +22,8 @@ import (
 //
 // Before Linux 6.16 it does not wait. The kernel sends maxBackground pages at a time, and in an outage keeps the
 // others for as long as that lasts. So there a program that has ended goes on counting among the sharers of
-// the pages that come, until the kernel is seen to have no backlog.
+// the pages that come, until the kernel is seen to have no backlog. But it takes a page back no further
+// than that can have waited in the kernel: see earliestDate.
 
 var errPagesDropped = errors.New("the dirty pages of a file were dropped, to let a killed program end")
 
@@ -52,6 +54,24 @@ func (o opener) LeftAt() nfsclient.Date {
 		return nfsclient.Date(o.seenAt.Load()) // It has gone between two looks.
 	}
 	return nfsclient.Date(leftAt)
+}
+
+// An endedSharer is a program that had ended before a page came. It is taken to have left at that date.
+type endedSharer nfsclient.Date
+
+func (s endedSharer) LeftAt() nfsclient.Date { return nfsclient.Date(s) }
+
+// earliestDate is how far back a program that has ended may date a page that comes now.
+//
+// Unless the kernel has had a backlog, or the mount a pause, the page has only just been let go. An earlier date
+// would have a living program's page refused for a change that it has seen, whenever a front-end is lost.
+// ClockError is added so that a change from just before the page came does not count as newer.
+func earliestDate(now, drainedAt nfsclient.Date) nfsclient.Date {
+	// Without a backlog, watchMappers keeps drainedAt within two rounds of the present.
+	if time.Duration(now-drainedAt) > 3*killCheckInterval {
+		return drainedAt
+	}
+	return now + nfsclient.Date(pool.ClockError)
 }
 
 // look returns the presence of the opener.
@@ -133,8 +153,10 @@ func (all *mappers) origin(now, drainedAt nfsclient.Date) (origin writebehind.Or
 		} else {
 			origin.Writers = append(origin.Writers, opener{m})
 		}
-		if state != ended || nfsclient.Date(m.endedAt.Load()) >= drainedAt {
+		if state != ended {
 			origin.Sharers = append(origin.Sharers, opener{m})
+		} else if nfsclient.Date(m.endedAt.Load()) >= drainedAt {
+			origin.Sharers = append(origin.Sharers, endedSharer(max(opener{m}.LeftAt(), earliestDate(now, drainedAt))))
 		}
 		if state == leaving {
 			origin.LeftAt = max(origin.LeftAt, leftAt)

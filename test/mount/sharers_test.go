@@ -180,3 +180,37 @@ time.sleep(600)
 		})
 	}
 }
+
+// The opener has ended before the outage, but the mount finds that out only when the first page is touched.
+func TestADaemonKeepsWhatItStoresAfterAnOutageOnOldLinux(t *testing.T) {
+	const script = `
+import mmap
+pages = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 3)
+opener = os.getpid()
+if os.fork():
+    os._exit(0)
+while os.getppid() == opener:
+    time.sleep(0.01)
+step()
+pages[:] = b"own"
+try:
+    pages.flush()
+finally:
+    step()
+`
+	s, network := newLoneDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--as-on-old-linux").Dir
+	s.write(s.there+"/file", []byte("---"))
+	job := s.startJob(script, s.here+"/file")
+	defer job.Wait()
+	defer job.kill()
+	job.awaitStep()
+	network.isCut.Store(true)
+	time.AfterFunc(3*time.Second, network.heal)
+	s.write(s.here+"/other", nil) // which notices the outage, and waits for its end
+	time.Sleep(2 * time.Second)
+	s.write(s.there+"/file", []byte("new"))
+	job.goOn()
+	job.awaitStep()
+	s.wantContent(s.there+"/file", []byte("own"))
+}
