@@ -27,6 +27,8 @@ A mount that cannot make the kernel take a new mode or owner asks the cluster at
 
 **Tests.** `test/mount`: `AStatTellsTheKernelDespiteABusyWriterThatTheMountMayNotLookAt` and `AnUnprivilegedMountOpensNoFileByItsOldMode`.
 
+At first the mount did not wait for that child to end, so an `umount` just after a `stat` could get EBUSY (VANG3, found by the tester of this fix). Now it does: `AStatLeavesNoProcessInTheMount`.
+
 **Cost.** One more process for each such change, or one more round trip for each such `open`. Not measured.
 
 **Still open.** Without that capability, or away from its directory, the mount cannot reach the file, and the kernel can keep its old size. By reading, it can also refuse an `open` by the old mode.

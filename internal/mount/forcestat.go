@@ -25,7 +25,7 @@ import (
 // maxForcedStats bounds the attempts, each of which is lost if a notice falls into it.
 const maxForcedStats = 4
 
-// holdLimit bounds the wait for a process that opens a file by its id.
+// holdLimit bounds the wait for a process that opens a file by its id, and for its end.
 const holdLimit = 10 * time.Second
 
 // Stat has the kernel ask for a file's attributes. It is for Options.StatCommand.
@@ -130,8 +130,14 @@ func (fs *fileSystem) forceStat(ctx context.Context, n *node, thread uint32) boo
 	path := fs.findDescriptor(n, thread)
 	if path == "" && fs.isOpenForWriting(n) {
 		holding, release := context.WithCancel(ctx)
-		defer release()
-		path = fs.holdByID(holding, n)
+		ended := make(chan struct{})
+		path = fs.holdByID(holding, n, ended)
+		defer func() {
+			release()
+			if path != "" {
+				awaitHolder(ended)
+			}
+		}()
 	}
 	if path == "" || len(fs.statCommand) == 0 || n.forcing.Acquire(ctx, 1) != nil {
 		return false
@@ -160,14 +166,14 @@ func (fs *fileSystem) isOpenForWriting(n *node) bool {
 	return slices.ContainsFunc(fs.files.all(), func(f *openFile) bool { return f.node == n && f.writable })
 }
 
-// holdByID returns a path in /proc that leads to n until ctx ends, or "".
+// holdByID returns a path in /proc that leads to n until ctx ends, or "". If there is one, ended is closed once its holder has gone.
 // It does not wait long, since the way to the mount may lead through a file system that hangs.
-func (fs *fileSystem) holdByID(ctx context.Context, n *node) string {
+func (fs *fileSystem) holdByID(ctx context.Context, n *node, ended chan<- struct{}) string {
 	if len(fs.holdCommand) == 0 || !hasCapability(unix.CAP_DAC_READ_SEARCH) {
 		return ""
 	}
 	found := make(chan string, 1)
-	go func() { found <- fs.startHolder(ctx, n) }()
+	go func() { found <- fs.startHolder(ctx, n, ended) }()
 	select {
 	case path := <-found:
 		return path
@@ -177,7 +183,15 @@ func (fs *fileSystem) holdByID(ctx context.Context, n *node) string {
 	return ""
 }
 
-func (fs *fileSystem) startHolder(ctx context.Context, n *node) (path string) {
+// awaitHolder keeps the caller's next umount from failing with EBUSY: the holder's directory and file are in the mount.
+func awaitHolder(ended <-chan struct{}) {
+	select {
+	case <-ended:
+	case <-time.After(holdLimit):
+	}
+}
+
+func (fs *fileSystem) startHolder(ctx context.Context, n *node, ended chan<- struct{}) (path string) {
 	root := fs.rootPath()
 	if root == "" {
 		return ""
@@ -189,7 +203,10 @@ func (fs *fileSystem) startHolder(ctx context.Context, n *node) (path string) {
 	if inputErr != nil || outputErr != nil || holder.Start() != nil {
 		return ""
 	}
-	go holder.Wait()
+	go func() {
+		_ = holder.Wait() // It ends by being killed.
+		close(ended)
+	}()
 	_, _ = fmt.Fscanln(output, &path) // If the holder has failed, there is none.
 	return path
 }

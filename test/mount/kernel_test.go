@@ -207,6 +207,30 @@ func TestAStatTellsTheKernelDespiteABusyWriterThatTheMountMayNotLookAt(t *testin
 	aStatTellsTheKernelDespiteABusyWriter(s)
 }
 
+// No program has a descriptor, so a child of the mount holds the file. If it outlived the stat, umount would get EBUSY.
+func TestAStatLeavesNoProcessInTheMount(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.runPython(`
+def newest_process():
+    return int(read("/proc/loadavg").split()[-1])
+def directory_of(process):
+    try: return os.readlink(f"/proc/{process}/cwd")
+    except OSError: return None
+write(there, bytes(200))
+file = os.open(here, os.O_RDWR)
+page = mapped(file, 200)
+os.close(file)
+left = 0
+for mode in (0o600, 0o644) * 15:
+    os.chmod(there, mode)
+    first = newest_process()
+    os.stat(here)
+    left += os.path.dirname(here) in map(directory_of, range(first, newest_process() + 1))
+# The mount's own check, which comes each second, may start such a child too.
+assert left < 10, f"{left} stats of 30 have left a process in the mount"
+`)
+}
+
 // The mount has no way to make the kernel take the new mode.
 func TestAnUnprivilegedMountOpensNoFileByItsOldMode(t *testing.T) {
 	s, _ := newDistantScene(t)
