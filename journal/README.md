@@ -471,6 +471,11 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [TARDY1](tardy1-long-copy-undoes-slow-put.md) | A long copy could undo a newer change that was slow |
 | [TARDY2](tardy2-firewall-looks-like-a-cut.md) | A client's firewall made every silence look like a cut |
 | [TARDY3](tardy3-signed-expect.md) | A PUT that signed its `Expect` header got 403 through the shipped balancer |
+| [THOLE1](thole1-two-restores-share-hard-links.md) | A restore left out files that another had brought back under other names |
+| [THOLE2](thole2-before-leaves-out-its-own-work.md) | Run again after its path was removed, a restore with `--before` gave a part, or two versions |
+| [THOLE3](thole3-abandoned-restore-replaces-newer-files.md) | An abandoned restore with `--replace` put older files over a tree that was removed later |
+| [THOLE4](thole4-taken-for-an-older-version.md) | A restore left out files of a directory that had once been restored in two steps |
+| [THOLE5](thole5-listing-misses-a-name-that-moves.md) | A restore missed files that `trash empty` was handing over to its path |
 | [TIDE1](tide1-cut-before-the-first-probe.md) | A brief cut went unnoticed just after a port's first connection |
 | [TILLER2](tiller2-one-path-with-a-wrong-mtu.md) | One front-end behind a wrong MTU stopped a native mount's writers |
 | [TIDE1, YARD5](tide1-cut-before-the-first-probe.md) | A brief cut went unnoticed just after a port's first connection |

@@ -87,3 +87,62 @@ func (f *FS) purgeOrHandOver(ctx context.Context, item TrashItem, names []Ino) (
 	}
 	return false, f.purge(ctx, item.Ino, item.Deleted, isAsListed)
 }
+
+// trashWithMovedNames is trashAround, but misses no name that passes from one inode to another meanwhile, as in
+// purgeOrHandOver and restoreName. A listing is no snapshot: it may read the new inode before that, and
+// the old one afterwards. A second listing then finds the new one.
+func (f *FS) trashWithMovedNames(ctx context.Context, paths *atlas, top string) ([]TrashItem, error) {
+	began := f.now()
+	items, err := f.trashAround(ctx, paths, top)
+	if err != nil {
+		return nil, err
+	}
+	again, err := f.trashAround(ctx, paths, top)
+	if err != nil {
+		return nil, err
+	}
+	type name struct {
+		path string
+		file deletion
+	}
+	nameOf := func(item TrashItem) name {
+		return name{item.Path, deletion{cmp.Or(item.standsFor, item.Ino), item.Deleted}}
+	}
+	isListed := map[name]bool{}
+	for _, item := range items {
+		if item.mayBeOneOfSeveralNames() {
+			isListed[nameOf(item)] = true
+		}
+	}
+	for _, item := range again {
+		if item.mayBeOneOfSeveralNames() && item.Deleted <= began && !isListed[nameOf(item)] {
+			items = append(items, item)
+		}
+	}
+	return items, nil
+}
+
+func (r *restorer) noteTakenByAnother(item *TrashItem) {
+	if item.mayHaveKeptNames() {
+		r.mayHaveNamesLeft.Store(true)
+	}
+}
+
+// restoreNamesLeft is for chosen files that another restore has brought back under other names. That has
+// left a new inode to stand for each chosen name, with the same time, which is in no plan.
+func (r *restorer) restoreNamesLeft(top string) error {
+	items, paths, err := r.f.restorableAround(r.ctx, top)
+	if err != nil {
+		return err
+	}
+	var names []*TrashItem
+	for i, item := range items {
+		isNew := !r.wanted[deletion{item.Ino, item.Deleted}]
+		if isNew && r.wanted[deletion{item.standsFor, item.Deleted}] && isWithin(item.Path, top) {
+			names = append(names, &items[i])
+		}
+	}
+	r.paths = paths
+	r.noteDirectories(items)
+	return r.restoreAll(names, top, false)
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"shoal/internal/txn"
 )
@@ -54,7 +55,7 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 	if err != nil {
 		return Restoration{}, err
 	}
-	r := &restorer{f: f, ctx: ctx, paths: paths, since: o.Since}
+	r := &restorer{f: f, ctx: ctx, paths: paths, since: o.Since, wanted: map[deletion]bool{}}
 	prefix := planPrefix(top, o)
 	plan, err := f.findPlan(ctx, prefix)
 	if err != nil {
@@ -73,9 +74,12 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 	}
 	r.noteDirectories(items)
 	var chosen []*TrashItem
-	if plan != nil && !plan.isOutdated(items, top) {
+	switch {
+	case plan != nil && !plan.isOutdated(items, top):
 		chosen, err = r.resume(plan, items)
-	} else {
+	case plan != nil && o.Before != 0:
+		chosen, err = r.repeat(plan, items, top, prefix)
+	default:
 		chosen, err = r.begin(items, top, o, prefix)
 	}
 	if err == nil && aside != nil {
@@ -85,13 +89,16 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 		err = r.restoreAll(chosen, top, o.Replace)
 	}
 	if err == nil && plan != nil {
-		err = r.finishOutdated(prefix, top, o.Replace)
+		err = r.finishOutdated(prefix, top)
+	}
+	if err == nil && !r.hasLostDirectory && aside != nil {
+		err = r.removeEmptied(aside)
+	}
+	if err == nil && (plan != nil || r.mayHaveNamesLeft.Load()) {
+		err = r.restoreNamesLeft(top)
 	}
 	if err == nil && r.hasLostDirectory {
 		err = errDirectoryRemoved
-	}
-	if err == nil && aside != nil {
-		err = r.removeEmptied(aside)
 	}
 	// Two plans may have chosen the same item.
 	r.done.Skipped = slices.Compact(slices.Sorted(slices.Values(r.done.Skipped)))
@@ -117,7 +124,7 @@ func (f *FS) restorableAround(ctx context.Context, top string) ([]TrashItem, *at
 	const maxListings = 8
 	for listings := 1; ; listings++ {
 		paths := f.newAtlas()
-		items, err := f.trashAround(ctx, paths, top)
+		items, err := f.trashWithMovedNames(ctx, paths, top)
 		if err == nil {
 			err = f.reprievePlanned(ctx, items)
 		}
@@ -150,12 +157,17 @@ func (r *restorer) begin(items []TrashItem, top string, o RestoreOptions, prefix
 	if err != nil {
 		return nil, err
 	}
-	chosen := withoutExpiredDirectories(r.withoutOlderVersions(r.choose(items, top, o)), top)
+	chosen := withoutExpiredDirectories(r.withoutOlderVersions(items, r.choose(items, top, o)), top)
 	if len(chosen) == 0 {
 		return nil, ErrNotFound
 	}
+	return chosen, r.writeDown(items, chosen, prefix)
+}
+
+func (r *restorer) writeDown(items []TrashItem, chosen []*TrashItem, prefix []byte) error {
 	var names, oldestKey Time
 	for _, item := range chosen {
+		r.wanted[deletion{item.Ino, item.Deleted}] = true
 		isFile := item.Kind != Directory && item.standsFor == 0
 		item.standsAlone = isFile && !item.withTree && !item.isReprieved && r.trashedDirs[item.parent] == nil
 		if item.standsFor != 0 {
@@ -166,8 +178,9 @@ func (r *restorer) begin(items []TrashItem, top string, o RestoreOptions, prefix
 		}
 	}
 	notes := map[Ino]Time{namesNote: names, oldestKeyNote: oldestKey}
-	r.done.MayBeIncomplete, err = r.f.writePlan(r.ctx, prefix, newPlan(r.f.now(), r.paths, items, chosen), chosen, notes)
-	return chosen, err
+	isTooLate, err := r.f.writePlan(r.ctx, prefix, newPlan(r.f.now(), r.paths, items, chosen), chosen, notes)
+	r.done.MayBeIncomplete = r.done.MayBeIncomplete || isTooLate
+	return err
 }
 
 // withoutEarlierLosses is for a removed tree that has been put back, or restored, in part. Its directories are
@@ -176,8 +189,7 @@ func (r *restorer) begin(items []TrashItem, top string, o RestoreOptions, prefix
 func (r *restorer) withoutEarlierLosses(items []TrashItem, top string, o RestoreOptions) ([]TrashItem, error) {
 	removedAt := map[Ino]Time{}
 	for _, item := range items {
-		isMember := item.withTree && !item.isTreeTop && item.inPutBack
-		if isMember && isWithin(item.Path, top) && item.Path != top && (o.Before == 0 || item.Deleted < o.Before) {
+		if item.isRestOfTree() && isWithin(item.Path, top) && item.Path != top && (o.Before == 0 || item.Deleted < o.Before) {
 			removedAt[item.tree] = max(removedAt[item.tree], item.Deleted)
 		}
 	}
@@ -208,6 +220,9 @@ func (r *restorer) withoutEarlierLosses(items []TrashItem, top string, o Restore
 	}), ignoring(err, ErrNotFound, ErrStale, ErrNotDir)
 }
 
+// isRestOfTree reports whether an item was removed with a tree, and its directory has come back without it.
+func (item *TrashItem) isRestOfTree() bool { return item.withTree && !item.isTreeTop && item.inPutBack }
+
 // latestAtOrAbove returns the latest of the times of a path and the directories above it.
 func latestAtOrAbove(times map[string]Time, path string) (latest Time) {
 	for ; path != ""; path = path[:strings.LastIndexByte(path, '/')] {
@@ -218,7 +233,14 @@ func latestAtOrAbove(times map[string]Time, path string) (latest Time) {
 
 // withoutOlderVersions leaves out the rest of a tree that has come back in part, where a later directory
 // of the same path has been chosen. choose would have, if the older one were still in the trash.
-func (r *restorer) withoutOlderVersions(chosen []*TrashItem) []*TrashItem {
+// What has been deleted from that tree since it came back is not of its rest.
+func (r *restorer) withoutOlderVersions(items []TrashItem, chosen []*TrashItem) []*TrashItem {
+	removedAt := map[Ino]Time{}
+	for _, item := range items {
+		if item.isRestOfTree() {
+			removedAt[item.tree] = max(removedAt[item.tree], item.Deleted)
+		}
+	}
 	removedFrom := map[string]Time{}
 	for _, item := range chosen {
 		if item.Kind == Directory && !item.isKey() {
@@ -226,6 +248,9 @@ func (r *restorer) withoutOlderVersions(chosen []*TrashItem) []*TrashItem {
 		}
 	}
 	return slices.DeleteFunc(chosen, func(item *TrashItem) bool {
+		if item.Deleted > removedAt[item.tree] {
+			return false
+		}
 		dir := item.parent
 		for depth := 0; r.paths.places[dir].tree != 0 && depth < maxAncestors; depth++ {
 			if r.paths.putBack[dir] && item.Deleted < removedFrom[r.paths.places[dir].path] {
@@ -281,12 +306,22 @@ type restorer struct {
 	homes map[Ino]Ino
 	// oldestKey is the oldestKeyNote of a plan that has been resumed.
 	oldestKey Time
+	// wanted is all that its plans have chosen.
+	wanted map[deletion]bool
+	// mayHaveNamesLeft says that another restore has taken a chosen file, perhaps for another of its names.
+	mayHaveNamesLeft atomic.Bool
 
 	mu   sync.Mutex
 	done Restoration
 	// hasLostDirectory says that an item stays in the trash because its directory has been removed meanwhile.
 	// The restore must then fail, so that its plan keeps that item for the next run.
 	hasLostDirectory bool
+}
+
+// A deletion tells an item from those of the same inode at other times.
+type deletion struct {
+	ino Ino
+	at  Time
 }
 
 var errDirectoryRemoved = errors.New("a directory was removed while its contents were being restored")
@@ -375,6 +410,7 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 			return r.restore(item, dir, replace)
 		}
 	case !n.is(removed):
+		r.noteTakenByAnother(item)
 		return item.Ino, nil // Another restore has come first.
 	case item.hasBeenHandedOver(&n):
 		err = ErrStale
@@ -403,6 +439,7 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 		}
 		isStillHidden := item.hiddenName != "" && current.hasFormerName()
 		if !current.is(removed) && !item.isKey() && !isStillHidden {
+			r.noteTakenByAnother(item)
 			return item.Ino, nil // Another restore has won the race.
 		}
 	}

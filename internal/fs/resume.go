@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -12,6 +13,9 @@ import (
 // it may have been deleted for good. So the inode of each is read, and none is taken to be back on trust.
 func (r *restorer) resume(plan *restorePlan, items []TrashItem) ([]*TrashItem, error) {
 	r.done.Resumed, r.oldestKey = plan.began, plan.items[oldestKeyNote]
+	for _, ino := range plan.chosen() {
+		r.wanted[deletion{ino, plan.items[ino]}] = true
+	}
 	left := plan.left(items)
 	strays, gone, err := r.findUnlisted(plan, left)
 	if err != nil {
@@ -39,9 +43,26 @@ func (r *restorer) resume(plan *restorePlan, items []TrashItem) ([]*TrashItem, e
 	return left, err
 }
 
+// repeat is resume for an outdated plan of a command with Before. What that plan had brought back has been
+// deleted again, and so too late for a new choice, which would leave it out or take an older version.
+func (r *restorer) repeat(plan *restorePlan, items []TrashItem, top string, prefix []byte) ([]*TrashItem, error) {
+	chosen, err := r.resume(plan, items)
+	if err != nil {
+		return nil, err
+	}
+	for i, item := range items {
+		_, isPlanned := plan.items[cmp.Or(item.standsFor, item.Ino)]
+		if isPlanned && item.Deleted > plan.began && isWithin(item.Path, top) {
+			chosen = append(chosen, &items[i])
+		}
+	}
+	return chosen, r.writeDown(items, chosen, prefix)
+}
+
 // finishOutdated follows the restore of a command's latest plan. That may have been only the part of a
 // tree which an earlier run had brought back, and which was then removed. The rest of it follows now.
-func (r *restorer) finishOutdated(prefix []byte, top string, replace bool) error {
+// It replaces nothing, since the files that have just come back are the newer.
+func (r *restorer) finishOutdated(prefix []byte, top string) error {
 	plans, err := r.f.findPlans(r.ctx, prefix)
 	if err != nil {
 		return err
@@ -59,7 +80,7 @@ func (r *restorer) finishOutdated(prefix []byte, top string, replace bool) error
 		}
 		r.done.Resumed = soFar.Resumed
 		r.done.MayBeIncomplete = r.done.MayBeIncomplete || soFar.MayBeIncomplete
-		if err := r.restoreAll(left, top, replace); err != nil {
+		if err := r.restoreAll(left, top, false); err != nil {
 			return err
 		}
 	}
