@@ -17,6 +17,21 @@ import (
 // mayHaveKeptNames is false for a file that has lost only the name which it has in the trash.
 func (item *TrashItem) mayHaveKeptNames() bool { return item.Kind != Directory && item.namesLost > 1 }
 
+func (n *inode) mayHaveKeptNames() bool { return n.Kind != Directory && n.namesLost > 1 }
+
+// keptSince returns the time from which the sweep counts the period of an inode in the trash.
+//
+// What a removed tree held is dated by the removal, however late it is taken apart. Another name of a
+// file may have been deleted in between, and then expires later. So the Ctime of such a file says when
+// it really lost its last name, and its bytes stay for a period from then, although it is no longer
+// listed. removedAt cannot say that, since a restore knows the members of a tree by it.
+func (n *inode) keptSince() Time {
+	if n.mayHaveKeptNames() {
+		return max(n.removedAt, n.Ctime)
+	}
+	return n.removedAt
+}
+
 // mayBeOneOfSeveralNames reports whether an item's inode may not tell if it has been purged or restored.
 func (item *TrashItem) mayBeOneOfSeveralNames() bool {
 	return item.standsFor != 0 || item.mayHaveKeptNames()

@@ -80,6 +80,9 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 			n.claim()
 			n.namesLost++
 			trash(&n)
+			if c.removal != nil && n.mayHaveKeptNames() {
+				n.Ctime = max(n.Ctime, f.now()) // See keptSince.
+			}
 		}
 		return n.encode(), nil
 	})
@@ -93,7 +96,7 @@ var errNoRoomForName = fmt.Errorf("%w to keep a hard link in the trash; empty th
 func (n *inode) hasOtherNames() bool { return n.Kind != Directory && n.Links > 1 }
 
 // keepName makes tx add an empty inode to the trash, which stands for a file at the place that
-// file shows. It holds no link. The file stays for as long, since its last name goes later.
+// file shows. It holds no link. The file stays for as long: see keptSince.
 func (f *FS) keepName(tx *txn.Tx, file *inode) {
 	kept := inode{
 		Attr:   Attr{Ino: f.newIno(file.Kind), Kind: file.Kind, UID: file.UID, GID: file.GID, Ctime: f.now(), Project: file.Project},
@@ -184,7 +187,7 @@ func (f *FS) passOn(ctx context.Context, dir *inode) (bool, error) {
 // mayHaveExpired guesses, from memory, whether expire has anything to do.
 func (f *FS) mayHaveExpired(n *inode, now Time) bool {
 	if item := n.asInTrash(); item.is(trashed) {
-		return hasExpired(item.removedAt, f.ledger.Recall(project.ID(n.Project)).Trash, now)
+		return hasExpired(item.keptSince(), f.ledger.Recall(project.ID(n.Project)).Trash, now)
 	}
 	return n.is(isDropBox)
 }
@@ -205,7 +208,7 @@ func (f *FS) expire(ctx context.Context, n *inode) error {
 		}
 	}
 	return f.purge(ctx, n.Ino, n.removedAt, func(tx *txn.Tx) bool {
-		return hasExpired(n.removedAt, project.WatchTrash(tx, project.ID(n.Project)), f.now())
+		return hasExpired(n.keptSince(), project.WatchTrash(tx, project.ID(n.Project)), f.now())
 	})
 }
 

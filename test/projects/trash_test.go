@@ -254,7 +254,6 @@ func TestTheTrashExpiresOrIsEmptied(t *testing.T) {
 
 // The tree is taken apart only after the file's other name has been deleted.
 func TestAFileStaysInTheTrashForAsLongAsItsLastNameToGo(t *testing.T) {
-	openbug.Certain(t, "CUDDY6", `its file has expired`)
 	playWithoutUpkeep(t, func(l *lab) {
 		const period, delay = 30 * maxAge, 24 * maxAge
 		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: period}), l.b.build("/p", "step/ step/f=1")))
@@ -268,6 +267,39 @@ func TestAFileStaysInTheTrashForAsLongAsItsLastNameToGo(t *testing.T) {
 			l.Fatalf("%s is listed, but its file has expired", done.Unlinkable)
 		}
 		l.expect("/p", "best=1")
+	})
+}
+
+// The later of two removed trees is taken apart first.
+func TestAFileStaysInTheTrashForAsLongAsTheLaterOfItsTrees(t *testing.T) {
+	playWithoutUpkeep(t, func(l *lab) {
+		const period, delay = 30 * maxAge, 24 * maxAge
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: period}), l.b.build("/p", "best/ step/ step/f=1")))
+		l.Must(errors.Join(l.b.link("/p/step/f", "/p/best/f"), l.b.removeTree("/p/step")))
+		time.Sleep(delay)
+		l.Must(errors.Join(l.b.removeTree("/p/best"), l.b.FinishRemovalsAround(l.Context(), "/p/best"), l.b.finishRemovals()))
+		l.b.WithUpkeep()
+		time.Sleep(period - maxAge)
+		l.expectTrash("/", "/p/best /p/best/f")
+		l.Must(l.b.restore("/p/best"))
+		l.expect("/p", "best/ best/f=1")
+		l.expectClean()
+	})
+}
+
+func TestAFileStaysInTheTrashForAsLongAsItsNameInAnotherProject(t *testing.T) {
+	openbug.Certain(t, "CUDDY6", `its file has expired`)
+	play(t, func(l *lab) {
+		const short, long = 6 * maxAge, 60 * maxAge
+		l.Must(errors.Join(l.b.build("", "p/ q/ p/f=1"), l.b.link("/p/f", "/q/f")))
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: long}), l.b.addProject("/q", project.Settings{Trash: short})))
+		l.Must(errors.Join(l.b.remove("/p/f"), l.b.remove("/q/f")))
+		time.Sleep(long - maxAge)
+		l.expectTrash("/", "/p/f")
+		if done := l.restoreWith("/p/f", fs.RestoreOptions{}); done.Unlinkable != nil {
+			l.Fatalf("%s is listed, but its file has expired", done.Unlinkable)
+		}
+		l.expect("/p", "f=1")
 	})
 }
 
