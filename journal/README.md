@@ -269,6 +269,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [GULL1](gull1-cached-directory-made-again.md) | With `dir-cache`, no name could be made in a directory that was made again |
 | [GULL2](gull2-refused-lookup-drops-entry.md) | On Linux 6.1, a refused `stat` by root took the path from another user's directory |
 | [GULL3](gull3-cached-file-replaced.md) | With `cache`, a file that was replaced after its listing could be opened, but never read |
+| [GUNWALE1](gunwale1-abandoned-restore-by-age.md) | An abandoned restore with `--before AGE` takes the place of a later one |
 | [HALYARD1](halyard1-unlock-of-a-cached-file.md) | With `cache`, an unlock through a read-only descriptor did not flush mapped pages |
 | [HALYARD7](halyard7-resent-create-skips-truncation.md) | Over Linux before 6.10, a resent CREATE left the tail of another client's file |
 | [HALYARD8](halyard8-repeated-create-without-attributes.md) | A native mount gave EIO for a repeated CREATE whose file and right had gone |
@@ -489,6 +490,8 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [TOOL7](tool7-old-front-end-never-exits.md) | An old front-end that was paused across `shoal upgrade` never exited |
 | [TOOL8](tool8-address-passes-to-another-cluster.md) | A mount gave ESTALE when a front-end's address passed to another cluster |
 | [TOOL9](tool9-server-leads-to-a-copy.md) | A server that led to a copy of its enclosure split the map, and acked writes were lost |
+| [TRANSOM1](transom1-key-becomes-a-prefix.md) | A backup into a directory fails once a key has become a prefix, or the reverse |
+| [TRANSOM2](transom2-empty-etag-in-a-batch.md) | DeleteObjects takes an empty ETag for no condition |
 | [TREE1](tree1-restore-stops-at-long-paths.md) | A restore silently left out all that lay below 4 KiB of path |
 | [TREE2](tree2-restore-of-a-tree-put-back-in-part.md) | A tree could not be restored as it was, if one of its files was written after its removal |
 | [TREE3](tree3-lost-and-found-ends-listings.md) | A project's `lost+found` made every listing of its bucket fail |

@@ -89,7 +89,7 @@
 | On a native mount, a killed `open` waits out an outage behind a last close | [HALYARD6](halyard6-open-behind-a-last-close.md) |
 | Linux's NFS client loses a store into a mapping's last, partial page after a `pwrite` has extended the file | Linux's own bug, seen on 6.1. No WRITE on the wire has that byte: the page is sent with its old length. [nfs.md](../docs/nfs.md#seeing-what-another-client-wrote) now says so |
 | The audit's front-ends have every capability, and those of the shipped unit do not | That hid [LEEWARD1](leeward1-lossy-link-and-no-filter.md) |
-| An interrupted rclone backup cuts files of the earlier one short, or fails once a key `a` has become `a/b` | Both need a directory that is used twice, which the recipe no longer does: [YARD2](yard2-interrupted-backup.md) |
+| An interrupted rclone backup cuts files of the earlier one short, or fails once a key `a` has become `a/b` | The first was [YARD2](yard2-interrupted-backup.md). The second is [TRANSOM1](transom1-key-becomes-a-prefix.md), which is open |
 | A restore puts the files of a private directory into a shared one | Others could replace them, but read no more than before: [CUDDY1](cuddy1-restore-into-a-shared-directory.md) |
 | The warning to an older Linux outlasts its file, and a later CREATE skips its truncation | [CUDDY2](cuddy2-warning-outlasts-its-file.md) |
 | An aws-chunked body is stored with its framing | [CUDDY3](cuddy3-chunks-stored-with-framing.md) |

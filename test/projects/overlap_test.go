@@ -56,6 +56,30 @@ func TestARestoreOfAnOlderVersionIsWholeAfterItsPartHasBeenRemoved(t *testing.T)
 	})
 }
 
+// The same words, "--before 2s", mean the old tree the first time, and the new one the second.
+func TestAnAbandonedRestoreByAgeDoesNotTakeThePlaceOfALaterOne(t *testing.T) {
+	openbug.OnRequest(t, "GUNWALE1", `the restore succeeds with "[^"]*=old[^"]*"`)
+	halfway(t, func(l *lab, pause stack.Pause) bool {
+		byAge := func() fs.RestoreOptions {
+			return fs.RestoreOptions{Before: fs.Time(l.b.Session.Now().Add(-2 * time.Second).UnixNano()), Period: "before 2s"}
+		}
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "d/ d/f=old")))
+		l.removeAtOnce("/p/d")
+		time.Sleep(3 * time.Second)
+		if !l.killRestore(pause, "/p/d", byAge(), "/p/d", "/p/d/f") {
+			return false
+		}
+		l.Must(l.b.write("/p/d/f", "new"))
+		l.removeAtOnce("/p/d")
+		time.Sleep(3 * time.Second)
+		l.restoreWith("/p/d", byAge())
+		if got := l.picture("/p/d"); got != "f=new" {
+			l.Errorf("the restore succeeds with %q", got)
+		}
+		return true
+	})
+}
+
 func TestATreeThatWasRestoredInTwoStepsIsNotTakenForAnOlderVersion(t *testing.T) {
 	t.Parallel()
 	playWithoutUpkeep(t, func(l *lab) {
