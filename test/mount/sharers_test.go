@@ -128,25 +128,28 @@ sys.exit(libc.msync(pages, 3, 4) != 0)
 
 // Before Linux 6.16 a program ends without waiting for its pages. So they may wait for room in the mount, or in
 // the kernel, long after it has gone. On any kernel, a child that still has the mapping can send them so late.
+// It stores before the cut. In the cut, a store into a page that the kernel has evicted would wait for the
+// network to return, and so rightly go over the rerun's bytes.
 func TestPagesThatOutlastTheirProgramOverwriteNothingNewerOnOldLinux(t *testing.T) {
 	const script = scatter + `
 file = os.open(sys.argv[1], os.O_RDWR)
 pages = mapped(file, 4 << 20)
 os.close(file)
 step()
+unmapped, unmapping = os.pipe()
 helper = os.fork()
-if helper == 0:
+if helper == 0 or os.fork():
     libc.munmap(pages, 4 << 20)
-    step()
-    os._exit(0)
-if os.fork() == 0:
-    time.sleep(1)
-    scatter(pages, b"o")
-    libc.msync(pages, 4 << 20, 4)
-    os.write(1, b"%10d" % 0)
-    os._exit(0)
-libc.munmap(pages, 4 << 20)
-time.sleep(600)
+    os.close(unmapping)
+    time.sleep(600)
+os.close(unmapping)
+os.read(unmapped, 1) # A later munmap would send the pages.
+scatter(pages, b"o")
+os.write(1, b"%10d" % helper)
+os.read(0, 1)
+libc.msync(pages, 4 << 20, 4)
+os.write(1, b"%10d" % 0)
+os._exit(0)
 `
 	for _, victim := range []string{"opener", "child"} {
 		t.Run(victim, func(t *testing.T) {
@@ -159,11 +162,12 @@ time.sleep(600)
 			defer job.Wait()
 			defer job.kill()
 			process := job.awaitStep()
-			network.isCut.Store(true)
 			job.goOn()
 			if helper := job.awaitStep(); victim == "child" {
 				process = helper
 			}
+			network.isCut.Store(true)
+			job.goOn()
 			time.Sleep(2 * time.Second)
 			s.check(syscall.Kill(process, syscall.SIGKILL))
 			s.awaitExiting(process)
