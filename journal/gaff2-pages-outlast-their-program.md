@@ -25,3 +25,17 @@ A backlog takes up to a second to be noticed, so a page that has waited for less
 On Linux 6.1 all its 200 pages then went over the rerun's, in two runs of two.
 We tried dating every page that an outage has held by the start of that outage, which closes the case. But a lone, living program that had just made its file then lost its page in a cut of 3 s, and `msync` failed. That is far more common, so it was taken out.
 `ThePagesOfAChildThatWasNeverSeenOverwriteNothingNewerOnOldLinux` is expected to fail.
+
+**Also open: a write just after the kill (GUNWALE2).** Found by the tester of the fix for VANG1 and VANG2, on Linux 6.1. A program dirtied 20 or 100 mapped pages, its mount was cut off, and it was killed.
+Soon after it had been reaped, another mount wrote 8 pages and synced them. When the network returned, the dead program's pages went over them. That fix widened the window, to about 0.2 s:
+
+| From the reaping to the write | Runs that lost acked pages, before that fix | With it |
+|---|---|---|
+| 0 | 4 of 6 | 6 of 6 |
+| 0.15 s | 1 of 8 | 4 of 8 |
+| 0.3 s | 0 of 16 | 0 of 16 |
+
+These are few runs, under emulation. With no gap, both builds also lost pages with no cut at all, in one run each, since that kernel's exit does not wait for write-backs.
+The likely cause, from reading the code: `earliestDate` dates a page at its arrival plus `ClockError` (100 ms), where it used to be dated when the program was last seen.
+No fix was tried. The fix for VANG1 and VANG2 was kept, since VANG2 needs only the loss of one front-end.
+`APageThatComesJustAfterItsProgramEndedOverwritesNothingNewerOnOldLinux` is expected to fail. A child stands in for the old kernel there too.

@@ -490,6 +490,49 @@ if libc.msync(pages, 3, 4) != 0:
 	s.check(job.Wait())
 }
 
+// Before Linux 6.16, a killed program's page can come just after its end. On any kernel, a child can send one then.
+// The other machine must write at once, since the page is dated only a little after it came.
+func TestAPageThatComesJustAfterItsProgramEndedOverwritesNothingNewerOnOldLinux(t *testing.T) {
+	openbug.OnRequest(t, "GAFF2", `holds 3 bytes that are not the 3 written`)
+	const script = `
+file = os.open(sys.argv[1], os.O_RDWR)
+pages = mapped(file, 3)
+os.close(file)
+unmapped, unmapping = os.pipe()
+if os.fork():
+    libc.munmap(pages, 3)
+    os.close(unmapping)
+    time.sleep(600)
+os.close(unmapping)
+os.read(unmapped, 1)
+pages[:] = b"old"
+step()
+libc.msync(pages, 3, 4)
+step()
+`
+	s, network := newLoneDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--as-on-old-linux").Dir
+	t.Cleanup(network.heal)
+	s.write(s.there+"/file", []byte("---"))
+	rerun := s.open(s.there+"/file", os.O_WRONLY)
+	job := s.startJob(script, s.here+"/file")
+	defer job.Wait()
+	defer job.kill()
+	job.awaitStep()
+	network.isCut.Store(true)
+	time.Sleep(time.Second)
+	s.check(job.Process.Kill())
+	must(job.Process.Wait())
+	job.goOn()
+	time.Sleep(20 * time.Millisecond) // for the page to come
+	must(rerun.WriteAt([]byte("NEW"), 0))
+	s.check(rerun.Close())
+	time.Sleep(2 * time.Second)
+	network.heal()
+	job.awaitStep()
+	s.wantContent(s.there+"/file", []byte("NEW"))
+}
+
 // Before Linux 6.16, the page of a killed child can wait in the kernel behind other files' pages.
 // On any kernel, its parent can send one so late, and the mount cannot tell the difference.
 func TestThePagesOfAChildThatWasNeverSeenOverwriteNothingNewerOnOldLinux(t *testing.T) {
