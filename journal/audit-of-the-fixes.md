@@ -15,6 +15,8 @@
 | bdbae9a | 1607331 | 409,728 | None |
 | a2f5a74 | 496884851 | 760,759 | None |
 | ff1bdf7 | 295616 | 1,071,239 | P9, 102 times, by one cut of 0.8 s ([TIDE1](tide1-cut-before-the-first-probe.md)). Two more runs of that part broke it too |
+| 55aac98 | 254844526 | 753,045 | P9, once, in the part `mounts`. Its tester read that as KNOWN1 |
+| d192c6d | 70193 | 562,998 | None |
 
 A run with no breach does not show that there is none: in the same hour as that of d944fd7, its tester found five by reading, none of which needs a fault (BEAT1 to BEAT5).
 
@@ -111,3 +113,13 @@ These were changed after a2f5a74, and checked in the same way.
 | The marked tests of BILGE9 and MOOR10 | The first is fixed, and so is the second's first case | As strict. MOOR10's mark is on what is left. Its plain test skips without `CAP_DAC_READ_SEARCH` |
 | `test/clients/s3/backup.sh`, and three tests of restores and exports | They gained cases | Stricter |
 | PUNT2's marked test | It is fixed | The same, without its mark. It fails without the fix |
+
+These were changed after 55aac98, and checked in the same way.
+
+| Test | Why | Verdict |
+|---|---|---|
+| The sweeps of `test/stale`, and of a file's widening | A plain `go test ./...` ran into Go's ten minutes | **Weaker there:** it plays one scene of each pair, and 11 of 70 layouts. CI still runs them all, as its checks `stale` and `layouts` |
+| The mount's two tests behind a slow link | [FUSE4's fix](fuse4-slow-link-starves-chmod.md) lost data, and was undone | Rightly marked as expected to fail, with the same limits. **Weaker:** no passing test now has such a link, and the marks would excuse an error from the change too |
+| `TestEmptyingTheTrashTakesAllThatItListsOfATreeThatWasPutBackAside`, `TestHardLinksComeBackFromTheTrash` | They demanded the losses of YARD1 and FATHOM2 | As strict, but no test now checks usage and `fsck` after a name that cannot be linked |
+| The marked tests of KETCH2, SHEAR1 and CUDDY6 | Those cases are fixed | Stricter. The marks of the last two are on what is left |
+| `connectUnswept` in `internal/arrival` | It skipped on any failure to listen | Stricter |

@@ -12,4 +12,4 @@ Without TCP timestamps, Linux measures nothing for a handshake that it had to re
 **Tests.** `test/lan`: `ACutInAHandshakeWithABalancerUndoesNoAckedChange` and `ACutInAHandshakeWithABalancerUndoesNoAckedChangeWithoutTimestamps`, which need `-long`. `cmd/shoal`: `TheShippedBalancerDropsAClientThatWasCutOffInItsHandshake` checks only the settings.
 
 **Cost.** A client whose handshake took 2 s after its SYN had arrived must connect again. Without timestamps, so must one whose handshake lost a packet after its SYN.
-By reading, such a client cannot connect at all while the balancer answers with SYN cookies, as in a flood of SYNs. Linux clients send timestamps by default.
+That dropped about 3% of its connections when 3% of packets were lost. Such a client cannot connect at all without TLS while the balancer answers with SYN cookies, as in a flood of SYNs. Linux clients send timestamps by default.
