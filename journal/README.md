@@ -177,10 +177,10 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [CREW5](crew5-evicted-session-claims-a-drive.md) | A front-end that wakes claims a drive that has been wiped |
 | [CREW6](crew6-grants-dropped-in-silence.md) | Two commands dropped a key's grants in silence |
 | [CREW7](crew7-one-key-stops-expiry.md) | One object that could not be expired kept all later ones from expiring |
+| [CUDDY1](cuddy1-restore-into-a-shared-directory.md) | A restore let everybody with a grant replace files that a `chmod` had protected |
 | [CUDDY2](cuddy2-warning-outlasts-its-file.md) | Over Linux before 6.10, a CREATE could pass for the second try of an earlier one |
 | [CUDDY3](cuddy3-chunks-stored-with-framing.md) | An aws-chunked body that was not signed as one was stored with its framing |
 | [CUDDY4](cuddy4-conditions-that-were-ignored.md) | Some conditions of a PUT or a DELETE were ignored |
-| [CUDDY1](cuddy1-restore-into-a-shared-directory.md) | A restore let everybody with a grant replace files that a `chmod` had protected |
 | [CUDDY5](cuddy5-unlink-hides-a-directory.md) | An `unlink` on a native mount can hide a directory that has just taken the name |
 | [CUDDY6](cuddy6-file-expires-before-its-name.md) | A file in the trash can expire before a hard link that is still listed |
 | [CUDDY7](cuddy7-fsck-while-drives-are-lost.md) | `fsck` calls sound files damaged while three drives that may return are lost |
@@ -251,11 +251,11 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [FUSE7](fuse7-pages-of-a-removed-file.md) | The mount emptied the mapping of a file that had been removed elsewhere |
 | [GAFF1](gaff1-open-waits-for-the-mount-point.md) | Before Linux 6.16, an `open` for reading and writing could hang on the way to the mount's own directory |
 | [GAFF2](gaff2-pages-outlast-their-program.md) | Before Linux 6.16, a killed program's mapped pages overwrote the job's rerun |
+| [GROMMET1](grommet1-same-rename-twice.md) | Two machines that made the same rename were both told that they had |
+| [GROMMET2](dock5-failed-write-undoes-a-truncation.md) | A true `ftruncate` gets EIO if the mount cannot tell it from the kernel's own |
 | [GROUP1](group1-second-replace-drained-the-new-drives.md) | `shoal replace enc1`, interrupted and run again, drained the new drives too |
 | [GROUP2](group2-claims-without-room.md) | With no room for a third copy, reads of keys that had a PUT in flight hung |
 | [GROUP3](group3-merges-without-room.md) | With the hosts full and one drive lost, a few acked keys still could not be read |
-| [GROMMET1](grommet1-same-rename-twice.md) | Two machines that made the same rename were both told that they had |
-| [GROMMET2](dock5-failed-write-undoes-a-truncation.md) | A true `ftruncate` gets EIO if the mount cannot tell it from the kernel's own |
 | [GUEST1](guest1-failed-asynchronous-write.md) | An asynchronous write that failed cut off what other machines had saved |
 | [GUEST2](guest2-asynchronous-read-at-the-end.md) | An asynchronous read with `O_DIRECT` ended where the file no longer did |
 | [GUEST3](guest3-reload-of-the-balancer.md) | After a reload of the shipped HAProxy, NFS clients hung for as long as their front-end was frozen |
@@ -271,14 +271,14 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [GULL3](gull3-cached-file-replaced.md) | With `cache`, a file that was replaced after its listing could be opened, but never read |
 | [GUNWALE1](gunwale1-abandoned-restore-by-age.md) | An abandoned restore with `--before AGE` takes the place of a later one |
 | [HALYARD1](halyard1-unlock-of-a-cached-file.md) | With `cache`, an unlock through a read-only descriptor did not flush mapped pages |
-| [HALYARD7](halyard7-resent-create-skips-truncation.md) | Over Linux before 6.10, a resent CREATE left the tail of another client's file |
-| [HALYARD8](halyard8-repeated-create-without-attributes.md) | A native mount gave EIO for a repeated CREATE whose file and right had gone |
-| [HALYARD9](halyard9-resent-link-empties-a-cached-file.md) | With `cache`, a resent `link` made the mount's own file read as empty |
-| [HALYARD10](halyard10-replaced-directory-in-the-trash.md) | After a rename over its directory, an unlinked, open file loses that directory in the trash |
 | [HALYARD2](halyard2-closed-file-is-hidden.md) | A file that had been closed before it was deleted was in the trash under a hidden name |
 | [HALYARD3](halyard3-refused-release.md) | A lock whose release had been refused once stayed held after its holder had ended |
 | [HALYARD4](halyard4-replaced-directory-over-the-quota.md) | Over its quota, a rename over a directory of unlinked, open files gets ENOTEMPTY |
 | [HALYARD6](halyard6-open-behind-a-last-close.md) | In an outage, a killed `open` waited behind the last close of an unlinked file |
+| [HALYARD7](halyard7-resent-create-skips-truncation.md) | Over Linux before 6.10, a resent CREATE left the tail of another client's file |
+| [HALYARD8](halyard8-repeated-create-without-attributes.md) | A native mount gave EIO for a repeated CREATE whose file and right had gone |
+| [HALYARD9](halyard9-resent-link-empties-a-cached-file.md) | With `cache`, a resent `link` made the mount's own file read as empty |
+| [HALYARD10](halyard10-replaced-directory-in-the-trash.md) | After a rename over its directory, an unlinked, open file loses that directory in the trash |
 | [HEART1](heart1-retransmission-after-a-cut.md) | A request that the network held for over 5 s overwrote newer data |
 | [HEART2](heart2-full-accept-queue.md) | Requests behind a frozen front-end's full accept queue counted as new |
 | [HELM1](helm1-fsck-during-an-outage.md) | fsck called sound files damaged after a short outage |
@@ -477,9 +477,8 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [THOLE3](thole3-abandoned-restore-replaces-newer-files.md) | An abandoned restore with `--replace` put older files over a tree that was removed later |
 | [THOLE4](thole4-taken-for-an-older-version.md) | A restore left out files of a directory that had once been restored in two steps |
 | [THOLE5](thole5-listing-misses-a-name-that-moves.md) | A restore missed files that `trash empty` was handing over to its path |
-| [TIDE1](tide1-cut-before-the-first-probe.md) | A brief cut went unnoticed just after a port's first connection |
-| [TILLER2](tiller2-one-path-with-a-wrong-mtu.md) | One front-end behind a wrong MTU stopped a native mount's writers |
 | [TIDE1, YARD5](tide1-cut-before-the-first-probe.md) | A brief cut went unnoticed just after a port's first connection |
+| [TILLER2](tiller2-one-path-with-a-wrong-mtu.md) | One front-end behind a wrong MTU stopped a native mount's writers |
 | [TIMES1](times1-late-write-left-the-mtime.md) | A write that finished late was acked, and left the file's mtime as it was |
 | [TOOL1](tool1-older-format-read-as-zeros.md) | An older build's cluster was opened, served as zeros, and freed |
 | [TOOL2](tool2-backup-recipes.md) | The rclone recipe followed links to directories and dropped keys, while its check passed |
