@@ -137,7 +137,8 @@ func TestRequestsThatComeLongAfterACutStayOld(t *testing.T) {
 }
 
 // slowLink connects to a front-end as over a link that carries so many bytes a second.
-func slowLink(t *testing.T, address string, rate, sendBuffer int) nfsclient.Client {
+// sent returns how many it has carried to the front-end, each counted once.
+func slowLink(t *testing.T, address string, rate, sendBuffer int) (_ nfsclient.Client, sent func() uint64) {
 	ethernet := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
 		return raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, 1460) })
 	}}
@@ -156,7 +157,14 @@ func slowLink(t *testing.T, address string, rate, sendBuffer int) nfsclient.Clie
 	}
 	conn := nfsclient.NewConn(socket.(*net.TCPConn), 0)
 	t.Cleanup(func() { conn.Close() })
-	return nfsclient.Client{Transport: conn}
+	return nfsclient.Client{Transport: conn}, func() (bytes uint64) {
+		raw.Control(func(fd uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				bytes = info.Bytes_sent - info.Bytes_retrans
+			}
+		})
+		return bytes
+	}
 }
 
 // A WRITE lies in its client's socket, behind the closed window of a front-end that is away, and comes
@@ -167,9 +175,11 @@ func TestAWriteBehindAClosedWindowStaysOld(t *testing.T) {
 			r := rig.Start(t, smallCluster)
 			network := r.Interpose()
 			s := newScene(r, r.Client(1, 2))
-			link := &rig.Link{NFS: slowLink(t, r.File.Frontends[0].NFS, 500_000, 2<<20)}
+			client, sent := slowLink(t, r.File.Frontends[0].NFS, 500_000, 2<<20)
+			link := &rig.Link{NFS: client}
 			_, err := link.NFS.GetAttr(t.Context(), s.file)
 			s.Must("connect", err)
+			callSize := sent()
 			p := &play{story: story{name: "WRITE"}, scene: s, stuckAt: link, request: s.writeCall(large), moveOn: func() { s.write(small) }}
 			r.Phase("away", rig.Dropped)
 			comeBack := func() { r.Thaw(r.Frontends[0]) }
@@ -184,6 +194,14 @@ func TestAWriteBehindAClosedWindowStaysOld(t *testing.T) {
 					reads.Go(func() { link.NFS.GetAttr(t.Context(), s.file) })
 				}
 				r.Sleep(100 * time.Millisecond)
+				// A WRITE that got ahead of these would meet no closed window. It would only be
+				// on its way for 2 s, and could rightly follow the other change, cut or no cut.
+				for began := time.Now(); sent() < (1+260)*callSize; r.Sleep(time.Millisecond) {
+					if time.Since(began) > rig.Patience {
+						network.Heal()
+						t.Fatal("the calls that are to close the window have not been sent")
+					}
+				}
 			}
 			sendAndMoveOn(t, r, []*play{p}, 1200*time.Millisecond, comeBack)
 		})
