@@ -149,7 +149,8 @@ func TestReadersDoNotKeepATreeFromBeingRemoved(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			stageWithSyncs(t, 60*time.Millisecond, func(s *scene) {
-				const trees, maxTries = 5, 8
+				// A try fails by chance, so the mean of a few removals would now and then be over two.
+				const trees, maxTries = 20, 8
 				for i := range trees {
 					s.do(s.mkdir(fmt.Sprint("d", i)), s.put(fmt.Sprint("d", i, "/e/f"), "x"))
 				}
