@@ -176,7 +176,7 @@ func TestReadersDoNotKeepATreeFromBeingRemoved(t *testing.T) {
 						done.Store(true)
 						reading.Wait()
 					}
-					s.either(err, fs.ErrTooOld)
+					s.Must(err)
 					total += tries[i]
 				}
 				if s.Logf("the removals took %v tries, of at most %d", tries, maxTries); total > 2*trees {
