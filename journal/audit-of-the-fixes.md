@@ -17,6 +17,9 @@
 | ff1bdf7 | 295616 | 1,071,239 | P9, 102 times, by one cut of 0.8 s ([TIDE1](tide1-cut-before-the-first-probe.md)). Two more runs of that part broke it too |
 | 55aac98 | 254844526 | 753,045 | P9, once, in the part `mounts`. Its tester read that as KNOWN1 |
 | d192c6d | 70193 | 562,998 | None |
+| 03b7252 | 701101 | 722,460 | P9, once: a PUT landed on one that was sent 13 ms after it had arrived, and acked 119 ms after. That fits KNOWN1, on an overloaded machine |
+| 03b7252 | 701102 | 727,224 | None |
+| 03b7252 | 701103 | 709,731 | None |
 
 A run with no breach does not show that there is none: in the same hour as that of d944fd7, its tester found five by reading, none of which needs a fault (BEAT1 to BEAT5).
 
@@ -25,6 +28,19 @@ Those two were put down to the rig's relay, which has since been mended, and to 
 
 At a2f5a74, with seed 20270107 and the drives in memory, all its 33 parts passed, and none of 2.07 million operations was wrong. `networks` was run twice, since the first run lacked `sm-notify` and skipped a test.
 The new parts `commands` and `links` passed at 87b7df0. All the marked tests showed their bugs at a2f5a74.
+
+## The last audit
+
+Only tests and documents have changed since 03b7252. At that commit:
+
+- The outside audit has the three runs above. Its front-ends have every capability, so it cannot show what is left of SURF1.
+- Twenty power cuts on ext4, and twenty on XFS, lost nothing in 197,647 checked operations. The control, whose disks ignore flushes, did.
+- `scripts/audit.sh 7011` was stopped for lack of time. These parts passed, and none had failed: `control`, `unstable`, `restarts`, `operator`, `hardware`, `ends`, `manifests`, `links`, `packing`, `ordinary`, `wide` and `networks`.
+
+These were **not run** at that commit: its other parts, 10,000 new seeds of the simulation beyond CI's 3,000, `scripts/open-bugs.sh` as a whole, and the timings.
+Three rolling upgrades from 7fcd523 under checked load passed at d192c6d.
+
+## A run that is unexplained
 
 A run at 83d38d6 was stopped after twelve parts. In it, status once said `SPACE_FULL` two minutes after deletes. That did not repeat in four more tries, and is unexplained.
 
@@ -123,3 +139,5 @@ These were changed after 55aac98, and checked in the same way.
 | `TestEmptyingTheTrashTakesAllThatItListsOfATreeThatWasPutBackAside`, `TestHardLinksComeBackFromTheTrash` | They demanded the losses of YARD1 and FATHOM2 | As strict, but no test now checks usage and `fsck` after a name that cannot be linked |
 | The marked tests of KETCH2, SHEAR1 and CUDDY6 | Those cases are fixed | Stricter. The marks of the last two are on what is left |
 | `connectUnswept` in `internal/arrival` | It skipped on any failure to listen | Stricter |
+| `TestPagesThatOutlastTheirProgramOverwriteNothingNewerOnOldLinux` | A living child's stores could wait out the cut, and were then rightly newer. It failed once in twelve runs, by inference for that reason | As strict, and it fails without its fix. It passes without testing anything if the kernel writes the pages back before the cut |
+| `TestAWriteBehindAClosedWindowStaysOld`, `TestReadersDoNotKeepATreeFromBeingRemoved` | Each failed once in CI | See [CI3](ci3-two-tests-failed-by-chance.md) |

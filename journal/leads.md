@@ -120,5 +120,7 @@ Later testers read these, or saw them once.
 - Seen: the tar recipe and its restore took 104 s on a native mount for 6 MB of data with 195 MB of holes. `tar --compare` probably reads holes 512 bytes at a time.
 - Seen: a restore of hard links reports "5 files (0 B)". A hard link can be made in a project at its quota, to whose usage it adds nothing.
 - Not tried: NLM with lost replies; Linux 6.12 under the fuzzers; a mount by another user than root; Linux's client and NLM locks across an upgrade; an upgrade with three enclosures, full hosts or bad sectors; `readdress` in the latest tests of the tools; expiry of the trash under load; rclone to another remote.
-- `go test ./...` failed at 87b7df0, on eight cores that other work shared. `internal/fs` and `test/stale` ran into Go's ten minutes, and four tests of `test/mount` timed out in starting or stopping their clusters.
-  Those two packages need about 600 and 1,500 CPU-seconds.
+- `go test ./...` failed at 87b7df0, on eight cores that other work shared. Its longest sweeps have since been left to CI. At 8ac2510 it passed on two shared cores, in 44 minutes, of which `test/faults/upgrade` took 508 s. It has not been repeated on eight.
+- Read: when `trash empty` hands a file over to another name, it prefers one that only an unfinished restore keeps, so the file may expire before a third name does. A rerun of a restore may not recognise a first run that restored only hard links.
+- Read: a READ that meets a half-done write gives up on the ctime after a second, but a change of the inode that is in doubt could hold it for longer.
+- No test checks that the bytes which CUDDY6's fix spares are freed in the end. On real processes they were, in two runs.
