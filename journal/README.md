@@ -151,6 +151,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [BRINE2](brine2-upload-of-a-moved-bucket.md) | The runbook's abort failed for an upload whose bucket had been moved |
 | [CI1](ci1-seeds-did-not-repeat.md) | A seed of the simulation did not always repeat, so CI failed on unchanged code |
 | [CI2](ci2-a-busy-host.md) | CI failed on a busy host, with code that had passed it |
+| [CI3](ci3-two-tests-failed-by-chance.md) | Two tests failed by chance |
 | [CLIENT1, FS19, SEC8](client1-one-ctime-for-two-writes.md) | Linux clients that wrote one file at once kept each other's old bytes |
 | [CLIENT2](client2-old-metadata-on-new-bytes.md) | A file that was rewritten over NFS kept the old object's mtime and MD5, so backups skipped it |
 | [CLIENT3](client3-last-modified-goes-back.md) | A key's `Last-Modified` went back when a file was renamed over it |
