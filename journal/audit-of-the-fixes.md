@@ -35,9 +35,10 @@ Only tests and documents have changed since 03b7252. At that commit:
 
 - The outside audit has the three runs above. Its front-ends have every capability, so it cannot show what is left of SURF1.
 - Twenty power cuts on ext4, and twenty on XFS, lost nothing in 197,647 checked operations. The control, whose disks ignore flushes, did.
+- The training cycle passed at 80 front-ends over 24 enclosures on one machine, with 256 writers, 4 GiB and five rounds, over NFS and then S3. A front-end was killed in the third checkpoint of each. The worst stalls were 2.1 and 3.0 s, and `fsck` was clean.
 - `scripts/audit.sh 7011` was stopped for lack of time. These parts passed, and none had failed: `control`, `unstable`, `restarts`, `operator`, `hardware`, `ends`, `manifests`, `links`, `packing`, `ordinary`, `wide`, `networks`, `projects` and `resent`.
 
-These were **not run** at that commit: its other parts, 10,000 new seeds of the simulation beyond CI's 3,000, `scripts/open-bugs.sh` as a whole, the cycle at 80 front-ends with a kill, and the timings.
+These were **not run** at that commit: its other parts, 10,000 new seeds of the simulation beyond CI's 3,000, `scripts/open-bugs.sh` as a whole, and the timings.
 Three rolling upgrades from 7fcd523 under checked load passed at d192c6d.
 
 ## A run that is unexplained
