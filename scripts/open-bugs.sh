@@ -2,7 +2,7 @@
 # open-bugs.sh [ID...]
 #
 # Runs the tests of the bugs that are still open, or of those that are named, and prints a
-# verdict for each. See package test/openbug, and "Known issues" in the README. Some need root.
+# verdict for each. See package test/openbug, and docs/known-issues.md. Some need root.
 #
 # It exits with 1 if a bug did not show, or a test failed in another way. The full output
 # goes to $BUG_LOGS, or else to a new directory.

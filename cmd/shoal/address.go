@@ -40,7 +40,7 @@ func newAddressAddCommand(t *target) *cobra.Command {
 		})
 	// --force adds addresses without probing them; there is no gain to measure. It is off because a front-end
 	// would take the traffic of a host that has one. Turn it on if the probe cannot run and you know that they
-	// are free. No journal entry covers the probe; journal/floating-addresses.md covers the pool.
+	// are free. No journal entry covers the probe; journal/design/floating-addresses.md covers the pool.
 	cmd.Flags().BoolVar(&force, "force", false, "do not ask the network whether a host has the addresses")
 	return cmd
 }

@@ -55,13 +55,13 @@ lost drive until it appears, since its device may just not be mounted.`,
 	f.StringArrayVar(&o.Drives, "drive", nil, "`directory` that stands for a drive; repeat for each")
 	// --create saves making the drives' directories; there is no gain to measure. It is off because a device
 	// that is not mounted would be taken for a blank drive. Turn it on only where drives are plain
-	// directories, as 'shoal up' does. See journal/final-audit.md.
+	// directories, as 'shoal up' does. See journal/runs/final-audit.md.
 	f.BoolVar(&o.Create, "create", false, "take a missing directory for a blank drive, and make it")
 	f.Var((*byteSize)(&o.DriveSize), "drive-size", "size to give a blank drive")
 	f.StringVar(&socket, "socket", defaultSocket, "unix `socket` for the servers; @NAME is abstract")
 	// --admin serves this node's metrics, at a cost that was not measured. It is off because it opens a port
 	// with no password. Turn it on where something collects metrics, as the systemd unit does.
-	// journal/sec1-unbounded-admin-ports.md says how the port is bounded.
+	// journal/bugs/sec1-unbounded-admin-ports.md says how the port is bounded.
 	f.StringVar(&admin, "admin", "", metricsUsage)
 	node.register(cmd)
 	return cmd

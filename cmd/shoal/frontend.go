@@ -52,18 +52,18 @@ SIGTERM answers the requests in flight first.`,
 	f.StringSliceVar(&o.Seeds, "seed", nil, seedUsage)
 	// --fabric-tls keeps out whoever can read or forge packets between front-ends and servers. It is off
 	// because it costs CPU; how much was not measured. Turn it on, for every server, front-end and tool, where
-	// that network is not trusted. See journal/sec16-taking-a-servers-port.md.
+	// that network is not trusted. See journal/bugs/sec16-taking-a-servers-port.md.
 	f.BoolVar(&o.fabricTLS, "fabric-tls", false, fabricTLSUsage)
 	f.StringVar(&o.Name, "name", hostname, "what status and logs call this front-end")
 	f.StringVar(&o.nfs, "nfs", ":2049", "`address` for NFS and MOUNT")
 	// --portmap lets Linux's NFS client take locks. Without locks, a counter that two clients shared reached
 	// 249 of 400. It is off because port 111 needs privilege, and rpcbind may have it. Turn it on wherever NFS
-	// clients lock, as the systemd unit does. See journal/locks.md.
+	// clients lock, as the systemd unit does. See journal/design/locks.md.
 	f.StringVar(&o.Portmap, "portmap", "", "`address` for a portmapper, such as :111, which NFS clients need for locks")
 	// --behind-balancer lets an NLM lock be released through any front-end; no speed was measured. It is off
 	// because one machine's mounts of two addresses may then hold the same lock, and Linux before 6.10 may
 	// skip an O_TRUNC. Turn it on only if NFS clients lock through a balancer. See
-	// journal/mount3-nlm-owners-by-address.md and journal/user6-create-skips-truncation.md.
+	// journal/bugs/mount3-nlm-owners-by-address.md and journal/bugs/user6-create-skips-truncation.md.
 	f.BoolVar(&o.BehindBalancer, "behind-balancer", false, "NFS clients come through a balancer; give it to all front-ends or to none")
 	f.StringVar(&o.s3, "s3", ":9000", "`address` for S3")
 	// --s3-cert and --s3-cert-key encrypt S3, at a cost that was not measured. They are off because only the
@@ -78,7 +78,7 @@ SIGTERM answers the requests in flight first.`,
 	f.StringSliceVar(&o.Domains, "s3-domain", nil, "also find buckets in host names under this `domain`")
 	// --floating-interface lets an NFS mount outlive its front-end: Linux's client waited 1.65 s after a kill.
 	// It is off because it needs spare addresses, CAP_NET_ADMIN and CAP_NET_RAW. Turn it on where NFS clients
-	// mount front-ends with no balancer between. See journal/floating-addresses.md.
+	// mount front-ends with no balancer between. See journal/design/floating-addresses.md.
 	f.StringVar(&o.floatingInterface, "floating-interface", "", "hold a share of the floating addresses, for clients on this `interface`")
 	f.StringVar(&o.admin, "admin", "127.0.0.1:9002", "`address` for /healthz, /metrics and the dashboard")
 	// --admin-token-file lets other machines use the dashboard, with a password; there is no gain to measure.
@@ -87,11 +87,11 @@ SIGTERM answers the requests in flight first.`,
 	f.StringVar(&o.tokenFile, "admin-token-file", "", "`file` that holds the dashboard's password; needed unless --admin is on loopback")
 	// --change-log records who changed what. It is off because, in a storm of small creates, it cost a
 	// front-end a sixth more CPU and at least a quarter of its rate. Turn it on, on every front-end, where
-	// changes must be traced to their users. See journal/top.md.
+	// changes must be traced to their users. See journal/design/top.md.
 	f.StringVar(&o.changeLog, "change-log", "", "append a line of JSON to this `file` for each change, with who made it; - is standard output")
 	f.Var((*byteSize)(&o.HintBytes), "hints", "memory for remembering pages of metadata")
 	// --unstable-writes can no longer be turned on: the flag stays only so that run can say why it is refused.
-	// See journal/ops1-unstable-writes-flag.md.
+	// See journal/bugs/ops1-unstable-writes-flag.md.
 	f.BoolVar(&o.unstableWrites, "unstable-writes", false, "has been removed")
 	f.MarkHidden("unstable-writes")
 	o.node.register(cmd)

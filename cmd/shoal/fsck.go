@@ -58,7 +58,7 @@ Progress goes to standard error, and so does what the check is waiting for.`,
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	// --repair mends what the check finds; there is no gain to measure. It is off so that a check changes
 	// nothing. Turn it on after reading a report, once every drive that can come back has. See
-	// journal/write1-repair-with-records-missing.md.
+	// journal/bugs/write1-repair-with-records-missing.md.
 	cmd.Flags().BoolVar(&repair, "repair", false, "mend pages, link counts and names; unreachable files go to /lost+found")
 	t.register(cmd)
 	return cmd

@@ -49,7 +49,7 @@ them while the cluster serves. To add a front-end, just start one.`,
 	// --refill puts the slots of retired drives back to use; there is no gain to measure. It is off because an
 	// empty directory that only keeps a slot's place would become a drive, on the system's disk. Turn it on
 	// once every retired slot of the enclosure holds a real drive. See
-	// journal/ops11-placeholder-taken-for-a-drive.md.
+	// journal/bugs/ops11-placeholder-taken-for-a-drive.md.
 	cmd.Flags().BoolVar(&refill, "refill", false, "also add what is in the slots of retired drives, which must all be real drives")
 	c.register(cmd)
 	return cmd

@@ -92,17 +92,17 @@ For /etc/fstab, link /sbin/mount.shoal to this program, and write:
 	f.DurationVar(&o.Cache, "cache", 0, "keep names, attributes and data for this long; for files that do not change")
 	// --dir-cache cuts a stat four directories deep from 7 round trips to 2. It is off because another
 	// client's rename or chmod of a directory may go unseen for that long. Turn it on for many small files in
-	// directories that stay as they are. See journal/mount.md.
+	// directories that stay as they are. See journal/design/mount.md.
 	f.DurationVar(&o.DirCache, "dir-cache", 0, "keep only directories' names and attributes for this long; long paths then cost nothing")
 	// --write-behind is off because sync and syncfs never reach the mount, and so would return while it
-	// holds bytes. Turn it on for programs that close or fsync their files. journal/app7-syncfs.md has the gain.
+	// holds bytes. Turn it on for programs that close or fsync their files. journal/bugs/app7-syncfs.md has the gain.
 	f.BoolVar(&o.WriteBehind, "write-behind", false, "let writes return before they are durable; much faster, but only close and fsync wait for them, and sync does not")
 	f.Var((*byteSize)(&o.Memory), "memory", "memory for write-behind and read-ahead")
 	f.DurationVar(&o.wait, "wait", 10*time.Second, "how long to try to reach the cluster before giving up")
 	f.StringVar(&o.logFile, "log-file", "", "append the log to this `file`, not to the system's log")
 	f.BoolVar(&o.foreground, "foreground", false, "stay until unmounted, and log to standard error")
 	f.StringSliceVarP(&o.options, "options", "o", nil, "as in fstab: ro, noexec, or any flag above as `name=value`")
-	// --as-on-old-linux is for tests, which cannot choose their kernel. See journal/moor5-writes-before-linux-6-6.md.
+	// --as-on-old-linux is for tests, which cannot choose their kernel. See journal/bugs/moor5-writes-before-linux-6-6.md.
 	f.BoolVar(&o.AsOnOldLinux, "as-on-old-linux", false, "")
 	f.MarkHidden("as-on-old-linux")
 	// mount(8) hands these on to its helpers.

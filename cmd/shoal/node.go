@@ -40,11 +40,11 @@ func (n *nodeFlags) register(cmd *cobra.Command) {
 	// --cpus keeps a node from wasting shared cores in looking for work. With one CPU for each node, a crowded
 	// machine made 2,716 and 3,442 creates a second, against 1,942 and 2,729. It is off because a node with a
 	// machine to itself should use all of it. Turn it on where nodes share one, as 'shoal up' does. See
-	// journal/message-price.md.
+	// journal/design/message-price.md.
 	f.IntVar(&n.cpus, "cpus", 0, "run Go code on at most this many CPUs at once (default all)")
 	// --crowded saves CPU: its scheduling cut the CPU-seconds for creates from 125 to 66. It is off because it
 	// adds latency. Turn it on where there are more than four nodes to a CPU, as 'shoal up' does. See
-	// journal/message-price.md.
+	// journal/design/message-price.md.
 	f.BoolVar(&n.crowded, "crowded", false, "trade latency for CPU, on a machine with many more nodes than cores")
 }
 

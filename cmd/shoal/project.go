@@ -71,11 +71,11 @@ go on using them. A setting that is not named stays as it is.`,
 	f := cmd.Flags()
 	// --quota keeps one project from filling the cluster. It is off because no size suits every project. Turn
 	// it on where teams share the space. A project with a quota and a trash cost checkpoints 1.5% more
-	// operations; the quota alone was not measured. See journal/usage.md.
+	// operations; the quota alone was not measured. See journal/design/usage.md.
 	f.Var(&quota, "quota", "refuse writers once the project holds this much, or none")
 	// --trash lets a delete be undone: a million empty files came back in 246 s. It is off because deleting
 	// then frees no space until the time is up or the trash is emptied. Turn it on where a mistaken delete
-	// costs more than that space. See journal/removal-and-trash.md.
+	// costs more than that space. See journal/design/removal-and-trash.md.
 	f.Var(&trash, "trash", "keep what is deleted or replaced for this long, such as 7d or 12h, or none")
 	f.BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd

@@ -50,7 +50,7 @@ func (t *target) register(cmd *cobra.Command) {
 	f.StringSliceVar(&t.seeds, "seed", nil, "instead of --cluster: "+seedUsage)
 	f.StringVar(&t.keyFile, "key-file", "", "`file` that holds the cluster's key (default that of --cluster, or "+defaultKeyFile+")")
 	// --fabric-tls encrypts the fabric. It is off because it costs CPU (not measured). Turn it on everywhere
-	// if the network is not trusted. See journal/sec16-taking-a-servers-port.md.
+	// if the network is not trusted. See journal/bugs/sec16-taking-a-servers-port.md.
 	f.BoolVar(&t.tls, "fabric-tls", false, fabricTLSUsage)
 }
 

@@ -55,7 +55,7 @@ cluster in $SHOAL_CLUSTER and the AWS_* variables; "shoal" means this binary.`,
 	f.IntVar(&o.BasePort, "base-port", local.DefaultBasePort, "first port to use; 0 picks free ones")
 	// --portmap lets Linux's NFS client take locks; no speed was measured. It is off because a kernel that
 	// takes locks needs port 111 of its own machine. Turn it on when the clients are virtual machines. See
-	// journal/locks.md for the locks, and docs/locks.md for the port.
+	// journal/design/locks.md for the locks, and docs/locks.md for the port.
 	f.StringVar(&o.Portmap, "portmap", "", "`address` for a portmapper, such as 127.0.0.1:111, which gives virtual machines locks over NFS")
 	return cmd
 }

@@ -52,7 +52,7 @@ namespace, while clients carry on, to count the hard links that lead out of them
 	c.register(cmd)
 	f := cmd.Flags()
 	// --count-links repeats the walk that follows the features; there is no gain to measure. It is off because it
-	// reads every inode. Turn it on if that walk was interrupted, or never made. See journal/admin4-file-leaves-its-project.md.
+	// reads every inode. Turn it on if that walk was interrupted, or never made. See journal/bugs/admin4-file-leaves-its-project.md.
 	f.BoolVar(&countsLinks, "count-links", false, "count the hard links that lead out of projects, even if there is nothing to enable")
 	return cmd
 }

@@ -37,7 +37,7 @@ const AllBuckets = "*"
 //
 // A grant to it lets clients read a bucket with no key; there is no gain to measure. It has none by
 // default, because anybody who reaches the S3 port could read. Grant it only buckets that are meant to be
-// public. See journal/s3-users.md.
+// public. See journal/design/s3-users.md.
 const Anonymous = "anonymous"
 
 // stranger is the uid and the gid of the anonymous key. To Linux it means "no id", so no file

@@ -1,7 +1,7 @@
 package cell
 
 // An explicit-state model check of one cell, on the real code. It visits every
-// order in which Ops can land and faults can strike. See journal/cell-model.md.
+// order in which Ops can land and faults can strike. See journal/design/cell-model.md.
 
 import (
 	"flag"

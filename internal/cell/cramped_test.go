@@ -48,7 +48,7 @@ func TestWhatAReaderWasShownWithoutRoomSurvivesTwoDrives(t *testing.T) {
 	}
 }
 
-// This and the next test are why the one above cannot pass: see journal/core3-reads-without-room.md.
+// This and the next test are why the one above cannot pass: see journal/bugs/core3-reads-without-room.md.
 func TestTwoMembersCannotTellWhetherAnUpdateWasAcked(t *testing.T) {
 	play(t, func(s *scene) {
 		slabs := func() (both []byte) {

@@ -1,7 +1,7 @@
 package cell_test
 
 // The rules that let an update go to all members at once. Each test fails
-// without one; journal/simulation.md has the list.
+// without one; journal/design/simulation.md has the list.
 
 import (
 	"slices"

@@ -1,7 +1,7 @@
 package cell_test
 
 // The rules for drives that turn a page to zeros, or that come back from the past.
-// Each test fails without one; journal/simulation.md has the list.
+// Each test fails without one; journal/design/simulation.md has the list.
 
 import (
 	"errors"

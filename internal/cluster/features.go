@@ -20,52 +20,52 @@ import (
 type Feature string
 
 // WriteReceipts adds the records by which a write that is sent again takes effect only once.
-// knownFeatures says when it is off. See journal/known8-resent-write.md.
+// knownFeatures says when it is off. See journal/bugs/known8-resent-write.md.
 const WriteReceipts Feature = "write-receipts"
 
 // NLMOwnersByAddress makes the address that an NLM client called a part of a lock's owner.
-// knownFeatures says when it is off. See journal/mount3-nlm-owners-by-address.md.
+// knownFeatures says when it is off. See journal/bugs/mount3-nlm-owners-by-address.md.
 const NLMOwnersByAddress Feature = "nlm-owners-by-address"
 
 // AbsentMembers lets a group remember every member that it has replaced, and have
 // from one to MaxMembers members: see absent.go.
-// knownFeatures says when it is off. See journal/repair1-replaced-copies.md.
+// knownFeatures says when it is off. See journal/bugs/repair1-replaced-copies.md.
 const AbsentMembers Feature = "absent-members"
 
 // ExactRestores adds the plans of restores, and the inodes that keep one name of several in the trash.
-// knownFeatures says when it is off. See journal/fs4-restore-run-again.md.
+// knownFeatures says when it is off. See journal/bugs/fs4-restore-run-again.md.
 const ExactRestores Feature = "exact-restores"
 
 // HiddenLinks has an inode count the names under which native mounts keep it open.
-// knownFeatures says when it is off. See journal/user7-removed-lock-file.md.
+// knownFeatures says when it is off. See journal/bugs/user7-removed-lock-file.md.
 const HiddenLinks Feature = "hidden-links"
 
 // SaveTimes has an inode keep the ctime that it had before one of several names changed.
-// knownFeatures says when it is off. See journal/again3-removed-tree-comes-back.md.
+// knownFeatures says when it is off. See journal/bugs/again3-removed-tree-comes-back.md.
 const SaveTimes Feature = "save-times"
 
 // WideTotals lets a project's record hold sums of 2^64 bytes and more.
-// knownFeatures says when it is off. See journal/fs10-sparse-files-and-quotas.md.
+// knownFeatures says when it is off. See journal/bugs/fs10-sparse-files-and-quotas.md.
 const WideTotals Feature = "wide-totals"
 
 // KeysInTrash counts a directory whose key has been deleted as an item of its project's trash.
-// knownFeatures says when it is off. See journal/admin8-directory-keys-in-the-trash.md.
+// knownFeatures says when it is off. See journal/bugs/admin8-directory-keys-in-the-trash.md.
 const KeysInTrash Feature = "keys-in-trash"
 
 // LinuxHiddenLinks has an inode say which machine's Linux client keeps it open under a hidden name.
-// knownFeatures says when it is off. See journal/user7-removed-lock-file.md.
+// knownFeatures says when it is off. See journal/bugs/user7-removed-lock-file.md.
 const LinuxHiddenLinks Feature = "linux-hidden-links"
 
 // NamesOutside has a file of a project count the names that it had elsewhere when it was adopted.
-// knownFeatures says when it is off. See journal/admin4-file-leaves-its-project.md.
+// knownFeatures says when it is off. See journal/bugs/admin4-file-leaves-its-project.md.
 const NamesOutside Feature = "names-outside"
 
 // AtomicBucketRemoval takes a bucket away at one instant, with its links and its empty directories.
-// knownFeatures says when it is off. See journal/sec6-refused-delete-bucket.md.
+// knownFeatures says when it is off. See journal/bugs/sec6-refused-delete-bucket.md.
 const AtomicBucketRemoval Feature = "atomic-bucket-removal"
 
 // ForeignNames notes the names that a file has in other projects than its own.
-// knownFeatures says when it is off. See journal/admin4-file-leaves-its-project.md.
+// knownFeatures says when it is off. See journal/bugs/admin4-file-leaves-its-project.md.
 const ForeignNames Feature = "foreign-names"
 
 // knownFeatures lists the features of this build, the oldest first. It only grows,
@@ -73,7 +73,7 @@ const ForeignNames Feature = "foreign-names"
 //
 // An upgraded cluster has the new ones off, so that its nodes can go back to the old build. They fix bugs;
 // no gain in speed was measured. Turn them on with 'shoal upgrade' once every node runs this build. See
-// journal/upgrades.md.
+// journal/design/upgrades.md.
 var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks, SaveTimes, WideTotals, KeysInTrash, LinuxHiddenLinks, NamesOutside, AtomicBucketRemoval, ForeignNames}
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

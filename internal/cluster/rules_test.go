@@ -1,7 +1,7 @@
 package cluster_test
 
 // Each test here fails without one of the rules that keep the map safe. The
-// register's own rules are in register_test.go, and journal/map.md has the list.
+// register's own rules are in register_test.go, and journal/design/map.md has the list.
 
 import (
 	"context"

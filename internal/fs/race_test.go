@@ -1,6 +1,6 @@
 package fs_test
 
-// Races between two clients, and front-ends that die. journal/simulation.md says
+// Races between two clients, and front-ends that die. journal/design/simulation.md says
 // which rule each test needs.
 
 import (

@@ -1,6 +1,6 @@
 package fs_test
 
-// A front-end that wakes. journal/simulation.md says which rule each test needs.
+// A front-end that wakes. journal/design/simulation.md says which rule each test needs.
 
 import (
 	"errors"

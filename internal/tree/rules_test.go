@@ -1,6 +1,6 @@
 package tree_test
 
-// Each test here fails without one rule. journal/simulation.md has the list.
+// Each test here fails without one rule. journal/design/simulation.md has the list.
 
 import (
 	"bytes"

@@ -1,7 +1,7 @@
 package txn_test
 
 // Each test here fails without one rule of the commit across leaves.
-// journal/simulation.md has the list.
+// journal/design/simulation.md has the list.
 
 import (
 	"errors"

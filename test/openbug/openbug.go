@@ -3,7 +3,7 @@
 // The mark is the first statement of a top-level test. It runs the test in a process of its
 // own, and accepts only a failure whose output has the bug's symptom. The test then counts
 // as skipped. Any other failure is a failure, and so is a pass: whoever fixes a bug removes
-// its marks, and its row under "Known issues" in the README.
+// its marks, and its row in docs/known-issues.md.
 //
 // scripts/open-bugs.sh runs every marked test, and prints a verdict for each.
 package openbug
@@ -79,7 +79,7 @@ func judge(output []byte, failed bool, symptom *regexp.Regexp) (verdict string, 
 		return "was not tried: this machine lacks something that the test needs", true
 	}
 	if !failed {
-		return "did not show. If it is fixed, remove its marks and its row in the README", false
+		return "did not show. If it is fixed, remove its marks and its row in docs/known-issues.md", false
 	}
 	for _, trouble := range otherTrouble.FindAll(output, -1) {
 		if !symptom.Match(trouble) {

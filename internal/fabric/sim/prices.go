@@ -38,7 +38,7 @@ type Prices struct {
 }
 
 // Tunnelled are the prices of the virtual machines in docs/scale.md, whose traffic
-// went through tunnels on their own cores. journal/prices.md compares the two.
+// went through tunnels on their own cores. journal/design/prices.md compares the two.
 var Tunnelled = Prices{
 	HostCores: 4, EnclosureCores: 8,
 	Message: 110 * time.Microsecond, Op: 12 * time.Microsecond, KiB: 50 * time.Microsecond, Request: 375 * time.Microsecond,

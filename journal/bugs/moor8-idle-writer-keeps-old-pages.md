@@ -1,0 +1,29 @@
+# MOOR8: Linux's client reads old bytes and zeros while a program there has the file open for writing
+
+**Open. The cause is in Linux, and no fix is left to try.**
+
+**How it showed.** Machine A had read a file that held `old `, and kept an idle descriptor for writing, as a logger does. B made it `new B `, and closed it.
+A new `open` on A read `old ` and two zeros. When A then appended, Linux 6.1 wrote its whole page back, and B's acked bytes were lost, as in [CLIENT5](client5-neighbouring-bytes.md).
+There was no fault and no race. Found by a tester of the clients.
+
+**Cause.** Shoal's reply is right. On the wire, the GETATTR of the new `open` gets the new size, mtime and ctime, and Linux sends no READ after it.
+While a file is open for writing, `nfs_update_inode` in Linux's `fs/nfs/inode.c` assumes that any change may be its own. It takes the new size, and puts off dropping its pages.
+Nothing in the attributes, and no mount option, enters into that choice.
+
+**What was tried,** under Linux 6.1 and 6.12, with the same results. A relay changed the server's replies.
+
+| | A's new `open` reads | What else happens |
+|---|---|---|
+| `lookupcache=positive`; `lookupcache=none,actimeo=0`; `noac`; `sync`; `nocto` | Old bytes | |
+| The first GETATTR after a change says that the file is empty | Nothing, and next time old bytes | |
+| That GETATTR gets `NFS3ERR_STALE` | **New bytes.** With `lookupcache=none,actimeo=0`, the first try gets ESTALE | The idle writer's next write fails with ESTALE |
+| LOOKUP gives a new handle after each change | Old bytes with `lookupcache=positive`, and **new bytes** with `none` | With `none`, A has two caches of one file, and a reader there misses what the writer beside it has written. 6.1 still loses B's bytes |
+| The idle descriptor has `O_SYNC` or `O_DIRECT` | Old bytes | Its write loses nothing |
+| The reader uses `O_DIRECT`, takes a lock, or calls `posix_fadvise` with `POSIX_FADV_DONTNEED` | **New bytes** | |
+
+**Why no server can cure it.** Both replies that make Linux read again do so by telling it that this is another file, and so they break the descriptors that are open on it.
+NFSv3 has no `open`, so a server cannot keep them for the machines that have a writer: every reader of a file that changes would be hit.
+
+**What was done.** [docs/nfs.md](../../docs/nfs.md#seeing-what-another-client-wrote) promised more than Linux gives. It now has the exception, and the ways round it. The native mount does not have the bug.
+
+**Test.** `test/mount`: `AnOpenOnLinuxSeesNewBytesBesideAnIdleWriter`, which is marked, and runs on request.

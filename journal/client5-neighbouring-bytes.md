@@ -1,29 +1,0 @@
-# CLIENT5: Linux clients that wrote neighbouring bytes put zeros over each other's
-
-**Cured from Linux 6.12 by a mount option. Still open for older kernels.**
-
-**How it showed.** Two mounts opened a new file. One wrote bytes 0 to 999 and closed, and the other then wrote the next thousand. The first thousand became zeros. Found by the review of 7fcd523.
-
-**Cause.** Linux widens a write to the whole page that it has cached, and a page beyond the size that it knows is zeros.
-
-**What was tried,** with two mounts under the real client. These are acked bytes that became zeros. Records of 1,000 bytes were written by the two in turn, before either closed; or 200 of them by two threads at once.
-
-| | Kernel | Two records | 200, racing |
-|---|---|---|---|
-| The defaults | 6.1; 6.12 | 1,000; 1,000 | 87,024; 87,024 |
-| A server whose replies leave out every optional attribute | 6.1 | 1,000 | |
-| `actimeo=0,lookupcache=none`, with either server | 6.1 | 1,000 | |
-| `sync` (the first had closed) | 6.1 | 1,000 | |
-| `noac` | 6.1; 6.12 | 0; 0 | 91,000; 92,864 |
-| `sloppy,noalignwrite` | 6.1, which ignores it | 1,000 | 87,024 |
-| **`sloppy,noalignwrite`** | **6.12** | **0** | **0** |
-| `O_SYNC`, or `O_DIRECT` | 6.1; 6.12 | 0 | 0 |
-
-**Why no server can cure it.** The second client sends one WRITE of 1,000 zeros and 1,000 bytes. A program that really wrote those zeros sends the very same, after the very same calls. A server that kept the old bytes would lose that program's acked write instead.
-Nor can it stop the widening: NFSv3 has no way to call a client back, and the GETATTR of `open` must have an answer, which the kernel then trusts.
-
-**Fix.** The mount lines that `shoal up` prints and the documents give have `sloppy,noalignwrite`. Without `sloppy`, an older kernel refuses to mount. `mount -t nfs` took the pair under both kernels. [docs/nfs.md](../docs/nfs.md#several-machines-that-write-one-file) has the safe ways for older ones.
-
-**Test.** `cmd/shoal`: `UpPrintsAMountThatSeesNewFilesAndWarnsOfLocks`. The table was made by hand, since `test/clients` boots Linux 6.1.
-
-**Cost.** Not measured. Small scattered writes to one page may take more WRITEs.

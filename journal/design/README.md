@@ -1,0 +1,81 @@
+# Design decisions
+
+Each entry is one decision or investigation: the problem, the options with their numbers, and the wrong guesses.
+Figures are from the time of writing; [performance](../../docs/performance.md) has later ones.
+An entry about a decision opens with its date, its status, the decision and its commits.
+The work between 0f42d24 and 6c8090a was combined into the latter, so the commits that are named from that time are not in the history.
+
+"The design" is [the plan from before any code](starting-design.md), which also defines most of the journal's terms. [The architecture](../../docs/architecture.md)
+has replaced it. A † marks a rule with which that plan closed a known hole, and which has a test that fails without it.
+
+| Where we began | |
+|---|---|
+| [starting-design](starting-design.md) | The plan from before any code, and what has replaced each part |
+| [prior-work](prior-work.md) | How other systems do without a lock manager: what we took, and what we avoided |
+
+| The job | |
+|---|---|
+| [main-job](main-job.md) | The training cycle, the number that matters, and what follows from it |
+| [load-generator](load-generator.md) | A benchmark that is cheap, and hard to fool |
+| [checkpoint-stall](checkpoint-stall.md) | What shortened the stall, and what did not |
+| [samples](samples.md) | What a warm read of 150 KB costs |
+| [sample-company](sample-company.md) | Small files wait for each other, and so lie on few strips |
+| [read-window](read-window.md) | Long reads in flight, by bandwidth and delay |
+| [read-cost](read-cost.md) | What a byte costs to read at 22+2: scattering, one sender, and why servers do not read drives |
+| [slow-drives](slow-drives.md) | Telling a slow drive from a busy one, and steering round it |
+| [placement-by-load](placement-by-load.md) | Resting an enclosure that cannot keep up, so that it does not set the pace of all |
+| [overload](overload.md) | Writes that queue for longer than their clients wait |
+| [unstable-writes](unstable-writes.md) | Writes that wait for COMMIT, why Linux may not have them, and a cheaper durable write |
+| [metadata-speed](metadata-speed.md) | Where a create's time goes |
+| [small-requests](small-requests.md) | The price of a round trip, and how servers hand bytes to the enclosure |
+| [message-price](message-price.md) | What a message costs among 152 processes, and how they are scheduled |
+
+| The layers, from the bottom | |
+|---|---|
+| [drive-format](drive-format.md) | How a drive makes writes durable, and why every sync is needed |
+| [drive-owners](drive-owners.md) | Why a drive in the wrong slot is refused, and by the drive itself |
+| [fabric-transport](fabric-transport.md) | How bytes get from a front-end to a drive |
+| [map](map.md) | A Paxos register on passive witnesses, the policy, and sessions |
+| [cells](cells.md) | Reading three members, and a CAS in one step or two |
+| [old-disks-and-zeros](old-disks-and-zeros.md) | Why a settled page is rewritten, and no version is written over zeros |
+| [restarts](restarts.md) | How a drive shows that it is recent, so that a restart verifies only what was written lately |
+| [splits](splits.md) | Splitting a stormed leaf into many |
+| [no-lock-manager](no-lock-manager.md) | What stands in for each lock |
+| [transactions](transactions.md) | Intents on records, not on pages, and a commit in the last leaf |
+| [overlapping-hints](overlapping-hints.md) | Hints from before a split or a merge: a lookup that hung, and checks that passed wrongly |
+| [arenas](arenas.md) | Claiming space with one CAS, and upkeep with a budget for the cluster |
+| [claims](claims.md) | Crowds in transactions: claims of space, and one hot name |
+| [stripes](stripes.md) | Layout, batching, and the size from which a write skips the buffer |
+| [data-safety](data-safety.md) | Keeping data safe from sleepers, old disks and its own upkeep |
+| [namespace](namespace.md) | Busy directories, chunks, garbage and request ids |
+| [lookups](lookups.md) | How an inode vouches for its name, and crowds on one inode |
+| [wide-directories](wide-directories.md) | Leaves that are there before the crowd comes |
+| [usage](usage.md) | What each project uses, derived from its inodes and not counted |
+| [removal-and-trash](removal-and-trash.md) | Removing a tree at once within a user's rights, and a trash that is only a flag |
+| [lanes](lanes.md) | Spreading creates, against the cost of a listing |
+| [dating-requests](dating-requests.md) | How a front-end that wakes knows that a request is old |
+| [stale-requests](stale-requests.md) | How the commit keeps an old request from undoing a newer one |
+| [locks](locks.md) | Clients' locks as records, leases in the commit, and waiters that nobody tells |
+| [nfs-transport](nfs-transport.md) | XDR, one memory budget, batched replies and handles |
+| [admission](admission.md) | Bounding a front-end's connections and memory, against strangers and crowds |
+| [s3-requests](s3-requests.md) | What an S3 request costs, and when it counts |
+| [s3-users](s3-users.md) | Public and shared buckets, symbolic links, tags, and lifecycle rules that remove nothing new |
+| [s3-hashing](s3-hashing.md) | MD5, SHA-256 and CRCs on the way in |
+
+| Running it | |
+|---|---|
+| [mount](mount.md) | A native client: what it keeps, and when a change may go to another front-end |
+| [floating-addresses](floating-addresses.md) | How an NFS mount outlives its front-end |
+| [status](status.md) | What "healthy" means, and how status knows |
+| [watching](watching.md) | Heartbeats, probes and status at a cost that does not grow with the cluster; 320 front-ends, and 576 drives |
+| [top](top.md) | Who is busy, over all front-ends, when they never talk to each other |
+| [upgrades](upgrades.md) | Why a protocol version only adds verbs, and formats change by features |
+| [capacity](capacity.md) | Counting only the space that can be written |
+| [rot](rot.md) | Why one bad block, or one foreign write, has a whole drive verified |
+| [many-processes](many-processes.md) | 152 processes on one machine, and a front-end's heap |
+
+| Checking it | |
+|---|---|
+| [simulation](simulation.md) | The whole stack under seeded faults, and which test notices each rule |
+| [prices](prices.md) | Charging for messages, bytes and syncs in virtual time, and how near that comes to real machines |
+| [cell-model](cell-model.md) | Every interleaving of one cell, on the real code, and what that found |

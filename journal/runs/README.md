@@ -1,0 +1,14 @@
+# Runs
+
+Measurements and audits, each of the build that it names. [Performance](../../docs/performance.md) has the current figures.
+
+| Run | |
+|---|---|
+| [baseline](baseline.md) | The first figures |
+| [scale](scale.md) | What happens as the cluster and its namespace grow |
+| [crowd-on-machines](crowd-on-machines.md) | 80 front-ends on 32 machines, and keeping a crowd from flooding the network |
+| [faults](faults.md) | The promises checked from outside, the bugs found, and a review of the tests that were changed |
+| [unsteady-tests](unsteady-tests.md) | Tests that failed now and then, and why |
+| [final-audit](final-audit.md) | The promises checked again, after the last fixes |
+| [price-of-the-fixes](price-of-the-fixes.md) | The stall, creates and small writes, timed before and after the fixes since 7fcd523 |
+| [audit-of-the-fixes](audit-of-the-fixes.md) | An outside audit of 7fcd523 and of the fixes since, and the tests that those fixes changed |
