@@ -3,21 +3,21 @@
 #   make test ARGS='-run Rename'
 #   make stress ARGS='-direct -runs 20'
 
-.PHONY: build test short race lint stress ci
+.PHONY: build test full race lint stress ci
 
 # The static binary, as bin/shoal.
 build:
 	CGO_ENABLED=0 go build -o bin/shoal ./cmd/shoal
 
-# Every test that needs only Go.
+# The quick tier of the tests.
 test:
 	go test ./... $(ARGS)
 
-# The same, with the long tests cut down or left out.
-short:
-	go test -short ./... $(ARGS)
+# The same, with the long tests.
+full:
+	SHOAL_TESTS=full go test -timeout 1h ./... $(ARGS)
 
-# The short tests under the race detector, as CI runs them.
+# The quick tier under the race detector, as CI runs them.
 race:
 	.ci/run race race-virtual
 

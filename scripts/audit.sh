@@ -132,7 +132,7 @@ done
 logs=$(realpath "${AUDIT_LOGS:-$(mktemp -d)}") && mkdir -p "$logs" || exit
 build=$(mktemp -d) || exit
 trap 'rm -rf "$build"' EXIT
-export SHOAL_BINARY=$build/shoal
+export SHOAL_BINARY=$build/shoal SHOAL_TESTS=full
 if [[ ${AUDIT_COMMIT-} ]]; then
 	build_earlier "$AUDIT_COMMIT" || exit
 else

@@ -11,7 +11,7 @@ cd "$(dirname "$0")/.."
 logs=$(realpath "${BUG_LOGS:-$(mktemp -d)}") && mkdir -p "$logs" || exit
 build=$(mktemp -d) || exit
 trap 'rm -rf "$build"' EXIT
-export SHOAL_BINARY=$build/shoal SHOAL_OPEN_BUGS=all
+export SHOAL_BINARY=$build/shoal SHOAL_OPEN_BUGS=all SHOAL_TESTS=full
 go build -o "$SHOAL_BINARY" ./cmd/shoal || exit
 
 # marks prints the ID, the file and the test of each mark.

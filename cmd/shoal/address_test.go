@@ -22,6 +22,7 @@ import (
 	"shoal/internal/failover"
 	"shoal/internal/floating"
 	"shoal/internal/nfsclient"
+	"shoal/test/testtier"
 )
 
 var linuxClient = flag.Bool("linux-client", false, "write to floating addresses with the Linux kernel's NFS client; see test/clients/with-linux-nfs")
@@ -75,7 +76,7 @@ func TestFloatingAddress(t *testing.T) {
 		{"cut from the enclosures", func(m *machine) { l.must(netlink.LinkSetDown(m.fabricPort)) }, func(m *machine) { l.must(netlink.LinkSetUp(m.fabricPort)) }},
 		{"cut from the clients", func(m *machine) { l.must(netlink.LinkSetDown(m.clientPort)) }, func(m *machine) { l.must(netlink.LinkSetUp(m.clientPort)) }},
 	}
-	if testing.Short() {
+	if testtier.Quick() {
 		faults = faults[:2]
 	}
 	for _, fault := range faults {

@@ -30,7 +30,7 @@ func inOwnNetwork(t *testing.T) bool {
 		return true
 	}
 	t.Parallel()
-	cmd := exec.Command(binary, "-test.run=^"+t.Name()+"$", "-test.v", fmt.Sprint("-test.short=", testing.Short()), fmt.Sprint("-linux-client=", *linuxClient))
+	cmd := exec.Command(binary, "-test.run=^"+t.Name()+"$", "-test.v", fmt.Sprint("-linux-client=", *linuxClient))
 	cmd.Env = append(os.Environ(), marker+"=1")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
 	out, err := cmd.CombinedOutput()

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"shoal/test/testtier"
 )
 
 // A link plays one client's TCP, and the front-end's kernel, to a connection that has no socket.
@@ -108,7 +110,7 @@ func (l *link) sendTwo() (date time.Duration) {
 func TestARequestThatBacksOffThroughTwoCutsStaysOld(t *testing.T) {
 	const sent = 60 * time.Millisecond
 	step := 170 * time.Millisecond
-	if testing.Short() {
+	if testtier.Quick() {
 		step *= 3
 	}
 	// A keep-alive is missed in any cut of this length.

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 
 	"shoal/internal/cluster"
+	"shoal/test/testtier"
 )
 
 var (
@@ -146,7 +147,7 @@ func TestEveryInterleaving(t *testing.T) {
 		scenarios = strings.Fields(*chosen)
 	case *deep:
 		scenarios = slices.Concat(scenarios, largeScenarios)
-	case testing.Short():
+	case testtier.Quick():
 		scenarios = scenarios[:1]
 	}
 	for _, s := range scenarios {

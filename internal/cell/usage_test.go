@@ -6,11 +6,12 @@ import (
 	"shoal/internal/cell"
 	"shoal/internal/cluster/clustertest"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // Each of the 64 groups has three whole tracts and a very short one.
 func TestUsageIsRightWhenAGroupsLastTractIsShort(t *testing.T) {
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("it takes millions of cells")
 	}
 	const slab = (3*32768 + 100) * 8196

@@ -74,7 +74,20 @@ const ForeignNames Feature = "foreign-names"
 // An upgraded cluster has the new ones off, so that its nodes can go back to the old build. They fix bugs;
 // no gain in speed was measured. Turn them on with 'shoal upgrade' once every node runs this build. See
 // journal/design/upgrades.md.
-var knownFeatures = []Feature{WriteReceipts, NLMOwnersByAddress, AbsentMembers, ExactRestores, HiddenLinks, SaveTimes, WideTotals, KeysInTrash, LinuxHiddenLinks, NamesOutside, AtomicBucketRemoval, ForeignNames}
+var knownFeatures = []Feature{
+	WriteReceipts,
+	NLMOwnersByAddress,
+	AbsentMembers,
+	ExactRestores,
+	HiddenLinks,
+	SaveTimes,
+	WideTotals,
+	KeysInTrash,
+	LinuxHiddenLinks,
+	NamesOutside,
+	AtomicBucketRemoval,
+	ForeignNames,
+}
 
 // KnownFeatures returns the features of this build. A new cluster has them all.
 func KnownFeatures() []Feature { return slices.Clone(knownFeatures) }

@@ -7,6 +7,7 @@ import (
 
 	. "shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
+	"shoal/test/testtier"
 )
 
 // untilAll returns how long it takes for something to hold for every given session.
@@ -34,7 +35,7 @@ func (s *scene) idleBytes() int64 {
 }
 
 func TestMoreSessionsThanAWindowCostNoMoreAndStillHearNews(t *testing.T) {
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("240 sessions take minutes under the race detector")
 	}
 	playOn(t, clustertest.Options{Seed: 1}, 0, func(s *scene) {
@@ -69,7 +70,7 @@ func TestMoreSessionsThanAWindowCostNoMoreAndStillHearNews(t *testing.T) {
 }
 
 func TestManyEnclosuresCostNoMoreProbes(t *testing.T) {
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("140 sessions take minutes under the race detector")
 	}
 	playOn(t, clustertest.Options{Seed: 1, Enclosures: 48}, 0, func(s *scene) {

@@ -22,6 +22,7 @@ import (
 	"shoal/internal/frontend"
 	"shoal/internal/fs"
 	"shoal/internal/upkeep"
+	"shoal/test/testtier"
 )
 
 // A wornCluster is four enclosures on fake disks, and a front-end with all its upkeep.
@@ -160,7 +161,7 @@ func (c *wornCluster) blockOf(n int, excluded ...*fakeDisk) (disk *fakeDisk, off
 
 // Three drives are at fault, but no page and no stripe has more than two of them.
 func TestADeadDriveAndTwoBadSectorsLoseNothing(t *testing.T) {
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("its front-end keeps real time")
 	}
 	for name, wear := range map[string]func(*wornCluster) (dead *fakeDisk){

@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/fs"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // longPause is long for a client, and too short for a front-end to be evicted.
@@ -235,7 +236,7 @@ func TestRenamesOntoOneNameDoNotStarveClientsThatSleep(t *testing.T) {
 }
 
 func TestRenamesOntoOneNameThroughManyFrontendsDoNotStarve(t *testing.T) {
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("it simulates many front-ends")
 	}
 	renameOntoOneName(t, 12, 5*time.Second, 10*time.Second)

@@ -20,6 +20,7 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/keyspace"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // settling is long enough for a change to be taken for an old one.
@@ -112,7 +113,7 @@ func TestALookupAgainstASlowChange(t *testing.T) {
 		for verb, ask := range map[string]func(*scene, string) question{
 			"head": (*scene).head, "cold head": (*scene).head, "cold lookup": (*scene).lookup,
 		} {
-			if verb != "cold head" && name != "rename away" && !*everyOp || testing.Short() && name != "delete" {
+			if verb != "cold head" && name != "rename away" && !*everyOp || testtier.Quick() && name != "delete" {
 				continue
 			}
 			t.Run(name+"/"+verb, func(t *testing.T) {

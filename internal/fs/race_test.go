@@ -16,6 +16,7 @@ import (
 	"shoal/internal/keyspace"
 	"shoal/internal/txn"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // race pauses one request in a, and meanwhile makes another through b.
@@ -258,7 +259,7 @@ func TestRmdirAgainstACreateThatIsPausedBetweenItsInodeAndItsEntry(t *testing.T)
 			"create": func(s *scene) request { return s.create("d/f") },
 			"mkdir":  func(s *scene) request { return s.mkdir("d/f") },
 		} {
-			if testing.Short() && name != "create" {
+			if testtier.Quick() && name != "create" {
 				continue
 			}
 			t.Run(fmt.Sprint(name, "/busy=", busy), func(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/txn"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 const bucket = "bucket"
@@ -267,7 +268,7 @@ var everyOp = flag.Bool("every-op", false, "pause at reads as well as at writes"
 func atEveryStep(t *testing.T, picture string, script func(*scene, stack.Pause)) {
 	t.Parallel()
 	layouts := []string{"apart", "together"}
-	if testing.Short() {
+	if testtier.Quick() {
 		layouts = layouts[:1]
 	}
 	for _, layout := range layouts {

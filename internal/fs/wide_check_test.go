@@ -18,6 +18,7 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/keyspace"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 var everyLayout = flag.Bool("every-layout", false, "try the orders of a widening in every layout, which takes minutes of CPU")
@@ -152,10 +153,10 @@ func TestEveryOrderOfWritesAcrossAWidening(t *testing.T) {
 			layouts = append(layouts, "busy, and wide already")
 		}
 		for _, layout := range layouts {
-			if testing.Short() && !strings.HasPrefix(layout, "busy") {
+			if testtier.Quick() && !strings.HasPrefix(layout, "busy") {
 				continue
 			}
-			if !testing.Short() && !*everyLayout && layout != "busy" {
+			if !testtier.Quick() && !*everyLayout && layout != "busy" {
 				continue
 			}
 			t.Run(strings.Join(c.actors, "; ")+"/"+layout, func(t *testing.T) {

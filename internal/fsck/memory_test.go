@@ -8,11 +8,12 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // The plan has 40 billion files. A machine of 1 TB can then spend 25 bytes on each.
 func TestFsckFitsInMemory(t *testing.T) {
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("takes minutes under the race detector")
 	}
 	c := clustertest.New(t, clustertest.Options{Seed: 1, Instant: true, DriveSize: 1 << 30})

@@ -13,13 +13,14 @@ import (
 	"shoal/internal/lock"
 	"shoal/internal/txn"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 var seeds = flag.Uint64("seeds", 8, "how many seeds each random test tries")
 
 func forEachSeed(t *testing.T, test func(*world, *rand.Rand)) {
 	for seed := range *seeds {
-		if testing.Short() && seed == 2 {
+		if testtier.Quick() && seed == 2 {
 			break
 		}
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

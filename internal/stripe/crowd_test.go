@@ -16,13 +16,14 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
+	"shoal/test/testtier"
 )
 
 // small drives have 45 bulk zones of 1 MiB, in 22 arenas.
 var small = clustertest.Options{DriveSize: 64 * mib, BufferSize: 6 * mib}
 
 func skipIfShort(t *testing.T) {
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("it writes hundreds of megabytes, which takes minutes under the race detector")
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"shoal/internal/fabric/sim"
 	"shoal/internal/txn"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // A transaction that only reads must return a state that the records really had, at one
@@ -26,7 +27,7 @@ import (
 // mostly absent, but while a reader is at work the adversary never lets them all be.
 func TestAReaderSeesOneStateWhateverHappensBetweenItsReads(t *testing.T) {
 	trials := 400
-	if testing.Short() {
+	if testtier.Quick() {
 		trials = 40
 	}
 	stack.EverySeed(t, func(w *stack.World, random *rand.Rand) {

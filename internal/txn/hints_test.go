@@ -15,6 +15,7 @@ import (
 	"shoal/internal/tree"
 	"shoal/internal/txn"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // mergeLeft merges the leaf that holds key, if that exists, into its left neighbour.
@@ -131,7 +132,7 @@ func displaceTheLeafOfACheck(t *testing.T, read func(*txn.Tx, string) int, write
 // run transactions while nothing changes. Each must end, with the current values.
 func TestStaleHintsNeitherMisleadNorHoldUp(t *testing.T) {
 	rounds := 300
-	if testing.Short() {
+	if testtier.Quick() {
 		rounds = 30
 	}
 	stack.EverySeed(t, func(w *stack.World, random *rand.Rand) {

@@ -25,10 +25,11 @@ import (
 	"shoal/internal/fabric/sim"
 	"shoal/internal/fsck"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 var (
-	frontendsFlag  = flag.Int("frontends", 0, "the size of the crowd (default 80, or 20 with -short)")
+	frontendsFlag  = flag.Int("frontends", 0, "the size of the crowd (default 80, or 20 in the quick tier)")
 	enclosuresFlag = flag.Int("enclosures", 0, "(default 3 for every 10 front-ends, and at least 4)")
 	drives         = flag.Int("drives", 3, "in each enclosure")
 	driveGiB       = flag.Int64("drive-gib", 1, "the size of each drive")
@@ -47,7 +48,7 @@ func init() {
 }
 
 func frontends() int {
-	if testing.Short() {
+	if testtier.Quick() {
 		return cmp.Or(*frontendsFlag, 20)
 	}
 	return cmp.Or(*frontendsFlag, 80)

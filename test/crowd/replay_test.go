@@ -42,7 +42,7 @@ func runExactly(t *testing.T, tests ...func(*stack.World)) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	flags := []string{"-replayed", fmt.Sprint("-test.short=", testing.Short())}
+	flags := []string{"-replayed"}
 	flag.Visit(func(f *flag.Flag) {
 		if !strings.HasPrefix(f.Name, "test.") {
 			flags = append(flags, fmt.Sprintf("-%s=%s", f.Name, f.Value))

@@ -19,6 +19,7 @@ import (
 	"shoal/internal/stripe"
 	"shoal/internal/txn"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 const (
@@ -40,7 +41,7 @@ type site struct {
 
 // run fills so many segments before the test.
 func run(t *testing.T, segments int, test func(*site)) {
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("it writes gigabytes, which takes too long under the race detector")
 	}
 	t.Parallel()

@@ -13,12 +13,13 @@ import (
 	"shoal/internal/project"
 	"shoal/internal/txn"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // Each front-end lives for less time than one pass of the sweep takes. Here that is 10 s
 // against half a minute; in the capacity plan a pass takes ten hours or more.
 func TestShortSessionsSweepEveryPage(t *testing.T) {
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("it reads too many pages for the race detector")
 	}
 	t.Parallel()

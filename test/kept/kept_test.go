@@ -10,11 +10,12 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"shoal/internal/local/localtest"
+	"shoal/test/testtier"
 )
 
 // If this fails, the change that broke it needs a feature. See docs/upgrading.md.
 func TestThisBuildOpensEveryKeptCluster(t *testing.T) {
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("needs a cluster")
 	}
 	archives, _ := filepath.Glob("testdata/*.tar.gz")

@@ -19,11 +19,12 @@ import (
 	"shoal/internal/local"
 	"shoal/internal/local/localtest"
 	"shoal/internal/mount/mounttest"
+	"shoal/test/testtier"
 )
 
 func TestLocks(t *testing.T) {
 	mounttest.Require(t)
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("needs a cluster")
 	}
 	binary := localtest.Binary(t)

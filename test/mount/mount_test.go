@@ -23,6 +23,7 @@ import (
 	"shoal/internal/local"
 	"shoal/internal/local/localtest"
 	"shoal/internal/mount/mounttest"
+	"shoal/test/testtier"
 )
 
 // patience is how long anything may take before it counts as never.
@@ -41,7 +42,7 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 
 func TestMount(t *testing.T) {
 	mounttest.Require(t)
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("needs a cluster")
 	}
 	binary := localtest.Binary(t)

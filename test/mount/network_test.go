@@ -13,6 +13,7 @@ import (
 	"shoal/internal/local/localtest"
 	"shoal/internal/mount/mounttest"
 	"shoal/internal/nfsclient"
+	"shoal/test/testtier"
 )
 
 // A network is the only way from one mount to a front-end. It empties the list of
@@ -66,7 +67,7 @@ func newDistantScene(t *testing.T) (scene, *network) {
 // It would wait there for the unsent bytes, and meanwhile keep open the sockets that hangUp closes.
 func newLoneDistantScene(t *testing.T) (scene, *network) {
 	mounttest.Require(t)
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("needs a cluster")
 	}
 	binary := localtest.Binary(t)

@@ -12,13 +12,14 @@ import (
 	"shoal/internal/local"
 	"shoal/internal/local/localtest"
 	"shoal/internal/mount/mounttest"
+	"shoal/test/testtier"
 )
 
 // A program that is killed closes its files as it dies, and the kernel never
 // interrupts that close. It must end all the same, and its bytes must not be dropped.
 func TestAProgramCanBeKilledWhileTheClusterIsDown(t *testing.T) {
 	mounttest.Require(t)
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("needs a cluster")
 	}
 	t.Parallel()
@@ -55,7 +56,7 @@ func TestAProgramCanBeKilledWhileTheClusterIsDown(t *testing.T) {
 // again when it loses them, and close must not return before it has.
 func TestAClosedFileSurvivesFrontendsThatFailedDuringItsWrites(t *testing.T) {
 	mounttest.Require(t)
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("needs a cluster")
 	}
 	binary := localtest.Binary(t)

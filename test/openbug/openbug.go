@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"shoal/test/testtier"
 )
 
 const (
@@ -29,7 +31,7 @@ const (
 // The symptom is a regular expression.
 func Certain(t *testing.T, id, symptom string) {
 	t.Helper()
-	mark(t, id, symptom, !testing.Short())
+	mark(t, id, symptom, !testtier.Quick())
 }
 
 // OnRequest marks a test that is slow, depends on timing, crashes its process or needs a real

@@ -33,7 +33,7 @@ func TestAMarkAcceptsOnlyItsBugsFailure(t *testing.T) {
 	}
 	for name, c := range cases {
 		cmd := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
-		cmd.Env = append(os.Environ(), plantedVariable+"="+name)
+		cmd.Env = append(os.Environ(), plantedVariable+"="+name, "SHOAL_TESTS=full")
 		output, err := cmd.CombinedOutput()
 		if (err == nil) != c.isGreen || !strings.Contains(string(output), "PLANTED1 "+c.verdict) {
 			t.Errorf("%s: want %q, and got %v:\n%s", name, c.verdict, err, output)

@@ -15,6 +15,7 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/project"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 var seeds = flag.Uint64("seeds", 16, "how many storms to run")
@@ -25,7 +26,7 @@ var seeds = flag.Uint64("seeds", 16, "how many storms to run")
 func TestStorm(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if testing.Short() && seed%4 > 0 {
+			if testtier.Quick() && seed%4 > 0 {
 				t.Skip()
 			}
 			t.Parallel()

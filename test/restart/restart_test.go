@@ -13,6 +13,7 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // driveSpeed makes reading take time.
@@ -29,7 +30,7 @@ type cost struct {
 }
 
 func TestARestartCostsTheSameWithTenTimesTheContents(t *testing.T) {
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("it stores too much")
 	}
 	for name, restart := range map[string]func(*stack.World, *stack.Frontend) *stack.Frontend{

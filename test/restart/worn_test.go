@@ -9,12 +9,13 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // The bad sectors fall on pages, marks, generations, beats and the map alike.
 func TestTwoMoreDrivesCanBeLostOnceBadSectorsHaveBeenMended(t *testing.T) {
 	seeds := uint64(6)
-	if testing.Short() {
+	if testtier.Quick() {
 		seeds = 1
 	}
 	for seed := range seeds {

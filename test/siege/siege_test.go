@@ -28,6 +28,7 @@ import (
 	"shoal/internal/local/localtest"
 	"shoal/internal/nfs/xdr"
 	"shoal/internal/nfsclient"
+	"shoal/test/testtier"
 )
 
 const (
@@ -64,7 +65,7 @@ type scene struct {
 }
 
 func build(t *testing.T) (binary string) {
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("needs a cluster")
 	}
 	binary = localtest.Binary(t)

@@ -14,6 +14,7 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
+	"shoal/test/testtier"
 )
 
 var stormSeeds = flag.Uint64("storm-seeds", 12, "how many seeds each storm on one layer runs")
@@ -22,7 +23,7 @@ var stormSeeds = flag.Uint64("storm-seeds", 12, "how many seeds each storm on on
 func EverySeed(t *testing.T, test func(*World, *rand.Rand)) {
 	for seed := range *stormSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if testing.Short() && seed%3 > 0 {
+			if testtier.Quick() && seed%3 > 0 {
 				t.Skip()
 			}
 			t.Parallel()

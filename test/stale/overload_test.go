@@ -14,6 +14,7 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/nfsclient"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 const (
@@ -53,7 +54,7 @@ var jobs = map[string]func(*crowd){
 
 func TestHonestRequestsAreServedUnderOverload(t *testing.T) {
 	seeds := uint64(2 * *samples)
-	if testing.Short() {
+	if testtier.Quick() {
 		seeds = 1
 	}
 	for name, job := range jobs {

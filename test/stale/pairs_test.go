@@ -14,12 +14,14 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"shoal/test/testtier"
 )
 
 var (
 	samples    = flag.Int("samples", 1, "how many random trials each pair gets, in each scene in which its order matters")
 	sampleSeed = flag.Uint64("sample-seed", 0, "the seed of the random trials")
-	sceneLimit = flag.Int("scenes", 1, "in how many of its scenes each pair is played, or 0 for all; -short plays its few pairs in all")
+	sceneLimit = flag.Int("scenes", 1, "in how many of its scenes each pair is played, or 0 for all; the quick tier plays its few pairs in all")
 	whole      = flag.Bool("whole", false, "play every trial of each pair; choose some pairs with -run")
 )
 
@@ -29,7 +31,7 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// shortShare is the share of the pairs that -short covers.
+// shortShare is the share of the pairs that the quick tier covers.
 const shortShare = 0.01
 
 func TestPairs(t *testing.T) {
@@ -46,7 +48,7 @@ func TestPairs(t *testing.T) {
 			t.Parallel()
 			for _, newer := range changes {
 				random := randomFor(held.name + newer.name)
-				if random.Float64() > shortShare && testing.Short() {
+				if random.Float64() > shortShare && testtier.Quick() {
 					continue
 				}
 				t.Run(newer.name, func(t *testing.T) {
@@ -73,7 +75,7 @@ func randomFor(name string) *rand.Rand {
 // testPair reports the first trial that fails in each scene, and returns how many it played.
 func testPair(t *testing.T, scenes []*scene, held kind, newer change, random *rand.Rand) (played int64) {
 	scenesLeft := *sceneLimit
-	if scenesLeft == 0 || testing.Short() {
+	if scenesLeft == 0 || testtier.Quick() {
 		scenesLeft = len(scenes)
 	}
 	for _, i := range random.Perm(len(scenes)) {

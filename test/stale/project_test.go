@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/fs"
 	"shoal/internal/project"
+	"shoal/test/testtier"
 )
 
 var projectShare = flag.Float64("project-share", 0.02, "the share of the pairs that are also played in a project")
@@ -34,7 +35,7 @@ func TestPairsInAProject(t *testing.T) {
 			for _, newer := range all {
 				random := randomFor(held.name + newer.name)
 				share := *projectShare
-				if testing.Short() {
+				if testtier.Quick() {
 					share /= 8
 				}
 				playedIn := projectScenes

@@ -58,7 +58,7 @@ func parseOptions() options {
 	flag.Uint64Var(&o.seed, "seed", 1, "with -exact, the seed of the first run")
 	// A test that fails one time in ten passes 50 runs one time in 200.
 	flag.IntVar(&o.runs, "runs", 40, "runs of each test without the race detector")
-	flag.IntVar(&o.raceRuns, "race-runs", 10, "runs of each test with the race detector and -short, as in CI")
+	flag.IntVar(&o.raceRuns, "race-runs", 10, "runs of each test with the race detector, in the quick tier, as in CI")
 	flag.IntVar(&o.parallel, "p", max(2, cores/2), "runs at a time")
 	flag.IntVar(&o.spinners, "spinners", cores/2, "threads that do nothing but keep a core busy")
 	flag.DurationVar(&o.timeout, "timeout", 10*time.Minute, "the limit on one run")

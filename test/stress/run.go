@@ -150,12 +150,13 @@ func (r *runner) runOnce(ctx context.Context, t *tally, seed uint64) error {
 		return err
 	}
 	args := []string{"-test.v", "-test.paniconexit0", "-test.run=^" + t.name + "$" + t.subtests, "-test.timeout=" + r.timeout.String()}
+	tier := "full"
 	if t.race {
-		args = append(args, "-test.short")
+		tier = "quick"
 	}
 	cmd := exec.CommandContext(ctx, t.binary, append(args, r.testFlags...)...)
 	cmd.Dir = t.pkg.Dir
-	cmd.Env = append(cmd.Environ(), "TMPDIR="+tmp)
+	cmd.Env = append(cmd.Environ(), "TMPDIR="+tmp, "SHOAL_TESTS="+tier)
 	if r.exact {
 		cmd.Env = append(cmd.Env, replay.Environment(exactMemoryGiB)...)
 		cmd.Env = append(cmd.Env, fmt.Sprint(replay.SeedVariable, "=", seed))

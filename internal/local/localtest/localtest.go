@@ -15,6 +15,7 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/local"
+	"shoal/test/testtier"
 )
 
 // Binary returns the path of a shoal binary: $SHOAL_BINARY, or else one built
@@ -34,7 +35,7 @@ func Binary(t testing.TB) string {
 // Main is the TestMain of a package in which many tests need a binary. It builds one
 // for them all, since linking it takes seconds.
 func Main(m *testing.M) {
-	if flag.Parse(); os.Getenv("SHOAL_BINARY") == "" && !testing.Short() {
+	if flag.Parse(); os.Getenv("SHOAL_BINARY") == "" && !testtier.Quick() {
 		dir, err := os.MkdirTemp("", "shoal")
 		if err != nil {
 			panic(err)

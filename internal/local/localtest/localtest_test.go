@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shoal/internal/local"
+	"shoal/test/testtier"
 )
 
 // A bystander notes the complaints that would have failed a test.
@@ -27,7 +28,7 @@ func (b *bystander) Errorf(format string, args ...any) {
 }
 
 func TestNodesThatPanicHangOrVanishFailTheirTest(t *testing.T) {
-	if testing.Short() {
+	if testtier.Quick() {
 		t.Skip("needs a cluster")
 	}
 	b := new(bystander)

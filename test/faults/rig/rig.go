@@ -23,6 +23,7 @@ import (
 	"shoal/internal/local/localtest"
 	"shoal/internal/nfsclient"
 	"shoal/test/faults/history"
+	"shoal/test/testtier"
 )
 
 var (
@@ -58,7 +59,7 @@ var (
 
 // Main is a package's TestMain. It builds shoal once.
 func Main(m *testing.M) {
-	if flag.Parse(); testing.Short() {
+	if flag.Parse(); testtier.Quick() {
 		return
 	}
 	if binary = os.Getenv("SHOAL_BINARY"); binary == "" {

@@ -1,0 +1,33 @@
+// Package testtier says how much the tests do.
+//
+// Plain "go test ./..." is the quick tier, for every change. With SHOAL_TESTS=full,
+// as in CI, the long tests run too, and sweeps take all of their cases.
+package testtier
+
+import (
+	"fmt"
+	"os"
+	"testing"
+)
+
+const variable = "SHOAL_TESTS"
+
+// Quick reports whether long tests are to be left out, and sweeps thinned.
+func Quick() bool {
+	switch value := os.Getenv(variable); value {
+	case "", "quick":
+		return true
+	case "full":
+		return false
+	default:
+		panic(fmt.Sprintf("%s is %q, but must be quick or full", variable, value))
+	}
+}
+
+// Long skips a test in the quick tier.
+func Long(t testing.TB) {
+	t.Helper()
+	if Quick() {
+		t.Skipf("a long test: set %s=full", variable)
+	}
+}
