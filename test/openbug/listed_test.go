@@ -18,11 +18,13 @@ func TestTheKnownIssuesAreTheBugsThatHaveMarkedTests(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(text, -1) {
-			ids[string(match[1])] = true
+			ids[strings.ToUpper(string(match[1]))] = true
 		}
 	}
 	listed, marked := map[string]bool{}, map[string]bool{}
 	collect(listed, "docs/known-issues.md", `(?m)^\| ([A-Z]+\d+) \|`)
+	// What no server can promise keeps its test, and links its proof.
+	collect(listed, "docs/promises.md", `\[proof\]\(\.\./journal/bugs/([a-z]+\d+)-`)
 	for _, top := range []string{"cmd", "internal", "test"} {
 		err := fs.WalkDir(project, top, func(path string, _ fs.DirEntry, err error) error {
 			if strings.HasSuffix(path, "_test.go") {
@@ -35,6 +37,6 @@ func TestTheKnownIssuesAreTheBugsThatHaveMarkedTests(t *testing.T) {
 		}
 	}
 	if !maps.Equal(listed, marked) {
-		t.Errorf("docs/known-issues.md lists\n%v\nand the tests are marked with\n%v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
+		t.Errorf("the documents list\n%v\nand the tests are marked with\n%v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
 	}
 }
