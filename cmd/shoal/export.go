@@ -60,7 +60,7 @@ networks keep theirs. A client is judged by the narrowest network that holds it.
 	f.BoolVar(&trustRoot, "no-root-squash", false, "let a client's root be root, not nobody")
 	// --any-port admits mounts that are not root's, and balancers; there is no gain to measure. It is off
 	// because any user of a client could pose as any other. Turn it on only where all those users are trusted,
-	// or a balancer controls access. No journal entry covers it; see docs/nfs.md and docs/operating.md.
+	// or a balancer controls access. No journal entry covers it; see docs/nfs.md and docs/deploying.md.
 	f.BoolVar(&anyPort, "any-port", false, "admit source ports above 1023; any user of a client can then pose as any other")
 	f.BoolVar(&replace, "replace", false, "withdraw the path from all other networks")
 	return cmd

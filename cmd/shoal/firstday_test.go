@@ -131,7 +131,7 @@ func TestAnExportToANetworkThatMatchesNobodyIsRefused(t *testing.T) {
 	o.run("export", "add", "/", "--network", "::/0")
 }
 
-// This follows "Changing the cluster's key" in docs/operating.md.
+// This follows "Changing the cluster's key" in docs/deploying.md.
 func TestKeysGoByNameAndTheClustersKeyCanBeChanged(t *testing.T) {
 	c, o := startCluster(t, local.Shape{Frontends: 1})
 	o.store()

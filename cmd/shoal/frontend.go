@@ -68,7 +68,7 @@ SIGTERM answers the requests in flight first.`,
 	f.StringVar(&o.s3, "s3", ":9000", "`address` for S3")
 	// --s3-cert and --s3-cert-key encrypt S3, at a cost that was not measured. They are off because only the
 	// operator can supply a certificate. Turn them on where the clients' network is not trusted. No journal
-	// entry covers the choice; see docs/operating.md.
+	// entry covers the choice; see docs/deploying.md.
 	f.StringVar(&o.certFile, "s3-cert", "", "serve S3 over TLS, with the certificate chain in this `file`")
 	f.StringVar(&o.keyFile, "s3-cert-key", "", "`file` that holds the certificate's key")
 	f.StringVar(&o.Region, "s3-region", "us-east-1", "region that signatures must name")
@@ -83,7 +83,7 @@ SIGTERM answers the requests in flight first.`,
 	f.StringVar(&o.admin, "admin", "127.0.0.1:9002", "`address` for /healthz, /metrics and the dashboard")
 	// --admin-token-file lets other machines use the dashboard, with a password; there is no gain to measure.
 	// It is off because --admin is on loopback by default. Turn it on when --admin is not. No journal entry
-	// covers it; see docs/operating.md.
+	// covers it; see docs/deploying.md.
 	f.StringVar(&o.tokenFile, "admin-token-file", "", "`file` that holds the dashboard's password; needed unless --admin is on loopback")
 	// --change-log records who changed what. It is off because, in a storm of small creates, it cost a
 	// front-end a sixth more CPU and at least a quarter of its rate. Turn it on, on every front-end, where

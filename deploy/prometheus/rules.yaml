@@ -1,6 +1,6 @@
 # Scrape /metrics on the admin port of every front-end, in a job named shoal.
 # One front-end at a time exports shoal_status_*, so those rules take the max.
-# Each code has an entry in docs/operating.md.
+# Each code has an entry in docs/runbook.md.
 groups:
   - name: shoal-efficiency
     rules:

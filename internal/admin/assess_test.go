@@ -193,7 +193,7 @@ func TestTextFitsOneScreenAsFaultsPileUp(t *testing.T) {
 }
 
 func TestEveryCodeIsInTheRunbook(t *testing.T) {
-	runbook, err := os.ReadFile("../../docs/operating.md")
+	runbook, err := os.ReadFile("../../docs/runbook.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -206,7 +206,7 @@ func TestEveryCodeIsInTheRunbook(t *testing.T) {
 
 // Hardware that a recovery has left out may have the only copies of acked data.
 func TestNobodyIsToldToWipeWhatARecoveryLeftOut(t *testing.T) {
-	for _, path := range []string{"../../docs/operating.md", "../../cmd/shoal/recover.go"} {
+	for _, path := range []string{"../../docs/runbook.md", "../../cmd/shoal/recover.go"} {
 		text, err := os.ReadFile(path)
 		if err != nil {
 			t.Fatal(err)

@@ -14,7 +14,7 @@ type Problem struct {
 }
 
 // A Code names a kind of problem. Codes never change, and each has an entry in
-// docs/operating.md.
+// docs/runbook.md.
 type Code string
 
 const (

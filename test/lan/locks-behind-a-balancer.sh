@@ -1,5 +1,5 @@
 #!/bin/bash
-# NLM through deploy/haproxy.cfg, with port 111 added as docs/operating.md asks.
+# NLM through deploy/haproxy.cfg, with port 111 added as docs/deploying.md asks.
 # (a) Two machines with one host name ask for one exclusive lock. Only one may get it.
 # (b) A waiter that cannot be called back must not be given the lock.
 # The control is the same calls, sent straight to a front-end.

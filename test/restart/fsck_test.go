@@ -71,7 +71,7 @@ func TestFsckSaysDegradedOnlyWhileTheClusterLacksAnEnclosure(t *testing.T) {
 
 // It takes the runbook's steps for DATA_DAMAGED, and wants the runbook to have the one without which they fail.
 func TestTheRunbookClearsADamagedUploadWhoseBucketWasMoved(t *testing.T) {
-	runbook, err := os.ReadFile("../../docs/operating.md")
+	runbook, err := os.ReadFile("../../docs/runbook.md")
 	if err != nil {
 		t.Fatal(err)
 	}

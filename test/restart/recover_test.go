@@ -14,7 +14,7 @@ import (
 
 // This is beyond two drives, so errors are allowed. The drives of the group that has the tree's
 // root are swapped for blank ones, and so are enough witnesses for the map to need `shoal recover`.
-// The operator follows docs/operating.md, and then puts one of the old drives back.
+// The operator follows docs/runbook.md, and then puts one of the old drives back.
 func TestAnOldDriveBringsTheFilesBackAfterARecovery(t *testing.T) {
 	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
 		f := w.Start().WithUpkeep()
