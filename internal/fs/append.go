@@ -61,7 +61,7 @@ func (f *FS) Append(ctx context.Context, c Caller, ino Ino, data []byte) (Delta,
 		if err != nil {
 			return Delta{}, err
 		}
-		delta, err := f.write(ctx, c, ino, attr.Size, data, true)
+		delta, err := f.write(ctx, c, ino, attr.Size, data, true, nil)
 		if !errors.Is(err, errEndMoved) {
 			if losses > lossesBeforeNotice {
 				f.putAppendNotice(ctx, ino, appendNotice{since: since})

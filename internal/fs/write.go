@@ -123,11 +123,12 @@ func checkWrite(offset int64, data []byte) error {
 // write. That would be wrong of one that was given up before the write was sent. So
 // the inode gets the write's stamp before the chunks change, and refuses any such.
 func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []byte) (Delta, error) {
-	return f.write(ctx, c, ino, offset, data, false)
+	return f.write(ctx, c, ino, offset, data, false, nil)
 }
 
 // write is Write, or one attempt of Append, which fails with errEndMoved unless the file ends at offset.
-func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []byte, isAppend bool) (Delta, error) {
+// With a comparison, it is one attempt of WriteIf.
+func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []byte, isAppend bool, compared *comparison) (Delta, error) {
 	if err := checkWrite(offset, data); err != nil {
 		return Delta{}, err
 	}
@@ -172,6 +173,8 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 			return err
 		case past.is(cutting):
 			return f.cutChore(ctx, ino)
+		case compared.hasBeenCut(past):
+			return errComparisonOutdated
 		}
 		// The first attempt judges by a hint, which may be from before the file was cut, or moved.
 		if end > past.Size && past.Project != grantedIn {
@@ -200,6 +203,9 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 			tx.Rewrite(key, func(old []byte) ([]byte, error) {
 				list := decodeChunk(start, old)
 				under := list.within(offset, end)
+				if compared.hasBeenWritten(start, under) {
+					return nil, errComparisonOutdated
+				}
 				// A stamp is never taken over as it is, or the chunk could get an old value again.
 				written := request.Stamp()
 				for _, e := range under {

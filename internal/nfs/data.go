@@ -6,6 +6,7 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/nfs/rpc"
 	"shoal/internal/nfs/xdr"
+	"shoal/internal/pagehash"
 )
 
 // maxTransfer bounds a READ or a WRITE. A longer one is cut short.
@@ -15,6 +16,12 @@ const maxTransfer = min(rpc.MaxPayload, fs.MaxWrite)
 const (
 	unstable = 0 // durable only once a COMMIT has returned the same verifier
 	fileSync = 2 // durable, with its metadata
+	// conditional is Shoal's own. It is fileSync, and puts a condition before the WRITE's data:
+	//
+	//	uint64 min_size; uint64 hashes<>
+	//
+	// The WRITE fails with NFS3ERR_NOT_SYNC unless that holds. See fs.WriteIf.
+	conditional = 3
 )
 
 // stampResends is the stamp in the credential of a client that sends lost writes
@@ -27,6 +34,19 @@ const offsetOfAppends = math.MaxUint64
 
 func decodeRange(d *xdr.Decoder) (offset int64, count int) {
 	return decodeOffset(d), int(min(d.Uint32(), maxTransfer))
+}
+
+func decodeStability(d *xdr.Decoder) (stability uint32, condition fs.WriteCondition) {
+	const maxHashes = maxTransfer/pagehash.Size + 1
+	if stability = d.UpTo(conditional); stability != conditional {
+		return stability, condition
+	}
+	condition.MinSize = decodeOffset(d)
+	condition.Hashes = make([]pagehash.Hash, d.UpTo(maxHashes))
+	for i := range condition.Hashes {
+		condition.Hashes[i] = pagehash.Hash(d.Uint64())
+	}
+	return stability, condition
 }
 
 func (r *request) read(ino fs.Ino) error {
@@ -62,12 +82,12 @@ func (r *request) mayAnswerUnstable() bool {
 func (r *request) write(ino fs.Ino) error {
 	isAppend := r.isAppend()
 	offset, count := decodeRange(&r.Args)
-	stability := r.Args.UpTo(fileSync)
+	stability, condition := decodeStability(&r.Args)
 	data := r.Args.Opaque(2 * maxTransfer)
 	if err := r.Args.Err(); err != nil {
 		return err
 	}
-	if count > len(data) {
+	if count > len(data) || (isAppend && stability == conditional) {
 		return fs.ErrInvalid
 	}
 	var result fs.WriteResult
@@ -77,6 +97,9 @@ func (r *request) write(ino fs.Ino) error {
 	switch {
 	case isAppend:
 		result.Delta, err = r.fs.Append(r.ctx, r.caller, ino, data[:count])
+		result.Verifier = r.fs.Verifier(ino)
+	case stability == conditional:
+		result.Delta, err = r.fs.WriteIf(r.ctx, r.caller, ino, offset, data[:count], condition)
 		result.Verifier = r.fs.Verifier(ino)
 	case stability == unstable && r.mayAnswerUnstable():
 		result, err = r.fs.WriteUnstable(r.ctx, r.caller, ino, offset, data[:count], r.unstableMemory)

@@ -13,6 +13,7 @@ import (
 
 	"shoal/internal/fs"
 	nfs3 "shoal/internal/nfsclient"
+	"shoal/internal/pagehash"
 )
 
 // In these tests a and b are clients of different front-ends.
@@ -32,6 +33,39 @@ func TestOnlyAClientThatResendsGetsUnstableWrites(t *testing.T) {
 	}
 	equal(t, must(a.Commit(ctx, file, 0, 0)), wrote.Verifier)
 	equal(t, must(b.GetAttr(ctx, file)).Size, 3*maxTransfer)
+}
+
+func TestAConditionalWriteReplacesOnlyWhatItExpects(t *testing.T) {
+	const offset = 256<<10 - 2 // The range lies in two pages, and in two chunks.
+	a, b, root := newCluster(t).mountTwice()
+	file := must(a.Create(ctx, root, "file", mode(0o622))).Handle
+	expecting := func(first, second string) nfs3.Condition {
+		return nfs3.Condition{Hashes: []pagehash.Hash{pagehash.Of([]byte(first)), pagehash.Of([]byte(second))}}
+	}
+	for _, c := range []struct {
+		data      string
+		condition nfs3.Condition
+		err       error
+		want      string
+	}{
+		{"aabb", nfs3.Condition{MinSize: 1}, nfs3.ErrNotSync, ""},
+		{"aabb", nfs3.Condition{}, nil, "aabb"},
+		{"aabb", nfs3.Condition{}, nil, "aabb"},
+		{"aacc", nfs3.Condition{}, nfs3.ErrNotSync, "aabb"},
+		{"ccdd", expecting("aa", "xx"), nfs3.ErrNotSync, "aabb"},
+		{"ccdd", expecting("aa", "bb"), nil, "ccdd"},
+		{"ccee", expecting("xx", "dd"), nil, "ccee"},
+	} {
+		_, err := b.WriteIf(ctx, file, offset, []byte(c.data), c.condition)
+		got := make([]byte, 10)
+		got = got[:must(a.Read(ctx, file, offset, got)).Count]
+		if err != c.err || string(got) != c.want {
+			t.Errorf("%+v gives %v, and leaves %q", c, err, got)
+		}
+	}
+	if _, err := b.As(nfs3.Cred{UID: 4321}).WriteIf(ctx, file, offset, []byte("x"), nfs3.Condition{}); err != nfs3.ErrAccess {
+		t.Errorf("a user who may not read the file is told %v", err)
+	}
 }
 
 func TestWriteAndRead(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"io"
 	"math"
+
+	"shoal/internal/pagehash"
 )
 
 const (
@@ -112,13 +114,41 @@ const OffsetOfAppends = math.MaxUint64
 // Write writes p, or as much of it as the result says. Data that the server
 // calls Unstable is durable only after a Commit that returns the same verifier.
 func (c Client) Write(ctx context.Context, h Handle, offset uint64, p []byte, how Stability) (WriteResult, error) {
-	return c.WriteFrom(ctx, h, offset, io.NewSectionReader(inMemory{bytes.NewReader(p), p}, 0, int64(len(p))), how)
+	return c.WriteFrom(ctx, h, offset, sectionOf(p), how)
 }
 
 // WriteFrom is Write for data that is read as it is sent, and again if it is resent.
 func (c Client) WriteFrom(ctx context.Context, h Handle, offset uint64, data *io.SectionReader, how Stability) (WriteResult, error) {
 	size := uint32(data.Size())
-	d := c.exchange(ctx, &Call{Message: c.on(procWrite, h).u64(offset).u32(size).u32(uint32(how)).u32(size), Payload: data})
+	return c.write(ctx, c.on(procWrite, h).u64(offset).u32(size).u32(uint32(how)), data)
+}
+
+// A Condition says what a WriteIf expects to replace. The zero Condition expects a hole, or the end of the file.
+type Condition struct {
+	// MinSize is the least size that the file may have.
+	MinSize uint64
+	// Hashes has the hash of the old bytes for each of pagehash.Pieces. Those that are left out stand for zeros.
+	Hashes []pagehash.Hash
+}
+
+// WriteIf is a Write with FileSync that only a Shoal server takes. It fails with ErrNotSync
+// unless each page of its range is as expected, or has the new bytes already.
+func (c Client) WriteIf(ctx context.Context, h Handle, offset uint64, p []byte, cond Condition) (WriteResult, error) {
+	const conditional = 3 // in place of a Stability
+	e := c.on(procWrite, h).u64(offset).u32(uint32(len(p))).u32(conditional).u64(cond.MinSize).u32(uint32(len(cond.Hashes)))
+	for _, hash := range cond.Hashes {
+		e = e.u64(uint64(hash))
+	}
+	return c.write(ctx, e, sectionOf(p))
+}
+
+func sectionOf(p []byte) *io.SectionReader {
+	return io.NewSectionReader(inMemory{bytes.NewReader(p), p}, 0, int64(len(p)))
+}
+
+// write sends a WRITE, given its arguments up to the data.
+func (c Client) write(ctx context.Context, e encoder, data *io.SectionReader) (WriteResult, error) {
+	d := c.exchange(ctx, &Call{Message: e.u32(uint32(data.Size())), Payload: data})
 	d.status()
 	return WriteResult{File: d.change(), Count: int(d.u32()), Committed: Stability(d.u32()), Verifier: Verifier(d.u64())}, d.end()
 }
