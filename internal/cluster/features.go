@@ -68,6 +68,10 @@ const AtomicBucketRemoval Feature = "atomic-bucket-removal"
 // knownFeatures says when it is off. See journal/bugs/admin4-file-leaves-its-project.md.
 const ForeignNames Feature = "foreign-names"
 
+// CountedNames has a file count its names in the trash, and stay for as long as it has any.
+// knownFeatures says when it is off. See journal/bugs/cuddy6-file-expires-before-its-name.md.
+const CountedNames Feature = "counted-names"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -87,6 +91,7 @@ var knownFeatures = []Feature{
 	NamesOutside,
 	AtomicBucketRemoval,
 	ForeignNames,
+	CountedNames,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

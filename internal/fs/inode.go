@@ -16,7 +16,7 @@ import (
 //	[ parent | name ] [ holes ] [ device ] [ verifier ] [ tag | blob size | blob ]
 //	[ layout | burst | busy until | dying | marked at | lease ] [ cuts ] [ upload | parts | base size ]
 //	[ names lost ] [ touches ] [ project ] [ drop box ] [ removed at ] [ stands for ] [ hidden links ]
-//	[ saved at ] [ hidden by ] [ names outside ]
+//	[ saved at ] [ hidden by ] [ names outside ] [ kept names ]
 type inode struct {
 	Attr
 	flags flags
@@ -68,6 +68,8 @@ type inode struct {
 	removedAt Time
 	// standsFor, if not 0, is a file that has lost one of several names. This inode keeps that name in the trash.
 	standsFor Ino
+	// keptNames counts the inodes that stand for this file. It is never deleted while it has any. See keptnames.go.
+	keptNames uint32
 }
 
 type flags uint64
@@ -118,6 +120,9 @@ const (
 	hasLeftProject  // a file that has lost its last name in a project, which a restore may give back
 	mayBeRemoved    // a directory whose tree a request has set out to remove: see forewarn
 	hasForeignNames // a file that has had names in several projects at once: see foreign.go
+	hasKeptNames    // worked out by encode
+	isCounted       // a name in the trash that its file's keptNames counts
+	nameless        // a trashed file that is no item itself, and goes with the last of its keptNames
 
 	// removed inodes have no name, and clients are told that they no longer exist.
 	removed = trashed | detached
@@ -149,6 +154,7 @@ func (n *inode) encode() []byte {
 	n.setFlag(hasSavedAt, n.savedAt != 0)
 	n.setFlag(hasHiddenBy, n.HiddenBy != 0)
 	n.setFlag(hasNamesOutside, n.namesOutside != 0)
+	n.setFlag(hasKeptNames, n.keptNames != 0)
 	w := make(codec.Writer, 0, 64+len(n.name)+len(n.tag)+len(n.blob)).Byte(byte(n.Kind)).Uint(uint64(n.flags)).
 		Uint(uint64(n.Mode)).Uint(uint64(n.Links)).Uint(uint64(n.UID)).Uint(uint64(n.GID)).Int(n.Size).
 		Word(uint64(n.Ctime)).Int(int64(n.Mtime - n.Ctime)).Int(int64(n.Atime - n.Ctime))
@@ -211,6 +217,9 @@ func (n *inode) encode() []byte {
 	}
 	if n.is(hasNamesOutside) {
 		w = w.Uint(uint64(n.namesOutside))
+	}
+	if n.is(hasKeptNames) {
+		w = w.Uint(uint64(n.keptNames))
 	}
 	return w
 }
@@ -288,6 +297,9 @@ func readInodeRecord(r *codec.Reader, ino Ino) (n inode) {
 	}
 	if n.is(hasNamesOutside) {
 		n.namesOutside = uint32(r.Uint())
+	}
+	if n.is(hasKeptNames) {
+		n.keptNames = uint32(r.Uint())
 	}
 	return n
 }

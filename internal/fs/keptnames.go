@@ -161,3 +161,14 @@ func (r *restorer) restoreNamesLeft(top string) error {
 	r.noteDirectories(items)
 	return r.restoreAll(names, top, false)
 }
+
+// isHardLinked reports whether a file with a name has another, in a directory or in the trash.
+func (n *inode) isHardLinked() bool { return n.hasOtherNames() || n.keptNames > 0 }
+
+// leaveToTrash takes the last name from a file that names in the trash still hold.
+func (n *inode) leaveToTrash(at Time) {
+	n.claim()
+	n.namesLost++
+	n.flags = n.flags&^removedWithTree | trashed | nameless
+	n.parent, n.name, n.removedAt = 0, nil, at
+}
