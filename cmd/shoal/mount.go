@@ -61,9 +61,8 @@ type mountFlags struct {
 }
 
 func newMountCommand() *cobra.Command {
-	o := mountFlags{Options: mount.Options{Memory: mount.DefaultMemory, StatCommand: []string{"/proc/self/exe", statForMount}}}
-	o.SyncCommand = []string{"/proc/self/exe", statForMount, "--sync"}
-	o.HoldCommand = []string{"/proc/self/exe", statForMount, "--hold"}
+	o := mountFlags{Options: mount.Options{Memory: mount.DefaultMemory}}
+	o.SyncCommand = []string{"/proc/self/exe", statForMount}
 	cmd := &cobra.Command{
 		Use:   "mount nfs://HOST:PORT/PATH DIR",
 		Short: "Mount a directory through all the front-ends",
@@ -114,31 +113,22 @@ For /etc/fstab, link /sbin/mount.shoal to this program, and write:
 }
 
 func newStatForMountCommand() *cobra.Command {
-	var syncs, holds bool
 	cmd := &cobra.Command{
 		Use:    statForMount + " PATH [ID]",
-		Short:  "Have the kernel ask a mount for a file's attributes",
+		Short:  "Have the kernel finish a file's write-backs",
 		Hidden: true,
 		Args:   wantArgs(1, 2),
 		RunE: func(_ *cobra.Command, args []string) error {
-			if (syncs || holds) && len(args) == 2 {
+			if len(args) == 2 {
 				id, err := strconv.ParseUint(args[1], 10, 64)
 				if err != nil {
 					return err
 				}
-				if holds {
-					return mount.HoldByID(args[0], id)
-				}
 				return mount.SyncByID(args[0], id)
 			}
-			if syncs {
-				return mount.Sync(args[0])
-			}
-			return mount.Stat(args[0])
+			return mount.Sync(args[0])
 		},
 	}
-	cmd.Flags().BoolVar(&syncs, "sync", false, "have it finish the file's write-backs instead")
-	cmd.Flags().BoolVar(&holds, "hold", false, "print a path to the file instead, which lasts until the input ends")
 	return cmd
 }
 

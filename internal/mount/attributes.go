@@ -45,7 +45,7 @@ func (r *request) currentAttr() (nfsclient.Attr, error) {
 	if r.node.kind == nfsclient.Directory {
 		return r.directoryAttr()
 	}
-	attr, err := r.fs.refreshKernel(r.ctx, r.node, r.caller.Pid, true)
+	attr, err := r.fs.refreshKernel(r.ctx, r.node, true)
 	if errors.Is(err, nfsclient.ErrStale) {
 		// Another client has removed or replaced the file, perhaps since this very stat
 		// looked up its name. A local file system would show it with no links.

@@ -40,6 +40,9 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 		return nil, fs.status(err)
 	}
 	if isForPages(in) {
+		if n < int(in.Size) && in.Offset+uint64(n) < r.node.inKernel().doubtedSize {
+			return nil, fs.status(errKernelIsLong)
+		}
 		r.node.notePagesRead(int64(in.Offset), int64(in.Size), buffer[:n], askedAt)
 	}
 	return fuse.ReadResultData(buffer[:n]), fuse.OK
@@ -140,10 +143,9 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, origin writebehind
 func (f *openFile) endWrite(ctx context.Context, thread uint32, end uint64) {
 	n := f.node
 	n.lastWriter.Store(thread)
-	if f.isDirect {
-		n.awaitForcedStat(ctx)
-	} else {
-		n.hasPages.Store(true) // It may hold the lock of one, which a stat may need.
+	if !f.isDirect {
+		n.hasPages.Store(true)
 	}
+	n.awaitCorrection(ctx)
 	n.editKernelView(func(k *kernelView) { k.noteReaches(end) })
 }

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"maps"
 	"os"
@@ -32,11 +33,11 @@ type fileSystem struct {
 	writesBehind bool
 	// self is who the mount acts as in calls that need no rights.
 	self        nfsclient.Cred
-	statCommand []string
 	syncCommand []string
-	holdCommand []string
 	device      atomic.Uint64 // 0 until it is mounted
 	dir         string        // where it was mounted: an absolute path with no symbolic links
+	// ownPrefix begins the names by which the mount looks up its own files. See ownlookup.go.
+	ownPrefix string
 
 	readBudget, writeBudget *memory.Budget
 
@@ -112,9 +113,8 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		writesBehind:    o.WriteBehind,
 		self:            self,
 		mapsDirectFiles: !o.AsOnOldLinux,
-		statCommand:     o.StatCommand,
 		syncCommand:     o.SyncCommand,
-		holdCommand:     o.HoldCommand,
+		ownPrefix:       rand.Text(),
 		dir:             dir,
 		readBudget:      memory.NewBudget(o.Memory / 2),
 		writeBudget:     memory.NewBudget(o.Memory / 2),

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,12 +20,15 @@ import (
 //
 //   - A larger size goes by raiseKernelSize.
 //   - Other bytes go by dropPages.
-//   - FUSE has no notice for a smaller size, or for other rights. Those go by forceStat.
+//   - FUSE has no notice for a smaller size, or for other rights. Those go by correctKernel.
 
 // A kernelView is what the mount knows of the kernel's copy of a file.
 type kernelView struct {
 	// The kernel's size lies between these.
 	minSize, maxSize uint64
+	// doubtedSize is one that it may have kept, because correctKernel has failed while writes could overlap every reply.
+	// It would take a page that ends short of that for one with zeros, so such a page is refused.
+	doubtedSize uint64
 	// reachedAt is when it was last raised. It then ignores whatever it had asked for before.
 	reachedAt time.Time
 	rights    rights
@@ -69,6 +73,7 @@ func (k *kernelView) noteTaken(a nfsclient.Attr, askedAt time.Time) {
 	}
 	k.noteOffered(a.Size, askedAt)
 	k.rights = rightsOf(a)
+	k.doubtedSize = 0
 }
 
 // noteReaches is for a size to which the kernel raises its own.
@@ -78,33 +83,46 @@ func (k *kernelView) noteReaches(size uint64) {
 	k.reachedAt = time.Now()
 }
 
-// refreshKernel is refresh, and also brings the kernel up to date if the file is open. thread is
-// that of the caller, or 0. isStat says that the kernel will be given the result.
-func (fs *fileSystem) refreshKernel(ctx context.Context, n *node, thread uint32, isStat bool) (nfsclient.Attr, error) {
+// refreshKernel is refresh, and also brings the kernel up to date if the file is open.
+// isStat says that the kernel will be given the result.
+func (fs *fileSystem) refreshKernel(ctx context.Context, n *node, isStat bool) (nfsclient.Attr, error) {
 	askedAt := time.Now()
 	before := n.inKernel() // A write that ends after this may be missing from attr.
 	attr, err := fs.refresh(ctx, n)
 	if err != nil || n.opens.Load() == 0 {
 		return attr, err
 	}
-	hasShrunk := attr.Size < before.maxSize
-	if hasShrunk || rightsOf(attr) != before.rights {
-		if isOwnChild(thread) {
-			return attr, nil // This is the stat that is being forced, and nothing may disturb it.
+	hasShrunk := attr.Size < max(before.maxSize, before.doubtedSize)
+	hasOtherRights := rightsOf(attr) != before.rights
+	needsCorrection := hasShrunk || hasOtherRights
+	if !needsCorrection || fs.correctKernel(ctx, n) {
+		return attr, fs.showChanges(ctx, n)
+	}
+	if ctx.Err() != nil {
+		return attr, context.Cause(ctx)
+	}
+	if hasOtherRights {
+		n.mayHaveOldRights.Store(true)
+	}
+	hasWriters := fs.isOpenForWriting(n)
+	n.editKernelView(func(k *kernelView) {
+		doubted := k.doubtedSize
+		if hasShrunk && hasWriters {
+			doubted = max(doubted, before.maxSize)
 		}
-		isForced := fs.forceStat(ctx, n, thread)
-		if !isForced && rightsOf(attr) != before.rights {
-			n.mayHaveOldRights.Store(true)
+		if isStat {
+			k.noteTaken(attr, askedAt)
 		}
-		if !isForced && isStat {
-			// Only this reply is left to do it, and any notice would have it ignored.
-			n.editKernelView(func(k *kernelView) { k.noteTaken(attr, askedAt) })
-			if hasShrunk {
-				return attr, nil
-			}
-		}
+		k.doubtedSize = doubted
+	})
+	if isStat && hasShrunk && !hasWriters {
+		return attr, nil // Only this reply is left to tell the kernel, and any notice would have it ignored.
 	}
 	return attr, fs.showChanges(ctx, n)
+}
+
+func (fs *fileSystem) isOpenForWriting(n *node) bool {
+	return slices.ContainsFunc(fs.files.all(), func(f *openFile) bool { return f.node == n && f.writable })
 }
 
 // showChanges gives the kernel the growth and the new bytes that the mount knows of.

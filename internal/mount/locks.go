@@ -107,7 +107,7 @@ func (r *request) setLock(f *openFile, want locks.Request) error {
 	if fs.cache == 0 {
 		f.node.dropReadAhead()
 	}
-	if _, err := fs.refreshKernel(r.ctx, f.node, r.caller.Pid, false); err != nil {
+	if _, err := fs.refreshKernel(r.ctx, f.node, false); err != nil {
 		return fs.dropPages(r.ctx, f.node)
 	}
 	fs.dropAttributes(f.node) // The kernel's size may be older than its pages.

@@ -70,12 +70,8 @@ type Options struct {
 	AsOnOldLinux bool
 	// KernelOptions are such as "ro" and "noexec".
 	KernelOptions []string
-	// StatCommand, with a path added, starts a process that calls Stat. See forcestat.go.
-	StatCommand []string
-	// SyncCommand is the same for Sync. If an id follows the path, it is for SyncByID.
+	// SyncCommand, with a path added, starts a process that calls Sync. If an id follows the path, it is for SyncByID.
 	SyncCommand []string
-	// HoldCommand, with a path and an id added, is the same for HoldByID.
-	HoldCommand []string
 	Logger      *slog.Logger
 }
 

@@ -19,6 +19,9 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if r.takeLateRefusal() {
 		return fuse.EACCES
 	}
+	if ino, isOwn := fs.inodeOfOwnName(name); isOwn {
+		return fs.status(r.answerOwnLookup(ino, out))
+	}
 	for {
 		found, askedAt, err := r.lookup(name)
 		if errors.Is(err, nfsclient.ErrAccess) {

@@ -49,8 +49,10 @@ type node struct {
 	// pageTraffic is followed only before Linux 6.6.
 	pageTraffic pageTraffic
 	search      searchRights
-	// raising is held by raiseKernelSize, and forcing by forceStat.
-	raising, forcing *semaphore.Weighted
+	// raising is held by raiseKernelSize, and correcting by correctKernel.
+	raising, correcting *semaphore.Weighted
+	// releaseWrites ends the latest hold on correcting, unless that has ended already.
+	releaseWrites atomic.Pointer[func()]
 	// closing is held by awaitWriteBacksInTurn.
 	closing sync.Mutex
 	// lastWriter is a thread that has had the file open.
@@ -104,7 +106,7 @@ func (fs *fileSystem) retain(handle nfsclient.Handle, attr nfsclient.Attr, affin
 		if attr.Type == nfsclient.Regular {
 			n.storing = semaphore.NewWeighted(1)
 			n.raising = semaphore.NewWeighted(1)
-			n.forcing = semaphore.NewWeighted(1)
+			n.correcting = semaphore.NewWeighted(1)
 			n.kernel = kernelView{minSize: attr.Size, maxSize: attr.Size, rights: rightsOf(attr)}
 			n.writes = writebehind.New(writebehind.Options{Pool: fs.pool, Budget: fs.writeBudget, Handle: n.handle, Affinity: affinity})
 		}

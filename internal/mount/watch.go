@@ -44,7 +44,7 @@ func (fs *fileSystem) watchOpenFiles(ctx context.Context) {
 				}
 				updates.Go(func() error {
 					defer n.isBeingUpdated.Store(false)
-					_, _ = fs.refreshKernel(ctx, n, 0, false) // The next round will try again.
+					_, _ = fs.refreshKernel(ctx, n, false) // The next round will try again.
 					return nil
 				})
 			}

@@ -31,6 +31,17 @@ At first the mount did not wait for that child to end, so an `umount` just after
 
 **Cost.** One more process for each such change, or one more round trip for each such `open`. Not measured.
 
-**Still open.** Without that capability, or away from its directory, the mount cannot reach the file, and the kernel can keep its old size. By reading, it can also refuse an `open` by the old mode.
-The mount could answer a made-up name in its root with the file. That was not tried: the lookup needs the lock of that directory, which the very call that is being served may hold.
-`AnUnprivilegedMountLearnsOfATruncationDespiteBusyWriters` is expected to fail.
+Without that capability the mount could not reach the file, and the kernel could keep its old size.
+
+## The mount looks the file up itself
+
+**Fix.** Both children have gone. A thread of the mount looks the file up under a secret name in the mount's root, and the result shows what the kernel has (`internal/mount/ownlookup.go`).
+That thread has a table of descriptors of its own, without `/dev/fuse`, so a mount that is killed meanwhile still ends. Writes through the kernel's pages are now held back too.
+[The design](../design/one-kernel-inode.md) says why the file does not get a new node id.
+
+A mount that has left its directory cannot do that. If the file is open for writing there, a page that ends short of the kernel's old size is refused with EIO, and the cluster checks each `open`.
+Such a mount used to reach the file through a program's descriptor. Now the position after its append under a lock misses a truncation until a `stat`, and the kernel can refuse an `open` by an old mode.
+
+**Tests.** `test/mount`: `AnUnprivilegedMountLearnsOfATruncationDespiteBusyWriters`, `ADetachedMountGivesNoZerosForATruncatedFile` and `AMountThatIsKilledInItsOwnLookupEnds`.
+
+**Cost.** Four round trips for each truncation, `chmod` or `chown` that another machine makes of a file which is open here, in place of one or two processes.

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"shoal/internal/mount/mounttest"
 )
 
 // These tests are of the size, rights and pages that the kernel keeps of a file that is open.
@@ -199,39 +201,11 @@ for mode in 0o600, 0o644, 0o600, 0o644:
 }
 
 func TestAStatTellsTheKernelDespiteABusyWriterThatTheMountMayNotLookAt(t *testing.T) {
-	if has, _ := unix.PrctlRetInt(unix.PR_CAPBSET_READ, unix.CAP_DAC_READ_SEARCH, 0, 0, 0); has != 1 {
-		t.Skip("the mount needs CAP_DAC_READ_SEARCH")
-	}
 	s, _ := newDistantScene(t)
-	s.here = s.mountUntracing()
+	s.here = s.mountWithout("-sys_ptrace,-dac_read_search")
 	aStatTellsTheKernelDespiteABusyWriter(s)
 }
 
-// No program has a descriptor, so a child of the mount holds the file. If it outlived the stat, umount would get EBUSY.
-func TestAStatLeavesNoProcessInTheMount(t *testing.T) {
-	s, _ := newDistantScene(t)
-	s.runPython(`
-def newest_process():
-    return int(read("/proc/loadavg").split()[-1])
-def directory_of(process):
-    try: return os.readlink(f"/proc/{process}/cwd")
-    except OSError: return None
-write(there, bytes(200))
-file = os.open(here, os.O_RDWR)
-page = mapped(file, 200)
-os.close(file)
-left = 0
-for mode in (0o600, 0o644) * 15:
-    os.chmod(there, mode)
-    first = newest_process()
-    os.stat(here)
-    left += os.path.dirname(here) in map(directory_of, range(first, newest_process() + 1))
-# The mount's own check, which comes each second, may start such a child too.
-assert left < 10, f"{left} stats of 30 have left a process in the mount"
-`)
-}
-
-// The mount has no way to make the kernel take the new mode.
 func TestAnUnprivilegedMountOpensNoFileByItsOldMode(t *testing.T) {
 	s, _ := newDistantScene(t)
 	s.here = s.mountWithout("-sys_ptrace,-dac_read_search")
@@ -280,5 +254,85 @@ func TestSendfileIsSoonCurrentAmongManyOpenFiles(t *testing.T) {
 	}
 	if took := time.Since(start); took > soon {
 		t.Errorf("the changes took %v to show", took)
+	}
+}
+
+func TestAnUnprivilegedMountLearnsOfATruncationDespiteBusyWriters(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.here = s.mountWithout("-sys_ptrace,-dac_read_search")
+	s.runPython(`
+write(there, bytes(200))
+file, sink = os.open(here, os.O_RDWR), os.memfd_create("sink")
+for _ in range(3):
+    keep_doing(keep_writing)
+for _ in range(300):
+    for size in 200, 100:
+        os.truncate(there, size)
+        os.fstat(file)
+        count = os.sendfile(sink, file, 0, 4096)
+        assert count == size, f"sendfile gives {count} bytes of {size}"
+`)
+}
+
+// A mount that is not at its directory cannot look up its own files.
+func TestADetachedMountGivesNoZerosForATruncatedFile(t *testing.T) {
+	s, _ := newDistantScene(t)
+	dir := mounttest.Start(t, s.binary, s.source()).Dir
+	s.here = fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), s.open(dir, os.O_RDONLY).Fd())
+	mounttest.Unmount(dir)
+	s.runPython(`
+import errno
+write(there, bytes(200))
+file, sink = os.open(here, os.O_RDWR), os.memfd_create("sink")
+for _ in range(3):
+    keep_doing(keep_writing)
+for size in (200, 100) * 100:
+    os.truncate(there, size)
+    os.fstat(file)
+    try: count = os.sendfile(sink, file, 0, 4096)
+    except OSError as refusal: assert refusal.errno == errno.EIO
+    else: assert count == size, f"sendfile gives {count} bytes of {size}"
+`)
+}
+
+// That is how sqlite shares its index of the log.
+func TestMappingsShareTheirPagesAfterChangesElsewhere(t *testing.T) {
+	s, _ := newDistantScene(t)
+	for _, s.here = range []string{s.here, mounttest.Start(t, s.binary, s.source(), "--dir-cache", "1h").Dir} {
+		s.runPython(`
+write(there, bytes(200))
+first = mapped(os.open(here, os.O_RDWR), 100)
+def check(path, mark):
+    later = mapped(os.open(path, os.O_RDWR), 100)
+    first[:], later[:]
+    first[0] = later[1] = mark
+    assert first[:2] == later[:2] == 2 * mark, (first[:2], later[:2])
+    msync(later)
+os.truncate(there, 100)
+check(here, b"t")
+os.chmod(there, 0o600)
+check(here, b"m")
+os.rename(there, there + "2")
+check(here + "2", b"r")
+`)
+	}
+}
+
+func TestAMountThatIsKilledInItsOwnLookupEnds(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	doomed := mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/")
+	s.mkdirs(s.there, "/dir")
+	s.write(s.there+"/dir/file", []byte("bytes"))
+	file := s.open(doomed.Dir+"/dir/file", os.O_RDONLY)
+	// The mount's own lookup passes its root, where it asks the cluster for the usual subdirectory. An fstat does not.
+	network.beforeLookup.Store(new(func([]byte) { doomed.Kill() }))
+	s.check(os.Truncate(s.there+"/dir/file", 0))
+	var err error
+	s.awaitEnd("the fstat", func() error {
+		_, err = file.Stat()
+		return nil
+	})
+	if err == nil {
+		t.Error("the mount has not been killed")
 	}
 }

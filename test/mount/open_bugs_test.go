@@ -399,25 +399,6 @@ func TestOnlyOneOfTwoMachinesMakesTheSameRenameInACachedDirectory(t *testing.T) 
 	s.loseRename(network, "/task", "/claimed")
 }
 
-// Such a mount has no way to make the kernel take the new size.
-func TestAnUnprivilegedMountLearnsOfATruncationDespiteBusyWriters(t *testing.T) {
-	openbug.OnRequest(t, "APP1", `sendfile gives 200 bytes of 100`)
-	s, _ := newDistantScene(t)
-	s.here = s.mountWithout("-sys_ptrace,-dac_read_search")
-	s.runPython(`
-write(there, bytes(200))
-file, sink = os.open(here, os.O_RDWR), os.memfd_create("sink")
-for _ in range(3):
-    keep_doing(keep_writing)
-for _ in range(300):
-    for size in 200, 100:
-        os.truncate(there, size)
-        os.fstat(file)
-        count = os.sendfile(sink, file, 0, 4096)
-        assert count == size, f"sendfile gives {count} bytes of {size}"
-`)
-}
-
 // The file is removed before the mount's next check, which comes each second.
 func TestSendfileSeesTheLastBytesOfAFileThatHasBeenRemoved(t *testing.T) {
 	openbug.OnRequest(t, "FUSE7", `sendfile still gives the old bytes`)

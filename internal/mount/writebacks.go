@@ -5,33 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"slices"
 	"strconv"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-// The kernel takes a smaller size, or other rights, only from the reply to a call of its own. So
-// the mount has some process stat the file, through a descriptor of any program that has it open.
-// If it may look at none, it has a process of its own open the file by its id.
-//
-// That process must be another. A thread of this one that was waiting for its own mount when it
-// was killed would never end, and would keep every other caller waiting too.
-
-// maxForcedStats bounds the attempts, each of which is lost if a notice falls into it.
-const maxForcedStats = 4
-
-// holdLimit bounds the wait for a process that opens a file by its id, and for its end.
-const holdLimit = 10 * time.Second
-
-// Stat has the kernel ask for a file's attributes. It is for Options.StatCommand.
-func Stat(path string) error {
-	return unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
-}
 
 // Sync has the kernel wait for a file's write-backs. It is for Options.SyncCommand.
 func Sync(path string) error {
@@ -55,18 +35,6 @@ func SyncByID(dir string, id uint64) error {
 	}
 	defer unix.Close(file)
 	return unix.Fsync(file)
-}
-
-// HoldByID prints a path in /proc that leads to such a file until standard input ends. It is for Options.HoldCommand.
-func HoldByID(dir string, id uint64) error {
-	file, err := openByID(dir, id, unix.O_PATH)
-	if err != nil {
-		return err
-	}
-	defer unix.Close(file)
-	fmt.Printf("/proc/%d/fd/%d\n", os.Getpid(), file)
-	_, err = io.Copy(io.Discard, os.Stdin)
-	return err
 }
 
 func openByID(dir string, id uint64, flags int) (int, error) {
@@ -123,99 +91,6 @@ func hasCapability(capability int) bool {
 func (fs *fileSystem) mayHaveLateWriteBacks(n *node, except *mapper) bool {
 	isOther := func(m *mapper) bool { return m != except }
 	return fs.copiesWriteBacks && n.hasPages.Load() && slices.ContainsFunc(n.mappers.current(), isOther)
-}
-
-// forceStat reports whether the kernel now has the file's rights, and no more than its size.
-func (fs *fileSystem) forceStat(ctx context.Context, n *node, thread uint32) bool {
-	path := fs.findDescriptor(n, thread)
-	if path == "" && fs.isOpenForWriting(n) {
-		holding, release := context.WithCancel(ctx)
-		ended := make(chan struct{})
-		path = fs.holdByID(holding, n, ended)
-		defer func() {
-			release()
-			if path != "" {
-				awaitHolder(ended)
-			}
-		}()
-	}
-	if path == "" || len(fs.statCommand) == 0 || n.forcing.Acquire(ctx, 1) != nil {
-		return false
-	}
-	defer n.forcing.Release(1)
-	for attempt := 0; ; attempt++ {
-		askedAt := time.Now()
-		attr, err := fs.refresh(ctx, n)
-		has, isOpen := fs.peek(n, path)
-		if err != nil || !isOpen {
-			return false
-		}
-		if has.Size <= attr.Size && rightsOf(attr) == (rights{uint32(has.Mode) & permissionBits, has.Uid, has.Gid}) {
-			n.editKernelView(func(k *kernelView) { k.noteTaken(attr, askedAt) })
-			return true
-		}
-		if attempt == maxForcedStats {
-			return false
-		}
-		stat := exec.CommandContext(ctx, fs.statCommand[0], slices.Concat(fs.statCommand[1:], []string{path})...)
-		_ = stat.Run() // The next look tells whether it has worked.
-	}
-}
-
-func (fs *fileSystem) isOpenForWriting(n *node) bool {
-	return slices.ContainsFunc(fs.files.all(), func(f *openFile) bool { return f.node == n && f.writable })
-}
-
-// holdByID returns a path in /proc that leads to n until ctx ends, or "". If there is one, ended is closed once its holder has gone.
-// It does not wait long, since the way to the mount may lead through a file system that hangs.
-func (fs *fileSystem) holdByID(ctx context.Context, n *node, ended chan<- struct{}) string {
-	if len(fs.holdCommand) == 0 || !hasCapability(unix.CAP_DAC_READ_SEARCH) {
-		return ""
-	}
-	found := make(chan string, 1)
-	go func() { found <- fs.startHolder(ctx, n, ended) }()
-	select {
-	case path := <-found:
-		return path
-	case <-time.After(holdLimit):
-	case <-ctx.Done():
-	}
-	return ""
-}
-
-// awaitHolder keeps the caller's next umount from failing with EBUSY: the holder's directory and file are in the mount.
-func awaitHolder(ended <-chan struct{}) {
-	select {
-	case <-ended:
-	case <-time.After(holdLimit):
-	}
-}
-
-func (fs *fileSystem) startHolder(ctx context.Context, n *node, ended chan<- struct{}) (path string) {
-	root := fs.rootPath()
-	if root == "" {
-		return ""
-	}
-	args := slices.Concat(fs.holdCommand[1:], []string{root, strconv.FormatUint(n.id(), 10)})
-	holder := exec.CommandContext(ctx, fs.holdCommand[0], args...)
-	_, inputErr := holder.StdinPipe() // which ends the holder if the mount is killed
-	output, outputErr := holder.StdoutPipe()
-	if inputErr != nil || outputErr != nil || holder.Start() != nil {
-		return ""
-	}
-	go func() {
-		_ = holder.Wait() // It ends by being killed.
-		close(ended)
-	}()
-	_, _ = fmt.Fscanln(output, &path) // If the holder has failed, there is none.
-	return path
-}
-
-// awaitForcedStat keeps a write from ending during a forced stat, which the kernel would then ignore.
-func (n *node) awaitForcedStat(ctx context.Context) {
-	if n.forcing.Acquire(ctx, 1) == nil {
-		n.forcing.Release(1)
-	}
 }
 
 // findDescriptor returns a path in /proc, or "" if no process that the mount may look at has the file open.

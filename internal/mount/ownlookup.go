@@ -1,0 +1,183 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"shoal/internal/nfsclient"
+)
+
+// The kernel takes a smaller size, or other rights, only from the reply to a request of its own. So the mount
+// looks the file up itself, under a secret name in its root, and holds back the answers to the file's writes meanwhile.
+// The result shows whether the kernel has heeded the reply. This needs no privilege, and no look at any program.
+//
+// It would be simpler to give the file a new id, since the kernel cannot ignore the attributes of a new inode. But that
+// does nothing for the descriptors that are open, and their mappings would not share pages with those of later ones.
+
+const (
+	// maxOwnLookups bounds the attempts. One is lost if a notice falls into it, or the end of a write that was answered before.
+	maxOwnLookups = 8
+	// ownLookupLimit ends the wait for a lookup that needs a lock which the call that is being served holds.
+	ownLookupLimit = 10 * time.Second
+	// heldWriteLimit is how long writes stay held once the lookup has been answered. Having taken the
+	// size, the kernel drops the pages beyond it, and a held write may have locked one of them.
+	heldWriteLimit = 50 * time.Millisecond
+)
+
+var (
+	errDetached     = errors.New("the mount is no longer at its directory")
+	errKernelIsLong = errors.New("the file has been truncated elsewhere, and the kernel could not be told; close all its descriptors on this machine")
+)
+
+// correctKernel reports whether the kernel now has the file's rights, and no more than its size.
+func (fs *fileSystem) correctKernel(ctx context.Context, n *node) bool {
+	// Only the first lookup of a name locks the root. It holds no write, since an unlink that has that lock may be waiting for one.
+	if _, err := fs.lookUpOwn(ctx, n); err != nil {
+		return false
+	}
+	for range maxOwnLookups {
+		if isHeeded, err := fs.tryToCorrectKernel(ctx, n); isHeeded || err != nil {
+			return isHeeded
+		}
+	}
+	return false
+}
+
+func (fs *fileSystem) tryToCorrectKernel(ctx context.Context, n *node) (isHeeded bool, _ error) {
+	if err := n.correcting.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	releaseWrites := sync.OnceFunc(func() { n.correcting.Release(1) })
+	defer releaseWrites()
+	n.releaseWrites.Store(&releaseWrites)
+
+	askedAt := time.Now()
+	has, err := fs.lookUpOwn(ctx, n)
+	if err != nil {
+		return false, err
+	}
+	attr, _, _ := n.latest()
+	if has.Size > attr.Size || rightsOf(attr) != (rights{uint32(has.Mode) & permissionBits, has.Uid, has.Gid}) {
+		return false, nil
+	}
+	n.editKernelView(func(k *kernelView) {
+		k.noteTaken(attr, askedAt)
+		k.minSize = min(k.minSize, has.Size)
+	})
+	return true, nil
+}
+
+// awaitCorrection keeps a write from ending during the mount's own lookup, whose reply the kernel would then ignore.
+func (n *node) awaitCorrection(ctx context.Context) {
+	if n.correcting.Acquire(ctx, 1) == nil {
+		n.correcting.Release(1)
+	}
+}
+
+// lookUpOwn returns what the kernel has of a file after a lookup of it.
+func (fs *fileSystem) lookUpOwn(ctx context.Context, n *node) (unix.Statx_t, error) {
+	ctx, cancel := context.WithTimeout(ctx, ownLookupLimit)
+	defer cancel()
+	var has unix.Statx_t
+	done := make(chan error, 1)
+	go func() {
+		root := fs.rootPath()
+		if root == "" {
+			done <- errDetached
+			return
+		}
+		path := root + "/" + fs.ownPrefix + strconv.FormatUint(n.ino, 10)
+		done <- withoutConnection(func() error {
+			return unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &has)
+		})
+	}()
+	select {
+	case err := <-done:
+		return has, err
+	case <-ctx.Done():
+		return unix.Statx_t{}, context.Cause(ctx)
+	}
+}
+
+// inodeOfOwnName tells the names that lookUpOwn uses from all others.
+func (fs *fileSystem) inodeOfOwnName(name string) (ino uint64, isOwn bool) {
+	number, isOwn := strings.CutPrefix(name, fs.ownPrefix)
+	if !isOwn {
+		return 0, false
+	}
+	ino, err := strconv.ParseUint(number, 10, 64)
+	return ino, err == nil
+}
+
+func (r *request) answerOwnLookup(ino uint64, out *fuse.EntryOut) error {
+	n := r.fs.retainIfKnown(ino)
+	if n == nil {
+		return nfsclient.ErrNoEnt
+	}
+	releaseWrites := n.releaseWrites.Load()
+	askedAt := time.Now()
+	attr, err := r.fs.refresh(r.ctx, n)
+	if err != nil {
+		r.fs.forget(n, 1)
+		return err
+	}
+	r.fillEntry(n, attr, nfsclient.Attr{}, askedAt, out)
+	if releaseWrites != nil {
+		time.AfterFunc(heldWriteLimit, *releaseWrites)
+	}
+	return nil
+}
+
+// withoutConnection makes a system call on a thread that has no descriptor of /dev/fuse. A thread that waits for a reply
+// cannot be killed. If it kept the connection open after the mount's death, it and every other caller would wait for ever.
+func withoutConnection(call func() error) error {
+	connections, err := fuseDescriptors()
+	if err != nil {
+		return err
+	}
+	return onDisposableThread(func() error {
+		if err := unix.Unshare(unix.CLONE_FILES); err != nil {
+			return err
+		}
+		for _, descriptor := range connections {
+			unix.Close(descriptor)
+		}
+		return call()
+	})
+}
+
+func fuseDescriptors() (found []int, _ error) {
+	const dir = "/proc/self/fd/"
+	all, err := os.ReadDir(dir)
+	for _, entry := range all {
+		if target, _ := os.Readlink(dir + entry.Name()); strings.HasPrefix(target, "/dev/fuse") {
+			descriptor, _ := strconv.Atoi(entry.Name())
+			found = append(found, descriptor)
+		}
+	}
+	return found, err
+}
+
+// onDisposableThread relies on Go ending a thread whose goroutine returns while it is locked. Go never ends the main thread.
+func onDisposableThread(work func() error) error {
+	done := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		if unix.Gettid() != unix.Getpid() {
+			done <- work()
+			return
+		}
+		defer runtime.UnlockOSThread()
+		done <- onDisposableThread(work)
+	}()
+	return <-done
+}
