@@ -18,6 +18,7 @@
 #   drives     two drives emptied or rolled back, and then two more, with large files
 #   rot        the same with flipped bits
 #   crashes    the same in a crash of everything
+#   power      the power of enclosures is cut, on ext4 and XFS; needs loop devices and mkfs.xfs
 #   operator   drives in the wrong places, and what "healthy" means
 #   hardware   servers and enclosures lost, within the budget and beyond it; a server that loses packets
 #   stale      requests that frozen or cut-off front-ends carry out late
@@ -52,7 +53,7 @@ set -uo pipefail
 cd "$(dirname "$0")/.."
 seed=$1
 parts=("${@:2}")
-((${#parts[@]})) || parts=(control unstable restarts projects locks storms durable outages wide drives rot crashes operator hardware stale backoff late repair commands dead unwritable slow resent rejoin ends manifests links packing networks lasting ordinary overlaps stranded timed space cycle)
+((${#parts[@]})) || parts=(control unstable restarts projects locks storms durable outages wide drives rot crashes power operator hardware stale backoff late repair commands dead unwritable slow resent rejoin ends manifests links packing networks lasting ordinary overlaps stranded timed space cycle)
 
 # A test that cannot mount is skipped, which must not pass for an audit.
 ((EUID == 0)) && [[ -c /dev/fuse ]] || { echo "audit.sh needs root and /dev/fuse" >&2; exit 2; }
@@ -100,6 +101,12 @@ part_wide() { faults storm -run Crowds -wide; }
 part_drives() { faults drives -run 'WhileRunning/(emptied|rolled)|WholeBudget' -faults.large; }
 part_rot() { faults drives -run WhileRunning -skip 'WhileRunning/(emptied|rolled)' -faults.large; }
 part_crashes() { faults drives -run Crash -faults.large; }
+part_power() {
+	local control
+	control=$(faults power -run Acked -power.faulty-disks)
+	[[ $control == *'power cuts, which'*'--- FAIL'* ]] || { echo "$control"$'\n'"Disks that ignore flushes lost nothing."; verdict=FAILED; }
+	for kind in ext4 xfs; do faults power -power.cuts 20 -power.fs $kind; done
+}
 part_operator() { faults operator; }
 part_hardware() { faults hardware -bad-server; }
 part_stale() { for package in frontends abandoned impatient cutoff mounts; do faults $package -skip ^TestBackOff; done; }

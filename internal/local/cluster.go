@@ -44,6 +44,8 @@ type Options struct {
 	NoFrontends bool
 	// Portmap, if not empty, is the address at which the first front-end runs a portmapper.
 	Portmap string
+	// BeforeStart, if not nil, sees the layout before any node starts. It may mount the drives' directories.
+	BeforeStart func(*clusterfile.Cluster)
 	// OnDeath, if not nil, hears of each node that ends without Kill or Stop.
 	OnDeath func(*Node, *os.ProcessState)
 	// OnHang, if not nil, hears of each node that Stop had to kill, because it would not stop.
@@ -107,6 +109,9 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	}
 	if o.NoFrontends {
 		c.Shape.Frontends, c.File.Frontends = 0, c.File.Frontends[:0]
+	}
+	if o.BeforeStart != nil {
+		o.BeforeStart(c.File)
 	}
 	c.makeNodes(p, &o)
 	if err := c.start(ctx, p, &o); err != nil {
