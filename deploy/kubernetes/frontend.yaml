@@ -34,6 +34,7 @@ spec:
             - --seed=enc0:9100,enc0:9101,enc1:9100,enc1:9101,enc2:9100,enc2:9101
             - --admin=:9002
             - --admin-token-file=/etc/shoal/admin.token
+            - --behind-balancer # the Service is one
             - --log-json
           ports:
             - {name: nfs, containerPort: 2049}

@@ -1,4 +1,5 @@
 # Scrape /metrics on the admin port of every front-end, in a job named shoal.
+# Enclosures and servers may be in any other job.
 # One front-end at a time exports shoal_status_*, so those rules take the max.
 # Each code has an entry in docs/runbook.md.
 groups:
@@ -51,6 +52,10 @@ groups:
         expr: increase(shoal_frontend_sessions_total[30m]) > 3
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} keeps being evicted. Is it starved of CPU, or of network?"}
+      - alert: ShoalNodeRestarting
+        expr: changes(process_start_time_seconds[30m]) > 3 and on (job, instance) max_over_time(shoal_build_info[30m])
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} keeps restarting. Its log says why."}
       - alert: ShoalRot
         expr: sum(increase(shoal_cell_rotten_total[1h])) > 0
         labels: {severity: ticket}

@@ -23,3 +23,28 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "No front-end serves. Run shoal status."}
+  # A loop of crashes raises an alert although most scrapes succeed. An upgrade's restart does not.
+  - interval: 1m
+    input_series:
+      - series: process_start_time_seconds{job="shoal", instance="fe0"}
+        values: 0+60x10
+      - series: process_start_time_seconds{job="shoal", instance="fe1"}
+        values: 0x4 300x5
+      - series: process_start_time_seconds{job="shoal-enclosures", instance="enc0"}
+        values: 0+60x10
+      - series: process_start_time_seconds{job="other", instance="not-shoal"}
+        values: 0+60x10
+      - series: shoal_build_info{job="shoal", instance="fe0"}
+        values: 1x10
+      - series: shoal_build_info{job="shoal", instance="fe1"}
+        values: 1x10
+      - series: shoal_build_info{job="shoal-enclosures", instance="enc0"}
+        values: 1x8 stale
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: ShoalNodeRestarting
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: shoal, instance: fe0}
+            exp_annotations: {summary: "fe0 keeps restarting. Its log says why."}
+          - exp_labels: {severity: ticket, job: shoal-enclosures, instance: enc0}
+            exp_annotations: {summary: "enc0 keeps restarting. Its log says why."}

@@ -109,8 +109,7 @@ func (c *Console) InService(l Layers) {
 // OutOfService says that the front-end does not serve, and why.
 func (c *Console) OutOfService(reason error) { c.service.Store(&service{reason: reason}) }
 
-func (c *Console) serving() error {
-	s := c.service.Load()
+func (s *service) serving() error {
 	if s.reason != nil {
 		return s.reason
 	}
@@ -142,25 +141,18 @@ func (c *Console) status() Status {
 	return s
 }
 
+// healthz tells a balancer whether to send clients here. Slow drives are no reason to keep them away:
+// every other front-end would say the same at the same moment, although all of them still serve.
 func (c *Console) healthz(w http.ResponseWriter, _ *http.Request) {
-	if err := c.serving(); err != nil {
-		status := http.StatusServiceUnavailable
-		if c.keepsItsClients() {
-			status = http.StatusNotFound // To HAProxy: send no new clients, and cut none.
-		}
-		http.Error(w, err.Error(), status)
-		return
-	}
-	io.WriteString(w, "ok\n")
-}
-
-// keepsItsClients reports whether a front-end that is not fit goes on with the requests that it has.
-func (c *Console) keepsItsClients() bool {
 	s := c.service.Load()
-	if s.reason != nil {
-		return errors.Is(s.reason, ErrDraining)
+	switch err := s.serving(); {
+	case err == nil, s.reason == nil && s.Session.Stalled():
+		io.WriteString(w, "ok\n")
+	case errors.Is(err, ErrDraining):
+		http.Error(w, err.Error(), http.StatusNotFound) // To HAProxy: send no new clients, and cut none.
+	default:
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	}
-	return s.Session.Stalled()
 }
 
 func (c *Console) guard(next http.Handler) http.Handler {

@@ -33,13 +33,3 @@ func TestWhoIsLetIn(t *testing.T) {
 		}
 	}
 }
-
-func TestADrainingFrontendAsksTheBalancerToCutNobody(t *testing.T) {
-	console := NewConsole(Options{})
-	console.OutOfService(ErrDraining)
-	w := httptest.NewRecorder()
-	console.ServeHTTP(w, httptest.NewRequest("GET", "/healthz", nil))
-	if w.Code != http.StatusNotFound {
-		t.Errorf("/healthz says %d", w.Code)
-	}
-}

@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	servingDesc = prometheus.NewDesc("shoal_frontend_serving", "1 while /healthz says that this front-end can serve.", nil, nil)
+	servingDesc = prometheus.NewDesc("shoal_frontend_serving", "1 while this front-end can serve, and its heartbeats are stored in time.", nil, nil)
 
 	// Only a front-end that has a recent status exports these: take their max.
 	healthyDesc = prometheus.NewDesc("shoal_status_healthy", "1 if the cluster is healthy.", nil, nil)
@@ -40,7 +40,7 @@ func (c *Console) collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, labels...)
 	}
 	bit := map[bool]float64{true: 1}
-	gauge(servingDesc, bit[c.serving() == nil])
+	gauge(servingDesc, bit[c.service.Load().serving() == nil])
 
 	s := c.latest.Load()
 	if s == nil || time.Since(s.goodUntil) > 3*patrolInterval {
