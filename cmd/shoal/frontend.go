@@ -16,6 +16,7 @@ import (
 
 	"shoal/internal/arrival"
 	"shoal/internal/changelog"
+	"shoal/internal/clusterfile"
 	"shoal/internal/fabric/tcp"
 	"shoal/internal/floating"
 	"shoal/internal/frontend"
@@ -31,6 +32,7 @@ type frontendFlags struct {
 	s3, nfs, admin               string
 	certFile, keyFile, tokenFile string
 	floatingInterface            string
+	clusterFile                  string
 	changeLog                    string
 	unstableWrites               bool // is known only to be refused with its reason
 }
@@ -44,12 +46,19 @@ func newFrontendCommand() *cobra.Command {
 nothing and needs no disk: start as many as you like, and stop any at any time.
 SIGTERM answers the requests in flight first.`,
 		Args: wantArgs(0, 0),
-		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd.Context()) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := o.readClusterFile(cmd); err != nil {
+				return err
+			}
+			return o.run(cmd.Context())
+		},
 	}
 	hostname, _ := os.Hostname()
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringSliceVar(&o.Seeds, "seed", nil, seedUsage)
+	f.StringVar(&o.clusterFile, "cluster", "", "instead of --seed: the cluster's `file`, which also names its key")
+	cmd.MarkFlagsMutuallyExclusive("seed", "cluster")
 	// --fabric-tls keeps out whoever can read or forge packets between front-ends and servers. It is off
 	// because it costs CPU; how much was not measured. Turn it on, for every server, front-end and tool, where
 	// that network is not trusted. See journal/bugs/sec16-taking-a-servers-port.md.
@@ -96,6 +105,22 @@ SIGTERM answers the requests in flight first.`,
 	f.MarkHidden("unstable-writes")
 	o.node.register(cmd)
 	return cmd
+}
+
+func (o *frontendFlags) readClusterFile(cmd *cobra.Command) error {
+	if o.clusterFile == "" {
+		return nil
+	}
+	c, err := clusterfile.Load(o.clusterFile)
+	if err != nil {
+		return err
+	}
+	o.Seeds = c.Seeds
+	o.fabricTLS = o.fabricTLS || c.FabricTLS
+	if c.KeyFile != "" && !cmd.Flags().Changed("key-file") {
+		o.node.keyFile = c.KeyFile
+	}
+	return nil
 }
 
 func (o *frontendFlags) run(ctx context.Context) error {

@@ -149,6 +149,10 @@ func howToConnect(c *local.Cluster, o local.Options) string {
 	return fmt.Sprintf(`Mount
   sudo mkdir -p /mnt/shoal
   sudo %[6]s mount nfs://%[7]s/ /mnt/shoal
+  # That is always current and durable, and the slowest. Add options for the work (docs/mount.md):
+  #   checkpoints, and other large writes    --write-behind
+  #   a corpus that does not change          -o ro,cache=1h
+  #   code, and many small files             --write-behind --dir-cache 1m
 
 NFS
   %[1]s

@@ -468,6 +468,8 @@ func (a *assessment) conclude() {
 		a.Summary = "It is not yet known how many more drives can be lost."
 	case *a.CanLose == 0 && a.has(SpareRoomLow):
 		a.Summary = "Serving, but losing one more drive could stop writes."
+	case *a.CanLose == 2 && a.has(SpaceFull):
+		a.Summary = "Full: writes are refused. What is stored is safe, and any 2 drives can be lost."
 	default:
 		serving := "Serving"
 		if a.Delays != nil {

@@ -169,7 +169,7 @@ func TestMetadataCountsOnlyWhatTheHostsCanHold(t *testing.T) {
 	for i := range e.Enclosures {
 		e.Enclosures[i].Report.Backings = []fabric.Backing{shared, shared, shared}
 	}
-	if s := assess(e); s.Healthy || s.Problems[0].Code != SpaceFull {
+	if s := assess(e); s.Healthy || s.Problems[0].Code != SpaceFull || !strings.HasPrefix(s.Summary, "Full") {
 		t.Errorf("got\n%s", s.Text(false))
 	}
 }
