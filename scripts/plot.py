@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/performance.md. Needs matplotlib.
+"""Draws the plots of journal/runs/one-machine.md. Needs matplotlib.
 
-    scripts/plot.py docs/performance/figures.txt
+    scripts/plot.py journal/runs/one-machine/figures.txt
 
 The input is what compare.sh and scaling.sh print. The plots are put beside it.
 """

@@ -2,6 +2,7 @@
 
 One file for each bug that has been worked on since 7fcd523: how it showed, who found it, its cause, its fix, its test and the price.
 [The known issues](../../docs/known-issues.md) are those that are still open, wholly or in part. [The leads](leads.md) are suspicions that had no reproducer.
+[One page](before-the-first-release.md) lists what users gained up to b52cb85.
 
 | ID | What went wrong |
 |---|---|

@@ -8,4 +8,4 @@
 
 **Test.** `cmd/shoal`: `AFrontendRefusesUnstableWritesForAll`. `internal/nfs`: `OnlyAClientThatResendsGetsUnstableWrites` was there already.
 
-**Cost.** Those who used the flag must take it out, and their Linux clients write at the speed of durable writes. One writer was 1.7 times as fast with unstable ones ([performance](../../docs/performance.md)); that was not measured again.
+**Cost.** Those who used the flag must take it out, and their Linux clients write at the speed of durable writes. One writer was 1.7 times as fast with unstable ones ([performance](../runs/one-machine.md)); that was not measured again.

@@ -58,7 +58,7 @@ But the kernel opens FIFOs and connects to sockets without asking the file syste
 
 ## What a path costs
 
-[IO500](../../docs/performance.md#io500-through-the-native-mount) showed the price: its worst phases were those that open or `stat` small files, at two round trips for each directory in the path.
+[IO500](../runs/one-machine.md#io500-through-the-native-mount) showed the price: its worst phases were those that open or `stat` small files, at two round trips for each directory in the path.
 
 | Option | `stat`, four directories deep | |
 |---|---|---|

@@ -35,7 +35,7 @@ The share is the second rate against the first, scaled to the capacity that is l
   frequent. Setting them aside costs nothing, and gives the session something to try the enclosure with afterwards.
 - **Weights from the enclosures' reports** were not built either. An enclosure cannot see its own link.
 
-At 80 front-ends on [virtual machines that were short of CPU](../../docs/crowd.md#on-separate-machines), each session began about one rest a second. The stall was no better than
+At 80 front-ends on [virtual machines that were short of CPU](../runs/eighty-front-ends.md#on-separate-machines), each session began about one rest a second. The stall was no better than
 that of a build without rests, and no worse. Whether those rests were deserved is not known.
 
 ## What it costs

@@ -18,7 +18,7 @@ and the network run out, and every lost race makes each later round trip longer.
   both ends some time for itself, for each Op and for each KiB. Ops that wait for a core share a message, and connections are paced as in package `tcp`.
   A write waits for its drive's next sync. This is what we built.
 
-**How near it comes.** `sim.Tunnelled` stands for the 80 front-ends and 24 enclosures of [the large runs](../../docs/scale.md). Its prices
+**How near it comes.** `sim.Tunnelled` stands for the 80 front-ends and 24 enclosures of [the large runs](../runs/144-machines.md). Its prices
 were chosen for a model of those machines, and were not fitted again. These are single runs, made during the work that was combined into 6c8090a, of
 `go test ./test/crowd -v -run NAME -turns N`:
 

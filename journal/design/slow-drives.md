@@ -7,7 +7,7 @@ than its peers is left out of new stripes for some seconds. Stripes that are wai
 Commits: 4a3131f built it, 2092c84 corrected how a drive's speed is judged, and 02ef790 made sessions avoid a slow drive for longer. Hedging was not built.
 
 **Problem.** On 24 enclosures, one disk held to 20 MiB/s for 8 s made a checkpoint take 27 s instead of 11
-([scale](../../docs/scale.md)). Every stripe has a strip in each enclosure, and a drive that answers is never taken for dead.
+([scale](../runs/144-machines.md)). Every stripe has a strip in each enclosure, and a drive that answers is never taken for dead.
 
 ## Telling slow from busy
 

@@ -46,7 +46,7 @@ picking at random. With that, a create and a first write of 64 KiB from 2,000 wr
 A split waits for the slowest of its page allocations, and whatever work it wasted was multiplied by the number of pieces.
 
 **On real machines the gain did not show.** 80 front-ends made 17,300 creates/s in one directory and lost 13,000 races a second, at 42 KB of fabric for
-each create ([scale](../../docs/scale.md)). Each of 2,000 writers needs its leaf to stay unchanged for three round trips, and there are about as many leaves as writers.
+each create ([scale](../runs/144-machines.md)). Each of 2,000 writers needs its leaf to stay unchanged for three round trips, and there are about as many leaves as writers.
 The loser of a race must fetch the page again. That was free in virtual time, but is not on a network that is short of packets.
 More leaves cannot be the whole cure: what is missing is a way for two front-ends to add different names to one page without a race.
 

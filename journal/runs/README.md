@@ -12,3 +12,6 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [final-audit](final-audit.md) | The promises checked again, after the last fixes |
 | [price-of-the-fixes](price-of-the-fixes.md) | The stall, creates and small writes, timed before and after the fixes since 7fcd523 |
 | [audit-of-the-fixes](audit-of-the-fixes.md) | An outside audit of 7fcd523 and of the fixes since, and the tests that those fixes changed |
+| [one-machine](one-machine.md) | Three front-ends beside Ceph and MooseFS; scaling to eight; the cost of a byte |
+| [eighty-front-ends](eighty-front-ends.md) | 80 front-ends over 24 enclosures against four, on one machine and on 32 |
+| [144-machines](144-machines.md) | Throughput, faults and power cuts on separate machines |

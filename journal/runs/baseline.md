@@ -1,6 +1,6 @@
 # The baseline
 
-*2027-01-04. A record of measurements, which [later ones](../../docs/performance.md) have superseded.* We fixed one commit as the baseline: the whole system, before that day's last round of work on speed.
+*2027-01-04. A record of measurements, which [later ones](one-machine.md) have superseded.* We fixed one commit as the baseline: the whole system, before that day's last round of work on speed.
 Later commits are compared with it by running the two in turn.
 
 **Commits.** The baseline is 3aac1f7. It has the tag `baseline`, but a clone may lack tags, so use the hash.

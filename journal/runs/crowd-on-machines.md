@@ -95,7 +95,7 @@ and for 2.36 to 2.52 s and 2.31 to 2.45 s over S3. Those are six rounds each.
 ## Measured again, and missed
 
 After the write path had changed, the command above was run on two more sets of machines, with drives of 3 GiB on their disks. The worst rounds reached
-40% to 43% of the ceiling: [the figures](../../docs/crowd.md#on-separate-machines). The ceiling was three TCP streams from each front-end's machine to each enclosure's,
+40% to 43% of the ceiling: [the figures](eighty-front-ends.md#on-separate-machines). The ceiling was three TCP streams from each front-end's machine to each enclosure's,
 1 MiB to a call, for 8 s. That program is not in the repository.
 
 Our first guess was that the new code was slower, but 418668d reached 37% on the same machines. Our second was that the hosts were to blame, since they

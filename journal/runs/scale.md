@@ -10,7 +10,7 @@ All three are in 6c8090a.
 Commits, in the order of the sections: d108758 (freeing), 8908cd5 (pacing), c806854 (crowds on one leaf), 4157b31 (merges), 21c7973 (the lookup),
 abd3d67 (dead pointers), 02ef790 (slow drives) and bc3adc8 (the measurement of claims). The options that lost have no commits of their own.
 
-Below, "20 × 6" means 20 front-ends over 6 enclosures. [The results](../../docs/scale.md) describe the machines. Their network is slow and its speed varies, so each pair of
+Below, "20 × 6" means 20 front-ends over 6 enclosures. [The results](144-machines.md) describe the machines. Their network is slow and its speed varies, so each pair of
 figures below is one run against one run, and small differences mean nothing. There were two series: the first
 ended at 1508266, and [the second](#the-second-series) at bf8ef7d.
 

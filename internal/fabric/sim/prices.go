@@ -37,7 +37,7 @@ type Prices struct {
 	DiskSpeed int64
 }
 
-// Tunnelled are the prices of the virtual machines in docs/scale.md, whose traffic
+// Tunnelled are the prices of the virtual machines in journal/runs/144-machines.md, whose traffic
 // went through tunnels on their own cores. journal/design/prices.md compares the two.
 var Tunnelled = Prices{
 	HostCores: 4, EnclosureCores: 8,

@@ -1,8 +1,8 @@
 # Eighty front-ends
 
 With 80 front-ends over 24 enclosures on one machine, a checkpoint stalls about as long as it does with four. At 0f42d24 it stalled
-for four to ten times as long. [Arenas](../journal/design/arenas.md) and [wide directories](../journal/design/wide-directories.md) made the difference.
-The commits 211ca8e and 23fc1e4, named below, were later combined into 6c8090a. All the runs are from before the fixes since 7fcd523, which [cost speed](../journal/runs/price-of-the-fixes.md).
+for four to ten times as long. [Arenas](../design/arenas.md) and [wide directories](../design/wide-directories.md) made the difference.
+The commits 211ca8e and 23fc1e4, named below, were later combined into 6c8090a. All the runs are from before the fixes since 7fcd523, which [cost speed](price-of-the-fixes.md).
 
 ## On one machine
 
@@ -60,10 +60,10 @@ The worst of ten rounds was 1.47, 1.04 and 1.16 times the median, and no request
 
 **The other misses.**
 - **Stalls and creates against the reference.** The machine is out of CPU, and with 80 front-ends a message carries about two operations.
-  So each pays for [more wake-ups](../journal/design/message-price.md), wherever its file is.
-- **Listings.** A wide directory's names lie in 1,024 lanes, and [a listing reads them all](../journal/design/lanes.md), even when they are empty.
+  So each pays for [more wake-ups](../design/message-price.md), wherever its file is.
+- **Listings.** A wide directory's names lie in 1,024 lanes, and [a listing reads them all](../design/lanes.md), even when they are empty.
   An S3 DELETE may also have to learn whether it has emptied its directory, which is the likely reason for its lower shares.
-- **One name.** Every rename onto it changes the same record, so [they take turns](../journal/design/claims.md#starvation-on-one-hot-name).
+- **One name.** Every rename onto it changes the same record, so [they take turns](../design/claims.md#starvation-on-one-hot-name).
 
 ## On separate machines
 
@@ -74,7 +74,7 @@ The same 80 and 24 ran on 24 virtual machines, with clients on 8 more, at 23fc1e
 | NFS | 12.6, 12.9, 12.8, 11.7, 11.6 | 54% |
 | S3 | 11.8, 11.7, 12.0, 11.9, 12.8 | 54% |
 
-Reads meanwhile had a p99 of 4 to 5 s. [The journal](../journal/runs/crowd-on-machines.md) has the command, and the runs that did worse.
+Reads meanwhile had a p99 of 4 to 5 s. [The journal](crowd-on-machines.md) has the command, and the runs that did worse.
 
 **Later runs missed half of the network's rate.** They used two other sets of machines, and another program to measure the network. On the first set, hosts
 withheld up to half of the front-ends' CPU time, and one machine of enclosures was far slower than the rest. The older build did no better there.
@@ -91,4 +91,4 @@ Every answer was right. Between 54 and 592 requests were sent again in each run.
 ## In virtual time
 
 `go test ./test/crowd -cycle` runs the cycle at this size in CI, under exact replay, and asserts on counters. It has also been run with
-[320 front-ends, and with 576 drives](../journal/design/watching.md#the-training-cycle-at-320-front-ends-and-at-576-drives). At 320, one directory loses more races than the test allows.
+[320 front-ends, and with 576 drives](../design/watching.md#the-training-cycle-at-320-front-ends-and-at-576-drives). At 320, one directory loses more races than the test allows.

@@ -3,7 +3,7 @@
 Shoal runs at 80 front-ends and 24 enclosures, gave no wrong answer under any fault here, and lost nothing in 27 power
 cuts. **It misses its targets for speed at that size, and one checkpoint took 37 s in place of 10.**
 
-This page is from before space was claimed in [arenas](../journal/design/arenas.md). [Later runs](crowd.md), on fewer machines, had no such stall.
+This page is from before space was claimed in [arenas](../design/arenas.md). [Later runs](eighty-front-ends.md), on fewer machines, had no such stall.
 
 | Target | Measured | |
 |---|---|---|
@@ -98,8 +98,8 @@ and from 3,400 to 15,600 in one file. The plots have that series' smaller cluste
   disk (abd3d67), and from 4.9 to 5.9 s with a freeze.
 - **The destroyed enclosure cost 3 s at once, and far more later.** Writes had recovered when, 12 s after the fault, they fell to a
   tenth and stayed there. Only some seven front-ends were writing at a time. The rest seem to have been waiting to claim space:
-  [the journal](../journal/runs/scale.md#claims-of-space-queue-up) has the evidence. The loss may not be needed to bring it on.
-  In simulation such claims have since become [more than twice as quick](../journal/design/claims.md); that has not been tried on the machines.
+  [the journal](scale.md#claims-of-space-queue-up) has the evidence. The loss may not be needed to bring it on.
+  In simulation such claims have since become [more than twice as quick](../design/claims.md); that has not been tried on the machines.
 - **Writes queue for more than 3 s with no fault at all.** Keep clients' time-outs well above that.
 
 Data waits 30 s for a silent enclosure before it is rebuilt. Times are from `shoal status`, which lags by a few seconds.
@@ -134,4 +134,4 @@ was off for 2. The cuts keep direct writes and do not tear blocks; the enclosure
 | `bench creates` | passed; **4,000/s in one directory**, 30,200 in many |
 | Killing 20 front-ends | one epoch |
 
-With half the cores busy, one directory fell to between 630 and 1,350 creates/s. [The journal](../journal/runs/scale.md) has the bugs that all these runs found.
+With half the cores busy, one directory fell to between 630 and 1,350 creates/s. [The journal](scale.md) has the bugs that all these runs found.
