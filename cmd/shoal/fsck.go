@@ -140,7 +140,7 @@ func printReport(r fsck.Report) {
 	case fsck.Degraded:
 		fmt.Println("No data is lost. Running front-ends will restore the copies; 'shoal status' shows their progress.")
 	case fsck.Unavailable:
-		fmt.Println("These files need drives that did not answer, and may be sound. Bring those back, and run 'shoal fsck' again.")
+		fmt.Println("These need drives that are silent or lost, and may be sound. Bring those back, or run 'shoal declare-lost' on them. Then check again.")
 	case fsck.Damaged:
 		fmt.Println("Bring back any missing hardware first. Then run 'shoal fsck --repair', and restore the files that it still names.")
 	}

@@ -134,21 +134,8 @@ func (a *assessment) anySilent() bool {
 	return slices.ContainsFunc(a.Map.Drives, func(d cluster.Drive) bool { return d.State == cluster.Silent })
 }
 
-// mayReturn reports whether a drive is out of reach, but not written off. An
-// enclosure keeps trying to reopen a lost drive, until a blank one takes its place.
-func (a *assessment) mayReturn(d cluster.Drive) bool {
-	return d.State == cluster.Silent || d.State == cluster.Lost && !d.GivenUp && a.Inspection.Enclosures[d.Enclosure].Err == nil
-}
-
 // beyondHope reports whether no drive that may return has a group's cells.
-func (a *assessment) beyondHope(g cluster.Group) bool {
-	isMember := slices.ContainsFunc(g.Members, func(x cluster.Member) bool {
-		return x.State != cluster.Wiped && a.mayReturn(a.Map.Drives[x.Drive]) ||
-			x.Succeeds.Media != 0 && a.mayReturn(a.Map.Drives[x.Succeeds.Drive])
-	})
-	isAbsent := slices.ContainsFunc(g.Absent, func(x cluster.Absentee) bool { return a.mayReturn(a.Map.Drives[x.Drive]) })
-	return g.Lost && !isMember && !isAbsent
-}
+func (a *assessment) beyondHope(g cluster.Group) bool { return g.Lost && !a.Map.AwaitsDrive(g) }
 
 func (a *assessment) judgeService() {
 	if a.MayBeCopy {
@@ -183,7 +170,7 @@ func (a *assessment) judgeService() {
 	}
 	h := a.contents.health
 	damaged, missing, severity := h.Damaged.Segments, h.Unavailable, Damaged
-	if slices.ContainsFunc(a.Map.Drives, a.mayReturn) {
+	if slices.ContainsFunc(a.Map.Drives, cluster.Drive.MayReturn) {
 		damaged, severity = damaged-h.Curable.Segments, Unavailable
 		missing.Segments, missing.Bytes = missing.Segments+h.Curable.Segments, missing.Bytes+h.Curable.Bytes
 	}
@@ -199,7 +186,7 @@ func (a *assessment) judgeService() {
 func (a *assessment) judgePages() {
 	isAwaited := func(p cluster.LostPage) bool {
 		if !a.Map.Has(cluster.AbsentMembers) { // Nothing says where its other copies were.
-			return slices.ContainsFunc(a.Map.Drives, a.mayReturn)
+			return slices.ContainsFunc(a.Map.Drives, cluster.Drive.MayReturn)
 		}
 		return slices.ContainsFunc(a.Map.Groups[p.Group].Absent, a.Map.MayReturn)
 	}

@@ -63,6 +63,19 @@ func (m *Map) MayReturn(a Absentee) bool {
 	return drive.State != Removed && !drive.GivenUp && drive.Media == a.Media
 }
 
+// AwaitsDrive reports whether a drive that may return has some of a group's cells.
+func (m *Map) AwaitsDrive(g Group) bool {
+	for _, x := range g.Members {
+		if x.State != Wiped && m.Drives[x.Drive].MayReturn() {
+			return true
+		}
+		if x.Succeeds.Media != 0 && m.Drives[x.Succeeds.Drive].MayReturn() {
+			return true
+		}
+	}
+	return slices.ContainsFunc(g.Absent, func(a Absentee) bool { return m.Drives[a.Drive].MayReturn() })
+}
+
 // keepsOn reports whether a group has an absentee on the media that a drive has now.
 func (m *Map) keepsOn(g Group, id DriveID) bool {
 	return slices.ContainsFunc(g.Absent, func(a Absentee) bool { return a.Drive == id && a.Media == m.Drives[id].Media })

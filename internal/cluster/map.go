@@ -111,6 +111,10 @@ type Drive struct {
 // Gone reports whether what the drive held is not worth waiting for.
 func (d Drive) Gone() bool { return d.State == Removed || (d.State == Lost && !d.Misplaced) }
 
+// MayReturn reports whether a drive is out of reach, but not written off. An enclosure keeps
+// trying to reopen a lost drive. So repairs go on without it, but nothing that it holds is called lost.
+func (d Drive) MayReturn() bool { return d.State == Silent || (d.State == Lost && !d.GivenUp) }
+
 // DriveState says whether a drive can be used.
 type DriveState uint8
 

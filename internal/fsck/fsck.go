@@ -31,7 +31,7 @@ const (
 	// Degraded: everything reads right, but from fewer copies than it should.
 	// Front-ends mend that by themselves.
 	Degraded Verdict = "degraded"
-	// Unavailable: nothing is known to be lost, but some data needs drives that do not answer.
+	// Unavailable: nothing is known to be lost, but some data needs drives that may return.
 	Unavailable Verdict = "unavailable"
 	// Damaged: something is lost, or an invariant is broken.
 	Damaged Verdict = "damaged"
@@ -127,6 +127,9 @@ func (c *Checker) Run(ctx context.Context) (Report, error) {
 	if slices.ContainsFunc(c.report.Problems, func(p Problem) bool { return p.Fault == badNode }) {
 		return c.report, nil // the layers above trust a page whose checksum is right
 	}
+	if slices.ContainsFunc(c.report.Problems, func(p Problem) bool { return p.Fault == unavailablePage }) {
+		return c.report, nil // the layers above would take its records for lost
+	}
 	census, err := c.checkNamespace(ctx)
 	if err == nil {
 		err = c.checkOtherRecords(ctx)
@@ -162,8 +165,9 @@ func (c *Checker) add(p Problem) {
 }
 
 const (
-	badNode   = "bad-node"
-	badRecord = string(fs.BadRecord)
+	badNode         = "bad-node"
+	unavailablePage = "unavailable-page"
+	badRecord       = string(fs.BadRecord)
 )
 
 func (c *Checker) checkPages(ctx context.Context) error {
@@ -216,6 +220,9 @@ func (c *Checker) audit(ctx context.Context, a cell.Addr) ([]byte, error) {
 	body, bad, err := c.DB.Cells().Audit(ctx, a)
 	c.step()
 	switch {
+	case errors.Is(err, cell.ErrDamaged) && mayReturn(c.Session.Map(), a):
+		c.add(Problem{Severity: Unavailable, Fault: unavailablePage, Detail: fmt.Sprintf("%v needs a lost drive, so no file was checked", a)})
+		return nil, nil
 	case errors.Is(err, cell.ErrDamaged):
 		c.add(Problem{Severity: Damaged, Fault: "lost-page", Detail: err.Error()})
 		return nil, nil
@@ -228,6 +235,9 @@ func (c *Checker) audit(ctx context.Context, a cell.Addr) ([]byte, error) {
 	}
 	return body, err
 }
+
+// mayReturn reports whether a drive that is away may have a sound copy of a page.
+func mayReturn(m *cluster.Map, a cell.Addr) bool { return m.AwaitsDrive(m.Groups[a.Group()]) }
 
 func (c *Checker) count(change func(*Report)) {
 	c.mu.Lock()

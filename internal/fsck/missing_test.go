@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"shoal/internal/cell"
+	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric/sim"
 	"shoal/internal/fs"
 	"shoal/internal/fsck"
 	"shoal/internal/keyspace"
 	"shoal/internal/tree"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -94,7 +94,6 @@ func TestDataThatIsOutOfReachIsNotCalledDamaged(t *testing.T) {
 
 // The drives are lost as they are if their file systems have not been mounted, and come back whole.
 func TestDataOnLostDrivesThatMayReturnIsNotCalledDamaged(t *testing.T) {
-	openbug.Certain(t, "CUDDY7", `sound data is called damaged`)
 	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
 		s := newScene(w)
 		// Three of these have strips of the file. They are in two enclosures, so that the metadata survives them.
@@ -116,6 +115,44 @@ func TestDataOnLostDrivesThatMayReturnIsNotCalledDamaged(t *testing.T) {
 			t.Errorf("sound data is called %s: %+v", meanwhile.Verdict, meanwhile.Problems)
 		}
 	})
+}
+
+func TestWhatLostDrivesHoldIsDamagedOnceTheyAreDeclaredLost(t *testing.T) {
+	for name, choose := range map[string]func(*cluster.Map) []cluster.DriveID{
+		"data": func(m *cluster.Map) []cluster.DriveID { return append(m.DrivesOf(0), m.DrivesOf(1)[0]) },
+		"metadata": func(m *cluster.Map) []cluster.DriveID {
+			for _, g := range slices.Backward(m.Groups) { // The first has the root, without which no check begins.
+				drives := []cluster.DriveID{g.Members[0].Drive, g.Members[1].Drive, g.Members[2].Drive}
+				if slices.ContainsFunc(drives, func(id cluster.DriveID) bool { return !slices.Contains(m.Witnesses, id) }) {
+					return drives
+				}
+			}
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+				s := newScene(w)
+				m := s.Session.Map()
+				drives := choose(m)
+				for _, id := range drives {
+					w.Drive(m, id).Lose()
+					if name == "data" {
+						time.Sleep(10 * time.Second) // for a witness to move
+					}
+				}
+				time.Sleep(10 * time.Second)
+				if report := s.check(false); report.Verdict != fsck.Unavailable {
+					t.Errorf("while the drives may return, the report is %+v", report)
+				}
+				_, err := s.Session.Apply(w.Context(), cluster.DeclareLost(drives...))
+				w.Must(err)
+				if report := s.check(false); report.Verdict != fsck.Damaged {
+					t.Errorf("once they are declared lost, the report is %+v", report)
+				}
+			})
+		})
+	}
 }
 
 func TestADamagedPartIsNamedByItsUpload(t *testing.T) {

@@ -23,7 +23,7 @@ type Fault string
 const (
 	// Degraded data reads right, and upkeep will restore its redundancy.
 	Degraded Fault = "degraded"
-	// An Unavailable piece needs drives that are silent; a Damaged one is lost.
+	// An Unavailable piece needs drives that may return; a Damaged one is lost.
 	Unavailable Fault = "unavailable"
 	Damaged     Fault = "damaged"
 
@@ -315,13 +315,19 @@ func (s *Store) inspect(ctx context.Context, index Index, seg *segment) (inspect
 		noteProgress(ctx)
 	}
 
+	awaited := silent
+	for i, st := range seg.strips {
+		if m.Drives[st.drive].MayReturn() {
+			awaited |= 1 << i
+		}
+	}
 	var bad stripSet
 	for _, p := range live {
 		fault := Degraded
 		for sp := range seg.spans(p.Ref) {
 			for _, have := range sound[sp.rows.first-extent.first : sp.rows.end-extent.first] {
 				bad |= seg.allStrips() &^ have
-				if !seg.yields(have|silent, sp.strip) {
+				if !seg.yields(have|awaited, sp.strip) {
 					fault = Damaged
 				} else if !seg.yields(have, sp.strip) && fault != Damaged {
 					fault = Unavailable

@@ -96,7 +96,7 @@
 | An empty `If-Match` is ignored, and so are two conditions of a DELETE | [CUDDY4](cuddy4-conditions-that-were-ignored.md) |
 | A native mount's `unlink` hides a directory that has just taken the name | [CUDDY5](cuddy5-unlink-hides-a-directory.md), which is open |
 | A file expires before a hard link that the trash still lists | [CUDDY6](cuddy6-file-expires-before-its-name.md), which is still open across projects |
-| `fsck` says "damaged" while the directories of three drives are missing | [CUDDY7](cuddy7-fsck-while-drives-are-lost.md), which is open |
+| `fsck` says "damaged" while the directories of three drives are missing | [CUDDY7](cuddy7-fsck-while-drives-are-lost.md) |
 | A restore gives a new `Last-Modified`, and a file that NFS wrote a new ETag | No bug. [Both follow the ctime](../../docs/s3.md#keys-are-paths), which a restore moves as a rename does. An older date would pass a cache's `If-Modified-Since`. The mtime is kept |
 | `trash restore D/x` and then `trash restore D --replace` leave the new `x` beside the old `y` | True, and as documented: the first swap makes the new `x` what was last deleted there. So do deletes in a remade `D`. Nothing is lost. With `--before` a time ahead of the first restore, both old files came back |
 | While six drives kept failing writes and reopening, 39 requests got "damaged beyond repair" for data that was whole afterwards | No bug: beyond two drives, a read is promised only an error. It probably has CUDDY7's cause |
