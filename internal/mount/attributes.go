@@ -30,14 +30,19 @@ var typeBits = map[nfsclient.FileType]uint32{
 func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
-	if r.takeLateRefusal() {
-		return fuse.EACCES
+	// The kernel asks for nothing else before it enters a directory, or opens a FIFO or a socket.
+	if r.node.kind != nfsclient.Regular && r.node.kind != nfsclient.Symlink {
+		if err := r.refuseLentID(); err != nil {
+			return fs.status(err)
+		}
 	}
 	askedAt := time.Now()
 	attr, err := r.currentAttr()
-	r.node.noteTold(attr, askedAt)
 	fs.fillAttr(r.node, attr, &out.Attr)
-	out.SetTimeout(fs.timeoutOf(r.node))
+	if !r.isByLentID() {
+		r.node.noteTold(attr, askedAt)
+		out.SetTimeout(fs.timeoutOf(r.node))
+	}
 	return fs.status(err)
 }
 
@@ -58,9 +63,6 @@ func (r *request) currentAttr() (nfsclient.Attr, error) {
 
 // timeoutOf returns how long the kernel may keep a node's name and attributes.
 func (fs *fileSystem) timeoutOf(n *node) time.Duration {
-	if n.isUncacheable.Load() {
-		return 0
-	}
 	if n.kind == nfsclient.Directory {
 		return fs.dirCache
 	}
@@ -91,8 +93,8 @@ func (n *node) flush(ctx context.Context) error {
 func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
-	if r.takeLateRefusal() {
-		return fuse.EACCES
+	if err := r.refuseLentID(); err != nil {
+		return fs.status(err)
 	}
 	change := changeOf(in)
 	var attr nfsclient.Attr

@@ -75,9 +75,7 @@ func (fs *fileSystem) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *
 		n := fs.retain(e.Handle, e.Attr, r.node.affinityOf(e.Name))
 		n.observe(e.Attr, askedAt)
 		r.fillEntry(n, e.Attr, dirAttr, askedAt, entry)
-		if n.kind == nfsclient.Directory {
-			r.placeDirectory(e.Name, n, askedAt, entry)
-		}
+		r.noteEntry(e.Name, n, e.Attr, askedAt)
 		return true
 	}))
 }

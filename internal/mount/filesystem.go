@@ -48,19 +48,19 @@ type fileSystem struct {
 	mapsDirectFiles bool
 	// copiesWriteBacks is for lingering.go, anchor.go and awaitWriteBacks.
 	copiesWriteBacks bool
-	// dropsRefusedEntries is for refused.go.
+	// dropsRefusedEntries is for refuseLookup.
 	dropsRefusedEntries bool
 
 	root     *node
 	files    handleTable[*openFile]
 	dirs     handleTable[*openDir]
 	early    earlyLookups
-	refusals lateRefusals
 	reopens  reopens
 	families families
 	anchor   anchor
-	// lookupPairs is for samerename.go.
-	lookupPairs lookupPairs
+	// trails and hasUnseenCallers are for renaming.go.
+	trails           trails
+	hasUnseenCallers atomic.Bool
 	// killed has threads whose calls have lately been given up, by their number modulo its length.
 	killed [64]atomic.Uint32
 	// omitsHiddenLinks says that the cluster has been seen not to count a hidden name. See unlinked.go.
@@ -79,11 +79,11 @@ type fileSystem struct {
 	mu       sync.Mutex
 	nodes    map[uint64]*node // by inode number
 	unlinked map[hiddenName]*node
-	// spareIDs are the other ids by which the kernel may know directories. See ids.go.
+	// spareIDs are the other ids by which the kernel may know nodes. See ids.go.
 	spareIDs     map[uint64]*node
 	spareIDsMade uint64
-	// directories are those that the kernel has entries for. See moved.go.
-	directories map[place]*node
+	// entries are the names that the kernel may have. See entries.go.
+	entries map[place]*entry
 	// unlinkedDirs are those that have hidden names, by their own handles.
 	unlinkedDirs map[string]*hiddenFile
 }
@@ -123,7 +123,7 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		unlinked:        map[hiddenName]*node{},
 		reopens:         reopens{byThread: map[uint32]*reopen{}},
 		spareIDs:        map[uint64]*node{},
-		directories:     map[place]*node{},
+		entries:         map[place]*entry{},
 		unlinkedDirs:    map[string]*hiddenFile{},
 	}
 	fs.locks = locks.New(frontends, self, fs.isBacklogged, o.Logger)

@@ -9,14 +9,14 @@ import (
 	"shoal/internal/nfsclient"
 )
 
-// The kernel knows a node by an id, which is usually its inode number. But it has one entry for
-// each directory, and sometimes that entry is of no use. The directory then gets a spare id, which
-// the kernel takes for another directory. Programs still see the same inode number.
+// The kernel knows a node by an id, which is usually its inode number. Sometimes the kernel's inode is of no use.
+// The node then gets a spare id, which the kernel takes for another inode. Programs still see the same inode number.
 //
 //   - The kernel holds a directory that it has removed for dead, for as long as anything uses it.
-//     If it is restored from the trash, it must come back under a new id.
-//   - A rename cannot move an entry that another machine has made wrong: see moved.go.
-//   - A rename must not take its two names for links to one file: see samerename.go. That alone is for files too.
+//     If it is restored from the trash, it must come back under a new id, which lasts.
+//   - A rename must not meet an entry that another machine has made wrong, and is lent an id: see moved.go.
+//
+// Invariant: a file is open only under its inode number. Each inode of the kernel's has its own pages and its own lock.
 
 // Spare ids count up from firstSpareID. An inode number begins with that of a session, which is never 0.
 const firstSpareID = 1 << 32
@@ -44,14 +44,21 @@ func (fs *fileSystem) addSpareID(n *node) uint64 {
 	return id
 }
 
+func (r *request) isByLentID() bool {
+	if r.nodeID == r.node.id() || r.nodeID == r.node.ino {
+		return false
+	}
+	r.fs.mu.Lock()
+	defer r.fs.mu.Unlock()
+	return !slices.Contains(r.node.lastingIDs, r.nodeID)
+}
+
 // noteRemovedAt gives a new id to the directory that the request has removed or replaced at a place.
 // The one that was last seen there may only have been moved away, and must not be split in two.
 func (r *request) noteRemovedAt(at place) {
 	fs := r.fs
-	fs.mu.Lock()
-	dir := fs.directories[at]
-	fs.mu.Unlock()
-	if dir == nil {
+	dir := fs.nodeAt(at)
+	if dir == nil || dir.kind != nfsclient.Directory {
 		return
 	}
 	if fs.hiddenDir(dir.handle) == nil {
@@ -62,7 +69,7 @@ func (r *request) noteRemovedAt(at place) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	if dir.references > 0 {
-		fs.setPlaceLocked(dir, place{})
+		fs.removeEntriesLocked(dir)
 		id := fs.addSpareID(dir)
 		dir.lastingIDs = append(dir.lastingIDs, id)
 		dir.currentID.Store(id)

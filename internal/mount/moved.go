@@ -2,86 +2,126 @@ package mount
 
 import (
 	"context"
-	"runtime"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
+
+	"shoal/internal/nfsclient"
 )
 
-// The kernel has one entry for a directory. If another machine has moved that, a lookup moves the
-// entry too. But a lookup within a rename between directories cannot, and fails with ESTALE. So a
-// caller that is in a rename is lent another id, for which the kernel makes a second entry. That
-// may not be cached, and the next lookup of its name puts the first entry in its place.
+// The kernel may still have a node under a name that another machine has renamed. That harms a rename in two ways:
 //
-// It would be simpler to have the first entry dropped. But one that is in use stays all the same.
+//   - If both of its names lead to one inode, it succeeds without a call to the mount. So it would if the other machine
+//     had just made the same rename, and two workers would then both have claimed one task.
+//   - The kernel has one entry for a directory, which a lookup moves. A lookup within a rename between directories
+//     cannot, and fails with ESTALE.
+//
+// So such a lookup is lent another id, which the kernel takes for another inode: see ids.go. It then asks for
+// the rename, and the cluster gives the true answer.
+//
+// If the mount cannot tell a rename's lookups, it has the kernel drop the old entry. That takes the lock of the
+// old directory, so no rename of the old name is under way once it is done. Until then every lookup is lent an id.
+// A call that would make lasting use of one gets ESTALE, at which the kernel looks the name up again.
 
-// dropLimit bounds the wait for an entry to be dropped, since the rename may hold its parent's lock.
+// dropLimit bounds the wait for an entry to be dropped, where the caller may hold a lock that the drop needs.
 const dropLimit = 200 * time.Millisecond
 
-// A place is a name in the directory that the kernel knows by an id.
-type place struct {
-	parent uint64
-	name   string
+// lendIDIfNeeded reports whether it has answered a lookup.
+func (r *request) lendIDIfNeeded(name string, found nfsclient.Object, askedAt time.Time, out *fuse.EntryOut) bool {
+	fs := r.fs
+	n := fs.retainIfKnown(found.Attr.FileID)
+	t := r.noteLookup(name, found.Attr.FileID)
+	if n == nil {
+		return false
+	}
+	if !r.mustLendID(t, n, found.Attr, askedAt) {
+		fs.forget(n, 1)
+		return false
+	}
+	fs.fillAttr(n, found.Attr, &out.Attr)
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	fs.removeEntryLocked(fs.entries[place{r.nodeID, name}])
+	out.NodeId = fs.addSpareID(n)
+	return true
 }
 
-// placeDirectory finishes the entry that tells the kernel that a name leads to a directory.
-func (r *request) placeDirectory(name string, dir *node, askedAt time.Time, out *fuse.EntryOut) {
+func (r *request) mustLendID(t trail, n *node, attr nfsclient.Attr, askedAt time.Time) bool {
+	fs := r.fs
+	others := r.entriesInDoubt(t.later.name, n, attr, askedAt)
+	hasOtherParent := n.kind == nfsclient.Directory && len(others) > 0 && others[0].at.parent != r.nodeID
+	if fs.seesRenames() {
+		if hasOtherParent && t.isOfRename() {
+			return true
+		}
+		return t.earlier.ino == n.ino && r.isOutdated(t.earlier)
+	}
+	isDropping := r.dropOutdated(others, attr)
+	if isDropping && hasOtherParent {
+		// No rename can find it under both names. It can be moved on unless the old entry is in use, and so stays.
+		r.awaitDropsBriefly(n)
+		return false
+	}
+	return isDropping
+}
+
+// entriesInDoubt returns those from which n may have been renamed to a name that the kernel does not have it under.
+func (r *request) entriesInDoubt(name string, n *node, attr nfsclient.Attr, askedAt time.Time) []*entry {
 	fs := r.fs
 	fs.mu.Lock()
-	old := dir.place
-	fs.mu.Unlock()
-	hasMoved := old != place{} && old.parent != r.nodeID
-	needsOtherID := hasMoved && isRenaming(r.caller.Pid)
-
-	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	if askedAt.Before(dir.renamedAt) {
-		return // This mount has renamed it since the cluster was asked, and the kernel knows.
+	known := fs.entries[place{r.nodeID, name}]
+	if (known != nil && known.node == n) || askedAt.Before(n.renamedAt) {
+		return nil
 	}
-	at := place{r.nodeID, name}
-	if !needsOtherID {
-		fs.setPlaceLocked(dir, at)
-		return
-	}
-	delete(fs.directories, at)
-	out.NodeId = fs.addSpareID(dir)
-	out.SetEntryTimeout(0)
+	isOtherLink := func(e *entry) bool { return n.kind != nfsclient.Directory && attr.Links > 1 && e.ctime == attr.Ctime }
+	return slices.DeleteFunc(slices.Clone(n.entries), isOtherLink)
 }
 
-// dropOtherEntry follows a rename that came by a lent id of dir. The kernel may have cached the old name under its usual one.
-func (r *request) dropOtherEntry(dir *node, at place) {
-	if at.parent == dir.id() {
-		return
+// dropOutdated reports whether the cluster lacks any of the entries, whose node now has attr.
+func (r *request) dropOutdated(entries []*entry, attr nfsclient.Attr) (isDropping bool) {
+	fs := r.fs
+	hasOneName := attr.Type == nfsclient.Directory || attr.Links <= 1
+	for _, e := range entries {
+		dir := fs.node(e.at.parent)
+		if dir == nil {
+			continue // The kernel has forgotten the directory, and so its names.
+		}
+		isOutdated := hasOneName || r.isOutdated(sighting{dir, e.at.name, e.node.ino})
+		fs.mu.Lock()
+		if isOutdated {
+			fs.dropEntryLocked(e)
+			isDropping = true
+		} else {
+			e.ctime = attr.Ctime
+		}
+		fs.mu.Unlock()
 	}
+	return isDropping
+}
+
+// isOutdated asks the cluster whether a name has ceased to lead to its inode.
+func (r *request) isOutdated(s sighting) bool {
+	found, err := r.client(s.dir.affinityOf(s.name)).Lookup(r.ctx, s.dir.handle, s.name)
+	if err == nil {
+		return found.Attr.FileID != s.ino
+	}
+	return errors.Is(err, nfsclient.ErrNoEnt) || errors.Is(err, nfsclient.ErrStale)
+}
+
+func (r *request) awaitDropsBriefly(n *node) {
 	ctx, cancel := context.WithTimeout(r.ctx, dropLimit)
 	defer cancel()
-	_ = inBackground(ctx, func() { r.fs.server.EntryNotify(dir.id(), at.name) })
+	r.fs.awaitDrops(ctx, n)
 }
 
-// setPlaceLocked needs fs.mu. The zero place is none.
-func (fs *fileSystem) setPlaceLocked(dir *node, at place) {
-	if fs.directories[dir.place] == dir {
-		delete(fs.directories, dir.place)
+// refuseLentID keeps all that is open, mapped or locked of one node in one inode of the kernel's.
+func (r *request) refuseLentID() error {
+	if r.fs.seesRenames() || !r.isByLentID() {
+		return nil
 	}
-	dir.place = at
-	if at != (place{}) {
-		fs.directories[at] = dir
-	}
-}
-
-// noteRenamed follows the kernel, which moves the entry of what this mount renames.
-func (fs *fileSystem) noteRenamed(from, to place) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	if dir := fs.directories[from]; dir != nil {
-		fs.setPlaceLocked(dir, to)
-		dir.renamedAt = time.Now()
-	}
-}
-
-func isRenaming(thread uint32) bool {
-	number, _ := callOf(thread)
-	const plainRename = 82 // which newer architectures lack
-	return number == unix.SYS_RENAMEAT || number == unix.SYS_RENAMEAT2 || (runtime.GOARCH == "amd64" && number == plainRename)
+	r.awaitDropsBriefly(r.node)
+	return nfsclient.ErrStale
 }

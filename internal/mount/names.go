@@ -16,16 +16,13 @@ const permissionBits = 0o7777
 func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	r := fs.begin(cancel, in)
 	defer r.end()
-	if r.takeLateRefusal() {
-		return fuse.EACCES
-	}
 	if ino, isOwn := fs.inodeOfOwnName(name); isOwn {
 		return fs.status(r.answerOwnLookup(ino, out))
 	}
 	for {
 		found, askedAt, err := r.lookup(name)
 		if errors.Is(err, nfsclient.ErrAccess) {
-			return fs.status(r.refuseLate(name, out))
+			return r.refuseLookup(name)
 		}
 		if errors.Is(err, nfsclient.ErrStale) && fs.dirCache > 0 {
 			err = r.explainStale(name)
@@ -33,12 +30,14 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		if err != nil {
 			return fs.status(err)
 		}
+		if r.lendIDIfNeeded(name, found, askedAt, out) {
+			return fuse.OK
+		}
 		n, err := r.enter(name, found, askedAt, out)
 		if err != nil {
 			return fs.status(err)
 		}
 		if n.kind != nfsclient.Regular || !fs.isReopening(in.Pid) || fs.keepForReopen(r.ctx, in.Pid, n) {
-			r.exposeLostRename(name, n, out)
 			return fuse.OK
 		}
 		fs.forget(n, 1)
@@ -128,9 +127,7 @@ func (r *request) enter(name string, object nfsclient.Object, askedAt time.Time,
 		}
 	}
 	r.fillEntry(n, attr, object.Dir.After, askedAt, out)
-	if n.kind == nfsclient.Directory {
-		r.placeDirectory(name, n, askedAt, out)
-	}
+	r.noteEntry(name, n, object.Attr, askedAt)
 	return n, nil
 }
 
@@ -190,8 +187,6 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName,
 		from, to := place{r.nodeID, oldName}, place{in.Newdir, newName}
 		r.noteRemovedAt(to)
 		fs.noteRenamed(from, to)
-		r.dropOtherEntry(r.node, from)
-		r.dropOtherEntry(newDir, to)
 	}
 	return fs.status(err)
 }

@@ -26,9 +26,9 @@ type node struct {
 	// references counts the kernel's lookups, and the mount's own uses. It is under
 	// the file system's lock.
 	references uint64
-	// place is where the kernel last had it, if it is a directory. It is under that lock too.
-	place place
-	// renamedAt is when this mount last changed that, and is under the same lock.
+	// entries are its names in the kernel, the one that was last seen at the end. They are under that lock too.
+	entries []*entry
+	// renamedAt is when this mount last renamed it, and is under the same lock.
 	renamedAt time.Time
 	// lastingIDs are the spare ones that have been its currentID. They are under that lock too. See ids.go.
 	lastingIDs []uint64
@@ -59,8 +59,6 @@ type node struct {
 	lastWriter atomic.Uint32
 	// mayHaveOldRights says that the kernel may have missed a new mode or owner, and cannot be left to judge an open.
 	mayHaveOldRights atomic.Bool
-	// isUncacheable is for refuseLate.
-	isUncacheable atomic.Bool
 	// isBeingUpdated is for watchOpenFiles.
 	isBeingUpdated atomic.Bool
 
@@ -133,7 +131,7 @@ func (fs *fileSystem) forget(n *node, references uint64) {
 	n.references -= references
 	if n.references == 0 && n != fs.root {
 		delete(fs.nodes, n.ino)
-		fs.setPlaceLocked(n, place{})
+		fs.removeEntriesLocked(n)
 		for _, id := range n.lastingIDs {
 			delete(fs.spareIDs, id)
 		}

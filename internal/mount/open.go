@@ -47,6 +47,10 @@ type openFile struct {
 func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
+	if r.isByLentID() { // An open holds no lock, and so can wait for as long as it takes. See moved.go.
+		fs.awaitDrops(r.ctx, r.node)
+		return fs.status(nfsclient.ErrStale)
+	}
 	var err error
 	if exportMayRefuse(r.node, r.caller.Uid, in.Flags) || r.node.mayHaveOldRights.Load() {
 		err = r.checkAccess(r.node, in.Flags)

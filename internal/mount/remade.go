@@ -71,9 +71,7 @@ func (fs *fileSystem) pathOf(dir *node) (path []pathStep, isKnown bool) {
 		if dir == nil || len(path) == maxDepth {
 			return nil, false
 		}
-		fs.mu.Lock()
-		at := dir.place
-		fs.mu.Unlock()
+		at := fs.placeOf(dir)
 		path = append(path, pathStep{at.name, dir})
 		dir = fs.node(at.parent)
 	}

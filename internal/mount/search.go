@@ -1,7 +1,11 @@
 package mount
 
 import (
+	"fmt"
 	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"shoal/internal/nfsclient"
 )
@@ -49,4 +53,24 @@ func (r *request) mayKeepNames(attr nfsclient.Attr) bool {
 		dir.search.ofRoot.Store(root)
 	}
 	return root.maySearch
+}
+
+// refuseLookup is for a caller whom the kernel has let search a directory and the cluster has not, such as a squashed root.
+// An older kernel drops a name for all users if its lookup fails with anything but ENOMEM, or EINTR, at which programs
+// try again. Those who are using that name would lose their paths, and whatever is mounted below it would be detached.
+func (r *request) refuseLookup(name string) fuse.Status {
+	if !r.fs.dropsRefusedEntries || r.fs.nodeAt(place{r.nodeID, name}) == nil {
+		return fuse.EACCES
+	}
+	r.fs.logger.Info("a caller may not search a directory, and gets ENOMEM in place of EACCES", "uid", r.caller.Uid, "directory", r.node.ino)
+	return fuse.Status(unix.ENOMEM)
+}
+
+// kernelDropsRefusedEntries is false from Linux 7.3, the earliest that was seen to keep them.
+func kernelDropsRefusedEntries() bool {
+	var system unix.Utsname
+	var major, minor int
+	_ = unix.Uname(&system) // Without a version, it counts as old.
+	_, _ = fmt.Sscanf(string(system.Release[:]), "%d.%d", &major, &minor)
+	return major < 7 || (major == 7 && minor < 3)
 }

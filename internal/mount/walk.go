@@ -61,7 +61,7 @@ func (e *earlyLookups) take(thread uint32) earlyLookup {
 func (r *request) directoryAttr() (nfsclient.Attr, error) {
 	dir, thread := r.node, r.caller.Pid
 	r.fs.early.take(thread)
-	r.fs.lookupPairs.forget(thread)
+	r.fs.trails.noteCheck(thread, dir)
 	name := dir.likelyName()
 	// Threads that this process cannot see all have the number 0.
 	if name != "" && thread != 0 && r.fs.dirCache == 0 {

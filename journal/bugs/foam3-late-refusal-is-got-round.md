@@ -14,6 +14,6 @@ It did not for a plain user, or the root of a user namespace in which the owner 
 
 **Cost.** On an older kernel the others drop the directory's entry again, as in GULL2. Each refused lookup reads the caller's status in `/proc`.
 
-**Still open: a root with `CAP_SETUID` gets in.** That is a gain only if something else keeps it from changing its user, such as a filter on its system calls.
-To refuse it at once would bring GULL2 back. To refuse all its later requests would shut out a root who is rightly in that directory, as after `sudo`.
-`TestASquashedRootReadsNothingBelowAPrivateDirectory` is expected to fail.
+A root with `CAP_SETUID` still got in.
+
+**Second fix.** [Every caller is refused at once](gull2-refused-lookup-drops-entry.md#the-refusal-is-given-at-once), with an error at which the kernel keeps the entry. `TestASquashedRootReadsNothingBelowAPrivateDirectory` passes.

@@ -5,14 +5,26 @@ The call succeeded for a file, and for a directory within its parent. Two worker
 
 **Cause.** The kernel finds one file under both names, takes them for hard links, and reports success without a call to the mount.
 
-**Fix.** Only a rename looks up two names with no check of a directory between them. If a thread finds one file in that way twice, and the first name has gone, the mount lends the file another id (`internal/mount/samerename.go`).
+**Fix.** Only a rename looks up two names with no check of a directory between them. If a thread finds one file in that way twice, and the first name has gone, the mount lends the file another id (`internal/mount/moved.go`).
 The kernel then asks for the rename, and gets ENOENT from the cluster.
 
 **Tests.** `test/mount`: `OnlyOneOfTwoMachinesMakesTheSameRename` and `AFileThatIsMetUnderTwoNamesStaysOneFile`.
 
 **Cost.** A note for each lookup, which was not measured. A rename between two links to one file takes one more round trip.
 
-**Still open.** With `dir-cache` or `cache` the mount sees no checks of directories, and it cannot tell apart the threads outside its PID namespace.
+## With a cache, or a caller that cannot be seen
+
+With `dir-cache` or `cache` the mount sees no checks of directories, and it cannot tell apart the threads outside its PID namespace.
 For the first we tried asking `/proc` whether the caller is in a rename, and that passed the test. But it does not tell the old name from the new. By reading, a thread that had last looked up a file before it was moved,
 and now renames it, would be lent an id too. The kernel then drops the true entry, with the paths of the programs below it. So that was taken out.
-`OnlyOneOfTwoMachinesMakesTheSameRenameInACachedDirectory` is expected to fail.
+
+**Fix.** The mount remembers the names that it has given the kernel (`entries.go`). If a lookup finds a known inode under a new name, and an old one has gone, the kernel is told to drop the old one.
+That needs the lock of the old directory, which a rename of the old name holds. So once it is done there is no such rename, and until then every lookup is lent another id.
+A rename goes on with that, and gets the cluster's answer. A call that would open, enter or change it waits for the drop and gets ESTALE, at which the kernel looks the name up again.
+
+A lasting new id would be simpler, but [would split an open file in two](../design/one-kernel-inode.md). To answer the lookup itself with ESTALE would fail a `mkdir` that should get EEXIST, and another thread could take the rename's refusal.
+
+**Tests.** `OnlyOneOfTwoMachinesMakesTheSameRenameInACachedDirectory`, `OnlyOneOfTwoMachinesMakesTheSameRenameForACallerThatTheMountCannotSee` and `WhatIsRenamedInACachedDirectoryStaysOneInode`.
+
+**Cost,** on such mounts only. The first `open` of a renamed inode walks its path twice. The kernel starts again only once, so [ESTALE can reach a program](keel7-rename-of-a-moved-directory.md).
+A new link to a file that has changed costs a round trip for each of its other names that the kernel has.

@@ -5,7 +5,7 @@ Found by a tester of the clients, on Linux 6.1. It does not show on 7.3, and no 
 
 **Cause.** The kernel lets root search any directory, and checks the entry by looking it up as root. It takes EACCES to mean that the entry is wrong, and drops it for all users.
 
-**Fix.** Before Linux 7.3, the mount confirms the entry of a directory that the kernel has already, and refuses that thread's next request for it instead (`internal/mount/refused.go`).
+**Fix.** Before Linux 7.3, the mount confirms the entry of a directory that the kernel has already, and refuses that thread's next request for it instead.
 The kernel asks for the attributes before any `stat`, `open`, `chdir` or step through it. With a cache, those of such a directory are no longer kept.
 
 **Test.** `TestARefusedRootTakesNoDirectoryFromItsUser` in `test/mount`. It cannot choose its kernel, so it checks that the lookup succeeds, and that the calls are still refused.
@@ -15,7 +15,14 @@ By hand on 6.1, the first case passes. So do two users in a loop against ten kin
 So a root who means to can reach a directory that another user has used on this machine, with the rights of the squashed user. It could become that user anyway.
 Nobody gains whom the kernel itself refuses. That is open as [FOAM3](foam3-late-refusal-is-got-round.md), since which a caller who overrides modes but cannot change its user is refused at once, and drops the entry.
 
-**Still open: a file's entry is dropped all the same.** `/proc` then shows the file as deleted, and by the kernel's rule a mount over it is detached. Its descriptors go on working.
-The mount does not know by which names the kernel has a file. No fix for that has been tried.
-A directory's entry is dropped too if the mount cannot tell the caller from others, as in a container. So it is with a cache if the caller is not root, since the kernel may have admitted that one by an old mode.
-`TestARefusedRootTakesNoFileFromItsUser` is expected to fail.
+A file's entry was dropped all the same, and so was a directory's if the mount could not tell the caller from others.
+
+## The refusal is given at once
+
+**Fix.** The kernel keeps an entry whose lookup fails with ENOMEM or EINTR, and programs repeat a call after EINTR. So before Linux 7.3 the mount answers ENOMEM in place of EACCES,
+if the kernel may have that name (`refuseLookup` in `internal/mount/search.go`). It now remembers the names of files too. Late refusals have gone, and with them [FOAM3](foam3-late-refusal-is-got-round.md) and [BOOM3](boom3-unused-late-refusal.md).
+
+**Tests.** `test/mount/refused_test.go`.
+
+**Cost.** No round trip, and about 200 bytes for each name that the kernel has. The error misleads, so the mount logs the true one. It also tells the caller that the name has been used on this machine.
+Only a caller whom the kernel admits and the cluster refuses can meet it.

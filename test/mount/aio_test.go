@@ -70,16 +70,6 @@ func (s scene) mountUntracing(flags ...string) string {
 	return s.mountWithout("-sys_ptrace", flags...)
 }
 
-// mountWithout takes capabilities as setpriv does.
-func (s scene) mountWithout(capabilities string, flags ...string) string {
-	s.requireProgram("setpriv")
-	wrapper := s.TempDir() + "/shoal"
-	// A program that is being written by this process may be busy, since its forks share the descriptor.
-	script := "#!/bin/sh\nexec setpriv --bounding-set " + capabilities + " " + s.binary + ` "$@"`
-	s.check(exec.Command("sh", "-c", `echo "$1" >"$0" && chmod +x "$0"`, wrapper, script).Run())
-	return mounttest.Start(s, wrapper, s.source(), flags...).Dir
-}
-
 // The kernel follows the failure with a truncation to the size that it knows.
 func TestAFailedAsynchronousWriteCutsNothingOff(t *testing.T) {
 	s, _ := newDistantScene(t)
@@ -172,4 +162,18 @@ func (s scene) followAsynchronously(access int) {
 			s.Fatalf("a read of what was just saved gives %d", result)
 		}
 	}
+}
+
+func (s scene) mountWithout(capabilities string, flags ...string) string {
+	return mounttest.Start(s, s.binaryUnder("setpriv", "--bounding-set "+capabilities), s.source(), flags...).Dir
+}
+
+// binaryUnder returns a script that has another program run shoal.
+func (s scene) binaryUnder(program, options string) string {
+	s.requireProgram(program)
+	wrapper := s.TempDir() + "/shoal"
+	// A program that is being written by this process may be busy, since its forks share the descriptor.
+	script := "#!/bin/sh\nexec " + program + " " + options + " " + s.binary + ` "$@"`
+	s.check(exec.Command("sh", "-c", `echo "$1" >"$0" && chmod +x "$0"`, wrapper, script).Run())
+	return wrapper
 }

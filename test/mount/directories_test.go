@@ -43,32 +43,35 @@ func (s scene) operate(args ...string) {
 
 func TestAnOpenDirectoryThatAnotherMachineHasMovedCanBeMovedOn(t *testing.T) {
 	s, _ := newDistantScene(t)
-	s.withAndWithoutCache(func(s scene) {
-		s.mkdirs(s.here, "/todo", "/running", "/done", "/todo/first", "/todo/job", "/todo/job/logs")
-		s.open(s.here+"/todo/first", os.O_RDONLY)
-		s.check(unix.Rename(s.there+"/todo/first", s.there+"/running/first"))
-		s.check(unix.Rename(s.here+"/running/first", s.here+"/done/first"))
+	s.here = s.mountUntracing()
+	s.moveOpenDirectoriesOn()
+}
 
-		s.write(s.here+"/todo/job/result.tmp", []byte("1"))
-		job := s.open(s.here+"/todo/job", os.O_RDONLY)
-		s.open(s.here+"/todo/job/logs", os.O_RDONLY)
-		s.check(unix.Flock(int(job.Fd()), unix.LOCK_EX))
-		s.check(unix.Rename(s.there+"/todo/job", s.there+"/running/job"))
+func (s scene) moveOpenDirectoriesOn() {
+	s.mkdirs(s.here, "/todo", "/running", "/done", "/todo/first", "/todo/job", "/todo/job/logs")
+	s.open(s.here+"/todo/first", os.O_RDONLY)
+	s.check(unix.Rename(s.there+"/todo/first", s.there+"/running/first"))
+	s.check(unix.Rename(s.here+"/running/first", s.here+"/done/first"))
 
-		s.check(unix.Rename(s.here+"/running/job/result.tmp", s.here+"/running/job/result"))
-		s.wantError(unix.Fstatat(int(job.Fd()), "result.tmp", new(unix.Stat_t), 0), unix.ENOENT)
-		s.check(unix.Rename(s.here+"/running/job/logs", s.here+"/done/logs"))
-		s.check(unix.Rename(s.here+"/running/job", s.here+"/todo/again"))
-		s.check(unix.Rename(s.here+"/todo/again", s.here+"/done/job"))
-		s.wantContent(s.here+"/done/job/result", []byte("1"))
-		// The kernel locks directories by itself, so this shows that it has only one again.
-		s.wantError(unix.Flock(int(s.open(s.here+"/done/job", os.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EAGAIN)
+	s.write(s.here+"/todo/job/result.tmp", []byte("1"))
+	job := s.open(s.here+"/todo/job", os.O_RDONLY)
+	s.open(s.here+"/todo/job/logs", os.O_RDONLY)
+	s.check(unix.Flock(int(job.Fd()), unix.LOCK_EX))
+	s.check(unix.Rename(s.there+"/todo/job", s.there+"/running/job"))
 
-		s.mkdirs(s.there, "/todo/listed")
-		must(os.ReadDir(s.here + "/todo"))
-		s.check(unix.Rename(s.there+"/todo/listed", s.there+"/running/listed"))
-		s.check(unix.Rename(s.here+"/running/listed", s.here+"/done/listed"))
-	})
+	s.check(unix.Rename(s.here+"/running/job/result.tmp", s.here+"/running/job/result"))
+	s.wantError(unix.Fstatat(int(job.Fd()), "result.tmp", new(unix.Stat_t), 0), unix.ENOENT)
+	s.check(unix.Rename(s.here+"/running/job/logs", s.here+"/done/logs"))
+	s.check(unix.Rename(s.here+"/running/job", s.here+"/todo/again"))
+	s.check(unix.Rename(s.here+"/todo/again", s.here+"/done/job"))
+	s.wantContent(s.here+"/done/job/result", []byte("1"))
+	// The kernel locks directories by itself, so this shows that it has only one again.
+	s.wantError(unix.Flock(int(s.open(s.here+"/done/job", os.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EAGAIN)
+
+	s.mkdirs(s.there, "/todo/listed")
+	must(os.ReadDir(s.here + "/todo"))
+	s.check(unix.Rename(s.there+"/todo/listed", s.there+"/running/listed"))
+	s.check(unix.Rename(s.here+"/running/listed", s.here+"/done/listed"))
 }
 
 // wantLocked checks that the kernel takes path for a directory that lockDirectory has locked.
@@ -161,4 +164,28 @@ func TestATreeThatIsRestoredWhileItsFileIsOpenCanBeUsed(t *testing.T) {
 		s.eventually("the hidden file has gone", func() bool { return len(must(os.ReadDir(s.there+"/run/logs"))) == 2 })
 		s.wantContent(s.there+"/run/logs/new", []byte("2"))
 	})
+}
+
+func TestAMountThatMayNotTraceCanMoveAMovedDirectoryOn(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.here = s.mountUntracing()
+	for _, dir := range []string{"/todo", "/running", "/done", "/todo/job"} {
+		s.check(unix.Mkdir(s.here+dir, 0o755))
+	}
+	s.check(unix.Rename(s.there+"/todo/job", s.there+"/running/job"))
+	s.check(unix.Rename(s.here+"/running/job", s.here+"/done/job")) // os.Rename might stat it first.
+}
+
+func TestACachedDirectoryThatAnotherMachineHasMovedCanBeMovedOn(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, s.source(), "--cache", "24h").Dir
+	s.mkdirs(s.here, "/todo", "/running", "/done", "/todo/job", "/todo/job/logs")
+	for _, next := range []string{"/todo/job", "/done/job"} {
+		s.check(unix.Rename(s.there+"/todo/job", s.there+"/running/job"))
+		s.check(unix.Rename(s.here+"/running/job", s.here+next))
+	}
+	s.mkdirs(s.there, "/todo/listed")
+	must(os.ReadDir(s.here + "/todo"))
+	s.check(unix.Rename(s.there+"/todo/listed", s.there+"/running/listed"))
+	s.check(unix.Rename(s.here+"/running/listed", s.here+"/done/listed"))
 }

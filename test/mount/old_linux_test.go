@@ -5,11 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strconv"
-	"syscall"
 	"testing"
 	"time"
 	"unsafe"
@@ -36,76 +33,6 @@ func TestAsOnOldLinux(t *testing.T) {
 			s.T = t
 			test(s)
 		})
-	}
-}
-
-// newPrivateHome returns a scene whose export squashes root, and has a /home that only its owner may search.
-func newPrivateHome(t *testing.T, owner int) scene {
-	s, _ := newDistantScene(t)
-	s.mkdirs(s.there, "/export", "/export/home", "/export/home/run")
-	s.write(s.there+"/export/home/file", nil)
-	s.write(s.there+"/export/home/run/file", nil)
-	s.check(errors.Join(os.Chown(s.there+"/export/home", owner, owner), os.Chmod(s.there+"/export/home", 0o700)))
-	s.path = "/export"
-	s.operate("export", "add", s.path, "--network", "127.0.0.0/8")
-	s.eventually("root is squashed", func() bool {
-		os.Remove(s.there + "/export/probe")
-		return errors.Is(os.Mkdir(mounttest.Start(s, s.binary, s.source()).Dir+"/probe", 0o755), unix.EACCES)
-	})
-	return s
-}
-
-// A newer kernel keeps the entry anyway. So the test also looks for what makes an older one keep it: the lookup succeeds.
-func TestARefusedRootTakesNoDirectoryFromItsUser(t *testing.T) {
-	const owner = 1234
-	s := newPrivateHome(t, owner)
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	for _, cache := range []string{"0", "24h"} {
-		home := mounttest.Start(s, s.binary, s.source(), "--as-on-old-linux", "--cache", cache).Dir + "/home"
-		job := exec.Command("cat")
-		job.Dir = home + "/run"
-		job.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: owner, Gid: owner}}
-		input := must(job.StdinPipe())
-		s.check(job.Start())
-		defer job.Wait()
-		defer input.Close()
-
-		s.wantError(unix.Stat(job.Dir, new(unix.Stat_t)), unix.EACCES)
-		s.wantError(unix.Chmod(job.Dir, 0o777), unix.EACCES)
-		for _, path := range []string{job.Dir, job.Dir + "/file", home + "/absent"} {
-			_, err := os.Open(path)
-			s.wantError(err, unix.EACCES)
-		}
-		if got := must(os.Readlink(fmt.Sprintf("/proc/%d/cwd", job.Process.Pid))); got != job.Dir {
-			s.Errorf("the job is now in %s", got)
-		}
-
-		found, err := unix.Open(job.Dir, unix.O_PATH|unix.O_CLOEXEC, 0)
-		s.check(err)
-		defer unix.Close(found)
-		s.check(runAs(owner, "stat", job.Dir))
-		s.wantError(unix.Fstat(found, new(unix.Stat_t)), unix.EACCES)
-	}
-}
-
-// A statfs asks for no attributes, so only the lookup can refuse it.
-func TestACallerWhoCannotBecomeTheOwnerIsRefusedAtOnce(t *testing.T) {
-	const owner, stranger = 1234, 1235
-	s := newPrivateHome(t, owner)
-	home := mounttest.Start(s, s.binary, s.source(), "--as-on-old-linux").Dir + "/home"
-	reach := func(path string) error {
-		cmd := exec.Command("stat", "--file-system", path)
-		cmd.SysProcAttr = &syscall.SysProcAttr{
-			Credential:  &syscall.Credential{Uid: stranger, Gid: stranger},
-			AmbientCaps: []uintptr{unix.CAP_DAC_OVERRIDE},
-		}
-		return cmd.Run()
-	}
-	s.check(runAs(owner, "stat", home+"/run"))
-	s.check(reach(home))
-	if reach(home+"/run") == nil {
-		t.Error("the stranger has reached a private directory")
 	}
 }
 

@@ -113,17 +113,6 @@ for version in b"one", b"two":
 	}
 }
 
-func TestAMountThatMayNotTraceCanMoveAMovedDirectoryOn(t *testing.T) {
-	openbug.OnRequest(t, "KEEL7", `stale file handle`)
-	s, _ := newDistantScene(t)
-	s.here = s.mountUntracing()
-	for _, dir := range []string{"/todo", "/running", "/done", "/todo/job"} {
-		s.check(unix.Mkdir(s.here+dir, 0o755))
-	}
-	s.check(unix.Rename(s.there+"/todo/job", s.there+"/running/job"))
-	s.check(unix.Rename(s.here+"/running/job", s.here+"/done/job")) // os.Rename might stat it first.
-}
-
 func TestAnAsynchronousDirectReadOfAWritableFileSeesItsGrowth(t *testing.T) {
 	openbug.OnRequest(t, "GUEST2", `a read of what was just saved gives 0`)
 	s, _ := newDistantScene(t)
@@ -290,54 +279,6 @@ func TestTheUnmountOfABoundMountLeavesTheKernelItsWriteBacksOnOldLinux(t *testin
 	s.unmountBeforeALastClose(bound, old.Process)
 }
 
-// As in TestARefusedRootTakesNoDirectoryFromItsUser, an older kernel drops the entry if its lookup fails.
-func TestARefusedRootTakesNoFileFromItsUser(t *testing.T) {
-	openbug.OnRequest(t, "GULL2", `home/file: permission denied`)
-	const owner = 1234
-	s := newPrivateHome(t, owner)
-	file := mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux").Dir + "/home/file"
-	s.check(runAs(owner, "stat", file))
-	s.open(file, unix.O_PATH)
-}
-
-// The mkdir ends with its lookup, and so leaves that lookup's refusal for the thread's next request.
-func TestARefusedRootMayStillUseTheDirectoryThatItIsIn(t *testing.T) {
-	openbug.OnRequest(t, "BOOM3", `root is refused its own directory`)
-	const owner = 1234
-	s := newPrivateHome(t, owner)
-	run := mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux").Dir + "/home/run"
-	const script = `
-run, owner = sys.argv[1], int(sys.argv[2])
-os.seteuid(owner)
-os.chdir(run)
-os.seteuid(0)
-os.stat("file")
-try: os.mkdir(run)
-except OSError: pass
-if not os.path.exists("file"): sys.exit("root is refused its own directory")
-`
-	s.check(s.startJob(script, run, strconv.Itoa(owner)).Wait())
-}
-
-func TestASquashedRootReadsNothingBelowAPrivateDirectory(t *testing.T) {
-	openbug.OnRequest(t, "FOAM3", `root has opened a private file`)
-	const owner = 1234
-	s := newPrivateHome(t, owner)
-	run := mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux").Dir + "/home/run"
-	s.check(runAs(owner, "stat", run))
-	dir, err := unix.Open(run, unix.O_PATH|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return
-	}
-	defer unix.Close(dir)
-	for range 2 { // The first use takes the refusal.
-		if file, err := unix.Openat(dir, "file", unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
-			unix.Close(file)
-			t.Fatal("root has opened a private file")
-		}
-	}
-}
-
 func TestALinkThatRacesWithAMountsFirstUnlinkIsCounted(t *testing.T) {
 	openbug.OnRequest(t, "SPUME3", `the living file has no links`)
 	s, network := newDistantScene(t)
@@ -389,14 +330,6 @@ os.pwrite(file, b"new", 0) if sys.argv[2] == "writes" else ctypes.string_at(page
 	}
 	writer.kill()
 	s.awaitEnd("the killed program", writer.Wait)
-}
-
-func TestOnlyOneOfTwoMachinesMakesTheSameRenameInACachedDirectory(t *testing.T) {
-	openbug.OnRequest(t, "GROMMET1", `the second rename of /task gives <nil>`)
-	s, network := newDistantScene(t)
-	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--dir-cache", "1h").Dir
-	s.write(s.there+"/task", nil)
-	s.loseRename(network, "/task", "/claimed")
 }
 
 // The file is removed before the mount's next check, which comes each second.
@@ -540,4 +473,11 @@ step()
 	job.awaitStep()
 	job.goOn()
 	s.rerun(network, []byte("NEW"), "file")
+}
+
+func TestAnOpenCachedDirectoryThatAnotherMachineHasMovedCanBeMovedOn(t *testing.T) {
+	openbug.OnRequest(t, "KEEL7", `stale file handle`)
+	s, _ := newDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, s.source(), "--cache", "24h").Dir
+	s.moveOpenDirectoriesOn()
 }

@@ -33,6 +33,47 @@ func (s scene) loseRename(network *network, from, to string) {
 // That is how workers claim a task.
 func TestOnlyOneOfTwoMachinesMakesTheSameRename(t *testing.T) {
 	s, network := newDistantScene(t)
+	s.loseRenames(network)
+}
+
+func TestOnlyOneOfTwoMachinesMakesTheSameRenameInACachedDirectory(t *testing.T) {
+	for _, option := range []string{"dir-cache", "cache"} {
+		t.Run(option, func(t *testing.T) {
+			s, network := newDistantScene(t)
+			s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--"+option, "1h").Dir
+			s.loseRenames(network)
+
+			// This time the kernel has seen both names before the rename begins.
+			s.check(unix.Rename(s.there+"/todo/claimed1", s.there+"/todo/done"))
+			must(os.Stat(s.here + "/todo/done"))
+			s.wantError(unix.Rename(s.here+"/todo/claimed1", s.here+"/todo/done"), unix.ENOENT)
+		})
+	}
+}
+
+func TestOnlyOneOfTwoMachinesMakesTheSameRenameForACallerThatTheMountCannotSee(t *testing.T) {
+	s, network := newDistantScene(t)
+	confined := s.binaryUnder("unshare", "--pid --kill-child")
+	s.here = mounttest.Start(t, confined, "nfs://"+network.listener.Addr().String()+"/").Dir
+	s.loseRenames(network)
+}
+
+// The kernel locks directories, and joins the ends of a FIFO, by its own inodes.
+func TestWhatIsRenamedInACachedDirectoryStaysOneInode(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, s.source(), "--dir-cache", "1h").Dir
+	s.mkdirs(s.here, "/dir")
+	s.check(unix.Mkfifo(s.here+"/fifo", 0o644))
+	s.lockDirectory(s.here + "/dir")
+	s.open(s.here+"/fifo", os.O_RDONLY|unix.O_NONBLOCK)
+	for _, name := range []string{"/dir", "/fifo"} {
+		s.check(unix.Rename(s.there+name, s.there+name+"2"))
+	}
+	s.wantLocked(s.here + "/dir2")
+	s.open(s.here+"/fifo2", os.O_WRONLY|unix.O_NONBLOCK) // which fails if it finds no reader
+}
+
+func (s scene) loseRenames(network *network) {
 	s.mkdirs(s.there, "/todo", "/running", "/todo/dir1", "/todo/dir2")
 	for _, name := range []string{"1", "2", "3", "claimed3"} {
 		s.write(s.there+"/todo/"+name, []byte(name))

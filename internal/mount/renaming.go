@@ -1,0 +1,77 @@
+package mount
+
+import "sync"
+
+// FUSE does not say which call a lookup belongs to. But the kernel checks a directory's rights just before each lookup
+// in it, except in a rename. There it checks both directories first, and then looks up the old name and the new.
+//
+// The mount sees those checks only while the kernel may keep no directory's attributes, and can
+// follow them only for threads that it can tell apart. Otherwise any lookup may be a rename's.
+
+// maxTrails bounds the threads whose lookups are remembered.
+const maxTrails = 4096
+
+// A sighting is the inode that a name led to.
+type sighting struct {
+	dir  *node
+	name string
+	ino  uint64
+}
+
+// A trail has the directory that a thread has last checked, and the last two names that it has found since.
+type trail struct {
+	checked        *node
+	earlier, later sighting
+}
+
+// isOfRename is false for the old name of a rename within one directory.
+func (t trail) isOfRename() bool {
+	return t.earlier.dir != nil || (t.checked != nil && t.checked != t.later.dir)
+}
+
+type trails struct {
+	mu sync.Mutex
+	// When recent is full it takes the place of older, so a thread that is in a call keeps its trail.
+	recent, older map[uint32]trail
+}
+
+func (all *trails) noteCheck(thread uint32, dir *node) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.putLocked(thread, trail{checked: dir})
+}
+
+// noteLookup returns the thread's trail, which ends with s. The kernel may look up each name twice.
+func (all *trails) noteLookup(thread uint32, s sighting) trail {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	t, isRecent := all.recent[thread]
+	if !isRecent {
+		t = all.older[thread]
+	}
+	if t.later.dir != s.dir || t.later.name != s.name {
+		t.earlier = t.later
+	}
+	t.later = s
+	all.putLocked(thread, t)
+	return t
+}
+
+func (all *trails) putLocked(thread uint32, t trail) {
+	if all.recent == nil || len(all.recent) == maxTrails/2 {
+		all.older = all.recent
+		all.recent = map[uint32]trail{}
+	}
+	all.recent[thread] = t
+}
+
+// seesRenames reports whether trails tell the lookups of renames from all others.
+func (fs *fileSystem) seesRenames() bool { return fs.dirCache == 0 && !fs.hasUnseenCallers.Load() }
+
+// noteLookup returns the caller's trail, once it has found an inode under a name in the request's directory.
+func (r *request) noteLookup(name string, ino uint64) trail {
+	if r.caller.Pid == 0 { // Threads that this process cannot see all have that number.
+		r.fs.hasUnseenCallers.Store(true)
+	}
+	return r.fs.trails.noteLookup(r.caller.Pid, sighting{r.node, name, ino})
+}
