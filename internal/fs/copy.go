@@ -2,7 +2,9 @@ package fs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 
 	"shoal/internal/txn"
 )
@@ -11,53 +13,97 @@ import (
 type Source struct {
 	Bucket, Key string
 	Object      // as Get returned it
+	// Target is what the copy's own key held before the source was read.
+	Target Target
+}
+
+// A Target identifies one version of the file or symbolic link under a key. It is zero if there is none.
+type Target struct {
+	ino   Ino
+	ctime Time
+}
+
+func targetOf(tx *txn.Tx, l link) Target {
+	if l.ino == 0 || l.kind == Directory {
+		return Target{}
+	}
+	return Target{ino: l.ino, ctime: decodeInode(l.ino, tx.Get(l.ino.key())).Ctime}
+}
+
+// ReadTarget is the first step of a copy onto a key. If it fails it returns the zero
+// Target, which only makes PutCopy stricter, and leaves the refusal to that.
+func (f *FS) ReadTarget(ctx context.Context, c Caller, bucket, key string) Target {
+	p, err := parsePath(bucket, key)
+	if err != nil || p.name == "" {
+		return Target{}
+	}
+	var found Target
+	err = f.run(ctx, func(tx *txn.Tx) error {
+		t, err := f.follow(ctx, tx, &c, p)
+		if err != nil || !t.reaches(p) {
+			return cmp.Or(err, ErrNotFound)
+		}
+		found = targetOf(tx, f.resolve(tx, t.last(), p.name, f.now()))
+		return nil
+	})
+	if err != nil {
+		return Target{}
+	}
+	return found
 }
 
 // PutCopy is Put for a draft that holds the bytes of a source.
 //
-// If the copy may replace its own source, it fails with ErrChanged unless that is still as it
-// was read. Otherwise it would put the old bytes back over a change that was acked meanwhile.
+// If what it replaces may be a later version of the source, it fails with ErrChanged unless the source is
+// still as it was read. Otherwise it would put the old bytes back over a change that was acked meanwhile.
+// Any other copy undoes nothing, and must not wait for a busy source to rest.
 func (f *FS) PutCopy(ctx context.Context, c Caller, bucket, key string, d *Draft, label Label, cond Condition, from Source) (Object, error) {
 	ctx = f.begin(ctx, c)
 	isByItsKey := from.Bucket == bucket && (from.Key == key || from.isLinked)
-	given := &premise{holds: func(tx *txn.Tx, replaced link) error {
-		if !isByItsKey && replaced.kind == Symlink && f.leadsElsewhere(ctx, tx, c, bucket, key, from) {
+	mayReplaceSource := func(tx *txn.Tx, replaced link) bool {
+		switch {
+		case isByItsKey || replaced.ino == from.Ino:
+			return true
+		case replaced.ino == 0:
+			return false
+		case targetOf(tx, replaced) != from.Target:
+			return true // A newer source may have been renamed, linked or copied here.
+		}
+		return replaced.kind == Symlink && !f.leadsElsewhere(ctx, tx, c, bucket, key, from)
+	}
+	given := &premise{isCertain: isByItsKey, holds: func(tx *txn.Tx, replaced link) error {
+		if !mayReplaceSource(tx, replaced) {
 			return nil
 		}
 		return f.requireUnchanged(ctx, tx, c, from)
 	}}
-	if !isByItsKey {
-		given.onlyOver = from.Ino // The source may have that key too, or get it meanwhile.
-	}
 	return f.putIf(ctx, c, bucket, key, d, label, cond, given)
 }
 
 // A premise is something that a put depends on, besides what its key holds. It may be nil.
 type premise struct {
 	holds func(tx *txn.Tx, replaced link) error
-	// onlyOver, if not 0, limits it to a put that replaces this file, or a symbolic link, which may lead there.
-	onlyOver Ino
+	// isCertain says that the put depends on it whatever it replaces.
+	isCertain bool
 }
 
-func (p *premise) alwaysApplies() bool { return p != nil && p.onlyOver == 0 }
-
-// appliesTo reports whether a put that replaces the given link depends on the premise.
-func (p *premise) appliesTo(replaced link) bool {
-	return p.alwaysApplies() || p != nil && (p.onlyOver == replaced.ino || replaced.kind == Symlink)
-}
+func (p *premise) alwaysApplies() bool { return p != nil && p.isCertain }
 
 func (p *premise) check(tx *txn.Tx, replaced link) error {
-	if !p.appliesTo(replaced) {
+	if p == nil {
 		return nil
 	}
 	return p.holds(tx, replaced)
 }
 
-// leadsElsewhere reports whether a key is known to lead to a file that neither was the source, nor
-// has taken its place. A copy onto it undoes nothing, and must not wait for a busy source to rest.
+// leadsElsewhere reports whether a key is known to lead to no file, or to one that neither
+// was the source, nor has taken its place.
 func (f *FS) leadsElsewhere(ctx context.Context, tx *txn.Tx, c Caller, bucket, key string, from Source) bool {
 	target, err := f.findKey(ctx, tx, &c, bucket, key)
-	if err != nil || target.ino == from.Ino {
+	if err != nil {
+		return errors.Is(err, errLinkDangles)
+	}
+	if target.ino == from.Ino {
 		return false
 	}
 	source, err := f.findKey(ctx, tx, &c, from.Bucket, from.Key)

@@ -2,6 +2,7 @@ package fs_test
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"shoal/internal/fs"
@@ -11,11 +12,12 @@ import (
 
 // copy reads a source now, and returns the request that puts the given bytes as its copy.
 func (s *scene) copy(from, to, data string) request {
+	target := s.b.ReadTarget(s.Context(), root, bucket, to)
 	source, err := s.b.Head(s.Context(), root, bucket, from)
 	s.Must(err)
 	return func(f *stack.Frontend, c fs.Caller) error {
 		return withDraft(f, []byte(data), func(d *fs.Draft) error {
-			_, err := f.PutCopy(s.Context(), c, bucket, to, d, fs.Label{}, nil, fs.Source{Bucket: bucket, Key: from, Object: source})
+			_, err := f.PutCopy(s.Context(), c, bucket, to, d, fs.Label{}, nil, fs.Source{Bucket: bucket, Key: from, Object: source, Target: target})
 			return err
 		})
 	}
@@ -60,18 +62,58 @@ func TestACopyOntoALinkToAnotherFileIgnoresChangesOfItsSource(t *testing.T) {
 	})
 }
 
-// S3 starts a refused copy again a few times. If the source is written during each, it answers 503.
 func TestACopyOntoADanglingLinkIgnoresChangesOfItsSource(t *testing.T) {
+	copyAChangedSourceOntoALink(t, "nowhere")
+}
+
+func TestACopyOntoAnAbsoluteLinkIgnoresChangesOfItsSource(t *testing.T) {
 	openbug.Certain(t, "DORY1", `the copy is refused because its source has changed`)
+	copyAChangedSourceOntoALink(t, "/elsewhere")
+}
+
+// S3 starts a refused copy again a few times. If the source is written during each, it answers 503.
+func copyAChangedSourceOntoALink(t *testing.T, target string) {
 	play(t, func(s *scene) {
 		s.build("f=old")
-		s.do(s.making("g", fs.Spec{Kind: fs.Symlink, Target: "nowhere"}))
+		s.do(s.making("g", fs.Spec{Kind: fs.Symlink, Target: target}))
 		copying := s.copy("f", "g", "old")
 		s.do(s.write("f", 0, "new"))
 		if !s.either(copying(s.a, s.caller()), fs.ErrChanged) {
 			s.Fatal("the copy is refused because its source has changed")
 		}
 		s.expect("f=new g=old")
+	})
+}
+
+// No order of the requests leaves the old bytes under the target.
+func TestACopyUndoesNoNewerSourceThatHasReachedItsTarget(t *testing.T) {
+	for name, move := range map[string]func(*scene){
+		"rename":           func(s *scene) { s.do(s.rename("d/f", "e/f")) },
+		"link":             func(s *scene) { s.do(s.link("d/f", "e/f")) },
+		"copy and delete":  func(s *scene) { s.do(s.copy("d/f", "e/f", "new"), s.delete("d/f")) },
+		"rename of parent": func(s *scene) { s.do(s.rename("d", "e")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				s.build("d/ e/ d/f=old")
+				copying := s.copy("d/f", "e/f", "old")
+				s.do(s.put("d/f", "new"))
+				move(s)
+				s.either(copying(s.a, s.caller()), fs.ErrChanged, fs.ErrNotFound)
+				if got := s.picture(); !strings.Contains(got, "e/f=new") {
+					s.Errorf("the bucket holds %q", got)
+				}
+			})
+		})
+	}
+}
+
+func TestACopyOfAnUnchangedSourceReplacesANewerTarget(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("f=old")
+		copying := s.copy("f", "g", "old")
+		s.do(s.put("g", "other"), copying)
+		s.expect("f=old g=old")
 	})
 }
 

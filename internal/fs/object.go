@@ -142,6 +142,9 @@ type trail struct {
 	linked bool
 	// named is when the latest of dirs was given its name.
 	named Time
+	// version is the sum of the times at which dirs were given their names. It changes
+	// if any of them is renamed, even away and back.
+	version uint64
 }
 
 // end is the destination of a key that ends in a slash.
@@ -179,6 +182,7 @@ func (f *FS) follow(ctx context.Context, tx *txn.Tx, c *Caller, p path) (trail, 
 		}
 		t.dirs = append(t.dirs, e.ino)
 		t.named = max(t.named, e.written)
+		t.version += uint64(e.written)
 	}
 	if !p.isBucket() {
 		// The rename of a directory fences nothing below it, and must take no late change with it.
@@ -377,7 +381,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 		n.Size = content.Size
 		f.prepare(ctx, tx, b, &n)
 		if unconditional && c.mayTradePlaces(tx, d.inode, s) {
-			if err := rivals.giveWay(ctx, f, s); err != nil {
+			if err := rivals.giveWay(ctx, f, t, s); err != nil {
 				rivals.gaveWayAt, rivals.trash = f.now(), 0
 				if id := f.projectForDelete(ctx, tx, d.inode); wantsTrash(tx, id) {
 					rivals.trash = id
@@ -452,6 +456,8 @@ type rivalry struct {
 	// The entry with this key was last written at this time, when the put looked.
 	key     []byte
 	written Time
+	// trailVersion is that of the trail which led to the entry then.
+	trailVersion uint64
 	// trash, if not 0, is the project that keeps what the key loses.
 	trash     Ino
 	gaveWayAt Time
@@ -475,15 +481,17 @@ func (c Caller) mayTradePlaces(tx *txn.Tx, dir *inode, s *slot) bool {
 }
 
 // giveWay returns errOverwritten if the put need not write the slot.
-func (r *rivalry) giveWay(ctx context.Context, f *FS, s *slot) error {
+func (r *rivalry) giveWay(ctx context.Context, f *FS, t trail, s *slot) error {
 	r.attempts++
 	if r.attempts <= eagerPuts && r.waits == 0 {
 		return nil
 	}
-	if !bytes.Equal(r.key, s.key) {
+	// While a directory on the way had another name, a put of this slot was one of another key.
+	if !bytes.Equal(r.key, s.key) || r.trailVersion != t.version {
 		// The slot may come from a hint, which says nothing of the time since the put began.
 		value, err := f.db.Get(ctx, s.key)
 		r.key = s.key
+		r.trailVersion = t.version
 		r.written = decodeEntry(value).written
 		return err
 	}

@@ -93,3 +93,45 @@ func TestAPutThatCouldNotWriteItsInodeGivesWayToNobody(t *testing.T) {
 		})
 	}
 }
+
+// Conditional puts keep overtaking a put of d/k, so it looks for a rival. The only unconditional one
+// is of e/k, while the directory has that name. Every version is looked at before it is replaced.
+func TestAPutGivesWayToNoPutOfAnotherKey(t *testing.T) {
+	t.Parallel()
+	const mine = "the slow put"
+	for turns := range 12 {
+		stage(t, func(s *scene) {
+			s.build("d/ d/k=old")
+			s.Must(put(s.a, root, "other", nil)) // Its first swaps are for numbers.
+			s.scatter()
+			wasSeen := false
+			look := func(o *fs.Object) error {
+				wasSeen = wasSeen || o.Size == int64(len(mine))
+				return nil
+			}
+			lookAt := func(key string) {
+				o, err := s.b.Head(s.Context(), root, bucket, key)
+				s.Must(errors.Join(err, look(&o)))
+			}
+			done := make(chan error, 1)
+			go func() { done <- put(s.a, root, "d/k", []byte(mine)) }()
+			for range turns {
+				s.a.Host.Resume()
+				time.Sleep(800 * time.Microsecond)
+				s.a.Host.Pause()
+				s.Must(putIf(s.b, root, "d/k", look))
+			}
+			s.a.Host.Pause()
+			s.Must(s.rename("d", "e")(s.b, root))
+			lookAt("e/k")
+			s.Must(put(s.b, root, "e/k", []byte("rival")))
+			s.Must(s.rename("e", "d")(s.b, root))
+			s.a.Host.Resume()
+			s.Must(<-done)
+			lookAt("d/k")
+			if !wasSeen {
+				s.Errorf("after %d turns the put was acked, and its key never held it", turns)
+			}
+		})
+	}
+}

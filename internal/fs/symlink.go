@@ -3,6 +3,7 @@ package fs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -32,6 +33,9 @@ const (
 	// linksAtOnce bounds the links that a listing follows side by side.
 	linksAtOnce = 16
 )
+
+// errLinkDangles is for a link that leads to a missing name, and so to nothing on any client.
+var errLinkDangles = fmt.Errorf("%w: a symbolic link dangles", ErrNotFound)
 
 // followLinks returns what a key leads to in a trail's bucket, which is never a link. It returns
 // ErrNotFound if that is nothing, or lies outside the bucket, or takes too many steps to find.
@@ -89,6 +93,8 @@ func (f *FS) followLinksNoting(tx *txn.Tx, c Caller, t trail, key string, note f
 			names = append(strings.Split(target, "/"), names...)
 		case found.kind == Regular && len(names) == 0:
 			return destination{link: found.link, named: named}, nil
+		case found.ino == 0:
+			return destination{}, errLinkDangles
 		default:
 			return destination{}, ErrNotFound
 		}

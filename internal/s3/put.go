@@ -115,6 +115,7 @@ func (r *request) copyOnce() error {
 	case directive == "COPY" && tagging == "COPY" && algorithm == checksum.None && bucket == r.bucket && key == r.key:
 		return errInvalidRequest.saying("Copying an object onto itself must change its metadata or its checksum.")
 	}
+	target := r.fs.ReadTarget(r.ctx, r.caller, r.bucket, r.key)
 	source, body, err := r.openSource(bucket, key, "")
 	if isRefusal(err) {
 		return cmp.Or(r.fs.RefusePut(r.ctx, r.caller, r.bucket, r.key), err)
@@ -138,7 +139,7 @@ func (r *request) copyOnce() error {
 		return err
 	}
 	defer draft.Discard()
-	o, err := r.put(draft, t, meta, &fs.Source{Bucket: bucket, Key: key, Object: source})
+	o, err := r.put(draft, t, meta, &fs.Source{Bucket: bucket, Key: key, Object: source, Target: target})
 	if err != nil {
 		return err
 	}

@@ -13,5 +13,10 @@ Of 16 such copies, 15 got `503 SlowDown`. Before that fix, none did.
 
 **Cost.** A copy onto a symbolic link looks up two more paths. Not timed.
 
-**What is left.** A link that S3 cannot follow, such as an absolute one, may lead to the source on some client. So a copy onto that, or onto a dangling one, still needs its source to rest. Remove the link first. No fix for that has been tried.
-`ACopyOntoADanglingLinkIgnoresChangesOfItsSource`, in `internal/fs`, shows the dangling case, and is marked as expected to fail.
+**A link that dangles.** That needed its source to rest too, since the walk gave one error for every link that leads to no object. It now tells a missing name apart (`errLinkDangles`).
+Such a link leads to nothing on any client, so the copy goes ahead, provided that it is [the link that was there before the source was read](sheet1-copy-against-a-rename.md).
+`ACopyOntoADanglingLinkIgnoresChangesOfItsSource` fails without that.
+
+**What is left.** A link that S3 cannot follow, such as an absolute one, may lead to the source on some client. A write through it would be acked, and the name would then show the old bytes.
+So a copy onto that still needs its source to rest, as does one onto a link to a directory or a special file. Remove the link first.
+`ACopyOntoAnAbsoluteLinkIgnoresChangesOfItsSource`, in `internal/fs`, is marked as expected to fail.

@@ -111,8 +111,6 @@ Later testers read these, or saw them once.
 - Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
 - Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`). 100 runs of fuzzers under 6.1 found nothing, but none slowed a WRITE on purpose.
 - On a native mount, a killed `rename` or `unlink` may wait out an outage behind `noteClosed`, if its file has a hidden name too, and the outage begins just after its lookup.
-- Read: a copy of `a` onto `b` may commit old bytes if `a` is replaced and renamed onto `b` meanwhile, since `premise.onlyOver` covers only the old inode. Stamps should bound that as in [KNOWN1](known1-grace-of-a-held-request.md).
-- Read: a PUT that gives way to a rival (`rivalry.giveWay`) compares only the entry's key. If its directory is renamed away and back during its three attempts, the rival may have put another key.
 - Read: without `cache`, the old size of [HALYARD9](halyard9-resent-link-empties-a-cached-file.md) could reach the kernel through `linkat` of a descriptor, and drop dirty mapped pages. That was before its fix, which may cover it.
 - Read: logging is synchronous, so a stalled pipe on stderr may hang a node.
 - Seen on Linux 6.1, with every change sent twice: `open(O_CREAT)` without `O_EXCL` gets EEXIST if another machine has made a directory or a symbolic link under a name that it had found absent. Linux's own server may do the same.
