@@ -224,3 +224,24 @@ func (f *FS) findBucket(ctx context.Context, c Caller, bucket string) (ino Ino, 
 	})
 	return ino, err
 }
+
+// FirstBucketOf returns the first of the names that is a bucket's, or "". It takes one round trip for all.
+func (f *FS) FirstBucketOf(ctx context.Context, names []string) (bucket string, _ error) {
+	err := f.run(ctx, func(tx *txn.Tx) error {
+		bucket = ""
+		for _, name := range names {
+			if checkName(name) != nil {
+				continue
+			}
+			key, _ := f.locate(tx, Root, name)
+			kind := decodeEntry(tx.Peek(key)).kind
+			tx.Watch(key, func(value []byte) bool { return decodeEntry(value).kind == kind })
+			if kind == Directory {
+				bucket = name
+				break
+			}
+		}
+		return nil
+	})
+	return bucket, err
+}

@@ -64,10 +64,16 @@ func (r Rule) check() error {
 	return fmt.Errorf("%w: rule %.40q: %s", ErrInvalid, r.ID, flaw)
 }
 
-// hasAged counts as S3 does: up to the first midnight, UTC, after the days are over.
-func hasAged(since fs.Time, days int, now time.Time) bool {
-	return !now.Before(since.Std().Truncate(day).UTC().AddDate(0, 0, days+1))
+// agedAt counts as S3 does: up to the first midnight, UTC, after the days are over.
+func agedAt(since fs.Time, days int) time.Time {
+	return since.Std().Truncate(day).UTC().AddDate(0, 0, days+1)
 }
+
+func hasAged(since fs.Time, days int, now time.Time) bool { return !now.Before(agedAt(since, days)) }
+
+// lastChange is when an object's age starts. Mtime alone will not do: a file that cp -p or tar has only just
+// restored has an old one. Nor will Ctime, if a directory of old files has only just been renamed under a rule.
+func lastChange(o fs.Object) fs.Time { return max(o.Mtime, o.Ctime, o.Changed) }
 
 // mayExpire is expires without the tags, which a listing does not give.
 func (r Rule) mayExpire(key string, o fs.Object, now time.Time) bool {
@@ -77,9 +83,7 @@ func (r Rule) mayExpire(key string, o fs.Object, now time.Time) bool {
 	case r.LargerThan != nil && o.Size <= *r.LargerThan, r.SmallerThan != nil && o.Size >= *r.SmallerThan:
 		return false
 	case r.Days > 0:
-		// Mtime alone will not do. A file that cp -p or tar has only just restored has an old one.
-		// Nor will Ctime, if a directory of old files has only just been renamed under the rule.
-		return hasAged(max(o.Mtime, o.Ctime, o.Changed), r.Days, now)
+		return hasAged(lastChange(o), r.Days, now)
 	}
 	return r.ExpiresObjects() && !now.Before(r.Date)
 }

@@ -19,6 +19,7 @@ const (
 	checksumAlgorithmHeader = checksumPrefix + "Algorithm"
 	checksumModeHeader      = checksumPrefix + "Mode"
 	checksumTypeHeader      = checksumPrefix + "Type"
+	sdkAlgorithmHeader      = "X-Amz-Sdk-Checksum-Algorithm"
 
 	// maxDocument bounds an XML body. A list of 10,000 parts with checksums has 2 MB.
 	maxDocument = 4 << 20
@@ -57,6 +58,9 @@ func (r *request) claimedChecksum() (found claim, err error) {
 	}
 	if name := r.header("X-Amz-Trailer"); name != "" {
 		add(name, claim{trailer: strings.ToLower(name)})
+	}
+	if err == nil && found.algorithm == checksum.None && r.header(sdkAlgorithmHeader) != "" {
+		err = errInvalidRequest.saying("x-amz-sdk-checksum-algorithm needs a checksum, in a header or a trailer.")
 	}
 	return found, err
 }

@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	regionHeader = "X-Amz-Bucket-Region"
-	bucketMode   = 0o755
-	maxBuckets   = 10000 // in one page
+	regionHeader  = "X-Amz-Bucket-Region"
+	bucketMode    = 0o755
+	maxBucketName = 63
+	maxBuckets    = 10000 // in one page
 )
 
 // validBucketName applies S3's rules. They bind only CreateBucket: a directory
@@ -29,7 +30,7 @@ func validBucketName(name string) bool {
 		}
 	}
 	_, notAddress := netip.ParseAddr(name)
-	return 3 <= len(name) && len(name) <= 63 && notAddress != nil
+	return 3 <= len(name) && len(name) <= maxBucketName && notAddress != nil
 }
 
 func (r *request) findBucket() (fs.Attr, error) {
@@ -49,7 +50,7 @@ func (r *request) createBucket() error {
 		LocationConstraint string
 		Others             []struct{ XMLName xml.Name } `xml:",any"`
 	}
-	if err := r.readDocument(claim{}, &configuration); err != nil {
+	if err := r.readChecksummedDocument(&configuration); err != nil {
 		return err
 	}
 	if len(configuration.Others) > 0 {
@@ -148,8 +149,9 @@ func (r *request) listBuckets() error {
 		return err
 	}
 	prefix := r.query.Get("prefix")
+	isRegionWanted := cmp.Or(r.query.Get("bucket-region"), r.region) == r.region
 	buckets, err := r.bucketsWhere(limit+1, func(name string) bool {
-		return name > after && strings.HasPrefix(name, prefix) && r.credential.Rights(name) != access.None
+		return isRegionWanted && name > after && strings.HasPrefix(name, prefix) && r.credential.Rights(name) != access.None
 	})
 	if err != nil {
 		return err

@@ -36,12 +36,13 @@ func (r *request) completeUpload() error {
 		return err
 	}
 
+	var p plan
 	choose := func(u fs.Upload, uploaded []fs.Part) ([]fs.Part, fs.Label, error) {
 		parts, tags, err := pickParts(wanted, uploaded)
 		if err != nil {
 			return nil, fs.Label{}, err
 		}
-		p := planOf(u)
+		p = planOf(u)
 		whole, err := r.describeWhole(p.scheme, claimed, parts, tags)
 		return parts, fs.Label{Tag: whole.encode(), Meta: p.meta}, err
 	}
@@ -50,6 +51,8 @@ func (r *request) completeUpload() error {
 		return err
 	}
 
+	o.Meta = p.meta
+	r.setExpiration(o)
 	whole := tagOf(&o)
 	d := newDocument("CompleteMultipartUploadResult")
 	d.text("Location", r.location())
@@ -126,6 +129,10 @@ func (r *request) describeWhole(planned scheme, claimed claim, parts []fs.Part, 
 		if whole.scheme, err = r.schemeFor(claimed.algorithm); err != nil {
 			return tag{}, err
 		}
+	}
+
+	if kind := r.header(checksumTypeHeader); kind != "" && !strings.EqualFold(kind, whole.kind()) {
+		return tag{}, errBadDigest.saying("The upload began with the checksum type %s.", whole.kind())
 	}
 
 	var size int64

@@ -31,7 +31,7 @@ func (p preconditions) check(o *fs.Object, t tag) error {
 		return errPreconditionFailed
 	}
 	if p.noneMatch != "" {
-		if matches(p.noneMatch, t) {
+		if matchesWeakly(p.noneMatch, t) {
 			return errNotModified
 		}
 	} else if since, ok := parseDate(p.modifiedSince); ok && !lastModified(o).After(since) {
@@ -51,7 +51,7 @@ func (p preconditions) require(o *fs.Object) error {
 // writeCondition returns what the request demands of the object that it replaces, or nil.
 func (r *request) writeCondition() fs.Condition {
 	p := r.preconditions()
-	if p.modifiedSince = ""; p == (preconditions{}) {
+	if p == (preconditions{}) {
 		return nil
 	}
 	return func(current *fs.Object) error {
@@ -68,12 +68,16 @@ func (r *request) writeCondition() fs.Condition {
 // A deleteGuard is what a delete demands of its object. Empty fields demand nothing.
 type deleteGuard struct{ ETag, LastModifiedTime, Size string }
 
-// condition lets a missing key pass, so that a delete can be repeated.
+// condition fails for a missing key only if it names an ETag, as in S3. So of two
+// workers that claim a task by deleting it, just one succeeds.
 func (g deleteGuard) condition() fs.Condition {
 	if g == (deleteGuard{}) {
 		return nil
 	}
 	return func(o *fs.Object) error {
+		if o == nil && g.ETag != "" {
+			return fs.ErrNotFound
+		}
 		if o == nil {
 			return nil
 		}
@@ -87,15 +91,38 @@ func (g deleteGuard) condition() fs.Condition {
 	}
 }
 
-// matches reports whether a list of ETags includes t's.
+// matches reports whether a list of ETags includes t's. A weak ETag does not vouch for the bytes, and never matches.
 func matches(list string, t tag) bool {
 	for etag := range strings.SplitSeq(list, ",") {
-		if etag = strings.TrimSpace(etag); etag == "*" || t.hasETag(strings.TrimPrefix(etag, "W/")) {
+		if etag = strings.TrimSpace(etag); etag == "*" || t.hasETag(etag) {
 			return true
 		}
 	}
 	return false
 }
+
+func matchesWeakly(list string, t tag) bool { return matches(strings.ReplaceAll(list, "W/", ""), t) }
+
+func isETagList(list string) bool {
+	for etag := range strings.SplitSeq(list, ",") {
+		if strings.Trim(etag, "\" \t\r\n") == "" {
+			return false
+		}
+	}
+	return true
+}
+
+func isDate(text string) bool {
+	_, ok := parseDate(text)
+	return ok
+}
+
+func isSize(text string) bool {
+	_, ok := parseOffset(text)
+	return ok
+}
+
+func isGiven(text string) bool { return text != "" }
 
 func lastModified(o *fs.Object) time.Time { return o.Changed.Std().UTC().Truncate(time.Second) }
 

@@ -17,9 +17,6 @@ const (
 )
 
 func (r *request) deleteObject() error {
-	if p := r.preconditions(); p.noneMatch != "" || p.unmodifiedSince != "" {
-		return errNotImplemented.saying("If-None-Match and If-Unmodified-Since are not implemented for deletes.")
-	}
 	if err := r.confirm(); err != nil {
 		return err
 	}
@@ -34,21 +31,43 @@ func (r *request) deleteObject() error {
 type deletion struct {
 	Key       string
 	VersionID string `xml:"VersionId"`
-	deleteGuard
-	refusal *apiError
+	// The conditions are nil if they are absent.
+	ETag, LastModifiedTime, Size *string
+	refusal                      *apiError
+}
+
+// guard refuses the conditions that checkFields would refuse as headers.
+func (o *deletion) guard() (_ deleteGuard, err error) {
+	take := func(name string, value *string, isValid func(string) bool) string {
+		if value == nil {
+			return ""
+		}
+		if !isValid(*value) {
+			err = errBadCondition(name)
+		}
+		return *value
+	}
+	guard := deleteGuard{take("ETag", o.ETag, isETagList), take("LastModifiedTime", o.LastModifiedTime, isDate), take("Size", o.Size, isSize)}
+	return guard, err
+}
+
+type batchDocument struct {
+	XMLName xml.Name `xml:"Delete"`
+	Quiet   bool
+	Objects []deletion `xml:"Object"`
+}
+
+// An element that was passed over might be a condition.
+func (batchDocument) shape() shape {
+	return shape{
+		"Delete": {"Object", "Quiet"},
+		"Object": {"Key", "VersionId", "ETag", "LastModifiedTime", "Size"},
+	}
 }
 
 func (r *request) deleteObjects() error {
-	var batch struct {
-		XMLName xml.Name `xml:"Delete"`
-		Quiet   bool
-		Objects []deletion `xml:"Object"`
-	}
-	claimed, err := r.claimedChecksum()
-	if err != nil {
-		return err
-	}
-	if err := r.readDocument(claimed, &batch); err != nil {
+	var batch batchDocument
+	if err := r.readChecksummedDocument(&batch); err != nil {
 		return err
 	}
 	if len(batch.Objects) == 0 || len(batch.Objects) > maxBatch {
@@ -79,9 +98,10 @@ func (r *request) deleteObjects() error {
 
 // deleteOne records a refusal in o, and fails only if the outcome is unknown.
 func (r *request) deleteOne(deletes *fs.DeleteBatch, o *deletion) error {
-	err := checkVersion(o.VersionID)
+	guard, err := o.guard()
+	err = cmp.Or(err, checkVersion(o.VersionID))
 	if err == nil {
-		err = deletes.Delete(r.ctx, o.Key, o.condition())
+		err = deletes.Delete(r.ctx, o.Key, guard.condition())
 	}
 	if o.refusal = translate(err); o.refusal != nil {
 		return nil

@@ -3,11 +3,13 @@ package s3
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
 	"shoal/internal/flow"
 	"shoal/internal/fs"
+	"shoal/internal/s3/meta"
 )
 
 // A span is a range of an object's bytes.
@@ -90,7 +92,8 @@ func (s *selection) satisfies(ifRange string) bool {
 	return ok && date.Equal(lastModified(&s.object))
 }
 
-// selectPart narrows s to a part. An object that has none is its own first part.
+// selectPart narrows s to a part. Clients count from 1 to the number of parts, so those
+// are numbered by position. An object that has none is its own first part.
 func (r *request) selectPart(s *selection) error {
 	number, err := r.partNumber()
 	if err != nil {
@@ -183,6 +186,7 @@ func (r *request) explain(s *selection, err error) error {
 	switch translate(err) {
 	case errNotModified:
 		r.setValidators(s)
+		r.setFreshness(&s.object)
 	case errInvalidRange:
 		size := strconv.FormatInt(s.object.Size, 10)
 		r.set("Content-Range", "bytes */"+size)
@@ -196,19 +200,38 @@ func (r *request) setValidators(s *selection) {
 	r.set("Last-Modified", lastModified(&s.object).Format(http.TimeFormat))
 }
 
+// setFreshness sets the headers by which a cache renews its copy after a 304.
+func (r *request) setFreshness(o *fs.Object) {
+	names := []string{"Cache-Control", "Expires"}
+	headers, _ := meta.Decode(currentMeta(o))
+	for _, h := range headers {
+		if slices.Contains(names, h.Key) {
+			r.set(h.Key, h.Value)
+		}
+	}
+	r.setOverrides(names)
+}
+
+// setOverrides sets those of the named headers for which the query gives a value.
+func (r *request) setOverrides(names []string) {
+	if len(r.query) == 0 {
+		return
+	}
+	for _, name := range names {
+		if override := r.query.Get("response-" + strings.ToLower(name)); override != "" {
+			r.set(name, override)
+		}
+	}
+}
+
 func (r *request) respondWith(s *selection) error {
 	r.setValidators(s)
 	r.setMetadata(currentMeta(&s.object))
 	r.setMtime(&s.object)
 	r.set("Accept-Ranges", "bytes")
 	r.set("Content-Length", strconv.FormatInt(s.length, 10))
-	if len(r.query) > 0 {
-		for _, name := range storedHeaders {
-			if override := r.query.Get("response-" + strings.ToLower(name)); override != "" {
-				r.set(name, override)
-			}
-		}
-	}
+	r.setOverrides(storedHeaders)
+	r.setExpiration(s.object)
 	if strings.EqualFold(r.header(checksumModeHeader), "ENABLED") && s.content.sum != nil {
 		r.setChecksum(s.content)
 		r.setChecksumType(s.tag.scheme)
@@ -232,6 +255,9 @@ func (r *request) getObjectAttributes() error {
 		return err
 	}
 	t := tagOf(&o)
+	if err := r.preconditions().check(&o, t); err != nil {
+		return r.explain(&selection{object: o, tag: t}, err)
+	}
 	d := newDocument("GetObjectAttributesResponse")
 	described := map[string]bool{}
 	for name := range strings.SplitSeq(strings.Join(r.http.Header["X-Amz-Object-Attributes"], ","), ",") {
@@ -250,7 +276,7 @@ func (r *request) getObjectAttributes() error {
 		case "Checksum":
 			if t.sum != nil {
 				d.open(name)
-				d.checksum(t)
+				d.text("Checksum"+t.algorithm.String(), t.bareChecksum()) // Here alone, S3 leaves out the count of parts.
 				d.checksumType(t.scheme)
 				d.close(name)
 			}
@@ -274,6 +300,9 @@ func (r *request) describeParts(d *document, o fs.Object) error {
 	parts, err := r.fs.PartsOf(r.ctx, o)
 	if err != nil {
 		return err
+	}
+	for i := range parts {
+		parts[i].Number = i + 1 // An upload's numbers may have gaps. An object's have none: see selectPart.
 	}
 	d.open("ObjectParts")
 	d.number("PartsCount", int64(len(parts)))

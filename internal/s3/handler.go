@@ -2,8 +2,8 @@
 //
 // A request is routed to an operation, authenticated, checked against its key's
 // rights in the bucket, and then run as the key's uid and gid, so that fs applies
-// the same permissions as it does for NFS. Nothing is remembered from one request
-// to the next: upload ids and continuation tokens are good on any front-end.
+// the same permissions as it does for NFS. No request depends on the front-end
+// of an earlier one: upload ids and continuation tokens are good on any front-end.
 //
 // A failure is answered only if it is certain that nothing was changed. When the
 // outcome is unknown, or a body has begun, the connection is aborted instead,
@@ -55,6 +55,7 @@ type handler struct {
 	verifier *sigv4.Verifier
 	meter    *activity.Meter
 	changes  *changelog.Log
+	rules    rulesCache
 }
 
 // NewHandler returns a handler for one session. Its server must be set up by
@@ -90,20 +91,24 @@ func (r *request) serve() error {
 	if err := r.parseTarget(); err != nil {
 		return err
 	}
-	var subresource string
-	r.operation, subresource = r.route()
+	r.subresource = r.findSubresource()
+	r.operation = r.route()
 	if err := r.authenticate(); err != nil {
 		return err
 	}
+	if err := r.refuseAmbiguousHost(); err != nil {
+		return err
+	}
 	if r.operation == unsupported {
-		return errNotImplemented.saying("%s is not implemented.", strings.TrimSuffix(r.http.Method+" ?"+subresource, " ?"))
+		return errNotImplemented.saying("%s is not implemented.", strings.TrimSuffix(r.http.Method+" ?"+r.subresource, " ?"))
 	}
 	if r.bucket != "" {
 		if err := r.authorize(r.bucket, r.operation.needs); err != nil {
 			return err
 		}
 	}
-	if err := r.refuseUnsupported(); err != nil {
+	r.lowerHoistedHeaders()
+	if err := r.checkFields(); err != nil {
 		return err
 	}
 	if err := r.checkCannedACL(); err != nil {
@@ -132,7 +137,7 @@ func (r *request) authenticate() (err error) {
 	if r.credential, err = r.keys.Lookup(r.ctx, r.signature.KeyID); err != nil {
 		return err
 	}
-	if err = r.verifier.Verify(&r.signature, r.http, r.query, r.credential.Secret, r.began); err != nil {
+	if err = r.verify(r.credential.Secret); err != nil {
 		return err
 	}
 	if r.signature.IsVersion2() && listsByPrefix[r.operation.name] {
@@ -143,9 +148,6 @@ func (r *request) authenticate() (err error) {
 	r.countAs(r.credential)
 	r.caller.HasGrant = r.isGrantedByName()
 	r.caller.IsWriteOnly = r.credential.Rights(r.bucket)&access.Read == access.None
-	if r.signature.Presigned {
-		r.lowerHoistedHeaders()
-	}
 	if r.conn != nil {
 		r.conn.Trust()
 	}
@@ -153,24 +155,27 @@ func (r *request) authenticate() (err error) {
 	return nil
 }
 
+// verify checks the signature. One of version 4 shows what its client means by a "+" in the path.
+// Amazon refuses a client that means a plus, as curl does. Here it gets the key that it has signed.
+func (r *request) verify(secret string) error {
+	err := r.verifier.Verify(&r.signature, r.http, r.query, secret, r.began)
+	if r.withPluses == nil || !errors.Is(err, sigv4.ErrMismatch) {
+		return err
+	}
+	asSent := *r.http
+	asSent.URL = r.withPluses
+	err = r.verifier.Verify(&r.signature, &asSent, r.query, secret, r.began)
+	if err == nil && !r.signature.IsVersion2() {
+		r.http.URL = r.withPluses
+		r.splitPath()
+	}
+	return err
+}
+
 // isGrantedByName reports whether the key was given this very bucket to write in. A grant on
 // all buckets is what lets users make their own, and must not open each one's to the others.
 func (r *request) isGrantedByName() bool {
 	return r.credential.Grants[r.bucket]&access.Write != access.None
-}
-
-// lowerHoistedHeaders puts back the headers that a presigner moved into the URL.
-func (r *request) lowerHoistedHeaders() {
-	for name, values := range r.query {
-		if name = http.CanonicalHeaderKey(name); strings.HasPrefix(name, "X-Amz-") {
-			r.http.Header[name] = values
-		}
-	}
-	// The JavaScript SDK presigns a PUT before it has the body, with the checksum of none.
-	const crc32OfNothing = "AAAAAA=="
-	if r.query.Get("x-amz-checksum-crc32") == crc32OfNothing {
-		r.http.Header.Del("X-Amz-Checksum-Crc32")
-	}
 }
 
 // authorize checks that the request's key has one of the rights in a bucket.

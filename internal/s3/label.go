@@ -185,6 +185,9 @@ func (r *request) headersToKeep() (headers []meta.Field, _ error) {
 		if !isUsers && !slices.Contains(storedHeaders, name) {
 			continue
 		}
+		if name == "Cache-Control" && r.mayHaveOnlyPragma() {
+			continue
+		}
 		value := strings.Join(values, ",")
 		if name == "Content-Encoding" {
 			value = withoutAWSChunked(value)
@@ -201,6 +204,12 @@ func (r *request) headersToKeep() (headers []meta.Field, _ error) {
 		return nil, errMetadataTooLarge
 	}
 	return headers, nil
+}
+
+// mayHaveOnlyPragma reports whether Cache-Control may be the one that net/http adds for
+// "Pragma: no-cache". A client that sends its own has signed it.
+func (r *request) mayHaveOnlyPragma() bool {
+	return r.header("Pragma") == "no-cache" && r.header("Cache-Control") == "no-cache" && !r.signature.Covers("Cache-Control")
 }
 
 // withoutAWSChunked drops the one encoding that describes the request, not the object.

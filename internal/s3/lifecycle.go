@@ -138,13 +138,17 @@ func (r *request) putLifecycle() error {
 	if err != nil {
 		return err
 	}
+	defer r.rules.clear()
 	if err := r.fs.SetSetting(r.ctx, r.caller, r.bucket, fs.Lifecycle, encoded); err != nil {
 		return err
 	}
 	return r.respond(http.StatusOK)
 }
 
-func (r *request) deleteLifecycle() error { return r.clearSetting(fs.Lifecycle) }
+func (r *request) deleteLifecycle() error {
+	defer r.rules.clear()
+	return r.clearSetting(fs.Lifecycle)
+}
 
 func (r *request) getLifecycle() error {
 	encoded, err := r.fs.Setting(r.ctx, r.caller, r.bucket, fs.Lifecycle)

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"slices"
+	"strings"
 
 	"shoal/internal/fs"
 )
@@ -136,7 +137,7 @@ func (r *request) listObjectsV2(d *document, q fs.Query) (err error) {
 	if l.more {
 		d.text("NextContinuationToken", encodeToken(l.last()))
 	}
-	d.entries(l, "Contents", r.query.Get("fetch-owner") == "true")
+	d.entries(l, "Contents", strings.EqualFold(r.query.Get("fetch-owner"), "true"))
 	return r.reply(d)
 }
 

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"encoding/xml"
 	"errors"
 	"net/http"
 	"strings"
@@ -146,8 +147,16 @@ func (r *request) getACL() error {
 // putACL accepts a canned ACL that holds already, and changes nothing.
 func (r *request) putACL() error {
 	canned := r.header(aclHeader)
+	errNotCanned := errNotImplemented.saying("Only the canned ACLs private and public-read are implemented.")
 	if canned == "" {
-		return errNotImplemented.saying("Only the canned ACLs private and public-read are implemented.")
+		return errNotCanned
+	}
+	var grants struct{ XMLName xml.Name }
+	if err := r.readChecksummedDocument(&grants); err != nil {
+		return err
+	}
+	if grants.XMLName.Local != "" {
+		return errNotCanned
 	}
 	a, err := r.subject()
 	if err != nil {

@@ -39,14 +39,11 @@ func (r *request) makeShortageFinal(err error) error {
 }
 
 func (r *request) putBody() error {
-	if r.query.Has("partNumber") {
-		return errInvalidRequest.saying("A part needs an uploadId.")
-	}
 	meta, err := r.metadata()
 	if err != nil {
 		return err
 	}
-	algorithm, err := r.namedAlgorithm("X-Amz-Sdk-Checksum-Algorithm")
+	algorithm, err := r.namedAlgorithm(sdkAlgorithmHeader)
 	if err != nil {
 		return err
 	}
@@ -75,10 +72,18 @@ func (r *request) put(draft *fs.Draft, t tag, meta []byte, source *fs.Source) (f
 		return fs.Object{}, errDirectoryWithContent
 	}
 	label := fs.Label{Tag: t.encode(), Meta: meta}
+	var o fs.Object
+	var err error
 	if source != nil {
-		return r.fs.PutCopy(r.ctx, r.caller, r.bucket, r.key, draft, label, r.writeCondition(), *source)
+		o, err = r.fs.PutCopy(r.ctx, r.caller, r.bucket, r.key, draft, label, r.writeCondition(), *source)
+	} else {
+		o, err = r.fs.Put(r.ctx, r.caller, r.bucket, r.key, draft, label, r.writeCondition())
 	}
-	return r.fs.Put(r.ctx, r.caller, r.bucket, r.key, draft, label, r.writeCondition())
+	if err == nil {
+		o.Meta = meta
+		r.setExpiration(o)
+	}
+	return o, err
 }
 
 // maxCopyAttempts bounds how often a copy is begun, if its source keeps changing.
@@ -162,7 +167,10 @@ func copyResult(root string, t tag, modified fs.Time) *document {
 // copySource returns the object to copy, once it is clear that the key may read its bucket.
 func (r *request) copySource() (bucket, key string, err error) {
 	escaped, version, _ := strings.Cut(r.header(copySourceHeader), "?versionId=")
-	path, err := url.PathUnescape(escaped)
+	if strings.Contains(escaped, "?") {
+		return "", "", errInvalidArgument.saying("The only parameter of x-amz-copy-source is versionId. Spell a key's question mark %%3F.")
+	}
+	path, err := url.QueryUnescape(escaped) // A "+" is a space.
 	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucket == "" || key == "" {
 		return "", "", errInvalidArgument.saying("x-amz-copy-source must be BUCKET/KEY, URL-encoded.")

@@ -1,9 +1,9 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -29,11 +29,14 @@ type request struct {
 	ctx  context.Context
 	http *http.Request
 	id   string
+	// withPluses is the URL as it was before decodePluses, or nil if it has no plus.
+	withPluses *url.URL
 
 	bucket, key  string
 	sourceBucket string // of a copy
 	sourceKey    string
 	query        url.Values
+	subresource  string
 	operation    *operation
 	paid         price
 
@@ -72,13 +75,13 @@ func (r *request) dateCaller() {
 	r.caller.Received = r.dated
 }
 
-// parseTarget finds the bucket, the key and the query. The path is not cleaned:
-// a key means what it says, and fs refuses one that cannot be a path.
+// parseTarget finds the bucket, the key and the query.
 func (r *request) parseTarget() (err error) {
-	path := strings.TrimPrefix(r.http.URL.Path, "/")
-	if r.bucket = r.bucketOfHost(); r.bucket != "" {
-		r.key = path
-	} else if r.bucket, r.key, _ = strings.Cut(path, "/"); r.bucket == "" && path != "" {
+	if r.decodePluses() != nil {
+		return errInvalidURI
+	}
+	r.splitPath()
+	if r.bucket == "" && len(r.http.URL.Path) > len("/") {
 		return errInvalidBucketName
 	}
 	if len(r.key) > maxKey {
@@ -95,26 +98,25 @@ func (r *request) parseTarget() (err error) {
 	return nil
 }
 
-// bucketOfHost returns the bucket that a virtual host names, or "". Of several
-// domains that match, the longest counts.
-func (r *request) bucketOfHost() string {
-	if len(r.suffixes) == 0 {
-		return ""
+// splitPath finds the bucket and the key. The path is not cleaned: a key means
+// what it says, and fs refuses one that cannot be a path.
+func (r *request) splitPath() {
+	r.bucket, r.key = r.bucketOfHost(), strings.TrimPrefix(r.http.URL.Path, "/")
+	if r.bucket == "" {
+		r.bucket, r.key, _ = strings.Cut(r.key, "/")
 	}
-	host := strings.ToLower(r.http.Host)
-	if name, _, err := net.SplitHostPort(host); err == nil {
-		host = name
+}
+
+// decodePluses makes each "+" of the path a space, as Amazon does. A plus is spelled "%2B".
+func (r *request) decodePluses() (err error) {
+	u := r.http.URL
+	if !strings.Contains(u.Path, "+") {
+		return nil
 	}
-	bucket := ""
-	for _, suffix := range r.suffixes {
-		if host == suffix[1:] {
-			return ""
-		}
-		if name, ok := strings.CutSuffix(host, suffix); ok && (bucket == "" || len(name) < len(bucket)) {
-			bucket = name
-		}
-	}
-	return bucket
+	r.withPluses = new(*u)
+	u.RawPath = strings.ReplaceAll(cmp.Or(u.RawPath, u.EscapedPath()), "+", "%20")
+	u.Path, err = url.PathUnescape(u.RawPath)
+	return err
 }
 
 // header returns the first value of a request header, whose name must be canonical.

@@ -180,14 +180,22 @@ func (r *rig) request(f *frontend, method, target, body string, headers ...strin
 	request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
 	for _, header := range headers {
 		name, value, _ := strings.Cut(header, ": ")
-		request.Header.Set(name, value)
+		if name == "Host" {
+			request.Host = value
+		} else {
+			request.Header.Set(name, value)
+		}
 	}
+	r.sign(request)
+	return request
+}
+
+func (r *rig) sign(request *http.Request) {
 	signer := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
 	payload := request.Header.Get("X-Amz-Content-Sha256")
 	if err := signer.SignHTTP(r.Context(), must(r.credentials(r.Context())), request, payload, "s3", region, time.Now()); err != nil {
 		r.Fatal(err)
 	}
-	return request
 }
 
 // A reply's outcome is its error code if it has one, else its status, or "aborted".

@@ -89,8 +89,8 @@ var operations = func() map[route]*operation {
 	}
 }()
 
-func (r *request) route() (op *operation, subresource string) {
-	at := route{method: r.http.Method, subresource: r.subresource()}
+func (r *request) route() *operation {
+	at := route{method: r.http.Method, subresource: r.subresource}
 	if r.key != "" {
 		at.level = onObject
 		at.copies = at.method == http.MethodPut && r.hasCopySource()
@@ -98,9 +98,9 @@ func (r *request) route() (op *operation, subresource string) {
 		at.level = onBucket
 	}
 	if op := operations[at]; op != nil {
-		return op, at.subresource
+		return op
 	}
-	return unsupported, at.subresource
+	return unsupported
 }
 
 func (r *request) hasCopySource() bool {
@@ -112,10 +112,10 @@ func (r *request) hasCopySource() bool {
 	return r.http.Header[copySourceHeader] != nil
 }
 
-// subresource returns the parameter that selects the operation, such as "uploads"
+// findSubresource returns the parameter that selects the operation, such as "uploads"
 // or "acl". Apart from uploadId these have no value, so even one that S3 has yet
 // to invent is recognised: DELETE /bucket?novelty does not delete the bucket.
-func (r *request) subresource() (found string) {
+func (r *request) findSubresource() (found string) {
 	for name, values := range r.query {
 		if name == "uploadId" || values[0] == "" && !isArgument(name) || values[0] != "" && guarded[name] {
 			if found != "" {
@@ -143,64 +143,4 @@ func isArgument(name string) bool {
 	name = strings.ToLower(name)
 	return strings.HasSuffix(name, "marker") || strings.HasPrefix(name, "max-") ||
 		strings.HasPrefix(name, "response-") || strings.HasPrefix(name, "x-")
-}
-
-// unsupportedHeaders lists the prefixes of headers that ask for what Shoal does
-// not do, each with the values that ask for nothing.
-var unsupportedHeaders = []struct {
-	prefix   string
-	harmless []string
-}{
-	{"X-Amz-Acl", []string{"private", "bucket-owner-full-control", publicRead}},
-	{"X-Amz-Bucket-Object-Lock-Enabled", []string{"false"}},
-	{"X-Amz-Copy-Source-Server-Side-Encryption", nil},
-	{"X-Amz-Expected-Bucket-Owner", nil},
-	{"X-Amz-Grant-", nil},
-	{"X-Amz-Object-Lock-", nil},
-	{"X-Amz-Object-Ownership", []string{"BucketOwnerEnforced"}},
-	{"X-Amz-Security-Token", nil},
-	{"X-Amz-Server-Side-Encryption", nil},
-	{"X-Amz-Source-Expected-Bucket-Owner", nil},
-	{"X-Amz-Storage-Class", []string{storageClass}},
-	{"X-Amz-Website-Redirect-Location", nil},
-	{"X-Amz-Write-Offset-Bytes", nil},
-}
-
-// refuseUnsupported keeps a request from succeeding without what it asked for.
-func (r *request) refuseUnsupported() error {
-	for name, values := range r.http.Header {
-		if !strings.HasPrefix(name, "X-Amz-") || values[0] == "" {
-			continue
-		}
-		for _, u := range unsupportedHeaders {
-			if strings.HasPrefix(name, u.prefix) && !containsFold(u.harmless, values[0]) {
-				return errNotImplemented.saying("The header %s asks for a feature that is not implemented.", strings.ToLower(name))
-			}
-		}
-	}
-	// A script sends this if it has failed to learn the ETag.
-	hasEmptyMatch := r.http.Header["If-Match"] != nil && r.header("If-Match") == ""
-	if hasEmptyMatch && r.http.Method != http.MethodGet && r.http.Method != http.MethodHead {
-		return errInvalidArgument.saying("If-Match names no ETag.")
-	}
-	return checkVersion(r.query.Get("versionId"))
-}
-
-func containsFold(list []string, s string) bool {
-	for _, item := range list {
-		if strings.EqualFold(item, s) {
-			return true
-		}
-	}
-	return false
-}
-
-// nullVersion is the only version that an object has.
-const nullVersion = "null"
-
-func checkVersion(id string) error {
-	if id != "" && id != nullVersion {
-		return errInvalidArgument.saying("Invalid version id: buckets are not versioned.")
-	}
-	return nil
 }

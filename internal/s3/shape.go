@@ -16,7 +16,7 @@ type shape map[string][]string
 type strictDocument interface{ shape() shape }
 
 // repeatable are the elements of which their parent may have more than one.
-var repeatable = []string{"Rule", "Tag"}
+var repeatable = []string{"Object", "Rule", "Tag"}
 
 // check is for a document that has passed decodeXML, and so is within its limits.
 func (s shape) check(text []byte) error {

@@ -68,11 +68,18 @@ func (r *request) tagsInHeader() (tags []meta.Field, _ error) {
 	return tags, checkTags(tags, maxObjectTags, maxObjectTagBytes)
 }
 
+type taggingDocument struct {
+	XMLName xml.Name     `xml:"Tagging"`
+	Tags    []meta.Field `xml:"TagSet>Tag"`
+}
+
+// Tags in the wrong place would be taken for none, and the request would remove them all.
+func (taggingDocument) shape() shape {
+	return shape{"Tagging": {"TagSet"}, "TagSet": {"Tag"}, "Tag": {"Key", "Value"}}
+}
+
 func (r *request) tagsInBody(maxCount, maxBytes int) ([]meta.Field, error) {
-	var tagging struct {
-		XMLName xml.Name     `xml:"Tagging"`
-		Tags    []meta.Field `xml:"TagSet>Tag"`
-	}
+	var tagging taggingDocument
 	if err := r.readChecksummedDocument(&tagging); err != nil {
 		return nil, err
 	}

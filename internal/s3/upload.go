@@ -78,6 +78,7 @@ func (r *request) createUpload() (err error) {
 		r.set(checksumAlgorithmHeader, p.algorithm.String())
 		r.setChecksumType(p.scheme)
 	}
+	r.setAbortDate(u)
 	return r.reply(r.aboutUpload("InitiateMultipartUploadResult", u))
 }
 
@@ -169,6 +170,7 @@ func (r *request) listParts() error {
 	if err != nil {
 		return err
 	}
+	r.setAbortDate(u)
 	d := r.aboutUpload("ListPartsResult", u)
 	d.uploader(u)
 	d.scheme(planOf(u).scheme)

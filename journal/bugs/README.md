@@ -127,6 +127,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [FATHOM3](fathom3-truncating-create-at-the-quota.md) | At its project's quota, a CREATE that would truncate a file got `NFS3ERR_DQUOT` |
 | [FATHOM5](fathom5-large-keys-lose-metadata.md) | A backup with rclone dropped the metadata of large keys |
 | [FENCE2](fence2-packets-lost-during-a-stop.md) | A paused machine whose clock went on still overwrote newer data |
+| [FIELD1](field1-ignored-fields.md) | Headers and parameters were ignored, and some answers differed from Amazon's |
 | [FINAL1](final1-exiting-child-of-a-killed-job.md) | An exiting child of a killed job overwrote a newer file |
 | [FLINT1](flint1-spares-on-a-full-host.md) | A move to a spare lost the whole drive on a full host |
 | [FLINT2](flint2-patrol-lengthens-a-cut-file.md) | A patrol could hide that `shoal.fast` had been cut short |
@@ -278,6 +279,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [PACK1](pack1-merge-never-ends.md) | A merge that the packer had begun could never end |
 | [PIER2](pier2-grant-on-every-bucket.md) | `key grant KEY '*=none'` succeeded, and left the key's rights |
 | [PIER3](pier3-export-to-a-mapped-address.md) | An export to an IPv4 address in IPv6's form was accepted, and matched nobody |
+| [PLUS1](plus1-plus-in-a-name.md) | A move of `cat 1.jpg` copied `cat+1.jpg`, and deleted the source |
 | [PROBE1](probe1-write-back-that-had-only-begun.md) | One unreadable sector and a power cut dropped all the log before it |
 | [PROBE2](probe2-too-few-spares.md) | The sixteenth bad sector lost a whole drive |
 | [PULSE1](pulse1-trash-on-slow-drives.md) | With slow metadata, a move into `.trash` was refused for ever |
@@ -420,6 +422,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [USER5](user5-sendfile-stays-stale.md) | `sendfile` and `copy_file_range` gave old bytes without limit, and a short file under a lock |
 | [USER6](user6-create-skips-truncation.md) | Over Linux's NFS client, overwriting another client's file left its tail |
 | [USER7](user7-removed-lock-file.md) | A lock file that its holder removed let two machines in at once |
+| [VHOST1](vhost1-virtual-host-taken-for-a-path.md) | A virtual-hosted request to an unconfigured domain acted on another bucket |
 | [WAKE1, WAKE3](wake1-tickets-against-a-rival-with-none.md) | Tickets stopped the renames onto a name that was also put, or that a slow front-end queued for |
 | [WAKE2](wake2-one-slow-fence.md) | After one stall, every refusal for lack of metadata space took 10 s |
 | [WHARF1](wharf1-backup-keeps-old-metadata.md) | A repeated rclone backup kept old user metadata |

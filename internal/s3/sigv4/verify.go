@@ -77,18 +77,19 @@ func (v *Verifier) remember(id secretAndDay, key *signingKey) {
 // Otherwise the holder of a presigned PUT could add x-amz-copy-source, and read
 // whatever the signer can.
 func (s *Signature) checkCoverage(h http.Header) error {
-	if !s.covers("host") {
+	if !s.Covers("host") {
 		return fmt.Errorf("%w: host", ErrUnsignedHeader)
 	}
 	for name := range h {
-		if strings.HasPrefix(name, "X-Amz-") && name != "X-Amz-Content-Sha256" && !s.covers(name) {
+		if strings.HasPrefix(name, "X-Amz-") && name != "X-Amz-Content-Sha256" && !s.Covers(name) {
 			return fmt.Errorf("%w: %s", ErrUnsignedHeader, strings.ToLower(name))
 		}
 	}
 	return nil
 }
 
-func (s *Signature) covers(header string) bool {
+// Covers reports whether a header is among those that are signed.
+func (s *Signature) Covers(header string) bool {
 	for name := range strings.SplitSeq(s.headers, ";") {
 		if len(name) == len(header) && strings.EqualFold(name, header) {
 			return true
@@ -128,7 +129,7 @@ func (k *signingKey) signedRequest(s *Signature, r *http.Request, query url.Valu
 		return signedWith(appendCanonicalPath, expect) || signedWith(appendPathAsSent, expect)
 	}
 	// A proxy that answers an Expect header takes it out. It has only one value, which clients spell in two ways.
-	return signedExpecting("100-continue") || (s.covers("expect") && signedExpecting("100-Continue"))
+	return signedExpecting("100-continue") || (s.Covers("expect") && signedExpecting("100-Continue"))
 }
 
 // signedPiece checks the signature of a chunk or of the trailer.

@@ -1,0 +1,59 @@
+package s3_test
+
+import (
+	"testing"
+
+	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"shoal/test/openbug"
+)
+
+func TestAVirtualHostOutsideTheDomainsActsOnNothingElse(t *testing.T) {
+	r := newRig(t)
+	r.put("k", "kept")
+	for _, name := range []string{"meant", "with.dots", "empty"} {
+		r.want("200", r.do(r.a, "PUT", "/"+name, ""))
+	}
+	for _, host := range []string{"Host: meant.localhost:9000", "Host: MEANT.s3.test.", "Host: with.dots.s3.test"} {
+		r.want("InvalidRequest", r.do(r.a, "GET", "/", "", host))
+		r.want("InvalidRequest", r.do(r.a, "GET", "/?list-type=2", "", host))
+		r.want("InvalidRequest", r.do(r.a, "GET", "/bucket/k", "", host))
+		r.want("InvalidRequest", r.do(r.a, "PUT", "/bucket/k", "astray", host))
+		r.want("InvalidRequest", r.do(r.a, "DELETE", "/bucket/k", "", host))
+		r.want("InvalidRequest", r.do(r.a, "DELETE", "/empty", "", host))
+	}
+	r.wantContent("k", "kept")
+	r.want("200", r.do(r.a, "HEAD", "/empty", ""))
+}
+
+func TestAVirtualHostOfAMissingBucketIsRefusedIfItsQueryShowsIt(t *testing.T) {
+	r := newRig(t)
+	client := r.aws(r.a, func(o *awss3.Options) { o.BaseEndpoint, o.UsePathStyle = new("http://s3.test"), false })
+	_, err := client.ListObjectsV2(t.Context(), &awss3.ListObjectsV2Input{Bucket: new("missing")})
+	r.wantCode("InvalidArgument", err)
+	_, err = client.ListObjects(t.Context(), &awss3.ListObjectsInput{Bucket: new("missing"), Delimiter: new("/")})
+	r.wantCode("InvalidArgument", err)
+	_, err = client.DeleteObject(t.Context(), &awss3.DeleteObjectInput{Bucket: new("missing"), Key: new(bucket)})
+	r.wantCode("InvalidRequest", err)
+	r.want("200", r.do(r.a, "HEAD", "/bucket", ""))
+}
+
+func TestPathStyleWorksUnderAnyHostName(t *testing.T) {
+	r := newRig(t)
+	r.want("200", r.do(r.a, "PUT", "/example", "")) // The configured domain begins with it.
+	r.want("200", r.do(r.a, "PUT", "/127", ""))
+	r.want("InvalidRequest", r.do(r.a, "PUT", "/storage", "", "Host: storage.lab.test"))
+	for _, host := range []string{"storage.lab.test", "bucket", "bucket:9000", domain, "127.0.0.1", "[::1]:9000"} {
+		r.want("200", r.do(r.a, "PUT", "/bucket/k", host, "Host: "+host))
+		r.wantContent("k", host)
+	}
+}
+
+// The request is the very one that a client in path style would send to a front-end of that name.
+func TestAVirtualHostOfAMissingBucketActsOnNothingElse(t *testing.T) {
+	openbug.Certain(t, "VHOST1", `k holds 6 bytes "astray"`)
+	r := newRig(t)
+	r.put("k", "kept")
+	r.do(r.a, "PUT", "/bucket/k", "astray", "Host: storage.lab.test")
+	r.wantContent("k", "kept")
+}
