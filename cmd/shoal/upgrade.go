@@ -8,7 +8,6 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/frontend"
-	"shoal/internal/fs"
 )
 
 func newUpgradeCommand() *cobra.Command {
@@ -21,8 +20,8 @@ func newUpgradeCommand() *cobra.Command {
 new build writes only what the old one can read, so any node can go back.
 Afterwards a build that lacks the features refuses to join.
 
-If projects were added before the feature foreign-names, it then reads the whole
-namespace, while clients carry on, to count the hard links that lead out of them.`,
+If the cluster has projects whose hard links are not counted yet, it then reads the
+whole namespace to count them, while clients carry on. If that fails, run it again.`,
 		Args: wantArgs(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			s, err := c.observe(cmd)
@@ -30,14 +29,14 @@ namespace, while clients carry on, to count the hard links that lead out of them
 				return err
 			}
 			defer s.Close()
+			isCountDue := countsLinks || !s.Map().LinksCounted
 			if len(s.Map().MissingFeatures()) == 0 {
 				fmt.Println("The cluster has every feature of this build already.")
-				if countsLinks {
+				if isCountDue {
 					return countLinks(cmd, &c)
 				}
 				return nil
 			}
-			isCountDue := countsLinks || !s.Map().Has(cluster.NamesOutside) || !s.Map().Has(cluster.ForeignNames)
 			// Opening the namespace refuses the clusters that no upgrade can make readable.
 			if err := c.withStack(cmd, observer, func(context.Context, *frontend.Stack) error { return nil }); err != nil {
 				return err
@@ -51,25 +50,17 @@ namespace, while clients carry on, to count the hard links that lead out of them
 	}
 	c.register(cmd)
 	f := cmd.Flags()
-	// --count-links repeats the walk that follows the features; there is no gain to measure. It is off because it
-	// reads every inode. Turn it on if that walk was interrupted, or never made. See journal/bugs/admin4-file-leaves-its-project.md.
-	f.BoolVar(&countsLinks, "count-links", false, "count the hard links that lead out of projects, even if there is nothing to enable")
+	// --count-links repeats a count that has succeeded; there is no gain to measure. It is off because it reads every
+	// inode. Turn it on if a file counts towards a project in which it has no name. See journal/bugs/admin4-file-leaves-its-project.md.
+	f.BoolVar(&countsLinks, "count-links", false, "count the hard links of projects, even if that has been done")
 	return cmd
 }
 
-// countLinks does not join the cluster unless that has a project.
 func countLinks(cmd *cobra.Command, c *changeFlags) error {
-	var projects []fs.Project
-	err := c.withStack(cmd, observer, func(ctx context.Context, s *frontend.Stack) (err error) {
-		projects, err = s.FS.Projects(ctx)
-		return err
-	})
-	if err == nil && len(projects) > 0 {
-		fmt.Println("Counting the hard links that lead out of projects.")
-		err = c.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error { return s.FS.CountNamesOutside(ctx) })
-	}
+	fmt.Println("Counting the hard links of projects.")
+	err := c.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error { return s.FS.CountLinks(ctx) })
 	if err != nil {
-		return fmt.Errorf("the features are enabled, but the hard links of projects have not all been counted: %w; run 'shoal upgrade --count-links'", err)
+		return fmt.Errorf("the features are enabled, but the hard links of projects have not all been counted: %w; run 'shoal upgrade' again", err)
 	}
 	return nil
 }

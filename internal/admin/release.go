@@ -46,6 +46,9 @@ func (a *assessment) judgeReleases() {
 			missing = append(missing, string(f))
 		}
 		a.reportAll(UpgradeUnfinished, Notice, "features are not enabled yet: %s", missing)
+		if missing == nil && !a.Map.LinksCounted {
+			a.report(UpgradeUnfinished, Notice, "the hard links of projects are not counted yet")
+		}
 	}
 }
 

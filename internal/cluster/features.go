@@ -157,3 +157,16 @@ func EnableFeatures() Change {
 		return nil
 	}}
 }
+
+// CanCountLinks reports whether inodes may have all their counts of hard links.
+func (m *Map) CanCountLinks() bool {
+	return m.Has(NamesOutside) && m.Has(ForeignNames) && m.Has(CountedNames)
+}
+
+// NoteLinksCounted sets LinksCounted.
+func NoteLinksCounted() Change {
+	return Change{apply: func(_ *Session, d *draft) error {
+		d.LinksCounted = true
+		return nil
+	}}
+}

@@ -216,6 +216,7 @@ func firstMap(o FormatOptions, reports []fabric.Report) (*Map, error) {
 	buffer := cmp.Or(o.BufferSize, defaultBufferSize) * int64(len(reports)) / drives
 	features := slices.DeleteFunc(KnownFeatures(), func(f Feature) bool { return slices.Contains(o.Without, f) })
 	blank := &Map{NextSession: 1, Features: features, Layout: newLayout(smallest, buffer, cmp.Or(o.MetadataShare, defaultMetadataShare)).withArenas(drives, smallest)}
+	blank.LinksCounted = blank.CanCountLinks()
 
 	var seed [32]byte
 	if le.PutUint64(seed[:], o.Seed); o.Seed == 0 {

@@ -21,15 +21,16 @@ import (
 type Fault string
 
 const (
-	LostRecords    Fault = "lost-records"    // a range of the tree cannot be read
-	BadRecord      Fault = "bad-record"      // a record does not decode
-	DanglingEntry  Fault = "dangling-entry"  // its inode is missing, or of another kind
-	HiddenEntry    Fault = "hidden-entry"    // it is not where lookups look for its name
-	WrongLinks     Fault = "wrong-links"     // an inode's count is not that of its names
-	WrongParent    Fault = "wrong-parent"    // a directory's ".." is not where its name is
-	Unreachable    Fault = "unreachable"     // no path leads to it
-	WrongProject   Fault = "wrong-project"   // it is not in the project of its directory
-	DanglingExtent Fault = "dangling-extent" // its bytes are in freed or unaccounted space
+	LostRecords    Fault = "lost-records"     // a range of the tree cannot be read
+	BadRecord      Fault = "bad-record"       // a record does not decode
+	DanglingEntry  Fault = "dangling-entry"   // its inode is missing, or of another kind
+	HiddenEntry    Fault = "hidden-entry"     // it is not where lookups look for its name
+	WrongLinks     Fault = "wrong-links"      // an inode's count is not that of its names
+	WrongKeptNames Fault = "wrong-kept-names" // a file's count is not that of its names in the trash
+	WrongParent    Fault = "wrong-parent"     // a directory's ".." is not where its name is
+	Unreachable    Fault = "unreachable"      // no path leads to it
+	WrongProject   Fault = "wrong-project"    // it is not in the project of its directory
+	DanglingExtent Fault = "dangling-extent"  // its bytes are in freed or unaccounted space
 )
 
 // A Problem is a broken invariant of the namespace.
@@ -45,6 +46,8 @@ type Problem struct {
 	name  string
 	links uint32
 	loop  uint64 // see findLoops
+	// keptNames is what the file counts, which changes without its ctime.
+	keptNames uint32
 }
 
 // Counts are the totals of a namespace.
@@ -99,10 +102,12 @@ type tally struct {
 	layout         layout
 	links          uint32
 	names, subdirs uint32
-	blobMissing    int32 // the bytes of its blob that no record has supplied
-	ctime          Time
-	parent         Ino
-	project        Ino
+	// keptNames is what it counts, and namesInTrash what has been found.
+	keptNames, namesInTrash uint32
+	blobMissing             int32 // the bytes of its blob that no record has supplied
+	ctime                   Time
+	parent                  Ino
+	project                 Ino
 	// One of its names, and the kind that this says it is.
 	dir       Ino
 	name      string
@@ -235,7 +240,12 @@ func (f *FS) scanNamespace(ctx context.Context, exact map[batchID]bool, progress
 			}
 			ownersTally = t
 			owner, t.kind, t.flags, t.links, t.ctime, t.parent = ino, n.Kind, n.flags, n.Links, n.Ctime, n.parent
-			t.project, t.namesLost = n.Project, n.namesLost
+			t.project, t.namesLost, t.keptNames = n.Project, n.namesLost, n.keptNames
+			if n.is(isCounted) && c.isExact(n.standsFor) {
+				c.tally(n.standsFor).namesInTrash++
+			} else if n.is(isCounted) && isFirst {
+				c.sumKeptName(n.standsFor)
+			}
 			if n.is(removed) && t.names == 0 {
 				t.name = string(n.name)
 			}
@@ -297,6 +307,13 @@ func (f *FS) checkChunk(ctx context.Context, key, value []byte, report func(Prob
 
 // judge also adds the inode to counts. dir is the tally of t.dir, if it has a name.
 func (c *Census) judge(ino Ino, t, dir *tally, counts *Counts) Problem {
+	if t.kind != 0 && t.keptNames != t.namesInTrash {
+		detail := fmt.Sprintf("it counts %d names in the trash, but has %d", t.keptNames, t.namesInTrash)
+		return Problem{Fault: WrongKeptNames, Detail: detail, links: t.namesInTrash, keptNames: t.keptNames}
+	}
+	if t.flags&nameless != 0 && t.keptNames == 0 && t.names == 0 {
+		return Problem{Fault: Unreachable, Detail: "neither a directory nor the trash names it"}
+	}
 	if t.names == 0 && t.flags&(trashed|isDropBox) != 0 {
 		return Problem{}
 	}
@@ -437,12 +454,17 @@ func (f *FS) Repair(ctx context.Context, p Problem) (repaired bool, err error) {
 			return nil
 		case WrongLinks:
 			n.Links = p.links
+		case WrongKeptNames:
+			if repaired = n.keptNames == p.keptNames; !repaired {
+				return nil
+			}
+			n.keptNames = p.links
 		case WrongParent:
 			n.parent = p.dir
 		case Unreachable:
 			name := fmt.Sprintf("%x", uint64(p.Ino))
 			n.parent, n.name = found.Ino, []byte(name)
-			n.flags &^= removed
+			n.flags &^= removed | nameless
 			n.claim()
 			f.setSlot(tx, Caller{}, f.getSlot(tx, found.Ino, name), n.link())
 		}

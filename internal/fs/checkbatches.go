@@ -85,6 +85,8 @@ func (c *Census) sumInode(ino Ino, t tally) {
 	b := c.batches.of(ino)
 	b.records++
 	b.sum += uint64(t.names) * nameHash(ino, t.kind, t.project)
+	b.sum += uint64(t.keptNames) * keptNameHash(ino)
+	t.namesInTrash = t.keptNames
 	if c.judge(ino, &t, &tally{kind: Directory, project: t.project}, &b.counts).Fault != "" {
 		b.isOdd = true
 	}
@@ -98,6 +100,15 @@ func (c *Census) sumName(dir *tally, ino Ino, kind Kind) {
 	if !dir.canHoldNames() {
 		b.isOdd = true
 	}
+}
+
+func keptNameHash(file Ino) uint64 { return maphash.Comparable(nameSeed, file) }
+
+// sumKeptName is step 2 for a name in the trash.
+func (c *Census) sumKeptName(file Ino) {
+	b := c.batches.of(file)
+	b.records++
+	b.sum -= keptNameHash(file)
 }
 
 // FindNames prepares a census for calls of Path with the given inodes. That may take a scan.
@@ -134,9 +145,21 @@ func (f *FS) FindNames(ctx context.Context, c *Census, inodes []Ino, progress fu
 			if child, _ := decodeTarget(value); wanted[child] {
 				c.tally(child).dir, c.tally(child).name = dir, keyName(key)
 			}
+		} else if kind == 0 {
+			c.noteKeptName(decodeInode(dir, value), wanted)
 		}
 		return true
 	}, func([]byte, error) {}) // The census has reported what is lost.
+}
+
+// noteKeptName has a wanted file that is nameless go by a name in the trash.
+func (c *Census) noteKeptName(kept inode, wanted map[Ino]bool) {
+	if !wanted[kept.standsFor] {
+		return
+	}
+	if t := c.tally(kept.standsFor); t.flags&nameless != 0 {
+		t.parent, t.name = kept.parent, string(kept.name)
+	}
 }
 
 // findUploadsName has an unfinished upload go by its bucket and its key.

@@ -16,7 +16,7 @@ func (f *FS) EditMeta(ctx context.Context, c Caller, bucket, key string, edit fu
 }
 
 // EditOwnMeta is EditMeta, but fails with ErrHardLinked if it would change a file that has other
-// names. They share its Meta, so a lifecycle rule could delete keys that nobody has tagged.
+// names, even in the trash. They share its Meta, so a lifecycle rule could delete keys that nobody has tagged.
 func (f *FS) EditOwnMeta(ctx context.Context, c Caller, bucket, key string, edit func([]byte) []byte) error {
 	return f.editMeta(ctx, c, bucket, key, edit, true)
 }
@@ -40,7 +40,7 @@ func (f *FS) editMeta(ctx context.Context, c Caller, bucket, key string, edit fu
 		if len(meta) > MaxMeta || (n.Kind == Directory && len(meta) > maxInlineBlob) {
 			return ErrTooLarge
 		}
-		if sparesOtherNames && n.hasOtherNames() && !bytes.Equal(meta, old) {
+		if sparesOtherNames && n.isHardLinked() && !bytes.Equal(meta, old) {
 			return ErrHardLinked
 		}
 		f.grow(tx)
@@ -135,7 +135,7 @@ func (f *FS) findToEdit(ctx context.Context, tx *txn.Tx, c Caller, p path) (*ino
 	case !c.May(n.Attr, MayRead):
 		return nil, ErrAccess
 	// Its other names may be where c has no rights, and a lifecycle rule there may act on its tags.
-	case n.Kind == Regular && n.Links > 1 && !c.owns(n.Attr) && !c.May(n.Attr, MayWrite):
+	case n.Kind == Regular && n.isHardLinked() && !c.owns(n.Attr) && !c.May(n.Attr, MayWrite):
 		return nil, ErrAccess
 	}
 	return &n, nil

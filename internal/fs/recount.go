@@ -3,91 +3,172 @@ package fs
 import (
 	"cmp"
 	"context"
-	"errors"
-	"sync"
+	"fmt"
+	"maps"
+	"slices"
 
 	"shoal/internal/cluster"
+	"shoal/internal/keyspace"
 	"shoal/internal/txn"
 )
 
 // A file that was adopted before the features NamesOutside and ForeignNames has no count of its
 // names outside, and no notes of those in other projects. Nothing leads from a file to its names,
-// so only a walk of everything can make them. It raises a count to the names that it has seen outside
+// so only a scan of all entries can make them. It raises a count to the names that it has seen outside
 // while the file lost none. That keeps the invariant of outside.go, however often it is done.
+//
+// A scan is no snapshot, and misses a name that is moved from ahead of it to behind it. So each file with
+// several names is read before and after the scan, which is made again for those whose names have changed.
+// It goes by key. A walk of the tree would miss all that is below a directory which is moved.
 
-// maxRecounts bounds how often the names of one file are counted, if it keeps losing some.
+// maxRecounts bounds how often the names of one file are counted, if they keep changing.
 const maxRecounts = 8
 
-// CountNamesOutside gives those files their counts and notes. It may be stopped at any point.
-// It can miss a name that is moved meanwhile.
-func (f *FS) CountNamesOutside(ctx context.Context) error {
-	if m := f.session.Map(); !m.Has(cluster.NamesOutside) || !m.Has(cluster.ForeignNames) {
+// CountLinks gives the files that are older than the features their counts of names, outside their projects
+// and in the trash. It may be stopped at any point. If it succeeds it has missed none, and the map says so.
+func (f *FS) CountLinks(ctx context.Context) error {
+	if !f.session.Map().CanCountLinks() {
 		return ErrInvalid
 	}
 	ctx = txn.WithoutRequest(ctx)
 	projects, err := f.Projects(ctx)
-	if err != nil || len(projects) == 0 {
+	if err != nil {
 		return err
 	}
+	if len(projects) > 0 {
+		if err := f.countKeptNames(ctx); err != nil {
+			return err
+		}
+		if err := f.countNamesOutside(ctx, projects); err != nil {
+			return translate(err)
+		}
+	}
+	_, err = f.session.Apply(ctx, cluster.NoteLinksCounted())
+	return err
+}
+
+func (f *FS) countNamesOutside(ctx context.Context, projects []Project) error {
 	for _, p := range projects {
 		if err := f.Adopt(ctx, Ino(p.ID)); err != nil {
 			return err
 		}
 	}
-	found, err := f.findNamesOutside(ctx)
+	unsure, err := f.findLinkedFiles(ctx)
 	if err != nil {
 		return err
 	}
-	for file, names := range found {
-		if err := ignoring(f.countNames(ctx, file, names), ErrStale); err != nil {
+	for scans := 0; scans == 0 || len(unsure) > 0; scans++ {
+		if scans == maxRecounts {
+			return fmt.Errorf("the names of %d files with hard links keep changing", len(unsure))
+		}
+		// A file with one name needs only the first scan. A rename gives it the right project anyway.
+		found, err := f.findNamesOutside(ctx, func(file Ino) bool {
+			_, isUnsure := unsure[file]
+			return scans == 0 || isUnsure
+		})
+		if err != nil {
+			return err
+		}
+		for file, names := range found {
+			if err := ignoring(f.countNames(ctx, file, names), ErrStale, errFileChanges); err != nil {
+				return err
+			}
+		}
+		if err := f.keepThoseChanged(ctx, unsure); err != nil {
 			return err
 		}
 	}
-	return translate(f.ledger.Recount(ctx))
+	return f.ledger.Recount(ctx)
 }
 
-// findNamesOutside returns, by file, the names whose directories are not in that file's project.
-func (f *FS) findNamesOutside(ctx context.Context) (map[Ino]map[nameIn]bool, error) {
-	var mu sync.Mutex
-	found := map[Ino]map[nameIn]bool{}
-	due := []Ino{Root}
-	w := f.newWalker(ctx, Caller{})
-	w.tooDeep = func(dir Ino) error {
-		mu.Lock()
-		defer mu.Unlock()
-		due = append(due, dir)
-		return nil
-	}
-	w.files = func(dir Ino, files []DirEntry) error {
-		inos := []Ino{dir}
-		for _, e := range files {
-			inos = append(inos, e.Ino)
+// A namesVersion changes whenever a file gains or loses a name, or one is moved.
+type namesVersion struct {
+	links     uint32
+	namesLost uint64
+}
+
+func (n *inode) namesVersion() namesVersion { return namesVersion{n.Links, n.namesLost} }
+
+// findLinkedFiles returns the files with several names that are in a project, or have been.
+func (f *FS) findLinkedFiles(ctx context.Context) (map[Ino]namesVersion, error) {
+	files := map[Ino]namesVersion{}
+	inodes := []byte{keyspace.Inodes}
+	return files, f.db.Scan(ctx, inodes, keyspace.End(inodes), func(key, value []byte) bool {
+		ino, kind, _ := parseKey(key)
+		if kind != 0 {
+			return true
 		}
-		inodes, err := readInodes(f.db.View(ctx), inos)
+		if n := decodeInode(ino, value); n.hasOtherNames() && n.is(inProject|hasLeftProject) {
+			files[ino] = n.namesVersion()
+		}
+		return true
+	})
+}
+
+// keepThoseChanged leaves only the files whose names have changed, with their new versions.
+func (f *FS) keepThoseChanged(ctx context.Context, files map[Ino]namesVersion) error {
+	for batch := range slices.Chunk(slices.Sorted(maps.Keys(files)), inodesPerRead) {
+		inodes, err := readInodes(f.db.View(ctx), batch)
 		if err != nil {
-			return translate(err)
+			return err
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		for i, e := range files {
-			if inodes[1+i].Project == inodes[0].Project {
+		for i, n := range inodes {
+			if !n.exists() || n.is(removed) || n.namesVersion() == files[n.Ino] {
+				delete(files, batch[i])
+			} else {
+				files[n.Ino] = n.namesVersion()
+			}
+		}
+	}
+	return nil
+}
+
+// findNamesOutside returns, for each wanted file, the names whose directories are not in its project.
+func (f *FS) findNamesOutside(ctx context.Context, isWanted func(Ino) bool) (map[Ino]map[nameIn]bool, error) {
+	found := map[Ino]map[nameIn]bool{}
+	var names []nameIn
+	var inos []Ino // each name's directory, and then its file
+	var readErr error
+	sift := func() {
+		var inodes []inode
+		if inodes, readErr = readInodes(f.db.View(ctx), inos); readErr != nil {
+			return
+		}
+		for i, name := range names {
+			dir, file := &inodes[2*i], &inodes[2*i+1]
+			if !file.exists() || file.Project == dir.Project {
 				continue
 			}
-			if found[e.Ino] == nil {
-				found[e.Ino] = map[nameIn]bool{}
+			if found[file.Ino] == nil {
+				found[file.Ino] = map[nameIn]bool{}
 			}
-			found[e.Ino][nameIn{dir, e.Name}] = true
+			found[file.Ino][name] = true
 		}
-		return nil
+		names, inos = nil, nil
 	}
-	for i := 0; i < len(due); i++ {
-		if err := w.walk(due[i]); err != nil {
-			return nil, err
+	visit := func(key, value []byte) bool {
+		dir, kind, _ := parseKey(key)
+		if kind != entryRecord {
+			return true
+		}
+		if file, kind := decodeTarget(value); file != 0 && kind != Directory && isWanted(file) {
+			names, inos = append(names, nameIn{dir, keyName(key)}), append(inos, dir, file)
+		}
+		if len(inos) >= inodesPerRead {
+			sift()
+		}
+		return readErr == nil
+	}
+	for _, prefix := range [][]byte{{keyspace.Inodes}, {keyspace.Lanes}} {
+		if err := f.db.Scan(ctx, prefix, keyspace.End(prefix), visit); err != nil || readErr != nil {
+			return nil, cmp.Or(err, readErr)
 		}
 	}
-	return found, nil
+	sift()
+	return found, readErr
 }
 
+// countNames fails with errFileChanges if the file has lost a name meanwhile.
 func (f *FS) countNames(ctx context.Context, file Ino, names map[nameIn]bool) error {
 	for name := range names {
 		dir, err := f.readInode(ctx, name.dir)
@@ -98,15 +179,12 @@ func (f *FS) countNames(ctx context.Context, file Ino, names map[nameIn]bool) er
 			return err
 		}
 	}
-	for range maxRecounts {
-		if err := f.raiseCount(ctx, file, names); !errors.Is(err, errFileChanges) {
-			return cmp.Or(err, f.adoptIfStray(ctx, file))
-		}
+	if err := f.raiseCount(ctx, file, names); err != nil {
+		return err
 	}
-	return ErrChanged
+	return f.adoptIfStray(ctx, file)
 }
 
-// raiseCount fails with errFileChanges if the file has lost a name meanwhile.
 func (f *FS) raiseCount(ctx context.Context, file Ino, names map[nameIn]bool) error {
 	past, err := f.readInode(ctx, file)
 	if err != nil || past.Project == 0 || past.is(removed) {

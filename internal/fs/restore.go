@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"shoal/internal/txn"
 )
@@ -51,11 +50,12 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 	if err := f.FinishRemovalsAround(ctx, top); err != nil {
 		return Restoration{}, err
 	}
+	areLinksCounted := f.session.Map().LinksCounted
 	items, paths, err := f.restorableAround(ctx, top)
 	if err != nil {
 		return Restoration{}, err
 	}
-	r := &restorer{f: f, ctx: ctx, paths: paths, since: o.Since, wanted: map[deletion]bool{}}
+	r := &restorer{f: f, ctx: ctx, paths: paths, since: o.Since, areLinksCounted: areLinksCounted}
 	prefix := planPrefix(top, o)
 	plan, err := f.findPlan(ctx, prefix)
 	if err != nil {
@@ -93,9 +93,6 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 	}
 	if err == nil && !r.hasLostDirectory && aside != nil {
 		err = r.removeEmptied(aside)
-	}
-	if err == nil && (plan != nil || r.mayHaveNamesLeft.Load()) {
-		err = r.restoreNamesLeft(top)
 	}
 	if err == nil && r.hasLostDirectory {
 		err = errDirectoryRemoved
@@ -167,7 +164,6 @@ func (r *restorer) begin(items []TrashItem, top string, o RestoreOptions, prefix
 func (r *restorer) writeDown(items []TrashItem, chosen []*TrashItem, prefix []byte) error {
 	var names, oldestKey Time
 	for _, item := range chosen {
-		r.wanted[deletion{item.Ino, item.Deleted}] = true
 		isFile := item.Kind != Directory && item.standsFor == 0
 		item.standsAlone = isFile && !item.withTree && !item.isReprieved && r.trashedDirs[item.parent] == nil
 		if item.standsFor != 0 {
@@ -306,22 +302,14 @@ type restorer struct {
 	homes map[Ino]Ino
 	// oldestKey is the oldestKeyNote of a plan that has been resumed.
 	oldestKey Time
-	// wanted is all that its plans have chosen.
-	wanted map[deletion]bool
-	// mayHaveNamesLeft says that another restore has taken a chosen file, perhaps for another of its names.
-	mayHaveNamesLeft atomic.Bool
+	// areLinksCounted is what the map said before the trash was listed.
+	areLinksCounted bool
 
 	mu   sync.Mutex
 	done Restoration
 	// hasLostDirectory says that an item stays in the trash because its directory has been removed meanwhile.
 	// The restore must then fail, so that its plan keeps that item for the next run.
 	hasLostDirectory bool
-}
-
-// A deletion tells an item from those of the same inode at other times.
-type deletion struct {
-	ino Ino
-	at  Time
 }
 
 var errDirectoryRemoved = errors.New("a directory was removed while its contents were being restored")
@@ -399,7 +387,7 @@ func (r *restorer) liveHome(dir Ino) (Ino, error) {
 // restore puts an item into dir. It returns what then stands for it there, or 0.
 func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) {
 	n, err := r.f.readInode(r.ctx, item.Ino)
-	name := lastName(item.Path)
+	name, size := lastName(item.Path), item.Size
 	switch {
 	case err != nil:
 	case item.isKey():
@@ -410,14 +398,13 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 			return r.restore(item, dir, replace)
 		}
 	case !n.is(removed):
-		r.noteTakenByAnother(item)
-		return item.Ino, nil // Another restore has come first.
-	case item.hasBeenHandedOver(&n):
-		err = ErrStale
+		return r.takenByAnother(item, dir)
+	case n.is(nameless):
+		return 0, errNameHasMoved
 	case dir == 0 || !n.is(trashed):
 		err = ErrExists
 	case n.standsFor != 0:
-		err = r.f.restoreName(r.ctx, &n, dir, replace)
+		size, err = r.f.restoreName(r.ctx, &n, dir, replace)
 	default:
 		n.setFlag(marked, n.is(marked) || (n.is(wasMarked) && item.isChosen && r.wantsKey(item)))
 		// The rest of its tree is still in the trash, as if this had been put back: see withoutEarlierLosses.
@@ -426,9 +413,6 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 	}
 	if errors.Is(err, ErrStale) || errors.Is(err, ErrExists) {
 		current, again := r.f.readInode(r.ctx, item.Ino)
-		if item.hasBeenHandedOver(&current) {
-			again = ErrStale
-		}
 		if errors.Is(again, ErrStale) && !r.f.isLinkedAgain(r.ctx, item, dir) {
 			r.mu.Lock()
 			r.done.MayBeIncomplete = true
@@ -439,8 +423,7 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 		}
 		isStillHidden := item.hiddenName != "" && current.hasFormerName()
 		if !current.is(removed) && !item.isKey() && !isStillHidden {
-			r.noteTakenByAnother(item)
-			return item.Ino, nil // Another restore has won the race.
+			return r.takenByAnother(item, dir)
 		}
 	}
 	if errors.Is(err, ErrExists) && item.Kind == Directory && !item.isKey() && dir != 0 && dir != Root {
@@ -474,7 +457,15 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 		r.done.Directories++
 	default:
 		r.done.Files++
-		r.done.Bytes += item.Size
+		r.done.Bytes += size
+	}
+	return item.Ino, nil
+}
+
+// takenByAnother is the outcome of restore for an item that has left the trash since it was listed.
+func (r *restorer) takenByAnother(item *TrashItem, dir Ino) (Ino, error) {
+	if item.hadOtherNames && !r.areLinksCounted && !r.f.isLinkedAgain(r.ctx, item, dir) {
+		return 0, errNameHasMoved
 	}
 	return item.Ino, nil
 }
@@ -501,13 +492,13 @@ func (r *restorer) wantsKey(item *TrashItem) bool {
 	return wasWanted || (item.keyDeleted != 0 && !item.keyExpired && item.keyDeleted >= r.since)
 }
 
-// isLinkedAgain reports whether an item stood for a name that is now back in dir.
+// isLinkedAgain reports whether the file of an item has that name again in dir.
 func (f *FS) isLinkedAgain(ctx context.Context, item *TrashItem, dir Ino) bool {
-	if item.standsFor == 0 || dir == 0 {
+	if dir == 0 {
 		return false
 	}
 	found, _, err := f.Lookup(ctx, Caller{}, dir, lastName(item.Path))
-	return err == nil && found.Ino == item.standsFor
+	return err == nil && found.Ino == cmp.Or(item.standsFor, item.Ino)
 }
 
 var (
@@ -515,29 +506,38 @@ var (
 	errFileChanges = errors.New("the file has been deleted or restored meanwhile")
 )
 
-// restoreName gives a file back the name that kept stands for. If the file is in the trash
-// itself, under the last name that it lost, another inode takes over that name there.
-func (f *FS) restoreName(ctx context.Context, kept *inode, dir Ino, replace bool) error {
+// restoreName gives a file back a kept name, and returns the file's length.
+func (f *FS) restoreName(ctx context.Context, kept *inode, dir Ino, replace bool) (int64, error) {
 	for {
 		file, err := f.readInode(ctx, kept.standsFor)
+		if errors.Is(err, ErrStale) {
+			_, err = f.readInode(ctx, kept.Ino) // The name may have been purged, and have taken the file along.
+			err = cmp.Or(err, errUnlinkable)
+		}
 		if err != nil {
-			return cmp.Or(ignoring(err, ErrStale), errUnlinkable)
+			return 0, err
 		}
 		err = f.relink(ctx, &file, dir, string(kept.name), replace, func(tx *txn.Tx) error {
-			if tx.Get(kept.Ino.key()) == nil {
+			name := decodeInode(kept.Ino, tx.Get(kept.Ino.key()))
+			if !name.exists() {
 				return ErrStale
 			}
 			if current := decodeInode(file.Ino, tx.Get(file.Ino.key())); !current.isPlacedAs(&file) {
 				return errFileChanges
 			}
-			tx.Put(kept.Ino.key(), nil)
-			if file.is(trashed) {
-				f.keepName(tx, &file)
+			if file.is(trashed) && !file.is(nameless) {
+				f.keepName(tx, &file) // See uncounted.go.
 			}
+			editInode(tx, file.Ino, func(n *inode) error {
+				n.flags &^= nameless
+				return nil
+			})
+			dropKeptName(tx, &name, new(inode))
 			return nil
 		})
 		if !errors.Is(err, errFileChanges) {
-			return err
+			used := file.usage()
+			return used.Bytes + used.TrashBytes, err
 		}
 	}
 }

@@ -155,7 +155,7 @@ func (p *restorePlan) continues(earlier *restorePlan) bool {
 // left returns the plan's items that are still in the trash.
 func (p *restorePlan) left(items []TrashItem) (left []*TrashItem) {
 	for i, item := range items {
-		if deleted, planned := p.items[item.Ino]; planned && deleted == item.Deleted {
+		if p.items[item.Ino] == item.Deleted || p.isTakenOverBy(&item) {
 			left = append(left, &items[i])
 		}
 	}
@@ -244,7 +244,7 @@ func (f *FS) notePurge(ctx context.Context, items []TrashItem) error {
 	note := append(codec.Writer(nil).Uint(0), planPieces(map[Ino]Time{tooLateNote: 1})[0]...)
 	return f.visitPlans(ctx, func(plan storedPlan) error {
 		for _, item := range items {
-			if !item.mayBeOneOfSeveralNames() {
+			if item.standsFor == 0 {
 				continue
 			}
 			_, isChosen, err := plan.holds(item.Ino, item.Kind, item.Deleted)
@@ -263,11 +263,10 @@ func (f *FS) notePurge(ctx context.Context, items []TrashItem) error {
 // hasLostAName reports whether a chosen name has left the trash since it was listed, and is not back.
 func (f *FS) hasLostAName(ctx context.Context, chosen []*TrashItem) (bool, error) {
 	var isLost atomic.Bool
-	names := slices.DeleteFunc(slices.Clone(chosen), func(item *TrashItem) bool { return !item.mayBeOneOfSeveralNames() })
+	names := slices.DeleteFunc(slices.Clone(chosen), func(item *TrashItem) bool { return item.standsFor == 0 })
 	err := inParallel(names, maxTrashChanges, func(name *TrashItem) error {
-		n, err := f.readInode(ctx, name.Ino)
-		isPurged := name.standsFor != 0 && errors.Is(err, ErrStale) && !f.isLinkedAgain(ctx, name, name.parent)
-		if isPurged || name.hasBeenHandedOver(&n) {
+		_, err := f.readInode(ctx, name.Ino)
+		if errors.Is(err, ErrStale) && !f.isLinkedAgain(ctx, name, name.parent) {
 			isLost.Store(true)
 		}
 		return ignoring(err, ErrStale)

@@ -13,9 +13,6 @@ import (
 // it may have been deleted for good. So the inode of each is read, and none is taken to be back on trust.
 func (r *restorer) resume(plan *restorePlan, items []TrashItem) ([]*TrashItem, error) {
 	r.done.Resumed, r.oldestKey = plan.began, plan.items[oldestKeyNote]
-	for _, ino := range plan.chosen() {
-		r.wanted[deletion{ino, plan.items[ino]}] = true
-	}
 	left := plan.left(items)
 	strays, gone, err := r.findUnlisted(plan, left)
 	if err != nil {
@@ -30,7 +27,7 @@ func (r *restorer) resume(plan *restorePlan, items []TrashItem) ([]*TrashItem, e
 		// An inode that stands for a name is deleted when that is restored.
 		namesDone := int(plan.items[namesNote])
 		for _, item := range left {
-			if item.standsFor != 0 {
+			if item.standsFor != 0 && !plan.isTakenOverBy(item) {
 				namesDone--
 			}
 		}
@@ -92,6 +89,9 @@ func (r *restorer) findUnlisted(plan *restorePlan, listed []*TrashItem) (strays 
 	isListed := map[Ino]bool{}
 	for _, item := range listed {
 		isListed[item.Ino] = true
+		if plan.isTakenOverBy(item) {
+			isListed[item.standsFor] = true
+		}
 	}
 	unlisted := slices.DeleteFunc(plan.chosen(), func(ino Ino) bool { return isListed[ino] })
 	// A stray's directory may be in a tree that was removed just now, elsewhere than at the restore's path.
@@ -124,7 +124,7 @@ func (r *restorer) visitStrays(plan *restorePlan, inos []Ino, visit func(*inode)
 			return 0, translate(err)
 		}
 		for _, n := range inodes {
-			if !n.exists() {
+			if !n.exists() || (n.is(nameless) && n.removedAt == plan.items[n.Ino]) {
 				gone++
 			} else if n = n.asInTrash(); n.is(trashed) && n.removedAt == plan.items[n.Ino] {
 				if err := visit(&n); err != nil {

@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"shoal/internal/cluster"
@@ -21,7 +20,7 @@ import (
 // which the delete would have changed anyway, so the trash is not a place, and has no page
 // that deletes could queue for. No path leads to it, and handles to it are stale.
 //
-// A file that loses one of several names stays as it is. An empty inode stands for that name in the trash.
+// The names of a file with hard links are kept apart from it: see keptnames.go.
 //
 // Directories are kept too, so the path of a file can be worked out, and made again.
 // The ledger knows which ranges of inodes have any trash. The sweep deletes it in time.
@@ -56,13 +55,13 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 	}
 	past := decodeInode(s.ino, tx.Peek(s.ino.key()))
 	keepsLinks := f.session.Map().Has(cluster.ExactRestores) && (c.removal == nil || !c.removal.keepsNoLinks)
-	if past.hasOtherNames() && keepsLinks {
+	if past.isHardLinked() && keepsLinks {
 		tx.NeedsRoom(clearingTrace)
 		if f.onlyDeletes.Load() {
 			tx.Get(s.ino.key()) // The refusal must not rest on a hint.
 			return false, errNoRoomForName
 		}
-		name := inode{Attr: past.Attr}
+		name := inode{Attr: past.Attr, keptNames: past.keptNames}
 		trash(&name)
 		f.keepName(tx, &name)
 	}
@@ -72,38 +71,24 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 		switch {
 		case !n.exists():
 			return nil, dangling(s.ino)
-		case n.hasOtherNames() != past.hasOtherNames():
+		case n.hasOtherNames() != past.hasOtherNames() || n.isHardLinked() != past.isHardLinked():
 			return nil, txn.Retry()
 		case n.hasOtherNames():
 			f.loseLink(c, &n, d.inode, s)
+		case n.keptNames > 0:
+			n.Project = id
+			n.leaveToTrash(f.now())
 		default:
 			n.claim()
 			n.namesLost++
 			trash(&n)
-			if c.removal != nil && n.mayHaveKeptNames() {
+			if c.removal != nil && n.hadOtherNames() {
 				n.Ctime = max(n.Ctime, f.now()) // See keptSince.
 			}
 		}
 		return n.encode(), nil
 	})
 	return true, nil
-}
-
-// errNoRoomForName refuses the delete of one name of several, when the rest of the reserve is
-// needed for tombstones. That delete would free nothing, and a restore would lack the name.
-var errNoRoomForName = fmt.Errorf("%w to keep a hard link in the trash; empty the trash, or turn it off", ErrNoSpace)
-
-func (n *inode) hasOtherNames() bool { return n.Kind != Directory && n.Links > 1 }
-
-// keepName makes tx add an empty inode to the trash, which stands for a file at the place that
-// file shows. It holds no link. The file stays for as long: see keptSince.
-func (f *FS) keepName(tx *txn.Tx, file *inode) {
-	kept := inode{
-		Attr:   Attr{Ino: f.newIno(file.Kind), Kind: file.Kind, UID: file.UID, GID: file.GID, Ctime: f.now(), Project: file.Project},
-		flags:  file.flags & (trashed | removedWithTree),
-		parent: file.parent, name: file.name, removedAt: file.removedAt, standsFor: file.Ino,
-	}
-	tx.Put(kept.Ino.key(), kept.encode())
 }
 
 // A project's top goes into its own trash, and its path leads through directories that are
@@ -187,7 +172,7 @@ func (f *FS) passOn(ctx context.Context, dir *inode) (bool, error) {
 // mayHaveExpired guesses, from memory, whether expire has anything to do.
 func (f *FS) mayHaveExpired(n *inode, now Time) bool {
 	if item := n.asInTrash(); item.is(trashed) {
-		return hasExpired(item.keptSince(), f.ledger.Recall(project.ID(n.Project)).Trash, now)
+		return !n.is(nameless) && hasExpired(f.keptSince(&item), f.ledger.Recall(project.ID(n.Project)).Trash, now)
 	}
 	return n.is(isDropBox)
 }
@@ -207,22 +192,27 @@ func (f *FS) expire(ctx context.Context, n *inode) error {
 			return err
 		}
 	}
-	return f.purge(ctx, n.Ino, n.removedAt, func(tx *txn.Tx) bool {
-		return hasExpired(n.keptSince(), project.WatchTrash(tx, project.ID(n.Project)), f.now())
+	_, err := f.purge(ctx, n.Ino, n.removedAt, func(tx *txn.Tx) bool {
+		return hasExpired(f.keptSince(n), project.WatchTrash(tx, project.ID(n.Project)), f.now())
 	})
+	return err
 }
 
-// purge deletes an inode for good, if it is due and has been in the trash since removedAt.
-func (f *FS) purge(ctx context.Context, ino Ino, removedAt Time, isDue func(*txn.Tx) bool) error {
+// purge deletes an item for good, if it is due and has been in the trash since removedAt. It returns the bytes that this frees.
+func (f *FS) purge(ctx context.Context, ino Ino, removedAt Time, isDue func(*txn.Tx) bool) (int64, error) {
 	var purged inode
 	err := f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
 		purged = inode{}
 		if !isDue(tx) {
 			return nil
 		}
+		if kept := decodeInode(ino, tx.Get(ino.key())); kept.standsFor != 0 {
+			dropKeptName(tx, &kept, &purged)
+			return nil
+		}
 		editInode(tx, ino, func(n *inode) error {
 			purged = inode{}
-			if n.is(trashed) && n.removedAt == removedAt {
+			if n.is(trashed) && !n.is(nameless) && n.removedAt == removedAt {
 				purged = *n
 				n.Ino = 0
 			} else if n.hasKeyInTrash() && n.markedAt == removedAt {
@@ -233,9 +223,9 @@ func (f *FS) purge(ctx context.Context, ino Ino, removedAt Time, isDue func(*txn
 		return nil
 	})
 	if err != nil || !purged.exists() || purged.Kind == Directory {
-		return ignoring(err, ErrStale)
+		return 0, ignoring(err, ErrStale)
 	}
-	return f.reapNow(ctx, remains{records: ino, upload: purged.upload})
+	return purged.usage().TrashBytes, f.reapNow(ctx, remains{records: purged.Ino, upload: purged.upload})
 }
 
 // A TrashItem is a file or a directory in the trash.
@@ -247,7 +237,7 @@ type TrashItem struct {
 	UID     uint32
 	Deleted Time
 	Expires Time
-	// Size is what it counts for in the trash. That is 0 for a name that stands for a file with others.
+	// Size is what it counts for in the trash. Of the names of one file, at most one counts for any.
 	Size int64
 	// Length, which only Trash gives, is that of the file which a restore would bring back.
 	Length int64
@@ -255,9 +245,11 @@ type TrashItem struct {
 	parent    Ino
 	project   Ino
 	standsFor Ino
-	namesLost uint64
 	withTree  bool
 	isTreeTop bool
+	// made and hadOtherNames are for uncounted.go. The first is when a kept name's inode was made.
+	made          Time
+	hadOtherNames bool
 	// inPutBack says that its directory was in a removed tree, and has been put back.
 	inPutBack bool
 	// tree is the top of the nearest tree above it that has been put back, or 0.
@@ -283,7 +275,7 @@ func newTrashItem(n *inode, period time.Duration, now Time) TrashItem {
 		Path: string(n.name), Ino: n.Ino, Kind: n.Kind, UID: n.UID, Size: n.usage().TrashBytes,
 		Deleted: n.removedAt, Expires: n.removedAt + Time(period),
 		parent: n.parent, standsFor: n.standsFor, withTree: n.is(removedWithTree), isTreeTop: n.is(wasTreeTop),
-		project: n.Project, namesLost: n.namesLost, expired: hasExpired(n.removedAt, period, now),
+		project: n.Project, made: n.Ctime, hadOtherNames: n.hadOtherNames(), expired: hasExpired(n.removedAt, period, now),
 	}
 	if n.is(wasMarked) && !item.withTree {
 		item.keyDeleted, item.keyExpired = n.markedAt, hasExpired(n.markedAt, period, now)
@@ -304,18 +296,10 @@ func (f *FS) Trash(ctx context.Context, path string) ([]TrashItem, error) {
 	items = slices.DeleteFunc(items, func(item TrashItem) bool {
 		return item.expired || !isOrWasWithin(item.Path, path)
 	})
-	var names []*TrashItem
 	for i := range items {
 		items[i].Length = items[i].Size
-		if items[i].standsFor != 0 && items[i].Kind == Regular {
-			names = append(names, &items[i])
-		}
 	}
-	return items, inParallel(names, maxTrashChanges, func(name *TrashItem) error {
-		file, err := f.readInode(ctx, name.standsFor)
-		name.Length = file.Size
-		return ignoring(err, ErrStale, ErrDamaged)
-	})
+	return items, f.measureKeptNames(ctx, items)
 }
 
 // isOrWasWithin is isWithin, but also for the former path of a tree that was put back under another name.
@@ -388,7 +372,7 @@ func (f *FS) trashAround(ctx context.Context, paths *atlas, path string) ([]Tras
 		err := scanInodes(ctx, f.db.Scan, s, func(ino Ino, value []byte) {
 			n := decodeInode(ino, value).asInTrash()
 			period, wanted := periods[project.ID(n.Project)]
-			if !n.is(trashed) || !wanted {
+			if !n.is(trashed) || n.is(nameless) || !wanted {
 				return
 			}
 			found = append(found, newTrashItem(&n, period, now))
@@ -468,39 +452,31 @@ func (f *FS) EmptyTrash(ctx context.Context, path string) (done Emptying, _ erro
 		} else {
 			files = append(files, item)
 		}
-		done.Freed = done.Freed.Plus(project.Usage{TrashBytes: item.Size, TrashItems: 1})
 	}
 	done.LeftAside = slices.Sorted(maps.Keys(leftAside))
 	slices.SortFunc(files, func(a, b TrashItem) int { return cmp.Compare(a.Ino, b.Ino) })
-	names, err := f.namesKeptElsewhere(ctx, files)
-	if err != nil {
+	if err := f.spareUncountedNames(ctx, files); err != nil {
 		return done, err
 	}
-	namesOf := map[Ino][]Ino{}
-	for _, name := range names {
-		namesOf[name.standsFor] = append(namesOf[name.standsFor], name.Ino)
-	}
-	var spared atomic.Int64
+	var mu sync.Mutex
 	purge := func(item TrashItem) error {
-		isHandedOver, err := f.purgeOrHandOver(ctx, item, namesOf[item.Ino])
-		if isHandedOver {
-			spared.Add(item.Size)
-		}
+		bytes, err := f.purge(ctx, item.Ino, item.Deleted, func(*txn.Tx) bool { return true })
+		mu.Lock()
+		defer mu.Unlock()
+		done.Freed = done.Freed.Plus(project.Usage{TrashBytes: bytes, TrashItems: 1})
 		return err
 	}
-	// A restore that has chosen one of those names will not find it either, once its file has taken its place.
-	leaving := append(names, files...)
-	if err := f.notePurge(ctx, leaving); err != nil {
+	if err := f.notePurge(ctx, files); err != nil {
 		return done, err
 	}
 	if err := inParallel(files, maxTrashChanges, purge); err != nil {
 		return done, err
 	}
-	if err := f.notePurge(ctx, leaving); err != nil {
+	if err := f.notePurge(ctx, files); err != nil {
 		return done, err
 	}
-	done.Freed.TrashBytes -= spared.Load()
-	return done, inParallel(dirs, maxTrashChanges, purge)
+	err = inParallel(dirs, maxTrashChanges, purge)
+	return done, err
 }
 
 // atDepthOf returns the start of path that has as many names as model.

@@ -22,6 +22,8 @@ func (n *inode) usage() (u project.Usage) {
 		bytes = n.Size
 	}
 	switch {
+	case n.is(nameless):
+		return project.Usage{TrashBytes: bytes}
 	case n.is(trashed) || n.hasKeyInTrash():
 		return project.Usage{TrashBytes: bytes, TrashItems: 1}
 	case n.Kind == Directory || n.is(completed):

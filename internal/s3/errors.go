@@ -74,7 +74,7 @@ var translations = []struct {
 	{fs.ErrIsDir, apiError{409, "KeyIsDirectory", "Keys are paths, and this one is a directory."}},
 	{fs.ErrNotDir, apiError{409, "ParentIsObject", "Keys are paths, and a parent of this one is not a directory."}},
 	{fs.ErrThroughLink, apiError{409, "KeyIsLinked", "The key leads through a symbolic link. Change the object under its own key."}},
-	{fs.ErrHardLinked, apiError{409, "KeyIsLinked", "The file has hard links, which would get these tags too. Copy the key onto itself with new tags, which gives it a file of its own."}},
+	{fs.ErrHardLinked, apiError{409, "KeyIsLinked", "The file has hard links, perhaps in the trash, which would get these tags too. Copy the key onto itself with new tags, which gives it a file of its own."}},
 	{fs.ErrNotAnObject, apiError{409, "KeyIsNotAnObject", "The name is taken by a link or a special file, which a condition cannot judge. Nothing was changed."}},
 	{fs.ErrBadKey, apiError{400, "InvalidKey", `Keys are paths: no part between slashes may be empty, "." or "..", or have a zero byte or over 255 bytes.`}},
 	{fs.ErrNameTooLong, *errKeyTooLong},

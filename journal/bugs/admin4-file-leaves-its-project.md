@@ -28,5 +28,11 @@ So it can be repeated, with `shoal upgrade --count-links`, and never counts too 
 The tests are `AFileThatWasAdoptedBeforeTheUpgradeLeavesItsProjectWithItsLastNameThere`, which was the marked one, and `TheCountAfterAnUpgradeLeavesOutANameThatGoesMeanwhile`.
 That one upgrade reads every inode, if the cluster has a project, and keeps the names outside in memory. Not measured.
 
-**What is left.** The walk is no snapshot, so it can miss a name that is moved or restored meanwhile, which a marked test shows. Another walk finds it.
-No walk can be sure without stopping renames, and to repeat it until nothing is found would only make a miss rarer.
+**The fourth fix.** The walk was no snapshot, so it could miss a name that was moved or restored meanwhile. I had thought that no walk could be sure without stopping renames. But each file tells whether its names have changed.
+So the count now notes `Links` and `namesLost` of every file with several names in a project, scans the entries, and reads those files again. It scans again for any that have changed, and fails after eight scans.
+It goes by key and not down the tree, since the rename of a directory hides names from a walk and changes none of their files.
+
+Success is recorded in the map. Until then every `shoal upgrade` counts again, and status says that the upgrade is unfinished. So an earlier build's count is repeated too.
+
+The tests are `TheCountAfterAnUpgradeFindsANameThatIsMovedMeanwhile`, which was the marked one, and `TheCountAfterAnUpgradeFindsANameWhoseDirectoryIsMovedMeanwhile`.
+It costs a second scan of the inodes, and an entry of a map in memory for each such file. Not measured.

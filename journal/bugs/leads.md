@@ -95,7 +95,7 @@
 | An aws-chunked body is stored with its framing | [CUDDY3](cuddy3-chunks-stored-with-framing.md) |
 | An empty `If-Match` is ignored, and so are two conditions of a DELETE | [CUDDY4](cuddy4-conditions-that-were-ignored.md) |
 | A native mount's `unlink` hides a directory that has just taken the name | [CUDDY5](cuddy5-unlink-hides-a-directory.md), which is open |
-| A file expires before a hard link that the trash still lists | [CUDDY6](cuddy6-file-expires-before-its-name.md), which is still open across projects |
+| A file expires before a hard link that the trash still lists | [CUDDY6](cuddy6-file-expires-before-its-name.md) |
 | `fsck` says "damaged" while the directories of three drives are missing | [CUDDY7](cuddy7-fsck-while-drives-are-lost.md) |
 | A restore gives a new `Last-Modified`, and a file that NFS wrote a new ETag | No bug. [Both follow the ctime](../../docs/s3.md#keys-are-paths), which a restore moves as a rename does. An older date would pass a cache's `If-Modified-Since`. The mtime is kept |
 | `trash restore D/x` and then `trash restore D --replace` leave the new `x` beside the old `y` | True, and as documented: the first swap makes the new `x` what was last deleted there. So do deletes in a remade `D`. Nothing is lost. With `--before` a time ahead of the first restore, both old files came back |
@@ -120,6 +120,5 @@ Later testers read these, or saw them once.
 - Seen: a restore of hard links reports "5 files (0 B)". A hard link can be made in a project at its quota, to whose usage it adds nothing.
 - Not tried: NLM with lost replies; Linux 6.12 under the fuzzers; a mount by another user than root; Linux's client and NLM locks across an upgrade; an upgrade with three enclosures, full hosts or bad sectors; `readdress` in the latest tests of the tools; expiry of the trash under load; rclone to another remote.
 - `go test ./...` failed at 87b7df0, on eight cores that other work shared. Its longest sweeps have since been left to CI. At 8ac2510 it passed on two shared cores, in 44 minutes, of which `test/faults/upgrade` took 508 s. It has not been repeated on eight.
-- Read: when `trash empty` hands a file over to another name, it prefers one that only an unfinished restore keeps, so the file may expire before a third name does. A rerun of a restore may not recognise a first run that restored only hard links.
+- Read: a rerun of a restore may not recognise a first run that restored only hard links.
 - Read: a READ that meets a half-done write gives up on the ctime after a second, but a change of the inode that is in doubt could hold it for longer.
-- No test checks that the bytes which CUDDY6's fix spares are freed in the end. On real processes they were, in two runs.

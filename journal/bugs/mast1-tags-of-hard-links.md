@@ -17,13 +17,13 @@ A link to a file that has tags has them too, as a copy would. Removing them remo
 
 ## A name that is in the trash
 
-YARD4, which is open. The tester of this fix found it on real processes.
+YARD4. The tester of this fix found it on real processes.
 
 **How it showed.** `best` and `step` were one file. `best` was deleted into the trash, and `step` was tagged. `best` came back with that tag, and the bucket's rule deleted it, into the trash again.
 
 **Cause.** A name in the trash holds no link, so the file does not know of it. It comes back as a new link would, to the file as it is by then.
 
-**No fix has been built.** These were weighed.
+**Fix.** [The file counts its names in the trash](../design/counted-names.md), and tagging is refused for as long as it has any. These had been weighed before.
 
 | Way | Why not |
 |---|---|
@@ -31,4 +31,4 @@ YARD4, which is open. The tester of this fix found it on real processes.
 | Flag the file when it loses a name to the trash, and refuse to tag it | Nothing would clear the flag. Every file that was published by a link and an unlink could then never be tagged |
 | Restore the name with its old tags | The names of one file cannot have different tags without a new format |
 
-**Test.** `test/projects`: `ARestoredHardLinkHasNoTagsThatAnotherKeyWasGiven` is expected to fail.
+**Test.** `test/projects`: `ARestoredHardLinkHasNoTagsThatAnotherKeyWasGiven`, which was the marked one, and `AKeyCanBeTaggedOnceTheTrashHasNoOtherNameOfIt`.

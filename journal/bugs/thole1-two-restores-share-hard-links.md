@@ -6,13 +6,19 @@ Found by the tester of the fixes to the trash, on real processes.
 
 **Cause.** A file was in the trash as `step2/f`. The restore of `step1/f` took it out, and left a new inode to stand for `step2/f`. The other restore had not chosen that, and took its file to be back.
 
-**Fix** (`restoreNamesLeft`, in `fs/keptnames.go`). A restore that is run again, or finds such a file taken, lists the trash at its end, and restores the new inodes that stand for what it had chosen.
+**The first fix.** A restore that is run again, or finds such a file taken, lists the trash at its end, and restores the new inodes that stand for what it had chosen.
 
 **Test.** `test/projects`: `ARestoreBringsBackTheNameOfAFileThatAnotherHasTaken`.
 
 **Cost.** Those listings. Not timed. No format changes.
 
-## Still open
+## The second fix
 
-The new inode is in no plan, and is sought only at the restore's path. If its directory is renamed before the restore is run again, the name stays in the trash, and the restore succeeds:
-`ARestoreFollowsARenamedDirectoryWhoseFileAnotherHasTaken` is marked. By the code, the same holds if the inode expires or is emptied first. No fix was tried for these.
+The new inode was in no plan, and was sought only at the restore's path. If its directory was renamed before the restore was run again, the name stayed in the trash, and the restore succeeded.
+
+Now [every name of such a file has an inode of its own](../design/counted-names.md) from the moment that it is deleted. No restore makes a new one, so a plan has them all, and the listing at the end is gone.
+
+A file that went to the trash before `shoal upgrade` can still lose its item to a new inode. A restore that meets this fails, and takes the new inode when it is run again.
+That leaves the old bug only to a restore which began before the upgrade.
+
+**Tests.** `ARestoreFollowsARenamedDirectoryWhoseFileAnotherHasTaken`, which was the marked one, and `ARestoreThatBeganBeforeTheUpgradeMissesNoName`.

@@ -342,13 +342,19 @@ func (f *filler) fillFormerServers() {
 }
 
 // fillAdoptedProject makes a project of a tree in which a file has a name outside. Its trash
-// gets the key of a directory, and sparse files whose sizes add up to more than 2^64.
+// gets both names of another, the key of a directory, and sparse files whose sizes add up to more than 2^64.
 func (f *filler) fillAdoptedProject(trashDays int) {
 	f.do(func() error { return f.s3.CreateBucket(f.ctx, "adopted") })
 	f.put("/adopted/linked", 100)
 	top, linked, files := f.handle("/adopted"), f.handle("/adopted/linked"), f.handle("/files")
 	f.do(func() error { return ignoring(f.nfs.Link(f.ctx, linked, files, "name outside")) })
 	f.command(fmt.Sprintf("project add /adopted --trash %dd", trashDays))
+
+	f.put("/adopted/first", 600)
+	twice := f.handle("/adopted/first")
+	f.do(func() error { return ignoring(f.nfs.Link(f.ctx, twice, top, "second")) })
+	f.do(func() error { return ignoring(f.nfs.Remove(f.ctx, top, "first")) })
+	f.do(func() error { return ignoring(f.nfs.Remove(f.ctx, top, "second")) })
 
 	f.put("/adopted/folder/file", 10)
 	f.do(func() error { return ignoring(f.s3.Put(f.ctx, "adopted", "folder/", nil)) })

@@ -2,7 +2,6 @@ package projects
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,7 +27,7 @@ func (l *lab) sweepOnly(ino fs.Ino) {
 	l.Must(errors.Join(errorOf(l.b.Projects(ctx)), errorOf(l.b.Session.Refresh(ctx))))
 	m, err := l.b.Session.Seal(ctx)
 	l.Must(err)
-	key := binary.BigEndian.AppendUint64([]byte{keyspace.Inodes}, uint64(ino))
+	key := inodeKey(ino)
 	value, err := l.b.DB.Get(ctx, key)
 	if l.Must(err); value != nil {
 		l.Must(l.b.Sweep(ctx, m, []txn.Record{{Key: key, Value: value}}))

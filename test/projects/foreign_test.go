@@ -111,7 +111,12 @@ func TestAFileCountsTowardsOneProjectInWhichItHasAName(t *testing.T) {
 }
 
 func beforeUpgrade(t *testing.T, script func(*lab)) {
-	stack.Run(t, clustertest.Options{Enclosures: 3, Without: []cluster.Feature{cluster.NamesOutside, cluster.ForeignNames}}, func(w *stack.World) {
+	playWithout(t, script, cluster.NamesOutside, cluster.ForeignNames, cluster.CountedNames)
+}
+
+// playWithout is playWithoutUpkeep in a cluster that lacks some features.
+func playWithout(t *testing.T, script func(*lab), features ...cluster.Feature) {
+	stack.Run(t, clustertest.Options{Enclosures: 3, Without: features}, func(w *stack.World) {
 		script(&lab{w, user{w.Start(), root}, user{w.Start(), root}})
 	})
 }
@@ -136,7 +141,7 @@ func TestAFileThatWasAdoptedBeforeTheUpgradeLeavesItsProjectWithItsLastNameThere
 			for i := range len(names) + 1 {
 				if i == goneBefore {
 					l.enableFeatures()
-					l.Must(errors.Join(l.a.CountNamesOutside(l.Context()), l.b.CountNamesOutside(l.Context())))
+					l.Must(errors.Join(l.a.CountLinks(l.Context()), l.b.CountLinks(l.Context())))
 				}
 				if i > 0 && i >= goneBefore {
 					time.Sleep(time.Second)
@@ -162,10 +167,39 @@ func TestTheCountAfterAnUpgradeLeavesOutANameThatGoesMeanwhile(t *testing.T) {
 		beforeUpgrade(t, func(l *lab) {
 			l.Must(errors.Join(l.b.build("/", "p/ p/f=123"), l.b.link("/p/f", "/f"), l.b.addProject("/p", project.Settings{})))
 			l.enableFeatures()
-			counting := pause(l.a.Host, func() error { return l.a.CountNamesOutside(l.Context()) })
+			counting := pause(l.a.Host, func() error { return l.a.CountLinks(l.Context()) })
 			l.Must(errors.Join(l.b.remove("/f"), counting.Wake()))
 			l.learnUsage()
 			l.expectUsage("/p", project.Usage{Bytes: 3, Files: 1})
+		})
+	}
+}
+
+// The name outside is moved from a directory that the walk has yet to read to one that it has read.
+func TestTheCountAfterAnUpgradeFindsANameThatIsMovedMeanwhile(t *testing.T) {
+	t.Parallel()
+	for _, pause := range stack.EveryPause() {
+		beforeUpgrade(t, func(l *lab) {
+			l.Must(errors.Join(l.b.build("/", "p/ p/f=123 out/"), l.b.link("/p/f", "/out/f"), l.b.addProject("/p", project.Settings{})))
+			l.enableFeatures()
+			counting := pause(l.a.Host, func() error { return l.a.CountLinks(l.Context()) })
+			l.Must(errors.Join(l.b.rename("/out/f", "/f"), counting.Wake(), l.b.remove("/p/f")))
+			l.learnUsage()
+			l.expectUsage("/p", project.Usage{})
+		})
+	}
+}
+
+func TestTheCountAfterAnUpgradeFindsANameWhoseDirectoryIsMovedMeanwhile(t *testing.T) {
+	t.Parallel()
+	for _, pause := range stack.EveryPause() {
+		beforeUpgrade(t, func(l *lab) {
+			l.Must(errors.Join(l.b.build("/", "p/ p/f=123 out/ out/d/"), l.b.link("/p/f", "/out/d/f"), l.b.addProject("/p", project.Settings{})))
+			l.enableFeatures()
+			counting := pause(l.a.Host, func() error { return l.a.CountLinks(l.Context()) })
+			l.Must(errors.Join(l.b.rename("/out/d", "/d"), counting.Wake(), l.b.remove("/p/f")))
+			l.learnUsage()
+			l.expectUsage("/p", project.Usage{})
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package projects
 
 import (
-	"errors"
 	"testing"
 
 	"shoal/internal/fs"
@@ -24,19 +23,4 @@ func TestAFileThatIsNotCountedYetCannotGrowInAFullProject(t *testing.T) {
 			l.Error("a file has grown in a full project")
 		}
 	})
-}
-
-// The name outside is moved from a directory that the walk has yet to read to one that it has read.
-func TestTheCountAfterAnUpgradeFindsANameThatIsMovedMeanwhile(t *testing.T) {
-	openbug.OnRequest(t, "ADMIN4", `/p is said to use {Bytes:3`)
-	for _, pause := range stack.EveryPause() {
-		beforeUpgrade(t, func(l *lab) {
-			l.Must(errors.Join(l.b.build("/", "p/ p/f=123 out/"), l.b.link("/p/f", "/out/f"), l.b.addProject("/p", project.Settings{})))
-			l.enableFeatures()
-			counting := pause(l.a.Host, func() error { return l.a.CountNamesOutside(l.Context()) })
-			l.Must(errors.Join(l.b.rename("/out/f", "/f"), counting.Wake(), l.b.remove("/p/f")))
-			l.learnUsage()
-			l.expectUsage("/p", project.Usage{})
-		})
-	}
 }

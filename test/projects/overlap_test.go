@@ -133,7 +133,6 @@ func TestARestoreBringsBackTheNameOfAFileThatAnotherHasTaken(t *testing.T) {
 }
 
 func TestARestoreFollowsARenamedDirectoryWhoseFileAnotherHasTaken(t *testing.T) {
-	openbug.Certain(t, "THOLE1", `the file is missing, and the restore gives .*`)
 	halfway(t, func(l *lab, pause stack.Pause) bool {
 		l.removeLinkedTrees()
 		if !l.killRestore(pause, "/p/second", fs.RestoreOptions{}, "/p/second", "/p/second/f") {

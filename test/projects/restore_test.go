@@ -13,7 +13,6 @@ import (
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/internal/project"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -169,7 +168,6 @@ func TestARestoreTakesNoFileFromTheNameThatEmptyingHasLeftIt(t *testing.T) {
 }
 
 func TestARestoredHardLinkHasNoTagsThatAnotherKeyWasGiven(t *testing.T) {
-	openbug.Certain(t, "YARD4", `the restored key has .*`)
 	playWithoutUpkeep(t, func(l *lab) {
 		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "step=1"), l.b.link("/p/step", "/p/best"), l.b.remove("/p/best")))
 		tag := func([]byte) []byte { return []byte("scratch") }
@@ -184,7 +182,7 @@ func TestARestoredHardLinkHasNoTagsThatAnotherKeyWasGiven(t *testing.T) {
 
 func TestARestoreNamesAHardLinkWhoseFileHasGone(t *testing.T) {
 	t.Parallel()
-	playWithoutUpkeep(t, func(l *lab) {
+	beforeCountedNames(t, func(l *lab) {
 		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "step=1"), l.b.link("/p/step", "/p/best"), l.b.remove("/p/best")))
 		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.remove("/p/step"), l.b.addProject("/p", withTrash)))
 		if done := l.restoreWith("/p/best", fs.RestoreOptions{}); !slices.Equal(done.Unlinkable, []string{"/p/best"}) {

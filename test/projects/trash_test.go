@@ -12,7 +12,6 @@ import (
 
 	"shoal/internal/fs"
 	"shoal/internal/project"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -288,7 +287,6 @@ func TestAFileStaysInTheTrashForAsLongAsTheLaterOfItsTrees(t *testing.T) {
 }
 
 func TestAFileStaysInTheTrashForAsLongAsItsNameInAnotherProject(t *testing.T) {
-	openbug.Certain(t, "CUDDY6", `its file has expired`)
 	play(t, func(l *lab) {
 		const short, long = 6 * maxAge, 60 * maxAge
 		l.Must(errors.Join(l.b.build("", "p/ q/ p/f=1"), l.b.link("/p/f", "/q/f")))

@@ -1,0 +1,267 @@
+package projects
+
+// Names in the trash hold their files.
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/fs"
+	"shoal/internal/keyspace"
+	"shoal/internal/project"
+	"shoal/internal/txn"
+	"shoal/test/stack"
+	"shoal/test/testtier"
+)
+
+func inodeKey(ino fs.Ino) []byte {
+	return binary.BigEndian.AppendUint64([]byte{keyspace.Inodes}, uint64(ino))
+}
+
+func (l *lab) inodeRecord(ino fs.Ino) []byte {
+	l.Helper()
+	value, err := l.b.DB.Get(l.Context(), inodeKey(ino))
+	l.Must(err)
+	return value
+}
+
+func (u user) emptyTrash(p string) error { return errorOf(u.EmptyTrash(u.Session.Context(), p)) }
+
+// The file has names in two projects and outside them, and loses each in turn last.
+func TestAFileIsFreedWithItsLastNameInTheTrash(t *testing.T) {
+	const size = 600 << 10
+	names := []string{"/p/f", "/q/f", "/f"}
+	for last := range names {
+		for _, isEmptied := range []bool{false, true} {
+			t.Run(fmt.Sprint(last, isEmptied), func(t *testing.T) {
+				play(t, func(l *lab) {
+					l.Must(errors.Join(l.b.build("/", "p/ q/"), l.b.write("/f", strings.Repeat("x", size)), l.b.link("/f", "/p/f"), l.b.link("/f", "/q/f")))
+					l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: 6 * maxAge}), l.b.addProject("/q", withShortTrash)))
+					file := l.attr("/f").Ino
+					for i := range names {
+						l.Must(l.b.remove(names[(last+1+i)%len(names)]))
+					}
+					l.Must(l.b.rmdir("/q"))
+					time.Sleep(5 * maxAge)
+					items, err := l.b.Trash(l.Context(), "/")
+					if l.Must(err); len(items) != 1 || items[0].Length != size {
+						l.Fatalf("the trash holds %+v", items)
+					}
+					l.expectClean()
+					if isEmptied {
+						done, err := l.b.EmptyTrash(l.Context(), "/p")
+						if l.Must(err); done.Freed != (project.Usage{TrashBytes: size, TrashItems: 1}) {
+							l.Errorf("it says that it has freed %+v", done.Freed)
+						}
+					} else {
+						time.Sleep(4 * maxAge)
+					}
+					if l.inodeRecord(file) != nil {
+						l.Error("the file has outlived its names")
+					}
+					time.Sleep(maxAge)
+					l.expectUsage("/p", project.Usage{})
+					l.Within(time.Minute, l.b.Swept)
+				})
+			})
+		}
+	}
+}
+
+// Each client has one name of the file. All delete and restore theirs at once, and in the end empty it.
+func TestEveryNameOfAFileCanBeRestoredWhateverHappensToTheOthers(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		playWithoutUpkeep(t, func(l *lab) {
+			l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.write("/p/0", "bytes")))
+			l.Must(errors.Join(l.b.link("/p/0", "/p/1"), l.b.link("/p/0", "/p/2")))
+			file := l.attr("/p/0").Ino
+			var clients sync.WaitGroup
+			for i, u := range []user{l.a, l.b, l.a} {
+				clients.Go(func() {
+					name, random := fmt.Sprint("/p/", i), rand.New(rand.NewPCG(seed, uint64(i)))
+					for range 1 + random.IntN(8) {
+						time.Sleep(time.Duration(random.IntN(20)) * time.Millisecond)
+						for !l.either(u.remove(name), fs.ErrTooOld) {
+						}
+						done, err := u.Restore(l.Context(), name, fs.RestoreOptions{})
+						if err != nil || done.Files != 1 || done.Bytes != 5 || done.MayBeIncomplete {
+							l.Errorf("seed %d: the restore of %s gives %+v, %v", seed, name, done, err)
+							return
+						}
+					}
+					for !l.either(u.remove(name), fs.ErrTooOld) {
+					}
+					l.either(u.emptyTrash(name))
+				})
+			}
+			clients.Wait()
+			if l.inodeRecord(file) != nil {
+				l.Errorf("seed %d: the file has outlived its names", seed)
+			}
+			l.learnUsage()
+			l.expectUsage("/p", project.Usage{})
+			l.expectClean()
+		})
+	}
+}
+
+func TestAKeyCanBeTaggedOnceTheTrashHasNoOtherNameOfIt(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "step=1"), l.b.link("/p/step", "/p/best"), l.b.remove("/p/best")))
+		tag := func([]byte) []byte { return []byte("scratch") }
+		l.refused(l.b.EditOwnMeta(l.Context(), l.b.caller(), "p", "step", tag), fs.ErrHardLinked)
+		l.Must(l.b.emptyTrash("/p/best"))
+		l.Must(l.b.EditOwnMeta(l.Context(), l.b.caller(), "p", "step", tag))
+	})
+}
+
+func TestFsckMendsTheCountOfNamesInTheTrash(t *testing.T) {
+	t.Parallel()
+	for _, isTooHigh := range []bool{false, true} {
+		playWithoutUpkeep(t, func(l *lab) {
+			l.removeLinkedTrees()
+			items, err := l.b.Trash(l.Context(), "/p/first/f")
+			l.Must(err)
+			// The record of one name is lost, or comes back after it has been purged.
+			var planted []byte
+			if !isTooHigh {
+				planted = l.inodeRecord(items[0].Ino)
+				l.Must(l.b.emptyTrash("/p/first/f"))
+			}
+			l.Must(l.b.DB.Run(l.Context(), func(tx *txn.Tx) error {
+				tx.Put(inodeKey(items[0].Ino), planted)
+				return nil
+			}))
+
+			census, err := l.b.Check(l.Context(), func() {})
+			if l.Must(err); len(census.Problems) != 1 || census.Problems[0].Fault != fs.WrongKeptNames {
+				l.Fatalf("the problems are %+v", census.Problems)
+			}
+			file := census.Problems[0].Ino
+			if path := census.Path(file); !strings.HasPrefix(path, "/p/") || !strings.HasSuffix(path, "/f (in the trash)") {
+				l.Errorf("its path is %q", path)
+			}
+			l.Must(errors.Join(errorOf(l.b.Fsck(l.Context(), true)), l.b.emptyTrash("/p/first"), l.b.restore("/p/second")))
+			l.expect("/p", "second/ second/f=1")
+			l.Must(errors.Join(l.b.remove("/p/second/f"), l.b.emptyTrash("/p")))
+			if l.inodeRecord(file) != nil {
+				l.Error("the file has outlived its names")
+			}
+		})
+	}
+}
+
+func beforeCountedNames(t *testing.T, script func(*lab)) {
+	playWithout(t, script, cluster.CountedNames)
+}
+
+// The first count is paused at each of its writes while another is made. The file is live, or in the trash itself.
+func TestAnUpgradeMakesOlderNamesHoldTheirFiles(t *testing.T) {
+	testtier.Long(t)
+	t.Parallel()
+	names := []string{"/p/a", "/p/b", "/p/c"}
+	for _, goneBefore := range []int{2, 3} {
+		for _, pause := range stack.PausesAt(isWrite) {
+			beforeCountedNames(t, func(l *lab) {
+				l.Must(errors.Join(l.b.addProject("/p", withTrash), l.a.write("/p/a", "1"), l.b.link("/p/a", "/p/b"), l.b.link("/p/a", "/p/c")))
+				file := l.attr("/p/a").Ino
+				for _, name := range names[:goneBefore] {
+					l.Must(l.b.remove(name))
+				}
+				l.enableFeatures()
+				counting := pause(l.a.Host, func() error { return l.a.CountLinks(l.Context()) })
+				l.Must(errors.Join(l.b.CountLinks(l.Context()), counting.Wake()))
+				for _, name := range names[goneBefore:] {
+					l.Must(l.b.remove(name))
+				}
+				l.expectTrash("/p", strings.Join(names, " "))
+				l.Must(errors.Join(l.b.emptyTrash("/p/c"), l.b.restore("/p/a")))
+				l.expect("/p", "a=1")
+				l.Must(errors.Join(l.b.remove("/p/a"), l.b.emptyTrash("/p")))
+				if l.inodeRecord(file) != nil {
+					l.Error("the file has outlived its names")
+				}
+			})
+		}
+	}
+}
+
+func TestANameHoldsItsFileThoughItsDeleteWasPausedThroughTheUpgrade(t *testing.T) {
+	t.Parallel()
+	for _, pause := range stack.EveryPause() {
+		beforeCountedNames(t, func(l *lab) {
+			l.Must(errors.Join(l.b.addProject("/p", withTrash), l.a.write("/p/a", "1"), l.a.link("/p/a", "/p/b")))
+			top := l.attr("/p").Ino
+			deleting := pause(l.a.Host, func() error { return errorOf(l.a.Remove(l.Context(), root, top, "a")) })
+			l.Must(errors.Join(errorOf(l.b.Session.Apply(l.Context(), cluster.EnableFeatures())), l.b.CountLinks(l.Context()), deleting.Wake()))
+			l.Must(errors.Join(l.b.remove("/p/b"), l.b.emptyTrash("/p/b"), l.b.restore("/p/a")))
+			l.expect("/p", "a=1")
+		})
+	}
+}
+
+func TestBeforeTheUpgradeEmptyingRefusesAFileThatANameElsewhereNeeds(t *testing.T) {
+	t.Parallel()
+	beforeCountedNames(t, func(l *lab) {
+		l.removeLinkedTrees()
+		l.refused(l.b.emptyTrash("/p/second"), fs.ErrLinksUncounted)
+		l.expectTrash("/p", "/p/first /p/first/f /p/second /p/second/f")
+		l.Must(l.b.emptyTrash("/p"))
+		l.expectTrash("/p", "")
+	})
+}
+
+// The restore has chosen the file itself, and a new kept name takes that item over.
+func TestARestoreThatBeganBeforeTheUpgradeMissesNoName(t *testing.T) {
+	testtier.Long(t)
+	for name, meanwhile := range map[string]func(*lab){
+		"another restore": func(l *lab) { l.Must(l.b.restore("/p/first")) },
+		"the upgrade": func(l *lab) {
+			l.Must(errors.Join(errorOf(l.b.Session.Apply(l.Context(), cluster.EnableFeatures())), l.b.CountLinks(l.Context())))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, pause := range stack.EveryPause() {
+				beforeCountedNames(t, func(l *lab) {
+					l.removeLinkedTrees()
+					restoring := pause(l.a.Host, func() error { return l.a.restore("/p/second") })
+					meanwhile(l)
+					if restoring.Wake() != nil && l.restoreWith("/p/second", fs.RestoreOptions{}).MayBeIncomplete {
+						l.Error("run again, it says that something is missing")
+					}
+					l.expect("/p/second", "f=1")
+				})
+			}
+		})
+	}
+}
+
+// An abandoned restore keeps one expired name of the file, and has ended before the last name expires.
+func TestAFileOutlastsTheNameThatOnlyAnUnfinishedRestoreKeeps(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.build("/", "p/ q/ p/planned=1"), l.b.link("/p/planned", "/p/last"), l.b.link("/p/planned", "/q/third")))
+		l.Must(errors.Join(l.b.addProject("/p", withShortTrash), l.b.addProject("/q", withTrash)))
+		l.Must(errors.Join(l.b.remove("/p/planned"), l.b.mkdir("/p/planned", 0o755)))
+		ctx, kill := context.WithCancel(l.Context())
+		defer kill()
+		l.Must(errorOf(l.b.Restore(ctx, "/p/planned", fs.RestoreOptions{Report: func(fs.Restoration) { kill() }})))
+		l.outlast()
+		l.Must(errors.Join(l.b.remove("/q/third"), l.b.remove("/p/last"), l.b.emptyTrash("/p/last")))
+		l.restoreWith("/p/planned", fs.RestoreOptions{})
+		l.outlast()
+		l.Must(l.b.restore("/q/third"))
+		l.expect("/q", "third=1")
+	})
+}
