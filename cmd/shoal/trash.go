@@ -69,14 +69,17 @@ func newTrashListCommand(t *target) *cobra.Command {
 
 func newTrashRestoreCommand(t *target) *cobra.Command {
 	var since, before momentFlag
-	var replace, asJSON bool
+	var replace, resume, afresh, asJSON bool
 	cmd := &cobra.Command{
 		Use:   "restore PATH",
 		Short: "Put back what was last deleted at a path, and below it",
 		Long: `Put back what was last deleted at a path, and below it.
 
 If PATH is a file that has been replaced, the two versions change places: the newer goes
-to the trash. Below PATH, a name that is in use is left alone unless --replace is given.`,
+to the trash. Below PATH, a name that is in use is left alone unless --replace is given.
+
+If a restore is interrupted, the same command carries on. If more has been deleted there
+since, one with --since, --before or --replace must also be given --resume or --afresh.`,
 		Example: "  shoal trash restore /vision/checkpoints/step-1000\n  shoal trash restore /vision/labels --since 2h --replace",
 		Args:    wantArgs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -85,15 +88,24 @@ to the trash. Below PATH, a name that is in use is left alone unless --replace i
 				return err
 			}
 			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error {
-				options := fs.RestoreOptions{Since: since.at, Before: before.at, Period: since.text + "/" + before.text, Replace: replace}
+				options := fs.RestoreOptions{
+					Since: since.at, Before: before.at, Period: since.text + "/" + before.text,
+					Replace: replace, Resume: resume, Afresh: afresh,
+				}
 				var printErr error
 				options.Report = func(done fs.Restoration) { printErr = printRestoration(done, asJSON) }
 				done, err := s.FS.Restore(ctx, path, options)
 				if errors.Is(err, fs.ErrNotFound) {
 					return fmt.Errorf("the trash holds nothing to restore at %s; 'shoal trash list' shows what it holds", printablePath(path))
 				}
-				if errors.Is(err, fs.ErrPutBackAside) {
+				if errors.Is(err, fs.ErrAmbiguousRestore) {
+					return fmt.Errorf("nothing was restored: %w; add --resume to finish the earlier one, or --afresh to forget it and choose again", err)
+				}
+				if errors.Is(err, fs.ErrPutBackAside) || errors.Is(err, fs.ErrNothingToResume) {
 					return err
+				}
+				if err != nil && afresh {
+					return fmt.Errorf("%w; run the command again without --afresh to restore the rest", err)
 				}
 				if err != nil {
 					return fmt.Errorf("%w; run the command again to restore the rest", err)
@@ -113,6 +125,9 @@ to the trash. Below PATH, a name that is in use is left alone unless --replace i
 	f.Var(&since, "since", "only what was deleted since this time, or since this long ago")
 	f.Var(&before, "before", "only what was deleted before this time, or longer ago than this")
 	f.BoolVar(&replace, "replace", false, "also bring back replaced files below PATH, and send their successors to the trash")
+	f.BoolVar(&resume, "resume", false, "only finish the interrupted restore that had this path and these options")
+	f.BoolVar(&afresh, "afresh", false, "forget that restore, and choose again")
+	cmd.MarkFlagsMutuallyExclusive("resume", "afresh")
 	f.BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }
@@ -129,7 +144,7 @@ func printRestoration(done fs.Restoration, asJSON bool) error {
 		})
 	}
 	if done.Resumed != 0 {
-		fmt.Printf("finished the restore that began at %s, which leaves out what has been deleted since\n", done.Resumed.Std().Format(time.RFC3339))
+		fmt.Printf("finished the restore that began at %s\n", done.Resumed.Std().Format(time.RFC3339))
 	}
 	fmt.Printf("restored %s files (%s) and %s directories\n", humanize.Comma(done.Files), inBytes(done.Bytes), humanize.Comma(done.Directories))
 	if len(done.Skipped) > 0 {

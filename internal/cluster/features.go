@@ -72,6 +72,10 @@ const ForeignNames Feature = "foreign-names"
 // knownFeatures says when it is off. See journal/bugs/cuddy6-file-expires-before-its-name.md.
 const CountedNames Feature = "counted-names"
 
+// DelayedPurges has the sweep spare an item of the trash that has only just expired, or that a restore may yet choose.
+// knownFeatures says when it is off. See journal/bugs/ketch1-restore-fails-under-churn.md.
+const DelayedPurges Feature = "delayed-purges"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -92,6 +96,7 @@ var knownFeatures = []Feature{
 	AtomicBucketRemoval,
 	ForeignNames,
 	CountedNames,
+	DelayedPurges,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

@@ -37,12 +37,12 @@ func (f *FS) noteLengthening(tx *txn.Tx, box Ino, former time.Duration) {
 	}))
 }
 
-// isTooLateFor reports whether any chosen item had been due by the time that its plan was written.
+// isTooLateFor reports whether any chosen item had expired before it was safe from the sweep.
 // The sweep may then have taken others, which were never listed.
 //
 // A file that stands alone may fall due after it was listed. Where files keep being deleted, one always
 // does. It is no part of a whole, and if the sweep takes it, the restore finds that it has gone.
-func (f *FS) isTooLateFor(ctx context.Context, chosen []*TrashItem, written Time) (bool, error) {
+func (f *FS) isTooLateFor(ctx context.Context, chosen []*TrashItem, safeSince Time) (bool, error) {
 	oldest := map[Ino]Time{}
 	for _, item := range chosen {
 		if at, isKnown := oldest[item.project]; item.project != 0 && (!isKnown || item.Deleted < at) {
@@ -53,7 +53,7 @@ func (f *FS) isTooLateFor(ctx context.Context, chosen []*TrashItem, written Time
 		// The period is read first, since it may be lengthened between the reads.
 		p, err := f.ledger.Get(ctx, project.ID(id))
 		isDue := func(item *TrashItem) bool {
-			return item.project == id && !item.standsAlone && item.Deleted < dueBefore(p.Trash, written)
+			return item.project == id && !item.standsAlone && item.Deleted < dueBefore(p.Trash, safeSince)
 		}
 		if err != nil || p.Trash == 0 || slices.ContainsFunc(chosen, isDue) {
 			return err == nil, translate(err)

@@ -23,6 +23,10 @@ type RestoreOptions struct {
 	// Replace lets the files below the path take the place of those that have their names
 	// now, which then go to the trash. The file at the path itself always does.
 	Replace bool
+	// Resume carries on with an unfinished restore of the same path and options, and restores nothing else.
+	Resume bool
+	// Afresh forgets such a restore.
+	Afresh bool
 	// Report, if not nil, is given the outcome before the restore forgets its choice. A command that
 	// is killed before it has said that it is done must find that choice when it is run again.
 	Report func(Restoration)
@@ -47,19 +51,29 @@ type Restoration struct {
 // owner and mode. If it is interrupted, the same call carries on: see restorePlan. It checks no
 // permissions, and fails with ErrNotFound if there is nothing to restore.
 func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restoration, error) {
+	r := &restorer{f: f, ctx: ctx, since: o.Since, areLinksCounted: f.session.Map().LinksCounted, hold: f.holdPurges(ctx)}
+	defer r.hold.release()
 	if err := f.FinishRemovalsAround(ctx, top); err != nil {
 		return Restoration{}, err
 	}
-	areLinksCounted := f.session.Map().LinksCounted
 	items, paths, err := f.restorableAround(ctx, top)
 	if err != nil {
 		return Restoration{}, err
 	}
-	r := &restorer{f: f, ctx: ctx, paths: paths, since: o.Since, areLinksCounted: areLinksCounted}
+	r.paths = paths
 	prefix := planPrefix(top, o)
 	plan, err := f.findPlan(ctx, prefix)
 	if err != nil {
 		return Restoration{}, err
+	}
+	if o.Resume && plan == nil {
+		return Restoration{}, ErrNothingToResume
+	}
+	if o.Afresh && plan != nil {
+		if err := f.dropPlans(ctx, prefix); err != nil {
+			return Restoration{}, err
+		}
+		return f.Restore(ctx, top, o) // The listing has what only that plan kept.
 	}
 	asFirstGiven := o
 	if plan != nil {
@@ -74,22 +88,17 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 	}
 	r.noteDirectories(items)
 	var chosen []*TrashItem
-	switch {
-	case plan != nil && !plan.isOutdated(items, top):
-		chosen, err = r.resume(plan, items)
-	case plan != nil && o.Before != 0:
-		chosen, err = r.repeat(plan, items, top, prefix)
-	default:
+	if plan != nil {
+		chosen, err = r.carryOn(plan, items, top, o, prefix)
+	} else {
 		chosen, err = r.begin(items, top, o, prefix)
 	}
+	r.hold.release()
 	if err == nil && aside != nil {
 		err = r.rejoin(aside, o.Replace)
 	}
 	if err == nil {
 		err = r.restoreAll(chosen, top, o.Replace)
-	}
-	if err == nil && plan != nil {
-		err = r.finishOutdated(prefix, top)
 	}
 	if err == nil && !r.hasLostDirectory && aside != nil {
 		err = r.removeEmptied(aside)
@@ -97,9 +106,9 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 	if err == nil && r.hasLostDirectory {
 		err = errDirectoryRemoved
 	}
-	// Two plans may have chosen the same item.
-	r.done.Skipped = slices.Compact(slices.Sorted(slices.Values(r.done.Skipped)))
-	r.done.Unlinkable = slices.Compact(slices.Sorted(slices.Values(r.done.Unlinkable)))
+	slices.Sort(r.done.Skipped)
+	slices.Sort(r.done.Unlinkable)
+	r.done.Skipped = slices.Compact(r.done.Skipped)
 	foundNothing := r.done.Files+r.done.Directories == 0 && r.done.Skipped == nil && r.done.Unlinkable == nil
 	if err != nil {
 		return r.done, err
@@ -150,18 +159,24 @@ func (r *restorer) noteDirectories(items []TrashItem) {
 
 // begin chooses what to restore, and writes that down.
 func (r *restorer) begin(items []TrashItem, top string, o RestoreOptions, prefix []byte) ([]*TrashItem, error) {
+	chosen, err := r.chooseLatest(items, top, o)
+	if err != nil || len(chosen) == 0 {
+		return nil, cmp.Or(err, ErrNotFound)
+	}
+	return chosen, r.writeDown(newPlan(r.hold.began, r.paths, items, chosen), chosen, chosen, prefix)
+}
+
+// chooseLatest returns what was last deleted at top and at each path below it, by path.
+func (r *restorer) chooseLatest(items []TrashItem, top string, o RestoreOptions) ([]*TrashItem, error) {
 	items, err := r.withoutEarlierLosses(items, top, o)
 	if err != nil {
 		return nil, err
 	}
-	chosen := withoutExpiredDirectories(r.withoutOlderVersions(items, r.choose(items, top, o)), top)
-	if len(chosen) == 0 {
-		return nil, ErrNotFound
-	}
-	return chosen, r.writeDown(items, chosen, prefix)
+	return withoutExpiredDirectories(r.withoutOlderVersions(items, r.choose(items, top, o)), top), nil
 }
 
-func (r *restorer) writeDown(items []TrashItem, chosen []*TrashItem, prefix []byte) error {
+// writeDown stores the plan of the chosen items. Those that no earlier plan has kept are also in fresh.
+func (r *restorer) writeDown(plan restorePlan, chosen, fresh []*TrashItem, prefix []byte) (err error) {
 	var names, oldestKey Time
 	for _, item := range chosen {
 		isFile := item.Kind != Directory && item.standsFor == 0
@@ -174,8 +189,13 @@ func (r *restorer) writeDown(items []TrashItem, chosen []*TrashItem, prefix []by
 		}
 	}
 	notes := map[Ino]Time{namesNote: names, oldestKeyNote: oldestKey}
-	isTooLate, err := r.f.writePlan(r.ctx, prefix, newPlan(r.f.now(), r.paths, items, chosen), chosen, notes)
-	r.done.MayBeIncomplete = r.done.MayBeIncomplete || isTooLate
+	r.done.MayBeIncomplete, err = r.f.writePlan(r.ctx, prefix, plan, notes, func() (bool, error) {
+		isTooLate, err := r.f.isTooLateFor(r.ctx, fresh, r.hold.safeSince(r.f.now()))
+		if err != nil || isTooLate || r.done.MayBeIncomplete {
+			return err == nil, err
+		}
+		return r.f.hasLostAName(r.ctx, chosen)
+	})
 	return err
 }
 
@@ -229,7 +249,7 @@ func latestAtOrAbove(times map[string]Time, path string) (latest Time) {
 
 // withoutOlderVersions leaves out the rest of a tree that has come back in part, where a later directory
 // of the same path has been chosen. choose would have, if the older one were still in the trash.
-// What has been deleted from that tree since it came back is not of its rest.
+// What has been deleted from that tree since it came back is not of its rest. An empty directory is no later version.
 func (r *restorer) withoutOlderVersions(items []TrashItem, chosen []*TrashItem) []*TrashItem {
 	removedAt := map[Ino]Time{}
 	for _, item := range items {
@@ -238,10 +258,12 @@ func (r *restorer) withoutOlderVersions(items []TrashItem, chosen []*TrashItem) 
 		}
 	}
 	removedFrom := map[string]Time{}
-	for _, item := range chosen {
-		if item.Kind == Directory && !item.isKey() {
+	hasContents := map[Ino]bool{}
+	for _, item := range slices.Backward(chosen) {
+		if hasContents[item.Ino] && !item.isKey() {
 			removedFrom[item.Path] = item.Deleted
 		}
+		hasContents[item.parent] = true
 	}
 	return slices.DeleteFunc(chosen, func(item *TrashItem) bool {
 		if item.Deleted > removedAt[item.tree] {
@@ -302,6 +324,7 @@ type restorer struct {
 	homes map[Ino]Ino
 	// oldestKey is the oldestKeyNote of a plan that has been resumed.
 	oldestKey Time
+	hold      *purgeHold
 	// areLinksCounted is what the map said before the trash was listed.
 	areLinksCounted bool
 
@@ -320,7 +343,7 @@ func (r *restorer) choose(items []TrashItem, top string, o RestoreOptions) (chos
 	isChosen := map[Ino]bool{}
 	for i := range items {
 		item := &items[i]
-		isTooOld := item.expired || item.Deleted < o.Since
+		isTooOld := r.hadExpired(item, isChosen[item.parent]) || item.Deleted < o.Since
 		isTooNew := o.Before != 0 && item.Deleted >= o.Before
 		if !isWithin(item.Path, top) || isTooOld || isTooNew {
 			continue
@@ -341,6 +364,15 @@ func (r *restorer) choose(items []TrashItem, top string, o RestoreOptions) (chos
 		isChosen[item.Ino] = true
 	}
 	return chosen
+}
+
+// hadExpired reports whether an item had expired when the restore began. A directory is deleted just after
+// its contents, so those of a chosen one count for as long as the sweep leaves them.
+func (r *restorer) hadExpired(item *TrashItem, isInChosen bool) bool {
+	if isInChosen {
+		return item.expired && item.Expires <= r.hold.began-r.hold.delay
+	}
+	return item.expired && item.Expires <= r.hold.began
 }
 
 // withoutExpiredDirectories leaves out those below top into which nothing is to come back.

@@ -23,7 +23,7 @@ import (
 // A restore changes the trash from which it chooses. What it has displaced is then the latest
 // at its path, and a tree's directories no longer say when the tree was removed. So one that is
 // run again cannot choose again. It writes down its choice before it changes anything, and the
-// same command carries on with that until it has come to the end. Meanwhile none of those items expires.
+// same command carries on with that until it has come to the end: see resume.go. Meanwhile none of those items expires.
 //
 // A plan is stored in pieces, and counts only while all are there. Its items are in the order of
 // their inodes, and each number is relative to the one before. The last piece holds only notes.
@@ -109,16 +109,7 @@ func checkPlanPiece(key, value []byte) error {
 }
 
 // findPlan returns the latest whole plan of a command, or nil.
-func (f *FS) findPlan(ctx context.Context, prefix []byte) (*restorePlan, error) {
-	plans, err := f.findPlans(ctx, prefix)
-	if len(plans) == 0 {
-		return nil, err
-	}
-	return plans[len(plans)-1], err
-}
-
-// findPlans returns the whole plans of a command, the oldest first.
-func (f *FS) findPlans(ctx context.Context, prefix []byte) (whole []*restorePlan, _ error) {
+func (f *FS) findPlan(ctx context.Context, prefix []byte) (latest *restorePlan, _ error) {
 	var plan *restorePlan
 	var found uint64
 	err := f.db.Scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
@@ -128,28 +119,17 @@ func (f *FS) findPlans(ctx context.Context, prefix []byte) (whole []*restorePlan
 		r := codec.NewReader(value)
 		found++
 		if plan.readPiece(&r) == found {
-			whole = append(whole, plan)
+			latest = plan
 		}
 		return true
 	})
-	return whole, translate(err)
+	return latest, translate(err)
 }
 
-// isOutdated reports whether a directory at top, or above it, has been removed since the
-// plan was made. The command then means that newer tree first: see finishOutdated.
-func (p *restorePlan) isOutdated(items []TrashItem, top string) bool {
-	return slices.ContainsFunc(items, func(item TrashItem) bool {
-		return item.Kind == Directory && !item.isKey() && item.Deleted > p.began && isWithin(top, item.Path)
-	})
-}
-
-// continues reports whether p brings back something that an earlier plan had restored,
-// or was restoring into, and that has been deleted since.
-func (p *restorePlan) continues(earlier *restorePlan) bool {
-	return slices.ContainsFunc(p.chosen(), func(ino Ino) bool {
-		_, isShared := earlier.items[ino]
-		return isShared && p.items[ino] > earlier.began
-	})
+// has reports whether the plan has chosen an inode, or needs it.
+func (p *restorePlan) has(ino Ino) bool {
+	_, isPlanned := p.items[ino]
+	return isPlanned
 }
 
 // left returns the plan's items that are still in the trash.
@@ -177,6 +157,14 @@ func (p *restorePlan) oldest() Time {
 	return oldest
 }
 
+// newest returns when the last of the chosen items was deleted.
+func (p *restorePlan) newest() (newest Time) {
+	for _, ino := range p.chosen() {
+		newest = max(newest, p.items[ino])
+	}
+	return newest
+}
+
 // newPlan also keeps the directories that are not in the trash, since they may go there before their files are back.
 func newPlan(now Time, paths *atlas, items []TrashItem, chosen []*TrashItem) restorePlan {
 	plan := restorePlan{now, map[Ino]Time{}}
@@ -200,11 +188,11 @@ func newPlan(now Time, paths *atlas, items []TrashItem, chosen []*TrashItem) res
 	return plan
 }
 
-// writePlan also reports whether the sweep may have come first. That can be judged only once all
-// the items are kept, and a restore that is run again must know it. So the notes are written last.
-func (f *FS) writePlan(ctx context.Context, prefix []byte, plan restorePlan, chosen []*TrashItem, notes map[Ino]Time) (isTooLate bool, err error) {
+// writePlan asks judge whether the sweep may have come first, and returns the answer. That can be judged only
+// once all the items are kept, and a restore that is run again must know it. So the notes are written last.
+func (f *FS) writePlan(ctx context.Context, prefix []byte, plan restorePlan, notes map[Ino]Time, judge func() (bool, error)) (isTooLate bool, err error) {
 	if !f.session.Map().Has(cluster.ExactRestores) {
-		return f.isTooLateFor(ctx, chosen, f.now())
+		return judge()
 	}
 	if err := f.mayGrow(); err != nil {
 		return false, err
@@ -219,10 +207,7 @@ func (f *FS) writePlan(ctx context.Context, prefix []byte, plan restorePlan, cho
 			return false, err
 		}
 	}
-	isTooLate, err = f.isTooLateFor(ctx, chosen, f.now())
-	if err == nil && !isTooLate {
-		isTooLate, err = f.hasLostAName(ctx, chosen)
-	}
+	isTooLate, err = judge()
 	if err != nil {
 		return false, err
 	}
@@ -284,13 +269,17 @@ func (f *FS) dropPlans(ctx context.Context, prefix []byte) error {
 	})
 }
 
-// withoutPlanned leaves out the inodes that a restore has chosen, or needs, and has yet to bring back. Their
+// withoutPlanned leaves out the inodes that a restore has chosen, or needs, and has yet to bring back, or may yet choose. Their
 // time must have been found to be up before this call: see isTooLateFor.
 func (f *FS) withoutPlanned(ctx context.Context, due []inode) ([]inode, error) {
 	if len(due) == 0 {
 		return nil, nil
 	}
 	err := f.visitPlans(ctx, func(plan storedPlan) (err error) {
+		if plan.isLiveHold(f.session.Map()) {
+			due = slices.DeleteFunc(due, func(n inode) bool { return !f.mayHaveExpired(&n, planBegan(plan.prefix)) })
+			return nil
+		}
 		due = slices.DeleteFunc(due, func(n inode) (isPlanned bool) {
 			if err == nil {
 				isPlanned, _, err = plan.holds(n.Ino, n.Kind, n.asInTrash().removedAt)

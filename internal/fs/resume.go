@@ -3,9 +3,117 @@ package fs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
+	"sync"
 )
+
+// A command that has an unfinished plan may be that restore, run again. It may also be a new one, for
+// something that has been deleted since. While there is no such thing, both mean the same. Otherwise:
+//
+//   - With no options, a restore brings back what was last deleted at each path. That is
+//     the later deletions, and the rest of the plan wherever those leave room for it.
+//   - With options the two can undo each other, so the caller must say which it means.
+
+var (
+	// ErrAmbiguousRestore refuses such a command, if it has neither Resume nor Afresh.
+	ErrAmbiguousRestore = errors.New("an earlier restore with these options is unfinished, and this one could mean a later deletion")
+	// ErrNothingToResume refuses Resume, if the command has no plan.
+	ErrNothingToResume = errors.New("no restore of that path with these options is unfinished")
+)
+
+// carryOn returns what a command is to restore that has an unfinished plan.
+func (r *restorer) carryOn(plan *restorePlan, items []TrashItem, top string, o RestoreOptions, prefix []byte) ([]*TrashItem, error) {
+	later, err := r.laterDeletions(plan, items, top, o)
+	if err != nil {
+		return nil, err
+	}
+	hasOptions := o.Since != 0 || o.Before != 0 || o.Replace
+	if o.Resume {
+		// What the plan had brought back, or was restoring into, may have been deleted again.
+		later = slices.DeleteFunc(later, func(item TrashItem) bool {
+			return item.Deleted <= plan.began || !plan.has(cmp.Or(item.standsFor, item.Ino))
+		})
+	} else if hasOptions && len(later) > 0 {
+		return nil, ErrAmbiguousRestore
+	}
+	// No plan has kept these, so they are chosen as any restore would.
+	fresh, err := r.chooseLatest(later, top, RestoreOptions{})
+	if err != nil {
+		return nil, err
+	}
+	left, err := r.resume(plan, items)
+	if err != nil || len(fresh) == 0 {
+		return left, err
+	}
+	chosen := slices.Concat(fresh, r.withoutSuperseded(left, fresh))
+	next := newPlan(max(r.hold.began, plan.began+1), r.paths, items, chosen)
+	// It must know all that has come back, to tell what those files have displaced from later deletions.
+	for ino := range plan.items {
+		if ino < firstNote && !ino.IsDirectory() && !next.has(ino) {
+			next.items[ino] = onlyNeeded
+		}
+	}
+	return chosen, r.writeDown(next, chosen, fresh, prefix)
+}
+
+// laterDeletions returns the items at top and below it that a plan could not have chosen, and the command now can.
+func (r *restorer) laterDeletions(plan *restorePlan, items []TrashItem, top string, o RestoreOptions) (later []TrashItem, _ error) {
+	newest := plan.newest()
+	var candidates []*TrashItem
+	for i, item := range items {
+		// An age such as "an hour ago" reaches further each time that it is given.
+		isNowInReach := item.Deleted > newest && item.Deleted < o.Before
+		if isWithin(item.Path, top) && !r.hadExpired(&item, true) && (item.Deleted > plan.began || isNowInReach) {
+			candidates = append(candidates, &items[i])
+		}
+	}
+	var mu sync.Mutex
+	err := inParallel(candidates, maxTrashChanges, func(item *TrashItem) error {
+		if o.Replace || item.Path == top {
+			if isDisplaced, err := r.isDisplacedBy(plan, item); isDisplaced || err != nil {
+				return err
+			}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		later = append(later, *item)
+		return nil
+	})
+	slices.SortFunc(later, byPathAndAge)
+	return later, err
+}
+
+// isDisplacedBy reports whether one of a plan's files has taken the name of an item.
+func (r *restorer) isDisplacedBy(plan *restorePlan, item *TrashItem) (bool, error) {
+	if item.Kind == Directory || item.Deleted <= plan.began {
+		return false, nil
+	}
+	found, _, err := r.f.Lookup(r.ctx, Caller{}, item.parent, lastName(item.Path))
+	return err == nil && plan.has(found.Ino), ignoring(err, ErrNotFound, ErrStale)
+}
+
+// withoutSuperseded leaves out what is left of a plan where a later deletion has its path, or that of a directory above it.
+func (r *restorer) withoutSuperseded(left, later []*TrashItem) []*TrashItem {
+	takers := map[string]Ino{}
+	for _, item := range later {
+		takers[item.Path] = item.Ino
+	}
+	return slices.DeleteFunc(left, func(item *TrashItem) bool {
+		isSuperseded := takers[item.Path] != 0
+		dir := item.parent
+		for depth := 0; dir != 0 && !isSuperseded && depth < maxAncestors; depth++ {
+			where := r.paths.places[dir]
+			isSuperseded = where.below == 0 && takers[where.path] != 0 && takers[where.path] != dir
+			dir = r.paths.parents[dir]
+		}
+		if isSuperseded {
+			r.done.Skipped = append(r.done.Skipped, item.Path)
+		}
+		return isSuperseded
+	})
+}
 
 // resume returns what is left to do of a plan, given the items that are around its path now.
 //
@@ -38,50 +146,6 @@ func (r *restorer) resume(plan *restorePlan, items []TrashItem) ([]*TrashItem, e
 		r.done.MayBeIncomplete = true
 	}
 	return left, err
-}
-
-// repeat is resume for an outdated plan of a command with Before. What that plan had brought back has been
-// deleted again, and so too late for a new choice, which would leave it out or take an older version.
-func (r *restorer) repeat(plan *restorePlan, items []TrashItem, top string, prefix []byte) ([]*TrashItem, error) {
-	chosen, err := r.resume(plan, items)
-	if err != nil {
-		return nil, err
-	}
-	for i, item := range items {
-		_, isPlanned := plan.items[cmp.Or(item.standsFor, item.Ino)]
-		if isPlanned && item.Deleted > plan.began && isWithin(item.Path, top) {
-			chosen = append(chosen, &items[i])
-		}
-	}
-	return chosen, r.writeDown(items, chosen, prefix)
-}
-
-// finishOutdated follows the restore of a command's latest plan. That may have been only the part of a
-// tree which an earlier run had brought back, and which was then removed. The rest of it follows now.
-// It replaces nothing, since the files that have just come back are the newer.
-func (r *restorer) finishOutdated(prefix []byte, top string) error {
-	plans, err := r.f.findPlans(r.ctx, prefix)
-	if err != nil {
-		return err
-	}
-	for i := len(plans) - 1; i > 0 && plans[i].continues(plans[i-1]); i-- {
-		var items []TrashItem
-		if items, r.paths, err = r.f.restorableAround(r.ctx, top); err != nil {
-			return err
-		}
-		r.noteDirectories(items)
-		soFar := r.done
-		left, err := r.resume(plans[i-1], items)
-		if err != nil {
-			return err
-		}
-		r.done.Resumed = soFar.Resumed
-		r.done.MayBeIncomplete = r.done.MayBeIncomplete || soFar.MayBeIncomplete
-		if err := r.restoreAll(left, top, false); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // findUnlisted returns the other chosen items that are still in the trash, and counts those that no longer exist.

@@ -172,13 +172,17 @@ func (f *FS) passOn(ctx context.Context, dir *inode) (bool, error) {
 // mayHaveExpired guesses, from memory, whether expire has anything to do.
 func (f *FS) mayHaveExpired(n *inode, now Time) bool {
 	if item := n.asInTrash(); item.is(trashed) {
-		return !n.is(nameless) && hasExpired(f.keptSince(&item), f.ledger.Recall(project.ID(n.Project)).Trash, now)
+		return !n.is(nameless) && isDueForPurge(f.keptSince(&item), f.ledger.Recall(project.ID(n.Project)).Trash, now)
 	}
 	return n.is(isDropBox)
 }
 
 func hasExpired(removedAt Time, period time.Duration, now Time) bool {
 	return period == 0 || now-removedAt >= Time(period)
+}
+
+func isDueForPurge(removedAt Time, period time.Duration, now Time) bool {
+	return hasExpired(removedAt, period, now-Time(PurgeDelay))
 }
 
 // expire deletes an inode in the trash if its time is up, or a drop box if its project has gone.
@@ -193,7 +197,7 @@ func (f *FS) expire(ctx context.Context, n *inode) error {
 		}
 	}
 	_, err := f.purge(ctx, n.Ino, n.removedAt, func(tx *txn.Tx) bool {
-		return hasExpired(f.keptSince(n), project.WatchTrash(tx, project.ID(n.Project)), f.now())
+		return isDueForPurge(f.keptSince(n), project.WatchTrash(tx, project.ID(n.Project)), f.now())
 	})
 	return err
 }

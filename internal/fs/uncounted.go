@@ -129,7 +129,6 @@ func (f *FS) trashWithMovedNames(ctx context.Context, paths *atlas, top string) 
 
 // isTakenOverBy reports whether a kept name has taken over an item that the plan had chosen.
 func (p *restorePlan) isTakenOverBy(name *TrashItem) bool {
-	_, isPlanned := p.items[name.Ino]
-	isNew := !isPlanned && name.made > p.began-trashClockError
+	isNew := !p.has(name.Ino) && name.made > p.began-trashClockError
 	return isNew && name.standsFor != 0 && p.items[name.standsFor] == name.Deleted
 }

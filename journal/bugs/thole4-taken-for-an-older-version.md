@@ -12,8 +12,9 @@ Found by the tester of the fixes to the trash, on real processes, with no fault.
 
 **Cost.** Once all of an older tree is back, files that were deleted from it before its removal can be restored along with a later directory of that path.
 
-## Still open
+## The second fix
 
-A tree is removed, an empty directory is made and removed at its path, and one file of the tree is restored. A restore of the path then says that there is nothing to restore.
-The empty directory is the last version, and stays in the trash since its name is in use. The other files are reached by their own paths.
-`AnEmptyLaterDirectoryDoesNotHideTheRestOfATree` is marked. No fix was tried.
+A tree was removed, an empty directory was made and removed at its path, and one file of the tree was restored. A restore of the path then said that there was nothing to restore.
+The empty directory counted as the last version, and could not come back since its name was in use.
+
+Now a later directory hides the rest of a tree that is back in part only if something is to be restored into it. The test is `AnEmptyLaterDirectoryDoesNotHideTheRestOfATree`, which was the marked one. It costs no reads.

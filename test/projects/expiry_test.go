@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 	"shoal/internal/keyspace"
 	"shoal/internal/project"
 	"shoal/internal/txn"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -86,7 +86,7 @@ func TestARestoreSaysIfItsItemsHadExpiredBeforeTheTrashWasLengthened(t *testing.
 				l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "d/ d/f=1 d/g=2 e/ e/f=3")))
 				lost := l.attr("/p/d/f").Ino
 				l.Must(errors.Join(remove(l.b), l.b.addProject("/p", before)))
-				time.Sleep(shortPeriod)
+				time.Sleep(shortPeriod + fs.PurgeDelay)
 				l.sweepOnly(lost)
 				l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Minute}), l.b.removeTree("/p/e"), l.b.addProject("/p", withTrash)))
 
@@ -118,7 +118,7 @@ func TestARestoreSaysIfAFileExpiresBeforeItIsKept(t *testing.T) {
 						first, err = l.a.Restore(l.Context(), "/p/d", fs.RestoreOptions{})
 						return err
 					})
-					time.Sleep(period)
+					time.Sleep(period + fs.PurgeDelay)
 					l.sweepOnly(lost)
 					if isKilled && restoring.Caught {
 						// Its next write, which may be that of its plan, still lands.
@@ -442,7 +442,7 @@ func TestARestoreOfSingleFilesFailsOnlyIfOneHasGone(t *testing.T) {
 					done, err = l.a.Restore(l.Context(), "/p/d", fs.RestoreOptions{})
 					return err
 				})
-				time.Sleep(period)
+				time.Sleep(period + fs.PurgeDelay)
 				if isSwept {
 					l.sweepOnly(oldest)
 				}
@@ -457,7 +457,6 @@ func TestARestoreOfSingleFilesFailsOnlyIfOneHasGone(t *testing.T) {
 
 // Where directories or hard links keep being deleted, one is always about to expire.
 func TestARestoreThatBringsBackAllSucceedsThoughSomeWasAboutToExpire(t *testing.T) {
-	openbug.Certain(t, "KETCH1", "all is back, and the restore gives")
 	for name, path := range map[string]string{"control": "/p/t/f", "directory": "/p/t/d", "hard link": "/p/t/h"} {
 		t.Run(name, func(t *testing.T) {
 			playWithoutUpkeep(t, func(l *lab) {
@@ -551,4 +550,63 @@ func TestWhatAnAbandonedRestoreKeepsComesBackWithItsDirectoriesInAnother(t *test
 		l.expect("/p", "t/ t/d/ t/d/e/ t/d/e/f=1")
 		return true
 	})
+}
+
+// Each file was deleted a little before its directory, and has expired when the restore begins.
+func TestADirectoryThatIsAboutToExpireComesBackWithItsFilesOrFails(t *testing.T) {
+	t.Parallel()
+	const gap = 100 * time.Millisecond
+	for files, isWhole := range map[int]bool{5: true, 40: false} {
+		playWithoutUpkeep(t, func(l *lab) {
+			l.Must(errors.Join(l.b.addProject("/p", withShortTrash), l.b.build("/p", "d/")))
+			for i := range files {
+				l.Must(errors.Join(l.b.write(fmt.Sprint("/p/d/", i), ""), l.b.remove(fmt.Sprint("/p/d/", i))))
+				time.Sleep(gap)
+			}
+			l.Must(errors.Join(l.b.rmdir("/p/d"), errorOf(l.b.Projects(l.Context()))))
+			time.Sleep(shortPeriod - gap/2)
+			done := l.restoreWith("/p/d", fs.RestoreOptions{})
+			if done.MayBeIncomplete == isWhole || (done.Files == int64(files)) != isWhole {
+				l.Errorf("of %d files, the restore gives %+v", files, done)
+			}
+		})
+	}
+}
+
+// The restore's network is so slow that its tree is due, and meets the sweep, before it has been listed.
+func TestTheSweepSparesWhatASlowRestoreHasYetToChoose(t *testing.T) {
+	t.Parallel()
+	for _, isKilled := range []bool{false, true} {
+		playWithoutUpkeep(t, func(l *lab) {
+			l.Must(errors.Join(l.b.addProject("/p", withShortTrash), l.b.build("/p", "d/ d/f=1 d/g=2")))
+			file := l.attr("/p/d/f").Ino
+			l.dig("/p/d", "deep", 300)
+			l.removeAtOnce("/p/d")
+			items, err := l.b.Trash(l.Context(), "/p/d/f")
+			l.Must(err)
+			time.Sleep(items[0].Expires.Std().Sub(l.b.Session.Now()) - 100*time.Millisecond)
+
+			var done fs.Restoration
+			var restoring sync.WaitGroup
+			restoring.Go(func() { done, err = l.a.Restore(l.a.Session.Context(), "/p/d", fs.RestoreOptions{}) })
+			for began := time.Now(); time.Since(began) < fs.PurgeDelay+time.Second; time.Sleep(time.Millisecond) {
+				l.a.Host.Pause()
+				time.Sleep(100 * time.Millisecond)
+				l.a.Host.Resume()
+			}
+			l.sweepOnly(file)
+			l.expect("/p", "")
+			if isKilled {
+				l.a.Host.Kill()
+				l.b.WithUpkeep()
+				time.Sleep(6 * maxAge)
+				l.expectUsage("/p", project.Usage{})
+				return
+			}
+			restoring.Wait()
+			if l.Must(err); done.MayBeIncomplete || done.Files != 2 {
+				l.Errorf("the restore gives %+v", done)
+			}
+		})
+	}
 }

@@ -3,7 +3,6 @@ package projects
 // Names in the trash hold their files.
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -254,9 +253,7 @@ func TestAFileOutlastsTheNameThatOnlyAnUnfinishedRestoreKeeps(t *testing.T) {
 		l.Must(errors.Join(l.b.build("/", "p/ q/ p/planned=1"), l.b.link("/p/planned", "/p/last"), l.b.link("/p/planned", "/q/third")))
 		l.Must(errors.Join(l.b.addProject("/p", withShortTrash), l.b.addProject("/q", withTrash)))
 		l.Must(errors.Join(l.b.remove("/p/planned"), l.b.mkdir("/p/planned", 0o755)))
-		ctx, kill := context.WithCancel(l.Context())
-		defer kill()
-		l.Must(errorOf(l.b.Restore(ctx, "/p/planned", fs.RestoreOptions{Report: func(fs.Restoration) { kill() }})))
+		l.abandonRestore("/p/planned", fs.RestoreOptions{})
 		l.outlast()
 		l.Must(errors.Join(l.b.remove("/q/third"), l.b.remove("/p/last"), l.b.emptyTrash("/p/last")))
 		l.restoreWith("/p/planned", fs.RestoreOptions{})

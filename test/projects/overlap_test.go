@@ -7,7 +7,6 @@ import (
 
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -27,6 +26,8 @@ func TestAnAbandonedRestoreReplacesNothingInATreeThatWasRemovedLater(t *testing.
 		}
 		l.Must(l.b.write("/p/d/f", "new"))
 		l.removeAtOnce("/p/d")
+		l.refused(errorOf(l.b.Restore(l.Context(), "/p/d", options)), fs.ErrAmbiguousRestore)
+		options.Afresh = true
 		l.restoreWith("/p/d", options)
 		l.expect("/p/d", "f=new")
 		return true
@@ -48,6 +49,8 @@ func TestARestoreOfAnOlderVersionIsWholeAfterItsPartHasBeenRemoved(t *testing.T)
 		}
 		l.Must(l.b.write("/p/d/later", "3"))
 		l.removeAtOnce("/p/d")
+		l.refused(errorOf(l.b.Restore(l.Context(), "/p/d", options)), fs.ErrAmbiguousRestore)
+		options.Resume = true
 		if done := l.restoreWith("/p/d", options); done.MayBeIncomplete || done.Skipped != nil {
 			l.Errorf("the restore gives %+v", done)
 		}
@@ -58,7 +61,7 @@ func TestARestoreOfAnOlderVersionIsWholeAfterItsPartHasBeenRemoved(t *testing.T)
 
 // The same words, "--before 2s", mean the old tree the first time, and the new one the second.
 func TestAnAbandonedRestoreByAgeDoesNotTakeThePlaceOfALaterOne(t *testing.T) {
-	openbug.OnRequest(t, "GUNWALE1", `the restore succeeds with "[^"]*=old[^"]*"`)
+	t.Parallel()
 	halfway(t, func(l *lab, pause stack.Pause) bool {
 		byAge := func() fs.RestoreOptions {
 			return fs.RestoreOptions{Before: fs.Time(l.b.Session.Now().Add(-2 * time.Second).UnixNano()), Period: "before 2s"}
@@ -72,7 +75,11 @@ func TestAnAbandonedRestoreByAgeDoesNotTakeThePlaceOfALaterOne(t *testing.T) {
 		l.Must(l.b.write("/p/d/f", "new"))
 		l.removeAtOnce("/p/d")
 		time.Sleep(3 * time.Second)
-		l.restoreWith("/p/d", byAge())
+		again := byAge()
+		l.refused(errorOf(l.b.Restore(l.Context(), "/p/d", again)), fs.ErrAmbiguousRestore)
+		l.expect("/p", "")
+		again.Afresh = true
+		l.restoreWith("/p/d", again)
 		if got := l.picture("/p/d"); got != "f=new" {
 			l.Errorf("the restore succeeds with %q", got)
 		}
@@ -94,15 +101,18 @@ func TestATreeThatWasRestoredInTwoStepsIsNotTakenForAnOlderVersion(t *testing.T)
 }
 
 func TestAnEmptyLaterDirectoryDoesNotHideTheRestOfATree(t *testing.T) {
-	openbug.Certain(t, "THOLE4", `the rest does not come back: .*`)
-	playWithoutUpkeep(t, func(l *lab) {
-		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "d/ d/a=1 d/b=2")))
-		l.removeAtOnce("/p/d")
-		l.Must(errors.Join(l.b.build("/p", "d/"), l.b.rmdir("/p/d"), l.b.restore("/p/d/a")))
-		if err := l.b.restore("/p/d"); err != nil {
-			l.Errorf("the rest does not come back: %v", err)
-		}
-	})
+	t.Parallel()
+	for _, remove := range []func(user, string) error{user.rmdir, user.removeTree} {
+		playWithoutUpkeep(t, func(l *lab) {
+			l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "d/ d/a=1 d/b=2")))
+			l.removeAtOnce("/p/d")
+			l.Must(errors.Join(l.b.build("/p", "d/"), remove(l.b, "/p/d"), l.b.restore("/p/d/a")))
+			if err := l.b.restore("/p/d"); err != nil {
+				l.Errorf("the rest does not come back: %v", err)
+			}
+			l.expect("/p/d", "a=1 b=2")
+		})
+	}
 }
 
 // removeLinkedTrees leaves a file in the trash as /p/second/f, and an inode that stands for /p/first/f.

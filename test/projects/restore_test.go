@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/cluster"
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/internal/project"
@@ -718,7 +719,7 @@ func TestWhatARestoreHasChosenDoesNotExpire(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		l.a.Host.Kill()
-		time.Sleep(period)
+		time.Sleep(period + fs.PurgeDelay)
 		l.Must(errorOf(l.b.Projects(l.Context())))
 		l.sweepOnce()
 
@@ -750,10 +751,10 @@ func TestARestoreSaysIfSomeOfItsTreeHasGoneMeanwhile(t *testing.T) {
 	}
 }
 
-// The sweep may delete files before the restore has listed them, so that it never knows of them.
+// The sweep of an earlier build may delete files before the restore has listed them, so that it never knows of them.
 func TestARestoreSaysIfItsTreeExpiresBeforeItHasChosen(t *testing.T) {
 	t.Parallel()
-	playWithoutUpkeep(t, func(l *lab) {
+	playWithout(t, func(l *lab) {
 		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: 2 * time.Second}), l.b.build("/p", "d/ d/f=1")))
 		l.Must(errors.Join(l.b.removeTree("/p/d"), l.b.finishRemovals()))
 		items, err := l.b.Trash(l.Context(), "/p/d")
@@ -762,7 +763,7 @@ func TestARestoreSaysIfItsTreeExpiresBeforeItHasChosen(t *testing.T) {
 		if done, err := l.b.Restore(l.Context(), "/p/d", fs.RestoreOptions{}); err != nil || !done.MayBeIncomplete {
 			l.Errorf("the restore gives %+v, %v", done, err)
 		}
-	})
+	}, cluster.DelayedPurges)
 }
 
 // The restore is killed at each write between its first directory and its file, and is run again when all has expired.
