@@ -76,6 +76,10 @@ const CountedNames Feature = "counted-names"
 // knownFeatures says when it is off. See journal/bugs/ketch1-restore-fails-under-churn.md.
 const DelayedPurges Feature = "delayed-purges"
 
+// MountTags puts a tag of each NFS mount in its handles, and in the owners of its locks.
+// knownFeatures says when it is off. See journal/bugs/edge8-one-name-behind-a-balancer.md.
+const MountTags Feature = "mount-tags"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -97,6 +101,7 @@ var knownFeatures = []Feature{
 	ForeignNames,
 	CountedNames,
 	DelayedPurges,
+	MountTags,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

@@ -13,22 +13,28 @@ import (
 
 // A handle names an inode as reached through an export. To a client it is:
 //
-//	0         1           8         16         28
-//	+---------+-----------+---------+----------+
-//	| version | export id | inode   | MAC      |
-//	+---------+-----------+---------+----------+
+//	0         1           8         16         28            36
+//	+---------+-----------+---------+----------+-------------+
+//	| version | export id | inode   | MAC      | tag, if any |
+//	+---------+-----------+---------+----------+-------------+
 //
-// The MAC covers the rest, so a client can use only the handles that it was
+// The MAC covers what precedes it, so a client can use only the handles that it was
 // given. Inode numbers are never reused, so a handle needs no generation.
 type handle struct {
 	export exportID
 	ino    fs.Ino
+	tag    mountTag
 }
+
+// A mountTag tells apart machines that have one address and one host name. MOUNT chooses it at random, and
+// each handle passes it on to those that it leads to. 0 is none. To forge one only renumbers one's own locks.
+type mountTag uint64
 
 const (
 	handleVersion = 1
 	handleBody    = aes.BlockSize
 	handleSize    = handleBody + 12
+	tagSize       = 8
 	maxHandle     = 64 // of any server
 )
 
@@ -37,7 +43,7 @@ const (
 type sealer struct{ cipher cipher.Block }
 
 // A sealScratch is where a handle is made. A local one would escape to the heap.
-type sealScratch [2 * aes.BlockSize]byte
+type sealScratch [handleSize + tagSize]byte
 
 // newSealer needs the cluster's key because the map's secret lies in clear on the
 // drives. With that alone, whoever found a retired drive could forge handles, and
@@ -57,16 +63,23 @@ func (s sealer) seal(h handle, b *sealScratch) []byte {
 	binary.BigEndian.PutUint64(b[0:], handleVersion<<exportIDBits|uint64(h.export))
 	binary.BigEndian.PutUint64(b[8:], uint64(h.ino))
 	s.cipher.Encrypt(b[handleBody:], b[:handleBody])
-	return b[:handleSize]
+	if h.tag == 0 {
+		return b[:handleSize]
+	}
+	return binary.BigEndian.AppendUint64(b[:handleSize], uint64(h.tag))
 }
 
 func (s sealer) open(sealed []byte, b *sealScratch) (handle, error) {
-	if len(sealed) != handleSize || sealed[0] != handleVersion {
+	isTagged := len(sealed) == handleSize+tagSize
+	if (len(sealed) != handleSize && !isTagged) || sealed[0] != handleVersion {
 		return handle{}, errBadHandle
 	}
 	h := handle{
 		export: exportID(binary.BigEndian.Uint64(sealed) & (1<<exportIDBits - 1)),
 		ino:    fs.Ino(binary.BigEndian.Uint64(sealed[8:])),
+	}
+	if isTagged {
+		h.tag = mountTag(binary.BigEndian.Uint64(sealed[handleSize:]))
 	}
 	if subtle.ConstantTimeCompare(sealed, s.seal(h, b)) != 1 {
 		// Most likely it is from a cluster that had this address before.
@@ -85,5 +98,5 @@ func (r *request) decodeHandle() (handle, error) {
 
 func (r *request) putHandle(ino fs.Ino) {
 	r.givenHandle = ino
-	r.Reply.Opaque(r.sealer.seal(handle{r.export.id, ino}, &r.scratch))
+	r.Reply.Opaque(r.sealer.seal(handle{r.export.id, ino, r.tag}, &r.scratch))
 }

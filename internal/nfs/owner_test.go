@@ -83,16 +83,6 @@ func TestMachinesOfOneNameExcludeEachOtherBehindABalancer(t *testing.T) {
 	equal(t, second.ask(whole), nlmOK)
 }
 
-// One machine that connects again, and asks for a lock that it holds, sends the very same calls.
-func TestMachinesOfOneNameExcludeEachOtherBehindAProxyThatHidesThem(t *testing.T) {
-	openbug.Certain(t, "EDGE8", "both machines hold the lock")
-	c, _, _, whole := lockFixture(t, 0)
-	equal(t, c.firstLockerAt(0, "127.0.0.3").ask(whole), nlmOK)
-	if c.firstLockerAt(1, "127.0.0.3").ask(whole) == nlmOK {
-		t.Error("both machines hold the lock")
-	}
-}
-
 // The lock would be claimed for a waiter that never hears of it.
 func TestAFrontendBehindTheClientsAddressIsNotCalledBack(t *testing.T) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
@@ -112,5 +102,50 @@ func TestAFrontendBehindTheClientsAddressIsNotCalledBack(t *testing.T) {
 	c := callbacks{timeout: time.Minute, portmapPort: own.Port()}
 	if _, err := c.dialLockManager(route{own.Addr(), own.Addr()}); err == nil || !strings.Contains(err.Error(), "balancer") {
 		t.Errorf("the call back began with %v", err)
+	}
+}
+
+// onOwnMount returns a request for the fixture's file, by the handle that a new mount finds for it.
+func (c nlmClient) onOwnMount(r nlmRequest) nlmRequest {
+	root := must(c.As(nfs3.Cred{Machine: c.host, IsLinux: true}).Mount(ctx, "/"))
+	r.file = must(c.Lookup(ctx, root, "file")).Handle
+	return r
+}
+
+func TestMachinesOfOneNameExcludeEachOtherBehindAProxyThatHidesThem(t *testing.T) {
+	c, _, _, whole := lockFixture(t, 0)
+	first, second := c.firstLockerAt(0, "127.0.0.3"), c.firstLockerAt(1, "127.0.0.3")
+	firsts, seconds := first.onOwnMount(whole), second.onOwnMount(whole)
+	equal(t, first.ask(firsts), nlmOK)
+	equal(t, second.ask(seconds), nlmDenied)
+	equal(t, second.ask(seconds.as(nlmUnlock)), nlmOK)
+	equal(t, second.ask(seconds), nlmDenied)
+
+	reconnected := c.firstLockerAt(1, "127.0.0.3")
+	equal(t, reconnected.ask(firsts), nlmOK)
+	equal(t, reconnected.ask(firsts.as(nlmUnlock)), nlmOK)
+	equal(t, second.ask(seconds), nlmOK)
+}
+
+// Linux would take a file with two handles for two files.
+func TestAMountHasOneHandleForAFile(t *testing.T) {
+	a, _, untagged := newCluster(t).mountTwice()
+	root := must(a.As(nfs3.Cred{IsLinux: true}).Mount(ctx, "/"))
+	made := string(must(a.Create(ctx, root, "file", nfs3.SetAttr{})).Handle)
+	equal(t, len(made), len(untagged)+tagSize)
+	equal(t, string(must(a.Lookup(ctx, root, "file")).Handle), made)
+	entries := must(a.ReadDirPlus(ctx, root, nfs3.Cursor{}, 4096)).Entries
+	equal(t, string(entries[len(entries)-1].Handle), made)
+}
+
+// The report bears no handle, and the holder would send the very same after a reboot of its own.
+func TestARebootReleasesNoLockOfAnotherMachineWithTheSameNameAndAddress(t *testing.T) {
+	openbug.Certain(t, "EDGE8", "the lock has gone")
+	c, _, rival, whole := lockFixture(t, 0)
+	holder := c.firstLockerAt(0, "127.0.0.3")
+	equal(t, holder.ask(holder.onOwnMount(whole)), nlmOK)
+	equal(t, c.servers[0].clientRebooted(ctx, netip.MustParseAddrPort("127.0.0.1:700"), holder.host, holder.boot+2), nil)
+	if rival.ask(whole) == nlmOK {
+		t.Error("the lock has gone")
 	}
 }
