@@ -28,8 +28,7 @@ func (a Attr) ShownLinks(to Machine) uint32 {
 }
 
 // Linux's NFS client hides such a file too, under a name of its own. It gives ESTALE to an fstat of a file
-// with no links, which would break every temporary file. So that name is left out only for other machines,
-// and only of a file that is locked. Their tar or cp cannot open a file with no links.
+// with no links, which would break every temporary file. So that name is left out only for other machines.
 
 // A Machine is a hash of a client's host name. 0 is none.
 type Machine uint32
@@ -52,7 +51,7 @@ func (n *inode) isHiddenByLinuxAs(name string) bool { return HiddenByLinuxAs(nam
 
 // noteIfHiddenByLinux is for a rename. Only one such name is left out, and none once any has gone.
 func (f *FS) noteIfHiddenByLinux(c Caller, n *inode, name string) {
-	if c.MovesLockedFile && n.HiddenBy == 0 && n.isHiddenByLinuxAs(name) && f.session.Map().Has(cluster.LinuxHiddenLinks) {
+	if n.HiddenBy == 0 && n.isHiddenByLinuxAs(name) && f.session.Map().Has(cluster.LinuxHiddenLinks) {
 		n.HiddenBy = c.Machine
 	}
 }

@@ -83,8 +83,6 @@ type Caller struct {
 	Machine Machine
 	// IsWriteOnly says that the caller may read nothing in this bucket, whatever the modes.
 	IsWriteOnly bool
-	// MovesLockedFile is set for a rename to a name that Linux hides a file under, if that file is locked.
-	MovesLockedFile bool
 	// HasGrant says that an operator has let the caller write in this very bucket. See Attr.Shared.
 	HasGrant bool
 	// Arrived is the earliest time, by time.Now, at which the last byte of the

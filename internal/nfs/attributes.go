@@ -86,7 +86,7 @@ func (r *request) putAttr(a fs.Attr) {
 		r.project.Set(a.Project)
 	}
 	used := (a.Used() + blockSize - 1) / blockSize * blockSize
-	r.Reply.Uint32(uint32(a.Kind), a.Mode, a.ShownLinks(r.caller.Machine), a.UID, a.GID)
+	r.Reply.Uint32(uint32(a.Kind), a.Mode, r.shownLinks(a), a.UID, a.GID)
 	r.Reply.Uint64(uint64(a.Size), uint64(used), a.Device, r.clusterID^uint64(r.export.id), uint64(a.Ino))
 	r.Reply.Uint64(wireTime(a.Atime), wireTime(a.Mtime), wireTime(a.Ctime))
 }

@@ -2,6 +2,7 @@ package nfs
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"shoal/internal/fs"
@@ -201,8 +202,17 @@ func TestTheNameUnderWhichLinuxKeepsAnUnlinkedFileIsNotCountedElsewhere(t *testi
 
 	// Linux cannot open a file with no links, so a backup would fail on every temporary file.
 	temporary := must(a.Create(ctx, root, "temporary", nfs3.SetAttr{})).Handle
-	equal(t, rename(a, root, "temporary", root, fmt.Sprintf(".nfs%016x%08x", must(a.GetAttr(ctx, temporary)).FileID, 2)), nil)
-	equal(t, must(b.GetAttr(ctx, temporary)).Links, 1)
+	name := fmt.Sprintf(".nfs%016x%08x", must(a.GetAttr(ctx, temporary)).FileID, 2)
+	equal(t, rename(a, root, "temporary", root, name), nil)
+	equal(t, must(b.GetAttr(ctx, temporary)).Links, 0)
+	found := must(b.Lookup(ctx, root, name))
+	equal(t, found.Attr.Links, 1)
+	equal(t, must(b.GetAttr(ctx, found.Handle)).Links, 1)
+	listed := must(b.ReadDirPlus(ctx, root, nfs3.Cursor{}, 4096)).Entries
+	entry := listed[slices.IndexFunc(listed, func(e nfs3.Entry) bool { return e.Name == name })]
+	equal(t, entry.Attr.Links, 1)
+	equal(t, string(entry.Handle), string(found.Handle))
+	equal(t, string(must(a.Lookup(ctx, root, name)).Handle), string(temporary))
 
 	// rsync gives its copy of such a file the same name.
 	copied := must(a.Create(ctx, root, "copy", nfs3.SetAttr{})).Handle

@@ -98,5 +98,5 @@ func (r *request) decodeHandle() (handle, error) {
 
 func (r *request) putHandle(ino fs.Ino) {
 	r.givenHandle = ino
-	r.Reply.Opaque(r.sealer.seal(handle{r.export.id, ino, r.tag}, &r.scratch))
+	r.Reply.Opaque(r.sealer.seal(handle{r.export.id, ino, r.tagFor(ino)}, &r.scratch))
 }

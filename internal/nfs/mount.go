@@ -94,7 +94,7 @@ func (s *Server) newTag(c *rpc.Call) mountTag {
 	if c.Credential.Stamp == stampOfShoal || !s.locks.TellsMountsApart() {
 		return 0
 	}
-	return mountTag(rand.Uint64())
+	return mountTag(rand.Uint64()) &^ hiddenNameMark
 }
 
 // showExports tells a client of the exports that are open to its address.

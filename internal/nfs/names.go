@@ -6,7 +6,6 @@ import (
 	"errors"
 
 	"shoal/internal/fs"
-	"shoal/internal/lock"
 	"shoal/internal/nfs/rpc"
 )
 
@@ -45,6 +44,7 @@ func (r *request) lookup(dir fs.Ino) error {
 		return err
 	}
 	r.noteLookedUp(dir, name)
+	r.noteFound(name, found)
 	r.putHandle(found.Ino)
 	r.putOptionalAttr(found)
 	r.putOptionalAttr(dirAttr)
@@ -123,15 +123,6 @@ func (r *request) rename(fromDir fs.Ino) error {
 	toDir, toName, err := r.decodeDestination()
 	if err != nil {
 		return err
-	}
-	if hidden := fs.HiddenByLinuxAs(toName); hidden != 0 {
-		err := r.locks.List(r.ctx, lock.File(hidden), func(lock.Lock) bool {
-			r.caller.MovesLockedFile = true
-			return false
-		})
-		if err != nil {
-			return err
-		}
 	}
 	from, to, err := r.fs.Rename(r.ctx, r.caller, fromDir, fromName, toDir, toName)
 	r.putDelta(from)

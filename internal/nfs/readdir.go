@@ -60,6 +60,7 @@ func (r *request) readDirPlus(dir fs.Ino) error {
 		if page.Entries[i].Cookie == cookieOfDotDot {
 			attr = fs.Attr{} // it may be outside the export, which only LOOKUP checks
 		}
+		r.noteFound(page.Entries[i].Name, attr)
 		r.putOptionalAttr(attr)
 		if r.Reply.Bool(attr.Ino != 0) {
 			r.putHandle(attr.Ino)

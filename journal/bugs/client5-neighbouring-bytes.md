@@ -1,6 +1,6 @@
 # CLIENT5: Linux clients that wrote neighbouring bytes put zeros over each other's
 
-**Cured from Linux 6.12 by a mount option. Still open for older kernels.**
+**Cured from Linux 6.12 by a mount option. No server can prevent it on older kernels, or under `mmap`.**
 
 **How it showed.** Two mounts opened a new file. One wrote bytes 0 to 999 and closed, and the other then wrote the next thousand. The first thousand became zeros. Found by the review of 7fcd523.
 
@@ -19,8 +19,15 @@
 | **`sloppy,noalignwrite`** | **6.12** | **0** | **0** |
 | `O_SYNC`, or `O_DIRECT` | 6.1; 6.12 | 0 | 0 |
 
-**Why no server can cure it.** The second client sends one WRITE of 1,000 zeros and 1,000 bytes. A program that really wrote those zeros sends the very same, after the very same calls. A server that kept the old bytes would lose that program's acked write instead.
+**The proof.** A and B open an empty file. A writes bytes 0 to 999, and closes it. Then:
+
+- Run 1: B's program writes bytes 1,000 to 1,999. Linux widens that with 1,000 zeros. A's bytes must stay.
+- Run 2: B's program writes 1,000 zeros and the same bytes, from offset 0. A's bytes must go.
+
+B sends the same WRITE in both, after the same calls. A server that merges it loses run 2's acked zeros. One that refuses it refuses every overwrite of what another machine has written since an `open`.
 Nor can it stop the widening: NFSv3 has no way to call a client back, and the GETATTR of `open` must have an answer, which the kernel then trusts.
+
+The same holds with old bytes in place of zeros, if B had read the page. It holds for `mmap` on every kernel, since Linux itself knows only that the page is dirty.
 
 **Fix.** The mount lines that `shoal up` prints and the documents give have `sloppy,noalignwrite`. Without `sloppy`, an older kernel refuses to mount. `mount -t nfs` took the pair under both kernels. [docs/nfs.md](../../docs/nfs.md#several-machines-that-write-one-file) has the safe ways for older ones.
 

@@ -1,6 +1,6 @@
 # MOOR8: Linux's client reads old bytes and zeros while a program there has the file open for writing
 
-**Open. The cause is in Linux, and no fix is left to try.**
+**The cause is in Linux, and no server can prevent it.**
 
 **How it showed.** Machine A had read a file that held `old `, and kept an idle descriptor for writing, as a logger does. B made it `new B `, and closed it.
 A new `open` on A read `old ` and two zeros. When A then appended, Linux 6.1 wrote its whole page back, and B's acked bytes were lost, as in [CLIENT5](client5-neighbouring-bytes.md).
@@ -21,8 +21,15 @@ Nothing in the attributes, and no mount option, enters into that choice.
 | The idle descriptor has `O_SYNC` or `O_DIRECT` | Old bytes | Its write loses nothing |
 | The reader uses `O_DIRECT`, takes a lock, or calls `posix_fadvise` with `POSIX_FADV_DONTNEED` | **New bytes** | |
 
-**Why no server can cure it.** Both replies that make Linux read again do so by telling it that this is another file, and so they break the descriptors that are open on it.
-NFSv3 has no `open`, so a server cannot keep them for the machines that have a writer: every reader of a file that changes would be hit.
+**The proof.** A program on A opens the file and stays idle. Another reads it there. B changes it, and the second program opens it again.
+
+- Run 1: the idle descriptor is for writing. The new `open` must read B's bytes.
+- Run 2: it is for reading, as with `tail -f`. Linux then reads B's bytes by itself, and the idle descriptor must go on working.
+
+NFSv3 has no OPEN, and Linux's ACCESS asks for all rights at once. So the server gets the same calls in both, up to the GETATTR of the new `open`, and must give one answer.
+With any attributes, run 1 sends no READ, and is wrong. The only other answer is an error, and one that makes Linux read again is `NFS3ERR_STALE`.
+That breaks the idle descriptor in run 2, and so every reader of a file that another machine changes. A new handle can be given only to a LOOKUP, which Linux need not send.
+A write that follows in run 1 sends the old page, which [cannot be told from a program's own bytes](client5-neighbouring-bytes.md) either.
 
 **What was done.** [docs/nfs.md](../../docs/nfs.md#seeing-what-another-client-wrote) promised more than Linux gives. It now has the exception, and the ways round it. The native mount does not have the bug.
 

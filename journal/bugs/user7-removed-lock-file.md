@@ -11,10 +11,23 @@ Linux's own client hides such a file as `.nfsXXXX`. If the file is locked then, 
 
 **Cost.** Two new fields of the inode, under the features `hidden-links` and `linux-hidden-links`. `ls -l` on another machine shows a hidden file with 0 links. Linux 6.1's NFS client can remove such a file, but not open it by that name.
 
-**No fix left to try.** Programs on the machine that unlinked the file still see one link, which a marked test shows. Leaving the name out for that machine too was built, and run under Linux 6.1.
-The second `fstat` of a file that a program had made and unlinked gave ESTALE, and so did an open of `/proc/self/fd/N`. That breaks every temporary file.
-The waiter and the owner of a temporary file share one cached inode in that kernel, so no answer can suit both. To refuse locks on such a file would break programs that lock a file after unlinking it, and the server sees the same calls from both.
-No mount option turns the hiding off.
+## A file that nobody had locked
 
-A file that nobody has locked when it is unlinked keeps its link for other machines too. The server sees the same RENAME for every temporary file, and Linux 6.1 cannot open a name with no links, so `tar` or `cp` of such a directory would fail.
-Nor would hiding it mend a lock file: a program that removes one without holding its lock lets two in on a local file system too.
+Such a file kept its link for other machines too, because Linux 6.1 cannot open a name with no links, and `tar` would have failed on every temporary file.
+But `tar` comes by the hidden name, and a program that had the file open does not.
+
+**Fix.** The name is left out whether or not the file is locked. To other machines it leads to a handle of its own, by which the link is counted (`internal/nfs/hiddenname.go`, under the feature `mount-tags`).
+So a backup can now open a hidden file that was locked, too. Until the feature is enabled it can open neither. Such a RENAME no longer reads the file's locks, which saves a round trip.
+
+## What no server can tell: a waiter from a temporary file's owner
+
+All programs are on one machine. P opens `f` and locks it, and Q opens it and waits for the lock. P unlinks `f`, which Linux sends as a RENAME, and unlocks. Q gets the lock, and calls `fstat`.
+
+- Run 1: `f` is a lock file. Q must learn that it has no name, or it enters beside whoever locks the new `f`.
+- Run 2: `f` is a temporary file that P and Q share. Q wants its size, and goes on using it. Its calls must succeed.
+
+The server gets the same calls in both, with the same handle, since all programs on a mount share one inode. It must answer that GETATTR with a link, with none, or with an error.
+A link fails run 1. An error fails run 2, and so does no link. That was built, and run under Linux 6.1: the second `fstat` gave ESTALE, and so did an open of `/proc/self/fd/N`.
+To refuse Q's lock fails run 2 as well. To refuse the RENAME fails the `unlink`, and no mount option turns the hiding off.
+
+`TestTheNameUnderWhichLinuxKeepsAnUnlinkedFileIsNotCountedOnItsOwnMachine` is run 1, and is expected to fail.

@@ -1,0 +1,40 @@
+package nfs
+
+import "shoal/internal/fs"
+
+// Linux's client renames a file that is unlinked while open to .nfsXXXX. A program on another machine that has
+// the file open must see no links, or it would take a lock on it for a lock on its old name. But a backup on that
+// machine must see one, since Linux cannot open a file with none. So the hidden name leads to a handle of its own.
+
+// hiddenNameMark is set in the tag of such a handle.
+const hiddenNameMark mountTag = 1
+
+// takeTag is for the call's first handle.
+func (r *request) takeTag(h handle) {
+	r.tag = h.tag &^ hiddenNameMark
+	if h.tag&hiddenNameMark != 0 {
+		r.byHiddenName = h.ino
+	}
+}
+
+// noteFound comes before the reply is given the handle and the attributes that a name leads to.
+func (r *request) noteFound(name string, a fs.Attr) {
+	seemsUnlinked := a.HiddenBy != 0 && a.ShownLinks(r.caller.Machine) == 0
+	if seemsUnlinked && fs.HiddenByLinuxAs(name) == a.Ino && r.locks.TellsMountsApart() {
+		r.byHiddenName = a.Ino
+	}
+}
+
+func (r *request) tagFor(ino fs.Ino) mountTag {
+	if ino == r.byHiddenName {
+		return r.tag | hiddenNameMark
+	}
+	return r.tag
+}
+
+func (r *request) shownLinks(a fs.Attr) uint32 {
+	if a.Ino == r.byHiddenName {
+		return a.ShownLinks(a.HiddenBy)
+	}
+	return a.ShownLinks(r.caller.Machine)
+}
