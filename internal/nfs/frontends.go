@@ -15,7 +15,9 @@ import (
 //	0  NULL
 //	1  LIST(nfs_fh3) -> nfsstat3, and if that is NFS3_OK, string addresses<>
 //	2  ATTRS(nfs_fh3, nfs_fh3 files<256>) -> nfsstat3, and if that is NFS3_OK, a post_op_attr for each
+//	4  PROBE(nfs_fh3, any bytes) -> nfsstat3, and if that is NFS3_OK, opaque zeros<10240>
 //
+// PROBE shows that a path carries large packets both ways.
 // ATTRS lets a mount check all its open files for changes. It has none for a file that has gone.
 const (
 	frontendsProgram, frontendsVersion = 0x20534801, 1
@@ -23,8 +25,11 @@ const (
 	frontendsNull  = 0
 	frontendsList  = 1
 	frontendsAttrs = 2
+	frontendsProbe = 4
 
 	maxAttrsAtOnce = 256
+	// probeSize is more than a jumbo frame holds.
+	probeSize = 10 << 10
 
 	// maxFrontendList bounds the addresses in a reply, in bytes.
 	maxFrontendList = 64 << 10
@@ -34,6 +39,8 @@ func frontendsPayload(procedure uint32, _ xdr.Decoder) int {
 	switch procedure {
 	case frontendsList:
 		return maxFrontendList
+	case frontendsProbe:
+		return probeSize
 	case frontendsAttrs:
 		return maxAttrsAtOnce * optionalAttrSize
 	}
@@ -49,6 +56,8 @@ func (s *Server) serveFrontends(ctx context.Context, c *rpc.Call) error {
 		p = &listFrontends
 	case frontendsAttrs:
 		p = &getAttrs
+	case frontendsProbe:
+		p = &probe
 	default:
 		return rpc.ErrNoProcedure
 	}
@@ -114,4 +123,11 @@ func (r *request) getAttrs(fs.Ino) error {
 		r.putOptionalAttr(attr)
 	}
 	return err
+}
+
+var probe = procedure{name: "probe", serve: (*request).probe, effect: reads}
+
+func (r *request) probe(fs.Ino) error {
+	r.Reply.Opaque(make([]byte, probeSize))
+	return nil
 }

@@ -32,3 +32,9 @@ func TestTheAttributesOfManyFilesComeInOneCall(t *testing.T) {
 	equal(t, attrs[len(attrs)-1], nfs3.Attr{})
 	refused(t, nfs3.ErrBadHandle)(a.GetAttrs(ctx, root, []nfs3.Handle{[]byte("forged")}))
 }
+
+func TestAProbeIsAnsweredAsAConnectionsFirstCall(t *testing.T) {
+	c := newCluster(t)
+	_, _, root := c.mountTwice()
+	equal(t, c.dial(0, "127.0.0.1:40002").Probe(ctx, root), nil)
+}

@@ -9,6 +9,10 @@ const (
 	frontendsVersion = 1
 	frontendsList    = 1
 	frontendsAttrs   = 2
+	frontendsProbe   = 4
+
+	// probeSize is more than a jumbo frame holds.
+	probeSize = 10 << 10
 
 	// MaxGetAttrs bounds the files of one GetAttrs.
 	MaxGetAttrs = 256
@@ -40,4 +44,11 @@ func (c Client) GetAttrs(ctx context.Context, h Handle, files []Handle) ([]Attr,
 		return nil, err
 	}
 	return attrs, nil
+}
+
+// Probe sends more bytes than one packet holds, and gets as many back. h is as for Frontends.
+func (c Client) Probe(ctx context.Context, h Handle) error {
+	d := c.run(ctx, c.headerFor(ProgramFrontends, frontendsVersion, frontendsProbe).opaque(h).opaque(make([]byte, probeSize)))
+	d.string()
+	return d.end()
 }

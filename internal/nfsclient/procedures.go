@@ -51,12 +51,6 @@ func (c Client) Null(ctx context.Context) error {
 	return err
 }
 
-// PaddedNull is Null with that many more bytes, which Shoal ignores.
-func (c Client) PaddedNull(ctx context.Context, bytes int) error {
-	_, err := c.Raw(ctx, ProgramNFS, procNull, make([]byte, bytes))
-	return err
-}
-
 // GetAttr returns an object's attributes.
 func (c Client) GetAttr(ctx context.Context, h Handle) (Attr, error) {
 	d := c.run(ctx, c.on(procGetAttr, h))

@@ -1,6 +1,6 @@
 # TILLER2: one front-end behind a wrong MTU stopped a native mount's writers
 
-**Fixed, except for a path that loses only large replies.** The tester of the clients found it.
+The tester of the clients found it.
 
 **How it showed.** The path to one of three front-ends dropped packets of over 1,400 bytes. After 80 s, 7 of 24 programs that each wrote a file still hung. With `write-behind` 14 did, since the stuck bytes also hold memory that others wait for.
 
@@ -17,8 +17,16 @@ All 24 programs now end after 8 to 10 s.
 
 **Cost.** One more round trip, of 10 KiB, before a front-end that has failed is used again. Up to four system calls a second for each link that owes an answer. No format or protocol changes.
 
-**What is left.** If only the front-end's large packets are lost, the probe passes. Each read that goes there waits until the front-end resets the connection, after about 5 s, and is then served by another.
-14 of 24 readers of 16 MiB had not ended after 40 s. `AMountLeavesAFrontendWhoseLargeRepliesAreLost` shows that, and is marked as expected to fail.
+## A path that loses only large replies
+
+That probe passed. Each read that went there waited until the front-end reset the connection, after about 5 s, and was then served by another.
+14 of 24 readers of 16 MiB had not ended after 40 s.
 
 Two fixes for that were weighed, and not tried. The only call that surely has a large reply asks for the attributes of a hundred files, and thousands of mounts would send it to each front-end that restarts.
 A growing pause before each new link would also keep mounts from a front-end that has only been restarted a few times.
+
+**Fix.** The probe is now a procedure of the front-ends' own program, whose reply is padded too.
+
+**Test.** `test/lan`: `AMountLeavesAFrontendWhoseLargeRepliesAreLost`.
+
+**Cost.** 10 KiB more in that reply. The probe no longer asks for the list as well, which saves a round trip.

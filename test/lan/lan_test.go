@@ -76,7 +76,7 @@ func TestAMountLeavesAFrontendBehindAWrongMTU(t *testing.T) {
 }
 
 func TestAMountLeavesAFrontendWhoseLargeRepliesAreLost(t *testing.T) {
-	openbug.OnRequest(t, "TILLER2", `WRONG: \d+ of 24 programs have not ended`)
+	skipUnlessLong(t)
 	runScript(t, "mount-behind-a-wrong-mtu.sh read received", "nft")
 }
 

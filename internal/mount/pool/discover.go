@@ -20,8 +20,6 @@ const (
 	// The pause between such attempts doubles from the first to the longest.
 	firstProbePause   = 20 * time.Millisecond
 	longestProbePause = time.Second
-	// largeProbeSize is more than a jumbo frame holds.
-	largeProbeSize = 10 << 10
 	// An address that has left the list is kept for this long. If every listed
 	// front-end fails, it may be the way back to the cluster.
 	forgetAfter = time.Hour
@@ -247,7 +245,7 @@ func (p *Pool) hasListedLink() bool {
 	return p.bestRank() == rankListed
 }
 
-// probe asks for the list, which only a front-end that serves this mount will give.
+// probe makes a call that only a front-end which serves this mount will answer.
 func (p *Pool) probe(ctx context.Context, address string, isLarge bool) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -258,9 +256,7 @@ func (p *Pool) probe(ctx context.Context, address string, isLarge bool) error {
 	client := nfsclient.Client{Transport: nfsclient.NewDatingConn(socket, &p.clock), Cred: p.options.Cred}
 	defer client.Close()
 	if isLarge {
-		if err := client.PaddedNull(ctx, largeProbeSize); err != nil {
-			return err
-		}
+		return client.Probe(ctx, p.root)
 	}
 	_, err = client.Frontends(ctx, p.root)
 	return err

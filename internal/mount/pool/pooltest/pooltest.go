@@ -33,6 +33,7 @@ const (
 	maxHandle   = 64
 
 	procGetAttrs = 2 // of the front-ends' own program
+	procProbe    = 4
 )
 
 // A Cluster is safe for concurrent use.
@@ -282,6 +283,10 @@ func (f *Frontend) serveFrontends(ctx context.Context, call *rpc.Call) error {
 	}
 	if call.Procedure == procGetAttrs {
 		return f.getAttrs(ctx, call)
+	}
+	if call.Procedure == procProbe {
+		call.Reply.Uint32(0, 0)
+		return f.hold(ctx, 0)
 	}
 	addresses := f.cluster.addresses()
 	call.Reply.Uint32(0, uint32(len(addresses)))
