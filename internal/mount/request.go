@@ -239,6 +239,9 @@ func (fs *fileSystem) status(err error) fuse.Status {
 	if errors.Is(err, errKilled) || errors.Is(err, nfsclient.ErrUnwanted) || errors.Is(err, context.Canceled) {
 		return fuse.EINTR
 	}
+	if errors.Is(err, pool.ErrAlwaysLate) {
+		return fuse.Status(syscall.ETIMEDOUT)
+	}
 	refusal, _ := errors.AsType[nfsclient.Status](err)
 	if errno, known := errnos[refusal]; known {
 		return fuse.Status(errno)

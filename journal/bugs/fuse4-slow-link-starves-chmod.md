@@ -13,8 +13,11 @@ So a change that was made during that journey must refuse the copy, and one that
 
 **What was not tried.** The other writers could be held back for a whole journey, which is a lock that a slow client holds. A stamp for the mode alone would mend `chmod`, but needs a new format, and does nothing for the rest.
 
-**What is open.** With a round trip of over about 350 ms, a change waits for as long as others keep changing what it would replace. A move into `.trash` must be young to claim its tree, and so waits even with no other client.
+**What is open.** With a round trip of over about 350 ms, a change is refused for as long as others keep changing what it would replace. A move into `.trash` must be young to claim its tree, and so is refused even with no other client.
 Other work is not held up. Behind 0.7 s of delay, these took as long as with postdating: a stream of 40 MiB, an append to a busy log, a write beside busy bytes, and a create, rename and unlink in a busy directory.
 
-**Tests.** `test/mount`: `TheSecondCopyOfAKilledMountsWriteOverwritesNothingNewer` fails with postdating.
-`AMountBehindASlowLinkGetsItsTurn`, `AChmodBehindASlowLinkEnds` and `AMoveIntoTheTrashBehindASlowLinkEnds` passed with it, and are now expected to fail.
+**The wait has become an error.** After 30 s and at least 20 refusals, the call fails with ETIMEDOUT (`internal/mount/pool/late.go`). The count keeps a copy that has waited out an outage from ending it.
+Locks go on trying, and so does a change with a copy that had no answer, until [it is too late for that](mount5-unlink-made-twice.md). A near mount that lost every race for 30 s would get the error too.
+
+**Tests.** `test/mount`: `TheSecondCopyOfAKilledMountsWriteOverwritesNothingNewer` fails with postdating. `AWriteBehindASlowLinkEnds` and `AChmodBehindASlowLinkEnds` fail without the error.
+`AMoveIntoTheTrashBehindASlowLinkIsMade` passed with postdating, and is expected to fail.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"shoal/internal/mount/mounttest"
 	"shoal/test/openbug"
 )
@@ -51,9 +53,15 @@ func (s scene) delayed(address string, delay time.Duration) string {
 	return listener.Addr().String()
 }
 
+func (s scene) checkUnlessTimedOut(err error) {
+	s.Helper()
+	if !errors.Is(err, unix.ETIMEDOUT) {
+		s.check(err)
+	}
+}
+
 // A machine whose link has a long queue changes the mode of a file that another keeps writing, and those very bytes.
-func TestAMountBehindASlowLinkGetsItsTurn(t *testing.T) {
-	openbug.OnRequest(t, "FUSE4", `the write and the chmod have not ended`)
+func TestAWriteBehindASlowLinkEnds(t *testing.T) {
 	s, network := newDistantScene(t)
 	address := s.delayed(network.listener.Addr().String(), 700*time.Millisecond)
 	far := mounttest.Start(t, s.binary, "nfs://"+address+"/", "--dir-cache", "1h", "--wait", "1m").Dir
@@ -69,7 +77,7 @@ func TestAMountBehindASlowLinkGetsItsTurn(t *testing.T) {
 		}
 		done <- err
 	}()
-	for start := time.Now(); len(done) == 0 && time.Since(start) < patience/2; {
+	for start := time.Now(); len(done) == 0 && time.Since(start) < patience; {
 		must(busy.WriteAt([]byte("x"), 0))
 		s.check(busy.Sync())
 		time.Sleep(10 * time.Millisecond)
@@ -77,12 +85,11 @@ func TestAMountBehindASlowLinkGetsItsTurn(t *testing.T) {
 	if len(done) == 0 {
 		t.Error("the write and the chmod have not ended while the other machine was busy")
 	}
-	s.check(<-done)
+	s.checkUnlessTimedOut(<-done)
 }
 
 // A machine whose link has a long queue changes the mode of a file that another keeps writing.
 func TestAChmodBehindASlowLinkEnds(t *testing.T) {
-	openbug.OnRequest(t, "FUSE4", `chmod has not ended`)
 	s, network := newDistantScene(t)
 	address := s.delayed(network.listener.Addr().String(), 700*time.Millisecond)
 	far := mounttest.Start(t, s.binary, "nfs://"+address+"/", "--dir-cache", "1h", "--wait", "1m").Dir
@@ -91,7 +98,7 @@ func TestAChmodBehindASlowLinkEnds(t *testing.T) {
 
 	done := make(chan error, 1)
 	go func() { done <- os.Chmod(far+"/shared", 0o664) }()
-	for start := time.Now(); len(done) == 0 && time.Since(start) < 20*time.Second; {
+	for start := time.Now(); len(done) == 0 && time.Since(start) < patience; {
 		must(busy.WriteAt([]byte("x"), 0))
 		s.check(busy.Sync())
 		time.Sleep(10 * time.Millisecond)
@@ -99,19 +106,22 @@ func TestAChmodBehindASlowLinkEnds(t *testing.T) {
 	if len(done) == 0 {
 		t.Error("chmod has not ended while the other machine was busy")
 	}
-	s.check(<-done)
+	err := <-done
+	s.checkUnlessTimedOut(err)
+	if mode := must(busy.Stat()).Mode(); (mode == 0o664) != (err == nil) {
+		t.Errorf("chmod gives %v, and the mode is %v", err, mode)
+	}
 }
 
 // No other machine takes part. The move must claim its tree while it is young, which no copy is.
-func TestAMoveIntoTheTrashBehindASlowLinkEnds(t *testing.T) {
-	openbug.OnRequest(t, "FUSE4", `the move has not ended`)
+func TestAMoveIntoTheTrashBehindASlowLinkIsMade(t *testing.T) {
+	openbug.OnRequest(t, "FUSE4", `connection timed out`)
 	s, network := newDistantScene(t)
 	s.mkdirs(s.there, "/project", "/project/tree")
 	s.operate("project", "add", "/project", "--trash", "1h")
 	address := s.delayed(network.listener.Addr().String(), 700*time.Millisecond)
 	far := mounttest.Start(t, s.binary, "nfs://"+address+"/project", "--dir-cache", "1h", "--wait", "1m").Dir
-	job := s.startJob(`os.rename(*sys.argv[1:])`, far+"/tree", far+"/.trash/tree")
-	s.awaitEnd("the move", job.Wait)
+	s.check(unix.Rename(far+"/tree", far+"/.trash/tree"))
 }
 
 // The first copy is slow, and is refused for another machine's write. The mount is killed while the second is on its way.

@@ -106,7 +106,9 @@ func (l *Link) Close() error { return nil }
 // Behind a slow link every copy arrives old, and is refused for as long as others keep changing
 // what it would replace. A later date would get it through. But the mount could be killed while
 // that copy is on its way, and it would then land on what was written after the mount's end.
+// So such a change fails in the end, with ErrAlwaysLate.
 func (l *Link) RoundTrip(ctx context.Context, call *nfsclient.Call) error {
+	var refused refusals
 	return endless.Run(ctx, func() (retry bool, err error) {
 		if call.ChangesNothing() {
 			err = l.attempt(ctx, call)
@@ -115,6 +117,10 @@ func (l *Link) RoundTrip(ctx context.Context, call *nfsclient.Call) error {
 			sleep(l.pool.life, time.Until(call.Last.SentAt.Add(Patience)))
 		}
 		if err == nil && call.Deferred() {
+			refused.add()
+			if refused.areHopeless(call) {
+				return false, ErrAlwaysLate
+			}
 			return !call.Last.IsOrphan && !l.pool.isTooLateFor(call), nfsclient.ErrJukebox
 		}
 		return false, err
