@@ -48,7 +48,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newUpCommand(),
 		newMountCommand(),
-		newStatForMountCommand(),
 		newEnclosureCommand(),
 		newServerCommand(),
 		newFormatCommand(),

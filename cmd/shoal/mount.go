@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -31,8 +30,6 @@ const (
 	// on descriptor 3 how mounting went.
 	backgroundVariable = "SHOAL_MOUNT_IN_BACKGROUND"
 	mountedReport      = "mounted"
-	// statForMount is a command that only a mount runs.
-	statForMount = "stat-for-mount"
 
 	mountHeapHeadroom = 32 << 20
 )
@@ -62,7 +59,6 @@ type mountFlags struct {
 
 func newMountCommand() *cobra.Command {
 	o := mountFlags{Options: mount.Options{Memory: mount.DefaultMemory}}
-	o.SyncCommand = []string{"/proc/self/exe", statForMount}
 	cmd := &cobra.Command{
 		Use:   "mount nfs://HOST:PORT/PATH DIR",
 		Short: "Mount a directory through all the front-ends",
@@ -108,26 +104,6 @@ For /etc/fstab, link /sbin/mount.shoal to this program, and write:
 	for name, letter := range map[string]string{"no-mtab": "n", "sloppy": "s", "verbose": "v"} {
 		f.BoolP(name, letter, false, "")
 		f.MarkHidden(name)
-	}
-	return cmd
-}
-
-func newStatForMountCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:    statForMount + " PATH [ID]",
-		Short:  "Have the kernel finish a file's write-backs",
-		Hidden: true,
-		Args:   wantArgs(1, 2),
-		RunE: func(_ *cobra.Command, args []string) error {
-			if len(args) == 2 {
-				id, err := strconv.ParseUint(args[1], 10, 64)
-				if err != nil {
-					return err
-				}
-				return mount.SyncByID(args[0], id)
-			}
-			return mount.Sync(args[0])
-		},
 	}
 	return cmd
 }

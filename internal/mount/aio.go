@@ -47,7 +47,7 @@ func (fs *fileSystem) flagsOfBatch(n *node, in *fuse.WriteIn, count, list uint64
 		if (appends && hasAppend) || (!appends && !r.covers(in)) {
 			continue
 		}
-		if _, isOfNode := fs.peek(n, fmt.Sprintf("/proc/%d/fd/%d", in.Pid, r.descriptor)); !isOfNode {
+		if !fs.leadsTo(n, fmt.Sprintf("/proc/%d/fd/%d", in.Pid, r.descriptor)) {
 			continue
 		}
 		if r.flags&unix.RWF_NOAPPEND != 0 {
@@ -60,6 +60,13 @@ func (fs *fileSystem) flagsOfBatch(n *node, in *fuse.WriteIn, count, list uint64
 		return unix.RWF_APPEND
 	}
 	return 0
+}
+
+// leadsTo has the kernel ask no file system.
+func (fs *fileSystem) leadsTo(n *node, path string) bool {
+	var stat unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
+	return err == nil && stat.Ino == n.ino && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == fs.device.Load()
 }
 
 func (r aioRequest) covers(in *fuse.WriteIn) bool {

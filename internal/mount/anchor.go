@@ -139,3 +139,10 @@ func (fs *fileSystem) contains(dir int) bool {
 	err := unix.Statx(dir, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &stat)
 	return err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == fs.device.Load()
 }
+
+// hasCapability is for one of the first 32.
+func hasCapability(capability int) bool {
+	var sets [2]unix.CapUserData
+	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
+	return err == nil && sets[0].Effective&(1<<capability) != 0
+}

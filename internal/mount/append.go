@@ -21,27 +21,22 @@ import (
 
 // isAppend goes by the flags of the call where it can. FUSE passes only those of the open file.
 func (fs *fileSystem) isAppend(n *node, in *fuse.WriteIn) bool {
-	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		return false
-	}
 	flags := fs.flagsOfCall(n, in)
 	return flags&unix.RWF_APPEND != 0 || (in.Flags&syscall.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0)
 }
 
-// append sends bytes that the kernel believes to go at the given offset. To the kernel's pages
-// they are like another machine's, so a mapping's padding does not cover them: see padding.go.
-func (fs *fileSystem) append(ctx context.Context, f *openFile, cred *nfsclient.Cred, origin writebehind.Origin, believedOffset int64, data []byte) error {
-	n := f.node
-	if !f.isDirect {
-		n.noteInPages(believedOffset, data)
+// append sends bytes that the kernel believes to go at the WRITE's offset. To the kernel's pages they are like another machine's.
+func (fs *fileSystem) append(ctx context.Context, n *node, cred *nfsclient.Cred, origin writebehind.Origin, in *fuse.WriteIn, data []byte) error {
+	if isThroughPages(in) {
+		n.twins.NoteWritten(int64(in.Offset), data) // so that no write-back puts them there
 	}
 	err := n.writes.Append(ctx, cred, origin, data)
 	n.dropReadAhead()
 	// It has come through the pages only if it got its flag after the open, and may hold the lock of one.
-	if err != nil || !f.isDirect || !n.hasPages.Load() {
+	if err != nil || isThroughPages(in) || !n.hasPages.Load() {
 		return err
 	}
-	return fs.dropRange(ctx, n, believedOffset, 0)
+	return fs.dropRange(ctx, n, int64(in.Offset), 0)
 }
 
 // flagsOfCall returns those of the pwritev2 or io_submit that a WRITE comes from, or 0 for any other call.

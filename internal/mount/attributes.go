@@ -133,10 +133,13 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 // setAttr flushes first, or an earlier write could undo a truncation or move a time.
 func (r *request) setAttr(n *node, change nfsclient.SetAttr, ifCtime *nfsclient.Time) (nfsclient.Attr, error) {
 	// So could a dirty page. But the kernel writes none back during a truncation.
-	if change.Mtime != nil && change.Size == nil && n.hasPages.Load() && len(n.mappers.current()) > 0 {
+	if change.Mtime != nil && change.Size == nil && n.hasPages.Load() && n.mappableFiles.Load() > 0 {
 		if err := r.fs.dropPages(r.ctx, n); err != nil {
 			return nfsclient.Attr{}, err
 		}
+	}
+	if change.Size != nil && n.twins != nil {
+		r.fs.restoreTwin(r.ctx, n, r.credential(), int64(*change.Size))
 	}
 	if err := n.flush(r.ctx); err != nil {
 		return nfsclient.Attr{}, err

@@ -31,8 +31,7 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	if isForPages(in) {
 		r.node.hasPages.Store(true)
 		r.node.mappers.notePagesRead()
-		r.node.noteReadingPages(int64(in.Offset), int64(in.Size))
-		defer fs.beginPageTransfer(r.node, in.Pid, in.Offset, in.Size, true)()
+		defer r.node.pageTraffic.begin(in.Pid, in.Offset, in.Size, true)()
 	}
 	askedAt := time.Now()
 	n, err := fs.read(r.ctx, fs.files.get(in.Fh), in.Flags, int64(in.Offset), buffer[:in.Size])
@@ -98,8 +97,8 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	defer fs.countTransfer()()
 	f := fs.files.get(in.Fh)
 	var err error
-	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		defer fs.beginPageTransfer(f.node, 0, in.Offset, in.Size, false)()
+	if isFromPages(in) {
+		defer f.node.pageTraffic.begin(0, in.Offset, in.Size, false)()
 		err = fs.writeBack(f, in, data)
 	} else {
 		r := fs.begin(cancel, &in.InHeader)
@@ -107,6 +106,7 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		err = fs.write(r.ctx, f, f.writers.originOf(in.Pid), in, data)
 	}
 	if err != nil {
+		f.node.ownChanges.noteWrite(nfsclient.Change{}, err)
 		f.kernelAtFailure.Store(new(f.node.inKernel()))
 		return 0, fs.status(err)
 	}
@@ -122,28 +122,29 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, origin writebehind
 		return err
 	}
 	cred := fs.writerOf(f, in)
-	isFromPages := in.WriteFlags&fuse.WRITE_CACHE != 0
-	mustSync := in.Flags&syscall.O_DSYNC != 0 || (!fs.writesBehind && !isFromPages)
+	if isFromPages(in) {
+		return f.node.storePages(ctx, cred, origin, offset, data)
+	}
+	mustSync := in.Flags&syscall.O_DSYNC != 0 || !fs.writesBehind
 	if fs.isAppend(f.node, in) {
 		mustSync = true
-		err = fs.append(ctx, f, cred, origin, offset, data)
+		err = fs.append(ctx, f.node, cred, origin, in, data)
 	} else {
-		err = fs.store(ctx, f, cred, origin, in.Pid, offset, data, isFromPages)
+		err = fs.store(ctx, f, in, data, func() error { return f.node.writes.Write(ctx, cred, origin, offset, data) })
 	}
 	if err == nil && mustSync {
 		err = f.sync(ctx)
 	}
-	if err == nil && !isFromPages {
-		f.endWrite(ctx, in.Pid, in.Offset+uint64(len(data)))
+	if err == nil {
+		f.node.endWrite(ctx, in)
 	}
 	return err
 }
 
-// endWrite comes just before a program's write is answered, and the kernel raises its size to end.
-func (f *openFile) endWrite(ctx context.Context, thread uint32, end uint64) {
-	n := f.node
-	n.lastWriter.Store(thread)
-	if !f.isDirect {
+// endWrite comes just before a program's write is answered, and the kernel raises its size to the write's end.
+func (n *node) endWrite(ctx context.Context, in *fuse.WriteIn) {
+	end := in.Offset + uint64(in.Size)
+	if isThroughPages(in) {
 		n.hasPages.Store(true)
 	}
 	n.awaitCorrection(ctx)

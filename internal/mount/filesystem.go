@@ -18,6 +18,7 @@ import (
 	"shoal/internal/mount/locks"
 	"shoal/internal/mount/memory"
 	"shoal/internal/mount/pool"
+	"shoal/internal/mount/twins"
 	"shoal/internal/nfsclient"
 )
 
@@ -32,32 +33,31 @@ type fileSystem struct {
 	// writesBehind is Options.WriteBehind.
 	writesBehind bool
 	// self is who the mount acts as in calls that need no rights.
-	self        nfsclient.Cred
-	syncCommand []string
-	device      atomic.Uint64 // 0 until it is mounted
-	dir         string        // where it was mounted: an absolute path with no symbolic links
+	self   nfsclient.Cred
+	device atomic.Uint64 // 0 until it is mounted
+	dir    string        // where it was mounted: an absolute path with no symbolic links
 	// ownPrefix begins the names by which the mount looks up its own files. See ownlookup.go.
 	ownPrefix string
 
 	readBudget, writeBudget *memory.Budget
+	twins                   *twins.Store
 
 	// Init finishes these, before any request.
 	server *fuse.Server
 	// mapsDirectFiles says that the kernel can map a file whose reads and writes
 	// bypass its pages. Linux can since 6.6.
 	mapsDirectFiles bool
-	// copiesWriteBacks is for lingering.go, anchor.go and awaitWriteBacks.
+	// copiesWriteBacks is for writebacks.go, anchor.go and mappers.go.
 	copiesWriteBacks bool
 	// dropsRefusedEntries is for refuseLookup.
 	dropsRefusedEntries bool
 
-	root     *node
-	files    handleTable[*openFile]
-	dirs     handleTable[*openDir]
-	early    earlyLookups
-	reopens  reopens
-	families families
-	anchor   anchor
+	root    *node
+	files   handleTable[*openFile]
+	dirs    handleTable[*openDir]
+	early   earlyLookups
+	reopens reopens
+	anchor  anchor
 	// trails and hasUnseenCallers are for renaming.go.
 	trails           trails
 	hasUnseenCallers atomic.Bool
@@ -113,11 +113,11 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		writesBehind:    o.WriteBehind,
 		self:            self,
 		mapsDirectFiles: !o.AsOnOldLinux,
-		syncCommand:     o.SyncCommand,
 		ownPrefix:       rand.Text(),
 		dir:             dir,
 		readBudget:      memory.NewBudget(o.Memory / 2),
 		writeBudget:     memory.NewBudget(o.Memory / 2),
+		twins:           twins.NewStore(o.Memory / 4),
 		closingSyncs:    make(chan struct{}, maxClosingSyncs),
 		nodes:           map[uint64]*node{},
 		unlinked:        map[hiddenName]*node{},

@@ -19,7 +19,7 @@ import (
 // for a file that is open, the mount counts on no reply, and brings the kernel up to date itself:
 //
 //   - A larger size goes by raiseKernelSize.
-//   - Other bytes go by dropPages.
+//   - Other bytes go by dropOutdatedPages.
 //   - FUSE has no notice for a smaller size, or for other rights. Those go by correctKernel.
 
 // A kernelView is what the mount knows of the kernel's copy of a file.
@@ -138,11 +138,14 @@ func (fs *fileSystem) showChanges(ctx context.Context, n *node) error {
 			return err
 		}
 	}
-	// The kernel may have cleared the end of the last page since, so growth drops the pages again.
-	if (hasGrown || generation != kernel.generation) && n.hasPages.Load() {
-		if err := fs.dropPages(ctx, n); err != nil {
+	// The kernel may have cleared the end of the last page since, so growth drops that again.
+	if hasGrown && n.hasPages.Load() {
+		if err := fs.dropRange(ctx, n, int64(kernel.minSize), 0); err != nil {
 			return err
 		}
+	}
+	if err := fs.dropOutdatedPages(ctx, n, attr.Ctime); err != nil {
+		return err
 	}
 	n.editKernelView(func(k *kernelView) {
 		if generation >= k.generation {

@@ -93,7 +93,7 @@ func (r *request) setLock(f *openFile, want locks.Request) error {
 		if err := fs.dropPages(r.ctx, f.node); err != nil {
 			return err
 		}
-		if err := fs.awaitWriteBacks(r.ctx, f.node, r.caller.Pid); err != nil {
+		if err := fs.awaitWriteBacks(r.ctx, f.node); err != nil {
 			return err
 		}
 	}
@@ -135,7 +135,7 @@ func (fs *fileSystem) lockStatus(err error) fuse.Status {
 // writerOf returns who a write is made as, with the lease of any lock that it is made under.
 func (fs *fileSystem) writerOf(f *openFile, in *fuse.WriteIn) *nfsclient.Cred {
 	change := locks.Change{Thread: in.Pid, Ino: f.node.ino, File: f.lockable}
-	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+	if isFromPages(in) {
 		change.Thread = 0
 	}
 	lease := fs.locks.LeaseFor(change)

@@ -16,14 +16,16 @@ import (
 	"shoal/internal/nfsclient"
 )
 
-// The kernel names no writer of a mapped page, and sends it under whichever open file was mapped last.
-// A process that ends has all the file's dirty pages written back, whoever dirtied them, and waits for that.
-// So a page is taken to be of every program that can have mapped the file for writing.
+// The kernel names no writer of a mapped page, and sends it under whichever open file was mapped last. Mostly that
+// does not matter, since a page replaces only bytes that it has seen. But two things depend on whether anybody is
+// left to want a file's pages, and go by the programs that have opened it for reading and writing:
 //
-// Before Linux 6.16 it does not wait. The kernel sends maxBackground pages at a time, and in an outage keeps the
-// others for as long as that lasts. So there a program that has ended goes on counting among the sharers of
-// the pages that come, until the kernel is seen to have no backlog. But it takes a page back no further
-// than that can have waited in the kernel: see earliestDate.
+//   - A killed program cannot end until the file's dirty pages have been taken. See writeBack.
+//   - A job that is run again may write the very bytes that a page has seen. So once those programs
+//     have all left, their pages are dated as any other bytes of theirs are: see writebehind's departure.go.
+//
+// Before Linux 6.16 a program ends without waiting for its pages, and in an outage the kernel may keep them
+// for as long as that lasts. So there a program that has just ended counts as having left, if an outage follows.
 
 var errPagesDropped = errors.New("the dirty pages of a file were dropped, to let a killed program end")
 
@@ -33,45 +35,22 @@ type mapper struct {
 	opener *process // or nil
 	// leftAt is when the opener was first seen to be leaving, or 0.
 	leftAt atomic.Int64
-	// seenAt is when it was last seen to be present. endedAt is when it was first seen to have ended, or 0.
-	seenAt, endedAt atomic.Int64
-	isReleased      atomic.Bool
+	// endedAt is when it was first seen to have ended, or 0.
+	endedAt    atomic.Int64
+	isReleased atomic.Bool
 }
 
-// opener and heirs are a mapper's writers, before and after its opener's end.
-type (
-	opener struct{ *mapper }
-	heirs  struct{ *mapper }
-)
-
-func (o opener) IsThere() bool { return o.opener.IsThere() }
-func (h heirs) IsThere() bool  { return !h.isReleased.Load() }
-
-// LeftAt makes an opener a writebehind.Sharer.
-func (o opener) LeftAt() nfsclient.Date {
-	leftAt := o.leftAt.Load()
-	if leftAt == 0 && o.opener.look() == ended {
-		return nfsclient.Date(o.seenAt.Load()) // It has gone between two looks.
-	}
-	return nfsclient.Date(leftAt)
+// heirs are a mapper's writers after its opener's end.
+type heirs struct {
+	*mapper
+	// outages is set if the page may be the opener's own, which has come late.
+	outages *pool.Pool
 }
 
-// An endedSharer is a program that had ended before a page came. It is taken to have left at that date.
-type endedSharer nfsclient.Date
+func (h heirs) IsThere() bool { return !h.isReleased.Load() && !h.mayBeCutOff() }
 
-func (s endedSharer) LeftAt() nfsclient.Date { return nfsclient.Date(s) }
-
-// earliestDate is how far back a program that has ended may date a page that comes now.
-//
-// Unless the kernel has had a backlog, or the mount a pause, the page has only just been let go. An earlier date
-// would have a living program's page refused for a change that it has seen, whenever a front-end is lost.
-// ClockError is added so that a change from just before the page came does not count as newer.
-func earliestDate(now, drainedAt nfsclient.Date) nfsclient.Date {
-	// Without a backlog, watchMappers keeps drainedAt within two rounds of the present.
-	if time.Duration(now-drainedAt) > 3*killCheckInterval {
-		return drainedAt
-	}
-	return now + nfsclient.Date(pool.ClockError)
+func (h heirs) mayBeCutOff() bool {
+	return h.outages != nil && h.outages.LastOutage() >= nfsclient.Date(h.endedAt.Load())
 }
 
 // look returns the presence of the opener.
@@ -80,7 +59,6 @@ func (m *mapper) look(now nfsclient.Date) presence {
 	switch state {
 	case present:
 		m.leftAt.Store(0)
-		m.seenAt.Store(int64(now))
 	case leaving:
 		m.leftAt.CompareAndSwap(0, int64(now))
 	case ended:
@@ -98,12 +76,11 @@ type mappers struct {
 }
 
 // add returns nil if the opener cannot be seen.
-func (all *mappers) add(thread uint32, now nfsclient.Date) *mapper {
+func (all *mappers) add(thread uint32) *mapper {
 	m := &mapper{opener: processOf(thread)}
 	if m.opener == nil {
 		return nil
 	}
-	m.seenAt.Store(int64(now))
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.list = append(slices.Clip(all.list), m)
@@ -141,32 +118,44 @@ func (all *mappers) current() []*mapper {
 	return all.list
 }
 
-// origin says whose a page is that the kernel sends now. If all its mappers are leaving,
-// it was dirtied before they began to, however long the kernel has held it since.
-func (all *mappers) origin(now, drainedAt nfsclient.Date) (origin writebehind.Origin) {
+// originOfPages says whose a page is that the kernel sends now. If all its mappers have left,
+// it was dirtied before they did, however long the kernel has held it since.
+func (fs *fileSystem) originOfPages(n *node) (origin writebehind.Origin) {
 	var isAnyThere bool
-	for _, m := range all.current() {
-		state := m.look(now)
-		leftAt := nfsclient.Date(m.leftAt.Load())
-		if state == ended {
-			origin.Writers = append(origin.Writers, heirs{m})
-		} else {
-			origin.Writers = append(origin.Writers, opener{m})
-		}
-		if state != ended {
-			origin.Sharers = append(origin.Sharers, opener{m})
-		} else if nfsclient.Date(m.endedAt.Load()) >= drainedAt {
-			origin.Sharers = append(origin.Sharers, endedSharer(max(opener{m}.LeftAt(), earliestDate(now, drainedAt))))
-		}
-		if state == leaving {
-			origin.LeftAt = max(origin.LeftAt, leftAt)
-		}
+	var all anyWriter
+	for _, m := range n.mappers.current() {
+		writer, leftAt := fs.writerFor(m)
+		all = append(all, writer)
+		origin.LeftAt = max(origin.LeftAt, leftAt)
 		isAnyThere = isAnyThere || leftAt == 0
 	}
 	if isAnyThere {
 		origin.LeftAt = 0
 	}
+	if len(all) > 0 {
+		origin.Writers = []writebehind.Writer{&all}
+	}
 	return origin
+}
+
+// An anyWriter is there while any of its members is.
+type anyWriter []writebehind.Writer
+
+func (all *anyWriter) IsThere() bool { return slices.ContainsFunc(*all, writebehind.Writer.IsThere) }
+
+func (fs *fileSystem) writerFor(m *mapper) (_ writebehind.Writer, leftAt nfsclient.Date) {
+	if m.look(fs.pool.Now()) != ended {
+		return m.opener, nfsclient.Date(m.leftAt.Load())
+	}
+	h := heirs{mapper: m}
+	endedAt := nfsclient.Date(m.endedAt.Load())
+	if endedAt >= fs.drainedAt() {
+		h.outages = fs.pool
+	}
+	if h.mayBeCutOff() {
+		return h, endedAt
+	}
+	return h, 0
 }
 
 // census reports whether any mapper is dying of a signal, and whether any other may still want its pages.
@@ -189,21 +178,18 @@ func (all *mappers) census() (isAnyKilled, isAnySpared bool) {
 // enough they are dropped, but only if they can be nobody else's.
 func (fs *fileSystem) writeBack(f *openFile, in *fuse.WriteIn, data []byte) error {
 	n := f.node
-	origin := n.mappers.origin(fs.pool.Now(), fs.drainedAt())
-	descendants := fs.descendantsOfMappers(n)
-	origin.Sharers = append(origin.Sharers, descendants...)
-	isKilled := func(d writebehind.Sharer) bool { return d.LeftAt() != 0 }
+	origin := fs.originOfPages(n)
 	var hasStretched bool
 	mayDrop := func() bool {
 		if len(fs.pool.Addresses()) > 0 {
 			return false
 		}
-		isAnyKilled, isAnySpared := n.mappers.census()
-		if !hasStretched && (isAnyKilled || slices.ContainsFunc(descendants, isKilled)) {
+		if !hasStretched {
 			hasStretched = true
 			n.writes.Stretch()
 			return false
 		}
+		isAnyKilled, isAnySpared := n.mappers.census()
 		return isAnyKilled && !isAnySpared
 	}
 	reasonToEnd := func() error {
@@ -229,18 +215,7 @@ func (fs *fileSystem) drainedAt() nfsclient.Date {
 	return nfsclient.Date(fs.withoutBacklogAt.Load())
 }
 
-func (fs *fileSystem) descendantsOfMappers(n *node) (descendants []writebehind.Sharer) {
-	isListed := map[uint32]bool{}
-	for _, m := range n.mappers.current() {
-		if !isListed[m.opener.id] && m.opener.look() != ended {
-			isListed[m.opener.id] = true
-			descendants = append(descendants, fs.descendantsOf(m.opener)...)
-		}
-	}
-	return descendants
-}
-
-// watchMappers notes when mappers and their descendants begin to leave, since their pages may wait
+// watchMappers notes when mappers begin to leave, since their pages may wait
 // in the kernel behind those of other files for as long as an outage lasts. It also drops the anchor once there
 // are none. It returns when ctx ends.
 func (fs *fileSystem) watchMappers(ctx context.Context) {
@@ -262,16 +237,11 @@ func (fs *fileSystem) watchMappers(ctx context.Context) {
 			}
 			quietSince = fs.pool.Now()
 		}
-		openers := map[uint32]*process{}
 		for _, f := range fs.files.all() {
-			if f.mapper != nil && f.node.hasPages.Load() && f.mapper.look(fs.pool.Now()) != ended {
-				openers[f.mapper.opener.id] = f.mapper.opener
+			if f.mapper != nil && f.node.hasPages.Load() {
+				f.mapper.look(fs.pool.Now())
 			}
 		}
-		for _, p := range openers {
-			fs.descendantsOf(p)
-		}
-		fs.families.prune()
 		fs.dropIdleAnchor()
 	}
 }

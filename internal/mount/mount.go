@@ -10,8 +10,8 @@
 //     Options.WriteBehind is set, it is also flushed by each write.
 //   - Read-ahead belongs to one open file. It is dropped when this mount writes the
 //     file, or learns that another has, and is checked after readAheadTrust.
-//   - The kernel's pages exist only for mmap and sendfile. They are dropped by each
-//     open, and when the file is found to have changed. See kernel.go and pages.go.
+//   - The kernel's pages exist only for mmap and sendfile. They are dropped when the file is found to have
+//     changed elsewhere, and by each open unless they may be mapped for writing. See kernel.go and pages.go.
 //
 // It uses go-fuse's raw interface. The cluster's inode numbers are never reused, so
 // they serve as the kernel's node ids, and the mount needs no tree of names. ids.go has the exceptions.
@@ -46,7 +46,7 @@ const (
 	kernelReadAhead = 2 << 20
 	// maxBackground bounds the reads and writes of pages that the kernel sends at once.
 	maxBackground = 64
-	// maxClosingSyncs bounds the processes that last closes have running, at about 3 MiB each.
+	// maxClosingSyncs bounds the threads on which last closes wait for write-backs.
 	maxClosingSyncs = 16
 	// closingLimit is how long a mount that has ended goes on with what it still owes.
 	closingLimit = time.Minute
@@ -64,15 +64,14 @@ type Options struct {
 	// WriteBehind lets a write return before its bytes are durable. Linux does not
 	// pass sync or syncfs on to the mount, so those then leave such bytes as they are.
 	WriteBehind bool
-	// Memory bounds write-behind and read-ahead, which get half each. 0 means DefaultMemory.
+	// Memory bounds write-behind and read-ahead, which get half each. The twins of mapped pages may take
+	// a quarter as much again. 0 means DefaultMemory.
 	Memory int64
 	// AsOnOldLinux has files opened as they must be before Linux 6.6. It is for tests.
 	AsOnOldLinux bool
 	// KernelOptions are such as "ro" and "noexec".
 	KernelOptions []string
-	// SyncCommand, with a path added, starts a process that calls Sync. If an id follows the path, it is for SyncByID.
-	SyncCommand []string
-	Logger      *slog.Logger
+	Logger        *slog.Logger
 }
 
 // A Mount is a file system that is being served.
@@ -201,6 +200,9 @@ func fuseOptions(o Options) *fuse.MountOptions {
 		// The front-ends clear the setuid bit. The kernel would send a chmod, which
 		// a writer who is not the owner may not make.
 		ExtraCapabilities: fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HANDLE_KILLPRIV,
+		// The kernel would drop a file's pages for this mount's own writes: see ownchanges.go.
+		// With a cache nothing watches open files, so it must go on asking about them as it reads.
+		ExplicitDataCacheControl: o.Cache == 0,
 		// Attributes that come with a listing are of no use unless they may be kept.
 		DisableReadDirPlus:   o.Cache == 0,
 		EnableSymlinkCaching: true, // a link's target never changes

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"shoal/internal/mount/pool"
+	"shoal/internal/mount/twins"
 	"shoal/internal/mount/writebehind"
 	"shoal/internal/nfsclient"
 )
@@ -46,17 +47,16 @@ type node struct {
 	mappers mappers
 	// mappableFiles counts its files that are open for both reading and writing, even by programs that the mount cannot see.
 	mappableFiles atomic.Int32
-	// pageTraffic is followed only before Linux 6.6.
-	pageTraffic pageTraffic
-	search      searchRights
+	twins         *twins.File
+	ownChanges    ownChanges
+	pageTraffic   pageTraffic
+	search        searchRights
 	// raising is held by raiseKernelSize, and correcting by correctKernel.
 	raising, correcting *semaphore.Weighted
 	// releaseWrites ends the latest hold on correcting, unless that has ended already.
 	releaseWrites atomic.Pointer[func()]
 	// closing is held by awaitWriteBacksInTurn.
 	closing sync.Mutex
-	// lastWriter is a thread that has had the file open.
-	lastWriter atomic.Uint32
 	// mayHaveOldRights says that the kernel may have missed a new mode or owner, and cannot be left to judge an open.
 	mayHaveOldRights atomic.Bool
 	// isBeingUpdated is for watchOpenFiles.
@@ -67,12 +67,8 @@ type node struct {
 	attr    nfsclient.Attr // the latest that the cluster has told
 	askedAt time.Time      // when that was asked for
 	toldAt  time.Time      // and when it came
-	// lingering patches each lie within a page. See lingering.go.
-	lingering []patch
 	// releases are for awaitReleases. Each is closed when its last close has been served.
 	releases []chan struct{}
-	// paddings go by the number of their page. See padding.go.
-	paddings map[int64]*padding
 	kernel   kernelView
 	// generation changes whenever the file's bytes may have.
 	generation uint64
@@ -106,7 +102,8 @@ func (fs *fileSystem) retain(handle nfsclient.Handle, attr nfsclient.Attr, affin
 			n.raising = semaphore.NewWeighted(1)
 			n.correcting = semaphore.NewWeighted(1)
 			n.kernel = kernelView{minSize: attr.Size, maxSize: attr.Size, rights: rightsOf(attr)}
-			n.writes = writebehind.New(writebehind.Options{Pool: fs.pool, Budget: fs.writeBudget, Handle: n.handle, Affinity: affinity})
+			n.writes = writebehind.New(writebehind.Options{Pool: fs.pool, Budget: fs.writeBudget, Handle: n.handle, Affinity: affinity, Retired: n.ownChanges.noteWrite})
+			n.twins = fs.twins.NewFile()
 		}
 		fs.nodes[n.ino] = n
 	}

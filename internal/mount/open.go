@@ -26,7 +26,6 @@ type openFile struct {
 	readable bool
 	writable bool
 	appends  bool // it was opened with O_APPEND
-	isDirect bool // its reads and writes go round the kernel's pages
 	reads    *readahead.Reader
 	// opened is where the file's failures stood. Any later one fails every write,
 	// fsync and close of this open file, so a child's close cannot swallow it.
@@ -44,6 +43,9 @@ type openFile struct {
 	mapper *mapper
 }
 
+// isMappable reports whether the file allows a mapping whose stores are written back.
+func (f *openFile) isMappable() bool { return f.readable && f.writable }
+
 func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
@@ -51,14 +53,15 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 		fs.awaitDrops(r.ctx, r.node)
 		return fs.status(nfsclient.ErrStale)
 	}
+
+	if fs.copiesWriteBacks && isOwnThread(in.Pid) {
+		return fs.status(r.open(r.node, in.Flags, out)) // It is awaitWriteBacks's, and reads nothing.
+	}
 	var err error
 	if exportMayRefuse(r.node, r.caller.Uid, in.Flags) || r.node.mayHaveOldRights.Load() {
 		err = r.checkAccess(r.node, in.Flags)
 	} else if fs.mayBeUnreadable(r.node) {
 		_, err = fs.refresh(r.ctx, r.node)
-	}
-	if errors.Is(err, nfsclient.ErrAccess) && !isWritable(in.Flags) && isOwnChild(in.Pid) {
-		err = nil // It is awaitWriteBacks's, and reads nothing.
 	}
 	if err == nil {
 		err = fs.showChanges(r.ctx, r.node)
@@ -124,14 +127,20 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 	}, fs.readBudget)
 	f.lockable = f.asLockable(r.caller.Pid)
 	out.OpenFlags = fs.pageFlags(f, flags, r.caller.Pid)
-	f.isDirect = out.OpenFlags&fuse.FOPEN_DIRECT_IO != 0
-	if f.readable && f.writable {
+	if f.isMappable() {
+		if err := fs.useTwins(r.ctx, n); err != nil {
+			fs.noteClosed(r.ctx, n)
+			return err
+		}
 		fs.mappableFiles.Add(1)
 		n.mappableFiles.Add(1)
-		f.mapper = n.mappers.add(r.caller.Pid, fs.pool.Now())
+		f.mapper = n.mappers.add(r.caller.Pid)
 		if fs.copiesWriteBacks {
 			fs.holdAnchor()
 		}
+	}
+	if n.twins.IsComplete() {
+		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE // They are current, and may be mapped for writing.
 	}
 	out.Fh = fs.files.add(f)
 	return nil
@@ -148,7 +157,7 @@ func (fs *fileSystem) pageFlags(f *openFile, flags, thread uint32) uint32 {
 	}
 	// O_DIRECT goes round them by itself, and the kernel then asks for the size before each read.
 	// Otherwise it would end an asynchronous read at the size that it last heard of.
-	if flags&syscall.O_DIRECT != 0 && !f.writable {
+	if flags&syscall.O_DIRECT != 0 && f.readable {
 		return 0
 	}
 	// See pinned.go. execve may hold a lock that the look at its mappings needs.
@@ -277,7 +286,10 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	defer fs.countTransfer()()
 	ctx := context.Background()
 	f := fs.files.remove(in.Fh)
-	if fs.locks.IsEmpty() || !fs.mayHaveLateWriteBacks(f.node, f.mapper) {
+	if f.isMappable() {
+		fs.endMappable(f)
+	}
+	if fs.locks.IsEmpty() || !fs.mayHaveLateWriteBacks(f.node) {
 		defer f.node.beginRelease()()
 		fs.release(ctx, f)
 		return
@@ -289,24 +301,30 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	fs.lateReleases.Go(func() { fs.release(ctx, f) })
 }
 
-// awaitWriteBacksInTurn is for a last close that has been answered, so that nothing else bounds the processes it starts.
+// awaitWriteBacksInTurn is for a last close that has been answered, so that nothing else bounds the threads it takes.
 // Each file takes one place at most. Otherwise one with slow write-backs and many readers could take them all.
 func (fs *fileSystem) awaitWriteBacksInTurn(f *openFile) {
 	f.node.closing.Lock()
 	defer f.node.closing.Unlock()
 	fs.closingSyncs <- struct{}{}
 	defer func() { <-fs.closingSyncs }()
-	_ = fs.awaitWriteBacks(context.Background(), f.node, f.lockable.Opener) // It fails only if its context ends.
+	if err := fs.awaitWriteBacks(context.Background(), f.node); err != nil {
+		fs.logger.Warn("a lock is given up, although some mapped pages may not have been written", "inode", f.node.ino, "error", err)
+	}
+}
+
+// endMappable is for a last close, which the kernel reports only after the write-backs that it sent under that file.
+func (fs *fileSystem) endMappable(f *openFile) {
+	n := f.node
+	n.mappers.remove(f.mapper)
+	n.twins.Release()
+	n.mappableFiles.Add(-1)
+	fs.mappableFiles.Add(-1)
 }
 
 func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 	n := f.node
 	f.isReleased.Store(true)
-	n.mappers.remove(f.mapper)
-	if f.readable && f.writable {
-		fs.mappableFiles.Add(-1)
-		n.mappableFiles.Add(-1)
-	}
 	fs.locks.Release(f.lockable)
 	defer fs.locks.Forget(f.lockable)
 	f.reads.Drop()
@@ -340,7 +358,6 @@ func (fs *fileSystem) noteClosed(ctx context.Context, n *node) {
 	defer n.naming.Release(1)
 	isLast := n.opens.Add(-1) == 0
 	if isLast {
-		n.forgetPages() // An open for writing drops the pages.
 		n.pageTraffic.forgetReadsBefore(time.Now())
 	}
 	if isLast && fs.cache == 0 {

@@ -88,6 +88,17 @@ func (fs *fileSystem) lookUpOwn(ctx context.Context, n *node) (unix.Statx_t, err
 	ctx, cancel := context.WithTimeout(ctx, ownLookupLimit)
 	defer cancel()
 	var has unix.Statx_t
+	err := fs.onOwnPath(ctx, n, func(path string) error {
+		return unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &has)
+	})
+	if err != nil {
+		return unix.Statx_t{}, err
+	}
+	return has, nil
+}
+
+// onOwnPath makes system calls on a file's secret name. They go on in the background if ctx ends.
+func (fs *fileSystem) onOwnPath(ctx context.Context, n *node, calls func(path string) error) error {
 	done := make(chan error, 1)
 	go func() {
 		root := fs.rootPath()
@@ -96,15 +107,13 @@ func (fs *fileSystem) lookUpOwn(ctx context.Context, n *node) (unix.Statx_t, err
 			return
 		}
 		path := root + "/" + fs.ownPrefix + strconv.FormatUint(n.ino, 10)
-		done <- withoutConnection(func() error {
-			return unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &has)
-		})
+		done <- withoutConnection(func() error { return calls(path) })
 	}()
 	select {
 	case err := <-done:
-		return has, err
+		return err
 	case <-ctx.Done():
-		return unix.Statx_t{}, context.Cause(ctx)
+		return context.Cause(ctx)
 	}
 }
 

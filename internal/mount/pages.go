@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"os"
 	"slices"
 	"time"
 
@@ -9,13 +10,13 @@ import (
 
 	"shoal/internal/mount/writebehind"
 	"shoal/internal/nfsclient"
+	"shoal/internal/pagehash"
 )
 
 // read and write go round the kernel's pages, but mmap, sendfile and copy_file_range use them.
 //
-// The kernel drops a page just before it sends a write to it. A mapping may fault the page in
-// again before that write has come here, and store into other bytes of it. The page would later
-// be written back whole, over the write. So a write to a file that has pages takes three steps:
+// A write that goes round them leaves them out of date. A mapping may have stored into the same bytes
+// before it, and the write-back of that page must not count as a conflict. So the write takes three steps:
 //
 //  1. Its bytes go to write-behind. Every page that is read from now on has them.
 //  2. The kernel drops the pages in its range. Those that it writes back first are patched.
@@ -38,56 +39,97 @@ func (p *patch) applyTo(offset int64, data []byte) {
 // isForPages tells a READ of the kernel's pages from a program's, which names its owner.
 func isForPages(in *fuse.ReadIn) bool { return in.ReadFlags&fuse.READ_LOCKOWNER == 0 }
 
-// store gives bytes to write-behind. It may change those that come from the kernel's pages.
-func (fs *fileSystem) store(ctx context.Context, f *openFile, cred *nfsclient.Cred, origin writebehind.Origin, thread uint32, offset int64, data []byte, isFromPages bool) error {
+// isFromPages tells a write-back from a program's WRITE.
+func isFromPages(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_CACHE != 0 }
+
+// isThroughPages reports whether the kernel has copied a program's WRITE into its pages. One that goes round them names its owner.
+func isThroughPages(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 }
+
+var pageSize = int64(os.Getpagesize())
+
+func pageOf(offset int64) int64 { return offset / pageSize }
+
+// notePagesRead says that the kernel has asked for some pages, and what it got.
+func (n *node) notePagesRead(offset, length int64, got []byte, askedAt time.Time) {
+	if int64(len(got)) < length {
+		n.editKernelView(func(k *kernelView) { k.noteShortRead(uint64(offset)+uint64(len(got)), askedAt) })
+	}
+	kernel := n.inKernel()
+	n.twins.NoteRead(offset, length, got, int64(kernel.minSize), int64(kernel.maxSize))
+}
+
+// useTwins is for an open that allows a writable mapping. Unless it fails, n.twins.Release must follow.
+func (fs *fileSystem) useTwins(ctx context.Context, n *node) error {
+	if isComplete := n.twins.Use(); isComplete {
+		return nil
+	}
+	if err := fs.dropPages(ctx, n); err != nil {
+		n.twins.Release()
+		return err
+	}
+	n.twins.NoteComplete()
+	return nil
+}
+
+// restoreTwin keeps a change by this mount that has an edge at offset from being a conflict for a dirty page there.
+func (fs *fileSystem) restoreTwin(ctx context.Context, n *node, cred *nfsclient.Cred, offset int64) {
+	n.twins.Restore(offset, func(start int64, page []byte) {
+		if n.flush(ctx) == nil {
+			_, _ = fs.pool.Client(*cred, n.affinity).Read(ctx, n.handle, uint64(start), page) // The hash tells whether it has worked.
+		}
+	})
+}
+
+// storePages gives a write-back to write-behind. It may change data.
+func (n *node) storePages(ctx context.Context, cred *nfsclient.Cred, origin writebehind.Origin, offset int64, data []byte) error {
+	if err := n.storing.Acquire(ctx, 1); err != nil {
+		return context.Cause(ctx)
+	}
+	defer n.storing.Release(1)
+	defer n.dropReadAhead()
+	n.mu.Lock()
+	old := n.twins.Exchange(offset, data)
+	for _, p := range n.patches {
+		p.applyTo(offset, data)
+		for i := range old {
+			old[i] = old[i].Edited(func(page []byte) { p.applyTo(offset+int64(i)*pagehash.Size, page) })
+		}
+	}
+	n.mu.Unlock()
+	return n.writes.WritePages(ctx, cred, origin, offset, data, old)
+}
+
+// store takes the steps of a program's write. write is the first.
+func (fs *fileSystem) store(ctx context.Context, f *openFile, in *fuse.WriteIn, data []byte, write func() error) error {
 	n := f.node
+	offset, end := int64(in.Offset), int64(in.Offset)+int64(len(data))
+	fs.restoreTwin(ctx, n, f.cred, offset)
+	fs.restoreTwin(ctx, n, f.cred, end)
 	own := &patch{offset, data}
 	defer n.removePatch(own)
 	if err := n.storing.Acquire(ctx, 1); err != nil {
 		return context.Cause(ctx)
 	}
 	n.mu.Lock()
-	if isFromPages {
-		n.applyPatches(offset, data)
-	} else {
-		n.endLingering(offset, int64(len(data)))
-		n.patches = append(n.patches, own)
-	}
-	parts := n.partsToWrite(offset, data, isFromPages)
+	n.patches = append(n.patches, own)
 	n.mu.Unlock()
-	var err error
-	for _, part := range parts {
-		if err = n.writes.Write(ctx, cred, origin, part.offset, part.data); err != nil {
-			break
-		}
-	}
+	err := write()
 	n.dropReadAhead()
 	n.storing.Release(1)
 
-	if err != nil || isFromPages || !n.hasPages.Load() {
+	switch {
+	case err != nil:
 		return err
-	}
-	end := offset + int64(len(data))
-	if !f.isDirect && !n.pageTraffic.noteWrite(thread, offset, end) {
-		return nil
-	}
-	fs.linger(n, offset, data)
-	if !f.isDirect {
+	case isThroughPages(in) && n.pageTraffic.noteWrite(in.Pid, offset, end):
 		return fs.dropRefetched(ctx, n, offset, end)
+	case isThroughPages(in):
+		n.twins.NoteWritten(offset, data)
+	case n.hasPages.Load():
+		// A write beyond the end makes the last page's padding part of the file, so that page goes too.
+		from := min(offset, int64(n.inKernel().minSize))
+		return fs.dropRange(ctx, n, from, end-from)
 	}
-	// A write beyond the end makes the last page's padding part of the file, so that page goes too.
-	from := min(offset, int64(n.inKernel().minSize))
-	return fs.dropRange(ctx, n, from, end-from)
-}
-
-// applyPatches is for a write-back. It needs n.mu.
-func (n *node) applyPatches(offset int64, data []byte) {
-	for _, p := range n.lingering {
-		p.applyTo(offset, data)
-	}
-	for _, p := range n.patches {
-		p.applyTo(offset, data)
-	}
+	return nil
 }
 
 func (n *node) removePatch(p *patch) {

@@ -48,12 +48,8 @@ func (t *pageTransfer) hasPageOf(at int64) bool {
 	return pageOf(t.offset) <= pageOf(at) && pageOf(at) <= pageOf(t.end-1)
 }
 
-// beginPageTransfer must come before any bytes are fetched, and end before the answer.
-func (fs *fileSystem) beginPageTransfer(n *node, thread uint32, offset uint64, size uint32, isRead bool) (end func()) {
-	if fs.mapsDirectFiles {
-		return func() {}
-	}
-	all := &n.pageTraffic
+// begin must come before any bytes are fetched, and end before the answer.
+func (all *pageTraffic) begin(thread uint32, offset uint64, size uint32, isRead bool) (end func()) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	t := &pageTransfer{thread, int64(offset), int64(offset) + int64(size), time.Now()}

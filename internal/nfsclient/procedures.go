@@ -125,6 +125,9 @@ type Condition struct {
 	Hashes []pagehash.Hash
 }
 
+// MaxHashes bounds the pages of a WriteIf that has any Hashes. With twice as many, the call would be too long for a server.
+const MaxHashes = 128
+
 // WriteIf is a Write with FileSync that only a Shoal server takes. It fails with ErrNotSync
 // unless each page of its range is as expected, or has the new bytes already.
 func (c Client) WriteIf(ctx context.Context, h Handle, offset uint64, p []byte, cond Condition) (WriteResult, error) {

@@ -10,7 +10,9 @@
 
 **Cost.** If there is still no room, and another such program lives, the killed one ends only when a front-end can be reached.
 
-**Still open** is that wait, which also comes if write-behind holds an earlier version of a page. `TestAKilledProgramEndsAlthoughAnotherHasDirtiedItsFile` shows it. To end it by dropping the pages was the worse bug.
+**Second fix.** That wait also came if write-behind held an earlier version of a page. It now keeps both, and sends them in order. That alone did not end it: the first victim's last close was flushing the file, and a flush kept out all writes.
+A flush now waits only for the blocks that were there when it began. The test is `TestAKilledProgramEndsAlthoughAnotherHasDirtiedItsFile`.
 
-The kernel holds the dying process until each page has been answered for, and then takes that page for clean. So the mount must keep it or lose it, and beyond the bound on its memory no fix is possible.
-For an earlier version of a page one is: write-behind could keep both, and send them in order. But all that it does after a failure rests on its blocks never overlapping. That was not built.
+**Proof for the rest.** Two programs map a file, more of it is dirty than the mount has memory for, and one is killed in an outage. In one run the killed one has made the stores, and they should be dropped so that it ends.
+In the other the living one has, and they must be kept. A write-back names no process, so the requests are the same. The kernel holds the dying process until each is answered, and then takes the page for clean.
+`TestAKilledProgramEndsAlthoughAnotherHasDirtiedMoreThanFits` is expected to fail.

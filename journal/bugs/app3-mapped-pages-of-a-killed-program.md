@@ -37,7 +37,11 @@ and that page went over the rerun's. This was found by reading, and then shown o
 
 **Cost.** On those kernels, a descendant that merely ends during an outage can bring its living ancestor the same EIO as one that is killed.
 
-## Still open
+## The refusal, and the end of the guessing
 
-That EIO refuses a living program its own pages, even if the descendant had stored nothing and the other machine has changed only the mode. No fix was tried: the kernel does not say who has dirtied a page,
-and to send it as the living program's could undo acked data. `test/mount`: `AParentKeepsItsMappedPagesAlthoughAHelperIsKilledInAnOutage` is expected to fail.
+That EIO refused a living program its own pages, even if the descendant had stored nothing and the other machine had changed only the mode.
+
+**Fix.** With [conditional write-back](../design/conditional-write-back.md) it no longer matters who has dirtied a page. The lists of descendants and the sharers are deleted. A page is dated only when all its file's openers have left.
+One more cause showed then: the killed helper's `close` disowned every mapped page of the file. It now disowns only its own writes.
+
+**Test.** `test/mount`: `AParentKeepsItsMappedPagesAlthoughAHelperIsKilledInAnOutage`.

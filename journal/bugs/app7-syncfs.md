@@ -19,6 +19,9 @@
 
 **What remains.** The bytes of a mount with `write-behind`, and mapped pages on any: the kernel only starts to write those back. `SyncfsMakesMappedPagesDurable` is expected to fail.
 
+**Proof.** A program stores into a mapping, or writes with `write-behind`. In one run it then calls `syncfs`, which must not return yet. In the other it calls `sync_file_range` to start the write-backs, which must return at once.
+The mount gets the same write-backs in both, and no other request. Only a request's answer can hold a caller or fail it.
+
 **The attempt that failed.** A mount as fuseblk on an empty loop device was written, with a handler for FUSE_SYNCFS patched into go-fuse. It was dropped for what a bare fuseblk server showed: killed as the last process of its mount namespace, as in a container, it never ends.
 The kernel unmounts before it closes `/dev/fuse`, and waits in `fuse_conn_destroy` for the dead process to answer DESTROY. Only an abort through `/sys/fs/fuse/connections` freed it. That is worse than the bug.
 

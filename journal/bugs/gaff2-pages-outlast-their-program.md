@@ -21,12 +21,12 @@ Now it takes a page back only as far as the kernel can have held it: with no bac
 The change must be from about when the page reached the mount, or later, unless the mount has had 32 transfers under way. It can then be from up to a second before that backlog began.
 A backlog takes up to a second to be noticed, so a page that has waited for less can go over a change made in that time.
 
-**Still open.** A child that has only the mapping may be born and killed between two looks, which come twice a second and with each page of its file. If its pages wait in the kernel behind other files', the mount never hears of it.
+**A child that was never seen.** A child that has only the mapping may be born and killed between two looks, which come twice a second and with each page of its file. If its pages wait in the kernel behind other files', the mount never hears of it.
 On Linux 6.1 all its 200 pages then went over the rerun's, in two runs of two.
 We tried dating every page that an outage has held by the start of that outage, which closes the case. But a lone, living program that had just made its file then lost its page in a cut of 3 s, and `msync` failed. That is far more common, so it was taken out.
-`ThePagesOfAChildThatWasNeverSeenOverwriteNothingNewerOnOldLinux` is expected to fail.
+`ThePagesOfAChildThatWasNeverSeenOverwriteNothingNewerOnOldLinux` shows it.
 
-**Also open: a write just after the kill (GUNWALE2).** Found by the tester of the fix for VANG1 and VANG2, on Linux 6.1. A program dirtied 20 or 100 mapped pages, its mount was cut off, and it was killed.
+**A write just after the kill (GUNWALE2).** Found by the tester of the fix for VANG1 and VANG2, on Linux 6.1. A program dirtied 20 or 100 mapped pages, its mount was cut off, and it was killed.
 Soon after it had been reaped, another mount wrote 8 pages and synced them. When the network returned, the dead program's pages went over them. That fix widened the window, to about 0.2 s:
 
 | From the reaping to the write | Runs that lost acked pages, before that fix | With it |
@@ -38,4 +38,11 @@ Soon after it had been reaped, another mount wrote 8 pages and synced them. When
 These are few runs, under emulation. With no gap, both builds also lost pages with no cut at all, in one run each, since that kernel's exit does not wait for write-backs.
 The likely cause, from reading the code: `earliestDate` dates a page at its arrival plus `ClockError` (100 ms), where it used to be dated when the program was last seen.
 No fix was tried. The fix for VANG1 and VANG2 was kept, since VANG2 needs only the loss of one front-end.
-`APageThatComesJustAfterItsProgramEndedOverwritesNothingNewerOnOldLinux` is expected to fail. A child stands in for the old kernel there too.
+`APageThatComesJustAfterItsProgramEndedOverwritesNothingNewerOnOldLinux` shows it. A child stands in for the old kernel there too.
+
+**Second fix.** With [conditional write-back](../design/conditional-write-back.md), a late page meets the rerun's bytes and is refused. Both tests pass. Descendants are no longer followed, and `earliestDate` is gone.
+
+**Still open.** A rerun that writes what the page held before leaves no difference to find. The usual case is a file of zeros that is truncated and extended again. So pages are still dated when every opener has left, which covers a job that is killed whole.
+It does not cover a killed child or neighbour of a living opener, which the lists of descendants did cover, at the price of [APP3](app3-mapped-pages-of-a-killed-program.md). The living program's mapping shows those stores, and it may have made them itself.
+Nor does it cover, before Linux 6.16, a rerun that comes before the mount has seen both the end and the outage. `AKilledChildsPageDoesNotGoOverBytesThatWereWrittenAgain` is expected to fail.
+A condition on versions in place of bytes would end it, but would refuse what should be merged: see the design.

@@ -10,9 +10,12 @@
 
 **Cost.** Each such read takes one more round trip.
 
-**What remains.** A descriptor that may also write, or that got `O_DIRECT` from `fcntl`, is as before. `AnAsynchronousDirectReadOfAWritableFileSeesItsGrowth` is expected to fail.
-
 **An attempt that failed.** A build left `O_RDWR` with `O_DIRECT` to the kernel's usual path too. The mount then took that file's writes to have come through the pages, and did not drop those.
 With another process storing into a mapping of the same page, 88 of 528 synced writes were lost, against none of 515 without it.
-It could tell the two kinds of write apart one by one. But `fcntl` can take `O_DIRECT` away, and those writes would then need [the means of old kernels](moor5-writes-before-linux-6-6.md), which are not exact. That was not built.
-For a descriptor that gets the flag from `fcntl` no fix is possible: its path was chosen at the `open`, and the kernel ends the read without a call.
+
+**Second fix.** The mount tells the two kinds of write apart one by one, since only one that goes round the pages names its owner. So `O_RDWR` with `O_DIRECT` takes the usual path too. The kernel now asks for the size only for a read beyond the end that it knows.
+If `fcntl` takes the flag away, the descriptor works as all do before Linux 6.6. The test is `AnAsynchronousDirectReadOfAWritableFileSeesItsGrowth`.
+
+**Proof for the rest.** A file is opened without `O_DIRECT`, and another machine extends it. In one run the program then does nothing. In the other it calls `fcntl`, and reads at the old end through AIO.
+FUSE has no request for `F_SETFL`, and `fuse_direct_IO` returns 0 at the kernel's size without a request. So the mount hears the same in both, and could give the second its bytes only by learning of every change at once.
+It could send all readers through the pages, but they would then meet [DOCK4](dock4-zeros-from-a-growing-file.md). `AnAsynchronousReadSeesGrowthOnceFcntlHasMadeItDirect` is expected to fail.

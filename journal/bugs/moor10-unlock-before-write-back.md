@@ -11,6 +11,12 @@ On Linux 6.12, every counter was then right in six runs of 36 to 42 turns. With 
 
 **Cost.** Before Linux 6.16, each unlock and shared lock of such a file starts a process. That includes SQLite with a write-ahead log. It was not measured.
 
-**Still open.** A mount that may not look at the program has no path by which to open the file. Since [SPUME4](spume4-locks-that-did-not-wait.md) it then opens it by its handle, but that needs `CAP_DAC_READ_SEARCH`. `AnUnprivilegedUnlockWaitsForWriteBacksOnOldLinux` is expected to fail, by the same sign as the test above. No further fix has been tried.
+**Second fix.** That process needed a path to the file, which a mount without `CAP_DAC_READ_SEARCH` often lacked. The mount now opens and closes the file on a thread of its own, under [a secret name](../design/one-kernel-inode.md) (`writebacks.go`).
+A `close` waits for write-backs as an `fsync` does. That needs no privilege and no process, and takes three round trips. If it fails, so does the unlock. A page that is late for a `write` is [merged](../design/conditional-write-back.md), and undoes nothing.
+`AnUnprivilegedUnlockWaitsForWriteBacksOnOldLinux` passes.
+
+**Not built.** With `max_background` at 65,535, write-backs never queue behind an unlock, and the mount could wait for those that it has heard of. But each holds a buffer of 1 MiB while it waits,
+and the thread that has read one may not yet have run when the unlock is served.
+
 At first the mount waited before 6.6 only if the caller had a writable mapping, which was [SPRAY1](spray1-unlock-after-munmap.md).
-By reading, such a write-back can also move an mtime that has just been set. The kernel holds the inode's lock then, which an `fsync` needs.
+A write-back that has begun can still move an mtime that has just been set, since the kernel then holds the lock that a `close` needs. POSIX lets a store move the mtime at any time up to the next `msync`.

@@ -10,5 +10,6 @@
 
 **Cost.** When the cluster is that slow, pages that a short-lived thread had read ahead are fetched twice.
 
-**Still open.** If the program for which the page is being read lives, a killed writer still waits for it. That writer has sent the mount nothing yet, so the mount does not know of it. No fix for that has been tried.
+**Proof for the rest.** If the program for which the page is being read lives, a killed writer still waits for it. It waits for the page's lock, and has sent the mount nothing.
+So that run looks like one with no writer at all, in which the READ must wait out the outage. Only an answer unlocks the page, and an error that is given again is SIGBUS for the living reader.
 `AKilledWriterEndsAlthoughAPageIsBeingReadForALivingProgram` is expected to fail.

@@ -15,6 +15,9 @@
 
 What is left is for every append to wait until each other machine's kernel has the new size. That is a lock on the file, which programs that need the position can take. The first three points are from Linux's source, and were not tried.
 
+**Proof.** A program appends 10 bytes to a file that its kernel takes for empty. In one run it is empty, and the position must become 10. In the other, another machine has just appended 10 bytes, and it must become 20.
+The mount gets the same WRITE in both, and the only reply that reports success is the count of 10. To fail the second would refuse every log that two machines share.
+
 **Test.** `test/mount`: `AnAppendUnderALockTellsWhereItWent`. `AnAppendWithoutALockTellsWhereItWent` is expected to fail.
 
 **Cost.** That of [the check](user5-sendfile-stays-stale.md).

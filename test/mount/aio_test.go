@@ -148,13 +148,14 @@ func TestEachAsynchronousWriteGoesWhereItsFlagsSay(t *testing.T) {
 
 func TestAnAsynchronousDirectReadSeesTheGrowthOfItsFile(t *testing.T) {
 	s, _ := newDistantScene(t)
-	s.followAsynchronously(os.O_RDONLY)
+	s.followAsynchronously(os.O_RDONLY | unix.O_DIRECT)
 }
 
-func (s scene) followAsynchronously(access int) {
+func (s scene) followAsynchronously(flags int) {
 	const block = 4096
 	writer := s.open(s.there+"/file", os.O_WRONLY|os.O_CREATE|os.O_SYNC)
-	reader := s.open(s.here+"/file", access|unix.O_DIRECT)
+	reader := s.open(s.here+"/file", flags)
+	must(unix.FcntlInt(reader.Fd(), unix.F_SETFL, unix.O_DIRECT))
 	for i := range uint64(10) {
 		saved, got := randomBytes(block), make([]byte, block)
 		must(writer.Write(saved))
@@ -176,4 +177,9 @@ func (s scene) binaryUnder(program, options string) string {
 	script := "#!/bin/sh\nexec " + program + " " + options + " " + s.binary + ` "$@"`
 	s.check(exec.Command("sh", "-c", `echo "$1" >"$0" && chmod +x "$0"`, wrapper, script).Run())
 	return wrapper
+}
+
+func TestAnAsynchronousDirectReadOfAWritableFileSeesItsGrowth(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.followAsynchronously(os.O_RDWR | unix.O_DIRECT)
 }

@@ -95,7 +95,7 @@ func appendsAndPlainWritesGoRoundThePages(s scene) {
 	}
 }
 
-// A newer kernel would wait for them anyway. So the test looks for what makes an older one wait: another process opens the file.
+// A newer kernel would wait for them anyway. So the test looks for what makes an older one wait: the mount opens the file.
 func anUnlockWaitsForWriteBacks(s scene) {
 	const script = `
 import fcntl
@@ -161,16 +161,13 @@ fcntl.flock(os.open(sys.argv[2], os.O_RDWR), fcntl.LOCK_EX)
 check(opens)
 `
 	for _, name := range []string{"one-closed", "both-closed"} {
-		if name == "both-closed" {
-			s.requireOpenByHandle()
-		}
 		s.write(s.there+"/"+name, []byte("old"))
 		s.check(s.startJob(script, s.here+"/"+name, s.there+"/"+name, name).Wait())
 	}
 }
 
-// Each process waits for the cluster, so none ends during the cut. No file may take the places of others.
-func TestLastClosesStartFewProcessesOnOldLinux(t *testing.T) {
+// Each thread waits for the cluster, so none ends during the cut. No file may take the places of others.
+func TestLastClosesTakeFewThreadsOnOldLinux(t *testing.T) {
 	const script = `
 import fcntl
 paths = [f"{sys.argv[1]}/{i % int(sys.argv[2])}" for i in range(24)]
@@ -192,7 +189,7 @@ for path in set(paths):
 	s, network := newLoneDistantScene(t)
 	old := mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--as-on-old-linux")
 	t.Cleanup(network.heal)
-	for _, c := range []struct{ files, processes int }{{1, 1}, {24, 16}} {
+	for _, c := range []struct{ files, threads int }{{1, 1}, {24, 16}} {
 		dir := fmt.Sprint("/", c.files)
 		s.mkdirs(s.there, dir)
 		job := s.startJob(script, old.Dir+dir, strconv.Itoa(c.files))
@@ -200,10 +197,10 @@ for path in set(paths):
 		network.isCut.Store(true)
 		job.goOn()
 		job.awaitStep()
-		s.eventually("the closes wait for write-backs", func() bool { return countChildren(old.Process) >= c.processes })
+		s.eventually("the closes wait for write-backs", func() bool { return countOpeningThreads(old.Process) >= c.threads })
 		time.Sleep(500 * time.Millisecond) // for any more to start
-		if got := countChildren(old.Process); got > c.processes {
-			t.Errorf("the closes of %d files have started %d processes, want %d", c.files, got, c.processes)
+		if got := countOpeningThreads(old.Process); got > c.threads {
+			t.Errorf("the closes of %d files have taken %d threads, want %d", c.files, got, c.threads)
 		}
 		network.heal()
 		job.goOn()
@@ -211,10 +208,11 @@ for path in set(paths):
 	}
 }
 
-func countChildren(parent *os.Process) (count int) {
-	for _, path := range must(filepath.Glob("/proc/[0-9]*/status")) {
-		status, _ := os.ReadFile(path) // It may have ended.
-		if bytes.Contains(status, fmt.Appendf(nil, "\nPPid:\t%d\n", parent.Pid)) {
+// countOpeningThreads counts those that wait in an open.
+func countOpeningThreads(process *os.Process) (count int) {
+	for _, path := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", process.Pid))) {
+		call, _ := os.ReadFile(path) // It may have ended.
+		if bytes.HasPrefix(call, fmt.Appendf(nil, "%d ", unix.SYS_OPENAT)) {
 			count++
 		}
 	}
@@ -303,23 +301,13 @@ fcntl.flock(os.open(sys.argv[2], os.O_RDWR), fcntl.LOCK_EX)
 check(opens)
 `
 	s, _ := newDistantScene(t)
-	s.requireOpenByHandle()
 	s.here = mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux").Dir
 	s.write(s.there+"/file", []byte("old"))
 	s.check(s.startJob(script, s.here+"/file", s.there+"/file").Wait())
 }
 
-func (s scene) requireOpenByHandle() {
-	var sets [2]unix.CapUserData
-	s.check(unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0]))
-	if sets[0].Effective&(1<<unix.CAP_DAC_READ_SEARCH) == 0 {
-		s.Skip("needs CAP_DAC_READ_SEARCH")
-	}
-}
-
-func TestAnUntracedUnlockWaitsForWriteBacksOnOldLinux(t *testing.T) {
+func TestAnUnprivilegedUnlockWaitsForWriteBacksOnOldLinux(t *testing.T) {
 	s, _ := newDistantScene(t)
-	s.requireOpenByHandle()
-	s.here = s.mountUntracing("--as-on-old-linux")
+	s.here = s.mountWithout("-sys_ptrace,-dac_read_search", "--as-on-old-linux")
 	anUnlockWaitsForWriteBacks(s)
 }

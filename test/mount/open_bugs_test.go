@@ -87,38 +87,6 @@ func TestAnUntracedWriteWithRWFAppendOverwritesNothing(t *testing.T) {
 	}
 }
 
-// The page must wait for its own earlier version, and is the living program's to keep.
-func TestAKilledProgramEndsAlthoughAnotherHasDirtiedItsFile(t *testing.T) {
-	openbug.OnRequest(t, "APP16", `the killed program has not ended`)
-	const dirtier = `
-pages = mapped(os.open(sys.argv[1], os.O_RDWR), 4096)
-step()
-for version in b"one", b"two":
-    pages[:3] = version
-    step()
-`
-	s, network := newLoneDistantScene(t)
-	s.write(s.there+"/file", make([]byte, 4096))
-	var jobs []pythonJob
-	for range 3 {
-		jobs = append(jobs, s.startJob(dirtier, s.here+"/file"))
-		jobs[len(jobs)-1].awaitStep()
-	}
-	network.isCut.Store(true)
-	for _, victim := range jobs[1:] {
-		jobs[0].goOn()
-		jobs[0].awaitStep()
-		victim.kill()
-		s.awaitEnd("the killed program", victim.Wait)
-	}
-}
-
-func TestAnAsynchronousDirectReadOfAWritableFileSeesItsGrowth(t *testing.T) {
-	openbug.OnRequest(t, "GUEST2", `a read of what was just saved gives 0`)
-	s, _ := newDistantScene(t)
-	s.followAsynchronously(os.O_RDWR)
-}
-
 func TestSyncfsMakesMappedPagesDurable(t *testing.T) {
 	openbug.OnRequest(t, "APP7", `syncfs has returned, and the cluster has "---"`)
 	const script = `
@@ -262,13 +230,6 @@ func TestAnUntracedWriteFromABadAddressUndoesNoTruncation(t *testing.T) {
 	s.failAfterTruncation(unreadable, 0)
 }
 
-func TestAnUnprivilegedUnlockWaitsForWriteBacksOnOldLinux(t *testing.T) {
-	openbug.OnRequest(t, "MOOR10", `nothing has waited for the write-backs`)
-	s, _ := newDistantScene(t)
-	s.here = s.mountWithout("-sys_ptrace,-dac_read_search", "--as-on-old-linux")
-	anUnlockWaitsForWriteBacks(s)
-}
-
 // A mount that is not at its directory can make no copy of itself. Nor can one that is not root's.
 func TestTheUnmountOfABoundMountLeavesTheKernelItsWriteBacksOnOldLinux(t *testing.T) {
 	openbug.OnRequest(t, "BOOM1", `the unmount has ended the kernel's connection`)
@@ -378,106 +339,51 @@ func TestAnUntracedTruncationToTheSizeThatTheKernelKnowsSucceeds(t *testing.T) {
 	s.check(file.Truncate(0))
 }
 
-// The child has stored nothing, and the other machine changes only the mode.
-func TestAParentKeepsItsMappedPagesAlthoughAHelperIsKilledInAnOutage(t *testing.T) {
-	openbug.OnRequest(t, "APP3", `msync has failed`)
-	const script = `
-pages = mapped(os.open(sys.argv[1], os.O_RDWR), 3)
-helper = os.fork()
-if helper == 0:
-    time.sleep(600)
-step()
-pages[:] = b"own"
-threading.Timer(1, os.kill, (helper, signal.SIGKILL)).start()
-if libc.msync(pages, 3, 4) != 0:
-    sys.exit("msync has failed")
-`
-	s, network := newLoneDistantScene(t)
-	s.write(s.there+"/file", []byte("---"))
-	job := s.startJob(script, s.here+"/file")
-	job.awaitStep()
-	network.isCut.Store(true)
-	job.goOn()
-	time.Sleep(3 * time.Second)
-	s.check(os.Chmod(s.there+"/file", 0o600))
-	network.heal()
-	s.check(job.Wait())
-}
-
-// Before Linux 6.16, a killed program's page can come just after its end. On any kernel, a child can send one then.
-// The other machine must write at once, since the page is dated only a little after it came.
-func TestAPageThatComesJustAfterItsProgramEndedOverwritesNothingNewerOnOldLinux(t *testing.T) {
-	openbug.OnRequest(t, "GAFF2", `holds 3 bytes that are not the 3 written`)
-	const script = `
-file = os.open(sys.argv[1], os.O_RDWR)
-pages = mapped(file, 3)
-os.close(file)
-unmapped, unmapping = os.pipe()
-if os.fork():
-    libc.munmap(pages, 3)
-    os.close(unmapping)
-    time.sleep(600)
-os.close(unmapping)
-os.read(unmapped, 1)
-pages[:] = b"old"
-step()
-libc.msync(pages, 3, 4)
-step()
-`
-	s, network := newLoneDistantScene(t)
-	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--as-on-old-linux").Dir
-	t.Cleanup(network.heal)
-	s.write(s.there+"/file", []byte("---"))
-	rerun := s.open(s.there+"/file", os.O_WRONLY)
-	job := s.startJob(script, s.here+"/file")
-	defer job.Wait()
-	defer job.kill()
-	job.awaitStep()
-	network.isCut.Store(true)
-	time.Sleep(time.Second)
-	s.check(job.Process.Kill())
-	must(job.Process.Wait())
-	job.goOn()
-	time.Sleep(20 * time.Millisecond) // for the page to come
-	must(rerun.WriteAt([]byte("NEW"), 0))
-	s.check(rerun.Close())
-	time.Sleep(2 * time.Second)
-	network.heal()
-	job.awaitStep()
-	s.wantContent(s.there+"/file", []byte("NEW"))
-}
-
-// Before Linux 6.16, the page of a killed child can wait in the kernel behind other files' pages.
-// On any kernel, its parent can send one so late, and the mount cannot tell the difference.
-func TestThePagesOfAChildThatWasNeverSeenOverwriteNothingNewerOnOldLinux(t *testing.T) {
-	openbug.OnRequest(t, "GAFF2", `holds 3 bytes that are not the 3 written`)
-	const script = `
-pages = mapped(os.open(sys.argv[1], os.O_RDWR), 3)
-step()
-if os.fork() == 0:
-    os.kill(os.getpid(), signal.SIGKILL)
-os.wait()
-pages[:] = b"old"
-step()
-libc.msync(pages, 3, 4)
-step()
-`
-	s, network := newLoneDistantScene(t)
-	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--as-on-old-linux").Dir
-	t.Cleanup(network.heal)
-	s.write(s.there+"/file", []byte("---"))
-	job := s.startJob(script, s.here+"/file")
-	job.awaitStep()
-	network.isCut.Store(true)
-	job.goOn()
-	job.awaitStep()
-	job.goOn()
-	s.rerun(network, []byte("NEW"), "file")
-}
-
 func TestAnOpenCachedDirectoryThatAnotherMachineHasMovedCanBeMovedOn(t *testing.T) {
 	openbug.OnRequest(t, "KEEL7", `stale file handle`)
 	s, _ := newDistantScene(t)
 	s.here = mounttest.Start(t, s.binary, s.source(), "--cache", "24h").Dir
 	s.moveOpenDirectoriesOn()
+}
+
+// The mount has no room for the pages, and they are the living program's to keep.
+func TestAKilledProgramEndsAlthoughAnotherHasDirtiedMoreThanFits(t *testing.T) {
+	openbug.OnRequest(t, "APP16", `the killed program has not ended`)
+	const dirtier = `
+pages = mapped(os.open(sys.argv[1], os.O_RDWR), 1 << 20)
+while True:
+    step()
+    pages[:] = os.urandom(1 << 20)
+`
+	s, network := newLoneDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--memory", "8MiB").Dir
+	t.Cleanup(network.heal)
+	s.write(s.there+"/file", make([]byte, mib))
+	s.killMappersInTurn(network, dirtier, 6)
+}
+
+// The rerun writes what the page held before the child's store, so the page finds no change.
+func TestAKilledChildsPageDoesNotGoOverBytesThatWereWrittenAgain(t *testing.T) {
+	openbug.OnRequest(t, "GAFF2", `holds 3 bytes that are not the 3 written`)
+	s, network := newLoneDistantScene(t)
+	s.rerunAfterAChildIsKilled(network, "---")
+}
+
+func TestAnAsynchronousReadSeesGrowthOnceFcntlHasMadeItDirect(t *testing.T) {
+	openbug.OnRequest(t, "GUEST2", `a read of what was just saved gives 0`)
+	s, _ := newDistantScene(t)
+	s.followAsynchronously(os.O_RDONLY)
+}
+
+func TestAStoreOfWhatAPageAlreadyShowsGoesOverAnotherMachinesByte(t *testing.T) {
+	openbug.OnRequest(t, "CLIENT5", `the file holds b't'`)
+	onOldAndNewLinux(t, `
+write(there, b"-")
+page = mapped(os.open(here, os.O_RDWR), 1)
+assert page[0] == b"-"
+write(there, b"t", "r+b")
+page[0] = b"-"
+msync(page)
+assert read(there) == b"-", f"the file holds {read(there)}"
+`, "--cache", "1h")
 }

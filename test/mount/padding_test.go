@@ -83,7 +83,7 @@ for record in b"a\0bc\0d", b"\0x\0c\0\0":
 	}
 }
 
-// A store is written even if it repeats an earlier one, since another machine may have written in between.
+// A store that repeats an earlier one changes nothing in its page. If another machine has written in between, it must be written or refused.
 func TestWhatWasPaddingIsOrdinaryOnceAWriteHasExtendedTheFile(t *testing.T) {
 	const script = `
 import ctypes, mmap, os, sys
@@ -94,15 +94,18 @@ address = libc.mmap(None, ctypes.c_size_t(4096), mmap.PROT_READ | mmap.PROT_WRIT
 page = (ctypes.c_char * 4096).from_address(address)
 def store():
     page[100:104] = b"here"
-    assert libc.msync(page, ctypes.c_size_t(4096), 4) == 0 # MS_SYNC
+    return libc.msync(page, ctypes.c_size_t(4096), 4) == 0 # MS_SYNC
 assert page[:6] == b"header"
 os.pwrite(file, b"end", 1 << 16)
-store()
-other = os.open(sys.argv[2], os.O_RDWR)
-os.pwrite(other, b"away", 100)
-os.close(other)
-store()
-assert open(sys.argv[2], "rb").read()[100:104] == b"here", "the last store is lost"
+assert store()
+for learns_of_it in True, False:
+    other = os.open(sys.argv[2], os.O_RDWR)
+    os.pwrite(other, b"away", 100)
+    os.close(other)
+    if learns_of_it: os.fstat(file)
+    is_saved = store()
+    assert is_saved or not learns_of_it, "msync has failed"
+    assert open(sys.argv[2], "rb").read()[100:104] == (b"here" if is_saved else b"away"), "the last acked bytes are lost"
 `
 	s, _ := newDistantScene(t)
 	s.requireProgram("python3")

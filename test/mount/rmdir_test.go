@@ -3,10 +3,11 @@ package mount
 import (
 	"io"
 	"os"
-	"shoal/internal/mount/mounttest"
 	"slices"
 	"testing"
 	"time"
+
+	"shoal/internal/mount/mounttest"
 
 	"golang.org/x/sys/unix"
 )

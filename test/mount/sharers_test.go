@@ -12,8 +12,13 @@ import (
 
 // These tests kill one of several programs that map a file, while their mount is cut off.
 
-// The child has only the mapping, and so makes no call that names it.
 func TestThePagesOfAKilledChildOfALivingMapperOverwriteNothingNewer(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	s.rerunAfterAChildIsKilled(network, "NEW")
+}
+
+// The child has only the mapping, and so makes no call that names it.
+func (s scene) rerunAfterAChildIsKilled(network *network, content string) {
 	const script = `
 file = os.open(sys.argv[1], os.O_RDWR)
 pages = mapped(file, 3)
@@ -25,14 +30,13 @@ if os.fork() == 0:
 os.wait()
 step()
 `
-	s, network := newLoneDistantScene(t)
 	s.write(s.there+"/file", []byte("---"))
 	job := s.startJob(script, s.here+"/file")
 	job.awaitStep()
 	network.isCut.Store(true)
 	job.goOn()
 	job.awaitStep()
-	s.rerun(network, []byte("NEW"), "file")
+	s.rerun(network, []byte(content), "file")
 }
 
 // The page has left the kernel before the kill, so the child ends at once, and is reaped between two looks.
@@ -217,4 +221,128 @@ finally:
 	job.goOn()
 	job.awaitStep()
 	s.wantContent(s.there+"/file", []byte("own"))
+}
+
+// The child has stored nothing, and the other machine changes only the mode.
+func TestAParentKeepsItsMappedPagesAlthoughAHelperIsKilledInAnOutage(t *testing.T) {
+	const script = `
+pages = mapped(os.open(sys.argv[1], os.O_RDWR), 3)
+helper = os.fork()
+if helper == 0:
+    time.sleep(600)
+step()
+pages[:] = b"own"
+threading.Timer(1, os.kill, (helper, signal.SIGKILL)).start()
+if libc.msync(pages, 3, 4) != 0:
+    sys.exit("msync has failed")
+`
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", []byte("---"))
+	job := s.startJob(script, s.here+"/file")
+	job.awaitStep()
+	network.isCut.Store(true)
+	job.goOn()
+	time.Sleep(3 * time.Second)
+	s.check(os.Chmod(s.there+"/file", 0o600))
+	network.heal()
+	s.check(job.Wait())
+}
+
+// Before Linux 6.16, a killed program's page can come just after its end. On any kernel, a child can send one then.
+// The other machine must write at once, since the page is dated only a little after it came.
+func TestAPageThatComesJustAfterItsProgramEndedOverwritesNothingNewerOnOldLinux(t *testing.T) {
+	const script = `
+file = os.open(sys.argv[1], os.O_RDWR)
+pages = mapped(file, 3)
+os.close(file)
+unmapped, unmapping = os.pipe()
+if os.fork():
+    libc.munmap(pages, 3)
+    os.close(unmapping)
+    time.sleep(600)
+os.close(unmapping)
+os.read(unmapped, 1)
+pages[:] = b"old"
+step()
+libc.msync(pages, 3, 4)
+step()
+`
+	s, network := newLoneDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--as-on-old-linux").Dir
+	t.Cleanup(network.heal)
+	s.write(s.there+"/file", []byte("---"))
+	rerun := s.open(s.there+"/file", os.O_WRONLY)
+	job := s.startJob(script, s.here+"/file")
+	defer job.Wait()
+	defer job.kill()
+	job.awaitStep()
+	network.isCut.Store(true)
+	time.Sleep(time.Second)
+	s.check(job.Process.Kill())
+	must(job.Process.Wait())
+	job.goOn()
+	time.Sleep(20 * time.Millisecond) // for the page to come
+	must(rerun.WriteAt([]byte("NEW"), 0))
+	s.check(rerun.Close())
+	time.Sleep(2 * time.Second)
+	network.heal()
+	job.awaitStep()
+	s.wantContent(s.there+"/file", []byte("NEW"))
+}
+
+// Before Linux 6.16, the page of a killed child can wait in the kernel behind other files' pages.
+// On any kernel, its parent can send one so late, and the mount cannot tell the difference.
+func TestThePagesOfAChildThatWasNeverSeenOverwriteNothingNewerOnOldLinux(t *testing.T) {
+	const script = `
+pages = mapped(os.open(sys.argv[1], os.O_RDWR), 3)
+step()
+if os.fork() == 0:
+    os.kill(os.getpid(), signal.SIGKILL)
+os.wait()
+pages[:] = b"old"
+step()
+libc.msync(pages, 3, 4)
+step()
+`
+	s, network := newLoneDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--as-on-old-linux").Dir
+	t.Cleanup(network.heal)
+	s.write(s.there+"/file", []byte("---"))
+	job := s.startJob(script, s.here+"/file")
+	job.awaitStep()
+	network.isCut.Store(true)
+	job.goOn()
+	job.awaitStep()
+	job.goOn()
+	s.rerun(network, []byte("NEW"), "file")
+}
+
+// The page must wait for its own earlier version, and is the living program's to keep.
+func TestAKilledProgramEndsAlthoughAnotherHasDirtiedItsFile(t *testing.T) {
+	const dirtier = `
+pages = mapped(os.open(sys.argv[1], os.O_RDWR), 4096)
+step()
+for version in b"one", b"two":
+    pages[:3] = version
+    step()
+`
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", make([]byte, 4096))
+	s.killMappersInTurn(network, dirtier, 2)
+}
+
+// killMappersInTurn has one program take a step before each of the others is killed, in an outage.
+func (s scene) killMappersInTurn(network *network, dirtier string, victims int) {
+	var jobs []pythonJob
+	for range 1 + victims {
+		jobs = append(jobs, s.startJob(dirtier, s.here+"/file"))
+		jobs[len(jobs)-1].awaitStep()
+	}
+	network.isCut.Store(true)
+	for _, victim := range jobs[1:] {
+		jobs[0].goOn()
+		jobs[0].awaitStep()
+		victim.kill()
+		s.awaitEnd("the killed program", victim.Wait)
+	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // An append is a block whose offset the cluster chooses. It could overlap any other, so it is
-// the file's only block for as long as it is kept.
+// the only block that the file sends for as long as it is kept.
 
 // Append is Write and Flush for bytes that go to the end of the file, wherever other machines have
 // left that. If ctx ends, they may still be on their way. There may be at most memory.MaxBuffer.

@@ -36,7 +36,6 @@ func (b *block) isInDoubt() bool { return !b.firstInDoubt.SentAt.IsZero() }
 // sendCopy sends a block to one front-end, unless it is too late for that.
 func (f *File) sendCopy(link *pool.Link, b *block, how nfsclient.Stability) (nfsclient.WriteResult, error) {
 	f.settleOldDoubts()
-	f.lookAfterOutage()
 	f.mu.Lock()
 	via := &copier{Link: link, firstInDoubt: b.firstInDoubt.Date}
 	isGivenUp := b.isGivenUp
@@ -47,7 +46,7 @@ func (f *File) sendCopy(link *pool.Link, b *block, how nfsclient.Stability) (nfs
 
 	client := nfsclient.Client{Transport: via, Cred: *b.cred, XID: b.xid, Departure: f.departureOf(b)}
 	client.Cred.Resends = true
-	result, err := client.Write(context.Background(), f.Handle, b.sentOffset, b.buffer.Bytes, how)
+	result, err := b.writeWith(client, f.Handle, how)
 	if errors.Is(err, nfsclient.ErrJukebox) && via.sent.IsOrphan && !f.renewOrphans(b, via.sent.Date) {
 		return result, ErrOvertaken
 	}

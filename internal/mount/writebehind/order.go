@@ -31,6 +31,14 @@ func (f *File) sendWaiting() {
 		if !b.isWaiting {
 			continue
 		}
+		if b.kind == mappedPages {
+			if b.mustFollow(f.blocks[:i]) {
+				f.hurried = true
+			} else {
+				f.startSending(b, nil) // Pages lie within the file.
+			}
+			continue
+		}
 		earlier := blockEndingAt(f.blocks[:i], b.offset)
 		isStream := earlier != nil && earlier.isWhole() && b.isWhole()
 		switch {
@@ -67,9 +75,9 @@ func (f *File) startSending(b *block, only *pool.Link) {
 		switch {
 		case mustResend(err):
 			f.enqueue(b, how)
-		case err != nil || result.Committed == nfsclient.FileSync:
+		case err != nil || b.kind != plain || result.Committed == nfsclient.FileSync:
 			f.knownSize = int64(result.File.After.Size)
-			b.ctime = result.File.After.Ctime
+			b.change = result.File
 			f.retire(b, err)
 		default:
 			b.link = link

@@ -4,13 +4,13 @@
 // reply says FILE_SYNC, or a COMMIT to the same front-end returns the same verifier.
 // Otherwise it is sent again.
 //
-// Invariant: the blocks that a file keeps never overlap. A write over a block that
-// has been sent waits until that block is durable. So blocks may be sent, and sent
+// Invariant: the blocks that a file has sent never overlap. A write over such a block,
+// or a block of mapped pages, waits until that is durable. So blocks may be sent, and sent
 // again elsewhere, in any order, and old bytes never land on newer ones.
 //
 // order.go says why some blocks wait for others all the same, doubt.go when a block
 // may no longer be sent again, and departure.go what becomes of it when its program has gone.
-// sharers.go adds to that for mapped pages.
+// conditional.go has the blocks that may replace only certain bytes.
 package writebehind
 
 import (
@@ -23,7 +23,9 @@ import (
 
 	"shoal/internal/mount/memory"
 	"shoal/internal/mount/pool"
+	"shoal/internal/mount/twins"
 	"shoal/internal/nfsclient"
+	"shoal/internal/pagehash"
 )
 
 const (
@@ -46,13 +48,16 @@ type Options struct {
 	Budget   *memory.Budget
 	Handle   nfsclient.Handle
 	Affinity pool.Affinity
+	// Retired, if set, is told of each block that has failed, and of each that has been stored at its
+	// offset. The change is zero unless its own WRITE made it durable. It must not call the File.
+	Retired func(change nfsclient.Change, failure error)
 }
 
 // A File holds the writes to one file that are not yet durable. It is safe for
 // concurrent use.
 type File struct {
 	Options
-	// turn admits one Write or Flush at a time, so that a flush has an end.
+	// turn admits one write at a time. A flush does not take it, or in an outage it would keep out the pages of a killed program.
 	turn chan struct{}
 	// settling is held while old doubts are looked into. It is locked before mu.
 	settling sync.Mutex
@@ -66,10 +71,8 @@ type File struct {
 	// knownSize is the file's by the last durable write, or 0 if the blocks have run out since.
 	knownSize int64
 	lastLook  look // of settleOldDoubts
-	// lookedAt is when renewIfUnchanged last asked. unchangedUntil is when it last found
-	// that nobody had changed the file since a sharer had left.
-	lookedAt, unchangedUntil nfsclient.Date
-	lastPage                 storedPage
+	// blocksMade numbers the blocks.
+	blocksMade uint64
 	// committing says that a COMMIT has no answer yet.
 	committing bool
 	// isStretched lasts until the blocks have run out.
@@ -79,7 +82,7 @@ type File struct {
 	hurried    bool
 	timer      *time.Timer   // runs while there are blocks
 	lookTimer  *time.Timer   // so does this
-	progress   chan struct{} // tells the holder of turn that a block has gone
+	progress   chan struct{} // is closed when a block has gone, and is nil unless somebody waits
 	lastActive time.Time     // when that last happened
 	failures   Mark
 	failure    error // the latest
@@ -87,20 +90,22 @@ type File struct {
 
 // A block is bytes for one WRITE. It lies within one aligned MiB of the file.
 type block struct {
+	number uint64
 	offset int64
 	buffer *memory.Buffer
 	cred   *nfsclient.Cred
+	kind   kind
+	// twins has one for each page, if it is of mapped pages. merge is nil until they are found not to match.
+	twins []twins.Twin
+	merge *merge
 	// writers are those who have bytes in it.
 	writers []Writer
 	// wantedAt is the latest time at which they are all known to have been there.
 	wantedAt nfsclient.Date
 	// isOrphan says that one of them has gone since.
 	isOrphan bool
-	// renewedAt is when its file was last found unchanged since wantedAt, or 0.
-	renewedAt nfsclient.Date
-	sharers   []Sharer
-	// ctime is the file's in the answer to a durable write of it.
-	ctime nfsclient.Time
+	// change is from the answer to a durable write of it.
+	change nfsclient.Change
 	// xid is that of every copy, so that only one takes effect.
 	xid uint32
 	// sentOffset is the offset in its WRITE. An append has no other.
@@ -122,14 +127,16 @@ type block struct {
 
 func (b *block) end() int64 { return b.offset + int64(len(b.buffer.Bytes)) }
 
+func (b *block) overlaps(offset, end int64) bool { return b.offset < end && offset < b.end() }
+
 func (b *block) isWhole() bool { return len(b.buffer.Bytes) == memory.MaxBuffer }
 
 // limit is the offset up to which the block may grow.
-func (b *block) limit() int64 { return b.offset - b.offset%memory.MaxBuffer + memory.MaxBuffer }
+func (b *block) limit() int64 { return b.kind.limitFrom(b.offset) }
 
 // New returns a File that holds nothing. It needs no closing.
 func New(o Options) *File {
-	return &File{Options: o, turn: make(chan struct{}, 1), progress: make(chan struct{}, 1)}
+	return &File{Options: o, turn: make(chan struct{}, 1)}
 }
 
 // A Mark is a point in a file's history of failures.
@@ -163,17 +170,40 @@ func (f *File) ActiveSince(t time.Time) bool {
 // Write copies data, to be written as the given user. It fails only if ctx ends,
 // and may then have taken a part.
 func (f *File) Write(ctx context.Context, cred *nfsclient.Cred, origin Origin, offset int64, data []byte) error {
+	return f.write(ctx, input{plain, cred, origin, offset, data, nil})
+}
+
+// An input is bytes that are not yet in a block.
+type input struct {
+	kind   kind
+	cred   *nfsclient.Cred
+	origin Origin
+	offset int64
+	data   []byte
+	twins  []twins.Twin
+}
+
+// mustAwait reports whether a block must be durable before the input is taken. Pages are taken
+// at once, since a killed program cannot end until they are. Their block waits: see mustFollow.
+func (in input) mustAwait(b *block) bool {
+	return in.kind != mappedPages && (b.isAppend || b.overlaps(in.offset, in.offset+int64(len(in.data))))
+}
+
+func (f *File) write(ctx context.Context, in input) error {
 	if err := f.takeTurn(ctx); err != nil {
 		return err
 	}
 	defer f.endTurn()
-	for len(data) > 0 {
-		size := min(len(data), int(memory.MaxBuffer-offset%memory.MaxBuffer))
-		if err := f.add(ctx, cred, origin, offset, data[:size]); err != nil {
+	for len(in.data) > 0 {
+		size := min(len(in.data), int(in.kind.limitFrom(in.offset)-in.offset))
+		pages := min(len(in.twins), (size+pagehash.Size-1)/pagehash.Size)
+		part := in
+		part.data, in.data = in.data[:size], in.data[size:]
+		part.twins, in.twins = in.twins[:pages], in.twins[pages:]
+		in.offset += int64(size)
+		if err := f.add(ctx, part); err != nil {
 			return err
 		}
-		offset += int64(size)
-		data = data[size:]
 	}
 	return nil
 }
@@ -182,15 +212,10 @@ func (f *File) Write(ctx context.Context, cred *nfsclient.Cred, origin Origin, o
 // FailureSince tells which. Flush itself fails only if ctx ends.
 func (f *File) Flush(ctx context.Context) error {
 	f.mu.Lock()
-	isClean := len(f.blocks) == 0
-	f.mu.Unlock()
-	if isClean {
+	defer f.mu.Unlock()
+	if len(f.blocks) == 0 {
 		return nil
 	}
-	if err := f.takeTurn(ctx); err != nil {
-		return err
-	}
-	defer f.endTurn()
 	return f.drain(ctx)
 }
 
@@ -227,22 +252,19 @@ func (f *File) endTurn() {
 }
 
 // add takes bytes that lie within one aligned MiB.
-func (f *File) add(ctx context.Context, cred *nfsclient.Cred, origin Origin, offset int64, data []byte) error {
-	end := offset + int64(len(data))
-	overlapsSent := slices.ContainsFunc(f.blocks, func(b *block) bool {
-		return b.isAppend || (b != f.filling && b.offset < end && offset < b.end())
-	})
-	if overlapsSent {
+func (f *File) add(ctx context.Context, in input) error {
+	if slices.ContainsFunc(f.blocks, func(b *block) bool { return b != f.filling && in.mustAwait(b) }) {
 		if err := f.drain(ctx); err != nil {
 			return err
 		}
 	}
-	if !f.extendFilling(cred, offset, data) {
-		if err := f.startBlock(ctx, cred, offset, data); err != nil {
+	if !f.extendFilling(in) {
+		if err := f.startBlock(ctx, in); err != nil {
 			return err
 		}
 	}
-	f.noteOrigin(f.filling, origin)
+	f.filling.twins = append(f.filling.twins, in.twins...)
+	f.noteOrigin(f.filling, in.origin)
 	if f.filling.end() == f.filling.limit() {
 		f.sendFilling(nfsclient.Unstable)
 	}
@@ -250,9 +272,12 @@ func (f *File) add(ctx context.Context, cred *nfsclient.Cred, origin Origin, off
 }
 
 // extendFilling puts bytes into the block that is being filled, if they belong there.
-func (f *File) extendFilling(cred *nfsclient.Cred, offset int64, data []byte) bool {
-	b := f.filling
-	if b == nil || !isSameWriter(b.cred, cred) || offset < b.offset || offset > b.end() {
+func (f *File) extendFilling(in input) bool {
+	b, offset, data := f.filling, in.offset, in.data
+	if b == nil || b.kind != in.kind || !isSameWriter(b.cred, in.cred) || offset < b.offset || offset > b.end() {
+		return false
+	}
+	if b.kind == mappedPages && offset != b.end() {
 		return false
 	}
 	size := max(len(b.buffer.Bytes), int(offset-b.offset)+len(data))
@@ -274,10 +299,10 @@ func isSameWriter(a, b *nfsclient.Cred) bool {
 	return a == b || (a.UID == b.UID && a.GID == b.GID && a.Lease == b.Lease && slices.Equal(a.Groups, b.Groups))
 }
 
-// startBlock sends the block that is being filled, and starts another with data.
-func (f *File) startBlock(ctx context.Context, cred *nfsclient.Cred, offset int64, data []byte) error {
-	end := offset + int64(len(data))
-	if b := f.filling; b != nil && b.offset < end && offset < b.end() {
+// startBlock sends the block that is being filled, and starts another.
+func (f *File) startBlock(ctx context.Context, in input) error {
+	offset, data := in.offset, in.data
+	if b := f.filling; b != nil && in.mustAwait(b) {
 		if err := f.drain(ctx); err != nil {
 			return err
 		}
@@ -289,20 +314,22 @@ func (f *File) startBlock(ctx context.Context, cred *nfsclient.Cred, offset int6
 	// A block that continues the one before it will probably be filled too.
 	capacity := len(data)
 	if offset%memory.MaxBuffer == 0 && len(f.blocks) > 0 && f.blocks[len(f.blocks)-1].end() == offset {
-		capacity = memory.MaxBuffer
+		capacity = int(in.kind.limitFrom(offset) - offset)
 	}
 	buffer, err := f.takeBuffer(ctx, capacity)
 	if err != nil {
 		return err
 	}
 	buffer.Bytes = append(buffer.Bytes[:0], data...)
-	f.filling = &block{offset: offset, sentOffset: uint64(offset), buffer: buffer, cred: cred}
+	f.filling = &block{offset: offset, sentOffset: uint64(offset), buffer: buffer, cred: in.cred, kind: in.kind}
 	f.keep(f.filling)
 	return nil
 }
 
 // keep adds a new block to the file's.
 func (f *File) keep(b *block) {
+	f.blocksMade++
+	b.number = f.blocksMade
 	b.xid = nfsclient.NewXID()
 	b.wantedAt = f.Pool.Now()
 	f.blocks = append(f.blocks, b)
@@ -329,18 +356,23 @@ func (f *File) takeBuffer(ctx context.Context, size int) (*memory.Buffer, error)
 	return f.Budget.Take(ctx, size)
 }
 
-// drain waits until there are no blocks.
+// drain waits until the present blocks have gone.
 func (f *File) drain(ctx context.Context) error {
 	f.sendFilling(nfsclient.FileSync)
 	f.hurry()
-	return f.await(ctx, func() bool { return len(f.blocks) == 0 })
+	last := f.blocksMade
+	return f.await(ctx, func() bool { return len(f.blocks) == 0 || f.blocks[0].number > last })
 }
 
 func (f *File) await(ctx context.Context, isDone func() bool) error {
 	for !isDone() {
+		if f.progress == nil {
+			f.progress = make(chan struct{})
+		}
+		progress := f.progress
 		f.mu.Unlock()
 		select {
-		case <-f.progress:
+		case <-progress:
 		case <-ctx.Done():
 		}
 		f.mu.Lock()
@@ -398,15 +430,18 @@ func (f *File) send(b *block, how nfsclient.Stability, link *pool.Link) (_ *pool
 			result, err = f.sendCopy(link, b, how)
 		}
 	}
+	if b.kind != plain {
+		return link, result, f.outcomeOf(b, err)
+	}
 	if err == nil && result.Count != len(b.buffer.Bytes) {
 		err = io.ErrShortWrite // Shoal takes a block whole or not at all.
 	}
 	return link, result, err
 }
 
-// mustResend is true if the front-end has gone, or if the block's doubt has grown old on the way.
+// mustResend is true if the front-end has gone, if the block's doubt has grown old on the way, or after a merge.
 func mustResend(err error) bool {
-	return errors.Is(err, nfsclient.ErrBroken) || errors.Is(err, nfsclient.ErrJukebox)
+	return errors.Is(err, nfsclient.ErrBroken) || errors.Is(err, nfsclient.ErrJukebox) || errors.Is(err, errMerged)
 }
 
 func (f *File) linkFor(ctx context.Context, b *block) (*pool.Link, error) {
@@ -480,7 +515,10 @@ func (f *File) retire(b *block, refusal error) {
 		f.failure = refusal
 	} else {
 		f.exit.noteStored(f.Pool.Now())
-		f.notePageStored(b)
+		f.renewSuccessors(b)
+	}
+	if f.Retired != nil && (refusal != nil || !b.isAppend) {
+		f.Retired(b.change, refusal)
 	}
 	f.blocks = slices.DeleteFunc(f.blocks, func(other *block) bool { return other == b })
 	b.buffer.Release()
@@ -498,8 +536,8 @@ func (f *File) retire(b *block, refusal error) {
 }
 
 func (f *File) noteProgress() {
-	select {
-	case f.progress <- struct{}{}:
-	default:
+	if f.progress != nil {
+		close(f.progress)
+		f.progress = nil
 	}
 }
