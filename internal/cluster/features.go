@@ -80,6 +80,10 @@ const DelayedPurges Feature = "delayed-purges"
 // knownFeatures says when it is off. See journal/bugs/edge8-one-name-behind-a-balancer.md.
 const MountTags Feature = "mount-tags"
 
+// Seals marks the files whose next write must change the inode together with the chunks.
+// knownFeatures says when it is off. See journal/design/seals.md.
+const Seals Feature = "seals"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -102,6 +106,7 @@ var knownFeatures = []Feature{
 	CountedNames,
 	DelayedPurges,
 	MountTags,
+	Seals,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

@@ -111,7 +111,7 @@ func (f *FS) leadsElsewhere(ctx context.Context, tx *txn.Tx, c Caller, bucket, k
 }
 
 func (f *FS) requireUnchanged(ctx context.Context, tx *txn.Tx, c Caller, read Source) error {
-	n, file, err := f.findObject(ctx, tx, c, read.Bucket, read.Key)
+	n, _, err := f.findObject(ctx, tx, c, read.Bucket, read.Key)
 	if err != nil {
 		return err
 	}
@@ -124,11 +124,5 @@ func (f *FS) requireUnchanged(ctx context.Context, tx *txn.Tx, c Caller, read So
 	if n.Ino != read.Ino || wasWritten || !bytes.Equal(meta, read.Meta) {
 		return ErrChanged
 	}
-	// A write between its two steps has changed the bytes, and not yet the Ctime.
-	return f.requireFinished(ctx, tx, file, func(current *Object) error {
-		if current.Ctime != read.Ctime {
-			return ErrChanged
-		}
-		return nil
-	})
+	return f.requireSealed(ctx, n)
 }

@@ -131,6 +131,24 @@ func (f *FS) IsHalfWritten(ctx context.Context, ino Ino) bool {
 	if err != nil {
 		return false
 	}
-	half, _ := f.findHalfWrites(ctx, &n, true)
+	half, _ := f.findHalfWrites(ctx, &n, f.db.Scan)
 	return half != nil
+}
+
+// IsSealed reports whether a file exists, and is sealed.
+func (f *FS) IsSealed(ctx context.Context, ino Ino) bool {
+	n, _ := f.readInode(ctx, ino)
+	return n.seal == sealed
+}
+
+// InodeSize returns the length of an inode's record, or 0.
+func (f *FS) InodeSize(ctx context.Context, ino Ino) int {
+	value, _ := f.db.Get(ctx, ino.key())
+	return len(value)
+}
+
+// IsBeingSealed reports whether a seal has been begun, and not finished.
+func (f *FS) IsBeingSealed(ctx context.Context, ino Ino) bool {
+	n, _ := f.readInode(ctx, ino)
+	return n.seal == sealing
 }

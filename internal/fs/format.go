@@ -27,7 +27,7 @@ func checkRecord(key, value []byte) error {
 	switch ino, kind, rest := parseKey(key); kind {
 	case 0:
 		n := readInodeRecord(&r, ino)
-		r.Require(len(key) == inodeKeySize && n.Kind >= Regular && n.Kind <= FIFO && n.layout <= wide)
+		r.Require(len(key) == inodeKeySize && n.Kind >= Regular && n.Kind <= FIFO && n.layout <= wide && n.seal <= sealed)
 	case blobRecord:
 		r.Require(len(rest) == numberSize)
 		return r.Err() // Any bytes will do, and readBlob checks how many there are.

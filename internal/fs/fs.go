@@ -59,6 +59,7 @@ type FS struct {
 	keepingBusy singleflight.Group // by directory
 	implying    singleflight.Group // directories that keys imply, being made
 	spilling    singleflight.Group // by the key of a chunk's receipts
+	sealings    singleflight.Group // by file and ctime
 	surveying   singleflight.Group // by directory
 	renames     turns
 	races       races

@@ -3,7 +3,6 @@ package fs
 import (
 	"bytes"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -23,20 +22,13 @@ import (
 //     second step. Earlier receipts do not matter: the ctime has then moved since them too.
 //
 // A download that finds either waits a little, and then moves the ctime itself. So does the
-// sweep, before it forgets an unfinished receipt, a change whose condition rests on the ctime, and a Read.
+// sweep, before it forgets an unfinished receipt. A change that rests on the ctime needs more: see seal.go.
 
 const (
 	// halfWrittenFor is how long after its write an extent's receipts are worth a look. The sweep has been by then.
 	halfWrittenFor = Time(5 * memory)
 	// secondStepTime is ample for a writer that is not held up.
 	secondStepTime = 20 * time.Millisecond
-	// longestReadDelay bounds what a Read spends on a half-done write, if the inode cannot be changed.
-	longestReadDelay = time.Second
-	// maxWatches bounds the attempts of a Read that look at receipts in its own transaction.
-	maxWatches = 2
-	// mostRecordsJudged bounds what a condition reads of a file that has not been written for minutes.
-	// It is 64 GiB of chunks. The request would be too old by the time that it had read terabytes.
-	mostRecordsJudged = 1 << 18
 )
 
 // finishReceipts notes that the second step of some writes is done. It is given their ids by the
@@ -87,6 +79,18 @@ type halfWrites struct {
 func (*halfWrites) Error() string { return errChangedInRead.Error() }
 func (*halfWrites) Unwrap() error { return errChangedInRead }
 
+func (h *halfWrites) noteExtents(list extents) {
+	for _, e := range list {
+		h.latest = max(h.latest, timeOf(e.written.Time()))
+	}
+}
+
+func (h *halfWrites) noteReceipts(key, value []byte) {
+	if all := decodeReceipts(value); all.endsUnfinished() {
+		h.ids[string(key)] = all.last().id
+	}
+}
+
 // checkFinished fails with errChangedInRead, which may be halfWrites, unless the ctime of a
 // mapping's inode tells of all its bytes.
 func (f *FS) checkFinished(ctx context.Context, m *mapping) error {
@@ -94,19 +98,14 @@ func (f *FS) checkFinished(ctx context.Context, m *mapping) error {
 		return nil // The write that drops a tag takes one step.
 	}
 	found := &halfWrites{ino: m.Ino, ids: map[string]uint64{}}
-	for _, e := range m.extents {
-		found.latest = max(found.latest, timeOf(e.written.Time()))
-	}
+	found.noteExtents(m.extents)
 	if found.latest <= m.Ctime && f.now()-found.latest > halfWrittenFor {
 		return nil
 	}
 	first, end := m.Ino.chunkSpan(max(0, m.from-MaxWrite), m.to) // A receipt is where its write begins.
 	err := f.db.Scan(ctx, first, end, func(key, value []byte) bool {
-		if !isReceiptsKey(key) {
-			return true
-		}
-		if all := decodeReceipts(value); all.endsUnfinished() {
-			found.ids[string(key)] = all.last().id
+		if isReceiptsKey(key) {
+			found.noteReceipts(key, value)
 		}
 		return true
 	})
@@ -123,65 +122,6 @@ func (f *FS) checkFinished(ctx context.Context, m *mapping) error {
 		return found
 	}
 	return nil
-}
-
-// requireFinished is for a file that has passed a condition. It returns a chore if that may be only
-// because a half-done write has not moved the ctime. NFS clients may have read that write's bytes,
-// and a put with the ETag from before them would lose an update.
-func (f *FS) requireFinished(ctx context.Context, tx *txn.Tx, file destination, cond Condition) error {
-	if file.kind != Regular {
-		return nil
-	}
-	n := decodeInode(file.ino, tx.Get(file.ino.key()))
-	if !n.exists() || len(n.tag) > 0 {
-		return nil // The write that drops a tag takes one step.
-	}
-	written := n
-	written.changedLate(f.now())
-	if cond(new(written.object(file.named))) == nil {
-		return nil // It would pass anyway, and must not wait for a file that is always being written.
-	}
-	mayBeWritten := tx.HasStamps(file.ino.key())
-	half, err := f.findHalfWrites(ctx, &n, mayBeWritten)
-	if half == nil {
-		return err
-	}
-	return chore(func() error {
-		ctx := txn.WithoutRequest(ctx)
-		if err := f.outwait(ctx, half, false); err != nil {
-			return err
-		}
-		current, err := f.readInode(ctx, n.Ino)
-		if err != nil || current.Ctime != n.Ctime {
-			return ignoring(err, ErrStale)
-		}
-		if half, err = f.findHalfWrites(ctx, &n, mayBeWritten); half == nil {
-			return err
-		}
-		return f.outwait(ctx, half, true)
-	})
-}
-
-// findHalfWrites looks for both signs in all of a file, and returns nil if it finds none.
-func (f *FS) findHalfWrites(ctx context.Context, n *inode, mayBeWritten bool) (*halfWrites, error) {
-	found := &halfWrites{ino: n.Ino, ids: map[string]uint64{}}
-	first, end := n.Ino.chunkSpan(0, n.Size)
-	records := 0
-	err := f.db.Scan(ctx, first, end, func(key, value []byte) bool {
-		if !isReceiptsKey(key) {
-			for _, e := range decodeChunk(keyOffset(key), value) {
-				found.latest = max(found.latest, timeOf(e.written.Time()))
-			}
-		} else if all := decodeReceipts(value); all.endsUnfinished() {
-			found.ids[string(key)] = all.last().id
-		}
-		records++
-		return mayBeWritten || records < mostRecordsJudged
-	})
-	if err != nil || (found.latest <= n.Ctime && len(found.ids) == 0) {
-		return nil, translate(err)
-	}
-	return found, nil
 }
 
 // outwait gives half-done writes time to finish or, if they have had that, moves the ctime for them.
@@ -209,78 +149,4 @@ func (f *FS) announceWrite(ctx context.Context, ino Ino, since Time) error {
 		n.changedLate(max(f.now(), since))
 		return nil
 	}), ErrStale)
-}
-
-// watchForHalfWrites sets suspect unless a mapping that tx has made is seen to show neither
-// sign. The receipts are read as the transaction is confirmed, which mostly costs nothing.
-func (f *FS) watchForHalfWrites(tx *txn.Tx, m *mapping, attempt int, suspect *bool) {
-	var latest Time
-	for _, e := range m.extents {
-		latest = max(latest, timeOf(e.written.Time()))
-	}
-	*suspect = len(m.tag) == 0 && (m.unscanned || latest > m.Ctime)
-	if *suspect || len(m.tag) > 0 || f.now()-latest > halfWrittenFor {
-		return
-	}
-	// A Read must not come to depend on another leaf. Nor may it starve: absent
-	// records in two leaves that keep changing make a transaction start again.
-	first := chunkStart(max(0, m.from-MaxWrite))
-	if *suspect = attempt > maxWatches || !tx.Together(m.Ino.chunkKey(m.from), m.Ino.receiptsKey(first)); *suspect {
-		return
-	}
-	for start := first; start < m.to; start += chunkSize {
-		tx.Watch(m.Ino.receiptsKey(start), func(value []byte) bool {
-			if all := decodeReceipts(value); all.endsUnfinished() {
-				*suspect = true
-			}
-			return true
-		})
-	}
-}
-
-// awaitCtime holds a Read back until the ctime tells of its bytes. A put may have looked for
-// half-done writes just before this one's first step, and only a new ctime can still stop it.
-// If the put has won, the bytes must not be shown.
-func (f *FS) awaitCtime(ctx context.Context, m mapping) error {
-	// The mapping's inode may be older than its chunks, and only a later move of the ctime counts.
-	n, err := f.readInode(ctx, m.Ino)
-	if err != nil {
-		return err
-	}
-	m.Ctime = n.Ctime
-	limited, cancel := context.WithTimeout(txn.WithoutRequest(ctx), longestReadDelay)
-	defer cancel()
-	_ = f.finishOrAnnounce(limited, &m) // A file that cannot be changed must still be readable.
-	if n, err = f.readInode(ctx, m.Ino); err == nil && n.is(removed) {
-		return ErrStale
-	}
-	return err
-}
-
-// finishOrAnnounce waits for a mapping's half-done writes to finish, or for any change to move
-// the ctime. If neither happens in secondStepTime, it moves the ctime itself.
-func (f *FS) finishOrAnnounce(ctx context.Context, m *mapping) error {
-	for pause := secondStepTime / 32; ; pause *= 2 {
-		err := f.checkFinished(ctx, m)
-		half, isHalfDone := errors.AsType[*halfWrites](err)
-		if !isHalfDone {
-			return ignoring(err, errChangedInRead)
-		}
-		if pause < secondStepTime {
-			if err := pace.Sleep(ctx, pause); err != nil {
-				return err
-			}
-			continue
-		}
-		err = f.rewriteInode(ctx, m.Ino, func(n *inode) error {
-			if n.Ctime == m.Ctime { // A reader that was held up must not move the times long afterwards.
-				n.changedLate(max(f.now(), half.latest))
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		return f.noteAnnounced(ctx, half)
-	}
 }

@@ -12,7 +12,7 @@ import (
 // An inode is stored as varints, with times relative to Ctime. The groups in
 // brackets are present only if a flag says so.
 //
-//	| kind | flags | mode | links | uid | gid | size | ctime | mtime | atime |
+//	| seal, kind | flags | mode | links | uid | gid | size | ctime | mtime | atime |
 //	[ parent | name ] [ holes ] [ device ] [ verifier ] [ tag | blob size | blob ]
 //	[ layout | burst | busy until | dying | marked at | lease ] [ cuts ] [ upload | parts | base size ]
 //	[ names lost ] [ touches ] [ project ] [ drop box ] [ removed at ] [ stands for ] [ hidden links ]
@@ -20,6 +20,7 @@ import (
 type inode struct {
 	Attr
 	flags flags
+	seal  sealState
 
 	// parent is a directory's parent, or what a new inode was made for. Until
 	// an inode is known to have been named, name says where to look. A directory
@@ -155,7 +156,7 @@ func (n *inode) encode() []byte {
 	n.setFlag(hasHiddenBy, n.HiddenBy != 0)
 	n.setFlag(hasNamesOutside, n.namesOutside != 0)
 	n.setFlag(hasKeptNames, n.keptNames != 0)
-	w := make(codec.Writer, 0, 64+len(n.name)+len(n.tag)+len(n.blob)).Byte(byte(n.Kind)).Uint(uint64(n.flags)).
+	w := make(codec.Writer, 0, 64+len(n.name)+len(n.tag)+len(n.blob)).Byte(byte(n.seal)<<sealShift | byte(n.Kind)).Uint(uint64(n.flags)).
 		Uint(uint64(n.Mode)).Uint(uint64(n.Links)).Uint(uint64(n.UID)).Uint(uint64(n.GID)).Int(n.Size).
 		Word(uint64(n.Ctime)).Int(int64(n.Mtime - n.Ctime)).Int(int64(n.Atime - n.Ctime))
 	if n.is(hasParent) {
@@ -234,7 +235,9 @@ func decodeInode(ino Ino, value []byte) (n inode) {
 }
 
 func readInodeRecord(r *codec.Reader, ino Ino) (n inode) {
-	n.Ino, n.Kind, n.flags = ino, Kind(r.Byte()), flags(r.Uint())
+	first := r.Byte()
+	n.seal, n.Kind = sealState(first>>sealShift), Kind(first%(1<<sealShift))
+	n.Ino, n.flags = ino, flags(r.Uint())
 	n.Mode, n.Links, n.UID, n.GID, n.Size = uint32(r.Uint()), uint32(r.Uint()), uint32(r.Uint()), uint32(r.Uint()), r.Int()
 	n.Shared = n.is(isShared)
 	n.Ctime = Time(r.Word())
@@ -332,6 +335,7 @@ func (n *inode) changed(now Time) {
 	a := n.attr(now)
 	n.Mtime, n.Ctime = a.Mtime, max(now, a.Ctime+1)
 	n.savedAt = 0
+	n.seal = unsealed
 }
 
 func (n *inode) modified(now Time) {

@@ -190,7 +190,7 @@ func extentsOfWrites(writes []*unstableWrite) (list extents) {
 
 // A publication is a batch on its way into the tree: first the chunks, a leaf at a
 // time, and then the inode. If the last chunks share its leaf, one CAS changes both.
-// Chunks that extend the file never go without the inode: see Write.
+// Chunks that extend the file, or break its seal, never go without the inode: see Write.
 type publication struct {
 	fs   *FS
 	file *unstableFile
@@ -264,7 +264,7 @@ func (p *publication) writeNextChunks(ctx context.Context) error {
 		}
 		end := p.left[count-1].end
 		isLastAndNear := count == len(p.left) && tx.Together(ino.key(), ino.chunkKey(p.left[0].offset))
-		withInode = isLastAndNear || end > past.Size
+		withInode = isLastAndNear || end > past.Size || past.seal != unsealed
 		unnoted = p.unnoted
 		for _, w := range p.left[:count] {
 			unnoted += w.end - w.offset

@@ -217,8 +217,7 @@ func (f *FS) Read(ctx context.Context, c Caller, ino Ino, offset int64, into []b
 	}
 	var attr Attr
 	var m mapping
-	var attempts, mappings int
-	var mayBeHalfWritten bool
+	var attempts int
 	end := offset + int64(len(into))
 	err := f.readMapped(ctx, &m, into, f.fillInTurn, func(tx *txn.Tx) (err error) {
 		n := watchInode(tx, ino, func(past, current *inode) bool {
@@ -232,15 +231,8 @@ func (f *FS) Read(ctx context.Context, c Caller, ino Ino, offset int64, into []b
 		if err = c.mayUseFile(n, MayRead); err == nil {
 			err = f.mapAndFetch(ctx, tx, &m, n, offset, end)
 		}
-		if err == nil {
-			mappings++
-			f.watchForHalfWrites(tx, &m, mappings, &mayBeHalfWritten)
-		}
 		return err
 	})
-	if err == nil && mayBeHalfWritten {
-		err = f.awaitCtime(ctx, m)
-	}
 	if err != nil {
 		return 0, Attr{}, err
 	}

@@ -177,7 +177,10 @@ func (f *FS) Expire(ctx context.Context, by Setting, bucket, key string, isDue f
 		if err == nil && !isDue(o) {
 			err = ErrChanged
 		}
-		return cmp.Or(err, by.requireInForce(tx))
+		if err = cmp.Or(err, by.requireInForce(tx)); err != nil {
+			return err
+		}
+		return f.requireSealed(ctx, &n)
 	})
 }
 

@@ -150,7 +150,7 @@ func (f *FS) judgeSlot(ctx context.Context, tx *txn.Tx, c Caller, t trail, p pat
 	if s.ino != 0 && object.kind != Regular {
 		return ErrNotAnObject
 	}
-	return f.requireFinished(ctx, tx, object, cond.asSeenBy(c))
+	return f.requireSealedFor(ctx, tx, object, cond.asSeenBy(c))
 }
 
 // refuseIfLinked keeps a delete from being acked as that of a missing key, if readers

@@ -562,9 +562,8 @@ func TestAReadNeverShowsAWriteThatAConditionHasMissed(t *testing.T) {
 	}
 }
 
-// The reader is held up for so long that it gives up on the ctime, and answers before the put commits.
+// The reader is held up for over a second, and answers before the put commits.
 func TestAConditionFailsForAWriteWhoseReaderWasHeldUp(t *testing.T) {
-	openbug.Certain(t, "SHEAR1", `the put has replaced bytes that were read`)
 	for _, pause := range stack.EveryPause() {
 		stage(t, func(s *scene) {
 			s.readBetweenLookAndCommit(func(f *stack.Frontend, read func() error) *stack.Sleeper {

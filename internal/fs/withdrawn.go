@@ -126,19 +126,25 @@ func (f *FS) RecallSetAttr(ctx context.Context, c Caller, ino Ino) (isDone bool,
 	return true, f.fenceWriters(ctx, ino)
 }
 
-// RecallWrite reports whether c's write has taken effect in full.
+// RecallWrite reports whether c's write has taken effect.
 func (f *FS) RecallWrite(ctx context.Context, c Caller, ino Ino, offset int64, isAppend bool) (isDone bool, _ error) {
 	if isAppend {
 		offset = appendReceipts
 	} else if offset >= MaxFileSize {
 		return false, nil
 	}
+	var found *receipt
 	err := f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
-		found := f.findReceipt(tx, ino, offset, c.OpID)
-		isDone = found != nil && !found.unfinished
+		found = f.findReceipt(tx, ino, offset, c.OpID)
 		return nil
 	})
-	return isDone, err
+	switch {
+	case err != nil || found == nil:
+		return false, err
+	case found.unfinished: // Its bytes are there, and the times must tell of them before the ack.
+		return f.hasSeals(), f.announceWrite(ctx, ino, 0)
+	}
+	return true, nil
 }
 
 // leaveTrace stamps the records that read names, unless it fails.

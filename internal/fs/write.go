@@ -91,7 +91,8 @@ func notCutSince(past, current *inode) bool {
 // The commit checks that the refusal stands, and so does also.
 func (f *FS) watchForWrite(tx *txn.Tx, c Caller, ino Ino, also func(past, current *inode) bool) (*inode, error) {
 	past := watchInode(tx, ino, func(past, current *inode) bool {
-		return notCutSince(past, current) && (also == nil || also(past, current))
+		isNewlySealed := past.seal == unsealed && current.seal != unsealed
+		return notCutSince(past, current) && !isNewlySealed && (also == nil || also(past, current))
 	})
 	return past, c.mayUseFile(past, MayWrite)
 }
@@ -185,9 +186,9 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 			}
 			grantedIn = past.Project
 		}
-		// Nobody may see new bytes under the old size, tag or privileges.
+		// Nobody may see new bytes under the old size, tag, seal or privileges.
 		// Only a cut shortens the file, so a write that does not extend past never will.
-		atOnce = isAppend || end > past.Size || past.isVouchedFor() || tx.Together(ino.key(), ino.chunkKey(offset))
+		atOnce = isAppend || end > past.Size || past.isVouchedFor() || past.seal != unsealed || tx.Together(ino.key(), ino.chunkKey(offset))
 		needsStamp := !atOnce && !stamped && (past.is(mtimePinned) || !tx.IsStamped(ino.key()))
 		if needsStamp || d.extents == nil {
 			tx.Forget()
@@ -276,6 +277,15 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 	if err == nil && c.OpID != 0 {
 		f.finishReceipts(map[string]uint64{string(ino.receiptsKey(offset)): c.OpID})
 	}
+	return f.answerSecondStep(delta, err)
+}
+
+// answerSecondStep acks a write whose file has gone since its first step. The write came just
+// before that, since a change that had to know of it would have sealed the file.
+func (f *FS) answerSecondStep(delta Delta, err error) (Delta, error) {
+	if errors.Is(err, ErrStale) && f.hasSeals() {
+		return Delta{}, nil
+	}
 	return delta, err
 }
 
@@ -298,8 +308,8 @@ func (f *FS) refuseWrite(ctx context.Context, key []byte) error {
 	return ignoring(err, errRefusedAbove)
 }
 
-// errWrittenToTrash refuses a write whose file has gone to the trash between its two steps. Whoever
-// replaced the file may have judged it unchanged. Its times move all the same, for the sake of a restore.
+// errWrittenToTrash says that a file has gone to the trash between the two steps of a write.
+// Its times move all the same, and its chunks stay, for the sake of a restore.
 var errWrittenToTrash = fmt.Errorf("%w: it has gone to the trash", ErrStale)
 
 // finishLateWrite is the second step of a write that has stored its bytes, and has been

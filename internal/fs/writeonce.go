@@ -238,7 +238,7 @@ func (f *FS) answerIfRepeated(ctx context.Context, c Caller, ino Ino, offset, en
 		if err == nil {
 			f.finishReceipts(map[string]uint64{string(ino.receiptsKey(offset)): c.OpID})
 		}
-		return delta, err
+		return f.answerSecondStep(delta, err)
 	}
 	// Others may have written since. Linux would take a reply with no attributes from before to
 	// mean that they have not. These cannot be the ones that it has cached, so it drops its pages.

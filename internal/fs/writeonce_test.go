@@ -12,7 +12,6 @@ import (
 	"shoal/internal/fabric/sim"
 	"shoal/internal/fs"
 	"shoal/internal/keyspace"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -170,9 +169,8 @@ func TestAWriteToAFileThatHasGoneIsRememberedUntilItIsSwept(t *testing.T) {
 	})
 }
 
-// The write's receipt stays unfinished, and does not tell whether the file was replaced for being unchanged.
+// The write's receipt stays unfinished.
 func TestAWriteThatWasReadKeepsItsAnswerThoughItsFrontendAndItsFileHaveGone(t *testing.T) {
-	openbug.Certain(t, "REACH1", `its bytes were read, and the repetition got: .*`)
 	for _, pause := range stack.PausesAt(swapsOnly) {
 		stage(t, func(s *scene) {
 			ino := s.largeFile("f")

@@ -17,9 +17,11 @@ A native mount gives its kernel the last attributes that it knew, with no links.
 **Cost.** A touch, and a deleted file's last writes, keep some metadata for two minutes. 16,000 files that were made, written, touched and removed took 3.5 times as much as before, and it all came back. A SETATTR of a stale handle takes one more read. Not timed. No format changes.
 A native mount of an earlier build turns the reply to such a SETATTR into an error. A delete through a front-end of an earlier build still drops the receipts.
 
-**Still open.** A WRITE inside a large file takes two steps, and its receipt says that it is unfinished until both are done. That stays so if its front-end is lost first, or if another WRITE to the same chunk has left a receipt meanwhile.
+**What that left.** A WRITE inside a large file takes two steps, and its receipt says that it is unfinished until both are done. That stays so if its front-end is lost first, or if another WRITE to the same chunk has left a receipt meanwhile.
 If the file then goes, the repetition is refused, although its bytes may have been read.
 
 It could be told that it has succeeded. But such a receipt does not tell whether the file's ctime ever moved. If it did not, a PUT with `If-Match` may have [replaced the file as unchanged](shear1-condition-misses-a-half-done-write.md),
 and the ack would turn this wrong answer into a lost update. The inode, which could tell, has gone.
-`AWriteThatWasReadKeepsItsAnswerThoughItsFrontendAndItsFileHaveGone`, in `internal/fs`, is expected to fail.
+
+**The end.** A condition now [seals the file](../design/seals.md), and so cannot miss a write. Once the feature `seals` is on, a write that has swapped its chunks is acked even if its file has gone, or its client has lost the right to write.
+That costs a write nothing. `AWriteThatWasReadKeepsItsAnswerThoughItsFrontendAndItsFileHaveGone`, in `internal/fs`, failed before.

@@ -7,7 +7,7 @@ A PUT or a DELETE with the ETag from before the WRITE still passed, for the two 
 
 **Cause.** The fix of [SEC10](sec10-new-bytes-under-the-old-etag.md) made downloads look for such writes. Conditions judged the inode alone.
 
-**Fix** (`requireFinished`, in `fs/halfwritten.go`). A condition that has passed, and would fail with a later ctime, looks for the same two signs in the file's chunks.
+**The first fix.** A condition that has passed, and would fail with a later ctime, looks for the same two signs in the file's chunks.
 If it finds one it waits 20 ms, moves the ctime if the writer has not, and is judged again. That covers PUTs, copies, completions and deletes.
 
 **Test.** `internal/fs`: `AConditionOnTheOldETagFailsOnceNewBytesCanBeRead`.
@@ -17,7 +17,7 @@ For a file of terabytes that could take longer than a request may live. So the l
 
 **The gap between the look and the commit.** A WRITE could change its chunk between those two steps, and be read. If the PUT then committed before that WRITE's second step, it passed, and the WRITE got ESTALE.
 
-**Its fix** (`watchForHalfWrites` and `awaitCtime`). A READ looks for both signs too, and reads the receipts in its own transaction.
+**The second fix,** since removed. A READ looks for both signs too, and reads the receipts in its own transaction.
 If it finds one, it waits until the write has finished or the ctime has moved. After 20 ms it moves the ctime itself. If the PUT has won meanwhile, the READ gets ESTALE, as any later one would.
 
 **Its tests.** `AConditionFailsForAWriteThatIsReadWhileItsPutIsUnderWay`, and `AReadNeverShowsAWriteThatAConditionHasMissed`, in which only the receipt tells of the write. Both fail without the fix.
@@ -30,8 +30,8 @@ if it finds a sign, if it starts again twice, or if its leaf begins less than 1 
 2,599 to 3,167 samples a second before and 2,585 to 3,402 after, and 1,628 to 1,809 MB/s of shards before and 1,705 to 2,030 after. An earlier three, with more load beside them, varied fourfold: the worst were 1,258 samples before and 635 after.
 A READ may now move a file's mtime and ctime, as a download may, even through a read-only export. If the writer was held up just before it marked its receipt as finished, that can come just after its ack. Clients then drop their caches once more.
 
-**What is left.** A READ must not hang on a file that cannot be changed, so after a second it answers whether or not the ctime has moved. If its front-end is held up for that long, and the WRITE's and the PUT's are too, the PUT still passes.
-No acked write is lost. `AConditionFailsForAWriteWhoseReaderWasHeldUp` shows that, and is marked as expected to fail.
+**What that left.** A READ must not hang on a file that cannot be changed, so after a second it answers whether or not the ctime has moved. If its front-end is held up for that long, and the WRITE's and the PUT's are too, the PUT still passes.
+No acked write is lost. `AConditionFailsForAWriteWhoseReaderWasHeldUp` showed that.
 By reading, a lost WRITE can also be missed in a file of over 64 GiB, if the sweep has taken the inode's stamp and has yet to reach the chunk.
 And until `shoal upgrade` has enabled `write-receipts`, there is only the first sign.
 
@@ -45,5 +45,8 @@ And until `shoal upgrade` has enabled `write-receipts`, there is only the first 
 
 The fix has the second one's check, and mostly the third one's cost.
 
-**A fix left to try.** The PUT could mark the inode so that writes take one step, then fence the chunks, and only then look. A tag has that effect on writers, but downloads trust a file that has one.
-So the mark needs a flag of its own, behind a new feature.
+**The end** (`fs/seal.go`). Whatever rests on the ctime now [seals the file](../design/seals.md) first, so no write can land between its look and its commit. That entry has the price.
+The limit of 64 GiB has gone, and so has all that a READ did about half-done writes. With it went a lead: a change of the inode that was in doubt could hold such a READ for longer than its second.
+
+The test above passes. `AChangeThatRestsOnTheCtimeLosesNoAckedWrite` and `ADeleteThatIsPausedWhileItSealsLosesNoAckedWrite` fail if a change only looks,
+and so does `AnOverwriteThatIsAckedIsNotDeletedWithItsTree`, in `test/projects`.

@@ -26,6 +26,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [placement-by-load](placement-by-load.md) | Resting an enclosure that cannot keep up, so that it does not set the pace of all |
 | [overload](overload.md) | Writes that queue for longer than their clients wait |
 | [unstable-writes](unstable-writes.md) | Writes that wait for COMMIT, why Linux may not have them, and a cheaper durable write |
+| [seals](seals.md) | How a condition can trust the ctime of a file whose writes take two steps, and why they do not take one |
 | [metadata-speed](metadata-speed.md) | Where a create's time goes |
 | [small-requests](small-requests.md) | The price of a round trip, and how servers hand bytes to the enclosure |
 | [message-price](message-price.md) | What a message costs among 152 processes, and how they are scheduled |

@@ -184,6 +184,7 @@ func (f *filler) fill() (manifest, error) {
 	f.fillObjects()
 	f.fillFiles()
 	f.fillHiddenNames()
+	f.fillSealedFile()
 	f.fillFormerServers()
 	m.BucketSettings = f.fillBucketSettings()
 	m.Handle = f.handle(m.HandlePath)
@@ -328,6 +329,14 @@ func (f *filler) lock(file nfsclient.Handle) {
 		}
 		return ignoring(f.nfs.SetLock(f.ctx, file, lease, nfsclient.Lock{End: nfsclient.ToEnd, Mode: nfsclient.Exclusive}))
 	})
+}
+
+// fillSealedFile leaves a file sealed, as the source of a copy that may have replaced it.
+func (f *filler) fillSealedFile() {
+	f.writeAt("/objects/sealed", 0, 8<<10)
+	objects := f.handle("/objects")
+	f.do(func() error { return ignoring(f.nfs.Symlink(f.ctx, objects, "copy", "sealed", nfsclient.SetAttr{})) })
+	f.do(func() error { return ignoring(f.s3.Copy(f.ctx, "objects", "sealed", "objects", "copy")) })
 }
 
 // fillFormerServers gives an enclosure other names for its servers, and then its own again.
