@@ -391,6 +391,30 @@ func (f *FS) mayPruneBelow(ctx context.Context, c Caller, dir Ino, mayGo func(*i
 	return f.mayEmpty(ctx, c, n.Attr, maxKeyDepth)
 }
 
+// holdsKeys reports whether there is anything below dir but directories and links that may go. It looks
+// only the given number of levels down, and takes a directory that lies deeper to count. It is no snapshot.
+func (f *FS) holdsKeys(ctx context.Context, view *txn.View, dir *inode, mayGo func(*inode) bool, levels int) (occupied bool, _ error) {
+	counts := func(ino Ino, kind Kind) (bool, error) {
+		if kind == Symlink {
+			return !mayGo(&inode{Attr: Attr{Kind: Symlink}}), nil
+		}
+		if kind != Directory || levels == 0 {
+			return ino != 0, nil
+		}
+		n, err := viewInode(view, ino)
+		if err != nil || !mayGo(&n) {
+			return err == nil, ignoring(err, ErrStale)
+		}
+		return f.holdsKeys(ctx, view, &n, mayGo, levels-1)
+	}
+	var failure error
+	err := f.scanEntries(ctx, view, dir, 0, func(_, value []byte) bool {
+		occupied, failure = counts(decodeTarget(value))
+		return !occupied && failure == nil
+	})
+	return occupied, cmp.Or(err, failure)
+}
+
 // mayEmpty checks that c has the rights for all that pruneLevels would do. Otherwise a
 // request would be refused halfway, when it has already removed some links and directories.
 func (f *FS) mayEmpty(ctx context.Context, c Caller, dir Attr, levels int) error {

@@ -74,6 +74,8 @@ func isDots(name string) bool { return name == "." || name == ".." }
 // that means nothing is a tombstone. Times after the first are relative to it.
 //
 //	| kind, flags | ino | names lost | written | [ deadline ] | spilled | count | { op id | time | ino xor entry's } ...
+//
+// A tombstone keeps wasFile in the place of names lost, where earlier builds ignore it.
 type entry struct {
 	link
 	// putDeadline, if not 0, says that an unconditional put made the entry, and
@@ -82,6 +84,8 @@ type entry struct {
 	// prunes says that the entry is the tombstone of a request which removes any
 	// implied directory that it leaves empty.
 	prunes bool
+	// wasFile says that the entry is a tombstone, and that the name meant a regular file until then.
+	wasFile bool
 	// isFoundInside says that an adoption has taken this name off its file's namesOutside.
 	isFoundInside bool
 	// written rises with every change, even if the writers' clocks disagree.
@@ -136,7 +140,11 @@ func (e *entry) encode() []byte {
 	if e.isFoundInside {
 		kind |= foundInside
 	}
-	w := make(codec.Writer, 0, 32+16*len(e.ops)).Byte(kind).Uint(uint64(e.ino)).Uint(e.namesLost).
+	namesLost := e.namesLost
+	if e.wasFile {
+		namesLost = 1
+	}
+	w := make(codec.Writer, 0, 32+16*len(e.ops)).Byte(kind).Uint(uint64(e.ino)).Uint(namesLost).
 		Word(uint64(e.written))
 	if e.putDeadline != 0 {
 		w = w.Int(int64(e.putDeadline - e.written))
@@ -180,6 +188,10 @@ func readEntry(r *codec.Reader) (e entry) {
 	e.prunes = kind&byPruner != 0
 	e.isFoundInside = kind&foundInside != 0
 	e.ino, e.namesLost, e.written = Ino(r.Uint()), r.Uint(), Time(r.Word())
+	if e.ino == 0 {
+		e.wasFile = e.namesLost != 0
+		e.namesLost = 0
+	}
 	if kind&hasDeadline != 0 {
 		e.putDeadline = e.written + Time(r.Int())
 	}
@@ -281,6 +293,7 @@ func (f *FS) succeed(tx *txn.Tx, c Caller, s *slot, next entry) txn.Edit {
 		next.spilled = kept[0].at
 		kept = kept[1:]
 	}
+	next.wasFile = next.ino == 0 && s.kind == Regular
 	next.written = max(now, s.written+1)
 	next.ops = kept
 	if c.OpID != 0 {

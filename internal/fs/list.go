@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
 	"shoal/internal/keyspace"
 	"shoal/internal/txn"
 )
@@ -405,12 +403,11 @@ func (l *lister) commonPrefix(key string) string {
 func (l *lister) listOne(n *inode, key string, named Time, isLink bool) error {
 	switch common := l.commonPrefix(key); {
 	case common != "":
-		// A link may have been turned since it was followed, so its target's fate says nothing of it.
-		if common > l.After && n.prunable() && !isLink {
-			if occupied, err := l.isOccupied(n); err != nil || !occupied {
+		if common > l.After && n.Kind == Directory && !l.countsByItself(n) {
+			if occupied, err := l.isOccupied(n.Ino, strings.TrimSuffix(key, "/"), isLink); err != nil || !occupied {
 				return err
 			}
-			if common == key {
+			if common == key && !isLink {
 				l.sources = append(l.sources, source{n.Ino, n.namesLost, key})
 			}
 		}
@@ -436,79 +433,6 @@ func (l *lister) object(n *inode, named Time) Object {
 		o.Tag = nil
 	}
 	return o
-}
-
-// maxSearches bounds how often a listing searches a directory that is changing, and that seems empty each time.
-const maxSearches = 8
-
-// isOccupied reports false only if an implied directory held no key at some moment. One search cannot
-// tell: the next key may be put where it has been, and the last be deleted where it has yet to come.
-// But if two in a row read the same records, those were all so between the two.
-func (l *lister) isOccupied(dir *inode) (bool, error) {
-	view := l.view
-	var last uint64
-	for i := range maxSearches {
-		search := keySearch{f: l.f, ctx: l.ctx, view: view, negligible: (*inode).prunable}
-		occupied, err := search.inDirectory(dir.Ino, maxKeyDepth)
-		if err != nil || occupied || (i > 0 && search.digest == last) {
-			return occupied, err
-		}
-		last = search.digest
-		view = l.f.db.View(l.ctx)
-	}
-	return true, nil
-}
-
-// holdsKeys reports whether there is anything below dir but directories and links that
-// count for nothing. It looks only the given number of levels down, and takes a
-// directory that lies deeper to count.
-func (f *FS) holdsKeys(ctx context.Context, view *txn.View, dir *inode, negligible func(*inode) bool, levels int) (occupied bool, err error) {
-	search := keySearch{f: f, ctx: ctx, view: view, negligible: negligible}
-	return search.below(dir, levels)
-}
-
-// A keySearch does the work of holdsKeys. It is no snapshot.
-type keySearch struct {
-	f          *FS
-	ctx        context.Context
-	view       *txn.View
-	negligible func(*inode) bool
-	// digest sums up the records that it has read, with the tombstones.
-	digest uint64
-}
-
-func (s *keySearch) note(key, value []byte) {
-	s.digest += xxhash.Sum64(slices.Concat(key, value))
-}
-
-// inDirectory is below, for a directory that may count itself, or have gone.
-func (s *keySearch) inDirectory(ino Ino, levels int) (occupied bool, _ error) {
-	value, err := s.view.Get(ino.key())
-	s.note(ino.key(), value)
-	switch n := decodeInode(ino, value); {
-	case err != nil || !n.exists():
-		return false, err
-	case s.negligible(&n):
-		return s.below(&n, levels)
-	}
-	return true, nil
-}
-
-func (s *keySearch) below(dir *inode, levels int) (occupied bool, err error) {
-	var failure error
-	err = s.f.scanEntries(s.ctx, s.view, dir, 0, func(key, value []byte) bool {
-		s.note(key, value)
-		ino, kind := decodeTarget(value)
-		occupied = ino != 0
-		if kind == Symlink {
-			occupied = !s.negligible(&inode{Attr: Attr{Kind: Symlink}})
-		}
-		if kind == Directory && levels > 0 {
-			occupied, failure = s.inDirectory(ino, levels-1)
-		}
-		return !occupied && failure == nil
-	})
-	return occupied, cmp.Or(err, failure)
 }
 
 // A child is an entry, under the key that orders it: a directory's ends in "/".

@@ -2,6 +2,7 @@ package fs
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -15,7 +16,7 @@ import (
 //
 // But the key that was there when the listing began has left a record: a tombstone, or an entry that
 // no longer leads to a key. A prefix that has such a record is in doubt. Unless one of its keys turns up,
-// it is searched until two searches in a row read the same records, as in isOccupied.
+// it is searched as a directory is: see listsearch.go.
 //
 // A search of a large directory reads every lane, so a directory's doubts are settled together.
 
@@ -88,25 +89,25 @@ func (l *lister) settle(at *level) error {
 	})
 	l.doubtCount -= len(at.doubts)
 	at.doubts = nil
-	// The sweep drops old tombstones, which must not pass for keys that come and go.
-	oldest := l.f.now() - surelyKept
-	var last map[string]*prefixSearch
-	for i := 0; i < maxSearches && len(doubts) > 0; i++ {
-		searches, err := l.searchPrefixes(at, doubts, oldest)
-		if err != nil {
+	searches := map[string]*prefixSearch{}
+	for _, common := range doubts {
+		searches[common] = l.newPrefixSearch()
+	}
+	for passes := 0; len(searches) > 0; passes++ {
+		if passes == maxSearches {
+			return errPrefixKeepsChanging
+		}
+		if err := l.searchPrefixes(at, searches); err != nil {
 			return err
 		}
-		doubts = slices.DeleteFunc(doubts, func(common string) bool {
-			if searches[common].isOccupied {
+		for _, common := range slices.Sorted(maps.Keys(searches)) {
+			if searches[common].hasKey {
 				l.insertPrefix(common)
-				return true
 			}
-			return i > 0 && searches[common].digest == last[common].digest
-		})
-		last = searches
-	}
-	for _, common := range doubts {
-		l.insertPrefix(common)
+			if searches[common].isSettled() {
+				delete(searches, common)
+			}
+		}
 	}
 	return nil
 }
@@ -123,73 +124,32 @@ func (l *lister) insertPrefix(common string) {
 	l.relyOnLevels()
 }
 
-// A prefixSearch is what one search has found under one prefix.
-type prefixSearch struct {
-	keySearch
-	isOccupied bool
-}
-
-// searchPrefixes looks afresh for a key under each of a level's prefixes, which are
-// in order. It passes over the tombstones that were written before oldest.
-func (l *lister) searchPrefixes(at *level, prefixes []string, oldest Time) (map[string]*prefixSearch, error) {
+// searchPrefixes makes one more pass of each search. They are given by their prefixes, which are a level's.
+func (l *lister) searchPrefixes(at *level, searches map[string]*prefixSearch) error {
 	view := l.f.db.View(l.ctx)
 	dirs, err := readInodes(view, []Ino{at.dir})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	layout := dirs[0].layout
-	searches := map[string]*prefixSearch{}
-	for _, common := range prefixes {
-		search := keySearch{f: l.f, ctx: l.ctx, view: view, negligible: (*inode).prunable, digest: uint64(layout)}
-		searches[common] = &prefixSearch{keySearch: search}
+	for _, search := range searches {
+		search.beginPass(view)
+		search.digest = uint64(layout)
 	}
 	var failure error
+	prefixes := slices.Sorted(maps.Keys(searches))
 	first, last := prefixes[0][len(at.base):], prefixes[len(prefixes)-1][len(at.base):]
 	err = scanNames(view, at.dir, layout, first, last, func(key, value []byte) bool {
-		c := childOf(keyName(key), value)
-		if !strings.HasPrefix(at.base+c.key, l.Prefix) || (c.ino == 0 && c.written < oldest) {
+		path := at.base + keyName(key)
+		if !strings.HasPrefix(path, l.Prefix) {
 			return true
 		}
-		if search := searches[l.commonPrefix(at.base+c.key)]; search != nil && !search.isOccupied {
-			search.note(key, value)
-			search.isOccupied, failure = l.leadsToKey(&search.keySearch, at.base+c.key, c.link)
+		if search := searches[l.commonPrefix(path)]; search != nil && !search.hasKey {
+			search.hasKey, failure = search.atEntry(path, 0, record{key, value})
 		}
 		return failure == nil
 	})
-	return searches, cmp.Or(err, failure)
-}
-
-// leadsToKey reports whether an entry is enough for its common prefix to be listed.
-func (l *lister) leadsToKey(search *keySearch, path string, to link) (bool, error) {
-	switch {
-	case to.kind == Regular:
-		return len(path) <= MaxKey, nil
-	case to.kind == Directory && len(path+"/") <= MaxKey:
-		return search.inDirectory(to.ino, maxKeyDepth)
-	case to.kind == Symlink && !l.SkipLinks:
-		return l.linkLeadsToKey(search, path)
-	}
-	return false, nil
-}
-
-// linkLeadsToKey adds the names on a link's way to the search. Otherwise two searches would
-// agree although each had missed a target that came and went.
-func (l *lister) linkLeadsToKey(search *keySearch, path string) (bool, error) {
-	if len(path) > MaxKey {
-		return false, nil
-	}
-	var way keySearch
-	var to destination
-	err := l.f.run(l.ctx, func(tx *txn.Tx) (err error) {
-		way = keySearch{}
-		to, err = l.f.followLinksNoting(tx, l.c, l.trail, path, way.note)
-		return err
-	})
-	search.digest += way.digest
-	if err != nil {
-		return false, ignoring(err, ErrNotFound, ErrAccess, ErrStale)
-	}
-	return to.kind == Regular || len(path+"/") <= MaxKey, nil
+	return cmp.Or(err, failure)
 }
 
 // scanNames visits a directory's entries and tombstones, from the name first to

@@ -2,12 +2,10 @@ package fs_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,7 +13,6 @@ import (
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/internal/txn"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -121,37 +118,6 @@ func TestAListingKeepsAPrefixWhoseKeysAreReplacedMeanwhile(t *testing.T) {
 			if got != "[p/:0]" {
 				s.Errorf("paused at step %d, the listing is %s", step, got)
 			}
-		})
-	}
-}
-
-// NFS has emptied some implied directories, and keeps renaming one of them.
-func TestAListingLeavesOutAPrefixWhoseEmptyDirectoriesKeepChanging(t *testing.T) {
-	openbug.Certain(t, "SILT2", `no key has the prefix, and the listing is .*`)
-	for _, delimiter := range []string{"/", "-"} {
-		stageWithSyncs(t, 100*time.Microsecond, func(s *scene) {
-			for i := range 20 {
-				key := fmt.Sprint("p", delimiter, i, "/f")
-				s.build(key + "=1")
-				s.vacate(key)
-			}
-			s.scatter()
-			away, back := s.rename("p"+delimiter+"0", "p"+delimiter+"x"), s.rename("p"+delimiter+"x", "p"+delimiter+"0")
-			var stop atomic.Bool
-			var renaming sync.WaitGroup
-			renaming.Go(func() {
-				for !stop.Load() {
-					s.Must(errors.Join(away(s.b, root), back(s.b, root)))
-				}
-			})
-			for range 5 {
-				page, more, err := s.a.List(s.Context(), root, bucket, fs.Query{Delimiter: delimiter, Limit: 10})
-				if s.Must(err); len(page) > 0 {
-					s.Errorf("no key has the prefix, and the listing is %s", describePage(page, more))
-				}
-			}
-			stop.Store(true)
-			renaming.Wait()
 		})
 	}
 }

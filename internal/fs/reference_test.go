@@ -146,16 +146,15 @@ func (n *node) delete(key string) bool {
 }
 
 // list returns the keys and common prefixes that a query selects, however many.
-// A directory that is no key still makes a common prefix, unless it is hollow.
 func (n *node) list(q fs.Query) (keys []string) {
 	n.walk("", func(key string, n *node) {
 		rest, selected := strings.CutPrefix(key, q.Prefix)
 		common, _, cut := strings.Cut(rest, q.Delimiter)
 		switch {
-		case !selected || n.kind == fs.Symlink || n.hollow():
+		case !selected || (n.kind != fs.Regular && !n.marked):
 		case cut && q.Delimiter != "":
 			keys = append(keys, q.Prefix+common+q.Delimiter+commonMark)
-		case n.kind == fs.Regular || n.marked:
+		default:
 			keys = append(keys, key)
 		}
 	})
