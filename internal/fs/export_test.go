@@ -11,6 +11,9 @@ import (
 // LimitEntriesMet spares a test the making of maxEntriesMet entries.
 func (f *FS) LimitEntriesMet(limit int64) { f.maxEntriesMet = limit }
 
+// HurryDamageSearch leaves each completion time for only one batch of parts.
+func (f *FS) HurryDamageSearch() { f.damageSearchTime = 0 }
+
 // LimitLease does what a rename would whose deadline is so far ahead, and that gets no further.
 func (f *FS) LimitLease(ctx context.Context, dir Ino, ahead time.Duration) error {
 	return f.rewriteInode(ctx, dir, func(n *inode) error {

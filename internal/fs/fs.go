@@ -26,6 +26,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
@@ -76,6 +77,8 @@ type FS struct {
 	nextMeasure atomic.Int64 // a Time: see measureIfDue
 	// maxEntriesMet is the constant of that name, unless a test has lowered it.
 	maxEntriesMet int64
+	// So is damageSearchTime.
+	damageSearchTime time.Duration
 }
 
 // Open returns the namespace, and creates its root if it is new.
@@ -83,7 +86,7 @@ func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Stor
 	f := &FS{
 		session: s, db: db, data: data, reapers: make(chan struct{}, maxReapers), claims: rate.NewLimiter(claimRate, claimRate),
 		reads: newTurnstile(), uploads: newUploadGate(), writes: newFairGate(),
-		unstable: newUnstableWrites(s), maxEntriesMet: maxEntriesMet,
+		unstable: newUnstableWrites(s), maxEntriesMet: maxEntriesMet, damageSearchTime: damageSearchTime,
 	}
 	db.Expect(keyspace.Inodes, checkRecord)
 	db.Expect(keyspace.Uploads, checkRecord)

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"shoal/internal/cluster"
 	"shoal/internal/codec"
@@ -463,36 +462,6 @@ func (f *FS) complete(ctx context.Context, c Caller, bucket, key string, id Ino,
 		})
 	}
 	return o, err
-}
-
-// damageSearchTime bounds what a completion spends on its parts, so that damage elsewhere cannot keep a huge one from ending.
-const damageSearchTime = 5 * time.Second
-
-// refuseDamagedParts fails with ErrDamaged if a part is known to have been lost. A completion would replace a sound
-// object with one that cannot be read, and its client would then discard the source. While no damage has been
-// reported anywhere, this reads nothing.
-func (f *FS) refuseDamagedParts(ctx context.Context, parts []Part) error {
-	if !f.data.IsDamageReported() {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(txn.WithoutRequest(ctx), damageSearchTime)
-	defer cancel()
-	probe := f.data.NewDamageProbe()
-	for _, p := range parts {
-		list, err := f.scanExtents(ctx, p.ino, 0, p.Size, unlimited)
-		for _, e := range list.stored() {
-			if err == nil {
-				err = translate(probe.Check(ctx, e.ref))
-			}
-		}
-		if errors.Is(err, ErrDamaged) {
-			return fmt.Errorf("part %d: %w", p.Number, err)
-		}
-		if err != nil {
-			break // Nothing is known against the rest.
-		}
-	}
-	return nil
 }
 
 func (f *FS) repeatCompletion(ctx context.Context, c Caller, bucket, key string, id Ino, choose Chooser) (Object, error) {

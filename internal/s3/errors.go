@@ -84,6 +84,7 @@ var translations = []struct {
 	{fs.ErrQuota, apiError{403, "QuotaExceeded", "The project has reached its quota. Nothing was stored; reads and deletes still work."}},
 	{fs.ErrTooOld, apiError{503, "SlowDown", "The request was held up, and something newer has been written. Send it again if it is still wanted."}},
 	{fs.ErrStale, apiError{503, "SlowDown", "The object changed during the request. Send it again."}},
+	{fs.ErrPartsUnchecked, apiError{503, "SlowDown", "The cluster has damaged data, and the parts are being checked. Send the request again to continue."}},
 	{fs.ErrChanged, apiError{503, "SlowDown", "The object changed during the request. Send it again."}},
 	{fs.ErrDamaged, apiError{500, "InternalError", "More of this data is lost than redundancy can restore."}},
 

@@ -5,18 +5,20 @@ import (
 	"errors"
 )
 
-// IsDamageReported reports whether some front-end has told of a damaged segment. It answers from memory.
-func (s *Store) IsDamageReported() bool {
+// ReportedDamage adds up the damaged segments that the sessions have reported. It reads nothing from the drives.
+func (s *Store) ReportedDamage() (total Tally) {
 	layout := s.session.Map().Layout
 	for _, p := range s.session.Peers() {
 		heard, ok := decodeReport(layout, p.SpaceNote)
+		if !ok || !p.Active {
+			continue
+		}
 		for _, share := range heard.shares {
-			if ok && p.Active && share.health.Damaged.Segments > 0 {
-				return true
-			}
+			total.Segments += share.health.Damaged.Segments
+			total.Bytes += share.health.Damaged.Bytes
 		}
 	}
-	return false
+	return total
 }
 
 // A DamageProbe tells whether data is among what has been found to be lost. It is for one goroutine.

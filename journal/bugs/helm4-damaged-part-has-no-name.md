@@ -16,13 +16,25 @@
 
 **Cause.** A completion only lists its parts.
 
-**Fix** (`refuseDamagedParts`, in `fs/upload.go`). While some front-end reports a damaged segment, a completion looks up its parts' extents, and reads those that lie in such segments.
+**Fix** (`refuseDamagedParts`, in `fs/lostparts.go`). While some front-end reports a damaged segment, a completion looks up its parts' extents, and reads those that lie in such segments.
 If one cannot be read, it gets `500 InternalError`. The upload stays open, and the old object stays.
 
 **Test.** `internal/fs`: `AnUploadIsNotCompletedWithAPartThatIsKnownToBeLost`.
 
 **Cost.** None while no damage is reported, since the reports are in memory. Otherwise a completion takes up to 5 s longer, in which a newer change of its key can have it refused. No format changes.
 
-**Still open.** Damage that upkeep has yet to find and report is missed, and so is what the search does not reach in 5 s. Reading such an object gives an error, and never wrong bytes.
-To be sure, a completion would have to read all its bytes, which for terabytes takes longer than a request may live. That was not tried.
-`AnUploadIsNotCompletedWithAPartThatHasRottedUnseen` is expected to fail.
+**A search that ran out of time** let the completion pass, and so did one that met any other error. Now either is refused, the first with `503 SlowDown`.
+Each part that passes is marked in its inode with a digest of the reported damage, so a repetition through any front-end goes on with the rest. New reports void the marks. Parts are searched 16 at a time.
+To keep the progress in memory would have been simpler, but a balancer seldom sends a repetition to the same front-end.
+`ASearchForDamageThatRunsOutOfTimeIsContinuedElsewhere` tests it. It costs one swap for each part, and only while damage is reported. Earlier builds ignore the mark.
+
+## Why rot that nobody has seen cannot be refused
+
+Take any server, and a run in which a completion is acked with all its parts sound. Let T be the moment at which the server last read some stripe of them, or wrote it if it never read it.
+In a second run, three drives spoil that stripe silently just after T. No message differs before the ack, so the server acks that run too.
+It must ack the first, and the second would need a refusal.
+
+To read every byte at the completion would only move T, at the price of reading terabytes. The same goes for the moments in which a finding travels from one front-end to the others: the outcome is that of rot just after the ack.
+Three drives of one stripe are beyond promise 1. Reading those bytes gives an error, and never wrong ones.
+
+`AnUploadIsNotCompletedWithAPartThatHasRottedUnseen` shows the second run, and is marked as expected to fail.
