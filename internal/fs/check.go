@@ -445,8 +445,11 @@ func (f *FS) Repair(ctx context.Context, p Problem) (repaired bool, err error) {
 		}
 		if p.name != "" {
 			if s := f.getSlot(tx, p.dir, p.name); s.ino == p.Ino {
-				f.setSlot(tx, Caller{}, s, link{})
+				f.mendSlot(tx, s, link{})
 				n.namesLost++
+				if p.dir == p.Ino { // The inode is put as a whole below.
+					n.entriesMended(f.now())
+				}
 			}
 		}
 		switch p.Fault {
@@ -466,10 +469,29 @@ func (f *FS) Repair(ctx context.Context, p Problem) (repaired bool, err error) {
 			n.parent, n.name = found.Ino, []byte(name)
 			n.flags &^= removed | nameless
 			n.claim()
-			f.setSlot(tx, Caller{}, f.getSlot(tx, found.Ino, name), n.link())
+			f.mendSlot(tx, f.getSlot(tx, found.Ino, name), n.link())
 		}
 		tx.Put(p.Ino.key(), n.encode())
 		return nil
 	})
 	return repaired && err == nil, err
+}
+
+// mendSlot is setSlot for a repair. It moves the directory's times, by which clients judge the listings that they
+// have cached. Unlike openDir and touchDir it refuses nothing, since the directory may be removed, or lost too.
+func (f *FS) mendSlot(tx *txn.Tx, s *slot, to link) {
+	f.setSlot(tx, Caller{}, s, to)
+	if tx.Get(s.dir.key()) == nil {
+		return
+	}
+	mergeInode(tx, s.dir, func(dir *inode) error {
+		dir.entriesMended(f.now())
+		return nil
+	})
+}
+
+func (n *inode) entriesMended(now Time) {
+	n.modified(now)
+	n.flags &^= mtimePinned | pinning
+	n.dying = 0 // An rmdir may have found it empty.
 }

@@ -114,8 +114,9 @@ const (
 	// maxAudits bounds the pages being read at once, and maxTracts their ledgers.
 	maxAudits = 512
 	maxTracts = 32
-	// maxRepairs bounds the rounds of repair. One repair can call for another.
-	maxRepairs = 3
+	// maxRepairs bounds the rounds of repair. One repair can call for another. One that
+	// changes a directory's entries also puts off that directory's own repair until the next round.
+	maxRepairs = 5
 )
 
 // Run checks everything. An error means that the check could not be finished.

@@ -341,6 +341,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SHEET1](sheet1-copy-against-a-rename.md) | A copy overwrote a newer version of its source, which had been renamed onto its target |
 | [SHEET2](sheet2-put-gives-way-to-another-key.md) | A PUT gave way to a PUT of another key, and was lost |
 | [SHEET3](sheet3-deleted-checkpoint-stays-listed.md) | A checkpoint that S3 had deleted stayed in listings |
+| [SHEET4](sheet4-repair-leaves-the-times.md) | `fsck --repair` changed directories without moving their times |
 | [SILT1](silt1-last-modified-goes-back.md) | A PUT could move its key's `Last-Modified` back |
 | [SILT2](silt2-listing-loses-a-prefix.md) | A listing with a delimiter left out a prefix that was never empty |
 | [SILT3](silt3-export-of-a-renamed-directory.md) | `export add` withdrew the export of a renamed directory without a word |
