@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Bytes that cannot have waited for longer than worthStamping are dated by when they are read.
-const worthStamping = time.Millisecond
+// The kernel's dates are not used across a step of the wall clock of leastStep or more.
+const leastStep = time.Millisecond
 
 // enableTimestamps has the kernel date the packets of a listener's connections.
 // If that fails, readStamped returns no dates, and requests only look older.
@@ -38,7 +38,7 @@ func readStamped(fd int, into []byte, floor time.Time) (n int, arrived time.Time
 	// The kernel's date is by the wall clock, and all others here by the monotonic one.
 	now := time.Now()
 	step := now.Round(0).Sub(floor.Round(0)) - now.Sub(floor)
-	if age := now.Sub(stamp); age >= 0 && step.Abs() < worthStamping {
+	if age := now.Sub(stamp); age >= 0 && step.Abs() < leastStep {
 		arrived = now.Add(-age)
 	}
 	return n, arrived, nil

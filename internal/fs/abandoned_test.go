@@ -306,7 +306,7 @@ func TestThePutOfADirectorysKeyOutlivesItsDirectory(t *testing.T) {
 				remove := rival(s)
 				putter := s.interrupt(pause, s.put("d/", ""), s.caller())
 				s.Must(remove(s.b, s.caller()))
-				s.Must(putter.Wake())
+				s.orAgain(putter.Wake(), s.put("d/", ""))
 			})
 		})
 	}

@@ -1,12 +1,12 @@
 package fs_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"shoal/internal/arrival"
 	"shoal/internal/fs"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -72,28 +72,61 @@ func TestARequestThatFollowsAnotherIntoAStopIsNotRefusedForIt(t *testing.T) {
 		s.Must(s.put("f", "first")(s.a, s.caller()))
 		time.Sleep(arrival.ShortestHold)
 		stops.Add(arrival.ShortestHold)
+		next.Received = time.Now()
 		s.Must(s.put("f", "second")(s.a, next))
 	})
 }
 
-// Its front-end is throttled, so every try is held while the other writes the file again.
-func TestARequestThatIsAlwaysHeldBrieflyGetsThroughAtItsSecondTry(t *testing.T) {
+// No front-end can tell so short a stop from a wait for a processor.
+func TestAFrontendThatIsStoppedForAMomentOverwritesNothing(t *testing.T) {
 	play(t, func(s *scene) {
 		s.build("f=old")
-		write, truncate := s.write("f", 0, "new"), s.truncate("f", 0)
-		try := func(heldFor time.Duration) error {
-			defer time.Sleep(5 * time.Second) // as Linux does after a refusal
-			return s.stopWith(truncate, heldFor, func() {
-				time.Sleep(10 * time.Millisecond)
-				s.do(write)
-			})
-		}
-		if err := try(2 * arrival.ShortestHold); !errors.Is(err, fs.ErrTooOld) {
-			s.Fatalf("the first try got: %v", err)
-		}
-		s.Must(try(2 * arrival.ShortestHold))
-		if err := try(arrival.SureHold); !errors.Is(err, fs.ErrTooOld) {
-			s.Errorf("a request that was surely held got: %v", err)
-		}
+		s.either(s.stopWith(s.put("f", "stale"), 30*time.Millisecond, func() {
+			time.Sleep(10 * time.Millisecond)
+			s.do(s.put("f", "new"))
+		}), fs.ErrTooOld)
+		s.expect("f=new")
+	})
+}
+
+// The front-end runs, and is only slow.
+func TestASlowRequestOverwritesNothing(t *testing.T) {
+	overtakeSlowPut(t, 150*time.Millisecond, 0, 200*time.Millisecond)
+}
+
+func TestARequestOverwritesNothingThatCameAMillisecondLater(t *testing.T) {
+	overtakeSlowPut(t, time.Millisecond, 0, 0)
+}
+
+// The first mkdir has left its stamp just before the rmdir arrived. That must not stand for the second's.
+func TestARequestThatIsHeldBetweenTwoRefusalsUndoesNeither(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("d/")
+		s.expectError(s.mkdir("d")(s.b, s.caller()), fs.ErrExists)
+		remover := s.receivedCaller()
+		time.Sleep(time.Millisecond)
+		s.expectError(s.mkdir("d")(s.b, s.caller()), fs.ErrExists)
+		s.expectError(s.rmdir("d")(s.a, remover), fs.ErrTooOld)
+	})
+}
+
+// The kernel keeps only the time of the last packet that waits in a socket. So the request's own is unknown.
+func TestARequestThatLayUnreadWithOthersBehindItOverwritesNothing(t *testing.T) {
+	openbug.Certain(t, "KNOWN1", `the bucket holds "f=stale"`)
+	overtakeSlowPut(t, 50*time.Millisecond, patience, patience)
+}
+
+// overtakeSlowPut takes three times, which count from the arrival of the slow put.
+func overtakeSlowPut(t *testing.T, newerSent, receivedBy, served time.Duration) {
+	play(t, func(s *scene) {
+		s.build("f=old")
+		time.Sleep(time.Second)
+		c := s.caller()
+		c.Received = c.Arrived.Add(receivedBy)
+		time.Sleep(newerSent)
+		s.do(s.put("f", "new"))
+		time.Sleep(served - time.Since(c.Arrived))
+		s.either(s.put("f", "stale")(s.a, c), fs.ErrTooOld)
+		s.expect("f=new")
 	})
 }

@@ -32,7 +32,7 @@ func TestAHeldChangeByKeyLeavesARenamedDirectoryAlone(t *testing.T) {
 	}
 }
 
-// The PUT changes no record that the rename does, and comes well within the rename's grace.
+// The PUT changes no record that the rename does, and comes while the rename is young.
 func TestAHeldRenameCarriesAwayNoKeyThatCameJustAfter(t *testing.T) {
 	atEveryStep(t, "d/ d/e/ d/e/f=old", func(s *scene, pause stack.Pause) {
 		s.do(s.put("d/e/f", "old"))

@@ -12,12 +12,10 @@ import (
 	"shoal/test/stack"
 )
 
-// halfPatience is too short for a request to overtake one that arrived before it.
 const halfPatience = patience / 2
 
-// The slow request is too close to either of the others to be ordered by its own
-// stamp. But it comes after the newer one, so the held one must not come after it.
-func TestASlowRequestPassesOnTheStampsThatItMet(t *testing.T) {
+// Were the slow request served, it would take the newer one's stamp out of the held one's way.
+func TestASlowRequestTakesAwayNoNewerStamp(t *testing.T) {
 	for name, story := range map[string]struct {
 		before   string
 		requests func(*scene) (held, slow, newer request)
@@ -46,7 +44,8 @@ func TestASlowRequestPassesOnTheStampsThatItMet(t *testing.T) {
 					slowCaller := s.receivedCaller()
 					time.Sleep(halfPatience)
 					s.do(newer)
-					s.Must(slow(s.b, slowCaller))
+					s.expectError(slow(s.b, slowCaller), fs.ErrTooOld)
+					s.do(slow)
 					time.Sleep(10 * time.Second)
 					s.either(held(s.a, heldCaller), fs.ErrTooOld)
 					s.expect(story.after)

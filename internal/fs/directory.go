@@ -206,7 +206,7 @@ func (f *FS) mayPinMtime(ctx context.Context, n *inode, proof *quietness) error 
 	request := txn.RequestOf(ctx)
 	state := quietness{ctime: n.Ctime, busyUntil: n.busyUntil}
 	latestWriter := n.busyUntil - busyMargin
-	if !request.IsOld() || latestWriter <= timeOf(request.Cutoff()) || *proof == state {
+	if latestWriter <= timeOf(request.Cutoff()) || *proof == state {
 		return nil
 	}
 	return chore(func() error {

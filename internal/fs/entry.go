@@ -73,14 +73,14 @@ func isDots(name string) bool { return name == "." || name == ".." }
 // An entry is what a name means now, and what has lately been done to it. One
 // that means nothing is a tombstone. Times after the first are relative to it.
 //
-//	| kind, flags | ino | names lost | written | [ deadline ] | spilled | count | { op id | time | ino xor entry's } ...
+//	| kind, flags | ino | names lost | written | [ cutoff ] | spilled | count | { op id | time | ino xor entry's } ...
 //
 // A tombstone keeps wasFile in the place of names lost, where earlier builds ignore it.
 type entry struct {
 	link
-	// putDeadline, if not 0, says that an unconditional put made the entry, and
-	// is the deadline of that request. See rivalry.
-	putDeadline Time
+	// putCutoff, if not 0, says that an unconditional put made the entry, and
+	// is the cutoff of that request. See rivalry.
+	putCutoff Time
 	// prunes says that the entry is the tombstone of a request which removes any
 	// implied directory that it leaves empty.
 	prunes bool
@@ -117,10 +117,10 @@ const maxOps = 8
 
 // These share a byte with the kind.
 const (
-	hasDeadline = 0x80
+	hasCutoff   = 0x80
 	byPruner    = 0x40
 	foundInside = 0x20
-	entryFlags  = hasDeadline | byPruner | foundInside
+	entryFlags  = hasCutoff | byPruner | foundInside
 )
 
 func (e *entry) encode() []byte {
@@ -131,8 +131,8 @@ func (e *entry) encode() []byte {
 		return uint64(e.written-t) + 1
 	}
 	kind := byte(e.kind)
-	if e.putDeadline != 0 {
-		kind |= hasDeadline
+	if e.putCutoff != 0 {
+		kind |= hasCutoff
 	}
 	if e.prunes {
 		kind |= byPruner
@@ -146,8 +146,8 @@ func (e *entry) encode() []byte {
 	}
 	w := make(codec.Writer, 0, 32+16*len(e.ops)).Byte(kind).Uint(uint64(e.ino)).Uint(namesLost).
 		Word(uint64(e.written))
-	if e.putDeadline != 0 {
-		w = w.Int(int64(e.putDeadline - e.written))
+	if e.putCutoff != 0 {
+		w = w.Int(int64(e.putCutoff - e.written))
 	}
 	w = w.Uint(since(e.spilled)).Uint(uint64(len(e.ops)))
 	for _, o := range e.ops {
@@ -192,8 +192,8 @@ func readEntry(r *codec.Reader) (e entry) {
 		e.wasFile = e.namesLost != 0
 		e.namesLost = 0
 	}
-	if kind&hasDeadline != 0 {
-		e.putDeadline = e.written + Time(r.Int())
+	if kind&hasCutoff != 0 {
+		e.putCutoff = e.written + Time(r.Int())
 	}
 	e.spilled = at()
 	for range r.Count() {

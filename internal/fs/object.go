@@ -402,7 +402,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 		}
 		next := entry{link: n.link()}
 		if unconditional {
-			next.putDeadline = timeOf(request.Deadline())
+			next.putCutoff = timeOf(request.Cutoff())
 		}
 		tx.Edit(s.key, f.succeed(tx, c, s, next))
 		return f.touchDir(ctx, tx, &d, 0)
@@ -495,7 +495,7 @@ func (r *rivalry) giveWay(ctx context.Context, f *FS, t trail, s *slot) error {
 		r.written = decodeEntry(value).written
 		return err
 	}
-	if s.written > r.written && s.putDeadline != 0 && r.request.MayPrecede(s.putDeadline.Std()) {
+	if s.written > r.written && s.putCutoff != 0 && r.request.MayPrecede(s.putCutoff.Std()) {
 		return errOverwritten
 	}
 	return nil

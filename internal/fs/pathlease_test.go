@@ -15,6 +15,7 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/keyspace"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // leaseEnded is longer than any lease runs.
@@ -64,8 +65,7 @@ func TestAHeldRenameDoesNotCarryAwayTheTraceOfARefusedPut(t *testing.T) {
 	})
 }
 
-// The rename arrives too early to overtake the held put, and too late to be overtaken
-// by the newer one. It moves the newer one's stamp out of the held one's way.
+// The rename arrives between the two puts. It moves the newer one's stamp out of the held one's way.
 func TestARenameOfADirectoryPassesOnTheStampsBelowIt(t *testing.T) {
 	for name, key := range map[string]string{"in it": "d/f", "further down": "d/e/f"} {
 		t.Run(name, func(t *testing.T) {
@@ -76,13 +76,31 @@ func TestARenameOfADirectoryPassesOnTheStampsBelowIt(t *testing.T) {
 				renamer := s.receivedCaller()
 				time.Sleep(210 * time.Millisecond)
 				s.do(s.put(key, "new"))
-				s.Must(rename(s.a, renamer))
+				s.orAgain(rename(s.a, renamer), rename)
 				renamed := s.picture()
 				s.either(s.put(key, "stale")(s.a, putter), fs.ErrTooOld)
 				s.expect(renamed)
 			})
 		})
 	}
+}
+
+// The rename is young, and cannot see the newer changes. It may move them, but must undo none.
+func TestAYoungRenameOfADirectoryOverwritesNothing(t *testing.T) {
+	testtier.Long(t)
+	atEveryStep(t, "d/ d/e/ d/e/f=old d/e/g=old x/", func(s *scene, pause stack.Pause) {
+		other := s.Start()
+		sleeper := s.interrupt(pause, s.rename("d", "x"), s.receivedCaller())
+		time.Sleep(10 * time.Millisecond)
+		putter := s.receivedCaller()
+		time.Sleep(10 * time.Millisecond)
+		s.do(insisting(s.put("d/e/f", "new")), insisting(s.delete("d/e/g")))
+		s.either(sleeper.Wake(), fs.ErrTooOld)
+		s.expectError(s.put("d/e/g", "stale")(other, putter), fs.ErrTooOld)
+		const cameFirst, movedThem, wasRefused = "d/ d/e/ d/e/f=new x/ x/e/ x/e/f=old x/e/g=old", "x/ x/e/ x/e/f=new", "d/ d/e/ d/e/f=new x/"
+		s.expect(cameFirst, movedThem, wasRefused)
+		s.do(s.put("x/next", ""), s.put("d/next", ""))
+	})
 }
 
 // The rename has been given up, and lands while the put is between its steps.

@@ -77,17 +77,17 @@ func TestPruningSparesADirectoryThatHasJustBecomeAKey(t *testing.T) {
 	})
 }
 
-// Nobody is held up, so nobody may be refused.
-func TestPruningNeitherLosesNorRefusesAKey(t *testing.T) {
+// A put is sent again if a later delete has pruned its directory, and so taken away the stamps of its keys.
+func TestPruningNeitherLosesNorStarvesAKey(t *testing.T) {
 	play(t, func(s *scene) {
 		var clients sync.WaitGroup
 		for i, f := range []*stack.Frontend{s.a, s.b, s.a, s.b} {
 			clients.Go(func() {
 				key := fmt.Sprint("x/y/z/", i)
 				for n := 0; n < 40 && !s.Failed(); n++ {
-					putErr := s.put(key, "x")(f, fs.Caller{Arrived: time.Now()})
+					putErr := insisting(s.put(key, "x"))(f, fs.Caller{Arrived: time.Now()})
 					_, headErr := f.Head(s.Context(), root, bucket, key)
-					if err := errors.Join(putErr, headErr, s.delete(key)(f, fs.Caller{Arrived: time.Now()})); err != nil {
+					if err := errors.Join(putErr, headErr, insisting(s.delete(key))(f, fs.Caller{Arrived: time.Now()})); err != nil {
 						s.Errorf("%s: %v", key, err)
 					}
 				}

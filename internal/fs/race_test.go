@@ -293,7 +293,9 @@ func TestAWriteThatWasSeenDoesNotReturnAfterATruncate(t *testing.T) {
 		seen := s.picture()
 		s.either(held(s.b, unread), fs.ErrTooOld)
 		s.do(s.truncate("f", 1))
-		s.Must(sleeper.Wake())
+		if !s.either(sleeper.Wake(), fs.ErrTooOld) && seen == "f=oNEWr" {
+			s.Error("a write that had been seen was refused")
+		}
 		if seen == "f=oNEWr" {
 			s.expect("f=o")
 		}
@@ -305,7 +307,7 @@ func TestAHeldTruncateDoesNotMakeAWriteAppearTwice(t *testing.T) {
 		s.do(s.write("f", 0, "o"))
 		s.scatter()
 		time.Sleep(patience)
-		held, unread := s.truncate("f", 1), s.caller()
+		held, unread := s.truncate("f", 1), s.receivedCaller()
 		time.Sleep(patience)
 		sleeper := s.interrupt(pause, s.write("f", 1, "NEW"), s.caller())
 		seen := s.picture()

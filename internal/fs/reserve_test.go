@@ -84,7 +84,7 @@ func (s *fullScene) deleteAll(kind fs.Kind) {
 	for n, i := range rand.New(rand.NewPCG(1, 2)).Perm(len(s.names)) {
 		f := frontends[n%len(frontends)]
 		c := s.caller()
-		deletes.Go(func() (err error) {
+		remove := insisting(func(f *stack.Frontend, c fs.Caller) (err error) {
 			switch {
 			case kind == fs.Directory:
 				_, err = f.Rmdir(s.Context(), c, s.dir, s.names[i])
@@ -95,6 +95,7 @@ func (s *fullScene) deleteAll(kind fs.Kind) {
 			}
 			return err
 		})
+		deletes.Go(func() error { return remove(f, c) })
 	}
 	s.Must(deletes.Wait())
 }

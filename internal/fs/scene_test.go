@@ -86,6 +86,26 @@ func (s *scene) do(requests ...request) {
 	}
 }
 
+// orAgain follows the first copy of a request. If that was overtaken, it sends another, as a client does.
+func (s *scene) orAgain(first error, r request) {
+	s.Helper()
+	if !s.either(first, fs.ErrTooOld) {
+		s.do(r)
+	}
+}
+
+// insisting returns a request that is sent again for as long as it is overtaken.
+func insisting(r request) request {
+	return func(f *stack.Frontend, c fs.Caller) error {
+		for {
+			if err := r(f, c); !errors.Is(err, fs.ErrTooOld) {
+				return err
+			}
+			c.Arrived = time.Now()
+		}
+	}
+}
+
 // caller makes a request that arrives now.
 func (s *scene) caller() fs.Caller {
 	s.ids++

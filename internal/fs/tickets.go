@@ -170,7 +170,7 @@ func (q *queuer) leave() {
 
 // choreBefore returns the wait that is due before the rename replaces a slot, or nil.
 func (q *queuer) choreBefore(ctx context.Context, target *slot) error {
-	if target.putDeadline != 0 && target.written > q.stamp {
+	if target.putCutoff != 0 && target.written > q.stamp {
 		q.metLaterPut = true
 	}
 	isBusy := q.hasTicket || q.f.now()-target.written < busyNameFor

@@ -18,9 +18,8 @@ import (
 // puts of all other keys below it. So the name gets only a merged stamp, which stops
 // a held rename or mkdir, and which an rmdir passes on. The replacing stamp goes on
 // a dead end: a record with no value, beside the deepest directory that does exist,
-// for a hash of the rest of the key. A request that is old looks at the dead end of
-// its key in every directory on its way. One that is young when it has followed its
-// path need not, since any successor will find the directories that it found.
+// for a hash of the rest of the key. A request looks at the dead end of its key in every
+// directory on its way.
 
 // deadEndKey returns the dead end of a path in the directory at the given level.
 func (f *FS) deadEndKey(t trail, p path, level int) []byte {
@@ -30,7 +29,7 @@ func (f *FS) deadEndKey(t trail, p path, level int) []byte {
 
 // meetDeadEnds makes tx meet the stamps on a path's dead ends, if it needs to.
 func (f *FS) meetDeadEnds(tx *txn.Tx, t trail, p path) {
-	if !tx.Request().IsOld() {
+	if tx.Request() == nil {
 		return
 	}
 	// The root has none. The name of a missing bucket takes the replacing stamp itself.

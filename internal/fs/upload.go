@@ -160,9 +160,6 @@ func (f *FS) StartUpload(ctx context.Context, c Caller, bucket, key string, meta
 
 // meetUploads makes a request meet the stamps of a dying bucket's uploads.
 func (f *FS) meetUploads(ctx context.Context, bucket Ino) error {
-	if !txn.RequestOf(ctx).IsOld() {
-		return nil // Any successor is yet to come, and will see the mark.
-	}
 	return f.scanUploads(ctx, bucket, func(u Upload) error {
 		// Parts stamp their upload's inode. Unlike a read, a scan meets merged stamps.
 		key := u.ID.key()

@@ -139,8 +139,7 @@ func TestASlowChangeIsNotTakenForAnOldOne(t *testing.T) {
 	}
 }
 
-// The same, but the create arrives too late to be overtaken by the refusal, and too
-// early to overtake the remove. So its first copy must be acked, and stay.
+// The same, but the create arrives between the two copies of the remove. Once it is acked, it must stay.
 func TestASlowChangeKeepsTheTraceOfARefusal(t *testing.T) {
 	atEveryStep(t, "", func(s *scene, pause stack.Pause) {
 		create := s.create("f")
@@ -154,7 +153,7 @@ func TestASlowChangeKeepsTheTraceOfARefusal(t *testing.T) {
 			return // The create had already taken effect.
 		}
 		time.Sleep(patience)
-		s.Must(sleeper.Wake())
+		s.orAgain(sleeper.Wake(), create)
 		s.either(remove(s.b, unread), fs.ErrTooOld)
 		s.expect("f=")
 	})

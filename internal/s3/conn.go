@@ -70,9 +70,11 @@ func (w *wire) date() {
 	w.arrived = w.dated
 	if c, ok := w.conn.(*flow.Conn); ok {
 		w.arrived = c.LastArrived() // net/http does not say whether it has read ahead, but no SDK pipelines.
-		w.dated = c.ReceivedBy()
 	} else if w.conn != nil {
 		w.arrived = w.conn.Arrived()
+	}
+	if stamped, ok := w.conn.(interface{ ReceivedBy() time.Time }); ok {
+		w.dated = stamped.ReceivedBy()
 	}
 }
 

@@ -8,10 +8,6 @@ import (
 	"shoal/internal/cluster"
 )
 
-// A request has its grace so that honest rivals, whose clients all still wait, do not refuse each
-// other. A front-end that is paused or cut off must overwrite nothing newer, however soon a client
-// gives up. So every request that was in it at the time loses its grace: but see contested.go.
-//
 // Stamps are no guard if a newer answer left none, or if a request's age is wrong.
 //
 // A refusal for a right that has been withdrawn leaves no stamp. So a request that was held through a long stop
@@ -55,18 +51,14 @@ func (db *DB) woke(stoppedFor time.Duration) time.Time {
 	return time.Time{}
 }
 
-// wasHeld reports whether the front-end has been paused or cut off since r arrived. That does not
-// count for a request which was redated: it must get through even if every sync looks like a cut.
-func (r *Request) wasHeld() (perhaps, surely bool) {
-	if !r.ages() || r.isRedated {
-		return false, false
-	}
+// wasHeld reports whether the front-end has been paused or cut off since r arrived.
+func (r *Request) wasHeld() bool {
 	w := r.db.watchdog.Load()
 	if w == nil {
-		return false, false
+		return false
 	}
-	lastPerhaps, lastSurely := (*w).LastHeld()
-	return r.arrived.Before(lastPerhaps), r.arrived.Before(lastSurely)
+	perhaps, _ := (*w).LastHeld()
+	return r.arrived.Before(perhaps)
 }
 
 // firstStop returns when the front-end first ceased to read requests since r arrived, or the zero time.
@@ -82,7 +74,7 @@ func (r *Request) mayFollow(s Stamp) bool {
 	return s.at > r.cutoff-micros(worstClockError.Microseconds()) && s != r.stamp && !r.follows(s)
 }
 
-// sleptThroughAFault applies rule 7.
+// sleptThroughAFault applies rule 6.
 func (r *Request) sleptThroughAFault() bool {
 	return r.ages() && (r.leap != r.db.session.LastLeap() || r.arrived.Before(r.db.woke(longStop)))
 }
@@ -122,7 +114,7 @@ func (r *Request) doubtsClock() (since time.Time) {
 		return since
 	}
 	if r.replacesStamped.Load() && r.IsOverdue() {
-		since = r.arrived.Add(grace)
+		since = r.arrived.Add(youth)
 	}
 	if f := r.foreseen.Load(); f != nil && f.met.After(since) {
 		since = f.met

@@ -29,6 +29,9 @@ func (tx *Tx) chooseStamp() {
 		return
 	}
 	tx.stamp = r.stamp
+	if tx.stampsAsOfClaim && tx.Writes() {
+		tx.stamp = Stamp{r.guessClaimTime(), r.signature()}
+	}
 	if oldest := toMicros(tx.db.Now().Add(-oldestWritten)); r.stamp.at < oldest {
 		// The signature keeps it from overtaking r itself.
 		tx.stamp = Stamp{oldest, r.signature()}

@@ -122,9 +122,5 @@ func (tx *Tx) changeRecord(old record, value []byte, changed bool, c conflict) r
 
 // isOn reports whether a record has a stamp that can stand for r's.
 func (r *Request) isOn(rec record, c conflict) bool {
-	if c == merging {
-		return r.stampedBy(rec.replaced, stampSlack) || r.stampedBy(rec.merged, stampSlack)
-	}
-	// With any slack, a put that was held between two deletes of its key would undo the second.
-	return r.stampedBy(rec.replaced, 0)
+	return r.stampedBy(rec.replaced) || (c == merging && r.stampedBy(rec.merged))
 }

@@ -1,12 +1,14 @@
 # KNOWN1, AUDIT1: a woken front-end overwrote whatever was sent within 350 ms after the request that it held
 
+**Fixed.** The grace [has been removed](#the-end-of-the-grace). What comes before that section tells of the earlier attempts to narrow it.
+
 **How it showed.** Freeze a front-end, send it a PUT, put newer data through another 200 ms later, and thaw it: the newer, acked data was gone, 10 times of 10.
 So too after a cut from the enclosures. The review of 7fcd523 found it, and so did its audit. After the first fix, a cut of 170 ms still undid 103 of the audit's changes,
 and a front-end that woke within 350 ms of a request's arrival undid some.
 
 **Cause.** `txn.Request` ignored every stamp before its deadline, however long it had been held since, and whatever had held it.
 
-**Fix.** The grace now lasts only while a request is young. Once it is old, any conflicting stamp after its *cutoff* refuses it (rule 6 of `txn/request.go`).
+**The first fixes.** The grace lasted only while a request is young. Once it is old, any conflicting stamp after its *cutoff* refuses it (rule 6 of `txn/request.go`).
 It is old after 350 ms, or as soon as its front-end has been *held* since it arrived. `arrival.Watchdog` knows of three kinds of hold.
 
 | The front-end | Is found to be held when |
@@ -37,17 +39,40 @@ The audit's parts `stale`, `held`, `races`, `frontends` and `cutoff` found no ot
 **Cost.** Under overload, or beside slow drives, more of the requests that replace the same thing are refused, and sent again. The first copy of a move into `.trash`, or of the rename of a directory that S3 is using, is refused if a sync takes 40 ms.
 The training cycle, with 1,000 writers on 16 front-ends and five cores, had no request refused, and took as long as before. An idle front-end wakes 100 times a second, not 20. A socket that has been quiet for 1 ms is read with `recvmsg`. No format changes.
 
-**What is left.** A hold of under 40 ms, or under 150 ms on a contested record, after which the request commits within its 350 ms. A change within 2 ms of the request, plus what the two clocks differ by, [unless the hold was a stop of 250 ms](run11-clocks-that-differ.md).
-A request that is only slow is the same as one that is held so briefly. One that lay unread with others behind it has 100 ms for those 2.
-`AFrontendThatIsStoppedForAMomentOverwritesNothing`, `ASlowRequestOverwritesNothingWithinItsGrace` and `ARequestThatLayUnreadWithOthersBehindItOverwritesNothing` show these, and are marked as expected to fail.
+**What those left.** A hold of under 40 ms, or under 150 ms on a contested record, after which the request committed within its 350 ms. A change within 2 ms of the request, or 50 ms if that change was refused.
+This entry then said that no fix was left. It had shown a price, and not an impossibility: a server may always refuse.
 
-**No fix left to try.** The bounds can be moved, at a price, but none can be made zero.
+## The end of the grace
 
-- *The clocks.* Suppose that A is paused before it reads request R, and that N goes through B. If N was sent just before R, then R must land, and if just after, it must not. All that A can learn of the order is two readings of two clocks.
-  Within their error both cases look the same, so A must lose N in one, or refuse R in the other. A client that alternates between front-ends always sends R just after N. So R is refused after a stop that is surely one, but not whenever a drive is slow.
-- *The length of the hold.* Every process waits for a processor, and every request for a drive. A pause that is no longer than those is in no way different, so to count it is to give no request any grace.
-  That was tried. With 64 clients that rename onto one name, in simulation and with no fault, one was refused 42 times in a row, against 2. Each refusal costs Linux's client 5 s.
-- *The wait in the socket.* The kernel joins packets that wait together, and keeps only the last one's time. All that is known of an earlier request is that it came after the socket was last empty.
-  To take that for its cutoff would refuse it for what its own client had just done on another connection, at every try.
-- *Giving way* acks an overtaken request without writing it, as a PUT already does for a rival PUT. That spares a refusal, but only where nobody can tell that the request did not come first. It does not hold for a
-  rename, a create, a truncate or anything with a condition, and those alone would starve as above. And to give way by the stamps alone [would lose acked writes](pulse4-slow-put.md).
+A request of any age is now refused if it meets a later stamp. `contested.go` has gone. So have these margins and short cuts:
+
+| What | Why it could go |
+|---|---|
+| 2 ms after a request's own stamp | A clock is read to within half a round trip to the enclosures, and a commit takes a whole one. So a client's next request is later than its last by any two clocks |
+| One merged stamp stood for those of the next 50 ms | A stamp still stands for all earlier ones, so each swap lets a whole crowd go |
+| Bytes that had waited under 1 ms were dated by their read | Every read now takes the kernel's date |
+| A young request did not look at dead ends, at a bucket's uploads, or at a busy directory's entries | It does now |
+| A PUT could give way to one that had arrived up to 350 ms earlier | It gives way only to a later one |
+
+**A wrong guess.** With no margin at all, a test on a starved machine had a client refused for its own last request. Its front-end had just joined, and had set its clock by slow answers.
+So the margin is now what the session has measured: half of its best round trips, less 0.2 ms. On a healthy local network that is nothing.
+
+**The rename of a directory** that S3 is using still has 350 ms in which to claim it, since the keys below leave it no stamp to meet. That replaces nothing. The rename writes only the two names, the inodes that they mean and those
+of their directories, and any later stamp on one of those refuses it. A change below that came meanwhile is moved with the directory, whole. It had been acked before the claim, and so before the rename.
+The rename used to stamp the old name 350 ms ahead, to stop held changes whose stoppers it had moved away. With no grace that would refuse its own client's next request. It now stamps the time of its claim.
+
+**Tests.** `internal/fs`: `AFrontendThatIsStoppedForAMomentOverwritesNothing`, `ASlowRequestOverwritesNothing`, `ARequestOverwritesNothingThatCameAMillisecondLater`,
+`ARequestThatIsHeldBetweenTwoRefusalsUndoesNeither`, `AYoungRenameOfADirectoryOverwritesNothing`.
+
+**Price.** Of two requests that replace the same thing at once, the earlier is refused if it commits second. A change by key watches one more record for each directory above its own.
+A SETATTR of a busy directory's mtime always fences its entries.
+
+## Proof of what is left
+
+*The clocks.* R reaches front-end A, and N reaches B. In one run N comes just before R, and B's clock is a little ahead. In the other N comes just after R, and B's clock is as much behind as makes its reading the same.
+If the difference is less than the round trips by which the clocks are set can show, every reading and every message is the same in both runs. In the first R is the newer, and a server that refuses it must refuse each copy that is timed likewise.
+So some R is served, and in the second run it replaces a change that came after it.
+
+*Pipelined calls.* A's socket is empty at 0 ms, and is next read at 90 ms. It then holds R and a later call, which came at 80 ms. Linux has joined their packets, and kept only the date of 80 ms. N reached B at 40 ms, and has been acked.
+In one run R came at 10 ms, and in the other at 70 ms, as the next step of the program that sent N. A reads the same bytes with the same date. The second run is what any busy client with two connections does all day, so R must be served.
+`ARequestThatLayUnreadWithOthersBehindItOverwritesNothing` is the first run, and stays marked. The doubt is bounded: R counts as having come no later than 100 ms after the socket was empty, or than the start of any stop.

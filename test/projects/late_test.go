@@ -118,7 +118,7 @@ func TestARefusalByAQuotaIsFinal(t *testing.T) {
 	}
 }
 
-// No claim is made within the grace, and readers keep meeting it. The client waits as Linux does.
+// No claim is made while the request is young, and readers keep meeting it. The client waits as Linux does.
 func TestATreeCanBeMovedIntoTheTrashOnSlowDrives(t *testing.T) {
 	t.Parallel()
 	prices := sim.Direct

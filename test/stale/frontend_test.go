@@ -91,12 +91,13 @@ type socket struct {
 	arrived time.Time
 }
 
-func (s socket) Arrived() time.Time   { return s.arrived }
-func (s socket) PeerClosed() bool     { return false }
-func (s socket) Answering()           {}
-func (s socket) Trust()               {}
-func (s socket) Reset()               { s.Close() }
-func (s socket) RemoteAddr() net.Addr { return loopback }
+func (s socket) Arrived() time.Time    { return s.arrived }
+func (s socket) ReceivedBy() time.Time { return s.arrived }
+func (s socket) PeerClosed() bool      { return false }
+func (s socket) Answering()            {}
+func (s socket) Trust()                {}
+func (s socket) Reset()                { s.Close() }
+func (s socket) RemoteAddr() net.Addr  { return loopback }
 
 // A route is the way by which one copy of a request reaches a front-end.
 type route struct {

@@ -55,7 +55,7 @@ func sendAndMoveOn(t *testing.T, r *rig.Rig, plays []*play, gap time.Duration, r
 	}
 }
 
-// The stop is too short for the front-end to refuse all that it held, and the newer change is within the grace.
+// The stop is too short for the front-end to refuse all that it held, and the newer change comes within 350 ms.
 func TestAWokenFrontendKeepsWhatCameJustAfterItsRequest(t *testing.T) {
 	r := rig.Start(t, smallCluster)
 	var plays []*play
@@ -70,7 +70,7 @@ func TestAWokenFrontendKeepsWhatCameJustAfterItsRequest(t *testing.T) {
 	})
 }
 
-// The front-end wakes well within the grace, unless this machine is busy.
+// The front-end wakes well within 350 ms, unless this machine is busy.
 func TestABrieflyFrozenFrontendKeepsWhatCameAfterItsRequest(t *testing.T) {
 	r := rig.Start(t, smallCluster)
 	var plays []*play
