@@ -20,8 +20,9 @@ func newUpgradeCommand() *cobra.Command {
 new build writes only what the old one can read, so any node can go back.
 Afterwards a build that lacks the features refuses to join.
 
-If the cluster has projects whose hard links are not counted yet, it then reads the
-whole namespace to count them, while clients carry on. If that fails, run it again.`,
+It then reads the whole namespace once, while clients carry on, to clear the appends
+that early builds left unfinished, and to count the hard links of projects. If that
+fails, run it again.`,
 		Args: wantArgs(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			s, err := c.observe(cmd)
@@ -33,7 +34,7 @@ whole namespace to count them, while clients carry on. If that fails, run it aga
 			if len(s.Map().MissingFeatures()) == 0 {
 				fmt.Println("The cluster has every feature of this build already.")
 				if isCountDue {
-					return countLinks(cmd, &c)
+					return walkNamespace(cmd, &c)
 				}
 				return nil
 			}
@@ -45,7 +46,7 @@ whole namespace to count them, while clients carry on. If that fails, run it aga
 			if err != nil || !isCountDue {
 				return err
 			}
-			return countLinks(cmd, &c)
+			return walkNamespace(cmd, &c)
 		},
 	}
 	c.register(cmd)
@@ -56,11 +57,18 @@ whole namespace to count them, while clients carry on. If that fails, run it aga
 	return cmd
 }
 
-func countLinks(cmd *cobra.Command, c *changeFlags) error {
-	fmt.Println("Counting the hard links of projects.")
-	err := c.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error { return s.FS.CountLinks(ctx) })
+// walkNamespace mends what earlier builds have left. The count comes last, since it records that the walk is done.
+func walkNamespace(cmd *cobra.Command, c *changeFlags) error {
+	err := c.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error {
+		fmt.Println("Clearing unfinished appends.")
+		if err := s.FS.ClearBytesBeyondEnds(ctx); err != nil {
+			return err
+		}
+		fmt.Println("Counting the hard links of projects.")
+		return s.FS.CountLinks(ctx)
+	})
 	if err != nil {
-		return fmt.Errorf("the features are enabled, but the hard links of projects have not all been counted: %w; run 'shoal upgrade' again", err)
+		return fmt.Errorf("the features are enabled, but the walk of the namespace has not finished: %w; run 'shoal upgrade' again", err)
 	}
 	return nil
 }

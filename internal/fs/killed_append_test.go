@@ -1,13 +1,15 @@
 package fs_test
 
 import (
+	"bytes"
+	"io"
 	"strings"
 	"testing"
 	"time"
 
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
-	"shoal/test/openbug"
+	"shoal/internal/fs"
 	"shoal/test/stack"
 )
 
@@ -55,12 +57,16 @@ func TestAKilledUnstableAppendLeavesNoBytesInALaterHole(t *testing.T) {
 }
 
 func TestAnAppendThatAnEarlierBuildLeftHalfDoneLeavesNoBytesInALaterHole(t *testing.T) {
-	openbug.Certain(t, "LATE1", `the bucket holds "f=goodevil!"`)
-	stage(t, func(s *scene) {
+	play(t, func(s *scene) {
 		s.do(s.create("f"))
 		s.do(s.write("f", 0, "good"))
 		s.Must(s.a.AppendHalfway(s.Context(), s.caller(), s.ino("f"), []byte("evil")))
 		s.evict()
+		before := s.stat("f")
+		s.Must(s.b.ClearBytesBeyondEnds(s.Context()))
+		if after := s.stat("f"); after != before {
+			s.Errorf("the file was %+v, and is %+v", before, after)
+		}
 		s.expect("f=good")
 		s.do(s.write("f", 8, "!"))
 		s.expect("f=good....!")
@@ -83,5 +89,45 @@ func TestAnAppendThatAnEarlierBuildLeftHalfDoneIsKeptIfItIsSentAgain(t *testing.
 		s.sweep()
 		s.Must(writing.Wake())
 		s.expect("f=goodmore")
+	})
+}
+
+// The repetition comes while the upgrade waits for it, or when the bytes have been cleared.
+func TestAnAppendThatIsSentAgainDuringAnUpgradeIsKept(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{time.Minute, 3 * time.Minute} {
+		stage(t, func(s *scene) {
+			s.build("f=good")
+			first := s.caller()
+			s.Must(s.a.AppendHalfway(s.Context(), first, s.ino("f"), []byte("more")))
+			cleared := make(chan error, 1)
+			go func() { cleared <- s.b.ClearBytesBeyondEnds(s.Context()) }()
+			time.Sleep(delay)
+			write := s.write("f", 4, "more")
+			if !s.either(write(s.a, resent(first)), fs.ErrTooOld) {
+				s.Must(write(s.a, resent(first)))
+			}
+			s.Must(<-cleared)
+			s.expect("f=goodmore")
+		})
+	}
+}
+
+// A slow body's extents are written while its inode is still empty.
+func TestAnUpgradeSparesADraft(t *testing.T) {
+	play(t, func(s *scene) {
+		data := bytes.Repeat([]byte("slow"), 2*mib)
+		body := io.MultiReader(bytes.NewReader(data), lull(6*time.Second), bytes.NewReader(data), lull(6*time.Second))
+		draft, err := s.a.Stage(s.Context(), body, -1, nil)
+		s.Must(err)
+		defer draft.Discard()
+		s.Must(s.b.ClearBytesBeyondEnds(s.Context()))
+		_, err = s.a.Put(s.Context(), root, bucket, "f", draft, fs.Label{}, nil)
+		s.Must(err)
+		var got bytes.Buffer
+		s.Must(s.download("f", &got))
+		if !bytes.Equal(got.Bytes(), bytes.Repeat(data, 2)) {
+			s.Error("the object has lost bytes")
+		}
 	})
 }

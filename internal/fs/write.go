@@ -320,6 +320,9 @@ func (f *FS) finishLateWrite(ctx context.Context, c Caller, ino Ino, offset, end
 	var isTrashed bool
 	edit := inodeEdit(ino, func(n *inode) error {
 		isTrashed = n.is(trashed)
+		if r.unfinished && n.cuts != r.cuts && forgotten(r.at, f.now()) {
+			return errReceiptExpired
+		}
 		delta.Before = n.Attr
 		if n.Ctime < r.at-Time(cluster.MaxClockSkew) {
 			n.modified(f.now())

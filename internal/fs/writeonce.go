@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -218,6 +219,20 @@ func (f *FS) spillReceipts(ino Ino, offset int64) error {
 // errRepeated ends the transaction of a write that has found its receipt.
 var errRepeated = errors.New("the write has taken effect already")
 
+// errReceiptExpired is for a write whose receipt is due to be forgotten, and whose file has been cut since.
+// That may have been no client's truncate, but ClearBytesBeyondEnds. So the write must be made afresh.
+var errReceiptExpired = errors.New("the write's receipt is too old to show that its bytes were kept")
+
+func (f *FS) dropReceipt(ctx context.Context, key []byte, id uint64) error {
+	return f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
+		if all := decodeReceipts(tx.Get(key)); all.find(id) != nil {
+			all.list = slices.DeleteFunc(all.list, func(r receipt) bool { return r.id == id })
+			tx.Put(key, all.encode())
+		}
+		return nil
+	})
+}
+
 // answerIfRepeated returns the answer to a write that has failed for the given reason. Another
 // copy of it may have taken effect, before there was any such reason, and then that counts.
 func (f *FS) answerIfRepeated(ctx context.Context, c Caller, ino Ino, offset, end int64, found *receipt, failure error) (Delta, error) {
@@ -235,6 +250,9 @@ func (f *FS) answerIfRepeated(ctx context.Context, c Caller, ino Ino, offset, en
 		return Delta{}, failure
 	case found.unfinished: // The first copy's front-end may have been lost between the two steps.
 		delta, err := f.finishLateWrite(ctx, c, ino, offset, end, *found)
+		if errors.Is(err, errReceiptExpired) {
+			return Delta{}, cmp.Or(f.dropReceipt(ctx, ino.receiptsKey(offset), c.OpID), ErrTooOld)
+		}
 		if err == nil {
 			f.finishReceipts(map[string]uint64{string(ino.receiptsKey(offset)): c.OpID})
 		}
