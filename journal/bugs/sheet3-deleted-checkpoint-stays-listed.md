@@ -16,3 +16,4 @@ Found by running S3 tools against trees that had been made through the native mo
 **Test.** `internal/fs`: `ATreeWhoseKeysHaveBeenDeletedIsNoPrefix`, and the reference model, whose prefixes now come from keys alone.
 
 **Cost.** A directory that NFS made costs what an implied one does: a search as far as its first key. A tree without keys is read whole, twice, by each listing that passes it. See also [SILT2](silt2-listing-loses-a-prefix.md).
+On real processes on a busy machine, a listing that passed 2,000 empty directories took 58 to 72 ms. There, both tools now leave no prefix of a tree with empty directories and links.

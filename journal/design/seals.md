@@ -41,6 +41,8 @@ Writes cost the same, but for the first after a seal, which commits across two l
 
 A seal takes two swaps of the inode's leaf, and one of each leaf of chunks, in up to 64 ranges at once. An object that S3 has put, and an empty file, need none.
 So upkeep makes three more swaps for each small file that NFS wrote, when it takes a removed tree apart or expires a key.
+In virtual time, a removed directory of 3,000 such files was taken apart in 376 ms, against 207 ms without seals, in one run of each. No client waits for that.
+To seal all the files of a leaf with one swap would win most of it back, and was not tried.
 
 ## Before the upgrade
 
