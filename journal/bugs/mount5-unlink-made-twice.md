@@ -16,5 +16,12 @@ After 110 s the mount asks for the file's ctime. If that is more than the clocks
 **Cost.** An outage of over 110 s fails the changes of names and attributes that were in flight when it began. It also fails the files that were being streamed then, since the mount cannot tell its own changes of their ctime from another machine's.
 A slow writer's file is kept, and so is whatever had not been sent.
 
+**Streams.** Two more cases are now decided, with no clock. A block has not taken effect if the file still has a ctime that the mount was told before it sent the block.
+And a block counts as written if a conditional write finds its very bytes. So a stream with one write in flight outlives any outage, as every stream does without `write-behind`.
+The test is `AStreamOutlivesALongOutageUnlessItsFileIsTruncated`, with `-long-outage`. It costs nothing until a block has been in doubt for 110 s.
+
+The plan was to write a block into a hole too, which would save a stream with many blocks in flight. But the first copy may have been read and then truncated away, and its bytes would come back with no error.
+That would turn a refusal into a wrong answer, so such a stream still fails if some of its blocks have arrived and others have not.
+
 **Still open.** That EIO is a refusal, even of a change that never arrived. No fix was tried: the cluster would have to keep its receipts for as long as any outage may last.
 `test/mount`: `AChangeThatWasInFlightOutlivesALongOutage` is expected to fail.

@@ -202,3 +202,37 @@ func TestAWriteTakesEffectOnceAfterALongOutage(t *testing.T) {
 	s.check(log.Close())
 	s.wantContent(s.there+"/log", []byte("kept"))
 }
+
+// One write follows another at once, and the network is cut while it is on its way.
+func TestAStreamOutlivesALongOutageUnlessItsFileIsTruncated(t *testing.T) {
+	if !*longOutage {
+		t.Skip("takes over two minutes: give -long-outage")
+	}
+	for fate, want := range map[string]string{"lost": "one two", "unanswered": "one two", "truncated": "one "} {
+		t.Run(fate, func(t *testing.T) {
+			s, network := newLoneDistantScene(t)
+			file := s.open(s.here+"/file", os.O_WRONLY|os.O_CREATE|os.O_SYNC)
+			must(file.WriteString("one "))
+			network.keepsWrite.Store(true)
+			written := make(chan error, 1)
+			go func() {
+				_, err := file.WriteString("two")
+				written <- err
+			}()
+			write := <-network.keptWrite
+			network.isCut.Store(true)
+			if fate != "lost" {
+				s.deliver(write)
+			}
+			if fate == "truncated" {
+				s.check(os.Truncate(s.there+"/file", int64(len(want))))
+			}
+			time.Sleep(2*time.Minute + 5*time.Second)
+			network.heal()
+			if err := <-written; (err != nil) != (fate == "truncated") {
+				t.Errorf("the write gives %v", err)
+			}
+			s.wantContent(s.there+"/file", []byte(want))
+		})
+	}
+}

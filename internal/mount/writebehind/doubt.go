@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/mount/pool"
 	"shoal/internal/nfsclient"
+	"shoal/internal/pagehash"
 )
 
 // A block is in doubt once a copy of it has had no answer, or only an unstable one. That copy may
@@ -15,7 +16,10 @@ import (
 // cluster would know a second copy by its receipt. After that it would write the bytes again.
 //
 // So a block that has been in doubt for that long is sent again only if the file has not changed at
-// all since before its first copy, which then cannot have taken effect. Otherwise it fails.
+// all since before its first copy, which then cannot have taken effect. It counts as written if the
+// file holds its very bytes. Otherwise it fails.
+//
+// To write it into a hole would save more blocks. But the hole may come from a truncation that followed the first copy.
 
 // A copier sends a block through one link, and notes when.
 type copier struct {
@@ -39,9 +43,10 @@ func (f *File) sendCopy(link *pool.Link, b *block, how nfsclient.Stability) (nfs
 	f.mu.Lock()
 	via := &copier{Link: link, firstInDoubt: b.firstInDoubt.Date}
 	isGivenUp := b.isGivenUp
+	ctimeBefore := f.lastCtime
 	f.mu.Unlock()
 	if isGivenUp {
-		return nfsclient.WriteResult{}, pool.ErrOutcomeUnknown
+		return f.confirm(link, b)
 	}
 
 	client := nfsclient.Client{Transport: via, Cred: *b.cred, XID: b.xid, Departure: f.departureOf(b)}
@@ -56,7 +61,27 @@ func (f *File) sendCopy(link *pool.Link, b *block, how nfsclient.Stability) (nfs
 	isUnstable := err == nil && result.Committed != nfsclient.FileSync
 	if (isUnstable || errors.Is(err, nfsclient.ErrBroken)) && !b.isInDoubt() {
 		b.firstInDoubt = via.sent
+		b.ctimeBefore = ctimeBefore
 		f.lastLook.renew(b) // Another block of the same link may have been quicker, and changed the file since.
+	}
+	if err == nil && !isUnstable {
+		f.lastCtime = result.File.After.Ctime
+	}
+	return result, err
+}
+
+// confirm writes a block only over its very own bytes. Those that may be an append could be another machine's equal record.
+func (f *File) confirm(link *pool.Link, b *block) (nfsclient.WriteResult, error) {
+	if b.isAppend || b.kind != plain {
+		return nfsclient.WriteResult{}, pool.ErrOutcomeUnknown
+	}
+	same := nfsclient.Condition{MinSize: uint64(b.end())}
+	for _, piece := range pagehash.Pieces(b.offset, b.buffer.Bytes) {
+		same.Hashes = append(same.Hashes, pagehash.Of(piece))
+	}
+	result, err := link.Client(*b.cred).WriteIf(context.Background(), f.Handle, b.sentOffset, b.buffer.Bytes, same)
+	if errors.Is(err, nfsclient.ErrNotSync) {
+		err = pool.ErrOutcomeUnknown
 	}
 	return result, err
 }
@@ -92,7 +117,8 @@ type look struct {
 // renew dates a block's doubt from the look, if that shows that no copy had taken effect by then.
 // One that is still on its way will leave a later receipt.
 func (l look) renew(b *block) bool {
-	isRenewed := b.isInDoubt() && b.firstInDoubt.SentAt.Before(l.asked.SentAt) && isBefore(l.ctime, b.firstInDoubt.Date)
+	isUnchanged := l.ctime == b.ctimeBefore || isBefore(l.ctime, b.firstInDoubt.Date)
+	isRenewed := b.isInDoubt() && b.firstInDoubt.SentAt.Before(l.asked.SentAt) && isUnchanged
 	if isRenewed {
 		b.firstInDoubt = l.asked
 	}

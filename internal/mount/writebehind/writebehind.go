@@ -71,6 +71,8 @@ type File struct {
 	// knownSize is the file's by the last durable write, or 0 if the blocks have run out since.
 	knownSize int64
 	lastLook  look // of settleOldDoubts
+	// lastCtime is from the answer to the last durable write.
+	lastCtime nfsclient.Time
 	// blocksMade numbers the blocks.
 	blocksMade uint64
 	// committing says that a COMMIT has no answer yet.
@@ -113,6 +115,8 @@ type block struct {
 	isAppend   bool
 	// firstInDoubt is the earliest copy that may have taken effect, if there is any.
 	firstInDoubt nfsclient.Copy
+	// ctimeBefore is one that the file had before that copy was sent, or zero.
+	ctimeBefore nfsclient.Time
 	// isGivenUp says that it is too late to tell whether that copy did.
 	isGivenUp bool
 

@@ -264,3 +264,28 @@ func TestTheBytesOfAProgramThatEndsAreDatedByItsClose(t *testing.T) {
 		t.Errorf("they are dated %v after it", time.Duration(date-closedAt))
 	}
 }
+
+func TestAWriteOutlivesALongOutageIfTheFileHoldsItsBytes(t *testing.T) {
+	t.Parallel()
+	for _, hasArrived := range []bool{true, false} {
+		cluster := pooltest.NewWithClock(t, 1, time.Now)
+		cluster.ResendLimit = time.Second
+		s, frontend := newSceneIn(t, cluster), cluster.Frontends()[0]
+		frontend.Delay(time.Hour)
+		if err := s.Write(t.Context(), &s.cred, Origin{}, 4, []byte("two")); err != nil {
+			t.Fatal(err)
+		}
+		go s.Flush(t.Context())
+		pooltest.Await(t, "the block has arrived", func() bool { return len(cluster.Writes()) == 1 })
+		frontend.Delay(0)
+		cluster.Overwrite([]byte("one "))
+		if hasArrived {
+			cluster.Overwrite([]byte("one two"))
+		}
+		time.Sleep(cluster.ResendLimit)
+		frontend.HangUp()
+		if err := errors.Join(s.Flush(t.Context()), s.FailureSince(0)); (err == nil) != hasArrived {
+			t.Errorf("the file holds %q, and the writer is told %v", cluster.Durable(), err)
+		}
+	}
+}

@@ -22,6 +22,7 @@ import (
 	"shoal/internal/nfs/rpc"
 	"shoal/internal/nfs/xdr"
 	"shoal/internal/nfsclient"
+	"shoal/internal/pagehash"
 )
 
 const (
@@ -373,8 +374,19 @@ func (f *Frontend) write(call *rpc.Call) {
 	call.Args.Opaque(maxHandle)
 	e := extent{offset: int(call.Args.Uint64())}
 	count, how := call.Args.Uint32(), call.Args.Uint32()
+	const conditional = 3
+	var condition nfsclient.Condition
+	if how == conditional {
+		condition.MinSize = call.Args.Uint64()
+		for range call.Args.Uint32() {
+			condition.Hashes = append(condition.Hashes, pagehash.Hash(call.Args.Uint64()))
+		}
+	}
 	e.data = slices.Clone(call.Args.Opaque(count))
 	refusal := f.cluster.refusal
+	if how == conditional && !f.cluster.admits(condition, e) {
+		refusal = nfsclient.ErrNotSync
+	}
 	if uint64(e.offset) == nfsclient.OffsetOfAppends {
 		e.offset = len(f.cluster.durable)
 		if f.isOld || !f.cluster.keepsReceipts {
@@ -399,4 +411,10 @@ func (c *Cluster) store(e extent) {
 	c.hadHole = c.hadHole || e.offset > len(c.durable)
 	c.durable = append(c.durable, make([]byte, max(0, e.offset+len(e.data)-len(c.durable)))...)
 	copy(c.durable[e.offset:], e.data)
+}
+
+func (c *Cluster) admits(condition nfsclient.Condition, e extent) bool {
+	old := make([]byte, len(e.data))
+	copy(old, c.durable[min(e.offset, len(c.durable)):])
+	return uint64(len(c.durable)) >= condition.MinSize && pagehash.Admit(condition.Hashes, int64(e.offset), old, e.data)
 }
