@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path"
 	"strconv"
 	"strings"
@@ -34,7 +35,8 @@ func newProjectAddCommand(t *target) *cobra.Command {
 		Long: `Make a directory a project, or change a project's settings.
 
 The directory is made if need be. Files that are in it already are added while clients
-go on using them. A setting that is not named stays as it is.`,
+go on using them. The project is listed as "counting" until its quota is in force, and
+only then does the command return. A setting that is not named stays as it is.`,
 		Example: "  shoal project add /vision --quota 500TiB --trash 7d",
 		Args:    wantArgs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -54,7 +56,11 @@ go on using them. A setting that is not named stays as it is.`,
 				}
 			}
 			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error {
+				notice := time.AfterFunc(time.Second/2, func() {
+					fmt.Fprintf(os.Stderr, "%s: counting; a quota is in force only once this command has returned\n", printablePath(top))
+				})
 				added, err := s.FS.AddProject(ctx, top, change)
+				notice.Stop()
 				if errors.Is(err, fs.ErrNested) {
 					return fmt.Errorf("%w; choose a directory beside it", err)
 				}

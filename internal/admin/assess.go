@@ -39,7 +39,8 @@ type contents struct {
 	data, metadata, buffer Space
 	segmentSize            int64 // see stripe.Usage
 	addresses              []floating.Address
-	driveBytes             []int64 // by DriveID; nil unless the drives were measured
+	driveBytes             []int64  // by DriveID; nil unless the drives were measured
+	counting               []string // see countingProjects
 }
 
 // An assessment turns evidence into a status. It does no I/O.
@@ -79,6 +80,7 @@ func assess(e evidence) Status {
 	a.judgeHosts()
 	a.judgeSpace()
 	a.judgeReleases()
+	a.judgeProjects()
 	a.conclude()
 	return a.Status
 }

@@ -48,6 +48,7 @@ const (
 	DriveRotted         Code = "DRIVE_ROTTED"
 	DriveDraining       Code = "DRIVE_DRAINING"
 	UpgradeUnfinished   Code = "UPGRADE_UNFINISHED"
+	ProjectCounting     Code = "PROJECT_COUNTING"
 	SessionsLow         Code = "SESSIONS_LOW"
 )
 
@@ -82,6 +83,7 @@ var nextSteps = map[Code]string{
 	DriveRotted:         "The front-ends verify and mend all of it. If it rots again, retire it with 'shoal drain'.",
 	DriveDraining:       "'shoal drain' follows it to the end; with --cancel it keeps the drive.",
 	UpgradeUnfinished:   "Restart the other nodes with the new build, one at a time. Then run 'shoal upgrade'.",
+	ProjectCounting:     "Nothing: the front-ends finish the count if 'shoal project add' was interrupted.",
 	SessionsLow:         "Stop whatever keeps restarting. Once they are gone nothing can join: read the runbook.",
 }
 

@@ -8,7 +8,9 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
+	"shoal/internal/pace"
 	"shoal/internal/project"
 	"shoal/internal/txn"
 )
@@ -34,7 +36,7 @@ var ErrNested = errors.New("projects cannot be nested")
 type Project struct {
 	project.Project
 	Path string
-	// Adopting says that some of the files that were there before it are not counted yet.
+	// Adopting says that some of the files that were there before it are not counted yet, or that its quota is not in force yet.
 	Adopting bool
 	// Removed says that its top directory is in the trash, or on its way out.
 	Removed bool
@@ -106,14 +108,19 @@ func (f *FS) Projects(ctx context.Context) (list []Project, _ error) {
 
 // AddProject makes the directory at a clean path a project, unless it is one, and changes
 // its settings. It makes any directories that are missing, and returns once all that they
-// held has been counted. It checks no permissions.
+// held has been counted, and the quota is in force. It checks no permissions.
 func (f *FS) AddProject(ctx context.Context, path string, change func(*project.Settings)) (Project, error) {
 	if path == "/" {
 		return Project{}, ErrInvalid
 	}
-	top, err := f.beginProject(ctx, path, change)
+	var formerQuota int64
+	noteAndChange := func(s *project.Settings) {
+		formerQuota = s.Quota
+		change(s)
+	}
+	top, err := f.beginProject(ctx, path, noteAndChange)
 	for errors.Is(err, errProjectsChanged) {
-		top, err = f.beginProject(ctx, path, change)
+		top, err = f.beginProject(ctx, path, noteAndChange)
 	}
 	if err == nil {
 		err = f.Adopt(ctx, top)
@@ -125,7 +132,38 @@ func (f *FS) AddProject(ctx context.Context, path string, change func(*project.S
 		return Project{}, translate(err)
 	}
 	added, err := f.ledger.Get(ctx, project.ID(top))
+	former := added
+	former.Quota = formerQuota
+	if err == nil && (added.IsOverQuota() || former.IsOverQuota()) {
+		err = awaitRefreshes(ctx)
+	}
 	return Project{Project: added, Path: path}, translate(err)
+}
+
+// awaitRefreshes returns once every front-end that runs has read the projects again.
+func awaitRefreshes(ctx context.Context) error {
+	const timeToRead = time.Second
+	return pace.Sleep(ctx, project.RefreshPeriod+timeToRead)
+}
+
+// putQuotaInForce is the last step of a project's adoption. Front-ends judge a quota by the total that
+// they last read. So that must have all the files, whichever sessions have adopted them, and be read.
+func (f *FS) putQuotaInForce(ctx context.Context, top Ino) error {
+	p, err := f.ledger.Get(ctx, project.ID(top))
+	if err != nil || p.Quota == 0 {
+		return translate(err)
+	}
+	recount := f.ledger.RecountAll
+	if page, err := f.ReadDir(ctx, Caller{}, top, 0, 1); err == nil && len(page.Entries) == 0 {
+		recount = f.ledger.Recount
+	}
+	if err := recount(ctx); err != nil {
+		return translate(err)
+	}
+	if p, err = f.ledger.Get(ctx, project.ID(top)); err != nil || !p.IsOverQuota() {
+		return translate(err)
+	}
+	return awaitRefreshes(ctx)
 }
 
 var errProjectsChanged = errors.New("another project has been begun since they were listed")
@@ -387,6 +425,9 @@ func (f *FS) adoptBelow(ctx context.Context, top Ino) (tooDeep []Ino, _ error) {
 		return tooDeep, err
 	}
 	if err := f.adoptUploads(ctx, top); err != nil {
+		return nil, err
+	}
+	if err := f.putQuotaInForce(ctx, top); err != nil {
 		return nil, err
 	}
 	return nil, f.endAdoption(ctx, top)

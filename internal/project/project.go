@@ -175,6 +175,9 @@ func (l *Ledger) Get(ctx context.Context, id ID) (Project, error) {
 	return decodeProject(id, value), err
 }
 
+// RefreshPeriod is the pause between a front-end's calls of Refresh.
+const RefreshPeriod = 2 * time.Second
+
 // Refresh reads all the projects, and remembers them for Recall.
 func (l *Ledger) Refresh(ctx context.Context) (map[ID]Project, error) {
 	projects := map[ID]Project{}

@@ -36,6 +36,24 @@ func (l *Ledger) Recount(ctx context.Context) error {
 	return l.recount(ctx, true)
 }
 
+// RecountAll is Recount, but also for what other sessions have changed, and may have yet to count.
+func (l *Ledger) RecountAll(ctx context.Context) error {
+	marks, err := l.readMarks(ctx)
+	if err != nil {
+		return err
+	}
+	for _, m := range marks {
+		if m.session == l.session.ID() {
+			continue
+		}
+		if err := l.hold(m.zone); err != nil {
+			return err
+		}
+		l.release(m.zone, m.zone.ranges()...)
+	}
+	return l.Recount(ctx)
+}
+
 // A rangeCount is one dirty range on its way through a recount.
 type rangeCount struct {
 	first   uint64

@@ -11,13 +11,14 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/fs"
 	"shoal/internal/keyspace"
+	"shoal/internal/project"
 )
 
 // A change shows in its project's total within 2 s and one period of recounts, and every front-end
 // knows of that within refreshPeriod more. A front-end's death adds the wait for its eviction.
 const (
 	recountPeriod = 2 * time.Second
-	refreshPeriod = 2 * time.Second
+	refreshPeriod = project.RefreshPeriod
 	removalPeriod = 2 * time.Second
 	// recountSlot is the least time between the moments of two sessions. It is enough for a
 	// transaction on a slow network, and makes the period longer beyond 50 front-ends.

@@ -19,6 +19,18 @@ While a project is being added, each such delete reads the directories above it.
 **Uploads.** One that is in progress is adopted last, and its parts were let through until then, unless the project was its whole bucket. But it has a key. So while a project that is being added is full, each part outside projects follows its key and climbs, and is refused if it lies there.
 The test is `AnUploadThatIsNotCountedYetCannotGrowInAFullProject`. It costs nothing at other times.
 
-**No fix left to try.** A file that has not been counted yet can grow past the quota, which a marked test shows. A WRITE carries only the file's handle, and a file does not know its directories.
+**What that left.** A file that had not been counted yet could grow past the quota. A WRITE carries only the file's handle, and a file does not know its directories.
 So until the walk has come to it, it cannot be told from a file outside the project. To refuse or hold all of those would stop every other writer in the cluster, for days if the tree is large.
 The outcome is the same as if the write had come just before the command.
+
+**The last fix** gives the quota a moment from which it holds: the end of the count. Until then the command, `project list` and status say "counting".
+That moment had been false too. The command returned, and the project was listed as full, up to 2 s before the front-ends knew it. And the total lacked whatever another session had adopted, until that was evicted.
+
+So the adoption's last step now counts the dirty zones of all sessions (`putQuotaInForce`). If the project is then full, it waits for every front-end's next reading, and only then takes the flag off the top.
+A change of the quota that makes a project full, or frees it, waits likewise. A front-end that is paused through that wait learns of it on waking, as it does of any other usage.
+
+The early refusals stay. They refuse only what is sure to be over the quota, and the count of a large tree takes days.
+
+**Tests.** `AQuotaIsInForceOnceItsProjectHasBeenAdded`, `AQuotaIsInForceOnceItHasBeenChanged` and `AFileGrowsInAFullProjectOnlyWhileThatIsListedAsCounting`. The last replaces the marked one, which asked for the quota during the count.
+
+**Cost.** A command that leaves a project full, or frees one, takes 3 s longer, and 6 s if the project is new. To add a tree with a quota reads up to 16,384 inodes for each zone that any session has marked.

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"shoal/internal/fs"
 	"shoal/internal/project"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // whileAdding makes /p a project through a, and kills that at each of its writes. If the project is then listed, it calls use.
@@ -133,6 +135,51 @@ func TestAQuotaHoldsWhileItsProjectIsAdded(t *testing.T) {
 		l.refused(errorOf(l.b.startUpload("/p/d/g")), fs.ErrQuota)
 		l.refused(l.b.rename("/out/f", "/p/d/g"), fs.ErrQuota)
 		l.Must(errors.Join(l.b.rename("/p/d/empty", "/p/d/e/empty"), l.b.write("/out/g", "1")))
+	})
+}
+
+// The first command is killed at each of its writes, with files that it has adopted and not added up.
+func TestAQuotaIsInForceOnceItsProjectHasBeenAdded(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.b.WithUpkeep()
+		l.Must(l.b.build("/", "p/ p/d/ p/d/old= p/f=full"))
+		l.beginAdding(pause, project.Settings{Quota: 4})
+		l.Must(user{l.Start(), root}.addProject("/p", project.Settings{Quota: 4}))
+		l.refused(l.b.write("/p/d/old", "more"), fs.ErrQuota)
+	})
+}
+
+// The command is killed at each of its writes, and a front-end finishes its work.
+func TestAFileGrowsInAFullProjectOnlyWhileThatIsListedAsCounting(t *testing.T) {
+	testtier.Long(t)
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.b.WithUpkeep()
+		l.Must(l.b.build("/", "p/ p/d/ p/d/old= p/f=full"))
+		if !l.beginAdding(pause, project.Settings{Quota: 4}) {
+			return
+		}
+		other := l.Start().WithUpkeep() // To ask b would make it read the totals.
+		for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+			projects, err := other.Projects(l.Context())
+			if l.Must(err); !projects[0].Adopting {
+				break
+			}
+			if time.Since(began) > 2*time.Minute {
+				l.Fatal("the project is still counting")
+			}
+		}
+		if l.either(l.b.write("/p/d/old", "more"), fs.ErrQuota) {
+			l.Error("a file has grown in a full project")
+		}
+	})
+}
+
+func TestAQuotaIsInForceOnceItHasBeenChanged(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.build("/", "p/ p/old= p/f=full"), l.b.addProject("/p", project.Settings{})))
+		l.Must(l.a.addProject("/p", project.Settings{Quota: 4}))
+		l.refused(l.b.write("/p/old", "more"), fs.ErrQuota)
+		l.Must(errors.Join(l.a.addProject("/p", project.Settings{Quota: 100}), l.b.write("/p/old", "more")))
 	})
 }
 
