@@ -170,7 +170,7 @@ func (r *bucketRemoval) detach(ctx context.Context, bucket Ino) error {
 		// The caller's rights have been checked, and may rest on a grant, which the record cannot hold.
 		byRoot := &removal{top: bucket, at: f.now(), isOfBucket: true}
 		if !c.Arrived.IsZero() {
-			// A link does not know its directory, so the closure keeps no change of its owner or its times out.
+			// A front-end of an earlier build changes a link's owner or its times although it is closed.
 			byRoot.deadline = max(timeOf(tx.Request().Deadline()), r.metAt)
 		}
 		editInode(tx, bucket, func(n *inode) error {

@@ -179,6 +179,10 @@ func TestARemovalOfABucketPausedAtAnyStepKeepsANewerOwner(t *testing.T) {
 				if isAcked && (isRemoved || s.ino(name) != ino) {
 					s.Fatal("the bucket has been removed with a newer change")
 				}
+				if !isRemoved {
+					s.ino("d")
+					s.ino("link")
+				}
 			})
 		})
 	}

@@ -12,7 +12,8 @@ import (
 // neither take along a file that arrives meanwhile, nor be refused halfway. So it closes the bucket:
 //
 //  1. From the top down, each directory gets the number of the closure, and its entries
-//     are fenced. Whoever saw it open has then committed, or must start again.
+//     are fenced. Whoever saw it open has then committed, or must start again. A link does not know
+//     its directory, so it gets the number too, with the bucket as its parent.
 //  2. The removal looks again for keys, and at its rights.
 //  3. One transaction detaches the bucket, if that still has the closure. Until then nothing has
 //     been deleted. Afterwards any session can take the bucket apart: see removetree.go.
@@ -25,7 +26,7 @@ import (
 // The writers of earlier builds do not keep to this. So until the feature AtomicBucketRemoval is on,
 // step 3 is a series of ordinary deletes. Those lose no file, but one can stop them halfway.
 //
-// Both numbers are kept in cuts, which a directory has no use for.
+// Both numbers are kept in cuts, which neither a directory nor a link has a use for.
 //
 //	| count | closure: 24 |
 const (
@@ -35,9 +36,9 @@ const (
 	closurePatience = 200 * time.Millisecond
 )
 
-// closedBy returns the number of a directory's closure, or 0.
+// closedBy returns the number of the closure of a directory or a link, or 0.
 func (n *inode) closedBy() uint64 {
-	if n.Kind != Directory || n.Ino == Root {
+	if (n.Kind != Directory && n.Kind != Symlink) || n.Ino == Root {
 		return 0
 	}
 	return n.cuts % (1 << closureBits)
@@ -48,7 +49,7 @@ type closedDir Ino
 
 func (closedDir) Error() string { return "the directory's bucket is being removed" }
 
-// refuseIfClosed is asked by every change to a directory, to its entries or to its place.
+// refuseIfClosed is asked by every change to a directory, to its entries or to its place, and to a link.
 func (c Caller) refuseIfClosed(n *inode) error {
 	if n.closedBy() == 0 || c.emptiesBucket {
 		return nil
@@ -63,13 +64,7 @@ func (f *FS) awaitOpen(ctx context.Context, dir Ino) error {
 	if err != nil || n.closedBy() == 0 {
 		return ignoring(err, ErrStale)
 	}
-	bucket := dir
-	err = f.VisitAncestors(ctx, dir, func(above Ino) bool {
-		if above != Root {
-			bucket = above
-		}
-		return true
-	})
+	bucket, err := f.closedBucket(ctx, &n)
 	var count uint64
 	for counted := time.Now(); err == nil; err = pace.Sleep(ctx, closureBeat) {
 		asked := time.Now()
@@ -82,6 +77,8 @@ func (f *FS) awaitOpen(ctx context.Context, dir Ino) error {
 		}
 		// Any closure of the bucket counts, since a paused removal can put its mark over a newer one's.
 		switch {
+		case top.is(detached) && n.Kind == Symlink:
+			return f.FinishRemoval(ctx, bucket) // The caller then finds that the link has gone.
 		case top.is(detached):
 			return f.reopenAsShut(ctx, dir, n.closedBy())
 		case top.closedBy() == 0 || top.is(removed):
@@ -92,6 +89,21 @@ func (f *FS) awaitOpen(ctx context.Context, dir Ino) error {
 		}
 	}
 	return ignoring(err, ErrStale)
+}
+
+// closedBucket returns the bucket with which a directory or a link has been closed.
+func (f *FS) closedBucket(ctx context.Context, n *inode) (Ino, error) {
+	if n.Kind == Symlink {
+		return n.parent, nil
+	}
+	bucket := n.Ino
+	err := f.VisitAncestors(ctx, n.Ino, func(above Ino) bool {
+		if above != Root {
+			bucket = above
+		}
+		return true
+	})
+	return bucket, err
 }
 
 func (f *FS) reopen(ctx context.Context, dir Ino, closure uint64) error {
@@ -144,7 +156,9 @@ func (f *FS) whileClosed(ctx context.Context, bucket Ino, closure uint64, do fun
 				return errHoldsKeys
 			}
 		}
-		return nil
+		return inParallel(files, maxChangesPerWalker, func(link DirEntry) error {
+			return ignoring(f.closeLink(ctx, link.Ino, bucket, closure), ErrStale)
+		})
 	}
 	w.tooDeep = func(Ino) error { return errHoldsKeys }
 	if err := w.walk(bucket); err != nil {
@@ -167,6 +181,20 @@ func (f *FS) markClosed(ctx context.Context, dir Ino, closure uint64, isBucket b
 		return nil
 	})
 	return closed, err
+}
+
+func (f *FS) closeLink(ctx context.Context, link, bucket Ino, closure uint64) error {
+	return f.runDelete(ctx, func(tx *txn.Tx) error {
+		mergeInode(tx, link, func(n *inode) error {
+			if n.is(removed) {
+				return ErrStale
+			}
+			n.claim()
+			n.parent, n.cuts = bucket, closure
+			return nil
+		})
+		return nil
+	})
 }
 
 // keepCounting ignores failures. They only let writers in.

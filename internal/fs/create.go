@@ -128,7 +128,7 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 		if existing, repeated = s.repeats(tx, c); repeated {
 			return nil
 		}
-		refusal := f.openDir(tx, c, dir, &d)
+		refusal := f.openDirToAdd(tx, c, dir, &d)
 		if errors.Is(refusal, ErrStale) {
 			return refusal
 		}
@@ -282,7 +282,7 @@ func (f *FS) LinkBeside(ctx context.Context, c Caller, ino, dir Ino, name, besid
 			return nil
 		}
 		target := watchInode(tx, ino, nil)
-		switch err := f.openDir(tx, c, dir, &d); {
+		switch err := f.openDirToAdd(tx, c, dir, &d); {
 		case err != nil:
 			return err
 		case !target.exists() || target.is(removed) || d.isGoneFor(name):
@@ -302,6 +302,9 @@ func (f *FS) LinkBeside(ctx context.Context, c Caller, ino, dir Ino, name, besid
 			f.noteForeignName(tx, ino, nameIn{dir, name})
 		}
 		mergeInode(tx, ino, func(n *inode) error {
+			if err := c.refuseIfClosed(n); err != nil {
+				return err
+			}
 			n.Project = id
 			if n.Links >= MaxLinks {
 				return ErrTooManyLinks

@@ -119,7 +119,7 @@ const (
 	hasHiddenBy     // worked out by encode
 	hasNamesOutside // likewise
 	hasLeftProject  // a file that has lost its last name in a project, which a restore may give back
-	mayBeRemoved    // a directory whose tree a request has set out to remove: see forewarn
+	mayBeRemoved    // a directory whose tree a request has set out to remove, or its drop box: see forewarn.go
 	hasForeignNames // a file that has had names in several projects at once: see foreign.go
 	hasKeptNames    // worked out by encode
 	isCounted       // a name in the trash that its file's keptNames counts

@@ -32,40 +32,6 @@ const maxShutting = 5 * time.Second
 // cutoff is later than any time that was given out before the removal was asked for.
 func (r *removal) cutoff() Time { return r.at + Time(txn.ClockError) }
 
-// maxForewarning is how much of its youth a removal spends on forewarn.
-const maxForewarning = 50 * time.Millisecond
-
-// forewarn flags the directories below top before the removal claims that, as far as there is time.
-// A change in one of them then climbs, and meets the claim or the removal, even if this front-end is
-// paused from then on. Otherwise a client that has given the removal up could save a file there
-// by a cached handle, and lose its path. The flag alone refuses nothing.
-func (f *FS) forewarn(ctx context.Context, top Ino) {
-	ctx = txn.WithoutRequest(ctx)
-	inTime, cancel := context.WithTimeout(ctx, maxForewarning)
-	defer cancel()
-	w := f.newWalker(ctx, Caller{})
-	w.files = func(Ino, []DirEntry) error { return inTime.Err() }
-	w.enter = func(_ Ino, dir DirEntry) (descends bool, _ error) {
-		if inTime.Err() != nil {
-			return false, inTime.Err()
-		}
-		err := f.rewriteInode(ctx, dir.Ino, func(n *inode) error {
-			n.flags |= mayBeRemoved
-			descends = n.mayHaveSubdirs()
-			return nil
-		})
-		return descends && err == nil, ignoring(err, ErrStale)
-	}
-	// A slow swap is left to finish by itself.
-	go func() {
-		defer cancel()
-		_ = w.walk(top)
-	}()
-	<-inTime.Done()
-}
-
-func (n *inode) mayHaveSubdirs() bool { return n.is(uncounted) || n.Links > 2 }
-
 // shut does what must come between a removal's commit and its ack.
 func (f *FS) shut(ctx context.Context, r *removal) error {
 	ctx = txn.WithoutRequest(ctx)
@@ -121,11 +87,13 @@ func (f *FS) shutAgain(ctx context.Context, dir Ino, name string) error {
 
 // isShutOut reports whether dir, which tx watches, is in a removed tree that c has no business in.
 func (c Caller) isShutOut(tx *txn.Tx, dir *inode) bool {
-	if !dir.is(wasShut|mayBeRemoved) || c.removal != nil {
-		return false
-	}
+	return dir.is(wasShut|mayBeRemoved) && c.removal == nil && isInRemovedTree(tx, dir.Ino)
+}
+
+// isInRemovedTree makes tx watch dir and the directories above it.
+func isInRemovedTree(tx *txn.Tx, dir Ino) bool {
 	sameParent := func(past, current *inode) bool { return past.parent == current.parent }
-	for ino, depth := dir.Ino, 0; ino != Root && depth <= maxWalkDepth; depth++ {
+	for ino, depth := dir, 0; ino != Root && depth <= maxWalkDepth; depth++ {
 		above := watchInode(tx, ino, sameParent)
 		if !above.exists() || above.is(removed) {
 			return above.is(removed)

@@ -120,11 +120,12 @@ func (r *remover) startNew(ctx context.Context) (time.Duration, error) {
 }
 
 // finishAdoptions resumes the work of a command that was adding a project, and died.
+// It also clears up after the projects' removals.
 func (a *accountant) finishAdoptions(ctx context.Context) (time.Duration, error) {
 	var failures error
 	for _, id := range a.fs.Ledger().Remembered() {
 		if a.session.Owns(uint64(id)) {
-			failures = errors.Join(failures, a.fs.Adopt(ctx, fs.Ino(id)))
+			failures = errors.Join(failures, a.fs.Adopt(ctx, fs.Ino(id)), a.fs.EndForewarning(ctx, fs.Ino(id)))
 		}
 	}
 	return adoptionPeriod, failures

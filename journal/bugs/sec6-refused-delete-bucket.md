@@ -28,3 +28,7 @@ and `AHeldRemovalOfABucketTakesNothingThatHasChangedSince`. In `test/projects`: 
 
 It costs the feature `atomic-bucket-removal`, since the writers of earlier builds do not open the bucket first. Until `shoal upgrade` the first fix stands alone.
 A bucket that is not quite empty takes one more read for each link and directory, and three more transactions. Not measured.
+
+**The third fix** ends that return of a bucket with one link alone. The closure marks each link too, and tells it its bucket. A change to the link then waits, or opens the whole bucket, as a change to a directory does.
+If the bucket has been detached, the change takes it apart and gets `ESTALE`. To claim the bucket while the request is young would have been shorter, but no large bucket could then be deleted.
+`ARemovalOfABucketPausedAtAnyStepKeepsANewerOwner` now also requires that a bucket which stays is whole. It costs a swap for each link, and needs no feature: an earlier front-end ignores the mark, and its change is spared as before.

@@ -1,6 +1,7 @@
 package projects
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,10 +11,12 @@ import (
 	"time"
 
 	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
 	"shoal/internal/fs"
 	"shoal/internal/project"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // stillHolds reports whether a file can still be read, and holds the given bytes.
@@ -80,6 +83,52 @@ func TestAHeldRemovalHidesNothingThatWasMadeThroughAHandle(t *testing.T) {
 		l.either(removing.Wake(), fs.ErrTooOld)
 		if _, err := l.b.find("/p/ckpt/d/new"); saved && err != nil {
 			l.Errorf("after the front-end has woken, the acked file gives: %v", err)
+		}
+	})
+}
+
+// The tree is too deep to be flagged in time. Upkeep may come by before the client does.
+func TestAHeldRemovalOfALargeTreeHidesNothingThatWasMadeThroughAHandle(t *testing.T) {
+	testtier.Long(t)
+	t.Parallel()
+	const flagging = 50 * time.Millisecond
+	var began time.Time
+	for _, isTidied := range []bool{false, true} {
+		for _, pause := range stack.PausesAt(func(op *fabric.Op) bool { return isWrite(op) && time.Since(began) >= flagging }) {
+			playWithoutUpkeep(t, func(l *lab) {
+				l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/p", "ckpt/")))
+				top, inside := l.attr("/p").Ino, l.dig("/p/ckpt", "d", 100)
+				began = time.Now()
+				removing := pause(l.a.Host, func() error { return l.a.rename("/p/ckpt", "/p/.trash/ckpt") })
+				time.Sleep(time.Second)
+				if isTidied {
+					l.Must(l.b.EndForewarning(l.Context(), top))
+				}
+				_, _, err := l.b.Create(l.Context(), l.b.caller(), inside, "new", fs.Spec{Kind: fs.Regular})
+				saved := l.either(err, fs.ErrStale)
+				l.either(removing.Wake(), fs.ErrTooOld)
+				if _, err := l.b.find("/p/ckpt"); saved && err != nil {
+					l.Errorf("after the front-end has woken, the acked file's tree gives: %v", err)
+				}
+			})
+		}
+	}
+}
+
+func TestCreatesStopClimbingOnceALargeTreeHasBeenTakenApart(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/p", "ckpt/")))
+		l.dig("/p/ckpt", "d", 100)
+		top, box := l.attr("/p").Ino, l.attr("/p/.trash").Ino
+		before := l.inodeRecord(box)
+		l.Must(errors.Join(l.b.rename("/p/ckpt", "/p/.trash/ckpt"), l.b.EndForewarning(l.Context(), top)))
+		if bytes.Equal(l.inodeRecord(box), before) {
+			l.Error("the drop box has no flag while the tree is there")
+		}
+		l.Must(errors.Join(l.b.finishRemovals(), l.b.EndForewarning(l.Context(), top)))
+		if !bytes.Equal(l.inodeRecord(box), before) {
+			l.Error("the drop box has kept its flag")
 		}
 	})
 }
