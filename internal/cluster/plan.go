@@ -187,6 +187,7 @@ func (d *draft) finish() *Map {
 	}
 	sameServers := func(a, b Enclosure) bool { return slices.Equal(a.Servers, b.Servers) }
 	if slices.Equal(d.Drives, d.base.Drives) && slices.Equal(d.Sessions, d.base.Sessions) &&
+		d.LinksCounted == d.base.LinksCounted &&
 		slices.Equal(d.Features, d.base.Features) && slices.EqualFunc(d.Enclosures, d.base.Enclosures, sameServers) &&
 		slices.Equal(d.Witnesses, d.base.Witnesses) && slices.EqualFunc(d.Groups, d.base.Groups, sameGroup) {
 		return nil

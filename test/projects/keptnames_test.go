@@ -180,6 +180,9 @@ func TestAnUpgradeMakesOlderNamesHoldTheirFiles(t *testing.T) {
 				l.enableFeatures()
 				counting := pause(l.a.Host, func() error { return l.a.CountLinks(l.Context()) })
 				l.Must(errors.Join(l.b.CountLinks(l.Context()), counting.Wake()))
+				if !l.b.Session.Map().LinksCounted {
+					l.Error("the map does not say that the links are counted")
+				}
 				for _, name := range names[goneBefore:] {
 					l.Must(l.b.remove(name))
 				}
