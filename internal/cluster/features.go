@@ -84,6 +84,10 @@ const MountTags Feature = "mount-tags"
 // knownFeatures says when it is off. See journal/design/seals.md.
 const Seals Feature = "seals"
 
+// LingeringFiles keeps a file that has lost its last name for as long as a native mount has it open.
+// knownFeatures says when it is off. See journal/design/lingering-files.md.
+const LingeringFiles Feature = "lingering-files"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -107,6 +111,7 @@ var knownFeatures = []Feature{
 	DelayedPurges,
 	MountTags,
 	Seals,
+	LingeringFiles,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

@@ -54,7 +54,7 @@ func (f *FS) Append(ctx context.Context, c Caller, ino Ino, data []byte) (Delta,
 			return Delta{}, err
 		}
 		started := time.Now()
-		attr, err := f.GetAttr(ctx, ino)
+		attr, err := f.GetAttrFor(ctx, c, ino, MayWrite)
 		if errors.Is(err, ErrStale) {
 			return f.answerIfRepeated(ctx, c, ino, appendReceipts, 0, nil, err)
 		}

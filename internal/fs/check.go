@@ -56,6 +56,8 @@ type Counts struct {
 	// Garbage counts inodes with no name yet, and records with no inode any
 	// more. Work in progress looks like that, and Sweep frees the rest.
 	Garbage int64
+	// Lingering counts the files that are kept only because a native mount may have them open.
+	Lingering, LingeringBytes int64
 }
 
 // A Census is what was found in the namespace.
@@ -149,10 +151,13 @@ func (c *Census) Path(ino Ino) string {
 			note = fmt.Sprintf(" (unfinished upload %s)", u.Name())
 		} else if t.dir != 0 {
 			names, ino = append(names, t.name), t.dir
-		} else if t.flags&removed != 0 {
+		} else if t.flags&restorable != 0 {
 			names, ino = append(names, t.name), t.parent
 			note = " (in the trash)"
 		} else {
+			if t.flags&lingering != 0 {
+				note = " (deleted)"
+			}
 			break
 		}
 	}
@@ -249,7 +254,10 @@ func (f *FS) scanNamespace(ctx context.Context, exact map[batchID]bool, progress
 			if n.is(removed) && t.names == 0 {
 				t.name = string(n.name)
 			}
-			if n.Kind == Regular && !n.is(isPart|isUpload|trashed) {
+			if n.isDeleted() {
+				c.Lingering++
+				c.LingeringBytes += n.Size
+			} else if n.Kind == Regular && !n.is(isPart|isUpload|trashed) {
 				c.Bytes += n.Size
 			}
 			t.layout = n.layout
@@ -314,7 +322,7 @@ func (c *Census) judge(ino Ino, t, dir *tally, counts *Counts) Problem {
 	if t.flags&nameless != 0 && t.keptNames == 0 && t.names == 0 {
 		return Problem{Fault: Unreachable, Detail: "neither a directory nor the trash names it"}
 	}
-	if t.names == 0 && t.flags&(trashed|isDropBox) != 0 {
+	if t.names == 0 && t.flags&(trashed|lingering|isDropBox) != 0 {
 		return Problem{}
 	}
 	if _, isDue := slices.BinarySearch(c.removals, ino); isDue && t.names == 0 && t.flags&detached != 0 {

@@ -130,7 +130,7 @@ func (f *FS) FindNames(ctx context.Context, c *Census, inodes []Ino, progress fu
 				if err := f.findUploadsName(ctx, c, n); err != nil {
 					return err
 				}
-			} else if n.is(trashed) { // It has no entry, and remembers its name itself.
+			} else if n.is(trashed | lingering) { // It has no entry. In the trash, it remembers its name itself.
 				t := c.tally(ino)
 				t.flags, t.parent, t.name = n.flags, n.parent, string(n.name)
 			}

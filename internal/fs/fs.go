@@ -16,6 +16,7 @@
 //	| Uploads | shard | bucket | ino |       an upload in progress
 //	| Restores | command | began | index |   what an unfinished restore has chosen
 //	| Removals | ino |                       a removed tree that is being taken apart
+//	| Lingering | session | time | ino |     a file without a name, which may still be open
 //
 // Things are durable before anything points at them: data, then extents and the
 // inode, then the entry. A crash therefore leaves only garbage, for Sweep.
@@ -70,6 +71,7 @@ type FS struct {
 	surveysBegun atomic.Uint64
 	// These say that metadata has reached lockLimit, metadataLimit and clearingLimit.
 	noLocks, tight, onlyDeletes atomic.Bool
+	room                        roomGauge
 	// warmLeaves is how many leaves of the shared lanes WarmLanes has fetched.
 	warmLeaves int
 	// measured says that Usage has been called, and so that those can be believed.
@@ -92,6 +94,7 @@ func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Stor
 	db.Expect(keyspace.Uploads, checkRecord)
 	db.Expect(keyspace.Lanes, checkRecord)
 	db.Expect(keyspace.Removals, checkRemoval)
+	db.Expect(keyspace.Lingering, checkQueueRecord)
 	db.Expect(keyspace.Restores, checkPlanPiece)
 	f.ledger = project.Open(s, db, counter{})
 	db.Expect(keyspace.Settings, checkSetting)

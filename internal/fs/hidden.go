@@ -20,6 +20,9 @@ func isHidden(name string) bool { return strings.HasPrefix(name, HiddenPrefix) }
 
 // ShownLinks is the count of links that a machine is told.
 func (a Attr) ShownLinks(to Machine) uint32 {
+	if a.IsLingering {
+		return 0
+	}
 	hidden := a.HiddenLinks
 	if a.HiddenBy != 0 && a.HiddenBy != to {
 		hidden++

@@ -41,7 +41,7 @@ func TestASparseFileUsesLessThanItsSize(t *testing.T) {
 		expect("once extended", 4*block)
 		_, err = f.WriteUnstable(ctx, fs.Caller{}, file.Ino, 2000*block, make([]byte, block), plenty())
 		w.Must(err)
-		_, _, err = f.Commit(ctx, file.Ino)
+		_, _, err = f.Commit(ctx, root, file.Ino)
 		w.Must(err)
 		expect("after an unstable write", 5*block)
 		resize(2)

@@ -16,7 +16,7 @@ import (
 //	[ parent | name ] [ holes ] [ device ] [ verifier ] [ tag | blob size | blob ]
 //	[ layout | burst | busy until | dying | marked at | lease ] [ cuts ] [ upload | parts | base size ]
 //	[ names lost ] [ touches ] [ project ] [ drop box ] [ removed at ] [ stands for ] [ hidden links ]
-//	[ saved at ] [ hidden by ] [ names outside ] [ kept names ]
+//	[ saved at ] [ hidden by ] [ names outside ] [ kept names ] [ lingers from | removed by ]
 type inode struct {
 	Attr
 	flags flags
@@ -71,6 +71,11 @@ type inode struct {
 	standsFor Ino
 	// keptNames counts the inodes that stand for this file. It is never deleted while it has any. See keptnames.go.
 	keptNames uint32
+
+	// lingersFrom is when a lingering file was last held, or else when its grace starts. See linger.go.
+	lingersFrom Time
+	// removedBy is the mount that took its last name, or 0.
+	removedBy MountID
 }
 
 type flags uint64
@@ -124,9 +129,13 @@ const (
 	hasKeptNames    // worked out by encode
 	isCounted       // a name in the trash that its file's keptNames counts
 	nameless        // a trashed file that is no item itself, and goes with the last of its keptNames
+	lingering       // a file without a name, which native mounts may still have open: see linger.go
+	held            // one that a mount has lately said it has open
+	heldByRemover   // and that was the mount which removed it
 
-	// removed inodes have no name, and clients are told that they no longer exist.
-	removed = trashed | detached
+	// removed inodes have no name, and clients are told that they no longer exist. But see canReach.
+	removed    = restorable | lingering
+	restorable = trashed | detached
 )
 
 func (n *inode) is(f flags) bool { return n.flags&f != 0 }
@@ -156,6 +165,9 @@ func (n *inode) encode() []byte {
 	n.setFlag(hasHiddenBy, n.HiddenBy != 0)
 	n.setFlag(hasNamesOutside, n.namesOutside != 0)
 	n.setFlag(hasKeptNames, n.keptNames != 0)
+	if !n.is(lingering) {
+		n.flags &^= held | heldByRemover
+	}
 	w := make(codec.Writer, 0, 64+len(n.name)+len(n.tag)+len(n.blob)).Byte(byte(n.seal)<<sealShift | byte(n.Kind)).Uint(uint64(n.flags)).
 		Uint(uint64(n.Mode)).Uint(uint64(n.Links)).Uint(uint64(n.UID)).Uint(uint64(n.GID)).Int(n.Size).
 		Word(uint64(n.Ctime)).Int(int64(n.Mtime - n.Ctime)).Int(int64(n.Atime - n.Ctime))
@@ -201,7 +213,7 @@ func (n *inode) encode() []byte {
 	if n.is(hasDropBox) {
 		w = w.Uint(uint64(n.dropBox))
 	}
-	if n.is(removed) {
+	if n.is(restorable) {
 		w = w.Word(uint64(n.removedAt))
 	}
 	if n.is(isKeptName) {
@@ -221,6 +233,9 @@ func (n *inode) encode() []byte {
 	}
 	if n.is(hasKeptNames) {
 		w = w.Uint(uint64(n.keptNames))
+	}
+	if n.is(lingering) {
+		w = w.Word(uint64(n.lingersFrom)).Uint(uint64(n.removedBy))
 	}
 	return w
 }
@@ -283,7 +298,7 @@ func readInodeRecord(r *codec.Reader, ino Ino) (n inode) {
 	if n.is(hasDropBox) {
 		n.dropBox = Ino(r.Uint())
 	}
-	if n.is(removed) {
+	if n.is(restorable) {
 		n.removedAt = Time(r.Word())
 	}
 	if n.is(isKeptName) {
@@ -303,6 +318,10 @@ func readInodeRecord(r *codec.Reader, ino Ino) (n inode) {
 	}
 	if n.is(hasKeptNames) {
 		n.keptNames = uint32(r.Uint())
+	}
+	if n.is(lingering) {
+		n.lingersFrom, n.removedBy = Time(r.Word()), MountID(r.Uint())
+		n.IsLingering = true
 	}
 	return n
 }
@@ -363,7 +382,7 @@ func (n *inode) claim() {
 func (n *inode) sameAccess(o *inode) bool {
 	const placeFlags = removed | wasShut | mayBeRemoved
 	samePlace := n.Ino == o.Ino && n.Project == o.Project && n.flags&placeFlags == o.flags&placeFlags
-	samePlace = samePlace && n.isHiddenDir() == o.isHiddenDir() && n.closedBy() == o.closedBy()
+	samePlace = samePlace && n.isHiddenDir() == o.isHiddenDir() && n.closedBy() == o.closedBy() && n.removedBy == o.removedBy
 	return samePlace && n.Mode == o.Mode && n.UID == o.UID && n.GID == o.GID && n.Shared == o.Shared
 }
 

@@ -59,22 +59,24 @@ func (n *inode) leaveToTrash(at Time) {
 	n.parent, n.name, n.removedAt = 0, nil, at
 }
 
-// dropKeptName makes tx delete a kept name that it has read. If the file goes too, freed is set to that.
-func dropKeptName(tx *txn.Tx, kept, freed *inode) {
+// dropKeptName makes tx delete a kept name that it has read. If the file goes too, purged says so.
+func (f *FS) dropKeptName(tx *txn.Tx, kept *inode, purged *purging) {
 	tx.Put(kept.Ino.key(), nil)
 	if !kept.is(isCounted) {
 		return
 	}
+	drop := f.dropFromTrash(tx, kept.standsFor, purged)
 	tx.Rewrite(kept.standsFor.key(), func(old []byte) ([]byte, error) {
-		*freed = inode{}
+		*purged = purging{}
 		file := decodeInode(kept.standsFor, old)
 		if !file.exists() {
 			return nil, nil // The file's record has been lost, which must not keep its names for ever.
 		}
 		file.keptNames = max(file.keptNames, 1) - 1
 		if file.is(nameless) && file.keptNames == 0 {
-			*freed = file
-			return nil, nil
+			if err := drop(&file); err != nil || !file.exists() {
+				return nil, err
+			}
 		}
 		return file.encode(), nil
 	})

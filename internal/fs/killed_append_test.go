@@ -45,7 +45,7 @@ func TestAKilledUnstableAppendLeavesNoBytesInALaterHole(t *testing.T) {
 		ino := s.ino("f")
 		s.hold(s.a, ino, 1, "b")
 		pause(s.a.Host, func() error {
-			_, _, err := s.a.Commit(s.Context(), ino)
+			_, _, err := s.a.Commit(s.Context(), root, ino)
 			return err
 		})
 		s.evict()

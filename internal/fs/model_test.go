@@ -94,7 +94,7 @@ func (x *twin) dir() *node {
 // key is mostly near those that exist.
 func (x *twin) key() string {
 	key, _ := x.find(pick(x.random, fs.Directory, fs.Directory, fs.Regular))
-	if key != "" && x.random.IntN(3) == 0 {
+	if key != "" && x.random.IntN(3) == 0 && len(key) <= fs.MaxKey {
 		return key
 	}
 	if key != "" && !strings.HasSuffix(key, "/") {
@@ -245,7 +245,7 @@ func (x *twin) get() {
 func (x *twin) checkObject(key string, n *node, from, to int) {
 	var got bytes.Buffer
 	o, body, err := x.any().Get(x.Context(), root, bucket, key, func(fs.Object) (int64, int64, error) { return int64(from), int64(to - from), nil })
-	if n.kind != fs.Regular && !n.marked {
+	if (n.kind != fs.Regular && !n.marked) || len(key) > fs.MaxKey {
 		x.agree("get "+key, err, fs.ErrNotFound)
 		return
 	}

@@ -32,7 +32,7 @@ var (
 // Ctime, and may have set the very mtime that publishing would move.
 func (n *inode) stillHoldsFor(later *inode) bool {
 	onlyWritten := later.Ctime == n.Ctime || later.Mtime == later.Ctime
-	return n.sameAccess(later) && notCutSince(n, later) && onlyWritten && !later.isVouchedFor() && !later.is(removed)
+	return n.sameAccess(later) && notCutSince(n, later) && onlyWritten && !later.isVouchedFor()
 }
 
 // noteStored records what became of w's bytes.

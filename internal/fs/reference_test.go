@@ -151,7 +151,7 @@ func (n *node) list(q fs.Query) (keys []string) {
 		rest, selected := strings.CutPrefix(key, q.Prefix)
 		common, _, cut := strings.Cut(rest, q.Delimiter)
 		switch {
-		case !selected || (n.kind != fs.Regular && !n.marked):
+		case !selected || (n.kind != fs.Regular && !n.marked) || len(key) > fs.MaxKey:
 		case cut && q.Delimiter != "":
 			keys = append(keys, q.Prefix+common+q.Delimiter+commonMark)
 		default:

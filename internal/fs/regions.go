@@ -36,6 +36,14 @@ func (f *FS) declareRegions() {
 			return slices.ContainsFunc(m.Sessions, func(s cluster.SessionInfo) bool { return bytes.Equal(uploadShardKey(s.ID), low) })
 		},
 	})
+	f.db.Declare(keyspace.Lingering, txn.Region{
+		Boundaries: func() [][]byte { return [][]byte{queueStart(id), queueStart(id + 1)} },
+		Keeps: func(m *cluster.Map, low []byte) bool {
+			return slices.ContainsFunc(m.Sessions, func(s cluster.SessionInfo) bool {
+				return bytes.Equal(queueStart(s.ID), low) || bytes.Equal(queueStart(s.ID+1), low)
+			})
+		},
+	})
 	f.db.Declare(keyspace.Lanes, txn.Region{Boundaries: f.laneBoundaries, Keeps: keepsLane, Shared: true})
 }
 

@@ -50,10 +50,15 @@ func (f *FS) Usage(ctx context.Context) (Usage, error) {
 	f.measured.Store(true)
 	f.nextMeasure.Store(int64(f.now() + maxMeasureAge))
 	data, err := f.data.Usage(ctx)
-	return Usage{
+	if err != nil {
+		return Usage{}, translate(err)
+	}
+	u := Usage{
 		Bytes: data.Capacity, FreeBytes: data.Free,
 		Files: limit * cell.Size / bytesPerFile, FreeFiles: max(0, limit-used) * cell.Size / bytesPerFile,
-	}, translate(err)
+	}
+	f.room.note(u, f.now())
+	return u, nil
 }
 
 // PretendMetadataIsFull lets tests reach metadataLimit and clearingLimit at once. It lasts until Usage is called.

@@ -418,7 +418,7 @@ func (r *restorer) liveHome(dir Ino) (Ino, error) {
 
 // restore puts an item into dir. It returns what then stands for it there, or 0.
 func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) {
-	n, err := r.f.readInode(r.ctx, item.Ino)
+	n, err := r.f.readUndeleted(r.ctx, item.Ino)
 	name, size := lastName(item.Path), item.Size
 	switch {
 	case err != nil:
@@ -444,7 +444,7 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 		err = r.f.relink(r.ctx, &n, dir, name, replace, nil)
 	}
 	if errors.Is(err, ErrStale) || errors.Is(err, ErrExists) {
-		current, again := r.f.readInode(r.ctx, item.Ino)
+		current, again := r.f.readUndeleted(r.ctx, item.Ino)
 		if errors.Is(again, ErrStale) && !r.f.isLinkedAgain(r.ctx, item, dir) {
 			r.mu.Lock()
 			r.done.MayBeIncomplete = true
@@ -541,7 +541,7 @@ var (
 // restoreName gives a file back a kept name, and returns the file's length.
 func (f *FS) restoreName(ctx context.Context, kept *inode, dir Ino, replace bool) (int64, error) {
 	for {
-		file, err := f.readInode(ctx, kept.standsFor)
+		file, err := f.readUndeleted(ctx, kept.standsFor)
 		if errors.Is(err, ErrStale) {
 			_, err = f.readInode(ctx, kept.Ino) // The name may have been purged, and have taken the file along.
 			err = cmp.Or(err, errUnlinkable)
@@ -564,12 +564,12 @@ func (f *FS) restoreName(ctx context.Context, kept *inode, dir Ino, replace bool
 				n.flags &^= nameless
 				return nil
 			})
-			dropKeptName(tx, &name, new(inode))
+			f.dropKeptName(tx, &name, new(purging))
 			return nil
 		})
 		if !errors.Is(err, errFileChanges) {
 			used := file.usage()
-			return used.Bytes + used.TrashBytes, err
+			return max(used.Bytes, used.TrashBytes), err
 		}
 	}
 }

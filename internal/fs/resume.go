@@ -188,7 +188,7 @@ func (r *restorer) visitStrays(plan *restorePlan, inos []Ino, visit func(*inode)
 			return 0, translate(err)
 		}
 		for _, n := range inodes {
-			if !n.exists() || (n.is(nameless) && n.removedAt == plan.items[n.Ino]) {
+			if n.isDeleted() || (n.is(nameless) && n.removedAt == plan.items[n.Ino]) {
 				gone++
 			} else if n = n.asInTrash(); n.is(trashed) && n.removedAt == plan.items[n.Ino] {
 				if err := visit(&n); err != nil {

@@ -4,7 +4,7 @@ import "shoal/internal/txn"
 
 // identity returns c's rights, without anything that belongs to one request.
 func (c Caller) identity() Caller {
-	return Caller{UID: c.UID, GID: c.GID, Groups: c.Groups, HasGrant: c.HasGrant, isBelowUnshared: c.isBelowUnshared}
+	return Caller{UID: c.UID, GID: c.GID, Groups: c.Groups, Mount: c.Mount, HasGrant: c.HasGrant, isBelowUnshared: c.isBelowUnshared}
 }
 
 // descendFrom is for a caller who goes on into a subdirectory of dir. That may have been moved

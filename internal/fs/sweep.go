@@ -159,6 +159,12 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 			} else if isDue {
 				expiring = append(expiring, n)
 			}
+			if n.isQueued() && forgotten(n.lingersFrom, now) { // Its queue may have been damaged.
+				work.Go(func() error {
+					_, err := f.reapIfDue(ctx, ino)
+					return err
+				})
+			}
 			if n.isStray() {
 				work.Go(func() error { return ignoring(f.adoptStray(ctx, ino), ErrNoSpace) })
 			}

@@ -86,6 +86,9 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 				n.Ctime = max(n.Ctime, f.now()) // See keptSince.
 			}
 		}
+		if n.is(trashed) && f.letsLinger(n.Kind) {
+			n.linger(c, f.now())
+		}
 		return n.encode(), nil
 	})
 	return true, nil
@@ -204,32 +207,33 @@ func (f *FS) expire(ctx context.Context, n *inode) error {
 
 // purge deletes an item for good, if it is due and has been in the trash since removedAt. It returns the bytes that this frees.
 func (f *FS) purge(ctx context.Context, ino Ino, removedAt Time, isDue func(*txn.Tx) bool) (int64, error) {
-	var purged inode
+	var purged purging
 	err := f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
-		purged = inode{}
+		purged = purging{}
 		if !isDue(tx) {
 			return nil
 		}
 		if kept := decodeInode(ino, tx.Get(ino.key())); kept.standsFor != 0 {
-			dropKeptName(tx, &kept, &purged)
+			f.dropKeptName(tx, &kept, &purged)
 			return nil
 		}
+		drop := f.dropFromTrash(tx, ino, &purged)
 		editInode(tx, ino, func(n *inode) error {
-			purged = inode{}
-			if n.is(trashed) && !n.is(nameless) && n.removedAt == removedAt {
-				purged = *n
-				n.Ino = 0
-			} else if n.hasKeyInTrash() && n.markedAt == removedAt {
+			purged = purging{}
+			if n.is(trashed) && n.removedAt == removedAt {
+				return drop(n)
+			}
+			if n.hasKeyInTrash() && n.markedAt == removedAt {
 				n.dropKeyInTrash()
 			}
 			return nil
 		})
 		return nil
 	})
-	if err != nil || !purged.exists() || purged.Kind == Directory {
+	if err != nil {
 		return 0, ignoring(err, ErrStale)
 	}
-	return purged.usage().TrashBytes, f.reapNow(ctx, remains{records: purged.Ino, upload: purged.upload})
+	return purged.bytes, f.reapNow(ctx, purged.remains)
 }
 
 // A TrashItem is a file or a directory in the trash.

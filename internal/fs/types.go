@@ -81,6 +81,8 @@ type Caller struct {
 	Groups   []uint32
 	// Machine is set for a request over NFS.
 	Machine Machine
+	// Mount is set for a request of a native mount.
+	Mount MountID
 	// IsWriteOnly says that the caller may read nothing in this bucket, whatever the modes.
 	IsWriteOnly bool
 	// HasGrant says that an operator has let the caller write in this very bucket. See Attr.Shared.
@@ -183,6 +185,8 @@ type Attr struct {
 	Device              uint64 // major<<32 | minor
 	Atime, Mtime, Ctime Time
 	Project             Ino // the top directory of its project, or 0
+	// IsLingering says that the file has lost its last name, which Links still counts. See linger.go.
+	IsLingering bool
 	// Shared is set on a bucket that was made over S3, and on the directories that keys
 	// imply below it. A grant to write in the bucket stands in for permission to write
 	// there. Setting the directory's mode or owner ends that: they then mean what they say.

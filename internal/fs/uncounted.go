@@ -34,7 +34,7 @@ func (f *FS) countKeptNames(ctx context.Context) error {
 		return f.run(ctx, func(tx *txn.Tx) error {
 			kept := decodeInode(name.Ino, tx.Get(name.Ino.key()))
 			file := decodeInode(name.standsFor, tx.Get(name.standsFor.key()))
-			if !kept.exists() || kept.is(isCounted) || !file.exists() {
+			if !kept.exists() || kept.is(isCounted) || file.isDeleted() {
 				return nil
 			}
 			holdFile(tx, &kept)

@@ -176,8 +176,8 @@ func (u *unstableWrites) markLossy(ino Ino, lostEnd int64) {
 
 // Commit waits for a file's unstable writes, and returns its attributes and its verifier.
 // The writes that were answered with that verifier before the call are durable.
-func (f *FS) Commit(ctx context.Context, ino Ino) (Attr, Verifier, error) {
-	attr, err := f.GetAttr(ctx, ino) // which flushes the file
+func (f *FS) Commit(ctx context.Context, c Caller, ino Ino) (Attr, Verifier, error) {
+	attr, err := f.GetAttrFor(ctx, c, ino, MayWrite) // which flushes the file
 	return attr, f.Verifier(ino), err
 }
 
@@ -334,7 +334,7 @@ func (u *unstableWrites) accepts(c Caller, ino Ino, w *unstableWrite) bool {
 	}
 	followsOthers := file.stored < len(file.writes)
 	// A batch is published under its first request, whose guard must stand for them all.
-	isSameWriter := c.isSameUser(file.writer) && c.Guard.Is(file.writer.Guard)
+	isSameWriter := c.isSameUser(file.writer) && c.Mount == file.writer.Mount && c.Guard.Is(file.writer.Guard)
 	return (isLong || followsOthers) && isSameWriter && !file.overlaps(w.offset, w.end)
 }
 

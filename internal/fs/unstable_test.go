@@ -66,7 +66,7 @@ func (s *scene) hold(f *stack.Frontend, ino fs.Ino, at int64, letters string) fs
 
 func (s *scene) commit(f *stack.Frontend, ino fs.Ino) fs.Verifier {
 	s.Helper()
-	_, verifier, err := f.Commit(s.Context(), ino)
+	_, verifier, err := f.Commit(s.Context(), root, ino)
 	s.Must(err)
 	return verifier
 }
@@ -247,7 +247,7 @@ func TestALateUnstableWriteUndoesNothing(t *testing.T) {
 
 						s.hold(s.a, file, 1, "aaaa")
 						sleeper := pause(s.a.Host, func() error {
-							_, _, err := s.a.Commit(s.Context(), file)
+							_, _, err := s.a.Commit(s.Context(), root, file)
 							return err
 						})
 						s.do(newer.requests(s)...)
@@ -317,7 +317,7 @@ func TestWritersOfDisjointRangesLoseNothing(t *testing.T) {
 			running.Go(func() {
 				for i := writer; i < writers*each; i += writers {
 					wrote, err := f.WriteUnstable(s.Context(), fs.Caller{Arrived: time.Now()}, file, int64(i)*piece, pieces(letter(i)), plenty())
-					_, verifier, commitErr := f.Commit(s.Context(), file)
+					_, verifier, commitErr := f.Commit(s.Context(), root, file)
 					if err != nil || commitErr != nil || !wrote.Unstable || verifier != wrote.Verifier {
 						s.Errorf("piece %d: %+v, %v; committed with %v, %v", i, wrote, err, verifier, commitErr)
 					}

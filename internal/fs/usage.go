@@ -21,12 +21,16 @@ func (n *inode) usage() (u project.Usage) {
 	if n.Kind == Regular {
 		bytes = n.Size
 	}
+	if n.is(heldByRemover) {
+		u.Bytes = bytes // It can still be written, and must not be a way round the quota.
+	}
 	switch {
 	case n.is(nameless):
 		return project.Usage{TrashBytes: bytes}
 	case n.is(trashed) || n.hasKeyInTrash():
-		return project.Usage{TrashBytes: bytes, TrashItems: 1}
-	case n.Kind == Directory || n.is(completed):
+		u.TrashBytes, u.TrashItems = bytes, 1
+		return u
+	case n.Kind == Directory || n.is(completed|lingering):
 		return u
 	case n.is(isUpload):
 		return project.Usage{Bytes: bytes}
@@ -235,8 +239,8 @@ func (f *FS) mayGain(id, file Ino, from, to int64) error {
 }
 
 // UsageAt is Usage, as far as the quota of an inode's project allows.
-func (f *FS) UsageAt(ctx context.Context, ino Ino) (Usage, error) {
-	attr, err := f.GetAttr(ctx, ino)
+func (f *FS) UsageAt(ctx context.Context, c Caller, ino Ino) (Usage, error) {
+	attr, err := f.GetAttrFor(ctx, c, ino, MayRead)
 	if err != nil {
 		return Usage{}, err
 	}

@@ -70,7 +70,7 @@ func (f *FS) settle(d deposit, used bool) {
 // file was opened before its mode changed.
 func (c Caller) mayUseFile(n *inode, want Permission) error {
 	switch {
-	case !n.exists() || n.is(removed):
+	case !c.canReach(n, want):
 		return ErrStale
 	case n.Kind == Directory:
 		return ErrIsDir
@@ -259,19 +259,19 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		return delta, nil
 	}
 
-	var isTrashed bool
+	var isRemoved bool
 	err = f.mergeIntoInode(ctx, ino, func(n *inode) error {
-		isTrashed = n.is(trashed)
+		isRemoved = !c.canReach(n, MayWrite)
 		touch(n)
 		return nil
 	})
-	if err == nil && isTrashed {
-		err = errWrittenToTrash
+	if err == nil && isRemoved {
+		err = errRemovedMidway
 	}
 	if errors.Is(err, ErrTooOld) {
 		delta, err = f.finishLateWrite(ctx, c, ino, offset, end, receipt{at: timeOf(request.Stamp().Time()), cuts: past.cuts})
 	}
-	if errors.Is(err, ErrStale) && !errors.Is(err, errWrittenToTrash) {
+	if errors.Is(err, ErrStale) && !errors.Is(err, errRemovedMidway) {
 		f.reap(remains{records: ino})
 	}
 	if err == nil && c.OpID != 0 {
@@ -308,18 +308,18 @@ func (f *FS) refuseWrite(ctx context.Context, key []byte) error {
 	return ignoring(err, errRefusedAbove)
 }
 
-// errWrittenToTrash says that a file has gone to the trash between the two steps of a write.
-// Its times move all the same, and its chunks stay, for the sake of a restore.
-var errWrittenToTrash = fmt.Errorf("%w: it has gone to the trash", ErrStale)
+// errRemovedMidway says that a file has lost its name between the two steps of a write, and is still kept.
+// Its times move all the same, and its chunks stay, for the sake of its readers or of a restore.
+var errRemovedMidway = fmt.Errorf("%w: it has been removed", ErrStale)
 
 // finishLateWrite is the second step of a write that has stored its bytes, and has been
 // overtaken or sent again since. A refusal would make the client write again bytes that
 // readers have seen come and go. So it is never refused for its age, and instead keeps
 // whatever size and mtime a newer request has set.
 func (f *FS) finishLateWrite(ctx context.Context, c Caller, ino Ino, offset, end int64, r receipt) (delta Delta, _ error) {
-	var isTrashed bool
+	var isRemoved bool
 	edit := inodeEdit(ino, func(n *inode) error {
-		isTrashed = n.is(trashed)
+		isRemoved = !c.canReach(n, MayWrite)
 		if r.unfinished && n.cuts != r.cuts && forgotten(r.at, f.now()) {
 			return errReceiptExpired
 		}
@@ -346,8 +346,8 @@ func (f *FS) finishLateWrite(ctx context.Context, c Caller, ino Ino, offset, end
 		tx.Rewrite(ino.key(), edit)
 		return nil
 	})
-	if err == nil && isTrashed {
-		err = errWrittenToTrash
+	if err == nil && isRemoved {
+		err = errRemovedMidway
 	}
 	if err != nil {
 		return Delta{}, err

@@ -261,6 +261,6 @@ func (f *FS) answerIfRepeated(ctx context.Context, c Caller, ino Ino, offset, en
 	// Others may have written since. Linux would take a reply with no attributes from before to
 	// mean that they have not. These cannot be the ones that it has cached, so it drops its pages.
 	// If the file has been removed since, there are none to give, and the answer stands.
-	attr, err := f.GetAttr(ctx, ino)
+	attr, err := f.GetAttrFor(ctx, c, ino, MayRead)
 	return Delta{Before: attr, After: attr}, ignoring(err, ErrStale)
 }

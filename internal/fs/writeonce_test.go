@@ -103,7 +103,7 @@ func TestAResentUnstableWriteMovesAnMtimeThatWasSetBeforeIt(t *testing.T) {
 			if _, err := f.WriteUnstable(s.Context(), c, ino, 3, data, plenty()); err != nil {
 				return err
 			}
-			_, _, err := f.Commit(s.Context(), ino)
+			_, _, err := f.Commit(s.Context(), root, ino)
 			return err
 		}, resent(first))
 		time.Sleep(time.Second)
@@ -334,7 +334,7 @@ func TestAResentUnstableWriteTakesEffectOnce(t *testing.T) {
 		send := func(f *stack.Frontend) {
 			_, err := f.WriteUnstable(s.Context(), resent(first), ino, 0, bytes.Repeat([]byte{1}, 64<<10), plentyOfMemory{})
 			s.Must(err)
-			_, _, err = f.Commit(s.Context(), ino)
+			_, _, err = f.Commit(s.Context(), root, ino)
 			s.Must(err)
 		}
 		send(s.a)

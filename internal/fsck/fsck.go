@@ -55,6 +55,9 @@ type Report struct {
 	Directories int64   `json:"directories"`
 	Files       int64   `json:"files"`
 	Bytes       int64   `json:"bytes"`
+	// Lingering counts the deleted files that are kept for a while, since a native mount may have them open.
+	Lingering      int64 `json:"lingering"`
+	LingeringBytes int64 `json:"lingering_bytes"`
 	// Garbage counts the records of work in progress, or left for the sweep.
 	Garbage  int64     `json:"garbage"`
 	Repaired int       `json:"repaired"`
@@ -291,6 +294,7 @@ func (c *Checker) checkNamespace(ctx context.Context) (*fs.Census, error) {
 		}
 		r := &c.report
 		r.Directories, r.Files, r.Bytes, r.Garbage = census.Directories, census.Files, census.Bytes, census.Garbage
+		r.Lingering, r.LingeringBytes = census.Lingering, census.LingeringBytes
 		return census, nil
 	}
 }

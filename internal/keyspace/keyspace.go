@@ -6,6 +6,7 @@ const (
 	Addresses  byte = 'b' // claims on floating addresses
 	Settings   byte = 'c' // of buckets
 	Exports    byte = 'e' // NFS exports
+	Lingering  byte = 'g' // files without a name that may still be open, by session and time
 	Inodes     byte = 'i' // each inode, then its entries or extents
 	Lanes      byte = 'l' // the entries of wide directories
 	DirtyZones byte = 'n' // where each session may have changed a project's usage

@@ -230,7 +230,7 @@ func TestNoChangeLandsAfterItsLeaseHasEnded(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			if _, verifier, err := f.Commit(ctx, ino); err != nil || verifier == wrote.Verifier {
+			if _, verifier, err := f.Commit(ctx, fs.Caller{}, ino); err != nil || verifier == wrote.Verifier {
 				return err
 			}
 			_, err = f.Write(ctx, c, ino, end, stale) // As a client must, it sends the bytes again.
@@ -295,7 +295,7 @@ func TestGuardedWritesArePublishedInBatchesOfTheirOwn(t *testing.T) {
 		if !errors.Is(err, lock.ErrLeaseEnded) {
 			w.Fatalf("a write under a lost lease joins the others: %v", err)
 		}
-		attr, committed, err := f.Commit(ctx, ino)
+		attr, committed, err := f.Commit(ctx, fs.Caller{}, ino)
 		if err != nil || committed != verifier || attr.Size != (writes-1)<<20+int64(len(data)) {
 			w.Fatalf("size %d, verifier %v for %v, %v", attr.Size, committed, verifier, err)
 		}

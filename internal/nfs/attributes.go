@@ -33,7 +33,7 @@ const (
 )
 
 func (r *request) getAttr(ino fs.Ino) error {
-	attr, err := r.fs.GetAttr(r.ctx, ino)
+	attr, err := r.fs.GetAttrFor(r.ctx, r.caller, ino, fs.MayRead)
 	r.putAttr(attr)
 	return err
 }
@@ -56,7 +56,12 @@ func (r *request) access(ino fs.Ino) error {
 	if err := r.Args.Err(); err != nil {
 		return err
 	}
-	attr, err := r.fs.GetAttr(r.ctx, ino)
+	// A mount that is opening a file for writing must learn if it has gone, and look for its successor.
+	use := fs.MayRead
+	if asked&accessModify != 0 {
+		use = fs.MayWrite
+	}
+	attr, err := r.fs.GetAttrFor(r.ctx, r.caller, ino, use)
 	r.putOptionalAttr(attr)
 	r.Reply.Uint32(asked & r.rightsTo(attr))
 	return err

@@ -133,7 +133,7 @@ func (r *request) commit(ino fs.Ino) error {
 	if err := r.Args.Err(); err != nil {
 		return err
 	}
-	attr, verifier, err := r.fs.Commit(r.ctx, ino)
+	attr, verifier, err := r.fs.Commit(r.ctx, r.caller, ino)
 	r.putDelta(fs.Delta{After: attr})
 	r.Reply.Uint64(uint64(verifier))
 	return err

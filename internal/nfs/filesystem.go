@@ -12,7 +12,7 @@ const (
 
 // putAttrOf starts the replies that describe the file system.
 func (r *request) putAttrOf(ino fs.Ino) error {
-	attr, err := r.fs.GetAttr(r.ctx, ino)
+	attr, err := r.fs.GetAttrFor(r.ctx, r.caller, ino, fs.MayRead)
 	r.putOptionalAttr(attr)
 	return err
 }
@@ -21,7 +21,7 @@ func (r *request) fsStat(ino fs.Ino) error {
 	if err := r.putAttrOf(ino); err != nil {
 		return err
 	}
-	u, err := r.fs.UsageAt(r.ctx, ino)
+	u, err := r.fs.UsageAt(r.ctx, r.caller, ino)
 	r.Reply.Uint64(uint64(u.Bytes), uint64(u.FreeBytes), uint64(u.FreeBytes))
 	r.Reply.Uint64(uint64(u.Files), uint64(u.FreeFiles), uint64(u.FreeFiles))
 	r.Reply.Uint32(0) // seconds for which this will not change

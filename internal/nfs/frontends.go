@@ -15,16 +15,19 @@ import (
 //	0  NULL
 //	1  LIST(nfs_fh3) -> nfsstat3, and if that is NFS3_OK, string addresses<>
 //	2  ATTRS(nfs_fh3, nfs_fh3 files<256>) -> nfsstat3, and if that is NFS3_OK, a post_op_attr for each
+//	3  HOLD, as ATTRS
 //	4  PROBE(nfs_fh3, any bytes) -> nfsstat3, and if that is NFS3_OK, opaque zeros<10240>
 //
 // PROBE shows that a path carries large packets both ways.
 // ATTRS lets a mount check all its open files for changes. It has none for a file that has gone.
+// HOLD also keeps those that have lost their names. It gets NFS3ERR_NOTSUPP if the cluster cannot do that yet.
 const (
 	frontendsProgram, frontendsVersion = 0x20534801, 1
 
 	frontendsNull  = 0
 	frontendsList  = 1
 	frontendsAttrs = 2
+	frontendsHold  = 3
 	frontendsProbe = 4
 
 	maxAttrsAtOnce = 256
@@ -41,7 +44,7 @@ func frontendsPayload(procedure uint32, _ xdr.Decoder) int {
 		return maxFrontendList
 	case frontendsProbe:
 		return probeSize
-	case frontendsAttrs:
+	case frontendsAttrs, frontendsHold:
 		return maxAttrsAtOnce * optionalAttrSize
 	}
 	return 0
@@ -56,6 +59,8 @@ func (s *Server) serveFrontends(ctx context.Context, c *rpc.Call) error {
 		p = &listFrontends
 	case frontendsAttrs:
 		p = &getAttrs
+	case frontendsHold:
+		p = &holdFiles
 	case frontendsProbe:
 		p = &probe
 	default:
@@ -101,9 +106,20 @@ func (r *request) listFrontends(fs.Ino) error {
 	return nil
 }
 
-var getAttrs = procedure{name: "getattrs", serve: (*request).getAttrs, effect: reads}
+var (
+	getAttrs  = procedure{name: "getattrs", serve: (*request).getAttrs, effect: reads}
+	holdFiles = procedure{name: "hold", serve: (*request).holdFiles, effect: reads}
+)
 
 func (r *request) getAttrs(fs.Ino) error {
+	return r.answerWithAttrs(func(inos []fs.Ino) ([]fs.Attr, error) { return r.fs.GetAttrs(r.ctx, inos) })
+}
+
+func (r *request) holdFiles(fs.Ino) error {
+	return r.answerWithAttrs(func(inos []fs.Ino) ([]fs.Attr, error) { return r.fs.Hold(r.ctx, r.caller, inos) })
+}
+
+func (r *request) answerWithAttrs(get func([]fs.Ino) ([]fs.Attr, error)) error {
 	inos := make([]fs.Ino, r.Args.UpTo(maxAttrsAtOnce))
 	for i := range inos {
 		h, err := r.decodeHandle()
@@ -118,7 +134,7 @@ func (r *request) getAttrs(fs.Ino) error {
 	if err := r.Args.Err(); err != nil {
 		return err
 	}
-	attrs, err := r.fs.GetAttrs(r.ctx, inos)
+	attrs, err := get(inos)
 	for _, attr := range attrs {
 		r.putOptionalAttr(attr)
 	}

@@ -25,6 +25,9 @@ type Cred struct {
 	Groups   []uint32
 	// Lease, unless zero, makes every change fail with ErrExpired once that lease has ended.
 	Lease Lease
+	// Mount, unless zero, is the random number of a native mount. Its handles then
+	// outlast their files' names, for as long as it calls Hold.
+	Mount uint64
 	// Resends promises a Shoal server that the caller keeps each Unstable write until a Commit
 	// has returned its verifier, and otherwise sends it again before it reports success.
 	// Without that promise, the server makes every write durable.
@@ -117,6 +120,9 @@ func (c Client) headerFor(program, version, procedure uint32) encoder {
 
 	cred := &c.Cred
 	credSize := 20 + len(cred.Machine) + padding(len(cred.Machine)) + 4*len(cred.Groups)
+	if cred.Mount != 0 {
+		credSize += 4 + 8
+	}
 	isLeased := cred.Lease != Lease{}
 	if isLeased {
 		e = e.u32(authLease).u32(uint32(credSize + 4 + len(cred.Lease)))
@@ -129,6 +135,10 @@ func (c Client) headerFor(program, version, procedure uint32) encoder {
 	}
 	if isLeased {
 		e = e.opaque(cred.Lease[:])
+	}
+	if cred.Mount != 0 {
+		const mountTag = 0x53484D31
+		e = e.u32(mountTag).u64(cred.Mount)
 	}
 	return e.u32(authNone).u32(0)
 }

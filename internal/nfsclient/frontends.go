@@ -9,12 +9,13 @@ const (
 	frontendsVersion = 1
 	frontendsList    = 1
 	frontendsAttrs   = 2
+	frontendsHold    = 3
 	frontendsProbe   = 4
 
 	// probeSize is more than a jumbo frame holds.
 	probeSize = 10 << 10
 
-	// MaxGetAttrs bounds the files of one GetAttrs.
+	// MaxGetAttrs bounds the files of one GetAttrs or Hold.
 	MaxGetAttrs = 256
 )
 
@@ -31,7 +32,17 @@ func (c Client) Frontends(ctx context.Context, h Handle) (addresses []string, er
 // GetAttrs returns the attributes of many files of the export that h is in. One that has gone has
 // none. An older front-end answers with an RPCError.
 func (c Client) GetAttrs(ctx context.Context, h Handle, files []Handle) ([]Attr, error) {
-	e := c.headerFor(ProgramFrontends, frontendsVersion, frontendsAttrs).opaque(h).u32(uint32(len(files)))
+	return c.askAfter(ctx, frontendsAttrs, h, files)
+}
+
+// Hold is GetAttrs for the files that a mount has open: see Cred.Mount. It must be called every second
+// or so. It fails with ErrNotSupp if the cluster lacks the feature lingering-files.
+func (c Client) Hold(ctx context.Context, h Handle, files []Handle) ([]Attr, error) {
+	return c.askAfter(ctx, frontendsHold, h, files)
+}
+
+func (c Client) askAfter(ctx context.Context, procedure uint32, h Handle, files []Handle) ([]Attr, error) {
+	e := c.headerFor(ProgramFrontends, frontendsVersion, procedure).opaque(h).u32(uint32(len(files)))
 	for _, file := range files {
 		e = e.opaque(file)
 	}

@@ -28,6 +28,9 @@ type keeper struct {
 	deal    [4]int
 	dealtAt time.Time
 	made    bool // the boundaries of that deal
+
+	// Only reapLingering uses this.
+	reapedAt time.Time
 }
 
 // Run does the session's share of the upkeep until ctx ends. Objects that expire
@@ -40,6 +43,7 @@ func Run(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Store
 	tasks.Go(func() { k.repeat(ctx, "sweep metadata", k.sweep) })
 	tasks.Go(func() { k.repeat(ctx, "make leaves", k.makeBoundaries) })
 	tasks.Go(func() { k.repeat(ctx, "measure metadata", k.measure) })
+	tasks.Go(func() { k.repeat(ctx, "delete lingering files", k.reapLingering) })
 	accounts := &accountant{session: s, fs: fsys}
 	tasks.Go(func() { k.repeat(ctx, "read the projects", accounts.refresh) })
 	tasks.Go(func() { k.repeat(ctx, "count usage", accounts.recount) })
@@ -101,4 +105,14 @@ func (k *keeper) measure(ctx context.Context) (time.Duration, error) {
 	const often, seldom, filesPerSecond = 250 * time.Millisecond, 30 * time.Second, 1_000_000
 	usage, err := k.fs.Usage(ctx)
 	return min(max(time.Duration(usage.FreeFiles/filesPerSecond)*time.Second, often), seldom), err
+}
+
+// reapLingering frees the deleted files that no mount has open. It hurries while room is short.
+func (k *keeper) reapLingering(ctx context.Context) (time.Duration, error) {
+	const often, seldom = 500 * time.Millisecond, 5 * time.Second
+	if !k.fs.IsShortOfRoom() && time.Since(k.reapedAt) < seldom {
+		return often, nil
+	}
+	k.reapedAt = time.Now()
+	return often, k.fs.ReapLingering(ctx)
 }

@@ -54,6 +54,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [usage](usage.md) | What each project uses, derived from its inodes and not counted |
 | [removal-and-trash](removal-and-trash.md) | Removing a tree at once within a user's rights, and a trash that is only a flag |
 | [counted-names](counted-names.md) | A name in the trash holds its file |
+| [lingering-files](lingering-files.md) | An open file outlives its name, and an open still costs nothing |
 | [lanes](lanes.md) | Spreading creates, against the cost of a listing |
 | [dating-requests](dating-requests.md) | How a front-end that wakes knows that a request is old |
 | [stale-requests](stale-requests.md) | How the commit keeps an old request from undoing a newer one |

@@ -32,6 +32,14 @@ func (l *lab) inodeRecord(ino fs.Ino) []byte {
 	return value
 }
 
+// outlastsLingering reports whether a file is still there when no mount can have it open any more.
+func (l *lab) outlastsLingering(file fs.Ino) bool {
+	l.Helper()
+	time.Sleep(time.Minute + time.Second)
+	l.Must(errors.Join(l.a.ReapLingering(l.Context()), l.b.ReapLingering(l.Context())))
+	return l.inodeRecord(file) != nil
+}
+
 func (u user) emptyTrash(p string) error { return errorOf(u.EmptyTrash(u.Session.Context(), p)) }
 
 // The file has names in two projects and outside them, and loses each in turn last.
@@ -63,7 +71,7 @@ func TestAFileIsFreedWithItsLastNameInTheTrash(t *testing.T) {
 					} else {
 						time.Sleep(4 * maxAge)
 					}
-					if l.inodeRecord(file) != nil {
+					if l.outlastsLingering(file) {
 						l.Error("the file has outlived its names")
 					}
 					time.Sleep(maxAge)
@@ -103,7 +111,7 @@ func TestEveryNameOfAFileCanBeRestoredWhateverHappensToTheOthers(t *testing.T) {
 				})
 			}
 			clients.Wait()
-			if l.inodeRecord(file) != nil {
+			if l.outlastsLingering(file) {
 				l.Errorf("seed %d: the file has outlived its names", seed)
 			}
 			l.learnUsage()
@@ -153,7 +161,7 @@ func TestFsckMendsTheCountOfNamesInTheTrash(t *testing.T) {
 			l.Must(errors.Join(errorOf(l.b.Fsck(l.Context(), true)), l.b.emptyTrash("/p/first"), l.b.restore("/p/second")))
 			l.expect("/p", "second/ second/f=1")
 			l.Must(errors.Join(l.b.remove("/p/second/f"), l.b.emptyTrash("/p")))
-			if l.inodeRecord(file) != nil {
+			if l.outlastsLingering(file) {
 				l.Error("the file has outlived its names")
 			}
 		})
@@ -190,7 +198,7 @@ func TestAnUpgradeMakesOlderNamesHoldTheirFiles(t *testing.T) {
 				l.Must(errors.Join(l.b.emptyTrash("/p/c"), l.b.restore("/p/a")))
 				l.expect("/p", "a=1")
 				l.Must(errors.Join(l.b.remove("/p/a"), l.b.emptyTrash("/p")))
-				if l.inodeRecord(file) != nil {
+				if l.outlastsLingering(file) {
 					l.Error("the file has outlived its names")
 				}
 			})

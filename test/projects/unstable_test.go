@@ -54,7 +54,7 @@ func TestAFileGoesIntoTheTrashWhileItsWritesArePublished(t *testing.T) {
 		l.Must(sleeper.Wake())
 		l.Must(l.b.restore("/p/f"))
 
-		attr, committed, err := l.a.Commit(l.Context(), file)
+		attr, committed, err := l.a.Commit(l.Context(), fs.Caller{}, file)
 		l.Must(err)
 		// Its size must tell of just those writes that an extension shows to be there.
 		l.Must(l.b.change("/p/f", fs.Change{Size: new(int64((writes + 1) * stride))}))

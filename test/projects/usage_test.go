@@ -117,7 +117,7 @@ func TestQuota(t *testing.T) {
 		l.Must(l.b.rename("/p/small", "/p/renamed"))
 		expectFree := func(want int64) {
 			l.Helper()
-			space, err := l.b.UsageAt(l.Context(), l.attr("/p/renamed").Ino)
+			space, err := l.b.UsageAt(l.Context(), fs.Caller{}, l.attr("/p/renamed").Ino)
 			if err != nil || space.Bytes != 100 || space.FreeBytes != want {
 				l.Fatalf("df says %+v, %v; want %d free", space, err, want)
 			}

@@ -46,7 +46,7 @@ func (s *file) unstably(write request, from, to int, with stamp, moves bool) req
 		if moves && isFirstCopy {
 			return nil, errMoved
 		}
-		_, verifier, err := f.Commit(ctx, s.ino)
+		_, verifier, err := f.Commit(ctx, fs.Caller{}, s.ino)
 		if err == nil && verifier != wrote.Verifier {
 			err = errLost
 		}

@@ -162,6 +162,7 @@ func TestACallWhoseFrontendWasEvictedChangesNothingAfterItsRefusal(t *testing.T)
 	openbug.Certain(t, "KNOWN9", `the file has gone after`)
 	for _, pause := range stack.PausesAt(isSwap) {
 		plainSetting.run(t, 1, func(st *stage) {
+			st.a.PretendMetadataIsFull(true, false) // The file then does not linger, and its removal is a single swap.
 			first, second := st.prepareRemove()
 			sleeper := pause(st.a.Host, first)
 			st.a.Host.Kill()
