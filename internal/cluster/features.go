@@ -88,6 +88,10 @@ const Seals Feature = "seals"
 // knownFeatures says when it is off. See journal/design/lingering-files.md.
 const LingeringFiles Feature = "lingering-files"
 
+// HeadStarts lets a request that keeps being overtaken on a record make its rivals wait.
+// knownFeatures says when it is off. See journal/design/head-starts.md.
+const HeadStarts Feature = "head-starts"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -112,6 +116,7 @@ var knownFeatures = []Feature{
 	MountTags,
 	Seals,
 	LingeringFiles,
+	HeadStarts,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

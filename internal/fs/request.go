@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -15,13 +16,14 @@ import (
 
 // begin returns the context of c's request for a change.
 func (f *FS) begin(ctx context.Context, c Caller) context.Context {
-	return txn.WithRequest(ctx, f.db.NewRequest(c.arrival()))
+	return txn.WithRequest(ctx, f.db.NewRequest(f.arrival(c)))
 }
 
-func (c Caller) arrival() txn.Arrival {
+func (f *FS) arrival(c Caller) txn.Arrival {
 	return txn.Arrival{
 		Arrived: c.Arrived, Received: c.Received, FirstSent: c.FirstSent, Checked: c.Checked,
 		Order: c.Order, Guard: c.Guard, DependsOn: c.RightsChanged,
+		Party: txn.Party(cmp.Or(c.Fingerprint, uint64(f.session.ID()))), IsAnswered: c.isUnstable,
 	}
 }
 
@@ -31,11 +33,11 @@ func (f *FS) beginRename(ctx context.Context, c Caller) (_ context.Context, asAr
 	if c.InsistsSince.IsZero() || c.Received.IsZero() {
 		return f.begin(ctx, c), nil
 	}
-	asRead := c.arrival()
+	asRead := f.arrival(c)
 	asRead.Arrived = c.Received
 	asRead.IsRedated = true
 	asRead.InsistedFor = c.Received.Sub(c.InsistsSince)
-	return txn.WithRequest(ctx, f.db.NewRequest(asRead)), f.db.NewRequest(c.arrival())
+	return txn.WithRequest(ctx, f.db.NewRequest(asRead)), f.db.NewRequest(f.arrival(c))
 }
 
 // A chore is what a transaction returns when other work must be done first.

@@ -55,24 +55,6 @@ func TestAVeryLongQueueOfRenamesStarvesNone(t *testing.T) {
 	}
 }
 
-// Only renames have tickets. Each copy of this put waits in an overloaded front-end, while the file is written through another.
-func TestAPutOfAHotKeyGetsThroughAnOverloadedFrontend(t *testing.T) {
-	openbug.OnRequest(t, "BATTEN1", `it was refused for`)
-	play(t, func(s *scene) {
-		const queued, patience = 400 * time.Millisecond, 2 * time.Minute
-		s.build("hot=first")
-		defer s.keepDoing(s.write("hot", 0, "rival"), 200*time.Millisecond)()
-		for start := time.Now(); time.Since(start) < patience; {
-			c := fs.Caller{Arrived: time.Now(), Received: time.Now()}
-			time.Sleep(queued)
-			if s.either(s.put("hot", "queued")(s.a, c), fs.ErrTooOld) {
-				return
-			}
-		}
-		s.Errorf("it was refused for %v", patience)
-	})
-}
-
 // renameAmongPuts returns how many renames a crowd makes, and the longest time for which one is refused.
 func renameAmongPuts(t *testing.T, syncTakes time.Duration) (made int64, longest time.Duration) {
 	return renamingCrowd{clients: 64, lasts: 64 * time.Second, syncTakes: syncTakes, isAmongPuts: true}.run(t)

@@ -105,6 +105,9 @@ type Caller struct {
 	// The rename takes with it whatever was written to its source before it was read. On a
 	// connection that is never idle, a source that keeps changing could otherwise never move.
 	InsistsSince time.Time
+	// Fingerprint is the same when a client repeats a request that was refused. That lets the request
+	// gain a head start on its rivals. All of a front-end's requests that have none count as one.
+	Fingerprint uint64
 	// OpID, if not 0, is the same in every retransmission of a request. Create, Link,
 	// Remove, Rmdir, Rename, SetAttr and Write then happen once, and repeat their answer.
 	OpID uint64
@@ -119,6 +122,8 @@ type Caller struct {
 
 	// isBelowUnshared says that the request has come down through a directory that is not Shared.
 	isBelowUnshared bool
+	// isUnstable says that the request is a write which is answered before it commits.
+	isUnstable bool
 	// neverReplaces makes a rename fail with ErrExists if its new name is taken.
 	neverReplaces bool
 	// emptiesBucket is set for the deletes that follow the closing of a bucket.

@@ -187,6 +187,7 @@ func (f *FS) WriteUnstable(ctx context.Context, c Caller, ino Ino, offset int64,
 	if err := checkWrite(offset, data); err != nil {
 		return WriteResult{}, err
 	}
+	c.isUnstable = true
 	verifier, err := f.takeUnstable(f.begin(ctx, c), c, ino, offset, data, memory)
 	if err == nil {
 		unstableBytes.Add(float64(len(data)))

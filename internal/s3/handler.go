@@ -145,6 +145,7 @@ func (r *request) authenticate() (err error) {
 	}
 	r.caller.UID, r.caller.GID = r.credential.UID, r.credential.GID
 	r.caller.RightsChanged = r.credential.Changed
+	r.caller.Fingerprint = r.fingerprint()
 	r.countAs(r.credential)
 	r.caller.HasGrant = r.isGrantedByName()
 	r.caller.IsWriteOnly = r.credential.Rights(r.bucket)&access.Read == access.None

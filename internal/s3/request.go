@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"shoal/internal/access"
 	"shoal/internal/flow"
@@ -73,6 +76,15 @@ func newRequest(h *handler, w http.ResponseWriter, httpRequest *http.Request) *r
 func (r *request) dateCaller() {
 	r.caller.Arrived = r.arrived
 	r.caller.Received = r.dated
+}
+
+// fingerprint is the same when a client repeats a change.
+func (r *request) fingerprint() uint64 {
+	if r.http.Method == http.MethodGet || r.http.Method == http.MethodHead {
+		return 0
+	}
+	host, _, _ := net.SplitHostPort(r.http.RemoteAddr)
+	return xxhash.Sum64String(host + " " + r.credential.ID + " " + r.http.Method + " " + r.bucket + "/" + r.key)
 }
 
 // parseTarget finds the bucket, the key and the query.

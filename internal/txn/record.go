@@ -7,9 +7,9 @@ import (
 )
 
 // A record is a value, and the stamps of the last requests that wrote it. The
-// flags say which of the stamps are present.
+// flags say which of the next three are present.
 //
-//	| flags | replaced | merged | value |
+//	| flags | replaced | merged | head start | value |
 //
 // A record with stamps and no value is the trace of a request that found nothing
 // there. It reads as absent.
@@ -17,13 +17,15 @@ type record struct {
 	// replaced is the stamp of the last change that conflicts with every other.
 	replaced Stamp
 	// merged is that of the last change which conflicts only with a replacement.
-	merged Stamp
-	value  []byte
+	merged    Stamp
+	headStart headStart
+	value     []byte
 }
 
 const (
 	hasReplaced = 1 << iota
 	hasMerged
+	hasHeadStart
 
 	maxStampSize  = 9 + 5 + 10 + 10
 	maxRecordSize = 1 + 2*maxStampSize + MaxValue
@@ -49,6 +51,11 @@ func (rec record) encode() []byte {
 		w[0] |= hasMerged
 		w = rec.merged.Append(w, Stamp{})
 	}
+	// Only a value of nearly MaxValue, with two signed stamps, leaves it no room.
+	if rec.headStart.until != 0 && len(w)+maxHeadStartSize+len(rec.value) <= maxRecordSize {
+		w[0] |= hasHeadStart
+		w = rec.headStart.append(w)
+	}
 	return append(w, rec.value...)
 }
 
@@ -65,8 +72,11 @@ func decodeRecord(key, encoded []byte) (rec record, _ error) {
 	if flags&hasMerged != 0 {
 		rec.merged = ReadStamp(&r, Stamp{})
 	}
+	if flags&hasHeadStart != 0 {
+		rec.headStart = readHeadStart(&r)
+	}
 	rec.value = orNil(r.Rest())
-	r.Require(flags <= hasReplaced|hasMerged && (flags != 0 || rec.value != nil))
+	r.Require(flags <= hasReplaced|hasMerged|hasHeadStart && (flags != 0 || rec.value != nil))
 	if err := r.Err(); err != nil {
 		return record{}, inRecord(key, err)
 	}
@@ -100,6 +110,7 @@ func (tx *Tx) changeRecord(old record, value []byte, changed bool, c conflict) r
 	r := tx.request
 	next := old
 	next.value = value
+	next.headStart = tx.nextHeadStart(old.headStart, changed)
 	switch {
 	case r == nil || c == unstamped:
 		if changed && old.isStamped() {

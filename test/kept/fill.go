@@ -160,6 +160,34 @@ func (f *filler) widen(absolute string) {
 	})
 }
 
+// giveHeadStart has a change to a file overtaken twice.
+func (f *filler) giveHeadStart(absolute string) {
+	file := f.handle(absolute)
+	f.do(func() error {
+		attr, err := f.nfs.GetAttr(f.ctx, file)
+		if err != nil {
+			return err
+		}
+		return f.withStack(func(s *frontend.Stack) error {
+			chmod := func(c fs.Caller) error {
+				time.Sleep(200 * time.Millisecond) // more than the clock can be in doubt
+				_, err := s.FS.SetAttr(f.ctx, c, fs.Ino(attr.FileID), fs.Change{Mode: &attr.Mode})
+				return err
+			}
+			for range 2 {
+				slow := fs.Caller{Arrived: time.Now()}
+				if err := chmod(fs.Caller{}); err != nil {
+					return err
+				}
+				if err := chmod(slow); !errors.Is(err, fs.ErrTooOld) {
+					return fmt.Errorf("an overtaken chmod got: %v", err)
+				}
+			}
+			return nil
+		})
+	})
+}
+
 // withStack joins the cluster as a tool, which does no upkeep.
 func (f *filler) withStack(use func(*frontend.Stack) error) error {
 	key, err := clusterfile.ReadKey(f.File.KeyFile)
@@ -183,6 +211,7 @@ func (f *filler) fill() (manifest, error) {
 	}
 	f.fillObjects()
 	f.fillFiles()
+	f.giveHeadStart(m.HandlePath)
 	f.fillHiddenNames()
 	f.fillSealedFile()
 	f.fillFormerServers()
