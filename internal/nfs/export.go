@@ -19,6 +19,9 @@ import (
 	"shoal/internal/txn"
 )
 
+// Only a client's kernel, or its root, can use a port below firstUnprivileged.
+const firstUnprivileged = 1024
+
 // Limits on an export, which is one record.
 const (
 	MaxExportPath = txn.MaxKey - 1
@@ -224,7 +227,6 @@ type exportID uint64
 const exportIDBits = 56
 
 func (e *export) admits(peer netip.AddrPort) bool {
-	const firstUnprivileged = 1024
 	return e.reaches(peer.Addr()) && (!e.PrivilegedPort || peer.Port() < firstUnprivileged)
 }
 

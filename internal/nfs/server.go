@@ -55,6 +55,7 @@ type Options struct {
 // A Server serves one session's namespace.
 type Server struct {
 	refusedRenames refusals
+	hurried        refusals // of kernels, which were made to reconnect
 	warnedCreates  *otter.Cache[clientsName, warnedCreate]
 	fs             *fs.FS
 	locks          *lock.Manager

@@ -21,15 +21,31 @@ type heldConn struct {
 func (c heldConn) Arrived() time.Time { return c.since }
 func (heldConn) PeerClosed() bool     { return false }
 
-func TestACallIsDatedByItsConnection(t *testing.T) {
-	c := newCluster(t)
-	fresh, root := c.mountOldExport()
+// dialHeld returns a client whose calls all look ten seconds old.
+func (c *testCluster) dialHeld(peer string) nfs3.Client {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	held := must(nfs3.Dial(ctx, listener.Addr().String()))
-	defer held.Close()
-	conn := disguised{must(listener.Accept()), netip.MustParseAddrPort("127.0.0.1:40002")}
+	c.t.Cleanup(func() { held.Close() })
+	conn := disguised{must(listener.Accept()), netip.MustParseAddrPort(peer)}
 	go c.servers[1].ServeConn(ctx, heldConn{conn, time.Now().Add(-10 * time.Second)})
+	return held
+}
+
+func TestAKernelIsMadeToReconnectForAnOvertakenCall(t *testing.T) {
+	c := newCluster(t)
+	fresh, root := c.mountOldExport()
+	must(fresh.Create(ctx, root, "newer", nfs3.SetAttr{}))
+	if _, err := c.dialHeld("127.0.0.1:700").Remove(ctx, root, "newer"); !errors.Is(err, nfs3.ErrBroken) {
+		t.Errorf("the call got %v", err)
+	}
+	must(c.dial(1, "127.0.0.1:700").Remove(ctx, root, "newer"))
+}
+
+func TestACallIsDatedByItsConnection(t *testing.T) {
+	c := newCluster(t)
+	fresh, root := c.mountOldExport()
+	held := c.dialHeld("127.0.0.1:40002")
 
 	must(fresh.Create(ctx, root, "newer", nfs3.SetAttr{}))
 	refused(t, nfs3.ErrJukebox)(held.Remove(ctx, root, "newer"))

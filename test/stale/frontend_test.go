@@ -30,7 +30,7 @@ const region = "us-east-1"
 
 var (
 	discard  = slog.New(slog.DiscardHandler)
-	loopback = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 700}
+	loopback = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 40000} // A kernel's port would have its refusals as closes.
 )
 
 // A frontend serves both protocols on connections that are made in memory.

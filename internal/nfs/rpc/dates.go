@@ -28,7 +28,8 @@ func (s *Server) UseClock(now func() time.Time) { s.now = now }
 func (s *Server) heedDates(c *Call) {
 	c.FirstSent = time.Time{}
 	c.WasDelayed = false
-	if c.verifierFlavour != verifierDates || s.now == nil {
+	c.IsDated = c.verifierFlavour == verifierDates
+	if !c.IsDated || s.now == nil {
 		c.Reply.Uint32(authNone, 0)
 		return
 	}

@@ -9,7 +9,7 @@ import (
 
 // A balancer may begin a connection with a header of HAProxy's PROXY protocol, version 2:
 //
-//	| signature (12) | version and command | family and transport | length (2) | source | destination | ... |
+//	| signature (12) | version and command | family and transport | length (2) | source | destination | source port | ... |
 //
 // No call begins like that, since it would be far too large. Anybody can send such a header,
 // so it gives no rights. It only tells apart the clients that share the peer's address.
@@ -18,10 +18,14 @@ const (
 	proxyCommand   = 0x21
 	proxyTCP4      = 0x11
 	proxyTCP6      = 0x21
+	portSize       = 2
 )
 
 // A Relayed is a client's own connection to a balancer, as that describes it.
-type Relayed struct{ From, To netip.Addr }
+type Relayed struct {
+	From, To netip.Addr
+	FromPort uint16
+}
 
 // readProxyHeader consumes the header if there is one. Without one, or its addresses, it returns zero.
 func readProxyHeader(in *bufio.Reader) (Relayed, error) {
@@ -40,15 +44,19 @@ func readProxyHeader(in *bufio.Reader) (Relayed, error) {
 	if header.Command != proxyCommand {
 		size = 0
 	}
-	if string(header.Signature[:]) != proxySignature || int(header.Length) < 2*size {
+	length := 2 * size
+	if size > 0 {
+		length += portSize
+	}
+	if string(header.Signature[:]) != proxySignature || int(header.Length) < length {
 		return Relayed{}, errNotACall
 	}
-	addresses := make([]byte, 2*size)
-	if _, err := io.ReadFull(in, addresses); err != nil {
+	addresses := make([]byte, 2*size+portSize)
+	if _, err := io.ReadFull(in, addresses[:length]); err != nil {
 		return Relayed{}, err
 	}
 	from, _ := netip.AddrFromSlice(addresses[:size])
-	to, _ := netip.AddrFromSlice(addresses[size:])
-	_, err := in.Discard(int(header.Length) - len(addresses))
-	return Relayed{from.Unmap(), to.Unmap()}, err
+	to, _ := netip.AddrFromSlice(addresses[size : 2*size])
+	_, err := in.Discard(int(header.Length) - length)
+	return Relayed{from.Unmap(), to.Unmap(), binary.BigEndian.Uint16(addresses[2*size:])}, err
 }
