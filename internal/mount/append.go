@@ -27,6 +27,10 @@ func (fs *fileSystem) isAppend(n *node, in *fuse.WriteIn) bool {
 
 // append sends bytes that the kernel believes to go at the WRITE's offset. To the kernel's pages they are like another machine's.
 func (fs *fileSystem) append(ctx context.Context, n *node, cred *nfsclient.Cred, origin writebehind.Origin, in *fuse.WriteIn, data []byte) error {
+	// A program that holds a lock may rely on its position, which the kernel takes from that offset.
+	if cred.Lease != (nfsclient.Lease{}) && n.hasMissedTruncation(in.Offset) {
+		return errKernelIsLong
+	}
 	if isThroughPages(in) {
 		n.twins.NoteWritten(int64(in.Offset), data) // so that no write-back puts them there
 	}

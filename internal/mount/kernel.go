@@ -53,6 +53,13 @@ func (n *node) editKernelView(edit func(*kernelView)) {
 	edit(&n.kernel)
 }
 
+// hasMissedTruncation is given the kernel's size, as an append has shown it.
+func (n *node) hasMissedTruncation(kernelSize uint64) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.attr.Size < n.kernel.doubtedSize && n.kernel.doubtedSize <= kernelSize
+}
+
 // noteOffered is for a size that the kernel may take or ignore, and when that was asked for.
 func (k *kernelView) noteOffered(size uint64, askedAt time.Time) {
 	k.noteShortRead(size, askedAt)

@@ -35,7 +35,7 @@ const (
 
 var (
 	errDetached     = errors.New("the mount is no longer at its directory")
-	errKernelIsLong = errors.New("the file has been truncated elsewhere, and the kernel could not be told; close all its descriptors on this machine")
+	errKernelIsLong = errors.New("the file has been truncated elsewhere, and the kernel could not be told; close it on this machine, and open it again")
 )
 
 // correctKernel reports whether the kernel now has the file's rights, and no more than its size.

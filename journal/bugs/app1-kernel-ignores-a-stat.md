@@ -40,7 +40,7 @@ That thread has a table of descriptors of its own, without `/dev/fuse`, so a mou
 [The design](../design/one-kernel-inode.md) says why the file does not get a new node id.
 
 A mount that has left its directory cannot do that. If the file is open for writing there, a page that ends short of the kernel's old size is refused with EIO, and the cluster checks each `open`.
-Such a mount used to reach the file through a program's descriptor. Now the position after its append under a lock misses a truncation until a `stat`, and the kernel can refuse an `open` by an old mode.
+Such a mount used to reach the file through a program's descriptor. Now its append under a lock gets EIO until a `stat`, since the position would miss the truncation. And the kernel can refuse an `open` by an old mode.
 
 **Tests.** `test/mount`: `AnUnprivilegedMountLearnsOfATruncationDespiteBusyWriters`, `ADetachedMountGivesNoZerosForATruncatedFile` and `AMountThatIsKilledInItsOwnLookupEnds`.
 

@@ -274,12 +274,35 @@ for _ in range(300):
 `)
 }
 
-// A mount that is not at its directory cannot look up its own files.
-func TestADetachedMountGivesNoZerosForATruncatedFile(t *testing.T) {
+// newDetachedScene has a mount that is at no directory, and so cannot look up its own files.
+func newDetachedScene(t *testing.T) scene {
 	s, _ := newDistantScene(t)
 	dir := mounttest.Start(t, s.binary, s.source()).Dir
 	s.here = fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), s.open(dir, os.O_RDONLY).Fd())
 	mounttest.Unmount(dir)
+	return s
+}
+
+func TestADetachedMountGivesNoWrongPositionUnderALock(t *testing.T) {
+	s := newDetachedScene(t)
+	s.write(s.there+"/log", randomBytes(1000))
+	log := s.open(s.here+"/log", os.O_WRONLY|os.O_APPEND)
+	s.check(os.Truncate(s.there+"/log", 0))
+	s.check(flock(log, unix.F_WRLCK, true))
+	_, err := log.WriteString("abc")
+	s.wantError(err, unix.EIO)
+	s.eventually("a stat has told the kernel", func() bool {
+		must(log.Stat())
+		_, err := log.WriteString("abc")
+		return err == nil
+	})
+	if at := must(log.Seek(0, io.SeekCurrent)); at != 3 {
+		s.Fatalf("the position is %d in a file of 3 bytes", at)
+	}
+}
+
+func TestADetachedMountGivesNoZerosForATruncatedFile(t *testing.T) {
+	s := newDetachedScene(t)
 	s.runPython(`
 import errno
 write(there, bytes(200))
