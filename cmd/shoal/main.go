@@ -70,6 +70,7 @@ func newRootCommand() *cobra.Command {
 		newReplaceCommand(),
 		newReaddressCommand(),
 		newDeclareLostCommand(),
+		newAdoptCommand(),
 		newRecoverCommand(),
 		newUpgradeCommand(),
 		newBenchCommand(),

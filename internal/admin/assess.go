@@ -265,8 +265,9 @@ func (a *assessment) judgeRedundancy() bool {
 
 // judgeHardware holds dead hardware against the cluster only while it is missed.
 func (a *assessment) judgeHardware(protected bool) {
-	var down, deadPaths, lone, split, lost, restarted, rotted, draining, skewed []string
+	var down, deadPaths, lone, split, lost, copied, restarted, rotted, draining, skewed []string
 	recentlyDown := false
+	copies := a.Copies()
 	for id, e := range a.Map.Enclosures {
 		if len(e.Servers) == 0 {
 			continue
@@ -295,6 +296,8 @@ func (a *assessment) judgeHardware(protected bool) {
 			switch state, recorded := observe(a.Inspection, d); {
 			case state == cluster.Silent:
 				drive.State, recentlyDown = Silent, recentlyDown || a.Now.Sub(d.Since) < writtenOff
+			case slices.Contains(copies, id):
+				drive.State, copied = Lost, append(copied, fmt.Sprintf("%s (%s)", drive.Name, drive.Path))
 			case displaced(a.Inspection, d):
 				drive.State = Lost // and not to be replaced by a blank one, as DriveLost would advise
 			case state == cluster.Lost && tooSmall(a.Inspection, d):
@@ -327,6 +330,7 @@ func (a *assessment) judgeHardware(protected bool) {
 	a.reportAll(EnclosureDown, missed(!protected || recentlyDown), "no answer from %s", down)
 	a.reportAll(ServersDisagree, Degraded, "two machines answer as %s", split)
 	a.reportAll(DriveMisplaced, Degraded, "%s", a.Misplaced())
+	a.reportAll(DriveCopied, Degraded, "copies wait to be adopted: %s", copied)
 	a.reportAll(DriveLost, missed(!protected), "lost %s", lost)
 	a.reportAll(ServerDown, Degraded, "no answer from %s", deadPaths)
 	a.reportAll(ServerMissing, Degraded, "the map has only one server for %s", lone)
@@ -481,6 +485,9 @@ func (a *assessment) keepWhatIsNeeded() {
 	for i, p := range a.Problems {
 		if isNeeded && (p.Code == DriveLost || p.Code == EnclosureDown) {
 			a.Problems[i].Next = nextStepIfNeeded
+		}
+		if a.has(DriveCopied) && slices.Contains([]Code{NoQuorum, MetadataUnavailable, DataUnavailable}, p.Code) {
+			a.Problems[i].Next = nextStepIfCopied
 		}
 	}
 }

@@ -33,6 +33,7 @@ const (
 	ServersDisagree     Code = "SERVERS_DISAGREE"
 	DriveLost           Code = "DRIVE_LOST"
 	DriveMisplaced      Code = "DRIVE_MISPLACED"
+	DriveCopied         Code = "DRIVE_COPIED"
 	DriveRestarted      Code = "DRIVE_RESTARTED"
 	RedundancyReduced   Code = "REDUNDANCY_REDUCED"
 	SpareRoomLow        Code = "SPARE_ROOM_LOW"
@@ -68,6 +69,7 @@ var nextSteps = map[Code]string{
 	ServersDisagree:     "Stop the server that leads to the wrong machine, then mend its address or its --socket.",
 	DriveLost:           "Put a blank drive in its place, or retire it with 'shoal drain'.",
 	DriveMisplaced:      "Put each drive back where it belongs, or mend the order of --drive. Nothing on them is touched.",
+	DriveCopied:         "Front-ends adopt a copy if the other drives suffice. If not, and the originals will never run again: 'shoal adopt DIR' on its machine.",
 	DriveRestarted:      "Wait a moment: any running front-end takes the drive back into use.",
 	RedundancyReduced:   "The front-ends rebuild by themselves; follow with 'shoal status --watch'.",
 	SpareRoomLow:        "Bring back the missing hardware, or add drives with 'shoal grow'.",
@@ -89,6 +91,9 @@ var nextSteps = map[Code]string{
 
 // nextStepIfNeeded stands in for that of missing hardware without which something cannot be read.
 const nextStepIfNeeded = "Bring it back if you can. Do not wipe or replace it yet: its contents are needed."
+
+// nextStepIfCopied stands in for advice that would give up what the copies hold.
+const nextStepIfCopied = "See to DRIVE_COPIED first: the copies may have what is missing."
 
 // some lists a few names, so that a message stays short however large the cluster.
 func some(names []string) string {

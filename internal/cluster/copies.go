@@ -1,8 +1,9 @@
 package cluster
 
 // A server may lead to a copy of its enclosure, after a change to a name or to its --socket.
-// To a front-end that cannot reach the original, the copy looks like that enclosure after a
-// restart. So each of its witnesses may vote twice, once on each machine.
+// A copy of the files gives itself away (see adopt.go), but a clone of the disks does not. To a front-end
+// that cannot reach the original, it looks like that enclosure after a restart.
+// So each of its witnesses may vote twice, once on each machine.
 //
 // Any two quorums share three witnesses. That is enough, unless one enclosure has all three,
 // as one of three enclosures must. The votes of such a crowded enclosure therefore count in full

@@ -150,7 +150,7 @@ func (in *Inspection) hearWitnesses(ctx context.Context, l *links) {
 		if err == nil {
 			beats, err = p.readBeats(m, m.slotsInUse())
 		}
-		if err == nil && h.blank {
+		if err == nil && (h.blank || m.isSuperseded(id, h)) {
 			err = errBlank
 		} else if err == nil && p.rotten(h) {
 			err = errRotten
@@ -295,6 +295,9 @@ func planRecovery(ctx context.Context, l *links, seeds []string) (*Preview, []re
 	}
 	if misplaced := in.Misplaced(); len(misplaced) > 0 {
 		return nil, nil, refuse("%s: put misplaced drives back, or take them out, first", misplaced[0])
+	}
+	if copies := in.Copies(); len(copies) > 0 {
+		return nil, nil, refuse("%s is a copy: run 'shoal adopt' on such drives, or take them out, first", in.Map.DriveName(copies[0]))
 	}
 	o := observations{now: in.Now.UTC(), reports: make(map[EnclosureID]fabric.Report)}
 	for e, status := range in.Enclosures {

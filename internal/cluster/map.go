@@ -98,6 +98,10 @@ type Drive struct {
 	// Unproven is the epoch that last recorded a restart at which the drive could not
 	// show how recent it was. Anything that it was given before may have been rolled back.
 	Unproven uint64 `json:",omitzero"`
+	// VotesFrom is 0 unless a copy of the drive has been adopted. Then it is the last epoch in which one
+	// twin may have taken the other's place: see adopt.go. It needs no Feature: if a build drops
+	// it, an older header votes as that of any old disk does.
+	VotesFrom uint64 `json:",omitzero"`
 	// Blanked is the epoch that recorded Media. What was written to the drive
 	// in earlier epochs is gone.
 	Blanked uint64

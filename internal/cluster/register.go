@@ -367,12 +367,15 @@ func votes(set []DriveID, headers map[DriveID]header) (n int) {
 	return n
 }
 
-// judge notes a header's round, and makes it blank if its body is known to be rotten.
+// judge notes a header's round, and makes it blank if its body is known to be rotten, or it is superseded.
 func (r *register) judge(id DriveID, h header) header {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.round = max(r.round, h.promised.round)
 	if bad, ok := r.rotten[id]; ok && bad.sameBody(h) && bad.round == h.round {
+		return header{raw: h.raw, blank: true}
+	}
+	if r.chosen != 0 && r.guide.isSuperseded(id, h) {
 		return header{raw: h.raw, blank: true}
 	}
 	return h

@@ -40,6 +40,9 @@ func (d Drive) restartedIn(epoch uint64, r fabric.DriveReport) Drive {
 	case proven == 0:
 		d.Unproven = epoch
 		d.RecentFrom = 0
+		if d.VotesFrom != 0 {
+			d.VotesFrom = epoch
+		}
 	case d.RecentFrom == 0:
 		d.RecentFrom = proven
 	default:

@@ -145,10 +145,10 @@ func readSignposts(ctx context.Context, l *links, seed string) (best signpost, e
 		return post, err
 	}, nil)
 	if len(posts) == 0 {
-		if err == nil {
-			err = fabric.ErrDriveLost
+		if slices.ContainsFunc(report.Drives, fabric.DriveReport.IsCopy) {
+			return best, fabric.ErrCopied
 		}
-		return best, err
+		return best, cmp.Or(err, fabric.ErrDriveLost)
 	}
 	for _, slot := range slices.Sorted(maps.Keys(posts)) {
 		if len(posts[slot].enclosures) > len(best.enclosures) {

@@ -136,6 +136,11 @@ func (s *Session) watch() {
 		m, rank := s.Map(), s.rank()
 		o := s.observe(m)
 		due := o.news(m)
+		if !due && rank == 0 && o.adoptable(m) != nil {
+			if err := s.adoptCopies(); err != nil && s.life.Err() == nil {
+				s.logger.Warn("cannot adopt a copy of a drive", "err", err)
+			}
+		}
 		if !due && rank == 0 && (m.Epoch != tidied.epoch || time.Since(tidied.at) >= tidyInterval) {
 			due = plan(m, o) != nil
 			tidied.epoch, tidied.at = m.Epoch, time.Now()

@@ -14,6 +14,7 @@ type area struct {
 	file    file
 	name    string
 	size    int64
+	born    uint64        // as the file system has it
 	changed atomic.Bool   // since the label was last stamped
 	wear    atomic.Uint64 // as the next label will have it
 	doubted doubtedSet    // only Fast looks at it
@@ -27,9 +28,9 @@ type area struct {
 // errUnusable means that a drive's files no longer add up to a drive.
 var errUnusable = errors.New("files are missing, cut short or damaged")
 
-// adopt checks that the file is whole and belongs to the media. With a damaged label
+// readLabel checks that the file is whole and belongs to the media. With a damaged label
 // it is still used, but the drive no longer vouches for it.
-func (a *area) adopt(media uint64, size int64) error {
+func (a *area) readLabel(media uint64, size int64) error {
 	a.size = size
 	actual, err := a.file.Size()
 	if err != nil {
@@ -70,6 +71,7 @@ func (a *area) relabel(change func(*label)) error {
 	change(&a.label)
 	a.label.stamp = randomID()
 	a.label.wear = a.wear.Load()
+	a.label.born = a.born
 	a.sealed = seal(labelMagic, a.label.words()...)
 	return a.writeAt(a.sealed, 0)
 }

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"sync/atomic"
 	"time"
+
+	"shoal/internal/fabric"
 )
 
 // maxReopenPause bounds the back-off, in quiet periods, of a drive that keeps failing.
@@ -28,6 +30,8 @@ type bay struct {
 	hasFailed bool
 	// failure is why the drive was last lost, or could not be opened.
 	failure atomic.Pointer[error]
+	// adopted is the name of the copy that a front-end has last adopted: see copied.go.
+	adopted atomic.Uint64
 }
 
 // lock opens the directory afresh, since it may have been replaced.
@@ -49,7 +53,11 @@ func (b *bay) start() error {
 	if last := b.failure.Load(); last != nil && errors.As(*last, &worn) && worn.persistsIn(b.dir) {
 		return worn
 	}
-	s, err := openStore(b.dir, b.size, b.hasFailed, b.log)
+	s, err := openStore(b.dir, b.size, b.hasFailed, b.adopted.Load(), b.log)
+	if errors.Is(err, fabric.ErrCopied) {
+		b.dir.Close() // so that Adopt can lock it. It can still be listed.
+		return err
+	}
 	b.hasFailed = err != nil
 	if err == nil {
 		b.drive.Store(startDrive(s, b.timing))
@@ -75,12 +83,18 @@ func (b *bay) tend(ctx context.Context) {
 		if err == nil {
 			err = b.start()
 		}
-		if err != nil {
-			b.failure.Store(&err)
-			b.log.Error("drive is still lost", "err", err)
-		} else {
+		if err == nil {
 			b.log.Info("drive is back")
+			continue
 		}
+		last := b.failure.Swap(&err)
+		if errors.Is(err, fabric.ErrCopied) {
+			pause = 1 // It may be adopted at any moment.
+			if last != nil && errors.Is(*last, err) {
+				continue
+			}
+		}
+		b.log.Error("drive is still lost", "err", err)
 	}
 }
 

@@ -68,6 +68,7 @@ func (e *Enclosure) dispatch(r *request) {
 	default:
 		d := e.bays[r.Slot].drive.Load()
 		if d == nil {
+			e.bays[r.Slot].adopt(r.Guard.Incarnation)
 			outcome = fabric.ErrDriveLost
 			break
 		}

@@ -388,6 +388,8 @@ func (f fakeFile) SetModified(t time.Time) error {
 	return f.do("set times", func() error { f.modified = t; return nil })
 }
 
+func (fakeFile) Born() (uint64, error) { return 0, nil }
+
 func (fakeFile) Watch(func()) error { return nil }
 
 func (f fakeFile) Size() (size int64, err error) {

@@ -105,7 +105,9 @@ func (e *Enclosure) startDrives(paths []string) error {
 			}
 		}
 	}
-	willOpen := func(err error) bool { return err == nil || errors.Is(err, errUnreadableRecord) }
+	willOpen := func(err error) bool {
+		return err == nil || errors.Is(err, errUnreadableRecord) || errors.Is(err, fabric.ErrCopied)
+	}
 	if !slices.ContainsFunc(failures, willOpen) {
 		return fmt.Errorf("no drive can be opened: %w", failures[0])
 	}
@@ -131,6 +133,8 @@ func (e *Enclosure) report() fabric.Report {
 		if d := b.drive.Load(); d != nil {
 			r.Drives[i], r.Efforts[i] = d.report(), d.effort.Read()
 			r.Backings[i] = d.backing.read()
+		} else if copied, found := b.awaitingCopy(); found {
+			r.Drives[i] = copied
 		}
 	}
 	return r

@@ -151,6 +151,8 @@ type label struct {
 	stopped uint64
 	// wear only rises. Earlier builds write 0.
 	wear uint64
+	// born is the file's time of birth, or 0 if that is unknown: see copied.go. Earlier builds write 0.
+	born uint64
 }
 
 // How far a file's disk is worn. The bad places may be free by the next opening, so that no
@@ -161,7 +163,7 @@ const (
 )
 
 func (l *label) words() []*uint64 {
-	return []*uint64{&l.media, &l.stamp, &l.checkpoint, &l.formerCheckpoint, &l.epoch, &l.stopped, &l.wear}
+	return []*uint64{&l.media, &l.stamp, &l.checkpoint, &l.formerCheckpoint, &l.epoch, &l.stopped, &l.wear, &l.born}
 }
 
 // randomID is never 0, which guards take to mean "not checked".

@@ -58,6 +58,8 @@ type file interface {
 	// Modified and SetModified get and set the time of the last write.
 	Modified() (time.Time, error)
 	SetModified(time.Time) error
+	// Born returns when the file was made, in Unix nanoseconds, or 0 if that is not reliably known.
+	Born() (uint64, error)
 	// Taken returns how much of the file system the file holds.
 	Taken() (int64, error)
 	// Watch calls alarm, which must not wait, if anybody else writes to the file.
@@ -77,6 +79,8 @@ func isNoSpace(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is
 const lockPatience = 2 * time.Second
 
 type hostDirectory struct{ *os.File }
+
+const errInUse = refusal("is in use by an enclosure: stop that one, or name another directory")
 
 var errMissing = errors.New("does not exist: mount its device, or for a blank drive make the directory or give --create")
 
@@ -101,7 +105,7 @@ func (o Options) openHostDirectory(path string) (directory, error) {
 			if time.Since(start) < lockPatience {
 				continue
 			}
-			err = refusal("is in use by an enclosure: stop that one, or name another directory")
+			err = errInUse
 		}
 		dir.Close()
 		return nil, err
@@ -386,4 +390,24 @@ func (f *hostFile) Modified() (time.Time, error) {
 func (f *hostFile) SetModified(t time.Time) error {
 	at := unix.NsecToTimeval(t.UnixNano())
 	return f.wrap("set the times of", unix.Futimes(f.fd, []unix.Timeval{at, at}))
+}
+
+const zfsSuperMagic = 0x2fc12fc1
+
+// keepsBirths lists the file systems that store a time of birth exactly. Others may round it, or
+// make one up at each mount, and a drive would then look like a copy of itself.
+var keepsBirths = []uint32{
+	unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, zfsSuperMagic, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC,
+}
+
+func (f *hostFile) Born() (uint64, error) {
+	var fileSystem unix.Statfs_t
+	var stat unix.Statx_t
+	if err := errors.Join(unix.Fstatfs(f.fd, &fileSystem), unix.Statx(f.fd, "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &stat)); err != nil {
+		return 0, f.wrap("stat", err)
+	}
+	if stat.Mask&unix.STATX_BTIME == 0 || !slices.Contains(keepsBirths, uint32(fileSystem.Type)) {
+		return 0, nil
+	}
+	return uint64(time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)).UnixNano()), nil
 }

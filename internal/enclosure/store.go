@@ -65,12 +65,13 @@ func checkNames(dir directory) error {
 // trace of a drive, it formats one of the given size.
 //
 // After a failure, the page cache may hold bytes that the disk does not, and is distrusted. So are the files.
-func openStore(dir directory, size int64, hasFailed bool, log *slog.Logger) (*store, error) {
+// A copy opens only if it has the adopted name.
+func openStore(dir directory, size int64, hasFailed bool, adopted uint64, log *slog.Logger) (*store, error) {
 	if err := checkNames(dir); err != nil {
 		return nil, err
 	}
 	s := newStore(dir, log)
-	err := s.recover(hasFailed)
+	err := s.recover(hasFailed, adopted)
 	if errors.Is(err, errUnusable) {
 		s.close()
 		if err := checkErasable(dir, err); err != nil {
@@ -145,7 +146,10 @@ func (s *store) openFile(a *area, name string, create bool) (err error) {
 	a.name = name
 	if a.file, err = s.dir.Open(name, create); errors.Is(err, fs.ErrNotExist) && !create {
 		return fmt.Errorf("%w: there is no %s", errUnusable, name)
+	} else if err != nil {
+		return err
 	}
+	a.born, err = a.file.Born()
 	return err
 }
 
@@ -167,7 +171,8 @@ func (s *store) areaSize(a *area) int64 {
 	return int64(s.super.size)
 }
 
-func (s *store) recover(hasFailed bool) error {
+// openFiles reads the superblock and the labels, and writes nothing.
+func (s *store) openFiles(hasFailed bool) error {
 	for i, a := range s.areas() {
 		if err := s.openFile(a, fileNames[i], false); err != nil {
 			return err
@@ -188,9 +193,19 @@ func (s *store) recover(hasFailed bool) error {
 				return err
 			}
 		}
-		if err := a.adopt(s.super.media, s.areaSize(a)); err != nil {
+		if err := a.readLabel(s.super.media, s.areaSize(a)); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (s *store) recover(hasFailed bool, adopted uint64) error {
+	if err := s.openFiles(hasFailed); err != nil {
+		return err
+	}
+	if err := s.checkOriginal(adopted); err != nil {
+		return err
 	}
 	s.fast.useSpares(s.super.spares)
 	if err := s.fast.checkFarSpares(); err != nil {

@@ -200,9 +200,18 @@ type DriveReport struct {
 	Epoch       uint64
 	// Owner is 0 until an Op that names one has written to the drive.
 	Owner uint64
-	// Lost drives serve nothing, and their other fields mean nothing.
+	// Lost drives serve nothing, and their other fields mean nothing, except as IsCopy says.
 	Lost bool
 }
+
+// IsCopy reports whether the drive is lost only because its files are a copy. It then has its
+// original's Owner, and an Incarnation that names the copy. An Op whose Guard has that name ends
+// with ErrDriveLost like any other, but adopts the copy, which soon opens as a drive that has restarted.
+func (r DriveReport) IsCopy() bool { return r.Lost && r.Owner != 0 && r.Incarnation != 0 }
+
+// ErrCopied explains such a drive to an operator. It is not the outcome of any Op.
+var ErrCopied = errors.New("the drive's files are a copy: if the cluster cannot serve without it, " +
+	"and the original will never run again, run 'shoal adopt' on its directory")
 
 // RefusalMemory is how long a drive reports that it has refused a write for space.
 // It outlasts the wait of a client that tries again.

@@ -24,6 +24,7 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/clusterfile"
+	"shoal/internal/enclosure"
 )
 
 const (
@@ -113,11 +114,26 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	if o.BeforeStart != nil {
 		o.BeforeStart(c.File)
 	}
+	if isAllCopied(c.File) {
+		return nil, fmt.Errorf("the drives in %s are copies; if the original cluster cannot meet this one, run: shoal adopt %[1]s/enc*/drive*", dir)
+	}
 	c.makeNodes(p, &o)
 	if err := c.start(ctx, p, &o); err != nil {
 		return nil, err
 	}
 	return c, nil
+}
+
+// isAllCopied reports whether the whole directory has been copied, so that no front-end could ever join.
+func isAllCopied(file *clusterfile.Cluster) bool {
+	for _, e := range file.Enclosures {
+		for _, drive := range e.Drives {
+			if !enclosure.IsCopy(drive) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (c *Cluster) start(ctx context.Context, p *plan, o *Options) error {

@@ -39,6 +39,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [map](map.md) | A Paxos register on passive witnesses, the policy, and sessions |
 | [cells](cells.md) | Reading three members, and a CAS in one step or two |
 | [old-disks-and-zeros](old-disks-and-zeros.md) | Why a settled page is rewritten, and no version is written over zeros |
+| [copied-drives](copied-drives.md) | How a copy of a drive's files is noticed, and who may adopt it |
 | [restarts](restarts.md) | How a drive shows that it is recent, so that a restart verifies only what was written lately |
 | [splits](splits.md) | Splitting a stormed leaf into many |
 | [no-lock-manager](no-lock-manager.md) | What stands in for each lock |

@@ -242,6 +242,10 @@ func Check(ctx context.Context, binary, archive, dir string) error {
 	if _, err := run(ctx, "tar", "--extract", "--no-same-owner", "--file", archive, "--directory", dir); err != nil {
 		return err
 	}
+	drives, _ := filepath.Glob(filepath.Join(dir, "enc*", "drive*")) // The pattern is well formed.
+	if _, err := run(ctx, binary, append([]string{"adopt"}, drives...)...); err != nil {
+		return err
+	}
 	var m manifest
 	text, err := os.ReadFile(filepath.Join(dir, manifestName))
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric/sim"
 	"shoal/internal/fs"
 	"shoal/test/openbug"
 	"shoal/test/stack"
@@ -68,32 +69,45 @@ func TestAServerThatLeadsToACopyLosesNothingInAPartition(t *testing.T) {
 	})
 }
 
-// Each of two front-ends reaches one twin of two enclosures, and one of the two others.
+// Clones of the disks cannot be told from their originals.
 func TestServersThatLeadToTwoCopiesDoNotSplitTheMap(t *testing.T) {
 	openbug.Certain(t, "TOOL9", "2 front-ends have made the same directory")
+	partitionWithTwoCopies(t, (*sim.Drive).RollBack)
+}
+
+func TestServersThatLeadToTwoCopiesOfTheFilesDoNotSplitTheMap(t *testing.T) {
+	partitionWithTwoCopies(t, (*sim.Drive).CopyFiles)
+}
+
+const firstClone = 4
+
+// Each of two front-ends reaches one twin of two enclosures, and one of the two others.
+func partitionWithTwoCopies(t *testing.T, fill func(*sim.Drive, sim.Snapshot)) {
 	stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 4}, func(w *stack.World) {
 		a, b := w.Start().WithUpkeep(), w.Start().WithUpkeep()
-		const firstClone = 4
 		for e := range 2 {
 			original, clone := w.Enclosure(e), w.AddEnclosure()
 			for slot := range 3 {
-				clone.Drive(slot).RollBack(original.Drive(slot).Snapshot())
+				fill(clone.Drive(slot), original.Drive(slot).Snapshot())
 			}
 			a.Host.Cut(e, 2)
 			b.Host.Cut(firstClone+e, 3)
 			original.Server(1).LeadTo(clone)
 		}
 		time.Sleep(time.Minute)
-		acked := 0
-		for _, f := range []*stack.Frontend{a, b} {
-			giveUp := time.AfterFunc(20*time.Second, func() { f.Session.Abandon(context.DeadlineExceeded) })
-			if _, _, err := f.Create(w.Context(), fs.Caller{}, fs.Root, "only one", fs.Spec{Kind: fs.Directory}); err == nil {
-				acked++
-			}
-			giveUp.Stop()
-		}
-		if acked != 1 {
+		if acked := makeOneDirectory(w, a, b); acked != 1 {
 			w.Errorf("%d front-ends have made the same directory", acked)
 		}
 	})
+}
+
+func makeOneDirectory(w *stack.World, frontends ...*stack.Frontend) (acked int) {
+	for _, f := range frontends {
+		giveUp := time.AfterFunc(20*time.Second, func() { f.Session.Abandon(context.DeadlineExceeded) })
+		if _, _, err := f.Create(w.Context(), fs.Caller{}, fs.Root, "only one", fs.Spec{Kind: fs.Directory}); err == nil {
+			acked++
+		}
+		giveUp.Stop()
+	}
+	return acked
 }

@@ -17,6 +17,7 @@ type Drive struct {
 	contents
 	incarnation uint64
 	lost        bool
+	copied      bool // and not yet adopted
 	full        bool
 	stalled     bool
 	refused     time.Time // when a write last found no space
@@ -76,7 +77,7 @@ func (d *Drive) Replace(size int64) {
 
 func (d *Drive) empty() {
 	d.contents = contents{media: d.world.random.Uint64() | 1, spaces: [2]space{{}, {}}}
-	d.lost = false
+	d.lost, d.copied = false, false
 	d.reopen()
 }
 
@@ -88,10 +89,15 @@ func (d *Drive) Snapshot() (s Snapshot) {
 	return s
 }
 
-// RollBack restarts the drive from an old copy.
-func (d *Drive) RollBack(s Snapshot) {
+// RollBack restarts the drive from an old image of its disk, which it cannot tell from itself.
+func (d *Drive) RollBack(s Snapshot) { d.restore(s, false) }
+
+// CopyFiles puts a copy of a drive's files in its place, which serves nothing until it is adopted.
+func (d *Drive) CopyFiles(s Snapshot) { d.restore(s, true) }
+
+func (d *Drive) restore(s Snapshot, copied bool) {
 	d.world.change(func() {
-		d.contents, d.lost = s.contents.clone(), false
+		d.contents, d.lost, d.copied = s.contents.clone(), false, copied
 		d.reopen()
 	})
 }
@@ -163,6 +169,9 @@ func (d *Drive) report() fabric.DriveReport {
 	if d.lost {
 		return fabric.DriveReport{Lost: true}
 	}
+	if d.copied {
+		return fabric.DriveReport{Lost: true, Incarnation: d.incarnation, Owner: d.owner}
+	}
 	return fabric.DriveReport{Size: d.size, Media: d.media, Incarnation: d.incarnation, Epoch: d.epoch, Owner: d.owner}
 }
 
@@ -230,6 +239,12 @@ func (d *Drive) admit(op *fabric.Op) error {
 	guarded := op.Guard != fabric.Guard{}
 	switch {
 	case d.lost, d.stalled && op.Space == fabric.Bulk:
+		return fabric.ErrDriveLost
+	case d.copied:
+		if op.Guard.Incarnation == d.incarnation {
+			d.copied = false
+			d.reopen()
+		}
 		return fabric.ErrDriveLost
 	case !wellFormed(op, d.size):
 		return fabric.ErrInvalid

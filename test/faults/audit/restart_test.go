@@ -86,6 +86,7 @@ func rollBack(t *testing.T, r *rig.Rig, victims [][]rig.Drive, powerCut bool) {
 	if powerCut {
 		r.Restart(r.Nodes()...)
 	}
+	r.AwaitHealth() // A copy is opened only once it has been adopted.
 	distrusted := distrustedDrives(t, r) - distrustedBefore
 	wantReached(t, "old copies that vouched for their epoch", max(0, len(copies)-distrusted))
 }
@@ -141,7 +142,7 @@ func TestControlTheCheckerNoticesLostWrites(t *testing.T) {
 	r.Phase("every drive rolled back")
 	r.Kill(r.Nodes()...)
 	for drive, old := range copies {
-		drive.Replace(old)
+		drive.Overwrite(old) // in place, since new files would give the copies away
 	}
 	r.Restart(r.Nodes()...)
 	ledger.ReadBack(r.Client())

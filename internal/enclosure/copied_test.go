@@ -1,0 +1,82 @@
+package enclosure
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"shoal/internal/fabric"
+)
+
+const (
+	testOwner = 7
+	testEpoch = 5
+)
+
+// stoppedDrive returns the directory of a drive that has a place in a cluster.
+func stoppedDrive(t *testing.T) string {
+	dir := filepath.Join(t.TempDir(), "drive")
+	r := onHost(t, brisk, dir)
+	op := write(fabric.Fast, at(0, "kept"))
+	op.Owner, op.Guard = testOwner, fabric.Guard{Epoch: testEpoch, Incarnation: r.drive().Incarnation}
+	r.expect(nil, op)
+	r.stop()
+	return dir
+}
+
+func copyOf(t *testing.T, dir string) string {
+	must(t, exec.Command("cp", "-a", dir, dir+".copy").Run())
+	return dir + ".copy"
+}
+
+func TestACopyServesNothingUntilItIsAdopted(t *testing.T) {
+	for name, adopt := range map[string]func(r *rig, dir string){
+		"by a front-end": func(r *rig, _ string) {
+			r.expect(fabric.ErrDriveLost, &fabric.Op{Guard: fabric.Guard{Incarnation: r.drive().Incarnation}})
+		},
+		"by an operator": func(r *rig, dir string) {
+			if wasCopy, err := Adopt(dir); !wasCopy || err != nil {
+				r.Fatalf("the adoption returned %v and %v", wasCopy, err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := copyOf(t, stoppedDrive(t))
+			asCopied := head(t, filepath.Join(dir, logName))
+			r := onHost(t, brisk, dir)
+			report, err := r.link.Probe()
+			must(t, err)
+			waiting := report.Drives[0]
+			if !waiting.IsCopy() || waiting.Owner != testOwner {
+				t.Fatalf("the copy is reported as %+v", waiting)
+			}
+			r.expect(fabric.ErrDriveLost, write(fabric.Fast, at(0, "vote")))
+			r.expect(fabric.ErrDriveLost, &fabric.Op{Guard: fabric.Guard{Incarnation: waiting.Incarnation + 1}})
+			time.Sleep(4 * brisk.quiet)
+			if r.drive() != waiting || !bytes.Equal(head(t, filepath.Join(dir, logName)), asCopied) {
+				t.Fatal("the copy was not left alone")
+			}
+
+			adopt(r, dir)
+			if after := r.awaitReopening(waiting); after.Epoch != testEpoch {
+				t.Errorf("the copy has opened with epoch %d", after.Epoch)
+			}
+			r.stop()
+			r = onHost(t, brisk, dir)
+			r.expectBytes(fabric.Fast, 0, []byte("kept"))
+			r.stop()
+			if !IsCopy(copyOf(t, dir)) {
+				t.Error("the adoption has passed to a further copy")
+			}
+		})
+	}
+}
+
+func TestADriveThatIsRenamedIsNoCopy(t *testing.T) {
+	dir := stoppedDrive(t)
+	must(t, os.Rename(dir, dir+".moved"))
+	onHost(t, brisk, dir+".moved").expectBytes(fabric.Fast, 0, []byte("kept"))
+}
