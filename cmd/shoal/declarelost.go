@@ -17,7 +17,9 @@ func newDeclareLostCommand() *cobra.Command {
 		Long: `Metadata that has no trusted copy in reach, as after a power cut, waits for each
 of its silent drives, because one of them may hold the latest writes. A time-out
 cannot prove that a drive is gone; with this command you say so. A page whose
-other copies are damaged likewise waits for a lost drive, and is then written off.`,
+other copies are damaged likewise waits for a lost drive, and is then written off.
+Metadata that was read while it had no room for a third copy waits for the drives
+that status names, even if blank ones have taken their places.`,
 		Example: "  shoal declare-lost enc2",
 		Args:    wantArgs(1, math.MaxInt),
 		RunE: func(cmd *cobra.Command, names []string) error {

@@ -137,7 +137,20 @@ func (a *assessment) anySilent() bool {
 }
 
 // beyondHope reports whether no drive that may return has a group's cells.
-func (a *assessment) beyondHope(g cluster.Group) bool { return g.Lost && !a.Map.AwaitsDrive(g) }
+func (a *assessment) beyondHope(g cluster.Group) bool {
+	return g.Lost && !a.Map.AwaitsDrive(g)
+}
+
+// missingSoleCopies names the drives that an operator would have to give up.
+func (a *assessment) missingSoleCopies() (names []string) {
+	for _, g := range a.Map.Groups {
+		for _, id := range a.Map.MissingSoleCopies(g) {
+			names = append(names, a.Map.DriveName(id))
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
 
 func (a *assessment) judgeService() {
 	if a.MayBeCopy {
@@ -158,6 +171,8 @@ func (a *assessment) judgeService() {
 		awaited := "a drive with room for another copy"
 		if !slices.ContainsFunc(groups, func(g cluster.Group) bool { return !a.beyondHope(g) && !a.Map.Readable(g) }) {
 			awaited += ", and serve only reads"
+		} else if names := a.missingSoleCopies(); names != nil {
+			awaited = "what was on " + strings.Join(names, ", ") + "; the copy that is left has every acked change, but perhaps not all that were read"
 		} else if a.anySilent() {
 			awaited = "a silent drive"
 		} else if slices.ContainsFunc(a.Map.Drives, func(d cluster.Drive) bool { return d.Misplaced && !d.Gone() }) {

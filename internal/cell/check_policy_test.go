@@ -78,7 +78,7 @@ func (k *checker) adoptPolicy(w *world) {
 	m := &cluster.Map{Epoch: 1, Groups: []cluster.Group{c.group()}, Enclosures: make([]cluster.Enclosure, maxDrives)}
 	m.Layout = cluster.Layout{SlabSize: 1 << 20, BulkZoneSize: 1 << 20}
 	if k.policy == current {
-		m.Features = []cluster.Feature{cluster.AbsentMembers}
+		m.Features = []cluster.Feature{cluster.AbsentMembers, cluster.SoleCopies}
 	}
 	for id := range maxDrives {
 		m.Drives = append(m.Drives, cluster.Drive{Enclosure: cluster.EnclosureID(id), Media: mediaOf(id, 0), Incarnation: 1, Started: 1, Blanked: 1})
@@ -320,12 +320,13 @@ func (k *checker) rebuild(w *world) bool {
 
 // probeHardware is probe with the real policy. Unless a drive is silent, the cell can be
 // read as things stand. Once all drives are back and have room, it can be
-// scrubbed and updated too.
+// scrubbed and updated too. Either may fail only while the group misses a sole copy.
 func (k *checker) probeHardware(w *world) {
 	left := world{chart: w.chart, shown: w.shown, denied: w.denied, faults: k.lastRollBack, disks: w.disks, hurt: w.hurt}
 	for i := range left.disks {
 		clear(left.disks[i].past[:])
 	}
+	left.strained = w.strained && k.missesSoleCopy(left)
 	if k.probed[left] && k.story == nil {
 		return
 	}
@@ -339,9 +340,15 @@ func (k *checker) probeHardware(w *world) {
 		k.bringBack(&left, &c, drive, false)
 	}
 	k.replan(&left, k.relieve(c), 0)
+	left.strained = w.strained && k.missesSoleCopy(left)
 	for _, v := range []verb{reading, scouring, updating} {
 		if after := left; k.violation == "" {
 			k.alone(&after, v)
 		}
 	}
+}
+
+func (k *checker) missesSoleCopy(w world) bool {
+	m := k.plans.values[k.chart(w.chart).plan]
+	return m.MissingSoleCopies(m.Groups[0]) != nil
 }

@@ -13,7 +13,8 @@ package cell
 // are other menders, and they all bid at the same arbiter.
 //
 // The version that is returned outranks whatever is away. But if it was never acked, it
-// may be on no other drives than these, and is lost if they all fail before there is room.
+// may be on no other drives than these. So the map must have listed them first, and if they
+// all fail before there is room, it lets nobody read the older version that is left.
 
 import (
 	"errors"
@@ -26,6 +27,8 @@ import (
 var ErrCramped = errors.New("no room for another copy of a metadata page")
 
 var errShort = errors.New("some metadata has fewer than three copies, and no drive has a slab for another")
+
+var errUnlisted = errors.New("the map has yet to record that some metadata has no room for a third copy")
 
 // readCramped is a quick read that does without the members that have no room for the page.
 func (s *Store) readCramped(g group) (*Page, error) {
@@ -71,6 +74,9 @@ func (s *Store) readCramped(g group) (*Page, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if !g.m.MayReadWithout(*g.Group, refused.drives) {
+		return nil, errUnlisted
 	}
 	if rest.trustworthy(copies, newest(copies), settled) {
 		err = s.complete(rest, best, copies)

@@ -2,12 +2,15 @@ package cell_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"shoal/internal/cell"
+	"shoal/internal/cluster"
 	"shoal/internal/fabric"
-	"shoal/test/openbug"
+	"shoal/internal/fabric/sim"
 )
 
 func (s *scene) setHostsFull(full bool) {
@@ -18,28 +21,48 @@ func (s *scene) setHostsFull(full bool) {
 	}
 }
 
+// readWhileTheThirdIsAway returns what a reader is shown meanwhile.
+func (s *scene) readWhileTheThirdIsAway() []uint32 {
+	s.a.host.Kill()
+	s.members[2].Lose()
+	time.Sleep(10 * time.Second)
+	shown := entriesSeenBy(s, s.b)
+	s.members[2].Recover()
+	time.Sleep(10 * time.Second)
+	return shown
+}
+
+func (s *scene) strikeTheFirstTwo(fault func(*sim.Drive)) {
+	fault(s.members[0].Drive)
+	fault(s.members[1].Drive)
+	time.Sleep(10 * time.Second)
+}
+
+func (s *scene) expectReadToFail() {
+	s.Helper()
+	if _, err := join(s.World).Read(s.Context(), s.addr); !errors.Is(err, cell.ErrDamaged) {
+		s.Errorf("a read from the member that was away ended with %v", err)
+	}
+}
+
 // An update that is never acked reaches the first two members. The third is away when a
 // reader is shown it, and no other drive has room for a copy. Then the two drives fail.
-func TestWhatAReaderWasShownWithoutRoomSurvivesTwoDrives(t *testing.T) {
-	openbug.OnRequest(t, "CORE3", `a reader was shown \[1\], and the next is shown \[\]`)
-	for name, full := range map[string]bool{"control: with room": false, "control: the third catches up": true, "without room": true} {
+func TestWhatAReaderWasShownWithoutRoomIsNeverUndone(t *testing.T) {
+	for name, full := range map[string]bool{"with room": false, "the third catches up": true, "without room": true} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *scene) {
 				s.addUpTo(1, 1)
-				s.a.host.Kill()
 				s.setHostsFull(full)
-				s.members[2].Lose()
-				time.Sleep(10 * time.Second)
-				shown := entriesSeenBy(s, s.b)
-
-				s.members[2].Recover()
-				time.Sleep(10 * time.Second)
-				if name == "control: the third catches up" {
+				shown := s.readWhileTheThirdIsAway()
+				if name == "the third catches up" {
 					rebuildGroup(s)
 				}
-				s.members[0].Lose()
-				s.members[1].Lose()
-				time.Sleep(10 * time.Second)
+				s.strikeTheFirstTwo((*sim.Drive).Lose)
+				if name == "without room" {
+					s.expectReadToFail()
+					s.members[1].Recover()
+					time.Sleep(10 * time.Second)
+				}
 				if next := entriesSeenBy(s, join(s.World)); !slices.Equal(next, shown) {
 					s.Errorf("a reader was shown %v, and the next is shown %v", shown, next)
 				}
@@ -48,7 +71,21 @@ func TestWhatAReaderWasShownWithoutRoomSurvivesTwoDrives(t *testing.T) {
 	}
 }
 
-// This and the next test are why the one above cannot pass: see journal/bugs/core3-reads-without-room.md.
+// The hosts fill up after the heir has been chosen, so it is a reader that finds out.
+func TestAReadWithoutRoomWaitsForTheMapToListItsCopies(t *testing.T) {
+	play(t, func(s *scene) {
+		s.add(s.a, 1)
+		s.members[2].Lose()
+		time.Sleep(10 * time.Second)
+		s.setHostsFull(true)
+		s.expect(s.b, 1)
+		if g := s.b.session.Map().Groups[s.addr.Group()]; len(g.Sole) == 0 {
+			s.Errorf("the page was read, and the group is %+v", g)
+		}
+	})
+}
+
+// This is why the member that was away cannot be trusted even if it has everything: see journal/bugs/core3-reads-without-room.md.
 func TestTwoMembersCannotTellWhetherAnUpdateWasAcked(t *testing.T) {
 	play(t, func(s *scene) {
 		slabs := func() (both []byte) {
@@ -68,19 +105,21 @@ func TestTwoMembersCannotTellWhetherAnUpdateWasAcked(t *testing.T) {
 }
 
 func TestWhatWasAckedSurvivesReadsWithoutRoomAndTwoDrives(t *testing.T) {
-	play(t, func(s *scene) {
-		s.add(s.a, 1)
-		s.a.host.Kill()
-		s.setHostsFull(true)
-		s.members[2].Lose()
-		time.Sleep(10 * time.Second)
-		s.expect(s.b, 1)
-
-		s.members[2].Recover()
-		time.Sleep(10 * time.Second)
-		s.members[0].Lose()
-		s.members[1].Lose()
-		time.Sleep(10 * time.Second)
-		s.expect(join(s.World), 1)
-	})
+	for name, fault := range map[string]func(*sim.Drive){"lost": (*sim.Drive).Lose, "emptied": (*sim.Drive).Empty} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				members := s.a.session.Map().Groups[s.addr.Group()].Members
+				s.add(s.a, 1)
+				s.setHostsFull(true)
+				if shown := s.readWhileTheThirdIsAway(); !slices.Equal(shown, []uint32{1}) {
+					s.Errorf("a reader was shown %v", shown)
+				}
+				s.strikeTheFirstTwo(fault)
+				s.expectReadToFail()
+				_, err := s.b.session.Apply(s.Context(), cluster.DeclareLost(members[0].Drive, members[1].Drive))
+				s.Must(err)
+				s.expect(join(s.World), 1)
+			})
+		})
+	}
 }

@@ -24,6 +24,7 @@ import (
 //  4. A drive that is Gone is not waited for. With three copies missing, so may some write
 //     be, and the group is Lost until one comes back, unless a member has never been away.
 //  5. A group for which no drive has a slab goes on with fewer members. It serves only reads.
+//     What is read from fewer than three copies makes rule 4 stricter: see sole.go.
 //
 // An absentee may hold a CAS that was never acked. That takes effect late, unless its cell
 // has been read or written since.
@@ -63,8 +64,11 @@ func (m *Map) MayReturn(a Absentee) bool {
 	return drive.State != Removed && !drive.GivenUp && drive.Media == a.Media
 }
 
-// AwaitsDrive reports whether a drive that may return has some of a group's cells.
+// AwaitsDrive reports whether a drive that may return has some of a group's cells, or one is yet to be given up.
 func (m *Map) AwaitsDrive(g Group) bool {
+	if m.MissingSoleCopies(g) != nil {
+		return true
+	}
 	for _, x := range g.Members {
 		if x.State != Wiped && m.Drives[x.Drive].MayReturn() {
 			return true
@@ -85,6 +89,7 @@ func (m *Map) keepsOn(g Group, id DriveID) bool {
 func (g *Group) forgetAbsentees() {
 	g.Absent = nil
 	g.Destroyed = nil
+	g.Sole = nil
 }
 
 // observeAbsentees keeps track of what the absentees of a group can vouch for.
@@ -111,11 +116,11 @@ func (d *draft) noteChangeOfMedia(g *Group, x Member) {
 	}
 }
 
-func including(set []DriveID, id DriveID) []DriveID {
-	if slices.Contains(set, id) {
+func including[T comparable](set []T, element T) []T {
+	if slices.Contains(set, element) {
 		return set
 	}
-	return append(set, id)
+	return append(set, element)
 }
 
 // healByAbsentees applies the rules above.
@@ -167,18 +172,23 @@ func (d *draft) insist(g *Group) {
 		return
 	}
 	d.takeBack(g, func(a Absentee) bool { return d.answers(a.Drive) })
-	missing := slices.Clone(g.Destroyed)
-	for x := range g.copies() {
-		if !holds(g.Members, x.Drive) || d.Drives[x.Drive].Gone() {
-			missing = including(missing, x.Drive)
-		}
-	}
 	neverAway := slices.ContainsFunc(g.Members, func(x Member) bool { return d.remembers(x) && !x.Recalled })
-	piecesSuffice := len(missing) < Copies && slices.ContainsFunc(g.Members, d.remembers)
-	g.Lost = !neverAway && !piecesSuffice
+	hasAllThatWasShown := d.piecesSuffice(*g) && d.missingHolders(*g) == nil
+	g.Lost = !neverAway && !hasAllThatWasShown
 	if !g.Lost {
 		d.takeBack(g, func(Absentee) bool { return true })
 	}
+}
+
+// piecesSuffice reports whether a group's members have every acked write between them.
+func (m *Map) piecesSuffice(g Group) bool {
+	missing := slices.Clone(g.Destroyed)
+	for x := range g.copies() {
+		if !holds(g.Members, x.Drive) || m.Drives[x.Drive].Gone() {
+			missing = including(missing, x.Drive)
+		}
+	}
+	return len(missing) < Copies && slices.ContainsFunc(g.Members, m.remembers)
 }
 
 func (d *draft) countFull(g Group) (n int) {
@@ -218,9 +228,9 @@ func (d *draft) isWanted(g Group, a Absentee) bool {
 }
 
 // isCramped reports whether a member lacks pages, and has no room for them.
-func (d *draft) isCramped(x Member) bool {
-	return (x.State == Wiped || x.Recalled) && !d.hasRoom(x.Drive)
-}
+func (d *draft) isCramped(x Member) bool { return x.isCatchingUp() && !d.hasRoom(x.Drive) }
+
+func (x Member) isCatchingUp() bool { return x.State == Wiped || x.Recalled }
 
 // hasAnswering reports whether a member in the given state, or a better one, has just been seen.
 func (d *draft) hasAnswering(g Group, state MemberState) bool {
@@ -323,6 +333,7 @@ func (d *draft) makePlace(g *Group, heir DriveID) {
 	}
 	if i >= 0 {
 		g.Destroyed = including(g.Destroyed, g.Absent[i].Drive)
+		g.noteFreed(g.Absent[i])
 		g.Absent = slices.Delete(g.Absent, i, i+1)
 	}
 }

@@ -268,12 +268,16 @@ func RemoveIfUnusedSince(checked *Map, drives ...DriveID) Change {
 
 // DeclareLost says that drives which do not answer will not come back, so that
 // their groups stop waiting for them. If those groups' other members are old
-// disks, acked writes are then lost. So are the pages whose other copies are damaged.
+// disks, acked writes are then lost. So are the pages whose other copies are damaged,
+// and the changes that were read from those drives alone.
 func DeclareLost(drives ...DriveID) Change {
 	return Change{drives, func(_ *Session, d *draft) error {
 		for _, id := range drives {
 			drive := &d.Drives[id]
 			if d.answers(id) || drive.State == Up && d.seen.up.has(drive.Enclosure) {
+				if d.giveUpSoleCopies(id) {
+					continue // A blank drive answers in its place.
+				}
 				return refuse("%s still answers: drain it instead", d.DriveName(id))
 			}
 			drive.Misplaced = false
@@ -281,6 +285,7 @@ func DeclareLost(drives ...DriveID) Change {
 				drive.State, drive.Since = Lost, d.seen.now
 			}
 			drive.GivenUp = drive.State == Lost
+			d.giveUpSoleCopies(id)
 		}
 		return nil
 	}}

@@ -46,7 +46,9 @@ func Describe(from, to *Map) (lines []string) {
 		for _, x := range is.Members {
 			joined += bit(!holds(was.Members, x.Drive))
 		}
-		if is.Lost && !was.Lost {
+		if !was.Lost && to.MissingSoleCopies(is) != nil {
+			say("part %d of the metadata waits for the drives from which it was last read", id)
+		} else if is.Lost && !was.Lost {
 			say("part %d of the metadata has no copy left", id)
 		} else if was.Lost && !is.Lost {
 			say("part %d of the metadata has a copy again", id)

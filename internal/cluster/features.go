@@ -92,6 +92,10 @@ const LingeringFiles Feature = "lingering-files"
 // knownFeatures says when it is off. See journal/design/head-starts.md.
 const HeadStarts Feature = "head-starts"
 
+// SoleCopies has a group list the members from which it was read while it had no room for a third copy: see sole.go.
+// knownFeatures says when it is off. See journal/bugs/core3-reads-without-room.md.
+const SoleCopies Feature = "sole-copies"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -117,6 +121,7 @@ var knownFeatures = []Feature{
 	Seals,
 	LingeringFiles,
 	HeadStarts,
+	SoleCopies,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

@@ -146,7 +146,9 @@ type Group struct {
 	Absent []Absentee `json:",omitempty"`
 	// Destroyed lists the drives whose copies have been emptied or written off since then.
 	Destroyed []DriveID `json:",omitempty"`
-	// Lost says that the members which are left may lack acked writes.
+	// Sole lists the copies from which it has been read since then, while it lacked room: see sole.go.
+	Sole []SoleHolders `json:",omitempty"`
+	// Lost says that the members which are left may lack acked writes, or ones that have been read.
 	Lost bool `json:",omitzero"`
 }
 
@@ -305,6 +307,7 @@ func (m *Map) successor() *Map {
 		next.Groups[i].Members = slices.Clone(g.Members)
 		next.Groups[i].Absent = slices.Clone(g.Absent)
 		next.Groups[i].Destroyed = slices.Clone(g.Destroyed)
+		next.Groups[i].Sole = cloneLists(g.Sole)
 	}
 	next.Sessions = slices.Clone(m.Sessions)
 	next.Witnesses, next.FormerWitnesses = slices.Clone(m.Witnesses), nil

@@ -183,7 +183,7 @@ func (m *Map) slabs() []uint8 {
 func (d *draft) finish() *Map {
 	sameGroup := func(a, b Group) bool {
 		return a.Config == b.Config && a.Lost == b.Lost && slices.Equal(a.Destroyed, b.Destroyed) &&
-			slices.Equal(a.Members, b.Members) && slices.Equal(a.Absent, b.Absent)
+			slices.Equal(a.Members, b.Members) && slices.Equal(a.Absent, b.Absent) && slices.EqualFunc(a.Sole, b.Sole, slices.Equal)
 	}
 	sameServers := func(a, b Enclosure) bool { return slices.Equal(a.Servers, b.Servers) }
 	if slices.Equal(d.Drives, d.base.Drives) && slices.Equal(d.Sessions, d.base.Sessions) &&
@@ -283,6 +283,7 @@ func (x Member) afterRestart(formerMedia, media uint64) Member {
 func (d *draft) heal(id GroupID) {
 	if d.Has(AbsentMembers) {
 		d.healByAbsentees(id)
+		d.noteSoleHolders(&d.Groups[id])
 	} else {
 		d.healByForebears(id)
 	}
@@ -296,8 +297,8 @@ func (d *draft) heal(id GroupID) {
 
 // remembers reports whether a member has, or may yet show that it has, the cells
 // that were written before the Wiped ones joined.
-func (d *draft) remembers(x Member) bool {
-	return x.State != Wiped && !d.Drives[x.Drive].Gone()
+func (m *Map) remembers(x Member) bool {
+	return x.State != Wiped && !m.Drives[x.Drive].Gone()
 }
 
 // answers reports whether a drive is Up, and has just been seen to be. The map's

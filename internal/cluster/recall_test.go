@@ -31,6 +31,8 @@ type groupHistory struct {
 	// Each write goes to a cell of its own, and has a bit in acked and in slabs.
 	acked uint64
 	slabs [][SlabsPerDrive]uint64
+	// shown has a bit for each write that was only read, from a group of fewer than three.
+	shown uint64
 	story []string
 }
 
@@ -90,21 +92,51 @@ func (h *groupHistory) advance(t *testing.T, event string) {
 		event += fmt.Sprintf("  %d/%d %v %v", x.Drive, x.Slab, x.State, x.forebears())
 	}
 	h.story = append(h.story, event)
-	if !h.m.Usable(g) {
+	if !h.m.Readable(g) {
 		return
 	}
 	var held uint64
 	for _, x := range g.Members {
 		held |= h.slabs[x.Drive][x.Slab]
 	}
-	if held != h.acked {
+	if held&h.acked != h.acked {
 		t.Fatalf("the group serves without some acked writes:\n%s", strings.Join(h.story, "\n"))
 	}
-	write := h.acked + 1
-	h.acked |= write
+	if held&h.shown != h.shown {
+		t.Fatalf("the group serves without what a reader was shown:\n%s", strings.Join(h.story, "\n"))
+	}
+	write := uint64(1) << len(h.story)
+	if g.Short() {
+		h.shown |= write
+	} else {
+		h.acked |= write
+	}
 	for _, x := range g.Members {
 		h.slabs[x.Drive][x.Slab] |= write
 	}
+}
+
+// left returns the writes that some working drive of the group still has.
+func (h *groupHistory) left() (left uint64) {
+	for x := range h.m.Groups[0].copies() {
+		if !h.devices[x.Drive].Lost {
+			left |= h.slabs[x.Drive][x.Slab]
+		}
+	}
+	return left
+}
+
+// giveUpWhatWasOnlyShown plays the operator, but only if such a write is truly gone.
+func (h *groupHistory) giveUpWhatWasOnlyShown(t *testing.T) {
+	if h.left()&h.shown == h.shown {
+		return
+	}
+	d := newDraft(h.m, h.observe())
+	for _, id := range h.m.MissingSoleCopies(h.m.Groups[0]) {
+		d.giveUpSoleCopies(id)
+	}
+	h.m, h.shown = d.Map, 0
+	h.advance(t, "give up")
 }
 
 func (h *groupHistory) empty(id DriveID) {
@@ -158,6 +190,7 @@ func outagesAndTwoLostDrives(t *testing.T, features []Feature) {
 			}
 		}
 		h.advance(t, "bring back all")
+		h.giveUpWhatWasOnlyShown(t)
 		if !h.m.Usable(h.m.Groups[0]) {
 			t.Fatalf("the group is lost:\n%s", strings.Join(h.story, "\n"))
 		}
@@ -202,6 +235,7 @@ func outagesThenFaults(t *testing.T, faults int) {
 				clear(h.slabs[id][:])
 				h.devices[id].Incarnation++
 				h.devices[id].Epoch = 0
+				h.shown &= h.left() // An old disk that was the last to hold it looks like one that has restarted.
 				h.advance(t, fmt.Sprint("roll back ", id))
 			}
 		}
