@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"os/signal"
 	"strings"
@@ -33,6 +34,7 @@ type frontendFlags struct {
 	certFile, keyFile, tokenFile string
 	floatingInterface            string
 	clusterFile                  string
+	floatingChecks               []string
 	changeLog                    string
 	unstableWrites               bool // is known only to be refused with its reason
 }
@@ -89,6 +91,10 @@ SIGTERM answers the requests in flight first.`,
 	// It is off because it needs spare addresses, CAP_NET_ADMIN and CAP_NET_RAW. Turn it on where NFS clients
 	// mount front-ends with no balancer between. See journal/design/floating-addresses.md.
 	f.StringVar(&o.floatingInterface, "floating-interface", "", "hold a share of the floating addresses, for clients on this `interface`")
+	// --floating-check tells which side of a partition the clients are on; there is no gain to measure. It is off
+	// because only an operator knows such hosts. Turn it on wherever addresses float, above all if clients are
+	// beyond a router. See journal/bugs/rim2-addresses-moved-to-the-cut-off.md.
+	f.StringSliceVar(&o.floatingChecks, "floating-check", nil, "IPv4 `addresses` among the clients; floating ones go to front-ends that can ping any")
 	f.StringVar(&o.admin, "admin", "127.0.0.1:9002", "`address` for /healthz, /metrics and the dashboard")
 	// --admin-token-file lets other machines use the dashboard, with a password; there is no gain to measure.
 	// It is off because --admin is on loopback by default. Turn it on when --admin is not. No journal entry
@@ -199,12 +205,23 @@ func (o *frontendFlags) readSecrets() error {
 
 func (o *frontendFlags) float() (err error) {
 	if o.floatingInterface == "" {
+		if len(o.floatingChecks) > 0 {
+			return errors.New("--floating-check needs --floating-interface")
+		}
 		return nil
 	}
 	if !o.NFS.Addr().(*net.TCPAddr).IP.IsUnspecified() {
 		return fmt.Errorf("--nfs %s would not answer at floating addresses; give only a port, such as :2049", o.nfs)
 	}
-	o.Floating, err = floating.Open(o.floatingInterface, slog.Default())
+	var checkHosts []netip.Addr
+	for _, text := range o.floatingChecks {
+		host, err := netip.ParseAddr(text)
+		if err != nil || !host.Is4() || !host.IsGlobalUnicast() {
+			return fmt.Errorf("--floating-check %q is not the IPv4 address of a host", text)
+		}
+		checkHosts = append(checkHosts, host)
+	}
+	o.Floating, err = floating.Open(o.floatingInterface, checkHosts, slog.Default())
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/mdlayher/arp"
@@ -30,21 +31,29 @@ type port struct {
 	frames    *packet.Conn // sends only
 	packets   int          // a raw IP socket, which sends only
 	arp       int          // a packet socket: see arp.go
+	icmp      int          // a raw socket: see icmp.go
 	fixed     []netip.Addr // the interface's own addresses
 	fixedAsOf time.Time
 }
 
 // Open returns a host whose addresses are reached through the named interface.
-func Open(name string, logger *slog.Logger) (*Host, error) {
-	p := &port{packets: -1, arp: -1}
-	if err := p.open(name, logger); err != nil {
+// The check hosts, if any, stand for the clients: see pings.go.
+func Open(name string, checkHosts []netip.Addr, logger *slog.Logger) (*Host, error) {
+	p := &port{packets: -1, arp: -1, icmp: -1}
+	err := p.open(name, logger)
+	if err == nil && slices.ContainsFunc(checkHosts, p.hasFixed) {
+		err = errors.New("this machine's own address shows nothing of the way to the clients; check another host")
+	}
+	if err != nil {
 		p.close()
 		if errors.Is(err, unix.EPERM) {
 			err = fmt.Errorf("%w; run as root, or with CAP_NET_ADMIN and CAP_NET_RAW", err)
 		}
 		return nil, fmt.Errorf("floating addresses on %s: %w", name, err)
 	}
-	return newHost(p, logger), nil
+	h := newHost(p, logger)
+	h.checkHosts = checkHosts
+	return h, nil
 }
 
 func (p *port) open(name string, logger *slog.Logger) error {
@@ -65,6 +74,9 @@ func (p *port) open(name string, logger *slog.Logger) error {
 		return err
 	}
 	if err := p.openARP(); err != nil {
+		return err
+	}
+	if err := p.openICMP(); err != nil {
 		return err
 	}
 	// No interface has this address, but only the privileged are told so.
@@ -107,6 +119,9 @@ func (p *port) close() {
 	}
 	if p.packets >= 0 {
 		unix.Close(p.packets)
+	}
+	if p.icmp >= 0 {
+		unix.Close(p.icmp)
 	}
 	if p.arp >= 0 {
 		unix.Close(p.arp)
@@ -197,13 +212,17 @@ func tickle(from netip.Addr, f flow, flags byte) []byte {
 	be.PutUint16(tcp[14:], window)
 
 	// The checksum covers the protocol, the length, both addresses and the segment.
-	sum := uint32(unix.IPPROTO_TCP + headerSize)
-	for rest := b[12:]; len(rest) > 0; rest = rest[2:] {
+	be.PutUint16(tcp[16:], checksum(unix.IPPROTO_TCP+headerSize, b[12:]))
+	return b
+}
+
+// checksum is the Internet's, of an initial sum and an even number of bytes.
+func checksum(sum uint32, b []byte) uint16 {
+	for rest := b; len(rest) > 0; rest = rest[2:] {
 		sum += uint32(be.Uint16(rest))
 	}
 	for sum > 0xffff {
 		sum = sum>>16 + sum&0xffff
 	}
-	be.PutUint16(tcp[16:], ^uint16(sum))
-	return b
+	return ^uint16(sum)
 }

@@ -77,8 +77,10 @@ type member struct {
 	lastBeat  time.Time // as of the last call of trouble
 
 	hearing      hearing
-	namedContact contact // in its record
-	isDeaf       atomic.Bool
+	pinging      pinging
+	namedContact contact               // in its record
+	namedEchoes  echoes                // likewise
+	cutOff       atomic.Pointer[error] // the last result of whyCutOff
 
 	tenures    map[netip.Addr]*tenure
 	seenTerms  map[cluster.SessionID]seenTerm
@@ -159,8 +161,8 @@ func (m *member) trouble() error {
 	if silence > lapseAfter || hadGap {
 		return errOutOfTouch
 	}
-	if m.isDeaf.Load() {
-		return errDeaf
+	if cause := m.cutOff.Load(); cause != nil && *cause != nil {
+		return *cause
 	}
 	return m.session.Serving()
 }
@@ -192,18 +194,18 @@ func (m *member) round(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
-// beginTerm enrols this session afresh, if it is sound, and its term is over or its contact has changed.
+// beginTerm enrols this session afresh, if it is sound, and its term is over or its record is out of date.
 func (m *member) beginTerm(ctx context.Context) error {
 	now := time.Now()
-	contact := m.hearing.contact
-	isCurrent := m.host.isSoundSince(m.termBegan) && contact == m.namedContact
+	contact, echoes := m.hearing.contact, m.pinging.echoes
+	isCurrent := m.host.isSoundSince(m.termBegan) && contact == m.namedContact && echoes == m.namedEchoes
 	if isCurrent || !m.host.isSoundSince(now) {
 		return nil
 	}
 	m.term++
-	err := put(ctx, m.db, memberKey(m.session.ID()), memberValue(m.term, contact))
+	err := put(ctx, m.db, memberKey(m.session.ID()), memberValue(m.term, contact, echoes))
 	if err == nil {
-		m.termBegan, m.namedContact = now, contact
+		m.termBegan, m.namedContact, m.namedEchoes = now, contact, echoes
 	}
 	return err
 }

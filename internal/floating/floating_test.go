@@ -34,6 +34,9 @@ type segment struct {
 	client netip.Addr
 	// farClient is beyond a router, which is every switch. It may be zero.
 	farClient netip.Addr
+	// checkHost is given to the front-ends that start, unless it is zero. It is on checkSwitch.
+	checkHost   netip.Addr
+	checkSwitch int
 }
 
 type vacancy struct {
@@ -51,7 +54,10 @@ type station struct {
 	// A station hears only what is on its own switch.
 	onSwitch int
 	answers  []neighbour
-	onRaise  func() // is called once, when it next begins to answer at an address
+	echoes   []netip.Addr
+	// A firewall may drop the pings that come to it, or the replies to its own.
+	dropsRequests, dropsReplies bool
+	onRaise                     func() // is called once, when it next begins to answer at an address
 }
 
 func newSegment(t *testing.T, addresses int) *segment {
@@ -87,6 +93,9 @@ func (s *segment) start(n int) (stations []*station) {
 		st := &station{segment: s, machine: machine, stop: func() { cancel(); running.Wait() }}
 		host := newHost(st, slog.New(slog.DiscardHandler))
 		st.host = host
+		if s.checkHost.IsValid() {
+			host.checkHosts = []netip.Addr{s.checkHost}
+		}
 		host.noteClient(s.client)
 		host.noteClient(s.farClient)
 		running.Go(func() { host.Run(ctx, session, db) })
@@ -146,6 +155,27 @@ func (s *station) takeAnswers() (answers []neighbour) {
 	defer s.mu.Unlock()
 	answers, s.answers = s.answers, nil
 	return answers
+}
+
+func (s *station) ping(hosts []netip.Addr) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, host := range hosts {
+		isAnswered := host == s.checkHost && s.onSwitch == s.checkSwitch
+		if holder := s.holders[host]; holder != nil {
+			isAnswered = holder.onSwitch == s.onSwitch && !holder.dropsRequests
+		}
+		if isAnswered && !s.dropsReplies {
+			s.echoes = append(s.echoes, host)
+		}
+	}
+}
+
+func (s *station) takeEchoes() (echoes []netip.Addr) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	echoes, s.echoes = s.echoes, nil
+	return echoes
 }
 
 func (s *station) raise(addr netip.Addr) error {
@@ -357,8 +387,17 @@ func TestThoseThatHearTheClientsRouterKeepTheirAddresses(t *testing.T) {
 // The clients beyond the router have yet to come.
 func TestThoseThatHaveHadNoClientKeepTheirAddressesFromOneThatIsCutOff(t *testing.T) {
 	openbug.Certain(t, "RIM2", `the shares are \[6\]`)
+	cutOffWithTheOnlyClient(t, netip.Addr{}, 2, 2, 2)
+}
+
+func TestAddressesGoToThoseThatReachACheckHost(t *testing.T) {
+	cutOffWithTheOnlyClient(t, netip.MustParseAddr("10.9.0.1"), 3, 3)
+}
+
+func cutOffWithTheOnlyClient(t *testing.T, checkHost netip.Addr, want ...int) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSegment(t, 6)
+		s.checkHost = checkHost
 		stations := s.start(3)
 		near := netip.MustParseAddr("10.0.0.20")
 		s.mu.Lock()
@@ -370,10 +409,43 @@ func TestThoseThatHaveHadNoClientKeepTheirAddressesFromOneThatIsCutOff(t *testin
 		first.mu.Unlock()
 		s.after(2*rebalanced, 2, 2, 2)
 		s.mu.Lock()
-		stations[1].onSwitch, stations[2].onSwitch = 1, 1
+		stations[1].onSwitch, stations[2].onSwitch, s.checkSwitch = 1, 1, 1
 		s.mu.Unlock()
-		s.after(30*time.Second, 2, 2, 2)
+		s.after(30*time.Second, want...)
 	})
+}
+
+func TestAddressesLeaveOnlyThoseThatAFirewallSetsApart(t *testing.T) {
+	for name, c := range map[string]struct {
+		dropRequests, dropReplies int // how many of the three stations do
+		want                      []int
+	}{
+		"one drops everything": {1, 1, []int{3, 3}},
+		"all drop every ping":  {3, 3, []int{2, 2, 2}},
+		"one answers no ping":  {1, 0, []int{2, 2, 2}},
+		"two answer no ping":   {2, 0, []int{2, 2, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newSegment(t, 6)
+				stations := s.start(3)
+				s.after(2*rebalanced, 2, 2, 2)
+				filter := func(requests, replies int) {
+					s.mu.Lock()
+					defer s.mu.Unlock()
+					for i, st := range stations {
+						st.dropsRequests, st.dropsReplies = i < requests, i < replies
+					}
+				}
+				filter(c.dropRequests, c.dropReplies)
+				if moved, want := s.after(time.Minute, c.want...), 2*(3-len(c.want)); moved != want {
+					t.Errorf("%d addresses moved, want %d", moved, want)
+				}
+				filter(0, 0)
+				s.after(2*rebalanced, 2, 2, 2)
+			})
+		})
+	}
 }
 
 func TestPoolChanges(t *testing.T) {

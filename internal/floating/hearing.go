@@ -80,7 +80,8 @@ func (m *member) listen(p pool) {
 		}
 		return otherHostWorth
 	}
-	for _, n := range m.host.takeAnswers() {
+	answers := m.host.takeAnswers()
+	for _, n := range answers {
 		if worth := worthOf(n.addr); worth > h.contact.worth {
 			h.contact = contact{n.addr, worth}
 		}
@@ -95,11 +96,9 @@ func (m *member) listen(p pool) {
 			better = append(better, neighbour{addr: c.addr})
 		}
 	}
-	h.outdone++
-	if better == nil {
-		h.outdone = 0
-	}
-	m.isDeaf.Store(h.outdone > deafAfter)
+	h.outdone = inARow(h.outdone, better != nil)
+	m.ping(p, answers)
+	m.cutOff.Store(new(m.whyCutOff()))
 
 	asked := m.addOneOf(nil, better)
 	if h.contact.worth == noWorth {
@@ -112,6 +111,21 @@ func (m *member) listen(p pool) {
 		asked = m.addOneOf(asked, slices.DeleteFunc(m.host.neighbours(), isNoBetter))
 	}
 	m.host.ask(asked)
+}
+
+// whyCutOff returns why another member is better placed to serve the clients, or nil.
+func (m *member) whyCutOff() error {
+	switch {
+	case m.pinging.passesCheck:
+		return nil
+	case m.pinging.failedAlone > deafAfter:
+		return errFailedCheck
+	case m.hearing.outdone > deafAfter:
+		return errDeaf
+	case m.pinging.filtered > deafAfter:
+		return errFiltered
+	}
+	return nil
 }
 
 // othersContacts leaves out this machine's own addresses, from which it could get no answer.

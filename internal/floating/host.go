@@ -32,6 +32,9 @@ type network interface {
 	// ask sends ARP requests. takeAnswers returns who has replied since it was last called.
 	ask([]neighbour)
 	takeAnswers() []neighbour
+	// ping and takeEchoes do the same with ICMP.
+	ping([]netip.Addr)
+	takeEchoes() []netip.Addr
 	// hasFixed reports whether an address is one of the machine's own that do not float.
 	hasFixed(netip.Addr) bool
 	close()
@@ -48,7 +51,8 @@ type Conn interface {
 // machine answers, and the connections to them. It never waits for the media,
 // so it can fall silent when they are out of reach.
 type Host struct {
-	logger *slog.Logger
+	logger     *slog.Logger
+	checkHosts []netip.Addr
 
 	mu      sync.Mutex
 	network network                  // nil once closed

@@ -18,7 +18,7 @@ import (
 // The records, all big-endian. Members and claims lie together, since every
 // front-end reads them several times a second. Flows are read only by an heir.
 //
-//	member  'b' 1 session:4           version:1 term:8 worth:1 contact:4 or 0 (earlier builds have only the version)
+//	member  'b' 1 session:4           version:1 term:8 worth:1 contact:4 peer:4 passes check:1 (earlier builds stop sooner)
 //	claim   'b' 2 address:4           version:1 holder:4 (0 for none)
 //	flows   'b' 3 address:4 part:1    version:1 { client:4 client port:2 port:2 }...
 const (
@@ -45,18 +45,36 @@ func key(kind byte, rest ...byte) []byte { return append([]byte{keyspace.Address
 func memberKey(id cluster.SessionID) []byte { return be.AppendUint32(key(memberKind), uint32(id)) }
 func claimKey(addr netip.Addr) []byte       { return key(claimKind, addr.AsSlice()...) }
 
-func memberValue(term uint64, c contact) []byte {
-	value := be.AppendUint64([]byte{formatVersion}, term)
-	return append(append(value, byte(c.worth)), c.addr.AsSlice()...)
+// These are offsets in a member's record.
+const contactAt, echoesAt, memberSize = 9, 14, 19
+
+func memberValue(term uint64, c contact, e echoes) []byte {
+	value := make([]byte, memberSize)
+	value[0] = formatVersion
+	be.PutUint64(value[1:], term)
+	value[contactAt] = byte(c.worth)
+	copy(value[contactAt+1:], c.addr.AsSlice())
+	copy(value[echoesAt:], e.peer.AsSlice())
+	if e.passesCheck {
+		value[echoesAt+4] = 1
+	}
+	return value
 }
 
-// contactIn returns zero if a member's record names no contact.
+// contactIn returns one of no worth if a member's record names no contact.
 func contactIn(value []byte) contact {
-	const at, size = 9, 5
-	if len(value) < at+size {
+	if len(value) < echoesAt {
 		return contact{}
 	}
-	return contact{netip.AddrFrom4([4]byte(value[at+1:])), worth(value[at])}
+	return contact{netip.AddrFrom4([4]byte(value[contactAt+1:])), worth(value[contactAt])}
+}
+
+// echoesIn returns a peer that is not in the pool if a member's record names none.
+func echoesIn(value []byte) echoes {
+	if len(value) < memberSize {
+		return echoes{}
+	}
+	return echoes{netip.AddrFrom4([4]byte(value[echoesAt:])), value[echoesAt+4] == 1}
 }
 
 func claimValue(holder cluster.SessionID) []byte {

@@ -14,5 +14,16 @@ A client is the best contact, then any other host, and then another front-end's 
 **Cost, and limits.** About three ARP requests a second from each front-end, and up to nine while it looks for a contact. A member's record has 5 more bytes, which earlier builds ignore.
 It shows only a cut that ARP shows: a firewall, or a fault beyond the router, goes unnoticed. So does a cut that leaves the front-end one client, or one of only two front-ends that have met no other host.
 
-**Still open.** Those cases are. `test/lan`'s `AnAddressLeavesAHolderBehindAFirewall` shows the first, and is marked as expected to fail.
-No fix was tried. To a front-end, clients that a firewall keeps away look like clients that are idle. To move addresses on weaker signs [has done more harm than good](kedge1-monitor-draws-addresses.md).
+**The second fix.** Front-ends also ping (`floating/pings.go`).
+
+- By default each pings one floating address of another. It yields if none answers, although one that answers a third front-end's pings does answer its ARP requests. Only a filter explains that.
+- With `--floating-check`, it yields if no named host answers it while one answers another. That covers a fault beyond the router, and a cut that leaves it a client. No default [can](rim2-addresses-moved-to-the-cut-off.md).
+
+Two simpler defaults were rejected on paper. To ping the ARP contact would have 80 front-ends ping one router, which may limit its replies, and addresses would move at random.
+To yield to anybody whose pings are answered would flap for ever where all front-ends but one drop pings: that one alone gets no reply. So the record names the address that answers.
+
+`internal/floating`: `AddressesLeaveOnlyThoseThatAFirewallSetsApart`. `test/lan`: `AnAddressLeavesAHolderBehindAFirewall` and `AddressesFollowTheCheckOfAHostBeyondARouter`.
+It costs about three pings a second from each front-end, as many again for each named host, and 5 more bytes in its record, which earlier builds ignore.
+
+**Still open.** A firewall that passes pings goes unnoticed: `AnAddressLeavesAHolderWhoseFirewallPassesPings` is marked. So by default does any firewall where there is no third front-end to compare with.
+Front-ends could try each other's ports. That was not built: a firewall that admits only clients would look like a fault, and those connections would pass for clients in the dating of requests.

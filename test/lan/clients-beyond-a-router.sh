@@ -11,18 +11,7 @@ is_even() { [[ $(holders | jq -c '[group_by(.frontend)[] | select(.[0].frontend 
 address_of() { holders | jq -r "map(select(.frontend == \"$1\"))[0].address"; }
 answers() { on "$1" curl -s -m 1 -o /dev/null --noproxy '*' "$2:9000"; }
 
-machine router 10.0.2.254
-on router sh -c 'echo 1 >/proc/sys/net/ipv4/ip_forward'
-ip link add campus up type bridge
-ip netns add far
-plug router campus eth1 10.0.4.254
-plug far campus eth0 10.0.4.20
-ip -n far route add default via 10.0.4.254
-for n in 0 1 2; do ip -n fe$n route add default via 10.0.2.254; done
-ip link add rack up type bridge
-ip link add uplink master rack up type veth peer downlink
-ip link set downlink master lan up
-for port in fe0-lan client-lan; do ip link set $port master rack; done
+source test/lan/router.bash
 
 "$shoal" address add 10.0.2.2-10.0.2.4 >/dev/null
 eventually is_even

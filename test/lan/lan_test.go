@@ -49,8 +49,18 @@ func TestAnAddressLeavesAHolderThatNoClientCanReach(t *testing.T) {
 }
 
 func TestAnAddressLeavesAHolderBehindAFirewall(t *testing.T) {
-	openbug.OnRequest(t, "EDGE3", `WRONG: \S+ has not answered for`)
+	skipUnlessLong(t)
 	runScript(t, "holder-behind-a-firewall.sh", "nft")
+}
+
+func TestAnAddressLeavesAHolderWhoseFirewallPassesPings(t *testing.T) {
+	openbug.OnRequest(t, "EDGE3", `WRONG: \S+ has not answered for`)
+	runScript(t, "holder-behind-a-firewall.sh tcp dport 9000", "nft")
+}
+
+func TestAddressesFollowTheCheckOfAHostBeyondARouter(t *testing.T) {
+	skipUnlessLong(t)
+	runScript(t, "checked-beyond-a-router.sh")
 }
 
 func TestAddressesStayWithThoseThatHearTheClientsRouter(t *testing.T) {
