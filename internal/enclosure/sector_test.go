@@ -464,6 +464,11 @@ func TestABlockMovesToASpareOnAHostThatNeverHadRoom(t *testing.T) {
 	openbug.Certain(t, "FLINT1", `drive is lost`)
 	disk := newFakeDisk(1)
 	r := withContents(t, calm, disk)
+	writeWithNoRoomForASpare(r, disk)
+	r.expect(nil, write(fabric.Fast, at(blockSize, "next"))) // which waits for the move
+}
+
+func writeWithNoRoomForASpare(r *rig, disk *fakeDisk) {
 	disk.setIntercept(func(string, string) error {
 		disk.locked(func() { disk.freePages = 0 })
 		return nil
@@ -477,7 +482,26 @@ func TestABlockMovesToASpareOnAHostThatNeverHadRoom(t *testing.T) {
 	disk.wearOutForGood(fastName, dataStart)
 	r.expectBytes(fabric.Fast, 0, []byte(badBlock))
 	r.expect(nil, write(fabric.Fast, at(0, fill('w', blockSize))))
-	r.expect(nil, write(fabric.Fast, at(blockSize, "next"))) // which waits for the move
+}
+
+func TestADriveWithNoRoomForASpareShowsNothingOld(t *testing.T) {
+	disk := newFakeDisk(1)
+	r := withContents(t, brisk, disk)
+	before := r.drive()
+	r.expect(nil, &fabric.Op{Guard: fabric.Guard{Epoch: testEpoch, Incarnation: before.Incarnation}})
+	writeWithNoRoomForASpare(r, disk)
+	fabrictest.Eventually(t, "the drive is reopened", func() bool {
+		now := r.drive()
+		op := &fabric.Op{Into: make([]byte, blockSize)}
+		err := fabrictest.Do(r.link, op)
+		if read := string(op.Into); err == nil && read != fill('w', blockSize) && read != badBlock {
+			t.Fatalf("a read returned %.16q", read)
+		}
+		return !now.Lost && now.Incarnation != before.Incarnation
+	})
+	if epoch := r.drive().Epoch; epoch != 0 {
+		t.Errorf("the drive has lost a write, and vouches for epoch %d", epoch)
+	}
 }
 
 // The other program takes what comes free, but not within a system call or two.

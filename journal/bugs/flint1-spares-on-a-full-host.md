@@ -22,3 +22,8 @@ Even the smallest ballast is then enough for every spare. Before, the least was 
 
 **Still open.** The ballast may have been used up, or another program may win the space between those two calls, every time. `TestABlockMovesToASpareOnAHostThatNeverHadRoom` has such a program. It still fails with `buySpares`, and is marked as expected to.
 ext4 and XFS have no common call that hands blocks from one file to another, so no such fix can close that gap. Keeping spares in `shoal.ballast` itself would, but only while there is ballast. It was not built: earlier builds cut that file short at will, and would destroy acked data.
+
+**What is left is a refusal.** The guess was that each reopening would fail at the same move. In fact the replay writes to the bad sector, and the drive opens without that block. But it vouches for nothing,
+so it is verified as a whole, and the block reads as garbage, which no checksum accepts. Mending it loses the drive again, until there is room.
+`TestADriveWithNoRoomForASpareShowsNothingOld` checks that the old bytes are never shown.
+To refuse the write before its ack was rejected on paper: a reader mends a rotten page before it answers, so it would wait, where today the drive is replaced and reads go on.
