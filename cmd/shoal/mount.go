@@ -238,6 +238,6 @@ func (o *mountFlags) openLog() error {
 			out = system
 		}
 	}
-	o.Logger = slog.New(slog.NewTextHandler(out, nil)).With("dir", o.Dir)
+	o.Logger = slog.New(slog.NewTextHandler(newLogQueue(out), nil)).With("dir", o.Dir)
 	return nil
 }

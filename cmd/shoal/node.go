@@ -72,9 +72,10 @@ func (n *nodeFlags) setUp(heapHeadroom uint64) ([]byte, error) {
 	if n.verbose {
 		options.Level = slog.LevelDebug
 	}
-	var handler slog.Handler = slog.NewTextHandler(out, options)
+	queue := newLogQueue(out)
+	var handler slog.Handler = slog.NewTextHandler(queue, options)
 	if n.logJSON {
-		handler = slog.NewJSONHandler(out, options)
+		handler = slog.NewJSONHandler(queue, options)
 	}
 	slog.SetDefault(slog.New(handler))
 	return clusterfile.ReadKey(n.keyFile)

@@ -373,6 +373,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SPADE6](spade6-write-only-key-guesses.md) | A key with only `write` could test guesses at an object's MD5 |
 | [SPADE7](spade7-full-trash-of-hard-links.md) | With full metadata, `trash empty` and `trash restore` hung on a removed tree of hard links |
 | [SPINDRIFT1](spindrift1-last-closes-start-processes.md) | Last closes on a native mount started processes without limit |
+| [SPOUT1](spout1-stalled-log.md) | A node hung while nobody read its log |
 | [SPRAY1](spray1-unlock-after-munmap.md) | Before Linux 6.6, an unlock after munmap did not wait for the pages |
 | [SPUME1](spume1-rename-races-the-last-close.md) | A rename over an empty directory got ENOTEMPTY if its unlinked file was closed meanwhile |
 | [SPUME2](spume2-zeros-after-a-create.md) | Zeros that a mapping stored were dropped after a create had found the file there |

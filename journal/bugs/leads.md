@@ -112,7 +112,6 @@ Later testers read these, or saw them once.
 - Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`). 100 runs of fuzzers under 6.1 found nothing, but none slowed a WRITE on purpose.
 - On a native mount, a killed `rename` or `unlink` may wait out an outage behind `noteClosed`, if its file has a hidden name too, and the outage begins just after its lookup.
 - Read: without `cache`, the old size of [HALYARD9](halyard9-resent-link-empties-a-cached-file.md) could reach the kernel through `linkat` of a descriptor, and drop dirty mapped pages. That was before its fix, which may cover it.
-- Read: logging is synchronous, so a stalled pipe on stderr may hang a node.
 - Seen on Linux 6.1, with every change sent twice: `open(O_CREAT)` without `O_EXCL` gets EEXIST if another machine has made a directory or a symbolic link under a name that it had found absent. Linux's own server may do the same.
 - Seen: on a native mount, `fstat` and `fstatvfs` of a directory that it has removed, and `fchmod` of an unlinked FIFO, get ESTALE.
 - Seen: a backup with rclone into a directory does not keep `Expires`, and overwrites an `x-amz-meta-mtime` that rclone cannot parse.
