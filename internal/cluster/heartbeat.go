@@ -118,17 +118,11 @@ func (s *Session) round(ctx context.Context, b beat) {
 	complete := func(stored map[DriveID]bool) bool {
 		return len(stored) >= quorum && !slices.ContainsFunc(readers, func(id DriveID) bool { return !stored[id] })
 	}
-	isWary := s.mayBeEvicted()
 	stored, _ := gather(ctx, m.Witnesses, func(id DriveID) (stored bool, err error) {
 		p := s.links.port(m, id)
-		if isWary {
-			if err := p.checkWasWitness(); err != nil {
-				return false, err
-			}
-		}
 		if !s.observer() {
 			// A full disk is no reason to stop serving reads and deletes.
-			if err = p.write(patches...); err != nil && !errors.Is(err, fabric.ErrNoSpace) {
+			if err = p.writeIfWitness(patches); err != nil && !errors.Is(err, fabric.ErrNoSpace) {
 				return false, err
 			}
 		}
@@ -164,8 +158,7 @@ func (s *Session) round(ctx context.Context, b beat) {
 }
 
 // mayBeEvicted reports whether the session has been silent for long enough, and has not
-// been back for long enough to find out. Its witnesses may have been retired and wiped
-// meanwhile, and a heartbeat would claim such a drive for this cluster.
+// been back for long enough to find out.
 func (s *Session) mayBeEvicted() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -181,13 +174,11 @@ func (s *Session) noteSilence(now time.Duration) {
 	}
 }
 
-// checkWasWitness fails if the drive's header has never been written.
-func (p port) checkWasWitness() error {
-	h, err := p.readHeader()
-	if err == nil && h.raw == [headerSize]byte{} {
-		return errBlank
-	}
-	return err
+// writeIfWitness writes only to a drive whose header names the cluster. A heartbeat can arrive at any
+// time, and must not claim a drive that has been retired and wiped since it was sent.
+func (p port) writeIfWitness(patches []fabric.Patch) error {
+	named := fabric.Patch{Offset: headerOffset + clusterAt, Data: le.AppendUint64(nil, p.cluster)}
+	return p.do(fabric.Op{Verb: fabric.CAS, Compare: named, Patches: patches})
 }
 
 // readers returns the witnesses whose turn it is to be read, passing over those

@@ -45,6 +45,7 @@ type header struct {
 
 const (
 	headerSize = 64
+	clusterAt  = 8 // within it
 	maxBody    = fabric.MaxFastWrite - headerSize
 )
 
@@ -59,7 +60,7 @@ func (p port) encodeHeader(h header) (b [headerSize]byte) {
 	b[4] = formatVersion
 	b[5] = byte(bit(h.chosen))
 	b[6] = byte(bit(h.retired))
-	le.PutUint64(b[8:], p.cluster)
+	le.PutUint64(b[clusterAt:], p.cluster)
 	le.PutUint64(b[16:], h.promised.round)
 	le.PutUint64(b[24:], h.promised.nonce)
 	le.PutUint64(b[32:], h.epoch)

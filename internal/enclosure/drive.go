@@ -177,6 +177,13 @@ func (d *drive) checkOwner(r *request) error {
 	case !r.writes():
 		return nil
 	}
+	if r.Space == fabric.Fast {
+		if _, outcome := d.compare(r, len(d.pending)); outcome == fabric.ErrMismatch {
+			return nil // It will write nothing.
+		} else if outcome != nil {
+			return outcome
+		}
+	}
 	if d.claimant == 0 {
 		d.claimant = r.Owner
 		d.checkpointWanted.Signal()

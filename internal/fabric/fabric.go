@@ -92,7 +92,7 @@ type Op struct {
 	Guard Guard
 	// Owner names the place in a cluster whose drive the sender expects to find
 	// in Slot. It is checked after Guard.Incarnation, and before Guard.Epoch. An
-	// Owner of 0 is not checked, and takes possession of nothing.
+	// Owner of 0 is not checked, and takes possession of nothing. Nor does a CAS of Fast that does not match.
 	Owner uint64
 	// Urgent Ops pass every queue of ordinary ones. They must be few and small.
 	Urgent bool

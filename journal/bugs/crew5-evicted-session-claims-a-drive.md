@@ -6,11 +6,13 @@ A tester of the operator's tools showed it. No data is at risk.
 
 **Cause.** An evicted session writes a heartbeat to the witnesses of its old map before it learns of its eviction, and a blank drive takes the owner of its first write.
 
-**Fix.** A session that has been silent for 5 s reads a witness's header before each heartbeat, and passes over one that has never had a header. It does so until it has been back for 5 s (`mayBeEvicted`).
+**The first fix, since removed.** A session that had been silent for 5 s read a witness's header before each heartbeat. But a heartbeat that was on its way when the pause began could still arrive.
 
-**Test.** `internal/cluster`: `ASessionThatWasLongCutOffLeavesARetiredDriveBlank`.
+**Fix.** A heartbeat is a CAS that expects the cluster's ID in the witness's header, and a CAS that does not match claims no drive.
 
-**Cost.** One more round trip in each of those heartbeats. If three witnesses are blank, so that the map has no quorum, such a session no longer returns to service before the recovery.
+It had been thought that this would take a new version of the protocol. It does not: an earlier enclosure serves the CAS, and is merely claimed as before.
+The drive's incarnation would not do, since heartbeats must reach a witness that has restarted before the map records that.
 
-**Still open.** A heartbeat that was on its way when the pause or the cut began can still arrive. `AnEvictedSessionLeavesARetiredDriveBlank` shows that, and is marked as expected to fail.
-Only the drive could refuse it, which takes a new kind of write that claims nothing, and so a new version of the protocol. That has not been tried. The drive's incarnation will not do: heartbeats must reach a witness that has restarted before the map records that.
+**Tests.** `internal/cluster`: `AnEvictedSessionLeavesARetiredDriveBlank` and `ASessionThatWasLongCutOffLeavesARetiredDriveBlank`.
+
+**Cost.** Each heartbeat compares 8 bytes. An emptied witness stores none until it has been given the map. So with three blank, when the map has no quorum either, front-ends stop serving.

@@ -325,8 +325,11 @@ func firstWriterOwnsTheDrive(s *subject) {
 	const first, second = 11, 12
 	s.expect(nil, owned(read(fast, 0, 1), second))
 	s.expect(nil, write(fast, at(0, []byte("x"))))
+	mismatching := owned(write(fast, at(0, []byte("y"))), second)
+	mismatching.Verb, mismatching.Compare = fabric.CAS, at(0, []byte("z"))
+	s.expect(fabric.ErrMismatch, mismatching)
 	if owner := s.drive(0).Owner; owner != 0 {
-		s.Fatalf("a read, or a write with no owner, gave the drive to %d", owner)
+		s.Fatalf("a read, a swap that failed, or a write with no owner, gave the drive to %d", owner)
 	}
 	s.expect(nil, owned(write(bulk, at(0, make([]byte, block))), first))
 

@@ -253,7 +253,7 @@ func (d *Drive) admit(op *fabric.Op) error {
 	case op.Owner != 0 && d.owner != 0 && op.Owner != d.owner:
 		return fabric.ErrWrongOwner
 	}
-	if d.owner == 0 && op.Verb != fabric.Read && len(op.Patches) > 0 {
+	if d.owner == 0 && op.Verb != fabric.Read && len(op.Patches) > 0 && (op.Space == fabric.Bulk || d.matches(op)) {
 		d.owner = op.Owner
 	}
 	if !guarded {
