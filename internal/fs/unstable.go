@@ -184,6 +184,10 @@ func (f *FS) Commit(ctx context.Context, c Caller, ino Ino) (Attr, Verifier, err
 // WriteUnstable is Write, but may return before the write is durable, and before other
 // sessions can see it. It does not keep data.
 func (f *FS) WriteUnstable(ctx context.Context, c Caller, ino Ino, offset int64, data []byte, memory Memory) (WriteResult, error) {
+	return f.writeUnstableOr(ctx, c, ino, offset, data, memory, func() (Delta, error) { return f.Write(ctx, c, ino, offset, data) })
+}
+
+func (f *FS) writeUnstableOr(ctx context.Context, c Caller, ino Ino, offset int64, data []byte, memory Memory, writeDurably func() (Delta, error)) (WriteResult, error) {
 	if err := checkWrite(offset, data); err != nil {
 		return WriteResult{}, err
 	}
@@ -198,7 +202,7 @@ func (f *FS) WriteUnstable(ctx context.Context, c Caller, ino Ino, offset int64,
 		return WriteResult{Unstable: true, Verifier: f.Verifier(ino) - 1}, err
 	}
 	// Write finds the reason again, if it is one to refuse the client for.
-	delta, err := f.Write(ctx, c, ino, offset, data)
+	delta, err := writeDurably()
 	return WriteResult{Delta: delta, Verifier: f.Verifier(ino)}, err
 }
 

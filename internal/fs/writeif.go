@@ -2,7 +2,6 @@ package fs
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 
@@ -28,7 +27,7 @@ var errComparisonOutdated = errors.New("the range has changed since it was compa
 
 // WriteIf is Write, but fails with ErrChanged unless each page of its range is as expected, or has
 // the new bytes already. What lies beyond the end of the file counts as zeros.
-// The caller needs the right to read too, since the answer tells of the file's bytes.
+// Within the file the caller needs the right to read too, since the answer tells of its bytes.
 func (f *FS) WriteIf(ctx context.Context, c Caller, ino Ino, offset int64, data []byte, cond WriteCondition) (Delta, error) {
 	if err := checkWrite(offset, data); err != nil {
 		return Delta{}, err
@@ -43,6 +42,31 @@ func (f *FS) WriteIf(ctx context.Context, c Caller, ino Ino, offset int64, data 
 			return delta, err
 		}
 	}
+}
+
+// WriteIntoHole is WriteUnstable for bytes that may replace only zeros, in a file that reaches their offset.
+// An unstable write meets those terms by itself, since it only ever fills a hole, and is lost if the file is truncated.
+func (f *FS) WriteIntoHole(ctx context.Context, c Caller, ino Ino, offset int64, data []byte, memory Memory) (WriteResult, error) {
+	if offset > 0 && !f.unstable.hasByte(ino, offset-1) {
+		if attr, err := f.GetAttr(ctx, ino); err != nil || attr.Size < offset {
+			memory = noMemory{} // WriteIf will tell why, unless an earlier copy has taken effect.
+		}
+	}
+	return f.writeUnstableOr(ctx, c, ino, offset, data, memory, func() (Delta, error) {
+		return f.WriteIf(ctx, c, ino, offset, data, WriteCondition{MinSize: offset})
+	})
+}
+
+// noMemory lets no write be unstable.
+type noMemory struct{ Memory }
+
+func (noMemory) TryAcquire(int64) bool { return false }
+
+func (u *unstableWrites) hasByte(ino Ino, offset int64) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	file := u.files[ino]
+	return file != nil && file.overlaps(offset, offset+1)
 }
 
 // A comparison is what a range was made of when it met a condition. A nil one admits anything.
@@ -64,7 +88,10 @@ func (f *FS) compare(ctx context.Context, c Caller, ino Ino, offset int64, data 
 		n := watchInode(tx, ino, func(past, current *inode) bool {
 			return sameBytes(past, current, max(end, cond.MinSize))
 		})
-		if err := cmp.Or(c.mayUseFile(n, MayWrite), c.mayUseFile(n, MayRead)); err != nil {
+		if err := c.mayUseFile(n, MayWrite); err != nil {
+			return err
+		}
+		if err := c.mayUseFile(n, MayRead); err != nil && offset < n.Size {
 			return err
 		}
 		compared.inode = n

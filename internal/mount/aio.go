@@ -11,7 +11,7 @@ import (
 
 // The kernel makes the writes of an io_submit one after another, before that call returns. Their
 // flags are still in the caller's memory, but nothing says which of them a WRITE belongs to.
-// So one that lies within a write to an offset is taken for that, and only another for an append.
+// So one is taken for an append only if it lies within no write to an offset.
 
 // maxVectors is as many pieces of memory as one system call takes. A larger batch is not looked at.
 const maxVectors = 1024
@@ -33,10 +33,10 @@ const aioWrite, aioWriteVector = 1, 8
 type span struct{ _, length uint64 }
 
 // flagsOfBatch returns RWF_APPEND or RWF_NOAPPEND if a WRITE has that flag, or else 0.
-func (fs *fileSystem) flagsOfBatch(n *node, in *fuse.WriteIn, count, list uint64) (flags uint64) {
+func (fs *fileSystem) flagsOfBatch(n *node, in *fuse.WriteIn, count, list uint64) (flags uint64, areKnown bool) {
 	requests := readBatch(in.Pid, count, list)
 	if !slices.ContainsFunc(requests, func(r aioRequest) bool { return r.flags&(unix.RWF_APPEND|unix.RWF_NOAPPEND) != 0 }) {
-		return 0
+		return 0, requests != nil
 	}
 	var hasAppend, isAtOffset bool
 	for _, r := range requests {
@@ -51,15 +51,15 @@ func (fs *fileSystem) flagsOfBatch(n *node, in *fuse.WriteIn, count, list uint64
 			continue
 		}
 		if r.flags&unix.RWF_NOAPPEND != 0 {
-			return unix.RWF_NOAPPEND
+			return unix.RWF_NOAPPEND, true
 		}
 		hasAppend = hasAppend || appends
 		isAtOffset = isAtOffset || !appends
 	}
 	if hasAppend && !isAtOffset {
-		return unix.RWF_APPEND
+		return unix.RWF_APPEND, true
 	}
-	return 0
+	return 0, !hasAppend
 }
 
 // leadsTo has the kernel ask no file system.

@@ -19,10 +19,36 @@ import (
 // ignores that offset, and has the cluster put the bytes at the end. They are durable before the
 // call returns: if they waited in write-behind, a later append on another machine could go first.
 
-// isAppend goes by the flags of the call where it can. FUSE passes only those of the open file.
-func (fs *fileSystem) isAppend(n *node, in *fuse.WriteIn) bool {
-	flags := fs.flagsOfCall(n, in)
-	return flags&unix.RWF_APPEND != 0 || (in.Flags&syscall.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0)
+// A placement says where a program's write goes.
+type placement uint8
+
+const (
+	atOffset placement = iota
+	atEnd
+	// intoHole is for one that may be of either kind. It goes to its offset, but fails rather than replace any bytes.
+	intoHole
+)
+
+// placementOf is the one reason to look at a writer's system call. FUSE passes only the flags of the open file, so a write
+// with RWF_APPEND comes as a plain one at the kernel's size. To send all those intoHole would need no look. But then
+// ranks that each save one small file would fail, and so would any program that overwrites what another has just added.
+func (fs *fileSystem) placementOf(n *node, in *fuse.WriteIn) placement {
+	kernel := n.inKernel()
+	hasAppendFlag := in.Flags&syscall.O_APPEND != 0
+	isBeforeEnd := in.Offset < kernel.leastEnd
+	if isBeforeEnd && !hasAppendFlag {
+		return atOffset
+	}
+	flags, areKnown := fs.flagsOfCall(n, in)
+	switch {
+	case flags&unix.RWF_NOAPPEND != 0 || (isBeforeEnd && !areKnown):
+		return atOffset
+	case flags&unix.RWF_APPEND != 0 || hasAppendFlag:
+		return atEnd
+	case !areKnown && (in.Offset == kernel.minSize || in.Offset == kernel.maxSize):
+		return intoHole
+	}
+	return atOffset
 }
 
 // append sends bytes that the kernel believes to go at the WRITE's offset. To the kernel's pages they are like another machine's.
@@ -43,21 +69,24 @@ func (fs *fileSystem) append(ctx context.Context, n *node, cred *nfsclient.Cred,
 	return fs.dropRange(ctx, n, int64(in.Offset), 0)
 }
 
-// flagsOfCall returns those of the pwritev2 or io_submit that a WRITE comes from, or 0 for any other call.
-func (fs *fileSystem) flagsOfCall(n *node, in *fuse.WriteIn) (flags uint64) {
+// flagsOfCall returns those of the system call that a WRITE comes from. A write of io_uring may come during any call.
+func (fs *fileSystem) flagsOfCall(n *node, in *fuse.WriteIn) (flags uint64, areKnown bool) {
 	var other, count, list uint64
 	switch number, arguments := callOf(in.Pid); number {
+	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
+		return 0, true
 	case unix.SYS_PWRITEV2:
-		_, _ = fmt.Sscan(arguments, &other, &other, &other, &other, &other, &flags)
+		_, err := fmt.Sscan(arguments, &other, &other, &other, &other, &other, &flags)
+		return flags, err == nil
 	case unix.SYS_IO_SUBMIT:
 		_, _ = fmt.Sscan(arguments, &other, &count, &list)
-		flags = fs.flagsOfBatch(n, in, count, list)
+		return fs.flagsOfBatch(n, in, count, list)
 	}
-	return flags
+	return 0, false
 }
 
 // callOf returns the system call in which a thread waits, or -1 if /proc does not tell.
-// Every write pays for it, so it keeps to few system calls itself.
+// Most writes pay for it, so it keeps to few system calls itself.
 func callOf(thread uint32) (number int, arguments string) {
 	const patience = time.Second // for a thread that has sent its request, and is about to sleep
 	file, err := unix.Open("/proc/"+strconv.Itoa(int(thread))+"/syscall", unix.O_RDONLY|unix.O_CLOEXEC, 0)

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"os"
 	"strconv"
 	"testing"
@@ -23,7 +24,7 @@ func TestAThreadOfIOUringIsNotTakenToBeInTheCallThatMadeIt(t *testing.T) {
 		threads, _ := os.ReadDir("/proc/self/task")
 		for _, entry := range threads {
 			thread, _ := strconv.Atoi(entry.Name())
-			if !isOfIOUring(uint32(thread)) {
+			if !bytes.HasPrefix(threadStatus(uint32(thread)), []byte("Name:\tiou-")) {
 				continue
 			}
 			if number, _ := callOf(uint32(thread)); number == unix.SYS_IO_URING_ENTER {

@@ -126,11 +126,14 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, origin writebehind
 		return f.node.storePages(ctx, cred, origin, offset, data)
 	}
 	mustSync := in.Flags&syscall.O_DSYNC != 0 || !fs.writesBehind
-	if fs.isAppend(f.node, in) {
+	switch fs.placementOf(f.node, in) {
+	case atEnd:
 		mustSync = true
 		err = fs.append(ctx, f.node, cred, origin, in, data)
-	} else {
+	case atOffset:
 		err = fs.store(ctx, f, in, data, func() error { return f.node.writes.Write(ctx, cred, origin, offset, data) })
+	case intoHole:
+		err = fs.store(ctx, f, in, data, func() error { return f.node.writes.WriteIntoHole(ctx, cred, origin, offset, data) })
 	}
 	if err == nil && mustSync {
 		err = f.sync(ctx)
@@ -148,5 +151,8 @@ func (n *node) endWrite(ctx context.Context, in *fuse.WriteIn) {
 		n.hasPages.Store(true)
 	}
 	n.awaitCorrection(ctx)
-	n.editKernelView(func(k *kernelView) { k.noteReaches(end) })
+	n.editKernelView(func(k *kernelView) {
+		k.noteReaches(end)
+		k.leastEnd = max(k.leastEnd, end)
+	})
 }

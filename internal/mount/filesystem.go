@@ -160,7 +160,7 @@ func (fs *fileSystem) close() {
 		fs.release(ctx, f)
 	}
 	fs.lateReleases.Wait()
-	fs.dropIdleAnchor()
+	fs.dropIdleAnchor(true)
 	fs.endAllReopens()
 	fs.locks.Close(ctx)
 }

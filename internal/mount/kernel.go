@@ -26,6 +26,8 @@ import (
 type kernelView struct {
 	// The kernel's size lies between these.
 	minSize, maxSize uint64
+	// leastEnd is the least offset at which an append can come. A notice does not raise it, since the kernel may have chosen the offset before that.
+	leastEnd uint64
 	// doubtedSize is one that it may have kept, because correctKernel has failed while writes could overlap every reply.
 	// It would take a page that ends short of that for one with zeros, so such a page is refused.
 	doubtedSize uint64
@@ -68,6 +70,7 @@ func (k *kernelView) noteOffered(size uint64, askedAt time.Time) {
 
 // noteShortRead is for the end of a read of its pages, to which the kernel may lower its size.
 func (k *kernelView) noteShortRead(end uint64, askedAt time.Time) {
+	k.leastEnd = min(k.leastEnd, end)
 	if askedAt.After(k.reachedAt) {
 		k.minSize = min(k.minSize, end)
 	}

@@ -242,6 +242,6 @@ func (fs *fileSystem) watchMappers(ctx context.Context) {
 				f.mapper.look(fs.pool.Now())
 			}
 		}
-		fs.dropIdleAnchor()
+		fs.dropIdleAnchor(true)
 	}
 }

@@ -201,8 +201,9 @@ func fuseOptions(o Options) *fuse.MountOptions {
 		// a writer who is not the owner may not make.
 		ExtraCapabilities: fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HANDLE_KILLPRIV,
 		// The kernel would drop a file's pages for this mount's own writes: see ownchanges.go.
-		// With a cache nothing watches open files, so it must go on asking about them as it reads.
-		ExplicitDataCacheControl: o.Cache == 0,
+		// But it then no longer asks about a file at each read of its pages. It must with a cache, since nothing then watches
+		// open files. So it must where writes go through the pages, since one beyond the end leaves zeros in place of others' bytes.
+		ExplicitDataCacheControl: o.Cache == 0 && !o.AsOnOldLinux && !isKernelBefore(6, 6),
 		// Attributes that come with a listing are of no use unless they may be kept.
 		DisableReadDirPlus:   o.Cache == 0,
 		EnableSymlinkCaching: true, // a link's target never changes

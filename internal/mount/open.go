@@ -114,6 +114,11 @@ func (r *request) checkAccess(n *node, flags uint32) error {
 // open fails with ErrStale if the file is gone, and the kernel then looks up its name again.
 func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 	fs := r.fs
+	n.editKernelView(func(k *kernelView) {
+		if n.opens.Load() == 0 { // so that no write is on its way
+			k.leastEnd = k.minSize
+		}
+	})
 	isCreate := flags&syscall.O_CREAT != 0 // A create must not be made twice.
 	if err := fs.noteOpened(r.ctx, n, isCreate); err != nil {
 		return err
@@ -135,8 +140,10 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 		fs.mappableFiles.Add(1)
 		n.mappableFiles.Add(1)
 		f.mapper = n.mappers.add(r.caller.Pid)
-		if fs.copiesWriteBacks {
-			fs.holdAnchor()
+		if fs.copiesWriteBacks && !fs.holdAnchor() {
+			fs.endMappable(f)
+			fs.noteClosed(r.ctx, n)
+			return errDetached
 		}
 	}
 	if n.twins.IsComplete() {
@@ -320,6 +327,7 @@ func (fs *fileSystem) endMappable(f *openFile) {
 	n.twins.Release()
 	n.mappableFiles.Add(-1)
 	fs.mappableFiles.Add(-1)
+	fs.dropIdleAnchor(false)
 }
 
 func (fs *fileSystem) release(ctx context.Context, f *openFile) {

@@ -34,7 +34,7 @@ const (
 )
 
 var (
-	errDetached     = errors.New("the mount is no longer at its directory")
+	errDetached     = errors.New("the mount is no longer attached anywhere that its process can see")
 	errKernelIsLong = errors.New("the file has been truncated elsewhere, and the kernel could not be told; close it on this machine, and open it again")
 )
 
@@ -72,6 +72,7 @@ func (fs *fileSystem) tryToCorrectKernel(ctx context.Context, n *node) (isHeeded
 	n.editKernelView(func(k *kernelView) {
 		k.noteTaken(attr, askedAt)
 		k.minSize = min(k.minSize, has.Size)
+		k.leastEnd = min(k.leastEnd, has.Size)
 	})
 	return true, nil
 }

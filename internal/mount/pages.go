@@ -117,16 +117,18 @@ func (fs *fileSystem) store(ctx context.Context, f *openFile, in *fuse.WriteIn, 
 	n.dropReadAhead()
 	n.storing.Release(1)
 
+	// A write beyond the end makes the last page's padding part of the file, so that page goes too.
+	from := min(offset, int64(n.inKernel().minSize))
 	switch {
 	case err != nil:
 		return err
 	case isThroughPages(in) && n.pageTraffic.noteWrite(in.Pid, offset, end):
-		return fs.dropRefetched(ctx, n, offset, end)
+		return fs.dropRefetched(ctx, n, from, end)
+	case isThroughPages(in) && from < offset && fs.mapsDirectFiles: // An older kernel asks about the file before it reads that page.
+		return fs.dropRefetched(ctx, n, from, end)
 	case isThroughPages(in):
 		n.twins.NoteWritten(offset, data)
 	case n.hasPages.Load():
-		// A write beyond the end makes the last page's padding part of the file, so that page goes too.
-		from := min(offset, int64(n.inKernel().minSize))
 		return fs.dropRange(ctx, n, from, end-from)
 	}
 	return nil

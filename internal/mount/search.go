@@ -67,10 +67,12 @@ func (r *request) refuseLookup(name string) fuse.Status {
 }
 
 // kernelDropsRefusedEntries is false from Linux 7.3, the earliest that was seen to keep them.
-func kernelDropsRefusedEntries() bool {
+func kernelDropsRefusedEntries() bool { return isKernelBefore(7, 3) }
+
+func isKernelBefore(wantedMajor, wantedMinor int) bool {
 	var system unix.Utsname
 	var major, minor int
 	_ = unix.Uname(&system) // Without a version, it counts as old.
 	_, _ = fmt.Sscanf(string(system.Release[:]), "%d.%d", &major, &minor)
-	return major < 7 || (major == 7 && minor < 3)
+	return major < wantedMajor || (major == wantedMajor && minor < wantedMinor)
 }

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -15,11 +14,11 @@ import (
 // that it knows. That would undo what other machines have written or truncated since. Its request is exactly
 // that of an ftruncate, and only /proc tells them apart, if it can.
 //
-// Where it cannot, a truncation to the kernel's own size is refused if it would shorten the file. The kernel
-// ignores the refusal. A program that did ask can ask again, since the kernel is told the size first.
+// Where it cannot, a truncation to the kernel's own size is refused unless the file has that size too. The kernel
+// ignores the refusal. A program that did ask can ask again once the kernel has the new size: at once if the
+// file has grown, and otherwise after a stat.
 //
-// One that would lengthen the file is refused only if it follows a failed write, or comes through io_uring.
-// To refuse them all would fail ranks that each open one file with O_TRUNC, and then give it its size.
+// To refuse them all would need no look at /proc. But it would fail ranks that each open one file with O_TRUNC, and then give it its size.
 
 var errStaleTruncation = errors.New("a truncation to the size that this machine last knew was refused, since the file has another by now")
 
@@ -36,14 +35,8 @@ func (r *request) truncate(f *openFile, change nfsclient.SetAttr) (nfsclient.Att
 	if !isKernelsSize {
 		return r.setAttr(n, change, nil)
 	}
-	mayLengthen := atFailure == nil
-	switch call, _ := callOf(r.caller.Pid); {
-	case isOfIOUring(r.caller.Pid) || call == unix.SYS_IO_URING_ENTER:
-		mayLengthen = false
-	case call == unix.SYS_FTRUNCATE:
+	if call, _ := callOf(r.caller.Pid); call == unix.SYS_FTRUNCATE {
 		return r.setAttr(n, change, nil)
-	case call == unix.SYS_IO_SUBMIT:
-		return nfsclient.Attr{}, nfsclient.ErrInval
 	}
 	for {
 		attr, err := r.fs.refresh(r.ctx, n)
@@ -52,9 +45,8 @@ func (r *request) truncate(f *openFile, change nfsclient.SetAttr) (nfsclient.Att
 		}
 		if attr.Size > size {
 			r.showGrowth(n, attr.Size)
-			return attr, errStaleTruncation
 		}
-		if attr.Size < size && !mayLengthen {
+		if attr.Size != size {
 			return attr, errStaleTruncation
 		}
 		if attr, err = r.setAttr(n, change, &attr.Ctime); !errors.Is(err, nfsclient.ErrNotSync) {
@@ -74,8 +66,4 @@ func (r *request) showGrowth(n *node, size uint64) {
 	ctx, cancel = context.WithTimeout(r.ctx, time.Second)
 	defer cancel()
 	_ = r.fs.raiseKernelSize(ctx, n, size)
-}
-
-func isOfIOUring(thread uint32) bool {
-	return bytes.HasPrefix(threadStatus(thread), []byte("Name:\tiou-"))
 }

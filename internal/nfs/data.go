@@ -22,6 +22,8 @@ const (
 	//
 	// The WRITE fails with NFS3ERR_NOT_SYNC unless that holds. See fs.WriteIf.
 	conditional = 3
+	// intoHole is Shoal's own too. It is unstable, and may replace only zeros. See fs.WriteIntoHole.
+	intoHole = 4
 )
 
 // stampResends is the stamp in the credential of a client that sends lost writes
@@ -38,7 +40,7 @@ func decodeRange(d *xdr.Decoder) (offset int64, count int) {
 
 func decodeStability(d *xdr.Decoder) (stability uint32, condition fs.WriteCondition) {
 	const maxHashes = maxTransfer/pagehash.Size + 1
-	if stability = d.UpTo(conditional); stability != conditional {
+	if stability = d.UpTo(intoHole); stability != conditional {
 		return stability, condition
 	}
 	condition.MinSize = decodeOffset(d)
@@ -87,13 +89,13 @@ func (r *request) write(ino fs.Ino) error {
 	if err := r.Args.Err(); err != nil {
 		return err
 	}
-	if count > len(data) || (isAppend && stability == conditional) {
+	if count > len(data) || (isAppend && stability > fileSync) {
 		return fs.ErrInvalid
 	}
 	var result fs.WriteResult
 	var err error
 	// A client asks for a lone write to be stable, to spare itself the COMMIT.
-	r.caller.InBurst = stability == unstable
+	r.caller.InBurst = stability == unstable || stability == intoHole
 	switch {
 	case isAppend:
 		result.Delta, err = r.fs.Append(r.ctx, r.caller, ino, data[:count])
@@ -101,6 +103,8 @@ func (r *request) write(ino fs.Ino) error {
 	case stability == conditional:
 		result.Delta, err = r.fs.WriteIf(r.ctx, r.caller, ino, offset, data[:count], condition)
 		result.Verifier = r.fs.Verifier(ino)
+	case stability == intoHole:
+		result, err = r.fs.WriteIntoHole(r.ctx, r.caller, ino, offset, data[:count], r.unstableMemory)
 	case stability == unstable && r.mayAnswerUnstable():
 		result, err = r.fs.WriteUnstable(r.ctx, r.caller, ino, offset, data[:count], r.unstableMemory)
 	default:

@@ -139,6 +139,15 @@ func (c Client) WriteIf(ctx context.Context, h Handle, offset uint64, p []byte, 
 	return c.write(ctx, e, sectionOf(p))
 }
 
+// WriteIntoHole is a WriteIf that expects zeros, in a file that reaches offset. Unlike that, it may be Unstable.
+func (c Client) WriteIntoHole(ctx context.Context, h Handle, offset uint64, p []byte, how Stability) (WriteResult, error) {
+	const intoHole = 4 // in place of Unstable
+	if how != Unstable {
+		return c.WriteIf(ctx, h, offset, p, Condition{MinSize: offset})
+	}
+	return c.Write(ctx, h, offset, p, intoHole)
+}
+
 func sectionOf(p []byte) *io.SectionReader {
 	return io.NewSectionReader(inMemory{bytes.NewReader(p), p}, 0, int64(len(p)))
 }

@@ -168,6 +168,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [GROUP1](group1-second-replace-drained-the-new-drives.md) | `shoal replace enc1`, interrupted and run again, drained the new drives too |
 | [GROUP2](group2-claims-without-room.md) | With no room for a third copy, reads of keys that had a PUT in flight hung |
 | [GROUP3](group3-merges-without-room.md) | With the hosts full and one drive lost, a few acked keys still could not be read |
+| [GROMMET2](grommet2-refused-truncation.md) | An `ftruncate` to the size that the kernel knows can get EIO |
 | [GUEST1](guest1-failed-asynchronous-write.md) | An asynchronous write that failed cut off what other machines had saved |
 | [GUEST2](guest2-asynchronous-read-at-the-end.md) | An asynchronous read with `O_DIRECT` ended where the file no longer did |
 | [GUEST3](guest3-reload-of-the-balancer.md) | After a reload of the shipped HAProxy, NFS clients hung for as long as their front-end was frozen |

@@ -19,10 +19,13 @@ That reader then found none in 306 rounds with `fchmod` and 154 with `ftruncate`
 
 **Cost.** More notices to the kernel when a file that has pages is found to have grown. They were not measured.
 
-**Still open.**
+**Proof for the rest.** The only notice that puts bytes into a page raises the size first. So the mount must choose a moment to raise it, and these runs look the same to it:
 
-- A `chmod` gets its reply, and waits for a core before it takes that in. If the size is raised meanwhile, the reply lowers it again, and the kernel clears the end of a page that may be being read.
-  Nothing in FUSE tells the mount when a reply has been taken in. `AReaderFindsNoZerosAfterAChmodThatWasHeldUp` is expected to fail.
-- An `ftruncate` that extends a file which is open there for reading and writing still shows the zeros for a moment. A dirty page cannot be dropped then, and [the attempt was worse](swell2-extension-with-a-dirty-page.md).
-- By reading: Linux takes a page first and looks at the size afterwards. A reader that is preempted between the two, for the whole of the drop and the raise, still copies the padding. The runs above had `preempt=none`.
-  No fix is possible: the mount cannot see who holds a page, and the only notice that puts bytes into one raises the size first.
+- Linux takes a page first and looks at the size afterwards. In one run a reader has been preempted between the two, and will copy the padding once the size is raised. In the other there is no reader, and the size must be raised. A read of a cached page sends nothing.
+  This was found by reading. The runs above had `preempt=none`.
+- A `chmod` has had its reply. In one run it has taken that in. In the other it is waiting for a core, and will lower the size again, and clear the end of a page that may be being read. Nothing in FUSE tells which.
+  A call of the mount's own could wait for the inode's lock, but the request that it is serving may hold that. `AReaderFindsNoZerosAfterAChmodThatWasHeldUp` is expected to fail.
+- An `ftruncate` extends a file that may be mapped. In one run the last page is clean, and should be dropped first. In the other it is dirty, and the drop [would wait for that very call](swell2-extension-with-a-dirty-page.md).
+- Before Linux 6.6, [a write](moor5-writes-before-linux-6-6.md) or [an append](moor7-appends-before-linux-6-6.md) has gone through a page that should be dropped. In one run the page is free. In the other the writer holds its lock until it is answered.
+
+Reads of files that are open for writing too [stay out of the pages](../design/choice-of-path.md) from Linux 6.6.

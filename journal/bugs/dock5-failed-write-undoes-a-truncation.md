@@ -8,9 +8,7 @@
 
 **Test.** `test/mount`: `AFailedAsynchronousWriteUndoesNoTruncation`. The tester's script, which uses `io_uring` itself, now passes too.
 
-**Cost.** If another machine has truncated a file, a true `ftruncate` to the very size that this machine last knew can get EIO. On a mount that may not trace it does so once, after a failed write. Through `io_uring` it does so until a `stat`.
-It gets EIO once too if the file has grown. These refusals are an open bug (GROMMET2). No fix was tried, since the kernel's own truncation is the same request, and would undo acked data.
-`AnUntracedTruncationToTheSizeThatTheKernelKnowsSucceeds` is expected to fail.
+**Second fix.** A write from a bad address fails before it reaches the mount, so that case still grew the file. Now every truncation to the kernel's size is refused if the file has another, unless it is seen to come from `ftruncate`.
+The test is `AnUntracedWriteFromABadAddressUndoesNoTruncation`. To skip it and report success, as Linux's NFS client does, would leave a true `ftruncate` undone with no error.
 
-**Still open.** A write from a bad address fails before it reaches the mount. If it came through AIO, and the mount may not trace its caller, all that the mount gets is the request of an `ftruncate`, bit for bit.
-Refusing all of those would fail ranks that each open one file with `O_TRUNC` and then give it its size, which is far more common. So no fix is left to try. `AnUntracedWriteFromABadAddressUndoesNoTruncation` is expected to fail.
+**Cost.** [GROMMET2](grommet2-refused-truncation.md).

@@ -7,15 +7,22 @@
 **Fix.** For every write, the mount reads the caller's flags in `/proc/TID/syscall`. A write with `RWF_APPEND` is then [an append like any other](mount1-stale-append.md).
 For `io_submit` it reads the batch from the caller's memory (`internal/mount/aio.go`). A WRITE that lies within one of the batch's writes to an offset of that file is taken for that, and any other for an append, if the batch has one.
 
-**What remains.** `/proc/TID/syscall` does not show the flags of `io_uring`, or anything of a process that the mount may not trace. The kernel builds a WRITE's flags from the open file's, with only `O_DSYNC` and `O_SYNC` added
-(`fuse_write_flags` in `fs/fuse/file.c`), and has turned `RWF_APPEND` into an offset by then. So such a write reaches the mount exactly as a `pwrite` at the kernel's size does, and the two must end up in different places.
-Refusing both, whenever the file has grown elsewhere, would refuse the first write of a rank that shares a checkpoint file with others. The same holds for `RWF_NOAPPEND` and an append.
+**Second fix.** `/proc/TID/syscall` does not show the flags of `io_uring`, or anything of a process that the mount may not trace. Nor does anything say which request of a batch a WRITE belongs to. Such an append still overwrote.
+Now a write whose flags are unknown, and whose offset is the kernel's size, may replace only zeros, in a file that still reaches that far. Otherwise it gets EIO. An unstable write meets those terms by itself, so streams are as fast as before.
+A write with `O_APPEND` whose offset is below any size that the kernel can have had goes to that offset. Other writes below that size are no longer traced. [The design](../design/choice-of-path.md) says why the rest are.
 
-So no fix is possible for a caller that the mount may not trace, or for `io_uring`, whose program may reuse an entry once it has been submitted.
-Nor does anything say which request of a batch a WRITE belongs to. So an append that, at the kernel's size, would lie within another write of its batch is still taken for that write, and so is the like case with `RWF_NOAPPEND`.
-A batch of over 1,024 requests is not looked at, since each of its writes would read it all. No fix is left to try.
+**Proof for the rest.** The kernel builds a WRITE's flags from the open file's (`fuse_write_flags`), and has turned `RWF_APPEND` into an offset by then. So these pairs send the same requests:
 
-**Tests.** `test/mount`: `AWriteWithRWFNoAppendGoesToItsOffset`, `AWriteWithRWFAppendOverwritesNothing` and `EachAsynchronousWriteGoesWhereItsFlagsSay`. `AnUntracedWriteWithRWFAppendOverwritesNothing` is expected to fail.
+- Another machine has extended an empty file, and left a hole at its start. In one run a program appends, and its bytes belong at the end. In the other the first rank of a shared checkpoint writes at 0, and they belong in the hole. To refuse both would refuse that rank.
+- The mount raises the kernel's size, and then gets a WRITE at the old one. In one run it is an append that took its offset just before. In the other a program has seen the new bytes, and overwrites them.
+- A descriptor has `O_APPEND`. In one run the program appends. In the other it gives `RWF_NOAPPEND`, and an offset that the kernel's size may have had since the last write.
+
+A linked write of `io_uring` can also come while its thread is in another write, and [is then given that call's flags](swell1-worker-of-io-uring.md).
+
+**Tests.** `test/mount`: `AWriteWithRWFNoAppendGoesToItsOffset`, `AWriteWithRWFAppendOverwritesNothing`, `EachAsynchronousWriteGoesWhereItsFlagsSay`, `AnUntracedWriteWithRWFAppendGoesToTheEndOrFails` and `AnUntracedWriteWithRWFNoAppendGoesToItsOffset`.
+`AnUntracedWriteWithRWFAppendGoesBeyondANewHole` is expected to fail.
 
 **Cost.** Every `write` takes about 25 µs more. In two runs each on four cores, one of 100 bytes took 113 and 109 µs against 89 and 88, and one of 4 KiB 134 and 114 against 101 and 87.
 Each write through AIO also reads its whole batch, in two system calls. That was not measured.
+
+Where the flags are unknown, a plain write over what another machine has just added now gets EIO too, unless the bytes are the same. A durable write at the end reads the metadata once more there.

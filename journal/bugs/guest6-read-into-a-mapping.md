@@ -29,3 +29,7 @@ On Linux 6.11 or later, a mapping on any other mount of FUSE or NFS counts too.
 | Write the bytes into the caller's memory | It needs the same guess at the buffer |
 
 For a local file with `O_DIRECT` no fix is possible, since no mount hears of the read.
+
+**Second fix.** An `open`, a `stat` and the check of each second no longer drop pages that only this mount has changed (`ownchanges.go`). The test is `OpensAndStatsDropNoPageThatOnlyThisMountHasChanged`.
+Each `mmap` still does, as do a resize, an unlock and another machine's change. [The design](../design/choice-of-path.md) that would spare the `mmap` makes other programs wrong.
+It cannot be made an error either: a READ does not tell where its buffer is, and that drop does not reach the mount.

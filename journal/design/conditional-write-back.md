@@ -36,3 +36,21 @@ Pages still go through write-behind, because a killed program cannot end until t
 ## What it cannot see
 
 A store of the value that a page already shows (CLIENT5), and another machine's write of the values that the file already has (GAFF2). Their entries have the details.
+
+## The price
+
+MB/s of the mounts of b52cb85 and of this design, in turn, against one cluster. All shared four cores of a busy machine, with drives in memory, so only differences that every run shows mean anything.
+
+| | Before | After |
+|---|---|---|
+| `np.memmap` fills a new file of 128 MiB | 168, 222, 182 | 140, 180, 160 |
+| It rewrites that file | 169, 217, 220 | 127, 153, 146 |
+| Writes of 1 MiB | 110, 127, 103 | 102, 121, 112 |
+| The same with `write-behind` | 466, 454, 471, 457 | 483, 462, 401, 475 |
+| 16 writers | 241, 290, 190 | 194, 225, 237 |
+| The same with `write-behind` | 519, 493, 473, 477 | 523, 468, 454, 498 |
+| Four ranks write ranges of one file | 86, 117, 108 | 89, 95, 115 |
+| The same with `write-behind` | 242, 220, 196 | 283, 271, 328 |
+| Samples of 150 KB, a second | 200, 303, 256 | 224, 265, 322 |
+
+So writes through a mapping are slower by an eighth to a third. Each page is copied and hashed on both sides, and the old bytes are read from the drives. Other paths show no change.

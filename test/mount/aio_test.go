@@ -3,6 +3,7 @@ package mount
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
@@ -112,7 +113,8 @@ func (s scene) failAfterTruncation(data []byte, offset uint64) {
 	s.asynchronously(aioWrite, file, data, offset, 0)
 	s.wantContent(s.there+"/file", nil)
 
-	s.check(file.Truncate(5)) // A program may ask for just the same.
+	must(file.Stat())
+	s.check(file.Truncate(5)) // A program may ask for the same, once the kernel has another size.
 	s.wantContent(s.there+"/file", make([]byte, 5))
 }
 
@@ -182,4 +184,43 @@ func (s scene) binaryUnder(program, options string) string {
 func TestAnAsynchronousDirectReadOfAWritableFileSeesItsGrowth(t *testing.T) {
 	s, _ := newDistantScene(t)
 	s.followAsynchronously(os.O_RDWR | unix.O_DIRECT)
+}
+
+// Such a write fails before it reaches the mount.
+func TestAnUntracedWriteFromABadAddressUndoesNoTruncation(t *testing.T) {
+	s, _ := newDistantScene(t)
+	unreadable := must(unix.Mmap(-1, 0, 4096, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS))
+	s.failAfterTruncation(unreadable, 0)
+}
+
+// A mount that may not trace sees AIO as any mount sees io_uring. A whole MiB is sent as an unstable write.
+func TestAnUntracedWriteWithRWFAppendGoesToTheEndOrFails(t *testing.T) {
+	s, _ := newDistantScene(t)
+	here := s.mountUntracing()
+	for _, record := range [][]byte{[]byte("here"), randomBytes(mib)} {
+		for _, size := range []int{mib, mib + 5, 5} {
+			name, saved := fmt.Sprint("/", len(record), "-", size), randomBytes(size)
+			s.write(s.there+name, make([]byte, mib))
+			file := s.open(here+name, os.O_WRONLY)
+			s.write(s.there+name, saved)
+			count := s.asynchronously(aioWrite, file, record, 0, unix.RWF_APPEND)
+			if err := file.Close(); err == nil && count > 0 {
+				saved = append(saved, record...)
+			} else if size == mib {
+				t.Errorf("the end has not moved, but the append gives %d, and close %v", count, err)
+			}
+			s.wantContent(s.there+name, saved)
+		}
+	}
+}
+
+func TestAnUntracedWriteWithRWFNoAppendGoesToItsOffset(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.write(s.there+"/file", []byte("saved"))
+	file := s.open(s.mountUntracing()+"/file", appending)
+	if _, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("S")}, 0, unix.RWF_NOAPPEND); err == unix.EOPNOTSUPP {
+		t.Skip("needs Linux 6.9")
+	}
+	s.check(file.Close())
+	s.wantContent(s.there+"/file", []byte("Saved"))
 }

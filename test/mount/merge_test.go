@@ -74,7 +74,9 @@ assert (read(there)[::4096], read(there)[1::4096]) == (b"ssss", b"-ww-")
 
 // A page that is dropped loses whatever is being read straight into it.
 func TestOpensAndStatsDropNoPageThatOnlyThisMountHasChanged(t *testing.T) {
-	onOldAndNewLinux(t, `
+	s, _ := newDistantScene(t)
+	s.runPython(`
+if tuple(map(int, os.uname().release.split(".")[:2])) < (6, 6): sys.exit() # Such a kernel reads through its pages, and drops them.
 write(there, b"-" * 4096)
 pages = mapped(os.open(here, os.O_RDWR), 4096)
 for letter in b"abc":
@@ -99,5 +101,20 @@ for content in os.urandom(size), bytes(size):
     pages[:] = content
     msync(pages)
     assert read(there) == content
+`)
+}
+
+func TestAWriteBeyondTheEndShowsNoZerosInPlaceOfAnotherMachinesBytes(t *testing.T) {
+	onOldAndNewLinux(t, `
+for flags in 0, os.O_DIRECT:
+    write(there, b".")
+    file = os.open(here, os.O_RDWR | flags)
+    fcntl.fcntl(file, fcntl.F_SETFL, 0)
+    os.pread(file, 1, 0)
+    write(there, b"bbb", "ab")
+    os.pwrite(file, b"a", 4)
+    got = os.pread(file, 5, 0)
+    assert got == b".bbba", got
+    os.close(file)
 `)
 }

@@ -311,3 +311,24 @@ func TestAnUnprivilegedUnlockWaitsForWriteBacksOnOldLinux(t *testing.T) {
 	s.here = s.mountWithout("-sys_ptrace,-dac_read_search", "--as-on-old-linux")
 	anUnlockWaitsForWriteBacks(s)
 }
+
+func TestTheUnmountOfABoundMountLeavesTheKernelItsWriteBacksOnOldLinux(t *testing.T) {
+	s, _ := newLoneDistantScene(t)
+	old, bound := mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux"), mounttest.Dir(t)
+	s.check(unix.Mount(old.Dir, bound, "", unix.MS_BIND, ""))
+	mounttest.Unmount(old.Dir)
+	s.unmountBeforeALastClose(bound, old.Process)
+}
+
+// It could not keep the kernel's connection until the file's pages had come.
+func TestADetachedMountOpensNothingThatCanBeMappedForWritingOnOldLinux(t *testing.T) {
+	const script = `
+MNT_DETACH = 2
+os.chdir(sys.argv[1])
+assert libc.umount2(sys.argv[1].encode(), MNT_DETACH) == 0
+os.close(os.open("file", os.O_WRONLY | os.O_CREAT))
+assert libc.open(b"file", os.O_RDWR) < 0, "the file has been opened"
+`
+	s, _ := newLoneDistantScene(t)
+	s.check(s.startJob(script, mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux").Dir).Wait())
+}

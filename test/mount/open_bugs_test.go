@@ -74,19 +74,6 @@ func (s scene) onTwoLinuxMounts(options, script string) {
 	}
 }
 
-// A mount that may not trace sees AIO as any mount sees io_uring.
-func TestAnUntracedWriteWithRWFAppendOverwritesNothing(t *testing.T) {
-	openbug.OnRequest(t, "FUSE6", `the file holds "heree"`)
-	s, _ := newDistantScene(t)
-	file := s.open(s.mountUntracing()+"/file", os.O_WRONLY|os.O_CREATE)
-	s.write(s.there+"/file", []byte("there"))
-	s.asynchronously(aioWrite, file, []byte("here"), 0, unix.RWF_APPEND)
-	s.check(file.Close())
-	if got := string(must(os.ReadFile(s.there + "/file"))); got != "therehere" {
-		t.Errorf("the file holds %q", got)
-	}
-}
-
 func TestSyncfsMakesMappedPagesDurable(t *testing.T) {
 	openbug.OnRequest(t, "APP7", `syncfs has returned, and the cluster has "---"`)
 	const script = `
@@ -220,24 +207,6 @@ while time.time() < deadline:
 	s, _ := newDistantScene(t)
 	s.write(s.there+"/log", []byte("."))
 	s.check(s.startJob(script, s.here, s.there).Wait())
-}
-
-// Such a write fails before it reaches the mount.
-func TestAnUntracedWriteFromABadAddressUndoesNoTruncation(t *testing.T) {
-	openbug.OnRequest(t, "DOCK5", `holds 5 bytes that are not the 0 written`)
-	s, _ := newDistantScene(t)
-	unreadable := must(unix.Mmap(-1, 0, 4096, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS))
-	s.failAfterTruncation(unreadable, 0)
-}
-
-// A mount that is not at its directory can make no copy of itself. Nor can one that is not root's.
-func TestTheUnmountOfABoundMountLeavesTheKernelItsWriteBacksOnOldLinux(t *testing.T) {
-	openbug.OnRequest(t, "BOOM1", `the unmount has ended the kernel's connection`)
-	s, _ := newLoneDistantScene(t)
-	old, bound := mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux"), mounttest.Dir(t)
-	s.check(unix.Mount(old.Dir, bound, "", unix.MS_BIND, ""))
-	mounttest.Unmount(old.Dir)
-	s.unmountBeforeALastClose(bound, old.Process)
 }
 
 func TestALinkThatRacesWithAMountsFirstUnlinkIsCounted(t *testing.T) {
@@ -386,4 +355,15 @@ page[0] = b"-"
 msync(page)
 assert read(there) == b"-", f"the file holds {read(there)}"
 `, "--cache", "1h")
+}
+
+// The first rank of a shared checkpoint sends the same, and its bytes belong in the hole.
+func TestAnUntracedWriteWithRWFAppendGoesBeyondANewHole(t *testing.T) {
+	openbug.OnRequest(t, "FUSE6", `holds 10 bytes that are not the 14 written`)
+	s, _ := newDistantScene(t)
+	file := s.open(s.mountUntracing("--cache", "1h")+"/file", os.O_WRONLY|os.O_CREATE)
+	s.check(os.Truncate(s.there+"/file", 10))
+	s.asynchronously(aioWrite, file, []byte("here"), 0, unix.RWF_APPEND)
+	s.check(file.Close())
+	s.wantContent(s.there+"/file", append(make([]byte, 10), "here"...))
 }

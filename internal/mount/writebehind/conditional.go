@@ -76,7 +76,7 @@ func (b *block) writeWith(client nfsclient.Client, file nfsclient.Handle, how nf
 		}
 		return client.WriteIf(ctx, file, b.sentOffset, b.buffer.Bytes, condition)
 	case b.kind == intoHole:
-		return client.WriteIf(ctx, file, b.sentOffset, b.buffer.Bytes, nfsclient.Condition{MinSize: b.sentOffset})
+		return client.WriteIntoHole(ctx, file, b.sentOffset, b.buffer.Bytes, how)
 	}
 	return client.Write(ctx, file, b.sentOffset, b.buffer.Bytes, how)
 }

@@ -75,7 +75,7 @@ func (f *File) startSending(b *block, only *pool.Link) {
 		switch {
 		case mustResend(err):
 			f.enqueue(b, how)
-		case err != nil || b.kind != plain || result.Committed == nfsclient.FileSync:
+		case err != nil || b.kind == mappedPages || result.Committed == nfsclient.FileSync:
 			f.knownSize = int64(result.File.After.Size)
 			b.change = result.File
 			f.retire(b, err)
