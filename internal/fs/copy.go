@@ -122,6 +122,7 @@ func (f *FS) requireUnchanged(ctx context.Context, tx *txn.Tx, c Caller, read So
 	// A directory's Ctime moves with its entries, which are no part of its key.
 	wasWritten := n.Kind == Regular && n.Ctime != read.Ctime
 	if n.Ino != read.Ino || wasWritten || !bytes.Equal(meta, read.Meta) {
+		tx.LeaveNoTrace() // The copy starts again, and must not be overtaken by its own stamp.
 		return ErrChanged
 	}
 	return f.requireSealed(ctx, n)

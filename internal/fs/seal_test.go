@@ -43,6 +43,7 @@ var changesThatRestOnTheCtime = map[string]func(*scene, fs.Time) request{
 
 // The write is paused at each of its steps. It never ages, so no stamp refuses it.
 func TestAChangeThatRestsOnTheCtimeLosesNoAckedWrite(t *testing.T) {
+	testtier.Long(t)
 	t.Parallel()
 	for name, prepare := range changesThatRestOnTheCtime {
 		t.Run(name, func(t *testing.T) {

@@ -15,3 +15,6 @@ To ask how the new target got there would spare some repetitions. But S3 has no 
 **Test.** `internal/fs`: `ACopyUndoesNoNewerSourceThatHasReachedItsTarget`. All four of its cases fail without the fix.
 
 **Cost.** One more round trip for each CopyObject, with warm hints. If a source and its target both change during every attempt, the copy gets `503 SlowDown`. No format changes.
+
+**A copy that started again could be refused for its own stamp.** The attempt that found the source changed left a trace, and each attempt is dated afresh. The pair of `WRITE at the end` and `CopyObject onto itself`, in `test/stale`, showed that.
+That attempt is no answer to the client, so it now leaves none.

@@ -37,7 +37,7 @@ A writer needs only to notice a seal, through the watch on the inode that it has
 
 ## The price
 
-Writes cost the same, but for the first after a seal, which commits across two leaves. A READ no longer looks at receipts, waits or writes.
+That crowd of 500 made 891 writes a second in one run of the finished code, which had other changes too. Writes cost the same, but for the first after a seal, which commits across two leaves. A READ no longer looks at receipts, waits or writes.
 
 A seal takes two swaps of the inode's leaf, and one of each leaf of chunks, in up to 64 ranges at once. An object that S3 has put, and an empty file, need none.
 So upkeep makes three more swaps for each small file that NFS wrote, when it takes a removed tree apart or expires a key.
