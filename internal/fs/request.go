@@ -22,8 +22,8 @@ func (f *FS) begin(ctx context.Context, c Caller) context.Context {
 func (f *FS) arrival(c Caller) txn.Arrival {
 	return txn.Arrival{
 		Arrived: c.Arrived, Received: c.Received, FirstSent: c.FirstSent, Checked: c.Checked,
-		Order: c.Order, Guard: c.Guard, DependsOn: c.RightsChanged,
 		Party: txn.Party(cmp.Or(c.Fingerprint, uint64(f.session.ID()))), IsAnswered: c.isUnstable,
+		Order: c.Order, Guard: c.Guard, DependsOn: c.RightsChanged, Attempt: c.Attempt.watched(),
 	}
 }
 

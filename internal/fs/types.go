@@ -111,6 +111,8 @@ type Caller struct {
 	// OpID, if not 0, is the same in every retransmission of a request. Create, Link,
 	// Remove, Rmdir, Rename, SetAttr and Write then happen once, and repeat their answer.
 	OpID uint64
+	// Attempt is zero unless the client numbers the copies of its requests.
+	Attempt Attempt
 	// Project, if not nil, is told which project the request works in.
 	Project *ProjectNote
 	// Guard, if not nil, must hold at the instant of each change that the request

@@ -264,13 +264,12 @@ func (f *FS) PutPart(ctx context.Context, c Caller, bucket, key string, id Ino, 
 	}
 	partKey := id.numbered(partRecord, uint64(number))
 	n := inode{Attr: Attr{Ino: d.ino, Kind: Regular, Size: d.size}, flags: isPart, parent: id, name: partKey}
-	if err := f.writeBirth(ctx, &d.birth, n); err != nil {
-		return Part{}, err
-	}
 	p := Part{Number: number, Size: d.size, Tag: tag, ino: d.ino}
 	var replaced Part
 	err = f.run(ctx, func(tx *txn.Tx) error {
 		tx.NeedsRoom(growthTrace)
+		tx.FencedByLaterAttempts() // See FencePart.
+		f.prepare(ctx, tx, &d.birth, &n)
 		var growth int64
 		project := decodeInode(id, tx.Peek(id.key())).Project
 		if project != 0 { // The parts count as the upload's size, towards the quota.

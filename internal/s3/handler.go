@@ -96,6 +96,11 @@ func (r *request) serve() error {
 	if err := r.authenticate(); err != nil {
 		return err
 	}
+	if r.credential.Rights(r.bucket)&access.Write != access.None {
+		if err := r.voidEarlierAttempts(); err != nil { // even if this one is about to be refused
+			return err
+		}
+	}
 	if err := r.refuseAmbiguousHost(); err != nil {
 		return err
 	}
@@ -146,6 +151,7 @@ func (r *request) authenticate() (err error) {
 	r.caller.UID, r.caller.GID = r.credential.UID, r.credential.GID
 	r.caller.RightsChanged = r.credential.Changed
 	r.caller.Fingerprint = r.fingerprint()
+	r.caller.Attempt = r.findAttempt()
 	r.countAs(r.credential)
 	r.caller.HasGrant = r.isGrantedByName()
 	r.caller.IsWriteOnly = r.credential.Rights(r.bucket)&access.Read == access.None
@@ -234,8 +240,11 @@ func (r *request) confirm() error {
 }
 
 // reauthorize checks that the request's key still exists, and still has the rights
-// that the request needs. It is cheap enough to call for every block of a body.
+// that the request needs, and that the request is not void. It is cheap enough to call for every block of a body.
 func (r *request) reauthorize() error {
+	if err := r.checkAttempt(); err != nil {
+		return err
+	}
 	current, err := r.keys.Lookup(r.ctx, r.credential.ID)
 	if err != nil {
 		return err

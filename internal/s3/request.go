@@ -46,6 +46,8 @@ type request struct {
 	signature  sigv4.Signature
 	credential *access.Key
 	caller     fs.Caller
+	// lookedAtAttempt is when checkAttempt last looked, or else when the request began.
+	lookedAtAttempt time.Time
 
 	hasRun    bool // it was let in, and its operation was begun
 	responded bool
@@ -63,6 +65,7 @@ type request struct {
 
 func newRequest(h *handler, w http.ResponseWriter, httpRequest *http.Request) *request {
 	r := &request{handler: h, ctx: httpRequest.Context(), http: httpRequest, operation: unsupported, began: time.Now()}
+	r.lookedAtAttempt = r.began
 	r.open(w, httpRequest)
 	r.dateCaller()
 	r.caller.Order.Connection, r.caller.Order.Position = flow.NextPosition(httpRequest)

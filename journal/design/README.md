@@ -59,6 +59,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [lanes](lanes.md) | Spreading creates, against the cost of a listing |
 | [dating-requests](dating-requests.md) | How a front-end that wakes knows that a request is old |
 | [head-starts](head-starts.md) | How a request that keeps being overtaken gets through, and what a refusal costs each client |
+| [s3-attempts](s3-attempts.md) | An SDK's retry voids its earlier attempts, with no clock |
 | [stale-requests](stale-requests.md) | How the commit keeps an old request from undoing a newer one |
 | [locks](locks.md) | Clients' locks as records, leases in the commit, and waiters that nobody tells |
 | [nfs-transport](nfs-transport.md) | XDR, one memory budget, batched replies and handles |

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -104,6 +105,8 @@ type route struct {
 	*frontend
 	// unread, if not nil, returns when the front-end gets round to reading the request.
 	unread func()
+	// headers are added to every S3 request.
+	headers []string
 }
 
 // exchange sends a request on a new connection, and lets receive read the answer.
@@ -160,27 +163,13 @@ type s3Reply struct {
 
 // http sends an S3 request. Each header is given as "Name: value".
 func (r route) http(as *user, method, target string, body []byte, headers ...string) (s3Reply, error) {
-	const unsigned = "UNSIGNED-PAYLOAD"
 	var reply s3Reply
-	request, err := http.NewRequest(method, "http://shoal/"+target, bytes.NewReader(body))
+	request, err := r.signed(as, method, target, body, headers...)
 	if err != nil {
 		return reply, err
 	}
-	request.Header.Set("X-Amz-Content-Sha256", unsigned)
-	for _, header := range headers {
-		name, value, _ := strings.Cut(header, ": ")
-		request.Header.Set(name, value)
-	}
-	key := aws.Credentials{AccessKeyID: as.key().ID, SecretAccessKey: as.key().Secret}
-	if err := signer.SignHTTP(context.Background(), key, request, unsigned, "s3", region, time.Now()); err != nil {
-		return reply, err
-	}
-	var wire bytes.Buffer
-	if err := request.Write(&wire); err != nil {
-		return reply, err
-	}
-	err = r.exchange(r.s3.serve, wire.Bytes(), func(conn io.Reader) error {
-		response, err := http.ReadResponse(bufio.NewReader(conn), request)
+	err = r.exchange(r.s3.serve, request, func(conn io.Reader) error {
+		response, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: method})
 		if err != nil {
 			return fmt.Errorf("%w: %w", s3client.ErrBroken, err)
 		}
@@ -197,6 +186,29 @@ func (r route) http(as *user, method, target string, body []byte, headers ...str
 		return nil
 	})
 	return reply, err
+}
+
+// signed returns an S3 request as it is sent.
+func (r route) signed(as *user, method, target string, body []byte, headers ...string) ([]byte, error) {
+	const unsigned = "UNSIGNED-PAYLOAD"
+	request, err := http.NewRequest(method, "http://shoal/"+target, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("X-Amz-Content-Sha256", unsigned)
+	for _, header := range slices.Concat(headers, r.headers) {
+		name, value, _ := strings.Cut(header, ": ")
+		request.Header.Set(name, value)
+	}
+	key := aws.Credentials{AccessKeyID: as.key().ID, SecretAccessKey: as.key().Secret}
+	if err := signer.SignHTTP(context.Background(), key, request, unsigned, "s3", region, time.Now()); err != nil {
+		return nil, err
+	}
+	var wire bytes.Buffer
+	if err := request.Write(&wire); err != nil {
+		return nil, err
+	}
+	return wire.Bytes(), nil
 }
 
 var signer = v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })

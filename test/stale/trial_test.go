@@ -170,7 +170,7 @@ func (tr trial) hold(s *stage, held request) (wake func() error) {
 	s.a.Host.Pause()
 	read := make(chan struct{})
 	answer := make(chan error, 1)
-	go func() { answer <- held(route{s.a, func() { <-read }}) }()
+	go func() { answer <- held(route{frontend: s.a, unread: func() { <-read }}) }()
 	return func() error {
 		s.a.Host.Resume()
 		close(read)

@@ -42,7 +42,8 @@ const (
 
 	maxSignedHeaders = 1024
 
-	maxSkew     = 15 * time.Minute
+	// MaxSkew is how far the date of a signature may be from the clock, either way.
+	MaxSkew     = 15 * time.Minute
 	maxLifetime = 7 * 24 * time.Hour // of a presigned URL
 )
 
@@ -185,9 +186,9 @@ func (s *Signature) region() string { return s.scope[dayLength+1 : len(s.scope)-
 
 func (s *Signature) checkTime(now time.Time) error {
 	switch age := now.Sub(s.time); {
-	case s.Presigned && (age < -maxSkew || age > s.lifetime):
+	case s.Presigned && (age < -MaxSkew || age > s.lifetime):
 		return ErrExpired
-	case !s.Presigned && age.Abs() > maxSkew:
+	case !s.Presigned && age.Abs() > MaxSkew:
 		return ErrSkewed
 	}
 	return nil

@@ -92,7 +92,7 @@ func (s *Signature) verifyVersion2(r *http.Request, query url.Values, hostBucket
 
 // checkLifeLeft gives a URL no longer a life than one of version 4. It does not say when it was signed.
 func checkLifeLeft(left time.Duration) error {
-	if left > maxLifetime+maxSkew {
+	if left > maxLifetime+MaxSkew {
 		return fmt.Errorf("%w: Expires must be at most a week ahead", ErrMalformedQuery)
 	}
 	return nil

@@ -1,0 +1,87 @@
+package costs
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fs"
+)
+
+// An s3Change prepares a change that is to be made by the given caller.
+type s3Change struct {
+	name string
+	// extraTrips is what it may cost for its attempts to be numbered.
+	extraTrips int
+	prepare    func(c *client, by fs.Caller) action
+}
+
+func (c *client) stage() *fs.Draft {
+	draft, err := c.FS.Stage(c.Context(), bytes.NewReader(content[:sampleSize]), sampleSize, nil)
+	c.Must(err)
+	return draft
+}
+
+func putting(by fs.Caller, key string) action {
+	return func(c *client) error {
+		draft := c.stage()
+		defer draft.Discard()
+		_, err := c.FS.Put(c.Context(), by, bucket, key, draft, fs.Label{}, nil)
+		return err
+	}
+}
+
+func (c *client) startUpload() fs.Ino {
+	u, err := c.FS.StartUpload(c.Context(), fs.Caller{}, bucket, "parts", nil)
+	c.Must(err)
+	return u.ID
+}
+
+var s3Changes = []s3Change{
+	{"PUT", 0, func(c *client, by fs.Caller) action { return putting(by, object(c)+"-next") }},
+	{"PUT in a new directory", 0, func(c *client, by fs.Caller) action { return putting(by, object(c)+"-dir/key") }},
+	{"DELETE", 0, func(c *client, by fs.Caller) action {
+		key := object(c)
+		return func(c *client) error { return c.FS.Delete(c.Context(), by, bucket, key, nil) }
+	}},
+	{"UploadPart", 0, func(c *client, by fs.Caller) action {
+		upload := c.startUpload()
+		return func(c *client) error {
+			draft := c.stage()
+			defer draft.Discard()
+			_, err := c.FS.PutPart(c.Context(), by, bucket, "parts", upload, 1, draft, nil)
+			return err
+		}
+	}},
+	{"AbortMultipartUpload", 3, func(c *client, by fs.Caller) action {
+		upload := c.startUpload()
+		return func(c *client) error { return c.FS.AbortUpload(c.Context(), by, bucket, "parts", upload) }
+	}},
+	{"PutBucketTagging", 3, func(c *client, by fs.Caller) action {
+		return func(c *client) error { return c.FS.SetSetting(c.Context(), by, bucket, fs.BucketTags, content[:8]) }
+	}},
+}
+
+func TestAFirstAttemptAtACommonChangeTakesNoMoreRoundTrips(t *testing.T) {
+	withScene(t, clustertest.Options{Enclosures: 4}, 1, func(s *scene) {
+		c := s.frontends[0]
+		measure := func(change s3Change, by fs.Caller) cost {
+			o := operation{prepare: func(c *client) action { return change.prepare(c, by) }}
+			return o.median(func(int) (_, _ *client) { return c, c })
+		}
+		for _, retries := range []uint64{0, 1000} { // The second are enough to fill leaves of their own.
+			for request := range retries {
+				s.Must(c.FS.VoidEarlierAttempts(s.Context(), fs.Attempt{Request: 2*request + 1, Number: 2}, time.Hour))
+			}
+			for _, change := range s3Changes {
+				plain := measure(change, fs.Caller{})
+				first := measure(change, fs.Caller{Attempt: fs.Attempt{Request: 1000, Number: 1}})
+				s.Logf("after %d retries, %s: %v unnumbered, %v as a first attempt", retries, change.name, plain, first)
+				if first.trips > plain.trips+change.extraTrips {
+					s.Errorf("%s takes %d round trips as a first attempt, and %d otherwise", change.name, first.trips, plain.trips)
+				}
+			}
+		}
+	})
+}
