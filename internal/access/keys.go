@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/former"
 	"shoal/internal/keyspace"
 	"shoal/internal/txn"
 )
@@ -86,6 +87,27 @@ func (ks *Keys) Lookup(ctx context.Context, id string) (*Key, error) {
 	key.Changed = changed
 	ks.leases.Store(key.ID, &leased{key: key, since: since})
 	return key, nil
+}
+
+// formerSubject ends in a byte that no id has, so that it starts no other key's subject.
+func formerSubject(id string) []byte { return append(recordKey(id), 0) }
+
+// Former returns the versions of a key that have lately been changed or revoked. They must admit no request.
+func (ks *Keys) Former(ctx context.Context, id string) (versions []*Key, _ error) {
+	if !validID(id) {
+		return nil, nil
+	}
+	records, err := former.Recent(ctx, ks.db, formerSubject(id))
+	if err != nil {
+		return nil, fmt.Errorf("read the former rights of access key %s: %w", id, err)
+	}
+	for _, r := range records {
+		// One that does not decode has let nothing in.
+		if key, err := decode(ks.sealer, id, r.Value); err == nil {
+			versions = append(versions, key)
+		}
+	}
+	return versions, nil
 }
 
 // Create stores k, with a random ID or Secret where it has none, and returns
@@ -186,9 +208,10 @@ func (ks *Keys) edit(ctx context.Context, id string, change func(old []byte) ([]
 	if !validID(id) {
 		return ErrNoKey
 	}
-	err := ks.db.Run(ctx, func(tx *txn.Tx) error {
+	err := former.Replace(ctx, ks.db, func(tx *txn.Tx) (former.Record, error) {
+		old := former.Record{Subject: formerSubject(id), Value: tx.Get(recordKey(id))}
 		tx.Edit(recordKey(id), change)
-		return nil
+		return old, nil
 	})
 	if err != nil {
 		return fmt.Errorf("key %s: %w", id, err)

@@ -133,3 +133,27 @@ func TestOneSlowFenceDoesNotDelayEveryLaterRefusal(t *testing.T) {
 		}
 	})
 }
+
+// The refusal cannot even stamp the record that all such refusals share, so its client must try again.
+func TestARefusalIsFinalWhenNotOneCellIsLeft(t *testing.T) {
+	playFull(t, func(s *fullScene) {
+		s.build("d/")
+		s.scatter()
+		create := s.create("d/refused")
+		s.Must(s.b.UseEveryCell(s.Context()))
+		s.b.PretendMetadataIsFull(true, true)
+		time.Sleep(time.Second)
+		var refusal error
+		err := s.stopWith(create, time.Second, func() {
+			time.Sleep(patience)
+			refusal = create(s.b, s.caller())
+		})
+		if errors.Is(refusal, fs.ErrTooOld) {
+			return
+		}
+		s.expectError(refusal, fs.ErrNoSpace)
+		if err == nil {
+			s.Error("the held copy has made the file")
+		}
+	})
+}

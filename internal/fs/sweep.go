@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/cluster"
+	"shoal/internal/former"
 	"shoal/internal/keyspace"
 	"shoal/internal/txn"
 )
@@ -145,6 +146,9 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 			work.Go(func() error { return f.sweepSetting(ctx, r.Key) })
 		}
 		if r.Key[0] == keyspace.Restores && now-planBegan(r.Key) > planLifetime {
+			expired = append(expired, r)
+		}
+		if r.Key[0] == keyspace.FormerRights && former.HasExpired(r.Key, now.Std()) {
 			expired = append(expired, r)
 		}
 		if r.Key[0] != keyspace.Inodes && r.Key[0] != keyspace.Lanes {

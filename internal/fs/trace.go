@@ -133,7 +133,7 @@ func (f *FS) RefusePut(ctx context.Context, c Caller, bucket, key string) error 
 		}
 		return cmp.Or(f.traceKey(ctx, tx, c, t, p), errRefusedAbove)
 	})
-	return ignoring(err, errRefusedAbove, ErrNoBucket, ErrAccess, ErrNoSpace, ErrTooOld)
+	return ignoring(deferIfFull(err), errRefusedAbove, ErrNoBucket, ErrAccess)
 }
 
 // traceMark is traceKey for a key that ends in a slash, and whose directory exists.
@@ -156,5 +156,5 @@ func (f *FS) RefusePart(ctx context.Context, c Caller, u Upload, number int) err
 		tx.Get(u.ID.numbered(partRecord, uint64(number)))
 		return errRefusedAbove
 	})
-	return ignoring(err, errRefusedAbove)
+	return ignoring(deferIfFull(err), errRefusedAbove)
 }

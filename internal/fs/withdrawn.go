@@ -2,6 +2,7 @@ package fs
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"shoal/internal/txn"
@@ -11,15 +12,12 @@ import (
 // in, and its swap may be on its way, so nothing but a trace on its own records can stop it. The
 // protocol refuses the second before it has a transaction, and so must ask for that trace.
 //
-// A trace makes the slow changes of others start again. So it is left only for a client that may
-// still read there, whose rights have changed lately, and whom the permissions would let make the
-// change. Nothing here writes a value, and a refusal that finds no room for its trace stands.
+// A trace makes the slow changes of others start again. So it is left only for a client that had
+// the right until lately, as package former tells, and whom the permissions would let make the change.
+// Nothing here writes a value. If there is no room for a trace, the client is told to try again.
 
-// MayHaveLostRights reports whether c's rights have changed so lately that another front-end may
-// hold a copy of its request from before. If so, one of the Refuse methods must precede a refusal.
-func (f *FS) MayHaveLostRights(c Caller) bool {
-	return f.db.Now().Sub(c.RightsChanged.Time()) < txn.StampLifetime
-}
+// HasRoomForTraces reports whether a refusal may add a record to the tree.
+func (f *FS) HasRoomForTraces() bool { return !f.tight.Load() }
 
 // RefuseName is RefusePut for a request that would make, remove or move a name.
 func (f *FS) RefuseName(ctx context.Context, c Caller, dir Ino, name string) error {
@@ -149,11 +147,22 @@ func (f *FS) RecallWrite(ctx context.Context, c Caller, ino Ino, offset int64, i
 
 // leaveTrace stamps the records that read names, unless it fails.
 func (f *FS) leaveTrace(ctx context.Context, c Caller, read func(*txn.Tx) error) error {
+	if !f.HasRoomForTraces() {
+		return ErrTooOld
+	}
 	err := f.run(f.begin(ctx, c), func(tx *txn.Tx) error {
 		if read(tx) != nil {
 			tx.LeaveNoTrace()
 		}
 		return errRefusedAbove
 	})
-	return ignoring(err, errRefusedAbove, ErrStale, ErrNoSpace, ErrTooOld)
+	return ignoring(deferIfFull(err), errRefusedAbove, ErrStale)
+}
+
+// deferIfFull has a client try again if the trace that would make its refusal final has found no room.
+func deferIfFull(err error) error {
+	if errors.Is(err, ErrNoSpace) {
+		return ErrTooOld
+	}
+	return err
 }

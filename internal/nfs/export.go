@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"shoal/internal/codec"
+	"shoal/internal/former"
 	"shoal/internal/fs"
 	"shoal/internal/keyspace"
 	"shoal/internal/nfs/rpc"
@@ -114,7 +115,7 @@ func putRule(ctx context.Context, db *txn.DB, files *fs.FS, e Export, keep func(
 		return fmt.Errorf("export %s: %w", e.Path, err)
 	}
 	key := exportKey(e.Path)
-	return db.Run(db.Stamping(ctx), func(tx *txn.Tx) error {
+	return changeExport(db.Stamping(ctx), db, key, func(tx *txn.Tx) error {
 		var rules []Export
 		// The rules of another directory that once had this path must not open this one.
 		// Nor can those of a damaged record be kept, and this is the way to mend one.
@@ -125,16 +126,41 @@ func putRule(ctx context.Context, db *txn.DB, files *fs.FS, e Export, keep func(
 		if countNetworks(rules) > MaxNetworks {
 			return fmt.Errorf("export %s: it can have at most %d networks; use wider ones", e.Path, MaxNetworks)
 		}
-		value := encodeRules(root, rules)
 		// The stamp stops a held call whose other copy was refused for the lack of the export.
-		// A new one that is read-only needs none, and its clients must not leave traces.
-		if tx.Get(key) == nil && e.ReadOnly {
-			tx.Rewrite(key, func([]byte) ([]byte, error) { return value, nil })
-		} else {
-			tx.Put(key, value)
-		}
+		tx.Put(key, encodeRules(root, rules))
 		return nil
 	})
+}
+
+// changeExport is the one way to change an export's record. It keeps the rules that it replaces.
+func changeExport(ctx context.Context, db *txn.DB, key []byte, body func(*txn.Tx) error) error {
+	return former.Replace(ctx, db, func(tx *txn.Tx) (old former.Record, _ error) {
+		if root, _, err := decodeRules(key, tx.Get(key)); err == nil {
+			old.Subject = codec.Writer{keyspace.Exports}.Word(uint64(exportIDOf(root, string(key[1:]))))
+			old.Value = tx.Get(key)
+		}
+		return old, body(tx)
+	})
+}
+
+// loadFormerExports returns each version of the rules that an export has lately had.
+func loadFormerExports(ctx context.Context, db *txn.DB) (map[exportID][][]*export, error) {
+	records, err := former.Recent(ctx, db, []byte{keyspace.Exports})
+	if err != nil {
+		return nil, fmt.Errorf("read the former exports: %w", err)
+	}
+	versions := map[exportID][][]*export{}
+	for _, r := range records {
+		subject := codec.NewReader(r.Subject[1:])
+		id := exportID(subject.Word())
+		root, rules, _ := decodeRules(r.Subject[:1], r.Value) // Its path is not kept. A damaged record has no rules.
+		var version []*export
+		for _, e := range rules {
+			version = append(version, &export{Export: e, root: root, id: id})
+		}
+		versions[id] = append(versions[id], version)
+	}
+	return versions, nil
 }
 
 // RemoveNetworks withdraws an export from some of its networks, and with the last from all.
@@ -143,7 +169,7 @@ func RemoveNetworks(ctx context.Context, db *txn.DB, dir string, networks []neti
 		return ErrNoExport
 	}
 	key := exportKey(dir)
-	return db.Run(ctx, func(tx *txn.Tx) error {
+	return changeExport(ctx, db, key, func(tx *txn.Tx) error {
 		record := tx.Get(key)
 		if record == nil {
 			return fmt.Errorf("%s: %w", dir, ErrNoExport)
@@ -192,7 +218,7 @@ func RemoveExport(ctx context.Context, db *txn.DB, dir string) error {
 	if len(dir) > MaxExportPath {
 		return ErrNoExport
 	}
-	return db.Run(ctx, func(tx *txn.Tx) error {
+	return changeExport(ctx, db, exportKey(dir), func(tx *txn.Tx) error {
 		if tx.Get(exportKey(dir)) == nil {
 			return fmt.Errorf("%s: %w", dir, ErrNoExport)
 		}
@@ -226,6 +252,11 @@ type exportID uint64
 
 const exportIDBits = 56
 
+func exportIDOf(root fs.Ino, dir string) exportID {
+	sum := sha256.Sum256(codec.Writer{}.Word(uint64(root)).String(dir))
+	return exportID(binary.BigEndian.Uint64(sum[:]) >> (64 - exportIDBits))
+}
+
 func (e *export) admits(peer netip.AddrPort) bool {
 	return e.reaches(peer.Addr()) && (!e.PrivilegedPort || peer.Port() < firstUnprivileged)
 }
@@ -254,6 +285,7 @@ func (e *export) identify(caller *fs.Caller, c *rpc.Call) {
 	caller.Order = fs.Order{Connection: c.Connection, Position: c.Position}
 	if e.RootSquash {
 		caller.UID, caller.GID = cmp.Or(who.UID, rpc.Nobody), cmp.Or(who.GID, rpc.Nobody)
+		caller.Groups = slices.Clone(who.Groups) // A former rule may need them as they were.
 		for i, gid := range caller.Groups {
 			caller.Groups[i] = cmp.Or(gid, rpc.Nobody)
 		}
@@ -343,9 +375,7 @@ func loadExports(ctx context.Context, db *txn.DB) (exports []*export, err error)
 	scanErr := db.ScanStamped(ctx, prefix, keyspace.End(prefix), func(key, value []byte, changed txn.Stamp) bool {
 		root, rules, damage := decodeRules(key, value)
 		for _, e := range rules {
-			sum := sha256.Sum256(codec.Writer{}.Word(uint64(root)).String(e.Path))
-			id := exportID(binary.BigEndian.Uint64(sum[:]) >> (64 - exportIDBits))
-			exports = append(exports, &export{e, root, id, changed})
+			exports = append(exports, &export{e, root, exportIDOf(root, e.Path), changed})
 		}
 		err = damage
 		return err == nil

@@ -23,12 +23,18 @@ type exportTable struct {
 	asOf   time.Time
 	byPath []*export
 	byID   map[exportID][]*export // the rules of one path
+	// former has the versions of those that have lately been replaced. They admit nothing.
+	former map[exportID][][]*export
 }
 
 // ruleFor returns the rule by which a client is judged, which may not admit it. It
 // returns nil if there is no such export.
-func (t *exportTable) ruleFor(id exportID, client netip.Addr) (best *export) {
-	for _, e := range t.byID[id] {
+func (t *exportTable) ruleFor(id exportID, client netip.Addr) *export {
+	return narrowestRule(t.byID[id], client)
+}
+
+func narrowestRule(rules []*export, client netip.Addr) (best *export) {
+	for _, e := range rules {
 		if best == nil || e.narrowest(client) > best.narrowest(client) {
 			best = e
 		}
@@ -81,6 +87,9 @@ func (c *exportCache) fresh(ctx context.Context) (*exportTable, error) {
 	t := &exportTable{asOf: time.Now(), byID: map[exportID][]*export{}}
 	var err error
 	if t.byPath, err = loadExports(ctx, c.db); err != nil {
+		return nil, err
+	}
+	if t.former, err = loadFormerExports(ctx, c.db); err != nil {
 		return nil, err
 	}
 	for _, e := range t.byPath {

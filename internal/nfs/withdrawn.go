@@ -2,32 +2,81 @@ package nfs
 
 import (
 	"errors"
+	"net/netip"
+	"slices"
 
 	"shoal/internal/fs"
+	"shoal/internal/nfs/xdr"
 )
 
-// refuseAsReadOnly answers a call that would change a read-only export. If that has only just become
-// so, it first stops any copy of the call that another front-end has let in: see fs.MayHaveLostRights.
-// If such a copy has taken effect, the call succeeds.
-func (r *request) refuseAsReadOnly(p *procedure, ino fs.Ino, args []byte) error {
-	r.export.identify(&r.caller, r.Call)
-	if isLock := p.name == ""; isLock || !r.fs.MayHaveLostRights(r.caller) {
-		return errReadOnly
+// formerWriteRules returns the rules that let a client make changes until lately. It must follow exportCache.find.
+func (s *Server) formerWriteRules(id exportID, peer netip.AddrPort) (found []*export) {
+	table := s.exports.table.Load()
+	if table == nil {
+		return nil
 	}
-	afterHandle := r.Args
-	err := r.stopOtherCopies(ino)
-	if err == nil {
-		r.Args = afterHandle
-		r.caller.OpID = operationID(r.Call, args)
-		err = r.recall(ino)
+	for _, rules := range table.former[id] {
+		e := narrowestRule(rules, peer.Addr())
+		if e.letsWrite(peer) && !slices.ContainsFunc(found, e.identifiesAs) {
+			found = append(found, e)
+		}
 	}
-	if _, isSure := statusOf(err); err == nil || !isSure {
-		return err
-	}
-	return errReadOnly // Any other refusal would have met the other copy too.
+	return found
 }
 
-// recall appends the results of a call that has taken effect. For any other it returns errReadOnly.
+func (e *export) letsWrite(peer netip.AddrPort) bool {
+	return e != nil && e.admits(peer) && !e.ReadOnly
+}
+
+func (e *export) identifiesAs(other *export) bool { return e.RootSquash == other.RootSquash }
+
+// isDenial reports whether a change to the export can be the reason for a failure.
+func isDenial(err error) bool {
+	return errors.Is(err, errReadOnly) || errors.Is(err, fs.ErrAccess) || errors.Is(err, fs.ErrNotOwner) || errors.Is(err, fs.ErrStale)
+}
+
+// makeDenialFinal answers a change that has been denied. If a rule that has lately been replaced
+// would have judged it otherwise, another front-end may have let in a copy of the call: see package former.
+// That copy is stopped first. If it has taken effect, the call succeeds.
+func (r *request) makeDenialFinal(h handle, args []byte, denial error) error {
+	rules := r.formerWriteRules(h.export, r.Peer)
+	if r.export.letsWrite(r.Peer) {
+		rules = slices.DeleteFunc(rules, r.export.identifiesAs)
+	}
+	if len(rules) == 0 {
+		return denial
+	}
+	if r.Stranger {
+		return errJustAdmitted
+	}
+	r.isShutOut = r.export == nil || !r.export.admits(r.Peer)
+	afterHandle := r.Args
+	for _, r.export = range rules {
+		r.export.identify(&r.caller, r.Call)
+		err := r.stopOtherCopies(h.ino)
+		r.Args = afterHandle
+		if errors.Is(err, fs.ErrTooOld) {
+			denial = err // There is no room for the trace.
+		} else if err != nil {
+			return unlessUnsure(err, denial) // The other copy would have met that refusal too.
+		}
+	}
+	r.caller.OpID = operationID(r.Call, args)
+	if err := r.recall(h.ino); err != nil {
+		return unlessUnsure(err, denial)
+	}
+	return nil
+}
+
+// unlessUnsure returns answer in place of err, unless err leaves the call's outcome unknown.
+func unlessUnsure(err, answer error) error {
+	if _, isSure := statusOf(err); isSure || errors.Is(err, xdr.ErrMalformed) {
+		return answer
+	}
+	return err
+}
+
+// recall appends the results of a call that has taken effect. For any other it returns fs.ErrAccess.
 // stopOtherCopies has checked the arguments that it uses, but for the destination of a RENAME.
 func (r *request) recall(ino fs.Ino) error {
 	var isDone bool
@@ -72,7 +121,7 @@ func (r *request) recall(ino fs.Ino) error {
 		}
 	}
 	if err == nil && !isDone {
-		return errReadOnly
+		return fs.ErrAccess
 	}
 	return err
 }
@@ -86,6 +135,9 @@ func (r *request) putRecalledDelta(ino fs.Ino) error {
 }
 
 func (r *request) recalledAttr(ino fs.Ino) (fs.Attr, error) {
+	if r.isShutOut {
+		return fs.Attr{}, nil
+	}
 	attr, err := r.fs.GetAttr(r.ctx, ino)
 	if errors.Is(err, fs.ErrStale) { // It has been removed since, and the answer stands.
 		return fs.Attr{}, nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/xml"
 	"net/http"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -85,6 +86,11 @@ func (r *request) deleteObjects() error {
 	}
 	if err := cmp.Or(group.Wait(), deletes.Prune()); err != nil {
 		return err
+	}
+	if i := slices.IndexFunc(batch.Objects, func(o deletion) bool { return isDenied(o.refusal) }); i >= 0 {
+		if err := r.makeDenialFinal(batch.Objects[i].refusal); err != nil {
+			return err
+		}
 	}
 
 	d := newDocument("DeleteResult")

@@ -82,7 +82,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 	defer r.leaveBudget()
 	defer r.logChange()
 	if err := r.serve(); err != nil {
-		r.fail(err)
+		r.fail(cmp.Or(r.makeDenialFinal(err), err))
 	}
 	r.beginAnswer()
 }
@@ -96,7 +96,7 @@ func (r *request) serve() error {
 	if err := r.authenticate(); err != nil {
 		return err
 	}
-	if r.credential.Rights(r.bucket)&access.Write != access.None {
+	if r.mayWriteWith(r.credential) {
 		if err := r.voidEarlierAttempts(); err != nil { // even if this one is about to be refused
 			return err
 		}
@@ -139,22 +139,20 @@ func (r *request) authenticate() (err error) {
 		return err
 	}
 	r.signature.HostBucket = r.bucketOfHost()
+	r.caller.Attempt = r.findAttempt()
 	if r.credential, err = r.keys.Lookup(r.ctx, r.signature.KeyID); err != nil {
 		return err
 	}
 	if err = r.verify(r.credential.Secret); err != nil {
 		return err
 	}
+	r.verifiedSecret = r.credential.Secret
 	if r.signature.IsVersion2() && listsByPrefix[r.operation.name] {
 		return errInvalidRequest.saying("Signature Version 2 does not sign what a listing is to show. Use AWS4-HMAC-SHA256.")
 	}
-	r.caller.UID, r.caller.GID = r.credential.UID, r.credential.GID
-	r.caller.RightsChanged = r.credential.Changed
+	r.actAs(r.credential)
 	r.caller.Fingerprint = r.fingerprint()
-	r.caller.Attempt = r.findAttempt()
 	r.countAs(r.credential)
-	r.caller.HasGrant = r.isGrantedByName()
-	r.caller.IsWriteOnly = r.credential.Rights(r.bucket)&access.Read == access.None
 	if r.conn != nil {
 		r.conn.Trust()
 	}
@@ -181,8 +179,20 @@ func (r *request) verify(secret string) error {
 
 // isGrantedByName reports whether the key was given this very bucket to write in. A grant on
 // all buckets is what lets users make their own, and must not open each one's to the others.
-func (r *request) isGrantedByName() bool {
-	return r.credential.Grants[r.bucket]&access.Write != access.None
+func (r *request) isGrantedByName(key *access.Key) bool {
+	return key.Grants[r.bucket]&access.Write != access.None
+}
+
+func (r *request) mayWriteWith(key *access.Key) bool {
+	return key.Rights(r.bucket)&access.Write != access.None
+}
+
+// actAs makes the request's caller the holder of a key.
+func (r *request) actAs(key *access.Key) {
+	r.caller.UID, r.caller.GID = key.UID, key.GID
+	r.caller.RightsChanged = key.Changed
+	r.caller.HasGrant = r.isGrantedByName(key)
+	r.caller.IsWriteOnly = key.Rights(r.bucket)&access.Read == access.None
 }
 
 // authorize checks that the request's key has one of the rights in a bucket.
@@ -191,9 +201,6 @@ func (r *request) authorize(bucket string, anyOf access.Rights) error {
 		if r.isAnonymous() {
 			return errNotPublic
 		}
-		if err := r.stopOtherCopies(bucket); err != nil {
-			return err
-		}
 		return errAccessDenied.saying("This access key has no %v rights in this bucket.", anyOf)
 	}
 	// Such a name would lead out of the bucket that the rights are for.
@@ -201,28 +208,6 @@ func (r *request) authorize(bucket string, anyOf access.Rights) error {
 		return errInvalidBucketName
 	}
 	return nil
-}
-
-// changesObject are the operations that a trace on their key stops.
-var changesObject = map[string]bool{
-	"PutObject": true, "CopyObject": true, "CompleteMultipartUpload": true, "DeleteObject": true,
-	"PutObjectTagging": true, "DeleteObjectTagging": true,
-}
-
-// stopOtherCopies precedes a refusal for the lack of a right in a bucket. If the key has only just lost
-// the right to write, another front-end may have let in a copy of the request: see fs.MayHaveLostRights.
-func (r *request) stopOtherCopies(bucket string) error {
-	mayOnlyRead := bucket == r.bucket && r.credential.Rights(bucket) == access.Read
-	if !mayOnlyRead || !changesObject[r.operation.name] || !r.fs.MayHaveLostRights(r.caller) {
-		return nil
-	}
-	asBefore := r.caller
-	asBefore.HasGrant = r.credential.Grants[bucket] != access.None
-	err := r.fs.RefusePut(r.ctx, asBefore, bucket, r.key)
-	if isRefusal(err) {
-		return nil // It would have met the other copy too.
-	}
-	return err
 }
 
 // confirm comes between the last byte of a request and its replacing or removing anything.
@@ -234,8 +219,7 @@ func (r *request) confirm() error {
 		return errClientGone
 	}
 	err := r.reauthorize()
-	r.caller.HasGrant = r.isGrantedByName()
-	r.caller.IsWriteOnly = r.credential.Rights(r.bucket)&access.Read == access.None
+	r.actAs(r.credential)
 	return err
 }
 

@@ -43,9 +43,11 @@ type request struct {
 	operation    *operation
 	paid         price
 
-	signature  sigv4.Signature
-	credential *access.Key
-	caller     fs.Caller
+	signature sigv4.Signature
+	// verifiedSecret is empty until the signature has been verified.
+	verifiedSecret string
+	credential     *access.Key
+	caller         fs.Caller
 	// lookedAtAttempt is when checkAttempt last looked, or else when the request began.
 	lookedAtAttempt time.Time
 

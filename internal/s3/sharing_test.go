@@ -241,3 +241,16 @@ func TestAKeyThatMayOnlyWriteTestsNoGuessAtAnObject(t *testing.T) {
 	r.want("PreconditionFailed", writer.do(r.a, "PUT", "/bucket/pin", "1234", "If-Match: "+rightGuess))
 	r.want("200", writer.do(r.a, "PUT", "/bucket/pin", "1234", "If-Match: *"))
 }
+
+// The grant on all buckets still lets the batch in, and then the permissions deny each key.
+func TestABatchWhoseGrantHasJustGoneIsPutOff(t *testing.T) {
+	r := newRig(t)
+	r.put("k", "kept")
+	key := r.newKey(1000, map[string]access.Rights{access.AllBuckets: access.ReadWrite, bucket: access.ReadWrite})
+	if err := r.a.keys.Grant(t.Context(), key.ID, bucket, access.None); err != nil {
+		t.Fatal(err)
+	}
+	r.want("ServiceUnavailable", r.as(key).do(r.b, "POST", "/bucket?delete", "<Delete><Object><Key>k</Key></Object></Delete>"))
+	r.want("AccessDenied", r.as(key).do(r.b, "DELETE", "/bucket/k", ""))
+	r.wantContent("k", "kept")
+}

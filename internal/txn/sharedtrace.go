@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 )
@@ -54,8 +55,12 @@ func (tx *Tx) concludeSharingTrace() error {
 	}
 	err := tx.db.Run(tx.ctx, func(stamping *Tx) error {
 		stamping.Get(tx.sharedTraces[len(tx.sharedTraces)-1])
+		stamping.isTraceRequired = true
 		return nil
 	})
+	if errors.Is(err, ErrFull) {
+		return ErrTooOld // The refusal would not be final, so the client must try again.
+	}
 	if err != nil {
 		return err
 	}

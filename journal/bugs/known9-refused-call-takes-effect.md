@@ -49,16 +49,40 @@ A new export now has a stamp, unless it is read-only: that kind lets no change i
 
 **Cost.** One more read for each such refusal, in the two minutes after a change to the export. A call that is dated before its export was added is sent again, if it has waited 350 ms. No format changes.
 
-## What is left
+## A client that has been shut out
 
-Each of these has a test that is marked as expected to fail.
+**Cause.** All those fixes went by the present rights, and by a stamp that said only that something had changed. A client whose export, network or key had gone was a stranger, and a squashed root was another user.
+Neither could leave a trace, or be told that its call had taken effect.
 
-| The refusal | Why it is not final | Test |
-|---|---|---|
-| The export, its network or the key has been removed, or the key has no right left in the bucket | The client is a stranger, and a revoked key's signature cannot even be checked. Nor is there a trace for a newly squashed root, for S3 requests about a bucket, a part or many keys, for the directory that a DELETE under way goes on to remove, or once metadata is too full for traces | `test/stale`: `ACallThatWasRefusedForAWithdrawnRightChangesNothingLater`, `ACallWhoseFrontendWasEvictedChangesNothingAfterItsRefusal` |
-| The first copy had taken effect before the client was shut out | A stranger is told nothing, and S3 has no ids by which to know a repetition. A WRITE whose front-end was lost between its two steps is refused too | `test/stale`: `ACallThatHasTakenEffectKeepsItsAnswerWhenItsExportGoes` |
-| Not one cell is left, and the shared record's leaf is full | The stamp has no room. To withhold the answer until it has would hang every writer of a full cluster | `internal/fs`: `ARefusalIsFinalWhenNotOneCellIsLeft` |
-| A front-end of an earlier build gives it, or holds the other copy | That build neither stamps nor looks at the shared record. This ends with the upgrade | `test/faults/upgrade`: `ARefusalByTheLastReleaseIsFinal`, for a right |
+**Fix.** Every change to an export or a key keeps the old record for two minutes, in the same commit (`internal/former`). It admits nothing.
+Each protocol has one place that sees every denial, `makeDenialFinal`. If a former version would have judged the request otherwise, then under that version's identity:
 
-Two ways have not been tried. The shared records could be given their room in advance, which needs a new format.
-And a client that has just been shut out could be told to try again for two minutes, until every held copy is too old. Its programs would hang for that long, and a swap that has reached one drive could still land afterwards.
+| The request | Gets |
+|---|---|
+| An NFS call | Its trace, and then success if it has taken effect, or else the denial. A client that may no longer read is shown no attributes |
+| An SDK's first attempt | The denial. There is no other copy |
+| An SDK's retry | 503, once it has [made the earlier attempts void](../design/s3-attempts.md). One of them may have taken effect |
+| Another S3 request about one object or part | Its trace, and the denial |
+| Any other, or any while metadata is too full for traces | "Try again", until the former version is forgotten and every copy is too old |
+
+A reader that never could write now leaves no traces, so a new read-only export needs no special case.
+When not one cell is left for the shared trace, a refusal for lack of space is "try again" too.
+
+The old versions are records of their own, and not fields of the present one. That may be full or deleted, a second change must not push out the first, and earlier builds would not read it.
+They never look at the new records, so these need no feature, and hold from the first front-end that is upgraded.
+
+**Tests.** `test/stale/shutout_test.go`, and the three in `withdrawn_test.go` that were marked. `internal/fs`: `ARefusalIsFinalWhenNotOneCellIsLeft`.
+
+**Cost.** A front-end's reload of the exports, once a second, takes one more read. So does each denied S3 change. A revoked key's sealed secret stays until the sweep after its two minutes. Not measured.
+
+**Limits.** A tool of b52cb85 keeps no former version, and its front-ends read none, so this holds only once those have been upgraded. If there is no room at all for the former version, the right is withdrawn without it.
+A request that was never stopped within the two minutes is like any other that was never acked: a swap of it that had reached one drive can be completed later.
+
+## Proof that the rest cannot be fixed
+
+An S3 client does not number its attempts.
+
+1. It sends a DELETE, which takes effect. The answer is lost. Its key becomes read-only. It signs the DELETE afresh, and repeats it. The true answer is 204.
+2. The same, but the answer arrives, and the second DELETE is a new call. That must get 403.
+
+The cluster receives the same bytes at the same times in both, and cannot know whether its answer reached the program. `AnUnnumberedS3RequestKeepsItsAnswerWhenItsRightGoes` is marked.

@@ -16,7 +16,6 @@ import (
 	"shoal/internal/nfsclient"
 	"shoal/internal/s3client"
 	"shoal/internal/txn"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -103,25 +102,29 @@ func (st *stage) refuseAsReadOnly(k kind, pause stack.Pause, heldMayHaveWritten 
 // A trace would have the slow requests of others sent again.
 func TestOnlyAClientThatMayHaveJustLostItsRightLeavesATrace(t *testing.T) {
 	for name, c := range map[string]struct {
-		uid    uint32
-		rights access.Rights
-		since  time.Duration
+		uid   uint32
+		since time.Duration
 	}{
-		"long ago":           {uid, access.Read, txn.StampLifetime},
-		"with no permission": {uid + 1, access.None, 0},
+		"long ago":           {uid, txn.StampLifetime},
+		"with no permission": {uid + 1, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			plainSetting.run(t, 1, func(st *stage) {
 				dir := st.newClient(builder, st.b).lookup(directory).Handle
 				st.export(true)
-				st.grant(c.rights)
+				denied := &user{name: "denied", gid: 99}
+				key := denied.key()
+				key.UID = c.uid
+				_, err := st.b.keys.Create(st.Context(), key)
+				st.Must(err)
+				st.Must(st.b.keys.Grant(st.Context(), key.ID, access.AllBuckets, access.Read))
 				time.Sleep(c.since)
-				_, err := st.queued(func() {
+				_, err = st.queued(func() {
 					refused := nfsclient.Client{Transport: route{frontend: st.b}, Cred: nfsclient.Cred{UID: c.uid, GID: 99}}
 					if _, err := refused.Remove(st.Context(), dir, "f"); !errors.Is(err, nfsclient.ErrROFS) {
 						st.Errorf("the REMOVE got: %v", err)
 					}
-					if _, err := (route{frontend: st.b}).http(heldUser, "DELETE", target, nil); s3client.CodeOf(err) != "AccessDenied" {
+					if _, err := (route{frontend: st.b}).http(denied, "DELETE", target, nil); s3client.CodeOf(err) != "AccessDenied" {
 						st.Errorf("the DELETE got: %v", err)
 					}
 				}).http(newerUser, "PUT", target, []byte("slow"))
@@ -143,9 +146,7 @@ func (st *stage) hasTarget() (found bool) {
 	return found
 }
 
-// Its client is a stranger by then, and may leave no trace.
 func TestACallThatWasRefusedForAWithdrawnRightChangesNothingLater(t *testing.T) {
-	openbug.Certain(t, "KNOWN9", `the held copy has removed the file`)
 	plainSetting.run(t, 1, func(st *stage) {
 		first, second := st.prepareRemove()
 		sleeper := stack.Interrupt(st.a.Host, st.a.Host.PauseBefore(func(_ int, op *fabric.Op) bool { return isSwap(op) }), first)
@@ -159,7 +160,6 @@ func TestACallThatWasRefusedForAWithdrawnRightChangesNothingLater(t *testing.T) 
 
 // Its swap has reached one drive of three. So to wait for the eviction would not make the refusal final.
 func TestACallWhoseFrontendWasEvictedChangesNothingAfterItsRefusal(t *testing.T) {
-	openbug.Certain(t, "KNOWN9", `the file has gone after`)
 	for _, pause := range stack.PausesAt(isSwap) {
 		plainSetting.run(t, 1, func(st *stage) {
 			st.a.PretendMetadataIsFull(true, false) // The file then does not linger, and its removal is a single swap.
@@ -311,9 +311,7 @@ func TestEveryKindOfCallKeepsItsAnswerWhenItsExportTurnsReadOnly(t *testing.T) {
 	}
 }
 
-// Its client is a stranger by then, and is told nothing.
 func TestACallThatHasTakenEffectKeepsItsAnswerWhenItsExportGoes(t *testing.T) {
-	openbug.Certain(t, "KNOWN9", `the file is removed, and the repetition got`)
 	plainSetting.run(t, 1, func(st *stage) {
 		first, second := st.prepareRemove()
 		st.Must(first())

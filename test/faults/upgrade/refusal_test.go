@@ -7,13 +7,13 @@ import (
 
 	"shoal/internal/nfsclient"
 	"shoal/test/faults/rig"
-	"shoal/test/openbug"
 )
 
-// The last release leaves no stamp, either when it refuses a call or when it gives a right.
+// firstToStampRights is the earliest release whose tools leave a stamp when they give a right.
+const firstToStampRights = "b52cb85"
+
 func TestARefusalByTheLastReleaseIsFinal(t *testing.T) {
-	openbug.OnRequest(t, "KNOWN9", `the held copy has removed the file`)
-	old := buildCommit(t, lastRelease)
+	old := buildCommit(t, firstToStampRights)
 	o := startAs(t, old, 2)
 	o.restartFrontend(0, rig.Binary())
 	c := o.Client()
