@@ -38,7 +38,13 @@ From `go test ./test/costs -run FirstAttempt -v`, as round trips / operations on
 So the rare changes pay for their claims. Retries also part the root's inode from its entries, which adds a leaf to what every request reads side by side.
 After very many retries a front-end may have no hint of an attempt's leaf, and reading it is one more round trip. A retry costs one more swap, and a part's a fence too.
 
-CROWD
+With 2,000 writers on 80 front-ends, each putting two empty objects into one new bucket, in virtual time (`test/crowd`, `PutsWithNumberedAttempts`, `-attempt N -turns 2`):
+
+| Every PUT is | PUTs a second | Operations each |
+|---|---|---|
+| unnumbered | 1,193 | 100 |
+| a first attempt | 1,094 | 115 |
+| a retry | 810 | 229 |
 
 ## What it does not cover
 
