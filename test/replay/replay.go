@@ -27,6 +27,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"shoal/test/testtier"
 )
 
 // SeedVariable names the environment variable that seeds the edited runtime's dice.
@@ -145,7 +147,7 @@ func (b Binary) Run(ctx context.Context, test string, memoryGiB int, flags ...st
 
 // Environment returns the variables with which a binary on the edited runtime repeats.
 func Environment(memoryGiB int) []string {
-	return []string{"GOMAXPROCS=1", "GOGC=off", fmt.Sprintf("GOMEMLIMIT=%dGiB", memoryGiB), "GODEBUG=tracebacklabels=1"}
+	return []string{"GOMAXPROCS=1", "GOGC=off", fmt.Sprintf("GOMEMLIMIT=%dGiB", memoryGiB), "GODEBUG=tracebacklabels=1", testtier.Setting()}
 }
 
 func holdsRealTime(line string) bool {

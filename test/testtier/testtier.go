@@ -24,6 +24,9 @@ func Quick() bool {
 	}
 }
 
+// Setting passes the tier on to a test that does not inherit the environment.
+func Setting() string { return variable + "=" + os.Getenv(variable) }
+
 // Long skips a test in the quick tier.
 func Long(t testing.TB) {
 	t.Helper()
