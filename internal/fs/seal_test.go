@@ -167,3 +167,17 @@ func TestWithoutSealsAConditionStillFindsAHalfDoneWrite(t *testing.T) {
 		}
 	}, cluster.Seals)
 }
+
+// Its client has lost the right to write, so the repetition may only ask what became of the first copy.
+func TestAHalfDoneWriteIsRecalledAsDone(t *testing.T) {
+	play(t, func(s *scene) {
+		ino := s.largeFile("f")
+		before := s.stat("f")
+		s.leaveHalfWritten(ino)
+		isDone, err := s.b.RecallWrite(s.Context(), fs.Caller{OpID: s.ids}, ino, 1024, false)
+		s.Must(err)
+		if hasMoved := s.stat("f").Ctime > before.Ctime; !isDone || !hasMoved {
+			s.Errorf("the write counts as done: %t, and the ctime has moved: %t", isDone, hasMoved)
+		}
+	})
+}
