@@ -210,9 +210,6 @@ func (fs *fileSystem) fillAttr(n *node, a nfsclient.Attr, out *fuse.Attr) {
 	if a.Type == nfsclient.Directory && fs.dirCache > 0 {
 		n.search.told.Store(new(rightsOf(a)))
 	}
-	if out.Nlink > 0 && fs.hasCountedHiddenName(n) {
-		out.Nlink--
-	}
 }
 
 // noteTold takes it that the kernel heeds a reply about a file that is not open. See kernel.go.

@@ -101,12 +101,10 @@ func (r *request) list(in *fuse.ReadIn, offer func(e nfsclient.Entry, dirAttr nf
 			continue
 		}
 		e := d.entries[0]
-		if !r.omitsName(d.cred, e.Name) {
-			if !offer(e, d.attr, d.askedAt) {
-				break
-			}
-			offered = true
+		if !offer(e, d.attr, d.askedAt) {
+			break
 		}
+		offered = true
 		d.cookie = e.Cookie
 		d.entries = d.entries[1:]
 	}

@@ -52,19 +52,16 @@ type fileSystem struct {
 	// dropsRefusedEntries is for refuseLookup.
 	dropsRefusedEntries bool
 
-	root    *node
-	files   handleTable[*openFile]
-	dirs    handleTable[*openDir]
-	early   earlyLookups
-	reopens reopens
-	anchor  anchor
+	root   *node
+	files  handleTable[*openFile]
+	dirs   handleTable[*openDir]
+	early  earlyLookups
+	anchor anchor
 	// trails and hasUnseenCallers are for renaming.go.
 	trails           trails
 	hasUnseenCallers atomic.Bool
 	// killed has threads whose calls have lately been given up, by their number modulo its length.
 	killed [64]atomic.Uint32
-	// omitsHiddenLinks says that the cluster has been seen not to count a hidden name. See unlinked.go.
-	omitsHiddenLinks atomic.Bool
 	// mappableFiles counts those that are open for both reading and writing.
 	mappableFiles atomic.Int64
 	// transfers counts the reads, writes and last closes that are being served.
@@ -76,16 +73,13 @@ type fileSystem struct {
 	// closingSyncs has an element for each of those that is in awaitWriteBacks.
 	closingSyncs chan struct{}
 
-	mu       sync.Mutex
-	nodes    map[uint64]*node // by inode number
-	unlinked map[hiddenName]*node
+	mu    sync.Mutex
+	nodes map[uint64]*node // by inode number
 	// spareIDs are the other ids by which the kernel may know nodes. See ids.go.
 	spareIDs     map[uint64]*node
 	spareIDsMade uint64
 	// entries are the names that the kernel may have. See entries.go.
 	entries map[place]*entry
-	// unlinkedDirs are those that have hidden names, by their own handles.
-	unlinkedDirs map[string]*hiddenFile
 }
 
 func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
@@ -94,12 +88,15 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		return nil, err
 	}
 	machine, _ := os.Hostname()
-	self := nfsclient.Cred{Machine: machine, UID: uint32(os.Geteuid()), GID: uint32(os.Getegid())}
+	self := nfsclient.Cred{Machine: machine, UID: uint32(os.Geteuid()), GID: uint32(os.Getegid()), Mount: newMountID()}
 	frontends, err := pool.Open(ctx, pool.Options{Seeds: o.Source.Addresses, Path: o.Source.Path, Cred: self, Logger: o.Logger})
 	if err != nil {
 		return nil, err
 	}
 	attr, err := frontends.Client(self, 0).GetAttr(ctx, frontends.Root())
+	if err == nil {
+		err = requireUpgraded(ctx, frontends.Client(self, 0), frontends.Root())
+	}
 	if err != nil {
 		frontends.Close()
 		return nil, err
@@ -120,11 +117,8 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		twins:           twins.NewStore(o.Memory / 4),
 		closingSyncs:    make(chan struct{}, maxClosingSyncs),
 		nodes:           map[uint64]*node{},
-		unlinked:        map[hiddenName]*node{},
-		reopens:         reopens{byThread: map[uint32]*reopen{}},
 		spareIDs:        map[uint64]*node{},
 		entries:         map[place]*entry{},
-		unlinkedDirs:    map[string]*hiddenFile{},
 	}
 	fs.locks = locks.New(frontends, self, fs.isBacklogged, o.Logger)
 	fs.root = fs.retain(frontends.Root(), attr, 0)
@@ -161,7 +155,6 @@ func (fs *fileSystem) close() {
 	}
 	fs.lateReleases.Wait()
 	fs.dropIdleAnchor(true)
-	fs.endAllReopens()
 	fs.locks.Close(ctx)
 }
 

@@ -61,10 +61,8 @@ func (r *request) noteRemovedAt(at place) {
 	if dir == nil || dir.kind != nfsclient.Directory {
 		return
 	}
-	if fs.hiddenDir(dir.handle) == nil {
-		if _, err := fs.refresh(r.ctx, dir); !errors.Is(err, nfsclient.ErrStale) {
-			return
-		}
+	if _, err := fs.refresh(r.ctx, dir); !errors.Is(err, nfsclient.ErrStale) {
+		return
 	}
 	fs.mu.Lock()
 	defer fs.mu.Unlock()

@@ -105,9 +105,7 @@ func Start(ctx context.Context, o Options) (*Mount, error) {
 	go func() {
 		defer close(m.ended)
 		serving, stop := context.WithCancel(context.Background())
-		if o.Cache == 0 {
-			go fs.watchOpenFiles(serving)
-		}
+		go fs.watchOpenFiles(serving)
 		go fs.watchMappers(serving)
 		server.Serve()
 		stop()

@@ -19,29 +19,21 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if ino, isOwn := fs.inodeOfOwnName(name); isOwn {
 		return fs.status(r.answerOwnLookup(ino, out))
 	}
-	for {
-		found, askedAt, err := r.lookup(name)
-		if errors.Is(err, nfsclient.ErrAccess) {
-			return r.refuseLookup(name)
-		}
-		if errors.Is(err, nfsclient.ErrStale) && fs.dirCache > 0 {
-			err = r.explainStale(name)
-		}
-		if err != nil {
-			return fs.status(err)
-		}
-		if r.lendIDIfNeeded(name, found, askedAt, out) {
-			return fuse.OK
-		}
-		n, err := r.enter(name, found, askedAt, out)
-		if err != nil {
-			return fs.status(err)
-		}
-		if n.kind != nfsclient.Regular || !fs.isReopening(in.Pid) || fs.keepForReopen(r.ctx, in.Pid, n) {
-			return fuse.OK
-		}
-		fs.forget(n, 1)
+	found, askedAt, err := r.lookup(name)
+	if errors.Is(err, nfsclient.ErrAccess) {
+		return r.refuseLookup(name)
 	}
+	if errors.Is(err, nfsclient.ErrStale) && fs.dirCache > 0 {
+		err = r.explainStale(name)
+	}
+	if err != nil {
+		return fs.status(err)
+	}
+	if r.lendIDIfNeeded(name, found, askedAt, out) {
+		return fuse.OK
+	}
+	_, err = r.enter(name, found, askedAt, out)
+	return fs.status(err)
 }
 
 func (fs *fileSystem) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
@@ -156,14 +148,15 @@ func (fs *fileSystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name str
 	r := fs.begin(cancel, in)
 	defer r.end()
 	defer r.node.noteLostName()
-	return fs.status(r.unlink(name))
+	_, err := r.client(r.node.affinityOf(name)).Remove(r.ctx, r.node.handle, name)
+	return fs.status(err)
 }
 
 func (fs *fileSystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
 	defer r.end()
 	defer r.node.noteLostName()
-	err := r.rmdir(name)
+	_, err := r.client(r.node.affinityOf(name)).Rmdir(r.ctx, r.node.handle, name)
 	if err == nil {
 		r.noteRemovedAt(place{r.nodeID, name})
 	}
@@ -179,10 +172,7 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName,
 	newDir := fs.node(in.Newdir)
 	defer r.node.noteLostName()
 	defer newDir.noteLostName()
-	err := r.rename(oldName, newDir, newName)
-	if errors.Is(err, nfsclient.ErrNotEmpty) && r.vacate(r.client(newDir.affinityOf(newName)), newDir, newName) {
-		err = r.rename(oldName, newDir, newName)
-	}
+	_, _, err := r.client(r.node.affinityOf(oldName)).Rename(r.ctx, r.node.handle, oldName, newDir.handle, newName)
 	if err == nil {
 		from, to := place{r.nodeID, oldName}, place{in.Newdir, newName}
 		r.noteRemovedAt(to)

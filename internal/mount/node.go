@@ -2,7 +2,6 @@ package mount
 
 import (
 	"bytes"
-	"context"
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
@@ -35,10 +34,9 @@ type node struct {
 	lastingIDs []uint64
 	currentID  atomic.Uint64
 
-	// naming is held while a file is opened or closed, or loses a name.
-	naming *semaphore.Weighted
-	opens  atomic.Int32 // may be read without it
-	hidden *hiddenFile  // if it has been unlinked while open
+	// opening is held while a file is counted as opened or closed.
+	opening sync.Mutex
+	opens   atomic.Int32 // may be read without it
 
 	// hasPages says that the kernel has read some of its pages, since it was last open nowhere.
 	hasPages atomic.Bool
@@ -67,9 +65,7 @@ type node struct {
 	attr    nfsclient.Attr // the latest that the cluster has told
 	askedAt time.Time      // when that was asked for
 	toldAt  time.Time      // and when it came
-	// releases are for awaitReleases. Each is closed when its last close has been served.
-	releases []chan struct{}
-	kernel   kernelView
+	kernel  kernelView
 	// generation changes whenever the file's bytes may have.
 	generation uint64
 	// goneAt is when it was found to have been removed, unless it has been seen since.
@@ -96,7 +92,6 @@ func (fs *fileSystem) retain(handle nfsclient.Handle, attr nfsclient.Attr, affin
 	if n == nil {
 		n = &node{ino: attr.FileID, kind: attr.Type, handle: bytes.Clone(handle), affinity: affinity, attr: attr, generation: 1}
 		n.currentID.Store(n.ino)
-		n.naming = semaphore.NewWeighted(1)
 		if attr.Type == nfsclient.Regular {
 			n.storing = semaphore.NewWeighted(1)
 			n.raising = semaphore.NewWeighted(1)
@@ -135,10 +130,6 @@ func (fs *fileSystem) forget(n *node, references uint64) {
 	}
 }
 
-func (n *node) lockNaming() {
-	_ = n.naming.Acquire(context.Background(), 1) // It fails only if its context ends.
-}
-
 // observe takes in attributes that were asked for at the given time.
 func (n *node) observe(attr nfsclient.Attr, askedAt time.Time) {
 	if attr.Type == 0 {
@@ -155,8 +146,8 @@ func (n *node) observe(attr nfsclient.Attr, askedAt time.Time) {
 		n.askedAt = askedAt
 		n.toldAt = time.Now()
 	}
-	if askedAt.After(n.goneAt) {
-		n.goneAt = time.Time{} // It was moved just before its old name was removed.
+	if askedAt.After(n.goneAt) && attr.Links > 0 {
+		n.goneAt = time.Time{} // It has been restored from the trash.
 	}
 }
 

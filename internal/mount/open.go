@@ -31,7 +31,6 @@ type openFile struct {
 	// fsync and close of this open file, so a child's close cannot swallow it.
 	opened writebehind.Mark
 
-	isReleased atomic.Bool
 	// kernelAtFailure is what the kernel had when a write last failed, or nil. See truncate.go.
 	kernelAtFailure atomic.Pointer[kernelView]
 
@@ -61,17 +60,13 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	if exportMayRefuse(r.node, r.caller.Uid, in.Flags) || r.node.mayHaveOldRights.Load() {
 		err = r.checkAccess(r.node, in.Flags)
 	} else if fs.mayBeUnreadable(r.node) {
-		_, err = fs.refresh(r.ctx, r.node)
+		err = fs.checkStillNamed(r.ctx, r.node)
 	}
 	if err == nil {
 		err = fs.showChanges(r.ctx, r.node)
 	}
 	if err == nil {
 		err = r.open(r.node, in.Flags, out)
-	}
-	fs.endReopen(in.Pid)
-	if errors.Is(err, nfsclient.ErrStale) {
-		fs.expectReopen(in.Pid)
 	}
 	return fs.status(err)
 }
@@ -82,6 +77,16 @@ func (fs *fileSystem) mayBeUnreadable(n *node) bool {
 	const lookupTrust = 100 * time.Millisecond // A lookup so recent is probably this open's own.
 	attr, askedAt, _ := n.latest()
 	return fs.cache > 0 && attr.Size > 0 && !n.hasPages.Load() && time.Since(askedAt) > lookupTrust
+}
+
+// checkStillNamed fails with ErrStale for a file that only lingers, unless this mount is holding it. It may be about to go.
+func (fs *fileSystem) checkStillNamed(ctx context.Context, n *node) error {
+	attr, err := fs.refresh(ctx, n)
+	if err == nil && attr.Links == 0 && n.opens.Load() == 0 {
+		n.markGone()
+		return nfsclient.ErrStale
+	}
+	return err
 }
 
 // exportMayRefuse reports whether the cluster may refuse an open that the kernel has
@@ -120,9 +125,10 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 		}
 	})
 	isCreate := flags&syscall.O_CREAT != 0 // A create must not be made twice.
-	if err := fs.noteOpened(r.ctx, n, isCreate); err != nil {
-		return err
+	if n.isGone() && !isCreate {
+		return nfsclient.ErrStale
 	}
+	fs.noteOpened(n)
 
 	f := &openFile{node: n, cred: r.credential(), writable: isWritable(flags), opened: n.writes.Mark()}
 	f.readable = flags&syscall.O_ACCMODE != syscall.O_WRONLY
@@ -134,7 +140,7 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 	out.OpenFlags = fs.pageFlags(f, flags, r.caller.Pid)
 	if f.isMappable() {
 		if err := fs.useTwins(r.ctx, n); err != nil {
-			fs.noteClosed(r.ctx, n)
+			fs.noteClosed(n)
 			return err
 		}
 		fs.mappableFiles.Add(1)
@@ -142,7 +148,7 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 		f.mapper = n.mappers.add(r.caller.Pid)
 		if fs.copiesWriteBacks && !fs.holdAnchor() {
 			fs.endMappable(f)
-			fs.noteClosed(r.ctx, n)
+			fs.noteClosed(n)
 			return errDetached
 		}
 	}
@@ -297,7 +303,6 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		fs.endMappable(f)
 	}
 	if fs.locks.IsEmpty() || !fs.mayHaveLateWriteBacks(f.node) {
-		defer f.node.beginRelease()()
 		fs.release(ctx, f)
 		return
 	}
@@ -332,7 +337,6 @@ func (fs *fileSystem) endMappable(f *openFile) {
 
 func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 	n := f.node
-	f.isReleased.Store(true)
 	fs.locks.Release(f.lockable)
 	defer fs.locks.Forget(f.lockable)
 	f.reads.Drop()
@@ -342,39 +346,25 @@ func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 			fs.logger.Warn("some writes to a file were lost", "inode", n.ino, "error", err)
 		}
 	}
-	fs.noteClosed(ctx, n)
+	fs.noteClosed(n)
 }
 
-// noteOpened keeps a file, even without a name, until noteClosed. It does nothing if it fails: with
-// ErrStale if the file has gone and that matters, or because ctx ends while a name's removal waits out an outage.
-func (fs *fileSystem) noteOpened(ctx context.Context, n *node, evenIfGone bool) error {
-	if !n.naming.TryAcquire(1) && n.naming.Acquire(ctx, 1) != nil {
-		return context.Cause(ctx)
-	}
-	defer n.naming.Release(1)
-	if n.isGone() && !evenIfGone {
-		return nfsclient.ErrStale
-	}
+func (fs *fileSystem) noteOpened(n *node) {
+	n.opening.Lock()
+	defer n.opening.Unlock()
 	n.opens.Add(1)
 	fs.retainIfKnown(n.ino)
-	return nil
 }
 
-func (fs *fileSystem) noteClosed(ctx context.Context, n *node) {
+func (fs *fileSystem) noteClosed(n *node) {
 	defer fs.forget(n, 1)
-	n.lockNaming()
-	defer n.naming.Release(1)
+	n.opening.Lock()
+	defer n.opening.Unlock()
 	isLast := n.opens.Add(-1) == 0
 	if isLast {
 		n.pageTraffic.forgetReadsBefore(time.Now())
 	}
 	if isLast && fs.cache == 0 {
 		n.hasPages.Store(false) // The next open drops them.
-	}
-	if hidden := n.hidden; isLast && hidden != nil {
-		fs.removeHidden(ctx, n, hidden)
-		fs.setHidden(n, nil)
-		n.markGone() // An open may have looked up its old name, and be waiting for n.naming.
-		fs.removeHiddenDirs(ctx, hidden.dir)
 	}
 }

@@ -94,28 +94,10 @@ func (fs *fileSystem) beginUntil(reasonToEnd func() error, firstCheck time.Durat
 	return &request{fs: fs, node: fs.node(in.NodeId), nodeID: in.NodeId, caller: in.Caller, ctx: ctx, end: end}
 }
 
-// finish does work that must not stop half way, such as the removal of a hidden name.
-// If the caller is killed, finish returns, and the work goes on without it.
-func (r *request) finish(work func(r *request) error) error {
-	detached := *r
-	detached.ctx = context.WithoutCancel(r.ctx)
-	done := make(chan error, 1)
-	go func() { done <- work(&detached) }()
-	select {
-	case err := <-done:
-		return err
-	case <-r.ctx.Done():
-		return context.Cause(r.ctx)
-	}
-}
-
-// isInDoubt reports whether a change that has failed may have taken effect, because its caller did not stay for the answer.
-func isInDoubt(err error) bool { return errors.Is(err, errKilled) }
-
 // credential returns who the caller is. FUSE does not tell its other groups.
 func (r *request) credential() *nfsclient.Cred {
 	if r.cred == nil {
-		r.cred = &nfsclient.Cred{Machine: r.fs.self.Machine, UID: r.caller.Uid, GID: r.caller.Gid}
+		r.cred = &nfsclient.Cred{Machine: r.fs.self.Machine, UID: r.caller.Uid, GID: r.caller.Gid, Mount: r.fs.self.Mount}
 		if r.caller.Uid != 0 {
 			r.cred.Groups = groupsOf(r.caller.Pid)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,21 +14,36 @@ import (
 	"shoal/internal/nfsclient"
 )
 
-// sendfile and copy_file_range trust the kernel's pages and its size, and may not call the mount
-// at all. The position after an append comes from that size too. So the files that are open for
-// reading or appending are checked for others' changes, many in one call.
+// The mount asks after all its open files every second, many in one call. That does two things:
+//
+//   - The cluster keeps a file that has lost its last name for as long as some mount asks after it.
+//   - The kernel learns of others' changes. sendfile and copy_file_range trust its pages and its size,
+//     and may not call the mount at all. The position after an append comes from that size too.
 const (
 	checkInterval = time.Second
+	// maxChecks bounds the calls of a round that are in flight.
+	maxChecks = 8
 	// maxUpdates bounds the files that are being brought up to date at once.
 	maxUpdates = 16
-	// oldCheckPause bounds what a mount asks of front-ends that take only one file in a call.
-	oldCheckPause = time.Second / 64
 )
+
+// newMountID returns the number by which the cluster tells this mount's removals from those of others.
+func newMountID() uint64 { return max(rand.Uint64(), 1) }
+
+var errNeedsUpgrade = errors.New("the cluster is older than this mount; upgrade its nodes, and then run 'shoal upgrade'")
+
+// requireUpgraded refuses a cluster that would not keep open files. One that does has no older front-end.
+func requireUpgraded(ctx context.Context, client nfsclient.Client, root nfsclient.Handle) error {
+	_, err := client.Hold(ctx, root, nil)
+	if _, isUnknownCall := errors.AsType[nfsclient.RPCError](err); isUnknownCall || errors.Is(err, nfsclient.ErrNotSupp) {
+		return errNeedsUpgrade
+	}
+	return err
+}
 
 // watchOpenFiles returns when ctx ends.
 func (fs *fileSystem) watchOpenFiles(ctx context.Context) {
-	var updates errgroup.Group
-	updates.SetLimit(maxUpdates)
+	updates := make(chan struct{}, maxUpdates)
 	rounds := time.NewTicker(checkInterval)
 	defer rounds.Stop()
 	for {
@@ -36,58 +52,56 @@ func (fs *fileSystem) watchOpenFiles(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for batch := range slices.Chunk(fs.watchedNodes(), nfsclient.MaxGetAttrs) {
-			for i, attr := range fs.getAttrs(ctx, batch) {
-				n := batch[i]
-				if !n.needsUpdate(attr) || n.isBeingUpdated.Swap(true) {
-					continue
+		wantsChanges := fs.openNodes()
+		var checks errgroup.Group
+		checks.SetLimit(maxChecks)
+		for batch := range slices.Chunk(slices.Collect(maps.Keys(wantsChanges)), nfsclient.MaxGetAttrs) {
+			checks.Go(func() error {
+				attrs, err := fs.hold(ctx, batch)
+				for i, attr := range attrs {
+					if n := batch[i]; wantsChanges[n] && n.needsUpdate(attr) {
+						fs.startUpdate(ctx, n, updates)
+					}
 				}
-				updates.Go(func() error {
-					defer n.isBeingUpdated.Store(false)
-					_, _ = fs.refreshKernel(ctx, n, false) // The next round will try again.
-					return nil
-				})
-			}
+				return err
+			})
 		}
+		_ = checks.Wait() // The next round will try again.
 	}
 }
 
-func (fs *fileSystem) watchedNodes() []*node {
-	watched := map[*node]bool{}
+// openNodes returns the files that are open or mapped, and whether the kernel must be shown their changes.
+func (fs *fileSystem) openNodes() map[*node]bool {
+	open := map[*node]bool{}
 	for _, f := range fs.files.all() {
-		if (f.readable || f.appends) && !f.isReleased.Load() && !f.node.isGone() {
-			watched[f.node] = true
-		}
+		wantsChanges := fs.cache == 0 && (f.readable || f.appends)
+		open[f.node] = open[f.node] || wantsChanges
 	}
-	return slices.Collect(maps.Keys(watched))
+	return open
 }
 
-// getAttrs has no attributes for a file that has gone, and none at all if it fails.
-func (fs *fileSystem) getAttrs(ctx context.Context, nodes []*node) []nfsclient.Attr {
+// hold has no attributes for a file that has gone.
+func (fs *fileSystem) hold(ctx context.Context, nodes []*node) ([]nfsclient.Attr, error) {
 	handles := make([]nfsclient.Handle, len(nodes))
 	for i, n := range nodes {
 		handles[i] = n.handle
 	}
-	client := fs.pool.Client(fs.self, pool.Affinity(fs.root.ino))
-	attrs, err := client.GetAttrs(ctx, fs.root.handle, handles)
-	if _, isOldFrontend := errors.AsType[nfsclient.RPCError](err); !isOldFrontend {
-		return attrs
-	}
-	attrs = make([]nfsclient.Attr, len(nodes))
-	for i := 0; i < len(nodes) && ctx.Err() == nil; i++ {
-		time.Sleep(oldCheckPause)
-		attrs[i], _ = client.GetAttr(ctx, handles[i])
-	}
-	return attrs
+	return fs.pool.Client(fs.self, pool.Affinity(fs.root.ino)).Hold(ctx, fs.root.handle, handles)
 }
 
 func (n *node) needsUpdate(now nfsclient.Attr) bool {
-	shown := n.inKernel().shown
-	switch {
-	case now.Type == 0:
-		return false
-	case now.Links == 0 && now.Size == shown.Size && now.Mtime == shown.Mtime:
-		return false // It has only been removed, and its pages may soon be the only copy that a running program has.
+	return now.Type != 0 && now.Ctime != n.inKernel().shown.Ctime
+}
+
+// startUpdate never waits. An update may be held up by the kernel, and the rounds must go on meanwhile.
+func (fs *fileSystem) startUpdate(ctx context.Context, n *node, updates chan struct{}) {
+	if n.isBeingUpdated.Swap(true) {
+		return
 	}
-	return now.Ctime != shown.Ctime
+	go func() {
+		defer n.isBeingUpdated.Store(false)
+		updates <- struct{}{}
+		defer func() { <-updates }()
+		_, _ = fs.refreshKernel(ctx, n, false) // The next round will try again.
+	}()
 }

@@ -9,8 +9,8 @@ The test is `AnMtimeOutlastsAnEarlierStoreIntoAMapping` in `test/mount`.
 So the mount now moves those files to a new hidden directory beside it, which only the caller may enter, and tries again (`vacate`). The test is `ADirectoryWhoseOnlyFileIsUnlinkedCanBeReplaced`.
 A `rename` that is refused for a directory that is not empty takes one more round trip.
 
-**Still open: that refusal remains if the directory holds a hidden subdirectory,** or the caller may not move its files. Such a subdirectory would lose its path in the trash by a move, which was RUN6.
-`ADirectoryWhoseOnlySubdirectoryIsRemovedCanBeReplaced` is expected to fail.
+**That refusal remained if the directory held a hidden subdirectory,** or the caller could not move its files. Such a subdirectory would lose its path in the trash by a move, which was RUN6.
+[The cluster now keeps open files](../design/lingering-files.md), so the directory really is empty, and `vacate` has gone. The test is `ADirectoryWhoseOnlySubdirectoryIsRemovedCanBeReplaced`.
 
 **`..` of a directory that another machine has moved is its old parent.** The kernel answers that from its own entries, and asks the mount only for the directory's attributes, to check the caller's rights.
 No notice moves an entry. A fix was made, which looked for the new parent at that check, and had another process look up the new path.

@@ -12,7 +12,9 @@ The tester of the clients found it, with no fault.
 
 **Cost.** Such a call waits for that commit, and takes one more round trip. No format or protocol changes.
 
-**Still open.** The mount cannot wait for a last close of which it has not heard, and the kernel holds those back while 64 background requests are under way. FUSE does not say whether a `close` was the last.
+**What that left.** The mount cannot wait for a last close of which it has not heard, and the kernel holds those back while 64 background requests are under way. FUSE does not say whether a `close` was the last.
 To wait for the backlog, as [locks do](mount10-late-report-of-a-close.md), would hold up unlinks of files that really are open, and was not tried.
 Nor does it wait for a last close that [awaits write-backs](spume4-locks-that-did-not-wait.md), since those need the inode lock that the unlink holds.
-`AFileThatWasClosedInABacklogKeepsItsNameInTheTrash` is expected to fail.
+
+**The second fix.** [The cluster now keeps open files](../design/lingering-files.md), so an `unlink` need not know whether its file is open. The wait and the extra round trip have gone.
+The test is `AFileThatWasClosedInABacklogKeepsItsNameInTheTrash`.

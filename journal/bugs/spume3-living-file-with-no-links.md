@@ -11,5 +11,6 @@ If such a file lost its new name too, it was hidden a second time, and the first
 
 **Cost.** One more round trip for a mount's first `unlink` of an open file. Without `hidden-links`, for each.
 
-**Still open: the count is one short if a `link` races with the very first hiding on a mount.** That looks just like a cluster without the feature, and a cluster does not tell a mount its features. No fix for that has been tried.
-`TestALinkThatRacesWithAMountsFirstUnlinkIsCounted` is expected to fail.
+**That left the count one short if a `link` raced with the very first hiding on a mount.** That looks just like a cluster without the feature, and a cluster does not tell a mount its features.
+
+**The second fix.** [The cluster now keeps open files](../design/lingering-files.md), so the mount hides no name, and shows the count that it is told. The test is `TestALinkThatRacesWithAMountsFirstUnlinkIsCounted`.

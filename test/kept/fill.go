@@ -241,6 +241,7 @@ func (f *filler) fill() (manifest, error) {
 	delete(m.Files, trashed)
 	f.do(func() error { return eventually(f.ctx, func() error { return f.expectUsage(f.ctx, m.Usage) }) })
 	f.do(func() error { return f.awaitHealth(f.ctx) })
+	f.fillLingeringFile()
 	f.fillRemovedBucket()
 	return m, f.err
 }
@@ -330,7 +331,7 @@ func (f *filler) rename(dir nfsclient.Handle, from, to string) {
 	})
 }
 
-// fillHiddenNames does what a native mount, and Linux's client, do with a file that is unlinked while open.
+// fillHiddenNames does what an older native mount, and Linux's client, do with a file that is unlinked while open.
 func (f *filler) fillHiddenNames() {
 	files := f.handle("/files")
 	for _, name := range []string{"open", "locked"} {
@@ -348,6 +349,16 @@ func (f *filler) fillHiddenNames() {
 		}
 		f.rename(files, "going", hidden)
 	}
+}
+
+// fillLingeringFile removes a file as a native mount that has it open does.
+func (f *filler) fillLingeringFile() {
+	f.writeAt("/files/lingering", 0, 10_000)
+	files, file := f.handle("/files"), f.handle("/files/lingering")
+	mount := f.nfs
+	mount.Cred.Mount = 1
+	f.do(func() error { return ignoring(mount.Remove(f.ctx, files, "lingering")) })
+	f.do(func() error { return ignoring(mount.Hold(f.ctx, files, []nfsclient.Handle{file})) })
 }
 
 func (f *filler) lock(file nfsclient.Handle) {

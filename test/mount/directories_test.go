@@ -160,8 +160,9 @@ func TestATreeThatIsRestoredWhileItsFileIsOpenCanBeUsed(t *testing.T) {
 			s.wantContent(s.here+"/run/logs/idle", []byte("1"))
 			s.write(s.here+"/run/logs/new", []byte("2"))
 		}
+		must(log.WriteString("3"))
 		s.check(log.Close())
-		s.eventually("the hidden file has gone", func() bool { return len(must(os.ReadDir(s.there+"/run/logs"))) == 2 })
+		s.wantContent(s.there+"/run/logs/log", []byte("3"))
 		s.wantContent(s.there+"/run/logs/new", []byte("2"))
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -386,56 +385,7 @@ sys.exit(ctypes.string_at(page, 4096) != b"x" * 4096)
 	}
 }
 
-// Each program is killed while a RENAME has no answer, so the mount cannot tell whether that took effect.
-func TestAProgramKilledInAnOutageLeavesNoHiddenName(t *testing.T) {
-	const script = `
-os.chdir(sys.argv[1])
-os.mkdir("old")
-os.mkdir("new")
-os.mknod("draft")
-file = os.open("old/file", os.O_RDONLY | os.O_CREAT)
-exec(sys.argv[2])
-step()
-exec(sys.argv[3])
-`
-	const unlink, replace = `os.unlink("old/file")`, `os.rename("draft", "old/file")`
-	s, network := newLoneDistantScene(t)
-	for i, c := range []struct {
-		prepare, call string
-		renames       int // which get their answers
-	}{
-		{"", unlink, 0},
-		{"", replace, 0},
-		{unlink, `os.rmdir("old")`, 0},
-		{unlink, `os.rename("new", "old")`, 1},
-	} {
-		dir := fmt.Sprint("/", i)
-		s.mkdirs(s.here, dir)
-		job := s.startJob(script, s.here+dir, c.prepare, c.call)
-		job.awaitStep()
-		cut := func() { network.isCut.Store(true) }
-		if c.renames > 0 {
-			network.afterRename.Store(new(func() { network.afterRename.Store(&cut) }))
-		} else {
-			network.afterRename.Store(&cut)
-		}
-		job.goOn()
-		s.eventually("the network is cut", network.isCut.Load)
-		job.kill()
-		network.hangUp()
-		s.awaitEnd("the killed program", job.Wait)
-		network.heal()
-		s.eventually(c.call+" has left no hidden name", func() bool {
-			return !s.hasHiddenName(dir) && !s.hasHiddenName(dir+"/old")
-		})
-	}
-}
-
-func (s scene) hasHiddenName(dir string) bool {
-	return len(must(filepath.Glob(s.there+dir+"/.shoal-unlinked-*"))) > 0
-}
-
-// The rename may have taken effect, and the hidden name is then the file's last.
+// The mount cannot tell whether the rename has taken effect.
 func TestAnOpenFileOutlivesARenameOverItThatIsKilledInAnOutage(t *testing.T) {
 	s, network := newLoneDistantScene(t)
 	cut := func() { network.isCut.Store(true) }
@@ -456,12 +406,10 @@ func TestAnOpenFileOutlivesARenameOverItThatIsKilledInAnOutage(t *testing.T) {
 			t.Errorf("the open file reads as %q, %v", got, err)
 		}
 		s.check(file.Close())
-		s.eventually("no hidden name is left", func() bool { return !s.hasHiddenName("") })
 		s.wantContent(s.here+"/file", []byte(want))
 	}
 }
 
-// The last close removes the file's hidden name, and the open waits for that.
 func TestAKilledOpenEndsBehindTheLastCloseOfAnUnlinkedFile(t *testing.T) {
 	const script = `
 file, path = os.open(sys.argv[1], os.O_RDONLY), os.open(sys.argv[1], os.O_PATH)

@@ -25,8 +25,6 @@ type network struct {
 	// keepsWrite makes it keep the next WRITE, in place of passing it on.
 	keepsWrite atomic.Bool
 	keptWrite  chan []byte
-	// refusesLinks answers each LINK as a cluster would whose metadata is full.
-	refusesLinks atomic.Bool
 	// beforeLookup is called with each LOOKUP, before that is passed on.
 	beforeLookup atomic.Pointer[func(call []byte)]
 	// refusesLocks answers each call that sets or releases a lock as if its export had been withdrawn. refusedLocks counts those.
@@ -36,12 +34,12 @@ type network struct {
 	beforeWrite atomic.Pointer[func()]
 	// beforeCreate is called once, before the next CREATE is passed on.
 	beforeCreate atomic.Pointer[func()]
+	// beforeRemove is called once, before the next REMOVE is passed on.
+	beforeRemove atomic.Pointer[func()]
 	// beforeRename is called once, before the next RENAME is passed on.
 	beforeRename atomic.Pointer[func()]
 	// afterRename is called once, before the reply to the next RENAME is passed on. Other replies overtake that.
 	afterRename atomic.Pointer[func()]
-	// afterListing is the same for the next READDIRPLUS.
-	afterListing atomic.Pointer[func()]
 	// afterSetAttr is the same for the next SETATTR.
 	afterSetAttr atomic.Pointer[func()]
 	// afterLink is the same for the next LINK.
@@ -89,7 +87,7 @@ func newLoneDistantScene(t *testing.T) (scene, *network) {
 }
 
 func (n *network) join(near net.Conn, frontend string) {
-	const procNull, procList, procSetAttr, procLookup, procWrite, procCreate, procRename, procLink, procReadDirPlus = 0, 1, 2, 3, 7, 8, 14, 15, 17
+	const procNull, procList, procSetAttr, procLookup, procWrite, procCreate, procRemove, procRename, procLink = 0, 1, 2, 3, 7, 8, 12, 14, 15
 	const procSetLock = 5
 	defer near.Close()
 	far, err := net.Dial("tcp", frontend)
@@ -100,7 +98,7 @@ func (n *network) join(near net.Conn, frontend string) {
 	n.conns = append(n.conns, near, far)
 	n.mu.Unlock()
 	word := binary.BigEndian.Uint32
-	var listings, links, locks, raced sync.Map // by xid
+	var listings, locks, raced sync.Map // by xid
 	go func() {
 		defer far.Close()
 		n.carry(far, near, func(call []byte) []byte {
@@ -133,9 +131,9 @@ func (n *network) join(near net.Conn, frontend string) {
 					(*race)()
 				}
 			}
-			if program == nfsclient.ProgramNFS && procedure == procReadDirPlus {
-				if race := n.afterListing.Swap(nil); race != nil {
-					raced.Store(word(call), *race)
+			if program == nfsclient.ProgramNFS && procedure == procRemove {
+				if race := n.beforeRemove.Swap(nil); race != nil {
+					(*race)()
 				}
 			}
 			if program == nfsclient.ProgramNFS && procedure == procSetAttr {
@@ -153,10 +151,6 @@ func (n *network) join(near net.Conn, frontend string) {
 			}
 			if program == nfsclient.ProgramLeases && procedure == procSetLock && n.refusesLocks.Load() {
 				locks.Store(word(call), true)
-				binary.BigEndian.PutUint32(call[20:], procNull)
-			}
-			if program == nfsclient.ProgramNFS && procedure == procLink && n.refusesLinks.Load() {
-				links.Store(word(call), true)
 				binary.BigEndian.PutUint32(call[20:], procNull)
 			}
 			return call
@@ -179,10 +173,6 @@ func (n *network) join(near net.Conn, frontend string) {
 		if _, isLock := locks.LoadAndDelete(word(reply)); isLock {
 			n.refusedLocks.Add(1)
 			return binary.BigEndian.AppendUint32(reply, uint32(nfsclient.ErrStale))
-		}
-		if _, isLink := links.LoadAndDelete(word(reply)); isLink {
-			noAttributes := make([]byte, 12)
-			return append(binary.BigEndian.AppendUint32(reply, uint32(nfsclient.ErrNoSpc)), noAttributes...)
 		}
 		return reply
 	})

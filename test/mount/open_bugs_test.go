@@ -2,12 +2,9 @@ package mount
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"os"
 	"os/exec"
-	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -115,65 +112,6 @@ func TestTheParentOfAnOpenDirectoryFollowsItsMove(t *testing.T) {
 	s.check(unix.Rmdir(s.there + "/new/sibling"))
 }
 
-func TestADirectoryWhoseOnlySubdirectoryIsRemovedCanBeReplaced(t *testing.T) {
-	openbug.OnRequest(t, "GUEST10", `directory not empty`)
-	s, _ := newDistantScene(t)
-	s.mkdirs(s.here, "/old", "/old/logs", "/new")
-	s.open(s.here+"/old/logs/file", os.O_WRONLY|os.O_CREATE)
-	s.check(os.RemoveAll(s.here + "/old/logs"))
-	s.check(unix.Rename(s.here+"/new", s.here+"/old"))
-}
-
-// The kernel reports only 64 last closes at a time, and here as many are waiting to give up their locks.
-func TestAFileThatWasClosedInABacklogKeepsItsNameInTheTrash(t *testing.T) {
-	openbug.OnRequest(t, "HALYARD2", `the trash holds nothing to restore`)
-	s, network := newLoneDistantScene(t)
-	s.enterProject("--trash", "1d")
-	files := make([]*os.File, 65)
-	for i := range files {
-		files[i] = s.open(s.here+"/"+strconv.Itoa(i), readWrite)
-		s.check(flock(files[i], unix.F_WRLCK, false))
-	}
-	network.afterLock.Store(new(func() { time.Sleep(2 * time.Second) }))
-	for _, file := range files {
-		s.check(file.Close())
-	}
-	s.check(unix.Unlink(s.here + "/64"))
-	s.eventually("the file has gone", func() bool { return len(s.names(s.there)) == 64 })
-	s.operate("trash", "restore", s.path+"/64")
-}
-
-func TestAnUnlinkedFileKeepsItsReplacedDirectoryInTheTrash(t *testing.T) {
-	openbug.OnRequest(t, "HALYARD10", `the restore has brought back \[".shoal-unlinked-`)
-	s, _ := newLoneDistantScene(t)
-	s.enterProject("--trash", "1d")
-	s.mkdirs(s.here, "/top", "/top/old", "/top/new")
-	file := s.open(s.here+"/top/old/file", readWrite)
-	s.check(unix.Unlink(s.here + "/top/old/file"))
-	s.check(unix.Rename(s.here+"/top/new", s.here+"/top/old"))
-	s.check(file.Close())
-	s.eventually("the file has gone", func() bool { return len(s.names(s.there+"/top")) == 1 })
-	s.operate("trash", "restore", s.path+"/top")
-	if names := s.names(s.there + "/top"); len(names) != 1 {
-		t.Errorf("the restore has brought back %q", names)
-	}
-}
-
-func TestADirectoryWhoseOnlyFileIsUnlinkedCanBeReplacedOverTheQuota(t *testing.T) {
-	openbug.OnRequest(t, "HALYARD4", `directory not empty`)
-	s, _ := newLoneDistantScene(t)
-	s.enterProject("--quota", "1MiB")
-	s.mkdirs(s.here, "/old", "/new")
-	s.open(s.here+"/old/file", readWrite)
-	s.check(unix.Unlink(s.here + "/old/file"))
-	os.WriteFile(s.here+"/large", make([]byte, 2<<20), 0o644) // Its end may be refused.
-	s.eventually("the quota holds", func() bool {
-		unix.Rmdir(s.here + "/probe")
-		return unix.Mkdir(s.here+"/probe", 0o755) == unix.EDQUOT
-	})
-	s.check(unix.Rename(s.here+"/new", s.here+"/old"))
-}
-
 // The fchmod gets its reply, and then waits for a core while the log grows. When it goes
 // on, the kernel clears the new line in a page that the reader has in its pipe already.
 func TestAReaderFindsNoZerosAfterAChmodThatWasHeldUp(t *testing.T) {
@@ -209,37 +147,6 @@ while time.time() < deadline:
 	s.check(s.startJob(script, s.here, s.there).Wait())
 }
 
-func TestALinkThatRacesWithAMountsFirstUnlinkIsCounted(t *testing.T) {
-	openbug.OnRequest(t, "SPUME3", `the living file has no links`)
-	s, network := newDistantScene(t)
-	s.open(s.here+"/file", os.O_RDONLY|os.O_CREATE)
-	network.beforeRename.Store(new(func() { unix.Link(s.there+"/file", s.there+"/saved") }))
-	s.check(unix.Unlink(s.here + "/file"))
-	var saved unix.Stat_t
-	s.check(unix.Stat(s.here+"/saved", &saved))
-	if saved.Nlink == 0 {
-		t.Error("the living file has no links")
-	}
-}
-
-func TestAnUnlinkHidesNoDirectoryThatHasJustTakenTheName(t *testing.T) {
-	openbug.OnRequest(t, "CUDDY5", `the directory has lost its name`)
-	s, network := newDistantScene(t)
-	file := s.open(s.here+"/out", os.O_RDONLY|os.O_CREATE)
-	s.check(os.Mkdir(s.there+"/draft", 0o755))
-	s.write(s.there+"/draft/result", []byte("saved"))
-	replaced := make(chan error, 1)
-	network.beforeRename.Store(new(func() {
-		replaced <- errors.Join(unix.Unlink(s.there+"/out"), unix.Rename(s.there+"/draft", s.there+"/out"))
-	}))
-	err := unix.Unlink(s.here + "/out")
-	s.check(<-replaced)
-	s.check(file.Close())
-	if names := s.names(s.there); !slices.Contains(names, "out") {
-		t.Errorf("the unlink gives %v, and the directory has lost its name: %q", err, names)
-	}
-}
-
 func TestAKilledWriterEndsAlthoughAPageIsBeingReadForALivingProgram(t *testing.T) {
 	openbug.OnRequest(t, "SWELL4", `the killed program has not ended`)
 	const script = `
@@ -260,32 +167,6 @@ os.pwrite(file, b"new", 0) if sys.argv[2] == "writes" else ctypes.string_at(page
 	}
 	writer.kill()
 	s.awaitEnd("the killed program", writer.Wait)
-}
-
-// The file is removed before the mount's next check, which comes each second.
-func TestSendfileSeesTheLastBytesOfAFileThatHasBeenRemoved(t *testing.T) {
-	openbug.OnRequest(t, "FUSE7", `sendfile still gives the old bytes`)
-	s, _ := newDistantScene(t)
-	when := time.Unix(1_700_000_000, 0)
-	for _, isKeptOpen := range []bool{true, false, true, false} {
-		s.write(s.there+"/file", []byte("old"))
-		s.check(os.Chtimes(s.there+"/file", when, when))
-		reader, writer := s.open(s.here+"/file", os.O_RDONLY), s.open(s.there+"/file", os.O_WRONLY|os.O_SYNC)
-		sent(reader)
-		must(writer.WriteString("new"))
-		if isKeptOpen {
-			s.check(os.Chtimes(s.there+"/file", when, when))
-		} else {
-			s.check(writer.Close())
-		}
-		s.check(os.Remove(s.there + "/file"))
-		time.Sleep(3 * time.Second)
-		sink := s.open(s.TempDir()+"/sink", os.O_WRONLY|os.O_CREATE)
-		unix.Sendfile(int(sink.Fd()), int(reader.Fd()), new(int64(0)), 3) // ESTALE would be a true answer.
-		if string(must(os.ReadFile(sink.Name()))) == "old" {
-			t.Errorf("sendfile still gives the old bytes (the writer has the file open: %v)", isKeptOpen)
-		}
-	}
 }
 
 // The rename never reaches the cluster, and nothing else changes. It takes two minutes.

@@ -6,10 +6,14 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func readersOutliveRenamesOverTheirFile(s scene) {
@@ -65,26 +69,15 @@ func anUnlinkedFileHasNoLinksAnywhere(s scene) {
 	}
 }
 
-func TestARenameFailsIfThereIsNoRoomToKeepTheOpenFile(t *testing.T) {
-	s, network := newDistantScene(t)
-	s.write(s.here+"/model", []byte("old"))
-	s.write(s.here+"/draft", []byte("new"))
-	reader := s.open(s.here+"/model", os.O_RDONLY)
-	network.refusesLinks.Store(true)
-	s.wantError(os.Rename(s.here+"/draft", s.here+"/model"), syscall.ENOSPC)
-	if got, err := io.ReadAll(reader); string(got) != "old" {
-		t.Errorf("the open file reads as %q, %v", got, err)
-	}
-}
-
 func TestAnOpenFileThatAnotherMachineSavesFromItsRemovalHasALink(t *testing.T) {
 	s, network := newDistantScene(t)
 	for _, c := range []struct {
 		remove func() error
 		save   func(from, to string) error
+		before *atomic.Pointer[func()]
 	}{
-		{func() error { return syscall.Rename(s.here+"/draft", s.here+"/file") }, syscall.Rename},
-		{func() error { return syscall.Unlink(s.here + "/file") }, syscall.Link},
+		{func() error { return syscall.Rename(s.here+"/draft", s.here+"/file") }, syscall.Rename, &network.beforeRename},
+		{func() error { return syscall.Unlink(s.here + "/file") }, syscall.Link, &network.beforeRemove},
 	} {
 		s.write(s.there+"/file", nil)
 		s.write(s.there+"/draft", nil)
@@ -96,7 +89,7 @@ func TestAnOpenFileThatAnotherMachineSavesFromItsRemovalHasALink(t *testing.T) {
 			}
 		}
 		saved := make(chan error, 1)
-		network.beforeRename.Store(new(func() { saved <- c.save(s.there+"/file", s.there+"/saved") }))
+		c.before.Store(new(func() { saved <- c.save(s.there+"/file", s.there+"/saved") }))
 		s.check(c.remove())
 		s.check(<-saved)
 		wantLinks(1)
@@ -104,7 +97,7 @@ func TestAnOpenFileThatAnotherMachineSavesFromItsRemovalHasALink(t *testing.T) {
 		s.check(os.Remove(s.here + "/saved"))
 		wantLinks(0)
 		s.check(file.Close())
-		s.eventually("no hidden name is left", func() bool { return len(s.names(s.there)) == 1 })
+		s.eventually("no other name is left", func() bool { return len(s.names(s.there)) == 1 })
 	}
 }
 
@@ -145,5 +138,59 @@ func aDirectoryThatAnotherMachineHasMovedCanBeMovedOn(s scene) {
 		// os.Rename might stat it first. The second time, the rename holds the old parent's
 		// lock, and the kernel's one further attempt races with the dropping of the old entry.
 		s.eventually("it is renamed", func() bool { return syscall.Rename(s.here+"/running/job", s.here+"/done/job") == nil })
+	}
+}
+
+func TestALinkThatRacesWithAMountsFirstUnlinkIsCounted(t *testing.T) {
+	s, network := newDistantScene(t)
+	s.open(s.here+"/file", os.O_RDONLY|os.O_CREATE)
+	network.beforeRemove.Store(new(func() { unix.Link(s.there+"/file", s.there+"/saved") }))
+	s.check(unix.Unlink(s.here + "/file"))
+	var saved unix.Stat_t
+	s.check(unix.Stat(s.here+"/saved", &saved))
+	if saved.Nlink == 0 {
+		t.Error("the living file has no links")
+	}
+}
+
+func TestAnUnlinkHidesNoDirectoryThatHasJustTakenTheName(t *testing.T) {
+	s, network := newDistantScene(t)
+	file := s.open(s.here+"/out", os.O_RDONLY|os.O_CREATE)
+	s.check(os.Mkdir(s.there+"/draft", 0o755))
+	s.write(s.there+"/draft/result", []byte("saved"))
+	replaced := make(chan error, 1)
+	network.beforeRemove.Store(new(func() {
+		replaced <- errors.Join(unix.Unlink(s.there+"/out"), unix.Rename(s.there+"/draft", s.there+"/out"))
+	}))
+	err := unix.Unlink(s.here + "/out")
+	s.check(<-replaced)
+	s.check(file.Close())
+	if names := s.names(s.there); !slices.Contains(names, "out") {
+		t.Errorf("the unlink gives %v, and the directory has lost its name: %q", err, names)
+	}
+}
+
+// The file is removed before the mount's next check, which comes each second.
+func TestSendfileSeesTheLastBytesOfAFileThatHasBeenRemoved(t *testing.T) {
+	s, _ := newDistantScene(t)
+	when := time.Unix(1_700_000_000, 0)
+	for _, isKeptOpen := range []bool{true, false, true, false} {
+		s.write(s.there+"/file", []byte("old"))
+		s.check(os.Chtimes(s.there+"/file", when, when))
+		reader, writer := s.open(s.here+"/file", os.O_RDONLY), s.open(s.there+"/file", os.O_WRONLY|os.O_SYNC)
+		sent(reader)
+		must(writer.WriteString("new"))
+		if isKeptOpen {
+			s.check(os.Chtimes(s.there+"/file", when, when))
+		} else {
+			s.check(writer.Close())
+		}
+		s.check(os.Remove(s.there + "/file"))
+		time.Sleep(3 * time.Second)
+		sink := s.open(s.TempDir()+"/sink", os.O_WRONLY|os.O_CREATE)
+		unix.Sendfile(int(sink.Fd()), int(reader.Fd()), new(int64(0)), 3) // ESTALE would be a true answer.
+		if string(must(os.ReadFile(sink.Name()))) == "old" {
+			t.Errorf("sendfile still gives the old bytes (the writer has the file open: %v)", isKeptOpen)
+		}
 	}
 }

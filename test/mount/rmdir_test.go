@@ -5,7 +5,6 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"time"
 
 	"shoal/internal/mount/mounttest"
 
@@ -47,31 +46,24 @@ func TestADirectoryWhoseOnlyFileIsUnlinkedCanBeReplaced(t *testing.T) {
 	s.eventually("nothing is left of the file", func() bool { return len(s.names(s.there)) == 1 })
 }
 
-func TestADirectoryWhoseUnlinkedFileIsClosedMeanwhileCanBeReplaced(t *testing.T) {
-	s, network := newLoneDistantScene(t)
-	s.mkdirs(s.here, "/old", "/new")
-	file := s.open(s.here+"/old/file", os.O_RDONLY|os.O_CREATE)
-	s.check(os.Remove(s.here + "/old/file"))
-	network.afterRename.Store(new(func() {
-		file.Close()
-		time.Sleep(300 * time.Millisecond) // If the hidden name has not gone by then, the test shows nothing.
-	}))
+func TestADirectoryWhoseOnlySubdirectoryIsRemovedCanBeReplaced(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.mkdirs(s.here, "/old", "/old/logs", "/new")
+	s.open(s.here+"/old/logs/file", os.O_WRONLY|os.O_CREATE)
+	s.check(os.RemoveAll(s.here + "/old/logs"))
 	s.check(unix.Rename(s.here+"/new", s.here+"/old"))
 }
 
-// The file is closed after the cluster has listed its hidden name, and before that answer arrives.
-func TestAListingShowsNoHiddenNameThatGoesMeanwhile(t *testing.T) {
-	const foreign = ".shoal-unlinked-0123456789abcdef" // as another machine's, which is to be listed
-	s, network := newLoneDistantScene(t)
-	s.write(s.there+"/"+foreign, nil)
-	file := s.open(s.here+"/file", os.O_RDONLY|os.O_CREATE)
-	s.check(os.Remove(s.here + "/file"))
-	network.afterListing.Store(new(func() {
-		file.Close()
-		s.eventually("the hidden name has gone", func() bool { return len(s.names(s.there)) == 1 })
-		time.Sleep(100 * time.Millisecond) // for the mount to hear of that
-	}))
-	if names := s.names(s.here); !slices.Equal(names, []string{foreign}) {
-		t.Errorf("the listing shows %v", names)
-	}
+func TestADirectoryWhoseOnlyFileIsUnlinkedCanBeReplacedOverTheQuota(t *testing.T) {
+	s, _ := newLoneDistantScene(t)
+	s.enterProject("--quota", "1MiB")
+	s.mkdirs(s.here, "/old", "/new")
+	s.open(s.here+"/old/file", readWrite)
+	s.check(unix.Unlink(s.here + "/old/file"))
+	os.WriteFile(s.here+"/large", make([]byte, 2<<20), 0o644) // Its end may be refused.
+	s.eventually("the quota holds", func() bool {
+		unix.Rmdir(s.here + "/probe")
+		return unix.Mkdir(s.here+"/probe", 0o755) == unix.EDQUOT
+	})
+	s.check(unix.Rename(s.here+"/new", s.here+"/old"))
 }

@@ -176,6 +176,7 @@ func (p *Pool) pickBest(ctx context.Context, scoreOf func(*Link) uint64) (*Link,
 
 // Client returns a client whose calls go on until some front-end answers them.
 func (p *Pool) Client(cred nfsclient.Cred, affinity Affinity) nfsclient.Client {
+	cred.Mount = p.options.Cred.Mount
 	return nfsclient.Client{Transport: anyFrontend{p, affinity}, Cred: cred}
 }
 

@@ -240,7 +240,6 @@ func (c *Client) List(p Protocol, dir Dir) []string {
 	default:
 		l.Names = c.ListKeys(dir)
 	}
-	l.Names = c.rig.withoutHiddenNames(l.Names)
 	l.Return = c.rig.Record.Now()
 	c.rig.Record.AddListing(l)
 	return l.Names

@@ -9,8 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -18,10 +16,6 @@ import (
 	"shoal/internal/nfsclient"
 	"shoal/test/faults/history"
 )
-
-// hiddenPrefix starts the name under which a mount keeps a file that it has unlinked
-// and still has open.
-const hiddenPrefix = ".shoal-unlinked-"
 
 // Mount makes n native mounts. From then on, the workloads make half of their
 // operations as system calls on those, on the same objects as the other half. The
@@ -49,13 +43,6 @@ func (c *Client) anyMount() string {
 }
 
 func (c *Client) pathOf(k Key) string { return filepath.Join(c.anyMount(), k.String()) }
-
-func (r *Rig) withoutHiddenNames(names []string) []string {
-	if len(r.mounts) == 0 {
-		return names
-	}
-	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, hiddenPrefix) })
-}
 
 // mustUnlessTrying lets Try meet EIO as it would NFS3ERR_IO: only in a phase that allows it.
 func (c *Client) mustUnlessTrying(what string, err error) {
@@ -105,18 +92,12 @@ func (c *Client) putThroughMount(k Key, content []byte, op history.Op) error {
 }
 
 func (c *Client) getThroughMount(k Key) history.Value {
-	// A file may be replaced while it is read, but not every time.
-	const maxReplacements = 100
-	for replacements := 0; ; replacements++ {
-		content, err := os.ReadFile(c.pathOf(k))
-		if errors.Is(err, fs.ErrNotExist) {
-			return history.Absent
-		}
-		if !errors.Is(err, syscall.ESTALE) || replacements == maxReplacements {
-			c.mustUnlessTrying("read "+k.String(), err)
-			return history.Identify(content)
-		}
+	content, err := os.ReadFile(c.pathOf(k))
+	if errors.Is(err, fs.ErrNotExist) {
+		return history.Absent
 	}
+	c.mustUnlessTrying("read "+k.String(), err)
+	return history.Identify(content)
 }
 
 func (c *Client) listThroughMount(dir Dir) (names []string) {
