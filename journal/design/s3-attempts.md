@@ -42,9 +42,11 @@ With 2,000 writers on 80 front-ends, each putting two empty objects into one new
 
 | Every PUT is | PUTs a second | Operations each |
 |---|---|---|
-| unnumbered | 1,193 | 100 |
-| a first attempt | 1,094 | 115 |
+| unnumbered | 1,193; 1,027; 1,251 | 100; 114; 100 |
+| a first attempt | 1,094; 1,196; 1,277 | 115; 104; 102 |
 | a retry | 810 | 229 |
+
+The first of each row was run before the grace was dropped, and the others alternately afterwards. A first attempt's price is within the noise. Retries were run once.
 
 ## What it does not cover
 
