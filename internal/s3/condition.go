@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -63,6 +64,26 @@ func (r *request) writeCondition() fs.Condition {
 		}
 		return nil
 	}
+}
+
+// checkConditionNow judges the start of an upload, with which minio-go sends the conditions of its completion.
+// The start replaces nothing, so this need not be atomic with it.
+func (r *request) checkConditionNow() error {
+	condition := r.writeCondition()
+	if condition == nil {
+		return nil
+	}
+	o, err := r.fs.Head(r.ctx, r.caller, r.bucket, r.key)
+	if errors.Is(err, fs.ErrNotFound) {
+		return condition(nil)
+	}
+	if err != nil {
+		return err
+	}
+	if r.caller.IsWriteOnly {
+		o.Tag = nil // It must not be able to test guesses at the MD5.
+	}
+	return condition(&o)
 }
 
 // A deleteGuard is what a delete demands of its object. Empty fields demand nothing.

@@ -51,8 +51,8 @@ var keptWithObject = fieldRule{honouredBy: objectMakers, meansNothingElsewhere: 
 // fieldRules has headers by their canonical names, and parameters after a "?". A final "*" stands for any rest.
 var fieldRules = map[string]fieldRule{
 	// Conditions.
-	"If-Match":                              {honouredBy: with(judged, "DeleteObject"), isValid: isETagList},
-	"If-None-Match":                         {honouredBy: judged, isValid: isETagList},
+	"If-Match":                              {honouredBy: with(judged, "CreateMultipartUpload", "DeleteObject"), isValid: isETagList},
+	"If-None-Match":                         {honouredBy: with(judged, "CreateMultipartUpload"), isValid: isETagList},
 	"If-Unmodified-Since":                   {honouredBy: judged, isValid: isDate},
 	"If-Modified-Since":                     {honouredBy: judgedReads, isValid: isDate},
 	"If-Range":                              {honouredBy: objectReads, isValid: isGiven},

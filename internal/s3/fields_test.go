@@ -3,6 +3,8 @@ package s3_test
 import (
 	"strings"
 	"testing"
+
+	"github.com/minio/minio-go/v7"
 )
 
 func TestAFieldThatAnOperationWouldIgnoreIsRefused(t *testing.T) {
@@ -31,7 +33,7 @@ func TestAFieldThatAnOperationWouldIgnoreIsRefused(t *testing.T) {
 		{"NotImplemented", "PUT", "/bucket/k?append=true"},
 		{"NotImplemented", "PUT", "/bucket/k?x-amz-server-side-encryption=AES256"},
 		{"NotImplemented", "PUT", upload + "&partNumber=1", "If-None-Match: *"},
-		{"NotImplemented", "POST", "/bucket/k?uploads", "If-None-Match: *"},
+		{"PreconditionFailed", "POST", "/bucket/k?uploads", "If-None-Match: *"},
 		{"NotImplemented", "DELETE", upload, "X-Amz-If-Match-Initiated-Time: " + date},
 		{"NotImplemented", "DELETE", "/bucket/k", "Range: bytes=0-1"},
 		{"NotImplemented", "DELETE", "/bucket/k", "If-Modified-Since: " + date},
@@ -99,4 +101,24 @@ func TestBucketsAreListedByRegion(t *testing.T) {
 			t.Errorf("%s: %s", name, got.body)
 		}
 	}
+}
+
+// It repeats an object's options in several of its upload's requests.
+func TestMinioIsNotRefusedForTheOptionsOfAnUpload(t *testing.T) {
+	r := newRig(t)
+	client, content := r.minio(r.a), random(6<<20)
+	options := minio.PutObjectOptions{
+		PartSize: 5 << 20, Checksum: minio.ChecksumFullObjectCRC32, StorageClass: "STANDARD",
+		UserMetadata: map[string]string{"a": "b"}, UserTags: map[string]string{"c": "d"},
+	}
+	options.SetMatchETagExcept("*")
+	for _, want := range []string{"", "PreconditionFailed"} {
+		_, err := client.PutObject(t.Context(), bucket, "a b+", strings.NewReader(content), int64(len(content)), options)
+		if minio.ToErrorResponse(err).Code != want {
+			t.Fatalf("got %v, want %q", err, want)
+		}
+	}
+	source := minio.CopySrcOptions{Bucket: bucket, Object: "a b+"}
+	must(client.ComposeObject(t.Context(), minio.CopyDestOptions{Bucket: bucket, Object: "twice"}, source, source))
+	r.wantContent("twice", content+content)
 }

@@ -70,6 +70,9 @@ func (r *request) createUpload() (err error) {
 	if p.scheme, err = r.schemeFor(p.algorithm); err != nil {
 		return err
 	}
+	if err := r.checkConditionNow(); err != nil {
+		return err
+	}
 	u, err := r.fs.StartUpload(r.ctx, r.caller, r.bucket, r.key, p.encode())
 	if err != nil {
 		return err

@@ -21,6 +21,8 @@ That found more: `Content-Range` on a PUT, conditions on parts, tags, aborts and
 
 Some leniency is deliberate. An object's description may be repeated on its parts, where S3 gives it no meaning. A GET or HEAD of an object may have unknown parameters, as links do.
 
+**A wrong guess.** The table at first refused conditions on the start of an upload, since S3 defines none. But minio-go sends those of the completion there too, so its large conditional puts failed. They are now judged.
+
 Parts are numbered by position, and not as they were uploaded, because download managers ask for 1 to `x-amz-mp-parts-count`.
 
 **Tests.** `internal/s3`: `fields_test.go` and `details_test.go`. `TheTableDecidesEveryFieldOfTheSDK` has the Go SDK send every operation with every field set.
