@@ -16,6 +16,8 @@ const (
 	ShortestHold = 40 * time.Millisecond
 	// A stop or a silence of SureHold is not put down to a busy processor or a slow drive.
 	SureHold = 150 * time.Millisecond
+	// A silence of LongSilence is one in which a client may give up its request.
+	LongSilence = 500 * time.Millisecond
 	// pulse is how often the watchdog's own goroutine gives one.
 	pulse = 10 * time.Millisecond
 	// maxRecent bounds the stops and the cuts from clients whose starts are remembered.
@@ -40,6 +42,8 @@ type Watchdog struct {
 	start time.Time
 	// These count from start, and are 0 if there has been none.
 	lastRan, lastCutOff, lastSilence, lastSureCut atomic.Int64
+	// lastLongSilence is the same for a silence of LongSilence.
+	lastLongSilence atomic.Int64
 
 	mu sync.Mutex // held to change stops, recent and lastRan, in that order
 	// stops has each stop that is longer than all later ones, the earliest first.
@@ -149,6 +153,14 @@ func (w *Watchdog) LastHeld() (perhaps, surely time.Time) {
 	return later(perhaps, surely), surely
 }
 
+// LastCutOff returns when an enclosure was last out of reach, or had been silent for LongSilence, or the zero time.
+func (w *Watchdog) LastCutOff() time.Time {
+	if w == nil {
+		return time.Time{}
+	}
+	return later(w.timeOf(&w.lastCutOff), w.timeOf(&w.lastLongSilence))
+}
+
 // noteNow sets one of the times that count from the start. A caller that was slow must not set it back.
 func (w *Watchdog) noteNow(at *atomic.Int64) {
 	now := int64(time.Since(w.start))
@@ -218,6 +230,9 @@ func (w *Watchdog) NoteSilence(length time.Duration) {
 	w.noteNow(&w.lastSilence)
 	if length >= SureHold {
 		w.noteNow(&w.lastSureCut)
+	}
+	if length >= LongSilence {
+		w.noteNow(&w.lastLongSilence)
 	}
 }
 

@@ -36,6 +36,8 @@ type Watchdog interface {
 	// LastHeld returns the latest time at which it seemed paused or cut off, however briefly, and
 	// the latest at which that was more than a busy processor or a slow drive. Either may be zero.
 	LastHeld() (perhaps, surely time.Time)
+	// LastCutOff returns when it was last cut off for long enough that a client may give up, or the zero time.
+	LastCutOff() time.Time
 	// FirstStopSince returns the start of the first time since t in which it could not read
 	// requests, or the zero time. That start may be before t.
 	FirstStopSince(t time.Time) time.Time
@@ -49,6 +51,12 @@ func (db *DB) woke(stoppedFor time.Duration) time.Time {
 		return (*w).Woke(stoppedFor)
 	}
 	return time.Time{}
+}
+
+// wasCutOff reports whether the front-end has been cut off for long since r arrived.
+func (r *Request) wasCutOff() bool {
+	w := r.db.watchdog.Load()
+	return w != nil && r.arrived.Before((*w).LastCutOff())
 }
 
 // wasHeld reports whether the front-end has been paused or cut off since r arrived.

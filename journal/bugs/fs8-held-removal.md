@@ -28,5 +28,23 @@ It costs each such change one more watched record, if it is two or more levels b
 
 **A link in a bucket that is being deleted** is now [closed with its directories](sec6-refused-delete-bucket.md).
 
-**No fix left to try.** The marked test now writes to an existing file, which does not know its directories. Such a write can meet the removal only on a record that every writer reads, which was the second attempt, or on the file's own inode.
-To flag every file, or every directory of a large tree, takes longer than a client waits. The request would then be old before its claim, and could never be told from one that was given up, so no large tree could be removed.
+**A repeated move that a cut holds** had up to 30 s for its claim, [for the sake of slow drives](pulse1-trash-on-slow-drives.md). It loses that time now if an enclosure has been out of reach, or silent for 500 ms, since it arrived.
+The watchdog's "sure" cut of 150 ms would not do, since slow drives look like that. The test is `ARepeatedRemovalThatACutHoldsHidesNoNewerWrite`.
+
+## Why the rest cannot be fixed
+
+What is left is a write to a file that is in the tree already. The marked test asks that, if the write is acked, the file still has its path. Take two runs:
+
+1. A program moves the tree into `.trash`. The removal commits and is answered. A job that has a file of the tree open then writes to it.
+2. The same, but the answer is lost, or the program is killed as it arrives. Its user takes the move to have failed, and writes to the file.
+
+The cluster gets the same calls at the same times, and does the same. In the first run the tree must stay removed, since that was acked. The write must be served, as any write to an open file that has been unlinked,
+and [the manual](../../docs/projects.md#removing-a-tree) promises it. So in the second run too the write is acked, and the file has no path.
+
+A front-end that is paused after its claim adds nothing to this. A claim is made while the client still waits, and if it commits, it counts as having done so then: whoever looks at the tree in between aborts it.
+So every client sees just what it sees in the second run. To refuse the write in the paused run alone would give a client nothing to rely on.
+
+On slow drives a repeated move may claim late. Its client may still be waiting, while another machine writes in the tree. Or it may have given up, and written there itself. These too are the same calls.
+The first move must succeed in the end, or a tree in which a job is running could never be removed from slow drives.
+
+In each case the bytes are kept, and the removal puts the file back.

@@ -9,4 +9,4 @@ The stamps judge it as before, and the removal still spares whatever was saved a
 
 **Test.** `test/projects`: `ATreeCanBeMovedIntoTheTrashOnSlowDrives`.
 
-**Cost.** The first copy is still refused, which costs Linux 5 s. If a cut from the enclosures holds a repeated copy, and its client gives that up and saves a file in the tree, the file loses its path until the removal puts it back.
+**Cost.** The first copy is still refused, which costs Linux 5 s. A copy that a cut from the enclosures has held is [refused too](fs8-held-removal.md).

@@ -10,11 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/arrival"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
 	"shoal/internal/fs"
 	"shoal/internal/project"
+	"shoal/internal/txn"
 	"shoal/test/stack"
 	"shoal/test/testtier"
 )
@@ -65,6 +67,30 @@ func TestAHeldRemovalHidesNoNewerWrite(t *testing.T) {
 		l.Must(l.b.finishRemovals())
 		if _, err := l.b.find("/p/ckpt/d/new"); err != nil {
 			l.Errorf("the acked file never returns to its path; /p holds %q", l.picture("/p"))
+		}
+	})
+}
+
+// As above, but the move has been refused before, and is held by a cut from the enclosures.
+func TestARepeatedRemovalThatACutHoldsHidesNoNewerWrite(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/p", checkpoint)))
+		top, trash := l.attr("/p").Ino, l.attr("/p/.trash").Ino
+		ctx, stop := context.WithCancel(l.Context())
+		defer stop()
+		watchdog := arrival.NewWatchdog(ctx)
+		l.a.DB.Watch(watchdog)
+		c := fs.Caller{Arrived: time.Now(), Received: time.Now(), InsistsSince: time.Now().Add(-5 * time.Second)}
+		removing := pause(l.a.Host, func() error {
+			_, _, err := l.a.Rename(l.Context(), c, top, "ckpt", trash, "ckpt")
+			return err
+		})
+		time.Sleep(txn.Patience)
+		saved := l.either(l.b.write("/p/ckpt/d/b", "acked"), fs.ErrNotFound, fs.ErrStale)
+		watchdog.NoteSilence(txn.Patience)
+		l.either(removing.Wake(), fs.ErrTooOld)
+		if _, err := l.b.find("/p/ckpt/d/b"); saved && err != nil {
+			l.Errorf("after the cut, the acked file gives: %v", err)
 		}
 	})
 }

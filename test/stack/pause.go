@@ -79,6 +79,9 @@ func (all *Stops) LastHeld() (perhaps, surely time.Time) {
 	return all.Woke(arrival.ShortestHold), all.Woke(arrival.SureHold)
 }
 
+// LastCutOff implements txn.Watchdog.
+func (all *Stops) LastCutOff() time.Time { return all.Woke(arrival.LongSilence) }
+
 // FirstStopSince implements txn.Watchdog.
 func (all *Stops) FirstStopSince(t time.Time) time.Time {
 	all.mu.Lock()
