@@ -404,6 +404,7 @@ func (f *filler) fillAdoptedProject(trashDays int) {
 	f.do(func() error { return ignoring(f.nfs.Link(f.ctx, twice, top, "second")) })
 	f.do(func() error { return ignoring(f.nfs.Remove(f.ctx, top, "first")) })
 	f.do(func() error { return ignoring(f.nfs.Remove(f.ctx, top, "second")) })
+	delete(f.written, "/adopted/first")
 
 	f.put("/adopted/folder/file", 10)
 	f.do(func() error { return ignoring(f.s3.Put(f.ctx, "adopted", "folder/", nil)) })
