@@ -26,8 +26,11 @@ func (fs *fileSystem) awaitWriteBacks(ctx context.Context, n *node) error {
 	}
 	err := fs.onOwnPath(ctx, n, func(path string) error {
 		file, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-		if err == nil {
+		switch err {
+		case nil:
 			unix.Close(file) // The failure of a page is for its own descriptors to report.
+		case unix.ESTALE, unix.ENOENT:
+			return nil // The file has gone, so no page can be saved, and its locks must still go.
 		}
 		return err
 	})

@@ -44,7 +44,9 @@ MB/s of the mounts of b52cb85 and of this design, in turn, against one cluster. 
 | | Before | After |
 |---|---|---|
 | `np.memmap` fills a new file of 128 MiB | 168, 222, 182 | 140, 180, 160 |
+| The same with `write-behind` | 194, 218, 208 | 177, 147, 131 |
 | It rewrites that file | 169, 217, 220 | 127, 153, 146 |
+| The same with `write-behind` | 170, 220, 195 | 151, 132, 129 |
 | Writes of 1 MiB | 110, 127, 103 | 102, 121, 112 |
 | The same with `write-behind` | 466, 454, 471, 457 | 483, 462, 401, 475 |
 | 16 writers | 241, 290, 190 | 194, 225, 237 |
@@ -53,4 +55,4 @@ MB/s of the mounts of b52cb85 and of this design, in turn, against one cluster. 
 | The same with `write-behind` | 242, 220, 196 | 283, 271, 328 |
 | Samples of 150 KB, a second | 200, 303, 256 | 224, 265, 322 |
 
-So writes through a mapping are slower by an eighth to a third. Each page is copied and hashed on both sides, and the old bytes are read from the drives. Other paths show no change.
+So writes through a mapping are slower by 10% to 40%. Each page is copied and hashed on both sides, and the old bytes are read from the drives. Other paths show no change beyond the noise, which is large.

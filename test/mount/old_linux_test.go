@@ -332,3 +332,16 @@ assert libc.open(b"file", os.O_RDWR) < 0, "the file has been opened"
 	s, _ := newLoneDistantScene(t)
 	s.check(s.startJob(script, mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux").Dir).Wait())
 }
+
+func TestAMappedFileThatWasRemovedElsewhereCanBeUnlockedOnOldLinux(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux").Dir
+	s.runPython(`
+write(there, b"old")
+file = os.open(here, os.O_RDWR)
+fcntl.flock(file, fcntl.LOCK_EX)
+assert mapped(file, 3)[:] == b"old"
+os.unlink(there)
+fcntl.flock(file, fcntl.LOCK_UN)
+`)
+}
