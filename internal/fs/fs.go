@@ -64,7 +64,6 @@ type FS struct {
 	sealings    singleflight.Group // by file and ctime
 	surveying   singleflight.Group // by directory
 	renames     turns
-	races       races
 	appends     turns
 	prunings    turns
 	// surveysBegun numbers the surveys.

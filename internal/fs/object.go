@@ -349,6 +349,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 	request := txn.RequestOf(ctx)
 	unconditional := cond == nil && !given.alwaysApplies() && also == nil
 	rivals := rivalry{request: request}
+	var place putQueuer
 	body := func(tx *txn.Tx) error {
 		u.remains = remains{}
 		t, err := f.makePath(ctx, tx, &c, p, cond, content.upload != 0)
@@ -389,6 +390,9 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 				return err
 			}
 		}
+		if wait := place.choreBefore(ctx, f, c, s); wait != nil {
+			return wait
+		}
 		f.dateAfter(ctx, tx, b, &n, s)
 		if s.ino != 0 {
 			if err := f.unlink(ctx, tx, c, &d, s, &u); err != nil {
@@ -408,6 +412,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 		return f.touchDir(ctx, tx, &d, 0)
 	}
 	err := f.run(ctx, body)
+	place.leave()
 	for unconditional && errors.Is(err, ErrTooOld) && rivals.worthWaiting() {
 		err = f.run(ctx, body)
 	}

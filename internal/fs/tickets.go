@@ -1,23 +1,21 @@
 package fs
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"math"
-	"sync/atomic"
 	"time"
 
 	"shoal/internal/txn"
 )
 
-// A rename that has waited 350 ms is refused for the stamp of any later one that has replaced its
+// A rename is refused for the stamp of any later one that has replaced its
 // name. So if many sessions race for one name, some renames are refused again and again. If they go in
 // the order of their stamps, none is refused, unless it waits so long that a winner must write a later stamp than its own.
 //
 // So a rename that has rivals writes a ticket, and waits until there is no earlier one. A ticket is no
 // lock: nothing but the order rests on it, and those of a session that is too slow are thrown away.
 // It is stored as the id of a request is, beside the directory, so every build can read it and sweeps it away.
+// A put that finds tickets for its name joins the queue, or its stamp would refuse all who wait.
 //
 //	key:   | Inodes | directory | 'a' | hash of the name, 16 bits | stamp in nanoseconds, 48 bits |
 //	value: an entry that was written at the stamp, and has the session for its inode
@@ -35,70 +33,7 @@ const (
 	// A session's tickets are given ticketPatience in all to go, and time for swapsPerRename each.
 	ticketPatience = time.Second
 	swapsPerRename = 8
-	// racePeriod divides the cluster's time. See races.
-	racePeriod = Time(8 * time.Second)
 )
-
-// races says, by a hash of each name, until when the session's renames onto it take no tickets.
-//
-// A queue is no use against a rival that takes none, such as a put. Its stamps refuse all who have
-// waited, and in a queue all do. So once renames keep being refused in spite of their tickets, the
-// session's renames race, and the young ones win. They refuse the queues of other sessions in turn.
-// So all races end at one instant, the end of a racePeriod, or the sessions would keep each other racing.
-//
-// A slow queue's refusals come too seldom, and too late in a period, for that rule. But a put shows
-// in the entry, and cannot be the work of another session's race. So if a put refuses a rename,
-// the race starts at once, and takes in the next period.
-type races [256]race
-
-type race struct {
-	end     atomic.Int64 // a Time
-	refused atomic.Int64 // the Time at which a rename was lately refused in spite of its ticket
-}
-
-func (q *queuer) race() *race {
-	all := &q.f.races
-	return &all[(q.f.hashName(q.name.name)^uint64(q.name.dir))%uint64(len(all))]
-}
-
-func (q *queuer) isRacing() bool {
-	left := Time(q.race().end.Load()) - q.f.now()
-	return 0 < left && left <= 2*racePeriod // A later end is from before the clock was set back.
-}
-
-// since places the rename among those of its session. In a race, a repetition counts as old as the first copy.
-func (q *queuer) since() time.Time {
-	if !q.isRacing() {
-		return q.stamp.Std()
-	}
-	insistedFor := q.caller.Received.Sub(cmp.Or(q.caller.InsistsSince, q.caller.Received))
-	return q.stamp.Std().Add(-insistedFor)
-}
-
-// noteOutcome starts a race, if that is due. A rename from an earlier period may have lost to its race.
-func (q *queuer) noteOutcome(err error) {
-	now, end := q.f.now(), q.stamp-q.stamp%racePeriod+racePeriod
-	if !errors.Is(err, ErrTooOld) {
-		return
-	}
-	r := q.race()
-	if q.metLaterPut && (q.hasTicket || q.isRacing()) {
-		r.end.Store(int64(now - now%racePeriod + 2*racePeriod))
-		return
-	}
-	if !q.hasTicket || now >= end {
-		return
-	}
-	switch earlier := Time(r.refused.Load()); {
-	case earlier < now-2*racePeriod || earlier > now:
-		r.refused.Store(int64(now)) // A few are refused whenever a queue first forms.
-	case earlier < q.stamp:
-		r.refused.Store(int64(now))
-		if !q.isRacing() {
-			r.end.Store(int64(end))
-		}
-	}
-}
 
 // A queuer is a rename's place among those onto its name.
 type queuer struct {
@@ -113,8 +48,6 @@ type queuer struct {
 	looks     int
 	// lookedAfter is when the name had last been written, at the last look.
 	lookedAfter Time
-	// metLaterPut says that a put has replaced the name since the rename was received.
-	metLaterPut bool
 }
 
 type ticket struct {
@@ -138,7 +71,7 @@ func (q *queuer) ticketKey() []byte { return q.name.dir.numbered(opRecord, q.tic
 // takeTicket does nothing unless the caller may replace a file under the name.
 // A failure costs only the rename's place.
 func (q *queuer) takeTicket(ctx context.Context) {
-	if q.hasTicket || q.isRacing() || q.f.mayGrow() != nil {
+	if q.hasTicket || q.f.mayGrow() != nil {
 		return
 	}
 	began := time.Now()
@@ -154,6 +87,9 @@ func (q *queuer) takeTicket(ctx context.Context) {
 		return nil
 	})
 	q.hasTicket = err == nil
+	if q.hasTicket {
+		q.request.IgnoreHeadStarts() // Whoever has one may be behind it in the queue.
+	}
 	q.swapTook = time.Since(began)
 }
 
@@ -170,11 +106,8 @@ func (q *queuer) leave() {
 
 // choreBefore returns the wait that is due before the rename replaces a slot, or nil.
 func (q *queuer) choreBefore(ctx context.Context, target *slot) error {
-	if target.putCutoff != 0 && target.written > q.stamp {
-		q.metLaterPut = true
-	}
 	isBusy := q.hasTicket || q.f.now()-target.written < busyNameFor
-	if !isBusy || q.isRacing() || !isQueuedFor(target.link) || target.written == q.lookedAfter {
+	if !isBusy || !isQueuedFor(target.link) || target.written == q.lookedAfter {
 		return nil
 	}
 	return chore(func() error {
@@ -185,6 +118,44 @@ func (q *queuer) choreBefore(ctx context.Context, target *slot) error {
 		}
 		return q.renewHints(ctx, target.key)
 	})
+}
+
+// A putQueuer is a put's place among the renames onto its name. Its zero value has none.
+type putQueuer struct {
+	hasLooked bool
+	queuer    *queuer
+	endTurn   func()
+}
+
+// choreBefore returns the wait that is due before the put replaces a slot, or nil.
+func (p *putQueuer) choreBefore(ctx context.Context, f *FS, c Caller, target *slot) error {
+	if p.queuer != nil {
+		return p.queuer.choreBefore(ctx, target)
+	}
+	if p.hasLooked || f.now()-target.written >= busyNameFor || !isQueuedFor(target.link) {
+		return nil
+	}
+	return chore(func() error {
+		p.hasLooked = true
+		q := f.newQueuer(ctx, c, nameIn{target.dir, target.name})
+		rivals, err := q.scan(txn.WithoutRequest(ctx), ticketTimeMask, 1)
+		if err != nil || len(rivals) == 0 {
+			return err
+		}
+		p.endTurn, err = f.renames.take(ctx, q.name, q.stamp.Std(), func() { q.takeTicket(ctx) })
+		if err == nil {
+			p.queuer = q
+		}
+		return err
+	})
+}
+
+func (p *putQueuer) leave() {
+	if p.queuer != nil {
+		p.queuer.leave()
+		p.endTurn()
+		p.queuer = nil
+	}
 }
 
 // renewHints reads what the rename will replace. All those behind it would wait for a commit that failed.
@@ -212,7 +183,7 @@ func (q *queuer) await(ctx context.Context) error {
 	var first string
 	var firstSince time.Time
 	overdrawn := map[Ino]time.Duration{} // by session
-	for lastLook := time.Now(); !q.request.Refused() && !q.isRacing(); {
+	for lastLook := time.Now(); !q.request.Refused(); {
 		ahead, err := q.scan(ctx, q.ticketNumber(q.stamp), maxAhead)
 		if err != nil || len(ahead) == 0 {
 			return err

@@ -17,22 +17,19 @@ import (
 
 var slowQueue = flag.Bool("slow-queue", false, "count the renames of a slow queue, which takes a minute and depends on the scheduler")
 
-// The drives are so slow that every rename in a queue is overdue, and meets the stamp of a later put.
+// The drives are so slow that many puts are sent while one rename waits in the queue.
 func TestPutsOfABusyNameDoNotStopEveryRenameOntoIt(t *testing.T) {
 	if made, _ := renameAmongPuts(t, 20*time.Millisecond); made < 45 {
 		t.Errorf("only %d renames were made", made)
 	}
 }
 
-// The renames race, and so the same clients can lose again and again.
 func TestPutsOfABusyNameStarveNoRenameOntoIt(t *testing.T) {
-	openbug.OnRequest(t, "WAKE1", `a client was refused for`)
 	if _, longest := renameAmongPuts(t, 20*time.Millisecond); longest > 30*time.Second {
 		t.Errorf("a client was refused for %v", longest)
 	}
 }
 
-// The queue is so slow that its refusals come in a later period than the renames did.
 func TestPutsOfABusyNameDoNotStopASlowQueueOfRenames(t *testing.T) {
 	if !*slowQueue {
 		t.Skip("needs -slow-queue")
@@ -107,6 +104,7 @@ func (crowd renamingCrowd) run(t *testing.T) (made int64, longest time.Duration)
 		}
 		renaming.Wait()
 		made, longest = done.Load(), slices.Max(waits)
+		s.Logf("%d renames were made, and one was refused for %v", made, longest)
 	})
 	return made, longest
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// turns make a session's renames onto one name go one at a time, the oldest first.
+// turns make a session's renames onto one name, and the puts among them, go one at a time, the oldest first.
 //
 // They all conflict, so only one of them could win each round anyway. Tickets keep that order
 // between sessions, and only the rename that has the turn watches them: see tickets.go.

@@ -116,9 +116,10 @@ func (all *defeats) forget(p Party) {
 
 // A contender is what a request needs in order to gain a head start, or to heed one.
 type contender struct {
-	party      Party
-	isAnswered bool
-	previous   defeat
+	party             Party
+	isAnswered        bool
+	ignoresHeadStarts bool
+	previous          defeat
 	// lostOn is the key of the first record on which it was overtaken.
 	lostOn    atomic.Pointer[[]byte]
 	isCounted atomic.Bool
@@ -187,9 +188,12 @@ type heldBack struct{ key []byte }
 
 func (*heldBack) Error() string { return "record has another request's head start" }
 
+// IgnoreHeadStarts is for a request that waits for its rivals in some other way.
+func (r *Request) IgnoreHeadStarts() { r.ignoresHeadStarts = true }
+
 // waitFor returns how much longer a head start keeps r from its record.
 func (r *Request) waitFor(h headStart) time.Duration {
-	if h.until == 0 || !r.ages() || h.party == r.party || r.overtaken.Load() {
+	if h.until == 0 || !r.ages() || r.ignoresHeadStarts || h.party == r.party || r.overtaken.Load() {
 		return 0
 	}
 	// A request first waits for the writes that its own session has answered.

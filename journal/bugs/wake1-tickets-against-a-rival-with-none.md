@@ -15,4 +15,8 @@ The tester's runs then made 212 renames, and the slowest through a healthy front
 
 **Cost.** A slow front-end loses its places, so its own renames are refused more often. Names whose hashes collide race together. No format changes.
 
-**What is left.** A race is unfair, so while such a rival keeps on, some clients are refused again and again. `PutsOfABusyNameStarveNoRenameOntoIt` shows it, and is marked as expected to fail. Puts could take tickets too, which has not been tried.
+**The second fix.** A race is unfair, so while such a rival kept on, some clients were refused again and again. Now a put that finds tickets for its name joins the queue, and the races have been deleted.
+In virtual time, 64 clients make about 300 renames in 64 s among puts, and none is refused for as long as a second. `PutsOfABusyNameStarveNoRenameOntoIt` checks that.
+A put of a key that was replaced in the last 2 s reads one more page, to look for tickets. If it finds any, it takes as long as the queue.
+
+A [head start](../design/head-starts.md) for the renames was tried first. Some were still refused for over 30 s.
