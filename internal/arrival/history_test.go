@@ -2,6 +2,7 @@ package arrival
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -261,4 +262,23 @@ func TestAConnectionThatIsNeverIdleOutgrowsEvenTheLargestBacklog(t *testing.T) {
 	if s.floor.Before(s.faultEnded) {
 		t.Error("the connection is still in doubt")
 	}
+}
+
+// No probe of the enclosure falls within the cut, so only the fabric notices it.
+func TestABacklogFromACutBetweenTwoProbesStaysOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, s := newWatchdog(), newScript()
+		began := s.now
+		for time.Since(began) < time.Second {
+			time.Sleep(pulse)
+			w.NoteSilence(time.Since(began))
+			w.warn(&s.history)
+		}
+		s.now = time.Now()
+		s.drain(128 << 10)
+		s.sweeps(4 * settleSweeps)
+		if age := s.drain(1000); age != s.now.Sub(began) {
+			t.Errorf("after %v the backlog is %v old", s.now.Sub(began), age)
+		}
+	})
 }

@@ -42,8 +42,6 @@ type Watchdog struct {
 	start time.Time
 	// These count from start, and are 0 if there has been none.
 	lastRan, lastCutOff, lastSilence, lastSureCut atomic.Int64
-	// lastLongSilence is the same for a silence of LongSilence.
-	lastLongSilence atomic.Int64
 
 	mu sync.Mutex // held to change stops, recent and lastRan, in that order
 	// stops has each stop that is longer than all later ones, the earliest first.
@@ -158,7 +156,7 @@ func (w *Watchdog) LastCutOff() time.Time {
 	if w == nil {
 		return time.Time{}
 	}
-	return later(w.timeOf(&w.lastCutOff), w.timeOf(&w.lastLongSilence))
+	return w.timeOf(&w.lastCutOff)
 }
 
 // noteNow sets one of the times that count from the start. A caller that was slow must not set it back.
@@ -232,7 +230,7 @@ func (w *Watchdog) NoteSilence(length time.Duration) {
 		w.noteNow(&w.lastSureCut)
 	}
 	if length >= LongSilence {
-		w.noteNow(&w.lastLongSilence)
+		w.NoteCutOff() // In a large cluster the cut may fall between two probes of the enclosure.
 	}
 }
 

@@ -16,3 +16,6 @@ Overload alone keeps the old guess, since a crowd would otherwise be made to rec
 **Cost.** After such a fault, an NFS client that was writing connects again once. Until then, for up to 15 s, it is refused a change to what others have changed since the fault.
 An upload that was under way, and needs over 115 s more for under 2 GiB, is refused, and must be sent again.
 With Linux's client, a copy of 24 MiB that took 3 s took 14 to 36 s if its front-end was stopped for 0.7 to 2 s, and another client had just changed the file. That is one run, with none of the earlier code beside it.
+
+**A cut between two probes.** With 80 front-ends, each probes an enclosure only every 4 s, and only a late probe counted as a cut. A shorter cut was taken for overload.
+Now half a second of silence from an enclosure that owes an answer counts too. `internal/arrival`: `ABacklogFromACutBetweenTwoProbesStaysOld`.

@@ -105,7 +105,6 @@
 
 Later testers read these, or saw them once.
 
-- Read, and it would break promise 3: with 80 front-ends, each enclosure is probed only every 4 s. A cut of 1 to 3 s from one enclosure could close a client's window without `MissesAnEnclosure` ever saying so, and [the backlog](known7-behind-a-closed-window.md) would then look new. A cut from all four enclosures was noticed at that interval, in three runs. A long `NoteSilence` could count as a cut too.
 - While two machines move the same directories between parents, some of a native mount's calls in them get ESTALE: 8 of 1,327 opens and 2 of 1,928 renames, but none when only one moved them. No file was lost. That fits [KEEL7](keel7-rename-of-a-moved-directory.md), but was not traced.
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.
 - Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
