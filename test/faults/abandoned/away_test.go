@@ -208,6 +208,20 @@ func TestAWriteBehindAClosedWindowStaysOld(t *testing.T) {
 	}
 }
 
+// The stop is too short to count as a fault. The WRITE then comes so slowly that the socket is mostly empty.
+func TestAWriteBehindABrieflyClosedWindowStaysOld(t *testing.T) {
+	r := rig.Start(t, smallCluster)
+	s := newScene(r, r.Client(1, 2))
+	client, _ := slowLink(t, r.File.Frontends[0].NFS, 500_000, 2<<20)
+	link := &rig.Link{NFS: client}
+	_, err := link.NFS.GetAttr(t.Context(), s.file)
+	s.Must("connect", err)
+	p := &play{story: story{name: "WRITE"}, scene: s, stuckAt: link, request: s.writeCall(large), moveOn: func() { s.write(small) }}
+	r.Phase("frozen", rig.Dropped)
+	r.Freeze(r.Frontends[0])
+	sendAndMoveOn(t, r, []*play{p}, 300*time.Millisecond, func() { r.Thaw(r.Frontends[0]) })
+}
+
 // One connection writes each block of some files once. Its front-end is frozen for two seconds.
 // Meanwhile another client reads some of those blocks, so their WRITEs have taken effect, and has
 // newer bytes acked. The first client never times out. Like Linux, it sends a call again only if
