@@ -34,11 +34,14 @@ func (f *FS) beginRename(ctx context.Context, c Caller) (_ context.Context, asAr
 		return f.begin(ctx, c), nil
 	}
 	asRead := f.arrival(c)
-	asRead.Arrived = c.Received
+	asRead.Received = c.Received.Add(c.waitedUnread())
+	asRead.Arrived = asRead.Received
 	asRead.IsRedated = true
-	asRead.InsistedFor = c.Received.Sub(c.InsistsSince)
+	asRead.InsistedFor = asRead.Received.Sub(c.InsistsSince)
 	return txn.WithRequest(ctx, f.db.NewRequest(asRead)), f.db.NewRequest(f.arrival(c))
 }
+
+func (c Caller) waitedUnread() time.Duration { return cmp.Or(c.Read, c.Received).Sub(c.Received) }
 
 // A chore is what a transaction returns when other work must be done first.
 type chore func() error

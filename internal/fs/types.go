@@ -105,6 +105,8 @@ type Caller struct {
 	// The rename takes with it whatever was written to its source before it was read. On a
 	// connection that is never idle, a source that keeps changing could otherwise never move.
 	InsistsSince time.Time
+	// Read goes with InsistsSince. It is when this copy was read, if that was later than Received.
+	Read time.Time
 	// Fingerprint is the same when a client repeats a request that was refused. That lets the request
 	// gain a head start on its rivals. All of a front-end's requests that have none count as one.
 	Fingerprint uint64

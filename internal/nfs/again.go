@@ -87,7 +87,7 @@ func (r *request) serveMindingAge(p *procedure, ino fs.Ino, args []byte) error {
 		r.caller.InsistsSince = r.refusedRenames.take(r.Call, args, refusalMemory)
 	}
 	if !r.caller.InsistsSince.IsZero() {
-		r.caller.Received = r.Received // It may have waited long behind its connection's other calls.
+		r.caller.Read = r.Received // It may have waited long behind its connection's other calls.
 	}
 	err := p.serve(r, ino)
 	if !errors.Is(err, fs.ErrTooOld) {

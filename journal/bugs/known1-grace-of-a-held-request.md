@@ -61,6 +61,10 @@ So the margin is now what the session has measured: half of its best round trips
 of their directories, and any later stamp on one of those refuses it. A change below that came meanwhile is moved with the directory, whole. It had been acked before the claim, and so before the rename.
 The rename used to stamp the old name 350 ms ahead, to stop held changes whose stoppers it had moved away. With no grace that would refuse its own client's next request. It now stamps the time of its claim.
 
+**A move into `.trash`** did overwrite. It deleted whatever had been written in its tree until 100 ms after its commit, which could be 350 ms after its arrival, or 30 s for a repetition.
+It now spares all that has changed since 100 ms after its arrival, however long it was held. Those 100 ms are the bound on the clocks' error. The measured error is not used, since this is judged after the ack:
+a mistake could not be answered with a refusal, and would bring back a tree that had been removed. `test/projects`: `ABrieflyHeldRemovalSparesWhatCameAfterIt`.
+
 **Tests.** `internal/fs`: `AFrontendThatIsStoppedForAMomentOverwritesNothing`, `ASlowRequestOverwritesNothing`, `ARequestOverwritesNothingThatCameAMillisecondLater`,
 `ARequestThatIsHeldBetweenTwoRefusalsUndoesNeither`, `AYoungRenameOfADirectoryOverwritesNothing`.
 

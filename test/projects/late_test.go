@@ -95,6 +95,24 @@ func TestARepeatedRemovalThatACutHoldsHidesNoNewerWrite(t *testing.T) {
 	})
 }
 
+// The removal is still young when it commits. The write leaves it no stamp to meet.
+func TestABrieflyHeldRemovalSparesWhatCameAfterIt(t *testing.T) {
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/p", checkpoint)))
+		top, box := l.attr("/p").Ino, l.attr("/p/.trash").Ino
+		held := l.a.caller()
+		held.Received = held.Arrived
+		time.Sleep(110 * time.Millisecond)
+		l.Must(l.b.write("/p/ckpt/d/new", "acked"))
+		_, _, err := l.a.Rename(l.Context(), held, top, "ckpt", box, "ckpt")
+		l.Must(err)
+		l.Must(l.b.finishRemovals())
+		if _, err := l.b.find("/p/ckpt/d/new"); err != nil {
+			l.Errorf("the acked file has gone; /p holds %q", l.picture("/p"))
+		}
+	})
+}
+
 // The client has a handle below the top, and looks nothing up.
 func TestAHeldRemovalHidesNothingThatWasMadeThroughAHandle(t *testing.T) {
 	atEveryWrite(t, func(l *lab, pause stack.Pause) {
