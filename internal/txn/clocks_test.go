@@ -1,6 +1,7 @@
 package txn_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -35,4 +36,32 @@ func TestASlowRequestIsServedAfterTheClocksWerePutBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARepetitionIsServedAfterTheClocksWerePutBack(t *testing.T) {
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+		f := join(w)
+		write := func(arrived time.Time) error {
+			return f.Run(txn.WithRequest(f.ctx, f.NewRequest(txn.Arrival{Arrived: arrived})), func(tx *txn.Tx) error {
+				tx.Put([]byte("key"), number(1))
+				return nil
+			})
+		}
+		w.Must(write(time.Now()))
+		for _, e := range w.Enclosures() {
+			e.SkewClock(-time.Hour)
+		}
+		time.Sleep(time.Minute)
+		f = join(w)
+		time.Sleep(time.Second)
+
+		first := time.Now()
+		for range 2 {
+			if err := write(first); !errors.Is(err, txn.ErrTooOld) {
+				w.Errorf("a request that the stamp may hide a successor of got: %v", err)
+			}
+			time.Sleep(time.Second)
+		}
+		w.Must(write(time.Now()))
+	})
 }

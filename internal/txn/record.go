@@ -108,7 +108,7 @@ const (
 // changeRecord returns old with the given value, and the stamps that are due.
 func (tx *Tx) changeRecord(old record, value []byte, changed bool, c conflict) record {
 	r := tx.request
-	next := old
+	next := tx.redates.apply(old)
 	next.value = value
 	next.headStart = tx.nextHeadStart(old.headStart, changed)
 	switch {

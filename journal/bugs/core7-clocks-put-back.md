@@ -8,9 +8,8 @@
 
 **Test.** `internal/cluster`: `ASessionEndsWhenTheClocksGoFarBack`.
 
-**Still open.** Stamps from before the step lie in the future. Until time has caught up with them, they refuse any request of over 350 ms that meets them, and its client must send it again.
-`internal/txn`: `ASlowRequestIsServedAfterTheClocksWerePutBack` shows that, and is marked as expected to fail.
+**Stamps in the future.** Those from before the step refuse every request that meets them. With the grace, only slow ones were refused. Such a stamp cannot just be ignored, since it may hide that of a later merge.
+So a request that is refused for one brings it back to the present (`txn/future.go`), and a repetition that comes 650 ms later is served. `internal/txn`: `ARepetitionIsServedAfterTheClocksWerePutBack`.
 
-Such a stamp cannot just be ignored. A writer keeps the later of its own stamp and the old one, so it may hide that of a newer request, which a held one would then overwrite.
-Every writer would first have to replace stamps from the far future, in records and in extents, behind a new feature. That has not been tried: it would put promise 3 at risk for the sake of a refusal.
-To have the refused request lower the stamp to the present would need no feature, and its repetition would pass. But a write trusts a stamp in a hint, since stamps only grow, and would then leave none of its own.
+**Still open.** The first copy is refused: `ASlowRequestIsServedAfterTheClocksWerePutBack` shows that, and is marked as expected to fail.
+The stamps of extents, of a directory's key, of exports and of access keys are not brought back, and refuse until their time has come.
