@@ -15,5 +15,9 @@ With HAProxy 2.6, a cut of 3 s lost 12 objects of 12 under the first fix, and cu
 **What is left.** After a cut of under 2 s, a request that was given up can still land. `ACutOfUnderASecondBehindABalancerUndoesNoAckedPut` shows that, and is marked as expected to fail.
 What is left of [OAR1](oar1-balancer-holds-a-pipelined-request.md) is counted here too.
 
-**No fix left to try.** The balancer gets the same bytes at the same instant as it would from an honest client, [as a front-end does](known2-cut-off-from-clients.md), and passes them on before a close that follows them can have come.
+**Proof.** A front-end sees only the balancer's connection. In one run the client sends R, and the network or the balancer holds it until N has been acked. In the other the client sends R after N, and it is passed on at once.
+The balancer's kernel answers keep-alives in both, even if its process is paused, and the same bytes reach the front-end at the same time. R must land in the second run, so it does in the first.
+That covers a pipelined request that the balancer has held too.
+
+Nor can a balancer be set up to tell them apart. It gets the same bytes at the same instant as it would from an honest client, [as a front-end does](known2-cut-off-from-clients.md), and passes them on before a close that follows them can have come.
 Linux sends no keep-alive sooner than after a second, and gives none less than a second to be answered. Shorter time-outs would move the bound for S3, and refuse clients that are only slow, but a request that is lost once comes 200 ms late under any of them.

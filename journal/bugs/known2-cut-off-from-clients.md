@@ -23,9 +23,19 @@ The native mount [dates its own changes](mount6-held-write.md), and is not affec
 
 **Breaches beyond those bounds.** The [outside audit](../runs/audit-of-the-fixes.md) of 115b6de found one, which was [LULL1](lull1-back-off-through-two-cuts.md). The search for its siblings found [LULL2](lull2-one-way-cut.md). Both are fixed. [SURF1](surf1-large-packets-are-lost.md), a loss of large packets alone, is fixed where a front-end may filter its sockets. The audit of ff1bdf7 found [TIDE1](tide1-cut-before-the-first-probe.md), which is fixed.
 
-**No fix left to try for the short cuts.** Take two runs. In one, a client sends R, its packet is lost, it gives R up, N is acked, and TCP then retransmits R. In the other, N is acked, and the client then sends R for the first time.
+## Proof of what is left
+
+**A short loss.** Take two runs. In one, a client sends R, its packet is lost, it gives R up, N is acked, and TCP then retransmits R. In the other, N is acked, and the client then sends R for the first time.
 The front-end gets the same bytes at the same instant in both: a retransmission bears a fresh TCP timestamp, and NFSv3 and S3 have no date that is finer than a second, or from a clock that can be trusted.
 No probe helps, since only R's own packet need be lost. So it must let R undo N in the first run, or refuse an honest R in the second.
 
 To refuse means dating every request on a quiet connection some 2 s back. A client with several connections would then be refused whatever it did to a file that it had just made, and so would the ranks of a job in a directory
 that one of them has just made. On NFS the repetition comes 5 s later, on a connection that is quiet again, so a change to anything that others keep changing would never end.
+Nor would that be enough. Any copy of R, on any connection, can have been lost once, so a server that serves any request at all serves one of the first kind.
+
+The same two runs cover a cut from all clients that falls between two probes, and a short loss that takes the retransmission after a longer one. In the second run, those losses meet no packet.
+
+**A queue in the client's socket.** What a front-end can see of that [has been fixed](known7-behind-a-closed-window.md): once it has closed its window for 100 ms, it waits for a pause between two calls.
+What is left is a stream of bytes with R at its end. In one run the client has a large send buffer, and wrote R into it before N was acked. In the other it has a small one, and wrote R after N was acked, just before its turn came.
+TCP says nothing of unsent bytes, so the same packets come at the same times. The second run is any client that fills its link, with no fault, and it must be served.
+That is so of an S3 body too, and of a pause between two calls that is really a short loss.

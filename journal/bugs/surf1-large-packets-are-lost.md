@@ -48,4 +48,6 @@ No format changes.
 Nor is there a sieve after a handshake with a SYN cookie. A client's own firewall may refuse a packet before its TCP counts it as sent. A balancer has no sieve for its clients.
 `ARequestThatIsLostWholeStaysOldWithoutASieve` and `test/lan`'s `LargePacketsThatAreLostOverwriteNothingWithoutPrivileges` show the first, and are marked as expected to fail.
 
-In those cases the front-end sees just what an idle client or a slow upload shows it. A large probe would not do: it is the client's packets that must be large, and only a ping can ask for those, which firewalls drop.
+**Proof.** In one run, every packet of R is lost until the path is mended, and N is acked meanwhile. In the other, the client is idle until that moment, and then sends R.
+In both, keep-alives are answered, and R's bytes come at the same time. The answers differ only in a sequence number, which the kernel shows to no process but through a filter. If the loss is in the client's machine, or before a balancer, not even that differs.
+R must land in the second run, so it does in the first. After a SYN cookie a filter is allowed, but the kernel has kept no first sequence number to compare with. A large probe would not do: it is the client's packets that must be large, and only a ping can ask for those, which firewalls drop.

@@ -29,7 +29,7 @@ So we watch for a *hold-up*: over 100 ms in which the socket was not seen empty,
 found the reader waiting. The last of those counts only if the client has nearly stopped sending for five sweeps in a row, or if 4 MiB have come since the hold-up.
 An upload that saturates its connection may never be found waiting. Its date then trails the stream by 64 MiB, which is more than both socket buffers hold.
 
-This assumes that a client's backlog is at most 4 MiB, and that once the window is open it arrives at 64 KiB or more between sweeps. Two earlier assumptions were wrong:
+Over NFS, a sweep now counts only [between two calls](../bugs/known7-behind-a-closed-window.md). Over S3, this assumes that a client's backlog is at most 4 MiB, and that once the window is open it arrives at 64 KiB or more between sweeps. Two earlier assumptions were wrong:
 
 - We assumed that a backlog drains in 250 ms. Then [receive windows were made small](../runs/crowd-on-machines.md). At 120 KiB for each round trip, it drains that fast only if a round trip takes under 7 ms.
 - We then assumed that one quiet sweep shows the backlog to have ended. [An audit](../runs/final-audit.md) pointed out that one lost packet silences a sender for 200 ms.

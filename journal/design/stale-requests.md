@@ -1,7 +1,8 @@
 # Requests that were held up
 
 *2027-01-05. In force.* Every record carries a *stamp*, the time at which the last request that wrote it was received.
-The commit refuses a request that has met a stamp later than its own *deadline*, the time until which its client was certainly still waiting.
+The commit refuses a request that has met a stamp later than its own. At first it allowed those before its *deadline*, 350 ms later, but that [lost data](../bugs/known1-grace-of-a-held-request.md).
+The 50 ms for which a stamp stood, which is described below, went at the same time.
 
 Such a request is said to be *overtaken*. A request that is answered without changing anything still writes its stamp, which is called
 leaving a *trace*. The rule lives in `txn/request.go`, which every change passes through, and which has a worked example.
