@@ -57,3 +57,19 @@ func TestASlowAnswerIsNotTakenForAClockThatIsOff(t *testing.T) {
 		})
 	}
 }
+
+func TestTimeAtRemembersWhatItSaidBeforeACorrection(t *testing.T) {
+	s := &Session{clock: newClock()}
+	s.clock.agreed = true
+	received := time.Now()
+	said, _ := s.TimeAt(received)
+	for range 2 {
+		s.clock.setOffset(s.clock.offset.Load() - int64(time.Millisecond))
+	}
+	if present, latest := s.TimeAt(received); said.Sub(present) != 2*time.Millisecond || !latest.Equal(said) {
+		t.Errorf("it said %v, and now says from %v to %v", said, present, latest)
+	}
+	if present, latest := s.TimeAt(time.Now().Add(1)); !latest.Equal(present) {
+		t.Errorf("a time after the corrections is in doubt by %v", latest.Sub(present))
+	}
+}

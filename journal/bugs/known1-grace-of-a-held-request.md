@@ -56,6 +56,7 @@ A request of any age is now refused if it meets a later stamp. `contested.go` ha
 
 **A wrong guess.** With no margin at all, a test on a starved machine had a client refused for its own last request. Its front-end had just joined, and had set its clock by slow answers.
 So the margin is now what the session has measured: half of its best round trips, less 0.2 ms. On a healthy local network that is nothing.
+The 2 ms had also hidden that two requests of one packet got different stamps if the clock was corrected between their starts. A cutoff now allows for any correction since its request arrived.
 
 **The rename of a directory** that S3 is using still has 350 ms in which to claim it, since the keys below leave it no stamp to meet. That replaces nothing. The rename writes only the two names, the inodes that they mean and those
 of their directories, and any later stamp on one of those refuses it. A change below that came meanwhile is moved with the directory, whole. It had been acked before the claim, and so before the rename.
