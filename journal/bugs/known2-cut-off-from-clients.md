@@ -19,7 +19,7 @@ A client whose firewall drops the probes, or [rations its answers](tardy2-firewa
 **Cost.** Twice as many keep-alives on idle connections, and a reconnection after some faults. The NFS and S3 ports each send about 20 SYNs a second while they have clients and hear none, and up to ten more a second in any case. Speed was not measured.
 
 **What is left.** Packets of one client, or of some, that are lost for under 1.3 s, and a cut from all of them of under 200 ms. `RequestsThatALinkLostForUnderASecondStayOld` shows that, and is marked as expected to fail.
-The native mount [dates its own changes](mount6-held-write.md), and is not affected.
+The native mount [dates its own changes](mount6-held-write.md), and is not affected. Nor is an attempt that an AWS SDK [has retried](../design/s3-attempts.md).
 
 **Breaches beyond those bounds.** The [outside audit](../runs/audit-of-the-fixes.md) of 115b6de found one, which was [LULL1](lull1-back-off-through-two-cuts.md). The search for its siblings found [LULL2](lull2-one-way-cut.md). Both are fixed. [SURF1](surf1-large-packets-are-lost.md), a loss of large packets alone, is fixed where a front-end may filter its sockets. The audit of ff1bdf7 found [TIDE1](tide1-cut-before-the-first-probe.md), which is fixed.
 

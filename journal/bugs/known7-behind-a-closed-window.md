@@ -19,6 +19,7 @@ With Linux's client, a copy of 24 MiB that took 3 s took 14 to 36 s if its front
 
 **A cut between two probes.** With 80 front-ends, each probes an enclosure only every 4 s, and only a late probe counted as a cut. A shorter cut was taken for overload.
 Now half a second of silence from an enclosure that owes an answer counts too. `internal/arrival`: `ABacklogFromACutBetweenTwoProbesStaysOld`.
+It was not seen on real processes, in four runs with probes 4 s apart and a cut from two enclosures of four.
 
 **Under overload, or after a stop of under 500 ms,** a backlog counted as over once it came slowly, or after 4 MiB. But a front-end that has read half an NFS call knows that more is to come.
 Now only sweeps that find the reader waiting between two calls count. And an S3 answer that follows a hold-up waits until two round trips after the last byte, so that a pipelined request has time to show.
