@@ -60,6 +60,14 @@ By `test/costs`, with warm hints. Trips and fsyncs are those before the ack.
 | remove, small directory | 3 (2), as before | 15 | 21 |
 | remove, busy directory | 3 (2), as before | 18 | 24 |
 | DELETE | 5 (3), as before | 27 | 33 |
+| PUT of 150 KB over a key | 6 (5), as before | 41 | 47 |
+
+A front-end's very first delete takes one more trip, to fetch its queue's leaf. A delete into a trash queues nothing.
+Reaping 1,000 small files that were made together took 318 ops. Files whose inodes are scattered will take a read and a CAS each; that was not measured.
+Nor was this: a small write that is deleted within the minute is now moved from the buffer into a stripe, where it used to be dropped.
+
+On a mount, `unlink` and `rename` each lose a LOOKUP. On real processes, the space of a killed mount's file came back after 101 s.
+The Hugging Face job passes 20 rounds of 20.
 
 ## Wrong guesses
 

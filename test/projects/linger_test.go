@@ -13,6 +13,7 @@ import (
 	"shoal/internal/keyspace"
 	"shoal/internal/project"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // Two native mounts, on which root acts.
@@ -87,6 +88,7 @@ func (l *lab) reapFor(howLong time.Duration) {
 }
 
 func TestAnOpenFileOutlivesItsName(t *testing.T) {
+	testtier.Long(t)
 	const file = "/p/d/f"
 	withTrashOf := func(period time.Duration, u user) error { return u.addProject("/p", project.Settings{Trash: period}) }
 	t.Parallel()
@@ -203,6 +205,7 @@ func TestAFileIsReapedWithoutASweepIfItsRemoverDies(t *testing.T) {
 }
 
 func TestALateMountGetsItsFileOrAnError(t *testing.T) {
+	testtier.Long(t)
 	atEveryWrite(t, func(l *lab, pause stack.Pause) {
 		l.Must(l.b.write("/f", oldVersion))
 		ino := l.attr("/f").Ino
@@ -234,6 +237,7 @@ func TestAnOpenFileOutlastsAnOutageOfTheCluster(t *testing.T) {
 }
 
 func TestLingeringFilesGiveWayToWriters(t *testing.T) {
+	testtier.Long(t)
 	play(t, func(l *lab) {
 		l.Must(errors.Join(l.b.mkdir("/b", 0o755), l.b.put("/b/open", oldVersion)))
 		open := l.attr("/b/open").Ino
