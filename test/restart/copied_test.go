@@ -26,6 +26,9 @@ func TestCopiesAreAdoptedOnlyIfTheOtherDrivesSuffice(t *testing.T) {
 	for name, count := range map[string]int{"two of a group": 2, "a whole group": 3} {
 		t.Run(name, func(t *testing.T) {
 			stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+				if count == cluster.Copies {
+					w.Join(w.T) // It touches no page, so it lives to judge the copies even if the root is lost.
+				}
 				f := w.Start().WithUpkeep()
 				m := f.Session.Map()
 				// The group has a member that is no witness, so that the map keeps its quorum.
