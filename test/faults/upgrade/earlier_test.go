@@ -15,7 +15,10 @@ import (
 )
 
 // lastRelease is the commit from which clusters will be upgraded to this tree. Move it at each release.
-const lastRelease = "7fcd523"
+const lastRelease = "b52cb85"
+
+// firstRelease is the oldest commit whose clusters this tree can take over.
+const firstRelease = "7fcd523"
 
 // buildCommit takes its source from the repository's history.
 func buildCommit(t *testing.T, commit string) string {
@@ -63,9 +66,13 @@ func (o operator) mustRun(binary string, args ...string) {
 	}
 }
 
-// A change of format that has no feature shows here: one build misreads what the other wrote.
-func TestUpgradeFromTheLastReleaseAndBack(t *testing.T) {
-	old, current := buildCommit(t, lastRelease), rig.Binary()
+func TestUpgradeFromTheLastReleaseAndBack(t *testing.T) { upgradeAndGoBack(t, lastRelease) }
+
+func TestUpgradeFromTheFirstReleaseAndBack(t *testing.T) { upgradeAndGoBack(t, firstRelease) }
+
+// upgradeAndGoBack shows a change of format that has no feature: one build misreads what the other wrote.
+func upgradeAndGoBack(t *testing.T, release string) {
+	old, current := buildCommit(t, release), rig.Binary()
 	o := startAs(t, old, 2)
 	o.StartLoad()
 	o.Work()

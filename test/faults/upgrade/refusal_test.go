@@ -9,11 +9,8 @@ import (
 	"shoal/test/faults/rig"
 )
 
-// firstToStampRights is the earliest release whose tools leave a stamp when they give a right.
-const firstToStampRights = "b52cb85"
-
 func TestARefusalByTheLastReleaseIsFinal(t *testing.T) {
-	old := buildCommit(t, firstToStampRights)
+	old := buildCommit(t, lastRelease)
 	o := startAs(t, old, 2)
 	o.restartFrontend(0, rig.Binary())
 	c := o.Client()
