@@ -149,6 +149,11 @@ var fieldRules = map[string]fieldRule{
 	"X-Amz-Copy-Source-Server-Side-*":              {},
 	"X-Amz-Website-Redirect-Location":              {},
 
+	// Extensions of other servers' listings. Their clients send them to any server, and accept a plain listing.
+	"?metadata":        {honouredBy: keyListings}, // MinIO
+	"?unsorted":        {honouredBy: keyListings}, // MinIO
+	"?allow-unordered": {honouredBy: keyListings}, // Ceph
+
 	// The signature, which has been verified. Version 2 repeats two signed headers in the URL.
 	"X-Amz-Algorithm":      {alwaysHolds: true},
 	"X-Amz-Content-Sha256": {alwaysHolds: true, repeats: true},

@@ -1,6 +1,7 @@
 package s3_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -54,6 +55,7 @@ func TestFieldsThatAskForNothingAreAccepted(t *testing.T) {
 	r.want("200", r.do(r.a, "PUT", "/bucket/k?x-job=7", "", "X-Amz-Acl: ", "X-Amz-Request-Payer: requester", "X-Forwarded-For: 192.0.2.1"))
 	r.want("200", r.do(r.a, "GET", "/bucket/k?v=2", "", "If-Match: "))
 	r.want("200", r.do(r.a, "GET", "/bucket?list-type=2&marker=", ""))
+	r.want("200", r.do(r.a, "GET", "/bucket?allow-unordered=true", ""))
 	part := "/bucket/k?partNumber=1&uploadId=" + *r.startUpload("k", "", "").id
 	r.want("200", r.do(r.a, "PUT", part, "", "X-Amz-Meta-From: start", "X-Amz-Storage-Class: STANDARD", "X-Amz-Acl: private"))
 }
@@ -121,4 +123,26 @@ func TestMinioIsNotRefusedForTheOptionsOfAnUpload(t *testing.T) {
 	source := minio.CopySrcOptions{Bucket: bucket, Object: "a b+"}
 	must(client.ComposeObject(t.Context(), minio.CopyDestOptions{Bucket: bucket, Object: "twice"}, source, source))
 	r.wantContent("twice", content+content)
+}
+
+// It sends these options to every server, and counts on those that lack them to list as usual.
+func TestMinioIsNotRefusedForTheOptionsOfAListing(t *testing.T) {
+	r := newRig(t)
+	r.put("k", "content")
+	for _, options := range []minio.ListObjectsOptions{
+		{WithMetadata: true},
+		{WithMetadata: true, WithVersions: true},
+		{Unsorted: true},
+	} {
+		var keys []string
+		for object := range r.minio(r.a).ListObjectsIter(t.Context(), bucket, options) {
+			if object.Err != nil {
+				t.Error(object.Err)
+			}
+			keys = append(keys, object.Key)
+		}
+		if !slices.Equal(keys, []string{"k"}) {
+			t.Errorf("%+v listed %q", options, keys)
+		}
+	}
 }
