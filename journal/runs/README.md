@@ -15,3 +15,4 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [one-machine](one-machine.md) | Three front-ends beside Ceph and MooseFS; scaling to eight; the cost of a byte |
 | [eighty-front-ends](eighty-front-ends.md) | 80 front-ends over 24 enclosures against four, on one machine and on 32 |
 | [144-machines](144-machines.md) | Throughput, faults and power cuts on separate machines |
+| [trials-of-the-namespace-fixes](trials-of-the-namespace-fixes.md) | The upgrade from b52cb85, the places where the fixes since then meet, and real S3 clients |
