@@ -437,3 +437,4 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [YAWL1](yawl1-sieve-drops-a-window-update.md) | A client that had paused in reading waited as long again for its replies |
 | [YAWL2](yawl2-sieve-resets-a-client-that-probes-its-path.md) | A client that finds a wrong MTU by itself could never write |
 | [DEPLOY1](deploy1-three-faults-of-the-shipped-files.md) | Slow drives closed the balancer, the Kubernetes file lacked a flag, and a loop of crashes raised no alert |
+| [TRIAL1](trial1-two-savers-of-one-file.md) | Programs that saved one file at once got EIO from a mount that could not trace them |

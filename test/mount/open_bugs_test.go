@@ -248,3 +248,15 @@ func TestAnUntracedWriteWithRWFAppendGoesBeyondANewHole(t *testing.T) {
 	s.check(file.Close())
 	s.wantContent(s.there+"/file", append(make([]byte, 10), "here"...))
 }
+
+// The second write comes at the kernel's size, as one with RWF_APPEND would.
+func TestTwoUntracedProgramsCanSaveOneFileAtOnce(t *testing.T) {
+	openbug.OnRequest(t, "TRIAL1", `input/output error`)
+	s, _ := newDistantScene(t)
+	file := s.open(s.mountUntracing()+"/config", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	s.write(s.there+"/config", []byte("rank 0"))
+	_, err := file.WriteString("rank 1")
+	s.check(err)
+	s.check(file.Close())
+	s.wantContent(s.there+"/config", []byte("rank 1"))
+}
