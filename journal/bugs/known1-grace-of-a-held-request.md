@@ -61,6 +61,8 @@ The 2 ms had also hidden that two requests of one packet got different stamps if
 **The rename of a directory** that S3 is using still has 350 ms in which to claim it, since the keys below leave it no stamp to meet. That replaces nothing. The rename writes only the two names, the inodes that they mean and those
 of their directories, and any later stamp on one of those refuses it. A change below that came meanwhile is moved with the directory, whole. It had been acked before the claim, and so before the rename.
 The rename used to stamp the old name 350 ms ahead, to stop held changes whose stoppers it had moved away. With no grace that would refuse its own client's next request. It now stamps the time of its claim.
+That time is guessed a little ahead, and the rename waits for it. At first it waited after its decision. Whoever saw the rename sooner was then refused, and so was its own client if the clock was corrected during the wait.
+It now waits before the decision. That at first let readers abort a rename that had been slow for 100 ms, as seven pairs of `test/stale -scenes 0` showed. So its claim asks them to outwait that time too.
 
 **A move into `.trash`** did overwrite. It deleted whatever had been written in its tree until 100 ms after its commit, which could be 350 ms after its arrival, or 30 s for a repetition.
 It now spares all that has changed since 100 ms after its arrival, however long it was held. Those 100 ms are the bound on the clocks' error. The measured error is not used, since this is judged after the ack:
