@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"shoal/internal/fs"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -97,6 +98,25 @@ func TestPruningNeitherLosesNorStarvesAKey(t *testing.T) {
 		s.Must(s.b.RemoveBucket(s.Context(), s.caller(), bucket))
 		s.expectSound()
 	})
+}
+
+func TestAPutIsNotRefusedForALaterDeleteOfAnotherKey(t *testing.T) {
+	openbug.Certain(t, "ORDER2", "the put got: request is older")
+	for name, keys := range map[string]string{"the last key": "d/f", "control": "d/f d/stays"} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				for key := range strings.FieldsSeq(keys) {
+					s.do(s.put(key, "old"))
+				}
+				putter := s.receivedCaller()
+				time.Sleep(5 * time.Millisecond)
+				s.do(s.delete("d/f"))
+				if err := s.put("d/g", "new")(s.a, putter); err != nil {
+					s.Errorf("the put got: %v", err)
+				}
+			})
+		})
+	}
 }
 
 func TestPruningDoesNotOvertakeAPutThatQueuedWithTheDelete(t *testing.T) {

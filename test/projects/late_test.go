@@ -17,6 +17,7 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/project"
 	"shoal/internal/txn"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 	"shoal/test/testtier"
 )
@@ -97,12 +98,21 @@ func TestARepeatedRemovalThatACutHoldsHidesNoNewerWrite(t *testing.T) {
 
 // The removal is still young when it commits. The write leaves it no stamp to meet.
 func TestABrieflyHeldRemovalSparesWhatCameAfterIt(t *testing.T) {
+	writeDuringHeldRemoval(t, 110*time.Millisecond)
+}
+
+func TestAHeldRemovalSparesWhatCameAMomentAfterIt(t *testing.T) {
+	openbug.Certain(t, "ORDER1", "the acked file has gone")
+	writeDuringHeldRemoval(t, 20*time.Millisecond)
+}
+
+func writeDuringHeldRemoval(t *testing.T, sinceArrival time.Duration) {
 	playWithoutUpkeep(t, func(l *lab) {
 		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/p", checkpoint)))
 		top, box := l.attr("/p").Ino, l.attr("/p/.trash").Ino
 		held := l.a.caller()
 		held.Received = held.Arrived
-		time.Sleep(110 * time.Millisecond)
+		time.Sleep(sinceArrival)
 		l.Must(l.b.write("/p/ckpt/d/new", "acked"))
 		_, _, err := l.a.Rename(l.Context(), held, top, "ckpt", box, "ckpt")
 		l.Must(err)
