@@ -1,0 +1,57 @@
+# Trials of the redesigned mount
+
+2027-01-08, at 9d11af3. The question was whether real programs still work, now that [files linger](../design/lingering-files.md) and [pages are merged](../design/conditional-write-back.md).
+The trials showed no lost data, wrong answer or hang. They showed one new refusal, [TRIAL1](../bugs/trial1-two-savers-of-one-file.md).
+
+All of it ran in 17 minutes on four overloaded cores, so the runs are short. Debian's 6.1 ran under QEMU's emulation.
+
+## Real programs
+
+Each ran with `write-behind` and without, with the same outcome.
+
+| | Linux 6.18 | Linux 6.1 |
+|---|---|---|
+| pjdfstest 85a8aea | 8,797 of 8,798. `utimensat/09.t` sets a time after 2106, and failed before too | All 1,411 that ran: `open`, `rmdir`, `truncate`, `unlink`, and `rename` without its two longest files, `09.t` and `10.t` |
+| fsx with mappings: plain, with reopens, and with `O_DIRECT` | 1,000 operations each | 500 each |
+| SQLite with a write-ahead log, three processes on one mount | 150 commits | 75 |
+| `np.memmap` in `w+`, `r`, `r+` and `c`; four ranks on two mounts that share pages | Right | Right |
+| safetensors, saved on one mount and loaded on another | Right | Right |
+| PyTorch's distributed checkpoint | `examples/pytorch/demo.py`: four ranks save, three restore, two front-ends are killed | One process: 9 checkpoints with `write-behind` and 11 without, each loaded on the other mount. A front-end was killed every 6 s |
+
+## Two mounts
+
+These ran on 6.18, on four kinds of mount: plain; with `write-behind`; with that, `dir-cache` and 8 MiB of memory; and without `CAP_SYS_PTRACE`.
+Those with a star also ran on 6.1, on mounts that an ordinary user had made, with Yama restricting tracing.
+
+| Trial | Outcome |
+|---|---|
+| Four ranks open one file with `"w"`, and write the same bytes | Right |
+| They write different bytes * | **EIO where the mount may not trace:** 15 saves of 60, and 11 on 6.1. The mount of b52cb85 failed none |
+| They write their own ranges, with and without `ftruncate`; they append * | Right |
+| Readers and mappers open a file that a rename keeps replacing | Always one whole version |
+| An unlinked file is written, mapped, truncated, locked and opened through `/proc`; a directory of open files is removed * | Right |
+| A mapping stays open through writes on both mounts, truncation and growth * | No stale page after `open` or `fstat`, and no false conflict |
+| Two mounts take turns under `flock`, through a mapping and by rewriting * | Right |
+| Four ranks truncate, lock and write one lock file | No error |
+| `cp -r`, `tar`, `rsync` with and without `--inplace`, and git's `commit`, `gc` and `fsck` | Right |
+
+## Faults
+
+Eleven programs ran on two mounts, one with `write-behind`. They stored into shared pages, appended to one log, wrote unlinked files, read a file that was being replaced, and wrote one that was being truncated.
+One held a removed file only by a mapping. Front-ends were killed five times and frozen five times. Then all three were frozen for 90 s, and then one mount for 45 s.
+No program got an error, and all that they checked was right.
+
+Both mounts' processes were still there 2 s after their `umount`, and were killed. The cause was not found. The other unmounts that were watched ended their processes.
+
+A program kept a mount [looking its file up](../design/one-kernel-inode.md), by truncating it elsewhere. The mount was killed 10 times and detached 10 times. Nothing hung, and no size was wrong.
+
+A mount that was frozen for 110 s lost its unlinked file, with ESTALE, as the manual says. A mount whose own root was removed still had its unlinked file after 118 s.
+
+## A false alarm
+
+At first the frozen mount gave ENOTCONN, which looked like a crash. It had died of SIGHUP, after the shell that started it had ended. Under `setsid` it lived.
+
+## Not tried
+
+Cuts of the network, as against frozen processes. Quotas, the trash and the return of space. A cluster that is short of room. Twins that have lost their bytes.
+Real `io_uring`, and the `filelock` package. Several ranks of PyTorch on 6.1.
