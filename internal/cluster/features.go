@@ -76,9 +76,9 @@ const CountedNames Feature = "counted-names"
 // knownFeatures says when it is off. See journal/bugs/ketch1-restore-fails-under-churn.md.
 const DelayedPurges Feature = "delayed-purges"
 
-// MountTags puts a tag of each NFS mount in its handles, and in the owners of its locks.
-// knownFeatures says when it is off. See journal/bugs/edge8-one-name-behind-a-balancer.md.
-const MountTags Feature = "mount-tags"
+// HiddenNameHandles gives other machines a second NFS handle for a file that Linux has hidden as .nfsXXXX.
+// knownFeatures says when it is off. See journal/bugs/user7-removed-lock-file.md.
+const HiddenNameHandles Feature = "hidden-name-handles"
 
 // Seals marks the files whose next write must change the inode together with the chunks.
 // knownFeatures says when it is off. See journal/design/seals.md.
@@ -117,7 +117,7 @@ var knownFeatures = []Feature{
 	ForeignNames,
 	CountedNames,
 	DelayedPurges,
-	MountTags,
+	HiddenNameHandles,
 	Seals,
 	LingeringFiles,
 	HeadStarts,

@@ -188,3 +188,6 @@ func (f *FS) fenceHiddenDir(ctx context.Context, parent Ino, name string) error 
 	}
 	return translate(f.fenceEntries(ctx, &dir, func(_, _ []byte) bool { return true }))
 }
+
+// HasHiddenNameHandles reports whether every front-end accepts the handle to which such a name leads other machines.
+func (f *FS) HasHiddenNameHandles() bool { return f.session.Map().Has(cluster.HiddenNameHandles) }

@@ -29,9 +29,6 @@ func (m *Manager) OwnerAt(ctx context.Context, want Lock, way ...netip.Addr) (Ow
 		sum = crc32.Update(sum, crc32.IEEETable, address.Unmap().AsSlice())
 	}
 	owner := want.Owner
-	owner.Number ^= uint64(sum) << 32
+	owner.Number |= uint64(sum) << 32
 	return owner, nil
 }
-
-// TellsMountsApart reports whether a handle may bear a tag, which goes into the numbers of the owners that use it.
-func (m *Manager) TellsMountsApart() bool { return m.session.Map().Has(cluster.MountTags) }

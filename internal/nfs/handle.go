@@ -13,29 +13,33 @@ import (
 
 // A handle names an inode as reached through an export. To a client it is:
 //
-//	0         1           8         16         28            36
-//	+---------+-----------+---------+----------+-------------+
-//	| version | export id | inode   | MAC      | tag, if any |
-//	+---------+-----------+---------+----------+-------------+
+//	0      1           8         16         28
+//	+------+-----------+---------+----------+
+//	| kind | export id | inode   | MAC      |
+//	+------+-----------+---------+----------+
 //
-// The MAC covers what precedes it, so a client can use only the handles that it was
+// The MAC covers the rest, so a client can use only the handles that it was
 // given. Inode numbers are never reused, so a handle needs no generation.
+//
+// Every mount of an export must get the same handles. Linux would otherwise cache a file once
+// for each mount, and programs on one machine would overwrite each other's bytes.
 type handle struct {
 	export exportID
 	ino    fs.Ino
-	tag    mountTag
+	kind   handleKind
 }
 
-// A mountTag tells apart machines that have one address and one host name. MOUNT chooses it at random, and
-// each handle passes it on to those that it leads to. 0 is none. To forge one only renumbers one's own locks.
-type mountTag uint64
+type handleKind uint8
 
 const (
-	handleVersion = 1
-	handleBody    = aes.BlockSize
-	handleSize    = handleBody + 12
-	tagSize       = 8
-	maxHandle     = 64 // of any server
+	plainHandle      handleKind = 1
+	hiddenNameHandle handleKind = 2 // See hiddenname.go.
+)
+
+const (
+	handleBody = aes.BlockSize
+	handleSize = handleBody + 12
+	maxHandle  = 64 // of any server
 )
 
 // A sealer makes and checks handles. A body is exactly one block, for which a
@@ -43,7 +47,7 @@ const (
 type sealer struct{ cipher cipher.Block }
 
 // A sealScratch is where a handle is made. A local one would escape to the heap.
-type sealScratch [handleSize + tagSize]byte
+type sealScratch [2 * aes.BlockSize]byte
 
 // newSealer needs the cluster's key because the map's secret lies in clear on the
 // drives. With that alone, whoever found a retired drive could forge handles, and
@@ -60,26 +64,20 @@ func newSealer(clusterKey []byte, secret [32]byte, clusterID uint64) sealer {
 }
 
 func (s sealer) seal(h handle, b *sealScratch) []byte {
-	binary.BigEndian.PutUint64(b[0:], handleVersion<<exportIDBits|uint64(h.export))
+	binary.BigEndian.PutUint64(b[0:], uint64(h.kind)<<exportIDBits|uint64(h.export))
 	binary.BigEndian.PutUint64(b[8:], uint64(h.ino))
 	s.cipher.Encrypt(b[handleBody:], b[:handleBody])
-	if h.tag == 0 {
-		return b[:handleSize]
-	}
-	return binary.BigEndian.AppendUint64(b[:handleSize], uint64(h.tag))
+	return b[:handleSize]
 }
 
 func (s sealer) open(sealed []byte, b *sealScratch) (handle, error) {
-	isTagged := len(sealed) == handleSize+tagSize
-	if (len(sealed) != handleSize && !isTagged) || sealed[0] != handleVersion {
+	if len(sealed) != handleSize || (handleKind(sealed[0]) != plainHandle && handleKind(sealed[0]) != hiddenNameHandle) {
 		return handle{}, errBadHandle
 	}
 	h := handle{
 		export: exportID(binary.BigEndian.Uint64(sealed) & (1<<exportIDBits - 1)),
 		ino:    fs.Ino(binary.BigEndian.Uint64(sealed[8:])),
-	}
-	if isTagged {
-		h.tag = mountTag(binary.BigEndian.Uint64(sealed[handleSize:]))
+		kind:   handleKind(sealed[0]),
 	}
 	if subtle.ConstantTimeCompare(sealed, s.seal(h, b)) != 1 {
 		// Most likely it is from a cluster that had this address before.
@@ -98,5 +96,5 @@ func (r *request) decodeHandle() (handle, error) {
 
 func (r *request) putHandle(ino fs.Ino) {
 	r.givenHandle = ino
-	r.Reply.Opaque(r.sealer.seal(handle{r.export.id, ino, r.tagFor(ino)}, &r.scratch))
+	r.Reply.Opaque(r.sealer.seal(handle{r.export.id, ino, r.handleKindFor(ino)}, &r.scratch))
 }

@@ -6,30 +6,19 @@ import "shoal/internal/fs"
 // the file open must see no links, or it would take a lock on it for a lock on its old name. But a backup on that
 // machine must see one, since Linux cannot open a file with none. So the hidden name leads to a handle of its own.
 
-// hiddenNameMark is set in the tag of such a handle.
-const hiddenNameMark mountTag = 1
-
-// takeTag is for the call's first handle.
-func (r *request) takeTag(h handle) {
-	r.tag = h.tag &^ hiddenNameMark
-	if h.tag&hiddenNameMark != 0 {
-		r.byHiddenName = h.ino
-	}
-}
-
 // noteFound comes before the reply is given the handle and the attributes that a name leads to.
 func (r *request) noteFound(name string, a fs.Attr) {
 	seemsUnlinked := a.HiddenBy != 0 && a.ShownLinks(r.caller.Machine) == 0
-	if seemsUnlinked && fs.HiddenByLinuxAs(name) == a.Ino && r.locks.TellsMountsApart() {
+	if seemsUnlinked && fs.HiddenByLinuxAs(name) == a.Ino && r.fs.HasHiddenNameHandles() {
 		r.byHiddenName = a.Ino
 	}
 }
 
-func (r *request) tagFor(ino fs.Ino) mountTag {
+func (r *request) handleKindFor(ino fs.Ino) handleKind {
 	if ino == r.byHiddenName {
-		return r.tag | hiddenNameMark
+		return hiddenNameHandle
 	}
-	return r.tag
+	return plainHandle
 }
 
 func (r *request) shownLinks(a fs.Attr) uint32 {

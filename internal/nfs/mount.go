@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -83,18 +82,9 @@ func (s *Server) resolve(ctx context.Context, c *rpc.Call, dir string) (handle, 
 		var caller fs.Caller
 		e.identify(&caller, c)
 		ino, err := walk(ctx, s.fs, caller, e.root, below)
-		return handle{e.id, ino, s.newTag(c)}, err
+		return handle{e.id, ino, plainHandle}, err
 	}
 	return handle{}, fmt.Errorf("no export admits this address and port: %w", fs.ErrAccess)
-}
-
-// newTag gives none to Shoal's own clients. Their locks have leases, and they choose where to send a file's appends by its handle.
-func (s *Server) newTag(c *rpc.Call) mountTag {
-	const stampOfShoal = 0x5348434C // "SHCL"
-	if c.Credential.Stamp == stampOfShoal || !s.locks.TellsMountsApart() {
-		return 0
-	}
-	return mountTag(rand.Uint64()) &^ hiddenNameMark
 }
 
 // showExports tells a client of the exports that are open to its address.

@@ -199,7 +199,6 @@ func (r *request) doNLM(dated lock.Request, args *nlmArgs) (status nlmStatus, co
 
 // nlmOwner tells apart the owners that have one address, host name and number.
 func (r *request) nlmOwner(want lock.Lock) (lock.Owner, error) {
-	want.Owner.Number ^= uint64(r.tag)
 	switch {
 	case r.Relayed.From.IsValid():
 		// Machines behind one balancer may have the same name.

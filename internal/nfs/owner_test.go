@@ -113,29 +113,20 @@ func (c nlmClient) onOwnMount(r nlmRequest) nlmRequest {
 }
 
 func TestMachinesOfOneNameExcludeEachOtherBehindAProxyThatHidesThem(t *testing.T) {
+	openbug.Certain(t, "EDGE8", "both machines hold the lock")
 	c, _, _, whole := lockFixture(t, 0)
 	first, second := c.firstLockerAt(0, "127.0.0.3"), c.firstLockerAt(1, "127.0.0.3")
-	firsts, seconds := first.onOwnMount(whole), second.onOwnMount(whole)
-	equal(t, first.ask(firsts), nlmOK)
-	equal(t, second.ask(seconds), nlmDenied)
-	equal(t, second.ask(seconds.as(nlmUnlock)), nlmOK)
-	equal(t, second.ask(seconds), nlmDenied)
-
-	reconnected := c.firstLockerAt(1, "127.0.0.3")
-	equal(t, reconnected.ask(firsts), nlmOK)
-	equal(t, reconnected.ask(firsts.as(nlmUnlock)), nlmOK)
-	equal(t, second.ask(seconds), nlmOK)
+	equal(t, first.ask(first.onOwnMount(whole)), nlmOK)
+	if second.ask(second.onOwnMount(whole)) == nlmOK {
+		t.Error("both machines hold the lock")
+	}
 }
 
-// Linux would take a file with two handles for two files.
-func TestAMountHasOneHandleForAFile(t *testing.T) {
-	a, _, untagged := newCluster(t).mountTwice()
-	root := must(a.As(nfs3.Cred{IsLinux: true}).Mount(ctx, "/"))
-	made := string(must(a.Create(ctx, root, "file", nfs3.SetAttr{})).Handle)
-	equal(t, len(made), len(untagged)+tagSize)
-	equal(t, string(must(a.Lookup(ctx, root, "file")).Handle), made)
-	entries := must(a.ReadDirPlus(ctx, root, nfs3.Cursor{}, 4096)).Entries
-	equal(t, string(entries[len(entries)-1].Handle), made)
+// Linux would take a file with two handles for two files, and cache it twice.
+func TestTwoMountsOfOneMachineHaveOneHandleForAFile(t *testing.T) {
+	c, _, _, whole := lockFixture(t, 0)
+	first, second := c.firstLockerAt(0, "127.0.0.3"), c.firstLockerAt(1, "127.0.0.3")
+	equal(t, string(first.onOwnMount(whole).file), string(second.onOwnMount(whole).file))
 }
 
 // The report bears no handle, and the holder would send the very same after a reboot of its own.

@@ -10,9 +10,9 @@ const (
 	maxListing = 128 << 10
 
 	// The sizes of the parts of such a reply.
-	listingFrame = 4 + optionalAttrSize + 8 + 4 + 4                // status, directory, verifier, end of list, eof
-	entryFrame   = 4 + 8 + 4 + 8                                   // follows, inode, length of name, cookie
-	entryPlus    = optionalAttrSize + 4 + 4 + handleSize + tagSize // attributes, follows, handle
+	listingFrame = 4 + optionalAttrSize + 8 + 4 + 4      // status, directory, verifier, end of list, eof
+	entryFrame   = 4 + 8 + 4 + 8                         // follows, inode, length of name, cookie
+	entryPlus    = optionalAttrSize + 4 + 4 + handleSize // attributes, follows, handle
 	// usualName sets how many entries are fetched. More would often be wasted.
 	usualName = 16
 

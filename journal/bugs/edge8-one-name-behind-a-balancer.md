@@ -17,14 +17,21 @@ A portmapper that has NFS and NLM on one port is taken for a front-end's, and it
 
 **A wrong proof.** We had held that no server can tell two such machines apart, since an NLM call names its owner only by host name and number. But each call also bears a file handle, and the server chooses those.
 
-**Fix.** MOUNT appends 8 random bytes to its handle, and each handle passes them on to those that it leads to. They go into the owner's number (`mountTag` in `internal/nfs/handle.go`, under the feature `mount-tags`).
-A machine that connects again keeps its handles, and so its locks. A mount from before the upgrade has no tag until it is made again.
-Native mounts get none: they choose the front-end for a file's appends by its handle, and must all choose the same.
+**A fix that was taken out.** MOUNT appended 8 random bytes to its handle, each handle passed them on, and they went into the owner's number. [The patch](edge8-tagged-handles.patch) puts that back.
+But Linux takes two handles for two files. So two mounts of one export on one machine, as two pods have, stopped sharing a cache.
+Under Linux 6.1, two such mounts appended 100 lines each to one file, in turn. With tags 100 lines were left, and without them all 200. That set-up is commoner than this bug's.
+`TestTwoMountsOfOneMachineHaveOneHandleForAFile` now forbids it.
 
-**Tests.** `TestMachinesOfOneNameExcludeEachOtherBehindAProxyThatHidesThem` and `TestAMountHasOneHandleForAFile`.
+**No choice of handles suits both.** In one run a machine mounts twice. In the other, two machines with one name and address mount once each. The MOUNT and LOOKUP calls are the same.
+The first run needs equal handles, and a handle cannot be changed once it is in use. So by the first lock it is too late.
 
-**Cost.** No round trip, and 8 bytes in each handle. A machine that mounts an export twice looks like two machines that mount it once.
-So it now caches a file once for each mount, as with `nosharecache`, and those see each other as two machines do. A bind mount still shares the cache.
+**Nor do the locks' own calls always tell.** A takes a shared lock, and its connection is lost. A new connection asks, as the same owner, to make it exclusive.
+If that is A, as with sqlite, it must be granted: locks outlive front-ends. If it is B, it must be denied. Clones can have the same cookies and the same count of boots.
+Only their xids are likely to differ, and no rule of RPC keeps a client's xids together.
+
+**It is still open,** because a part could be fixed. While both machines' connections are alive, the cluster could refuse the second one's lock.
+A lock would have to record its connection, and one front-end would have to ask another whether that connection's client still answers. That was not built.
+`TestMachinesOfOneNameExcludeEachOtherBehindAProxyThatHidesThem` is expected to fail.
 
 ## What no server can tell: whose reboot it was
 

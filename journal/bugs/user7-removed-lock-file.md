@@ -16,7 +16,7 @@ Linux's own client hides such a file as `.nfsXXXX`. If the file is locked then, 
 Such a file kept its link for other machines too, because Linux 6.1 cannot open a name with no links, and `tar` would have failed on every temporary file.
 But `tar` comes by the hidden name, and a program that had the file open does not.
 
-**Fix.** The name is left out whether or not the file is locked. To other machines it leads to a handle of its own, by which the link is counted (`internal/nfs/hiddenname.go`, under the feature `mount-tags`).
+**Fix.** The name is left out whether or not the file is locked. To other machines it leads to a handle of its own, by which the link is counted (`internal/nfs/hiddenname.go`, under the feature `hidden-name-handles`).
 So a backup can now open a hidden file that was locked, too. Until the feature is enabled it can open neither. Such a RENAME no longer reads the file's locks, which saves a round trip.
 
 ## What no server can tell: a waiter from a temporary file's owner
