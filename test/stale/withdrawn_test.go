@@ -160,9 +160,15 @@ func TestACallThatWasRefusedForAWithdrawnRightChangesNothingLater(t *testing.T) 
 
 // Its swap has reached one drive of three. So to wait for the eviction would not make the refusal final.
 func TestACallWhoseFrontendWasEvictedChangesNothingAfterItsRefusal(t *testing.T) {
+	t.Run("with room", func(t *testing.T) { refuseAfterAnEviction(t, false) })
+	// The file then does not linger, and its removal is a single swap.
+	t.Run("with full metadata", func(t *testing.T) { refuseAfterAnEviction(t, true) })
+}
+
+func refuseAfterAnEviction(t *testing.T, isMetadataFull bool) {
 	for _, pause := range stack.PausesAt(isSwap) {
 		plainSetting.run(t, 1, func(st *stage) {
-			st.a.PretendMetadataIsFull(true, false) // The file then does not linger, and its removal is a single swap.
+			st.a.PretendMetadataIsFull(isMetadataFull, false)
 			first, second := st.prepareRemove()
 			sleeper := pause(st.a.Host, first)
 			st.a.Host.Kill()
