@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/fs"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 	"shoal/test/testtier"
 )
@@ -180,4 +181,30 @@ func TestAHalfDoneWriteIsRecalledAsDone(t *testing.T) {
 			s.Errorf("the write counts as done: %t, and the ctime has moved: %t", isDone, hasMoved)
 		}
 	})
+}
+
+// The delete has only looked for half-done writes, and the write counts on a seal.
+func TestAConditionThatIsHeldWhileSealsAreEnabledLosesNoAckedWrite(t *testing.T) {
+	openbug.Certain(t, "SHEAR1", `the delete did not know of a write that was acked`)
+	for _, pauseDelete := range stack.PausesAt(swapsOnly) {
+		for _, pauseWrite := range stack.PausesAt(swapsOnly) {
+			stage(t, func(s *scene) {
+				s.largeFile("f")
+				deleter, remove := s.Start(), changesThatRestOnTheCtime["delete"](s, s.stat("f").Ctime)
+				write, writer := s.write("f", 1024, "new"), s.receivedCaller()
+				time.Sleep(time.Millisecond) // A later write would stop the delete by its stamp.
+				deleting := pauseDelete(deleter.Host, func() error { return remove(deleter, s.receivedCaller()) })
+				_, err := s.a.Session.Apply(s.Context(), cluster.EnableFeatures())
+				s.Must(err)
+				writing := s.interrupt(pauseWrite, write, writer)
+				hasPassed := s.either(deleting.Wake(), errETagChanged, fs.ErrTooOld)
+				if s.either(writing.Wake(), fs.ErrStale, fs.ErrTooOld) && hasPassed {
+					s.Error("the delete did not know of a write that was acked")
+				}
+			}, cluster.Seals)
+			if t.Failed() {
+				return
+			}
+		}
+	}
 }

@@ -45,3 +45,5 @@ Such a mount used to reach the file through a program's descriptor. Now its appe
 **Tests.** `test/mount`: `AnUnprivilegedMountLearnsOfATruncationDespiteBusyWriters`, `ADetachedMountGivesNoZerosForATruncatedFile` and `AMountThatIsKilledInItsOwnLookupEnds`.
 
 **Cost.** Four round trips for each truncation, `chmod` or `chown` that another machine makes of a file which is open here, in place of one or two processes.
+
+**Still open,** as a refusal. A detached mount has no path by which to look its files up. `TestADetachedMountAppendsUnderALockToATruncatedFile` is expected to fail.

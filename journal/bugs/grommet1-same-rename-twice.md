@@ -28,3 +28,6 @@ A lasting new id would be simpler, but [would split an open file in two](../desi
 
 **Cost,** on such mounts only. The first `open` of a renamed inode walks its path twice. The kernel starts again only once, so [ESTALE can reach a program](keel7-rename-of-a-moved-directory.md).
 A new link to a file that has changed costs a round trip for each of its other names that the kernel has.
+
+**Still open.** With `cache`, the kernel may hold two names as links of one inode after another machine has replaced the first. It then answers a rename between them by itself.
+`TestACachedMountRenamesANameThatIsNoLongerALinkToItsTarget` is expected to fail. It is left to try caching no name of a file that has several.

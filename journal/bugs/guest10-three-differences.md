@@ -16,7 +16,7 @@ A `rename` that is refused for a directory that is not empty takes one more roun
 No notice moves an entry. A fix was made, which looked for the new parent at that check, and had another process look up the new path.
 It was undone, because it [held up the mount's renames for 10 s and more](foam1-following-a-move-stalls.md). `TheParentOfAnOpenDirectoryFollowsItsMove` is expected to fail.
 
-**The proof, for `..`.** A program has `old` and `old/dir` open. Another machine moves `dir` into `new`.
+**A proof that falls short.** A program has `old` and `old/dir` open. Another machine moves `dir` into `new`.
 
 - Run 1: the program calls `mkdirat(dir, "../x")`. The new directory belongs in `new`.
 - Run 2: it calls `fstat(dir)`, and then `mkdirat(old, "x")`. It belongs in `old`.
@@ -25,3 +25,5 @@ The kernel follows `..` by itself. So in both runs one thread sends a GETATTR of
 No reply to a GETATTR moves an entry, and one that is dropped keeps its parent. To refuse that GETATTR would fail run 2, and every program that works in a directory which has been moved.
 What is left is to call the kernel from outside before answering, as the fix that was undone did. That cannot end while the caller holds the lock of `new`, as it does in a rename, and the request does not say so.
 Linux's NFS client gives the old parent too, for the same reason.
+
+That shows only that no reply is enough. One action suits both runs, which is to move the entry first, and the fix that was undone did so. Its stalls were a price, so the bug stays listed.

@@ -12,4 +12,6 @@ The tester found a second way to the same harm (SWELL5), and the attempt was tak
 
 **Cost.** None.
 
-**Limit,** by reading. A linked write of `io_uring` can be made by the program's own thread, on its way out of a `pwritev2` or an `io_submit`. It is then given that call's [flags](fuse6-flags-of-pwritev2.md).
+**Still open.** A linked write of `io_uring` can be made by the program's own thread, on its way out of any call that writes. It is then given that call's [flags](fuse6-flags-of-pwritev2.md).
+`TestALinkedAppendOfIOUringOverwritesNothing` shows it on Linux 6.18, with `O_DIRECT` and `O_NONBLOCK`, and is expected to fail. There the thread is writing to a pipe.
+So the mount could tell, by checking the call's descriptor. That would cost every write at the end of a file another look into `/proc`, and was not built.

@@ -47,4 +47,5 @@ To seal all the files of a leaf with one swap would win most of it back, and was
 ## Before the upgrade
 
 Earlier builds would misread the bits, and ignore them when they write. Until `shoal upgrade` enables `seals`, a condition only looks for half-done writes, and a write whose file has gone gets ESTALE.
-Front-ends learn of the feature at slightly different times. By reading, a condition that has only looked, and is then held up across that moment, can miss a write that is acked.
+Front-ends learn of the feature at slightly different times. A condition that has only looked, and is then held up across that moment, can miss a write that is acked.
+That is still open, and `TestAConditionThatIsHeldWhileSealsAreEnabledLosesNoAckedWrite` is expected to fail. It is left to try acking such a write only once every session has ended the requests that it began without seals.

@@ -17,3 +17,4 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [144-machines](144-machines.md) | Throughput, faults and power cuts on separate machines |
 | [trials-of-the-namespace-fixes](trials-of-the-namespace-fixes.md) | The upgrade from b52cb85, the places where the fixes since then meet, and real S3 clients |
 | [trials-of-the-mount](trials-of-the-mount.md) | Real programs, two mounts and faults on the redesigned native mount, on Linux 6.18 and 6.1 |
+| [review-of-the-proofs](review-of-the-proofs.md) | A second model's verdicts on what no server can promise, and on the tests that changed since b52cb85 |

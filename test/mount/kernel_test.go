@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"shoal/internal/mount/mounttest"
+	"shoal/test/openbug"
 )
 
 // These tests are of the size, rights and pages that the kernel keeps of a file that is open.
@@ -60,10 +61,7 @@ func aMappingIsCurrentAfterAStatThatFindsANewMode(s scene) {
 }
 
 func anAppendUnderALockTellsWhereItWentAfterATruncation(s scene) {
-	s.write(s.there+"/log", randomBytes(1000))
-	log := s.open(s.here+"/log", os.O_WRONLY|os.O_APPEND)
-	s.check(os.Truncate(s.there+"/log", 0))
-	s.check(flock(log, unix.F_WRLCK, true))
+	log := s.lockTruncatedLog()
 	must(log.WriteString("abc"))
 	if at := must(log.Seek(0, io.SeekCurrent)); at != 3 {
 		s.Fatalf("the position is %d in a file of 3 bytes", at)
@@ -299,6 +297,22 @@ func TestADetachedMountGivesNoWrongPositionUnderALock(t *testing.T) {
 	if at := must(log.Seek(0, io.SeekCurrent)); at != 3 {
 		s.Fatalf("the position is %d in a file of 3 bytes", at)
 	}
+}
+
+func TestADetachedMountAppendsUnderALockToATruncatedFile(t *testing.T) {
+	openbug.OnRequest(t, "APP1", `input/output error`)
+	s := newDetachedScene(t)
+	_, err := s.lockTruncatedLog().WriteString("abc")
+	s.check(err)
+}
+
+// lockTruncatedLog returns a file that the other machine has emptied since it was opened.
+func (s scene) lockTruncatedLog() *os.File {
+	s.write(s.there+"/log", randomBytes(1000))
+	log := s.open(s.here+"/log", os.O_WRONLY|os.O_APPEND)
+	s.check(os.Truncate(s.there+"/log", 0))
+	s.check(flock(log, unix.F_WRLCK, true))
+	return log
 }
 
 func TestADetachedMountGivesNoZerosForATruncatedFile(t *testing.T) {
