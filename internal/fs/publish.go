@@ -201,6 +201,8 @@ type publication struct {
 	// unfinished has the id of the last write that has left an unfinished receipt, by its key.
 	unfinished map[string]uint64
 
+	hasStampedInode bool
+
 	size int64 // of the file, once the inode is written
 }
 
@@ -265,6 +267,10 @@ func (p *publication) writeNextChunks(ctx context.Context) error {
 		end := p.left[count-1].end
 		isLastAndNear := count == len(p.left) && tx.Together(ino.key(), ino.chunkKey(p.left[0].offset))
 		withInode = isLastAndNear || end > past.Size || past.seal != unsealed
+		if !withInode && !p.hasStampedInode && !tx.IsStamped(ino.key()) {
+			tx.Forget()
+			return chore(func() error { return p.stampInode(ctx) })
+		}
 		unnoted = p.unnoted
 		for _, w := range p.left[:count] {
 			unnoted += w.end - w.offset
@@ -292,6 +298,13 @@ func (p *publication) writeNextChunks(ctx context.Context) error {
 		p.unnoted = 0
 	}
 	return nil
+}
+
+// stampInode comes before any chunks that go without the inode. It stops an older truncate,
+// which would cut their bytes although their receipts say that they have been written.
+func (p *publication) stampInode(ctx context.Context) error {
+	p.hasStampedInode = true
+	return p.fs.mergeIntoInode(ctx, p.file.seen.Ino, func(*inode) error { return nil })
 }
 
 // countInNextLeaf returns how many writes go in the next transaction. No write is divided,
