@@ -177,6 +177,8 @@ func (a *assessment) judgeService() {
 			awaited = "a silent drive"
 		} else if slices.ContainsFunc(a.Map.Drives, func(d cluster.Drive) bool { return d.Misplaced && !d.Gone() }) {
 			awaited = "a misplaced drive"
+		} else if a.Copies() != nil {
+			awaited = "a copy to be adopted"
 		} else if slices.ContainsFunc(groups, func(g cluster.Group) bool { return g.Lost }) {
 			awaited = "a lost drive to come back"
 		}

@@ -3,11 +3,12 @@ package cluster
 // An enclosure serves nothing from a copy of a drive's files until the copy is adopted, since
 // the original may be running too. The first session adopts one when it can do no harm:
 //
-//  1. Every group can be read without any copy. So the copy is only one more old disk to verify.
+//  1. Every group could be read without any copy. So the copy is only one more old disk to verify.
 //  2. A map is chosen, by witnesses that are no copies, that takes the vote from all older headers in
 //     that drive's place. So neither the copy nor its original votes before it has caught up.
 //
-// Otherwise the copy is left untouched, for an operator to adopt.
+// Otherwise the copy is left untouched, for an operator to adopt. Meanwhile a group that has no Full
+// member waits for it, since the copy may be current and the others old disks.
 
 import (
 	"context"
@@ -23,6 +24,11 @@ func (d Drive) CopyIn(r fabric.Report) (_ fabric.DriveReport, found bool) {
 	}
 	inSlot := r.Drives[d.Slot]
 	return inSlot, inSlot.IsCopy() && inSlot.Owner == d.Owner
+}
+
+// hasUnopenedCopyIn reports whether d's slot has a copy of d that waits, or has only just been adopted.
+func (d Drive) hasUnopenedCopyIn(r fabric.Report) bool {
+	return int(d.Slot) < len(r.Drives) && r.Drives[d.Slot].IsUnopenedCopy() && r.Drives[d.Slot].Owner == d.Owner
 }
 
 // Copies returns the drives in whose slots a copy waits to be adopted.
@@ -42,10 +48,22 @@ func (o observations) adoptable(m *Map) (ids []DriveID) {
 			ids = append(ids, DriveID(id))
 		}
 	}
-	if ids != nil && slices.ContainsFunc(m.Groups, func(g Group) bool { return !m.Readable(g) }) {
+	if ids == nil || !o.couldDoWithoutCopies(m) {
 		return nil
 	}
 	return ids
+}
+
+// couldDoWithoutCopies reports whether every group could be read, if the copies were given up.
+func (o observations) couldDoWithoutCopies(m *Map) bool {
+	d := newDraft(m, o)
+	for id := range d.Drives {
+		d.Drives[id].Copied = false
+	}
+	for id := range d.Groups {
+		d.heal(GroupID(id))
+	}
+	return !slices.ContainsFunc(d.Groups, func(g Group) bool { return !d.Readable(g) })
 }
 
 // isSuperseded reports whether a header may have been left behind by a drive's twin, and so has no vote.

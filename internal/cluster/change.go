@@ -281,6 +281,7 @@ func DeclareLost(drives ...DriveID) Change {
 				return refuse("%s still answers: drain it instead", d.DriveName(id))
 			}
 			drive.Misplaced = false
+			drive.Copied = false
 			if drive.State < Lost {
 				drive.State, drive.Since = Lost, d.seen.now
 			}

@@ -30,6 +30,8 @@ func Describe(from, to *Map) (lines []string) {
 			say("%s has rot, and will be verified", name)
 		case is.Misplaced && !was.Misplaced:
 			say("%s is misplaced", name)
+		case is.Copied && !was.Copied:
+			say("%s is a copy", name)
 		case is.State != was.State:
 			say("%s is %v", name, is.State)
 		case is.GivenUp && !was.GivenUp:

@@ -85,6 +85,9 @@ type Drive struct {
 	// Misplaced drives are Lost only because the devices have been mixed up. Their
 	// contents are rebuilt elsewhere, and what cannot be is waited for.
 	Misplaced bool `json:",omitzero"`
+	// Copied drives are Lost only because a copy of their files has yet to be adopted. They are waited
+	// for like Misplaced ones. It is set only with SoleCopies, since a build without that would drop it.
+	Copied bool `json:",omitzero"`
 	// GivenUp is an operator's word that a Lost drive will not come back. It needs
 	// no Feature: if a build drops it, the cluster only waits for that drive again.
 	GivenUp     bool `json:",omitzero"`
@@ -116,7 +119,9 @@ type Drive struct {
 }
 
 // Gone reports whether what the drive held is not worth waiting for.
-func (d Drive) Gone() bool { return d.State == Removed || (d.State == Lost && !d.Misplaced) }
+func (d Drive) Gone() bool {
+	return d.State == Removed || (d.State == Lost && !d.Misplaced && !d.Copied)
+}
 
 // MayReturn reports whether a drive is out of reach, but not written off. An enclosure keeps
 // trying to reopen a lost drive. So repairs go on without it, but nothing that it holds is called lost.

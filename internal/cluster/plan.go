@@ -99,11 +99,13 @@ func (o observations) revise(m *Map, id DriveID) Drive {
 	case d.State != Up && !o.up.has(d.Enclosure):
 	case int(d.Slot) >= len(report.Drives) || report.Drives[d.Slot].Lost:
 		d.State = Lost
+		d.Copied = m.Has(SoleCopies) && !d.GivenUp && d.hasUnopenedCopyIn(report)
 	case o.misplaces(d, report.Drives[d.Slot]):
 		d.State = Lost
 		d.Misplaced = true
 	case !m.admits(d, report.Drives[d.Slot]):
 		d.State = Lost
+		d.Copied = false
 	default:
 		d = m.restart(d, report.Drives[d.Slot])
 	}
@@ -128,6 +130,7 @@ func (m *Map) IsTooSmall(d Drive, r fabric.DriveReport) bool {
 func (m *Map) restart(d Drive, r fabric.DriveReport) Drive {
 	d.State = Up
 	d.Misplaced = false
+	d.Copied = false
 	d.GivenUp = false
 	if r.Incarnation != d.Incarnation || r.Media != d.Media {
 		d = d.restartedIn(m.Epoch+1, r)

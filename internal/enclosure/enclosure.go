@@ -133,7 +133,7 @@ func (e *Enclosure) report() fabric.Report {
 		if d := b.drive.Load(); d != nil {
 			r.Drives[i], r.Efforts[i] = d.report(), d.effort.Read()
 			r.Backings[i] = d.backing.read()
-		} else if copied, found := b.awaitingCopy(); found {
+		} else if copied, found := b.unopenedCopy(); found {
 			r.Drives[i] = copied
 		}
 	}

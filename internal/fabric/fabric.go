@@ -207,7 +207,10 @@ type DriveReport struct {
 // IsCopy reports whether the drive is lost only because its files are a copy. It then has its
 // original's Owner, and an Incarnation that names the copy. An Op whose Guard has that name ends
 // with ErrDriveLost like any other, but adopts the copy, which soon opens as a drive that has restarted.
-func (r DriveReport) IsCopy() bool { return r.Lost && r.Owner != 0 && r.Incarnation != 0 }
+func (r DriveReport) IsCopy() bool { return r.IsUnopenedCopy() && r.Incarnation != 0 }
+
+// IsUnopenedCopy also holds between a copy's adoption and its opening, when it has no Incarnation.
+func (r DriveReport) IsUnopenedCopy() bool { return r.Lost && r.Owner != 0 }
 
 // ErrCopied explains such a drive to an operator. It is not the outcome of any Op.
 var ErrCopied = errors.New("the drive's files are a copy: if the cluster cannot serve without it, " +

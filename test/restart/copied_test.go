@@ -88,3 +88,23 @@ func TestOriginalsWhoseCopiesWereAdoptedHaveNoVote(t *testing.T) {
 		}
 	})
 }
+
+// Only one drive is at fault. The group's other two have been moved to other file systems.
+func TestAnOldDiskIsNotTrustedWhileCopiesWait(t *testing.T) {
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+		f := w.Start()
+		m := f.Session.Map()
+		members := m.Groups[0].Members
+		faulty := w.Drive(m, members[0].Drive)
+		old := faulty.Snapshot()
+		_, _, err := f.Create(w.Context(), fs.Caller{}, fs.Root, "later", fs.Spec{Kind: fs.Regular})
+		w.Must(err)
+
+		for _, x := range members[1:] {
+			w.Drive(m, x.Drive).CopyFiles(w.Drive(m, x.Drive).Snapshot())
+		}
+		faulty.RollBack(old)
+		_, _, err = w.Start().Lookup(w.Context(), fs.Caller{}, fs.Root, "later")
+		w.Must(err)
+	})
+}
