@@ -54,8 +54,11 @@ func (b *bay) start() error {
 		return worn
 	}
 	s, err := openStore(b.dir, b.size, b.hasFailed, b.adopted.Load(), b.log)
+	if errors.Is(err, fabric.ErrCopied) || errors.Is(err, errUnusable) {
+		// It may be a copy, or half of one, and Adopt must be able to lock it. It can still be listed.
+		b.dir.Close()
+	}
 	if errors.Is(err, fabric.ErrCopied) {
-		b.dir.Close() // so that Adopt can lock it. It can still be listed.
 		return err
 	}
 	b.hasFailed = err != nil

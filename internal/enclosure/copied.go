@@ -13,6 +13,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"shoal/internal/fabric"
@@ -98,7 +100,7 @@ func Adopt(path string) (wasCopy bool, _ error) {
 func withCopy(path string, use func(*store) error) (isCopy bool, _ error) {
 	dir, err := Options{}.openHostDirectory(path)
 	if errors.Is(err, errInUse) {
-		return false, nil // An enclosure does not keep a copy locked.
+		return false, checkServedOriginal(path)
 	} else if err != nil {
 		return false, err
 	}
@@ -112,4 +114,32 @@ func withCopy(path string, use func(*store) error) (isCopy bool, _ error) {
 		return false, nil
 	}
 	return true, use(s)
+}
+
+var errBeingOpened = errors.New("its enclosure is still opening it: try again")
+
+// checkServedOriginal fails if the files that an enclosure has locked may yet turn out to be a copy.
+func checkServedOriginal(dir string) error {
+	if slices.ContainsFunc(fileNames, func(name string) bool { return passesForOriginal(filepath.Join(dir, name)) }) {
+		return nil
+	}
+	return errBeingOpened
+}
+
+// passesForOriginal only reads the file, so a running drive takes no alarm.
+func passesForOriginal(path string) bool {
+	opened, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer opened.Close()
+	a := area{file: &hostFile{File: opened, path: path, fd: int(opened.Fd())}}
+	if a.born, err = a.file.Born(); err != nil {
+		return false
+	}
+	if _, err := opened.ReadAt(a.seen[:], 0); err != nil {
+		return false
+	}
+	intact, _ := unseal(a.seen[:], labelMagic, a.label.words()...)
+	return intact && (!a.knowsBirth() || a.born == a.label.born)
 }

@@ -80,3 +80,38 @@ func TestADriveThatIsRenamedIsNoCopy(t *testing.T) {
 	must(t, os.Rename(dir, dir+".moved"))
 	onHost(t, brisk, dir+".moved").expectBytes(fabric.Fast, 0, []byte("kept"))
 }
+
+func TestACopyIsAdoptedThoughItsEnclosureFoundItHalfMade(t *testing.T) {
+	dir := copyOf(t, stoppedDrive(t))
+	must(t, os.Rename(filepath.Join(dir, bulkName), dir+".late"))
+	onHost(t, calm, t.TempDir(), dir)
+	must(t, os.Rename(dir+".late", filepath.Join(dir, bulkName)))
+	if wasCopy, err := Adopt(dir); !wasCopy || err != nil {
+		t.Errorf("the adoption returned %v and %v", wasCopy, err)
+	}
+}
+
+// An enclosure holds the lock while it syncs a fresh copy, which can take minutes.
+func TestALockedCopyDoesNotPassForAnOriginal(t *testing.T) {
+	t.Parallel()
+	dir := copyOf(t, stoppedDrive(t))
+	locked, err := Options{}.openHostDirectory(dir)
+	must(t, err)
+	defer locked.Close()
+	if _, err := Adopt(dir); err == nil {
+		t.Error("the adoption reported no failure")
+	}
+}
+
+func TestAdoptionLeavesARunningDriveAlone(t *testing.T) {
+	t.Parallel()
+	dir := stoppedDrive(t)
+	r := onHost(t, brisk, dir)
+	before := r.drive()
+	if wasCopy, err := Adopt(dir); wasCopy || err != nil {
+		t.Errorf("the adoption returned %v and %v", wasCopy, err)
+	}
+	if time.Sleep(4 * brisk.quiet); r.drive() != before {
+		t.Error("the drive has restarted")
+	}
+}
