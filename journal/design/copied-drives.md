@@ -15,7 +15,7 @@ Each label has its file's birth. A drive is a copy only if *no* file is its own.
 power cut just after an adoption would have made a copy of the drive again. One file that is the original is enough, since no twin can run without it.
 
 Earlier builds write 0 there, and ignore the word. So an enclosure can go back, and a copy that was taken under an earlier build is not noticed.
-Only ext4 and tmpfs were tried; the other file systems are listed for what their formats store.
+Only ext4, tmpfs, [XFS and overlayfs](../runs/trials-of-copied-drives.md) were tried; the other file systems are listed for what their formats store.
 
 ## What becomes of it
 
