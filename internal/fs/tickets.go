@@ -135,13 +135,13 @@ func (p *putQueuer) choreBefore(ctx context.Context, f *FS, c Caller, target *sl
 	if p.hasLooked || f.now()-target.written >= busyNameFor || !isQueuedFor(target.link) {
 		return nil
 	}
+	p.hasLooked = true
+	q := f.newQueuer(ctx, c, nameIn{target.dir, target.name})
+	rivals, err := q.scan(txn.WithoutRequest(ctx), ticketTimeMask, 1)
+	if err != nil || len(rivals) == 0 {
+		return err
+	}
 	return chore(func() error {
-		p.hasLooked = true
-		q := f.newQueuer(ctx, c, nameIn{target.dir, target.name})
-		rivals, err := q.scan(txn.WithoutRequest(ctx), ticketTimeMask, 1)
-		if err != nil || len(rivals) == 0 {
-			return err
-		}
 		p.endTurn, err = f.renames.take(ctx, q.name, q.stamp.Std(), func() { q.takeTicket(ctx) })
 		if err == nil {
 			p.queuer = q

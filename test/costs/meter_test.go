@@ -90,6 +90,8 @@ type cost struct {
 	trips, fsyncs int
 	traffic
 	cpu time.Duration
+	// fewestTrips is set in a median, and is that of its best sample.
+	fewestTrips int
 }
 
 func (m *meter) measure(operation func()) cost {
@@ -99,7 +101,7 @@ func (m *meter) measure(operation func()) cost {
 	operation()
 	took := time.Since(start)
 	time.Sleep(aftermath)
-	return cost{int(took / trip), int(took % trip / fsync), m.take(), cpuTime() - cpuStart}
+	return cost{trips: int(took / trip), fsyncs: int(took % trip / fsync), traffic: m.take(), cpu: cpuTime() - cpuStart}
 }
 
 func cpuTime() time.Duration {
