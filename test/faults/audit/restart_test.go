@@ -17,13 +17,18 @@ const epochsBehind = 3
 // Only status says when two more drives can go. Neither fsck nor a reading of all
 // the files comes first, since either would mend what the restart had overlooked.
 func TestOldCopiesAndThenTwoMoreDrives(t *testing.T) {
-	for name, kind := range map[string]struct{ wholeEnclosure, powerCut bool }{
+	for name, kind := range map[string]struct{ wholeEnclosure, powerCut, newFiles bool }{
 		"two drives":                  {},
 		"two drives in a power cut":   {powerCut: true},
 		"an enclosure":                {wholeEnclosure: true},
 		"an enclosure in a power cut": {wholeEnclosure: true, powerCut: true},
+		"new files in a power cut":    {powerCut: true, newFiles: true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			putBack := rig.Drive.Overwrite // New files would give the copies away.
+			if kind.newFiles {
+				putBack = rig.Drive.Replace
+			}
 			r := start(t)
 			c := r.Client()
 			r.StartLoad()
@@ -35,7 +40,7 @@ func TestOldCopiesAndThenTwoMoreDrives(t *testing.T) {
 				if kind.wholeEnclosure {
 					victims = [][]rig.Drive{drivesOf(r, order[0])}
 				}
-				rollBack(t, r, victims, kind.powerCut)
+				rollBack(t, r, victims, putBack, kind.powerCut)
 				r.AwaitHealth()
 
 				r.Phase("two other drives emptied")
@@ -50,7 +55,7 @@ func TestOldCopiesAndThenTwoMoreDrives(t *testing.T) {
 }
 
 // rollBack copies drives, which are grouped by enclosure, and puts the copies back some epochs later.
-func rollBack(t *testing.T, r *rig.Rig, victims [][]rig.Drive, powerCut bool) {
+func rollBack(t *testing.T, r *rig.Rig, victims [][]rig.Drive, putBack func(drive, old rig.Drive), powerCut bool) {
 	r.Phase("drives copied")
 	copies := map[rig.Drive]rig.Drive{}
 	for _, drives := range victims {
@@ -77,7 +82,7 @@ func rollBack(t *testing.T, r *rig.Rig, victims [][]rig.Drive, powerCut bool) {
 		enclosure := drives[0].Enclosure
 		r.Kill(enclosure)
 		for _, drive := range drives {
-			drive.Replace(copies[drive])
+			putBack(drive, copies[drive])
 		}
 		if !powerCut {
 			r.Restart(enclosure)
