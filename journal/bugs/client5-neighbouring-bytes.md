@@ -41,6 +41,6 @@ The same holds with old bytes in place of zeros, if B had read the page. It hold
 
 **Fix.** The [conditional write-back](../design/conditional-write-back.md). `test/mount`: `TwoMachinesKeepEachOthersBytesInAMappedPage` and `AConflictFailsTheMsyncAndSparesOtherPages`.
 
-**Proof for the rest.** A mapped page shows `ab`, and another machine makes it `xb`. In one run the program stores `c` into the second byte, and the file must become `xc`. In the other it stores `ac` over both, and the file must become `ac`.
+**Still open, and caused by that fix.** A mapped page shows `ab`, and another machine makes it `xb`. In one run the program stores `c` into the second byte, and the file must become `xc`. In the other it stores `ac` over both, and the file must become `ac`.
 The kernel sends the page `ac` in both, and nothing else. The mount gives `xc`. Before the fix it gave `ac`, so the second run was right then, and is not now. To refuse both would refuse all neighbours.
 If an earlier write-back has shown that the mapping stores into that byte, the mount does refuse. `AStoreOfWhatAPageAlreadyShowsGoesOverAnotherMachinesByte` is expected to fail.
