@@ -105,6 +105,10 @@
 
 Later testers read these, or saw them once.
 
+- Seen, and it would break promise 3: a front-end that has been starved all its life keeps up to 50 ms of doubt about the time, and applies that even between two of its own requests. [The proof](known1-grace-of-a-held-request.md) covers only two front-ends.
+- Seen in simulation: until `shoal upgrade` has enabled `sole-copies`, two moved drives and one old disk of a group [can serve the old disk](../runs/trials-of-copied-drives.md).
+- Read: a restore that was begun before `shoal upgrade` can still [leave out hard links](thole1-two-restores-share-hard-links.md).
+- Seen once: after a run with faults, two mount processes were still alive 2 s after `umount`.
 - While two machines move the same directories between parents, some of a native mount's calls in them get ESTALE: 8 of 1,327 opens and 2 of 1,928 renames, but none when only one moved them. No file was lost. That fits [KEEL7](keel7-rename-of-a-moved-directory.md), but was not traced.
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.
 - Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
