@@ -52,11 +52,12 @@ type fileSystem struct {
 	// dropsRefusedEntries is for refuseLookup.
 	dropsRefusedEntries bool
 
-	root   *node
-	files  handleTable[*openFile]
-	dirs   handleTable[*openDir]
-	early  earlyLookups
-	anchor anchor
+	root     *node
+	files    handleTable[*openFile]
+	dirs     handleTable[*openDir]
+	early    earlyLookups
+	families families
+	anchor   anchor
 	// trails and hasUnseenCallers are for renaming.go.
 	trails           trails
 	hasUnseenCallers atomic.Bool

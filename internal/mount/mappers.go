@@ -23,6 +23,7 @@ import (
 //   - A killed program cannot end until the file's dirty pages have been taken. See writeBack.
 //   - A job that is run again may write the very bytes that a page has seen. So once those programs
 //     have all left, their pages are dated as any other bytes of theirs are: see writebehind's departure.go.
+//     In an outage it is enough that one of them, or a descendant, is killed: see writebehind's sharers.go.
 //
 // Before Linux 6.16 a program ends without waiting for its pages, and in an outage the kernel may keep them
 // for as long as that lasts. So there a program that has just ended counts as having left, if an outage follows.
@@ -35,9 +36,9 @@ type mapper struct {
 	opener *process // or nil
 	// leftAt is when the opener was first seen to be leaving, or 0.
 	leftAt atomic.Int64
-	// endedAt is when it was first seen to have ended, or 0.
-	endedAt    atomic.Int64
-	isReleased atomic.Bool
+	// seenAt is when it was last seen to be present. endedAt is when it was first seen to have ended, or 0.
+	seenAt, endedAt atomic.Int64
+	isReleased      atomic.Bool
 }
 
 // heirs are a mapper's writers after its opener's end.
@@ -50,7 +51,34 @@ type heirs struct {
 func (h heirs) IsThere() bool { return !h.isReleased.Load() && !h.mayBeCutOff() }
 
 func (h heirs) mayBeCutOff() bool {
-	return h.outages != nil && h.outages.LastOutage() >= nfsclient.Date(h.endedAt.Load())
+	return h.outages != nil && h.outages.LastOutage().End >= nfsclient.Date(h.endedAt.Load())
+}
+
+// LeftAt makes a mapper a writebehind.Sharer, which stands for its opener.
+func (m *mapper) LeftAt() nfsclient.Date {
+	leftAt := m.leftAt.Load()
+	if leftAt == 0 && m.opener.look() == ended {
+		return nfsclient.Date(m.seenAt.Load()) // It has gone between two looks.
+	}
+	return nfsclient.Date(leftAt)
+}
+
+// An endedSharer is a program that had ended before a page came. It is taken to have left at that date.
+type endedSharer nfsclient.Date
+
+func (s endedSharer) LeftAt() nfsclient.Date { return nfsclient.Date(s) }
+
+// earliestDate is how far back a program that has ended may date a page that comes now.
+//
+// Unless the kernel has had a backlog, or the mount a pause, the page has only just been let go. An earlier date
+// would have a living program's page refused for a change that it has seen, whenever a front-end is lost.
+// ClockError is added so that a change from just before the page came does not count as newer.
+func earliestDate(now, drainedAt nfsclient.Date) nfsclient.Date {
+	// Without a backlog, watchMappers keeps drainedAt within two rounds of the present.
+	if time.Duration(now-drainedAt) > 3*killCheckInterval {
+		return drainedAt
+	}
+	return now + nfsclient.Date(pool.ClockError)
 }
 
 // look returns the presence of the opener.
@@ -59,6 +87,7 @@ func (m *mapper) look(now nfsclient.Date) presence {
 	switch state {
 	case present:
 		m.leftAt.Store(0)
+		m.seenAt.Store(int64(now))
 	case leaving:
 		m.leftAt.CompareAndSwap(0, int64(now))
 	case ended:
@@ -76,11 +105,12 @@ type mappers struct {
 }
 
 // add returns nil if the opener cannot be seen.
-func (all *mappers) add(thread uint32) *mapper {
+func (all *mappers) add(thread uint32, now nfsclient.Date) *mapper {
 	m := &mapper{opener: processOf(thread)}
 	if m.opener == nil {
 		return nil
 	}
+	m.seenAt.Store(int64(now))
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.list = append(slices.Clip(all.list), m)
@@ -135,7 +165,32 @@ func (fs *fileSystem) originOfPages(n *node) (origin writebehind.Origin) {
 	if len(all) > 0 {
 		origin.Writers = []writebehind.Writer{&all}
 	}
+	origin.Sharers = append(fs.sharingOpeners(n), fs.descendantsOfMappers(n)...)
 	return origin
+}
+
+// sharingOpeners returns the openers that may have stored into a page that the kernel sends now.
+func (fs *fileSystem) sharingOpeners(n *node) (sharers []writebehind.Sharer) {
+	now, drainedAt := fs.pool.Now(), fs.drainedAt()
+	for _, m := range n.mappers.current() {
+		if m.look(now) != ended {
+			sharers = append(sharers, m)
+		} else if nfsclient.Date(m.endedAt.Load()) >= drainedAt {
+			sharers = append(sharers, endedSharer(max(m.LeftAt(), earliestDate(now, drainedAt))))
+		}
+	}
+	return sharers
+}
+
+func (fs *fileSystem) descendantsOfMappers(n *node) (descendants []writebehind.Sharer) {
+	isListed := map[uint32]bool{}
+	for _, m := range n.mappers.current() {
+		if !isListed[m.opener.id] && m.opener.look() != ended {
+			isListed[m.opener.id] = true
+			descendants = append(descendants, fs.descendantsOf(m.opener)...)
+		}
+	}
+	return descendants
 }
 
 // An anyWriter is there while any of its members is.
@@ -215,7 +270,7 @@ func (fs *fileSystem) drainedAt() nfsclient.Date {
 	return nfsclient.Date(fs.withoutBacklogAt.Load())
 }
 
-// watchMappers notes when mappers begin to leave, since their pages may wait
+// watchMappers notes when mappers and their descendants begin to leave, since their pages may wait
 // in the kernel behind those of other files for as long as an outage lasts. It also drops the anchor once there
 // are none. It returns when ctx ends.
 func (fs *fileSystem) watchMappers(ctx context.Context) {
@@ -237,11 +292,16 @@ func (fs *fileSystem) watchMappers(ctx context.Context) {
 			}
 			quietSince = fs.pool.Now()
 		}
+		openers := map[uint32]*process{}
 		for _, f := range fs.files.all() {
-			if f.mapper != nil && f.node.hasPages.Load() {
-				f.mapper.look(fs.pool.Now())
+			if f.mapper != nil && f.node.hasPages.Load() && f.mapper.look(fs.pool.Now()) != ended {
+				openers[f.mapper.opener.id] = f.mapper.opener
 			}
 		}
+		for _, p := range openers {
+			fs.descendantsOf(p)
+		}
+		fs.families.prune()
 		fs.dropIdleAnchor(true)
 	}
 }

@@ -145,7 +145,7 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 		}
 		fs.mappableFiles.Add(1)
 		n.mappableFiles.Add(1)
-		f.mapper = n.mappers.add(r.caller.Pid)
+		f.mapper = n.mappers.add(r.caller.Pid, fs.pool.Now())
 		if fs.copiesWriteBacks && !fs.holdAnchor() {
 			fs.endMappable(f)
 			fs.noteClosed(n)

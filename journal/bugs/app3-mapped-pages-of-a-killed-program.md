@@ -37,11 +37,12 @@ and that page went over the rerun's. This was found by reading, and then shown o
 
 **Cost.** On those kernels, a descendant that merely ends during an outage can bring its living ancestor the same EIO as one that is killed.
 
-## The refusal, and the end of the guessing
+## The refusal, which is still open
 
 That EIO refused a living program its own pages, even if the descendant had stored nothing and the other machine had changed only the mode.
 
-**Fix.** With [conditional write-back](../design/conditional-write-back.md) it no longer matters who has dirtied a page. The lists of descendants and the sharers are deleted. A page is dated only when all its file's openers have left.
-One more cause showed then: the killed helper's `close` disowned every mapped page of the file. It now disowns only its own writes.
+**A fix that was taken back.** With [conditional write-back](../design/conditional-write-back.md) we took it that it no longer matters who has dirtied a page. The lists of descendants and the sharers were deleted, and a killed helper's `close` disowned only its own writes.
+That ended the EIO. But a killed child's page then went silently over a rerun that wrote the old bytes or left a hole ([GAFF2](gaff2-pages-outlast-their-program.md)). So all three are back.
+To go by the file's mtime might spare a page after a `chmod`. That was not tried, and a rerun can set the mtime.
 
-**Test.** `test/mount`: `AParentKeepsItsMappedPagesAlthoughAHelperIsKilledInAnOutage`.
+**Test.** `test/mount`: `AParentKeepsItsMappedPagesAlthoughAHelperIsKilledInAnOutage` is expected to fail.

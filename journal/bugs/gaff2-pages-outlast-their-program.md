@@ -40,9 +40,14 @@ The likely cause, from reading the code: `earliestDate` dates a page at its arri
 No fix was tried. The fix for VANG1 and VANG2 was kept, since VANG2 needs only the loss of one front-end.
 `APageThatComesJustAfterItsProgramEndedOverwritesNothingNewerOnOldLinux` shows it. A child stands in for the old kernel there too.
 
-**Second fix.** With [conditional write-back](../design/conditional-write-back.md), a late page meets the rerun's bytes and is refused. Both tests pass. Descendants are no longer followed, and `earliestDate` is gone.
+**Second fix.** With [conditional write-back](../design/conditional-write-back.md), a late page meets the rerun's bytes and is refused. Both tests pass. Descendants were no longer followed, and `earliestDate` was deleted.
 
-**Still open.** A rerun that writes what the page held before leaves no difference to find. The usual case is a file of zeros that is truncated and extended again. So pages are still dated when every opener has left, which covers a job that is killed whole.
-It does not cover a killed child or neighbour of a living opener, which the lists of descendants did cover, at the price of [APP3](app3-mapped-pages-of-a-killed-program.md). The living program's mapping shows those stores, and it may have made them itself.
-Nor does it cover, before Linux 6.16, a rerun that comes before the mount has seen both the end and the outage. `AKilledChildsPageDoesNotGoOverBytesThatWereWrittenAgain` is expected to fail.
+**A regression.** A rerun that writes what the page held before leaves no difference to find. The usual case is a file of zeros that is truncated and extended again.
+The second fix dated pages only when every opener had left. So the page of a killed child or neighbour of a living opener went over such a rerun, which b52cb85 had prevented.
+
+**Third fix.** The lists of descendants, the sharers and `earliestDate` are back as they were, beside the condition. A page must now pass both. A killed program's `close` again disowns the file's mapped pages.
+The price is [APP3](app3-mapped-pages-of-a-killed-program.md)'s EIO, and the reads of `/proc`, which were not measured. An error is better than a silent loss.
+`test/mount`: `AKilledChildsPageDoesNotGoOverBytesThatWereWrittenAgain` and `AKilledChildsPageDoesNotGoIntoTheHoleThatARerunLeaves`. This fix was not tried on a real Linux 6.1.
+
+**Still open.** Before Linux 6.16, the child that was never seen and the write just after the kill, if the rerun writes the old bytes. `AnUnseenChildsPageDoesNotGoOverBytesThatWereWrittenAgainOnOldLinux` is expected to fail.
 A condition on versions in place of bytes would end it, but would refuse what should be merged: see the design.

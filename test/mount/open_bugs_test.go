@@ -212,11 +212,36 @@ while True:
 	s.killMappersInTurn(network, dirtier, 6)
 }
 
-// The rerun writes what the page held before the child's store, so the page finds no change.
-func TestAKilledChildsPageDoesNotGoOverBytesThatWereWrittenAgain(t *testing.T) {
+// The rerun writes what the page held before the child's store, so its twin shows no change.
+func TestAnUnseenChildsPageDoesNotGoOverBytesThatWereWrittenAgainOnOldLinux(t *testing.T) {
 	openbug.OnRequest(t, "GAFF2", `holds 3 bytes that are not the 3 written`)
+	rerunAfterAnUnseenChildIsKilled(t, "---")
+}
+
+// The child has stored nothing, and the other machine changes only the mode.
+func TestAParentKeepsItsMappedPagesAlthoughAHelperIsKilledInAnOutage(t *testing.T) {
+	openbug.OnRequest(t, "APP3", `msync has failed`)
+	const script = `
+pages = mapped(os.open(sys.argv[1], os.O_RDWR), 3)
+helper = os.fork()
+if helper == 0:
+    time.sleep(600)
+step()
+pages[:] = b"own"
+threading.Timer(1, os.kill, (helper, signal.SIGKILL)).start()
+if libc.msync(pages, 3, 4) != 0:
+    sys.exit("msync has failed")
+`
 	s, network := newLoneDistantScene(t)
-	s.rerunAfterAChildIsKilled(network, "---")
+	s.write(s.there+"/file", []byte("---"))
+	job := s.startJob(script, s.here+"/file")
+	job.awaitStep()
+	network.isCut.Store(true)
+	job.goOn()
+	time.Sleep(3 * time.Second)
+	s.check(os.Chmod(s.there+"/file", 0o600))
+	network.heal()
+	s.check(job.Wait())
 }
 
 func TestAnAsynchronousReadSeesGrowthOnceFcntlHasMadeItDirect(t *testing.T) {

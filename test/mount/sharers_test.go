@@ -17,8 +17,31 @@ func TestThePagesOfAKilledChildOfALivingMapperOverwriteNothingNewer(t *testing.T
 	s.rerunAfterAChildIsKilled(network, "NEW")
 }
 
-// The child has only the mapping, and so makes no call that names it.
+// The rerun writes what the page held before the child's store, so its twin shows no change.
+func TestAKilledChildsPageDoesNotGoOverBytesThatWereWrittenAgain(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	s.rerunAfterAChildIsKilled(network, "---")
+}
+
+func TestAKilledChildsPageDoesNotGoIntoTheHoleThatARerunLeaves(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	zeros := make([]byte, 3)
+	s.killAChildInAnOutage(network, zeros)
+	time.Sleep(time.Second) // Changes that are closer together may go in either order.
+	s.check(os.Truncate(s.there+"/file", 0))
+	s.check(os.Truncate(s.there+"/file", 3))
+	network.heal()
+	must(os.Stat(s.here + "/file")) // which waits for whatever the mount still holds
+	s.wantContent(s.there+"/file", zeros)
+}
+
 func (s scene) rerunAfterAChildIsKilled(network *network, content string) {
+	s.killAChildInAnOutage(network, []byte("---"))
+	s.rerun(network, []byte(content), "file")
+}
+
+// The child has only the mapping, and so makes no call that names it.
+func (s scene) killAChildInAnOutage(network *network, content []byte) {
 	const script = `
 file = os.open(sys.argv[1], os.O_RDWR)
 pages = mapped(file, 3)
@@ -30,13 +53,12 @@ if os.fork() == 0:
 os.wait()
 step()
 `
-	s.write(s.there+"/file", []byte("---"))
+	s.write(s.there+"/file", content)
 	job := s.startJob(script, s.here+"/file")
 	job.awaitStep()
 	network.isCut.Store(true)
 	job.goOn()
 	job.awaitStep()
-	s.rerun(network, []byte(content), "file")
 }
 
 // The page has left the kernel before the kill, so the child ends at once, and is reaped between two looks.
@@ -223,31 +245,6 @@ finally:
 	s.wantContent(s.there+"/file", []byte("own"))
 }
 
-// The child has stored nothing, and the other machine changes only the mode.
-func TestAParentKeepsItsMappedPagesAlthoughAHelperIsKilledInAnOutage(t *testing.T) {
-	const script = `
-pages = mapped(os.open(sys.argv[1], os.O_RDWR), 3)
-helper = os.fork()
-if helper == 0:
-    time.sleep(600)
-step()
-pages[:] = b"own"
-threading.Timer(1, os.kill, (helper, signal.SIGKILL)).start()
-if libc.msync(pages, 3, 4) != 0:
-    sys.exit("msync has failed")
-`
-	s, network := newLoneDistantScene(t)
-	s.write(s.there+"/file", []byte("---"))
-	job := s.startJob(script, s.here+"/file")
-	job.awaitStep()
-	network.isCut.Store(true)
-	job.goOn()
-	time.Sleep(3 * time.Second)
-	s.check(os.Chmod(s.there+"/file", 0o600))
-	network.heal()
-	s.check(job.Wait())
-}
-
 // Before Linux 6.16, a killed program's page can come just after its end. On any kernel, a child can send one then.
 // The other machine must write at once, since the page is dated only a little after it came.
 func TestAPageThatComesJustAfterItsProgramEndedOverwritesNothingNewerOnOldLinux(t *testing.T) {
@@ -290,9 +287,13 @@ step()
 	s.wantContent(s.there+"/file", []byte("NEW"))
 }
 
+func TestThePagesOfAChildThatWasNeverSeenOverwriteNothingNewerOnOldLinux(t *testing.T) {
+	rerunAfterAnUnseenChildIsKilled(t, "NEW")
+}
+
 // Before Linux 6.16, the page of a killed child can wait in the kernel behind other files' pages.
 // On any kernel, its parent can send one so late, and the mount cannot tell the difference.
-func TestThePagesOfAChildThatWasNeverSeenOverwriteNothingNewerOnOldLinux(t *testing.T) {
+func rerunAfterAnUnseenChildIsKilled(t *testing.T, content string) {
 	const script = `
 pages = mapped(os.open(sys.argv[1], os.O_RDWR), 3)
 step()
@@ -314,7 +315,7 @@ step()
 	job.goOn()
 	job.awaitStep()
 	job.goOn()
-	s.rerun(network, []byte("NEW"), "file")
+	s.rerun(network, []byte(content), "file")
 }
 
 // The page must wait for its own earlier version, and is the living program's to keep.

@@ -275,7 +275,7 @@ func (p *Pool) link(ctx context.Context, f *frontend, refuses bool) {
 		f.link = link
 		p.workers.Go(func() {
 			link.watch()
-			p.noteOutage()
+			p.noteOutage(0)
 			p.update(func() { f.link = nil })
 			link.settle()
 		})

@@ -315,7 +315,7 @@ func (l *Link) watchCalls() {
 			go l.ping()
 		}
 		if silence >= giveUpAfter {
-			l.pool.noteOutage()
+			l.pool.noteOutage(time.Duration(silence) * tick)
 		}
 		if silence >= lastResortAfter || (silence >= giveUpAfter && l.hasAlternative()) {
 			l.end(errSilent)

@@ -74,7 +74,7 @@ type Pool struct {
 	frontends map[string]*frontend // by address
 	links     []*Link              // that take new calls; replaced, and never changed
 	changed   chan struct{}        // closed when links or frontends change
-	outage    nfsclient.Date       // the latest
+	outage    Outage               // the latest
 }
 
 // Open mounts a directory through the first seed that answers, and finds the other

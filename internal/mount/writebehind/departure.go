@@ -34,6 +34,8 @@ type Origin struct {
 	Writers []Writer
 	// LeftAt, unless 0, says that the writers have gone already, and when.
 	LeftAt nfsclient.Date
+	// Sharers are for a mapped page. See sharers.go.
+	Sharers []Sharer
 }
 
 // ErrOvertaken is the failure of an orphan.
@@ -43,6 +45,11 @@ func (f *File) noteOrigin(b *block, origin Origin) {
 	for _, w := range origin.Writers {
 		if !slices.Contains(b.writers, w) {
 			b.writers = append(b.writers, w)
+		}
+	}
+	for _, s := range origin.Sharers {
+		if !slices.Contains(b.sharers, s) {
+			b.sharers = append(b.sharers, s)
 		}
 	}
 	if origin.LeftAt != 0 {
@@ -76,6 +83,9 @@ func (b *block) orphan(noLaterThan nfsclient.Date) {
 
 // lookForWritersOf must be given a time from before the call.
 func (f *File) lookForWritersOf(b *block, now nfsclient.Date) {
+	if since := f.heldSince(b); since != 0 {
+		b.orphan(since)
+	}
 	hasGone := func(w Writer) bool { return !w.IsThere() }
 	b.isOrphan = b.isOrphan || slices.ContainsFunc(b.writers, hasGone)
 	if !b.isOrphan {
@@ -146,13 +156,20 @@ func (f *File) renewIfUnchanged() {
 	askedAt := f.Pool.Now()
 	attr, err := f.Pool.Client(nfsclient.Cred{}, f.Affinity).GetAttr(context.Background(), f.Handle)
 	f.mu.Lock()
+	f.lookedAt = askedAt
 	if err != nil {
 		return
 	}
+	var heldSince nfsclient.Date
 	for _, b := range f.blocks {
-		if b.isOrphan && isBefore(attr.Ctime, b.wantedAt) {
+		heldSince = earlier(heldSince, f.heldSince(b))
+		if b.isOrphan && f.isUnchangedSince(attr.Ctime, b.wantedAt) {
 			b.wantedAt = max(b.wantedAt, askedAt)
+			b.renewedAt = askedAt
 		}
+	}
+	if f.isUnchangedSince(attr.Ctime, heldSince) {
+		f.unchangedUntil = askedAt
 	}
 	if isBefore(attr.Ctime, f.exit.date) {
 		f.exit.date = max(f.exit.date, askedAt) // for the pages that have yet to come

@@ -40,6 +40,7 @@ func (b *block) isInDoubt() bool { return !b.firstInDoubt.SentAt.IsZero() }
 // sendCopy sends a block to one front-end, unless it is too late for that.
 func (f *File) sendCopy(link *pool.Link, b *block, how nfsclient.Stability) (nfsclient.WriteResult, error) {
 	f.settleOldDoubts()
+	f.lookAfterOutage()
 	f.mu.Lock()
 	via := &copier{Link: link, firstInDoubt: b.firstInDoubt.Date}
 	isGivenUp := b.isGivenUp

@@ -10,7 +10,8 @@
 //
 // order.go says why some blocks wait for others all the same, doubt.go when a block
 // may no longer be sent again, and departure.go what becomes of it when its program has gone.
-// conditional.go has the blocks that may replace only certain bytes.
+// conditional.go has the blocks that may replace only certain bytes, and sharers.go the mapped pages
+// that have lost one of their programs.
 package writebehind
 
 import (
@@ -71,6 +72,10 @@ type File struct {
 	// knownSize is the file's by the last durable write, or 0 if the blocks have run out since.
 	knownSize int64
 	lastLook  look // of settleOldDoubts
+	// lookedAt is when renewIfUnchanged last asked. unchangedUntil is when it last found
+	// that nobody had changed the file since a sharer had left.
+	lookedAt, unchangedUntil nfsclient.Date
+	lastPage                 storedPage
 	// lastCtime is from the answer to the last durable write.
 	lastCtime nfsclient.Time
 	// blocksMade numbers the blocks.
@@ -106,6 +111,9 @@ type block struct {
 	wantedAt nfsclient.Date
 	// isOrphan says that one of them has gone since.
 	isOrphan bool
+	// renewedAt is when its file was last found unchanged since wantedAt, or 0.
+	renewedAt nfsclient.Date
+	sharers   []Sharer
 	// change is from the answer to a durable write of it.
 	change nfsclient.Change
 	// xid is that of every copy, so that only one takes effect.
@@ -519,6 +527,7 @@ func (f *File) retire(b *block, refusal error) {
 		f.failure = refusal
 	} else {
 		f.exit.noteStored(f.Pool.Now())
+		f.notePageStored(b)
 		f.renewSuccessors(b)
 	}
 	if f.Retired != nil && (refusal != nil || !b.isAppend) {

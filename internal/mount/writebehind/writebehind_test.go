@@ -289,3 +289,34 @@ func TestAWriteOutlivesALongOutageIfTheFileHoldsItsBytes(t *testing.T) {
 		}
 	}
 }
+
+type killedSharer nfsclient.Date
+
+func (s killedSharer) LeftAt() nfsclient.Date { return nfsclient.Date(s) }
+
+// The cluster would refuse it for that version.
+func TestAHeldPageIsNotDatedBeforeItsOwnEarlierVersion(t *testing.T) {
+	t.Parallel()
+	s := newSceneIn(t, pooltest.NewWithClock(t, 1, time.Now))
+	killedAt := s.Pool.Now() - nfsclient.Date(time.Second)
+	origin := Origin{Sharers: []Sharer{killedSharer(killedAt)}}
+	if err := errors.Join(s.Write(t.Context(), &s.cred, origin, 0, []byte("one")), s.Flush(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	if s.Pool.LastOutage().End != 0 {
+		t.Skip("the front-end was so slow that the first version was held too")
+	}
+	frontend := s.cluster.Frontends()[0]
+	frontend.Delay(time.Hour)
+	if err := s.Write(t.Context(), &s.cred, origin, 0, []byte("two")); err != nil {
+		t.Fatal(err)
+	}
+	pooltest.Await(t, "the second version has arrived", func() bool { return len(s.cluster.Writes()) > 1 })
+	frontend.Kill()
+	pooltest.Await(t, "the outage is known", func() bool { return s.Pool.LastOutage().End != 0 })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if since := s.heldSince(s.blocks[0]); since <= killedAt {
+		t.Errorf("it is dated %v after the kill", time.Duration(since-killedAt))
+	}
+}
