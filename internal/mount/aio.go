@@ -36,7 +36,7 @@ type span struct{ _, length uint64 }
 func (fs *fileSystem) flagsOfBatch(n *node, in *fuse.WriteIn, count, list uint64) (flags uint64, areKnown bool) {
 	requests := readBatch(in.Pid, count, list)
 	if !slices.ContainsFunc(requests, func(r aioRequest) bool { return r.flags&(unix.RWF_APPEND|unix.RWF_NOAPPEND) != 0 }) {
-		return 0, requests != nil
+		return 0, slices.ContainsFunc(requests, func(r aioRequest) bool { return fs.mayComeFrom(n, in, r.descriptor) })
 	}
 	var hasAppend, isAtOffset bool
 	for _, r := range requests {

@@ -69,20 +69,33 @@ func (fs *fileSystem) append(ctx context.Context, n *node, cred *nfsclient.Cred,
 	return fs.dropRange(ctx, n, int64(in.Offset), 0)
 }
 
-// flagsOfCall returns those of the system call that a WRITE comes from. A write of io_uring may come during any call.
+// flagsOfCall returns those of the system call that a WRITE comes from.
 func (fs *fileSystem) flagsOfCall(n *node, in *fuse.WriteIn) (flags uint64, areKnown bool) {
-	var other, count, list uint64
+	var descriptor, other, count, list uint64
+	var err error
 	switch number, arguments := callOf(in.Pid); number {
-	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
-		return 0, true
+	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_SENDFILE:
+		_, err = fmt.Sscan(arguments, &descriptor)
+	case unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
+		_, err = fmt.Sscan(arguments, &other, &other, &descriptor)
 	case unix.SYS_PWRITEV2:
-		_, err := fmt.Sscan(arguments, &other, &other, &other, &other, &other, &flags)
-		return flags, err == nil
+		_, err = fmt.Sscan(arguments, &descriptor, &other, &other, &other, &other, &flags)
 	case unix.SYS_IO_SUBMIT:
 		_, _ = fmt.Sscan(arguments, &other, &count, &list)
 		return fs.flagsOfBatch(n, in, count, list)
+	default:
+		return 0, false
 	}
-	return 0, false
+	if err != nil || !fs.mayComeFrom(n, in, uint32(descriptor)) {
+		return 0, false
+	}
+	return flags, true
+}
+
+// mayComeFrom reports whether a WRITE may belong to its thread's call, which writes to descriptor. A thread makes linked
+// writes of io_uring on its way out of any call. It does so only with O_DIRECT, and leaves the others to a worker.
+func (fs *fileSystem) mayComeFrom(n *node, in *fuse.WriteIn, descriptor uint32) bool {
+	return in.Flags&syscall.O_DIRECT == 0 || fs.leadsTo(n, fmt.Sprintf("/proc/%d/fd/%d", in.Pid, descriptor))
 }
 
 // callOf returns the system call in which a thread waits, or -1 if /proc does not tell.

@@ -12,6 +12,16 @@ The tester found a second way to the same harm (SWELL5), and the attempt was tak
 
 **Cost.** None.
 
-**Still open.** A linked write of `io_uring` can be made by the program's own thread, on its way out of any call that writes. It is then given that call's [flags](fuse6-flags-of-pwritev2.md).
-`TestALinkedAppendOfIOUringOverwritesNothing` shows it on Linux 6.18, with `O_DIRECT` and `O_NONBLOCK`, and is expected to fail. There the thread is writing to a pipe.
-So the mount could tell, by checking the call's descriptor. That would cost every write at the end of a file another look into `/proc`, and was not built.
+## A linked write
+
+A linked write of `io_uring` can be made by the program's own thread, on its way out of any call that writes. It was then given that call's [flags](fuse6-flags-of-pwritev2.md), even if the call wrote to a pipe.
+
+**Fix.** For a WRITE with `O_DIRECT`, the mount checks that the call's descriptor leads to the same file (`mayComeFrom`). If not, the flags are unknown, as for any write of `io_uring`. It then gets EIO rather than replace any bytes.
+Without `O_DIRECT` the kernel leaves the write to a worker, so no check is needed.
+
+**Test.** `test/mount`: `ALinkedAppendOfIOUringOverwritesNothing`.
+
+**Cost.** One `statx` in `/proc` for each direct write at the end of a file, which was not measured. By reading, the flags of a direct write are also unknown now if another thread closes its descriptor meanwhile, or if it comes through a stacked file system.
+
+**Still open.** The call may be a write to the same file. `TestALinkedAppendOfIOUringOverwritesNothingAfterAWriteToItsOwnFile` shows that on Linux 6.18, and is expected to fail.
+To compare offsets would settle `pwrite`, but not `write`. To distrust every direct write would refuse ranks that overwrite what another has just added.
