@@ -27,3 +27,10 @@ What is left is to call the kernel from outside before answering, as the fix tha
 Linux's NFS client gives the old parent too, for the same reason.
 
 That shows only that no reply is enough. One action suits both runs, which is to move the entry first, and the fix that was undone did so. Its stalls were a price, so the bug stays listed.
+
+**Other ways, weighed by reading only.** None was built.
+
+- To answer the GETATTR with ESTALE once only makes the kernel walk again from the same entry.
+- To look up the new path in the background leaves the first `..` wrong.
+- To refuse the MKDIR in `old` after a GETATTR of `dir` would fail run 2, unless the mount read the path from its caller's memory.
+- To bring back the fix for callers that `/proc` shows not to be in a rename would spare those the stall. The others could still wait behind a rename's locks, and a rename through `..` would stay wrong.
