@@ -110,6 +110,7 @@ Later testers read these, or saw them once.
 - Read: a restore that was begun before `shoal upgrade` can still [leave out hard links](thole1-two-restores-share-hard-links.md).
 - Seen once: after a run with faults, two mount processes were still alive 2 s after `umount`.
 - While two machines move the same directories between parents, some of a native mount's calls in them get ESTALE: 8 of 1,327 opens and 2 of 1,928 renames, but none when only one moved them. No file was lost. That fits [KEEL7](keel7-rename-of-a-moved-directory.md), but was not traced.
+- With a `cache` of a few milliseconds, a `link` of a living file can get ENOENT just after the same mount has unlinked another of its names, while others read it: 3 in about 6,000. A reply may give the kernel the new count of links before it takes one off itself.
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.
 - Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
 - Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`). 100 runs of fuzzers under 6.1 found nothing, but none slowed a WRITE on purpose.
