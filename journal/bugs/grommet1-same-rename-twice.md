@@ -31,3 +31,6 @@ A new link to a file that has changed costs a round trip for each of its other n
 
 **Still open.** With `cache`, the kernel may hold two names as links of one inode after another machine has replaced the first. It then answers a rename between them by itself.
 `TestACachedMountRenamesANameThatIsNoLongerALinkToItsTarget` is expected to fail. It is left to try caching no name of a file that has several.
+
+**Tried for the hard links, and not taken.** With [this patch](grommet1-check-other-names.patch), the lookup of a rename's target also checks the file's other names, and the marked test passes. It needs Linux 6.2, or a backport.
+But with `cache`, an `rm` or `mv` of a link took 200 ms more if another machine had removed its sibling, and `/proc` then showed an open descriptor as deleted. That trades one wrong answer for another.
