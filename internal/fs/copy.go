@@ -125,5 +125,5 @@ func (f *FS) requireUnchanged(ctx context.Context, tx *txn.Tx, c Caller, read So
 		tx.LeaveNoTrace() // The copy starts again, and must not be overtaken by its own stamp.
 		return ErrChanged
 	}
-	return f.requireSealed(ctx, n)
+	return f.requireSealed(ctx, tx, n)
 }

@@ -158,6 +158,7 @@ func (f *FS) publish(ctx context.Context, file *unstableFile, batch []*unstableW
 		request.Absorb(w.request)
 	}
 	p := publication{fs: f, file: file, unfinished: map[string]uint64{}, left: slices.SortedFunc(slices.Values(batch), compareOffsets)}
+	p.countsOnSeals = f.hasSeals()
 	for _, w := range batch {
 		err = cmp.Or(err, w.err)
 	}
@@ -199,7 +200,8 @@ type publication struct {
 	unnoted int64
 
 	// unfinished has the id of the last write that has left an unfinished receipt, by its key.
-	unfinished map[string]uint64
+	unfinished    map[string]uint64
+	countsOnSeals bool // as in a receipt
 
 	hasStampedInode bool
 
@@ -277,7 +279,7 @@ func (p *publication) writeNextChunks(ctx context.Context) error {
 			if p.fs.findReceipt(tx, ino, w.offset, w.id) != nil {
 				return errRepeated
 			}
-			p.fs.leaveReceipt(ctx, tx, ino, w.offset, receipt{id: w.id, unfinished: !withInode, cuts: seen.cuts})
+			p.fs.leaveReceipt(ctx, tx, ino, w.offset, receipt{id: w.id, unfinished: !withInode, cuts: seen.cuts, countsOnSeals: p.countsOnSeals})
 		}
 		if withInode {
 			mergeInode(tx, ino, p.touch(end, unnoted))

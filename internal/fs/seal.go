@@ -37,7 +37,7 @@ const (
 
 // requireSealed returns a chore unless the ctime of n tells of all its bytes. The
 // transaction must have read n with Get.
-func (f *FS) requireSealed(ctx context.Context, n *inode) error {
+func (f *FS) requireSealed(ctx context.Context, tx *txn.Tx, n *inode) error {
 	// A write takes one step anyway if it drops a tag, or extends the file.
 	isEmpty := n.Size == 0 && !n.is(cutting)
 	if n.Kind != Regular || n.seal == sealed || len(n.tag) > 0 || isEmpty {
@@ -47,6 +47,7 @@ func (f *FS) requireSealed(ctx context.Context, n *inode) error {
 		return chore(func() error { return f.awaitSeal(ctx, n.Ino, n.Ctime) })
 	}
 	// This misses a write that lands after the look, which is therefore not acked. See answerSecondStep.
+	tx.CheckWhileClaimed(func() error { return f.requireSealsOff(ctx) })
 	half, err := f.findHalfWrites(ctx, n, f.db.Scan)
 	if half == nil {
 		return err
@@ -68,10 +69,20 @@ func (f *FS) requireSealedFor(ctx context.Context, tx *txn.Tx, file destination,
 	if cond(new(written.object(file.named))) == nil {
 		return nil // It would pass anyway, and must not wait for a file that is always being written.
 	}
-	return f.requireSealed(ctx, &n)
+	return f.requireSealed(ctx, tx, &n)
 }
 
 func (f *FS) hasSeals() bool { return f.session.Map().Has(cluster.Seals) }
+
+// requireSealsOff starts a transaction again if any session may know of seals. Otherwise
+// a write that counts on them begins later, and so meets the transaction's claim on the inode.
+func (f *FS) requireSealsOff(ctx context.Context) error {
+	latest, err := f.session.Refresh(ctx)
+	if err == nil && latest.Has(cluster.Seals) {
+		return txn.Retry()
+	}
+	return err
+}
 
 // awaitSeal shares one seal among a session's requests, and lets it outlive them. It swaps every
 // leaf of the file, which can take longer than a client waits. The repetition then finds it done.

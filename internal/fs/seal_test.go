@@ -9,7 +9,7 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/fs"
-	"shoal/test/openbug"
+	"shoal/internal/project"
 	"shoal/test/stack"
 	"shoal/test/testtier"
 )
@@ -185,7 +185,8 @@ func TestAHalfDoneWriteIsRecalledAsDone(t *testing.T) {
 
 // The delete has only looked for half-done writes, and the write counts on a seal.
 func TestAConditionThatIsHeldWhileSealsAreEnabledLosesNoAckedWrite(t *testing.T) {
-	openbug.Certain(t, "SHEAR1", `the delete did not know of a write that was acked`)
+	testtier.Long(t)
+	t.Parallel()
 	for _, pauseDelete := range stack.PausesAt(swapsOnly) {
 		for _, pauseWrite := range stack.PausesAt(swapsOnly) {
 			stage(t, func(s *scene) {
@@ -206,5 +207,32 @@ func TestAConditionThatIsHeldWhileSealsAreEnabledLosesNoAckedWrite(t *testing.T)
 				return
 			}
 		}
+	}
+}
+
+// The delete can miss the write, since both begin without seals. The trash keeps the write's receipt.
+func TestAWriteThatIsHeldWhileSealsAreEnabledDoesNotCountOnThem(t *testing.T) {
+	testtier.Long(t)
+	t.Parallel()
+	for _, pause := range stack.PausesAt(swapsOnly) {
+		stage(t, func(s *scene) {
+			_, err := s.b.AddProject(s.Context(), "/"+bucket, func(p *project.Settings) { p.Trash = time.Hour })
+			s.Must(err)
+			ino := s.largeFile("f")
+			remove := changesThatRestOnTheCtime["delete"](s, s.stat("f").Ctime)
+			write, writer := s.write("f", 1024, "new"), fs.Caller{OpID: 1000}
+			writing := s.interrupt(pause, write, writer)
+			hasPassed := s.either(remove(s.b, root), errETagChanged)
+			_, err = s.b.Session.Apply(s.Context(), cluster.EnableFeatures())
+			s.Must(err)
+
+			isAcked := s.either(writing.Wake(), fs.ErrStale)
+			isRecalled, err := s.b.RecallWrite(s.Context(), writer, ino, 1024, false)
+			s.Must(err)
+			isRepeated := s.either(write(s.b, writer), fs.ErrStale)
+			if hasPassed && (isAcked || isRecalled || isRepeated) {
+				s.Errorf("the delete missed a write; acked: %t, recalled: %t, repeated: %t", isAcked, isRecalled, isRepeated)
+			}
+		}, cluster.Seals)
 	}
 }

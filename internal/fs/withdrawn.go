@@ -140,7 +140,7 @@ func (f *FS) RecallWrite(ctx context.Context, c Caller, ino Ino, offset int64, i
 	case err != nil || found == nil:
 		return false, err
 	case found.unfinished: // Its bytes are there, and the times must tell of them before the ack.
-		return f.hasSeals(), f.announceWrite(ctx, ino, 0)
+		return found.countsOnSeals, f.announceWrite(ctx, ino, 0)
 	}
 	return true, nil
 }

@@ -143,6 +143,7 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		return Delta{}, err
 	}
 	request := txn.RequestOf(ctx)
+	countsOnSeals := f.hasSeals()
 	var (
 		d         deposit
 		delta     Delta
@@ -229,7 +230,7 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 				return value, nil
 			})
 		}
-		f.leaveReceipt(ctx, tx, ino, receiptAt, receipt{id: c.OpID, unfinished: !atOnce, cuts: past.cuts})
+		f.leaveReceipt(ctx, tx, ino, receiptAt, receipt{id: c.OpID, unfinished: !atOnce, cuts: past.cuts, countsOnSeals: countsOnSeals})
 		if atOnce {
 			mergeInode(tx, ino, func(n *inode) error {
 				if !notCutSince(past, n) {
@@ -277,13 +278,13 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 	if err == nil && c.OpID != 0 {
 		f.finishReceipts(map[string]uint64{string(ino.receiptsKey(offset)): c.OpID})
 	}
-	return f.answerSecondStep(delta, err)
+	return answerSecondStep(countsOnSeals, delta, err)
 }
 
 // answerSecondStep acks a write whose file has gone since its first step. The write came just
 // before that, since a change that had to know of it would have sealed the file.
-func (f *FS) answerSecondStep(delta Delta, err error) (Delta, error) {
-	if errors.Is(err, ErrStale) && f.hasSeals() {
+func answerSecondStep(countsOnSeals bool, delta Delta, err error) (Delta, error) {
+	if errors.Is(err, ErrStale) && countsOnSeals {
 		return Delta{}, nil
 	}
 	return delta, err

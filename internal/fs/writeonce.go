@@ -22,7 +22,9 @@ import (
 // and so shares its CAS. It starts as a chunk with no extents does, so that a scan of a file's
 // chunks finds no bytes in it. Times are in microseconds, and relative to the one before.
 //
-//	| 0 | spilled | count | { op id | time | cuts << 1, is unfinished } ...
+//	| 0 | spilled | count | { op id | time | state } ...
+//
+// The state of a finished write is 0. Otherwise it is 2*cuts + 1, and one more if the write counts on seals.
 //
 // Once that record is full, each of its older receipts is copied to a record of its own, in the
 // same format, and only then taken out. A write looks for such a record only if some receipt
@@ -43,6 +45,8 @@ type receipt struct {
 	// unfinished says that the inode was left to a second step. cuts is then the inode's.
 	unfinished bool
 	cuts       uint64
+	// countsOnSeals says that its front-end knew of that feature before it read the inode.
+	countsOnSeals bool
 }
 
 const (
@@ -82,7 +86,10 @@ func (all *receipts) encode() []byte {
 	for _, r := range all.list {
 		var state uint64
 		if r.unfinished {
-			state = r.cuts<<1 | 1
+			state = 2*r.cuts + 1
+			if r.countsOnSeals {
+				state++
+			}
 		}
 		w = w.Word(r.id).Uint(uint64((r.at - previous) / microsecond)).Uint(state)
 		previous = r.at
@@ -102,8 +109,13 @@ func readReceipts(r *codec.Reader) (all receipts) {
 	for range r.Count() {
 		id := r.Word()
 		at += Time(r.Uint()) * microsecond
-		state := r.Uint()
-		all.list = append(all.list, receipt{id: id, at: at, unfinished: state&1 != 0, cuts: state >> 1})
+		next := receipt{id: id, at: at}
+		if state := r.Uint(); state != 0 {
+			next.unfinished = true
+			next.cuts = (state - 1) / 2
+			next.countsOnSeals = state%2 == 0
+		}
+		all.list = append(all.list, next)
 	}
 	return all
 }
@@ -256,7 +268,7 @@ func (f *FS) answerIfRepeated(ctx context.Context, c Caller, ino Ino, offset, en
 		if err == nil {
 			f.finishReceipts(map[string]uint64{string(ino.receiptsKey(offset)): c.OpID})
 		}
-		return f.answerSecondStep(delta, err)
+		return answerSecondStep(found.countsOnSeals, delta, err)
 	}
 	// Others may have written since. Linux would take a reply with no attributes from before to
 	// mean that they have not. These cannot be the ones that it has cached, so it drops its pages.

@@ -50,3 +50,5 @@ The limit of 64 GiB has gone, and so has all that a READ did about half-done wri
 
 The test above passes. `AChangeThatRestsOnTheCtimeLosesNoAckedWrite` and `ADeleteThatIsPausedWhileItSealsLosesNoAckedWrite` fail if a change only looks,
 and so does `AnOverwriteThatIsAckedIsNotDeletedWithItsTree`, in `test/projects`.
+
+A condition or a write that was held up while the feature was enabled needed [two more rules](../design/seals.md#before-the-upgrade).

@@ -47,5 +47,11 @@ To seal all the files of a leaf with one swap would win most of it back, and was
 ## Before the upgrade
 
 Earlier builds would misread the bits, and ignore them when they write. Until `shoal upgrade` enables `seals`, a condition only looks for half-done writes, and a write whose file has gone gets ESTALE.
-Front-ends learn of the feature at slightly different times. A condition that has only looked, and is then held up across that moment, can miss a write that is acked.
-That is still open, and `TestAConditionThatIsHeldWhileSealsAreEnabledLosesNoAckedWrite` is expected to fail. It is left to try acking such a write only once every session has ended the requests that it began without seals.
+Front-ends learn of the feature at different times. At first, a condition that had only looked, and was then held up across that moment, could miss a write that was acked. Two rules end that:
+
+- **A change that has only looked claims its records, and then fetches the latest map.** It starts again if that has the feature. Otherwise its claim is older than the feature, and no later write reads past it.
+- **A write whose file has gone is acked only if it began with the feature.** Its receipt says so, for a copy that is sent again. That uses values of its state that were spare, so it is no longer.
+
+The first rule costs a read of the witnesses, and a claim where there was none, only until the upgrade. It was not timed.
+To ask the session's own map would not do: that can be old, and a front-end can be paused between the question and its swap.
+The tests are `AConditionThatIsHeldWhileSealsAreEnabledLosesNoAckedWrite` and `AWriteThatIsHeldWhileSealsAreEnabledDoesNotCountOnThem`.
