@@ -123,6 +123,7 @@ func TestPruningDoesNotOvertakeAPutThatQueuedWithTheDelete(t *testing.T) {
 	play(t, func(s *scene) {
 		s.build("d/f=old")
 		deleter := s.receivedCaller()
+		time.Sleep(time.Millisecond) // Two clocks could put one instant in either order.
 		putter := s.receivedCaller()
 		time.Sleep(time.Second)
 		s.Must(s.delete("d/f")(s.b, deleter))
