@@ -22,7 +22,8 @@ import (
 const (
 	ticketTimeMask = 1<<48 - 1
 	// Up to ticketJitter is added to a stamp, to part those of calls that came in one packet.
-	ticketJitter = 100 * time.Microsecond
+	// Stamps count microseconds. Any more would let a later one go first, and refuse the earlier.
+	ticketJitter = time.Microsecond
 	// A rename looks for tickets if its name has been replaced within busyNameFor.
 	busyNameFor = Time(2 * time.Second)
 	// After eagerLooks it has lost a race, and takes a ticket even if it finds none.

@@ -83,3 +83,7 @@ So some R is served, and in the second run it replaces a change that came after 
 *Pipelined calls.* A's socket is empty at 0 ms, and is next read at 90 ms. It then holds R and a later call, which came at 80 ms. Linux has joined their packets, and kept only the date of 80 ms. N reached B at 40 ms, and has been acked.
 In one run R came at 10 ms, and in the other at 70 ms, as the next step of the program that sent N. A reads the same bytes with the same date. The second run is what any busy client with two connections does all day, so R must be served.
 `ARequestThatLayUnreadWithOthersBehindItOverwritesNothing` is the first run, and stays marked. The doubt is bounded: R counts as having come no later than 100 ms after the socket was empty, or than the start of any stop.
+
+**Two things had leant on the margin of 2 ms.** The tickets of renames were jittered by up to 100 µs, so a later rename could go first and refuse an earlier one. A client was then refused twice in
+2 of 66 runs of `TestRenamesOntoOneNameThroughManyFrontendsDoNotStarve`. The jitter is now under a stamp's own unit.
+And a test of pruning gave two requests on two front-ends one instant, and failed in 15 runs of 100. They are concurrent by the new definition, so its delete now comes 1 ms earlier.
