@@ -11,6 +11,7 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [unsteady-tests](unsteady-tests.md) | Tests that failed now and then, and why |
 | [final-audit](final-audit.md) | The promises checked again, after the last fixes |
 | [price-of-the-fixes](price-of-the-fixes.md) | The stall, creates and small writes, timed before and after the fixes since 7fcd523 |
+| [price-of-ending-the-losses](price-of-ending-the-losses.md) | The same for the fixes since b52cb85, together and one by one, and two refusals with no fault |
 | [audit-of-the-fixes](audit-of-the-fixes.md) | An outside audit of 7fcd523 and of the fixes since, and the tests that those fixes changed |
 | [one-machine](one-machine.md) | Three front-ends beside Ceph and MooseFS; scaling to eight; the cost of a byte |
 | [eighty-front-ends](eighty-front-ends.md) | 80 front-ends over 24 enclosures against four, on one machine and on 32 |
