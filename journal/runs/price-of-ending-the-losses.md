@@ -64,7 +64,7 @@ No other workload had a request refused or sent again.
 | 5 | 1.1 | 2.76, 2.51, 2.53 | 0; 0 | 11,837 | 177 | 1 |
 | 6 | 0.9 | 2.70, 2.44, 2.49 | 0; 0 | 12,399 | 187 | 0 |
 
-**A PUT that another PUT of its key overtakes.** This is new with 0736602, and meets up to two of a mix's 40,000 to 55,000 requests.
+**A PUT that another PUT of its key overtakes.** This is new with 0736602, and met at most two requests in a run of tens of thousands.
 `rivalry.giveWay` lets such a PUT yield only to a change that comes after it has looked. So it waits eight times 25 ms for a third PUT, and gets 503 if none comes.
 Run 5 counted just those nine tries, on one front-end. A very hot key always has a third PUT, so it is the warm keys that are refused. The wait would explain the p99 too.
 
