@@ -23,7 +23,7 @@ There was no warm-up. Each `train` had a new cluster, and the other workloads sh
     jq -r '.frontends[].admin + "/metrics"' $SHOAL_CLUSTER | xargs curl -s |
         grep -E '^shoal_(txn_too_old|nfs_errors.*JUKEBOX|s3_errors)'
 
-`shoal_s3_errors_total` is not quoted below. The script's filter on it found none of the 503s that `bench` received, and why was not looked into.
+The S3 refusals below are by `bench` alone. The script looked for the status 503 in `shoal_s3_errors_total`, which labels them `SlowDown`.
 
 ## 1. Before and after
 
