@@ -85,5 +85,5 @@ In one run R came at 10 ms, and in the other at 70 ms, as the next step of the p
 `ARequestThatLayUnreadWithOthersBehindItOverwritesNothing` is the first run, and stays marked. The doubt is bounded: R counts as having come no later than 100 ms after the socket was empty, or than the start of any stop.
 
 **Two things had leant on the margin of 2 ms.** The tickets of renames were jittered by up to 100 µs, so a later rename could go first and refuse an earlier one. A client was then refused twice in
-2 of 66 runs of `TestRenamesOntoOneNameThroughManyFrontendsDoNotStarve`. The jitter is now under a stamp's own unit.
+2 of 66 runs of `TestRenamesOntoOneNameThroughManyFrontendsDoNotStarve`. The jitter is now under a stamp's own unit, and none of 200 runs failed.
 And a test of pruning gave two requests on two front-ends one instant, and failed in 15 runs of 100. They are concurrent by the new definition, so its delete now comes 1 ms earlier.
