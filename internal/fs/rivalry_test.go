@@ -79,7 +79,8 @@ func TestAPutThatCouldNotWriteItsInodeGivesWayToNobody(t *testing.T) {
 			for turns := 0; turns < 100 && len(done) == 0; turns++ {
 				time.Sleep(turn)
 				s.a.Host.Pause()
-				s.either(rival(s.b, root), fs.ErrNoSpace)
+				// With no cell left, a refusal that cannot leave its trace is "try again".
+				s.either(rival(s.b, root), fs.ErrNoSpace, fs.ErrTooOld)
 				s.a.Host.Resume()
 			}
 			if !s.either(<-done, fs.ErrNoSpace, fs.ErrTooOld) {
