@@ -84,8 +84,8 @@ SIGTERM answers the requests in flight first.`,
 	f.StringVar(&o.keyFile, "s3-cert-key", "", "`file` that holds the certificate's key")
 	f.StringVar(&o.Region, "s3-region", "us-east-1", "region that signatures must name")
 	// --s3-domain serves clients that put the bucket in the host name; there is no gain to measure. It is off
-	// because it needs DNS names for the buckets. Turn it on for clients that cannot use path style. No
-	// journal entry covers it; see docs/s3.md.
+	// because it needs DNS names for the buckets. Give it every host name that S3 clients use, in either
+	// style. See journal/bugs/vhost1-virtual-host-taken-for-a-path.md.
 	f.StringSliceVar(&o.Domains, "s3-domain", nil, "also find buckets in host names under this `domain`")
 	// --floating-interface lets an NFS mount outlive its front-end: Linux's client waited 1.65 s after a kill.
 	// It is off because it needs spare addresses, CAP_NET_ADMIN and CAP_NET_RAW. Turn it on where NFS clients

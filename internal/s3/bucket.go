@@ -59,6 +59,9 @@ func (r *request) createBucket() error {
 	if cmp.Or(configuration.LocationConstraint, r.region) != r.region {
 		return errInvalidLocation
 	}
+	if err := r.refuseNameOfHost(); err != nil {
+		return err
+	}
 	spec := fs.Spec{Kind: fs.Directory, Attrs: fs.Change{Mode: new(uint32(bucketMode))}, Shared: true}
 	err := errBucketHasGone
 	for err == errBucketHasGone {

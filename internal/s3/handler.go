@@ -124,7 +124,11 @@ func (r *request) serve() error {
 	}
 	r.hasRun = true
 	r.ctx = fs.WithClient(r.ctx, r.credential.ID)
-	return r.operation.run(r)
+	if err := r.operation.run(r); err != nil {
+		return err
+	}
+	r.noteHost()
+	return nil
 }
 
 // listsByPrefix are the operations whose URL, if its prefix is not signed, would show its holder every name.

@@ -5,6 +5,7 @@ import (
 
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"shoal/internal/fs"
 	"shoal/test/openbug"
 )
 
@@ -56,4 +57,41 @@ func TestAVirtualHostOfAMissingBucketActsOnNothingElse(t *testing.T) {
 	r.put("k", "kept")
 	r.do(r.a, "PUT", "/bucket/k", "astray", "Host: storage.lab.test")
 	r.wantContent("k", "kept")
+}
+
+func TestAMissingBucketUnderLocalhostActsOnNothingElse(t *testing.T) {
+	r := newRig(t)
+	r.put("k", "kept")
+	r.want("InvalidRequest", r.do(r.a, "PUT", "/bucket/k", "astray", "Host: missing.localhost:9000"))
+	r.want("InvalidRequest", r.do(r.a, "GET", "/", "", "Host: missing.localhost:9000"))
+	r.wantContent("k", "kept")
+}
+
+func TestANewBucketCannotShutOutAHostNameInUse(t *testing.T) {
+	r := newRig(t)
+	const host = "Host: storage.lab.test"
+	r.want("200", r.do(r.a, "PUT", "/bucket/k", "kept", host))
+	for _, name := range []string{"storage", "storage.lab"} {
+		r.want("InvalidRequest", r.do(r.b, "PUT", "/"+name, ""))
+	}
+	r.want("200", r.do(r.b, "PUT", "/stor", ""))
+	r.want("200", r.do(r.b, "GET", "/bucket/k", "", host))
+}
+
+func TestOnlyAHostThatWasServedInPathStyleKeepsItsName(t *testing.T) {
+	r := newRig(t)
+	r.do(r.a, "GET", "/", "", "Host: later.lab.test")
+	r.want("NoSuchBucket", r.do(r.a, "GET", "/some/key", "", "Host: later.lab.test"))
+	r.want("200", r.do(r.b, "PUT", "/later", ""))
+}
+
+func TestADirectoryMadeOverNFSCannotShutOutAHostName(t *testing.T) {
+	openbug.Certain(t, "VHOST2", `InvalidRequest`)
+	r := newRig(t)
+	const host = "Host: storage.lab.test"
+	r.want("200", r.do(r.a, "PUT", "/bucket/k", "kept", host))
+	if _, _, err := r.b.fs.Create(t.Context(), fs.Caller{}, fs.Root, "storage", fs.Spec{Kind: fs.Directory}); err != nil {
+		t.Fatal(err)
+	}
+	r.want("200", r.do(r.a, "GET", "/bucket/k", "", host))
 }

@@ -430,6 +430,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [USER6](user6-create-skips-truncation.md) | Over Linux's NFS client, overwriting another client's file left its tail |
 | [USER7](user7-removed-lock-file.md) | A lock file that its holder removed let two machines in at once |
 | [VHOST1](vhost1-virtual-host-taken-for-a-path.md) | A virtual-hosted request to an unconfigured domain acted on another bucket |
+| [VHOST2](vhost2-bucket-shuts-out-a-host.md) | A new bucket shut out the clients of a host name that began with its name |
 | [WAKE1, WAKE3](wake1-tickets-against-a-rival-with-none.md) | Tickets stopped the renames onto a name that was also put, or that a slow front-end queued for |
 | [WAKE2](wake2-one-slow-fence.md) | After one stall, every refusal for lack of metadata space took 10 s |
 | [WHARF1](wharf1-backup-keeps-old-metadata.md) | A repeated rclone backup kept old user metadata |

@@ -22,11 +22,25 @@ CreateBucket refuses to make the bucket that would shut out the host name by whi
 
 **Tests.** `internal/s3`: `AVirtualHostOutsideTheDomainsActsOnNothingElse`, `AVirtualHostOfAMissingBucketIsRefusedIfItsQueryShowsIt`, `PathStyleWorksUnderAnyHostName`.
 
+## A missing bucket
+
+A virtual host reaches a front-end only if its name resolves. Names under `localhost` do with no set-up at all, so a first try of an SDK against `shoal up` could still go astray.
+Those are now refused whether or not the bucket exists, unless `--s3-domain` covers them (`AMissingBucketUnderLocalhostActsOnNothingElse`). Any other case takes a wildcard in DNS.
+
+| For the others | Verdict |
+|---|---|
+| Refuse every dotted name that is not configured, always or once any is | Exact. But the released manual tells operators to spread clients with a DNS name, and asks for no flag. Each such client would get 400 from the first upgraded front-end on |
+| Ask DNS whether a random sibling of the name resolves | A guess, since clients may have another resolver. It also lets clients choose what a front-end looks up |
+| Trust the exact names in the S3 certificate, and refuse those under its wildcards | A company's wildcard certificate is usual with path style, and an exact name can be a bucket's |
+| Serve a name only once a request has shown it to be an endpoint, as a listing of `/bucket` does | A client that only gets and puts never shows that |
+
+The refusal has a price of its own: [VHOST2](vhost2-bucket-shuts-out-a-host.md).
+
 ## Proof that the rest cannot be fixed
 
 There is a bucket `data`, no bucket `storage`, and no `--s3-domain`.
 
-1. A client has the endpoint `storage.lab.test`, in path style, and puts the key `x` in the bucket `data`. That must succeed.
+1. A client has the endpoint `storage.lab.test`, in path style, and puts the key `x` in the bucket `data`. That must succeed, as it did in the last release.
 2. A client has the endpoint `lab.test`, in virtual-host style, and puts the key `data/x` in the bucket `storage`. That must fail with `NoSuchBucket`.
 
 Both send `PUT /data/x` with `Host: storage.lab.test`. A signature of version 4 covers only that path and that host, so the bytes are the same, and so is the cluster's state.
