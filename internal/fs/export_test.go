@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
 )
 
@@ -16,16 +17,16 @@ func (f *FS) HurryDamageSearch() { f.damageSearchTime = 0 }
 
 // LimitLease does what a rename would whose deadline is so far ahead, and that gets no further.
 func (f *FS) LimitLease(ctx context.Context, dir Ino, ahead time.Duration) error {
-	return f.rewriteInode(ctx, dir, func(n *inode) error {
-		n.lease.limit = f.now() + Time(ahead)
+	return f.rewriteInode(ctx, dir, func(n *schema.Inode) error {
+		n.Lease.Limit = f.now() + Time(ahead)
 		return nil
 	})
 }
 
 // ExtendTerm does the work of keepBusy, on a front-end whose clock is so far behind.
 func (f *FS) ExtendTerm(ctx context.Context, dir Ino, behind time.Duration) error {
-	return f.rewriteInode(ctx, dir, func(n *inode) error {
-		n.extendTerm(f.now() - Time(behind))
+	return f.rewriteInode(ctx, dir, func(n *schema.Inode) error {
+		n.ExtendTerm(f.now() - Time(behind))
 		return nil
 	})
 }
@@ -33,14 +34,14 @@ func (f *FS) ExtendTerm(ctx context.Context, dir Ino, behind time.Duration) erro
 // BusyUntil returns the end of a directory's term, which is also the level of its fences.
 func (f *FS) BusyUntil(ctx context.Context, dir Ino) (Time, error) {
 	n, err := f.readInode(ctx, dir)
-	return n.busyUntil, err
+	return n.BusyUntil, err
 }
 
 // IsCrowded asks the judge of a contended leaf about all the entries at a directory's home.
 func (f *FS) IsCrowded(ctx context.Context, dir Ino) (bool, error) {
 	var err error
 	verdict := f.widenIfCrowded(dir)(func(yield func(key, value []byte) bool) {
-		from, to := dir.span(entryRecord)
+		from, to := dir.Span(schema.EntryRecord)
 		err = f.db.Scan(ctx, from, to, yield)
 	})
 	return verdict != nil, err
@@ -48,16 +49,16 @@ func (f *FS) IsCrowded(ctx context.Context, dir Ino) (bool, error) {
 
 // ModifyAhead moves a file's times as a write would, on a front-end whose clock is so far ahead.
 func (f *FS) ModifyAhead(ctx context.Context, ino Ino, ahead time.Duration) error {
-	return f.rewriteInode(ctx, ino, func(n *inode) error {
-		n.modified(f.now() + Time(ahead))
+	return f.rewriteInode(ctx, ino, func(n *schema.Inode) error {
+		n.Modified(f.now() + Time(ahead))
 		return nil
 	})
 }
 
 // LeaveImplied makes a directory implied, as earlier builds left one whose mode or owner had been set.
 func (f *FS) LeaveImplied(ctx context.Context, dir Ino) error {
-	return f.rewriteInode(ctx, dir, func(n *inode) error {
-		n.flags |= implied
+	return f.rewriteInode(ctx, dir, func(n *schema.Inode) error {
+		n.Flags |= schema.Implied
 		return nil
 	})
 }
@@ -68,12 +69,12 @@ func (b *Body) Slide() error { return b.slide() }
 // IsClosed reports whether the removal of a bucket has marked a directory.
 func (f *FS) IsClosed(ctx context.Context, dir Ino) (bool, error) {
 	n, err := f.readInode(ctx, dir)
-	return n.closedBy() != 0, err
+	return n.BucketRemoval() != 0, err
 }
 
 // CloseLate marks a directory as a removal of its bucket would that has woken from a pause.
 func (f *FS) CloseLate(ctx context.Context, dir Ino) error {
-	_, err := f.markClosed(txn.WithoutRequest(ctx), dir, f.newClosure(), false)
+	_, err := f.markBucketRemoving(txn.WithoutRequest(ctx), dir, f.newRemovalID(), false)
 	return err
 }
 
@@ -91,16 +92,16 @@ func (f *FS) UseEveryCell(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return fill(f.db.Stamping(ctx), func(tx *txn.Tx, n uint64) { tx.Stamp(Root.numbered(deadEndRecord, n)) })
+	return fill(f.db.Stamping(ctx), func(tx *txn.Tx, n uint64) { tx.Stamp(Root.Numbered(schema.DeadEndRecord, n)) })
 }
 
 // PartsKeptBy lists the parts that an upload owns, even if it has been completed.
 func (f *FS) PartsKeptBy(ctx context.Context, upload Ino) ([]Part, error) {
-	return f.scanParts(ctx, upload, partRecord)
+	return f.scanParts(ctx, upload, schema.PartRecord)
 }
 
 // IsInodeKey tells an inode's own record from those that follow it.
-func IsInodeKey(key []byte) bool { return len(key) == len(Root.key()) }
+func IsInodeKey(key []byte) bool { return len(key) == len(Root.Key()) }
 
 // Due counts the prunings that Prune would do.
 func (b *DeleteBatch) Due() int { return len(b.due) }
@@ -120,10 +121,10 @@ func (f *FS) SeparateLanesOf(ctx context.Context, names ...string) error {
 func (f *FS) AppendHalfway(ctx context.Context, c Caller, ino Ino, data []byte) error {
 	ctx = f.begin(ctx, c)
 	return f.run(ctx, func(tx *txn.Tx) error {
-		n, key := decodeInode(ino, tx.Get(ino.key())), ino.chunkKey(0)
-		added := extents{{offset: n.Size, inline: data, written: tx.Request().Stamp()}}
-		tx.Put(key, decodeChunk(0, tx.Get(key)).overlay(added).encodeChunk())
-		f.leaveReceipt(ctx, tx, ino, n.Size, receipt{id: c.OpID, unfinished: true, cuts: n.cuts})
+		n, key := schema.DecodeInode(ino, tx.Get(ino.Key())), ino.ChunkKey(0)
+		added := schema.Extents{{Offset: n.Size, Inline: data, Written: tx.Request().Stamp()}}
+		tx.Put(key, schema.DecodeChunk(0, tx.Get(key)).Overlay(added).EncodeChunk())
+		f.leaveReceipt(ctx, tx, ino, n.Size, schema.Receipt{Id: c.OpID, Unfinished: true, Truncations: n.Truncations()})
 		return nil
 	})
 }
@@ -141,17 +142,17 @@ func (f *FS) IsHalfWritten(ctx context.Context, ino Ino) bool {
 // IsSealed reports whether a file exists, and is sealed.
 func (f *FS) IsSealed(ctx context.Context, ino Ino) bool {
 	n, _ := f.readInode(ctx, ino)
-	return n.seal == sealed
+	return n.Seal == schema.Sealed
 }
 
 // InodeSize returns the length of an inode's record, or 0.
 func (f *FS) InodeSize(ctx context.Context, ino Ino) int {
-	value, _ := f.db.Get(ctx, ino.key())
+	value, _ := f.db.Get(ctx, ino.Key())
 	return len(value)
 }
 
 // IsBeingSealed reports whether a seal has been begun, and not finished.
 func (f *FS) IsBeingSealed(ctx context.Context, ino Ino) bool {
 	n, _ := f.readInode(ctx, ino)
-	return n.seal == sealing
+	return n.Seal == schema.Sealing
 }

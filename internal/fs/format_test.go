@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
 )
 
@@ -18,14 +19,14 @@ func TestAnUnreleasedFormatIsRefusedBehindManyEmptyFiles(t *testing.T) {
 		for first := Root; first < files && err == nil; first += atOnce {
 			err = db.Run(t.Context(), func(tx *txn.Tx) error {
 				for ino := first; ino < first+atOnce; ino++ {
-					tx.Put(ino.key(), []byte{1})
+					tx.Put(ino.Key(), []byte{1})
 				}
 				return nil
 			})
 		}
 		if err == nil {
 			err = db.Run(t.Context(), func(tx *txn.Tx) error {
-				tx.Put(Ino(2*files).numbered(chunkRecord, 0), []byte{1})
+				tx.Put(Ino(2*files).Numbered(schema.ChunkRecord, 0), []byte{1})
 				return nil
 			})
 		}

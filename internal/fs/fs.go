@@ -1,22 +1,7 @@
 // Package fs is the namespace: names, inodes and extents, as files and as objects.
 //
-// Everything is a record of the tree, and an inode's records follow it:
-//
-//	| Inodes | ino |                         the inode
-//	| Inodes | ino | 'a' | op id |           the id of a request that has taken effect
-//	| Inodes | ino | 'b' | index |           a blob too long for the inode
-//	| Inodes | ino | 'c' | number |          the extents of one chunk of a file, last chunk first
-//	| Inodes | ino | 'c' | number | 0 |      the receipts of the latest writes to that chunk
-//	| Inodes | ino | 'd' | hash |            a dead end, which has only stamps
-//	| Inodes | ino | 'e' | lane | name |     a directory entry, or its tombstone
-//	| Inodes | ino | 'l' | end | index |     a part that an object is made of
-//	| Inodes | ino | 'p' | number |          a part of an upload
-//	| Inodes | ino | 'w' | number | op id |  an earlier receipt
-//	| Lanes | lane | ino | name |            an entry of a wide directory
-//	| Uploads | shard | bucket | ino |       an upload in progress
-//	| Restores | command | began | index |   what an unfinished restore has chosen
-//	| Removals | ino |                       a removed tree that is being taken apart
-//	| Lingering | session | time | ino |     a file without a name, which may still be open
+// This package has the operations. Package schema has the records that they change, and package admit
+// says whose turn it is. Files are named by subject: name_, data_, object_, project_, trash_ and upkeep_.
 //
 // Things are durable before anything points at them: data, then extents and the
 // inode, then the entry. A crash therefore leaves only garbage, for Sweep.
@@ -33,6 +18,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"shoal/internal/cluster"
+	"shoal/internal/fs/admit"
+	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
 	"shoal/internal/project"
 	"shoal/internal/stripe"
@@ -50,10 +37,10 @@ type FS struct {
 	numbers     numbers
 	adoptions   atomic.Pointer[adoptions] // nil until the session has looked
 	leaps       leaps
-	blocks      blocks
-	reads       *turnstile
-	uploads     *gate
-	writes      *fairGate
+	blocks      admit.Blocks
+	reads       *admit.Turnstile
+	uploads     *admit.Gate
+	writes      *admit.FairGate
 	unstable    *unstableWrites
 	reapers     chan struct{} // a semaphore
 	claims      *rate.Limiter
@@ -63,9 +50,9 @@ type FS struct {
 	spilling    singleflight.Group // by the key of a chunk's receipts
 	sealings    singleflight.Group // by file and ctime
 	surveying   singleflight.Group // by directory
-	renames     turns
-	appends     turns
-	prunings    turns
+	renames     admit.Turns
+	appends     admit.Turns
+	prunings    admit.Turns
 	// surveysBegun numbers the surveys.
 	surveysBegun atomic.Uint64
 	// These say that metadata has reached lockLimit, metadataLimit and clearingLimit.
@@ -86,12 +73,12 @@ type FS struct {
 func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Store) (*FS, error) {
 	f := &FS{
 		session: s, db: db, data: data, reapers: make(chan struct{}, maxReapers), claims: rate.NewLimiter(claimRate, claimRate),
-		reads: newTurnstile(), uploads: newUploadGate(), writes: newFairGate(),
+		reads: admit.NewTurnstile(), uploads: admit.NewUploadGate(), writes: admit.NewFairGate(),
 		unstable: newUnstableWrites(s), maxEntriesMet: maxEntriesMet, damageSearchTime: damageSearchTime,
 	}
-	db.Expect(keyspace.Inodes, checkRecord)
-	db.Expect(keyspace.Uploads, checkRecord)
-	db.Expect(keyspace.Lanes, checkRecord)
+	db.Expect(keyspace.Inodes, schema.CheckRecord)
+	db.Expect(keyspace.Uploads, schema.CheckRecord)
+	db.Expect(keyspace.Lanes, schema.CheckRecord)
 	db.Expect(keyspace.Removals, checkRemoval)
 	db.Expect(keyspace.Lingering, checkQueueRecord)
 	db.Expect(keyspace.Restores, checkPlanPiece)
@@ -99,10 +86,10 @@ func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Stor
 	db.Expect(keyspace.Settings, checkSetting)
 	f.declareRegions()
 	err := db.Run(ctx, func(tx *txn.Tx) error {
-		if tx.Get(Root.key()) == nil {
+		if tx.Get(Root.Key()) == nil {
 			now := f.now()
-			root := inode{Attr: Attr{Ino: Root, Kind: Directory, Mode: 0o1777, Links: 2, Atime: now, Mtime: now, Ctime: now}, parent: Root}
-			tx.Put(Root.key(), root.encode())
+			root := schema.Inode{Attr: Attr{Ino: Root, Kind: Directory, Mode: 0o1777, Links: 2, Atime: now, Mtime: now, Ctime: now}, Parent: Root}
+			tx.Put(Root.Key(), root.Encode())
 		}
 		return nil
 	})
@@ -124,6 +111,3 @@ func translate(err error) error {
 	}
 	return err
 }
-
-// memory is how long tombstones and the ids of requests are kept.
-const memory = txn.StampLifetime

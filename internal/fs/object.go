@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
 )
 
@@ -60,14 +61,14 @@ type Object struct {
 	isLinked bool // Get came to it through a symbolic link
 }
 
-// object describes n under a key whose directories and links were last given their names at named.
-func (n *inode) object(named Time) Object {
-	return Object{Attr: n.Attr, Label: Label{Tag: bytes.Clone(n.tag)}, Parts: n.parts, Changed: max(n.Ctime, named)}
+// objectOf describes n under a key whose directories and links were last given their names at named.
+func objectOf(n *schema.Inode, named Time) Object {
+	return Object{Attr: n.Attr, Label: Label{Tag: bytes.Clone(n.Tag)}, Parts: n.Parts, Changed: max(n.Ctime, named)}
 }
 
 // A destination is what a key leads to.
 type destination struct {
-	link
+	schema.Link
 	// named is when the latest of the directories and links on the way was given its name.
 	named    Time
 	isLinked bool // a symbolic link was on the way
@@ -82,14 +83,14 @@ func (cond Condition) judge(tx *txn.Tx, to destination) error {
 	if cond == nil {
 		return nil
 	}
-	if to.ino == 0 {
+	if to.Ino == 0 {
 		return cond(nil)
 	}
-	n := decodeInode(to.ino, tx.Get(to.ino.key()))
-	if n.Kind != Regular && !n.is(marked) {
+	n := schema.DecodeInode(to.Ino, tx.Get(to.Ino.Key()))
+	if n.Kind != Regular && !n.Is(schema.Marked) {
 		return cond(nil)
 	}
-	o := n.object(to.named)
+	o := objectOf(&n, to.named)
 	return cond(&o)
 }
 
@@ -149,7 +150,7 @@ type trail struct {
 
 // end is the destination of a key that ends in a slash.
 func (t trail) end() destination {
-	return destination{link: link{ino: t.last(), kind: Directory}, named: t.named}
+	return destination{Link: schema.Link{Ino: t.last(), Kind: Directory}, named: t.named}
 }
 
 func (t trail) last() Ino           { return t.dirs[len(t.dirs)-1] }
@@ -171,18 +172,18 @@ func (f *FS) follow(ctx context.Context, tx *txn.Tx, c *Caller, p path) (trail, 
 		key, _ := f.locate(tx, t.last(), name)
 		seen := tx.Peek(key)
 		tx.Watch(key, func(value []byte) bool { return bytes.Equal(value, seen) })
-		e := decodeEntry(seen)
-		if e.kind != Directory {
-			t.linked = e.kind == Symlink
-			if t.blocked = e.ino != 0; len(t.dirs) == 1 {
-				tx.Stamp(key) // See trace.go.
+		e := schema.DecodeEntry(seen)
+		if e.Kind != Directory {
+			t.linked = e.Kind == Symlink
+			if t.blocked = e.Ino != 0; len(t.dirs) == 1 {
+				tx.Stamp(key) // See object_trace.go.
 				return t, ErrNoBucket
 			}
 			break
 		}
-		t.dirs = append(t.dirs, e.ino)
-		t.named = max(t.named, e.written)
-		t.version += uint64(e.written)
+		t.dirs = append(t.dirs, e.Ino)
+		t.named = max(t.named, e.Written)
+		t.version += uint64(e.Written)
 	}
 	if !p.isBucket() {
 		// The rename of a directory fences nothing below it, and must take no late change with it.
@@ -216,16 +217,16 @@ func (f *FS) findKey(ctx context.Context, tx *txn.Tx, c *Caller, bucket, key str
 }
 
 // findObject returns the inode of a key, unchanged until the end of tx.
-func (f *FS) findObject(ctx context.Context, tx *txn.Tx, c Caller, bucket, key string) (*inode, destination, error) {
+func (f *FS) findObject(ctx context.Context, tx *txn.Tx, c Caller, bucket, key string) (*schema.Inode, destination, error) {
 	to, err := f.findKey(ctx, tx, &c, bucket, key)
 	if err != nil {
 		return nil, to, err
 	}
-	n := decodeInode(to.ino, tx.Get(to.ino.key()))
+	n := schema.DecodeInode(to.Ino, tx.Get(to.Ino.Key()))
 	switch {
-	case !n.exists():
-		return nil, to, dangling(to.ino)
-	case n.Kind == Directory && !n.is(marked):
+	case !n.Exists():
+		return nil, to, dangling(to.Ino)
+	case n.Kind == Directory && !n.Is(schema.Marked):
 		return nil, to, ErrNotFound
 	case !c.May(n.Attr, MayRead):
 		return nil, to, ErrAccess
@@ -247,13 +248,13 @@ func (f *FS) findAtEnd(tx *txn.Tx, c Caller, t trail, p path) (to destination, e
 		if err := c.maySearch(tx, t.last()); err != nil {
 			return to, err
 		}
-		to = destination{link: f.resolve(tx, t.last(), p.name, f.now()), named: t.named}
+		to = destination{Link: f.resolve(tx, t.last(), p.name, f.now()), named: t.named}
 	}
-	if t.linked || to.kind == Symlink {
+	if t.linked || to.Kind == Symlink {
 		to, err = f.followLinks(tx, c, t, p.key())
 		to.isLinked = true
 	}
-	if err == nil && to.kind != wanted {
+	if err == nil && to.Kind != wanted {
 		err = ErrNotFound
 	}
 	return to, err
@@ -284,7 +285,7 @@ func (f *FS) get(ctx context.Context, c Caller, bucket, key string, choose func(
 			if err != nil {
 				return err
 			}
-			o = n.object(to.named)
+			o = objectOf(n, to.named)
 			o.isLinked = to.isLinked
 			if attempt >= maxOpens && len(o.Tag) == 0 {
 				o.Nonce = f.session.Random() | 1
@@ -305,7 +306,7 @@ func (f *FS) get(ctx context.Context, c Caller, bucket, key string, choose func(
 			err = body.open(attempt >= maxOpens)
 		}
 		wasWritten := errors.Is(err, errChangedInRead) && attempt < maxOpens
-		if !wasWritten && !errors.Is(err, errCut) {
+		if !wasWritten && !errors.Is(err, errTruncated) {
 			return o, body, err
 		}
 		if half, ok := errors.AsType[*halfWrites](err); ok {
@@ -335,24 +336,24 @@ func (f *FS) putIf(ctx context.Context, c Caller, bucket, key string, d *Draft, 
 	case p.name == "":
 		return f.mark(ctx, c, p, label, cond, given)
 	}
-	content := inode{Attr: Attr{Ino: d.ino, Size: d.size}, tag: label.Tag}
-	d.with = append(content.setBlob(label.Meta), d.with...)
-	return f.put(ctx, c, p, &d.birth, content, cond, given, nil)
+	content := schema.Inode{Attr: Attr{Ino: d.ino, Size: d.size}, Tag: label.Tag}
+	d.with = append(content.SetBlob(label.Meta), d.with...)
+	return f.put(ctx, c, p, &d.pendingInode, content, cond, given, nil)
 }
 
 // put gives content a name. also, if not nil, adds to the transaction that does.
-func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode, cond Condition, given *premise, also func(*txn.Tx) error) (Object, error) {
+func (f *FS) put(ctx context.Context, c Caller, p path, b *pendingInode, content schema.Inode, cond Condition, given *premise, also func(*txn.Tx) error) (Object, error) {
 	var d dirChange
 	var u unlinking
-	var n inode
+	var n schema.Inode
 	var inTheWay Ino // a directory that could not be pruned
 	request := txn.RequestOf(ctx)
 	unconditional := cond == nil && !given.alwaysApplies() && also == nil
 	rivals := rivalry{request: request}
 	var place putQueuer
 	body := func(tx *txn.Tx) error {
-		u.remains = remains{}
-		t, err := f.makePath(ctx, tx, &c, p, cond, content.upload != 0)
+		u.garbage = garbage{}
+		t, err := f.makePath(ctx, tx, &c, p, cond, content.Upload != 0)
 		if err != nil {
 			return err
 		}
@@ -360,41 +361,41 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 		if err := f.openDir(tx, c, s.dir, &d); err != nil {
 			return err
 		}
-		if s.kind == Directory && s.ino == inTheWay {
+		if s.Kind == Directory && s.Ino == inTheWay {
 			return ErrIsDir
 		}
-		if s.kind == Directory {
-			return chore(func() error {
+		if s.Kind == Directory {
+			return prerequisite(func() error {
 				err := f.pruneInTheWay(ctx, c, d.Attr, s)
 				if errors.Is(err, ErrIsDir) {
-					inTheWay = s.ino // The refusal must come from a transaction, to leave its trace.
+					inTheWay = s.Ino // The refusal must come from a transaction, to leave its trace.
 					return nil
 				}
 				return err
 			})
 		}
-		if err := cmp.Or(given.check(tx, s.link), f.judgeSlot(ctx, tx, c, t, p, s, cond)); err != nil {
+		if err := cmp.Or(given.check(tx, s.Link), f.judgeSlot(ctx, tx, c, t, p, s, cond)); err != nil {
 			return err
 		}
-		fresh := f.newInode(c, content.Ino, Regular, objectMode(tx, c, d.inode, s.link), d.inode, p.name)
+		fresh := f.newInode(c, content.Ino, Regular, objectMode(tx, c, d.Inode, s.Link), d.Inode, p.name)
 		n = content
-		n.Attr, n.parent, n.name = fresh.Attr, fresh.parent, fresh.name
+		n.Attr, n.Parent, n.Name = fresh.Attr, fresh.Parent, fresh.Name
 		n.Size = content.Size
 		f.prepare(ctx, tx, b, &n)
-		if unconditional && c.mayTradePlaces(tx, d.inode, s) {
+		if unconditional && c.mayTradePlaces(tx, d.Inode, s) {
 			if err := rivals.giveWay(ctx, f, t, s); err != nil {
 				rivals.gaveWayAt, rivals.trash = f.now(), 0
-				if id := f.projectForDelete(ctx, tx, d.inode); wantsTrash(tx, id) {
+				if id := f.projectForDelete(ctx, tx, d.Inode); wantsTrash(tx, id) {
 					rivals.trash = id
 				}
 				return err
 			}
 		}
-		if wait := place.choreBefore(ctx, f, c, s); wait != nil {
+		if wait := place.prerequisiteBefore(ctx, f, c, s); wait != nil {
 			return wait
 		}
 		f.dateAfter(ctx, tx, b, &n, s)
-		if s.ino != 0 {
+		if s.Ino != 0 {
 			if err := f.unlink(ctx, tx, c, &d, s, &u); err != nil {
 				return err
 			}
@@ -404,9 +405,9 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 				return err
 			}
 		}
-		next := entry{link: n.link()}
+		next := schema.Entry{Link: n.Link()}
 		if unconditional {
-			next.putCutoff = timeOf(request.Cutoff())
+			next.PutCutoff = timeOf(request.Cutoff())
 		}
 		tx.Edit(s.key, f.succeed(tx, c, s, next))
 		return f.touchDir(ctx, tx, &d, 0)
@@ -417,24 +418,24 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *birth, content inode,
 		err = f.run(ctx, body)
 	}
 	if errors.Is(err, errOverwritten) {
-		return n.object(0), rivals.keepLoser(ctx, f, b, n)
+		return objectOf(&n, 0), rivals.keepLoser(ctx, f, b, n)
 	}
 	if err != nil {
 		return Object{}, err
 	}
 	b.named = true
-	f.reap(u.remains)
-	return b.written.object(0), f.closeDir(ctx, &d)
+	f.reap(u.garbage)
+	return objectOf(&b.written, 0), f.closeDir(ctx, &d)
 }
 
 // dateAfter follows prepare, and keeps a key's Last-Modified from going back. An inode is written before
 // it is named, and the slot may change in between. That header counts in seconds, so the inode is
 // written again only if such a change came in a later second, and a crowd of puts hardly pays.
-func (f *FS) dateAfter(ctx context.Context, tx *txn.Tx, b *birth, n *inode, s *slot) {
+func (f *FS) dateAfter(ctx context.Context, tx *txn.Tx, b *pendingInode, n *schema.Inode, s *slot) {
 	isLater := func(a, b Time) bool { return a.Std().Unix() > b.Std().Unix() }
-	replacedAt := s.written
-	if s.ino != 0 {
-		replacedAt = max(replacedAt, decodeInode(s.ino, tx.Peek(s.ino.key())).Ctime)
+	replacedAt := s.Written
+	if s.Ino != 0 {
+		replacedAt = max(replacedAt, schema.DecodeInode(s.Ino, tx.Peek(s.Ino.Key())).Ctime)
 	}
 	ctime := n.Ctime
 	if b.isWrittenAs(n) {
@@ -443,10 +444,10 @@ func (f *FS) dateAfter(ctx context.Context, tx *txn.Tx, b *birth, n *inode, s *s
 	if isLater(replacedAt, ctime) {
 		n.Ctime = max(n.Ctime, replacedAt) // That may be by a faster clock.
 		ctime = n.Ctime
-		tx.First(func() error { return f.writeBirth(ctx, b, *n) })
+		tx.First(func() error { return f.writePending(ctx, b, *n) })
 	}
-	if s.ino != 0 {
-		tx.Watch(s.ino.key(), func(value []byte) bool { return !isLater(decodeInode(s.ino, value).Ctime, ctime) })
+	if s.Ino != 0 {
+		tx.Watch(s.Ino.Key(), func(value []byte) bool { return !isLater(schema.DecodeInode(s.Ino, value).Ctime, ctime) })
 	}
 }
 
@@ -481,8 +482,8 @@ var errOverwritten = errors.New("a concurrent put has overwritten this one")
 
 // mayTradePlaces reports whether c's put could have come just before the one that has written a slot.
 // Under the sticky bit, one user's may be allowed to replace what another's is not.
-func (c Caller) mayTradePlaces(tx *txn.Tx, dir *inode, s *slot) bool {
-	return dir.Mode&sticky == 0 || s.ino == 0 || watchInode(tx, s.ino, nil).UID == c.UID
+func (c Caller) mayTradePlaces(tx *txn.Tx, dir *schema.Inode, s *slot) bool {
+	return dir.Mode&schema.Sticky == 0 || s.Ino == 0 || watchInode(tx, s.Ino, nil).UID == c.UID
 }
 
 // giveWay returns errOverwritten if the put need not write the slot.
@@ -497,10 +498,10 @@ func (r *rivalry) giveWay(ctx context.Context, f *FS, t trail, s *slot) error {
 		value, err := f.db.Get(ctx, s.key)
 		r.key = s.key
 		r.trailVersion = t.version
-		r.written = decodeEntry(value).written
+		r.written = schema.DecodeEntry(value).Written
 		return err
 	}
-	if s.written > r.written && s.putCutoff != 0 && r.request.MayPrecede(s.putCutoff.Std()) {
+	if s.Written > r.written && s.PutCutoff != 0 && r.request.MayPrecede(s.PutCutoff.Std()) {
 		return errOverwritten
 	}
 	return nil
@@ -508,19 +509,19 @@ func (r *rivalry) giveWay(ctx context.Context, f *FS, t trail, s *slot) error {
 
 // keepLoser puts the inode of a put that has given way where the winner would have: in the trash,
 // if there is one. That writes no record which the rivals share.
-func (r *rivalry) keepLoser(ctx context.Context, f *FS, b *birth, loser inode) error {
+func (r *rivalry) keepLoser(ctx context.Context, f *FS, b *pendingInode, loser schema.Inode) error {
 	if r.trash == 0 {
 		return nil
 	}
 	if !b.isWrittenAs(&loser) {
-		if err := f.writeBirth(ctx, b, loser); err != nil {
+		if err := f.writePending(ctx, b, loser); err != nil {
 			return err
 		}
 	}
-	err := f.rewriteInode(ctx, b.ino, func(n *inode) error {
-		n.flags |= trashed
-		n.claim()
-		n.Project, n.removedAt = r.trash, r.gaveWayAt
+	err := f.rewriteInode(ctx, b.ino, func(n *schema.Inode) error {
+		n.Flags |= schema.Trashed
+		n.MarkLinked()
+		n.Project, n.RemovedAt = r.trash, r.gaveWayAt
 		return nil
 	})
 	b.named = err == nil
@@ -533,7 +534,7 @@ func (r *rivalry) worthWaiting() bool {
 	return r.waits <= maxRivalWaits
 }
 
-// makePath follows a path to its end, with a chore for each missing directory. Those of
+// makePath follows a path to its end, with a prerequisite for each missing directory. Those of
 // an upload that is being completed ignore the quota, as it does.
 func (f *FS) makePath(ctx context.Context, tx *txn.Tx, c *Caller, p path, cond Condition, ignoresQuota bool) (trail, error) {
 	t, err := f.follow(ctx, tx, c, p)
@@ -549,10 +550,10 @@ func (f *FS) makePath(ctx context.Context, tx *txn.Tx, c *Caller, p path, cond C
 		return t, cmp.Or(f.traceKey(ctx, tx, *c, t, p), refusal)
 	}
 	parent := watchInode(tx, dir, nil)
-	if err := cmp.Or(c.mayUseDir(parent, MayWrite|MayExecute), c.refuseIfClosed(parent)); err != nil {
+	if err := cmp.Or(c.mayUseDir(parent, MayWrite|MayExecute), c.refuseIfBucketRemoving(parent)); err != nil {
 		return t, err
 	}
-	return t, chore(func() error {
+	return t, prerequisite(func() error {
 		request := txn.RequestOf(ctx)
 		// Every rank of a job puts its first key at once.
 		_, err, _ := f.implying.Do(fmt.Sprint(dir, "/", c.UID, "/", ignoresQuota, "/", name), func() (any, error) {
@@ -580,7 +581,7 @@ func ignoring(err error, expected ...error) error {
 
 // mark makes a directory a key in its own right.
 func (f *FS) mark(ctx context.Context, c Caller, p path, label Label, cond Condition, given *premise) (o Object, err error) {
-	if len(label.Meta) > maxInlineBlob {
+	if len(label.Meta) > schema.MaxInlineBlob {
 		return o, ErrTooLarge
 	}
 	err = f.run(ctx, func(tx *txn.Tx) error {
@@ -589,17 +590,17 @@ func (f *FS) mark(ctx context.Context, c Caller, p path, label Label, cond Condi
 			return err
 		}
 		past := watchInode(tx, t.last(), nil)
-		if err := cmp.Or(c.mayUseDir(past, MayWrite), c.refuseIfClosed(past), given.check(tx, t.end().link), cond.judge(tx, t.end())); err != nil {
+		if err := cmp.Or(c.mayUseDir(past, MayWrite), c.refuseIfBucketRemoving(past), given.check(tx, t.end().Link), cond.judge(tx, t.end())); err != nil {
 			return err
 		}
 		f.grow(tx)
-		mergeInode(tx, t.last(), func(n *inode) error {
-			same := n.is(marked) && bytes.Equal(n.tag, label.Tag) && bytes.Equal(n.blob, label.Meta)
-			n.stampMark(txn.RequestOf(ctx), !same)
-			n.flags, n.tag, n.dying = n.flags|marked, label.Tag, 0
-			n.setBlob(label.Meta)
-			n.modified(f.now())
-			o = n.object(t.named)
+		mergeInode(tx, t.last(), func(n *schema.Inode) error {
+			same := n.Is(schema.Marked) && bytes.Equal(n.Tag, label.Tag) && bytes.Equal(n.Blob, label.Meta)
+			stampMark(n, txn.RequestOf(ctx), !same)
+			n.Flags, n.Tag, n.Dying = n.Flags|schema.Marked, label.Tag, 0
+			n.SetBlob(label.Meta)
+			n.Modified(f.now())
+			o = objectOf(n, t.named)
 			return nil
 		})
 		return nil

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"shoal/internal/fs/schema"
 	"shoal/internal/pace"
 	"shoal/internal/project"
 	"shoal/internal/txn"
@@ -42,22 +43,20 @@ type Project struct {
 	Removed bool
 }
 
-func (n *inode) isProjectTop() bool { return n.exists() && n.Project == n.Ino }
-
 // projectAbove returns the project of the nearest directory that has one, from dir upwards, or 0.
-func projectAbove(tx *txn.Tx, dir *inode) Ino { return watchUpToProject(tx, dir).Project }
+func projectAbove(tx *txn.Tx, dir *schema.Inode) Ino { return watchUpToProject(tx, dir).Project }
 
 // watchUpToProject returns that directory, or else the last that it has come to.
-func watchUpToProject(tx *txn.Tx, dir *inode) *inode {
-	sameParent := func(past, current *inode) bool { return past.parent == current.parent }
-	for depth := 0; dir.exists() && dir.Project == 0 && dir.parent != Root && depth < maxAncestors; depth++ {
-		dir = watchInode(tx, dir.parent, sameParent)
+func watchUpToProject(tx *txn.Tx, dir *schema.Inode) *schema.Inode {
+	sameParent := func(past, current *schema.Inode) bool { return past.Parent == current.Parent }
+	for depth := 0; dir.Exists() && dir.Project == 0 && dir.Parent != Root && depth < maxAncestors; depth++ {
+		dir = watchInode(tx, dir.Parent, sameParent)
 	}
 	return dir
 }
 
 // projectOfLink returns the project that a file has once it is linked into dir, or refuses that.
-func (f *FS) projectOfLink(tx *txn.Tx, file, dir *inode) (Ino, error) {
+func (f *FS) projectOfLink(tx *txn.Tx, file, dir *schema.Inode) (Ino, error) {
 	if file.Project == dir.Project {
 		return file.Project, nil
 	}
@@ -68,8 +67,8 @@ func (f *FS) projectOfLink(tx *txn.Tx, file, dir *inode) (Ino, error) {
 	if file.Project != 0 {
 		return 0, ErrCrossProject
 	}
-	top := watchInode(tx, id, func(past, current *inode) bool { return past.is(adopting) == current.is(adopting) })
-	if !top.is(adopting) {
+	top := watchInode(tx, id, func(past, current *schema.Inode) bool { return past.Is(schema.Adopting) == current.Is(schema.Adopting) })
+	if !top.Is(schema.Adopting) {
 		return 0, ErrCrossProject
 	}
 	// Nothing tells whether the file is in the tree. If not, it comes in as by a rename, and
@@ -93,14 +92,14 @@ func (f *FS) Projects(ctx context.Context) (list []Project, _ error) {
 	}
 	paths := f.newAtlas()
 	for _, top := range inodes {
-		if !top.exists() {
+		if !top.Exists() {
 			continue // The sweep will drop its record.
 		}
-		path, err := paths.pathIn(ctx, top.parent, []byte(top.ownName()))
+		path, err := paths.pathIn(ctx, top.Parent, []byte(top.OwnName()))
 		if err != nil {
 			return nil, err
 		}
-		list = append(list, Project{records[project.ID(top.Ino)], path, top.is(adopting), top.is(removed)})
+		list = append(list, Project{records[project.ID(top.Ino)], path, top.Is(schema.Adopting), top.Is(schema.Removed)})
 	}
 	slices.SortFunc(list, func(a, b Project) int { return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.ID, b.ID)) })
 	return list, nil
@@ -182,14 +181,14 @@ func (f *FS) beginProject(ctx context.Context, path string, change func(*project
 	if err != nil {
 		return 0, err
 	}
-	return top, f.configureProject(ctx, top, change, others, projectsBegun(&root))
+	return top, f.configureProject(ctx, top, change, others, root.ProjectsBegun())
 }
 
 // holdApart makes tx depend on top being neither inside nor above a project. A rename may have
 // brought that about since refuseNesting compared their paths.
 func holdApart(tx *txn.Tx, top Ino, others []Project) error {
 	tx.HoldWatches()
-	sameParent := func(past, current *inode) bool { return past.parent == current.parent }
+	sameParent := func(past, current *schema.Inode) bool { return past.Parent == current.Parent }
 	if projectAbove(tx, watchInode(tx, top, sameParent)) != 0 {
 		return ErrNested
 	}
@@ -201,10 +200,10 @@ func holdApart(tx *txn.Tx, top Ino, others []Project) error {
 			}
 			seen[dir] = true
 			n := watchInode(tx, dir, sameParent)
-			if !n.exists() || n.is(removed) {
+			if !n.Exists() || n.Is(schema.Removed) {
 				break
 			}
-			dir = n.parent
+			dir = n.Parent
 		}
 	}
 	return nil
@@ -254,31 +253,31 @@ func (f *FS) configureProject(ctx context.Context, top Ino, change func(*project
 		if err := (Caller{}).mayUseDir(past, MayExecute); err != nil {
 			return err
 		}
-		if past.Project != 0 && !past.isProjectTop() {
+		if past.Project != 0 && !past.IsProjectTop() {
 			return ErrNested
 		}
 		before, after := project.Configure(tx, project.ID(top), change)
-		if past.isProjectTop() && after.Trash > before.Trash {
+		if past.IsProjectTop() && after.Trash > before.Trash {
 			noteAgain = func(tx *txn.Tx) error {
-				f.noteLengthening(tx, past.dropBox, before.Trash)
+				f.noteLengthening(tx, past.DropBox, before.Trash)
 				return nil
 			}
 			return noteAgain(tx)
 		}
-		if past.isProjectTop() {
+		if past.IsProjectTop() {
 			return nil
 		}
 		if err := holdApart(tx, top, others); err != nil {
 			return err
 		}
 		tx.Refuse(f.mayGrow())
-		tx.Put(box.key(), f.newDropBox(box, top).encode())
+		tx.Put(box.Key(), f.newDropBox(box, top).Encode())
 		countNewProject(tx, begun)
-		tx.Rewrite(top.key(), inodeEdit(top, func(n *inode) error {
-			n.Project, n.dropBox = top, box
-			n.flags |= adopting
-			n.flags &^= implied // It must outlast its last key.
-			n.changed(f.now())
+		tx.Rewrite(top.Key(), inodeEdit(top, func(n *schema.Inode) error {
+			n.Project, n.DropBox = top, box
+			n.Flags |= schema.Adopting
+			n.Flags &^= schema.Implied // It must outlast its last key.
+			n.Changed(f.now())
 			return nil
 		}))
 		return nil
@@ -290,26 +289,26 @@ func (f *FS) configureProject(ctx context.Context, top Ino, change func(*project
 	return f.run(txn.WithoutRequest(ctx), noteAgain)
 }
 
-func (f *FS) newDropBox(ino, top Ino) *inode {
+func (f *FS) newDropBox(ino, top Ino) *schema.Inode {
 	now := f.now()
-	return &inode{
+	return &schema.Inode{
 		Attr:  Attr{Ino: ino, Kind: Directory, Mode: 0o777, Links: 2, Atime: now, Mtime: now, Ctime: now, Project: top},
-		flags: isDropBox, parent: top, name: []byte(DropBoxName),
+		Flags: schema.IsDropBox, Parent: top, Name: []byte(DropBoxName),
 		// Its times follow the clock, so clients do not go on believing in what they moved there.
-		busyUntil: math.MaxInt64,
+		BusyUntil: math.MaxInt64,
 		// A tree that was removed earlier may be half gone, and have its rest kept: see onceDueBefore.
-		markedAt: dueBefore(0, now),
+		MarkedAt: dueBefore(0, now),
 	}
 }
 
 // dropProject deletes a project's record and its drop box, if its top directory has gone.
-func (f *FS) dropProject(ctx context.Context, box *inode) error {
-	if top, err := f.db.Get(ctx, box.parent.key()); err != nil || top != nil {
+func (f *FS) dropProject(ctx context.Context, box *schema.Inode) error {
+	if top, err := f.db.Get(ctx, box.Parent.Key()); err != nil || top != nil {
 		return err
 	}
 	return f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
-		project.Drop(tx, project.ID(box.parent))
-		tx.Put(box.Ino.key(), nil)
+		project.Drop(tx, project.ID(box.Parent))
+		tx.Put(box.Ino.Key(), nil)
 		return nil
 	})
 }
@@ -317,16 +316,16 @@ func (f *FS) dropProject(ctx context.Context, box *inode) error {
 // arrive makes tx tell an inode that is being renamed where it now is.
 func (f *FS) arrive(tx *txn.Tx, c Caller, moving *slot, source, target *dirChange, name string) {
 	from, to := source.Project, target.Project
-	isForeign := f.isForeignIn(new(decodeInode(moving.ino, tx.Peek(moving.ino.key()))), to)
+	isForeign := f.isForeignIn(new(schema.DecodeInode(moving.Ino, tx.Peek(moving.Ino.Key()))), to)
 	if isForeign {
-		f.moveForeignName(tx, moving.ino, nameIn{moving.dir, moving.name}, nameIn{target.Ino, name})
+		f.moveForeignName(tx, moving.Ino, schema.NameIn{Dir: moving.dir, Name: moving.name}, schema.NameIn{Dir: target.Ino, Name: name})
 	}
-	editInode(tx, moving.ino, func(n *inode) error {
+	editInode(tx, moving.Ino, func(n *schema.Inode) error {
 		if n.Kind == Directory {
-			n.renameDir(name, source.Ino == target.Ino)
-			return n.mayMoveTo(to)
+			n.RenameDir(name, source.Ino == target.Ino)
+			return n.MayMoveTo(to)
 		}
-		n.loseName(moving.name)
+		n.LoseName(moving.name)
 		f.gainName(n, name)
 		f.noteIfHiddenByLinux(c, n, name)
 		if n.Project != to && from != to {
@@ -341,27 +340,16 @@ func (f *FS) arrive(tx *txn.Tx, c Caller, moving *slot, source, target *dirChang
 			return txn.Retry()
 		}
 		if isForeign {
-			n.flags |= hasForeignNames
+			n.Flags |= schema.HasForeignNames
 		}
 		// A file with several names stays with the first project that took it.
 		if n.Links == 1 || (n.Project == 0 && !isForeign) {
-			n.Project, n.namesOutside = to, 0
+			n.Project, n.NamesOutside = to, 0
 		} else if n.Project == to {
-			n.leaveCount(source.inode, moving)
+			leaveCount(n, source.Inode, moving)
 		}
 		return nil
 	})
-}
-
-// mayMoveTo judges the move of a directory into a directory of the given project.
-func (n *inode) mayMoveTo(to Ino) error {
-	if n.isProjectTop() && to == 0 {
-		return nil
-	}
-	if n.Project != to || n.is(adopting) {
-		return ErrCrossProject
-	}
-	return nil
 }
 
 // Adopt gives a directory's project to all that is below it, unless that has been done.
@@ -435,16 +423,16 @@ func (f *FS) adoptBelow(ctx context.Context, top Ino) (tooDeep []Ino, _ error) {
 
 // adoptUploads adopts the uploads that were begun below a project's top. No directory names them.
 func (f *FS) adoptUploads(ctx context.Context, top Ino) error {
-	var bucket inode
-	err := climb(f.db.View(ctx), top, func(n *inode) bool {
+	var bucket schema.Inode
+	err := climb(f.db.View(ctx), top, func(n *schema.Inode) bool {
 		bucket = *n
-		return !n.is(removed) && (n.Ino != top || n.isProjectTop())
+		return !n.Is(schema.Removed) && (n.Ino != top || n.IsProjectTop())
 	})
-	if err != nil || bucket.parent != Root {
+	if err != nil || bucket.Parent != Root {
 		return err
 	}
 	return f.scanUploads(ctx, bucket.Ino, func(u Upload) error {
-		p, err := parsePath(string(bucket.name), u.Key)
+		p, err := parsePath(string(bucket.Name), u.Key)
 		if err != nil {
 			return nil // No key leads into that directory.
 		}
@@ -453,17 +441,17 @@ func (f *FS) adoptUploads(ctx context.Context, top Ino) error {
 }
 
 func (f *FS) adoptUpload(ctx context.Context, id Ino, p path, top Ino) error {
-	var counted *inode // the upload, as it was before its parts were added up
+	var counted *schema.Inode // the upload, as it was before its parts were added up
 	var size int64
 	return f.run(ctx, func(tx *txn.Tx) error {
 		t, err := f.follow(ctx, tx, new(Caller), p)
-		upload := decodeInode(id, tx.Get(id.key()))
+		upload := schema.DecodeInode(id, tx.Get(id.Key()))
 		if err != nil || !slices.Contains(t.dirs, top) || upload.Project != 0 {
 			return err
 		}
-		if counted == nil || counted.cuts != upload.cuts {
-			return chore(func() error {
-				parts, err := f.scanParts(ctx, id, partRecord)
+		if counted == nil || counted.UploadVersion() != upload.UploadVersion() {
+			return prerequisite(func() error {
+				parts, err := f.scanParts(ctx, id, schema.PartRecord)
 				counted, size = &upload, 0
 				for _, part := range parts {
 					size += part.Size
@@ -471,7 +459,7 @@ func (f *FS) adoptUpload(ctx context.Context, id Ino, p path, top Ino) error {
 				return err
 			})
 		}
-		tx.Rewrite(id.key(), uploadEdit(id, func(u *inode) error {
+		tx.Rewrite(id.Key(), uploadEdit(id, func(u *schema.Inode) error {
 			u.Project, u.Size = top, size
 			return nil
 		}))
@@ -482,15 +470,15 @@ func (f *FS) adoptUpload(ctx context.Context, id Ino, p path, top Ino) error {
 // fenceForAdoption fences a directory's entries, if they have yet to be adopted.
 func (f *FS) fenceForAdoption(ctx context.Context, dir Ino) (unfinished bool, _ error) {
 	n, err := f.readInode(ctx, dir)
-	if err != nil || !n.is(adopting) {
+	if err != nil || !n.Is(schema.Adopting) {
 		return false, ignoring(err, ErrStale)
 	}
 	return true, translate(f.fenceEntries(ctx, &n, func(_, _ []byte) bool { return true }))
 }
 
 func (f *FS) endAdoption(ctx context.Context, dir Ino) error {
-	return ignoring(f.rewriteInode(ctx, dir, func(n *inode) error {
-		n.flags &^= adopting
+	return ignoring(f.rewriteInode(ctx, dir, func(n *schema.Inode) error {
+		n.Flags &^= schema.Adopting
 		return nil
 	}), ErrStale)
 }
@@ -499,22 +487,22 @@ func (f *FS) endAdoption(ctx context.Context, dir Ino) error {
 func (f *FS) adoptEntry(ctx context.Context, dir Ino, e DirEntry) error {
 	return f.run(ctx, func(tx *txn.Tx) error {
 		parent := watchInode(tx, dir, nil)
-		if f.resolve(tx, dir, e.Name, f.now()).ino != e.Ino {
+		if f.resolve(tx, dir, e.Name, f.now()).Ino != e.Ino {
 			return nil
 		}
-		if past := decodeInode(e.Ino, tx.Peek(e.Ino.key())); past.hasOtherNames() {
+		if past := schema.DecodeInode(e.Ino, tx.Peek(e.Ino.Key())); past.HasOtherNames() {
 			f.adoptLinkedFile(tx, parent, e)
 			return nil
 		}
-		tx.Rewrite(e.Ino.key(), inodeEdit(e.Ino, func(n *inode) error {
-			if n.hasOtherNames() {
+		tx.Rewrite(e.Ino.Key(), inodeEdit(e.Ino, func(n *schema.Inode) error {
+			if n.HasOtherNames() {
 				return txn.Retry()
 			}
-			if n.Project == parent.Project || n.isProjectTop() {
+			if n.Project == parent.Project || n.IsProjectTop() {
 				return nil
 			}
 			n.Project = parent.Project
-			n.setFlag(adopting, n.Kind == Directory)
+			n.SetFlag(schema.Adopting, n.Kind == Directory)
 			return f.mayGrow()
 		}))
 		return nil

@@ -43,12 +43,12 @@ func (f *FS) beginRename(ctx context.Context, c Caller) (_ context.Context, asAr
 
 func (c Caller) waitedUnread() time.Duration { return cmp.Or(c.Read, c.Received).Sub(c.Received) }
 
-// A chore is what a transaction returns when other work must be done first.
-type chore func() error
+// A prerequisite is what a transaction returns when other work must be done first.
+type prerequisite func() error
 
-func (chore) Error() string { return "a chore is due" }
+func (prerequisite) Error() string { return "a chore is due" }
 
-// run is txn.DB.Run, but does the body's chores, and speaks this package's errors.
+// run is txn.DB.Run, but does the body's prerequisites, and speaks this package's errors.
 func (f *FS) run(ctx context.Context, body func(*txn.Tx) error) error {
 	if isUpkeep := txn.Attributed(ctx) && txn.RequestOf(ctx) == nil; !isUpkeep {
 		f.db.Foreground().Begin()
@@ -57,13 +57,13 @@ func (f *FS) run(ctx context.Context, body func(*txn.Tx) error) error {
 	changes := &usageChanges{ledger: f.ledger}
 	defer changes.release()
 	inspect := changes.inspect
-	// A shortage is mostly found by a chore or a commit, which leave no trace. Another front-end may
+	// A shortage is mostly found by a prerequisite or a commit, which leave no trace. Another front-end may
 	// hold a copy of the request, and carry that out once there is room. So the body is run once more, for its trace.
 	var shortage error
 	guarded := func(tx *txn.Tx) error {
 		tx.Inspect(inspect)
 		err := body(tx)
-		if _, isChore := err.(chore); shortage != nil && (isChore || (err == nil && tx.Writes())) {
+		if _, isPrerequisite := err.(prerequisite); shortage != nil && (isPrerequisite || (err == nil && tx.Writes())) {
 			err = shortage
 		}
 		if err == nil && tx.Writes() && !txn.Attributed(ctx) {
@@ -85,10 +85,10 @@ func (f *FS) run(ctx context.Context, body func(*txn.Tx) error) error {
 	}
 	for {
 		err := f.db.Run(ctx, guarded)
-		c, due := err.(chore)
+		c, due := err.(prerequisite)
 		if due {
 			err = c()
-		} else if dir, isClosed := errors.AsType[closedDir](err); isClosed {
+		} else if dir, isClosed := errors.AsType[bucketRemoving](err); isClosed {
 			err, due = f.awaitOpen(ctx, Ino(dir)), true
 		}
 		err = translate(err)
@@ -109,13 +109,13 @@ func (f *FS) run(ctx context.Context, body func(*txn.Tx) error) error {
 func IsShortage(err error) bool { return errors.Is(err, ErrNoSpace) || errors.Is(err, ErrQuota) }
 
 // deservesTrace reports whether a transaction that ends so may stamp what it read.
-// A chore is no answer yet, and a caller who lacks the right may write nothing. An
+// A prerequisite is no answer yet, and a caller who lacks the right may write nothing. An
 // inode that has gone will never be back, so that refusal is final as it is. A
 // request that is too old has had no answer but to come again.
 func deservesTrace(result error) bool {
-	_, isChore := result.(chore)
-	_, isClosed := result.(closedDir)
-	return !isChore && !isClosed && !errors.Is(result, ErrAccess) && !errors.Is(result, ErrNotOwner) && !errors.Is(result, ErrStale) &&
+	_, isPrerequisite := result.(prerequisite)
+	_, isClosed := result.(bucketRemoving)
+	return !isPrerequisite && !isClosed && !errors.Is(result, ErrAccess) && !errors.Is(result, ErrNotOwner) && !errors.Is(result, ErrStale) &&
 		!errors.Is(result, ErrTooOld)
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"shoal/internal/cluster"
+	"shoal/internal/fs/schema"
 	"shoal/internal/project"
 	"shoal/internal/txn"
 )
@@ -20,7 +21,7 @@ import (
 // which the delete would have changed anyway, so the trash is not a place, and has no page
 // that deletes could queue for. No path leads to it, and handles to it are stale.
 //
-// The names of a file with hard links are kept apart from it: see keptnames.go.
+// The names of a file with hard links are kept apart from it: see trash_keptnames.go.
 //
 // Directories are kept too, so the path of a file can be worked out, and made again.
 // The ledger knows which ranges of inodes have any trash. The sweep deletes it in time.
@@ -29,67 +30,67 @@ func wantsTrash(tx *txn.Tx, id Ino) bool { return project.WantsTrash(tx, project
 
 // unlinkToTrash does the work of unlink, if a trash is to keep what the slot names.
 func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChange, s *slot) (isKept bool, _ error) {
-	id := f.projectForDelete(ctx, tx, d.inode)
-	if s.kind == Directory {
-		dir := decodeInode(s.ino, tx.Get(s.ino.key()))
+	id := f.projectForDelete(ctx, tx, d.Inode)
+	if s.Kind == Directory {
+		dir := schema.DecodeInode(s.Ino, tx.Get(s.Ino.Key()))
 		id = f.trashFor(ctx, tx, &dir, id)
 	}
 	if !wantsTrash(tx, id) {
 		return false, nil
 	}
-	if s.kind == Directory && d.Project == 0 {
-		noteTrashBelow(tx, d.inode)
+	if s.Kind == Directory && d.Project == 0 {
+		noteTrashBelow(tx, d.Inode)
 	}
-	trash := func(n *inode) {
+	trash := func(n *schema.Inode) {
 		name, at := s.name, f.now()
 		// To programs it went when it was hidden, and a newer directory may have had its name since.
-		if n.hasFormerName() && c.removal == nil {
-			name, at = n.ownName(), s.written
+		if n.HasFormerName() && c.removal == nil {
+			name, at = n.OwnName(), s.Written
 		}
-		n.flags = n.flags&^wasTreeTop | trashed
-		n.Project, n.parent, n.name, n.removedAt = id, s.dir, []byte(name), at
+		n.Flags = n.Flags&^schema.WasTreeTop | schema.Trashed
+		n.Project, n.Parent, n.Name, n.RemovedAt = id, s.dir, []byte(name), at
 		if c.removal != nil {
-			n.setFlag(removedWithTree, !c.removal.isOfBucket)
-			n.removedAt = c.removal.at
+			n.SetFlag(schema.RemovedWithTree, !c.removal.isOfBucket)
+			n.RemovedAt = c.removal.at
 		}
 	}
-	past := decodeInode(s.ino, tx.Peek(s.ino.key()))
+	past := schema.DecodeInode(s.Ino, tx.Peek(s.Ino.Key()))
 	keepsLinks := f.session.Map().Has(cluster.ExactRestores) && (c.removal == nil || !c.removal.keepsNoLinks)
-	if past.isHardLinked() && keepsLinks {
+	if past.IsHardLinked() && keepsLinks {
 		tx.NeedsRoom(clearingTrace)
 		if f.onlyDeletes.Load() {
-			tx.Get(s.ino.key()) // The refusal must not rest on a hint.
+			tx.Get(s.Ino.Key()) // The refusal must not rest on a hint.
 			return false, errNoRoomForName
 		}
-		name := inode{Attr: past.Attr, keptNames: past.keptNames}
+		name := schema.Inode{Attr: past.Attr, KeptNames: past.KeptNames}
 		trash(&name)
 		f.keepName(tx, &name)
 	}
-	tx.Edit(s.ino.key(), func(old []byte) ([]byte, error) {
-		n := decodeInode(s.ino, old)
-		n.loseName(s.name)
+	tx.Edit(s.Ino.Key(), func(old []byte) ([]byte, error) {
+		n := schema.DecodeInode(s.Ino, old)
+		n.LoseName(s.name)
 		switch {
-		case !n.exists():
-			return nil, dangling(s.ino)
-		case n.hasOtherNames() != past.hasOtherNames() || n.isHardLinked() != past.isHardLinked():
+		case !n.Exists():
+			return nil, dangling(s.Ino)
+		case n.HasOtherNames() != past.HasOtherNames() || n.IsHardLinked() != past.IsHardLinked():
 			return nil, txn.Retry()
-		case n.hasOtherNames():
-			f.loseLink(c, &n, d.inode, s)
-		case n.keptNames > 0:
+		case n.HasOtherNames():
+			f.loseLink(c, &n, d.Inode, s)
+		case n.KeptNames > 0:
 			n.Project = id
-			n.leaveToTrash(f.now())
+			n.LeaveToTrash(f.now())
 		default:
-			n.claim()
-			n.namesLost++
+			n.MarkLinked()
+			n.LinkGeneration++
 			trash(&n)
-			if c.removal != nil && n.hadOtherNames() {
+			if c.removal != nil && n.HadOtherNames() {
 				n.Ctime = max(n.Ctime, f.now()) // See keptSince.
 			}
 		}
-		if n.is(trashed) && f.letsLinger(n.Kind) {
-			n.linger(c, f.now())
+		if n.Is(schema.Trashed) && f.letsLinger(n.Kind) {
+			startLingering(&n, c, f.now())
 		}
-		return n.encode(), nil
+		return n.Encode(), nil
 	})
 	return true, nil
 }
@@ -99,21 +100,21 @@ func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChan
 // project is below them. A flag spares all other directories the search for one.
 
 // noteTrashBelow makes tx give that flag to a directory which is losing a subdirectory.
-func noteTrashBelow(tx *txn.Tx, dir *inode) {
-	if dir.Ino != Root && !dir.is(wasAboveTrash) {
-		tx.Rewrite(dir.Ino.key(), inodeEdit(dir.Ino, func(n *inode) error {
-			n.flags |= wasAboveTrash
+func noteTrashBelow(tx *txn.Tx, dir *schema.Inode) {
+	if dir.Ino != Root && !dir.Is(schema.WasAboveTrash) {
+		tx.Rewrite(dir.Ino.Key(), inodeEdit(dir.Ino, func(n *schema.Inode) error {
+			n.Flags |= schema.WasAboveTrash
 			return nil
 		}))
 	}
 }
 
 // trashFor returns the project whose trash would keep an empty directory that is in the given one.
-func (f *FS) trashFor(ctx context.Context, tx *txn.Tx, dir *inode, in Ino) Ino {
+func (f *FS) trashFor(ctx context.Context, tx *txn.Tx, dir *schema.Inode, in Ino) Ino {
 	switch {
-	case dir.isProjectTop():
+	case dir.IsProjectTop():
 		return dir.Ino
-	case in != 0 || !dir.is(wasAboveTrash):
+	case in != 0 || !dir.Is(schema.WasAboveTrash):
 		return in
 	}
 	keeper, err := f.keeperOf(ctx, dir.Ino)
@@ -133,11 +134,11 @@ func (f *FS) keeperOf(ctx context.Context, dir Ino) (keeper Ino, _ error) {
 		if projects[id].Trash <= projects[project.ID(keeper)].Trash {
 			continue
 		}
-		err := climb(view, Ino(id), func(n *inode) bool {
-			if n.parent == dir {
+		err := climb(view, Ino(id), func(n *schema.Inode) bool {
+			if n.Parent == dir {
 				keeper = Ino(id)
 			}
-			return n.parent != dir
+			return n.Parent != dir
 		})
 		if err != nil {
 			return 0, err
@@ -147,25 +148,25 @@ func (f *FS) keeperOf(ctx context.Context, dir Ino) (keeper Ino, _ error) {
 }
 
 // climb visits a directory and those above it, up to maxAncestors, until visit returns false.
-func climb(view *txn.View, dir Ino, visit func(*inode) bool) error {
+func climb(view *txn.View, dir Ino, visit func(*schema.Inode) bool) error {
 	for depth := 0; dir != Root && depth < maxAncestors; depth++ {
 		n, err := viewInode(view, dir)
 		if err != nil || !visit(&n) {
 			return ignoring(err, ErrStale)
 		}
-		dir = n.parent
+		dir = n.Parent
 	}
 	return nil
 }
 
 // passOn gives a directory in the trash to a project that still needs it, and reports whether there is one.
-func (f *FS) passOn(ctx context.Context, dir *inode) (bool, error) {
+func (f *FS) passOn(ctx context.Context, dir *schema.Inode) (bool, error) {
 	keeper, err := f.keeperOf(ctx, dir.Ino)
 	if err != nil || keeper == 0 {
 		return false, err
 	}
-	return true, ignoring(f.rewriteInode(ctx, dir.Ino, func(n *inode) error {
-		if n.is(trashed) {
+	return true, ignoring(f.rewriteInode(ctx, dir.Ino, func(n *schema.Inode) error {
+		if n.Is(schema.Trashed) {
 			n.Project = keeper
 		}
 		return nil
@@ -173,11 +174,11 @@ func (f *FS) passOn(ctx context.Context, dir *inode) (bool, error) {
 }
 
 // mayHaveExpired guesses, from memory, whether expire has anything to do.
-func (f *FS) mayHaveExpired(n *inode, now Time) bool {
-	if item := n.asInTrash(); item.is(trashed) {
-		return !n.is(nameless) && isDueForPurge(f.keptSince(&item), f.ledger.Recall(project.ID(n.Project)).Trash, now)
+func (f *FS) mayHaveExpired(n *schema.Inode, now Time) bool {
+	if item := n.AsInTrash(); item.Is(schema.Trashed) {
+		return !n.Is(schema.Nameless) && isDueForPurge(f.keptSince(&item), f.ledger.Recall(project.ID(n.Project)).Trash, now)
 	}
-	return n.is(isDropBox)
+	return n.Is(schema.IsDropBox)
 }
 
 func hasExpired(removedAt Time, period time.Duration, now Time) bool {
@@ -189,23 +190,23 @@ func isDueForPurge(removedAt Time, period time.Duration, now Time) bool {
 }
 
 // expire deletes an inode in the trash if its time is up, or a drop box if its project has gone.
-func (f *FS) expire(ctx context.Context, n *inode) error {
-	if n.is(isDropBox) {
+func (f *FS) expire(ctx context.Context, n *schema.Inode) error {
+	if n.Is(schema.IsDropBox) {
 		return f.dropProject(ctx, n)
 	}
-	n = new(n.asInTrash())
-	if n.is(wasAboveTrash) && !n.isProjectTop() {
+	n = new(n.AsInTrash())
+	if n.Is(schema.WasAboveTrash) && !n.IsProjectTop() {
 		if isNeeded, err := f.passOn(ctx, n); isNeeded || err != nil {
 			return err
 		}
 	}
-	_, err := f.purge(ctx, n.Ino, n.removedAt, func(tx *txn.Tx) bool {
+	_, err := f.purge(ctx, n.Ino, n.RemovedAt, func(tx *txn.Tx) bool {
 		return isDueForPurge(f.keptSince(n), project.WatchTrash(tx, project.ID(n.Project)), f.now())
 	})
 	return err
 }
 
-// purge deletes an item for good, if it is due and has been in the trash since removedAt. It returns the bytes that this frees.
+// purge deletes an item for good, if it is due and has been in the trash since RemovedAt. It returns the bytes that this frees.
 func (f *FS) purge(ctx context.Context, ino Ino, removedAt Time, isDue func(*txn.Tx) bool) (int64, error) {
 	var purged purging
 	err := f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
@@ -213,18 +214,18 @@ func (f *FS) purge(ctx context.Context, ino Ino, removedAt Time, isDue func(*txn
 		if !isDue(tx) {
 			return nil
 		}
-		if kept := decodeInode(ino, tx.Get(ino.key())); kept.standsFor != 0 {
+		if kept := schema.DecodeInode(ino, tx.Get(ino.Key())); kept.StandsFor != 0 {
 			f.dropKeptName(tx, &kept, &purged)
 			return nil
 		}
 		drop := f.dropFromTrash(tx, ino, &purged)
-		editInode(tx, ino, func(n *inode) error {
+		editInode(tx, ino, func(n *schema.Inode) error {
 			purged = purging{}
-			if n.is(trashed) && n.removedAt == removedAt {
+			if n.Is(schema.Trashed) && n.RemovedAt == removedAt {
 				return drop(n)
 			}
-			if n.hasKeyInTrash() && n.markedAt == removedAt {
-				n.dropKeyInTrash()
+			if n.HasKeyInTrash() && n.MarkedAt == removedAt {
+				n.DropKeyInTrash()
 			}
 			return nil
 		})
@@ -233,7 +234,7 @@ func (f *FS) purge(ctx context.Context, ino Ino, removedAt Time, isDue func(*txn
 	if err != nil {
 		return 0, ignoring(err, ErrStale)
 	}
-	return purged.bytes, f.reapNow(ctx, purged.remains)
+	return purged.bytes, f.reapNow(ctx, purged.garbage)
 }
 
 // A TrashItem is a file or a directory in the trash.
@@ -255,7 +256,7 @@ type TrashItem struct {
 	standsFor Ino
 	withTree  bool
 	isTreeTop bool
-	// made and hadOtherNames are for uncounted.go. The first is when a kept name's inode was made.
+	// made and HadOtherNames are for trash_uncounted.go. The first is when a kept name's inode was made.
 	made          Time
 	hadOtherNames bool
 	// inPutBack says that its directory was in a removed tree, and has been put back.
@@ -278,15 +279,15 @@ type TrashItem struct {
 }
 
 // newTrashItem leaves only the last name in Path.
-func newTrashItem(n *inode, period time.Duration, now Time) TrashItem {
+func newTrashItem(n *schema.Inode, period time.Duration, now Time) TrashItem {
 	item := TrashItem{
-		Path: string(n.name), Ino: n.Ino, Kind: n.Kind, UID: n.UID, Size: n.usage().TrashBytes,
-		Deleted: n.removedAt, Expires: n.removedAt + Time(period),
-		parent: n.parent, standsFor: n.standsFor, withTree: n.is(removedWithTree), isTreeTop: n.is(wasTreeTop),
-		project: n.Project, made: n.Ctime, hadOtherNames: n.hadOtherNames(), expired: hasExpired(n.removedAt, period, now),
+		Path: string(n.Name), Ino: n.Ino, Kind: n.Kind, UID: n.UID, Size: n.Usage().TrashBytes,
+		Deleted: n.RemovedAt, Expires: n.RemovedAt + Time(period),
+		parent: n.Parent, standsFor: n.StandsFor, withTree: n.Is(schema.RemovedWithTree), isTreeTop: n.Is(schema.WasTreeTop),
+		project: n.Project, made: n.Ctime, hadOtherNames: n.HadOtherNames(), expired: hasExpired(n.RemovedAt, period, now),
 	}
-	if n.is(wasMarked) && !item.withTree {
-		item.keyDeleted, item.keyExpired = n.markedAt, hasExpired(n.markedAt, period, now)
+	if n.Is(schema.WasMarked) && !item.withTree {
+		item.keyDeleted, item.keyExpired = n.MarkedAt, hasExpired(n.MarkedAt, period, now)
 	}
 	return item
 }
@@ -330,11 +331,11 @@ func (f *FS) trashAround(ctx context.Context, paths *atlas, path string) ([]Tras
 		}
 		// The directories above a removed project may be in the trash of another.
 		periods[p.ID] = p.Trash
-		err := climb(view, Ino(p.ID), func(n *inode) bool {
-			if id := project.ID(n.Project); n.is(trashed) && id != p.ID {
+		err := climb(view, Ino(p.ID), func(n *schema.Inode) bool {
+			if id := project.ID(n.Project); n.Is(schema.Trashed) && id != p.ID {
 				periods[id] = f.ledger.Recall(id).Trash
 			}
-			return n.is(removed)
+			return n.Is(schema.Removed)
 		})
 		if err != nil {
 			return nil, err
@@ -378,9 +379,9 @@ func (f *FS) trashAround(ctx context.Context, paths *atlas, path string) ([]Tras
 	err = inParallel(spans, maxWalkers, func(s project.Span) error {
 		var found []TrashItem
 		err := scanInodes(ctx, f.db.Scan, s, func(ino Ino, value []byte) {
-			n := decodeInode(ino, value).asInTrash()
+			n := schema.DecodeInode(ino, value).AsInTrash()
 			period, wanted := periods[project.ID(n.Project)]
-			if !n.is(trashed) || n.is(nameless) || !wanted {
+			if !n.Is(schema.Trashed) || n.Is(schema.Nameless) || !wanted {
 				return
 			}
 			found = append(found, newTrashItem(&n, period, now))
@@ -406,14 +407,14 @@ func (f *FS) FinishRemovalsAround(ctx context.Context, path string) error {
 
 // finishRemovalsAround keeps no hard links of the trees within path, if its trash is about to be emptied.
 func (f *FS) finishRemovalsAround(ctx context.Context, path string, isToBeEmptied bool) error {
-	tops, err := f.detachedTops(ctx)
+	tops, err := f.removedTreeTops(ctx)
 	if err != nil {
 		return err
 	}
 	paths := f.newAtlas()
 	var unfinished error
 	for _, top := range tops {
-		was, err := paths.pathIn(ctx, top.parent, top.name)
+		was, err := paths.pathIn(ctx, top.Parent, top.Name)
 		if err == nil && overlap(was, path) {
 			err = f.finishRemoval(ctx, top.Ino, isToBeEmptied && isWithin(was, path))
 		}

@@ -5,58 +5,40 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
 )
 
-// An Ino identifies an inode. It is never reused.
-type Ino uint64
-
-// Root is the directory whose subdirectories are the buckets.
-const Root Ino = 1
-
 // Limits.
 const (
-	MaxName     = 255
-	MaxTarget   = 4095 // of a symbolic link
-	MaxLinks    = 65000
-	MaxFileSize = 1 << 60
-	MaxWrite    = 1 << 20 // of one call of Write
-)
+	MaxName   = 255
+	MaxTarget = 4095 // of a symbolic link
+	MaxLinks  = 65000
 
-// Kind is the type of an inode. The values are those of NFS.
-type Kind uint8
-
-const (
-	Regular Kind = iota + 1
-	Directory
-	BlockDevice
-	CharDevice
-	Symlink
-	Socket
-	FIFO
+	MaxWrite = 1 << 20 // of one call of Write
 )
 
 // The expected failures. Any other error is the cluster's: either
 // ErrDamaged, or the end of the request's context or of the session, after
 // which a change may or may not have been made.
 var (
-	ErrNotFound     = errors.New("no such file or directory")
-	ErrExists       = errors.New("file exists")
-	ErrStale        = errors.New("file no longer exists")
-	ErrNotDir       = errors.New("not a directory")
-	ErrIsDir        = errors.New("is a directory")
-	ErrNotEmpty     = errors.New("directory not empty")
-	ErrAccess       = errors.New("permission denied")
-	ErrNotOwner     = errors.New("operation not permitted")
-	ErrInvalid      = errors.New("invalid argument")
-	ErrNameTooLong  = errors.New("name too long")
-	ErrTooLarge     = errors.New("file too large")
+	ErrNotFound    = errors.New("no such file or directory")
+	ErrExists      = errors.New("file exists")
+	ErrStale       = errors.New("file no longer exists")
+	ErrNotDir      = errors.New("not a directory")
+	ErrIsDir       = errors.New("is a directory")
+	ErrNotEmpty    = errors.New("directory not empty")
+	ErrAccess      = errors.New("permission denied")
+	ErrNotOwner    = errors.New("operation not permitted")
+	ErrInvalid     = errors.New("invalid argument")
+	ErrNameTooLong = errors.New("name too long")
+
 	ErrTooManyLinks = errors.New("too many links")
 	ErrNoSpace      = errors.New("no space left")
 	ErrQuota        = errors.New("the project has reached its quota")
-	ErrCrossProject = errors.New("the names are in different projects")
-	ErrChanged      = errors.New("file has changed")
-	ErrDamaged      = errors.New("more is lost than redundancy can restore")
+
+	ErrChanged = errors.New("file has changed")
+
 	// ErrTooOld refuses a request that was held up for so long that its client
 	// may have retried it elsewhere and moved on. Sending it again is safe.
 	ErrTooOld = txn.ErrTooOld
@@ -174,35 +156,6 @@ func (c Caller) owns(a Attr) bool {
 	return c.UID == 0 || c.UID == a.UID
 }
 
-// A Time is nanoseconds since 1970.
-type Time int64
-
-// Std converts t.
-func (t Time) Std() time.Time { return time.Unix(0, int64(t)) }
-
-// Attr is what stat returns.
-type Attr struct {
-	Ino                 Ino
-	Kind                Kind
-	Mode                uint32 // 0o7777 at most
-	Links               uint32
-	HiddenLinks         uint32  // how many of Links are hidden names: see hidden.go
-	HiddenBy            Machine // whose Linux client has hidden another, or 0
-	UID, GID            uint32
-	Size                int64
-	Holes               int64  // how much of Size is known never to have been written: see holes.go
-	Device              uint64 // major<<32 | minor
-	Atime, Mtime, Ctime Time
-	Project             Ino // the top directory of its project, or 0
-	// IsLingering says that the file has lost its last name, which Links still counts. See linger.go.
-	IsLingering bool
-	// Shared is set on a bucket that was made over S3, and on the directories that keys
-	// imply below it. A grant to write in the bucket stands in for permission to write
-	// there. Setting the directory's mode or owner ends that: they then mean what they say.
-	// It counts only while every directory above it in the bucket has it too.
-	Shared bool
-}
-
 // A Delta is an inode's attributes around a change. Before is given (its Ino is
 // not 0) only if nothing else happened in between; After may be missing too.
 type Delta struct{ Before, After Attr }
@@ -233,7 +186,7 @@ type Spec struct {
 	Verifier uint64
 
 	ignoresQuota bool
-	flags        flags
+	flags        schema.Flags
 }
 
 // A DirEntry is one name in a directory.

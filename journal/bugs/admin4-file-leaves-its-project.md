@@ -8,7 +8,7 @@ Found by the tester of the operator's tools.
 
 **Fix.** A file with several names keeps its project.
 
-The reverse was left: if the name inside was the one that was removed, the file went on counting. Now the adoption works out how many of a file's names are outside (`fs/outside.go`).
+The reverse was left: if the name inside was the one that was removed, the file went on counting. Now the adoption works out how many of a file's names are outside (`fs/project_outside.go`).
 The file leaves the project when it has no others, and comes back if one is restored from the trash.
 
 **Tests.** `TestAFileStaysInItsProjectWhenItsNameOutsideIsRenamed`, `TestAFileLeavesItsProjectWithItsLastNameThere` and `TestAFileThatHasLeftItsProjectComesBackWithItsName`, in `test/projects`.
@@ -16,12 +16,12 @@ The file leaves the project when it has no others, and comes back if one is rest
 **Cost.** A field of the inode and a flag of the entry, behind the feature `names-outside`. Adopting a file with several names writes each of its entries too. Not measured.
 
 **The second fix.** If its other name was in a second project, the file did not pass to that. A count for each project would not fit in the inode.
-Instead an adoption that finds a file taken notes the name in a record beside it, and so do renames, links and restores from then on (`fs/foreign.go`). When the file leaves its project, each such name that is still there is adopted as any would be.
+Instead an adoption that finds a file taken notes the name in a record beside it, and so do renames, links and restores from then on (`fs/project_foreign.go`). When the file leaves its project, each such name that is still there is adopted as any would be.
 That follows the ack of the delete, and the sweep does it if the front-end dies. A name of such a file can be restored in any of its projects.
 
 The tests are `AFileWithNamesInTwoProjectsPassesToTheSecond`, which was the marked one, and `AFileCountsTowardsOneProjectInWhichItHasAName`. It costs the feature `foreign-names`, and a record for each such name, which stays until the file goes. Not measured.
 
-**The third fix** is for a file that was adopted without these features, and so has no count and no notes. `shoal upgrade` now walks the whole namespace once it has enabled them (`fs/recount.go`).
+**The third fix** is for a file that was adopted without these features, and so has no count and no notes. `shoal upgrade` now walks the whole namespace once it has enabled them (`fs/project_recount.go`).
 A second adoption would have needed generations in its flags. This walk needs none: it collects the names that are outside, and raises the count to those that it finds again while the file loses no name.
 So it can be repeated, with `shoal upgrade --count-links`, and never counts too many.
 

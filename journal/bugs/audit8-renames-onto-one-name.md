@@ -4,7 +4,7 @@
 
 **Cause.** They raced in no order. One that lost for 350 ms met a newer stamp, and its repetition started at the back.
 
-**Fix.** A front-end's renames onto one name take turns (`fs/turns.go`), and [a repetition](known6-busy-mount-cannot-rename.md) has the place of its first copy.
+**Fix.** A front-end's renames onto one name take turns (`fs/admit/turns.go`), and [a repetition](known6-busy-mount-cannot-rename.md) has the place of its first copy.
 In simulation, with syncs of 2 ms, the slowest took 5.9 to 7.7 s with turns alone, and 1.5 to 2.1 s with both. In the audit it then took 2.4 s, and two tries.
 An overtaken rename cannot give way as a PUT does: a reader could see its source outlast the rename that is said to have replaced it.
 

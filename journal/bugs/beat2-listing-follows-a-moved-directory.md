@@ -6,7 +6,7 @@ Found by a tester of S3, with no fault.
 
 **Cause.** A listing read a batch of names, and entered each directory later by its number. Nothing checked that it still had that name, nor did anything for the prefix, or for a file that was renamed and then written.
 
-**Fix.** Three checks, in `fs/list.go`.
+**Fix.** Three checks, in `fs/object_list.go`.
 
 - An inode counts only if it has lost no name since its entry was made, or that entry is unchanged afterwards.
 - Once the page is full, the directories that gave it keys are read again. What came from one that has moved is dropped, and the page is filled up. Those keys were absent at some moment, since no directory that holds anything can be replaced.

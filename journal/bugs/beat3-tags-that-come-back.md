@@ -6,7 +6,7 @@ Found by a tester of S3, with no fault.
 
 **Cause.** Metadata of over 704 bytes has records of its own. A transaction confirms each read by its value, and relies on values not coming back. An edit leaves the ctime alone, so both those records and the inode did.
 
-**Fix.** Such an edit raises a count in the inode, and a reader reads the records afresh between two reads of that count (`readMeta` in `fs/meta.go`).
+**Fix.** Such an edit raises a count in the inode, and a reader reads the records afresh between two reads of that count (`readMeta` in `fs/object_meta.go`).
 The count alone would not do: a record's hint can be older than the inode's, and be confirmed later than it.
 
 **Test.** `internal/fs`: `MetaThatGoesBackAndForthIsReadWhole`.

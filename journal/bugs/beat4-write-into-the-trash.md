@@ -6,7 +6,7 @@ Found by a tester of S3, with no fault.
 
 **Cause.** A write whose chunk is in another leaf than its inode changes the chunk first. The PUT judged the ctime in between. The second step failed only if the inode had gone, and one in the trash has not.
 
-**Fix.** The second step of a write, and of its repetition, now ends in `ESTALE` if the file is in the trash (`fs/write.go`). It still moves the times there, since that version has the bytes, and it frees nothing.
+**Fix.** The second step of a write, and of its repetition, now ends in `ESTALE` if the file is in the trash (`fs/data_write.go`). It still moves the times there, since that version has the bytes, and it frees nothing.
 
 **Test.** `test/projects`: `AWriteAndAPutThatJudgesTheOlderBytesAreNotBothAcked`.
 

@@ -9,7 +9,7 @@ In a directory that spans several leaves, it can also read the place of `p-2` be
 
 **Fix.** A file's entry is now enough for its prefix. That closed it for the files of a directory whose entries are in one leaf.
 
-For larger directories, and keys in several subdirectories, the merge of the lanes now yields tombstones too (`internal/fs/listdoubts.go`). A prefix under which the listing
+For larger directories, and keys in several subdirectories, the merge of the lanes now yields tombstones too (`internal/fs/object_listdoubts.go`). A prefix under which the listing
 meets only records that lead to no key is in doubt. It is searched until two searches in a row read the same records, as for SILT2, and is listed if a search finds a key, or if eight do not agree.
 A search reads every lane, so up to 1,024 prefixes of a directory share one. That also bounds the memory.
 

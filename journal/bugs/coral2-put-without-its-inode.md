@@ -7,7 +7,7 @@ The tester of the core found it by reading. It was shown in virtual time, and no
 **Cause.** `writeBirth` noted the inode as written even if that had failed, and dropped the records that go with it. After a shortage a request's body runs once more, for its trace.
 In that run the PUT gave way to a rival, and `keepLoser` put whatever there was of the inode into the trash.
 
-**Fix** (`fs/create.go`). A birth remembers its failure. It then never counts as written, and each later write of it fails likewise. The PUT is refused for lack of space.
+**Fix** (`fs/name_create.go`). A birth remembers its failure. It then never counts as written, and each later write of it fails likewise. The PUT is refused for lack of space.
 
 **Test.** `internal/fs`: `APutThatCouldNotWriteItsInodeGivesWayToNobody`.
 

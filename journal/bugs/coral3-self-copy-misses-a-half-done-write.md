@@ -7,7 +7,7 @@ If the file had a second name, the WRITE was still acked, and its bytes were onl
 
 **Cause.** The fix of [SHEAR1](shear1-condition-misses-a-half-done-write.md) made conditions look for half-done writes. The check that a copy's source is unchanged judged the inode alone.
 
-**Fix** (`fs/copy.go`). That check now calls `requireFinished` too, and the copy starts again.
+**Fix** (`fs/object_copy.go`). That check now calls `requireFinished` too, and the copy starts again.
 
 **Test.** `internal/fs`: `ASelfCopyFailsOnceNewBytesCanBeRead`.
 

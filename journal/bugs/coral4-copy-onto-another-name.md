@@ -7,7 +7,7 @@ After the rename, no name had the acked write.
 
 **Cause.** The fix of [USER1](user1-self-copy-undoes-a-write.md) judged by the two keys whether a copy might replace its source.
 
-**Fix** (`fs/copy.go`). Every copy also looks at what it replaces, in the transaction that commits. If that is its source's inode, or a symbolic link that [may lead there](dory1-copy-onto-an-unrelated-link.md), the source must be as it was read.
+**Fix** (`fs/object_copy.go`). Every copy also looks at what it replaces, in the transaction that commits. If that is its source's inode, or a symbolic link that [may lead there](dory1-copy-onto-an-unrelated-link.md), the source must be as it was read.
 Otherwise the copy starts again, or gets `NoSuchKey` if its source's key has gone.
 
 **Test.** `internal/fs`: `ACopyOntoAnotherNameOfItsSourceUndoesNoWrite`. Two tests beside it check that other copies still pass.

@@ -6,7 +6,7 @@ Found by a tester of the operator's tools, with no fault.
 
 **Cause.** A restore looked whether an item was still in the trash only before its transaction. If the other won after that, the name was found to be in use, by that very file.
 
-**Fix.** After such a refusal it looks again (`fs/restore.go`).
+**Fix.** After such a refusal it looks again (`fs/trash_restore.go`).
 
 **Test.** `test/projects`: `ARestoreSkipsNothingThatAnotherHasRestored`.
 

@@ -7,7 +7,7 @@ A restore put the old files into the new directory, where another key's PUT then
 
 **Cause.** `admitsTheSame` compared the mode, the owner and the group, but not `Attr.Shared`.
 
-**Fix** (`fs/restore.go`). The contents of a directory that was not shared are skipped if the new one is.
+**Fix** (`fs/trash_restore.go`). The contents of a directory that was not shared are skipped if the new one is.
 
 **Test.** `test/projects`: `ARestoreLetsNoMoreUsersChangeItsFiles`.
 

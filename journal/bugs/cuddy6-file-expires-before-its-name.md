@@ -7,7 +7,7 @@ by the time between the two. A restore of the name in that last stretch failed, 
 
 **Cause.** The bytes belong to the name that goes last, and `keepName` relied on that one being kept longest. But what a removal deletes is dated by the removal, however late its turn comes.
 
-**The first fix** (`keptSince`, now in `fs/uncounted.go`). When a removal takes the last name of a file that has lost others, it sets the file's ctime, which no client sees in the trash. The sweep counts the period of such a file from its ctime, if that is later.
+**The first fix** (`keptSince`, now in `fs/trash_uncounted.go`). When a removal takes the last name of a file that has lost others, it sets the file's ctime, which no client sees in the trash. The sweep counts the period of such a file from its ctime, if that is later.
 The file is listed as before. Its own date could not be moved, since a restore knows the members of a tree by theirs.
 
 **Cost.** A file that was ever renamed or linked takes up room for a period from when its tree was taken apart, and counts as trash while it is no longer listed. So may one that `trash empty` has handed to an earlier name, for up to a period from its last change.

@@ -6,7 +6,7 @@ Found by the tester of the fix for RUN6, of which it was what was left.
 
 **Cause.** A restore met a hidden directory only as an ancestor of something in the trash, and nothing below this one was there yet.
 
-**Fix.** It lists each hidden directory that it meets, and chooses among the hidden ones in that too (`internal/fs/hidden.go`).
+**Fix.** It lists each hidden directory that it meets, and chooses among the hidden ones in that too (`internal/fs/name_hidden.go`).
 
 **Test.** `test/projects`: `ARestoreOfAHiddenTreeBringsBackADirectoryThatHeldOnlyOpenFiles`.
 

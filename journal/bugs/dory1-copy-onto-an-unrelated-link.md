@@ -7,7 +7,7 @@ Of 16 such copies, 15 got `503 SlowDown`. Before that fix, none did.
 
 **Cause.** A copy that replaced any symbolic link needed its source to be as it was read, wherever the link led.
 
-**Fix** (`leadsElsewhere`, in `fs/copy.go`). The transaction that commits follows the link. If that leads to a file which is neither the one that was read, nor the one that the source's key now holds, the source may have changed.
+**Fix** (`leadsElsewhere`, in `fs/object_copy.go`). The transaction that commits follows the link. If that leads to a file which is neither the one that was read, nor the one that the source's key now holds, the source may have changed.
 
 **Test.** `internal/fs`: `ACopyOntoALinkToAnotherFileIgnoresChangesOfItsSource`. The test beside it checks that a link to a source which has been put again still stops the copy.
 

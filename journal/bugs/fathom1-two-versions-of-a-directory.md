@@ -6,7 +6,7 @@ Found by the tester of the operator's tools, on real processes, with no fault. I
 
 **Cause.** Versions of a directory competed only while both were in the trash, and the first restore had taken one out.
 
-**Fix** (`fs/restore.go`). If the newer has come back in part, whatever was deleted at its path before its removal is left out, at any depth below the restore's path.
+**Fix** (`fs/trash_restore.go`). If the newer has come back in part, whatever was deleted at its path before its removal is left out, at any depth below the restore's path.
 If the older has, the rest of it is left out when a later directory of that path is chosen. `--before` still reaches it.
 
 **Test.** `test/projects`: `VersionsOfADirectoryAreNotMixedAfterOneFileHasBeenRestored`.

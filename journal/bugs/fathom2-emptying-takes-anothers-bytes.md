@@ -6,7 +6,7 @@ Found by the tester of the operator's tools, on real processes, with no fault.
 
 **Cause.** A file is in the trash under the last name that it lost, and empty inodes [stand for the others](fs14-restore-lacks-hard-links.md). Emptying deleted the file without asking whether any did.
 
-**Fix** (`fs/keptnames.go`). Such a file now takes the place of the name outside the path that is kept longest, in one transaction.
+**Fix** (`fs/trash_keptnames.go`). Such a file now takes the place of the name outside the path that is kept longest, in one transaction.
 
 **Tests.** `test/projects`: `EmptyingOnePathSparesTheBytesOfHardLinksAtOthers` and `ARestoreTakesNoFileFromTheNameThatEmptyingHasLeftIt`. `HardLinksComeBackFromTheTrash` had expected the loss, and now expects the file.
 

@@ -7,7 +7,7 @@ Found by the tester of the operator's tools.
 **Cause.** That front-end's hint lacked the name, so it set about writing a new inode, which the quota refused. The next attempt found the file.
 But after a shortage an attempt is run only to [leave a trace](known9-refused-call-takes-effect.md), and may write nothing.
 
-**Fix** (`fs/create.go`). A shortage in writing the inode starts the transaction again, and is the answer only of an attempt that finds the name free. Such an attempt confirms its reads.
+**Fix** (`fs/name_create.go`). A shortage in writing the inode starts the transaction again, and is the answer only of an attempt that finds the name free. Such an attempt confirms its reads.
 A lack of room for metadata takes the same path.
 
 **Test.** `test/projects`: `AnOldHintDoesNotMakeATruncationLookLikeANewFile`.

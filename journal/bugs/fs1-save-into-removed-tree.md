@@ -7,7 +7,7 @@ Its creates, writes and links there were acked, and gone two seconds later. No f
 
 **Cause.** Only the top of the tree was marked, and the deletes spared nothing once the removal was confirmed.
 
-**Fix.** `fs/shut.go`. Before the ack, every directory of the tree gets a flag, and its entries are fenced. A lookup or a change in a flagged
+**Fix.** `fs/trash_removedtree.go`. Before the ack, every directory of the tree gets a flag, and its entries are fenced. A lookup or a change in a flagged
 directory climbs to see whether it is in a removed tree, and gets `ESTALE` if so. That part compares no clocks. A request that is sent again does the same before its ack.
 
 A file does not know its directories, and to flag a million files would take minutes. So a write to an old file is acked, and the deletes then spare the file,

@@ -6,7 +6,7 @@ Found by the review of 7fcd523.
 
 **Cause.** Each run chose afresh from a trash that the first had changed.
 
-**Fix.** A restore writes down the inodes that it has chosen before it changes anything (`fs/restoreplan.go`). The same command finds that plan, carries on with it, and deletes it at the end.
+**Fix.** A restore writes down the inodes that it has chosen before it changes anything (`fs/trash_restoreplan.go`). The same command finds that plan, carries on with it, and deletes it at the end.
 Commands are compared as they were typed, so `--since 2h` matches itself later. A plan is passed over if its directory has been removed again since, and the sweep deletes it after 30 days.
 Recording only a moment would not do: where the latest version is back already, an older one would be taken for it.
 

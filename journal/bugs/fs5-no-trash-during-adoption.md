@@ -8,7 +8,7 @@ Found by the review of 7fcd523.
 
 **Fix.** While a project is being added, a delete in a directory with no project climbs to look for one, to any depth. A removed tree is adopted before it is taken apart.
 At first a front-end learnt of such a project only within 2 s, and deletes were final until then. Now the root directory counts the projects that have been begun,
-and every delete outside projects watches that count (`fs/adoptions.go`). Once such a project is full, creates, PUTs, new uploads and moves climb too, and are refused.
+and every delete outside projects watches that count (`fs/project_adoptions.go`). Once such a project is full, creates, PUTs, new uploads and moves climb too, and are refused.
 A directory that is too deep for one walk gets another, and upkeep goes on to the other projects after an error.
 
 **Tests.** In `test/projects`: `ATrashHoldsFromTheFirstMoment`, `ATrashHoldsWhileItsProjectIsAdded`, `ATrashHoldsAtAnyDepthWhileItsProjectIsAdded`, `AQuotaHoldsWhileItsProjectIsAdded` and `ATreeOfAnyDepthCanBecomeAProject`.

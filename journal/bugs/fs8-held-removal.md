@@ -17,7 +17,7 @@ It also counts a front-end that is paused after its commit, and before it has [s
 **A second attempt, which was not kept.** Every change waited, before its ack, for a read of the removals that was at most 100 ms old. That aborts a paused claim.
 The marked test then failed at 62 steps, where it had failed at 63. And a paused removal held up a create in an unrelated directory for 209 ms, where that had taken 6 ms. Every writer in the cluster would depend on one page.
 
-**A third attempt, which was kept.** Before it claims the top, the removal spends up to 50 ms on flagging the directories below (`fs/forewarn.go`). A change in one of those climbs, and so meets the claim or the removal.
+**A third attempt, which was kept.** Before it claims the top, the removal spends up to 50 ms on flagging the directories below (`fs/trash_forewarn.go`). A change in one of those climbs, and so meets the claim or the removal.
 The test is `AHeldRemovalHidesNothingThatWasMadeThroughAHandle`, which was the marked one. It costs a swap for each directory, and up to 50 of the 350 ms that the claim has. A tree with no subdirectories pays nothing.
 If the removal is refused the flags stay, and each lookup or change in those directories reads the ones above. The flag needs no feature: an older front-end keeps it and ignores it.
 

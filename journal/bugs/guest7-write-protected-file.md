@@ -6,7 +6,7 @@ Found by a tester of the clients, with Debian's 6.12.
 
 **Cause.** Since 6.10, Linux sends an UNCHECKED CREATE with no LOOKUP, takes success to mean that it made the file, and checks no rights. A front-end lets an owner truncate and write whatever the mode, as NFS must for files that are open.
 
-**Fix.** A CREATE that truncates needs the right to write by the file's mode (`fs/create.go`). One with no size does not say how the file is being opened. If its owner may not write it, Linux gets [the one-time `NFS3ERR_STALE`](user6-create-skips-truncation.md), and then `NFS3ERR_EXIST`.
+**Fix.** A CREATE that truncates needs the right to write by the file's mode (`fs/name_create.go`). One with no size does not say how the file is being opened. If its owner may not write it, Linux gets [the one-time `NFS3ERR_STALE`](user6-create-skips-truncation.md), and then `NFS3ERR_EXIST`.
 It then looks the name up and checks for itself.
 
 Another user's file is not refused so. Every read and write of it is checked, and shared lock files are opened that way.

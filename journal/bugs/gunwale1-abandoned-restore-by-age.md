@@ -5,9 +5,9 @@ Found by the tester of the fix for [THOLE2](thole2-before-leaves-out-its-own-wor
 **How it showed.** `shoal trash restore d --before 2s` was interrupted and abandoned. The 400 files of `d` were written anew, `d` was removed, and 3 s later the same command was given.
 It succeeded with 208 old files and 192 new ones. If the new files had other names, it brought none of them. No bytes were lost: a restore with `--replace` and no `--before` brought the new tree.
 
-**Cause,** by reading. `Restore`, in `fs/restore.go`, repeated an outdated plan whenever `--before` was given, even if the age now reached the removal that outdated it.
+**Cause,** by reading. `Restore`, in `fs/trash_restore.go`, repeated an outdated plan whenever `--before` was given, even if the age now reached the removal that outdated it.
 
-**Fix** (`carryOn`, in `fs/resume.go`). The same words can mean two restores, and each rule for telling which had been a guess. So none is made.
+**Fix** (`carryOn`, in `fs/trash_resume.go`). The same words can mean two restores, and each rule for telling which had been a guess. So none is made.
 If a command has an unfinished plan, and nothing else has been deleted at its paths or has come within reach of its age, both meanings are the same. What the restore has itself displaced does not count. Otherwise:
 
 - With `--since`, `--before` or `--replace` it is refused, and must be given `--resume` or `--afresh`.

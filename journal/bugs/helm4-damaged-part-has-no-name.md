@@ -16,7 +16,7 @@
 
 **Cause.** A completion only lists its parts.
 
-**Fix** (`refuseDamagedParts`, in `fs/lostparts.go`). While some front-end reports a damaged segment, a completion looks up its parts' extents, and reads those that lie in such segments.
+**Fix** (`refuseDamagedParts`, in `fs/object_lostparts.go`). While some front-end reports a damaged segment, a completion looks up its parts' extents, and reads those that lie in such segments.
 If one cannot be read, it gets `500 InternalError`. The upload stays open, and the old object stays.
 
 **Test.** `internal/fs`: `AnUploadIsNotCompletedWithAPartThatIsKnownToBeLost`.

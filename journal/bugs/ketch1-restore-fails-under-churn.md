@@ -17,7 +17,7 @@ The error now says that the restore has ended, and is not to be run again.
 **What that left.** Where directories or hard links kept being deleted, a restore needed `--since` to succeed.
 The sweep leaves no sign of what it takes, so a restore cannot tell a directory that is due and whole from one that has lost files. To excuse those too would bring back [BILGE2](bilge1-restore-after-a-longer-period.md), in which a part of a tree passed for the whole.
 
-**The second fix** (`fs/purgehold.go`) ends the race instead. An item is purged 2 s after it has expired, so what was listed when the command began is safe for that long.
+**The second fix** (`fs/trash_purgehold.go`) ends the race instead. An item is purged 2 s after it has expired, so what was listed when the command began is safe for that long.
 A restore that has no plan after half a second writes a hold. The sweep then spares all that had not expired when it began, until the plan is written or its session is evicted.
 
 A directory is deleted just after its contents, and so outlives them in the listing. The contents of a chosen directory therefore come back if they are within those 2 s.

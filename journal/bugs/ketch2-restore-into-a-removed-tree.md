@@ -18,7 +18,7 @@ If it still finds an item's directory removed, it restores the rest, fails, and 
 
 **How it showed.** If the restore's own path or a directory above was removed, the next run meant that newer tree (`isOutdated`). It succeeded with only that, and dropped the first choice.
 
-**Fix** (`finishOutdated`, in `fs/resume.go`). The same command is also how one undoes that second removal, so it does both: it restores the newer tree, and then carries on with the earlier plan.
+**Fix** (`finishOutdated`, in `fs/trash_resume.go`). The same command is also how one undoes that second removal, so it does both: it restores the newer tree, and then carries on with the earlier plan.
 It does so only if the two plans share an inode. Another tree that has merely had the same path comes back alone, as it would have if the first restore had ended.
 
 **Tests.** `test/projects`: `ARestoreWhoseOwnPathIsRemovedAccountsForAllThatItChose` and `ARestoreWhoseOwnPathIsRemovedCanBeInterruptedAgain`.

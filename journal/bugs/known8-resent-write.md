@@ -5,7 +5,7 @@ The review of 7fcd523 found it in simulation, and its audit on real processes.
 
 **Cause.** `fs.Write` ignored the call's id. It could also refuse a write after storing its bytes, which makes Linux send it again under a new xid.
 
-**Fix.** A write leaves a receipt in the transaction that changes its chunks (`fs/writeonce.go`), and so does an unstable write when it is published. A copy that finds
+**Fix.** A write leaves a receipt in the transaction that changes its chunks (`fs/data_writeonce.go`), and so does an unstable write when it is published. A copy that finds
 the receipt stores nothing, and only finishes the second step, in case the first copy's front-end was lost before it. A write that fails looks for its receipt before it reports that.
 The second step is no longer refused for its age: it keeps the size, mtime and mode that a newer request has set.
 

@@ -29,7 +29,7 @@ The author of the fix above found that a call which had been let in could still 
 **A way that would not work.** A withdrawal could wait until every session had ended the requests that it had let in, or had been evicted. But an eviction does not undo a swap that has reached one drive of three.
 Reads pass over that swap, and the next update of the page completes it. `ACallWhoseFrontendWasEvictedChangesNothingAfterItsRefusal` shows a file going 30 s after its front-end died. So that was not built: only a swap on the call's own page decides it.
 
-**Fix.** The refusal now leaves a trace on the call's own name, inode or chunk (`fs/withdrawn.go`), in a transaction that can write no value. S3 does so for a request about one object.
+**Fix.** The refusal now leaves a trace on the call's own name, inode or chunk (`fs/name_withdrawn.go`), in a transaction that can write no value. S3 does so for a request about one object.
 A trace has the slow changes of others sent again, so strangers get none. The client must still be able to read there, its export or key must have changed within two minutes, and the permissions must allow the change.
 
 **Tests.** `test/stale`: `ARequestThatWasRefusedAsReadOnlyChangesNothingLater` (`-every-withdrawal` takes every such request in every scene, and has not been run to its end), `OnlyAClientThatMayHaveJustLostItsRightLeavesATrace`.

@@ -24,7 +24,7 @@ And the attempt lost an acked write. A repetition of the append found its receip
 That is worse than the bug, so the attempt was dropped. `AnAppendThatAnEarlierBuildLeftHalfDoneIsKeptIfItIsSentAgain` fails with it.
 By reading, clearing the bytes at each extension has the same race, and would add a scan to every write that arrives out of order.
 
-**The end** (`fs/beyondend.go`). `shoal upgrade` scans the inodes and their chunks, and cuts each such file to its own size. The times do not move. The scan precedes the count of hard links, so an upgrade that is interrupted repeats it.
+**The end** (`fs/data_beyondend.go`). `shoal upgrade` scans the inodes and their chunks, and cuts each such file to its own size. The times do not move. The scan precedes the count of hard links, so an upgrade that is interrupted repeats it.
 
 Two rules keep the repetition of such an append safe. The upgrade waits until the file's receipts are due to be forgotten, so a repetition in time still extends the file.
 And one that finds such an old unfinished receipt, and a cut since, drops the receipt and has its client send it again. It decides that in its swap of the inode, so a pause cannot mislead it.

@@ -6,7 +6,7 @@ A [lead](leads.md) from the tester of the clients, who saw the shared tags on re
 
 **Cause.** Tags are kept in the inode. Every other change over S3 replaces or removes only the key's own name.
 
-**Fix** (`EditOwnMeta`, in `fs/meta.go`). PutObjectTagging gets `409 KeyIsLinked` if it would change the tags of a file that has other names. That is judged in its transaction.
+**Fix** (`EditOwnMeta`, in `fs/object_meta.go`). PutObjectTagging gets `409 KeyIsLinked` if it would change the tags of a file that has other names. That is judged in its transaction.
 Removing all tags is still allowed, since it can only save a key. To keep tags for each name would need a new format.
 To have rules pass over files with several names would keep them for ever, though all their names were meant to go.
 

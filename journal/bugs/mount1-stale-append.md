@@ -6,7 +6,7 @@
 
 **First fix.** Every append asked the cluster for the size, and was durable before it returned. Appends that overlapped in time still chose the same offset: of 1,200 from four mounts, 466 and 475 were kept.
 
-**Fix.** The front-end chooses the offset (`internal/fs/append.go`). An append is a WRITE at the offset 2^64-1. It commits with the inode, and only if the file still ends where it begins; otherwise it is stored again at the new end.
+**Fix.** The front-end chooses the offset (`internal/fs/data_append.go`). An append is a WRITE at the offset 2^64-1. It commits with the inode, and only if the file still ends where it begins; otherwise it is stored again at the new end.
 Its receipt goes under a fixed key, so a copy that is sent again finds it wherever the first one went. No stored format changes.
 
 An append that is slower than its rivals would lose that race for ever. So a front-end makes a file's appends in turn, all mounts prefer the same front-end for them, and one that has lost twice leaves a notice for which younger ones wait. Safety depends on none of those.

@@ -5,7 +5,7 @@
 **Cause.** A name is replaced once in a few syncs, and each front-end had a queue of its own. A rename that has waited 350 ms is refused for any later one that has won, as promise 3 demands.
 Those that were refused together came back together, and only as many as fit into 350 ms got through.
 
-**Fix.** The renames of all front-ends go in the order of their stamps, so none meets a later one however long it waits. One that has rivals writes a *ticket* beside the directory, and waits until no earlier ticket is left (`fs/tickets.go`).
+**Fix.** The renames of all front-ends go in the order of their stamps, so none meets a later one however long it waits. One that has rivals writes a *ticket* beside the directory, and waits until no earlier ticket is left (`fs/name_tickets.go`).
 No rule of promise 3 changes. A ticket decides only the order, and those of a front-end that makes no progress for a second are thrown away.
 
 | The slowest of 64 renames, in simulation with syncs of 2 ms, if a refused client sleeps 5 s | 4 front-ends | 16 front-ends |

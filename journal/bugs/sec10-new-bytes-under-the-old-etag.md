@@ -6,7 +6,7 @@ Found by the review of 7fcd523.
 
 **Cause.** Such a write changes its chunks first, and the ctime afterwards. The ETag of a file that was written over NFS comes from the ctime.
 
-**Fix.** `fs/halfwritten.go`. A download of such a file looks for an extent that is stamped later than the ctime, and for a chunk whose last [receipt](known8-resent-write.md) is unfinished.
+**Fix.** `fs/data_halfwritten.go`. A download of such a file looks for an extent that is stamped later than the ctime, and for a chunk whose last [receipt](known8-resent-write.md) is unfinished.
 If it finds one it waits 20 ms, and then moves the ctime itself. A writer marks its receipt as finished in the background. If a file is written during every attempt, the download gets an ETag that is
 never given out again. The sweep moves the ctime before it forgets an unfinished receipt, so NFS clients too learn of a write whose sender was lost.
 

@@ -5,7 +5,7 @@
 **Cause.** `RemoveBucket` emptied the bucket before it judged the right to the bucket itself, and judged the rights to each directory only when it got there.
 
 **Fix.** Both are checked before anything goes. That left a file or a mode that arrived during the emptying, which had the request refused after some links had gone.
-So the request now closes every directory of the bucket, checks again, and only then deletes (`fs/closing.go`). Changes that come meanwhile wait for it, for as long as it shows signs of life.
+So the request now closes every directory of the bucket, checks again, and only then deletes (`fs/object_bucketremoval.go`). Changes that come meanwhile wait for it, for as long as it shows signs of life.
 Only a caller who has passed the first check closes anything.
 
 **Tests.** `internal/s3`: `ADeleteBucketThatIsRefusedDeletesNothing` and `ADeleteBucketThatAnObjectInterruptsDeletesNothing`.
@@ -17,7 +17,7 @@ The mark is in a field that directories did not use, and needs no feature: a fro
 **The second fix.** If the request stood still for 200 ms, or its front-end died, writers got in, and its repetition was refused with some directories gone.
 Keeping the bucket closed until the front-end is evicted had been built twice, and `test/stale` rejected both, since one paused front-end then holds up the others.
 
-Now nothing is deleted while the bucket has its name. One transaction detaches it, as `shoal rm -r` would, but only if its inode still has the closure (`fs/bucket.go`). A writer that has waited long enough takes that off
+Now nothing is deleted while the bucket has its name. One transaction detaches it, as `shoal rm -r` would, but only if its inode still has the closure (`fs/object_bucket.go`). A writer that has waited long enough takes that off
 before it opens its own directory. So either the writer wins and the whole bucket stays, or the removal wins and the writer finds no bucket. The request then takes the bucket apart, or upkeep does if it dies.
 That deletes only links and directories, and to the trash they are ordinary deletes. The request first meets the stamps of all of them, so a held one takes nothing newer.
 `test/stale` then found that a `chmod` through a handle was still acked in the detached bucket. A directory of any removed tree now gives that `ESTALE`. A link cannot tell where it is, so one whose owner or times are set

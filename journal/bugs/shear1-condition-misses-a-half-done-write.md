@@ -45,7 +45,7 @@ And until `shoal upgrade` has enabled `write-receipts`, there is only the first 
 
 The fix has the second one's check, and mostly the third one's cost.
 
-**The end** (`fs/seal.go`). Whatever rests on the ctime now [seals the file](../design/seals.md) first, so no write can land between its look and its commit. That entry has the price.
+**The end** (`fs/data_seal.go`). Whatever rests on the ctime now [seals the file](../design/seals.md) first, so no write can land between its look and its commit. That entry has the price.
 The limit of 64 GiB has gone, and so has all that a READ did about half-done writes. With it went a lead: a change of the inode that was in doubt could hold such a READ for longer than its second.
 
 The test above passes. `AChangeThatRestsOnTheCtimeLosesNoAckedWrite` and `ADeleteThatIsPausedWhileItSealsLosesNoAckedWrite` fail if a change only looks,

@@ -7,7 +7,7 @@ A hard link, a copy followed by a delete, or the rename of a directory did the s
 
 **Cause.** A copy checked its source again only if it replaced the very inode that it had read, or a symbolic link.
 
-**Fix** (`fs/copy.go`). A copy notes the inode and ctime under its target before it reads its source. If they differ at the commit, the source must be as it was read, or the copy starts again.
+**Fix** (`fs/object_copy.go`). A copy notes the inode and ctime under its target before it reads its source. If they differ at the commit, the source must be as it was read, or the copy starts again.
 A target that has not changed since before the read cannot hold anything that the source came to hold after it.
 
 To ask how the new target got there would spare some repetitions. But S3 has no rename, so its clients move a key by a copy and a delete, which looks like any other put.

@@ -6,7 +6,7 @@ Found by running S3 tools against trees that had been made through the native mo
 
 **Cause.** A listing searched only implied directories for a key. Any other directory counted as a prefix, and so did a link or a special file below one. None of those is a key, so no tool deleted them.
 
-**Fix** (`fs/listsearch.go`). Every directory is searched, unless it is a key itself or the caller may not list it. A link counts only if it leads to a file, or to a directory with a key. A special file does not count.
+**Fix** (`fs/object_listsearch.go`). Every directory is searched, unless it is a key itself or the caller may not list it. A link counts only if it leads to a file, or to a directory with a key. A special file does not count.
 
 | Other ways | Why not |
 |---|---|

@@ -6,7 +6,7 @@ Found by reading, and shown in virtual time.
 
 **Cause.** Each operation must remember to touch the directory whose entry it sets, and `Repair` did not.
 
-**Fix** (`mendSlot`, in `fs/check.go`). Both repairs move the times in the same transaction. They cannot use the code of ordinary operations, which refuses a directory that is removed or has no inode.
+**Fix** (`mendSlot`, in `fs/upkeep_check.go`). Both repairs move the times in the same transaction. They cannot use the code of ordinary operations, which refuses a directory that is removed or has no inode.
 
 A repair is skipped if its inode's ctime has moved since the check. So a directory's own repair may now wait for the next round, and there are five rounds in place of three.
 

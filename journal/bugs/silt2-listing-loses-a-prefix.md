@@ -19,7 +19,7 @@ After eight searches the prefix is listed.
 It also refused listings that had been right: 68 of 200 with `/`, and 51 with `-`, where a lock file came and went every few milliseconds under the same prefix.
 A tombstone does not say whether it was a key's or a directory's, so the searches cannot tell the two cases apart without a new format. To show a directory that does exist is the smaller harm, so that fix was not kept.
 
-**The second fix** (`fs/listsearch.go`). A tombstone now says whether its name meant a file. A search that finds a later such tombstone than the search before it did knows that a key was there in between, and lists the prefix.
+**The second fix** (`fs/object_listsearch.go`). A tombstone now says whether its name meant a file. A search that finds a later such tombstone than the search before it did knows that a key was there in between, and lists the prefix.
 So lock files refuse nothing, and a listing can fail after its eighth search instead of guessing. No clock decides.
 It needed no feature after all: a tombstone has a field that means nothing there, and earlier builds ignore it. Their own tombstones lack the bit, so during an upgrade a lock file can have a listing refused.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The census kept a tally for every inode, to compare it with its names and to give paths.
 
-**Fix.** It keeps tallies for directories only. Files are checked in batches of 4,096 numbers, by a sum of hashes to which each inode adds and from which each name subtracts (`fs/checkbatches.go`).
+**Fix.** It keeps tallies for directories only. Files are checked in batches of 4,096 numbers, by a sum of hashes to which each inode adds and from which each name subtracts (`fs/upkeep_checkbatches.go`).
 A batch whose sum is not zero is judged by the old rules, in a further scan that holds at most four million records. The paths of damaged files are found afterwards, by one more scan. The projects' usage is compared a million tallies at a time.
 
 **Test.** `internal/fsck`: `TestFsckFitsInMemory`, which now also looks during the scan. It finds under one byte for each file. The package's tests of damage were also run once with batches of one inode, and a scan for each.

@@ -21,7 +21,7 @@ While it is unfinished, the directories above its items do not expire, nor do th
 
 **How it showed.** If `shoal trash empty` took only hard links between two runs, the second succeeded without them. By the plan's count, they might have been restored.
 
-**Fix** (`notePurge`, in `fs/restoreplan.go`). That command adds a note to each plan whose hard links it takes, and the next run fails once it has restored the rest.
+**Fix** (`notePurge`, in `fs/trash_restoreplan.go`). That command adds a note to each plan whose hard links it takes, and the next run fails once it has restored the rest.
 A restore that had listed such a link, and has only now written its plan, finds the loss itself before it changes anything.
 
 **Test.** `test/projects`: `ARestoreThatIsRunAgainSaysIfTheTrashWasEmptiedOfAHardLink`.

@@ -6,7 +6,7 @@ Found by the tester of the fixes to the trash, on real processes. It was left ov
 
 **Cause.** The second run chose afresh, and those files had now been deleted after T.
 
-**Fix** (`repeat`, in `fs/resume.go`). With `--before`, it keeps its first choice: what is left of that, and what has been deleted again.
+**Fix** (`repeat`, in `fs/trash_resume.go`). With `--before`, it keeps its first choice: what is left of that, and what has been deleted again.
 
 **Test.** `test/projects`: `ARestoreOfAnOlderVersionIsWholeAfterItsPartHasBeenRemoved`.
 

@@ -6,7 +6,7 @@ Found by the tester of the fixes to the trash, on real processes. The fix for [K
 
 **Cause.** It restored the newer tree, and then carried on with the earlier plan, whose items replaced what had just come back.
 
-**Fix** (`finishOutdated`, in `fs/resume.go`). The earlier plan replaces nothing below the path. Its items whose names are in use stay in the trash, and are reported.
+**Fix** (`finishOutdated`, in `fs/trash_resume.go`). The earlier plan replaces nothing below the path. Its items whose names are in use stay in the trash, and are reported.
 
 **Test.** `test/projects`: `AnAbandonedRestoreReplacesNothingInATreeThatWasRemovedLater`.
 

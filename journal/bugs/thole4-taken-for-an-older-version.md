@@ -6,7 +6,7 @@ Found by the tester of the fixes to the trash, on real processes, with no fault.
 
 **Cause.** All that was deleted below a directory that had come back in part counted as an older version, if a later directory of that path was chosen.
 
-**Fix** (`withoutOlderVersions`, in `fs/restore.go`). Only what is no later than that directory's removal counts so, and only while some of that removal is in the trash.
+**Fix** (`withoutOlderVersions`, in `fs/trash_restore.go`). Only what is no later than that directory's removal counts so, and only while some of that removal is in the trash.
 
 **Test.** `test/projects`: `ATreeThatWasRestoredInTwoStepsIsNotTakenForAnOlderVersion`.
 

@@ -6,7 +6,7 @@ Found by the tester of the fixes to the trash, on real processes, with no fault.
 
 **Cause.** A listing of the trash is no snapshot. It read a file while that was at `scratch`, and came to the inode that stood for its name in `data` after the file had taken its place.
 
-**Fix** (`trashWithMovedNames`, in `fs/keptnames.go`). A restore lists the trash twice, and adds the names that the first listing missed. A name that moves once is in one of the two.
+**Fix** (`trashWithMovedNames`, in `fs/trash_keptnames.go`). A restore lists the trash twice, and adds the names that the first listing missed. A name that moves once is in one of the two.
 The restore then brings it back, or fails: it says that something may be missing, or, if no file has come back, that there is nothing to restore. A new restore brings the rest. One that moves during each listing could still be missed: that has not been seen.
 
 **Test.** `test/projects`: `ARestoreMissesNoFileThatEmptyingHandsOverToItsPath`.

@@ -7,7 +7,7 @@
 **Fix.** Such a CREATE of a file that has bytes gets `NFS3ERR_STALE`, and Linux starts the open again. Newer kernels then send the same CREATE, so the front-end remembers whom it has refused,
 and lets them through until they look the name up (`internal/nfs/existing.go`). Only Linux is refused, since libnfs does not try again. It is known by a credential whose stamp is 0.
 
-Behind a balancer the second try may reach another front-end, so at first nobody was refused there. Now the refusal is stored beside the directory for two minutes (`fs/warning.go`).
+Behind a balancer the second try may reach another front-end, so at first nobody was refused there. Now the refusal is stored beside the directory for two minutes (`fs/name_warning.go`).
 It is for one address and host name, and for one meaning of the name. An old kernel can find the name absent again only if that has changed.
 
 **Test.** `internal/nfs`: `LinuxIsToldThatTheFileItWouldCreateHasBytes` and `LinuxIsToldOfAFileWithBytesBehindABalancerToo`. `test/clients/nfs/linux-visibility.sh` has the case for the real client. The tester's script passes under Linux 6.1 and 6.12, and so do appends to such a file. That was without a balancer.

@@ -4,7 +4,7 @@
 
 **Cause.** A file that is unlinked while open is kept under a hidden name. Only the mount that hid it left that name out of the count of links.
 
-**Fix.** The inode counts its hidden names, and NFS leaves them out for every client (`internal/fs/hidden.go`).
+**Fix.** The inode counts its hidden names, and NFS leaves them out for every client (`internal/fs/name_hidden.go`).
 Linux's own client hides such a file as `.nfsXXXX`. If the file is locked then, the inode notes which host did that, and the name is left out for all others. Under Linux 6.1 their `fstat` then gives ESTALE, as for any file that was deleted elsewhere.
 
 **Tests.** `test/mount`: `AnUnlinkedFileHasNoLinksAnywhere`. `internal/nfs`: `HiddenNamesAreNotCountedAsLinks` and `TheNameUnderWhichLinuxKeepsAnUnlinkedFileIsNotCountedElsewhere`. The second case was also run by hand under Linux 6.1, with two host names.

@@ -121,7 +121,7 @@ The map learns of a fault at once, and of rot only from a call that runs alone. 
 ## The layers above
 
 The same review went through [splits into many](splits.md), `Tx.First` and the lookups that check less than they read. The splits and `First` held:
-`tree/split_test.go` pauses and kills them at every swap. `fs/lookup_test.go` pauses a reader *and* a change at every pair of steps, and found two bugs.
+`tree/split_test.go` pauses and kills them at every swap. `fs/name_lookup_test.go` pauses a reader *and* a change at every pair of steps, and found two bugs.
 
 | Bug | Now | Shown by |
 |---|---|---|

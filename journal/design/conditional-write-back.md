@@ -9,7 +9,7 @@ Each fix guessed from `/proc` whose a page was, and left a smaller bug, or refus
 ## The design
 
 1. While a file is open for reading and writing, the mount keeps a *twin* of each page that the kernel has: its hash, and its bytes while there is room (`internal/mount/twins`).
-2. A write-back is a WRITE with a condition: the hash of each page's twin, and a least size. The front-end reads the range, compares, and commits only if the range still has the extents that it read (`internal/fs/writeif.go`).
+2. A write-back is a WRITE with a condition: the hash of each page's twin, and a least size. The front-end reads the range, compares, and commits only if the range still has the extents that it read (`internal/fs/data_writeif.go`).
 3. If that is refused, the mount reads the range, lays its changed bytes over it, and writes that on the same terms. A byte that both sides have changed is a conflict. Its page is left out, and the file's descriptors get EIO.
 
 It needs no clock, and nothing new is stored. The condition is a kind of WRITE, and no procedure of its own, so receipts, dates, leases and withdrawn rights apply to it unchanged.

@@ -1,6 +1,6 @@
 # A name in the trash holds its file
 
-2027-01-08. In force. A file counts its names in the trash, and goes with the last of them (`fs/keptnames.go`).
+2027-01-08. In force. A file counts its names in the trash, and goes with the last of them (`fs/trash_keptnames.go`).
 
 ## The problem
 
@@ -25,7 +25,7 @@ The hand-over of `trash empty` went, with the restore's last listing and its tes
 
 I expected `notePurge` to go too. It cannot: a kept name's inode is deleted whether it is restored or purged, so a restore that is run again must still be told which.
 
-Names that an older build has kept hold nothing until `shoal upgrade` has counted them, and an operator may put that off for months. So `fs/uncounted.go` keeps the later date and the second listing until the map says `LinksCounted`.
+Names that an older build has kept hold nothing until `shoal upgrade` has counted them, and an operator may put that off for months. So `fs/trash_uncounted.go` keeps the later date and the second listing until the map says `LinksCounted`.
 For that time `trash empty` refuses what it used to hand over. That file can go with the feature.
 
 The count fences the ranges that may have trash, and does not merely scan them. Otherwise a delete that was paused with an older map could add an uncounted name behind it.

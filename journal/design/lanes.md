@@ -7,7 +7,7 @@ That makes an S3 listing dearer, but wastes the fewest swaps when many front-end
 
 An entry's key is its directory, its *lane* and its name, and the lane is a hash of the name. Each leaf of the tree takes one compare-and-swap at a time.
 So more lanes spread a storm of creates over more leaves. But S3 lists in name order, so one page of a listing reads a leaf of every lane.
-`laneBits` in `internal/fs/entry.go` was set to 6, 8 and 10.
+`laneBits` in `internal/fs/name_entry.go` was set to 6, 8 and 10.
 
 ## Creates in one directory
 

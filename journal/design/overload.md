@@ -25,7 +25,7 @@ Figures are from 8 cores. The overload is `bench train --size 900MiB --writers 7
 | A gate that holds 0.4 s of writes; first come, first served | **13.4 s, 1,529** | **never**: 3,296 in 30 s |
 | The same, newest first once the oldest has waited 1.5 s | 14.4 s, 1,619; 15.5 s, 1,739 | **17.0 s, 1,890** |
 
-- **The gate** (`fs/gate.go`) lets a write in one block at a time, and each such admission is a *turn*. It allows as many turns at once as have lately
+- **The gate** (`fs/admit/gate.go`) lets a write in one block at a time, and each such admission is a *turn*. It allows as many turns at once as have lately
   been completed in 0.4 s. A write that is still waiting at the gate has cost the fabric nothing.
   Since 2027-01-05, uploads wait at [a gate of their own](../runs/crowd-on-machines.md) before it.
 - **NFS files take turns,** so each connection gets a reply in every round, and that is enough to keep its client from timing out.

@@ -21,7 +21,7 @@ The figures are writes a second in `go test ./test/crowd -run EverybodyOverwrite
 The second design was meant to cure the first, by leaving no intent where the crowd merges. That guess was wrong for a large crowd.
 Each transaction leaves a record of its decision beside the inode, and those probably split the leaf. That was not traced.
 
-Writes are many, and conditions on a file that is being written are few. So the condition should pay. `fs/seal.go` gives the steps.
+Writes are many, and conditions on a file that is being written are few. So the condition should pay. `fs/data_seal.go` gives the steps.
 
 ## Decisions
 

@@ -89,7 +89,7 @@ that the test had been right. There were four ways to mend it.
 | Every change by key stamps all its ancestors | One stamp stands for 50 ms, so a bucket's inode would be written 20 times a second by whichever of 80 sessions came first |
 | The rename fences and reads its whole subtree | It has no bound |
 | No rename of a directory commits once it is old | A request on a connection that is never idle is always old. `mv` would hang for as long as a large `cp` ran beside it |
-| **A lease on each directory stands for the stamps of all changes by key** | Chosen: see `internal/fs/pathlease.go` |
+| **A lease on each directory stands for the stamps of all changes by key** | Chosen: see `internal/fs/object_pathlease.go` |
 
 This lease is a time in the directory's inode. It counts as the stamp of every change by key below the directory that is received before that time.
 It is renewed once in three or four seconds, and only by S3. An old rename is refused only if the lease runs past the rename's deadline.

@@ -13,7 +13,7 @@ NFS lets a server answer first and store later, and the promise is made only at 
 ## Unstable writes
 
 The bytes are copied, answered for, and gathered until there are strips of 1 MiB, or for 250 ms. A file's stored writes are then published
-together. `internal/fs/unstable.go` has the invariants. These were the choices.
+together. `internal/fs/data_unstable.go` has the invariants. These were the choices.
 
 | Question | Chosen | Not chosen |
 |---|---|---|

@@ -25,7 +25,7 @@ What the forest would still save is the inner nodes. They are hints, and cost ab
 
 ## Widening
 
-The protocol is in `fs/wide.go`. A directory's entries begin *at home*, just after its inode and usually in the same leaf. Widening moves nothing:
+The protocol is in `fs/name_wide.go`. A directory's entries begin *at home*, just after its inode and usually in the same leaf. Widening moves nothing:
 a name that has a record at home stays there. The price of a wide directory is that a listing must read a leaf of every lane, and an rmdir
 must [fence](transactions.md) one.
 

@@ -49,7 +49,7 @@ Over S3, nine shards in ten were stored within 8 to 10 s, and a few parts set th
 
 | Where | Rule |
 |---|---|
-| `fs/gate.go` | Three uploads are read at once, or one for each 20 MB/s that the front-end stores. Each keeps its place for 8 MiB, or until its client has kept it waiting for 320 ms. Access keys take turns. NFS and S3 then share one limit, the *gate*, on the bytes in flight to the drives |
+| `fs/admit/gate.go` | Three uploads are read at once, or one for each 20 MB/s that the front-end stores. Each keeps its place for 8 MiB, or until its client has kept it waiting for 320 ms. Access keys take turns. NFS and S3 then share one limit, the *gate*, on the bytes in flight to the drives |
 | `flow/window.go` | Clients' connections share 4 MiB of receive window. None gets less than 120 KiB, or than 64 MiB/s needs at its round trip |
 | `fabric/tcp/window.go` | Each link has a window for large writes, which grows while the kernel sees less than 20 ms of queue. Beyond that it shrinks to one write, and the link rests between writes |
 | `fabric/tcp/watch.go` | A silent path is given up only once the other has answered four pings in turn |

@@ -1,0 +1,106 @@
+package fs
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/fs/schema"
+	"shoal/internal/stripe"
+	"shoal/internal/txn"
+)
+
+// Index returns the namespace as the data layer's upkeep sees it.
+func (f *FS) Index() stripe.Index { return index{f} }
+
+type index struct{ *FS }
+
+func pieceEnd(p stripe.Piece) int64 { return p.Offset + int64(p.Ref.Length) }
+
+func (x index) Live(ctx context.Context, pieces []stripe.Piece) ([]stripe.Piece, error) {
+	const (
+		nearby     = 16 * schema.ChunkSize // pieces this close are likely in one leaf
+		maxLookups = 32
+	)
+	pieces = slices.SortedFunc(slices.Values(pieces), func(a, b stripe.Piece) int {
+		return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Offset, b.Offset))
+	})
+	live := make([][]stripe.Piece, len(pieces))
+	var lookups errgroup.Group
+	lookups.SetLimit(maxLookups)
+	for start := 0; start < len(pieces); {
+		first, end, to := start, start+1, pieceEnd(pieces[start])
+		for ; end < len(pieces) && pieces[end].File == pieces[first].File && pieces[end].Offset < to+nearby; end++ {
+			to = max(to, pieceEnd(pieces[end]))
+		}
+		lookups.Go(func() (err error) {
+			live[first], err = x.liveInFile(ctx, pieces[first:end], to)
+			return err
+		})
+		start = end
+	}
+	err := lookups.Wait()
+	return slices.Concat(live...), err
+}
+
+func (x index) liveInFile(ctx context.Context, pieces []stripe.Piece, to int64) (live []stripe.Piece, err error) {
+	var chunks []schema.Extents
+	first, end := Ino(pieces[0].File).ChunkSpan(pieces[0].Offset, to)
+	err = x.db.Settle(ctx, first, end, func(key, value []byte) bool {
+		chunks = append(chunks, schema.DecodeChunk(schema.KeyOffset(key), value))
+		return true
+	})
+	list := schema.JoinChunks(chunks)
+	for _, p := range pieces {
+		for _, e := range list.Within(p.Offset, pieceEnd(p)) {
+			if e.PointsInto(p) {
+				live = append(live, stripe.Piece{File: p.File, Offset: e.Offset, Ref: e.Ref})
+			}
+		}
+	}
+	return live, err
+}
+
+func (x index) Move(ctx context.Context, from stripe.Piece, to stripe.Ref) error {
+	var keys [][]byte
+	for start := schema.ChunkStart(from.Offset); start < pieceEnd(from); start += schema.ChunkSize {
+		keys = append(keys, Ino(from.File).ChunkKey(start))
+	}
+	slices.Reverse(keys)
+	target := schema.Extent{Offset: from.Offset, Ref: to}
+	moved, all := make([]schema.Extents, len(keys)), schema.Extents(nil)
+	err := x.byLeaf(ctx, keys, func(tx *txn.Tx, i int) error {
+		tx.Edit(keys[i], func(old []byte) ([]byte, error) {
+			list := schema.DecodeChunk(schema.KeyOffset(keys[i]), old)
+			moved[i] = nil
+			for _, e := range list.Within(from.Offset, pieceEnd(from)) {
+				if e.PointsInto(from) {
+					e.Ref = target.Within(e.Offset, e.End()).Ref
+					moved[i] = append(moved[i], e)
+				}
+			}
+			value := list.Overlay(moved[i]).EncodeChunk()
+			if len(value) > txn.MaxValue {
+				return nil, prerequisite(func() error { return x.defragment(ctx, Ino(from.File), schema.KeyOffset(keys[i])) })
+			}
+			return value, nil
+		})
+		return nil
+	}, func(i int) { all = append(all, moved[i]...) })
+	slices.SortFunc(all, func(a, b schema.Extent) int { return cmp.Compare(a.Offset, b.Offset) })
+
+	at := target.Offset
+	for _, e := range append(all, schema.Extent{Offset: target.End()}) {
+		if at < e.Offset {
+			x.data.Release(target.Within(at, e.Offset).Ref)
+		}
+		at = e.End()
+	}
+	if err != nil {
+		return fmt.Errorf("move extents of inode %#x: %w", from.File, err)
+	}
+	return nil
+}

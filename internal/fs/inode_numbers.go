@@ -1,0 +1,60 @@
+package fs
+
+import (
+	"sync/atomic"
+
+	"shoal/internal/cluster"
+	"shoal/internal/fs/schema"
+)
+
+// An inode number is | session: 24 | is a file: 1 | serial: 39 |, so sessions
+// need not agree on ranges. Files made together get neighbouring numbers, and so
+// share a CAS. Directories are read far more than they are written, so they are
+// kept apart from that traffic.
+//
+// Keys that only increase would make a storm wait for one split after another.
+// But a session knows its next numbers, so it cuts leaves for them in advance.
+const (
+	filesPerLeaf = 64
+	// While more than stormInodes inodes are being written at once, a leaf is
+	// kept ready for every newInodesPerLeaf of them, up to maxLeavesAhead.
+	stormInodes      = 16
+	newInodesPerLeaf = 4
+	maxLeavesAhead   = 32
+)
+
+type numbers struct {
+	directories, files atomic.Uint64 // serials used
+	created            atomic.Int64  // in progress
+	ready              atomic.Uint64 // leaves cut, or being cut
+}
+
+func firstIno(s cluster.SessionID) Ino { return Ino(s) << schema.SessionShift }
+
+func (f *FS) fileIno(serial uint64) Ino {
+	return firstIno(f.session.ID()) | schema.FileBit | Ino(serial)
+}
+
+func (f *FS) newIno(kind Kind) Ino {
+	n := &f.numbers
+	if kind == Directory {
+		return firstIno(f.session.ID()) | Ino(n.directories.Add(1))
+	}
+	serial := n.files.Add(1)
+	leaf, ready, created := serial/filesPerLeaf, n.ready.Load(), uint64(n.created.Load())
+	if ahead := min(created/newInodesPerLeaf, maxLeavesAhead); created > stormInodes && ready < leaf+ahead {
+		if last := max(leaf, ready); n.ready.CompareAndSwap(ready, last+ahead) {
+			go f.cutLeaves(last+1, ahead)
+		}
+	}
+	return f.fileIno(serial)
+}
+
+// cutLeaves costs only speed if it fails.
+func (f *FS) cutLeaves(first, count uint64) {
+	keys := make([][]byte, count)
+	for i := range keys {
+		keys[i] = f.fileIno((first + uint64(i)) * filesPerLeaf).Key()
+	}
+	_ = f.db.Cut(f.session.Context(), keys...)
+}

@@ -1,0 +1,327 @@
+package fs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"shoal/internal/cluster"
+	"shoal/internal/fs/schema"
+	"shoal/internal/txn"
+)
+
+// A pendingInode is a new inode on its way to a name. The inode is written first, by
+// itself, and the name then takes one CAS. A transaction over both would take
+// two, and leave intents to clean up. If the session dies in between, the inode
+// says where its name would be, so Sweep can tell that it is an orphan.
+type pendingInode struct {
+	ino     Ino
+	written schema.Inode // if it exists
+	// with are records to be written after the inode, or along with it.
+	with []schema.Record
+	// settled, if not nil, is called once they have been, or never will be.
+	settled func()
+	// failure is why a write of those records has failed. Some may be missing, and are
+	// no longer at hand, so the inode must get neither a name nor a place in the trash.
+	failure      error
+	named        bool
+	ignoresQuota bool
+}
+
+// prepare makes tx wait for the inode to have been written as want.
+func (f *FS) prepare(ctx context.Context, tx *txn.Tx, b *pendingInode, want *schema.Inode) {
+	if !b.isWrittenAs(want) {
+		tx.First(func() error { return f.writePending(ctx, b, *want) })
+	}
+}
+
+func (b *pendingInode) isWrittenAs(want *schema.Inode) bool {
+	return b.failure == nil && b.written.SameAccess(want) && b.written.Parent == want.Parent
+}
+
+func (f *FS) writePending(ctx context.Context, b *pendingInode, n schema.Inode) error {
+	if err := cmp.Or(b.failure, f.mayGrow()); err != nil {
+		return err
+	}
+	if err := f.mayAdd(ctx, &n); err != nil && !b.ignoresQuota {
+		return err
+	}
+	f.numbers.created.Add(1)
+	defer f.numbers.created.Add(-1)
+	n.Flags |= schema.Unclaimed
+	b.written = n
+	b.failure = f.putAll(ctx, append([]schema.Record{{Key: n.Ino.Key(), Value: n.Encode()}}, b.with...))
+	b.settle()
+	return b.failure
+}
+
+func (b *pendingInode) settle() {
+	if b.settled != nil {
+		b.settled()
+	}
+	b.with, b.settled = nil, nil
+}
+
+// abandon removes the inode, unless it got its name.
+func (f *FS) abandon(b *pendingInode) {
+	if b.settle(); b.written.Exists() && !b.named {
+		ino := b.ino
+		f.later(func(ctx context.Context) error { return f.destroy(ctx, ino, nil) })
+	}
+}
+
+// newInode is what c makes in dir.
+func (f *FS) newInode(c Caller, ino Ino, kind Kind, mode uint32, dir *schema.Inode, name string) schema.Inode {
+	now := f.now()
+	n := schema.Inode{
+		Attr:   Attr{Ino: ino, Kind: kind, Mode: mode, Links: 1, UID: c.UID, GID: c.groupIn(dir), Atime: now, Mtime: now, Ctime: now},
+		Parent: dir.Ino, Name: []byte(name),
+	}
+	n.Project = dir.Project
+	if kind == Directory {
+		n.Links = 2
+	}
+	if kind == Directory {
+		n.Mode |= dir.Mode & schema.SetGID
+	}
+	return n
+}
+
+var defaultModes = [FIFO + 1]uint32{Regular: 0o644, Directory: 0o755, Symlink: 0o777}
+
+// Create makes an inode of any kind. The Delta is the directory's.
+func (f *FS) Create(ctx context.Context, c Caller, dir Ino, name string, spec Spec) (Attr, Delta, error) {
+	return f.create(f.begin(ctx, c), c, dir, name, spec, nil)
+}
+
+func (spec *Spec) check(c Caller) error {
+	switch {
+	case spec.Kind < Regular || spec.Kind > FIFO:
+		return ErrInvalid
+	case len(spec.Target) > MaxTarget:
+		return ErrNameTooLong
+	case (spec.Kind == BlockDevice || spec.Kind == CharDevice) && c.UID != 0:
+		return ErrNotOwner
+	}
+	if spec.Kind != Regular {
+		spec.Attrs.Size = nil
+	}
+	return nil
+}
+
+// create makes an implied directory if it is given the dead end of the key that implies it.
+func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Spec, deadEnd []byte) (Attr, Delta, error) {
+	if err := cmp.Or(checkName(name), spec.check(c)); err != nil {
+		return Attr{}, Delta{}, err
+	}
+	if isDots(name) {
+		return Attr{}, Delta{}, ErrExists
+	}
+	b := &pendingInode{ino: f.newIno(spec.Kind), ignoresQuota: spec.ignoresQuota}
+	defer f.abandon(b)
+	var d dirChange
+	var existing Ino
+	var repeated bool
+	var shortage error // that has kept the inode from being written
+	err := f.run(ctx, func(tx *txn.Tx) error {
+		s := f.getSlot(tx, dir, name)
+		if existing, repeated = s.repeats(tx, c); repeated {
+			return nil
+		}
+		refusal := f.openDirToAdd(tx, c, dir, &d)
+		if errors.Is(refusal, ErrStale) {
+			return refusal
+		}
+		if deadEnd == nil && d.IsGoneFor(name) { // A key spells the hidden name out.
+			return ErrStale
+		}
+		if existing = s.Ino; existing != 0 && c.mayUseDir(d.Inode, MayExecute) == nil {
+			if refusal != nil {
+				tx.LeaveNoTrace() // No copy of this request could have made the name.
+			}
+			return f.acceptExisting(ctx, tx, c, s, spec)
+		}
+		if refusal != nil {
+			return refusal
+		}
+		n := f.newInode(c, b.ino, spec.Kind, defaultModes[spec.Kind], d.Inode, name)
+		if err := c.mayChange(&n, spec.Attrs); err != nil {
+			return err
+		}
+		inherited := n.Mode & schema.SetGID
+		applyChange(&n, c, spec.Attrs)
+		n.Mode |= inherited
+		n.Counter = 0
+		n.Flags = spec.flags
+		if deadEnd != nil {
+			n.Flags = schema.Implied
+			// Every build that knows this feature takes the flag implied off in a chown.
+			n.SetFlag(schema.KeepsFirstOwner, !spec.Shared && f.session.Map().Has(cluster.SaveTimes))
+			n.Lease.Until = n.Ctime + pathLeaseTerm // A change by key is about to pass through.
+		}
+		n.Shared = spec.Shared
+		n.Device = spec.Device
+		n.Verifier = spec.Verifier
+		if spec.Kind == Symlink {
+			n.Size, b.with = int64(len(spec.Target)), n.SetBlob([]byte(spec.Target))
+		}
+		if !b.isWrittenAs(&n) {
+			tx.First(func() error {
+				err := f.writePending(ctx, b, n)
+				if !IsShortage(err) {
+					return err
+				}
+				// Only a hint has said that the name is free, and a file that has it can be truncated
+				// without room. So the next attempt is the one to refuse, once its reads are confirmed.
+				shortage = err
+				return txn.Retry()
+			})
+		}
+		if n.Is(schema.Implied) {
+			// Every rank of a job implies the same directory, and none overtakes another by it.
+			// But a newer delete of the key does, so its dead end is part of the commit.
+			tx.Get(deadEnd)
+			tx.Merge(s.key, f.succeed(tx, c, s, schema.Entry{Link: n.Link()}))
+		} else {
+			f.setSlot(tx, c, s, n.Link())
+		}
+		return cmp.Or(shortage, f.touchDir(ctx, tx, &d, subdirs(spec.Kind)))
+	})
+	switch {
+	case err != nil:
+		return Attr{}, Delta{}, err
+	case existing == 0:
+		b.named = true
+		return b.written.AttrAt(0), d.Delta, f.closeDir(ctx, &d)
+	case spec.truncates():
+		if err := ignoring(f.finishTruncation(ctx, existing), ErrStale); err != nil {
+			return Attr{}, Delta{}, err
+		}
+	}
+	if repeated {
+		if err := f.closeDirAgain(ctx, dir); err != nil {
+			return Attr{}, Delta{}, err
+		}
+	}
+	attr, err := f.GetAttr(ctx, existing)
+	if errors.Is(err, ErrStale) { // removed since: the answer stands
+		attr, err = Attr{Ino: existing, Kind: spec.Kind, UID: c.UID, GID: c.GID}, nil
+	}
+	return attr, Delta{}, err
+}
+
+func subdirs(kind Kind) int {
+	if kind == Directory {
+		return 1
+	}
+	return 0
+}
+
+func (spec *Spec) truncates() bool { return spec.Reuse && spec.Attrs.Size != nil }
+
+// ErrProtected is an ErrExists. See Spec.SparesProtected.
+var ErrProtected = fmt.Errorf("%w, and is write-protected", ErrExists)
+
+// acceptExisting is the create that finds its name taken.
+func (f *FS) acceptExisting(ctx context.Context, tx *txn.Tx, c Caller, s *slot, spec Spec) error {
+	switch {
+	case s.Kind != Regular || spec.Kind != Regular:
+		return ErrExists
+	case spec.truncates():
+		editInode(tx, s.Ino, func(n *schema.Inode) error {
+			// An owner is exempt from the mode only for the sake of what it has open. This is the open.
+			if !c.May(n.Attr, MayWrite) {
+				return ErrAccess
+			}
+			_, err := f.setAttr(ctx, c, n, Change{Size: spec.Attrs.Size})
+			return err
+		})
+		// The entry keeps the request's id, so that a repetition does not truncate again.
+		f.setSlot(tx, c, s, s.Link)
+		return nil
+	case spec.Reuse && spec.SparesProtected && c.UID != 0:
+		if file := watchInode(tx, s.Ino, nil); c.owns(file.Attr) && !c.May(file.Attr, MayWrite) {
+			return ErrProtected
+		}
+		return nil
+	case spec.Reuse:
+		return nil
+	case spec.Verifier != 0 && schema.DecodeInode(s.Ino, tx.Get(s.Ino.Key())).Verifier == spec.Verifier:
+		return nil
+	}
+	return ErrExists
+}
+
+// Link gives an inode another name.
+func (f *FS) Link(ctx context.Context, c Caller, ino, dir Ino, name string) (Attr, Delta, error) {
+	return f.LinkBeside(ctx, c, ino, dir, name, "")
+}
+
+// LinkBeside is Link, for a caller who may know of a name that the inode has in dir. Whoever
+// could rename that may give the file a hidden name beside it, as a mount does before replacing it.
+func (f *FS) LinkBeside(ctx context.Context, c Caller, ino, dir Ino, name, beside string) (Attr, Delta, error) {
+	if err := checkName(name); err != nil {
+		return Attr{}, Delta{}, err
+	}
+	couldRename := func(tx *txn.Tx, d *dirChange) bool {
+		if !schema.IsHidden(name) || checkName(beside) != nil {
+			return false
+		}
+		s := f.getSlot(tx, dir, beside)
+		return s.Ino == ino && s.Kind == Regular && c.mayDisplace(tx, d, s) == nil
+	}
+	ctx = f.begin(ctx, c)
+	var d dirChange
+	var attr Attr
+	err := f.run(ctx, func(tx *txn.Tx) error {
+		d.reset()
+		attr = Attr{}
+		s := f.getSlot(tx, dir, name)
+		if _, repeated := s.repeats(tx, c); repeated {
+			d.repeatedIn = dir
+			return nil
+		}
+		target := watchInode(tx, ino, nil)
+		switch err := f.openDirToAdd(tx, c, dir, &d); {
+		case err != nil:
+			return err
+		case !target.Exists() || target.Is(schema.Removed) || d.IsGoneFor(name):
+			return ErrStale
+		case s.Ino != 0 || isDots(name):
+			return ErrExists
+		case target.Kind == Directory:
+			return ErrNotOwner
+		case !c.mayLink(target.Attr) && !couldRename(tx, &d):
+			return ErrNotOwner
+		}
+		id, err := f.projectOfLink(tx, target, d.Inode)
+		if err != nil {
+			return err
+		}
+		if id != 0 && target.Is(schema.HasForeignNames) {
+			f.noteForeignName(tx, ino, schema.NameIn{Dir: dir, Name: name})
+		}
+		mergeInode(tx, ino, func(n *schema.Inode) error {
+			if err := c.refuseIfBucketRemoving(n); err != nil {
+				return err
+			}
+			n.Project = id
+			if n.Links >= MaxLinks {
+				return ErrTooManyLinks
+			}
+			n.Links++
+			f.gainName(n, name)
+			n.MarkLinked()
+			f.namesChanged(c, n)
+			attr = n.Attr
+			return nil
+		})
+		f.setSlot(tx, c, s, target.Link())
+		return f.touchDir(ctx, tx, &d, 0)
+	})
+	if err != nil {
+		return Attr{}, Delta{}, err
+	}
+	return attr, d.Delta, f.closeDir(ctx, &d)
+}

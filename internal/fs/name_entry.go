@@ -1,0 +1,182 @@
+package fs
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dchest/siphash"
+
+	"shoal/internal/fs/schema"
+	"shoal/internal/keyspace"
+	"shoal/internal/txn"
+)
+
+// A directory's entries are spread over lanes by a keyed hash of their names,
+// so that a storm of names that only increase still lands on many leaves.
+const (
+	laneBits = 10
+	lanes    = 1 << laneBits
+
+	cookieBits  = 63
+	firstCookie = 3
+)
+
+// cookie is a name's place in an NFS listing. Its top bits are the lane.
+func (f *FS) cookie(name string) uint64 {
+	const belowLane = 1<<(cookieBits-laneBits) - 1
+	cookie := f.hashName(name)
+	if stem := withoutTemporarySuffix(name); stem != name {
+		cookie = f.hashName(stem)&^belowLane | cookie&belowLane
+	}
+	return max(firstCookie, cookie)
+}
+
+func (f *FS) hashName(name string) uint64 {
+	secret := &f.session.Map().Secret
+	hash := siphash.Hash(binary.LittleEndian.Uint64(secret[0:]), binary.LittleEndian.Uint64(secret[8:]), []byte(name))
+	return hash >> (64 - cookieBits)
+}
+
+// Programs write a file under its name and one of these, and then rename it. Both
+// names get the same lane, so that the rename changes one shared leaf and not two.
+// The list is part of the format.
+var temporarySuffixes = []string{".tmp", ".temp", ".part", ".partial", ".incomplete", ".new", "~"}
+
+func withoutTemporarySuffix(name string) string {
+	for _, suffix := range temporarySuffixes {
+		if stem, ok := strings.CutSuffix(name, suffix); ok {
+			return stem
+		}
+	}
+	return name
+}
+
+func laneOf(cookie uint64) uint16 { return uint16(cookie >> (cookieBits - laneBits)) }
+
+func (f *FS) laneOfName(name string) uint16 { return laneOf(f.cookie(name)) }
+
+func checkName(name string) error {
+	switch {
+	case len(name) > MaxName:
+		return ErrNameTooLong
+	case name == "" || strings.ContainsAny(name, "/\x00"):
+		return ErrInvalid
+	}
+	return nil
+}
+
+func isDots(name string) bool { return name == "." || name == ".." }
+
+// maxOps bounds the ops in an entry. On a busier name, the oldest moves out.
+const maxOps = 8
+
+// settledAfter is how long a name must have stood to be thought likely to stay.
+const settledAfter = Time(time.Second)
+
+// resolve returns what a name means, for a transaction that writes nothing and
+// that goes on to read the inode.
+//
+// An inode that has lost no name since the entry was made still has that one, so
+// any past value of the entry will do, and its leaf need not be read. An entry
+// that has changed lately is checked anyway, since it is likely to have again.
+func (f *FS) resolve(tx *txn.Tx, dir Ino, name string, now Time) schema.Link {
+	if e := f.peekEntry(tx, dir, name); e.Ino != 0 && e.Written < now-settledAfter {
+		at, to := e.Ino.Key(), e.Link
+		vouches := func(value []byte) bool { n := schema.DecodeInode(to.Ino, value); return n.Link() == to }
+		if seen := tx.Peek(at); vouches(seen) {
+			// The caller's own read will not do: an intent may be decided in between.
+			tx.Watch(at, func(value []byte) bool { return bytes.Equal(value, seen) || vouches(value) })
+			return to
+		}
+	}
+	key, _ := f.locate(tx, dir, name)
+	return schema.DecodeEntry(tx.Get(key)).Link
+}
+
+// A slot is a name in a directory, as a transaction has read it.
+type slot struct {
+	schema.Entry
+	dir  Ino
+	name string
+	key  []byte
+	// isRegained says that the name is being given back to an inode that had it.
+	isRegained bool
+}
+
+// getSlot reads a name that tx may go on to change.
+func (f *FS) getSlot(tx *txn.Tx, dir Ino, name string) *slot {
+	key, widenFirst := f.locate(tx, dir, name)
+	if widenFirst {
+		tx.Refuse(f.widenFirst(dir))
+	}
+	if key[0] == keyspace.Lanes {
+		n := schema.DecodeInode(dir, tx.Peek(dir.Key()))
+		tx.IgnoreFences(key, n.FenceLevel())
+	}
+	return &slot{Entry: schema.DecodeEntry(tx.Get(key)), dir: dir, name: name, key: key}
+}
+
+// repeats reports whether c's request has changed the slot already, and to which inode.
+func (s *slot) repeats(tx *txn.Tx, c Caller) (Ino, bool) {
+	if c.OpID == 0 {
+		return 0, false
+	}
+	for _, o := range s.Ops {
+		if o.Id == c.OpID {
+			return o.Ino, true
+		}
+	}
+	if s.Spilled != 0 {
+		if value := tx.Get(s.dir.Numbered(schema.OpRecord, c.OpID)); value != nil {
+			return schema.DecodeEntry(value).Ino, true
+		}
+	}
+	return 0, false
+}
+
+// setSlot changes what a name means.
+func (f *FS) setSlot(tx *txn.Tx, c Caller, s *slot, to schema.Link) {
+	tx.Edit(s.key, f.succeed(tx, c, s, schema.Entry{Link: to}))
+}
+
+// succeed returns the edit that puts next in a slot, with the ids of the slot's
+// recent requests and that of c.
+func (f *FS) succeed(tx *txn.Tx, c Caller, s *slot, next schema.Entry) txn.Edit {
+	if next.Ino != 0 {
+		f.grow(tx)
+		tx.Refuse(keepDropBoxName(tx, s))
+	}
+	now := f.now()
+	if !schema.Forgotten(s.Spilled, now) {
+		next.Spilled = s.Spilled
+	}
+	kept := s.Ops
+	for len(kept) > 0 && schema.Forgotten(kept[0].At, now) {
+		kept = kept[1:]
+	}
+	if len(kept) == maxOps {
+		recordOp(tx, s.dir, kept[0])
+		next.Spilled = kept[0].At
+		kept = kept[1:]
+	}
+	next.WasFile = next.Ino == 0 && s.Kind == Regular
+	next.Written = max(now, s.Written+1)
+	next.Ops = kept
+	if c.OpID != 0 {
+		next.Ops = append(slices.Clip(kept), schema.Op{Id: c.OpID, At: next.Written, Ino: next.Ino})
+	}
+	value := next.Encode()
+	if s.Written == 0 && s.key[0] == keyspace.Inodes {
+		tx.IfContended(s.key, f.widenIfCrowded(s.dir))
+	}
+	return func([]byte) ([]byte, error) { return value, nil }
+}
+
+// recordOp gives the id of a request a record of its own, beside an inode.
+func recordOp(tx *txn.Tx, beside Ino, o schema.Op) {
+	value := (&schema.Entry{Link: schema.Link{Ino: o.Ino}, Written: o.At}).Encode()
+	tx.Rewrite(beside.Numbered(schema.OpRecord, o.Id), func([]byte) ([]byte, error) { return value, nil })
+}

@@ -1,0 +1,118 @@
+package fs
+
+import (
+	"context"
+
+	"github.com/cespare/xxhash/v2"
+
+	"shoal/internal/cluster"
+	"shoal/internal/fs/schema"
+	"shoal/internal/txn"
+)
+
+// Linux's NFS client hides such a file too, under a name of its own. It gives ESTALE to an fstat of a file
+// with no links, which would break every temporary file. So that name is left out only for other machines.
+
+// MachineOf returns the Machine of a host name.
+func MachineOf(name []byte) Machine { return Machine(xxhash.Sum64(name) | 1) }
+
+// noteIfHiddenByLinux is for a rename. Only one such name is left out, and none once any has gone.
+func (f *FS) noteIfHiddenByLinux(c Caller, n *schema.Inode, name string) {
+	if n.HiddenBy == 0 && n.IsHiddenByLinuxAs(name) && f.session.Map().Has(cluster.LinuxHiddenLinks) {
+		n.HiddenBy = c.Machine
+	}
+}
+
+func (f *FS) gainName(n *schema.Inode, name string) {
+	if n.Kind == Regular && schema.IsHidden(name) && f.session.Map().Has(cluster.HiddenLinks) {
+		n.HiddenLinks++
+	}
+}
+
+// hiddenAround returns the hidden directories at a path, below it or above it, that an atlas has come across,
+// and those within them.
+// To programs they have been removed, so a restore chooses among them as if they were in the trash already.
+func (f *FS) hiddenAround(ctx context.Context, paths *atlas, path string) (items []TrashItem, _ error) {
+	for i := 0; i < len(paths.hidden); i++ { // The list grows.
+		dir := paths.hidden[i]
+		was, err := paths.pathIn(ctx, dir.Parent, []byte(dir.OwnName()))
+		if err != nil {
+			return nil, err
+		}
+		if !overlap(was, path) {
+			continue
+		}
+		item := TrashItem{Path: was, Ino: dir.Ino, Kind: Directory, UID: dir.UID, parent: dir.Parent}
+		item.hiddenName, item.Deleted, err = f.findEntry(ctx, &dir)
+		if err == nil {
+			items = append(items, item)
+			err = f.placeHiddenIn(ctx, paths, &dir)
+		}
+		if ignoring(err, ErrStale) != nil { // Its parent may have been lost.
+			return nil, err
+		}
+	}
+	return items, nil
+}
+
+// placeHiddenIn shows an atlas the hidden directories in dir. Nothing in the trash leads to one that held only open files.
+func (f *FS) placeHiddenIn(ctx context.Context, paths *atlas, dir *schema.Inode) error {
+	var inner []Ino
+	err := f.scanEntries(ctx, f.db.View(ctx), dir, 0, func(key, value []byte) bool {
+		if e := schema.DecodeEntry(value); e.Ino != 0 && e.Kind == Directory && schema.IsHidden(schema.KeyName(key)) {
+			inner = append(inner, e.Ino)
+		}
+		return true
+	})
+	if err != nil {
+		return translate(err)
+	}
+	for _, ino := range inner {
+		if _, err := paths.placeOf(ctx, ino); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findEntry returns the name of a directory's entry, and when that was written.
+// It fails with ErrChanged if there is none any more.
+func (f *FS) findEntry(ctx context.Context, dir *schema.Inode) (name string, written Time, _ error) {
+	view := f.db.View(ctx)
+	parent, err := viewInode(view, dir.Parent)
+	if err != nil {
+		return "", 0, err
+	}
+	err = f.scanEntries(ctx, view, &parent, 0, func(key, value []byte) bool {
+		if e := schema.DecodeEntry(value); e.Ino == dir.Ino {
+			name, written = schema.KeyName(key), e.Written
+		}
+		return name == ""
+	})
+	if err == nil && name == "" {
+		err = ErrChanged
+	}
+	return name, written, translate(err)
+}
+
+// fenceHiddenDir follows a rename to a hidden name. Those who change a busy directory only
+// read its inode, so one of them could still add a name after the mount's last listing.
+func (f *FS) fenceHiddenDir(ctx context.Context, parent Ino, name string) error {
+	ctx = txn.WithoutRequest(ctx)
+	var moved schema.Link
+	err := f.run(ctx, func(tx *txn.Tx) error {
+		moved = f.resolve(tx, parent, name, f.now())
+		return nil
+	})
+	if err != nil || moved.Kind != Directory {
+		return err
+	}
+	dir, err := f.readInode(ctx, moved.Ino)
+	if err != nil {
+		return ignoring(err, ErrStale)
+	}
+	return translate(f.fenceEntries(ctx, &dir, func(_, _ []byte) bool { return true }))
+}
+
+// HasHiddenNameHandles reports whether every front-end accepts the handle to which such a name leads other machines.
+func (f *FS) HasHiddenNameHandles() bool { return f.session.Map().Has(cluster.HiddenNameHandles) }

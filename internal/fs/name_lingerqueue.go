@@ -1,0 +1,180 @@
+package fs
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"shoal/internal/cluster"
+	"shoal/internal/fs/schema"
+	"shoal/internal/keyspace"
+	"shoal/internal/txn"
+)
+
+// The sweep of a large namespace takes hours, so lingering files are found through queues. Each session
+// adds to its own, in the order of time, so that its deletes share a CAS there and meet no rival.
+//
+//	0           1         5      13    21
+//	+-----------+---------+------+-----+     +---------+
+//	| Lingering | session | time | ino |  =  | version |
+//	+-----------+---------+------+-----+     +---------+
+//
+// Invariant: an inode that IsQueued has a record. The transaction that makes it so adds one, and a record
+// is dropped only after its inode has been seen not to be. A record too many does no harm.
+
+const (
+	queuePrefixSize = 1 + 4
+	queueKeySize    = queuePrefixSize + 8 + 8
+	queueVersion    = 1
+
+	// maxQueuesReaped bounds the queues that one session works on at once, and maxFilesReaped the files of each.
+	maxQueuesReaped = 4
+	maxFilesReaped  = 128
+)
+
+func queueStart(s cluster.SessionID) []byte {
+	return binary.BigEndian.AppendUint32([]byte{keyspace.Lingering}, uint32(s))
+}
+
+func queueKey(s cluster.SessionID, at Time, ino Ino) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(queueStart(s), uint64(at)), uint64(ino))
+}
+
+func parseQueueKey(key []byte) (s cluster.SessionID, at Time, ino Ino) {
+	s = cluster.SessionID(binary.BigEndian.Uint32(key[1:]))
+	return s, Time(binary.BigEndian.Uint64(key[queuePrefixSize:])), Ino(binary.BigEndian.Uint64(key[queuePrefixSize+8:]))
+}
+
+func checkQueueRecord(key, value []byte) error {
+	if len(key) != queueKeySize || len(value) != 1 || value[0] != queueVersion {
+		return txn.ErrMalformed
+	}
+	return nil
+}
+
+func (f *FS) queueLingering(tx *txn.Tx, ino Ino) {
+	tx.Rewrite(queueKey(f.session.ID(), f.now(), ino), func([]byte) ([]byte, error) { return []byte{queueVersion}, nil })
+}
+
+// ReapLingering deletes the lingering files whose time is up. It sees to the session's own
+// queue, and to its share of those that tools and dead front-ends have left.
+func (f *FS) ReapLingering(ctx context.Context) error {
+	ctx = txn.WithoutRequest(ctx)
+	queues, err := f.inheritedQueues(ctx)
+	reapErr := inParallel(append(queues, f.session.ID()), maxQueuesReaped, func(s cluster.SessionID) error {
+		// A hold may lapse long before the grace has passed.
+		due := queueKey(s, f.now()-min(f.grace(), holdTerm), 0)
+		return f.inBatches(ctx, f.db.Scan, queueStart(s), due, func(keys [][]byte) error { return f.reapQueued(ctx, keys) })
+	})
+	return translate(cmp.Or(err, reapErr))
+}
+
+// inheritedQueues does not read the queues of live front-ends, so its cost does not grow with their number of records.
+func (f *FS) inheritedQueues(ctx context.Context) (queues []cluster.SessionID, _ error) {
+	isFrontend := map[cluster.SessionID]bool{f.session.ID(): true}
+	for _, s := range f.session.Map().Sessions {
+		isFrontend[s.ID] = isFrontend[s.ID] || !s.Tool
+	}
+	end := keyspace.End([]byte{keyspace.Lingering})
+	for s := cluster.SessionID(0); ; s++ {
+		if isFrontend[s] {
+			continue
+		}
+		isFound := false
+		err := f.db.Scan(ctx, queueStart(s), end, func(key, _ []byte) bool {
+			s, _, _ = parseQueueKey(key)
+			isFound = true
+			return false
+		})
+		if err != nil || !isFound {
+			return queues, err
+		}
+		if !isFrontend[s] && f.session.Owns(uint64(s)) {
+			queues = append(queues, s)
+		}
+	}
+}
+
+// reapQueued moves on the files of some records, and drops the records that are no longer needed.
+func (f *FS) reapQueued(ctx context.Context, keys [][]byte) error {
+	var inos []Ino
+	records := map[Ino][][]byte{}
+	for _, key := range keys {
+		_, _, ino := parseQueueKey(key)
+		inos = append(inos, ino)
+		records[ino] = append(records[ino], key)
+	}
+	slices.Sort(inos) // Neighbouring inodes share a read, and a CAS.
+	inos = slices.Compact(inos)
+	inodes, err := readInodes(f.db.View(ctx), inos)
+	if err != nil {
+		return err
+	}
+	var spent [][]byte
+	var due []Ino
+	for i, ino := range inos {
+		if !inodes[i].IsQueued() {
+			spent = append(spent, records[ino]...)
+		} else if f.isDue(&inodes[i]) {
+			due = append(due, ino)
+		}
+	}
+	var mu sync.Mutex
+	err = inParallel(due, maxFilesReaped, func(ino Ino) error {
+		isQueued, err := f.reapIfDue(ctx, ino)
+		mu.Lock()
+		defer mu.Unlock()
+		if err == nil && !isQueued {
+			spent = append(spent, records[ino]...)
+		}
+		return err
+	})
+	slices.SortFunc(spent, bytes.Compare)
+	return cmp.Or(err, f.byLeaf(ctx, spent, func(tx *txn.Tx, i int) error {
+		tx.Put(spent[i], nil)
+		return nil
+	}, nil))
+}
+
+func (f *FS) isDue(n *schema.Inode) bool {
+	if n.Is(schema.Held) {
+		return f.now()-n.LingersFrom >= holdTerm
+	}
+	return n.IsQueued() && !f.mayBeOpen(n)
+}
+
+// reapIfDue ends a hold that has lapsed, or deletes a file whose grace has passed.
+//
+// The grace starts when the lapse is noticed. An outage of the whole cluster, during which no
+// mount could renew its holds, therefore loses no file, however long it has lasted.
+func (f *FS) reapIfDue(ctx context.Context, ino Ino) (isQueued bool, _ error) {
+	var left garbage
+	err := f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
+		left = garbage{}
+		n := schema.DecodeInode(ino, tx.Get(ino.Key()))
+		switch {
+		case !f.isDue(&n):
+		case n.Is(schema.Held):
+			n.Flags &^= schema.Held | schema.HeldByRemover
+			n.LingersFrom = f.now() + holdTerm // Even a short grace must leave the mounts time to connect again.
+			tx.Put(ino.Key(), n.Encode())
+		default:
+			withChunk := n.IsOneChunk() && tx.Together(ino.Key(), ino.ChunkKey(0))
+			if withChunk {
+				left.takeChunk(tx, ino)
+			}
+			left.noteRecords(&n, withChunk)
+			tx.Put(ino.Key(), nil)
+			n = schema.Inode{}
+		}
+		isQueued = n.IsQueued()
+		return nil
+	})
+	if err != nil {
+		return true, err
+	}
+	return isQueued, f.reapNow(ctx, left)
+}

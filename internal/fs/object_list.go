@@ -1,0 +1,585 @@
+package fs
+
+import (
+	"bytes"
+	"cmp"
+	"container/heap"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"shoal/internal/fs/schema"
+	"shoal/internal/keyspace"
+	"shoal/internal/txn"
+)
+
+// A Query selects keys, in byte order.
+type Query struct {
+	Prefix, Delimiter string
+	// After excludes keys and common prefixes up to itself.
+	After string
+	Limit int
+	// SkipLinks leaves out the keys that lead through symbolic links.
+	SkipLinks bool
+}
+
+// A Listed is a key and its object (without Meta), or a common prefix.
+type Listed struct {
+	Key    string
+	Common bool
+	Object Object
+}
+
+// List returns one page of keys, and whether there are more. It fails with
+// ErrAccess if it would have to look into a directory that c may not list: a
+// client that mirrors the bucket would take the missing keys for deleted.
+//
+// It is no snapshot. But each key held its object at some moment during the call, so what is
+// found through a directory counts only if that is still in its place afterwards.
+func (f *FS) List(ctx context.Context, c Caller, bucket string, q Query) (page []Listed, more bool, err error) {
+	base := q.Prefix[:strings.LastIndexByte(q.Prefix, '/')+1]
+	began := f.now()
+	start, err := f.findPrefix(ctx, c, bucket, base, q.SkipLinks)
+	for range maxListings {
+		if err != nil || start.dir == nil || len(q.Prefix)-len(base) > MaxName {
+			return nil, false, err
+		}
+		l := &lister{f: f, ctx: ctx, view: f.db.View(ctx), c: start.c, trail: start.trail, began: began, Query: q}
+		failure := translate(l.list(start.dir, base, start.named))
+		if failure != nil && !errors.Is(failure, ErrAccess) {
+			return nil, false, failure
+		}
+		before := start.destination
+		start, err = f.findPrefix(ctx, c, bucket, base, q.SkipLinks)
+		switch {
+		case err != nil || start.destination != before:
+		case failure != nil:
+			return nil, false, failure
+		default:
+			return l.page[:min(len(l.page), q.Limit)], l.full(), nil
+		}
+	}
+	return nil, false, ErrChanged
+}
+
+// maxListings bounds how often a page is begun again, because its prefix has come to lead elsewhere.
+const maxListings = 32
+
+// A listStart is the directory that a listing's prefix leads to.
+type listStart struct {
+	destination
+	dir   *schema.Inode // or nil
+	trail trail
+	c     Caller // as it is there
+}
+
+func (f *FS) findPrefix(ctx context.Context, c Caller, bucket, base string, skipsLinks bool) (start listStart, err error) {
+	p, badPrefix := parsePath(bucket, base)
+	if errors.Is(badPrefix, ErrNoBucket) {
+		return start, badPrefix
+	}
+	err = f.run(ctx, func(tx *txn.Tx) (err error) {
+		start = listStart{c: c}
+		start.trail, err = f.follow(ctx, tx, &start.c, p)
+		if err != nil || badPrefix != nil || (start.trail.linked && skipsLinks) {
+			return err
+		}
+		to, err := f.findAtEnd(tx, start.c, start.trail, p)
+		if err != nil {
+			return ignoring(err, ErrNotFound)
+		}
+		start.destination = to
+		start.dir = watchInode(tx, to.Ino, func(past, current *schema.Inode) bool {
+			return past.Flags == current.Flags && past.Layout == current.Layout
+		})
+		return start.c.mayUseDir(start.dir, MayRead|MayExecute)
+	})
+	return start, err
+}
+
+type lister struct {
+	f     *FS
+	ctx   context.Context
+	view  *txn.View
+	c     Caller
+	trail trail // of the prefix
+	began Time
+	Query
+	page   []Listed
+	levels []*level // the outermost first
+	// sources are the directories below the prefix that the page rests on, and that are yet to be checked.
+	sources []source
+	// doubtCount is the number of doubts in all the levels.
+	doubtCount int
+}
+
+// A source is a directory as it was while it had the name that base ends with.
+type source struct {
+	dir            Ino
+	linkGeneration uint64
+	base           string // with which all its keys start
+}
+
+// full says that the page has one more key than was asked for.
+func (l *lister) full() bool { return len(l.page) > l.Limit }
+
+func (l *lister) emit(item Listed) {
+	if item.Key > l.After {
+		l.page, l.After = append(l.page, item), item.Key
+		l.relyOnLevels()
+	}
+}
+
+func (l *lister) relyOnLevels() {
+	for i := len(l.levels) - 1; i >= 0 && !l.levels[i].isReliedOn; i-- {
+		l.levels[i].isReliedOn = true
+		if at := l.levels[i]; len(at.base) > len(l.Prefix) {
+			l.sources = append(l.sources, at.source)
+		}
+	}
+}
+
+// dropMoved takes out of the page what was found below a directory that has lost its name since.
+// That may have been made at its new place. No directory can be replaced while it holds
+// anything, so each of those keys was absent at some moment. It reports whether there was any such.
+//
+// The directory's own key stays. It was read under its name, and may have passed straight to another directory.
+func (l *lister) dropMoved() (hasDropped bool, _ error) {
+	inos := make([]Ino, len(l.sources))
+	for i, s := range l.sources {
+		inos[i] = s.dir
+	}
+	l.view.Forget()
+	dirs, err := readInodes(l.view, inos)
+	if err != nil {
+		return false, err
+	}
+	for i, s := range l.sources {
+		if !dirs[i].Exists() || dirs[i].LinkGeneration != s.linkGeneration {
+			l.page = slices.DeleteFunc(l.page, func(item Listed) bool {
+				isOwnKey := item.Key == s.base && !item.Common
+				return strings.HasPrefix(item.Key, s.base) && !isOwnKey
+			})
+			l.levels = slices.DeleteFunc(l.levels, func(at *level) bool { return strings.HasPrefix(at.base, s.base) })
+			hasDropped = true
+		}
+	}
+	l.sources = nil
+	for _, at := range l.levels {
+		at.isReliedOn = false
+	}
+	return hasDropped, nil
+}
+
+// A level is a directory that a listing is in the middle of.
+type level struct {
+	source
+	layout schema.Layout
+	named  Time // see destination
+	// isReliedOn says that it has been added to the lister's sources.
+	isReliedOn bool
+	// last is the key, less base, of the last child that has been visited.
+	last string
+	// doubts are the common prefixes, in order, that are yet to be settled.
+	doubts []string
+	// renewed is when takeFreshBatch last began it again, or 0.
+	renewed Time
+
+	// The rest has been read ahead. It can be dropped, and read again from last.
+	children *merge
+	batch    []child
+	inodes   []schema.Inode // of batch
+}
+
+// maxLevelsReadAhead is how many of the innermost levels keep what they have
+// read ahead. Each may hold a page of inodes, and a child for every lane.
+const maxLevelsReadAhead = 16
+
+// list emits the keys below a directory, all of which start with base. It goes
+// no deeper than a key can reach.
+func (l *lister) list(dir *schema.Inode, base string, named Time) error {
+	l.enter(dir, base, named)
+	for {
+		failure := l.fill()
+		if failure != nil && !errors.Is(failure, ErrAccess) {
+			return failure
+		}
+		hasDropped, err := l.dropMoved()
+		switch {
+		case err != nil || !hasDropped:
+			return cmp.Or(err, failure)
+		case failure != nil:
+			return ErrChanged // The directory that may not be listed may be one that has been moved away.
+		}
+	}
+}
+
+// fill emits keys until the page is full, or there are no more.
+func (l *lister) fill() error {
+	for len(l.levels) > 0 && !l.full() {
+		at := l.levels[len(l.levels)-1]
+		if len(at.batch) == 0 {
+			if err := l.readAhead(at); err != nil {
+				return err
+			}
+		}
+		if len(at.batch) == 0 {
+			if err := l.settle(at); err != nil {
+				return err
+			}
+			l.levels = slices.Delete(l.levels, len(l.levels)-1, len(l.levels))
+			continue
+		}
+		if err := l.visitNext(at); err != nil {
+			return err
+		}
+		if l.doubtCount >= maxDoubts {
+			if err := l.settleAll(); err != nil {
+				return err
+			}
+		}
+	}
+	return l.settleAll()
+}
+
+// enter emits a directory's own key, if it is one, and makes it the innermost level.
+func (l *lister) enter(dir *schema.Inode, base string, named Time) {
+	if dir.Is(schema.Marked) && len(base) >= len(l.Prefix) {
+		l.emit(Listed{Key: base, Object: l.object(dir, named)})
+	}
+	if len(l.levels) >= maxLevelsReadAhead {
+		outer := l.levels[len(l.levels)-maxLevelsReadAhead]
+		outer.children, outer.batch, outer.inodes = nil, nil, nil
+	}
+	if !l.isPast(base) {
+		l.levels = append(l.levels, &level{source: source{dir.Ino, dir.LinkGeneration, base}, layout: dir.Layout, named: named})
+	}
+}
+
+// isPast reports whether all the keys that start with base come before l.After.
+func (l *lister) isPast(base string) bool { return l.After > base && !strings.HasPrefix(l.After, base) }
+
+// readAhead gives a level its next batch, which is empty if it has no more children.
+func (l *lister) readAhead(at *level) (err error) {
+	err = l.takeFreshBatch(at)
+	if err != nil || len(at.batch) == 0 {
+		return err
+	}
+	if !slices.ContainsFunc(at.batch, child.mayBeKey) {
+		at.inodes = make([]schema.Inode, len(at.batch))
+		return nil
+	}
+	// An inode, and all that is below it, must be read after its name. A leaf that was read
+	// for a neighbour could show a file as it was before it was put, or renamed, into place.
+	l.view.Forget()
+	inos := make([]Ino, len(at.batch))
+	for i, c := range at.batch {
+		inos[i] = c.Ino
+	}
+	at.inodes, err = readInodes(l.view, inos)
+	if err == nil {
+		err = l.forgetRenamed(at)
+	}
+	if err == nil {
+		err = l.replaceLinks(at)
+	}
+	for i := range at.inodes { // Each would otherwise keep its whole leaf in memory.
+		n := &at.inodes[i]
+		n.Tag = bytes.Clone(n.Tag)
+		n.Name = nil
+		n.Blob = nil
+	}
+	return err
+}
+
+func (l *lister) takeBatch(at *level) (err error) {
+	if at.children == nil {
+		after := at.last
+		if rest, inside := strings.CutPrefix(l.After, at.base); inside {
+			after = max(after, rest)
+		}
+		after, _, _ = strings.Cut(after, "/")
+		prefix := l.Prefix[min(len(at.base), len(l.Prefix)):]
+		at.children, err = l.children(at, prefix, after[:min(len(after), MaxName)])
+		if err != nil {
+			return err
+		}
+	}
+	at.batch, err = at.children.take(l.Limit + 1 - len(l.page))
+	return err
+}
+
+// forgetRenamed takes out of a batch the inodes that may have lost their names before they were read.
+// Few have lost any name since their entries were made, and only the entries of those are read again.
+func (l *lister) forgetRenamed(at *level) error {
+	var doubted []int
+	var keys [][]byte
+	for i, c := range at.batch {
+		if n := &at.inodes[i]; c.mayBeKey() && c.Kind != Symlink && n.Exists() && n.LinkGeneration != c.LinkGeneration {
+			keyOf := at.dir.HomeKey
+			if c.isInLane {
+				keyOf = at.dir.LaneKey
+			}
+			doubted, keys = append(doubted, i), append(keys, keyOf(l.f.laneOfName(c.name()), c.name()))
+		}
+	}
+	if doubted == nil {
+		return nil
+	}
+	view := l.f.db.View(l.ctx)
+	if err := view.Prefetch(keys); err != nil {
+		return err
+	}
+	for j, i := range doubted {
+		value, err := view.Get(keys[j])
+		if err != nil {
+			return err
+		}
+		if e := schema.DecodeEntry(value); e.Link != at.batch[i].Link || e.Written != at.batch[i].written {
+			at.inodes[i] = schema.Inode{}
+		}
+	}
+	return nil
+}
+
+// visitNext takes the first child from a level's batch, and emits or enters it.
+func (l *lister) visitNext(at *level) error {
+	c := at.batch[0]
+	n := at.inodes[0]
+	at.batch = at.batch[1:]
+	at.inodes = at.inodes[1:]
+	if c.key <= at.last || len(at.base)+len(c.key) > MaxKey {
+		return nil
+	}
+	at.last = c.key
+	if c.Kind != Regular {
+		l.doubt(at, c)
+	}
+	if !c.mayBeKey() {
+		return nil
+	}
+	// The entry is proof enough. If its file has gone since, another may have been put under the same prefix first.
+	if common := l.commonPrefix(at.base + c.key); common != "" && c.Kind == Regular {
+		l.emit(Listed{Key: common, Common: true})
+		return nil
+	}
+	if !n.Exists() && c.Kind == Symlink {
+		return nil
+	}
+	if !n.Exists() { // replaced or moved since its entry was read: the key may well be there
+		var found child
+		err := l.f.run(l.ctx, func(tx *txn.Tx) error {
+			n = schema.Inode{}
+			key, _ := l.f.locate(tx, at.dir, c.name())
+			if found = childOf(c.key, tx.Get(key)); found.Kind == c.Kind {
+				n, c.named = schema.DecodeInode(found.Ino, tx.Get(found.Ino.Key())), found.named
+				if !n.Exists() {
+					return dangling(found.Ino)
+				}
+			}
+			return nil
+		})
+		if err == nil && c.Kind == Regular && found.Kind == Symlink && !l.SkipLinks {
+			c.Kind = Symlink
+			n, c.named, err = l.f.readLinked(l.ctx, l.c, l.trail, at.base+c.key)
+		}
+		if err != nil || !n.Exists() {
+			return err
+		}
+	}
+	return l.listOne(&n, at.base+c.key, max(at.named, c.named), c.Kind == Symlink)
+}
+
+// commonPrefix returns the prefix that stands for a key in the listing, or "".
+func (l *lister) commonPrefix(key string) string {
+	cut := strings.Index(key[len(l.Prefix):], l.Delimiter)
+	if l.Delimiter == "" || cut < 0 {
+		return ""
+	}
+	return key[:len(l.Prefix)+cut+len(l.Delimiter)]
+}
+
+func (l *lister) listOne(n *schema.Inode, key string, named Time, isLink bool) error {
+	switch common := l.commonPrefix(key); {
+	case common != "":
+		if common > l.After && n.Kind == Directory && !l.countsByItself(n) {
+			if occupied, err := l.isOccupied(n.Ino, strings.TrimSuffix(key, "/"), isLink); err != nil || !occupied {
+				return err
+			}
+			if common == key && !isLink {
+				l.sources = append(l.sources, source{n.Ino, n.LinkGeneration, key})
+			}
+		}
+		l.emit(Listed{Key: common, Common: true})
+	case n.Kind == Regular:
+		l.emit(Listed{Key: key, Object: l.object(n, named)})
+	case l.isPast(key):
+	case l.c.May(n.Attr, MayRead|MayExecute):
+		l.enter(n, key, named)
+	case n.Is(schema.IsLostAndFound): // Shoal has put it there, and must not thereby end the bucket's listings.
+	default:
+		l.relyOnLevels()
+		return fmt.Errorf("list %q: %w", key, ErrAccess)
+	}
+	return nil
+}
+
+// object withholds the tag of a file that the caller may not read. A tag holds
+// digests, from which short or guessable content can be worked out.
+func (l *lister) object(n *schema.Inode, named Time) Object {
+	o := objectOf(n, named)
+	if !l.c.May(n.Attr, MayRead) {
+		o.Tag = nil
+	}
+	return o
+}
+
+// A child is an entry, under the key that orders it: a directory's ends in "/".
+type child struct {
+	key string
+	schema.Link
+	// written and isInLane tell its entry from any later one, and where that is.
+	written  Time
+	isInLane bool
+	// named is 0 for a file, whose ctime stands for it. See destination.
+	named Time
+	// rest, if not nil, bounds the entries after this one in its lane. The
+	// child then stands in the heap under its bare name, until they are read.
+	rest *[2][]byte
+}
+
+func childOf(key string, entry []byte) child {
+	c := child{key: key}
+	if c.Link, c.written = schema.DecodeLink(entry); c.Kind == Directory {
+		c.named = c.written
+	}
+	return c
+}
+
+// asDirectory returns c in the place of a directory.
+func (c child) asDirectory() child {
+	c.key += "/"
+	c.rest = nil
+	return c
+}
+
+// mayBeKey is false for a tombstone or a special file.
+func (c child) mayBeKey() bool { return c.Kind == Regular || c.Kind == Directory || c.Kind == Symlink }
+
+func (c child) name() string { return strings.TrimSuffix(c.key, "/") }
+
+// A merge yields a directory's children in key order, by merging its lanes.
+// A page costs about one leaf per lane, however large the directory.
+type merge struct {
+	view *txn.View
+	heap []child
+	// raisesDoubt says whether to yield the record of a name although it is no key.
+	raisesDoubt func(name string) bool
+}
+
+// children merges the children whose names start with prefix. It may leave out
+// those whose keys are below after.
+func (l *lister) children(at *level, prefix, after string) (*merge, error) {
+	m := &merge{view: l.view, raisesDoubt: func(name string) bool { return l.endsInName(at.base, name) }}
+	from, to := at.dir.Span(schema.EntryRecord)
+	smallHome, err := l.view.Together(from, to)
+	switch {
+	case err != nil:
+	case smallHome:
+		err = l.view.Scan(from, to, func(key, value []byte) bool {
+			if strings.HasPrefix(schema.KeyName(key), prefix) {
+				m.add(key, value, nil)
+			}
+			return true
+		})
+	default:
+		err = l.addLanes(m, at.dir.HomeKey, prefix, after)
+	}
+	if err == nil && at.layout == schema.Wide {
+		err = l.addLanes(m, at.dir.LaneKey, prefix, after)
+	}
+	return m, err
+}
+
+// addLanes adds to a merge the first child of each lane, in one of a directory's two places.
+func (l *lister) addLanes(m *merge, keyOf func(lane uint16, name string) []byte, prefix, after string) error {
+	start := max(prefix, after)
+	// The directory "a" sorts after the file "a.txt", but is stored before it.
+	for n := max(1, len(prefix)); n < len(start); n++ {
+		if start[n] < '/' && strings.HasPrefix(start, prefix) {
+			key := keyOf(l.f.laneOfName(start[:n]), start[:n])
+			value, err := l.view.Get(key)
+			if err != nil {
+				return err
+			}
+			m.add(key, value, nil)
+		}
+	}
+	starts := make([][]byte, lanes)
+	for lane := range starts {
+		starts[lane] = keyOf(uint16(lane), start)
+	}
+	err := l.view.Prefetch(starts)
+	for lane := 0; lane < lanes && err == nil; lane++ {
+		err = m.advance(&[2][]byte{starts[lane], keyspace.End(keyOf(uint16(lane), prefix))})
+	}
+	return err
+}
+
+// add puts an entry in the heap, if it may be a key or raises a doubt. It is not yet known
+// whether a link leads to a file or to a directory, so it takes the places of both.
+func (m *merge) add(key, value []byte, rest *[2][]byte) bool {
+	c := childOf(schema.KeyName(key), value)
+	c.rest, c.isInLane = rest, key[0] == keyspace.Lanes
+	if !c.mayBeKey() && (value == nil || !m.raisesDoubt(c.key)) {
+		return false
+	}
+	if c.Kind == Symlink {
+		heap.Push(m, c.asDirectory())
+	}
+	if c.Kind == Directory && rest == nil {
+		c = c.asDirectory()
+	}
+	heap.Push(m, c)
+	return true
+}
+
+// advance adds the first child in a range of one lane.
+func (m *merge) advance(rest *[2][]byte) error {
+	return m.view.Scan(rest[0], rest[1], func(key, value []byte) bool {
+		rest[0] = append(key[:len(key):len(key)], 0)
+		return !m.add(key, value, rest)
+	})
+}
+
+// take returns the next n children that may be keys, with the others between them. It stops early at maxDoubts of those.
+func (m *merge) take(n int) (batch []child, err error) {
+	others := 0
+	for len(batch)-others < n && others < maxDoubts && len(m.heap) > 0 && err == nil {
+		c := heap.Pop(m).(child)
+		if c.rest != nil {
+			if err = m.advance(c.rest); c.Kind == Directory {
+				heap.Push(m, c.asDirectory())
+				continue
+			}
+		}
+		batch = append(batch, c)
+		if !c.mayBeKey() {
+			others++
+		}
+	}
+	return batch, err
+}
+
+func (m *merge) Len() int           { return len(m.heap) }
+func (m *merge) Less(i, j int) bool { return m.heap[i].key < m.heap[j].key }
+func (m *merge) Swap(i, j int)      { m.heap[i], m.heap[j] = m.heap[j], m.heap[i] }
+func (m *merge) Push(c any)         { m.heap = append(m.heap, c.(child)) }
+
+func (m *merge) Pop() any {
+	last := m.heap[len(m.heap)-1]
+	m.heap = m.heap[:len(m.heap)-1]
+	return last
+}

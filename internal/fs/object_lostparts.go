@@ -1,0 +1,87 @@
+package fs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"shoal/internal/fs/schema"
+	"shoal/internal/txn"
+)
+
+// An upload must not be completed with a part that is known to be lost. That would replace a sound object with
+// one that cannot be read, and its client would then discard the source. So while any damage is reported, a
+// completion searches its parts. The search of a huge upload can outlast a request. Each part that passes is
+// therefore marked with a digest of the reports, and a repetition, through any front-end, goes on with the rest.
+
+const (
+	// damageSearchTime is how long one request goes on starting to search more parts.
+	damageSearchTime = 5 * time.Second
+	// partsSearchedAtOnce is also how many of them every request gets through.
+	partsSearchedAtOnce = 16
+)
+
+// ErrPartsUnchecked means that a completion must be sent again, to search the rest of its parts for damage.
+var ErrPartsUnchecked = errors.New("the upload's parts have not all been checked for damage yet")
+
+// refuseDamagedParts fails with ErrDamaged or ErrPartsUnchecked. While no damage is reported, it reads nothing.
+func (f *FS) refuseDamagedParts(ctx context.Context, parts []Part) error {
+	damage := f.data.ReportedDamage()
+	if damage.Segments == 0 {
+		return nil
+	}
+	ctx = txn.WithoutRequest(ctx)
+	mark := xxhash.Sum64String(fmt.Sprint(damage)) | 1
+	deadline := time.Now().Add(f.damageSearchTime)
+	unchecked, err := f.partsWithoutMark(ctx, parts, mark)
+	if err != nil {
+		return err
+	}
+	for len(unchecked) > 0 {
+		batch := unchecked[:min(len(unchecked), partsSearchedAtOnce)]
+		if err := inParallel(batch, len(batch), func(p Part) error { return f.searchPart(ctx, p, mark) }); err != nil {
+			return err
+		}
+		unchecked = unchecked[len(batch):]
+		if len(unchecked) > 0 && time.Now().After(deadline) {
+			return ErrPartsUnchecked
+		}
+	}
+	return nil
+}
+
+// partsWithoutMark reads the parts' inodes. They keep the mark in the place of a verifier, which only a file has.
+func (f *FS) partsWithoutMark(ctx context.Context, parts []Part, mark uint64) (unchecked []Part, _ error) {
+	inos := make([]Ino, len(parts))
+	for i, p := range parts {
+		inos[i] = p.Ino
+	}
+	inodes, err := readInodes(f.db.View(ctx), inos)
+	for i := range inodes {
+		if inodes[i].Verifier != mark {
+			unchecked = append(unchecked, parts[i])
+		}
+	}
+	return unchecked, translate(err)
+}
+
+// searchPart reads what a part has in damaged segments, and marks it if none of that is lost.
+func (f *FS) searchPart(ctx context.Context, p Part, mark uint64) error {
+	list, err := f.scanExtents(ctx, p.Ino, 0, p.Size, unlimited)
+	if err != nil {
+		return err
+	}
+	probe := f.data.NewDamageProbe()
+	for _, e := range list.Stored() {
+		if err := probe.Check(ctx, e.Ref); err != nil {
+			return fmt.Errorf("part %d: %w", p.Number, translate(err))
+		}
+	}
+	return ignoring(f.rewriteInode(ctx, p.Ino, func(n *schema.Inode) error {
+		n.Verifier = mark
+		return nil
+	}), ErrStale)
+}

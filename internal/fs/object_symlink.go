@@ -1,0 +1,213 @@
+package fs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/fs/schema"
+	"shoal/internal/txn"
+)
+
+// A key that is read may lead through symbolic links, as in latest/model.pt.
+//
+// Invariant: no link leads out of its bucket, whose name is all that the caller's grant
+// was checked against. The walk keeps the directories that it has come through, from the
+// bucket down, and ".." only takes the last of those away. It never reads a directory's
+// parent, and never starts again from the root. So a target that is absolute, or that climbs
+// above the bucket even to come back, leads nowhere. Every name on the way is read in one
+// transaction, so a rename cannot carry the walk out either.
+//
+// A change never follows a link. It replaces or removes the link itself.
+
+const (
+	// maxLinksFollowed is Linux's limit.
+	maxLinksFollowed = 40
+	// maxNamesFollowed bounds the size of the transaction. A target can have 2,048 names.
+	maxNamesFollowed = maxKeyDepth + 128
+	// maxTargetBytes bounds the targets of one walk together, and so its memory.
+	maxTargetBytes = 8 << 10
+	// linksAtOnce bounds the links that a listing follows side by side.
+	linksAtOnce = 16
+)
+
+// errLinkDangles is for a link that leads to a missing name, and so to nothing on any client.
+var errLinkDangles = fmt.Errorf("%w: a symbolic link dangles", ErrNotFound)
+
+// followLinks returns what a key leads to in a trail's bucket, which is never a link. It returns
+// ErrNotFound if that is nothing, or lies outside the bucket, or takes too many steps to find.
+func (f *FS) followLinks(tx *txn.Tx, c Caller, t trail, key string) (destination, error) {
+	return f.followLinksNoting(tx, c, t, key, func(_, _ []byte) {})
+}
+
+// followLinksNoting shows note the entry, or the tombstone, of each name on the way.
+func (f *FS) followLinksNoting(tx *txn.Tx, c Caller, t trail, key string, note func(key, value []byte)) (destination, error) {
+	dirs := []Ino{t.bucket()}
+	named := t.named
+	names := strings.Split(key, "/")
+	linksFollowed, targetBytes := 0, 0
+	for steps := 0; len(names) > 0; steps++ {
+		name, dir := names[0], dirs[len(dirs)-1]
+		names = names[1:]
+		leavesBucket := name == ".." && len(dirs) == 1
+		if leavesBucket || steps == maxNamesFollowed || len(name) > MaxName {
+			return destination{}, ErrNotFound
+		}
+		if name == "" {
+			continue
+		}
+		if err := c.maySearch(tx, dir); err != nil {
+			return destination{}, err
+		}
+		if name == ".." {
+			dirs = dirs[:len(dirs)-1]
+		}
+		if isDots(name) {
+			continue
+		}
+
+		entryKey, _ := f.locate(tx, dir, name)
+		value := tx.Get(entryKey)
+		note(entryKey, value)
+		found := schema.DecodeEntry(value)
+		if found.Kind != Regular {
+			named = max(named, found.Written)
+		}
+		switch {
+		case found.Kind == Directory:
+			dirs = append(dirs, found.Ino)
+		case found.Kind == Symlink && linksFollowed < maxLinksFollowed:
+			linksFollowed++
+			target, err := relativeTarget(tx, found.Ino)
+			if err != nil {
+				return destination{}, err
+			}
+			targetBytes += len(target)
+			namesInAll := steps + len(names) + strings.Count(target, "/")
+			if targetBytes > maxTargetBytes || namesInAll > maxNamesFollowed {
+				return destination{}, ErrNotFound
+			}
+			names = append(strings.Split(target, "/"), names...)
+		case found.Kind == Regular && len(names) == 0:
+			return destination{Link: found.Link, named: named}, nil
+		case found.Ino == 0:
+			return destination{}, errLinkDangles
+		default:
+			return destination{}, ErrNotFound
+		}
+	}
+	return destination{Link: schema.Link{Ino: dirs[len(dirs)-1], Kind: Directory}, named: named}, nil
+}
+
+// relativeTarget returns a link's target. An absolute one is a path on
+// some client, and means nothing here.
+func relativeTarget(tx *txn.Tx, ino Ino) (string, error) {
+	n := schema.DecodeInode(ino, tx.Get(ino.Key()))
+	if !n.Exists() {
+		return "", dangling(ino)
+	}
+	target, err := readBlob(&n, tx)
+	if err != nil {
+		return "", err
+	}
+	if len(target) == 0 || target[0] == '/' {
+		return "", ErrNotFound
+	}
+	return string(target), nil
+}
+
+func (t trail) bucket() Ino { return t.dirs[1] }
+
+func (p path) key() string { return strings.Join(append(slices.Clip(p.dirs[1:]), p.name), "/") }
+
+// linkedFile returns the file that a key with a link in it leads to, or nothing.
+func (f *FS) linkedFile(tx *txn.Tx, c Caller, t trail, p path) (destination, error) {
+	to, err := f.followLinks(tx, c, t, p.key())
+	if to.Kind != Regular {
+		return destination{}, ignoring(err, ErrNotFound)
+	}
+	return to, nil
+}
+
+// judgeSlot applies cond to the object that a reader would find under a slot's key.
+func (f *FS) judgeSlot(ctx context.Context, tx *txn.Tx, c Caller, t trail, p path, s *slot, cond Condition) (err error) {
+	if cond == nil {
+		return nil
+	}
+	object := destination{Link: s.Link, named: t.named}
+	if s.Kind == Symlink {
+		if object, err = f.linkedFile(tx, c, t, p); err != nil {
+			return err
+		}
+	}
+	if err := cond.asSeenBy(c).judge(tx, object); err != nil {
+		return err
+	}
+	// cond was shown nothing, so it has not agreed to the loss of what is there.
+	if s.Ino != 0 && object.Kind != Regular {
+		return ErrNotAnObject
+	}
+	return f.requireSealedFor(ctx, tx, object, cond.asSeenBy(c))
+}
+
+// refuseIfLinked keeps a delete from being acked as that of a missing key, if readers
+// would go on finding an object there.
+func (f *FS) refuseIfLinked(tx *txn.Tx, c Caller, t trail, p path) error {
+	if !t.linked {
+		return nil
+	}
+	file, err := f.linkedFile(tx, c, t, p)
+	if file.Ino != 0 {
+		tx.LeaveNoTrace() // No copy of the request can delete anything here.
+		return ErrThroughLink
+	}
+	return err
+}
+
+// replaceLinks gives each link in a level's batch the inode that it leads to, if the listing
+// is to show it. A link is in the batch twice, in the place of a file and in that of a directory.
+func (l *lister) replaceLinks(at *level) error {
+	var links errgroup.Group
+	links.SetLimit(linksAtOnce)
+	for i, c := range at.batch {
+		if c.Kind != Symlink {
+			continue
+		}
+		at.inodes[i] = schema.Inode{}
+		key := at.base + c.key
+		// A listing never descends through a link, since links can form cycles, and
+		// can make a few files look like any number.
+		mayShow := !strings.HasSuffix(key, "/") || l.commonPrefix(key) != ""
+		if mayShow && !l.SkipLinks && len(key) <= MaxKey {
+			links.Go(func() (err error) {
+				at.inodes[i], at.batch[i].named, err = l.f.readLinked(l.ctx, l.c, l.trail, key)
+				return err
+			})
+		}
+	}
+	return links.Wait()
+}
+
+// readLinked returns the inode that a key leads to, if c can get there and it is of the kind that
+// the key's last byte says. Otherwise it returns none: anybody can make a link that leads astray.
+func (f *FS) readLinked(ctx context.Context, c Caller, t trail, key string) (n schema.Inode, named Time, err error) {
+	err = f.run(ctx, func(tx *txn.Tx) error {
+		to, err := f.followLinks(tx, c, t, key)
+		if err != nil {
+			return err
+		}
+		if (to.Kind == Directory) != strings.HasSuffix(key, "/") {
+			return ErrNotFound
+		}
+		n, named = schema.DecodeInode(to.Ino, tx.Get(to.Ino.Key())), to.named
+		return nil
+	})
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrAccess) || errors.Is(err, ErrStale) {
+		return schema.Inode{}, 0, nil
+	}
+	return n, named, err
+}

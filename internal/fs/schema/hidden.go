@@ -1,0 +1,80 @@
+package schema
+
+import (
+	"strconv"
+	"strings"
+)
+
+// HiddenPrefix starts the name under which a native mount keeps a file that has been
+// unlinked while open. To programs that name has gone, so no client counts it as a link.
+// One that gets a lock on the file can then tell that it has been removed meanwhile.
+const HiddenPrefix = ".shoal-unlinked-"
+
+func IsHidden(name string) bool { return strings.HasPrefix(name, HiddenPrefix) }
+
+// ShownLinks is the count of links that a machine is told.
+func (a Attr) ShownLinks(to Machine) uint32 {
+	if a.IsLingering {
+		return 0
+	}
+	hidden := a.HiddenLinks
+	if a.HiddenBy != 0 && a.HiddenBy != to {
+		hidden++
+	}
+	return a.Links - min(hidden, a.Links)
+}
+
+// A Machine is a hash of a client's host name. 0 is none.
+type Machine uint32
+
+// HiddenByLinuxAs returns the file to which Linux would give a name, or 0. It is made
+// of ".nfs", the file's number, and a counter. A copy of such a file has another number.
+func HiddenByLinuxAs(name string) Ino {
+	const prefix, numberDigits, counterDigits = ".nfs", 16, 8
+	if len(name) != len(prefix)+numberDigits+counterDigits || !strings.HasPrefix(name, prefix) {
+		return 0
+	}
+	number, _ := strconv.ParseUint(name[len(prefix):][:numberDigits], 16, 64)
+	return Ino(number)
+}
+
+func (n *Inode) IsHiddenByLinuxAs(name string) bool { return HiddenByLinuxAs(name) == n.Ino }
+
+// LoseName allows for a hidden name that was made before those were counted.
+func (n *Inode) LoseName(name string) {
+	if IsHidden(name) && n.HiddenLinks > 0 {
+		n.HiddenLinks--
+	}
+	if n.IsHiddenByLinuxAs(name) {
+		n.HiddenBy = 0
+	}
+}
+
+// isHiddenDir reports whether a mount has removed a directory, and keeps it for its open files.
+func (n *Inode) isHiddenDir() bool { return n.Kind == Directory && IsHidden(string(n.Name)) }
+
+// formerNamePrefix starts the name in the inode of a hidden directory, and the name that it had
+// follows. To programs that is what was removed, so it is what the trash must show.
+const formerNamePrefix = HiddenPrefix + "/"
+
+// RenameDir gives a directory's inode the name of its new entry.
+func (n *Inode) RenameDir(name string, staysInParent bool) {
+	former := n.OwnName()
+	if IsHidden(name) && staysInParent && !IsHidden(former) {
+		name = formerNamePrefix + former
+	}
+	n.Name = []byte(name)
+}
+
+// OwnName is a directory's name, or if it is hidden, the one that it had.
+func (n *Inode) OwnName() string { return strings.TrimPrefix(string(n.Name), formerNamePrefix) }
+
+func (n *Inode) HasFormerName() bool {
+	return n.Kind == Directory && strings.HasPrefix(string(n.Name), formerNamePrefix)
+}
+
+// IsGoneFor reports whether a client that wants a new name in a directory must get ErrStale,
+// as it would if the directory had really been removed. It has come by a cached handle, and
+// must look its path up again, or its file would be saved where nobody finds it. Hidden names
+// are let in, so that a copy of the tree can be made.
+func (n *Inode) IsGoneFor(name string) bool { return n.isHiddenDir() && !IsHidden(name) }

@@ -1,0 +1,498 @@
+package fs
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/codec"
+	"shoal/internal/fs/schema"
+	"shoal/internal/keyspace"
+	"shoal/internal/pace"
+	"shoal/internal/project"
+	"shoal/internal/txn"
+)
+
+// A tree is removed in two steps. One transaction takes away the name of its top
+// directory, which is then detached, and writes a record of the removal. Upkeep later
+// takes the tree apart with ordinary deletes. Those have the rights of whoever asked for
+// the removal, so they do just what that user's own rm -r would. Whatever they may not
+// delete is put back.
+//
+// Clients that hold handles below the top are shut out before the ack: see trash_removedtree.go.
+// From the first step on, no directory can be moved into the tree or out of it: see pinAncestors.
+// Otherwise the deletes could carry on in a directory that had been moved to safety.
+// Nor can a file be moved in: see entersRemovedTree.
+//
+// NFS has no call for all this. So the top of each project has a drop box: a directory
+// that can be looked up but is not listed, and that removes whatever is renamed into it.
+
+// DropBoxName is the name of a drop box. An entry that had that name before its
+// directory became a project hides it.
+const DropBoxName = ".trash"
+
+var errDropBox = fmt.Errorf("%w: things can only be moved into %s", ErrAccess, DropBoxName)
+
+// keepDropBoxName refuses a new entry that would hide a drop box. Its owner would be
+// handed whatever other users meant to remove.
+func keepDropBoxName(tx *txn.Tx, s *slot) error {
+	hidesBox := s.name == DropBoxName && s.Ino == 0 && watchInode(tx, s.dir, nil).IsProjectTop()
+	if hidesBox && !s.isRegained {
+		return fmt.Errorf("%w: the name %s is reserved at the top of a project", ErrAccess, DropBoxName)
+	}
+	return nil
+}
+
+// A removal is stored as varints.
+//
+//	| at | deadline | uid | gid | count | group ... | [ 1, if it is of a bucket ]
+type removal struct {
+	top Ino
+	at  Time // the top's RemovedAt
+	by  Caller
+	// deadline, if not 0, is the latest that any clock can have read when the request arrived.
+	// Later writes in the tree leave no stamp on the top, and so cannot refuse the request.
+	// Instead the deletes spare all that has changed since the deadline.
+	deadline Time
+	// isOfBucket says that the top was a closed bucket, which held only links and directories.
+	// To the trash those are ordinary deletes, so a restore also brings back the keys that went before.
+	isOfBucket bool
+	// keepsNoLinks is not stored. It is set by a session that is about to empty the trash.
+	keepsNoLinks bool
+}
+
+func removalKey(top Ino) []byte { return codec.Writer{keyspace.Removals}.Word(uint64(top)) }
+
+func parseRemovalKey(key []byte) Ino { return Ino(binary.BigEndian.Uint64(key[1:])) }
+
+// maxRemovalGroups keeps a removal within one record. To leave groups out could give a
+// caller the rights of others, which may be wider, so more are refused.
+const maxRemovalGroups = 256
+
+func (r *removal) encode() []byte {
+	w := codec.Writer(nil).Int(int64(r.at)).Int(int64(r.deadline)).
+		Uint(uint64(r.by.UID)).Uint(uint64(r.by.GID)).Uint(uint64(len(r.by.Groups)))
+	for _, group := range r.by.Groups {
+		w = w.Uint(uint64(group))
+	}
+	if r.isOfBucket {
+		w = w.Byte(1)
+	}
+	return w
+}
+
+func readRemoval(r *codec.Reader, top Ino) *removal {
+	found := &removal{top: top, at: Time(r.Int()), deadline: Time(r.Int())}
+	found.by = Caller{UID: uint32(r.Uint()), GID: uint32(r.Uint()), removal: found}
+	for range r.Count() {
+		found.by.Groups = append(found.by.Groups, uint32(r.Uint()))
+	}
+	if r.More() {
+		r.Require(r.Byte() == 1)
+		found.isOfBucket, found.by.emptiesBucket = true, true
+	}
+	return found
+}
+
+func decodeRemoval(top Ino, value []byte) *removal {
+	r := codec.NewReader(value)
+	return readRemoval(&r, top)
+}
+
+func checkRemoval(key, value []byte) error {
+	r := codec.NewReader(value)
+	readRemoval(&r, 0)
+	r.Require(len(key) == len(removalKey(0)))
+	return r.End()
+}
+
+// RemoveTree removes a name, and all that is below it, at one instant.
+func (f *FS) RemoveTree(ctx context.Context, c Caller, dir Ino, name string) (Delta, error) {
+	if err := checkName(name); err != nil {
+		return Delta{}, err
+	}
+	if isDots(name) {
+		return Delta{}, ErrInvalid
+	}
+	return f.removeTree(f.begin(ctx, c), c, dir, name, 0)
+}
+
+// removeTree insists that dir is in the given project, unless that is 0.
+func (f *FS) removeTree(ctx context.Context, c Caller, dir Ino, name string, within Ino) (Delta, error) {
+	if len(c.Groups) > maxRemovalGroups {
+		return Delta{}, ErrInvalid
+	}
+	var d dirChange
+	var u unlinking
+	var r *removal
+	var warning forewarning
+	var repeated bool
+	err := f.runDelete(ctx, func(tx *txn.Tx) (err error) {
+		d.reset()
+		u.garbage, r = garbage{}, nil
+		s := f.getSlot(tx, dir, name)
+		if _, repeated = s.repeats(tx, c); repeated {
+			d.repeatedIn = dir
+			return nil
+		}
+		switch err := f.openDir(tx, c, dir, &d); {
+		case err != nil:
+			return err
+		case s.Ino == 0:
+			return ErrNotFound
+		case within != 0 && d.Project != within:
+			return ErrCrossProject
+		}
+		if s.Kind == Directory {
+			r, err = f.detach(ctx, tx, c, &d, s)
+		} else {
+			err = f.unlink(ctx, tx, c, &d, s, &u)
+		}
+		if err != nil {
+			return err
+		}
+		if r != nil && r.deadline != 0 {
+			if err := f.forewarn(ctx, tx, &warning, s.Ino, d.Project); err != nil {
+				return err
+			}
+		}
+		f.setSlot(tx, c, s, schema.Link{})
+		return f.touchDir(ctx, tx, &d, -subdirs(s.Kind))
+	})
+	if err != nil {
+		return Delta{}, err
+	}
+	f.reap(u.garbage)
+	err = f.closeDir(ctx, &d)
+	switch {
+	case err != nil:
+	case repeated:
+		err = f.markTreeRemovedAgain(ctx, dir, name)
+	case r != nil:
+		err = f.markTreeRemoved(ctx, r)
+	}
+	return d.Delta, err
+}
+
+// detach makes tx the first step of a tree's removal, but for the slot itself.
+func (f *FS) detach(ctx context.Context, tx *txn.Tx, c Caller, d *dirChange, s *slot) (*removal, error) {
+	// To the keys below it, this is a rename of the directory.
+	if err := f.move(ctx, tx, c, d, s, s.dir); err != nil {
+		return nil, err
+	}
+	if !c.May(watchInode(tx, s.Ino, nil).Attr, MayRead|MayWrite|MayExecute) {
+		return nil, ErrAccess
+	}
+	// Writes below leave no stamp on the top. A client that looks the tree up must not find it, if it is yet to go.
+	tx.CommitWhileYoung()
+	request := tx.Request()
+	r := &removal{top: s.Ino, at: f.now(), by: c.identity()}
+	if !c.Arrived.IsZero() {
+		arrived := request.Stamp().Time().Add(-c.waitedUnread())
+		r.deadline = timeOf(arrived.Add(txn.ClockError))
+	}
+	editInode(tx, s.Ino, func(n *schema.Inode) error {
+		n.Flags |= schema.RemovedTreeTop
+		n.Name, n.RemovedAt = []byte(s.name), r.at
+		return nil
+	})
+	if d.Project == 0 {
+		noteTrashBelow(tx, d.Inode) // It may be removed before the tree has been taken apart.
+	}
+	value := r.encode()
+	tx.Rewrite(removalKey(s.Ino), func([]byte) ([]byte, error) { return value, nil })
+	return r, nil
+}
+
+// Removals visits the tops of the trees that are yet to be taken apart, until visit returns false.
+func (f *FS) Removals(ctx context.Context, visit func(top Ino) bool) error {
+	prefix := []byte{keyspace.Removals}
+	return translate(f.db.Scan(ctx, prefix, keyspace.End(prefix), func(key, _ []byte) bool {
+		return visit(parseRemovalKey(key))
+	}))
+}
+
+// removedTreeTops returns the inodes of those tops.
+func (f *FS) removedTreeTops(ctx context.Context) ([]schema.Inode, error) {
+	var tops []Ino
+	err := f.Removals(ctx, func(top Ino) bool {
+		tops = append(tops, top)
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	inodes, err := readInodes(f.db.View(ctx), tops)
+	return slices.DeleteFunc(inodes, func(n schema.Inode) bool { return !n.Is(schema.RemovedTreeTop) }), translate(err)
+}
+
+var (
+	errRemovalEnded = errors.New("another session has finished the removal")
+	errSpared       = errors.New("changed since the removal was asked for")
+)
+
+// FinishRemoval takes a removed tree apart. It may be stopped at any point, and several
+// sessions may do it at once.
+func (f *FS) FinishRemoval(ctx context.Context, top Ino) error {
+	return f.finishRemoval(ctx, top, false)
+}
+
+func (f *FS) finishRemoval(ctx context.Context, top Ino, keepsNoLinks bool) error {
+	// retryPause is for clients that still create in the tree as fast as it is emptied.
+	const retryPause = 100 * time.Millisecond
+	ctx = txn.WithoutRequest(ctx)
+	for {
+		value, err := f.db.Get(ctx, removalKey(top))
+		if err != nil || value == nil {
+			return translate(err)
+		}
+		if err := f.adoptForTrash(ctx, top); err != nil {
+			return err
+		}
+		p := &removalPass{f: f, ctx: ctx, removal: decodeRemoval(top, value), deletes: make(chan struct{}, maxRemovalDeletes)}
+		p.keepsNoLinks = keepsNoLinks
+		err = p.run()
+		switch {
+		case errors.Is(err, errRemovalEnded):
+		case !errors.Is(err, ErrNotEmpty):
+			return err
+		case p.progressed.Load():
+		case p.lackedRoom.Load():
+			return errNoRoomForName // The tree stays removed, and is tried again later.
+		case p.refused.Load():
+			if err := f.putBack(ctx, p.removal); !errors.Is(err, errRemovalEnded) {
+				return err
+			}
+		}
+		if err := pace.Sleep(ctx, retryPause); err != nil {
+			return err
+		}
+	}
+}
+
+const (
+	// maxRemovalDeletes bounds the deletes in progress in one tree. While the session's
+	// clients are waiting, each is followed by a rest that is removalYield times as long.
+	maxRemovalDeletes = 128
+	removalYield      = 3
+)
+
+// A removalPass is one walk over a removed tree, which deletes all that it may.
+type removalPass struct {
+	f   *FS
+	ctx context.Context
+	*removal
+	deletes                         chan struct{} // a semaphore
+	progressed, refused, lackedRoom atomic.Bool
+}
+
+// run returns ErrNotEmpty if anything is left.
+func (p *removalPass) run() error {
+	w := p.f.newWalker(p.ctx, p.by)
+	w.enter, w.leave, w.unlisted = p.enter, p.delete, p.note
+	w.files = func(dir Ino, files []DirEntry) error {
+		if err := p.f.measureIfDue(p.ctx); err != nil {
+			return err
+		}
+		return inParallel(files, maxRemovalDeletes, func(e DirEntry) error { return p.delete(dir, e) })
+	}
+	if err := w.walk(p.top); err != nil {
+		return err
+	}
+	return p.deleteTop()
+}
+
+// note returns nil for a failure that leaves the rest of the pass worth doing.
+func (p *removalPass) note(err error) error {
+	if errors.Is(err, errNoRoomForName) {
+		p.lackedRoom.Store(true)
+		return nil
+	}
+	if err != nil && ignoring(err, ErrAccess, ErrNotOwner, errSpared, errTooDeep) == nil {
+		p.refused.Store(true)
+		return nil
+	}
+	return ignoring(err, ErrNotFound, ErrStale, ErrNotEmpty)
+}
+
+func (p *removalPass) enter(parent Ino, dir DirEntry) (bool, error) {
+	err := p.f.run(p.ctx, func(tx *txn.Tx) error {
+		return cmp.Or(p.by.maySearch(tx, parent), p.check(tx, p.f.getSlot(tx, parent, dir.Name), dir))
+	})
+	return err == nil, p.note(err)
+}
+
+func (p *removalPass) delete(dir Ino, e DirEntry) error {
+	p.deletes <- struct{}{}
+	defer func() { <-p.deletes }()
+	var err error
+	p.f.db.Foreground().Yielding(p.ctx, removalYield, func() {
+		_, err = p.f.remove(p.ctx, p.by, dir, e.Name, schema.Entry{}, func(tx *txn.Tx, s *slot) error { return p.check(tx, s, e) })
+	})
+	if err == nil {
+		p.progressed.Store(true)
+	}
+	return p.note(err)
+}
+
+// check makes tx depend on e being due to go.
+//
+// A session could pause after it has checked the top, and wake when the tree has been put back.
+func (p *removalPass) check(tx *txn.Tx, s *slot, e DirEntry) error {
+	tx.HoldWatches()
+	top := watchInode(tx, p.top, func(past, current *schema.Inode) bool { return past.RemovedAt == current.RemovedAt })
+	switch {
+	case !top.Is(schema.RemovedTreeTop) || top.RemovedAt != p.at:
+		return errRemovalEnded
+	case s.Ino != e.Ino:
+		return ErrNotFound
+	case p.spares(tx, s):
+		return errSpared
+	case p.deadline != 0 && s.Written > p.deadline:
+		return errSpared
+	case s.Kind == Directory:
+		return nil
+	}
+	n := schema.DecodeInode(s.Ino, tx.Get(s.Ino.Key()))
+	switch {
+	case n.Links > 1:
+		return nil // Its bytes stay.
+	case p.deadline != 0 && n.LastSaved() > p.deadline:
+		return errSpared
+	}
+	return p.f.requireSealed(p.ctx, tx, &n)
+}
+
+// end makes tx delete a removal's record, if that is still as it was read.
+func (r *removal) end(tx *txn.Tx) error {
+	if !bytes.Equal(tx.Get(removalKey(r.top)), r.encode()) {
+		return errRemovalEnded
+	}
+	tx.Put(removalKey(r.top), nil)
+	return nil
+}
+
+func (p *removalPass) deleteTop() error {
+	var proof vacancy
+	var top schema.Inode
+	err := p.f.runDelete(p.ctx, func(tx *txn.Tx) error {
+		if err := p.end(tx); err != nil {
+			return err
+		}
+		top = schema.DecodeInode(p.top, tx.Get(p.top.Key()))
+		if !top.Is(schema.RemovedTreeTop) {
+			return nil // Only damage, or its repair, can leave a record like that.
+		}
+		if err := p.f.requireVacant(p.ctx, tx, p.top, &proof); err != nil {
+			return err
+		}
+		id := p.f.trashFor(p.ctx, tx, &top, top.Project)
+		keep := wantsTrash(tx, id)
+		editInode(tx, p.top, func(n *schema.Inode) error {
+			n.Flags = n.Flags&^schema.RemovedTreeTop | schema.Trashed
+			n.SetFlag(schema.RemovedWithTree|schema.WasTreeTop, !p.isOfBucket)
+			n.Project = id
+			if !keep {
+				n.Ino = 0
+			}
+			return nil
+		})
+		return nil
+	})
+	if err == nil && top.Parent == Root && top.Is(schema.RemovedTreeTop) {
+		err = p.f.abortAll(p.ctx, p.top)
+	}
+	return err
+}
+
+// asideSuffix, and a number, end the name of what is put back when its own name has been taken.
+const asideSuffix = ".not-removed-"
+
+var asideSuffixes = regexp.MustCompile(regexp.QuoteMeta(asideSuffix) + `[0-9a-f]{8}(/|$)`)
+
+// formerPath returns a path as it was before any directory in it was put back under another name.
+func formerPath(path string) string {
+	if !strings.Contains(path, asideSuffix) {
+		return path
+	}
+	return asideSuffixes.ReplaceAllString(path, "$1")
+}
+
+// putBack gives what is left of a removed tree its name again, or one like it.
+func (f *FS) putBack(ctx context.Context, r *removal) error {
+	for attempt := 0; ; attempt++ {
+		top, err := f.readInode(ctx, r.top)
+		if err != nil || !top.Is(schema.RemovedTreeTop) {
+			return cmp.Or(ignoring(err, ErrStale), errRemovalEnded)
+		}
+		parent, err := f.GetAttr(ctx, top.Parent)
+		if errors.Is(err, ErrStale) {
+			parent, err = f.lostAndFoundFor(ctx, top.Project)
+		}
+		if err == nil {
+			err = f.adoptDetached(ctx, r.top, parent.Project)
+		}
+		if err != nil {
+			return err
+		}
+		name := string(top.Name)
+		if attempt > 0 {
+			// Another user could take any name that can be guessed.
+			suffix := fmt.Sprintf(asideSuffix+"%08x", uint32(f.session.Random()))
+			name = name[:min(len(name), MaxName-len(suffix))] + suffix
+		}
+		err = f.relink(ctx, &top, parent.Ino, name, false, r.end)
+		if ignoring(err, ErrExists, ErrStale, ErrCrossProject) != nil || err == nil {
+			return err
+		}
+	}
+}
+
+// lostAndFoundFor returns the place for a project's leftovers whose directory has gone. They must
+// stay under its quota, since their owner's handles still work.
+func (f *FS) lostAndFoundFor(ctx context.Context, id Ino) (Attr, error) {
+	if id != 0 {
+		found, err := f.lostAndFound(ctx, id)
+		if !errors.Is(err, ErrStale) {
+			return found, err
+		}
+	}
+	return f.lostAndFound(ctx, Root)
+}
+
+// adoptForTrash adopts a tree that was removed from a project before its adoption had got so far.
+// That would never find it, and its files would have no trash.
+func (f *FS) adoptForTrash(ctx context.Context, top Ino) error {
+	id, err := f.readProjectAbove(ctx, top)
+	if err != nil || id == 0 {
+		return err
+	}
+	if p, err := f.ledger.Get(ctx, project.ID(id)); err != nil || p.Trash == 0 {
+		return translate(err)
+	}
+	// Whoever makes room in a full cluster must be able to finish the removal.
+	return ignoring(f.adoptDetached(ctx, top, id), ErrNoSpace)
+}
+
+// adoptDetached gives a removed tree a project.
+func (f *FS) adoptDetached(ctx context.Context, top, id Ino) error {
+	err := f.rewriteInode(ctx, top, func(n *schema.Inode) error {
+		if n.Is(schema.RemovedTreeTop) && n.Project != id && !n.IsProjectTop() && !n.Is(schema.Adopting) {
+			n.Project = id
+			n.Flags |= schema.Adopting
+		}
+		return nil
+	})
+	if err != nil {
+		return ignoring(err, ErrStale)
+	}
+	return f.Adopt(ctx, top)
+}

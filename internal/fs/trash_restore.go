@@ -1,0 +1,665 @@
+package fs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+
+	"shoal/internal/fs/schema"
+	"shoal/internal/txn"
+)
+
+// RestoreOptions narrow or widen a restore.
+type RestoreOptions struct {
+	// Since, if not 0, leaves out the files that were deleted before then.
+	Since Time
+	// Before, if not 0, leaves out what was deleted from then on. It reaches older versions.
+	Before Time
+	// Period, if not empty, is how those two were given. It tells that a command is being run
+	// again, although "two hours ago" means another time by then.
+	Period string
+	// Replace lets the files below the path take the place of those that have their names
+	// now, which then go to the trash. The file at the path itself always does.
+	Replace bool
+	// Resume carries on with an unfinished restore of the same path and options, and restores nothing else.
+	Resume bool
+	// Afresh forgets such a restore.
+	Afresh bool
+	// Report, if not nil, is given the outcome before the restore forgets its choice. A command that
+	// is killed before it has said that it is done must find that choice when it is run again.
+	Report func(Restoration)
+}
+
+// A Restoration says what a restore did.
+type Restoration struct {
+	Files, Directories, Bytes int64
+	// Skipped are the paths of what stayed in the trash, because its name is taken.
+	Skipped []string
+	// Unlinkable are names of files that had others, and that have since been deleted for good or
+	// moved to another project.
+	Unlinkable []string
+	// MayBeIncomplete says that some of what was asked for may have been deleted for good before it could be restored.
+	MayBeIncomplete bool
+	// Resumed, if not 0, is when the restore began that this one has carried on with.
+	Resumed Time
+}
+
+// Restore puts back what was last deleted at a clean path and at each path below it,
+// with the directories above that it needs. Each item comes back by itself, with its
+// owner and mode. If it is interrupted, the same call carries on: see restorePlan. It checks no
+// permissions, and fails with ErrNotFound if there is nothing to restore.
+func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restoration, error) {
+	r := &restorer{f: f, ctx: ctx, since: o.Since, areLinksCounted: f.session.Map().LinksCounted, hold: f.holdPurges(ctx)}
+	defer r.hold.release()
+	if err := f.FinishRemovalsAround(ctx, top); err != nil {
+		return Restoration{}, err
+	}
+	items, paths, err := f.restorableAround(ctx, top)
+	if err != nil {
+		return Restoration{}, err
+	}
+	r.paths = paths
+	prefix := planPrefix(top, o)
+	plan, err := f.findPlan(ctx, prefix)
+	if err != nil {
+		return Restoration{}, err
+	}
+	if o.Resume && plan == nil {
+		return Restoration{}, ErrNothingToResume
+	}
+	if o.Afresh && plan != nil {
+		if err := f.dropPlans(ctx, prefix); err != nil {
+			return Restoration{}, err
+		}
+		return f.Restore(ctx, top, o) // The listing has what only that plan kept.
+	}
+	asFirstGiven := o
+	if plan != nil {
+		asFirstGiven.Since = min(o.Since, plan.oldest())
+	}
+	aside := findPutBackAside(items, top, asFirstGiven)
+	if aside != nil {
+		if err := r.mayRejoin(aside); err != nil {
+			return Restoration{}, err
+		}
+		items = aside.membersAmong(items)
+	}
+	r.noteDirectories(items)
+	var chosen []*TrashItem
+	if plan != nil {
+		chosen, err = r.carryOn(plan, items, top, o, prefix)
+	} else {
+		chosen, err = r.begin(items, top, o, prefix)
+	}
+	r.hold.release()
+	if err == nil && aside != nil {
+		err = r.rejoin(aside, o.Replace)
+	}
+	if err == nil {
+		err = r.restoreAll(chosen, top, o.Replace)
+	}
+	if err == nil && !r.hasLostDirectory && aside != nil {
+		err = r.removeEmptied(aside)
+	}
+	if err == nil && r.hasLostDirectory {
+		err = errDirectoryRemoved
+	}
+	slices.Sort(r.done.Skipped)
+	slices.Sort(r.done.Unlinkable)
+	r.done.Skipped = slices.Compact(r.done.Skipped)
+	foundNothing := r.done.Files+r.done.Directories == 0 && r.done.Skipped == nil && r.done.Unlinkable == nil
+	if err != nil {
+		return r.done, err
+	}
+	if foundNothing && r.done.Resumed == 0 {
+		return r.done, cmp.Or(f.dropPlans(ctx, prefix), ErrNotFound)
+	}
+	if o.Report != nil {
+		o.Report(r.done)
+	}
+	// An error would ask for another run, which would undo this one if the plan had gone after all.
+	// A plan that stays only makes the next run say that it has finished this one.
+	_ = f.dropPlans(ctx, prefix)
+	return r.done, nil
+}
+
+// restorableAround lists the trash again if a hidden directory goes there meanwhile.
+func (f *FS) restorableAround(ctx context.Context, top string) ([]TrashItem, *atlas, error) {
+	const maxListings = 8
+	for listings := 1; ; listings++ {
+		paths := f.newAtlas()
+		items, err := f.trashWithMovedNames(ctx, paths, top)
+		if err == nil {
+			err = f.reprievePlanned(ctx, items)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		hidden, err := f.hiddenAround(ctx, paths, top)
+		if !errors.Is(err, ErrChanged) || listings == maxListings {
+			items = append(items, hidden...)
+			slices.SortFunc(items, byPathAndAge)
+			return items, paths, err
+		}
+	}
+}
+
+// noteDirectories starts from a new listing of the trash.
+func (r *restorer) noteDirectories(items []TrashItem) {
+	r.trashedDirs = map[Ino]*TrashItem{}
+	r.homes = map[Ino]Ino{}
+	for i, item := range items {
+		if item.Kind == Directory && !item.isKey() {
+			r.trashedDirs[item.Ino] = &items[i]
+		}
+	}
+}
+
+// begin chooses what to restore, and writes that down.
+func (r *restorer) begin(items []TrashItem, top string, o RestoreOptions, prefix []byte) ([]*TrashItem, error) {
+	chosen, err := r.chooseLatest(items, top, o)
+	if err != nil || len(chosen) == 0 {
+		return nil, cmp.Or(err, ErrNotFound)
+	}
+	return chosen, r.writeDown(newPlan(r.hold.began, r.paths, items, chosen), chosen, chosen, prefix)
+}
+
+// chooseLatest returns what was last deleted at top and at each path below it, by path.
+func (r *restorer) chooseLatest(items []TrashItem, top string, o RestoreOptions) ([]*TrashItem, error) {
+	items, err := r.withoutEarlierLosses(items, top, o)
+	if err != nil {
+		return nil, err
+	}
+	return withoutExpiredDirectories(r.withoutOlderVersions(items, r.choose(items, top, o)), top), nil
+}
+
+// writeDown stores the plan of the chosen items. Those that no earlier plan has kept are also in fresh.
+func (r *restorer) writeDown(plan restorePlan, chosen, fresh []*TrashItem, prefix []byte) (err error) {
+	var names, oldestKey Time
+	for _, item := range chosen {
+		isFile := item.Kind != Directory && item.standsFor == 0
+		item.standsAlone = isFile && !item.withTree && !item.isReprieved && r.trashedDirs[item.parent] == nil
+		if item.standsFor != 0 {
+			names++
+		}
+		if r.wantsKey(item) && (oldestKey == 0 || item.keyDeleted < oldestKey) {
+			oldestKey = item.keyDeleted
+		}
+	}
+	notes := map[Ino]Time{namesNote: names, oldestKeyNote: oldestKey}
+	r.done.MayBeIncomplete, err = r.f.writePlan(r.ctx, prefix, plan, notes, func() (bool, error) {
+		isTooLate, err := r.f.isTooLateFor(r.ctx, fresh, r.hold.safeSince(r.f.now()))
+		if err != nil || isTooLate || r.done.MayBeIncomplete {
+			return err == nil, err
+		}
+		return r.f.hasLostAName(r.ctx, chosen)
+	})
+	return err
+}
+
+// withoutEarlierLosses is for a removed tree that has been put back, or restored, in part. Its directories are
+// then not in the trash, to tell choose what had been deleted from them before the removal.
+// There may be several such trees below top, and each has its own instant.
+func (r *restorer) withoutEarlierLosses(items []TrashItem, top string, o RestoreOptions) ([]TrashItem, error) {
+	removedAt := map[Ino]Time{}
+	for _, item := range items {
+		if item.isRestOfTree() && isWithin(item.Path, top) && item.Path != top && (o.Before == 0 || item.Deleted < o.Before) {
+			removedAt[item.tree] = max(removedAt[item.tree], item.Deleted)
+		}
+	}
+	if len(removedAt) == 0 {
+		return items, nil
+	}
+	var here place
+	paths := r.f.newAtlas()
+	found, err := r.f.Find(r.ctx, Caller{}, top)
+	if err == nil {
+		here, err = paths.placeOf(r.ctx, found.Ino)
+	}
+	removedFrom := map[string]Time{}
+	for tree, at := range removedAt {
+		if where := r.paths.places[tree]; where.below == 0 { // Otherwise that is the path of a directory above.
+			removedFrom[where.path] = at
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(items), func(item TrashItem) bool {
+		at, isKnown := removedAt[item.tree]
+		if !isKnown && item.Deleted < latestAtOrAbove(removedFrom, item.Path) {
+			return true // It is of an earlier directory at the path of one of those trees.
+		}
+		if !isKnown {
+			at = removedAt[here.tree] // It may be of an earlier directory at top.
+		}
+		return item.Deleted < at && (isKnown || item.inPutBack || paths.putBack[found.Ino])
+	}), ignoring(err, ErrNotFound, ErrStale, ErrNotDir)
+}
+
+// isRestOfTree reports whether an item was removed with a tree, and its directory has come back without it.
+func (item *TrashItem) isRestOfTree() bool { return item.withTree && !item.isTreeTop && item.inPutBack }
+
+// latestAtOrAbove returns the latest of the times of a path and the directories above it.
+func latestAtOrAbove(times map[string]Time, path string) (latest Time) {
+	for ; path != ""; path = path[:strings.LastIndexByte(path, '/')] {
+		latest = max(latest, times[path])
+	}
+	return latest
+}
+
+// withoutOlderVersions leaves out the rest of a tree that has come back in part, where a later directory
+// of the same path has been chosen. choose would have, if the older one were still in the trash.
+// What has been deleted from that tree since it came back is not of its rest. An empty directory is no later version.
+func (r *restorer) withoutOlderVersions(items []TrashItem, chosen []*TrashItem) []*TrashItem {
+	removedAt := map[Ino]Time{}
+	for _, item := range items {
+		if item.isRestOfTree() {
+			removedAt[item.tree] = max(removedAt[item.tree], item.Deleted)
+		}
+	}
+	removedFrom := map[string]Time{}
+	hasContents := map[Ino]bool{}
+	for _, item := range slices.Backward(chosen) {
+		if hasContents[item.Ino] && !item.isKey() {
+			removedFrom[item.Path] = item.Deleted
+		}
+		hasContents[item.parent] = true
+	}
+	return slices.DeleteFunc(chosen, func(item *TrashItem) bool {
+		if item.Deleted > removedAt[item.tree] {
+			return false
+		}
+		dir := item.parent
+		for depth := 0; r.paths.places[dir].tree != 0 && depth < maxAncestors; depth++ {
+			if r.paths.putBack[dir] && item.Deleted < removedFrom[r.paths.places[dir].path] {
+				return true
+			}
+			dir = r.paths.parents[dir]
+		}
+		return false
+	})
+}
+
+// restoreAll brings back directories first, then files, and last the further names of files and the keys of directories.
+func (r *restorer) restoreAll(chosen []*TrashItem, top string, replace bool) error {
+	var files, names []*TrashItem
+	for _, item := range chosen {
+		if dir := r.trashedDirs[item.Ino]; dir != nil {
+			dir.isChosen = true
+		}
+	}
+	for _, item := range chosen {
+		dir := item.parent
+		switch {
+		case item.isKey():
+			names = append(names, item)
+		case item.Kind == Directory:
+			dir = item.Ino
+		case item.standsFor != 0:
+			names = append(names, item)
+		default:
+			files = append(files, item)
+		}
+		if _, err := r.home(dir); err != nil {
+			return err
+		}
+	}
+	restore := func(item *TrashItem) error {
+		_, err := r.restore(item, r.homes[item.parent], replace || item.Path == top)
+		return err
+	}
+	if err := inParallel(files, maxTrashChanges, restore); err != nil {
+		return err
+	}
+	return inParallel(names, maxTrashChanges, restore)
+}
+
+type restorer struct {
+	f           *FS
+	ctx         context.Context
+	paths       *atlas
+	since       Time
+	trashedDirs map[Ino]*TrashItem
+	// homes says where the former contents of a directory go. 0 means nowhere.
+	homes map[Ino]Ino
+	// oldestKey is the oldestKeyNote of a plan that has been resumed.
+	oldestKey Time
+	hold      *purgeHold
+	// areLinksCounted is what the map said before the trash was listed.
+	areLinksCounted bool
+
+	mu   sync.Mutex
+	done Restoration
+	// hasLostDirectory says that an item stays in the trash because its directory has been removed meanwhile.
+	// The restore must then fail, so that its plan keeps that item for the next run.
+	hasLostDirectory bool
+}
+
+var errDirectoryRemoved = errors.New("a directory was removed while its contents were being restored")
+
+// choose picks the latest item for each path at or below top. It is given them by path
+// and then by age, and so meets each directory before what was in it.
+func (r *restorer) choose(items []TrashItem, top string, o RestoreOptions) (chosen []*TrashItem) {
+	isChosen := map[Ino]bool{}
+	for i := range items {
+		item := &items[i]
+		isTooOld := r.hadExpired(item, isChosen[item.parent]) || item.Deleted < o.Since
+		isTooNew := o.Before != 0 && item.Deleted >= o.Before
+		if !isWithin(item.Path, top) || isTooOld || isTooNew {
+			continue
+		}
+		if dir := r.trashedDirs[item.parent]; dir != nil && item.Path != top {
+			// A tree that was removed at once comes back as it was at that instant.
+			wasGoneAlready := dir.withTree && item.Deleted != dir.Deleted
+			isPassedOver := !isChosen[dir.Ino] && (o.Before == 0 || dir.Deleted < o.Before)
+			if isPassedOver || (isChosen[dir.Ino] && wasGoneAlready) {
+				continue
+			}
+		}
+		if last := len(chosen) - 1; last >= 0 && chosen[last].Path == item.Path {
+			delete(isChosen, chosen[last].Ino)
+			chosen = chosen[:last]
+		}
+		chosen = append(chosen, item)
+		isChosen[item.Ino] = true
+	}
+	return chosen
+}
+
+// hadExpired reports whether an item had expired when the restore began. A directory is deleted just after
+// its contents, so those of a chosen one count for as long as the sweep leaves them.
+func (r *restorer) hadExpired(item *TrashItem, isInChosen bool) bool {
+	if isInChosen {
+		return item.expired && item.Expires <= r.hold.began-r.hold.delay
+	}
+	return item.expired && item.Expires <= r.hold.began
+}
+
+// withoutExpiredDirectories leaves out those below top into which nothing is to come back.
+// They are still in the trash only because an unfinished restore might need them.
+func withoutExpiredDirectories(chosen []*TrashItem, top string) (kept []*TrashItem) {
+	hasContents := map[Ino]bool{}
+	for _, item := range slices.Backward(chosen) {
+		isOnlyNeeded := item.Kind == Directory && item.isReprieved && !item.isInAPlan
+		if !isOnlyNeeded || hasContents[item.Ino] || item.Path == top {
+			hasContents[item.parent] = true
+			kept = append(kept, item)
+		}
+	}
+	slices.Reverse(kept)
+	return kept
+}
+
+// home returns the directory into which the former contents of dir go, or 0 if there is
+// none. If dir is in the trash, it is restored first.
+func (r *restorer) home(dir Ino) (home Ino, err error) {
+	if home, known := r.homes[dir]; known {
+		return home, nil
+	}
+	if item := r.trashedDirs[dir]; item != nil {
+		if home, err = r.home(item.parent); err == nil {
+			home, err = r.restore(item, home, false)
+		}
+	} else {
+		home, err = r.liveHome(dir)
+	}
+	r.homes[dir] = home
+	return home, err
+}
+
+func (r *restorer) liveHome(dir Ino) (Ino, error) {
+	_, err := r.f.readInode(r.ctx, dir)
+	if errors.Is(err, ErrStale) {
+		found, err := r.f.lostAndFound(r.ctx, Root)
+		return found.Ino, err
+	}
+	return dir, err
+}
+
+// restore puts an item into dir. It returns what then stands for it there, or 0.
+func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) {
+	n, err := r.f.readUndeleted(r.ctx, item.Ino)
+	name, size := lastName(item.Path), item.Size
+	switch {
+	case err != nil:
+	case item.isKey():
+		err = r.f.restoreKey(r.ctx, item.Ino)
+	case item.hiddenName != "" && n.HasFormerName() && !n.Is(schema.Removed):
+		if err = r.unhide(item, dir); errors.Is(err, ErrNotFound) {
+			item.hiddenName = "" // It has gone to the trash, or been restored, just now.
+			return r.restore(item, dir, replace)
+		}
+	case !n.Is(schema.Removed):
+		return r.takenByAnother(item, dir)
+	case n.Is(schema.Nameless):
+		return 0, errNameHasMoved
+	case dir == 0 || !n.Is(schema.Trashed):
+		err = ErrExists
+	case n.StandsFor != 0:
+		size, err = r.f.restoreName(r.ctx, &n, dir, replace)
+	default:
+		n.SetFlag(schema.Marked, n.Is(schema.Marked) || (n.Is(schema.WasMarked) && item.isChosen && r.wantsKey(item)))
+		// The rest of its tree is still in the trash, as if this had been put back: see withoutEarlierLosses.
+		n.SetFlag(schema.InRemovedTree, n.Kind == Directory && item.withTree && !item.isChosen)
+		err = r.f.relink(r.ctx, &n, dir, name, replace, nil)
+	}
+	if errors.Is(err, ErrStale) || errors.Is(err, ErrExists) {
+		current, again := r.f.readUndeleted(r.ctx, item.Ino)
+		if errors.Is(again, ErrStale) && !r.f.isLinkedAgain(r.ctx, item, dir) {
+			r.mu.Lock()
+			r.done.MayBeIncomplete = true
+			r.mu.Unlock()
+		}
+		if again != nil {
+			return 0, ignoring(again, ErrStale) // It has been purged since it was listed, or its name restored.
+		}
+		isStillHidden := item.hiddenName != "" && current.HasFormerName()
+		if !current.Is(schema.Removed) && !item.isKey() && !isStillHidden {
+			return r.takenByAnother(item, dir)
+		}
+	}
+	if errors.Is(err, ErrExists) && item.Kind == Directory && !item.isKey() && dir != 0 && dir != Root {
+		// The contents may go into the directory that has taken its name, but only if
+		// that shows them to nobody who could not see them before. A new bucket may be public,
+		// whatever its mode.
+		other, _, lookupErr := r.f.Lookup(r.ctx, Caller{}, dir, name)
+		// Nor may a project that was below it come to lie inside another.
+		wouldNest := n.Is(schema.WasAboveTrash) && !n.IsProjectTop() && other.Project != 0 && other.Project != n.Project
+		if lookupErr == nil && !wouldNest && admitsTheSame(other, n.Attr) {
+			return other.Ino, nil
+		}
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case errors.Is(err, errUnlinkable):
+		r.done.Unlinkable = append(r.done.Unlinkable, item.Path)
+		return 0, nil
+	case errors.Is(err, ErrStale) && item.isKey():
+		r.done.MayBeIncomplete = true // No other run could find it.
+		return 0, nil
+	case errors.Is(err, ErrStale):
+		r.hasLostDirectory = true
+		return 0, nil
+	case err != nil:
+		r.done.Skipped = append(r.done.Skipped, item.Path)
+		return 0, ignoring(err, ErrExists)
+	case item.Kind == Directory:
+		r.done.Directories++
+	default:
+		r.done.Files++
+		r.done.Bytes += size
+	}
+	return item.Ino, nil
+}
+
+// takenByAnother is the outcome of restore for an item that has left the trash since it was listed.
+func (r *restorer) takenByAnother(item *TrashItem, dir Ino) (Ino, error) {
+	if item.hadOtherNames && !r.areLinksCounted && !r.f.isLinkedAgain(r.ctx, item, dir) {
+		return 0, errNameHasMoved
+	}
+	return item.Ino, nil
+}
+
+func (r *restorer) unhide(item *TrashItem, dir Ino) error {
+	if dir == 0 {
+		return ErrExists
+	}
+	_, _, err := r.f.Rename(r.ctx, Caller{neverReplaces: true}, item.parent, item.hiddenName, dir, lastName(item.Path))
+	return err
+}
+
+// admitsTheSame reports whether other lets in the same users as dir, and lets no more of them write.
+func admitsTheSame(other, dir Attr) bool {
+	if other.Shared && !dir.Shared {
+		return false // Everybody with a grant could replace the files there.
+	}
+	return other.Kind == Directory && dir.Kind == Directory && other.Mode == dir.Mode && other.UID == dir.UID && other.GID == dir.GID
+}
+
+// wantsKey reports whether a chosen directory is to be a key again, as it was before that was deleted.
+func (r *restorer) wantsKey(item *TrashItem) bool {
+	wasWanted := r.oldestKey != 0 && item.keyDeleted >= r.oldestKey
+	return wasWanted || (item.keyDeleted != 0 && !item.keyExpired && item.keyDeleted >= r.since)
+}
+
+// isLinkedAgain reports whether the file of an item has that name again in dir.
+func (f *FS) isLinkedAgain(ctx context.Context, item *TrashItem, dir Ino) bool {
+	if dir == 0 {
+		return false
+	}
+	found, _, err := f.Lookup(ctx, Caller{}, dir, lastName(item.Path))
+	return err == nil && found.Ino == cmp.Or(item.standsFor, item.Ino)
+}
+
+var (
+	errUnlinkable  = errors.New("the file cannot be given another name there")
+	errFileChanges = errors.New("the file has been deleted or restored meanwhile")
+)
+
+// restoreName gives a file back a kept name, and returns the file's length.
+func (f *FS) restoreName(ctx context.Context, kept *schema.Inode, dir Ino, replace bool) (int64, error) {
+	for {
+		file, err := f.readUndeleted(ctx, kept.StandsFor)
+		if errors.Is(err, ErrStale) {
+			_, err = f.readInode(ctx, kept.Ino) // The name may have been purged, and have taken the file along.
+			err = cmp.Or(err, errUnlinkable)
+		}
+		if err != nil {
+			return 0, err
+		}
+		err = f.relink(ctx, &file, dir, string(kept.Name), replace, func(tx *txn.Tx) error {
+			name := schema.DecodeInode(kept.Ino, tx.Get(kept.Ino.Key()))
+			if !name.Exists() {
+				return ErrStale
+			}
+			if current := schema.DecodeInode(file.Ino, tx.Get(file.Ino.Key())); !current.IsPlacedAs(&file) {
+				return errFileChanges
+			}
+			if file.Is(schema.Trashed) && !file.Is(schema.Nameless) {
+				f.keepName(tx, &file) // See trash_uncounted.go.
+			}
+			editInode(tx, file.Ino, func(n *schema.Inode) error {
+				n.Flags &^= schema.Nameless
+				return nil
+			})
+			f.dropKeptName(tx, &name, new(purging))
+			return nil
+		})
+		if !errors.Is(err, errFileChanges) {
+			used := file.Usage()
+			return max(used.Bytes, used.TrashBytes), err
+		}
+	}
+}
+
+// relink gives a name to an inode, usually a removed one, that is still as past shows it. With replace, it
+// takes the place of a file, if that can go to the trash. also, if not nil, adds to the transaction.
+func (f *FS) relink(ctx context.Context, past *schema.Inode, dir Ino, name string, replace bool, also func(*txn.Tx) error) error {
+	ctx = f.begin(ctx, Caller{})
+	var c Caller
+	if past.Is(schema.RemovedTreeTop) {
+		// Leftovers go back even into a tree that has been removed around them, which then spares them.
+		c.removal = new(removal)
+	}
+	var d dirChange
+	err := f.run(ctx, func(tx *txn.Tx) error {
+		s := f.getSlot(tx, dir, name)
+		s.isRegained = true
+		if err := f.openDir(tx, c, dir, &d); err != nil {
+			return err
+		}
+		if s.Ino == past.Ino && !past.Is(schema.Removed) {
+			return also(tx) // It has been linked there again.
+		}
+		if s.Ino != 0 {
+			mayReplace := replace && s.Kind != Directory && past.Kind != Directory
+			if !mayReplace {
+				return ErrExists
+			}
+			if isKept, err := f.unlinkToTrash(ctx, tx, Caller{}, &d, s); !isKept {
+				return cmp.Or(err, ErrExists)
+			}
+		}
+		if also != nil {
+			if err := also(tx); err != nil {
+				return err
+			}
+		}
+		id := d.Project
+		mayCross := past.Is(schema.HasForeignNames) && id != 0
+		if mayCross {
+			f.noteForeignName(tx, past.Ino, schema.NameIn{Dir: dir, Name: name})
+		}
+		editInode(tx, past.Ino, func(n *schema.Inode) error {
+			if !n.IsPlacedAs(past) {
+				return ErrStale
+			}
+			if !n.Is(schema.Removed) {
+				if n.Project == 0 && id != 0 && n.Is(schema.HasLeftProject) {
+					n.Project, n.NamesOutside = id, n.Links
+					n.Flags &^= schema.HasLeftProject
+				}
+				if (n.Project != id && !mayCross) || n.Links >= MaxLinks {
+					return errUnlinkable
+				}
+				n.Links++
+				if n.Project != id && n.Project != 0 {
+					n.NamesOutside++
+				}
+			}
+			if n.Is(schema.Removed) && !n.IsProjectTop() && n.Project != id {
+				if n.Is(schema.RemovedTreeTop) {
+					return ErrCrossProject // What is below it must be adopted first.
+				}
+				n.Project = id
+			}
+			if n.Is(schema.Trashed) {
+				n.Flags |= past.Flags & schema.Marked
+				n.SetFlag(schema.InRemovedTree, past.Is(schema.InRemovedTree))
+				n.Flags &^= schema.MayBeRemoved
+			}
+			if n.Is(schema.Removed) {
+				n.Changed(f.now())
+			} else {
+				f.namesChanged(c, n)
+			}
+			if n.Is(schema.Marked) || !n.Is(schema.KeyInTrash) {
+				n.Flags &^= schema.WasMarked | schema.KeyInTrash
+			}
+			n.Flags &^= schema.Removed | schema.RemovedWithTree | schema.WasTreeTop
+			n.SetFlag(schema.WasTreeTop, past.Is(schema.RemovedTreeTop) || (past.Is(schema.WasTreeTop) && past.Is(schema.InRemovedTree)))
+			n.Parent, n.Name, n.Dying = dir, []byte(name), 0
+			n.MarkLinked()
+			return nil
+		})
+		f.setSlot(tx, Caller{}, s, past.Link())
+		return f.touchDir(ctx, tx, &d, subdirs(past.Kind))
+	})
+	if err != nil {
+		return err
+	}
+	return f.closeDir(ctx, &d)
+}
