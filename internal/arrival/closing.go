@@ -40,6 +40,10 @@ func (b *burst) untilComplete() time.Duration {
 	return min(time.Until(b.lastRead.Add(quietTrips*b.roundTrip)), time.Until(b.began.Add(maxTrips*b.roundTrip)))
 }
 
+// A request that may have been held up for AbandonedAfter is served only if its client is still
+// there: see PeerClosed. Otherwise it has probably been sent elsewhere, and would be served for nothing.
+const AbandonedAfter = 250 * time.Millisecond
+
 // PeerClosed reports whether the client has closed or reset the connection,
 // even if bytes that it sent before are still unread. It costs a system call,
 // and just after a silence, the wait for a close that may be on its way.

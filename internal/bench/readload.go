@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/pace"
+
 	"golang.org/x/sync/errgroup"
 )
 
@@ -88,7 +90,7 @@ func (l *readLoad) stageAt(t time.Time) stage {
 // as the quiet time before the next.
 func (l *readLoad) catchUp(ctx context.Context) (err error) {
 	for start := time.Now(); err == nil && time.Since(start) < maxCatchUp && (l.samples.behind.Load() || l.streams.behind.Load()); {
-		err = sleep(ctx, longestNap)
+		err = pace.Sleep(ctx, longestNap)
 	}
 	return err
 }
@@ -124,7 +126,7 @@ func (l *readLoad) paced(rate float64, s *series, choose func(i int) (file, span
 			due := start.Add(time.Duration(float64(i) / rate * float64(time.Second)))
 			s.behind.Store(time.Since(due) > tolerableLag)
 			for time.Until(due) > 0 && l.stageAt(due) != over {
-				if err := sleep(w.ctx, min(time.Until(due), longestNap)); err != nil {
+				if err := pace.Sleep(w.ctx, min(time.Until(due), longestNap)); err != nil {
 					return err
 				}
 			}

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"shoal/internal/pace"
 )
 
 const (
@@ -94,7 +96,7 @@ func (t *team) await(ctx context.Context, name string, from int, value any) erro
 		if time.Since(start) > t.patience {
 			return fmt.Errorf("client %d did not come within %v; is it running, with the same --run-id?", from, t.patience)
 		}
-		if err := sleep(ctx, pause); err != nil {
+		if err := pace.Sleep(ctx, pause); err != nil {
 			return err
 		}
 	}
@@ -140,14 +142,4 @@ func (m memory) WriteAt(p []byte, offset int64) (int, error) {
 		return 0, wrong("more than %d bytes", len(m))
 	}
 	return copy(m[offset:], p), nil
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return context.Cause(ctx)
 }

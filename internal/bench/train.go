@@ -113,7 +113,7 @@ func (l *Train) run(ctx context.Context, r *run) error {
 // reportSpace sets the space that the run has taken against the bytes of its files.
 func (l *Train) reportSpace(ctx context.Context, r *run, usedBefore, live int64) error {
 	r.show("settling", nil)
-	if err := sleep(ctx, l.Settle); err != nil {
+	if err := pace.Sleep(ctx, l.Settle); err != nil {
 		return err
 	}
 	total, used, err := r.capacity(ctx)
@@ -135,7 +135,7 @@ func (l *Train) round(ctx context.Context, r *run, load *readLoad, n int) error 
 		return err
 	}
 	load.enter(before)
-	if err := sleep(ctx, l.Interval); err != nil {
+	if err := pace.Sleep(ctx, l.Interval); err != nil {
 		return err
 	}
 	c := l.checkpoint(r, n)
@@ -152,7 +152,7 @@ func (l *Train) round(ctx context.Context, r *run, load *readLoad, n int) error 
 	r.logf("checkpoint %d of %d saved in %.2f s", n, l.Rounds, round.Stall)
 
 	load.enter(after)
-	if err := sleep(ctx, l.Pause); err != nil {
+	if err := pace.Sleep(ctx, l.Pause); err != nil {
 		return err
 	}
 	restored, err := c.restore(ctx)

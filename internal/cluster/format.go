@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"shoal/internal/fabric"
+	"shoal/internal/pace"
 )
 
 // ErrFormatted means that a drive that should be blank belongs to a cluster.
@@ -178,7 +179,7 @@ func (p port) checkUnformatted() error {
 func awaitReport(ctx context.Context, link fabric.Link) (fabric.Report, error) {
 	for {
 		report, err := link.Probe()
-		if err == nil || incurable(err) || sleep(ctx, retryPause) != nil {
+		if err == nil || incurable(err) || pace.Sleep(ctx, retryPause) != nil {
 			return report, err
 		}
 	}

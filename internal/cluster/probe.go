@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/fabric"
+	"shoal/internal/pace"
 )
 
 const (
@@ -52,7 +53,7 @@ func (s *Session) keepProbing(e EnclosureID, doubt signal) {
 		s.noteAwaited(e, s.clock.uptime())
 		_, _ = s.probe(e) // which records the outcome
 		s.noteAwaited(e, 0)
-		if sleep(s.life, probeGap) != nil {
+		if pace.Sleep(s.life, probeGap) != nil {
 			return
 		}
 	}

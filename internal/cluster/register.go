@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"shoal/internal/pace"
 )
 
 const (
@@ -104,7 +106,7 @@ func (r *register) change(ctx context.Context, apply edit) (*Map, error) {
 		if errors.Is(err, ErrFormatVersion) {
 			return nil, err
 		}
-		if cause := sleep(ctx, r.dice.backoff(attempt)); cause != nil {
+		if cause := pace.Sleep(ctx, r.dice.backoff(attempt)); cause != nil {
 			if err == nil || errors.Is(err, cause) {
 				return nil, cause
 			}

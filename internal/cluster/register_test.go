@@ -15,6 +15,7 @@ import (
 
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
+	"shoal/internal/pace"
 )
 
 var registerSeeds = flag.Uint64("register-seeds", 25, "seeds for the register's check against its model")
@@ -409,7 +410,7 @@ func (b *bench) compete(ctx context.Context, r *register, id uint64, random *ran
 		if m, err := r.change(ctx, apply); err == nil && m.Epoch < before {
 			b.Errorf("%s got epoch %d after epoch %d was known", name, m.Epoch, before)
 		}
-		_ = sleep(ctx, time.Duration(random.Int64N(int64(20*time.Millisecond))))
+		_ = pace.Sleep(ctx, time.Duration(random.Int64N(int64(20*time.Millisecond))))
 	}
 }
 
@@ -420,7 +421,7 @@ func (b *bench) makeTrouble(ctx context.Context, hosts []*sim.Host, random *rand
 	snapshots := make(map[int]sim.Snapshot)
 	forgetful := make(map[int]uint64) // until it holds a later epoch than this
 	b.SetLoss(0.003)
-	for sleep(ctx, time.Duration(random.Int64N(int64(8*time.Millisecond)))) == nil {
+	for pace.Sleep(ctx, time.Duration(random.Int64N(int64(8*time.Millisecond)))) == nil {
 		for id, epoch := range forgetful {
 			if h := b.header(id); h.past(epoch + 1) {
 				delete(forgetful, id)

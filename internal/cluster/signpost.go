@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/codec"
 	"shoal/internal/fabric"
+	"shoal/internal/pace"
 )
 
 // Reasons why a cluster cannot be found that waiting will not cure.
@@ -405,7 +406,7 @@ func discover(ctx context.Context, l *links, d *dice, seeds []string, former *Ma
 		if failure == nil || ctx.Err() == nil {
 			failure = err
 		}
-		if cause := sleep(ctx, d.backoff(attempt)); cause != nil {
+		if cause := pace.Sleep(ctx, d.backoff(attempt)); cause != nil {
 			return nil, fmt.Errorf("%w: %w", cause, failure)
 		}
 	}

@@ -41,9 +41,6 @@ func gather[K comparable, V any](ctx context.Context, keys []K, ask func(K) (V, 
 	return answers, failure
 }
 
-// sleep waits for d, unless ctx ends first.
-func sleep(ctx context.Context, d time.Duration) error { return signal(nil).wait(ctx, d) }
-
 // A signal wakes a goroutine. Raising it many times is the same as once.
 type signal chan struct{}
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"shoal/internal/fabric"
+	"shoal/internal/pace"
 )
 
 const (
@@ -79,7 +80,7 @@ func (s *Session) follow() {
 		}
 		before := s.Map()
 		if m, err := s.Refresh(s.life); err != nil || m.Epoch == before.Epoch {
-			_ = sleep(s.life, s.dice.around(retryPause))
+			_ = pace.Sleep(s.life, s.dice.around(retryPause))
 		}
 	}
 }
@@ -149,7 +150,7 @@ func (s *Session) watch() {
 			continue
 		}
 		if rank > 0 {
-			_ = sleep(s.life, time.Duration(bits.Len(uint(rank)))*staggerStep+s.dice.upTo(staggerStep))
+			_ = pace.Sleep(s.life, time.Duration(bits.Len(uint(rank)))*staggerStep+s.dice.upTo(staggerStep))
 			if m = s.Map(); !s.observe(m).news(m) {
 				continue
 			}
@@ -158,7 +159,7 @@ func (s *Session) watch() {
 			s.logger.Warn("cannot bring the map up to date", "err", err)
 		}
 		if s.Map() == m {
-			_ = sleep(s.life, retryPause)
+			_ = pace.Sleep(s.life, retryPause)
 		}
 	}
 }
@@ -210,7 +211,7 @@ func (s *Session) rearrange(ctx context.Context, policy func(*Map, observations)
 		if err == nil && m == proposed {
 			s.logChanges(from, m)
 		}
-		if !errors.Is(err, errWipe) || sleep(ctx, s.dice.backoff(attempt)) != nil {
+		if !errors.Is(err, errWipe) || pace.Sleep(ctx, s.dice.backoff(attempt)) != nil {
 			return m, err
 		}
 	}
@@ -269,14 +270,14 @@ func (s *Session) logChanges(from, to *Map) {
 // read for a long time.
 func (s *Session) audit() {
 	interval := auditInterval
-	for sleep(s.life, s.dice.around(interval)) == nil {
+	for pace.Sleep(s.life, s.dice.around(interval)) == nil {
 		if s.rank() > 0 || s.isolated() != nil {
 			continue
 		}
 		m := s.Map()
 		s.mendSignposts(m)
 		// A witness may only be late with the last epoch, so it gets a second chance.
-		if s.witnessesSound(m) || sleep(s.life, maxBackoff) != nil || s.Map() != m || s.witnessesSound(m) {
+		if s.witnessesSound(m) || pace.Sleep(s.life, maxBackoff) != nil || s.Map() != m || s.witnessesSound(m) {
 			interval = auditInterval
 			continue
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shoal/internal/fabric"
+	"shoal/internal/pace"
 )
 
 // maxReopenPause bounds the back-off, in quiet periods, of a drive that keeps failing.
@@ -79,7 +80,7 @@ func (b *bay) tend(ctx context.Context) {
 				pause = 1
 			}
 		}
-		if !sleep(ctx, time.Duration(pause-1)*b.timing.quiet) || !b.awaitQuiet(ctx) {
+		if pace.Sleep(ctx, time.Duration(pause-1)*b.timing.quiet) != nil || !b.awaitQuiet(ctx) {
 			return
 		}
 		err := b.lock()
@@ -136,7 +137,7 @@ func (b *bay) awaitQuiet(ctx context.Context) bool {
 		}
 		return files
 	}
-	for before := list(); sleep(ctx, b.timing.quiet); {
+	for before := list(); pace.Sleep(ctx, b.timing.quiet) == nil; {
 		after := list()
 		if maps.Equal(before, after) {
 			return true
@@ -144,13 +145,4 @@ func (b *bay) awaitQuiet(ctx context.Context) bool {
 		before = after
 	}
 	return false
-}
-
-// sleep reports whether ctx outlasted d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }

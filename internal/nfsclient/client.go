@@ -7,8 +7,11 @@ package nfsclient
 
 import (
 	"context"
+	"encoding/binary"
 	"math/rand/v2"
 	"sync/atomic"
+
+	"shoal/internal/nfs/xdr"
 )
 
 // The RPC programs, and the version of both.
@@ -100,7 +103,7 @@ func NewXID() uint32 {
 // its encoded results.
 func (c Client) Raw(ctx context.Context, program, procedure uint32, args []byte) ([]byte, error) {
 	d := c.exchange(ctx, &Call{Message: append(c.header(program, procedure), args...)})
-	return d.rest, d.err
+	return d.Rest(), d.Err()
 }
 
 // header starts a call message.
@@ -119,7 +122,7 @@ func (c Client) headerFor(program, version, procedure uint32) encoder {
 	e = e.u32(xid).u32(typeCall).u32(rpcVersion).u32(program).u32(version).u32(procedure)
 
 	cred := &c.Cred
-	credSize := 20 + len(cred.Machine) + padding(len(cred.Machine)) + 4*len(cred.Groups)
+	credSize := 20 + xdr.Padded(len(cred.Machine)) + 4*len(cred.Groups)
 	if cred.Mount != 0 {
 		credSize += 4 + 8
 	}
@@ -144,12 +147,12 @@ func (c Client) headerFor(program, version, procedure uint32) encoder {
 }
 
 func (c Client) exchange(ctx context.Context, call *Call) decoder {
-	call.XID = (&decoder{rest: call.Message}).u32()
+	call.XID = binary.BigEndian.Uint32(call.Message)
 	call.Departure = c.Departure
 	if err := c.RoundTrip(ctx, call); err != nil {
-		return decoder{err: err}
+		return decoder{failure: err}
 	}
-	return decoder{rest: call.Reply}
+	return newDecoder(call.Reply)
 }
 
 // run makes a call whose results open with a status, and consumes that.

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"shoal/internal/failover"
+	"shoal/internal/nfs/xdr"
 )
 
 // ErrBroken wraps the failure of a connection. The outcome of the calls that
@@ -245,7 +246,7 @@ func (c *Conn) writeRecord(call *Call, message []byte) error {
 	size, buffer := call.Payload.Size(), pieces.Get().(*[pieceSize]byte)
 	defer pieces.Put(buffer)
 	var framing [8]byte // the record mark, then zeros to pad with
-	pad := padding(int(size))
+	pad := xdr.Padding(int(size))
 	binary.BigEndian.PutUint32(framing[:], lastFragment|uint32(len(message)+int(size)+pad))
 	record := append(make(net.Buffers, 0, 4), framing[:4], message)
 	source, _, _ := call.Payload.Outer()

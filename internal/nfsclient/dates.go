@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"sync"
 	"time"
+
+	"shoal/internal/nfs/xdr"
 )
 
 // A front-end cannot see how long the network has held a call. So a connection that has a
@@ -92,7 +94,7 @@ func (call *Call) date(clock *Clock) []byte {
 
 	const beforeCredential, emptyVerifier = 32, 8
 	credentialSize := int(binary.BigEndian.Uint32(call.Message[beforeCredential-4:]))
-	verifier := beforeCredential + credentialSize + padding(credentialSize)
+	verifier := beforeCredential + xdr.Padded(credentialSize)
 	e := append(make(encoder, 0, len(call.Message)+datesSize), call.Message[:verifier]...)
 	e = e.u32(verifierDates).u32(datesSize).u64(uint64(call.Last.Date)).u64(uint64(call.FirstUnanswered))
 	return append(e, call.Message[verifier+emptyVerifier:]...)

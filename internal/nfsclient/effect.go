@@ -28,15 +28,15 @@ func (call *Call) MustHappenOnce() bool {
 // Deferred reports whether a call was answered with NFS3ERR_JUKEBOX, and so is to
 // be sent again.
 func (call *Call) Deferred() bool {
-	d := decoder{rest: call.Reply}
-	return Status(d.u32()) == ErrJukebox
+	d := newDecoder(call.Reply)
+	return Status(d.Uint32()) == ErrJukebox
 }
 
 func (call *Call) target() (program, procedure uint32) {
 	const xidTypeAndRPCVersion = 12
-	d := decoder{rest: call.Message}
-	d.take(xidTypeAndRPCVersion)
-	program = d.u32()
-	d.u32() // the program's version
-	return program, d.u32()
+	d := newDecoder(call.Message)
+	d.Skip(xidTypeAndRPCVersion)
+	program = d.Uint32()
+	d.Uint32() // the program's version
+	return program, d.Uint32()
 }

@@ -23,7 +23,7 @@ const (
 // that the client may use shows its right to know them.
 func (c Client) Frontends(ctx context.Context, h Handle) (addresses []string, err error) {
 	d := c.run(ctx, c.headerFor(ProgramFrontends, frontendsVersion, frontendsList).opaque(h))
-	for count := d.u32(); count > 0 && d.err == nil; count-- {
+	for count := d.Uint32(); count > 0 && d.Err() == nil; count-- {
 		addresses = append(addresses, d.string())
 	}
 	return addresses, d.end()

@@ -59,7 +59,7 @@ func (c Client) runLock(ctx context.Context, procedure uint32, h Handle, lease L
 func (c Client) NewLease(ctx context.Context, h Handle) (lease Lease, term time.Duration, err error) {
 	d := c.run(ctx, c.leaseHeader(leaseNew, h))
 	copy(lease[:], d.opaque())
-	term = time.Duration(d.u32()) * time.Millisecond
+	term = time.Duration(d.Uint32()) * time.Millisecond
 	return lease, term, d.end()
 }
 
@@ -78,8 +78,8 @@ func (c Client) EndLease(ctx context.Context, h Handle, lease Lease) error {
 // TestLock returns a lock that is in the way of want, or nil.
 func (c Client) TestLock(ctx context.Context, file Handle, lease Lease, want Lock) (conflict *Lock, err error) {
 	d := c.runLock(ctx, leaseTest, file, lease, want)
-	if d.bool() {
-		conflict = &Lock{Start: d.u64(), End: d.u64(), Mode: LockMode(d.u32()), PID: d.u32()}
+	if d.Bool() {
+		conflict = &Lock{Start: d.Uint64(), End: d.Uint64(), Mode: LockMode(d.Uint32()), PID: d.Uint32()}
 	}
 	return conflict, d.end()
 }
@@ -88,7 +88,7 @@ func (c Client) TestLock(ctx context.Context, file Handle, lease Lease, want Loc
 // such call for the same owner is unanswered.
 func (c Client) SetLock(ctx context.Context, file Handle, lease Lease, want Lock) (granted bool, err error) {
 	d := c.runLock(ctx, leaseSet, file, lease, want)
-	granted = d.bool()
+	granted = d.Bool()
 	return granted, d.end()
 }
 
@@ -96,6 +96,6 @@ func (c Client) SetLock(ctx context.Context, file Handle, lease Lease, want Lock
 // It fails with ErrResource if the front-end has too many waiters.
 func (c Client) AwaitLock(ctx context.Context, file Handle, lease Lease, want Lock) (seemsFree bool, err error) {
 	d := c.runLock(ctx, leaseAwait, file, lease, want)
-	seemsFree = d.bool()
+	seemsFree = d.Bool()
 	return seemsFree, d.end()
 }

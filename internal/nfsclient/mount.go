@@ -23,14 +23,14 @@ type Mounted struct{ Host, Path string }
 func (c Client) Mount(ctx context.Context, path string) (Handle, error) {
 	d := c.run(ctx, c.header(ProgramMount, mountMnt).string(path))
 	root := d.opaque()
-	d.take(4 * int(d.u32())) // authentication flavours
+	d.Skip(4 * int(d.Uint32())) // authentication flavours
 	return root, d.end()
 }
 
 // Mounts lists the mounts that the server remembers.
 func (c Client) Mounts(ctx context.Context) (mounts []Mounted, err error) {
 	d := c.exchange(ctx, &Call{Message: c.header(ProgramMount, mountDump)})
-	for d.bool() {
+	for d.Bool() {
 		mounts = append(mounts, Mounted{Host: d.string(), Path: d.string()})
 	}
 	return mounts, d.end()
@@ -51,9 +51,9 @@ func (c Client) UnmountAll(ctx context.Context) error {
 // Exports lists what may be mounted.
 func (c Client) Exports(ctx context.Context) (exports []Export, err error) {
 	d := c.exchange(ctx, &Call{Message: c.header(ProgramMount, mountExport)})
-	for d.bool() {
+	for d.Bool() {
 		export := Export{Path: d.string()}
-		for d.bool() {
+		for d.Bool() {
 			export.Groups = append(export.Groups, d.string())
 		}
 		exports = append(exports, export)

@@ -77,7 +77,7 @@ func (c Client) Lookup(ctx context.Context, dir Handle, name string) (Object, er
 func (c Client) Access(ctx context.Context, h Handle, wanted uint32) (uint32, error) {
 	d := c.run(ctx, c.on(procAccess, h).u32(wanted))
 	d.optionalAttr()
-	return d.u32(), d.end()
+	return d.Uint32(), d.end()
 }
 
 // ReadLink returns a symbolic link's target.
@@ -94,8 +94,8 @@ func (c Client) Read(ctx context.Context, h Handle, offset uint64, p []byte) (Re
 	}
 	d := c.exchange(ctx, &Call{Message: c.on(procRead, h).u64(offset).u32(uint32(len(p))), Sink: p})
 	d.status()
-	result := ReadResult{Attr: d.optionalAttr(), Count: int(d.u32()), EOF: d.bool()}
-	if length := int(d.u32()); length != result.Count {
+	result := ReadResult{Attr: d.optionalAttr(), Count: int(d.Uint32()), EOF: d.Bool()}
+	if length := int(d.Uint32()); length != result.Count {
 		return ReadResult{}, ErrMalformed
 	}
 	return result, d.end()
@@ -156,14 +156,14 @@ func sectionOf(p []byte) *io.SectionReader {
 func (c Client) write(ctx context.Context, e encoder, data *io.SectionReader) (WriteResult, error) {
 	d := c.exchange(ctx, &Call{Message: e.u32(uint32(data.Size())), Payload: data})
 	d.status()
-	return WriteResult{File: d.change(), Count: int(d.u32()), Committed: Stability(d.u32()), Verifier: Verifier(d.u64())}, d.end()
+	return WriteResult{File: d.change(), Count: int(d.Uint32()), Committed: Stability(d.Uint32()), Verifier: Verifier(d.Uint64())}, d.end()
 }
 
 // Commit makes a range durable. A count of zero reaches to the end of the file.
 func (c Client) Commit(ctx context.Context, h Handle, offset uint64, count uint32) (Verifier, error) {
 	d := c.run(ctx, c.on(procCommit, h).u64(offset).u32(count))
 	d.change()
-	return Verifier(d.u64()), d.end()
+	return Verifier(d.Uint64()), d.end()
 }
 
 // Create makes a file, or opens the one that is there (UNCHECKED).
@@ -253,16 +253,16 @@ func (c Client) ReadDirPlus(ctx context.Context, dir Handle, at Cursor, size uin
 }
 
 func (d *decoder) page(at Cursor, plus bool) Page {
-	page := Page{Dir: d.optionalAttr(), Next: Cursor{Cookie: at.Cookie, Verifier: Verifier(d.u64())}}
-	for d.bool() {
-		entry := Entry{FileID: d.u64(), Name: d.string(), Cookie: d.u64()}
+	page := Page{Dir: d.optionalAttr(), Next: Cursor{Cookie: at.Cookie, Verifier: Verifier(d.Uint64())}}
+	for d.Bool() {
+		entry := Entry{FileID: d.Uint64(), Name: d.string(), Cookie: d.Uint64()}
 		if plus {
 			entry.Attr, entry.Handle = d.optionalAttr(), d.optionalHandle()
 		}
 		page.Entries = append(page.Entries, entry)
 		page.Next.Cookie = entry.Cookie
 	}
-	page.EOF = d.bool()
+	page.EOF = d.Bool()
 	return page
 }
 
@@ -270,19 +270,19 @@ func (d *decoder) page(at Cursor, plus bool) Page {
 func (c Client) FSStat(ctx context.Context, h Handle) (FSStat, error) {
 	d := c.run(ctx, c.on(procFSStat, h))
 	d.optionalAttr()
-	return FSStat{d.u64(), d.u64(), d.u64(), d.u64(), d.u64(), d.u64(), d.u32()}, d.end()
+	return FSStat{d.Uint64(), d.Uint64(), d.Uint64(), d.Uint64(), d.Uint64(), d.Uint64(), d.Uint32()}, d.end()
 }
 
 // FSInfo returns the server's transfer sizes and abilities.
 func (c Client) FSInfo(ctx context.Context, h Handle) (FSInfo, error) {
 	d := c.run(ctx, c.on(procFSInfo, h))
 	d.optionalAttr()
-	return FSInfo{d.u32(), d.u32(), d.u32(), d.u32(), d.u32(), d.u32(), d.u32(), d.u64(), d.time(), d.u32()}, d.end()
+	return FSInfo{d.Uint32(), d.Uint32(), d.Uint32(), d.Uint32(), d.Uint32(), d.Uint32(), d.Uint32(), d.Uint64(), d.time(), d.Uint32()}, d.end()
 }
 
 // PathConf returns the server's rules for names and links.
 func (c Client) PathConf(ctx context.Context, h Handle) (PathConf, error) {
 	d := c.run(ctx, c.on(procPathConf, h))
 	d.optionalAttr()
-	return PathConf{d.u32(), d.u32(), d.bool(), d.bool(), d.bool(), d.bool()}, d.end()
+	return PathConf{d.Uint32(), d.Uint32(), d.Bool(), d.Bool(), d.Bool(), d.Bool()}, d.end()
 }

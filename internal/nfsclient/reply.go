@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"io"
 	"slices"
+
+	"shoal/internal/nfs/xdr"
 )
 
 const (
@@ -83,7 +85,7 @@ func (r *replyReader) decode(call *Call) error {
 	if !denied {
 		flavour := r.u32()
 		if n := int(r.u32()); r.require(n <= maxAuthSize) {
-			r.fill(r.scratch[:n+padding(n)])
+			r.fill(r.scratch[:xdr.Padded(n)])
 			if flavour == verifierDates && n == readingSize {
 				call.reading = Date(binary.BigEndian.Uint64(r.scratch[:]))
 			}
@@ -114,7 +116,7 @@ func (r *replyReader) divertData(sink []byte) []byte {
 	head = r.append(head, countEOFLength)
 	if n := int(binary.BigEndian.Uint32(head[len(head)-4:])); r.require(n <= len(sink)) {
 		r.fill(sink[:n])
-		r.fill(r.scratch[:padding(n)])
+		r.fill(r.scratch[:xdr.Padding(n)])
 	}
 	return head
 }

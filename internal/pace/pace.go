@@ -1,4 +1,4 @@
-// Package pace keeps upkeep out of the clients' way.
+// Package pace makes work wait: for a time, or to keep upkeep out of the clients' way.
 package pace
 
 import (
@@ -16,10 +16,9 @@ func Sleep(ctx context.Context, d time.Duration) error {
 	defer timer.Stop()
 	select {
 	case <-timer.C:
-		return nil
 	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
+	return context.Cause(ctx)
 }
 
 // A Foreground counts the calls that clients are waiting for. Its zero value is ready.

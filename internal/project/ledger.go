@@ -16,6 +16,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/keyspace"
+	"shoal/internal/parallel"
 	"shoal/internal/txn"
 )
 
@@ -258,7 +259,7 @@ func (l *Ledger) Inherit(ctx context.Context) error {
 	if _, err := l.session.Seal(ctx); err != nil {
 		return err
 	}
-	err = inParallel(marks, func(left mark) error {
+	err = parallel.Each(marks, maxParallel, func(left mark) error {
 		if err := l.hold(left.zone); err != nil {
 			return err
 		}

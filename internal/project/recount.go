@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shoal/internal/cluster"
+	"shoal/internal/parallel"
 	"shoal/internal/txn"
 )
 
@@ -138,7 +139,7 @@ func (r *rangeCount) readStored(view *txn.View) error {
 }
 
 func (l *Ledger) findCorrections(ctx context.Context, ranges map[uint64]*rangeCount) error {
-	return inParallel(spansOf(slices.Sorted(maps.Keys(ranges))), func(s Span) error {
+	return parallel.Each(spansOf(slices.Sorted(maps.Keys(ranges))), maxParallel, func(s Span) error {
 		counted, err := l.count(ctx, l.db.Scan, s)
 		stored := tallies{}
 		for first := s.From; first < s.To; first += rangeSize {

@@ -8,8 +8,6 @@ import (
 	"math"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/keyspace"
@@ -161,13 +159,3 @@ func (l *Ledger) TrashSpans(ctx context.Context, wanted func(ID) bool) ([]Span, 
 
 // maxParallel bounds the spans that a session reads at once.
 const maxParallel = 16
-
-// inParallel calls do with every item, even after a failure, and returns the first error.
-func inParallel[T any](items []T, do func(T) error) error {
-	var group errgroup.Group
-	group.SetLimit(maxParallel)
-	for _, item := range items {
-		group.Go(func() error { return do(item) })
-	}
-	return group.Wait()
-}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shoal/internal/activity"
+	"shoal/internal/arrival"
 	"shoal/internal/delay"
 	"shoal/internal/flow"
 	"shoal/internal/fs"
@@ -15,10 +16,6 @@ import (
 
 // maxSilence bounds how long a client may leave a body, either way, at a standstill.
 const maxSilence = time.Minute
-
-// A body that has been left unread for abandonedAfter is read on only if its
-// client is still there. Otherwise it would be stored for nothing.
-const abandonedAfter = 250 * time.Millisecond
 
 // minProgress is how much of a body must move every two seconds, if its request
 // is to keep memory that others are waiting for.
@@ -84,7 +81,7 @@ func (w *wire) Read(p []byte) (int, error) {
 		return 0, io.EOF
 	}
 	now := time.Now()
-	if now.Sub(w.lastRead) > abandonedAfter && w.conn != nil && w.conn.PeerClosed() {
+	if now.Sub(w.lastRead) > arrival.AbandonedAfter && w.conn != nil && w.conn.PeerClosed() {
 		return 0, errClientGone
 	}
 	w.control.SetReadDeadline(now.Add(maxSilence))

@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
+	"shoal/internal/parallel"
 )
 
 // An arenaScene is a cluster that is full but for a few segments' zones.
@@ -232,7 +233,7 @@ func TestRacingRebuildsLeaveTheReserve(t *testing.T) {
 				anyDrive := func(cluster.DriveID) bool { return true }
 				c.together(func(i int, f *frontEnd) error {
 					own := s.segments[i*len(s.segments)/len(c) : (i+1)*len(s.segments)/len(c)]
-					return each(own, maxMends, func(seg *segment) error {
+					return parallel.Each(own, maxMends, func(seg *segment) error {
 						for strip := range seg.strips {
 							next, err := f.newTender(f).rehome(r.ctx, f.session.Map(), seg, strip, anyDrive)
 							s.allow(err, errNoRoom)

@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/codec"
 	"shoal/internal/keyspace"
+	"shoal/internal/parallel"
 	"shoal/internal/txn"
 )
 
@@ -117,7 +118,7 @@ func (s *Store) dropBackRefs(ctx context.Context, id SegmentID) error {
 		return err
 	}
 	// Apart, the deletions from each leaf share a CAS and need no intents.
-	return each(keys, maxRecordsInFlight, func(key []byte) error { return s.put(ctx, key, nil) })
+	return parallel.Each(keys, maxRecordsInFlight, func(key []byte) error { return s.put(ctx, key, nil) })
 }
 
 // maxRecordsInFlight bounds the calls on the tree that one task has under way.

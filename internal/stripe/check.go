@@ -15,6 +15,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/keyspace"
+	"shoal/internal/parallel"
 )
 
 // A Fault is a kind of Problem.
@@ -81,7 +82,7 @@ func (s *Store) Check(ctx context.Context, index Index, report func(Problem), pr
 	}
 	done := 0
 	var hasWaitedInVain atomic.Bool
-	return each(ids, maxChecks, func(id SegmentID) error {
+	return parallel.Each(ids, maxChecks, func(id SegmentID) error {
 		if err := s.checkSegment(ctx, index, id, &hasWaitedInVain, serial); err != nil {
 			return err
 		}
@@ -215,7 +216,7 @@ func (s *Store) checkBackRefs(ctx context.Context, report func(Problem)) error {
 	if err != nil {
 		return err
 	}
-	return each(ids, maxRecordsInFlight, func(id SegmentID) error {
+	return parallel.Each(ids, maxRecordsInFlight, func(id SegmentID) error {
 		_, err := s.fetch(ctx, id)
 		if errors.Is(err, ErrGone) {
 			// Freeing drops them first, so any that outlast the record are orphans.

@@ -6,16 +6,6 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// each calls f on all items, at most limit at once, and returns the first error.
-func each[T any](items []T, limit int, f func(T) error) error {
-	var g errgroup.Group
-	g.SetLimit(limit)
-	for _, item := range items {
-		g.Go(func() error { return f(item) })
-	}
-	return g.Wait()
-}
-
 // gather calls f on a few items, all at once, and joins what it returns.
 func gather[T, R any](items []T, f func(T) ([]R, error)) ([]R, error) {
 	var g errgroup.Group

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"shoal/internal/cluster"
+	"shoal/internal/parallel"
 )
 
 const (
@@ -191,7 +192,7 @@ func (t *tender) move(ctx context.Context, pieces []Piece, destination *appender
 	for i, p := range pieces {
 		load[i], rest = &cargo{Piece: p, data: rest[:p.Ref.Length]}, rest[p.Ref.Length:]
 	}
-	unread := each(load, maxMovesInFlight, func(c *cargo) error {
+	unread := parallel.Each(load, maxMovesInFlight, func(c *cargo) error {
 		if c.err = t.read(ctx, c.Ref, c.data); errors.Is(c.err, ErrGone) {
 			return nil
 		}
@@ -226,7 +227,7 @@ func (t *tender) move(ctx context.Context, pieces []Piece, destination *appender
 		unwritten = cmp.Or(unwritten, err)
 	}
 
-	unmoved := each(load, maxMovesInFlight, func(c *cargo) error {
+	unmoved := parallel.Each(load, maxMovesInFlight, func(c *cargo) error {
 		if c.to == nil || c.to.err != nil {
 			return nil
 		}

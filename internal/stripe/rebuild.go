@@ -10,6 +10,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/fabric"
 	"shoal/internal/pace"
+	"shoal/internal/parallel"
 )
 
 const (
@@ -176,14 +177,14 @@ func (t *tender) rebuild(ctx context.Context, m *cluster.Map) (records int, busy
 	}
 
 	current := func() bool { return ctx.Err() == nil && sameDrives(m, t.session.Map()) }
-	_ = each(patients, maxSegmentTasks, func(p *patient) error { // a failed probe changes only the order
+	_ = parallel.Each(patients, maxSegmentTasks, func(p *patient) error { // a failed probe changes only the order
 		if p.suspect && current() {
 			return t.probe(ctx, m, p)
 		}
 		return nil
 	})
 	slices.SortStableFunc(patients, func(a, b *patient) int { return cmp.Compare(a.margin, b.margin) })
-	_ = each(patients, maxMends, func(p *patient) error { // attempt deals with errors
+	_ = parallel.Each(patients, maxMends, func(p *patient) error { // attempt deals with errors
 		if current() {
 			t.foreground.Yielding(ctx, restByMargin[max(p.margin, 0)], func() {
 				t.attempt(ctx, "rebuild", func(ctx context.Context) error { return t.restore(ctx, p.id) }, p.id)

@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/pace"
+	"shoal/internal/parallel"
 )
 
 const (
@@ -114,7 +115,7 @@ func (t *tender) reclaim(ctx context.Context, tr tier) (records int, busy bool, 
 }
 
 func (t *tender) forEach(ctx context.Context, name string, segments []*segment, task func(context.Context, *segment) error) {
-	_ = each(segments, maxSegmentTasks, func(seg *segment) error { // attempt deals with errors
+	_ = parallel.Each(segments, maxSegmentTasks, func(seg *segment) error { // attempt deals with errors
 		t.attempt(ctx, name, func(ctx context.Context) error { return task(ctx, seg) }, seg.id)
 		return nil
 	})

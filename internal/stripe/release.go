@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shoal/internal/pace"
+	"shoal/internal/parallel"
 )
 
 const (
@@ -65,7 +66,7 @@ func (s *Store) postReleases() {
 			return
 		}
 		now := s.session.Now()
-		err := each(slices.Sorted(maps.Keys(notes)), maxRecordsInFlight, func(id SegmentID) error {
+		err := parallel.Each(slices.Sorted(maps.Keys(notes)), maxRecordsInFlight, func(id SegmentID) error {
 			return s.amend(ctx, id, func(seg *segment) {
 				if seg.state != empty {
 					seg.released, seg.changed = seg.released+notes[id], now

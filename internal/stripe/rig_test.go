@@ -18,6 +18,7 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric/sim"
 	"shoal/internal/pace"
+	"shoal/internal/parallel"
 	"shoal/internal/txn"
 )
 
@@ -95,7 +96,7 @@ func (f *frontEnd) rebuildMetadata() {
 			if g.Whole() || !f.session.Owns(uint64(id)) || slices.ContainsFunc(g.Members, func(x cluster.Member) bool { return !up(m, x.Drive) }) {
 				continue
 			}
-			if each(cell.Tracts(m, cluster.GroupID(id)), 1, func(t cell.Tract) error { return f.db.Cells().ScrubTract(ctx, t, nil, nil) }) == nil {
+			if parallel.Each(cell.Tracts(m, cluster.GroupID(id)), 1, func(t cell.Tract) error { return f.db.Cells().ScrubTract(ctx, t, nil, nil) }) == nil {
 				rebuilt[cluster.GroupID(id)] = g.Config
 			}
 		}
@@ -179,7 +180,7 @@ func (f *frontEnd) create(size int) uint64 {
 func (f *frontEnd) createMany(count, size int) []uint64 {
 	f.rig.Helper()
 	files := make(chan uint64, count)
-	f.rig.must(each(make([]struct{}, count), 64, func(struct{}) error {
+	f.rig.must(parallel.Each(make([]struct{}, count), 64, func(struct{}) error {
 		file, err := f.tryCreate(size)
 		files <- file
 		return err
@@ -214,7 +215,7 @@ func (f *frontEnd) verify(ctx context.Context, file uint64) error {
 
 func (f *frontEnd) verifyAll() {
 	f.rig.Helper()
-	f.rig.must(each(f.model.files(), 8, func(file uint64) error { return f.verify(f.rig.ctx, file) }))
+	f.rig.must(parallel.Each(f.model.files(), 8, func(file uint64) error { return f.verify(f.rig.ctx, file) }))
 }
 
 func (f *frontEnd) problems() (problems []Problem) {

@@ -16,6 +16,7 @@ import (
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
 	"shoal/internal/pace"
+	"shoal/internal/parallel"
 )
 
 func TestEverySizeReadsBackThroughAnotherFrontEnd(t *testing.T) {
@@ -89,7 +90,7 @@ func TestFabricBytesStayNearTheMinimum(t *testing.T) {
 func TestManySmallWritesShareAStripe(t *testing.T) {
 	scenario(t, clustertest.Options{}, func(r *rig) {
 		f := r.join()
-		r.must(each(make([]int, 2000), 2000, func(int) error {
+		r.must(parallel.Each(make([]int, 2000), 2000, func(int) error {
 			_, err := f.tryCreate(100)
 			return err
 		}))
@@ -192,7 +193,7 @@ func TestSmallWritesAreSlowedAndAtLastRefused(t *testing.T) {
 		u, err := f.Usage(r.ctx)
 		r.must(err)
 		var stored, passed atomic.Int64
-		r.must(each(make([]struct{}, writers), writers, func(struct{}) error {
+		r.must(parallel.Each(make([]struct{}, writers), writers, func(struct{}) error {
 			for stored.Add(size) <= u.Capacity+u.BufferCapacity {
 				began := time.Now()
 				file, err := f.tryCreate(size)
@@ -328,7 +329,7 @@ func TestWritingManyTimesTheCapacityNeverFails(t *testing.T) {
 		u, err := fronts[0].Usage(r.ctx)
 		r.must(err)
 		writers := slices.Repeat(fronts, 4)
-		r.must(each(writers, len(writers), func(f *frontEnd) error {
+		r.must(parallel.Each(writers, len(writers), func(f *frontEnd) error {
 			var kept []uint64
 			for range times * u.Capacity / mib / int64(len(writers)) {
 				file, err := f.tryCreate(mib)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shoal/internal/nfsclient"
+	"shoal/internal/pace"
 )
 
 const (
@@ -122,7 +123,7 @@ func (p *Pool) mountThrough(ctx context.Context, seed string) (listed []string, 
 
 // follow reads the list of front-ends, and the time, from one of them at random, again and again.
 func (p *Pool) follow() {
-	for sleep(p.life, listInterval) {
+	for pace.Sleep(p.life, listInterval) == nil {
 		ctx, cancel := context.WithTimeout(p.life, probeTimeout)
 		client := p.Client(p.options.Cred, Affinity(rand.Uint64()))
 		_ = client.Null(ctx) // It only sets the clock, which may wait for the next turn.
@@ -215,7 +216,7 @@ func (p *Pool) keepLinked(ctx context.Context, f *frontend) {
 			hasHadLink = true
 			pause = firstProbePause
 		}
-		sleep(ctx, pause/2+rand.N(pause/2))
+		pace.Sleep(ctx, pause/2+rand.N(pause/2))
 		pause = min(2*pause, longestProbePause)
 	}
 }
@@ -280,14 +281,4 @@ func (p *Pool) link(ctx context.Context, f *frontend, refuses bool) {
 			link.settle()
 		})
 	})
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

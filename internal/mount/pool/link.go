@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"shoal/internal/nfsclient"
+	"shoal/internal/pace"
 )
 
 const (
@@ -114,7 +115,7 @@ func (l *Link) RoundTrip(ctx context.Context, call *nfsclient.Call) error {
 			err = l.attempt(ctx, call)
 		} else if err = l.attempt(context.WithoutCancel(ctx), call); errors.Is(err, nfsclient.ErrBroken) {
 			<-l.settled
-			sleep(l.pool.life, time.Until(call.Last.SentAt.Add(Patience)))
+			pace.Sleep(l.pool.life, time.Until(call.Last.SentAt.Add(Patience)))
 		}
 		if err == nil && call.Deferred() {
 			refused.add()
@@ -306,7 +307,7 @@ func (l *Link) watch() {
 // a call cannot get through to it. It returns when no call is waiting.
 func (l *Link) watchCalls() {
 	silence := 0
-	for ticks := 1; sleep(l.life, tick) && l.waiting.Load() > 0; ticks++ {
+	for ticks := 1; pace.Sleep(l.life, tick) == nil && l.waiting.Load() > 0; ticks++ {
 		silence++
 		if l.heard.Swap(false) {
 			silence = 0
@@ -366,7 +367,7 @@ func (l *Link) settle() {
 		return
 	}
 	l.pool.options.Logger.Warn("gave up a front-end; its calls go to the others", "frontend", l.address, "reason", cause)
-	sleep(l.pool.life, Patience)
+	pace.Sleep(l.pool.life, Patience)
 }
 
 // awaitLastCalls gives the front-end a moment to answer or hang up on every call.
@@ -376,7 +377,7 @@ func (l *Link) awaitLastCalls() {
 	const poll = 2 * time.Millisecond
 	ctx, cancel := context.WithTimeout(l.pool.life, Patience)
 	defer cancel()
-	for l.waiting.Load() > 0 && sleep(ctx, poll) {
+	for l.waiting.Load() > 0 && pace.Sleep(ctx, poll) == nil {
 	}
 }
 

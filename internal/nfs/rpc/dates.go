@@ -3,6 +3,7 @@ package rpc
 import (
 	"time"
 
+	"shoal/internal/arrival"
 	"shoal/internal/nfs/xdr"
 )
 
@@ -46,7 +47,7 @@ func (s *Server) heedDates(c *Call) {
 	d := xdr.NewDecoder(c.verifier)
 	sent, firstSent := d.Uint64(), d.Uint64()
 	if sent != 0 && local(sent).Before(c.Arrived) {
-		c.WasDelayed = c.Arrived.Sub(local(sent)) > abandonedAfter
+		c.WasDelayed = c.Arrived.Sub(local(sent)) > arrival.AbandonedAfter
 		c.Arrived = local(sent)
 	}
 	if firstSent != 0 {

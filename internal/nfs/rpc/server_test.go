@@ -370,7 +370,7 @@ func TestOldCallIsServedOnlyIfItsClientWaits(t *testing.T) {
 	gone.Write(record(echo(1, nil)))
 	gone.Close()
 	patient.Write(record(echo(2, nil)))
-	time.Sleep(2 * abandonedAfter)
+	time.Sleep(2 * arrival.AbandonedAfter)
 
 	conn, _ := l.Accept()
 	f.ServeConn(f.ctx, conn)
@@ -511,7 +511,7 @@ func TestCallsThatAreHeldUpEndWhenTheirClientHangsUp(t *testing.T) {
 		c := f.connect()
 		c.Write(record(append(message(1, procWait), make([]byte, MaxPayload)...)))
 		c.Close()
-		time.Sleep(2 * abandonedAfter)
+		time.Sleep(2 * arrival.AbandonedAfter)
 		if len(f.connections()) > 0 {
 			t.Error("the call still runs")
 		}

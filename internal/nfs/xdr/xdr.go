@@ -11,7 +11,10 @@ import (
 var ErrMalformed = errors.New("malformed XDR")
 
 // Padded returns the room that n bytes of opaque data take.
-func Padded(n int) int { return (n + 3) &^ 3 }
+func Padded(n int) int { return n + Padding(n) }
+
+// Padding returns how many zeros follow n bytes of opaque data.
+func Padding(n int) int { return -n & 3 }
 
 // A Decoder takes a message apart. After a failure it yields zeros, so that a
 // caller need check Err only once.
@@ -68,6 +71,9 @@ func (d *Decoder) Opaque(limit uint32) []byte {
 	}
 	return nil
 }
+
+// Skip passes over n bytes.
+func (d *Decoder) Skip(n int) { d.take(n) }
 
 func (d *Decoder) take(n int) []byte {
 	if n > len(d.rest) {
