@@ -64,6 +64,7 @@ type session interface {
 	ReportRot(*cluster.Map, cluster.DriveID)
 	NoteLost(context.Context, cluster.LostPage) error
 	NoteSound(context.Context, cluster.GroupID, uint32) error
+	NoteSpread(context.Context, cluster.GroupID) error
 	Abandon(cause error)
 	Context() context.Context
 	Logger() *slog.Logger

@@ -367,3 +367,5 @@ func (p *puppet) Random() uint64           { return 0 }
 
 func (p *puppet) NoteLost(context.Context, cluster.LostPage) error         { return nil }
 func (p *puppet) NoteSound(context.Context, cluster.GroupID, uint32) error { return nil }
+
+func (p *puppet) NoteSpread(context.Context, cluster.GroupID) error { return nil }

@@ -217,6 +217,8 @@ type replanned struct {
 	chart chartID
 	// wiped is the epoch under which each drive was given a blank slab, if it was.
 	wiped [maxDrives]uint8
+	// raised is the epoch to which a reader that waited for the map brought each drive, if one did.
+	raised [maxDrives]uint8
 }
 
 // replan lets the map catch up with the hardware of c, and with reports of rot.
@@ -235,6 +237,7 @@ func (k *checker) replan(w *world, c chart, rotten uint8) {
 		if epoch != 0 {
 			w.disks[id] = disk{page: k.blank, epoch: epoch}
 		}
+		w.disks[id].epoch = max(w.disks[id].epoch, r.raised[id])
 	}
 }
 
@@ -259,6 +262,12 @@ func (k *checker) rehearse(from replanning) (r replanned) {
 	const maxEpochs = 8
 	m := k.plans.values[from.plan]
 	for range maxEpochs {
+		if g := m.Groups[0]; g.AwaitsDating() && m.Readable(g) && cluster.Rehearse(m, reports, rotten) == nil {
+			for _, x := range g.Members {
+				reports[cluster.EnclosureID(x.Drive)].Drives[0].Epoch = m.Epoch
+				r.raised[x.Drive] = uint8(m.Epoch)
+			}
+		}
 		next := cluster.Rehearse(m, reports, rotten)
 		if next == nil {
 			r.chart = k.chartOf(from.chart, m)

@@ -17,6 +17,7 @@ package cell
 // all fail before there is room, it lets nobody read the older version that is left.
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -29,6 +30,10 @@ var ErrCramped = errors.New("no room for another copy of a metadata page")
 var errShort = errors.New("some metadata has fewer than three copies, and no drive has a slab for another")
 
 var errUnlisted = errors.New("the map has yet to record that some metadata has no room for a third copy")
+
+// awaitsDating reports whether the map could not yet tell these members from old disks. An observer
+// answers no client, and may have no front-end beside it to change the map, so it does not wait.
+func (s *Store) awaitsDating(g group) bool { return g.AwaitsDating() && s.session.ID() != 0 }
 
 // readCramped is a quick read that does without the members that have no room for the page.
 func (s *Store) readCramped(g group) (*Page, error) {
@@ -75,8 +80,11 @@ func (s *Store) readCramped(g group) (*Page, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !g.m.MayReadWithout(*g.Group, refused.drives) {
+	if !g.m.MayReadWithout(*g.Group, refused.drives) || s.awaitsDating(g) {
 		return nil, errUnlisted
+	}
+	if err := s.noteSpread(g, best, copies); err != nil {
+		return nil, err
 	}
 	if rest.trustworthy(copies, newest(copies), settled) {
 		err = s.complete(rest, best, copies)
@@ -87,6 +95,15 @@ func (s *Store) readCramped(g group) (*Page, error) {
 		return nil, err
 	}
 	return s.rememberIncomplete(g, best), nil
+}
+
+// noteSpread tells the map, if completing best will change the contents of one of the copies.
+func (s *Store) noteSpread(g group, best *image, copies []replica) error {
+	differs := func(r replica) bool { return r.image == nil || !bytes.Equal(r.image.body(), best.body()) }
+	if !slices.ContainsFunc(copies, differs) {
+		return nil
+	}
+	return s.session.NoteSpread(s.session.Context(), g.addr.Group())
 }
 
 // rememberIncomplete is remember for a version that some member lacks. Its hint is of

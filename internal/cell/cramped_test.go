@@ -71,6 +71,60 @@ func TestWhatAReaderWasShownWithoutRoomIsNeverUndone(t *testing.T) {
 	}
 }
 
+// The two drives are not lost, but put back from images that were taken before the update.
+func TestWhatAReaderWasShownWithoutRoomIsNotUndoneByOldDisks(t *testing.T) {
+	play(t, func(s *scene) {
+		images := make(map[*sim.Drive]sim.Snapshot)
+		for _, x := range s.members[:2] {
+			images[x.Drive] = x.Snapshot()
+		}
+		s.addUpTo(1, 1)
+		s.setHostsFull(true)
+		if shown := s.readWhileTheThirdIsAway(); !slices.Equal(shown, []uint32{1}) {
+			s.Fatalf("a reader was shown %v", shown)
+		}
+		s.strikeTheFirstTwo(func(d *sim.Drive) { d.RollBack(images[d]) })
+		s.expectReadToFail()
+	})
+}
+
+// The update reaches only the first drive, and the reader copies it to the second. Then the
+// first is lost, and the second is put back from an image that was taken just before the read.
+func TestWhatAReaderCopiedWithoutRoomIsNotUndoneByARecentImage(t *testing.T) {
+	play(t, func(s *scene) {
+		s.addUpTo(0, 1)
+		s.setHostsFull(true)
+		s.a.host.Kill()
+		s.members[2].Lose()
+		for range 10 {
+			_, err := s.b.session.Seal(s.Context())
+			s.Must(err)
+			time.Sleep(time.Second)
+		}
+		image := s.members[1].Snapshot()
+		s.expect(s.b, 1)
+		s.members[2].Recover()
+		time.Sleep(10 * time.Second)
+
+		s.members[0].Lose()
+		s.members[1].RollBack(image)
+		time.Sleep(10 * time.Second)
+		s.expectReadToFail()
+	})
+}
+
+func TestARestartOfTheSoleHoldersNeedsNoOperator(t *testing.T) {
+	play(t, func(s *scene) {
+		s.addUpTo(1, 1)
+		s.setHostsFull(true)
+		s.readWhileTheThirdIsAway()
+		for range 2 {
+			s.strikeTheFirstTwo(func(d *sim.Drive) { d.RollBack(d.Snapshot()) })
+		}
+		s.expect(join(s.World), 1)
+	})
+}
+
 // The hosts fill up after the heir has been chosen, so it is a reader that finds out.
 func TestAReadWithoutRoomWaitsForTheMapToListItsCopies(t *testing.T) {
 	play(t, func(s *scene) {

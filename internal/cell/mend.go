@@ -201,6 +201,11 @@ func (s *Store) mend(g group, c care) (*image, error) {
 		return blankImage, nil
 	}
 	best := newest(replicas)
+	if g.Short() {
+		if err := s.noteSpread(g, best.image, replicas); err != nil {
+			return nil, err
+		}
+	}
 	if g.trustworthy(replicas, best, c) {
 		return best.image, s.complete(g, best.image, replicas)
 	}

@@ -215,6 +215,9 @@ func (s *Store) conclude(look *glance) (*Page, error) {
 		return nil, err
 	}
 	s.reportRot(g, replicas)
+	if g.Short() && s.awaitsDating(g) {
+		return nil, errUnlisted
+	}
 	var winner *image
 	if look.care == quick {
 		winner = g.beforeUpdate(replicas)

@@ -90,6 +90,8 @@ func (g *Group) forgetAbsentees() {
 	g.Absent = nil
 	g.Destroyed = nil
 	g.Sole = nil
+	g.Dated = 0
+	g.Spread = 0
 }
 
 // observeAbsentees keeps track of what the absentees of a group can vouch for.
@@ -172,12 +174,16 @@ func (d *draft) insist(g *Group) {
 		return
 	}
 	d.takeBack(g, func(a Absentee) bool { return d.answers(a.Drive) })
-	neverAway := slices.ContainsFunc(g.Members, func(x Member) bool { return d.remembers(x) && !x.Recalled })
-	hasAllThatWasShown := d.piecesSuffice(*g) && d.missingHolders(*g) == nil
-	g.Lost = !neverAway && !hasAllThatWasShown
+	g.Lost = !d.hasAckedWrites(*g) || d.missingHolders(*g) != nil
 	if !g.Lost {
 		d.takeBack(g, func(Absentee) bool { return true })
 	}
+}
+
+// hasAckedWrites applies rule 4.
+func (m *Map) hasAckedWrites(g Group) bool {
+	neverAway := slices.ContainsFunc(g.Members, func(x Member) bool { return m.remembers(x) && !x.Recalled })
+	return neverAway || m.piecesSuffice(g)
 }
 
 // piecesSuffice reports whether a group's members have every acked write between them.

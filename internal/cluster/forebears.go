@@ -165,7 +165,7 @@ func (d *draft) healByForebears(id GroupID) {
 	for _, x := range slices.Clone(g.Members) {
 		drive := d.Drives[x.Drive]
 		dispensable := readable
-		if drive.State == Silent || (recalled && !drive.Gone()) {
+		if drive.State == Silent || drive.Copied || (recalled && !drive.Gone()) {
 			dispensable = full
 		}
 		if drive.State != Up && dispensable {

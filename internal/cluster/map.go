@@ -86,7 +86,7 @@ type Drive struct {
 	// contents are rebuilt elsewhere, and what cannot be is waited for.
 	Misplaced bool `json:",omitzero"`
 	// Copied drives are Lost only because a copy of their files has yet to be adopted. They are waited
-	// for like Misplaced ones. It is set only with SoleCopies, since a build without that would drop it.
+	// for like Misplaced ones. It needs no Feature: if a build drops it, the next plan sets it again.
 	Copied bool `json:",omitzero"`
 	// GivenUp is an operator's word that a Lost drive will not come back. It needs
 	// no Feature: if a build drops it, the cluster only waits for that drive again.
@@ -105,6 +105,9 @@ type Drive struct {
 	// twin may have taken the other's place: see adopt.go. It needs no Feature: if a build drops
 	// it, an older header votes as that of any old disk does.
 	VotesFrom uint64 `json:",omitzero"`
+	// Reached is an epoch that the drive was seen to have served, while one of its groups lacked room.
+	// If it restarts in an earlier one, it is an old disk: see sole.go.
+	Reached uint64 `json:",omitzero"`
 	// Blanked is the epoch that recorded Media. What was written to the drive
 	// in earlier epochs is gone.
 	Blanked uint64
@@ -153,6 +156,10 @@ type Group struct {
 	Destroyed []DriveID `json:",omitempty"`
 	// Sole lists the copies from which it has been read since then, while it lacked room: see sole.go.
 	Sole []SoleHolders `json:",omitempty"`
+	// Dated is the last Config in which the map noted the epochs that the members had Reached.
+	Dated uint32 `json:",omitzero"`
+	// Spread is 0, or the epoch from which such reads may have copied a change from one sole holder to another.
+	Spread uint64 `json:",omitzero"`
 	// Lost says that the members which are left may lack acked writes, or ones that have been read.
 	Lost bool `json:",omitzero"`
 }

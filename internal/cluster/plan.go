@@ -82,7 +82,8 @@ func (o observations) news(m *Map) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(o.dead, m.Live)
+	canBeDated := func(g Group) bool { return o.canDate(m, g) }
+	return slices.ContainsFunc(o.dead, m.Live) || slices.ContainsFunc(m.Groups, canBeDated)
 }
 
 // revise returns what the successor of m should say about a drive.
@@ -99,7 +100,7 @@ func (o observations) revise(m *Map, id DriveID) Drive {
 	case d.State != Up && !o.up.has(d.Enclosure):
 	case int(d.Slot) >= len(report.Drives) || report.Drives[d.Slot].Lost:
 		d.State = Lost
-		d.Copied = m.Has(SoleCopies) && !d.GivenUp && d.hasUnopenedCopyIn(report)
+		d.Copied = !d.GivenUp && d.hasUnopenedCopyIn(report)
 	case o.misplaces(d, report.Drives[d.Slot]):
 		d.State = Lost
 		d.Misplaced = true
@@ -185,7 +186,7 @@ func (m *Map) slabs() []uint8 {
 // finish returns the new map, or nil if it says nothing new.
 func (d *draft) finish() *Map {
 	sameGroup := func(a, b Group) bool {
-		return a.Config == b.Config && a.Lost == b.Lost && slices.Equal(a.Destroyed, b.Destroyed) &&
+		return a.Config == b.Config && a.Dated == b.Dated && a.Lost == b.Lost && slices.Equal(a.Destroyed, b.Destroyed) &&
 			slices.Equal(a.Members, b.Members) && slices.Equal(a.Absent, b.Absent) && slices.EqualFunc(a.Sole, b.Sole, slices.Equal)
 	}
 	sameServers := func(a, b Enclosure) bool { return slices.Equal(a.Servers, b.Servers) }
@@ -225,6 +226,7 @@ func (d *draft) observeDrives() {
 		d.abandonReturn(GroupID(id))
 		d.observeMembers(GroupID(id))
 		d.observeAbsentees(GroupID(id))
+		d.observeHolders(GroupID(id))
 	}
 }
 
@@ -287,6 +289,7 @@ func (d *draft) heal(id GroupID) {
 	if d.Has(AbsentMembers) {
 		d.healByAbsentees(id)
 		d.noteSoleHolders(&d.Groups[id])
+		d.dateMembers(id)
 	} else {
 		d.healByForebears(id)
 	}

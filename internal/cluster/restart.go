@@ -50,6 +50,9 @@ func (d Drive) restartedIn(epoch uint64, r fabric.DriveReport) Drive {
 	}
 	d.Incarnation = r.Incarnation
 	d.Started = epoch
+	if r.Media == d.Media || r.Media == d.FormerMedia {
+		d.Reached = min(d.Reached, r.Epoch)
+	}
 	return d
 }
 

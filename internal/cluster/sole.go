@@ -5,15 +5,25 @@ package cluster
 // lost, a member that was away cannot know of it, and would show the version before.
 //
 // So the map lists the holders before such a read is served. While all of some list are
-// missing, the group trusts only a member that has never been away. Without one it is Lost, until a
-// holder returns or an operator gives them up. The lists end when three members are Full.
+// missing and no member is Full, the group is Lost, until a holder returns or an operator
+// gives them up. The lists end when three members are Full.
+//
+// A holder that comes back as an old disk is missing too. Such a version was made in an
+// earlier configuration than the read, so the read also waits until the map has dated
+// the members: it has seen each of them serve an epoch of the present configuration.
+//
+// A later image may still lack a change that a reader has copied to it from another holder. That
+// is rare, so the reader tells the map first. One that restarts afterwards cannot stand in for the others.
 
-import "slices"
+import (
+	"context"
+	"slices"
+)
 
 // A Holder is a drive's copy of a group's cells.
 type Holder struct {
 	Drive DriveID
-	Media uint64 // 0 once its slab has been freed
+	Media uint64 // 0 once its slab has been freed, or rolled back
 }
 
 // SoleHolders each have some versions that have been read, and that may be on no other drive.
@@ -69,18 +79,79 @@ func (d *draft) noteSoleHolders(g *Group) {
 	}
 }
 
+// AwaitsDating reports whether a read that lacks a third copy must wait for the map.
+func (g Group) AwaitsDating() bool { return len(g.Sole) > 0 && g.Dated != g.Config }
+
+// canDate reports whether a group awaits dating, and all its members have served m.
+func (o observations) canDate(m *Map, g Group) bool {
+	isBehind := func(x Member) bool {
+		drive := m.Drives[x.Drive]
+		all := o.reports[drive.Enclosure].Drives
+		return int(drive.Slot) >= len(all) || all[drive.Slot].Incarnation != drive.Incarnation || all[drive.Slot].Epoch < m.Epoch
+	}
+	return g.AwaitsDating() && m.Readable(g) && !slices.ContainsFunc(g.Members, isBehind)
+}
+
+// dateMembers notes the epoch that a group's members have reached, if it can.
+func (d *draft) dateMembers(id GroupID) {
+	g := &d.Groups[id]
+	if !g.AwaitsDating() || g.Config != d.base.Groups[id].Config || !d.seen.canDate(d.base, *g) {
+		return
+	}
+	g.Dated = g.Config
+	for _, x := range g.Members {
+		d.Drives[x.Drive].Reached = d.base.Epoch
+	}
+}
+
+// observeHolders counts as missing the holders that have restarted, and cannot show that they are recent enough.
+func (d *draft) observeHolders(id GroupID) {
+	for _, holders := range d.Groups[id].Sole {
+		for i, h := range holders {
+			if drive := d.Drives[h.Drive]; drive.Media == h.Media && drive.Reached < d.base.Drives[h.Drive].Reached {
+				holders[i].Media = 0
+			}
+		}
+	}
+}
+
 func (m *Map) isThere(h Holder) bool {
 	return !m.Drives[h.Drive].Gone() && m.Drives[h.Drive].Media == h.Media
 }
 
-// missingHolders returns the drives of the lists of which none is left. To remove a drive gives it up.
+// hasAllThatWasShown reports whether one of the holders is left that can stand in for the others.
+func (m *Map) hasAllThatWasShown(g Group, holders SoleHolders) bool {
+	return slices.ContainsFunc(holders, func(h Holder) bool {
+		mayBeOld := g.Spread != 0 && m.Drives[h.Drive].Started > g.Spread
+		return m.isThere(h) && !mayBeOld
+	})
+}
+
+// NoteSpread must return before a reader without room copies a change that only some members have.
+func (s *Session) NoteSpread(ctx context.Context, id GroupID) error {
+	isNoted := func(m *Map) bool { return m.Groups[id].Spread != 0 || !m.Has(SoleCopies) }
+	if isNoted(s.Map()) {
+		return nil
+	}
+	_, err := s.change(ctx, func(base *Map) (*Map, error) {
+		if isNoted(base) {
+			return nil, nil
+		}
+		next := base.successor()
+		next.Groups[id].Spread = next.Epoch
+		return next, nil
+	})
+	return err
+}
+
+// missingHolders returns the holders that are gone, and for which no other can stand in. To remove a drive gives it up.
 func (m *Map) missingHolders(g Group) (ids []DriveID) {
 	for _, holders := range g.Sole {
-		if slices.ContainsFunc(holders, m.isThere) {
+		if m.hasAllThatWasShown(g, holders) {
 			continue
 		}
 		for _, h := range holders {
-			if m.Drives[h.Drive].State != Removed {
+			if !m.isThere(h) && m.Drives[h.Drive].State != Removed {
 				ids = including(ids, h.Drive)
 			}
 		}
@@ -90,7 +161,7 @@ func (m *Map) missingHolders(g Group) (ids []DriveID) {
 
 // MissingSoleCopies returns the drives that a Lost group could do without, if an operator gave them up.
 func (m *Map) MissingSoleCopies(g Group) []DriveID {
-	if !g.Lost || !m.piecesSuffice(g) {
+	if !g.Lost || !m.hasAckedWrites(g) {
 		return nil
 	}
 	return m.missingHolders(g)

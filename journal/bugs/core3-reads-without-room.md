@@ -19,11 +19,25 @@ The list has media and not only drives. A single flag was the first idea, but an
 An emptied drive does not count as that word, since emptying is also a fault.
 The second idea was one list of all such members, of which none might be missing. `AGroupSurvivesAnyOutagesAndTwoLostDrives` showed that it stopped a group whose heir still had all that had been read.
 That test also showed a way to the bug with no full host: four outages in one rebuild leave a group one member, which is then lost. It now follows what readers were shown.
-If the holders are not lost but come back as old disks, they look restarted, and the older version is shown. That is the limit on a page whose every copy is rolled back.
 
 Without the feature `sole-copies`, the model check finds the old answer in `map/quiet:u,r:HK@.,O@2,I,W@0,W@01:0:4` within seconds. With it, a search with `W@0` last found nothing in 33 million states, but ended undecided,
 so it is not among those that are run. The check had demanded step 4 below, and now accepts an error while all of a list are missing.
 The price is one more epoch, and a wait of up to about a second, for the first read that finds a host newly full. A group that has lacked room and then loses two drives needs an operator, even if nothing was read.
+
+**The third fix.** Holders that came back as old disks, restored below their file system, looked restarted, and the older version was shown. That is now an error too.
+
+- The version was made in an earlier configuration than the read. So the read waits until the map has seen every member serve an epoch of the present one (`Drive.Reached`).
+  A holder that restarts in an earlier epoch, or cannot show one, is missing from then on.
+- A later image can lack only what a reader has copied from one holder to another. That needs a half-done update, so the reader can afford to tell the map first (`Group.Spread`).
+  A holder that has restarted since cannot stand in for one that is gone.
+
+| Rejected | Why |
+|---|---|
+| Compare with the epoch that listed the holders | They may not have served it yet. A power cut just then would need an operator |
+| Count every holder that restarts as missing | Any power cut in a full cluster with one lost drive would need an operator |
+| An epoch after each page that is read | Exact, but a full cluster with one lost drive could hardly be read |
+
+It costs one more epoch for each configuration of a group that lacks room. Observers do not wait for that. The model check takes the dating to be instant, and leaves out `Spread`, which only adds errors.
 
 **Why no reader can do better.** Take two histories. In *acked*, an update reaches A, B and C, and is acked. In *unacked*, its writer dies before it reaches C. Both then go on as above.
 
@@ -50,7 +64,7 @@ In both, each cell has a *shadow* beyond the buffer zones, and a group with no F
 **What an answer would take, in place of the error.** The shadows would need an arbitration of their own, with forks and dead writers to be resolved there too. That is a second copy of the cell's protocol, which the model check would have to learn.
 It would at least double the round trips, the syncs and the space of all metadata, in layouts that were fixed at format without that space.
 
-**Tests.** `internal/cell`: `WhatAReaderWasShownWithoutRoomIsNeverUndone` and `WhatWasAckedSurvivesReadsWithoutRoomAndTwoDrives`. `test/restart`: `AFullHostDoesNotStopReads` and `FilesCanBeReadWhenNoSlabIsFree`. [The model check](../design/cell-model.md#with-the-real-policy) has full hosts and a lack of slabs among its faults.
+**Tests.** `internal/cell`: `WhatAReaderWasShownWithoutRoomIsNeverUndone`, `WhatAReaderWasShownWithoutRoomIsNotUndoneByOldDisks`, `WhatAReaderCopiedWithoutRoomIsNotUndoneByARecentImage` and `WhatWasAckedSurvivesReadsWithoutRoomAndTwoDrives`. `test/restart`: `AFullHostDoesNotStopReads` and `FilesCanBeReadWhenNoSlabIsFree`. [The model check](../design/cell-model.md#with-the-real-policy) has full hosts and a lack of slabs among its faults.
 
 **Cost.** A read of a page that lacks room takes five round trips, by count. Metadata is not moved to a drive whose host is full, so a drain waits for room.
 Replacing an heir, and going on without one, need the feature `absent-members`.

@@ -13,7 +13,8 @@ but GETs got 500 in 4 rounds of 5. Now the map marks such a drive `Copied`, and 
 
 - Adoption now asks whether every group *could* be read without the copies. Otherwise the groups and the adoption would wait for each other.
 - The mark ends when the copy is taken out or fails to open, so that needs no operator. An enclosure therefore reports an adopted copy until it has opened.
-- An earlier build would drop the mark, so it is set only once `sole-copies` is on. Before that, a copy spends one of the two faults until it is adopted.
+- The mark was first set only once `sole-copies` was on, since an earlier build would drop it. So the bug stayed until `shoal upgrade`. But a dropped mark is no worse than none,
+  and the next plan sets it again, so it now needs no feature. A front-end of an earlier build still takes a copy for a lost drive, until it is upgraded.
 
 The test is `AnOldDiskIsNotTrustedWhileCopiesWait`, in `test/restart`.
 
