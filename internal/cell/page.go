@@ -191,6 +191,8 @@ type Page struct {
 	config   uint32    // of the group, when every member held it
 	found    time.Time // when this session first saw it
 	readOnly bool
+	// settledIn is an epoch under which this version was settled, or 0: see final.go.
+	settledIn uint64
 }
 
 // Body returns the page's contents, which must not be changed.

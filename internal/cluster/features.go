@@ -96,6 +96,10 @@ const HeadStarts Feature = "head-starts"
 // knownFeatures says when it is off. See journal/bugs/core3-reads-without-room.md.
 const SoleCopies Feature = "sole-copies"
 
+// Snapshots lets the map have cuts, and records keep the versions that they had at those: see cut.go.
+// knownFeatures says when it is off. See journal/design/cuts.md.
+const Snapshots Feature = "snapshots"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -122,6 +126,7 @@ var knownFeatures = []Feature{
 	LingeringFiles,
 	HeadStarts,
 	SoleCopies,
+	Snapshots,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

@@ -44,6 +44,7 @@ type heart struct {
 	counted    time.Duration // up to when the peers' silence has been counted
 	hurryUntil time.Duration
 	waryUntil  time.Duration // see mayBeEvicted
+	epochHeard uint64        // the latest that a witness has been seen to hold
 }
 
 // standing is what a session concludes from its heartbeats and probes.
@@ -110,6 +111,7 @@ func (s *Session) compose() beat {
 // round writes a beat to every witness, and reads the others' from a few.
 func (s *Session) round(ctx context.Context, b beat) {
 	m := s.Map()
+	began := s.clock.uptime()
 	readers := s.readers(m, b)
 	patches := []fabric.Patch{
 		{Offset: beatOffset(s.self.Slot), Data: b.encode()},
@@ -152,6 +154,9 @@ func (s *Session) round(ctx context.Context, b beat) {
 		// and tells nothing about the others.
 		s.roster.pass(min(now-s.heart.counted, 2*beatInterval(m)))
 		s.heart.counted = now
+		if s.heart.epochHeard <= s.Map().Epoch {
+			s.fresh.heard.Store(max(s.fresh.heard.Load(), int64(began)))
+		}
 	}
 	s.takeStock()
 	s.planStale.raise()

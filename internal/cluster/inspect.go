@@ -335,6 +335,10 @@ func recovered(m *Map, epoch uint64, o observations) (*Map, error) {
 	base, gap := m.successor(), epoch-m.Epoch
 	base.Epoch, base.Sessions, base.Witnesses = epoch, nil, nil
 	base.NextSession += SessionID(gap)
+	if base.Has(Snapshots) { // The lost maps may have made cuts, or dropped them.
+		base.Cut = epoch
+		base.Dropped = epoch
+	}
 	for g := range base.Groups {
 		base.Groups[g].Config += uint32(gap)
 	}

@@ -73,6 +73,7 @@ func (s *Session) listen(ctx context.Context, m *Map, p port, window slotRange) 
 
 	var withNews []int
 	s.mu.Lock()
+	s.heart.epochHeard = max(s.heart.epochHeard, h.epoch)
 	for _, t := range ticks {
 		if slot, hasNews := s.roster.hearTick(t); hasNews {
 			withNews = append(withNews, int(slot))

@@ -62,6 +62,11 @@ type Map struct {
 	// LinksCounted says that no hard link is older than the counts which inodes keep of them, or that
 	// an upgrade has counted all that were. It needs the feature CountedNames.
 	LinksCounted bool `json:",omitzero"`
+	// These are the epochs that last announced a cut, made one, and deleted a snapshot: see cut.go.
+	// They need the feature Snapshots.
+	Announced uint64 `json:",omitzero"`
+	Cut       uint64 `json:",omitzero"`
+	Dropped   uint64 `json:",omitzero"`
 }
 
 // An Enclosure is a set of drives that can fail together.

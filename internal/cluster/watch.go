@@ -80,7 +80,7 @@ func (s *Session) follow() {
 		}
 		before := s.Map()
 		if m, err := s.Refresh(s.life); err != nil || m.Epoch == before.Epoch {
-			_ = pace.Sleep(s.life, s.dice.around(retryPause))
+			_ = s.epochRefused.wait(s.life, s.dice.around(retryPause))
 		}
 	}
 }

@@ -37,6 +37,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [drive-owners](drive-owners.md) | Why a drive in the wrong slot is refused, and by the drive itself |
 | [fabric-transport](fabric-transport.md) | How bytes get from a front-end to a drive |
 | [map](map.md) | A Paxos register on passive witnesses, the policy, and sessions |
+| [cuts](cuts.md) | The instant of a snapshot, made with two epochs and no coordinator |
 | [cells](cells.md) | Reading three members, and a CAS in one step or two |
 | [old-disks-and-zeros](old-disks-and-zeros.md) | Why a settled page is rewritten, and no version is written over zeros |
 | [copied-drives](copied-drives.md) | How a copy of a drive's files is noticed, and who may adopt it |

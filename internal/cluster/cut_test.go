@@ -1,0 +1,132 @@
+package cluster_test
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	. "shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric"
+)
+
+// announceAndPause has the first session announce a cut, and pauses it before it has raised a drive.
+func (s *scene) announceAndPause() {
+	isSeal := func(_ int, op *fabric.Op) bool { return !op.Urgent }
+	paused := s.hosts[0].PauseBefore(isSeal)
+	go s.sessions[0].MakeCut(s.Context())
+	<-paused
+	m, err := s.sessions[1].Refresh(s.Context())
+	s.must(err)
+	if !m.CutIsAnnounced() {
+		s.Fatal("no cut is announced")
+	}
+}
+
+func (s *scene) makeCut(by *Session) uint64 {
+	cut, err := by.MakeCut(s.Context())
+	s.must(err)
+	return cut
+}
+
+func TestNoDriveTakesAMapFromBeforeACutsAnnouncement(t *testing.T) {
+	play(t, 2, func(s *scene) {
+		before := s.latest()
+		s.makeCut(s.sessions[0])
+		for _, g := range before.Groups {
+			for _, x := range g.Members {
+				if err := write(s.sessions[1], before, x, "late"); !errors.Is(err, fabric.ErrStaleEpoch) {
+					s.Fatalf("a write to drive %d ended with %v", x.Drive, err)
+				}
+			}
+		}
+	})
+}
+
+func TestACommitThatKnowsOnlyTheAnnouncementLearnsOfTheCut(t *testing.T) {
+	play(t, 3, func(s *scene) {
+		s.announceAndPause()
+		s.hosts[1].Pause()
+		cut := s.makeCut(s.sessions[2])
+		s.hosts[1].Resume()
+		m, err := s.sessions[1].MapForCommit(s.Context())
+		if s.must(err); m.Cut != cut {
+			s.Errorf("a commit that began after cut %d goes by cut %d", cut, m.Cut)
+		}
+	})
+}
+
+func TestAnotherSessionFinishesTheCutOfOneThatDied(t *testing.T) {
+	play(t, 2, func(s *scene) {
+		s.announceAndPause()
+		s.hosts[0].Kill()
+		s.within(2*time.Second, "the cut is made", func(m *Map) bool { return m.Cut > m.Announced })
+	})
+}
+
+func TestCutsThatOverlapEachLieWithinTheirCall(t *testing.T) {
+	play(t, 4, func(s *scene) {
+		var takers sync.WaitGroup
+		for _, session := range s.sessions {
+			takers.Go(func() {
+				for range 10 {
+					before := s.latest().Epoch
+					cut, err := session.MakeCut(s.Context())
+					if err != nil || cut <= before || cut > session.Map().Epoch {
+						s.Errorf("a call that began in epoch %d returned cut %d, %v", before, cut, err)
+					}
+				}
+			})
+		}
+		takers.Wait()
+	})
+}
+
+// A session and an enclosure are cut off from all the rest. That enclosure's drives cannot be raised.
+func TestASessionThatIsCutOffCommitsNothingOnceACutIsMade(t *testing.T) {
+	play(t, 3, func(s *scene) {
+		s.hosts[0].Cut(0)
+		s.hosts[1].Cut(0)
+		s.hosts[2].Cut(1, 2, 3)
+		s.makeCut(s.sessions[0])
+		time.AfterFunc(time.Second, s.hosts[2].Heal)
+		if m, err := s.sessions[2].MapForCommit(s.Context()); err == nil && m.Cut == 0 {
+			s.Error("it may commit as if no cut had been made")
+		}
+	})
+}
+
+func TestACommitAsksNobodyWhileNoCutIsAnnounced(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		s.makeCut(s.sessions[0])
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			called := time.Now()
+			_, err := s.sessions[0].MapForCommit(s.Context())
+			if s.must(err); time.Since(called) > 0 {
+				s.Fatal("it took a round trip")
+			}
+		}
+	})
+}
+
+func TestCutsNeedTheirFeature(t *testing.T) {
+	playOn(t, clustertest.Options{Seed: 1, Without: []Feature{Snapshots}}, 1, func(s *scene) {
+		if _, err := s.sessions[0].MakeCut(s.Context()); !errors.Is(err, ErrNoSnapshots) {
+			s.Errorf("making a cut ended with %v", err)
+		}
+	})
+}
+
+func TestEachDropRaisesTheMapsMark(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		for range 2 {
+			before := s.latest().Epoch
+			s.must(s.sessions[0].NoteDropped(s.Context()))
+			if dropped := s.latest().Dropped; dropped <= before {
+				s.Errorf("a drop after epoch %d is marked as %d", before, dropped)
+			}
+		}
+	})
+}
