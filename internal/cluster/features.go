@@ -100,6 +100,10 @@ const SoleCopies Feature = "sole-copies"
 // knownFeatures says when it is off. See journal/design/cuts.md.
 const Snapshots Feature = "snapshots"
 
+// NLMSenders tells apart the locks of Linux machines that have one host name and one address.
+// knownFeatures says when it is off. See journal/bugs/edge8-one-name-behind-a-balancer.md.
+const NLMSenders Feature = "nlm-senders"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -127,6 +131,7 @@ var knownFeatures = []Feature{
 	HeadStarts,
 	SoleCopies,
 	Snapshots,
+	NLMSenders,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

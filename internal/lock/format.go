@@ -18,6 +18,7 @@ import (
 //	| Locks | 'f' | file |                     the summary of a file's locks
 //	| Locks | 'f' | file | client | owner |    a holding: what one owner holds of the file
 //	| Locks | 'l' | client |                   a mount's lease, or only the stamp of a reboot
+//	| Locks | 's' | client | way |             the senders that share a client's name and addresses
 //
 // Accounts outlive the locks by minutes, and a crowd that is being denied writes nothing
 // else. So they lie apart, where those who look for a conflict need not pass over them.
@@ -28,12 +29,14 @@ const (
 	accountRecord = 'a'
 	fileRecord    = 'f'
 	leaseRecord   = 'l'
+	sendersRecord = 's'
 
 	clientSize     = len(ClientID{})
 	accountKeySize = 2 + clientSize + 8
 	summaryKeySize = 2 + 8
 	holdingKeySize = summaryKeySize + clientSize + 8
 	leaseKeySize   = 2 + clientSize
+	sendersKeySize = 2 + clientSize + 8
 )
 
 func accountPrefix(c ClientID) codec.Writer {
@@ -69,6 +72,10 @@ func parseHoldingKey(key []byte) (File, Owner) {
 
 func leaseKey(c ClientID) []byte { return append([]byte{keyspace.Locks, leaseRecord}, c[:]...) }
 
+func sendersKey(c ClientID, way uint32) []byte {
+	return append(codec.Writer{keyspace.Locks, sendersRecord}, c[:]...).Word(uint64(way))
+}
+
 // checkRecord is the txn.Format of them all, so the decoders need return no error.
 func checkRecord(key, value []byte) error {
 	r := codec.NewReader(value)
@@ -83,6 +90,8 @@ func checkRecord(key, value []byte) error {
 		new(holding).read(&r)
 	case is(leaseRecord, leaseKeySize):
 		new(lease).read(&r)
+	case is(sendersRecord, sendersKeySize):
+		new(senders).read(&r)
 	default:
 		r.Require(false)
 	}
@@ -306,6 +315,42 @@ func (l *lease) read(r *codec.Reader) { *l = lease{renewals: r.Uint(), isLive: r
 func decodeLease(value []byte) (l lease) {
 	decode(value, l.read)
 	return l
+}
+
+// A sender is one machine's NLM client: see sender.go. Its size is fixed, so that its
+// count can be stored again when the metadata is full.
+//
+//	| count | ( id (4) | xid (4) | used (8) )... |
+type sender struct {
+	id, xid uint32
+	used    time.Time
+}
+
+const senderSize = 16
+
+type senders []sender
+
+func (list senders) encode() []byte {
+	if len(list) == 0 {
+		return nil
+	}
+	w := codec.Writer{formatVersion}.Uint(uint64(len(list)))
+	for _, s := range list {
+		w = w.Word(uint64(s.id)<<32 | uint64(s.xid)).Word(uint64(s.used.UnixMicro()))
+	}
+	return w
+}
+
+func (list *senders) read(r *codec.Reader) {
+	for range r.Count() {
+		idAndXID, used := r.Word(), r.Word()
+		*list = append(*list, sender{id: uint32(idAndXID >> 32), xid: uint32(idAndXID), used: time.UnixMicro(int64(used))})
+	}
+}
+
+func decodeSenders(value []byte) (list senders) {
+	decode(value, list.read)
+	return list
 }
 
 func appendBool(w codec.Writer, v bool) codec.Writer {

@@ -23,6 +23,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/maypok86/otter/v2"
+
 	"shoal/internal/cluster"
 	"shoal/internal/keyspace"
 	"shoal/internal/txn"
@@ -89,7 +91,8 @@ type Manager struct {
 	turns   turns
 	shares  shares
 
-	allowances allowances
+	allowances   allowances
+	knownSenders *otter.Cache[clientConnection, sender] // as each was last stored
 }
 
 // Open returns the locks of a cluster. New locks are refused while hasRoom returns false.
@@ -100,6 +103,8 @@ func Open(s *cluster.Session, db *txn.DB, hasRoom func() bool) *Manager {
 		session: s, db: db, hasRoom: hasRoom, queues: newQueues(), turns: turns{byAccount: map[string]*turn{}},
 		shares:     shares{limit: MaxBytesPerAddress, grown: map[string]int{}},
 		allowances: allowances{bytesPerSecond: accountBytesPerSecond, earned: map[string]time.Time{}, debtors: map[string]int{}},
+
+		knownSenders: newKnownSenders(),
 	}
 }
 

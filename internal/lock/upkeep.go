@@ -31,7 +31,7 @@ const (
 	sweepBatch = 256
 )
 
-// Tend ends the leases that are not renewed and deletes old accounts, until ctx ends.
+// Tend ends the leases that are not renewed and deletes old accounts and senders, until ctx ends.
 // Every front-end runs it, and each task falls to one of them.
 func (m *Manager) Tend(ctx context.Context) {
 	var tasks sync.WaitGroup
@@ -42,7 +42,7 @@ func (m *Manager) Tend(ctx context.Context) {
 			return err
 		})
 	})
-	m.repeat(ctx, "sweep locks", sweepInterval, func() error { return m.sweepAccounts(ctx) })
+	m.repeat(ctx, "sweep locks", sweepInterval, func() error { return cmp.Or(m.sweepAccounts(ctx), m.sweepSenders(ctx)) })
 	tasks.Wait()
 }
 

@@ -60,7 +60,7 @@ func newTruncatingConnections() *otter.Cache[uint64, struct{}] {
 
 // mightSkipTruncation notes what an UNCHECKED CREATE shows of its client, and reports whether that may be an older Linux.
 func (r *request) mightSkipTruncation(spec *fs.Spec) bool {
-	if !r.triesAgainIfStale() {
+	if !r.seemsToBeLinux() {
 		return false
 	}
 	_, isNewer := r.truncatingConnections.GetIfPresent(r.Connection)
@@ -71,14 +71,14 @@ func (r *request) mightSkipTruncation(spec *fs.Spec) bool {
 	return !isNewer
 }
 
-// triesAgainIfStale reports whether the client seems to be Linux, whose credentials have no stamp.
-func (r *request) triesAgainIfStale() bool {
+// seemsToBeLinux reports whether the client seems to be Linux, whose credentials have no stamp.
+func (r *request) seemsToBeLinux() bool {
 	return r.Credential.Stamp == 0 && len(r.Credential.Machine) > 0
 }
 
 // warnOfExisting judges a CREATE that has found a file with bytes or a protected one, and has left it as it was.
 func (r *request) warnOfExisting(dir fs.Ino, name string) error {
-	if !r.triesAgainIfStale() {
+	if !r.seemsToBeLinux() {
 		return nil
 	}
 	key := clientsName{r.Peer.Addr(), string(r.Credential.Machine), dirEntry{dir, name}}
@@ -103,7 +103,7 @@ func (r *request) warnOfExisting(dir fs.Ino, name string) error {
 // noteLookedUp is for a LOOKUP that has found the name, or found it absent. An older Linux has then
 // used its warning, and a later CREATE must not pass for the second try.
 func (r *request) noteLookedUp(dir fs.Ino, name string) {
-	if !r.triesAgainIfStale() {
+	if !r.seemsToBeLinux() {
 		return
 	}
 	key := clientsName{r.Peer.Addr(), string(r.Credential.Machine), dirEntry{dir, name}}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -41,14 +42,19 @@ func (r nlmRequest) as(procedure uint32) nlmRequest {
 func (c nlmClient) encodeLock(e *xdr.Encoder, r nlmRequest) {
 	e.String(c.host)
 	e.Opaque(r.file)
-	e.String("label")
+	e.String(fmt.Sprintf("%d@%s", c.process, c.host))
 	e.Uint32(c.process)
 	e.Uint64(r.offset, r.length)
 }
 
 func (c nlmClient) message(xid uint32, r nlmRequest) []byte {
-	var e xdr.Encoder
-	e.Uint32(xid, 0, 2, nlmProgram, nlmVersion, r.procedure, rpc.AuthSys, 20, 0, 0, c.Cred.UID, c.Cred.GID, 0, 0, 0)
+	var credential, e xdr.Encoder
+	credential.Uint32(0)
+	credential.String(c.Cred.Machine)
+	credential.Uint32(c.Cred.UID, c.Cred.GID, 0)
+	e.Uint32(xid, 0, 2, nlmProgram, nlmVersion, r.procedure, rpc.AuthSys)
+	e.Opaque(credential)
+	e.Uint32(0, 0)
 	e.String("cookie")
 	if r.procedure == nlmLock || r.procedure == nlmCancel {
 		e.Bool(r.blocks)

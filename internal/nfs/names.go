@@ -61,7 +61,7 @@ func (r *request) create(dir fs.Ino) error {
 		spec.Verifier = r.caller.OpID
 	} else {
 		spec.Attrs, spec.Reuse = decodeChange(&r.Args), how == createUnchecked
-		spec.SparesProtected = r.triesAgainIfStale()
+		spec.SparesProtected = r.seemsToBeLinux()
 	}
 	return r.makeInode(dir, name, spec)
 }

@@ -1,8 +1,10 @@
 package nfs
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net/netip"
 	"time"
@@ -64,6 +66,7 @@ type nlmArgs struct {
 	encodedLock    []byte      // the nlm4_lock, which a callback repeats
 	atHandle       xdr.Decoder // within that
 	host           string
+	label          []byte // of the owner
 	process        uint32
 	offset, length uint64
 	boot           uint32 // the state of the client's status monitor
@@ -81,7 +84,7 @@ func decodeNLMArgs(procedure uint32, d *xdr.Decoder) (a nlmArgs) {
 	a.host = string(d.Opaque(maxHostName))
 	a.atHandle = *d
 	d.Opaque(maxHandle)
-	d.Opaque(maxOwnerLabel) // Clients make it from their name and the process.
+	a.label = d.Opaque(maxOwnerLabel)
 	a.process, a.offset, a.length = d.Uint32(), d.Uint64(), d.Uint64()
 	a.encodedLock = atLock[:len(atLock)-len(d.Rest())]
 	if procedure == nlmLock {
@@ -95,7 +98,7 @@ func (a *nlmArgs) lock(procedure uint32, client netip.Addr) lock.Lock {
 	want := lock.Lock{
 		Owner:  lock.Owner{Client: lock.HostID(client, a.host), Number: uint64(a.process)},
 		Range:  lock.Range{Start: a.offset, End: lock.ToEnd, Mode: lock.Shared},
-		Holder: lock.Holder{Host: a.host, PID: a.process, Boot: a.boot},
+		Holder: lock.Holder{Host: a.host, Address: client.String(), PID: a.process, Boot: a.boot},
 	}
 	if a.length != 0 && a.length <= math.MaxInt64-a.offset {
 		want.End = a.offset + a.length
@@ -168,8 +171,15 @@ func (r *request) doNLM(dated lock.Request, args *nlmArgs) (status nlmStatus, co
 	}
 	use := [...]lockUse{nlmTest: looks, nlmLock: takes, nlmCancel: givesUp, nlmUnlock: givesUp}[r.Procedure]
 	r.Args = args.atHandle
-	err = r.serveLock(args.lock(r.Procedure, r.Peer.Addr()), use, func(want lock.Lock) (err error) {
-		if want.Owner, err = r.nlmOwner(want); err != nil {
+	asked, origin := args.lock(r.Procedure, r.Peer.Addr()), r.nlmOrigin(args)
+	if !r.Stranger {
+		// A call that is refused for its handle or its rights has used an xid too.
+		if _, err := r.locks.FollowSender(r.ctx, asked, origin); err != nil {
+			return 0, nil, asDamage(err)
+		}
+	}
+	err = r.serveLock(asked, use, func(want lock.Lock) (err error) {
+		if want.Owner, err = r.locks.OwnerOf(r.ctx, want, origin); err != nil {
 			return err
 		}
 		var succeeded bool
@@ -197,16 +207,18 @@ func (r *request) doNLM(dated lock.Request, args *nlmArgs) (status nlmStatus, co
 	return status, conflict, nil
 }
 
-// nlmOwner tells apart the owners that have one address, host name and number.
-func (r *request) nlmOwner(want lock.Lock) (lock.Owner, error) {
+// nlmOrigin returns what tells apart the owners that have one address, host name and number.
+func (r *request) nlmOrigin(args *nlmArgs) lock.Origin {
+	hasLabelOfLinux := bytes.HasPrefix(args.label, fmt.Appendf(nil, "%d@", args.process))
+	origin := lock.Origin{Connection: r.Connection, XID: r.XID, CountsXIDs: r.seemsToBeLinux() && hasLabelOfLinux}
 	switch {
 	case r.Relayed.From.IsValid():
 		// Machines behind one balancer may have the same name.
-		return r.locks.OwnerAt(r.ctx, want, r.Relayed.From, r.Relayed.To)
-	case r.isBehindBalancer:
-		return want.Owner, nil
+		origin.Way = []netip.Addr{r.Relayed.From, r.Relayed.To}
+	case !r.isBehindBalancer:
+		origin.Way = []netip.Addr{r.Local}
 	}
-	return r.locks.OwnerAt(r.ctx, want, r.Local)
+	return origin
 }
 
 // lockOrBlock serves a LOCK whose client is willing to wait.

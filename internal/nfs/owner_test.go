@@ -112,14 +112,66 @@ func (c nlmClient) onOwnMount(r nlmRequest) nlmRequest {
 	return r
 }
 
+// A hiddenMachine has the same name and address as every other, and counts its xids as Linux does.
+type hiddenMachine struct {
+	nlmClient
+	cluster *testCluster
+	xid     uint32
+}
+
+func (c *testCluster) hiddenMachine(frontend int, firstXID uint32) *hiddenMachine {
+	m := &hiddenMachine{nlmClient: c.firstLockerAt(frontend, "127.0.0.3"), cluster: c, xid: firstXID}
+	m.Cred.Machine = m.host
+	return m
+}
+
+func (m *hiddenMachine) reconnect(frontend int) {
+	m.Close()
+	m.Transport = m.cluster.firstLockerAt(frontend, "127.0.0.3").Transport
+}
+
+func (m *hiddenMachine) ask(r nlmRequest) nlmStatus {
+	m.xid++
+	m.XID = m.xid
+	return m.nlmClient.ask(r)
+}
+
 func TestMachinesOfOneNameExcludeEachOtherBehindAProxyThatHidesThem(t *testing.T) {
-	openbug.Certain(t, "EDGE8", "both machines hold the lock")
 	c, _, _, whole := lockFixture(t, 0)
-	first, second := c.firstLockerAt(0, "127.0.0.3"), c.firstLockerAt(1, "127.0.0.3")
+	first, second := c.hiddenMachine(0, 1<<20), c.hiddenMachine(1, 1<<30)
 	equal(t, first.ask(first.onOwnMount(whole)), nlmOK)
-	if second.ask(second.onOwnMount(whole)) == nlmOK {
-		t.Error("both machines hold the lock")
+	equal(t, second.ask(second.onOwnMount(whole)), nlmDenied)
+
+	first.Close() // as Linux does when it is idle
+	equal(t, second.ask(whole.as(nlmTest)), nlmDenied)
+	equal(t, second.ask(whole.as(nlmUnlock)), nlmOK)
+	second.reconnect(0)
+	equal(t, second.ask(whole), nlmDenied)
+
+	first.reconnect(1)
+	equal(t, first.ask(whole), nlmOK)
+	equal(t, first.ask(whole.as(nlmUnlock)), nlmOK)
+	equal(t, second.ask(whole), nlmOK)
+}
+
+func TestAMachineKeepsItsLockThroughManyRefusedCallsAndAFailover(t *testing.T) {
+	c, _, rival, whole := lockFixture(t, 0)
+	holder := c.hiddenMachine(0, 1<<20)
+	equal(t, holder.ask(whole), nlmOK)
+	for range 40 {
+		holder.xid += 1000
+		equal(t, holder.ask(nlmRequest{procedure: nlmLock, file: nfs3.Handle("forged")}), nlmStale)
 	}
+	holder.reconnect(1)
+	equal(t, holder.ask(whole.as(nlmUnlock)), nlmOK)
+	equal(t, rival.ask(whole), nlmOK)
+}
+
+func TestALockFromBeforeSendersWereListedCanBeReleased(t *testing.T) {
+	c, _, rival, whole := lockFixture(t, 0)
+	equal(t, c.firstLockerAt(0, "127.0.0.3").ask(whole), nlmOK)
+	equal(t, c.hiddenMachine(1, 1<<20).ask(whole.as(nlmUnlock)), nlmOK)
+	equal(t, rival.ask(whole), nlmOK)
 }
 
 // Linux would take a file with two handles for two files, and cache it twice.

@@ -48,7 +48,7 @@ type Options struct {
 	Meter     *activity.Meter // may be nil
 	Changes   *changelog.Log  // may be nil
 	// BehindBalancer says that the calls of one mount may arrive at any address, so that
-	// addresses cannot tell mounts apart. See lock.Manager.OwnerAt.
+	// addresses cannot tell mounts apart. See lock.Manager.OwnerOf.
 	BehindBalancer bool
 }
 

@@ -25,13 +25,32 @@ Under Linux 6.1, two such mounts appended 100 lines each to one file, in turn. W
 **No choice of handles suits both.** In one run a machine mounts twice. In the other, two machines with one name and address mount once each. The MOUNT and LOOKUP calls are the same.
 The first run needs equal handles, and a handle cannot be changed once it is in use. So by the first lock it is too late.
 
-**Nor do the locks' own calls always tell.** A takes a shared lock, and its connection is lost. A new connection asks, as the same owner, to make it exclusive.
-If that is A, as with sqlite, it must be granted: locks outlive front-ends. If it is B, it must be denied. Clones can have the same cookies and the same count of boots.
-Only their xids are likely to differ, and no rule of RPC keeps a client's xids together.
+**Asking whether the holder's connection is alive was rejected.** The plan was to refuse a lock that two live connections claim. It fails both ways.
+Linux closes an NLM connection after five idle minutes and keeps its locks, so the holders that matter most would have no protection.
+And a proxy can keep its connection to a front-end open after the client has left it and come back on another, so one machine would be refused its own lock.
 
-**It is still open,** because a part could be fixed. While both machines' connections are alive, the cluster could refuse the second one's lock.
-A lock would have to record its connection, and one front-end would have to ask another whether that connection's client still answers. That was not built.
-`TestMachinesOfOneNameExcludeEachOtherBehindAProxyThatHidesThem` is expected to fail.
+**The fix: follow each machine's xids.** We had dismissed them, since no rule of RPC keeps a client's xids together. But Linux does. It has one NLM client for each server address, which all mounts of that address
+share, and which is also what numbers the owners. That client starts its xids at random, and counts them up across reconnections. We call it a sender.
+
+One record lists the senders that share a host name and addresses, each with an id and its latest xid (`lock/sender.go`). A new connection belongs to the sender whose count it continues, or to a new one.
+The id goes into the owner's number. So the machines are separate owners, and get right answers instead of errors: they share locks, wait for each other, and cannot release each other's.
+Clients that do not look like Linux keep the old numbers, since they may start their xids again on each connection. It waits for the feature `nlm-senders`.
+
+**Tests.** `TestMachinesOfOneNameExcludeEachOtherBehindAProxyThatHidesThem` and the two after it, and `lock/sender_test.go`. `test/locks/run.sh twins` has two Linux 6.1 machines with one name behind a NAT.
+One holds a lock through 320 idle seconds, and then both keep counters and an sqlite database while front-ends are killed.
+
+**Cost.** One more commit for an NLM connection's first call, and then for one call in each minute or each 1,024. The sweep reads all the holdings once a minute. The 81st machine of one name gets ENOLCK.
+A machine that gives up over 15,000 calls in a row before any reaches the cluster is taken for a new one. Its old locks then stay until they are broken, or it reboots.
+
+## What no server can tell: xids that meet
+
+A holds a shared lock, and has closed its idle connection. A new connection asks, as the same owner and with the xid that follows A's last, to make the lock exclusive.
+
+- Run 1: it is A, as with sqlite. It must be granted.
+- Run 2: it is B, whose count happens to stand there. It must be denied.
+
+The bytes are the same. They are also the same for an xid that is further on, since A may have given up calls that never arrived, or a little behind, since A may send an old call again.
+The cluster draws the line at 16,384 either way, which two random counts cross once in 131,072 pairs. A copy of a running machine's memory has the very same count.
 
 ## What no server can tell: whose reboot it was
 

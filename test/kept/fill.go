@@ -23,6 +23,7 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/keyspace"
 	"shoal/internal/local"
+	"shoal/internal/nfs/xdr"
 	"shoal/internal/nfsclient"
 	"shoal/internal/s3client"
 )
@@ -346,6 +347,7 @@ func (f *filler) fillHiddenNames() {
 				return err
 			})
 			f.lock(file)
+			f.testLockAsLinux(file)
 		}
 		f.rename(files, "going", hidden)
 	}
@@ -369,6 +371,27 @@ func (f *filler) lock(file nfsclient.Handle) {
 		}
 		return ignoring(f.nfs.SetLock(f.ctx, file, lease, nfsclient.Lock{End: nfsclient.ToEnd, Mode: nfsclient.Exclusive}))
 	})
+}
+
+// testLockAsLinux sends an NLM TEST, which lists its sender.
+func (f *filler) testLockAsLinux(file nfsclient.Handle) {
+	const typeCall, rpcVersion, nlmProgram, nlmVersion, nlmTest, authNone, authSys = 0, 2, 100021, 4, 1, 0, 1
+	xid := nfsclient.NewXID()
+	var credential, call xdr.Encoder
+	credential.Uint32(0) // stamp
+	credential.String("linux")
+	credential.Uint32(0, 0, 0) // user, group, and no more groups
+	call.Uint32(xid, typeCall, rpcVersion, nlmProgram, nlmVersion, nlmTest, authSys)
+	call.Opaque(credential)
+	call.Uint32(authNone, 0)
+	call.String("cookie")
+	call.Bool(true) // exclusive
+	call.String("linux")
+	call.Opaque(file)
+	call.String("0@linux")
+	call.Uint32(0)    // process
+	call.Uint64(0, 0) // the whole file
+	f.do(func() error { return f.nfs.RoundTrip(f.ctx, &nfsclient.Call{XID: xid, Message: call}) })
 }
 
 // fillSealedFile leaves a file sealed, as the source of a copy that may have replaced it.

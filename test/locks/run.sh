@@ -6,11 +6,12 @@
 #   contend:A:B     counters and sqlite on two clients, while front-ends are killed
 #   freeze:A:B      the same, while front-ends are frozen and woken
 #   hand-over:A:B   how soon a waiter gets a lock, and a wait that is interrupted
+#   twins           two Linux clients with one host name, behind a NAT: an idle holder, and then as contend
 #   reboot          a Linux client crashes with a lock, and boots again
 #   pause           a mount keeps a lock for long, is paused until that has gone, and then writes
 #
-# A and B are each "mount" or "linux". By default all run, which takes about twenty minutes.
-# It needs root, `test/clients/with-linux-nfs --install`, and Debian's iproute2, jq,
+# A and B are each "mount" or "linux". By default all run, which takes about half an hour.
+# It needs root, `test/clients/with-linux-nfs --install`, and Debian's iproute2, jq, nftables,
 # nfs-common, rpcbind and python3-filelock. All that it starts is in namespaces of its own.
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
@@ -19,7 +20,7 @@ if [[ $$ != 1 ]]; then
 fi
 
 checks=("$@")
-((${#checks[@]})) || checks=({contend,freeze,hand-over}:{mount:mount,linux:linux,linux:mount} reboot pause)
+((${#checks[@]})) || checks=({contend,freeze,hand-over}:{mount:mount,linux:linux,linux:mount} twins reboot pause)
 
 mount -t tmpfs run /run
 tmp=/run/shoal
@@ -116,14 +117,15 @@ on() {
 
 # boot N COMMAND... starts the Nth Linux client as a distribution would, mounts with the
 # documented line, and runs a command. What statd must remember is kept in /mnt/0.
+# If $TWIN is set, it takes the host name and the server's address from that client.
 boot() {
 	local start='
-		hostname "linux$1" && ip route add "$2.0/24" dev eth0 && mount -t tmpfs run /run
-		echo "127.0.0.1 localhost linux$1" >/etc/hosts
+		hostname "linux${TWIN:-$1}" && ip route add "$2.0/24" dev eth0 && mount -t tmpfs run /run
+		echo "127.0.0.1 localhost $(hostname)" >/etc/hosts
 		state=/mnt/0/statd$1
 		mkdir -p /run/rpcbind /mnt/shoal $state/sm $state/sm.bak
 		rpcbind && sm-notify -P $state 2>/dev/null && rpc.statd --no-notify -P $state 2>/dev/null
-		mount -t nfs -o vers=3,tcp,lookupcache=positive "$2.$((3 + $1)):/" /mnt/shoal
+		mount -t nfs -o vers=3,tcp,lookupcache=positive "$2.$((3 + ${TWIN:-$1})):/" /mnt/shoal
 		exec "${@:3}"'
 	NFS_GUEST_TAP=linux$1 NFS_GUEST_ADDRESS=$net.$((15 + $1)) NFS_GUEST_MEM=512 \
 		exec "$here/../clients/with-linux-nfs" 2049 / -- bash -ec "$start" - "$1" $net "${@:2}"
@@ -152,6 +154,18 @@ contend_under() {
 check_contend() { contend_under KILL "$@"; }
 check_freeze() { contend_under STOP "$@"; }
 check_hand-over() { on_both hand-over "$@"; }
+
+on_frontends() {
+	local n
+	for n in $(seq 0 $((frontends - 1))); do ip netns exec "fe$n" "$@"; done
+}
+
+check_twins() {
+	on_frontends nft "table ip twins { chain hide { type nat hook input priority 100; ip saddr $net.16 meta l4proto tcp snat to $net.15:600-660; }; }"
+	TWIN=0 on_both idle linux linux
+	TWIN=0 contend_under KILL linux linux
+	on_frontends nft delete table ip twins
+}
 
 check_reboot() {
 	on linux 0 reboot hold >$tmp/hold.out &

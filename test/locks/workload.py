@@ -12,6 +12,7 @@ import filelock
 
 MACHINES = 2
 ROUNDS = 200  # of each workload, on each machine
+IDLE_SECONDS = 320  # Linux closes a connection after 300
 
 
 def wait_for(name):
@@ -145,6 +146,28 @@ def hand_over(me):
             meet(name + "-checked", me)
 
 
+def idle(me):
+    """The first owner of each machine wants one lock. Its holder is idle until Linux has closed the connection."""
+    own, wanted = (os.open(name, os.O_RDWR | os.O_CREAT) for name in (f"own.{me}", "wanted"))
+    fcntl.lockf(own, fcntl.LOCK_EX)  # An owner keeps its number while it holds anything.
+    if me == 0:
+        fcntl.lockf(wanted, fcntl.LOCK_EX)
+    for seconds in 0, IDLE_SECONDS:
+        time.sleep(seconds)
+        meet(f"idle-{seconds}", me)
+        if me == 1:
+            try:
+                fcntl.lockf(wanted, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                sys.exit("both machines hold the lock")
+            except BlockingIOError:
+                print(f"  the other machine is denied after {seconds} s", flush=True)
+        meet(f"idle-{seconds}-done", me)
+    fcntl.lockf(wanted, fcntl.LOCK_UN)
+    meet("released", me)
+    if me == 1:
+        fcntl.lockf(wanted, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
 def hold():
     """Holds a lock until it is told to go on. Then it must be unable to change anything."""
     fd = os.open("held", os.O_RDWR | os.O_CREAT)
@@ -172,4 +195,4 @@ def take():
 
 
 os.chdir(sys.argv[1])
-{"contend": contend, "hand-over": hand_over, "hold": hold, "take": take}[sys.argv[2]](*map(int, sys.argv[3:]))
+{"contend": contend, "hand-over": hand_over, "idle": idle, "hold": hold, "take": take}[sys.argv[2]](*map(int, sys.argv[3:]))
