@@ -35,7 +35,7 @@ func (r *rig) fillArenas(withRoom ...int) *arenaScene {
 		s.segments = append(s.segments, claimed...)
 	}
 	for _, index := range withRoom {
-		r.must(s.judge.newTender(s.judge).free(r.ctx, s.take(index).id))
+		r.must(s.judge.newMaintainer(s.judge).free(r.ctx, s.take(index).id))
 	}
 	return s
 }
@@ -112,7 +112,7 @@ func TestNoZoneIsGrantedTwiceOrLeakedInAnyOrderOfWrites(t *testing.T) {
 // call goes round the deal, so that all the sessions want the same zones.
 func (s *arenaScene) call(f *frontEnd, verb string, seg *segment) func() {
 	m := f.session.Map()
-	t := f.newTender(f)
+	t := f.newMaintainer(f)
 	_, err := f.space.scan(s.ctx, bulk.everyArena(m.Layout), nil) // for hints
 	s.must(err)
 	wanted := arenaID{bulk, 1}
@@ -185,7 +185,7 @@ func TestARebuildTakesOnlyZonesThatTheReserveCanSpare(t *testing.T) {
 	scenario(t, cramped, func(r *rig) {
 		s := r.fillArenas(1, 4) // which is all that upkeep must leave
 		f := s.judge
-		t := f.newTender(f)
+		t := f.newMaintainer(f)
 		anyDrive := func(cluster.DriveID) bool { return true }
 		seg := s.take(0)
 		for strip := range seg.strips {
@@ -211,7 +211,7 @@ func TestAMoveLeavesAnArenasPartOfTheReserve(t *testing.T) {
 		for d := range cluster.DriveID(len(m.Drives)) {
 			if free := reserved.zonesOn(m, d) &^ all.arenas[1].taken.on(d); free != 0 {
 				to := place{d, reserved.zone(m, d, free), f.unique()}
-				if _, err := f.newTender(f).redirect(r.ctx, m, s.segments[0], 0, to); !errors.Is(err, errTaken) {
+				if _, err := f.newMaintainer(f).redirect(r.ctx, m, s.segments[0], 0, to); !errors.Is(err, errTaken) {
 					r.Fatalf("a move into the reserve got %v", err)
 				}
 			}
@@ -235,7 +235,7 @@ func TestRacingRebuildsLeaveTheReserve(t *testing.T) {
 					own := s.segments[i*len(s.segments)/len(c) : (i+1)*len(s.segments)/len(c)]
 					return parallel.Each(own, maxMends, func(seg *segment) error {
 						for strip := range seg.strips {
-							next, err := f.newTender(f).rehome(r.ctx, f.session.Map(), seg, strip, anyDrive)
+							next, err := f.newMaintainer(f).rehome(r.ctx, f.session.Map(), seg, strip, anyDrive)
 							s.allow(err, errNoRoom)
 							if err == nil {
 								seg = next
@@ -290,7 +290,7 @@ func TestFlushingLeavesCleaningItsReserve(t *testing.T) {
 		c.together(func(i int, f *frontEnd) error {
 			seg, err := f.fetch(r.ctx, buffered[i])
 			if err == nil {
-				f.newTender(f).flush(r.ctx, []*segment{seg})
+				f.newMaintainer(f).flush(r.ctx, []*segment{seg})
 			}
 			return err
 		})

@@ -433,7 +433,7 @@ func TestTheAuditHasOneBudgetForTheCluster(t *testing.T) {
 		var questions atomic.Int64
 		c := r.joinWithData(16)
 		for _, f := range c {
-			r.upkeep.Go(func() { f.newTender(slowIndex{f, &questions}).keepAuditing(r.ctx) })
+			r.upkeep.Go(func() { f.newMaintainer(slowIndex{f, &questions}).keepAuditing(r.ctx) })
 		}
 		time.Sleep(period)
 		budget := int64(maxAuditors*period/(auditRest*time.Second)) + int64(len(c))
@@ -456,7 +456,7 @@ func TestTheScrubHasOneBudgetForTheCluster(t *testing.T) {
 		}
 		before := bytesRead()
 		for _, f := range c {
-			r.upkeep.Go(func() { f.newTender(f).keepScrubbing(r.ctx) })
+			r.upkeep.Go(func() { f.newMaintainer(f).keepScrubbing(r.ctx) })
 		}
 		time.Sleep(scrubTime + time.Second)
 		if read := bytesRead() - before; read > minScrubRate*5/4 {

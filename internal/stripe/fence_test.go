@@ -101,7 +101,7 @@ func TestAHalfWrittenBackReferenceDoesNotOutliveItsSegment(t *testing.T) {
 // reuse frees a segment behind its owner's back, as if the owner had closed it
 // while a write was still on its way, and writes other files over its zones.
 func (f *frontEnd) reuse(seg *segment) {
-	f.rig.must(f.newTender(f).free(f.rig.ctx, seg.id))
+	f.rig.must(f.newMaintainer(f).free(f.rig.ctx, seg.id))
 	for len(f.rig.model.files()) < 100 {
 		f.createMany(6, mib)
 		var taken []place
@@ -198,7 +198,7 @@ func TestRebuildFencesAnOpenSegment(t *testing.T) {
 		seg := owner.segmentOf(owner.create(100 * kib))
 
 		// Another front-end moves a strip away from a drive that still works.
-		mover := other.newTender(other)
+		mover := other.newMaintainer(other)
 		_, err := mover.rehome(r.ctx, other.session.Map(), seg, 0, func(cluster.DriveID) bool { return true })
 		r.must(err)
 		r.must(mover.mend(r.ctx, seg.id, false))

@@ -9,17 +9,17 @@ import (
 	"shoal/internal/cluster"
 )
 
-// hedgeDelay is how long a read gives a laggard, whose cache may still be quick.
+// hedgeDelay is how long a read gives a slow drive, whose cache may still be quick.
 const hedgeDelay = 25 * time.Millisecond
 
 var errLagging = errors.New("a drive of the stripe lags")
 
-// steer gives up the segments that have a strip on a laggard, and the stripes in
+// steer gives up the segments that have a strip on a slow drive, and the stripes in
 // flight to them, unless there is no full protection to be had without one.
 //
 // Stripes that were given up keep their memory until their Ops end. That is
-// bounded too: a drive that has not answered them is busy, and stays shunned.
-func (a *appender) steer(slow laggards) {
+// bounded too: a drive that has not answered them is busy, and is still avoided.
+func (a *appender) steer(slow slowDrives) {
 	if a.avoidable(slow) == nil {
 		return
 	}
@@ -37,15 +37,15 @@ func (a *appender) steer(slow laggards) {
 	a.dispatch()
 }
 
-// avoidable returns the laggards, if there is full protection to be had without them.
-func (a *appender) avoidable(slow laggards) laggards {
+// avoidable returns the slow drives, if there is full protection to be had without them.
+func (a *appender) avoidable(slow slowDrives) slowDrives {
 	if len(slow) == 0 || !a.store.space.canSpare(a.store.session.Map(), a.tier, a.privilege, slow) {
 		return nil
 	}
 	return slow
 }
 
-func (a *appender) retireOn(slow laggards) {
+func (a *appender) retireOn(slow slowDrives) {
 	for _, seg := range slices.Clone(a.open) {
 		if slow.in(seg.segment) != 0 {
 			a.retire(seg)
@@ -78,7 +78,7 @@ func (s *Store) recall(m *cluster.Map, seg *openSegment, strips stripSet) {
 	s.session.Do(m, ops)
 }
 
-// readHedged is readDirect for spans of which some are on laggards. While one
+// readHedged is readDirect for spans of which some are on slow drives. While one
 // read that was given up is still out, others do not even try.
 func (s *Store) readHedged(ctx context.Context, seg *segment, spans []span, into []byte, slow stripSet) (left []span, err error) {
 	if s.lag.overdue.Load() == 0 {

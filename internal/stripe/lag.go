@@ -34,22 +34,22 @@ const (
 	lagBusyShare = 0.75
 	lagFactor    = 6 // against the median drive
 	minPeers     = 3
-	laggardShare = 4 // at most one enclosure in so many
+	slowShare    = 4 // at most one enclosure in so many
 
-	// Only work can show that a drive has recovered. It is shunned for a time that
+	// Only work can show that a drive has recovered. It is avoided for a time that
 	// doubles with each relapse, and differs between sessions, so that the first to
 	// come back tries it for all of them. A trial that fails refills the drive's
-	// queue, and metadata waits behind that, so it costs far more than a shun.
-	minLagShun = 8 * time.Second
-	maxLagShun = 16 * time.Second
+	// queue, and metadata waits behind that, so it costs far more than avoiding it.
+	minAvoidance = 8 * time.Second
+	maxAvoidance = 16 * time.Second
 )
 
-// laggards are the drives that a session steers round. The set is never changed
+// slow drives are the drives that a session steers round. The set is never changed
 // once it is shared.
-type laggards map[cluster.DriveID]bool
+type slowDrives map[cluster.DriveID]bool
 
 // in returns the strips of seg that are on them.
-func (l laggards) in(seg *segment) (strips stripSet) {
+func (l slowDrives) in(seg *segment) (strips stripSet) {
 	for i := 0; len(l) > 0 && i < len(seg.strips); i++ {
 		if l[seg.strips[i].drive] {
 			strips |= 1 << i
@@ -58,17 +58,17 @@ func (l laggards) in(seg *segment) (strips stripSet) {
 	return strips
 }
 
-// A lagWatch keeps a session's laggards.
+// A lagWatch keeps a session's slow drives.
 type lagWatch struct {
 	session *cluster.Session
-	current atomic.Pointer[laggards]
-	// overdue counts the reads of laggards that were given up and are still out.
+	current atomic.Pointer[slowDrives]
+	// overdue counts the reads of slow drives that were given up and are still out.
 	overdue atomic.Int32
 
 	// The watcher's own.
-	samples []effortSample // consecutive, oldest first
-	shuns   map[cluster.DriveID]shun
-	next    int // the enclosure with which the next window begins
+	samples    []effortSample // consecutive, oldest first
+	avoidances map[cluster.DriveID]avoidance
+	next       int // the enclosure with which the next window begins
 }
 
 type effortSample struct {
@@ -76,18 +76,18 @@ type effortSample struct {
 	efforts map[cluster.DriveID]fabric.Effort
 }
 
-type shun struct {
+type avoidance struct {
 	until  time.Time
 	length time.Duration
 }
 
 func newLagWatch(session *cluster.Session) *lagWatch {
-	w := &lagWatch{session: session, next: int(session.ID()), shuns: make(map[cluster.DriveID]shun)}
-	w.current.Store(new(laggards))
+	w := &lagWatch{session: session, next: int(session.ID()), avoidances: make(map[cluster.DriveID]avoidance)}
+	w.current.Store(new(slowDrives))
 	return w
 }
 
-func (w *lagWatch) laggards() laggards { return *w.current.Load() }
+func (w *lagWatch) slowDrives() slowDrives { return *w.current.Load() }
 
 // watchLag runs until ctx ends.
 func (s *Store) watchLag(ctx context.Context) {
@@ -96,7 +96,7 @@ func (s *Store) watchLag(ctx context.Context) {
 		if s.transfers.Load() == 0 {
 			w.samples = nil
 		} else {
-			w.shun(w.judge(w.sample(ctx)))
+			w.avoid(w.judge(w.sample(ctx)))
 		}
 		if slow := w.publish(); len(slow) > 0 {
 			for _, a := range s.appenders() {
@@ -186,7 +186,7 @@ func (w *lagWatch) judge(latest effortSample) (slow []cluster.DriveID) {
 			lagging = append(lagging, d)
 		}
 	}
-	// An idle drive's pace may be from better days. But a laggard can idle them all.
+	// An idle drive's pace may be from better days. But a slow drive can idle them all.
 	if len(byEnclosure(m, working)) < minPeers {
 		clear(idle)
 	}
@@ -195,7 +195,7 @@ func (w *lagWatch) judge(latest effortSample) (slow []cluster.DriveID) {
 		lagging = slices.DeleteFunc(lagging, func(d cluster.DriveID) bool { return usual == 0 || s.efforts[d].Pace < lagFactor*usual })
 	}
 	enclosures := byEnclosure(m, lagging)
-	if len(enclosures) > max(1, len(m.Enclosures)/laggardShare) {
+	if len(enclosures) > max(1, len(m.Enclosures)/slowShare) {
 		return nil // the trouble is everybody's
 	}
 	// Two in one enclosure point at something that they share with the rest.
@@ -207,29 +207,29 @@ func (w *lagWatch) judge(latest effortSample) (slow []cluster.DriveID) {
 	return slow
 }
 
-func (w *lagWatch) shun(drives []cluster.DriveID) {
+func (w *lagWatch) avoid(drives []cluster.DriveID) {
 	now := time.Now()
 	for _, d := range drives {
-		sh := w.shuns[d]
-		if !now.Before(sh.until) {
-			sh.length = min(max(2*sh.length, minLagShun), maxLagShun)
+		a := w.avoidances[d]
+		if !now.Before(a.until) {
+			a.length = min(max(2*a.length, minAvoidance), maxAvoidance)
 			lags.Inc()
 			w.session.Logger().Warn("drive is far slower than the others; steering round it", "drive", d)
 		}
-		sh.until = now.Add(sh.length + time.Duration(w.session.Random()%uint64(sh.length/2)))
-		w.shuns[d] = sh
+		a.until = now.Add(a.length + time.Duration(w.session.Random()%uint64(a.length/2)))
+		w.avoidances[d] = a
 	}
 }
 
-// publish brings the laggards up to date, and forgets drives that have behaved.
-func (w *lagWatch) publish() laggards {
-	if len(w.shuns) == 0 {
+// publish brings the slow drives up to date, and forgets drives that have behaved.
+func (w *lagWatch) publish() slowDrives {
+	if len(w.avoidances) == 0 {
 		return nil
 	}
-	slow, now := make(laggards), time.Now()
-	maps.DeleteFunc(w.shuns, func(_ cluster.DriveID, sh shun) bool { return now.Sub(sh.until) > maxLagShun })
-	for d, sh := range w.shuns {
-		if now.Before(sh.until) {
+	slow, now := make(slowDrives), time.Now()
+	maps.DeleteFunc(w.avoidances, func(_ cluster.DriveID, a avoidance) bool { return now.Sub(a.until) > maxAvoidance })
+	for d, a := range w.avoidances {
+		if now.Before(a.until) {
 			slow[d] = true
 		}
 	}

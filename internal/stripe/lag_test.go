@@ -69,7 +69,7 @@ func TestWritesSteerRoundASlowEnclosure(t *testing.T) {
 		}
 
 		r.Enclosure(1).SetSpeed(usualSpeed)
-		time.Sleep(2 * maxLagShun)
+		time.Sleep(2 * maxAvoidance)
 		f := frontEnds[0]
 		if seg := f.segmentOf(f.create(mib)); len(seg.strips) != fullWidth(f.session.Map(), bulk) {
 			r.Errorf("stripes are still %d wide", len(seg.strips))
@@ -93,23 +93,23 @@ func TestOverloadIsNotLag(t *testing.T) {
 		}
 		r.Enclosure(1).Drive(0).SetSpeed(usualSpeed / 40)
 		done := start(func() error { keepWriting(r, frontEnds, 10*time.Second); return nil })
-		shunned := make(laggards)
+		avoided := make(slowDrives)
 		for len(done) == 0 {
 			time.Sleep(lagInterval)
 			for _, f := range frontEnds {
-				maps.Copy(shunned, f.lag.laggards())
+				maps.Copy(avoided, f.lag.slowDrives())
 			}
 		}
-		if len(shunned) > 0 {
-			r.Errorf("drives %v were taken to lag", slices.Sorted(maps.Keys(shunned)))
+		if len(avoided) > 0 {
+			r.Errorf("drives %v were taken to lag", slices.Sorted(maps.Keys(avoided)))
 		}
 	})
 }
 
-func TestLaggardsAreUsedIfProtectionNeedsThem(t *testing.T) {
+func TestSlowDrivesAreUsedIfProtectionNeedsThem(t *testing.T) {
 	scenario(t, clustertest.Options{Enclosures: 3}, func(r *rig) {
 		f := r.join()
-		seg, slow := f.segmentOf(f.create(mib)), make(laggards)
+		seg, slow := f.segmentOf(f.create(mib)), make(slowDrives)
 		for d, drive := range f.session.Map().Drives {
 			slow[cluster.DriveID(d)] = drive.Enclosure > 0
 		}
@@ -144,7 +144,7 @@ func TestReadsDecodeRoundASlowEnclosure(t *testing.T) {
 			r.Errorf("the first read took %v, and a later one %v", first, later)
 		}
 
-		// With too few other strips, the laggard's are worth waiting for.
+		// With too few other strips, the slow drive's are worth waiting for.
 		quick := slices.DeleteFunc([]int{1, 2, 3, 4, 5, 6}, func(i int) bool { return f.enclosureOf(seg.strips[i].drive) == slow })
 		f.rot(seg, quick[0], 0)
 		f.rot(seg, quick[1], 0)
@@ -162,12 +162,12 @@ func TestRecalledWritesDoNotReachTheDisk(t *testing.T) {
 		enclosure := f.session.Map().Drives[slow].Enclosure
 		before := f.session.Efforts(r.ctx, enclosure)[slow]
 		if time.Sleep(time.Second); f.session.Efforts(r.ctx, enclosure)[slow] != before {
-			r.Error("the laggard is still working through stripes that were given up")
+			r.Error("the slow drive is still working through stripes that were given up")
 		}
 	})
 }
 
-func TestALaggardIsFoundAmongManyEnclosuresWithFewProbes(t *testing.T) {
+func TestASlowDriveIsFoundAmongManyEnclosuresWithFewProbes(t *testing.T) {
 	const enclosures = 4 * lagWindow
 	scenario(t, clustertest.Options{Enclosures: enclosures, Drives: 1}, func(r *rig) {
 		for _, e := range r.Enclosures() {
@@ -190,8 +190,8 @@ func TestALaggardIsFoundAmongManyEnclosuresWithFewProbes(t *testing.T) {
 		done := start(func() error { keepWriting(r, []*frontEnd{f}, spell); return nil })
 		defer func() { <-done }()
 		busy := count(func() { time.Sleep(spell) })
-		if !f.lag.laggards()[slow] {
-			r.Errorf("drive %d is not among the laggards, %v", slow, f.lag.laggards())
+		if !f.lag.slowDrives()[slow] {
+			r.Errorf("drive %d is not among the slow drives, %v", slow, f.lag.slowDrives())
 		}
 		if each := (busy - idle) / int64(spell/lagInterval); each > lagWindow*3/2 {
 			r.Errorf("a sample takes %d probes", each)

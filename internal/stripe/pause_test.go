@@ -56,7 +56,7 @@ func TestDataOnDisksThatPauseIsNotCalledDamaged(t *testing.T) {
 		letMapSettle()
 
 		f.stall(seg.strips[1:3], 6*time.Second)
-		if err := f.newTender(f).mend(r.ctx, seg.id, false); !errors.Is(err, errUndecided) {
+		if err := f.newMaintainer(f).mend(r.ctx, seg.id, false); !errors.Is(err, errUndecided) {
 			r.Errorf("the rebuild ended with %v", err)
 		}
 		if h, err := f.Health(r.ctx); err != nil || h.Damaged.Segments > 0 {

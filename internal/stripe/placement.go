@@ -136,7 +136,7 @@ func (sp *space) chooseIn(m *cluster.Map, sh *share, p privilege, attainable int
 
 // accepts reports whether new strips may be put on a drive.
 func (sp *space) accepts(m *cluster.Map, d cluster.DriveID, now time.Time) bool {
-	return takesStrips(m, d) && !now.Before(sp.shunned[d])
+	return takesStrips(m, d) && !now.Before(sp.avoided[d])
 }
 
 // usable returns the zones of an arena that a claim may take. The caller holds sp.mu.
@@ -185,14 +185,14 @@ func (sp *space) chooseDrives(m *cluster.Map, t tier, usable zoneSet, resting en
 	for i, c := range candidates {
 		ranked[i] = c.drive
 	}
-	if chosen := spread(m, t, ranked, sp.lag.laggards()); len(chosen) >= minWidth {
+	if chosen := spread(m, t, ranked, sp.lag.slowDrives()); len(chosen) >= minWidth {
 		return chosen
 	}
 	return spread(m, t, ranked, nil)
 }
 
 // spread takes a drive from each enclosure, before a second from any.
-func spread(m *cluster.Map, t tier, ranked []cluster.DriveID, except laggards) (chosen []cluster.DriveID) {
+func spread(m *cluster.Map, t tier, ranked []cluster.DriveID, except slowDrives) (chosen []cluster.DriveID) {
 	strips := make([]int, len(m.Enclosures))
 	for round := range maxPerEnclosure {
 		for _, d := range ranked {
@@ -221,14 +221,14 @@ func (sp *space) accepting(m *cluster.Map) (drives []cluster.DriveID) {
 // attainableWidth is that of a segment in an empty arena.
 func (sp *space) attainableWidth(m *cluster.Map, t tier) int {
 	drives := sp.accepting(m)
-	if width := len(spread(m, t, drives, sp.lag.laggards())); width >= minWidth {
+	if width := len(spread(m, t, drives, sp.lag.slowDrives())); width >= minWidth {
 		return width
 	}
 	return len(spread(m, t, drives, nil))
 }
 
 // canSpare reports whether p could open a segment now without the given drives.
-func (sp *space) canSpare(m *cluster.Map, t tier, p privilege, slow laggards) bool {
+func (sp *space) canSpare(m *cluster.Map, t tier, p privilege, slow slowDrives) bool {
 	return sp.width(m, t, p) >= minWidth && len(spread(m, t, sp.accepting(m), slow)) >= minWidth
 }
 

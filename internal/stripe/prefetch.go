@@ -23,7 +23,7 @@ func (s *Store) Prefetch(ref Ref) *Prefetch {
 	if !hinted || !seg.holds(ref) || !seg.knownTo(m) {
 		return nil
 	}
-	spans, slow := slices.Collect(seg.spans(ref)), s.lag.laggards().in(seg)
+	spans, slow := slices.Collect(seg.spans(ref)), s.lag.slowDrives().in(seg)
 	if slices.ContainsFunc(spans, func(sp span) bool { return slow.has(sp.strip) || !up(m, seg.strips[sp.strip].drive) }) {
 		return nil
 	}

@@ -95,7 +95,7 @@ func (s *Store) read(ctx context.Context, ref Ref, into []byte) error {
 
 // avoidable returns the strips of seg that lag, if parity can stand in for them.
 func (s *Store) avoidable(seg *segment) stripSet {
-	if slow := s.lag.laggards().in(seg); slow.count() <= parityStrips {
+	if slow := s.lag.slowDrives().in(seg); slow.count() <= parityStrips {
 		return slow
 	}
 	return 0

@@ -25,9 +25,9 @@ const (
 	// 20,000 records a second for each, however large its share.
 	recordCost = 50 * time.Microsecond
 
-	// shunTime is how long new segments avoid a drive that has failed an op. By
+	// avoidTime is how long new segments avoid a drive that has failed an op. By
 	// then the map says so too, or it was nothing.
-	shunTime = time.Second
+	avoidTime = time.Second
 	// hostFullTime is how long a drive's host is taken to be full.
 	hostFullTime = time.Minute
 
@@ -49,7 +49,7 @@ type space struct {
 	home, borrowed [tiers]*share
 	reports        []report // the other sessions'
 	// These say until when each drive is avoided, and its host taken to be full.
-	shunned, hostFull map[cluster.DriveID]time.Time
+	avoided, hostFull map[cluster.DriveID]time.Time
 	// unbacked are the zones for which a full host has had no room.
 	unbacked map[arenaID]zoneSet
 	// nextSearch is when everyShare may read them all again.
@@ -59,7 +59,7 @@ type space struct {
 func newSpace(session *cluster.Session, db *txn.DB, lag *lagWatch) *space {
 	return &space{
 		session: session, db: db, lag: lag,
-		shunned:  make(map[cluster.DriveID]time.Time),
+		avoided:  make(map[cluster.DriveID]time.Time),
 		hostFull: make(map[cluster.DriveID]time.Time),
 		unbacked: make(map[arenaID]zoneSet),
 	}
@@ -258,10 +258,10 @@ func (sp *space) blame(m *cluster.Map, d cluster.DriveID, cause error) {
 		sp.hostFull[d] = now.Add(hostFullTime)
 	case errors.Is(cause, fabric.ErrUnreachable):
 		for _, sibling := range m.DrivesOf(m.Drives[d].Enclosure) {
-			sp.shunned[sibling] = now.Add(shunTime)
+			sp.avoided[sibling] = now.Add(avoidTime)
 		}
 	default:
-		sp.shunned[d] = now.Add(shunTime)
+		sp.avoided[d] = now.Add(avoidTime)
 	}
 }
 

@@ -21,7 +21,7 @@
 //     only the latest claim on it can write there (generation.go).
 //   - Bytes have a back-reference before anything points at them (backref.go).
 //   - A segment is emptied only once nothing new can come to point into it: its
-//     owner has closed it, or has been evicted on every drive (tend.go).
+//     owner has closed it, or has been evicted on every drive (upkeep.go).
 package stripe
 
 import (

@@ -117,7 +117,7 @@ func (a *appender) supply(ctx context.Context) {
 
 		segments, err := a.openSegments(ctx, m, wanted, resting)
 		// A drive may have been found to lag during the claim.
-		slow := a.avoidable(a.store.lag.laggards())
+		slow := a.avoidable(a.store.lag.slowDrives())
 		a.mu.Lock()
 		a.open = append(a.open, segments...)
 		a.retireOn(slow)
@@ -335,7 +335,7 @@ func (a *appender) isSpent(seg *openSegment) bool {
 		isStock := a.wantsStock && a.roomBefore(seg) < seg.size()
 		return a.isIdle() && !isStock
 	case a.tier == bulk && a.privilege == forClients:
-		// The first stays open: see tender.keepClosingDead. Any other was set aside.
+		// The first stays open: see maintainer.keepClosingDead. Any other was set aside.
 		return a.isIdle() && seg != a.open[0]
 	}
 	return a.isIdle() || time.Since(seg.begun) >= maxOpenTime

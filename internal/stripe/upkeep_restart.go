@@ -32,7 +32,7 @@ func (seg *segment) undoubted(m *cluster.Map) (strips stripSet) {
 	return strips
 }
 
-func (t *tender) keepClearingRestarts(ctx context.Context) {
+func (t *maintainer) keepClearingRestarts(ctx context.Context) {
 	for pause := clearingTime; pace.Sleep(ctx, pause) == nil; {
 		records := 0
 		if t.session.Owns(clearingPiece) {
@@ -50,7 +50,7 @@ func (t *tender) keepClearingRestarts(ctx context.Context) {
 // and a strip's new place is recorded before its copy begins. So whatever was written to a
 // drive before its restart is met, as a strip or as a move. A move holds the drive back,
 // since its mender may be about to record a copy that the restart has undone.
-func (t *tender) clearRestarts(ctx context.Context) (records int, _ error) {
+func (t *maintainer) clearRestarts(ctx context.Context) (records int, _ error) {
 	m := t.session.Map()
 	clean := make(map[cluster.DriveID]bool)
 	for id, d := range m.Drives {

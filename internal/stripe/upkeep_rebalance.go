@@ -76,7 +76,7 @@ func (sp *space) countZones(m *cluster.Map) (zones, taken []int) {
 
 // rebalance moves strips onto underfilled drives, such as those of a new
 // enclosure, and reports whether it found any to move.
-func (t *tender) rebalance(ctx context.Context, m *cluster.Map) (busy bool, err error) {
+func (t *maintainer) rebalance(ctx context.Context, m *cluster.Map) (busy bool, err error) {
 	over, under := t.space.imbalance(m, t.filling)
 	t.filling = under
 	// A drive may be behind because its enclosure cannot keep up, or its host is full.

@@ -40,7 +40,7 @@ const (
 )
 
 // keepReclaiming takes a tier's segments from closed to freed.
-func (t *tender) keepReclaiming(ctx context.Context, tr tier) {
+func (t *maintainer) keepReclaiming(ctx context.Context, tr tier) {
 	for ctx.Err() == nil {
 		records, busy, err := t.reclaim(ctx, tr)
 		t.complain(ctx, "reclaim space", err)
@@ -60,7 +60,7 @@ func (t *tender) keepReclaiming(ctx context.Context, tr tier) {
 }
 
 // reclaim is one round.
-func (t *tender) reclaim(ctx context.Context, tr tier) (records int, busy bool, err error) {
+func (t *maintainer) reclaim(ctx context.Context, tr tier) (records int, busy bool, err error) {
 	var abandoned, dead, emptied, used []*segment
 	var fill fill
 	m := t.session.Map()
@@ -114,7 +114,7 @@ func (t *tender) reclaim(ctx context.Context, tr tier) (records int, busy bool, 
 	return records, busy, nil
 }
 
-func (t *tender) forEach(ctx context.Context, name string, segments []*segment, task func(context.Context, *segment) error) {
+func (t *maintainer) forEach(ctx context.Context, name string, segments []*segment, task func(context.Context, *segment) error) {
 	_ = parallel.Each(segments, maxSegmentTasks, func(seg *segment) error { // attempt deals with errors
 		t.attempt(ctx, name, func(ctx context.Context) error { return task(ctx, seg) }, seg.id)
 		return nil
@@ -123,7 +123,7 @@ func (t *tender) forEach(ctx context.Context, name string, segments []*segment, 
 
 // adopt closes a segment for an owner that was evicted. The map must be sealed:
 // until every drive refuses the owner, it can still publish.
-func (t *tender) adopt(ctx context.Context, sealed *cluster.Map, seg *segment) error {
+func (t *maintainer) adopt(ctx context.Context, sealed *cluster.Map, seg *segment) error {
 	if !sealed.Evicted(seg.owner) {
 		return nil
 	}
@@ -153,7 +153,7 @@ func (t *tender) adopt(ctx context.Context, sealed *cluster.Map, seg *segment) e
 
 // survey asks the Index what is live in a closed segment, and records the answer
 // in the tree and in seg. Nothing else makes a segment empty.
-func (t *tender) survey(ctx context.Context, seg *segment) error {
+func (t *maintainer) survey(ctx context.Context, seg *segment) error {
 	if seg.state != closed {
 		return nil
 	}
@@ -175,7 +175,7 @@ func (t *tender) survey(ctx context.Context, seg *segment) error {
 }
 
 // review surveys segments afresh, and frees those that are due.
-func (t *tender) review(ctx context.Context, ids []SegmentID) error {
+func (t *maintainer) review(ctx context.Context, ids []SegmentID) error {
 	segments, err := gather(ids, func(id SegmentID) ([]*segment, error) {
 		seg, err := t.fetch(ctx, id)
 		if errors.Is(err, ErrGone) {
@@ -190,7 +190,7 @@ func (t *tender) review(ctx context.Context, ids []SegmentID) error {
 }
 
 // pressure is 1 whenever a writer has found no room, whatever the view says.
-func (t *tender) pressure(tr tier) float64 {
+func (t *maintainer) pressure(tr tier) float64 {
 	if t.alarms.starving(tr) {
 		return 1
 	}
@@ -198,7 +198,7 @@ func (t *tender) pressure(tr tier) float64 {
 }
 
 // grace is how long an empty segment is kept for reads in progress.
-func (t *tender) grace(seg *segment) time.Duration {
+func (t *maintainer) grace(seg *segment) time.Duration {
 	if seg.rows == 0 {
 		return 0
 	}
@@ -206,27 +206,27 @@ func (t *tender) grace(seg *segment) time.Duration {
 }
 
 // patience falls to nothing a little before a tier is full.
-func (t *tender) patience(tr tier) time.Duration {
+func (t *maintainer) patience(tr tier) time.Duration {
 	const none = 0.75 // the pressure at which
 	full := [tiers]time.Duration{bulkGrace, bufferGrace}[tr]
 	return time.Duration(float64(full) * max(1-t.pressure(tr)/none, 0))
 }
 
 // due reports whether a segment is empty, and has had its grace.
-func (t *tender) due(seg *segment) bool {
+func (t *maintainer) due(seg *segment) bool {
 	grace := t.grace(seg)
 	return seg.state == empty && (grace == 0 || t.session.Now().Sub(seg.changed) >= grace)
 }
 
 // freeDue frees those of the segments that are due.
-func (t *tender) freeDue(ctx context.Context, segments []*segment) {
+func (t *maintainer) freeDue(ctx context.Context, segments []*segment) {
 	segments = slices.DeleteFunc(slices.Clone(segments), func(seg *segment) bool { return !t.due(seg) })
 	t.forEach(ctx, "free", segments, func(ctx context.Context, seg *segment) error { return t.free(ctx, seg.id) })
 }
 
 // free gives back the zones of an empty segment. Its record goes last, so that
 // whatever a crash leaves behind can be found.
-func (t *tender) free(ctx context.Context, id SegmentID) error {
+func (t *maintainer) free(ctx context.Context, id SegmentID) error {
 	if err := t.dropBackRefs(ctx, id); err != nil {
 		return err
 	}
@@ -249,7 +249,7 @@ func (t *tender) free(ctx context.Context, id SegmentID) error {
 
 // keepClosingDead has the session close its idle segment once the data in it has
 // been deleted. Nobody can reclaim a segment while it is open.
-func (t *tender) keepClosingDead(ctx context.Context) {
+func (t *maintainer) keepClosingDead(ctx context.Context) {
 	lastAudit := time.Now()
 	for pace.Sleep(ctx, idleTime/2) == nil {
 		idle := t.large.idleSegment()
@@ -275,7 +275,7 @@ func (t *tender) keepClosingDead(ctx context.Context) {
 }
 
 // keepAuditing surveys every segment in turn, which makes up for lost notes.
-func (t *tender) keepAuditing(ctx context.Context) {
+func (t *maintainer) keepAuditing(ctx context.Context) {
 	last := time.Now()
 	for pace.Sleep(ctx, starvingTime/2) == nil {
 		period, atOnce := auditTime, 1
@@ -300,7 +300,7 @@ func (t *tender) keepAuditing(ctx context.Context) {
 }
 
 // restFromAudit pays for some work, but stops as soon as a writer has no room.
-func (t *tender) restFromAudit(ctx context.Context, work time.Duration) error {
+func (t *maintainer) restFromAudit(ctx context.Context, work time.Duration) error {
 	const step = starvingTime / 4
 	rest := auditRest * work * time.Duration(max(seatOf(t.session).of, maxAuditors)) / maxAuditors
 	for ; rest > 0 && !t.alarms.starving(bulk); rest -= step {

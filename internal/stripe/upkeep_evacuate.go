@@ -38,7 +38,7 @@ const (
 )
 
 // flush empties closed buffer segments into stripes, oldest first.
-func (t *tender) flush(ctx context.Context, segments []*segment) {
+func (t *maintainer) flush(ctx context.Context, segments []*segment) {
 	slices.SortFunc(segments, func(a, b *segment) int { return a.changed.Compare(b.changed) })
 	for ids := range groups(segments, maxMoveBytes) {
 		if ctx.Err() != nil {
@@ -78,7 +78,7 @@ func (f fill) isWasteful() bool { return f.worth < leastWorth*f.zones }
 // clean compacts the least worthy segments, and reports whether there were any.
 // It starts only when that will leave fewer zones taken by closed segments, so it
 // cannot go round in circles.
-func (t *tender) clean(ctx context.Context, segments []*segment, whole fill) bool {
+func (t *maintainer) clean(ctx context.Context, segments []*segment, whole fill) bool {
 	m, pressure := t.session.Map(), t.pressure(bulk)
 	width := t.space.width(m, bulk, forCleaning)
 	share := lazyCleanShare + pressure*(eagerCleanShare-lazyCleanShare)
@@ -131,7 +131,9 @@ func (t *tender) clean(ctx context.Context, segments []*segment, whole fill) boo
 
 // mayShareWithClients reports whether upkeep can append to the clients' segments
 // without taking room that they need, or waiting behind them for more.
-func (t *tender) mayShareWithClients() bool { return t.pressure(bulk) == 0 && !t.space.anyHostFull() }
+func (t *maintainer) mayShareWithClients() bool {
+	return t.pressure(bulk) == 0 && !t.space.anyHostFull()
+}
 
 // groups yields runs of segments with about so many live bytes.
 func groups(segments []*segment, bytes int64) iter.Seq[[]SegmentID] {
@@ -152,7 +154,7 @@ func groups(segments []*segment, bytes int64) iter.Seq[[]SegmentID] {
 
 // evacuate moves what is live in closed segments into new stripes, in the order
 // of the files. Damaged pieces stay where they are.
-func (t *tender) evacuate(ctx context.Context, ids []SegmentID, destination *appender, moved prometheus.Counter) error {
+func (t *maintainer) evacuate(ctx context.Context, ids []SegmentID, destination *appender, moved prometheus.Counter) error {
 	pieces, err := gather(ids, func(id SegmentID) ([]Piece, error) { return t.live(ctx, t.index, id) })
 	if err != nil {
 		return err
@@ -185,7 +187,7 @@ type cargo struct {
 }
 
 // move copies pieces, and points their files at the copies.
-func (t *tender) move(ctx context.Context, pieces []Piece, destination *appender, moved prometheus.Counter) error {
+func (t *maintainer) move(ctx context.Context, pieces []Piece, destination *appender, moved prometheus.Counter) error {
 	memory := borrow(int(totalBytes(pieces)))
 	defer recycle(memory)
 	load, rest := make([]*cargo, len(pieces)), *memory

@@ -179,8 +179,8 @@ func TestATaskThatMakesNoProgressIsGivenUp(t *testing.T) {
 	scenario(t, clustertest.Options{}, func(r *rig) {
 		f := r.join()
 		id := f.segmentOf(f.create(mib)).id
-		tender, began := f.newTender(stuckIndex{f}), time.Now()
-		done := tender.attempt(r.ctx, "scrub", func(ctx context.Context) error { return tender.scrub(ctx, id) }, id)
+		maintainer, began := f.newMaintainer(stuckIndex{f}), time.Now()
+		done := maintainer.attempt(r.ctx, "scrub", func(ctx context.Context) error { return maintainer.scrub(ctx, id) }, id)
 		if took := time.Since(began); done || took > maxStall+time.Second {
 			r.Errorf("the task took %v, and succeeded: %v", took, done)
 		}

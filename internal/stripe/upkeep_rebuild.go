@@ -109,7 +109,7 @@ func (seg *segment) isBeyondMending(m *cluster.Map, d diagnosis) bool {
 }
 
 // keepRebuilding restores the redundancy that the map says is missing or in doubt.
-func (t *tender) keepRebuilding(ctx context.Context) {
+func (t *maintainer) keepRebuilding(ctx context.Context) {
 	var seen *cluster.Map
 	var due time.Time
 	var seated seat
@@ -157,7 +157,7 @@ type patient struct {
 }
 
 // rebuild is one round, most endangered first. It ends early if a drive changes.
-func (t *tender) rebuild(ctx context.Context, m *cluster.Map) (records int, busy bool, err error) {
+func (t *maintainer) rebuild(ctx context.Context, m *cluster.Map) (records int, busy bool, err error) {
 	var patients []*patient
 	now := t.session.Now()
 	for tr := range tier(tiers) {
@@ -197,7 +197,7 @@ func (t *tender) rebuild(ctx context.Context, m *cluster.Map) (records int, busy
 
 // probe reads the last row of a segment's suspect strips. That is what an old
 // copy of a drive is likeliest to lack, so one block tells how urgent it is.
-func (t *tender) probe(ctx context.Context, m *cluster.Map, p *patient) error {
+func (t *maintainer) probe(ctx context.Context, m *cluster.Map, p *patient) error {
 	seg, err := t.fetch(ctx, p.id)
 	if err != nil || seg.state != closed || seg.rows == 0 || !seg.knownTo(m) {
 		return err
@@ -228,7 +228,7 @@ const maxRefusals = 3
 
 // restore gives a segment its full redundancy: strip by strip if each has a
 // drive to be on, or else by moving its data into narrower stripes.
-func (t *tender) restore(ctx context.Context, id SegmentID) error {
+func (t *maintainer) restore(ctx context.Context, id SegmentID) error {
 	for refusals := 0; ; refusals++ {
 		seg, err := t.fetch(ctx, id)
 		if err != nil || seg.state == empty {
@@ -267,7 +267,7 @@ func (t *tender) restore(ctx context.Context, id SegmentID) error {
 // placeStrips finds a zone for each strip that must move. If there is none for some strip,
 // homeless says why. After a refusal, strips also leave the zones for which a full host has
 // had no room. Until then they stay, since a strip that is only verified needs none.
-func (t *tender) placeStrips(ctx context.Context, m *cluster.Map, seg *segment, wasRefused bool) (_ *segment, homeless, err error) {
+func (t *maintainer) placeStrips(ctx context.Context, m *cluster.Map, seg *segment, wasRefused bool) (_ *segment, homeless, err error) {
 	isRefused := func(p place) bool { return wasRefused && t.space.isUnbacked(m, p) }
 	for i := range seg.strips {
 		st := seg.strips[i]
@@ -294,7 +294,7 @@ func (t *tender) placeStrips(ctx context.Context, m *cluster.Map, seg *segment, 
 }
 
 // rehome claims a zone for a strip to move to, on a drive that suits.
-func (t *tender) rehome(ctx context.Context, m *cluster.Map, seg *segment, i int, suits func(cluster.DriveID) bool) (*segment, error) {
+func (t *maintainer) rehome(ctx context.Context, m *cluster.Map, seg *segment, i int, suits func(cluster.DriveID) bool) (*segment, error) {
 	for {
 		to, err := t.space.pickPlace(ctx, m, seg.id, func(d cluster.DriveID) bool { return suits(d) && seg.fits(m, i, d) })
 		if err != nil {
@@ -309,7 +309,7 @@ func (t *tender) rehome(ctx context.Context, m *cluster.Map, seg *segment, i int
 
 // redirect sets where a strip is moving to, if the segment's zones are as in seg. It
 // returns errNoRoom, and gives the zone back, if that has left cleaning too little.
-func (t *tender) redirect(ctx context.Context, m *cluster.Map, seg *segment, i int, to place) (next *segment, err error) {
+func (t *maintainer) redirect(ctx context.Context, m *cluster.Map, seg *segment, i int, to place) (next *segment, err error) {
 	cost, err := t.reshape(ctx, m, seg.id, func(record *segment) error {
 		if !slices.Equal(record.places(), seg.places()) {
 			return errFenced
@@ -329,7 +329,7 @@ func (t *tender) redirect(ctx context.Context, m *cluster.Map, seg *segment, i i
 }
 
 // keepRepairing mends the segments in which readers have met bad blocks.
-func (t *tender) keepRepairing(ctx context.Context) {
+func (t *maintainer) keepRepairing(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -345,7 +345,7 @@ func (t *tender) keepRepairing(ctx context.Context) {
 }
 
 // keepScrubbing reads everything in turn, to find rot before a reader does.
-func (t *tender) keepScrubbing(ctx context.Context) {
+func (t *maintainer) keepScrubbing(ctx context.Context) {
 	holdsData := func(seg *segment) bool { return seg.state != empty }
 	pause := scrubTime
 	for pace.Sleep(ctx, pause) == nil {
@@ -367,7 +367,7 @@ func (t *tender) keepScrubbing(ctx context.Context) {
 }
 
 // scrubCost is how much of the session's part of the budget so many bytes take.
-func (t *tender) scrubCost(bytes int) time.Duration {
+func (t *maintainer) scrubCost(bytes int) time.Duration {
 	m := t.session.Map()
 	var raw float64
 	for _, d := range m.Drives {
@@ -380,7 +380,7 @@ func (t *tender) scrubCost(bytes int) time.Duration {
 // awaitScrub waits until the budget has paid for a segment. Paying afterwards would
 // let every session read its first segment at once. It then waits for a lull, since
 // a segment is read in one go.
-func (t *tender) awaitScrub(ctx context.Context, id SegmentID) error {
+func (t *maintainer) awaitScrub(ctx context.Context, id SegmentID) error {
 	if seg, err := t.fetch(ctx, id); err == nil {
 		bytes := seg.rows * len(seg.strips) * seg.tier().blockSize()
 		// Sessions that started together would otherwise all scrub at the same moments.
@@ -393,7 +393,7 @@ func (t *tender) awaitScrub(ctx context.Context, id SegmentID) error {
 }
 
 // scrub verifies and mends one segment.
-func (t *tender) scrub(ctx context.Context, id SegmentID) error {
+func (t *maintainer) scrub(ctx context.Context, id SegmentID) error {
 	seg, err := t.fetch(ctx, id)
 	if err != nil || seg.state == empty {
 		return err

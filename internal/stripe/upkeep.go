@@ -27,9 +27,9 @@ const (
 	maxLivePieces = 1024
 )
 
-// A tender does one session's share of the upkeep. All that it knows it reads
+// A maintainer does one session's share of the upkeep. All that it knows it reads
 // from the tree, and every task may be repeated, or done by two at once.
-type tender struct {
+type maintainer struct {
 	*Store
 	index   Index
 	filling []cluster.DriveID // being rebalanced onto; only keepRebuilding uses it
@@ -57,7 +57,7 @@ func (s *Store) Tend(ctx context.Context, index Index) {
 	defer cancel()
 	defer context.AfterFunc(s.session.Context(), cancel)()
 
-	t := s.newTender(index)
+	t := s.newMaintainer(index)
 	s.small.keepStock()
 	s.large.keepStock()
 	var loops sync.WaitGroup
@@ -72,14 +72,14 @@ func (s *Store) Tend(ctx context.Context, index Index) {
 	loops.Wait()
 }
 
-func (s *Store) newTender(index Index) *tender {
-	return &tender{Store: s, index: index, setbacks: make(map[chore]setback)}
+func (s *Store) newMaintainer(index Index) *maintainer {
+	return &maintainer{Store: s, index: index, setbacks: make(map[chore]setback)}
 }
 
 // ownedSegments lists those of the given tiers whose upkeep falls to the session,
 // if wanted accepts them. It starts at random, so that short-lived sessions do not
 // all tend the same ones.
-func (t *tender) ownedSegments(ctx context.Context, wanted func(*segment) bool, from ...tier) (ids []SegmentID) {
+func (t *maintainer) ownedSegments(ctx context.Context, wanted func(*segment) bool, from ...tier) (ids []SegmentID) {
 	for _, tr := range from {
 		_, err := t.space.scanOwned(ctx, tr, func(seg *segment) {
 			if wanted(seg) {
@@ -94,7 +94,7 @@ func (t *tender) ownedSegments(ctx context.Context, wanted func(*segment) bool, 
 
 // attempt runs a task on some segments, unless they are all set back from it,
 // and reports whether it succeeded.
-func (t *tender) attempt(ctx context.Context, name string, task func(context.Context) error, ids ...SegmentID) bool {
+func (t *maintainer) attempt(ctx context.Context, name string, task func(context.Context) error, ids ...SegmentID) bool {
 	if !slices.ContainsFunc(ids, func(id SegmentID) bool { return t.ready(name, id) }) {
 		return false
 	}
@@ -146,20 +146,20 @@ func noteProgress(ctx context.Context) {
 }
 
 // ready reports whether a segment is not set back from a task.
-func (t *tender) ready(name string, id SegmentID) bool {
+func (t *maintainer) ready(name string, id SegmentID) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return !time.Now().Before(t.setbacks[chore{name, id}].until)
 }
 
 // forgive forgets the setbacks that ended before the given time.
-func (t *tender) forgive(before time.Time) {
+func (t *maintainer) forgive(before time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	maps.DeleteFunc(t.setbacks, func(_ chore, s setback) bool { return s.until.Before(before) })
 }
 
-func (t *tender) complain(ctx context.Context, task string, err error) {
+func (t *maintainer) complain(ctx context.Context, task string, err error) {
 	if err != nil && ctx.Err() == nil {
 		t.session.Logger().Warn("upkeep failed", "task", task, "err", err)
 	}

@@ -18,7 +18,7 @@ var errUndecided = errors.New("rows cannot be decoded yet")
 
 // A mender makes one pass over a segment, under one map.
 type mender struct {
-	*tender
+	*maintainer
 	m      *cluster.Map
 	seg    *segment
 	focus  stripSet // the strips to verify
@@ -44,7 +44,7 @@ type flaw struct {
 //
 // It writes only what it has decoded from sound blocks. Rows that were never
 // acked may have too few of those, and are left as they are.
-func (t *tender) mend(ctx context.Context, id SegmentID, all bool) error {
+func (t *maintainer) mend(ctx context.Context, id SegmentID, all bool) error {
 	m := t.session.Map()
 	seg, err := t.fetch(ctx, id)
 	if err != nil || seg.state == empty {
@@ -54,7 +54,7 @@ func (t *tender) mend(ctx context.Context, id SegmentID, all bool) error {
 		return errUndecided
 	}
 	d := seg.diagnose(m, t.session.Now())
-	w := &mender{tender: t, m: m, seg: seg, focus: d.in[suspect] | d.in[lacking], trusted: d.in[whole] | d.in[suspect]&seg.undoubted(m)}
+	w := &mender{maintainer: t, m: m, seg: seg, focus: d.in[suspect] | d.in[lacking], trusted: d.in[whole] | d.in[suspect]&seg.undoubted(m)}
 	for i, st := range seg.strips {
 		if st.incoming.claimed() && up(m, st.incoming.drive) {
 			w.moving |= 1 << i
