@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
+	"shoal/internal/parallel"
 	"shoal/internal/txn"
 )
 
@@ -136,7 +137,7 @@ func (f *FS) Hold(ctx context.Context, c Caller, inos []Ino) ([]Attr, error) {
 		}
 	}
 	// A hold for which there is no room must not keep the mount from hearing of its other files.
-	return attrs, inParallel(due, maxHolds, func(ino Ino) error {
+	return attrs, parallel.Each(due, maxHolds, func(ino Ino) error {
 		return ignoring(f.renewHold(ctx, c, ino), ErrStale, ErrNoSpace)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
+	"shoal/internal/parallel"
 	"shoal/internal/txn"
 )
 
@@ -64,7 +65,7 @@ func (f *FS) queueLingering(tx *txn.Tx, ino Ino) {
 func (f *FS) ReapLingering(ctx context.Context) error {
 	ctx = txn.WithoutRequest(ctx)
 	queues, err := f.inheritedQueues(ctx)
-	reapErr := inParallel(append(queues, f.session.ID()), maxQueuesReaped, func(s cluster.SessionID) error {
+	reapErr := parallel.Each(append(queues, f.session.ID()), maxQueuesReaped, func(s cluster.SessionID) error {
 		// A hold may lapse long before the grace has passed.
 		due := queueKey(s, f.now()-min(f.grace(), holdTerm), 0)
 		return f.inBatches(ctx, f.db.Scan, queueStart(s), due, func(keys [][]byte) error { return f.reapQueued(ctx, keys) })
@@ -123,7 +124,7 @@ func (f *FS) reapQueued(ctx context.Context, keys [][]byte) error {
 		}
 	}
 	var mu sync.Mutex
-	err = inParallel(due, maxFilesReaped, func(ino Ino) error {
+	err = parallel.Each(due, maxFilesReaped, func(ino Ino) error {
 		isQueued, err := f.reapIfDue(ctx, ino)
 		mu.Lock()
 		defer mu.Unlock()

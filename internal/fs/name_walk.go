@@ -114,16 +114,6 @@ func (w *walker) descend(parent Ino, dir DirEntry, depth int) error {
 	return w.leave(parent, dir)
 }
 
-// inParallel calls do with every item, so many at a time, and returns the first error.
-func inParallel[T any](items []T, limit int, do func(T) error) error {
-	var group errgroup.Group
-	group.SetLimit(limit)
-	for _, item := range items {
-		group.Go(func() error { return do(item) })
-	}
-	return group.Wait()
-}
-
 // Find returns what is at a clean, absolute path. It follows no symbolic links.
 func (f *FS) Find(ctx context.Context, c Caller, path string) (Attr, error) {
 	found, err := f.GetAttr(ctx, Root)

@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
+	"shoal/internal/parallel"
 	"shoal/internal/txn"
 )
 
@@ -136,7 +137,7 @@ func (r *bucketRemoval) meetContents(ctx context.Context, bucket Ino) error {
 	}
 	w := f.newWalker(ctx, Caller{})
 	w.enter = func(_ Ino, dir DirEntry) (bool, error) { return true, meet(dir) }
-	w.files = func(_ Ino, links []DirEntry) error { return inParallel(links, maxChangesPerWalker, meet) }
+	w.files = func(_ Ino, links []DirEntry) error { return parallel.Each(links, maxChangesPerWalker, meet) }
 	if err := w.walk(bucket); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/fs/schema"
 	"shoal/internal/pace"
+	"shoal/internal/parallel"
 	"shoal/internal/txn"
 )
 
@@ -149,7 +150,7 @@ func (f *FS) whileBucketRemoving(ctx context.Context, bucket Ino, removalID uint
 				return errHoldsKeys
 			}
 		}
-		return inParallel(files, maxChangesPerWalker, func(link DirEntry) error {
+		return parallel.Each(files, maxChangesPerWalker, func(link DirEntry) error {
 			return ignoring(f.markLinkBucketRemoving(ctx, link.Ino, bucket, removalID), ErrStale)
 		})
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"shoal/internal/parallel"
 )
 
 // maxPruningsAtOnce bounds the directories that a batch prunes side by side.
@@ -67,9 +69,9 @@ func (b *DeleteBatch) Prune() (err error) {
 		}
 	}
 	run := func(p pruning) error { return p.run() }
-	err = inParallel(implied, maxPruningsAtOnce, run)
+	err = parallel.Each(implied, maxPruningsAtOnce, run)
 	for _, depth := range slices.Backward(slices.Sorted(maps.Keys(namedAtDepth))) {
-		err = cmp.Or(err, inParallel(namedAtDepth[depth], maxPruningsAtOnce, run))
+		err = cmp.Or(err, parallel.Each(namedAtDepth[depth], maxPruningsAtOnce, run))
 	}
 	return err
 }

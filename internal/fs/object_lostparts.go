@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"shoal/internal/fs/schema"
+	"shoal/internal/parallel"
 	"shoal/internal/txn"
 )
 
@@ -42,7 +43,7 @@ func (f *FS) refuseDamagedParts(ctx context.Context, parts []Part) error {
 	}
 	for len(unchecked) > 0 {
 		batch := unchecked[:min(len(unchecked), partsSearchedAtOnce)]
-		if err := inParallel(batch, len(batch), func(p Part) error { return f.searchPart(ctx, p, mark) }); err != nil {
+		if err := parallel.Each(batch, len(batch), func(p Part) error { return f.searchPart(ctx, p, mark) }); err != nil {
 			return err
 		}
 		unchecked = unchecked[len(batch):]

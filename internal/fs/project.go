@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/fs/schema"
 	"shoal/internal/pace"
+	"shoal/internal/parallel"
 	"shoal/internal/project"
 	"shoal/internal/txn"
 )
@@ -388,7 +389,7 @@ func (f *FS) adoptBelow(ctx context.Context, top Ino) (tooDeep []Ino, _ error) {
 	w.files = func(dir Ino, files []DirEntry) error {
 		// Neighbouring inodes share a CAS.
 		slices.SortFunc(files, func(a, b DirEntry) int { return cmp.Compare(a.Ino, b.Ino) })
-		return inParallel(files, maxChangesPerWalker, func(e DirEntry) error { return f.adoptEntry(ctx, dir, e) })
+		return parallel.Each(files, maxChangesPerWalker, func(e DirEntry) error { return f.adoptEntry(ctx, dir, e) })
 	}
 	w.tooDeep = func(dir Ino) error {
 		mu.Lock()

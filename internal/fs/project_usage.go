@@ -9,6 +9,7 @@ import (
 	"shoal/internal/codec"
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
+	"shoal/internal/parallel"
 	"shoal/internal/project"
 )
 
@@ -288,7 +289,7 @@ func (m *measurement) add(ctx context.Context, files []DirEntry) error {
 
 func (m *measurement) read(ctx context.Context, inos []Ino) error {
 	slices.Sort(inos)
-	return inParallel(slices.Collect(slices.Chunk(inos, inodesPerRead)), maxWalkers, func(inos []Ino) error {
+	return parallel.Each(slices.Collect(slices.Chunk(inos, inodesPerRead)), maxWalkers, func(inos []Ino) error {
 		inodes, err := readInodes(m.f.db.View(ctx), inos)
 		m.mu.Lock()
 		defer m.mu.Unlock()

@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
+	"shoal/internal/parallel"
 	"shoal/internal/project"
 	"shoal/internal/txn"
 )
@@ -376,7 +377,7 @@ func (f *FS) trashAround(ctx context.Context, paths *atlas, path string) ([]Tras
 		}
 		return nil
 	}
-	err = inParallel(spans, maxWalkers, func(s project.Span) error {
+	err = parallel.Each(spans, maxWalkers, func(s project.Span) error {
 		var found []TrashItem
 		err := scanInodes(ctx, f.db.Scan, s, func(ino Ino, value []byte) {
 			n := schema.DecodeInode(ino, value).AsInTrash()
@@ -478,13 +479,13 @@ func (f *FS) EmptyTrash(ctx context.Context, path string) (done Emptying, _ erro
 	if err := f.notePurge(ctx, files); err != nil {
 		return done, err
 	}
-	if err := inParallel(files, maxTrashChanges, purge); err != nil {
+	if err := parallel.Each(files, maxTrashChanges, purge); err != nil {
 		return done, err
 	}
 	if err := f.notePurge(ctx, files); err != nil {
 		return done, err
 	}
-	err = inParallel(dirs, maxTrashChanges, purge)
+	err = parallel.Each(dirs, maxTrashChanges, purge)
 	return done, err
 }
 

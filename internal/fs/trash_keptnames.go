@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
+	"shoal/internal/parallel"
 	"shoal/internal/txn"
 )
 
@@ -84,7 +85,7 @@ func (f *FS) measureKeptNames(ctx context.Context, items []TrashItem) error {
 		}
 		namesOf[item.standsFor] = append(namesOf[item.standsFor], &items[i])
 	}
-	return inParallel(files, maxTrashChanges, func(ino Ino) error {
+	return parallel.Each(files, maxTrashChanges, func(ino Ino) error {
 		file, err := f.readInode(ctx, ino)
 		for _, name := range namesOf[ino] {
 			name.Length = file.Size

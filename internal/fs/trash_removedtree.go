@@ -8,6 +8,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/pace"
+	"shoal/internal/parallel"
 	"shoal/internal/txn"
 )
 
@@ -55,7 +56,7 @@ func (f *FS) markDirsRemoved(ctx context.Context, dirs []Ino, giveUp time.Time) 
 		}
 		return time.Now().Before(giveUp)
 	}
-	_ = inParallel(dirs, maxWalkers, func(dir Ino) error {
+	_ = parallel.Each(dirs, maxWalkers, func(dir Ino) error {
 		if time.Now().After(giveUp) {
 			return nil
 		}

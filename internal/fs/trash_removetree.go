@@ -17,6 +17,7 @@ import (
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
 	"shoal/internal/pace"
+	"shoal/internal/parallel"
 	"shoal/internal/project"
 	"shoal/internal/txn"
 )
@@ -302,7 +303,7 @@ func (p *removalPass) run() error {
 		if err := p.f.measureIfDue(p.ctx); err != nil {
 			return err
 		}
-		return inParallel(files, maxRemovalDeletes, func(e DirEntry) error { return p.delete(dir, e) })
+		return parallel.Each(files, maxRemovalDeletes, func(e DirEntry) error { return p.delete(dir, e) })
 	}
 	if err := w.walk(p.top); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"shoal/internal/fs/schema"
+	"shoal/internal/parallel"
 	"shoal/internal/txn"
 )
 
@@ -309,10 +310,10 @@ func (r *restorer) restoreAll(chosen []*TrashItem, top string, replace bool) err
 		_, err := r.restore(item, r.homes[item.parent], replace || item.Path == top)
 		return err
 	}
-	if err := inParallel(files, maxTrashChanges, restore); err != nil {
+	if err := parallel.Each(files, maxTrashChanges, restore); err != nil {
 		return err
 	}
-	return inParallel(names, maxTrashChanges, restore)
+	return parallel.Each(names, maxTrashChanges, restore)
 }
 
 type restorer struct {
@@ -432,7 +433,7 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 		}
 	case !n.Is(schema.Removed):
 		return r.takenByAnother(item, dir)
-	case n.Is(schema.Nameless):
+	case r.hasMoved(item, &n):
 		return 0, errNameHasMoved
 	case dir == 0 || !n.Is(schema.Trashed):
 		err = ErrExists

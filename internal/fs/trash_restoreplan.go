@@ -18,6 +18,7 @@ import (
 	"shoal/internal/codec"
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
+	"shoal/internal/parallel"
 	"shoal/internal/txn"
 )
 
@@ -233,7 +234,7 @@ func (f *FS) notePurge(ctx context.Context, items []TrashItem) error {
 			if item.standsFor == 0 {
 				continue
 			}
-			_, isChosen, err := plan.holds(item.Ino, item.Kind, item.Deleted)
+			_, isChosen, err := plan.holds(&item)
 			if err != nil {
 				return err
 			}
@@ -250,7 +251,7 @@ func (f *FS) notePurge(ctx context.Context, items []TrashItem) error {
 func (f *FS) hasLostAName(ctx context.Context, chosen []*TrashItem) (bool, error) {
 	var isLost atomic.Bool
 	names := slices.DeleteFunc(slices.Clone(chosen), func(item *TrashItem) bool { return item.standsFor == 0 })
-	err := inParallel(names, maxTrashChanges, func(name *TrashItem) error {
+	err := parallel.Each(names, maxTrashChanges, func(name *TrashItem) error {
 		_, err := f.readInode(ctx, name.Ino)
 		if errors.Is(err, ErrStale) && !f.isLinkedAgain(ctx, name, name.parent) {
 			isLost.Store(true)
@@ -283,7 +284,7 @@ func (f *FS) withoutPlanned(ctx context.Context, due []schema.Inode) ([]schema.I
 		}
 		due = slices.DeleteFunc(due, func(n schema.Inode) (isPlanned bool) {
 			if err == nil {
-				isPlanned, _, err = plan.holds(n.Ino, n.Kind, n.AsInTrash().RemovedAt)
+				isPlanned, _, err = plan.holds(new(newTrashItem(new(n.AsInTrash()), 0, 0)))
 			}
 			return isPlanned
 		})
@@ -308,7 +309,7 @@ func (f *FS) reprievePlanned(ctx context.Context, items []TrashItem) error {
 	}
 	return f.visitPlans(ctx, func(plan storedPlan) error {
 		for _, item := range expired {
-			isPlanned, isChosen, err := plan.holds(item.Ino, item.Kind, item.Deleted)
+			isPlanned, isChosen, err := plan.holds(item)
 			if err != nil {
 				return err
 			}
@@ -352,9 +353,20 @@ type storedPlan struct {
 	pieces int
 }
 
-// holds reports whether the plan keeps an item, and whether it has chosen that. It keeps a directory that
+// holds reports whether the plan keeps an item, and whether it has chosen that.
+// It keeps a name that has taken over a chosen item too: see trash_uncounted.go.
+func (p storedPlan) holds(item *TrashItem) (isKept, isChosen bool, err error) {
+	if item.isNameKeptAfter(planBegan(p.prefix)) {
+		if _, isChosen, err = p.holdsInode(item.standsFor, item.Kind, item.Deleted); isChosen || err != nil {
+			return isChosen, isChosen, err
+		}
+	}
+	return p.holdsInode(item.Ino, item.Kind, item.Deleted)
+}
+
+// holdsInode is holds for the item's own inode. The plan keeps a directory that
 // has been restored and removed again too, since its files may have yet to come back.
-func (p storedPlan) holds(ino Ino, kind Kind, deleted Time) (isKept, isChosen bool, failure error) {
+func (p storedPlan) holdsInode(ino Ino, kind Kind, deleted Time) (isKept, isChosen bool, failure error) {
 	var found []byte // the last piece that begins no later than ino
 	sort.Search(p.pieces, func(i int) bool {
 		value, err := p.view.Get(codec.Writer(slices.Clone(p.prefix)).Word(uint64(i)))

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"shoal/internal/fs/schema"
+	"shoal/internal/parallel"
 )
 
 // A command that has an unfinished plan may be that restore, run again. It may also be a new one, for
@@ -72,7 +73,7 @@ func (r *restorer) laterDeletions(plan *restorePlan, items []TrashItem, top stri
 		}
 	}
 	var mu sync.Mutex
-	err := inParallel(candidates, maxTrashChanges, func(item *TrashItem) error {
+	err := parallel.Each(candidates, maxTrashChanges, func(item *TrashItem) error {
 		if o.Replace || item.Path == top {
 			if isDisplaced, err := r.isDisplacedBy(plan, item); isDisplaced || err != nil {
 				return err
@@ -181,25 +182,42 @@ func (r *restorer) findUnlisted(plan *restorePlan, listed []*TrashItem) (strays 
 	return strays, gone, err
 }
 
-// visitStrays visits those of a plan's inodes that are in the trash as it chose them, and counts those that no longer exist.
+// visitStrays visits those of a plan's inodes that are in the trash as it chose them, and the kept names
+// that have taken over the items of others. It counts those that no longer exist.
 func (r *restorer) visitStrays(plan *restorePlan, inos []Ino, visit func(*schema.Inode) error) (gone int, _ error) {
 	const inodesPerRead = 1024
+	isGone := map[Ino]bool{}
+	mayBeTakenOver := map[Ino]bool{}
 	for batch := range slices.Chunk(inos, inodesPerRead) {
 		inodes, err := readInodes(r.f.db.View(r.ctx), batch)
 		if err != nil {
 			return 0, translate(err)
 		}
-		for _, n := range inodes {
+		for i, n := range inodes {
 			if n.IsDeleted() || (n.Is(schema.Nameless) && n.RemovedAt == plan.items[n.Ino]) {
-				gone++
+				isGone[batch[i]] = true
 			} else if n = n.AsInTrash(); n.Is(schema.Trashed) && n.RemovedAt == plan.items[n.Ino] {
 				if err := visit(&n); err != nil {
 					return 0, err
 				}
+				continue
+			}
+			if n.HadOtherNames() {
+				mayBeTakenOver[n.Ino] = true
 			}
 		}
 	}
-	return gone, nil
+	names, err := r.f.findTakeovers(r.ctx, plan, mayBeTakenOver)
+	if err != nil {
+		return 0, err
+	}
+	for _, name := range names {
+		delete(isGone, name.StandsFor)
+		if err := visit(&name); err != nil {
+			return 0, err
+		}
+	}
+	return len(isGone), nil
 }
 
 // finishRemovalsIn takes apart the removed trees whose tops an atlas has come across.

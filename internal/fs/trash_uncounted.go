@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"shoal/internal/fs/schema"
+	"shoal/internal/parallel"
 	"shoal/internal/project"
 	"shoal/internal/txn"
 )
@@ -31,7 +32,7 @@ func (f *FS) countKeptNames(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return inParallel(names, maxTrashChanges, func(name TrashItem) error {
+	return parallel.Each(names, maxTrashChanges, func(name TrashItem) error {
 		return f.run(ctx, func(tx *txn.Tx) error {
 			kept := schema.DecodeInode(name.Ino, tx.Get(name.Ino.Key()))
 			file := schema.DecodeInode(name.standsFor, tx.Get(name.standsFor.Key()))
@@ -52,23 +53,43 @@ func (f *FS) countKeptNames(ctx context.Context) error {
 	})
 }
 
-// findUncountedNames reads the trash of all projects, since a file may have had names in several.
-func (f *FS) findUncountedNames(ctx context.Context, scan project.Scanner) (names []TrashItem, _ error) {
+// findKeptNames reads the trash of all projects, since a file may have had names in several.
+func (f *FS) findKeptNames(ctx context.Context, scan project.Scanner, isWanted func(*schema.Inode) bool) (names []schema.Inode, _ error) {
 	spans, err := f.ledger.TrashSpans(ctx, func(project.ID) bool { return true })
 	if err != nil {
 		return nil, translate(err)
 	}
 	var mu sync.Mutex
-	err = inParallel(spans, maxWalkers, func(s project.Span) error {
+	err = parallel.Each(spans, maxWalkers, func(s project.Span) error {
 		return scanInodes(ctx, scan, s, func(ino Ino, value []byte) {
-			if n := schema.DecodeInode(ino, value); n.StandsFor != 0 && !n.Is(schema.IsCounted) {
+			if n := schema.DecodeInode(ino, value); n.StandsFor != 0 && isWanted(&n) {
+				n.Name = slices.Clone(n.Name)
 				mu.Lock()
 				defer mu.Unlock()
-				names = append(names, newTrashItem(&n, f.ledger.Recall(project.ID(n.Project)).Trash, f.now()))
+				names = append(names, n)
 			}
 		})
 	})
 	return names, translate(err)
+}
+
+func (f *FS) findUncountedNames(ctx context.Context, scan project.Scanner) (names []TrashItem, _ error) {
+	found, err := f.findKeptNames(ctx, scan, func(n *schema.Inode) bool { return !n.Is(schema.IsCounted) })
+	for _, n := range found {
+		names = append(names, newTrashItem(&n, f.ledger.Recall(project.ID(n.Project)).Trash, f.now()))
+	}
+	return names, err
+}
+
+// findTakeovers returns the kept names that have taken over the items that a plan had chosen, for some of its files.
+// They may be anywhere, since their directories can have been moved.
+func (f *FS) findTakeovers(ctx context.Context, plan *restorePlan, files map[Ino]bool) ([]schema.Inode, error) {
+	if len(files) == 0 {
+		return nil, nil
+	}
+	return f.findKeptNames(ctx, f.db.Scan, func(n *schema.Inode) bool {
+		return files[n.StandsFor] && plan.isTakenOverBy(new(newTrashItem(n, 0, 0)))
+	})
 }
 
 // spareUncountedNames fails with ErrLinksUncounted if a name that is to stay in the trash needs one of the doomed files.
@@ -122,11 +143,39 @@ func (f *FS) trashWithMovedNames(ctx context.Context, paths *atlas, top string) 
 			items = append(items, item)
 		}
 	}
-	return items, err
+	return withoutTakenOver(items), err
+}
+
+// withoutTakenOver leaves out each file that has been listed beside the kept name that took its item over.
+func withoutTakenOver(items []TrashItem) []TrashItem {
+	type deletion struct {
+		file Ino
+		path string
+		at   Time
+	}
+	isTakenOver := map[deletion]bool{}
+	for _, item := range items {
+		if item.standsFor != 0 {
+			isTakenOver[deletion{item.standsFor, item.Path, item.Deleted}] = true
+		}
+	}
+	return slices.DeleteFunc(items, func(item TrashItem) bool { return isTakenOver[deletion{item.Ino, item.Path, item.Deleted}] })
 }
 
 // isTakenOverBy reports whether a kept name has taken over an item that the plan had chosen.
 func (p *restorePlan) isTakenOverBy(name *TrashItem) bool {
-	isNew := !p.has(name.Ino) && name.made > p.began-trashClockError
-	return isNew && name.standsFor != 0 && p.items[name.standsFor] == name.Deleted
+	return !p.has(name.Ino) && name.isNameKeptAfter(p.began) && p.items[name.standsFor] == name.Deleted
+}
+
+func (item *TrashItem) isNameKeptAfter(t Time) bool {
+	return item.standsFor != 0 && item.made > t-trashClockError
+}
+
+// hasMoved reports whether a kept name may have taken over the item of a file that is in the trash still, or again.
+func (r *restorer) hasMoved(item *TrashItem, file *schema.Inode) bool {
+	if file.Is(schema.Nameless) {
+		return true
+	}
+	isDeletedAgain := item.hiddenName == "" && file.RemovedAt != item.Deleted
+	return isDeletedAgain && item.hadOtherNames && !r.areLinksCounted
 }

@@ -101,13 +101,13 @@
 | `trash restore D/x` and then `trash restore D --replace` leave the new `x` beside the old `y` | True, and as documented: the first swap makes the new `x` what was last deleted there. So do deletes in a remade `D`. Nothing is lost. With `--before` a time ahead of the first restore, both old files came back |
 | While six drives kept failing writes and reopening, 39 requests got "damaged beyond repair" for data that was whole afterwards | No bug: beyond two drives, a read is promised only an error. It probably has CUDDY7's cause |
 | Until `shoal upgrade`, two moved drives and one old disk of a group can serve the old disk | Fixed: [a copy is waited for with or without the feature](../runs/trials-of-copied-drives.md) |
+| A restore that was begun before `shoal upgrade` can still leave out hard links | The third fix of [THOLE1](thole1-two-restores-share-hard-links.md) |
 
 ## Newer leads, not yet settled
 
 Later testers read these, or saw them once.
 
 - Seen, and it would break promise 3: a front-end that has been starved all its life keeps up to 50 ms of doubt about the time, and applies that even between two of its own requests. [The proof](known1-grace-of-a-held-request.md) covers only two front-ends.
-- Read: a restore that was begun before `shoal upgrade` can still [leave out hard links](thole1-two-restores-share-hard-links.md).
 - Seen once: after a run with faults, two mount processes were still alive 2 s after `umount`.
 - While two machines move the same directories between parents, some of a native mount's calls in them get ESTALE: 8 of 1,327 opens and 2 of 1,928 renames, but none when only one moved them. No file was lost. That fits [KEEL7](keel7-rename-of-a-moved-directory.md), but was not traced.
 - With a `cache` of a few milliseconds, a `link` of a living file can get ENOENT just after the same mount has unlinked another of its names, while others read it: 3 in about 6,000. A reply may give the kernel the new count of links before it takes one off itself.

@@ -273,3 +273,61 @@ func TestAFileOutlastsTheNameThatOnlyAnUnfinishedRestoreKeeps(t *testing.T) {
 		l.expect("/q", "third=1")
 	})
 }
+
+// The killed restore has chosen the file itself. The kept name that takes that item over is in no plan.
+func TestARestoreThatBeganBeforeTheUpgradeFollowsTheNameThatTookItsItemOver(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(*lab)
+		comesTo   string
+	}{
+		"its directory is renamed": {func(l *lab) { l.Must(l.b.rename("/p/second", "/p/moved")) }, "/p/moved"},
+		"its time is up": {func(l *lab) {
+			l.Must(l.b.addProject("/p", withShortTrash))
+			l.outlast()
+		}, "/p/second"},
+		"it is emptied": {meanwhile: func(l *lab) { l.Must(l.b.emptyTrash("/p/second")) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var wasCaught bool
+			for _, pause := range stack.PausesAt(isWrite) {
+				beforeCountedNames(t, func(l *lab) {
+					l.removeLinkedTrees()
+					if wasCaught = l.killRestore(pause, "/p/second", fs.RestoreOptions{}, "/p/second", "/p/second/f"); !wasCaught {
+						return
+					}
+					l.Must(l.b.restore("/p/first"))
+					l.Must(errors.Join(errorOf(l.b.Session.Apply(l.Context(), cluster.EnableFeatures())), l.b.CountLinks(l.Context())))
+					c.meanwhile(l)
+					if done := l.restoreWith("/p/second", fs.RestoreOptions{}); done.MayBeIncomplete != (c.comesTo == "") {
+						l.Errorf("the restore gives %+v", done)
+					}
+					if c.comesTo != "" {
+						l.expect(c.comesTo, "f=1")
+					}
+				})
+				if wasCaught {
+					return
+				}
+			}
+			t.Error("the restore was never caught halfway")
+		})
+	}
+}
+
+// Another restore takes the file under its other name, which is then deleted again.
+func TestARestoreBeforeTheUpgradeLeavesALaterDeletionOfItsFile(t *testing.T) {
+	t.Parallel()
+	for _, pause := range stack.PausesAt(isWrite) {
+		beforeCountedNames(t, func(l *lab) {
+			l.removeLinkedTrees()
+			restoring := pause(l.a.Host, func() error { return l.a.restore("/p/second") })
+			l.Must(errors.Join(l.b.restore("/p/first"), l.b.remove("/p/first/f")))
+			if restoring.Wake() != nil {
+				l.Must(l.b.restore("/p/second"))
+			}
+			l.Must(l.b.restore("/p/first/f"))
+			l.expect("/p", "first/ first/f=1 second/ second/f=1")
+		})
+	}
+}
