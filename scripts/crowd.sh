@@ -7,10 +7,14 @@
 # judged, and the first is its reference. The default is:
 # reference=0f42d24@4 current=.@80
 #
-#   --rows LIST        the rows to run (default: all but "full")
+#   --rows LIST        the rows to run (default: stall, large, and those from "creates" on)
 #       stall          ten checkpoints on drives of 1 GiB, and the space they take
 #       full           "stall", and then ten more with the cluster 80% full
 #       large          three checkpoints on drives of 64 GiB, and the space they take
+#       cycle          three checkpoints, and no more
+#       files          files of 4 KiB in one directory, and their messages and CPU
+#       storms         the worst of ten new directories; S3 only
+#       overwrite      synced writes of 4 KiB into a file each, and into one; NFS only
 #       creates        files of 4 KiB in one directory, in 128, and in one each
 #       naming         the same in one directory, with increasing and random names
 #       rename         the same by write-then-rename; NFS only
@@ -21,13 +25,17 @@
 #   --protocols LIST   default "nfs s3"
 #   --runs N           runs of each subject, taken in turn (default 3)
 #   --rounds N         checkpoints of "stall" and "full" (default 10)
+#   --duration TIME    length of each storm or mix (default 4s)
+#   --storms N         directories of "storms" (default 10)
+#   --load PROGRAM     the shoal whose bench makes the load (default: this tree's)
+#   --flags FLAGS      further flags for every `shoal bench`
 #   --enclosures N     default 24
 #   --cores LIST       pin servers and load to these cores, as for taskset
 #   --dir DIR          put the drives under DIR (default /dev/shm)
 #   --out DIR          keep results and logs there (default crowd-results/TIME)
 #   --deadline TIME    a workload that takes longer has failed (default 10m)
 #   --fresh            give every row a new cluster. Otherwise the rows from
-#                      "creates" to "replace" share one in each run
+#                      "files" to "replace" share one in each run
 #   --smoke            tiny sizes, to try out the script
 #
 # This tree's `shoal bench` loads every subject. The status is 1 if a workload
@@ -38,6 +46,7 @@ set -euo pipefail
 repo=$(cd "$(dirname "$0")/.." && pwd)
 rows='stall large creates naming rename list metadata replace small'
 protocols='nfs s3' runs=3 rounds=10 enclosures=24 cores='' dir=/dev/shm deadline=10m
+duration=4s storms=10 load='' flags=''
 out=crowd-results/$(date -u +%FT%H%M%S)
 subjects=() fresh=false smoke=false
 
@@ -45,7 +54,7 @@ die() { echo "crowd.sh: $*" >&2; exit 1; }
 
 while (($#)); do
 	case $1 in
-	--rows | --protocols | --runs | --rounds | --enclosures | --cores | --dir | --out | --deadline)
+	--rows | --protocols | --runs | --rounds | --enclosures | --cores | --dir | --out | --deadline | --duration | --storms | --load | --flags)
 		printf -v "${1#--}" %s "${2?$1 needs a value}"
 		shift
 		;;
@@ -59,7 +68,7 @@ done
 ((${#subjects[@]})) || subjects=(reference=0f42d24@4 current=.@80)
 rows=${rows//,/ } protocols=${protocols//,/ }
 
-drive=1GiB large_drive=64GiB size=4GiB writers=2000 duration=4s names=100000 settle=10s corpus=()
+drive=1GiB large_drive=64GiB size=4GiB writers=2000 names=100000 settle=10s corpus=()
 if $smoke; then
 	drive=256MiB large_drive=1GiB size=32MiB writers=20 duration=300ms names=500 settle=1s rounds=2
 	corpus=(--files 100)
@@ -69,6 +78,9 @@ fi
 
 row_stall() { train --rounds "$rounds" --settle "$settle"; }
 row_large() { train --rounds 3 --settle "$settle"; }
+row_cycle() { train --rounds 3; }
+row_files() { creates --kinds rank --spreads one; }
+row_overwrite() { bench overwrite --duration "$duration"; }
 row_creates() { creates --kinds rank --spreads one,shared,many; }
 row_naming() { creates --kinds increasing,random --spreads one,many; }
 row_rename() { creates --kinds rename --spreads one,many; }
@@ -79,6 +91,12 @@ row_full() {
 	train --rounds "$rounds" --settle "$settle" --fill 0.8 |
 		jq --slurpfile empty "$(result_of stall).json" \
 			'.summary += {worst_to_empty: (.summary.stall_worst_s / ($empty[0].summary.stall_median_s // nan))}'
+}
+
+row_storms() {
+	for _ in $(seq "$storms"); do creates --kinds rank --spreads one --keep || exit; done |
+		jq -s 'map(.summary.rank_one_creates_per_s) as $rates
+			| {summary: {worst_per_s: ($rates | min), best_per_s: ($rates | max)}, retries: map(.retries) | add, runs: .}'
 }
 
 row_list() {
@@ -95,7 +113,7 @@ row_small() {
 		jq -s '{summary: map(.summary) | add, retries: map(.retries) | add, runs: .}'
 }
 
-bench() { "$work/shoal" bench --cluster "$cluster" --protocol "$protocol" --json --deadline "$deadline" "$@"; }
+bench() { "${load:-$work/shoal}" bench --cluster "$cluster" --protocol "$protocol" --json --deadline "$deadline" $flags "$@"; }
 train() { bench train "${corpus[@]}" --size "$size" --writers "$writers" --small-files 8 "$@"; }
 creates() { bench creates --writers "$writers" --file-size 4KiB --duration "$duration" "$@"; }
 
@@ -118,6 +136,23 @@ large|stall_median_s|Large drives: checkpoint stall, s|1.5 x reference|. <= 1.5 
 large|retries|Large drives: requests sent again|none|$runs | max == 0
 large|space_taken_mb|Large drives: space in use, MB
 large|space_to_live|Large drives: space in use against live data
+cycle|stall_median_s|Three checkpoints: median stall, s
+cycle|stall_worst_s|Three checkpoints: worst stall, s
+cycle|delete_median_s|Three checkpoints: delete, s
+cycle|retries|Three checkpoints: requests sent again|none|$runs | max == 0
+files|rank_one_creates_per_s|Files/s in one directory
+files|rank_one_create_messages|Messages for a file
+files|rank_one_create_cpu_us|CPU for a file, µs
+files|rank_one_deletes_per_s|Deletes/s in that directory
+files|rank_one_delete_messages|Messages for a delete
+files|retries|Files: requests sent again|none|$runs | max == 0
+storms|worst_per_s|PUTs/s in the worst new directory
+storms|best_per_s|PUTs/s in the best
+storms|retries|Storms: requests sent again|none|$runs | max == 0
+overwrite|separate_writes_per_s|Overwrites/s, a file each
+overwrite|separate_write_messages|Messages for such a write
+overwrite|shared_writes_per_s|Overwrites/s of one file
+overwrite|shared_write_messages|Messages for such a write
 creates|rank_many_creates_per_s|Files/s, a directory each
 creates|rank_one_creates_per_s|Files/s, one directory|half the reference|. >= $reference / 2
 creates|rank_creates_share|One directory against one each|0.8|. >= 0.8
@@ -136,6 +171,8 @@ rename|rename_creates_share|Write-then-rename against a directory each|0.55|. >=
 list|list_s|Listing new names, s|2 x reference|. <= 2 * $reference
 list|list_emptied_s|Listing once they are deleted, s|2|. <= 2
 metadata|lookups_alone_per_s|Lookups/s alone
+metadata|ops_per_s|Operations/s with 5% writes
+metadata|op_messages|Messages for such an operation
 metadata|mix_share|With 5% writes, against lookups alone|0.7|. >= 0.7
 replace|replaces_per_s|Renames/s onto one name
 replace|slowest_s|Slowest rename onto one name, s|1|. <= 1
@@ -265,17 +302,17 @@ take_all() {
 	local row
 	# Checkpoints get new clusters, since what earlier runs left would count as space in use.
 	for protocol in $protocols; do
-		for row in stall large small; do
+		for row in stall large cycle small; do
 			chosen $row || continue
 			take $row
 			if [[ $row == stall ]] && chosen full; then take full; fi
 			stop_cluster
 		done
 	done
-	for row in metadata replace creates naming rename list; do
+	for row in files storms overwrite metadata replace creates naming rename list; do
 		chosen $row || continue
 		for protocol in $protocols; do
-			[[ $row-$protocol != rename-s3 ]] || continue
+			case $row-$protocol in rename-s3 | overwrite-s3 | storms-nfs) continue ;; esac
 			take $row
 			if $fresh; then stop_cluster; fi
 		done
@@ -297,7 +334,7 @@ drives=$(mktemp -d "$(realpath "$dir")/shoal-crowd.XXXXXX")
 cluster=$drives/cluster/cluster.json up_pid='' row_pid=''
 trap clean_up EXIT
 mkdir -p "$work/subjects" "$out"
-build "$repo" "$work/shoal"
+[[ -n $load && ${subjects[*]} != *=.@* ]] || build "$repo" "$work/shoal"
 for subject in "${subjects[@]}"; do
 	source=${subject#*=}
 	prepare "${subject%%=*}" "${source%@*}"

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/term"
 
 	"shoal/internal/bench"
+	"shoal/internal/clusterfile"
 	"shoal/internal/nfsclient"
 )
 
@@ -30,7 +31,8 @@ func newBenchCommand() *cobra.Command {
 
 	f := cmd.PersistentFlags()
 	f.StringVar(&b.file, "cluster", defaultClusterFile(), "the cluster's `file`; $"+clusterVariable+" sets the default")
-	f.StringVar(&b.Protocol, "protocol", b.Protocol, "nfs or s3")
+	f.StringVar(&b.Protocol, "protocol", b.Protocol, "nfs, s3, or posix for system calls below --mounts")
+	f.StringSliceVar(&b.Mounts, "mounts", nil, "with posix: `directories` of any file system that all show the same files")
 	f.BoolVar(&b.asJSON, "json", false, "print JSON")
 	f.BoolVar(&b.Timeline, "timeline", false, "add throughput and p99 for every 100 ms to the JSON")
 	f.StringVar(&b.Dir, "dir", "", "an existing bucket or directory to work in (default a new bucket)")
@@ -187,6 +189,11 @@ func (b *benchFlags) command(name, short string, w bench.Workload) (*cobra.Comma
 
 func (b *benchFlags) load(ctx context.Context) (err error) {
 	b.Log, b.Progress = os.Stderr, term.IsTerminal(int(os.Stderr.Fd()))
+	if b.Protocol == bench.POSIX {
+		// The file system need not be Shoal. A cluster file only adds what the nodes have used.
+		b.Cluster, _ = clusterfile.Load(b.file)
+		return nil
+	}
 	if b.Cluster, err = loadEndpoints(ctx, b.file); err != nil {
 		return err
 	}

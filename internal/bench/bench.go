@@ -1,5 +1,5 @@
 // Package bench loads a storage cluster as a training job would, and checks
-// every answer. It speaks only NFS and S3, so it runs against any server.
+// every answer. It uses only NFS, S3 or system calls, so it runs against any server.
 //
 // A workload is a series of phases. In each, workers act through simulated
 // clients (the fleet), whose stores hide the protocol. Workers have ranks, which
@@ -24,8 +24,9 @@ import (
 
 // The protocols.
 const (
-	NFS = "nfs"
-	S3  = "s3"
+	NFS   = "nfs"
+	S3    = "s3"
+	POSIX = "posix" // system calls below Options.Mounts
 )
 
 const minPartSize = 5 << 20 // S3's rule
@@ -34,6 +35,9 @@ const minPartSize = 5 << 20 // S3's rule
 type Options struct {
 	Cluster  *clusterfile.Cluster
 	Protocol string
+	// Mounts are directories that show the same files. With POSIX they take the place of
+	// front-ends, and Cluster may be nil.
+	Mounts []string
 	// Frontends names those to use; empty means all.
 	Frontends []string
 	// Skew gives the k'th front-end a share of 1/k^Skew of the clients.
@@ -88,23 +92,23 @@ type Workload interface {
 
 // Run runs a workload. In a team, only client 0 gets a Result.
 func Run(ctx context.Context, o Options, w Workload) (*Result, error) {
-	frontends, err := o.frontends()
+	_, o.isAlone = w.(*Single)
+	frontends, connect, err := o.reach()
 	if err != nil {
 		return nil, err
 	}
-	_, o.isAlone = w.(*Single)
-	return execute(ctx, o, w, len(frontends), o.connector(frontends))
+	return execute(ctx, o, w, frontends, connect)
 }
 
 // Clean removes directories that runs have kept or left behind.
 func Clean(ctx context.Context, o Options, dirs []string) error {
-	frontends, err := o.frontends()
+	frontends, connect, err := o.reach()
 	if err = cmp.Or(err, o.check()); err != nil {
 		return err
 	}
 	ctx, cancel := o.bound(ctx)
 	defer cancel()
-	r, err := newRun(ctx, o, cleaners, len(frontends), o.connector(frontends))
+	r, err := newRun(ctx, o, cleaners, frontends, connect)
 	if err != nil {
 		return err
 	}
@@ -163,6 +167,18 @@ func (o *Options) bound(ctx context.Context) (context.Context, context.CancelFun
 	return context.WithTimeoutCause(ctx, o.Deadline, fmt.Errorf("not finished within the --deadline of %v", o.Deadline))
 }
 
+// reach returns how many front-ends or mounts the clients are spread over, and how to connect to them.
+func (o *Options) reach() (int, connector, error) {
+	if (o.Protocol == POSIX) != (len(o.Mounts) > 0) {
+		return 0, nil, errors.New("--protocol posix needs --mounts, and no other protocol takes that")
+	}
+	if o.Protocol == POSIX {
+		return len(o.Mounts), o.connectToMounts, nil
+	}
+	frontends, err := o.frontends()
+	return len(frontends), o.connector(frontends), err
+}
+
 func (o *Options) frontends() ([]clusterfile.Frontend, error) {
 	all := o.Cluster.Frontends
 	if len(o.Frontends) == 0 {
@@ -184,7 +200,7 @@ var validName = regexp.MustCompile(`^([a-z0-9-]{0,39}[a-z0-9])?$`)
 
 func (o *Options) check() error {
 	return cmp.Or(
-		oneOf("--protocol", []string{o.Protocol}, NFS, S3),
+		oneOf("--protocol", []string{o.Protocol}, NFS, S3, POSIX),
 		require(o.Depth > 0, "--depth must be at least 1"),
 		require(0 < o.WriteSize && o.WriteSize <= maxTransfer, "--write-size must be at most 1MiB"),
 		require(o.PartSize >= minPartSize, "--part-size must be at least 5MiB"),

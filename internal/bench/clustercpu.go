@@ -21,6 +21,7 @@ type ClusterCPU struct {
 // localNodes holds the process ids of a cluster that runs wholly on this machine.
 type localNodes struct {
 	frontends, servers, enclosures []int
+	admins                         []string // the front-ends' URLs
 }
 
 // findLocalNodes returns nil unless every node in the cluster file is a running process
@@ -39,6 +40,7 @@ func findLocalNodes(cluster *clusterfile.Cluster) *localNodes {
 	nodes := new(localNodes)
 	for _, frontend := range cluster.Frontends {
 		nodes.frontends = append(nodes.frontends, pid(frontend.Process))
+		nodes.admins = append(nodes.admins, frontend.Admin)
 	}
 	for _, enclosure := range cluster.Enclosures {
 		nodes.enclosures = append(nodes.enclosures, pid(enclosure.Process))

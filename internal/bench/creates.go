@@ -64,7 +64,7 @@ func (l *Creates) check() error {
 
 func (l *Creates) run(ctx context.Context, r *run) error {
 	listers := []lister{{r.options.Protocol, r.alone(ctx).twin()}}
-	if r.team.leads() {
+	if r.team.leads() && r.options.Protocol != POSIX {
 		if protocol, s := r.secondProtocol(ctx); s != nil {
 			defer s.Close()
 			listers = append(listers, lister{protocol, s})
@@ -152,7 +152,11 @@ func (l *Creates) storm(r *run, kind, spread string) *storm {
 }
 
 func (s *storm) job(step string) job {
-	return job{name: fmt.Sprintf("%s, %s: %s", s.kind, s.spread, step), workers: s.Writers}
+	j := job{name: fmt.Sprintf("%s, %s: %s", s.kind, s.spread, step), workers: s.Writers}
+	if step == "create" || step == "delete" {
+		j.costAs = s.kind + "_" + s.spread + "_" + step
+	}
+	return j
 }
 
 // dirs is how many directories the storm fills.

@@ -57,7 +57,7 @@ func (l *Metadata) run(ctx context.Context, r *run) error {
 		}
 	}
 	lookups, writes := new(meter), new(meter)
-	mix, err := r.phase(ctx, job{name: "mix", workers: l.Workers, duration: l.Duration}, func(w *worker) error {
+	mix, err := r.phase(ctx, job{name: "mix", workers: l.Workers, duration: l.Duration, costAs: "op"}, func(w *worker) error {
 		return l.work(w, c, lookups, writes)
 	})
 	if err != nil {

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
-
-	"shoal/internal/nfsclient"
 )
 
 // Separate is the layout of Overwrite that gives each writer a file. The other is Shared.
@@ -58,16 +56,17 @@ func (l *Overwrite) run(ctx context.Context, r *run) error {
 	return nil
 }
 
-func (l *Overwrite) measure(ctx context.Context, r *run, layout string) (Phase, error) {
+func (l *Overwrite) measure(ctx context.Context, r *run, layout string) (_ Phase, err error) {
 	regions := make([]*region, l.Writers)
-	_, err := r.phase(ctx, job{name: "fill, " + layout, workers: l.Writers, unlisted: true}, func(w *worker) error {
+	defer func() { err = cmp.Or(err, closeRegions(regions)) }()
+	_, err = r.phase(ctx, job{name: "fill, " + layout, workers: l.Writers, unlisted: true}, func(w *worker) error {
 		regions[w.rank] = l.region(w, layout)
 		return regions[w.rank].fill(w)
 	})
 	if err != nil {
 		return Phase{}, err
 	}
-	phase, err := r.phase(ctx, job{name: "overwrite, " + layout, workers: l.Writers, duration: l.Duration}, func(w *worker) error {
+	phase, err := r.phase(ctx, job{name: "overwrite, " + layout, workers: l.Writers, duration: l.Duration, costAs: layout + "_write"}, func(w *worker) error {
 		for g := regions[w.rank]; w.inTime(); {
 			if err := w.small(l.BlockSize, func() error { return g.overwrite(w, rand.N(len(g.versions))) }); err != nil {
 				return err
@@ -90,7 +89,7 @@ type region struct {
 	part      span
 	blockSize int64
 	versions  []uint32
-	handle    nfsclient.Handle // nil where blocks are objects
+	open      *openFile // nil where blocks are objects
 }
 
 func (l *Overwrite) region(w *worker, layout string) *region {
@@ -107,15 +106,26 @@ func (l *Overwrite) region(w *worker, layout string) *region {
 	return g
 }
 
-func (g *region) fill(w *worker) (err error) {
-	s, inPlace := w.store().(*nfsStore)
+func (g *region) fill(w *worker) error {
+	s, inPlace := w.store().(fileStore)
 	if !inPlace {
 		return nil
 	}
-	if g.handle, err = s.create(w.ctx, g.file.path); err == nil {
-		err = s.write(w.ctx, g.handle, g.file, g.part)
+	open, err := s.openToWrite(w.ctx, g.file.path)
+	if err != nil {
+		return err
 	}
-	return failed("fill", g.file.path, err)
+	g.open = &open
+	return failed("fill", g.file.path, open.write(w.ctx, g.file, g.part))
+}
+
+func closeRegions(regions []*region) (err error) {
+	for _, g := range regions {
+		if g != nil && g.open != nil {
+			err = cmp.Or(err, failed("close", g.file.path, g.open.close()))
+		}
+	}
+	return err
 }
 
 // version returns the file as block i was last written.
@@ -134,15 +144,15 @@ func (g *region) object(i int) file {
 
 func (g *region) overwrite(w *worker, i int) error {
 	g.versions[i]++
-	if g.handle == nil {
+	if g.open == nil {
 		f := g.object(i)
 		return w.store().put(w.ctx, f.path, f.data())
 	}
-	return failed("overwrite", g.file.path, w.store().(*nfsStore).write(w.ctx, g.handle, g.version(i), g.part.piece(i, g.blockSize)))
+	return failed("overwrite", g.file.path, g.open.write(w.ctx, g.version(i), g.part.piece(i, g.blockSize)))
 }
 
 func (g *region) verify(w *worker) error {
-	if g.handle != nil {
+	if g.open != nil {
 		return w.bulk(g.part.length, func() error { return w.twin().read(w.ctx, g.file.path, g.file.size, g.part, g) })
 	}
 	for i, version := range g.versions {

@@ -122,6 +122,8 @@ type job struct {
 	started func() error
 	// unlisted phases are left out of the result.
 	unlisted bool
+	// costAs, if set, is the name under which the summary gives what an operation cost the cluster.
+	costAs string
 }
 
 // phase runs work once for each rank, starting together on all machines. Only
@@ -129,6 +131,10 @@ type job struct {
 func (r *run) phase(ctx context.Context, j job, work func(*worker) error) (Phase, error) {
 	if err := r.team.barrier(ctx); err != nil {
 		return Phase{}, err
+	}
+	messages := func() int64 { return 0 }
+	if j.costAs != "" {
+		messages = r.nodes.countMessages(ctx)
 	}
 	clusterBefore := r.nodes.used()
 	m, start, cpuStart := new(meter), time.Now(), cpuTime()
@@ -153,6 +159,8 @@ func (r *run) phase(ctx context.Context, j job, work func(*worker) error) (Phase
 	own := m.read(time.Since(start), cpuTime()-cpuStart)
 	phase, err := r.combine(ctx, j.name, own)
 	phase.ClusterCPU = r.nodes.usedSince(clusterBefore)
+	phase.Messages = messages()
+	r.result.reportCost(j.costAs, phase)
 	phase.Start = start.Sub(r.start).Seconds()
 	if !j.unlisted {
 		r.result.Phases = append(r.result.Phases, phase)

@@ -63,15 +63,15 @@ func (l *Replace) version(r *run, rank, turn int) file {
 
 func (l *Replace) replace(w *worker, f file) error {
 	s := w.store()
-	nfs, renames := s.(*nfsStore)
+	files, renames := s.(fileStore)
 	if !renames {
 		return w.small(f.size, func() error { return s.put(w.ctx, f.path, f.data()) })
 	}
 	temporary := fmt.Sprintf("%s.%d", f.path, f.version)
-	if err := nfs.put(w.ctx, temporary, f.data()); err != nil {
+	if err := files.put(w.ctx, temporary, f.data()); err != nil {
 		return err
 	}
-	return w.small(f.size, func() error { return nfs.rename(w.ctx, temporary, f.path) })
+	return w.small(f.size, func() error { return files.rename(w.ctx, temporary, f.path) })
 }
 
 // verify checks that the name holds the whole of some writer's last file. Any

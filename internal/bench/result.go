@@ -46,6 +46,8 @@ type Phase struct {
 	CPUSeconds float64 `json:"cpu_seconds,omitempty"`
 	// ClusterCPU is all that the cluster used meanwhile, if it runs on this machine.
 	ClusterCPU *ClusterCPU `json:"cluster_cpu_seconds,omitempty"`
+	// Messages is how many its front-ends sent to the enclosures meanwhile, if they were counted.
+	Messages int64 `json:"messages,omitempty"`
 }
 
 // Latency is in milliseconds.
@@ -100,7 +102,11 @@ func (r *Result) headline(label, format string, args ...any) {
 
 // Print writes the result for a person: the phases, then the figures that matter.
 func (r *Result) Print(w io.Writer) error {
-	fmt.Fprintf(w, "\n%s over %s: %d front-ends, %d connections\n\n", r.Workload, strings.ToUpper(r.Protocol), r.Frontends, r.Connections)
+	if r.Protocol == POSIX {
+		fmt.Fprintf(w, "\n%s by system calls: %d mounts, %d clients\n\n", r.Workload, r.Frontends, r.Connections)
+	} else {
+		fmt.Fprintf(w, "\n%s over %s: %d front-ends, %d connections\n\n", r.Workload, strings.ToUpper(r.Protocol), r.Frontends, r.Connections)
+	}
 
 	width := 0
 	for _, p := range r.Phases {

@@ -38,6 +38,39 @@ type store interface {
 	Close() error
 }
 
+// A fileStore is a store whose protocol has files, and not only objects.
+type fileStore interface {
+	store
+	// openToWrite makes a file, or opens the one that is there.
+	openToWrite(ctx context.Context, path string) (openFile, error)
+	// rename works within one directory.
+	rename(ctx context.Context, from, to string) error
+	capacity(ctx context.Context) (total, used int64, err error)
+}
+
+type openFile struct {
+	// write makes a span of data durable at the same place in the file.
+	write func(ctx context.Context, data io.ReaderAt, part span) error
+	close func() error
+}
+
+func publishByRename(ctx context.Context, s fileStore, path string, data *io.SectionReader) error {
+	const suffix = ".tmp"
+	if err := s.put(ctx, path+suffix, data); err != nil {
+		return err
+	}
+	return s.rename(ctx, path+suffix, path)
+}
+
+// removeDepth is how many unlinks removeEach keeps in flight.
+const removeDepth = 16
+
+func removeEach(ctx context.Context, s store, dir string, names []string) error {
+	return inFlight(ctx, len(names), removeDepth, func(ctx context.Context, i int) error {
+		return s.remove(ctx, dir+"/"+names[i])
+	})
+}
+
 // An entry is a line of a listing.
 type entry struct {
 	name  string

@@ -18,8 +18,6 @@ const (
 	// maxRewrites bounds how often a file is sent again because a server lost
 	// its unstable writes.
 	maxRewrites = 4
-	// removeDepth is how many unlinks removeAll keeps in flight.
-	removeDepth = 16
 )
 
 var errWritesLost = errors.New("the server keeps losing unstable writes")
@@ -218,11 +216,20 @@ func (v *verifiers) add(next nfsclient.Verifier) {
 }
 
 func (s *nfsStore) publish(ctx context.Context, path string, data *io.SectionReader) error {
-	const suffix = ".tmp"
-	if err := s.put(ctx, path+suffix, data); err != nil {
-		return err
-	}
-	return s.rename(ctx, path+suffix, path)
+	return publishByRename(ctx, s, path, data)
+}
+
+func (s *nfsStore) openToWrite(ctx context.Context, path string) (openFile, error) {
+	handle, err := s.create(ctx, path)
+	return openFile{
+		write: func(ctx context.Context, data io.ReaderAt, part span) error { return s.write(ctx, handle, data, part) },
+		close: func() error { return nil },
+	}, failed("open", path, err)
+}
+
+func (s *nfsStore) capacity(ctx context.Context) (total, used int64, err error) {
+	stat, err := s.FSStat(ctx, s.root)
+	return int64(stat.TotalBytes), int64(stat.TotalBytes - stat.FreeBytes), err
 }
 
 // rename works within one directory.
@@ -334,9 +341,7 @@ func (s *nfsStore) remove(ctx context.Context, path string) error {
 }
 
 func (s *nfsStore) removeAll(ctx context.Context, dir string, names []string) error {
-	return inFlight(ctx, len(names), removeDepth, func(ctx context.Context, i int) error {
-		return s.remove(ctx, dir+"/"+names[i])
-	})
+	return removeEach(ctx, s, dir, names)
 }
 
 // buffers holds a pool for each power of two up to maxTransfer.

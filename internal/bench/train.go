@@ -235,14 +235,15 @@ func (l *Train) fill(ctx context.Context, r *run) error {
 }
 
 func (r *run) capacity(ctx context.Context) (total, used int64, err error) {
+	if files, ok := r.fleet.clients[0].(fileStore); ok {
+		return files.capacity(ctx)
+	}
 	s, err := r.otherStore(ctx, NFS, r.policy())
 	if err != nil {
 		return 0, 0, err
 	}
 	defer s.Close()
-	nfs := s.(*nfsStore)
-	stat, err := nfs.FSStat(ctx, nfs.root)
-	return int64(stat.TotalBytes), int64(stat.TotalBytes - stat.FreeBytes), err
+	return s.(fileStore).capacity(ctx)
 }
 
 // A checkpoint is one directory: a shard and some small files from each writer,

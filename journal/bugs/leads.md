@@ -102,6 +102,7 @@
 | While six drives kept failing writes and reopening, 39 requests got "damaged beyond repair" for data that was whole afterwards | No bug: beyond two drives, a read is promised only an error. It probably has CUDDY7's cause |
 | Until `shoal upgrade`, two moved drives and one old disk of a group can serve the old disk | Fixed: [a copy is waited for with or without the feature](../runs/trials-of-copied-drives.md) |
 | A restore that was begun before `shoal upgrade` can still leave out hard links | The third fix of [THOLE1](thole1-two-restores-share-hard-links.md) |
+| A backup with rclone into a directory does not keep `Expires`, and overwrites an `x-amz-meta-mtime` that it cannot parse | rclone's own. [The recipe](../../docs/backup.md#a-bucket-with-rclone) now says so |
 
 ## Newer leads, not yet settled
 
@@ -118,7 +119,6 @@ Later testers read these, or saw them once.
 - Read: without `cache`, the old size of [HALYARD9](halyard9-resent-link-empties-a-cached-file.md) could reach the kernel through `linkat` of a descriptor, and drop dirty mapped pages. That was before its fix, which may cover it.
 - Seen on Linux 6.1, with every change sent twice: `open(O_CREAT)` without `O_EXCL` gets EEXIST if another machine has made a directory or a symbolic link under a name that it had found absent. Linux's own server may do the same.
 - Seen: on a native mount, `fstat` and `fstatvfs` of a directory that it has removed, and `fchmod` of an unlinked FIFO, get ESTALE.
-- Seen: a backup with rclone into a directory does not keep `Expires`, and overwrites an `x-amz-meta-mtime` that rclone cannot parse.
 - Seen: the tar recipe and its restore took 104 s on a native mount for 6 MB of data with 195 MB of holes. `tar --compare` probably reads holes 512 bytes at a time.
 - Seen: a restore of hard links reports "5 files (0 B)". A hard link can be made in a project at its quota, to whose usage it adds nothing.
 - Not tried: NLM with lost replies; Linux 6.12 under the fuzzers; a mount by another user than root; Linux's client and NLM locks across an upgrade; an upgrade with three enclosures, full hosts or bad sectors; `readdress` in the latest tests of the tools; expiry of the trash under load; rclone to another remote.
