@@ -63,12 +63,12 @@ func (e *Enclosure) dispatch(r *request) {
 		return
 	case r.Verb > fabric.CAS: // of a later version, whose sender will do without it
 		outcome = fabric.ErrInvalid
-	case int(r.Slot) >= len(e.bays):
+	case int(r.Slot) >= len(e.slots):
 		outcome = fabric.ErrInvalid
 	default:
-		d := e.bays[r.Slot].drive.Load()
+		d := e.slots[r.Slot].drive.Load()
 		if d == nil {
-			e.bays[r.Slot].adopt(r.Guard.Incarnation)
+			e.slots[r.Slot].adopt(r.Guard.Incarnation)
 			outcome = fabric.ErrDriveLost
 			break
 		}

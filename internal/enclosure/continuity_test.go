@@ -151,7 +151,7 @@ func TestACheckpointDoesNotVouchForAWriteThatOnlyTheLogHas(t *testing.T) {
 	disk := newFakeDisk(1)
 	r := onFakes(t, calm, disk)
 	r.raise(1)
-	d := r.bays[0].drive.Load()
+	d := r.slots[0].drive.Load()
 	inspect := func(what string, holds func() bool) {
 		fabrictest.Eventually(r, what, func() bool {
 			d.mu.Lock()

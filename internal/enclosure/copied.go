@@ -50,23 +50,23 @@ func (s *store) checkOriginal(adopted uint64) error {
 	return copiedError{fabric.DriveReport{Lost: true, Incarnation: name, Owner: s.super.owner}}
 }
 
-// unopenedCopy returns the report of a copy that is in the bay.
-func (b *bay) unopenedCopy() (_ fabric.DriveReport, found bool) {
+// unopenedCopy returns the report of a copy that is in the slot.
+func (slot *driveSlot) unopenedCopy() (_ fabric.DriveReport, found bool) {
 	var copied copiedError
-	if failure := b.failure.Load(); failure == nil || !errors.As(*failure, &copied) {
+	if failure := slot.failure.Load(); failure == nil || !errors.As(*failure, &copied) {
 		return fabric.DriveReport{}, false
 	}
-	if copied.report.Incarnation == b.adopted.Load() {
+	if copied.report.Incarnation == slot.adopted.Load() {
 		copied.report.Incarnation = 0
 	}
 	return copied.report, true
 }
 
-// adopt lets the bay's copy open, if it has the given name.
-func (b *bay) adopt(name uint64) {
-	if report, _ := b.unopenedCopy(); report.IsCopy() && report.Incarnation == name {
-		b.adopted.Store(name)
-		b.log.Info("the cluster has adopted the copy, and will verify it")
+// adopt lets the slot's copy open, if it has the given name.
+func (slot *driveSlot) adopt(name uint64) {
+	if report, _ := slot.unopenedCopy(); report.IsCopy() && report.Incarnation == name {
+		slot.adopted.Store(name)
+		slot.log.Info("the cluster has adopted the copy, and will verify it")
 	}
 }
 

@@ -11,9 +11,9 @@ import (
 // describe returns the answer to wire.Describe.
 func (e *Enclosure) describe() []byte {
 	description := fabric.Description{Release: release.Version()}
-	for _, b := range e.bays {
-		drive := fabric.DriveDescription{Path: b.path}
-		if failure := b.failure.Load(); failure != nil && b.drive.Load() == nil {
+	for _, s := range e.slots {
+		drive := fabric.DriveDescription{Path: s.path}
+		if failure := s.failure.Load(); failure != nil && s.drive.Load() == nil {
 			drive.Error = (*failure).Error()
 		}
 		description.Drives = append(description.Drives, drive)

@@ -322,7 +322,7 @@ func (d *drive) warm(r *request) error {
 func (d *drive) reserve(r *request) error {
 	r.reserved = true
 	return d.aside(r, func() error {
-		return d.fast.reserve(r.Patches, r.DataLength() <= maxBallastWrite)
+		return d.fast.reserve(r.Patches, r.DataLength() <= maxWriteFromReserve)
 	}, d.execute)
 }
 

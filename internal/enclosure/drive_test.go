@@ -29,7 +29,7 @@ func block(t *testing.T, d *fakeDisk, call, name string) (reached <-chan struct{
 // expectHeld waits until the drive holds n requests, none of which is answered.
 func (r *rig) expectHeld(n int) {
 	r.Helper()
-	d := r.bays[0].drive.Load()
+	d := r.slots[0].drive.Load()
 	fabrictest.Eventually(r, "the requests are held", func() bool {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -235,14 +235,14 @@ func TestAFullHost(t *testing.T) {
 
 	r.expect(fabric.ErrNoSpace, write(fabric.Bulk, at(blockSize, strip)))
 	r.expect(nil, write(fabric.Bulk, at(0, strip)))
-	r.expect(fabric.ErrNoSpace, write(fabric.Fast, at(start, fill('x', 2*maxBallastWrite))))
+	r.expect(fabric.ErrNoSpace, write(fabric.Fast, at(start, fill('x', 2*maxWriteFromReserve))))
 
-	// Small writes go on until the ballast is gone, and where they have been before.
+	// Small writes go on until the reserve is gone, and where they have been before.
 	chunk := int64(0)
 	for ; fabrictest.Do(r.link, write(fabric.Fast, at(start+chunk*chunkSize, "page"))) == nil; chunk++ {
 	}
 	if chunk != minRingSize/2/chunkSize {
-		t.Fatalf("the ballast lasted for %d chunks", chunk)
+		t.Fatalf("the reserve lasted for %d chunks", chunk)
 	}
 	r.expect(fabric.ErrNoSpace, write(fabric.Fast, at(start+chunk*chunkSize, "page")))
 	r.expect(nil, write(fabric.Fast, at(start, "again")))
@@ -259,7 +259,7 @@ func TestAFullHost(t *testing.T) {
 	})
 }
 
-// The cluster's map lies there. It is too large for the ballast, and grows after every power cut.
+// The cluster's map lies there. It is too large for the reserve, and grows after every power cut.
 func TestTheStartOfFastHasRoomOnAFullHost(t *testing.T) {
 	disk := newFakeDisk(1)
 	r := onFakes(t, brisk, disk)

@@ -1,7 +1,7 @@
 // Package enclosure owns drives and stands for their controllers. It offers the
 // fabric's verbs on byte ranges, and knows nothing of what the bytes mean.
 //
-// From the socket down: a connection reads requests and sends answers; a bay
+// From the socket down: a connection reads requests and sends answers; a driveSlot
 // keeps a drive running in its slot; a drive decides requests and makes them
 // durable; a store is the drive's files; and a directory is the host's disk.
 package enclosure
@@ -39,7 +39,7 @@ type Options struct {
 type Enclosure struct {
 	credentials *wire.Credentials
 	log         *slog.Logger
-	bays        []*bay
+	slots       []*driveSlot
 	stop        context.CancelFunc
 	tending     sync.WaitGroup
 }
@@ -65,14 +65,14 @@ func open(opts Options, openDirectory func(string) (directory, error), t timing)
 		stop:        stop,
 	}
 	for _, path := range opts.Drives {
-		e.bays = append(e.bays, &bay{
+		e.slots = append(e.slots, &driveSlot{
 			openDirectory: func() (directory, error) { return openDirectory(path) },
 			path:          path, size: opts.DriveSize, timing: t, log: e.log.With("drive", path),
 		})
 	}
 	err := e.startDrives(opts.Drives)
-	for _, b := range e.bays {
-		e.tending.Go(func() { b.tend(ctx) })
+	for _, s := range e.slots {
+		e.tending.Go(func() { s.tend(ctx) })
 	}
 	if err != nil {
 		e.Close()
@@ -84,18 +84,18 @@ func open(opts Options, openDirectory func(string) (directory, error), t timing)
 
 // startDrives looks at every directory before it writes to any.
 func (e *Enclosure) startDrives(paths []string) error {
-	failures := make([]error, len(e.bays))
-	claim := func(b *bay) error {
-		if err := b.lock(); err != nil {
+	failures := make([]error, len(e.slots))
+	claim := func(s *driveSlot) error {
+		if err := s.lock(); err != nil {
 			return err
 		}
-		return checkNames(b.dir)
+		return checkNames(s.dir)
 	}
-	for _, step := range []func(*bay) error{claim, (*bay).start} {
+	for _, step := range []func(*driveSlot) error{claim, (*driveSlot).start} {
 		var steps sync.WaitGroup
-		for i, b := range e.bays {
+		for i, s := range e.slots {
 			if failures[i] == nil {
-				steps.Go(func() { failures[i] = step(b) })
+				steps.Go(func() { failures[i] = step(s) })
 			}
 		}
 		steps.Wait()
@@ -113,8 +113,8 @@ func (e *Enclosure) startDrives(paths []string) error {
 	}
 	for i, err := range failures {
 		if err != nil {
-			e.bays[i].failure.Store(&err)
-			e.bays[i].log.Error("drive is lost, and will be reopened if it can be", "err", err)
+			e.slots[i].failure.Store(&err)
+			e.slots[i].log.Error("drive is lost, and will be reopened if it can be", "err", err)
 		}
 	}
 	return nil
@@ -126,14 +126,14 @@ func (e *Enclosure) Serve(ctx context.Context, ln net.Listener) error {
 }
 
 func (e *Enclosure) report() fabric.Report {
-	r := fabric.Report{Clock: time.Now(), Drives: make([]fabric.DriveReport, len(e.bays)), Efforts: make([]fabric.Effort, len(e.bays))}
-	r.Backings = make([]fabric.Backing, len(e.bays))
-	for i, b := range e.bays {
+	r := fabric.Report{Clock: time.Now(), Drives: make([]fabric.DriveReport, len(e.slots)), Efforts: make([]fabric.Effort, len(e.slots))}
+	r.Backings = make([]fabric.Backing, len(e.slots))
+	for i, s := range e.slots {
 		r.Drives[i].Lost = true
-		if d := b.drive.Load(); d != nil {
+		if d := s.drive.Load(); d != nil {
 			r.Drives[i], r.Efforts[i] = d.report(), d.effort.Read()
 			r.Backings[i] = d.backing.read()
-		} else if copied, found := b.unopenedCopy(); found {
+		} else if copied, found := s.unopenedCopy(); found {
 			r.Drives[i] = copied
 		}
 	}

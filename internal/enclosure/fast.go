@@ -18,9 +18,9 @@ const (
 	knownChunks = 16 << 10
 	// maxSpan is the widest that patches may lie and be applied with one write.
 	maxSpan = 16 << 10
-	// maxBallastWrite is the largest write that may use up ballast: enough for
+	// maxWriteFromReserve is the largest write that may use up the reserve: enough for
 	// metadata, so that deletes work on a full host.
-	maxBallastWrite = 32 << 10
+	maxWriteFromReserve = 32 << 10
 )
 
 // A span is the bytes from lo up to hi.
@@ -60,10 +60,10 @@ func overlay(p []byte, offset int64, patches []fabric.Patch) (touched bool) {
 // their ack. By then it is too late to refuse one, so space is reserved first.
 type fastArea struct {
 	area
-	ballast ballast
-	wipes   wipeSet
-	known   [knownChunks]atomic.Int64 // 1 + a chunk's number, at that number's place
-	scratch [maxSpan]byte             // for apply
+	spaceReserve spaceReserve
+	wipes        wipeSet
+	known        [knownChunks]atomic.Int64 // 1 + a chunk's number, at that number's place
+	scratch      [maxSpan]byte             // for apply
 
 	spared         *sparedFile // the area's file
 	recordedSpares atomic.Pointer[spareTable]
@@ -96,7 +96,7 @@ func (f *fastArea) reserved(patches ...fabric.Patch) bool {
 	return true
 }
 
-func (f *fastArea) reserve(patches []fabric.Patch, useBallast bool) error {
+func (f *fastArea) reserve(patches []fabric.Patch, maySpendReserve bool) error {
 	for _, p := range patches {
 		if f.reserved(p) {
 			continue
@@ -104,8 +104,8 @@ func (f *fastArea) reserve(patches []fabric.Patch, useBallast bool) error {
 		c := chunksOf(p)
 		allocate := func() error { return f.allocate(c.lo*chunkSize, min(c.hi*chunkSize, f.size)-c.lo*chunkSize) }
 		err := allocate()
-		if useBallast && isNoSpace(err) {
-			err = f.ballast.spendOn(allocate)
+		if maySpendReserve && isNoSpace(err) {
+			err = f.spaceReserve.spendOn(allocate)
 		}
 		if err != nil {
 			return err
@@ -120,17 +120,17 @@ func (f *fastArea) reserve(patches []fabric.Patch, useBallast bool) error {
 // setRoomAside takes the space that must be there when the host is full, as far as the host has any.
 func (f *fastArea) setRoomAside() {
 	_ = f.allocate(0, min(fabric.Preallocated, f.size)) // the next checkpoint tries again
-	f.ballast.refill()
+	f.spaceReserve.refill()
 	f.reserveSpares()
 }
 
 // apply writes patches in order. Only one caller may be at it.
 func (f *fastArea) apply(patches []fabric.Patch) error {
-	return f.withBallast(func() error { return f.tryApply(patches) })
+	return f.withReserve(func() error { return f.tryApply(patches) })
 }
 
-// withBallast makes a change that has been acked, and so cannot be refused.
-func (f *fastArea) withBallast(change func() error) error {
+// withReserve makes a change that has been acked, and so cannot be refused.
+func (f *fastArea) withReserve(change func() error) error {
 	err := change()
 	var lacking spareSpaceError
 	for bought := int64(0); errors.As(err, &lacking) && lacking.at > bought; err = change() {
@@ -140,7 +140,7 @@ func (f *fastArea) withBallast(change func() error) error {
 		bought = lacking.at
 	}
 	if isNoSpace(err) { // a punch or a crash took back what was reserved
-		err = f.ballast.spendOn(change)
+		err = f.spaceReserve.spendOn(change)
 	}
 	return err
 }
@@ -207,44 +207,44 @@ func (f *fastArea) writeZeros(s span) error {
 	return nil
 }
 
-// A ballast is a file of space held back from the host. It is given up a chunk
+// A spaceReserve is a file of space held back from the host. It is given up a chunk
 // at a time, just before that chunk is needed, or Bulk writes would take it all.
 // It holds no data, so nothing that happens to it is an error.
-type ballast struct {
+type spaceReserve struct {
 	mu         sync.Mutex
 	file       file // nil if it could not be made
 	size, full int64
 }
 
-func (b *ballast) open(dir directory, ringSize int64) {
-	if f, err := dir.Open(ballastName, true); err == nil {
+func (r *spaceReserve) open(dir directory, ringSize int64) {
+	if f, err := dir.Open(reserveName, true); err == nil {
 		size, _ := f.Size()
-		b.file, b.size, b.full = f, size/chunkSize*chunkSize, ringSize/2/chunkSize*chunkSize
+		r.file, r.size, r.full = f, size/chunkSize*chunkSize, ringSize/2/chunkSize*chunkSize
 	}
 }
 
 // spendOn gives up space until attempt finds enough, or none is left.
-func (b *ballast) spendOn(attempt func() error) error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+func (r *spaceReserve) spendOn(attempt func() error) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	err := attempt()
-	for isNoSpace(err) && b.size > 0 && b.file.Truncate(b.size-chunkSize) == nil {
-		b.size -= chunkSize
+	for isNoSpace(err) && r.size > 0 && r.file.Truncate(r.size-chunkSize) == nil {
+		r.size -= chunkSize
 		err = attempt()
 	}
 	return err
 }
 
-func (b *ballast) refill() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for b.size < b.full && b.file.Allocate(b.size, chunkSize) == nil {
-		b.size += chunkSize
+func (r *spaceReserve) refill() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for r.size < r.full && r.file.Allocate(r.size, chunkSize) == nil {
+		r.size += chunkSize
 	}
 }
 
-func (b *ballast) close() {
-	if b.file != nil {
-		b.file.Close()
+func (r *spaceReserve) close() {
+	if r.file != nil {
+		r.file.Close()
 	}
 }

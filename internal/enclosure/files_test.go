@@ -103,7 +103,7 @@ func TestTampering(t *testing.T) {
 
 				switch when {
 				case "unwatched": // so that the patrol must notice
-					for _, a := range r.bays[0].drive.Load().areas() {
+					for _, a := range r.slots[0].drive.Load().areas() {
 						stopWatching(a.file)
 					}
 				case "stopped":
@@ -126,7 +126,7 @@ func TestTampering(t *testing.T) {
 func (r *rig) awaitFailure(reason string) {
 	r.Helper()
 	fabrictest.Eventually(r, "the drive is lost because "+reason, func() bool {
-		failure := r.bays[0].failure.Load()
+		failure := r.slots[0].failure.Load()
 		return r.drive().Lost && failure != nil && strings.Contains((*failure).Error(), reason)
 	})
 }
@@ -156,7 +156,7 @@ func testMissingFile(t *testing.T, name, reason, when, remedy string) {
 	r.expectBytes(fabric.Fast, 0, []byte(kept))
 	switch when {
 	case "unwatched": // so that the patrol must notice
-		for _, a := range r.bays[0].drive.Load().areas() {
+		for _, a := range r.slots[0].drive.Load().areas() {
 			stopWatching(a.file)
 		}
 	case "stopped":
@@ -195,7 +195,7 @@ func testMissingFile(t *testing.T, name, reason, when, remedy string) {
 // A patrol looks at the files, and then sets room aside. A file may be cut short between the two.
 func TestSettingRoomAsideDoesNotHideThatAFileWasCutShort(t *testing.T) {
 	dir := t.TempDir()
-	fast := &onHost(t, calm, dir).bays[0].drive.Load().fast
+	fast := &onHost(t, calm, dir).slots[0].drive.Load().fast
 	stopWatching(fast.file)
 	must(t, os.Truncate(filepath.Join(dir, fastName), 1<<20))
 	fast.setRoomAside()

@@ -27,7 +27,7 @@ const (
 	logName     = "shoal.log"
 	fastName    = "shoal.fast"
 	bulkName    = "shoal.bulk"
-	ballastName = "shoal.ballast"
+	reserveName = "shoal.ballast"
 	aliasName   = "shoal.opening" // a second name of each, for a moment
 	// An operator makes a file of this name to have the drive open without the records that it cannot read.
 	consentName = "shoal.skip-unreadable"
@@ -138,7 +138,7 @@ func superblockOffset(which int) int64 { return int64(1+which) * blockSize }
 
 // A label ties a file to its drive. Its stamp keeps changing while the file
 // does, which gives away an old copy that is written over it, even if
-// the sentry does not.
+// the tamper watch does not.
 // The rest shows, at the next opening, that the files belong together: see continuity.go.
 type label struct {
 	media, stamp uint64

@@ -25,7 +25,7 @@ func mountNew(t *testing.T, kind string) (dir string) {
 
 // Pages are rewritten in place after a restart, while stripes take whatever room there is.
 func TestAFullFileSystemTakesWritesToPlacesThatHaveSpace(t *testing.T) {
-	const pages = 2 * minRingSize / 2 / chunkSize // twice what the ballast is good for
+	const pages = 2 * minRingSize / 2 / chunkSize // twice what the reserve is good for
 	for _, kind := range []string{"ext4", "xfs"} {
 		t.Run(kind, func(t *testing.T) {
 			host := mountNew(t, kind)

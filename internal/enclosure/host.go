@@ -227,7 +227,7 @@ type hostFile struct {
 	canPeek  bool     // RWF_NOWAIT works; not on tmpfs, which never waits anyway
 	identity unix.Statx_t
 
-	unwatchable  error // why it was not opened by an alias: see sentry.go
+	unwatchable  error // why it was not opened by an alias: see tamper.go
 	stopWatching func()
 
 	mapOnce sync.Once

@@ -67,11 +67,11 @@ func (e *Enclosure) Metrics() []prometheus.Collector {
 }
 
 func (e *Enclosure) collect(out chan<- prometheus.Metric) {
-	for slot, b := range e.bays {
+	for slot, s := range e.slots {
 		emit := func(desc *prometheus.Desc, kind prometheus.ValueType, value float64, labels ...string) {
 			out <- prometheus.MustNewConstMetric(desc, kind, value, append([]string{strconv.Itoa(slot)}, labels...)...)
 		}
-		f := b.drive.Load().figures()
+		f := s.drive.Load().figures()
 		emit(upMetric, prometheus.GaugeValue, f.up)
 		emit(heldMetric, prometheus.GaugeValue, float64(f.held))
 		for i, fill := range f.fills {

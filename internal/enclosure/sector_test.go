@@ -223,7 +223,7 @@ func TestABlockOfTheLogThatStaysBadCostsNothing(t *testing.T) {
 func TestALogThatAnEarlierBuildWroteIsReplayed(t *testing.T) {
 	disk := newFakeDisk(1)
 	r := onFakes(t, calm, disk)
-	d := r.bays[0].drive.Load()
+	d := r.slots[0].drive.Load()
 	// Such a build also takes each block of parity for a record, as this one must here.
 	d.mu.Lock()
 	d.super.parity = 0
@@ -303,7 +303,7 @@ func TestARecordThatAnOperatorGivesUpCostsNoOther(t *testing.T) {
 }
 
 func (r *rig) awaitApplied() {
-	d := r.bays[0].drive.Load()
+	d := r.slots[0].drive.Load()
 	fabrictest.Eventually(r, "all is applied", func() bool {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -389,7 +389,7 @@ func TestAFastWriteThatDoesNotCureABadBlockIsKeptInASpare(t *testing.T) {
 		t.Error("the drive did not stay up")
 	}
 
-	d := r.bays[0].drive.Load()
+	d := r.slots[0].drive.Load()
 	fabrictest.Eventually(t, "a checkpoint records the spare", func() bool { return !d.fast.hasUnrecordedSpare() })
 	for range 2 { // with the writes in the log, and then without
 		disk.cutPower()
@@ -416,7 +416,7 @@ func TestManyMoreBlocksThanThereAreNearSparesCanStayBad(t *testing.T) {
 	}
 	r.expectBytes(fabric.Fast, 0, []byte(strings.Repeat(badBlock, worn)))
 	r.expect(nil, write(fabric.Fast, at(0, string(written))))
-	d := r.bays[0].drive.Load()
+	d := r.slots[0].drive.Load()
 	fabrictest.Eventually(t, "the write is applied, and its spares recorded", func() bool {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -439,7 +439,7 @@ func TestManyMoreBlocksThanThereAreNearSparesCanStayBad(t *testing.T) {
 	}
 }
 
-// Another program takes whatever space comes free, so the ballast is of no use.
+// Another program takes whatever space comes free, so the reserve is of no use.
 func TestBlocksMoveToSparesOnAHostThatIsKeptFull(t *testing.T) {
 	disk := newFakeDisk(1)
 	r := withContents(t, calm, disk)
@@ -505,7 +505,7 @@ func TestADriveWithNoRoomForASpareShowsNothingOld(t *testing.T) {
 }
 
 // The other program takes what comes free, but not within a system call or two.
-func TestTheBallastPaysForManySparesOnAHostThatNeverHadRoom(t *testing.T) {
+func TestTheReservePaysForManySparesOnAHostThatNeverHadRoom(t *testing.T) {
 	disk := newFakeDisk(1)
 	r := withContents(t, calm, disk)
 	const worn = 100
@@ -589,7 +589,7 @@ func TestADriveRemembersThatItIsWornWhenItIsOpenedAgain(t *testing.T) {
 		r.expectBytes(fabric.Fast, 0, []byte(strings.Repeat(badBlock, worn)))
 		for _, offset := range []int64{0, worn * blockSize} {
 			r.expect(nil, write(fabric.Fast, at(offset, fill('w', worn*blockSize))))
-			fabrictest.Eventually(t, "the drive is lost", func() bool { return r.bays[0].failure.Load() != nil })
+			fabrictest.Eventually(t, "the drive is lost", func() bool { return r.slots[0].failure.Load() != nil })
 			r.stop()
 			r = onFakes(t, calm, disk)
 		}

@@ -196,14 +196,14 @@ type spareSpaceError struct {
 
 func (e spareSpaceError) Unwrap() error { return e.error }
 
-// buySpares spends ballast on the spare at an offset, and on those that follow it. Ballast
+// buySpares spends the reserve on the spare at an offset, and on those that follow it. The reserve
 // comes free a chunk at a time, and whatever is not taken at once may go to another program.
 func (f *fastArea) buySpares(at int64) error {
 	end := int64(dataStart)
 	if at >= dataStart {
 		end = (f.spared.firstFar + farSpares) * blockSize
 	}
-	return f.ballast.spendOn(func() error { return f.file.Allocate(at, min(chunkSize, end-at)) })
+	return f.spaceReserve.spendOn(func() error { return f.file.Allocate(at, min(chunkSize, end-at)) })
 }
 
 // hasUnrecordedSpare reports whether a block has moved since the last checkpoint.

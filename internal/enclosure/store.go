@@ -48,7 +48,7 @@ func newStore(dir directory, log *slog.Logger) *store {
 	return s
 }
 
-var fileNames = []string{logName, fastName, bulkName, ballastName}
+var fileNames = []string{logName, fastName, bulkName, reserveName}
 
 // checkNames refuses a directory that holds anything but a drive.
 func checkNames(dir directory) error {
@@ -211,7 +211,7 @@ func (s *store) recover(hasFailed bool, adopted uint64) error {
 	if err := s.fast.checkFarSpares(); err != nil {
 		return err
 	}
-	s.fast.ballast.open(s.dir, s.log.size)
+	s.fast.spaceReserve.open(s.dir, s.log.size)
 	touched := s.checkUntouched() // before the replay touches Fast
 	if hasFailed {
 		touched = errFailedWhileServing
@@ -361,7 +361,7 @@ func (s *store) format(size int64) error {
 		}
 	}
 	s.fast.useSpares(spareTable{})
-	s.fast.ballast.open(s.dir, s.log.size)
+	s.fast.spaceReserve.open(s.dir, s.log.size)
 	for _, a := range s.areas() {
 		if err := a.file.Sync(); err != nil {
 			return err
@@ -461,5 +461,5 @@ func (s *store) close() {
 			a.file.Close()
 		}
 	}
-	s.fast.ballast.close()
+	s.fast.spaceReserve.close()
 }

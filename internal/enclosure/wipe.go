@@ -130,7 +130,7 @@ func (f *fastArea) punchForATurn() error {
 	for turn := time.Now(); ; {
 		piece, began := w.ranges[0], time.Now()
 		piece.hi = min(piece.hi, (piece.lo+w.punchSize)/chunkSize*chunkSize)
-		if err := f.withBallast(func() error { return f.punchOut(piece) }); err != nil {
+		if err := f.withReserve(func() error { return f.punchOut(piece) }); err != nil {
 			return err
 		}
 		if took := time.Since(began); took < punchTurn/2 {

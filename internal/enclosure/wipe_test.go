@@ -60,7 +60,7 @@ func slowPunches(call, _ string) error {
 }
 
 func (r *rig) isWiping() bool {
-	return r.bays[0].drive.Load().fast.wipes.within(span{0, 1 << 62}) != nil
+	return r.slots[0].drive.Load().fast.wipes.within(span{0, 1 << 62}) != nil
 }
 
 // goRound writes as much as the log holds, beyond the slab.

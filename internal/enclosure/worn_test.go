@@ -210,7 +210,7 @@ func TestADeadDriveAndTwoBadSectorsLoseNothing(t *testing.T) {
 			}
 			c.expectObjects()
 			for id, disk := range c.disks {
-				if failure := c.enclosures[id/3].bays[id%3].failure.Load(); failure != nil && disk != dead {
+				if failure := c.enclosures[id/3].slots[id%3].failure.Load(); failure != nil && disk != dead {
 					t.Errorf("drive %d was lost: %v", id, *failure)
 				}
 			}

@@ -18,7 +18,7 @@ Like the ballast, the space can be set aside only if the host has had that much 
 On a full host, status counts that space as free for metadata, so its figure can be 1.8 MiB too high for each drive.
 
 **A host that never had room.** A move that finds no space now gives up one chunk of ballast, and with its next system call takes all of it, for 16 spares (`buySpares`).
-Even the smallest ballast is then enough for every spare. Before, the least was enough for 32, and lay free while the bad sector was tried again. `TestTheBallastPaysForManySparesOnAHostThatNeverHadRoom` shows that.
+Even the smallest ballast is then enough for every spare. Before, the least was enough for 32, and lay free while the bad sector was tried again. `TestTheReservePaysForManySparesOnAHostThatNeverHadRoom` shows that.
 
 **Still open.** The ballast may have been used up, or another program may win the space between those two calls, every time. `TestABlockMovesToASpareOnAHostThatNeverHadRoom` has such a program. It still fails with `buySpares`, and is marked as expected to.
 ext4 and XFS have no common call that hands blocks from one file to another, so no such fix can close that gap. Keeping spares in `shoal.ballast` itself would, but only while there is ballast. It was not built: earlier builds cut that file short at will, and would destroy acked data.

@@ -28,14 +28,14 @@ const intrusions = unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_EXCL_UNLINK | 
 
 var errUnwatchable = errors.New("the file system cannot tell the drive's own writes from others")
 
-// A sentry is an inotify instance. A user may have few, so a process has one.
-type sentry struct {
+// A tamperWatch is an inotify instance. A user may have few, so a process has one.
+type tamperWatch struct {
 	fd     int
 	mu     sync.Mutex
 	alarms map[int32]func() // by watch
 }
 
-var processSentry = sync.OnceValues(func() (*sentry, error) {
+var processTamperWatch = sync.OnceValues(func() (*tamperWatch, error) {
 	fd, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
 	if err != nil {
 		return nil, os.NewSyscallError("inotify_init", err)
@@ -44,40 +44,40 @@ var processSentry = sync.OnceValues(func() (*sentry, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &sentry{fd: fd, alarms: make(map[int32]func())}
+	w := &tamperWatch{fd: fd, alarms: make(map[int32]func())}
 	go events.Read(func(uintptr) (done bool) {
-		s.drain()
+		w.drain()
 		return false
 	})
-	return s, nil
+	return w, nil
 })
 
 // watch calls alarm, which must not wait, at the first intrusion before stop.
-func (s *sentry) watch(path string, alarm func()) (stop func(), err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	watch, err := unix.InotifyAddWatch(s.fd, path, intrusions)
+func (w *tamperWatch) watch(path string, alarm func()) (stop func(), err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	watch, err := unix.InotifyAddWatch(w.fd, path, intrusions)
 	if err != nil {
 		return nil, &os.PathError{Op: "watch", Path: path, Err: err}
 	}
-	s.alarms[int32(watch)] = alarm
+	w.alarms[int32(watch)] = alarm
 	return func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.alarms, int32(watch))
-		unix.InotifyRmWatch(s.fd, uint32(watch))
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		delete(w.alarms, int32(watch))
+		unix.InotifyRmWatch(w.fd, uint32(watch))
 	}, nil
 }
 
 // drain raises the alarms for all that has happened so far.
-func (s *sentry) drain() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (w *tamperWatch) drain() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	var event unix.InotifyEvent // which for a file has no name after it
 	var raw [unix.SizeofInotifyEvent]byte
-	for uninterrupted(func() error { _, err := unix.Read(s.fd, raw[:]); return err }) == nil {
+	for uninterrupted(func() error { _, err := unix.Read(w.fd, raw[:]); return err }) == nil {
 		binary.Decode(raw[:], binary.NativeEndian, &event)
-		if alarm := s.alarms[event.Wd]; alarm != nil && event.Mask&intrusions != 0 {
+		if alarm := w.alarms[event.Wd]; alarm != nil && event.Mask&intrusions != 0 {
 			alarm()
 		}
 	}
@@ -85,21 +85,21 @@ func (s *sentry) drain() {
 
 // rehearse tries the trick in dir. Where it does not work, a drive would take
 // each of its own writes for an intrusion, and never serve.
-func (s *sentry) rehearse(dir string) error {
+func (w *tamperWatch) rehearse(dir string) error {
 	path := filepath.Join(dir, aliasName)
 	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
 	var alarmed atomic.Bool
-	stop, err := s.watch(path, func() { alarmed.Store(true) })
+	stop, err := w.watch(path, func() { alarmed.Store(true) })
 	if err == nil {
 		defer stop()
 	}
 	err = errors.Join(err, os.Remove(path))
 	f.Write([]byte{0}) // on a full host, closing is trial enough
 	f.Close()
-	if s.drain(); err == nil && alarmed.Load() {
+	if w.drain(); err == nil && alarmed.Load() {
 		return errUnwatchable
 	}
 	return err
@@ -108,7 +108,7 @@ func (s *sentry) rehearse(dir string) error {
 // makeAlias gives the file at path a second name, by which to open it unnoticed.
 // The caller must remove it.
 func makeAlias(path string) (alias string, err error) {
-	s, err := processSentry()
+	s, err := processTamperWatch()
 	if err != nil {
 		return "", err
 	}
@@ -124,7 +124,7 @@ func (f *hostFile) Watch(alarm func()) error {
 	if f.unwatchable != nil {
 		return f.unwatchable
 	}
-	s, err := processSentry()
+	s, err := processTamperWatch()
 	if err == nil {
 		f.stopWatching, err = s.watch(f.path, alarm)
 	}
