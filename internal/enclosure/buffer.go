@@ -1,38 +1,37 @@
 package enclosure
 
 import (
-	"math/bits"
-	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"shoal/internal/bufpool"
 )
 
 // A buffer is pooled memory. From blockSize up, it is aligned for direct I/O.
 type buffer struct {
 	bytes []byte
-	class int // log2 of its capacity
 }
 
 const (
-	minBufferClass = 8
+	minBuffer = 256
+	maxBuffer = 1 << 30
 	// A disk is quicker with a large transfer whose memory is in few pieces.
 	minContiguous = 256 << 10
 	hugePage      = 2 << 20
 )
 
-var bufferPools [32]sync.Pool
+var buffers = bufpool.New(bufpool.PowersOfTwo(minBuffer, maxBuffer), func(size int) *buffer {
+	b := &buffer{bytes: allocateAligned(size)}
+	if size >= minContiguous {
+		preferHugePages(b.bytes)
+	}
+	return b
+})
 
 // getBuffer returns n > 0 bytes of any content.
 func getBuffer(n int) *buffer {
-	class := max(bits.Len(uint(n-1)), minBufferClass)
-	b, _ := bufferPools[class].Get().(*buffer)
-	if b == nil {
-		b = &buffer{bytes: allocateAligned(1 << class), class: class}
-		if len(b.bytes) >= minContiguous {
-			preferHugePages(b.bytes)
-		}
-	}
+	b := buffers.Get(n)
 	b.bytes = b.bytes[:n]
 	return b
 }
@@ -44,7 +43,7 @@ func allocateAligned(n int) []byte {
 		return b
 	}
 	b := make([]byte, n+blockSize)
-	return b[misalignment(b):][:n]
+	return b[misalignment(b):][:n:n]
 }
 
 // preferHugePages asks for them under b and its neighbours in the heap, whether
@@ -60,6 +59,6 @@ func preferHugePages(b []byte) {
 // release gives b back. It may be nil.
 func (b *buffer) release() {
 	if b != nil {
-		bufferPools[b.class].Put(b)
+		buffers.Put(cap(b.bytes), b)
 	}
 }

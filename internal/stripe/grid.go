@@ -9,6 +9,7 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 
+	"shoal/internal/bufpool"
 	"shoal/internal/cluster"
 	"shoal/internal/fabric"
 )
@@ -56,11 +57,11 @@ func newGrid(m *cluster.Map, seg *segment, rows rowRange) *grid {
 	block := seg.tier().blockSize()
 	return &grid{
 		seg: seg, rows: rows, seal: sealOf(m, seg.id), block: block,
-		memory: borrow(len(seg.strips) * rows.count() * block),
+		memory: bufpool.Borrow(len(seg.strips) * rows.count() * block),
 	}
 }
 
-func (g *grid) free() { recycle(g.memory) }
+func (g *grid) free() { bufpool.Recycle(g.memory) }
 
 // blocks returns some of a strip's rows.
 func (g *grid) blocks(strip int, r rowRange) []byte {

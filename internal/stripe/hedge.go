@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/bufpool"
 	"shoal/internal/cluster"
 )
 
@@ -86,7 +87,7 @@ func (s *Store) readHedged(ctx context.Context, seg *segment, spans []span, into
 			left []span
 			err  error
 		}
-		memory, done := borrow(len(into)), make(chan struct{})
+		memory, done := bufpool.Borrow(len(into)), make(chan struct{})
 		go func(spans []span) {
 			attempt.left, attempt.err = s.readDirect(ctx, seg, spans, *memory, 0)
 			close(done)
@@ -95,13 +96,13 @@ func (s *Store) readHedged(ctx context.Context, seg *segment, spans []span, into
 		select {
 		case <-done:
 			copy(into, *memory)
-			recycle(memory)
+			bufpool.Recycle(memory)
 			return attempt.left, attempt.err
 		case <-time.After(hedgeDelay):
 			s.lag.overdue.Add(1)
 			go func() {
 				<-done
-				recycle(memory)
+				bufpool.Recycle(memory)
 				s.lag.overdue.Add(-1)
 			}()
 		}

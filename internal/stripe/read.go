@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"shoal/internal/bufpool"
 	"shoal/internal/cluster"
 )
 
@@ -160,7 +161,7 @@ func newDirect(m *cluster.Map, seg *segment, spans []span) direct {
 	for _, sp := range spans {
 		rows += sp.rows.count()
 	}
-	d.memory = borrow(rows * d.block)
+	d.memory = bufpool.Borrow(rows * d.block)
 	rest := *d.memory
 	for i, sp := range spans {
 		n := sp.rows.count() * d.block
@@ -180,7 +181,7 @@ func (d *direct) deliver(into []byte, left []span) []span {
 }
 
 func (d *direct) free() {
-	recycle(d.memory)
+	bufpool.Recycle(d.memory)
 	d.memory = nil
 }
 
@@ -236,7 +237,7 @@ func (s *Store) decodeSpans(ctx context.Context, m *cluster.Map, seg *segment, f
 	for _, sp := range spans {
 		rows = rows.hull(sp.rows)
 	}
-	size := min(int64(1)<<sizeClass(len(seg.strips)*rows.count()*seg.tier().blockSize()), maxDecodeMemory)
+	size := min(int64(bufpool.Size(len(seg.strips)*rows.count()*seg.tier().blockSize())), maxDecodeMemory)
 	if s.decodeMemory.Acquire(ctx, size) != nil {
 		return nil, context.Cause(ctx)
 	}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/bufpool"
 	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/keyspace"
@@ -363,7 +364,7 @@ func (seg *segment) yields(have stripSet, strip int) bool {
 // consistent reports whether the sound parity blocks agree with the data.
 func (g *grid) consistent() bool {
 	k := g.seg.dataStrips()
-	fresh := &grid{seg: g.seg, rows: g.rows, seal: g.seal, block: g.block, memory: borrow(len(*g.memory))}
+	fresh := &grid{seg: g.seg, rows: g.rows, seal: g.seal, block: g.block, memory: bufpool.Borrow(len(*g.memory))}
 	defer fresh.free()
 	decoded := make([]bool, 0, len(g.sound))
 	for run, sound := range g.runs {

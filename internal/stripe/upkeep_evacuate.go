@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"shoal/internal/bufpool"
 	"shoal/internal/cluster"
 	"shoal/internal/parallel"
 )
@@ -188,8 +189,8 @@ type cargo struct {
 
 // move copies pieces, and points their files at the copies.
 func (t *maintainer) move(ctx context.Context, pieces []Piece, destination *appender, moved prometheus.Counter) error {
-	memory := borrow(int(totalBytes(pieces)))
-	defer recycle(memory)
+	memory := bufpool.Borrow(int(totalBytes(pieces)))
+	defer bufpool.Recycle(memory)
 	load, rest := make([]*cargo, len(pieces)), *memory
 	for i, p := range pieces {
 		load[i], rest = &cargo{Piece: p, data: rest[:p.Ref.Length]}, rest[p.Ref.Length:]

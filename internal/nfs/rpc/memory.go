@@ -1,9 +1,7 @@
 package rpc
 
 import (
-	"slices"
-	"sync"
-
+	"shoal/internal/bufpool"
 	"shoal/internal/flow"
 )
 
@@ -33,7 +31,6 @@ type slot struct {
 	Call
 	conn   *conn
 	buffer []byte
-	class  int
 	seated bool // in its connection's seat, and so not charged to the budget
 	share  flow.Share
 
@@ -49,10 +46,10 @@ var bufferSizes = func() []int {
 	return sizes
 }()
 
-var freeSlots = make([]sync.Pool, len(bufferSizes))
+var freeSlots = bufpool.New(bufferSizes, func(size int) *slot { return &slot{buffer: make([]byte, size)} })
 
-func cost(class int) int64     { return int64(bufferSizes[class] + flow.StackCost) }
-func connCost(class int) int64 { return max(cost(class), connBytes/connCalls) }
+func cost(size int) int64     { return int64(size + flow.StackCost) }
+func connCost(size int) int64 { return max(cost(size), connBytes/connCalls) }
 
 // shareFor returns the share of the budget that pays for a call.
 func shareFor(requestRoom, replyRoom int) flow.Share {
@@ -69,22 +66,19 @@ func shareFor(requestRoom, replyRoom int) flow.Share {
 // One small call at a time takes the connection's seat, and so gets by even when
 // transfers have used up the budget. A stranger's call always takes the seat.
 func (c *conn) admit(requestRoom, replyRoom int) (*slot, error) {
-	class, _ := slices.BinarySearch(bufferSizes, requestRoom+replyRoom)
+	size := freeSlots.Size(requestRoom + replyRoom)
 	share := shareFor(requestRoom, replyRoom)
-	if err := c.window.Acquire(c.reading, connCost(class)); err != nil {
+	if err := c.window.Acquire(c.reading, connCost(size)); err != nil {
 		return nil, err
 	}
-	seated := (class == 0 || c.stranger) && c.seatTaken.CompareAndSwap(false, true)
+	seated := (size == bufferSizes[0] || c.stranger) && c.seatTaken.CompareAndSwap(false, true)
 	if !seated {
-		if err := c.memory.Acquire(c.reading, share, cost(class)); err != nil {
-			c.window.Release(connCost(class))
+		if err := c.memory.Acquire(c.reading, share, cost(size)); err != nil {
+			c.window.Release(connCost(size))
 			return nil, err
 		}
 	}
-	s, _ := freeSlots[class].Get().(*slot)
-	if s == nil {
-		s = &slot{buffer: make([]byte, bufferSizes[class]), class: class}
-	}
+	s := freeSlots.Get(size)
 	s.conn = c
 	s.seated = seated
 	s.share = share
@@ -92,13 +86,13 @@ func (c *conn) admit(requestRoom, replyRoom int) (*slot, error) {
 }
 
 func (c *conn) release(s *slot) {
-	class := s.class
+	size := len(s.buffer)
 	if s.seated {
 		c.seatTaken.Store(false)
 	} else {
-		c.memory.Release(s.share, cost(class))
+		c.memory.Release(s.share, cost(size))
 	}
 	s.conn, s.Reply = nil, nil
-	freeSlots[class].Put(s)
-	c.window.Release(connCost(class))
+	freeSlots.Put(size, s)
+	c.window.Release(connCost(size))
 }

@@ -232,7 +232,7 @@ func TestEndOfSessionAnswersNothing(t *testing.T) {
 }
 
 func TestCallsInFlightAreBounded(t *testing.T) {
-	for budget, want := range map[int64]int64{1 << 30: connCalls, smallBudget: 1 + flow.NewBudget(smallBudget).ClientLimit(flow.Short)/cost(0)} {
+	for budget, want := range map[int64]int64{1 << 30: connCalls, smallBudget: 1 + flow.NewBudget(smallBudget).ClientLimit(flow.Short)/cost(bufferSizes[0])} {
 		inBubble(t, budget, func(t *testing.T, f *fixture) {
 			const calls = 1000
 			c := f.connect()
