@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/bufpool"
 	"shoal/internal/cluster"
 	"shoal/internal/fs/admit"
 	"shoal/internal/fs/schema"
@@ -252,7 +252,7 @@ func (f *FS) takeUnstable(ctx context.Context, c Caller, ino Ino, offset int64, 
 
 	// The write has a turn until it is stored, so no more is answered than the drives
 	// can take in a moment. A Commit, which waits for it all, is then not kept long.
-	size := copySize(len(data))
+	size := bufpool.Size(len(data))
 	turns := float64(size) / admit.LargeBlock
 	if err := f.writes.EnterFor(ctx, ino, turns); err != nil {
 		return 0, err
@@ -261,9 +261,10 @@ func (f *FS) takeUnstable(ctx context.Context, c Caller, ino Ino, offset int64, 
 		f.writes.Adjust(-turns, 0)
 		return 0, errMustBeDurable
 	}
-	copied := newCopy(data)
+	copied := bufpool.Borrow(len(data))
+	copy(*copied, data)
 	free := func(workDone float64) {
-		freeCopy(copied)
+		bufpool.Recycle(copied)
 		memory.Release(int64(size))
 		f.writes.Adjust(-turns, workDone)
 	}
@@ -476,20 +477,3 @@ func (u *unstableWrites) ends(inos []Ino) map[Ino]int64 {
 	}
 	return ends
 }
-
-// copies holds the buffers of unstable writes, by the power of two of their size.
-var copies [bits.UintSize]sync.Pool
-
-func copyClass(length int) int { return bits.Len(uint(length - 1)) }
-func copySize(length int) int  { return 1 << copyClass(length) }
-
-func newCopy(data []byte) *[]byte {
-	buffer, ok := copies[copyClass(len(data))].Get().(*[]byte)
-	if !ok {
-		buffer = new(make([]byte, copySize(len(data))))
-	}
-	*buffer = append((*buffer)[:0], data...)
-	return buffer
-}
-
-func freeCopy(buffer *[]byte) { copies[copyClass(cap(*buffer))].Put(buffer) }
