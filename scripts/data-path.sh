@@ -6,13 +6,15 @@
 # A SUBJECT is "." for this tree, a git ref or a shoal binary. The default is:
 # reference=0f42d24 current=.
 #
-#   --rows LIST       default "floor checkpoint s3 reads single small"
+#   --rows LIST       default "floor checkpoint s3 reads readers single small enclosure"
 #                       floor       a bare relay, and one bare TCP stream (test/floor)
 #                       checkpoint  48 NFS writers save a checkpoint, and restore it
 #                       s3          the same over S3
 #                       reads       shards, and samples of 150 KB
+#                       readers     samples for 800 readers
 #                       single      one NFS client, with 16 transfers of 1 MiB in flight
 #                       small       the same with writes of 64 KiB, and a quarter of the size
+#                       enclosure   the ceiling of one, on half of the cores (test/flood)
 #   --unstable        let NFS writes wait for COMMIT, as those of `shoal mount` do
 #   --runs N          runs of each subject, taken in turn (default 3)
 #   --gib N           size of a checkpoint, and of the single file (default 4)
@@ -39,7 +41,7 @@ if [[ $(<$congestion) != reno ]]; then
 	exec unshare --map-root-user --net sh -c "ip link set lo up && echo reno >$congestion && exec \"\$@\"" sh "$0" "$@"
 fi
 
-rows='floor checkpoint s3 reads single small' runs=3 gib=4 seconds=3 enclosures=24 cores='' dir=/dev/shm
+rows='floor checkpoint s3 reads readers single small enclosure' runs=3 gib=4 seconds=3 enclosures=24 cores='' dir=/dev/shm
 subjects=() bench_flags=()
 
 die() { echo "data-path.sh: $*" >&2; exit 1; }
@@ -67,8 +69,17 @@ row_floor() { "$work/floor" -json -dir "$work" -data-strips $((enclosures - 2));
 row_checkpoint() { bench train --readers 0 --interval 0s --rounds 1 --writers 48 --size "${gib}GiB" "$@"; }
 row_s3() { row_checkpoint --protocol s3; }
 row_reads() { bench read --files 4000 --shards 16 --shard-size 64MiB --patterns samples,shards --duration "${seconds}s"; }
+row_readers() { bench read --files 12000 --shards 1 --readers 800 --patterns samples --duration "${seconds}s"; }
 row_single() { single $((gib * 1024)); }
 row_small() { single $((gib * 256)) --write-size 64KiB; }
+
+# row_enclosure BINARY: it needs no cluster. The load has the other half of the cores.
+row_enclosure() {
+	local range all
+	for range in $(taskset -cp $$ | sed 's/.*: //; s/,/ /g'); do all+=($(seq "${range%-*}" "${range#*-}")); done
+	local half=$((${#all[@]} / 2)) IFS=,
+	taskset -c "${all[*]:half}" "$work/flood" -json -shoal "$1" -dir "$work" -cores "${all[*]:0:half}" -duration "${seconds}s"
+}
 
 # single MIB [FLAG...]: the reader has the second front-end to itself, so that one's counters are its own.
 single() {
@@ -125,8 +136,10 @@ stop_cluster() {
 take() {
 	local figures
 	echo "run $run of $runs: $2, $1" >&2
-	{ { [[ $2 == floor ]] || start_cluster "$work/subjects/$1"; } && figures=$("row_$2"); } 2>"$work/log" ||
-		die "$2 failed for $1: $(tail -n 5 "$work/log")"
+	case $2 in
+	floor | enclosure) figures=$("row_$2" "$work/subjects/$1") ;;
+	*) start_cluster "$work/subjects/$1" && figures=$("row_$2") ;;
+	esac 2>"$work/log" || die "$2 failed for $1: $(tail -n 5 "$work/log")"
 	jq -c --arg subject "$1" --arg row "$2" '{$subject, $row, figures: .}' <<<"$figures" >>"$work/results"
 	stop_cluster
 }
@@ -141,6 +154,9 @@ checkpoint save_server_cpu_s_per_gb - ...in servers
 checkpoint save_enclosure_cpu_s_per_gb - ...in enclosures
 checkpoint stall_mb_per_s - ...at MB/s
 s3 save_cpu_s_per_gb checkpoint_cpu_s_per_gb The same over S3
+s3 save_frontend_cpu_s_per_gb - ...in front-ends
+s3 save_server_cpu_s_per_gb - ...in servers
+s3 save_enclosure_cpu_s_per_gb - ...in enclosures
 s3 stall_mb_per_s - ...at MB/s
 reads shards_cpu_s_per_gb shards_cpu_s_per_gb CPU-seconds for a GB of shards
 reads shards_frontend_cpu_s_per_gb - ...in front-ends
@@ -156,6 +172,17 @@ reads samples_frontend_cpu_s_per_gb - ...in front-ends
 reads samples_server_cpu_s_per_gb - ...in servers
 reads samples_enclosure_cpu_s_per_gb - ...in enclosures
 reads samples_mb_per_s - ...at MB/s
+readers samples_cpu_s_per_gb samples_cpu_s_per_gb The same for 800 readers
+readers samples_frontend_cpu_s_per_gb - ...in front-ends
+readers samples_server_cpu_s_per_gb - ...in servers
+readers samples_enclosure_cpu_s_per_gb - ...in enclosures
+readers samples_mb_per_s - ...at MB/s
+enclosure cold_gb_per_s - One enclosure: cold reads, GB/s
+enclosure cold_enclosure_cpu_s_per_gb - ...CPU-seconds for a GB, in the enclosure
+enclosure cold_server_cpu_s_per_gb - ...in its servers
+enclosure cached_gb_per_s - ...cached reads, GB/s
+enclosure samples_gb_per_s - ...cached samples
+enclosure writes_gb_per_s - ...writes
 single reads_per_mib - Fabric reads for a MiB, of strips and metadata
 small reads_per_mib - ...written in pieces of 64 KiB
 single write_mb_per_s stream_mb_per_s One NFS writer, MB/s
@@ -193,6 +220,7 @@ trap 'stop_cluster; rm -rf "$work"' EXIT
 mkdir "$work/subjects"
 build "$repo" ./cmd/shoal "$work/shoal"
 build "$repo" ./test/floor "$work/floor"
+build "$repo" ./test/flood "$work/flood"
 for subject in "${subjects[@]}"; do prepare "${subject%%=*}" "${subject#*=}"; done
 [[ -z $cores ]] || taskset -cp "$cores" $$ >/dev/null
 
