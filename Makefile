@@ -3,11 +3,15 @@
 #   make test ARGS='-run Rename'
 #   make stress ARGS='-direct -runs 20'
 
-.PHONY: build test full race lint stress ci
+.PHONY: build dist test full race lint stress ci
 
 # The static binary, as bin/shoal.
 build:
 	CGO_ENABLED=0 go build -o bin/shoal ./cmd/shoal
+
+# A .tar.gz and a .deb for each of amd64 and arm64, in dist/. VERSION names a release.
+dist:
+	scripts/dist.sh
 
 # The quick tier of the tests.
 test:

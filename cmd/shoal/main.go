@@ -2,6 +2,10 @@
 //
 // Each file holds one command: its flags, its help and what it prints. The
 // logic lives under internal/.
+//
+// The directive repeats go.mod's, which "go install" ignores if it is given a version.
+//
+//go:debug multipathtcp=0
 package main
 
 import (
