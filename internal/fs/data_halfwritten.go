@@ -48,8 +48,8 @@ func (f *FS) editLastReceipts(ctx context.Context, ids map[string]uint64, edit f
 	for _, key := range slices.Sorted(maps.Keys(ids)) {
 		keys = append(keys, []byte(key))
 	}
-	return f.byLeaf(ctx, keys, func(tx *txn.Tx, i int) error {
-		tx.Rewrite(keys[i], func(old []byte) ([]byte, error) {
+	return f.byLeaf(ctx, keys, func(m *mutation, i int) error {
+		m.Rewrite(keys[i], func(old []byte) ([]byte, error) {
 			all := schema.DecodeReceipts(old)
 			if !all.EndsUnfinished() || all.Last().Id != ids[string(keys[i])] {
 				return bytes.Clone(old), nil

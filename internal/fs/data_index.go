@@ -72,9 +72,8 @@ func (x index) Move(ctx context.Context, from stripe.Piece, to stripe.Ref) error
 	slices.Reverse(keys)
 	target := schema.Extent{Offset: from.Offset, Ref: to}
 	moved, all := make([]schema.Extents, len(keys)), schema.Extents(nil)
-	err := x.byLeaf(ctx, keys, func(tx *txn.Tx, i int) error {
-		tx.Edit(keys[i], func(old []byte) ([]byte, error) {
-			list := schema.DecodeChunk(schema.KeyOffset(keys[i]), old)
+	err := x.byLeaf(ctx, keys, func(m *mutation, i int) error {
+		m.repointChunk(keys[i], func(list schema.Extents) ([]byte, error) {
 			moved[i] = nil
 			for _, e := range list.Within(from.Offset, pieceEnd(from)) {
 				if e.PointsInto(from) {

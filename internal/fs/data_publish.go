@@ -238,8 +238,9 @@ func (p *publication) writeNextChunks(ctx context.Context) error {
 	var count int
 	var unnoted int64
 	var withInode bool
-	err := p.fs.run(ctx, func(tx *txn.Tx) error {
-		past, err := p.fs.watchForWrite(tx, p.file.writer, ino, func(past, current *schema.Inode) bool {
+	m := p.fs.newMutation(ctx, p.file.writer)
+	err := m.run(func() error {
+		past, err := p.fs.watchForWrite(m.Tx, p.file.writer, ino, func(past, current *schema.Inode) bool {
 			return seen.StillHoldsFor(past) == seen.StillHoldsFor(current)
 		})
 		if err != nil {
@@ -248,35 +249,30 @@ func (p *publication) writeNextChunks(ctx context.Context) error {
 		if !seen.StillHoldsFor(past) {
 			return errFileChanged
 		}
-		tx.NeedsRoom(growthTrace)
-		count = p.countInNextLeaf(tx)
-		list := extentsOfWrites(p.left[:count])
-		for i := range list {
-			list[i].Written = tx.Request().Stamp()
-		}
-		for len(list) > 0 {
-			start := schema.ChunkStart(list[0].Offset)
-			tx.Rewrite(ino.ChunkKey(start), fillHoles(start, list.Within(start, start+schema.ChunkSize)))
-			list = list.Within(start+schema.ChunkSize, MaxFileSize)
-		}
+		count = p.countInNextLeaf(m.Tx)
 		end := p.left[count-1].end
-		isLastAndNear := count == len(p.left) && tx.Together(ino.Key(), ino.ChunkKey(p.left[0].offset))
+		isLastAndNear := count == len(p.left) && m.Together(ino.Key(), ino.ChunkKey(p.left[0].offset))
 		withInode = isLastAndNear || end > past.Size || past.Seal != schema.Unsealed
-		if !withInode && !p.hasStampedInode && !tx.IsStamped(ino.Key()) {
-			tx.Forget()
+		if !withInode && !p.hasStampedInode && !m.IsStamped(ino.Key()) {
+			m.Forget()
 			return prerequisite(func() error { return p.stampInode(ctx) })
+		}
+		commit := writeCommit{file: past, extents: extentsOfWrites(p.left[:count]), overlay: fillHoles, countsOnSeals: p.countsOnSeals}
+		for i := range commit.extents {
+			commit.extents[i].Written = m.Request().Stamp()
 		}
 		unnoted = p.unnoted
 		for _, w := range p.left[:count] {
 			unnoted += w.end - w.offset
-			if p.fs.findReceipt(tx, ino, w.offset, w.id) != nil {
+			if p.fs.findReceipt(m.Tx, ino, w.offset, w.id) != nil {
 				return errRepeated
 			}
-			p.fs.leaveReceipt(ctx, tx, ino, w.offset, schema.Receipt{Id: w.id, Unfinished: !withInode, Truncations: seen.Truncations(), CountsOnSeals: p.countsOnSeals})
+			commit.receipts = append(commit.receipts, receiptPlace{w.id, w.offset})
 		}
 		if withInode {
-			mergeInode(tx, ino, p.touch(end, unnoted))
+			commit.touch = p.touch(end, unnoted)
 		}
+		m.commitWrite(commit)
 		return nil
 	})
 	if err != nil {
@@ -321,21 +317,18 @@ func (p *publication) countInNextLeaf(tx *txn.Tx) int {
 	return len(p.left)
 }
 
-// fillHoles returns an edit that adds extents to the chunk at start, where it has none.
-func fillHoles(start int64, top schema.Extents) txn.Edit {
-	return func(old []byte) ([]byte, error) {
-		list := schema.DecodeChunk(start, old)
-		for _, e := range top {
-			if len(list.Within(e.Offset, e.End())) > 0 {
-				return nil, errNotAHole
-			}
+// fillHoles is the overlay of a writeCommit that may add extents only where the chunk has none.
+func fillHoles(_ []byte, list, top schema.Extents) ([]byte, error) {
+	for _, e := range top {
+		if len(list.Within(e.Offset, e.End())) > 0 {
+			return nil, errNotAHole
 		}
-		value := list.Overlay(top).EncodeChunk()
-		if len(value) > schema.MaxChunkRecord {
-			return nil, errFragmented // A durable write mends that.
-		}
-		return value, nil
 	}
+	value := list.Overlay(top).EncodeChunk()
+	if len(value) > schema.MaxChunkRecord {
+		return nil, errFragmented // A durable write mends that.
+	}
+	return value, nil
 }
 
 // touch returns the edit of the inode, for so many bytes up to end. It also leaves the batch's

@@ -6,67 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/cluster"
-	"shoal/internal/fs/admit"
 	"shoal/internal/fs/schema"
 	"shoal/internal/stripe"
 	"shoal/internal/txn"
 )
-
-// A pendingData is bytes that are durable, or short enough to need no storing, and
-// that no file points at yet.
-type pendingData struct {
-	schema.Extents
-	written *stripe.Written
-}
-
-func (f *FS) store(ctx context.Context, ino Ino, offset int64, data []byte) (pendingData, error) {
-	if offset+int64(len(data)) <= schema.MaxInline {
-		return pendingData{Extents: schema.Extents{{Offset: offset, Inline: bytes.Clone(data)}}}, nil
-	}
-	written, err := f.data.Write(ctx, uint64(ino), offset, data)
-	if err != nil {
-		return pendingData{}, translate(err)
-	}
-	return pendingData{schema.ExtentsOf(written.Pieces), &written}, nil
-}
-
-// awaitStored is store for bytes that are being gathered.
-func awaitStored(ctx context.Context, pending stripe.Pending) (pendingData, error) {
-	written, err := pending.Wait(ctx)
-	return pendingData{schema.ExtentsOf(written.Pieces), &written}, translate(err)
-}
-
-func (f *FS) storeInTurn(ctx context.Context, c Caller, ino Ino, offset int64, data []byte) (pendingData, error) {
-	if len(data) >= admit.LongTransfer {
-		if err := f.writes.EnterFor(ctx, ino, 1); err != nil {
-			return pendingData{}, err
-		}
-		defer f.writes.Leave(1)
-	}
-	if !c.InBurst || offset+int64(len(data)) <= schema.MaxInline {
-		return f.store(ctx, ino, offset, data)
-	}
-	written, err := f.data.WriteInBurst(ctx, uint64(ino), offset, data, f.writes.GatherBytes())
-	if err != nil {
-		return pendingData{}, translate(err)
-	}
-	return pendingData{schema.ExtentsOf(written.Pieces), &written}, nil
-}
-
-// settle ends the wait of pending data, once it is known whether a file points at it.
-func (f *FS) settle(d pendingData, used bool) {
-	if !used {
-		f.release(d.Extents)
-	}
-	if d.written != nil {
-		d.written.Done()
-	}
-}
 
 // mayUseFile lets an owner do anything, as NFS must: it cannot tell whether the
 // file was opened before its mode changed.
@@ -128,152 +75,222 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 	if err := checkWrite(offset, data); err != nil {
 		return Delta{}, err
 	}
-	end := offset + int64(len(data))
-	receiptAt := offset
-	if isAppend {
-		receiptAt = appendReceipts
+	w := &durableWrite{
+		mutation: f.newMutation(f.begin(ctx, c), c), ino: ino, offset: offset, end: offset + int64(len(data)), data: data,
+		isAppend: isAppend, compared: compared,
 	}
-	ctx = f.begin(ctx, c)
-	if err := f.flushRange(ctx, ino, offset, end); err != nil {
+	if err := f.flushRange(w.ctx, ino, offset, w.end); err != nil {
 		return Delta{}, err
 	}
-	request := txn.RequestOf(ctx)
-	countsOnSeals := f.hasSeals()
-	var (
-		d         pendingData
-		delta     Delta
-		past      *schema.Inode
-		atOnce    bool
-		stamped   bool
-		grantedIn Ino // the project whose quota has let the write extend the file
-		earlier   *schema.Receipt
-		replaced  [MaxWrite/schema.ChunkSize + 1]schema.Extents
-	)
-	touch := func(n *schema.Inode) {
-		delta.Before = n.Attr
-		n.Modified(f.now())
-		contentChanged(n, c)
-		if n.Truncations() == past.Truncations() { // otherwise the write came just before the truncation
-			n.SetSize(max(n.Size, end))
-		}
-		n.NoteWritten(end - offset)
-		delta.After = n.Attr
+	w.countsOnSeals = f.hasSeals()
+	err := w.run(w.changeChunks)
+	f.settle(w.stored, w.isCommitted)
+	switch {
+	case err != nil:
+		return w.answerFailure(err)
+	case len(data) == 0 || w.isOneStep:
+		return w.answer, nil
 	}
-	err := f.run(ctx, func(tx *txn.Tx) (err error) {
-		if earlier = f.findReceipt(tx, ino, receiptAt, c.OpID); earlier != nil {
-			tx.LeaveNoTrace() // The receipt stops every other copy.
-			return errRepeated
-		}
-		past, err = f.watchForWrite(tx, c, ino, nil)
-		switch {
-		case err != nil || len(data) == 0:
-			return err
-		case past.Is(schema.Truncating):
-			return f.finishTruncationFirst(ctx, ino)
-		case compared.hasBeenTruncated(past):
-			return errComparisonOutdated
-		}
-		// The first attempt judges by a hint, which may be from before the file was truncated, or moved.
-		if end > past.Size && past.Project != grantedIn {
-			if err := f.mayExtend(past, end); err != nil {
-				// The file may also have grown since.
-				watchInode(tx, ino, func(_, current *schema.Inode) bool { return current.Size == past.Size })
-				return err
-			}
-			grantedIn = past.Project
-		}
-		// Nobody may see new bytes under the old size, tag, seal or privileges.
-		// Only a truncation shortens the file, so a write that does not extend past never will.
-		atOnce = isAppend || end > past.Size || past.IsVouchedFor() || past.Seal != schema.Unsealed || tx.Together(ino.Key(), ino.ChunkKey(offset))
-		needsStamp := !atOnce && !stamped && (past.Is(schema.MtimePinned) || !tx.IsStamped(ino.Key()))
-		if needsStamp || d.Extents == nil {
-			tx.Forget()
-			return prerequisite(func() error {
-				stamped = stamped || needsStamp
-				return f.prepareWrite(ctx, c, ino, offset, data, &d, needsStamp)
-			})
-		}
-		tx.NeedsRoom(growthTrace)
-		for i, start := 0, schema.ChunkStart(offset); start < end; i, start = i+1, start+schema.ChunkSize {
-			top := d.Within(start, start+schema.ChunkSize)
-			key := ino.ChunkKey(start)
-			tx.Rewrite(key, func(old []byte) ([]byte, error) {
-				list := schema.DecodeChunk(start, old)
-				under := list.Within(offset, end)
-				if compared.hasBeenWritten(start, under) {
-					return nil, errComparisonOutdated
-				}
-				// A stamp is never taken over as it is, or the chunk could get an old value again.
-				written := request.Stamp()
-				for _, e := range under {
-					request.Replaces(key, e.Written)
-					written = written.After(e.Written)
-				}
-				for i := range top {
-					top[i].Written = written
-				}
-				value := list.Overlay(top).EncodeChunk()
-				if len(value) > schema.MaxChunkRecord {
-					// This refuses fewer slow writes than one stamp for the whole chunk would.
-					list.DropSignatures()
-					value = list.Overlay(top).EncodeChunk()
-				}
-				if len(value) > schema.MaxChunkRecord {
-					return nil, prerequisite(func() error { return f.defragment(ctx, ino, start) })
-				}
-				replaced[i] = under.Stored()
-				return value, nil
-			})
-		}
-		f.leaveReceipt(ctx, tx, ino, receiptAt, schema.Receipt{Id: c.OpID, Unfinished: !atOnce, Truncations: past.Truncations(), CountsOnSeals: countsOnSeals})
-		if atOnce {
-			mergeInode(tx, ino, func(n *schema.Inode) error {
-				if !schema.NotTruncatedSince(past, n) {
-					return txn.Retry()
-				}
-				if isAppend && n.Size != offset {
-					return errEndMoved
-				}
-				touch(n)
+	return w.changeInode()
+}
+
+// A durableWrite is one call of write.
+type durableWrite struct {
+	*mutation
+	ino           Ino
+	offset, end   int64
+	data          []byte
+	isAppend      bool
+	compared      *comparison
+	countsOnSeals bool
+
+	// These are done once, however many attempts there are.
+	stored          pendingData
+	hasStampedInode bool
+	grantedIn       Ino // the project whose quota has let the write extend the file
+
+	// These are what the latest attempt has found.
+	earlier *schema.Receipt // of another copy, or nil
+	past    *schema.Inode
+	// isOneStep says that the inode changes along with the chunks.
+	isOneStep bool
+	answer    Delta
+}
+
+func (w *durableWrite) receipt() receiptPlace {
+	if w.isAppend {
+		return receiptPlace{w.c.OpID, appendReceipts}
+	}
+	return receiptPlace{w.c.OpID, w.offset}
+}
+
+// changeChunks is the body of the write's mutation. It is first run to see whether the bytes are worth storing.
+func (w *durableWrite) changeChunks() error {
+	if w.earlier = w.f.findReceipt(w.Tx, w.ino, w.receipt().offset, w.c.OpID); w.earlier != nil {
+		w.LeaveNoTrace() // The receipt stops every other copy.
+		return errRepeated
+	}
+	if err := w.checkFile(); err != nil || len(w.data) == 0 {
+		return err
+	}
+	// Nobody may see new bytes under the old size, tag, seal or privileges.
+	// Only a truncation shortens the file, so a write that does not extend past never will.
+	needsInode := w.isAppend || w.end > w.past.Size || w.past.IsVouchedFor() || w.past.Seal != schema.Unsealed
+	w.isOneStep = needsInode || w.Together(w.ino.Key(), w.ino.ChunkKey(w.offset))
+	if needsStamp := w.needsStamp(); needsStamp || w.stored.Extents == nil {
+		w.Forget()
+		return prerequisite(func() error { return w.prepare(needsStamp) })
+	}
+	commit := writeCommit{file: w.past, extents: w.stored.Extents, overlay: w.overlay, receipts: []receiptPlace{w.receipt()}, countsOnSeals: w.countsOnSeals}
+	if w.isOneStep {
+		commit.touch = w.touchWithChunks
+	}
+	w.commitWrite(commit)
+	return nil
+}
+
+// checkFile returns the refusal that follows from the inode, if any.
+func (w *durableWrite) checkFile() (err error) {
+	w.past, err = w.f.watchForWrite(w.Tx, w.c, w.ino, nil)
+	switch {
+	case err != nil || len(w.data) == 0:
+		return err
+	case w.past.Is(schema.Truncating):
+		return w.f.finishTruncationFirst(w.ctx, w.ino)
+	case w.compared.hasBeenTruncated(w.past):
+		return errComparisonOutdated
+	}
+	return w.checkQuota()
+}
+
+// checkQuota is asked in each attempt. The first judges by a hint, which may be from before the file was truncated, or moved.
+func (w *durableWrite) checkQuota() error {
+	past := w.past
+	if w.end <= past.Size || past.Project == w.grantedIn {
+		return nil
+	}
+	if err := w.f.mayExtend(past, w.end); err != nil {
+		// The file may also have grown since.
+		watchInode(w.Tx, w.ino, func(_, current *schema.Inode) bool { return current.Size == past.Size })
+		return err
+	}
+	w.grantedIn = past.Project
+	return nil
+}
+
+// needsStamp reports whether the inode must get the write's stamp before the chunks change.
+func (w *durableWrite) needsStamp() bool {
+	if w.isOneStep || w.hasStampedInode {
+		return false
+	}
+	return w.past.Is(schema.MtimePinned) || !w.IsStamped(w.ino.Key())
+}
+
+// prepare stores the data, unless that has been done. Meanwhile it stamps the
+// inode, if asked to. One stamp stands for all the writes that arrive just after it.
+func (w *durableWrite) prepare(stamp bool) error {
+	if err := w.f.mayGrow(); err != nil {
+		return err
+	}
+	var stamping errgroup.Group
+	if stamp {
+		w.hasStampedInode = true
+		stamping.Go(func() error {
+			return w.f.mergeIntoInode(w.ctx, w.ino, func(n *schema.Inode) error {
+				n.UnpinFile()
 				return nil
 			})
-		}
-		return nil
-	})
-	f.settle(d, err == nil)
-	if IsShortage(err) {
-		err = cmp.Or(f.refuseWrite(ctx, writeStopper(ino, offset, isAppend)), err)
+		})
 	}
-	if err != nil {
-		return f.answerIfRepeated(ctx, c, ino, receiptAt, end, earlier, err)
+	var err error
+	if w.stored.Extents == nil {
+		w.stored, err = w.f.storeInTurn(w.ctx, w.c, w.ino, w.offset, w.data)
 	}
-	if len(data) == 0 {
-		return Delta{}, nil
-	}
-	f.release(slices.Concat(replaced[:]...))
-	if atOnce {
-		return delta, nil
-	}
+	return cmp.Or(stamping.Wait(), err)
+}
 
+// overlay replaces whatever the chunk has in the write's range, unless that is newer.
+func (w *durableWrite) overlay(key []byte, list, top schema.Extents) ([]byte, error) {
+	request, start := w.Request(), schema.KeyOffset(key)
+	under := list.Within(w.offset, w.end)
+	if w.compared.hasBeenWritten(start, under) {
+		return nil, errComparisonOutdated
+	}
+	// A stamp is never taken over as it is, or the chunk could get an old value again.
+	written := request.Stamp()
+	for _, e := range under {
+		request.Replaces(key, e.Written)
+		written = written.After(e.Written)
+	}
+	for i := range top {
+		top[i].Written = written
+	}
+	value := list.Overlay(top).EncodeChunk()
+	if len(value) > schema.MaxChunkRecord {
+		// This refuses fewer slow writes than one stamp for the whole chunk would.
+		list.DropSignatures()
+		value = list.Overlay(top).EncodeChunk()
+	}
+	if len(value) > schema.MaxChunkRecord {
+		return nil, prerequisite(func() error { return w.f.defragment(w.ctx, w.ino, start) })
+	}
+	return value, nil
+}
+
+// touchWithChunks is the edit of the inode in a write that takes one step.
+func (w *durableWrite) touchWithChunks(n *schema.Inode) error {
+	if !schema.NotTruncatedSince(w.past, n) {
+		return txn.Retry()
+	}
+	if w.isAppend && n.Size != w.offset {
+		return errEndMoved
+	}
+	w.touch(n)
+	return nil
+}
+
+// touch makes the inode tell of the write.
+func (w *durableWrite) touch(n *schema.Inode) {
+	w.answer.Before = n.Attr
+	n.Modified(w.f.now())
+	contentChanged(n, w.c)
+	if n.Truncations() == w.past.Truncations() { // otherwise the write came just before the truncation
+		n.SetSize(max(n.Size, w.end))
+	}
+	n.NoteWritten(w.end - w.offset)
+	w.answer.After = n.Attr
+}
+
+// changeInode is the second step of a write whose chunks have gone without the inode.
+func (w *durableWrite) changeInode() (Delta, error) {
 	var isRemoved bool
-	err = f.mergeIntoInode(ctx, ino, func(n *schema.Inode) error {
-		isRemoved = !c.canReach(n, MayWrite)
-		touch(n)
+	err := w.f.mergeIntoInode(w.ctx, w.ino, func(n *schema.Inode) error {
+		isRemoved = !w.c.canReach(n, MayWrite)
+		w.touch(n)
 		return nil
 	})
 	if err == nil && isRemoved {
 		err = errRemovedMidway
 	}
 	if errors.Is(err, ErrTooOld) {
-		delta, err = f.finishLateWrite(ctx, c, ino, offset, end, schema.Receipt{At: timeOf(request.Stamp().Time()), Truncations: past.Truncations()})
+		own := schema.Receipt{At: timeOf(w.Request().Stamp().Time()), Truncations: w.past.Truncations()}
+		w.answer, err = w.f.finishLateWrite(w.ctx, w.c, w.ino, w.offset, w.end, own)
 	}
 	if errors.Is(err, ErrStale) && !errors.Is(err, errRemovedMidway) {
-		f.reap(garbage{records: ino})
+		w.f.reap(garbage{records: w.ino})
 	}
-	if err == nil && c.OpID != 0 {
-		f.finishReceipts(map[string]uint64{string(ino.ReceiptsKey(offset)): c.OpID})
+	if err == nil && w.c.OpID != 0 {
+		w.f.finishReceipts(map[string]uint64{string(w.ino.ReceiptsKey(w.offset)): w.c.OpID})
 	}
-	return answerSecondStep(countsOnSeals, delta, err)
+	return answerSecondStep(w.countsOnSeals, w.answer, err)
+}
+
+// answerFailure makes a refusal for lack of room final. Another copy of the write may have taken effect all the same.
+func (w *durableWrite) answerFailure(err error) (Delta, error) {
+	if IsShortage(err) {
+		err = cmp.Or(w.f.refuseWrite(w.ctx, writeStopper(w.ino, w.offset, w.isAppend)), err)
+	}
+	return w.f.answerIfRepeated(w.ctx, w.c, w.ino, w.receipt().offset, w.end, w.earlier, err)
 }
 
 // answerSecondStep acks a write whose file has gone since its first step. The write came just
@@ -351,28 +368,6 @@ func (f *FS) finishLateWrite(ctx context.Context, c Caller, ino Ino, offset, end
 	return delta, nil
 }
 
-// prepareWrite stores the data, unless d has it already. Meanwhile it stamps the
-// inode, if asked to. One stamp stands for all the writes that arrive just after it.
-func (f *FS) prepareWrite(ctx context.Context, c Caller, ino Ino, offset int64, data []byte, d *pendingData, stamp bool) error {
-	if err := f.mayGrow(); err != nil {
-		return err
-	}
-	var stamping errgroup.Group
-	if stamp {
-		stamping.Go(func() error {
-			return f.mergeIntoInode(ctx, ino, func(n *schema.Inode) error {
-				n.UnpinFile()
-				return nil
-			})
-		})
-	}
-	var err error
-	if d.Extents == nil {
-		*d, err = f.storeInTurn(ctx, c, ino, offset, data)
-	}
-	return cmp.Or(stamping.Wait(), err)
-}
-
 // defragment rewrites a chunk whose record is full as one extent. That takes
 // some seventy writes to it that are not aligned to 4 KiB.
 func (f *FS) defragment(ctx context.Context, ino Ino, start int64) error {
@@ -407,77 +402,13 @@ func (f *FS) defragment(ctx context.Context, ino Ino, start int64) error {
 		d.Extents[i].Written = old.JointStamp()
 	}
 	var swapped bool
-	err = f.run(ctx, func(tx *txn.Tx) error {
-		if swapped = bytes.Equal(tx.Get(key), seen); swapped {
-			tx.Put(key, d.EncodeChunk())
+	m := f.newMutation(ctx, Caller{})
+	err = m.run(func() error {
+		if swapped = bytes.Equal(m.Get(key), seen); swapped {
+			m.put(key, d.EncodeChunk())
 		}
 		return nil
 	})
-	if f.settle(d, swapped && err == nil); swapped && err == nil {
-		f.release(old)
-	}
+	f.settle(d, swapped && err == nil)
 	return err
-}
-
-// A file is truncated in three steps. Its inode gets the new size, and is marked as
-// truncating. The chunks from there on are fenced, against writers that had seen
-// the inode before, and clipped. Then the mark comes off. Whoever wants the
-// file's bytes meanwhile does the last two steps too, rather than wait.
-
-func (f *FS) finishTruncationFirst(ctx context.Context, ino Ino) prerequisite {
-	return func() error { return f.finishTruncation(ctx, ino) }
-}
-
-var errTruncationFinished = errors.New("another front-end has finished the cut")
-
-func (f *FS) finishTruncation(ctx context.Context, ino Ino) error {
-	ctx = txn.WithoutRequest(ctx)
-	n, err := f.readInode(ctx, ino)
-	if err != nil || !n.Is(schema.Truncating) {
-		return err
-	}
-	first, end := ino.ChunkSpan(n.Size, MaxFileSize)
-	err = f.inBatches(ctx, f.db.Fence, first, end, func(keys [][]byte) error {
-		keys = slices.DeleteFunc(keys, schema.IsReceiptsKey) // A write that is sent again must not undo the truncation.
-		clipped := make([]schema.Extents, len(keys))
-		return f.byLeaf(ctx, keys, func(tx *txn.Tx, i int) error {
-			if !schema.NotTruncatedSince(&n, watchInode(tx, ino, schema.NotTruncatedSince)) {
-				return errTruncationFinished // so these extents may be new ones
-			}
-			list := schema.DecodeChunk(schema.KeyOffset(keys[i]), tx.Get(keys[i]))
-			clipped[i] = list.Within(n.Size, MaxFileSize)
-			tx.Put(keys[i], list.Within(0, n.Size).EncodeChunk())
-			return nil
-		}, func(i int) { f.release(clipped[i]) })
-	})
-	if err != nil && !errors.Is(err, errTruncationFinished) {
-		return translate(err)
-	}
-	err = f.rewriteInode(ctx, ino, func(current *schema.Inode) error {
-		if current.Truncations() == n.Truncations() {
-			current.Flags &^= schema.Truncating
-		}
-		return nil
-	})
-	if err == nil && n.Upload != 0 && n.BaseSize == 0 {
-		f.later(func(ctx context.Context) error { return f.dropUpload(ctx, n.Upload, ino) })
-	}
-	return err
-}
-
-// inBatches scans a range, and hands its keys to do a batch at a time.
-func (f *FS) inBatches(ctx context.Context, scan scanner, from, to []byte, do func(keys [][]byte) error) error {
-	const batchSize = 1024
-	var keys [][]byte
-	var failure error
-	err := scan(ctx, from, to, func(key, _ []byte) bool {
-		if keys = append(keys, key); len(keys) == batchSize {
-			failure, keys = do(keys), nil
-		}
-		return failure == nil
-	})
-	if err = cmp.Or(err, failure); err != nil {
-		return err
-	}
-	return do(keys)
 }

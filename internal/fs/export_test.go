@@ -120,11 +120,12 @@ func (f *FS) SeparateLanesOf(ctx context.Context, names ...string) error {
 // That changes the chunk, and leaves the size to a second step.
 func (f *FS) AppendHalfway(ctx context.Context, c Caller, ino Ino, data []byte) error {
 	ctx = f.begin(ctx, c)
-	return f.run(ctx, func(tx *txn.Tx) error {
-		n, key := schema.DecodeInode(ino, tx.Get(ino.Key())), ino.ChunkKey(0)
-		added := schema.Extents{{Offset: n.Size, Inline: data, Written: tx.Request().Stamp()}}
-		tx.Put(key, schema.DecodeChunk(0, tx.Get(key)).Overlay(added).EncodeChunk())
-		f.leaveReceipt(ctx, tx, ino, n.Size, schema.Receipt{Id: c.OpID, Unfinished: true, Truncations: n.Truncations()})
+	m := f.newMutation(ctx, c)
+	return m.run(func() error {
+		n, key := schema.DecodeInode(ino, m.Get(ino.Key())), ino.ChunkKey(0)
+		added := schema.Extents{{Offset: n.Size, Inline: data, Written: m.Request().Stamp()}}
+		m.put(key, schema.DecodeChunk(0, m.Get(key)).Overlay(added).EncodeChunk())
+		f.leaveReceipt(ctx, m.Tx, ino, n.Size, schema.Receipt{Id: c.OpID, Unfinished: true, Truncations: n.Truncations()})
 		return nil
 	})
 }
@@ -156,3 +157,23 @@ func (f *FS) IsBeingSealed(ctx context.Context, ino Ino) bool {
 	n, _ := f.readInode(ctx, ino)
 	return n.Seal == schema.Sealing
 }
+
+// DropBehindTheBack deletes a name's entry, or a file's first chunk, in a transaction that has not declared that.
+func (f *FS) DropBehindTheBack(ctx context.Context, ino Ino, name string, inMutation bool) error {
+	ctx = txn.WithoutRequest(ctx)
+	key := ino.ChunkKey(0)
+	if name != "" {
+		key = f.bothKeys(ino, name)[0]
+	}
+	drop := func(tx *txn.Tx) error {
+		tx.Put(key, nil)
+		return nil
+	}
+	if !inMutation {
+		return f.run(ctx, drop)
+	}
+	m := f.newMutation(ctx, Caller{})
+	return m.run(func() error { return drop(m.Tx) })
+}
+
+var ErrBypassesMutation = errBypassesMutation

@@ -2,6 +2,7 @@ package fs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 
@@ -89,38 +90,19 @@ func readBlob(n *schema.Inode, tx *txn.Tx) ([]byte, error) {
 	return n.RequireWhole(blob)
 }
 
-// byLeaf calls write with every index of keys, which are in order, in one
-// transaction for each leaf. Each index is then passed to committed, if that is
-// not nil. The changes must be ones that no client can see.
-func (f *FS) byLeaf(ctx context.Context, keys [][]byte, write func(tx *txn.Tx, i int) error, committed func(i int)) error {
-	const maxBatch = 48
-	ctx = txn.WithoutRequest(ctx)
-	for start, end := 0, 0; start < len(keys); start = end {
-		err := f.run(ctx, func(tx *txn.Tx) error {
-			for end = start; end == start || end < min(len(keys), start+maxBatch) && tx.Together(keys[start], keys[end]); end++ {
-				if err := write(tx, end); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			return err
+// inBatches scans a range, and hands its keys to do a batch at a time.
+func (f *FS) inBatches(ctx context.Context, scan scanner, from, to []byte, do func(keys [][]byte) error) error {
+	const batchSize = 1024
+	var keys [][]byte
+	var failure error
+	err := scan(ctx, from, to, func(key, _ []byte) bool {
+		if keys = append(keys, key); len(keys) == batchSize {
+			failure, keys = do(keys), nil
 		}
-		for i := start; i < end && committed != nil; i++ {
-			committed(i)
-		}
+		return failure == nil
+	})
+	if err = cmp.Or(err, failure); err != nil {
+		return err
 	}
-	return nil
-}
-
-func (f *FS) putAll(ctx context.Context, records []schema.Record) error {
-	keys := make([][]byte, len(records))
-	for i, r := range records {
-		keys[i] = r.Key
-	}
-	return f.byLeaf(ctx, keys, func(tx *txn.Tx, i int) error {
-		tx.Put(keys[i], records[i].Value)
-		return nil
-	}, nil)
+	return do(keys)
 }

@@ -120,16 +120,16 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 	}
 	b := &pendingInode{ino: f.newIno(spec.Kind), ignoresQuota: spec.ignoresQuota}
 	defer f.abandon(b)
-	var d dirChange
 	var existing Ino
-	var repeated bool
 	var shortage error // that has kept the inode from being written
-	err := f.run(ctx, func(tx *txn.Tx) error {
-		s := f.getSlot(tx, dir, name)
-		if existing, repeated = s.repeats(tx, c); repeated {
-			return nil
+	m := f.newMutation(ctx, c)
+	err := m.run(func() error {
+		s, refusal := m.openToAdd(dir, name)
+		if errors.Is(refusal, errAlreadyDone) {
+			existing, _ = s.repeats(m.Tx, c)
+			return refusal
 		}
-		refusal := f.openDirToAdd(tx, c, dir, &d)
+		d := s.parent
 		if errors.Is(refusal, ErrStale) {
 			return refusal
 		}
@@ -138,9 +138,9 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 		}
 		if existing = s.Ino; existing != 0 && c.mayUseDir(d.Inode, MayExecute) == nil {
 			if refusal != nil {
-				tx.LeaveNoTrace() // No copy of this request could have made the name.
+				m.LeaveNoTrace() // No copy of this request could have made the name.
 			}
-			return f.acceptExisting(ctx, tx, c, s, spec)
+			return m.acceptExisting(s, spec)
 		}
 		if refusal != nil {
 			return refusal
@@ -167,7 +167,7 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 			n.Size, b.with = int64(len(spec.Target)), n.SetBlob([]byte(spec.Target))
 		}
 		if !b.isWrittenAs(&n) {
-			tx.First(func() error {
+			m.First(func() error {
 				err := f.writePending(ctx, b, n)
 				if !IsShortage(err) {
 					return err
@@ -181,26 +181,21 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 		if n.Is(schema.Implied) {
 			// Every rank of a job implies the same directory, and none overtakes another by it.
 			// But a newer delete of the key does, so its dead end is part of the commit.
-			tx.Get(deadEnd)
-			tx.Merge(s.key, f.succeed(tx, c, s, schema.Entry{Link: n.Link()}))
+			m.Get(deadEnd)
+			m.mergeName(s, schema.Entry{Link: n.Link()})
 		} else {
-			f.setSlot(tx, c, s, n.Link())
+			m.setName(s, schema.Entry{Link: n.Link()})
 		}
-		return cmp.Or(shortage, f.touchDir(ctx, tx, &d, subdirs(spec.Kind)))
+		return shortage
 	})
+	b.named = m.isCommitted && existing == 0
 	switch {
 	case err != nil:
 		return Attr{}, Delta{}, err
 	case existing == 0:
-		b.named = true
-		return b.written.AttrAt(0), d.Delta, f.closeDir(ctx, &d)
+		return b.written.AttrAt(0), m.delta(dir), nil
 	case spec.truncates():
 		if err := ignoring(f.finishTruncation(ctx, existing), ErrStale); err != nil {
-			return Attr{}, Delta{}, err
-		}
-	}
-	if repeated {
-		if err := f.closeDirAgain(ctx, dir); err != nil {
 			return Attr{}, Delta{}, err
 		}
 	}
@@ -224,30 +219,31 @@ func (spec *Spec) truncates() bool { return spec.Reuse && spec.Attrs.Size != nil
 var ErrProtected = fmt.Errorf("%w, and is write-protected", ErrExists)
 
 // acceptExisting is the create that finds its name taken.
-func (f *FS) acceptExisting(ctx context.Context, tx *txn.Tx, c Caller, s *slot, spec Spec) error {
+func (m *mutation) acceptExisting(s *slot, spec Spec) error {
+	c := m.c
 	switch {
 	case s.Kind != Regular || spec.Kind != Regular:
 		return ErrExists
 	case spec.truncates():
-		editInode(tx, s.Ino, func(n *schema.Inode) error {
+		editInode(m.Tx, s.Ino, func(n *schema.Inode) error {
 			// An owner is exempt from the mode only for the sake of what it has open. This is the open.
 			if !c.May(n.Attr, MayWrite) {
 				return ErrAccess
 			}
-			_, err := f.setAttr(ctx, c, n, Change{Size: spec.Attrs.Size})
+			_, err := m.f.setAttr(m.ctx, c, n, Change{Size: spec.Attrs.Size})
 			return err
 		})
 		// The entry keeps the request's id, so that a repetition does not truncate again.
-		f.setSlot(tx, c, s, s.Link)
+		m.noteRequest(s)
 		return nil
 	case spec.Reuse && spec.SparesProtected && c.UID != 0:
-		if file := watchInode(tx, s.Ino, nil); c.owns(file.Attr) && !c.May(file.Attr, MayWrite) {
+		if file := watchInode(m.Tx, s.Ino, nil); c.owns(file.Attr) && !c.May(file.Attr, MayWrite) {
 			return ErrProtected
 		}
 		return nil
 	case spec.Reuse:
 		return nil
-	case spec.Verifier != 0 && schema.DecodeInode(s.Ino, tx.Get(s.Ino.Key())).Verifier == spec.Verifier:
+	case spec.Verifier != 0 && schema.DecodeInode(s.Ino, m.Get(s.Ino.Key())).Verifier == spec.Verifier:
 		return nil
 	}
 	return ErrExists
@@ -264,45 +260,40 @@ func (f *FS) LinkBeside(ctx context.Context, c Caller, ino, dir Ino, name, besid
 	if err := checkName(name); err != nil {
 		return Attr{}, Delta{}, err
 	}
-	couldRename := func(tx *txn.Tx, d *dirChange) bool {
+	m := f.newMutation(f.begin(ctx, c), c)
+	couldRename := func(d *schema.Inode) bool {
 		if !schema.IsHidden(name) || checkName(beside) != nil {
 			return false
 		}
-		s := f.getSlot(tx, dir, beside)
-		return s.Ino == ino && s.Kind == Regular && c.mayDisplace(tx, d, s) == nil
+		s := f.getSlot(m.Tx, dir, beside)
+		return s.Ino == ino && s.Kind == Regular && c.mayDisplace(m.Tx, d, s) == nil
 	}
-	ctx = f.begin(ctx, c)
-	var d dirChange
 	var attr Attr
-	err := f.run(ctx, func(tx *txn.Tx) error {
-		d.reset()
+	err := m.run(func() error {
 		attr = Attr{}
-		s := f.getSlot(tx, dir, name)
-		if _, repeated := s.repeats(tx, c); repeated {
-			d.repeatedIn = dir
-			return nil
-		}
-		target := watchInode(tx, ino, nil)
-		switch err := f.openDirToAdd(tx, c, dir, &d); {
-		case err != nil:
+		s, err := m.openToAdd(dir, name)
+		if err != nil {
 			return err
+		}
+		d, target := s.parent, watchInode(m.Tx, ino, nil)
+		switch {
 		case !target.Exists() || target.Is(schema.Removed) || d.IsGoneFor(name):
 			return ErrStale
 		case s.Ino != 0 || isDots(name):
 			return ErrExists
 		case target.Kind == Directory:
 			return ErrNotOwner
-		case !c.mayLink(target.Attr) && !couldRename(tx, &d):
+		case !c.mayLink(target.Attr) && !couldRename(d.Inode):
 			return ErrNotOwner
 		}
-		id, err := f.projectOfLink(tx, target, d.Inode)
+		id, err := f.projectOfLink(m.Tx, target, d.Inode)
 		if err != nil {
 			return err
 		}
 		if id != 0 && target.Is(schema.HasForeignNames) {
-			f.noteForeignName(tx, ino, schema.NameIn{Dir: dir, Name: name})
+			f.noteForeignName(m.Tx, ino, schema.NameIn{Dir: dir, Name: name})
 		}
-		mergeInode(tx, ino, func(n *schema.Inode) error {
+		mergeInode(m.Tx, ino, func(n *schema.Inode) error {
 			if err := c.refuseIfBucketRemoving(n); err != nil {
 				return err
 			}
@@ -317,11 +308,11 @@ func (f *FS) LinkBeside(ctx context.Context, c Caller, ino, dir Ino, name, besid
 			attr = n.Attr
 			return nil
 		})
-		f.setSlot(tx, c, s, target.Link())
-		return f.touchDir(ctx, tx, &d, 0)
+		m.setName(s, schema.Entry{Link: target.Link()})
+		return nil
 	})
 	if err != nil {
 		return Attr{}, Delta{}, err
 	}
-	return attr, d.Delta, f.closeDir(ctx, &d)
+	return attr, m.delta(dir), nil
 }

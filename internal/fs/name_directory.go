@@ -45,34 +45,17 @@ type dirChange struct {
 	// needsBusy, if not 0, is a time until which the directory must be busy.
 	needsBusy Time
 	busyEnds  Time
-	subdirs   int
-	// repeatedIn is the directory, if another copy of the request has made the change.
-	repeatedIn Ino
-	// terms counts the times that the change has declared the directory busy.
-	terms int
+	isChanged bool
+	// subdirs is how many subdirectories it gains.
+	subdirs int
+	// terms counts the times that the change has declared the directory busy, in all its attempts.
+	terms *int
 }
 
-// reset readies d for another attempt at the same change.
-func (d *dirChange) reset() { *d = dirChange{terms: d.terms} }
-
-// openDir checks that c may change dir's entries.
-func (f *FS) openDir(tx *txn.Tx, c Caller, dir Ino, d *dirChange) error {
-	d.reset()
-	d.Inode = watchInode(tx, dir, func(_, current *schema.Inode) bool {
-		if d.needsBusy == 0 {
-			return true
-		}
-		d.busyEnds = current.BusyUntil
-		d.After = current.AttrAt(f.now())
-		return current.Spares(d.needsBusy, d.subdirs)
-	})
-	if d.Is(schema.IsDropBox) {
-		return errDropBox
-	}
-	if c.findsTreeRemoved(tx, d.Inode) {
-		return ErrStale
-	}
-	return cmp.Or(c.mayUseDir(d.Inode, MayWrite|MayExecute), c.refuseIfBucketRemoving(d.Inode))
+// noteChange is told what kind of inode a name has meant, and will mean.
+func (d *dirChange) noteChange(old, next Kind) {
+	d.isChanged = true
+	d.subdirs += subdirs(next) - subdirs(old)
 }
 
 func (c Caller) mayUseDir(n *schema.Inode, want Permission) error {
@@ -89,15 +72,15 @@ func (c Caller) mayUseDir(n *schema.Inode, want Permission) error {
 	return nil
 }
 
-// touchDir adds to tx whatever the directory needs when an entry changes, and
-// its subdirectories by the given number.
-func (f *FS) touchDir(ctx context.Context, tx *txn.Tx, d *dirChange, subdirs int) error {
+// touchDir adds whatever a directory needs whose entries have changed.
+func (m *mutation) touchDir(d *dirChange) error {
+	f, subdirs := m.f, d.subdirs
 	now, dir := f.now(), d.Ino
 	// A storm over many directories has usually renewed each since this session was last there.
 	wasBusyLately := d.BusyUntil > d.Ctime && now-d.BusyUntil < busyGuess
-	likelyBusy := wasBusyLately && d.Layout == schema.Wide && d.Spares(0, subdirs) && tx.IsFirstAttempt()
+	likelyBusy := wasBusyLately && d.Layout == schema.Wide && d.Spares(0, subdirs) && m.IsFirstAttempt()
 	if d.Spares(now+schema.BusyMargin, subdirs) || likelyBusy {
-		d.needsBusy, d.subdirs = now+schema.BusyMargin, subdirs
+		d.needsBusy = now + schema.BusyMargin
 		return nil
 	}
 	storm := d.BusyUntil > now || d.Burst >= maxBurst && now-max(d.Ctime, d.BusyUntil) < burstGap
@@ -106,14 +89,14 @@ func (f *FS) touchDir(ctx context.Context, tx *txn.Tx, d *dirChange, subdirs int
 	storm = storm || d.Layout == schema.Wide
 	counting := subdirs != 0 && !d.Is(schema.Uncounted) && d.Links < maxCounted
 	giveWay := prerequisite(func() error {
-		d.terms++
-		return f.makeBusy(ctx, dir, subdirs != 0)
+		*d.terms++
+		return f.makeBusy(m.ctx, dir, subdirs != 0)
 	})
-	if tx.Contended() || (storm && !counting && d.terms < maxTerms) {
+	if m.Contended() || (storm && !counting && *d.terms < maxTerms) {
 		return giveWay
 	}
 	tries := 0
-	mergeInode(tx, dir, func(n *schema.Inode) error {
+	mergeInode(m.Tx, dir, func(n *schema.Inode) error {
 		now := f.now()
 		if !n.SameAccess(d.Inode) || n.Spares(now+schema.BusyMargin, subdirs) {
 			return txn.Retry()
@@ -224,9 +207,6 @@ func (f *FS) meetEntries(ctx context.Context, n *schema.Inode) error {
 // closeDir follows the commit. If that was slow, the directory's times may have
 // stopped before the entry appeared, and must move once more before the ack.
 func (f *FS) closeDir(ctx context.Context, d *dirChange) error {
-	if d.repeatedIn != 0 {
-		return f.closeDirAgain(ctx, d.repeatedIn)
-	}
 	if d.needsBusy == 0 {
 		return nil
 	}

@@ -3,7 +3,6 @@ package fs
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 	"strings"
 	"time"
 
@@ -104,6 +103,10 @@ type slot struct {
 	key  []byte
 	// isRegained says that the name is being given back to an inode that had it.
 	isRegained bool
+	// omitsRequestID is set for the new name of a rename.
+	omitsRequestID bool
+	// parent is the change to dir, once a mutation has opened the slot.
+	parent *dirChange
 }
 
 // getSlot reads a name that tx may go on to change.
@@ -135,44 +138,6 @@ func (s *slot) repeats(tx *txn.Tx, c Caller) (Ino, bool) {
 		}
 	}
 	return 0, false
-}
-
-// setSlot changes what a name means.
-func (f *FS) setSlot(tx *txn.Tx, c Caller, s *slot, to schema.Link) {
-	tx.Edit(s.key, f.succeed(tx, c, s, schema.Entry{Link: to}))
-}
-
-// succeed returns the edit that puts next in a slot, with the ids of the slot's
-// recent requests and that of c.
-func (f *FS) succeed(tx *txn.Tx, c Caller, s *slot, next schema.Entry) txn.Edit {
-	if next.Ino != 0 {
-		f.grow(tx)
-		tx.Refuse(keepDropBoxName(tx, s))
-	}
-	now := f.now()
-	if !schema.Forgotten(s.Spilled, now) {
-		next.Spilled = s.Spilled
-	}
-	kept := s.Ops
-	for len(kept) > 0 && schema.Forgotten(kept[0].At, now) {
-		kept = kept[1:]
-	}
-	if len(kept) == maxOps {
-		recordOp(tx, s.dir, kept[0])
-		next.Spilled = kept[0].At
-		kept = kept[1:]
-	}
-	next.WasFile = next.Ino == 0 && s.Kind == Regular
-	next.Written = max(now, s.Written+1)
-	next.Ops = kept
-	if c.OpID != 0 {
-		next.Ops = append(slices.Clip(kept), schema.Op{Id: c.OpID, At: next.Written, Ino: next.Ino})
-	}
-	value := next.Encode()
-	if s.Written == 0 && s.key[0] == keyspace.Inodes {
-		tx.IfContended(s.key, f.widenIfCrowded(s.dir))
-	}
-	return func([]byte) ([]byte, error) { return value, nil }
 }
 
 // recordOp gives the id of a request a record of its own, beside an inode.

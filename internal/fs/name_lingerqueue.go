@@ -134,8 +134,8 @@ func (f *FS) reapQueued(ctx context.Context, keys [][]byte) error {
 		return err
 	})
 	slices.SortFunc(spent, bytes.Compare)
-	return cmp.Or(err, f.byLeaf(ctx, spent, func(tx *txn.Tx, i int) error {
-		tx.Put(spent[i], nil)
+	return cmp.Or(err, f.byLeaf(ctx, spent, func(m *mutation, i int) error {
+		m.Put(spent[i], nil)
 		return nil
 	}, nil))
 }
@@ -152,30 +152,26 @@ func (f *FS) isDue(n *schema.Inode) bool {
 // The grace starts when the lapse is noticed. An outage of the whole cluster, during which no
 // mount could renew its holds, therefore loses no file, however long it has lasted.
 func (f *FS) reapIfDue(ctx context.Context, ino Ino) (isQueued bool, _ error) {
-	var left garbage
-	err := f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
-		left = garbage{}
-		n := schema.DecodeInode(ino, tx.Get(ino.Key()))
+	m := f.newMutation(txn.WithoutRequest(ctx), Caller{})
+	err := m.run(func() error {
+		n := schema.DecodeInode(ino, m.Get(ino.Key()))
 		switch {
 		case !f.isDue(&n):
 		case n.Is(schema.Held):
 			n.Flags &^= schema.Held | schema.HeldByRemover
 			n.LingersFrom = f.now() + holdTerm // Even a short grace must leave the mounts time to connect again.
-			tx.Put(ino.Key(), n.Encode())
+			m.Put(ino.Key(), n.Encode())
 		default:
-			withChunk := n.IsOneChunk() && tx.Together(ino.Key(), ino.ChunkKey(0))
+			withChunk := n.IsOneChunk() && m.Together(ino.Key(), ino.ChunkKey(0))
 			if withChunk {
-				left.takeChunk(tx, ino)
+				m.put(ino.ChunkKey(0), nil)
 			}
-			left.noteRecords(&n, withChunk)
-			tx.Put(ino.Key(), nil)
+			m.garbage.noteRecords(&n, withChunk)
+			m.Put(ino.Key(), nil)
 			n = schema.Inode{}
 		}
 		isQueued = n.IsQueued()
 		return nil
 	})
-	if err != nil {
-		return true, err
-	}
-	return isQueued, f.reapNow(ctx, left)
+	return isQueued || !m.isCommitted, err
 }

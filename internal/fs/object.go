@@ -343,24 +343,24 @@ func (f *FS) putIf(ctx context.Context, c Caller, bucket, key string, d *Draft, 
 
 // put gives content a name. also, if not nil, adds to the transaction that does.
 func (f *FS) put(ctx context.Context, c Caller, p path, b *pendingInode, content schema.Inode, cond Condition, given *premise, also func(*txn.Tx) error) (Object, error) {
-	var d dirChange
-	var u unlinking
 	var n schema.Inode
 	var inTheWay Ino // a directory that could not be pruned
 	request := txn.RequestOf(ctx)
 	unconditional := cond == nil && !given.alwaysApplies() && also == nil
 	rivals := rivalry{request: request}
 	var place putQueuer
-	body := func(tx *txn.Tx) error {
-		u.garbage = garbage{}
-		t, err := f.makePath(ctx, tx, &c, p, cond, content.Upload != 0)
+	m := f.newMutation(ctx, c)
+	m.onEnd = place.leave
+	body := func() error {
+		t, err := f.makePath(ctx, m.Tx, &m.c, p, cond, content.Upload != 0)
 		if err != nil {
 			return err
 		}
-		s := f.getSlot(tx, t.last(), p.name)
-		if err := f.openDir(tx, c, s.dir, &d); err != nil {
+		s, err := m.openWithoutID(t.last(), p.name)
+		if err != nil {
 			return err
 		}
+		c, d := m.c, s.parent
 		if s.Kind == Directory && s.Ino == inTheWay {
 			return ErrIsDir
 		}
@@ -374,18 +374,18 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *pendingInode, content
 				return err
 			})
 		}
-		if err := cmp.Or(given.check(tx, s.Link), f.judgeSlot(ctx, tx, c, t, p, s, cond)); err != nil {
+		if err := cmp.Or(given.check(m.Tx, s.Link), f.judgeSlot(ctx, m.Tx, c, t, p, s, cond)); err != nil {
 			return err
 		}
-		fresh := f.newInode(c, content.Ino, Regular, objectMode(tx, c, d.Inode, s.Link), d.Inode, p.name)
+		fresh := f.newInode(c, content.Ino, Regular, objectMode(m.Tx, c, d.Inode, s.Link), d.Inode, p.name)
 		n = content
 		n.Attr, n.Parent, n.Name = fresh.Attr, fresh.Parent, fresh.Name
 		n.Size = content.Size
-		f.prepare(ctx, tx, b, &n)
-		if unconditional && c.mayTradePlaces(tx, d.Inode, s) {
+		f.prepare(ctx, m.Tx, b, &n)
+		if unconditional && c.mayTradePlaces(m.Tx, d.Inode, s) {
 			if err := rivals.giveWay(ctx, f, t, s); err != nil {
 				rivals.gaveWayAt, rivals.trash = f.now(), 0
-				if id := f.projectForDelete(ctx, tx, d.Inode); wantsTrash(tx, id) {
+				if id := f.projectForDelete(ctx, m.Tx, d.Inode); wantsTrash(m.Tx, id) {
 					rivals.trash = id
 				}
 				return err
@@ -394,14 +394,14 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *pendingInode, content
 		if wait := place.prerequisiteBefore(ctx, f, c, s); wait != nil {
 			return wait
 		}
-		f.dateAfter(ctx, tx, b, &n, s)
+		f.dateAfter(ctx, m.Tx, b, &n, s)
 		if s.Ino != 0 {
-			if err := f.unlink(ctx, tx, c, &d, s, &u); err != nil {
+			if err := m.unlink(s); err != nil {
 				return err
 			}
 		}
 		if also != nil {
-			if err := also(tx); err != nil {
+			if err := also(m.Tx); err != nil {
 				return err
 			}
 		}
@@ -409,23 +409,21 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *pendingInode, content
 		if unconditional {
 			next.PutCutoff = timeOf(request.Cutoff())
 		}
-		tx.Edit(s.key, f.succeed(tx, c, s, next))
-		return f.touchDir(ctx, tx, &d, 0)
+		m.setName(s, next)
+		return nil
 	}
-	err := f.run(ctx, body)
-	place.leave()
+	err := m.run(body)
 	for unconditional && errors.Is(err, ErrTooOld) && rivals.worthWaiting() {
-		err = f.run(ctx, body)
+		err = m.run(body)
 	}
 	if errors.Is(err, errOverwritten) {
 		return objectOf(&n, 0), rivals.keepLoser(ctx, f, b, n)
 	}
-	if err != nil {
+	if !m.isCommitted {
 		return Object{}, err
 	}
 	b.named = true
-	f.reap(u.garbage)
-	return objectOf(&b.written, 0), f.closeDir(ctx, &d)
+	return objectOf(&b.written, 0), err
 }
 
 // dateAfter follows prepare, and keeps a key's Last-Modified from going back. An inode is written before

@@ -157,25 +157,25 @@ func (r *bucketRemoval) meetContents(ctx context.Context, bucket Ino) error {
 // detach is the commit. It fails with errReopened if anything can have come into the bucket.
 func (r *bucketRemoval) detach(ctx context.Context, bucket Ino) error {
 	f, c := r.f, r.c
-	var d dirChange
-	err := f.runDelete(ctx, func(tx *txn.Tx) error {
-		s := f.getSlot(tx, Root, r.name)
-		if err := f.openDir(tx, c, Root, &d); err != nil {
+	m := f.newMutation(ctx, c)
+	err := m.runDelete(func() error {
+		s, err := m.openWithoutID(Root, r.name)
+		if err != nil {
 			return err
 		}
 		if s.Ino != bucket {
 			return errReopened
 		}
-		if err := c.mayDisplace(tx, &d, s); err != nil {
+		if err := c.mayDisplace(m.Tx, s.parent.Inode, s); err != nil {
 			return err
 		}
 		// The caller's rights have been checked, and may rest on a grant, which the record cannot hold.
 		byRoot := &removal{top: bucket, at: f.now(), isOfBucket: true}
 		if !c.Arrived.IsZero() {
 			// A front-end of an earlier build changes a link's owner or its times although it is closed.
-			byRoot.deadline = max(timeOf(tx.Request().Deadline()), r.metAt)
+			byRoot.deadline = max(timeOf(m.Request().Deadline()), r.metAt)
 		}
-		editInode(tx, bucket, func(n *schema.Inode) error {
+		editInode(m.Tx, bucket, func(n *schema.Inode) error {
 			if n.BucketRemoval() != r.removalID || n.Dying != r.removalID {
 				return errReopened
 			}
@@ -187,13 +187,10 @@ func (r *bucketRemoval) detach(ctx context.Context, bucket Ino) error {
 			return nil
 		})
 		value := byRoot.encode()
-		tx.Rewrite(removalKey(bucket), func([]byte) ([]byte, error) { return value, nil })
-		f.setSlot(tx, c, s, schema.Link{})
-		return f.touchDir(ctx, tx, &d, -1)
+		m.Rewrite(removalKey(bucket), func([]byte) ([]byte, error) { return value, nil })
+		m.setName(s, schema.Entry{})
+		return nil
 	})
-	if err == nil {
-		err = f.closeDir(ctx, &d)
-	}
 	r.isDetached = err == nil
 	return err
 }

@@ -163,8 +163,9 @@ func (f *FS) whileBucketRemoving(ctx context.Context, bucket Ino, removalID uint
 
 // markBucketRemoving waits for another removal mark only at the bucket. Any other that it finds below has ended.
 func (f *FS) markBucketRemoving(ctx context.Context, dir Ino, removalID uint64, isBucket bool) (closed schema.Inode, _ error) {
-	err := f.runDelete(ctx, func(tx *txn.Tx) error {
-		mergeInode(tx, dir, func(n *schema.Inode) error {
+	m := f.newMutation(ctx, Caller{})
+	err := m.runDelete(func() error {
+		mergeInode(m.Tx, dir, func(n *schema.Inode) error {
 			if isBucket && n.BucketRemoval() != 0 && n.BucketRemoval() != removalID {
 				return bucketRemoving(dir)
 			}
@@ -178,8 +179,9 @@ func (f *FS) markBucketRemoving(ctx context.Context, dir Ino, removalID uint64, 
 }
 
 func (f *FS) markLinkBucketRemoving(ctx context.Context, link, bucket Ino, removalID uint64) error {
-	return f.runDelete(ctx, func(tx *txn.Tx) error {
-		mergeInode(tx, link, func(n *schema.Inode) error {
+	m := f.newMutation(ctx, Caller{})
+	return m.runDelete(func() error {
+		mergeInode(m.Tx, link, func(n *schema.Inode) error {
 			if n.Is(schema.Removed) {
 				return ErrStale
 			}

@@ -29,52 +29,50 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 	}
 	ctx = f.begin(ctx, c)
 	var t trail
-	var d dirChange
-	var u unlinking
 	var found bool
-	var deleted []byte // the key of the entry
-	var last *slot     // the last name of the path, if the key is absent
+	var deleted *slot // unless the key is absent, or is a directory's
+	var last *slot    // the last name of the path, if the key is absent
 	var early earlyDeadEnd
-	err := f.runDelete(ctx, func(tx *txn.Tx) (err error) {
-		d.reset()
-		u.garbage = garbage{}
-		found, last = false, nil
-		if t, err = f.follow(ctx, tx, &c, p); err != nil {
+	m := f.newMutation(ctx, c)
+	err := m.runDelete(func() (err error) {
+		found, deleted, last = false, nil, nil
+		if t, err = f.follow(ctx, m.Tx, &m.c, p); err != nil {
 			return err
 		}
+		c = m.c
 		if badKey != nil || key == "" {
-			return cond.judge(tx, destination{})
+			return cond.judge(m.Tx, destination{})
 		}
-		if err := f.refuseIfLinked(tx, c, t, p); err != nil {
+		if err := f.refuseIfLinked(m.Tx, c, t, p); err != nil {
 			return err
 		}
 		if !t.reaches(p) {
-			last, err = f.deleteAbsent(ctx, tx, c, t, p, cond, &early)
+			last, err = f.deleteAbsent(ctx, m.Tx, c, t, p, cond, &early)
 			return err
 		}
 		if p.name == "" {
 			found = true
-			return cmp.Or(c.mayRemoveLast(tx, t), f.unmark(ctx, tx, c, t, cond))
+			return cmp.Or(c.mayRemoveLast(m.Tx, t), f.unmark(ctx, m.Tx, c, t, cond))
 		}
-		s := f.getSlot(tx, t.last(), p.name)
-		if err := f.openDir(tx, c, s.dir, &d); err != nil {
+		s, err := m.openWithoutID(t.last(), p.name)
+		if err != nil {
 			return err
 		}
 		if found = s.Kind == Regular || s.Kind == Symlink; !found {
-			last, err = f.deleteAbsent(ctx, tx, c, t, p, cond, &early)
+			last, err = f.deleteAbsent(ctx, m.Tx, c, t, p, cond, &early)
 			return err
 		}
 		if guard != nil {
-			if err := guard(tx, t, s); err != nil {
+			if err := guard(m.Tx, t, s); err != nil {
 				return err
 			}
 		}
-		if err := cmp.Or(f.judgeSlot(ctx, tx, c, t, p, s, cond), f.unlink(ctx, tx, c, &d, s, &u)); err != nil {
+		if err := cmp.Or(f.judgeSlot(ctx, m.Tx, c, t, p, s, cond), m.unlink(s)); err != nil {
 			return err
 		}
-		tx.Edit(s.key, f.succeed(tx, c, s, schema.Entry{Prunes: true}))
-		deleted = s.key
-		return f.touchDir(ctx, tx, &d, 0)
+		m.setName(s, schema.Entry{Prunes: true})
+		deleted = s
+		return nil
 	})
 	if err == nil && last != nil && last.Prunes {
 		return batch.pruneOnce(t, p, last, func() error { return f.finishPruning(ctx, c, t, p, last) })
@@ -82,13 +80,14 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 	if err != nil || !found {
 		return err
 	}
-	f.reap(u.garbage)
-	if err := f.closeDir(ctx, &d); err != nil || d.Inode != nil && !d.Prunable() {
-		return err
-	}
-	// Most deletes leave a neighbour close by, and need not look further.
-	if occupied, err := f.hasNeighbour(ctx, deleted); occupied || err != nil {
-		return translate(err)
+	if deleted != nil {
+		if !deleted.parent.Prunable() {
+			return nil
+		}
+		// Most deletes leave a neighbour close by, and need not look further.
+		if occupied, err := f.hasNeighbour(ctx, deleted.key); occupied || err != nil {
+			return translate(err)
+		}
 	}
 	return batch.pruneOnce(t, p, nil, func() error { return f.prune(ctx, c, t, p) })
 }
@@ -163,12 +162,8 @@ func (f *FS) exportedDirs(ctx context.Context) (map[Ino]bool, error) {
 	return exported, translate(err)
 }
 
-// hasNeighbour reports whether a directory has a name near the given entry's, if
-// that is not nil.
+// hasNeighbour reports whether a directory has a name near the given entry's.
 func (f *FS) hasNeighbour(ctx context.Context, key []byte) (found bool, err error) {
-	if key == nil {
-		return false, nil
-	}
 	dir, _, _ := schema.ParseKey(key)
 	from := key
 	_, to := dir.Span(schema.EntryRecord)

@@ -118,7 +118,7 @@ func (f *FS) findToEdit(ctx context.Context, tx *txn.Tx, c Caller, p path) (*sch
 		case s.Kind != Regular:
 			return nil, ErrNotFound
 		}
-		if err := c.mayDisplace(tx, &dirChange{Inode: dir}, s); err != nil {
+		if err := c.mayDisplace(tx, dir, s); err != nil {
 			return nil, err
 		}
 		ino = s.Ino

@@ -301,12 +301,13 @@ func (f *FS) abort(ctx context.Context, bucket, id Ino) error {
 }
 
 func (f *FS) abortIf(ctx context.Context, bucket, id Ino, guard func(*txn.Tx) error) error {
-	err := f.runDelete(ctx, func(tx *txn.Tx) error {
-		if err := guard(tx); err != nil {
+	m := f.newMutation(ctx, Caller{})
+	err := m.runDelete(func() error {
+		if err := guard(m.Tx); err != nil {
 			return err
 		}
-		tx.Put(uploadKey(bucket, id), nil)
-		tx.Edit(id.Key(), uploadEdit(id, func(u *schema.Inode) error {
+		m.Put(uploadKey(bucket, id), nil)
+		m.Edit(id.Key(), uploadEdit(id, func(u *schema.Inode) error {
 			u.Ino = 0
 			return nil
 		}))

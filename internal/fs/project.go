@@ -49,9 +49,12 @@ func projectAbove(tx *txn.Tx, dir *schema.Inode) Ino { return watchUpToProject(t
 
 // watchUpToProject returns that directory, or else the last that it has come to.
 func watchUpToProject(tx *txn.Tx, dir *schema.Inode) *schema.Inode {
-	sameParent := func(past, current *schema.Inode) bool { return past.Parent == current.Parent }
-	for depth := 0; dir.Exists() && dir.Project == 0 && dir.Parent != Root && depth < maxAncestors; depth++ {
-		dir = watchInode(tx, dir.Parent, sameParent)
+	if !dir.Exists() {
+		return dir
+	}
+	hasFoundProject := func(Ino) bool { return dir.Project != 0 }
+	for _, above := range watchAncestors(tx, dir.Parent, maxAncestors, hasFoundProject) {
+		dir = above
 	}
 	return dir
 }
@@ -189,22 +192,20 @@ func (f *FS) beginProject(ctx context.Context, path string, change func(*project
 // brought that about since refuseNesting compared their paths.
 func holdApart(tx *txn.Tx, top Ino, others []Project) error {
 	tx.HoldWatches()
-	sameParent := func(past, current *schema.Inode) bool { return past.Parent == current.Parent }
 	if projectAbove(tx, watchInode(tx, top, sameParent)) != 0 {
 		return ErrNested
 	}
-	seen := map[Ino]bool{Root: true}
+	seen := map[Ino]bool{}
+	isSeen := func(dir Ino) bool { return seen[dir] }
 	for _, p := range others {
-		for dir, depth := Ino(p.ID), 0; !seen[dir] && depth < maxAncestors; depth++ {
+		for dir, n := range watchAncestors(tx, Ino(p.ID), maxAncestors, isSeen) {
 			if dir == top {
 				return ErrNested
 			}
 			seen[dir] = true
-			n := watchInode(tx, dir, sameParent)
-			if !n.Exists() || n.Is(schema.Removed) {
+			if n.Is(schema.Removed) {
 				break
 			}
-			dir = n.Parent
 		}
 	}
 	return nil

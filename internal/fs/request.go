@@ -46,10 +46,16 @@ func (c Caller) waitedUnread() time.Duration { return cmp.Or(c.Read, c.Received)
 // A prerequisite is what a transaction returns when other work must be done first.
 type prerequisite func() error
 
-func (prerequisite) Error() string { return "a chore is due" }
+func (prerequisite) Error() string { return "other work must be done first" }
 
 // run is txn.DB.Run, but does the body's prerequisites, and speaks this package's errors.
+// It cannot change a name or an extent: see mutation.
 func (f *FS) run(ctx context.Context, body func(*txn.Tx) error) error {
+	return f.transact(ctx, refuseNamesAndExtents, body)
+}
+
+// transact is run, with the inspector that says which records may change.
+func (f *FS) transact(ctx context.Context, mayChange txn.Inspector, body func(*txn.Tx) error) error {
 	if isUpkeep := txn.Attributed(ctx) && txn.RequestOf(ctx) == nil; !isUpkeep {
 		f.db.Foreground().Begin()
 		defer f.db.Foreground().End()
@@ -61,6 +67,7 @@ func (f *FS) run(ctx context.Context, body func(*txn.Tx) error) error {
 	// hold a copy of the request, and carry that out once there is room. So the body is run once more, for its trace.
 	var shortage error
 	guarded := func(tx *txn.Tx) error {
+		tx.Inspect(mayChange)
 		tx.Inspect(inspect)
 		err := body(tx)
 		if _, isPrerequisite := err.(prerequisite); shortage != nil && (isPrerequisite || (err == nil && tx.Writes())) {

@@ -25,7 +25,7 @@ func (c Caller) mayRemoveLast(tx *txn.Tx, t trail) error {
 	if err := c.mayUseDir(parent, MayWrite|MayExecute); err != nil {
 		return err
 	}
-	return c.mayDisplace(tx, &dirChange{Inode: parent}, &slot{Entry: schema.Entry{Link: schema.Link{Ino: t.last()}}})
+	return c.mayDisplace(tx, parent, &slot{Entry: schema.Entry{Link: schema.Link{Ino: t.last()}}})
 }
 
 // mayLink is Linux's protected_hardlinks. Without it a user could give another's

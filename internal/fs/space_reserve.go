@@ -2,7 +2,6 @@ package fs
 
 import (
 	"context"
-	"errors"
 	"math"
 	"time"
 
@@ -15,7 +14,7 @@ import (
 // the last of the metadata space is a reserve, and requests that could make the
 // tree grow are refused before they touch it. There are five ways to grow it, and
 // each asks mayGrow: a new inode (writePending), a name that is made to mean
-// something (setSlot), new extents (Write, Draft.store), a directory's label
+// something (setName), new extents (Write, Draft.store), a directory's label
 // (mark), and wider attributes (SetAttr).
 const (
 	// lockLimit is the share of the cells beyond which no lock is granted. Even a client that
@@ -116,35 +115,6 @@ func (change Change) helpsToClear(n *schema.Inode) bool {
 	shortens := change.Size != nil && *change.Size < n.Size
 	unlocks := n.Kind == Directory && change.Mode != nil
 	return shortens || unlocks
-}
-
-// runDelete is run for a transaction that removes a name. If there is no room
-// even for that, it waits, since the reserve can be used up for a while: other
-// sessions may have taken its cells in advance, and the tombstone of a new name
-// is longer than its entry was. The sweep gives back both.
-//
-// A request cannot outwait the stamps that may have overtaken it, so a long wait
-// ends in ErrTooOld. Clients answer that by sending the request again.
-func (f *FS) runDelete(ctx context.Context, body func(*txn.Tx) error) error {
-	const patience, pause = schema.TombstoneTTL + time.Minute, time.Second
-	for deadline := time.Now().Add(patience); ; {
-		// The delete of an absent key would free nothing, so it does not wait.
-		var freesRoom bool
-		err := f.run(ctx, func(tx *txn.Tx) error {
-			err := body(tx)
-			_, isPrerequisite := err.(prerequisite)
-			freesRoom = isPrerequisite || tx.Writes()
-			return err
-		})
-		if !errors.Is(err, ErrNoSpace) || !freesRoom || time.Now().After(deadline) {
-			return err
-		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
 }
 
 // store stores a block of a draft. A body that began while there was room may

@@ -30,7 +30,8 @@ import (
 func wantsTrash(tx *txn.Tx, id Ino) bool { return project.WantsTrash(tx, project.ID(id)) }
 
 // unlinkToTrash does the work of unlink, if a trash is to keep what the slot names.
-func (f *FS) unlinkToTrash(ctx context.Context, tx *txn.Tx, c Caller, d *dirChange, s *slot) (isKept bool, _ error) {
+func (m *mutation) unlinkToTrash(s *slot) (isKept bool, _ error) {
+	f, ctx, tx, c, d := m.f, m.ctx, m.Tx, m.c, s.parent
 	id := f.projectForDelete(ctx, tx, d.Inode)
 	if s.Kind == Directory {
 		dir := schema.DecodeInode(s.Ino, tx.Get(s.Ino.Key()))

@@ -94,14 +94,11 @@ func watchDropBox(tx *txn.Tx, project Ino) *schema.Inode {
 	return watchInode(tx, box, func(past, current *schema.Inode) bool { return past.Dying == current.Dying })
 }
 
-// openDirToAdd is openDir for a change that puts a name into a directory which its client knows by a handle.
-func (f *FS) openDirToAdd(tx *txn.Tx, c Caller, dir Ino, d *dirChange) error {
-	if err := f.openDir(tx, c, dir, d); err != nil {
-		return err
-	}
+// refuseIfForewarned is asked by a change that puts a name into a directory which its client knows by a handle.
+func refuseIfForewarned(tx *txn.Tx, dir *schema.Inode) error {
 	// A project's top, and a directory just below that, can only be the top of a removed tree.
-	isBelowATop := !d.IsProjectTop() && d.Parent != d.Project
-	if isBelowATop && watchDropBox(tx, d.Project).Is(schema.MayBeRemoved) && isInRemovedTree(tx, dir) {
+	isBelowATop := !dir.IsProjectTop() && dir.Parent != dir.Project
+	if isBelowATop && watchDropBox(tx, dir.Project).Is(schema.MayBeRemoved) && isInRemovedTree(tx, dir.Ino) {
 		return ErrStale
 	}
 	return nil

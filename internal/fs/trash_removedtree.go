@@ -93,15 +93,7 @@ func (c Caller) findsTreeRemoved(tx *txn.Tx, dir *schema.Inode) bool {
 
 // isInRemovedTree makes tx watch dir and the directories above it.
 func isInRemovedTree(tx *txn.Tx, dir Ino) bool {
-	sameParent := func(past, current *schema.Inode) bool { return past.Parent == current.Parent }
-	for ino, depth := dir, 0; ino != Root && depth <= maxWalkDepth; depth++ {
-		above := watchInode(tx, ino, sameParent)
-		if !above.Exists() || above.Is(schema.Removed) {
-			return above.Is(schema.Removed)
-		}
-		ino = above.Parent
-	}
-	return false
+	return isAnyRemoved(watchAncestors(tx, dir, maxWalkDepth+1, nil))
 }
 
 // findsTreeRemovedAbove is findsTreeRemoved for a change to the attributes of any inode.

@@ -131,66 +131,41 @@ func (f *FS) removeTree(ctx context.Context, c Caller, dir Ino, name string, wit
 	if len(c.Groups) > maxRemovalGroups {
 		return Delta{}, ErrInvalid
 	}
-	var d dirChange
-	var u unlinking
-	var r *removal
 	var warning forewarning
-	var repeated bool
-	err := f.runDelete(ctx, func(tx *txn.Tx) (err error) {
-		d.reset()
-		u.garbage, r = garbage{}, nil
-		s := f.getSlot(tx, dir, name)
-		if _, repeated = s.repeats(tx, c); repeated {
-			d.repeatedIn = dir
-			return nil
-		}
-		switch err := f.openDir(tx, c, dir, &d); {
+	m := f.newMutation(ctx, c)
+	err := m.runDelete(func() error {
+		s, err := m.open(dir, name)
+		switch {
+		case errors.Is(err, errAlreadyDone):
+			m.detachAgain(s)
 		case err != nil:
-			return err
 		case s.Ino == 0:
-			return ErrNotFound
-		case within != 0 && d.Project != within:
-			return ErrCrossProject
-		}
-		if s.Kind == Directory {
-			r, err = f.detach(ctx, tx, c, &d, s)
-		} else {
-			err = f.unlink(ctx, tx, c, &d, s, &u)
+			err = ErrNotFound
+		case within != 0 && s.parent.Project != within:
+			err = ErrCrossProject
+		case s.Kind == Directory:
+			err = m.detach(s, &warning)
+		default:
+			err = m.unlink(s)
 		}
 		if err != nil {
 			return err
 		}
-		if r != nil && r.deadline != 0 {
-			if err := f.forewarn(ctx, tx, &warning, s.Ino, d.Project); err != nil {
-				return err
-			}
-		}
-		f.setSlot(tx, c, s, schema.Link{})
-		return f.touchDir(ctx, tx, &d, -subdirs(s.Kind))
+		m.setName(s, schema.Entry{})
+		return nil
 	})
-	if err != nil {
-		return Delta{}, err
-	}
-	f.reap(u.garbage)
-	err = f.closeDir(ctx, &d)
-	switch {
-	case err != nil:
-	case repeated:
-		err = f.markTreeRemovedAgain(ctx, dir, name)
-	case r != nil:
-		err = f.markTreeRemoved(ctx, r)
-	}
-	return d.Delta, err
+	return m.delta(dir), err
 }
 
-// detach makes tx the first step of a tree's removal, but for the slot itself.
-func (f *FS) detach(ctx context.Context, tx *txn.Tx, c Caller, d *dirChange, s *slot) (*removal, error) {
+// detach is the first step of a tree's removal, but for the slot itself.
+func (m *mutation) detach(s *slot, warning *forewarning) error {
+	f, ctx, tx, c, d := m.f, m.ctx, m.Tx, m.c, s.parent
 	// To the keys below it, this is a rename of the directory.
-	if err := f.move(ctx, tx, c, d, s, s.dir); err != nil {
-		return nil, err
+	if err := m.move(s, s.dir); err != nil {
+		return err
 	}
 	if !c.May(watchInode(tx, s.Ino, nil).Attr, MayRead|MayWrite|MayExecute) {
-		return nil, ErrAccess
+		return ErrAccess
 	}
 	// Writes below leave no stamp on the top. A client that looks the tree up must not find it, if it is yet to go.
 	tx.CommitWhileYoung()
@@ -210,7 +185,16 @@ func (f *FS) detach(ctx context.Context, tx *txn.Tx, c Caller, d *dirChange, s *
 	}
 	value := r.encode()
 	tx.Rewrite(removalKey(s.Ino), func([]byte) ([]byte, error) { return value, nil })
-	return r, nil
+	m.endRemoval = func() error { return f.markTreeRemoved(ctx, r) }
+	if r.deadline == 0 {
+		return nil
+	}
+	return f.forewarn(ctx, tx, warning, s.Ino, d.Project)
+}
+
+// detachAgain is detach for a request that was sent again.
+func (m *mutation) detachAgain(s *slot) {
+	m.endRemoval = func() error { return m.f.markTreeRemovedAgain(m.ctx, s.dir, s.name) }
 }
 
 // Removals visits the tops of the trees that are yet to be taken apart, until visit returns false.
@@ -384,20 +368,21 @@ func (r *removal) end(tx *txn.Tx) error {
 func (p *removalPass) deleteTop() error {
 	var proof vacancy
 	var top schema.Inode
-	err := p.f.runDelete(p.ctx, func(tx *txn.Tx) error {
-		if err := p.end(tx); err != nil {
+	m := p.f.newMutation(p.ctx, Caller{})
+	err := m.runDelete(func() error {
+		if err := p.end(m.Tx); err != nil {
 			return err
 		}
-		top = schema.DecodeInode(p.top, tx.Get(p.top.Key()))
+		top = schema.DecodeInode(p.top, m.Get(p.top.Key()))
 		if !top.Is(schema.RemovedTreeTop) {
 			return nil // Only damage, or its repair, can leave a record like that.
 		}
-		if err := p.f.requireVacant(p.ctx, tx, p.top, &proof); err != nil {
+		if err := p.f.requireVacant(p.ctx, m.Tx, p.top, &proof); err != nil {
 			return err
 		}
-		id := p.f.trashFor(p.ctx, tx, &top, top.Project)
-		keep := wantsTrash(tx, id)
-		editInode(tx, p.top, func(n *schema.Inode) error {
+		id := p.f.trashFor(p.ctx, m.Tx, &top, top.Project)
+		keep := wantsTrash(m.Tx, id)
+		editInode(m.Tx, p.top, func(n *schema.Inode) error {
 			n.Flags = n.Flags&^schema.RemovedTreeTop | schema.Trashed
 			n.SetFlag(schema.RemovedWithTree|schema.WasTreeTop, !p.isOfBucket)
 			n.Project = id

@@ -585,36 +585,36 @@ func (f *FS) relink(ctx context.Context, past *schema.Inode, dir Ino, name strin
 		// Leftovers go back even into a tree that has been removed around them, which then spares them.
 		c.removal = new(removal)
 	}
-	var d dirChange
-	err := f.run(ctx, func(tx *txn.Tx) error {
-		s := f.getSlot(tx, dir, name)
-		s.isRegained = true
-		if err := f.openDir(tx, c, dir, &d); err != nil {
+	m := f.newMutation(ctx, c)
+	return m.run(func() error {
+		s, err := m.openWithoutID(dir, name)
+		if err != nil {
 			return err
 		}
+		s.isRegained = true
 		if s.Ino == past.Ino && !past.Is(schema.Removed) {
-			return also(tx) // It has been linked there again.
+			return also(m.Tx) // It has been linked there again.
 		}
 		if s.Ino != 0 {
 			mayReplace := replace && s.Kind != Directory && past.Kind != Directory
 			if !mayReplace {
 				return ErrExists
 			}
-			if isKept, err := f.unlinkToTrash(ctx, tx, Caller{}, &d, s); !isKept {
+			if isKept, err := m.unlinkToTrash(s); !isKept {
 				return cmp.Or(err, ErrExists)
 			}
 		}
 		if also != nil {
-			if err := also(tx); err != nil {
+			if err := also(m.Tx); err != nil {
 				return err
 			}
 		}
-		id := d.Project
+		id := s.parent.Project
 		mayCross := past.Is(schema.HasForeignNames) && id != 0
 		if mayCross {
-			f.noteForeignName(tx, past.Ino, schema.NameIn{Dir: dir, Name: name})
+			f.noteForeignName(m.Tx, past.Ino, schema.NameIn{Dir: dir, Name: name})
 		}
-		editInode(tx, past.Ino, func(n *schema.Inode) error {
+		editInode(m.Tx, past.Ino, func(n *schema.Inode) error {
 			if !n.IsPlacedAs(past) {
 				return ErrStale
 			}
@@ -656,11 +656,7 @@ func (f *FS) relink(ctx context.Context, past *schema.Inode, dir Ino, name strin
 			n.MarkLinked()
 			return nil
 		})
-		f.setSlot(tx, Caller{}, s, past.Link())
-		return f.touchDir(ctx, tx, &d, subdirs(past.Kind))
+		m.setName(s, schema.Entry{Link: past.Link()})
+		return nil
 	})
-	if err != nil {
-		return err
-	}
-	return f.closeDir(ctx, &d)
 }

@@ -442,14 +442,15 @@ func (f *FS) Repair(ctx context.Context, p Problem) (repaired bool, err error) {
 			return false, err
 		}
 	}
-	err = f.run(f.begin(ctx, Caller{}), func(tx *txn.Tx) error {
-		n := schema.DecodeInode(p.Ino, tx.Get(p.Ino.Key()))
+	m := f.newMutation(f.begin(ctx, Caller{}), Caller{})
+	err = m.run(func() error {
+		n := schema.DecodeInode(p.Ino, m.Get(p.Ino.Key()))
 		if repaired = n.Ctime == p.ctime; !repaired {
 			return nil
 		}
 		if p.name != "" {
-			if s := f.getSlot(tx, p.dir, p.name); s.Ino == p.Ino {
-				f.mendSlot(tx, s, schema.Link{})
+			if s := f.getSlot(m.Tx, p.dir, p.name); s.Ino == p.Ino {
+				m.mendName(s, schema.Link{})
 				n.LinkGeneration++
 				if p.dir == p.Ino { // The inode is put as a whole below.
 					n.EntriesMended(f.now())
@@ -473,23 +474,10 @@ func (f *FS) Repair(ctx context.Context, p Problem) (repaired bool, err error) {
 			n.Parent, n.Name = found.Ino, []byte(name)
 			n.Flags &^= schema.Removed | schema.Nameless
 			n.MarkLinked()
-			f.mendSlot(tx, f.getSlot(tx, found.Ino, name), n.Link())
+			m.mendName(f.getSlot(m.Tx, found.Ino, name), n.Link())
 		}
-		tx.Put(p.Ino.Key(), n.Encode())
+		m.Put(p.Ino.Key(), n.Encode())
 		return nil
 	})
 	return repaired && err == nil, err
-}
-
-// mendSlot is setSlot for a repair. It moves the directory's times, by which clients judge the listings that they
-// have cached. Unlike openDir and touchDir it refuses nothing, since the directory may be removed, or lost too.
-func (f *FS) mendSlot(tx *txn.Tx, s *slot, to schema.Link) {
-	f.setSlot(tx, Caller{}, s, to)
-	if tx.Get(s.dir.Key()) == nil {
-		return
-	}
-	mergeInode(tx, s.dir, func(dir *schema.Inode) error {
-		dir.EntriesMended(f.now())
-		return nil
-	})
 }

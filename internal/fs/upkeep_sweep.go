@@ -38,7 +38,6 @@ func (f *FS) later(free func(context.Context) error) {
 }
 
 func (f *FS) reap(r garbage) {
-	f.release(r.extents)
 	if r.records != 0 {
 		f.later(func(ctx context.Context) error { return f.dropGarbage(ctx, r) })
 	}
@@ -46,7 +45,6 @@ func (f *FS) reap(r garbage) {
 
 // reapNow is reap for upkeep, which must leave the reapers to the deletes of clients.
 func (f *FS) reapNow(ctx context.Context, r garbage) error {
-	f.release(r.extents)
 	if r.records == 0 {
 		return nil
 	}
@@ -110,18 +108,10 @@ func (f *FS) dropRecords(ctx context.Context, ino Ino) error {
 				plain = append(plain, key)
 			}
 		}
-		freed := make([]schema.Extents, len(plain))
-		var dropped []schema.Extents
-		err := f.byLeaf(ctx, plain, func(tx *txn.Tx, i int) error {
-			tx.Edit(plain[i], func(old []byte) ([]byte, error) {
-				if _, kind, _ := schema.ParseKey(plain[i]); kind == schema.ChunkRecord {
-					freed[i] = schema.DecodeChunk(schema.KeyOffset(plain[i]), old).Stored()
-				}
-				return nil, nil
-			})
+		err := f.byLeaf(ctx, plain, func(m *mutation, i int) error {
+			m.put(plain[i], nil)
 			return nil
-		}, func(i int) { dropped = append(dropped, freed[i]) })
-		f.release(schema.JoinChunks(dropped))
+		}, nil)
 		return cmp.Or(err, parts.Wait())
 	})
 }
@@ -210,9 +200,9 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 	for i, r := range expired {
 		keys[i] = r.Key
 	}
-	err := f.byLeaf(ctx, keys, func(tx *txn.Tx, i int) error {
-		if bytes.Equal(tx.Get(keys[i]), expired[i].Value) {
-			tx.Put(keys[i], nil)
+	err := f.byLeaf(ctx, keys, func(m *mutation, i int) error {
+		if bytes.Equal(m.Get(keys[i]), expired[i].Value) {
+			m.Put(keys[i], nil)
 		}
 		return nil
 	}, nil)
@@ -258,8 +248,8 @@ func (f *FS) claimNamed(ctx context.Context, inodes []schema.Inode, other func(I
 		other(n.Ino)
 	}
 	slices.SortFunc(named, bytes.Compare)
-	return f.byLeaf(ctx, named, func(tx *txn.Tx, i int) error {
-		tx.Edit(named[i], func(old []byte) ([]byte, error) {
+	return f.byLeaf(ctx, named, func(m *mutation, i int) error {
+		m.Edit(named[i], func(old []byte) ([]byte, error) {
 			if old == nil {
 				return nil, nil
 			}
@@ -385,12 +375,4 @@ func (f *FS) sweepUpload(ctx context.Context, r txn.Record, now Time) error {
 		return err
 	}
 	return ignoring(f.abort(txn.WithoutRequest(ctx), bucket, id), ErrNoUpload)
-}
-
-func (f *FS) release(list schema.Extents) {
-	for _, e := range schema.Extents(nil).Join(list...) {
-		if e.Inline == nil {
-			f.data.Release(e.Ref)
-		}
-	}
 }

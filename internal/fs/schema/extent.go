@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"shoal/internal/codec"
+	"shoal/internal/keyspace"
 	"shoal/internal/stripe"
 	"shoal/internal/txn"
 )
@@ -32,6 +33,12 @@ func (i Ino) ChunkKey(offset int64) []byte { return i.Numbered(ChunkRecord, chun
 // ChunkSpan bounds the records of the chunks that [from, to) touches. The last chunk comes first.
 func (i Ino) ChunkSpan(from, to int64) (first, end []byte) {
 	return i.Numbered(ChunkRecord, chunkNumber(to+ChunkSize-1)+1), i.Numbered(ChunkRecord, chunkNumber(from)+1)
+}
+
+// IsChunkKey reports whether any key of the tree is that of a chunk.
+func IsChunkKey(key []byte) bool {
+	const size = InodeKeySize + 1 + 8
+	return len(key) == size && key[0] == keyspace.Inodes && key[InodeKeySize] == ChunkRecord
 }
 
 func ChunkStart(offset int64) int64 { return offset - offset%ChunkSize }
@@ -94,6 +101,35 @@ func (list Extents) Overlay(top Extents) (result Extents) {
 		at = e.End()
 	}
 	return append(result, list.Within(at, MaxFileSize)...)
+}
+
+// Without returns the stored bytes of list that kept does not point at. It aliases no record.
+func (list Extents) Without(kept Extents) (lost Extents) {
+	for _, e := range list {
+		if e.Inline != nil {
+			continue
+		}
+		for len(kept) > 0 && kept[0].End() <= e.Offset {
+			kept = kept[1:]
+		}
+		at := e.Offset
+		for _, k := range kept {
+			if k.Offset >= e.End() {
+				break
+			}
+			if !k.PointsInto(stripe.Piece{Offset: e.Offset, Ref: e.Ref}) {
+				continue
+			}
+			if at < k.Offset {
+				lost = append(lost, e.Within(at, k.Offset))
+			}
+			at = k.End()
+		}
+		if at < e.End() {
+			lost = append(lost, e.Within(at, e.End()))
+		}
+	}
+	return lost
 }
 
 // Join appends extents, as one with the last where the stored bytes run on.
