@@ -3,6 +3,7 @@ package lock
 import (
 	"cmp"
 	"context"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ const (
 	xidsPerUpdate = 1 << 10
 	// xidReach is how far from the stored count a sender's next connection may begin. It
 	// allows for calls that were lost, and for old ones that are sent again.
-	xidReach = 1 << 14
+	xidReach = 1 << 13
 
 	// A connection also stores its sender's count if it has not done so for senderRefresh.
 	senderRefresh = time.Minute
@@ -54,9 +55,19 @@ func newKnownSenders() *otter.Cache[clientConnection, sender] {
 }
 
 // lead returns how far xid is ahead of the sender's count, which wraps round.
-func (s sender) lead(xid uint32) int { return int(int32(xid - s.xid)) }
+// Linux sends that count in its processor's byte order, so both are tried.
+func (s sender) lead(xid uint32) int {
+	bigEndian := int(int32(xid - s.xid))
+	littleEndian := int(int32(bits.ReverseBytes32(xid) - bits.ReverseBytes32(s.xid)))
+	if abs(bigEndian) < abs(littleEndian) {
+		return bigEndian
+	}
+	return littleEndian
+}
 
-func (s sender) distance(xid uint32) int { return max(s.lead(xid), -s.lead(xid)) }
+func (s sender) distance(xid uint32) int { return abs(s.lead(xid)) }
+
+func abs(n int) int { return max(n, -n) }
 
 // continuedBy returns the id of the sender whose count xid continues, or 0.
 func (list senders) continuedBy(xid uint32) uint32 {

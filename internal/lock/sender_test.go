@@ -53,7 +53,7 @@ func TestEachSenderKeepsItsOwnOwnersAsItCountsAndReconnects(t *testing.T) {
 
 func TestSendersAreBoundedAndOnlyThoseWithoutLocksAreForgotten(t *testing.T) {
 	run(t, 1, func(w *world) {
-		const apart, limit = 1 << 20, 80
+		const apart, limit = 0x01010101, 80 // far apart in either byte order
 		f := w.start().tending()
 		w.set(f, w.lockOnNewConnection(f, 0), true)
 		for n := uint32(1); n < limit; n++ {

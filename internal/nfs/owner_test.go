@@ -2,6 +2,7 @@ package nfs
 
 import (
 	"log/slog"
+	"math/bits"
 	"net"
 	"net/netip"
 	"strings"
@@ -112,7 +113,7 @@ func (c nlmClient) onOwnMount(r nlmRequest) nlmRequest {
 	return r
 }
 
-// A hiddenMachine has the same name and address as every other, and counts its xids as Linux does.
+// A hiddenMachine has the same name and address as every other, and counts its xids as Linux does on x86.
 type hiddenMachine struct {
 	nlmClient
 	cluster *testCluster
@@ -132,13 +133,13 @@ func (m *hiddenMachine) reconnect(frontend int) {
 
 func (m *hiddenMachine) ask(r nlmRequest) nlmStatus {
 	m.xid++
-	m.XID = m.xid
+	m.XID = bits.ReverseBytes32(m.xid)
 	return m.nlmClient.ask(r)
 }
 
 func TestMachinesOfOneNameExcludeEachOtherBehindAProxyThatHidesThem(t *testing.T) {
 	c, _, _, whole := lockFixture(t, 0)
-	first, second := c.hiddenMachine(0, 1<<20), c.hiddenMachine(1, 1<<30)
+	first, second := c.hiddenMachine(0, 0x30c64d97), c.hiddenMachine(1, 0xd1d71e07)
 	equal(t, first.ask(first.onOwnMount(whole)), nlmOK)
 	equal(t, second.ask(second.onOwnMount(whole)), nlmDenied)
 
@@ -156,7 +157,7 @@ func TestMachinesOfOneNameExcludeEachOtherBehindAProxyThatHidesThem(t *testing.T
 
 func TestAMachineKeepsItsLockThroughManyRefusedCallsAndAFailover(t *testing.T) {
 	c, _, rival, whole := lockFixture(t, 0)
-	holder := c.hiddenMachine(0, 1<<20)
+	holder := c.hiddenMachine(0, 0x30c64d97)
 	equal(t, holder.ask(whole), nlmOK)
 	for range 40 {
 		holder.xid += 1000
@@ -170,7 +171,7 @@ func TestAMachineKeepsItsLockThroughManyRefusedCallsAndAFailover(t *testing.T) {
 func TestALockFromBeforeSendersWereListedCanBeReleased(t *testing.T) {
 	c, _, rival, whole := lockFixture(t, 0)
 	equal(t, c.firstLockerAt(0, "127.0.0.3").ask(whole), nlmOK)
-	equal(t, c.hiddenMachine(1, 1<<20).ask(whole.as(nlmUnlock)), nlmOK)
+	equal(t, c.hiddenMachine(1, 0x30c64d97).ask(whole.as(nlmUnlock)), nlmOK)
 	equal(t, rival.ask(whole), nlmOK)
 }
 

@@ -36,11 +36,13 @@ One record lists the senders that share a host name and addresses, each with an 
 The id goes into the owner's number. So the machines are separate owners, and get right answers instead of errors: they share locks, wait for each other, and cannot release each other's.
 Clients that do not look like Linux keep the old numbers, since they may start their xids again on each connection. It waits for the feature `nlm-senders`.
 
+**A wrong guess.** The first version passed every Go test, and under Linux lost track of a machine at each reconnection. Linux sends its count in the processor's byte order, so on x86 xids go up in steps of 2²⁴. Both orders are now tried.
+
 **Tests.** `TestMachinesOfOneNameExcludeEachOtherBehindAProxyThatHidesThem` and the two after it, and `lock/sender_test.go`. `test/locks/run.sh twins` has two Linux 6.1 machines with one name behind a NAT.
 One holds a lock through 320 idle seconds, and then both keep counters and an sqlite database while front-ends are killed.
 
 **Cost.** One more commit for an NLM connection's first call, and then for one call in each minute or each 1,024. The sweep reads all the holdings once a minute. The 81st machine of one name gets ENOLCK.
-A machine that gives up over 15,000 calls in a row before any reaches the cluster is taken for a new one. Its old locks then stay until they are broken, or it reboots.
+A machine that gives up over 7,000 calls in a row before any reaches the cluster is taken for a new one. Its old locks then stay until they are broken, or it reboots.
 
 ## What no server can tell: xids that meet
 
@@ -50,7 +52,7 @@ A holds a shared lock, and has closed its idle connection. A new connection asks
 - Run 2: it is B, whose count happens to stand there. It must be denied.
 
 The bytes are the same. They are also the same for an xid that is further on, since A may have given up calls that never arrived, or a little behind, since A may send an old call again.
-The cluster draws the line at 16,384 either way, which two random counts cross once in 131,072 pairs. A copy of a running machine's memory has the very same count.
+The cluster draws the line at 8,192 either way, in either byte order, which two random counts cross once in 131,072 pairs. A copy of a running machine's memory has the very same count.
 
 ## What no server can tell: whose reboot it was
 
