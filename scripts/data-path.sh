@@ -1,12 +1,12 @@
 #!/bin/bash
-# Measures what a byte costs at the full width of a stripe, beside the floor.
+# Measures what a byte costs at the full width of a stripe, and the rates, beside their rooflines.
 #
 #   scripts/data-path.sh [OPTION...] [NAME=SUBJECT...]
 #
 # A SUBJECT is "." for this tree, a git ref or a shoal binary. The default is:
 # reference=0f42d24 current=.
 #
-#   --rows LIST       default "floor checkpoint s3 reads readers single small enclosure"
+#   --rows LIST       default all of these
 #                       floor       a bare relay, and one bare TCP stream (test/floor)
 #                       checkpoint  48 NFS writers save a checkpoint, and restore it
 #                       s3          the same over S3
@@ -15,6 +15,12 @@
 #                       single      one NFS client, with 16 transfers of 1 MiB in flight
 #                       small       the same with writes of 64 KiB, and a quarter of the size
 #                       enclosure   the ceiling of one, on half of the cores (test/flood)
+#                     The rest run the training cycle by test/shaped, at sizes of their own:
+#                       mixed       one front-end saves beside 5 GB/s of reads; it needs 32 cores
+#                       steady      16 front-ends, and a link of 30 MB/s to each enclosure
+#                       uneven      half of those at 40% and half at 160%, drawn every 0.5 s
+#                       steady-unmarked, uneven-unmarked    the switch has no priority class
+#                       throttled, frozen                   one server, in mid-checkpoint
 #   --unstable        let NFS writes wait for COMMIT, as those of `shoal mount` do
 #   --runs N          runs of each subject, taken in turn (default 3)
 #   --gib N           size of a checkpoint, and of the single file (default 4)
@@ -23,12 +29,12 @@
 #   --cores LIST      pin nodes and load to these cores, as for taskset
 #   --dir DIR         put the drives under DIR (default /dev/shm)
 #
-# This tree's `shoal bench` loads every subject, and each row gets a new cluster
-# with two front-ends. CPU is that of front-ends, servers and enclosures. The table
+# This tree's `shoal bench` loads every subject, and each row gets a new cluster.
+# Every byte is checked. CPU is that of front-ends, servers and enclosures. The table
 # gives the median, then every run, then the last subject against the first and
-# against the floor.
+# against the roofline.
 #
-# Needs Go, git, jq, curl, ip, unshare, and 20 GB of memory.
+# Needs Go, git, jq, curl, ip, tc, unshare, Python, and 20 GB of memory.
 set -euo pipefail
 
 repo=$(cd "$(dirname "$0")/.." && pwd)
@@ -41,7 +47,8 @@ if [[ $(<$congestion) != reno ]]; then
 	exec unshare --map-root-user --net sh -c "ip link set lo up && echo reno >$congestion && exec \"\$@\"" sh "$0" "$@"
 fi
 
-rows='floor checkpoint s3 reads readers single small enclosure' runs=3 gib=4 seconds=3 enclosures=24 cores='' dir=/dev/shm
+rows='floor checkpoint s3 reads readers single small enclosure mixed steady uneven steady-unmarked uneven-unmarked throttled frozen'
+runs=3 gib=4 seconds=3 enclosures=24 cores='' dir=/dev/shm
 subjects=() bench_flags=()
 
 die() { echo "data-path.sh: $*" >&2; exit 1; }
@@ -73,8 +80,8 @@ row_readers() { bench read --files 12000 --shards 1 --readers 800 --patterns sam
 row_single() { single $((gib * 1024)); }
 row_small() { single $((gib * 256)) --write-size 64KiB; }
 
-# row_enclosure BINARY: it needs no cluster. The load has the other half of the cores.
-row_enclosure() {
+# own_enclosure BINARY: it needs no cluster. The load has the other half of the cores.
+own_enclosure() {
 	local range all
 	for range in $(taskset -cp $$ | sed 's/.*: //; s/,/ /g'); do all+=($(seq "${range%-*}" "${range#*-}")); done
 	local half=$((${#all[@]} / 2)) IFS=,
@@ -92,6 +99,23 @@ single() {
 fabric_reads() {
 	curl -sf --noproxy '*' "$(jq -r '.frontends[1].admin' "$cluster")/metrics" |
 		awk '$1 == "shoal_fabric_ops_total{verb=\"read\"}" { print $2 }'
+}
+
+# ---- The rows that start a cluster of their own, from $binary.
+
+cycle() { "$repo/test/shaped/run.py" --dir "$work" --loader "$work/shoal" "$@" --files 500 --shards 4 --shard-size 16MiB --interval 1s; }
+shaped() { cycle --link 30 "$@" "$binary" -- --rounds 1 --writers 400 --size 3GiB --small-files 8; }
+struck() { cycle --enclosures 8 --frontends 4 --ignore-mark --fault "$1" "$binary" -- --rounds 2 --writers 200 --size 2GiB; }
+
+own_steady() { shaped; }
+own_uneven() { shaped --swing 0.6 --seed "$run"; }
+own_steady-unmarked() { shaped --ignore-mark; }
+own_uneven-unmarked() { shaped --swing 0.6 --seed "$run" --ignore-mark; }
+own_throttled() { struck throttled-server; }
+own_frozen() { struck frozen-server; }
+own_mixed() {
+	cycle --frontends 1 --frontend-cores 0-11 --enclosure-cores 12-23 --load-cores 24-31 "$binary" -- \
+		--rounds 2 --writers 25 --size 4GiB --stream-rate 5GB --readers 400
 }
 
 # ---- The subjects.
@@ -134,19 +158,20 @@ stop_cluster() {
 
 # take NAME ROW: records one run.
 take() {
-	local figures
+	local figures binary=$work/subjects/$1
 	echo "run $run of $runs: $2, $1" >&2
-	case $2 in
-	floor | enclosure) figures=$("row_$2" "$work/subjects/$1") ;;
-	*) start_cluster "$work/subjects/$1" && figures=$("row_$2") ;;
-	esac 2>"$work/log" || die "$2 failed for $1: $(tail -n 5 "$work/log")"
+	if declare -F "own_$2" >/dev/null; then
+		figures=$("own_$2" "$binary")
+	else
+		{ [[ $2 == floor ]] || start_cluster "$binary"; } && figures=$("row_$2")
+	fi 2>"$work/log" || die "$2 failed for $1: $(tail -n 5 "$work/log")"
 	jq -c --arg subject "$1" --arg row "$2" '{$subject, $row, figures: .}' <<<"$figures" >>"$work/results"
 	stop_cluster
 }
 
 # ---- The table.
 
-# Each line is: row, figure, the floor's figure or "-", label.
+# Each line is: row, figure, the roofline's figure (the floor's, or the row's own) or "-", label.
 lines='
 checkpoint save_cpu_s_per_gb checkpoint_cpu_s_per_gb CPU-seconds for a GB of checkpoint, NFS
 checkpoint save_frontend_cpu_s_per_gb - ...in front-ends
@@ -187,7 +212,28 @@ single reads_per_mib - Fabric reads for a MiB, of strips and metadata
 small reads_per_mib - ...written in pieces of 64 KiB
 single write_mb_per_s stream_mb_per_s One NFS writer, MB/s
 small write_mb_per_s stream_mb_per_s ...in pieces of 64 KiB
-single read_mb_per_s stream_mb_per_s One NFS reader, MB/s'
+single read_mb_per_s stream_mb_per_s One NFS reader, MB/s
+mixed stall_mb_per_s - One front-end beside 5 GB/s of reads: checkpoint, MB/s
+mixed stream_p99_during_ms - ...p99 of those reads, ms
+mixed read_p99_during_ms - ...p99 of samples, ms
+steady stall_mb_per_s roofline_mb_per_s Steady links: checkpoint, MB/s
+steady read_p99_during_ms - ...p99 of samples while saving, ms
+steady read_p99_after_ms - ...and while restoring
+steady stored_to_written - ...bytes stored for each one written
+uneven stall_mb_per_s roofline_mb_per_s Uneven links: checkpoint, MB/s
+uneven read_p99_during_ms - ...p99 of samples while saving, ms
+uneven read_p99_after_ms - ...and while restoring
+uneven stored_to_written - ...bytes stored for each one written
+steady-unmarked stall_mb_per_s roofline_mb_per_s Steady links, mark ignored: checkpoint, MB/s
+steady-unmarked read_p99_during_ms - ...p99 of samples while saving, ms
+steady-unmarked read_p99_after_ms - ...and while restoring
+steady-unmarked stored_to_written - ...bytes stored for each one written
+uneven-unmarked stall_mb_per_s roofline_mb_per_s Uneven links, mark ignored: checkpoint, MB/s
+uneven-unmarked read_p99_during_ms - ...p99 of samples while saving, ms
+uneven-unmarked read_p99_after_ms - ...and while restoring
+uneven-unmarked stored_to_written - ...bytes stored for each one written
+throttled last_stall_s - Stall with a server throttled to 2.5 MB/s, s
+frozen last_stall_s - ...with a frozen one'
 
 table() {
 	jq -rs --arg lines "$lines" '
@@ -199,11 +245,11 @@ table() {
 		. as $runs
 		| def runs($subject; $row; $figure): [$runs[] | select(.subject == $subject and .row == $row) | .figures[$figure] | numbers];
 		$ARGS.positional as $subjects
-		| (["Median (runs)"] + $subjects + ["Floor", "Last / first", "Last / floor"] | line, (map("---") | line)),
+		| (["Median (runs)"] + $subjects + ["Roofline", "Last / first", "Last / roofline"] | line, (map("---") | line)),
 		  ( $lines | split("\n")[] | split(" ") | select(length > 3) as [$row, $figure, $floor]
 		  | (.[3:] | join(" ")) as $title
 		  | [runs($subjects[]; $row; $figure)] as $all | select($all[0] | length > 0)
-		  | runs("machine"; "floor"; $floor) as $least
+		  | (runs("machine"; "floor"; $floor) + [runs($subjects[0]; $row; $floor)[0] | select($floor | startswith("roofline"))]) as $least
 		  | [$title, ($all[], $least | cell), ($all[-1] | against($all[0]), against($least))]
 		  | line )
 	' "$work/results" --args "${subjects[@]%%=*}"
@@ -212,7 +258,7 @@ table() {
 # ---- The comparison.
 
 for tool in go git jq curl; do command -v $tool >/dev/null || die "install $tool first"; done
-for row in $rows; do declare -F "row_$row" >/dev/null || die "there is no row '$row'"; done
+for row in $rows; do [[ $(declare -F "row_$row" "own_$row") ]] || die "there is no row '$row'"; done
 
 work=$(mktemp -d "$(realpath "$dir")/shoal-data-path.XXXXXX")
 cluster=$work/cluster/cluster.json

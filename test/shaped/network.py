@@ -1,0 +1,80 @@
+"""Machines as network namespaces behind one switch, whose links can be held to a rate."""
+
+import os
+import random
+import subprocess
+import time
+
+MTU = 9000
+BUFFER_SECONDS = 0.5  # of each class of a port, at the rate that it was first given
+EXPEDITED = "0xb8"  # the type of service that stands for DSCP 46
+
+
+def batch(prefix, program, commands):
+    subprocess.run([*prefix, program, "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
+
+
+class Loopback:
+    """Stands for every machine when there is no network."""
+
+    address, clients, enter = "127.0.0.1", "127.0.0.0/8", []
+
+
+class Machine:
+    """A namespace with a link to the switch, which is the caller's own namespace."""
+
+    clients = "10.88.0.0/16"
+
+    def __init__(self, number):
+        self.port, self.address, gateway = f"port{number}", f"10.88.{number}.2", f"10.88.{number}.1"
+        holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
+        while os.readlink(f"/proc/{holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
+            time.sleep(0.001)
+        self.enter = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
+        batch([], "ip", [
+            f"link add {self.port} up mtu {MTU} type veth peer eth0 mtu {MTU} netns {holder.pid}",
+            f"addr add {gateway}/24 dev {self.port}",
+        ])
+        batch(self.enter, "ip", [
+            "link set lo up",
+            "link set eth0 up",
+            f"addr add {self.address}/24 dev eth0",
+            f"route add default via {gateway}",
+        ])
+
+    def limit(self, mb_per_s, honours_mark, tcp_port=None):
+        """Holds each direction of the link to a rate, or only the traffic of one TCP port."""
+        for prefix, device, side in ([], self.port, "dport"), (self.enter, "eth0", "sport"):
+            chosen = f"match ip {side} {tcp_port} 0xffff" if tcp_port else "match u32 0 0"
+            commands = [f"qdisc add dev {device} root handle 1: htb direct_qlen 100000", *classes(device, mb_per_s)]
+            commands += [f"qdisc add dev {device} parent 1:{n} bfifo limit {mb_per_s * BUFFER_SECONDS * 1e6:.0f}" for n in (2, 3)]
+            if honours_mark:
+                commands.append(f"filter add dev {device} protocol ip prio 1 u32 {chosen} match ip tos {EXPEDITED} 0xfc flowid 1:2")
+            commands.append(f"filter add dev {device} protocol ip prio 2 u32 {chosen} flowid 1:3")
+            batch(prefix, "tc", commands)
+
+
+def classes(device, mb_per_s):
+    """Returns the commands that set a port's rate. Class 2 goes strictly before class 3."""
+    ceiling = f"ceil {mb_per_s}mbps burst 128k cburst 128k quantum 65000"
+    whole = f"class replace dev {device} parent 1: classid 1:1 htb rate {mb_per_s}mbps {ceiling}"
+    return [whole] + [f"class replace dev {device} parent 1:1 classid 1:{n} htb rate {mb_per_s / 100}mbps prio {n} {ceiling}" for n in (2, 3)]
+
+
+def start_switch():
+    batch([], "ip", ["link set lo up"])
+    with open("/proc/sys/net/ipv4/ip_forward", "w") as setting:
+        setting.write("1")
+
+
+def keep_uneven(machines, mb_per_s, swing, period, seed):
+    """Makes half of the links into the machines slower, and half quicker, so that their sum stays.
+
+    The halves are drawn afresh in each period. Links change in threes, as if they shared a host.
+    """
+    dice = random.Random(seed)
+    factors = [1 - swing, 1 + swing] * (len(machines) // 6)
+    while True:
+        dice.shuffle(factors)
+        batch([], "tc", [command for n, m in enumerate(machines) for command in classes(m.port, mb_per_s * factors[n // 3])])
+        time.sleep(period)
