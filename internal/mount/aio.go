@@ -22,15 +22,36 @@ type aioRequest struct {
 	_, flags   uint32
 	command, _ uint16
 	descriptor uint32
-	// For aioWriteVector, buffer and length are those of an array of spans.
+	// For a vector, buffer and length are those of an array of spans.
 	buffer, length, offset uint64
 	_, _                   uint64
 }
 
-const aioWrite, aioWriteVector = 1, 8
+const aioRead, aioWrite, aioReadVector, aioWriteVector = 0, 1, 7, 8
 
 // A span is a piece of another process's memory, and is laid out as struct iovec.
-type span struct{ _, length uint64 }
+type span struct{ address, length uint64 }
+
+func (s span) overlaps(other span) bool {
+	return s.address < other.address+other.length && other.address < s.address+s.length
+}
+
+func (r aioRequest) buffers(thread uint32) []span {
+	if r.command == aioReadVector || r.command == aioWriteVector {
+		return readArray[span](thread, r.buffer, r.length)
+	}
+	return []span{{r.buffer, r.length}}
+}
+
+// readBuffersOfBatch returns those that the reads of an io_submit are to fill.
+func readBuffersOfBatch(thread uint32, count, list uint64) (buffers []span) {
+	for _, r := range readBatch(thread, count, list) {
+		if r.command == aioRead || r.command == aioReadVector {
+			buffers = append(buffers, r.buffers(thread)...)
+		}
+	}
+	return buffers
+}
 
 // flagsOfBatch returns RWF_APPEND or RWF_NOAPPEND if a WRITE has that flag, or else 0.
 func (fs *fileSystem) flagsOfBatch(n *node, in *fuse.WriteIn, count, list uint64) (flags uint64, areKnown bool) {
@@ -73,12 +94,9 @@ func (r aioRequest) covers(in *fuse.WriteIn) bool {
 	if in.Offset < r.offset {
 		return false
 	}
-	length := r.length
-	if r.command == aioWriteVector {
-		length = 0
-		for _, s := range readArray[span](in.Pid, r.buffer, r.length) {
-			length += s.length
-		}
+	var length uint64
+	for _, s := range r.buffers(in.Pid) {
+		length += s.length
 	}
 	return in.Offset+uint64(in.Size) <= r.offset+length
 }

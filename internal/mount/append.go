@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -27,28 +28,59 @@ const (
 	atEnd
 	// intoHole is for one that may be of either kind. It goes to its offset, but fails rather than replace any bytes.
 	intoHole
+	// nowhere is for one whose call is an append, although it lies beyond the end.
+	nowhere
 )
+
+var errUnplaced = errors.New("a direct write was refused, since it cannot be told whether it is an append")
+
+// unseenCall stands for the system call of a thread that the mount may not trace.
+const unseenCall = -1
 
 // placementOf is the one reason to look at a writer's system call. FUSE passes only the flags of the open file, so a write
 // with RWF_APPEND comes as a plain one at the kernel's size. To send all those intoHole would need no look. But then
 // ranks that each save one small file would fail, and so would any program that overwrites what another has just added.
-func (fs *fileSystem) placementOf(n *node, in *fuse.WriteIn) placement {
-	kernel := n.inKernel()
+func (fs *fileSystem) placementOf(f *openFile, in *fuse.WriteIn) placement {
+	kernel := f.node.inKernel()
 	hasAppendFlag := in.Flags&syscall.O_APPEND != 0
 	isBeforeEnd := in.Offset < kernel.leastEnd
 	if isBeforeEnd && !hasAppendFlag {
 		return atOffset
 	}
-	flags, areKnown := fs.flagsOfCall(n, in)
+	call, arguments := callOf(in.Pid)
+	flags, areKnown := fs.flagsOfCall(f.node, in, call, arguments)
+	mayAppend := flags&unix.RWF_NOAPPEND == 0 && (areKnown || !isBeforeEnd)
+	isAtEnd := in.Offset == kernel.minSize || in.Offset == kernel.maxSize
 	switch {
-	case flags&unix.RWF_NOAPPEND != 0 || (isBeforeEnd && !areKnown):
-		return atOffset
-	case flags&unix.RWF_APPEND != 0 || hasAppendFlag:
+	case mayAppend && hasAppendFlag:
 		return atEnd
-	case !areKnown && (in.Offset == kernel.minSize || in.Offset == kernel.maxSize):
+	case flags&unix.RWF_APPEND != 0 && mayBeLinked(in) && in.Offset > kernel.maxSize:
+		return nowhere
+	case flags&unix.RWF_APPEND != 0:
+		return atEnd
+	case isBeforeEnd || !isAtEnd:
+		return atOffset
+	case mayBeLinked(in):
 		return intoHole
+	case areKnown:
+		return atOffset
+	case call == unseenCall && f.hasEmptiedFile.Load(): // Its program is saving the file anew.
+		return atOffset
 	}
-	return atOffset
+	return intoHole
+}
+
+// mayBeLinked reports whether a WRITE may be one of io_uring's that was linked to another request. A thread makes those
+// on its way out of any call, whose flags /proc still shows. It does so only with O_DIRECT, and leaves the others to a worker.
+func mayBeLinked(in *fuse.WriteIn) bool { return in.Flags&syscall.O_DIRECT != 0 }
+
+// noteEmptied is for a truncation to nothing. The kernel sends that of O_TRUNC after the open, and names no open file in it.
+func (r *request) noteEmptied(n *node) {
+	for _, f := range r.fs.files.all() {
+		if f.node == n && f.lockable.Opener == r.caller.Pid {
+			f.hasEmptiedFile.Store(true)
+		}
+	}
 }
 
 // append sends bytes that the kernel believes to go at the WRITE's offset. To the kernel's pages they are like another machine's.
@@ -70,10 +102,10 @@ func (fs *fileSystem) append(ctx context.Context, n *node, cred *nfsclient.Cred,
 }
 
 // flagsOfCall returns those of the system call that a WRITE comes from.
-func (fs *fileSystem) flagsOfCall(n *node, in *fuse.WriteIn) (flags uint64, areKnown bool) {
+func (fs *fileSystem) flagsOfCall(n *node, in *fuse.WriteIn, call int, arguments string) (flags uint64, areKnown bool) {
 	var descriptor, other, count, list uint64
 	var err error
-	switch number, arguments := callOf(in.Pid); number {
+	switch call {
 	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_SENDFILE:
 		_, err = fmt.Sscan(arguments, &descriptor)
 	case unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
@@ -92,19 +124,18 @@ func (fs *fileSystem) flagsOfCall(n *node, in *fuse.WriteIn) (flags uint64, areK
 	return flags, true
 }
 
-// mayComeFrom reports whether a WRITE may belong to its thread's call, which writes to descriptor. A thread makes linked
-// writes of io_uring on its way out of any call. It does so only with O_DIRECT, and leaves the others to a worker.
+// mayComeFrom reports whether a WRITE may belong to its thread's call, which writes to descriptor.
 func (fs *fileSystem) mayComeFrom(n *node, in *fuse.WriteIn, descriptor uint32) bool {
-	return in.Flags&syscall.O_DIRECT == 0 || fs.leadsTo(n, fmt.Sprintf("/proc/%d/fd/%d", in.Pid, descriptor))
+	return !mayBeLinked(in) || fs.leadsTo(n, fmt.Sprintf("/proc/%d/fd/%d", in.Pid, descriptor))
 }
 
-// callOf returns the system call in which a thread waits, or -1 if /proc does not tell.
+// callOf returns the system call in which a thread waits, or unseenCall if /proc does not tell.
 // Most writes pay for it, so it keeps to few system calls itself.
 func callOf(thread uint32) (number int, arguments string) {
 	const patience = time.Second // for a thread that has sent its request, and is about to sleep
 	file, err := unix.Open("/proc/"+strconv.Itoa(int(thread))+"/syscall", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return -1, ""
+		return unseenCall, ""
 	}
 	defer unix.Close(file)
 	var line [256]byte
@@ -123,5 +154,5 @@ func callOf(thread uint32) (number int, arguments string) {
 		}
 		unix.Nanosleep(&unix.Timespec{Nsec: 1}, nil) // It is running, or waiting for this very core.
 	}
-	return -1, ""
+	return unseenCall, ""
 }

@@ -148,6 +148,9 @@ func (r *request) setAttr(n *node, change nfsclient.SetAttr, ifCtime *nfsclient.
 	changed, err := r.client(n.affinity).SetAttr(r.ctx, n.handle, change, ifCtime)
 	n.dropReadAhead()
 	n.observe(changed.After, askedAt)
+	if err == nil && change.Size != nil && *change.Size == 0 {
+		r.noteEmptied(n)
+	}
 	if err == nil && changed.After.Type == 0 {
 		// The call was sent again, and the file has been removed since its first copy took effect.
 		// The kernel would turn a reply without attributes into EIO.

@@ -28,23 +28,43 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	defer fs.countTransfer()()
 	r := fs.beginOrphanable(cancel, &in.InHeader, isForPages(in))
 	defer r.end()
+	read := fs.readForProgram
 	if isForPages(in) {
-		r.node.hasPages.Store(true)
-		r.node.mappers.notePagesRead()
-		defer r.node.pageTraffic.begin(in.Pid, in.Offset, in.Size, true)()
+		read = fs.readPages
 	}
-	askedAt := time.Now()
-	n, err := fs.read(r.ctx, fs.files.get(in.Fh), in.Flags, int64(in.Offset), buffer[:in.Size])
+	count, err := read(r.ctx, fs.files.get(in.Fh), in, buffer[:in.Size])
 	if err != nil {
 		return nil, fs.status(err)
 	}
-	if isForPages(in) {
-		if n < int(in.Size) && in.Offset+uint64(n) < r.node.inKernel().doubtedSize {
-			return nil, fs.status(errKernelIsLong)
-		}
-		r.node.notePagesRead(int64(in.Offset), int64(in.Size), buffer[:n], askedAt)
+	return fuse.ReadResultData(buffer[:count]), fuse.OK
+}
+
+// readForProgram serves a READ that goes round the kernel's pages.
+func (fs *fileSystem) readForProgram(ctx context.Context, f *openFile, in *fuse.ReadIn, p []byte) (int, error) {
+	if fs.readsIntoMapping(in.Pid) {
+		return 0, errPinsMapping
 	}
-	return fuse.ReadResultData(buffer[:n]), fuse.OK
+	return fs.read(ctx, f, in.Flags, int64(in.Offset), p)
+}
+
+func (fs *fileSystem) readPages(ctx context.Context, f *openFile, in *fuse.ReadIn, p []byte) (int, error) {
+	n, offset := f.node, int64(in.Offset)
+	fs.noteHasPages(n)
+	n.mappers.notePagesRead()
+	defer n.pageTraffic.begin(in.Pid, in.Offset, in.Size, true)()
+	askedAt := time.Now()
+	count, err := fs.read(ctx, f, in.Flags, offset, p)
+	isPadded := count < len(p)
+	switch {
+	case err != nil:
+		return 0, err
+	case isPadded && f.hasLostDirectFlag(in.Flags):
+		return 0, errLostDirectFlag
+	case isPadded && in.Offset+uint64(count) < n.inKernel().doubtedSize:
+		return 0, errKernelIsLong
+	}
+	n.notePagesRead(offset, int64(len(p)), p[:count], askedAt)
+	return count, nil
 }
 
 func (fs *fileSystem) read(ctx context.Context, f *openFile, flags uint32, offset int64, p []byte) (int, error) {
@@ -126,8 +146,13 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, origin writebehind
 		return f.node.storePages(ctx, cred, origin, offset, data)
 	}
 	mustSync := in.Flags&syscall.O_DSYNC != 0 || !fs.writesBehind
-	switch fs.placementOf(f.node, in) {
+	switch fs.placementOf(f, in) {
+	case nowhere:
+		return errUnplaced
 	case atEnd:
+		if f.hasLostDirectFlag(in.Flags) {
+			return errLostDirectFlag
+		}
 		mustSync = true
 		err = fs.append(ctx, f.node, cred, origin, in, data)
 	case atOffset:
@@ -139,16 +164,16 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, origin writebehind
 		err = f.sync(ctx)
 	}
 	if err == nil {
-		f.node.endWrite(ctx, in)
+		fs.endWrite(ctx, f.node, in)
 	}
 	return err
 }
 
 // endWrite comes just before a program's write is answered, and the kernel raises its size to the write's end.
-func (n *node) endWrite(ctx context.Context, in *fuse.WriteIn) {
+func (fs *fileSystem) endWrite(ctx context.Context, n *node, in *fuse.WriteIn) {
 	end := in.Offset + uint64(in.Size)
 	if isThroughPages(in) {
-		n.hasPages.Store(true)
+		fs.noteHasPages(n)
 	}
 	n.awaitCorrection(ctx)
 	n.editKernelView(func(k *kernelView) {

@@ -65,6 +65,8 @@ type fileSystem struct {
 	killed [64]atomic.Uint32
 	// mappableFiles counts those that are open for both reading and writing.
 	mappableFiles atomic.Int64
+	// mappedNodes counts the nodes that have such a file, and pages in the kernel.
+	mappedNodes atomic.Int64
 	// transfers counts the reads, writes and last closes that are being served.
 	transfers atomic.Int64
 	// withoutBacklogAt is the nfsclient.Date at which the kernel was last known to hold none back. See drainedAt.

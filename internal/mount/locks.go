@@ -90,10 +90,7 @@ func (r *request) setLock(f *openFile, want locks.Request) error {
 	// This may give up a lock under which mapped pages were written, perhaps through another
 	// open file: flock needs no right to write. Only a cached file that nobody here can write keeps its pages.
 	if want.Mode != lock.Exclusive && (f.writable || fs.cache == 0 || f.node.mappableFiles.Load() > 0) {
-		if err := fs.dropPages(r.ctx, f.node); err != nil {
-			return err
-		}
-		if err := fs.awaitWriteBacks(r.ctx, f.node); err != nil {
+		if err := fs.collectPages(r.ctx, f.node); err != nil {
 			return err
 		}
 	}

@@ -45,10 +45,12 @@ type node struct {
 	mappers mappers
 	// mappableFiles counts its files that are open for both reading and writing, even by programs that the mount cannot see.
 	mappableFiles atomic.Int32
-	twins         *twins.File
-	ownChanges    ownChanges
-	pageTraffic   pageTraffic
-	search        searchRights
+	// countsAsMapped is for recountMapped, and is under mu.
+	countsAsMapped bool
+	twins          *twins.File
+	ownChanges     ownChanges
+	pageTraffic    pageTraffic
+	search         searchRights
 	// raising is held by raiseKernelSize, and correcting by correctKernel.
 	raising, correcting *semaphore.Weighted
 	// releaseWrites ends the latest hold on correcting, unless that has ended already.

@@ -31,6 +31,11 @@ type openFile struct {
 	// fsync and close of this open file, so a child's close cannot swallow it.
 	opened writebehind.Mark
 
+	// hasEmptiedFile says that its opener has truncated the file to nothing, as with O_TRUNC.
+	hasEmptiedFile atomic.Bool
+	// needsDirectFlag says that only O_DIRECT keeps it out of the kernel's pages. See direct.go.
+	needsDirectFlag bool
+
 	// kernelAtFailure is what the kernel had when a write last failed, or nil. See truncate.go.
 	kernelAtFailure atomic.Pointer[kernelView]
 
@@ -133,6 +138,8 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 	f := &openFile{node: n, cred: r.credential(), writable: isWritable(flags), opened: n.writes.Mark()}
 	f.readable = flags&syscall.O_ACCMODE != syscall.O_WRONLY
 	f.appends = flags&syscall.O_APPEND != 0
+	f.hasEmptiedFile.Store(flags&syscall.O_TRUNC != 0)
+	f.needsDirectFlag = flags&syscall.O_DIRECT != 0 && f.isMappable() && (fs.mapsDirectFiles || f.appends)
 	f.reads = readahead.New(func(ctx context.Context, offset int64, p []byte) (int, error) {
 		return fs.fetch(ctx, f, offset, p)
 	}, fs.readBudget)
@@ -145,6 +152,7 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 		}
 		fs.mappableFiles.Add(1)
 		n.mappableFiles.Add(1)
+		fs.recountMapped(n)
 		f.mapper = n.mappers.add(r.caller.Pid, fs.pool.Now())
 		if fs.copiesWriteBacks && !fs.holdAnchor() {
 			fs.endMappable(f)
@@ -331,6 +339,7 @@ func (fs *fileSystem) endMappable(f *openFile) {
 	n.mappers.remove(f.mapper)
 	n.twins.Release()
 	n.mappableFiles.Add(-1)
+	fs.recountMapped(n)
 	fs.mappableFiles.Add(-1)
 	fs.dropIdleAnchor(false)
 }

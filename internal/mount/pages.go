@@ -145,7 +145,8 @@ func (n *node) removePatch(p *patch) {
 func (fs *fileSystem) dropPages(ctx context.Context, n *node) error {
 	began := time.Now()
 	err := fs.dropRange(ctx, n, 0, 0)
-	if err == nil {
+	// A page that was read before a write may still be on its way back, and that write must not take it for gone.
+	if err == nil && !fs.mayHaveLateWriteBacks(n) {
 		n.pageTraffic.forgetReadsBefore(began)
 	}
 	return err

@@ -2,8 +2,11 @@ package mount
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -15,22 +18,95 @@ import (
 //
 // So a program that has a file of this mount, or of another, mapped for writing reads the files that it then opens
 // through the kernel's pages. It copies from those, and a page that has been dropped is faulted in again.
+// Any other read into a mapping of this mount is refused, if the mount can see its call.
 
-// mapsForWriting is false for a process that the mount may not look at. It may wait for the write-back
-// of the process's pages.
-func (fs *fileSystem) mapsForWriting(thread uint32) bool {
-	if fs.mappableFiles.Load() == 0 {
+var errPinsMapping = errors.New("a read straight into a shared mapping was refused, since its bytes could be lost; " +
+	"read into a buffer, or open the source after mapping, read-only and without O_DIRECT")
+
+// noteHasPages must come before the kernel gets a page of the file.
+func (fs *fileSystem) noteHasPages(n *node) {
+	n.hasPages.Store(true)
+	fs.recountMapped(n)
+}
+
+// recountMapped keeps fs.mappedNodes true, and follows each change of what that counts.
+func (fs *fileSystem) recountMapped(n *node) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	wasCounted := n.countsAsMapped
+	n.countsAsMapped = n.hasPages.Load() && n.mappableFiles.Load() > 0
+	if n.countsAsMapped && !wasCounted {
+		fs.mappedNodes.Add(1)
+	} else if wasCounted && !n.countsAsMapped {
+		fs.mappedNodes.Add(-1)
+	}
+}
+
+// readsIntoMapping reports whether a thread's call has a buffer in a writable mapping of this mount.
+func (fs *fileSystem) readsIntoMapping(thread uint32) bool {
+	if fs.mappedNodes.Load() == 0 {
 		return false
 	}
+	buffers := withoutPrivateMemory(thread, readBuffersOf(thread))
+	if len(buffers) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(fs.writableMappings(thread), func(mapping span) bool {
+		return slices.ContainsFunc(buffers, mapping.overlaps)
+	})
+}
+
+// readBuffersOf returns those that a thread's call is to fill.
+func readBuffersOf(thread uint32) []span {
+	var first, second, third uint64
+	call, arguments := callOf(thread)
+	_, _ = fmt.Sscan(arguments, &first, &second, &third) // Only an unseen call has none.
+	switch call {
+	case unix.SYS_READ, unix.SYS_PREAD64:
+		return []span{{second, third}}
+	case unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2:
+		return readArray[span](thread, second, third)
+	case unix.SYS_IO_SUBMIT:
+		return readBuffersOfBatch(thread, second, third)
+	}
+	return nil
+}
+
+// withoutPrivateMemory leaves out the buffers that start in a page which belongs to no file. It spares most reads
+// the whole list of mappings, which takes milliseconds for a large program.
+func withoutPrivateMemory(thread uint32, buffers []span) []span {
+	pagemap, err := unix.Open(fmt.Sprintf("/proc/%d/pagemap", thread), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return buffers
+	}
+	defer unix.Close(pagemap)
+	return slices.DeleteFunc(buffers, func(buffer span) bool {
+		const isPresent, isOfFile = 1 << 63, 1 << 61
+		var entry [8]byte
+		_, _ = unix.Pread(pagemap, entry[:], pageOf(int64(buffer.address))*int64(len(entry)))
+		return binary.NativeEndian.Uint64(entry[:])&(isPresent|isOfFile) == isPresent
+	})
+}
+
+// mapsForWriting reports whether a thread has any writable mapping of this mount.
+func (fs *fileSystem) mapsForWriting(thread uint32) bool {
+	return fs.mappableFiles.Load() > 0 && len(fs.writableMappings(thread)) > 0
+}
+
+// writableMappings finds none in a process that the mount may not look at. It may wait for the write-back
+// of the process's pages.
+func (fs *fileSystem) writableMappings(thread uint32) (found []span) {
 	device := fs.device.Load()
 	ours := fmt.Appendf(nil, " %02x:%02x ", unix.Major(device), unix.Minor(device))
 	mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", thread))
 	for line := range bytes.Lines(mappings) {
-		if bytes.Contains(line, []byte(" rw-s ")) && bytes.Contains(line, ours) {
-			return true
+		if bytes.Contains(line, []byte("w-s ")) && bytes.Contains(line, ours) {
+			var start, end uint64
+			_, _ = fmt.Sscanf(string(line), "%x-%x", &start, &end)
+			found = append(found, span{start, end - start})
 		}
 	}
-	return false
+	return found
 }
 
 // mapsRemoteFile is mapsForWriting for any mount of FUSE or NFS, which all drop pages. It is false before Linux 6.11.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,6 +18,19 @@ import (
 
 // waitingVersion is the first of FUSE, that of Linux 6.16, whose drops wait.
 const waitingVersion = 44
+
+// collectPages is dropPages, and then awaitWriteBacks.
+func (fs *fileSystem) collectPages(ctx context.Context, n *node) error {
+	began := time.Now()
+	if err := fs.dropPages(ctx, n); err != nil {
+		return err
+	}
+	if err := fs.awaitWriteBacks(ctx, n); err != nil {
+		return err
+	}
+	n.pageTraffic.forgetReadsBefore(began)
+	return nil
+}
 
 // awaitWriteBacks returns when write-behind has every page that the kernel has begun to write back.
 // The caller must not hold the file's inode lock.

@@ -29,3 +29,17 @@ That reader then found none in 306 rounds with `fchmod` and 154 with `ftruncate`
 - Before Linux 6.6, [a write](moor5-writes-before-linux-6-6.md) or [an append](moor7-appends-before-linux-6-6.md) has gone through a page that should be dropped. In one run the page is free. In the other the writer holds its lock until it is answered.
 
 Reads of files that are open for writing too [stay out of the pages](../design/choice-of-path.md) from Linux 6.6.
+
+## A descriptor that has lost `O_DIRECT`
+
+**Cause.** [GUEST2's second fix](guest2-asynchronous-read-at-the-end.md) leaves `O_RDWR` with `O_DIRECT` to the kernel's usual path. If `fcntl` removes the flag, that path goes through the pages.
+Its reads then meet the races above, and the kernel divides its appends. b52cb85 had neither fault.
+
+**No choice of path has neither bug.** The path is fixed at the `open`. With `FOPEN_DIRECT_IO`, an asynchronous read at the old end sends no request. Without it, a read of a cached page sends none. FUSE cannot refuse the `fcntl`.
+
+**Fix.** Each READ and WRITE has the descriptor's present flags. Once `O_DIRECT` has gone, the mount refuses it a page with padding, and any append (`internal/mount/direct.go`).
+To refuse all its calls would be plainer, but `dd seek=N oflag=direct` opens with `O_RDWR`, and removes the flag for its last block.
+
+**Test.** `test/mount`: `ADescriptorThatHasLostODirectNeitherReadsPaddingNorAppends`.
+
+**What is left.** If a mapping or another descriptor has read the last page in, this one can read it with no request that shows its flags. The proofs above then apply. b52cb85 was right in that case.

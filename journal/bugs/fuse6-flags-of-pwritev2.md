@@ -17,7 +17,7 @@ A write with `O_APPEND` whose offset is below any size that the kernel can have 
 - The mount raises the kernel's size, and then gets a WRITE at the old one. In one run it is an append that took its offset just before. In the other a program has seen the new bytes, and overwrites them.
 - A descriptor has `O_APPEND`. In one run the program appends. In the other it gives `RWF_NOAPPEND`, and an offset that the kernel's size may have had since the last write.
 
-A linked write of `io_uring` can also come while its thread is in another write to the same file, and [is then given that call's flags](swell1-worker-of-io-uring.md).
+A fourth pair is [two programs that save one file](trial1-two-savers-of-one-file.md). A write with `O_DIRECT` [may not belong to its thread's call](swell1-worker-of-io-uring.md), and is never trusted to be plain.
 
 **Tests.** `test/mount`: `AWriteWithRWFNoAppendGoesToItsOffset`, `AWriteWithRWFAppendOverwritesNothing`, `EachAsynchronousWriteGoesWhereItsFlagsSay`, `AnUntracedWriteWithRWFAppendGoesToTheEndOrFails` and `AnUntracedWriteWithRWFNoAppendGoesToItsOffset`.
 `AnUntracedWriteWithRWFAppendGoesBeyondANewHole` is expected to fail.

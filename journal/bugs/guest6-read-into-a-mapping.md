@@ -13,8 +13,8 @@ On Linux 6.11 or later, a mapping on any other mount of FUSE or NFS counts too.
 
 **Cost.** Each such read takes one more round trip. Every `open` for reading asks `/proc` about its caller's mappings, and reads their whole list while any file is open for both reading and writing. Neither was measured.
 
-**Still open.** A source that was opened before the mapping was made, for writing too, or with `O_DIRECT` is still read into pinned pages. With four workers that each opened the source first, 166 of 256 samples were wrong.
-`BytesThatAreReadIntoAMappingFromAnEarlierOpenAreKept` is expected to fail. Before Linux 6.11 so is a source on another mount, since reading a large program's whole list of mappings at every `open` would be too slow.
+**What that left.** A source that was opened before the mapping was made, for writing too, or with `O_DIRECT` was still read into pinned pages. With four workers that each opened the source first, 166 of 256 samples were wrong.
+Before Linux 6.11 so was a source on another mount, since reading a large program's whole list of mappings at every `open` would be too slow.
 
 **An attempt that failed.** The mount found each read's buffer in `/proc`. If that lay in a mapping of one of its files, it wrote the bytes to that file before it answered, as for a `pwrite`. None of those 256 samples was then wrong. It was taken out again, after its tester had found this:
 
@@ -32,4 +32,16 @@ For a local file with `O_DIRECT` no fix is possible, since no mount hears of the
 
 **Second fix.** An `open`, a `stat` and the check of each second no longer drop pages that only this mount has changed (`ownchanges.go`). The test is `OpensAndStatsDropNoPageThatOnlyThisMountHasChanged`.
 Each `mmap` still does, as do a resize, an unlock and another machine's change. [The design](../design/choice-of-path.md) that would spare the `mmap` makes other programs wrong.
-It cannot be made an error either: a READ does not tell where its buffer is, and that drop does not reach the mount.
+
+**Third fix: a refusal.** While a file of the mount may be mapped for writing, the mount looks up the buffers of each read that goes round the pages. If one lies in such a mapping, the read gets EIO, and the log says what to do.
+A wrong guess at the call now costs only an error, where the attempt above wrote the wrong bytes. The refusal does not wait for a drop, so a program meets it in its first run. The test is `AReadThatWouldPinAMappedPageIsRefused`.
+It costs two small files of `/proc` for each such read, and nothing on a mount with no writable mapping.
+
+**Still open,** where the mount of the mapped file cannot see the read: through `io_uring`, by a caller that it may not trace, or from another file system. `BytesThatAreReadIntoAMappingFromAnEarlierOpenOnAnotherMountAreKept` is expected to fail.
+That mount gets only the write-back of a page with no change in it, since pinning dirties a page. A program that stores zeros into a new file sends the same.
+
+| Last ideas | Why not |
+|---|---|
+| Every mount looks at every read | It would end only the case of two native mounts, and every sample of every job would be traced |
+| Hold a write-back until the reads in flight have been answered, and then fetch the page again | A buffer is pinned before its READ is sent, one fault at a time. And in an outage no killed program could end |
+| Answer EINTR if a write-back has come meanwhile, so that the read is repeated | A write-back can begin between that check and the answer. Without the buffer's address, it would also fail C programs that read into their heap |

@@ -103,6 +103,8 @@
 | Until `shoal upgrade`, two moved drives and one old disk of a group can serve the old disk | Fixed: [a copy is waited for with or without the feature](../runs/trials-of-copied-drives.md) |
 | A restore that was begun before `shoal upgrade` can still leave out hard links | The third fix of [THOLE1](thole1-two-restores-share-hard-links.md) |
 | A backup with rclone into a directory does not keep `Expires`, and overwrites an `x-amz-meta-mtime` that it cannot parse | rclone's own. [The recipe](../../docs/backup.md#a-bucket-with-rclone) now says so |
+| Before Linux 6.16, a late write-back passes the flush of another file under a lock | No bug. On any kernel, an unlock sends only the pages of its own file, and [the manual](../../docs/locks.md) asks for `msync` on a file beside it |
+| Before Linux 6.6, a native mount forgets a read whose page is being written back, while a WRITE is slow | True by reading: a drop does not wait for that write-back, which would then undo the write. Such reads are now forgotten only after `awaitWriteBacks`. No test shows it, since a newer kernel's drop does wait |
 
 ## Newer leads, not yet settled
 
@@ -113,8 +115,6 @@ Later testers read these, or saw them once.
 - While two machines move the same directories between parents, some of a native mount's calls in them get ESTALE: 8 of 1,327 opens and 2 of 1,928 renames, but none when only one moved them. No file was lost. That fits [KEEL7](keel7-rename-of-a-moved-directory.md), but was not traced.
 - With a `cache` of a few milliseconds, a `link` of a living file can get ENOENT just after the same mount has unlinked another of its names, while others read it: 3 in about 6,000. A reply may give the kernel the new count of links before it takes one off itself.
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.
-- Before Linux 6.16, a late write-back on a native mount may pass the flush of another file under a lock, as in [MOOR10](moor10-unlock-before-write-back.md).
-- Before Linux 6.6, a native mount may forget a read whose page has been dirtied and written back, if the WRITE is slow (`forgetReadsBefore`). 100 runs of fuzzers under 6.1 found nothing, but none slowed a WRITE on purpose.
 - On a native mount, a killed `rename` or `unlink` may wait out an outage behind `noteClosed`, if its file has a hidden name too, and the outage begins just after its lookup.
 - Read: without `cache`, the old size of [HALYARD9](halyard9-resent-link-empties-a-cached-file.md) could reach the kernel through `linkat` of a descriptor, and drop dirty mapped pages. That was before its fix, which may cover it.
 - Seen on Linux 6.1, with every change sent twice: `open(O_CREAT)` without `O_EXCL` gets EEXIST if another machine has made a directory or a symbolic link under a name that it had found absent. Linux's own server may do the same.

@@ -23,5 +23,7 @@ Without `O_DIRECT` the kernel leaves the write to a worker, so no check is neede
 
 **Cost.** One `statx` in `/proc` for each direct write at the end of a file, which was not measured. By reading, the flags of a direct write are also unknown now if another thread closes its descriptor meanwhile, or if it comes through a stacked file system.
 
-**Still open.** The call may be a write to the same file. `TestALinkedAppendOfIOUringOverwritesNothingAfterAWriteToItsOwnFile` shows that on Linux 6.18, and is expected to fail.
-To compare offsets would settle `pwrite`, but not `write`. To distrust every direct write would refuse ranks that overwrite what another has just added.
+**Second fix.** The call may also be a write to the same file. To compare offsets would settle `pwrite`, but not `write`. So a write with `O_DIRECT` at the kernel's end is now never trusted to be a plain one: it may replace only zeros.
+One that lies beyond the end, although its call has `RWF_APPEND`, is refused. The test is `ALinkedAppendOfIOUringOverwritesNothingAfterAWriteToItsOwnFile`.
+
+**Its price.** A direct write gets EIO if it would replace bytes that another machine has just added. Ranks that write their own ranges meet only holes, and are not refused.

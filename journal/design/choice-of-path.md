@@ -34,7 +34,7 @@ So the patch would end one case of GUEST6, and make programs silently wrong that
 
 | | For | Without it |
 |---|---|---|
-| `pinned.go` | Its writable mappings | The second row above |
+| `pinned.go` | Its writable mappings, and the buffers of its reads | The second row above |
 | `callOf`, in `append.go` | `RWF_APPEND` | Every write at the kernel's end would have to be refused if others have written there. That fails ranks that each save one small file |
 | `aio.go` | The same flag in a batch | An append through AIO would go into a new hole, with no error |
 | `callOf`, in `truncate.go` | `ftruncate` | Ranks that each truncate one file and give it its size would fail |

@@ -110,10 +110,15 @@ for flags in 0, os.O_DIRECT:
     write(there, b".")
     file = os.open(here, os.O_RDWR | flags)
     fcntl.fcntl(file, fcntl.F_SETFL, 0)
-    os.pread(file, 1, 0)
+    page = mapped(os.open(here, os.O_RDWR), 5)
+    def start(size):
+        try: return os.pread(file, size, 0)
+        except OSError: assert flags # Only a descriptor that has lost O_DIRECT is refused the last page.
+        return page[:size]
+    start(1)
     write(there, b"bbb", "ab")
     os.pwrite(file, b"a", 4)
-    got = os.pread(file, 5, 0)
+    got = start(5)
     assert got == b".bbba", got
     os.close(file)
 `)

@@ -87,10 +87,12 @@ step()
 	}
 }
 
-func TestBytesThatAreReadIntoAMappingFromAnEarlierOpenAreKept(t *testing.T) {
+func TestBytesThatAreReadIntoAMappingFromAnEarlierOpenOnAnotherMountAreKept(t *testing.T) {
 	openbug.OnRequest(t, "GUEST6", `the bytes that were read into the mapping are lost`)
 	s, network := newLoneDistantScene(t)
-	readIntoMapping(s, network, s.here, true)
+	source := s.here
+	s.here = s.there
+	readIntoMapping(s, network, source, true)
 }
 
 func TestACachedDirectoryThatWasMadeAgainCanBeEntered(t *testing.T) {
@@ -272,16 +274,4 @@ func TestAnUntracedWriteWithRWFAppendGoesBeyondANewHole(t *testing.T) {
 	s.asynchronously(aioWrite, file, []byte("here"), 0, unix.RWF_APPEND)
 	s.check(file.Close())
 	s.wantContent(s.there+"/file", append(make([]byte, 10), "here"...))
-}
-
-// The second write comes at the kernel's size, as one with RWF_APPEND would.
-func TestTwoUntracedProgramsCanSaveOneFileAtOnce(t *testing.T) {
-	openbug.OnRequest(t, "TRIAL1", `input/output error`)
-	s, _ := newDistantScene(t)
-	file := s.open(s.mountUntracing()+"/config", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
-	s.write(s.there+"/config", []byte("rank 0"))
-	_, err := file.WriteString("rank 1")
-	s.check(err)
-	s.check(file.Close())
-	s.wantContent(s.there+"/config", []byte("rank 1"))
 }

@@ -137,3 +137,22 @@ sys.exit(libc.msync(pages, 16384, 4) != 0)
 	s.check(job.Wait())
 	s.wantContent(s.there+"/file", make([]byte, 16384))
 }
+
+// Its plain writes must go on working: dd removes the flag for its last block.
+func TestADescriptorThatHasLostODirectNeitherReadsPaddingNorAppends(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.runPython(`
+if tuple(map(int, os.uname().release.split(".")[:2])) < (6, 6): sys.exit() # There all descriptors go through the pages.
+write(there, b"-" * 4097)
+file = os.open(here, os.O_RDWR | os.O_DIRECT)
+assert os.pread(file, 10, 4096) == b"-"
+fcntl.fcntl(file, fcntl.F_SETFL, 0)
+assert os.pread(file, 1, 0) == b"-"
+assert libc.pread(file, ctypes.create_string_buffer(1), 1, ctypes.c_long(4096)) < 0, "the last page has been read"
+os.pwrite(file, b"w", 4097)
+fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
+assert libc.write(file, b"a", 1) < 0, "an append has gone through the pages"
+os.close(file)
+assert read(there)[4096:] == b"-w"
+`)
+}

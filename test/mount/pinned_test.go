@@ -133,3 +133,27 @@ assert time.time() - began < 0.9, "the ftruncate has waited"
 	s.write(s.there+"/file", make([]byte, 100))
 	s.check(s.startJob(script, s.here, s.there).Wait())
 }
+
+// The source is opened first, so the kernel would pin the mapped pages.
+func TestAReadThatWouldPinAMappedPageIsRefused(t *testing.T) {
+	s, _ := newDistantScene(t)
+	if os.Geteuid() != 0 {
+		t.Skip("the mount must be allowed to trace its caller")
+	}
+	s.runPython(`
+import mmap
+write(there + "-source", b"s" * 8192)
+write(there, bytes(4096))
+is_old = tuple(map(int, os.uname().release.split(".")[:2])) < (6, 6)
+sources = [os.open(here + "-source", flags) for flags in [os.O_DIRECT] + [os.O_RDONLY, os.O_RDWR] * (not is_old)]
+file = os.open(here, os.O_RDWR)
+pages = mapped(file, 4096)
+for source in sources:
+    for elsewhere in bytearray(4096), mmap.mmap(-1, 4096), mmap.mmap(file, 4096, mmap.MAP_PRIVATE):
+        assert os.preadv(source, [elsewhere], 0) == 4096
+    assert libc.read(source, pages, 4096) < 0, "a read into the mapping has succeeded"
+    try: os.preadv(source, [bytearray(10), pages], 0)
+    except OSError: continue
+    sys.exit("a read into the heap and the mapping has succeeded")
+`)
+}

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"shoal/test/openbug"
 )
 
 func TestALinkedAppendOfIOUringOverwritesNothing(t *testing.T) {
@@ -20,7 +18,6 @@ func TestALinkedAppendOfIOUringOverwritesNothing(t *testing.T) {
 }
 
 func TestALinkedAppendOfIOUringOverwritesNothingAfterAWriteToItsOwnFile(t *testing.T) {
-	openbug.OnRequest(t, "SWELL1", `the file holds b'shere`)
 	s, _ := newDistantScene(t)
 	s.appendOnTheWayOutOf(`os.write(file, b"s")`, `
 libc, IN_MODIFY = ctypes.CDLL(None), 2
