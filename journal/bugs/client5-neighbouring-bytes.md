@@ -41,6 +41,13 @@ The same holds with old bytes in place of zeros, if B had read the page. It hold
 
 **Fix.** The [conditional write-back](../design/conditional-write-back.md). `test/mount`: `TwoMachinesKeepEachOthersBytesInAMappedPage` and `AConflictFailsTheMsyncAndSparesOtherPages`.
 
-**Still open, and caused by that fix.** A mapped page shows `ab`, and another machine makes it `xb`. In one run the program stores `c` into the second byte, and the file must become `xc`. In the other it stores `ac` over both, and the file must become `ac`.
+**What that fix cannot see, and the proof.** A mapped page shows `ab`, and another machine makes it `xb`. In one run the program stores `c` into the second byte, and the file must become `xc`. In the other it stores `ac` over both, and the file must become `ac`.
 The kernel sends the page `ac` in both, and nothing else. The mount gives `xc`. Before the fix it gave `ac`, so the second run was right then, and is not now. To refuse both would refuse all neighbours.
 If an earlier write-back has shown that the mapping stores into that byte, the mount does refuse. `AStoreOfWhatAPageAlreadyShowsGoesOverAnotherMachinesByte` is expected to fail.
+
+| Ways to end it | Why not |
+|---|---|
+| [Refuse every page that has changed elsewhere](client5-no-merge.patch) | Four ranks on two mounts filled their own rows of one `np.memmap`. All 20 rounds got EIO, against none with the merge. Ranks that never call `msync` would lose their rows unawares |
+| Refuse only a dirty page that shows no change | [Tried](../design/conditional-write-back.md#what-went-wrong-on-the-way): a drop between a fault and its store sends just that. It also leaves the pair of runs above as it is |
+| Send the page whole, as b52cb85 did | It loses the neighbour's acked bytes in the first run, which is the usual one |
+| Have the other machine's ack wait until this mount has dropped the page | Every overwrite would wait for a second, or the cluster would have to call its clients back |

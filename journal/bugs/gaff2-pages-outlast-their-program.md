@@ -51,3 +51,19 @@ The price is [APP3](app3-mapped-pages-of-a-killed-program.md)'s EIO, and the rea
 
 **Still open.** Before Linux 6.16, the child that was never seen and the write just after the kill, if the rerun writes the old bytes. `AnUnseenChildsPageDoesNotGoOverBytesThatWereWrittenAgainOnOldLinux` is expected to fail.
 A condition on versions in place of bytes would end it, but would refuse what should be merged: see the design.
+
+**A fourth fix, which was not kept.** [The patch](gaff2-unseen-child.patch) takes every page on those kernels to be of a child that has just been killed, but dates it no earlier than the outage. That spares the lone program above, and the marked test passes.
+Four living ranks on two mounts then filled one `np.memmap`, while front-ends were frozen for 2.5 s:
+
+| Rounds with EIO, of six | As it is | With the patch |
+|---|---|---|
+| One front-end of three | 0 | 0 |
+| All three | 0 | 4 |
+
+A front-end that wakes refuses whatever is dated before its stop, and the other ranks have changed the file. Ranks that never call `msync` would lose those pages with no error, which is worse than the bug.
+
+**Why no other is left.** Each would drop a living program's page too:
+
+- A rerun's write of the old bytes is the same WRITE as a neighbour's write-back of a page into which it has stored the old values. In one run the late page must go, and in the other it must stay.
+- A truncation could be told by the inode's count of them. But that does not say where the file was cut, so one rank's trimming of the end would drop every other rank's pages.
+  Nor does a page that has waited in the kernel say whether it was stored into before the truncation or after.
