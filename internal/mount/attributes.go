@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -36,11 +37,15 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 			return fs.status(err)
 		}
 	}
+	if err := r.refuseWrongParent(); err != nil {
+		return fs.status(err)
+	}
 	askedAt := time.Now()
 	attr, err := r.currentAttr()
+	isMisplaced := attr.Type == nfsclient.Directory && !r.checkParent(attr)
 	fs.fillAttr(r.node, attr, &out.Attr)
-	if !r.isByLentID() {
-		r.node.noteTold(attr, askedAt)
+	if !r.isByLentID() && !isMisplaced {
+		fs.noteTold(r.node, attr, askedAt)
 		out.SetTimeout(fs.timeoutOf(r.node))
 	}
 	return fs.status(err)
@@ -93,7 +98,7 @@ func (n *node) flush(ctx context.Context) error {
 func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
-	if err := r.refuseLentID(); err != nil {
+	if err := cmp.Or(r.refuseLentID(), r.refuseWrongParent()); err != nil {
 		return fs.status(err)
 	}
 	change := changeOf(in)
@@ -216,10 +221,11 @@ func (fs *fileSystem) fillAttr(n *node, a nfsclient.Attr, out *fuse.Attr) {
 }
 
 // noteTold takes it that the kernel heeds a reply about a file that is not open. See kernel.go.
-func (n *node) noteTold(a nfsclient.Attr, askedAt time.Time) {
+func (fs *fileSystem) noteTold(n *node, a nfsclient.Attr, askedAt time.Time) {
+	isIgnored := fs.withholdsLinkCount(n, a)
 	switch {
 	case a.Type == 0: // The call has failed.
-	case n.opens.Load() == 0:
+	case n.opens.Load() == 0 && !isIgnored:
 		n.editKernelView(func(k *kernelView) { k.noteTaken(a, askedAt) })
 	default:
 		n.editKernelView(func(k *kernelView) { k.noteOffered(a.Size, askedAt) })

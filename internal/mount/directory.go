@@ -74,8 +74,8 @@ func (fs *fileSystem) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *
 		}
 		n := fs.retain(e.Handle, e.Attr, r.node.affinityOf(e.Name))
 		n.observe(e.Attr, askedAt)
-		r.fillEntry(n, e.Attr, dirAttr, askedAt, entry)
-		r.noteEntry(e.Name, n, e.Attr, askedAt)
+		r.fillEntry(n, e.Attr, askedAt, entry)
+		r.giveName(e.Name, n, e.Attr, dirAttr, askedAt, entry)
 		return true
 	}))
 }

@@ -26,6 +26,8 @@ type entry struct {
 	at   place
 	// ctime is the node's, as of the last time that the cluster had it there. A rename moves it.
 	ctime nfsclient.Time
+	// isCached says that the kernel may use it without a lookup. isRenewal says that it had the entry before. See hardlinks.go.
+	isCached, isRenewal bool
 	// dropped is nil until the kernel is told to drop the entry, and is closed when it has.
 	dropped chan struct{}
 }
@@ -39,7 +41,11 @@ func (r *request) noteEntry(name string, n *node, attr nfsclient.Attr, askedAt t
 	if hasOneName && askedAt.Before(n.renamedAt) {
 		return // This mount has renamed it since the cluster was asked, and the kernel knows.
 	}
-	fs.addEntryLocked(&entry{node: n, at: place{r.nodeID, name}, ctime: attr.Ctime})
+	at := place{r.nodeID, name}
+	fs.addEntryLocked(&entry{node: n, at: at, ctime: attr.Ctime, isRenewal: fs.entries[at] != nil})
+	if n.kind == nfsclient.Directory {
+		n.parentage.noteFoundIn(r.node, attr.Ctime)
+	}
 	limit := int(attr.Links) + maxOutdatedEntries
 	if hasOneName {
 		limit = 1
@@ -95,13 +101,29 @@ func (fs *fileSystem) placeOf(dir *node) place {
 }
 
 // noteRenamed follows the kernel, which moves the entry of what this mount renames.
-func (fs *fileSystem) noteRenamed(from, to place) {
+func (fs *fileSystem) noteRenamed(from, to place, newDir *node) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	if e := fs.entries[from]; e != nil {
 		fs.removeEntryLocked(e)
-		fs.addEntryLocked(&entry{node: e.node, at: to})
+		moved := &entry{node: e.node, at: to, isCached: e.isCached, isRenewal: e.isRenewal}
+		fs.addEntryLocked(moved)
+		if e.dropped != nil { // It was out of date, and the drop will now miss it.
+			fs.dropEntryLocked(moved)
+		}
 		e.node.renamedAt = time.Now()
+		if e.node.kind == nfsclient.Directory {
+			e.node.parentage.noteMovedTo(newDir)
+		}
+	}
+}
+
+// noteAbsent follows the kernel, which drops the entry of a name that it has unlinked or failed to find.
+func (fs *fileSystem) noteAbsent(at place) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if e := fs.entries[at]; e != nil && e.node.kind != nfsclient.Directory { // That of a directory stays while it is in use.
+		fs.removeEntryLocked(e)
 	}
 }
 

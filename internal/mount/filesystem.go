@@ -32,6 +32,8 @@ type fileSystem struct {
 	cache, dirCache time.Duration
 	// writesBehind is Options.WriteBehind.
 	writesBehind bool
+	// isReadOnly says that the kernel refuses every change.
+	isReadOnly bool
 	// self is who the mount acts as in calls that need no rights.
 	self   nfsclient.Cred
 	device atomic.Uint64 // 0 until it is mounted
@@ -51,6 +53,8 @@ type fileSystem struct {
 	copiesWriteBacks bool
 	// dropsRefusedEntries is for refuseLookup.
 	dropsRefusedEntries bool
+	// expiresEntries is for hardlinks.go.
+	expiresEntries bool
 
 	root     *node
 	files    handleTable[*openFile]
@@ -61,6 +65,8 @@ type fileSystem struct {
 	// trails and hasUnseenCallers are for renaming.go.
 	trails           trails
 	hasUnseenCallers atomic.Bool
+	// followers has the credential of each thread that is in lookUpNewPath.
+	followers sync.Map
 	// killed has threads whose calls have lately been given up, by their number modulo its length.
 	killed [64]atomic.Uint32
 	// mappableFiles counts those that are open for both reading and writing.
@@ -111,6 +117,7 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		cache:           o.Cache,
 		dirCache:        max(o.Cache, o.DirCache),
 		writesBehind:    o.WriteBehind,
+		isReadOnly:      slices.Contains(o.KernelOptions, "ro"),
 		self:            self,
 		mapsDirectFiles: !o.AsOnOldLinux,
 		ownPrefix:       rand.Text(),
@@ -137,6 +144,7 @@ func (fs *fileSystem) Init(server *fuse.Server) {
 	}
 	fs.copiesWriteBacks = !fs.mapsDirectFiles || server.KernelSettings().Minor < waitingVersion
 	fs.dropsRefusedEntries = !fs.mapsDirectFiles || kernelDropsRefusedEntries()
+	fs.expiresEntries = fs.mapsDirectFiles && server.KernelSettings().Flags64()&fuse.CAP_HAS_EXPIRE_ONLY != 0
 }
 
 func (fs *fileSystem) countTransfer() (end func()) {

@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -28,56 +27,74 @@ import (
 // dropLimit bounds the wait for an entry to be dropped, where the caller may hold a lock that the drop needs.
 const dropLimit = 200 * time.Millisecond
 
+// errOldLinkIsCached is EINTR, since nearly any other error would cost the kernel the entry that it is looking up.
+var errOldLinkIsCached = errors.New("the kernel may be about to rename a link that another machine has removed")
+
 // lendIDIfNeeded reports whether it has answered a lookup.
-func (r *request) lendIDIfNeeded(name string, found nfsclient.Object, askedAt time.Time, out *fuse.EntryOut) bool {
+func (r *request) lendIDIfNeeded(name string, found nfsclient.Object, askedAt time.Time, out *fuse.EntryOut) (isAnswered bool, _ error) {
 	fs := r.fs
 	n := fs.retainIfKnown(found.Attr.FileID)
 	t := r.noteLookup(name, found.Attr.FileID)
 	if n == nil {
-		return false
+		return false, nil
 	}
-	if !r.mustLendID(t, n, found.Attr, askedAt) {
+	if mustLend, err := r.mustLendID(t, n, found.Attr, askedAt); !mustLend {
 		fs.forget(n, 1)
-		return false
+		return err != nil, err
 	}
 	fs.fillAttr(n, found.Attr, &out.Attr)
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	fs.removeEntryLocked(fs.entries[place{r.nodeID, name}])
 	out.NodeId = fs.addSpareID(n)
-	return true
+	return true, nil
 }
 
-func (r *request) mustLendID(t trail, n *node, attr nfsclient.Attr, askedAt time.Time) bool {
+func (r *request) mustLendID(t trail, n *node, attr nfsclient.Attr, askedAt time.Time) (bool, error) {
 	fs := r.fs
-	others := r.entriesInDoubt(t.later.name, n, attr, askedAt)
+	others, hasName := r.entriesInDoubt(t, n, attr, askedAt)
 	hasOtherParent := n.kind == nfsclient.Directory && len(others) > 0 && others[0].at.parent != r.nodeID
 	if fs.seesRenames() {
 		if hasOtherParent && t.isOfRename() {
-			return true
+			return true, nil
 		}
-		return t.earlier.ino == n.ino && r.isOutdated(t.earlier)
+		return t.earlier.ino == n.ino && r.isOutdated(t.earlier), nil
 	}
 	isDropping := r.dropOutdated(others, attr)
 	if isDropping && hasOtherParent {
 		// No rename can find it under both names. It can be moved on unless the old entry is in use, and so stays.
 		r.awaitDropsBriefly(n)
-		return false
+		return false, nil
 	}
-	return isDropping
+	if isDropping && hasName && n.opens.Load() > 0 {
+		// A lent id would cost the kernel a true entry, and /proc would show its descriptors as deleted.
+		if !r.awaitDropsBriefly(n) {
+			return false, errOldLinkIsCached
+		}
+		return false, nil
+	}
+	return isDropping, nil
 }
 
-// entriesInDoubt returns those from which n may have been renamed to a name that the kernel does not have it under.
-func (r *request) entriesInDoubt(name string, n *node, attr nfsclient.Attr, askedAt time.Time) []*entry {
+// entriesInDoubt returns those of n's other entries that may be out of date, and may be the old name of the caller's rename.
+// hasName says that the kernel already has n under the name that the trail ends with.
+func (r *request) entriesInDoubt(t trail, n *node, attr nfsclient.Attr, askedAt time.Time) (others []*entry, hasName bool) {
 	fs := r.fs
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	known := fs.entries[place{r.nodeID, name}]
-	if (known != nil && known.node == n) || askedAt.Before(n.renamedAt) {
-		return nil
+	known := fs.entries[place{r.nodeID, t.later.name}]
+	hasName = known != nil && known.node == n
+	if askedAt.Before(n.renamedAt) {
+		return nil, hasName
 	}
-	isOtherLink := func(e *entry) bool { return n.kind != nfsclient.Directory && attr.Links > 1 && e.ctime == attr.Ctime }
-	return slices.DeleteFunc(slices.Clone(n.entries), isOtherLink)
+	for _, e := range n.entries {
+		isOtherLink := n.kind != nfsclient.Directory && attr.Links > 1 && e.ctime == attr.Ctime
+		wasJustFound := t.earlier.ino == n.ino && t.earlier.name == e.at.name
+		if e != known && !isOtherLink && (!hasName || e.isCached || wasJustFound) {
+			others = append(others, e)
+		}
+	}
+	return others, hasName
 }
 
 // dropOutdated reports whether the cluster lacks any of the entries, whose node now has attr.
@@ -111,10 +128,11 @@ func (r *request) isOutdated(s sighting) bool {
 	return errors.Is(err, nfsclient.ErrNoEnt) || errors.Is(err, nfsclient.ErrStale)
 }
 
-func (r *request) awaitDropsBriefly(n *node) {
+func (r *request) awaitDropsBriefly(n *node) (areDone bool) {
 	ctx, cancel := context.WithTimeout(r.ctx, dropLimit)
 	defer cancel()
 	r.fs.awaitDrops(ctx, n)
+	return ctx.Err() == nil
 }
 
 // refuseLentID keeps all that is open, mapped or locked of one node in one inode of the kernel's.

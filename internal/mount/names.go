@@ -26,11 +26,14 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if errors.Is(err, nfsclient.ErrStale) && fs.dirCache > 0 {
 		err = r.explainStale(name)
 	}
+	if errors.Is(err, nfsclient.ErrNoEnt) {
+		fs.noteAbsent(place{r.nodeID, name})
+	}
 	if err != nil {
 		return fs.status(err)
 	}
-	if r.lendIDIfNeeded(name, found, askedAt, out) {
-		return fuse.OK
+	if isAnswered, err := r.lendIDIfNeeded(name, found, askedAt, out); isAnswered {
+		return fs.status(err)
 	}
 	_, err = r.enter(name, found, askedAt, out)
 	return fs.status(err)
@@ -118,12 +121,20 @@ func (r *request) enter(name string, object nfsclient.Object, askedAt time.Time,
 			return nil, err
 		}
 	}
-	r.fillEntry(n, attr, object.Dir.After, askedAt, out)
-	r.noteEntry(name, n, object.Attr, askedAt)
+	r.fillEntry(n, attr, askedAt, out)
+	r.giveName(name, n, object.Attr, object.Dir.After, askedAt, out)
 	return n, nil
 }
 
-func (r *request) fillEntry(n *node, attr, dirAttr nfsclient.Attr, askedAt time.Time, out *fuse.EntryOut) {
+// giveName notes that the kernel is to have a node under a name, and says how long it may keep that.
+func (r *request) giveName(name string, n *node, attr, dirAttr nfsclient.Attr, askedAt time.Time, out *fuse.EntryOut) {
+	r.noteEntry(name, n, attr, askedAt)
+	if timeout := r.fs.timeoutOf(n); timeout > 0 && r.fs.mayCacheNameOf(n, place{r.nodeID, name}) && r.mayKeepNames(dirAttr) {
+		out.SetEntryTimeout(timeout)
+	}
+}
+
+func (r *request) fillEntry(n *node, attr nfsclient.Attr, askedAt time.Time, out *fuse.EntryOut) {
 	fs := r.fs
 	// The growth of an open file is left to showChanges. If the kernel took it from this reply, the mount
 	// could not count on that. It would take the new pages for padding, and drop zeros that are stored there.
@@ -132,12 +143,9 @@ func (r *request) fillEntry(n *node, attr, dirAttr nfsclient.Attr, askedAt time.
 	if hidesGrowth {
 		attr.Size = known
 	}
-	n.noteTold(attr, askedAt)
+	fs.noteTold(n, attr, askedAt)
 	out.NodeId = n.id()
 	fs.fillAttr(n, attr, &out.Attr)
-	if timeout := fs.timeoutOf(n); timeout > 0 && r.mayKeepNames(dirAttr) {
-		out.SetEntryTimeout(timeout)
-	}
 	// If an open file has changed, a stat must go on to GetAttr, which brings the kernel up to date.
 	if !hidesGrowth && (n.opens.Load() == 0 || n.pagesAreCurrent()) {
 		out.SetAttrTimeout(fs.timeoutOf(n))
@@ -148,7 +156,12 @@ func (fs *fileSystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name str
 	r := fs.begin(cancel, in)
 	defer r.end()
 	defer r.node.noteLostName()
+	at := place{r.nodeID, name}
+	defer fs.beginLosingName(at)()
 	_, err := r.client(r.node.affinityOf(name)).Remove(r.ctx, r.node.handle, name)
+	if err == nil {
+		fs.noteAbsent(at)
+	}
 	return fs.status(err)
 }
 
@@ -172,11 +185,12 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName,
 	newDir := fs.node(in.Newdir)
 	defer r.node.noteLostName()
 	defer newDir.noteLostName()
+	from, to := place{r.nodeID, oldName}, place{in.Newdir, newName}
+	defer fs.beginLosingName(to)()
 	_, _, err := r.client(r.node.affinityOf(oldName)).Rename(r.ctx, r.node.handle, oldName, newDir.handle, newName)
 	if err == nil {
-		from, to := place{r.nodeID, oldName}, place{in.Newdir, newName}
 		r.noteRemovedAt(to)
-		fs.noteRenamed(from, to)
+		fs.noteRenamed(from, to, newDir)
 	}
 	return fs.status(err)
 }

@@ -33,6 +33,10 @@ type node struct {
 	// lastingIDs are the spare ones that have been its currentID. They are under that lock too. See ids.go.
 	lastingIDs []uint64
 	currentID  atomic.Uint64
+	// parentage is for a directory, and is under that lock too.
+	parentage parentage
+	// namesBeingLost counts the calls that may yet take one off the kernel's count of its links. See hardlinks.go.
+	namesBeingLost atomic.Int32
 
 	// opening is held while a file is counted as opened or closed.
 	opening sync.Mutex

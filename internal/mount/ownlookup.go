@@ -89,8 +89,9 @@ func (fs *fileSystem) lookUpOwn(ctx context.Context, n *node) (unix.Statx_t, err
 	ctx, cancel := context.WithTimeout(ctx, ownLookupLimit)
 	defer cancel()
 	var has unix.Statx_t
-	err := fs.onOwnPath(ctx, n, func(path string) error {
-		return unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &has)
+	err := fs.onOwnPath(ctx, n, func(path string) (err error) {
+		has, err = statInKernel(path)
+		return err
 	})
 	if err != nil {
 		return unix.Statx_t{}, err
@@ -98,8 +99,19 @@ func (fs *fileSystem) lookUpOwn(ctx context.Context, n *node) (unix.Statx_t, err
 	return has, nil
 }
 
+// statInKernel returns what the kernel has of a file once it has looked up its path.
+func statInKernel(path string) (has unix.Statx_t, err error) {
+	err = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &has)
+	return has, err
+}
+
 // onOwnPath makes system calls on a file's secret name. They go on in the background if ctx ends.
 func (fs *fileSystem) onOwnPath(ctx context.Context, n *node, calls func(path string) error) error {
+	return fs.onPathBelowRoot(ctx, fs.ownPrefix+strconv.FormatUint(n.ino, 10), calls)
+}
+
+// onPathBelowRoot is onOwnPath for any path in the mount.
+func (fs *fileSystem) onPathBelowRoot(ctx context.Context, below string, calls func(path string) error) error {
 	done := make(chan error, 1)
 	go func() {
 		root := fs.rootPath()
@@ -107,8 +119,7 @@ func (fs *fileSystem) onOwnPath(ctx context.Context, n *node, calls func(path st
 			done <- errDetached
 			return
 		}
-		path := root + "/" + fs.ownPrefix + strconv.FormatUint(n.ino, 10)
-		done <- withoutConnection(func() error { return calls(path) })
+		done <- withoutConnection(func() error { return calls(root + "/" + below) })
 	}()
 	select {
 	case err := <-done:
@@ -140,7 +151,7 @@ func (r *request) answerOwnLookup(ino uint64, out *fuse.EntryOut) error {
 		r.fs.forget(n, 1)
 		return err
 	}
-	r.fillEntry(n, attr, nfsclient.Attr{}, askedAt, out)
+	r.fillEntry(n, attr, askedAt, out)
 	if releaseWrites != nil {
 		time.AfterFunc(heldWriteLimit, *releaseWrites)
 	}

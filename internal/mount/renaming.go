@@ -22,6 +22,8 @@ type sighting struct {
 type trail struct {
 	checked        *node
 	earlier, later sighting
+	// detour is for parents.go. A lookup ends it.
+	detour *detour
 }
 
 // isOfRename is false for the old name of a rename within one directory.
@@ -45,16 +47,33 @@ func (all *trails) noteCheck(thread uint32, dir *node) {
 func (all *trails) noteLookup(thread uint32, s sighting) trail {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	t, isRecent := all.recent[thread]
-	if !isRecent {
-		t = all.older[thread]
-	}
+	t := all.getLocked(thread)
 	if t.later.dir != s.dir || t.later.name != s.name {
 		t.earlier = t.later
 	}
 	t.later = s
+	t.detour = nil
 	all.putLocked(thread, t)
 	return t
+}
+
+func (all *trails) swapDetour(thread uint32, next *detour) (last *detour) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	t := all.getLocked(thread)
+	last = t.detour
+	if next != last {
+		t.detour = next
+		all.putLocked(thread, t)
+	}
+	return last
+}
+
+func (all *trails) getLocked(thread uint32) trail {
+	if t, isRecent := all.recent[thread]; isRecent {
+		return t
+	}
+	return all.older[thread]
 }
 
 func (all *trails) putLocked(thread uint32, t trail) {

@@ -96,11 +96,15 @@ func (fs *fileSystem) beginUntil(reasonToEnd func() error, firstCheck time.Durat
 
 // credential returns who the caller is. FUSE does not tell its other groups.
 func (r *request) credential() *nfsclient.Cred {
-	if r.cred == nil {
-		r.cred = &nfsclient.Cred{Machine: r.fs.self.Machine, UID: r.caller.Uid, GID: r.caller.Gid, Mount: r.fs.self.Mount}
-		if r.caller.Uid != 0 {
-			r.cred.Groups = groupsOf(r.caller.Pid)
-		}
+	if r.cred != nil {
+		return r.cred
+	}
+	if lent, isFollower := r.fs.followers.Load(r.caller.Pid); isFollower {
+		return lent.(*nfsclient.Cred)
+	}
+	r.cred = &nfsclient.Cred{Machine: r.fs.self.Machine, UID: r.caller.Uid, GID: r.caller.Gid, Mount: r.fs.self.Mount}
+	if r.caller.Uid != 0 {
+		r.cred.Groups = groupsOf(r.caller.Pid)
 	}
 	return r.cred
 }
@@ -218,7 +222,7 @@ func (fs *fileSystem) status(err error) fuse.Status {
 	if err == nil {
 		return fuse.OK
 	}
-	if errors.Is(err, errKilled) || errors.Is(err, nfsclient.ErrUnwanted) || errors.Is(err, context.Canceled) {
+	if errors.Is(err, errKilled) || errors.Is(err, nfsclient.ErrUnwanted) || errors.Is(err, context.Canceled) || errors.Is(err, errOldLinkIsCached) {
 		return fuse.EINTR
 	}
 	if errors.Is(err, pool.ErrAlwaysLate) {

@@ -3,6 +3,7 @@ package nfs
 import (
 	"context"
 	"net/netip"
+	"strings"
 
 	"shoal/internal/fs"
 	"shoal/internal/nfs/rpc"
@@ -17,10 +18,12 @@ import (
 //	2  ATTRS(nfs_fh3, nfs_fh3 files<256>) -> nfsstat3, and if that is NFS3_OK, a post_op_attr for each
 //	3  HOLD, as ATTRS
 //	4  PROBE(nfs_fh3, any bytes) -> nfsstat3, and if that is NFS3_OK, opaque zeros<10240>
+//	5  PATH(nfs_fh3 dir, nfs_fh3 top) -> nfsstat3, and if that is NFS3_OK, string path<4096>
 //
 // PROBE shows that a path carries large packets both ways.
 // ATTRS lets a mount check all its open files for changes. It has none for a file that has gone.
 // HOLD also keeps those that have lost their names. It gets NFS3ERR_NOTSUPP if the cluster cannot do that yet.
+// PATH leads from top down to dir, so that a mount can follow a directory's move. It gets NFS3ERR_NOENT if there is no such path.
 const (
 	frontendsProgram, frontendsVersion = 0x20534801, 1
 
@@ -29,6 +32,7 @@ const (
 	frontendsAttrs = 2
 	frontendsHold  = 3
 	frontendsProbe = 4
+	frontendsPath  = 5
 
 	maxAttrsAtOnce = 256
 	// probeSize is more than a jumbo frame holds.
@@ -44,6 +48,8 @@ func frontendsPayload(procedure uint32, _ xdr.Decoder) int {
 		return maxFrontendList
 	case frontendsProbe:
 		return probeSize
+	case frontendsPath:
+		return fs.MaxTarget
 	case frontendsAttrs, frontendsHold:
 		return maxAttrsAtOnce * optionalAttrSize
 	}
@@ -63,6 +69,8 @@ func (s *Server) serveFrontends(ctx context.Context, c *rpc.Call) error {
 		p = &holdFiles
 	case frontendsProbe:
 		p = &probe
+	case frontendsPath:
+		p = &pathBelow
 	default:
 		return rpc.ErrNoProcedure
 	}
@@ -146,4 +154,26 @@ var probe = procedure{name: "probe", serve: (*request).probe, effect: reads}
 func (r *request) probe(fs.Ino) error {
 	r.Reply.Opaque(make([]byte, probeSize))
 	return nil
+}
+
+var pathBelow = procedure{name: "path", serve: (*request).pathBelow, effect: reads}
+
+func (r *request) pathBelow(dir fs.Ino) error {
+	top, err := r.decodeHandle()
+	if err != nil {
+		return err
+	}
+	if top.export != r.export.id {
+		return errCrossExport
+	}
+	if err := r.checkHandleInExport(top.ino); err != nil {
+		return err
+	}
+	names, err := r.fs.NamesBelow(r.ctx, top.ino, dir)
+	path := strings.Join(names, "/")
+	if len(path) > fs.MaxTarget {
+		return fs.ErrNameTooLong
+	}
+	r.Reply.String(path)
+	return err
 }

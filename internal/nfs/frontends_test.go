@@ -38,3 +38,15 @@ func TestAProbeIsAnsweredAsAConnectionsFirstCall(t *testing.T) {
 	_, _, root := c.mountTwice()
 	equal(t, c.dial(0, "127.0.0.1:40002").Probe(ctx, root), nil)
 }
+
+func TestThePathOfADirectoryFollowsItsMove(t *testing.T) {
+	a, b, root := newCluster(t).mountTwice()
+	old, next := must(a.Mkdir(ctx, root, "old", nfs3.SetAttr{})), must(a.Mkdir(ctx, root, "new", nfs3.SetAttr{}))
+	dir := must(a.Mkdir(ctx, old.Handle, "dir", nfs3.SetAttr{}))
+	equal(t, must(a.PathBelow(ctx, root, dir.Handle)), "old/dir")
+	_, _, err := b.Rename(ctx, old.Handle, "dir", next.Handle, "moved")
+	equal(t, err, nil)
+	equal(t, must(a.PathBelow(ctx, root, dir.Handle)), "new/moved")
+	refused(t, nfs3.ErrNoEnt)(a.PathBelow(ctx, old.Handle, dir.Handle))
+	refused(t, nfs3.ErrNotDir)(a.PathBelow(ctx, root, must(a.Create(ctx, root, "file", nfs3.SetAttr{})).Handle))
+}

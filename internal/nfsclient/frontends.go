@@ -11,6 +11,7 @@ const (
 	frontendsAttrs   = 2
 	frontendsHold    = 3
 	frontendsProbe   = 4
+	frontendsPath    = 5
 
 	// probeSize is more than a jumbo frame holds.
 	probeSize = 10 << 10
@@ -62,4 +63,10 @@ func (c Client) Probe(ctx context.Context, h Handle) error {
 	d := c.run(ctx, c.headerFor(ProgramFrontends, frontendsVersion, frontendsProbe).opaque(h).opaque(make([]byte, probeSize)))
 	d.string()
 	return d.end()
+}
+
+// PathBelow returns the relative path from top down to a directory. It fails with ErrNoEnt if there is none.
+func (c Client) PathBelow(ctx context.Context, top, dir Handle) (string, error) {
+	d := c.run(ctx, c.headerFor(ProgramFrontends, frontendsVersion, frontendsPath).opaque(dir).opaque(top))
+	return d.string(), d.end()
 }

@@ -443,3 +443,4 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [DEPLOY1](deploy1-three-faults-of-the-shipped-files.md) | Slow drives closed the balancer, the Kubernetes file lacked a flag, and a loop of crashes raised no alert |
 | [TRIAL1](trial1-two-savers-of-one-file.md) | Programs that saved one file at once got EIO from a mount that could not trace them |
 | [PUBLISH1](publish1-held-truncate-cuts-a-newer-write.md) | A held truncate cut a newer unstable write, which was then acked |
+| [TALLY1](tally1-link-after-an-unlink.md) | A living file could not be linked just after it had lost another name |

@@ -13,4 +13,4 @@ It was given up after 0.2 s, but each worker in turn waited for one of its own. 
 
 **Test.** None is added, since the code has gone. `TestTheParentOfAnOpenDirectoryFollowsItsMove` is expected to fail again.
 
-**Cost.** `..` of a directory that another machine has moved is the old parent again, until the new path is looked up.
+**Cost.** `..` of a directory that another machine has moved is the old parent again, until the new path is looked up. [A later fix](guest10-three-differences.md#the-parent-of-a-moved-directory) ended that, with one wait that all requests share.

@@ -29,8 +29,22 @@ A lasting new id would be simpler, but [would split an open file in two](../desi
 **Cost,** on such mounts only. The first `open` of a renamed inode walks its path twice. The kernel starts again only once, so [ESTALE can reach a program](keel7-rename-of-a-moved-directory.md).
 A new link to a file that has changed costs a round trip for each of its other names that the kernel has.
 
-**Still open.** With `cache`, the kernel may hold two names as links of one inode after another machine has replaced the first. It then answers a rename between them by itself.
-`TestACachedMountRenamesANameThatIsNoLongerALinkToItsTarget` is expected to fail. It is left to try caching no name of a file that has several.
+## Hard links
 
-**Tried for the hard links, and not taken.** With [this patch](grommet1-check-other-names.patch), the lookup of a rename's target also checks the file's other names, and the marked test passes. It needs Linux 6.2, or a backport.
-But with `cache`, an `rm` or `mv` of a link took 200 ms more if another machine had removed its sibling, and `/proc` then showed an open descriptor as deleted. That trades one wrong answer for another.
+With `cache`, the kernel could hold two names as links of one inode after another machine had replaced the first. It then answered a rename between them by itself.
+
+| Option | Outcome |
+|---|---|
+| The lookup of a rename's target checks the file's other names ([patch](grommet1-check-other-names.patch)) | It needs Linux 6.2, before which a cached target is not looked up. An `rm` or `mv` took 200 ms more after another machine had removed a sibling, and `/proc` then showed an open descriptor as deleted |
+| Cache no name of a file that has several links | Not enough, since the first name was cached while it was the only one. And a conda environment is all hard links |
+| Drop the first name when the second comes | `/proc` shows its descriptors as deleted |
+| **Cache a name only while the kernel has no other for that file** | Taken |
+
+**Fix** (`hardlinks.go`). A second name is never cached, so every such rename makes a lookup, on any kernel. The first is expired by a notice that leaves its entry in place.
+Until that is certain, each lookup of another name checks the first, and has it dropped if it has gone. A file that is not open here is lent an id at once. One that is open keeps its entry, and the lookup waits for the drop.
+A mount with `ro` renames nothing, and caches all names.
+
+**Still a refusal.** That drop cannot come while the caller holds the lock of the directory, so after 0.2 s the call gets EINTR. Any error but that and ENOMEM would cost the kernel the entry.
+The notice is used from Linux 6.6. It is not certain for a name that was last looked up as a renewal, whose reply the kernel takes in under no lock.
+
+**Tests.** `ACachedMountRenamesANameThatIsNoLongerALinkToItsTarget` and `AnOpenLinkKeepsItsPathWhenAnotherIsRemoved`. `AnOldKernelRenamesAnOpenLinkWhenAnotherIsRemoved` is expected to fail.

@@ -12,25 +12,32 @@ A `rename` that is refused for a directory that is not empty takes one more roun
 **That refusal remained if the directory held a hidden subdirectory,** or the caller could not move its files. Such a subdirectory would lose its path in the trash by a move, which was RUN6.
 [The cluster now keeps open files](../design/lingering-files.md), so the directory really is empty, and `vacate` has gone. The test is `ADirectoryWhoseOnlySubdirectoryIsRemovedCanBeReplaced`.
 
-**`..` of a directory that another machine has moved is its old parent.** The kernel answers that from its own entries, and asks the mount only for the directory's attributes, to check the caller's rights.
-No notice moves an entry. A fix was made, which looked for the new parent at that check, and had another process look up the new path.
-It was undone, because it [held up the mount's renames for 10 s and more](foam1-following-a-move-stalls.md). `TheParentOfAnOpenDirectoryFollowsItsMove` is expected to fail.
+## The parent of a moved directory
 
-**A proof that falls short.** A program has `old` and `old/dir` open. Another machine moves `dir` into `new`.
+**`..` of a directory that another machine had moved was its old parent.** The kernel answers that from its own entries, and asks the mount only for the directory's attributes, to check the caller's rights.
+No notice moves an entry, and one that is dropped keeps its parent. Linux's NFS client gives the old parent too.
 
-- Run 1: the program calls `mkdirat(dir, "../x")`. The new directory belongs in `new`.
-- Run 2: it calls `fstat(dir)`, and then `mkdirat(old, "x")`. It belongs in `old`.
+| Option | Outcome |
+|---|---|
+| At that check, look up the new path, and have each request wait | Built, and undone. A caller in a rename holds the locks that the lookup needs, and [32 workers waited in turn, for 12 s](foam1-following-a-move-stalls.md) |
+| Answer the check with ESTALE once | The kernel walks again from the same entry |
+| Look up the new path in the background | The first `..` is wrong |
+| Always refuse the old parent just after a check of the directory | It also refuses `fstat(dir)` followed by `fstat(old)`, for ever |
+| **All of those together** | Taken |
 
-The kernel follows `..` by itself. So in both runs one thread sends a GETATTR of `dir`, a GETATTR of `old`, and a LOOKUP and a MKDIR of `x` in `old`.
-No reply to a GETATTR moves an entry, and one that is dropped keeps its parent. To refuse that GETATTR would fail run 2, and every program that works in a directory which has been moved.
-What is left is to call the kernel from outside before answering, as the fix that was undone did. That cannot end while the caller holds the lock of `new`, as it does in a rename, and the request does not say so.
-Linux's NFS client gives the old parent too, for the same reason.
+**Fix** (`internal/mount/parents.go`). There is one lookup for each move, and all requests share one wait of 0.2 s for it. A thread that is answered before it has ended, and turns next to the old parent, gets ESTALE.
+The kernel then gives up its locks and starts the call again, so that thread can wait safely. Nothing but speed depends on the 0.2 s.
+A new procedure, PATH, tells the new path from the names that directories keep in their inodes. It needs no listing, and no right to list.
 
-That shows only that no reply is enough. One action suits both runs, which is to move the entry first, and the fix that was undone did so. Its stalls were a price, so the bug stays listed.
+**A wrong guess.** We had held that a refusal at the old parent would fail `fstat(dir)` followed by `mkdirat(old, "x")`. The kernel repeats that call, and its second try does not follow a check of `dir`.
 
-**Other ways, weighed by reading only.** None was built.
+**Tests.** `TheParentOfAnOpenDirectoryFollowsItsMove`, `AParentIsFollowedIntoADirectoryThatRootMayNotSearch`, `AParentIsNeverWrongWhileRenamesGoOn` and `TheParentOfADirectoryThatHasLeftTheMountIsRefused`.
 
-- To answer the GETATTR with ESTALE once only makes the kernel walk again from the same entry.
-- To look up the new path in the background leaves the first `..` wrong.
-- To refuse the MKDIR in `old` after a GETATTR of `dir` would fail run 2, unless the mount read the path from its caller's memory.
-- To bring back the fix for callers that `/proc` shows not to be in a rename would spare those the stall. The others could still wait behind a rename's locks, and a rename through `..` would stay wrong.
+**Cost.** A round trip when a directory's ctime has moved since it was last seen in its parent. A move can hold up the mount's renames for 0.2 s, once in each attempt of up to 10 s.
+
+## What no mount can tell
+
+- `getcwd` and `/proc/PID/cwd` make no request. A run in which a program calls them is, to the mount, one in which it sleeps.
+- `openat(dir, "..", O_PATH)` makes one request, a GETATTR of `dir`. So does `fstat(dir)`, which must succeed. If the new parent is outside the mount, the kernel can have no entry for it, so the first must fail or be wrong.
+  The same holds for a mount that cannot reach the new path. It holds too while the lookup is held up, unless `fstat` is to fail, or a rename that holds the locks is to wait for itself.
+- Threads outside the mount's PID namespace all have the number 0. One's check of `dir`, another's request, and the first one's check of `old` look like three calls by whole paths.

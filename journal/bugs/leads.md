@@ -93,6 +93,7 @@
 | A restore puts the files of a private directory into a shared one | Others could replace them, but read no more than before: [CUDDY1](cuddy1-restore-into-a-shared-directory.md) |
 | The warning to an older Linux outlasts its file, and a later CREATE skips its truncation | [CUDDY2](cuddy2-warning-outlasts-its-file.md) |
 | An aws-chunked body is stored with its framing | [CUDDY3](cuddy3-chunks-stored-with-framing.md) |
+| With a tiny `cache`, `link` gets ENOENT just after an `unlink` of another name | [TALLY1](tally1-link-after-an-unlink.md) |
 | An empty `If-Match` is ignored, and so are two conditions of a DELETE | [CUDDY4](cuddy4-conditions-that-were-ignored.md) |
 | A native mount's `unlink` hides a directory that has just taken the name | [CUDDY5](cuddy5-unlink-hides-a-directory.md), which is open |
 | A file expires before a hard link that the trash still lists | [CUDDY6](cuddy6-file-expires-before-its-name.md) |
@@ -113,7 +114,6 @@ Later testers read these, or saw them once.
 - Seen, and it would break promise 3: a front-end that has been starved all its life keeps up to 50 ms of doubt about the time, and applies that even between two of its own requests. [The proof](known1-grace-of-a-held-request.md) covers only two front-ends.
 - Seen once: after a run with faults, two mount processes were still alive 2 s after `umount`.
 - While two machines move the same directories between parents, some of a native mount's calls in them get ESTALE: 8 of 1,327 opens and 2 of 1,928 renames, but none when only one moved them. No file was lost. That fits [KEEL7](keel7-rename-of-a-moved-directory.md), but was not traced.
-- With a `cache` of a few milliseconds, a `link` of a living file can get ENOENT just after the same mount has unlinked another of its names, while others read it: 3 in about 6,000. A reply may give the kernel the new count of links before it takes one off itself.
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.
 - On a native mount, a killed `rename` or `unlink` may wait out an outage behind `noteClosed`, if its file has a hidden name too, and the outage begins just after its lookup.
 - Read: without `cache`, the old size of [HALYARD9](halyard9-resent-link-empties-a-cached-file.md) could reach the kernel through `linkat` of a descriptor, and drop dirty mapped pages. That was before its fix, which may cover it.

@@ -42,6 +42,8 @@ type network struct {
 	afterRename atomic.Pointer[func()]
 	// afterSetAttr is the same for the next SETATTR.
 	afterSetAttr atomic.Pointer[func()]
+	// afterRemove is the same for the next REMOVE.
+	afterRemove atomic.Pointer[func()]
 	// afterLink is the same for the next LINK.
 	afterLink atomic.Pointer[func()]
 	// afterLock is the same for every call that sets or releases a lock, for as long as it is stored.
@@ -132,6 +134,9 @@ func (n *network) join(near net.Conn, frontend string) {
 				}
 			}
 			if program == nfsclient.ProgramNFS && procedure == procRemove {
+				if race := n.afterRemove.Swap(nil); race != nil {
+					raced.Store(word(call), *race)
+				}
 				if race := n.beforeRemove.Swap(nil); race != nil {
 					(*race)()
 				}

@@ -104,16 +104,6 @@ func TestACachedDirectoryThatWasMadeAgainCanBeEntered(t *testing.T) {
 	s.check(unix.Fstatat(int(dir.Fd()), "old", new(unix.Stat_t), 0))
 }
 
-func TestTheParentOfAnOpenDirectoryFollowsItsMove(t *testing.T) {
-	openbug.OnRequest(t, "GUEST10", `no such file or directory`)
-	s, _ := newDistantScene(t)
-	s.mkdirs(s.here, "/old", "/old/dir", "/new")
-	dir := s.open(s.here+"/old/dir", os.O_RDONLY)
-	s.check(unix.Rename(s.there+"/old/dir", s.there+"/new/dir"))
-	s.check(unix.Mkdirat(int(dir.Fd()), "../sibling", 0o755))
-	s.check(unix.Rmdir(s.there + "/new/sibling"))
-}
-
 // The fchmod gets its reply, and then waits for a core while the log grows. When it goes
 // on, the kernel clears the new line in a page that the reader has in its pipe already.
 func TestAReaderFindsNoZerosAfterAChmodThatWasHeldUp(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"shoal/internal/mount/mounttest"
-	"shoal/test/openbug"
 )
 
 // loseRename has the other machine make the same rename, between this one's lookups of the two names.
@@ -105,19 +104,5 @@ func TestAFileThatIsMetUnderTwoNamesStaysOneFile(t *testing.T) {
 			s.wantContent(here+name, []byte("bytes"))
 			s.check(unix.Unlink(here + name))
 		}
-	}
-}
-
-// The kernel takes the two names for one file, and so sends no RENAME.
-func TestACachedMountRenamesANameThatIsNoLongerALinkToItsTarget(t *testing.T) {
-	openbug.OnRequest(t, "GROMMET1", `the rename has succeeded, and done nothing`)
-	s, _ := newLoneDistantScene(t)
-	s.here = mounttest.Start(t, s.binary, s.source(), "--cache", "1h").Dir
-	s.write(s.here+"/next", []byte("old"))
-	s.check(unix.Link(s.here+"/next", s.here+"/latest"))
-	s.check(unix.Unlink(s.there + "/next"))
-	s.write(s.there+"/next", []byte("new"))
-	if unix.Rename(s.here+"/next", s.here+"/latest") == nil && string(must(os.ReadFile(s.there+"/latest"))) != "new" {
-		t.Error("the rename has succeeded, and done nothing")
 	}
 }
