@@ -38,6 +38,10 @@ fails, run it again.`,
 				}
 				return nil
 			}
+			// The front-ends may be stopped, so that nobody else records the drives' restarts.
+			if err := s.Reconcile(cmd.Context()); err != nil {
+				return err
+			}
 			// Opening the namespace refuses the clusters that no upgrade can make readable.
 			if err := c.withStack(cmd, observer, func(context.Context, *frontend.Stack) error { return nil }); err != nil {
 				return err

@@ -204,9 +204,6 @@ func (a *assessment) judgeService() {
 // judgePages tells of the single pages that scrubs could not read.
 func (a *assessment) judgePages() {
 	isAwaited := func(p cluster.LostPage) bool {
-		if !a.Map.Has(cluster.AbsentMembers) { // Nothing says where its other copies were.
-			return slices.ContainsFunc(a.Map.Drives, cluster.Drive.MayReturn)
-		}
 		return slices.ContainsFunc(a.Map.Groups[p.Group].Absent, a.Map.MayReturn)
 	}
 	isLost := func(p cluster.LostPage) bool { return p.WrittenOff || !isAwaited(p) }

@@ -143,7 +143,7 @@ func (l Layers) FinishDrain(ctx context.Context, drives []cluster.DriveID, progr
 				left++
 			}
 		}
-		left += int64(count(m.Groups, func(g cluster.Group) bool { return missesACopyOn(m, g, drives) })) * m.Layout.SlabSize
+		left += int64(count(m.Groups, func(g cluster.Group) bool { return missesACopyOn(g, drives) })) * m.Layout.SlabSize
 		total = max(total, left, 1)
 		if progress(total-left, total); left > 0 {
 			return false, nil
@@ -157,13 +157,10 @@ func (l Layers) FinishDrain(ctx context.Context, drives []cluster.DriveID, progr
 }
 
 // missesACopyOn reports whether a group has yet to rebuild a copy that it may have had on one of the drives.
-func missesACopyOn(m *cluster.Map, g cluster.Group, drives []cluster.DriveID) bool {
+func missesACopyOn(g cluster.Group, drives []cluster.DriveID) bool {
 	filled := count(g.Members, func(x cluster.Member) bool { return x.State != cluster.Wiped && !x.Recalled })
 	if filled >= cluster.Copies || g.Lost {
 		return false
-	}
-	if !m.Has(cluster.AbsentMembers) {
-		return true // nothing says where a lost member was
 	}
 	return slices.ContainsFunc(drives, func(id cluster.DriveID) bool {
 		isAbsent := slices.ContainsFunc(g.Absent, func(a cluster.Absentee) bool { return a.Drive == id })

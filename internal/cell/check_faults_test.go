@@ -22,8 +22,8 @@ type chart struct {
 	size          uint8
 	incarnations  [maxDrives]uint8
 	used          uint8 // drives that have been members
-	// former was replaced by heir while silent, if they differ.
-	former, heir uint8
+	// former was replaced by successor while silent, if they differ.
+	former, successor uint8
 	// These are used only with the real policy: see check_policy_test.go.
 	plan     planID
 	hardware hardware
@@ -61,7 +61,7 @@ const (
 	rollBack   fault = 'B'
 	emptying   fault = 'E'
 	replacing  fault = 'X' // a silent member, which still serves whoever has the old map
-	recalling  fault = 'C' // the members other than its heir are emptied, and it is taken back
+	recalling  fault = 'C' // the members other than its successor are emptied, and it is taken back
 	moving     fault = 'M' // a fourth member joins, and the first leaves at the next rebuild
 	rotting    fault = 'R' // the body; neither this nor the next two change the map
 	garbling   fault = 'G' // the header
@@ -132,8 +132,8 @@ func (k *checker) inflict(w *world, f fault, i, past int) bool {
 		if !hurt() {
 			return false
 		}
-		if *d = (disk{page: k.blank}); s.drive == c.heir {
-			c.former = c.heir
+		if *d = (disk{page: k.blank}); s.drive == c.successor {
+			c.former = c.successor
 		}
 		restart(s, cluster.Wiped)
 	case replacing:
@@ -146,22 +146,22 @@ func (k *checker) inflict(w *world, f fault, i, past int) bool {
 			return false
 		}
 		_ = append(slices.Delete(c.members(), i, i+1), seat{c.used, cluster.Wiped})
-		if sound && c.former == c.heir {
-			c.former, c.heir = gone.drive, c.used
+		if sound && c.former == c.successor {
+			c.former, c.successor = gone.drive, c.used
 		}
 		c.used++
 	case recalling:
-		if c.former == c.heir || s.drive == c.heir || w.hurt&(1<<c.heir) != 0 {
+		if c.former == c.successor || s.drive == c.successor || w.hurt&(1<<c.successor) != 0 {
 			return false
 		}
 		w.hurt = 0
 		for j, o := range c.members() {
-			if o.drive != c.heir {
+			if o.drive != c.successor {
 				w.disks[o.drive], w.hurt = disk{page: k.blank}, w.hurt|1<<o.drive
 				restart(&c.seats[j], cluster.Wiped)
 			}
 		}
-		*s, c.former = seat{c.former, cluster.Suspect}, c.heir
+		*s, c.former = seat{c.former, cluster.Suspect}, c.successor
 	case moving:
 		if c.size > cluster.Copies || c.used == maxDrives {
 			return false
@@ -203,7 +203,7 @@ func (k *checker) fill(w *world) {
 	if c.size > cluster.Copies {
 		c.size, c.config = uint8(len(slices.Delete(c.members(), 0, 1))), c.config+1
 	}
-	if c.former, w.hurt = c.heir, 0; c != *k.chart(w.chart) {
+	if c.former, w.hurt = c.successor, 0; c != *k.chart(w.chart) {
 		c.epoch++
 		w.chart = k.chartID(c)
 	}

@@ -18,9 +18,9 @@ import (
 type policy string
 
 const (
-	sketched policy = "" // check_faults_test.go does
-	current  policy = "map"
-	former   policy = "oldmap" // without the feature cluster.AbsentMembers
+	sketched  policy = "" // check_faults_test.go does
+	current   policy = "map"
+	forgetful policy = "forgetful" // the same, but each map forgets its absentees
 )
 
 // These faults need the real policy.
@@ -32,7 +32,7 @@ const (
 	draining    fault = 'D'
 	renewing    fault = 'N' // no fault: an epoch begins
 	doubting    fault = 'Q' // rot is found elsewhere on the drive
-	noSlabs     fault = 'K' // no other drive can take an heir
+	noSlabs     fault = 'K' // no other drive can take a successor
 	oneHostFull fault = 'J'
 	hostsFull   fault = 'H'
 	relieving   fault = 'U' // there are slabs and room again
@@ -77,9 +77,7 @@ func (k *checker) adoptPolicy(w *world) {
 	c := *k.chart(w.chart)
 	m := &cluster.Map{Epoch: 1, Groups: []cluster.Group{c.group()}, Enclosures: make([]cluster.Enclosure, maxDrives)}
 	m.Layout = cluster.Layout{SlabSize: 1 << 20, BulkZoneSize: 1 << 20}
-	if k.policy == current {
-		m.Features = []cluster.Feature{cluster.AbsentMembers, cluster.SoleCopies}
-	}
+	m.Features = cluster.KnownFeatures()
 	for id := range maxDrives {
 		m.Drives = append(m.Drives, cluster.Drive{Enclosure: cluster.EnclosureID(id), Media: mediaOf(id, 0), Incarnation: 1, Started: 1, Blanked: 1})
 		w.disks[id].epoch = 1
@@ -277,6 +275,9 @@ func (k *checker) rehearse(from replanning) (r replanned) {
 			if members, _ := m.Holds(x.Drive); x.State == cluster.Wiped && members+m.Backs(x.Drive) == 0 {
 				r.wiped[x.Drive] = uint8(m.Epoch)
 			}
+		}
+		if k.policy == forgetful {
+			next.Groups[0].Absent = nil
 		}
 		k.chartOf(from.chart, next)
 		m, rotten = next, nil

@@ -204,10 +204,10 @@ func TestRandomWalksThroughTheModelWithTheRealPolicy(t *testing.T) {
 }
 
 // The check must be able to see what the rules of absentees are for.
-func TestTheModelFindsTheLossesOfTheFormerPolicy(t *testing.T) {
+func TestTheModelFindsTheLossesOfAPolicyWithoutAbsentees(t *testing.T) {
 	for _, s := range []string{"quiet:u:O@0,O@0,R@.:0:6", "quiet:u:O@0,O@0,B@.:0:6", "quiet:u:W@0.,W@0,I@.,I@.,RB@.:0:4"} {
 		synctest.Test(t, func(t *testing.T) {
-			if exhaust(t, plot(string(former)+"/"+s)) == "" {
+			if exhaust(t, plot(string(forgetful)+"/"+s)) == "" {
 				t.Errorf("nothing was found in %s", s)
 			}
 		})

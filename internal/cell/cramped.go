@@ -3,7 +3,7 @@ package cell
 // A version is complete only on three drives, and sometimes there is no room for the third
 // copy. Updates then wait. Reads must not, since nothing may ever make room.
 //
-// If no drive has a slab for an heir, the map gives the group fewer members. The rules hold
+// If no drive has a slab for a successor, the map gives the group fewer members. The rules hold
 // among those as they stand, and only reads are let in.
 //
 // If a member's host is full, it refuses the reservation of each page that it lacks. A reader

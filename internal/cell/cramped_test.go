@@ -125,7 +125,7 @@ func TestARestartOfTheSoleHoldersNeedsNoOperator(t *testing.T) {
 	})
 }
 
-// The hosts fill up after the heir has been chosen, so it is a reader that finds out.
+// The hosts fill up after the successor has been chosen, so it is a reader that finds out.
 func TestAReadWithoutRoomWaitsForTheMapToListItsCopies(t *testing.T) {
 	play(t, func(s *scene) {
 		s.add(s.a, 1)

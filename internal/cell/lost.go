@@ -1,7 +1,7 @@
 package cell
 
 // A page whose copies are all damaged must not keep its group's other pages from being rebuilt.
-// But once an heir is Full, its zeros would pass for a page that was never written. So the rebuild
+// But once a successor is Full, its zeros would pass for a page that was never written. So the rebuild
 // first writes the page off: each copy that could come to be trusted gets a tombstone for a header.
 //
 // A tombstone is a garbled header of a known form, so it reads as damage, also to earlier builds.
@@ -50,10 +50,6 @@ func (s *Store) scrubOrWriteOff(ctx context.Context, a Addr) (*Page, error) {
 
 // writeOff always fails: with errWrittenOff if it has done its work.
 func (s *Store) writeOff(g group) error {
-	// Without the feature, the map does not list every former member that may have a sound copy.
-	if !g.m.Has(cluster.AbsentMembers) {
-		return fmt.Errorf("%w; bring back any drive that is away, and run shoal upgrade", g.damaged())
-	}
 	// The end of the rebuild would give up the absentees, and a lost drive may yet be reopened.
 	if slices.ContainsFunc(g.Absent, g.m.MayReturn) {
 		return fmt.Errorf("%w; bring back the group's lost drive, or else give it up with shoal declare-lost", g.damaged())

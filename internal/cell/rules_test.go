@@ -169,7 +169,7 @@ func TestARecalledMemberDoesNotCountWithoutItsSuccessor(t *testing.T) {
 		s.replaceThenLoseTheRest()
 		m := s.b.session.Map()
 		for _, x := range m.Groups[s.addr.Group()].Members {
-			if isHeir := !slices.ContainsFunc(s.members[:], func(o member) bool { return o.Drive == s.Drive(m, x.Drive) }); isHeir {
+			if isSuccessor := !slices.ContainsFunc(s.members[:], func(o member) bool { return o.Drive == s.Drive(m, x.Drive) }); isSuccessor {
 				s.Drive(m, x.Drive).Empty()
 			}
 		}
@@ -201,12 +201,12 @@ func (s *scene) replaceTwiceThenLoseTheRest() (untouched, between cell.Addr, suc
 		s.add(s.a, 1)
 	})
 	m := s.a.session.Map()
-	heir := m.Groups[s.addr.Group()].Members[2].Drive
-	whileSilent(int(m.Drives[heir].Enclosure), func() { s.add(s.a, 2) })
+	successorDrive := m.Groups[s.addr.Group()].Members[2].Drive
+	whileSilent(int(m.Drives[successorDrive].Enclosure), func() { s.add(s.a, 2) })
 	s.members[1].Empty()
 	s.members[2].Empty()
 	letTheMapNotice()
-	return untouched, between, s.Drive(m, heir)
+	return untouched, between, s.Drive(m, successorDrive)
 }
 
 func TestASuccessorThatIsReplacedIsRecalledToo(t *testing.T) {

@@ -54,7 +54,7 @@ func (s *Session) MakeCut(ctx context.Context) (uint64, error) {
 		if base.CutIsAnnounced() {
 			return nil, nil
 		}
-		next := base.successor()
+		next := base.nextEpoch()
 		next.Announced = next.Epoch
 		return next, nil
 	})
@@ -73,7 +73,7 @@ func (s *Session) finishCut(ctx context.Context, announced uint64) (uint64, erro
 		if base.Cut > announced {
 			return nil, nil
 		}
-		next := base.successor()
+		next := base.nextEpoch()
 		next.Cut = next.Epoch
 		return next, nil
 	})
@@ -149,7 +149,7 @@ func (s *Session) NoteDropped(ctx context.Context) error {
 		if base.Dropped > before {
 			return nil, nil
 		}
-		next := base.successor()
+		next := base.nextEpoch()
 		next.Dropped = next.Epoch
 		return next, nil
 	})

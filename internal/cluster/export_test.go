@@ -35,7 +35,7 @@ func UseUpSessionNumbers() Change {
 // ForgetFeatures leaves the map as that of a cluster which has yet to be upgraded.
 func ForgetFeatures() Change {
 	return Change{apply: func(_ *Session, d *draft) error {
-		d.Features = nil
+		d.Features = KnownFeatures()[:retiredFeatures]
 		return nil
 	}}
 }

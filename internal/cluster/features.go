@@ -11,62 +11,13 @@ import (
 // destroy by rewriting. That includes any new field of the Map.
 //
 // Invariant: no session lives under a map that has a feature which it does not know.
-// A feature is enabled only in the successor of a map whose sessions all know it, and
+// A feature is enabled only in the map after a map whose sessions all know it, and
 // a build refuses to decode a map with one that it does not know, so it cannot join
 // later. Joining and enabling both take an epoch, so one always sees the other.
 //
 // Nothing may be written in a feature's format unless Map.Has it. A reader must accept
 // that format regardless, because the writer may have learned of the epoch sooner.
 type Feature string
-
-// WriteReceipts adds the records by which a write that is sent again takes effect only once.
-// knownFeatures says when it is off. See journal/bugs/known8-resent-write.md.
-const WriteReceipts Feature = "write-receipts"
-
-// NLMOwnersByAddress makes the address that an NLM client called a part of a lock's owner.
-// knownFeatures says when it is off. See journal/bugs/mount3-nlm-owners-by-address.md.
-const NLMOwnersByAddress Feature = "nlm-owners-by-address"
-
-// AbsentMembers lets a group remember every member that it has replaced, and have
-// from one to MaxMembers members: see absent.go.
-// knownFeatures says when it is off. See journal/bugs/repair1-replaced-copies.md.
-const AbsentMembers Feature = "absent-members"
-
-// ExactRestores adds the plans of restores, and the inodes that keep one name of several in the trash.
-// knownFeatures says when it is off. See journal/bugs/fs4-restore-run-again.md.
-const ExactRestores Feature = "exact-restores"
-
-// HiddenLinks has an inode count the names under which native mounts keep it open.
-// knownFeatures says when it is off. See journal/bugs/user7-removed-lock-file.md.
-const HiddenLinks Feature = "hidden-links"
-
-// SaveTimes has an inode keep the ctime that it had before one of several names changed.
-// knownFeatures says when it is off. See journal/bugs/again3-removed-tree-comes-back.md.
-const SaveTimes Feature = "save-times"
-
-// WideTotals lets a project's record hold sums of 2^64 bytes and more.
-// knownFeatures says when it is off. See journal/bugs/fs10-sparse-files-and-quotas.md.
-const WideTotals Feature = "wide-totals"
-
-// KeysInTrash counts a directory whose key has been deleted as an item of its project's trash.
-// knownFeatures says when it is off. See journal/bugs/admin8-directory-keys-in-the-trash.md.
-const KeysInTrash Feature = "keys-in-trash"
-
-// LinuxHiddenLinks has an inode say which machine's Linux client keeps it open under a hidden name.
-// knownFeatures says when it is off. See journal/bugs/user7-removed-lock-file.md.
-const LinuxHiddenLinks Feature = "linux-hidden-links"
-
-// NamesOutside has a file of a project count the names that it had elsewhere when it was adopted.
-// knownFeatures says when it is off. See journal/bugs/admin4-file-leaves-its-project.md.
-const NamesOutside Feature = "names-outside"
-
-// AtomicBucketRemoval takes a bucket away at one instant, with its links and its empty directories.
-// knownFeatures says when it is off. See journal/bugs/sec6-refused-delete-bucket.md.
-const AtomicBucketRemoval Feature = "atomic-bucket-removal"
-
-// ForeignNames notes the names that a file has in other projects than its own.
-// knownFeatures says when it is off. See journal/bugs/admin4-file-leaves-its-project.md.
-const ForeignNames Feature = "foreign-names"
 
 // CountedNames has a file count its names in the trash, and stay for as long as it has any.
 // knownFeatures says when it is off. See journal/bugs/cuddy6-file-expires-before-its-name.md.
@@ -92,7 +43,7 @@ const LingeringFiles Feature = "lingering-files"
 // knownFeatures says when it is off. See journal/design/head-starts.md.
 const HeadStarts Feature = "head-starts"
 
-// SoleCopies has a group list the members from which it was read while it had no room for a third copy: see sole.go.
+// SoleCopies has a group list the members from which it was read while it had no room for a third copy: see plan_sole.go.
 // knownFeatures says when it is off. See journal/bugs/core3-reads-without-room.md.
 const SoleCopies Feature = "sole-copies"
 
@@ -111,18 +62,20 @@ const NLMSenders Feature = "nlm-senders"
 // no gain in speed was measured. Turn them on with 'shoal upgrade' once every node runs this build. See
 // journal/design/upgrades.md.
 var knownFeatures = []Feature{
-	WriteReceipts,
-	NLMOwnersByAddress,
-	AbsentMembers,
-	ExactRestores,
-	HiddenLinks,
-	SaveTimes,
-	WideTotals,
-	KeysInTrash,
-	LinuxHiddenLinks,
-	NamesOutside,
-	AtomicBucketRemoval,
-	ForeignNames,
+	// These are retired: see map_retired.go.
+	"write-receipts",
+	"nlm-owners-by-address",
+	"absent-members",
+	"exact-restores",
+	"hidden-links",
+	"save-times",
+	"wide-totals",
+	"keys-in-trash",
+	"linux-hidden-links",
+	"names-outside",
+	"atomic-bucket-removal",
+	"foreign-names",
+
 	CountedNames,
 	DelayedPurges,
 	HiddenNameHandles,
@@ -152,7 +105,7 @@ func (m *Map) checkFeatures() error {
 	return nil
 }
 
-// withPostedFeatures returns m with the features that the signposts in reach say have been enabled since.
+// withPostedFeatures returns m with the features that the bootstrap records in reach say have been enabled since.
 // Their records may be anywhere, so the builds that lack them must stay out.
 func withPostedFeatures(ctx context.Context, l *links, m *Map) (*Map, error) {
 	var drives []DriveID
@@ -167,9 +120,7 @@ func withPostedFeatures(ctx context.Context, l *links, m *Map) (*Map, error) {
 	}
 	next := *m
 	for _, f := range m.MissingFeatures() {
-		// That feature would misread such a map, and can wait for the next upgrade.
-		isPremature := f == AbsentMembers && slices.ContainsFunc(m.Groups, Group.reliesOnForebears)
-		if posted.Has(f) && !isPremature {
+		if posted.Has(f) {
 			next.Features = append(slices.Clip(next.Features), f)
 		}
 	}
@@ -178,20 +129,18 @@ func withPostedFeatures(ctx context.Context, l *links, m *Map) (*Map, error) {
 
 // EnableFeatures enables every feature of this build, for good.
 func EnableFeatures() Change {
-	return Change{apply: func(_ *Session, d *draft) error {
+	return Change{apply: func(s *Session, d *draft) error {
 		missing := d.MissingFeatures()
 		if len(missing) == 0 {
 			return nil
 		}
-		for _, s := range d.Sessions {
-			if s.KnownFeatures < len(knownFeatures) {
+		// With every front-end stopped, nobody else evicts those that were killed.
+		d.evict(s.longSilent(s.life, d.base)...)
+		for _, x := range d.Sessions {
+			if x.KnownFeatures < len(knownFeatures) {
 				return refuse("%s runs release %s, which lacks the feature %q: upgrade or stop it first",
-					s.Name, s.Release, knownFeatures[s.KnownFeatures])
+					x.Name, x.Release, knownFeatures[x.KnownFeatures])
 			}
-		}
-		d.forgetForebearsGivenUp()
-		if !d.Has(AbsentMembers) && slices.ContainsFunc(d.Groups, Group.reliesOnForebears) {
-			return refuse("some metadata is being rebuilt: wait until 'shoal status' says healthy, or mend what it reports")
 		}
 		d.Features = slices.Concat(d.Features, missing)
 		return nil
@@ -199,9 +148,7 @@ func EnableFeatures() Change {
 }
 
 // CanCountLinks reports whether inodes may have all their counts of hard links.
-func (m *Map) CanCountLinks() bool {
-	return m.Has(NamesOutside) && m.Has(ForeignNames) && m.Has(CountedNames)
-}
+func (m *Map) CanCountLinks() bool { return m.Has(CountedNames) }
 
 // NoteLinksCounted sets LinksCounted.
 func NoteLinksCounted() Change {

@@ -87,7 +87,7 @@ func Format(ctx context.Context, f fabric.Fabric, o FormatOptions) error {
 	if err != nil {
 		return err
 	}
-	// Signposts come last: until they give the drives their owners, a format that
+	// Bootstrap records come last: until they give the drives their owners, a format that
 	// was cut short can be run again.
 	if _, err := gather(ctx, m.Witnesses, func(id DriveID) (any, error) {
 		p := l.port(m, id)
@@ -96,13 +96,13 @@ func Format(ctx context.Context, f fabric.Fabric, o FormatOptions) error {
 	}, nil); err != nil {
 		return fmt.Errorf("write the first map: %w", err)
 	}
-	if err := turn.swap(m.signpost().Data); err != nil {
+	if err := turn.swap(m.bootstrapRecord().Data); err != nil {
 		return err
 	}
 	if _, err := gather(ctx, m.upDrives(), func(id DriveID) (any, error) {
-		return nil, l.port(m, id).write(m.signpost())
+		return nil, l.port(m, id).write(m.bootstrapRecord())
 	}, nil); err != nil {
-		return fmt.Errorf("write the signposts: %w", err)
+		return fmt.Errorf("write the bootstrap records: %w", err)
 	}
 	return nil
 }
@@ -110,9 +110,9 @@ func Format(ctx context.Context, f fabric.Fabric, o FormatOptions) error {
 var errOvertaken = errors.New("another format of these drives has begun since this one")
 
 // A formatTurn is the right to format some drives. A format that seems to have died may only be paused,
-// and two may be started at once. So each puts a random token where one drive's signpost will be,
+// and two may be started at once. So each puts a random token where one drive's bootstrap record will be,
 // over that of any earlier format. It replaces a witness's header only if it still has the turn after
-// it has read that. It takes effect with the swap of its token for the signpost, after which nobody can take the turn.
+// it has read that. It takes effect with the swap of its token for the bootstrap record, after which nobody can take the turn.
 type formatTurn struct {
 	port
 	token []byte
@@ -124,28 +124,28 @@ func takeTurn(l *links, m *Map) (*formatTurn, error) {
 	t := &formatTurn{port: l.port(m, first)}
 	t.owner = 0
 	var err error
-	if t.token, err = t.read(signpostOffset, signpostPrefix); err != nil {
+	if t.token, err = t.read(bootstrapOffset, bootstrapPrefix); err != nil {
 		return nil, err
 	}
 	if err := t.checkUnformatted(); err != nil {
 		return nil, fmt.Errorf("%s: %w", m.DriveName(first), err)
 	}
-	token := make([]byte, signpostPrefix)
+	token := make([]byte, bootstrapPrefix)
 	cryptorand.Read(token)
 	return t, t.swap(token)
 }
 
 // swap replaces the token by next, which begins with the next token.
 func (t *formatTurn) swap(next []byte) error {
-	found := make([]byte, signpostPrefix)
+	found := make([]byte, bootstrapPrefix)
 	err := t.do(fabric.Op{
 		Verb:    fabric.CAS,
-		Compare: fabric.Patch{Offset: signpostOffset, Data: t.token},
-		Patches: []fabric.Patch{{Offset: signpostOffset, Data: next}},
-		Offset:  signpostOffset,
+		Compare: fabric.Patch{Offset: bootstrapOffset, Data: t.token},
+		Patches: []fabric.Patch{{Offset: bootstrapOffset, Data: next}},
+		Offset:  bootstrapOffset,
 		Into:    found,
 	})
-	t.token = next[:signpostPrefix]
+	t.token = next[:bootstrapPrefix]
 	if !errors.Is(err, fabric.ErrMismatch) {
 		return err
 	}
@@ -156,16 +156,16 @@ func (t *formatTurn) swap(next []byte) error {
 }
 
 func (t *formatTurn) check() error {
-	found, err := t.read(signpostOffset, signpostPrefix)
+	found, err := t.read(bootstrapOffset, bootstrapPrefix)
 	if err == nil && !bytes.Equal(found, t.token) {
 		return errOvertaken
 	}
 	return err
 }
 
-// checkUnformatted returns ErrFormatted if the drive has a signpost.
+// checkUnformatted returns ErrFormatted if the drive has a bootstrap record.
 func (p port) checkUnformatted() error {
-	_, err := p.readSignpost()
+	_, err := p.readBootstrapRecord()
 	switch {
 	case err == nil || errors.Is(err, ErrFormatVersion):
 		return ErrFormatted
@@ -248,7 +248,7 @@ func firstMap(o FormatOptions, reports []fabric.Report) (*Map, error) {
 		if tolerance(d.Map) == d.CopyTolerance() {
 			break
 		}
-		// Few or uneven enclosures leave heirs few places to go, so more slabs must stay free.
+		// Few or uneven enclosures leave successors few places to go, so more slabs must stay free.
 		if d.Groups = d.Groups[:len(d.Groups)-1]; len(d.Groups) == 0 {
 			return nil, errors.New("losing two drives could leave too few enclosures for three copies of the metadata: add drives")
 		}

@@ -18,7 +18,7 @@ type Inspection struct {
 	// Quorum says that enough witnesses are intact for the map to be read and changed.
 	Quorum bool
 	// MayBeCopy says that there is no Quorum only because an enclosure with three witnesses has
-	// restarted while another is silent: see copies.go.
+	// restarted while another is silent: see register_copies.go.
 	MayBeCopy bool
 	// Behind says that a drive has served a later epoch than any witness
 	// remembers. Unless such a witness comes back, only Recover can help.
@@ -293,6 +293,9 @@ func planRecovery(ctx context.Context, l *links, seeds []string) (*Preview, []re
 	if in.Quorum && !in.Behind {
 		return nil, nil, refuse("the map has its quorum, and needs no recovery")
 	}
+	if err := in.Map.checkNoLineage(); err != nil {
+		return nil, nil, err
+	}
 	if misplaced := in.Misplaced(); len(misplaced) > 0 {
 		return nil, nil, refuse("%s: put misplaced drives back, or take them out, first", misplaced[0])
 	}
@@ -332,7 +335,7 @@ func planRecovery(ctx context.Context, l *links, seeds []string) (*Preview, []re
 // followed m up to the given epoch. An epoch adds at most one session, and one to
 // a group's Config.
 func recovered(m *Map, epoch uint64, o observations) (*Map, error) {
-	base, gap := m.successor(), epoch-m.Epoch
+	base, gap := m.nextEpoch(), epoch-m.Epoch
 	base.Epoch, base.Sessions, base.Witnesses = epoch, nil, nil
 	base.NextSession += SessionID(gap)
 	if base.Has(Snapshots) { // The lost maps may have made cuts, or dropped them.
@@ -349,7 +352,7 @@ func recovered(m *Map, epoch uint64, o observations) (*Map, error) {
 	d.observeDrives()
 	for id := range d.Groups {
 		// Or blank members would pass for a tree that was never planted, until the first plan.
-		d.judge(GroupID(id))
+		d.insist(&d.Groups[id])
 	}
 	d.appointWitnesses()
 	if len(d.Witnesses) < quorum {

@@ -2,7 +2,7 @@
 // cluster is made of, and the sessions through which front-ends use it.
 //
 // Three parts stand apart. The register (register.go) chooses one map for each
-// epoch, and knows nothing of what a map means. The policy (plan.go, place.go)
+// epoch, and knows nothing of what a map means. The policy (plan.go, plan_place.go)
 // says which map should come next, and does no I/O. A Session watches the
 // hardware and its peers, asks the policy, and proposes the answer.
 package cluster
@@ -72,7 +72,7 @@ type Map struct {
 // An Enclosure is a set of drives that can fail together.
 type Enclosure struct {
 	Servers []string // none, once the enclosure has been removed
-	// Origin is what its drives' owners are made from, if that is not Servers: see owner.go.
+	// Origin is what its drives' owners are made from, if that is not Servers: see map_owner.go.
 	Origin string `json:",omitempty"`
 	// FormerServers are the last addresses that it has had since, which may still be among somebody's
 	// seeds. They need no Feature: a build that drops them only has those seeds taken for strangers.
@@ -83,7 +83,7 @@ type Enclosure struct {
 type Drive struct {
 	Enclosure EnclosureID
 	Slot      uint8
-	Owner     uint64     // what the device in Slot must say of itself: see owner.go
+	Owner     uint64     // what the device in Slot must say of itself: see map_owner.go
 	State     DriveState `json:",omitzero"`
 	Since     time.Time  `json:",omitzero"` // when State last changed, or a drain was cancelled
 	Draining  bool       `json:",omitzero"` // serves, but is being emptied and takes nothing new
@@ -101,22 +101,22 @@ type Drive struct {
 	// Started is the epoch that recorded Incarnation.
 	Started uint64
 	// What was written to the drive from epoch RecentFrom up to Started may have been
-	// rolled back. RecentFrom is 0 once all that has been verified: see restart.go.
+	// rolled back. RecentFrom is 0 once all that has been verified: see plan_restart.go.
 	RecentFrom uint64 `json:",omitzero"`
 	// Unproven is the epoch that last recorded a restart at which the drive could not
 	// show how recent it was. Anything that it was given before may have been rolled back.
 	Unproven uint64 `json:",omitzero"`
 	// VotesFrom is 0 unless a copy of the drive has been adopted. Then it is the last epoch in which one
-	// twin may have taken the other's place: see adopt.go. It needs no Feature: if a build drops
+	// twin may have taken the other's place: see plan_adopt.go. It needs no Feature: if a build drops
 	// it, an older header votes as that of any old disk does.
 	VotesFrom uint64 `json:",omitzero"`
 	// Reached is an epoch that the drive was seen to have served, while one of its groups lacked room.
-	// If it restarts in an earlier one, it is an old disk: see sole.go.
+	// If it restarts in an earlier one, it is an old disk: see plan_sole.go.
 	Reached uint64 `json:",omitzero"`
 	// Blanked is the epoch that recorded Media. What was written to the drive
 	// in earlier epochs is gone.
 	Blanked uint64
-	// Rotted is the epoch that last recorded rot on the drive: see rot.go.
+	// Rotted is the epoch that last recorded rot on the drive: see plan_rot.go.
 	Rotted    uint64    `json:",omitzero"`
 	RottedAt  time.Time `json:",omitzero"`
 	BulkZones uint32
@@ -159,7 +159,7 @@ type Group struct {
 	Absent []Absentee `json:",omitempty"`
 	// Destroyed lists the drives whose copies have been emptied or written off since then.
 	Destroyed []DriveID `json:",omitempty"`
-	// Sole lists the copies from which it has been read since then, while it lacked room: see sole.go.
+	// Sole lists the copies from which it has been read since then, while it lacked room: see plan_sole.go.
 	Sole []SoleHolders `json:",omitempty"`
 	// Dated is the last Config in which the map noted the epochs that the members had Reached.
 	Dated uint32 `json:",omitzero"`
@@ -175,7 +175,7 @@ type Member struct {
 	Slab  uint8       // which of the drive's slabs holds them
 	State MemberState `json:",omitzero"`
 	// RecentFrom, unless 0, says that a member which is not Full does have every
-	// write from before that epoch: see restart.go.
+	// write from before that epoch: see plan_restart.go.
 	RecentFrom uint64 `json:",omitzero"`
 	// Leaving members are dropped once the others are Full.
 	Leaving bool `json:",omitzero"`
@@ -189,29 +189,13 @@ type Member struct {
 	// perhaps in cells that the rebuild has gone by.
 	Rotted bool `json:",omitzero"`
 
-	// The rest is used only without the feature AbsentMembers: see forebears.go.
-
-	// Succeeds is the silent member that this Wiped one replaced. Between them
-	// the two have every acked write, so its slab is kept until this one is Full.
-	Succeeds FormerMember `json:",omitzero"`
-	// SucceededAt is the last epoch in which that member was Full, or 0 if not known.
-	SucceededAt uint64 `json:",omitzero"`
-	// Via is an earlier successor, which was replaced in its turn. It has the
-	// writes of the time in between, and is kept too.
-	Via FormerMember `json:",omitzero"`
+	lineage
 }
 
 // An Absentee is a member that has been replaced, and whose slab is kept.
 type Absentee struct {
 	Member        // as it would come back
 	Media  uint64 // which holds its cells
-}
-
-// A FormerMember is where a group's cells used to be. Its Media is never 0.
-type FormerMember struct {
-	Drive DriveID
-	Slab  uint8
-	Media uint64
 }
 
 // MemberState says how far a member can be trusted.
@@ -313,8 +297,8 @@ func (m *Map) electorate() []DriveID {
 	return m.Witnesses
 }
 
-// successor returns a copy of the map for the next epoch, for the caller to edit.
-func (m *Map) successor() *Map {
+// nextEpoch returns a copy of the map for the next epoch, for the caller to edit.
+func (m *Map) nextEpoch() *Map {
 	next := *m
 	next.Epoch++
 	next.Enclosures = slices.Clone(m.Enclosures)

@@ -398,7 +398,7 @@ func (s *scene) expectGrowthToOutlast(returning ...int) {
 	}
 }
 
-// growBehindTheFirstEnclosure adds two enclosures while the first is down, so that its signposts lack them.
+// growBehindTheFirstEnclosure adds two enclosures while the first is down, so that its bootstrap records lack them.
 // It then stops the front-ends, and starts that enclosure. It returns every server as a seed.
 func (s *scene) growBehindTheFirstEnclosure() (seeds []string) {
 	s.Enclosure(0).Kill()
@@ -413,7 +413,7 @@ func (s *scene) growBehindTheFirstEnclosure() (seeds []string) {
 	return slices.Concat(s.Addresses()...)
 }
 
-func TestASeedThatIsDownKeepsNobodyOutThoughASignpostLacksIt(t *testing.T) {
+func TestASeedThatIsDownKeepsNobodyOutThoughABootstrapRecordLacksIt(t *testing.T) {
 	play(t, 1, func(s *scene) {
 		seeds := s.growBehindTheFirstEnclosure()
 		s.Enclosure(5).Server(1).Kill()
@@ -429,7 +429,7 @@ func TestASeedWithBlankDrivesKeepsNobodyOut(t *testing.T) {
 	})
 }
 
-func TestARecoveryFindsTheWitnessesThatASignpostLacks(t *testing.T) {
+func TestARecoveryFindsTheWitnessesThatABootstrapRecordLacks(t *testing.T) {
 	play(t, 1, func(s *scene) {
 		seeds := s.growBehindTheFirstEnclosure()
 		s.Enclosure(1).Kill()

@@ -40,6 +40,12 @@ func plan(m *Map, o observations) *Map {
 
 // respond brings members and witnesses into line with the drives.
 func (d *draft) respond() {
+	if d.checkRetiredFeatures() != nil { // Its front-ends heal by other rules.
+		for g := range d.Groups {
+			d.insist(&d.Groups[g])
+		}
+		return
+	}
 	for g := range d.Groups {
 		d.heal(GroupID(g))
 	}
@@ -86,7 +92,7 @@ func (o observations) news(m *Map) bool {
 	return slices.ContainsFunc(o.dead, m.Live) || slices.ContainsFunc(m.Groups, canBeDated)
 }
 
-// revise returns what the successor of m should say about a drive.
+// revise returns what the map after m should say about a drive.
 func (o observations) revise(m *Map, id DriveID) Drive {
 	d := m.Drives[id]
 	was := d.State
@@ -147,7 +153,7 @@ func (m *Map) restart(d Drive, r fabric.DriveReport) Drive {
 	return d
 }
 
-// A draft is the successor of a map, while it is being edited.
+// A draft is the map after a map, while it is being edited.
 type draft struct {
 	*Map
 	base *Map
@@ -160,7 +166,7 @@ type draft struct {
 }
 
 func newDraft(base *Map, o observations) *draft {
-	d := &draft{Map: base.successor(), base: base, seen: o, taken: base.slabs(), load: make([]int, len(base.Drives))}
+	d := &draft{Map: base.nextEpoch(), base: base, seen: o, taken: base.slabs(), load: make([]int, len(base.Drives))}
 	for _, g := range base.Groups {
 		for _, x := range g.Members {
 			d.load[x.Drive] += bit(!x.Leaving)
@@ -175,9 +181,6 @@ func (m *Map) slabs() []uint8 {
 	for _, g := range m.Groups {
 		for x := range g.copies() {
 			taken[x.Drive] |= 1 << x.Slab
-			for _, former := range x.forebears() {
-				taken[former.Drive] |= 1 << former.Slab
-			}
 		}
 	}
 	return taken
@@ -223,7 +226,6 @@ func (d *draft) observeDrives() {
 		d.Drives[id] = d.seen.revise(d.base, DriveID(id))
 	}
 	for id := range d.Groups {
-		d.abandonReturn(GroupID(id))
 		d.observeMembers(GroupID(id))
 		d.observeAbsentees(GroupID(id))
 		d.observeHolders(GroupID(id))
@@ -251,8 +253,8 @@ func (d *draft) observeMembers(id GroupID) {
 			doubted = true
 			member.State = Suspect
 			member.RecentFrom = 0
-		case d.Has(AbsentMembers):
-			// The rebuild is let finish, or a drive that keeps rotting would let no heir be filled.
+		default:
+			// The rebuild is let finish, or a drive that keeps rotting would let no successor be filled.
 			member.Rotted = true
 		}
 	}
@@ -269,9 +271,6 @@ func (d *draft) reportOf(id DriveID) fabric.DriveReport {
 // afterRestart returns what a member is worth once its drive has restarted. It
 // may be an old disk, so it is never Full.
 func (x Member) afterRestart(formerMedia, media uint64) Member {
-	if media != formerMedia {
-		x.Succeeds, x.Via, x.SucceededAt = FormerMember{}, FormerMember{}, 0
-	}
 	switch {
 	case x.State == Wiped && x.HeldOn == media:
 		x.State, x.HeldOn = Suspect, 0
@@ -286,13 +285,9 @@ func (x Member) afterRestart(formerMedia, media uint64) Member {
 
 // heal brings a group's members into line with their drives.
 func (d *draft) heal(id GroupID) {
-	if d.Has(AbsentMembers) {
-		d.healByAbsentees(id)
-		d.noteSoleHolders(&d.Groups[id])
-		d.dateMembers(id)
-	} else {
-		d.healByForebears(id)
-	}
+	d.replaceFailed(id)
+	d.noteSoleHolders(&d.Groups[id])
+	d.dateMembers(id)
 	if g := &d.Groups[id]; d.Readable(*g) {
 		// From here on the group takes writes that former media lack.
 		for i := range g.Members {

@@ -142,19 +142,6 @@ func sketch(g Group) string {
 	return strings.Join(words, " ") + strings.Repeat("!", bit(g.Lost))
 }
 
-func TestAMisplacedHeirIsNotGivenUpForItsRecalledForebear(t *testing.T) {
-	m := testMap(5, 2)
-	m.Features = nil
-	forebear := Member{Drive: 0, State: Suspect, Recalled: true}
-	heir := Member{Drive: 2, State: Wiped, Succeeds: FormerMember{Drive: 0, Media: m.Drives[0].Media}}
-	m.Groups = []Group{{Config: 1, Members: []Member{forebear, heir, {Drive: 4, State: Wiped}}}}
-	o := healthy(m)
-	o.reports[1].Drives[0] = fabric.DriveReport{Size: 256 << 20, Media: 99, Incarnation: 99, Owner: 99}
-	if g := plan(m, o).Groups[0]; !slices.Equal(g.Members, m.Groups[0].Members) {
-		t.Errorf("the group became %+v", g)
-	}
-}
-
 func TestFormerMediaIsAnOldDiskAndNotABlankOne(t *testing.T) {
 	first := testMap(5, 2)
 	emptied := plan(first, faults(first, first, "empty a"))

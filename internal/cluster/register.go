@@ -50,7 +50,7 @@ var errBlank = errors.New("witness has forgotten the map")
 // to more than two such witnesses. A new epoch makes those promises moot.
 type register struct {
 	links *links
-	dice  *dice
+	rng   *rng
 	// learn is told of each newer chosen map, perhaps out of order.
 	learn func(*Map)
 
@@ -63,11 +63,11 @@ type register struct {
 }
 
 // newRegister starts from any map that some witness has accepted.
-func newRegister(l *links, d *dice, hint *Map, learn func(*Map)) *register {
-	return &register{links: l, dice: d, learn: learn, guide: hint, rotten: make(map[DriveID]header)}
+func newRegister(l *links, random *rng, hint *Map, learn func(*Map)) *register {
+	return &register{links: l, rng: random, learn: learn, guide: hint, rotten: make(map[DriveID]header)}
 }
 
-// An edit returns the successor of a chosen map, or nil to leave it be. It may
+// An edit returns the map after a chosen map, or nil to leave it be. It may
 // be called many times, and must recognise its own work: a proposal that seemed
 // to fail may have been finished by another front-end.
 type edit func(base *Map) (*Map, error)
@@ -106,7 +106,7 @@ func (r *register) change(ctx context.Context, apply edit) (*Map, error) {
 		if errors.Is(err, ErrFormatVersion) {
 			return nil, err
 		}
-		if cause := pace.Sleep(ctx, r.dice.backoff(attempt)); cause != nil {
+		if cause := pace.Sleep(ctx, r.rng.backoff(attempt)); cause != nil {
 			if err == nil || errors.Is(err, cause) {
 				return nil, cause
 			}
@@ -229,7 +229,7 @@ func except(drives, others []DriveID) []DriveID {
 	return slices.DeleteFunc(slices.Clone(drives), func(id DriveID) bool { return slices.Contains(others, id) })
 }
 
-// induct gives base to the drive that its successor m makes a witness, if there is one.
+// induct gives base to the drive that the next map m makes a witness, if there is one.
 // Quorums may accept m without that drive, and the proposer may then die. Were the
 // drive still blank, it would count as a witness that has forgotten, and two faults
 // would leave no quorum. It has made no promise, so a copy is safe.
@@ -316,7 +316,7 @@ func (r *register) send(ctx context.Context, m *Map, to []DriveID, seen map[Driv
 }
 
 // vote is send for the two phases that choose m, in which a copy of an enclosure must
-// not pass for the original: see copies.go.
+// not pass for the original: see register_copies.go.
 func (r *register) vote(ctx context.Context, m *Map, to []DriveID, seen map[DriveID]header, ruleFor func(DriveID) rule, sets ...[]DriveID) (map[DriveID]header, error) {
 	poll := &poll{m: m, links: r.links}
 	return r.ask(ctx, m, to, func(p port, id DriveID) (header, error) {

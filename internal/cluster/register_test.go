@@ -55,7 +55,7 @@ func (o *model) checkDescent() {
 
 // signed returns a successor that names its parent's author, and its own.
 func signed(base *Map, name string) *Map {
-	next := base.successor()
+	next := base.nextEpoch()
 	next.Sessions = []SessionInfo{{Name: author(base)}, {Name: name}}
 	return next
 }
@@ -98,7 +98,7 @@ func onBenchWith(t *testing.T, o sim.Options, script func(*bench)) {
 		b.model = &model{t: t, maps: make(map[uint64]*Map)}
 		err := Format(t.Context(), b.NewHost(), FormatOptions{Enclosures: b.Addresses(), Seed: 1})
 		if err == nil {
-			b.first, err = discover(t.Context(), newLinks(b.NewHost()), newDice(1), b.Addresses()[0], nil)
+			b.first, err = discover(t.Context(), newLinks(b.NewHost()), newRNG(1), b.Addresses()[0], nil)
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -119,7 +119,7 @@ func (b *bench) register(cut ...int) (*register, *sim.Host) {
 		host.Cut(cut...)
 	}
 	b.seed++
-	return newRegister(newLinks(host), newDice(b.seed), b.first, b.learn), host
+	return newRegister(newLinks(host), newRNG(b.seed), b.first, b.learn), host
 }
 
 func (b *bench) drive(id int) *sim.Drive { return b.Enclosure(id).Drive(0) }
@@ -297,9 +297,9 @@ func cutShortAChangeOfWitness(t *testing.T, seed uint64) {
 			b.drive(2).Empty()
 
 			links := newLinks(b.NewHost())
-			hint, err := discover(b.Context(), links, newDice(1), b.Addresses()[3], nil)
+			hint, err := discover(b.Context(), links, newRNG(1), b.Addresses()[3], nil)
 			if err == nil {
-				_, err = b.try(newRegister(links, newDice(2), hint, b.learn), sign("cold start"))
+				_, err = b.try(newRegister(links, newRNG(2), hint, b.learn), sign("cold start"))
 			}
 			if err != nil {
 				b.Errorf("seed %d, after Op %d: %v", seed, nth, err)
@@ -473,7 +473,7 @@ func FuzzReservedSpace(f *testing.F) {
 	m := testMap(4, 3)
 	body, _ := encodeMap(m)
 	f.Add(body)
-	f.Add(m.signpost().Data)
+	f.Add(m.bootstrapRecord().Data)
 	f.Add(beat{tick: tick{session: 1}, note: []byte("note")}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if m, err := decodeMap(data); err == nil {
@@ -483,7 +483,7 @@ func FuzzReservedSpace(f *testing.F) {
 		padded := append(slices.Clone(data), make([]byte, beatSize)...)
 		for _, size := range []int{max(len(data), 4), headerSize, beatSize} {
 			le.PutUint32(padded, checksum(padded[4:size]))
-			_, _ = decodeSignpost(padded[:size])
+			_, _ = decodeBootstrapRecord(padded[:size])
 			port{}.decodeHeader(padded)
 			decodeBeat(padded)
 		}
@@ -521,7 +521,7 @@ func TestAHungNewWitnessDoesNotSetProposersAgainstEachOther(t *testing.T) {
 		var proposers sync.WaitGroup
 		for seed := range uint64(4) {
 			links := newLinks(hungFabric{b.NewHost(), b.Context(), b.Addresses()[7]})
-			r := newRegister(links, newDice(seed), b.first, b.learn)
+			r := newRegister(links, newRNG(seed), b.first, b.learn)
 			proposers.Go(func() {
 				if _, err := b.try(r, swapWitness(0, 7)); err != nil {
 					b.Error(err)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/pace"
 	"shoal/internal/txn"
@@ -38,12 +37,8 @@ const (
 
 var errEndMoved = errors.New("the file no longer ends where the append begins")
 
-// Append stores data at the end of a file, in one piece. It fails with ErrTooLarge if the
-// cluster keeps no receipts yet, since it could then not be sent again.
+// Append stores data at the end of a file, in one piece.
 func (f *FS) Append(ctx context.Context, c Caller, ino Ino, data []byte) (Delta, error) {
-	if err := f.requireReceipts(ctx); err != nil {
-		return Delta{}, err
-	}
 	since := f.now()
 	endTurn, err := f.appends.Take(ctx, schema.NameIn{Dir: ino, Name: ""}, time.Now(), nil)
 	if err != nil {
@@ -126,20 +121,4 @@ func (f *FS) putAppendNotice(ctx context.Context, ino Ino, notice appendNotice) 
 		})
 		return nil
 	})
-}
-
-// requireReceipts refuses only by a map that it has just read. A mount takes the refusal to mean
-// that no other front-end has carried out an earlier copy of its append.
-func (f *FS) requireReceipts(ctx context.Context) error {
-	if f.session.Map().Has(cluster.WriteReceipts) {
-		return nil
-	}
-	current, err := f.session.Refresh(ctx)
-	if err != nil {
-		return translate(err)
-	}
-	if !current.Has(cluster.WriteReceipts) {
-		return ErrTooLarge
-	}
-	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/pace"
 	"shoal/internal/txn"
@@ -36,7 +35,7 @@ const (
 // keys of their receipts. It comes before the ack: a front-end that stopped in between would have
 // the file's times move long after its last write. If it fails, that is all the harm.
 func (f *FS) finishReceipts(ids map[string]uint64) {
-	if len(ids) == 0 || !f.session.Map().Has(cluster.WriteReceipts) {
+	if len(ids) == 0 {
 		return
 	}
 	_ = f.editLastReceipts(f.session.Context(), ids, func(all *schema.Receipts) { all.Last().Unfinished = false })

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
 )
@@ -32,7 +31,7 @@ func beforeChunk(cut []byte) []byte {
 // findReceipt returns the receipt of the write with this id, or nil if it has not taken effect.
 // The transaction counts only if that is still so when it commits.
 func (f *FS) findReceipt(tx *txn.Tx, ino Ino, offset int64, id uint64) *schema.Receipt {
-	if id == 0 || !f.session.Map().Has(cluster.WriteReceipts) {
+	if id == 0 {
 		return nil
 	}
 	key := ino.ReceiptsKey(offset)
@@ -56,7 +55,7 @@ func (f *FS) findReceipt(tx *txn.Tx, ino Ino, offset int64, id uint64) *schema.R
 
 // leaveReceipt adds a receipt to a transaction in which findReceipt has found none.
 func (f *FS) leaveReceipt(ctx context.Context, tx *txn.Tx, ino Ino, offset int64, r schema.Receipt) {
-	if r.Id == 0 || !f.session.Map().Has(cluster.WriteReceipts) {
+	if r.Id == 0 {
 		return
 	}
 	tx.Rewrite(ino.ReceiptsKey(offset), func(old []byte) ([]byte, error) {

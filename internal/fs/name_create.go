@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
 )
@@ -156,8 +155,7 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 		n.Flags = spec.flags
 		if deadEnd != nil {
 			n.Flags = schema.Implied
-			// Every build that knows this feature takes the flag implied off in a chown.
-			n.SetFlag(schema.KeepsFirstOwner, !spec.Shared && f.session.Map().Has(cluster.SaveTimes))
+			n.SetFlag(schema.KeepsFirstOwner, !spec.Shared)
 			n.Lease.Until = n.Ctime + pathLeaseTerm // A change by key is about to pass through.
 		}
 		n.Shared = spec.Shared

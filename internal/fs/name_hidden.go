@@ -18,13 +18,13 @@ func MachineOf(name []byte) Machine { return Machine(xxhash.Sum64(name) | 1) }
 
 // noteIfHiddenByLinux is for a rename. Only one such name is left out, and none once any has gone.
 func (f *FS) noteIfHiddenByLinux(c Caller, n *schema.Inode, name string) {
-	if n.HiddenBy == 0 && n.IsHiddenByLinuxAs(name) && f.session.Map().Has(cluster.LinuxHiddenLinks) {
+	if n.HiddenBy == 0 && n.IsHiddenByLinuxAs(name) {
 		n.HiddenBy = c.Machine
 	}
 }
 
 func (f *FS) gainName(n *schema.Inode, name string) {
-	if n.Kind == Regular && schema.IsHidden(name) && f.session.Map().Has(cluster.HiddenLinks) {
+	if n.Kind == Regular && schema.IsHidden(name) {
 		n.HiddenLinks++
 	}
 }

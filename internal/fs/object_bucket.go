@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/parallel"
 	"shoal/internal/txn"
@@ -20,13 +19,8 @@ func (f *FS) RemoveBucket(ctx context.Context, c Caller, bucket string) error {
 	c.emptiesBucket = true
 	r := &bucketRemoval{f: f, c: c, name: bucket}
 	err := r.run(ctx)
-	if err == nil {
-		return nil
-	}
-	r.reopen(ctx)
-	// Writers have got in, because this was held up. A refusal would say that it has done nothing.
-	if r.hasDeleted && ignoring(err, ErrNotEmpty, ErrAccess, ErrNotOwner, ErrNoBucket) == nil {
-		return ErrTooOld
+	if err != nil {
+		r.reopen(ctx)
 	}
 	return err
 }
@@ -40,7 +34,6 @@ type bucketRemoval struct {
 	closed Ino
 	// removalID is new in each round, so that a mark which a writer has taken off stays off.
 	removalID  uint64
-	hasDeleted bool
 	isDetached bool
 	// metAt is when it began to meet the stamps of the bucket's contents.
 	metAt Time
@@ -88,8 +81,8 @@ func (r *bucketRemoval) reopen(ctx context.Context) {
 	}
 }
 
-// empty detaches a bucket that holds only links and directories, or without the feature, deletes
-// those. It does nothing for a caller whom remove will then refuse.
+// empty detaches a bucket that holds only links and directories.
+// It does nothing for a caller whom remove will then refuse.
 func (r *bucketRemoval) empty(ctx context.Context, bucket Ino) error {
 	f, c := r.f, r.c
 	mayGo := func(n *schema.Inode) bool { return !n.Is(schema.Marked) }
@@ -104,7 +97,6 @@ func (r *bucketRemoval) empty(ctx context.Context, bucket Ino) error {
 		return err
 	}
 	r.closed, r.removalID = bucket, f.newRemovalID()
-	var mayDetach bool
 	err := f.whileBucketRemoving(ctx, bucket, r.removalID, func() error {
 		// It may have been renamed, or have changed hands, before it was closed.
 		if named, err := f.findBucket(ctx, c, r.name); err != nil || named != bucket || !f.mayRemoveBucket(ctx, c, bucket) {
@@ -113,13 +105,9 @@ func (r *bucketRemoval) empty(ctx context.Context, bucket Ino) error {
 		if err := f.mayPruneBelow(ctx, c, bucket, mayGo); err != nil {
 			return err
 		}
-		if mayDetach = f.session.Map().Has(cluster.AtomicBucketRemoval); mayDetach {
-			return r.meetContents(ctx, bucket)
-		}
-		r.hasDeleted = true
-		return f.pruneLevels(ctx, c, bucket, mayGo, maxKeyDepth)
+		return r.meetContents(ctx, bucket)
 	})
-	if err != nil || !mayDetach {
+	if err != nil {
 		return err
 	}
 	// The count has stopped, since it would contend with this for the bucket's inode.

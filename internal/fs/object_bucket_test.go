@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs"
 	"shoal/test/stack"
 )
@@ -206,31 +205,6 @@ func TestAnObjectThatArrivesInAClosedBucketWaitsForTheOutcome(t *testing.T) {
 		s.expectError(s.put("f", "1")(s.b, root), fs.ErrNoBucket)
 		s.Must(<-removed)
 	})
-}
-
-// Until the upgrade, the links go one by one.
-func TestAnObjectThatArrivesWhileABucketIsEmptiedWaitsForTheOutcome(t *testing.T) {
-	t.Parallel()
-	stage(t, func(s *scene) {
-		const links = 1000
-		for i := range links {
-			s.do(s.making(fmt.Sprint(i), fs.Spec{Kind: fs.Symlink, Target: "/elsewhere"}))
-		}
-		dir := s.ino(".")
-		removed := make(chan error)
-		go func() { removed <- s.removeBucket(s.a, root) }()
-		for left := links; left == links; {
-			page, err := s.b.ReadDir(s.Context(), root, dir, 0, links)
-			s.Must(err)
-			left = len(page.Entries)
-		}
-		began := time.Now()
-		err := s.put("f", "1")(s.b, root)
-		s.Must(<-removed)
-		if waited := time.Since(began); !errors.Is(err, fs.ErrNoBucket) || waited < 400*time.Millisecond {
-			s.Errorf("after %v, the put got %v", waited, err)
-		}
-	}, cluster.AtomicBucketRemoval)
 }
 
 func TestABucketOpensAgainIfItsRemovalDies(t *testing.T) {

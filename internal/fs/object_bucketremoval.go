@@ -25,9 +25,6 @@ import (
 // since a front-end that is paused must hold up nobody. Step 3 then fails. The marks that are left
 // below an open bucket count for nothing.
 //
-// The writers of earlier builds do not keep to this. So until the feature AtomicBucketRemoval is on,
-// step 3 is a series of ordinary deletes. Those lose no file, but one can stop them halfway.
-//
 // Both numbers are kept in Counter, which neither a directory nor a link has a use for.
 //
 //	| count | removal ID: 24 |

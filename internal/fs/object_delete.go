@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
@@ -126,7 +125,7 @@ func (f *FS) unmark(ctx context.Context, tx *txn.Tx, c Caller, t trail, cond Con
 	mergeInode(tx, dir, func(n *schema.Inode) error {
 		stampMark(n, txn.RequestOf(ctx), !n.Prunable())
 		n.SetFlag(schema.WasMarked, keepsLabel && n.Is(schema.Marked|schema.WasMarked))
-		n.SetFlag(schema.KeyInTrash, n.Is(schema.WasMarked) && f.session.Map().Has(cluster.KeysInTrash))
+		n.SetFlag(schema.KeyInTrash, n.Is(schema.WasMarked))
 		n.Flags &^= schema.Marked
 		if !keepsLabel {
 			n.Tag = nil

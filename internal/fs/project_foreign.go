@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
@@ -26,7 +25,7 @@ func (f *FS) foreignKey(file Ino, at schema.NameIn) []byte {
 // isForeignIn reports whether a name of n in a directory of the given project would need a note.
 func (f *FS) isForeignIn(n *schema.Inode, id Ino) bool {
 	isOfAnother := n.Project != 0 && n.Project != id
-	return id != 0 && n.HasOtherNames() && (isOfAnother || n.Is(schema.HasForeignNames)) && f.session.Map().Has(cluster.ForeignNames)
+	return id != 0 && n.HasOtherNames() && (isOfAnother || n.Is(schema.HasForeignNames))
 }
 
 // noteForeignName leaves it to the caller to flag the inode, in the same transaction.

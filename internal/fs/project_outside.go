@@ -1,7 +1,6 @@
 package fs
 
 import (
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
 )
@@ -43,19 +42,16 @@ func (f *FS) adoptLinkedFile(tx *txn.Tx, parent *schema.Inode, e DirEntry) {
 	if s.Ino != e.Ino || !isDue(past) {
 		return
 	}
-	counts := f.session.Map().Has(cluster.NamesOutside)
-	if counts {
-		flagged := s.Entry
-		flagged.IsFoundInside = true
-		tx.Rewrite(s.key, func([]byte) ([]byte, error) { return flagged.Encode(), nil })
-	}
+	flagged := s.Entry
+	flagged.IsFoundInside = true
+	tx.Rewrite(s.key, func([]byte) ([]byte, error) { return flagged.Encode(), nil })
 	tx.Rewrite(e.Ino.Key(), inodeEdit(e.Ino, func(n *schema.Inode) error {
 		if !n.HasOtherNames() || !isDue(n) {
 			return txn.Retry()
 		}
-		if counts && n.Project == 0 {
+		if n.Project == 0 {
 			n.NamesOutside = n.Links - 1
-		} else if counts {
+		} else {
 			n.NamesOutside--
 		}
 		n.Project = parent.Project

@@ -13,7 +13,7 @@ import (
 	"shoal/internal/txn"
 )
 
-// A file that was adopted before the features NamesOutside and ForeignNames has no count of its
+// A file that was adopted before the features names-outside and foreign-names has no count of its
 // names outside, and no notes of those in other projects. Nothing leads from a file to its names,
 // so only a scan of all entries can make them. It raises a count to the names that it has seen outside
 // while the file lost none. That keeps the invariant of project_outside.go, however often it is done.

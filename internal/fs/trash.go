@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/parallel"
 	"shoal/internal/project"
@@ -57,7 +56,7 @@ func (m *mutation) unlinkToTrash(s *slot) (isKept bool, _ error) {
 		}
 	}
 	past := schema.DecodeInode(s.Ino, tx.Peek(s.Ino.Key()))
-	keepsLinks := f.session.Map().Has(cluster.ExactRestores) && (c.removal == nil || !c.removal.keepsNoLinks)
+	keepsLinks := c.removal == nil || !c.removal.keepsNoLinks
 	if past.IsHardLinked() && keepsLinks {
 		tx.NeedsRoom(clearingTrace)
 		if f.onlyDeletes.Load() {

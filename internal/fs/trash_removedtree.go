@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/pace"
 	"shoal/internal/parallel"
@@ -123,11 +122,10 @@ func (r *removal) spares(tx *txn.Tx, s *slot) bool {
 // inode keeps its ctime in SavedAt, or the ctime moves only by the least step, which needs no room.
 func (f *FS) namesChanged(c Caller, n *schema.Inode) {
 	savedAt, now := n.SavedAt, f.now()
-	hasField := f.session.Map().Has(cluster.SaveTimes)
-	lacksRoom := hasField && savedAt == 0 && f.onlyDeletes.Load()
+	lacksRoom := savedAt == 0 && f.onlyDeletes.Load()
 	if c.removal != nil || lacksRoom {
 		now = 0
-	} else if hasField {
+	} else {
 		savedAt = n.LastSaved()
 	}
 	n.Changed(now)

@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
@@ -193,9 +192,6 @@ func newPlan(now Time, paths *atlas, items []TrashItem, chosen []*TrashItem) res
 // writePlan asks judge whether the sweep may have come first, and returns the answer. That can be judged only
 // once all the items are kept, and a restore that is run again must know it. So the notes are written last.
 func (f *FS) writePlan(ctx context.Context, prefix []byte, plan restorePlan, notes map[Ino]Time, judge func() (bool, error)) (isTooLate bool, err error) {
-	if !f.session.Map().Has(cluster.ExactRestores) {
-		return judge()
-	}
 	if err := f.mayGrow(); err != nil {
 		return false, err
 	}

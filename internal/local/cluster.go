@@ -51,12 +51,15 @@ type Options struct {
 	OnDeath func(*Node, *os.ProcessState)
 	// OnHang, if not nil, hears of each node that Stop had to kill, because it would not stop.
 	OnHang func(*Node)
-	// Format, if not nil, formats a new cluster in this program's place. An earlier
-	// Binary needs that, since this program would enable features that it lacks.
-	Format func(ctx context.Context, keyFile string, o cluster.FormatOptions) error
+	// Provision, if not nil, formats a new cluster in this program's place, and gives it its export and its key.
+	// An earlier Binary needs that, since this program would enable features that it lacks.
+	Provision Provisioner
 	// DieWithParent kills the nodes if this process ends without Stop.
 	DieWithParent bool
 }
+
+// A Provisioner returns the access key that it has made, and its secret.
+type Provisioner func(context.Context, *clusterfile.Cluster, cluster.FormatOptions) (id, secret string, err error)
 
 // A Cluster is a set of running nodes.
 type Cluster struct {

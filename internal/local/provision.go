@@ -32,12 +32,13 @@ func provision(ctx context.Context, p *plan, c *clusterfile.Cluster, o *Options)
 		}
 		format.Enclosures = append(format.Enclosures, servers)
 	}
-	if o.Format != nil {
-		err = o.Format(ctx, c.KeyFile, format)
-	} else {
-		err = cluster.Format(ctx, f, format)
+	if o.Provision != nil {
+		if p.AccessKey, p.SecretKey, err = o.Provision(ctx, c, format); err != nil {
+			return err
+		}
+		return p.save()
 	}
-	if err != nil {
+	if err := cluster.Format(ctx, f, format); err != nil {
 		return fmt.Errorf("cannot format with %s: %w", p.hardware(), err)
 	}
 

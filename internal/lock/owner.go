@@ -4,8 +4,6 @@ import (
 	"context"
 	"hash/crc32"
 	"net/netip"
-
-	"shoal/internal/cluster"
 )
 
 // An Origin is what an NLM call shows of its sender, beyond an address and a host name.
@@ -40,9 +38,8 @@ func (o Owner) series() uint32 { return uint32(o.Number >> 32) }
 // mounted. Two processes would hold a lock together if those series of numbers were confused.
 // So a series is named by its sender, or failing that by the addresses of its calls.
 func (m *Manager) OwnerOf(ctx context.Context, want Lock, from Origin) (Owner, error) {
-	// Without its feature, a front-end of an earlier build may get the UNLOCK, and would miss the lock.
 	numberings := []Owner{want.Owner}
-	if m.session.Map().Has(cluster.NLMOwnersByAddress) && len(from.Way) > 0 {
+	if len(from.Way) > 0 {
 		numberings = append(numberings, want.Owner.within(from.wayChecksum()))
 	}
 	sender, err := m.FollowSender(ctx, want, from)

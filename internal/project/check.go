@@ -50,7 +50,7 @@ func (l *Ledger) Check(ctx context.Context) ([]Problem, error) {
 func (l *Ledger) sumTallies(ctx context.Context) (map[ID]total, error) {
 	sums := map[ID]total{}
 	err := scanTallies(ctx, l.db.Scan, everyInode, func(t tallyID, u Usage) {
-		sums[t.project] = sums[t.project].replacing(Usage{}, u).storableIn(l.session.Map())
+		sums[t.project] = sums[t.project].replacing(Usage{}, u)
 	})
 	return sums, err
 }

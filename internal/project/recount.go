@@ -234,7 +234,7 @@ func (r *rangeCount) correct(tx *txn.Tx, m *cluster.Map, countedAt time.Time) (i
 	}
 	for _, c := range due {
 		tx.Put(c.key(), encodeTally(c.counted))
-		correctTotal(tx, m, c)
+		correctTotal(tx, c)
 	}
 	isComplete = len(due) == len(r.due)
 	tx.Put(receiptKey(r.first), receipt{countedAt, isComplete}.encode())

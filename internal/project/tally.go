@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 
-	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/keyspace"
 	"shoal/internal/txn"
@@ -123,14 +122,14 @@ func spansOf(ranges []uint64) (spans []Span) {
 	return spans
 }
 
-func correctTotal(tx *txn.Tx, m *cluster.Map, c correction) {
+func correctTotal(tx *txn.Tx, c correction) {
 	id := c.project
 	tx.Rewrite(id.key(), func(old []byte) ([]byte, error) {
 		if old == nil {
 			return nil, nil // The project has been dropped.
 		}
 		p := decodeProject(id, old)
-		p.total = p.total.replacing(c.stored, c.counted).storableIn(m)
+		p.total = p.total.replacing(c.stored, c.counted)
 		return p.next(), nil
 	})
 }

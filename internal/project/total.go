@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/bits"
 
-	"shoal/internal/cluster"
 	"shoal/internal/codec"
 )
 
@@ -44,14 +43,6 @@ func (t total) replacing(before, after Usage) total {
 		files:      t.files + after.Files - before.Files,
 		trashItems: t.trashItems + after.TrashItems - before.TrashItems,
 	}
-}
-
-// storableIn drops what a cluster's format has no place for.
-func (t total) storableIn(m *cluster.Map) total {
-	if !m.Has(cluster.WideTotals) {
-		t.bytes.high, t.trashBytes.high = 0, 0
-	}
-	return t
 }
 
 func (t total) usage() Usage {

@@ -19,7 +19,7 @@ Nor is anything written off before `shoal upgrade`: see [KEEL1](keel1-page-writt
 And `shoal upgrade`, which a write-off needs, waited for that very rebuild if it had replaced a silent drive.
 
 **Fix.**
-- The map lists up to 32 pages that a rebuild or a sweep could not read, until one of them reads the page again (`cluster/lostpages.go`). Status says `METADATA_LOST` for those, or `METADATA_UNAVAILABLE` while a lost drive is waited for.
+- The map lists up to 32 pages that a rebuild or a sweep could not read, until one of them reads the page again (`cluster/map_lostpages.go`). Status says `METADATA_LOST` for those, or `METADATA_UNAVAILABLE` while a lost drive is waited for.
 - `shoal declare-lost` is now recorded in the map, also for a drive that is lost already. Pages no longer wait for such a drive, and nor does `shoal upgrade`. The word lapses if the drive does come back.
 
 Neither needs a feature. If an earlier build drops the list, the next sweep makes it again. If it drops the word, the rebuild waits as before.

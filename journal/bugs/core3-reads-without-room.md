@@ -5,14 +5,14 @@
 **Cause.** Heirs were put on the full drive, and a read must first copy its page to every member. Nothing ever replaced such an heir, and its group kept the rebuild of others from being reported.
 
 **Fix.**
-- An heir goes to a drive whose host has room, if there is any. One that runs out of room is replaced, or is dropped if the group can do without it (`cluster/absent.go`).
+- An heir goes to a drive whose host has room, if there is any. One that runs out of room is replaced, or is dropped if the group can do without it (`cluster/plan_absent.go`).
 - A read does without a member that has no room for the page. It reissues the page on the others, so that it outranks whatever is away (`cell/cramped.go`).
 - A group for which no drive has a slab goes on with fewer members, and serves only reads. Nothing is ever acked with fewer than three copies.
 - A rebuild that finds no room gives way to the other groups, and is tried again after 10 s.
 
 **What that left.** Member C is away, no drive has room for its heir, and a read returns a version that was never acked from A and B. If both failed before C had caught up, readers got C's older version.
 
-**The second fix.** That is now an error. While a group lacks room, the map lists the members that get all that is read, and a read without room waits until it has (`cluster/sole.go`).
+**The second fix.** That is now an error. While a group lacks room, the map lists the members that get all that is read, and a read without room waits until it has (`cluster/plan_sole.go`).
 While all of some list are missing, the group trusts only a member that has never been away. Otherwise it is Lost, until one of them returns or `shoal declare-lost` gives them up.
 
 The list has media and not only drives. A single flag was the first idea, but an emptied A still answers and is still a member, so nothing could have recorded that an operator had given it up.

@@ -4,7 +4,7 @@
 
 **Cause.** A request's age was by the local clock, which stands still in such a pause. It met the newer stamp, but believed that it was young.
 
-**Fix.** The session notes when the enclosures' time leaps by 200 ms against its own (`cluster/leap.go`). That refuses every request in flight. For as long again as the pause, new ones are dated from before it,
+**Fix.** The session notes when the enclosures' time leaps by 200 ms against its own (`cluster/session_leap.go`). That refuses every request in flight. For as long again as the pause, new ones are dated from before it,
 since their packets may have been lost. A request that meets a stamp from the future first has most enclosures asked the time, so it cannot commit before the leap is found (`txn/away.go`).
 Simply to refuse such a request would have made a record unwritable for as long as its stamp was ahead.
 

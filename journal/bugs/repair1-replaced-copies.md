@@ -7,7 +7,7 @@ With an old disk in its place, a GET returned the version before an acked PUT, w
 The rebuild then copied the wrong pages, and freed the slab that had the right ones.
 
 **Fix.** One design for this, [CORE1](core1-returning-member.md), [REPAIR6](repair6-reopened-drives.md), [OPS5](ops5-drain-ends-early.md) and [CORE3](core3-reads-without-room.md):
-*the last sound copy of a page is never given up, and none is trusted that may be old.* `cluster/absent.go` has the rules. A group lists every member that it has replaced, as an *absentee*,
+*the last sound copy of a page is never given up, and none is trusted that may be old.* `cluster/plan_absent.go` has the rules. A group lists every member that it has replaced, as an *absentee*,
 and takes it back beside its heir as soon as it answers. Only a Full member can stand in for an absentee. Without one, the group waits for it.
 
 | Option | |

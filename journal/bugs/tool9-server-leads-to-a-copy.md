@@ -9,7 +9,7 @@ whenever one comes up, and keeps only one if they differ (`fabric/tcp/strays.go`
 
 **The second fix.** A link can compare only servers that answer it. To a front-end that reaches only the copy, that is the enclosure after a restart, and it is used as old disks would be.
 In a partition the map could thus still split, if the enclosure had three witnesses: two quorums then shared only those. Now the votes of such an enclosure count in full only if a drive of it has the incarnation
-that the map records. Otherwise the proposer must also hear from enough other witnesses to meet every rival quorum (`cluster/copies.go`). One that is reported lost counts as heard.
+that the map records. Otherwise the proposer must also hear from enough other witnesses to meet every rival quorum (`cluster/register_copies.go`). One that is reported lost counts as heard.
 
 **The third fix.** That covers a copy of any one enclosure. With copies of two, and each side of a partition reaching only its own, the map still split.
 Now a copy of a drive's *files* gives itself away by their times of birth, and [has no vote until it is adopted](../design/copied-drives.md).

@@ -34,7 +34,7 @@ if it has failed or been written to while it ran, or if a file has been written 
 
 **2. E counts only if it is at least the epoch that recorded the drive's last incarnation.** Otherwise the copy may be from a line of history that an
 earlier rollback has left, and lack repairs. An old copy cannot gain an epoch before the map has seen the one that it came with, because
-an Op must name the new incarnation to raise it. See `cluster/restart.go`.
+an Op must name the new incarnation to raise it. See `cluster/plan_restart.go`.
 
 **3. What was written from E on is known without the drive.**
 - A closed segment's record has an epoch no earlier than its last write, a mender's included. An open segment always counts as recent.

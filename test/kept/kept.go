@@ -6,6 +6,7 @@
 package kept
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -77,11 +78,7 @@ type instance struct {
 // start formats dir if it is new.
 func start(ctx context.Context, binary, dir string, shape local.Shape) (_ *instance, err error) {
 	c := &instance{binary: binary}
-	err = eventually(ctx, func() (err error) {
-		c.turn, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", turnPort))
-		return err
-	})
-	if err != nil {
+	if c.turn, err = takeTurn(ctx); err != nil {
 		return nil, err
 	}
 	c.Cluster, err = local.Start(ctx, local.Options{Binary: binary, Dir: dir, Shape: shape, BasePort: basePort, DieWithParent: true})
@@ -102,6 +99,30 @@ func start(ctx context.Context, binary, dir string, shape local.Shape) (_ *insta
 		return nil, err
 	}
 	return c, nil
+}
+
+func takeTurn(ctx context.Context) (turn net.Listener, err error) {
+	err = eventually(ctx, func() (err error) {
+		turn, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", turnPort))
+		return err
+	})
+	return turn, err
+}
+
+// upgradeWithoutFrontends follows docs/upgrading-older.md, for a cluster that lacks a retired feature.
+func upgradeWithoutFrontends(ctx context.Context, binary, dir string) error {
+	turn, err := takeTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer turn.Close()
+	c := &instance{binary: binary}
+	c.Cluster, err = local.Start(ctx, local.Options{Binary: binary, Dir: dir, BasePort: basePort, DieWithParent: true, NoFrontends: true})
+	if err != nil {
+		return err
+	}
+	defer c.Stop()
+	return c.upgrade(ctx)
 }
 
 func (c *instance) stop() {
@@ -255,6 +276,12 @@ func Check(ctx context.Context, binary, archive, dir string) error {
 		return err
 	}
 	c, err := start(ctx, binary, dir, local.Shape{})
+	if err != nil && strings.Contains(err.Error(), "run 'shoal upgrade'") {
+		if err := upgradeWithoutFrontends(ctx, binary, dir); err != nil {
+			return err
+		}
+		c, err = start(ctx, binary, dir, local.Shape{})
+	}
 	if err != nil {
 		return err
 	}
@@ -288,7 +315,7 @@ func (c *instance) checkAsKept(ctx context.Context, m manifest) error {
 	return eventually(ctx, func() error { return c.expectUsage(ctx, m.Usage) })
 }
 
-func (c *instance) checkInUse(ctx context.Context, m manifest) error {
+func (c *instance) upgrade(ctx context.Context) error {
 	// The map may still list a session of the build that made the cluster. Until that has been
 	// evicted, an upgrade to features which it lacks is rightly refused.
 	var failure error
@@ -299,11 +326,12 @@ func (c *instance) checkInUse(ctx context.Context, m manifest) error {
 		}
 		return nil
 	})
-	if err != nil {
+	return cmp.Or(err, failure)
+}
+
+func (c *instance) checkInUse(ctx context.Context, m manifest) error {
+	if err := c.upgrade(ctx); err != nil {
 		return err
-	}
-	if failure != nil {
-		return failure
 	}
 	if time.Now().After(m.TrashedUntil) {
 		m.Trashed = nil
@@ -341,7 +369,7 @@ func (c *instance) checkInUse(ctx context.Context, m manifest) error {
 	if err := c.awaitHealth(ctx); err != nil {
 		return err
 	}
-	_, err = c.tool(ctx, "fsck")
+	_, err := c.tool(ctx, "fsck")
 	return err
 }
 

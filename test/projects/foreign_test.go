@@ -15,6 +15,8 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
+	"shoal/internal/fs/schema"
+	"shoal/internal/keyspace"
 	"shoal/internal/project"
 	"shoal/internal/txn"
 	"shoal/test/stack"
@@ -111,7 +113,7 @@ func TestAFileCountsTowardsOneProjectInWhichItHasAName(t *testing.T) {
 }
 
 func beforeUpgrade(t *testing.T, script func(*lab)) {
-	playWithout(t, script, cluster.NamesOutside, cluster.ForeignNames, cluster.CountedNames)
+	playWithout(t, script, cluster.CountedNames)
 }
 
 // playWithout is playWithoutUpkeep in a cluster that lacks some features.
@@ -119,6 +121,34 @@ func playWithout(t *testing.T, script func(*lab), features ...cluster.Feature) {
 	stack.Run(t, clustertest.Options{Enclosures: 3, Without: features}, func(w *stack.World) {
 		script(&lab{w, user{w.Start(), root}, user{w.Start(), root}})
 	})
+}
+
+// forgetNamesOutside leaves the records as an adoption did before files counted their names outside a project.
+func (l *lab) forgetNamesOutside() {
+	rewritten := make(map[string][]byte)
+	inodes := []byte{keyspace.Inodes}
+	l.Must(l.b.DB.Scan(l.Context(), inodes, keyspace.End(inodes), func(key, value []byte) bool {
+		switch ino, kind, _ := schema.ParseKey(key); kind {
+		case 0:
+			n := schema.DecodeInode(ino, value)
+			n.NamesOutside = 0
+			n.Flags &^= schema.HasForeignNames
+			rewritten[string(key)] = n.Encode()
+		case schema.EntryRecord:
+			e := schema.DecodeEntry(value)
+			e.IsFoundInside = false
+			rewritten[string(key)] = e.Encode()
+		case schema.ForeignRecord:
+			rewritten[string(key)] = nil
+		}
+		return true
+	}))
+	for key, value := range rewritten {
+		l.Must(l.b.DB.Run(l.Context(), func(tx *txn.Tx) error {
+			tx.Rewrite([]byte(key), func([]byte) ([]byte, error) { return value, nil })
+			return nil
+		}))
+	}
 }
 
 func (l *lab) enableFeatures() {
@@ -138,6 +168,7 @@ func TestAFileThatWasAdoptedBeforeTheUpgradeLeavesItsProjectWithItsLastNameThere
 				l.Must(l.b.link("/out/stays", name))
 			}
 			l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.addProject("/q", project.Settings{})))
+			l.forgetNamesOutside()
 			for i := range len(names) + 1 {
 				if i == goneBefore {
 					l.enableFeatures()
@@ -166,6 +197,7 @@ func TestTheCountAfterAnUpgradeLeavesOutANameThatGoesMeanwhile(t *testing.T) {
 	for _, pause := range stack.PausesAt(func(op *fabric.Op) bool { return len(op.Patches) > 0 && !op.Urgent }) {
 		beforeUpgrade(t, func(l *lab) {
 			l.Must(errors.Join(l.b.build("/", "p/ p/f=123"), l.b.link("/p/f", "/f"), l.b.addProject("/p", project.Settings{})))
+			l.forgetNamesOutside()
 			l.enableFeatures()
 			counting := pause(l.a.Host, func() error { return l.a.CountLinks(l.Context()) })
 			l.Must(errors.Join(l.b.remove("/f"), counting.Wake()))
@@ -181,6 +213,7 @@ func TestTheCountAfterAnUpgradeFindsANameThatIsMovedMeanwhile(t *testing.T) {
 	for _, pause := range stack.EveryPause() {
 		beforeUpgrade(t, func(l *lab) {
 			l.Must(errors.Join(l.b.build("/", "p/ p/f=123 out/"), l.b.link("/p/f", "/out/f"), l.b.addProject("/p", project.Settings{})))
+			l.forgetNamesOutside()
 			l.enableFeatures()
 			counting := pause(l.a.Host, func() error { return l.a.CountLinks(l.Context()) })
 			l.Must(errors.Join(l.b.rename("/out/f", "/f"), counting.Wake(), l.b.remove("/p/f")))
@@ -195,6 +228,7 @@ func TestTheCountAfterAnUpgradeFindsANameWhoseDirectoryIsMovedMeanwhile(t *testi
 	for _, pause := range stack.EveryPause() {
 		beforeUpgrade(t, func(l *lab) {
 			l.Must(errors.Join(l.b.build("/", "p/ p/f=123 out/ out/d/"), l.b.link("/p/f", "/out/d/f"), l.b.addProject("/p", project.Settings{})))
+			l.forgetNamesOutside()
 			l.enableFeatures()
 			counting := pause(l.a.Host, func() error { return l.a.CountLinks(l.Context()) })
 			l.Must(errors.Join(l.b.rename("/out/d", "/d"), counting.Wake(), l.b.remove("/p/f")))

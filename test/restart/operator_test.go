@@ -185,7 +185,7 @@ func TestDrainedHardwareIsNotNeeded(t *testing.T) {
 	}
 }
 
-// lacksAtMostSpareRoom reports whether all is rebuilt, and only the second of two more lost drives could lack heirs.
+// lacksAtMostSpareRoom reports whether all is rebuilt, and only the second of two more lost drives could lack successors.
 func lacksAtMostSpareRoom(status admin.Status) bool {
 	isWorse := func(p admin.Problem) bool { return p.Severity != admin.Notice && p.Code != admin.SpareRoomLow }
 	return status.CanLose != nil && *status.CanLose >= 1 && !slices.ContainsFunc(status.Problems, isWorse)
@@ -281,7 +281,7 @@ func TestFilesCanBeReadWhenNoSlabIsFree(t *testing.T) {
 		s.awaitHealth()
 		for n := 0; !slices.ContainsFunc(s.frontend.Session.Map().Groups, cluster.Group.Short); n++ {
 			if n == 8 {
-				s.Fatal("no group goes on without an heir")
+				s.Fatal("no group goes on without a successor")
 			}
 			s.Enclosure(n % 5).Drive(n / 5).Lose()
 			time.Sleep(20 * time.Second)

@@ -37,13 +37,13 @@ type Schedule struct {
 func EverySchedule(interruptions int) iter.Seq[*Schedule] {
 	return func(yield func(*Schedule) bool) {
 		for s := (&Schedule{interruptions: max(interruptions, *preemptions)}); s != nil && yield(s); {
-			s = s.successor()
+			s = s.nextEpoch()
 		}
 	}
 }
 
 // successor takes the next option at the last step that has one left.
-func (s *Schedule) successor() *Schedule {
+func (s *Schedule) nextEpoch() *Schedule {
 	for step := len(s.options) - 1; step >= 0; step-- {
 		if s.taken[step]+1 < s.options[step] {
 			return &Schedule{interruptions: s.interruptions, taken: append(slices.Clone(s.taken[:step]), s.taken[step]+1)}

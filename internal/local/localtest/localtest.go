@@ -4,6 +4,7 @@ package localtest
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"testing"
 
 	"shoal/internal/cluster"
+	"shoal/internal/clusterfile"
 	"shoal/internal/local"
 	"shoal/test/testtier"
 )
@@ -57,17 +59,28 @@ func build(binary string) error {
 	return nil
 }
 
-// FormatWith has an earlier build format a cluster, which then has only the features that it knows.
-func FormatWith(binary string) func(context.Context, string, cluster.FormatOptions) error {
-	return func(ctx context.Context, keyFile string, o cluster.FormatOptions) error {
-		args := []string{"format", "--yes", "--key-file", keyFile, "--buffer-size", fmt.Sprint(o.BufferSize)}
+// ProvisionWith has an earlier build set up a cluster, which then has only the features that it knows.
+func ProvisionWith(binary string) local.Provisioner {
+	return func(ctx context.Context, c *clusterfile.Cluster, o cluster.FormatOptions) (id, secret string, err error) {
+		format := []string{"format", "--yes", "--buffer-size", fmt.Sprint(o.BufferSize)}
 		for _, servers := range o.Enclosures {
-			args = append(args, strings.Join(servers, ","))
+			format = append(format, strings.Join(servers, ","))
 		}
-		if out, err := exec.CommandContext(ctx, binary, args...).CombinedOutput(); err != nil {
-			return fmt.Errorf("%w: %s", err, out)
+		seeds := "--seed=" + strings.Join(c.Seeds, ",")
+		export := []string{"export", "add", c.Export, "--network=127.0.0.0/8", "--network=::1/128", "--no-root-squash", "--any-port", seeds}
+		createKey := []string{"key", "create", "root", "--uid=0", "--gid=0", "--grant=*=read-write", "--json", seeds}
+		var out []byte
+		for _, args := range [][]string{format, export, createKey} {
+			var stderr strings.Builder
+			step := exec.CommandContext(ctx, binary, append(args, "--key-file", c.KeyFile)...)
+			step.Stderr = &stderr
+			if out, err = step.Output(); err != nil {
+				return "", "", fmt.Errorf("shoal %s: %w: %s", args[0], err, &stderr)
+			}
 		}
-		return nil
+		var key struct{ ID, Secret string }
+		err = json.Unmarshal(out, &key)
+		return key.ID, key.Secret, err
 	}
 }
 
@@ -79,8 +92,8 @@ func Start(t testing.TB, o local.Options) *local.Cluster {
 	if o.Binary == "" {
 		o.Binary = Binary(t)
 	}
-	if o.Format == nil && os.Getenv("SHOAL_BINARY_IS_EARLIER") != "" { // See scripts/audit.sh.
-		o.Format = FormatWith(o.Binary)
+	if o.Provision == nil && os.Getenv("SHOAL_BINARY_IS_EARLIER") != "" { // See scripts/audit.sh.
+		o.Provision = ProvisionWith(o.Binary)
 	}
 	o.Dir = cmp.Or(o.Dir, t.TempDir())
 	o.DriveSize = cmp.Or(o.DriveSize, local.MinDriveSize)

@@ -20,6 +20,9 @@ const lastRelease = "b52cb85"
 // firstRelease is the oldest commit whose clusters this tree can take over.
 const firstRelease = "7fcd523"
 
+// bridgeRelease is the last that serves a cluster which lacks the retired features.
+const bridgeRelease = "b52cb85"
+
 // buildCommit takes its source from the repository's history.
 func buildCommit(t *testing.T, commit string) string {
 	source, err := exec.Command("git", "-C", "../../..", "archive", commit, "go.mod", "go.sum", "cmd", "internal").Output()
@@ -44,7 +47,7 @@ func buildCommit(t *testing.T, commit string) string {
 
 // startAs runs a cluster that an earlier build has formatted.
 func startAs(t *testing.T, binary string, frontends int) operator {
-	return operator{rig.Start(t, local.Options{Binary: binary, Format: localtest.FormatWith(binary), Shape: local.Shape{Frontends: frontends}}), t}
+	return operator{rig.Start(t, local.Options{Binary: binary, Provision: localtest.ProvisionWith(binary), Shape: local.Shape{Frontends: frontends}}), t}
 }
 
 // moveTo restarts every node as the given build. One front-end goes first and the other
@@ -66,13 +69,9 @@ func (o operator) mustRun(binary string, args ...string) {
 	}
 }
 
-func TestUpgradeFromTheLastReleaseAndBack(t *testing.T) { upgradeAndGoBack(t, lastRelease) }
-
-func TestUpgradeFromTheFirstReleaseAndBack(t *testing.T) { upgradeAndGoBack(t, firstRelease) }
-
-// upgradeAndGoBack shows a change of format that has no feature: one build misreads what the other wrote.
-func upgradeAndGoBack(t *testing.T, release string) {
-	old, current := buildCommit(t, release), rig.Binary()
+// This shows a change of format that has no feature: one build misreads what the other wrote.
+func TestUpgradeFromTheLastReleaseAndBack(t *testing.T) {
+	old, current := buildCommit(t, lastRelease), rig.Binary()
 	o := startAs(t, old, 2)
 	o.StartLoad()
 	o.Work()
@@ -93,6 +92,49 @@ func upgradeAndGoBack(t *testing.T, release string) {
 	o.Finish()
 }
 
+// frontendRefused checks that a front-end of the given build exits, and says why.
+func (o operator) frontendRefused(reason, binary string) {
+	o.t.Helper()
+	ctx, cancel := context.WithTimeout(o.t.Context(), rig.Patience)
+	defer cancel()
+	frontend := exec.CommandContext(ctx, binary, o.File.Frontends[0].Argv[1:]...)
+	if out, err := frontend.CombinedOutput(); ctx.Err() != nil || !strings.Contains(string(out), reason) {
+		o.t.Errorf("a front-end ended with %v:\n%s", err, out)
+	}
+}
+
+// This follows docs/upgrading-older.md. Package kept follows its other way, with the front-ends stopped.
+func TestAClusterThatTheFirstReleaseLeftInMidRebuildIsUpgraded(t *testing.T) {
+	first, bridge, current := buildCommit(t, firstRelease), buildCommit(t, bridgeRelease), rig.Binary()
+	o := startAs(t, first, 2)
+	c := o.Client()
+	key := rig.Key{Dir: c.Dir("kept"), Name: "checkpoint"}
+	c.Must("put", c.Put(rig.OverS3, key, 1<<20))
+
+	o.Phase("left in mid-rebuild", rig.Dropped)
+	o.Kill(o.Frontends...)
+	o.frontendRefused("run 'shoal upgrade'", current)
+	o.Kill(o.Enclosures[0])
+	_, _ = o.run(first, "fsck", "--repair") // It replaces the silent members, and nobody fills their successors.
+	const refusal = "has begun to rebuild"
+	o.refused(refusal, current, "upgrade", "--yes")
+	o.frontendRefused(refusal, current)
+	o.Restart(o.Frontends...)
+	o.Restart(o.Enclosures[0])
+	o.AwaitHealth()
+	o.StartLoad()
+
+	o.Phase("upgraded by way of the bridge", rig.Dropped)
+	o.restartFrontend(0, bridge)
+	o.restartFrontend(1, bridge)
+	o.mustRun(bridge, "upgrade", "--yes")
+	o.moveTo(current)
+	o.mustRun(current, "upgrade", "--yes")
+	o.Work()
+	o.Client().Get(rig.OverS3, key)
+	o.Finish()
+}
+
 // That build has the same versions as the last release, but another format for its files.
 func TestAClusterOfAnUnreleasedFormatIsRefused(t *testing.T) {
 	old, current := buildCommit(t, "c402a56"), rig.Binary()
@@ -104,13 +146,8 @@ func TestAClusterOfAnUnreleasedFormatIsRefused(t *testing.T) {
 
 	const refusal = "before commit ad61e82"
 	o.refused(refusal, current, "upgrade", "--yes")
-	o.refused(refusal, current, "fsck", "--repair")
-	ctx, cancel := context.WithTimeout(t.Context(), rig.Patience)
-	defer cancel()
-	frontend := exec.CommandContext(ctx, current, o.File.Frontends[0].Argv[1:]...)
-	if out, err := frontend.CombinedOutput(); ctx.Err() != nil || !strings.Contains(string(out), refusal) {
-		t.Errorf("a front-end ended with %v:\n%s", err, out)
-	}
+	o.refused("run 'shoal upgrade'", current, "fsck", "--repair")
+	o.frontendRefused("run 'shoal upgrade'", current)
 
 	o.Restart(o.Frontends...)
 	o.Client().Get(rig.OverS3, key)

@@ -23,7 +23,7 @@ const (
 	// SlabsPerDrive includes the spare slabs that replace lost members.
 	SlabsPerDrive = 8
 
-	reservedSize    = fabric.Preallocated // the witness record, signpost, heartbeats and bulletins
+	reservedSize    = fabric.Preallocated // the witness record, bootstrap record, heartbeats and bulletins
 	generationsSize = 4 << 20
 	// MaxZones bounds a drive's buffer and bulk zones together.
 	MaxZones = generationsSize / 8
@@ -51,12 +51,12 @@ func (l Layout) ZoneOffset(zone uint32) int64 {
 // short read gets the header and every tick in use.
 //
 //	0          64 KiB               504 KiB              512 KiB        1.5 MiB     2 MiB
-//	| signpost | ... beat 1, beat 0 | ... tick 1, tick 0 | header | map | bulletins |
+//	| bootstrap | .. beat 1, beat 0 | ... tick 1, tick 0 | header | map | bulletins |
 const (
-	signpostOffset = 0
-	maxSignpost    = 64 << 10
-	headerOffset   = 512 << 10
-	bodyOffset     = headerOffset + headerSize
+	bootstrapOffset    = 0
+	maxBootstrapRecord = 64 << 10
+	headerOffset       = 512 << 10
+	bodyOffset         = headerOffset + headerSize
 )
 
 func tickOffset(slot uint16) int64 { return headerOffset - (int64(slot)+1)*tickSize }

@@ -54,7 +54,7 @@ func (s *Session) editLostPages(ctx context.Context, edited func(*Map) []LostPag
 		return nil
 	}
 	_, err := s.change(ctx, func(base *Map) (*Map, error) {
-		next := base.successor()
+		next := base.nextEpoch()
 		if next.LostPages = edited(base); slices.Equal(next.LostPages, base.LostPages) {
 			return nil, nil
 		}

@@ -175,7 +175,7 @@ func (s *Session) Renew(m *Map) error {
 		if base.Epoch > m.Epoch {
 			return nil, nil
 		}
-		return base.successor(), nil
+		return base.nextEpoch(), nil
 	})
 	if err == nil {
 		_, err = s.Seal(ctx)

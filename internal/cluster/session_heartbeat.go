@@ -70,7 +70,7 @@ func (s *Session) pulse() {
 			interval = hurryInterval
 		}
 		s.mu.Unlock()
-		if s.beatStale.wait(s.life, s.dice.around(interval)) != nil {
+		if s.beatStale.wait(s.life, s.rng.around(interval)) != nil {
 			return
 		}
 		select {

@@ -6,7 +6,7 @@ import (
 )
 
 // A group replaces a member that has been out of reach for a second, so that it can go on
-// writing. But filling the heir takes hours, and until then the old member has one of
+// writing. But filling the successor takes hours, and until then the old member has one of
 // only three copies of all that went before. So:
 //
 //	The last sound copy of a page is never given up, and none is trusted that may be old.
@@ -16,7 +16,7 @@ import (
 //
 //  1. A member that is replaced becomes an absentee, whether it was silent, lost or short
 //     of room. Its slab is kept until three members are Full.
-//  2. An absentee whose drive answers is taken back, beside its heir. It catches up on what
+//  2. An absentee whose drive answers is taken back, beside its successor. It catches up on what
 //     is recent, and the rebuild then drops the members that are not needed.
 //  3. Only a Full member can stand in for an absentee. Without one the others may all be old
 //     disks, so every absentee is taken back, and the group waits for those that are silent.
@@ -24,7 +24,7 @@ import (
 //  4. A drive that is Gone is not waited for. With three copies missing, so may some write
 //     be, and the group is Lost until one comes back, unless a member has never been away.
 //  5. A group for which no drive has a slab goes on with fewer members. It serves only reads.
-//     What is read from fewer than three copies makes rule 4 stricter: see sole.go.
+//     What is read from fewer than three copies makes rule 4 stricter: see plan_sole.go.
 //
 // An absentee may hold a CAS that was never acked. That takes effect late, unless its cell
 // has been read or written since.
@@ -46,7 +46,7 @@ func (g Group) copies() iter.Seq[Member] {
 }
 
 // ExpectsReturns reports whether a drive that has left the group may become a member again.
-func (g Group) ExpectsReturns() bool { return len(g.Absent) > 0 || g.hasForebears() }
+func (g Group) ExpectsReturns() bool { return len(g.Absent) > 0 }
 
 // HasCopyElsewhere reports whether the group has an absentee that is worth waiting for.
 func (m *Map) HasCopyElsewhere(g Group) bool { return slices.ContainsFunc(g.Absent, m.survives) }
@@ -71,9 +71,6 @@ func (m *Map) AwaitsDrive(g Group) bool {
 	}
 	for _, x := range g.Members {
 		if x.State != Wiped && m.Drives[x.Drive].MayReturn() {
-			return true
-		}
-		if x.Succeeds.Media != 0 && m.Drives[x.Succeeds.Drive].MayReturn() {
 			return true
 		}
 	}
@@ -109,11 +106,9 @@ func (d *draft) observeAbsentees(id GroupID) {
 
 // noteChangeOfMedia records that a member has been emptied, or has got its former media back.
 func (d *draft) noteChangeOfMedia(g *Group, x Member) {
-	switch {
-	case !d.Has(AbsentMembers):
-	case x.State == Wiped:
+	if x.State == Wiped {
 		g.Destroyed = including(g.Destroyed, x.Drive)
-	default:
+	} else {
 		g.Destroyed = slices.DeleteFunc(g.Destroyed, func(id DriveID) bool { return id == x.Drive })
 	}
 }
@@ -125,8 +120,8 @@ func including[T comparable](set []T, element T) []T {
 	return append(set, element)
 }
 
-// healByAbsentees applies the rules above.
-func (d *draft) healByAbsentees(id GroupID) {
+// replaceFailed applies the rules above.
+func (d *draft) replaceFailed(id GroupID) {
 	g := &d.Groups[id]
 	if d.Usable(*g) && g.Whole() {
 		return
@@ -157,17 +152,7 @@ func (d *draft) healByAbsentees(id GroupID) {
 	d.reconfigure(id)
 }
 
-// judge decides whether a group is Lost, and does no more than its safety needs.
-func (d *draft) judge(id GroupID) {
-	g := &d.Groups[id]
-	if d.Has(AbsentMembers) {
-		d.insist(g)
-	} else {
-		g.Lost = !slices.ContainsFunc(g.Members, d.remembers)
-	}
-}
-
-// insist applies rules 3 and 4.
+// insist applies rules 3 and 4, and so decides whether a group is Lost.
 func (d *draft) insist(g *Group) {
 	if d.countFull(*g) > 0 {
 		g.Lost = false
@@ -228,9 +213,9 @@ func (d *draft) isWanted(g Group, a Absentee) bool {
 	if d.hasRoom(a.Drive) {
 		return true
 	}
-	// Where no host has room, it is still better off than an heir that needs every page.
-	hasCrampedHeir := slices.ContainsFunc(g.Members, func(x Member) bool { return x.State == Wiped && d.isCramped(x) })
-	return a.State != Wiped && hasCrampedHeir
+	// Where no host has room, it is still better off than a successor that needs every page.
+	hasCrampedSuccessor := slices.ContainsFunc(g.Members, func(x Member) bool { return x.State == Wiped && d.isCramped(x) })
+	return a.State != Wiped && hasCrampedSuccessor
 }
 
 // isCramped reports whether a member lacks pages, and has no room for them.
@@ -293,7 +278,7 @@ func (d *draft) release(g *Group, x Member) {
 	g.Absent = append(g.Absent, Absentee{away, d.Drives[x.Drive].Media})
 }
 
-// recruit finds heirs until the group has three members that can stay.
+// recruit finds successors until the group has three members that can stay.
 func (d *draft) recruit(id GroupID) {
 	g := &d.Groups[id]
 	for {
@@ -301,7 +286,7 @@ func (d *draft) recruit(id GroupID) {
 		if len(staying) == Copies {
 			return
 		}
-		target, ok := d.pickHeir(id, staying, func(t DriveID) bool { return d.canJoin(*g, t) })
+		target, ok := d.pickSuccessor(id, staying, func(t DriveID) bool { return d.canJoin(*g, t) })
 		spare := slices.IndexFunc(g.Absent, func(a Absentee) bool { return d.survives(a) && d.answers(a.Drive) })
 		switch canAdd := ok && d.hasPlace(*g); {
 		case spare >= 0 && (!canAdd || !d.hasRoom(target)):
@@ -310,7 +295,7 @@ func (d *draft) recruit(id GroupID) {
 		case canAdd:
 			d.makePlace(g, target)
 			g.Members = append(g.Members, d.allocate(target, Wiped))
-			d.load[target]-- // healByAbsentees counts it
+			d.load[target]-- // replaceFailed counts it
 		default:
 			return
 		}
@@ -331,9 +316,9 @@ func (d *draft) hasPlace(g Group) bool {
 	return copies < MaxMembers
 }
 
-// makePlace writes off an absentee that has not survived, if it is in the way of an heir.
-func (d *draft) makePlace(g *Group, heir DriveID) {
-	i := slices.IndexFunc(g.Absent, func(a Absentee) bool { return a.Drive == heir })
+// makePlace writes off an absentee that has not survived, if it is in the way of a successor.
+func (d *draft) makePlace(g *Group, successor DriveID) {
+	i := slices.IndexFunc(g.Absent, func(a Absentee) bool { return a.Drive == successor })
 	if i < 0 && len(g.Members)+len(g.Absent) == MaxMembers {
 		i = slices.IndexFunc(g.Absent, func(a Absentee) bool { return !d.survives(a) })
 	}

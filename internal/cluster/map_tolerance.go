@@ -23,7 +23,7 @@ func (m *Map) Tolerance() int {
 // maxTriedDrives bounds the clusters in which every pair of drives is tried.
 const maxTriedDrives = 64
 
-// hasSlabsToLose reports whether heirs would be found for the members of any one or two drives.
+// hasSlabsToLose reports whether successors would be found for the members of any one or two drives.
 func (m *Map) hasSlabsToLose(count int) bool {
 	up := m.upDrives()
 	if m.hasSlabsToSpare(count) {
@@ -41,7 +41,7 @@ func (m *Map) hasSlabsToLose(count int) bool {
 			if count == 1 || second == first {
 				continue
 			}
-			// The second may fail later, when it has been given heirs, or at the same moment.
+			// The second may fail later, when it has been given successors, or at the same moment.
 			if after.losing(second) == nil || second > first && m.losing(first, second) == nil {
 				return false
 			}
@@ -50,7 +50,7 @@ func (m *Map) hasSlabsToLose(count int) bool {
 	return true
 }
 
-// hasSlabsToSpare is a quick test that may say no wrongly. An heir cannot go to a drive
+// hasSlabsToSpare is a quick test that may say no wrongly. A successor cannot go to a drive
 // that has a copy of its group, nor to an enclosure that has the two other members.
 func (m *Map) hasSlabsToSpare(lost int) bool {
 	var inEnclosure [MaxEnclosures]int
@@ -66,7 +66,7 @@ func (m *Map) hasSlabsToSpare(lost int) bool {
 	return total-slices.Max(inEnclosure[:])-(MaxMembers+lost)*most >= lost*SlabsPerDrive
 }
 
-// losing returns the map after some drives are lost, or nil if a group finds no heir.
+// losing returns the map after some drives are lost, or nil if a group finds no successor.
 func (m *Map) losing(drives ...DriveID) *Map {
 	o := observations{reports: make(map[EnclosureID]fabric.Report)}
 	for _, e := range m.inUse().list() {
@@ -84,7 +84,7 @@ func (m *Map) losing(drives ...DriveID) *Map {
 	return d.Map
 }
 
-// CopyTolerance is Tolerance, if there were a free slab for every heir. So many drives can
+// CopyTolerance is Tolerance, if there were a free slab for every successor. So many drives can
 // be lost with nothing lost, and all still readable. It is quick.
 func (m *Map) CopyTolerance() int {
 	tolerance := m.WitnessTolerance()
@@ -130,8 +130,7 @@ func (m *Map) Holds(id DriveID) (members int, witness bool) {
 // Each needs it until its rebuild has ended.
 func (m *Map) Backs(id DriveID) (groups int) {
 	for _, g := range m.Groups {
-		isForebear := slices.ContainsFunc(g.Members, func(x Member) bool { return x.descendsFrom(id) })
-		groups += bit(isForebear || m.keepsOn(g, id))
+		groups += bit(m.keepsOn(g, id))
 	}
 	return groups
 }

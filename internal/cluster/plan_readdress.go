@@ -49,7 +49,7 @@ func Readdress(id EnclosureID, servers []string) Change {
 			return refuse("%w; if one is a copy of the other, stop it first", err)
 		}
 		d.Enclosures[id] = d.Enclosures[id].movedTo(servers)
-		if len(d.signpost().Data) > maxSignpost {
+		if len(d.bootstrapRecord().Data) > maxBootstrapRecord {
 			return refuse("the map has no room for addresses so long")
 		}
 		return nil

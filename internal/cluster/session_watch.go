@@ -51,6 +51,9 @@ func (s *Session) change(ctx context.Context, apply edit) (*Map, error) {
 			if base.Epoch < served {
 				return nil, rolledBack(base, served)
 			}
+			if err := base.checkNoLineage(); err != nil {
+				return nil, err
+			}
 			next, err := apply(base)
 			if rollback := s.endIfRolledBack(ctx, base); rollback != nil {
 				return nil, rollback
@@ -80,7 +83,7 @@ func (s *Session) follow() {
 		}
 		before := s.Map()
 		if m, err := s.Refresh(s.life); err != nil || m.Epoch == before.Epoch {
-			_ = s.epochRefused.wait(s.life, s.dice.around(retryPause))
+			_ = s.epochRefused.wait(s.life, s.rng.around(retryPause))
 		}
 	}
 }
@@ -150,7 +153,7 @@ func (s *Session) watch() {
 			continue
 		}
 		if rank > 0 {
-			_ = pace.Sleep(s.life, time.Duration(bits.Len(uint(rank)))*staggerStep+s.dice.upTo(staggerStep))
+			_ = pace.Sleep(s.life, time.Duration(bits.Len(uint(rank)))*staggerStep+s.rng.upTo(staggerStep))
 			if m = s.Map(); !s.observe(m).news(m) {
 				continue
 			}
@@ -211,7 +214,7 @@ func (s *Session) rearrange(ctx context.Context, policy func(*Map, observations)
 		if err == nil && m == proposed {
 			s.logChanges(from, m)
 		}
-		if !errors.Is(err, errWipe) || pace.Sleep(ctx, s.dice.backoff(attempt)) != nil {
+		if !errors.Is(err, errWipe) || pace.Sleep(ctx, s.rng.backoff(attempt)) != nil {
 			return m, err
 		}
 	}
@@ -270,12 +273,12 @@ func (s *Session) logChanges(from, to *Map) {
 // read for a long time.
 func (s *Session) audit() {
 	interval := auditInterval
-	for pace.Sleep(s.life, s.dice.around(interval)) == nil {
+	for pace.Sleep(s.life, s.rng.around(interval)) == nil {
 		if s.rank() > 0 || s.isolated() != nil {
 			continue
 		}
 		m := s.Map()
-		s.mendSignposts(m)
+		s.mendBootstrapRecords(m)
 		// A witness may only be late with the last epoch, so it gets a second chance.
 		if s.witnessesSound(m) || pace.Sleep(s.life, maxBackoff) != nil || s.Map() != m || s.witnessesSound(m) {
 			interval = auditInterval
@@ -290,7 +293,7 @@ func (s *Session) audit() {
 			if base.Epoch > m.Epoch {
 				return nil, nil
 			}
-			return base.successor(), nil
+			return base.nextEpoch(), nil
 		})
 		cancel()
 		interval = min(2*interval, maxAuditInterval)
@@ -326,8 +329,8 @@ func (s *Session) witnessesSound(m *Map) bool {
 	return sound
 }
 
-func (s *Session) mendSignposts(m *Map) {
-	want := m.signpost()
+func (s *Session) mendBootstrapRecords(m *Map) {
+	want := m.bootstrapRecord()
 	_, _ = gather(s.life, m.upDrives(), func(id DriveID) (any, error) { // the next audit tries again
 		p := s.links.port(m, id)
 		found, err := p.read(want.Offset, len(want.Data))

@@ -42,7 +42,7 @@ func (s *Session) NextSeries(ctx context.Context) (Series, error) {
 		case base.NextSession > MaxSessionID:
 			return nil, errNoSeries
 		}
-		next := base.successor()
+		next := base.nextEpoch()
 		next.Sessions[i].LaterSeries = Series(next.NextSession)
 		next.NextSession++
 		return next, nil

@@ -13,7 +13,7 @@ import (
 // A slot is only a position in an operator's list, and a drive can end up in
 // another's. So each place in a cluster has a number, its owner, which every Op
 // carries. A blank drive takes the owner of the first write for good, and refuses
-// any other. That covers heartbeats, signposts and the map too, which are written
+// any other. That covers heartbeats, bootstrap records and the map too, which are written
 // outside the guards, and it does not depend on what the sender knows.
 //
 // The map counts a place that holds a misplaced drive as Lost and Misplaced, so

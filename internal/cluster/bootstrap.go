@@ -23,22 +23,22 @@ var (
 	errNoSeeds       = errors.New("no server's address was given")
 )
 
-// A signpost, on every drive, leads from any one server to all the witnesses.
+// A bootstrapRecord, on every drive, leads from any one server to all the witnesses.
 // It is only a hint, and may be out of date. A list of the features that have been enabled
 // follows it, for a recovery that has only older maps. Earlier builds neither read nor write that.
 //
 //	0     4        8         9
 //	| crc | length | version | cluster (8) | for each enclosure: count, servers' addresses, origin |
 //	| crc | length | cluster (8) | the name of each feature |
-type signpost struct {
+type bootstrapRecord struct {
 	cluster    uint64
 	enclosures []Enclosure
 }
 
-const signpostPrefix = 8
+const bootstrapPrefix = 8
 
-func (m *Map) signpost() fabric.Patch {
-	w := make(codec.Writer, signpostPrefix).Byte(formatVersion).Word(m.ID)
+func (m *Map) bootstrapRecord() fabric.Patch {
+	w := make(codec.Writer, bootstrapPrefix).Byte(formatVersion).Word(m.ID)
 	for _, e := range m.Enclosures {
 		w = w.Uint(uint64(len(e.Servers)))
 		for _, address := range e.Servers {
@@ -46,27 +46,27 @@ func (m *Map) signpost() fabric.Patch {
 		}
 		w = w.String(e.Origin)
 	}
-	features := make(codec.Writer, signpostPrefix).Word(m.ID)
+	features := make(codec.Writer, bootstrapPrefix).Word(m.ID)
 	for _, f := range m.Features {
 		features = features.String(string(f))
 	}
-	return fabric.Patch{Offset: signpostOffset, Data: slices.Concat(withPrefix(w), withPrefix(features))}
+	return fabric.Patch{Offset: bootstrapOffset, Data: slices.Concat(withPrefix(w), withPrefix(features))}
 }
 
 // withPrefix fills in the checksum and the length for which b begins with room.
 func withPrefix(b []byte) []byte {
-	le.PutUint32(b[4:], uint32(len(b)-signpostPrefix))
+	le.PutUint32(b[4:], uint32(len(b)-bootstrapPrefix))
 	le.PutUint32(b[0:], checksum(b[4:]))
 	return b
 }
 
-func isIntact(b []byte) bool { return len(b) > signpostPrefix && le.Uint32(b) == checksum(b[4:]) }
+func isIntact(b []byte) bool { return len(b) > bootstrapPrefix && le.Uint32(b) == checksum(b[4:]) }
 
-func decodeSignpost(b []byte) (s signpost, err error) {
+func decodeBootstrapRecord(b []byte) (s bootstrapRecord, err error) {
 	if !isIntact(b) {
 		return s, ErrNotFormatted
 	}
-	r := codec.NewReader(b[signpostPrefix:])
+	r := codec.NewReader(b[bootstrapPrefix:])
 	if version := r.Byte(); version != formatVersion {
 		return s, fmt.Errorf("%w: its format is %d, and this build reads %d; run the release that made it", ErrFormatVersion, version, formatVersion)
 	}
@@ -84,32 +84,32 @@ func decodeSignpost(b []byte) (s signpost, err error) {
 
 // readPrefixed returns what withPrefix made, unchecked.
 func (p port) readPrefixed(offset int64) ([]byte, error) {
-	b, err := p.read(offset, signpostPrefix)
+	b, err := p.read(offset, bootstrapPrefix)
 	if err != nil {
 		return nil, err
 	}
-	return p.read(offset, signpostPrefix+int(min(le.Uint32(b[4:]), maxSignpost)))
+	return p.read(offset, bootstrapPrefix+int(min(le.Uint32(b[4:]), maxBootstrapRecord)))
 }
 
-func (p port) readSignpost() (signpost, error) {
-	b, err := p.readPrefixed(signpostOffset)
+func (p port) readBootstrapRecord() (bootstrapRecord, error) {
+	b, err := p.readPrefixed(bootstrapOffset)
 	if err != nil {
-		return signpost{}, err
+		return bootstrapRecord{}, err
 	}
-	return decodeSignpost(b)
+	return decodeBootstrapRecord(b)
 }
 
-// readFeatures returns the list that follows the signpost, if there is one.
+// readFeatures returns the list that follows the bootstrap record, if there is one.
 func (p port) readFeatures() (features []Feature, _ error) {
-	post, err := p.readPrefixed(signpostOffset)
+	post, err := p.readPrefixed(bootstrapOffset)
 	if err != nil {
 		return nil, err
 	}
-	list, err := p.readPrefixed(signpostOffset + int64(len(post)))
+	list, err := p.readPrefixed(bootstrapOffset + int64(len(post)))
 	if err != nil || !isIntact(list) {
 		return nil, err
 	}
-	r := codec.NewReader(list[signpostPrefix:])
+	r := codec.NewReader(list[bootstrapPrefix:])
 	if r.Word() != p.cluster {
 		return nil, nil
 	}
@@ -129,17 +129,17 @@ func workingSlots(r fabric.Report) (slots []uint8) {
 	return slots
 }
 
-// readSignposts returns the longest signpost on the drives behind a seed. It
+// readBootstrapRecords returns the longest bootstrap record on the drives behind a seed. It
 // passes over those that were brought from other enclosures, for they might lead
 // to another cluster.
-func readSignposts(ctx context.Context, l *links, seed string) (best signpost, err error) {
+func readBootstrapRecords(ctx context.Context, l *links, seed string) (best bootstrapRecord, err error) {
 	link := l.to([]string{seed})
 	report, err := link.Probe()
 	if err != nil {
 		return best, err
 	}
-	posts, err := gather(ctx, workingSlots(report), func(slot uint8) (signpost, error) {
-		post, err := port{link: link, slot: slot}.readSignpost()
+	posts, err := gather(ctx, workingSlots(report), func(slot uint8) (bootstrapRecord, error) {
+		post, err := port{link: link, slot: slot}.readBootstrapRecord()
 		if err == nil {
 			err = post.checkHome(l, seed, report.Drives[slot])
 		}
@@ -159,9 +159,9 @@ func readSignposts(ctx context.Context, l *links, seed string) (best signpost, e
 	return best, nil
 }
 
-// checkHome makes sure that the drive which bears the signpost, and was found
+// checkHome makes sure that the drive which bears the bootstrap record, and was found
 // behind seed, is in the enclosure that owns it.
-func (s signpost) checkHome(l *links, seed string, drive fabric.DriveReport) error {
+func (s bootstrapRecord) checkHome(l *links, seed string, drive fabric.DriveReport) error {
 	if drive.Owner == 0 { // A format has died just after it took effect.
 		return nil
 	}
@@ -188,7 +188,7 @@ func (e misplacedError) Error() string {
 }
 
 // serversOf returns the servers of the enclosure in which an owner's place is.
-func (s signpost) serversOf(owner uint64) []string {
+func (s bootstrapRecord) serversOf(owner uint64) []string {
 	for slot := range math.MaxUint8 + 1 {
 		for _, e := range s.enclosures {
 			if ownerAt(s.cluster, e, uint8(slot)) == owner {
@@ -211,37 +211,37 @@ func incurable(err error) bool {
 }
 
 // strangers returns the addresses that are of none of the cluster's servers, past or present.
-func (s signpost) strangers(addresses []string) []string {
+func (s bootstrapRecord) strangers(addresses []string) []string {
 	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
 		return slices.ContainsFunc(s.enclosures, func(e Enclosure) bool { return e.wasAt(address) })
 	})
 }
 
-// lacks returns those of the enclosures that the signpost does not lead to.
-func (s signpost) lacks(enclosures []Enclosure) []Enclosure {
+// lacks returns those of the enclosures that the bootstrap record does not lead to.
+func (s bootstrapRecord) lacks(enclosures []Enclosure) []Enclosure {
 	return slices.DeleteFunc(slices.Clone(enclosures), func(e Enclosure) bool {
 		return slices.ContainsFunc(s.enclosures, func(known Enclosure) bool { return slices.Equal(known.Servers, e.Servers) })
 	})
 }
 
-// secondOpinion is how long the other seeds are waited for, once one has shown a signpost that knows them.
+// secondOpinion is how long the other seeds are waited for, once one has shown a bootstrap record that knows them.
 const secondOpinion = 200 * time.Millisecond
 
-// askSeeds returns all that the seeds' signposts say of the given cluster, since any of them may be out of date.
+// askSeeds returns all that the seeds' bootstrap records say of the given cluster, since any of them may be out of date.
 // For cluster 0 the seeds must agree: a seed's machine may have gone to another cluster that has the same key.
 // It also returns the seeds that may be of another cluster, for all that they have shown.
 // Its failure is incurable only if every seed's is.
-func askSeeds(ctx context.Context, f fabric.Fabric, addresses []string, cluster uint64) (found signpost, unheard []string, _ error) {
+func askSeeds(ctx context.Context, f fabric.Fabric, addresses []string, cluster uint64) (found bootstrapRecord, unheard []string, _ error) {
 	seeds := newLinks(f)
 	defer seeds.close()
 	type answer struct {
-		post signpost
+		post bootstrapRecord
 		err  error
 	}
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
 	answers, _ := gather(asking, addresses, func(address string) (answer, error) {
-		post, err := readSignposts(asking, seeds, address)
+		post, err := readBootstrapRecords(asking, seeds, address)
 		if err == nil && cluster != 0 && post.cluster != cluster {
 			err = errors.New("it leads to another cluster")
 		}
@@ -263,13 +263,13 @@ func askSeeds(ctx context.Context, f fabric.Fabric, addresses []string, cluster 
 		case foundAt == "":
 			found, foundAt = a.post, address
 		case a.post.cluster != found.cluster:
-			return signpost{}, nil, fmt.Errorf("%w: compare %s and %s", errTwoClusters, foundAt, address)
+			return bootstrapRecord{}, nil, fmt.Errorf("%w: compare %s and %s", errTwoClusters, foundAt, address)
 		default:
 			found.enclosures = slices.Concat(found.enclosures, found.lacks(a.post.enclosures))
 		}
 	}
 	if foundAt == "" {
-		return signpost{}, nil, cmp.Or(failure, fabric.ErrUnreachable)
+		return bootstrapRecord{}, nil, cmp.Or(failure, fabric.ErrUnreachable)
 	}
 	for _, address := range addresses {
 		a, ok := answers[address]
@@ -291,7 +291,7 @@ type record struct {
 
 // findRecords reads the header of every drive in reach, and returns those that
 // are not blank, the top one first.
-func findRecords(ctx context.Context, l *links, post signpost) []record {
+func findRecords(ctx context.Context, l *links, post bootstrapRecord) []record {
 	found, _ := gather(ctx, enclosureIDs(post.enclosures), func(e EnclosureID) (records []record, _ error) {
 		link := l.to(post.enclosures[e].Servers)
 		report, err := link.Probe()
@@ -354,15 +354,15 @@ func locate(ctx context.Context, l *links, seeds []string) ([]record, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The maps may lead on to enclosures that the signposts lack, and those to later maps.
+	// The maps may lead on to enclosures that the bootstrap records lack, and those to later maps.
 	var records []record
 	for further := post.enclosures; len(further) > 0; {
-		records = topFirst(append(records, findRecords(ctx, l, signpost{post.cluster, further})...))
+		records = topFirst(append(records, findRecords(ctx, l, bootstrapRecord{post.cluster, further})...))
 		m, err := latestReadable(records)
 		if err != nil {
 			return nil, err
 		}
-		unheard = signpost{m.ID, m.Enclosures}.strangers(unheard)
+		unheard = bootstrapRecord{m.ID, m.Enclosures}.strangers(unheard)
 		further = post.lacks(m.Enclosures)
 		post.enclosures = slices.Concat(post.enclosures, further)
 	}
@@ -380,7 +380,7 @@ func locateAgain(ctx context.Context, l *links, seeds []string, former *Map) ([]
 	if err == nil {
 		return findRecords(ctx, l, post), nil
 	}
-	if records := findRecords(ctx, l, signpost{former.ID, former.Enclosures}); len(records) > 0 {
+	if records := findRecords(ctx, l, bootstrapRecord{former.ID, former.Enclosures}); len(records) > 0 {
 		return records, nil
 	}
 	return nil, err
@@ -388,7 +388,7 @@ func locateAgain(ctx context.Context, l *links, seeds []string, former *Map) ([]
 
 // discover returns the latest map that a drive in reach has accepted, chosen or
 // not. It tries until ctx ends.
-func discover(ctx context.Context, l *links, d *dice, seeds []string, former *Map) (m *Map, failure error) {
+func discover(ctx context.Context, l *links, random *rng, seeds []string, former *Map) (m *Map, failure error) {
 	for attempt := 0; ; attempt++ {
 		var records []record
 		var err error
@@ -406,7 +406,7 @@ func discover(ctx context.Context, l *links, d *dice, seeds []string, former *Ma
 		if failure == nil || ctx.Err() == nil {
 			failure = err
 		}
-		if cause := pace.Sleep(ctx, d.backoff(attempt)); cause != nil {
+		if cause := pace.Sleep(ctx, random.backoff(attempt)); cause != nil {
 			return nil, fmt.Errorf("%w: %w", cause, failure)
 		}
 	}

@@ -52,7 +52,7 @@ func TestANewClusterServesWithoutAnyTwoDrives(t *testing.T) {
 	}
 }
 
-func TestToleranceCountsTheSlabsThatHeirsNeed(t *testing.T) {
+func TestToleranceCountsTheSlabsThatSuccessorsNeed(t *testing.T) {
 	m := testMap(4, 3)
 	for _, id := range []DriveID{0, 1, 2, 3} {
 		m = project(m.losing(id))
@@ -60,7 +60,7 @@ func TestToleranceCountsTheSlabsThatHeirsNeed(t *testing.T) {
 	}
 }
 
-func TestADrainMustLeaveSlabsForHeirs(t *testing.T) {
+func TestADrainMustLeaveSlabsForSuccessors(t *testing.T) {
 	m := testMap(6, 3)
 	next, err := Drain(m.DrivesOf(5)...).plan(nil, m, healthy(m))
 	if err != nil {

@@ -31,7 +31,7 @@ func (d *draft) addDrives(servers []string, report fabric.Report, slots []uint8)
 		e = len(d.Enclosures)
 		d.Enclosures = append(d.Enclosures, d.newEnclosure(servers))
 	}
-	if e >= MaxEnclosures || len(d.signpost().Data) > maxSignpost {
+	if e >= MaxEnclosures || len(d.bootstrapRecord().Data) > maxBootstrapRecord {
 		return fmt.Errorf("the map has no room for the enclosure at %s", linkKey(servers))
 	}
 	if len(slots) > 0 && len(d.Drives)+len(slots) > maxDrives {
@@ -127,9 +127,9 @@ func (d *draft) pick(group GroupID, beside []Member, eligible func(DriveID) bool
 	return best, ok
 }
 
-// pickHeir is pick for a group that lacks a member. A drive whose host is full is the
+// pickSuccessor is pick for a group that lacks a member. A drive whose host is full is the
 // last resort: its ballast may be enough, and the group takes no writes without it.
-func (d *draft) pickHeir(group GroupID, beside []Member, eligible func(DriveID) bool) (DriveID, bool) {
+func (d *draft) pickSuccessor(group GroupID, beside []Member, eligible func(DriveID) bool) (DriveID, bool) {
 	if id, ok := d.pick(group, beside, func(id DriveID) bool { return eligible(id) && d.hasRoom(id) }); ok {
 		return id, true
 	}

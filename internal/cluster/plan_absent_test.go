@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -44,7 +43,7 @@ func newGroupHistory(drives int) *groupHistory {
 	if !ok {
 		first, _ = historyMaps.LoadOrStore(drives, testMap(drives, 1))
 	}
-	m := first.(*Map).successor()
+	m := first.(*Map).nextEpoch()
 	m.Epoch--
 	h := &groupHistory{m: m, outages: make([]outage, drives), slabs: make([][SlabsPerDrive]uint64, drives)}
 	h.m.Groups = []Group{{Config: 1, Members: []Member{{Drive: 0}, {Drive: 1}, {Drive: 2}}}}
@@ -89,7 +88,7 @@ func (h *groupHistory) advance(t *testing.T, event string) {
 	g := h.m.Groups[0]
 	event += ":"
 	for _, x := range g.Members {
-		event += fmt.Sprintf("  %d/%d %v %v", x.Drive, x.Slab, x.State, x.forebears())
+		event += fmt.Sprintf("  %d/%d %v", x.Drive, x.Slab, x.State)
 	}
 	h.story = append(h.story, event)
 	if !h.m.Readable(g) {
@@ -148,16 +147,10 @@ func (h *groupHistory) empty(id DriveID) {
 }
 
 func TestAGroupSurvivesAnyOutagesAndTwoLostDrives(t *testing.T) {
-	t.Run("absentees", func(t *testing.T) { outagesAndTwoLostDrives(t, KnownFeatures()) })
-	t.Run("forebears", func(t *testing.T) { outagesAndTwoLostDrives(t, nil) })
-}
-
-func outagesAndTwoLostDrives(t *testing.T, features []Feature) {
 	const steps = 24
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		h := newGroupHistory(witnessCount)
-		h.m.Features = features
 		h.m.Drives[0].Draining = seed%2 == 1 // which gives the group a fourth member
 		h.advance(t, fmt.Sprint("seed ", seed))
 		lostAt := []int{random.IntN(steps), random.IntN(steps)}
@@ -289,35 +282,4 @@ func TestADriveThatKeepsRottingIsDrainedAllTheSame(t *testing.T) {
 	if g := h.m.Groups[0]; holds(g.Members, 0) || !g.Whole() {
 		t.Errorf("the group is %+v", g)
 	}
-}
-
-func TestAbsenteesAreNotEnabledOverForebears(t *testing.T) {
-	h := newGroupHistory(witnessCount)
-	h.m.Features = nil
-	h.outages[0] = silent
-	h.advance(t, "take away 0")
-	if _, err := EnableFeatures().plan(nil, h.m, h.observe()); !errors.Is(err, ErrRefused) {
-		t.Errorf("while a forebear is needed: %v", err)
-	}
-	h.m = project(h.m)
-	if _, err := EnableFeatures().plan(nil, h.m, h.observe()); err != nil {
-		t.Errorf("after the rebuild: %v", err)
-	}
-}
-
-// With a lost page the rebuild cannot end before the upgrade, so the upgrade must not wait for it.
-func TestAnUpgradeDoesNotWaitForAForebearThatWasGivenUp(t *testing.T) {
-	h := newGroupHistory(witnessCount)
-	h.m.Features = nil
-	h.outages[0] = silent
-	h.advance(t, "drive 0 is silent")
-	if _, err := EnableFeatures().plan(nil, h.m, h.observe()); err == nil {
-		t.Fatal("the upgrade forgets a copy that may come back")
-	}
-	next, err := DeclareLost(0).Then(EnableFeatures()).plan(nil, h.m, h.observe())
-	if err != nil {
-		t.Fatal(err)
-	}
-	h.m = next
-	h.advance(t, "it is given up")
 }

@@ -37,7 +37,7 @@ func (s *Session) ReportRot(m *Map, id DriveID) {
 	}
 }
 
-// doubt returns what the successor of m should say about a drive's rot.
+// doubt returns what the map after m should say about a drive's rot.
 func (o observations) doubt(m *Map, id DriveID, d Drive) Drive {
 	if found, ok := o.rot[id]; ok && found >= d.Doubted() && d.State == Up && o.now.Sub(d.RottedAt) >= rotPause {
 		d.Rotted, d.RottedAt = m.Epoch+1, o.now

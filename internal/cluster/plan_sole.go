@@ -137,7 +137,7 @@ func (s *Session) NoteSpread(ctx context.Context, id GroupID) error {
 		if isNoted(base) {
 			return nil, nil
 		}
-		next := base.successor()
+		next := base.nextEpoch()
 		next.Groups[id].Spread = next.Epoch
 		return next, nil
 	})

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,7 +47,7 @@ func AddEnclosure(servers []string) Change { return addEnclosure(servers, false,
 func RefillEnclosure(servers []string) Change { return addEnclosure(servers, true, nil) }
 
 // AddReplacement is AddEnclosure for drives that take the place of old ones. Groups are never
-// removed, so it adds none for those, or each replacement would leave fewer slabs for heirs.
+// removed, so it adds none for those, or each replacement would leave fewer slabs for successors.
 func AddReplacement(servers []string, old []DriveID) Change { return addEnclosure(servers, false, old) }
 
 func addEnclosure(servers []string, refill bool, replaced []DriveID) Change {
@@ -107,7 +108,7 @@ func (d *draft) brokenNewSlot(enclosure int, report fabric.Report) (slot int, fo
 	return 0, false
 }
 
-// spareSlabs takes back groups that have just been added, while they leave too few slabs for heirs.
+// spareSlabs takes back groups that have just been added, while they leave too few slabs for successors.
 func (d *draft) spareSlabs() {
 	for len(d.Groups) > len(d.base.Groups) && !d.hasSlabsToSpare(Copies-1) {
 		if end := project(d.Map); end.Tolerance() == end.CopyTolerance() {
@@ -181,7 +182,7 @@ func checkRoomForMetadata(without, with *Map, advice string) error {
 
 // withSilentBack returns m as it would be if those of the drives that are silent were only restarting.
 func withSilentBack(m *Map, drives []DriveID) *Map {
-	back := m.successor()
+	back := m.nextEpoch()
 	for _, id := range drives {
 		if back.Drives[id].State == Silent {
 			back.Drives[id].State = Up
@@ -242,7 +243,7 @@ func Remove(drives ...DriveID) Change {
 			}
 			drive.State, drive.Since, drive.Draining = Removed, d.seen.now, false
 			if len(d.DrivesOf(drive.Enclosure)) == 0 {
-				// The origin is kept, so that its drives cannot pass for those of a successor at its addresses.
+				// The origin is kept, so that its drives cannot pass for those of another at its addresses.
 				d.Enclosures[drive.Enclosure] = d.Enclosures[drive.Enclosure].movedTo(nil)
 			}
 		}
@@ -304,6 +305,9 @@ func (c Change) plan(s *Session, base *Map, o observations) (*Map, error) {
 	if err := c.apply(s, d); err != nil {
 		return nil, err
 	}
+	if err := cmp.Or(base.checkNoLineage(), d.checkRetiredFeatures()); err != nil {
+		return nil, err
+	}
 	d.respond()
 	return d.finish(), nil
 }
@@ -351,7 +355,7 @@ func (s *Session) Apply(ctx context.Context, c Change) (*Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.mendSignposts(m)
+	s.mendBootstrapRecords(m)
 	return m, nil
 }
 

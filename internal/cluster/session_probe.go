@@ -85,7 +85,7 @@ func (s *Session) MissesAnEnclosure() bool {
 func (s *Session) untilProbe(m *Map, e EnclosureID) time.Duration {
 	interval := s.probeInterval(m, e)
 	if interval <= maxProbeInterval {
-		return s.dice.around(interval)
+		return s.rng.around(interval)
 	}
 	phase := interval * time.Duration(e) / time.Duration(len(m.Enclosures))
 	return interval - (s.clock.uptime()+phase)%interval

@@ -1,7 +1,7 @@
 package cluster
 
 // A server may lead to a copy of its enclosure, after a change to a name or to its --socket.
-// A copy of the files gives itself away (see adopt.go), but a clone of the disks does not. To a front-end
+// A copy of the files gives itself away (see plan_adopt.go), but a clone of the disks does not. To a front-end
 // that cannot reach the original, it looks like that enclosure after a restart.
 // So each of its witnesses may vote twice, once on each machine.
 //
