@@ -70,7 +70,6 @@ type Link struct {
 	used    chan struct{} // wakes watch
 	// refuses is the frontend's field of that name.
 	refuses atomic.Bool
-	build   atomic.Pointer[build] // or nil
 }
 
 // A channel is a connection that is made when it is needed.

@@ -31,33 +31,10 @@ func (s *scene) startLostAppend() (holder *pooltest.Frontend, awaitEnd func()) {
 	}
 }
 
-func TestAnAppendOutlivesTheLossOfAFrontendDuringAnUpgrade(t *testing.T) {
+func TestAnAppendOutlivesTheLossOfItsConnection(t *testing.T) {
 	t.Parallel()
-	for name, isOld := range map[string]bool{"OfAnOldBuild": true, "WithoutReceipts": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newSceneIn(t, pooltest.NewWithClock(t, 1, time.Now))
-			s.cluster.Frontends()[0].SetOld(isOld)
-			holder, awaitEnd := s.startLostAppend()
-			holder.HangUp()
-			awaitEnd()
-		})
-	}
-}
-
-// Through an old one it could go over another machine's append, or be made twice.
-func TestAnAppendKeepsToTheOnlyNewFrontend(t *testing.T) {
-	t.Parallel()
-	s := newSceneIn(t, pooltest.NewWithClock(t, 8, time.Now))
-	s.cluster.KeepReceipts()
-	for _, f := range s.cluster.Frontends()[1:] {
-		f.SetOld(true)
-	}
+	s := newSceneIn(t, pooltest.NewWithClock(t, 1, time.Now))
 	holder, awaitEnd := s.startLostAppend()
 	holder.HangUp()
 	awaitEnd()
-	writes := s.cluster.Writes()
-	if only := s.cluster.Frontends()[0]; holder != only || writes[len(writes)-1].Frontend != only {
-		t.Error("it has gone to an old one")
-	}
 }

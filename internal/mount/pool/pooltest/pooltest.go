@@ -33,8 +33,7 @@ const (
 	procCommit  = 21
 	maxHandle   = 64
 
-	procGetAttrs = 2 // of the front-ends' own program
-	procProbe    = 4
+	procProbe = 4 // of the front-ends' own program
 )
 
 // A Cluster is safe for concurrent use.
@@ -44,15 +43,14 @@ type Cluster struct {
 	// ResendLimit is for the pools that are opened later.
 	ResendLimit time.Duration
 
-	mu            sync.Mutex
-	frontends     []*Frontend
-	durable       []byte
-	writes        []Write
-	removals      int
-	refusal       nfsclient.Status
-	changedAt     time.Time
-	hadHole       bool
-	keepsReceipts bool
+	mu        sync.Mutex
+	frontends []*Frontend
+	durable   []byte
+	writes    []Write
+	removals  int
+	refusal   nfsclient.Status
+	changedAt time.Time
+	hadHole   bool
 }
 
 // A Write is a WRITE that some front-end has read.
@@ -77,7 +75,6 @@ type Frontend struct {
 	unstable []extent
 	frozen   bool
 	foreign  bool
-	isOld    bool
 	delay    time.Duration
 	hangUps  []context.CancelFunc
 }
@@ -207,12 +204,6 @@ func (c *Cluster) Removals() (count int) {
 // RefuseWrites makes every WRITE fail with a status, or succeed again if that is 0.
 func (c *Cluster) RefuseWrites(s nfsclient.Status) { c.locked(func() { c.refusal = s }) }
 
-// KeepReceipts lets the front-ends that are not old choose the offsets of appends.
-func (c *Cluster) KeepReceipts() { c.locked(func() { c.keepsReceipts = true }) }
-
-// SetOld says whether the front-end is of a build that knows neither appends nor GetAttrs.
-func (f *Frontend) SetOld(isOld bool) { f.cluster.locked(func() { f.isOld = isOld }) }
-
 // Freeze makes the front-end answer nothing more.
 func (f *Frontend) Freeze() { f.cluster.locked(func() { f.frozen = true }) }
 
@@ -282,9 +273,6 @@ func (f *Frontend) serveFrontends(ctx context.Context, call *rpc.Call) error {
 	if f.answersStale(call) {
 		return nil
 	}
-	if call.Procedure == procGetAttrs {
-		return f.getAttrs(ctx, call)
-	}
 	if call.Procedure == procProbe {
 		call.Reply.Uint32(0, 0)
 		return f.hold(ctx, 0)
@@ -294,17 +282,6 @@ func (f *Frontend) serveFrontends(ctx context.Context, call *rpc.Call) error {
 	for _, address := range addresses {
 		call.Reply.String(address)
 	}
-	return f.hold(ctx, 0)
-}
-
-// getAttrs answers only for an empty list of files.
-func (f *Frontend) getAttrs(ctx context.Context, call *rpc.Call) error {
-	var isOld bool
-	f.cluster.locked(func() { isOld = f.isOld })
-	if isOld {
-		return rpc.ErrNoProcedure
-	}
-	call.Reply.Uint32(0)
 	return f.hold(ctx, 0)
 }
 
@@ -389,9 +366,6 @@ func (f *Frontend) write(call *rpc.Call) {
 	}
 	if uint64(e.offset) == nfsclient.OffsetOfAppends {
 		e.offset = len(f.cluster.durable)
-		if f.isOld || !f.cluster.keepsReceipts {
-			refusal = nfsclient.ErrFBig
-		}
 	}
 	call.Reply.Uint32(uint32(refusal), 0, 0)
 	if refusal != 0 {

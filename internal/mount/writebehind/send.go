@@ -1,0 +1,100 @@
+package writebehind
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"shoal/internal/mount/pool"
+	"shoal/internal/nfsclient"
+)
+
+// send is the one place from which a mount sends a WRITE. It returns the link that it used,
+// which is the given one unless that is nil. It has no context, since the program has been
+// told that its bytes were taken.
+func (f *File) send(b *block, how nfsclient.Stability, link *pool.Link) (_ *pool.Link, result nfsclient.WriteResult, err error) {
+	if link == nil {
+		if link, err = f.linkFor(context.Background(), b); err != nil {
+			return nil, result, err
+		}
+	}
+	result, err = f.sendCopy(link, b, how)
+	if b.kind != plain {
+		return link, result, f.outcomeOf(b, err)
+	}
+	if err == nil && result.Count != len(b.buffer.Bytes) {
+		err = io.ErrShortWrite // Shoal takes a block whole or not at all.
+	}
+	return link, result, err
+}
+
+// mustResend is true if the front-end has gone, if the block's doubt has grown old on the way, or after a merge.
+func mustResend(err error) bool {
+	return errors.Is(err, nfsclient.ErrBroken) || errors.Is(err, nfsclient.ErrJukebox) || errors.Is(err, errMerged)
+}
+
+func (f *File) linkFor(ctx context.Context, b *block) (*pool.Link, error) {
+	if b.isAppend {
+		return f.Pool.PickForAppend(ctx, f.Handle)
+	}
+	f.mu.Lock()
+	link := f.link
+	f.mu.Unlock()
+	if link != nil && link.Err() == nil {
+		return link, nil
+	}
+	link, err := f.Pool.Pick(ctx, f.Affinity)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.link = link
+	return link, err
+}
+
+// commitIfDue starts a COMMIT for the unstable blocks that one front-end has.
+func (f *File) commitIfDue() {
+	isLastCall := f.hurried && f.sending == 0
+	if f.committing || len(f.unstable) == 0 || (len(f.unstable) < commitBlocks && !isLastCall) {
+		return
+	}
+	// A COMMIT covers only the writes that were answered before it was sent.
+	link := f.unstable[0].link
+	var covered, others []*block
+	for _, b := range f.unstable {
+		if b.link == link {
+			covered = append(covered, b)
+		} else {
+			others = append(others, b)
+		}
+	}
+	f.unstable = others
+	f.committing = true
+	go f.commit(link, covered)
+}
+
+func (f *File) commit(link *pool.Link, blocks []*block) {
+	verifier, err := link.Client(*blocks[0].cred).Commit(context.Background(), f.Handle, 0, 0)
+	isDurable := func(b *block) bool { return err == nil && b.verifier == verifier }
+	allDurable := !slices.ContainsFunc(blocks, func(b *block) bool { return !isDurable(b) })
+	if !allDurable && !errors.Is(err, nfsclient.ErrBroken) {
+		// Whoever took the blocks may still hold them. A broken link has waited already.
+		time.Sleep(pool.Patience)
+	}
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.committing = false
+	for _, b := range blocks {
+		b.link = nil // Nothing may follow a block that turns out to be lost.
+	}
+	for _, b := range blocks {
+		if isDurable(b) {
+			f.retire(b, nil)
+		} else {
+			// A stable write cannot be lost again, and if it is refused its reply says why.
+			f.enqueue(b, nfsclient.FileSync)
+		}
+	}
+	f.commitIfDue()
+}
