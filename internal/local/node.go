@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"shoal/internal/clusterfile"
+	"shoal/internal/pace"
 )
 
 // stopTimeout is how long a node may take to drain before it is killed.
@@ -143,6 +144,16 @@ func Freeze(nodes ...*Node) {
 
 // Thaw lets a frozen node go on.
 func (n *Node) Thaw() { n.latest().signal(syscall.SIGCONT) }
+
+// Stutter freezes and thaws the node in turn, until ctx ends. It leaves the node running.
+func (n *Node) Stutter(ctx context.Context, stopped, running time.Duration) {
+	for ctx.Err() == nil {
+		n.Freeze()
+		_ = pace.Sleep(ctx, stopped)
+		n.Thaw()
+		_ = pace.Sleep(ctx, running)
+	}
+}
 
 // Kill ends the node at once, and waits until it is gone.
 func (n *Node) Kill() { n.end(syscall.SIGKILL) }

@@ -29,3 +29,17 @@ That is the only rule here that uses a clock. It fails if a virtual machine is p
 ## A rest that the second epoch ran into
 
 A session that fetches the map in vain rests for 40 ms. A cut's two epochs come a few milliseconds apart, so writers would wait out that rest. The first refusal of an epoch now ends it.
+
+## What an epoch costs on a real disk
+
+A drive finishes its bulk writes, and syncs, before it accepts an epoch. The fear was that this would stall a checkpoint.
+
+`slowdown -dir /var/tmp -flags '--rounds 5' none cuts none cuts` (`test/slowdown`): 4 front-ends and 8 enclosures on four cores, all 24 drives on one busy virtual disk with ext4, and checkpoints of 640 MiB from 200 writers.
+From the second checkpoint on, a cut was made twice a second, which is four in each checkpoint.
+
+| | Stalls of rounds 2 to 5, s | Mean | A cut took |
+|---|---|---|---|
+| No cuts | 2.20 1.73 1.39 2.20; 2.09 2.51 2.13 1.78 | 2.00 | |
+| Cuts | 2.23 2.71 2.15 2.31; 2.20 2.29 1.93 2.48 | 2.29 | 41 ms at the median, and at most 108 ms, of 56 |
+
+So one cut adds about 70 ms, or 3.5% of that stall, which is less than the rounds differ by.

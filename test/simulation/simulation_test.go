@@ -90,6 +90,8 @@ type run struct {
 	movesKeys bool
 	// writesUnstably has files written with unstable writes and commits.
 	writesUnstably bool
+	// hasSlowEnclosure slows one down in each round.
+	hasSlowEnclosure bool
 	// seriesLength, if not 0, is how many segment numbers a session uses before it asks for more.
 	seriesLength uint64
 	// copies, if not nil, makes the faults restarts from old copies.
@@ -113,6 +115,7 @@ func simulate(t *testing.T, seed uint64) {
 		r.impatient, r.seriesLength = false, 0
 	}
 	r.writesUnstably = seed >= firstUnstableSeed && seed < firstUnstableSeed+firstImpatientSeed
+	r.hasSlowEnclosure = seed >= firstSlowSeed && seed < firstSlowSeed+firstImpatientSeed
 	o := clustertest.Options{
 		Seed: seed, Enclosures: oneOf(r.random, 3, 4, 4, 5), Drives: 3, DriveSize: 1024 * mib,
 		Logger: slog.New(slog.NewTextHandler(r.story, &slog.HandlerOptions{ReplaceAttr: withoutTime})),
@@ -186,6 +189,9 @@ func (r *run) round() {
 	}
 	if r.writesUnstably {
 		subjects = r.subject[1:3]
+	}
+	if r.hasSlowEnclosure {
+		defer r.slowDown()()
 	}
 	faults := r.planFaults(clients * requestsEach)
 	var running sync.WaitGroup

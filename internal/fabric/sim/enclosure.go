@@ -26,6 +26,7 @@ type Enclosure struct {
 	drives    []*Drive
 	condition condition
 	skew      time.Duration
+	slowness  slowness
 	processor processor
 }
 

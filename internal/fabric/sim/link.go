@@ -157,7 +157,7 @@ func (m *message) depart() {
 	}
 	m.outbound = true
 	if h.world.options.Prices == nil {
-		h.world.after(h.latency(), arrival, m)
+		h.world.after(h.latency()+m.server.enclosure.slowness.delay(m), arrival, m)
 		return
 	}
 	if m.lane == nil {

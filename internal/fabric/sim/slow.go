@@ -1,0 +1,45 @@
+package sim
+
+import "time"
+
+// A slowness holds up what an enclosure is sent, and loses nothing. A world with prices ignores it.
+type slowness struct {
+	// It is stopped for the first part of each period, counted from since.
+	stopped, period time.Duration
+	since           time.Time
+	// Its link carries speed bytes a second, unless that is 0, and has a queue until linkFree.
+	speed    int64
+	linkFree time.Time
+}
+
+// Stutter has the enclosure stop and run in turn. Stops of no length end that.
+func (e *Enclosure) Stutter(stopped, running time.Duration) {
+	e.world.change(func() {
+		e.slowness.stopped = stopped
+		e.slowness.period = stopped + running
+		e.slowness.since = time.Now()
+	})
+}
+
+// Throttle limits the link of both servers to so many bytes a second. 0 lifts the limit.
+func (e *Enclosure) Throttle(speed int64) { e.world.change(func() { e.slowness.speed = speed }) }
+
+// delay returns how much later a message that is sent now arrives.
+func (s *slowness) delay(m *message) time.Duration {
+	if s.speed == 0 && s.stopped == 0 {
+		return 0
+	}
+	var delay time.Duration
+	if s.speed > 0 {
+		delay = max(time.Until(s.linkFree), 0)
+		if m.op != nil {
+			delay += time.Duration(m.op.ReadLength()+patchBytes(m.op)) * time.Second / time.Duration(s.speed)
+		}
+		s.linkFree = time.Now().Add(delay)
+	}
+	if s.stopped > 0 {
+		intoPeriod := (time.Since(s.since) + delay) % s.period
+		delay += max(s.stopped-intoPeriod, 0)
+	}
+	return delay
+}

@@ -1,0 +1,39 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"shoal/internal/cluster"
+)
+
+// firstSlowSeed is the first in which one enclosure is slow throughout each round.
+// That costs nothing from the budget, so all the usual faults strike too.
+const firstSlowSeed = 12 * firstImpatientSeed
+
+func TestSlowEnclosures(t *testing.T) {
+	if *oneSeed >= 0 {
+		t.Skip("TestSimulation replays any one seed")
+	}
+	simulateSeeds(t, firstSlowSeed+*firstSeed, max(4, *seeds/12))
+}
+
+// slowDown returns what mends the enclosure.
+func (r *run) slowDown() (mend func()) {
+	at := r.random.IntN(len(r.Enclosures()))
+	e := r.Enclosure(at)
+	how := "throttle"
+	if r.random.IntN(3) == 0 {
+		e.Throttle(256 * kib)
+	} else {
+		stopped := 50*time.Millisecond + r.upTo(800*time.Millisecond)
+		how = fmt.Sprint("stop for ", stopped, " at a time")
+		e.Stutter(stopped, stopped/10)
+	}
+	r.story.tell("FAULT slow down %s: %s", cluster.EnclosureID(at).Name(), how)
+	return func() {
+		e.Throttle(0)
+		e.Stutter(0, 0)
+	}
+}
