@@ -34,25 +34,19 @@ type clock struct {
 	latest atomic.Int64 // the latest reading given out
 	doubt  atomic.Int64 // how far offset may be out, by the round trips of its samples
 
+	// See timeline.go for these.
+	given    timeline
+	earliest atomic.Int64 // the lowest that offset can be
+	spread   atomic.Int64 // how much later the time can be, by the median of another majority
+
 	mu      sync.Mutex
 	samples map[EnclosureID]sample
 	agreed  bool  // offset has been agreed, at some time
 	middle  int64 // the median of all recent samples, however inexact
 
-	// falls has each former offset that is higher than all later ones, the earliest first.
-	falls atomic.Pointer[[]fall]
-
 	leap    atomic.Pointer[Leap]
 	checked atomic.Int64 // the uptime after which most enclosures have been asked the time
 }
-
-// A fall is a correction that put the clock back.
-type fall struct {
-	from int64         // the offset
-	at   time.Duration // the uptime
-}
-
-const maxFalls = 32
 
 // A sample says what an enclosure's clock read at the start, give or take half
 // a round trip.
@@ -66,8 +60,8 @@ func (s sample) doubtAt(t time.Duration) time.Duration { return s.doubt + (t-s.t
 
 func newClock() *clock {
 	c := &clock{start: time.Now(), samples: make(map[EnclosureID]sample)}
-	c.falls.Store(new([]fall))
-	c.offset.Store(c.start.UnixNano())
+	local := c.start.UnixNano()
+	c.set(local, local, local)
 	return c
 }
 
@@ -79,7 +73,7 @@ func (c *clock) estimate() time.Time { return time.Unix(0, c.offset.Load()+int64
 
 // now returns the time, and never an earlier one than before.
 func (c *clock) now() time.Time {
-	t := c.estimate().UnixNano()
+	t := c.given.at(c.uptime())
 	for {
 		latest := c.latest.Load()
 		if t <= latest || c.latest.CompareAndSwap(latest, t) {
@@ -153,8 +147,8 @@ func (c *clock) adjust(enclosures int) error {
 		err = errClockDisputed
 	}
 	if err == nil || !c.agreed {
-		c.setOffset(median)
-		c.doubt.Store(max(medianOf(highest)-median, median-medianOf(lowest)))
+		c.set(medianOf(lowest), median, medianOf(highest))
+		c.spread.Store(max(highestMedian(lowest, enclosures)-medianOf(highest), 0))
 	}
 	if err != nil {
 		return err
@@ -164,34 +158,33 @@ func (c *clock) adjust(enclosures int) error {
 		c.agreed = true
 		c.latest.Store(0)
 	}
-	if c.latest.Load() > c.estimate().Add(MaxClockSkew).UnixNano() {
+	if c.latest.Load()-c.doubt.Load() > c.estimate().Add(MaxClockSkew).UnixNano() {
 		return errClockWentBack
 	}
 	return nil
 }
 
-// setOffset needs c.mu.
-func (c *clock) setOffset(offset int64) {
-	if old := c.offset.Load(); c.agreed && offset < old {
-		falls := slices.DeleteFunc(slices.Clone(*c.falls.Load()), func(f fall) bool { return f.from <= old })
-		falls = append(falls, fall{old, c.uptime()})
-		c.falls.Store(new(falls[max(len(falls)-maxFalls, 0):]))
+// set takes in an offset and its bounds. It needs c.mu.
+func (c *clock) set(lowest, offset, highest int64) {
+	hasLeapt := time.Duration(offset-c.offset.Swap(offset)).Abs() > leastLeap
+	c.doubt.Store(max(highest-offset, offset-lowest))
+	c.earliest.Store(min(offset, lowest+int64(harmlessDoubt)))
+	given := max(offset, highest-int64(harmlessDoubt))
+	if hasLeapt || !c.agreed {
+		c.given.restart(given)
+	} else {
+		c.given.correct(given, c.uptime)
 	}
-	c.offset.Store(offset)
 }
 
-// TimeAt returns the cluster's time at a past reading of time.Now. The clock is corrected all the
-// time, so it also returns the latest answer that it can have given before.
-func (s *Session) TimeAt(local time.Time) (present, latest time.Time) {
-	uptime := local.Sub(s.clock.start)
-	offset := s.clock.offset.Load()
-	highest := offset
-	for _, f := range *s.clock.falls.Load() {
-		if f.at >= uptime {
-			highest = max(highest, f.from)
-		}
-	}
-	return time.Unix(0, offset).Add(uptime), time.Unix(0, highest).Add(uptime)
+// highestMedian returns the highest median that a majority of the enclosures can have. Those
+// without an offset are taken to be as far ahead as any.
+func highestMedian(offsets []int64, enclosures int) int64 {
+	majority := enclosures/2 + 1
+	unheard := max(enclosures-len(offsets), 0)
+	above := max((majority-1)/2-unheard, 0)
+	slices.Sort(offsets)
+	return offsets[len(offsets)-1-above]
 }
 
 func medianOf(values []int64) int64 {
@@ -199,16 +192,12 @@ func medianOf(values []int64) int64 {
 	return values[len(values)/2]
 }
 
-// ClockDoubt returns how far Now may be from the enclosures' time, because their answers took a while to come.
-func (s *Session) ClockDoubt() time.Duration {
-	// After a correction, the time stands still until the estimate has caught up.
-	ahead := max(s.clock.latest.Load()-s.clock.estimate().UnixNano(), 0)
-	return time.Duration(s.clock.doubt.Load() + min(ahead, int64(maxClockError)))
-}
+// ClockDoubt returns how far the session's estimate of the enclosures' time may be out, because their answers took a while to come.
+func (s *Session) ClockDoubt() time.Duration { return time.Duration(s.clock.doubt.Load()) }
 
 // refineClock is for a front-end that is about to serve, and has only one answer from each enclosure.
-// A pause may have delayed those. Until its next probes, it could then not put requests in order
-// that came within that pause's length of each other.
+// A pause may have delayed those. Until its next probes, it could then not tell whether its requests
+// came before those of other front-ends, if they came within that pause's length of each other.
 func (s *Session) refineClock(ctx context.Context) {
 	// On a slow network no answer is that exact, and the best of the rounds must do.
 	const exactEnough, maxRounds = time.Millisecond, 4

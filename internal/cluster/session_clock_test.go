@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,18 +59,33 @@ func TestASlowAnswerIsNotTakenForAClockThatIsOff(t *testing.T) {
 	}
 }
 
-func TestTimeAtRemembersWhatItSaidBeforeACorrection(t *testing.T) {
-	s := &Session{clock: newClock()}
-	s.clock.agreed = true
-	received := time.Now()
-	said, _ := s.TimeAt(received)
-	for range 2 {
-		s.clock.setOffset(s.clock.offset.Load() - int64(time.Millisecond))
-	}
-	if present, latest := s.TimeAt(received); said.Sub(present) != 2*time.Millisecond || !latest.Equal(said) {
-		t.Errorf("it said %v, and now says from %v to %v", said, present, latest)
-	}
-	if present, latest := s.TimeAt(time.Now().Add(1)); !latest.Equal(present) {
-		t.Errorf("a time after the corrections is in doubt by %v", latest.Sub(present))
-	}
+func TestCorrectionsNeitherAlterThePastNorTurnTheTimeBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 1))
+		s := &Session{clock: newClock()}
+		s.clock.agreed = true
+		truth := s.clock.offset.Load()
+		said := map[time.Time]time.Time{}
+		var last time.Time
+		for range maxCorrections / 2 {
+			time.Sleep(time.Microsecond + time.Duration(random.Int64N(int64(maxClockError))))
+			now := s.Now()
+			if !now.After(last) || now.Before(time.Now().Add(-harmlessDoubt)) {
+				t.Fatalf("it says %v after %v, at %v", now, last, time.Now())
+			}
+			if passed := time.Now().Add(s.UntilPast(now) + harmlessDoubt); passed.Before(now) {
+				t.Fatalf("it takes %v to have passed at %v", now, passed)
+			}
+			said[time.Now()], last = now, now
+
+			doubt := 1 + random.Int64N(int64(maxClockError))
+			offset := truth - doubt + random.Int64N(2*doubt)
+			s.clock.set(offset-doubt, offset, offset+doubt)
+		}
+		for local, was := range said {
+			if is := s.TimeAt(local); !is.Equal(was) {
+				t.Fatalf("it said %v, and now says %v", was, is)
+			}
+		}
+	})
 }

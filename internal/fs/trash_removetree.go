@@ -59,7 +59,7 @@ type removal struct {
 	top Ino
 	at  Time // the top's RemovedAt
 	by  Caller
-	// deadline, if not 0, is the latest that any clock can have read when the request arrived.
+	// deadline, if not 0, is the latest time in any change that was acked before the request arrived.
 	// Later writes in the tree leave no stamp on the top, and so cannot refuse the request.
 	// Instead the deletes spare all that has changed since the deadline.
 	deadline Time
@@ -169,11 +169,9 @@ func (m *mutation) detach(s *slot, warning *forewarning) error {
 	}
 	// Writes below leave no stamp on the top. A client that looks the tree up must not find it, if it is yet to go.
 	tx.CommitWhileYoung()
-	request := tx.Request()
 	r := &removal{top: s.Ino, at: f.now(), by: c.identity()}
 	if !c.Arrived.IsZero() {
-		arrived := request.Stamp().Time().Add(-c.waitedUnread())
-		r.deadline = timeOf(arrived.Add(txn.ClockError))
+		r.deadline = f.removalDeadline(c, tx.Request())
 	}
 	editInode(tx, s.Ino, func(n *schema.Inode) error {
 		n.Flags |= schema.RemovedTreeTop
@@ -195,6 +193,14 @@ func (m *mutation) detach(s *slot, warning *forewarning) error {
 // detachAgain is detach for a request that was sent again.
 func (m *mutation) detachAgain(s *slot) {
 	m.endRemoval = func() error { return m.f.markTreeRemovedAgain(m.ctx, s.dir, s.name) }
+}
+
+func (f *FS) removalDeadline(c Caller, request *txn.Request) Time {
+	received := request.Stamp().Time()
+	if !c.Received.IsZero() {
+		received = f.session.TimeAt(c.Received) // The stamp of a repeated rename is later.
+	}
+	return timeOf(received.Add(min(f.session.ClockLead(), txn.ClockError)))
 }
 
 // Removals visits the tops of the trees that are yet to be taken apart, until visit returns false.

@@ -277,9 +277,10 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [OPS11](ops11-placeholder-taken-for-a-drive.md) | A retired drive's placeholder was taken for a new drive |
 | [OPS12](ops12-interrupted-replace.md) | An interrupted `shoal replace` could not be run again |
 | [OPS13](ops13-dead-enclosure-still-answers.md) | After a power cut, `declare-lost` said that a dead enclosure still answered |
-| [ORDER1](order1-write-just-after-a-removal.md) | A move into `.trash` takes a write that came up to 100 ms after it |
+| [ORDER1](order1-write-just-after-a-removal.md) | A move into `.trash` took a write that came up to 100 ms after it |
 | [ORDER2](order2-put-into-a-pruned-directory.md) | A PUT is refused if a later DELETE of another key prunes its directory |
 | [ORDER3](order3-pause-during-a-join.md) | A front-end that was paused while it joined could not put requests in order |
+| [ORDER4](order4-doubt-between-own-requests.md) | A starved front-end let a held request overwrite a later one of its own |
 | [PACK1](pack1-merge-never-ends.md) | A merge that the packer had begun could never end |
 | [PIER2](pier2-grant-on-every-bucket.md) | `key grant KEY '*=none'` succeeded, and left the key's rights |
 | [PIER3](pier3-export-to-a-mapped-address.md) | An export to an IPv4 address in IPv6's form was accepted, and matched nobody |

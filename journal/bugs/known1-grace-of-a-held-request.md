@@ -1,6 +1,7 @@
 # KNOWN1, AUDIT1: a woken front-end overwrote whatever was sent within 350 ms after the request that it held
 
 **Fixed.** The grace [has been removed](#the-end-of-the-grace). What comes before that section tells of the earlier attempts to narrow it.
+The two margins that it left have gone since: see [ORDER1](order1-write-just-after-a-removal.md) and [ORDER4](order4-doubt-between-own-requests.md).
 
 **How it showed.** Freeze a front-end, send it a PUT, put newer data through another 200 ms later, and thaw it: the newer, acked data was gone, 10 times of 10.
 So too after a cut from the enclosures. The review of 7fcd523 found it, and so did its audit. After the first fix, a cut of 170 ms still undid 103 of the audit's changes,

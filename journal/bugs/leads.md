@@ -111,7 +111,6 @@
 
 Later testers read these, or saw them once.
 
-- Seen, and it would break promise 3: a front-end that has been starved all its life keeps up to 50 ms of doubt about the time, and applies that even between two of its own requests. [The proof](known1-grace-of-a-held-request.md) covers only two front-ends.
 - Seen once: after a run with faults, two mount processes were still alive 2 s after `umount`.
 - While two machines move the same directories between parents, some of a native mount's calls in them get ESTALE: 8 of 1,327 opens and 2 of 1,928 renames, but none when only one moved them. No file was lost. That fits [KEEL7](keel7-rename-of-a-moved-directory.md), but was not traced.
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.

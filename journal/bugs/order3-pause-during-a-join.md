@@ -13,4 +13,4 @@ A held request could meanwhile replace a change that came up to twice that much 
 
 **Price.** Up to four round trips in a join.
 
-**What is left.** A front-end whose every answer is slow keeps a doubt of up to 50 ms, beyond which it stops serving. Its margin applies to two requests that both reach it, too.
+**What is left.** A front-end whose every answer is slow keeps a doubt of up to 50 ms, beyond which it stops serving. Its margin applied to two requests that both reach it, too, which was [ORDER4](order4-doubt-between-own-requests.md).

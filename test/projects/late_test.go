@@ -17,7 +17,6 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/project"
 	"shoal/internal/txn"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 	"shoal/test/testtier"
 )
@@ -102,8 +101,52 @@ func TestABrieflyHeldRemovalSparesWhatCameAfterIt(t *testing.T) {
 }
 
 func TestAHeldRemovalSparesWhatCameAMomentAfterIt(t *testing.T) {
-	openbug.Certain(t, "ORDER1", "the acked file has gone")
 	writeDuringHeldRemoval(t, 20*time.Millisecond)
+	writeDuringHeldRemoval(t, time.Millisecond)
+}
+
+// The removal must not take the last file of a checkpoint for one that came after it.
+func TestARemovalTakesWhatWasAckedJustBeforeIt(t *testing.T) {
+	const lag = 60 * time.Millisecond
+	starved := func(out, back time.Duration) func(*lab) *stack.Frontend {
+		return func(l *lab) *stack.Frontend {
+			host := l.NewHost()
+			host.Delay(out, back)
+			defer host.Delay(0, 0)
+			f, err := l.StartOn(l.Context(), host, 1<<20)
+			l.Must(err)
+			return f
+		}
+	}
+	// This front-end never hears the third clock. So it follows the fastest, and the others the middle one.
+	ahead := func(l *lab) *stack.Frontend {
+		l.Enclosure(0).SkewClock(lag)
+		time.Sleep(10 * time.Second)
+		l.Enclosure(2).Kill()
+		time.Sleep(10 * time.Second)
+		return l.Start()
+	}
+	for name, start := range map[string]func(*lab) *stack.Frontend{
+		"slow to send": starved(lag, 0), "slow to hear": starved(0, lag), "follows another clock": ahead,
+	} {
+		for _, isWriter := range []bool{true, false} {
+			playWithoutUpkeep(t, func(l *lab) {
+				l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/p", checkpoint)))
+				top, box := l.attr("/p").Ino, l.attr("/p/.trash").Ino
+				writer, mover := user{start(l), root}, l.b
+				if !isWriter {
+					writer, mover = mover, writer
+				}
+				l.Must(writer.write("/p/ckpt/d/last", "acked"))
+				_, _, err := mover.Rename(l.Context(), mover.caller(), top, "ckpt", box, "ckpt")
+				l.Must(err)
+				l.Must(l.b.finishRemovals())
+				if _, err := l.b.find("/p/ckpt"); !errors.Is(err, fs.ErrNotFound) {
+					l.Errorf("%s, is the writer: %t: /p holds %q", name, isWriter, l.picture("/p"))
+				}
+			})
+		}
+	}
 }
 
 func writeDuringHeldRemoval(t *testing.T, sinceArrival time.Duration) {

@@ -26,6 +26,8 @@ type Host struct {
 	paused  bool
 	waiting []event // what happens on Resume
 	trap    *trap
+
+	delayOut, delayBack time.Duration
 }
 
 // Stats count a host's traffic. Urgent Ops and probes, which flow all the time,
@@ -188,4 +190,9 @@ func (h *Host) count(op *fabric.Op, err error) {
 		h.stats.BytesRead += read
 		h.stats.BytesWritten += written
 	}
+}
+
+// Delay holds up each message that the host sends, and each answer. A world with prices ignores it.
+func (h *Host) Delay(out, back time.Duration) {
+	h.world.change(func() { h.delayOut, h.delayBack = out, back })
 }

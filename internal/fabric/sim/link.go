@@ -157,7 +157,7 @@ func (m *message) depart() {
 	}
 	m.outbound = true
 	if h.world.options.Prices == nil {
-		h.world.after(h.latency()+m.server.enclosure.slowness.delay(m), arrival, m)
+		h.world.after(h.latency()+m.server.enclosure.slowness.delay(m)+h.delayOut, arrival, m)
 		return
 	}
 	if m.lane == nil {
@@ -174,7 +174,7 @@ func (m *message) answer() {
 		return
 	}
 	h := m.link.host
-	h.world.after(h.latency(), reply, m)
+	h.world.after(h.latency()+h.delayBack, reply, m)
 }
 
 // route picks a server that the link believes to work: at random at first, and
