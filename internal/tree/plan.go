@@ -49,7 +49,8 @@ func (t *Tree) planPieces(old place, why *plan) []piece {
 	}
 	cuts = old.inside(cuts, limit-1)
 	if len(cuts) == 0 {
-		cuts = old.inside(t.betweenUnits(old.node, old.roomCuts(why.waiting)), limit-1)
+		cuts = t.betweenUnits(old.node, old.roomCuts(why.waiting))
+		cuts = old.inside(keepingJoined(cuts, why.waiting), limit-1)
 	}
 	if pieces := old.cutAt(cuts); pieces != nil {
 		return pieces

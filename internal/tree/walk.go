@@ -72,7 +72,7 @@ func (t *Tree) starts(ctx context.Context, from, to []byte, limit int) ([][]byte
 // ReadAll reads the leaves that cover sorted keys, in about one round trip. It
 // goes by parents, so it misses any leaf that those have not heard of.
 func (t *Tree) ReadAll(ctx context.Context, keys [][]byte) ([]Leaf, error) {
-	leaves, err := t.readVia(ctx, keys, func(parent cell.Addr) bool { return t.cells.Hint(parent) == nil })
+	leaves, err := t.readVia(ctx, keys, t.lacksHint)
 	if err != nil {
 		return nil, err
 	}
@@ -93,20 +93,11 @@ func (t *Tree) ReadAll(ctx context.Context, keys [][]byte) ([]Leaf, error) {
 	return append(leaves, more...), err
 }
 
-// readVia reads leaves, after those of their parents that are due. Scattered
-// keys have hundreds of parents, too many to fetch one by one.
+func (t *Tree) lacksHint(a cell.Addr) bool { return t.cells.Hint(a) == nil }
+
+// readVia reads leaves, after those of their parents that are due.
 func (t *Tree) readVia(ctx context.Context, keys [][]byte, due func(parent cell.Addr) bool) ([]Leaf, error) {
-	_, parents, err := t.locate(ctx, keys, 1)
-	if err != nil {
-		return nil, err
-	}
-	var addrs []cell.Addr
-	for _, p := range parents {
-		if due(p.addr) {
-			addrs = append(addrs, p.addr)
-		}
-	}
-	if _, err := t.cells.ReadAll(ctx, addrs); err != nil {
+	if err := t.readParents(ctx, keys, due); err != nil {
 		return nil, err
 	}
 	firsts, leaves, err := t.locate(ctx, keys, 0)
@@ -114,6 +105,22 @@ func (t *Tree) readVia(ctx context.Context, keys [][]byte, due func(parent cell.
 		return nil, err
 	}
 	return t.readAt(ctx, firsts, leaves)
+}
+
+// readParents renews the hints that are due. Scattered keys have hundreds of parents, too many to fetch one by one.
+func (t *Tree) readParents(ctx context.Context, keys [][]byte, due func(parent cell.Addr) bool) error {
+	_, parents, err := t.locate(ctx, keys, 1)
+	if err != nil {
+		return err
+	}
+	var addrs []cell.Addr
+	for _, p := range parents {
+		if due(p.addr) {
+			addrs = append(addrs, p.addr)
+		}
+	}
+	_, err = t.cells.ReadAll(ctx, addrs)
+	return err
 }
 
 // locate guesses which nodes of a level cover sorted keys, and picks one key for

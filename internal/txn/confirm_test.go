@@ -144,7 +144,7 @@ func TestAnIntentMayCommitAfterTheLastLeafWasRead(t *testing.T) {
 		own := &owner{id: id{p.rival.session.ID(), 1}, anchor: nameKey}
 		remove := func(key []byte, b batch) {
 			b.items = []item{{key: key, edit: func([]byte) ([]byte, error) { return nil, nil }}}
-			p.must((&Tx{db: p.rival, ctx: ctx}).apply(&b))
+			p.must((&Tx{db: p.rival, under: p.rival.session.Map(), ctx: ctx}).apply(&b))
 		}
 		remove(inodeKey, batch{intents: own})
 		p.db = p.withoutHints()
@@ -189,7 +189,7 @@ func TestTheHintOfASplitLeafIsRenewedWhicheverHalfIsCheckedFirst(t *testing.T) {
 // A writer that then looked under the wrong anchor could take a commit for an abort.
 func TestABlockedWriterKeepsNoPartOfThePage(t *testing.T) {
 	withPair(t, func(p pair) {
-		tx := &Tx{db: p.db, ctx: p.Context()}
+		tx := &Tx{db: p.db, under: p.db.session.Map(), ctx: p.Context()}
 		own := &owner{id: id{p.rival.session.ID(), 1}, anchor: nameKey}
 		p.must(tx.apply(&batch{items: []item{{key: inodeKey}}, intents: own}))
 		leaf, err := p.db.tree.Raise(p.Context(), inodeKey) // which returns a copy
@@ -321,7 +321,7 @@ func TestARecordMayDodgeBehindAnIntent(t *testing.T) {
 				p.set(there, right)
 				own := &owner{id: id{p.rival.session.ID(), 1000}, anchor: nameKey}
 				remove := func([]byte) ([]byte, error) { return nil, nil }
-				p.must((&Tx{db: p.rival, ctx: ctx}).apply(&batch{items: []item{{key: right, edit: remove}}, intents: own}))
+				p.must((&Tx{db: p.rival, under: p.rival.session.Map(), ctx: ctx}).apply(&batch{items: []item{{key: right, edit: remove}}, intents: own}))
 
 				stop := WhilePausedAfter(p.host, reads, func() {
 					p.must(p.rival.resolve(ctx, own.id, aborted, [][]byte{right}))
@@ -380,7 +380,9 @@ func (p pair) plantDelete() (commit func()) {
 	}
 }
 
-func (p pair) plant(b batch) { p.must((&Tx{db: p.rival, ctx: p.Context()}).apply(&b)) }
+func (p pair) plant(b batch) {
+	p.must((&Tx{db: p.rival, under: p.rival.session.Map(), ctx: p.Context()}).apply(&b))
+}
 
 // The reader finds both keys absent in an old hint, and then renews the leaf for another
 // key. So the leaf is unchanged at the check, although its intent commits only after that.

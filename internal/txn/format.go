@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"errors"
 	"fmt"
 
 	"shoal/internal/codec"
@@ -23,14 +24,24 @@ func (db *DB) Expect(prefix byte, format Format) { db.formats[prefix].Store(&for
 // checked decodes a record whose value is about to leave this package.
 func (db *DB) checked(key, encoded []byte) (record, error) {
 	rec, err := decodeRecord(key, encoded)
-	format := db.formats[key[0]].Load()
-	if rec.value == nil || format == nil {
-		return rec, err
+	if err == nil && rec.value != nil {
+		err = db.checkFormat(key, rec.value)
 	}
-	if err := (*format)(key, rec.value); err != nil {
-		return record{}, inRecord(key, err)
+	if err != nil {
+		return record{}, err
 	}
 	return rec, nil
 }
+
+func (db *DB) checkFormat(key, value []byte) error {
+	if format := db.formats[key[0]].Load(); format != nil {
+		if err := (*format)(key, value); err != nil {
+			return inRecord(key, err)
+		}
+	}
+	return nil
+}
+
+func isDamage(err error) bool { return errors.Is(err, ErrMalformed) || errors.Is(err, ErrDamaged) }
 
 func inRecord(key []byte, err error) error { return fmt.Errorf("record %x: %w", key, err) }

@@ -7,9 +7,9 @@ import (
 )
 
 // A record is a value, and the stamps of the last requests that wrote it. The
-// flags say which of the next three are present.
+// flags say which of the next four are present.
 //
-//	| flags | replaced | merged | head start | value |
+//	| flags | replaced | merged | born | head start | value |
 //
 // A record with stamps and no value is the trace of a request that found nothing
 // there. It reads as absent.
@@ -17,7 +17,9 @@ type record struct {
 	// replaced is the stamp of the last change that conflicts with every other.
 	replaced Stamp
 	// merged is that of the last change which conflicts only with a replacement.
-	merged    Stamp
+	merged Stamp
+	// born is the latest cut when the value was written, if snapshots show it. See version.go.
+	born      uint64
 	headStart headStart
 	value     []byte
 }
@@ -26,9 +28,11 @@ const (
 	hasReplaced = 1 << iota
 	hasMerged
 	hasHeadStart
+	hasBorn
 
+	maxCutSize    = 9
 	maxStampSize  = 9 + 5 + 10 + 10
-	maxRecordSize = 1 + 2*maxStampSize + MaxValue
+	maxRecordSize = 1 + 2*maxStampSize + maxCutSize + MaxValue
 )
 
 func (rec record) isStamped() bool { return rec.replaced.at != 0 || rec.merged.at != 0 }
@@ -51,6 +55,10 @@ func (rec record) encode() []byte {
 		w[0] |= hasMerged
 		w = rec.merged.Append(w, Stamp{})
 	}
+	if rec.born != 0 && rec.value != nil {
+		w[0] |= hasBorn
+		w = w.Uint(rec.born)
+	}
 	// Only a value of nearly MaxValue, with two signed stamps, leaves it no room.
 	if rec.headStart.until != 0 && len(w)+maxHeadStartSize+len(rec.value) <= maxRecordSize {
 		w[0] |= hasHeadStart
@@ -72,11 +80,14 @@ func decodeRecord(key, encoded []byte) (rec record, _ error) {
 	if flags&hasMerged != 0 {
 		rec.merged = ReadStamp(&r, Stamp{})
 	}
+	if flags&hasBorn != 0 {
+		rec.born = r.Uint()
+	}
 	if flags&hasHeadStart != 0 {
 		rec.headStart = readHeadStart(&r)
 	}
 	rec.value = orNil(r.Rest())
-	r.Require(flags <= hasReplaced|hasMerged|hasHeadStart && (flags != 0 || rec.value != nil))
+	r.Require(flags <= hasReplaced|hasMerged|hasHeadStart|hasBorn && (flags != 0 || rec.value != nil))
 	if err := r.Err(); err != nil {
 		return record{}, inRecord(key, err)
 	}

@@ -15,7 +15,7 @@ type Staged struct {
 // Stage puts an intent to set each key to its value, except the last, which is the
 // anchor. It returns nil if another transaction is in the way.
 func (db *DB) Stage(ctx context.Context, keys, values [][]byte) (*Staged, error) {
-	tx := &Tx{db: db, ctx: ctx}
+	tx := &Tx{db: db, under: db.session.Map(), ctx: ctx}
 	if err := tx.refresh(keys); err != nil {
 		return nil, err
 	}

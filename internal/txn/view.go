@@ -13,6 +13,7 @@ import (
 type View struct {
 	db     *DB
 	ctx    context.Context
+	past   past
 	leaves []tree.Leaf // by Low
 }
 
@@ -31,14 +32,19 @@ func (v *View) makeRoom() {
 func (v *View) Forget() { v.leaves = nil }
 
 // View starts a view, for use by one goroutine.
-func (db *DB) View(ctx context.Context) *View { return &View{db: db, ctx: ctx} }
+func (db *DB) View(ctx context.Context) *View { return &View{db: db, ctx: ctx, past: pastOf(ctx)} }
+
+func (v *View) isPast(key []byte) bool { return v.db.isPast(v.past, key) }
 
 // Prefetch reads the leaves that cover keys, in about one round trip.
 func (v *View) Prefetch(keys [][]byte) error {
 	v.makeRoom()
+	if err := v.prefetchPast(keys); err != nil {
+		return err
+	}
 	keys = slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool {
 		_, held := v.search(key)
-		return held
+		return held || v.isPast(key)
 	})
 	slices.SortFunc(keys, bytes.Compare)
 	leaves, err := v.db.tree.ReadAll(v.ctx, keys)
@@ -48,6 +54,16 @@ func (v *View) Prefetch(keys [][]byte) error {
 	v.leaves = append(v.leaves, leaves...)
 	slices.SortStableFunc(v.leaves, func(a, b tree.Leaf) int { return bytes.Compare(a.Low(), b.Low()) })
 	return nil
+}
+
+// prefetchPast is Prefetch for the keys that are read as of a cut. Their leaves are kept as hints.
+func (v *View) prefetchPast(keys [][]byte) error {
+	if v.past.cut == 0 || v.past.ignoresHints {
+		return nil
+	}
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return !v.isPast(key) })
+	slices.SortFunc(keys, bytes.Compare)
+	return v.db.tree.PrefetchFinal(v.ctx, keys, v.past.cut)
 }
 
 // search returns the position after the last leaf that starts at or below key,
@@ -77,6 +93,9 @@ func (v *View) leaf(key []byte) (tree.Leaf, error) {
 
 // Get returns a record's value, or nil.
 func (v *View) Get(key []byte) ([]byte, error) {
+	if v.isPast(key) {
+		return v.db.getAsOf(v.ctx, key)
+	}
 	leaf, err := v.leaf(key)
 	if err != nil {
 		return nil, err
@@ -88,6 +107,10 @@ func (v *View) Get(key []byte) ([]byte, error) {
 
 // Together reports whether one leaf holds all of [from, to).
 func (v *View) Together(from, to []byte) (bool, error) {
+	if v.isPast(from) {
+		leaf, err := v.db.tree.HintFinal(v.ctx, from, v.past.cut)
+		return err == nil && reaches(leaf, to), err
+	}
 	leaf, err := v.leaf(from)
 	return err == nil && reaches(leaf, to), err
 }
@@ -98,6 +121,9 @@ func reaches(leaf tree.Leaf, to []byte) bool {
 
 // Scan visits the records in [from, to).
 func (v *View) Scan(from, to []byte, visit Visitor) error {
+	if v.isPast(from) {
+		return v.db.scanAsOf(v.ctx, from, to, visit)
+	}
 	for {
 		leaf, err := v.leaf(from)
 		if err != nil {
