@@ -55,6 +55,10 @@ const Snapshots Feature = "snapshots"
 // knownFeatures says when it is off. See journal/bugs/edge8-one-name-behind-a-balancer.md.
 const NLMSenders Feature = "nlm-senders"
 
+// PrunedDirectories lets a put pass the pruning of its directory, and look there for the stamps of its own key.
+// knownFeatures says when it is off. See journal/bugs/order2-put-into-a-pruned-directory.md.
+const PrunedDirectories Feature = "pruned-directories"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -85,6 +89,7 @@ var knownFeatures = []Feature{
 	SoleCopies,
 	Snapshots,
 	NLMSenders,
+	PrunedDirectories,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

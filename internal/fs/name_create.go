@@ -109,8 +109,8 @@ func (spec *Spec) check(c Caller) error {
 	return nil
 }
 
-// create makes an implied directory if it is given the dead end of the key that implies it.
-func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Spec, deadEnd []byte) (Attr, Delta, error) {
+// create makes an implied directory if it is given the rest of the key that implies it, from dir on.
+func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Spec, impliedBy *path) (Attr, Delta, error) {
 	if err := cmp.Or(checkName(name), spec.check(c)); err != nil {
 		return Attr{}, Delta{}, err
 	}
@@ -132,7 +132,7 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 		if errors.Is(refusal, ErrStale) {
 			return refusal
 		}
-		if deadEnd == nil && d.IsGoneFor(name) { // A key spells the hidden name out.
+		if impliedBy == nil && d.IsGoneFor(name) { // A key spells the hidden name out.
 			return ErrStale
 		}
 		if existing = s.Ino; existing != 0 && c.mayUseDir(d.Inode, MayExecute) == nil {
@@ -153,7 +153,7 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 		n.Mode |= inherited
 		n.Counter = 0
 		n.Flags = spec.flags
-		if deadEnd != nil {
+		if impliedBy != nil {
 			n.Flags = schema.Implied
 			n.SetFlag(schema.KeepsFirstOwner, !spec.Shared)
 			n.Lease.Until = n.Ctime + pathLeaseTerm // A change by key is about to pass through.
@@ -179,7 +179,10 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 		if n.Is(schema.Implied) {
 			// Every rank of a job implies the same directory, and none overtakes another by it.
 			// But a newer delete of the key does, so its dead end is part of the commit.
-			m.Get(deadEnd)
+			m.Get(f.deadEndIn(dir, *impliedBy))
+			if err := f.meetPruned(ctx, m.Tx, dir, s.Entry, *impliedBy); err != nil {
+				return err
+			}
 			m.mergeName(s, schema.Entry{Link: n.Link()})
 		} else {
 			m.setName(s, schema.Entry{Link: n.Link()})

@@ -55,6 +55,9 @@ func (f *FS) remove(ctx context.Context, c Caller, dir Ino, name string, tombsto
 		if err := m.unlink(s); err != nil {
 			return err
 		}
+		if tombstone.Prunes {
+			return m.pruneName(s, tombstone)
+		}
 		m.setName(s, tombstone)
 		return nil
 	})

@@ -114,6 +114,9 @@ type path struct {
 // isBucket reports whether a path has no key, as that of an upload's part has not.
 func (p path) isBucket() bool { return len(p.dirs) == 1 && p.name == "" }
 
+// from returns the rest of a path, without so many of its directories.
+func (p path) from(level int) path { return path{p.dirs[level:], p.name} }
+
 func parsePath(bucket, key string) (path, error) {
 	if checkName(bucket) != nil || isDots(bucket) {
 		return path{}, ErrNoBucket
@@ -162,7 +165,7 @@ func (t trail) reaches(p path) bool { return len(t.dirs) > len(p.dirs) }
 func (f *FS) follow(ctx context.Context, tx *txn.Tx, c *Caller, p path) (trail, error) {
 	t := trail{dirs: append(make([]Ino, 0, len(p.dirs)+1), Root)}
 	c.isBelowUnshared = false
-	for _, name := range p.dirs {
+	for level, name := range p.dirs {
 		if err := c.maySearch(tx, t.last()); err != nil {
 			return t, err
 		}
@@ -173,6 +176,11 @@ func (f *FS) follow(ctx context.Context, tx *txn.Tx, c *Caller, p path) (trail, 
 		seen := tx.Peek(key)
 		tx.Watch(key, func(value []byte) bool { return bytes.Equal(value, seen) })
 		e := schema.DecodeEntry(seen)
+		if level > 0 { // No bucket is pruned.
+			if err := f.meetPruned(ctx, tx, t.last(), e, p.from(level)); err != nil {
+				return t, err
+			}
+		}
 		if e.Kind != Directory {
 			t.linked = e.Kind == Symlink
 			if t.blocked = e.Ino != 0; len(t.dirs) == 1 {
@@ -557,8 +565,7 @@ func (f *FS) makePath(ctx context.Context, tx *txn.Tx, c *Caller, p path, cond C
 		_, err, _ := f.implying.Do(fmt.Sprint(dir, "/", c.UID, "/", ignoresQuota, "/", name), func() (any, error) {
 			maker := c.identity()
 			spec := Spec{Kind: Directory, Attrs: Change{Mode: &parent.Mode}, Shared: parent.Shared, ignoresQuota: ignoresQuota}
-			deadEnd := f.deadEndKey(t, p, len(t.dirs)-1)
-			_, _, err := f.create(txn.WithRequest(f.session.Context(), request), maker, dir, name, spec, deadEnd)
+			_, _, err := f.create(txn.WithRequest(f.session.Context(), request), maker, dir, name, spec, new(p.from(len(t.dirs)-1)))
 			return nil, err
 		})
 		if errors.Is(err, ErrTooOld) && !request.Refused() {

@@ -5,13 +5,14 @@ package fs_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"shoal/internal/fs"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -101,7 +102,6 @@ func TestPruningNeitherLosesNorStarvesAKey(t *testing.T) {
 }
 
 func TestAPutIsNotRefusedForALaterDeleteOfAnotherKey(t *testing.T) {
-	openbug.Certain(t, "ORDER2", "the put got: request is older")
 	for name, keys := range map[string]string{"the last key": "d/f", "control": "d/f d/stays"} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *scene) {
@@ -115,6 +115,36 @@ func TestAPutIsNotRefusedForALaterDeleteOfAnotherKey(t *testing.T) {
 					s.Errorf("the put got: %v", err)
 				}
 			})
+		})
+	}
+}
+
+// While a put is held, keys come and go at random, and their directories with them.
+func TestAHeldPutIsRefusedOnlyForALaterChangeOfItsOwnKey(t *testing.T) {
+	t.Parallel()
+	keys := []string{"d/f", "d/g", "d/e/f", "d/e/g", "d/e/h/f", "d/i/f"}
+	for seed := range uint64(40) {
+		stage(t, func(s *scene) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			anyKey := func() string { return keys[random.IntN(len(keys))] }
+			present, own := anyKey(), anyKey()
+			s.do(s.put(present, "old"))
+			putter := s.receivedCaller()
+			time.Sleep(time.Duration(1+random.IntN(2000)) * time.Millisecond)
+			var changed []string
+			for range 1 + random.IntN(3) {
+				absent, next := anyKey(), anyKey()
+				s.do(s.delete(absent), s.delete(present), s.put(next, "newer"))
+				changed, present = append(changed, absent, present, next), next
+			}
+			if seed%2 == 0 {
+				s.do(s.delete(present))
+			}
+			before := s.picture()
+			isPut := s.either(s.put(own, "held")(s.a, putter), fs.ErrTooOld)
+			if isPut == slices.Contains(changed, own) || (!isPut && s.picture() != before) {
+				s.Errorf("seed %d: after %q, the put of %s has turned %q into %q", seed, changed, own, before, s.picture())
+			}
 		})
 	}
 }

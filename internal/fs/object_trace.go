@@ -24,8 +24,12 @@ import (
 
 // deadEndKey returns the dead end of a path in the directory at the given level.
 func (f *FS) deadEndKey(t trail, p path, level int) []byte {
-	rest := strings.Join(p.dirs[level:], "/") + "/" + p.name
-	return t.dirs[level].Numbered(schema.DeadEndRecord, f.cookie(rest))
+	return f.deadEndIn(t.dirs[level], p.from(level))
+}
+
+// deadEndIn returns the dead end of the rest of a path that has come to dir.
+func (f *FS) deadEndIn(dir Ino, rest path) []byte {
+	return dir.Numbered(schema.DeadEndRecord, f.cookie(strings.Join(rest.dirs, "/")+"/"+rest.name))
 }
 
 // meetDeadEnds makes tx meet the stamps on a path's dead ends, if it needs to.

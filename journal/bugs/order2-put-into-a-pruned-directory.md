@@ -1,13 +1,23 @@
 # ORDER2: a PUT is refused if a later DELETE of another key prunes its directory
 
-This came with [the end of the grace](known1-grace-of-a-held-request.md). It is open, needs no fault, and loses nothing.
+This came with [the end of the grace](known1-grace-of-a-held-request.md). It needed no fault, and lost nothing.
 
 **How it shows.** A PUT of `d/g` arrives. Before it commits, a DELETE of `d/f`, the only key in `d`, arrives and ends. The PUT gets `503 SlowDown`.
 `internal/fs`: `APutIsNotRefusedForALaterDeleteOfAnotherKey`. A job that deletes an old checkpoint while it keeps a newer one prunes no directory on the path of its PUTs.
 
 **Cause.** Pruning drops the directory's tombstones, and leaves one stamp on its name for them all. The PUT cannot tell whether one of them was a later DELETE of its own key, which it must not undo.
 
-**What is left to try.** None of these was built.
+**Fix.** The tombstones were never dropped: they stay beside the old directory's number until the sweep. Only the way to them was lost.
+So the parent now keeps a record of the directories that were lately pruned under a name, and the name gets only a merged stamp. A request that may be older than the pruning follows its own key through those (`fs/object_pruned.go`).
+That needs the feature `pruned-directories`, since an older front-end would not look.
+
+The name still gets a replacing stamp if metadata is short, if the directory was itself a key, or if it has been pruned 16 times in two minutes.
+
+**Tests.** The one above, and `AHeldPutIsRefusedOnlyForALaterChangeOfItsOwnKey`, which is seeded.
+
+**Cost.** A pruning writes one more record, usually in a leaf that it swaps anyway. A request that meets a pruning takes two to four more trips for each level. Not timed.
+
+**Other options.** None of these was built.
 
 | Option | Its trouble |
 |---|---|
