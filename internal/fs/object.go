@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
@@ -455,89 +454,6 @@ func (f *FS) dateAfter(ctx context.Context, tx *txn.Tx, b *pendingInode, n *sche
 	if s.Ino != 0 {
 		tx.Watch(s.Ino.Key(), func(value []byte) bool { return !isLater(schema.DecodeInode(s.Ino, value).Ctime, ctime) })
 	}
-}
-
-// A rivalry is an unconditional put's struggle for a key that many are putting.
-// If the put sees the key, and later sees that another such put has replaced it,
-// no reader can tell that it did not come just before that one. It is then acked
-// without changing the key, so each winner lets all its rivals go and none of them starves.
-type rivalry struct {
-	request  *txn.Request
-	attempts int
-	waits    int
-	// The entry with this key was last written at this time, when the put looked.
-	key     []byte
-	written Time
-	// trailVersion is that of the trail which led to the entry then.
-	trailVersion uint64
-	// trash, if not 0, is the project that keeps what the key loses.
-	trash     Ino
-	gaveWayAt Time
-}
-
-const (
-	// eagerPuts is how many attempts a put makes before it looks for rivals.
-	eagerPuts = 2
-	// A put that has been overtaken waits this long, this often, for a rival to
-	// give way to. That is kinder to a crowd under overload than to refuse it.
-	rivalWait     = 25 * time.Millisecond
-	maxRivalWaits = 8
-)
-
-var errOverwritten = errors.New("a concurrent put has overwritten this one")
-
-// mayTradePlaces reports whether c's put could have come just before the one that has written a slot.
-// Under the sticky bit, one user's may be allowed to replace what another's is not.
-func (c Caller) mayTradePlaces(tx *txn.Tx, dir *schema.Inode, s *slot) bool {
-	return dir.Mode&schema.Sticky == 0 || s.Ino == 0 || watchInode(tx, s.Ino, nil).UID == c.UID
-}
-
-// giveWay returns errOverwritten if the put need not write the slot.
-func (r *rivalry) giveWay(ctx context.Context, f *FS, t trail, s *slot) error {
-	r.attempts++
-	if r.attempts <= eagerPuts && r.waits == 0 {
-		return nil
-	}
-	// While a directory on the way had another name, a put of this slot was one of another key.
-	if !bytes.Equal(r.key, s.key) || r.trailVersion != t.version {
-		// The slot may come from a hint, which says nothing of the time since the put began.
-		value, err := f.db.Get(ctx, s.key)
-		r.key = s.key
-		r.trailVersion = t.version
-		r.written = schema.DecodeEntry(value).Written
-		return err
-	}
-	if s.Written > r.written && s.PutCutoff != 0 && r.request.MayPrecede(s.PutCutoff.Std()) {
-		return errOverwritten
-	}
-	return nil
-}
-
-// keepLoser puts the inode of a put that has given way where the winner would have: in the trash,
-// if there is one. That writes no record which the rivals share.
-func (r *rivalry) keepLoser(ctx context.Context, f *FS, b *pendingInode, loser schema.Inode) error {
-	if r.trash == 0 {
-		return nil
-	}
-	if !b.isWrittenAs(&loser) {
-		if err := f.writePending(ctx, b, loser); err != nil {
-			return err
-		}
-	}
-	err := f.rewriteInode(ctx, b.ino, func(n *schema.Inode) error {
-		n.Flags |= schema.Trashed
-		n.MarkLinked()
-		n.Project, n.RemovedAt = r.trash, r.gaveWayAt
-		return nil
-	})
-	b.named = err == nil
-	return err
-}
-
-func (r *rivalry) worthWaiting() bool {
-	time.Sleep(time.Duration(min(r.waits, 1)) * rivalWait)
-	r.waits++
-	return r.waits <= maxRivalWaits
 }
 
 // makePath follows a path to its end, with a prerequisite for each missing directory. Those of

@@ -11,8 +11,11 @@ import (
 	"time"
 
 	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/internal/project"
+	"shoal/test/openbug"
+	"shoal/test/stack"
 )
 
 func TestAPutThatTheStickyBitForbidsGivesWayToNobody(t *testing.T) {
@@ -135,4 +138,31 @@ func TestAPutGivesWayToNoPutOfAnotherKey(t *testing.T) {
 			}
 		})
 	}
+}
+
+// No third put comes, so the first must have looked at the key before the second has replaced it.
+func TestAPutThatHasBegunGivesWayToASingleRival(t *testing.T) {
+	t.Parallel()
+	for _, pause := range stack.PausesAt(func(op *fabric.Op) bool { return len(op.Patches) > 0 && !op.Urgent }) {
+		stage(t, func(s *scene) {
+			s.do(s.put("k", "old"))
+			s.Must(s.put("k", "old")(s.a, s.caller()))
+			sleeper := s.interrupt(pause, s.put("k", "slow"), s.receivedCaller())
+			time.Sleep(20 * time.Millisecond)
+			s.do(s.put("k", "new"))
+			s.Must(sleeper.Wake())
+			s.expect("k=new")
+		})
+	}
+}
+
+func TestAPutThatHasNotBegunIsNotRefusedForALaterPut(t *testing.T) {
+	openbug.Certain(t, "RIVAL1", "request is older")
+	play(t, func(s *scene) {
+		slow := s.receivedCaller()
+		time.Sleep(5 * time.Millisecond)
+		s.do(s.put("k", "new"))
+		s.Must(s.put("k", "slow")(s.a, slow))
+		s.expect("k=new")
+	})
 }
