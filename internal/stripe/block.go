@@ -2,9 +2,9 @@ package stripe
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 
 	"shoal/internal/cluster"
+	"shoal/internal/crc32c"
 	"shoal/internal/fabric"
 )
 
@@ -69,12 +69,10 @@ func (t tier) zones(m *cluster.Map, d cluster.DriveID) (first, count uint32) {
 // No checksum is zero, so blank media never passes for data.
 type seal uint32
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 func sealOf(m *cluster.Map, id SegmentID) seal { return seal(scatter(scatter(m.ID) ^ uint64(id))) }
 
 func (s seal) checksum(block []byte, strip, row int) uint32 {
-	return neverZero(crc32.Update(s.seed(strip, row), castagnoli, block[:len(block)-checksumSize]))
+	return neverZero(crc32c.Update(s.seed(strip, row), block[:len(block)-checksumSize]))
 }
 
 func (s seal) seed(strip, row int) uint32 { return uint32(s) ^ uint32(strip)<<24 ^ uint32(row) }

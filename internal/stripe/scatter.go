@@ -3,10 +3,10 @@ package stripe
 import (
 	"context"
 	"encoding/binary"
-	"hash/crc32"
 	"sync"
 
 	"shoal/internal/cluster"
+	"shoal/internal/crc32c"
 	"shoal/internal/fabric"
 )
 
@@ -58,7 +58,7 @@ func (r *scatterRead) isSound(s seal) bool {
 		sum := s.seed(r.strip, r.rows.first+i)
 		for _, payload := range [...][]byte{lead, wanted, unwanted} {
 			if len(payload) > 0 {
-				sum = crc32.Update(sum, castagnoli, payload)
+				sum = crc32c.Update(sum, payload)
 			}
 		}
 		if binary.LittleEndian.Uint32(stored) != neverZero(sum) {

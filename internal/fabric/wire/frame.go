@@ -28,10 +28,10 @@ import (
 	"bufio"
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"io"
 	"slices"
 
+	"shoal/internal/crc32c"
 	"shoal/internal/fabric"
 )
 
@@ -57,12 +57,9 @@ const (
 // ErrCorrupt means that a connection's bytes cannot be trusted any further.
 var ErrCorrupt = errors.New("corrupt frame")
 
-var (
-	le         = binary.LittleEndian
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-)
+var le = binary.LittleEndian
 
-func checksum(sum uint32, b []byte) uint32 { return crc32.Update(sum, castagnoli, b) }
+func checksum(sum uint32, b []byte) uint32 { return crc32c.Update(sum, b) }
 
 // A Request is an Op as it travels: Length stands for Into and Scatter.
 type Request struct {
