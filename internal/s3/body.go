@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shoal/internal/fs"
+	"shoal/internal/md5lanes"
 	"shoal/internal/s3/checksum"
 	"shoal/internal/s3/sigv4"
 )
@@ -84,7 +85,7 @@ type content struct {
 	sigv4.Payload
 	err error // from Payload; io.EOF if it was whole
 
-	md5       hash.Hash
+	md5       *md5lanes.Digest
 	algorithm checksum.Algorithm
 	checksum  hash.Hash // nil if algorithm is None
 
@@ -93,7 +94,7 @@ type content struct {
 }
 
 func newContent(p sigv4.Payload, algorithm checksum.Algorithm) *content {
-	c := &content{Payload: p, md5: md5.New(), algorithm: algorithm}
+	c := &content{Payload: p, md5: md5lanes.New(), algorithm: algorithm}
 	if algorithm != checksum.None {
 		c.checksum = algorithm.New()
 	}
@@ -130,7 +131,7 @@ func (c *content) Read(p []byte) (n int, err error) {
 	return n, c.err
 }
 
-func (c *content) observe(block []byte) { c.md5.Write(block) }
+func (c *content) observe(block []byte) { c.md5.Add(block) }
 
 // finish checks that c was read to its end and is what the client claimed, and describes it.
 func (c *content) finish() (tag, error) {
@@ -144,7 +145,7 @@ func (c *content) finish() (tag, error) {
 		return tag{}, c.err
 	}
 
-	t := tag{md5: [md5.Size]byte(c.md5.Sum(nil)), scheme: scheme{algorithm: c.algorithm}}
+	t := tag{md5: c.md5.Sum(), scheme: scheme{algorithm: c.algorithm}}
 	if c.claimedMD5 != nil && !bytes.Equal(c.claimedMD5, t.md5[:]) {
 		return tag{}, errBadDigest.saying("The body does not match Content-MD5.")
 	}
@@ -197,6 +198,7 @@ func (r *request) stage(c *content, allowed func() error) (*fs.Draft, tag, error
 	if c.Size > maxContent {
 		return nil, tag{}, errEntityTooLarge
 	}
+	defer c.md5.Close()
 	draft, err := r.fs.Stage(r.ctx, &guardedReader{in: c, allowed: allowed}, c.Size, c.observe)
 	if err != nil {
 		return nil, tag{}, err
@@ -245,6 +247,7 @@ func (r *request) readDocument(claimed claim, into any) error {
 		return errMessageTooLong
 	}
 	c.observe(text)
+	c.md5.Close()
 	if _, err := r.accept(c); err != nil {
 		return err
 	}

@@ -1,0 +1,85 @@
+package md5lanes
+
+import (
+	"crypto/md5"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+)
+
+func noise(n int) []byte {
+	b := make([]byte, n)
+	rand.NewChaCha8([32]byte{1}).Read(b)
+	return b
+}
+
+func TestEveryLaneAgreesWithCryptoMD5(t *testing.T) {
+	if best.lanes == 0 {
+		t.Skip("this processor has no lanes")
+	}
+	data := noise(1 << 16)
+	for used := 1; used <= best.lanes; used++ {
+		turn := &turn{kernel: best}
+		stream := func(lane int) []byte { return data[101*lane:][:used*md5.BlockSize] }
+		for lane := range used {
+			turn.jobs = append(turn.jobs, &job{digest: New(), blocks: stream(lane)})
+		}
+		turn.take()
+		for lane, j := range turn.jobs {
+			if j.digest.Sum() != md5.Sum(stream(lane)) {
+				t.Fatalf("lane %d of %d has the wrong sum", lane, used)
+			}
+		}
+	}
+}
+
+func TestACrowdOfRaggedStreamsAgreesWithCryptoMD5(t *testing.T) {
+	const onlookers = 1000 // They make it a crowd on any machine.
+	longStreams.Add(onlookers)
+	data := noise(3 << 20)
+	var streams sync.WaitGroup
+	for seed := range uint64(40) {
+		streams.Go(func() {
+			rng := rand.New(rand.NewPCG(seed, 0))
+			stream := data[rng.IntN(len(data)):]
+			d := New()
+			for rest := stream; len(rest) > 0; {
+				n := min(len(rest), rng.IntN(3*minLongWrite)>>(12*rng.IntN(2)))
+				d.Add(rest[:n])
+				rest = rest[n:]
+			}
+			d.Close()
+			if d.Sum() != md5.Sum(stream) {
+				t.Errorf("the stream of seed %d has the wrong sum", seed)
+			}
+		})
+	}
+	streams.Wait()
+	if left := longStreams.Add(-onlookers); left != 0 {
+		t.Errorf("%d closed streams are still counted", left)
+	}
+}
+
+func BenchmarkStreams(b *testing.B) {
+	const block = 1 << 20
+	data := noise(480 * block)
+	for _, count := range []int{1, 4, 16, 48} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			b.SetBytes(int64(len(data)))
+			for b.Loop() {
+				var streams sync.WaitGroup
+				for i := range count {
+					streams.Go(func() {
+						d := New()
+						defer d.Close()
+						for at := i * block; at < len(data); at += count * block {
+							d.Add(data[at:][:block])
+						}
+					})
+				}
+				streams.Wait()
+			}
+		})
+	}
+}
