@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/dustin/go-humanize"
@@ -9,6 +10,7 @@ import (
 
 	"shoal/internal/frontend"
 	"shoal/internal/fs"
+	"shoal/internal/project"
 )
 
 func newDuCommand() *cobra.Command {
@@ -28,11 +30,7 @@ walked. Bytes are the lengths of the files, and files are all but the directorie
 				return err
 			}
 			return t.withStack(cmd, observer, func(ctx context.Context, s *frontend.Stack) error {
-				found, err := s.FS.Find(ctx, fs.Caller{}, path)
-				if err != nil {
-					return explainPath(path, err)
-				}
-				usage, err := s.FS.DiskUsage(ctx, found.Ino)
+				usage, err := measurePath(ctx, s.FS, path)
 				if err != nil {
 					return explainPath(path, err)
 				}
@@ -43,6 +41,9 @@ walked. Bytes are the lengths of the files, and files are all but the directorie
 				if usage.TrashItems > 0 {
 					fmt.Printf("%s more in %s items of trash\n", inBytes(usage.TrashBytes), humanize.Comma(usage.TrashItems))
 				}
+				if usage.Snapshots > 0 {
+					fmt.Printf("%s more in %d snapshots\n", inBytes(usage.SnapshotBytes), usage.Snapshots)
+				}
 				return nil
 			})
 		},
@@ -50,4 +51,29 @@ walked. Bytes are the lengths of the files, and files are all but the directorie
 	t.register(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
+}
+
+type duReport struct {
+	project.Usage
+	fs.SnapshotUsage
+}
+
+func measurePath(ctx context.Context, files *fs.FS, path string) (report duReport, _ error) {
+	found, err := files.FindAcross(ctx, fs.Caller{}, fs.Root, path)
+	if err != nil {
+		return report, err
+	}
+	if !found.Realm.IsLive() && found.Realm.Snapshot == 0 {
+		return report, errors.New("name one of its snapshots, or see 'shoal snapshot list'")
+	}
+	err = files.In(ctx, found.Realm, func(ctx context.Context) (err error) {
+		report.Usage, err = files.DiskUsage(ctx, found.Ino)
+		return err
+	})
+	if err != nil || !found.Realm.IsLive() {
+		return report, err
+	}
+	snapshots, err := files.SnapshotUsage(ctx)
+	report.SnapshotUsage = snapshots[found.Ino]
+	return report, err
 }

@@ -67,6 +67,7 @@ func newRootCommand() *cobra.Command {
 		newDuCommand(),
 		newRmCommand(),
 		newTrashCommand(),
+		newSnapshotCommand(),
 		newAddressCommand(),
 		newLocksCommand(),
 		newGrowCommand(),

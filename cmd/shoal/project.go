@@ -110,6 +110,7 @@ func newProjectListCommand(t *target) *cobra.Command {
 type projectReport struct {
 	Path string `json:"path"`
 	project.Usage
+	fs.SnapshotUsage
 	Quota        int64   `json:"quota"`
 	TrashSeconds float64 `json:"trash_seconds"`
 	State        string  `json:"state"`
@@ -125,7 +126,7 @@ func reportProject(p fs.Project) projectReport {
 	case p.IsOverQuota():
 		state = "over quota"
 	}
-	return projectReport{p.Path, p.Usage, p.Quota, p.Trash.Seconds(), state}
+	return projectReport{p.Path, p.Usage, p.SnapshotUsage, p.Quota, p.Trash.Seconds(), state}
 }
 
 func printProjects(projects []fs.Project, asJSON bool) error {

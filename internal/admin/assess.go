@@ -12,6 +12,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/fabric"
 	"shoal/internal/floating"
+	"shoal/internal/fs"
 	"shoal/internal/stripe"
 )
 
@@ -39,8 +40,8 @@ type contents struct {
 	data, metadata, buffer Space
 	segmentSize            int64 // see stripe.Usage
 	addresses              []floating.Address
-	driveBytes             []int64  // by DriveID; nil unless the drives were measured
-	counting               []string // see countingProjects
+	driveBytes             []int64 // by DriveID; nil unless the drives were measured
+	projects               []fs.Project
 }
 
 // An assessment turns evidence into a status. It does no I/O.

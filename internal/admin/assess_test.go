@@ -14,6 +14,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/delay"
 	"shoal/internal/fabric"
+	"shoal/internal/fs"
 )
 
 // wholeCluster is 80 front-ends over 24 enclosures, with nothing wrong.
@@ -102,7 +103,7 @@ var faults = []struct {
 	}, Healthy, []Code{FrontendDown}},
 	{"a clock is off", func(e *evidence) { e.Enclosures[14].Skew = time.Second }, Healthy, []Code{ClockSkew}},
 	{"an upgrade is under way", func(e *evidence) { e.Peers[20].Release, e.Peers[21].Release = "v1", "v2" }, Healthy, []Code{UpgradeUnfinished}},
-	{"a project is being added", func(e *evidence) { e.contents.counting = []string{`"/vision"`} }, Healthy, []Code{ProjectCounting}},
+	{"a project is being added", func(e *evidence) { e.contents.projects = []fs.Project{{Path: "/vision", Adopting: true}} }, Healthy, []Code{ProjectCounting}},
 	{"session numbers run low", func(e *evidence) { e.Map.NextSession = 1 << 22 }, Healthy, []Code{SessionsLow}},
 	{"space is low", func(e *evidence) { e.contents.metadata.Used = 11 << 49 }, Healthy, []Code{SpaceLow}},
 	{"space is full", func(e *evidence) { e.contents.data.Used = 6 << 50 }, Degraded, []Code{SpaceFull}},

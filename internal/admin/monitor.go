@@ -165,7 +165,7 @@ func (m *Monitor) readContents(ctx context.Context, epoch uint64) (*contents, er
 	return &contents{
 		driveBytes:  driveBytes,
 		addresses:   addresses,
-		counting:    countingProjects(ctx, l.FS),
+		projects:    readProjects(ctx, l.FS),
 		health:      health,
 		segmentSize: data.SegmentSize,
 		data:        Space{data.Capacity - data.Free, data.Capacity},

@@ -27,12 +27,14 @@ type Status struct {
 	CanLoseEnclosure *bool     `json:"can_lose_enclosure"`
 	Problems         []Problem `json:"problems"` // the worst first
 
-	Data     *Space   `json:"data"`
-	Metadata *Space   `json:"metadata"`
-	Buffer   *Space   `json:"buffer"`
-	Rebuild  *Rebuild `json:"rebuild"` // nil if there is none
-	Traffic  Traffic  `json:"traffic"`
-	Delays   *Delays  `json:"delays"` // nil if no request is slow
+	Data     *Space `json:"data"`
+	Metadata *Space `json:"metadata"`
+	Buffer   *Space `json:"buffer"`
+	// Snapshots has the projects that have any, and first those whose snapshots hold the most.
+	Snapshots []ProjectSnapshots `json:"snapshots,omitempty"`
+	Rebuild   *Rebuild           `json:"rebuild"` // nil if there is none
+	Traffic   Traffic            `json:"traffic"`
+	Delays    *Delays            `json:"delays"` // nil if no request is slow
 
 	Frontends  []Frontend         `json:"frontends"`
 	Addresses  []floating.Address `json:"addresses"` // the floating ones

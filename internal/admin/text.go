@@ -72,6 +72,9 @@ func (s Status) figures() (lines []string) {
 		row("Data", "%s  %s of %s", bar(s.Data.Fill()), Size(s.Data.Used), Size(s.Data.Capacity))
 		row("Metadata", "%s  room for about %s more files", bar(s.Metadata.Fill()), roughly(s.Metadata.Capacity-s.Metadata.Used))
 		row("Buffer", "%s  %s of %s", bar(s.Buffer.Fill()), Size(s.Buffer.Used), Size(s.Buffer.Capacity))
+		if len(s.Snapshots) > 0 {
+			row("Snapshots", "%s", describeSnapshots(s.Snapshots))
+		}
 	}
 	if r := s.Rebuild; r != nil {
 		left := Size(r.BytesLeft) + " left"

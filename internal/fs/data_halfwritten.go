@@ -93,6 +93,9 @@ func (f *FS) checkFinished(ctx context.Context, m *mapping) error {
 	if len(m.Tag) > 0 {
 		return nil // The write that drops a tag takes one step.
 	}
+	if !realmOf(ctx).IsLive() {
+		return nil // A snapshot's bytes never change, whatever its ctime tells of.
+	}
 	found := &halfWrites{ino: m.Ino, ids: map[string]uint64{}}
 	found.noteExtents(m.Extents)
 	if found.latest <= m.Ctime && f.now()-found.latest > halfWrittenFor {

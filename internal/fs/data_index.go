@@ -46,22 +46,34 @@ func (x index) Live(ctx context.Context, pieces []stripe.Piece) ([]stripe.Piece,
 	return slices.Concat(live...), err
 }
 
+// liveInFile returns what a file's chunks, or any versions of those, point at of some pieces.
 func (x index) liveInFile(ctx context.Context, pieces []stripe.Piece, to int64) (live []stripe.Piece, err error) {
-	var chunks []schema.Extents
+	chunks := map[int64][]schema.Extents{}
 	first, end := Ino(pieces[0].File).ChunkSpan(pieces[0].Offset, to)
-	err = x.db.Settle(ctx, first, end, func(key, value []byte) bool {
-		chunks = append(chunks, schema.DecodeChunk(schema.KeyOffset(key), value))
+	err = x.db.SettleVersions(ctx, first, end, func(v txn.Version) bool {
+		start := schema.KeyOffset(v.Key)
+		chunks[start] = append(chunks[start], extentsOfVersion(v))
 		return true
 	})
-	list := schema.JoinChunks(chunks)
 	for _, p := range pieces {
-		for _, e := range list.Within(p.Offset, pieceEnd(p)) {
-			if e.PointsInto(p) {
-				live = append(live, stripe.Piece{File: p.File, Offset: e.Offset, Ref: e.Ref})
-			}
+		var used schema.Extents
+		for start := schema.ChunkStart(p.Offset); start < pieceEnd(p); start += schema.ChunkSize {
+			used = used.Join(usedBy(chunks[start], p)...)
+		}
+		for _, e := range used {
+			live = append(live, stripe.Piece{File: p.File, Offset: e.Offset, Ref: e.Ref})
 		}
 	}
 	return live, err
+}
+
+// usedBy returns the parts of p that any of the lists points at.
+func usedBy(lists []schema.Extents, p stripe.Piece) (used schema.Extents) {
+	pointsElsewhere := func(e schema.Extent) bool { return !e.PointsInto(p) }
+	for _, list := range lists {
+		used = used.Overlay(slices.DeleteFunc(list.Within(p.Offset, pieceEnd(p)), pointsElsewhere))
+	}
+	return used
 }
 
 func (x index) Move(ctx context.Context, from stripe.Piece, to stripe.Ref) error {
@@ -73,14 +85,9 @@ func (x index) Move(ctx context.Context, from stripe.Piece, to stripe.Ref) error
 	target := schema.Extent{Offset: from.Offset, Ref: to}
 	moved, all := make([]schema.Extents, len(keys)), schema.Extents(nil)
 	err := x.byLeaf(ctx, keys, func(m *mutation, i int) error {
+		m.InPlace(keys[i])
 		m.repointChunk(keys[i], func(list schema.Extents) ([]byte, error) {
-			moved[i] = nil
-			for _, e := range list.Within(from.Offset, pieceEnd(from)) {
-				if e.PointsInto(from) {
-					e.Ref = target.Within(e.Offset, e.End()).Ref
-					moved[i] = append(moved[i], e)
-				}
-			}
+			moved[i] = list.Repointed(from, to)
 			value := list.Overlay(moved[i]).EncodeChunk()
 			if len(value) > txn.MaxValue {
 				return nil, prerequisite(func() error { return x.defragment(ctx, Ino(from.File), schema.KeyOffset(keys[i])) })
@@ -90,14 +97,12 @@ func (x index) Move(ctx context.Context, from stripe.Piece, to stripe.Ref) error
 		return nil
 	}, func(i int) { all = append(all, moved[i]...) })
 	slices.SortFunc(all, func(a, b schema.Extent) int { return cmp.Compare(a.Offset, b.Offset) })
-
-	at := target.Offset
-	for _, e := range append(all, schema.Extent{Offset: target.End()}) {
-		if at < e.Offset {
-			x.data.Release(target.Within(at, e.Offset).Ref)
-		}
-		at = e.End()
+	if err == nil {
+		var inVersions schema.Extents
+		inVersions, err = x.moveVersions(ctx, from, to)
+		all = all.Overlay(inVersions)
 	}
+	x.release(schema.Extents{target}.Without(all))
 	if err != nil {
 		return fmt.Errorf("move extents of inode %#x: %w", from.File, err)
 	}

@@ -38,7 +38,7 @@ type mapping struct {
 // mapRange makes tx look up the bytes of n in [from, to), as far as it has any.
 // The caller must watch the inode with sameBytes.
 func (f *FS) mapRange(ctx context.Context, tx *txn.Tx, n *schema.Inode, from, to int64) (mapping, error) {
-	if n.Is(schema.Truncating) {
+	if n.Is(schema.Truncating) && realmOf(ctx).IsLive() { // In a snapshot nothing can extend the file.
 		return mapping{}, f.finishTruncationFirst(ctx, n.Ino)
 	}
 	m := mapping{Inode: *n, from: from, to: max(from, min(to, n.Size))}
@@ -245,6 +245,7 @@ func (f *FS) Read(ctx context.Context, c Caller, ino Ino, offset int64, into []b
 // moved or cut in between, it starts again.
 func (f *FS) readMapped(ctx context.Context, m *mapping, into []byte, fill filler, body func(*txn.Tx) error) error {
 	var gone schema.Extents
+	mayHaveOldRefs := !realmOf(ctx).IsLive()
 	for {
 		err := f.run(ctx, body)
 		if err == nil {
@@ -255,6 +256,8 @@ func (f *FS) readMapped(ctx context.Context, m *mapping, into []byte, fill fille
 		}
 		switch {
 		case errors.Is(err, errTruncated):
+		case mayHaveOldRefs && (errors.Is(err, stripe.ErrGone) || errors.Is(err, ErrDamaged)):
+			ctx, mayHaveOldRefs = txn.Afresh(ctx), false
 		case !errors.Is(err, stripe.ErrGone):
 			return err
 		case slices.EqualFunc(gone, m.Extents, func(a, b schema.Extent) bool { return a.Ref == b.Ref }):

@@ -394,7 +394,7 @@ func (f *FS) flush(ctx context.Context, ino Ino) error { return f.flushRange(ctx
 // flushRange is flush, but only if one of the writes falls in [from, to).
 func (f *FS) flushRange(ctx context.Context, ino Ino, from, to int64) error {
 	last := f.unstable.hurry(ino, from, to)
-	if last == nil {
+	if last == nil || !realmOf(ctx).IsLive() {
 		return nil
 	}
 	select {

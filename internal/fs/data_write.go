@@ -378,28 +378,9 @@ func (f *FS) defragment(ctx context.Context, ino Ino, start int64) error {
 	if err != nil || len(old) < 2 {
 		return err
 	}
-	n, err := f.readInode(ctx, ino)
+	d, err := f.storeAsOne(ctx, key, old)
 	if err != nil {
-		return err
-	}
-	from, to := old[0].Offset, old[len(old)-1].End()
-	base, err := f.baseExtents(ctx, &n, from, to)
-	data := make([]byte, to-from)
-	if err == nil {
-		err = f.fill(ctx, base.Overlay(old), from, data)
-	}
-	if errors.Is(err, stripe.ErrGone) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	d, err := f.store(ctx, ino, from, data)
-	if err != nil {
-		return err
-	}
-	for i := range d.Extents {
-		d.Extents[i].Written = old.JointStamp()
+		return ignoring(err, stripe.ErrGone)
 	}
 	var swapped bool
 	m := f.newMutation(ctx, Caller{})
@@ -411,4 +392,27 @@ func (f *FS) defragment(ctx context.Context, ino Ino, start int64) error {
 	})
 	f.settle(d, swapped && err == nil)
 	return err
+}
+
+// storeAsOne copies the bytes of the chunk with the given key, from its first extent to its last.
+func (f *FS) storeAsOne(ctx context.Context, key []byte, list schema.Extents) (pendingData, error) {
+	ino, _, _ := schema.ParseKey(key)
+	n, err := f.readInode(ctx, ino)
+	if err != nil {
+		return pendingData{}, err
+	}
+	from, to := list[0].Offset, list[len(list)-1].End()
+	base, err := f.baseExtents(ctx, &n, from, to)
+	if err != nil {
+		return pendingData{}, err
+	}
+	data := make([]byte, to-from)
+	if err := f.fill(ctx, base.Overlay(list), from, data); err != nil {
+		return pendingData{}, err
+	}
+	d, err := f.store(ctx, ino, from, data)
+	for i := range d.Extents {
+		d.Extents[i].Written = list.JointStamp()
+	}
+	return d, err
 }

@@ -1,7 +1,7 @@
 // Package fs is the namespace: names, inodes and extents, as files and as objects.
 //
 // This package has the operations. Package schema has the records that they change, and package admit
-// says whose turn it is. Files are named by subject: name_, data_, object_, project_, trash_ and upkeep_.
+// says whose turn it is. Files are named by subject: name_, data_, object_, project_, trash_, snapshot_ and upkeep_.
 //
 // Things are durable before anything points at them: data, then extents and the
 // inode, then the entry. A crash therefore leaves only garbage, for Sweep.
@@ -53,6 +53,10 @@ type FS struct {
 	renames     admit.Turns
 	appends     admit.Turns
 	prunings    admit.Turns
+
+	newVersions    untrimmed
+	readySnapshots atomic.Pointer[readySnapshots]
+
 	// surveysBegun numbers the surveys.
 	surveysBegun atomic.Uint64
 	// These say that metadata has reached lockLimit, metadataLimit and clearingLimit.
@@ -85,6 +89,7 @@ func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Stor
 	f.ledger = project.Open(s, db, counter{})
 	db.Expect(keyspace.Settings, checkSetting)
 	f.declareRegions()
+	f.declareHistory()
 	err := db.Run(ctx, func(tx *txn.Tx) error {
 		if tx.Get(Root.Key()) == nil {
 			now := f.now()

@@ -131,3 +131,11 @@ func (f *FS) release(list schema.Extents) {
 		}
 	}
 }
+
+// deleteAll deletes records, whose keys are in order, as byLeaf does.
+func (f *FS) deleteAll(ctx context.Context, keys [][]byte) error {
+	return f.byLeaf(ctx, keys, func(m *mutation, i int) error {
+		m.put(keys[i], nil)
+		return nil
+	}, nil)
+}

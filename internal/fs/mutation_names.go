@@ -155,6 +155,9 @@ func (m *mutation) succeed(s *slot, next schema.Entry) txn.Edit {
 		f.grow(m.Tx)
 		m.Refuse(keepDropBoxName(m.Tx, s))
 	}
+	if next.Ino != 0 && s.Ino == 0 && !s.isRegained && f.leadsToSnapshots(m.Tx, s.dir, s.name) {
+		m.Refuse(ErrReadOnly)
+	}
 	now := f.now()
 	if !schema.Forgotten(s.Spilled, now) {
 		next.Spilled = s.Spilled

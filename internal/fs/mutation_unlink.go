@@ -11,6 +11,9 @@ func (m *mutation) unlink(s *slot) error {
 	if err := c.mayDisplace(m.Tx, d.Inode, s); err != nil {
 		return err
 	}
+	if err := m.spareSnapshots(s); err != nil {
+		return err
+	}
 	if s.Kind == Directory {
 		if err := f.requireVacant(m.ctx, m.Tx, s.Ino, &m.vacancy); err != nil {
 			return err

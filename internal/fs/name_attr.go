@@ -22,10 +22,13 @@ func (f *FS) GetAttrFor(ctx context.Context, c Caller, ino Ino, use Permission) 
 	if err := f.flush(ctx, ino); err != nil {
 		return Attr{}, err
 	}
-	now := f.now()
+	now := f.nowIn(ctx)
 	n, err := f.readInode(ctx, ino)
 	if err == nil && !c.canReach(&n, use) {
 		return Attr{}, ErrStale
+	}
+	if err == nil && realmOf(ctx).isList() {
+		return f.asSnapshotList(n.AttrAt(now)), nil
 	}
 	return n.AttrAt(now), err
 }
@@ -37,9 +40,12 @@ func (f *FS) GetAttrs(ctx context.Context, inos []Ino) ([]Attr, error) {
 }
 
 func (f *FS) getAttrs(ctx context.Context, c Caller, inos []Ino) ([]Attr, []schema.Inode, error) {
-	now := f.now()
+	now := f.nowIn(ctx)
 	// A listing of files that are being written would wait long if it flushed them all.
-	unstableEnds := f.unstable.ends(inos)
+	var unstableEnds map[Ino]int64
+	if realmOf(ctx).IsLive() {
+		unstableEnds = f.unstable.ends(inos)
+	}
 	inodes, err := readInodes(f.db.View(ctx), inos)
 	attrs := make([]Attr, len(inodes))
 	for i := range inodes {

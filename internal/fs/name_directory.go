@@ -344,7 +344,7 @@ func (f *FS) Lookup(ctx context.Context, c Caller, dir Ino, name string) (found,
 }
 
 func (f *FS) lookup(ctx context.Context, c Caller, dir Ino, name string) (found, dirAttr Attr, err error) {
-	now := f.now()
+	now := f.nowIn(ctx)
 	err = f.run(ctx, func(tx *txn.Tx) error {
 		found = Attr{}
 		// The directory's attributes must be no newer than the entry, or a client
@@ -364,7 +364,7 @@ func (f *FS) lookup(ctx context.Context, c Caller, dir Ino, name string) (found,
 			ino = d.Parent
 		} else if name != "." {
 			ino = f.resolve(tx, dir, name, now).Ino
-			if ino == 0 && name == DropBoxName {
+			if ino == 0 && name == DropBoxName && realmOf(ctx).IsLive() {
 				ino = d.DropBox
 			}
 			if ino == 0 && d.IsGoneFor(name) {
@@ -392,7 +392,10 @@ type DirPage struct {
 
 // ReadDir lists up to limit entries after cookie. Cookies up to 2 mean the start.
 func (f *FS) ReadDir(ctx context.Context, c Caller, dir Ino, cookie uint64, limit int) (DirPage, error) {
-	now := f.now()
+	if realmOf(ctx).isList() {
+		return f.readSnapshotList(ctx, c, cookie, limit)
+	}
+	now := f.nowIn(ctx)
 	view := f.db.View(ctx)
 	d, err := viewInode(view, dir)
 	if err = cmp.Or(err, c.mayUseDir(&d, MayRead)); err != nil {
@@ -420,9 +423,13 @@ func (f *FS) ReadDir(ctx context.Context, c Caller, dir Ino, cookie uint64, limi
 		}
 		return true
 	})
+	page.sortAndLimit(limit)
+	return page, translate(err)
+}
+
+func (page *DirPage) sortAndLimit(limit int) {
 	slices.SortFunc(page.Entries, func(a, b DirEntry) int { return cmp.Compare(a.Cookie, b.Cookie) })
 	if len(page.Entries) > limit {
 		page.Entries, page.End = page.Entries[:limit], false
 	}
-	return page, translate(err)
 }

@@ -134,10 +134,7 @@ func (f *FS) reapQueued(ctx context.Context, keys [][]byte) error {
 		return err
 	})
 	slices.SortFunc(spent, bytes.Compare)
-	return cmp.Or(err, f.byLeaf(ctx, spent, func(m *mutation, i int) error {
-		m.Put(spent[i], nil)
-		return nil
-	}, nil))
+	return cmp.Or(err, f.deleteAll(ctx, spent))
 }
 
 func (f *FS) isDue(n *schema.Inode) bool {

@@ -57,7 +57,8 @@ type Object struct {
 	// does not tell of all its bytes, and no validator may be made from that alone.
 	Nonce uint64
 
-	isLinked bool // Get came to it through a symbolic link
+	isLinked bool  // Get came to it through a symbolic link
+	realm    Realm // in which Get found it
 }
 
 // objectOf describes n under a key whose directories and links were last given their names at named.
@@ -148,6 +149,8 @@ type trail struct {
 	// version is the sum of the times at which dirs were given their names. It changes
 	// if any of them is renamed, even away and back.
 	version uint64
+	// skipped is how many names of the key lead to the snapshot that the trail is in.
+	skipped int
 }
 
 // end is the destination of a key that ends in a slash.
@@ -164,7 +167,12 @@ func (t trail) reaches(p path) bool { return len(t.dirs) > len(p.dirs) }
 func (f *FS) follow(ctx context.Context, tx *txn.Tx, c *Caller, p path) (trail, error) {
 	t := trail{dirs: append(make([]Ino, 0, len(p.dirs)+1), Root)}
 	c.isBelowUnshared = false
-	for level, name := range p.dirs {
+	realm := realmOf(ctx)
+	for i := range realm.pathDepth {
+		t.dirs, t.skipped = append(t.dirs, realm.Dir), i
+	}
+	for level := realm.pathDepth; level < len(p.dirs); level++ {
+		name := p.dirs[level]
 		if err := c.maySearch(tx, t.last()); err != nil {
 			return t, err
 		}
@@ -175,6 +183,9 @@ func (f *FS) follow(ctx context.Context, tx *txn.Tx, c *Caller, p path) (trail, 
 		seen := tx.Peek(key)
 		tx.Watch(key, func(value []byte) bool { return bytes.Equal(value, seen) })
 		e := schema.DecodeEntry(seen)
+		if e.Ino == 0 && realm.IsLive() && f.leadsToSnapshots(tx, t.last(), name) {
+			return t, stopAtSnapshots(tx, t, p)
+		}
 		if level > 0 { // No bucket is pruned.
 			if err := f.meetPruned(ctx, tx, t.last(), e, p.from(level)); err != nil {
 				return t, err
@@ -280,6 +291,12 @@ func (f *FS) Get(ctx context.Context, c Caller, bucket, key string, choose func(
 		o, body, err = f.get(ctx, c, bucket, key, choose)
 		return o.Ino, err
 	})
+	if at, ok := errors.AsType[*intoSnapshots](err); ok {
+		err = f.inSnapshot(ctx, c, at, func(ctx context.Context) (err error) {
+			o, body, err = f.get(ctx, c, bucket, key, choose)
+			return err
+		})
+	}
 	return o, body, err
 }
 
@@ -293,7 +310,7 @@ func (f *FS) get(ctx context.Context, c Caller, bucket, key string, choose func(
 				return err
 			}
 			o = objectOf(n, to.named)
-			o.isLinked = to.isLinked
+			o.isLinked, o.realm = to.isLinked, realmOf(ctx).Realm
 			if attempt >= maxOpens && len(o.Tag) == 0 {
 				o.Nonce = f.session.Random() | 1
 				o.Changed = max(o.Changed, f.now())

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -154,7 +155,7 @@ func (r *bucketRemoval) detach(ctx context.Context, bucket Ino) error {
 		if s.Ino != bucket {
 			return errReopened
 		}
-		if err := c.mayDisplace(m.Tx, s.parent.Inode, s); err != nil {
+		if err := cmp.Or(c.mayDisplace(m.Tx, s.parent.Inode, s), m.spareSnapshots(s)); err != nil {
 			return err
 		}
 		// The caller's rights have been checked, and may rest on a grant, which the record cannot hold.

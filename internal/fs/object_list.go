@@ -25,6 +25,9 @@ type Query struct {
 	SkipLinks bool
 }
 
+// base is the part of the prefix that names directories.
+func (q Query) base() string { return q.Prefix[:strings.LastIndexByte(q.Prefix, '/')+1] }
+
 // A Listed is a key and its object (without Meta), or a common prefix.
 type Listed struct {
 	Key    string
@@ -39,9 +42,12 @@ type Listed struct {
 // It is no snapshot. But each key held its object at some moment during the call, so what is
 // found through a directory counts only if that is still in its place afterwards.
 func (f *FS) List(ctx context.Context, c Caller, bucket string, q Query) (page []Listed, more bool, err error) {
-	base := q.Prefix[:strings.LastIndexByte(q.Prefix, '/')+1]
+	base := q.base()
 	began := f.now()
 	start, err := f.findPrefix(ctx, c, bucket, base, q.SkipLinks)
+	if at, ok := errors.AsType[*intoSnapshots](err); ok {
+		return f.listSnapshots(ctx, c, bucket, q, at)
+	}
 	for range maxListings {
 		if err != nil || start.dir == nil || len(q.Prefix)-len(base) > MaxName {
 			return nil, false, err

@@ -85,7 +85,7 @@ func (b *Body) slide() error {
 func (b *Body) checkMidway(m *mapping) error {
 	err := b.f.checkFinished(b.ctx, m)
 	if _, isHalfDone := errors.AsType[*halfWrites](err); !isHalfDone {
-		return err
+		return b.f.unlessDeleted(b.ctx, err)
 	}
 	whole := mapping{Inode: m.Inode, to: m.Size, Extents: m.Extents}
 	if half, ok := errors.AsType[*halfWrites](b.f.checkFinished(b.ctx, &whole)); ok {

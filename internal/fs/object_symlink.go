@@ -22,6 +22,8 @@ import (
 // above the bucket even to come back, leads nowhere. Every name on the way is read in one
 // transaction, so a rename cannot carry the walk out either.
 //
+// In a snapshot, the top of the realm takes the place of the bucket.
+//
 // A change never follows a link. It replaces or removes the link itself.
 
 const (
@@ -48,7 +50,7 @@ func (f *FS) followLinks(tx *txn.Tx, c Caller, t trail, key string) (destination
 func (f *FS) followLinksNoting(tx *txn.Tx, c Caller, t trail, key string, note func(key, value []byte)) (destination, error) {
 	dirs := []Ino{t.bucket()}
 	named := t.named
-	names := strings.Split(key, "/")
+	names := strings.Split(key, "/")[t.skipped:]
 	linksFollowed, targetBytes := 0, 0
 	for steps := 0; len(names) > 0; steps++ {
 		name, dir := names[0], dirs[len(dirs)-1]

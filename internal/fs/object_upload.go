@@ -270,7 +270,11 @@ func (f *FS) PartsOf(ctx context.Context, o Object) ([]Part, error) {
 	if o.Parts == 0 {
 		return nil, nil
 	}
-	parts, err := f.scanParts(ctx, o.Ino, schema.LayoutRecord)
+	var parts []Part
+	err := f.In(ctx, o.realm, func(ctx context.Context) (err error) {
+		parts, err = f.scanParts(ctx, o.Ino, schema.LayoutRecord)
+		return err
+	})
 	if err == nil && len(parts) != o.Parts {
 		err = ErrChanged
 	}

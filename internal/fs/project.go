@@ -42,6 +42,7 @@ type Project struct {
 	Adopting bool
 	// Removed says that its top directory is in the trash, or on its way out.
 	Removed bool
+	SnapshotUsage
 }
 
 // projectAbove returns the project of the nearest directory that has one, from dir upwards, or 0.
@@ -94,6 +95,10 @@ func (f *FS) Projects(ctx context.Context) (list []Project, _ error) {
 	if err != nil {
 		return nil, translate(err)
 	}
+	snapshots, err := f.SnapshotUsage(ctx)
+	if err != nil {
+		return nil, err
+	}
 	paths := f.newAtlas()
 	for _, top := range inodes {
 		if !top.Exists() {
@@ -103,7 +108,7 @@ func (f *FS) Projects(ctx context.Context) (list []Project, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		list = append(list, Project{records[project.ID(top.Ino)], path, top.Is(schema.Adopting), top.Is(schema.Removed)})
+		list = append(list, Project{records[project.ID(top.Ino)], path, top.Is(schema.Adopting), top.Is(schema.Removed), snapshots[top.Ino]})
 	}
 	slices.SortFunc(list, func(a, b Project) int { return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.ID, b.ID)) })
 	return list, nil

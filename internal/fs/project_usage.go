@@ -245,7 +245,7 @@ func (f *FS) DiskUsage(ctx context.Context, ino Ino) (project.Usage, error) {
 		return project.Usage{}, err
 	case n.Kind != Directory:
 		return n.Usage(), nil
-	case n.IsProjectTop() && !n.Is(schema.Adopting):
+	case n.IsProjectTop() && !n.Is(schema.Adopting) && realmOf(ctx).IsLive():
 		p, err := f.ledger.Get(ctx, project.ID(ino))
 		return p.Usage, translate(err)
 	}

@@ -123,7 +123,7 @@ func deservesTrace(result error) bool {
 	_, isPrerequisite := result.(prerequisite)
 	_, isClosed := result.(bucketRemoving)
 	return !isPrerequisite && !isClosed && !errors.Is(result, ErrAccess) && !errors.Is(result, ErrNotOwner) && !errors.Is(result, ErrStale) &&
-		!errors.Is(result, ErrTooOld)
+		!errors.Is(result, ErrTooOld) && !errors.Is(result, ErrReadOnly)
 }
 
 func timeOf(t time.Time) Time { return Time(t.UnixNano()) }

@@ -260,10 +260,7 @@ func (f *FS) hasLostAName(ctx context.Context, chosen []*TrashItem) (bool, error
 // dropPlans deletes all the plans of a command.
 func (f *FS) dropPlans(ctx context.Context, prefix []byte) error {
 	return f.inBatches(ctx, f.db.Scan, prefix, keyspace.End(prefix), func(keys [][]byte) error {
-		return f.byLeaf(ctx, keys, func(m *mutation, i int) error {
-			m.Put(keys[i], nil)
-			return nil
-		}, nil)
+		return f.deleteAll(ctx, keys)
 	})
 }
 

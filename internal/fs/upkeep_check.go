@@ -59,6 +59,8 @@ type Counts struct {
 	Garbage int64
 	// Lingering counts the files that are kept only because a native mount may have them open.
 	Lingering, LingeringBytes int64
+	// Versions counts the old values of records, which snapshots hold or which are yet to be trimmed.
+	Versions int64
 }
 
 // A Census is what was found in the namespace.
@@ -110,6 +112,8 @@ type tally struct {
 	dir       Ino
 	name      string
 	namedKind Kind
+	// hasOnlyFormerName says that the name is in a snapshot.
+	hasOnlyFormerName bool
 	// See doubtSubdirs.
 	wasBusy, mayBeMiscounted bool
 	// See findLoops.
@@ -147,6 +151,9 @@ func (c *Census) Path(ino Ino) string {
 			note = fmt.Sprintf(" (unfinished upload %s)", u.Name())
 		} else if t.dir != 0 {
 			names, ino = append(names, t.name), t.dir
+			if t.hasOnlyFormerName {
+				note = " (in a snapshot)"
+			}
 		} else if t.flags&schema.Restorable != 0 {
 			names, ino = append(names, t.name), t.parent
 			note = " (in the trash)"
@@ -201,10 +208,14 @@ func (f *FS) scanNamespace(ctx context.Context, exact map[batchID]bool, progress
 	c := &Census{inodes: map[Ino]*tally{}, uploads: map[Ino]Upload{}, atHome: map[schema.NameIn]bool{}, batches: batches{}, exact: exact}
 	isFirst := exact == nil
 	var mu sync.Mutex
+	reported := map[Problem]bool{}
 	report := func(p Problem) {
 		mu.Lock()
 		defer mu.Unlock()
-		c.Problems = append(c.Problems, p)
+		if !reported[p] { // Two scans may pass the same damage.
+			reported[p] = true
+			c.Problems = append(c.Problems, p)
+		}
 	}
 	var pieces errgroup.Group
 	pieces.SetLimit(maxChunkChecks)
@@ -292,6 +303,9 @@ func (f *FS) scanNamespace(ctx context.Context, exact map[batchID]bool, progress
 		err = f.salvageNamespace(ctx, visit, lost)
 	}
 	finishOwner()
+	if err == nil && isFirst {
+		err = f.checkVersions(ctx, c, report, lost)
+	}
 	return c, cmp.Or(err, pieces.Wait())
 }
 

@@ -129,7 +129,7 @@ func (f *FS) FindNames(ctx context.Context, c *Census, inodes []Ino, progress fu
 	if len(wanted) == 0 {
 		return nil
 	}
-	return f.salvageNamespace(ctx, func(key, value []byte) bool {
+	err := f.salvageNamespace(ctx, func(key, value []byte) bool {
 		progress()
 		if dir, kind, _ := schema.ParseKey(key); kind == schema.EntryRecord {
 			if child, _ := schema.DecodeTarget(value); wanted[child] {
@@ -140,6 +140,10 @@ func (f *FS) FindNames(ctx context.Context, c *Census, inodes []Ino, progress fu
 		}
 		return true
 	}, func([]byte, error) {}) // The census has reported what is lost.
+	if err != nil {
+		return err
+	}
+	return f.findFormerNames(ctx, c, wanted)
 }
 
 // noteKeptName has a wanted file that is nameless go by a name in the trash.

@@ -108,10 +108,7 @@ func (f *FS) dropRecords(ctx context.Context, ino Ino) error {
 				plain = append(plain, key)
 			}
 		}
-		err := f.byLeaf(ctx, plain, func(m *mutation, i int) error {
-			m.put(plain[i], nil)
-			return nil
-		}, nil)
+		err := f.deleteAll(ctx, plain)
 		return cmp.Or(err, parts.Wait())
 	})
 }
@@ -249,6 +246,7 @@ func (f *FS) claimNamed(ctx context.Context, inodes []schema.Inode, other func(I
 	}
 	slices.SortFunc(named, bytes.Compare)
 	return f.byLeaf(ctx, named, func(m *mutation, i int) error {
+		m.InPlace(named[i]) // Otherwise a restart would give every new file a version.
 		m.Edit(named[i], func(old []byte) ([]byte, error) {
 			if old == nil {
 				return nil, nil

@@ -58,6 +58,8 @@ type Report struct {
 	// Lingering counts the deleted files that are kept for a while, since a native mount may have them open.
 	Lingering      int64 `json:"lingering"`
 	LingeringBytes int64 `json:"lingering_bytes"`
+	// Versions counts the old values of records that are kept for snapshots.
+	Versions int64 `json:"versions"`
 	// Garbage counts the records of work in progress, or left for the sweep.
 	Garbage  int64     `json:"garbage"`
 	Repaired int       `json:"repaired"`
@@ -295,6 +297,7 @@ func (c *Checker) checkNamespace(ctx context.Context) (*fs.Census, error) {
 		r := &c.report
 		r.Directories, r.Files, r.Bytes, r.Garbage = census.Directories, census.Files, census.Bytes, census.Garbage
 		r.Lingering, r.LingeringBytes = census.Lingering, census.LingeringBytes
+		r.Versions = census.Versions
 		return census, nil
 	}
 }
@@ -314,7 +317,7 @@ func (c *Checker) checkOtherRecords(ctx context.Context) error {
 			c.add(Problem{Severity: Damaged, Fault: badRecord, Detail: err.Error()})
 		}
 	}
-	for _, first := range []byte{keyspace.AccessKeys, keyspace.Settings, keyspace.Uploads, keyspace.Locks} {
+	for _, first := range []byte{keyspace.AccessKeys, keyspace.Settings, keyspace.Uploads, keyspace.Snapshots, keyspace.SnapshotNotes, keyspace.Locks} {
 		prefix := []byte{first}
 		err := c.DB.Salvage(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
 			if first == keyspace.AccessKeys { // The DB itself knows the other formats.

@@ -2,24 +2,26 @@
 package keyspace
 
 const (
-	AccessKeys   byte = 'a' // S3 credentials
-	Addresses    byte = 'b' // claims on floating addresses
-	Settings     byte = 'c' // of buckets
-	Exports      byte = 'e' // NFS exports
-	FormerRights byte = 'f' // what exports and access keys were until lately
-	Lingering    byte = 'g' // files without a name that may still be open, by session and time
-	HostNames    byte = 'h' // by which each access key has reached the cluster
-	Inodes       byte = 'i' // each inode, then its entries or extents
-	Lanes        byte = 'l' // the entries of wide directories
-	DirtyZones   byte = 'n' // where each session may have changed a project's usage
-	Tallies      byte = 'o' // each project's usage, by range of inodes
-	Projects     byte = 'p' // each project's settings and total usage
-	Restores     byte = 'q' // what each unfinished restore has chosen from the trash
-	Removals     byte = 'r' // trees that have been removed, and are being taken apart
-	Segments     byte = 's' // each arena, then where its segments lie
-	BackRefs     byte = 't' // what was written into each segment
-	Uploads      byte = 'u' // multipart uploads, by bucket and key
-	Locks        byte = 'y' // clients' locks on files; last, so that a lease anchors what it guards
+	AccessKeys    byte = 'a' // S3 credentials
+	Addresses     byte = 'b' // claims on floating addresses
+	Settings      byte = 'c' // of buckets
+	Exports       byte = 'e' // NFS exports
+	FormerRights  byte = 'f' // what exports and access keys were until lately
+	Lingering     byte = 'g' // files without a name that may still be open, by session and time
+	HostNames     byte = 'h' // by which each access key has reached the cluster
+	Inodes        byte = 'i' // each inode, then its entries or extents
+	Lanes         byte = 'l' // the entries of wide directories
+	DirtyZones    byte = 'n' // where each session may have changed a project's usage
+	Tallies       byte = 'o' // each project's usage, by range of inodes
+	Projects      byte = 'p' // each project's settings and total usage
+	Restores      byte = 'q' // what each unfinished restore has chosen from the trash
+	Removals      byte = 'r' // trees that have been removed, and are being taken apart
+	Segments      byte = 's' // each arena, then where its segments lie
+	BackRefs      byte = 't' // what was written into each segment
+	Uploads       byte = 'u' // multipart uploads, by bucket and key
+	Snapshots     byte = 'v' // each project's snapshots, by name
+	SnapshotNotes byte = 'w' // where each snapshot holds old versions of records
+	Locks         byte = 'y' // clients' locks on files; last, so that a lease anchors what it guards
 )
 
 // End returns the least key above all those that start with prefix, which must

@@ -69,7 +69,7 @@ func (r *request) access(ino fs.Ino) error {
 
 func (r *request) rightsTo(a fs.Attr) (rights uint32) {
 	grant := func(bits uint32, need fs.Permission) {
-		if r.caller.May(a, need) && !(r.export.ReadOnly && need&fs.MayWrite != 0) {
+		if r.caller.May(a, need) && !(r.isReadOnly() && need&fs.MayWrite != 0) {
 			rights |= bits
 		}
 	}
@@ -92,7 +92,7 @@ func (r *request) putAttr(a fs.Attr) {
 	}
 	used := (a.Used() + blockSize - 1) / blockSize * blockSize
 	r.Reply.Uint32(uint32(a.Kind), a.Mode, r.shownLinks(a), a.UID, a.GID)
-	r.Reply.Uint64(uint64(a.Size), uint64(used), a.Device, r.clusterID^uint64(r.export.id), uint64(a.Ino))
+	r.Reply.Uint64(uint64(a.Size), uint64(used), a.Device, r.clusterID^uint64(r.export.id), r.realm.FileID(a.Ino))
 	r.Reply.Uint64(wireTime(a.Atime), wireTime(a.Mtime), wireTime(a.Ctime))
 }
 

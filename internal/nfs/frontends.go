@@ -2,6 +2,7 @@ package nfs
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"strings"
 
@@ -120,16 +121,18 @@ var (
 )
 
 func (r *request) getAttrs(fs.Ino) error {
-	return r.answerWithAttrs(func(inos []fs.Ino) ([]fs.Attr, error) { return r.fs.GetAttrs(r.ctx, inos) })
+	return r.answerWithAttrs(r.fs.GetAttrs)
 }
 
 func (r *request) holdFiles(fs.Ino) error {
-	return r.answerWithAttrs(func(inos []fs.Ino) ([]fs.Attr, error) { return r.fs.Hold(r.ctx, r.caller, inos) })
+	return r.answerWithAttrs(func(ctx context.Context, inos []fs.Ino) ([]fs.Attr, error) { return r.fs.Hold(ctx, r.caller, inos) })
 }
 
-func (r *request) answerWithAttrs(get func([]fs.Ino) ([]fs.Attr, error)) error {
-	inos := make([]fs.Ino, r.Args.UpTo(maxAttrsAtOnce))
-	for i := range inos {
+// answerWithAttrs asks get about the files that are live.
+func (r *request) answerWithAttrs(get func(context.Context, []fs.Ino) ([]fs.Attr, error)) error {
+	var live []fs.Ino
+	handles := make([]handle, r.Args.UpTo(maxAttrsAtOnce))
+	for i := range handles {
 		h, err := r.decodeHandle()
 		if err != nil {
 			return err
@@ -137,16 +140,32 @@ func (r *request) answerWithAttrs(get func([]fs.Ino) ([]fs.Attr, error)) error {
 		if h.export != r.export.id {
 			return errCrossExport
 		}
-		inos[i] = h.ino
+		handles[i] = h
+		if h.realm.IsLive() {
+			live = append(live, h.ino)
+		}
 	}
 	if err := r.Args.Err(); err != nil {
 		return err
 	}
-	attrs, err := get(inos)
-	for _, attr := range attrs {
-		r.putOptionalAttr(attr)
+	var attrs []fs.Attr
+	err := r.fs.In(r.ctx, fs.Realm{}, func(ctx context.Context) (err error) {
+		attrs, err = get(ctx, live)
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	return err
+	for _, h := range handles {
+		var attr fs.Attr
+		if h.realm.IsLive() {
+			attr, attrs = attrs[0], attrs[1:]
+		} else if attr, err = r.fs.GetAttrIn(r.ctx, h.realm, h.ino); err != nil && !errors.Is(err, fs.ErrStale) {
+			return err
+		}
+		r.putIn(h.realm, func() { r.putOptionalAttr(attr) })
+	}
+	return nil
 }
 
 var probe = procedure{name: "probe", serve: (*request).probe, effect: reads}

@@ -15,13 +15,16 @@ func (r *request) noteFound(name string, a fs.Attr) {
 }
 
 func (r *request) handleKindFor(ino fs.Ino) handleKind {
-	if ino == r.byHiddenName {
+	if ino == r.byHiddenName && r.realm.IsLive() {
 		return hiddenNameHandle
 	}
-	return plainHandle
+	return kindIn(r.realm)
 }
 
 func (r *request) shownLinks(a fs.Attr) uint32 {
+	if !r.realm.IsLive() {
+		return a.Links // Nobody has it open by a name that it has lost.
+	}
 	if a.Ino == r.byHiddenName {
 		return a.ShownLinks(a.HiddenBy)
 	}

@@ -76,13 +76,13 @@ func (s *Server) resolve(ctx context.Context, c *rpc.Call, dir string) (handle, 
 		if !within || e != table.ruleFor(e.id, c.Peer.Addr()) || !e.admits(c.Peer) {
 			continue
 		}
-		if _, err := s.fs.GetAttr(ctx, e.root); err != nil {
-			return handle{}, err
-		}
 		var caller fs.Caller
 		e.identify(&caller, c)
-		ino, err := walk(ctx, s.fs, caller, e.root, below)
-		return handle{e.id, ino, plainHandle}, err
+		found, err := s.fs.FindAcross(ctx, caller, e.root, below)
+		if err == nil && found.Kind != fs.Directory {
+			err = fs.ErrNotDir
+		}
+		return handle{e.id, found.Ino, kindIn(found.Realm), found.Realm}, err
 	}
 	return handle{}, fmt.Errorf("no export admits this address and port: %w", fs.ErrAccess)
 }

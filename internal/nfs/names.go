@@ -28,15 +28,15 @@ func (r *request) lookup(dir fs.Ino) error {
 	if err := r.Args.Err(); err != nil {
 		return err
 	}
-	if name == ".." && dir == r.export.root {
+	if name == ".." && dir == r.export.root && r.realm.IsLive() {
 		name = "."
 	}
-	found, dirAttr, err := r.fs.Lookup(r.ctx, r.caller, dir, name)
+	found, dirAttr, err := r.fs.LookupAcross(r.ctx, r.caller, dir, name, r.export.root)
 	if errors.Is(err, fs.ErrNotFound) {
 		r.failureAttr = dirAttr // by which the client knows how long to believe it
 		r.noteLookedUp(dir, name)
 	}
-	if err == nil && name == ".." {
+	if err == nil && name == ".." && r.realm.IsLive() {
 		// To stop at the export's root is not enough: dir may just have been moved elsewhere.
 		err = r.checkInExport(found.Ino, 0)
 	}
@@ -44,9 +44,11 @@ func (r *request) lookup(dir fs.Ino) error {
 		return err
 	}
 	r.noteLookedUp(dir, name)
-	r.noteFound(name, found)
-	r.putHandle(found.Ino)
-	r.putOptionalAttr(found)
+	r.noteFound(name, found.Attr)
+	r.putIn(found.Realm, func() {
+		r.putHandle(found.Ino)
+		r.putOptionalAttr(found.Attr)
+	})
 	r.putOptionalAttr(dirAttr)
 	return nil
 }
@@ -154,6 +156,9 @@ func (r *request) decodeDestination() (dir fs.Ino, name string, err error) {
 	h, err := r.decodeHandle()
 	if err == nil && h.export != r.export.id {
 		err = errCrossExport
+	}
+	if err == nil && !h.realm.IsLive() {
+		err = fs.ErrReadOnly
 	}
 	if err == nil {
 		err = r.checkHandleInExport(h.ino)

@@ -10,9 +10,9 @@ const (
 	maxListing = 128 << 10
 
 	// The sizes of the parts of such a reply.
-	listingFrame = 4 + optionalAttrSize + 8 + 4 + 4      // status, directory, verifier, end of list, eof
-	entryFrame   = 4 + 8 + 4 + 8                         // follows, inode, length of name, cookie
-	entryPlus    = optionalAttrSize + 4 + 4 + handleSize // attributes, follows, handle
+	listingFrame = 4 + optionalAttrSize + 8 + 4 + 4 // status, directory, verifier, end of list, eof
+	entryFrame   = 4 + 8 + 4 + 8                    // follows, inode, length of name, cookie
+	entryPlus    = optionalAttrSize + 4 + 4         // attributes, follows, length of handle
 	// usualName sets how many entries are fetched. More would often be wasted.
 	usualName = 16
 
@@ -77,7 +77,7 @@ func (r *request) listPage(dir fs.Ino, plus bool) (fs.DirPage, error) {
 	}
 	room, perEntry := size-listingFrame, entryFrame
 	if plus {
-		perEntry += entryPlus
+		perEntry += entryPlus + kindIn(r.realm).size()
 	}
 	page, err := r.fs.ReadDir(r.ctx, r.caller, dir, cookie, max(room/(perEntry+usualName), 1))
 	if err != nil {
@@ -107,7 +107,7 @@ func (r *request) putListing(page fs.DirPage, putExtra func(entry int)) {
 	r.Reply.Uint64(0) // the verifier
 	for i, e := range page.Entries {
 		r.Reply.Bool(true)
-		r.Reply.Uint64(uint64(e.Ino))
+		r.Reply.Uint64(r.realm.FileID(e.Ino))
 		r.Reply.String(e.Name)
 		r.Reply.Uint64(e.Cookie)
 		putExtra(i)

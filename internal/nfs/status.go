@@ -42,6 +42,7 @@ var statuses = []struct {
 	{fs.ErrTooLarge, 27, "FBIG"},
 	{fs.ErrNoSpace, 28, "NOSPC"},
 	{errReadOnly, 30, "ROFS"},
+	{fs.ErrReadOnly, 30, "ROFS"},
 	{fs.ErrTooManyLinks, 31, "MLINK"},
 	{fs.ErrNameTooLong, 63, "NAMETOOLONG"},
 	{fs.ErrNotEmpty, 66, "NOTEMPTY"},

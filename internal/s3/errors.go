@@ -69,6 +69,8 @@ var translations = []struct {
 	{fs.ErrNoBucket, apiError{404, "NoSuchBucket", "The bucket does not exist."}},
 	{fs.ErrNoUpload, apiError{404, "NoSuchUpload", "The upload does not exist; it may have been aborted or completed."}},
 	{fs.ErrAccess, apiError{403, "AccessDenied", "File permissions deny this to the access key's uid and gid."}},
+	{fs.ErrReadOnly, apiError{403, "AccessDenied", "In a project, .snapshot leads to the snapshots, which cannot be changed."}},
+	{fs.ErrHasSnapshots, apiError{409, "BucketNotEmpty", "A project in the bucket has snapshots. Delete those first."}},
 	{fs.ErrNotOwner, apiError{403, "AccessDenied", "Only the owner may do this."}},
 	{fs.ErrNotEmpty, apiError{409, "BucketNotEmpty", "The bucket is not empty. If it lists no keys, it holds files that are not objects: look at it over NFS."}},
 	{fs.ErrIsDir, apiError{409, "KeyIsDirectory", "Keys are paths, and this one is a directory."}},

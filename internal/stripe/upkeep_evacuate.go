@@ -93,6 +93,10 @@ func (t *maintainer) clean(ctx context.Context, segments []*segment, whole fill)
 	})
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.worth(m, width), b.worth(m, width)) })
 	segments = segments[:min(len(segments), maxCleanVictims)]
+	if m.Cut != 0 { // Writers also release the bytes that snapshots still hold.
+		t.forEach(ctx, "survey", segments, t.survey)
+		segments = slices.DeleteFunc(segments, func(seg *segment) bool { return seg.state != closed || seg.worth(m, width) >= share })
+	}
 	if len(segments) == 0 {
 		return false
 	}

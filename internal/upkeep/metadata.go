@@ -153,7 +153,9 @@ func (k *keeper) sweep(ctx context.Context) (time.Duration, error) {
 		}
 	}
 	tidy := func(a cell.Addr, page *cell.Page) error {
-		return k.db.Tidy(ctx, m, a, page, func(records []txn.Record) error { return k.fs.Sweep(ctx, m, records) })
+		return k.db.Tidy(ctx, m, a, page, func(records []txn.Record) error {
+			return errors.Join(k.fs.Sweep(ctx, m, records), k.fs.Trim(ctx, k.db.VersionsIn(page)))
+		})
 	}
 	var tracts []cell.Tract
 	for id := range m.Groups {

@@ -31,6 +31,8 @@ type keeper struct {
 
 	// Only reapLingering uses this.
 	reapedAt time.Time
+	// Only tendSnapshots uses this.
+	tendedAt time.Time
 }
 
 // Run does the session's share of the upkeep until ctx ends. Objects that expire
@@ -44,6 +46,9 @@ func Run(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Store
 	tasks.Go(func() { k.repeat(ctx, "make leaves", k.makeBoundaries) })
 	tasks.Go(func() { k.repeat(ctx, "measure metadata", k.measure) })
 	tasks.Go(func() { k.repeat(ctx, "delete lingering files", k.reapLingering) })
+	tasks.Go(func() { k.repeat(ctx, "trim versions", k.trim) })
+	tasks.Go(func() { k.repeat(ctx, "tend snapshots", k.tendSnapshots) })
+	tasks.Go(func() { k.repeat(ctx, "measure snapshots", k.measureSnapshots) })
 	accounts := &accountant{session: s, fs: fsys}
 	tasks.Go(func() { k.repeat(ctx, "read the projects", accounts.refresh) })
 	tasks.Go(func() { k.repeat(ctx, "count usage", accounts.recount) })

@@ -228,6 +228,7 @@ func (f *filler) fill() (manifest, error) {
 	m.Usage = map[string]usage{"/project": {Bytes: 5000, Files: 1}, "/adopted": {Bytes: 110, Files: 2}}
 	f.fillAdoptedProject(trashDays)
 	f.fillSharedFile(&m)
+	f.fillSnapshots(&m)
 	f.do(func() error { return f.survey(f.ctx, f.root, "", m.Files) })
 	for path, data := range f.written {
 		f.do(func() error {

@@ -58,6 +58,8 @@ type manifest struct {
 	// SharedFile, if not empty, has a name in another project too. UsageOnceUnshared must follow its deletion.
 	SharedFile        string
 	UsageOnceUnshared map[string]usage
+	// Snapshots describes the files of each snapshot, by its path and then by theirs.
+	Snapshots map[string]map[string]string
 }
 
 // A bucketSetting is some text that a GET of a bucket's subresource must still return.
@@ -297,6 +299,9 @@ func Check(ctx context.Context, binary, archive, dir string) error {
 
 func (c *instance) checkAsKept(ctx context.Context, m manifest) error {
 	if err := c.expectFiles(ctx, m.Files); err != nil {
+		return err
+	}
+	if err := c.expectSnapshots(ctx, m); err != nil {
 		return err
 	}
 	attr, err := c.nfs.GetAttr(ctx, m.Handle)

@@ -18,4 +18,6 @@
 //	| Restores | command | began | index |   what an unfinished restore has chosen
 //	| Removals | ino |                       a removed tree that is being taken apart
 //	| Lingering | session | time | ino |     a file without a name, which may still be open
+//	| Snapshots | project | name |           a snapshot
+//	| SnapshotNotes | id | neighbourhood |   where it holds old versions of records
 package schema

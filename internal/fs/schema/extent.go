@@ -256,3 +256,15 @@ func (list Extents) ChunkRecords(ino Ino) (records []Record) {
 func (e Extent) PointsInto(p stripe.Piece) bool {
 	return e.Inline == nil && e.Ref.SameStripe(p.Ref) && int64(e.Ref.Offset)-e.Offset == int64(p.Ref.Offset)-p.Offset
 }
+
+// Repointed returns the parts of list that are from's bytes, as they are once those have been copied to another place.
+func (list Extents) Repointed(from stripe.Piece, to stripe.Ref) (moved Extents) {
+	target := Extent{Offset: from.Offset, Ref: to}
+	for _, e := range list.Within(target.Offset, target.End()) {
+		if e.PointsInto(from) {
+			e.Ref = target.Within(e.Offset, e.End()).Ref
+			moved = append(moved, e)
+		}
+	}
+	return moved
+}

@@ -1,0 +1,152 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"shoal/internal/frontend"
+	"shoal/internal/fs"
+)
+
+func newSnapshotCommand() *cobra.Command {
+	var t target
+	cmd := group("snapshot", "Manage snapshots: read-only copies of a project at one instant",
+		newSnapshotCreateCommand(&t), newSnapshotListCommand(&t), newSnapshotDeleteCommand(&t))
+	t.register(cmd)
+	return cmd
+}
+
+func newSnapshotCreateCommand(t *target) *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "create PROJECT NAME",
+		Short: "Freeze a project as it is now",
+		Long: `Freeze a project as it is now.
+
+The snapshot has all that was saved before the command, and nothing that was begun after
+it. No bytes are copied, and clients carry on. Its files are then at PROJECT/.snapshot/NAME,
+over NFS, the native mount and S3.`,
+		Example: "  shoal snapshot create /vision v3",
+		Args:    wantArgs(2, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return t.withProject(cmd, member, args[0], func(ctx context.Context, files *fs.FS, top projectTop) error {
+				if _, _, err := files.Lookup(ctx, fs.Caller{}, top.ino, fs.SnapshotsName); err == nil {
+					return fmt.Errorf("its entry %s would hide the snapshots; rename that first", fs.SnapshotsName)
+				}
+				made, err := files.CreateSnapshot(ctx, top.ino, args[1])
+				if err != nil {
+					return err
+				}
+				if asJSON {
+					return printJSON(top.report(made))
+				}
+				fmt.Println(printablePath(top.report(made).Path))
+				return nil
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+func newSnapshotListCommand(t *target) *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "list PROJECT",
+		Short: "List a project's snapshots, the oldest first",
+		Long: `List a project's snapshots, the oldest first.
+
+HOLDS is the data that is in a snapshot, and in no later one or live file. Deleting
+the oldest frees that much. The front-ends measure it in the background.`,
+		Args: wantArgs(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return t.withProject(cmd, observer, args[0], func(ctx context.Context, files *fs.FS, top projectTop) error {
+				snapshots, err := files.Snapshots(ctx, top.ino)
+				if err != nil {
+					return err
+				}
+				var reports []snapshotReport
+				for _, s := range snapshots {
+					reports = append(reports, top.report(s))
+				}
+				return printList(reports, asJSON, "NAME\tCREATED\tHOLDS", func(r snapshotReport) string {
+					return fmt.Sprintf("%s\t%s\t%s", printablePath(r.Name), r.Created.Format(time.RFC3339), inBytes(r.Bytes))
+				})
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+func newSnapshotDeleteCommand(t *target) *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "delete PROJECT NAME",
+		Short: "Delete a snapshot",
+		Long: `Delete a snapshot.
+
+Programs that are reading it get errors. The front-ends then free what only it has held.`,
+		Args: wantArgs(2, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return t.withProject(cmd, member, args[0], func(ctx context.Context, files *fs.FS, top projectTop) error {
+				if err := files.DeleteSnapshot(ctx, top.ino, args[1]); err != nil || !asJSON {
+					return err
+				}
+				return printJSON(map[string]string{"deleted": args[1]})
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+// A projectTop is the PROJECT of a command.
+type projectTop struct {
+	path string
+	ino  fs.Ino
+}
+
+type snapshotReport struct {
+	Name    string    `json:"name"`
+	Path    string    `json:"path"`
+	Created time.Time `json:"created"`
+	Bytes   int64     `json:"bytes"`
+}
+
+func (top projectTop) report(s fs.Snapshot) snapshotReport {
+	return snapshotReport{s.Name, path.Join(top.path, fs.SnapshotsName, s.Name), s.Created.Std().UTC(), s.Bytes}
+}
+
+// withProject is withStack for a command on a project's snapshots. It says what to do about a failure.
+func (t *target) withProject(cmd *cobra.Command, as role, arg string, do func(context.Context, *fs.FS, projectTop) error) error {
+	top, err := pathInCluster(arg)
+	if err != nil {
+		return err
+	}
+	return t.withStack(cmd, as, func(ctx context.Context, s *frontend.Stack) error {
+		found, err := s.FS.Find(ctx, fs.Caller{}, top)
+		if err == nil && found.Project != found.Ino {
+			err = fs.ErrNotProjectTop
+		}
+		if err == nil {
+			err = do(ctx, s.FS, projectTop{top, found.Ino})
+		}
+		switch {
+		case err == nil:
+			return nil
+		case errors.Is(err, fs.ErrNotProjectTop):
+			err = fmt.Errorf("%w; name one that 'shoal project list' shows, or make it one with 'shoal project add'", err)
+		case errors.Is(err, fs.ErrProjectNotReady):
+			err = fmt.Errorf("%w; wait until 'shoal project list' shows it as ok", err)
+		case errors.Is(err, fs.ErrNoSnapshot), errors.Is(err, fs.ErrSnapshotExists), errors.Is(err, fs.ErrTooManySnapshots):
+			err = fmt.Errorf("%w; see 'shoal snapshot list'", err)
+		}
+		return explainPath(top, err)
+	})
+}

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"shoal/internal/local"
+	"shoal/internal/s3client"
+)
+
+// TestSnapshotCommands checks the commands and S3's errors. Package projects has the races.
+func TestSnapshotCommands(t *testing.T) {
+	_, o := startCluster(t, local.Shape{Frontends: 1})
+	ctx, s3 := t.Context(), o.s3(o.file.AccessKey, o.file.SecretKey)
+	o.store()
+	o.refused("shoal project add", "snapshot", "create", "/corpus", "v1")
+	o.run("mkdir", "/corpus/.snapshot")
+	o.run("project", "add", "/corpus")
+	o.refused("would hide", "snapshot", "create", "/corpus", "v1")
+	o.run("rm", "-r", "/corpus/.snapshot")
+	o.run("snapshot", "create", "/corpus", "v1")
+	o.refused("of that name", "snapshot", "create", "/corpus", "v1")
+	o.refused("no slash", "snapshot", "create", "/corpus", "a/b")
+
+	_, err := s3.Put(ctx, "corpus", "striped", nil)
+	o.must(err)
+	if err := s3.Delete(ctx, "corpus", ".snapshot/v1/striped"); s3client.CodeOf(err) != "AccessDenied" {
+		t.Errorf("a delete in a snapshot gets %v", err)
+	}
+	if frozen := o.du("/corpus/.snapshot/v1"); frozen.Files != 3 || frozen.Bytes < 6<<20 {
+		t.Errorf("the snapshot is said to hold %+v", frozen)
+	}
+	_, err = s3.Copy(ctx, "corpus", ".snapshot/v1/striped", "corpus", "striped")
+	o.must(err)
+	o.verify()
+
+	if list := o.run("snapshot", "list", "/corpus"); !strings.Contains(list, "v1") {
+		t.Errorf("snapshot list: %s", list)
+	}
+	if held := o.status().Snapshots; len(held) != 1 || held[0].Project != "/corpus" {
+		t.Errorf("status says of the snapshots: %+v", held)
+	}
+	o.refused("has snapshots", "rm", "-r", "/corpus")
+	o.run("snapshot", "delete", "/corpus", "v1")
+	o.refused("no such snapshot", "snapshot", "delete", "/corpus", "v1")
+	if _, err := s3.Get(ctx, "corpus", ".snapshot/v1/striped"); s3client.CodeOf(err) != "NoSuchKey" {
+		t.Errorf("a GET in a deleted snapshot gets %v", err)
+	}
+}

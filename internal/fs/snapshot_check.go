@@ -1,0 +1,77 @@
+package fs
+
+import (
+	"cmp"
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/fs/schema"
+	"shoal/internal/keyspace"
+	"shoal/internal/txn"
+)
+
+// salvageVersions visits the versions that can be read. A cluster that has never had a cut has none.
+func (f *FS) salvageVersions(ctx context.Context, visit func(txn.Version), lost func(from []byte, err error)) error {
+	if f.session.Map().Cut == 0 {
+		return nil
+	}
+	for _, prefix := range [][]byte{{keyspace.Inodes}, {keyspace.Lanes}} {
+		err := f.db.SalvageVersions(ctx, prefix, keyspace.End(prefix), func(v txn.Version) bool {
+			if v.Died != 0 {
+				visit(v)
+			}
+			return true
+		}, lost)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkVersions counts the versions, and checks their extents.
+func (f *FS) checkVersions(ctx context.Context, c *Census, report func(Problem), lost func([]byte, error)) error {
+	reportOld := func(p Problem) {
+		p.Detail = "in a snapshot, " + p.Detail
+		report(p)
+	}
+	var pieces errgroup.Group
+	pieces.SetLimit(maxChunkChecks)
+	err := f.salvageVersions(ctx, func(v txn.Version) {
+		c.Versions++
+		if schema.IsChunkKey(v.Key) {
+			pieces.Go(func() error { return f.checkChunk(ctx, v.Key, v.Value, reportOld) })
+		}
+	}, lost)
+	return cmp.Or(err, pieces.Wait())
+}
+
+// findFormerNames is FindNames for the wanted inodes that only snapshots still name, and for their directories.
+func (f *FS) findFormerNames(ctx context.Context, c *Census, wanted map[Ino]bool) error {
+	visit := func(v txn.Version) {
+		switch ino, kind, _ := schema.ParseKey(v.Key); kind {
+		case 0:
+			if n := schema.DecodeInode(ino, v.Value); wanted[ino] && n.Is(schema.IsPart|schema.Completed) {
+				c.tally(ino).flags, c.tally(ino).parent = n.Flags, n.Parent
+				wanted[n.Parent] = true
+			}
+		case schema.EntryRecord:
+			child, kind := schema.DecodeTarget(v.Value)
+			if !wanted[child] && kind != Directory {
+				return
+			}
+			if t := c.tally(child); t.dir == 0 && t.flags&schema.Restorable == 0 {
+				t.dir, t.name, t.hasOnlyFormerName = ino, schema.KeyName(v.Key), true
+			}
+		}
+	}
+	// A part leads to its upload, and that to its object, each of which a scan may have passed.
+	for before := 0; len(wanted) > before; {
+		before = len(wanted)
+		if err := f.salvageVersions(ctx, visit, func([]byte, error) {}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

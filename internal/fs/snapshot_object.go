@@ -1,0 +1,98 @@
+package fs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"shoal/internal/txn"
+)
+
+// intoSnapshots is the error with which follow stops at DIR/.snapshot. Get and List carry on
+// from there. To every other operation on a key it is a refusal.
+type intoSnapshots struct {
+	list Realm
+	// depth is how many of the path's directories lead to the list.
+	depth int
+	// name is the next directory of the path, or empty.
+	name string
+}
+
+func (*intoSnapshots) Error() string { return ErrReadOnly.Error() }
+func (*intoSnapshots) Unwrap() error { return ErrReadOnly }
+
+// stopAtSnapshots takes a trail that has come as far as DIR.
+func stopAtSnapshots(tx *txn.Tx, t trail, p path) *intoSnapshots {
+	at := &intoSnapshots{list: Realm{Project: watchInode(tx, t.last(), nil).Project, Dir: t.last()}, depth: len(t.dirs)}
+	if at.depth < len(p.dirs) {
+		at.name = p.dirs[at.depth]
+	}
+	return at
+}
+
+// inSnapshot is In for the snapshot that a path names. In it, follow starts at the top of the realm.
+func (f *FS) inSnapshot(ctx context.Context, c Caller, at *intoSnapshots, read func(context.Context) error) error {
+	if at.name == "" {
+		return ErrNotFound
+	}
+	realm, err := f.findSnapshot(ctx, c, at.list, at.name, Root)
+	if err != nil {
+		return err
+	}
+	return f.inView(ctx, realmView{Realm: realm, pathDepth: at.depth + 1}, read)
+}
+
+// listSnapshots is List for a prefix that leads through DIR/.snapshot.
+func (f *FS) listSnapshots(ctx context.Context, c Caller, bucket string, q Query, at *intoSnapshots) (page []Listed, more bool, _ error) {
+	if at.name == "" {
+		return f.listEverySnapshot(ctx, c, bucket, q, at.list)
+	}
+	err := f.inSnapshot(ctx, c, at, func(ctx context.Context) (err error) {
+		page, more, err = f.List(ctx, c, bucket, q)
+		return err
+	})
+	// A client that has had some pages must not take the snapshot's deletion for the end of its keys.
+	if errors.Is(err, ErrNotFound) && !strings.HasPrefix(q.After, q.Prefix) {
+		return nil, false, nil
+	}
+	return page, more, err
+}
+
+// listEverySnapshot is for a prefix that ends in DIR/.snapshot/, or in a part of a snapshot's name.
+func (f *FS) listEverySnapshot(ctx context.Context, c Caller, bucket string, q Query, list Realm) ([]Listed, bool, error) {
+	err := f.In(ctx, list, func(ctx context.Context) error {
+		_, err := f.openSnapshotList(ctx, c, MayRead)
+		return err
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	snapshots, err := f.snapshotsShowing(ctx, list)
+	if err != nil {
+		return nil, false, err
+	}
+	slices.SortFunc(snapshots, func(a, b Snapshot) int { return cmp.Compare(a.Name+"/", b.Name+"/") })
+	l := &lister{Query: q}
+	for _, s := range snapshots {
+		inside := l.Query
+		inside.Prefix = q.base() + s.Name + "/"
+		if l.full() || !strings.HasPrefix(inside.Prefix, q.Prefix) || l.isPast(inside.Prefix) {
+			continue
+		}
+		if common := l.commonPrefix(inside.Prefix); common != "" {
+			l.emit(Listed{Key: common, Common: true})
+			continue
+		}
+		inside.Limit = q.Limit + 1 - len(l.page)
+		keys, _, err := f.List(ctx, c, bucket, inside)
+		if err != nil {
+			return nil, false, err
+		}
+		for _, key := range keys {
+			l.emit(key)
+		}
+	}
+	return l.page[:min(len(l.page), q.Limit)], l.full(), nil
+}

@@ -1,0 +1,36 @@
+package upkeep
+
+import (
+	"context"
+	"time"
+
+	"shoal/internal/keyspace"
+)
+
+// trim drops the versions that this session has just made, and that no snapshot holds.
+func (k *keeper) trim(ctx context.Context) (time.Duration, error) {
+	return 500 * time.Millisecond, k.fs.TrimNew(ctx)
+}
+
+func (k *keeper) keepsSnapshots() bool { return k.session.Owns(uint64(keyspace.Snapshots)) }
+
+// tendSnapshots seldom looks before the first cut, when it can find only the record of a command that has died.
+func (k *keeper) tendSnapshots(ctx context.Context) (time.Duration, error) {
+	const often, seldom = time.Second, 30 * time.Second
+	if !k.keepsSnapshots() || (k.session.Map().Cut == 0 && time.Since(k.tendedAt) < seldom) {
+		return often, nil
+	}
+	k.tendedAt = time.Now()
+	return often, k.fs.TendSnapshots(ctx)
+}
+
+// measureSnapshots rests for much longer than it works, since it reads all that snapshots hold.
+func (k *keeper) measureSnapshots(ctx context.Context) (time.Duration, error) {
+	const leastRest, restPerWork = 3 * time.Second, 50
+	if !k.keepsSnapshots() || k.session.Map().Cut == 0 {
+		return leastRest, nil
+	}
+	start := time.Now()
+	err := k.fs.MeasureSnapshots(ctx)
+	return max(leastRest, restPerWork*time.Since(start)), err
+}
