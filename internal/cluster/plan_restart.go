@@ -128,7 +128,7 @@ func (t *writeTally) count(ops []Op) {
 	var bytes int64
 	for i := range ops {
 		if patches := ops[i].Patches; len(patches) > 0 {
-			bytes += max(int64(len(patches[0].Data)), minWriteWeight)
+			bytes += max(int64(patches[0].DataLength()), minWriteWeight)
 		}
 	}
 	if bytes == 0 {

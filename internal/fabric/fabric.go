@@ -18,6 +18,7 @@
 package fabric
 
 import (
+	"bytes"
 	"errors"
 	"sync"
 	"time"
@@ -71,7 +72,34 @@ type Patch struct {
 	// Zeros, if not 0, stands for that many zero bytes in place of Data. It is
 	// for wiping large ranges of Fast, and does not count towards MaxFastWrite.
 	Zeros int64
+	// Loan, if not nil, takes the place of Data in a write to Bulk.
+	Loan *Loan
 }
+
+// DataLength returns the number of bytes that p carries.
+func (p Patch) DataLength() int {
+	if p.Loan != nil {
+		return p.Loan.Len()
+	}
+	return len(p.Data)
+}
+
+// CopyData returns a copy of the bytes that p carries.
+func (p Patch) CopyData() []byte {
+	if p.Loan == nil {
+		return bytes.Clone(p.Data)
+	}
+	p.Loan.Lock()
+	defer p.Loan.Unlock()
+	data := make([]byte, 0, p.Loan.Len())
+	for piece := range p.Loan.Pieces {
+		data = append(data, piece...)
+	}
+	return data
+}
+
+// LendsWrongly reports whether p, as a patch of the given space, has a Loan where none is allowed.
+func (p Patch) LendsWrongly(s Space) bool { return p.Loan != nil && (s != Bulk || p.Data != nil) }
 
 // A Guard shuts out senders whose view of a drive is out of date. The zero
 // Guard is not checked.

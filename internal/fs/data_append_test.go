@@ -57,7 +57,7 @@ func TestAPausedAppendLeavesNoHoleInATruncatedFile(t *testing.T) {
 func eachLargeWriteOnce() sim.Match {
 	matched := map[*fabric.Op]bool{}
 	return func(_ int, op *fabric.Op) bool {
-		if matched[op] || len(op.Patches) == 0 || len(op.Patches[0].Data) < 64<<10 {
+		if matched[op] || len(op.Patches) == 0 || op.Patches[0].DataLength() < 64<<10 {
 			return false
 		}
 		matched[op] = true

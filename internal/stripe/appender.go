@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shoal/internal/cluster"
+	"shoal/internal/fabric"
 	"shoal/internal/txn"
 )
 
@@ -71,6 +72,9 @@ type batch struct {
 	parts   []part
 	sources [][]byte
 	bytes   int
+
+	encoding sync.WaitGroup // After this, only loans read sources.
+	loans    []*fabric.Loan
 }
 
 func newAppender(s *Store, t tier, p privilege) *appender {
@@ -157,6 +161,7 @@ func (a *appender) nextBatch(seg *openSegment) *batch {
 	room := min(seg.rows-seg.next, a.tier.maxRows()) * seg.rowBytes()
 	enough := a.fullBatch(seg)
 	b := &batch{seg: seg}
+	b.encoding.Add(1)
 	for len(a.queue) > 0 {
 		p, left := a.queue[0], room-b.bytes
 		if p.ended {
@@ -175,7 +180,7 @@ func (a *appender) nextBatch(seg *openSegment) *batch {
 		} else {
 			a.pop()
 		}
-		p.copying.Add(1)
+		p.batches = append(p.batches, b)
 		b.parts = append(b.parts, p)
 		b.bytes += p.length
 	}
@@ -254,24 +259,11 @@ func metadataFailure(err error) error {
 	return err
 }
 
-// writeStripe succeeds only when every strip is durable.
-func (s *Store) writeStripe(ctx context.Context, b *batch) error {
-	seg, m := b.seg, s.session.Map()
-	g := newGrid(m, seg.segment, b.rows)
-	defer g.free()
-	g.fill(b.sources)
-	for _, p := range b.parts {
-		p.copying.Done()
-	}
-	g.encode()
-	paddingBytes.Add(float64(b.rows.count()*seg.rowBytes() - b.bytes))
-
+// sendStripe runs the ops that write b's strips.
+func (s *Store) sendStripe(ctx context.Context, m *cluster.Map, b *batch, ops []cluster.Op) error {
+	seg := b.seg
 	if !seg.writable(m) {
 		return errFenced
-	}
-	ops := make([]cluster.Op, len(seg.strips))
-	for i, st := range seg.strips {
-		ops[i] = st.write(m, seg.tier(), appending, b.rows.first, g.blocks(i, b.rows))
 	}
 	sent := time.Now()
 	err := s.doAll(ctx, m, ops)

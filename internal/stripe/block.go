@@ -30,7 +30,7 @@ const (
 	maxPerEnclosure = parityStrips
 
 	bufferBlock  = 512
-	checksumSize = 4
+	checksumSize = fabric.TrailerSize
 )
 
 func (t tier) String() string { return [tiers]string{"bulk", "buffer"}[t] }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"shoal/internal/pace"
@@ -88,7 +87,7 @@ type request struct {
 	missing int // bytes that are not yet durable
 	pieces  []Piece
 	held    []*openSegment // one for each piece
-	copying sync.WaitGroup // stripes that are reading data
+	batches []*batch       // that have been given any of data
 
 	ended bool
 	err   error
@@ -108,7 +107,7 @@ func (r *request) wait(ctx context.Context) (Written, error) {
 		r.end(context.Cause(ctx))
 		r.appender.mu.Unlock()
 	}
-	r.copying.Wait()
+	r.takeDataBack()
 	if r.err != nil {
 		for _, p := range r.pieces {
 			r.appender.store.release(p.Ref)

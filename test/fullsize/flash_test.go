@@ -71,8 +71,8 @@ func (f *flash) transfer(d drive, op *fabric.Op) time.Duration {
 	defer f.mu.Unlock()
 	length := op.ReadLength()
 	if len(op.Patches) > 0 {
-		length = len(op.Patches[0].Data)
-		f.write(f.checksumsFrom(d, op.Patches[0].Offset), op.Patches[0].Data)
+		length = op.Patches[0].DataLength()
+		f.write(f.checksumsFrom(d, op.Patches[0].Offset), op.Patches[0].CopyData())
 	} else {
 		f.read.Add(int64(length))
 		fill(f.checksumsFrom(d, op.Offset), append([][]byte{op.Into}, op.Scatter...))

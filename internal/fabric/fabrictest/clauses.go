@@ -23,6 +23,8 @@ var clauses = []struct {
 }{
 	{"ReadsWhatWasWritten", readsWhatWasWritten},
 	{"ScattersBulkReads", scattersBulkReads},
+	{"WritesLoans", writesLoans},
+	{"ALoanIsRecalledWithoutWaiting", aLoanIsRecalledWithoutWaiting},
 	{"PatchesApplyInOrder", patchesApplyInOrder},
 	{"CompareAndSwap", compareAndSwap},
 	{"OneWinnerAndWholeOps", oneWinnerAndWholeOps},

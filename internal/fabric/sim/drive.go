@@ -210,9 +210,12 @@ func (d *Drive) apply(op *fabric.Op) error {
 		return fabric.ErrNoSpace
 	}
 	for _, p := range op.Patches {
-		if p.Zeros != 0 {
+		switch {
+		case p.Zeros != 0:
 			s.zero(p.Offset, p.Zeros)
-		} else {
+		case p.Loan != nil:
+			s.write(p.Offset, p.CopyData())
+		default:
 			s.write(p.Offset, p.Data)
 		}
 	}
@@ -225,9 +228,10 @@ func (d *Drive) tear(op *fabric.Op) {
 		return
 	}
 	for _, p := range op.Patches {
-		for at := 0; at < len(p.Data); at += fabric.BulkBlock {
+		data := p.CopyData()
+		for at := 0; at < len(data); at += fabric.BulkBlock {
 			if d.world.random.IntN(2) == 0 {
-				d.spaces[fabric.Bulk].write(p.Offset+int64(at), p.Data[at:at+fabric.BulkBlock])
+				d.spaces[fabric.Bulk].write(p.Offset+int64(at), data[at:at+fabric.BulkBlock])
 			}
 		}
 	}
@@ -283,8 +287,11 @@ func wellFormed(op *fabric.Op, size int64) bool {
 	}
 	written := 0
 	for _, p := range op.Patches {
-		written += len(p.Data)
-		if !fits(p.Offset, int64(len(p.Data))+p.Zeros) || p.Zeros != 0 && (op.Space == fabric.Bulk || len(p.Data) > 0) {
+		written += p.DataLength()
+		if p.LendsWrongly(op.Space) {
+			return false
+		}
+		if !fits(p.Offset, int64(p.DataLength())+p.Zeros) || p.Zeros != 0 && (op.Space == fabric.Bulk || len(p.Data) > 0) {
 			return false
 		}
 	}

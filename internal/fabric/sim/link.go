@@ -262,7 +262,8 @@ func detach(op *fabric.Op) *fabric.Op {
 	c.Compare.Data = bytes.Clone(op.Compare.Data)
 	c.Patches = slices.Clone(op.Patches)
 	for i, p := range c.Patches {
-		c.Patches[i].Data = bytes.Clone(p.Data)
+		c.Patches[i].Data = p.CopyData()
+		c.Patches[i].Loan = nil
 	}
 	return &c
 }

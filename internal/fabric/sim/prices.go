@@ -94,7 +94,7 @@ func priorityOf(op *fabric.Op) priority {
 
 func patchBytes(op *fabric.Op) (bytes int) {
 	for _, p := range op.Patches {
-		bytes += len(p.Data)
+		bytes += p.DataLength()
 	}
 	return bytes
 }

@@ -53,7 +53,7 @@ func (s space) zero(offset, length int64) {
 
 // grows reports whether a patch needs a page that has not been written.
 func (s space) grows(p fabric.Patch) bool {
-	for at, end := p.Offset, p.Offset+int64(len(p.Data)); at < end; at += pageSize - at%pageSize {
+	for at, end := p.Offset, p.Offset+int64(p.DataLength()); at < end; at += pageSize - at%pageSize {
 		if s[at/pageSize] == nil {
 			return true
 		}

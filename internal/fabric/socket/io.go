@@ -102,35 +102,39 @@ func (s *Socket) Read(p []byte) (int, error) {
 	})
 }
 
-func (s *Socket) Write(p []byte) (int, error) {
-	if err := s.WriteVector([][]byte{p}); err != nil {
-		return 0, err
+func (s *Socket) Write(p []byte) (written int, _ error) {
+	write := func(fd uintptr) (int, syscall.Errno) {
+		return raw(unix.SYS_WRITE, fd, unsafe.Pointer(&p[written]), len(p)-written)
 	}
-	return len(p), nil
+	for written < len(p) {
+		n, err := s.send(write)
+		if err != nil {
+			return written, err
+		}
+		written += n
+	}
+	return written, nil
 }
 
-// WriteVector writes all the pieces, and uses up the slice that holds them.
-func (s *Socket) WriteVector(pieces [][]byte) error {
-	writev := func(fd uintptr) (int, syscall.Errno) {
-		return raw(unix.SYS_WRITEV, fd, unsafe.Pointer(&s.vector[0]), len(s.vector))
+// WriteVector writes length bytes, which show passes to use in pieces. It never waits inside
+// use, but calls show again afterwards. So the bytes may move while the peer is slow.
+func (s *Socket) WriteVector(length int, show func(use func(pieces [][]byte))) error {
+	written := 0
+	writev := func(fd uintptr) (n int, errno syscall.Errno) {
+		show(func(pieces [][]byte) {
+			s.vector = appendVector(s.vector[:0], pieces)
+			unsent := advance(s.vector, written)
+			n, errno = raw(unix.SYS_WRITEV, fd, unsafe.Pointer(&unsent[0]), min(len(unsent), maxVector))
+			clear(s.vector)
+		})
+		return n, errno
 	}
-	for len(pieces) > 0 {
-		s.vector = s.vector[:0]
-		for _, p := range pieces[:min(len(pieces), maxVector)] {
-			v := unix.Iovec{Base: unsafe.SliceData(p)}
-			v.SetLen(len(p))
-			s.vector = append(s.vector, v)
-		}
+	for written < length {
 		n, err := s.send(writev)
-		if clear(s.vector); err != nil {
+		if err != nil {
 			return err
 		}
-		for ; len(pieces) > 0 && n >= len(pieces[0]); pieces = pieces[1:] {
-			n -= len(pieces[0])
-		}
-		if n > 0 {
-			pieces[0] = pieces[0][n:]
-		}
+		written += n
 	}
 	return nil
 }

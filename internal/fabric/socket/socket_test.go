@@ -47,7 +47,10 @@ func TestRelayKeepsOrderWithAndWithoutPipes(t *testing.T) {
 			size := min(n, len(rest))
 			pieces, rest = append(pieces, rest[:size]), rest[size:]
 		}
-		go func() { sender.WriteVector(pieces); sender.Close() }()
+		go func() {
+			sender.WriteVector(len(want), func(use func([][]byte)) { use(pieces) })
+			sender.Close()
+		}()
 		go func() { Relay(out, in, func(float64) {}); out.Close() }()
 		if got, err := io.ReadAll(receiver); err != nil || !bytes.Equal(got, want) {
 			t.Fatalf("got %d bytes and %v", len(got), err)

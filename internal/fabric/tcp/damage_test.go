@@ -95,7 +95,7 @@ func TestAnOlderEnclosureIsSentNoDataSums(t *testing.T) {
 			var r wire.Request
 			for in := bufio.NewReader(conn); r.Decode(in, func(n int) []byte { return make([]byte, n) }) == nil; {
 				reply := wire.Reply{Tag: r.Tag}
-				if r.Verb == wire.DataSums || r.HasDataSum {
+				if r.Verb >= wire.DataSums || r.HasDataSum {
 					reply.Err = fabric.ErrInvalid
 				}
 				conn.Write(reply.Append(nil))

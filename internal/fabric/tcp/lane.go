@@ -153,9 +153,9 @@ func (ln *lane) converse() error {
 		return err
 	}
 	p.link.lastMet.Store(&server)
-	var hasDataSums bool
+	var forms wire.Forms
 	if ln.kind == bulkWriteLane || ln.kind == urgentLane { // No other carries a Bulk write.
-		if hasDataSums, err = wire.AskForDataSums(greeted); err != nil {
+		if forms, err = wire.AskForForms(greeted); err != nil {
 			return err
 		}
 	}
@@ -168,14 +168,14 @@ func (ln *lane) converse() error {
 	}
 	context.AfterFunc(p.ctx, ln.wakeSender)
 	var sender sync.WaitGroup
-	sender.Go(func() { p.fail(ln.send(conn, hasDataSums)) })
+	sender.Go(func() { p.fail(ln.send(conn, forms)) })
 	err = ln.receive(conn, bare)
 	p.fail(err)
 	sender.Wait()
 	return err
 }
 
-func (ln *lane) send(conn io.Writer, hasDataSums bool) error {
+func (ln *lane) send(conn io.Writer, forms wire.Forms) error {
 	var (
 		calls []call
 		batch wire.Batch
@@ -203,7 +203,7 @@ func (ln *lane) send(conn io.Writer, hasDataSums bool) error {
 		}
 		tags = ln.sent.reserve(tags[:0], len(calls))
 		for rest, tags := calls, tags; len(rest) > 0; {
-			n := encode(&batch, rest, tags, hasDataSums)
+			n := encode(&batch, rest, tags, forms)
 			ln.sent.enter(rest[:n], tags)
 			rest, tags = rest[n:], tags[n:]
 
@@ -228,12 +228,12 @@ func (ln *lane) send(conn io.Writer, hasDataSums bool) error {
 
 // encode adds calls to batch, each with its tag, until it is full, and
 // returns how many it took.
-func encode(batch *wire.Batch, calls []call, tags []uint32, hasDataSums bool) (n int) {
+func encode(batch *wire.Batch, calls []call, tags []uint32, forms wire.Forms) (n int) {
 	var counts [len(opsByVerb)]int
 	for ; n < len(calls) && batch.Len() < maxBatch; n++ {
 		r := wire.RequestFor(calls[n].op)
 		r.Tag = tags[n]
-		r.HasDataSum = hasDataSums && r.Space == fabric.Bulk && len(r.Patches) > 0
+		forms.Apply(&r)
 		batch.AddRequest(&r)
 		counts[min(int(r.Verb), len(counts)-1)]++
 	}

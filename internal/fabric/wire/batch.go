@@ -3,6 +3,9 @@ package wire
 import (
 	"io"
 	"net"
+
+	"shoal/internal/bufpool"
+	"shoal/internal/fabric"
 )
 
 const (
@@ -14,9 +17,10 @@ const (
 
 // A Batch gathers frames to be sent with one system call.
 type Batch struct {
-	bytes    []byte
-	loans    []loan
-	borrowed int // bytes in loans
+	bytes     []byte
+	loans     []loan
+	borrowed  int  // bytes in loans
+	hasBlocks bool // in any loan
 
 	vector, unsent net.Buffers // scratch for Flush
 }
@@ -25,6 +29,9 @@ type Batch struct {
 type loan struct {
 	at   int
 	data []byte
+	// blocks, if not nil, takes the place of data.
+	blocks     *fabric.Loan
+	omitsZeros bool
 }
 
 func (b *Batch) add(data []byte) (borrowed bool) {
@@ -32,33 +39,80 @@ func (b *Batch) add(data []byte) (borrowed bool) {
 		b.bytes = append(b.bytes, data...)
 		return false
 	}
-	b.loans = append(b.loans, loan{len(b.bytes), data})
+	b.loans = append(b.loans, loan{at: len(b.bytes), data: data})
 	b.borrowed += len(data)
 	return true
+}
+
+// addLoan leaves out the zeros of blocks, if only fewer bytes than it has are to be sent.
+func (b *Batch) addLoan(blocks *fabric.Loan, sent int) {
+	b.loans = append(b.loans, loan{at: len(b.bytes), blocks: blocks, omitsZeros: sent < blocks.Len()})
+	b.borrowed += sent
+	b.hasBlocks = true
 }
 
 // Len returns the number of bytes waiting.
 func (b *Batch) Len() int { return len(b.bytes) + b.borrowed }
 
 // Flush writes the batch to w and empties it, whether or not that succeeds.
-func (b *Batch) Flush(w io.Writer) error {
+func (b *Batch) Flush(w io.Writer) (err error) {
 	defer b.reset()
 	if len(b.loans) == 0 {
 		_, err := w.Write(b.bytes)
 		return err
 	}
+	if v, ok := w.(vectorWriter); ok {
+		return v.WriteVector(b.Len(), b.show)
+	}
+	if b.hasBlocks {
+		return b.flushCopy(w)
+	}
+	b.show(func(pieces [][]byte) {
+		b.unsent = pieces
+		_, err = b.unsent.WriteTo(w)
+	})
+	return err
+}
+
+// A vectorWriter needs its bytes only while it does not wait: see socket.Socket.
+type vectorWriter interface {
+	WriteVector(length int, show func(use func(pieces [][]byte))) error
+}
+
+// flushCopy is for a writer that keeps its bytes while it waits, as TLS does.
+func (b *Batch) flushCopy(w io.Writer) error {
+	copied := bufpool.Borrow(b.Len())
+	defer bufpool.Recycle(copied)
+	b.show(func(pieces [][]byte) {
+		room := *copied
+		for _, piece := range pieces {
+			room = room[copy(room, piece):]
+		}
+	})
+	_, err := w.Write(*copied)
+	return err
+}
+
+// show calls use with all the batch's bytes. No fabric.Loan can be recalled meanwhile.
+func (b *Batch) show(use func(pieces [][]byte)) {
+	b.vector = b.vector[:0]
 	from := 0
 	for _, l := range b.loans {
 		b.vector = append(b.vector, b.bytes[from:l.at], l.data)
 		from = l.at
+		if l.blocks == nil {
+			continue
+		}
+		l.blocks.Lock()
+		defer l.blocks.Unlock()
+		for piece := range l.blocks.Pieces {
+			if !l.omitsZeros || !fabric.IsZeros(piece) {
+				b.vector = append(b.vector, piece)
+			}
+		}
 	}
 	b.vector = append(b.vector, b.bytes[from:])
-	if v, ok := w.(interface{ WriteVector([][]byte) error }); ok {
-		return v.WriteVector(b.vector)
-	}
-	b.unsent = b.vector
-	_, err := b.unsent.WriteTo(w)
-	return err
+	use(b.vector)
 }
 
 // Offer hands the batch, unless it has borrowed anything, to a write that does

@@ -4,7 +4,7 @@
 // Numbers are little-endian and checksums are CRC-32C. A header has a checksum
 // of its own, so that a damaged length is never believed. The body's leaves out
 // Bulk bytes. Those that are read need none, since their users check them end to end.
-// But nobody reads a write before its ack, so that has a data sum: see AskForDataSums.
+// But nobody reads a write before its ack, so that has a data sum: see Forms.
 //
 // A request:
 //
@@ -18,6 +18,8 @@
 //	    for a Bulk write, optionally: data sum (8), only the top bit (8); this counts as a patch
 //	    the patches' data
 //
+// A Bulk write has one patch, which sparse.go may cut into several.
+//
 // A reply:
 //
 //	 0  header sum  body sum    tag         length (3), status (1)
@@ -29,6 +31,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"iter"
 	"slices"
 
 	"shoal/internal/crc32c"
@@ -37,10 +40,11 @@ import (
 
 // Verbs that the enclosure answers without touching a drive.
 const (
-	Ping     fabric.Verb = 0x80 + iota // answered with nothing
-	Probe                              // answered with a report
-	Describe                           // answered with a fabric.Description
-	DataSums                           // answered with nothing, by an enclosure that checks them
+	Ping         fabric.Verb = 0x80 + iota // answered with nothing
+	Probe                                  // answered with a report
+	Describe                               // answered with a fabric.Description
+	DataSums                               // answered with nothing, by an enclosure that checks them
+	SparseWrites                           // answered with nothing, by one that also takes those
 )
 
 const (
@@ -76,6 +80,8 @@ type Request struct {
 	Length  int
 	// HasDataSum is for Bulk writes. Only an enclosure that has answered DataSums can take one.
 	HasDataSum bool
+	// MayBeSparse lets a Bulk write that has a data sum leave out the zeros of its loan.
+	MayBeSparse bool
 
 	table []byte // backs Compare.Data after Decode
 }
@@ -100,14 +106,14 @@ func Extent(p fabric.Patch) int64 {
 	if p.Zeros != 0 {
 		return p.Zeros
 	}
-	return int64(len(p.Data))
+	return int64(p.DataLength())
 }
 
 // DataLength returns the number of bytes that the patches carry.
 func (r *Request) DataLength() (n int) {
 	for _, p := range r.Patches {
 		if p.Zeros == 0 {
-			n += len(p.Data)
+			n += p.DataLength()
 		}
 	}
 	return n
@@ -123,7 +129,7 @@ func (r *Request) Valid(size int64) bool {
 		return false
 	}
 	for _, p := range r.Patches {
-		if !inside(p.Offset, Extent(p)) {
+		if !inside(p.Offset, Extent(p)) || p.LendsWrongly(r.Space) {
 			return false
 		}
 	}
@@ -131,8 +137,8 @@ func (r *Request) Valid(size int64) bool {
 		return r.DataLength() <= fabric.MaxFastWrite
 	}
 	p := r.Patches[0]
-	return len(r.Patches) == 1 && p.Zeros == 0 && len(p.Data) <= fabric.MaxTransfer &&
-		p.Offset%fabric.BulkBlock == 0 && len(p.Data)%fabric.BulkBlock == 0
+	return len(r.Patches) == 1 && p.Zeros == 0 && p.DataLength() <= fabric.MaxTransfer &&
+		p.Offset%fabric.BulkBlock == 0 && p.DataLength()%fabric.BulkBlock == 0
 }
 
 // AddRequest appends r, whose data must stay unchanged until b is flushed.
@@ -140,37 +146,35 @@ func (b *Batch) AddRequest(r *Request) {
 	start := len(b.bytes)
 	b.bytes = append(b.bytes, make([]byte, requestHeaderSize)...)
 	b.bytes = append(b.bytes, r.Compare.Data...)
+	tableStart, dataLength := len(b.bytes), r.DataLength()
 	for _, p := range r.Patches {
-		length := uint64(Extent(p))
-		if p.Zeros != 0 {
-			length |= zerosBit
+		if r.MayBeSparse && p.Loan != nil {
+			b.bytes, dataLength = appendRuns(b.bytes, p)
+		} else {
+			b.bytes = tableEntry{p.Offset, Extent(p), p.Zeros != 0}.append(b.bytes)
 		}
-		b.bytes = le.AppendUint64(le.AppendUint64(b.bytes, uint64(p.Offset)), length)
 	}
-	patchCount := len(r.Patches)
 	if r.HasDataSum {
-		var dataSum uint32
-		for _, p := range r.Patches {
-			dataSum = checksum(dataSum, p.Data)
-		}
-		b.bytes = le.AppendUint64(le.AppendUint64(b.bytes, uint64(dataSum)), zerosBit)
-		patchCount++
+		b.bytes = tableEntry{offset: int64(dataSumOf(r.Patches[0])), isZeros: true}.append(b.bytes)
 	}
+	patchCount := (len(b.bytes) - tableStart) / patchHeaderSize
 	sum := checksum(0, b.bytes[start+requestHeaderSize:])
 	for _, p := range r.Patches {
-		if p.Zeros != 0 {
-			continue
+		switch {
+		case p.Loan != nil:
+			b.addLoan(p.Loan, dataLength)
+		case p.Zeros == 0:
+			if r.Space == fabric.Fast {
+				sum = checksum(sum, p.Data)
+			}
+			b.add(p.Data)
 		}
-		if r.Space == fabric.Fast {
-			sum = checksum(sum, p.Data)
-		}
-		b.add(p.Data)
 	}
 
 	h := b.bytes[start : start+requestHeaderSize]
 	le.PutUint32(h[4:], sum)
 	le.PutUint32(h[8:], r.Tag)
-	le.PutUint32(h[12:], uint32(r.DataLength()))
+	le.PutUint32(h[12:], uint32(dataLength))
 	h[16], h[17], h[18] = byte(r.Verb), r.Slot, byte(r.Space)
 	if r.Urgent {
 		h[19] = 1
@@ -184,6 +188,38 @@ func (b *Batch) AddRequest(r *Request) {
 	le.PutUint32(h[60:], uint32(patchCount))
 	le.PutUint64(h[64:], r.Owner)
 	le.PutUint32(h, checksum(0, h[4:]))
+}
+
+func dataSumOf(p fabric.Patch) uint32 {
+	if p.Loan != nil {
+		return p.Loan.Sum()
+	}
+	return checksum(0, p.Data)
+}
+
+// A tableEntry describes a patch.
+type tableEntry struct {
+	offset, length int64
+	isZeros        bool
+}
+
+func (e tableEntry) append(table []byte) []byte {
+	length := uint64(e.length)
+	if e.isZeros {
+		length |= zerosBit
+	}
+	return le.AppendUint64(le.AppendUint64(table, uint64(e.offset)), length)
+}
+
+func entries(table []byte) iter.Seq[tableEntry] {
+	return func(yield func(tableEntry) bool) {
+		for e := range slices.Chunk(table, patchHeaderSize) {
+			length := le.Uint64(e[8:])
+			if !yield(tableEntry{int64(le.Uint64(e)), int64(length &^ zerosBit), length&zerosBit != 0}) {
+				return
+			}
+		}
+	}
 }
 
 // Decode reads the next request into r, reusing r's memory. The patches' data
@@ -209,27 +245,22 @@ func (r *Request) Decode(in *bufio.Reader, alloc func(n int) []byte) error {
 	if _, err := io.ReadFull(in, r.table); err != nil {
 		return err
 	}
-	sum := checksum(0, r.table)
-	var data []byte
-	if dataLength > 0 {
-		data = alloc(dataLength)
-		if _, err := io.ReadFull(in, data); err != nil {
-			return err
-		}
-		if r.Space == fabric.Fast {
-			sum = checksum(sum, data)
-		}
-	}
-	if sum != wantSum || !accountsFor(r.table[compareLength:], dataLength) {
-		return ErrCorrupt
-	}
 	r.Compare.Data = r.table[:compareLength]
 	patches, dataSum, hasDataSum := cutDataSum(r.table[compareLength:])
-	if hasDataSum && dataSum != checksum(0, data) {
+	r.HasDataSum = hasDataSum
+	sum := checksum(0, r.table)
+	if !accountsFor(patches, dataLength) || r.Space != fabric.Fast && sum != wantSum {
 		return ErrCorrupt
 	}
-	r.HasDataSum = hasDataSum
-	r.decodePatches(patches, data)
+	data, err := r.readPatches(in, patches, dataLength, alloc)
+	switch {
+	case err != nil:
+		return err
+	case r.Space == fabric.Fast && checksum(sum, data) != wantSum:
+		return ErrCorrupt
+	case hasDataSum && checksum(0, data) != dataSum:
+		return ErrCorrupt
+	}
 	return nil
 }
 
@@ -241,21 +272,6 @@ func cutDataSum(table []byte) (patches []byte, sum uint32, found bool) {
 		return table, 0, false
 	}
 	return table[:last], le.Uint32(table[last:]), true
-}
-
-// AskForDataSums reports whether the enclosure behind a new connection checks data sums. One
-// of version 4 does not. A connection never outlives its enclosure, so the answer stays true.
-func AskForDataSums(conn io.ReadWriter) (bool, error) {
-	var b Batch
-	b.AddRequest(&Request{Verb: DataSums})
-	if err := b.Flush(conn); err != nil {
-		return false, err
-	}
-	reply, err := DecodeReply(bufio.NewReaderSize(conn, ReplyHeaderSize))
-	if err == nil && reply.Length > 0 {
-		err = ErrCorrupt
-	}
-	return err == nil && reply.Err == nil, err
 }
 
 // requestLengths reports false if the header asks for more than any request may.
@@ -283,17 +299,31 @@ func accountsFor(table []byte, data int) bool {
 	return data == 0
 }
 
-func (r *Request) decodePatches(table, data []byte) {
+// readPatches sets r.Patches, and returns the memory that holds their data.
+func (r *Request) readPatches(in *bufio.Reader, table []byte, dataLength int, alloc func(n int) []byte) (data []byte, _ error) {
 	r.Patches = r.Patches[:0]
-	for ; len(table) > 0; table = table[patchHeaderSize:] {
-		p := fabric.Patch{Offset: int64(le.Uint64(table))}
-		if length := le.Uint64(table[8:]); length&zerosBit != 0 {
-			p.Zeros = int64(length &^ zerosBit)
+	if isSparse := r.HasDataSum && len(table) > patchHeaderSize; isSparse {
+		whole, err := readRuns(in, table, alloc)
+		r.Patches = append(r.Patches, whole)
+		return whole.Data, err
+	}
+	if dataLength > 0 {
+		data = alloc(dataLength)
+		if _, err := io.ReadFull(in, data); err != nil {
+			return nil, err
+		}
+	}
+	rest := data
+	for e := range entries(table) {
+		p := fabric.Patch{Offset: e.offset}
+		if e.isZeros {
+			p.Zeros = e.length
 		} else {
-			p.Data, data = data[:length], data[length:]
+			p.Data, rest = rest[:e.length], rest[e.length:]
 		}
 		r.Patches = append(r.Patches, p)
 	}
+	return data, nil
 }
 
 // takeHeader returns a checked header, which is good until in is next read.
