@@ -1,6 +1,7 @@
 package arrival
 
 import (
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -52,21 +53,25 @@ func (c *Conn) PeerClosed() bool {
 		c.mu.Lock()
 		wait := c.burst.untilComplete()
 		c.mu.Unlock()
-		if wait > time.Millisecond { // a shorter sleep would be rounded up to this
+		// A wait inside the system call would keep this thread's processor from all the other calls.
+		switch {
+		case wait <= 0:
+			return c.hasClosed()
+		case wait <= longestYield:
+			runtime.Gosched()
+		default:
 			time.Sleep(wait)
-		} else if closed := c.closesWithin(max(wait, 0)); closed || wait <= 0 {
-			return closed
 		}
 	}
 }
 
-func (c *Conn) closesWithin(wait time.Duration) (closed bool) {
+// An idle process sleeps for a millisecond at least. A wait of up to longestYield yields instead.
+const longestYield = 200 * time.Microsecond
+
+func (c *Conn) hasClosed() (closed bool) {
 	err := c.raw.Control(func(fd uintptr) {
-		events, timeout := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, unix.NsecToTimespec(int64(wait))
-		for err := error(unix.EINTR); err == unix.EINTR; {
-			_, err = unix.Ppoll(events, &timeout, nil)
-		}
-		closed = events[0].Revents != 0
+		events := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
+		closed = poll(events) == nil && events[0].Revents != 0
 	})
 	return closed || err != nil
 }
