@@ -18,8 +18,6 @@ const (
 	// A refusal is remembered for longer than the 5 s after which Linux repeats a call.
 	refusalMemory = 30 * time.Second
 	maxRefusals   = 4096
-	// Unless a fault has left a backlog, doubts about a connection's dates end well within longestDoubt.
-	longestDoubt = 15 * time.Second
 
 	// A kernel that has been made to reconnect for this long, for one call, is told to sleep instead.
 	maxHurrying = 5 * time.Second
@@ -70,11 +68,6 @@ func (all *refusals) take(c *rpc.Call, args []byte, within time.Duration) (first
 	return firstReceived
 }
 
-// needsNewConnection reports whether the repetition of a call that is too old would look as old on this one.
-func (r *request) needsNewConnection() bool {
-	return r.InDoubt && r.Received.Sub(r.Arrived) > longestDoubt
-}
-
 // serveMindingAge serves a call, and sees to it that one which is refused for its age can get through later.
 func (r *request) serveMindingAge(p *procedure, ino fs.Ino, args []byte) error {
 	if p.name != "" && p.effect != reads {
@@ -93,8 +86,8 @@ func (r *request) serveMindingAge(p *procedure, ino fs.Ino, args []byte) error {
 	if !errors.Is(err, fs.ErrTooOld) {
 		return err
 	}
-	if r.needsNewConnection() {
-		return rpc.ErrReconnect
+	if r.InDoubt {
+		return rpc.ErrReconnect // On this connection, its repetition would look as old.
 	}
 	if isRename {
 		r.refusedRenames.note(r.Call, args, cmp.Or(r.caller.InsistsSince, r.Received))

@@ -148,7 +148,7 @@ func (s *Server) serveNLM(ctx context.Context, c *rpc.Call) error {
 		r.logLockFailure(nlmNames[c.Procedure], err)
 		var isKnown bool
 		status, isKnown = nlmStatusOf(err)
-		if errors.Is(err, fs.ErrTooOld) && r.needsNewConnection() {
+		if errors.Is(err, fs.ErrTooOld) && r.InDoubt {
 			return rpc.ErrReconnect
 		}
 		// Linux does not repeat a CANCEL that is told to try later. It does if the connection drops.

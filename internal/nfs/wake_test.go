@@ -53,14 +53,14 @@ func TestACallIsDatedByItsConnection(t *testing.T) {
 }
 
 // The fault tests excuse these closes on a busy machine, so they would not notice needless ones.
-func TestOnlyALongDoubtCostsARefusedCallItsConnection(t *testing.T) {
+func TestOnlyADoubtCostsARefusedCallItsConnection(t *testing.T) {
 	for _, c := range []struct {
 		isInDoubt bool
 		age       time.Duration
 		isClosed  bool
 	}{
 		{false, time.Minute, false},
-		{true, 14 * time.Second, false},
+		{true, time.Second, true},
 		{true, 16 * time.Second, true},
 	} {
 		now := time.Now()

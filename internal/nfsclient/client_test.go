@@ -20,17 +20,23 @@ import (
 type peer struct{ net.Conn }
 
 // serve runs script for the first connection, and refuses any other.
-func serve(t *testing.T, script func(peer)) (addr string) {
+func serve(t *testing.T, scripts ...func(peer)) (addr string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
 	go func() {
-		if conn, err := listener.Accept(); err == nil {
-			listener.Close()
-			defer conn.Close()
+		for i, script := range scripts {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			if i == len(scripts)-1 {
+				listener.Close()
+			}
 			script(peer{conn})
+			conn.Close()
 		}
 	}()
 	return listener.Addr().String()
@@ -174,6 +180,21 @@ func TestFailoverRetransmitsTheSameBytes(t *testing.T) {
 	for range 3 {
 		if again := <-seen; !bytes.Equal(again, first) || !bytes.HasSuffix(again, []byte("abc\x00")) {
 			t.Errorf("sent %x, and then %x", first, again)
+		}
+	}
+}
+
+func TestFailoverStaysWithAServerThatClosesAnIdleConnection(t *testing.T) {
+	answerOnce := func(p peer) { p.reply(p.receive(), nil) }
+	addr := serve(t, answerOnce, answerOnce)
+	transport := NewFailover([]string{addr, serve(t, func(peer) {})}, failover.Policy{})
+	defer transport.Close()
+	for range 2 {
+		if err := (Client{Transport: transport}).Null(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		for transport.conn.Err() == nil {
+			time.Sleep(time.Millisecond)
 		}
 	}
 }

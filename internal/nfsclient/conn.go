@@ -24,6 +24,9 @@ import (
 // were in flight on it is unknown.
 var ErrBroken = errors.New("connection broken")
 
+// errClosedWhileIdle is no failure of the server, which may close a connection that owes no reply.
+var errClosedWhileIdle = fmt.Errorf("closed while idle: %w", io.EOF)
+
 // ErrUnwanted is a cause with which a call's context may end. A reply that has begun
 // is then still waited for, since only breaking the connection could stop it.
 var ErrUnwanted = errors.New("nobody waits for the answer")
@@ -343,6 +346,9 @@ func (c *Conn) fail(cause error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.broken == nil {
+		if errors.Is(cause, io.EOF) && c.owed == 0 {
+			cause = errClosedWhileIdle
+		}
 		c.broken = fmt.Errorf("%w: %v: %w", ErrBroken, c.socket.RemoteAddr(), cause)
 		c.socket.Close()
 		for _, w := range c.pending {

@@ -55,6 +55,9 @@ func (f *Failover) connect(ctx context.Context) (conn *Conn, err error) {
 	if f.closed {
 		return nil, net.ErrClosed
 	}
+	if f.conn != nil && errors.Is(f.conn.Err(), errClosedWhileIdle) {
+		f.conn = nil
+	}
 	if f.conn == nil {
 		if f.conn, err = DialConn(ctx, f.addrs[f.current], f.policy.Timeout); err != nil {
 			f.advance()

@@ -18,6 +18,8 @@ const (
 	verifierDates = 0x53484431 // "SHD1", whose last byte is the version
 	readingSize   = 8
 
+	// dateError is txn.ClockError: how far ahead the front-end may be that has told a client the time.
+	dateError = 100 * time.Millisecond
 	// oldestDate keeps the age of any date within a time.Duration.
 	oldestDate = 24 * time.Hour
 )
@@ -49,6 +51,14 @@ func (s *Server) heedDates(c *Call) {
 	if sent != 0 && local(sent).Before(c.Arrived) {
 		c.WasDelayed = c.Arrived.Sub(local(sent)) > arrival.AbandonedAfter
 		c.Arrived = local(sent)
+	}
+	// The connection's date is only a bound for whatever a fault may have held. This call says when it was sent.
+	if sent != 0 && c.InDoubt && int64(sent) <= now.Add(dateError).UnixNano() {
+		c.InDoubt = false
+		c.WasDelayed = c.Received.Sub(local(sent)) > arrival.AbandonedAfter
+		if earliest := local(sent).Add(-dateError); earliest.After(c.Arrived) {
+			c.Arrived = earliest
+		}
 	}
 	if firstSent != 0 {
 		c.FirstSent = local(firstSent)
