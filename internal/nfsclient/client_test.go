@@ -19,7 +19,7 @@ import (
 // A peer is the server's end of a connection, driven by a test.
 type peer struct{ net.Conn }
 
-// serve runs script for the first connection, and refuses any other.
+// serve runs each script for one connection, and refuses any more.
 func serve(t *testing.T, scripts ...func(peer)) (addr string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
+	"shoal/internal/fabric/sim"
 	"shoal/internal/txn"
 	"shoal/test/stack"
 )
@@ -374,6 +375,41 @@ func TestAVersionBeyondAFenceIsFound(t *testing.T) {
 		w.Must(errors.Join(err, writer.change(contents{"va": ""}), writer.Cut(w.Context(), fence)))
 		expectContents(w, then, reader, contents{"va": "old", "vb": "old"})
 	})
+}
+
+// The cleaner would free the bytes of a value that it had found neither in the record nor among its versions.
+func TestAValueThatBecomesAVersionDuringASurveyIsFound(t *testing.T) {
+	for step, pause := range stack.EveryPause() {
+		withHistory(t, func(w *stack.World, writer, surveyor *frontend) {
+			w.Must(errors.Join(writer.Cut(w.Context(), []byte("vb")), writer.change(contents{"va": "old"})))
+			time.Sleep(time.Second) // The split has been posted.
+			// This leaves an intent on the record that it only reads.
+			reading := stack.Interrupt(writer.host, writer.host.PauseAfter(nthWrite(3)), func() error {
+				return writer.Run(w.Context(), func(tx *txn.Tx) error {
+					tx.Put([]byte("vb"), tx.Get([]byte("va")))
+					return nil
+				})
+			})
+			isFound := false
+			surveying := pause(surveyor.host, func() error {
+				return surveyor.SettleVersions(w.Context(), []byte("va"), []byte("vb"), func(v txn.Version) bool {
+					isFound = string(v.Value) == "old"
+					return !isFound
+				})
+			})
+			w.Must(reading.Wake())
+			mustCut(w, writer)
+			w.Must(errors.Join(writer.change(contents{"va": "new"}), surveying.Wake()))
+			if !isFound {
+				w.Errorf("paused at step %d, it missed the value", step)
+			}
+		})
+	}
+}
+
+func nthWrite(n int) sim.Match {
+	nth := sim.Nth(n)
+	return func(enclosure int, op *fabric.Op) bool { return isWrite(op) && nth(enclosure, op) }
 }
 
 func (f *frontend) versions(w *stack.World) (all []txn.Version) {

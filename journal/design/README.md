@@ -59,6 +59,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [lingering-files](lingering-files.md) | An open file outlives its name, and an open still costs nothing |
 | [lanes](lanes.md) | Spreading creates, against the cost of a listing |
 | [dating-requests](dating-requests.md) | How a front-end that wakes knows that a request is old |
+| [versions](versions.md) | Where a record's old value is kept for snapshots, and how it is read |
 | [commit-wait](commit-wait.md) | Why a request is dated by the latest that the time can be, and waits before its ack |
 | [head-starts](head-starts.md) | How a request that keeps being overtaken gets through, and what a refusal costs each client |
 | [s3-attempts](s3-attempts.md) | An SDK's retry voids its earlier attempts, with no clock |
