@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/dustin/go-humanize"
@@ -59,12 +58,9 @@ type duReport struct {
 }
 
 func measurePath(ctx context.Context, files *fs.FS, path string) (report duReport, _ error) {
-	found, err := files.FindAcross(ctx, fs.Caller{}, fs.Root, path)
+	found, err := findFiles(ctx, files, path)
 	if err != nil {
 		return report, err
-	}
-	if !found.Realm.IsLive() && found.Realm.Snapshot == 0 {
-		return report, errors.New("name one of its snapshots, or see 'shoal snapshot list'")
 	}
 	err = files.In(ctx, found.Realm, func(ctx context.Context) (err error) {
 		report.Usage, err = files.DiskUsage(ctx, found.Ino)

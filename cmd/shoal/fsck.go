@@ -124,7 +124,7 @@ func oversee(ctx context.Context, c *fsck.Checker, monitor *admin.Monitor, patie
 func printReport(r fsck.Report) {
 	fmt.Printf("%s: %d files, %d directories, %d bytes, %d metadata pages\n", r.Verdict, r.Files, r.Directories, r.Bytes, r.Pages)
 	if r.Versions > 0 {
-		fmt.Printf("%d old versions of records are kept for snapshots\n", r.Versions)
+		fmt.Printf("%d old versions of records are kept for snapshots and clones\n", r.Versions)
 	}
 	if r.Lingering > 0 {
 		fmt.Printf("%d deleted files (%d bytes) will be freed once no native mount has them open\n", r.Lingering, r.LingeringBytes)

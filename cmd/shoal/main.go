@@ -68,6 +68,7 @@ func newRootCommand() *cobra.Command {
 		newRmCommand(),
 		newTrashCommand(),
 		newSnapshotCommand(),
+		newCloneCommand(),
 		newAddressCommand(),
 		newLocksCommand(),
 		newGrowCommand(),

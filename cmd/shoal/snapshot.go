@@ -150,3 +150,12 @@ func (t *target) withProject(cmd *cobra.Command, as role, arg string, do func(co
 		return explainPath(top, err)
 	})
 }
+
+// findFiles finds a file or a tree, which may be in a snapshot.
+func findFiles(ctx context.Context, files *fs.FS, path string) (fs.Located, error) {
+	found, err := files.FindAcross(ctx, fs.Caller{}, fs.Root, path)
+	if err == nil && !found.Realm.IsLive() && found.Realm.Snapshot == 0 {
+		err = errors.New("name one of its snapshots; see 'shoal snapshot list'")
+	}
+	return found, err
+}

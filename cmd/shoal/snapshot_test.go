@@ -34,6 +34,11 @@ func TestSnapshotCommands(t *testing.T) {
 	o.must(err)
 	o.verify()
 
+	o.refused("--replace", "clone", "/corpus/.snapshot/v1/striped", "/corpus/striped")
+	o.refused("cannot be changed", "clone", "/corpus/striped", "/corpus/.snapshot/v1/new")
+	o.refused("name one of", "clone", "/corpus/.snapshot", "/all")
+	o.run("clone", "--replace", "/corpus/.snapshot/v1/striped", "/corpus/striped")
+
 	if list := o.run("snapshot", "list", "/corpus"); !strings.Contains(list, "v1") {
 		t.Errorf("snapshot list: %s", list)
 	}
@@ -46,4 +51,5 @@ func TestSnapshotCommands(t *testing.T) {
 	if _, err := s3.Get(ctx, "corpus", ".snapshot/v1/striped"); s3client.CodeOf(err) != "NoSuchKey" {
 		t.Errorf("a GET in a deleted snapshot gets %v", err)
 	}
+	o.verify()
 }

@@ -99,11 +99,8 @@ func (f *FS) mapRest(ctx context.Context, m *mapping, limit int) error {
 	if err != nil {
 		return err
 	}
-	base, err := f.baseExtents(ctx, &m.Inode, m.from, m.to)
-	if err != nil {
-		return err
-	}
-	// A missing chunk is a hole only if nothing has been removing them.
+	base, baseErr := f.baseExtents(ctx, &m.Inode, m.from, m.to)
+	// A missing chunk is a hole, and a missing source is damage, only if nothing has been removing them.
 	current, err := f.readInode(ctx, m.Ino)
 	if errors.Is(err, ErrStale) || err == nil && !schema.NotTruncatedSince(&m.Inode, &current) {
 		return errTruncated
@@ -113,7 +110,7 @@ func (f *FS) mapRest(ctx context.Context, m *mapping, limit int) error {
 	}
 	m.Extents = base.Overlay(own)
 	m.unscanned, m.lacksBase = false, false
-	return err
+	return cmp.Or(baseErr, err)
 }
 
 var errManyExtents = errors.New("the range has too many extents")
@@ -139,7 +136,7 @@ func (f *FS) scanExtents(ctx context.Context, ino Ino, from, to int64, limit int
 	return backwards, translate(err)
 }
 
-// baseExtents looks up a range in the parts that an object was completed from.
+// baseExtents looks up a range in the parts that an object was completed from, or in the source of a clone.
 func (f *FS) baseExtents(ctx context.Context, n *schema.Inode, from, to int64) (schema.Extents, error) {
 	if to = min(to, n.BaseSize); from >= to {
 		return nil, nil
@@ -147,19 +144,16 @@ func (f *FS) baseExtents(ctx context.Context, n *schema.Inode, from, to int64) (
 	var lookups errgroup.Group
 	lookups.SetLimit(maxFills)
 	var lists []*schema.Extents
-	_, last := n.Ino.Span(schema.LayoutRecord)
-	err := f.db.Scan(ctx, n.Ino.Numbered(schema.LayoutRecord, uint64(from+1)), last, func(key, value []byte) bool {
-		p, end, list := decodePart(value), int64(schema.KeyNumber(key)), new(schema.Extents)
-		start := end - p.Size
+	err := f.scanLayout(ctx, n.Ino, from, to, func(p Part, start int64) {
+		list := new(schema.Extents)
 		lists = append(lists, list)
 		lookups.Go(func() (err error) {
-			*list, err = f.scanExtents(ctx, p.Ino, max(0, from-start), min(to, end)-start, unlimited)
+			*list, err = f.extentsOfPart(ctx, p, max(0, from-start), min(to-start, p.Size))
 			for i := range *list {
 				(*list)[i].Offset += start
 			}
 			return err
 		})
-		return end < to
 	})
 	if err = cmp.Or(err, lookups.Wait()); err != nil {
 		return nil, translate(err)
@@ -169,6 +163,16 @@ func (f *FS) baseExtents(ctx context.Context, n *schema.Inode, from, to int64) (
 		all = append(all, *list...)
 	}
 	return all, nil
+}
+
+// scanLayout visits the parts of a file's base that lie in [from, to), with the offset at which each starts.
+func (f *FS) scanLayout(ctx context.Context, ino Ino, from, to int64, visit func(p Part, start int64)) error {
+	_, last := ino.Span(schema.LayoutRecord)
+	return f.db.Scan(ctx, ino.Numbered(schema.LayoutRecord, uint64(from+1)), last, func(key, value []byte) bool {
+		p, end := decodePart(value), int64(schema.KeyNumber(key))
+		visit(p, end-p.Size)
+		return end < to
+	})
 }
 
 // fill reads into what list has from offset on, and zeros where it has nothing.
@@ -245,7 +249,7 @@ func (f *FS) Read(ctx context.Context, c Caller, ino Ino, offset int64, into []b
 // moved or cut in between, it starts again.
 func (f *FS) readMapped(ctx context.Context, m *mapping, into []byte, fill filler, body func(*txn.Tx) error) error {
 	var gone schema.Extents
-	mayHaveOldRefs := !realmOf(ctx).IsLive()
+	isAfresh := false
 	for {
 		err := f.run(ctx, body)
 		if err == nil {
@@ -254,10 +258,12 @@ func (f *FS) readMapped(ctx context.Context, m *mapping, into []byte, fill fille
 		if err == nil {
 			err = fill(ctx, m.Extents, m.from, into[:m.to-m.from])
 		}
+		// What is read as of a cut comes from hints, which do not learn that the cleaner has moved the bytes.
+		mayHaveOldRefs := !isAfresh && (m.BaseSize > 0 || !realmOf(ctx).IsLive())
 		switch {
 		case errors.Is(err, errTruncated):
 		case mayHaveOldRefs && (errors.Is(err, stripe.ErrGone) || errors.Is(err, ErrDamaged)):
-			ctx, mayHaveOldRefs = txn.Afresh(ctx), false
+			ctx, isAfresh = txn.Afresh(ctx), true
 		case !errors.Is(err, stripe.ErrGone):
 			return err
 		case slices.EqualFunc(gone, m.Extents, func(a, b schema.Extent) bool { return a.Ref == b.Ref }):

@@ -396,6 +396,7 @@ func (f *FS) defragment(ctx context.Context, ino Ino, start int64) error {
 
 // storeAsOne copies the bytes of the chunk with the given key, from its first extent to its last.
 func (f *FS) storeAsOne(ctx context.Context, key []byte, list schema.Extents) (pendingData, error) {
+	ctx = txn.Afresh(ctx)
 	ino, _, _ := schema.ParseKey(key)
 	n, err := f.readInode(ctx, ino)
 	if err != nil {

@@ -69,7 +69,8 @@ type FS struct {
 	nextMeasure atomic.Int64 // a Time: see measureIfDue
 	// maxEntriesMet is the constant of that name, unless a test has lowered it.
 	maxEntriesMet int64
-	// So is damageSearchTime.
+	// So are these.
+	minClonedObject  int64
 	damageSearchTime time.Duration
 }
 
@@ -79,6 +80,7 @@ func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Stor
 		session: s, db: db, data: data, reapers: make(chan struct{}, maxReapers), claims: rate.NewLimiter(claimRate, claimRate),
 		reads: admit.NewTurnstile(), uploads: admit.NewUploadGate(), writes: admit.NewFairGate(),
 		unstable: newUnstableWrites(s), maxEntriesMet: maxEntriesMet, damageSearchTime: damageSearchTime,
+		minClonedObject: minClonedObject,
 	}
 	db.Expect(keyspace.Inodes, schema.CheckRecord)
 	db.Expect(keyspace.Uploads, schema.CheckRecord)

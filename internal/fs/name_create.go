@@ -87,6 +87,15 @@ func (f *FS) newInode(c Caller, ino Ino, kind Kind, mode uint32, dir *schema.Ino
 	return n
 }
 
+// newFile is newInode for content that has been stored, and a slot that has been opened.
+func (f *FS) newFile(c Caller, content schema.Inode, mode uint32, s *slot) schema.Inode {
+	fresh := f.newInode(c, content.Ino, Regular, mode, s.parent.Inode, s.name)
+	n := content
+	n.Attr, n.Parent, n.Name = fresh.Attr, fresh.Parent, fresh.Name
+	n.Size = content.Size
+	return n
+}
+
 var defaultModes = [FIFO + 1]uint32{Regular: 0o644, Directory: 0o755, Symlink: 0o777}
 
 // Create makes an inode of any kind. The Delta is the directory's.

@@ -360,7 +360,8 @@ func (f *FS) putIf(ctx context.Context, c Caller, bucket, key string, d *Draft, 
 	case p.name == "":
 		return f.mark(ctx, c, p, label, cond, given)
 	}
-	content := schema.Inode{Attr: Attr{Ino: d.ino, Size: d.size}, Tag: label.Tag}
+	content := d.content()
+	content.Tag = label.Tag
 	d.with = append(content.SetBlob(label.Meta), d.with...)
 	return f.put(ctx, c, p, &d.pendingInode, content, cond, given, nil)
 }
@@ -376,7 +377,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *pendingInode, content
 	m := f.newMutation(ctx, c)
 	m.onEnd = place.leave
 	body := func() error {
-		t, err := f.makePath(ctx, m.Tx, &m.c, p, cond, content.Upload != 0)
+		t, err := f.makePath(ctx, m.Tx, &m.c, p, cond, content.Upload != 0 && !content.IsClone())
 		if err != nil {
 			return err
 		}
@@ -401,10 +402,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *pendingInode, content
 		if err := cmp.Or(given.check(m.Tx, s.Link), f.judgeSlot(ctx, m.Tx, c, t, p, s, cond)); err != nil {
 			return err
 		}
-		fresh := f.newInode(c, content.Ino, Regular, objectMode(m.Tx, c, d.Inode, s.Link), d.Inode, p.name)
-		n = content
-		n.Attr, n.Parent, n.Name = fresh.Attr, fresh.Parent, fresh.Name
-		n.Size = content.Size
+		n = f.newFile(c, content, objectMode(m.Tx, c, d.Inode, s.Link), s)
 		f.prepare(ctx, m.Tx, b, &n)
 		if unconditional && c.mayTradePlaces(m.Tx, d.Inode, s) {
 			if err := rivals.giveWay(ctx, f, t, s); err != nil {

@@ -18,6 +18,17 @@ type Draft struct {
 	f *FS
 	pendingInode
 	size int64
+	// cloneDepth is not 0 for a clone. If that is of a whole object, parts is what the object's was.
+	cloneDepth, parts int
+}
+
+// content returns as much of its inode as a draft knows.
+func (d *Draft) content() schema.Inode {
+	n := schema.Inode{Attr: Attr{Ino: d.ino, Kind: Regular, Size: d.size}, Parts: d.parts}
+	if d.cloneDepth > 0 {
+		n.BecomeClone()
+	}
+	return n
 }
 
 // Size is the draft's length.

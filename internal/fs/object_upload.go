@@ -222,8 +222,9 @@ func (f *FS) PutPart(ctx context.Context, c Caller, bucket, key string, id Ino, 
 		return Part{}, ErrInvalid
 	}
 	partKey := id.Numbered(schema.PartRecord, uint64(number))
-	n := schema.Inode{Attr: Attr{Ino: d.ino, Kind: Regular, Size: d.size}, Flags: schema.IsPart, Parent: id, Name: partKey}
-	p := Part{Number: number, Size: d.size, Tag: tag, Ino: d.ino}
+	n := d.content()
+	n.Flags, n.Parent, n.Name = schema.IsPart, id, partKey
+	p := Part{Number: number, Size: d.size, Tag: tag, Ino: d.ino, Depth: d.cloneDepth}
 	var replaced Part
 	err = f.run(ctx, func(tx *txn.Tx) error {
 		tx.NeedsRoom(growthTrace)
@@ -273,6 +274,9 @@ func (f *FS) PartsOf(ctx context.Context, o Object) ([]Part, error) {
 	var parts []Part
 	err := f.In(ctx, o.realm, func(ctx context.Context) (err error) {
 		parts, err = f.scanParts(ctx, o.Ino, schema.LayoutRecord)
+		for err == nil && len(parts) == 1 && parts[0].Cut != 0 { // A clone has those of its source.
+			parts, err = f.scanParts(txn.AsOf(ctx, parts[0].Cut), parts[0].Ino, schema.LayoutRecord)
+		}
 		return err
 	})
 	if err == nil && len(parts) != o.Parts {
@@ -394,8 +398,7 @@ func (f *FS) complete(ctx context.Context, c Caller, bucket, key string, id Ino,
 		}
 		delete(unused, part.Number)
 		content.Size += part.Size
-		key := binary.BigEndian.AppendUint32(b.ino.Numbered(schema.LayoutRecord, uint64(content.Size)), uint32(i))
-		b.with = append(b.with, schema.Record{Key: key, Value: part.Encode()})
+		b.with = append(b.with, schema.Record{Key: b.ino.LayoutKey(content.Size, i), Value: part.Encode()})
 	}
 	content.BaseSize = content.Size
 	if err := f.refuseDamagedParts(ctx, chosen); err != nil {

@@ -138,13 +138,13 @@ func (f *FS) withinQuota(id Ino) error {
 // mayAdd applies the quota to a new inode. An upload may always be completed,
 // since its parts have been counted already.
 func (f *FS) mayAdd(ctx context.Context, n *schema.Inode) error {
-	if n.Upload != 0 {
+	if n.Upload != 0 && !n.IsClone() {
 		return nil
 	}
 	if n.Project == 0 {
 		return f.withinPendingQuota(ctx, Root, n.Parent)
 	}
-	return f.mayGain(n.Project, n.Ino, 0, n.Holes)
+	return f.mayGain(n.Project, n.Ino, 0, max(n.Holes, n.BaseSize))
 }
 
 // mayBringIn applies a project's quota to a file that comes from outside it.

@@ -64,6 +64,19 @@ func (f *FS) CreateSnapshot(ctx context.Context, top Ino, name string) (Snapshot
 	if err := f.maySnapshot(ctx, top, name); err != nil {
 		return Snapshot{}, err
 	}
+	return f.createSnapshot(ctx, top, name)
+}
+
+// createTemporarySnapshot makes one that holds a file or a tree.
+func (f *FS) createTemporarySnapshot(ctx context.Context, of Attr) (Snapshot, error) {
+	top := Root
+	if n, err := f.readInode(ctx, of.Project); err == nil && !n.Is(schema.Adopting) {
+		top = of.Project
+	}
+	return f.createSnapshot(ctx, top, fmt.Sprintf(".%x", uint64(f.newIno(Directory))))
+}
+
+func (f *FS) createSnapshot(ctx context.Context, top Ino, name string) (Snapshot, error) {
 	s := Snapshot{Project: top, Name: name, State: schema.SnapshotPending, ID: f.newIno(Directory), Cut: f.session.Map().Cut}
 	err := f.editSnapshot(ctx, top, name, func(found *Snapshot) error {
 		if found.ID != 0 {
@@ -76,14 +89,39 @@ func (f *FS) CreateSnapshot(ctx context.Context, top Ino, name string) (Snapshot
 		return Snapshot{}, err
 	}
 	if err := f.freeze(ctx, &s); err != nil {
-		// If this fails, upkeep drops the record once the session has ended.
-		const patience = 5 * time.Second
-		cleanup, cancel := context.WithTimeout(f.session.Context(), patience)
-		defer cancel()
-		_ = f.dropSnapshot(cleanup, s)
+		f.abandonSnapshot(s)
 		return Snapshot{}, err
 	}
 	return s, nil
+}
+
+// cleanupPatience is how long a command that has failed, or been interrupted, spends on undoing its work.
+const cleanupPatience = 10 * time.Second
+
+// abandonSnapshot drops one that no other session can be reading. If that fails, upkeep does once the session has ended.
+func (f *FS) abandonSnapshot(s Snapshot) {
+	ctx, cancel := context.WithTimeout(f.session.Context(), cleanupPatience)
+	defer cancel()
+	_ = f.dropSnapshot(ctx, s)
+}
+
+// requireUndeleted reads a snapshot's record afresh.
+func (f *FS) requireUndeleted(ctx context.Context, s Snapshot) error {
+	found, err := f.readSnapshot(ctx, s.Project, s.Name)
+	if err == nil && found.ID != s.ID {
+		return ErrStale
+	}
+	return err
+}
+
+// readSnapshot returns one whose ID is 0, unless a ready one has the name.
+func (f *FS) readSnapshot(ctx context.Context, top Ino, name string) (Snapshot, error) {
+	key := schema.SnapshotKey(top, name)
+	value, err := f.db.Get(ctx, key)
+	if s := schema.DecodeSnapshot(key, value); s.State == schema.SnapshotReady {
+		return s, nil
+	}
+	return Snapshot{}, translate(err)
 }
 
 func (f *FS) maySnapshot(ctx context.Context, top Ino, name string) error {
@@ -113,7 +151,7 @@ func (f *FS) freeze(ctx context.Context, s *Snapshot) error {
 	if err != nil {
 		return err
 	}
-	if len(siblings) > MaxSnapshots {
+	if len(slices.DeleteFunc(siblings, Snapshot.IsTemporary)) > MaxSnapshots {
 		return ErrTooManySnapshots
 	}
 	cut, err := f.session.MakeCut(ctx)
@@ -201,7 +239,7 @@ func (f *FS) Snapshots(ctx context.Context, top Ino) ([]Snapshot, error) {
 		prefix = schema.SnapshotsPrefix(top)
 	}
 	list, err := f.scanSnapshots(ctx, prefix)
-	return slices.DeleteFunc(list, func(s Snapshot) bool { return s.State != schema.SnapshotReady }), err
+	return slices.DeleteFunc(list, func(s Snapshot) bool { return s.State != schema.SnapshotReady || s.IsTemporary() }), err
 }
 
 var allSnapshots = []byte{keyspace.Snapshots}

@@ -1,8 +1,10 @@
 package fs
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,7 +35,7 @@ func (f *FS) salvageVersions(ctx context.Context, visit func(txn.Version), lost 
 // checkVersions counts the versions, and checks their extents.
 func (f *FS) checkVersions(ctx context.Context, c *Census, report func(Problem), lost func([]byte, error)) error {
 	reportOld := func(p Problem) {
-		p.Detail = "in a snapshot, " + p.Detail
+		p.Detail = "in an old version, " + p.Detail
 		report(p)
 	}
 	var pieces errgroup.Group
@@ -74,4 +76,37 @@ func (f *FS) findFormerNames(ctx context.Context, c *Census, wanted map[Ino]bool
 		}
 	}
 	return nil
+}
+
+// checkClone checks that each file which a clone reads from exists as of its cut, and is pinned.
+func (f *FS) checkClone(ctx context.Context, clone Ino, base Part, report func(Problem)) error {
+	parts, err := f.partsUnder(ctx, base)
+	pins, past := f.db.View(ctx), f.db.View(txn.Afresh(txn.AsOf(ctx, base.Cut)))
+	isSound := true
+	for _, pin := range pinsOf(clone, base, parts) {
+		stored, pinErr := pins.Get(pin.Record().Key)
+		source, sourceErr := past.Get(pin.Source.Key())
+		err = cmp.Or(err, translate(pinErr), translate(sourceErr))
+		isSound = isSound && source != nil && bytes.Equal(stored, pin.Record().Value)
+	}
+	if err = ignoring(err, ErrDamaged); err != nil || isSound {
+		return err
+	}
+	// A clone is a draft, which is made for no name, until it has been pinned.
+	n, err := f.readInode(ctx, clone)
+	if isDraft := n.Is(schema.Unclaimed) && n.Parent == 0; n.BaseSize > 0 && !isDraft {
+		detail := fmt.Sprintf("it is a clone of inode %#x, which is missing or is not held for it", uint64(base.Ino))
+		report(Problem{Fault: DanglingExtent, Ino: clone, Detail: detail})
+	}
+	return ignoring(err, ErrStale)
+}
+
+// cloneOf returns one of the clones that read from a file, or 0.
+func (f *FS) cloneOf(ctx context.Context, source Ino) (clone Ino, _ error) {
+	prefix := schema.PinsPrefix(source)
+	err := f.db.Scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
+		clone = schema.DecodePin(key, value).Clone
+		return false
+	})
+	return clone, ignoring(translate(err), ErrDamaged)
 }

@@ -2,6 +2,7 @@ package fs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -55,25 +56,22 @@ func (f *FS) moveVersions(ctx context.Context, from stripe.Piece, to stripe.Ref)
 // defragmentVersion is defragment for a version. Its holes are filled as its oldest holder
 // sees them. A later one can see less of the file's parts, but only beyond its end.
 func (f *FS) defragmentVersion(ctx context.Context, v txn.Version) error {
-	judge, err := f.readHolders(ctx)
+	cut, err := f.oldestCutHolding(ctx, v)
 	if err != nil {
 		return err
 	}
-	holder, err := judge.first(slices.All(judge.snapshots), v)
-	switch {
-	case err != nil:
-		return err
-	case holder == nil:
-		return f.dropVersions(ctx, []txn.Version{v})
-	case holder.State == schema.SnapshotPending:
-		return &overfullVersion{v} // The move is tried again later.
+	if cut == 0 {
+		return f.dropUnpinned(ctx, []txn.Version{v})
 	}
-	d, err := f.storeAsOne(txn.Afresh(txn.AsOf(ctx, holder.Cut)), v.Key, extentsOfVersion(v))
+	d, err := f.storeAsOne(txn.AsOf(ctx, cut), v.Key, extentsOfVersion(v))
 	if err != nil {
 		return err
 	}
-	// Had the holder been deleted, its parts might have been read as holes, and another may hold v too.
-	_, err = f.snapshotOf(ctx, Realm{Project: holder.Project, Snapshot: holder.ID})
+	// Had that holder gone, the file's parts might have been read as holes, and another may hold v too.
+	cutAfterwards, err := f.oldestCutHolding(ctx, v)
+	if err == nil && cutAfterwards != cut {
+		err = &overfullVersion{v}
+	}
 	var were []txn.Version
 	if err == nil {
 		were, err = f.db.EditVersions(ctx, []txn.Version{v}, func(current txn.Version) ([]byte, error) {
@@ -85,4 +83,24 @@ func (f *FS) defragmentVersion(ctx context.Context, v txn.Version) error {
 	}
 	f.settle(d, len(were) > 0)
 	return err
+}
+
+// oldestCutHolding returns 0 if neither a snapshot nor a pin holds a version.
+func (f *FS) oldestCutHolding(ctx context.Context, v txn.Version) (uint64, error) {
+	judge, err := f.readHolders(ctx)
+	if err != nil {
+		return 0, err
+	}
+	holder, err := judge.first(slices.All(judge.snapshots), v)
+	if err != nil {
+		return 0, err
+	}
+	pinned, err := pinnedAt(f.db.View(ctx), v)
+	switch {
+	case holder == nil:
+		return pinned, err
+	case holder.State == schema.SnapshotPending:
+		return 0, &overfullVersion{v} // The move is tried again later.
+	}
+	return min(holder.Cut, cmp.Or(pinned, holder.Cut)), err
 }

@@ -108,12 +108,14 @@ func (f *FS) snapshotOf(ctx context.Context, realm Realm) (Snapshot, error) {
 		f.readySnapshots.Store(known)
 	}
 	if _, isKnown := known.byID.Load(realm.Snapshot); !isKnown {
-		list, err := f.Snapshots(ctx, realm.Project)
+		list, err := f.scanSnapshots(ctx, schema.SnapshotsPrefix(realm.Project))
 		if err != nil {
 			return Snapshot{}, err
 		}
 		for _, s := range list {
-			known.byID.Store(s.ID, s)
+			if s.State == schema.SnapshotReady {
+				known.byID.Store(s.ID, s)
+			}
 		}
 	}
 	if s, isReady := known.byID.Load(realm.Snapshot); isReady {
@@ -233,11 +235,9 @@ func (f *FS) findSnapshot(ctx context.Context, c Caller, list Realm, name string
 	if err := checkName(name); err != nil {
 		return Realm{}, err
 	}
-	key := schema.SnapshotKey(list.Project, name)
-	value, err := f.db.Get(ctx, key)
-	s := schema.DecodeSnapshot(key, value)
-	if err != nil || s.State != schema.SnapshotReady {
-		return Realm{}, cmp.Or(translate(err), ErrNotFound)
+	s, err := f.readSnapshot(ctx, list.Project, name)
+	if s.ID == 0 || s.IsTemporary() {
+		return Realm{}, cmp.Or(err, ErrNotFound)
 	}
 	// What lies above the project's top is no part of the snapshot, and has been checked live.
 	if outer, err := f.readInode(ctx, within); err != nil {

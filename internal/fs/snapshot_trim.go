@@ -16,7 +16,7 @@ import (
 )
 
 // The trimmer alone drops versions. A snapshot holds a version if its cut sees that, and if a path in
-// its project may then have led to the version's inode.
+// its project may then have led to the version's inode. A clone's pin holds versions too: see clone.go.
 //
 // The trimmer first sees a version, and only then reads the snapshots. A snapshot's record is older than
 // its cut, which is older than any version that it sees. So no holder is missed.
@@ -39,6 +39,7 @@ func (f *FS) declareHistory() {
 	f.db.KeepHistory(keyspace.Lanes, history)
 	f.db.Expect(keyspace.Snapshots, schema.CheckSnapshot)
 	f.db.Expect(keyspace.SnapshotNotes, schema.CheckNote)
+	f.db.Expect(keyspace.Pins, schema.CheckPin)
 }
 
 // untrimmed are the versions that a session has yet to judge.
@@ -81,9 +82,13 @@ func (f *FS) TrimNew(ctx context.Context) error {
 }
 
 func (f *FS) trimNeighbourhood(ctx context.Context, n schema.Neighbourhood) error {
+	from, to := n.Span()
+	return f.trimRange(ctx, from, to)
+}
+
+func (f *FS) trimRange(ctx context.Context, from, to []byte) error {
 	var batch []txn.Version
 	var failure error
-	from, to := n.Span()
 	err := f.db.ScanVersions(ctx, from, to, func(v txn.Version) bool {
 		if v.Died != 0 {
 			batch = append(batch, v)
@@ -123,16 +128,29 @@ func (f *FS) Trim(ctx context.Context, versions []txn.Version) error {
 			notes = append(notes, schema.Note(holder.ID, schema.NeighbourhoodOf(v.Key)))
 		}
 	}
-	return cmp.Or(f.dropVersions(ctx, unheld), f.fileNotes(ctx, notes))
+	return cmp.Or(f.dropUnpinned(ctx, unheld), f.fileNotes(ctx, notes))
 }
 
-// dropVersions may release bytes that other records still point at. That only makes the cleaner look.
-func (f *FS) dropVersions(ctx context.Context, versions []txn.Version) error {
-	dropped, err := f.db.EditVersions(ctx, versions, func(txn.Version) ([]byte, error) { return nil, nil })
+// dropUnpinned takes versions that no snapshot holds. A clone is pinned before its snapshot goes, so the pins are read only now.
+// It may release bytes that other records still point at. That only makes the cleaner look.
+func (f *FS) dropUnpinned(ctx context.Context, versions []txn.Version) error {
+	pins := f.db.View(ctx)
+	var unpinned []txn.Version
+	for _, v := range versions {
+		cut, err := pinnedAt(pins, v)
+		if err != nil {
+			return err
+		}
+		if cut == 0 {
+			unpinned = append(unpinned, v)
+		}
+	}
+	dropped, err := f.db.EditVersions(ctx, unpinned, func(txn.Version) ([]byte, error) { return nil, nil })
 	for _, v := range dropped {
 		if schema.IsChunkKey(v.Key) {
 			f.release(extentsOfVersion(v))
 		}
+		err = cmp.Or(err, f.releaseBase(ctx, v.Key, v.Value))
 	}
 	return translate(err)
 }

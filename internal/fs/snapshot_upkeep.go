@@ -25,7 +25,7 @@ func (f *FS) TendSnapshots(ctx context.Context) error {
 		return err
 	}
 	for _, s := range all {
-		isAbandoned := s.State == schema.SnapshotPending && f.session.Map().Evicted(s.ID.Session())
+		isAbandoned := (s.State == schema.SnapshotPending || s.IsTemporary()) && f.session.Map().Evicted(s.ID.Session())
 		if isAbandoned || s.State == schema.SnapshotDeleted {
 			err = errors.Join(err, f.dropSnapshot(ctx, s))
 		}
@@ -93,7 +93,7 @@ func (f *FS) MeasureSnapshots(ctx context.Context) error {
 		return err
 	}
 	for _, s := range judge.snapshots {
-		if s.State == schema.SnapshotReady {
+		if s.State == schema.SnapshotReady && !s.IsTemporary() {
 			err = errors.Join(err, f.measureSnapshot(ctx, s, judge))
 		}
 	}

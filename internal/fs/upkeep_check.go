@@ -289,6 +289,8 @@ func (f *FS) scanNamespace(ctx context.Context, exact map[batchID]bool, progress
 			c.Garbage++
 		case kind == schema.BlobRecord:
 			ownersTally.blobMissing -= int32(len(value))
+		case kind == schema.LayoutRecord && isFirst && decodePart(value).Cut != 0:
+			pieces.Go(func() error { return f.checkClone(ctx, ino, decodePart(value), report) })
 		case kind == schema.ChunkRecord && isFirst:
 			pieces.Go(func() error { return f.checkChunk(ctx, key, value, report) })
 		}

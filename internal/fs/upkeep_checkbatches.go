@@ -116,6 +116,15 @@ func (f *FS) FindNames(ctx context.Context, c *Census, inodes []Ino, progress fu
 			if n := schema.DecodeInode(ino, value); n.Is(schema.IsPart | schema.Completed) {
 				c.tally(ino).flags, c.tally(ino).parent = n.Flags, n.Parent
 				ino = n.Parent
+			} else if !n.Exists() { // A clone's source goes by the clone's name, as a part does.
+				clone, err := f.cloneOf(ctx, ino)
+				if err != nil {
+					return err
+				}
+				if clone != 0 {
+					c.tally(ino).flags, c.tally(ino).parent = schema.IsPart, clone
+					ino = clone
+				}
 			} else if n.Is(schema.IsUpload) {
 				if err := f.findUploadsName(ctx, c, n); err != nil {
 					return err

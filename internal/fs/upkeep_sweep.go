@@ -76,6 +76,9 @@ func (f *FS) dropUpload(ctx context.Context, upload, object Ino) error {
 	if upload == 0 {
 		return nil
 	}
+	if upload == object { // It is a clone.
+		return f.dropBase(ctx, object)
+	}
 	return f.destroy(ctx, upload, func(u *schema.Inode) bool { return u.Is(schema.Completed) && u.Parent == object })
 }
 
@@ -102,6 +105,8 @@ func (f *FS) dropRecords(ctx context.Context, ino Ino) error {
 		for _, key := range keys {
 			switch _, kind, _ := schema.ParseKey(key); {
 			case kind == schema.EntryRecord || kind == schema.OpRecord || schema.IsReceiptsKey(key):
+			case f.session.Map().Cut != 0 && schema.IsFirstLayoutKey(key):
+				parts.Go(func() error { return f.dropBase(ctx, ino) })
 			case kind == schema.PartRecord:
 				parts.Go(func() error { return f.dropPart(ctx, key) })
 			default:
@@ -203,7 +208,7 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 		}
 		return nil
 	}, nil)
-	return cmp.Or(err, planErr, f.claimNamed(ctx, suspects, examine), f.ledger.Sweep(ctx, records), work.Wait())
+	return cmp.Or(err, planErr, f.claimNamed(ctx, suspects, examine), f.ledger.Sweep(ctx, records), f.sweepPins(ctx, records), work.Wait())
 }
 
 // claimNamed claims those of a leaf's inodes that it finds under their first

@@ -21,6 +21,7 @@ const (
 	Uploads       byte = 'u' // multipart uploads, by bucket and key
 	Snapshots     byte = 'v' // each project's snapshots, by name
 	SnapshotNotes byte = 'w' // where each snapshot holds old versions of records
+	Pins          byte = 'x' // the files that clones read from
 	Locks         byte = 'y' // clients' locks on files; last, so that a lease anchors what it guards
 )
 

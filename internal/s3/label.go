@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"crypto/md5"
+	"crypto/rand"
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
@@ -91,6 +92,13 @@ func tagOf(o *fs.Object) tag {
 		identity = identity.Word(o.Nonce)
 	}
 	return tag{md5: md5.Sum(identity), parts: 1}
+}
+
+// opaqueTag is for a part whose bytes have not been read. It too claims a part.
+func opaqueTag() tag {
+	t := tag{parts: 1}
+	rand.Read(t.md5[:])
+	return t
 }
 
 func (t tag) appendETag(b []byte) []byte {

@@ -137,7 +137,7 @@ func (r *request) copyOnce() error {
 			return err
 		}
 	}
-	draft, t, err := r.stageCopy(body, cmp.Or(algorithm, tagOf(&source).algorithm), func() error {
+	draft, t, err := r.stageObjectCopy(source, body, cmp.Or(algorithm, tagOf(&source).algorithm), func() error {
 		return r.fs.CheckPut(r.ctx, r.caller, r.bucket, r.key)
 	})
 	if err != nil {
@@ -199,8 +199,33 @@ func (r *request) openSource(bucket, key, byteRange string) (fs.Object, *fs.Body
 	})
 }
 
-// stageCopy is stage for the source of a copy. The bytes are written anew,
-// because an extent belongs to one inode.
+// stageObjectCopy clones a large source, unless a new checksum is wanted. The clone keeps the source's tag.
+func (r *request) stageObjectCopy(source fs.Object, body *fs.Body, algorithm checksum.Algorithm, checkTarget func() error) (*fs.Draft, tag, error) {
+	if t := tagOf(&source); t.algorithm == algorithm {
+		if draft, err := r.stageClone(source, body); draft != nil || err != nil {
+			return draft, t, err
+		}
+	}
+	return r.stageCopy(body, algorithm, checkTarget)
+}
+
+// stageClone returns no draft if the bytes must be copied.
+func (r *request) stageClone(source fs.Object, body *fs.Body) (*fs.Draft, error) {
+	if body.Len() > maxContent {
+		return nil, errEntityTooLarge
+	}
+	draft, err := r.fs.StageClone(r.ctx, source, body)
+	if draft == nil {
+		return nil, err
+	}
+	if err := r.confirm(); err != nil {
+		draft.Discard()
+		return nil, err
+	}
+	return draft, nil
+}
+
+// stageCopy is stage for the source of a copy.
 func (r *request) stageCopy(source *fs.Body, algorithm checksum.Algorithm, checkTarget func() error) (*fs.Draft, tag, error) {
 	out, in := io.Pipe()
 	defer out.Close()

@@ -136,9 +136,14 @@ func (r *request) uploadPartCopy() error {
 		return err
 	}
 	part, t, err := r.putPart(func(u fs.Upload, number int) (*fs.Draft, tag, error) {
-		_, body, err := r.openSource(bucket, key, r.header(copySourceHeader+"-Range"))
+		source, body, err := r.openSource(bucket, key, r.header(copySourceHeader+"-Range"))
 		if err != nil {
 			return nil, tag{}, err
+		}
+		if planOf(u).algorithm == checksum.None {
+			if draft, err := r.stageClone(source, body); draft != nil || err != nil {
+				return draft, opaqueTag(), err
+			}
 		}
 		return r.stageCopy(body, planOf(u).algorithm, func() error {
 			return r.fs.CheckPart(r.ctx, r.caller, r.bucket, r.key, u.ID, number)

@@ -1,6 +1,7 @@
 package projects
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"shoal/internal/fs"
+	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
 	"shoal/internal/txn"
 )
@@ -157,12 +159,12 @@ func noise(seed uint64, size int) string {
 	return string(data)
 }
 
-// leftOfSnapshots counts the versions, the notes and the snapshots themselves.
+// leftOfSnapshots counts the versions, the notes, the pins and the snapshots themselves.
 func (l *lab) leftOfSnapshots() (records int) {
 	l.Helper()
-	for _, prefix := range [][]byte{{keyspace.Inodes}, {keyspace.Lanes}, {keyspace.Snapshots}, {keyspace.SnapshotNotes}} {
+	for _, prefix := range [][]byte{{keyspace.Inodes}, {keyspace.Lanes}, {keyspace.Snapshots}, {keyspace.SnapshotNotes}, {keyspace.Pins}} {
 		l.Must(l.b.DB.ScanVersions(l.Context(), prefix, keyspace.End(prefix), func(v txn.Version) bool {
-			if v.Died != 0 || prefix[0] >= keyspace.Snapshots {
+			if v.Died != 0 || (prefix[0] >= keyspace.Snapshots && !bytes.Equal(v.Key, schema.LastCopyCutKey())) {
 				records++
 			}
 			return true
@@ -175,7 +177,7 @@ func (l *lab) awaitNothingLeftOfSnapshots() {
 	l.Helper()
 	l.Within(time.Minute, func() error {
 		if left := l.leftOfSnapshots(); left > 0 {
-			return fmt.Errorf("%d versions, notes or snapshots are left", left)
+			return fmt.Errorf("%d versions, notes, pins or snapshots are left", left)
 		}
 		return nil
 	})

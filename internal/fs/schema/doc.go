@@ -20,4 +20,5 @@
 //	| Lingering | session | time | ino |     a file without a name, which may still be open
 //	| Snapshots | project | name |           a snapshot
 //	| SnapshotNotes | id | neighbourhood |   where it holds old versions of records
+//	| Pins | source | clone |                a file that a clone reads from
 package schema

@@ -3,6 +3,7 @@ package schema
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"shoal/internal/codec"
 	"shoal/internal/keyspace"
@@ -23,6 +24,9 @@ type Snapshot struct {
 	// Bytes is how much data it was last found to hold that neither a later snapshot nor a live file does.
 	Bytes int64
 }
+
+// IsTemporary reports whether a snapshot serves only a clone that is being made. It goes with its session.
+func (s Snapshot) IsTemporary() bool { return strings.HasPrefix(s.Name, ".") }
 
 // A SnapshotState only ever rises. A snapshot holds its versions in each of them.
 type SnapshotState uint8
@@ -88,12 +92,12 @@ func HasHistory(key, value []byte) bool {
 }
 
 // MayBeNamedIn reports whether a path in a project may lead to the inode. A file does not
-// know where its names are, so one that has several counts for every project.
+// know where its names are, so one that has several counts for every project. Root stands for the whole namespace.
 func (n *Inode) MayBeNamedIn(project Ino) bool {
 	if !n.Exists() || n.Is(Removed) {
 		return false
 	}
-	return n.Project == project || n.HasOtherNames() || n.NamesOutside > 0 || n.Is(HasForeignNames|HasLeftProject)
+	return project == Root || n.Project == project || n.HasOtherNames() || n.NamesOutside > 0 || n.Is(HasForeignNames|HasLeftProject)
 }
 
 // A Neighbourhood is a few records that lie together: those of 256 files, or one lane

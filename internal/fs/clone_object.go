@@ -1,0 +1,133 @@
+package fs
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/codec"
+	"shoal/internal/fs/schema"
+	"shoal/internal/pace"
+	"shoal/internal/txn"
+)
+
+const (
+	// minClonedObject is the size from which an object is worth a cut, which all writers notice.
+	minClonedObject = 256 << 20
+	// copyCutGap is the least time between two cuts for clients' copies, in the whole cluster.
+	copyCutGap = time.Second
+	// copyCutPatience is how long a copy waits for a cut, which needs every group of metadata.
+	copyCutPatience = 3 * time.Second
+)
+
+var errChangedSinceCut = errors.New("the file has changed since the cut")
+
+// StageClone is Stage for the range of an object that Get has opened, but copies no bytes. It
+// returns no draft if the object is small, or keeps changing. The caller then copies it.
+func (f *FS) StageClone(ctx context.Context, o Object, body *Body) (*Draft, error) {
+	isWorthIt := o.Size >= f.minClonedObject && body.Len() > 0
+	if !isWorthIt || !f.session.Map().Has(cluster.Snapshots) {
+		return nil, nil
+	}
+	if !o.realm.IsLive() {
+		s, err := f.snapshotOf(ctx, o.realm)
+		if err != nil {
+			return nil, err
+		}
+		return f.cloneRange(ctx, o, body, s.Cut, func() error { return f.requireUndeleted(ctx, s) })
+	}
+	const attempts = 2
+	for range attempts {
+		cut, err := f.cutAfterLastChange(ctx, o, body)
+		if err != nil {
+			return nil, ignoring(err, errMustCopy)
+		}
+		d, err := f.cloneRange(ctx, o, body, cut, func() error { return f.requireUnchangedSince(ctx, cut, o, body) })
+		if !errors.Is(err, errChangedSinceCut) {
+			return d, err
+		}
+	}
+	return nil, nil
+}
+
+func (f *FS) cloneRange(ctx context.Context, o Object, body *Body, cut uint64, check func() error) (*Draft, error) {
+	d, err := f.beginClone(ctx, o.Ino, cut, body.start, body.Len())
+	if err == nil {
+		err = check()
+	}
+	if err != nil {
+		d.Discard()
+		return nil, ignoring(err, errMustCopy)
+	}
+	if body.Len() == o.Size {
+		d.parts = o.Parts
+	}
+	return d, nil
+}
+
+// requireUnchangedSince checks that a range of a live file is as a cut sees it. It looks at the chunks
+// themselves, since a write need not change the inode. The inode comes last, and shows that none has been deleted.
+// It settles them, since the version that an undecided change has left may have been trimmed already.
+func (f *FS) requireUnchangedSince(ctx context.Context, cut uint64, o Object, body *Body) error {
+	isOlder := true
+	visit := func(v txn.Version) bool {
+		isOlder = isOlder && v.Born < cut
+		return isOlder
+	}
+	firstChunk, endOfChunks := o.Ino.ChunkSpan(body.start, body.end)
+	firstPart, endOfParts := o.Ino.Span(schema.LayoutRecord)
+	err := errors.Join(f.db.SettleVersions(ctx, firstChunk, endOfChunks, visit), f.db.SettleVersions(ctx, firstPart, endOfParts, visit))
+	if err != nil {
+		return translate(err)
+	}
+	latest, err := f.db.Latest(ctx, o.Ino.Key())
+	switch n := schema.DecodeInode(o.Ino, latest.Value); {
+	case err != nil:
+		return translate(err)
+	case !n.Exists() || n.Ctime != o.Ctime:
+		return errMustCopy
+	case !visit(latest):
+		return errChangedSinceCut
+	}
+	return nil
+}
+
+// cutAfterLastChange returns a cut that is likely to see a range as it is now. Mostly the latest does.
+func (f *FS) cutAfterLastChange(ctx context.Context, o Object, body *Body) (uint64, error) {
+	latest := f.session.Map().Cut
+	if err := f.requireUnchangedSince(ctx, latest, o, body); !errors.Is(err, errChangedSinceCut) {
+		return latest, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, copyCutPatience)
+	defer cancel()
+	for f.session.Map().Cut == latest {
+		isDue, err := f.claimCopyCut(ctx)
+		if isDue {
+			_, err = f.session.MakeCut(ctx)
+		} else if err == nil {
+			err = pace.Sleep(ctx, copyCutGap/20)
+		}
+		if err != nil {
+			return 0, errMustCopy
+		}
+	}
+	return f.session.Map().Cut, nil
+}
+
+// claimCopyCut reports whether the caller may make a cut now.
+func (f *FS) claimCopyCut(ctx context.Context) (isDue bool, _ error) {
+	key := schema.LastCopyCutKey()
+	err := f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
+		last, now := codec.NewReader(tx.Get(key)), f.now()
+		isDue = time.Duration(now-Time(last.Uint())).Abs() >= copyCutGap
+		if isDue {
+			tx.Put(key, codec.Writer(nil).Uint(uint64(now)))
+		}
+		return nil
+	})
+	return isDue && err == nil, err
+}
+
+// CloneObjectsFrom spares a test the making of objects of minClonedObject bytes.
+func (f *FS) CloneObjectsFrom(size int64) { f.minClonedObject = size }

@@ -1,0 +1,288 @@
+package projects
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fs"
+	"shoal/internal/fs/schema"
+	"shoal/internal/fsck"
+	"shoal/internal/project"
+	"shoal/internal/txn"
+	"shoal/test/stack"
+	"shoal/test/testtier"
+)
+
+func (u user) clone(from, to string, replace bool) error {
+	source, err := u.locate(from)
+	if err != nil {
+		return err
+	}
+	return u.in(to, func(dir fs.Ino, name string) error {
+		return errorOf(u.Clone(u.Session.Context(), source, dir, name, replace))
+	})
+}
+
+var errNotCloned = errors.New("the bytes would have to be copied")
+
+// withClone stages a range of an object as S3's copies do. A negative end is the object's.
+func (u user) withClone(from string, start, end int64, use func(*fs.Draft) error) error {
+	u.CloneObjectsFrom(0)
+	bucket, key := bucketAndKey(from)
+	o, body, err := u.Get(u.Session.Context(), u.c, bucket, key, func(o fs.Object) (int64, int64, error) {
+		if end < 0 {
+			return start, o.Size - start, nil
+		}
+		return start, end - start, nil
+	})
+	if err != nil {
+		return err
+	}
+	d, err := u.StageClone(u.Session.Context(), o, body)
+	if d == nil {
+		return cmp.Or(err, errNotCloned)
+	}
+	defer d.Discard()
+	return use(d)
+}
+
+func (u user) copyObject(from, to string) error {
+	bucket, key := bucketAndKey(to)
+	return u.withClone(from, 0, -1, func(d *fs.Draft) error {
+		return errorOf(u.Put(u.Session.Context(), u.caller(), bucket, key, d, fs.Label{}, nil))
+	})
+}
+
+// copySwapped makes an object of two parts: the source from an offset on, and then its start.
+func (u user) copySwapped(from, to string, at int64) error {
+	up, err := u.startUpload(to)
+	for i, r := range [][2]int64{{at, -1}, {0, at}} {
+		if err == nil {
+			err = u.withClone(from, r[0], r[1], func(d *fs.Draft) error {
+				return errorOf(u.PutPart(u.Session.Context(), u.caller(), up.bucket, up.key, up.id, i+1, d, nil))
+			})
+		}
+	}
+	if err != nil {
+		return errors.Join(err, u.AbortUpload(u.Session.Context(), u.caller(), up.bucket, up.key, up.id))
+	}
+	return up.complete()
+}
+
+// awaitNothingLeftOf deletes a tree, and waits for its files to stop lingering.
+func (l *lab) awaitNothingLeftOf(trees ...string) {
+	l.Helper()
+	for _, tree := range trees {
+		l.Must(l.b.removeTree(tree))
+	}
+	time.Sleep(70 * time.Second)
+	l.awaitNothingLeftOfSnapshots()
+}
+
+func TestAClonedTreeIsLikeItsSourceAndOutlivesIt(t *testing.T) {
+	play(t, func(l *lab) {
+		want := contents{"tiny": "1", "d/f": noise(1, 600_000), "d/link": noise(1, 600_000), "parts": noise(2, 20_000)}
+		l.Must(errors.Join(l.b.build("/", "src/ src/tiny=1"), l.b.put("/src/d/f", want["d/f"]), l.b.link("/src/d/f", "/src/d/link")))
+		l.Must(l.b.upload("/src/parts", want["parts"][:5000], want["parts"][5000:]))
+		for _, name := range []string{"d", "d/f"} {
+			l.Must(l.b.change("/src/"+name, fs.Change{Mode: new(uint32(0o750)), UID: &alice.UID, Mtime: new(fs.Time(12345))}))
+		}
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.a.clone("/src", "/p/copy", false)))
+		for _, name := range []string{".", "d", "d/f", "tiny"} {
+			a, b := l.attr(path.Join("/src", name)), l.attr(path.Join("/p/copy", name))
+			if a.Ino == b.Ino || a.Mode != b.Mode || a.UID != b.UID || a.Mtime != b.Mtime || a.Links != b.Links {
+				l.Errorf("%s is %+v, and its copy %+v", name, a, b)
+			}
+		}
+		l.expectError("a name that is taken", l.a.clone("/src/tiny", "/p/copy/parts", false), fs.ErrExists)
+		l.expectError("replacing a tree", l.a.clone("/src", "/p/copy", true), fs.ErrIsDir)
+
+		l.Must(l.b.removeTree("/src"))
+		time.Sleep(2 * time.Minute)
+		l.expectContents(l.b, "/p/copy", want)
+		object, err := l.b.Head(l.Context(), root, "p", "copy/parts")
+		l.Must(err)
+		if parts, err := l.b.PartsOf(l.Context(), object); err != nil || len(parts) != 2 {
+			l.Errorf("the clone of two parts has %v (%v)", parts, err)
+		}
+		l.expectUsage("/p", project.Usage{Bytes: 620_001, Files: 3})
+		l.expectClean()
+
+		l.Must(l.b.addProject("/p", project.Settings{Quota: 1}))
+		l.expectError("over the quota", l.b.clone("/p/copy/parts", "/p/more", false), fs.ErrQuota)
+		l.expectError("a copy over the quota", l.b.copyObject("/p/copy/parts", "/p/more"), fs.ErrQuota)
+		l.awaitNothingLeftOf("/p/copy")
+	})
+}
+
+// A family is files that are cloned from each other and from snapshots, and their slow and obvious twin.
+type family struct {
+	*lab
+	random    *rand.Rand
+	live      contents
+	snapshots map[string]contents
+}
+
+func (f *family) pickSource(name string) (p, data string) {
+	snapshot := fmt.Sprint(f.random.IntN(3))
+	if data := f.snapshots[snapshot][name]; data != "" {
+		return "/p/.snapshot/" + snapshot + "/" + name, data
+	}
+	return "/p/" + name, f.live[name]
+}
+
+func (f *family) step() {
+	u := []user{f.a, f.b}[f.random.IntN(2)]
+	name, other, snapshot := fmt.Sprint("d/", f.random.IntN(4)), fmt.Sprint("d/", f.random.IntN(4)), fmt.Sprint(f.random.IntN(3))
+	own := f.live[name]
+	from, source := f.pickSource(other)
+	noteCopy := func(err error, data string) {
+		if !errors.Is(err, errNotCloned) {
+			f.Must(err)
+			f.live[name] = data
+		}
+	}
+	switch kind := f.random.IntN(12); {
+	case kind < 2 && source != "":
+		noteCopy(u.clone(from, "/p/"+name, true), source)
+	case kind < 4 && source != "":
+		noteCopy(u.copyObject(from, "/p/"+name), source)
+	case kind < 5 && len(source) > 1:
+		at := 1 + f.random.IntN(len(source)-1)
+		noteCopy(u.copySwapped(from, "/p/"+name, int64(at)), source[at:]+source[:at])
+	case own == "":
+		f.live[name] = noise(f.random.Uint64(), 5000+f.random.IntN(400_000))
+		f.Must(u.upload("/p/"+name, f.live[name][:3000], f.live[name][3000:]))
+	case kind < 7:
+		data, at := noise(f.random.Uint64(), 1+f.random.IntN(80_000)), f.random.IntN(300_000)
+		own += strings.Repeat("\x00", max(0, at+len(data)-len(own)))
+		f.live[name] = own[:at] + data + own[at+len(data):]
+		f.Must(u.writeAt("/p/"+name, at, data))
+	case kind < 8:
+		f.live[name] = own[:f.random.IntN(2)*f.random.IntN(len(own))]
+		f.Must(u.change("/p/"+name, fs.Change{Size: new(int64(len(f.live[name])))}))
+	case kind < 9:
+		delete(f.live, name)
+		f.Must(u.remove("/p/" + name))
+	case kind < 10:
+		time.Sleep(time.Duration(f.random.IntN(20)) * time.Second)
+	case f.snapshots[snapshot] == nil:
+		f.snapshots[snapshot] = maps.Clone(f.live)
+		f.Must(u.snapshot("/p", snapshot))
+	default:
+		f.expectContents(u, "/p/.snapshot/"+snapshot, f.snapshots[snapshot])
+		delete(f.snapshots, snapshot)
+		f.Must(u.deleteSnapshot("/p", snapshot))
+	}
+}
+
+func TestClonesAndSnapshotsAgainstAModel(t *testing.T) {
+	t.Parallel()
+	seeds := uint64(4)
+	if testtier.Quick() {
+		seeds = 1
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			stack.Run(t, clustertest.Options{Seed: seed + 1, Enclosures: 3}, func(w *stack.World) {
+				l := &lab{w, user{w.Start().WithUpkeep(), root}, user{w.Start().WithUpkeep(), root}}
+				f := &family{l, rand.New(rand.NewPCG(seed, 0)), contents{}, map[string]contents{}}
+				l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/p", "d/")))
+				for i := range 200 {
+					f.step()
+					if i%5 == 0 {
+						l.expectContents(l.b, "/p", f.live)
+					}
+				}
+				for name := range f.snapshots {
+					l.Must(l.b.deleteSnapshot("/p", name))
+				}
+				time.Sleep(90 * time.Second)
+				l.expectContents(l.a, "/p", f.live)
+				l.expectClean()
+				l.awaitNothingLeftOf("/p/d")
+			})
+		})
+	}
+}
+
+// Meanwhile the source is overwritten, its snapshot is deleted, and the trimmer runs. The maker then wakes, or dies.
+func TestAClonesMakerIsPaused(t *testing.T) {
+	testtier.Long(t)
+	t.Parallel()
+	old, fresh := noise(1, 300_000), noise(2, 300_000)
+	for name, makeClone := range map[string]func(user) error{
+		"live":                 func(u user) error { return u.clone("/p/d/f", "/p/d/g", false) },
+		"snapshot":             func(u user) error { return u.clone("/p/.snapshot/v1/d/f", "/p/d/g", false) },
+		"copy":                 func(u user) error { return u.copyObject("/p/d/f", "/p/d/g") },
+		"copy from a snapshot": func(u user) error { return u.copyObject("/p/.snapshot/v1/d/f", "/p/d/g") },
+		"dies":                 func(u user) error { return u.clone("/p/d/f", "/p/d/g", false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atEveryWrite(t, func(l *lab, pause stack.Pause) {
+				l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.put("/p/d/f", old), l.b.snapshot("/p", "v1")))
+				maker := pause(l.a.Host, func() error { return makeClone(l.a) })
+				l.Must(errors.Join(l.b.write("/p/d/f", fresh), l.b.deleteSnapshot("/p", "v1"), l.b.TrimNew(l.Context())))
+				if name == "dies" {
+					l.a.Host.Kill()
+					l.b.WithUpkeep()
+					l.awaitNothingLeftOf("/p/d")
+					return
+				}
+				if err := maker.Wake(); errors.Is(err, errNotCloned) || (errors.Is(err, fs.ErrStale) && name != "live") {
+					l.expectContents(l.b, "/p/d", contents{"f": fresh})
+				} else if got, readErr := l.b.get("/p/d/g"); err != nil || (got != old && got != fresh) {
+					l.Fatalf("the maker got %v, and the clone has %v (%v)", err, contents{"g": got}, readErr)
+				}
+			})
+		})
+	}
+}
+
+// The overwrite changes its chunks before its inode. It spans two leaves, so it may also be paused with an intent.
+func TestAnObjectIsClonedInTheMiddleOfAnOverwrite(t *testing.T) {
+	old, fresh := noise(1, 300_000), noise(2, 300_000)
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(errors.Join(l.b.build("/", "p/"), l.b.write("/p/f", old), l.b.copyObject("/p/f", "/p/for the cut")))
+		l.Must(l.b.change("/p/for the cut", fs.Change{Size: new(int64(0))}))
+		l.trim()
+		l.Must(l.b.Scatter(l.Context(), func([]byte) bool { return true }))
+		writer := pause(l.a.Host, func() error { return l.a.writeAt("/p/f", 0, fresh) })
+		var versions []txn.Version
+		l.Must(l.b.DB.ScanVersions(l.Context(), l.attr("/p/f").Ino.Key(), (l.attr("/p/f").Ino + 1).Key(), func(v txn.Version) bool {
+			versions = append(versions, v)
+			return true
+		}))
+		l.Must(l.b.Trim(l.Context(), slices.DeleteFunc(versions, func(v txn.Version) bool { return v.Died == 0 })))
+		err := l.b.copyObject("/p/f", "/p/g")
+		l.Must(writer.Wake())
+		if got, readErr := l.a.get("/p/g"); !errors.Is(err, errNotCloned) && got != old && got != fresh {
+			l.Fatalf("the copy got %v, and has %v (%v)", err, contents{"g": got}, readErr)
+		}
+	})
+}
+
+func TestFsckFindsACloneThatHasLostItsPin(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.write("/f", noise(1, 9000)), l.b.clone("/f", "/g", false)))
+		pin := schema.Pin{Source: l.attr("/f").Ino, Clone: l.attr("/g").Ino}
+		l.Must(l.b.DB.Run(l.Context(), func(tx *txn.Tx) error {
+			tx.Put(pin.Record().Key, nil)
+			return nil
+		}))
+		report, err := l.b.Fsck(l.Context(), false)
+		if err != nil || report.Verdict != fsck.Damaged || report.Problems[0].Path != "/g" {
+			l.Errorf("fsck reports %+v (%v)", report, err)
+		}
+	})
+}
