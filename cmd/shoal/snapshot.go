@@ -1,10 +1,13 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,7 +19,7 @@ import (
 func newSnapshotCommand() *cobra.Command {
 	var t target
 	cmd := group("snapshot", "Manage snapshots: read-only copies of a project at one instant",
-		newSnapshotCreateCommand(&t), newSnapshotListCommand(&t), newSnapshotDeleteCommand(&t))
+		newSnapshotCreateCommand(&t), newSnapshotListCommand(&t), newSnapshotDiffCommand(&t), newSnapshotDeleteCommand(&t))
 	t.register(cmd)
 	return cmd
 }
@@ -82,6 +85,51 @@ the oldest frees that much. The front-ends measure it in the background.`,
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
+}
+
+func newSnapshotDiffCommand(t *target) *cobra.Command {
+	var asJSON, toSend, toRemove bool
+	cmd := &cobra.Command{
+		Use:   "diff PROJECT FROM TO",
+		Short: "List the paths that differ between two snapshots",
+		Long: `List the paths that differ between two snapshots.
+
+Each is added, removed or changed. What has been renamed is removed under its old path,
+and added under the new. The command reads all the metadata of both, but no data.`,
+		Example: "  shoal snapshot diff /vision v2 v3",
+		Args:    wantArgs(3, 3),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return t.withProject(cmd, observer, args[0], func(ctx context.Context, files *fs.FS, top projectTop) error {
+				found, err := files.DiffSnapshots(ctx, top.ino, args[1], args[2])
+				switch {
+				case err != nil:
+					return err
+				case toSend:
+					return printPaths(found, fs.Added, fs.Changed)
+				case toRemove:
+					return printPaths(found, fs.Removed)
+				}
+				return printList(found, asJSON, "CHANGE\tPATH", func(d fs.Difference) string {
+					return fmt.Sprintf("%s\t%s", d.Change, printablePath(d.Path))
+				})
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.Flags().BoolVar(&toSend, "to-send", false, "print only the added and changed paths, each followed by a zero byte, as for tar --null")
+	cmd.Flags().BoolVar(&toRemove, "to-remove", false, "the same for the removed paths")
+	cmd.MarkFlagsMutuallyExclusive("json", "to-send", "to-remove")
+	return cmd
+}
+
+func printPaths(found []fs.Difference, kinds ...fs.ChangeKind) error {
+	out := bufio.NewWriter(os.Stdout)
+	for _, d := range found {
+		if slices.Contains(kinds, d.Change) {
+			fmt.Fprint(out, d.Path, "\x00")
+		}
+	}
+	return out.Flush()
 }
 
 func newSnapshotDeleteCommand(t *target) *cobra.Command {

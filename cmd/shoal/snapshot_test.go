@@ -24,6 +24,12 @@ func TestSnapshotCommands(t *testing.T) {
 
 	_, err := s3.Put(ctx, "corpus", "striped", nil)
 	o.must(err)
+	o.run("snapshot", "create", "/corpus", "v2")
+	if diff := o.run("snapshot", "diff", "/corpus", "v1", "v2", "--to-send"); diff != "striped\x00" {
+		t.Errorf("snapshot diff: %q", diff)
+	}
+	o.run("snapshot", "delete", "/corpus", "v2")
+	o.refused("no such snapshot", "snapshot", "diff", "/corpus", "v1", "v2")
 	if err := s3.Delete(ctx, "corpus", ".snapshot/v1/striped"); s3client.CodeOf(err) != "AccessDenied" {
 		t.Errorf("a delete in a snapshot gets %v", err)
 	}

@@ -116,6 +116,9 @@ func (f *FS) requireUndeleted(ctx context.Context, s Snapshot) error {
 
 // readSnapshot returns one whose ID is 0, unless a ready one has the name.
 func (f *FS) readSnapshot(ctx context.Context, top Ino, name string) (Snapshot, error) {
+	if checkName(name) != nil {
+		return Snapshot{}, nil
+	}
 	key := schema.SnapshotKey(top, name)
 	value, err := f.db.Get(ctx, key)
 	if s := schema.DecodeSnapshot(key, value); s.State == schema.SnapshotReady {

@@ -128,9 +128,9 @@ func TestASnapshotHoldsAFileThatCountsForAnotherProject(t *testing.T) {
 	})
 }
 
-func TestTheSweepAfterARestartMakesNoVersions(t *testing.T) {
+func TestUpkeepAfterARestartMakesNoVersions(t *testing.T) {
 	play(t, func(l *lab) {
-		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.a.build("/p", "d/ d/f=1 g=2"), l.b.snapshot("/p", "v1")))
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.a.put("/p/d/f", noise(1, 9000)), l.b.snapshot("/p", "v1")))
 		l.a.Host.Kill()
 		time.Sleep(time.Minute)
 		if left := l.leftOfSnapshots(); left != 1 {
@@ -333,5 +333,26 @@ func TestRefusalsOfSnapshots(t *testing.T) {
 		l := &lab{World: w, b: user{w.Start(), root}}
 		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.put("/p/.snapshot/f", "1")))
 		l.expectError("before the upgrade", l.b.snapshot("/p", "v1"), cluster.ErrNoSnapshots)
+	})
+}
+
+func TestTheDiffOfTwoSnapshotsHasExactlyWhatChanged(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(l.b.addProject("/p", project.Settings{}))
+		l.Must(l.b.build("/p", "same=1 mode=2 gone=3 replaced=4 kind=5 later=6 d/ d/f=7 quiet/ quiet/f=8"))
+		l.Must(errors.Join(l.b.write("/p/flushed", noise(1, 9000)), l.b.write("/p/written", noise(2, 9000)), l.b.snapshot("/p", "v1")))
+		mtime := l.attr("/p/written").Mtime
+		l.Must(errors.Join(
+			l.b.write("/p/written", noise(3, 100)), l.b.change("/p/written", fs.Change{Mtime: &mtime}),
+			l.b.change("/p/mode", fs.Change{Mode: new(uint32(0o600))}), l.b.remove("/p/gone"), l.b.put("/p/replaced", "9"),
+			l.b.remove("/p/kind"), l.b.put("/p/kind/f", "0"), l.b.rename("/p/d", "/p/e")))
+		time.Sleep(time.Minute)
+		l.Must(errors.Join(l.b.snapshot("/p", "v2"), l.b.write("/p/later", "x")))
+		got, err := l.a.DiffSnapshots(l.Context(), l.attr("/p").Ino, "v1", "v2")
+		const want = "[{removed d/} {removed d/f} {added e/} {added e/f} {removed gone} {removed kind} {added kind/} {added kind/f} " +
+			"{changed mode} {changed replaced} {changed written}]"
+		if err != nil || fmt.Sprint(got) != want {
+			l.Errorf("the diff is %v (%v), want %s", got, err, want)
+		}
 	})
 }

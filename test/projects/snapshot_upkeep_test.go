@@ -111,3 +111,27 @@ func TestFsckNamesDamageThatOnlyASnapshotShows(t *testing.T) {
 		}
 	})
 }
+
+// Reads as of a cut use hints, which nothing renews when the flush moves their bytes.
+func TestAReaderOfSnapshotsAndClonesFollowsBytesThatHaveMoved(t *testing.T) {
+	t.Parallel()
+	for _, p := range []string{"/p/.snapshot/v1/f", "/p/clone"} {
+		playWithoutUpkeep(t, func(l *lab) {
+			data := noise(1, 9000)
+			l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.put("/p/f", data)))
+			l.Must(errors.Join(l.b.snapshot("/p", "v1"), l.b.clone("/p/f", "/p/clone", false)))
+			l.Must(l.b.Scatter(l.Context(), func([]byte) bool { return true }))
+			file := l.attr("/p/f").Ino
+			before := l.oldestSegment(file)
+			l.Must(errorOf(l.a.get(p)))
+			l.b.WithUpkeep()
+			time.Sleep(2 * time.Minute)
+			if l.oldestSegment(file) == before {
+				l.Fatal("the file has not been moved")
+			}
+			if got, err := l.a.get(p); got != data {
+				l.Errorf("%s has %v (%v)", p, contents{"f": got}, err)
+			}
+		})
+	}
+}
