@@ -14,6 +14,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
+	"shoal/internal/pace"
 	"shoal/internal/txn"
 )
 
@@ -31,6 +32,9 @@ import (
 
 // A Snapshot is a project as it was at one instant.
 type Snapshot = schema.Snapshot
+
+// SnapshotNameLease is how long a deletion waits, so that native mounts need not look up a snapshot's name for each call.
+const SnapshotNameLease = 500 * time.Millisecond
 
 // MaxSnapshots is how many a project may have.
 const MaxSnapshots = 256
@@ -210,7 +214,7 @@ func (f *FS) DeleteSnapshot(ctx context.Context, top Ino, name string) error {
 // dropSnapshot deletes the record of a snapshot that is pending or deleted, if it still is.
 func (f *FS) dropSnapshot(ctx context.Context, s Snapshot) error {
 	if s.State == schema.SnapshotDeleted {
-		if err := f.session.NoteDropped(ctx); err != nil {
+		if err := cmp.Or(f.session.NoteDropped(ctx), pace.Sleep(ctx, SnapshotNameLease)); err != nil {
 			return err
 		}
 	}

@@ -68,6 +68,12 @@ func (r *request) currentAttr() (nfsclient.Attr, error) {
 
 // timeoutOf returns how long the kernel may keep a node's name and attributes.
 func (fs *fileSystem) timeoutOf(n *node) time.Duration {
+	if n.isFrozen() {
+		return forEver
+	}
+	if n.handle.IsSnapshotList() {
+		return 0
+	}
 	if n.kind == nfsclient.Directory {
 		return fs.dirCache
 	}
@@ -76,6 +82,9 @@ func (fs *fileSystem) timeoutOf(n *node) time.Duration {
 
 // refresh returns attributes that are current, and that reflect this mount's writes.
 func (fs *fileSystem) refresh(ctx context.Context, n *node) (nfsclient.Attr, error) {
+	if attr, isSettled := n.settledAttr(); isSettled {
+		return attr, nil
+	}
 	if err := n.flush(ctx); err != nil {
 		return nfsclient.Attr{}, err
 	}
@@ -215,7 +224,7 @@ func (fs *fileSystem) fillAttr(n *node, a nfsclient.Attr, out *fuse.Attr) {
 		Mtime: uint64(a.Mtime.Sec), Mtimensec: a.Mtime.Nsec,
 		Ctime: uint64(a.Ctime.Sec), Ctimensec: a.Ctime.Nsec,
 	}
-	if a.Type == nfsclient.Directory && fs.dirCache > 0 {
+	if a.Type == nfsclient.Directory && fs.timeoutOf(n) > 0 {
 		n.search.told.Store(new(rightsOf(a)))
 	}
 }

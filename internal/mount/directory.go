@@ -35,6 +35,9 @@ func (fs *fileSystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 			return fs.status(err)
 		}
 	}
+	if r.node.isFrozen() && r.node.isOpenToAll() {
+		out.OpenFlags = fuse.FOPEN_CACHE_DIR | fuse.FOPEN_KEEP_CACHE
+	}
 	out.Fh = fs.dirs.add(&openDir{cred: r.credential()})
 	return fuse.OK
 }

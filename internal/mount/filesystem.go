@@ -56,12 +56,13 @@ type fileSystem struct {
 	// expiresEntries is for hardlinks.go.
 	expiresEntries bool
 
-	root     *node
-	files    handleTable[*openFile]
-	dirs     handleTable[*openDir]
-	early    earlyLookups
-	families families
-	anchor   anchor
+	root          *node
+	files         handleTable[*openFile]
+	dirs          handleTable[*openDir]
+	early         earlyLookups
+	snapshotNames snapshotNames
+	families      families
+	anchor        anchor
 	// trails and hasUnseenCallers are for renaming.go.
 	trails           trails
 	hasUnseenCallers atomic.Bool

@@ -20,7 +20,7 @@ import (
 
 // mayCacheNameOf is for a name that has just been added to a node's entries. It ends the caching of the others.
 func (fs *fileSystem) mayCacheNameOf(n *node, at place) bool {
-	if n.kind == nfsclient.Directory || fs.isReadOnly {
+	if n.kind == nfsclient.Directory || fs.isReadOnly || n.isFrozen() {
 		return true
 	}
 	fs.mu.Lock()

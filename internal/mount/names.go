@@ -28,6 +28,10 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	}
 	if errors.Is(err, nfsclient.ErrNoEnt) {
 		fs.noteAbsent(place{r.nodeID, name})
+		if r.node.isFrozen() && r.node.isOpenToAll() {
+			out.SetEntryTimeout(forEver) // with no node, so that the kernel keeps the absence
+			return fuse.OK
+		}
 	}
 	if err != nil {
 		return fs.status(err)
@@ -129,6 +133,9 @@ func (r *request) enter(name string, object nfsclient.Object, askedAt time.Time,
 // giveName notes that the kernel is to have a node under a name, and says how long it may keep that.
 func (r *request) giveName(name string, n *node, attr, dirAttr nfsclient.Attr, askedAt time.Time, out *fuse.EntryOut) {
 	r.noteEntry(name, n, attr, askedAt)
+	if r.node.handle.IsSnapshotList() {
+		return // See snapshot.go.
+	}
 	if timeout := r.fs.timeoutOf(n); timeout > 0 && r.fs.mayCacheNameOf(n, place{r.nodeID, name}) && r.mayKeepNames(dirAttr) {
 		out.SetEntryTimeout(timeout)
 	}

@@ -61,6 +61,9 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	if fs.copiesWriteBacks && isOwnThread(in.Pid) {
 		return fs.status(r.open(r.node, in.Flags, out)) // It is awaitWriteBacks's, and reads nothing.
 	}
+	if r.node.isFrozen() && isWritable(in.Flags) {
+		return fuse.EROFS
+	}
 	var err error
 	if exportMayRefuse(r.node, r.caller.Uid, in.Flags) || r.node.mayHaveOldRights.Load() {
 		err = r.checkAccess(r.node, in.Flags)
@@ -170,6 +173,9 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 // pageFlags says how the kernel is to use its pages for a file that is being opened.
 // Going round them is faster, and leaves only one cache to keep current.
 func (fs *fileSystem) pageFlags(f *openFile, flags, thread uint32) uint32 {
+	if f.node.isFrozen() {
+		return fuse.FOPEN_KEEP_CACHE
+	}
 	if fs.cache > 0 && !f.writable {
 		if f.node.pagesAreCurrent() {
 			return fuse.FOPEN_KEEP_CACHE

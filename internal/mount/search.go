@@ -33,7 +33,7 @@ type rootsAccess struct {
 func (r *request) mayKeepNames(attr nfsclient.Attr) bool {
 	const searchableByAll = 0o111
 	dir, current := r.node, rightsOf(attr)
-	if r.fs.dirCache == 0 || attr.Type == 0 {
+	if r.fs.timeoutOf(dir) == 0 || attr.Type == 0 {
 		return false
 	}
 	if told := dir.search.told.Load(); told == nil || *told != current {

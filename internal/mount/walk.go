@@ -64,7 +64,7 @@ func (r *request) directoryAttr() (nfsclient.Attr, error) {
 	r.fs.trails.noteCheck(thread, dir)
 	name := dir.likelyName()
 	// Threads that this process cannot see all have the number 0.
-	if name != "" && thread != 0 && r.fs.dirCache == 0 {
+	if name != "" && thread != 0 && r.fs.timeoutOf(dir) == 0 {
 		askedAt := time.Now()
 		found, err := r.client(dir.affinityOf(name)).Lookup(r.ctx, dir.handle, name)
 		if err == nil {
@@ -80,6 +80,10 @@ func (r *request) directoryAttr() (nfsclient.Attr, error) {
 func (r *request) lookup(name string) (_ nfsclient.Object, askedAt time.Time, _ error) {
 	dir := r.node
 	early := r.fs.early.take(r.caller.Pid)
+	if dir.leadsToSnapshot(name) {
+		dir.setLikelyName("")
+		return r.lookupSnapshot(name)
+	}
 	// The kernel would move a directory that this mount has renamed since back to its old name.
 	isOutdated := time.Since(early.askedAt) >= earlyLookupLife || dir.lostNameSince(early.askedAt)
 	if early.dir == dir && early.name == name && !isOutdated {

@@ -74,6 +74,9 @@ func (fs *fileSystem) watchOpenFiles(ctx context.Context) {
 func (fs *fileSystem) openNodes() map[*node]bool {
 	open := map[*node]bool{}
 	for _, f := range fs.files.all() {
+		if f.node.isFrozen() {
+			continue
+		}
 		wantsChanges := fs.cache == 0 && (f.readable || f.appends)
 		open[f.node] = open[f.node] || wantsChanges
 	}

@@ -38,6 +38,8 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [fabric-transport](fabric-transport.md) | How bytes get from a front-end to a drive |
 | [map](map.md) | A Paxos register on passive witnesses, the policy, and sessions |
 | [cuts](cuts.md) | The instant of a snapshot, made with two epochs and no coordinator |
+| [snapshots](snapshots.md) | Which versions snapshots and clones keep, who frees the rest, and how clients reach them |
+| [mutation](mutation.md) | One way to change names and extents, which no operation can go round |
 | [cells](cells.md) | Reading three members, and a CAS in one step or two |
 | [old-disks-and-zeros](old-disks-and-zeros.md) | Why a settled page is rewritten, and no version is written over zeros |
 | [copied-drives](copied-drives.md) | How a copy of a drive's files is noticed, and who may adopt it |
