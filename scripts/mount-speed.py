@@ -4,7 +4,8 @@
     sudo scripts/mount-speed.py bin/shoal [--rows behind,default,windows,stutter] [--mib 2048]
     scripts/mount-speed.py --only-dir DIR     # the same transfers on any file system, as a roofline
 
-Rates are MB/s. A write is timed up to its close. Every byte that is read is checked, after the clock has stopped.
+Rates are MB/s. A write is timed up to its close. Every byte that is read is checked.
+A stream goes through one buffer of 1 MiB. The other transfers have the whole file in memory, as a checkpoint's do.
 """
 import argparse
 import contextlib
@@ -23,7 +24,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 MIB = 1 << 20
 # torch.save writes a short header, and then a whole tensor in one call.
-TENSORS = (192, 32 * MIB)
+TENSORS = (192, 32_000_000)
 
 
 @contextlib.contextmanager
@@ -102,8 +103,26 @@ def by_ranks(transfer, ranks):
     return together
 
 
+def stream(path, size):
+    pattern, buffer = memoryview(random.randbytes(2 * MIB)), bytearray(MIB)
+    blocks = [pattern[i:i + MIB] for i in range(size // MIB)]
+
+    def write():
+        with open(path, "wb", buffering=0) as file:
+            file.writelines(blocks)
+
+    def read():
+        with open(path, "rb", buffering=0) as file:
+            for block in blocks:
+                file.readinto(buffer)
+                check(buffer, block)
+
+    return {f"{work.__name__}_stream": round(size / 1e6 / seconds_of(work)) for work in (write, read)}
+
+
 def transfers(top, size):
-    content, rates = random.randbytes(MIB + 1) * (size // MIB), {}
+    stream(top + "/warm-up", size // 4)
+    content, rates = random.randbytes(MIB + 1) * (size // MIB), stream(top + "/stream", size)
 
     def measure(name, size, sizes, write, **reads):
         path, wanted = f"{top}/{name}", memoryview(content)[:size]
@@ -113,8 +132,7 @@ def transfers(top, size):
             rates[f"{kind}_{name}"] = round(size / 1e6 / seconds_of(read, path, buffer, sizes))
             check(buffer, wanted)
 
-    measure("1m", size, [MIB], save, read=load, mmap=load_mapped)
-    measure("tensors", size, TENSORS, save, read=load)
+    measure("tensors", size, TENSORS, save, read=load, mmap=load_mapped)
     measure("8_ranks", size, TENSORS, by_ranks(save, 8), read=by_ranks(load, 8))
     measure("4k", size // 512, [4096], save, read=load)
     return rates
@@ -130,7 +148,7 @@ def bytes_served(cluster):
 
 def windows(top, cluster):
     """A loader maps a file anew for each batch, and reads windows of 2 KB at random."""
-    size, window, batches, batch = 256 * MIB, 2048, 20, 32
+    size, window, batches, batch = 256 * MIB, 2048, 100, 32
     content = random.randbytes(MIB + 1) * (size // MIB)
     save(top + "/tokens", content, [MIB])
     before, began = bytes_served(cluster), time.perf_counter()
