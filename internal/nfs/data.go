@@ -104,6 +104,7 @@ func (r *request) write(ino fs.Ino) error {
 		result.Delta, err = r.fs.WriteIf(r.ctx, r.caller, ino, offset, data[:count], condition)
 		result.Verifier = r.fs.Verifier(ino)
 	case stability == intoHole:
+		r.AwaitStream() // The file must reach its offset, and the write before it may have only just come.
 		result, err = r.fs.WriteIntoHole(r.ctx, r.caller, ino, offset, data[:count], r.unstableMemory)
 	case stability == unstable && r.mayAnswerUnstable():
 		result, err = r.fs.WriteUnstable(r.ctx, r.caller, ino, offset, data[:count], r.unstableMemory)
@@ -123,6 +124,14 @@ func (r *request) write(ino fs.Ino) error {
 	r.Reply.Uint64(uint64(result.Verifier))
 	r.writtenBytes = count
 	return nil
+}
+
+// streamOf puts the WRITEs of each file in a stream, which is named by its handle.
+func streamOf(procedure uint32, args xdr.Decoder) string {
+	if procedure != procWrite {
+		return ""
+	}
+	return string(args.Opaque(maxHandle))
 }
 
 // isAppend looks at the offset of a WRITE, which must be the next argument.

@@ -23,7 +23,8 @@ var (
 	// ErrOccupied is the failure of WriteIntoHole.
 	ErrOccupied = errors.New("a write that may have been an append was refused, since the end of the file has moved")
 
-	errMerged = errors.New("the block has been merged, and is to be sent again")
+	errMerged   = errors.New("the block has been merged, and is to be sent again")
+	errTooEarly = errors.New("the block is to be sent again in its turn")
 )
 
 // A kind says on what terms a block is written. Bytes of different kinds never share a block.
@@ -75,7 +76,7 @@ func (b *block) writeWith(client nfsclient.Client, file nfsclient.Handle, how nf
 			condition.Hashes = append(condition.Hashes, twin.Hash)
 		}
 		return client.WriteIf(ctx, file, b.sentOffset, b.buffer.Bytes, condition)
-	case b.kind == intoHole:
+	case b.kind == intoHole || b.isEarly:
 		return client.WriteIntoHole(ctx, file, b.sentOffset, b.buffer.Bytes, how)
 	}
 	return client.Write(ctx, file, b.sentOffset, b.buffer.Bytes, how)

@@ -50,7 +50,11 @@ func (f *File) sendCopy(link *pool.Link, b *block, how nfsclient.Stability) (nfs
 		return f.confirm(link, b)
 	}
 
-	client := nfsclient.Client{Transport: via, Cred: *b.cred, XID: b.xid, Departure: f.departureOf(b)}
+	client := nfsclient.Client{Transport: via, Cred: *b.cred, XID: b.xid}
+	client.Departure = func(now nfsclient.Date) nfsclient.Date {
+		f.noteInSocket(b, link)
+		return f.departureOf(b)(now)
+	}
 	client.Cred.Resends = true
 	result, err := b.writeWith(client, f.Handle, how)
 	if errors.Is(err, nfsclient.ErrJukebox) && via.sent.IsOrphan && !f.renewOrphans(b, via.sent.Date) {

@@ -13,11 +13,17 @@ import (
 //   - If the first lies within the file, no hole can come of it, and they go side by side.
 //   - If a front-end has taken the first as unstable, the second may follow it there. That
 //     front-end shows neither before the other, and drops the second if it has lost the first.
+//   - While a front-end is taking the file's blocks so, the second may go early, as soon as the first is in the socket.
+//     It then goes intoHole, which the front-end refuses unless it has taken the first. It is sent again in its turn if so.
+
+// maxSending bounds the blocks of a stream that have no answer. They cover a round trip of 1 ms at 4 GB/s.
+const maxSending = 4
 
 // enqueue has a block sent, or sent again, as soon as its turn has come.
 func (f *File) enqueue(b *block, how nfsclient.Stability) {
 	b.link = nil
 	b.how = how
+	b.isEarly = false
 	b.isWaiting = true
 	f.sendWaiting()
 	if b.isWaiting && !b.isWhole() {
@@ -44,12 +50,31 @@ func (f *File) sendWaiting() {
 		switch {
 		case earlier == nil || (isStream && earlier.end() <= f.knownSize):
 			f.startSending(b, nil)
+		case isStream && f.mayGoEarly(earlier, b):
+			b.isEarly = true
+			f.startSending(b, earlier.sentOn)
 		case isStream && earlier.link == nil: // It has yet to be answered.
 		case isStream && earlier.link.Err() == nil:
 			f.startSending(b, earlier.link)
 		default:
 			f.hurried = true
 		}
+	}
+}
+
+func (f *File) mayGoEarly(earlier, b *block) bool {
+	areUnstable := earlier.how == nfsclient.Unstable && b.how == nfsclient.Unstable
+	isOnItsWay := earlier.sentOn != nil && earlier.sentOn.Err() == nil
+	return f.isStreaming && f.sending < maxSending && areUnstable && isOnItsWay
+}
+
+// noteInSocket is for a copy that no later one can overtake on its link.
+func (f *File) noteInSocket(b *block, link *pool.Link) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	b.sentOn = link
+	if f.isStreaming {
+		f.sendWaiting()
 	}
 }
 
@@ -72,6 +97,8 @@ func (f *File) startSending(b *block, only *pool.Link) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.sending--
+		b.sentOn = nil
+		f.isStreaming = err == nil && result.Committed == nfsclient.Unstable
 		switch {
 		case mustResend(err):
 			f.enqueue(b, how)

@@ -21,6 +21,9 @@ func (f *File) send(b *block, how nfsclient.Stability, link *pool.Link) (_ *pool
 		}
 	}
 	result, err = f.sendCopy(link, b, how)
+	if b.isEarly && err != nil && !errors.Is(err, nfsclient.ErrBroken) {
+		return link, result, errTooEarly // Any refusal may be of its condition, which even needs the right to read.
+	}
 	if b.kind != plain {
 		return link, result, f.outcomeOf(b, err)
 	}
@@ -30,9 +33,9 @@ func (f *File) send(b *block, how nfsclient.Stability, link *pool.Link) (_ *pool
 	return link, result, err
 }
 
-// mustResend is true if the front-end has gone, if the block's doubt has grown old on the way, or after a merge.
+// mustResend is true if the front-end has gone, if the block's doubt has grown old on the way, or if its terms have changed.
 func mustResend(err error) bool {
-	return errors.Is(err, nfsclient.ErrBroken) || errors.Is(err, nfsclient.ErrJukebox) || errors.Is(err, errMerged)
+	return errors.Is(err, nfsclient.ErrBroken) || errors.Is(err, nfsclient.ErrJukebox) || errors.Is(err, errMerged) || errors.Is(err, errTooEarly)
 }
 
 func (f *File) linkFor(ctx context.Context, b *block) (*pool.Link, error) {

@@ -80,6 +80,8 @@ type File struct {
 	blocksMade uint64
 	// committing says that a COMMIT has no answer yet.
 	committing bool
+	// isStreaming says that the last WRITE was answered as unstable.
+	isStreaming bool
 	// isStretched lasts until the blocks have run out.
 	isStretched bool
 	exit        exit
@@ -129,6 +131,10 @@ type block struct {
 	// isWaiting says that it is ready, and will be sent after the block that it continues.
 	isWaiting bool
 	how       nfsclient.Stability
+	// isEarly says that it has been sent before that block was answered.
+	isEarly bool
+	// sentOn is the link in whose socket it has been put, until it is answered.
+	sentOn *pool.Link
 
 	// Who has it, while it is unstable.
 	link     *pool.Link
@@ -446,6 +452,7 @@ func (f *File) retire(b *block, refusal error) {
 		f.link = nil
 		f.knownSize = 0
 		f.isStretched = false
+		f.isStreaming = false
 	}
 	if f.sending == 0 && len(f.unstable) == 0 {
 		f.hurried = false

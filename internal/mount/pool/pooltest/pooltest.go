@@ -43,14 +43,15 @@ type Cluster struct {
 	// ResendLimit is for the pools that are opened later.
 	ResendLimit time.Duration
 
-	mu        sync.Mutex
-	frontends []*Frontend
-	durable   []byte
-	writes    []Write
-	removals  int
-	refusal   nfsclient.Status
-	changedAt time.Time
-	hadHole   bool
+	mu         sync.Mutex
+	frontends  []*Frontend
+	durable    []byte
+	writes     []Write
+	removals   int
+	refusal    nfsclient.Status
+	changedAt  time.Time
+	deferredAt map[int]bool
+	hadHole    bool
 }
 
 // A Write is a WRITE that some front-end has read.
@@ -89,7 +90,7 @@ func New(t testing.TB, n int) *Cluster { return NewWithClock(t, n, nil) }
 
 // NewWithClock starts front-ends that tell the time.
 func NewWithClock(t testing.TB, n int, now func() time.Time) *Cluster {
-	c := &Cluster{t: t, now: now, changedAt: time.Unix(1, 0)}
+	c := &Cluster{t: t, now: now, changedAt: time.Unix(1, 0), deferredAt: map[int]bool{}}
 	for range n {
 		c.Add()
 	}
@@ -135,7 +136,7 @@ func (c *Cluster) Add() *Frontend {
 	c.t.Cleanup(f.Kill)
 	anybody := func(context.Context, netip.AddrPort, xdr.Decoder) bool { return true }
 	server := rpc.NewServer(slog.New(slog.DiscardHandler), flow.NewBudget(flow.DefaultBudget),
-		rpc.Program{Number: nfsclient.ProgramNFS, Version: 3, Serve: f.serveNFS, ShowsRights: anybody},
+		rpc.Program{Number: nfsclient.ProgramNFS, Version: 3, Serve: f.serveNFS, StreamOf: func(uint32, xdr.Decoder) string { return "the file" }, ShowsRights: anybody},
 		rpc.Program{Number: nfsclient.ProgramMount, Version: 3, Serve: serveMount},
 		rpc.Program{Number: nfsclient.ProgramFrontends, Version: 1, Serve: f.serveFrontends},
 	)
@@ -203,6 +204,9 @@ func (c *Cluster) Removals() (count int) {
 
 // RefuseWrites makes every WRITE fail with a status, or succeed again if that is 0.
 func (c *Cluster) RefuseWrites(s nfsclient.Status) { c.locked(func() { c.refusal = s }) }
+
+// DeferWriteAt has the next WRITE at an offset told to try again.
+func (c *Cluster) DeferWriteAt(offset int) { c.locked(func() { c.deferredAt[offset] = true }) }
 
 // Freeze makes the front-end answer nothing more.
 func (f *Frontend) Freeze() { f.cluster.locked(func() { f.frozen = true }) }
@@ -316,6 +320,9 @@ func (f *Frontend) serveNFS(ctx context.Context, call *rpc.Call) error {
 	if err := f.hold(ctx, delay); err != nil {
 		return err
 	}
+	if call.Procedure == procWrite && stabilityOf(call.Args) == intoHole {
+		call.AwaitStream()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch call.Procedure {
@@ -347,11 +354,29 @@ func (f *Frontend) serveNFS(ctx context.Context, call *rpc.Call) error {
 	return nil
 }
 
+// These stand in a WRITE in place of a Stability.
+const conditional, intoHole = 3, 4
+
+func stabilityOf(write xdr.Decoder) uint32 {
+	write.Opaque(maxHandle)
+	write.Uint64()
+	write.Uint32()
+	return write.Uint32()
+}
+
+// reaches reports whether the file would end at offset if the front-end's writes were committed.
+func (f *Frontend) reaches(offset int) bool {
+	end := len(f.cluster.durable)
+	for _, e := range f.unstable {
+		end = max(end, e.offset+len(e.data))
+	}
+	return end == offset
+}
+
 func (f *Frontend) write(call *rpc.Call) {
 	call.Args.Opaque(maxHandle)
 	e := extent{offset: int(call.Args.Uint64())}
 	count, how := call.Args.Uint32(), call.Args.Uint32()
-	const conditional = 3
 	var condition nfsclient.Condition
 	if how == conditional {
 		condition.MinSize = call.Args.Uint64()
@@ -363,6 +388,16 @@ func (f *Frontend) write(call *rpc.Call) {
 	refusal := f.cluster.refusal
 	if how == conditional && !f.cluster.admits(condition, e) {
 		refusal = nfsclient.ErrNotSync
+	}
+	if how == intoHole {
+		how = uint32(nfsclient.Unstable)
+		if !f.reaches(e.offset) {
+			refusal = nfsclient.ErrNotSync
+		}
+	}
+	if f.cluster.deferredAt[e.offset] {
+		delete(f.cluster.deferredAt, e.offset)
+		refusal = nfsclient.ErrJukebox
 	}
 	if uint64(e.offset) == nfsclient.OffsetOfAppends {
 		e.offset = len(f.cluster.durable)

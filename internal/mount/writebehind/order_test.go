@@ -1,0 +1,47 @@
+package writebehind
+
+import (
+	"testing"
+	"time"
+
+	"shoal/internal/mount/memory"
+	"shoal/internal/mount/pool/pooltest"
+)
+
+// newStream returns once a front-end has taken the first block as unstable.
+func newStream(t *testing.T, frontends int) (*scene, *pooltest.Frontend) {
+	s := newScene(t, frontends)
+	s.write(0, memory.MaxBuffer+1) // The last byte keeps the file from running out of blocks.
+	s.mu.Lock()
+	s.timer.Stop()
+	s.mu.Unlock()
+	s.awaitAnswers()
+	return s, s.cluster.Writes()[0].Frontend
+}
+
+func (s *scene) flushAndFindNoHole() {
+	s.Helper()
+	s.flushAndCompare()
+	if s.cluster.HadHole() {
+		s.Error("the file has had a hole")
+	}
+}
+
+func TestAStreamsBlocksDoNotWaitForEachOthersAnswers(t *testing.T) {
+	s, frontend := newStream(t, 1)
+	frontend.Delay(time.Hour)
+	s.write(len(s.model), (maxSending+1)*memory.MaxBuffer)
+	pooltest.Await(t, "several blocks have arrived", func() bool { return len(s.cluster.Writes()) == 1+maxSending })
+	frontend.Delay(0)
+	frontend.Forget()
+	frontend.HangUp()
+	s.flushAndFindNoHole()
+}
+
+func TestNoEarlyBlockOvertakesOneThatIsToldToTryAgain(t *testing.T) {
+	s, frontend := newStream(t, 1)
+	frontend.Delay(50 * time.Millisecond)
+	s.cluster.DeferWriteAt(memory.MaxBuffer)
+	s.write(len(s.model), (maxSending+1)*memory.MaxBuffer)
+	s.flushAndFindNoHole()
+}
