@@ -146,6 +146,7 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, origin writebehind
 		return f.node.storePages(ctx, cred, origin, offset, data)
 	}
 	mustSync := in.Flags&syscall.O_DSYNC != 0 || !fs.writesBehind
+	origin.Waits = mustSync
 	switch fs.placementOf(f, in) {
 	case nowhere:
 		return errUnplaced

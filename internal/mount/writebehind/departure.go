@@ -36,6 +36,8 @@ type Origin struct {
 	LeftAt nfsclient.Date
 	// Sharers are for a mapped page. See sharers.go.
 	Sharers []Sharer
+	// Waits says that the writer is about to flush them.
+	Waits bool
 }
 
 // ErrOvertaken is the failure of an orphan.

@@ -45,3 +45,16 @@ func TestNoEarlyBlockOvertakesOneThatIsToldToTryAgain(t *testing.T) {
 	s.write(len(s.model), (maxSending+1)*memory.MaxBuffer)
 	s.flushAndFindNoHole()
 }
+
+func TestAnAwaitedWriteAcrossTheEndOfAMiBTakesOneCall(t *testing.T) {
+	s := newScene(t, 1)
+	s.model = make([]byte, 100+memory.MaxBuffer)
+	s.random.Read(s.model[100:])
+	if err := s.Write(t.Context(), &s.cred, Origin{Waits: true}, 100, s.model[100:]); err != nil {
+		t.Fatal(err)
+	}
+	s.flushAndCompare()
+	if calls := len(s.cluster.Writes()); calls != 1 {
+		t.Errorf("it took %d", calls)
+	}
+}

@@ -95,7 +95,7 @@ type File struct {
 	failure    error // the latest
 }
 
-// A block is bytes for one WRITE. It lies within one aligned MiB of the file.
+// A block is bytes for one WRITE. Unless its writer waits for it, it lies within one aligned MiB of the file.
 type block struct {
 	number uint64
 	offset int64
@@ -210,6 +210,9 @@ func (f *File) write(ctx context.Context, in input) error {
 		return err
 	}
 	defer f.endTurn()
+	if in.origin.Waits && len(in.data) <= memory.MaxBuffer {
+		return f.sendWhole(ctx, in)
+	}
 	for len(in.data) > 0 {
 		size := min(len(in.data), int(in.kind.limitFrom(in.offset)-in.offset))
 		pages := min(len(in.twins), (size+pagehash.Size-1)/pagehash.Size)
@@ -221,6 +224,19 @@ func (f *File) write(ctx context.Context, in input) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// sendWhole takes one round trip. Divided where a MiB ends, the bytes would take a WRITE, a COMMIT and a WRITE in turn.
+func (f *File) sendWhole(ctx context.Context, in input) error {
+	if err := f.awaitOverlaps(ctx, in); err != nil {
+		return err
+	}
+	if err := f.startBlock(ctx, in); err != nil {
+		return err
+	}
+	f.noteOrigin(f.filling, in.origin)
+	f.sendFilling(nfsclient.FileSync)
 	return nil
 }
 
@@ -269,10 +285,8 @@ func (f *File) endTurn() {
 
 // add takes bytes that lie within one aligned MiB.
 func (f *File) add(ctx context.Context, in input) error {
-	if slices.ContainsFunc(f.blocks, func(b *block) bool { return b != f.filling && in.mustAwait(b) }) {
-		if err := f.drain(ctx); err != nil {
-			return err
-		}
+	if err := f.awaitOverlaps(ctx, in); err != nil {
+		return err
 	}
 	if !f.extendFilling(in) {
 		if err := f.startBlock(ctx, in); err != nil {
@@ -283,6 +297,14 @@ func (f *File) add(ctx context.Context, in input) error {
 	f.noteOrigin(f.filling, in.origin)
 	if f.filling.end() == f.filling.limit() {
 		f.sendFilling(nfsclient.Unstable)
+	}
+	return nil
+}
+
+// awaitOverlaps keeps the invariant for the blocks that have been sent.
+func (f *File) awaitOverlaps(ctx context.Context, in input) error {
+	if slices.ContainsFunc(f.blocks, func(b *block) bool { return b != f.filling && in.mustAwait(b) }) {
+		return f.drain(ctx)
 	}
 	return nil
 }
