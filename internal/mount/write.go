@@ -1,0 +1,84 @@
+package mount
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"shoal/internal/mount/writebehind"
+	"shoal/internal/nfsclient"
+)
+
+// maxFileSize is the cluster's limit. A write beyond it is refused at once.
+const maxFileSize = 1 << 60
+
+func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	defer fs.countTransfer()()
+	f := fs.files.get(in.Fh)
+	var err error
+	if isFromPages(in) {
+		defer f.node.pageTraffic.begin(0, in.Offset, in.Size, false)()
+		err = fs.writeBack(f, in, data)
+	} else {
+		r := fs.begin(cancel, &in.InHeader)
+		defer r.end()
+		err = fs.write(r.ctx, f, f.writers.originOf(in.Pid), in, data)
+	}
+	if err != nil {
+		f.node.ownChanges.noteWrite(nfsclient.Change{}, err)
+		f.kernelAtFailure.Store(new(f.node.inKernel()))
+		return 0, fs.status(err)
+	}
+	return uint32(len(data)), fuse.OK
+}
+
+func (fs *fileSystem) write(ctx context.Context, f *openFile, origin writebehind.Origin, in *fuse.WriteIn, data []byte) (err error) {
+	offset := int64(in.Offset)
+	if offset > maxFileSize-int64(len(data)) {
+		return nfsclient.ErrFBig
+	}
+	if err := f.node.writes.FailureSince(f.opened); err != nil {
+		return err
+	}
+	cred := fs.writerOf(f, in)
+	if isFromPages(in) {
+		return f.node.storePages(ctx, cred, origin, offset, data)
+	}
+	mustSync := in.Flags&syscall.O_DSYNC != 0 || !fs.writesBehind
+	origin.Waits = mustSync
+	switch fs.placementOf(f, in) {
+	case nowhere:
+		return errUnplaced
+	case atEnd:
+		if f.hasLostDirectFlag(in.Flags) {
+			return errLostDirectFlag
+		}
+		mustSync = true
+		err = fs.append(ctx, f.node, cred, origin, in, data)
+	case atOffset:
+		err = fs.store(ctx, f, in, data, func() error { return f.node.writes.Write(ctx, cred, origin, offset, data) })
+	case intoHole:
+		err = fs.store(ctx, f, in, data, func() error { return f.node.writes.WriteIntoHole(ctx, cred, origin, offset, data) })
+	}
+	if err == nil && mustSync {
+		err = f.sync(ctx)
+	}
+	if err == nil {
+		fs.endWrite(ctx, f.node, in)
+	}
+	return err
+}
+
+// endWrite comes just before a program's write is answered, and the kernel raises its size to the write's end.
+func (fs *fileSystem) endWrite(ctx context.Context, n *node, in *fuse.WriteIn) {
+	end := in.Offset + uint64(in.Size)
+	if isThroughPages(in) {
+		fs.noteHasPages(n)
+	}
+	n.awaitCorrection(ctx)
+	n.editKernelView(func(k *kernelView) {
+		k.noteReaches(end)
+		k.leastEnd = max(k.leastEnd, end)
+	})
+}
