@@ -77,6 +77,12 @@ type channel struct {
 	mu    sync.Mutex
 	conn  *nfsclient.Conn // or nil
 	users int
+
+	// These are for slow.go. promptAt is when the last call began that was not late.
+	promptAt atomic.Pointer[time.Time]
+	// avoidedAt is when the link began to be avoided for this kind of call, or nil.
+	avoidedAt atomic.Pointer[time.Time]
+	late      lateness
 }
 
 func newLink(ctx context.Context, p *Pool, address string) *Link {
@@ -138,6 +144,7 @@ func (l *Link) attempt(ctx context.Context, call *nfsclient.Call) error {
 	if err := l.Err(); err != nil {
 		return fmt.Errorf("%w: %w", nfsclient.ErrBroken, err)
 	}
+	began := time.Now()
 	channel := l.channelFor(call)
 	conn, err := channel.enterUnlessDone(ctx, l.connect)
 	if err != nil && ctx.Err() != nil {
@@ -153,6 +160,7 @@ func (l *Link) attempt(ctx context.Context, call *nfsclient.Call) error {
 		l.end(err)
 	} else if ctx.Err() == nil {
 		l.heard.Store(true)
+		l.noteAnswer(channel, began)
 	}
 	return err
 }
@@ -338,6 +346,7 @@ func (l *Link) hasAlternative() bool {
 
 func (l *Link) ping() {
 	defer l.pinging.Store(false)
+	began := time.Now()
 	conn, err := l.pings.enter(l.connectForPings)
 	if err != nil {
 		return
@@ -345,6 +354,7 @@ func (l *Link) ping() {
 	defer l.pings.leave()
 	if (nfsclient.Client{Transport: conn}).Null(l.life) == nil {
 		l.heard.Store(true)
+		l.noteAnswer(&l.pings, began)
 	}
 }
 

@@ -157,6 +157,9 @@ func (p *Pool) pickBest(ctx context.Context, scoreOf func(*Link) uint64) (*Link,
 		var bestScore uint64
 		for _, link := range links {
 			score := scoreOf(link)
+			if link.isAvoided() {
+				score = 0
+			}
 			if score >= bestScore && link.life.Err() == nil {
 				best, bestScore = link, score
 			}

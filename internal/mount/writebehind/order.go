@@ -54,7 +54,7 @@ func (f *File) sendWaiting() {
 			b.isEarly = true
 			f.startSending(b, earlier.sentOn)
 		case isStream && earlier.link == nil: // It has yet to be answered.
-		case isStream && earlier.link.Err() == nil:
+		case isStream && earlier.link.TakesNewCalls():
 			f.startSending(b, earlier.link)
 		default:
 			f.hurried = true
@@ -64,7 +64,7 @@ func (f *File) sendWaiting() {
 
 func (f *File) mayGoEarly(earlier, b *block) bool {
 	areUnstable := earlier.how == nfsclient.Unstable && b.how == nfsclient.Unstable
-	isOnItsWay := earlier.sentOn != nil && earlier.sentOn.Err() == nil
+	isOnItsWay := earlier.sentOn != nil && earlier.sentOn.TakesNewCalls()
 	return f.isStreaming && f.sending < maxSending && areUnstable && isOnItsWay
 }
 

@@ -1,6 +1,7 @@
 package writebehind
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -56,5 +57,21 @@ func TestAnAwaitedWriteAcrossTheEndOfAMiBTakesOneCall(t *testing.T) {
 	s.flushAndCompare()
 	if calls := len(s.cluster.Writes()); calls != 1 {
 		t.Errorf("it took %d", calls)
+	}
+}
+
+func TestAStreamLeavesASlowFrontendAndSendsNothingTwice(t *testing.T) {
+	const blocks = 4 * maxSending
+	s, slow := newStream(t, 2)
+	slow.Delay(time.Second)
+	s.write(len(s.model), blocks*memory.MaxBuffer-len(s.model))
+	s.flushAndFindNoHole()
+	if s.Pool.LastOutage().End != 0 {
+		t.Skip("the machine is so busy that a front-end has fallen silent")
+	}
+	writes := s.cluster.Writes()
+	hasMoved := slices.ContainsFunc(writes, func(w pooltest.Write) bool { return w.Frontend != slow })
+	if !hasMoved || len(writes) != blocks {
+		t.Errorf("%d blocks took %d WRITEs; any went elsewhere: %v", blocks, len(writes), hasMoved)
 	}
 }

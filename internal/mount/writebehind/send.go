@@ -45,7 +45,7 @@ func (f *File) linkFor(ctx context.Context, b *block) (*pool.Link, error) {
 	f.mu.Lock()
 	link := f.link
 	f.mu.Unlock()
-	if link != nil && link.Err() == nil {
+	if link != nil && link.TakesNewCalls() {
 		return link, nil
 	}
 	link, err := f.Pool.Pick(ctx, f.Affinity)
