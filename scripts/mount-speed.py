@@ -80,7 +80,10 @@ def load(path, buffer, sizes):
 
 def load_mapped(path, buffer, _):
     with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as pages:
-        memoryview(buffer)[:] = pages
+        # A single memcpy may run backwards.
+        for start in range(0, len(buffer), MIB // 8):
+            part = slice(start, start + MIB // 8)
+            memoryview(buffer)[part] = memoryview(pages)[part]
 
 
 def check(got, wanted):

@@ -27,6 +27,9 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	defer r.end()
 	read := fs.readForProgram
 	if isForPages(in) {
+		if !fs.isWorthReading(r.node, in) {
+			return nil, fuse.EAGAIN
+		}
 		read = fs.readPages
 	}
 	loan, err := read(r.ctx, fs.files.get(in.Fh), in, buffer[:in.Size])
@@ -53,7 +56,7 @@ func (fs *fileSystem) readForProgram(ctx context.Context, f *openFile, in *fuse.
 	if fs.readsIntoMapping(in.Pid) {
 		return nil, errPinsMapping
 	}
-	return fs.read(ctx, f, in.Flags, int64(in.Offset), p)
+	return fs.read(ctx, f, in, p)
 }
 
 func (fs *fileSystem) readPages(ctx context.Context, f *openFile, in *fuse.ReadIn, p []byte) (*readahead.Loan, error) {
@@ -62,7 +65,7 @@ func (fs *fileSystem) readPages(ctx context.Context, f *openFile, in *fuse.ReadI
 	n.mappers.notePagesRead()
 	defer n.pageTraffic.begin(in.Pid, in.Offset, in.Size, true)()
 	askedAt := time.Now()
-	loan, err := fs.read(ctx, f, in.Flags, offset, p)
+	loan, err := fs.read(ctx, f, in, p)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +90,8 @@ func (f *openFile) checkPadding(in *fuse.ReadIn, end uint64) error {
 	return nil
 }
 
-func (fs *fileSystem) read(ctx context.Context, f *openFile, flags uint32, offset int64, p []byte) (*readahead.Loan, error) {
+func (fs *fileSystem) read(ctx context.Context, f *openFile, in *fuse.ReadIn, p []byte) (*readahead.Loan, error) {
+	offset := int64(in.Offset)
 	_, askedAt, _ := f.node.latest()
 	if time.Since(askedAt) > max(readAheadTrust, fs.cache) && f.reads.HoldsBytes() {
 		if _, err := fs.refresh(ctx, f.node); err != nil {
@@ -100,11 +104,12 @@ func (fs *fileSystem) read(ctx context.Context, f *openFile, flags uint32, offse
 	if err := f.node.writes.Flush(ctx); err != nil {
 		return nil, err
 	}
-	if flags&syscall.O_DIRECT != 0 {
+	if in.Flags&syscall.O_DIRECT != 0 {
 		count, err := fs.fetch(ctx, f, offset, p)
 		return readahead.LoanOf(p[:count]), err
 	}
-	return f.reads.Read(ctx, readahead.View{Generation: generation, Size: int64(attr.Size)}, offset, p)
+	view := readahead.View{Generation: generation, Size: int64(attr.Size), KernelReadsAhead: isForPages(in)}
+	return f.reads.Read(ctx, view, offset, p)
 }
 
 // fetch reads from the cluster.

@@ -18,6 +18,7 @@ import (
 	"shoal/internal/mount/locks"
 	"shoal/internal/mount/memory"
 	"shoal/internal/mount/pool"
+	"shoal/internal/mount/readaround"
 	"shoal/internal/mount/twins"
 	"shoal/internal/nfsclient"
 )
@@ -51,6 +52,8 @@ type fileSystem struct {
 	mapsDirectFiles bool
 	// copiesWriteBacks is for writebacks.go, anchor.go and mappers.go.
 	copiesWriteBacks bool
+	// mayHaveLargeFolios is for isSpeculative.
+	mayHaveLargeFolios bool
 	// dropsRefusedEntries is for refuseLookup.
 	dropsRefusedEntries bool
 	// expiresEntries is for hardlinks.go.
@@ -72,6 +75,9 @@ type fileSystem struct {
 	killed [64]atomic.Uint32
 	// mappableFiles counts those that are open for both reading and writing.
 	mappableFiles atomic.Int64
+	// faultingThreads and hasRaisedReadAhead are for faults.go.
+	faultingThreads    readaround.Threads
+	hasRaisedReadAhead atomic.Bool
 	// mappedNodes counts the nodes that have such a file, and pages in the kernel.
 	mappedNodes atomic.Int64
 	// transfers counts the reads, writes and last closes that are being served.
@@ -144,6 +150,7 @@ func (fs *fileSystem) Init(server *fuse.Server) {
 		fs.mapsDirectFiles = false
 	}
 	fs.copiesWriteBacks = !fs.mapsDirectFiles || server.KernelSettings().Minor < waitingVersion
+	fs.mayHaveLargeFolios = server.KernelSettings().Minor > singlePageVersion
 	fs.dropsRefusedEntries = !fs.mapsDirectFiles || kernelDropsRefusedEntries()
 	fs.expiresEntries = fs.mapsDirectFiles && server.KernelSettings().Flags64()&fuse.CAP_HAS_EXPIRE_ONLY != 0
 }

@@ -117,6 +117,7 @@ func Start(ctx context.Context, o Options) (*Mount, error) {
 		fs.device.Store(device)
 		fs.locks.SetDevice(device)
 		err = raiseKernelReadAhead(device)
+		fs.hasRaisedReadAhead.Store(err == nil)
 	}
 	if err != nil {
 		o.Logger.Info("mapped files will be read in smaller pieces", "reason", err)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"shoal/internal/mount/pool"
+	"shoal/internal/mount/readaround"
 	"shoal/internal/mount/twins"
 	"shoal/internal/mount/writebehind"
 	"shoal/internal/nfsclient"
@@ -53,6 +54,7 @@ type node struct {
 	countsAsMapped bool
 	twins          *twins.File
 	ownChanges     ownChanges
+	faults         readaround.File
 	pageTraffic    pageTraffic
 	search         searchRights
 	// raising is held by raiseKernelSize, and correcting by correctKernel.

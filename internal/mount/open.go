@@ -381,5 +381,6 @@ func (fs *fileSystem) noteClosed(n *node) {
 	}
 	if isLast && fs.cache == 0 {
 		n.hasPages.Store(false) // The next open drops them.
+		fs.faultingThreads.Forget(&n.faults)
 	}
 }

@@ -39,6 +39,8 @@ type Fetch func(ctx context.Context, offset int64, p []byte) (int, error)
 type View struct {
 	Generation uint64
 	Size       int64 // only a hint, beyond which nothing is fetched ahead
+	// KernelReadsAhead says that the read is for the kernel's pages, and so may be speculative itself.
+	KernelReadsAhead bool
 }
 
 // A Reader serves the reads of one open file. It is safe for concurrent use.
@@ -189,8 +191,8 @@ func (r *Reader) plan(view View, offset, end int64) (pieces []*piece) {
 	})
 	if s.stride > 0 {
 		r.fetchStrides(s, view.Size)
-	} else if s.covered > 0 {
-		r.fetchAhead(s, view.Size)
+	} else if window := s.window(view, end-offset); window > 0 {
+		r.fetchAhead(s, window, view.Size)
 	}
 	s.covered += end - offset
 	r.usedLately = true
@@ -247,9 +249,20 @@ func (r *Reader) fetchStrides(s *stream, size int64) {
 	}
 }
 
+// window returns how far to fetch ahead of a read of the given size.
+func (s *stream) window(view View, readSize int64) int64 {
+	switch {
+	case !view.KernelReadsAhead:
+		return 2 * s.covered
+	case s.covered <= readSize: // One fault is read as two halves, and one sample may lie in two pages.
+		return 0
+	}
+	return s.covered / 2
+}
+
 // fetchAhead tops up a stream's window, as far as there is memory to spare.
-func (r *Reader) fetchAhead(s *stream, size int64) {
-	window := min(max(2*s.covered, minWindow), maxWindow)
+func (r *Reader) fetchAhead(s *stream, window, size int64) {
+	window = min(max(window, minWindow), maxWindow)
 	// Pieces grow with the window, until they are the aligned MiBs that the cluster reads best.
 	pieceSize := min(window/2, memory.MaxBuffer)
 	s.fetched = max(s.fetched, s.end)
