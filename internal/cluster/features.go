@@ -59,6 +59,10 @@ const NLMSenders Feature = "nlm-senders"
 // knownFeatures says when it is off. See journal/bugs/order2-put-into-a-pruned-directory.md.
 const PrunedDirectories Feature = "pruned-directories"
 
+// DirectoryLeases has a directory say whether native mounts may hold leases on it.
+// knownFeatures says when it is off. See journal/design/directory-leases.md.
+const DirectoryLeases Feature = "directory-leases"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -90,6 +94,7 @@ var knownFeatures = []Feature{
 	Snapshots,
 	NLMSenders,
 	PrunedDirectories,
+	DirectoryLeases,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

@@ -50,6 +50,9 @@ type FS struct {
 	spilling    singleflight.Group // by the key of a chunk's receipts
 	sealings    singleflight.Group // by file and ctime
 	surveying   singleflight.Group // by directory
+	leaseOffers singleflight.Group // by directory
+	revocations singleflight.Group // by directory
+	dirAsks     askCounts
 	renames     admit.Turns
 	appends     admit.Turns
 	prunings    admit.Turns

@@ -19,3 +19,8 @@ var droppedBytes = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "shoal_fs_unstable_dropped_bytes_total",
 	Help: "Bytes of those writes that could not be kept, and that their clients must send again.",
 })
+
+var revocationsTotal = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "shoal_fs_lease_revocations_total",
+	Help: "Times that a change to a directory has waited for the leases of native mounts to end.",
+})

@@ -68,6 +68,7 @@ func (f *FS) transact(ctx context.Context, mayChange txn.Inspector, body func(*t
 	var shortage error
 	guarded := func(tx *txn.Tx) error {
 		tx.Inspect(mayChange)
+		tx.Inspect(respectMountLeases)
 		tx.Inspect(inspect)
 		err := body(tx)
 		if _, isPrerequisite := err.(prerequisite); shortage != nil && (isPrerequisite || (err == nil && tx.Writes())) {
@@ -90,6 +91,7 @@ func (f *FS) transact(ctx context.Context, mayChange txn.Inspector, body func(*t
 		}
 		return err
 	}
+	revocations := 0
 	for {
 		err := f.db.Run(ctx, guarded)
 		c, due := err.(prerequisite)
@@ -97,6 +99,9 @@ func (f *FS) transact(ctx context.Context, mayChange txn.Inspector, body func(*t
 			err = c()
 		} else if dir, isClosed := errors.AsType[bucketRemoving](err); isClosed {
 			err, due = f.awaitOpen(ctx, Ino(dir)), true
+		} else if dir, isLeased := errors.AsType[dirIsLeased](err); isLeased {
+			err, due = f.revokeLeases(Ino(dir), revocations), true
+			revocations++
 		}
 		err = translate(err)
 		if err == nil && !due {
@@ -122,7 +127,8 @@ func IsShortage(err error) bool { return errors.Is(err, ErrNoSpace) || errors.Is
 func deservesTrace(result error) bool {
 	_, isPrerequisite := result.(prerequisite)
 	_, isClosed := result.(bucketRemoving)
-	return !isPrerequisite && !isClosed && !errors.Is(result, ErrAccess) && !errors.Is(result, ErrNotOwner) && !errors.Is(result, ErrStale) &&
+	_, isLeased := result.(dirIsLeased)
+	return !isPrerequisite && !isClosed && !isLeased && !errors.Is(result, ErrAccess) && !errors.Is(result, ErrNotOwner) && !errors.Is(result, ErrStale) &&
 		!errors.Is(result, ErrTooOld) && !errors.Is(result, ErrReadOnly)
 }
 

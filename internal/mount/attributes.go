@@ -41,8 +41,8 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		return fs.status(err)
 	}
 	askedAt := time.Now()
-	attr, err := r.currentAttr()
-	isMisplaced := attr.Type == nfsclient.Directory && !r.checkParent(attr)
+	attr, parent, err := r.currentAttr()
+	isMisplaced := parent != 0 && !r.checkParent(parent)
 	fs.fillAttr(r.node, attr, &out.Attr)
 	if !r.isByLentID() && !isMisplaced {
 		fs.noteTold(r.node, attr, askedAt)
@@ -51,9 +51,13 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	return fs.status(err)
 }
 
-func (r *request) currentAttr() (nfsclient.Attr, error) {
+// currentAttr also returns the inode number of a directory's parent, or 0.
+func (r *request) currentAttr() (_ nfsclient.Attr, parent uint64, _ error) {
 	if r.node.kind == nfsclient.Directory {
-		return r.directoryAttr()
+		return r.viewDirectory()
+	}
+	if attr, isOfCreate := r.attrOfCreate(); isOfCreate {
+		return attr, 0, nil
 	}
 	attr, err := r.fs.refreshKernel(r.ctx, r.node, true)
 	if errors.Is(err, nfsclient.ErrStale) {
@@ -61,9 +65,26 @@ func (r *request) currentAttr() (nfsclient.Attr, error) {
 		// looked up its name. A local file system would show it with no links.
 		attr, _, _ = r.node.latest()
 		attr.Links = 0
-		return attr, nil
+		return attr, 0, nil
 	}
-	return attr, err
+	return attr, 0, err
+}
+
+func (r *request) noteCreated(file nfsclient.Object) {
+	if n := r.fs.node(file.Attr.FileID); n != nil && r.fs.cache == 0 {
+		n.creator.Store(r.caller.Pid)
+	}
+}
+
+// attrOfCreate answers the check of rights with which the kernel ends every open that has made a file.
+// That belongs to the same system call, so the reply to the create is current enough.
+func (r *request) attrOfCreate() (_ nfsclient.Attr, isOfCreate bool) {
+	n := r.node
+	if r.caller.Pid == 0 || !n.creator.CompareAndSwap(r.caller.Pid, 0) {
+		return nfsclient.Attr{}, false
+	}
+	attr, askedAt, _ := n.latest()
+	return attr, attr.Size == 0 && !n.writes.ActiveSince(askedAt)
 }
 
 // timeoutOf returns how long the kernel may keep a node's name and attributes.

@@ -44,7 +44,7 @@ func (r *request) noteEntry(name string, n *node, attr nfsclient.Attr, askedAt t
 	at := place{r.nodeID, name}
 	fs.addEntryLocked(&entry{node: n, at: at, ctime: attr.Ctime, isRenewal: fs.entries[at] != nil})
 	if n.kind == nfsclient.Directory {
-		n.parentage.noteFoundIn(r.node, attr.Ctime)
+		n.parentage.noteFoundIn(r.node)
 	}
 	limit := int(attr.Links) + maxOutdatedEntries
 	if hasOneName {

@@ -62,10 +62,10 @@ type fileSystem struct {
 	root          *node
 	files         handleTable[*openFile]
 	dirs          handleTable[*openDir]
-	early         earlyLookups
-	snapshotNames snapshotNames
+	usedLeases    usedLeases
 	families      families
 	anchor        anchor
+	snapshotNames snapshotNames
 	// trails and hasUnseenCallers are for renaming.go.
 	trails           trails
 	hasUnseenCallers atomic.Bool

@@ -36,6 +36,11 @@ type node struct {
 	currentID  atomic.Uint64
 	// parentage is for a directory, and is under that lock too.
 	parentage parentage
+	// view is the latest of a directory, or nil. lastSubdirectory is what was last looked up in it, if that was a directory. See walk.go.
+	view             atomic.Pointer[dirView]
+	lastSubdirectory atomic.Pointer[node]
+	// creator is the thread whose open has made the file, until the kernel has checked its rights. See attrOfCreate.
+	creator atomic.Uint32
 	// namesBeingLost counts the calls that may yet take one off the kernel's count of its links. See hardlinks.go.
 	namesBeingLost atomic.Int32
 
@@ -80,8 +85,6 @@ type node struct {
 	goneAt time.Time
 	// lostNameAt is when this mount last removed or replaced a name in it.
 	lostNameAt time.Time
-	// lastSubdirectory is the name that was last looked up in it, if that was a directory.
-	lastSubdirectory string
 }
 
 var nameSeed = maphash.MakeSeed()

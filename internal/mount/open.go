@@ -207,6 +207,7 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 		askedAt := time.Now()
 		file, err := r.client(r.node.affinityOf(name)).CreateGuarded(r.ctx, r.node.handle, name, withMode(in.Mode))
 		if err == nil {
+			defer r.noteCreated(file)
 			return fs.status(r.enterAndOpen(name, file, askedAt, in.Flags, out))
 		}
 		if !errors.Is(err, nfsclient.ErrExist) || in.Flags&syscall.O_EXCL != 0 {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,8 +34,6 @@ const (
 type parentage struct {
 	// parents are those that the kernel may have. It does not tell whether a lookup has moved its entry.
 	parents []*node
-	// ctime is the directory's, as of the last time that the cluster had it in the last of them. A rename moves it.
-	ctime nfsclient.Time
 	// follow is the attempt that is under way or has just failed, or nil.
 	follow *follow
 }
@@ -44,19 +41,17 @@ type parentage struct {
 // maxParents bounds parentage.parents. The first is kept, since the kernel may have refused every move.
 const maxParents = 16
 
-func (p *parentage) noteFoundIn(parent *node, ctime nfsclient.Time) {
+func (p *parentage) noteFoundIn(parent *node) {
 	p.parents = slices.DeleteFunc(p.parents, func(other *node) bool { return other == parent })
 	if len(p.parents) == maxParents {
 		p.parents = slices.Delete(p.parents, 1, 2)
 	}
 	p.parents = append(p.parents, parent)
-	p.ctime = ctime
 }
 
 // noteMovedTo is for a move that the kernel is known to have made.
 func (p *parentage) noteMovedTo(parent *node) {
 	p.parents = []*node{parent}
-	p.ctime = nfsclient.Time{}
 }
 
 // A follow is one attempt to move the kernel's entry of a directory to where the cluster has it.
@@ -99,11 +94,11 @@ func (r *request) refuseWrongParent() error {
 	return nil
 }
 
-// checkParent takes steps 1 to 3 for the request's directory, whose current attributes are given.
+// checkParent takes steps 1 to 3 for the request's directory, given its true parent's inode number.
 // It reports whether ".." is now right.
-func (r *request) checkParent(attr nfsclient.Attr) bool {
+func (r *request) checkParent(parent uint64) bool {
 	fs, dir := r.fs, r.node
-	if dir == fs.root || r.isByLentID() || r.isInOnlyParent(attr) {
+	if dir == fs.root || r.isByLentID() || fs.hasOnlyParent(dir, parent) {
 		return true
 	}
 	if _, isFollowing := fs.followers.Load(r.caller.Pid); isFollowing {
@@ -112,50 +107,27 @@ func (r *request) checkParent(attr nfsclient.Attr) bool {
 	d := r.startFollowing()
 	ctx, cancel := context.WithDeadline(r.ctx, d.follow.began.Add(dropLimit))
 	defer cancel()
-	if d.follow.await(ctx) && r.isInOnlyParent(attr) { // It may have been moved again since that attempt began.
+	if d.follow.await(ctx) && fs.hasOnlyParent(dir, parent) { // It may have been moved again since that attempt began.
 		return true
 	}
 	fs.mu.Lock()
 	d.parents = append(d.parents, dir.parentage.parents...)
 	fs.mu.Unlock()
+	d.parents = slices.DeleteFunc(d.parents, func(n *node) bool { return n.ino == parent })
 	if fs.dirCache > 0 {
-		for _, parent := range d.parents {
-			fs.dropAttributes(parent)
+		for _, wrong := range d.parents {
+			fs.dropAttributes(wrong)
 		}
 	}
 	fs.trails.swapDetour(r.caller.Pid, d)
 	return false
 }
 
-// isInOnlyParent reports whether the kernel is known to have the same parent for the request's directory as the cluster.
-func (r *request) isInOnlyParent(attr nfsclient.Attr) bool {
-	fs, dir := r.fs, r.node
-	parent, ctime := fs.onlyParentOf(dir)
-	if parent == nil {
-		return false
-	}
-	if ctime == attr.Ctime {
-		return true
-	}
-	path, err := fs.pool.Client(fs.self, dir.affinity).PathBelow(r.ctx, parent.handle, dir.handle)
-	if err != nil || strings.Contains(path, "/") {
-		return false
-	}
+// hasOnlyParent reports whether the kernel is known to have a directory in the parent with a given inode number.
+func (fs *fileSystem) hasOnlyParent(dir *node, parent uint64) bool {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	if slices.Equal(dir.parentage.parents, []*node{parent}) {
-		dir.parentage.ctime = attr.Ctime
-	}
-	return true
-}
-
-func (fs *fileSystem) onlyParentOf(dir *node) (parent *node, ctime nfsclient.Time) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	if len(dir.parentage.parents) == 1 {
-		parent = dir.parentage.parents[0]
-	}
-	return parent, dir.parentage.ctime
+	return len(dir.parentage.parents) == 1 && dir.parentage.parents[0].ino == parent
 }
 
 // startFollowing joins the attempt that there is, if any.

@@ -1,6 +1,9 @@
 package mount
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // FUSE does not say which call a lookup belongs to. But the kernel checks a directory's rights just before each lookup
 // in it, except in a rename. There it checks both directories first, and then looks up the old name and the new.
@@ -21,9 +24,12 @@ type sighting struct {
 // A trail has the directory that a thread has last checked, and the last two names that it has found since.
 type trail struct {
 	checked        *node
+	checkedAt      time.Time
 	earlier, later sighting
 	// detour is for parents.go. A lookup ends it.
 	detour *detour
+	// leased is the first view whose lease it has relied on for a name, since it last made a LOOKUP.
+	leased *dirView
 }
 
 // isOfRename is false for the old name of a rename within one directory.
@@ -40,7 +46,36 @@ type trails struct {
 func (all *trails) noteCheck(thread uint32, dir *node) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.putLocked(thread, trail{checked: dir})
+	all.putLocked(thread, trail{checked: dir, checkedAt: time.Now(), leased: all.getLocked(thread).leased})
+}
+
+// checkedAt returns when a thread's check of dir began, or the zero time if it has done anything else since.
+func (all *trails) checkedAt(thread uint32, dir *node) time.Time {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if t := all.getLocked(thread); t.checked == dir && t.later.dir == nil {
+		return t.checkedAt
+	}
+	return time.Time{}
+}
+
+func (all *trails) noteLease(thread uint32, v *dirView) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if t := all.getLocked(thread); t.leased == nil {
+		t.leased = v
+		all.putLocked(thread, t)
+	}
+}
+
+func (all *trails) takeLease(thread uint32) *dirView {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	t := all.getLocked(thread)
+	leased := t.leased
+	t.leased = nil
+	all.putLocked(thread, t)
+	return leased
 }
 
 // noteLookup returns the thread's trail, which ends with s. The kernel may look up each name twice.

@@ -3,6 +3,7 @@ package mount
 import (
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -16,12 +17,22 @@ import (
 //   - No name is kept under a mode or owner that the cluster has just said to be out of date.
 //   - No name is kept in a directory that root may not search, since the kernel would let it.
 
+const searchableByAll = 0o111
+
 // searchRights are those of one directory. They are safe for concurrent use.
 type searchRights struct {
 	// told is what the kernel has last been told, or nil.
 	told atomic.Pointer[rights]
 	// ofRoot is what the cluster has last said of root, or nil.
 	ofRoot atomic.Pointer[rootsAccess]
+	// last is the latest lookup of a subdirectory that the cluster has allowed, or nil.
+	last atomic.Pointer[search]
+}
+
+type search struct {
+	by    fuse.Owner
+	under rights
+	at    time.Time
 }
 
 type rootsAccess struct {
@@ -31,7 +42,6 @@ type rootsAccess struct {
 
 // mayKeepNames is given the attributes of the request's directory that came with some names.
 func (r *request) mayKeepNames(attr nfsclient.Attr) bool {
-	const searchableByAll = 0o111
 	dir, current := r.node, rightsOf(attr)
 	if r.fs.timeoutOf(dir) == 0 || attr.Type == 0 {
 		return false

@@ -1,113 +1,112 @@
 package mount
 
 import (
-	"sync"
+	"cmp"
 	"time"
 
 	"shoal/internal/nfsclient"
 )
 
-// For each directory in a path, the kernel asks for its attributes, to check the
-// caller's rights, and then looks up the next name in it. NFS's LOOKUP answers both.
-// So when the attributes are asked for, the mount looks up the subdirectory that was
-// wanted there last time, and keeps the answer for that thread's next lookup.
+// For each directory in a path, the kernel asks for its attributes, to check the caller's rights, and then looks up
+// the next name in it. A view of a directory has its attributes and its own name, and so answers either. The mount asks
+// for the views of a whole path in one call. It guesses that the path goes on as it did last time.
 //
-// That answer is as good as a fresh one, because it was fetched during the same system
-// call. The kernel never looks up a name without checking the directory first, and each
-// such check replaces what was kept for the thread. This holds only while the kernel
-// may keep no directory's attributes.
+// A view is good for as long as it is leased: see dirlease.go. Without a lease, it is still good for a lookup if it was
+// asked for after that thread's check of the parent began, since the kernel makes both in one system call.
+// This holds only while the kernel may keep no directory's attributes.
 //
 // The reverse would be wrong: a lookup's attributes cannot answer the request for them
 // that follows it, since that may belong to the thread's next system call.
 
 const (
-	// maxEarlyLookups bounds those that threads have left unused.
-	maxEarlyLookups = 4096
-	// earlyLookupLife limits the harm, should some kernel skip the check.
-	earlyLookupLife = 50 * time.Millisecond
+	// checkLife limits the harm, should some kernel look up a name without the check.
+	checkLife = 50 * time.Millisecond
+	// searchTrust is how long a user whom the cluster has let search a directory is left to the kernel's
+	// check. Only an export can make those differ, and front-ends take longer to see a change of one.
+	searchTrust = 250 * time.Millisecond
 )
 
-// An earlyLookup was made before the kernel asked for it.
-type earlyLookup struct {
-	dir     *node
-	name    string
-	found   nfsclient.Object
-	askedAt time.Time
-}
-
-type earlyLookups struct {
-	mu       sync.Mutex
-	byThread map[uint32]earlyLookup
-}
-
-func (e *earlyLookups) put(thread uint32, lookup earlyLookup) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.byThread == nil || len(e.byThread) == maxEarlyLookups {
-		e.byThread = map[uint32]earlyLookup{}
+// viewDirectory returns the current attributes of the request's directory, and its parent's inode number or 0.
+func (r *request) viewDirectory() (_ nfsclient.Attr, parent uint64, _ error) {
+	fs, dir := r.fs, r.node
+	fs.trails.noteCheck(r.caller.Pid, dir)
+	v := fs.leasedView(dir)
+	if v == nil && !dir.isFrozen() && !dir.handle.IsSnapshotList() {
+		v, _ = fs.viewDirs(r.ctx, dir.withLikelyPath()) // The GETATTR will meet the error too.
 	}
-	e.byThread[thread] = lookup
+	if v == nil {
+		attr, err := fs.refresh(r.ctx, dir)
+		return attr, 0, err
+	}
+	return v.attr(), v.Parent, nil
 }
 
-func (e *earlyLookups) take(thread uint32) earlyLookup {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	lookup := e.byThread[thread]
-	delete(e.byThread, thread)
-	return lookup
-}
-
-// directoryAttr returns the current attributes of the request's directory.
-func (r *request) directoryAttr() (nfsclient.Attr, error) {
-	dir, thread := r.node, r.caller.Pid
-	r.fs.early.take(thread)
-	r.fs.trails.noteCheck(thread, dir)
-	name := dir.likelyName()
-	// Threads that this process cannot see all have the number 0.
-	if name != "" && thread != 0 && r.fs.timeoutOf(dir) == 0 {
-		askedAt := time.Now()
-		found, err := r.client(dir.affinityOf(name)).Lookup(r.ctx, dir.handle, name)
-		if err == nil {
-			r.fs.early.put(thread, earlyLookup{dir, name, found, askedAt})
-			return found.Dir.After, nil
+// withLikelyPath returns a directory and those that are likely to be needed next. Beyond one that gets no lease, none would be of use.
+func (dir *node) withLikelyPath() []*node {
+	dirs := []*node{dir}
+	for next := dir.lastSubdirectory.Load(); next != nil && len(dirs) < nfsclient.MaxViewDirs; next = next.lastSubdirectory.Load() {
+		dirs = append(dirs, next)
+		if v := next.view.Load(); v == nil || v.Lease == 0 {
+			break
 		}
-		dir.setLikelyName("")
 	}
-	return r.fs.refresh(r.ctx, dir)
+	return dirs
 }
 
 // lookup finds a name in the request's directory, and says when the cluster was asked.
 func (r *request) lookup(name string) (_ nfsclient.Object, askedAt time.Time, _ error) {
 	dir := r.node
-	early := r.fs.early.take(r.caller.Pid)
 	if dir.leadsToSnapshot(name) {
-		dir.setLikelyName("")
 		return r.lookupSnapshot(name)
 	}
-	// The kernel would move a directory that this mount has renamed since back to its old name.
-	isOutdated := time.Since(early.askedAt) >= earlyLookupLife || dir.lostNameSince(early.askedAt)
-	if early.dir == dir && early.name == name && !isOutdated {
-		return early.found, early.askedAt, nil
+	known := r.fs.nodeAt(place{r.nodeID, name})
+	if known != nil && known.kind != nfsclient.Directory {
+		known = nil // Many paths lead through one directory, but few to one file.
+	}
+	dir.lastSubdirectory.Store(known)
+	if v := r.viewSubdirectory(known); v != nil && v.Parent == dir.ino && v.Name == name {
+		return nfsclient.Object{Handle: known.handle, Attr: v.attr()}, v.askedAt, nil
 	}
 	askedAt = time.Now()
 	found, err := r.client(dir.affinityOf(name)).Lookup(r.ctx, dir.handle, name)
-	// Many paths lead through one directory, but few to one file.
 	if err == nil && found.Attr.Type == nfsclient.Directory {
-		dir.setLikelyName(name)
-	} else {
-		dir.setLikelyName("")
+		dir.search.last.Store(&search{r.caller.Owner, rightsOf(found.Dir.After), askedAt})
 	}
-	return found, askedAt, err
+	return found, askedAt, cmp.Or(r.checkLeasedPath(), err)
 }
 
-func (dir *node) likelyName() string {
-	dir.mu.Lock()
-	defer dir.mu.Unlock()
-	return dir.lastSubdirectory
+// viewSubdirectory returns a current view of what the kernel has in the request's directory, or nil if a LOOKUP is needed.
+func (r *request) viewSubdirectory(sub *node) *dirView {
+	fs, thread := r.fs, r.caller.Pid
+	if sub == nil || fs.dirCache > 0 || !r.isKnownToSearch() {
+		return nil
+	}
+	if v := fs.leasedView(sub); v != nil {
+		fs.trails.noteLease(thread, v)
+		return v
+	}
+	v := sub.view.Load()
+	if v == nil || v.Name == "" {
+		return nil
+	}
+	// Threads that this process cannot see all have the number 0.
+	checkedAt := fs.trails.checkedAt(thread, r.node)
+	isOfThisCall := thread != 0 && time.Since(checkedAt) < checkLife && !v.askedAt.Before(checkedAt)
+	// The kernel would move a directory that this mount has renamed since back to its old name.
+	if isOfThisCall && !r.node.lostNameSince(v.askedAt) {
+		return v
+	}
+	v, _ = fs.viewDirs(r.ctx, sub.withLikelyPath()) // The LOOKUP will meet the error too.
+	return v
 }
 
-func (dir *node) setLikelyName(name string) {
-	dir.mu.Lock()
-	defer dir.mu.Unlock()
-	dir.lastSubdirectory = name
+// isKnownToSearch reports whether the cluster would let the caller search the request's directory, as the kernel has.
+func (r *request) isKnownToSearch() bool {
+	v := r.node.view.Load()
+	if v == nil {
+		return false
+	}
+	last := r.node.search.last.Load()
+	hasSearched := last != nil && last.by == r.caller.Owner && last.under == rightsOf(v.Attr) && time.Since(last.at) < searchTrust
+	return hasSearched || v.Attr.Mode&searchableByAll == searchableByAll
 }

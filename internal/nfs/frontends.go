@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"strings"
+	"time"
 
 	"shoal/internal/fs"
 	"shoal/internal/nfs/rpc"
@@ -20,6 +21,7 @@ import (
 //	3  HOLD, as ATTRS
 //	4  PROBE(nfs_fh3, any bytes) -> nfsstat3, and if that is NFS3_OK, opaque zeros<10240>
 //	5  PATH(nfs_fh3 dir, nfs_fh3 top) -> nfsstat3, and if that is NFS3_OK, string path<4096>
+//	6  DIRS(nfs_fh3, nfs_fh3 dirs<64>) -> nfsstat3, and if that is NFS3_OK, a view of each: see dirviews.go
 //
 // PROBE shows that a path carries large packets both ways.
 // ATTRS lets a mount check all its open files for changes. It has none for a file that has gone.
@@ -34,6 +36,7 @@ const (
 	frontendsHold  = 3
 	frontendsProbe = 4
 	frontendsPath  = 5
+	frontendsDirs  = 6
 
 	maxAttrsAtOnce = 256
 	// probeSize is more than a jumbo frame holds.
@@ -51,6 +54,8 @@ func frontendsPayload(procedure uint32, _ xdr.Decoder) int {
 		return probeSize
 	case frontendsPath:
 		return fs.MaxTarget
+	case frontendsDirs:
+		return maxDirsAtOnce * maxDirViewSize
 	case frontendsAttrs, frontendsHold:
 		return maxAttrsAtOnce * optionalAttrSize
 	}
@@ -72,6 +77,8 @@ func (s *Server) serveFrontends(ctx context.Context, c *rpc.Call) error {
 		p = &probe
 	case frontendsPath:
 		p = &pathBelow
+	case frontendsDirs:
+		p = &viewDirs
 	default:
 		return rpc.ErrNoProcedure
 	}
@@ -79,7 +86,12 @@ func (s *Server) serveFrontends(ctx context.Context, c *rpc.Call) error {
 	r := &request{Server: s, Call: c, ctx: ctx}
 	unanswered := c.Reply
 	c.Reply.Uint32(uint32(statusOK))
+	started := time.Now()
 	err := r.serve(p)
+	if p == &viewDirs { // Only this one serves a program's call.
+		dirsLatency.Observe(time.Since(started).Seconds())
+		r.count(time.Since(started))
+	}
 	if status, known := statusOf(err); known {
 		c.Reply = unanswered
 		c.Reply.Uint32(uint32(status))

@@ -35,6 +35,8 @@ var (
 	bytesRead    = clientBytes.WithLabelValues("read")
 	bytesWritten = clientBytes.WithLabelValues("write")
 
+	dirsLatency = requestSeconds.WithLabelValues("dirs")
+
 	// latencies spares each request the look-up of its label.
 	latencies = func() (byProcedure [len(procedures)]prometheus.Observer) {
 		for i, p := range procedures {

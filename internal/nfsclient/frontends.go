@@ -1,6 +1,9 @@
 package nfsclient
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // ProgramFrontends is Shoal's own RPC program, which lists a cluster's front-ends.
 const ProgramFrontends = 0x20534801
@@ -12,12 +15,15 @@ const (
 	frontendsHold    = 3
 	frontendsProbe   = 4
 	frontendsPath    = 5
+	frontendsDirs    = 6
 
 	// probeSize is more than a jumbo frame holds.
 	probeSize = 10 << 10
 
 	// MaxGetAttrs bounds the files of one GetAttrs or Hold.
 	MaxGetAttrs = 256
+	// MaxViewDirs bounds the directories of one ViewDirs.
+	MaxViewDirs = 64
 )
 
 // Frontends returns the NFS addresses of the cluster's front-ends. Any handle
@@ -42,12 +48,16 @@ func (c Client) Hold(ctx context.Context, h Handle, files []Handle) ([]Attr, err
 	return c.askAfter(ctx, frontendsHold, h, files)
 }
 
-func (c Client) askAfter(ctx context.Context, procedure uint32, h Handle, files []Handle) ([]Attr, error) {
+func (c Client) aboutMany(procedure uint32, h Handle, files []Handle) encoder {
 	e := c.headerFor(ProgramFrontends, frontendsVersion, procedure).opaque(h).u32(uint32(len(files)))
 	for _, file := range files {
 		e = e.opaque(file)
 	}
-	d := c.run(ctx, e)
+	return e
+}
+
+func (c Client) askAfter(ctx context.Context, procedure uint32, h Handle, files []Handle) ([]Attr, error) {
+	d := c.run(ctx, c.aboutMany(procedure, h, files))
 	attrs := make([]Attr, len(files))
 	for i := range attrs {
 		attrs[i] = d.optionalAttr()
@@ -69,4 +79,37 @@ func (c Client) Probe(ctx context.Context, h Handle) error {
 func (c Client) PathBelow(ctx context.Context, top, dir Handle) (string, error) {
 	d := c.run(ctx, c.headerFor(ProgramFrontends, frontendsVersion, frontendsPath).opaque(dir).opaque(top))
 	return d.string(), d.end()
+}
+
+// A DirView is what is needed to walk through a directory.
+type DirView struct {
+	// Attr is missing, with all the rest, if only GetAttr can tell of the directory.
+	Attr Attr
+	// Name leads to it from the directory whose FileID is Parent. It is empty if only Lookup can tell.
+	Parent uint64
+	Name   string
+	// Lease is how long all this will hold, from the moment before it was asked for.
+	Lease time.Duration
+	// IsBusy says that its mtime and ctime follow the clock meanwhile.
+	IsBusy bool
+}
+
+// ViewDirs returns the views of many directories of the export that h is in.
+func (c Client) ViewDirs(ctx context.Context, h Handle, dirs []Handle) ([]DirView, error) {
+	d := c.run(ctx, c.aboutMany(frontendsDirs, h, dirs))
+	views := make([]DirView, len(dirs))
+	for i := range views {
+		v := &views[i]
+		if v.Attr = d.optionalAttr(); v.Attr.Type == 0 {
+			continue
+		}
+		v.Parent = d.Uint64()
+		v.Name = d.string()
+		v.Lease = time.Duration(d.Uint32()) * time.Microsecond
+		v.IsBusy = d.Bool()
+	}
+	if err := d.end(); err != nil {
+		return nil, err
+	}
+	return views, nil
 }

@@ -161,6 +161,19 @@ func (f *filler) widen(absolute string) {
 	})
 }
 
+// lease asks about a directory until the cluster has marked it as leased.
+func (f *filler) lease(absolute string) {
+	dir := f.handle(absolute)
+	f.do(func() error {
+		for {
+			views, err := f.nfs.ViewDirs(f.ctx, dir, []nfsclient.Handle{dir})
+			if err != nil || views[0].Lease > 0 {
+				return err
+			}
+		}
+	})
+}
+
 // giveHeadStart has a change to a file overtaken twice.
 func (f *filler) giveHeadStart(absolute string) {
 	file := f.handle(absolute)
@@ -217,6 +230,7 @@ func (f *filler) fill() (manifest, error) {
 	f.fillSealedFile()
 	f.fillFormerServers()
 	m.BucketSettings = f.fillBucketSettings()
+	f.lease(path.Dir(m.HandlePath))
 	m.Handle = f.handle(m.HandlePath)
 
 	const trashDays = 3650 // the most that is allowed

@@ -361,8 +361,8 @@ func TestAMountThatIsKilledInItsOwnLookupEnds(t *testing.T) {
 	s.mkdirs(s.there, "/dir")
 	s.write(s.there+"/dir/file", []byte("bytes"))
 	file := s.open(doomed.Dir+"/dir/file", os.O_RDONLY)
-	// The mount's own lookup passes its root, where it asks the cluster for the usual subdirectory. An fstat does not.
-	network.beforeLookup.Store(new(func([]byte) { doomed.Kill() }))
+	// The mount's own lookup passes its root, and so asks the cluster about that. An fstat does not.
+	network.beforeView.Store(new(doomed.Kill))
 	s.check(os.Truncate(s.there+"/dir/file", 0))
 	var err error
 	s.awaitEnd("the fstat", func() error {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/fs"
 	"shoal/internal/local"
 	"shoal/internal/local/localtest"
 	"shoal/internal/mount/mounttest"
@@ -20,6 +22,13 @@ import (
 // front-ends, so the mount keeps to it.
 type network struct {
 	listener net.Listener
+	mount    mounttest.Mount
+	// calls counts those that serve programs.
+	calls atomic.Int64
+	// stretchesLeases makes the leases of directories last for an hour.
+	stretchesLeases atomic.Bool
+	// clockAhead is added to the time that replies tell.
+	clockAhead atomic.Int64
 	// isCut loses everything.
 	isCut atomic.Bool
 	// keepsWrite makes it keep the next WRITE, in place of passing it on.
@@ -27,6 +36,8 @@ type network struct {
 	keptWrite  chan []byte
 	// beforeLookup is called with each LOOKUP, before that is passed on.
 	beforeLookup atomic.Pointer[func(call []byte)]
+	// beforeView is the same for each call that asks about directories.
+	beforeView atomic.Pointer[func()]
 	// refusesLocks answers each call that sets or releases a lock as if its export had been withdrawn. refusedLocks counts those.
 	refusesLocks atomic.Bool
 	refusedLocks atomic.Int64
@@ -83,14 +94,15 @@ func newLoneDistantScene(t *testing.T) (scene, *network) {
 		}
 	}()
 	s.there = mounttest.Start(t, binary, s.source()).Dir
-	s.here = mounttest.Start(t, binary, "nfs://"+n.listener.Addr().String()+"/").Dir
+	n.mount = mounttest.Start(t, binary, "nfs://"+n.listener.Addr().String()+"/")
+	s.here = n.mount.Dir
 	t.Cleanup(n.heal)
 	return s, n
 }
 
 func (n *network) join(near net.Conn, frontend string) {
 	const procNull, procList, procSetAttr, procLookup, procWrite, procCreate, procRemove, procRename, procLink = 0, 1, 2, 3, 7, 8, 12, 14, 15
-	const procSetLock = 5
+	const procSetLock, procDirs = 5, 6
 	defer near.Close()
 	far, err := net.Dial("tcp", frontend)
 	if err != nil {
@@ -100,11 +112,21 @@ func (n *network) join(near net.Conn, frontend string) {
 	n.conns = append(n.conns, near, far)
 	n.mu.Unlock()
 	word := binary.BigEndian.Uint32
-	var listings, locks, raced sync.Map // by xid
+	var listings, views, locks, raced sync.Map // by xid
 	go func() {
 		defer far.Close()
 		n.carry(far, near, func(call []byte) []byte {
 			program, procedure := word(call[12:]), word(call[20:])
+			isView := program == nfsclient.ProgramFrontends && procedure == procDirs
+			if isView || (program == nfsclient.ProgramNFS && procedure != procNull) {
+				n.calls.Add(1)
+			}
+			if race := n.beforeView.Load(); race != nil && isView {
+				(*race)()
+			}
+			if isView && n.stretchesLeases.Load() {
+				views.Store(word(call), true)
+			}
 			if program == nfsclient.ProgramFrontends && procedure == procList {
 				listings.Store(word(call), true)
 			}
@@ -162,6 +184,13 @@ func (n *network) join(near net.Conn, frontend string) {
 		})
 	}()
 	n.carry(near, far, func(reply []byte) []byte {
+		const verifierSize, verifier = 16, 20
+		if word(reply[verifierSize:]) == 8 {
+			binary.BigEndian.PutUint64(reply[verifier:], binary.BigEndian.Uint64(reply[verifier:])+uint64(n.clockAhead.Load()))
+		}
+		if _, isView := views.LoadAndDelete(word(reply)); isView {
+			return bytes.ReplaceAll(reply, quietLease(fs.MountLeaseTerm), quietLease(time.Hour))
+		}
 		if _, isListing := listings.LoadAndDelete(word(reply)); isListing {
 			const headerAndStatus = 28
 			return append(reply[:headerAndStatus], 0, 0, 0, 0)
@@ -181,6 +210,11 @@ func (n *network) join(near net.Conn, frontend string) {
 		}
 		return reply
 	})
+}
+
+// quietLease returns the words by which DIRS leases a directory that is not busy.
+func quietLease(term time.Duration) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(term.Microseconds())<<32)
 }
 
 func (n *network) carry(to, from net.Conn, edit func(record []byte) []byte) {

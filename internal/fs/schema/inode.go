@@ -14,7 +14,7 @@ import (
 //	[ parent | name ] [ holes ] [ device ] [ verifier ] [ tag | blob size | blob ]
 //	[ layout | burst | busy until | dying | marked at | lease ] [ counter ] [ upload | parts | base size ]
 //	[ link generation ] [ touches ] [ project ] [ drop box ] [ removed at ] [ stands for ] [ hidden links ]
-//	[ saved at ] [ hidden by ] [ names outside ] [ kept names ] [ lingers from | removed by ]
+//	[ saved at ] [ hidden by ] [ names outside ] [ kept names ] [ lingers from | removed by ] [ mount lease ]
 type Inode struct {
 	Attr
 	Flags Flags
@@ -45,8 +45,9 @@ type Inode struct {
 	BusyUntil Time
 	Dying     uint64
 	// MarkedAt is the stamp of the last request that put or deleted the directory as a key. See also onceDueBefore.
-	MarkedAt Time
-	Lease    pathLease
+	MarkedAt   Time
+	Lease      pathLease
+	MountLease MountLease
 
 	// Counter has four meanings: see inode_counter.go.
 	Counter uint64
@@ -129,6 +130,7 @@ const (
 	Lingering       // a file without a name, which native mounts may still have open: see ../name_linger.go
 	Held            // one that a mount has lately said it has open
 	HeldByRemover   // and that was the mount which removed it
+	hasMountLease   // worked out by encode
 
 	// Removed inodes have no name, and clients are told that they no longer exist. But see canReach.
 	Removed    = Restorable | Lingering
@@ -162,6 +164,7 @@ func (n *Inode) Encode() []byte {
 	n.SetFlag(hasHiddenBy, n.HiddenBy != 0)
 	n.SetFlag(hasNamesOutside, n.NamesOutside != 0)
 	n.SetFlag(hasKeptNames, n.KeptNames != 0)
+	n.SetFlag(hasMountLease, n.MountLease != 0)
 	if !n.Is(Lingering) {
 		n.Flags &^= Held | HeldByRemover
 	}
@@ -233,6 +236,9 @@ func (n *Inode) Encode() []byte {
 	}
 	if n.Is(Lingering) {
 		w = w.Word(uint64(n.LingersFrom)).Uint(uint64(n.RemovedBy))
+	}
+	if n.Is(hasMountLease) {
+		w = w.Word(uint64(n.MountLease))
 	}
 	return w
 }
@@ -319,6 +325,9 @@ func readInodeRecord(r *codec.Reader, ino Ino) (n Inode) {
 	if n.Is(Lingering) {
 		n.LingersFrom, n.RemovedBy = Time(r.Word()), MountID(r.Uint())
 		n.IsLingering = true
+	}
+	if n.Is(hasMountLease) {
+		n.MountLease = MountLease(r.Word())
 	}
 	return n
 }

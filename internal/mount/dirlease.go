@@ -1,0 +1,161 @@
+package mount
+
+import (
+	"context"
+	"path"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"shoal/internal/nfsclient"
+)
+
+// The cluster may lease a directory to the mount for some milliseconds, and lets nobody change it meanwhile. So what
+// the mount knows under a lease is as good as a fresh answer. fs/name_mountlease.go has the cluster's side.
+//
+// Invariant: a lease counts from before it was asked for, and is checked at each use, by a clock that runs while
+// the machine is suspended. It also ends if the cluster's clock is seen to leap ahead of that one, as after
+// the pause of a virtual machine. The kernel is never given a lease, since it would count from when it took in the reply.
+
+// A dirView is what the cluster has said of a directory. Only isUsed ever changes.
+type dirView struct {
+	nfsclient.DirView
+	askedAt, toldAt time.Time
+	// leaseEnd is a reading of sinceBoot, and leaps is what pool.ClockLeaps was before the cluster was asked.
+	leaseEnd time.Duration
+	leaps    uint64
+	isUsed   atomic.Bool
+}
+
+// sinceBoot counts the time for which the machine has been suspended, which Go's own clock does not.
+func sinceBoot() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
+		panic(err)
+	}
+	return time.Duration(now.Nano())
+}
+
+// attr moves on the times of a busy directory, as the cluster does.
+func (v *dirView) attr() nfsclient.Attr {
+	attr := v.Attr
+	if v.IsBusy && v.Lease > 0 {
+		now := time.Unix(int64(attr.Ctime.Sec), int64(attr.Ctime.Nsec)).Add(min(time.Since(v.toldAt), v.Lease))
+		attr.Ctime = *wireTime(now.Unix(), uint32(now.Nanosecond()))
+		attr.Mtime = attr.Ctime
+	}
+	return attr
+}
+
+// usedLeases lists the directories whose leases are worth renewing.
+type usedLeases struct {
+	isRenewing atomic.Bool
+
+	mu   sync.Mutex
+	dirs []*node
+}
+
+func (u *usedLeases) add(dir *node) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if !slices.Contains(u.dirs, dir) {
+		u.dirs = append(u.dirs[max(len(u.dirs)+1-nfsclient.MaxViewDirs, 0):], dir)
+	}
+}
+
+func (u *usedLeases) take() []*node {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	dirs := u.dirs
+	u.dirs = nil
+	return dirs
+}
+
+// leasedView returns nil unless the directory is leased. Leases that are in use are renewed together, before they end.
+func (fs *fileSystem) leasedView(dir *node) *dirView {
+	v := dir.view.Load()
+	if v == nil || v.Lease == 0 {
+		return nil
+	}
+	left := v.leaseEnd - sinceBoot()
+	if left <= 0 || v.leaps != fs.pool.ClockLeaps() {
+		return nil
+	}
+	if !v.isUsed.Swap(true) {
+		fs.usedLeases.add(dir)
+	}
+	if left < v.Lease/3 && !fs.usedLeases.isRenewing.Swap(true) {
+		go fs.renewLeases()
+	}
+	return v
+}
+
+func (fs *fileSystem) renewLeases() {
+	defer fs.usedLeases.isRenewing.Store(false)
+	if dirs := fs.usedLeases.take(); len(dirs) > 0 {
+		_, _ = fs.viewDirs(context.Background(), dirs) // Whoever needs one of them will meet the error.
+	}
+}
+
+// viewDirs asks the cluster. It returns the view of the first directory, or nil if that has none.
+func (fs *fileSystem) viewDirs(ctx context.Context, dirs []*node) (first *dirView, _ error) {
+	handles := make([]nfsclient.Handle, len(dirs))
+	for i, dir := range dirs {
+		handles[i] = dir.handle
+	}
+	askedAt, leaseStart, leaps := time.Now(), sinceBoot(), fs.pool.ClockLeaps()
+	// One front-end gets all these calls, so that it sees which directories are worth leasing.
+	views, err := fs.pool.Client(fs.self, fs.root.affinity).ViewDirs(ctx, fs.root.handle, handles)
+	for i, view := range views {
+		var v *dirView
+		if view.Attr.Type != 0 {
+			v = &dirView{DirView: view, askedAt: askedAt, toldAt: time.Now(), leaseEnd: leaseStart + view.Lease, leaps: leaps}
+		}
+		dirs[i].setView(v)
+		if i == 0 {
+			first = v
+		}
+	}
+	return first, err
+}
+
+func (dir *node) setView(v *dirView) {
+	if v == nil {
+		dir.view.Store(nil)
+		return
+	}
+	// The last view's times have run on while this one was on its way, and must not go back.
+	if last := dir.view.Load(); last != nil && last.IsBusy && v.IsBusy {
+		if shown := last.attr().Ctime; isEarlier(v.Attr.Ctime, shown) {
+			v.Attr.Ctime = shown
+			v.Attr.Mtime = shown
+		}
+	}
+	dir.observe(v.Attr, v.askedAt)
+	dir.view.Store(v)
+}
+
+// checkLeasedPath fails with ErrStale if the caller may have reached the request's directory by a name
+// whose lease had really ended, because this machine's clocks had stood still. Only a reply can show that.
+func (r *request) checkLeasedPath() error {
+	fs := r.fs
+	if used := fs.trails.takeLease(r.caller.Pid); used == nil || used.leaps == fs.pool.ClockLeaps() {
+		return nil
+	}
+	steps, isKnown := fs.pathOf(r.node)
+	if !isKnown || r.node.view.Load() == nil {
+		return nil
+	}
+	var believed string
+	for _, step := range steps {
+		believed = path.Join(believed, step.name)
+	}
+	actual, err := fs.pool.Client(fs.self, r.node.affinity).PathBelow(r.ctx, fs.root.handle, r.node.handle)
+	if err != nil || actual != believed {
+		return nfsclient.ErrStale
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+#!/usr/bin/env python3
+"""Times small calls through a native mount with no options, on a new local cluster. Prints a line of JSON for each row.
+
+    sudo scripts/mount-names.py bin/shoal [--rows small,samples,tree] [--packages SITE_PACKAGES]
+
+Each figure is a pair: operations a second, and requests to the cluster for each. Every answer is checked.
+With --packages, a further row copies torch and sympy into the mount. It gives the seconds and the requests of "import torch".
+"""
+import argparse
+import json
+import os
+import random
+import runpy
+import shutil
+import subprocess
+import sys
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+rig = runpy.run_path(str(Path(__file__).with_name("mount-speed.py")))
+check = rig["check"]
+
+
+def requests_served(cluster):
+    total = 0
+    for frontend in cluster["frontends"]:
+        with urllib.request.urlopen(frontend["admin"] + "/metrics") as lines:
+            total += sum(float(line.split()[-1]) for line in lines if line.startswith(b"shoal_nfs_request_seconds_count"))
+    return total
+
+
+def for_each(work, items, threads=1):
+    def share(first):
+        for item in items[first::threads]:
+            work(item)
+    with ThreadPoolExecutor(threads) as pool:
+        list(pool.map(share, range(threads)))
+
+
+def cost_of(cluster, work, *arguments):
+    before = requests_served(cluster)
+    seconds = rig["seconds_of"](work, *arguments)
+    return seconds, requests_served(cluster) - before
+
+
+def rate_of(cluster, work, items, threads=1):
+    seconds, requests = cost_of(cluster, for_each, work, items, threads)
+    return [round(len(items) / seconds), round(requests / len(items), 2)]
+
+
+def small(top, cluster, _):
+    """One thread, and files of 4 KiB that lie four directories deep. Each is met once in each phase."""
+    home = top / "a/b/c/d"
+    home.mkdir(parents=True)
+    files = {home / str(i): random.randbytes(4096) for i in range(1500)}
+    paths = list(files)
+    return {
+        "create": rate_of(cluster, lambda path: path.write_bytes(files[path]), paths),
+        "stat": rate_of(cluster, lambda path: check(path.stat().st_size, 4096), paths),
+        "read": rate_of(cluster, lambda path: check(path.read_bytes(), files[path]), paths),
+        "unlink": rate_of(cluster, os.unlink, paths),
+    }
+
+
+def samples(top, cluster, _):
+    """Eight threads read files of 150 KB in a shuffled order. They lie four deep, in 20 directories of very different sizes."""
+    classes = [top / f"corpus/data/train/c{i}" for i in range(20)]
+    for_each(lambda home: home.mkdir(parents=True), classes)
+    homes = random.choices(classes, [1 / (i + 1) for i in range(len(classes))], k=3000)
+    content = random.randbytes(200_000)
+    starts = {home / f"{i}.jpg": i for i, home in enumerate(homes)}
+    paths = list(starts)
+
+    def sample(path):
+        return content[starts[path]:starts[path] + 150_000]
+    for_each(lambda path: path.write_bytes(sample(path)), paths, 8)
+    time.sleep(2)  # A corpus is not read while it is being written.
+    return {epoch: rate_of(cluster, lambda path: check(path.read_bytes(), sample(path)), random.sample(paths, len(paths)), 8) for epoch in ("first", "second")}
+
+
+def tree(top, cluster, _):
+    """The worst case for leases: each directory is walked until it has one, and is then changed at once."""
+    homes = [top / f"d{i}" for i in range(30)]
+
+    def use_and_remove(home):
+        for _ in range(80):
+            home.stat()
+        home.rmdir()
+    figures = {"mkdir": rate_of(cluster, os.mkdir, homes), "rmdir": rate_of(cluster, os.rmdir, homes)}
+    for_each(os.mkdir, homes)
+    return figures | {"80_stats_and_rmdir": rate_of(cluster, use_and_remove, homes)}
+
+
+def torch(top, cluster, options):
+    def copy(source):
+        target = top / "env" / source.relative_to(options.packages)
+        target.parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy2(source, target)
+    packages = [Path(options.packages, name) for name in ("torch", "sympy")]
+    for_each(copy, [path for package in packages for path in package.rglob("*") if path.is_file() and not {"include", "tests"} & set(path.parts)], 16)
+    script = f"import sys; sys.path.insert(0, '{top}/env'); import torch; assert torch.__file__.startswith('{top}')"
+    libraries = dict(os.environ, LD_LIBRARY_PATH=sys.prefix + "/lib")  # A conda build finds them by its own place.
+    costs = [cost_of(cluster, lambda: subprocess.check_call([sys.executable, "-c", script], env=libraries)) for _ in range(2)]
+    return [[round(seconds, 2), round(requests)] for seconds, requests in costs]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("binary")
+    parser.add_argument("--rows", default="small,samples,tree")
+    parser.add_argument("--packages", help="where the Python that runs this script has torch and sympy")
+    options = parser.parse_args()
+    known = {row.__name__: row for row in (small, samples, tree)}
+    rows = [known.get(name) or parser.error(f"there is no row {name}") for name in options.rows.split(",") if name]
+    with rig["new_cluster"](options.binary) as cluster, rig["new_mount"](options.binary, cluster) as top:
+        for row in rows + ([torch] if options.packages else []):
+            print(row.__name__, json.dumps(row(Path(top), cluster, options)), flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,99 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// callsOf counts the calls that work makes through the network.
+func (n *network) callsOf(work func()) int64 {
+	before := n.calls.Load()
+	work()
+	return n.calls.Load() - before
+}
+
+// awaitCalls repeats work until it has taken no more than some calls. On a busy machine leases often run out.
+func (s scene) awaitCalls(n *network, what string, limit int64, work func()) {
+	s.Helper()
+	for began := time.Now(); ; {
+		calls := n.callsOf(work)
+		if calls <= limit {
+			return
+		}
+		if time.Since(began) > patience {
+			s.Fatalf("%s takes %d calls, not %d", what, calls, limit)
+		}
+	}
+}
+
+// awaitLeases returns once a path of directories has been walked without a call.
+func (s scene) awaitLeases(n *network, path string) {
+	s.awaitCalls(n, "a walk", 0, func() { must(os.Stat(s.here + path)) })
+}
+
+func TestTheCallsForASmallFileFourDeep(t *testing.T) {
+	s, network := newDistantScene(t)
+	dir, content := s.here+"/a/b/c/d", randomBytes(4096)
+	s.check(os.MkdirAll(dir, 0o755))
+	made := 0
+	s.awaitCalls(network, "a create", 3, func() {
+		s.write(fmt.Sprint(dir, "/", made), content)
+		made++
+	})
+	s.awaitCalls(network, "a stat", 2, func() { must(os.Stat(dir + "/0")) })
+	s.awaitCalls(network, "a stat of nothing", 1, func() { s.wantError(unix.Stat(dir+"/absent", new(unix.Stat_t)), unix.ENOENT) })
+}
+
+func TestALeasedDirectoryShowsWhatWasAckedElsewhere(t *testing.T) {
+	s, network := newDistantScene(t)
+	for name, change := range map[string]func(dir string) error{
+		"/renamed": func(dir string) error { return unix.Rename(dir, dir+"2") },
+		"/removed": unix.Rmdir,
+		"/closed":  func(dir string) error { return unix.Chmod(dir, 0o700) },
+		"/filled":  func(dir string) error { return unix.Mkfifo(dir+"/fifo", 0o600) },
+	} {
+		s.mkdirs(s.there, name)
+		s.awaitLeases(network, name)
+		s.check(change(s.there + name))
+		var here, there unix.Stat_t
+		hereErr, thereErr := unix.Stat(s.here+name, &here), unix.Stat(s.there+name, &there)
+		if here.Dev = there.Dev; here != there || hereErr != thereErr {
+			t.Errorf("%s is %+v (%v) here, and %+v (%v) there", name, here, hereErr, there, thereErr)
+		}
+	}
+}
+
+func TestALeaseEndsWhileItsMountIsFrozen(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	s.mkdirs(s.there, "/dir")
+	s.awaitLeases(network, "/dir")
+	s.check(network.mount.Process.Signal(syscall.SIGSTOP))
+	s.check(unix.Rename(s.there+"/dir", s.there+"/moved"))
+	s.check(network.mount.Process.Signal(syscall.SIGCONT))
+	s.wantError(unix.Stat(s.here+"/dir", new(unix.Stat_t)), unix.ENOENT)
+}
+
+// The clocks of a virtual machine can stand still while it is paused. To its mount, a lease then
+// lasts longer than the cluster meant, and the cluster's clock leaps ahead.
+func TestNoFileIsFoundByALeaseThatHasOutlastedAPause(t *testing.T) {
+	s, network := newDistantScene(t)
+	s.mkdirs(s.there, "/dir")
+	s.write(s.there+"/dir/file", []byte("old"))
+	s.awaitLeases(network, "/dir")
+	network.stretchesLeases.Store(true)
+	s.awaitCalls(network, "a walk after a rest", 0, func() {
+		time.Sleep(50 * time.Millisecond)
+		must(os.Stat(s.here + "/dir"))
+	})
+
+	s.check(unix.Rename(s.there+"/dir", s.there+"/old"))
+	s.mkdirs(s.there, "/dir")
+	s.write(s.there+"/dir/file", []byte("new"))
+	network.clockAhead.Store(int64(time.Second))
+	s.wantContent(s.here+"/dir/file", []byte("new"))
+}
