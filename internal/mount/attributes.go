@@ -106,6 +106,11 @@ func (fs *fileSystem) refresh(ctx context.Context, n *node) (nfsclient.Attr, err
 	if attr, isSettled := n.settledAttr(); isSettled {
 		return attr, nil
 	}
+	if f := n.unread.Swap(nil); f != nil {
+		if attr, isFetched := fs.fetchWhole(ctx, f); isFetched {
+			return attr, nil
+		}
+	}
 	if err := n.flush(ctx); err != nil {
 		return nfsclient.Attr{}, err
 	}

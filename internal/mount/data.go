@@ -108,6 +108,9 @@ func (fs *fileSystem) read(ctx context.Context, f *openFile, in *fuse.ReadIn, p 
 		count, err := fs.fetch(ctx, f, offset, p)
 		return readahead.LoanOf(p[:count]), err
 	}
+	if count, isServed := fs.readFromWhole(ctx, f, offset, p); isServed {
+		return readahead.LoanOf(p[:count]), nil
+	}
 	view := readahead.View{Generation: generation, Size: int64(attr.Size), KernelReadsAhead: isForPages(in)}
 	return f.reads.Read(ctx, view, offset, p)
 }

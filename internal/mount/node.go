@@ -41,6 +41,8 @@ type node struct {
 	lastSubdirectory atomic.Pointer[node]
 	// creator is the thread whose open has made the file, until the kernel has checked its rights. See attrOfCreate.
 	creator atomic.Uint32
+	// unread is the file that was last opened for reading, until its first read or fstat. See smallfile.go.
+	unread atomic.Pointer[openFile]
 	// namesBeingLost counts the calls that may yet take one off the kernel's count of its links. See hardlinks.go.
 	namesBeingLost atomic.Int32
 

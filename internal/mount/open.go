@@ -27,6 +27,7 @@ type openFile struct {
 	writable bool
 	appends  bool // it was opened with O_APPEND
 	reads    *readahead.Reader
+	whole    wholeCopy
 	// opened is where the file's failures stood. Any later one fails every write,
 	// fsync and close of this open file, so a child's close cannot swallow it.
 	opened writebehind.Mark
@@ -166,6 +167,7 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 	if n.twins.IsComplete() {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE // They are current, and may be mapped for writing.
 	}
+	fs.expectWholeRead(f, flags)
 	out.Fh = fs.files.add(f)
 	return nil
 }
@@ -356,6 +358,7 @@ func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 	fs.locks.Release(f.lockable)
 	defer fs.locks.Forget(f.lockable)
 	f.reads.Drop()
+	f.dropWhole()
 	if f.writable {
 		// A mapping may have been written since the last close.
 		if err := f.sync(ctx); err != nil {

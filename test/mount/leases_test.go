@@ -46,6 +46,7 @@ func TestTheCallsForASmallFileFourDeep(t *testing.T) {
 		made++
 	})
 	s.awaitCalls(network, "a stat", 2, func() { must(os.Stat(dir + "/0")) })
+	s.awaitCalls(network, "a read", 3, func() { s.wantContent(dir+"/0", content) })
 	s.awaitCalls(network, "a stat of nothing", 1, func() { s.wantError(unix.Stat(dir+"/absent", new(unix.Stat_t)), unix.ENOENT) })
 }
 
