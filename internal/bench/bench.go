@@ -51,7 +51,9 @@ type Options struct {
 	// Unstable makes NFS clients declare that they resend lost writes before they close a
 	// file, as shoal mount does. Without it they are served as Linux's client is.
 	Unstable bool
-	isAlone  bool // the workload has only one client
+	// AsMount makes NFS clients choose front-ends, and create, rename and remove files, as shoal mount does.
+	AsMount bool
+	isAlone bool // the workload has only one client
 
 	// Timeout and Patience are as in failover.Policy.
 	Timeout, Patience time.Duration
@@ -201,6 +203,7 @@ var validName = regexp.MustCompile(`^([a-z0-9-]{0,39}[a-z0-9])?$`)
 func (o *Options) check() error {
 	return cmp.Or(
 		oneOf("--protocol", []string{o.Protocol}, NFS, S3, POSIX),
+		require(!o.AsMount || (o.Protocol == NFS && len(o.Frontends) == 0 && o.Skew == 0), "--as-mount needs --protocol nfs, and chooses front-ends by itself"),
 		require(o.Depth > 0, "--depth must be at least 1"),
 		require(0 < o.WriteSize && o.WriteSize <= maxTransfer, "--write-size must be at most 1MiB"),
 		require(o.PartSize >= minPartSize, "--part-size must be at least 5MiB"),

@@ -30,6 +30,16 @@ func oneStorm() Workload {
 
 func TestAgainstShoal(t *testing.T) {
 	cluster := localtest.Start(t, local.Options{})
+	t.Run("as a mount", func(t *testing.T) {
+		o := DefaultOptions()
+		o.Cluster = cluster.File
+		o.AsMount = true
+		for _, workload := range []Workload{oneStorm(), tinyReplace()} {
+			if _, err := Run(t.Context(), o, workload); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
 	for _, protocol := range []string{NFS, S3} {
 		o := DefaultOptions()
 		o.Cluster, o.Protocol, o.PartSize = cluster.File, protocol, minPartSize

@@ -44,13 +44,18 @@ func (o *Options) connector(frontends []clusterfile.Frontend) connector {
 			return nil, err
 		}
 		mount.writeSize = min(mount.writeSize, o.WriteSize)
+		template := nfsStore{mount: mount, depth: o.Depth, isAlone: o.isAlone, traffic: traffic}
+		if o.AsMount {
+			return nativeDialer(ctx, template, nfs, o.Cluster.Export), nil
+		}
 		return func(route []int) store {
 			transport := nfsclient.NewFailover(pick(nfs, route), policy)
 			if !o.isAlone {
 				transport.MaxUnsent = maxUnsent
 			}
-			client := nfsclient.Client{Transport: transport, Cred: nfsclient.Cred{Resends: o.Unstable}}
-			return &nfsStore{Client: client, mount: mount, depth: o.Depth, isAlone: o.isAlone, traffic: traffic}
+			s := template
+			s.Client = nfsclient.Client{Transport: transport, Cred: nfsclient.Cred{Resends: o.Unstable}}
+			return &s
 		}, nil
 	}
 }

@@ -218,6 +218,7 @@ func firstMap(o FormatOptions, reports []fabric.Report) (*Map, error) {
 	features := slices.DeleteFunc(KnownFeatures(), func(f Feature) bool { return slices.Contains(o.Without, f) })
 	blank := &Map{NextSession: 1, Features: features, Layout: newLayout(smallest, buffer, cmp.Or(o.MetadataShare, defaultMetadataShare)).withArenas(drives, smallest)}
 	blank.LinksCounted = blank.CanCountLinks()
+	blank.SharesLaneKey = blank.Has(DirectoryLeases)
 
 	var seed [32]byte
 	if le.PutUint64(seed[:], o.Seed); o.Seed == 0 {

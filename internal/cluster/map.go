@@ -59,6 +59,9 @@ type Map struct {
 	// LostPages are some of the cells that cannot be read. They need no Feature:
 	// if a build drops them, the next sweep lists them again.
 	LostPages []LostPage `json:",omitempty"`
+	// SharesLaneKey says that the first half of Secret keys nothing but the lanes of names, so that native mounts
+	// may be told it. It is set only by a format, and needs the feature DirectoryLeases.
+	SharesLaneKey bool `json:",omitzero"`
 	// LinksCounted says that no hard link is older than the counts which inodes keep of them, or that
 	// an upgrade has counted all that were. It needs the feature CountedNames.
 	LinksCounted bool `json:",omitzero"`

@@ -2,22 +2,18 @@ package fs
 
 import (
 	"bytes"
-	"encoding/binary"
 	"strings"
 	"time"
 
-	"github.com/dchest/siphash"
-
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
+	"shoal/internal/lane"
 	"shoal/internal/txn"
 )
 
-// A directory's entries are spread over lanes by a keyed hash of their names,
-// so that a storm of names that only increase still lands on many leaves.
 const (
-	laneBits = 10
-	lanes    = 1 << laneBits
+	laneBits = lane.Bits
+	lanes    = lane.Count
 
 	cookieBits  = 63
 	firstCookie = 3
@@ -25,37 +21,24 @@ const (
 
 // cookie is a name's place in an NFS listing. Its top bits are the lane.
 func (f *FS) cookie(name string) uint64 {
-	const belowLane = 1<<(cookieBits-laneBits) - 1
-	cookie := f.hashName(name)
-	if stem := withoutTemporarySuffix(name); stem != name {
-		cookie = f.hashName(stem)&^belowLane | cookie&belowLane
-	}
-	return max(firstCookie, cookie)
+	const bitsBelowLane = cookieBits - laneBits
+	return max(firstCookie, uint64(f.laneOfName(name))<<bitsBelowLane|f.hashName(name)%(1<<bitsBelowLane))
 }
 
+// hashName has a key that no client knows, so that none can make two names collide.
 func (f *FS) hashName(name string) uint64 {
-	secret := &f.session.Map().Secret
-	hash := siphash.Hash(binary.LittleEndian.Uint64(secret[0:]), binary.LittleEndian.Uint64(secret[8:]), []byte(name))
-	return hash >> (64 - cookieBits)
-}
-
-// Programs write a file under its name and one of these, and then rename it. Both
-// names get the same lane, so that the rename changes one shared leaf and not two.
-// The list is part of the format.
-var temporarySuffixes = []string{".tmp", ".temp", ".part", ".partial", ".incomplete", ".new", "~"}
-
-func withoutTemporarySuffix(name string) string {
-	for _, suffix := range temporarySuffixes {
-		if stem, ok := strings.CutSuffix(name, suffix); ok {
-			return stem
-		}
+	key := f.laneKey()
+	if m := f.session.Map(); m.SharesLaneKey {
+		key = (*lane.Key)(m.Secret[len(key):])
 	}
-	return name
+	return key.Hash(name) >> (64 - cookieBits)
 }
+
+func (f *FS) laneKey() *lane.Key { return (*lane.Key)(f.session.Map().Secret[:]) }
 
 func laneOf(cookie uint64) uint16 { return uint16(cookie >> (cookieBits - laneBits)) }
 
-func (f *FS) laneOfName(name string) uint16 { return laneOf(f.cookie(name)) }
+func (f *FS) laneOfName(name string) uint16 { return f.laneKey().Of(name) }
 
 func checkName(name string) error {
 	switch {

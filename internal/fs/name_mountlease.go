@@ -9,6 +9,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
+	"shoal/internal/lane"
 	"shoal/internal/pace"
 )
 
@@ -51,6 +52,8 @@ type DirView struct {
 	Name string
 	// IsLeased says that all this holds for MountLeaseTerm, except that the mtime and ctime of a busy directory follow the clock.
 	IsLeased, IsBusy bool
+	// LaneKey is nil unless a crowd is changing the directory, and would do well to choose front-ends by lane.
+	LaneKey *lane.Key
 }
 
 // ViewDirs reads many directories at once. The caller is waiting for the first, and expects to need the others.
@@ -68,6 +71,9 @@ func (f *FS) ViewDirs(ctx context.Context, dirs []Ino) ([]DirView, error) {
 		views[i] = DirView{Attr: n.AttrAt(now), Parent: n.Parent, IsLeased: isLeased, IsBusy: due == schema.LeasedBusy}
 		if !n.HasFormerName() && !n.Is(schema.InRemovedTree|schema.IsDropBox) {
 			views[i].Name = n.OwnName()
+		}
+		if n.Layout == schema.Wide && n.BusyUntil > now && f.session.Map().SharesLaneKey {
+			views[i].LaneKey = f.laneKey()
 		}
 		if i == 0 && !isLeased && due != schema.Unleased && f.dirAsks.addsUpToLease(n) {
 			f.offerLeases(n.Ino)

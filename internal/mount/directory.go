@@ -75,7 +75,7 @@ func (fs *fileSystem) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *
 			fs.forget(n, 1)
 			return true
 		}
-		n := fs.retain(e.Handle, e.Attr, r.node.affinityOf(e.Name))
+		n := fs.retain(e.Handle, e.Attr, r.node.ownAffinityOf(e.Name))
 		n.observe(e.Attr, askedAt)
 		r.fillEntry(n, e.Attr, askedAt, entry)
 		r.giveName(e.Name, n, e.Attr, dirAttr, askedAt, entry)

@@ -112,7 +112,11 @@ func (fs *fileSystem) answerWithEntry(cancel <-chan struct{}, in *fuse.InHeader,
 // enter fills in the entry for a name. Unless it fails, the kernel then holds one
 // more reference to the node.
 func (r *request) enter(name string, object nfsclient.Object, askedAt time.Time, out *fuse.EntryOut) (*node, error) {
-	n := r.fs.retain(object.Handle, object.Attr, r.node.affinityOf(name))
+	affinity := r.node.ownAffinityOf(name)
+	if mayBeNew := object.Attr.Size == 0; mayBeNew {
+		affinity = r.node.affinityOf(name)
+	}
+	n := r.fs.retain(object.Handle, object.Attr, affinity)
 	attr := object.Attr
 	n.observe(attr, askedAt)
 	// The kernel appends at the size that it is told, which must not lack this mount's writes.

@@ -93,7 +93,16 @@ var nameSeed = maphash.MakeSeed()
 
 // affinityOf sends the calls about a name, and later those about its file, to one
 // front-end. A new inode lies in a leaf that only its maker's session is writing.
+//
+// In a crowded directory all mounts choose the same one. Elsewhere they differ, since all may be reading one file.
 func (dir *node) affinityOf(name string) pool.Affinity {
+	if v := dir.view.Load(); v != nil && v.LaneKey != nil {
+		return pool.LaneAffinity(v.LaneKey.Of(name))
+	}
+	return dir.ownAffinityOf(name)
+}
+
+func (dir *node) ownAffinityOf(name string) pool.Affinity {
 	return pool.Affinity(dir.ino ^ maphash.String(nameSeed, name))
 }
 

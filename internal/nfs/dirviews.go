@@ -2,16 +2,17 @@ package nfs
 
 import (
 	"shoal/internal/fs"
+	"shoal/internal/lane"
 )
 
 // DIRS tells a native mount of all the directories in a path at once, and leases them where it can. Each has:
 //
-//	post_op_attr, and if that is present: uint64 parent, string name, uint32 microseconds of lease, bool is busy
+//	post_op_attr, and if that is present: uint64 parent, string name, uint32 microseconds of lease, bool is busy, opaque lane key<16>
 //
 // fs.DirView says what those mean. A directory without attributes must be asked about by GETATTR.
 const (
 	maxDirsAtOnce  = 64
-	maxDirViewSize = optionalAttrSize + 8 + 4 + (fs.MaxName + 1) + 4 + 4
+	maxDirViewSize = optionalAttrSize + 8 + 4 + (fs.MaxName + 1) + 4 + 4 + 4 + len(lane.Key{})
 )
 
 var viewDirs = procedure{name: "dirs", serve: (*request).viewDirs, effect: reads}
@@ -49,8 +50,13 @@ func (r *request) putDirView(view fs.DirView) {
 	if view.IsLeased {
 		lease = uint32(fs.MountLeaseTerm.Microseconds())
 	}
+	var key []byte
+	if view.LaneKey != nil {
+		key = view.LaneKey[:]
+	}
 	r.Reply.Uint64(uint64(view.Parent))
 	r.Reply.String(view.Name)
 	r.Reply.Uint32(lease)
 	r.Reply.Bool(view.IsBusy)
+	r.Reply.Opaque(key)
 }

@@ -3,6 +3,8 @@ package nfsclient
 import (
 	"context"
 	"time"
+
+	"shoal/internal/lane"
 )
 
 // ProgramFrontends is Shoal's own RPC program, which lists a cluster's front-ends.
@@ -92,6 +94,8 @@ type DirView struct {
 	Lease time.Duration
 	// IsBusy says that its mtime and ctime follow the clock meanwhile.
 	IsBusy bool
+	// LaneKey, if not nil, says that a crowd is changing it, and that calls about its names should go by their lanes.
+	LaneKey *lane.Key
 }
 
 // ViewDirs returns the views of many directories of the export that h is in.
@@ -107,6 +111,9 @@ func (c Client) ViewDirs(ctx context.Context, h Handle, dirs []Handle) ([]DirVie
 		v.Name = d.string()
 		v.Lease = time.Duration(d.Uint32()) * time.Microsecond
 		v.IsBusy = d.Bool()
+		if key := []byte(d.string()); len(key) == len(v.LaneKey) {
+			v.LaneKey = (*lane.Key)(key)
+		}
 	}
 	if err := d.end(); err != nil {
 		return nil, err

@@ -137,6 +137,7 @@ func (p *Pool) follow() {
 
 // adopt takes in a list of front-ends.
 func (p *Pool) adopt(listed []string) {
+	p.dealLanes(listed)
 	for _, address := range listed {
 		p.remember(address)
 	}

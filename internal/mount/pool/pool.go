@@ -30,6 +30,7 @@ import (
 	"log/slog"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/failover"
@@ -65,6 +66,8 @@ type Pool struct {
 	dialer  dialer
 	clock   nfsclient.Clock
 	salt    maphash.Seed // so that mounts differ in which front-end they prefer
+	// laneOwners has the listed addresses, in order. See lanes.go.
+	laneOwners atomic.Pointer[[]string]
 
 	life    context.Context
 	end     context.CancelCauseFunc
@@ -148,7 +151,11 @@ type Affinity uint64
 // Pick returns the link that an affinity prefers, and waits if there is none. It uses
 // rendezvous hashing, so a front-end that comes or goes moves only its own share.
 func (p *Pool) Pick(ctx context.Context, affinity Affinity) (*Link, error) {
+	owner := p.ownerOf(affinity)
 	return p.pickBest(ctx, func(link *Link) uint64 {
+		if link.address == owner {
+			return math.MaxUint64
+		}
 		return maphash.Comparable(p.salt, [2]uint64{link.addressHash, uint64(affinity)})
 	})
 }
