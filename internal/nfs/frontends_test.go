@@ -50,3 +50,18 @@ func TestThePathOfADirectoryFollowsItsMove(t *testing.T) {
 	refused(t, nfs3.ErrNoEnt)(a.PathBelow(ctx, old.Handle, dir.Handle))
 	refused(t, nfs3.ErrNotDir)(a.PathBelow(ctx, root, must(a.Create(ctx, root, "file", nfs3.SetAttr{})).Handle))
 }
+
+func TestOnlyLivingDirectoriesHaveViews(t *testing.T) {
+	a, _, root := newCluster(t).mountTwice()
+	dir, gone := must(a.Mkdir(ctx, root, "dir", nfs3.SetAttr{})), must(a.Mkdir(ctx, root, "gone", nfs3.SetAttr{}))
+	file := must(a.Create(ctx, root, "file", nfs3.SetAttr{}))
+	must(a.Rmdir(ctx, root, "gone"))
+	views := must(a.ViewDirs(ctx, root, []nfs3.Handle{gone.Handle, file.Handle, dir.Handle}))
+	equal(t, views[0], nfs3.DirView{})
+	equal(t, views[1], nfs3.DirView{})
+	equal(t, views[2], nfs3.DirView{Attr: must(a.GetAttr(ctx, dir.Handle)), Parent: must(a.GetAttr(ctx, root)).FileID, Name: "dir"})
+	refused(t, nfs3.ErrBadHandle)(a.ViewDirs(ctx, root, []nfs3.Handle{[]byte("forged")}))
+
+	long := must(a.Mkdir(ctx, root, strings.Repeat("n", 255), nfs3.SetAttr{}))
+	must(a.ViewDirs(ctx, root, slices.Repeat([]nfs3.Handle{long.Handle}, nfs3.MaxViewDirs)))
+}
