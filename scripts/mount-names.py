@@ -15,7 +15,6 @@ import shutil
 import subprocess
 import sys
 import time
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -24,11 +23,7 @@ check = rig["check"]
 
 
 def requests_served(cluster):
-    total = 0
-    for frontend in cluster["frontends"]:
-        with urllib.request.urlopen(frontend["admin"] + "/metrics") as lines:
-            total += sum(float(line.split()[-1]) for line in lines if line.startswith(b"shoal_nfs_request_seconds_count"))
-    return total
+    return rig["total_of"](cluster, b"shoal_nfs_request_seconds_count")
 
 
 def for_each(work, items, threads=1):

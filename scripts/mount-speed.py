@@ -141,12 +141,16 @@ def transfers(top, size):
     return rates
 
 
-def bytes_served(cluster):
+def total_of(cluster, metric):
     total = 0
     for frontend in cluster["frontends"]:
         with urllib.request.urlopen(frontend["admin"] + "/metrics") as lines:
-            total += sum(float(line.split()[-1]) for line in lines if line.startswith(b'shoal_nfs_client_bytes_total{direction="read"}'))
+            total += sum(float(line.split()[-1]) for line in lines if line.startswith(metric))
     return total
+
+
+def bytes_served(cluster):
+    return total_of(cluster, b'shoal_nfs_client_bytes_total{direction="read"}')
 
 
 def windows(top, cluster):
