@@ -109,6 +109,7 @@ SIGTERM answers the requests in flight first.`,
 	// See journal/bugs/ops1-unstable-writes-flag.md.
 	f.BoolVar(&o.unstableWrites, "unstable-writes", false, "has been removed")
 	f.MarkHidden("unstable-writes")
+	o.node.registerDSCP(cmd)
 	o.node.register(cmd)
 	return cmd
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"shoal/internal/clusterfile"
+	"shoal/internal/fabric/congestion"
 )
 
 const (
@@ -29,6 +30,7 @@ type nodeFlags struct {
 	verbose bool
 	cpus    int
 	crowded bool
+	dscp    uint8
 }
 
 func (n *nodeFlags) register(cmd *cobra.Command) {
@@ -48,8 +50,17 @@ func (n *nodeFlags) register(cmd *cobra.Command) {
 	f.BoolVar(&n.crowded, "crowded", false, "trade latency for CPU, on a machine with many more nodes than cores")
 }
 
+// registerDSCP is for the nodes that send the fabric's traffic over the network.
+func (n *nodeFlags) registerDSCP(cmd *cobra.Command) {
+	cmd.Flags().Uint8Var(&n.dscp, "dscp", congestion.DefaultDSCP, "the `number` that marks all but bulk on the fabric, for switches to put first; 0 for none")
+}
+
 // setUp configures the process, and returns the cluster's key.
 func (n *nodeFlags) setUp(heapHeadroom uint64) ([]byte, error) {
+	if n.dscp > congestion.MaxDSCP {
+		return nil, fmt.Errorf("--dscp must be from 0 to %d", congestion.MaxDSCP)
+	}
+	congestion.UseDSCP(n.dscp)
 	if n.crowded {
 		if err := restartForCrowdedMachine(); err != nil {
 			slog.Warn("--crowded has no effect", "err", err)

@@ -54,6 +54,7 @@ holds nothing, so either of an enclosure's two may be stopped at any time.`,
 	// with no password. Turn it on where something collects metrics, as the systemd unit does.
 	// journal/bugs/sec1-unbounded-admin-ports.md says how the port is bounded.
 	f.StringVar(&admin, "admin", "", metricsUsage)
+	node.registerDSCP(cmd)
 	node.register(cmd)
 	return cmd
 }

@@ -124,6 +124,8 @@ type Op struct {
 	Owner uint64
 	// Urgent Ops pass every queue of ordinary ones. They must be few and small.
 	Urgent bool
+	// IsSample says that a Read of Bulk is for a client's short read, and so should pass long transfers.
+	IsSample bool
 
 	// Compare is always in Fast, so that a word there, such as a zone's
 	// generation, can guard a write to Bulk.

@@ -28,6 +28,9 @@ func (s *Store) Prefetch(ref Ref) *Prefetch {
 		return nil
 	}
 	p := &Prefetch{store: s, ref: ref, direct: newDirect(m, seg, spans)}
+	for i := range p.ops {
+		p.ops[i].IsSample = ref.Length < maxSample
+	}
 	s.session.Start(m, p.ops, &p.done)
 	return p
 }

@@ -79,6 +79,7 @@ func (s *Store) readScattered(ctx context.Context, m *cluster.Map, seg *segment,
 		defer reads[i].free()
 		ops[i] = seg.strips[sp.strip].read(m, bulk, sp.rows.first, nil)
 		ops[i].Scatter = reads[i].pieces
+		ops[i].IsSample = len(into) < maxSample
 	}
 	if err := s.do(ctx, m, ops); err != nil {
 		return nil, err

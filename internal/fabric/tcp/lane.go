@@ -24,15 +24,13 @@ const (
 	urgentLane laneKind = iota
 	smallLane
 	largeFastLane
+	sampleLane
 	bulkReadLane
 	bulkWriteLane
 	laneKinds
 )
 
 const (
-	// Bulk reads up to maxSampleRead cost more in wake-ups than in bytes, so they
-	// go through one server, together, as small Ops do.
-	maxSampleRead = 256 << 10
 	// maxBatch is the size at which a batch is sent without gathering more.
 	maxBatch = 256 << 10
 	// A lane with more than busyLane Ops outstanding that sends thinBatch or fewer
@@ -54,6 +52,8 @@ func kindOf(op *fabric.Op) laneKind {
 		return urgentLane
 	case r.Space == fabric.Bulk && len(r.Patches) > 0:
 		return bulkWriteLane
+	case r.Space == fabric.Bulk && op.IsSample:
+		return sampleLane
 	case r.Space == fabric.Bulk:
 		return bulkReadLane
 	case max(r.Length, r.DataLength()) > wire.MaxSmall:
@@ -63,8 +63,11 @@ func kindOf(op *fabric.Op) laneKind {
 }
 
 func (k laneKind) traffic() wire.Traffic {
-	if k == smallLane {
+	switch k {
+	case smallLane:
 		return wire.SmallMessages
+	case bulkReadLane:
+		return wire.BulkReads
 	}
 	return wire.AnyTraffic
 }
@@ -88,6 +91,7 @@ type lane struct {
 	ended   bool
 
 	sent ledger
+	load laneLoad
 }
 
 func (ln *lane) init(p *path, kind laneKind) {
@@ -105,6 +109,7 @@ func (ln *lane) enqueue(c call) bool {
 		ln.quietFrom.Store(int64(uptime()))
 	}
 	ln.outstanding.Add(1)
+	ln.load.begin(&c)
 	ln.queue = append(ln.queue, c)
 	first := len(ln.queue) == 1
 	if !ln.started {
@@ -140,7 +145,8 @@ func (ln *lane) run() {
 // converse connects, and carries calls until the path goes down.
 func (ln *lane) converse() error {
 	p := ln.path
-	bare, err := new(net.Dialer).DialContext(p.ctx, "tcp", p.link.servers[p.server])
+	dialer := net.Dialer{Control: congestion.Mark}
+	bare, err := dialer.DialContext(p.ctx, "tcp", p.link.servers[p.server])
 	if err != nil {
 		return err
 	}
@@ -158,6 +164,9 @@ func (ln *lane) converse() error {
 		if forms, err = wire.AskForForms(greeted); err != nil {
 			return err
 		}
+	}
+	if ln.kind == bulkWriteLane {
+		congestion.Unmark(bare)
 	}
 	var conn io.ReadWriter = greeted
 	if greeted == bare { // there is no TLS
@@ -187,7 +196,7 @@ func (ln *lane) send(conn io.Writer, forms wire.Forms) error {
 		if err := ln.path.ctx.Err(); err != nil {
 			return err
 		}
-		if ln.kind == smallLane || ln.kind == bulkReadLane {
+		if ln.kind == smallLane || ln.kind == sampleLane || ln.kind == bulkReadLane {
 			runtime.Gosched() // let callers that are ready to run join the batch
 		}
 		ln.mu.Lock()
@@ -277,6 +286,7 @@ func (ln *lane) receive(conn io.Reader, bare net.Conn) error {
 			ln.echoed <- struct{}{}
 		}
 		ln.outstanding.Add(-1)
+		ln.load.end(&c)
 		if c.share != nil {
 			c.share.answered(queueing(bare))
 		}

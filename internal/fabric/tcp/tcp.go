@@ -66,6 +66,9 @@ type call struct {
 	detours int
 	pinned  bool   // to its path, with which it fails
 	share   *share // of the window, if it is a large write
+
+	bulkBytes int           // that it reads from Bulk, or writes there
+	enqueued  time.Duration // the uptime at which a lane took it, if it has bulkBytes
 }
 
 func (c call) finish(err error) {
@@ -105,6 +108,9 @@ func (l *link) Start(op *fabric.Op, done *sync.WaitGroup) {
 	op.Resent = false
 	c := call{op: op, done: done}
 	r := wire.RequestFor(op)
+	if r.Space == fabric.Bulk {
+		c.bulkBytes = r.Length + r.DataLength()
+	}
 	switch {
 	case !r.Valid(math.MaxInt64) || op.ScattersWrongly():
 		c.finish(fabric.ErrInvalid)
@@ -138,10 +144,7 @@ func (l *link) route(c call) {
 }
 
 func (l *link) offer(c call) bool {
-	kind, first := kindOf(c.op), l.favourite.Load()
-	if kind > smallLane && (kind != bulkReadLane || c.op.ReadLength() > maxSampleRead) {
-		first = l.turn.Add(1)
-	}
+	kind, first := l.choose(c)
 	for i := range l.paths {
 		p := l.paths[(uint(first)+uint(i))%uint(len(l.paths))].Load()
 		if p != nil && p.lanes[kind].enqueue(c) {

@@ -36,6 +36,7 @@ func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logg
 	defer cancel()
 	context.AfterFunc(ctx, func() { ln.Close() })
 
+	congestion.MarkAccepted(ln)
 	strangers := lobby{sources: map[string]*source{}}
 	refusals := rate.Sometimes{First: loggedRefusals, Interval: time.Second}
 	var warnOfRelay sync.Once
@@ -63,6 +64,9 @@ func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logg
 				warnOfRelay.Do(func() {
 					log.Warn("something relays connections, or translates their addresses; they are encrypted, which takes more CPU", "peer", conn.RemoteAddr())
 				})
+			}
+			if traffic == BulkReads {
+				congestion.Unmark(conn)
 			}
 			if err == nil {
 				handle(ctx, member, traffic)
