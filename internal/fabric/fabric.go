@@ -137,6 +137,9 @@ type Op struct {
 	// its pieces one after another.
 	Scatter [][]byte
 
+	// OnEnd, if not nil, is called when the Op gets its outcome. It must not wait.
+	OnEnd func()
+
 	// Err is the outcome: nil, or one of this package's errors.
 	Err error
 	// Resent says that the Op was sent again, through the other server. Err
@@ -151,6 +154,9 @@ func (op *Op) End(err error) {
 	op.Err = err
 	if op.Space == Bulk {
 		op.Ended = time.Now()
+	}
+	if op.OnEnd != nil {
+		op.OnEnd()
 	}
 }
 

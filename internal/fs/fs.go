@@ -85,6 +85,7 @@ func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Stor
 		unstable: newUnstableWrites(s), maxEntriesMet: maxEntriesMet, damageSearchTime: damageSearchTime,
 		minClonedObject: minClonedObject,
 	}
+	data.OnStragglers(f.writes.SetStragglers)
 	db.Expect(keyspace.Inodes, schema.CheckRecord)
 	db.Expect(keyspace.Uploads, schema.CheckRecord)
 	db.Expect(keyspace.Lanes, schema.CheckRecord)

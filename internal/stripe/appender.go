@@ -16,7 +16,7 @@ import (
 
 const (
 	// maxStripesInFlight bounds an appender's memory, and how much it puts in
-	// the drives' queues ahead of reads.
+	// the drives' queues ahead of reads. Stragglers do not count.
 	maxStripesInFlight = 12
 	// A batch in the buffer stops growing at bufferBatchBytes.
 	bufferBatchBytes = 256 << 10
@@ -40,13 +40,14 @@ type appender struct {
 	wake      chan struct{} // for supply
 	isOpen    atomic.Bool   // whether it had an open segment when it last looked
 
-	mu       sync.Mutex
-	queue    []part
-	demand   int // bytes queued or in flight
-	inFlight []*batch
-	company  company
-	open     []*openSegment // the first is being filled; the rest are spare
-	used     time.Time      // when a write last came
+	mu         sync.Mutex
+	queue      []part
+	demand     int // bytes queued or in flight
+	inFlight   []*batch
+	stragglers stragglers // among those
+	company    company
+	open       []*openSegment // the first is being filled; the rest are spare
+	used       time.Time      // when a write last came
 	// mayStock says that it should have a segment ready whenever there is room to
 	// spare, and wantsStock that there is.
 	mayStock, wantsStock bool
@@ -67,14 +68,17 @@ type part struct {
 
 // A batch is a stripe in flight.
 type batch struct {
-	seg     *openSegment
-	rows    rowRange
-	parts   []part
-	sources [][]byte
-	bytes   int
+	appender *appender
+	seg      *openSegment
+	rows     rowRange
+	parts    []part
+	sources  [][]byte
+	bytes    int
 
 	encoding sync.WaitGroup // After this, only loans read sources.
 	loans    []*fabric.Loan
+
+	isStraggler, hasEnded bool
 }
 
 func newAppender(s *Store, t tier, p privilege) *appender {
@@ -105,7 +109,7 @@ func (a *appender) dispatch() {
 	if ended := context.Cause(a.store.session.Context()); ended != nil {
 		a.refuse(ended)
 	}
-	for len(a.queue) > 0 && len(a.inFlight) < maxStripesInFlight && len(a.open) > 0 {
+	for len(a.queue) > 0 && len(a.inFlight)-a.stragglers.count < maxStripesInFlight && len(a.open) > 0 {
 		a.preferRested()
 		seg := a.open[0]
 		if !seg.writable(a.store.session.Map()) {
@@ -160,7 +164,7 @@ func (seg *segment) thin(bytes int) bool {
 func (a *appender) nextBatch(seg *openSegment) *batch {
 	room := min(seg.rows-seg.next, a.tier.maxRows()) * seg.rowBytes()
 	enough := a.fullBatch(seg)
-	b := &batch{seg: seg}
+	b := &batch{appender: a, seg: seg}
 	b.encoding.Add(1)
 	for len(a.queue) > 0 {
 		p, left := a.queue[0], room-b.bytes
@@ -225,6 +229,7 @@ func (a *appender) run(b *batch) {
 	defer a.mu.Unlock()
 	i := slices.Index(a.inFlight, b)
 	a.inFlight = slices.Delete(a.inFlight, i, i+1)
+	a.stragglers.end(b)
 	switch {
 	case recordErr != nil:
 		a.demand -= b.bytes
@@ -264,6 +269,9 @@ func (s *Store) sendStripe(ctx context.Context, m *cluster.Map, b *batch, ops []
 	seg := b.seg
 	if !seg.writable(m) {
 		return errFenced
+	}
+	if b.appender == s.large {
+		s.large.watchForStraggling(b, ops)
 	}
 	sent := time.Now()
 	err := s.doAll(ctx, m, ops)

@@ -25,12 +25,14 @@ type Gate struct {
 	// least is the number of turns that it has however slow the work is. 0 means MinTurns.
 	least int
 
-	Mu     sync.Mutex
-	Taken  float64           // a short write takes a part of a turn
-	recent float64           // turns' worth of work done, each fading over GateTime
-	faded  time.Time         // up to when they have
-	queues map[string]*queue // those that are not empty, by client
-	order  list.List         // of the same, in the order of their turns
+	Mu         sync.Mutex
+	most       int               // turns, for which there is memory. 0 means MaxTurns.
+	straggling float64           // of the turns that are taken: see SetStragglers
+	Taken      float64           // a short write takes a part of a turn
+	recent     float64           // turns' worth of work done, each fading over GateTime
+	faded      time.Time         // up to when they have
+	queues     map[string]*queue // those that are not empty, by client
+	order      list.List         // of the same, in the order of their turns
 }
 
 // A queue is one client's applicants. Clients take turns, so that one whose
@@ -58,6 +60,7 @@ func clientOf(ctx context.Context) string {
 const (
 	GateTime           = 400 * time.Millisecond
 	MinTurns, MaxTurns = 2 * BlocksAhead, 128
+	maxStretch         = 6
 
 	UploadPatience = 750 * time.Millisecond
 	oldestOneIn    = 8
@@ -116,7 +119,24 @@ func (g *Gate) fade() {
 }
 
 // limit is the number of turns that may be out at once.
-func (g *Gate) limit() int { return min(max(int(g.recent), cmp.Or(g.least, MinTurns)), MaxTurns) }
+func (g *Gate) limit() int { return min(max(int(g.recent), cmp.Or(g.least, MinTurns)), g.ceiling()) }
+
+func (g *Gate) ceiling() int { return cmp.Or(g.most, MaxTurns) }
+
+// SetStragglers says how many of the admitted bytes wait only for slow links. The gate lets in
+// that much more, so that the quick links have work, until it holds maxStretch times its limit.
+func (g *Gate) SetStragglers(bytes int) {
+	g.Mu.Lock()
+	defer g.Mu.Unlock()
+	g.straggling = float64(bytes) / LargeBlock
+	g.admit()
+}
+
+// stretchedLimit is limit, with the turns of stragglers.
+func (g *Gate) stretchedLimit() float64 {
+	limit := float64(g.limit())
+	return min(limit+g.straggling, maxStretch*limit, float64(g.ceiling()))
+}
 
 // GatherBytes is how much the writes that have turns may gather before they are
 // stored. It is half of what the gate admits, so the other half can be on its way.
@@ -128,7 +148,7 @@ func (g *Gate) GatherBytes() int {
 
 func (g *Gate) admit() {
 	g.fade()
-	limit := float64(g.limit())
+	limit := g.stretchedLimit()
 	for g.order.Len() > 0 {
 		q := g.order.Front().Value.(*queue)
 		next := q.waiting.Front()
