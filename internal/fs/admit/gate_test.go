@@ -197,3 +197,24 @@ func TestAClientWhoseUploadsStallDelaysAnotherLittle(t *testing.T) {
 		all.Wait()
 	})
 }
+
+func TestStragglersWidenAGateWithinItsBounds(t *testing.T) {
+	for _, c := range []struct{ most, stragglers, want int }{
+		{MaxTurns, 0, MinTurns},
+		{MaxTurns, 10, MinTurns + 10},
+		{MaxTurns, 1000, maxStretch * MinTurns},
+		{40, 1000, 40},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g := Gate{most: c.most}
+			for range 2 * MaxTurns {
+				go g.Enter(t.Context(), 1)
+			}
+			synctest.Wait()
+			g.SetStragglers(c.stragglers * LargeBlock)
+			if g.Taken != float64(c.want) {
+				t.Errorf("%+v: %v turns are out", c, g.Taken)
+			}
+		})
+	}
+}
