@@ -20,6 +20,7 @@ import (
 	"shoal/internal/clusterfile"
 	"shoal/internal/fabric/tcp"
 	"shoal/internal/floating"
+	"shoal/internal/flow"
 	"shoal/internal/frontend"
 )
 
@@ -40,7 +41,7 @@ type frontendFlags struct {
 }
 
 func newFrontendCommand() *cobra.Command {
-	o := frontendFlags{Options: frontend.Options{HintBytes: frontend.DefaultHints}}
+	o := frontendFlags{Options: frontend.Options{HintBytes: frontend.DefaultHints, Memory: flow.DefaultBudget}}
 	cmd := &cobra.Command{
 		Use:   "frontend --seed ADDRESS...",
 		Short: "Serve NFS and S3",
@@ -104,6 +105,7 @@ SIGTERM answers the requests in flight first.`,
 	// front-end a sixth more CPU and at least a quarter of its rate. Turn it on, on every front-end, where
 	// changes must be traced to their users. See journal/design/top.md.
 	f.StringVar(&o.changeLog, "change-log", "", "append a line of JSON to this `file` for each change, with who made it; - is standard output")
+	f.Var((*byteSize)(&o.Memory), "memory", "memory for requests in flight; the process may take three times this, besides --hints")
 	f.Var((*byteSize)(&o.HintBytes), "hints", "memory for remembering pages of metadata")
 	// --unstable-writes can no longer be turned on: the flag stays only so that run can say why it is refused.
 	// See journal/bugs/ops1-unstable-writes-flag.md.
@@ -140,6 +142,9 @@ func (o *frontendFlags) run(ctx context.Context) error {
 	}
 	if err := checkServers(o.Seeds); err != nil {
 		return err
+	}
+	if o.Memory < flow.MinBudget {
+		return fmt.Errorf("--memory must be at least %dMiB", flow.MinBudget>>20)
 	}
 	key, err := o.node.setUp(128 << 20)
 	if err != nil {

@@ -15,6 +15,9 @@ import (
 // below hold up to as much again for them.
 const DefaultBudget = 512 << 20
 
+// MinBudget is the least whose shares each have room for several of their largest requests.
+const MinBudget = 256 << 20
+
 // StackCost is what a request should be charged for its goroutine's stack.
 const StackCost = 32 << 10
 

@@ -58,6 +58,7 @@ type Options struct {
 	Fabric     fabric.Fabric
 	ClusterKey []byte // unseals the secrets of access keys, and seals file handles
 	HintBytes  int64  // 0 means DefaultHints
+	Memory     int64  // for requests in flight; 0 means flow.DefaultBudget
 	Logger     *slog.Logger
 	// Watchdog must run until Run returns, and be told when Fabric is silent. If it is nil, Run
 	// makes one, which finds only the longer cuts from the enclosures.
@@ -95,6 +96,7 @@ type frontend struct {
 // never work: with the wrong key, or as a build that cannot read the cluster.
 func Run(ctx context.Context, o Options) error {
 	o.Logger, o.HintBytes = cmp.Or(o.Logger, slog.Default()), cmp.Or(o.HintBytes, DefaultHints)
+	o.Memory = cmp.Or(o.Memory, flow.DefaultBudget)
 	conns := flow.NewTable(flow.ConnectionLimit())
 	if o.Watchdog == nil {
 		watching, stopWatching := context.WithCancel(context.WithoutCancel(ctx))
@@ -104,7 +106,7 @@ func Run(ctx context.Context, o Options) error {
 	conns.Watchdog = o.Watchdog
 	f := &frontend{
 		Options: o, s3Door: newDoor(conns.ListenForChanges(o.S3)), nfsDoor: newDoor(conns.ListenForChanges(o.NFS)),
-		budget:  flow.NewBudget(flow.DefaultBudget),
+		budget:  flow.NewBudget(o.Memory),
 		console: admin.NewConsole(admin.Options{Fabric: o.Fabric, Seeds: o.Seeds, Token: o.AdminToken}),
 	}
 	adminServer := flow.NewAdminServer(f.console, o.Logger)
@@ -182,6 +184,7 @@ func (f *frontend) session(ctx context.Context) error {
 	defer func() { f.lastMap = stack.Session.Map() }()
 	sessions.Inc()
 	stack.DB.Watch(f.Watchdog)
+	stack.FS.UseMemory(f.Memory)
 	// An update whose outcome is in doubt outlasts its context, and waits for the
 	// enclosures. If they are away, only the end of the session lets us stop.
 	defer context.AfterFunc(ctx, func() {

@@ -110,6 +110,14 @@ func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Stor
 	return f, nil
 }
 
+// UseMemory sizes long transfers for a front-end whose requests may hold so many bytes.
+// It must come before the first request.
+func (f *FS) UseMemory(bytes int64) {
+	f.writes.UseMemory(bytes)
+	f.uploads.UseMemory(bytes)
+	f.blocks.UseMemory(bytes)
+}
+
 func (f *FS) now() Time { return timeOf(f.session.Now()) }
 
 func translate(err error) error {

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 
@@ -24,13 +25,14 @@ const StreamMemory = smallBlock
 type Blocks struct {
 	large, small sync.Pool
 	largeInUse   atomic.Int64
+	mostLarge    int // 0 means maxLarge
 }
 
 type Block struct{ Bytes []byte }
 
 func (p *Blocks) Get(want int64) *Block {
 	pool, size := &p.small, smallBlock
-	if want > smallBlock && p.largeInUse.Load() < maxLarge {
+	if want > smallBlock && p.largeInUse.Load() < int64(cmp.Or(p.mostLarge, maxLarge)) {
 		p.largeInUse.Add(1)
 		pool, size = &p.large, LargeBlock
 	}
