@@ -5,15 +5,14 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"shoal/internal/cluster/clustertest"
 )
 
 func TestStripesGoOnPastAStalledDriveAndNoneIsAckedWithoutIt(t *testing.T) {
-	loadScenario(t, func(r *rig, frontEnds []*frontEnd) {
+	scenario(t, clustertest.Options{Drives: 2, DriveSize: 64 << 30}, func(r *rig) {
 		const stripes, size = maxStripesInFlight + 4, 2 * mib
-		for _, e := range r.Enclosures() {
-			e.SetSpeed(0)
-		}
-		f := frontEnds[0]
+		f := r.join()
 		stalled := f.drive(f.segmentOf(f.create(size)).strips[0].drive)
 		var straggling, acked atomic.Int64
 		f.OnStragglers(func(bytes int) { straggling.Store(int64(bytes)) })

@@ -40,9 +40,13 @@ func MarkAccepted(listener net.Listener) {
 	}
 }
 
-// Unmark is for the end of a connection that sends bulk.
-func Unmark(conn net.Conn) {
-	control(conn, func(fd int) { setDSCP(fd, 0) })
+// SetPriority marks a connection, or takes the mark from the end that sends bulk.
+func SetPriority(conn net.Conn, hasPriority bool) {
+	var dscp int
+	if hasPriority {
+		dscp = int(priorityDSCP.Load())
+	}
+	control(conn, func(fd int) { setDSCP(fd, dscp) })
 }
 
 // setDSCP sets it for both versions of IP, since one socket can carry either.

@@ -12,9 +12,9 @@ import (
 // weighed by how long the path's last transfer took.
 const (
 	// Transfers that take less than quickTransfer count as equally quick.
-	quickTransfer = 10 * time.Millisecond
+	quickTransfer = 50 * time.Millisecond
 	// A slow transfer counts for half as much after each slownessHalfLife, so that its path is tried again.
-	slownessHalfLife = 2 * time.Second
+	slownessHalfLife = 4 * time.Second
 
 	// Reads up to maxBatchedRead cost more in wake-ups than in bytes. So they go together, through
 	// the link's favourite, unless that is behind by unbatchedPenalty bytes.
@@ -48,11 +48,13 @@ func (load *laneLoad) end(c *call) {
 	}
 }
 
-// cost compares lanes for a transfer of the given bytes. It has no unit.
+// cost compares lanes for a transfer of the given bytes. It has no unit. Slowness counts
+// twice, since a quick lane under load can have ten times the backlog of an idle one.
 func (load *laneLoad) cost(bytes int) float64 {
-	age := uptime() - time.Duration(load.lastEnded.Load())
+	age := max(uptime()-time.Duration(load.lastEnded.Load()), 0)
 	took := float64(load.lastTook.Load()) * math.Exp2(-age.Seconds()/slownessHalfLife.Seconds())
-	return float64(load.bytes.Load()+int64(max(bytes, maxBatchedRead))) * max(took, float64(quickTransfer))
+	slowness := max(took/float64(quickTransfer), 1)
+	return float64(load.bytes.Load()+int64(max(bytes, maxBatchedRead))) * slowness * slowness
 }
 
 // choose returns the kind of lane for a call, and the server to try first.
@@ -77,7 +79,7 @@ func (l *link) choose(c call) (_ laneKind, server uint32) {
 func (l *link) quickest(kind laneKind, bytes int) (best uint32) {
 	servers := uint32(len(l.paths))
 	batchesWell := kind == bulkReadLane && bytes <= maxBatchedRead
-	first, least := l.turn.Add(1), math.Inf(1)
+	first, least := l.turns[kind].Add(1), math.Inf(1)
 	for i := range servers {
 		server := (first + i) % servers
 		p := l.paths[server].Load()

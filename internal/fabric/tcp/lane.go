@@ -166,7 +166,7 @@ func (ln *lane) converse() error {
 		}
 	}
 	if ln.kind == bulkWriteLane {
-		congestion.Unmark(bare)
+		congestion.SetPriority(bare, false)
 	}
 	var conn io.ReadWriter = greeted
 	if greeted == bare { // there is no TLS

@@ -84,12 +84,12 @@ type link struct {
 	onSilence   func(time.Duration) // or nil
 	window      *window
 	servers     []string
-	paths       []atomic.Pointer[path] // by server; nil while down; stored under mu
-	favourite   atomic.Uint32          // picks the server for small Ops, which batch best together
-	turn        atomic.Uint32          // picks the server for large ones
-	echoes      atomic.Uint64          // pings that have been answered, on paths that were up
-	watching    atomic.Bool            // the watch goroutine is running
-	racing      atomic.Bool            // see favourite.go
+	paths       []atomic.Pointer[path]   // by server; nil while down; stored under mu
+	favourite   atomic.Uint32            // picks the server for small Ops, which batch best together
+	turns       [laneKinds]atomic.Uint32 // pick the server for large ones, if both are as quick
+	echoes      atomic.Uint64            // pings that have been answered, on paths that were up
+	watching    atomic.Bool              // the watch goroutine is running
+	racing      atomic.Bool              // see favourite.go
 	closed      chan struct{}
 
 	// compared says that the paths that are up have been seen to lead to one enclosure.

@@ -65,9 +65,7 @@ func (c *Credentials) Serve(ctx context.Context, ln net.Listener, log *slog.Logg
 					log.Warn("something relays connections, or translates their addresses; they are encrypted, which takes more CPU", "peer", conn.RemoteAddr())
 				})
 			}
-			if traffic == BulkReads {
-				congestion.Unmark(conn)
-			}
+			congestion.SetPriority(conn, traffic != BulkReads)
 			if err == nil {
 				handle(ctx, member, traffic)
 			} else if !errors.Is(err, io.EOF) && !errors.As(err, new(*net.OpError)) {
