@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,16 +29,19 @@ func newProjectCommand() *cobra.Command {
 func newProjectAddCommand(t *target) *cobra.Command {
 	var quota quotaFlag
 	var trash periodFlag
+	var bandwidth quotaFlag
+	var operations countFlag
+	var weight int64
 	var asJSON bool
 	cmd := &cobra.Command{
-		Use:   "add PATH [--quota SIZE] [--trash DURATION]",
+		Use:   "add PATH [--quota SIZE] [--trash DURATION] [--weight N] [--bandwidth SIZE] [--operations N]",
 		Short: "Make a directory a project, or change a project's settings",
 		Long: `Make a directory a project, or change a project's settings.
 
 The directory is made if need be. Files that are in it already are added while clients
 go on using them. The project is listed as "counting" until its quota is in force, and
 only then does the command return. A setting that is not named stays as it is.`,
-		Example: "  shoal project add /vision --quota 500TiB --trash 7d",
+		Example: "  shoal project add /vision --quota 500TiB --trash 7d\n  shoal project add /scratch --weight 25 --bandwidth 10GiB --operations 50000",
 		Args:    wantArgs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			top, err := pathInCluster(args[0])
@@ -47,12 +51,24 @@ only then does the command return. A setting that is not named stays as it is.`,
 			if top == "/" {
 				return errors.New("the root cannot be a project; name a directory below it")
 			}
+			if weight < 1 || weight > project.MaxWeight {
+				return fmt.Errorf("--weight %d is out of range; give 1 to %d", weight, project.MaxWeight)
+			}
 			change := func(s *project.Settings) {
 				if cmd.Flags().Changed("quota") {
 					s.Quota = int64(quota)
 				}
 				if cmd.Flags().Changed("trash") {
 					s.Trash = time.Duration(trash)
+				}
+				if cmd.Flags().Changed("weight") {
+					s.Weight = weight
+				}
+				if cmd.Flags().Changed("bandwidth") {
+					s.BytesPerSecond = int64(bandwidth)
+				}
+				if cmd.Flags().Changed("operations") {
+					s.OperationsPerSecond = int64(operations)
 				}
 			}
 			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error {
@@ -83,6 +99,12 @@ only then does the command return. A setting that is not named stays as it is.`,
 	// then frees no space until the time is up or the trash is emptied. Turn it on where a mistaken delete
 	// costs more than that space. See journal/design/removal-and-trash.md.
 	f.Var(&trash, "trash", "keep what is deleted or replaced for this long, such as 7d or 12h, or none")
+	f.Int64Var(&weight, "weight", project.DefaultWeight, "the project's share of a busy front-end, against the weights of the other jobs there")
+	// The limits keep a project from loading the cluster, drives and network included. They are off because they hold
+	// it back even while nobody else wants the room. Turn them on for a project that must never disturb a checkpoint.
+	// See journal/design/fair-sharing.md.
+	f.Var(&bandwidth, "bandwidth", "delay clients beyond this many bytes a second, read and written, or none")
+	f.Var(&operations, "operations", "delay clients beyond this many requests a second, or none")
 	f.BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }
@@ -114,6 +136,9 @@ type projectReport struct {
 	Quota        int64   `json:"quota"`
 	TrashSeconds float64 `json:"trash_seconds"`
 	State        string  `json:"state"`
+	Weight       int64   `json:"weight"`
+	Bandwidth    int64   `json:"bandwidth"`
+	Operations   int64   `json:"operations"`
 }
 
 func reportProject(p fs.Project) projectReport {
@@ -126,7 +151,7 @@ func reportProject(p fs.Project) projectReport {
 	case p.IsOverQuota():
 		state = "over quota"
 	}
-	return projectReport{p.Path, p.Usage, p.SnapshotUsage, p.Quota, p.Trash.Seconds(), state}
+	return projectReport{p.Path, p.Usage, p.SnapshotUsage, p.Quota, p.Trash.Seconds(), state, cmp.Or(p.Weight, project.DefaultWeight), p.BytesPerSecond, p.OperationsPerSecond}
 }
 
 func printProjects(projects []fs.Project, asJSON bool) error {
@@ -134,10 +159,11 @@ func printProjects(projects []fs.Project, asJSON bool) error {
 	for _, p := range projects {
 		reports = append(reports, reportProject(p))
 	}
-	return printList(reports, asJSON, "PATH\tUSED\tQUOTA\tFILES\tIN TRASH\tKEPT FOR\tSTATE", func(r projectReport) string {
+	return printList(reports, asJSON, "PATH\tUSED\tQUOTA\tFILES\tIN TRASH\tKEPT FOR\tSTATE\tWEIGHT\tBYTES/S\tOPS/S", func(r projectReport) string {
 		quota, trash := quotaFlag(r.Quota), periodFlag(r.TrashSeconds*float64(time.Second))
-		return fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%s\t%s",
-			printablePath(r.Path), inBytes(r.Bytes), &quota, humanize.Comma(r.Files), inBytes(r.TrashBytes), &trash, r.State)
+		bandwidth, operations := quotaFlag(r.Bandwidth), countFlag(r.Operations)
+		return fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s",
+			printablePath(r.Path), inBytes(r.Bytes), &quota, humanize.Comma(r.Files), inBytes(r.TrashBytes), &trash, r.State, r.Weight, &bandwidth, &operations)
 	})
 }
 
@@ -201,6 +227,31 @@ func (q *quotaFlag) Set(text string) error {
 	if err := (*byteSize)(q).Set(text); err != nil {
 		return fmt.Errorf("%w, or none", err)
 	}
+	return nil
+}
+
+// A countFlag is a positive number, or none.
+type countFlag int64
+
+func (c *countFlag) Type() string { return "number" }
+
+func (c *countFlag) String() string {
+	if *c == 0 {
+		return none
+	}
+	return humanize.Comma(int64(*c))
+}
+
+func (c *countFlag) Set(text string) error {
+	if text == none {
+		*c = 0
+		return nil
+	}
+	n, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || n < 1 {
+		return errors.New("want a whole number from 1 up, or none")
+	}
+	*c = countFlag(n)
 	return nil
 }
 

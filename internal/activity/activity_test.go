@@ -13,6 +13,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric/sim"
+	"shoal/internal/fair"
 )
 
 func client(n int) netip.Addr {
@@ -50,7 +51,7 @@ func TestABusyClientIsFoundInACrowdAndNothingIsDropped(t *testing.T) {
 		t.Fatalf("a summary of %d bytes: %v", len(bulletin), err)
 	}
 
-	want := counts{requests, 10 * requests, 20 * requests, requests * time.Millisecond, time.Millisecond}
+	want := counts{requests, 10 * requests, 20 * requests, requests * time.Millisecond, time.Millisecond, 0}
 	for _, sum := range []counts{got.total, got.tables[byClient].sum(), got.tables[byUser].sum()} {
 		if sum != want {
 			t.Errorf("counted %+v, want %+v", sum, want)
@@ -70,7 +71,7 @@ func TestALongTransferCountsAsItGoesAndOnlyOnce(t *testing.T) {
 		t.Errorf("midway, counted %+v", got)
 	}
 	r.End(5, 2*progressStep, time.Minute)
-	if got := m.tables.total; got != (counts{1, 5, 2 * progressStep, time.Minute, time.Minute}) {
+	if got := m.tables.total; got != (counts{1, 5, 2 * progressStep, time.Minute, time.Minute, 0}) {
 		t.Errorf("in the end, counted %+v", got)
 	}
 }
@@ -108,7 +109,7 @@ func TestReportsAddUpAllFrontendsThroughFaults(t *testing.T) {
 			session, host := c.Join(t)
 			hosts = append(hosts, host)
 			meter := new(Meter)
-			go Publish(session, meter, findPath)
+			go Publish(session, meter, fair.NewScheduler(fair.Options{}), findPath)
 			go func() {
 				for session.Context().Err() == nil {
 					local := Request{Meter: meter, Who: Who{Client: client(1 + f), HasUser: true, UID: 7, Project: 1}}

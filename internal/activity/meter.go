@@ -46,6 +46,8 @@ type counts struct {
 	operations, read, written uint64
 	// took is the sum of the requests' times, and slowest is the longest of them.
 	took, slowest time.Duration
+	// held is the sum of the times for which they were held back: see package fair.
+	held time.Duration
 }
 
 func (c *counts) add(other counts) {
@@ -53,6 +55,7 @@ func (c *counts) add(other counts) {
 	c.read += other.read
 	c.written += other.written
 	c.took += other.took
+	c.held += other.held
 	c.slowest = max(c.slowest, other.slowest)
 }
 
@@ -170,6 +173,8 @@ func (s *summary) addCounted(drained meterTables, paths *projectPaths) {
 type Request struct {
 	Meter *Meter
 	Who
+	// Held is how long it has been held back. It must be set before End.
+	Held time.Duration
 	// These bytes have been counted already.
 	read, written int64
 }
@@ -185,7 +190,7 @@ func (r *Request) Progress(read, written int64) {
 // End counts the request, with all the bytes that the client has read and written.
 func (r *Request) End(read, written int64, took time.Duration) {
 	took = max(took, 0)
-	r.count(read, written, counts{operations: 1, took: took, slowest: took})
+	r.count(read, written, counts{operations: 1, took: took, slowest: took, held: r.Held})
 }
 
 func (r *Request) count(read, written int64, c counts) {

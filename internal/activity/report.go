@@ -45,6 +45,8 @@ type Load struct {
 	WrittenBytes   float64 `json:"written_bytes"`
 	MeanSeconds    float64 `json:"mean_seconds"`
 	SlowestSeconds float64 `json:"slowest_seconds"`
+	// Held is how many requests were being held back, for other jobs' turns or their project's limit.
+	Held float64 `json:"held"`
 }
 
 func (c counts) over(span time.Duration) Load {
@@ -53,6 +55,7 @@ func (c counts) over(span time.Duration) Load {
 		ReadBytes:      float64(c.read) / span.Seconds(),
 		WrittenBytes:   float64(c.written) / span.Seconds(),
 		SlowestSeconds: c.slowest.Seconds(),
+		Held:           c.held.Seconds() / span.Seconds(),
 	}
 	if c.operations > 0 {
 		l.MeanSeconds = c.took.Seconds() / float64(c.operations)
@@ -65,6 +68,7 @@ func (l *Load) add(other Load) {
 		l.MeanSeconds = (l.MeanSeconds*l.Operations + other.MeanSeconds*other.Operations) / operations
 		l.Operations = operations
 	}
+	l.Held += other.Held
 	l.ReadBytes += other.ReadBytes
 	l.WrittenBytes += other.WrittenBytes
 	l.SlowestSeconds = max(l.SlowestSeconds, other.SlowestSeconds)
@@ -75,19 +79,12 @@ func (l Load) weight() float64 { return l.Operations*operationCost + l.ReadBytes
 // Collect adds up the latest summaries of all front-ends, and lists at most limit rows
 // of each kind. It needs only the map, so it works while the metadata is in trouble.
 func Collect(ctx context.Context, s *cluster.Session, limit int) (Report, error) {
-	bulletins, err := s.ReadBulletins(ctx)
+	summaries, missing, err := readSummaries(ctx, s)
 	if err != nil {
 		return Report{}, err
 	}
-	r := Report{Time: s.Now(), WindowSeconds: Window.Seconds(), Missing: []string{}}
-	var summaries []*summary
-	for _, b := range bulletins {
-		found, err := decodeSummary(b.Content)
-		if err != nil || r.Time.Sub(found.end) > staleAfter {
-			r.Missing = append(r.Missing, b.Frontend)
-			continue
-		}
-		summaries = append(summaries, found)
+	r := Report{Time: s.Now(), WindowSeconds: Window.Seconds(), Missing: missing}
+	for _, found := range summaries {
 		r.Total.add(found.total.over(found.span))
 	}
 	r.Frontends = len(summaries)
@@ -96,6 +93,22 @@ func Collect(ctx context.Context, s *cluster.Session, limit int) (Report, error)
 	r.Keys = busiest(summaries, byKey, limit)
 	r.Projects = busiest(summaries, byProject, limit)
 	return r, nil
+}
+
+// readSummaries returns the recent summaries, and the names of the front-ends that have none.
+func readSummaries(ctx context.Context, s *cluster.Session) (summaries []*summary, missing []string, _ error) {
+	bulletins, err := s.ReadBulletins(ctx)
+	missing = []string{}
+	for _, b := range bulletins {
+		found, err := decodeSummary(b.Content)
+		if err != nil || s.Now().Sub(found.end) > staleAfter {
+			missing = append(missing, b.Frontend)
+			continue
+		}
+		found.author = b.Session
+		summaries = append(summaries, found)
+	}
+	return summaries, missing, err
 }
 
 func busiest(summaries []*summary, d dimension, limit int) []Row {

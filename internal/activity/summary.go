@@ -5,6 +5,8 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/codec"
+	"shoal/internal/fair"
+	"shoal/internal/project"
 )
 
 // A dimension is a way to divide the load.
@@ -27,11 +29,15 @@ type summary struct {
 	span   time.Duration
 	total  counts
 	tables [dimensions]table[subject]
+	// demands are those of its last interval.
+	demands fair.Demands
+	author  cluster.SessionID // of one that has been read
 }
 
 // add extends s by a summary of the time that follows it.
 func (s *summary) add(later *summary) {
 	s.end = later.end
+	s.demands = later.demands
 	s.span += later.span
 	s.total.add(later.total)
 	for d := range dimensions {
@@ -41,23 +47,27 @@ func (s *summary) add(later *summary) {
 
 // A summary travels as varints and counted strings. Times are in microseconds:
 //
-//	summary = version | end | span | total counts | row...
+//	summary = version | end | span | total counts | number of demands | demand... | row...
+//	demand  = project | bytes | operations
 //	row     = dimension | name | label | counts
-//	counts  = operations | bytes read | bytes written | took | slowest
+//	counts  = operations | bytes read | bytes written | took | slowest | held
 //
 // A row with no name stands for all the others of its dimension. A reader passes over
 // the dimensions that it does not know.
-const summaryVersion = 1
+const summaryVersion = 2
 
 // maxOthersRow bounds the encoding of a row that has no name.
-const maxOthersRow = 3 + 5*10
+const maxOthersRow = 3 + 6*10
 
 // encode fits the summary into a bulletin. The dimensions take turns to add their
 // heaviest remaining row, so that the room which one does not need goes to the rest.
 func (s *summary) encode() []byte {
 	const roomForRows = cluster.MaxBulletin - int(dimensions)*maxOthersRow
 	w := codec.Writer{summaryVersion}.Int(s.end.UnixMicro()).Int(s.span.Microseconds())
-	w = s.total.appendTo(w)
+	w = s.total.appendTo(w).Uint(uint64(len(s.demands)))
+	for id, demand := range s.demands {
+		w = w.Uint(uint64(id)).Int(demand.Bytes).Int(demand.Operations)
+	}
 
 	var ranked [dimensions][]subject
 	var others [dimensions]counts
@@ -93,11 +103,11 @@ func appendRow(w codec.Writer, d dimension, key subject, c counts) codec.Writer 
 }
 
 func (c counts) appendTo(w codec.Writer) codec.Writer {
-	return w.Uint(c.operations).Uint(c.read).Uint(c.written).Int(c.took.Microseconds()).Int(c.slowest.Microseconds())
+	return w.Uint(c.operations).Uint(c.read).Uint(c.written).Int(c.took.Microseconds()).Int(c.slowest.Microseconds()).Int(c.held.Microseconds())
 }
 
 func decodeCounts(r *codec.Reader) counts {
-	return counts{operations: r.Uint(), read: r.Uint(), written: r.Uint(), took: decodeDuration(r), slowest: decodeDuration(r)}
+	return counts{operations: r.Uint(), read: r.Uint(), written: r.Uint(), took: decodeDuration(r), slowest: decodeDuration(r), held: decodeDuration(r)}
 }
 
 func decodeDuration(r *codec.Reader) time.Duration { return time.Duration(r.Int()) * time.Microsecond }
@@ -107,6 +117,11 @@ func decodeSummary(bulletin []byte) (*summary, error) {
 	r.Require(r.Byte() == summaryVersion)
 	s := &summary{end: time.UnixMicro(r.Int()), span: decodeDuration(&r), total: decodeCounts(&r)}
 	r.Require(s.span > 0)
+	s.demands = fair.Demands{}
+	for range min(r.Uint(), fair.MaxDemands) {
+		id := project.ID(r.Uint())
+		s.demands[id] = fair.Demand{Bytes: r.Int(), Operations: r.Int()}
+	}
 	for r.More() {
 		d := dimension(r.Byte())
 		key := subject{string(r.Bytes()), string(r.Bytes())}

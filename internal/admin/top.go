@@ -69,16 +69,16 @@ func TopRowsThatFit(height, tables int) int {
 
 // TopText lays out some of a report's lists for a terminal. It leaves out empty ones.
 func TopText(r activity.Report, tables []string) string {
-	const nameWidth = 29
+	const nameWidth = 23
 	var text strings.Builder
 	line := func(name string, columns ...any) {
 		fmt.Fprintf(&text, "%-*s", nameWidth, name)
-		fmt.Fprintf(&text, " %9s %9s %9s %9s %9s\n", columns...)
+		fmt.Fprintf(&text, " %9s %9s %9s %9s %9s %5s\n", columns...)
 	}
 	load := func(name string, l activity.Load) {
-		line(name, speed(l.ReadBytes), speed(l.WrittenBytes), operationRate(l.Operations), latency(l.MeanSeconds), latency(l.SlowestSeconds))
+		line(name, speed(l.ReadBytes), speed(l.WrittenBytes), operationRate(l.Operations), latency(l.MeanSeconds), latency(l.SlowestSeconds), heldBack(l.Held))
 	}
-	heading := func(title string) { line(title, "READ", "WRITE", "OPS/S", "MEAN", "SLOWEST") }
+	heading := func(title string) { line(title, "READ", "WRITE", "OPS/S", "MEAN", "SLOWEST", "HELD") }
 
 	heading(fmt.Sprintf("LAST %.0f S", r.WindowSeconds))
 	load(fmt.Sprintf("total of %d front-ends", r.Frontends), r.Total)
@@ -113,6 +113,13 @@ func operationRate(perSecond float64) string {
 		return fmt.Sprintf("%.1f", perSecond)
 	}
 	return humanize.Comma(int64(perSecond))
+}
+
+func heldBack(requests float64) string {
+	if requests < 0.05 {
+		return "-"
+	}
+	return operationRate(requests)
 }
 
 func latency(seconds float64) string {

@@ -51,6 +51,8 @@ type Options struct {
 	// Unstable makes NFS clients declare that they resend lost writes before they close a
 	// file, as shoal mount does. Without it they are served as Linux's client is.
 	Unstable bool
+	// UID is the user, and the group, that NFS clients act as.
+	UID uint32
 	// AsMount makes NFS clients choose front-ends, and create, rename and remove files, as shoal mount does.
 	AsMount bool
 	isAlone bool // the workload has only one client

@@ -54,7 +54,7 @@ func (o *Options) connector(frontends []clusterfile.Frontend) connector {
 				transport.MaxUnsent = maxUnsent
 			}
 			s := template
-			s.Client = nfsclient.Client{Transport: transport, Cred: nfsclient.Cred{Resends: o.Unstable}}
+			s.Client = nfsclient.Client{Transport: transport, Cred: nfsclient.Cred{UID: o.UID, GID: o.UID, Resends: o.Unstable}}
 			return &s
 		}, nil
 	}

@@ -63,6 +63,10 @@ const PrunedDirectories Feature = "pruned-directories"
 // knownFeatures says when it is off. See journal/design/directory-leases.md.
 const DirectoryLeases Feature = "directory-leases"
 
+// ProjectShares gives a project's record a weight, and limits on its bytes and operations a second.
+// knownFeatures says when it is off. See journal/design/fair-sharing.md.
+const ProjectShares Feature = "project-shares"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -95,6 +99,7 @@ var knownFeatures = []Feature{
 	NLMSenders,
 	PrunedDirectories,
 	DirectoryLeases,
+	ProjectShares,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

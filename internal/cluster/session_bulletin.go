@@ -28,6 +28,7 @@ const (
 // A Bulletin is what one front-end has last posted.
 type Bulletin struct {
 	Frontend string
+	Session  SessionID
 	Content  []byte // nil if there is none, or it cannot be read
 }
 
@@ -95,7 +96,7 @@ func (s *Session) ReadBulletins(ctx context.Context) ([]Bulletin, error) {
 		}
 		bulletins := make([]Bulletin, len(frontends))
 		for i, f := range frontends {
-			bulletins[i].Frontend = f.Name
+			bulletins[i] = Bulletin{Frontend: f.Name, Session: f.ID}
 			if ops[i].Err == nil {
 				bulletins[i].Content = decodeBulletin(ops[i].Into, f.ID)
 			}

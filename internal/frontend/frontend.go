@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,7 @@ import (
 	"shoal/internal/changelog"
 	"shoal/internal/cluster"
 	"shoal/internal/fabric"
+	"shoal/internal/fair"
 	"shoal/internal/floating"
 	"shoal/internal/flow"
 	"shoal/internal/nfs"
@@ -89,6 +91,7 @@ type frontend struct {
 	nfsServer       atomic.Pointer[nfs.Server] // nil while none serves
 	lastMap         *cluster.Map               // of the last session; nil until one has shown that the key and the seeds were right
 	meter           activity.Meter
+	scheduler       *fair.Scheduler // of the session
 }
 
 // Run serves, in one session after another, until ctx ends. It then answers the
@@ -198,7 +201,8 @@ func (f *frontend) session(ctx context.Context) error {
 	chores.Go(func() { stack.Locks.Tend(alive) })
 	f.Watchdog.FollowPauses(func() time.Time { return stack.Session.LastLeap().Since() })
 	chores.Go(func() { f.reportCuts(stack.Session) })
-	chores.Go(func() { activity.Publish(stack.Session, &f.meter, stack.projectPath) })
+	f.scheduler = fair.NewScheduler(fair.Options{ShareOf: stack.FS.ShareOf, Processors: runtime.GOMAXPROCS(0), IsBusy: fair.WatchProcessors()})
+	chores.Go(func() { activity.Publish(stack.Session, &f.meter, f.scheduler, stack.projectPath) })
 	if f.Floating != nil {
 		var holding sync.WaitGroup
 		defer holding.Wait() // it hands over through the session
@@ -302,6 +306,7 @@ func (f *frontend) newNFSServer(s *Stack) *nfs.Server {
 		FS: s.FS, DB: s.DB, Locks: s.Locks, ClusterKey: f.ClusterKey, Secret: m.Secret, ClusterID: m.ID, Budget: f.budget, Logger: s.Session.Logger(),
 		Frontends:      func() []string { return nfsAddresses(s.Session.Map()) },
 		Meter:          &f.meter,
+		Scheduler:      f.scheduler,
 		Changes:        f.Changes,
 		BehindBalancer: f.BehindBalancer,
 	})
@@ -310,8 +315,9 @@ func (f *frontend) newNFSServer(s *Stack) *nfs.Server {
 func (f *frontend) newS3Server(ctx context.Context, s *Stack) *http.Server {
 	server := flow.NewHTTPServer(s3.NewHandler(s3.Options{
 		FS: s.FS, Keys: access.Open(s.DB, f.ClusterKey), Budget: f.budget, Region: f.Region, Domains: f.Domains, Logger: s.Session.Logger(),
-		Meter:   &f.meter,
-		Changes: f.Changes,
+		Meter:     &f.meter,
+		Scheduler: f.scheduler,
+		Changes:   f.Changes,
 	}), f.Logger)
 	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	return server

@@ -241,6 +241,7 @@ func (f *FS) takeUnstable(ctx context.Context, c Caller, ino Ino, offset int64, 
 	if err != nil {
 		return 0, err
 	}
+	c.Project.Set(seen.Project) // Its rights may have been checked by an earlier write.
 	// Write lowers the flag before it stores any bytes. If this session died in the middle of
 	// publishing, whoever finished the write would take the mtime for one that was set after it.
 	if seen.Is(schema.MtimePinned) {

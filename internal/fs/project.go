@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/pace"
 	"shoal/internal/parallel"
@@ -148,6 +149,9 @@ func (f *FS) AddProject(ctx context.Context, path string, change func(*project.S
 	return Project{Project: added, Path: path}, translate(err)
 }
 
+// ShareOf returns a project's share of the front-ends, as RefreshProjects last found it. It does not wait.
+func (f *FS) ShareOf(id project.ID) project.Share { return f.ledger.Recall(id).Share }
+
 // awaitRefreshes returns once every front-end that runs has read the projects again.
 func awaitRefreshes(ctx context.Context) error {
 	const timeToRead = time.Second
@@ -264,6 +268,9 @@ func (f *FS) configureProject(ctx context.Context, top Ino, change func(*project
 			return ErrNested
 		}
 		before, after := project.Configure(tx, project.ID(top), change)
+		if after.Share != before.Share && !f.session.Map().Has(cluster.ProjectShares) {
+			return ErrNeedsUpgrade
+		}
 		if past.IsProjectTop() && after.Trash > before.Trash {
 			noteAgain = func(tx *txn.Tx) error {
 				f.noteLengthening(tx, past.DropBox, before.Trash)

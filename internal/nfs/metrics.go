@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"shoal/internal/activity"
+	"shoal/internal/project"
 )
 
 var (
@@ -51,8 +52,8 @@ func (r *request) who() activity.Who {
 	return activity.Who{Client: r.Peer.Addr(), UID: r.caller.UID, HasUser: r.isAdmitted, Project: uint64(r.project.Get())}
 }
 
-// count accounts for a request that has ended.
-func (r *request) count(took time.Duration) {
+// count accounts for a request that has ended, and returns for how long it was held back.
+func (r *request) count(took time.Duration) (held time.Duration) {
 	if r.readBytes > 0 {
 		bytesRead.Add(float64(r.readBytes))
 	}
@@ -60,5 +61,7 @@ func (r *request) count(took time.Duration) {
 		bytesWritten.Add(float64(r.writtenBytes))
 	}
 	counted := activity.Request{Meter: r.meter, Who: r.who()}
+	counted.Held = r.Ticket.End(project.ID(r.project.Get()), int64(r.readBytes+r.writtenBytes))
 	counted.End(int64(r.readBytes), int64(r.writtenBytes), took)
+	return counted.Held
 }

@@ -20,6 +20,7 @@ import (
 
 	"shoal/internal/activity"
 	"shoal/internal/changelog"
+	"shoal/internal/fair"
 	"shoal/internal/flow"
 	"shoal/internal/fs"
 	"shoal/internal/lock"
@@ -47,6 +48,7 @@ type Options struct {
 	Frontends func() []string
 	Meter     *activity.Meter // may be nil
 	Changes   *changelog.Log  // may be nil
+	Scheduler *fair.Scheduler // may be nil
 	// BehindBalancer says that the calls of one mount may arrive at any address, so that
 	// addresses cannot tell mounts apart. See lock.Manager.OwnerOf.
 	BehindBalancer bool
@@ -71,6 +73,7 @@ type Server struct {
 	refusals       *slog.Logger // for what any stranger can cause
 	slowLines      *rate.Limiter
 	meter          *activity.Meter
+	scheduler      *fair.Scheduler
 	changes        *changeRecorder // nil if there is no log
 	rpc            *rpc.Server
 
@@ -92,6 +95,7 @@ func NewServer(o Options) *Server {
 		clusterID: o.ClusterID,
 		frontends: o.Frontends,
 		meter:     o.Meter,
+		scheduler: o.Scheduler,
 		changes:   newChangeRecorder(o.Changes, o.FS),
 		logger:    cmp.Or(o.Logger, slog.Default()),
 		slowLines: rate.NewLimiter(slowLinesPerSecond, slowLinesAtOnce),
@@ -107,7 +111,7 @@ func NewServer(o Options) *Server {
 	}
 	s.refusals = flow.Throttle(s.logger)
 	s.rpc = rpc.NewServer(s.logger, o.Budget,
-		rpc.Program{Number: nfsProgram, Version: nfsVersion, Serve: s.serveNFS, Payload: replyPayload, StreamOf: streamOf, ShowsRights: s.showsRights},
+		rpc.Program{Number: nfsProgram, Version: nfsVersion, Serve: s.serveNFS, Payload: replyPayload, StreamOf: streamOf, ShowsRights: s.showsRights, Queue: s.queue},
 		rpc.Program{Number: mountProgram, Version: mountVersion, Serve: s.serveMount},
 		rpc.Program{Number: frontendsProgram, Version: frontendsVersion, Serve: s.serveFrontends, Payload: frontendsPayload, ShowsRights: s.showsRights},
 		rpc.Program{Number: nlmProgram, Version: nlmVersion, Serve: s.serveNLM, ShowsRights: s.showsNLMRights, InOrder: true},

@@ -48,6 +48,8 @@ type Settings struct {
 	Quota int64
 	// Trash is how long deleted files are kept. 0 means that there is no trash.
 	Trash time.Duration
+	// Share must be zero unless the cluster has cluster.ProjectShares.
+	Share
 }
 
 // Usage is what some inodes take up. What is in the trash is counted apart from the rest.
@@ -73,7 +75,8 @@ func readUsage(r *codec.Reader) Usage { return Usage{r.Int(), r.Int(), r.Int(), 
 
 // A Project is stored as varints.
 //
-//	| revision | quota | trash | bytes | files | trash bytes | trash items | [ high bytes | high trash bytes ]
+//	| revision | quota | trash | bytes | files | trash bytes | trash items | [ high bytes | high trash bytes
+//	[ weight | bytes a second | operations a second ] ]
 type Project struct {
 	ID ID // 0 if there is no such project
 	Settings
@@ -93,13 +96,24 @@ const projectKeySize = 1 + 8
 
 // next returns the record's next value.
 func (p Project) next() []byte {
-	return p.total.append(codec.Writer(nil).Uint(p.revision + 1).Int(p.Quota).Int(int64(p.Trash)))
+	w := p.total.appendLow(codec.Writer(nil).Uint(p.revision + 1).Int(p.Quota).Int(int64(p.Trash)))
+	hasShare := p.Share != Share{}
+	if hasShare || p.total.isWide() {
+		w = p.total.appendHigh(w)
+	}
+	if hasShare {
+		w = p.Share.append(w)
+	}
+	return w
 }
 
 func readProject(r *codec.Reader, id ID) Project {
 	p := Project{ID: id, revision: r.Uint()}
 	p.Settings = Settings{Quota: r.Int(), Trash: time.Duration(r.Int())}
 	p.total = readTotal(r)
+	if r.More() {
+		p.Share = readShare(r)
+	}
 	p.Usage = p.total.usage()
 	return p
 }

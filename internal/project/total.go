@@ -49,11 +49,13 @@ func (t total) usage() Usage {
 	return Usage{t.bytes.clamped(), t.files, t.trashBytes.clamped(), t.trashItems}
 }
 
-func (t total) append(w codec.Writer) codec.Writer {
-	w = Usage{int64(t.bytes.low), t.files, int64(t.trashBytes.low), t.trashItems}.append(w)
-	if t.bytes.high == 0 && t.trashBytes.high == 0 {
-		return w
-	}
+func (t total) isWide() bool { return t.bytes.high != 0 || t.trashBytes.high != 0 }
+
+func (t total) appendLow(w codec.Writer) codec.Writer {
+	return Usage{int64(t.bytes.low), t.files, int64(t.trashBytes.low), t.trashItems}.append(w)
+}
+
+func (t total) appendHigh(w codec.Writer) codec.Writer {
 	return w.Uint(t.bytes.high).Uint(t.trashBytes.high)
 }
 

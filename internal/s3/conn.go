@@ -38,6 +38,7 @@ type wire struct {
 	// counted shows the exchange in reports of who is busy.
 	counted activity.Request
 	project fs.ProjectNote
+	turns   turns
 
 	arrived        time.Time // when the last byte read so far can have arrived
 	dated          time.Time // when it had certainly arrived
@@ -80,13 +81,16 @@ func (w *wire) Read(p []byte) (int, error) {
 	if w.in == http.NoBody {
 		return 0, io.EOF
 	}
+	w.timer.Pause()
+	if err := w.keepTurn(); err != nil {
+		return 0, err
+	}
 	now := time.Now()
 	if now.Sub(w.lastRead) > arrival.AbandonedAfter && w.conn != nil && w.conn.PeerClosed() {
 		return 0, errClientGone
 	}
 	w.control.SetReadDeadline(now.Add(maxSilence))
 	w.memory.Receiving.Begin()
-	w.timer.Pause()
 	n, err := w.in.Read(p)
 	w.timer.Start()
 	isOverdue := !w.due.IsZero() && now.After(w.due)
@@ -118,13 +122,16 @@ func (w *wire) beginAnswer() {
 
 // Write writes the response's body.
 func (w *wire) Write(p []byte) (int, error) {
+	w.timer.Pause()
+	if err := w.keepTurn(); err != nil {
+		return 0, err
+	}
 	w.beginAnswer()
 	w.control.SetWriteDeadline(time.Now().Add(maxSilence))
 	if w.memory != nil {
 		w.memory.Sending.Begin()
 		defer w.memory.Sending.End(isProgress(w.sent, len(p)))
 	}
-	w.timer.Pause()
 	n, err := w.out.Write(p)
 	w.timer.Start()
 	w.sent += int64(n)

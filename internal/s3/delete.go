@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/fair"
 	"shoal/internal/fs"
 )
 
@@ -104,6 +105,11 @@ func (r *request) deleteObjects() error {
 
 // deleteOne records a refusal in o, and fails only if the outcome is unknown.
 func (r *request) deleteOne(deletes *fs.DeleteBatch, o *deletion) error {
+	ticket := r.queue(o.Key, fair.Work{Operations: 1, Changes: 1})
+	defer func() { ticket.End(r.projectID(), 0) }()
+	if err := ticket.Wait(r.ctx); err != nil {
+		return err
+	}
 	guard, err := o.guard()
 	err = cmp.Or(err, checkVersion(o.VersionID))
 	if err == nil {

@@ -21,6 +21,7 @@ import (
 	"shoal/internal/access"
 	"shoal/internal/activity"
 	"shoal/internal/changelog"
+	"shoal/internal/fair"
 	"shoal/internal/flow"
 	"shoal/internal/fs"
 	"shoal/internal/s3/sigv4"
@@ -38,24 +39,26 @@ type Options struct {
 	Region string
 	// Domains enable virtual-host style: under "s3.example.com", the host
 	// "b.s3.example.com" names the bucket b.
-	Domains []string
-	Logger  *slog.Logger
-	Meter   *activity.Meter // may be nil
-	Changes *changelog.Log  // may be nil
+	Domains   []string
+	Logger    *slog.Logger
+	Meter     *activity.Meter // may be nil
+	Changes   *changelog.Log  // may be nil
+	Scheduler *fair.Scheduler // may be nil
 }
 
 type handler struct {
-	fs       *fs.FS
-	keys     *access.Keys
-	budget   *flow.Budget
-	region   string
-	suffixes []string // the domains, each after a dot
-	log      *slog.Logger
-	slowLog  *slog.Logger // throttled, since any client can be slow at will
-	verifier *sigv4.Verifier
-	meter    *activity.Meter
-	changes  *changelog.Log
-	rules    rulesCache
+	fs        *fs.FS
+	keys      *access.Keys
+	budget    *flow.Budget
+	region    string
+	suffixes  []string // the domains, each after a dot
+	log       *slog.Logger
+	slowLog   *slog.Logger // throttled, since any client can be slow at will
+	verifier  *sigv4.Verifier
+	meter     *activity.Meter
+	changes   *changelog.Log
+	scheduler *fair.Scheduler
+	rules     rulesCache
 }
 
 // NewHandler returns a handler for one session. Its server must be set up by
@@ -64,7 +67,7 @@ type handler struct {
 // ReadHeaderTimeout and IdleTimeout.
 func NewHandler(o Options) http.Handler {
 	h := &handler{fs: o.FS, keys: o.Keys, budget: o.Budget, region: cmp.Or(o.Region, defaultRegion), log: cmp.Or(o.Logger, slog.Default())}
-	h.meter, h.changes = o.Meter, o.Changes
+	h.meter, h.changes, h.scheduler = o.Meter, o.Changes, o.Scheduler
 	h.slowLog = flow.Throttle(h.log)
 	h.verifier = sigv4.NewVerifier(h.region)
 	for _, domain := range o.Domains {
@@ -117,6 +120,9 @@ func (r *request) serve() error {
 		return err
 	}
 	if err := r.checkCannedACL(); err != nil {
+		return err
+	}
+	if err := r.takeFirstTurn(); err != nil {
 		return err
 	}
 	if err := r.pay(r.operation.price(r)); err != nil {

@@ -60,6 +60,7 @@ func (r *request) countAs(key *access.Key) {
 func (r *request) record() {
 	took := time.Since(r.began)
 	r.operation.latency.Observe(took.Seconds())
+	r.endTurn()
 	r.counting().End(r.sent, r.received, took)
 	if r.received > 0 {
 		bytesWritten.Add(float64(r.received))
@@ -70,7 +71,7 @@ func (r *request) record() {
 	if r.failure != "" {
 		failures.WithLabelValues(r.operation.name, r.failure).Inc()
 	}
-	if took > slowRequest+slowPerMiB*time.Duration((r.received+r.sent)>>20) {
+	if took-r.counted.Held > slowRequest+slowPerMiB*time.Duration((r.received+r.sent)>>20) {
 		r.logSlow(took)
 	}
 }

@@ -84,6 +84,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [status](status.md) | What "healthy" means, and how status knows |
 | [watching](watching.md) | Heartbeats, probes and status at a cost that does not grow with the cluster; 320 front-ends, and 576 drives |
 | [top](top.md) | Who is busy, over all front-ends, when they never talk to each other |
+| [fair-sharing](fair-sharing.md) | Turns by job on a busy front-end, and limits that hold over all of them |
 | [upgrades](upgrades.md) | Why a protocol version only adds verbs, and formats change by features |
 | [capacity](capacity.md) | Counting only the space that can be written |
 | [rot](rot.md) | Why one bad block, or one foreign write, has a whole drive verified |

@@ -99,12 +99,12 @@ function busyRow(row, total) {
   const share = element("div", {});
   share.style.width = percent(weight(row) / weight(total));
   const name = element("td", { title: row.name }, row.label || row.name, element("div", { className: "bar" }, share));
-  const cells = [speed(row.read_bytes), speed(row.written_bytes), rate(row.operations), delay(row.mean_seconds), delay(row.slowest_seconds)];
+  const cells = [speed(row.read_bytes), speed(row.written_bytes), rate(row.operations), delay(row.mean_seconds), delay(row.slowest_seconds), row.held < 0.05 ? "-" : row.held.toFixed(1)];
   return element("tr", {}, name, ...cells.map((text) => element("td", {}, text)));
 }
 
 function busiestCard({ title, field }, report) {
-  const heading = element("tr", {}, ...["", "read", "write", "operations", "mean", "slowest"].map((text) => element("th", {}, text)));
+  const heading = element("tr", {}, ...["", "read", "write", "operations", "mean", "slowest", "held"].map((text) => element("th", {}, text)));
   const lacking = report.missing.length ? `, without ${report.missing.length} of the front-ends` : "";
   return element("div", { className: "card" },
     element("h2", {}, title, element("small", {}, `busiest in the last ${report.window_seconds} s${lacking}`)),

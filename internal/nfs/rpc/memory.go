@@ -86,13 +86,14 @@ func (c *conn) admit(requestRoom, replyRoom int) (*slot, error) {
 }
 
 func (c *conn) release(s *slot) {
+	s.Ticket.Cancel()
 	size := len(s.buffer)
 	if s.seated {
 		c.seatTaken.Store(false)
 	} else {
 		c.memory.Release(s.share, cost(size))
 	}
-	s.conn, s.Reply = nil, nil
+	s.conn, s.Reply, s.Ticket = nil, nil, nil
 	freeSlots.Put(size, s)
 	c.window.Release(connCost(size))
 }

@@ -1,0 +1,33 @@
+package nfs
+
+import (
+	"hash/maphash"
+
+	"shoal/internal/fair"
+	"shoal/internal/nfs/rpc"
+)
+
+var clueSeed = maphash.MakeSeed()
+
+// queue returns the ticket of a call to the NFS program. Calls about locks and leases need
+// none: if they were held back, their clients would lose what they hold.
+func (s *Server) queue(h rpc.Head) *fair.Ticket {
+	if h.Procedure == procNull || h.Procedure >= uint32(len(procedures)) {
+		return nil
+	}
+	handle := h.Args.Opaque(maxHandle)
+	work := fair.Work{Operations: 1}
+	if procedures[h.Procedure].effect != reads {
+		work.Changes = 1
+	}
+	if h.Procedure == procRead || h.Procedure == procWrite {
+		_, count := decodeRange(&h.Args)
+		work.Bytes = int64(count)
+	}
+	habit := [...]uint64{h.Connection, uint64(h.UID), uint64(h.Procedure)}
+	return s.scheduler.Queue(fair.Request{
+		Owner: fair.Owner{UID: h.UID},
+		Clues: fair.Clues{Object: maphash.Bytes(clueSeed, handle), Habit: maphash.Comparable(clueSeed, habit)},
+		Work:  work,
+	})
+}
