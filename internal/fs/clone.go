@@ -29,8 +29,8 @@ import (
 // maxCloneDepth bounds the files through which a read is led.
 const maxCloneDepth = 4
 
-// errMustCopy says that some bytes cannot be cloned.
-var errMustCopy = errors.New("the bytes must be copied")
+// ErrMustCopy says that some bytes cannot be cloned.
+var ErrMustCopy = errors.New("the bytes must be copied")
 
 // pinsPerBatch is how many pins one goroutine writes.
 const pinsPerBatch = 48
@@ -38,29 +38,38 @@ const pinsPerBatch = 48
 // beginClone takes steps 1 and 2, for a range of a file. The draft must be discarded, even after a failure.
 func (f *FS) beginClone(ctx context.Context, source Ino, cut uint64, offset, length int64) (*Draft, error) {
 	d := &Draft{f: f, pendingInode: pendingInode{ino: f.newIno(Regular)}, size: length}
-	base := Part{Ino: source, Size: length, Cut: cut, Offset: offset}
-	parts, err := f.partsUnder(ctx, base)
+	base, parts, err := f.planBase(ctx, Part{Ino: source, Size: length, Cut: cut, Offset: offset})
 	if err != nil {
 		return d, err
-	}
-	for _, p := range parts {
-		base.Depth = max(base.Depth, p.Depth)
-	}
-	base.Depth++
-	if base.Depth > maxCloneDepth {
-		return d, errMustCopy
 	}
 	d.cloneDepth = base.Depth
 	d.with = []schema.Record{{Key: d.ino.LayoutKey(length, 0), Value: base.Encode()}}
 	if err := f.writePending(ctx, &d.pendingInode, d.content()); err != nil {
 		return d, err
 	}
-	var pins []schema.Record
-	for _, pin := range pinsOf(d.ino, base, parts) {
-		pins = append(pins, pin.Record())
+	return d, f.pin(ctx, pinsOf(d.ino, base, parts))
+}
+
+// planBase fills in the depth of a clone's base, and returns the parts under that.
+func (f *FS) planBase(ctx context.Context, base Part) (Part, []Part, error) {
+	parts, err := f.partsUnder(ctx, base)
+	for _, p := range parts {
+		base.Depth = max(base.Depth, p.Depth)
 	}
-	batches := slices.Collect(slices.Chunk(pins, pinsPerBatch))
-	return d, parallel.Each(batches, maxFills, func(batch []schema.Record) error { return f.putAll(ctx, batch) })
+	base.Depth++
+	if base.Depth > maxCloneDepth {
+		err = ErrMustCopy
+	}
+	return base, parts, err
+}
+
+func (f *FS) pin(ctx context.Context, pins []schema.Pin) error {
+	var records []schema.Record
+	for _, pin := range pins {
+		records = append(records, pin.Record())
+	}
+	batches := slices.Collect(slices.Chunk(records, pinsPerBatch))
+	return parallel.Each(batches, maxFills, func(batch []schema.Record) error { return f.putAll(ctx, batch) })
 }
 
 // partsUnder returns the parts of a clone's source that the clone reads from.

@@ -26,39 +26,21 @@ var errChangedSinceCut = errors.New("the file has changed since the cut")
 // StageClone is Stage for the range of an object that Get has opened, but copies no bytes. It
 // returns no draft if the object is small, or keeps changing. The caller then copies it.
 func (f *FS) StageClone(ctx context.Context, o Object, body *Body) (*Draft, error) {
-	isWorthIt := o.Size >= f.minClonedObject && body.Len() > 0
-	if !isWorthIt || !f.session.Map().Has(cluster.Snapshots) {
+	source := cloneSource{Attr: o.Attr, realm: o.realm, start: body.start, end: body.end}
+	if !f.isWorthCloning(source) {
 		return nil, nil
 	}
-	if !o.realm.IsLive() {
-		s, err := f.snapshotOf(ctx, o.realm)
-		if err != nil {
-			return nil, err
-		}
-		return f.cloneRange(ctx, o, body, s.Cut, func() error { return f.requireUndeleted(ctx, s) })
+	cut, check, err := f.chooseCut(ctx, source)
+	if err != nil {
+		return nil, ignoring(err, ErrMustCopy)
 	}
-	const attempts = 2
-	for range attempts {
-		cut, err := f.cutAfterLastChange(ctx, o, body)
-		if err != nil {
-			return nil, ignoring(err, errMustCopy)
-		}
-		d, err := f.cloneRange(ctx, o, body, cut, func() error { return f.requireUnchangedSince(ctx, cut, o, body) })
-		if !errors.Is(err, errChangedSinceCut) {
-			return d, err
-		}
-	}
-	return nil, nil
-}
-
-func (f *FS) cloneRange(ctx context.Context, o Object, body *Body, cut uint64, check func() error) (*Draft, error) {
 	d, err := f.beginClone(ctx, o.Ino, cut, body.start, body.Len())
 	if err == nil {
 		err = check()
 	}
 	if err != nil {
 		d.Discard()
-		return nil, ignoring(err, errMustCopy)
+		return nil, ignoring(err, ErrMustCopy, errChangedSinceCut)
 	}
 	if body.Len() == o.Size {
 		d.parts = o.Parts
@@ -66,27 +48,48 @@ func (f *FS) cloneRange(ctx context.Context, o Object, body *Body, cut uint64, c
 	return d, nil
 }
 
+// A cloneSource is a range of a file that a client copies.
+type cloneSource struct {
+	Attr
+	realm      Realm
+	start, end int64
+}
+
+func (f *FS) isWorthCloning(source cloneSource) bool {
+	return source.Size >= f.minClonedObject && source.start < source.end && f.session.Map().Has(cluster.Snapshots)
+}
+
+// chooseCut returns the cut as of which to clone a source, and the check that must follow the pins.
+func (f *FS) chooseCut(ctx context.Context, source cloneSource) (cut uint64, check func() error, err error) {
+	if source.realm.IsLive() {
+		cut, err = f.cutAfterLastChange(ctx, source)
+		return cut, func() error { return f.requireUnchangedSince(ctx, cut, source) }, err
+	}
+	s, err := f.snapshotOf(ctx, source.realm)
+	return s.Cut, func() error { return f.requireUndeleted(ctx, s) }, err
+}
+
 // requireUnchangedSince checks that a range of a live file is as a cut sees it. It looks at the chunks
 // themselves, since a write need not change the inode. The inode comes last, and shows that none has been deleted.
 // It settles them, since the version that an undecided change has left may have been trimmed already.
-func (f *FS) requireUnchangedSince(ctx context.Context, cut uint64, o Object, body *Body) error {
+func (f *FS) requireUnchangedSince(ctx context.Context, cut uint64, source cloneSource) error {
 	isOlder := true
 	visit := func(v txn.Version) bool {
 		isOlder = isOlder && v.Born < cut
 		return isOlder
 	}
-	firstChunk, endOfChunks := o.Ino.ChunkSpan(body.start, body.end)
-	firstPart, endOfParts := o.Ino.Span(schema.LayoutRecord)
+	firstChunk, endOfChunks := source.Ino.ChunkSpan(source.start, source.end)
+	firstPart, endOfParts := source.Ino.Span(schema.LayoutRecord)
 	err := errors.Join(f.db.SettleVersions(ctx, firstChunk, endOfChunks, visit), f.db.SettleVersions(ctx, firstPart, endOfParts, visit))
 	if err != nil {
 		return translate(err)
 	}
-	latest, err := f.db.Latest(ctx, o.Ino.Key())
-	switch n := schema.DecodeInode(o.Ino, latest.Value); {
+	latest, err := f.db.Latest(ctx, source.Ino.Key())
+	switch n := schema.DecodeInode(source.Ino, latest.Value); {
 	case err != nil:
 		return translate(err)
-	case !n.Exists() || n.Ctime != o.Ctime:
-		return errMustCopy
+	case !n.Exists() || n.Ctime != source.Ctime:
+		return ErrMustCopy
 	case !visit(latest):
 		return errChangedSinceCut
 	}
@@ -94,9 +97,9 @@ func (f *FS) requireUnchangedSince(ctx context.Context, cut uint64, o Object, bo
 }
 
 // cutAfterLastChange returns a cut that is likely to see a range as it is now. Mostly the latest does.
-func (f *FS) cutAfterLastChange(ctx context.Context, o Object, body *Body) (uint64, error) {
+func (f *FS) cutAfterLastChange(ctx context.Context, source cloneSource) (uint64, error) {
 	latest := f.session.Map().Cut
-	if err := f.requireUnchangedSince(ctx, latest, o, body); !errors.Is(err, errChangedSinceCut) {
+	if err := f.requireUnchangedSince(ctx, latest, source); !errors.Is(err, errChangedSinceCut) {
 		return latest, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, copyCutPatience)
@@ -109,7 +112,7 @@ func (f *FS) cutAfterLastChange(ctx context.Context, o Object, body *Body) (uint
 			err = pace.Sleep(ctx, copyCutGap/20)
 		}
 		if err != nil {
-			return 0, errMustCopy
+			return 0, ErrMustCopy
 		}
 	}
 	return f.session.Map().Cut, nil

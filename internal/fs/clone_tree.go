@@ -230,7 +230,7 @@ func (c *cloning) stage(n *schema.Inode) (*Draft, error) {
 			return d, nil
 		}
 		d.Discard()
-		if !errors.Is(err, errMustCopy) {
+		if !errors.Is(err, ErrMustCopy) {
 			return nil, err
 		}
 	}

@@ -72,10 +72,14 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, origin writebehind
 
 // endWrite comes just before a program's write is answered, and the kernel raises its size to the write's end.
 func (fs *fileSystem) endWrite(ctx context.Context, n *node, in *fuse.WriteIn) {
-	end := in.Offset + uint64(in.Size)
 	if isThroughPages(in) {
 		fs.noteHasPages(n)
 	}
+	fs.noteExtended(ctx, n, in.Offset+uint64(in.Size))
+}
+
+// noteExtended comes just before an answer at which the kernel raises a file's size to end.
+func (fs *fileSystem) noteExtended(ctx context.Context, n *node, end uint64) {
 	n.awaitCorrection(ctx)
 	n.editKernelView(func(k *kernelView) {
 		k.noteReaches(end)

@@ -22,7 +22,9 @@ import (
 //	4  PROBE(nfs_fh3, any bytes) -> nfsstat3, and if that is NFS3_OK, opaque zeros<10240>
 //	5  PATH(nfs_fh3 dir, nfs_fh3 top) -> nfsstat3, and if that is NFS3_OK, string path<4096>
 //	6  DIRS(nfs_fh3, nfs_fh3 dirs<64>) -> nfsstat3, and if that is NFS3_OK, a view of each: see dirviews.go
+//	32 CLONE(nfs_fh3 to, nfs_fh3 from, uint64 offset, uint64 length) -> nfsstat3, and if that is NFS3_OK, uint64 count, post_op_attr
 //
+// CLONE is fs.CloneRange. It gets NFS3ERR_NOTSUPP if the client must copy the bytes itself.
 // PROBE shows that a path carries large packets both ways.
 // ATTRS lets a mount check all its open files for changes. It has none for a file that has gone.
 // HOLD also keeps those that have lost their names. It gets NFS3ERR_NOTSUPP if the cluster cannot do that yet.
@@ -75,6 +77,8 @@ func (s *Server) serveFrontends(ctx context.Context, c *rpc.Call) error {
 		p = &holdFiles
 	case frontendsProbe:
 		p = &probe
+	case frontendsClone:
+		p = &cloneRange
 	case frontendsPath:
 		p = &pathBelow
 	case frontendsDirs:

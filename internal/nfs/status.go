@@ -51,6 +51,7 @@ var statuses = []struct {
 	{errBadHandle, 10001, "BADHANDLE"},
 	{fs.ErrChanged, 10002, "NOT_SYNC"},
 	{fs.ErrNeedsUpgrade, 10004, "NOTSUPP"},
+	{fs.ErrMustCopy, 10004, "NOTSUPP"},
 	{errTooSmall, 10005, "TOOSMALL"},
 	{errBadType, 10007, "BADTYPE"},
 	{fs.ErrTooOld, 10008, "JUKEBOX"},

@@ -8,7 +8,7 @@ func (call *Call) ChangesNothing() bool {
 		return procedure != leaseSet && procedure != leaseEnd // A stray lease only runs out.
 	}
 	if program != ProgramNFS {
-		return program == ProgramMount || program == ProgramFrontends
+		return program == ProgramMount || (program == ProgramFrontends && procedure != frontendsClone)
 	}
 	switch procedure {
 	case procNull, procGetAttr, procLookup, procAccess, procReadLink, procRead,

@@ -120,3 +120,12 @@ func (c Client) ViewDirs(ctx context.Context, h Handle, dirs []Handle) ([]DirVie
 	}
 	return views, nil
 }
+
+const frontendsClone = 32
+
+// Clone extends a file that ends at offset with up to length of the bytes that another has there, without copying
+// them. It returns how many, and the file's attributes. It fails with ErrNotSupp if they must be copied.
+func (c Client) Clone(ctx context.Context, from, to Handle, offset, length uint64) (uint64, Attr, error) {
+	d := c.run(ctx, c.headerFor(ProgramFrontends, frontendsVersion, frontendsClone).opaque(to).opaque(from).u64(offset).u64(length))
+	return d.Uint64(), d.optionalAttr(), d.end()
+}

@@ -39,9 +39,10 @@ func TestASnapshotIsReadAgainWithoutTheClusterButItsNameIsCurrent(t *testing.T) 
 	}
 	inside := fmt.Sprint("/proc/self/fd/", s.open(top, os.O_RDONLY).Fd())
 	epoch(inside)
-	before := s.nameCalls()
+	const aboutNames = "lookup|getattr|access|readdirplus" // The kernel may drop pages whenever it likes.
+	before := s.served(aboutNames)
 	epoch(inside)
-	if calls := s.nameCalls() - before; calls > 0 {
+	if calls := s.served(aboutNames) - before; calls > 0 {
 		t.Errorf("the second epoch has made %d calls about names and attributes", calls)
 	}
 
@@ -55,9 +56,9 @@ func TestASnapshotIsReadAgainWithoutTheClusterButItsNameIsCurrent(t *testing.T) 
 	epoch(top)
 }
 
-// nameCalls leaves out the reads, since the kernel may drop pages whenever it likes.
-func (s scene) nameCalls() (sum int) {
-	counts := regexp.MustCompile(`(?m)^shoal_nfs_request_seconds_count\{op="(?:lookup|getattr|access|readdirplus)"\} (\d+)$`)
+// served counts the calls of the procedures that match a pattern.
+func (s scene) served(procedures string) (sum int) {
+	counts := regexp.MustCompile(`(?m)^shoal_nfs_request_seconds_count\{op="(?:` + procedures + `)"\} (\d+)$`)
 	for _, frontend := range s.File.Frontends {
 		reply := must(http.Get(frontend.Admin + "/metrics"))
 		defer reply.Body.Close()
@@ -90,5 +91,30 @@ diff -r --no-dereference "$PROJECT" "$RESTORED"
 		"LAST=v1", "NEXT=v2", "BACKUP="+t.TempDir(), "RESTORED="+t.TempDir())
 	if out, err := recipe.CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, out)
+	}
+}
+
+func TestCpOfALargeFileWritesNoBytes(t *testing.T) {
+	s, _ := newLoneDistantScene(t)
+	const size = 5 << 30 // It takes the kernel several calls.
+	end := randomBytes(1 << 20)
+	source := s.open(s.there+"/source", os.O_CREATE|os.O_WRONLY)
+	must(source.WriteAt(end, size-int64(len(end))))
+	s.check(source.Close())
+
+	before := s.served("write")
+	target := s.open(s.there+"/target", os.O_CREATE|os.O_WRONLY)
+	must(io.Copy(target, s.open(s.there+"/source", os.O_RDONLY)))
+	if writes := s.served("write") - before; writes > 0 {
+		t.Errorf("the copy has made %d writes", writes)
+	}
+	must(target.WriteString("more"))
+	s.check(target.Close())
+	s.check(os.Truncate(s.there+"/source", 0))
+	for _, mount := range []string{s.here, s.there} {
+		tail := io.NewSectionReader(s.open(mount+"/target", os.O_RDONLY), size-int64(len(end)), size)
+		if got := must(io.ReadAll(tail)); string(got) != string(end)+"more" {
+			t.Errorf("the copy ends in %d wrong bytes", len(got))
+		}
 	}
 }

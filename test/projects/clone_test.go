@@ -78,6 +78,29 @@ func (u user) copySwapped(from, to string, at int64) error {
 	return up.complete()
 }
 
+// copyFile does what cp does on a native mount, in two calls. It then renames the new file into place.
+func (u user) copyFile(from, to string) error {
+	u.CloneObjectsFrom(0)
+	source, err := u.locate(from)
+	if err != nil {
+		return err
+	}
+	if err := u.write(to+".new", ""); err != nil {
+		return err
+	}
+	target, err := u.find(to + ".new")
+	for done := int64(0); done < source.Size && err == nil; done = target.Size {
+		_, target, err = u.CloneRange(u.Session.Context(), u.caller(), source.Realm, source.Ino, target.Ino, done, 1+source.Size/2)
+	}
+	if errors.Is(err, fs.ErrMustCopy) {
+		err = errNotCloned
+	}
+	if err != nil {
+		return cmp.Or(u.remove(to+".new"), err)
+	}
+	return u.rename(to+".new", to)
+}
+
 // awaitNothingLeftOf deletes a tree, and waits for its files to stop lingering.
 func (l *lab) awaitNothingLeftOf(trees ...string) {
 	l.Helper()
@@ -154,6 +177,8 @@ func (f *family) step() {
 	switch kind := f.random.IntN(12); {
 	case kind < 2 && source != "":
 		noteCopy(u.clone(from, "/p/"+name, true), source)
+	case kind < 3 && source != "":
+		noteCopy(u.copyFile(from, "/p/"+name), source)
 	case kind < 4 && source != "":
 		noteCopy(u.copyObject(from, "/p/"+name), source)
 	case kind < 5 && len(source) > 1:
@@ -226,6 +251,7 @@ func TestAClonesMakerIsPaused(t *testing.T) {
 		"snapshot":             func(u user) error { return u.clone("/p/.snapshot/v1/d/f", "/p/d/g", false) },
 		"copy":                 func(u user) error { return u.copyObject("/p/d/f", "/p/d/g") },
 		"copy from a snapshot": func(u user) error { return u.copyObject("/p/.snapshot/v1/d/f", "/p/d/g") },
+		"cp":                   func(u user) error { return u.copyFile("/p/d/f", "/p/d/g") },
 		"dies":                 func(u user) error { return u.clone("/p/d/f", "/p/d/g", false) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -250,7 +276,13 @@ func TestAClonesMakerIsPaused(t *testing.T) {
 }
 
 // The overwrite changes its chunks before its inode. It spans two leaves, so it may also be paused with an intent.
-func TestAnObjectIsClonedInTheMiddleOfAnOverwrite(t *testing.T) {
+func TestAFileIsClonedInTheMiddleOfAnOverwrite(t *testing.T) {
+	t.Parallel()
+	t.Run("CopyObject", func(t *testing.T) { cloneAmidAnOverwrite(t, user.copyObject) })
+	t.Run("cp", func(t *testing.T) { cloneAmidAnOverwrite(t, user.copyFile) })
+}
+
+func cloneAmidAnOverwrite(t *testing.T, clone func(u user, from, to string) error) {
 	old, fresh := noise(1, 300_000), noise(2, 300_000)
 	atEveryWrite(t, func(l *lab, pause stack.Pause) {
 		l.Must(errors.Join(l.b.build("/", "p/"), l.b.write("/p/f", old), l.b.copyObject("/p/f", "/p/for the cut")))
@@ -264,7 +296,7 @@ func TestAnObjectIsClonedInTheMiddleOfAnOverwrite(t *testing.T) {
 			return true
 		}))
 		l.Must(l.b.Trim(l.Context(), slices.DeleteFunc(versions, func(v txn.Version) bool { return v.Died == 0 })))
-		err := l.b.copyObject("/p/f", "/p/g")
+		err := clone(l.b, "/p/f", "/p/g")
 		l.Must(writer.Wake())
 		if got, readErr := l.a.get("/p/g"); !errors.Is(err, errNotCloned) && got != old && got != fresh {
 			l.Fatalf("the copy got %v, and has %v (%v)", err, contents{"g": got}, readErr)
@@ -283,6 +315,37 @@ func TestFsckFindsACloneThatHasLostItsPin(t *testing.T) {
 		report, err := l.b.Fsck(l.Context(), false)
 		if err != nil || report.Verdict != fsck.Damaged || report.Problems[0].Path != "/g" {
 			l.Errorf("fsck reports %+v (%v)", report, err)
+		}
+	})
+}
+
+func TestARangeIsClonedOnlyWithTheRightsToCopyIt(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.mkdir("/d", 0o777), l.b.write("/d/public", noise(1, 9000)), l.b.write("/d/private", noise(2, 9000))))
+		l.Must(errors.Join(l.b.change("/d/private", fs.Change{Mode: new(uint32(0o600))}), l.b.write("/d/of root", "")))
+		l.expectError("a private source", l.b.as(alice).copyFile("/d/private", "/d/own"), fs.ErrAccess)
+		_, _, err := l.b.CloneRange(l.Context(), alice, fs.Realm{}, l.attr("/d/public").Ino, l.attr("/d/of root").Ino, 0, 9000)
+		l.expectError("another's target", err, fs.ErrAccess)
+		l.Must(l.b.as(alice).copyFile("/d/public", "/d/own"))
+	})
+}
+
+// The truncation frees the base, which the clone must then not show.
+func TestTheTargetOfAPausedCloneIsWrittenAndTruncated(t *testing.T) {
+	data := noise(1, 9000)
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.a.CloneObjectsFrom(0)
+		l.Must(errors.Join(l.b.build("/", "d/"), l.b.put("/d/f", data), l.b.write("/d/g", "")))
+		from, to := l.attr("/d/f").Ino, l.attr("/d/g").Ino
+		maker := pause(l.a.Host, func() error {
+			_, _, err := l.a.CloneRange(l.Context(), root, fs.Realm{}, from, to, 0, 9000)
+			return err
+		})
+		l.Must(errors.Join(l.b.write("/d/g", "x"), l.b.change("/d/g", fs.Change{Size: new(int64(0))})))
+		l.trim()
+		err := maker.Wake()
+		if got, readErr := l.b.get("/d/g"); readErr != nil || (got != "" && (err != nil || got != data)) {
+			l.Fatalf("the clone got %v, and the file has %v (%v)", err, contents{"g": got}, readErr)
 		}
 	})
 }

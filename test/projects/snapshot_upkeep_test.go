@@ -125,7 +125,10 @@ func TestAReaderOfSnapshotsAndClonesFollowsBytesThatHaveMoved(t *testing.T) {
 			before := l.oldestSegment(file)
 			l.Must(errorOf(l.a.get(p)))
 			l.b.WithUpkeep()
-			time.Sleep(2 * time.Minute)
+			for i := range uint64(20) { // Others take the place of the old bytes.
+				time.Sleep(10 * time.Second)
+				l.Must(l.b.write("/other", noise(2+i, 30_000)))
+			}
 			if l.oldestSegment(file) == before {
 				l.Fatal("the file has not been moved")
 			}
