@@ -187,7 +187,7 @@ func (d *drive) readBulk(r *request, outcome error) error {
 			d.effort.Begin(r.Length)
 			defer d.effort.End()
 			if passCache {
-				return d.bulk.readDirect(r.resultBytes(), r.Offset)
+				return d.readUncachedBulk(r)
 			}
 		}
 		if r.Length > maxCopiedRead && d.lend(r, outcome) == nil {
@@ -197,11 +197,19 @@ func (d *drive) readBulk(r *request, outcome error) error {
 	}, func(r *request) error {
 		i := slices.Index(d.reading, r)
 		if d.reading = slices.Delete(d.reading, i, i+1); r.spoiled {
-			r.pages.Release()
+			r.dropBulkResult()
 			return d.execute(r)
 		}
 		return outcome
 	})
+}
+
+func (d *drive) readUncachedBulk(r *request) error {
+	err := d.bulk.readDirect(r.uncachedResultBytes(), r.Offset)
+	if err != nil {
+		r.dropBulkResult()
+	}
+	return err
 }
 
 // readCachedBulk does only what is quick enough to do with the lock held.

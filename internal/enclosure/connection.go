@@ -20,7 +20,7 @@ const (
 
 // serveConn answers what it can as it reads, and sends those answers together
 // when it runs out of requests, so a burst of small reads wakes nobody else.
-func (e *Enclosure) serveConn(ctx context.Context, conn net.Conn, _ wire.Traffic) {
+func (e *Enclosure) serveConn(ctx context.Context, conn net.Conn, traffic wire.Traffic) {
 	s, err := socket.Adopt(conn)
 	if err != nil {
 		e.log.Warn("cannot serve a connection", "err", err)
@@ -28,7 +28,9 @@ func (e *Enclosure) serveConn(ctx context.Context, conn net.Conn, _ wire.Traffic
 	}
 	defer context.AfterFunc(ctx, func() { s.Close() })()
 	o := newOutbox(s)
+	o.mayShare = traffic == wire.BulkReads
 	defer o.close()
+	defer e.stopSharing(o)
 	in := bufio.NewReaderSize(flushingReader{o}, readBufferSize)
 	for {
 		r := newRequest(o)
@@ -39,6 +41,7 @@ func (e *Enclosure) serveConn(ctx context.Context, conn net.Conn, _ wire.Traffic
 			return
 		}
 		e.dispatch(r)
+		o.mayShare = false
 		if o.size() >= flushSize {
 			o.flush()
 		}
@@ -48,7 +51,13 @@ func (e *Enclosure) serveConn(ctx context.Context, conn net.Conn, _ wire.Traffic
 func (e *Enclosure) dispatch(r *request) {
 	o, outcome := r.outbox, error(nil)
 	switch {
-	case r.Verb == wire.Ping, r.Verb == wire.DataSums:
+	case r.Verb == wire.Ping, r.Verb == wire.DataSums, r.Verb == wire.SparseWrites:
+	case r.Verb == wire.ShareMemory:
+		outcome = e.startSharing(r)
+	case r.Verb == wire.Receipt:
+		o.confirm(r.Offset)
+		r.recycle()
+		return
 	case r.Verb == wire.Probe:
 		body := getBuffer(wire.MaxReportSize)
 		body.bytes = wire.AppendReport(body.bytes[:0], e.report())

@@ -341,7 +341,7 @@ func (d *drive) aside(r *request, io func() error, next func(*request) error) er
 		defer d.mu.Unlock()
 		switch {
 		case d.failure != nil:
-			r.pages.Release()
+			r.dropBulkResult()
 		case err == nil:
 			d.conclude(r, next(r))
 		case isNoSpace(err):

@@ -40,6 +40,7 @@ type Enclosure struct {
 	credentials *wire.Credentials
 	log         *slog.Logger
 	slots       []*driveSlot
+	memories    memories
 	stop        context.CancelFunc
 	tending     sync.WaitGroup
 }
@@ -63,6 +64,7 @@ func open(opts Options, openDirectory func(string) (directory, error), t timing)
 		credentials: wire.NewCredentials(opts.Key, false),
 		log:         cmp.Or(opts.Logger, slog.Default()),
 		stop:        stop,
+		memories:    memories{byServer: map[uint64]*serverMemory{}},
 	}
 	for _, path := range opts.Drives {
 		e.slots = append(e.slots, &driveSlot{

@@ -26,6 +26,11 @@ var badBlocks = prometheus.NewCounter(prometheus.CounterOpts{
 	Help: "Times that a block of a working disk could not be read, and was passed on as rot.",
 })
 
+var sharedBytes = prometheus.NewCounter(prometheus.CounterOpts{
+	Name: "shoal_enclosure_shared_bytes_total",
+	Help: "Bytes that drives have read straight into a server's shared memory.",
+})
+
 func observeSince(o prometheus.Observer, start time.Time) { o.Observe(time.Since(start).Seconds()) }
 
 // traffic counts a drive's requests, by space. It is kept under the drive's lock,
@@ -63,7 +68,7 @@ func driveMetric(name, help string, labels ...string) *prometheus.Desc {
 
 // Metrics returns the collectors for the enclosure and each of its drives.
 func (e *Enclosure) Metrics() []prometheus.Collector {
-	return []prometheus.Collector{syncSeconds, badBlocks, prometheus.CollectorFunc(e.collect)}
+	return []prometheus.Collector{syncSeconds, badBlocks, sharedBytes, prometheus.CollectorFunc(e.collect)}
 }
 
 func (e *Enclosure) collect(out chan<- prometheus.Metric) {

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"shoal/internal/fabric"
+	"shoal/internal/fabric/shared"
 	"shoal/internal/fabric/socket"
 	"shoal/internal/fabric/wire"
 )
@@ -15,9 +16,14 @@ type outbox struct {
 	socket *socket.Socket
 	wake   chan struct{}
 
-	mu     sync.Mutex
-	queued *parcel
-	closed bool
+	// These are the reader's own.
+	mayShare bool          // until its first request
+	memory   *serverMemory // nil if it shares none
+
+	mu          sync.Mutex
+	queued      *parcel
+	closed      bool
+	unconfirmed []*shared.Region // of the answers that have been queued, in order
 
 	sending sync.Mutex
 	leaving *parcel // may be partly sent
@@ -33,17 +39,17 @@ type parcel struct {
 
 func (p *parcel) size() int { return p.batch.Len() + p.paged }
 
-// send empties p. If the socket fails it is closed, which its reader will see.
+// send empties p. If the socket fails, the peer is left to hang up.
 func (p *parcel) send(s *socket.Socket) {
 	if p.batch.Len() > 0 && p.batch.Flush(s) != nil {
-		s.Close()
+		s.CloseWrite()
 	}
 	for _, b := range p.borrowed {
 		b.release()
 	}
 	for i := range p.pages {
 		if s.WritePages(p.pages[i]) != nil {
-			s.Close()
+			s.CloseWrite()
 		}
 		p.pages[i].Release()
 	}

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"shoal/internal/fabric"
+	"shoal/internal/fabric/shared"
 	"shoal/internal/fabric/socket"
 	"shoal/internal/fabric/wire"
 )
@@ -11,10 +12,12 @@ import (
 // A request is an Op inside the enclosure.
 type request struct {
 	wire.Request
-	outbox *outbox      // where the answer goes; nil once it has gone
-	data   *buffer      // backs Patches
-	result *buffer      // the bytes read, if any
-	pages  socket.Pages // or the whole answer, with Bulk bytes that were not copied
+	outbox *outbox        // where the answer goes; nil once it has gone
+	data   *buffer        // backs Patches
+	result *buffer        // the bytes read, if any
+	pages  socket.Pages   // or the whole answer, with Bulk bytes that were not copied
+	region *shared.Region // or the bytes read, where the server can send them from
+	memory *serverMemory  // where to take a region; may be nil
 
 	// The rest belongs to the drive, under its lock.
 	held      int     // its index among the drive's held requests
@@ -34,6 +37,7 @@ const maxKeptPatches = 64
 func newRequest(o *outbox) *request {
 	r := requests.Get().(*request)
 	r.outbox = o
+	r.memory = o.memory
 	return r
 }
 
@@ -64,6 +68,9 @@ func (r *request) reply(outcome error) *outbox {
 	switch {
 	case !r.returnsBytes(outcome):
 		o.add(r.Tag, outcome, r.Space, nil)
+	case r.region != nil:
+		o.addShared(r.Tag, outcome, r.region)
+		r.region = nil
 	case r.pages.Len > 0:
 		o.addPages(r.pages)
 		r.pages = socket.Pages{}
@@ -72,6 +79,13 @@ func (r *request) reply(outcome error) *outbox {
 		r.result = nil
 	}
 	return o
+}
+
+// dropBulkResult gives up Bulk bytes that have been read in vain.
+func (r *request) dropBulkResult() {
+	r.pages.Release()
+	r.region.Free()
+	r.region = nil
 }
 
 func (r *request) recycle() {

@@ -10,18 +10,16 @@ package server
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
-	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
+	"sync"
 	"sync/atomic"
 
 	"shoal/internal/fabric/socket"
 	"shoal/internal/fabric/wire"
 )
-
-const replyBufferSize = 256 << 10
 
 // Options configure a server.
 type Options struct {
@@ -37,6 +35,7 @@ type Options struct {
 // Serve relays the connections of ln until ctx ends, and then returns nil.
 func Serve(ctx context.Context, ln net.Listener, opts Options) error {
 	s := &server{
+		name:        rand.Uint64(),
 		enclosure:   opts.Enclosure,
 		credentials: wire.NewCredentials(opts.Key, false),
 		log:         cmp.Or(opts.Logger, slog.Default()),
@@ -54,12 +53,14 @@ func Serve(ctx context.Context, ln net.Listener, opts Options) error {
 }
 
 type server struct {
-	enclosure   string
-	credentials *wire.Credentials // towards the enclosure
-	log         *slog.Logger
-	junctions   []*junction
-	turn        atomic.Uint32 // picks a junction
-	cutOff      atomic.Bool   // the last attempt to reach the enclosure failed
+	name         uint64 // by which the enclosure knows its shared memory
+	enclosure    string
+	credentials  *wire.Credentials // towards the enclosure
+	log          *slog.Logger
+	junctions    []*junction
+	turn         atomic.Uint32 // picks a junction
+	cutOff       atomic.Bool   // the last attempt to reach the enclosure failed
+	warnOfCopies sync.Once
 }
 
 // relay joins front to the enclosure until either hangs up.
@@ -70,7 +71,7 @@ func (s *server) relay(ctx context.Context, front net.Conn, traffic wire.Traffic
 	if _, bare := front.(*net.TCPConn); bare && traffic == wire.SmallMessages {
 		err = s.junctions[s.turn.Add(1)%uint32(len(s.junctions))].join(ctx, front)
 	} else {
-		err = s.stream(ctx, front)
+		err = s.stream(ctx, front, traffic)
 	}
 	switch {
 	case errors.Is(err, errCutOff):
@@ -78,36 +79,6 @@ func (s *server) relay(ctx context.Context, front net.Conn, traffic wire.Traffic
 	case err != nil && ctx.Err() == nil:
 		s.log.Warn("cannot relay a connection", "peer", front.RemoteAddr(), "err", err)
 	}
-}
-
-// stream relays with a goroutine for each direction, so that large transfers and
-// encryption hold up nobody else.
-func (s *server) stream(ctx context.Context, front net.Conn) error {
-	ctx, hangUp := context.WithCancel(ctx)
-	defer hangUp()
-	conn, err := s.connect(ctx, wire.AnyTraffic)
-	if err != nil {
-		return err
-	}
-	back, err := socket.Adopt(conn)
-	if err != nil {
-		return err
-	}
-	defer back.Close()
-
-	if _, encrypted := front.(*tls.Conn); encrypted {
-		go func() { io.Copy(meter{back, requestBytes}, front); hangUp() }()
-		go func() { io.CopyBuffer(meter{front, replyBytes}, back, make([]byte, replyBufferSize)); hangUp() }()
-	} else {
-		bare, err := socket.Adopt(front)
-		if err != nil {
-			return err
-		}
-		go func() { socket.Relay(back, bare, requestBytes.Add); hangUp() }()
-		go func() { socket.Relay(bare, back, replyBytes.Add); hangUp() }()
-	}
-	<-ctx.Done()
-	return nil
 }
 
 var errCutOff = errors.New("cannot reach the enclosure")

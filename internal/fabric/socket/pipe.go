@@ -97,7 +97,7 @@ const (
 // and splices after a large one. While it waits it holds no buffer and no pipe,
 // so a process with thousands of relays keeps using the same few.
 func Relay(dst, src *Socket, moved func(bytes float64)) error {
-	r := &relay{}
+	r := &relay{limit: pipeSize}
 	take := r.take
 	for {
 		n, err := src.receive(take)
@@ -115,6 +115,7 @@ func Relay(dst, src *Socket, moved func(bytes float64)) error {
 
 // A relay holds one lot, in either a pipe or a buffer.
 type relay struct {
+	limit    int // of a lot
 	splicing bool
 	pipe     *pipe
 	buffer   *[copySize]byte
@@ -128,11 +129,11 @@ func (r *relay) take(fd uintptr) (n int, errno syscall.Errno) {
 		r.pipe = getPipe()
 	}
 	if r.pipe != nil {
-		n, errno = splice(fd, uintptr(r.pipe.w), pipeSize)
+		n, errno = splice(fd, uintptr(r.pipe.w), r.limit)
 		r.pipe.filled = max(n, 0)
 	} else {
 		r.buffer = relayBuffers.Get().(*[copySize]byte)
-		n, errno = raw(unix.SYS_READ, fd, unsafe.Pointer(r.buffer), copySize)
+		n, errno = raw(unix.SYS_READ, fd, unsafe.Pointer(r.buffer), min(copySize, r.limit))
 	}
 	if errno != 0 {
 		r.release()

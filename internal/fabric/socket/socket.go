@@ -102,6 +102,14 @@ func (s *Socket) Close() error {
 	return s.owner.Close()
 }
 
+// CloseWrite ends the stream to the peer, and any write in progress.
+func (s *Socket) CloseWrite() { s.shutDown(unix.SHUT_WR) }
+
+// CloseRead ends the stream from the peer of a unix socket. The peer's reads do not notice.
+func (s *Socket) CloseRead() { s.shutDown(unix.SHUT_RD) }
+
+func (s *Socket) shutDown(how int) { s.raw.Control(func(fd uintptr) { unix.Shutdown(int(fd), how) }) }
+
 // A bell is an epoll instance that watches one socket for one event, and which
 // the runtime's poller watches in turn.
 type bell struct {

@@ -29,14 +29,16 @@ func pair(t *testing.T, network, address string) (near, far *Socket) {
 
 func unixPair(t *testing.T) (near, far *Socket) { return pair(t, "unix", "@"+rand.Text()) }
 
+func takeAllPipes(t *testing.T) {
+	for p := getPipe(); p != nil; p = getPipe() {
+		t.Cleanup(p.release)
+	}
+}
+
 func TestRelayKeepsOrderWithAndWithoutPipes(t *testing.T) {
 	for _, starved := range []bool{false, true} {
-		for starved {
-			p := getPipe()
-			if p == nil {
-				break
-			}
-			defer p.release()
+		if starved {
+			takeAllPipes(t)
 		}
 		sender, in := pair(t, "tcp", "127.0.0.1:0")
 		out, receiver := unixPair(t)

@@ -76,6 +76,7 @@ func (k laneKind) traffic() wire.Traffic {
 // calls that are cut short are rerouted only once both have stopped.
 type lane struct {
 	path        *path
+	receipts    receipts
 	kind        laneKind
 	wake        chan struct{} // the queue is no longer empty, or the path is down
 	echoed      chan struct{} // the ping that paces the lane has been answered
@@ -211,7 +212,8 @@ func (ln *lane) send(conn io.Writer, forms wire.Forms) error {
 			calls = append(calls, call{op: &fabric.Op{Verb: wire.Ping}, done: &echo})
 		}
 		tags = ln.sent.reserve(tags[:0], len(calls))
-		for rest, tags := calls, tags; len(rest) > 0; {
+		ln.receipts.addTo(&batch)
+		for rest, tags := calls, tags; len(rest) > 0 || batch.Len() > 0; {
 			n := encode(&batch, rest, tags, forms)
 			ln.sent.enter(rest[:n], tags)
 			rest, tags = rest[n:], tags[n:]
@@ -279,6 +281,7 @@ func (ln *lane) receive(conn io.Reader, bare net.Conn) error {
 			ln.sent.putBack(c)
 			return err
 		}
+		ln.noteReceived(reply)
 		if c.op.Verb == wire.Probe || c.op.Verb == wire.Describe {
 			c.op.Into = c.op.Into[:reply.Length]
 		}

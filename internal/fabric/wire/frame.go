@@ -24,6 +24,8 @@
 //
 //	 0  header sum  body sum    tag         length (3), status (1)
 //	16  the bytes read
+//
+// If the status has its top bit set, the reply is shared, and has a place instead of the body sum: see shared.go.
 package wire
 
 import (
@@ -45,6 +47,8 @@ const (
 	Describe                               // answered with a fabric.Description
 	DataSums                               // answered with nothing, by an enclosure that checks them
 	SparseWrites                           // answered with nothing, by one that also takes those
+	ShareMemory                            // see shared.go
+	Receipt                                // likewise; it alone is not answered
 )
 
 const (
@@ -56,6 +60,7 @@ const (
 	requestHeaderSize = 72
 	patchHeaderSize   = 16
 	zerosBit          = 1 << 63
+	sharedBit         = 1 << 7
 )
 
 // ErrCorrupt means that a connection's bytes cannot be trusted any further.
@@ -351,14 +356,21 @@ type Reply struct {
 	Err    error // nil, or one of the fabric's outcomes
 	Length int
 
-	sum uint32
+	sum      uint32 // or the place, if it is shared
+	isShared bool
 }
+
+// SharedAt returns where the bytes lie in the memory that the enclosure shares with the server.
+func (r Reply) SharedAt() (offset int64, isShared bool) { return int64(r.sum), r.isShared }
 
 // Append appends the encoded header to b.
 func (r Reply) Append(b []byte) []byte {
 	status := slices.Index(outcomes, r.Err)
 	if status < 0 {
 		panic("wire: not an outcome: " + r.Err.Error())
+	}
+	if r.isShared {
+		status |= sharedBit
 	}
 	b = append(b, make([]byte, ReplyHeaderSize)...)
 	h := b[len(b)-ReplyHeaderSize:]
@@ -380,18 +392,32 @@ func (b *Batch) AddReply(tag uint32, outcome error, space fabric.Space, body []b
 	return b.add(body)
 }
 
+// AddSharedReply appends the header of an answer whose Bulk bytes lie at an offset of the shared memory.
+func (b *Batch) AddSharedReply(r Reply, offset int) {
+	r.isShared = true
+	r.sum = uint32(offset)
+	b.bytes = r.Append(b.bytes)
+}
+
 // DecodeReply reads the next reply's header. ReadBody must follow.
 func DecodeReply(in *bufio.Reader) (Reply, error) {
-	h, err := takeHeader(in, ReplyHeaderSize)
+	h, err := in.Peek(ReplyHeaderSize)
 	if err != nil {
 		return Reply{}, err
 	}
-	if int(h[15]) >= len(outcomes) {
+	defer in.Discard(ReplyHeaderSize)
+	return ParseReply(h)
+}
+
+// ParseReply decodes a reply's header.
+func ParseReply(h []byte) (Reply, error) {
+	status := h[15] &^ sharedBit
+	if !intact(h) || int(status) >= len(outcomes) {
 		return Reply{}, ErrCorrupt
 	}
 	return Reply{
-		Tag: le.Uint32(h[8:]), Err: outcomes[h[15]],
-		Length: replyLength(h), sum: le.Uint32(h[4:]),
+		Tag: le.Uint32(h[8:]), Err: outcomes[status], Length: replyLength(h),
+		sum: le.Uint32(h[4:]), isShared: h[15]&sharedBit != 0,
 	}, nil
 }
 

@@ -81,7 +81,7 @@ type Traffic uint8
 const (
 	AnyTraffic    Traffic = iota
 	SmallMessages         // many, and none that reads more than MaxSmall
-	BulkReads             // whose replies have no priority; an earlier build takes it for AnyTraffic
+	BulkReads             // whose replies have no priority, and may be shared (shared.go); an earlier build takes it for AnyTraffic
 )
 
 // MaxSmall is the most that a small message carries either way.
