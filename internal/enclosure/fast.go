@@ -68,6 +68,7 @@ type fastArea struct {
 	spared         *sparedFile // the area's file
 	recordedSpares atomic.Pointer[spareTable]
 	hasFarSpares   atomic.Bool // whether their space has been taken from the host
+	isPreallocated atomic.Bool // likewise for the start of Fast
 	isReplaying    bool
 }
 
@@ -119,7 +120,10 @@ func (f *fastArea) reserve(patches []fabric.Patch, maySpendReserve bool) error {
 
 // setRoomAside takes the space that must be there when the host is full, as far as the host has any.
 func (f *fastArea) setRoomAside() {
-	_ = f.allocate(0, min(fabric.Preallocated, f.size)) // the next checkpoint tries again
+	// The flag is set first, so that a punch in the meantime clears it.
+	if !f.isPreallocated.Swap(true) && f.allocate(0, min(fabric.Preallocated, f.size)) != nil {
+		f.isPreallocated.Store(false) // The next patrol tries again.
+	}
 	f.spaceReserve.refill()
 	f.reserveSpares()
 }

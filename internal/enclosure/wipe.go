@@ -147,6 +147,7 @@ func (f *fastArea) punchForATurn() error {
 // punchOut zeroes an unpunched piece, and frees its space if the file system can.
 func (f *fastArea) punchOut(piece span) error {
 	err := f.punch(piece.lo, piece.hi-piece.lo)
+	f.isPreallocated.Store(false)
 	for c := piece.lo / chunkSize; c*chunkSize < piece.hi; c++ {
 		f.known[c%knownChunks].CompareAndSwap(c+1, 0)
 	}
