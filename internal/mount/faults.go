@@ -6,7 +6,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"shoal/internal/mount/memory"
 	"shoal/internal/mount/readaround"
 )
 
@@ -25,7 +24,7 @@ func (fs *fileSystem) isWorthReading(n *node, in *fuse.ReadIn) bool {
 		Thread:        in.Pid,
 		FileSize:      int64(attr.Size),
 		IsSpeculative: fs.isSpeculative(in),
-		IsFull:        in.Size == memory.MaxBuffer || (in.Size == defaultReadAhead && !fs.hasRaisedReadAhead.Load()),
+		IsFull:        in.Size == kernelReadAhead || (in.Size == defaultReadAhead && !fs.hasRaisedReadAhead.Load()),
 	})
 	// Pages that may be mapped for writing are never dropped for the sake of speed: see pinned.go.
 	if len(empty) > 0 {

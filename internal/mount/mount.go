@@ -43,7 +43,7 @@ const (
 	MinMemory     = 8 * memory.MaxBuffer
 
 	// kernelReadAhead is how much of a mapped file one page fault asks for.
-	kernelReadAhead = 2 << 20
+	kernelReadAhead = 512 << 10
 	// maxBackground bounds the reads and writes of pages that the kernel sends at once.
 	maxBackground = 64
 	// maxClosingSyncs bounds the threads on which last closes wait for write-backs.

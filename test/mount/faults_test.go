@@ -18,7 +18,7 @@ assert all(pages[at] == b"x" for at in marks)
 are_filled = ctypes.create_string_buffer(size // page)
 assert libc.mincore(pages, ctypes.c_size_t(size), are_filled) == 0
 filled = sum(are_filled.raw) * page
-assert filled < size // 4, f"{filled} bytes have been read"
+assert filled < size // 16, f"{filled} bytes have been read"
 for at in marks[-3:]:
     assert os.pread(file, 20 * page, at).rstrip(b"\0") == b"x"
     pages[at - page] = b"y"

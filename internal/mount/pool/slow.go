@@ -12,9 +12,10 @@ import (
 // An avoided link takes no new calls, but ends those that it has. To give it up would be quicker. But its changes would all
 // be sent again, and a wrong verdict would then add to an overload.
 
+// A call is late if it takes over lateAfter.
+const lateAfter = 250 * time.Millisecond
+
 const (
-	// A call is late if it takes over lateAfter.
-	lateAfter = 250 * time.Millisecond
 	// A link is slow once late calls have been waiting for slowAfter in all, with no break of over lateGap.
 	slowAfter = 750 * time.Millisecond
 	lateGap   = time.Second

@@ -254,7 +254,7 @@ func (s *stream) window(view View, readSize int64) int64 {
 	switch {
 	case !view.KernelReadsAhead:
 		return 2 * s.covered
-	case s.covered <= readSize: // One fault is read as two halves, and one sample may lie in two pages.
+	case s.covered <= readSize: // One sample may lie in two reads.
 		return 0
 	}
 	return s.covered / 2

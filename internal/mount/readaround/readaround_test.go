@@ -9,8 +9,8 @@ import (
 const (
 	pageSize  = 4096
 	filePages = 256 << 20 / pageSize
-	// The kernel reads aroundPages around a fault, in requests of up to requestPages.
-	aroundPages, requestPages = 512, 256
+	// The kernel reads aroundPages around a fault.
+	aroundPages = 128
 )
 
 type pageState uint8
@@ -34,7 +34,7 @@ type kernel struct {
 func (k *kernel) read(first, end int) {
 	r := Read{Range: Range{int64(first) * pageSize, int64(end) * pageSize}, FileSize: filePages * pageSize}
 	r.IsSpeculative = end-first > 1
-	r.IsFull = end-first == requestPages
+	r.IsFull = end-first == aroundPages
 	serve, dropped := k.threads.Judge(&k.file, r)
 	state := empty
 	if serve {
@@ -52,7 +52,7 @@ func (k *kernel) readAhead(first, marker int) {
 	k.next = min(first+aroundPages, filePages)
 	for first < k.next {
 		end := first
-		for end < min(k.next, first+requestPages) && k.pages[end] == absent {
+		for end < k.next && k.pages[end] == absent {
 			end++
 		}
 		if end > first {
