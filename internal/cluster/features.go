@@ -67,6 +67,10 @@ const DirectoryLeases Feature = "directory-leases"
 // knownFeatures says when it is off. See journal/design/fair-sharing.md.
 const ProjectShares Feature = "project-shares"
 
+// FenceLists has the rename of a directory fence the busy ones below it, whose PUTs and DELETEs then claim nothing.
+// That halves their swaps. knownFeatures says when it is off. See journal/design/fence-lists.md.
+const FenceLists Feature = "fence-lists"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -100,6 +104,7 @@ var knownFeatures = []Feature{
 	PrunedDirectories,
 	DirectoryLeases,
 	ProjectShares,
+	FenceLists,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

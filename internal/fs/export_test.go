@@ -177,3 +177,17 @@ func (f *FS) DropBehindTheBack(ctx context.Context, ino Ino, name string, inMuta
 }
 
 var ErrBypassesMutation = errBypassesMutation
+
+// ListForFences does at once what a storm of puts into the last of a path's directories would.
+func (f *FS) ListForFences(ctx context.Context, path ...Ino) error { return f.listLastOf(ctx, path) }
+
+// FenceListOf returns the directories whose listings are in force.
+func (f *FS) FenceListOf(ctx context.Context, dir Ino) (listed []Ino, _ error) {
+	value, err := f.db.Get(ctx, dir.FenceListKey())
+	for _, d := range schema.DecodeFenceList(value).Dirs {
+		if d.IsInForce() {
+			listed = append(listed, d.Ino)
+		}
+	}
+	return listed, err
+}

@@ -46,6 +46,7 @@ type FS struct {
 	claims      *rate.Limiter
 	widenings   singleflight.Group // by directory
 	keepingBusy singleflight.Group // by directory
+	listing     singleflight.Group // by the path of a directory that is being put on fence lists
 	implying    singleflight.Group // directories that keys imply, being made
 	spilling    singleflight.Group // by the key of a chunk's receipts
 	sealings    singleflight.Group // by file and ctime

@@ -59,6 +59,8 @@ type mutationAttempt struct {
 	// dropped has the bytes that each edited chunk has lost.
 	dropped []*schema.Extents
 	garbage garbage
+	// unlisted is the path of a change by key, if its directory is not on the fence lists.
+	unlisted []Ino
 	// endRemoval, if not nil, shuts clients out of a tree that has lost its name.
 	endRemoval func() error
 }
@@ -117,6 +119,7 @@ func (m *mutation) finish(err error) error {
 		return err
 	}
 	m.isCommitted = true
+	m.listIfBusy()
 	for _, list := range m.dropped {
 		m.f.release(*list)
 	}

@@ -213,6 +213,9 @@ func shutsWritersOut(d Delta) bool {
 func (f *FS) fenceWriters(ctx context.Context, ino Ino) error {
 	ctx = txn.WithoutRequest(ctx)
 	n, err := f.readInode(ctx, ino)
+	if err == nil {
+		err = f.fenceChangesByKey(ctx, &n)
+	}
 	switch {
 	case err != nil:
 		return ignoring(err, ErrStale)

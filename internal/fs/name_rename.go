@@ -116,6 +116,12 @@ func (m *mutation) move(s *slot, toDir Ino) error {
 	if s.Kind != Directory && toDir != s.dir && entersRemovedTree(tx, s.dir, toDir) {
 		return ErrStale
 	}
+	hadFenceList := s.Kind == Directory && new(schema.DecodeInode(s.Ino, tx.Peek(s.Ino.Key()))).Is(schema.HasFenceList)
+	if hadFenceList {
+		if err := m.requireEmptyFenceList(s.Ino); err != nil {
+			return err
+		}
+	}
 	request := tx.Request()
 	isLeased := func(n *schema.Inode) bool { return n.Kind == Directory && n.Lease.Until > timeOf(request.Cutoff()) }
 	wasLeased := s.Kind == Directory && isLeased(new(schema.DecodeInode(s.Ino, tx.Peek(s.Ino.Key()))))
@@ -139,7 +145,7 @@ func (m *mutation) move(s *slot, toDir Ino) error {
 		if n.Kind != Directory {
 			return nil
 		}
-		if isLeased(n) && !wasLeased {
+		if (isLeased(n) && !wasLeased) || (n.Is(schema.HasFenceList) && !hadFenceList) {
 			return txn.Retry()
 		}
 		if err := f.meetLease(ctx, n); err != nil {

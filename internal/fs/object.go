@@ -165,6 +165,14 @@ func (t trail) reaches(p path) bool { return len(t.dirs) > len(p.dirs) }
 // permission to search each that it has looked into, and notes in c whether its grant
 // counts at the end.
 func (f *FS) follow(ctx context.Context, tx *txn.Tx, c *Caller, p path) (trail, error) {
+	if !p.isBucket() {
+		// The rename of a directory must take no late change with it. See object_fencelist.go.
+		tx.HoldWatches()
+	}
+	return f.followUnclaimed(ctx, tx, c, p)
+}
+
+func (f *FS) followUnclaimed(ctx context.Context, tx *txn.Tx, c *Caller, p path) (trail, error) {
 	t := trail{dirs: append(make([]Ino, 0, len(p.dirs)+1), Root)}
 	c.isBelowUnshared = false
 	realm := realmOf(ctx)
@@ -202,10 +210,6 @@ func (f *FS) follow(ctx context.Context, tx *txn.Tx, c *Caller, p path) (trail, 
 		t.dirs = append(t.dirs, e.Ino)
 		t.named = max(t.named, e.Written)
 		t.version += uint64(e.Written)
-	}
-	if !p.isBucket() {
-		// The rename of a directory fences nothing below it, and must take no late change with it.
-		tx.HoldWatches()
 	}
 	f.meetDeadEnds(tx, t, p)
 	return t, f.leasePath(ctx, tx, *c, t, p)
@@ -377,7 +381,10 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *pendingInode, content
 	m := f.newMutation(ctx, c)
 	m.onEnd = place.leave
 	body := func() error {
-		t, err := f.makePath(ctx, m.Tx, &m.c, p, cond, content.Upload != 0 && !content.IsClone())
+		t, err := m.followToName(p)
+		if err == nil {
+			err = f.makePath(ctx, m.Tx, m.c, t, p, cond, content.Upload != 0 && !content.IsClone())
+		}
 		if err != nil {
 			return err
 		}
@@ -423,6 +430,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *pendingInode, content
 			}
 		}
 		if also != nil {
+			m.HoldWatches()
 			if err := also(m.Tx); err != nil {
 				return err
 			}
@@ -471,12 +479,11 @@ func (f *FS) dateAfter(ctx context.Context, tx *txn.Tx, b *pendingInode, n *sche
 	}
 }
 
-// makePath follows a path to its end, with a prerequisite for each missing directory. Those of
+// makePath returns a prerequisite for the first directory of a path that is missing. Those of
 // an upload that is being completed ignore the quota, as it does.
-func (f *FS) makePath(ctx context.Context, tx *txn.Tx, c *Caller, p path, cond Condition, ignoresQuota bool) (trail, error) {
-	t, err := f.follow(ctx, tx, c, p)
-	if err != nil || t.reaches(p) {
-		return t, err
+func (f *FS) makePath(ctx context.Context, tx *txn.Tx, c Caller, t trail, p path, cond Condition, ignoresQuota bool) error {
+	if t.reaches(p) {
+		return nil
 	}
 	dir, name := t.last(), p.dirs[len(t.dirs)-1]
 	refusal := ErrNotDir
@@ -484,13 +491,13 @@ func (f *FS) makePath(ctx context.Context, tx *txn.Tx, c *Caller, p path, cond C
 		refusal = cond.judge(tx, destination{})
 	}
 	if refusal != nil {
-		return t, cmp.Or(f.traceKey(ctx, tx, *c, t, p), refusal)
+		return cmp.Or(f.traceKey(ctx, tx, c, t, p), refusal)
 	}
 	parent := watchInode(tx, dir, nil)
 	if err := cmp.Or(c.mayUseDir(parent, MayWrite|MayExecute), c.refuseIfBucketRemoving(parent)); err != nil {
-		return t, err
+		return err
 	}
-	return t, prerequisite(func() error {
+	return prerequisite(func() error {
 		request := txn.RequestOf(ctx)
 		// Every rank of a job puts its first key at once.
 		_, err, _ := f.implying.Do(fmt.Sprint(dir, "/", c.UID, "/", ignoresQuota, "/", name), func() (any, error) {
@@ -521,7 +528,10 @@ func (f *FS) mark(ctx context.Context, c Caller, p path, label Label, cond Condi
 		return o, ErrTooLarge
 	}
 	err = f.run(ctx, func(tx *txn.Tx) error {
-		t, err := f.makePath(ctx, tx, &c, p, cond, false)
+		t, err := f.follow(ctx, tx, &c, p)
+		if err == nil {
+			err = f.makePath(ctx, tx, c, t, p, cond, false)
+		}
 		if err != nil {
 			return err
 		}

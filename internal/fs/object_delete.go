@@ -35,7 +35,7 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 	m := f.newMutation(ctx, c)
 	err := m.runDelete(func() (err error) {
 		found, deleted, last = false, nil, nil
-		if t, err = f.follow(ctx, m.Tx, &m.c, p); err != nil {
+		if t, err = m.followToName(p); err != nil {
 			return err
 		}
 		c = m.c
@@ -62,6 +62,7 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 			return err
 		}
 		if guard != nil {
+			m.HoldWatches()
 			if err := guard(m.Tx, t, s); err != nil {
 				return err
 			}

@@ -142,6 +142,7 @@ func (f *FS) judgeSlot(ctx context.Context, tx *txn.Tx, c Caller, t trail, p pat
 	}
 	object := destination{Link: s.Link, named: t.named}
 	if s.Kind == Symlink {
+		tx.HoldWatches() // The link may lead anywhere.
 		if object, err = f.linkedFile(tx, c, t, p); err != nil {
 			return err
 		}

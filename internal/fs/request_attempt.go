@@ -2,6 +2,7 @@ package fs
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"shoal/internal/fs/schema"
@@ -16,6 +17,8 @@ import (
 type Attempt struct {
 	Request uint64
 	Number  uint64
+	// FencesKey says that every retry of the request calls FenceKey.
+	FencesKey bool
 }
 
 func (a Attempt) key() []byte { return Root.Numbered(schema.OpRecord, a.Request) }
@@ -37,7 +40,7 @@ func (a Attempt) watched() *txn.Attempt {
 }
 
 // VoidEarlierAttempts must precede any answer to a retry. For the given time, no earlier attempt
-// can then commit. For a part of an upload, FencePart must follow.
+// can then commit. FencePart or FenceKey must follow, if either applies.
 //
 // It does nothing if the rest of the metadata's space is needed for deletes, whose retries must still be served.
 func (f *FS) VoidEarlierAttempts(ctx context.Context, a Attempt, lifetime time.Duration) error {
@@ -62,6 +65,34 @@ func (f *FS) FencePart(ctx context.Context, u Upload, number int) error {
 	key := u.ID.Numbered(schema.PartRecord, uint64(number))
 	next := u.ID.Numbered(schema.PartRecord, uint64(number)+1)
 	return translate(f.db.Fence(txn.WithoutRequest(ctx), key, next, func(_, _ []byte) bool { return true }))
+}
+
+// FenceKey is FencePart for a put or a delete, which claims nothing if its directory is on the fence lists.
+// If the key has led to another directory, the change of its path has fenced that one.
+func (f *FS) FenceKey(ctx context.Context, bucket, key string) error {
+	p, err := parsePath(bucket, key)
+	if err != nil || p.name == "" {
+		return nil
+	}
+	ctx = txn.WithoutRequest(ctx)
+	var entry []byte
+	var dir schema.Inode
+	err = f.run(ctx, func(tx *txn.Tx) error {
+		dir = schema.Inode{}
+		t, err := f.follow(ctx, tx, new(Caller), p)
+		if err == nil && t.reaches(p) {
+			entry, _ = f.locate(tx, t.last(), p.name)
+			watchInode(tx, t.last(), func(_, current *schema.Inode) bool {
+				dir = schema.Inode{Flags: current.Flags, BusyUntil: current.BusyUntil}
+				return true
+			})
+		}
+		return err
+	})
+	if err != nil || !dir.Is(schema.HasFenceList) {
+		return ignoring(err, ErrNoBucket)
+	}
+	return translate(f.db.FenceAt(ctx, dir.FenceLevel(), entry, append(slices.Clip(entry), 0), func(_, _ []byte) bool { return true }))
 }
 
 // CheckAttempt fails with ErrTooOld if a later attempt has begun.

@@ -96,6 +96,11 @@ func (f *FS) dropPart(ctx context.Context, key []byte) error {
 // dropRecords deletes what followed an inode that is gone. Tombstones, receipts
 // and the ids of requests stay until they are forgotten.
 func (f *FS) dropRecords(ctx context.Context, ino Ino) error {
+	if ino.IsDirectory() {
+		if err := f.putAll(ctx, []schema.Record{{Key: ino.FenceListKey()}}); err != nil {
+			return err
+		}
+	}
 	from, _ := ino.Span(schema.BlobRecord)
 	_, to := ino.Span(schema.PartRecord)
 	return f.inBatches(ctx, f.db.Scan, from, to, func(keys [][]byte) error {

@@ -29,6 +29,9 @@ const (
 	maxBetweenLooks = 5 * time.Minute
 )
 
+// fencesKey has the operations that are common enough to spare their first attempts a claim.
+var fencesKey = map[string]bool{"PutObject": true, "DeleteObject": true}
+
 // findAttempt returns the zero Attempt unless the request is a numbered attempt at a change.
 func (r *request) findAttempt() fs.Attempt {
 	invocation := r.header("Amz-Sdk-Invocation-Id")
@@ -45,7 +48,7 @@ func (r *request) findAttempt() fs.Attempt {
 		identity := codec.Writer{}.String(r.signature.KeyID).String(invocation).
 			String(r.operation.name).String(r.bucket).String(r.key).String(r.query.Get("partNumber"))
 		sum := sha256.Sum256(identity)
-		return fs.Attempt{Request: binary.BigEndian.Uint64(sum[:]), Number: number}
+		return fs.Attempt{Request: binary.BigEndian.Uint64(sum[:]), Number: number, FencesKey: fencesKey[r.operation.name]}
 	}
 	return fs.Attempt{}
 }
@@ -62,6 +65,9 @@ func (r *request) voidEarlierAttempts() error {
 		return nil
 	}
 	err := r.fs.VoidEarlierAttempts(r.ctx, r.caller.Attempt, voidFor)
+	if err == nil && r.caller.Attempt.FencesKey {
+		return r.fs.FenceKey(r.ctx, r.bucket, r.key)
+	}
 	if err != nil || !r.putsPart() {
 		return err
 	}

@@ -44,6 +44,9 @@ func CheckRecord(key, value []byte) error {
 	case OpRecord:
 		readEntry(&r)
 		r.Require(len(rest) == numberSize)
+	case FenceListRecord:
+		readFenceList(&r)
+		r.Require(len(rest) == 0)
 	case ForeignRecord:
 		ReadForeignName(&r)
 		r.Require(len(rest) == numberSize)

@@ -131,6 +131,7 @@ const (
 	Held            // one that a mount has lately said it has open
 	HeldByRemover   // and that was the mount which removed it
 	hasMountLease   // worked out by encode
+	HasFenceList    // a directory that has had one: see ../object_fencelist.go
 
 	// Removed inodes have no name, and clients are told that they no longer exist. But see canReach.
 	Removed    = Restorable | Lingering

@@ -9,14 +9,15 @@ import (
 
 // The kinds of record that follow an inode.
 const (
-	OpRecord      = 'a'
-	BlobRecord    = 'b'
-	ChunkRecord   = 'c'
-	DeadEndRecord = 'd'
-	EntryRecord   = 'e'
-	LayoutRecord  = 'l'
-	ForeignRecord = 'n'
-	PartRecord    = 'p'
+	FenceListRecord = 'F'
+	OpRecord        = 'a'
+	BlobRecord      = 'b'
+	ChunkRecord     = 'c'
+	DeadEndRecord   = 'd'
+	EntryRecord     = 'e'
+	LayoutRecord    = 'l'
+	ForeignRecord   = 'n'
+	PartRecord      = 'p'
 	// The receipts that have not been spilled are among the chunks: see ../data_writeonce.go.
 	spilledReceiptRecord = 'w'
 
