@@ -4,6 +4,7 @@ package txn_test
 // journal/design/simulation.md has the list.
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -357,6 +358,18 @@ func TestSalvageCarriesOnPastAnIntentWhoseAnchorIsLost(t *testing.T) {
 		}, func(from []byte, _ error) { lost = append(lost, string(from)) }))
 		if fmt.Sprint(seen, lost) != "[c] [b]" {
 			d.Errorf("saw %v, and lost %v", seen, lost)
+		}
+	})
+}
+
+func TestAJudgeSeesWhatAnIntentWouldWrite(t *testing.T) {
+	inBothRegions(t, func(d *duel) {
+		owner := d.pauseBefore(committing)
+		intent, err := d.b.ShownToJudge(d.b.ctx, []byte(intended))
+		d.Must(errors.Join(err, owner.Wake()))
+		written, err := d.b.Get(d.b.ctx, []byte(intended))
+		if d.Must(err); !bytes.Equal(intent, written) {
+			d.Errorf("it saw %q, and the commit wrote %q", intent, written)
 		}
 	})
 }

@@ -83,7 +83,7 @@ func TestAFirstAttemptAtACommonChangeTakesNoMoreRoundTrips(t *testing.T) {
 			}
 			for _, change := range s3Changes {
 				plain := measure(change, fs.Caller{})
-				first := measure(change, fs.Caller{Attempt: fs.Attempt{Request: 1000, Number: 1}})
+				first := measure(change, fs.Caller{Attempt: fs.Attempt{Request: 1000, Number: 1, FencesKey: true}})
 				s.Logf("after %d retries, %s: %v unnumbered, %v as a first attempt", retries, change.name, plain, first)
 				if first.trips > plain.trips+change.extraTrips {
 					s.Errorf("%s takes %d round trips as a first attempt, and %d otherwise", change.name, first.trips, plain.trips)
