@@ -76,6 +76,7 @@ type Store struct {
 	session session
 	hints   *otter.Cache[Addr, *Page]
 	reads   rounds[struct{}]
+	settles rounds[struct{}]
 	updates rounds[Edit]
 	// swapping has a token for each cell that is being updated.
 	swapping chan struct{}
@@ -102,7 +103,8 @@ func Open(session *cluster.Session, hintBytes int64) *Store {
 func newStore(session session, hints *otter.Cache[Addr, *Page]) *Store {
 	s := &Store{session: session, hints: hints, swapping: make(chan struct{}, maxSwapping)}
 	s.nonce = func() uint64 { return session.Random() ^ uint64(session.ID()) }
-	s.reads.serve = s.serveReads
+	s.reads.serve = s.serveReads(quick)
+	s.settles.serve = s.serveReads(settled)
 	s.updates.serve = s.serveUpdates
 	return s
 }

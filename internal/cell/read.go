@@ -64,7 +64,7 @@ func (s *Store) ReadAll(ctx context.Context, addrs []Addr) ([]*Page, error) {
 // evicted session left half done has then either happened or never will, whichever
 // drives come back. The first Settle in a configuration writes the page's header.
 func (s *Store) Settle(ctx context.Context, a Addr) (*Page, error) {
-	return s.retryIn(ctx, a, func(g group) (*Page, error) { return s.read(g, settled, nil) })
+	return s.retry(ctx, func() (*Page, error) { return s.settles.join(a, struct{}{}) })
 }
 
 // Scrub is Settle, and also checks every byte of every copy and mends it. It does not
@@ -102,12 +102,15 @@ const (
 	settled
 )
 
-func (s *Store) serveReads(t *turn[struct{}]) (*Page, error) {
-	g, err := s.groupOf(t.addr)
-	if err != nil {
-		return nil, err
+// serveReads returns what serves a round of reads.
+func (s *Store) serveReads(c care) func(*turn[struct{}]) (*Page, error) {
+	return func(t *turn[struct{}]) (*Page, error) {
+		g, err := s.groupOf(t.addr)
+		if err != nil {
+			return nil, err
+		}
+		return s.read(g, c, nil)
 	}
-	return s.read(g, quick, nil)
 }
 
 // A replica is what one member was seen to hold.

@@ -22,8 +22,9 @@ func pieceEnd(p stripe.Piece) int64 { return p.Offset + int64(p.Ref.Length) }
 
 func (x index) Live(ctx context.Context, pieces []stripe.Piece) ([]stripe.Piece, error) {
 	const (
-		nearby     = 16 * schema.ChunkSize // pieces this close are likely in one leaf
-		maxLookups = 32
+		nearby = 16 * schema.ChunkSize // pieces this close are likely in one leaf
+		// The lookups in one leaf share its reads, and a leaf holds dozens of small files.
+		maxLookups = 128
 	)
 	pieces = slices.SortedFunc(slices.Values(pieces), func(a, b stripe.Piece) int {
 		return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Offset, b.Offset))
