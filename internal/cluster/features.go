@@ -71,6 +71,10 @@ const ProjectShares Feature = "project-shares"
 // That halves their swaps. knownFeatures says when it is off. See journal/design/fence-lists.md.
 const FenceLists Feature = "fence-lists"
 
+// BusyFiles lets the overwrites of a file that many sessions write leave its inode alone.
+// That multiplies their rate. knownFeatures says when it is off. See journal/design/busy-files.md.
+const BusyFiles Feature = "busy-files"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -105,6 +109,7 @@ var knownFeatures = []Feature{
 	DirectoryLeases,
 	ProjectShares,
 	FenceLists,
+	BusyFiles,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

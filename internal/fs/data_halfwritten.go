@@ -68,6 +68,8 @@ type halfWrites struct {
 	ino Ino
 	// latest is the latest stamp of its extents.
 	latest Time
+	// bytes is the sum of their lengths.
+	bytes int64
 	// ids are those of the unfinished receipts, by their keys.
 	ids map[string]uint64
 }
@@ -75,9 +77,13 @@ type halfWrites struct {
 func (*halfWrites) Error() string { return errChangedInRead.Error() }
 func (*halfWrites) Unwrap() error { return errChangedInRead }
 
+// mayBeAfter reports whether there is any sign of a write that a ctime does not tell of.
+func (h *halfWrites) mayBeAfter(ctime Time) bool { return h.latest > ctime || len(h.ids) > 0 }
+
 func (h *halfWrites) noteExtents(list schema.Extents) {
 	for _, e := range list {
 		h.latest = max(h.latest, timeOf(e.Written.Time()))
+		h.bytes += e.End() - e.Offset
 	}
 }
 
@@ -117,7 +123,7 @@ func (f *FS) checkFinished(ctx context.Context, m *mapping) error {
 		return ignoring(err, ErrStale)
 	case current.Ctime != m.Ctime:
 		return errChangedInRead
-	case found.latest > m.Ctime || len(found.ids) > 0:
+	case found.mayBeAfter(m.Ctime):
 		return found
 	}
 	return nil

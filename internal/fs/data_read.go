@@ -224,12 +224,13 @@ func (f *FS) Read(ctx context.Context, c Caller, ino Ino, offset int64, into []b
 	var attr Attr
 	var m mapping
 	var attempts int
+	now := f.nowIn(ctx)
 	end := offset + int64(len(into))
 	err := f.readMapped(ctx, &m, into, f.fillInTurn, func(tx *txn.Tx) (err error) {
 		n := watchInode(tx, ino, func(past, current *schema.Inode) bool {
 			// Attributes newer than the bytes would let a client cache those for
 			// good. So take the ones that were read first, but not from a hint.
-			if attr, attempts = past.Attr, attempts+1; attempts == 1 && past.Ctime != current.Ctime {
+			if attr, attempts = f.showAttr(ctx, past, now), attempts+1; attempts == 1 && past.Ctime != current.Ctime {
 				return false
 			}
 			return sameBytes(past, current, end)

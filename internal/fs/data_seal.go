@@ -19,7 +19,7 @@ import (
 //
 //  1. The inode is marked as sealing. A write that sees the mark changes its chunks and the inode at once.
 //  2. The chunks are fenced, so a write that has not seen the mark has landed, or starts again.
-//  3. If the fence has met a half-done write, the ctime is moved. Otherwise the inode is marked as sealed.
+//  3. If the fence has met a half-done write, or the file is busy, the ctime is moved. Otherwise the inode is marked as sealed.
 //
 // Any move of the ctime takes either mark off, so only one write pays for a seal. It would be simpler
 // for every write to take one step, but the writers of one file then collapse: see journal/design/seals.md.
@@ -32,13 +32,13 @@ func (f *FS) requireSealed(ctx context.Context, tx *txn.Tx, n *schema.Inode) err
 	if n.Kind != Regular || n.Seal == schema.Sealed || len(n.Tag) > 0 || isEmpty {
 		return nil
 	}
-	if f.hasSeals() {
-		return prerequisite(func() error { return f.awaitSeal(ctx, n.Ino, n.Ctime) })
+	if f.hasSeals() || n.IsBusyFile() {
+		return f.sealFirst(ctx, n.Ino, n.Ctime)
 	}
 	// This misses a write that lands after the look, which is therefore not acked. See answerSecondStep.
 	tx.CheckWhileClaimed(func() error { return f.requireSealsOff(ctx) })
 	half, err := f.findHalfWrites(ctx, n, f.db.Scan)
-	if half == nil {
+	if err != nil || !half.mayBeAfter(n.Ctime) {
 		return err
 	}
 	return prerequisite(func() error { return f.announceUnlessChanged(ctx, half, n.Ctime) })
@@ -73,6 +73,10 @@ func (f *FS) requireSealsOff(ctx context.Context) error {
 	return err
 }
 
+func (f *FS) sealFirst(ctx context.Context, ino Ino, ctime Time) prerequisite {
+	return func() error { return f.awaitSeal(ctx, ino, ctime) }
+}
+
 // awaitSeal shares one seal among a session's requests, and lets it outlive them. It swaps every
 // leaf of the file, which can take longer than a client waits. The repetition then finds it done.
 func (f *FS) awaitSeal(ctx context.Context, ino Ino, ctime Time) error {
@@ -93,7 +97,7 @@ func (f *FS) seal(ctx context.Context, ino Ino, ctime Time) error {
 			if current.Ctime == ctime {
 				current.Seal = max(current.Seal, state)
 			}
-			n = schema.Inode{Attr: current.Attr, Seal: current.Seal}
+			n = schema.Inode{Attr: current.Attr, Seal: current.Seal, BusyUntil: current.BusyUntil}
 			return nil
 		})
 	}
@@ -101,16 +105,18 @@ func (f *FS) seal(ctx context.Context, ino Ino, ctime Time) error {
 		return err
 	}
 	half, err := f.findHalfWrites(ctx, &n, f.db.Fence)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	}
-	if half != nil {
+	case n.IsBusyFile():
+		return f.endTerm(ctx, half, ctime)
+	case half.mayBeAfter(ctime):
 		return f.announceUnlessChanged(ctx, half, ctime)
 	}
 	return mark(schema.Sealed)
 }
 
-// findHalfWrites looks for both signs of a half-done write in all of a file, and returns nil if it finds none.
+// findHalfWrites looks for both signs of a half-done write in all of a file.
 func (f *FS) findHalfWrites(ctx context.Context, n *schema.Inode, scan scanner) (*halfWrites, error) {
 	found := &halfWrites{ino: n.Ino, ids: map[string]uint64{}}
 	var mu sync.Mutex
@@ -124,10 +130,7 @@ func (f *FS) findHalfWrites(ctx context.Context, n *schema.Inode, scan scanner) 
 		}
 		return true
 	})
-	if err != nil || (found.latest <= n.Ctime && len(found.ids) == 0) {
-		return nil, translate(err)
-	}
-	return found, nil
+	return found, translate(err)
 }
 
 // announceUnlessChanged moves a file's ctime for half-done writes, if it is still the given one.

@@ -65,6 +65,8 @@ func checkWrite(offset int64, data []byte) error {
 // A truncate that falls between those two steps counts as having come after the
 // write. That would be wrong of one that was given up before the write was sent. So
 // the inode gets the write's stamp before the chunks change, and refuses any such.
+//
+// While a file is busy, an overwrite changes only its chunks: see data_busyfile.go.
 func (f *FS) Write(ctx context.Context, c Caller, ino Ino, offset int64, data []byte) (Delta, error) {
 	return f.write(ctx, c, ino, offset, data, false, nil)
 }
@@ -90,6 +92,9 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		return w.answerFailure(err)
 	case len(data) == 0 || w.isOneStep:
 		return w.answer, nil
+	case w.isInodeSpared:
+		w.renewTermIfDue()
+		return w.answer, nil
 	}
 	return w.changeInode()
 }
@@ -114,7 +119,10 @@ type durableWrite struct {
 	past    *schema.Inode
 	// isOneStep says that the inode changes along with the chunks.
 	isOneStep bool
-	answer    Delta
+	// isInodeSpared says that it does not change at all, since the file is busy until termEnds.
+	isInodeSpared bool
+	termEnds      Time
+	answer        Delta
 }
 
 func (w *durableWrite) receipt() receiptPlace {
@@ -136,7 +144,8 @@ func (w *durableWrite) changeChunks() error {
 	// Nobody may see new bytes under the old size, tag, seal or privileges.
 	// Only a truncation shortens the file, so a write that does not extend past never will.
 	needsInode := w.isAppend || w.end > w.past.Size || w.past.IsVouchedFor() || w.past.Seal != schema.Unsealed
-	w.isOneStep = needsInode || w.Together(w.ino.Key(), w.ino.ChunkKey(w.offset))
+	w.isInodeSpared = !needsInode && w.sparesInode()
+	w.isOneStep = needsInode || (!w.isInodeSpared && w.Together(w.ino.Key(), w.ino.ChunkKey(w.offset)))
 	if needsStamp := w.needsStamp(); needsStamp || w.stored.Extents == nil {
 		w.Forget()
 		return prerequisite(func() error { return w.prepare(needsStamp) })
@@ -145,6 +154,7 @@ func (w *durableWrite) changeChunks() error {
 	if w.isOneStep {
 		commit.touch = w.touchWithChunks
 	}
+	commit.isInodeSpared = w.isInodeSpared
 	w.commitWrite(commit)
 	return nil
 }
@@ -180,7 +190,7 @@ func (w *durableWrite) checkQuota() error {
 
 // needsStamp reports whether the inode must get the write's stamp before the chunks change.
 func (w *durableWrite) needsStamp() bool {
-	if w.isOneStep || w.hasStampedInode {
+	if w.isOneStep || w.isInodeSpared || w.hasStampedInode {
 		return false
 	}
 	return w.past.Is(schema.MtimePinned) || !w.IsStamped(w.ino.Key())
@@ -259,16 +269,25 @@ func (w *durableWrite) touch(n *schema.Inode) {
 	}
 	n.NoteWritten(w.end - w.offset)
 	w.answer.After = n.Attr
+	if n.IsBusyFile() {
+		w.answer = answerWhileBusy(n, w.f.now())
+	}
 }
 
 // changeInode is the second step of a write whose chunks have gone without the inode.
 func (w *durableWrite) changeInode() (Delta, error) {
-	var isRemoved bool
+	var isRemoved, hasBegunTerm bool
+	tries := 0
 	err := w.f.mergeIntoInode(w.ctx, w.ino, func(n *schema.Inode) error {
 		isRemoved = !w.c.canReach(n, MayWrite)
 		w.touch(n)
+		tries++
+		hasBegunTerm = w.beginTermIfContended(n, tries-maxTries)
 		return nil
 	})
+	if err == nil && hasBegunTerm {
+		w.f.endTermLater(w.ino)
+	}
 	if err == nil && isRemoved {
 		err = errRemovedMidway
 	}

@@ -137,7 +137,7 @@ func (f *FS) IsHalfWritten(ctx context.Context, ino Ino) bool {
 		return false
 	}
 	half, _ := f.findHalfWrites(ctx, &n, f.db.Scan)
-	return half != nil
+	return half.mayBeAfter(n.Ctime)
 }
 
 // IsSealed reports whether a file exists, and is sealed.
@@ -190,4 +190,25 @@ func (f *FS) FenceListOf(ctx context.Context, dir Ino) (listed []Ino, _ error) {
 		}
 	}
 	return listed, err
+}
+
+// BeginTerm makes a file busy, as a session would that then died.
+func (f *FS) BeginTerm(ctx context.Context, ino Ino) error {
+	return f.rewriteInode(ctx, ino, func(n *schema.Inode) error {
+		n.Modified(f.now())
+		n.BusyUntil = f.now() + schema.FileTerm
+		return nil
+	})
+}
+
+// IsBusyFile reads the inode, and ends no term.
+func (f *FS) IsBusyFile(ctx context.Context, ino Ino) bool {
+	n, _ := f.readInode(ctx, ino)
+	return n.IsBusyFile()
+}
+
+// StoredCtime is the ctime that the write which made a file busy has told its client.
+func (f *FS) StoredCtime(ctx context.Context, ino Ino) Time {
+	n, _ := f.readInode(ctx, ino)
+	return n.Ctime
 }

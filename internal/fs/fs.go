@@ -45,8 +45,9 @@ type FS struct {
 	reapers     chan struct{} // a semaphore
 	claims      *rate.Limiter
 	widenings   singleflight.Group // by directory
-	keepingBusy singleflight.Group // by directory
+	keepingBusy singleflight.Group // by directory or file
 	listing     singleflight.Group // by the path of a directory that is being put on fence lists
+	endingTerms singleflight.Group // by busy file
 	implying    singleflight.Group // directories that keys imply, being made
 	spilling    singleflight.Group // by the key of a chunk's receipts
 	sealings    singleflight.Group // by file and ctime

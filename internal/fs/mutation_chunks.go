@@ -60,6 +60,8 @@ type writeCommit struct {
 	countsOnSeals bool
 	// touch is the edit of the inode. If it is nil, the caller changes the inode in a second step.
 	touch func(*schema.Inode) error
+	// isInodeSpared says that no second step is needed either, since the file is busy.
+	isInodeSpared bool
 }
 
 // A receiptPlace is the id of a write, and the offset under which its receipt is filed.
@@ -79,7 +81,7 @@ func (m *mutation) commitWrite(w writeCommit) {
 		left = left.Within(start+schema.ChunkSize, MaxFileSize)
 	}
 	for _, r := range w.receipts {
-		receipt := schema.Receipt{Id: r.id, Unfinished: w.touch == nil, Truncations: w.file.Truncations(), CountsOnSeals: w.countsOnSeals}
+		receipt := schema.Receipt{Id: r.id, Unfinished: w.touch == nil && !w.isInodeSpared, Truncations: w.file.Truncations(), CountsOnSeals: w.countsOnSeals}
 		m.f.leaveReceipt(m.ctx, m.Tx, ino, r.offset, receipt)
 	}
 	if w.touch != nil {

@@ -30,7 +30,7 @@ func (f *FS) GetAttrFor(ctx context.Context, c Caller, ino Ino, use Permission) 
 	if err == nil && realmOf(ctx).isList() {
 		return f.asSnapshotList(n.AttrAt(now)), nil
 	}
-	return n.AttrAt(now), err
+	return f.showAttr(ctx, &n, now), err
 }
 
 // GetAttrs reads many inodes at once. One that is gone has Ino 0.
@@ -50,7 +50,7 @@ func (f *FS) getAttrs(ctx context.Context, c Caller, inos []Ino) ([]Attr, []sche
 	attrs := make([]Attr, len(inodes))
 	for i := range inodes {
 		if c.canReach(&inodes[i], MayRead) {
-			attrs[i] = inodes[i].AttrAt(now)
+			attrs[i] = f.showAttr(ctx, &inodes[i], now)
 			attrs[i].Size = max(attrs[i].Size, unstableEnds[attrs[i].Ino])
 		}
 	}
@@ -156,7 +156,7 @@ func (f *FS) changeAttrs(ctx context.Context, c Caller, ino Ino, change Change) 
 			}
 			before := *n
 			delta, err = f.setAttr(ctx, c, n, change)
-			if err == nil && change.Mtime != nil && before.BusyUntil != 0 {
+			if err == nil && change.Mtime != nil && before.Kind == Directory && before.BusyUntil != 0 {
 				err = f.mayPinMtime(ctx, &before, &proof)
 			}
 			return err
@@ -186,7 +186,9 @@ func (f *FS) requireSealedForGuard(ctx context.Context, tx *txn.Tx, c Caller, in
 		return nil
 	}
 	n := schema.DecodeInode(ino, tx.Get(ino.Key()))
-	if n.Ctime != *change.IfCtime || c.mayChange(&n, change) != nil {
+	// No guard could ever pass while a file stayed busy.
+	mayPass := n.Ctime == *change.IfCtime || n.IsBusyFile()
+	if !mayPass || c.mayChange(&n, change) != nil {
 		return nil
 	}
 	return f.requireSealed(ctx, tx, &n)

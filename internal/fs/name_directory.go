@@ -374,7 +374,7 @@ func (f *FS) lookup(ctx context.Context, c Caller, dir Ino, name string) (found,
 				return ErrNotFound
 			}
 		}
-		if !watchInode(tx, ino, func(_, current *schema.Inode) bool { found = current.AttrAt(now); return true }).Exists() {
+		if !watchInode(tx, ino, func(_, current *schema.Inode) bool { found = f.showAttr(ctx, current, now); return true }).Exists() {
 			return dangling(ino)
 		}
 		return nil

@@ -307,11 +307,21 @@ func (f *FS) Get(ctx context.Context, c Caller, bucket, key string, choose func(
 func (f *FS) get(ctx context.Context, c Caller, bucket, key string, choose func(Object) (offset, length int64, err error)) (Object, *Body, error) {
 	var o Object
 	body := &Body{f: f, ctx: ctx}
+	var hasAskedForSeal bool
 	for attempt := 1; ; attempt++ {
 		err := f.run(ctx, func(tx *txn.Tx) error {
 			n, to, err := f.findObject(ctx, tx, c, bucket, key)
 			if err != nil {
 				return err
+			}
+			if n.IsBusyFile() && realmOf(ctx).IsLive() {
+				if !hasAskedForSeal {
+					return prerequisite(func() error {
+						hasAskedForSeal = true
+						return f.awaitSeal(ctx, n.Ino, n.Ctime)
+					})
+				}
+				attempt = maxOpens // It is still being written.
 			}
 			o = objectOf(n, to.named)
 			o.isLinked, o.realm = to.isLinked, realmOf(ctx).Realm

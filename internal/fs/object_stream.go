@@ -48,7 +48,7 @@ func (b *Body) open(isLastAttempt bool) error {
 	if err := b.f.mapRest(b.ctx, &b.mapping, maxWindowExtents); err != nil {
 		return err
 	}
-	isAtRest := b.scanned == nil || sameContent(&b.Inode, b.scanned)
+	isAtRest := b.scanned == nil || b.hasContentOf(b.scanned)
 	switch {
 	case isLastAttempt && (isAtRest || b.hasOnlyGrown()):
 		return nil
@@ -74,7 +74,7 @@ func (b *Body) slide() error {
 	if ignoring(err, errTruncated, ErrStale) != nil {
 		return err
 	}
-	if !sameContent(&b.Inode, &current) {
+	if !b.hasContentOf(&current) {
 		return errChangedInRead
 	}
 	return b.checkMidway(&b.mapping)
@@ -94,9 +94,13 @@ func (b *Body) checkMidway(m *mapping) error {
 	return err
 }
 
-// sameContent reports whether a file is known not to have been written. A write
+// hasContentOf reports whether the file is known not to have been written. A write
 // drops its tag. Without one only Ctime can tell, since Mtime can be set back.
-func sameContent(past, current *schema.Inode) bool {
+func (b *Body) hasContentOf(current *schema.Inode) bool {
+	past := &b.Inode
+	if past.IsBusyFile() && realmOf(b.ctx).IsLive() {
+		return false
+	}
 	return current.Exists() && past.Truncations() == current.Truncations() && (past.Ctime == current.Ctime || len(current.Tag) > 0)
 }
 
@@ -183,7 +187,7 @@ func (b *Body) read(offset int64, into []byte) error {
 	var m mapping
 	err = b.f.readMapped(b.ctx, &m, into, b.f.fill, func(tx *txn.Tx) (err error) {
 		n := schema.DecodeInode(b.Ino, tx.Get(b.Ino.Key()))
-		if !sameContent(&b.Inode, &n) {
+		if !b.hasContentOf(&n) {
 			return errChangedInRead
 		}
 		m, err = b.f.mapRange(b.ctx, tx, &n, offset, offset+int64(len(into)))

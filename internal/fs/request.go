@@ -70,6 +70,9 @@ func (f *FS) transact(ctx context.Context, mayChange txn.Inspector, body func(*t
 		tx.Inspect(mayChange)
 		tx.Inspect(respectMountLeases)
 		tx.Inspect(inspect)
+		if tx.Request() != nil {
+			tx.Inspect(f.requireTermEnded(ctx, tx))
+		}
 		err := body(tx)
 		if _, isPrerequisite := err.(prerequisite); shortage != nil && (isPrerequisite || (err == nil && tx.Writes())) {
 			err = shortage

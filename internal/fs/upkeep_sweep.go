@@ -167,6 +167,9 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 					return err
 				})
 			}
+			if n.IsTermOverdue(now) {
+				f.endTermLater(ino)
+			}
 			if n.IsStray() {
 				work.Go(func() error { return ignoring(f.adoptStray(ctx, ino), ErrNoSpace) })
 			}

@@ -19,6 +19,9 @@ type ownChanges struct {
 	mu sync.Mutex
 	// shownUntil is the ctime up to which the kernel's pages show every change.
 	shownUntil nfsclient.Time
+	// lastNoted is the last ctime that the mount has been told. That of a busy file follows the clock of whichever
+	// front-end is asked, so an earlier one may come after it, and then stands for changes too.
+	lastNoted nfsclient.Time
 	// loose has the ctime after each later write, by the ctime before it.
 	loose map[nfsclient.Time]nfsclient.Time
 	// failures counts the writes that may have left the pages different from the file. The first repaired of them have been followed by a drop.
@@ -54,12 +57,17 @@ func (o *ownChanges) advanceTo(ctime nfsclient.Time) {
 func (o *ownChanges) explain(ctime nfsclient.Time) (isExplained bool, failures uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.failures == o.repaired && !isEarlier(o.shownUntil, ctime), o.failures
+	isInChain := !isEarlier(ctime, o.lastNoted) && !isEarlier(o.shownUntil, ctime)
+	return o.failures == o.repaired && isInChain, o.failures
 }
 
 func (o *ownChanges) noteShown(ctime nfsclient.Time, failures uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if isEarlier(ctime, o.lastNoted) {
+		o.shownUntil = ctime
+	}
+	o.lastNoted = ctime
 	o.advanceTo(ctime)
 	o.repaired = max(o.repaired, failures)
 }

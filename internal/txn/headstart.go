@@ -191,6 +191,9 @@ func (*heldBack) Error() string { return "record has another request's head star
 // IgnoreHeadStarts is for a request that waits for its rivals in some other way.
 func (r *Request) IgnoreHeadStarts() { r.ignoresHeadStarts = true }
 
+// HasHeadStart guesses whether some party has a head start on a record.
+func (tx *Tx) HasHeadStart(key []byte) bool { return tx.peek(key).headStart.runsAt(tx.db.Now()) }
+
 // waitFor returns how much longer a head start keeps r from its record.
 func (r *Request) waitFor(h headStart) time.Duration {
 	if h.until == 0 || !r.ages() || r.ignoresHeadStarts || h.party == r.party || r.overtaken.Load() {

@@ -15,6 +15,7 @@ import (
 //	[ layout | burst | busy until | dying | marked at | lease ] [ counter ] [ upload | parts | base size ]
 //	[ link generation ] [ touches ] [ project ] [ drop box ] [ removed at ] [ stands for ] [ hidden links ]
 //	[ saved at ] [ hidden by ] [ names outside ] [ kept names ] [ lingers from | removed by ] [ mount lease ]
+//	[ file busy until | contender ]
 type Inode struct {
 	Attr
 	Flags Flags
@@ -74,6 +75,9 @@ type Inode struct {
 	LingersFrom Time
 	// RemovedBy is the mount that took its last name, or 0.
 	RemovedBy MountID
+
+	// Contender is a mount whose write has lost races for this file, or 0. See ../data_busyfile.go, which uses BusyUntil too.
+	Contender MountID
 }
 
 type Flags uint64
@@ -132,6 +136,7 @@ const (
 	HeldByRemover   // and that was the mount which removed it
 	hasMountLease   // worked out by encode
 	HasFenceList    // a directory that has had one: see ../object_fencelist.go
+	hasFileTerm     // worked out by encode
 
 	// Removed inodes have no name, and clients are told that they no longer exist. But see canReach.
 	Removed    = Restorable | Lingering
@@ -166,6 +171,7 @@ func (n *Inode) Encode() []byte {
 	n.SetFlag(hasNamesOutside, n.NamesOutside != 0)
 	n.SetFlag(hasKeptNames, n.KeptNames != 0)
 	n.SetFlag(hasMountLease, n.MountLease != 0)
+	n.SetFlag(hasFileTerm, n.IsBusyFile() || n.Contender != 0)
 	if !n.Is(Lingering) {
 		n.Flags &^= Held | HeldByRemover
 	}
@@ -240,6 +246,9 @@ func (n *Inode) Encode() []byte {
 	}
 	if n.Is(hasMountLease) {
 		w = w.Word(uint64(n.MountLease))
+	}
+	if n.Is(hasFileTerm) {
+		w = w.Word(uint64(n.BusyUntil)).Uint(uint64(n.Contender))
 	}
 	return w
 }
@@ -330,6 +339,9 @@ func readInodeRecord(r *codec.Reader, ino Ino) (n Inode) {
 	if n.Is(hasMountLease) {
 		n.MountLease = MountLease(r.Word())
 	}
+	if n.Is(hasFileTerm) {
+		n.BusyUntil, n.Contender = Time(r.Word()), MountID(r.Uint())
+	}
 	return n
 }
 
@@ -340,6 +352,9 @@ const directorySize = 4096
 
 // AttrAt is the inode as clients see it at the given time.
 func (n *Inode) AttrAt(now Time) Attr {
+	if n.IsBusyFile() {
+		return n.busyFileAttr(now)
+	}
 	a := n.Attr
 	if n.Kind != Directory {
 		return a
@@ -358,7 +373,10 @@ func (n *Inode) AttrAt(now Time) Attr {
 
 // Changed moves Ctime on, strictly, since clients compare it to spot changes.
 func (n *Inode) Changed(now Time) {
-	a := n.AttrAt(now)
+	a := n.Attr
+	if n.Kind == Directory {
+		a = n.AttrAt(now)
+	}
 	n.Mtime, n.Ctime = a.Mtime, max(now, a.Ctime+1)
 	n.SavedAt = 0
 	n.Seal = Unsealed

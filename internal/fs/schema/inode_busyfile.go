@@ -1,0 +1,44 @@
+package schema
+
+import "time"
+
+// FileTerm is how long a file stays busy after a write has changed its inode. See ../data_busyfile.go.
+const FileTerm = Time(400 * time.Millisecond)
+
+// termEndingTime is ample for the ending of a term, unless the file is huge.
+const termEndingTime = Time(time.Second)
+
+// IsBusyFile reports whether writes may be changing a file's chunks without its inode.
+// That does not stop by itself when BusyUntil has passed.
+func (n *Inode) IsBusyFile() bool { return n.Kind == Regular && n.BusyUntil != 0 }
+
+// IsTermOverdue reports whether the session that should end a busy file's term seems to have gone.
+func (n *Inode) IsTermOverdue(now Time) bool {
+	return n.IsBusyFile() && now > n.BusyUntil+termEndingTime
+}
+
+// busyFileAttr has a ctime that differs at every instant, even by a clock that is behind the last writer's.
+func (n *Inode) busyFileAttr(now Time) Attr {
+	a := n.Attr
+	a.Ctime = now
+	if now <= n.Ctime {
+		a.Ctime = n.Ctime + 1 + now%Time(time.Millisecond)
+	}
+	a.Mtime = n.busyMtime(a.Ctime)
+	a.Holes = 0 // Any of them may have been filled.
+	return a
+}
+
+func (n *Inode) busyMtime(ctime Time) Time {
+	return max(n.Mtime, min(ctime, n.BusyUntil+termEndingTime))
+}
+
+// EndTerm makes a busy file's inode tell of all its extents again. They hold so many bytes, and the last is from lastWrite.
+func (n *Inode) EndTerm(now, lastWrite Time, bytes int64) {
+	n.Holes = min(n.Holes, max(n.Size-n.BaseSize-bytes, 0))
+	lastSaved := max(n.LastSaved(), lastWrite)
+	n.Changed(max(now, lastWrite))
+	n.Mtime = n.busyMtime(n.Ctime)
+	n.SavedAt = lastSaved
+	n.BusyUntil, n.Contender = 0, 0
+}
