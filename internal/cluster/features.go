@@ -75,6 +75,10 @@ const FenceLists Feature = "fence-lists"
 // That multiplies their rate. knownFeatures says when it is off. See journal/design/busy-files.md.
 const BusyFiles Feature = "busy-files"
 
+// SpanReferences lets a segment of the buffer record the spans of files that it holds bytes for, and not each piece.
+// That saves most small writes a swap. knownFeatures says when it is off. See journal/design/span-references.md.
+const SpanReferences Feature = "span-references"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -110,6 +114,7 @@ var knownFeatures = []Feature{
 	ProjectShares,
 	FenceLists,
 	BusyFiles,
+	SpanReferences,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

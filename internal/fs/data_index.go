@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/fs/schema"
+	"shoal/internal/parallel"
 	"shoal/internal/stripe"
 	"shoal/internal/txn"
 )
@@ -18,14 +20,13 @@ func (f *FS) Index() stripe.Index { return index{f} }
 
 type index struct{ *FS }
 
+// maxLookups is high because the lookups in one leaf share its reads, and a leaf holds dozens of small files.
+const maxLookups = 128
+
 func pieceEnd(p stripe.Piece) int64 { return p.Offset + int64(p.Ref.Length) }
 
 func (x index) Live(ctx context.Context, pieces []stripe.Piece) ([]stripe.Piece, error) {
-	const (
-		nearby = 16 * schema.ChunkSize // pieces this close are likely in one leaf
-		// The lookups in one leaf share its reads, and a leaf holds dozens of small files.
-		maxLookups = 128
-	)
+	const nearby = 16 * schema.ChunkSize // pieces this close are likely in one leaf
 	pieces = slices.SortedFunc(slices.Values(pieces), func(a, b stripe.Piece) int {
 		return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Offset, b.Offset))
 	})
@@ -65,6 +66,25 @@ func (x index) liveInFile(ctx context.Context, pieces []stripe.Piece, to int64) 
 			live = append(live, stripe.Piece{File: p.File, Offset: e.Offset, Ref: e.Ref})
 		}
 	}
+	return live, err
+}
+
+func (x index) LiveInSpans(ctx context.Context, id stripe.SegmentID, spans []stripe.FileSpan) (live []stripe.Piece, _ error) {
+	var mu sync.Mutex
+	err := parallel.Each(spans, maxLookups, func(s stripe.FileSpan) error {
+		first, end := Ino(s.File).ChunkSpan(s.From, s.To)
+		return x.db.SettleVersions(ctx, first, end, func(v txn.Version) bool {
+			stored := extentsOfVersion(v).Stored()
+			mu.Lock()
+			defer mu.Unlock()
+			for _, e := range stored {
+				if e.Ref.Segment == id {
+					live = append(live, stripe.Piece{File: s.File, Offset: e.Offset, Ref: e.Ref})
+				}
+			}
+			return true
+		})
+	})
 	return live, err
 }
 

@@ -218,7 +218,7 @@ func (a *appender) run(b *batch) {
 	pieces := b.pieces()
 	written := make(chan error, 1)
 	go func() { written <- a.store.writeStripe(ctx, b) }()
-	recordErr := a.store.putBackRefs(ctx, joinPieces(pieces))
+	recordErr := a.recordPieces(ctx, b.seg, pieces)
 	writeErr := errLagging
 	select {
 	case writeErr = <-written:

@@ -65,6 +65,18 @@ func decodeBackRefs(pieces []Piece, key, value []byte) ([]Piece, error) {
 	return pieces, nil
 }
 
+// segmentOfBackRef checks a record of either kind.
+func segmentOfBackRef(key, value []byte) (SegmentID, error) {
+	var err error
+	if isSpanRef(key) {
+		_, err = decodeSpanRef(key, value)
+	} else {
+		_, err = decodeBackRefs(nil, key, value)
+	}
+	k := codec.NewReader(key[1:])
+	return SegmentID(k.Word()), err
+}
+
 // putBackRefs records the pieces of one stripe.
 func (s *Store) putBackRefs(ctx context.Context, pieces []Piece) error {
 	var puts errgroup.Group
@@ -94,6 +106,9 @@ type scanner func(ctx context.Context, from, to []byte, visit txn.Visitor) error
 // backRefs returns the pieces recorded under a prefix, in order.
 func backRefs(ctx context.Context, scan scanner, prefix []byte) (pieces []Piece, err error) {
 	scanErr := scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
+		if isSpanRef(key) {
+			return true
+		}
 		pieces, err = decodeBackRefs(pieces, key, value)
 		noteProgress(ctx)
 		return err == nil
@@ -101,7 +116,7 @@ func backRefs(ctx context.Context, scan scanner, prefix []byte) (pieces []Piece,
 	return pieces, cmp.Or(scanErr, err)
 }
 
-// written returns every piece that was written into a segment, acked or not.
+// written returns every piece that was written into a segment, acked or not, and has an exact back-reference.
 func (s *Store) written(ctx context.Context, id SegmentID) ([]Piece, error) {
 	return backRefs(ctx, s.db.Scan, backRefPrefix(id))
 }

@@ -37,6 +37,9 @@ func FuzzRecords(f *testing.F) {
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		_, _ = decodeArena(key, value)
 		_, _ = decodeBackRefs(nil, key, value)
+		if isSpanRef(key) {
+			_, _ = decodeSpanRef(key, value)
+		}
 		if seg, err := decodeSegment(key, value); err == nil {
 			if again, err := decodeSegment(key, seg.encode()); err != nil || !reflect.DeepEqual(seg, again) {
 				t.Errorf("%+v comes back as %+v, %v", seg, again, err)

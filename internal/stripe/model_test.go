@@ -85,6 +85,20 @@ func (f *frontEnd) Live(_ context.Context, pieces []Piece) (live []Piece, _ erro
 	return live, nil
 }
 
+// LiveInSpans implements Index.
+func (f *frontEnd) LiveInSpans(_ context.Context, id SegmentID, spans []FileSpan) (live []Piece, _ error) {
+	f.model.mu.Lock()
+	defer f.model.mu.Unlock()
+	for _, s := range spans {
+		for _, e := range f.model.extents[s.File] {
+			if part, ok := e.within(Piece{Offset: s.From, Ref: Ref{Length: uint32(s.To - s.From)}}); ok && e.Ref.Segment == id {
+				live = append(live, part)
+			}
+		}
+	}
+	return live, nil
+}
+
 // Move implements Index.
 func (f *frontEnd) Move(_ context.Context, from Piece, to Ref) error {
 	f.model.mu.Lock()

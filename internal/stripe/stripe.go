@@ -116,6 +116,8 @@ type Index interface {
 	// out can come into use only through a write that is not yet Done, so
 	// it must settle whatever an evicted session has left half done.
 	Live(ctx context.Context, pieces []Piece) ([]Piece, error)
+	// LiveInSpans is Live for whatever a segment holds for some spans. The pieces may overlap.
+	LiveInSpans(ctx context.Context, id SegmentID, spans []FileSpan) ([]Piece, error)
 	// Move points whatever still points into from at the same bytes in to,
 	// which has the same length, and releases the rest of to.
 	Move(ctx context.Context, from Piece, to Ref) error

@@ -64,6 +64,8 @@ type openSegment struct {
 	retired    bool
 	// forsaken is closed when stripes in flight are no longer worth waiting for.
 	forsaken chan struct{}
+
+	spansRecorded recordedSpans
 }
 
 // writable reports whether stripes may be sent under m. A drive that has

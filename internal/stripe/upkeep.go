@@ -180,7 +180,14 @@ func (s *Store) live(ctx context.Context, index Index, id SegmentID) (live []Pie
 		live = append(live, used...)
 		noteProgress(ctx)
 	}
-	return live, nil
+	if id.tier() != buffer {
+		return live, nil
+	}
+	more, err := s.liveInSpans(ctx, index, id)
+	if err != nil {
+		return nil, err
+	}
+	return withoutOverlaps(append(live, more...)), nil
 }
 
 func totalBytes(pieces []Piece) (total int64) {

@@ -106,6 +106,11 @@ func (s *Store) CheckPiece(ctx context.Context, p Piece) error {
 	if seg.state == empty {
 		return ErrGone
 	}
+	if seg.tier() == buffer {
+		if isRecorded, err := s.hasSpanRefs(ctx, p); isRecorded || err != nil {
+			return err
+		}
+	}
 	const positionSize = 4
 	recorded, err := backRefs(ctx, s.db.Scan, backRefKey(p.Ref)[:backRefKeySize-positionSize])
 	if err != nil {
@@ -206,11 +211,11 @@ func (s *Store) checkBackRefs(ctx context.Context, report func(Problem)) error {
 	var ids []SegmentID
 	prefix := []byte{keyspace.BackRefs}
 	err := s.db.Scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
-		pieces, err := decodeBackRefs(nil, key, value)
+		id, err := segmentOfBackRef(key, value)
 		if err != nil {
 			report(Problem{Fault: BadRecord, Detail: err.Error()})
-		} else if len(pieces) > 0 && (ids == nil || ids[len(ids)-1] != pieces[0].Ref.Segment) {
-			ids = append(ids, pieces[0].Ref.Segment)
+		} else if ids == nil || ids[len(ids)-1] != id {
+			ids = append(ids, id)
 		}
 		return true
 	})
@@ -221,10 +226,10 @@ func (s *Store) checkBackRefs(ctx context.Context, report func(Problem)) error {
 		_, err := s.fetch(ctx, id)
 		if errors.Is(err, ErrGone) {
 			// Freeing drops them first, so any that outlast the record are orphans.
-			var left []Piece
-			if left, err = s.written(ctx, id); len(left) > 0 {
+			err = s.db.Scan(ctx, backRefPrefix(id), keyspace.End(backRefPrefix(id)), func(_, _ []byte) bool {
 				report(Problem{Fault: OrphanBackRefs, Segment: id, Detail: fmt.Sprintf("segment %v is gone", id)})
-			}
+				return false
+			})
 		}
 		if errors.Is(err, codec.ErrMalformed) {
 			return nil // it has been reported

@@ -255,11 +255,7 @@ func (w *mender) lossy(ctx context.Context) (bool, error) {
 	if w.seg.state == open && w.silent {
 		return true, nil
 	}
-	// In an open segment, whatever was written may yet come into use.
-	pieces, err := w.written(ctx, w.seg.id)
-	if w.seg.state != open {
-		pieces, err = w.live(ctx, w.index, w.seg.id)
-	}
+	pieces, err := w.piecesThatMatter(ctx)
 	for _, p := range pieces {
 		for sp := range w.seg.spans(p.Ref) {
 			if slices.ContainsFunc(w.undecodable, sp.rows.overlaps) {
@@ -273,4 +269,13 @@ func (w *mender) lossy(ctx context.Context) (bool, error) {
 		}
 	}
 	return false, err
+}
+
+// piecesThatMatter returns those that are in use, or may yet be since the segment is open. In the
+// buffer only the former are known. But a row there that was stored is lost only with all three of its copies.
+func (w *mender) piecesThatMatter(ctx context.Context) ([]Piece, error) {
+	if w.seg.state == open && w.seg.tier() == bulk {
+		return w.written(ctx, w.seg.id)
+	}
+	return w.live(ctx, w.index, w.seg.id)
 }

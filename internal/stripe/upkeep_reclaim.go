@@ -138,9 +138,8 @@ func (t *maintainer) adopt(ctx context.Context, sealed *cluster.Map, seg *segmen
 		return err
 	}
 	rows := 0
-	if len(written) > 0 {
-		last := written[len(written)-1].Ref
-		rows = int(last.Row + last.Rows)
+	for _, p := range slices.Concat(written, live) {
+		rows = max(rows, p.Ref.rows().end)
 	}
 	return t.amend(ctx, seg.id, func(record *segment) {
 		if record.state == open {
