@@ -228,6 +228,8 @@ func (f *filler) fill() (manifest, error) {
 	f.giveHeadStart(m.HandlePath)
 	f.fillHiddenNames()
 	f.fillSealedFile()
+	f.fillBusyDirectory()
+	f.writeAt("/objects/busy", 0, 8<<10)
 	f.fillFormerServers()
 	m.BucketSettings = f.fillBucketSettings()
 	f.lease(path.Dir(m.HandlePath))
@@ -257,6 +259,7 @@ func (f *filler) fill() (manifest, error) {
 	delete(m.Files, trashed)
 	f.do(func() error { return eventually(f.ctx, func() error { return f.expectUsage(f.ctx, m.Usage) }) })
 	f.do(func() error { return f.awaitHealth(f.ctx) })
+	f.fillBusyFile("/objects/busy")
 	f.fillLingeringFile()
 	f.fillRemovedBucket()
 	return m, f.err
