@@ -30,9 +30,10 @@ import (
 const (
 	// maxListedDirs bounds the directories that a rename must fence.
 	maxListedDirs = 16
-	// A full list gives up its oldest directory, once that has been on it for minListedTime.
-	// So the fences stay few, however many directories are busy.
-	minListedTime = Time(10 * time.Second)
+	// A full list gives up a directory that has not been busy for minIdleTime.
+	minIdleTime = Time(10 * time.Second)
+	// That takes a thousand swaps. So only one in claimsPerRoom of the changes that find no room tries to make some.
+	claimsPerRoom = 256
 	// listClosedFor is longer than Linux waits before it sends a refused rename again.
 	listClosedFor = Time(6 * time.Second)
 )
@@ -48,7 +49,9 @@ func (m *mutation) followToName(p path) (trail, error) {
 		m.HoldWatches()
 	case !watchListings(m.Tx, t):
 		m.HoldWatches()
-		m.unlisted = t.dirs[1:]
+		if m.f.isWorthListing(m.Tx, t) {
+			m.unlisted = t.dirs[1:]
+		}
 	case m.c.Attempt.FencesKey:
 		m.FencedByLaterAttempts()
 	}
@@ -69,6 +72,20 @@ func watchListings(tx *txn.Tx, t trail) bool {
 	return true
 }
 
+// isWorthListing judges by hints whether to try to put the last directory of a trail on its lists.
+func (f *FS) isWorthListing(tx *txn.Tx, t trail) bool {
+	for _, above := range t.dirs[1:] {
+		switch list := schema.DecodeFenceList(tx.Peek(above.FenceListKey())); {
+		case list.Find(t.last()).IsInForce():
+		case list.ClosedUntil > f.now():
+			return false
+		case len(list.Dirs) == maxListedDirs:
+			return f.session.Random()%claimsPerRoom == 0
+		}
+	}
+	return true
+}
+
 // listIfBusy follows a change that has claimed its records. It lists a busy directory in the
 // background, so that the next ones need not. It costs only speed if it fails.
 func (m *mutation) listIfBusy() {
@@ -82,26 +99,60 @@ func (m *mutation) listIfBusy() {
 	f.listing.DoChan(fmt.Sprint(path), func() (any, error) { return nil, f.listLastOf(f.session.Context(), path) })
 }
 
-// listLastOf puts the last of a path's directories on the lists of them all.
+// listLastOf puts the last of a path's directories on the lists of them all, as far as it can.
 func (f *FS) listLastOf(ctx context.Context, path []Ino) error {
-	dir := path[len(path)-1]
 	for _, above := range path {
-		var mustMakeRoom bool
-		list, err := f.editFenceList(ctx, above, func(list *schema.FenceList) { mustMakeRoom = f.addListing(list, dir) })
-		if err == nil && mustMakeRoom {
-			return f.makeRoomOnList(ctx, above, list) // A later change will use it.
-		}
-		if err != nil || !list.Find(dir).IsInForce() {
+		if isListed, err := f.putOnList(ctx, above, path[len(path)-1]); !isListed {
 			return err
 		}
 	}
 	return nil
 }
 
-// addListing adds dir to a list if it can. It reports whether a withdrawn listing must be dropped first.
-// It has then closed the list, or every session would fence the same leaves at once.
-func (f *FS) addListing(list *schema.FenceList, dir Ino) (mustMakeRoom bool) {
+func (f *FS) putOnList(ctx context.Context, above, dir Ino) (isListed bool, _ error) {
+	var idle Ino
+	for {
+		var mustMakeRoom bool
+		list, err := f.editFenceList(ctx, above, func(list *schema.FenceList) { mustMakeRoom = f.addListing(list, dir, idle) })
+		switch {
+		case err != nil:
+		case list.Find(dir).IsInForce():
+			return true, nil
+		case mustMakeRoom:
+			err = f.makeRoomOnList(ctx, above, list)
+		case list.ClosedUntil > f.now() || idle != 0:
+			return false, nil
+		default:
+			if idle, err = f.findIdle(ctx, list); idle == 0 {
+				return false, err
+			}
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+}
+
+// findIdle returns a listed directory that has gone or is no longer busy, or 0.
+func (f *FS) findIdle(ctx context.Context, list schema.FenceList) (Ino, error) {
+	view := f.db.View(ctx)
+	for _, d := range list.Dirs {
+		n, err := viewInode(view, d.Ino)
+		if err = ignoring(err, ErrStale); err != nil {
+			return 0, err
+		}
+		if f.now()-n.BusyUntil > minIdleTime {
+			return d.Ino, nil
+		}
+	}
+	return 0, nil
+}
+
+// addListing adds dir to a list if it can, or else withdraws the idle directory. It reports whether a withdrawn
+// listing must be dropped first. It has then closed the list, or every session would fence the same leaves at once.
+func (f *FS) addListing(list *schema.FenceList, dir, idle Ino) (mustMakeRoom bool) {
 	now := f.now()
+	idleAt := slices.IndexFunc(list.Dirs, func(d schema.ListedDir) bool { return d.Ino == idle })
 	switch own := list.Find(dir); {
 	case list.ClosedUntil > now || own.IsInForce():
 		return false
@@ -109,10 +160,10 @@ func (f *FS) addListing(list *schema.FenceList, dir Ino) (mustMakeRoom bool) {
 	case len(list.Dirs) < maxListedDirs:
 		list.Dirs = append(list.Dirs, schema.ListedDir{Ino: dir, ListedAt: now})
 		return false
-	case now-list.Dirs[0].ListedAt < minListedTime:
+	case idleAt < 0:
 		return false
 	default:
-		list.Dirs[0].IsWithdrawn = true
+		list.Dirs[idleAt].IsWithdrawn = true
 	}
 	list.ClosedUntil = now + listClosedFor
 	return true

@@ -94,7 +94,7 @@ func (s *scene) putWhileBusy(dir string) (isListed bool) {
 	return slices.Contains(s.fenceListOf(s.ino(".")), ino) && slices.Contains(s.fenceListOf(ino), ino)
 }
 
-func TestAFullFenceListGivesUpOnlyAnOldDirectory(t *testing.T) {
+func TestAFullFenceListGivesUpOnlyAnIdleDirectory(t *testing.T) {
 	const maxListed = 16
 	play(t, func(s *scene) {
 		for i := range maxListed + 1 {
@@ -102,9 +102,16 @@ func TestAFullFenceListGivesUpOnlyAnOldDirectory(t *testing.T) {
 				s.Errorf("directory %d is listed: %t", i, isListed)
 			}
 		}
-		time.Sleep(10 * time.Second)
-		isListed := s.putWhileBusy("later")
-		if listed := s.fenceListOf(s.ino(".")); !isListed || len(listed) != maxListed || slices.Contains(listed, s.ino("d0")) {
+		list := func() []fs.Ino {
+			s.Must(s.b.ListForFences(s.Context(), s.ino("."), s.ino("d16")))
+			return s.fenceListOf(s.ino("."))
+		}
+		if slices.Contains(list(), s.ino("d16")) {
+			s.Error("a busy directory has been given up")
+		}
+		time.Sleep(time.Minute)
+		s.putWhileBusy("d0")
+		if listed := list(); len(listed) != maxListed || !slices.Contains(listed, s.ino("d16")) || slices.Contains(listed, s.ino("d1")) {
 			s.Errorf("the bucket lists %x", listed)
 		}
 	})
