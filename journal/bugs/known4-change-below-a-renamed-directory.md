@@ -18,3 +18,5 @@ The anchor's intent comes last, and an owner whose swaps are slow asks for more 
 On real processes, `bench creates --writers 500 --kinds rank --spreads one` made 5,800 and 6,700 PUTs a second, against 7,600 and 8,200 on 7fcd523. Over NFS it made 10,300 and 12,900 creates, against 8,600 and 14,700.
 The stall of `bench train --size 128MiB` was 0.29 and 0.37 s, against 0.30 and 0.31. Those are two runs each, in turn, with 3 front-ends on five cores of a busy machine, and the newer build had other fixes too.
 A reader waits for a claim that it meets: for 50 ms if the owner has stopped, 200 ms if it was moving a directory, and up to 3.2 s if its swaps were slow. During an upgrade, a front-end of an older build reads past claims.
+
+**Later.** In a busy directory [the rename now pays](../design/fence-lists.md), and a PUT or a DELETE claims nothing.

@@ -27,6 +27,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [overload](overload.md) | Writes that queue for longer than their clients wait |
 | [unstable-writes](unstable-writes.md) | Writes that wait for COMMIT, why Linux may not have them, and a cheaper durable write |
 | [seals](seals.md) | How a condition can trust the ctime of a file whose writes take two steps, and why they do not take one |
+| [busy-files](busy-files.md) | The overwrites of one file leave its inode alone, until a seal ends its term |
 | [metadata-speed](metadata-speed.md) | Where a create's time goes |
 | [small-requests](small-requests.md) | The price of a round trip, and how servers hand bytes to the enclosure |
 | [message-price](message-price.md) | What a message costs among 152 processes, and how they are scheduled |
@@ -51,10 +52,12 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [arenas](arenas.md) | Claiming space with one CAS, and upkeep with a budget for the cluster |
 | [claims](claims.md) | Crowds in transactions: claims of space, and one hot name |
 | [stripes](stripes.md) | Layout, batching, and the size from which a write skips the buffer |
+| [span-references](span-references.md) | One back-reference for many small writes, and where a create's other messages go |
 | [data-safety](data-safety.md) | Keeping data safe from sleepers, old disks and its own upkeep |
 | [namespace](namespace.md) | Busy directories, chunks, garbage and request ids |
 | [lookups](lookups.md) | How an inode vouches for its name, and crowds on one inode |
 | [wide-directories](wide-directories.md) | Leaves that are there before the crowd comes |
+| [fence-lists](fence-lists.md) | A rename fences the busy directories below it, so that their PUTs claim nothing |
 | [usage](usage.md) | What each project uses, derived from its inodes and not counted |
 | [removal-and-trash](removal-and-trash.md) | Removing a tree at once within a user's rights, and a trash that is only a flag |
 | [counted-names](counted-names.md) | A name in the trash holds its file |
