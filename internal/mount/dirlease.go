@@ -96,19 +96,28 @@ func (fs *fileSystem) leasedView(dir *node) *dirView {
 func (fs *fileSystem) renewLeases() {
 	defer fs.usedLeases.isRenewing.Store(false)
 	if dirs := fs.usedLeases.take(); len(dirs) > 0 {
-		_, _ = fs.viewDirs(context.Background(), dirs) // Whoever needs one of them will meet the error.
+		fs.fetchViews(context.Background(), fs.pool.Client(fs.self, fs.root.affinity).RenewDirs, fs.root, dirs)
 	}
 }
 
-// viewDirs asks the cluster. It returns the view of the first directory, or nil if that has none.
-func (fs *fileSystem) viewDirs(ctx context.Context, dirs []*node) (first *dirView, _ error) {
+// viewAfresh asks about a directory and those that are likely to follow, as the caller.
+// One front-end gets all these calls, so that it sees which directories are worth leasing.
+func (r *request) viewAfresh(dir *node) *dirView {
+	fs := r.fs
+	caller := nfsclient.Cred{Machine: fs.self.Machine, UID: r.caller.Uid, GID: r.caller.Gid} // It needs no rights, and so no groups.
+	return fs.fetchViews(r.ctx, fs.pool.Client(caller, fs.root.affinity).ViewDirs, dir, dir.withLikelyPath())
+}
+
+type viewsCall func(context.Context, nfsclient.Handle, []nfsclient.Handle) ([]nfsclient.DirView, error)
+
+// fetchViews returns the view of the first of dirs, or nil. It leaves any error for the GETATTR or LOOKUP that is then needed.
+func (fs *fileSystem) fetchViews(ctx context.Context, call viewsCall, in *node, dirs []*node) (first *dirView) {
 	handles := make([]nfsclient.Handle, len(dirs))
 	for i, dir := range dirs {
 		handles[i] = dir.handle
 	}
 	askedAt, leaseStart, leaps := time.Now(), sinceBoot(), fs.pool.ClockLeaps()
-	// One front-end gets all these calls, so that it sees which directories are worth leasing.
-	views, err := fs.pool.Client(fs.self, fs.root.affinity).ViewDirs(ctx, fs.root.handle, handles)
+	views, _ := call(ctx, in.handle, handles)
 	for i, view := range views {
 		var v *dirView
 		if view.Attr.Type != 0 {
@@ -119,7 +128,7 @@ func (fs *fileSystem) viewDirs(ctx context.Context, dirs []*node) (first *dirVie
 			first = v
 		}
 	}
-	return first, err
+	return first
 }
 
 func (dir *node) setView(v *dirView) {

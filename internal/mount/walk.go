@@ -32,7 +32,7 @@ func (r *request) viewDirectory() (_ nfsclient.Attr, parent uint64, _ error) {
 	fs.trails.noteCheck(r.caller.Pid, dir)
 	v := fs.leasedView(dir)
 	if v == nil && !dir.isFrozen() && !dir.handle.IsSnapshotList() {
-		v, _ = fs.viewDirs(r.ctx, dir.withLikelyPath()) // The GETATTR will meet the error too.
+		v = r.viewAfresh(dir)
 	}
 	if v == nil {
 		attr, err := fs.refresh(r.ctx, dir)
@@ -96,8 +96,7 @@ func (r *request) viewSubdirectory(sub *node) *dirView {
 	if isOfThisCall && !r.node.lostNameSince(v.askedAt) {
 		return v
 	}
-	v, _ = fs.viewDirs(r.ctx, sub.withLikelyPath()) // The LOOKUP will meet the error too.
-	return v
+	return r.viewAfresh(sub)
 }
 
 // isKnownToSearch reports whether the cluster would let the caller search the request's directory, as the kernel has.

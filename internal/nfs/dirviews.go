@@ -32,6 +32,9 @@ func (r *request) viewDirs(fs.Ino) error {
 		return err
 	}
 	views, err := r.fs.ViewDirs(r.ctx, dirs)
+	if len(views) > 0 {
+		r.project.Set(views[0].Project)
+	}
 	for _, view := range views {
 		if view.Ino != 0 && r.checkHandleInExport(view.Ino) != nil {
 			view = fs.DirView{}

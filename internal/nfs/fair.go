@@ -31,3 +31,12 @@ func (s *Server) queue(h rpc.Head) *fair.Ticket {
 		Work:  work,
 	})
 }
+
+// queueDirs has DIRS wait as a GETATTR would. RENEW serves all the users of a mount, and would come too late if it were held back.
+func (s *Server) queueDirs(h rpc.Head) *fair.Ticket {
+	if h.Procedure != frontendsDirs {
+		return nil
+	}
+	h.Procedure = procGetAttr
+	return s.queue(h)
+}

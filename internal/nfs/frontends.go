@@ -22,6 +22,7 @@ import (
 //	4  PROBE(nfs_fh3, any bytes) -> nfsstat3, and if that is NFS3_OK, opaque zeros<10240>
 //	5  PATH(nfs_fh3 dir, nfs_fh3 top) -> nfsstat3, and if that is NFS3_OK, string path<4096>
 //	6  DIRS(nfs_fh3, nfs_fh3 dirs<64>) -> nfsstat3, and if that is NFS3_OK, a view of each: see dirviews.go
+//	7  RENEW, as DIRS, for the leases that a mount is using
 //	32 CLONE(nfs_fh3 to, nfs_fh3 from, uint64 offset, uint64 length) -> nfsstat3, and if that is NFS3_OK, uint64 count, post_op_attr
 //
 // CLONE is fs.CloneRange. It gets NFS3ERR_NOTSUPP if the client must copy the bytes itself.
@@ -39,6 +40,7 @@ const (
 	frontendsProbe = 4
 	frontendsPath  = 5
 	frontendsDirs  = 6
+	frontendsRenew = 7
 
 	maxAttrsAtOnce = 256
 	// probeSize is more than a jumbo frame holds.
@@ -56,7 +58,7 @@ func frontendsPayload(procedure uint32, _ xdr.Decoder) int {
 		return probeSize
 	case frontendsPath:
 		return fs.MaxTarget
-	case frontendsDirs:
+	case frontendsDirs, frontendsRenew:
 		return maxDirsAtOnce * maxDirViewSize
 	case frontendsAttrs, frontendsHold:
 		return maxAttrsAtOnce * optionalAttrSize
@@ -81,7 +83,7 @@ func (s *Server) serveFrontends(ctx context.Context, c *rpc.Call) error {
 		p = &cloneRange
 	case frontendsPath:
 		p = &pathBelow
-	case frontendsDirs:
+	case frontendsDirs, frontendsRenew:
 		p = &viewDirs
 	default:
 		return rpc.ErrNoProcedure
@@ -92,7 +94,7 @@ func (s *Server) serveFrontends(ctx context.Context, c *rpc.Call) error {
 	c.Reply.Uint32(uint32(statusOK))
 	started := time.Now()
 	err := r.serve(p)
-	if p == &viewDirs { // Only this one serves a program's call.
+	if p == &viewDirs { // Only this one serves programs.
 		dirsLatency.Observe(time.Since(started).Seconds())
 		r.count(time.Since(started))
 	}

@@ -18,6 +18,7 @@ const (
 	frontendsProbe   = 4
 	frontendsPath    = 5
 	frontendsDirs    = 6
+	frontendsRenew   = 7
 
 	// probeSize is more than a jumbo frame holds.
 	probeSize = 10 << 10
@@ -100,7 +101,16 @@ type DirView struct {
 
 // ViewDirs returns the views of many directories of the export that h is in.
 func (c Client) ViewDirs(ctx context.Context, h Handle, dirs []Handle) ([]DirView, error) {
-	d := c.run(ctx, c.aboutMany(frontendsDirs, h, dirs))
+	return c.viewDirs(ctx, frontendsDirs, h, dirs)
+}
+
+// RenewDirs is ViewDirs for leases that are in use. It is not held back for the sake of other jobs.
+func (c Client) RenewDirs(ctx context.Context, h Handle, dirs []Handle) ([]DirView, error) {
+	return c.viewDirs(ctx, frontendsRenew, h, dirs)
+}
+
+func (c Client) viewDirs(ctx context.Context, procedure uint32, h Handle, dirs []Handle) ([]DirView, error) {
+	d := c.run(ctx, c.aboutMany(procedure, h, dirs))
 	views := make([]DirView, len(dirs))
 	for i := range views {
 		v := &views[i]

@@ -102,7 +102,7 @@ func newLoneDistantScene(t *testing.T) (scene, *network) {
 
 func (n *network) join(near net.Conn, frontend string) {
 	const procNull, procList, procSetAttr, procLookup, procWrite, procCreate, procRemove, procRename, procLink = 0, 1, 2, 3, 7, 8, 12, 14, 15
-	const procSetLock, procDirs = 5, 6
+	const procSetLock, procDirs, procRenew = 5, 6, 7
 	defer near.Close()
 	far, err := net.Dial("tcp", frontend)
 	if err != nil {
@@ -117,7 +117,7 @@ func (n *network) join(near net.Conn, frontend string) {
 		defer far.Close()
 		n.carry(far, near, func(call []byte) []byte {
 			program, procedure := word(call[12:]), word(call[20:])
-			isView := program == nfsclient.ProgramFrontends && procedure == procDirs
+			isView := program == nfsclient.ProgramFrontends && (procedure == procDirs || procedure == procRenew)
 			if isView || (program == nfsclient.ProgramNFS && procedure != procNull) {
 				n.calls.Add(1)
 			}

@@ -44,5 +44,6 @@ func (n *Inode) BreaksMountLease(next *Inode) bool {
 	sameTimes := n.Atime == next.Atime && n.Mtime == next.Mtime && n.Ctime == next.Ctime
 	sameTerm := n.BusyUntil == next.BusyUntil || state == LeasedBusy
 	isSame := samePlace && sameRights && sameTimes && sameTerm && n.Links == next.Links && n.Flags&shown == next.Flags&shown
-	return state != Unleased && !isSame
+	losesMark := next.MountLease == 0
+	return state != Unleased && (losesMark || !isSame)
 }
