@@ -3,11 +3,18 @@ package mount
 import (
 	"fmt"
 	"os"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"shoal/internal/local"
+	"shoal/internal/local/localtest"
+	"shoal/internal/mount/mounttest"
+	"shoal/test/testtier"
 )
 
 // callsOf counts the calls that work makes through the network.
@@ -97,4 +104,39 @@ func TestNoFileIsFoundByALeaseThatHasOutlastedAPause(t *testing.T) {
 	s.write(s.there+"/dir/file", []byte("new"))
 	network.clockAhead.Store(int64(time.Second))
 	s.wantContent(s.here+"/dir/file", []byte("new"))
+}
+
+// Each generation is a new directory under the same name, and has its number as its mtime.
+func TestNoMountSeesADirectoryGoBackWhileFrontendsFail(t *testing.T) {
+	testtier.Long(t)
+	mounttest.Require(t)
+	t.Parallel()
+	binary := localtest.Binary(t)
+	s := scene{T: t, binary: binary, path: "/", Cluster: localtest.Start(t, local.Options{Binary: binary})}
+	mounts := []string{mounttest.Start(t, binary, s.source()).Dir, mounttest.Start(t, binary, s.source()).Dir}
+	top := mounts[0]
+	var newest atomic.Int64 // that has been acked, or seen by anybody
+	s.repeatInBackground(len(mounts), func(reader int) {
+		known := newest.Load()
+		info, err := os.Stat(mounts[reader] + "/current")
+		if err == nil && info.ModTime().Unix() >= known {
+			newest.CompareAndSwap(known, info.ModTime().Unix())
+		} else if known > 0 {
+			t.Errorf("after generation %d, a stat gives %+v and %v", known, info, err)
+		}
+	})
+	for generation := int64(1); generation <= 6; generation++ {
+		s.mkdirs(top, "/next")
+		s.check(os.Chtimes(top+"/next", time.Time{}, time.Unix(generation, 0)))
+		time.Sleep(600 * time.Millisecond) // for the leases to come back
+		var fault sync.WaitGroup
+		fault.Go(func() {
+			time.Sleep(10 * time.Millisecond) // into the revocation
+			s.Frontends[int(generation)%len(s.Frontends)].Kill()
+		})
+		s.check(unix.Rename(top+"/next", top+"/current"))
+		newest.Store(generation)
+		fault.Wait()
+		s.check(s.Frontends[int(generation)%len(s.Frontends)].Start(t.Context()))
+	}
 }
