@@ -43,6 +43,16 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "shoal status reports {{ $labels.code }}."}
+      - alert: ShoalEnclosureSlow
+        expr: max by (enclosure) (max_over_time(shoal_cluster_avoided_enclosure[10m]))
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.enclosure }} keeps being far slower than the others, and is avoided."}
+      - alert: ShoalFrontendSlow
+        expr: max_over_time(shoal_cluster_starved[10m]) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} hardly gets to run. Is its machine short of CPU or memory?"}
       - alert: ShoalFrontendDown
         expr: up{job="shoal"} == 0 or shoal_frontend_serving == 0
         for: 10m

@@ -76,6 +76,7 @@ func assess(e evidence) Status {
 	a.judgePages()
 	a.judgeHardware(protected)
 	a.judgeFrontends()
+	a.judgeSlowness()
 	a.judgeDelays()
 	a.judgeAddresses()
 	a.judgeHosts()
@@ -409,6 +410,23 @@ func (a *assessment) filling(id cluster.DriveID) bool {
 	return slices.ContainsFunc(a.Map.Groups, func(g cluster.Group) bool {
 		return slices.ContainsFunc(g.Members, func(x cluster.Member) bool { return x.Drive == id && x.State != cluster.Full })
 	})
+}
+
+// judgeSlowness names the nodes that answer, but far more slowly than they should.
+func (a *assessment) judgeSlowness() {
+	var enclosures, frontends []string
+	for _, e := range a.Map.Avoided() {
+		if a.Inspection.Enclosures[e].Err == nil {
+			enclosures = append(enclosures, e.Name())
+		}
+	}
+	for _, p := range a.Peers {
+		if p.Starved {
+			frontends = append(frontends, p.Name)
+		}
+	}
+	a.reportAll(EnclosureSlow, Degraded, "far slower than the others, and avoided: %s", enclosures)
+	a.reportAll(FrontendSlow, Notice, "stopped for most of the time: %s", frontends)
 }
 
 func (a *assessment) judgeFrontends() {

@@ -28,6 +28,7 @@ const (
 	DataUnavailable     Code = "DATA_UNAVAILABLE"
 	NoFrontend          Code = "NO_FRONTEND"
 	EnclosureDown       Code = "ENCLOSURE_DOWN"
+	EnclosureSlow       Code = "ENCLOSURE_SLOW"
 	ServerDown          Code = "SERVER_DOWN"
 	ServerMissing       Code = "SERVER_MISSING"
 	ServersDisagree     Code = "SERVERS_DISAGREE"
@@ -45,6 +46,7 @@ const (
 	SpaceLow            Code = "SPACE_LOW"
 	BufferFull          Code = "BUFFER_FULL"
 	FrontendDown        Code = "FRONTEND_DOWN"
+	FrontendSlow        Code = "FRONTEND_SLOW"
 	AddressVacant       Code = "ADDRESS_VACANT"
 	DriveRotted         Code = "DRIVE_ROTTED"
 	DriveDraining       Code = "DRIVE_DRAINING"
@@ -64,6 +66,7 @@ var nextSteps = map[Code]string{
 	DataUnavailable:     "Bring back the missing enclosures or drives. Do not wipe them.",
 	NoFrontend:          "Start a front-end. If one runs, its /healthz says why it does not serve.",
 	EnclosureDown:       "Start it and its servers. If it is gone for good, 'shoal drain' removes it.",
+	EnclosureSlow:       "Check its machine's load, its links and its drives. It is used again once it is as quick as the others.",
 	ServerDown:          "Start the server, or mend the network to it.",
 	ServerMissing:       "Start a second server, and name both with 'shoal readdress'.",
 	ServersDisagree:     "Stop the server that leads to the wrong machine, then mend its address or its --socket.",
@@ -81,6 +84,7 @@ var nextSteps = map[Code]string{
 	SpaceLow:            "Delete something, or add an enclosure with 'shoal grow'.",
 	BufferFull:          "Nothing, unless it lasts: small writes are slower until it has been flushed.",
 	FrontendDown:        "Read its log. The others carry on, and evict it if it stays silent.",
+	FrontendSlow:        "Check its machine's load, memory and limits. It leaves its clients to the others, if enough of those are well.",
 	AddressVacant:       "Start a front-end with --floating-interface; if one runs, read its log.",
 	DriveRotted:         "The front-ends verify and mend all of it. If it rots again, retire it with 'shoal drain'.",
 	DriveDraining:       "'shoal drain' follows it to the end; with --cancel it keeps the drive.",

@@ -47,7 +47,8 @@ type Watchdog struct {
 	// stops has each stop that is longer than all later ones, the earliest first.
 	stops atomic.Pointer[[]stop]
 	// recent has the latest stops and cuts from clients, in the order of their ends.
-	recent atomic.Pointer[[]stop]
+	recent   atomic.Pointer[[]stop]
+	stutters stutterLog // under mu
 	// lastPause is the latest time in which the machine's clock may have stood still, or nil.
 	lastPause atomic.Pointer[stop]
 	// pausedSince is what FollowPauses was last given, or nil.
@@ -94,6 +95,7 @@ func (w *Watchdog) noteLife() {
 		longer := slices.DeleteFunc(slices.Clone(*w.stops.Load()), func(s stop) bool { return s.length <= length })
 		w.stops.Store(new(append(longer, stop{now, length})))
 		w.addRecent(stop{now, length})
+		w.stutters.add(stop{now, length})
 	}
 	if length >= longHoldUp {
 		stopsTotal.Inc()

@@ -79,6 +79,10 @@ const BusyFiles Feature = "busy-files"
 // That saves most small writes a swap. knownFeatures says when it is off. See journal/design/span-references.md.
 const SpanReferences Feature = "span-references"
 
+// SlowEnclosures lets the map avoid an enclosure that is far slower than the others: see slow.go.
+// knownFeatures says when it is off. See journal/design/slow-enclosures.md, which has what it gains.
+const SlowEnclosures Feature = "slow-enclosures"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -115,6 +119,7 @@ var knownFeatures = []Feature{
 	FenceLists,
 	BusyFiles,
 	SpanReferences,
+	SlowEnclosures,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

@@ -80,6 +80,7 @@ type Enclosure struct {
 	// FormerServers are the last addresses that it has had since, which may still be among somebody's
 	// seeds. They need no Feature: a build that drops them only has those seeds taken for strangers.
 	FormerServers []string `json:",omitempty"`
+	Avoidance
 }
 
 // A Drive is the map's view of one device.

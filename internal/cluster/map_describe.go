@@ -13,6 +13,11 @@ func Describe(from, to *Map) (lines []string) {
 		if is := to.Enclosures[id].Servers; len(is) > 0 && !slices.Equal(is, was.Servers) {
 			say("%s is reached at %s, and no longer at %s", EnclosureID(id).Name(), linkKey(is), linkKey(was.Servers))
 		}
+		if is := to.Enclosures[id]; is.Avoided && !was.Avoided {
+			say("%s is far slower than the others, and is avoided", EnclosureID(id).Name())
+		} else if was.Avoided && !is.Avoided {
+			say("%s is no longer avoided", EnclosureID(id).Name())
+		}
 	}
 	for id, is := range to.Drives {
 		name := to.DriveName(DriveID(id))

@@ -192,10 +192,10 @@ func (d *draft) finish() *Map {
 		return a.Config == b.Config && a.Dated == b.Dated && a.Lost == b.Lost && slices.Equal(a.Destroyed, b.Destroyed) &&
 			slices.Equal(a.Members, b.Members) && slices.Equal(a.Absent, b.Absent) && slices.EqualFunc(a.Sole, b.Sole, slices.Equal)
 	}
-	sameServers := func(a, b Enclosure) bool { return slices.Equal(a.Servers, b.Servers) }
+	sameEnclosure := func(a, b Enclosure) bool { return slices.Equal(a.Servers, b.Servers) && a.Avoided == b.Avoided }
 	if slices.Equal(d.Drives, d.base.Drives) && slices.Equal(d.Sessions, d.base.Sessions) &&
 		d.LinksCounted == d.base.LinksCounted &&
-		slices.Equal(d.Features, d.base.Features) && slices.EqualFunc(d.Enclosures, d.base.Enclosures, sameServers) &&
+		slices.Equal(d.Features, d.base.Features) && slices.EqualFunc(d.Enclosures, d.base.Enclosures, sameEnclosure) &&
 		slices.Equal(d.Witnesses, d.base.Witnesses) && slices.EqualFunc(d.Groups, d.base.Groups, sameGroup) {
 		return nil
 	}
@@ -224,6 +224,9 @@ func (d *draft) reconfigure(id GroupID) {
 func (d *draft) observeDrives() {
 	for id := range d.base.Drives {
 		d.Drives[id] = d.seen.revise(d.base, DriveID(id))
+		if d.Drives[id].Started != d.base.Drives[id].Started {
+			d.stopAvoiding(d.Drives[id].Enclosure)
+		}
 	}
 	for id := range d.Groups {
 		d.observeMembers(GroupID(id))

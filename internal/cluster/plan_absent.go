@@ -14,7 +14,7 @@ import (
 // Every acked write is on three drives, each of which is a member or an absentee.
 // These rules keep it so, and make sure that a reader meets one that has it.
 //
-//  1. A member that is replaced becomes an absentee, whether it was silent, lost or short
+//  1. A member that is replaced becomes an absentee, whether it was silent, lost, slow or short
 //     of room. Its slab is kept until three members are Full.
 //  2. An absentee whose drive answers is taken back, beside its successor. It catches up on what
 //     is recent, and the rebuild then drops the members that are not needed.
@@ -123,7 +123,7 @@ func including[T comparable](set []T, element T) []T {
 // replaceFailed applies the rules above.
 func (d *draft) replaceFailed(id GroupID) {
 	g := &d.Groups[id]
-	if d.Usable(*g) && g.Whole() {
+	if d.Usable(*g) && g.Whole() && !slices.ContainsFunc(g.Members, d.isAvoided) {
 		return
 	}
 	before, absent := slices.Clone(g.Members), slices.Clone(g.Absent)
@@ -131,7 +131,7 @@ func (d *draft) replaceFailed(id GroupID) {
 	d.insist(g)
 	if !g.Lost {
 		d.releaseFailed(g)
-		d.releaseCramped(id)
+		d.releaseHindering(id)
 		d.recruit(id)
 	}
 	if slices.Equal(g.Members, before) {
@@ -205,6 +205,9 @@ func (d *draft) takeBack(g *Group, chosen func(Absentee) bool) {
 
 // isWanted names the exceptions to rule 2, which would keep a rebuild from ever ending.
 func (d *draft) isWanted(g Group, a Absentee) bool {
+	if d.Avoids(a.Drive) {
+		return false
+	}
 	// Each return begins the rebuild again, and a failing drive can hang every hour.
 	keepsFailing := a.Recalled && a.RecentFrom == 0
 	if keepsFailing && d.countFull(g) >= Copies-1 {
@@ -220,6 +223,8 @@ func (d *draft) isWanted(g Group, a Absentee) bool {
 
 // isCramped reports whether a member lacks pages, and has no room for them.
 func (d *draft) isCramped(x Member) bool { return x.isCatchingUp() && !d.hasRoom(x.Drive) }
+
+func (m *Map) isAvoided(x Member) bool { return m.Avoids(x.Drive) }
 
 func (x Member) isCatchingUp() bool { return x.State == Wiped || x.Recalled }
 
@@ -243,15 +248,16 @@ func (d *draft) releaseFailed(g *Group) {
 	}
 }
 
-// releaseCramped lets go the members that cannot be filled, if the group can do without
-// them or another drive has room. They hold up the writes of each page that they lack.
-func (d *draft) releaseCramped(id GroupID) {
+// releaseHindering lets go the members that are slow or cannot be filled, if the group can
+// do without them or another drive is fit. The latter hold up the writes of each page that they lack.
+func (d *draft) releaseHindering(id GroupID) {
 	g := &d.Groups[id]
-	if !d.hasAnswering(*g, Full) {
+	canStandIn := func(x Member) bool { return x.State == Full && d.answers(x.Drive) && !d.isAvoided(x) }
+	if !slices.ContainsFunc(g.Members, canStandIn) {
 		return
 	}
 	for _, x := range slices.Backward(slices.SortedStableFunc(slices.Values(g.Members), d.compareWorth)) {
-		if !d.isCramped(x) {
+		if !d.isCramped(x) && !d.isAvoided(x) {
 			continue
 		}
 		staying := d.chooseStaying(without(g.Members, x))
@@ -259,7 +265,7 @@ func (d *draft) releaseCramped(id GroupID) {
 			d.release(g, x)
 			continue
 		}
-		_, canMove := d.pick(id, staying, func(t DriveID) bool { return d.canJoin(*g, t) && d.hasRoom(t) })
+		_, canMove := d.pick(id, staying, func(t DriveID) bool { return d.canJoin(*g, t) && d.isFit(t) })
 		if canMove && d.hasPlace(*g) {
 			d.release(g, x)
 			d.recruit(id)

@@ -130,11 +130,16 @@ func (d *draft) pick(group GroupID, beside []Member, eligible func(DriveID) bool
 // pickSuccessor is pick for a group that lacks a member. A drive whose host is full is the
 // last resort: its ballast may be enough, and the group takes no writes without it.
 func (d *draft) pickSuccessor(group GroupID, beside []Member, eligible func(DriveID) bool) (DriveID, bool) {
-	if id, ok := d.pick(group, beside, func(id DriveID) bool { return eligible(id) && d.hasRoom(id) }); ok {
-		return id, true
+	for _, isGoodEnough := range []func(DriveID) bool{d.isFit, d.hasRoom} {
+		if id, ok := d.pick(group, beside, func(id DriveID) bool { return eligible(id) && isGoodEnough(id) }); ok {
+			return id, true
+		}
 	}
 	return d.pick(group, beside, eligible)
 }
+
+// isFit reports whether a drive has room, and is not avoided.
+func (d *draft) isFit(id DriveID) bool { return d.hasRoom(id) && !d.Avoids(id) }
 
 // minRoom is what a drive's host must have left for the drive to be given more metadata.
 const minRoom = 4 << 20
@@ -184,7 +189,7 @@ func (d *draft) startMoves() (started bool) {
 	}
 	settled := func(id DriveID) bool {
 		since := d.Drives[id].Since
-		return d.answers(id) && d.hasRoom(id) && (since.IsZero() || d.seen.now.Sub(since) >= settleTime)
+		return d.answers(id) && d.isFit(id) && (since.IsZero() || d.seen.now.Sub(since) >= settleTime)
 	}
 	lightest := SlabsPerDrive
 	for id, drive := range d.Drives {

@@ -19,13 +19,14 @@ const (
 
 // A beat is a session's sign of life, in its slot on each witness. Little-endian:
 //
-//	0     4         5         6         8         12      16     24            56           120       124    324     440
-//	| crc | version | serving | lengths | session | count | time | unreachable | dead paths | edition | note | space |
+//	0     4         5         6         8         12      16     24            56           120       121        122       123       124    324     440
+//	| crc | version | serving | lengths | session | count | time | unreachable | dead paths | edition | suspects | suspect | starved | note | space |
 type beat struct {
 	tick
 	time    time.Time
 	serving bool
 	reach
+	slowness
 	note, spaceNote []byte
 }
 
@@ -54,6 +55,12 @@ func (t tick) encode() []byte {
 func decodeTick(data []byte, session SessionID) (tick, bool) {
 	t := tick{session, le.Uint32(data), data[4]}
 	return t, bytes.Equal(data[:tickSize], t.encode())
+}
+
+// slowness is what a session finds slow. Earlier builds leave it zero.
+type slowness struct {
+	suspected suspicion
+	isStarved bool // the session itself
 }
 
 // reach is what a session's probes say about the network.
@@ -91,6 +98,9 @@ func (b beat) encode() []byte {
 	copy(data[56:], b.deadPaths[0][:])
 	copy(data[88:], b.deadPaths[1][:])
 	data[120] = b.edition
+	data[121] = byte(bit(b.suspected.isHeld))
+	data[122] = byte(b.suspected.enclosure)
+	data[123] = byte(bit(b.isStarved))
 	copy(data[noteOffset:], b.note)
 	copy(data[spaceNoteOffset:], b.spaceNote)
 	le.PutUint32(data, checksum(data[4:]))
@@ -106,6 +116,7 @@ func decodeBeat(data []byte) (beat, bool) {
 		time:      time.Unix(0, int64(le.Uint64(data[16:]))),
 		serving:   data[5] == 1,
 		reach:     reach{enclosureSet(data[24:]), [2]enclosureSet{enclosureSet(data[56:]), enclosureSet(data[88:])}},
+		slowness:  slowness{suspicion{EnclosureID(data[122]), data[121] == 1}, data[123] == 1},
 		note:      bytes.Clone(data[noteOffset:][:data[6]]),
 		spaceNote: bytes.Clone(data[spaceNoteOffset:][:data[7]]),
 	}, true

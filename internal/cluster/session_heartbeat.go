@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,7 @@ var errOutOfTouch = errors.New("this front-end's heartbeats do not reach a quoru
 
 // heart is the state of a session's heartbeats. Its times are uptimes.
 type heart struct {
+	slowness
 	last       beat
 	hasNews    bool // in the space note, since the last beat
 	note       []byte
@@ -52,6 +54,7 @@ type standing struct {
 	touched  time.Duration
 	minority error // it cannot reach an enclosure that others can
 	clock    error
+	starved  error
 	serving  []SessionID
 }
 
@@ -97,9 +100,9 @@ func (s *Session) compose() beat {
 	b := beat{
 		tick: tick{s.self.ID, last.count + 1, last.edition},
 		time: s.clock.estimate(), serving: s.Serving() == nil, reach: s.reach(s.Map()),
-		note: s.heart.note, spaceNote: s.heart.spaceNote,
+		note: s.heart.note, spaceNote: s.heart.spaceNote, slowness: s.heart.slowness,
 	}
-	if s.heart.hasNews || b.serving != last.serving || b.reach != last.reach {
+	if s.heart.hasNews || b.serving != last.serving || b.reach != last.reach || b.slowness != last.slowness {
 		b.edition++
 	}
 	s.heart.last = b
@@ -187,12 +190,14 @@ func (p port) writeIfWitness(patches []fabric.Patch) error {
 }
 
 // readers returns the witnesses whose turn it is to be read, passing over those
-// that are known not to answer.
+// that are known to be slow, or not to answer.
 func (s *Session) readers(m *Map, b beat) []DriveID {
 	turn := (int(b.count)*readersPerRound + int(b.session)) % witnessCount
 	ids := slices.Concat(m.Witnesses[turn:], m.Witnesses[:turn])
 	down := func(id DriveID) int {
-		return bit(m.Drives[id].State != Up || b.unreachable.has(m.Drives[id].Enclosure))
+		e := m.Drives[id].Enclosure
+		isSlow := m.Avoids(id) || b.suspected == suspicion{e, true}
+		return 2*bit(m.Drives[id].State != Up || b.unreachable.has(e)) + bit(isSlow)
 	}
 	slices.SortStableFunc(ids, func(x, y DriveID) int { return down(x) - down(y) })
 	return ids[:readersPerRound]
@@ -200,6 +205,9 @@ func (s *Session) readers(m *Map, b beat) []DriveID {
 
 // hear takes in a beat, and checks any news in it. The caller holds s.mu.
 func (s *Session) hear(b beat) {
+	if b.suspected.isHeld {
+		s.suspectHeard.raise()
+	}
 	routes := s.current.Load().routes
 	for _, e := range s.roster.hear(b).list() {
 		s.heart.hurryUntil = s.clock.uptime() + hurryFor
@@ -221,6 +229,9 @@ func (s *Session) takeStock() {
 				break
 			}
 		}
+	}
+	if s.heart.isStarved && s.roster.canRelieve(s.self.ID) {
+		next.starved = ErrStarved
 	}
 	s.standing.Store(next)
 	// The session's time never goes back, so it would wait for as long as the step. A new one has a new clock.
@@ -247,14 +258,15 @@ func (s *Session) Serving() error {
 	if err := s.isolated(); err != nil {
 		return err
 	}
-	return s.standing.Load().clock
+	standing := s.standing.Load()
+	return cmp.Or(standing.clock, standing.starved)
 }
 
 // Stalled reports whether all that keeps the session from serving is that the
 // witnesses, which it can reach, are slow to store its heartbeats. They are then
 // as slow for every other front-end.
 func (s *Session) Stalled() bool {
-	if standing := s.standing.Load(); s.isolated() != errOutOfTouch || standing.minority != nil || standing.clock != nil {
+	if standing := s.standing.Load(); s.isolated() != errOutOfTouch || cmp.Or(standing.minority, standing.clock, standing.starved) != nil {
 		return false
 	}
 	s.mu.Lock()

@@ -37,6 +37,13 @@ func (l *links) to(servers []string) fabric.Link {
 	return l.open[key]
 }
 
+// forget has the next use of an enclosure dial it anew. The caller must close the old link.
+func (l *links) forget(servers []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.open, linkKey(servers))
+}
+
 // keepOnly closes the links to all but the given enclosures.
 func (l *links) keepOnly(enclosures []Enclosure) {
 	var keys []string
@@ -71,7 +78,7 @@ func (deadLink) Probe() (fabric.Report, error) { return fabric.Report{}, fabric.
 func (deadLink) Close()                        {}
 
 func (deadLink) Start(op *fabric.Op, done *sync.WaitGroup) {
-	op.Err = fabric.ErrUnreachable
+	op.End(fabric.ErrUnreachable)
 	done.Done()
 }
 

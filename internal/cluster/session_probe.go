@@ -106,9 +106,10 @@ func (s *Session) probeInterval(m *Map, e EnclosureID) time.Duration {
 	return min(max(probeShare*time.Duration(len(m.Sessions)), minProbeInterval), longest)
 }
 
-// survey probes every enclosure now, and returns the reports of those that answer.
-func (s *Session) survey(ctx context.Context, m *Map) map[EnclosureID]fabric.Report {
-	reports, _ := gather(ctx, enclosureIDs(m.Enclosures), s.probe, nil)
+// survey probes every enclosure now, but for the unawaited, and returns the reports of those that answer.
+func (s *Session) survey(ctx context.Context, m *Map, unawaited ...EnclosureID) map[EnclosureID]fabric.Report {
+	asked := slices.DeleteFunc(enclosureIDs(m.Enclosures), func(e EnclosureID) bool { return slices.Contains(unawaited, e) })
+	reports, _ := gather(ctx, asked, s.probe, nil)
 	return reports
 }
 
@@ -129,7 +130,11 @@ func (s *Session) Efforts(ctx context.Context, enclosures ...EnclosureID) map[Dr
 // probe asks an enclosure about itself, and wakes the workers if there is news.
 func (s *Session) probe(e EnclosureID) (fabric.Report, error) {
 	asked := s.clock.uptime()
-	report, err := s.current.Load().routes[e].link.Probe()
+	route := s.current.Load().routes[e]
+	report, err := route.link.Probe()
+	if err != nil && s.current.Load().routes[e].redials != route.redials {
+		return s.probe(e) // The session has closed that link itself.
+	}
 	answered := s.clock.uptime()
 	if err == nil {
 		s.sampleClock(e, report.Clock, asked, answered)

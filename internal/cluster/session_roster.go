@@ -19,6 +19,7 @@ const (
 type Peer struct {
 	SessionInfo
 	Serving bool
+	Starved bool // it hardly gets to run
 	// Active says that it takes a share of the upkeep: it serves, and is not silent.
 	Active          bool
 	Note, SpaceNote []byte // not to be changed
@@ -53,6 +54,7 @@ func (e entry) serving() bool { return e.beating() && e.last.serving }
 func (e entry) peer() Peer {
 	p := Peer{SessionInfo: e.SessionInfo, Serving: e.last.serving, Note: e.last.note, Unreachable: e.last.unreachable.list(), Silent: e.silent}
 	p.Active = e.serving() && !e.Tool
+	p.Starved = e.last.isStarved
 	p.SpaceNote = e.last.spaceNote
 	for server, dead := range e.last.deadPaths {
 		for _, enclosure := range dead.list() {

@@ -113,8 +113,8 @@ func (s *Session) observe(m *Map) observations {
 }
 
 // observeAfresh is observe with new reports, as a plan needs.
-func (s *Session) observeAfresh(ctx context.Context, m *Map) observations {
-	reports := s.survey(ctx, m)
+func (s *Session) observeAfresh(ctx context.Context, m *Map, unawaited ...EnclosureID) observations {
+	reports := s.survey(ctx, m, unawaited...)
 	o := s.observe(m)
 	o.reports = reports
 	return o
@@ -176,7 +176,7 @@ func (s *Session) reconcileBriefly(ctx context.Context) error {
 // Reconcile makes the changes to the map that are due now. Front-ends do so by
 // themselves; an observer needs it only when none is running.
 func (s *Session) Reconcile(ctx context.Context) error {
-	_, err := s.rearrange(ctx, func(base *Map, o observations) (*Map, error) { return plan(base, o), nil })
+	_, err := s.rearrange(ctx, func(base *Map, o observations) (*Map, error) { return plan(base, o), nil }, s.slowEnclosures()...)
 	return err
 }
 
@@ -184,14 +184,20 @@ func (s *Session) Reconcile(ctx context.Context) error {
 var errWipe = errors.New("wipe a slab")
 
 // rearrange changes the map by a policy that looks at the hardware, and may assign slabs.
-func (s *Session) rearrange(ctx context.Context, policy func(*Map, observations) (*Map, error)) (*Map, error) {
+// It waits for the reports of the slow enclosures only if the policy does not get far without them.
+func (s *Session) rearrange(ctx context.Context, policy func(*Map, observations) (*Map, error), slow ...EnclosureID) (*Map, error) {
 	var noSpace []DriveID // one full disk must not hold up every change
 	for attempt := 0; ; attempt++ {
 		var from, proposed *Map
 		m, err := s.change(ctx, func(base *Map) (*Map, error) {
-			o := s.observeAfresh(ctx, base)
+			o := s.observeAfresh(ctx, base, slow...)
 			o.noSpace = noSpace
 			next, err := policy(base, o)
+			if len(slow) > 0 && (next == nil || next.CopyTolerance() < 0) {
+				o = s.observeAfresh(ctx, base)
+				o.noSpace = noSpace
+				next, err = policy(base, o)
+			}
 			if err == nil && next != nil && s.newWitnessRefuses(ctx, base, next, o) {
 				o.mapWasRefused = true
 				next, err = policy(base, o)

@@ -64,3 +64,12 @@ func (s signal) wait(ctx context.Context, d time.Duration) error {
 	}
 	return context.Cause(ctx)
 }
+
+// await is wait with no limit.
+func (s signal) await(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+	case <-s:
+	}
+	return context.Cause(ctx)
+}

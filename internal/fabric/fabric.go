@@ -21,6 +21,7 @@ import (
 	"bytes"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -147,11 +148,16 @@ type Op struct {
 	Resent bool
 	// Ended is when an Op in the Bulk space got its outcome.
 	Ended time.Time
+	// HasEnded, if not nil, is set when the Op gets its outcome. It is for those who watch the Op, and do not wait for it.
+	HasEnded *atomic.Bool
 }
 
 // End gives op its outcome. It is for implementations of Link.
 func (op *Op) End(err error) {
 	op.Err = err
+	if op.HasEnded != nil {
+		op.HasEnded.Store(true)
+	}
 	if op.Space == Bulk {
 		op.Ended = time.Now()
 	}

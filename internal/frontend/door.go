@@ -3,6 +3,7 @@ package frontend
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +17,8 @@ type door struct {
 	listener net.Listener
 	accepted chan net.Conn
 	greet    func(net.Conn) // if not nil, is shown each connection first
+	// isImpatient says that no session will ask soon, so that no connection is held for one.
+	isImpatient atomic.Bool
 }
 
 func newDoor(l net.Listener) *door {
@@ -50,6 +53,9 @@ func (d *door) handOver(ctx context.Context, conn net.Conn, patience time.Durati
 	case d.accepted <- conn:
 		return true
 	default:
+	}
+	if d.isImpatient.Load() {
+		return false
 	}
 	select {
 	case d.accepted <- conn:

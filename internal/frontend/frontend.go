@@ -47,6 +47,8 @@ const (
 	// dropping its clients costs them more than that.
 	fitnessInterval = 200 * time.Millisecond
 	unfitChecks     = 3
+	// starvedFor is how long a front-end must run well before it takes clients again.
+	starvedFor = 5 * time.Second
 	// cutInterval is how often the watchdog hears whether an enclosure is out of reach.
 	cutInterval = 50 * time.Millisecond
 )
@@ -217,7 +219,7 @@ func (f *frontend) session(ctx context.Context) error {
 			return err
 		}
 		f.Logger.Warn("out of service; clients are turned away", "reason", err)
-		if err := awaitFitness(ctx, stack.Session, true); err != nil {
+		if err := f.awaitFitness(ctx, stack.Session, true); err != nil {
 			return err
 		}
 	}
@@ -262,7 +264,7 @@ func (f *frontend) serve(ctx context.Context, stack *Stack) error {
 		}
 	})
 
-	if err := awaitFitness(ctx, stack.Session, false); ctx.Err() == nil {
+	if err := f.awaitFitness(ctx, stack.Session, false); ctx.Err() == nil {
 		return cmp.Or(err, stack.Session.Serving())
 	}
 	f.console.OutOfService(errDraining)
@@ -280,7 +282,7 @@ func (f *frontend) serve(ctx context.Context, stack *Stack) error {
 // awaitFitness waits until a session is fit to serve, or has been unfit for
 // unfitChecks in a row. It fails if the session or ctx ends. Slow drives do not
 // make it unfit: its clients would start their transfers again, and fare no better.
-func awaitFitness(ctx context.Context, s *cluster.Session, fit bool) error {
+func (f *frontend) awaitFitness(ctx context.Context, s *cluster.Session, fit bool) error {
 	ticks := time.NewTicker(fitnessInterval)
 	defer ticks.Stop()
 	for unfit := 0; ; {
@@ -291,6 +293,9 @@ func awaitFitness(ctx context.Context, s *cluster.Session, fit bool) error {
 			return context.Cause(s.Context())
 		case <-ticks.C:
 		}
+		if f.isRelieved(s) && !fit {
+			return nil // Each further check would wait for another of its stops.
+		}
 		if unfit++; s.Serving() == nil || !fit && s.Stalled() {
 			unfit = 0
 		}
@@ -298,6 +303,15 @@ func awaitFitness(ctx context.Context, s *cluster.Session, fit bool) error {
 			return nil
 		}
 	}
+}
+
+// isRelieved reports whether the front-end leaves its clients to others, because it hardly gets to run.
+func (f *frontend) isRelieved(s *cluster.Session) bool {
+	s.SetStarved(time.Since(f.Watchdog.LastStutter()) < starvedFor)
+	isRelieved := errors.Is(s.Serving(), cluster.ErrStarved)
+	f.s3Door.isImpatient.Store(isRelieved)
+	f.nfsDoor.isImpatient.Store(isRelieved)
+	return isRelieved
 }
 
 func (f *frontend) newNFSServer(s *Stack) *nfs.Server {

@@ -62,6 +62,7 @@ func (l slowDrives) in(seg *segment) (strips stripSet) {
 type lagWatch struct {
 	session *cluster.Session
 	current atomic.Pointer[slowDrives]
+	merged  atomic.Pointer[mergedDrives]
 	// overdue counts the reads of slow drives that were given up and are still out.
 	overdue atomic.Int32
 
@@ -87,7 +88,50 @@ func newLagWatch(session *cluster.Session) *lagWatch {
 	return w
 }
 
-func (w *lagWatch) slowDrives() slowDrives { return *w.current.Load() }
+// slowDrives returns those that the session has found itself, and those that the map avoids.
+func (w *lagWatch) slowDrives() slowDrives {
+	m, found := w.session.Map(), w.current.Load()
+	if last := w.merged.Load(); last != nil && last.m == m && last.found == found {
+		return last.all
+	}
+	all := make(slowDrives)
+	maps.Copy(all, *found)
+	for _, e := range m.Avoided() {
+		for _, d := range m.DrivesOf(e) {
+			all[d] = true
+		}
+	}
+	w.merged.Store(&mergedDrives{m, found, all})
+	return all
+}
+
+// mergedDrives are an answer of slowDrives, and what it was made from.
+type mergedDrives struct {
+	m     *cluster.Map
+	found *slowDrives
+	all   slowDrives
+}
+
+// steerOnNewMaps steers round an enclosure as soon as the map avoids it, until ctx ends.
+func (s *Store) steerOnNewMaps(ctx context.Context) {
+	for {
+		m := s.session.Map()
+		s.steerAll()
+		select {
+		case <-s.session.Superseded(m):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Store) steerAll() {
+	if slow := s.lag.slowDrives(); len(slow) > 0 {
+		for _, a := range s.appenders() {
+			a.steer(slow)
+		}
+	}
+}
 
 // watchLag runs until ctx ends.
 func (s *Store) watchLag(ctx context.Context) {
@@ -98,11 +142,8 @@ func (s *Store) watchLag(ctx context.Context) {
 		} else {
 			w.avoid(w.judge(w.sample(ctx)))
 		}
-		if slow := w.publish(); len(slow) > 0 {
-			for _, a := range s.appenders() {
-				a.steer(slow)
-			}
-		}
+		w.publish()
+		s.steerAll()
 	}
 }
 
@@ -222,9 +263,9 @@ func (w *lagWatch) avoid(drives []cluster.DriveID) {
 }
 
 // publish brings the slow drives up to date, and forgets drives that have behaved.
-func (w *lagWatch) publish() slowDrives {
+func (w *lagWatch) publish() {
 	if len(w.avoidances) == 0 {
-		return nil
+		return
 	}
 	slow, now := make(slowDrives), time.Now()
 	maps.DeleteFunc(w.avoidances, func(_ cluster.DriveID, a avoidance) bool { return now.Sub(a.until) > maxAvoidance })
@@ -235,5 +276,4 @@ func (w *lagWatch) publish() slowDrives {
 	}
 	w.current.Store(&slow)
 	laggingDrives.Set(float64(len(slow)))
-	return slow
 }

@@ -96,10 +96,20 @@ func (s *Store) read(ctx context.Context, ref Ref, into []byte) error {
 
 // avoidable returns the strips of seg that lag, if parity can stand in for them.
 func (s *Store) avoidable(seg *segment) stripSet {
-	if slow := s.lag.slowDrives().in(seg); slow.count() <= parityStrips {
-		return slow
+	slow := s.lag.slowDrives().in(seg)
+	if slow == 0 {
+		return 0
 	}
-	return 0
+	m, missing := s.session.Map(), slow
+	for i, st := range seg.strips {
+		if int(st.drive) < len(m.Drives) && !up(m, st.drive) {
+			missing |= 1 << i
+		}
+	}
+	if missing.count() > parityStrips {
+		return 0
+	}
+	return slow
 }
 
 // relearn replaces the hint for a segment.

@@ -175,6 +175,7 @@ func Open(session *cluster.Session, db *txn.DB) *Store {
 		go a.supply(session.Context())
 	}
 	go s.watchLag(session.Context())
+	go s.steerOnNewMaps(session.Context())
 	if session.IsFrontend() {
 		go s.keepReporting(session.Context())
 	}

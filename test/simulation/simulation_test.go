@@ -120,6 +120,9 @@ func simulate(t *testing.T, seed uint64) {
 		Seed: seed, Enclosures: oneOf(r.random, 3, 4, 4, 5), Drives: 3, DriveSize: 1024 * mib,
 		Logger: slog.New(slog.NewTextHandler(r.story, &slog.HandlerOptions{ReplaceAttr: withoutTime})),
 	}
+	if r.hasSlowEnclosure { // Of three, one has so many witnesses that the map cannot change without it.
+		o.Enclosures = max(o.Enclosures, 4)
+	}
 	if r.random.IntN(8) == 0 { // two zones of buffer on each drive
 		o.DriveSize, o.BufferSize = 32*mib, 6*mib
 	}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"testing"
 	"time"
 
 	"shoal/internal/cluster"
@@ -10,6 +11,13 @@ import (
 // firstSlowSeed is the first in which one enclosure is slow throughout each round.
 // That costs nothing from the budget, so all the usual faults strike too.
 const firstSlowSeed = 12 * firstImpatientSeed
+
+func TestSlowEnclosures(t *testing.T) {
+	if *oneSeed >= 0 {
+		t.Skip("TestSimulation replays any one seed")
+	}
+	simulateSeeds(t, firstSlowSeed+*firstSeed, max(4, *seeds/12))
+}
 
 // slowDown returns what mends the enclosure.
 func (r *run) slowDown() (mend func()) {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -56,6 +57,19 @@ func (r *Rig) Thaw(nodes ...*local.Node) {
 	for _, n := range nodes {
 		n.Thaw()
 	}
+}
+
+// Stutter stops a node for nine tenths of the time, too briefly for any time-out, until mend is called.
+func (r *Rig) Stutter(n *local.Node) (mend func()) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	var stuttering sync.WaitGroup
+	stuttering.Go(func() { n.Stutter(ctx, 450*time.Millisecond, 50*time.Millisecond) })
+	mend = func() {
+		cancel()
+		stuttering.Wait()
+	}
+	r.t.Cleanup(mend)
+	return mend
 }
 
 // ServerOfEach returns server 0, or server 1, of every enclosure.

@@ -1,0 +1,97 @@
+package cluster
+
+// An enclosure that is slow but answers would set the pace of the whole cluster: every stripe has a
+// strip there, and a page waits for all its copies. So the map can mark one as Avoided.
+//
+//  1. Each session watches the latency of its own Ops. It suspects an enclosure that keeps
+//     it waiting while the others do not, and says so in its heartbeats (slow_latency.go).
+//  2. Under full load the whole queue gathers at the slowest enclosure, however little slower that is.
+//     And a session's own link may be at fault. So another session tries the suspect against
+//     its fellows, with urgent Ops that pass the queues (slow_trial.go).
+//  3. If it fails that trial, the map avoids it. Each session gives up the Ops that it has there.
+//     Groups replace their members on it, new stripes leave it out, and reads decode around it.
+//  4. The trials go on. It is used again once it has passed them all for its hold-down, or has restarted.
+//
+// Its drives stay Up, and serve whatever cannot be had elsewhere. So avoiding it costs no
+// redundancy: its strips still count, and its members become absentees, which are taken back at need.
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// The hold-down doubles whenever an enclosure is slow again within relapseTime of its return.
+	minHoldDown = 3 * time.Second
+	maxHoldDown = 10 * time.Minute
+	relapseTime = time.Minute
+
+	// One enclosure in avoidedShare may be avoided, and always one. Stripes could not do without more.
+	avoidedShare = 12
+)
+
+// An Avoidance is what the map knows of an enclosure's slowness. It needs the feature SlowEnclosures.
+type Avoidance struct {
+	Avoided bool `json:",omitzero"`
+	// HoldDown is how long it must be well before it is used again.
+	HoldDown time.Duration `json:",omitzero"`
+	// Returned is when it last ceased to be Avoided.
+	Returned time.Time `json:",omitzero"`
+}
+
+// Avoids reports whether a drive is in an enclosure that is avoided.
+func (m *Map) Avoids(id DriveID) bool { return m.Enclosures[m.Drives[id].Enclosure].Avoided }
+
+// Avoided returns the enclosures that answer, and are avoided.
+func (m *Map) Avoided() []EnclosureID {
+	return slices.DeleteFunc(m.inUse().list(), func(e EnclosureID) bool { return !m.Enclosures[e].Avoided })
+}
+
+// inFullUse returns the enclosures that answer, and are not avoided.
+func (m *Map) inFullUse() []EnclosureID {
+	return slices.DeleteFunc(m.inUse().list(), func(e EnclosureID) bool { return m.Enclosures[e].Avoided })
+}
+
+// mayAvoid reports whether the cluster could do without one more enclosure.
+func (m *Map) mayAvoid(e EnclosureID) bool {
+	others := m.inFullUse()
+	if !m.Has(SlowEnclosures) || !slices.Contains(others, e) || len(others) < Copies {
+		return false
+	}
+	avoided := len(m.Avoided())
+	return avoided < max(1, (len(others)+avoided)/avoidedShare)
+}
+
+// planAvoidance returns the map after m in which an enclosure is avoided, or nil.
+func planAvoidance(m *Map, o observations, e EnclosureID) *Map {
+	if !m.mayAvoid(e) {
+		return nil
+	}
+	d := newDraft(m, o)
+	d.observeDrives()
+	a := &d.Enclosures[e].Avoidance
+	a.Avoided = true
+	if o.now.Sub(a.Returned) < relapseTime {
+		a.HoldDown = min(2*a.HoldDown, maxHoldDown)
+	} else {
+		a.HoldDown = minHoldDown
+	}
+	d.respond()
+	return d.finish()
+}
+
+// planReturn returns the map after m in which an enclosure is no longer avoided, or nil.
+func planReturn(m *Map, o observations, e EnclosureID) *Map {
+	d := newDraft(m, o)
+	d.observeDrives()
+	d.stopAvoiding(e)
+	d.respond()
+	return d.finish()
+}
+
+func (d *draft) stopAvoiding(e EnclosureID) {
+	if a := &d.Enclosures[e].Avoidance; a.Avoided {
+		a.Avoided = false
+		a.Returned = d.seen.now
+	}
+}

@@ -1,0 +1,197 @@
+package cluster_test
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	. "shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric"
+	"shoal/internal/fabric/sim"
+	"shoal/internal/pace"
+)
+
+// playBusy has three sessions keep reading from every drive that they do not avoid.
+func playBusy(t *testing.T, script func(*scene), without ...Feature) {
+	playOn(t, clustertest.Options{Seed: 1, Enclosures: 6, Drives: 2, Without: without}, 3, func(s *scene) {
+		for _, session := range s.sessions {
+			defer keepReading(session)()
+		}
+		script(s)
+	})
+}
+
+func keepReading(session *Session) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var readers sync.WaitGroup
+	for range 4 {
+		readers.Go(func() {
+			for pace.Sleep(ctx, 100*time.Millisecond) == nil {
+				m := session.Map()
+				var ops []Op
+				for id := range DriveID(len(m.Drives)) {
+					if !m.Avoids(id) {
+						ops = append(ops, Op{Drive: id, Op: fabric.Op{Space: fabric.Bulk, Into: make([]byte, fabric.BulkBlock)}})
+					}
+				}
+				session.Do(m, ops)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		readers.Wait()
+	}
+}
+
+func avoids(enclosures ...EnclosureID) func(*Map) bool {
+	return func(m *Map) bool { return slices.Equal(m.Avoided(), enclosures) }
+}
+
+func (s *scene) expectNothingAvoided() {
+	s.Helper()
+	time.Sleep(10 * time.Second)
+	for e, enclosure := range s.latest().Enclosures {
+		if enclosure.HoldDown != 0 {
+			s.Errorf("enclosure %d has been avoided", e)
+		}
+	}
+}
+
+func stutter(e *sim.Enclosure) { e.Stutter(450*time.Millisecond, 50*time.Millisecond) }
+
+func TestASlowEnclosureIsAvoidedUntilItIsWell(t *testing.T) {
+	for name, slowDown := range map[string]func(*sim.Enclosure){
+		"long stops":  stutter,
+		"short stops": func(e *sim.Enclosure) { e.Stutter(190*time.Millisecond, 10*time.Millisecond) },
+		"throttled":   func(e *sim.Enclosure) { e.Throttle(256 << 10) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playBusy(t, func(s *scene) {
+				e := s.Enclosure(1)
+				slowDown(e)
+				s.within(5*time.Second, "it is avoided", avoids(1))
+				time.Sleep(10 * time.Second)
+				m := s.latest()
+				if !m.Enclosures[1].Returned.IsZero() || !allUsable(m) {
+					s.Errorf("it has been taken back, or a group is out of service: %+v", m)
+				}
+				for _, id := range m.DrivesOf(1) {
+					if members, _ := m.Holds(id); members > 0 || m.Backs(id) == 0 || m.Drives[id].State != Up {
+						s.Errorf("drive %d is %v, with %d members and %d absentees", id, m.Drives[id].State, members, m.Backs(id))
+					}
+				}
+				e.Stutter(0, 0)
+				e.Throttle(0)
+				s.within(time.Minute, "it is used again", avoids())
+			})
+		})
+	}
+}
+
+func TestARelapseDoublesTheHoldDown(t *testing.T) {
+	playBusy(t, func(s *scene) {
+		var holdDowns []time.Duration
+		for range 2 {
+			stutter(s.Enclosure(1))
+			s.within(5*time.Second, "it is avoided", avoids(1))
+			holdDown := s.latest().Enclosures[1].HoldDown
+			s.Enclosure(1).Stutter(0, 0)
+			if took := s.within(time.Minute, "it is used again", avoids()); took < holdDown {
+				s.Errorf("it returned after %v of %v", took, holdDown)
+			}
+			holdDowns = append(holdDowns, holdDown)
+		}
+		if holdDowns[1] != 2*holdDowns[0] {
+			s.Errorf("the hold-downs were %v", holdDowns)
+		}
+	})
+}
+
+func TestARestartEndsTheAvoidance(t *testing.T) {
+	playBusy(t, func(s *scene) {
+		stutter(s.Enclosure(1))
+		s.within(5*time.Second, "it is avoided", avoids(1))
+		s.Enclosure(1).Stutter(0, 0)
+		s.Enclosure(1).Restart()
+		s.within(s.latest().Enclosures[1].HoldDown/2, "it is used again", avoids())
+	})
+}
+
+func TestNothingIsAvoidedWithoutCause(t *testing.T) {
+	for name, strike := range map[string]func(i int, e *sim.Enclosure){
+		"all stutter": func(_ int, e *sim.Enclosure) {
+			stutter(e)
+			time.Sleep(30 * time.Millisecond)
+		},
+		"all links are full, and one is a little slower": func(i int, e *sim.Enclosure) { e.Throttle(int64(200+min(i, 1)*50) << 10) },
+		"all disks are busy, and one has half the speed": func(i int, e *sim.Enclosure) { e.SetSpeed(int64(1+min(i, 1)) << 20) },
+		"one stops once": func(i int, e *sim.Enclosure) {
+			if i == 0 {
+				e.Stutter(450*time.Millisecond, time.Hour)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playBusy(t, func(s *scene) {
+				for i, e := range s.Enclosures() {
+					strike(i, e)
+				}
+				s.expectNothingAvoided()
+			})
+		})
+	}
+}
+
+func TestOneSessionsSlowLinkHasNothingAvoided(t *testing.T) {
+	playOn(t, clustertest.Options{Seed: 1, Enclosures: 6, Drives: 2}, 0, func(s *scene) {
+		m := s.inspect().Map
+		isThere := func(op *fabric.Op) bool {
+			return slices.ContainsFunc(m.DrivesOf(1), func(id DriveID) bool { return m.Drives[id].Owner == op.Owner })
+		}
+		s.Cleanup(func() { time.Sleep(5 * time.Second) }) // for the Ops that are held
+		// It joins first, and so would hold the trial itself.
+		defer keepReading(s.joinThrough(func(link fabric.Link, op *fabric.Op, done *sync.WaitGroup) {
+			if isThere(op) {
+				time.AfterFunc(400*time.Millisecond, func() { link.Start(op, done) })
+			} else {
+				link.Start(op, done)
+			}
+		}))()
+		s.join()
+		s.expectNothingAvoided()
+	})
+}
+
+func TestOnlyOneOfFewEnclosuresIsAvoided(t *testing.T) {
+	playBusy(t, func(s *scene) {
+		stutter(s.Enclosure(1))
+		s.within(5*time.Second, "it is avoided", avoids(1))
+		stutter(s.Enclosure(2))
+		time.Sleep(10 * time.Second)
+		s.within(0, "no other is avoided", avoids(1))
+	})
+}
+
+func TestNothingIsAvoidedBeforeTheUpgrade(t *testing.T) {
+	playBusy(t, func(s *scene) {
+		stutter(s.Enclosure(1))
+		s.expectNothingAvoided()
+	}, SlowEnclosures)
+}
+
+func TestAStarvedSessionStopsServingOnlyIfOthersAreWell(t *testing.T) {
+	play(t, 4, func(s *scene) {
+		for starved, want := range []int{3, 4, 4, 4} {
+			s.sessions[starved].SetStarved(true)
+			time.Sleep(2 * time.Second)
+			serving := slices.DeleteFunc(slices.Clone(s.sessions), func(x *Session) bool { return x.Serving() != nil })
+			if len(serving) != want {
+				s.Errorf("with %d starved, %d serve", starved+1, len(serving))
+			}
+		}
+	})
+}

@@ -1,0 +1,215 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/fabric"
+	"shoal/internal/pace"
+)
+
+const (
+	// The first sessions by rank hold the trials. They are two, so that each can try the other's suspect.
+	triers = 2
+
+	// A trial gives the suspect and trialFellows others the same work, trialRounds times. The pause
+	// between those keeps them from all falling between two stops of an enclosure that stutters.
+	trialFellows = 3
+	trialRounds  = 3
+	trialPause   = 20 * time.Millisecond
+
+	// An enclosure is slow if its rounds take slowTrial in all, and lateFactor times as long as its median
+	// fellow's. To return it must do better than that, so that one on the border stays where it is.
+	slowTrial = 150 * time.Millisecond
+	wellTrial = 75 * time.Millisecond
+
+	// An avoided enclosure is tried every retrialInterval. A suspect that has passed is left alone
+	// for a time that doubles from minTrialRest, for as long as it stays suspected.
+	retrialInterval = 500 * time.Millisecond
+	minTrialRest    = 100 * time.Millisecond
+	maxTrialRest    = 3 * time.Second
+)
+
+// trialBytes are what each round reads. They grow, so that a very slow link fails before it has been clogged.
+var trialBytes = [trialRounds]int{64 << 10, 960 << 10, reservedSize}
+
+// keepTryingSuspects has the map avoid the suspects that fail their trials.
+func (s *Session) keepTryingSuspects() {
+	for s.suspectHeard.await(s.life) == nil {
+		for rest := minTrialRest; s.life.Err() == nil; rest = min(2*rest, maxTrialRest) {
+			e, found := s.suspectToTry()
+			if !found {
+				break
+			}
+			trials.Inc()
+			if isSlow, err := s.try(e, slowTrial); err == nil && isSlow {
+				s.changeAvoidance(planAvoidance, e)
+			}
+			_ = pace.Sleep(s.life, rest)
+		}
+	}
+}
+
+// suspectToTry returns the enclosure that most other sessions suspect, if it is for this one to try.
+func (s *Session) suspectToTry() (worst EnclosureID, found bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.roster.rank(s.self.ID) >= triers || s.isolated() != nil {
+		return 0, false
+	}
+	isAlone := !slices.ContainsFunc(s.roster, func(x entry) bool { return x.ID != s.self.ID && x.beating() })
+	var votes [MaxEnclosures]int
+	for _, x := range s.roster {
+		if x.beating() && x.last.suspected.isHeld && (x.ID != s.self.ID || isAlone) {
+			votes[x.last.suspected.enclosure]++
+		}
+	}
+	m := s.Map()
+	for _, e := range m.inFullUse() {
+		if votes[e] > 0 && (!found || votes[e] > votes[worst]) && m.mayAvoid(e) {
+			worst, found = e, true
+		}
+	}
+	return worst, found
+}
+
+// keepRetrying ends the avoidance of the enclosures that have been well for their hold-down.
+func (s *Session) keepRetrying() {
+	wellSince := make(map[EnclosureID]time.Time)
+	for s.life.Err() == nil {
+		m := s.Map()
+		avoided := m.Avoided()
+		if len(avoided) == 0 {
+			clear(wellSince)
+			select {
+			case <-s.Superseded(m):
+			case <-s.life.Done():
+			}
+			continue
+		}
+		if pace.Sleep(s.life, s.rng.around(retrialInterval)) != nil || s.rank() > 0 || s.isolated() != nil {
+			clear(wellSince)
+			continue
+		}
+		for _, e := range avoided {
+			if wellSince[e].IsZero() {
+				wellSince[e] = time.Now()
+			}
+			if isSlow, err := s.try(e, wellTrial); err != nil || isSlow {
+				delete(wellSince, e)
+			} else if time.Since(wellSince[e]) >= m.Enclosures[e].HoldDown {
+				delete(wellSince, e)
+				s.changeAvoidance(planReturn, e)
+			}
+		}
+	}
+}
+
+func (s *Session) changeAvoidance(policy func(*Map, observations, EnclosureID) *Map, e EnclosureID) {
+	ctx, cancel := context.WithTimeout(s.life, reconcileTimeout)
+	defer cancel()
+	_, err := s.rearrange(ctx, func(base *Map, o observations) (*Map, error) { return policy(base, o, e), nil }, s.slowEnclosures()...)
+	if err != nil && s.life.Err() == nil {
+		s.logger.Warn("cannot record whether an enclosure is slow", "enclosure", e, "err", err)
+	}
+}
+
+// slowEnclosures returns those that the map avoids, or that any session suspects.
+func (s *Session) slowEnclosures() []EnclosureID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	slow := s.Map().Avoided()
+	for _, x := range s.roster {
+		if x.beating() && x.last.suspected.isHeld {
+			slow = including(slow, x.last.suspected.enclosure)
+		}
+	}
+	return slow
+}
+
+// try reports whether an enclosure takes longer than floor, and far longer than its fellows.
+// It returns as soon as that is certain.
+func (s *Session) try(e EnclosureID, floor time.Duration) (isSlow bool, _ error) {
+	m := s.Map()
+	ctx, cancel := context.WithCancel(s.life)
+	defer cancel()
+	began := time.Now()
+	ended := make(chan error, 1)
+	go func() { ended <- s.exercise(ctx, m, e) }()
+
+	fellows := s.pickFellows(m, e)
+	areMost := func(done map[EnclosureID]bool) bool { return 2*len(done) > len(fellows) }
+	done, err := gather(ctx, fellows, func(fellow EnclosureID) (bool, error) { return true, s.exercise(ctx, m, fellow) }, areMost)
+	if !areMost(done) {
+		return false, errors.Join(errors.New("too few other enclosures answer"), err)
+	}
+	usual := time.Since(began) - (trialRounds-1)*trialPause
+
+	// The rest is waited for in steps, so that a pause of this process does not use it up.
+	for left := max(floor, lateFactor*usual) - usual; left > 0; left -= latencyTick {
+		select {
+		case err := <-ended:
+			return false, err
+		case <-time.After(latencyTick):
+		}
+	}
+	return true, nil
+}
+
+func (s *Session) pickFellows(m *Map, e EnclosureID) []EnclosureID {
+	fellows := slices.DeleteFunc(m.inFullUse(), func(other EnclosureID) bool { return other == e })
+	for len(fellows) > trialFellows {
+		i := int(s.rng.uint64() % uint64(len(fellows)))
+		fellows = slices.Delete(fellows, i, i+1)
+	}
+	return fellows
+}
+
+// exercise runs the rounds of a trial.
+func (s *Session) exercise(ctx context.Context, m *Map, e EnclosureID) error {
+	// A trial that was cut short may have left a round behind, and those must not pile up.
+	turn := s.current.Load().routes[e].trialTurn
+	select {
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	for round := range trialRounds {
+		if round > 0 && pace.Sleep(ctx, trialPause) != nil {
+			return context.Cause(ctx)
+		}
+		if err := s.exerciseOnce(m, e, trialBytes[round]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// exerciseOnce tries each drive's sync with a write that changes nothing, and the link with a long read.
+// Any outcome is an answer, except fabric.ErrUnreachable.
+func (s *Session) exerciseOnce(m *Map, e EnclosureID, length int) error {
+	prefix := fabric.Patch{Offset: bootstrapOffset, Data: m.bootstrapRecord().Data[:bootstrapPrefix]}
+	var ops errgroup.Group
+	send := func(id DriveID, op fabric.Op) {
+		ops.Go(func() error {
+			if err := s.links.port(m, id).do(op); errors.Is(err, fabric.ErrUnreachable) {
+				return err
+			}
+			return nil
+		})
+	}
+	drives := slices.DeleteFunc(m.DrivesOf(e), func(id DriveID) bool { return m.Drives[id].State != Up })
+	if len(drives) == 0 {
+		return fabric.ErrUnreachable
+	}
+	send(drives[0], fabric.Op{Verb: fabric.Read, Into: make([]byte, length)})
+	for _, id := range drives {
+		send(id, fabric.Op{Verb: fabric.CAS, Compare: prefix, Patches: []fabric.Patch{prefix}})
+	}
+	return ops.Wait()
+}
