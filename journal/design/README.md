@@ -23,6 +23,8 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [read-window](read-window.md) | Long reads in flight, by bandwidth and delay |
 | [read-cost](read-cost.md) | What a byte costs to read at 22+2: scattering, one sender, and why servers do not read drives |
 | [slow-drives](slow-drives.md) | Telling a slow drive from a busy one, and steering round it |
+| [slow-enclosures](slow-enclosures.md) | Telling a slow enclosure from a busy one, and going round it at no cost in redundancy; starved front-ends |
+| [spare-width](spare-width.md) | Space against the bytes that are rewritten when one of few enclosures is lost |
 | [placement-by-load](placement-by-load.md) | Resting an enclosure that cannot keep up, so that it does not set the pace of all |
 | [overload](overload.md) | Writes that queue for longer than their clients wait |
 | [unstable-writes](unstable-writes.md) | Writes that wait for COMMIT, why Linux may not have them, and a cheaper durable write |

@@ -1,0 +1,48 @@
+# Slow enclosures, and starved front-ends
+
+**The problem.** A dead enclosure is voted silent in about a second. One that is stopped for 450 ms in every 500, or whose link runs at 100 Mbit/s, answers often enough never to be.
+Every stripe has a strip there, and a page waits for all its copies, so it set the pace of the whole cluster while status said "healthy". [The search for slow drives](slow-drives.md) believes the drives' own
+account, which was good. A front-end that stutters did the same to every job that had a client on it.
+
+`internal/cluster/slow.go` has the design. `test/slowdown` measures it.
+
+## Telling slow from busy
+
+| Option | Verdict |
+|---|---|
+| A shorter time-out | Overload of the whole cluster would take everything out |
+| Latency against the fellows, and a vote | Not enough. Under full load the whole queue gathers at the slowest enclosure, however little slower it is, and all the voters see that alike |
+| Probe every enclosure often | 38,000 messages a second at 80 over 24, for 50 ms. And a small probe does not show a throttled link |
+| Latency raises a suspicion, and another session holds a trial | Chosen. The trial's Ops are urgent, so they pass the queues in the servers and drives. A session whose own link is bad convicts nobody |
+
+A session times one Op at a time for each enclosure and space, and looks at their ages 40 times a second. So an Op costs one more atomic load, and nothing is sent until there is a suspect.
+Timing Ops when they end was the first plan. But those behind a throttled link end seconds later.
+
+Suspicion takes 0.4 s and the trial 0.2 s, so a single hiccup of half a second has nothing avoided. In five runs of real processes, the map avoided the enclosure 0.62 to 0.79 s after the fault.
+A dead or frozen enclosure fails its trial too, and so is out of the way in half the time that it took to be voted silent.
+
+## What avoiding means
+
+| Option | Verdict |
+|---|---|
+| Vote it silent | The least code. But its strips would stop counting, so with eight enclosures one more lost drive would stop reads. And after 30 s [all the data would be rewritten](spare-width.md) |
+| Read a page from its two quick copies | A reader needs every copy's word to know that a version is complete, and updates would wait all the same |
+| Keep its drives Up, replace its members, and steer data round it | Chosen. Absentees, steering and hedged reads all existed, and fall back on the slow drives when nothing else will do |
+| Hedge every read | A read lands in its caller's memory, so one that may be given up needs a copy. Only reads of avoided or lagging drives pay that |
+
+Ops that are queued behind the slow link would hold up their requests for seconds. So each session closes that link when it learns of the map, and the layers above do what they do for a dead enclosure.
+
+**The price.** Its share of the metadata is copied elsewhere, and some is moved back later. A small read of its data costs a whole row. One slow drive can have its whole enclosure avoided.
+Snapshots still wait for it, since a cut raises every drive that is Up. A link that is slow only towards the enclosure passes its trial when idle, so it returns and relapses until the hold-down has grown.
+
+## What went wrong on the way
+
+- Closing the link would have failed the probe in flight on every session at once, which is a unanimous vote for silence. Such a probe is repeated.
+- An enclosure was avoided and voted silent in one epoch. That run took 3.6 s, against 2.7 s, probably because it was dialled anew. A silent one no longer is.
+- The simulation had a link of 256 KiB/s. A trial's read of 1 MiB clogged it, and every change of the map waited for its probe, so no front-end could join. The reads now begin small, and a plan is first tried without the slow enclosure's report.
+- Of three enclosures, one holds three witnesses, and the map cannot change without it. That one cannot be got round, so the simulation's slow seeds have at least four.
+
+## A starved front-end
+
+Its watchdog already knew of its stops. Three of 150 ms or more, which fill 1.3 s of 2, make it stop serving: it closes its connections, fails `/healthz`, and gives up its addresses and its upkeep.
+Shorter stops do not count, since every process of a crowded machine has those. If over a quarter of the front-ends say the same, they all go on, for their clients have nowhere better to go.
