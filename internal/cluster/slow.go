@@ -63,8 +63,10 @@ func (m *Map) mayAvoid(e EnclosureID) bool {
 }
 
 // planAvoidance returns the map after m in which an enclosure is avoided, or nil.
-func planAvoidance(m *Map, o observations, e EnclosureID) *Map {
-	if !m.mayAvoid(e) {
+// It has failed a trial that began in the epoch tried.
+func planAvoidance(m *Map, o observations, e EnclosureID, tried uint64) *Map {
+	hasRestarted := func(id DriveID) bool { return m.Drives[id].Started > tried }
+	if !m.mayAvoid(e) || slices.ContainsFunc(m.DrivesOf(e), hasRestarted) {
 		return nil
 	}
 	d := newDraft(m, o)

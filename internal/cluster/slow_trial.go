@@ -46,8 +46,9 @@ func (s *Session) keepTryingSuspects() {
 				break
 			}
 			trials.Inc()
+			tried := s.Map().Epoch
 			if isSlow, err := s.try(e, slowTrial); err == nil && isSlow {
-				s.changeAvoidance(planAvoidance, e)
+				s.changeAvoidance(e, func(m *Map, o observations) (*Map, error) { return planAvoidance(m, o, e, tried), nil })
 			}
 			_ = pace.Sleep(s.life, rest)
 		}
@@ -103,16 +104,16 @@ func (s *Session) keepRetrying() {
 				delete(wellSince, e)
 			} else if time.Since(wellSince[e]) >= m.Enclosures[e].HoldDown {
 				delete(wellSince, e)
-				s.changeAvoidance(planReturn, e)
+				s.changeAvoidance(e, func(m *Map, o observations) (*Map, error) { return planReturn(m, o, e), nil })
 			}
 		}
 	}
 }
 
-func (s *Session) changeAvoidance(policy func(*Map, observations, EnclosureID) *Map, e EnclosureID) {
+func (s *Session) changeAvoidance(e EnclosureID, policy func(*Map, observations) (*Map, error)) {
 	ctx, cancel := context.WithTimeout(s.life, reconcileTimeout)
 	defer cancel()
-	_, err := s.rearrange(ctx, func(base *Map, o observations) (*Map, error) { return policy(base, o, e), nil }, s.slowEnclosures()...)
+	_, err := s.rearrange(ctx, policy, s.slowEnclosures()...)
 	if err != nil && s.life.Err() == nil {
 		s.logger.Warn("cannot record whether an enclosure is slow", "enclosure", e, "err", err)
 	}
