@@ -91,8 +91,9 @@ type lane struct {
 	started bool
 	ended   bool
 
-	sent ledger
-	load laneLoad
+	sent   ledger
+	load   laneLoad
+	socket atomic.Pointer[net.TCPConn] // nil until it is connected
 }
 
 func (ln *lane) init(p *path, kind laneKind) {
@@ -152,6 +153,7 @@ func (ln *lane) converse() error {
 		return err
 	}
 	congestion.TuneForFabric(bare)
+	ln.socket.Store(bare.(*net.TCPConn))
 	// Reset rather than linger: what the kernel still holds has been resent.
 	bare.(*net.TCPConn).SetLinger(0)
 	context.AfterFunc(p.ctx, func() { bare.Close() })
@@ -179,7 +181,7 @@ func (ln *lane) converse() error {
 	context.AfterFunc(p.ctx, ln.wakeSender)
 	var sender sync.WaitGroup
 	sender.Go(func() { p.fail(ln.send(conn, forms)) })
-	err = ln.receive(conn, bare)
+	err = ln.receive(conn)
 	p.fail(err)
 	sender.Wait()
 	return err
@@ -256,7 +258,7 @@ func encode(batch *wire.Batch, calls []call, tags []uint32, forms wire.Forms) (n
 	return n
 }
 
-func (ln *lane) receive(conn io.Reader, bare net.Conn) error {
+func (ln *lane) receive(conn io.Reader) error {
 	size := otherReadBuffer
 	if ln.kind == smallLane {
 		size = smallReadBuffer
@@ -291,19 +293,29 @@ func (ln *lane) receive(conn io.Reader, bare net.Conn) error {
 		ln.outstanding.Add(-1)
 		ln.load.end(&c)
 		if c.share != nil {
-			c.share.answered(queueing(bare))
+			c.share.answered(ln.queueing(), ln.path.link.smallQueueing())
 		}
 		c.finish(reply.Err)
 	}
 }
 
-// queueing returns how long a connection's packets have lately waited in the network.
-func queueing(conn net.Conn) time.Duration {
-	if congestion.IsLoopback(conn) {
-		return 0 // what the kernel measures there is its own delay of acknowledgements
+// queueing returns how long the lane's packets have lately waited in the network.
+func (ln *lane) queueing() time.Duration {
+	conn := ln.socket.Load()
+	if conn == nil || congestion.IsLoopback(conn) {
+		return 0 // On loopback the kernel measures only its own delay of acknowledgements.
 	}
 	_, queued := congestion.RoundTrip(conn)
 	return queued
+}
+
+func (l *link) smallQueueing() (longest time.Duration) {
+	for i := range l.paths {
+		if p := l.paths[i].Load(); p != nil {
+			longest = max(longest, p.lanes[smallLane].queueing())
+		}
+	}
+	return longest
 }
 
 // An ear notes that bytes arrive, even in the middle of a long reply.

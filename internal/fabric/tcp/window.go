@@ -19,7 +19,8 @@ import (
 // The window grows while writes wait for it and packets spend less than targetQueue in
 // queues, and shrinks while they spend more. Even one write from each front-end can be
 // too much. So a write that has met a queue also keeps its share for a while after it has
-// been answered, and the link rests.
+// been answered, and the link rests. That is only for the sake of small requests, so it is
+// not done where the switches let those pass.
 type window struct {
 	mu        sync.Mutex
 	size      int
@@ -37,10 +38,12 @@ const (
 	targetQueue = 20 * time.Millisecond
 	// A link rests for restFactor times what the queue exceeded the target by, up to maxRest.
 	restFactor = 3
-	maxRest    = 200 * time.Millisecond
+	maxRest    = 600 * time.Millisecond
 
 	// A share lapses, so that a silent drive cannot hold up the writes to its neighbours.
-	shareLapse = 400 * time.Millisecond
+	// On a congested link it lasts longer, since another write would only add to the queue.
+	shareLapse     = 400 * time.Millisecond
+	congestedLapse = 1200 * time.Millisecond
 )
 
 // A share is one write's part of a window.
@@ -63,8 +66,9 @@ func (w *window) enter(s *share) {
 	w.change(func() { w.waiting = append(w.waiting, s) })
 }
 
-// answered takes the kernel's estimate of how long packets now spend in queues.
-func (s *share) answered(queued time.Duration) {
+// answered takes the kernel's estimate of how long packets now spend in queues: those
+// of large writes, and those of small requests.
+func (s *share) answered(queued, smallQueued time.Duration) {
 	// That estimate lags by several writes. This one's own time is fresh, but it
 	// includes the drive's, and a slow drive is no reason to keep the network idle.
 	queued = min(queued, time.Since(s.sentAt))
@@ -77,8 +81,10 @@ func (s *share) answered(queued time.Duration) {
 	case w.congested:
 		excess := queued - targetQueue
 		w.size = max(w.size-int(float64(s.bytes)*excess.Seconds()/queued.Seconds()), minWindow)
-		s.rest = min(restFactor*excess, maxRest)
-		rests.Add(s.rest.Seconds())
+		if smallQueued > targetQueue {
+			s.rest = min(restFactor*excess, maxRest)
+			rests.Add(s.rest.Seconds())
+		}
 	case len(w.waiting) > 0:
 		w.size += s.bytes / 4
 	}
@@ -109,6 +115,10 @@ func (s *share) expire() {
 func (w *window) change(edit func()) {
 	w.mu.Lock()
 	edit()
+	lapse := shareLapse
+	if w.congested {
+		lapse = congestedLapse
+	}
 	var admitted []*share
 	for len(w.waiting) > 0 && w.inFlight < w.size {
 		s := w.waiting[0]
@@ -116,7 +126,7 @@ func (w *window) change(edit func()) {
 		w.waiting = w.waiting[1:]
 		w.inFlight += s.bytes
 		s.sentAt = time.Now()
-		s.lapse = time.AfterFunc(shareLapse, s.expire)
+		s.lapse = time.AfterFunc(lapse, s.expire)
 		admitted = append(admitted, s)
 	}
 	w.mu.Unlock()

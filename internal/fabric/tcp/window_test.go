@@ -18,7 +18,8 @@ func write(w *window, carry func() (queued time.Duration)) {
 	s := &share{bytes: stripBytes, send: func() { close(sent) }}
 	w.enter(s)
 	<-sent
-	s.answered(carry())
+	queued := carry()
+	s.answered(queued, queued)
 	s.end()
 }
 
@@ -108,6 +109,21 @@ func TestASilentDriveHoldsUpItsNeighboursOnlyBriefly(t *testing.T) {
 		write(w, func() time.Duration { return 0 })
 		if waited := time.Since(start); waited > 2*shareLapse {
 			t.Errorf("a write waited for %v", waited)
+		}
+	})
+}
+
+func TestALinkRestsOnlyIfSmallRequestsShareItsQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const queued = 5 * targetQueue
+		for _, smallQueued := range []time.Duration{0, queued} {
+			s := &share{bytes: stripBytes, send: func() {}}
+			newWindow().enter(s)
+			time.Sleep(queued)
+			s.answered(queued, smallQueued)
+			if (s.rest > 0) != (smallQueued > 0) {
+				t.Errorf("it rests for %v when small requests wait for %v", s.rest, smallQueued)
+			}
 		}
 	})
 }
