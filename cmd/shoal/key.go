@@ -20,7 +20,7 @@ import (
 func newKeyCommand() *cobra.Command {
 	var t target
 	cmd := group("key", "Manage S3 access keys",
-		newKeyCreateCommand(&t), newKeyListCommand(&t), newKeyGrantCommand(&t), newKeyRevokeCommand(&t))
+		newKeyCreateCommand(&t), newKeyListCommand(&t), newKeyGrantCommand(&t), newKeyExpireCommand(&t), newKeyRevokeCommand(&t))
 	t.register(cmd)
 	return cmd
 }
@@ -72,6 +72,7 @@ func checkNameIsFree(ctx context.Context, keys *access.Keys, k access.Key) error
 func newKeyCreateCommand(t *target) *cobra.Command {
 	var k access.Key
 	var grants []string
+	var lifetime lifetimeFlag
 	var secretFromStdin, asJSON bool
 	cmd := &cobra.Command{
 		Use:   "create NAME --uid UID --gid GID --grant BUCKET=RIGHTS...",
@@ -89,6 +90,7 @@ the three has a default.`,
 				}
 			}
 			k.Name, k.Grants = args[0], map[string]access.Rights{}
+			k.Expires = lifetime.fromNow()
 			for _, grant := range grants {
 				bucket, rights, err := parseGrant(grant)
 				if err != nil {
@@ -124,7 +126,8 @@ the three has a default.`,
 	f := cmd.Flags()
 	f.Uint32Var(&k.UID, "uid", 0, "user that the key acts as")
 	f.Uint32Var(&k.GID, "gid", 0, "group that the key acts as")
-	f.StringArrayVar(&grants, "grant", nil, "`BUCKET=RIGHTS`: read, write or read-write; * is every bucket")
+	f.StringArrayVar(&grants, "grant", nil, "`BUCKET=RIGHTS`: read, write or read-write; * is every bucket, and BUCKET/PREFIX/ a part of one")
+	f.Var(&lifetime, "expires", "let the key work only for this long, such as 30d or 12h")
 	f.StringVar(&k.ID, "id", "", "use this access key id, not a random one")
 	f.BoolVar(&secretFromStdin, "secret-stdin", false, "read the secret from standard input, to bring in an existing key")
 	f.BoolVar(&asJSON, "json", false, "print JSON")
@@ -132,12 +135,12 @@ the three has a default.`,
 }
 
 func parseGrant(grant string) (bucket string, rights access.Rights, err error) {
-	bucket, text, ok := strings.Cut(grant, "=")
-	if !ok {
+	last := strings.LastIndexByte(grant, '=') // A prefix may have others.
+	if last < 0 {
 		return "", 0, fmt.Errorf("%q is not a grant; write BUCKET=RIGHTS, such as corpus=read", grant)
 	}
-	err = rights.UnmarshalText([]byte(text))
-	return bucket, rights, err
+	err = rights.UnmarshalText([]byte(grant[last+1:]))
+	return grant[:last], rights, err
 }
 
 func newKeyListCommand(t *target) *cobra.Command {
@@ -157,6 +160,9 @@ func newKeyListCommand(t *target) *cobra.Command {
 					for _, bucket := range slices.Sorted(maps.Keys(k.Grants)) {
 						grants = append(grants, bucket+"="+k.Grants[bucket].String())
 					}
+					if !k.Expires.IsZero() {
+						grants = append(grants, "until "+k.Expires.Format(time.RFC3339))
+					}
 					return fmt.Sprintf("%s\t%s\t%d:%d\t%s\t%s", k.ID, k.Name, k.UID, k.GID, k.Created.Format(time.DateOnly), strings.Join(grants, " "))
 				})
 			})
@@ -169,7 +175,7 @@ func newKeyListCommand(t *target) *cobra.Command {
 func newKeyGrantCommand(t *target) *cobra.Command {
 	return &cobra.Command{
 		Use:     "grant NAME|ID BUCKET=RIGHTS",
-		Short:   "Set a key's rights in a bucket: none, read, write or read-write",
+		Short:   "Set a key's rights in a bucket, or under BUCKET/PREFIX/: none, read, write or read-write",
 		Example: "  shoal key grant anonymous corpus=read    # lets requests with no signature read what others may",
 		Args:    wantArgs(2, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -195,23 +201,59 @@ func newKeyGrantCommand(t *target) *cobra.Command {
 }
 
 // warnOfWiderRights fails if a key's other grants leave it more than the one that was just set.
-func warnOfWiderRights(key *access.Key, bucket string, rights access.Rights) error {
-	if key.Rights(bucket) != rights {
-		return fmt.Errorf("the grant has been set, but grants add up: by its grant on *, the key still has %v rights in %s", key.Rights(bucket), bucket)
-	}
-	if bucket != access.AllBuckets {
-		return nil
+func warnOfWiderRights(key *access.Key, scope string, rights access.Rights) error {
+	if all := key.Grants[access.AllBuckets]; all|rights != rights {
+		return fmt.Errorf("the grant has been set, but grants add up: by its grant on *, the key still has %v rights in %s", all|rights, scope)
 	}
 	var wider []string
-	for _, name := range slices.Sorted(maps.Keys(key.Grants)) {
-		if key.Rights(name) != rights {
-			wider = append(wider, fmt.Sprintf("%v rights in %s", key.Rights(name), name))
+	for _, other := range slices.Sorted(maps.Keys(key.Grants)) {
+		a, b := strings.TrimSuffix(scope, "/")+"/", strings.TrimSuffix(other, "/")+"/"
+		overlaps := scope == access.AllBuckets || strings.HasPrefix(a, b) || strings.HasPrefix(b, a)
+		if overlaps && key.Grants[other]|rights != rights {
+			wider = append(wider, fmt.Sprintf("%v rights in %s", key.Rights(access.SplitScope(other)), other))
 		}
 	}
 	if len(wider) > 0 {
 		return fmt.Errorf("the grant has been set, but grants add up: by its other grants, the key still has %s", strings.Join(wider, ", "))
 	}
 	return nil
+}
+
+func newKeyExpireCommand(t *target) *cobra.Command {
+	return &cobra.Command{
+		Use:     "expire NAME|ID DURATION",
+		Short:   "Let a key work for this long from now, even if it has expired; none is for ever",
+		Example: "  shoal key expire intern 30d",
+		Args:    wantArgs(2, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var lifetime lifetimeFlag
+			if err := lifetime.Set(args[1]); err != nil {
+				return fmt.Errorf("%q: %w", args[1], err)
+			}
+			return t.withKey(cmd, args[0], func(ctx context.Context, keys *access.Keys, id string) error {
+				return keys.SetExpiry(ctx, id, lifetime.fromNow())
+			})
+		},
+	}
+}
+
+// A lifetimeFlag is a periodFlag for which 0 does not mean none.
+type lifetimeFlag struct{ periodFlag }
+
+func (l *lifetimeFlag) Set(text string) error {
+	err := l.periodFlag.Set(text)
+	if err == nil && l.periodFlag == 0 && text != none {
+		return errors.New("want more than 0; 'shoal key revoke' ends a key at once")
+	}
+	return err
+}
+
+// fromNow returns the zero time for none.
+func (l *lifetimeFlag) fromNow() time.Time {
+	if l.periodFlag == 0 {
+		return time.Time{}
+	}
+	return time.Now().Add(time.Duration(l.periodFlag)).UTC().Truncate(time.Second)
 }
 
 func newKeyRevokeCommand(t *target) *cobra.Command {

@@ -47,6 +47,13 @@ func TestKeysAndExports(t *testing.T) {
 	if list := o.run("key", "list"); !strings.Contains(list, "corpus=read-write") || strings.Contains(list, key.Secret) {
 		t.Errorf("key list:\n%s", list)
 	}
+	o.refused("with its last slash", "key", "grant", key.ID, "corpus/alice=read")
+	o.refused("grants add up", "key", "grant", key.ID, "corpus/year=2027/=read")
+	o.refused("want more than 0", "key", "expire", key.ID, "0d")
+	o.run("key", "expire", "reader", "90d")
+	if list := o.run("key", "list"); !strings.Contains(list, "corpus/year=2027/=read until ") {
+		t.Errorf("key list:\n%s", list)
+	}
 	o.run("key", "revoke", key.ID)
 	expect(http.StatusForbidden, http.StatusForbidden)
 

@@ -68,14 +68,24 @@ type Key struct {
 	Name    string            `json:"name"` // for people; need not be unique
 	UID     uint32            `json:"uid"`
 	GID     uint32            `json:"gid"`
-	Grants  map[string]Rights `json:"grants"` // by bucket, or AllBuckets
+	Grants  map[string]Rights `json:"grants"` // by scope: see grant.go
 	Created time.Time         `json:"created"`
+	Expires time.Time         `json:"expires,omitzero"` // never, if it is zero
 	// Changed is the stamp of its last change, if it comes from Lookup.
 	Changed txn.Stamp `json:"-"`
 }
 
-// Rights returns what k may do in a bucket. Grants add up.
-func (k *Key) Rights(bucket string) Rights { return k.Grants[AllBuckets] | k.Grants[bucket] }
+func (k *Key) hasExpiredBy(t time.Time) bool { return !k.Expires.IsZero() && !t.Before(k.Expires) }
+
+// isNarrow reports whether k needs cluster.NarrowKeys.
+func (k *Key) isNarrow() bool {
+	for scope, rights := range k.Grants {
+		if _, prefix := SplitScope(scope); prefix != "" && rights != None {
+			return true
+		}
+	}
+	return !k.Expires.IsZero()
+}
 
 // LogValue keeps the secret out of logs.
 func (k Key) LogValue() slog.Value { return slog.StringValue(k.ID) }
@@ -111,8 +121,8 @@ func (k *Key) validate() error {
 		if k.ID == Anonymous && rights&Write != None {
 			return fmt.Errorf("%w: requests with no signature may only read; grant %s=read", ErrInvalid, bucket)
 		}
-		if bucket == "" || strings.Contains(bucket, "/") {
-			return fmt.Errorf("%w: a grant names a bucket, or %q, not %q", ErrInvalid, AllBuckets, bucket)
+		if err := checkScope(bucket); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -120,7 +130,7 @@ func (k *Key) validate() error {
 
 // A key is one record, so that it changes atomically:
 //
-//	'a' id  →  version | sealed secret | name | uid | gid | created | count | (bucket | rights)...
+//	'a' id  →  version | sealed secret | name | uid | gid | created | count | (scope | rights)... [ | expires ]
 //
 // The secret is sealed with AES-GCM under a key derived from the cluster's, which is
 // on no drive. So a drive that is retired or stolen does not give it away. The seal
@@ -156,6 +166,9 @@ func (k *Key) encode(sealer cipher.AEAD) ([]byte, error) {
 	w = w.Uint(uint64(len(buckets)))
 	for _, bucket := range buckets {
 		w = w.String(bucket).Byte(byte(k.Grants[bucket]))
+	}
+	if !k.Expires.IsZero() {
+		w = w.Int(k.Expires.Unix())
 	}
 	if len(w) > txn.MaxValue {
 		return nil, fmt.Errorf("%w: its grants do not fit in %d bytes; grant %q, or use several keys", ErrInvalid, txn.MaxValue, AllBuckets)
@@ -200,6 +213,9 @@ func decodeSealed(id string, record []byte) (k *Key, sealed []byte, err error) {
 	for range r.Count() {
 		bucket := string(r.Bytes())
 		k.Grants[bucket] = Rights(r.Byte())
+	}
+	if r.More() {
+		k.Expires = time.Unix(r.Int(), 0).UTC()
 	}
 	if err := r.End(); err != nil {
 		return nil, nil, fmt.Errorf("access key %s: %w", id, err)

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/cluster"
 	"shoal/internal/former"
 	"shoal/internal/keyspace"
 	"shoal/internal/txn"
@@ -33,6 +34,7 @@ const (
 // The expected failures.
 var (
 	ErrNoKey   = errors.New("no such access key")
+	ErrExpired = fmt.Errorf("%w: it has expired", ErrNoKey)
 	ErrExists  = errors.New("access key already exists")
 	ErrInvalid = errors.New("invalid access key")
 )
@@ -66,6 +68,15 @@ func CheckRecord(key, value []byte) error {
 
 // Lookup returns a key, which the caller must not change, or ErrNoKey.
 func (ks *Keys) Lookup(ctx context.Context, id string) (*Key, error) {
+	key, err := ks.read(ctx, id)
+	if err == nil && !key.Expires.IsZero() && key.hasExpiredBy(ks.db.Now()) {
+		return nil, ErrExpired
+	}
+	return key, err
+}
+
+// read is Lookup, whether or not the key has expired.
+func (ks *Keys) read(ctx context.Context, id string) (*Key, error) {
 	if found, ok := ks.leases.Load(id); ok {
 		l := found.(*leased)
 		if age := time.Since(l.since); age < renewAfter || age < lease && l.renewing.Swap(true) {
@@ -93,7 +104,7 @@ func (ks *Keys) Lookup(ctx context.Context, id string) (*Key, error) {
 // formerSubject ends in a byte that no id has, so that it starts no other key's subject.
 func formerSubject(id string) []byte { return append(recordKey(id), 0) }
 
-// Former returns the versions of a key that have lately been changed or revoked. They must admit no request.
+// Former returns the versions of a key that have lately been changed or revoked, or have expired. They must admit no request.
 func (ks *Keys) Former(ctx context.Context, id string) (versions []*Key, _ error) {
 	if !validID(id) {
 		return nil, nil
@@ -108,6 +119,13 @@ func (ks *Keys) Former(ctx context.Context, id string) (versions []*Key, _ error
 			versions = append(versions, key)
 		}
 	}
+	current, err := ks.read(ctx, id)
+	if err != nil && !errors.Is(err, ErrNoKey) {
+		return nil, err
+	}
+	if now := ks.db.Now(); err == nil && current.hasExpiredBy(now) && !current.hasExpiredBy(now.Add(-former.Lifetime)) {
+		versions = append(versions, current)
+	}
 	return versions, nil
 }
 
@@ -119,7 +137,7 @@ func (ks *Keys) Create(ctx context.Context, k Key) (Key, error) {
 	}
 	k.ID, k.Secret = cmp.Or(k.ID, randomID()), cmp.Or(k.Secret, randomSecret())
 	k.Created = time.Now().UTC().Truncate(time.Second)
-	record, err := k.encode(ks.sealer)
+	record, err := ks.encode(&k)
 	if err != nil {
 		return Key{}, err
 	}
@@ -155,9 +173,9 @@ func (ks *Keys) List(ctx context.Context) ([]Key, error) {
 	return keys, nil
 }
 
-// Grant sets a key's rights in a bucket, or in AllBuckets; None withdraws the
+// Grant sets a key's rights in a scope; None withdraws the
 // grant. It takes a second.
-func (ks *Keys) Grant(ctx context.Context, id, bucket string, rights Rights) error {
+func (ks *Keys) Grant(ctx context.Context, id, scope string, rights Rights) error {
 	return ks.editEverywhere(ctx, id, func(old []byte) ([]byte, error) {
 		k, err := decode(ks.sealer, id, old)
 		if id == Anonymous && errors.Is(err, ErrNoKey) {
@@ -169,9 +187,28 @@ func (ks *Keys) Grant(ctx context.Context, id, bucket string, rights Rights) err
 		if err != nil {
 			return nil, err
 		}
-		k.Grants[bucket] = rights
-		return k.encode(ks.sealer)
+		k.Grants[scope] = rights
+		return ks.encode(k)
 	})
+}
+
+// SetExpiry says when a key is to expire; the zero time means never. It takes a second.
+func (ks *Keys) SetExpiry(ctx context.Context, id string, expires time.Time) error {
+	return ks.editEverywhere(ctx, id, func(old []byte) ([]byte, error) {
+		k, err := decode(ks.sealer, id, old)
+		if err != nil {
+			return nil, err
+		}
+		k.Expires = expires
+		return ks.encode(k)
+	})
+}
+
+func (ks *Keys) encode(k *Key) ([]byte, error) {
+	if k.isNarrow() && !ks.db.Has(cluster.NarrowKeys) {
+		return nil, errors.New("this cluster has no grants of prefixes and no expiry yet; run 'shoal upgrade'")
+	}
+	return k.encode(ks.sealer)
 }
 
 // newAnonymousKey returns a key whose secret nobody will ever know.

@@ -41,12 +41,12 @@ func TestChangesHoldEverywhereWhenTheyReturn(t *testing.T) {
 	made, err := a.Create(t.Context(), Key{ID: "trainer", Name: "n", UID: 7, GID: 8, Grants: map[string]Rights{AllBuckets: Read, "ckpt": Write}})
 	check(t, err, nil)
 	found, err := b.Lookup(t.Context(), made.ID)
-	if err != nil || !reflect.DeepEqual(*found, made) || found.Rights("ckpt") != ReadWrite || found.Rights("other") != Read {
+	if err != nil || !reflect.DeepEqual(*found, made) || found.Rights("ckpt", "") != ReadWrite || found.Rights("other", "") != Read {
 		t.Fatalf("made %+v, found %+v, %v", made, found, err)
 	}
 
 	check(t, a.Grant(t.Context(), made.ID, "ckpt", None), nil)
-	if found, err = b.Lookup(t.Context(), made.ID); err != nil || found.Rights("ckpt") != Read {
+	if found, err = b.Lookup(t.Context(), made.ID); err != nil || found.Rights("ckpt", "") != Read {
 		t.Fatalf("after the withdrawal found %+v, %v", found, err)
 	}
 	check(t, a.Revoke(t.Context(), made.ID), nil)
@@ -145,7 +145,7 @@ func TestAGrantAfterAChangeOfTheClustersKeyDropsNoOther(t *testing.T) {
 	check(t, before.Grant(t.Context(), Anonymous, "corpus", Read), nil)
 	after := Open(before.db, []byte("another key"))
 	check(t, after.Grant(t.Context(), Anonymous, "models", Read), ErrNoKey)
-	if keys, err := after.List(t.Context()); err != nil || len(keys) != 1 || keys[0].Rights("corpus") != Read {
+	if keys, err := after.List(t.Context()); err != nil || len(keys) != 1 || keys[0].Rights("corpus", "") != Read {
 		t.Errorf("the keys are %+v, %v", keys, err)
 	}
 	check(t, after.Revoke(t.Context(), Anonymous), nil)

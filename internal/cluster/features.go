@@ -83,6 +83,10 @@ const SpanReferences Feature = "span-references"
 // knownFeatures says when it is off. See journal/design/slow-enclosures.md, which has what it gains.
 const SlowEnclosures Feature = "slow-enclosures"
 
+// NarrowKeys lets an access key be granted a prefix, and expire.
+// knownFeatures says when it is off. See journal/design/s3-users.md.
+const NarrowKeys Feature = "narrow-keys"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -120,6 +124,7 @@ var knownFeatures = []Feature{
 	BusyFiles,
 	SpanReferences,
 	SlowEnclosures,
+	NarrowKeys,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

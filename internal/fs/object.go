@@ -139,7 +139,8 @@ func parsePath(bucket, key string) (path, error) {
 
 // A trail is how far a path leads.
 type trail struct {
-	dirs []Ino // from Root, as far as they exist
+	bucketName string
+	dirs       []Ino // from Root, as far as they exist
 	// blocked says that the next name exists, but not as a directory.
 	blocked bool
 	// linked says that it is a symbolic link.
@@ -173,7 +174,7 @@ func (f *FS) follow(ctx context.Context, tx *txn.Tx, c *Caller, p path) (trail, 
 }
 
 func (f *FS) followUnclaimed(ctx context.Context, tx *txn.Tx, c *Caller, p path) (trail, error) {
-	t := trail{dirs: append(make([]Ino, 0, len(p.dirs)+1), Root)}
+	t := trail{bucketName: p.dirs[0], dirs: append(make([]Ino, 0, len(p.dirs)+1), Root)}
 	c.isBelowUnshared = false
 	realm := realmOf(ctx)
 	for i := range realm.pathDepth {

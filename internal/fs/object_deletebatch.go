@@ -20,7 +20,6 @@ const maxPruningsAtOnce = 64
 // would fence all its lanes. So the batch prunes a directory once, when all its keys have gone.
 type DeleteBatch struct {
 	f      *FS
-	c      Caller
 	bucket string
 
 	mu  sync.Mutex
@@ -44,13 +43,13 @@ type pruning struct {
 }
 
 // NewDeleteBatch starts a batch. Its request must not be answered before Prune has returned.
-func (f *FS) NewDeleteBatch(c Caller, bucket string) *DeleteBatch {
-	return &DeleteBatch{f: f, c: c, bucket: bucket, due: map[pruningOf]pruning{}}
+func (f *FS) NewDeleteBatch(bucket string) *DeleteBatch {
+	return &DeleteBatch{f: f, bucket: bucket, due: map[pruningOf]pruning{}}
 }
 
 // Delete is FS.Delete, but leaves the directories to Prune.
-func (b *DeleteBatch) Delete(ctx context.Context, key string, cond Condition) error {
-	return b.f.delete(ctx, b.c, b.bucket, key, cond, b, nil)
+func (b *DeleteBatch) Delete(ctx context.Context, c Caller, key string, cond Condition) error {
+	return b.f.delete(ctx, c, b.bucket, key, cond, b, nil)
 }
 
 // Prune removes the directories that only the deleted keys implied. It must

@@ -17,10 +17,10 @@ import (
 
 func (s *scene) deleteAll(keys ...string) request {
 	return func(f *stack.Frontend, c fs.Caller) error {
-		batch := f.NewDeleteBatch(c, bucket)
+		batch := f.NewDeleteBatch(bucket)
 		var deletes errgroup.Group
 		for _, key := range keys {
-			deletes.Go(func() error { return batch.Delete(s.Context(), key, nil) })
+			deletes.Go(func() error { return batch.Delete(s.Context(), c, key, nil) })
 		}
 		return cmp.Or(deletes.Wait(), batch.Prune())
 	}
@@ -47,9 +47,9 @@ func (s *scene) wideKeys(dir string, n int) []string {
 func TestABatchPrunesADirectoryOnce(t *testing.T) {
 	play(t, func(s *scene) {
 		keys := s.wideKeys("d", 16)
-		batch := s.a.NewDeleteBatch(s.caller(), bucket)
+		c, batch := s.caller(), s.a.NewDeleteBatch(bucket)
 		for _, key := range slices.Concat(keys, keys) {
-			s.Must(batch.Delete(s.Context(), key, nil))
+			s.Must(batch.Delete(s.Context(), c, key, nil))
 		}
 		s.expect("d/")
 		if due := batch.Due(); due != 2 {
@@ -81,9 +81,9 @@ func TestABatchRemovesNestedDirectoriesThatItNames(t *testing.T) {
 func TestARepeatedBatchFinishesThePruning(t *testing.T) {
 	play(t, func(s *scene) {
 		keys := s.wideKeys("d/e", 4)
-		first := s.a.NewDeleteBatch(s.caller(), bucket)
+		c, first := s.caller(), s.a.NewDeleteBatch(bucket)
 		for _, key := range keys {
-			s.Must(first.Delete(s.Context(), key, nil))
+			s.Must(first.Delete(s.Context(), c, key, nil))
 		}
 		s.do(s.deleteAll(keys...))
 		s.expect("")

@@ -22,7 +22,8 @@ import (
 // above the bucket even to come back, leads nowhere. Every name on the way is read in one
 // transaction, so a rename cannot carry the walk out either.
 //
-// In a snapshot, the top of the realm takes the place of the bucket.
+// In a snapshot, the top of the realm takes the place of the bucket. So does the last directory of a
+// prefix, if only that was granted, and no link is followed on the way to it.
 //
 // A change never follows a link. It replaces or removes the link itself.
 
@@ -51,12 +52,13 @@ func (f *FS) followLinksNoting(tx *txn.Tx, c Caller, t trail, key string, note f
 	dirs := []Ino{t.bucket()}
 	named := t.named
 	names := strings.Split(key, "/")[t.skipped:]
+	grantedFrom := t.grantedFrom(c, key)
 	linksFollowed, targetBytes := 0, 0
 	for steps := 0; len(names) > 0; steps++ {
 		name, dir := names[0], dirs[len(dirs)-1]
 		names = names[1:]
-		leavesBucket := name == ".." && len(dirs) == 1
-		if leavesBucket || steps == maxNamesFollowed || len(name) > MaxName {
+		leavesGrant := name == ".." && len(dirs) <= grantedFrom
+		if leavesGrant || steps == maxNamesFollowed || len(name) > MaxName {
 			return destination{}, ErrNotFound
 		}
 		if name == "" {
@@ -82,7 +84,7 @@ func (f *FS) followLinksNoting(tx *txn.Tx, c Caller, t trail, key string, note f
 		switch {
 		case found.Kind == Directory:
 			dirs = append(dirs, found.Ino)
-		case found.Kind == Symlink && linksFollowed < maxLinksFollowed:
+		case found.Kind == Symlink && len(dirs) >= grantedFrom && linksFollowed < maxLinksFollowed:
 			linksFollowed++
 			target, err := relativeTarget(tx, found.Ino)
 			if err != nil {
@@ -120,6 +122,14 @@ func relativeTarget(tx *txn.Tx, ino Ino) (string, error) {
 		return "", ErrNotFound
 	}
 	return string(target), nil
+}
+
+// grantedFrom returns how many directories a walk to a key has entered, once it is within c's grant.
+func (t trail) grantedFrom(c Caller, key string) int {
+	if c.Grants == nil {
+		return 1
+	}
+	return 1 + max(c.Grants.ReadableDepth(t.bucketName, key)-t.skipped, 0)
 }
 
 func (t trail) bucket() Ino { return t.dirs[1] }

@@ -97,6 +97,8 @@ type Caller struct {
 	OpID uint64
 	// Attempt is zero unless the client numbers the copies of its requests.
 	Attempt Attempt
+	// Grants, if not nil, keep symbolic links from leading out of the part of a bucket that the caller was granted.
+	Grants Grants
 	// Project, if not nil, is told which project the request works in.
 	Project *ProjectNote
 	// Guard, if not nil, must hold at the instant of each change that the request
@@ -116,6 +118,12 @@ type Caller struct {
 	emptiesBucket bool
 	// removal is set for the deletes that take a removed tree apart.
 	removal *removal
+}
+
+// Grants are what a protocol lets a caller do in buckets.
+type Grants interface {
+	// ReadableDepth returns how many of a key's directories lead to the part of its bucket that was granted.
+	ReadableDepth(bucket, key string) int
 }
 
 // An Order places a request among those of its connection.

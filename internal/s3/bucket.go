@@ -154,7 +154,7 @@ func (r *request) listBuckets() error {
 	prefix := r.query.Get("prefix")
 	isRegionWanted := cmp.Or(r.query.Get("bucket-region"), r.region) == r.region
 	buckets, err := r.bucketsWhere(limit+1, func(name string) bool {
-		return isRegionWanted && name > after && strings.HasPrefix(name, prefix) && r.credential.Rights(name) != access.None
+		return isRegionWanted && name > after && strings.HasPrefix(name, prefix) && r.credential.RightsSomewhereIn(name) != access.None
 	})
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/access"
 	"shoal/internal/fair"
 	"shoal/internal/fs"
 )
@@ -79,7 +80,7 @@ func (r *request) deleteObjects() error {
 		return err
 	}
 
-	deletes := r.fs.NewDeleteBatch(r.caller, r.bucket)
+	deletes := r.fs.NewDeleteBatch(r.bucket)
 	var group errgroup.Group
 	group.SetLimit(deletesAtOnce)
 	for i := range batch.Objects {
@@ -111,9 +112,9 @@ func (r *request) deleteOne(deletes *fs.DeleteBatch, o *deletion) error {
 		return err
 	}
 	guard, err := o.guard()
-	err = cmp.Or(err, checkVersion(o.VersionID))
+	err = cmp.Or(r.requireRights(r.bucket, r.credential.Rights(r.bucket, o.Key), access.Write), err, checkVersion(o.VersionID))
 	if err == nil {
-		err = deletes.Delete(r.ctx, o.Key, guard.condition())
+		err = deletes.Delete(r.ctx, r.callerFor(r.credential, o.Key), o.Key, guard.condition())
 	}
 	if o.refusal = translate(err); o.refusal != nil {
 		return nil

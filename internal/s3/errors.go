@@ -92,6 +92,7 @@ var translations = []struct {
 
 	{lifecycle.ErrInvalid, apiError{400, "InvalidArgument", ""}},
 
+	{access.ErrExpired, apiError{403, "InvalidAccessKeyId", "The access key has expired."}},
 	{access.ErrNoKey, apiError{403, "InvalidAccessKeyId", "The access key does not exist."}},
 
 	{sigv4.ErrAnonymous, apiError{403, "AccessDenied", ""}},

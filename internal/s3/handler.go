@@ -111,7 +111,7 @@ func (r *request) serve() error {
 		return errNotImplemented.saying("%s is not implemented.", strings.TrimSuffix(r.http.Method+" ?"+r.subresource, " ?"))
 	}
 	if r.bucket != "" {
-		if err := r.authorize(r.bucket, r.operation.needs); err != nil {
+		if err := r.authorize(); err != nil {
 			return err
 		}
 	}
@@ -187,39 +187,6 @@ func (r *request) verify(secret string) error {
 	return err
 }
 
-// isGrantedByName reports whether the key was given this very bucket to write in. A grant on
-// all buckets is what lets users make their own, and must not open each one's to the others.
-func (r *request) isGrantedByName(key *access.Key) bool {
-	return key.Grants[r.bucket]&access.Write != access.None
-}
-
-func (r *request) mayWriteWith(key *access.Key) bool {
-	return key.Rights(r.bucket)&access.Write != access.None
-}
-
-// actAs makes the request's caller the holder of a key.
-func (r *request) actAs(key *access.Key) {
-	r.caller.UID, r.caller.GID = key.UID, key.GID
-	r.caller.RightsChanged = key.Changed
-	r.caller.HasGrant = r.isGrantedByName(key)
-	r.caller.IsWriteOnly = key.Rights(r.bucket)&access.Read == access.None
-}
-
-// authorize checks that the request's key has one of the rights in a bucket.
-func (r *request) authorize(bucket string, anyOf access.Rights) error {
-	if r.credential.Rights(bucket)&anyOf == access.None {
-		if r.isAnonymous() {
-			return errNotPublic
-		}
-		return errAccessDenied.saying("This access key has no %v rights in this bucket.", anyOf)
-	}
-	// Such a name would lead out of the bucket that the rights are for.
-	if bucket == "." || bucket == ".." || len(bucket) > fs.MaxName || strings.ContainsAny(bucket, "/\x00") {
-		return errInvalidBucketName
-	}
-	return nil
-}
-
 // confirm comes between the last byte of a request and its replacing or removing anything.
 // A client that has hung up may since have written something newer elsewhere,
 // and its request need not look old: a partition can hold it in the client's
@@ -249,9 +216,9 @@ func (r *request) reauthorize() error {
 	r.credential = current
 	r.caller.RightsChanged = current.Changed
 	if r.sourceBucket != "" {
-		if err := r.authorize(r.sourceBucket, access.Read); err != nil {
+		if err := r.authorizeSource(); err != nil {
 			return err
 		}
 	}
-	return r.authorize(r.bucket, r.operation.needs)
+	return r.authorize()
 }

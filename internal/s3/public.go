@@ -52,7 +52,7 @@ func (r *request) admitAnonymous() (err error) {
 			return errInvalidRequest.saying("Only a signed request may set %s.", name)
 		}
 	}
-	r.caller.UID, r.caller.GID = r.credential.UID, r.credential.GID
+	r.actAs(r.credential)
 	r.countAs(r.credential)
 	r.authenticated = time.Since(r.began)
 	return nil
@@ -69,7 +69,7 @@ func (r *request) isPublic(a fs.Attr) (bool, error) {
 		return false, err
 	}
 	stranger := fs.Caller{UID: key.UID, GID: key.GID}
-	return key.Rights(r.bucket)&access.Read != access.None && stranger.May(a, fs.MayRead), nil
+	return key.Rights(r.bucket, r.key)&access.Read != access.None && stranger.May(a, fs.MayRead), nil
 }
 
 // checkCannedACL refuses an ACL that would not hold. Unknown values have been refused already.

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"shoal/internal/access"
 	"shoal/internal/delay"
 	"shoal/internal/fs"
 	"shoal/internal/s3/checksum"
@@ -164,7 +163,7 @@ func copyResult(root string, t tag, modified fs.Time) *document {
 	return d
 }
 
-// copySource returns the object to copy, once it is clear that the key may read its bucket.
+// copySource returns the object to copy, once it is clear that the key may read it.
 func (r *request) copySource() (bucket, key string, err error) {
 	escaped, version, _ := strings.Cut(r.header(copySourceHeader), "?versionId=")
 	if strings.Contains(escaped, "?") {
@@ -176,7 +175,7 @@ func (r *request) copySource() (bucket, key string, err error) {
 		return "", "", errInvalidArgument.saying("x-amz-copy-source must be BUCKET/KEY, URL-encoded.")
 	}
 	r.sourceBucket, r.sourceKey = bucket, key
-	return bucket, key, cmp.Or(checkVersion(version), r.authorize(bucket, access.Read))
+	return bucket, key, cmp.Or(checkVersion(version), r.authorizeSource())
 }
 
 // openSource opens the source of a copy, or a range of it if byteRange is not empty.

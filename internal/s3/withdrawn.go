@@ -61,11 +61,16 @@ func (r *request) isSignedWith(secret string) bool {
 
 // isJudgedAlike reports whether two versions of a key are the same in all that matters to the request.
 func (r *request) isJudgedAlike(a, b *access.Key) bool {
-	if r.sourceBucket != "" && a.Rights(r.sourceBucket) != b.Rights(r.sourceBucket) {
+	if r.sourceBucket != "" && a.Rights(r.sourceBucket, r.sourceKey) != b.Rights(r.sourceBucket, r.sourceKey) {
 		return false
 	}
+	for scope := range a.Grants { // A batch may have keys under any prefix.
+		if bucket, prefix := access.SplitScope(scope); r.key == "" && bucket == r.bucket && prefix != "" && a.Grants[scope] != b.Grants[scope] {
+			return false
+		}
+	}
 	isSameUser := a.UID == b.UID && a.GID == b.GID
-	return isSameUser && r.mayWriteWith(a) == r.mayWriteWith(b) && r.isGrantedByName(a) == r.isGrantedByName(b)
+	return isSameUser && r.mayWriteWith(a) == r.mayWriteWith(b) && a.IsGrantedByName(r.bucket, r.key) == b.IsGrantedByName(r.bucket, r.key)
 }
 
 func (r *request) stopOtherCopies() error {

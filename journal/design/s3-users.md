@@ -57,3 +57,10 @@ The listing may be any age by the time that a delete is sent. So the delete read
 
 Age first went by mtime, which is S3's `LastModified`. A tree restored by `tar` would then have expired within the minute, so it goes by ctime too.
 A rule with an element that we do not know is refused, since a filter that was passed over would delete more than was meant.
+
+## Grants of prefixes
+
+A team shares a bucket, and a grant could name only all of it. A prefix must end in a slash. That makes it a directory, at which a symbolic link can be stopped as it is at a bucket.
+The other way was to follow a link anywhere, and judge the key at which it ends. That would let a link join two granted prefixes, but its failures would tell which names exist outside them. It was not built.
+
+An expiry is a revocation that no transaction marks. So for as long as former rights are remembered, a key that has just expired counts among them, and its 403 is as final as theirs.

@@ -270,11 +270,12 @@ func (f *filler) fillSettings() (listings map[string][]string) {
 	f.command("key grant anonymous objects=read")
 	f.command("mkdir /files --uid 1000 --gid 100 --mode 2775")
 	f.command("key create reader --id SKREADER --uid 1000 --gid 100 --grant objects=read")
+	f.command("key create guest --id SKGUEST --uid 1001 --gid 100 --grant objects/guest/=read --expires 1d")
 	f.command("export add /files --network 192.0.2.0/24 --read-only")
 	f.command("export add /files --network 2001:db8::/32")
 	f.command("address add 198.51.100.1 --force")
 	return map[string][]string{
-		"key list":     {"SKREADER", "1000:100", "objects=read", "anonymous"},
+		"key list":     {"SKREADER", "1000:100", "objects=read", "anonymous", "objects/guest/=read until"},
 		"export list":  {"192.0.2.0/24", "2001:db8::/32"},
 		"address list": {"198.51.100.1"},
 	}
