@@ -143,11 +143,11 @@ func port(addr string) int {
 	return n
 }
 
-// The enclosure and its servers know only the fabric, and the checker nothing at all.
+// The enclosure and its servers know only the fabric, and plumbing that any program needs. The checker knows nothing at all.
 func TestImports(t *testing.T) {
 	for pattern, allowed := range map[string][]string{
-		"shoal/internal/enclosure":  {"enclosure", "fabric"},
-		"shoal/internal/server":     {"server", "fabric"},
+		"shoal/internal/enclosure":  {"enclosure", "fabric", "bufpool", "crc32c", "pace"},
+		"shoal/internal/server":     {"server", "fabric", "bufpool", "crc32c"},
 		"shoal/test/faults/history": {},
 	} {
 		out, err := exec.Command("go", "list", "-deps", pattern).Output()
