@@ -212,6 +212,8 @@ func (d hostDirectory) Open(name string, create bool) (file, error) {
 	unix.Fadvise(f.fd, 0, 0, unix.FADV_RANDOM)
 	_, err = unix.Preadv2(f.fd, [][]byte{{0}}, 0, unix.RWF_NOWAIT)
 	f.canPeek = err == nil || err == unix.EAGAIN
+	var fileSystem unix.Statfs_t
+	f.isOverlaid = unix.Fstatfs(f.fd, &fileSystem) == nil && fileSystem.Type == unix.OVERLAYFS_SUPER_MAGIC
 	if err := unix.Statx(f.fd, "", unix.AT_EMPTY_PATH, unix.STATX_INO, &f.identity); err != nil {
 		f.Close()
 		return nil, f.wrap("statx", err)
@@ -221,11 +223,12 @@ func (d hostDirectory) Open(name string, create bool) (file, error) {
 
 type hostFile struct {
 	*os.File
-	path     string
-	fd       int
-	direct   *os.File // File itself where the file system has no O_DIRECT
-	canPeek  bool     // RWF_NOWAIT works; not on tmpfs, which never waits anyway
-	identity unix.Statx_t
+	path       string
+	fd         int
+	direct     *os.File // File itself where the file system has no O_DIRECT
+	canPeek    bool     // RWF_NOWAIT works; not on tmpfs, which never waits anyway
+	isOverlaid bool     // its pages are another file's, so cachestat finds none
+	identity   unix.Statx_t
 
 	unwatchable  error // why it was not opened by an alias: see tamper.go
 	stopWatching func()
@@ -254,17 +257,28 @@ func (f *hostFile) ReadCached(p []byte, offset int64) error {
 }
 
 func (f *hostFile) Cached(offset int64, length int) bool {
+	page := int64(os.Getpagesize())
+	start, end := offset/page*page, offset+int64(length)
+	pages := (end - start + page - 1) / page
+	var found unix.Cachestat_t
+	asked := unix.CachestatRange{Off: uint64(start), Len: uint64(end - start)}
+	if f.isOverlaid || unix.Cachestat(uint(f.fd), &asked, &found, 0) != nil {
+		return f.isResident(start, end, pages)
+	}
+	return int64(found.Cache) == pages
+}
+
+// isResident is for overlayfs, and for Linux before 6.5. It is slower, and a process can map only a few large drives.
+func (f *hostFile) isResident(start, end, pages int64) bool {
 	f.mapOnce.Do(func() {
 		if size, err := f.Size(); err == nil {
 			f.mapping, _ = unix.Mmap(f.fd, 0, int(size), unix.PROT_NONE, unix.MAP_SHARED)
 		}
 	})
-	page := int64(os.Getpagesize())
-	start, end := offset/page*page, offset+int64(length)
 	if end > int64(len(f.mapping)) {
 		return false
 	}
-	present := make([]byte, (end-start+page-1)/page)
+	present := make([]byte, pages)
 	_, _, errno := unix.Syscall(unix.SYS_MINCORE,
 		uintptr(unsafe.Pointer(&f.mapping[start])), uintptr(end-start), uintptr(unsafe.Pointer(&present[0])))
 	return errno == 0 && !slices.ContainsFunc(present, func(b byte) bool { return b&1 == 0 })

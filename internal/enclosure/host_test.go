@@ -67,3 +67,25 @@ func TestTheHostsSyncsReachTheKernelAndReportItsErrors(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileKnowsWhatIsCachedInEitherWay(t *testing.T) {
+	dir, err := Options{Create: true}.openHostDirectory(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dir.Close()
+	opened, err := dir.Open(bulkName, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer opened.Close()
+	const written, size = 1 << 20, 16 << 20
+	f := opened.(*hostFile)
+	f.Truncate(size)
+	f.WriteAt(make([]byte, written), 0)
+	for _, f.isOverlaid = range []bool{f.isOverlaid, true} {
+		if !f.Cached(1, written-1) || f.Cached(1, size-1) || f.Cached(size/2, 1) {
+			t.Errorf("it is mistaken, with isOverlaid %v", f.isOverlaid)
+		}
+	}
+}

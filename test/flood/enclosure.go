@@ -18,11 +18,8 @@ import (
 )
 
 const (
-	driveSize = 4 << 40
-	// An enclosure maps a drive's file to ask what is cached. With less address
-	// space than that takes, it treats all as uncached, as a corpus of petabytes is.
-	coldAddressSpace = driveSize / 2
-	startPatience    = 30 * time.Second
+	driveSize     = 2 * twinDistance
+	startPatience = 30 * time.Second
 )
 
 // An enclosure is the processes of one, and links to it.
@@ -44,10 +41,13 @@ func (e *enclosure) start(isCold bool) (err error) {
 	for drive := range drives {
 		argv = append(argv, "--drive", e.path(fmt.Sprint("drive", drive)))
 	}
+	run := func() error { return e.run(argv...) }
 	if isCold {
-		argv = slices.Insert(argv, 0, "prlimit", fmt.Sprint("--as=", coldAddressSpace))
+		err = hidingTheCache(run)
+	} else {
+		err = run()
 	}
-	if err := e.run(argv...); err != nil {
+	if err != nil {
 		return err
 	}
 	// A loopback address of its own keeps it clear of other programs' ports.
