@@ -56,7 +56,7 @@ type cloneSource struct {
 }
 
 func (f *FS) isWorthCloning(source cloneSource) bool {
-	return source.Size >= f.minClonedObject && source.start < source.end && f.session.Map().Has(cluster.Snapshots)
+	return source.Size >= f.minClonedObject.Load() && source.start < source.end && f.session.Map().Has(cluster.Snapshots)
 }
 
 // chooseCut returns the cut as of which to clone a source, and the check that must follow the pins.
@@ -133,4 +133,4 @@ func (f *FS) claimCopyCut(ctx context.Context) (isDue bool, _ error) {
 }
 
 // CloneObjectsFrom spares a test the making of objects of minClonedObject bytes.
-func (f *FS) CloneObjectsFrom(size int64) { f.minClonedObject = size }
+func (f *FS) CloneObjectsFrom(size int64) { f.minClonedObject.Store(size) }

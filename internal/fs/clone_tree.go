@@ -260,7 +260,7 @@ func (c *cloning) name(d *Draft, source *schema.Inode, meta []byte, to schema.Na
 			return cmp.Or(err, ErrExists)
 		}
 		n := c.f.newFile(m.c, content, source.Mode, s)
-		n.UID, n.GID, n.Atime, n.Mtime = source.UID, source.GID, source.Atime, source.Mtime
+		n.UID, n.GID, n.Atime, n.Mtime = source.UID, source.GID, source.Atime, source.AttrAt(c.snapshot.Created).Mtime
 		if n.IsClone() {
 			n.Holes = source.Holes
 		}

@@ -75,7 +75,7 @@ type FS struct {
 	// maxEntriesMet is the constant of that name, unless a test has lowered it.
 	maxEntriesMet int64
 	// So are these.
-	minClonedObject  int64
+	minClonedObject  atomic.Int64
 	damageSearchTime time.Duration
 }
 
@@ -85,7 +85,6 @@ func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Stor
 		session: s, db: db, data: data, reapers: make(chan struct{}, maxReapers), claims: rate.NewLimiter(claimRate, claimRate),
 		reads: admit.NewTurnstile(), uploads: admit.NewUploadGate(), writes: admit.NewFairGate(),
 		unstable: newUnstableWrites(s), maxEntriesMet: maxEntriesMet, damageSearchTime: damageSearchTime,
-		minClonedObject: minClonedObject,
 	}
 	data.OnStragglers(f.writes.SetStragglers)
 	db.Expect(keyspace.Inodes, schema.CheckRecord)
@@ -96,6 +95,7 @@ func Open(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Stor
 	db.Expect(keyspace.Restores, checkPlanPiece)
 	f.ledger = project.Open(s, db, counter{})
 	db.Expect(keyspace.Settings, checkSetting)
+	f.minClonedObject.Store(minClonedObject)
 	f.declareRegions()
 	f.declareHistory()
 	err := db.Run(ctx, func(tx *txn.Tx) error {

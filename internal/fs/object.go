@@ -325,7 +325,8 @@ func (f *FS) get(ctx context.Context, c Caller, bucket, key string, choose func(
 				attempt = maxOpens // It is still being written.
 			}
 			o = objectOf(n, to.named)
-			o.isLinked, o.realm = to.isLinked, realmOf(ctx).Realm
+			o.isLinked = to.isLinked
+			o.placeIn(realmOf(ctx), n)
 			if attempt >= maxOpens && len(o.Tag) == 0 {
 				o.Nonce = f.session.Random() | 1
 				o.Changed = max(o.Changed, f.now())

@@ -60,7 +60,7 @@ func (f *FS) ReadTarget(ctx context.Context, c Caller, bucket, key string) Targe
 // Any other copy undoes nothing, and must not wait for a busy source to rest.
 func (f *FS) PutCopy(ctx context.Context, c Caller, bucket, key string, d *Draft, label Label, cond Condition, from Source) (Object, error) {
 	ctx = f.begin(ctx, c)
-	if !from.realm.IsLive() { // To put old bytes back is then just what is asked for.
+	if from.IsInSnapshot() { // To put old bytes back is then just what is asked for.
 		return f.putIf(ctx, c, bucket, key, d, label, cond, nil)
 	}
 	isByItsKey := from.Bucket == bucket && (from.Key == key || from.isLinked)

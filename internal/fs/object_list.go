@@ -436,6 +436,7 @@ func (l *lister) listOne(n *schema.Inode, key string, named Time, isLink bool) e
 // digests, from which short or guessable content can be worked out.
 func (l *lister) object(n *schema.Inode, named Time) Object {
 	o := objectOf(n, named)
+	o.placeIn(realmOf(l.ctx), n)
 	if n.IsBusyFile() && realmOf(l.ctx).IsLive() {
 		o.Attr = l.f.showAttr(l.ctx, n, l.f.now())
 		o.Changed = max(o.Changed, o.Ctime)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
 )
 
@@ -95,4 +96,17 @@ func (f *FS) listEverySnapshot(ctx context.Context, c Caller, bucket string, q Q
 		}
 	}
 	return l.page[:min(len(l.page), q.Limit)], l.full(), nil
+}
+
+// IsInSnapshot reports whether Get or List has found the object below .snapshot.
+func (o Object) IsInSnapshot() bool { return !o.realm.IsLive() }
+
+// placeIn notes where an object was found. A busy file may have had one ctime in
+// several snapshots, and other bytes in each. So it shows the time of its snapshot.
+func (o *Object) placeIn(view realmView, n *schema.Inode) {
+	o.realm = view.Realm
+	if o.IsInSnapshot() && n.IsBusyFile() {
+		o.Attr = n.AttrAt(view.created)
+		o.Changed = max(o.Changed, o.Ctime)
+	}
 }

@@ -78,7 +78,7 @@ func lastChange(o fs.Object) fs.Time { return max(o.Mtime, o.Ctime, o.Changed) }
 // mayExpire is expires without the tags, which a listing does not give.
 func (r Rule) mayExpire(key string, o fs.Object, now time.Time) bool {
 	switch {
-	case !r.Enabled || o.Kind != fs.Regular || !strings.HasPrefix(key, r.Prefix):
+	case !r.Enabled || o.Kind != fs.Regular || o.IsInSnapshot() || !strings.HasPrefix(key, r.Prefix):
 		return false
 	case r.LargerThan != nil && o.Size <= *r.LargerThan, r.SmallerThan != nil && o.Size >= *r.SmallerThan:
 		return false

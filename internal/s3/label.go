@@ -94,7 +94,7 @@ func tagOf(o *fs.Object) tag {
 	return tag{md5: md5.Sum(identity), parts: 1}
 }
 
-// opaqueTag is for a part whose bytes have not been read. It too claims a part.
+// opaqueTag is for a clone, whose bytes have not been read. It too claims a part.
 func opaqueTag() tag {
 	t := tag{parts: 1}
 	rand.Read(t.md5[:])

@@ -200,7 +200,11 @@ func (r *request) openSource(bucket, key, byteRange string) (fs.Object, *fs.Body
 
 // stageObjectCopy clones a large source, unless a new checksum is wanted. The clone keeps the source's tag.
 func (r *request) stageObjectCopy(source fs.Object, body *fs.Body, algorithm checksum.Algorithm, checkTarget func() error) (*fs.Draft, tag, error) {
-	if t := tagOf(&source); t.algorithm == algorithm {
+	t, isStored := decodeTag(source.Tag)
+	if !isStored {
+		t = opaqueTag() // A write that its ctime does not yet tell of may be in the clone.
+	}
+	if t.algorithm == algorithm {
 		if draft, err := r.stageClone(source, body); draft != nil || err != nil {
 			return draft, t, err
 		}

@@ -35,3 +35,56 @@ All of these were found by reading, before any test ran.
 ## The mount
 
 Below `.snapshot/NAME` the kernel keeps everything for ever. The name itself is kept by the mount for 400 ms from when it asked, and a deletion waits 500 ms.
+
+Requests to the cluster, from the front-ends' counters, with default mount options and three front-ends:
+
+| Second run of | Live | Below `PROJECT/.snapshot/NAME` | With the snapshot itself mounted |
+|---|---|---|---|
+| `import torch` | 16,839 | 1,416 | 0 |
+| `cat` of 500 files of 100 KiB | 1,875 | 65 | 0 |
+
+What is left in the middle column is for the live part of the path. Its directories are leased for 20 ms at a time, so that count goes by the clock, and this machine was overloaded.
+Before those leases, the `cat` made 4,000 and 1,006 requests.
+
+## What a snapshot costs a checkpoint
+
+`scripts/snapshot-load` made a snapshot and deleted the one before about every 2.5 s, during three checkpoints over NFS. The cluster had 80 front-ends and 24 enclosures in memory, on 32 saturated cores.
+Each command joins and leaves the cluster, so one round is seven epochs. The runs took turns.
+
+| | Median stall, s | Worst stall, s | Deleting a checkpoint, s |
+|---|---|---|---|
+| Without snapshots | 3.62, 3.21 | 3.85, 3.33 | 3.46, 3.00 |
+| With them | 4.17, 3.90, 3.36 | 4.20, 4.38, 3.82 | 4.65, 4.56, 3.51 |
+
+The first run without snapshots passed its limit of 70 s, and gave no figures. Why is not known. Between neighbouring runs the median stall rose by 5 to 15%, and the worst by 9 to 15%.
+
+`shoal snapshot create` took 0.15 to 2.2 s, and 12 of 56 calls took over a second. The aim was under a second. On an idle cluster of three front-ends it took 0.07 s.
+The cost of an epoch on real disks has not been measured.
+
+`shoal clone` took 0.09 s for a file of 300 MiB, and 1.8 s for a tree of 4,433 files.
+
+## Which test notices each rule
+
+Each rule was removed in turn. The tests are in `test/projects`.
+
+| Removed | The test that failed |
+|---|---|
+| Versions count as live | `ASnapshotKeepsWhatEveryKindOfChangeReplaces` |
+| A part goes by its object | the same |
+| `Move` changes versions | `TheCleanerMovesWhatASnapshotHoldsOnlyIfThatGainsRoom` |
+| An overfull version is rewritten | `ASnapshotsChunkCanBeMovedInManyPieces` |
+| A pending snapshot holds everything | `ASnapshotsMakerIsPaused` |
+| `Dropped` is raised; the reader looks again | `ASnapshotIsDeletedUnderAReader` |
+| Several names count for every project | `ASnapshotHoldsAFileThatCountsForAnotherProject` |
+| Other projects are not held; notes are filed | `SnapshotsHoldOnlyWhatTheyShowAndPassItOn` |
+| Claims and moves are made in place | `UpkeepAfterARestartMakesNoVersions` |
+| A reader finishes no truncation, and waits for no write | `ASnapshotIsMadeInTheMiddleOfAChange` |
+| Freed bytes are looked up afresh | `AReaderOfSnapshotsAndClonesFollowsBytesThatHaveMoved` |
+| The maker checks the top after its cut | `AProjectAndItsSnapshotsAreNeverParted` |
+| Pins hold versions; parts are pinned | `AClonedTreeIsLikeItsSourceAndOutlivesIt` |
+| The check after the pins, of either kind | `AClonesMakerIsPaused` |
+| That check reads the chunks, and settles them | `AFileIsClonedInTheMiddleOfAnOverwrite` |
+| Pins are read after the snapshots | `ATrimmerIsPausedWhileASnapshotIsClonedAndDeleted` |
+| The cleaner surveys its victims first | **None.** In a small cluster the audit corrects the count sooner. The rule only saves copying |
+
+Three of these survived at first, and their tests were added or sharpened: moves in place, the fresh lookup, and the reading of chunks.

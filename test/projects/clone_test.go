@@ -349,3 +349,22 @@ func TestTheTargetOfAPausedCloneIsWrittenAndTruncated(t *testing.T) {
 		}
 	})
 }
+
+// While the trimmer is paused, a version passes from a snapshot to a pin. It must find one of the two.
+func TestATrimmerIsPausedWhileASnapshotIsClonedAndDeleted(t *testing.T) {
+	t.Parallel()
+	old := noise(1, 100_000)
+	for step, pause := range stack.EveryPause() {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			playWithoutUpkeep(t, func(l *lab) {
+				l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.write("/unheld", old), l.b.write("/p/f", old)))
+				l.Must(errors.Join(l.b.snapshot("/p", "v1"), l.a.write("/unheld", "new"), l.a.write("/p/f", noise(2, len(old)))))
+				trimmer := pause(l.a.Host, func() error { return l.a.TrimNew(l.Context()) })
+				l.Must(errors.Join(l.b.clone("/p/.snapshot/v1/f", "/p/g", false), l.b.deleteSnapshot("/p", "v1"), trimmer.Wake()))
+				if got, err := (user{l.Start(), root}).get("/p/g"); got != old {
+					l.Fatalf("the clone has %v (%v)", contents{"g": got}, err)
+				}
+			})
+		})
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
+	"shoal/internal/lifecycle"
 	"shoal/internal/project"
 	"shoal/test/stack"
 	"shoal/test/testtier"
@@ -296,6 +297,14 @@ func TestSnapshotsAreListedAndCannotBeChanged(t *testing.T) {
 		} {
 			if got, err := l.b.readKeys(p); err != nil || !maps.Equal(got, want) {
 				l.Errorf("%s holds %v (%v), want %v", p, got, err, want)
+			}
+		}
+		rules := lifecycle.Rules{{Enabled: true, Days: 1}}
+		for key, expires := range map[string]bool{"a": true, ".snapshot/v1/a": false} {
+			page, _, err := l.b.List(l.Context(), root, "p", fs.Query{Prefix: key, Limit: 1})
+			l.Must(err)
+			if due, _ := rules.Expiry(key, page[0].Object); due.IsZero() == expires {
+				l.Errorf("%s is said to expire at %v", key, due)
 			}
 		}
 		l.expectError("put", l.b.put("/p/.snapshot/v1/a", "x"), fs.ErrReadOnly)
