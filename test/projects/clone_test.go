@@ -277,6 +277,7 @@ func TestAClonesMakerIsPaused(t *testing.T) {
 
 // The overwrite changes its chunks before its inode. It spans two leaves, so it may also be paused with an intent.
 func TestAFileIsClonedInTheMiddleOfAnOverwrite(t *testing.T) {
+	testtier.Long(t)
 	t.Parallel()
 	t.Run("CopyObject", func(t *testing.T) { cloneAmidAnOverwrite(t, user.copyObject) })
 	t.Run("cp", func(t *testing.T) { cloneAmidAnOverwrite(t, user.copyFile) })

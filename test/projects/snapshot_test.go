@@ -142,6 +142,7 @@ func TestUpkeepAfterARestartMakesNoVersions(t *testing.T) {
 
 // Meanwhile a file is replaced, and the trimmer runs. The maker then wakes, or dies.
 func TestASnapshotsMakerIsPaused(t *testing.T) {
+	testtier.Long(t)
 	for _, dies := range []bool{false, true} {
 		t.Run(fmt.Sprint("dies=", dies), func(t *testing.T) {
 			atEveryWrite(t, func(l *lab, pause stack.Pause) {
@@ -170,6 +171,7 @@ func TestASnapshotsMakerIsPaused(t *testing.T) {
 }
 
 func TestASnapshotsDeleterDies(t *testing.T) {
+	testtier.Long(t)
 	atEveryWrite(t, func(l *lab, pause stack.Pause) {
 		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.write("/p/f", "old"), l.b.snapshot("/p", "v1"), l.b.write("/p/f", "new")))
 		pause(l.a.Host, func() error { return l.a.deleteSnapshot("/p", "v1") })
@@ -213,6 +215,7 @@ func TestASnapshotIsDeletedUnderAReader(t *testing.T) {
 }
 
 func TestASnapshotIsMadeInTheMiddleOfAChange(t *testing.T) {
+	testtier.Long(t)
 	t.Parallel()
 	old, fresh := noise(1, 300_000), noise(2, 300_000)
 	for name, c := range map[string]struct {
