@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"shoal/internal/fs"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -119,8 +121,19 @@ func TestAPutIsNotRefusedForALaterDeleteOfAnotherKey(t *testing.T) {
 	}
 }
 
+func TestASlowPutIsNotRefusedForALaterDeleteOfAnotherKey(t *testing.T) {
+	openbug.Certain(t, "ORDER2", "request is older")
+	play(t, func(s *scene) {
+		s.do(s.put("d/f", "old"))
+		putter := s.receivedCaller()
+		time.Sleep(patience)
+		s.do(s.delete("d/f"))
+		s.Must(s.put("d/g", "new")(s.a, putter))
+	})
+}
+
 // While a put is held, keys come and go at random, and their directories with them.
-func TestAHeldPutIsRefusedOnlyForALaterChangeOfItsOwnKey(t *testing.T) {
+func TestAHeldPutIsRefusedOnlyForALaterChangeOfItsKeyOrPath(t *testing.T) {
 	t.Parallel()
 	keys := []string{"d/f", "d/g", "d/e/f", "d/e/g", "d/e/h/f", "d/i/f"}
 	for seed := range uint64(40) {
@@ -130,7 +143,11 @@ func TestAHeldPutIsRefusedOnlyForALaterChangeOfItsOwnKey(t *testing.T) {
 			present, own := anyKey(), anyKey()
 			s.do(s.put(present, "old"))
 			putter := s.receivedCaller()
-			time.Sleep(time.Duration(1+random.IntN(2000)) * time.Millisecond)
+			time.Sleep(time.Millisecond)
+			isOld := seed%4 >= 2
+			if isOld {
+				time.Sleep(patience)
+			}
 			var changed []string
 			for range 1 + random.IntN(3) {
 				absent, next := anyKey(), anyKey()
@@ -142,7 +159,10 @@ func TestAHeldPutIsRefusedOnlyForALaterChangeOfItsOwnKey(t *testing.T) {
 			}
 			before := s.picture()
 			isPut := s.either(s.put(own, "held")(s.a, putter), fs.ErrTooOld)
-			if isPut == slices.Contains(changed, own) || (!isPut && s.picture() != before) {
+			mayBringBack := isOld && !strings.Contains(before, path.Dir(own)+"/")
+			mustBeRefused := slices.Contains(changed, own) || (isOld && before == "")
+			isRightlyRefused := (mustBeRefused || mayBringBack) && s.picture() == before
+			if (isPut && mustBeRefused) || (!isPut && !isRightlyRefused) {
 				s.Errorf("seed %d: after %q, the put of %s has turned %q into %q", seed, changed, own, before, s.picture())
 			}
 		})

@@ -70,6 +70,15 @@ func (m *mutation) mayKeepPruned(s *slot) bool {
 	return hasOnlyHeldKeys && timeOf(m.Request().Latest()) <= f.now()+Time(cluster.MaxClockSkew)
 }
 
+// implyAgain is for a put that makes a directory under a name, on its way to the rest of its key.
+// If a later delete has pruned one there, the put may bring that back only while its client cannot have given it up.
+func (m *mutation) implyAgain(s *slot, rest path) error {
+	if s.Prunes && mayHideLaterStamps(m.Request(), s.Written) && m.Overtakes(m.Request(), s.key) {
+		m.CommitWhileYoung()
+	}
+	return m.f.meetPruned(m.ctx, m.Tx, s.dir, s.Entry, rest)
+}
+
 // meetPruned makes tx meet the stamps that a key has in the directories which its path has lately led through.
 // The path goes on from parent, where its next name has the entry e.
 func (f *FS) meetPruned(ctx context.Context, tx *txn.Tx, parent Ino, e schema.Entry, rest path) error {

@@ -1,6 +1,6 @@
 # ORDER2: a PUT is refused if a later DELETE of another key prunes its directory
 
-This came with [the end of the grace](known1-grace-of-a-held-request.md). It needed no fault, and lost nothing.
+This came with [the end of the grace](known1-grace-of-a-held-request.md). It needs no fault, and loses nothing. It is fixed for a PUT that is served within 350 ms, and open for a slower one.
 
 **How it shows.** A PUT of `d/g` arrives. Before it commits, a DELETE of `d/f`, the only key in `d`, arrives and ends. The PUT gets `503 SlowDown`.
 `internal/fs`: `APutIsNotRefusedForALaterDeleteOfAnotherKey`. A job that deletes an old checkpoint while it keeps a newer one prunes no directory on the path of its PUTs.
@@ -13,7 +13,11 @@ That needs the feature `pruned-directories`, since an older front-end would not 
 
 The name still gets a replacing stamp if metadata is short, if the directory was itself a key, or if it has been pruned 16 times in two minutes.
 
-**Tests.** The one above, and `AHeldPutIsRefusedOnlyForALaterChangeOfItsOwnKey`, which is seeded.
+**Tests.** The one above, and `AHeldPutIsRefusedOnlyForALaterChangeOfItsKeyOrPath`, which is seeded.
+
+**The first fix went too far.** It let a PUT of any age pass. The full tier of `test/stale` then found that a PUT which its client had given up made the directory again, after the DELETE had been acked.
+To an NFS client that undoes a newer change. So the PUT must now claim the name while it is young. A slow PUT whose client still waits looks the same as one that was given up.
+`ASlowPutIsNotRefusedForALaterDeleteOfAnotherKey` is marked.
 
 **Cost.** A pruning writes one more record, usually in a leaf that it swaps anyway. A request that meets a pruning takes two to four more trips for each level. Not timed.
 
