@@ -12,8 +12,8 @@ import (
 	"shoal/internal/cluster/clustertest"
 )
 
-// inCrowd has so many writers on each front-end take some turns, and returns what a turn has cost on average.
-func (s *scene) inCrowd(writersEach, turns int, turn func(c *client, writer, turn int)) (ops, messages float64) {
+// inCrowd has so many writers on each front-end take some turns, and returns the ops that a turn has cost on average.
+func (s *scene) inCrowd(writersEach, turns int, turn func(c *client, writer, turn int)) (ops float64) {
 	for _, c := range s.frontends {
 		c.meter.take()
 	}
@@ -28,11 +28,9 @@ func (s *scene) inCrowd(writersEach, turns int, turn func(c *client, writer, tur
 	writers.Wait()
 	all := float64(writersEach * len(s.frontends) * turns)
 	for _, c := range s.frontends {
-		used := c.meter.take()
-		ops += float64(used.ops) / all
-		messages += float64(used.messages) / all
+		ops += float64(c.meter.take().ops) / all
 	}
-	return ops, messages
+	return ops
 }
 
 // The first puts fill the directory's leaf with claims. It must become wide all the same, and the later ones must claim nothing.
@@ -41,7 +39,7 @@ func TestAStormOfPutsIntoANewDirectory(t *testing.T) {
 	withScene(t, clustertest.Options{Enclosures: 4}, 24, func(s *scene) {
 		s.inCrowd(1, 1, func(c *client, _, _ int) { c.Must(c.FS.MakeBoundaries(c.Context())) })
 		put := func(c *client, _, _ int) { c.put(fmt.Sprint("new/", c.newName()), 0) }
-		if ops, _ := s.inCrowd(16, 2, put); ops > maxOps {
+		if ops := s.inCrowd(16, 2, put); ops > maxOps {
 			s.Errorf("the first puts took %.1f ops each; the limit is %d", ops, maxOps)
 		}
 		s.inCrowd(1, 1, put) // Every front-end has now seen the listing.
