@@ -20,3 +20,4 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [trials-of-the-mount](trials-of-the-mount.md) | Real programs, two mounts and faults on the redesigned native mount, on Linux 6.18 and 6.1 |
 | [review-of-the-proofs](review-of-the-proofs.md) | A second model's verdicts on what no server can promise, and on the tests that changed since b52cb85 |
 | [trials-of-copied-drives](trials-of-copied-drives.md) | Copied, restored and emptied drives on real processes, and two bugs in adoption |
+| [small-requests](small-requests.md) | PUTs without claims, busy files and shared back-references, at 80 over 24 |
