@@ -10,6 +10,7 @@ import (
 
 // A short write would overtake the long one before it, and be refused, since the file would not reach it.
 func TestWritesIntoHolesAreTakenInTheOrderOfTheirConnection(t *testing.T) {
+	const count = 12
 	c := newCluster(t)
 	other, _, root := c.mountTwice()
 	file := must(other.Create(ctx, root, "file", mode(0o644))).Handle
@@ -17,7 +18,7 @@ func TestWritesIntoHolesAreTakenInTheOrderOfTheirConnection(t *testing.T) {
 	mount.Cred.Resends = true
 	var writes sync.WaitGroup
 	var size uint64
-	for i := range 12 {
+	for i := range count {
 		offset, data := size, bytes.Repeat([]byte{1}, maxTransfer>>(i%2*4))
 		size += uint64(len(data))
 		client, isInSocket := mount, make(chan struct{})
