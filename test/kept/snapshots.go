@@ -7,12 +7,13 @@ import (
 	"strings"
 )
 
-// fillSnapshots leaves a project with two snapshots, which hold versions of each kind of record, and notes.
+// fillSnapshots leaves a project with two snapshots, which hold versions of each kind of record, and a clone that outlives its source.
 func (f *filler) fillSnapshots(m *manifest) {
 	f.command("project add /frozen")
 	f.upload("/frozen/uploaded", 70_000)
 	f.put("/frozen/d/replaced", 9000)
 	f.writeAt("/frozen/patched", 0, 300<<10)
+	f.command("clone /frozen/uploaded /frozen/clone")
 	m.Snapshots = map[string]map[string]string{}
 	for i, name := range []string{"first", "second"} {
 		f.command("snapshot create /frozen " + name)
