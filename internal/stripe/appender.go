@@ -149,11 +149,20 @@ func (a *appender) mayOverflow() bool {
 func (a *appender) shouldGather(seg *openSegment) bool {
 	queued, thin := a.demand, 0
 	for _, b := range a.inFlight {
-		if queued -= b.bytes; b.seg.thin(b.bytes) {
+		queued -= b.bytes
+		if b.seg.thin(b.bytes) {
 			thin++
 		}
 	}
-	return (thin >= maxThinInFlight && seg.thin(queued)) || a.waitsForMore(seg, queued)
+	return (thin >= maxThinInFlight && seg.thin(queued)) || a.hasWorkEnough(seg, queued) || a.waitsForMore(seg, queued)
+}
+
+// hasWorkEnough reports whether the stripes in flight will keep the drives busy while the queue
+// grows taller. The wait ends, at the latest, when they have ended or become stragglers.
+func (a *appender) hasWorkEnough(seg *openSegment, queued int) bool {
+	stripes := len(a.inFlight) - a.stragglers.count
+	working := a.demand - queued - a.stragglers.bytes
+	return a == a.store.large && stripes >= maxThinInFlight && queued < min(a.fullBatch(seg), working/2)
 }
 
 func (seg *segment) thin(bytes int) bool {
