@@ -146,6 +146,12 @@ func (g *Gate) GatherBytes() int {
 	return g.limit() * LargeBlock / 2
 }
 
+func (g *Gate) isInUse() bool {
+	g.Mu.Lock()
+	defer g.Mu.Unlock()
+	return g.Taken >= 1
+}
+
 func (g *Gate) admit() {
 	g.fade()
 	limit := g.stretchedLimit()

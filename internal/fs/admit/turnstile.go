@@ -19,7 +19,13 @@ import (
 // only from a probe: a round with the least number of turns. The front-end's own
 // queue then drains, but not that of other front-ends, and each would answer the
 // others' growth with its own. So no delay counts for more than MaxReadDelay.
+//
+// A checkpoint makes a queue of its own, which the last probe may not have met, and long reads get
+// a share in proportion to their turns. So while there are long writes, the whole MaxReadDelay counts.
 type Turnstile struct {
+	// Writes, if not nil, is the gate of those. It is set before the first read.
+	Writes *Gate
+
 	free *semaphore.Weighted
 	// Only one read of each client waits for a turn, and holds the client's token here
 	// meanwhile. So a client with hundreds of reads is ahead of another by only one.
@@ -157,6 +163,9 @@ func (t *Turnstile) nextRound() {
 	if elapsed := now.Sub(last.began); !t.round.isProbe && elapsed > 0 {
 		turnsPerSecond := float64(last.ended) / elapsed.Seconds()
 		allowedSeconds := min(readHeadroom*t.delay.Seconds(), MaxReadDelay.Seconds())
+		if t.Writes != nil && t.Writes.isInUse() {
+			allowedSeconds = MaxReadDelay.Seconds()
+		}
 		t.limit = min(max(int(turnsPerSecond*allowedSeconds), MinReadTurns), MaxReadTurns)
 	}
 	readTurns.Set(float64(t.limit))

@@ -123,3 +123,29 @@ func TestOneClientsReadsLeaveAnotherItsTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestLongReadsGetMoreTurnsWhileACheckpointSlowsThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reads := NewTurnstile()
+		reads.Writes = new(Gate)
+		readFor := func(each time.Duration) {
+			var readers sync.WaitGroup
+			for range 20 * MaxReadTurns {
+				turn, _ := reads.Enter(t.Context(), LongTransfer)
+				readers.Go(func() {
+					time.Sleep(each)
+					turn.End()
+				})
+			}
+			readers.Wait()
+		}
+		readFor(time.Millisecond)
+		readFor(MaxReadDelay / 2)
+		alone := reads.limit
+		reads.Writes.Enter(t.Context(), 1)
+		readFor(MaxReadDelay / 2)
+		if alone != MinReadTurns || reads.limit < MaxReadTurns/2 {
+			t.Errorf("reads had %d turns alone, and %d beside writes", alone, reads.limit)
+		}
+	})
+}
