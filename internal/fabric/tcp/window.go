@@ -37,7 +37,7 @@ const (
 
 	targetQueue = 20 * time.Millisecond
 	// A link rests for restFactor times what the queue exceeded the target by, up to maxRest.
-	restFactor = 3
+	restFactor = 4
 	maxRest    = 600 * time.Millisecond
 
 	// A share lapses, so that a silent drive cannot hold up the writes to its neighbours.
