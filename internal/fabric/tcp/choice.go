@@ -30,11 +30,15 @@ type laneLoad struct {
 	bytes atomic.Int64 // outstanding
 	// lastTook is the time of the transfer that ended last, at the uptime lastEnded.
 	lastTook, lastEnded atomic.Int64
+	busyFrom            atomic.Int64 // the uptime since which it has had bytes outstanding
 }
 
 func (load *laneLoad) begin(c *call) {
 	if c.bulkBytes > 0 {
 		c.enqueued = uptime()
+		if load.bytes.Load() == 0 {
+			load.busyFrom.Store(int64(c.enqueued))
+		}
 		load.bytes.Add(int64(c.bulkBytes))
 	}
 }
@@ -80,10 +84,11 @@ func (l *link) quickest(kind laneKind, bytes int) (best uint32) {
 	servers := uint32(len(l.paths))
 	batchesWell := kind == bulkReadLane && bytes <= maxBatchedRead
 	first, least := l.turns[kind].Add(1), math.Inf(1)
+	best = first % servers
 	for i := range servers {
 		server := (first + i) % servers
 		p := l.paths[server].Load()
-		if p == nil {
+		if p == nil || l.hasLatelyCrawled(server) {
 			continue
 		}
 		load := &p.lanes[kind].load

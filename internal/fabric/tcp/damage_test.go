@@ -37,6 +37,12 @@ func (f flipper) Write(p []byte) (int, error) {
 // spoil has a server reach the enclosure through a flipper.
 func (r *rig) spoil(t *testing.T, s *process) (flips *atomic.Int64) {
 	flips = new(atomic.Int64)
+	r.interpose(t, s, func(w io.Writer) io.Writer { return flipper{w, flips} })
+	return flips
+}
+
+// interpose has a server's requests reach the enclosure through a wrapper.
+func (r *rig) interpose(t *testing.T, s *process, wrap func(io.Writer) io.Writer) {
 	ln, err := net.Listen("unix", "@shoal-test-"+rand.Text())
 	if err != nil {
 		t.Fatal(err)
@@ -51,12 +57,11 @@ func (r *rig) spoil(t *testing.T, s *process) (flips *atomic.Int64) {
 				continue
 			}
 			go func() { io.Copy(near, far); near.Close() }()
-			go func() { io.Copy(flipper{far, flips}, near); far.Close() }()
+			go func() { io.Copy(wrap(far), near); far.Close() }()
 		}
 	}()
 	s.role.Server = &server.Options{Enclosure: ln.Addr().String(), Key: key}
 	s.Restart()
-	return flips
 }
 
 func TestAWriteThatIsDamagedOnItsWayGoesThroughTheOtherServer(t *testing.T) {

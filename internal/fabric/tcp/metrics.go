@@ -19,6 +19,7 @@ var (
 	sentBytes     = counter("sent_bytes", "Bytes sent to enclosures, headers included.")
 	receivedBytes = counter("received_bytes", "Bytes received from enclosures, headers included.")
 	failovers     = counter("failovers", "Times that a server was given up as dead or silent.")
+	crawlTrials   = counter("crawl_trials", "Times that a server with slow transfers was tried against its fellow.")
 	resentOps     = counter("resent_ops", "Requests cut short by a failover after they were sent.")
 	rests         = counter("rest_seconds", "Time for which large writes were held back, because of queues in the network.")
 )

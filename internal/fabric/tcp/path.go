@@ -34,6 +34,7 @@ type path struct {
 
 	pinging   atomic.Bool
 	examining atomic.Bool  // see trial.go
+	timing    atomic.Bool  // see crawl.go
 	heardAt   atomic.Int64 // the uptime of the last tick in which bytes arrived; 0 for never
 
 	// The watch's own.

@@ -49,6 +49,7 @@ func (n network) Dial(servers []string) fabric.Link {
 		window:      newWindow(),
 		servers:     servers,
 		paths:       make([]atomic.Pointer[path], len(servers)),
+		crawlsUntil: make([]atomic.Int64, len(servers)),
 		closed:      make(chan struct{}),
 	}
 	l.favourite.Store(rand.Uint32())
@@ -90,6 +91,7 @@ type link struct {
 	echoes      atomic.Uint64            // pings that have been answered, on paths that were up
 	watching    atomic.Bool              // the watch goroutine is running
 	racing      atomic.Bool              // see favourite.go
+	crawlsUntil []atomic.Int64           // an uptime, by server: see crawl.go
 	closed      chan struct{}
 
 	// compared says that the paths that are up have been seen to lead to one enclosure.

@@ -30,6 +30,10 @@ var errLosesLargePackets = errors.New("it answers small messages, and not large 
 
 // passesTrial reports whether a server carries large packets within the given time.
 func (l *link) passesTrial(server int, timeout time.Duration) bool {
+	return l.passesTrialOn(largeFastLane, server, timeout)
+}
+
+func (l *link) passesTrialOn(kind laneKind, server int, timeout time.Duration) bool {
 	p := l.newPath(server)
 	defer p.stop()
 	defer time.AfterFunc(timeout, p.stop).Stop()
@@ -38,7 +42,7 @@ func (l *link) passesTrial(server int, timeout time.Duration) bool {
 	for i := range pings {
 		pings[i].Verb = wire.Ping
 		done.Add(1)
-		if c := (call{op: &pings[i], done: &done}); !p.lanes[largeFastLane].enqueue(c) {
+		if c := (call{op: &pings[i], done: &done}); !p.lanes[kind].enqueue(c) {
 			c.finish(fabric.ErrUnreachable)
 		}
 	}

@@ -84,6 +84,7 @@ func (l *link) listen() (heard bool) {
 			continue
 		}
 		heard = p.listen() || heard
+		p.lookForCrawl()
 		if quietest == nil || p.silence > quietest.silence {
 			quietest = p
 		}
