@@ -1,7 +1,10 @@
 package kept
 
 import (
+	"context"
 	"fmt"
+	"regexp"
+	"strings"
 
 	"shoal/internal/frontend"
 	"shoal/internal/fs/schema"
@@ -38,4 +41,24 @@ func (f *filler) fillBusyFile(absolute string) {
 			})
 		})
 	})
+}
+
+var describedETag = regexp.MustCompile(`etag [^,]*`)
+
+// expectNewETag ends the busy file's term, and puts the ETag that it must have from then on into m.Files.
+func (c *instance) expectNewETag(ctx context.Context, m manifest) error {
+	if m.BusyFile == "" {
+		return nil
+	}
+	bucket, key, _ := strings.Cut(m.BusyFile[1:], "/")
+	object, err := c.s3.Get(ctx, bucket, key)
+	if err != nil {
+		return err
+	}
+	was := m.Files[m.BusyFile]
+	m.Files[m.BusyFile] = describedETag.ReplaceAllLiteralString(was, "etag "+object.Header("etag"))
+	if m.Files[m.BusyFile] == was {
+		return fmt.Errorf("%s has the ETag that it had before its term", m.BusyFile)
+	}
+	return nil
 }

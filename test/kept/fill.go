@@ -221,7 +221,7 @@ func (f *filler) withStack(use func(*frontend.Stack) error) error {
 func (f *filler) fill() (manifest, error) {
 	m := manifest{
 		Files: make(map[string]string), Trashed: make(map[string]string),
-		HandlePath: "/files/patched", Listings: f.fillSettings(),
+		HandlePath: "/files/patched", BusyFile: "/objects/busy", Listings: f.fillSettings(),
 	}
 	f.fillObjects()
 	f.fillFiles()
@@ -229,7 +229,7 @@ func (f *filler) fill() (manifest, error) {
 	f.fillHiddenNames()
 	f.fillSealedFile()
 	f.fillBusyDirectory()
-	f.writeAt("/objects/busy", 0, 8<<10)
+	f.writeAt(m.BusyFile, 0, 8<<10)
 	f.fillFormerServers()
 	m.BucketSettings = f.fillBucketSettings()
 	f.lease(path.Dir(m.HandlePath))
@@ -259,7 +259,7 @@ func (f *filler) fill() (manifest, error) {
 	delete(m.Files, trashed)
 	f.do(func() error { return eventually(f.ctx, func() error { return f.expectUsage(f.ctx, m.Usage) }) })
 	f.do(func() error { return f.awaitHealth(f.ctx) })
-	f.fillBusyFile("/objects/busy")
+	f.fillBusyFile(m.BusyFile)
 	f.fillLingeringFile()
 	f.fillRemovedBucket()
 	return m, f.err

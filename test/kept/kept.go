@@ -60,6 +60,8 @@ type manifest struct {
 	UsageOnceUnshared map[string]usage
 	// Snapshots describes the files of each snapshot, by its path and then by theirs.
 	Snapshots map[string]map[string]string
+	// BusyFile, if not empty, was left in a term. That may hide writes, so the file gets a new ETag when it ends.
+	BusyFile string
 }
 
 // A bucketSetting is some text that a GET of a bucket's subresource must still return.
@@ -298,6 +300,9 @@ func Check(ctx context.Context, binary, archive, dir string) error {
 }
 
 func (c *instance) checkAsKept(ctx context.Context, m manifest) error {
+	if err := c.expectNewETag(ctx, m); err != nil {
+		return err
+	}
 	if err := c.expectFiles(ctx, m.Files); err != nil {
 		return err
 	}
