@@ -127,7 +127,11 @@ func TestAClusterThatTheFirstReleaseLeftInMidRebuildIsUpgraded(t *testing.T) {
 	o.Phase("upgraded by way of the bridge", rig.Dropped)
 	o.restartFrontend(0, bridge)
 	o.restartFrontend(1, bridge)
-	o.mustRun(bridge, "upgrade", "--yes")
+	// The upgrade is rightly refused until the killed front-ends' sessions have been evicted.
+	o.Eventually("the bridge's features are enabled", func() error {
+		_, err := o.run(bridge, "upgrade", "--yes")
+		return err
+	})
 	o.moveTo(current)
 	o.mustRun(current, "upgrade", "--yes")
 	o.Work()
