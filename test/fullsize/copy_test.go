@@ -96,6 +96,10 @@ func (s *site) prepareCopy(size int64, slowBy time.Duration) asker {
 		if source != "" {
 			request.Header.Set("X-Amz-Copy-Source", source)
 		}
+		// A copy that must work out a checksum moves its bytes. Any other would be a clone, and take no time.
+		if method == "POST" || (source != "" && !strings.Contains(target, "partNumber")) {
+			request.Header.Set("X-Amz-Checksum-Algorithm", "CRC32C")
+		}
 		request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
 		s.Must(v4.NewSigner().SignHTTP(ctx, credentials, request, "UNSIGNED-PAYLOAD", "s3", "us-east-1", time.Now()))
 		request.Header.Set("Content-Length", "0")
