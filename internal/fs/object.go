@@ -193,7 +193,7 @@ func (f *FS) followUnclaimed(ctx context.Context, tx *txn.Tx, c *Caller, p path)
 		tx.Watch(key, func(value []byte) bool { return bytes.Equal(value, seen) })
 		e := schema.DecodeEntry(seen)
 		if e.Ino == 0 && realm.IsLive() && f.leadsToSnapshots(tx, t.last(), name) {
-			return t, stopAtSnapshots(tx, t, p)
+			return t, stopAtSnapshots(tx, *c, t, p)
 		}
 		if level > 0 { // No bucket is pruned.
 			if err := f.meetPruned(ctx, tx, t.last(), e, p.from(level)); err != nil {

@@ -19,16 +19,23 @@ type intoSnapshots struct {
 	depth int
 	// name is the next directory of the path, or empty.
 	name string
+	// granted are the names that lead from the project's top to the prefix that the caller was granted.
+	granted []string
 }
 
 func (*intoSnapshots) Error() string { return ErrReadOnly.Error() }
 func (*intoSnapshots) Unwrap() error { return ErrReadOnly }
 
 // stopAtSnapshots takes a trail that has come as far as DIR.
-func stopAtSnapshots(tx *txn.Tx, t trail, p path) *intoSnapshots {
+func stopAtSnapshots(tx *txn.Tx, c Caller, t trail, p path) *intoSnapshots {
 	at := &intoSnapshots{list: Realm{Project: watchInode(tx, t.last(), nil).Project, Dir: t.last()}, depth: len(t.dirs)}
 	if at.depth < len(p.dirs) {
 		at.name = p.dirs[at.depth]
+	}
+	// A prefix that goes on through .snapshot grants that, wherever its directory was.
+	top, prefix := max(slices.Index(t.dirs, at.list.Project), 0), t.grantedFrom(c, p.key())
+	if top < prefix && prefix < at.depth {
+		at.granted = p.dirs[top:prefix]
 	}
 	return at
 }
@@ -42,7 +49,31 @@ func (f *FS) inSnapshot(ctx context.Context, c Caller, at *intoSnapshots, read f
 	if err != nil {
 		return err
 	}
-	return f.inView(ctx, realmView{Realm: realm, pathDepth: at.depth + 1}, read)
+	return f.inView(ctx, realmView{Realm: realm, pathDepth: at.depth + 1}, func(ctx context.Context) error {
+		if err := f.requireWasGranted(ctx, c, realm, at.granted); err != nil {
+			return err
+		}
+		return read(ctx)
+	})
+}
+
+// requireWasGranted refuses a snapshot in which DIR lay outside c's prefix. A grant goes by names, so it looks those up.
+func (f *FS) requireWasGranted(ctx context.Context, c Caller, realm Realm, granted []string) error {
+	if len(granted) == 0 {
+		return nil
+	}
+	return f.run(ctx, func(tx *txn.Tx) error {
+		within := realm.Project
+		for _, name := range granted {
+			key, _ := f.locate(tx, within, name)
+			ino, kind := schema.DecodeTarget(tx.Get(key))
+			if kind != Directory {
+				return ErrAccess
+			}
+			within = ino
+		}
+		return c.mayHaveReached(tx, realm, within)
+	})
 }
 
 // listSnapshots is List for a prefix that leads through DIR/.snapshot.

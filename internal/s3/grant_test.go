@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"net/http"
+	"path"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"shoal/internal/access"
+	"shoal/internal/fs"
+	"shoal/internal/project"
 )
 
 func TestAGrantOfAPrefixReachesNothingElse(t *testing.T) {
@@ -64,6 +67,33 @@ func TestAGrantOfAPrefixReachesNothingElse(t *testing.T) {
 	}
 	root.want("NoSuchKey", root.do(root.a, "GET", "/bucket/alice/d/own", ""))
 	root.wantContent("shared/corpus", "shared/corpus")
+}
+
+func TestAGrantOfAPrefixReachesOnlyWhatASnapshotHadBelowIt(t *testing.T) {
+	root := newRig(t)
+	for _, key := range []string{"home/alice/d/own", "home/bob/gift/secret", "staff/secret"} {
+		root.put(key, key)
+	}
+	must(root.a.fs.AddProject(t.Context(), "/bucket", func(*project.Settings) {}))
+	must(root.a.fs.CreateSnapshot(t.Context(), root.lookup(bucket).Ino, "v1"))
+	for from, to := range map[string]string{"home/alice/d": "home/alice/e", "home/bob/gift": "home/alice/gift", "staff": "guest"} {
+		fromDir, toDir := root.lookup(path.Dir("bucket/"+from)), root.lookup(path.Dir("bucket/"+to))
+		_, _, err := root.a.fs.Rename(t.Context(), fs.Caller{}, fromDir.Ino, path.Base(from), toDir.Ino, path.Base(to))
+		must(0, err)
+	}
+	alice := root.as(root.newKey(1000, map[string]access.Rights{"bucket/home/alice/": access.ReadWrite, "bucket/guest/": access.Read}))
+
+	alice.wantContent("home/alice/.snapshot/v1/d/own", "home/alice/d/own")
+	alice.wantContent("home/alice/e/.snapshot/v1/own", "home/alice/d/own")
+	for _, past := range []string{"home/alice/gift/.snapshot/v1/", "guest/.snapshot/v1/"} {
+		alice.want("AccessDenied", alice.do(alice.a, "GET", "/bucket/"+past+"secret", ""))
+		alice.want("AccessDenied", alice.do(alice.a, "GET", "/bucket?prefix="+past, ""))
+		alice.want("AccessDenied", alice.do(alice.a, "PUT", "/bucket/home/alice/stolen", "", "X-Amz-Copy-Source: bucket/"+past+"secret"))
+		for _, scope := range []string{bucket, "bucket/" + past} {
+			granted := root.as(root.newKey(1000, map[string]access.Rights{scope: access.Read}))
+			granted.want("200", granted.do(granted.a, "GET", "/bucket/"+past+"secret", ""))
+		}
+	}
 }
 
 func TestAnExpiredKeyIsRefusedUntilItIsProlonged(t *testing.T) {
