@@ -54,6 +54,9 @@ type snapshotLookup struct {
 	groups  []uint32
 	found   nfsclient.Object
 	askedAt time.Time
+	// leaseEnd and leaps are as in a dirView.
+	leaseEnd time.Duration
+	leaps    uint64
 }
 
 // leadsToSnapshot reports whether a name is one of those.
@@ -68,11 +71,13 @@ func (r *request) lookupSnapshot(name string) (_ nfsclient.Object, askedAt time.
 	names.mu.Lock()
 	last := names.lookups[key]
 	names.mu.Unlock()
-	if time.Since(last.askedAt) < nfsclient.SnapshotNameLease && slices.Equal(last.groups, cred.Groups) {
+	now, leaps := sinceBoot(), r.fs.pool.ClockLeaps()
+	isLeased := now < last.leaseEnd && leaps == last.leaps
+	if isLeased && slices.Equal(last.groups, cred.Groups) {
 		return last.found, last.askedAt, nil
 	}
 
-	next := snapshotLookup{groups: cred.Groups, askedAt: time.Now()}
+	next := snapshotLookup{groups: cred.Groups, askedAt: time.Now(), leaseEnd: now + nfsclient.SnapshotNameLease, leaps: leaps}
 	next.found, err = r.client(r.node.affinityOf(name)).Lookup(r.ctx, r.node.handle, name)
 	if handle := next.found.Handle; err == nil && (handle.IsInSnapshot() || handle.IsSnapshotList()) {
 		names.mu.Lock()
