@@ -38,9 +38,12 @@ func (f *FS) StageClone(ctx context.Context, o Object, body *Body) (*Draft, erro
 	if err == nil {
 		err = check()
 	}
+	if err == nil {
+		err = body.requireUnwritten() // The copy's conditions were judged before the cut.
+	}
 	if err != nil {
 		d.Discard()
-		return nil, ignoring(err, ErrMustCopy, errChangedSinceCut)
+		return nil, ignoring(err, ErrMustCopy, errChangedSinceCut, errChangedInRead)
 	}
 	if body.Len() == o.Size {
 		d.parts = o.Parts

@@ -142,13 +142,15 @@ func (c *cloning) beginDir(dir Ino, to schema.NameIn) error {
 }
 
 // finishDir sets the mtime that filling a directory has moved, and what S3 knows of the directory.
+// It sets the mode again, since a new directory inherits its parent's setgid bit.
 func (c *cloning) finishDir(dir Ino) error {
 	made, _ := c.copies.LoadAndDelete(dir)
 	source, err := c.f.readInode(c.past, dir)
 	if err != nil {
 		return err
 	}
-	if _, err := c.f.SetAttr(c.ctx, Caller{}, made.(Ino), Change{Mtime: new(source.AttrAt(c.snapshot.Created).Mtime)}); err != nil {
+	change := Change{Mode: &source.Mode, Mtime: new(source.AttrAt(c.snapshot.Created).Mtime)}
+	if _, err := c.f.SetAttr(c.ctx, Caller{}, made.(Ino), change); err != nil {
 		return err
 	}
 	const asKey = schema.Marked | schema.Implied | schema.KeepsFirstOwner
@@ -260,9 +262,10 @@ func (c *cloning) name(d *Draft, source *schema.Inode, meta []byte, to schema.Na
 			return cmp.Or(err, ErrExists)
 		}
 		n := c.f.newFile(m.c, content, source.Mode, s)
-		n.UID, n.GID, n.Atime, n.Mtime = source.UID, source.GID, source.Atime, source.AttrAt(c.snapshot.Created).Mtime
+		shown := source.AttrAt(c.snapshot.Created)
+		n.UID, n.GID, n.Atime, n.Mtime = shown.UID, shown.GID, shown.Atime, shown.Mtime
 		if n.IsClone() {
-			n.Holes = source.Holes
+			n.Holes = shown.Holes
 		}
 		c.f.prepare(m.ctx, m.Tx, &d.pendingInode, &n)
 		m.setName(s, schema.Entry{Link: n.Link()})

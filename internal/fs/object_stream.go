@@ -80,6 +80,16 @@ func (b *Body) slide() error {
 	return b.checkMidway(&b.mapping)
 }
 
+// requireUnwritten fails with errChangedInRead if the range has been written since it was
+// opened, even by a write that the ctime does not yet tell of.
+func (b *Body) requireUnwritten() (err error) {
+	again := *b
+	for again.to = b.start; again.to < b.end && err == nil; {
+		err = again.slide()
+	}
+	return err
+}
+
 // checkMidway is checkFinished for a download that has begun, and so cannot start again. It
 // moves the ctime for all the file's half-done writes, so that the client's next one succeeds.
 func (b *Body) checkMidway(m *mapping) error {

@@ -26,3 +26,16 @@ func TestABusyFileHasAnotherCtimeInEachSnapshot(t *testing.T) {
 		}
 	})
 }
+
+func TestACloneOfABusyFileCountsTheHolesThatWereFilled(t *testing.T) {
+	play(t, func(s *scene) {
+		s.do(s.create("f"))
+		s.do(s.write("f", 1<<20, "end"))
+		s.Must(s.b.BeginTerm(s.Context(), s.ino("f")))
+		s.do(s.write("f", 0, "in a hole"))
+		_, err := s.b.Clone(s.Context(), fs.Located{Attr: s.stat("f")}, s.ino("."), "g", false)
+		if used := s.stat("g").Used(); err != nil || used < int64(len("in a hole"+"end")) {
+			s.Errorf("the clone claims to use %d bytes (%v)", used, err)
+		}
+	})
+}

@@ -446,3 +446,6 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [TRIAL1](trial1-two-savers-of-one-file.md) | Programs that saved one file at once got EIO from a mount that could not trace them |
 | [PUBLISH1](publish1-held-truncate-cuts-a-newer-write.md) | A held truncate cut a newer unstable write, which was then acked |
 | [TALLY1](tally1-link-after-an-unlink.md) | A living file could not be linked just after it had lost another name |
+| [SNAP1](snap1-prefix-grant-reads-a-moved-directorys-past.md) | A grant of a prefix reached what a snapshot had elsewhere |
+| [SNAP2](snap2-clone-newer-than-its-condition.md) | A conditional copy could have bytes that its source's ETag did not stand for |
+| [SNAP3](snap3-attributes-of-clones.md) | Cloned directories became setgid, and the clone of a busy file reported too few blocks |

@@ -369,3 +369,36 @@ func TestATrimmerIsPausedWhileASnapshotIsClonedAndDeleted(t *testing.T) {
 		})
 	}
 }
+
+// A copy's conditions are judged when its source is opened. The ctime, and so the ETag, may not tell of a later write.
+func TestACloneHasTheBytesThatItsSourceWasOpenedWith(t *testing.T) {
+	old := noise(1, 300_000)
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.b.CloneObjectsFrom(0)
+		l.Must(errors.Join(l.b.build("/", "p/"), l.b.write("/p/f", old), l.b.Scatter(l.Context(), func([]byte) bool { return true })))
+		source, body, err := l.b.Get(l.Context(), root, "p", "f", func(o fs.Object) (int64, int64, error) { return 0, o.Size, nil })
+		l.Must(err)
+		writer := pause(l.a.Host, func() error { return l.a.writeAt("/p/f", 0, "fresh") })
+		draft, err := l.b.StageClone(l.Context(), source, body)
+		l.Must(errors.Join(err, writer.Wake()))
+		if draft == nil {
+			return
+		}
+		defer draft.Discard()
+		l.Must(errorOf(l.b.Put(l.Context(), l.b.caller(), "p", "g", draft, fs.Label{}, nil)))
+		if got, err := l.b.get("/p/g"); got != old {
+			l.Fatalf("the clone begins with %.5q (%v)", got, err)
+		}
+	})
+}
+
+func TestClonedDirectoriesInheritNoSetgidBit(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.build("/", "src/ src/d/"), l.b.mkdir("/team", 0o2775), l.b.clone("/src", "/team/src", false)))
+		for _, dir := range []string{"/src", "/src/d"} {
+			if got, want := l.attr("/team"+dir).Mode, l.attr(dir).Mode; got != want {
+				l.Errorf("%s has the mode %o, and its clone %o", dir, want, got)
+			}
+		}
+	})
+}
