@@ -26,3 +26,28 @@ A revocation withholds leases for 0.25 s, and for twice as long each time that t
 **Pauses.** A lease is checked against `CLOCK_BOOTTIME` at each use, so a frozen mount or a suspended machine loses it. A hypervisor can hide a pause from every clock of its guest.
 A call that sends nothing then cannot learn of it, whatever the design. So replies to LOOKUP now tell the time. If that has leapt ahead by over 5 ms, all leases end, and the thread's path is checked.
 That was tested by a proxy which stretches leases and moves the time, and not with a real pause.
+
+## What it gave
+
+`scripts/mount-names.py` on 32 quiet cores, in turn with b52cb85. The new build also had [the changes for small files](small-files-on-the-mount.md), which do not touch `stat`, `mkdir` or `rmdir`, and others' work on the cluster.
+
+| A second (requests for each) | b52cb85 | Now | Medians |
+|---|---|---|---|
+| `stat` | 202, 209, 203 (7) | 492, 572, 536 (2.2) | 2.6 times |
+| Read 4 KiB | 124, 114, 116 (11) | 202, 219, 233 (4.3) | 1.9 |
+| Create 4 KiB | 78, 103, 98 (11) | 140, 161, 151 (4.7) | 1.5 |
+| `unlink` | 110, 120, 116 (9) | 216, 220, 224 (2.5) | 1.9 |
+| Samples, first epoch | 473, 538, 533 (11.9) | 1,076, 1,033, 1,032 (4.65) | 1.94 |
+| Samples, second | 506, 549, 524 (11.9) | 1,097, 1,039, 1,039 (4.3) | 1.98 |
+| `mkdir`, of only 30 | 211, 234, 153 (4) | 184, 179, 172 (4) | 0.85 |
+| `rmdir` | 116, 126, 114 (6) | 123, 118, 121 (5) | 1.0 |
+| 80 `stat`s of a directory, and its `rmdir`: the worst case | 7, 9, 8 (166) | 7, 7, 7 (150) | 0.9 |
+
+Leases alone took a read to 6.2 requests, a sample to 6.4 and a create to 5.6. `import torch` fell from 53,500 requests to 18,400, and 14,600 the second time.
+On four busy cores, and not in turn, that was from 41 and 43 s to 23 and 20 s.
+
+**The roofline** for a `stat` is now the kernel's 11 requests and the cluster's 2. By the two rows for `stat`, a call to the cluster costs 0.6 ms on that machine, so the two that are left take two thirds of the time.
+
+**What did not help.** Starting each request's timer only when it is needed: 467 and 442 `stat`s a second, against 457 and 516.
+
+**Where it fails.** A lease is of no use if its reply takes over 20 ms, as in overload or under emulation. A walk then costs about what it did. A longer term would trade that against the wait of a revocation.

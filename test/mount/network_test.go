@@ -23,7 +23,7 @@ import (
 type network struct {
 	listener net.Listener
 	mount    mounttest.Mount
-	// calls counts those that serve programs.
+	// calls counts those that programs wait for.
 	calls atomic.Int64
 	// stretchesLeases makes the leases of directories last for an hour.
 	stretchesLeases atomic.Bool
@@ -118,7 +118,7 @@ func (n *network) join(near net.Conn, frontend string) {
 		n.carry(far, near, func(call []byte) []byte {
 			program, procedure := word(call[12:]), word(call[20:])
 			isView := program == nfsclient.ProgramFrontends && (procedure == procDirs || procedure == procRenew)
-			if isView || (program == nfsclient.ProgramNFS && procedure != procNull) {
+			if (isView && procedure != procRenew) || (program == nfsclient.ProgramNFS && procedure != procNull) {
 				n.calls.Add(1)
 			}
 			if race := n.beforeView.Load(); race != nil && isView {
