@@ -32,51 +32,38 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 		}
 		read = fs.readPages
 	}
-	loan, err := read(r.ctx, fs.files.get(in.Fh), in, buffer[:in.Size])
+	count, err := read(r.ctx, fs.files.get(in.Fh), in, buffer[:in.Size])
 	if err != nil {
 		return nil, fs.status(err)
 	}
-	if loan.Len == 0 { // go-fuse would not call Done.
-		loan.Release()
-		return fuse.ReadResultData(nil), fuse.OK
-	}
-	return lentResult{loan}, fuse.OK
+	return fuse.ReadResultData(buffer[:count]), fuse.OK
 }
 
-// A lentResult has the kernel copy a READ's bytes straight from read-ahead.
-type lentResult struct{ *readahead.Loan }
-
-func (r lentResult) Size() int                            { return r.Len }
-func (r lentResult) Slices() ([][]byte, fuse.Status)      { return r.Parts, fuse.OK }
-func (r lentResult) Bytes(p []byte) ([]byte, fuse.Status) { return r.CopyTo(p), fuse.OK }
-func (r lentResult) Done()                                { r.Release() }
-
 // readForProgram serves a READ that goes round the kernel's pages.
-func (fs *fileSystem) readForProgram(ctx context.Context, f *openFile, in *fuse.ReadIn, p []byte) (*readahead.Loan, error) {
+func (fs *fileSystem) readForProgram(ctx context.Context, f *openFile, in *fuse.ReadIn, p []byte) (int, error) {
 	if fs.readsIntoMapping(in.Pid) {
-		return nil, errPinsMapping
+		return 0, errPinsMapping
 	}
 	return fs.read(ctx, f, in, p)
 }
 
-func (fs *fileSystem) readPages(ctx context.Context, f *openFile, in *fuse.ReadIn, p []byte) (*readahead.Loan, error) {
+func (fs *fileSystem) readPages(ctx context.Context, f *openFile, in *fuse.ReadIn, p []byte) (int, error) {
 	n, offset := f.node, int64(in.Offset)
 	fs.noteHasPages(n)
 	n.mappers.notePagesRead()
 	defer n.pageTraffic.begin(in.Pid, in.Offset, in.Size, true)()
 	askedAt := time.Now()
-	loan, err := fs.read(ctx, f, in, p)
+	count, err := fs.read(ctx, f, in, p)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
-	if loan.Len < len(p) {
-		if err := f.checkPadding(in, in.Offset+uint64(loan.Len)); err != nil {
-			loan.Release()
-			return nil, err
+	if count < len(p) {
+		if err := f.checkPadding(in, in.Offset+uint64(count)); err != nil {
+			return 0, err
 		}
 	}
-	n.notePagesRead(offset, p, loan, askedAt)
-	return loan, nil
+	n.notePagesRead(offset, int64(len(p)), p[:count], askedAt)
+	return count, nil
 }
 
 // checkPadding refuses pages that the kernel must not fill with zeros from end on.
@@ -90,26 +77,25 @@ func (f *openFile) checkPadding(in *fuse.ReadIn, end uint64) error {
 	return nil
 }
 
-func (fs *fileSystem) read(ctx context.Context, f *openFile, in *fuse.ReadIn, p []byte) (*readahead.Loan, error) {
+func (fs *fileSystem) read(ctx context.Context, f *openFile, in *fuse.ReadIn, p []byte) (int, error) {
 	offset := int64(in.Offset)
 	_, askedAt, _ := f.node.latest()
 	if time.Since(askedAt) > max(readAheadTrust, fs.cache) && f.reads.HoldsBytes() {
 		if _, err := fs.refresh(ctx, f.node); err != nil {
-			return nil, err
+			return 0, err
 		}
 	}
 	// The generation is taken before the flush. A write moves it only after handing
 	// over its bytes, so whatever is fetched in this generation has every such write.
 	attr, _, generation := f.node.latest()
 	if err := f.node.writes.Flush(ctx); err != nil {
-		return nil, err
+		return 0, err
 	}
 	if in.Flags&syscall.O_DIRECT != 0 {
-		count, err := fs.fetch(ctx, f, offset, p)
-		return readahead.LoanOf(p[:count]), err
+		return fs.fetch(ctx, f, offset, p)
 	}
 	if count, isServed := fs.readFromWhole(ctx, f, offset, p); isServed {
-		return readahead.LoanOf(p[:count]), nil
+		return count, nil
 	}
 	view := readahead.View{Generation: generation, Size: int64(attr.Size), KernelReadsAhead: isForPages(in)}
 	return f.reads.Read(ctx, view, offset, p)

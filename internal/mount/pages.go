@@ -8,7 +8,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"shoal/internal/mount/readahead"
 	"shoal/internal/mount/writebehind"
 	"shoal/internal/nfsclient"
 	"shoal/internal/pagehash"
@@ -50,15 +49,13 @@ var pageSize = int64(os.Getpagesize())
 
 func pageOf(offset int64) int64 { return offset / pageSize }
 
-// notePagesRead says that the kernel has asked for as many bytes of pages as the READ's buffer holds, and what it gets.
-func (n *node) notePagesRead(offset int64, buffer []byte, got *readahead.Loan, askedAt time.Time) {
-	if got.Len < len(buffer) {
-		n.editKernelView(func(k *kernelView) { k.noteShortRead(uint64(offset)+uint64(got.Len), askedAt) })
+// notePagesRead says that the kernel has asked for some pages, and what it got.
+func (n *node) notePagesRead(offset, length int64, got []byte, askedAt time.Time) {
+	if int64(len(got)) < length {
+		n.editKernelView(func(k *kernelView) { k.noteShortRead(uint64(offset)+uint64(len(got)), askedAt) })
 	}
-	if n.twins.IsInUse() { // Otherwise useTwins will drop these pages.
-		kernel := n.inKernel()
-		n.twins.NoteRead(offset, int64(len(buffer)), got.CopyTo(buffer), int64(kernel.minSize), int64(kernel.maxSize))
-	}
+	kernel := n.inKernel()
+	n.twins.NoteRead(offset, length, got, int64(kernel.minSize), int64(kernel.maxSize))
 }
 
 // useTwins is for an open that allows a writable mapping. Unless it fails, n.twins.Release must follow.

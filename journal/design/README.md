@@ -83,6 +83,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [conditional-write-back](conditional-write-back.md) | How a mapped page is saved without undoing bytes that it has not seen |
 | [choice-of-path](choice-of-path.md) | Which files go through the kernel's pages, and why the mount still looks at its callers |
 | [read-around](read-around.md) | How random faults of a mapping read only their own pages |
+| [mount-transfers](mount-transfers.md) | How near a mount comes to the limit of FUSE, and how it leaves a slow front-end |
 | [directory-leases](directory-leases.md) | How a mount walks a path with no request, and is still never out of date |
 | [small-files-on-the-mount](small-files-on-the-mount.md) | The fewest calls that keep a mount current, and choosing a front-end by lane |
 | [mount](mount.md) | A native client: what it keeps, and when a change may go to another front-end |

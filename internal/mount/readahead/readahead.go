@@ -80,73 +80,33 @@ type piece struct {
 // New returns a Reader that holds nothing.
 func New(fetch Fetch, budget *memory.Budget) *Reader { return &Reader{fetch: fetch, budget: budget} }
 
-// A Loan is the bytes of one read, where they lie. They are the borrower's until Release, and must not be changed.
-type Loan struct {
-	Parts [][]byte
-	Len   int // of all the parts
-
-	reader *Reader
-	pieces []*piece
-}
-
-// LoanOf returns a Loan of bytes that no Reader owns.
-func LoanOf(p []byte) *Loan { return &Loan{Parts: [][]byte{p}, Len: len(p)} }
-
-func (l *Loan) add(part []byte) {
-	l.Parts = append(l.Parts, part)
-	l.Len += len(part)
-}
-
-// CopyTo may be given the read's own buffer. It returns the part of p that it has filled.
-func (l *Loan) CopyTo(p []byte) []byte {
-	p = p[:0]
-	for _, part := range l.Parts {
-		p = append(p, part...)
-	}
-	return p
-}
-
-// Release must be called once.
-func (l *Loan) Release() {
-	if len(l.pieces) > 0 {
-		l.reader.release(l.pieces)
-	}
-}
-
-// Read returns len(p) bytes, up to memory.MaxBuffer, unless the file ends first. Only a fresh fetch
-// can say that it does. Those that have not been read ahead are fetched into their place in p.
-func (r *Reader) Read(ctx context.Context, view View, offset int64, p []byte) (*Loan, error) {
+// Read fills p, of up to memory.MaxBuffer bytes, unless the file ends first. Only a
+// fresh fetch can say that it does.
+func (r *Reader) Read(ctx context.Context, view View, offset int64, p []byte) (int, error) {
 	if len(p) == 0 {
-		return LoanOf(nil), nil
+		return 0, nil
 	}
-	loan := &Loan{reader: r, pieces: r.plan(view, offset, offset+int64(len(p)))}
-	if err := r.gather(ctx, loan, offset, p); err != nil {
-		loan.Release()
-		return nil, err
-	}
-	return loan, nil
-}
+	pieces := r.plan(view, offset, offset+int64(len(p)))
+	defer r.release(pieces)
 
-func (r *Reader) gather(ctx context.Context, loan *Loan, offset int64, p []byte) error {
-	for _, piece := range loan.pieces {
+	n := 0
+	for _, piece := range pieces {
 		select {
 		case <-piece.done:
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return 0, context.Cause(ctx)
 		}
-		skip := int(offset-piece.offset) + loan.Len
-		if skip < 0 || skip >= piece.filled {
+		skip := offset + int64(n) - piece.offset
+		if skip < 0 || skip >= int64(piece.filled) {
 			break
 		}
-		loan.add(piece.buffer.Bytes[skip:min(piece.filled, skip+len(p)-loan.Len)])
+		n += copy(p[n:], piece.buffer.Bytes[skip:piece.filled])
 	}
-	if loan.Len == len(p) {
-		return nil
+	if n == len(p) {
+		return n, nil
 	}
-	rest := p[loan.Len:]
-	n, err := r.fetch(ctx, offset+int64(loan.Len), rest)
-	loan.add(rest[:n])
-	return err
+	rest, err := r.fetch(ctx, offset+int64(n), p[n:])
+	return n + rest, err
 }
 
 // HoldsBytes reports whether anything has been read ahead.

@@ -76,12 +76,6 @@ func (f *File) Use() (isComplete bool) {
 	return f.isComplete
 }
 
-// IsInUse is true from the first Use until the last Release.
-func (f *File) IsInUse() (isInUse bool) {
-	f.ifInUse(func() { isInUse = true })
-	return isInUse
-}
-
 // NoteComplete says that the kernel has no page from before the file came into use.
 func (f *File) NoteComplete() {
 	f.store.mu.Lock()
