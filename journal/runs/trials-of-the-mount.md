@@ -55,3 +55,8 @@ At first the frozen mount gave ENOTCONN, which looked like a crash. It had died 
 
 Cuts of the network, as against frozen processes. Quotas, the trash and the return of space. A cluster that is short of room. Twins that have lost their bytes.
 Real `io_uring`, and the `filelock` package. Several ranks of PyTorch on 6.1.
+
+## After the work on [transfers](../design/mount-transfers.md) and [faults](../design/read-around.md)
+
+fsx ran again: 14,200 operations on Linux 6.18, and 3,400 on 6.1. Most were on a file of up to 50 MB, so that read-around could be refused. All were correct.
+So were SQLite with a write-ahead log, `np.memmap` in each mode and from four ranks, and safetensors. The runs on 6.1 all had `write-behind`.
