@@ -39,6 +39,8 @@ const (
 	leaseRest = Time(250 * time.Millisecond)
 	// maxRestDoublings bounds the longer rests that a slow transaction gets, if the mark keeps coming back.
 	maxRestDoublings = 8
+	// restAfterRefusal covers several of the tries that Linux makes every five seconds.
+	restAfterRefusal = Time(30 * time.Second)
 	// maxAskedDirs bounds the directories whose asks are being counted.
 	maxAskedDirs = 1 << 16
 )
@@ -186,4 +188,15 @@ func (f *FS) outwaitLeases(ctx context.Context, dir Ino, rest Time) error {
 		}
 		return nil
 	})
+}
+
+// withholdLeases is for a request that was too old once it had revoked the leases of some directories.
+// If those came back before its client did, every try would end the same way.
+func (f *FS) withholdLeases(ctx context.Context, dirs []Ino) {
+	for _, dir := range dirs {
+		_ = f.rewriteInode(ctx, dir, func(n *schema.Inode) error { // The next try will come here again.
+			n.MountLease = n.MountLease.Revoked(f.now() + restAfterRefusal).With(n.MountLease.State())
+			return nil
+		})
+	}
 }

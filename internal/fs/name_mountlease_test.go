@@ -1,6 +1,7 @@
 package fs_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -143,4 +144,22 @@ func TestNoDirectoryIsLeasedBeforeTheUpgrade(t *testing.T) {
 			t.Error("an older front-end would break that lease")
 		}
 	}, cluster.DirectoryLeases)
+}
+
+// The revocation makes a try too old, so the leases must stay away until the next.
+func TestLeasesDoNotKeepATreeOnSlowDrivesFromBeingRemoved(t *testing.T) {
+	t.Parallel()
+	stageWithSyncs(t, 60*time.Millisecond, func(s *scene) {
+		s.build("d/ d/e/ d/e/f=x")
+		s.scatter()
+		top, dir := s.ino("."), s.ino("d")
+		defer s.watchLeases(top)()
+		defer s.watchLeases(dir)()
+		err := fs.ErrTooOld
+		for tries := 0; errors.Is(err, fs.ErrTooOld) && tries < 12; tries++ {
+			time.Sleep(5 * time.Second) // as Linux does
+			_, err = s.a.RemoveTree(s.Context(), s.caller(), top, "d")
+		}
+		s.Must(err)
+	})
 }

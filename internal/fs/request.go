@@ -94,7 +94,7 @@ func (f *FS) transact(ctx context.Context, mayChange txn.Inspector, body func(*t
 		}
 		return err
 	}
-	revocations := 0
+	var revoked []Ino
 	for {
 		err := f.db.Run(ctx, guarded)
 		c, due := err.(prerequisite)
@@ -103,8 +103,10 @@ func (f *FS) transact(ctx context.Context, mayChange txn.Inspector, body func(*t
 		} else if dir, isClosed := errors.AsType[bucketRemoving](err); isClosed {
 			err, due = f.awaitOpen(ctx, Ino(dir)), true
 		} else if dir, isLeased := errors.AsType[dirIsLeased](err); isLeased {
-			err, due = f.revokeLeases(Ino(dir), revocations), true
-			revocations++
+			err, due = f.revokeLeases(Ino(dir), len(revoked)), true
+			revoked = append(revoked, Ino(dir))
+		} else if errors.Is(err, ErrTooOld) {
+			f.withholdLeases(ctx, revoked)
 		}
 		err = translate(err)
 		if err == nil && !due {

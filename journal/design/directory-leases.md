@@ -23,6 +23,9 @@ a read in Python 11, and `import torch` 53,500. On 4,000 clients that import is 
 **When to lease.** A revocation costs about as much as 64 requests. So a front-end marks a directory once it has been asked that often since the last change, and no pattern loses more than about half its time.
 A revocation withholds leases for 0.25 s, and for twice as long each time that the same transaction meets the mark again. Only progress rests on those readings of the clock.
 
+That was not enough. With syncs of 60 ms, a revocation made a move into `.trash` too old, and the leases were back before each of Linux's tries: all 12 failed. So such a refusal now withholds them for 30 s.
+It was found by running tests of `fs` and of projects, for 150 s, with every directory marked again at each change. The few other failures there were of counts and timing.
+
 **Pauses.** A lease is checked against `CLOCK_BOOTTIME` at each use, so a frozen mount or a suspended machine loses it. A hypervisor can hide a pause from every clock of its guest.
 A call that sends nothing then cannot learn of it, whatever the design. So replies to LOOKUP now tell the time. If that has leapt ahead by over 5 ms, all leases end, and the thread's path is checked.
 That was tested by a proxy which stretches leases and moves the time, and not with a real pause.
