@@ -130,3 +130,16 @@ func TestEachDropRaisesTheMapsMark(t *testing.T) {
 		}
 	})
 }
+
+// The maps that a recovery loses may have made any cut.
+func TestARecoveryMakesACutAfterAllThatItMayHaveLost(t *testing.T) {
+	play(t, 0, func(s *scene) {
+		s.Enclosure(0).Kill()
+		s.Enclosure(1).Kill()
+		m, err := Recover(s.Context(), s.NewHost(), s.Enclosure(2).Addresses())
+		s.must(err)
+		if m.Cut != m.Epoch-1 || m.Dropped != m.Cut || m.CutIsAnnounced() {
+			s.Errorf("in epoch %d, the cut is %d, and the last drop %d", m.Epoch, m.Cut, m.Dropped)
+		}
+	})
+}

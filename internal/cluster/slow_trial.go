@@ -27,11 +27,12 @@ const (
 	slowTrial = 150 * time.Millisecond
 	wellTrial = 75 * time.Millisecond
 
-	// An avoided enclosure is tried every retrialInterval. A suspect that has passed is left alone
-	// for a time that doubles from minTrialRest, for as long as it stays suspected.
+	// An avoided enclosure is tried every retrialInterval. Full links raise one suspicion after another, and
+	// trials take bandwidth. So the rest between trials doubles, until none has acquitted for acquittalMemory.
 	retrialInterval = 500 * time.Millisecond
 	minTrialRest    = 100 * time.Millisecond
 	maxTrialRest    = 3 * time.Second
+	acquittalMemory = 10 * time.Second
 )
 
 // trialBytes are what each round reads. They grow, so that a very slow link fails before it has been clogged.
@@ -39,18 +40,22 @@ var trialBytes = [trialRounds]int{64 << 10, 960 << 10, reservedSize}
 
 // keepTryingSuspects has the map avoid the suspects that fail their trials.
 func (s *Session) keepTryingSuspects() {
+	var rest time.Duration
+	var lastAcquittal time.Time
 	for s.suspectHeard.await(s.life) == nil {
-		for rest := minTrialRest; s.life.Err() == nil; rest = min(2*rest, maxTrialRest) {
-			e, found := s.suspectToTry()
-			if !found {
-				break
+		for e, found := s.suspectToTry(); found; e, found = s.suspectToTry() {
+			if time.Since(lastAcquittal) > acquittalMemory {
+				rest = minTrialRest
 			}
 			trials.Inc()
 			tried := s.Map().Epoch
 			if isSlow, err := s.try(e, slowTrial); err == nil && isSlow {
 				s.changeAvoidance(e, func(m *Map, o observations) (*Map, error) { return planAvoidance(m, o, e, tried), nil })
+			} else {
+				lastAcquittal = time.Now()
 			}
 			_ = pace.Sleep(s.life, rest)
+			rest = min(2*rest, maxTrialRest)
 		}
 	}
 }

@@ -40,6 +40,8 @@ Snapshots still wait for it, since a cut raises every drive that is Up. A link t
 - Closing the link would have failed the probe in flight on every session at once, which is a unanimous vote for silence. Such a probe is repeated.
 - An enclosure was avoided and voted silent in one epoch. That run took 3.6 s, against 2.7 s, probably because it was dialled anew. A silent one no longer is.
 - The simulation had a link of 256 KiB/s. A trial's read of 1 MiB clogged it, and every change of the map waited for its probe, so no front-end could join. The reads now begin small, and a plan is first tried without the slow enclosure's report.
+- On healthy links that were full, suspicions came and went, and each began the rests between trials anew: 1.3 trials a second, and 16% more bytes read on links of 7.5 MB/s. The rest now keeps doubling, to 3 s.
+  The price is that an enclosure which turns slow just then may be tried that much later. Neither was measured afterwards.
 - Of three enclosures, one holds three witnesses, and the map cannot change without it. That one cannot be got round, so the simulation's slow seeds have at least four.
 
 ## A starved front-end
