@@ -44,6 +44,8 @@ type grid struct {
 	seal   seal
 	block  int
 	memory *[]byte
+	// isSample gives load's reads the priority of a client's short read.
+	isSample bool
 
 	// Set by load.
 	sound  []stripSet // for each row, the blocks that were read and are right
@@ -121,6 +123,7 @@ func (g *grid) load(ctx context.Context, s *Store, m *cluster.Map, strips stripS
 	for strip := range g.seg.strips {
 		if strips.has(strip) {
 			ops = append(ops, g.seg.strips[strip].read(m, g.seg.tier(), g.rows.first, g.blocks(strip, g.rows)))
+			ops[len(ops)-1].IsSample = g.isSample
 		}
 	}
 	if err := s.do(ctx, m, ops); err != nil {

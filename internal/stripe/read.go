@@ -254,6 +254,7 @@ func (s *Store) decodeSpans(ctx context.Context, m *cluster.Map, seg *segment, f
 	defer s.decodeMemory.Release(size)
 	g := newGrid(m, seg, rows)
 	defer g.free()
+	g.isSample = len(into) < maxSample
 	if err := g.load(ctx, s, m, from); err != nil {
 		return nil, err
 	}
