@@ -27,6 +27,8 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [spare-width](spare-width.md) | Space against the bytes that are rewritten when one of few enclosures is lost |
 | [placement-by-load](placement-by-load.md) | Resting an enclosure that cannot keep up, so that it does not set the pace of all |
 | [overload](overload.md) | Writes that queue for longer than their clients wait |
+| [stragglers](stragglers.md) | Pacing writes by the quickest links, against a deeper pipeline and narrower stripes |
+| [priority](priority.md) | A mark for all but bulk, and avoiding a server that crawls |
 | [unstable-writes](unstable-writes.md) | Writes that wait for COMMIT, why Linux may not have them, and a cheaper durable write |
 | [seals](seals.md) | How a condition can trust the ctime of a file whose writes take two steps, and why they do not take one |
 | [busy-files](busy-files.md) | The overwrites of one file leave its inode alone, until a seal ends its term |
