@@ -44,4 +44,24 @@ A wrong guess: one counter took turns for all kinds of transfer. A client that w
 One front-end on 12 cores was offered 5 GB/s of reads while it saved. They fell behind by 300 ms. We expected memory to be the limit, but `--memory 2GiB` gave 1.84 GB/s and 506 ms, against 2.01 and 299.
 The front-end was using 10.3 of its cores. And the turnstile of long reads sizes itself by a delay that it had measured before the checkpoint began. It now allows its whole 20 ms while there are long writes.
 
-RESULTS
+That gained nothing that could be told from noise, as the table shows. The front-end must spend less on each byte.
+
+## All of it together
+
+b52cb85 against this and [stragglers](stragglers.md), in turn on 32 quiet cores. The steady and uneven runs went side by side, on 16 cores each. b52cb85 marks nothing, so it has one column.
+
+| | b52cb85 | Now, mark honoured | Now, mark ignored |
+|---|---|---|---|
+| Steady links: MB/s, of 660 | 549, 566, 569 | 569, 577, 568 | 560, 569, 561 |
+| ...samples' p99 while saving, ms | 1,671, 1,327, 1,548 | 281, 285, 251 | **1,876, 1,745, 1,663** |
+| ...while restoring | 2,933, 2,720, 3,064 | 66, 55, 61 | 1,884, 1,942, 1,794 |
+| Uneven links: MB/s | 282, 306, 305 | 472, 440, 451 | 388, 371, 383 |
+| ...samples' p99 while saving, ms | 3,228, 4,260, 4,391 | 299, 252, 81 | 3,621, 4,194, 3,949 |
+| ...while restoring | 3,228, 3,637, 3,211 | 57, 44, 44 | 1,532, 2,097, 1,630 |
+| One front-end beside reads, on loopback: MB/s | 1,901, 1,971, 1,995 | 1,934, 2,090, 2,134 | |
+| ...those reads' p99, ms | 440, 485, 375 | 406, 234, 328 | |
+
+Where the mark is ignored on steady links, samples are an eighth slower than they were.
+
+With all 32 cores to itself, an earlier build gave 89% and a p99 of 53 ms on steady links, and 71% and 139 ms on uneven ones, in one run each. The samples' median is about 10 ms either way.
+So the longer p99 may be a want of CPU as the checkpoint begins. But that build also lacked the trials of slow enclosures, which read 12 MB each with priority, and taller stripes. These causes were not told apart.

@@ -42,6 +42,9 @@ Treating overlapping synchronous writes as [a burst](unstable-writes.md) was tri
 
 ## What it costs
 
+- **A link that stays slow now costs a short checkpoint more.** It is given a long backlog before it is rested, and the checkpoint ends with that. With two links at half speed, `scripts/uneven.sh link` gave 60% and 57%
+  of what was left, against 79% for b52cb85, and 74% with a gate that does not grow. Behind a switch it was 53% of the whole, or 65% with the mark ignored, against 67%.
+  Resting a link at its second late stripe, if that took 0.5 s, gave 75%, 73% and 49%, and 69% behind the switch, but 76% on steady links. The cores were too busy to judge it, so it is not in.
 - If an enclosure dies, up to six times as many stripes are in flight, and must be written again.
 - A front-end that is short of CPU sees most stripes straggle, and so deepens its pipeline for no gain. With 12 front-ends on four busy cores, stalls were 3.10, 2.84 and 2.23 s, against 2.37, 2.58 and 2.53 with a gate that does not grow.
 - `--memory` still defaults to 512 MiB, which at 2.5 GB/s covers a pause of 40 ms. On loopback, where nothing pauses, four times that gained nothing.
