@@ -170,7 +170,8 @@ func (b *benchFlags) command(name, short string, w bench.Workload) (*cobra.Comma
 		if err := b.load(cmd.Context()); err != nil {
 			return err
 		}
-		prepareHeap(128 << 20)
+		const headroom = 128 << 20
+		prepareHeap(headroom, headroom)
 		result, err := bench.Run(cmd.Context(), b.Options, w)
 		if errors.Is(err, nfsclient.ErrAccess) {
 			return fmt.Errorf("%w; bench acts as root from an unprivileged port, so use 'shoal export add %s --network THIS-HOST --any-port --no-root-squash'",

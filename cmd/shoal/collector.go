@@ -10,9 +10,9 @@ import (
 )
 
 // prepareHeap readies the heap of a process that makes garbage quickly.
-func prepareHeap(headroom uint64) {
+func prepareHeap(headroom, mostHeadroom uint64) {
 	preferHugePages(2 * headroom)
-	paceCollector(headroom)
+	pacer{headroom, mostHeadroom}.pace()
 }
 
 // preferHugePages asks for them under the start of the heap, which the allocator
@@ -25,18 +25,25 @@ func preferHugePages(bytes uint64) {
 	runtime.GC()
 }
 
-// paceCollector lets the heap grow by headroom, or by a quarter if that is more,
+// A pacer lets the heap grow by some headroom, or by a quarter if that is more,
 // between collections. Go's default of doubling collects constantly while the
 // heap is small, and is wasteful once it is large. A memory limit would cure
 // both, but collects without pause when the live heap outgrows it.
-func paceCollector(headroom uint64) {
+//
+// Each collection scans the stack of every request in flight. So the headroom grows
+// with the stacks, or a request would cost the more, the more others were waiting.
+type pacer struct{ leastHeadroom, mostHeadroom uint64 }
+
+func (p pacer) pace() {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	const smallestHeap, leastPercent = 4 << 20, 25
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	debug.SetGCPercent(int(max(100*headroom/max(live[0].Value.Uint64(), smallestHeap), leastPercent)))
+	const smallestHeap, leastPercent, headroomPerStackByte = 4 << 20, 25, 8
+	found := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	metrics.Read(found)
+	live, stacks := found[0].Value.Uint64(), found[1].Value.Uint64()
+	headroom := min(max(p.leastHeadroom, headroomPerStackByte*stacks), p.mostHeadroom)
+	debug.SetGCPercent(int(max(100*headroom/max(live, smallestHeap), leastPercent)))
 	// This garbage calls back after the next collection.
-	runtime.AddCleanup(new(*byte), paceCollector, headroom)
+	runtime.AddCleanup(new(*byte), pacer.pace, p)
 }

@@ -197,7 +197,7 @@ func (o *mountFlags) serve(ctx context.Context, mounted func()) error {
 		return err
 	}
 	// Left alone, the heap would grow to twice what the buffers take.
-	paceCollector(mountHeapHeadroom)
+	pacer{mountHeapHeadroom, mountHeapHeadroom}.pace()
 	// Without this, a second signal would kill a mount that is in use.
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)

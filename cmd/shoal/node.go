@@ -61,14 +61,15 @@ func (n *nodeFlags) setUp(heapHeadroom uint64) ([]byte, error) {
 		return nil, fmt.Errorf("--dscp must be from 0 to %d", congestion.MaxDSCP)
 	}
 	congestion.UseDSCP(n.dscp)
+	leastHeadroom := heapHeadroom
 	if n.crowded {
 		if err := restartForCrowdedMachine(); err != nil {
 			slog.Warn("--crowded has no effect", "err", err)
 		}
-		heapHeadroom /= crowdedHeadroomDivisor
+		leastHeadroom /= crowdedHeadroomDivisor
 	}
 	runtime.UnlockOSThread() // see crowded.go
-	prepareHeap(heapHeadroom)
+	prepareHeap(leastHeadroom, heapHeadroom)
 	if n.cpus > 0 {
 		runtime.GOMAXPROCS(n.cpus)
 	}
