@@ -26,3 +26,5 @@ Now only sweeps that find the reader waiting between two calls count. And an S3 
 `faults/abandoned`: `AWriteBehindABrieflyClosedWindowStaysOld`. `internal/arrival`: `AnAnswerDoesNotRenewARequestThatIsStillBehindTheWindow`.
 
 The price is that a stream of calls with no pause now looks 64 MiB old after a hold-up, and not 4 MiB. If that comes to a minute, its connection is closed.
+
+**Since then,** an NFS connection in doubt [is replaced much sooner](../design/connections-in-doubt.md), and the 15 s have gone.

@@ -69,6 +69,8 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [lanes](lanes.md) | Spreading creates, against the cost of a listing |
 | [dating-requests](dating-requests.md) | How a front-end that wakes knows that a request is old |
 | [versions](versions.md) | Where a record's old value is kept for snapshots, and how it is read |
+| [connections-in-doubt](connections-in-doubt.md) | Why deletes were refused after a stall, and when a connection is now replaced |
+| [many-clients](many-clients.md) | Why a front-end collapsed under thousands of clients, and what each of them still costs |
 | [commit-wait](commit-wait.md) | Why a request is dated by the latest that the time can be, and waits before its ack |
 | [head-starts](head-starts.md) | How a request that keeps being overtaken gets through, and what a refusal costs each client |
 | [s3-attempts](s3-attempts.md) | An SDK's retry voids its earlier attempts, with no clock |
