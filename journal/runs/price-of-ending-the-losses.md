@@ -73,7 +73,7 @@ In run 1, four front-ends gave all the JUKEBOX answers. Each was to a REMOVE tha
 No other client touched those files. The likely cause, from reading `arrival/history.go` and not from a test: a front-end that stalls with a full socket
 goes on giving that connection's calls the date of the stall. A later delete then looks older than its file. The client sent them again, and the run ended well.
 
-Neither is fixed.
+Neither was fixed then. For the deletes, see [what came next](../design/connections-in-doubt.md).
 
 ## 3. The figures in the manual
 
