@@ -28,6 +28,6 @@ The other deletes took 0.33 to 0.69 s. No request was sent again afterwards, so 
 
 **At 80 over 24, with no fault.** One run was the first on a new machine of 32 cores, with `--size 4GiB --writers 2000 --small-files 8 --rounds 3 --interval 1s`. All four such runs had had refusals.
 This one had none, and 2,428 connections were closed. But its host withheld 121 s of CPU, five times as much as in the run that had 1,297. Its stalls were 14.5, 4.6 and 6.2 s, and 18,169 calls were sent again.
-Reads took 10 s at the p99, so most of those were probably time-outs. How many a close caused was not counted.
+Reads took 10 s at the p99, so most of those were probably time-outs. How many a close caused was not counted. On four busy cores, 2,000 writers and a frozen enclosure gave 648 closes, and no call was sent again.
 
 **What is left.** A connection of a stock client that is never idle for 100 ms still has one change refused, by a close.
