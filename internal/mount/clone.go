@@ -19,7 +19,9 @@ func (fs *fileSystem) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRan
 	isAtEnd := in.OffIn == in.OffOut && in.OffOut == to.node.inKernel().maxSize
 	// A write under a lock needs its lease, and one under a mapping needs its twins.
 	isPlain := fs.locks.IsEmpty() && !to.node.hasPages.Load()
-	if source.Size < minClonedFile || !isAtEnd || !isPlain {
+	// A clone holds all of its source, so a short part of that is better copied.
+	isShortPart := in.Len < minClonedFile && in.OffIn+in.Len < source.Size
+	if source.Size < minClonedFile || isShortPart || !isAtEnd || !isPlain {
 		return 0, fuse.ENOTSUP
 	}
 	r := fs.begin(cancel, &in.InHeader)

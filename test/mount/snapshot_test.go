@@ -118,3 +118,20 @@ func TestCpOfALargeFileWritesNoBytes(t *testing.T) {
 		}
 	}
 }
+
+// A clone would keep all of the source's space, long after that had been deleted.
+func TestTheHeadOfALargeFileIsNotCloned(t *testing.T) {
+	s, _ := newLoneDistantScene(t)
+	head := randomBytes(8 << 10)
+	s.write(s.there+"/source", head)
+	s.check(os.Truncate(s.there+"/source", 1<<30))
+
+	before := s.served("write")
+	target := s.open(s.there+"/target", os.O_CREATE|os.O_WRONLY)
+	must(io.CopyN(target, s.open(s.there+"/source", os.O_RDONLY), int64(len(head))))
+	s.check(target.Close())
+	if s.served("write") == before {
+		t.Error("the copy has made no writes")
+	}
+	s.wantContent(s.here+"/target", head)
+}
