@@ -14,7 +14,7 @@ import (
 
 // CloneRange extends the file to, which ends at offset, with up to length of the bytes that another has there. It returns how many.
 // It fails with ErrMustCopy unless the source is large and at rest, and the target is new or has got all its base so.
-// So does a call that is sent again.
+// A call that is sent again succeeds, and changes nothing.
 func (f *FS) CloneRange(ctx context.Context, c Caller, realm Realm, from, to Ino, offset, length int64) (cloned int64, after Attr, _ error) {
 	attr, err := f.GetAttrIn(ctx, realm, from)
 	if err != nil {
@@ -30,6 +30,12 @@ func (f *FS) CloneRange(ctx context.Context, c Caller, realm Realm, from, to Ino
 	target, err := f.readInode(ctx, to)
 	if err != nil {
 		return 0, Attr{}, err
+	}
+	if target.IsClone() && source.start < source.end && target.BaseSize == source.end {
+		if err := f.requireCloned(ctx, c, &target, source); err != nil {
+			return 0, Attr{}, err
+		}
+		return source.end - offset, target.AttrAt(f.now()), nil
 	}
 	if err := f.mayCloneInto(c, &target, &target, source); err != nil {
 		return 0, Attr{}, err
@@ -114,6 +120,21 @@ func (f *FS) requireBase(ctx context.Context, target *schema.Inode, source clone
 	}
 	s, err := f.snapshotOf(ctx, source.realm)
 	if err == nil && s.Cut != layout[0].Cut {
+		return ErrMustCopy
+	}
+	return err
+}
+
+// requireCloned checks that a file which shows a range of its base has just the source's bytes there.
+func (f *FS) requireCloned(ctx context.Context, c Caller, target *schema.Inode, source cloneSource) error {
+	if err := c.mayUseFile(target, MayWrite); err != nil {
+		return err
+	}
+	own, err := f.scanExtents(ctx, target.Ino, source.start, source.end, 0)
+	if err == nil {
+		err = f.requireBase(ctx, target, source)
+	}
+	if len(own) > 0 || errors.Is(err, errManyExtents) || errors.Is(err, errChangedSinceCut) {
 		return ErrMustCopy
 	}
 	return err

@@ -46,6 +46,9 @@ Requests to the cluster, from the front-ends' counters, with default mount optio
 What is left in the middle column is for the live part of the path. Its directories are leased for 20 ms at a time, so that count goes by the clock, and this machine was overloaded.
 Before those leases, the `cat` made 4,000 and 1,006 requests.
 
+A later run split the count by procedure. Renewals of those leases came at 55 to 61 a second, however long the import took. So 1% needs an import of under 3 s, or longer leases.
+Those were not built: every create in the project's top, or in the root, would have to wait one out.
+
 ## What a snapshot costs a checkpoint
 
 `scripts/snapshot-load` made a snapshot and deleted the one before about every 2.5 s, during three checkpoints over NFS. The cluster had 80 front-ends and 24 enclosures in memory, on 32 saturated cores.
@@ -88,3 +91,20 @@ Each rule was removed in turn. The tests are in `test/projects`.
 | The cleaner surveys its victims first | **None.** In a small cluster the audit corrects the count sooner. The rule only saves copying |
 
 Three of these survived at first, and their tests were added or sharpened: moves in place, the fresh lookup, and the reading of chunks.
+
+## An independent test
+
+A tester who had written none of this tried it on real processes: three front-ends over four enclosures, with native mounts, boto3 and Linux 6.1's NFS client.
+That found SNAP1 to SNAP4 in [the bugs](../bugs/README.md). These trials found nothing wrong:
+
+| Promise | Trial |
+|---|---|
+| A snapshot is of one instant, and never changes | 44 snapshots amid 8,686 recorded changes, with kills and freezes: PUTs, uploads, DELETEs that prune, renames of directories, moves out of the project, the trash and restores. `diff` missed no file |
+| The same in a busy directory | 48 snapshots amid 48 writers of keys, whose directory's parent was renamed nine times. Front-ends were cut off, wholly and in part, frozen and killed |
+| A clone has every acked write, and outlives its source | 109 copies by all four ways, of a sparse file that up to 12 writers on two mounts overwrote, and of its clones and snapshots, with kills and freezes. Some were copies of bytes |
+| The cleaner keeps what they hold | The sources were deleted, and the cluster was filled until it refused, four times. The cleaner counted 834 MB. Two drives were then emptied |
+| A full cluster can delete a snapshot | Metadata was filled until it refused, and files were then changed and removed under a snapshot |
+| A name is current | It was deleted and used again 12 times under two mounts, one with `cache=1h`, and once under Linux's client |
+| Nothing remains | After the kills and the lost drives, deleting everything left no version and 0 B within two minutes |
+
+Not tried: `shoal recover`, three lost drives, clones while a front-end is cut off, and a session's overflow of versions.

@@ -57,6 +57,8 @@ type network struct {
 	afterRemove atomic.Pointer[func()]
 	// afterLink is the same for the next LINK.
 	afterLink atomic.Pointer[func()]
+	// afterClone is the same for the next CLONE.
+	afterClone atomic.Pointer[func()]
 	// afterLock is the same for every call that sets or releases a lock, for as long as it is stored.
 	afterLock atomic.Pointer[func()]
 	// stallsPage stops for a while in the middle of the next record that holds a page. stalled gets the error of sending the rest.
@@ -102,7 +104,7 @@ func newLoneDistantScene(t *testing.T) (scene, *network) {
 
 func (n *network) join(near net.Conn, frontend string) {
 	const procNull, procList, procSetAttr, procLookup, procWrite, procCreate, procRemove, procRename, procLink = 0, 1, 2, 3, 7, 8, 12, 14, 15
-	const procSetLock, procDirs, procRenew = 5, 6, 7
+	const procSetLock, procDirs, procRenew, procClone = 5, 6, 7, 32
 	defer near.Close()
 	far, err := net.Dial("tcp", frontend)
 	if err != nil {
@@ -170,6 +172,11 @@ func (n *network) join(near net.Conn, frontend string) {
 			}
 			if program == nfsclient.ProgramNFS && procedure == procLink {
 				if race := n.afterLink.Swap(nil); race != nil {
+					raced.Store(word(call), *race)
+				}
+			}
+			if program == nfsclient.ProgramFrontends && procedure == procClone {
+				if race := n.afterClone.Swap(nil); race != nil {
 					raced.Store(word(call), *race)
 				}
 			}

@@ -135,3 +135,26 @@ func TestTheHeadOfALargeFileIsNotCloned(t *testing.T) {
 	}
 	s.wantContent(s.here+"/target", head)
 }
+
+func TestACopyWritesNoBytesIfTheAnswerToItsCloneIsLost(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	const size = 256 << 20
+	end := randomBytes(1 << 10)
+	source := s.open(s.there+"/source", os.O_CREATE|os.O_WRONLY)
+	must(source.WriteAt(end, size))
+	s.check(source.Close())
+
+	network.afterClone.Store(new(network.hangUp))
+	before := s.served("write")
+	target := s.open(s.here+"/target", os.O_CREATE|os.O_WRONLY)
+	_, err := io.Copy(target, s.open(s.here+"/source", os.O_RDONLY))
+	s.check(err)
+	s.check(target.Close())
+	if writes := s.served("write") - before; writes > 0 || network.afterClone.Load() != nil {
+		t.Errorf("the copy has made %d writes, or no clone", writes)
+	}
+	tail := io.NewSectionReader(s.open(s.there+"/target", os.O_RDONLY), size, size)
+	if got := must(io.ReadAll(tail)); string(got) != string(end) {
+		t.Errorf("the copy ends in %d wrong bytes", len(got))
+	}
+}

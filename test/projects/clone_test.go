@@ -402,3 +402,35 @@ func TestClonedDirectoriesInheritNoSetgidBit(t *testing.T) {
 		}
 	})
 }
+
+func TestARangeIsClonedAgainOnlyIfNeitherFileHasBeenWritten(t *testing.T) {
+	for written, want := range map[string]error{"/d/other": nil, "/d/f": fs.ErrMustCopy, "/d/g": fs.ErrMustCopy} {
+		t.Run(written, func(t *testing.T) {
+			play(t, func(l *lab) {
+				l.Must(errors.Join(l.b.build("/", "d/ d/other=1"), l.b.write("/d/f", noise(1, 9000)), l.b.copyFile("/d/f", "/d/g")))
+				l.Must(l.a.writeAt(written, 0, "new"))
+				_, _, err := l.b.CloneRange(l.Context(), root, fs.Realm{}, l.attr("/d/f").Ino, l.attr("/d/g").Ino, 0, 9000)
+				l.expectError("the repetition", err, want)
+			})
+		})
+	}
+}
+
+func TestAHeldCloneUndoesNoLaterTruncation(t *testing.T) {
+	for _, before := range []string{"", "copied instead"} {
+		t.Run(before, func(t *testing.T) {
+			play(t, func(l *lab) {
+				l.a.CloneObjectsFrom(0)
+				l.Must(errors.Join(l.b.write("/f", noise(1, 9000)), l.b.write("/g", "")))
+				time.Sleep(time.Second)
+				held := l.a.caller()
+				time.Sleep(5 * time.Second)
+				l.Must(errors.Join(l.b.writeAt("/g", 0, before), l.b.change("/g", fs.Change{Size: new(int64(0))})))
+				_, _, err := l.a.CloneRange(l.Context(), held, fs.Realm{}, l.attr("/f").Ino, l.attr("/g").Ino, 0, 9000)
+				if size := l.attr("/g").Size; size != 0 || !errors.Is(err, fs.ErrTooOld) {
+					l.Errorf("the clone got %v, and the file has %d bytes", err, size)
+				}
+			})
+		})
+	}
+}
