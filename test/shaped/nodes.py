@@ -30,13 +30,20 @@ class Cluster:
         self.path, key_file = f"{directory}/cluster.json", f"{directory}/key"
         with open(os.open(key_file, os.O_WRONLY | os.O_CREAT, 0o600), "w") as key:
             key.write(secrets.token_hex(32))
-        self.frontend_machines = []
+        self.frontend_machines, self.processes = [], []
         self.key_flag = ["--key-file", key_file]
         self.file = {"frontends": [], "enclosures": [], "seeds": [], "region": "us-east-1", "export": "/", "key_file": key_file}
 
     def start(self, name, prefix, arguments):
         argv = [self.binary, *arguments, *self.key_flag, "--log-file", f"{self.directory}/{name}.log"]
-        return {"pid": subprocess.Popen(prefix + argv).pid, "argv": argv}
+        self.processes.append(subprocess.Popen(prefix + argv))
+        return {"pid": self.processes[-1].pid, "argv": argv}
+
+    def stop(self):
+        for process in self.processes:
+            process.kill()
+        for process in self.processes:
+            process.wait()
 
     def tool(self, *arguments):
         return eventually([*self.client.enter, self.binary, *arguments, *self.key_flag])

@@ -8,6 +8,7 @@ in namespaces of its own. It needs curl, ip, tc, nsenter and unshare.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import signal
@@ -52,7 +53,7 @@ def parse_options():
     return options
 
 
-def start_cluster(options, directory):
+def start_cluster(options, directory, cleanup):
     """Returns the cluster, and its enclosures' machines."""
     network.start_switch()
     has_network = options.link or options.fault
@@ -61,6 +62,7 @@ def start_cluster(options, directory):
     enclosures, frontends = machines[: options.enclosures], machines[options.enclosures :]
 
     cluster = nodes.Cluster(options.shoal, directory, client)
+    cleanup.callback(cluster.stop)  # An enclosure would make its drive again while that is removed.
     for machine in enclosures:
         if options.link:
             machine.limit(options.link, not options.ignore_mark)
@@ -120,8 +122,8 @@ def main():
     if os.getpid() != 1:  # When process 1 ends, so does every node.
         user = ["--map-root-user"] if os.geteuid() else []
         os.execvp("unshare", ["unshare", *user, "--net", "--pid", "--mount-proc", "--kill-child", *sys.argv])
-    with tempfile.TemporaryDirectory(prefix="shoal-shaped.", dir=options.dir) as directory:
-        cluster, enclosures = start_cluster(options, directory)
+    with tempfile.TemporaryDirectory(prefix="shoal-shaped.", dir=options.dir) as directory, contextlib.ExitStack() as cleanup:
+        cluster, enclosures = start_cluster(options, directory, cleanup)
         if options.swing:
             unevenness = enclosures, options.link, options.swing, options.period, options.seed
             threading.Thread(target=network.keep_uneven, args=unevenness, daemon=True).start()
