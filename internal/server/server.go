@@ -1,10 +1,11 @@
 // Package server is one of the two stateless paths to an enclosure.
 //
 // A server checks who is calling, and then passes on its bytes. Large transfers
-// get a connection to the enclosure each, and are not looked at. Small messages
-// share one (trunk.go). A server holds nothing but requests and replies in transit,
-// so it may die or freeze at any instruction: what it delivers late meets the
-// enclosure's guards like any other request.
+// get a connection to the enclosure each, and cold reads come in shared memory (stream.go).
+// Small messages share one connection (trunk.go).
+//
+// A server holds nothing but requests and replies in transit, so it may die or freeze at any
+// instruction: what it delivers late meets the enclosure's guards like any other request.
 package server
 
 import (

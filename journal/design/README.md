@@ -21,6 +21,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [samples](samples.md) | What a warm read of 150 KB costs |
 | [sample-company](sample-company.md) | Small files wait for each other, and so lie on few strips |
 | [read-window](read-window.md) | Long reads in flight, by bandwidth and delay |
+| [passes-over-a-payload](passes-over-a-payload.md) | Stripes from their writers' own memory, and CRC and MD5 in vector code |
 | [read-cost](read-cost.md) | What a byte costs to read at 22+2: scattering, one sender, and why servers do not read drives |
 | [slow-drives](slow-drives.md) | Telling a slow drive from a busy one, and steering round it |
 | [slow-enclosures](slow-enclosures.md) | Telling a slow enclosure from a busy one, and going round it at no cost in redundancy; starved front-ends |
@@ -40,6 +41,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 |---|---|
 | [drive-format](drive-format.md) | How a drive makes writes durable, and why every sync is needed |
 | [drive-owners](drive-owners.md) | Why a drive in the wrong slot is refused, and by the drive itself |
+| [shared-memory](shared-memory.md) | Cold reads pass through memory that a server shares with its enclosure |
 | [fabric-transport](fabric-transport.md) | How bytes get from a front-end to a drive |
 | [map](map.md) | A Paxos register on passive witnesses, the policy, and sessions |
 | [cuts](cuts.md) | The instant of a snapshot, made with two epochs and no coordinator |

@@ -1,6 +1,6 @@
 # Hashing uploads
 
-*2027-01-04. In force.* An upload's MD5 is computed on a goroutine of its own with Go's `crypto/md5`, while SHA-256 and CRCs are computed as the bytes are read.
+*2027-01-04. In force, except that many uploads now [share the lanes of a core](passes-over-a-payload.md#md5).* An upload's MD5 is computed on a goroutine of its own with Go's `crypto/md5`, while SHA-256 and CRCs are computed as the bytes are read.
 A library that hashes many streams at once with SIMD was rejected, because it made each stream much slower.
 
 Commits: 4c8b37b built it. The trial of md5-simd was not committed.

@@ -9,6 +9,7 @@ package wire
 // the sender must then do without. A release that can no longer do without raises OldestVersion.
 //
 // Version 5 adds the checksum of Bulk writes, and the handshake's proof of addresses.
+// Sparse writes and shared replies need no version: see sparse.go and shared.go.
 const (
 	Version       = 5
 	OldestVersion = 4
