@@ -27,6 +27,7 @@ type beat struct {
 	serving bool
 	reach
 	slowness
+	isStrained      bool // apart from slowness, since it changes too often to be news
 	note, spaceNote []byte
 }
 
@@ -100,7 +101,7 @@ func (b beat) encode() []byte {
 	data[120] = b.edition
 	data[121] = byte(bit(b.suspected.isHeld))
 	data[122] = byte(b.suspected.enclosure)
-	data[123] = byte(bit(b.isStarved))
+	data[123] = byte(bit(b.isStarved) | bit(b.isStrained)<<1)
 	copy(data[noteOffset:], b.note)
 	copy(data[spaceNoteOffset:], b.spaceNote)
 	le.PutUint32(data, checksum(data[4:]))
@@ -112,12 +113,13 @@ func decodeBeat(data []byte) (beat, bool) {
 		return beat{}, false
 	}
 	return beat{
-		tick:      tick{SessionID(le.Uint32(data[8:])), le.Uint32(data[12:]), data[120]},
-		time:      time.Unix(0, int64(le.Uint64(data[16:]))),
-		serving:   data[5] == 1,
-		reach:     reach{enclosureSet(data[24:]), [2]enclosureSet{enclosureSet(data[56:]), enclosureSet(data[88:])}},
-		slowness:  slowness{suspicion{EnclosureID(data[122]), data[121] == 1}, data[123] == 1},
-		note:      bytes.Clone(data[noteOffset:][:data[6]]),
-		spaceNote: bytes.Clone(data[spaceNoteOffset:][:data[7]]),
+		tick:       tick{SessionID(le.Uint32(data[8:])), le.Uint32(data[12:]), data[120]},
+		time:       time.Unix(0, int64(le.Uint64(data[16:]))),
+		serving:    data[5] == 1,
+		reach:      reach{enclosureSet(data[24:]), [2]enclosureSet{enclosureSet(data[56:]), enclosureSet(data[88:])}},
+		slowness:   slowness{suspicion{EnclosureID(data[122]), data[121] == 1}, data[123]&1 != 0},
+		isStrained: data[123]&2 != 0,
+		note:       bytes.Clone(data[noteOffset:][:data[6]]),
+		spaceNote:  bytes.Clone(data[spaceNoteOffset:][:data[7]]),
 	}, true
 }

@@ -38,6 +38,7 @@ var errOutOfTouch = errors.New("this front-end's heartbeats do not reach a quoru
 // heart is the state of a session's heartbeats. Its times are uptimes.
 type heart struct {
 	slowness
+	isStrained bool
 	last       beat
 	hasNews    bool // in the space note, since the last beat
 	note       []byte
@@ -100,7 +101,7 @@ func (s *Session) compose() beat {
 	b := beat{
 		tick: tick{s.self.ID, last.count + 1, last.edition},
 		time: s.clock.estimate(), serving: s.Serving() == nil, reach: s.reach(s.Map()),
-		note: s.heart.note, spaceNote: s.heart.spaceNote, slowness: s.heart.slowness,
+		note: s.heart.note, spaceNote: s.heart.spaceNote, slowness: s.heart.slowness, isStrained: s.heart.isStrained,
 	}
 	if s.heart.hasNews || b.serving != last.serving || b.reach != last.reach || b.slowness != last.slowness {
 		b.edition++

@@ -195,3 +195,15 @@ func TestAStarvedSessionStopsServingOnlyIfOthersAreWell(t *testing.T) {
 		}
 	})
 }
+
+// On a crowded machine all are held up now and then, and some happen to be so three times running.
+func TestAStarvedSessionKeepsServingAmongStrainedOnes(t *testing.T) {
+	play(t, 4, func(s *scene) {
+		for _, session := range s.sessions {
+			session.SetStrained(true)
+		}
+		time.Sleep(time.Second)
+		s.sessions[0].SetStarved(true)
+		s.must(s.sessions[0].Serving())
+	})
+}

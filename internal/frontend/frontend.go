@@ -307,6 +307,7 @@ func (f *frontend) awaitFitness(ctx context.Context, s *cluster.Session, fit boo
 
 // isRelieved reports whether the front-end leaves its clients to others, because it hardly gets to run.
 func (f *frontend) isRelieved(s *cluster.Session) bool {
+	s.SetStrained(time.Since(f.Watchdog.Woke(arrival.SureHold)) < starvedFor)
 	s.SetStarved(time.Since(f.Watchdog.LastStutter()) < starvedFor)
 	isRelieved := errors.Is(s.Serving(), cluster.ErrStarved)
 	f.s3Door.isImpatient.Store(isRelieved)

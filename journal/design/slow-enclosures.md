@@ -47,4 +47,36 @@ Snapshots still wait for it, since a cut raises every drive that is Up. A link t
 ## A starved front-end
 
 Its watchdog already knew of its stops. Three of 150 ms or more, which fill 1.3 s of 2, make it stop serving: it closes its connections, fails `/healthz`, and gives up its addresses and its upkeep.
-Shorter stops do not count, since every process of a crowded machine has those. If over a quarter of the front-ends say the same, they all go on, for their clients have nowhere better to go.
+Shorter stops do not count, since every process of a crowded machine has those. If over a quarter of the front-ends have had even one such stop lately, they all go on, for their clients have nowhere better to go.
+At first only those that were starved themselves counted against that. With 80 front-ends on four cores, some then gave up their clients though nothing was wrong with them alone.
+
+## Figures
+
+Four front-ends and eight enclosures, in memory. The fault strikes 0.1 s into the second checkpoint of 640 MiB from 200 writers: `slowdown -flags '--rounds 2' FAULT`.
+These ran on four cores of a very busy machine, the old build and the new in turn.
+
+| Stall over NFS, s | b52cb85 | New |
+|---|---|---|
+| No fault | 0.95, 1.43, 1.34 | 1.24, 0.95, 1.08 |
+| Enclosure killed | 2.73, 2.84, 2.87 | 1.86, 2.25, 2.29 |
+| ...frozen | | 2.36, 2.35, 2.22 |
+| ...stuttering | 6.62, 8.66, 11.19 | 2.54, 1.82, 2.08 |
+| ...throttled | 8.05 | 1.89, 1.94, 2.10 |
+| Server frozen | | 1.20, 1.56, 1.13 |
+| ...throttled, which [the choice of path](choice-of-path.md) mends | 6.79 | 1.17, 1.64, 1.68 |
+| Front-end stuttering | 15.55 | 1.93, 1.92, 1.86 |
+
+The first of each three below is from six quiet cores. In brackets is the same run's first checkpoint, with no fault: the mount's load is short of CPU, so its runs say little.
+
+| New build, s | Killed | Stuttering | Throttled | Front-end stuttering |
+|---|---|---|---|---|
+| S3 | 3.17, 2.73, 2.88 | 2.50, 1.92, 2.00 | 2.21, 1.96, 2.55 | 1.85, 1.93, 2.39 |
+| Mount | 4.45 (3.07), 6.53 (5.24), 14.45 (9.55) | 3.83 (2.78), 7.15 (4.76), 9.50 (8.01) | 3.64 (2.69), 10.30 (6.44), 9.67 (8.96) | 3.98 (2.55), 8.80 (8.05), 9.12 (10.12) |
+
+In the run of 10.30 s, status did not name the enclosure after 3 s.
+
+During 7 s of stutter, metadata kept 87%, 90% and 86% of its rate, and creates 100%, 91% and 99%. But one such run of b52cb85 kept 77% of its metadata, which is not explained.
+With a corpus of 5,000 files that was made beforehand, b52cb85 kept 7% and this build 106%. Creates kept 11% and 90% in those runs. Each rate is set against a baseline of about two seconds, so it is rough.
+
+**80 over 24 has not been measured properly.** On four cores, a checkpoint took 7.7 s with no fault and 42.5 s with a stuttering enclosure, which was avoided. That was before the last change to starved front-ends.
+The run with a dead one did not end in the time that was left. A comparison on 32 quiet cores was lost too, since five of its six runs outlasted the limit that I had given them.
