@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
+	"shoal/internal/stripe"
 	"shoal/internal/txn"
 )
 
@@ -101,12 +102,54 @@ func (f *FS) checkClone(ctx context.Context, clone Ino, base Part, report func(P
 	return ignoring(err, ErrStale)
 }
 
-// cloneOf returns one of the clones that read from a file, or 0.
-func (f *FS) cloneOf(ctx context.Context, source Ino) (clone Ino, _ error) {
+// pinsOn returns those that can be read, of the pins on a file.
+func (f *FS) pinsOn(ctx context.Context, source Ino) (pins []schema.Pin, _ error) {
 	prefix := schema.PinsPrefix(source)
 	err := f.db.Scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
-		clone = schema.DecodePin(key, value).Clone
-		return false
+		pins = append(pins, schema.DecodePin(key, value))
+		return true
 	})
-	return clone, ignoring(translate(err), ErrDamaged)
+	return pins, ignoring(translate(err), ErrDamaged)
+}
+
+// ClonesOf returns the clones that were made of a file while it had any of some pieces, and the clones of those.
+func (f *FS) ClonesOf(ctx context.Context, source Ino, pieces []stripe.Piece) (clones []Ino, _ error) {
+	pins, err := f.pinsOn(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	isFound := map[Ino]bool{}
+	add := func(clone Ino) {
+		if !isFound[clone] {
+			isFound[clone] = true
+			clones = append(clones, clone)
+		}
+	}
+	for _, pin := range pins {
+		hadAny, err := f.hasAnyOf(txn.Afresh(txn.AsOf(ctx, pin.Cut)), pieces)
+		if err != nil {
+			return nil, err
+		}
+		if hadAny {
+			add(pin.Clone)
+		}
+	}
+	for i := 0; i < len(clones) && err == nil; i++ {
+		pins, err = f.pinsOn(ctx, clones[i])
+		for _, pin := range pins {
+			add(pin.Clone)
+		}
+	}
+	return clones, err
+}
+
+// hasAnyOf reports whether their file points at any of some pieces. If its records are damaged too, it may.
+func (f *FS) hasAnyOf(ctx context.Context, pieces []stripe.Piece) (bool, error) {
+	for _, p := range pieces {
+		list, err := f.scanExtents(ctx, Ino(p.File), p.Offset, pieceEnd(p), unlimited)
+		if err != nil || len(usedBy([]schema.Extents{list}, p)) > 0 {
+			return true, ignoring(err, ErrDamaged)
+		}
+	}
+	return false, nil
 }

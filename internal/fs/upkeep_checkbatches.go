@@ -117,11 +117,12 @@ func (f *FS) FindNames(ctx context.Context, c *Census, inodes []Ino, progress fu
 				c.tally(ino).flags, c.tally(ino).parent = n.Flags, n.Parent
 				ino = n.Parent
 			} else if !n.Exists() { // A clone's source goes by the clone's name, as a part does.
-				clone, err := f.cloneOf(ctx, ino)
+				pins, err := f.pinsOn(ctx, ino)
 				if err != nil {
 					return err
 				}
-				if clone != 0 {
+				if len(pins) > 0 {
+					clone := pins[0].Clone
 					c.tally(ino).flags, c.tally(ino).parent = schema.IsPart, clone
 					ino = clone
 				}

@@ -366,15 +366,19 @@ func (c *Checker) checkData(ctx context.Context, census *fs.Census) error {
 	}, func(done, of int) { c.reach(Progress{unit, done, of}) })
 
 	c.reach(Progress{Unit: "records, for the names of damaged files"})
-	err = cmp.Or(err, c.FS.FindNames(ctx, census, files, c.step))
-	for _, p := range problems {
-		found := Problem{Severity: Damaged, Fault: string(p.Fault), Detail: p.Detail}
-		switch p.Fault {
-		case stripe.Degraded:
-			found.Severity = Degraded
-		case stripe.Unavailable:
-			found.Severity = Unavailable
+	shared, sharedErr := c.findSharedFaults(ctx, problems)
+	for _, s := range shared {
+		files = append(files, s.clone)
+	}
+	err = cmp.Or(err, sharedErr, c.FS.FindNames(ctx, census, files, c.step))
+	for _, s := range shared {
+		// A source that has been deleted goes by the name of one of its clones.
+		if clone, source := census.Path(s.clone), census.Path(s.source); clone != source {
+			c.add(Problem{severityOf(s.fault), string(s.fault), clone, "it is a clone, and may share such bytes with " + source})
 		}
+	}
+	for _, p := range problems {
+		found := Problem{Severity: severityOf(p.Fault), Fault: string(p.Fault), Detail: p.Detail}
 		if p.Piece.File != 0 {
 			found.Path = census.Path(fs.Ino(p.Piece.File))
 		}
@@ -384,4 +388,14 @@ func (c *Checker) checkData(ctx context.Context, census *fs.Census) error {
 		return fmt.Errorf("check the data: %w", err)
 	}
 	return nil
+}
+
+func severityOf(fault stripe.Fault) Verdict {
+	switch fault {
+	case stripe.Degraded:
+		return Degraded
+	case stripe.Unavailable:
+		return Unavailable
+	}
+	return Damaged
 }

@@ -450,3 +450,4 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SNAP2](snap2-clone-newer-than-its-condition.md) | A conditional copy could have bytes that its source's ETag did not stand for |
 | [SNAP3](snap3-attributes-of-clones.md) | Cloned directories became setgid, and the clone of a busy file reported too few blocks |
 | [SNAP4](snap4-copy-file-range-clones-at-the-wrong-times.md) | `copy_file_range` cloned a few bytes, and copied a whole file that it had cloned |
+| [SNAP5](snap5-fsck-names-one-of-several-clones.md) | `fsck` named only one of the files that shared damaged bytes |

@@ -95,7 +95,7 @@ Three of these survived at first, and their tests were added or sharpened: moves
 ## An independent test
 
 A tester who had written none of this tried it on real processes: three front-ends over four enclosures, with native mounts, boto3 and Linux 6.1's NFS client.
-That found SNAP1 to SNAP4 in [the bugs](../bugs/README.md). These trials found nothing wrong:
+That found SNAP1 to SNAP5 in [the bugs](../bugs/README.md). These trials found nothing wrong:
 
 | Promise | Trial |
 |---|---|
@@ -103,8 +103,10 @@ That found SNAP1 to SNAP4 in [the bugs](../bugs/README.md). These trials found n
 | The same in a busy directory | 48 snapshots amid 48 writers of keys, whose directory's parent was renamed nine times. Front-ends were cut off, wholly and in part, frozen and killed |
 | A clone has every acked write, and outlives its source | 109 copies by all four ways, of a sparse file that up to 12 writers on two mounts overwrote, and of its clones and snapshots, with kills and freezes. Some were copies of bytes |
 | The cleaner keeps what they hold | The sources were deleted, and the cluster was filled until it refused, four times. The cleaner counted 834 MB. Two drives were then emptied |
+| A growing file is copied without holes | 28 snapshots and copies of a file that a mount with `--write-behind` kept extending, with kills and freezes |
+| Lost bytes give an error | After three drives were emptied, 702 reads of snapshots and clones were right, and 62 failed |
 | A full cluster can delete a snapshot | Metadata was filled until it refused, and files were then changed and removed under a snapshot |
 | A name is current | It was deleted and used again 12 times under two mounts, one with `cache=1h`, and once under Linux's client |
 | Nothing remains | After the kills and the lost drives, deleting everything left no version and 0 B within two minutes |
 
-Not tried: `shoal recover`, three lost drives, clones while a front-end is cut off, and a session's overflow of versions.
+Not tried: `shoal recover`, clones while a front-end is cut off, and a session's overflow of versions.
