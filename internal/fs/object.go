@@ -511,14 +511,16 @@ func (f *FS) makePath(ctx context.Context, tx *txn.Tx, c Caller, t trail, p path
 	}
 	return prerequisite(func() error {
 		request := txn.RequestOf(ctx)
+		var isOwnAttempt bool
 		// Every rank of a job puts its first key at once.
 		_, err, _ := f.implying.Do(fmt.Sprint(dir, "/", c.UID, "/", ignoresQuota, "/", name), func() (any, error) {
+			isOwnAttempt = true
 			maker := c.identity()
 			spec := Spec{Kind: Directory, Attrs: Change{Mode: &parent.Mode}, Shared: parent.Shared, ignoresQuota: ignoresQuota}
 			_, _, err := f.create(txn.WithRequest(f.session.Context(), request), maker, dir, name, spec, new(p.from(len(t.dirs)-1)))
 			return nil, err
 		})
-		if errors.Is(err, ErrTooOld) && !request.Refused() {
+		if errors.Is(err, ErrTooOld) && !isOwnAttempt && !request.Refused() {
 			return nil // The refusal was of another request, whose attempt this one shared.
 		}
 		return ignoring(err, ErrExists, ErrStale)

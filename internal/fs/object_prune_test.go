@@ -132,6 +132,20 @@ func TestASlowPutIsNotRefusedForALaterDeleteOfAnotherKey(t *testing.T) {
 	})
 }
 
+// It must not take its own refusal for another put's, and try again until it is too old for anything.
+func TestASlowPutIntoAPrunedDirectoryIsAnsweredWithoutSpinning(t *testing.T) {
+	stage(t, func(s *scene) {
+		s.do(s.put("d/f", "old"))
+		putter := s.receivedCaller()
+		time.Sleep(patience)
+		s.do(s.delete("d/f"))
+		s.either(s.put("d/g", "new")(s.a, putter), fs.ErrTooOld)
+		if age := time.Since(putter.Arrived); age > time.Minute {
+			s.Errorf("the put was answered after %v", age)
+		}
+	})
+}
+
 // While a put is held, keys come and go at random, and their directories with them.
 func TestAHeldPutIsRefusedOnlyForALaterChangeOfItsKeyOrPath(t *testing.T) {
 	t.Parallel()

@@ -19,6 +19,9 @@ The name still gets a replacing stamp if metadata is short, if the directory was
 To an NFS client that undoes a newer change. So the PUT must now claim the name while it is young. A slow PUT whose client still waits looks the same as one that was given up.
 `ASlowPutIsNotRefusedForALaterDeleteOfAnotherKey` is marked.
 
+**That refusal came after 115 s of spinning.** PUTs share the making of a directory, and each took a refusal for another's unless it had been overtaken itself. One that was only too old to claim tried again, with no pause.
+The marked test could not tell, in virtual time. It showed as boto3's time-out under a project's limit, which makes PUTs slow. A PUT now knows whether the attempt was its own: `ASlowPutIntoAPrunedDirectoryIsAnsweredWithoutSpinning`.
+
 **Cost.** A pruning writes one more record, usually in a leaf that it swaps anyway. A request that meets a pruning takes two to four more trips for each level. Not timed.
 
 **Other options.** None of these was built.
