@@ -32,11 +32,16 @@ func (s *Server) queue(h rpc.Head) *fair.Ticket {
 	})
 }
 
-// queueDirs has DIRS wait as a GETATTR would. RENEW serves all the users of a mount, and would come too late if it were held back.
-func (s *Server) queueDirs(h rpc.Head) *fair.Ticket {
-	if h.Procedure != frontendsDirs {
+// queueFrontends returns the ticket of a call to the front-ends program. Only those that do a program's work need one.
+// With the rest a mount keeps its leases, open files and paths, for all its users, and they would come too late if they were held back.
+func (s *Server) queueFrontends(h rpc.Head) *fair.Ticket {
+	switch h.Procedure {
+	case frontendsDirs:
+		h.Procedure = procGetAttr
+	case frontendsClone:
+		h.Procedure = procSetAttr // It is a change that moves no bytes.
+	default:
 		return nil
 	}
-	h.Procedure = procGetAttr
 	return s.queue(h)
 }

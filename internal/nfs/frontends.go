@@ -94,8 +94,10 @@ func (s *Server) serveFrontends(ctx context.Context, c *rpc.Call) error {
 	c.Reply.Uint32(uint32(statusOK))
 	started := time.Now()
 	err := r.serve(p)
-	if p == &viewDirs { // Only this one serves programs.
+	if p == &viewDirs {
 		dirsLatency.Observe(time.Since(started).Seconds())
+	}
+	if p == &viewDirs || p == &cloneRange { // Only these serve programs.
 		r.count(time.Since(started))
 	}
 	if status, known := statusOf(err); known {

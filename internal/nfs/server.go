@@ -113,7 +113,7 @@ func NewServer(o Options) *Server {
 	s.rpc = rpc.NewServer(s.logger, o.Budget,
 		rpc.Program{Number: nfsProgram, Version: nfsVersion, Serve: s.serveNFS, Payload: replyPayload, StreamOf: streamOf, ShowsRights: s.showsRights, Queue: s.queue},
 		rpc.Program{Number: mountProgram, Version: mountVersion, Serve: s.serveMount},
-		rpc.Program{Number: frontendsProgram, Version: frontendsVersion, Serve: s.serveFrontends, Payload: frontendsPayload, ShowsRights: s.showsRights, Queue: s.queueDirs},
+		rpc.Program{Number: frontendsProgram, Version: frontendsVersion, Serve: s.serveFrontends, Payload: frontendsPayload, ShowsRights: s.showsRights, Queue: s.queueFrontends},
 		rpc.Program{Number: nlmProgram, Version: nlmVersion, Serve: s.serveNLM, ShowsRights: s.showsNLMRights, InOrder: true},
 		rpc.Program{Number: leaseProgram, Version: leaseVersion, Serve: s.serveLeases, ShowsRights: s.showsRights},
 	)
