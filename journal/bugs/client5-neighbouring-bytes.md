@@ -51,3 +51,6 @@ If an earlier write-back has shown that the mapping stores into that byte, the m
 | Refuse only a dirty page that shows no change | [Tried](../design/conditional-write-back.md#what-went-wrong-on-the-way): a drop between a fault and its store sends just that. It also leaves the pair of runs above as it is |
 | Send the page whole, as b52cb85 did | It loses the neighbour's acked bytes in the first run, which is the usual one |
 | Have the other machine's ack wait until this mount has dropped the page | Every overwrite would wait for a second, or the cluster would have to call its clients back |
+
+**Why this keeps its row.** The two runs do look the same. But that shows only that a mount which merges cannot get both right, and not that it must lose a store in silence.
+The first way above gives an error in both, and b52cb85 kept this store. So it is a price that we chose, and no limit of every server.

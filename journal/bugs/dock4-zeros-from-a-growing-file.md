@@ -43,3 +43,4 @@ To refuse all its calls would be plainer, but `dd seek=N oflag=direct` opens wit
 **Test.** `test/mount`: `ADescriptorThatHasLostODirectNeitherReadsPaddingNorAppends`.
 
 **What is left.** If a mapping or another descriptor has read the last page in, this one can read it with no request that shows its flags. The proofs above then apply. b52cb85 was right in that case.
+So this case is the price of our choice of path, and no limit of every mount. It keeps a row in the known issues.

@@ -53,6 +53,7 @@ A holds a shared lock, and has closed its idle connection. A new connection asks
 
 The bytes are the same. They are also the same for an xid that is further on, since A may have given up calls that never arrived, or a little behind, since A may send an old call again.
 The cluster draws the line at 8,192 either way, in either byte order, which two random counts cross once in 131,072 pairs. A copy of a running machine's memory has the very same count.
+For a client that starts its xids afresh on each connection, the bytes are the same whatever the xid.
 
 ## What no server can tell: whose reboot it was
 

@@ -27,7 +27,7 @@ That was not enough. With syncs of 60 ms, a revocation made a move into `.trash`
 It was found by running tests of `fs` and of projects, for 150 s, with every directory marked again at each change. The few other failures there were of counts and timing.
 
 **Pauses.** A lease is checked against `CLOCK_BOOTTIME` at each use, so a frozen mount or a suspended machine loses it. A hypervisor can hide a pause from every clock of its guest.
-A call that sends nothing then cannot learn of it, whatever the design. So replies to LOOKUP now tell the time. If that has leapt ahead by over 5 ms, all leases end, and the thread's path is checked.
+A call that sends nothing then cannot learn of it, which is [PAUSE1](../bugs/pause1-lease-outlasts-a-hidden-pause.md). So replies to LOOKUP now tell the time. If that has leapt ahead by over 5 ms, all leases end, and the thread's path is checked.
 That was tested by a proxy which stretches leases and moves the time, and not with a real pause.
 
 ## What it gave

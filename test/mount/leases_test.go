@@ -88,8 +88,7 @@ func TestALeaseEndsWhileItsMountIsFrozen(t *testing.T) {
 
 // The clocks of a virtual machine can stand still while it is paused. To its mount, a lease then
 // lasts longer than the cluster meant, and the cluster's clock leaps ahead.
-func TestNoFileIsFoundByALeaseThatHasOutlastedAPause(t *testing.T) {
-	s, network := newDistantScene(t)
+func (s *scene) replaceDirectoryDuringAPause(network *network) {
 	s.mkdirs(s.there, "/dir")
 	s.write(s.there+"/dir/file", []byte("old"))
 	s.awaitLeases(network, "/dir")
@@ -103,6 +102,11 @@ func TestNoFileIsFoundByALeaseThatHasOutlastedAPause(t *testing.T) {
 	s.mkdirs(s.there, "/dir")
 	s.write(s.there+"/dir/file", []byte("new"))
 	network.clockAhead.Store(int64(time.Second))
+}
+
+func TestNoFileIsFoundByALeaseThatHasOutlastedAPause(t *testing.T) {
+	s, network := newDistantScene(t)
+	s.replaceDirectoryDuringAPause(network)
 	s.wantContent(s.here+"/dir/file", []byte("new"))
 }
 

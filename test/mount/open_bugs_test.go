@@ -265,3 +265,29 @@ func TestAnUntracedWriteWithRWFAppendGoesBeyondANewHole(t *testing.T) {
 	s.check(file.Close())
 	s.wantContent(s.there+"/file", append(make([]byte, 10), "here"...))
 }
+
+// A program that saves the file sends the same, and must replace those bytes.
+func TestAnUntracedWriteWithRWFAppendOverwritesNothingAfterOTrunc(t *testing.T) {
+	openbug.OnRequest(t, "FUSE6", `holds 5 bytes that are not the 9 written`)
+	s, _ := newDistantScene(t)
+	file := s.open(s.mountUntracing("--cache", "1h")+"/file", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	saved := []byte("there")
+	s.write(s.there+"/file", saved)
+	count := s.asynchronously(aioWrite, file, []byte("here"), 0, unix.RWF_APPEND)
+	if file.Close() == nil && count > 0 {
+		saved = append(saved, "here"...)
+	}
+	s.wantContent(s.there+"/file", saved)
+}
+
+func TestNoDirectoryIsFoundByALeaseThatHasOutlastedAPause(t *testing.T) {
+	openbug.OnRequest(t, "PAUSE1", `stat finds the directory that was moved away`)
+	s, network := newDistantScene(t)
+	s.replaceDirectoryDuringAPause(network)
+	var found, moved unix.Stat_t
+	s.check(unix.Stat(s.here+"/dir", &found))
+	s.check(unix.Stat(s.there+"/old", &moved))
+	if found.Ino == moved.Ino {
+		t.Error("stat finds the directory that was moved away")
+	}
+}
