@@ -70,6 +70,24 @@ func (w *durableWrite) renewTermIfDue() {
 	})
 }
 
+// moveStoppedMtime comes before the ack of a write that has spared the inode.
+// Otherwise a program that compares mtimes, as rsync does, would miss a write in an overdue term.
+func (f *FS) moveStoppedMtime(ctx context.Context, ino Ino, termEnds Time) error {
+	if !schema.MtimeMayHaveStopped(termEnds, f.now()) {
+		return nil
+	}
+	return f.announceWrite(ctx, ino, 0)
+}
+
+// moveStoppedMtimeAgain is for a write that has been sent again. Its first copy may not have got that far.
+func (f *FS) moveStoppedMtimeAgain(ctx context.Context, ino Ino) error {
+	n, err := f.readInode(ctx, ino)
+	if err != nil || !n.IsBusyFile() {
+		return ignoring(err, ErrStale)
+	}
+	return f.moveStoppedMtime(ctx, ino, n.BusyUntil)
+}
+
 // beginTermIfContended is a part of a write's second step, which has lost so many races for the inode.
 // It reports whether it has begun a term.
 func (w *durableWrite) beginTermIfContended(n *schema.Inode, lostRaces int) bool {

@@ -115,6 +115,42 @@ func TestATermThatNobodyEndsIsEndedByALook(t *testing.T) {
 	})
 }
 
+// The session that began the term has died, so the mtime has stopped. The writer's
+// front-end stops at each step, and its client sends the write to another.
+func TestAnAckedWriteMovesTheMtimeOfAnAbandonedTerm(t *testing.T) {
+	for name, beforeResending := range map[string]time.Duration{"in the term": 0, "after the term": 2 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			atEveryStep(t, "", func(s *scene, pause stack.Pause) {
+				s.busyFile("f")
+				write, c := s.write("f", 1024, "new"), fs.Caller{OpID: 1000}
+				time.Sleep(3 * time.Second)
+				before := s.stat("f")
+				first := s.interrupt(pause, write, c)
+				time.Sleep(beforeResending)
+				s.Must(write(s.b, c))
+				if s.stat("f").Mtime < before.Mtime+fs.Time(time.Second) {
+					s.Error("the mtime is from before the write")
+				}
+				s.either(first.Wake(), fs.ErrTooOld)
+			})
+		})
+	}
+}
+
+// The write is paused at each step, until the mtime has stopped.
+func TestAWriteThatLandsLateInAnAbandonedTermMovesTheMtime(t *testing.T) {
+	atEveryStep(t, "", func(s *scene, pause stack.Pause) {
+		s.busyFile("f")
+		writing := s.interrupt(pause, s.write("f", 1024, "new"), fs.Caller{OpID: 1000})
+		time.Sleep(1450 * time.Millisecond)
+		before, picture := s.stat("f"), s.picture()
+		s.either(writing.Wake(), fs.ErrTooOld)
+		if s.stat("f").Mtime == before.Mtime && s.picture() != picture {
+			s.Error("the bytes have changed, and the mtime has not")
+		}
+	})
+}
+
 // overwriteInCrowd has several front-ends write a file for a while, and reports whether that was busy in the end.
 func (s *scene) overwriteInCrowd(ino fs.Ino, callerOf func(writer int) fs.Caller, meanwhile func()) (isBusy bool) {
 	const frontends, spacing = 6, 1 << 20

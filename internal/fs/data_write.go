@@ -94,7 +94,7 @@ func (f *FS) write(ctx context.Context, c Caller, ino Ino, offset int64, data []
 		return w.answer, nil
 	case w.isInodeSpared:
 		w.renewTermIfDue()
-		return w.answer, nil
+		return w.answer, w.f.moveStoppedMtime(w.ctx, ino, w.termEnds)
 	}
 	return w.changeInode()
 }

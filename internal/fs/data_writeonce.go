@@ -160,6 +160,9 @@ func (f *FS) answerIfRepeated(ctx context.Context, c Caller, ino Ino, offset, en
 		}
 		return answerSecondStep(found.CountsOnSeals, delta, err)
 	}
+	if err := f.moveStoppedMtimeAgain(ctx, ino); err != nil {
+		return Delta{}, err
+	}
 	// Others may have written since. Linux would take a reply with no attributes from before to
 	// mean that they have not. These cannot be the ones that it has cached, so it drops its pages.
 	// If the file has been removed since, there are none to give, and the answer stands.

@@ -143,7 +143,7 @@ func (f *FS) RecallWrite(ctx context.Context, c Caller, ino Ino, offset int64, i
 	case found.Unfinished: // Its bytes are there, and the times must tell of them before the ack.
 		return found.CountsOnSeals, f.announceWrite(ctx, ino, 0)
 	}
-	return true, nil
+	return true, f.moveStoppedMtimeAgain(ctx, ino)
 }
 
 // leaveTrace stamps the records that read names, unless it fails.

@@ -29,6 +29,10 @@ func (n *Inode) busyFileAttr(now Time) Attr {
 	return a
 }
 
+// MtimeMayHaveStopped reports whether any session's clock may be past the last mtime that a term shows.
+func MtimeMayHaveStopped(termEnds, now Time) bool { return now > termEnds+termEndingTime/2 }
+
+// busyMtime stops once the term is overdue, so that a lost session does not make an idle file look new.
 func (n *Inode) busyMtime(ctime Time) Time {
 	return max(n.Mtime, min(ctime, n.BusyUntil+termEndingTime))
 }
@@ -38,7 +42,7 @@ func (n *Inode) EndTerm(now, lastWrite Time, bytes int64) {
 	n.Holes = min(n.Holes, max(n.Size-n.BaseSize-bytes, 0))
 	lastSaved := max(n.LastSaved(), lastWrite)
 	n.Changed(max(now, lastWrite))
-	n.Mtime = n.busyMtime(n.Ctime)
+	n.Mtime = max(n.busyMtime(n.Ctime), lastWrite)
 	n.SavedAt = lastSaved
 	n.BusyUntil, n.Contender = 0, 0
 }
