@@ -40,6 +40,10 @@ func TestNoUnclaimedChangeLandsAfterWhatForbidsIt(t *testing.T) {
 		"a rename above": func(s *scene, _ string) { s.do(s.rename("tmp", "final")) },
 		"its own rename": func(s *scene, _ string) { s.do(s.rename("tmp/e", "tmp/final")) },
 		"a chmod above":  func(s *scene, _ string) { s.setMode("tmp", 0o700) },
+		"a chmod of the root": func(s *scene, _ string) {
+			_, err := s.b.SetAttr(s.Context(), s.caller(), fs.Root, fs.Change{Mode: new(uint32(0o700))})
+			s.Must(err)
+		},
 		"a retry": func(s *scene, key string) {
 			s.Must(s.b.VoidEarlierAttempts(s.Context(), fs.Attempt{Request: first.Request, Number: 2}, time.Hour))
 			s.Must(s.b.FenceKey(s.Context(), bucket, key))

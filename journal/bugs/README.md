@@ -60,6 +60,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [BRINE1](brine1-old-map-counted-up.md) | Front-ends counted a rolled-back map up until the drives took it |
 | [BRINE2](brine2-upload-of-a-moved-bucket.md) | The runbook's abort failed for an upload whose bucket had been moved |
 | [BUSY1](busy1-mtime-of-an-abandoned-term.md) | An acked write left the mtime of a busy file as it was |
+| [BUSY2](busy2-chmod-of-the-root.md) | A held PUT or DELETE landed after a chmod of the root had shut it out |
 | [CI1](ci1-seeds-did-not-repeat.md) | A seed of the simulation did not always repeat, so CI failed on unchanged code |
 | [CI2](ci2-a-busy-host.md) | CI failed on a busy host, with code that had passed it |
 | [CI3](ci3-two-tests-failed-by-chance.md) | Two tests failed by chance |

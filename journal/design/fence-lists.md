@@ -30,7 +30,7 @@ It made every watch of the transaction hold until the commit, and not only those
 | Watch | Now |
 |---|---|
 | That an SDK has sent no later attempt | A retry of PutObject or DeleteObject fences its key. Without that, every AWS SDK would still have claimed, although `shoal bench` would not. DeleteObjects with numbered attempts still claims: its retry may be refused before its keys have been read |
-| The modes of the directories above | A chmod or chown fences the listed directories before its ack |
+| The modes of the directories above | A chmod or chown fences the listed directories before its ack. One of the root [takes those of every bucket](../bugs/busy2-chmod-of-the-root.md) |
 | A condition through a link, a copy's source, a lifecycle rule, an upload | These still claim |
 
 ## A wrong first rule
