@@ -25,3 +25,7 @@ That would turn a refusal into a wrong answer, so such a stream still fails if s
 
 **Still open.** That EIO is a refusal, even of a change that never arrived. No fix was tried: the cluster would have to keep its receipts for as long as any outage may last.
 `test/mount`: `AChangeThatWasInFlightOutlivesALongOutage` is expected to fail.
+
+**A whole block in old doubt hung its writer.** The mount confirms such a block by a write that names the hash of each page. For a whole MiB that call was too long, so the front-end hung up, and the mount sent it again for ever.
+The tests had blocks of three bytes. It showed with no fault: six copies of 30 MiB shared a project's limit of 1 MiB a second, and four never ended.
+A block is now confirmed in parts. The test is `AWholeBlockInOldDoubtCountsAsWrittenOnlyIfTheFileHoldsAllOfIt`.

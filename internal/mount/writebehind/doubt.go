@@ -76,15 +76,23 @@ func (f *File) sendCopy(link *pool.Link, b *block, how nfsclient.Stability) (nfs
 }
 
 // confirm writes a block only over its very own bytes. Those that may be an append could be another machine's equal record.
-func (f *File) confirm(link *pool.Link, b *block) (nfsclient.WriteResult, error) {
+func (f *File) confirm(link *pool.Link, b *block) (result nfsclient.WriteResult, err error) {
 	if b.isAppend || b.kind != plain {
 		return nfsclient.WriteResult{}, pool.ErrOutcomeUnknown
 	}
-	same := nfsclient.Condition{MinSize: uint64(b.end())}
-	for _, piece := range pagehash.Pieces(b.offset, b.buffer.Bytes) {
-		same.Hashes = append(same.Hashes, pagehash.Of(piece))
+	offset := b.offset
+	// A part that begins inside a page touches one more.
+	for part := range slices.Chunk(b.buffer.Bytes, (nfsclient.MaxHashes-1)*pagehash.Size) {
+		same := nfsclient.Condition{MinSize: uint64(b.end())}
+		for _, piece := range pagehash.Pieces(offset, part) {
+			same.Hashes = append(same.Hashes, pagehash.Of(piece))
+		}
+		if result, err = link.Client(*b.cred).WriteIf(context.Background(), f.Handle, uint64(offset), part, same); err != nil {
+			break
+		}
+		offset += int64(len(part))
 	}
-	result, err := link.Client(*b.cred).WriteIf(context.Background(), f.Handle, b.sentOffset, b.buffer.Bytes, same)
+	result.Count = int(offset - b.offset)
 	if errors.Is(err, nfsclient.ErrNotSync) {
 		err = pool.ErrOutcomeUnknown
 	}

@@ -2,6 +2,7 @@ package writebehind
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"testing"
@@ -209,6 +210,37 @@ func TestAWriteIsNotSentAgainOnceTheClusterMayHaveForgottenIt(t *testing.T) {
 
 func TestWritesOutliveALongOutageIfTheFileHasNotChanged(t *testing.T) {
 	leaveInDoubt(t, func(*pooltest.Cluster) {}).flushAndCompare()
+}
+
+// It has more pages than one call has room to name.
+func TestAWholeBlockInOldDoubtCountsAsWrittenOnlyIfTheFileHoldsAllOfIt(t *testing.T) {
+	for name, want := range map[string]error{"all": nil, "all but the last byte": pool.ErrOutcomeUnknown} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := pooltest.NewWithClock(t, 1, time.Now)
+			cluster.ResendLimit = time.Second
+			s, frontend := newSceneIn(t, cluster), cluster.Frontends()[0]
+			frontend.Delay(time.Hour)
+			s.write(0, memory.MaxBuffer)
+			pooltest.Await(t, "the block has arrived", func() bool { return len(cluster.Writes()) > 0 })
+			frontend.Delay(0)
+			if want != nil {
+				s.model[len(s.model)-1]++
+			}
+			cluster.Overwrite(s.model)
+			time.Sleep(cluster.ResendLimit)
+			frontend.HangUp()
+
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			if err := errors.Join(s.Flush(ctx), s.FailureSince(0)); !errors.Is(err, want) {
+				t.Errorf("the writer is told %v", err)
+			}
+			if !bytes.Equal(cluster.Durable(), s.model) {
+				t.Error("the file has changed")
+			}
+		})
+	}
 }
 
 type goneWriter struct{}
