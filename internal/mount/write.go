@@ -47,6 +47,7 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, origin writebehind
 	}
 	mustSync := in.Flags&syscall.O_DSYNC != 0 || !fs.writesBehind
 	origin.Waits = mustSync
+	origin.Opened = &f.opened
 	switch fs.placementOf(f, in) {
 	case nowhere:
 		return errUnplaced

@@ -38,6 +38,8 @@ type Origin struct {
 	Sharers []Sharer
 	// Waits says that the writer is about to flush them.
 	Waits bool
+	// Opened, unless it is nil, is the mark of the writer's open file. Its write stops at any failure since then.
+	Opened *Mark
 }
 
 // ErrOvertaken is the failure of an orphan.

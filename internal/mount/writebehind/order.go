@@ -15,6 +15,8 @@ import (
 //     front-end shows neither before the other, and drops the second if it has lost the first.
 //   - While a front-end is taking the file's blocks so, the second may go early, as soon as the first is in the socket.
 //     It then goes intoHole, which the front-end refuses unless it has taken the first. It is sent again in its turn if so.
+//
+// If a block is refused, so are those that continue it. Their writers would get its error anyway.
 
 // maxSending bounds the blocks of a stream that have no answer. They cover a round trip of 1 ms at 4 GB/s.
 const maxSending = 4
@@ -87,13 +89,34 @@ func blockEndingAt(blocks []*block, offset int64) *block {
 	return nil
 }
 
+// refuseFollowers keeps the blocks that continue a refused one from landing beyond its hole.
+func (f *File) refuseFollowers(refused *block, refusal error) {
+	if !refused.mayMakeHole() {
+		return
+	}
+	end := refused.end()
+	for _, b := range f.blocks {
+		if b.number > refused.number && b.offset == end && b.mayMakeHole() {
+			b.earlierRefusal = refusal
+			end = b.end()
+		}
+	}
+}
+
+// mayMakeHole is false for pages, which lie within the file, and for appends, which go wherever it ends.
+func (b *block) mayMakeHole() bool { return b.kind != mappedPages && !b.isAppend }
+
 // startSending sends a block through the given link, or through any if that is nil.
 func (f *File) startSending(b *block, only *pool.Link) {
 	b.isWaiting = false
 	f.sending++
-	how := b.how
+	how, err := b.how, b.earlierRefusal
 	go func() {
-		link, result, err := f.send(b, how, only)
+		var link *pool.Link
+		var result nfsclient.WriteResult
+		if err == nil {
+			link, result, err = f.send(b, how, only)
+		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.sending--

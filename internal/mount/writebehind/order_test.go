@@ -1,12 +1,14 @@
 package writebehind
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"shoal/internal/mount/memory"
 	"shoal/internal/mount/pool/pooltest"
+	"shoal/internal/nfsclient"
 )
 
 // newStream returns once a front-end has taken the first block as unstable.
@@ -73,5 +75,29 @@ func TestAStreamLeavesASlowFrontendAndSendsNothingTwice(t *testing.T) {
 	hasMoved := slices.ContainsFunc(writes, func(w pooltest.Write) bool { return w.Frontend != slow })
 	if !hasMoved || len(writes) != blocks {
 		t.Errorf("%d blocks took %d WRITEs; any went elsewhere: %v", blocks, len(writes), hasMoved)
+	}
+}
+
+// refuseOneBlock has the cluster run out of room, and find some as soon as a block has been refused.
+func (s *scene) refuseOneBlock() {
+	s.cluster.RefuseWrites(nfsclient.ErrNoSpc)
+	s.Retired = func(nfsclient.Change, error) { s.cluster.RefuseWrites(0) }
+}
+
+func TestNoBlockLandsBeyondOneThatWasRefused(t *testing.T) {
+	// The longer write is still waiting for memory when its first block is refused.
+	for name, size := range map[string]int{"queued": 3*memory.MaxBuffer + 1, "not yet taken": 2 * budget} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, 1)
+			s.refuseOneBlock()
+			opened := s.Mark()
+			err := s.Write(t.Context(), &s.cred, Origin{Opened: &opened}, 0, make([]byte, size))
+			if err := errors.Join(err, s.Flush(t.Context()), s.FailureSince(opened)); !errors.Is(err, nfsclient.ErrNoSpc) {
+				t.Errorf("the writer is told %v", err)
+			}
+			if size := len(s.cluster.Durable()); size > 0 {
+				t.Errorf("the file has %d bytes, and starts with a hole", size)
+			}
+		})
 	}
 }

@@ -135,6 +135,8 @@ type block struct {
 	isEarly bool
 	// sentOn is the link in whose socket it has been put, until it is answered.
 	sentOn *pool.Link
+	// earlierRefusal is that of a block which it continues. It is then not sent.
+	earlierRefusal error
 
 	// Who has it, while it is unstable.
 	link     *pool.Link
@@ -169,7 +171,12 @@ func (f *File) Mark() Mark {
 func (f *File) FailureSince(mark Mark) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.failures == mark {
+	return f.failureSince(&mark)
+}
+
+// failureSince returns nil for a nil mark.
+func (f *File) failureSince(mark *Mark) error {
+	if mark == nil || f.failures == *mark {
 		return nil
 	}
 	return f.failure
@@ -358,6 +365,10 @@ func (f *File) startBlock(ctx context.Context, in input) error {
 	if err != nil {
 		return err
 	}
+	if err := f.failureSince(in.origin.Opened); err != nil {
+		buffer.Release()
+		return err // The bytes before these may have been refused during the wait.
+	}
 	buffer.Bytes = append(buffer.Bytes[:0], data...)
 	f.filling = &block{offset: offset, sentOffset: uint64(offset), buffer: buffer, cred: in.cred, kind: in.kind}
 	f.keep(f.filling)
@@ -458,6 +469,7 @@ func (f *File) retire(b *block, refusal error) {
 	if refusal != nil {
 		f.failures++
 		f.failure = refusal
+		f.refuseFollowers(b, refusal)
 	} else {
 		f.exit.noteStored(f.Pool.Now())
 		f.notePageStored(b)
