@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"shoal/internal/fabric"
 	"shoal/internal/pace"
 )
@@ -196,26 +194,17 @@ func (s *Session) exercise(ctx context.Context, m *Map, e EnclosureID) error {
 	return nil
 }
 
-// exerciseOnce tries each drive's sync with a write that changes nothing, and the link with a long read.
+// exerciseOnce tries the link and the enclosure's process with a read. It writes nothing: a sync waits for
+// the transfer that its disk has under way, and so would take a busy disk for a slow one.
 // Any outcome is an answer, except fabric.ErrUnreachable.
 func (s *Session) exerciseOnce(m *Map, e EnclosureID, length int) error {
-	prefix := fabric.Patch{Offset: bootstrapOffset, Data: m.bootstrapRecord().Data[:bootstrapPrefix]}
-	var ops errgroup.Group
-	send := func(id DriveID, op fabric.Op) {
-		ops.Go(func() error {
-			if err := s.links.port(m, id).do(op); errors.Is(err, fabric.ErrUnreachable) {
-				return err
-			}
-			return nil
-		})
-	}
 	drives := slices.DeleteFunc(m.DrivesOf(e), func(id DriveID) bool { return m.Drives[id].State != Up })
 	if len(drives) == 0 {
 		return fabric.ErrUnreachable
 	}
-	send(drives[0], fabric.Op{Verb: fabric.Read, Into: make([]byte, length)})
-	for _, id := range drives {
-		send(id, fabric.Op{Verb: fabric.CAS, Compare: prefix, Patches: []fabric.Patch{prefix}})
+	err := s.links.port(m, drives[0]).do(fabric.Op{Verb: fabric.Read, Into: make([]byte, length)})
+	if errors.Is(err, fabric.ErrUnreachable) {
+		return err
 	}
-	return ops.Wait()
+	return nil
 }
