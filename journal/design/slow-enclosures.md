@@ -32,11 +32,13 @@ A dead or frozen enclosure fails its trial too, and so is out of the way in half
 
 Ops that are queued behind the slow link would hold up their requests for seconds. So each session closes that link when it learns of the map, and the layers above do what they do for a dead enclosure.
 
-**The price.** Its share of the metadata is copied elsewhere, and some is moved back later. A small read of its data costs a whole row. One slow drive can have its whole enclosure avoided.
+**The price.** Its share of the metadata is copied elsewhere, and some is moved back later. A small read of its data costs a whole row.
 Snapshots still wait for it, since a cut raises every drive that is Up. A link that is slow only towards the enclosure passes its trial when idle, so it returns and relapses until the hold-down has grown.
 
 ## What went wrong on the way
 
+- The trial at first made each drive sync. A sync waits for the transfer that its disk has under way, so busy disks failed it: `TestOverloadIsNotLag` in 166 of 384 runs. It now only reads, and that test passed 256 of 256.
+  So metadata again cannot get round a slow disk. On crowded cores healthy enclosures [are still avoided](../runs/main-job-after-the-speed-work.md), which has no test yet.
 - Closing the link would have failed the probe in flight on every session at once, which is a unanimous vote for silence. Such a probe is repeated.
 - An enclosure was avoided and voted silent in one epoch. That run took 3.6 s, against 2.7 s, probably because it was dialled anew. A silent one no longer is.
 - The simulation had a link of 256 KiB/s. A trial's read of 1 MiB clogged it, and every change of the map waited for its probe, so no front-end could join. The reads now begin small, and a plan is first tried without the slow enclosure's report.

@@ -21,3 +21,4 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [review-of-the-proofs](review-of-the-proofs.md) | A second model's verdicts on what no server can promise, and on the tests that changed since b52cb85 |
 | [trials-of-copied-drives](trials-of-copied-drives.md) | Copied, restored and emptied drives on real processes, and two bugs in adoption |
 | [small-requests](small-requests.md) | PUTs without claims, busy files and shared back-references, at 80 over 24 |
+| [main-job-after-the-speed-work](main-job-after-the-speed-work.md) | S3's stall is mended, NFS's is probably worse, and healthy enclosures get avoided |
