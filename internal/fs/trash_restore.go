@@ -106,7 +106,7 @@ func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restora
 		err = r.removeEmptied(aside)
 	}
 	if err == nil && r.hasLostDirectory {
-		err = errDirectoryRemoved
+		err = ErrDirectoryRemoved
 	}
 	slices.Sort(r.done.Skipped)
 	slices.Sort(r.done.Unlinkable)
@@ -337,7 +337,8 @@ type restorer struct {
 	hasLostDirectory bool
 }
 
-var errDirectoryRemoved = errors.New("a directory was removed while its contents were being restored")
+// ErrDirectoryRemoved ends a restore that must be run again.
+var ErrDirectoryRemoved = errors.New("a directory was removed while its contents were being restored")
 
 // choose picks the latest item for each path at or below top. It is given them by path
 // and then by age, and so meets each directory before what was in it.

@@ -137,7 +137,7 @@ func act(u user, random *rand.Rand) (what string, _ error) {
 		// A file that has names in two trees when one becomes a project is counted only once.
 		return "link " + p, u.link(below("/p"), below("/p"))
 	case 12:
-		return "restore " + p, u.restore(p)
+		return "restore " + p, restoreAmidOthers(u, p)
 	}
 	started, err := u.startUpload(p)
 	if err == nil {
@@ -147,6 +147,16 @@ func act(u user, random *rand.Rand) (what string, _ error) {
 		err = started.complete()
 	}
 	return "upload " + p, err
+}
+
+// restoreAmidOthers allows the two refusals that the storm's other clients can cause. They may give
+// a tree's name to a file while the tree is put back, or remove a directory that is being restored into.
+func restoreAmidOthers(u user, p string) error {
+	err := u.restore(p)
+	if errors.Is(err, fs.ErrPutBackAside) || errors.Is(err, fs.ErrDirectoryRemoved) {
+		return nil
+	}
+	return err
 }
 
 func isExpected(err error) bool {
