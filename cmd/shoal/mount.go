@@ -89,6 +89,10 @@ For /etc/fstab, link /sbin/mount.shoal to this program, and write:
 	// client's rename or chmod of a directory may go unseen for that long. Turn it on for many small files in
 	// directories that stay as they are. See journal/design/mount.md.
 	f.DurationVar(&o.DirCache, "dir-cache", 0, "keep only directories' names and attributes for this long; long paths then cost nothing")
+	// --trust-clock cuts a stat four directories deep from 7 round trips to 2. It is off in a virtual machine, because a lease
+	// would outlast a pause that is hidden from its clock. Turn it on if the hypervisor advances that clock by every
+	// pause. See journal/bugs/pause1-lease-outlasts-a-hidden-pause.md.
+	f.BoolVar(&o.TrustClock, "trust-clock", mount.IsBareMetal(), "lease directories, so that long paths cost nothing; the default on bare metal, and right under a hypervisor that advances its guest's clock by every pause")
 	// --write-behind is off because sync and syncfs never reach the mount, and so would return while it
 	// holds bytes. Turn it on for programs that close or fsync their files. journal/bugs/app7-syncfs.md has the gain.
 	f.BoolVar(&o.WriteBehind, "write-behind", false, "let writes return before they are durable; much faster, but only close and fsync wait for them, and sync does not")
@@ -125,6 +129,8 @@ func (o *mountFlags) parse(flags *pflag.FlagSet, source, dir string) (err error)
 		case slices.Contains(ignoredOptions, name), strings.HasPrefix(name, "x-"):
 		case option == "write-behind":
 			o.WriteBehind = true
+		case option == "trust-clock":
+			o.TrustClock = true
 		case hasValue && flags.Lookup(name) != nil:
 			if err := flags.Set(name, value); err != nil {
 				return err

@@ -83,7 +83,7 @@ func (m *nativeMount) view(ctx context.Context, dir string, handle nfsclient.Han
 	}
 	_, err, _ := m.viewing.Do(dir, func() (any, error) {
 		askedAt := time.Now()
-		views, err := m.pool.Client(m.cred, 0).ViewDirs(ctx, handle, []nfsclient.Handle{handle})
+		views, err := m.pool.Client(m.cred, 0).LeaseDirs(ctx, handle, []nfsclient.Handle{handle})
 		if err == nil {
 			m.mu.Lock()
 			defer m.mu.Unlock()

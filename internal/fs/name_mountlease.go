@@ -59,7 +59,7 @@ type DirView struct {
 }
 
 // ViewDirs reads many directories at once. The caller is waiting for the first, and expects to need the others.
-func (f *FS) ViewDirs(ctx context.Context, dirs []Ino) ([]DirView, error) {
+func (f *FS) ViewDirs(ctx context.Context, dirs []Ino, wantsLeases bool) ([]DirView, error) {
 	inodes, err := readInodes(f.db.View(ctx), dirs)
 	now := f.now()
 	views := make([]DirView, len(inodes))
@@ -68,7 +68,10 @@ func (f *FS) ViewDirs(ctx context.Context, dirs []Ino) ([]DirView, error) {
 		if n.Kind != Directory || n.Is(schema.Removed) {
 			continue
 		}
-		due := leaseStateFor(n, now)
+		due := schema.Unleased
+		if wantsLeases {
+			due = leaseStateFor(n, now)
+		}
 		isLeased := due != schema.Unleased && due == n.MountLease.State()
 		views[i] = DirView{Attr: n.AttrAt(now), Parent: n.Parent, IsLeased: isLeased, IsBusy: due == schema.LeasedBusy}
 		if !n.HasFormerName() && !n.Is(schema.InRemovedTree|schema.IsDropBox) {

@@ -12,7 +12,7 @@ import (
 )
 
 func (s *scene) view(dir fs.Ino) fs.DirView {
-	views, err := s.b.ViewDirs(s.Context(), []fs.Ino{dir})
+	views, err := s.b.ViewDirs(s.Context(), []fs.Ino{dir}, true)
 	s.Must(err)
 	return views[0]
 }

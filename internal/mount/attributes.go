@@ -103,7 +103,8 @@ func (fs *fileSystem) timeoutOf(n *node) time.Duration {
 
 // refresh returns attributes that are current, and that reflect this mount's writes.
 func (fs *fileSystem) refresh(ctx context.Context, n *node) (nfsclient.Attr, error) {
-	if attr, isSettled := n.settledAttr(); isSettled {
+	if n.isFrozen() {
+		attr, _, _ := n.latest()
 		return attr, nil
 	}
 	if f := n.unread.Swap(nil); f != nil {

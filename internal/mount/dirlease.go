@@ -2,13 +2,10 @@ package mount
 
 import (
 	"context"
-	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"shoal/internal/nfsclient"
 )
@@ -16,27 +13,15 @@ import (
 // The cluster may lease a directory to the mount for some milliseconds, and lets nobody change it meanwhile. So what
 // the mount knows under a lease is as good as a fresh answer. fs/name_mountlease.go has the cluster's side.
 //
-// Invariant: a lease counts from before it was asked for, and is checked at each use, by a clock that runs while
-// the machine is suspended. It also ends if the cluster's clock is seen to leap ahead of that one, as after
-// the pause of a virtual machine. The kernel is never given a lease, since it would count from when it took in the reply.
+// Invariant: a lease counts from before it was asked for, and is checked at each use: see clock.go.
+// The kernel is never given a lease, since it would count from when it took in the reply.
 
 // A dirView is what the cluster has said of a directory. Only isUsed ever changes.
 type dirView struct {
 	nfsclient.DirView
 	askedAt, toldAt time.Time
-	// leaseEnd is a reading of sinceBoot, and leaps is what pool.ClockLeaps was before the cluster was asked.
-	leaseEnd time.Duration
-	leaps    uint64
-	isUsed   atomic.Bool
-}
-
-// sinceBoot counts the time for which the machine has been suspended, which Go's own clock does not.
-func sinceBoot() time.Duration {
-	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic(err)
-	}
-	return time.Duration(now.Nano())
+	leaseStart      instant
+	isUsed          atomic.Bool
 }
 
 // attr moves on the times of a busy directory, as the cluster does.
@@ -80,8 +65,8 @@ func (fs *fileSystem) leasedView(dir *node) *dirView {
 	if v == nil || v.Lease == 0 {
 		return nil
 	}
-	left := v.leaseEnd - sinceBoot()
-	if left <= 0 || v.leaps != fs.pool.ClockLeaps() {
+	left := fs.clock.left(v.leaseStart, v.Lease)
+	if left == 0 {
 		return nil
 	}
 	if !v.isUsed.Swap(true) {
@@ -105,7 +90,12 @@ func (fs *fileSystem) renewLeases() {
 func (r *request) viewAfresh(dir *node) *dirView {
 	fs := r.fs
 	caller := nfsclient.Cred{Machine: fs.self.Machine, UID: r.caller.Uid, GID: r.caller.Gid} // It needs no rights, and so no groups.
-	return fs.fetchViews(r.ctx, fs.pool.Client(caller, fs.root.affinity).ViewDirs, dir, dir.withLikelyPath())
+	client := fs.pool.Client(caller, fs.root.affinity)
+	call := client.ViewDirs
+	if fs.clock.isTrusted {
+		call = client.LeaseDirs
+	}
+	return fs.fetchViews(r.ctx, call, dir, dir.withLikelyPath())
 }
 
 type viewsCall func(context.Context, nfsclient.Handle, []nfsclient.Handle) ([]nfsclient.DirView, error)
@@ -116,12 +106,12 @@ func (fs *fileSystem) fetchViews(ctx context.Context, call viewsCall, in *node, 
 	for i, dir := range dirs {
 		handles[i] = dir.handle
 	}
-	askedAt, leaseStart, leaps := time.Now(), sinceBoot(), fs.pool.ClockLeaps()
+	askedAt, leaseStart := time.Now(), currentInstant()
 	views, _ := call(ctx, in.handle, handles)
 	for i, view := range views {
 		var v *dirView
 		if view.Attr.Type != 0 {
-			v = &dirView{DirView: view, askedAt: askedAt, toldAt: time.Now(), leaseEnd: leaseStart + view.Lease, leaps: leaps}
+			v = &dirView{DirView: view, askedAt: askedAt, toldAt: time.Now(), leaseStart: leaseStart}
 		}
 		dirs[i].setView(v)
 		if i == 0 {
@@ -145,26 +135,4 @@ func (dir *node) setView(v *dirView) {
 	}
 	dir.observe(v.Attr, v.askedAt)
 	dir.view.Store(v)
-}
-
-// checkLeasedPath fails with ErrStale if the caller may have reached the request's directory by a name
-// whose lease had really ended, because this machine's clocks had stood still. Only a reply can show that.
-func (r *request) checkLeasedPath() error {
-	fs := r.fs
-	if used := fs.trails.takeLease(r.caller.Pid); used == nil || used.leaps == fs.pool.ClockLeaps() {
-		return nil
-	}
-	steps, isKnown := fs.pathOf(r.node)
-	if !isKnown || r.node.view.Load() == nil {
-		return nil
-	}
-	var believed string
-	for _, step := range steps {
-		believed = path.Join(believed, step.name)
-	}
-	actual, err := fs.pool.Client(fs.self, r.node.affinity).PathBelow(r.ctx, fs.root.handle, r.node.handle)
-	if err != nil || actual != believed {
-		return nfsclient.ErrStale
-	}
-	return nil
 }

@@ -31,6 +31,7 @@ type fileSystem struct {
 	logger *slog.Logger
 	// How long the kernel may keep what it is told of files, and of directories.
 	cache, dirCache time.Duration
+	clock           leaseClock
 	// writesBehind is Options.WriteBehind.
 	writesBehind bool
 	// isReadOnly says that the kernel refuses every change.
@@ -123,6 +124,7 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		logger:          flow.Throttle(o.Logger),
 		cache:           o.Cache,
 		dirCache:        max(o.Cache, o.DirCache),
+		clock:           leaseClock{isTrusted: o.TrustClock},
 		writesBehind:    o.WriteBehind,
 		isReadOnly:      slices.Contains(o.KernelOptions, "ro"),
 		self:            self,

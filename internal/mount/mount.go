@@ -61,6 +61,8 @@ type Options struct {
 	Cache time.Duration
 	// DirCache is the same for the names and attributes of directories alone.
 	DirCache time.Duration
+	// TrustClock says that this machine is never paused without its clock showing that. The mount then uses leases.
+	TrustClock bool
 	// WriteBehind lets a write return before its bytes are durable. Linux does not
 	// pass sync or syncfs on to the mount, so those then leave such bytes as they are.
 	WriteBehind bool

@@ -39,6 +39,8 @@ type node struct {
 	// view is the latest of a directory, or nil. lastSubdirectory is what was last looked up in it, if that was a directory. See walk.go.
 	view             atomic.Pointer[dirView]
 	lastSubdirectory atomic.Pointer[node]
+	// listLeaseStart is the instant at which the attributes of a .snapshot were last asked for.
+	listLeaseStart atomic.Int64
 	// creator is the thread whose open has made the file, until the kernel has checked its rights. See attrOfCreate.
 	creator atomic.Uint32
 	// unread is the file that was last opened for reading, until its first read or fstat. See smallfile.go.

@@ -28,8 +28,6 @@ type trail struct {
 	earlier, later sighting
 	// detour is for parents.go. A lookup ends it.
 	detour *detour
-	// leased is the first view whose lease it has relied on for a name, since it last made a LOOKUP.
-	leased *dirView
 }
 
 // isOfRename is false for the old name of a rename within one directory.
@@ -46,7 +44,7 @@ type trails struct {
 func (all *trails) noteCheck(thread uint32, dir *node) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.putLocked(thread, trail{checked: dir, checkedAt: time.Now(), leased: all.getLocked(thread).leased})
+	all.putLocked(thread, trail{checked: dir, checkedAt: time.Now()})
 }
 
 // checkedAt returns when a thread's check of dir began, or the zero time if it has done anything else since.
@@ -57,25 +55,6 @@ func (all *trails) checkedAt(thread uint32, dir *node) time.Time {
 		return t.checkedAt
 	}
 	return time.Time{}
-}
-
-func (all *trails) noteLease(thread uint32, v *dirView) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if t := all.getLocked(thread); t.leased == nil {
-		t.leased = v
-		all.putLocked(thread, t)
-	}
-}
-
-func (all *trails) takeLease(thread uint32) *dirView {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	t := all.getLocked(thread)
-	leased := t.leased
-	t.leased = nil
-	all.putLocked(thread, t)
-	return leased
 }
 
 // noteLookup returns the thread's trail, which ends with s. The kernel may look up each name twice.

@@ -3,7 +3,6 @@ package mount
 import (
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -32,7 +31,7 @@ type searchRights struct {
 type search struct {
 	by    fuse.Owner
 	under rights
-	at    time.Time
+	at    instant
 }
 
 type rootsAccess struct {

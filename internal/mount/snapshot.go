@@ -9,8 +9,8 @@ import (
 )
 
 // A snapshot never changes, so the kernel may keep its names, attributes, listings and pages for as long as it likes.
-// Only the snapshot's own name can change its meaning. The mount keeps that for nfsclient.SnapshotNameLease, which
-// a deletion waits out. It does not leave that to the kernel, which would count from when the reply reached it.
+// Only the snapshot's own name can change its meaning. The mount has a lease on that for nfsclient.SnapshotNameLease, which
+// a deletion waits out: see clock.go. It does not leave that to the kernel, which would count from when the reply reached it.
 
 // forEver is a timeout that no mount outlives.
 const forEver = 100 * 365 * 24 * time.Hour
@@ -26,13 +26,19 @@ func (n *node) isOpenToAll() bool {
 	return attr.Mode&readAndSearch == readAndSearch
 }
 
-// settledAttr returns the attributes of a node at or below .snapshot, if there is no need to ask for them.
-func (n *node) settledAttr() (_ nfsclient.Attr, isSettled bool) {
-	if !n.isFrozen() && !n.handle.IsSnapshotList() {
-		return nfsclient.Attr{}, false
+// attrOfSnapshotList returns the attributes of the request's .snapshot.
+func (r *request) attrOfSnapshotList() (nfsclient.Attr, error) {
+	list := r.node
+	if r.fs.clock.left(instant(list.listLeaseStart.Load()), nfsclient.SnapshotNameLease) > 0 && list.isOpenToAll() {
+		attr, _, _ := list.latest()
+		return attr, nil
 	}
-	attr, askedAt, _ := n.latest()
-	return attr, n.isFrozen() || (time.Since(askedAt) < nfsclient.SnapshotNameLease && n.isOpenToAll())
+	start := currentInstant()
+	attr, err := r.fs.refresh(r.ctx, list)
+	if err == nil {
+		list.listLeaseStart.Store(int64(start))
+	}
+	return attr, err
 }
 
 // snapshotNames are the recent lookups of .snapshot, and of the names in it. The cluster judges those for each caller.
@@ -51,12 +57,10 @@ type snapshotName struct {
 }
 
 type snapshotLookup struct {
-	groups  []uint32
-	found   nfsclient.Object
-	askedAt time.Time
-	// leaseEnd and leaps are as in a dirView.
-	leaseEnd time.Duration
-	leaps    uint64
+	groups     []uint32
+	found      nfsclient.Object
+	askedAt    time.Time
+	leaseStart instant
 }
 
 // leadsToSnapshot reports whether a name is one of those.
@@ -71,13 +75,12 @@ func (r *request) lookupSnapshot(name string) (_ nfsclient.Object, askedAt time.
 	names.mu.Lock()
 	last := names.lookups[key]
 	names.mu.Unlock()
-	now, leaps := sinceBoot(), r.fs.pool.ClockLeaps()
-	isLeased := now < last.leaseEnd && leaps == last.leaps
+	isLeased := r.fs.clock.left(last.leaseStart, nfsclient.SnapshotNameLease) > 0
 	if isLeased && slices.Equal(last.groups, cred.Groups) {
 		return last.found, last.askedAt, nil
 	}
 
-	next := snapshotLookup{groups: cred.Groups, askedAt: time.Now(), leaseEnd: now + nfsclient.SnapshotNameLease, leaps: leaps}
+	next := snapshotLookup{groups: cred.Groups, askedAt: time.Now(), leaseStart: currentInstant()}
 	next.found, err = r.client(r.node.affinityOf(name)).Lookup(r.ctx, r.node.handle, name)
 	if handle := next.found.Handle; err == nil && (handle.IsInSnapshot() || handle.IsSnapshotList()) {
 		names.mu.Lock()

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"cmp"
 	"time"
 
 	"shoal/internal/nfsclient"
@@ -30,8 +29,12 @@ const (
 func (r *request) viewDirectory() (_ nfsclient.Attr, parent uint64, _ error) {
 	fs, dir := r.fs, r.node
 	fs.trails.noteCheck(r.caller.Pid, dir)
+	if dir.handle.IsSnapshotList() {
+		attr, err := r.attrOfSnapshotList()
+		return attr, 0, err
+	}
 	v := fs.leasedView(dir)
-	if v == nil && !dir.isFrozen() && !dir.handle.IsSnapshotList() {
+	if v == nil && !dir.isFrozen() {
 		v = r.viewAfresh(dir)
 	}
 	if v == nil {
@@ -68,11 +71,12 @@ func (r *request) lookup(name string) (_ nfsclient.Object, askedAt time.Time, _ 
 		return nfsclient.Object{Handle: known.handle, Attr: v.attr()}, v.askedAt, nil
 	}
 	askedAt = time.Now()
+	start := currentInstant()
 	found, err := r.client(dir.affinityOf(name)).Lookup(r.ctx, dir.handle, name)
 	if err == nil && found.Attr.Type == nfsclient.Directory {
-		dir.search.last.Store(&search{r.caller.Owner, rightsOf(found.Dir.After), askedAt})
+		dir.search.last.Store(&search{r.caller.Owner, rightsOf(found.Dir.After), start})
 	}
-	return found, askedAt, cmp.Or(r.checkLeasedPath(), err)
+	return found, askedAt, err
 }
 
 // viewSubdirectory returns a current view of what the kernel has in the request's directory, or nil if a LOOKUP is needed.
@@ -82,7 +86,6 @@ func (r *request) viewSubdirectory(sub *node) *dirView {
 		return nil
 	}
 	if v := fs.leasedView(sub); v != nil {
-		fs.trails.noteLease(thread, v)
 		return v
 	}
 	v := sub.view.Load()
@@ -106,6 +109,6 @@ func (r *request) isKnownToSearch() bool {
 		return false
 	}
 	last := r.node.search.last.Load()
-	hasSearched := last != nil && last.by == r.caller.Owner && last.under == rightsOf(v.Attr) && time.Since(last.at) < searchTrust
+	hasSearched := last != nil && last.by == r.caller.Owner && last.under == rightsOf(v.Attr) && r.fs.clock.left(last.at, searchTrust) > 0
 	return hasSearched || v.Attr.Mode&searchableByAll == searchableByAll
 }

@@ -5,7 +5,8 @@ import (
 	"shoal/internal/lane"
 )
 
-// DIRS tells a native mount of all the directories in a path at once, and leases them where it can. Each has:
+// DIRS tells a native mount of all the directories in a path at once, and leases them where it can,
+// if the bool that follows their handles asks for that. Each has:
 //
 //	post_op_attr, and if that is present: uint64 parent, string name, uint32 microseconds of lease, bool is busy, opaque lane key<16>
 //
@@ -28,10 +29,11 @@ func (r *request) viewDirs(fs.Ino) error {
 			dirs[i] = h.ino
 		}
 	}
+	wantsLeases := r.Args.Bool()
 	if err := r.Args.Err(); err != nil {
 		return err
 	}
-	views, err := r.fs.ViewDirs(r.ctx, dirs)
+	views, err := r.fs.ViewDirs(r.ctx, dirs, wantsLeases)
 	if len(views) > 0 {
 		r.project.Set(views[0].Project)
 	}

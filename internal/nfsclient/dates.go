@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"shoal/internal/nfs/xdr"
@@ -28,60 +27,35 @@ type Date int64
 // A Clock learns the cluster's time from replies. It errs on the early side, so a call may
 // seem older than it is, but not younger. It is safe for concurrent use.
 type Clock struct {
-	leaps atomic.Uint64
-
-	mu sync.Mutex
-	// foremost is the reading that has been furthest ahead. Front-ends' clocks differ, and that is not to count as leaps.
-	current, foremost reading
+	mu      sync.Mutex
+	reading Date
+	readBy  time.Time // when the cluster's clock had surely reached reading
 }
-
-// A reading is a date that the cluster's clock had surely reached by a time of this machine's.
-type reading struct {
-	date Date
-	by   time.Time
-}
-
-const (
-	// minLeap is the time that front-ends allow beyond the end of a directory's lease.
-	minLeap = 5 * time.Millisecond
-	// A reading that is further behind than maxSpread shows that the clocks have been put back.
-	maxSpread = time.Second
-)
-
-// Leaps counts the times that the cluster's clock has got further ahead of this machine's, as it does while that stands still.
-func (c *Clock) Leaps() uint64 { return c.leaps.Load() }
 
 // Now returns 0 until some front-end has told the time.
 func (c *Clock) Now() Date {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.current.at(time.Now())
+	return c.at(time.Now())
 }
 
-func (r reading) at(t time.Time) Date {
-	if r.date == 0 {
+func (c *Clock) at(t time.Time) Date {
+	if c.reading == 0 {
 		return 0
 	}
-	passed := t.Sub(r.by)
-	return r.date + Date(passed-passed/driftRatio)
+	passed := t.Sub(c.readBy)
+	return c.reading + Date(passed-passed/driftRatio)
 }
 
 // learn takes in a reading that was made after asked. A reply that was slow to come does not
 // set the clock back, unless it shows that the clock is ahead.
-func (c *Clock) learn(date Date, asked time.Time) {
+func (c *Clock) learn(reading Date, asked time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	latestPossible := date + Date(now.Sub(asked))
-	if estimate := c.current.at(now); estimate < date || estimate > latestPossible {
-		c.current = reading{date, now}
-	}
-	foremost := c.foremost.at(now)
-	if date > foremost+Date(minLeap) {
-		c.leaps.Add(1)
-	}
-	if foremost < date || foremost > latestPossible+Date(maxSpread) {
-		c.foremost = reading{date, now}
+	if estimate := c.at(now); estimate < reading || estimate > reading+Date(now.Sub(asked)) {
+		c.reading = reading
+		c.readBy = now
 	}
 }
 
@@ -105,10 +79,8 @@ func (call *Call) date(clock *Clock) []byte {
 	if clock == nil {
 		return call.Message
 	}
-	// NULL is how a client that has no change to make learns the time. LOOKUP shows it a leap before it acts on a path.
-	program, procedure := call.target()
-	isLookup := program == ProgramNFS && procedure == procLookup
-	if call.ChangesNothing() && procedure != procNull && !isLookup {
+	// NULL is how a client that has no change to make learns the time.
+	if _, procedure := call.target(); call.ChangesNothing() && procedure != procNull {
 		return call.Message
 	}
 	// The clock is read first. A program that is found to be there was then there at that date.

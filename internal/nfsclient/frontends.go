@@ -101,17 +101,22 @@ type DirView struct {
 
 // ViewDirs returns the views of many directories of the export that h is in.
 func (c Client) ViewDirs(ctx context.Context, h Handle, dirs []Handle) ([]DirView, error) {
-	return c.viewDirs(ctx, frontendsDirs, h, dirs)
+	return c.viewDirs(ctx, c.aboutMany(frontendsDirs, h, dirs).bool(false), len(dirs))
 }
 
-// RenewDirs is ViewDirs for leases that are in use. It is not held back for the sake of other jobs.
+// LeaseDirs is ViewDirs for a client that can time a lease.
+func (c Client) LeaseDirs(ctx context.Context, h Handle, dirs []Handle) ([]DirView, error) {
+	return c.viewDirs(ctx, c.aboutMany(frontendsDirs, h, dirs).bool(true), len(dirs))
+}
+
+// RenewDirs is LeaseDirs for leases that are in use. It is not held back for the sake of other jobs.
 func (c Client) RenewDirs(ctx context.Context, h Handle, dirs []Handle) ([]DirView, error) {
-	return c.viewDirs(ctx, frontendsRenew, h, dirs)
+	return c.viewDirs(ctx, c.aboutMany(frontendsRenew, h, dirs).bool(true), len(dirs))
 }
 
-func (c Client) viewDirs(ctx context.Context, procedure uint32, h Handle, dirs []Handle) ([]DirView, error) {
-	d := c.run(ctx, c.aboutMany(procedure, h, dirs))
-	views := make([]DirView, len(dirs))
+func (c Client) viewDirs(ctx context.Context, call encoder, count int) ([]DirView, error) {
+	d := c.run(ctx, call)
+	views := make([]DirView, count)
 	for i := range views {
 		v := &views[i]
 		if v.Attr = d.optionalAttr(); v.Attr.Type == 0 {

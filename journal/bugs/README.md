@@ -284,7 +284,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [ORDER3](order3-pause-during-a-join.md) | A front-end that was paused while it joined could not put requests in order |
 | [ORDER4](order4-doubt-between-own-requests.md) | A starved front-end let a held request overwrite a later one of its own |
 | [PACK1](pack1-merge-never-ends.md) | A merge that the packer had begun could never end |
-| [PAUSE1](pause1-lease-outlasts-a-hidden-pause.md) | A directory's lease outlasts a pause that a hypervisor hides |
+| [PAUSE1](pause1-lease-outlasts-a-hidden-pause.md) | A directory's lease outlasted a pause that a hypervisor hid |
 | [PIER2](pier2-grant-on-every-bucket.md) | `key grant KEY '*=none'` succeeded, and left the key's rights |
 | [PIER3](pier3-export-to-a-mapped-address.md) | An export to an IPv4 address in IPv6's form was accepted, and matched nobody |
 | [PLUS1](plus1-plus-in-a-name.md) | A move of `cat 1.jpg` copied `cat+1.jpg`, and deleted the source |

@@ -27,8 +27,8 @@ That was not enough. With syncs of 60 ms, a revocation made a move into `.trash`
 It was found by running tests of `fs` and of projects, for 150 s, with every directory marked again at each change. The few other failures there were of counts and timing.
 
 **Pauses.** A lease is checked against `CLOCK_BOOTTIME` at each use, so a frozen mount or a suspended machine loses it. A hypervisor can hide a pause from every clock of its guest.
-A call that sends nothing then cannot learn of it, which is [PAUSE1](../bugs/pause1-lease-outlasts-a-hidden-pause.md). So replies to LOOKUP now tell the time. If that has leapt ahead by over 5 ms, all leases end, and the thread's path is checked.
-That was tested by a proxy which stretches leases and moves the time, and not with a real pause.
+A call that sends nothing then cannot learn of it, which is [PAUSE1](../bugs/pause1-lease-outlasts-a-hidden-pause.md). At first, replies to LOOKUP told the time, and a leap of it ended all leases.
+That left every call that ends at a directory wrong. So a virtual machine now takes leases only with `trust-clock`, and the figures below need that there.
 
 ## What it gave
 

@@ -166,7 +166,7 @@ func (f *filler) lease(absolute string) {
 	dir := f.handle(absolute)
 	f.do(func() error {
 		for {
-			views, err := f.nfs.ViewDirs(f.ctx, dir, []nfsclient.Handle{dir})
+			views, err := f.nfs.LeaseDirs(f.ctx, dir, []nfsclient.Handle{dir})
 			if err != nil || views[0].Lease > 0 {
 				return err
 			}

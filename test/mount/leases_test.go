@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"sync"
@@ -16,6 +17,12 @@ import (
 	"shoal/internal/mount/mounttest"
 	"shoal/test/testtier"
 )
+
+// remount makes here another mount behind the network, with some flags.
+func (s *scene) remount(n *network, flags ...string) {
+	n.mount = mounttest.Start(s.T, s.binary, "nfs://"+n.listener.Addr().String()+"/", flags...)
+	s.here = n.mount.Dir
+}
 
 // callsOf counts the calls that work makes through the network.
 func (n *network) callsOf(work func()) int64 {
@@ -45,6 +52,7 @@ func (s scene) awaitLeases(n *network, path string) {
 
 func TestTheCallsForASmallFileFourDeep(t *testing.T) {
 	s, network := newDistantScene(t)
+	s.remount(network, "--trust-clock")
 	dir, content := s.here+"/a/b/c/d", randomBytes(4096)
 	s.check(os.MkdirAll(dir, 0o755))
 	made := 0
@@ -59,6 +67,7 @@ func TestTheCallsForASmallFileFourDeep(t *testing.T) {
 
 func TestALeasedDirectoryShowsWhatWasAckedElsewhere(t *testing.T) {
 	s, network := newDistantScene(t)
+	s.remount(network, "--trust-clock")
 	for name, change := range map[string]func(dir string) error{
 		"/renamed": func(dir string) error { return unix.Rename(dir, dir+"2") },
 		"/removed": unix.Rmdir,
@@ -78,6 +87,7 @@ func TestALeasedDirectoryShowsWhatWasAckedElsewhere(t *testing.T) {
 
 func TestALeaseEndsWhileItsMountIsFrozen(t *testing.T) {
 	s, network := newLoneDistantScene(t)
+	s.remount(network, "-o", "trust-clock")
 	s.mkdirs(s.there, "/dir")
 	s.awaitLeases(network, "/dir")
 	s.check(network.mount.Process.Signal(syscall.SIGSTOP))
@@ -86,17 +96,30 @@ func TestALeaseEndsWhileItsMountIsFrozen(t *testing.T) {
 	s.wantError(unix.Stat(s.here+"/dir", new(unix.Stat_t)), unix.ENOENT)
 }
 
+// inVirtualMachine leaves here with the defaults that it has under a hypervisor.
+func (s *scene) inVirtualMachine(network *network) {
+	if !bytes.Contains(must(os.ReadFile("/proc/cpuinfo")), []byte(" hypervisor")) {
+		s.remount(network, "--trust-clock=false")
+	}
+}
+
 // The clocks of a virtual machine can stand still while it is paused. To its mount, a lease then
 // lasts longer than the cluster meant, and the cluster's clock leaps ahead.
 func (s *scene) replaceDirectoryDuringAPause(network *network) {
+	s.inVirtualMachine(network)
 	s.mkdirs(s.there, "/dir")
 	s.write(s.there+"/dir/file", []byte("old"))
-	s.awaitLeases(network, "/dir")
+	control := *s // It shows that such leases are to be had.
+	control.remount(network, "--trust-clock")
+	control.awaitLeases(network, "/dir")
 	network.stretchesLeases.Store(true)
 	s.awaitCalls(network, "a walk after a rest", 0, func() {
 		time.Sleep(50 * time.Millisecond)
-		must(os.Stat(s.here + "/dir"))
+		must(os.Stat(control.here + "/dir"))
 	})
+	for range 3 {
+		must(os.Stat(s.here + "/dir"))
+	}
 
 	s.check(unix.Rename(s.there+"/dir", s.there+"/old"))
 	s.mkdirs(s.there, "/dir")
@@ -110,6 +133,40 @@ func TestNoFileIsFoundByALeaseThatHasOutlastedAPause(t *testing.T) {
 	s.wantContent(s.here+"/dir/file", []byte("new"))
 }
 
+func TestNoDirectoryIsFoundByALeaseThatHasOutlastedAPause(t *testing.T) {
+	s, network := newDistantScene(t)
+	s.replaceDirectoryDuringAPause(network)
+	var found, moved unix.Stat_t
+	s.check(unix.Stat(s.here+"/dir", &found))
+	s.check(unix.Stat(s.there+"/old", &moved))
+	if found.Ino == moved.Ino {
+		t.Error("stat finds the directory that was moved away")
+	}
+}
+
+// Any of these could change during a hidden pause between two system calls.
+func TestAVirtualMachineAsksEachTimeForASnapshotsNameAndTheRightToSearch(t *testing.T) {
+	s, network := newDistantScene(t)
+	s.inVirtualMachine(network)
+	s.snapshotCommand("project", "add", "/p")
+	s.snapshotCommand("snapshot", "create", "/p", "wanted")
+	s.check(os.MkdirAll(s.there+"/private/wanted", 0o700))
+	var lookups atomic.Int64
+	network.beforeLookup.Store(new(func(call []byte) {
+		if bytes.Contains(call, []byte("wanted")) {
+			lookups.Add(1)
+		}
+	}))
+	for _, path := range []string{"/p/.snapshot/wanted", "/private/wanted"} {
+		for range 3 {
+			must(os.Stat(s.here + path))
+			if lookups.Swap(0) == 0 {
+				t.Errorf("%s was found without a lookup", path)
+			}
+		}
+	}
+}
+
 // Each generation is a new directory under the same name, and has its number as its mtime.
 func TestNoMountSeesADirectoryGoBackWhileFrontendsFail(t *testing.T) {
 	testtier.Long(t)
@@ -117,7 +174,7 @@ func TestNoMountSeesADirectoryGoBackWhileFrontendsFail(t *testing.T) {
 	t.Parallel()
 	binary := localtest.Binary(t)
 	s := scene{T: t, binary: binary, path: "/", Cluster: localtest.Start(t, local.Options{Binary: binary})}
-	mounts := []string{mounttest.Start(t, binary, s.source()).Dir, mounttest.Start(t, binary, s.source()).Dir}
+	mounts := []string{mounttest.Start(t, binary, s.source(), "--trust-clock").Dir, mounttest.Start(t, binary, s.source(), "--trust-clock").Dir}
 	top := mounts[0]
 	var newest atomic.Int64 // that has been acked, or seen by anybody
 	s.repeatInBackground(len(mounts), func(reader int) {

@@ -279,15 +279,3 @@ func TestAnUntracedWriteWithRWFAppendOverwritesNothingAfterOTrunc(t *testing.T) 
 	}
 	s.wantContent(s.there+"/file", saved)
 }
-
-func TestNoDirectoryIsFoundByALeaseThatHasOutlastedAPause(t *testing.T) {
-	openbug.OnRequest(t, "PAUSE1", `stat finds the directory that was moved away`)
-	s, network := newDistantScene(t)
-	s.replaceDirectoryDuringAPause(network)
-	var found, moved unix.Stat_t
-	s.check(unix.Stat(s.here+"/dir", &found))
-	s.check(unix.Stat(s.there+"/old", &moved))
-	if found.Ino == moved.Ino {
-		t.Error("stat finds the directory that was moved away")
-	}
-}

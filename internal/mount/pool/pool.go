@@ -125,9 +125,6 @@ func (p *Pool) Root() nfsclient.Handle { return p.root }
 // Now returns the cluster's time, or 0 if its front-ends are too old to tell it.
 func (p *Pool) Now() nfsclient.Date { return p.clock.Now() }
 
-// ClockLeaps is nfsclient.Clock.Leaps.
-func (p *Pool) ClockLeaps() uint64 { return p.clock.Leaps() }
-
 // Addresses returns those of the front-ends that take new calls.
 func (p *Pool) Addresses() (addresses []string) {
 	links, _ := p.current()

@@ -29,7 +29,8 @@ func (r *Rig) Mount(n int) {
 
 // PrivateMount mounts the export through a front-end. The workloads do not use it.
 func (r *Rig) PrivateMount(frontend int) mounttest.Mount {
-	return mounttest.Start(r.t, binary, "nfs://"+r.File.Frontends[frontend].NFS+r.File.Export, fmt.Sprint("--write-behind=", !*durable))
+	// Leases have more ways to go wrong, and directories that have none are walked as without them.
+	return mounttest.Start(r.t, binary, "nfs://"+r.File.Frontends[frontend].NFS+r.File.Export, "--trust-clock", fmt.Sprint("--write-behind=", !*durable))
 }
 
 // picksMount draws no random number in a test that has no mounts.
