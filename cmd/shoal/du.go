@@ -40,6 +40,9 @@ walked. Bytes are the lengths of the files, and files are all but the directorie
 				if usage.TrashItems > 0 {
 					fmt.Printf("%s more in %s items of trash\n", inBytes(usage.TrashBytes), humanize.Comma(usage.TrashItems))
 				}
+				if usage.LingeringBytes > 0 {
+					fmt.Printf("%s more in deleted files that are still open\n", inBytes(usage.LingeringBytes))
+				}
 				if usage.Snapshots > 0 {
 					fmt.Printf("%s more in %d snapshots\n", inBytes(usage.SnapshotBytes), usage.Snapshots)
 				}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/activity"
+	"shoal/internal/admin"
 	"shoal/internal/local"
 	"shoal/test/testtier"
 )
@@ -28,7 +29,7 @@ func TestAProjectsLimitsDelayItsClientsAndNoOthers(t *testing.T) {
 	object := bytes.Repeat([]byte("limit"), 600<<10)
 	o.run("project", "add", "/corpus", "--operations", fmt.Sprint(lookupsPerSecond))
 	o.run("project", "add", "/bulk", "--bandwidth", fmt.Sprint(roundTripsPerSecond*2*len(object)), "--weight", "50")
-	var bulk projectReport
+	var bulk admin.ProjectReport
 	o.must(json.Unmarshal([]byte(o.run("project", "add", "/bulk", "--quota", "1GiB", "--json")), &bulk))
 	if bulk.Weight != 50 || bulk.Bandwidth == 0 {
 		t.Errorf("a new quota has changed the share: %+v", bulk)

@@ -8,6 +8,17 @@ import (
 	"testing"
 )
 
+func scrape(t *testing.T, adminURL string) []byte {
+	t.Helper()
+	response, err := http.Get(adminURL + "/metrics")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	page, _ := io.ReadAll(response.Body)
+	return page
+}
+
 func TestMetricsOfEnclosureAndServer(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
@@ -20,12 +31,7 @@ func TestMetricsOfEnclosureAndServer(t *testing.T) {
 		},
 		serverAdminPort(0, 0): {`shoal_server_relayed_bytes_total{of="requests"}`, `shoal_server_relayed_bytes_total{of="replies"}`},
 	} {
-		response, err := http.Get("http://127.0.0.1" + port + "/metrics")
-		if err != nil {
-			t.Fatal(err)
-		}
-		page, _ := io.ReadAll(response.Body)
-		response.Body.Close()
+		page := scrape(t, "http://127.0.0.1"+port)
 		for _, series := range wanted {
 			if !regexp.MustCompile(regexp.QuoteMeta(series) + " [1-9]").Match(page) {
 				t.Errorf("%s is missing or zero in:\n%s", series, page)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"shoal/internal/admin"
 	"shoal/internal/frontend"
 	"shoal/internal/fs"
 	"shoal/internal/project"
@@ -28,13 +28,14 @@ func newProjectCommand() *cobra.Command {
 
 func newProjectAddCommand(t *target) *cobra.Command {
 	var quota quotaFlag
+	var heldLimit heldLimitFlag
 	var trash periodFlag
 	var bandwidth quotaFlag
 	var operations countFlag
 	var weight int64
 	var asJSON bool
 	cmd := &cobra.Command{
-		Use:   "add PATH [--quota SIZE] [--trash DURATION] [--weight N] [--bandwidth SIZE] [--operations N]",
+		Use:   "add PATH [--quota SIZE] [--held-limit SIZE] [--trash DURATION] [--weight N] [--bandwidth SIZE] [--operations N]",
 		Short: "Make a directory a project, or change a project's settings",
 		Long: `Make a directory a project, or change a project's settings.
 
@@ -57,6 +58,9 @@ only then does the command return. A setting that is not named stays as it is.`,
 			change := func(s *project.Settings) {
 				if cmd.Flags().Changed("quota") {
 					s.Quota = int64(quota)
+				}
+				if cmd.Flags().Changed("held-limit") {
+					s.HeldLimit = int64(heldLimit)
 				}
 				if cmd.Flags().Changed("trash") {
 					s.Trash = time.Duration(trash)
@@ -84,7 +88,7 @@ only then does the command return. A setting that is not named stays as it is.`,
 					return explainPath(top, err)
 				}
 				if asJSON {
-					return printJSON(reportProject(added))
+					return printJSON(admin.ReportProject(added))
 				}
 				return printProjects([]fs.Project{added}, false)
 			})
@@ -95,6 +99,7 @@ only then does the command return. A setting that is not named stays as it is.`,
 	// it on where teams share the space. A project with a quota and a trash cost checkpoints 1.5% more
 	// operations; the quota alone was not measured. See journal/design/usage.md.
 	f.Var(&quota, "quota", "refuse writers once the project holds this much, or none")
+	f.Var(&heldLimit, "held-limit", "refuse writers once its trash, snapshots and open deleted files hold this much; or none, or quota")
 	// --trash lets a delete be undone: a million empty files came back in 246 s. It is off because deleting
 	// then frees no space until the time is up or the trash is emptied. Turn it on where a mistaken delete
 	// costs more than that space. See journal/design/removal-and-trash.md.
@@ -129,41 +134,17 @@ func newProjectListCommand(t *target) *cobra.Command {
 	return cmd
 }
 
-type projectReport struct {
-	Path string `json:"path"`
-	project.Usage
-	fs.SnapshotUsage
-	Quota        int64   `json:"quota"`
-	TrashSeconds float64 `json:"trash_seconds"`
-	State        string  `json:"state"`
-	Weight       int64   `json:"weight"`
-	Bandwidth    int64   `json:"bandwidth"`
-	Operations   int64   `json:"operations"`
-}
-
-func reportProject(p fs.Project) projectReport {
-	state := "ok"
-	switch {
-	case p.Removed:
-		state = "removed"
-	case p.Adopting:
-		state = "counting"
-	case p.IsOverQuota():
-		state = "over quota"
-	}
-	return projectReport{p.Path, p.Usage, p.SnapshotUsage, p.Quota, p.Trash.Seconds(), state, cmp.Or(p.Weight, project.DefaultWeight), p.BytesPerSecond, p.OperationsPerSecond}
-}
-
 func printProjects(projects []fs.Project, asJSON bool) error {
-	var reports []projectReport
+	var reports []admin.ProjectReport
 	for _, p := range projects {
-		reports = append(reports, reportProject(p))
+		reports = append(reports, admin.ReportProject(p))
 	}
-	return printList(reports, asJSON, "PATH\tUSED\tQUOTA\tFILES\tIN TRASH\tKEPT FOR\tSTATE\tWEIGHT\tBYTES/S\tOPS/S", func(r projectReport) string {
+	return printList(reports, asJSON, "PATH\tUSED\tQUOTA\tFILES\tIN TRASH\tKEPT FOR\tSTATE\tWEIGHT\tBYTES/S\tOPS/S\tHELD\tHELD LIMIT", func(r admin.ProjectReport) string {
 		quota, trash := quotaFlag(r.Quota), periodFlag(r.TrashSeconds*float64(time.Second))
 		bandwidth, operations := quotaFlag(r.Bandwidth), countFlag(r.Operations)
-		return fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s",
-			printablePath(r.Path), inBytes(r.Bytes), &quota, humanize.Comma(r.Files), inBytes(r.TrashBytes), &trash, r.State, r.Weight, &bandwidth, &operations)
+		return fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s",
+			printablePath(r.Path), inBytes(r.Bytes), &quota, humanize.Comma(r.Files), inBytes(r.TrashBytes), &trash, r.State, r.Weight, &bandwidth, &operations,
+			inBytes(r.HeldBytes), new(quotaFlag(r.HeldLimit)))
 	})
 }
 
@@ -226,6 +207,33 @@ func (q *quotaFlag) Set(text string) error {
 	}
 	if err := (*byteSize)(q).Set(text); err != nil {
 		return fmt.Errorf("%w, or none", err)
+	}
+	return nil
+}
+
+// A heldLimitFlag is a quotaFlag, or the word quota.
+type heldLimitFlag int64
+
+func (h *heldLimitFlag) Type() string { return "size" }
+
+func (h *heldLimitFlag) String() string {
+	switch *h {
+	case 0:
+		return "quota"
+	case project.Unlimited:
+		return none
+	}
+	return inBytes(int64(*h))
+}
+
+func (h *heldLimitFlag) Set(text string) error {
+	switch text {
+	case "quota":
+		*h = 0
+	case none:
+		*h = project.Unlimited
+	default:
+		return (*quotaFlag)(h).Set(text)
 	}
 	return nil
 }

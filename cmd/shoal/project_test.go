@@ -38,7 +38,7 @@ func TestProjects(t *testing.T) {
 	o.run("project", "add", "/corpus", "--quota", "6MiB")
 	o.run("project", "add", "/corpus/", "--trash", "7d")
 	eventually(t, "the project's usage", func() bool { return o.du("/corpus") == stored })
-	if list := strings.Join(strings.Fields(o.run("project", "list")), " "); !strings.HasSuffix(list, "/corpus 6.0 MiB 6.0 MiB 3 0 B 7d over quota 100 none none") {
+	if list := strings.Join(strings.Fields(o.run("project", "list")), " "); !strings.HasSuffix(list, "/corpus 6.0 MiB 6.0 MiB 3 0 B 7d over quota 100 none none 0 B 6.0 MiB") {
 		t.Errorf("project list: %s", list)
 	}
 

@@ -48,7 +48,7 @@ func TestSnapshotCommands(t *testing.T) {
 	if list := o.run("snapshot", "list", "/corpus"); !strings.Contains(list, "v1") {
 		t.Errorf("snapshot list: %s", list)
 	}
-	if held := o.status().Snapshots; len(held) != 1 || held[0].Project != "/corpus" {
+	if held := o.status().Projects; len(held) != 1 || held[0].Path != "/corpus" || held[0].Snapshots == 0 {
 		t.Errorf("status says of the snapshots: %+v", held)
 	}
 	o.refused("has snapshots", "rm", "-r", "/corpus")

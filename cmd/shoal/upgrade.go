@@ -43,10 +43,17 @@ fails, run it again.`,
 				return err
 			}
 			// Opening the namespace refuses the clusters that no upgrade can make readable.
-			if err := c.withStack(cmd, observer, func(context.Context, *frontend.Stack) error { return nil }); err != nil {
+			remarks := []string{"older builds can never read the cluster again"}
+			err = c.withStack(cmd, observer, func(ctx context.Context, stack *frontend.Stack) error {
+				if !s.Map().Has(cluster.HeldLimits) {
+					remarks = append(remarks, warnOfHeldLimits(ctx, stack)...)
+				}
+				return nil
+			})
+			if err != nil {
 				return err
 			}
-			_, err = c.apply(cmd.Context(), s, cluster.EnableFeatures(), "older builds can never read the cluster again")
+			_, err = c.apply(cmd.Context(), s, cluster.EnableFeatures(), remarks...)
 			if err != nil || !isCountDue {
 				return err
 			}
@@ -59,6 +66,21 @@ fails, run it again.`,
 	// inode. Turn it on if a file counts towards a project in which it has no name. See journal/bugs/admin4-file-leaves-its-project.md.
 	f.BoolVar(&countsLinks, "count-links", false, "count the hard links of projects, even if that has been done")
 	return cmd
+}
+
+// warnOfHeldLimits names the projects whose writers the upgrade would stop.
+func warnOfHeldLimits(ctx context.Context, s *frontend.Stack) (warnings []string) {
+	projects, err := s.FS.Projects(ctx)
+	if err != nil {
+		return []string{fmt.Sprint("WARNING: could not check that no project's trash is larger than its quota: ", err)}
+	}
+	for _, p := range projects {
+		if p.HoldsTooMuch() && !p.Removed {
+			warnings = append(warnings, fmt.Sprintf("WARNING: the writers of %s will be refused, since its trash of %s has reached its quota; empty that, or raise the quota, first",
+				printablePath(p.Path), inBytes(p.HeldBytes())))
+		}
+	}
+	return warnings
 }
 
 // walkNamespace mends what earlier builds have left. The count comes last, since it records that the walk is done.

@@ -1,6 +1,6 @@
 # Scrape /metrics on the admin port of every front-end, in a job named shoal.
 # Enclosures and servers may be in any other job.
-# One front-end at a time exports shoal_status_*, so those rules take the max.
+# One front-end at a time exports shoal_status_* and shoal_project_*, so those rules take the max.
 # Each code has an entry in docs/runbook.md.
 groups:
   - name: shoal-efficiency
@@ -39,10 +39,20 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Writes are refused for lack of space."}
       - alert: ShoalNeedsAttention
-        expr: max by (code) (shoal_status_problem{severity=~"degraded|notice", code!~"DRIVE_DRAINING|SPACE_FULL"})
+        expr: max by (code) (shoal_status_problem{severity=~"degraded|notice", code!~"DRIVE_DRAINING|SPACE_FULL|PROJECT_HOLDS_TOO_MUCH"})
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "shoal status reports {{ $labels.code }}."}
+      - alert: ShoalProjectNearQuota
+        expr: max by (project) (shoal_project_bytes / shoal_project_quota_bytes) >= 0.9
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.project }} uses {{ $value | humanizePercentage }} of its quota. Its writers are refused at 100%."}
+      - alert: ShoalProjectHoldsTooMuch
+        expr: max by (project) (sum without (holder) (shoal_project_held_bytes) / shoal_project_held_limit_bytes) >= 0.9
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.project }} holds {{ $value | humanizePercentage }} of the deleted data that it may. shoal status says how to free it."}
       - alert: ShoalEnclosureSlow
         expr: max by (enclosure) (max_over_time(shoal_cluster_avoided_enclosure[10m]))
         for: 15m

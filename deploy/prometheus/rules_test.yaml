@@ -48,3 +48,26 @@ tests:
             exp_annotations: {summary: "fe0 keeps restarting. Its log says why."}
           - exp_labels: {severity: ticket, job: shoal-enclosures, instance: enc0}
             exp_annotations: {summary: "enc0 keeps restarting. Its log says why."}
+  # Neither the trash nor the snapshots of /a reach its limit alone. /c has no limits.
+  - interval: 1m
+    input_series:
+      - {series: 'shoal_project_bytes{project="/a"}', values: 10x10}
+      - {series: 'shoal_project_quota_bytes{project="/a"}', values: 100x10}
+      - {series: 'shoal_project_held_bytes{project="/a", holder="trash"}', values: 50x10}
+      - {series: 'shoal_project_held_bytes{project="/a", holder="snapshots"}', values: 45x10}
+      - {series: 'shoal_project_held_limit_bytes{project="/a"}', values: 100x10}
+      - {series: 'shoal_project_bytes{project="/b"}', values: 92x10}
+      - {series: 'shoal_project_quota_bytes{project="/b"}', values: 100x10}
+      - {series: 'shoal_project_bytes{project="/c"}', values: 500x10}
+      - {series: 'shoal_project_held_bytes{project="/c", holder="trash"}', values: 500x10}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: ShoalProjectHoldsTooMuch
+        exp_alerts:
+          - exp_labels: {severity: ticket, project: /a}
+            exp_annotations: {summary: "/a holds 95% of the deleted data that it may. shoal status says how to free it."}
+      - eval_time: 10m
+        alertname: ShoalProjectNearQuota
+        exp_alerts:
+          - exp_labels: {severity: ticket, project: /b}
+            exp_annotations: {summary: "/b uses 92% of its quota. Its writers are refused at 100%."}

@@ -1,7 +1,10 @@
 package admin
 
 import (
+	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,7 +20,18 @@ var (
 	problemDesc = prometheus.NewDesc("shoal_status_problem", "1 for each problem that shoal status reports.", []string{"code", "severity"}, nil)
 	fillDesc    = prometheus.NewDesc("shoal_status_fill_ratio", "The share of a space that is used.", []string{"space"}, nil)
 	rebuildDesc = prometheus.NewDesc("shoal_status_rebuild_bytes", "Bytes that are yet to be rebuilt or verified.", nil, nil)
+
+	projectBytesDesc     = projectDesc("bytes", "The bytes that count towards a project's quota.")
+	projectFilesDesc     = projectDesc("files", "The files of a project.")
+	projectQuotaDesc     = projectDesc("quota_bytes", "A project's quota, if it has one.")
+	projectHeldDesc      = projectDesc("held_bytes", "Deleted data that a project's trash, snapshots or lingering files hold.", "holder")
+	projectHeldLimitDesc = projectDesc("held_limit_bytes", "The limit on the sum of a project's held bytes, if it has one.")
 )
+
+// projectDesc has the label id because a removed project may have the path of another.
+func projectDesc(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("shoal_project_"+name, help, append([]string{"project", "id"}, labels...), nil)
+}
 
 // The default registry is read every second, for the heartbeat's note. These two
 // collectors cost more than all the rest, so they move to where only scrapes go.
@@ -58,5 +72,26 @@ func (c *Console) collect(out chan<- prometheus.Metric) {
 	}
 	if s.Rebuild != nil {
 		gauge(rebuildDesc, float64(s.Rebuild.BytesLeft))
+	}
+	for _, p := range s.Projects {
+		p.collect(out)
+	}
+}
+
+func (p ProjectReport) collect(out chan<- prometheus.Metric) {
+	identity := []string{strings.ToValidUTF8(p.Path, "?"), fmt.Sprint(p.id)}
+	gauge := func(desc *prometheus.Desc, value int64, labels ...string) {
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), slices.Concat(identity, labels)...)
+	}
+	gauge(projectBytesDesc, p.Bytes)
+	gauge(projectFilesDesc, p.Files)
+	gauge(projectHeldDesc, p.TrashBytes, "trash")
+	gauge(projectHeldDesc, p.SnapshotBytes, "snapshots")
+	gauge(projectHeldDesc, p.LingeringBytes, "lingering")
+	if p.Quota > 0 {
+		gauge(projectQuotaDesc, p.Quota)
+	}
+	if p.HeldLimit > 0 {
+		gauge(projectHeldLimitDesc, p.HeldLimit)
 	}
 }

@@ -52,6 +52,7 @@ const (
 	DriveDraining       Code = "DRIVE_DRAINING"
 	UpgradeUnfinished   Code = "UPGRADE_UNFINISHED"
 	ProjectCounting     Code = "PROJECT_COUNTING"
+	ProjectHoldsTooMuch Code = "PROJECT_HOLDS_TOO_MUCH"
 	SessionsLow         Code = "SESSIONS_LOW"
 )
 
@@ -79,9 +80,9 @@ var nextSteps = map[Code]string{
 	RedundancyUnknown:   "Mend the other problems, or ask again when the cluster is less busy.",
 	RequestsSlow:        "Mend the other problems first. The runbook says what each kind of wait means.",
 	ClockSkew:           "Synchronise the enclosures' clocks, with chrony for instance.",
-	SpaceFull:           "Delete something, or add an enclosure with 'shoal grow'.",
+	SpaceFull:           "Delete something, free what projects hold with 'shoal trash empty' or 'shoal snapshot delete', or add an enclosure with 'shoal grow'.",
 	HostFull:            "Make room on those file systems, or enlarge them. Deleting from Shoal only frees space for reuse.",
-	SpaceLow:            "Delete something, or add an enclosure with 'shoal grow'.",
+	SpaceLow:            "Delete something, free what projects hold with 'shoal trash empty' or 'shoal snapshot delete', or add an enclosure with 'shoal grow'.",
 	BufferFull:          "Nothing, unless it lasts: small writes are slower until it has been flushed.",
 	FrontendDown:        "Read its log. The others carry on, and evict it if it stays silent.",
 	FrontendSlow:        "Check its machine's load, memory and limits. It leaves its clients to the others, if enough of those are well.",
@@ -90,6 +91,7 @@ var nextSteps = map[Code]string{
 	DriveDraining:       "'shoal drain' follows it to the end; with --cancel it keeps the drive.",
 	UpgradeUnfinished:   "Restart the other nodes with the new build, one at a time. Then run 'shoal upgrade'.",
 	ProjectCounting:     "Nothing: the front-ends finish the count if 'shoal project add' was interrupted.",
+	ProjectHoldsTooMuch: "Let their writers go on with 'shoal trash empty', 'shoal snapshot delete' or 'shoal project add --held-limit'.",
 	SessionsLow:         "Stop whatever keeps restarting. Once they are gone nothing can join: read the runbook.",
 }
 

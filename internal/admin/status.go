@@ -30,11 +30,11 @@ type Status struct {
 	Data     *Space `json:"data"`
 	Metadata *Space `json:"metadata"`
 	Buffer   *Space `json:"buffer"`
-	// Snapshots has the projects that have any, and first those whose snapshots hold the most.
-	Snapshots []ProjectSnapshots `json:"snapshots,omitempty"`
-	Rebuild   *Rebuild           `json:"rebuild"` // nil if there is none
-	Traffic   Traffic            `json:"traffic"`
-	Delays    *Delays            `json:"delays"` // nil if no request is slow
+	// Projects begins with those that hold the most deleted data.
+	Projects []ProjectReport `json:"projects,omitempty"`
+	Rebuild  *Rebuild        `json:"rebuild"` // nil if there is none
+	Traffic  Traffic         `json:"traffic"`
+	Delays   *Delays         `json:"delays"` // nil if no request is slow
 
 	Frontends  []Frontend         `json:"frontends"`
 	Addresses  []floating.Address `json:"addresses"` // the floating ones

@@ -72,8 +72,8 @@ func (s Status) figures() (lines []string) {
 		row("Data", "%s  %s of %s", bar(s.Data.Fill()), Size(s.Data.Used), Size(s.Data.Capacity))
 		row("Metadata", "%s  room for about %s more files", bar(s.Metadata.Fill()), roughly(s.Metadata.Capacity-s.Metadata.Used))
 		row("Buffer", "%s  %s of %s", bar(s.Buffer.Fill()), Size(s.Buffer.Used), Size(s.Buffer.Capacity))
-		if len(s.Snapshots) > 0 {
-			row("Snapshots", "%s", describeSnapshots(s.Snapshots))
+		for _, line := range describeHeld(s.Projects) {
+			row("Held", "%s", line)
 		}
 	}
 	if r := s.Rebuild; r != nil {

@@ -87,6 +87,10 @@ const SlowEnclosures Feature = "slow-enclosures"
 // knownFeatures says when it is off. See journal/design/s3-users.md.
 const NarrowKeys Feature = "narrow-keys"
 
+// HeldLimits refuses the writers of a project whose trash, snapshots and lingering files hold too much.
+// knownFeatures says when it is off. See journal/design/held-bytes.md.
+const HeldLimits Feature = "held-limits"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -125,6 +129,7 @@ var knownFeatures = []Feature{
 	SpanReferences,
 	SlowEnclosures,
 	NarrowKeys,
+	HeldLimits,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

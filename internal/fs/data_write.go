@@ -113,6 +113,7 @@ type durableWrite struct {
 	stored          pendingData
 	hasStampedInode bool
 	grantedIn       Ino // the project whose quota has let the write extend the file
+	mayOverwrite    bool
 
 	// These are what the latest attempt has found.
 	earlier *schema.Receipt // of another copy, or nil
@@ -173,11 +174,28 @@ func (w *durableWrite) checkFile() (err error) {
 	return w.checkQuota()
 }
 
+// checkHeldLimit judges an overwrite only until it has been allowed, since an attempt may leave its bytes behind.
+func (w *durableWrite) checkHeldLimit() error {
+	if w.mayOverwrite {
+		return nil
+	}
+	id := w.past.Project
+	if err := w.f.withinHeldLimit(id); err != nil {
+		watchInode(w.Tx, w.ino, func(_, current *schema.Inode) bool { return current.Project == id })
+		return err
+	}
+	w.mayOverwrite = true
+	return nil
+}
+
 // checkQuota is asked in each attempt. The first judges by a hint, which may be from before the file was truncated, or moved.
 func (w *durableWrite) checkQuota() error {
 	past := w.past
-	if w.end <= past.Size || past.Project == w.grantedIn {
+	if past.Project == w.grantedIn {
 		return nil
+	}
+	if w.end <= past.Size {
+		return w.checkHeldLimit()
 	}
 	if err := w.f.mayExtend(past, w.end); err != nil {
 		// The file may also have grown since.

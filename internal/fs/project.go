@@ -122,9 +122,9 @@ func (f *FS) AddProject(ctx context.Context, path string, change func(*project.S
 	if path == "/" {
 		return Project{}, ErrInvalid
 	}
-	var formerQuota int64
+	var before project.Settings
 	noteAndChange := func(s *project.Settings) {
-		formerQuota = s.Quota
+		before = *s
 		change(s)
 	}
 	top, err := f.beginProject(ctx, path, noteAndChange)
@@ -142,8 +142,8 @@ func (f *FS) AddProject(ctx context.Context, path string, change func(*project.S
 	}
 	added, err := f.ledger.Get(ctx, project.ID(top))
 	former := added
-	former.Quota = formerQuota
-	if err == nil && (added.IsOverQuota() || former.IsOverQuota()) {
+	former.Settings = before
+	if err == nil && (added.IsFull() || former.IsFull()) {
 		err = awaitRefreshes(ctx)
 	}
 	return Project{Project: added, Path: path}, translate(err)
@@ -269,6 +269,9 @@ func (f *FS) configureProject(ctx context.Context, top Ino, change func(*project
 		}
 		before, after := project.Configure(tx, project.ID(top), change)
 		if after.Share != before.Share && !f.session.Map().Has(cluster.ProjectShares) {
+			return ErrNeedsUpgrade
+		}
+		if after.HeldLimit != before.HeldLimit && !f.session.Map().Has(cluster.HeldLimits) {
 			return ErrNeedsUpgrade
 		}
 		if past.IsProjectTop() && after.Trash > before.Trash {

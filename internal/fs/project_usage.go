@@ -2,6 +2,7 @@ package fs
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -131,6 +132,17 @@ func scanInodes(ctx context.Context, scan project.Scanner, s project.Span, visit
 func (f *FS) withinQuota(id Ino) error {
 	if id != 0 && f.ledger.Recall(project.ID(id)).IsOverQuota() {
 		return ErrQuota
+	}
+	return f.withinHeldLimit(id)
+}
+
+// ErrHeldLimit is the ErrQuota that deleting more files would not end.
+var ErrHeldLimit = fmt.Errorf("%w for what its trash, snapshots and open deleted files hold", ErrQuota)
+
+// withinHeldLimit is the part of withinQuota that applies to overwrites too, since a snapshot keeps what those replace.
+func (f *FS) withinHeldLimit(id Ino) error {
+	if id != 0 && f.ledger.Recall(project.ID(id)).HoldsTooMuch() && f.session.Map().Has(cluster.HeldLimits) {
+		return ErrHeldLimit
 	}
 	return nil
 }

@@ -1,8 +1,6 @@
 package fs
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,7 +8,6 @@ import (
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
 	"shoal/internal/parallel"
-	"shoal/internal/txn"
 )
 
 // TendSnapshots finishes the commands that were interrupted, and frees what deleted snapshots have held.
@@ -67,87 +64,4 @@ func (f *FS) trimNoted(ctx context.Context, id Ino) error {
 		}
 		return f.deleteAll(ctx, keys)
 	})
-}
-
-// SnapshotUsage is how many snapshots a project has, and how much data only those hold.
-type SnapshotUsage struct {
-	Snapshots     int   `json:"snapshots"`
-	SnapshotBytes int64 `json:"snapshot_bytes"`
-}
-
-// SnapshotUsage returns what was last measured, by project.
-func (f *FS) SnapshotUsage(ctx context.Context) (map[Ino]SnapshotUsage, error) {
-	all, err := f.Snapshots(ctx, 0)
-	usage := map[Ino]SnapshotUsage{}
-	for _, s := range all {
-		u := usage[s.Project]
-		usage[s.Project] = SnapshotUsage{u.Snapshots + 1, u.SnapshotBytes + s.Bytes}
-	}
-	return usage, err
-}
-
-// MeasureSnapshots brings the Bytes of each snapshot up to date. It reads all that their notes name.
-func (f *FS) MeasureSnapshots(ctx context.Context) error {
-	judge, err := f.readHolders(ctx)
-	if err != nil {
-		return err
-	}
-	for _, s := range judge.snapshots {
-		if s.State == schema.SnapshotReady && !s.IsTemporary() {
-			err = errors.Join(err, f.measureSnapshot(ctx, s, judge))
-		}
-	}
-	return err
-}
-
-func (f *FS) measureSnapshot(ctx context.Context, s Snapshot, judge *holders) error {
-	var total int64
-	prefix := schema.NotesPrefix(s.ID)
-	err := f.inBatches(ctx, f.db.Scan, prefix, keyspace.End(prefix), func(keys [][]byte) error {
-		for _, key := range keys {
-			_, neighbourhood := schema.ParseNoteKey(key)
-			held, err := f.bytesHeld(ctx, s, neighbourhood, judge)
-			if err != nil {
-				return err
-			}
-			total += held
-		}
-		return nil
-	})
-	if err != nil || total == s.Bytes {
-		return translate(err)
-	}
-	return f.editSnapshot(ctx, s.Project, s.Name, func(found *Snapshot) error {
-		if found.ID == s.ID {
-			found.Bytes = total
-		}
-		return nil
-	})
-}
-
-// bytesHeld sums what each version points at and its successor does not, of those whose newest holder is s.
-func (f *FS) bytesHeld(ctx context.Context, s Snapshot, n schema.Neighbourhood, judge *holders) (total int64, _ error) {
-	var successor txn.Version
-	var failure error
-	from, to := n.Span()
-	err := f.db.ScanVersions(ctx, from, to, func(v txn.Version) bool {
-		newer := successor
-		successor = v
-		if v.Died == 0 || !schema.IsChunkKey(v.Key) {
-			return true
-		}
-		holder, err := judge.newest(v)
-		if failure = err; err != nil || holder == nil || holder.ID != s.ID {
-			return err == nil
-		}
-		var kept schema.Extents
-		if bytes.Equal(newer.Key, v.Key) {
-			kept = extentsOfVersion(newer)
-		}
-		for _, e := range extentsOfVersion(v).Without(kept) {
-			total += int64(e.Ref.Length)
-		}
-		return true
-	})
-	return total, cmp.Or(err, failure)
 }

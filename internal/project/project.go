@@ -46,6 +46,8 @@ type ID uint64
 type Settings struct {
 	// Quota is the number of bytes at which writers are refused. 0 means no limit.
 	Quota int64
+	// HeldLimit takes the quota's place as the limit on HeldBytes. It must be 0 unless the cluster has cluster.HeldLimits.
+	HeldLimit int64
 	// Trash is how long deleted files are kept. 0 means that there is no trash.
 	Trash time.Duration
 	// Share must be zero unless the cluster has cluster.ProjectShares.
@@ -58,31 +60,45 @@ type Usage struct {
 	Files      int64 `json:"files"`
 	TrashBytes int64 `json:"trash_bytes"`
 	TrashItems int64 `json:"trash_items"`
+	// LingeringBytes are in deleted files that mounts still read. One that its remover has open is in Bytes.
+	LingeringBytes int64 `json:"lingering_bytes"`
 }
 
-// Plus returns the sum of two usages. Sparse files can have more bytes than a number
-// holds, and those sums then stay at the greatest.
+// AddBytes stays at the greatest number, since sparse files can have more bytes than that.
+func AddBytes(a, b int64) int64 { return wideSum{low: uint64(a)}.plus(b).clamped() }
+
+// Plus returns the sum of two usages.
 func (u Usage) Plus(v Usage) Usage {
-	add := func(a, b int64) int64 { return wideSum{low: uint64(a)}.plus(b).clamped() }
-	return Usage{add(u.Bytes, v.Bytes), u.Files + v.Files, add(u.TrashBytes, v.TrashBytes), u.TrashItems + v.TrashItems}
+	return Usage{
+		Bytes:          AddBytes(u.Bytes, v.Bytes),
+		Files:          u.Files + v.Files,
+		TrashBytes:     AddBytes(u.TrashBytes, v.TrashBytes),
+		TrashItems:     u.TrashItems + v.TrashItems,
+		LingeringBytes: AddBytes(u.LingeringBytes, v.LingeringBytes),
+	}
 }
 
+// append leaves out LingeringBytes, which tallies and totals keep at their ends.
 func (u Usage) append(w codec.Writer) codec.Writer {
 	return w.Int(u.Bytes).Int(u.Files).Int(u.TrashBytes).Int(u.TrashItems)
 }
 
-func readUsage(r *codec.Reader) Usage { return Usage{r.Int(), r.Int(), r.Int(), r.Int()} }
+func readUsage(r *codec.Reader) Usage {
+	return Usage{Bytes: r.Int(), Files: r.Int(), TrashBytes: r.Int(), TrashItems: r.Int()}
+}
 
 // A Project is stored as varints.
 //
 //	| revision | quota | trash | bytes | files | trash bytes | trash items | [ high bytes | high trash bytes
-//	[ weight | bytes a second | operations a second ] ]
+//	[ weight | bytes a second | operations a second [ held limit | in snapshots | lingering bytes | their high half ] ] ]
 type Project struct {
 	ID ID // 0 if there is no such project
 	Settings
 	// Usage shows the total, as far as its numbers reach.
 	Usage
 	total total
+	// InSnapshots is how many bytes only its snapshots held, when they were last measured.
+	InSnapshots int64
 	// revision rises with every change, so that the record never has an old value again.
 	revision uint64
 }
@@ -97,12 +113,15 @@ const projectKeySize = 1 + 8
 // next returns the record's next value.
 func (p Project) next() []byte {
 	w := p.total.appendLow(codec.Writer(nil).Uint(p.revision + 1).Int(p.Quota).Int(int64(p.Trash)))
-	hasShare := p.Share != Share{}
+	hasShare := p.Share != Share{} || p.hasHeldPart()
 	if hasShare || p.total.isWide() {
 		w = p.total.appendHigh(w)
 	}
 	if hasShare {
 		w = p.Share.append(w)
+	}
+	if p.hasHeldPart() {
+		w = p.appendHeldPart(w)
 	}
 	return w
 }
@@ -113,6 +132,9 @@ func readProject(r *codec.Reader, id ID) Project {
 	p.total = readTotal(r)
 	if r.More() {
 		p.Share = readShare(r)
+	}
+	if r.More() {
+		p.readHeldPart(r)
 	}
 	p.Usage = p.total.usage()
 	return p
@@ -140,7 +162,7 @@ func checkRecord(key, value []byte) error {
 		if parseTallyKey(key).isReceipt() {
 			readReceipt(&r)
 		} else {
-			readUsage(&r)
+			readTally(&r)
 		}
 	case keyspace.DirtyZones:
 		r.Require(r.Byte() == markValue && len(key) == markKeySize)

@@ -37,12 +37,23 @@ func encodeTally(u Usage) []byte {
 	if u == (Usage{}) {
 		return nil
 	}
-	return u.append(nil)
+	if u.LingeringBytes == 0 {
+		return u.append(nil)
+	}
+	return u.append(nil).Int(u.LingeringBytes)
+}
+
+func readTally(r *codec.Reader) Usage {
+	u := readUsage(r)
+	if r.More() {
+		u.LingeringBytes = r.Int()
+	}
+	return u
 }
 
 func decodeTally(value []byte) Usage {
 	r := codec.NewReader(value)
-	return readUsage(&r)
+	return readTally(&r)
 }
 
 var everyInode = Span{0, math.MaxUint64}
@@ -123,13 +134,16 @@ func spansOf(ranges []uint64) (spans []Span) {
 }
 
 func correctTotal(tx *txn.Tx, c correction) {
-	id := c.project
+	rewriteProject(tx, c.project, func(p *Project) { p.total = p.total.replacing(c.stored, c.counted) })
+}
+
+func rewriteProject(tx *txn.Tx, id ID, change func(*Project)) {
 	tx.Rewrite(id.key(), func(old []byte) ([]byte, error) {
 		if old == nil {
 			return nil, nil // The project has been dropped.
 		}
 		p := decodeProject(id, old)
-		p.total = p.total.replacing(c.stored, c.counted)
+		change(&p)
 		return p.next(), nil
 	})
 }

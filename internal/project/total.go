@@ -10,8 +10,8 @@ import (
 // A total is the exact sum of a project's tallies. Sixteen sparse files can have 2^64 bytes. A sum
 // that wrapped round would turn the quota off, and one that stuck would be wrong once they had gone.
 type total struct {
-	bytes, trashBytes wideSum
-	files, trashItems int64
+	bytes, trashBytes, lingeringBytes wideSum
+	files, trashItems                 int64
 }
 
 // A wideSum has 128 bits. Its terms count as unsigned, since the tallies of earlier builds could overflow.
@@ -38,21 +38,22 @@ func (s wideSum) clamped() int64 {
 // replacing returns the total once one of its tallies has changed.
 func (t total) replacing(before, after Usage) total {
 	return total{
-		bytes:      t.bytes.plus(after.Bytes).minus(before.Bytes),
-		trashBytes: t.trashBytes.plus(after.TrashBytes).minus(before.TrashBytes),
-		files:      t.files + after.Files - before.Files,
-		trashItems: t.trashItems + after.TrashItems - before.TrashItems,
+		bytes:          t.bytes.plus(after.Bytes).minus(before.Bytes),
+		trashBytes:     t.trashBytes.plus(after.TrashBytes).minus(before.TrashBytes),
+		lingeringBytes: t.lingeringBytes.plus(after.LingeringBytes).minus(before.LingeringBytes),
+		files:          t.files + after.Files - before.Files,
+		trashItems:     t.trashItems + after.TrashItems - before.TrashItems,
 	}
 }
 
 func (t total) usage() Usage {
-	return Usage{t.bytes.clamped(), t.files, t.trashBytes.clamped(), t.trashItems}
+	return Usage{t.bytes.clamped(), t.files, t.trashBytes.clamped(), t.trashItems, t.lingeringBytes.clamped()}
 }
 
 func (t total) isWide() bool { return t.bytes.high != 0 || t.trashBytes.high != 0 }
 
 func (t total) appendLow(w codec.Writer) codec.Writer {
-	return Usage{int64(t.bytes.low), t.files, int64(t.trashBytes.low), t.trashItems}.append(w)
+	return Usage{Bytes: int64(t.bytes.low), Files: t.files, TrashBytes: int64(t.trashBytes.low), TrashItems: t.trashItems}.append(w)
 }
 
 func (t total) appendHigh(w codec.Writer) codec.Writer {

@@ -83,6 +83,7 @@ var translations = []struct {
 	{fs.ErrInvalid, apiError{400, "InvalidRequest", ""}},
 	{fs.ErrTooLarge, apiError{400, "EntityTooLarge", "The object is too large."}},
 	{fs.ErrNoSpace, apiError{507, "InsufficientStorage", "The cluster is full. Nothing was stored; reads and deletes still work."}},
+	{fs.ErrHeldLimit, apiError{403, "QuotaExceeded", "The project's trash, snapshots and open deleted files hold as much as they may. Nothing was stored; ask an operator to free some."}},
 	{fs.ErrQuota, apiError{403, "QuotaExceeded", "The project has reached its quota. Nothing was stored; reads and deletes still work."}},
 	{fs.ErrTooOld, apiError{503, "SlowDown", "The request was held up, and something newer has been written. Send it again if it is still wanted."}},
 	{fs.ErrStale, apiError{503, "SlowDown", "The object changed during the request. Send it again."}},

@@ -26,11 +26,22 @@ func (k *keeper) tendSnapshots(ctx context.Context) (time.Duration, error) {
 
 // measureSnapshots rests for much longer than it works, since it reads all that snapshots hold.
 func (k *keeper) measureSnapshots(ctx context.Context) (time.Duration, error) {
-	const leastRest, restPerWork = 3 * time.Second, 50
+	const restPerWork = 50
+	return k.measureAndRest(ctx, k.fs.MeasureSnapshots, restPerWork)
+}
+
+// measureGrowingSnapshots rests less, since projects can pass their limits meanwhile.
+func (k *keeper) measureGrowingSnapshots(ctx context.Context) (time.Duration, error) {
+	const restPerWork = 4
+	return k.measureAndRest(ctx, k.fs.MeasureGrowingSnapshots, restPerWork)
+}
+
+func (k *keeper) measureAndRest(ctx context.Context, measure func(context.Context) error, restPerWork time.Duration) (time.Duration, error) {
+	const leastRest = 3 * time.Second
 	if !k.keepsSnapshots() || k.session.Map().Cut == 0 {
 		return leastRest, nil
 	}
 	start := time.Now()
-	err := k.fs.MeasureSnapshots(ctx)
+	err := measure(ctx)
 	return max(leastRest, restPerWork*time.Since(start)), err
 }

@@ -49,6 +49,7 @@ func Run(ctx context.Context, s *cluster.Session, db *txn.DB, data *stripe.Store
 	tasks.Go(func() { k.repeat(ctx, "trim versions", k.trim) })
 	tasks.Go(func() { k.repeat(ctx, "tend snapshots", k.tendSnapshots) })
 	tasks.Go(func() { k.repeat(ctx, "measure snapshots", k.measureSnapshots) })
+	tasks.Go(func() { k.repeat(ctx, "measure growing snapshots", k.measureGrowingSnapshots) })
 	accounts := &accountant{session: s, fs: fsys}
 	tasks.Go(func() { k.repeat(ctx, "read the projects", accounts.refresh) })
 	tasks.Go(func() { k.repeat(ctx, "count usage", accounts.recount) })

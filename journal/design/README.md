@@ -64,6 +64,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [lookups](lookups.md) | How an inode vouches for its name, and crowds on one inode |
 | [wide-directories](wide-directories.md) | Leaves that are there before the crowd comes |
 | [fence-lists](fence-lists.md) | A rename fences the busy directories below it, so that their PUTs claim nothing |
+| [held-bytes](held-bytes.md) | A limit on the deleted data that a project's trash, snapshots and open files hold |
 | [usage](usage.md) | What each project uses, derived from its inodes and not counted |
 | [removal-and-trash](removal-and-trash.md) | Removing a tree at once within a user's rights, and a trash that is only a flag |
 | [counted-names](counted-names.md) | A name in the trash holds its file |

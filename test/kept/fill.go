@@ -470,7 +470,7 @@ func (f *filler) fillSharedFile(m *manifest) {
 	f.put(m.SharedFile, 70)
 	file, borrower := f.handle(m.SharedFile), f.handle("/borrower")
 	f.do(func() error { return ignoring(f.nfs.Link(f.ctx, file, borrower, "shared")) })
-	f.command("project add /lender --weight 300 --bandwidth 1TiB --operations 9000000")
+	f.command("project add /lender --weight 300 --bandwidth 1TiB --operations 9000000 --held-limit 1TiB")
 	f.command("project add /borrower")
 	counted := usage{Bytes: 70, Files: 1}
 	m.Usage["/lender"], m.Usage["/borrower"] = counted, usage{}

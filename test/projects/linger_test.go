@@ -166,7 +166,7 @@ func TestAnUnlinkedFileCountsWhileItsRemoverHasItOpen(t *testing.T) {
 	for _, trash := range []time.Duration{0, time.Hour} {
 		t.Run(fmt.Sprint("trash=", trash), func(t *testing.T) {
 			play(t, func(l *lab) {
-				l.Must(errors.Join(l.b.addProject("/p", project.Settings{Quota: 1000, Trash: trash}), l.b.write("/p/f", "")))
+				l.Must(errors.Join(l.b.addProject("/p", project.Settings{Quota: 1000, HeldLimit: project.Unlimited, Trash: trash}), l.b.write("/p/f", "")))
 				ino := l.attr("/p/f").Ino
 				l.Must(errors.Join(l.b.as(here).remove("/p/f"), l.b.as(here).writeHandle(ino, 0, oldVersion)))
 				l.keepOpen(here, ino, maxAge)

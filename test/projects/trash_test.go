@@ -233,7 +233,7 @@ func TestTheTrashExpiresOrIsEmptied(t *testing.T) {
 	play(t, func(l *lab) {
 		const period = 4 * maxAge
 		content := strings.Repeat("x", 600<<10)
-		l.Must(l.b.addProject("/p", project.Settings{Trash: period, Quota: 1 << 20}))
+		l.Must(l.b.addProject("/p", project.Settings{Trash: period, Quota: 1 << 20, HeldLimit: 2 << 20}))
 		l.Must(errors.Join(l.a.put("/p/d/f", content), l.a.put("/p/g", content), l.b.deleteKey("/p/d/f"), l.b.deleteKey("/p/g")))
 		l.expectTrash("/p", "/p/d /p/d/f /p/g")
 		time.Sleep(maxAge)

@@ -70,6 +70,8 @@ func (n *Inode) Usage() (u project.Usage) {
 	case n.Is(Trashed) || n.HasKeyInTrash():
 		u.TrashBytes, u.TrashItems = bytes, 1
 		return u
+	case n.Is(Held) && !n.Is(HeldByRemover):
+		return project.Usage{LingeringBytes: bytes}
 	case n.Kind == Directory || n.Is(Completed|Lingering):
 		return u
 	case n.Is(IsUpload):
@@ -77,6 +79,9 @@ func (n *Inode) Usage() (u project.Usage) {
 	}
 	return project.Usage{Bytes: bytes, Files: 1}
 }
+
+// IsInGrace reports whether a file lingers only in case some mount has it open, and so counts for nothing.
+func (n *Inode) IsInGrace() bool { return n.Is(Lingering) && n.Usage() == project.Usage{} }
 
 func NotTruncatedSince(past, current *Inode) bool {
 	return past.Truncations() == current.Truncations() && past.Is(Truncating) == current.Is(Truncating)

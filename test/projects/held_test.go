@@ -1,0 +1,141 @@
+package projects
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fs"
+	"shoal/internal/project"
+	"shoal/test/stack"
+)
+
+// checkpointSize is that of oldVersion, which these tests save again and again.
+var checkpointSize = int64(len(oldVersion))
+
+func (l *lab) expectHeld(top string, want int64) {
+	l.Helper()
+	p, err := l.b.Ledger().Get(l.Context(), project.ID(l.attr(top).Ino))
+	l.Must(err)
+	if p.HeldBytes() != want {
+		l.Fatalf("%s holds %d bytes, want %d: %+v", top, p.HeldBytes(), want, p)
+	}
+}
+
+// A holder keeps deleted files in one of the three ways.
+type holder struct {
+	trash time.Duration
+	// keep comes before each delete.
+	keep func(l *lab, step int)
+	// isOpen says that another mount reads the files.
+	isOpen bool
+	free   func(l *lab, steps int)
+}
+
+var holders = map[string]holder{
+	"the trash": {
+		trash: time.Hour,
+		keep:  func(*lab, int) {},
+		free:  func(l *lab, _ int) { l.Must(errorOf(l.b.EmptyTrash(l.Context(), "/p"))) },
+	},
+	"snapshots": {
+		keep: func(l *lab, step int) { l.Must(l.b.snapshot("/p", fmt.Sprint(step))) },
+		free: func(l *lab, steps int) {
+			for step := range steps {
+				l.Must(l.b.deleteSnapshot("/p", fmt.Sprint(step)))
+			}
+		},
+	},
+	"a reader": {isOpen: true, keep: func(*lab, int) {}, free: func(*lab, int) {}},
+}
+
+func TestAProjectHoldsNoMoreDeletedDataThanItsQuota(t *testing.T) {
+	t.Parallel()
+	for name, h := range holders {
+		t.Run(name, func(t *testing.T) { play(t, h.fillAndFree) })
+	}
+}
+
+func (h holder) fillAndFree(l *lab) {
+	const steps = 3
+	settings := project.Settings{Quota: steps * checkpointSize, Trash: h.trash}
+	l.Must(errors.Join(l.b.addProject("/p", settings), l.b.addProject("/q", settings)))
+	l.Must(errors.Join(l.a.write("/p/stays", "old"), l.a.write("/p/spare", "")))
+	var open []fs.Ino
+	wait := func() {
+		for range maxAge / time.Second {
+			time.Sleep(time.Second)
+			l.Must(errorOf(l.b.Hold(l.Context(), elsewhere, open)))
+		}
+	}
+	for step := range steps {
+		l.Must(l.a.write("/p/checkpoint", oldVersion))
+		if h.isOpen {
+			open = append(open, l.attr("/p/checkpoint").Ino)
+		}
+		h.keep(l, step)
+		l.Must(l.a.as(here).remove("/p/checkpoint"))
+		wait()
+		l.expectHeld("/p", int64(step+1)*checkpointSize)
+	}
+
+	for _, u := range []user{l.a, l.b} {
+		l.expectError("a new file", u.write("/p/new", ""), fs.ErrHeldLimit)
+		l.expectError("a longer file", u.write("/p/stays", "longer"), fs.ErrQuota)
+		l.expectError("an overwrite", u.write("/p/stays", "new"), fs.ErrQuota)
+		l.expectError("a put", u.put("/p/stays", "new"), fs.ErrQuota)
+		l.expectError("another project's write", u.write("/q/f", "new"), nil)
+	}
+	l.Must(errors.Join(l.a.rename("/p/spare", "/p/gone"), l.a.remove("/p/gone")))
+	l.expect("/p", "stays=old")
+	for range lingerLimit / maxAge {
+		wait()
+	}
+	l.expectHeld("/p", steps*checkpointSize)
+	l.expectClean()
+
+	h.free(l, steps)
+	time.Sleep(3 * maxAge)
+	l.expectHeld("/p", 0)
+	l.Must(l.a.write("/p/checkpoint", oldVersion))
+}
+
+func TestAnOperatorSetsHowMuchAProjectHolds(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Hour}), l.a.write("/p/f", "ten bytes."), l.a.remove("/p/f")))
+		time.Sleep(maxAge)
+		for i, c := range []struct {
+			quota, heldLimit int64
+			want             error
+		}{
+			{0, 0, nil},
+			{10, 0, fs.ErrHeldLimit},
+			{10, 11, nil},
+			{0, 10, fs.ErrHeldLimit},
+			{10, project.Unlimited, nil},
+			{1000, 10, fs.ErrHeldLimit},
+			{11, 0, nil},
+		} {
+			l.Must(l.b.addProject("/p", project.Settings{Quota: c.quota, HeldLimit: c.heldLimit, Trash: time.Hour}))
+			l.expectError(fmt.Sprintf("a create under %+v", c), l.a.mkdir(fmt.Sprint("/p/", i), 0o755), c.want)
+		}
+	})
+}
+
+func TestHeldBytesAreLimitedOnlyAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	stack.Run(t, clustertest.Options{Enclosures: 3, Without: []cluster.Feature{cluster.HeldLimits}}, func(w *stack.World) {
+		l := &lab{w, user{w.Start(), root}, user{w.Start(), root}}
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Quota: 10, Trash: time.Hour}), l.b.write("/p/f", "ten bytes."), l.b.remove("/p/f")))
+		l.learnUsage()
+		l.expectHeld("/p", 10)
+		l.Must(l.b.mkdir("/p/d", 0o755))
+		l.expectError("a limit", l.b.addProject("/p", project.Settings{HeldLimit: 1}), fs.ErrNeedsUpgrade)
+
+		l.Must(errorOf(l.b.Session.Apply(l.Context(), cluster.EnableFeatures())))
+		l.expectError("a create", l.b.mkdir("/p/e", 0o755), fs.ErrHeldLimit)
+	})
+}
