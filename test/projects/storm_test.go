@@ -41,6 +41,7 @@ func storm(w *stack.World, seed uint64) {
 	l.Must(l.b.addProject("/p", withTrash))
 	l.Must(l.b.build("/", "q/ q/a/ q/a/a=1 q/b/ q/b/b/ q/b/b/c=2 out/"))
 
+	r := newReferee(l)
 	var running sync.WaitGroup
 	running.Go(func() {
 		time.Sleep(time.Duration(seed%8) * 50 * time.Millisecond)
@@ -50,16 +51,18 @@ func storm(w *stack.World, seed uint64) {
 	})
 	for i := range uint64(frontends) {
 		f := user{w.Start().WithUpkeep(), root}
-		running.Go(func() { strike(f.Host, rand.New(rand.NewPCG(seed, i))) })
+		running.Go(func() { r.strike(f.Host, rand.New(rand.NewPCG(seed, i))) })
 		for j := range uint64(clientsEach) {
 			random := rand.New(rand.NewPCG(seed, 100+i*clientsEach+j))
 			running.Go(func() {
 				for range steps {
 					time.Sleep(time.Duration(random.ExpFloat64() * float64(50*time.Millisecond)))
-					what, err := act(f, random)
-					if !isExpected(err) && f.Session.Context().Err() == nil {
-						w.Errorf("%s: %v", what, err)
-					}
+					r.step(func() {
+						what, err := r.act(f, random)
+						if !isExpected(err) && f.Session.Context().Err() == nil {
+							w.Errorf("%s: %v", what, err)
+						}
+					})
 				}
 			})
 		}
@@ -87,8 +90,9 @@ func storm(w *stack.World, seed uint64) {
 }
 
 // strike pauses a host at a random Op, for a moment or until it has been evicted, or kills it.
-func strike(host *sim.Host, random *rand.Rand) {
+func (r *referee) strike(host *sim.Host, random *rand.Rand) {
 	time.Sleep(time.Duration(random.Int64N(int64(3 * time.Second))))
+	r.step(func() {}) // No strike is spent on a storm that is being held.
 	select {
 	case <-host.PauseAfter(sim.Nth(1 + random.IntN(50))):
 	case <-time.After(time.Second):
@@ -103,7 +107,7 @@ func strike(host *sim.Host, random *rand.Rand) {
 	}
 }
 
-func act(u user, random *rand.Rand) (what string, _ error) {
+func (r *referee) act(u user, random *rand.Rand) (what string, _ error) {
 	below := func(top string) string {
 		for range 1 + random.IntN(3) {
 			top += "/" + string(rune('a'+random.IntN(3)))
@@ -137,7 +141,7 @@ func act(u user, random *rand.Rand) (what string, _ error) {
 		// A file that has names in two trees when one becomes a project is counted only once.
 		return "link " + p, u.link(below("/p"), below("/p"))
 	case 12:
-		return "restore " + p, restoreAmidOthers(u, p)
+		return "restore " + p, r.restore(u, p)
 	}
 	started, err := u.startUpload(p)
 	if err == nil {
@@ -147,16 +151,6 @@ func act(u user, random *rand.Rand) (what string, _ error) {
 		err = started.complete()
 	}
 	return "upload " + p, err
-}
-
-// restoreAmidOthers allows the two refusals that the storm's other clients can cause. They may give
-// a tree's name to a file while the tree is put back, or remove a directory that is being restored into.
-func restoreAmidOthers(u user, p string) error {
-	err := u.restore(p)
-	if errors.Is(err, fs.ErrPutBackAside) || errors.Is(err, fs.ErrDirectoryRemoved) {
-		return nil
-	}
-	return err
 }
 
 func isExpected(err error) bool {
