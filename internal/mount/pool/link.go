@@ -316,7 +316,7 @@ func (l *Link) watchCalls() {
 	silence := 0
 	for ticks := 1; pace.Sleep(l.life, tick) == nil && l.waiting.Load() > 0; ticks++ {
 		silence++
-		if l.heard.Swap(false) {
+		if l.heard.Swap(false) || l.pool.options.IgnoresSilence {
 			silence = 0
 		}
 		if silence >= pingAfter && l.pinging.CompareAndSwap(false, true) {

@@ -57,6 +57,8 @@ type Options struct {
 	Logger *slog.Logger
 	// ResendLimit is for tests. 0 means the constant.
 	ResendLimit time.Duration
+	// IgnoresSilence is for tests, whose front-ends fall silent whenever the machine is busy.
+	IgnoresSilence bool
 }
 
 // A Pool is one mount's links to the front-ends. It is safe for concurrent use.

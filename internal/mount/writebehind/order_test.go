@@ -64,13 +64,16 @@ func TestAnAwaitedWriteAcrossTheEndOfAMiBTakesOneCall(t *testing.T) {
 
 func TestAStreamLeavesASlowFrontendAndSendsNothingTwice(t *testing.T) {
 	const blocks = 4 * maxSending
-	s, slow := newStream(t, 2)
+	t.Parallel()
+	cluster := pooltest.New(t, 2)
+	cluster.IgnoresSilence = true
+	s := newSceneIn(t, cluster)
+	s.write(0, memory.MaxBuffer) // All blocks are whole, so no timer can send a part of one.
+	s.awaitAnswers()
+	slow := cluster.Writes()[0].Frontend
 	slow.Delay(time.Second)
 	s.write(len(s.model), blocks*memory.MaxBuffer-len(s.model))
 	s.flushAndFindNoHole()
-	if s.Pool.LastOutage().End != 0 {
-		t.Skip("the machine is so busy that a front-end has fallen silent")
-	}
 	writes := s.cluster.Writes()
 	hasMoved := slices.ContainsFunc(writes, func(w pooltest.Write) bool { return w.Frontend != slow })
 	if !hasMoved || len(writes) != blocks {

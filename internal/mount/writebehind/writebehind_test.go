@@ -329,14 +329,13 @@ func (s killedSharer) LeftAt() nfsclient.Date { return nfsclient.Date(s) }
 // The cluster would refuse it for that version.
 func TestAHeldPageIsNotDatedBeforeItsOwnEarlierVersion(t *testing.T) {
 	t.Parallel()
-	s := newSceneIn(t, pooltest.NewWithClock(t, 1, time.Now))
+	cluster := pooltest.NewWithClock(t, 1, time.Now)
+	cluster.IgnoresSilence = true
+	s := newSceneIn(t, cluster)
 	killedAt := s.Pool.Now() - nfsclient.Date(time.Second)
 	origin := Origin{Sharers: []Sharer{killedSharer(killedAt)}}
 	if err := errors.Join(s.Write(t.Context(), &s.cred, origin, 0, []byte("one")), s.Flush(t.Context())); err != nil {
 		t.Fatal(err)
-	}
-	if s.Pool.LastOutage().End != 0 {
-		t.Skip("the front-end was so slow that the first version was held too")
 	}
 	frontend := s.cluster.Frontends()[0]
 	frontend.Delay(time.Hour)

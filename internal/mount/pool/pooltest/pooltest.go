@@ -40,8 +40,9 @@ const (
 type Cluster struct {
 	t   testing.TB
 	now func() time.Time // or nil
-	// ResendLimit is for the pools that are opened later.
-	ResendLimit time.Duration
+	// These are options of the pools that are opened later.
+	ResendLimit    time.Duration
+	IgnoresSilence bool
 
 	mu         sync.Mutex
 	frontends  []*Frontend
@@ -100,7 +101,10 @@ func NewWithClock(t testing.TB, n int, now func() time.Time) *Cluster {
 // Open returns a pool that has a link to every front-end, and lasts as long as the test.
 func (c *Cluster) Open() *pool.Pool {
 	addresses := c.addresses()
-	p, err := pool.Open(c.t.Context(), pool.Options{Seeds: addresses[:1], Path: "/", ResendLimit: c.ResendLimit, Logger: slog.New(slog.DiscardHandler)})
+	p, err := pool.Open(c.t.Context(), pool.Options{
+		Seeds: addresses[:1], Path: "/", Logger: slog.New(slog.DiscardHandler),
+		ResendLimit: c.ResendLimit, IgnoresSilence: c.IgnoresSilence,
+	})
 	if err != nil {
 		c.t.Fatal(err)
 	}
