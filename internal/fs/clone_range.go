@@ -14,8 +14,46 @@ import (
 
 // CloneRange extends the file to, which ends at offset, with up to length of the bytes that another has there. It returns how many.
 // It fails with ErrMustCopy unless the source is large and at rest, and the target is new or has got all its base so.
-// A call that is sent again succeeds, and changes nothing.
+// Of the copies of one call, at most one takes effect, and none does once another has been refused.
 func (f *FS) CloneRange(ctx context.Context, c Caller, realm Realm, from, to Ino, offset, length int64) (cloned int64, after Attr, _ error) {
+	cloned, after, refusal := f.tryCloneRange(ctx, c, realm, from, to, offset, length)
+	if refusal == nil {
+		return cloned, after, nil
+	}
+	if err := f.stopClones(f.session.Context(), c, to, offset); err != nil {
+		return 0, Attr{}, err
+	}
+	cloned, err := f.RecallClone(ctx, c, to)
+	if cloned == 0 {
+		return 0, Attr{}, cmp.Or(err, refusal)
+	}
+	after, err = f.GetAttr(ctx, to)
+	return cloned, after, ignoring(err, ErrStale)
+}
+
+// RecallClone returns how many bytes c's call of CloneRange has cloned, or 0 if it has not taken effect.
+func (f *FS) RecallClone(ctx context.Context, c Caller, to Ino) (cloned int64, _ error) {
+	if c.OpID == 0 {
+		return 0, nil
+	}
+	value, err := f.db.Get(ctx, to.Numbered(schema.OpRecord, c.OpID))
+	return int64(schema.DecodeEntry(value).Ino), translate(err)
+}
+
+// recordClone keeps a call's answer where other calls keep the inode that they have named.
+// It fails if another copy of the call has done so.
+func (f *FS) recordClone(tx *txn.Tx, c Caller, to Ino, cloned int64) error {
+	if c.OpID == 0 {
+		return nil
+	}
+	if tx.Get(to.Numbered(schema.OpRecord, c.OpID)) != nil {
+		return errAlreadyDone
+	}
+	recordOp(tx, to, schema.Op{Id: c.OpID, At: f.now(), Ino: Ino(cloned)})
+	return nil
+}
+
+func (f *FS) tryCloneRange(ctx context.Context, c Caller, realm Realm, from, to Ino, offset, length int64) (cloned int64, after Attr, _ error) {
 	attr, err := f.GetAttrIn(ctx, realm, from)
 	if err != nil {
 		return 0, Attr{}, err
@@ -31,12 +69,6 @@ func (f *FS) CloneRange(ctx context.Context, c Caller, realm Realm, from, to Ino
 	if err != nil {
 		return 0, Attr{}, err
 	}
-	if target.IsClone() && source.start < source.end && target.BaseSize == source.end {
-		if err := f.requireCloned(ctx, c, &target, source); err != nil {
-			return 0, Attr{}, err
-		}
-		return source.end - offset, target.AttrAt(f.now()), nil
-	}
 	if err := f.mayCloneInto(c, &target, &target, source); err != nil {
 		return 0, Attr{}, err
 	}
@@ -50,9 +82,6 @@ func (f *FS) CloneRange(ctx context.Context, c Caller, realm Realm, from, to Ino
 	}
 	if err == nil {
 		after, err = f.showBase(ctx, c, &target, source)
-	}
-	if err != nil && offset == 0 {
-		_ = f.detachUnusedBase(f.session.Context(), to) // Otherwise it goes with the file.
 	}
 	return source.end - offset, after, err
 }
@@ -125,21 +154,6 @@ func (f *FS) requireBase(ctx context.Context, target *schema.Inode, source clone
 	return err
 }
 
-// requireCloned checks that a file which shows a range of its base has just the source's bytes there.
-func (f *FS) requireCloned(ctx context.Context, c Caller, target *schema.Inode, source cloneSource) error {
-	if err := c.mayUseFile(target, MayWrite); err != nil {
-		return err
-	}
-	own, err := f.scanExtents(ctx, target.Ino, source.start, source.end, 0)
-	if err == nil {
-		err = f.requireBase(ctx, target, source)
-	}
-	if len(own) > 0 || errors.Is(err, errManyExtents) || errors.Is(err, errChangedSinceCut) {
-		return ErrMustCopy
-	}
-	return err
-}
-
 // showBase is the commit.
 func (f *FS) showBase(ctx context.Context, c Caller, target *schema.Inode, source cloneSource) (after Attr, _ error) {
 	err := f.run(f.begin(ctx, c), func(tx *txn.Tx) error {
@@ -154,23 +168,24 @@ func (f *FS) showBase(ctx context.Context, c Caller, target *schema.Inode, sourc
 			after = n.Attr
 			return nil
 		})
-		return nil
+		return f.recordClone(tx, c, target.Ino, source.end-source.start)
 	})
 	return after, err
 }
 
-// detachUnusedBase frees the base of a file that shows none of it. Any call that would show it then fails.
-func (f *FS) detachUnusedBase(ctx context.Context, ino Ino) error {
-	var isUnused bool
+// stopClones fails the calls that are about to show more of a file's base from offset on. It frees a base of which the file shows nothing.
+func (f *FS) stopClones(ctx context.Context, c Caller, ino Ino, offset int64) error {
 	err := f.rewriteInode(ctx, ino, func(n *schema.Inode) error {
-		isUnused = n.IsClone() && n.BaseSize == 0
-		if isUnused && n.Size == 0 {
+		if !n.IsClone() || n.BaseSize != offset || c.mayUseFile(n, MayWrite) != nil {
+			return errUnchanged
+		}
+		if n.Size == offset {
 			n.CountTruncation()
 		}
 		return nil
 	})
-	if err != nil || !isUnused {
-		return ignoring(err, ErrStale)
+	if err != nil || offset > 0 {
+		return ignoring(err, ErrStale, errUnchanged)
 	}
 	return f.dropBase(ctx, ino)
 }

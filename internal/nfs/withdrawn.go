@@ -94,6 +94,12 @@ func (r *request) recall(ino fs.Ino) error {
 			r.Reply.Uint32(uint32(count), fileSync)
 			r.Reply.Uint64(uint64(r.fs.Verifier(ino)))
 		}
+	case frontendsClone:
+		var cloned int64
+		cloned, err = r.fs.RecallClone(r.ctx, r.caller, ino)
+		isDone = cloned > 0
+		r.Reply.Uint64(uint64(cloned))
+		r.putOptionalAttr(fs.Attr{})
 	case procRename:
 		name := r.decodeName()
 		toDir, _, refusal := r.decodeDestination()
@@ -189,6 +195,8 @@ func (r *request) stopOtherCopies(ino fs.Ino) error {
 			return err
 		}
 		return r.fs.RefuseWrite(r.ctx, r.caller, ino, offset, isAppend)
+	case frontendsClone: // Its commit changes only the inode, as that of a new size does.
+		return r.fs.RefuseSetAttr(r.ctx, r.caller, ino, fs.Change{Size: new(int64(0))})
 	case procLink:
 		dir, name, err := r.decodeDestination()
 		if err != nil {

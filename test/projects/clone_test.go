@@ -403,14 +403,24 @@ func TestClonedDirectoriesInheritNoSetgidBit(t *testing.T) {
 	})
 }
 
-func TestARangeIsClonedAgainOnlyIfNeitherFileHasBeenWritten(t *testing.T) {
-	for written, want := range map[string]error{"/d/other": nil, "/d/f": fs.ErrMustCopy, "/d/g": fs.ErrMustCopy} {
+func TestACloneThatIsSentAgainKeepsItsAnswerAndChangesNothing(t *testing.T) {
+	for _, written := range []string{"/d/other", "/d/f", "/d/g"} {
 		t.Run(written, func(t *testing.T) {
 			play(t, func(l *lab) {
-				l.Must(errors.Join(l.b.build("/", "d/ d/other=1"), l.b.write("/d/f", noise(1, 9000)), l.b.copyFile("/d/f", "/d/g")))
-				l.Must(l.a.writeAt(written, 0, "new"))
-				_, _, err := l.b.CloneRange(l.Context(), root, fs.Realm{}, l.attr("/d/f").Ino, l.attr("/d/g").Ino, 0, 9000)
-				l.expectError("the repetition", err, want)
+				l.b.CloneObjectsFrom(0)
+				want := contents{"other": "1", "f": noise(1, 9000), "g": noise(1, 9000)}
+				l.Must(errors.Join(l.b.build("/", "d/ d/other=1 d/g="), l.b.write("/d/f", want["f"])))
+				send := func(id uint64) (int64, error) {
+					cloned, _, err := l.b.CloneRange(l.Context(), fs.Caller{OpID: id}, fs.Realm{}, l.attr("/d/f").Ino, l.attr("/d/g").Ino, 0, 1<<30)
+					return cloned, err
+				}
+				l.Must(errors.Join(errorOf(send(1)), l.a.writeAt(written, 0, "!")))
+				want[path.Base(written)] = "!" + want[path.Base(written)][1:]
+				if cloned, err := send(1); cloned != 9000 {
+					l.Errorf("the repetition has cloned %d bytes (%v)", cloned, err)
+				}
+				l.expectError("another call", errorOf(send(2)), fs.ErrMustCopy)
+				l.expectContents(l.b, "/d", want)
 			})
 		})
 	}

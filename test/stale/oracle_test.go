@@ -101,7 +101,7 @@ func (w *world) observe(f *frontend, since fs.Time) outcome {
 		if !errors.Is(err, fs.ErrNotFound) {
 			w.Must(err)
 			note("metadata", fmt.Sprintf("%q", object.Meta))
-			note("tag", fmt.Sprintf("%x", object.Tag))
+			note("tag", w.describeTag(object.Tag, object.Size))
 		}
 	})
 	return o
@@ -126,9 +126,17 @@ func (w *world) observeUploads(f *frontend, bucket string, into facts) {
 		parts, err := f.Parts(w.Context(), fs.Caller{}, bucket, upload.Key, upload.ID)
 		w.Must(err)
 		for _, part := range parts {
-			into[fact{path, fmt.Sprint("part ", part.Number)}] = fmt.Sprintf("%x", part.Tag)
+			into[fact{path, fmt.Sprint("part ", part.Number)}] = w.describeTag(part.Tag, part.Size)
 		}
 	}
+}
+
+// describeTag gives only the size where copies are cloned, since their tags are random.
+func (w *world) describeTag(tag []byte, size int64) string {
+	if w.clones && len(tag) > 0 {
+		return fmt.Sprintf("for %d bytes", size)
+	}
+	return fmt.Sprintf("%x", tag)
 }
 
 func describeTime(t fs.Time) string {
@@ -234,6 +242,7 @@ var errUnsendable = errors.New("the request has no handle")
 func (p pair) reference(t *testing.T, in order) (o outcome) {
 	stack.Run(t, clustertest.Options{Enclosures: 3, Instant: true}, func(sw *stack.World) {
 		f := startFrontend(sw)
+		p.scene.equip(f)
 		w := newWorld(sw, f)
 		w.build(p.scene, f)
 		time.Sleep(longWait)

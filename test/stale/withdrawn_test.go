@@ -37,7 +37,7 @@ func (st *stage) makeReadOnly() {
 
 func (k kind) isNFSChange() bool {
 	procedure, _, _ := strings.Cut(k.name, " ")
-	return slices.Contains(strings.Fields("WRITE SETATTR CREATE MKDIR SYMLINK MKNOD REMOVE RMDIR RENAME LINK"), procedure)
+	return slices.Contains(strings.Fields("WRITE SETATTR CREATE MKDIR SYMLINK MKNOD REMOVE RMDIR RENAME LINK CLONE"), procedure)
 }
 
 func isSwap(op *fabric.Op) bool { return len(op.Patches) > 0 }

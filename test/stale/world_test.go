@@ -51,6 +51,8 @@ type world struct {
 
 	// unit is the size of the blocks in which the scene's files are written.
 	unit int
+	// clones says that the scene is one of cloneScenes.
+	clones bool
 	// upload is an upload of the target that is in progress, and has one part.
 	upload, partETag string
 	// originals has the path that each inode had when the scene was built.
@@ -126,6 +128,7 @@ func widen(p string) kind {
 // build makes a scene through f.
 func (w *world) build(s *scene, f *frontend) {
 	w.unit = s.unit
+	w.clones = slices.Contains(cloneScenes, s)
 	c := w.newClient(builder, f)
 	for _, k := range append([]kind{mkdir(spares), put(spareFile), put(spareDirectory + "/f")}, s.build...) {
 		w.Must(c.do(k))
@@ -173,6 +176,7 @@ type stage struct {
 func (s setting) run(t *testing.T, seed uint64, play func(*stage)) {
 	stack.Run(t, clustertest.Options{Seed: seed, Enclosures: 3}, func(w *stack.World) {
 		st := &stage{a: startFrontend(w), b: startFrontend(w)}
+		s.scene.equip(st.a, st.b)
 		f := st.b
 		if s.builtByA {
 			f = st.a
