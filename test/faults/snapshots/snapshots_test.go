@@ -1,4 +1,4 @@
-// Package snapshots makes snapshots of a busy project while nodes fail, and reads them back after drives have.
+// Package snapshots makes snapshots and clones of busy files while nodes fail, and reads them back after drives have.
 package snapshots
 
 import (
@@ -175,38 +175,39 @@ func (tr *trial) expectUnchanged(t *testing.T, read func(snapshot string) map[st
 	}
 }
 
-func (tr *trial) snapshotAmidFaults(network *rig.Network) {
-	tr.snapshot()
+// amidFaults calls act during each of a series of faults, and between them.
+func amidFaults(r *rig.Rig, network *rig.Network, act func()) {
+	act()
 
-	tr.Phase("a front-end is killed", rig.Dropped)
-	tr.Kill(tr.Frontends[0])
-	tr.snapshot()
-	tr.Restart(tr.Frontends[0])
+	r.Phase("a front-end is killed", rig.Dropped)
+	r.Kill(r.Frontends[0])
+	act()
+	r.Restart(r.Frontends[0])
 
-	tr.Phase("a front-end is frozen")
-	tr.Freeze(tr.Frontends[1])
-	tr.snapshot()
-	tr.Thaw(tr.Frontends[1])
-	tr.snapshot()
+	r.Phase("a front-end is frozen")
+	r.Freeze(r.Frontends[1])
+	act()
+	r.Thaw(r.Frontends[1])
+	act()
 
-	tr.Phase("a front-end is cut off")
+	r.Phase("a front-end is cut off")
 	network.CutEvenIfDown(1, 0, 1, 2, 3)
-	tr.snapshot()
+	act()
 	network.Heal()
-	tr.snapshot()
+	act()
 
-	enclosure := tr.Drive(1, 0).Enclosure
-	tr.Phase("an enclosure is frozen")
-	tr.Freeze(enclosure)
-	tr.snapshot()
-	tr.Thaw(enclosure)
-	tr.snapshot()
+	enclosure := r.Drive(1, 0).Enclosure
+	r.Phase("an enclosure is frozen")
+	r.Freeze(enclosure)
+	act()
+	r.Thaw(enclosure)
+	act()
 
-	tr.Phase("an enclosure is killed")
-	tr.Kill(enclosure)
-	tr.snapshot()
-	tr.Restart(enclosure)
-	tr.snapshot()
+	r.Phase("an enclosure is killed")
+	r.Kill(enclosure)
+	act()
+	r.Restart(enclosure)
+	act()
 }
 
 func TestSnapshotsAreOfOneInstantAndOutliveFaults(t *testing.T) {
@@ -219,7 +220,7 @@ func TestSnapshotsAreOfOneInstantAndOutliveFaults(t *testing.T) {
 	}
 	stopWriting := tr.write()
 	defer stopWriting()
-	tr.snapshotAmidFaults(network)
+	amidFaults(tr.Rig, network, tr.snapshot)
 	stopWriting()
 	tr.AwaitHealth()
 
