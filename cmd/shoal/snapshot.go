@@ -88,7 +88,7 @@ the oldest frees that much. The front-ends measure it in the background.`,
 }
 
 func newSnapshotDiffCommand(t *target) *cobra.Command {
-	var asJSON, toSend, toRemove bool
+	var asJSON, toSend, toRemove, asObjects bool
 	cmd := &cobra.Command{
 		Use:   "diff PROJECT FROM TO",
 		Short: "List the paths that differ between two snapshots",
@@ -100,7 +100,11 @@ and added under the new. The command reads all the metadata of both, but no data
 		Args:    wantArgs(3, 3),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return t.withProject(cmd, observer, args[0], func(ctx context.Context, files *fs.FS, top projectTop) error {
-				found, err := files.DiffSnapshots(ctx, top.ino, args[1], args[2])
+				diff := files.DiffSnapshots
+				if asObjects {
+					diff = files.DiffObjects
+				}
+				found, err := diff(ctx, top.ino, args[1], args[2])
 				switch {
 				case err != nil:
 					return err
@@ -118,6 +122,7 @@ and added under the new. The command reads all the metadata of both, but no data
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().BoolVar(&toSend, "to-send", false, "print only the added and changed paths, each followed by a zero byte, as for tar --null")
 	cmd.Flags().BoolVar(&toRemove, "to-remove", false, "the same for the removed paths")
+	cmd.Flags().BoolVar(&asObjects, "objects", false, "compare what S3 serves, so that a symbolic link changes with the file that it leads to")
 	cmd.MarkFlagsMutuallyExclusive("json", "to-send", "to-remove")
 	return cmd
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 
 	"shoal/internal/fs/schema"
@@ -32,21 +33,34 @@ type Difference struct {
 // DiffSnapshots returns, in the order of their paths, what turns one of a project's snapshots into another.
 // It reads all the metadata of both. It checks no permissions.
 func (f *FS) DiffSnapshots(ctx context.Context, top Ino, fromName, toName string) ([]Difference, error) {
-	from, fromErr := f.readSnapshot(ctx, top, fromName)
-	to, toErr := f.readSnapshot(ctx, top, toName)
-	if from.ID == 0 || to.ID == 0 {
+	return (&differ{f: f, ctx: ctx}).run(top, fromName, toName)
+}
+
+// DiffObjects is DiffSnapshots as S3 sees it, where a symbolic link changes with the file that it leads to.
+func (f *FS) DiffObjects(ctx context.Context, top Ino, fromName, toName string) ([]Difference, error) {
+	topPath, err := f.PathOf(ctx, top)
+	if err != nil {
+		return nil, err
+	}
+	return (&differ{f: f, ctx: ctx, topPath: topPath}).run(top, fromName, toName)
+}
+
+func (d *differ) run(top Ino, fromName, toName string) ([]Difference, error) {
+	var fromErr, toErr error
+	d.from, fromErr = d.f.readSnapshot(d.ctx, top, fromName)
+	d.to, toErr = d.f.readSnapshot(d.ctx, top, toName)
+	if d.from.ID == 0 || d.to.ID == 0 {
 		return nil, cmp.Or(fromErr, toErr, ErrNoSnapshot)
 	}
-	d := &differ{f: f, ctx: ctx, from: from, to: to}
 	if err := d.compare("./", top, top); err != nil {
 		return nil, err
 	}
-	if err := d.walk(from, to, Removed, func(string, Ino, Ino) error { return nil }); err != nil {
+	if err := d.walk(d.from, d.to, Removed, func(string, DirEntry, Ino) error { return nil }); err != nil {
 		return nil, err
 	}
-	err := d.walk(to, from, Added, d.compare)
+	err := d.walk(d.to, d.from, Added, d.compareEntry)
 	slices.SortFunc(d.found, func(a, b Difference) int { return cmp.Compare(a.Path, b.Path) })
-	return d.found, cmp.Or(f.requireUndeleted(ctx, from), err)
+	return d.found, cmp.Or(d.f.requireUndeleted(d.ctx, d.from), err)
 }
 
 // A differ is one call of DiffSnapshots.
@@ -54,6 +68,8 @@ type differ struct {
 	f        *FS
 	ctx      context.Context
 	from, to Snapshot
+	// topPath is set if symbolic links are followed.
+	topPath string
 
 	mu    sync.Mutex
 	found []Difference
@@ -72,7 +88,7 @@ type counterpart struct {
 }
 
 // walk notes each path of one snapshot that the other lacks, and calls inBoth for the rest.
-func (d *differ) walk(one, other Snapshot, lacking ChangeKind, inBoth func(path string, inOne, inOther Ino) error) error {
+func (d *differ) walk(one, other Snapshot, lacking ChangeKind, inBoth func(path string, inOne DirEntry, inOther Ino) error) error {
 	var dirs sync.Map // the counterparts of those that are being walked
 	dirs.Store(one.Project, counterpart{ino: other.Project})
 	match := func(dir Ino, e DirEntry) (counterpart, error) {
@@ -82,7 +98,7 @@ func (d *differ) walk(one, other Snapshot, lacking ChangeKind, inBoth func(path 
 			d.note(lacking, found.path)
 			return found, err
 		}
-		return found, inBoth(found.path, e.Ino, found.ino)
+		return found, inBoth(found.path, e, found.ino)
 	}
 	return d.f.In(d.ctx, Realm{Project: one.Project, Dir: one.Project, Snapshot: one.ID}, func(ctx context.Context) error {
 		w := d.f.newWalker(ctx, Caller{})
@@ -123,6 +139,30 @@ func (d *differ) find(in Snapshot, dir counterpart, e DirEntry) (counterpart, er
 		return nil
 	})
 	return found, err
+}
+
+func (d *differ) compareEntry(path string, inTo DirEntry, inFrom Ino) error {
+	if inTo.Kind != Symlink || inTo.Ino != inFrom || d.topPath == "" {
+		return d.compare(path, inTo.Ino, inFrom)
+	}
+	before, fromErr := d.objectAt(d.from, path)
+	after, toErr := d.objectAt(d.to, path)
+	if err := cmp.Or(fromErr, toErr); err != nil {
+		return err
+	}
+	if before != after {
+		d.note(Changed, path)
+	} else if after != 0 {
+		return d.compare(path, after, before)
+	}
+	return nil
+}
+
+// objectAt returns the file that S3 serves for a path, or 0.
+func (d *differ) objectAt(s Snapshot, path string) (Ino, error) {
+	bucket, key, _ := strings.Cut(d.topPath[1:]+"/"+SnapshotsName+"/"+s.Name+"/"+path, "/")
+	object, err := d.f.Head(d.ctx, Caller{}, bucket, key)
+	return object.Ino, ignoring(err, ErrNotFound, ErrNameTooLong)
 }
 
 func (d *differ) compare(path string, inTo, inFrom Ino) (err error) {

@@ -7,16 +7,19 @@ import (
 	"strings"
 	"testing"
 
+	"shoal/internal/project"
 	"shoal/test/testtier"
 )
 
 // followBackupPage backs the bucket up into a directory as docs/backup.md says, and restores that into another bucket.
 func (r *rig) followBackupPage(directory, restored string) error {
-	follow := exec.CommandContext(r.Context(), "../../test/clients/follow", "../../docs/backup.md", "rclone")
+	must(r.a.fs.AddProject(r.Context(), "/"+bucket, func(*project.Settings) {}))
+	must(r.a.fs.CreateSnapshot(r.Context(), r.lookup(bucket).Ino, restored))
+	follow := exec.CommandContext(r.Context(), "../../test/clients/follow", "../../docs/backup.md", "rclone-remote", "rclone", "rclone-restore")
 	follow.Env = []string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + r.TempDir(), "RCLONE_RETRIES=1",
 		"AWS_ACCESS_KEY_ID=" + r.root.ID, "AWS_SECRET_ACCESS_KEY=" + r.root.Secret, "ENDPOINT=" + r.a.server.URL,
-		"BUCKET=" + bucket, "BACKUP=" + directory, "RESTORED=" + restored,
+		"TOP=/" + bucket, "LAST=", "NEXT=" + restored, "BACKUP=" + directory, "RESTORED=" + restored,
 	}
 	output, err := follow.CombinedOutput()
 	if err != nil {

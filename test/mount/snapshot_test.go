@@ -76,19 +76,17 @@ func TestTheRecipeForBackingUpOnlyWhatHasChanged(t *testing.T) {
 	s, _ := newDistantScene(t)
 	s.snapshotCommand("project", "add", "/p")
 	const script = `
-ln -s "$BINARY" "$BACKUP/shoal"
-PATH=$BACKUP:$PATH
+follow() { ../clients/follow ../../docs/backup.md "$@"; }
 (cd "$PROJECT" && mkdir d kind && touch same gone d/f kind/f ./-odd && echo 1 >written)
-shoal snapshot create /p "$LAST" --cluster "$CLUSTER"
-cp -a "$PROJECT/.snapshot/$LAST/." "$RESTORED"
+NEXT=v1 follow snapshot tar
 (cd "$PROJECT" && rm -r gone kind ./-odd && mv d e && touch -- kind $'--new\nline' && echo 2 >written && ln -s e link)
-shoal snapshot create /p "$NEXT" --cluster "$CLUSTER"
-../clients/follow ../../docs/backup.md changes
+NEXT=v2 follow snapshot tar
+NEXT=v3 follow snapshot tar untar
 diff -r --no-dereference "$PROJECT" "$RESTORED"
-! tar --list --file "$BACKUP/$NEXT.tar" | grep same`
+[[ $(tar --list --file "$BACKUP/v2.tar") != *same* && -z $(tar --list --file "$BACKUP/v3.tar") ]]`
 	recipe := exec.Command("bash", "-euc", script)
-	recipe.Env = append(os.Environ(), "BINARY="+s.binary, "CLUSTER="+s.Path, "TOP=/p", "PROJECT="+s.there+"/p",
-		"LAST=v1", "NEXT=v2", "BACKUP="+t.TempDir(), "RESTORED="+t.TempDir())
+	recipe.Env = append(os.Environ(), "SHOAL="+s.binary, "CLUSTER="+s.Path, "TOP=/p", "PROJECT="+s.there+"/p",
+		"BACKUP="+t.TempDir(), "RESTORED="+t.TempDir())
 	if out, err := recipe.CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, out)
 	}

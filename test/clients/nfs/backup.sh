@@ -31,26 +31,30 @@ fill() {
 rewrite() {
 	cd "$1"
 	echo "rate 2" >config
+	echo "step 1, again" >first # The link stays as it was.
+	echo odder >'a+b & <c> 100%'
 	ln -sfn step-2 latest
 }
 
 by_tar() {
-	export PROJECT=/mnt/0/tree RESTORED=/mnt/1/by-tar BACKUP=$1
-	"$REPO/test/clients/follow" "$REPO/docs/backup.md" tar
+	export PROJECT=/mnt/0/tree RESTORED=/mnt/1/by-tar BACKUP=$1 NEXT=v2
+	"$REPO/test/clients/follow" "$REPO/docs/backup.md" tar untar
 	describe() { (cd "$1" && find . -mindepth 1 -printf '%p %y %m %U:%G %s %n %T@ %l\n' | sort); }
 	diff <(describe "$PROJECT") <(describe "$RESTORED")
 	diff -r --no-dereference "$PROJECT" "$RESTORED"
 }
 
-on_linux 'fill /mnt/0/tree && mkdir /mnt/1/nothing'
-ENDPOINT=$S3_B BUCKET=tree BACKUP=$PWD/disk RESTORED=tree-before timeout 120 "${follow[@]}" rclone
-on_linux "rewrite /mnt/0/tree; by_tar $PWD"
-ENDPOINT=$S3_B BUCKET=tree BACKUP=$PWD/disk RESTORED=tree-after timeout 120 "${follow[@]}" rclone
+export TOP=/tree
+"$SHOAL" project add "$TOP" --cluster "$CLUSTER"
+on_linux 'fill /mnt/0/tree'
+ENDPOINT=$S3_B LAST= NEXT=v1 BACKUP=$PWD/disk timeout 120 "${follow[@]}" snapshot rclone-remote rclone
+on_linux 'rewrite /mnt/0/tree'
+ENDPOINT=$S3_B LAST=v1 NEXT=v2 BACKUP=$PWD/disk timeout 120 "${follow[@]}" snapshot rclone-remote rclone
+on_linux "by_tar $PWD"
 
-# In the new cluster there is nothing to copy out, so the recipe only restores.
 AWS_ACCESS_KEY_ID=$(of_new .access_key) AWS_SECRET_ACCESS_KEY=$(of_new .secret_key) ENDPOINT=$(of_new '.frontends[0].s3')
 export ENDPOINT
-BUCKET=nothing BACKUP=$PWD/disk RESTORED=by-rclone "${follow[@]}" rclone
+BACKUP=$PWD/disk RESTORED=by-rclone "${follow[@]}" rclone-remote rclone-restore
 aws --endpoint-url "$ENDPOINT" s3 sync --quiet s3://by-rclone restored
 
 # A link to a file comes back as a copy of it, and other links are left out.

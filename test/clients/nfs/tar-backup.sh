@@ -1,46 +1,51 @@
-# docs/backup.md copies a tree out through one front-end, and back through another.
-export PROJECT=$A/project RESTORED=$B/restored BACKUP=$PWD
-mkdir -p "$PROJECT"/{step-7,empty}
-cd "$PROJECT"
-head -c 3000000 /dev/urandom >step-7/model.pt
-ln step-7/model.pt best.pt
-ln -s step-7 latest
-truncate -s 5M sparse && echo end >>sparse
-echo private >'a b' && chown 1234:5678 'a b' && chmod 600 'a b'
-chmod 2770 step-7
-touch -d '2001-02-03 04:05:06.789' 'a b' empty
-cd "$BACKUP"
+# docs/backup.md copies a snapshot out through one front-end, and back through another, on Linux's client.
+export TOP=/tar-backup NEXT=v1 PROJECT=/mnt/0/tar-backup RESTORED=/mnt/1/tar-restored BACKUP=$PWD
 
-"$REPO/test/clients/follow" "$REPO/docs/backup.md" tar
+follow() { "$REPO/test/clients/follow" "$REPO/docs/backup.md" "$@"; }
 
-describe() { (cd "$1" && find . -mindepth 1 -printf '%p %y %m %U:%G %s %n %T@ %l\n' | sort); }
-diff <(describe "$PROJECT") <(describe "$RESTORED")
-(($(stat -c %b "$RESTORED/sparse") < 1024))
-diff -r --no-dereference "$PROJECT" "$RESTORED"
+fill() {
+	cd "$PROJECT"
+	mkdir step-7 empty
+	head -c 3000000 /dev/urandom >step-7/model.pt
+	ln step-7/model.pt best.pt
+	ln -s step-7 latest
+	truncate -s 5M sparse && echo end >>sparse
+	echo private >'a b' && chown 1234:5678 'a b' && chmod 600 'a b'
+	chmod 2770 step-7
+	touch -d '2001-02-03 04:05:06.789' 'a b' empty
+}
 
-# A backup that fails leaves the last one as it was.
-cp project.tar last.tar
-if PROJECT=$A/missing "$REPO/test/clients/follow" "$REPO/docs/backup.md" tar; then exit 1; fi
-cmp project.tar last.tar
+back_up() {
+	# A backup fails if the project is not mounted, if it meets another, or if it cannot begin its archive.
+	mkdir unmounted
+	if PROJECT=$PWD/unmounted follow tar; then exit 1; fi
+	if flock order "$REPO/test/clients/follow" "$REPO/docs/backup.md" tar; then exit 1; fi
+	ln -sf missing/archive v1.tar
+	if follow tar untar; then exit 1; fi
+	[[ ! -s order && ! -e $RESTORED ]]
+	rm v1.tar
 
-# So does one of a project that is not mounted, and one that meets another.
-mkdir unmounted
-if PROJECT=$PWD/unmounted "$REPO/test/clients/follow" "$REPO/docs/backup.md" tar; then exit 1; fi
-if RESTORED=$B/second flock project.lock "$REPO/test/clients/follow" "$REPO/docs/backup.md" tar; then exit 1; fi
-cmp project.tar last.tar
+	# Another machine moves a file, from a directory that tar has yet to read into one that it has read.
+	echo "[ ! -e /mnt/1$TOP/step-7/model.pt ] || mv /mnt/1$TOP/step-7/model.pt /mnt/1$TOP/a" >move.sh
+	TAR_OPTIONS="--sort=name --checkpoint=50 --checkpoint-action='exec=sh $PWD/move.sh'" follow tar
+	[[ -e /mnt/1$TOP/a ]]
+	follow untar
+	describe() { (cd "$1" && find . -mindepth 1 -printf '%p %y %m %U:%G %s %n %T@ %l\n' | sort); }
+	diff <(describe "$PROJECT/.snapshot/v1") <(describe "$RESTORED")
+	(($(stat -c %b "$RESTORED/sparse") < 1024))
+	diff -r --no-dereference "$PROJECT/.snapshot/v1" "$RESTORED"
+	cmp "$PROJECT/best.pt" "$RESTORED/step-7/model.pt"
 
-# So does one during which another machine moves a file, from a directory that tar has yet to read into one that it has read.
-mkdir -p "$A"/moving/{a,z}
-head -c 1M /dev/zero >"$A/moving/m"
-touch "$A/moving/z/file"
-echo "[ ! -e $B/moving/z/file ] || mv $B/moving/z/file $B/moving/a" >move.sh
-if PROJECT=$A/moving RESTORED=$B/moved TAR_OPTIONS="--sort=name --checkpoint=50 --checkpoint-action='exec=sh $PWD/move.sh'" \
-	"$REPO/test/clients/follow" "$REPO/docs/backup.md" tar; then exit 1; fi
-[[ -e $B/moving/a/file ]]
-cmp project.tar last.tar
+	# A backup under an earlier one's name leaves that as it was.
+	cp v1.tar last.tar
+	if PROJECT=$PWD/unmounted follow tar; then exit 1; fi
+	cmp v1.tar last.tar
+}
 
-# One that cannot even begin its archive fails too, and does not go on to restore the last.
-rm -f project.tar.new
-ln -s missing/archive project.tar.new
-if RESTORED=$B/again "$REPO/test/clients/follow" "$REPO/docs/backup.md" tar; then exit 1; fi
-[[ ! -e $B/again ]]
+on_linux() { "$REPO/test/clients/with-linux-nfs" "$PORT_A,$PORT_B" / -- bash -euxo pipefail -c "source functions.sh; $1"; }
+
+declare -f follow fill back_up >functions.sh
+"$SHOAL" project add "$TOP" --cluster "$CLUSTER"
+on_linux fill
+follow snapshot
+on_linux back_up

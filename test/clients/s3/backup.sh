@@ -1,7 +1,17 @@
 # docs/backup.md copies a bucket out and back: by way of another store, and of a directory.
 unset AWS_CA_BUNDLE
-export RCLONE_CONFIG=$PWD/rclone.conf RCLONE_RETRIES=1 ENDPOINT=$S3_A BUCKET=precious
+export RCLONE_CONFIG=$PWD/rclone.conf RCLONE_RETRIES=1 ENDPOINT=$S3_A TOP=/precious
 printf '[elsewhere]\ntype = s3\nprovider = Other\nenv_auth = true\nendpoint = %s\n' "$S3_B" >rclone.conf
+
+# back_up copies what has changed since $BACKUP was last brought up to date, and restores it all.
+declare -A last
+runs=0
+back_up() {
+	runs=$((runs + 1))
+	"$SHOAL" project add "$TOP" --cluster "$CLUSTER"
+	LAST=${last[$BACKUP]-} NEXT=v$runs "$REPO/test/clients/follow" "$REPO/docs/backup.md" snapshot rclone-remote rclone rclone-restore &&
+		last[$BACKUP]=v$runs
+}
 
 mkdir -p 'original/step 7'
 head -c 12M /dev/urandom >'original/step 7/model.pt'
@@ -9,8 +19,8 @@ echo '{}' >original/config
 touch original/empty
 rclone copy --s3-upload-cutoff 5M --metadata --metadata-set step=7 --metadata-set content-type=text/x-odd original elsewhere:precious
 
-BACKUP=elsewhere:vault RESTORED=from-vault "$REPO/test/clients/follow" "$REPO/docs/backup.md" rclone
-BACKUP=$PWD/disk RESTORED=from-disk "$REPO/test/clients/follow" "$REPO/docs/backup.md" rclone
+BACKUP=elsewhere:vault RESTORED=from-vault back_up
+BACKUP=$PWD/disk RESTORED=from-disk back_up
 
 rclone check --download original elsewhere:from-vault
 rclone check --download original elsewhere:from-disk
@@ -19,27 +29,39 @@ describe elsewhere:from-vault | grep '"7","text/x-odd"'
 diff <(describe elsewhere:precious) <(describe elsewhere:from-vault)
 
 # rclone takes another path for large keys. Here that is from 5 MiB, in place of 250.
-RCLONE_MULTI_THREAD_CUTOFF=5M BACKUP=$PWD/disk RESTORED=large "$REPO/test/clients/follow" "$REPO/docs/backup.md" rclone
+RCLONE_MULTI_THREAD_CUTOFF=5M BACKUP=$PWD/large RESTORED=large back_up
 describe elsewhere:large | jq -e '.[] | select(.[0] == "step 7/model.pt") | .[2:] == ["7", "text/x-odd"]'
 
-# A key gets other metadata, and keeps its bytes.
+# A key gets other metadata, and keeps its bytes. No other is sent again.
+copies() { stat --format %i 'disk/step 7/model.pt' && rclone lsl --use-server-modtime 'elsewhere:vault/step 7'; }
+before=$(copies)
 rclone copyto --ignore-times --metadata --metadata-set step=8 --metadata-set content-type=text/x-even original/config elsewhere:precious/config
 for backup in elsewhere:vault "$PWD/disk"; do
-	BACKUP=$backup RESTORED=relabelled "$REPO/test/clients/follow" "$REPO/docs/backup.md" rclone
+	BACKUP=$backup RESTORED=relabelled back_up
 	describe elsewhere:relabelled | grep '"8","text/x-even"'
 	rclone delete elsewhere:relabelled
 done
+[[ $(copies) == "$before" ]]
 
 # A key loses its metadata.
 rclone copyto --ignore-times original/config elsewhere:precious/config
-BACKUP=$PWD/disk RESTORED=unlabelled "$REPO/test/clients/follow" "$REPO/docs/backup.md" rclone
+BACKUP=$PWD/disk RESTORED=unlabelled back_up
 [[ $(rclone lsjson --stat --metadata elsewhere:unlabelled/config | jq .Metadata.step) == null ]]
 
 # A backup that fails half-way leaves the last one whole.
-if RCLONE_MAX_TRANSFER=1M RCLONE_LOW_LEVEL_RETRIES=1 BACKUP=$PWD/disk RESTORED=cut-short "$REPO/test/clients/follow" "$REPO/docs/backup.md" rclone; then
+head -c 12M /dev/urandom >next
+rclone copyto next 'elsewhere:precious/step 7/model.pt'
+if RCLONE_MAX_TRANSFER=1M RCLONE_LOW_LEVEL_RETRIES=1 BACKUP=$PWD/disk RESTORED=cut-short back_up; then
 	exit 1
 fi
 diff --recursive original disk
+
+# The next one makes up for that, and copes with a newline in a key.
+mv next 'original/step 7/model.pt'
+aws --endpoint-url "$S3_A" s3api put-object --bucket precious --key $'two\nlines' --body original/config
+BACKUP=$PWD/disk RESTORED=made-up back_up
+cmp {original,disk}/'step 7/model.pt'
+rclone check --download elsewhere:precious elsewhere:made-up
 
 # A key is put again with the same bytes, so that only its time differs from that of its copy.
 headers() { rclone lsjson --stat --metadata "$1" | jq -c '.Metadata | [."cache-control", ."content-language"]'; }
@@ -47,7 +69,7 @@ modified() { rclone lsjson --stat "$1" | jq -r .ModTime; }
 for year in 2001 2002; do
 	touch -d "$year-07-01" original/config
 	rclone copyto --ignore-times --header-upload 'Cache-Control: no-store' --header-upload 'Content-Language: fi' original/config elsewhere:headed/config
-	BUCKET=headed BACKUP=elsewhere:headed-vault RESTORED=headed-back "$REPO/test/clients/follow" "$REPO/docs/backup.md" rclone
+	TOP=/headed BACKUP=elsewhere:headed-vault RESTORED=headed-back back_up
 	[[ $(headers elsewhere:headed-vault/config) == '["no-store","fi"]' ]]
 	[[ $(headers elsewhere:headed-back/config) == '["no-store","fi"]' ]]
 	[[ $(modified elsewhere:headed-vault/config) == "$year"-* ]]
