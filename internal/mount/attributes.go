@@ -40,6 +40,9 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	if err := r.refuseWrongParent(); err != nil {
 		return fs.status(err)
 	}
+	if err := fs.guardEndIfRead(r.ctx, in); err != nil {
+		return fs.status(err)
+	}
 	askedAt := time.Now()
 	attr, parent, err := r.currentAttr()
 	isMisplaced := parent != 0 && !r.checkParent(parent)
@@ -165,6 +168,7 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 			k.noteTaken(attr, time.Now())
 			k.noteReaches(attr.Size)
 		})
+		r.node.endGuard.noteReply(sizeReply{in.Pid, attr.Size})
 	}
 	fs.fillAttr(r.node, attr, &out.Attr)
 	out.SetTimeout(fs.timeoutOf(r.node))
@@ -207,7 +211,10 @@ func (r *request) setAttr(n *node, change nfsclient.SetAttr, ifCtime *nfsclient.
 	if hasGrown && n.hasPages.Load() && !n.mappers.mayBeMapped() {
 		ctx, cancel := context.WithTimeout(r.ctx, time.Second) // A mapper that the mount cannot see is not listed.
 		defer cancel()
-		_ = r.fs.showChanges(ctx, n)
+		hasGrown = r.fs.showChanges(ctx, n) != nil
+	}
+	if hasGrown && n.hasPages.Load() && n.endGuard.isInUse() {
+		return changed.After, errEndIsGuarded
 	}
 	return changed.After, err
 }

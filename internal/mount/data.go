@@ -41,6 +41,7 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 
 // readForProgram serves a READ that goes round the kernel's pages.
 func (fs *fileSystem) readForProgram(ctx context.Context, f *openFile, in *fuse.ReadIn, p []byte) (int, error) {
+	f.node.endGuard.noteRequest(in.Pid)
 	if fs.readsIntoMapping(in.Pid) {
 		return 0, errPinsMapping
 	}
@@ -57,24 +58,19 @@ func (fs *fileSystem) readPages(ctx context.Context, f *openFile, in *fuse.ReadI
 	if err != nil {
 		return 0, err
 	}
-	if count < len(p) {
-		if err := f.checkPadding(in, in.Offset+uint64(count)); err != nil {
-			return 0, err
-		}
+	if err := f.checkPages(in, in.Offset+uint64(count)); err != nil {
+		return 0, err
 	}
 	n.notePagesRead(offset, int64(len(p)), p[:count], askedAt)
 	return count, nil
 }
 
-// checkPadding refuses pages that the kernel must not fill with zeros from end on.
-func (f *openFile) checkPadding(in *fuse.ReadIn, end uint64) error {
-	switch {
-	case f.hasLostDirectFlag(in.Flags):
-		return errLostDirectFlag
-	case end < f.node.inKernel().doubtedSize:
+// checkPages refuses pages that the kernel must not have. It would fill them with zeros from end on.
+func (f *openFile) checkPages(in *fuse.ReadIn, end uint64) error {
+	if end < min(in.Offset+uint64(in.Size), f.node.inKernel().doubtedSize) {
 		return errKernelIsLong
 	}
-	return nil
+	return f.checkGuard(in, end)
 }
 
 func (fs *fileSystem) read(ctx context.Context, f *openFile, in *fuse.ReadIn, p []byte) (int, error) {

@@ -65,6 +65,7 @@ type node struct {
 	ownChanges     ownChanges
 	faults         readaround.File
 	pageTraffic    pageTraffic
+	endGuard       endGuard
 	search         searchRights
 	// raising is held by raiseKernelSize, and correcting by correctKernel.
 	raising, correcting *semaphore.Weighted

@@ -158,10 +158,17 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 		n.mappableFiles.Add(1)
 		fs.recountMapped(n)
 		f.mapper = n.mappers.add(r.caller.Pid, fs.pool.Now())
+		var err error
 		if fs.copiesWriteBacks && !fs.holdAnchor() {
+			err = errDetached
+		}
+		if f.needsDirectFlag {
+			err = cmp.Or(err, fs.beginGuard(r.ctx, f, r.caller.Pid))
+		}
+		if err != nil {
 			fs.endMappable(f)
 			fs.noteClosed(n)
-			return errDetached
+			return err
 		}
 	}
 	if n.twins.IsComplete() {
@@ -345,6 +352,9 @@ func (fs *fileSystem) awaitWriteBacksInTurn(f *openFile) {
 // endMappable is for a last close, which the kernel reports only after the write-backs that it sent under that file.
 func (fs *fileSystem) endMappable(f *openFile) {
 	n := f.node
+	if f.needsDirectFlag {
+		n.endGuard.remove(f)
+	}
 	n.mappers.remove(f.mapper)
 	n.twins.Release()
 	n.mappableFiles.Add(-1)

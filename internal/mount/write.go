@@ -45,6 +45,7 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, origin writebehind
 	if isFromPages(in) {
 		return f.node.storePages(ctx, cred, origin, offset, data)
 	}
+	f.node.endGuard.noteWrite(in.Pid)
 	mustSync := in.Flags&syscall.O_DSYNC != 0 || !fs.writesBehind
 	origin.Waits = mustSync
 	origin.Opened = &f.opened

@@ -42,5 +42,23 @@ To refuse all its calls would be plainer, but `dd seek=N oflag=direct` opens wit
 
 **Test.** `test/mount`: `ADescriptorThatHasLostODirectNeitherReadsPaddingNorAppends`.
 
-**What is left.** If a mapping or another descriptor has read the last page in, this one can read it with no request that shows its flags. The proofs above then apply. b52cb85 was right in that case.
-So this case is the price of our choice of path, and no limit of every mount. It keeps a row in the known issues.
+**What that left.** If a mapping or another descriptor had read the last page in, this one could read it with no request that shows its flags. b52cb85 was right in that case.
+
+| Way to end it | Verdict |
+|---|---|
+| A kernel inode of its own for the descriptor | An `open` can be sent back to its lookup only by ESTALE, which fails through `/proc/self/fd`, and costs other descriptors their name. The descriptor could still be mapped |
+| Refuse the `open` if the file has pages | A mapping can come after the `open` |
+| No page with padding for as long as the descriptor is open | Sound, but a program that also maps the file gets SIGBUS at its end, with no other machine in sight. `fsx -Z` is one |
+| Look up the reader's flags in `/proc` | More tracing, and no answer for `io_uring` or an untraced caller |
+| No page with padding while a read may be reaching beyond the end | Chosen |
+
+**Second fix.** We had believed that a read of a cached page sends nothing. But one that asks for bytes beyond the kernel's size first sends a GETATTR that names its file.
+Any other read ends within a size that was raised after the padding had been dropped. So that GETATTR drops the last page, which is then refused to all other threads until the reader sends another request about the file, or closes it.
+An `lseek` to the end looks the same. With `cache` there is no GETATTR, so the page is refused from the `open` on.
+
+The other two races are refused as well, while such a descriptor is open. A page that a held-up `chmod` could still clear is not served, and an `ftruncate` whose reply would raise the size over padding gets EIO, although it has taken effect.
+A read that overlaps a truncation to a smaller size can still find zeros, as a buffered read can on a local file system.
+
+**Cost.** The last page of a file that is both mapped and open with `O_DIRECT` is dropped more often. Each drop is one more occasion for [GUEST6](guest6-read-into-a-mapping.md).
+
+**Tests.** `ADescriptorThatHasLostODirectMeetsNoPaddingThatAnotherHasCached`, `...MeetsNoPageThatAChmodMayYetClear`, and `AFileThatIsOpenWithODirectCanBeMappedToItsEnd`.

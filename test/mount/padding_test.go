@@ -156,3 +156,50 @@ os.close(file)
 assert read(there)[4096:] == b"-w"
 `)
 }
+
+// elsewhere reads a byte into the kernel's pages, on a thread that then stays, and reports whether it could.
+const withDirectDescriptor = `
+import concurrent.futures
+if tuple(map(int, os.uname().release.split(".")[:2])) < (6, 6): sys.exit()
+write(there, b"-" * 4097)
+file, other = os.open(here, os.O_RDWR | os.O_DIRECT), os.open(here, os.O_RDONLY)
+thread = concurrent.futures.ThreadPoolExecutor(1)
+def elsewhere(offset): return thread.submit(os.sendfile, os.pipe()[1], other, offset, 1).exception() is None
+def can_read(offset): return libc.pread(file, ctypes.create_string_buffer(9), 9, ctypes.c_long(offset)) >= 0
+`
+
+func TestADescriptorThatHasLostODirectMeetsNoPaddingThatAnotherHasCached(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.runPython(withDirectDescriptor + `
+assert elsewhere(4096)
+fcntl.fcntl(file, fcntl.F_SETFL, 0)
+assert not can_read(4096), "a read beyond the end has had the cached page"
+assert not elsewhere(4096), "the page was cached while that read may have been under way"
+os.close(file)
+deadline = time.time() + 60 # The kernel reports a last close later.
+while not elsewhere(4096): assert time.time() < deadline
+`)
+}
+
+func TestADescriptorThatHasLostODirectMeetsNoPageThatAChmodMayYetClear(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.runPython(withDirectDescriptor + `
+fcntl.fcntl(file, fcntl.F_SETFL, 0)
+thread.submit(os.fchmod, other, 0o600).result()
+write(there, b"+" * 8191, "ab")
+os.fstat(file)
+assert not can_read(4096), "the page was cached while the chmod may have been held up"
+assert elsewhere(4096) and can_read(4096)
+`)
+}
+
+func TestAFileThatIsOpenWithODirectCanBeMappedToItsEnd(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.runPython(withDirectDescriptor + `
+pages = mapped(file, 4097)
+assert os.lseek(file, 0, os.SEEK_END) == 4097
+pages[4096] = b"m"
+assert os.pread(file, 4096, 4096) == b"m"
+assert elsewhere(4096)
+`)
+}
