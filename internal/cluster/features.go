@@ -91,6 +91,10 @@ const NarrowKeys Feature = "narrow-keys"
 // knownFeatures says when it is off. See journal/design/held-bytes.md.
 const HeldLimits Feature = "held-limits"
 
+// OrderedPuts has a put commit only once the time in its entry has passed, so that one which it overtakes can be acked.
+// knownFeatures says when it is off. See journal/bugs/rival1-put-overtaken-by-one-put.md.
+const OrderedPuts Feature = "ordered-puts"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -130,6 +134,7 @@ var knownFeatures = []Feature{
 	SlowEnclosures,
 	NarrowKeys,
 	HeldLimits,
+	OrderedPuts,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

@@ -189,7 +189,7 @@ func (f *FS) create(ctx context.Context, c Caller, dir Ino, name string, spec Sp
 			// Every rank of a job implies the same directory, and none overtakes another by it.
 			// But a newer delete of the key does, so its dead end is part of the commit.
 			m.Get(f.deadEndIn(dir, *impliedBy))
-			if err := m.implyAgain(s, *impliedBy); err != nil {
+			if err := f.meetPruned(ctx, m.Tx, dir, s.Entry, *impliedBy); err != nil {
 				return err
 			}
 			m.mergeName(s, schema.Entry{Link: n.Link()})

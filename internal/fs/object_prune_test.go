@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	"shoal/internal/fs"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -122,13 +120,32 @@ func TestAPutIsNotRefusedForALaterDeleteOfAnotherKey(t *testing.T) {
 }
 
 func TestASlowPutIsNotRefusedForALaterDeleteOfAnotherKey(t *testing.T) {
-	openbug.Certain(t, "ORDER2", "request is older")
 	play(t, func(s *scene) {
 		s.do(s.put("d/f", "old"))
 		putter := s.receivedCaller()
 		time.Sleep(patience)
 		s.do(s.delete("d/f"))
 		s.Must(s.put("d/g", "new")(s.a, putter))
+	})
+}
+
+// A lock file's directory is pruned more often than its parent can remember.
+func TestAPutPassesThePruningOfADirectoryThatKeepsComingAndGoing(t *testing.T) {
+	play(t, func(s *scene) {
+		held := s.receivedCaller()
+		time.Sleep(time.Millisecond)
+		s.do(s.put("d/g", "newer"), s.delete("d/g"))
+		var slow fs.Caller
+		for range 20 {
+			slow = s.receivedCaller()
+			time.Sleep(100 * time.Millisecond)
+			s.do(s.put("d/lock", ""), s.delete("d/lock"))
+		}
+		if err := s.put("d/g", "held")(s.a, held); !errors.Is(err, fs.ErrTooOld) {
+			s.Errorf("the put of a key that was deleted later got %v", err)
+		}
+		s.Must(s.put("d/f", "slow")(s.a, slow))
+		s.expect("d/ d/f=slow")
 	})
 }
 
@@ -147,7 +164,7 @@ func TestASlowPutIntoAPrunedDirectoryIsAnsweredWithoutSpinning(t *testing.T) {
 }
 
 // While a put is held, keys come and go at random, and their directories with them.
-func TestAHeldPutIsRefusedOnlyForALaterChangeOfItsKeyOrPath(t *testing.T) {
+func TestAHeldPutIsRefusedOnlyForALaterChangeOfItsOwnKey(t *testing.T) {
 	t.Parallel()
 	keys := []string{"d/f", "d/g", "d/e/f", "d/e/g", "d/e/h/f", "d/i/f"}
 	for seed := range uint64(40) {
@@ -158,8 +175,7 @@ func TestAHeldPutIsRefusedOnlyForALaterChangeOfItsKeyOrPath(t *testing.T) {
 			s.do(s.put(present, "old"))
 			putter := s.receivedCaller()
 			time.Sleep(time.Millisecond)
-			isOld := seed%4 >= 2
-			if isOld {
+			if seed%4 >= 2 {
 				time.Sleep(patience)
 			}
 			var changed []string
@@ -173,10 +189,12 @@ func TestAHeldPutIsRefusedOnlyForALaterChangeOfItsKeyOrPath(t *testing.T) {
 			}
 			before := s.picture()
 			isPut := s.either(s.put(own, "held")(s.a, putter), fs.ErrTooOld)
-			mayBringBack := isOld && !strings.Contains(before, path.Dir(own)+"/")
-			mustBeRefused := slices.Contains(changed, own) || (isOld && before == "")
-			isRightlyRefused := (mustBeRefused || mayBringBack) && s.picture() == before
-			if (isPut && mustBeRefused) || (!isPut && !isRightlyRefused) {
+			isRight := isPut && strings.Contains(s.picture(), own+"=held")
+			if slices.Contains(changed, own) {
+				mayGiveWay := strings.Contains(before, own+"=newer")
+				isRight = s.picture() == before && (!isPut || mayGiveWay)
+			}
+			if !isRight {
 				s.Errorf("seed %d: after %q, the put of %s has turned %q into %q", seed, changed, own, before, s.picture())
 			}
 		})

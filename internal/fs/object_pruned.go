@@ -22,9 +22,11 @@ import (
 // The record is stored as the id of a request is, and swept as one.
 //
 //	key:   | Inodes | parent | 'a' | hash of the name and a slash |
-//	value: an entry with an op for each directory, which has its number and when it was pruned
+//	value: an entry with an op for each directory, which has its number and when it was pruned.
+//	       Its Spilled is when the last was pruned that has had to make room.
 
-// maxPrunedDirs bounds the directories in one record. Beyond it, the name gets a replacing stamp.
+// maxPrunedDirs bounds the directories in one record. Beyond it the oldest is dropped, and
+// requests that are older still are refused. If even that one is new, the name gets a replacing stamp.
 const maxPrunedDirs = 16
 
 // prunedMargin is how much later than its pruning a stamp in a directory may seem to be. It allows
@@ -46,8 +48,11 @@ func (m *mutation) pruneName(s *slot, tombstone schema.Entry) error {
 	record.Written = max(now, record.Written+1)
 	record.Ops = slices.DeleteFunc(record.Ops, func(o schema.Op) bool { return schema.Forgotten(o.At, now) })
 	if len(record.Ops) == maxPrunedDirs {
-		m.setName(s, tombstone)
-		return nil
+		if record.Ops[0].At+2*prunedMargin > now {
+			m.setName(s, tombstone)
+			return nil
+		}
+		record.Spilled, record.Ops = record.Ops[0].At, record.Ops[1:]
 	}
 	if m.Overtakes(m.Request(), s.key) {
 		return ErrTooOld
@@ -70,15 +75,6 @@ func (m *mutation) mayKeepPruned(s *slot) bool {
 	return hasOnlyHeldKeys && timeOf(m.Request().Latest()) <= f.now()+Time(cluster.MaxClockSkew)
 }
 
-// implyAgain is for a put that makes a directory under a name, on its way to the rest of its key.
-// If a later delete has pruned one there, the put may bring that back only while its client cannot have given it up.
-func (m *mutation) implyAgain(s *slot, rest path) error {
-	if s.Prunes && mayHideLaterStamps(m.Request(), s.Written) && m.Overtakes(m.Request(), s.key) {
-		m.CommitWhileYoung()
-	}
-	return m.f.meetPruned(m.ctx, m.Tx, s.dir, s.Entry, rest)
-}
-
 // meetPruned makes tx meet the stamps that a key has in the directories which its path has lately led through.
 // The path goes on from parent, where its next name has the entry e.
 func (f *FS) meetPruned(ctx context.Context, tx *txn.Tx, parent Ino, e schema.Entry, rest path) error {
@@ -98,7 +94,11 @@ func mayHideLaterStamps(r *txn.Request, prunedAt Time) bool {
 // meetStampsInPruned follows the rest of a path through the directories of a record. Nothing
 // changes in those any more, so plain reads will do.
 func (f *FS) meetStampsInPruned(ctx context.Context, record []byte, rest path) (err error) {
-	for _, pruned := range schema.DecodeEntry(record).Ops {
+	e := schema.DecodeEntry(record)
+	if mayHideLaterStamps(txn.RequestOf(ctx), e.Spilled) {
+		return ErrTooOld
+	}
+	for _, pruned := range e.Ops {
 		if err == nil && mayHideLaterStamps(txn.RequestOf(ctx), pruned.At) {
 			err = f.meetStampsIn(ctx, pruned.Ino, rest)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,7 +15,6 @@ import (
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/internal/project"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -157,7 +157,6 @@ func TestAPutThatHasBegunGivesWayToASingleRival(t *testing.T) {
 }
 
 func TestAPutThatHasNotBegunIsNotRefusedForALaterPut(t *testing.T) {
-	openbug.Certain(t, "RIVAL1", "request is older")
 	play(t, func(s *scene) {
 		slow := s.receivedCaller()
 		time.Sleep(5 * time.Millisecond)
@@ -165,4 +164,68 @@ func TestAPutThatHasNotBegunIsNotRefusedForALaterPut(t *testing.T) {
 		s.Must(s.put("k", "slow")(s.a, slow))
 		s.expect("k=new")
 	})
+}
+
+// The put came to a front-end that is younger than its rival's, and has not heard all that the clocks have said.
+func TestAPutGivesWayToAnOlderFrontendOnceItsOwnKnowsTheClocks(t *testing.T) {
+	play(t, func(s *scene) {
+		younger := s.Start()
+		time.Sleep(20 * time.Second)
+		slow := s.receivedCaller()
+		time.Sleep(patience)
+		s.do(s.put("d/k", "new"))
+		s.Must(s.put("d/k", "slow")(younger, slow))
+		s.expect("d/ d/k=new")
+	})
+}
+
+func TestAPutThatHasNotBegunGivesWayToNoPutOfAnotherKey(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("e/")
+		slow := s.receivedCaller()
+		time.Sleep(5 * time.Millisecond)
+		s.do(s.put("e/k", "rival"), s.rename("e", "d"))
+		if err := s.put("d/k", "slow")(s.a, slow); !errors.Is(err, fs.ErrTooOld) {
+			s.Errorf("got %v", err)
+		}
+	})
+}
+
+// The clocks are set at about the time of one put. Another follows its ack, and may look the older.
+func TestAPutThatFollowsAnotherNeverGivesWayToItWhateverTheClocksDo(t *testing.T) {
+	t.Parallel()
+	steps := []time.Duration{-3000, -400, -150, -40, -10, 10, 40, 150, 400}
+	for seed := range uint64(90) {
+		stage(t, func(s *scene) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			step := steps[seed%uint64(len(steps))] * time.Millisecond
+			upTo := func(d time.Duration) time.Duration { return time.Duration(random.Int64N(int64(d))) }
+			setClocks := func() {
+				for e := range 3 {
+					s.Enclosure(e).SkewClock(step)
+				}
+				// Whichever notices first is the one that makes the second put look the older.
+				first := s.a
+				if step > 0 {
+					first = s.b
+				}
+				s.Must(first.Session.CheckClock(s.Context(), time.Now()))
+				if step < 0 && random.IntN(3) == 0 {
+					s.a = s.Start()
+				}
+			}
+			time.Sleep(time.Second + time.Duration(seed%2)*20*time.Second)
+			events := []func(){setClocks, func() { s.Must(insisting(s.put("k", "first"))(s.b, s.caller())) }}
+			for _, i := range random.Perm(len(events)) {
+				time.Sleep(upTo(3 * step.Abs()))
+				events[i]()
+			}
+			time.Sleep(upTo(step.Abs()))
+			second := s.receivedCaller()
+			time.Sleep(upTo(2 * step.Abs()))
+			if s.either(s.put("k", "second")(s.a, second), fs.ErrTooOld) && s.picture() != "k=second" {
+				s.Errorf("seed %d: after a step of %v, an acked put was lost", seed, step)
+			}
+		})
+	}
 }

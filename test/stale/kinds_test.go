@@ -134,12 +134,19 @@ type kind struct {
 	halfways [][]kind
 	// copiesTo is the key that a CopyObject writes.
 	copiesTo string
+	// keys are those that an S3 put, copy or delete changes.
+	keys []string
 	// completes is set for CompleteMultipartUpload.
 	completes bool
 }
 
 func (k kind) named(name string) kind {
 	k.name = name
+	return k
+}
+
+func (k kind) about(keys ...string) kind {
+	k.keys = keys
 	return k
 }
 
@@ -375,20 +382,22 @@ func bodiless(method, url string, headers ...string) kind {
 }
 
 func put(key string, headers ...string) kind {
-	return kind{prepare: func(c *client) request { return c.s3Request("PUT", key, c.bytes(fileUnits), headers...) }}
+	return kind{keys: []string{key}, prepare: func(c *client) request { return c.s3Request("PUT", key, c.bytes(fileUnits), headers...) }}
 }
 
 func copyObject(from, to string, headers ...string) kind {
 	k := bodiless("PUT", to, append(headers, "X-Amz-Copy-Source: /"+from)...)
 	k.copiesTo = to
-	return k
+	return k.about(to)
 }
 
-func deleteObject(key string, headers ...string) kind { return bodiless("DELETE", key, headers...) }
+func deleteObject(key string, headers ...string) kind {
+	return bodiless("DELETE", key, headers...).about(key)
+}
 
 // ifMatch makes a request depend on the ETag that the target has when it is prepared.
 func ifMatch(conditional func(header string) kind) kind {
-	return kind{prepare: func(c *client) request {
+	return kind{keys: []string{target}, prepare: func(c *client) request {
 		head, err := c.via.http(c.user, "HEAD", target, nil)
 		c.missing = cmp.Or(c.missing, err)
 		return conditional("If-Match: " + head.ETag).prepare(c)
@@ -409,7 +418,7 @@ func uploadPart(number int) kind {
 var (
 	createBucket = bodiless("PUT", bucket)
 	deleteBucket = bodiless("DELETE", bucket)
-	putMarker    = bodiless("PUT", directory+"/")
+	putMarker    = bodiless("PUT", directory+"/").about(directory + "/")
 	startUpload  = bodiless("POST", target+"?uploads")
 
 	setLifecycle = kind{prepare: func(c *client) request {
@@ -417,7 +426,7 @@ var (
 			"<Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>"
 		return c.s3Request("PUT", bucket+"?lifecycle", fmt.Appendf(nil, document, c.name))
 	}}
-	deleteObjects = kind{prepare: func(c *client) request {
+	deleteObjects = kind{keys: []string{target, sibling}, prepare: func(c *client) request {
 		return c.s3Request("POST", bucket+"?delete", deletionOf("d/f", "d/sibling"))
 	}}
 	completeUpload = kind{completes: true, prepare: func(c *client) request {
