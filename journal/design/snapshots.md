@@ -109,4 +109,5 @@ That found SNAP1 to SNAP5 in [the bugs](../bugs/README.md). These trials found n
 | A name is current | It was deleted and used again 12 times under two mounts, one with `cache=1h`, and once under Linux's client |
 | Nothing remains | After the kills and the lost drives, deleting everything left no version and 0 B within two minutes |
 
-Not tried: `shoal recover`, clones while a front-end is cut off, and a session's overflow of versions.
+CI has since gained clones under kills, freezes and cuts (`test/faults/snapshots`), and a recovery that has lost the maps of several cuts (`test/projects`). Neither found a fault.
+Not tried: a session's overflow of versions.
