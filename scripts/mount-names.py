@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""Times small calls through a native mount with no options, on a new local cluster. Prints a line of JSON for each row.
+"""Times small calls through a native mount, on a new local cluster. Prints a line of JSON for each row.
 
-    sudo scripts/mount-names.py bin/shoal [--rows small,samples,tree] [--packages SITE_PACKAGES]
+    sudo scripts/mount-names.py bin/shoal [--rows small,samples,tree] [--packages SITE_PACKAGES] [-o trust-clock]
 
 Each figure is a pair: operations a second, and requests to the cluster for each. Every answer is checked.
-With --packages, a further row copies torch and sympy into the mount. It gives the seconds and the requests of "import torch".
+With --packages, a further row copies torch and sympy into the mount. It gives the seconds and the requests of "import torch",
+twice each: from the live files, from a snapshot by its path through the project, and from a mount of that snapshot.
 """
 import argparse
 import json
@@ -93,12 +94,23 @@ def torch(top, cluster, options):
         target = top / "env" / source.relative_to(options.packages)
         target.parent.mkdir(parents=True, exist_ok=True)
         shutil.copy2(source, target)
+
+    def shoal(*words):
+        subprocess.run([options.binary, *words, "--cluster", "/dev/stdin"], input=json.dumps(cluster), text=True, check=True, stdout=subprocess.DEVNULL)
+
+    def imports_from(home):
+        script = f"import sys; sys.path.insert(0, '{home}'); import torch; assert torch.__file__.startswith('{home}')"
+        libraries = dict(os.environ, LD_LIBRARY_PATH=sys.prefix + "/lib")  # A conda build finds them by its own place.
+        costs = [cost_of(cluster, lambda: subprocess.check_call([sys.executable, "-c", script], env=libraries)) for _ in range(2)]
+        return [[round(seconds, 2), round(requests)] for seconds, requests in costs]
+    shoal("project", "add", "/env")
     packages = [Path(options.packages, name) for name in ("torch", "sympy")]
     for_each(copy, [path for package in packages for path in package.rglob("*") if path.is_file() and not {"include", "tests"} & set(path.parts)], 16)
-    script = f"import sys; sys.path.insert(0, '{top}/env'); import torch; assert torch.__file__.startswith('{top}')"
-    libraries = dict(os.environ, LD_LIBRARY_PATH=sys.prefix + "/lib")  # A conda build finds them by its own place.
-    costs = [cost_of(cluster, lambda: subprocess.check_call([sys.executable, "-c", script], env=libraries)) for _ in range(2)]
-    return [[round(seconds, 2), round(requests)] for seconds, requests in costs]
+    figures = {"live": imports_from(top / "env")}
+    shoal("snapshot", "create", "/env", "v1")
+    figures["snapshot"] = imports_from(top / "env/.snapshot/v1")
+    with rig["new_mount"](options.binary, cluster, path="/env/.snapshot/v1") as home:
+        return figures | {"mounted_snapshot": imports_from(home)}
 
 
 def main():
@@ -106,10 +118,11 @@ def main():
     parser.add_argument("binary")
     parser.add_argument("--rows", default="small,samples,tree")
     parser.add_argument("--packages", help="where the Python that runs this script has torch and sympy")
+    parser.add_argument("-o", default="", help="the options of the mount")
     options = parser.parse_args()
     known = {row.__name__: row for row in (small, samples, tree)}
     rows = [known.get(name) or parser.error(f"there is no row {name}") for name in options.rows.split(",") if name]
-    with rig["new_cluster"](options.binary) as cluster, rig["new_mount"](options.binary, cluster) as top:
+    with rig["new_cluster"](options.binary) as cluster, rig["new_mount"](options.binary, cluster, "-o", options.o) as top:
         for row in rows + ([torch] if options.packages else []):
             print(row.__name__, json.dumps(row(Path(top), cluster, options)), flush=True)
 

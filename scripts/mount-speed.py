@@ -50,9 +50,9 @@ def new_cluster(binary):
 
 
 @contextlib.contextmanager
-def new_mount(binary, cluster, *flags):
+def new_mount(binary, cluster, *flags, path="/"):
     top = tempfile.mkdtemp()
-    source = f"nfs://{cluster['frontends'][0]['nfs']}/"
+    source = f"nfs://{cluster['frontends'][0]['nfs']}{path}"
     with process([binary, "mount", "--foreground", source, top, *flags], lambda: os.path.ismount(top)):
         yield top
     os.rmdir(top)
