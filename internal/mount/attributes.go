@@ -56,6 +56,9 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 
 // currentAttr also returns the inode number of a directory's parent, or 0.
 func (r *request) currentAttr() (_ nfsclient.Attr, parent uint64, _ error) {
+	if r.isOfRemovedDirectory() {
+		return r.node.attrOnceRemoved(), 0, nil
+	}
 	if r.node.kind == nfsclient.Directory {
 		return r.viewDirectory()
 	}
@@ -65,12 +68,17 @@ func (r *request) currentAttr() (_ nfsclient.Attr, parent uint64, _ error) {
 	attr, err := r.fs.refreshKernel(r.ctx, r.node, true)
 	if errors.Is(err, nfsclient.ErrStale) {
 		// Another client has removed or replaced the file, perhaps since this very stat
-		// looked up its name. A local file system would show it with no links.
-		attr, _, _ = r.node.latest()
-		attr.Links = 0
-		return attr, 0, nil
+		// looked up its name.
+		return r.node.attrOnceRemoved(), 0, nil
 	}
 	return attr, 0, err
+}
+
+// attrOnceRemoved is what a local file system would show.
+func (n *node) attrOnceRemoved() nfsclient.Attr {
+	attr, _, _ := n.latest()
+	attr.Links = 0
+	return attr
 }
 
 func (r *request) noteCreated(file nfsclient.Object) {

@@ -183,7 +183,11 @@ func (fs *fileSystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fus
 	const blockSize, maxName = 4096, 255
 	r := fs.begin(cancel, in)
 	defer r.end()
-	stat, err := fs.pool.Client(fs.self, r.node.affinity).FSStat(r.ctx, r.node.handle)
+	n := r.node
+	if r.isOfRemovedDirectory() {
+		n = fs.root
+	}
+	stat, err := fs.pool.Client(fs.self, n.affinity).FSStat(r.ctx, n.handle)
 	*out = fuse.StatfsOut{
 		Blocks: stat.TotalBytes / blockSize, Bfree: stat.FreeBytes / blockSize, Bavail: stat.AvailableBytes / blockSize,
 		Files: stat.TotalFiles, Ffree: stat.FreeFiles,

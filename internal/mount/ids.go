@@ -53,6 +53,11 @@ func (r *request) isByLentID() bool {
 	return !slices.Contains(r.node.lastingIDs, r.nodeID)
 }
 
+// isOfRemovedDirectory reports whether the request is about an inode that the kernel holds for dead.
+func (r *request) isOfRemovedDirectory() bool {
+	return r.node.kind == nfsclient.Directory && r.nodeID != r.node.id() && !r.isByLentID()
+}
+
 // noteRemovedAt gives a new id to the directory that the request has removed or replaced at a place.
 // The one that was last seen there may only have been moved away, and must not be split in two.
 func (r *request) noteRemovedAt(at place) {

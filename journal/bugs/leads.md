@@ -107,6 +107,7 @@
 | Before Linux 6.16, a late write-back passes the flush of another file under a lock | No bug. On any kernel, an unlock sends only the pages of its own file, and [the manual](../../docs/locks.md) asks for `msync` on a file beside it |
 | Before Linux 6.6, a native mount forgets a read whose page is being written back, while a WRITE is slow | True by reading: a drop does not wait for that write-back, which would then undo the write. Such reads are now forgotten only after `awaitWriteBacks`. No test shows it, since a newer kernel's drop does wait |
 | Without `cache`, an old size could reach the kernel through `linkat` of a descriptor, and drop dirty mapped pages | No bug. With the reply to the LINK lost, the pages were kept, even with the fix of [HALYARD9](halyard9-resent-link-empties-a-cached-file.md) taken out: the READ that brings a page in also tells the mount the size |
+| On a native mount, `fstat` and `fstatvfs` of a directory that it has removed get ESTALE | True, and so did its `..`. Fixed: `ADirectoryThatThisMountHasRemovedCanBeExaminedAndLeft` |
 
 ## Newer leads, not yet settled
 
@@ -117,7 +118,7 @@ Later testers read these, or saw them once.
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.
 - On a native mount, a killed `rename` or `unlink` may wait out an outage behind `noteClosed`, if its file has a hidden name too, and the outage begins just after its lookup.
 - Seen on Linux 6.1, with every change sent twice: `open(O_CREAT)` without `O_EXCL` gets EEXIST if another machine has made a directory or a symbolic link under a name that it had found absent. Linux's own server may do the same.
-- Seen: on a native mount, `fstat` and `fstatvfs` of a directory that it has removed, and `fchmod` of an unlinked FIFO, get ESTALE.
+- Seen: on a native mount, `fchmod` of an unlinked FIFO gets ESTALE.
 - Seen: the tar recipe and its restore took 104 s on a native mount for 6 MB of data with 195 MB of holes. `tar --compare` probably reads holes 512 bytes at a time.
 - Seen: a restore of hard links reports "5 files (0 B)". A hard link can be made in a project at its quota, to whose usage it adds nothing.
 - Not tried: NLM with lost replies; Linux 6.12 under the fuzzers; a mount by another user than root; Linux's client and NLM locks across an upgrade; an upgrade with three enclosures, full hosts or bad sectors; `readdress` in the latest tests of the tools; expiry of the trash under load; rclone to another remote.

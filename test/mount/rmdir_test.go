@@ -67,3 +67,18 @@ func TestADirectoryWhoseOnlyFileIsUnlinkedCanBeReplacedOverTheQuota(t *testing.T
 	})
 	s.check(unix.Rename(s.here+"/new", s.here+"/old"))
 }
+
+func TestADirectoryThatThisMountHasRemovedCanBeExaminedAndLeft(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.mkdirs(s.here, "/dir", "/sibling")
+	dir := int(s.open(s.here+"/dir", os.O_RDONLY).Fd())
+	s.check(unix.Rmdir(s.here + "/dir"))
+	var removed unix.Stat_t
+	s.check(unix.Fstat(dir, &removed))
+	if removed.Nlink != 0 {
+		t.Errorf("the removed directory has %d links", removed.Nlink)
+	}
+	s.check(unix.Fstatfs(dir, new(unix.Statfs_t)))
+	s.check(unix.Fstatat(dir, "../sibling", new(unix.Stat_t), 0))
+	s.wantError(unix.Mkdirat(dir, "child", 0o755), unix.ENOENT)
+}
