@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -21,15 +20,12 @@ import (
 	"github.com/spf13/pflag"
 
 	"shoal/internal/mount"
+	"shoal/internal/mount/background"
 )
 
 const (
 	// mountHelper is the name under which mount(8) runs us for the type "shoal".
 	mountHelper = "mount.shoal"
-	// A mount that runs in the background has this in its environment. It reports
-	// on descriptor 3 how mounting went.
-	backgroundVariable = "SHOAL_MOUNT_IN_BACKGROUND"
-	mountedReport      = "mounted"
 
 	mountHeapHeadroom = 32 << 20
 )
@@ -151,50 +147,14 @@ func (o *mountFlags) run(ctx context.Context) error {
 	switch {
 	case o.foreground:
 		return o.serve(ctx, func() {})
-	case os.Getenv(backgroundVariable) == "":
-		return startInBackground(ctx)
+	case background.IsChild():
+		return background.Serve(func(mounted func()) error { return o.serve(ctx, mounted) })
 	}
-	report := os.NewFile(3, "report")
-	syscall.CloseOnExec(3)
-	err := o.serve(ctx, func() {
-		os.Chdir("/") // so as to keep no other file system busy
-		io.WriteString(report, mountedReport)
-		report.Close()
-	})
-	if err != nil {
-		io.WriteString(report, err.Error())
-	}
-	return err
-}
-
-// startInBackground runs the same command again, detached, and waits for its report.
-func startInBackground(ctx context.Context) error {
 	program, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	reports, report, err := os.Pipe()
-	if err != nil {
-		return err
-	}
-	daemon := exec.Command(program, commandLine()...)
-	daemon.Args[0] = "shoal"
-	daemon.Env = append(os.Environ(), backgroundVariable+"=1")
-	daemon.ExtraFiles = []*os.File{report}
-	daemon.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := daemon.Start(); err != nil {
-		return err
-	}
-	report.Close()
-	defer context.AfterFunc(ctx, func() { daemon.Process.Signal(syscall.SIGTERM) })()
-	outcome, _ := io.ReadAll(reports)
-	switch string(outcome) {
-	case mountedReport:
-		return nil
-	case "":
-		return fmt.Errorf("the mount's process ended (%v); run it with --foreground to see why", daemon.Wait())
-	}
-	return errors.New(string(outcome))
+	return background.Start(ctx, exec.Command(program, commandLine()...))
 }
 
 // serve mounts, calls mounted, and returns after the unmount.
