@@ -241,7 +241,9 @@ func (f *FS) UsageAt(ctx context.Context, c Caller, ino Ino) (Usage, error) {
 	p, err := f.ledger.Get(ctx, project.ID(attr.Project))
 	if p.Quota > 0 {
 		u.Bytes = p.Quota
-		u.FreeBytes = min(u.FreeBytes, max(0, p.Quota-p.Bytes))
+		unused := max(0, p.Quota-p.Bytes)
+		u.FreeBytes = min(u.FreeBytes, unused)
+		u.UnbackedBytes = unused - u.FreeBytes
 		u.Files = p.Files + u.FreeFiles
 	}
 	return u, translate(err)

@@ -139,7 +139,7 @@ func (f *FS) removeTree(ctx context.Context, c Caller, dir Ino, name string, wit
 		case errors.Is(err, errAlreadyDone):
 			m.detachAgain(s)
 		case err != nil:
-		case s.Ino == 0:
+		case s.Ino == 0, c.onlyRemoves != 0 && s.Ino != c.onlyRemoves:
 			err = ErrNotFound
 		case within != 0 && s.parent.Project != within:
 			err = ErrCrossProject

@@ -114,6 +114,8 @@ type Caller struct {
 	isUnstable bool
 	// neverReplaces makes a rename fail with ErrExists if its new name is taken.
 	neverReplaces bool
+	// onlyRemoves, unless 0, makes a tree's removal fail with ErrNotFound if its name means another inode.
+	onlyRemoves Ino
 	// emptiesBucket is set for the deletes that follow the closing of a bucket.
 	emptiesBucket bool
 	// removal is set for the deletes that take a removed tree apart.
@@ -211,4 +213,6 @@ type DirEntry struct {
 type Usage struct {
 	Bytes, FreeBytes int64
 	Files, FreeFiles int64
+	// UnbackedBytes is what a quota leaves beyond FreeBytes, for which the cluster has no room.
+	UnbackedBytes int64
 }

@@ -22,7 +22,7 @@ func (r *request) fsStat(ino fs.Ino) error {
 		return err
 	}
 	u, err := r.fs.UsageAt(r.ctx, r.caller, ino)
-	r.Reply.Uint64(uint64(u.Bytes), uint64(u.FreeBytes), uint64(u.FreeBytes))
+	r.Reply.Uint64(uint64(u.Bytes), uint64(u.FreeBytes+u.UnbackedBytes), uint64(u.FreeBytes)) // in all, unused, available
 	r.Reply.Uint64(uint64(u.Files), uint64(u.FreeFiles), uint64(u.FreeFiles))
 	r.Reply.Uint32(0) // seconds for which this will not change
 	return err
