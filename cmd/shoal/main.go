@@ -52,6 +52,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newUpCommand(),
 		newMountCommand(),
+		newCSICommand(),
 		newEnclosureCommand(),
 		newServerCommand(),
 		newFormatCommand(),

@@ -28,11 +28,7 @@ func newProjectCommand() *cobra.Command {
 
 func newProjectAddCommand(t *target) *cobra.Command {
 	var quota quotaFlag
-	var heldLimit heldLimitFlag
-	var trash periodFlag
-	var bandwidth quotaFlag
-	var operations countFlag
-	var weight int64
+	var settings settingsFlags
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "add PATH [--quota SIZE] [--held-limit SIZE] [--trash DURATION] [--weight N] [--bandwidth SIZE] [--operations N]",
@@ -52,28 +48,15 @@ only then does the command return. A setting that is not named stays as it is.`,
 			if top == "/" {
 				return errors.New("the root cannot be a project; name a directory below it")
 			}
-			if weight < 1 || weight > project.MaxWeight {
-				return fmt.Errorf("--weight %d is out of range; give 1 to %d", weight, project.MaxWeight)
+			changeOthers, err := settings.change(cmd)
+			if err != nil {
+				return err
 			}
 			change := func(s *project.Settings) {
 				if cmd.Flags().Changed("quota") {
 					s.Quota = int64(quota)
 				}
-				if cmd.Flags().Changed("held-limit") {
-					s.HeldLimit = int64(heldLimit)
-				}
-				if cmd.Flags().Changed("trash") {
-					s.Trash = time.Duration(trash)
-				}
-				if cmd.Flags().Changed("weight") {
-					s.Weight = weight
-				}
-				if cmd.Flags().Changed("bandwidth") {
-					s.BytesPerSecond = int64(bandwidth)
-				}
-				if cmd.Flags().Changed("operations") {
-					s.OperationsPerSecond = int64(operations)
-				}
+				changeOthers(s)
 			}
 			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error {
 				notice := time.AfterFunc(time.Second/2, func() {
@@ -99,17 +82,7 @@ only then does the command return. A setting that is not named stays as it is.`,
 	// it on where teams share the space. A project with a quota and a trash cost checkpoints 1.5% more
 	// operations; the quota alone was not measured. See journal/design/usage.md.
 	f.Var(&quota, "quota", "refuse writers once the project holds this much, or none")
-	f.Var(&heldLimit, "held-limit", "refuse writers once its trash, snapshots and open deleted files hold this much; or none, or quota")
-	// --trash lets a delete be undone: a million empty files came back in 246 s. It is off because deleting
-	// then frees no space until the time is up or the trash is emptied. Turn it on where a mistaken delete
-	// costs more than that space. See journal/design/removal-and-trash.md.
-	f.Var(&trash, "trash", "keep what is deleted or replaced for this long, such as 7d or 12h, or none")
-	f.Int64Var(&weight, "weight", project.DefaultWeight, "the project's share of a busy front-end, against the weights of the other jobs there")
-	// The limits keep a project from loading the cluster, drives and network included. They are off because they hold
-	// it back even while nobody else wants the room. Turn them on for a project that must never disturb a checkpoint.
-	// See journal/design/fair-sharing.md.
-	f.Var(&bandwidth, "bandwidth", "delay clients beyond this many bytes a second, read and written, or none")
-	f.Var(&operations, "operations", "delay clients beyond this many requests a second, or none")
+	settings.register(cmd)
 	f.BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }

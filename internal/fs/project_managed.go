@@ -21,7 +21,7 @@ func (f *FS) ConfigureProject(ctx context.Context, top Ino, change func(*project
 	if err := f.configureProject(ctx, top, change, nil, 0); err != nil {
 		return err
 	}
-	if before.IsOverQuota() {
+	if before.IsFull() {
 		return awaitRefreshes(ctx)
 	}
 	return nil

@@ -1,0 +1,119 @@
+package volume
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"testing/quick"
+
+	"shoal/internal/fs"
+	"shoal/internal/project"
+)
+
+func TestAnyNameGivesIDsThatFitAndParse(t *testing.T) {
+	holds := func(chosen string, top uint64) bool {
+		k := key{storedName(chosen), fs.Ino(top)}
+		id := k.String() + "/" + k.name
+		parsed, name, isValid := parseSnapshotID(id)
+		return len(id) <= 128 && isValid && parsed == k && name == k.name && name[0] != '.'
+	}
+	if err := quick.Check(holds, nil); err != nil {
+		t.Error(err)
+	}
+	for _, chosen := range []string{"..", ".csi", "a/b", "/a", "a@1", "a\n", strings.Repeat("a", maxName), strings.Repeat("a", 128)} {
+		if !holds(chosen, 1<<63) {
+			t.Errorf("%q becomes %q", chosen, storedName(chosen))
+		}
+	}
+	if hashed := storedName("a/b"); storedName(hashed) == hashed {
+		t.Error("two names have become one")
+	}
+}
+
+func TestWhatTheDriverDidNotMakeIsNeverChanged(t *testing.T) {
+	runLab(t, func(l *lab) {
+		ctx := l.Context()
+		// An operator moves a volume aside, and gives its name to a project of their own.
+		moved := must(l.Create(ctx, "theirs", plain))
+		l.put(moved.top.Ino, "kept")
+		l.Must(l.files.RenameIfFree(ctx, l.dir, "theirs", l.dir, "aside"))
+		top := fs.Ino(must(l.files.AddProject(ctx, "/k/theirs", func(s *project.Settings) { s.Quota = quota })).ID)
+		l.put(top, "precious")
+		must(l.files.CreateSnapshot(ctx, top, "v1"))
+		must(l.ensureDirectory(ctx, l.dir, "empty", 0o755))
+
+		for _, name := range []string{"theirs", "empty"} {
+			if _, err := l.Create(ctx, name, plain); !errors.Is(err, ErrConflict) {
+				l.Errorf("a volume named %s: %v", name, err)
+			}
+		}
+		forged := key{"theirs", top}.String()
+		for _, id := range []string{forged + "/v1", "/k/theirs/.snapshot/v1"} {
+			l.DeleteSnapshot(ctx, id)
+		}
+		l.Must(l.files.DeleteSnapshot(ctx, top, "v1"))
+		for _, id := range []string{moved.ID, forged, key{"aside", moved.top.Ino}.String(), "theirs", "../k/theirs", "/k/theirs", "/k", "/", "."} {
+			if _, err := l.Grow(ctx, id, 2*quota); err == nil {
+				l.Errorf("%s has grown", id)
+			}
+			if err := l.Delete(ctx, id); IsStatic(id) != errors.Is(err, ErrStatic) {
+				l.Errorf("delete %s: %v", id, err)
+			}
+			l.Must(l.Sweep(ctx))
+			l.wantContent("/k/theirs", "precious")
+			l.wantContent("/k/aside", "kept")
+		}
+	})
+}
+
+func TestAnOperatorsSnapshotKeepsADeletedVolumeUntilItGoes(t *testing.T) {
+	runLab(t, func(l *lab) {
+		ctx := l.Context()
+		v := must(l.Create(ctx, "v", plain))
+		must(l.files.CreateSnapshot(ctx, v.top.Ino, "nightly"))
+		if _, err := l.CreateSnapshot(ctx, "nightly", v.ID); !errors.Is(err, ErrConflict) {
+			l.Errorf("a snapshot of the same name: %v", err)
+		}
+		l.Must(l.DeleteSnapshot(ctx, v.ID+"/nightly"))
+		l.Must(l.Delete(ctx, v.ID))
+		l.Must(l.Sweep(ctx))
+		l.Must(l.files.DeleteSnapshot(ctx, v.top.Ino, "nightly"))
+		l.wantNothingLeft()
+	})
+}
+
+func TestASnapshotOutlivesItsVolumeAndACopyOutlivesBoth(t *testing.T) {
+	runLab(t, func(l *lab) {
+		ctx, content := l.Context(), strings.Repeat("old", 10_000)
+		v := must(l.Create(ctx, "v", plain))
+		l.put(v.top.Ino, content)
+		snapshot := must(l.CreateSnapshot(ctx, "s", v.ID))
+		l.put(v.top.Ino, "new")
+		l.Must(l.Delete(ctx, v.ID))
+		if volumes, snapshots := must(l.List(ctx)), must(l.Snapshots(ctx)); len(volumes) != 0 || len(snapshots) != 1 {
+			l.Errorf("it lists %v and %v", volumes, snapshots)
+		}
+
+		small := from(Origin{FromSnapshot: snapshot.ID})
+		small.Settings.Quota = 100
+		if _, err := l.Create(ctx, "copy", small); !errors.Is(err, ErrTooSmall) {
+			l.Errorf("a volume of 100 bytes: %v", err)
+		}
+		restored := must(l.Create(ctx, "copy", from(Origin{FromSnapshot: snapshot.ID})))
+		l.Must(l.DeleteSnapshot(ctx, snapshot.ID))
+		l.wantContent(restored.Path, content)
+		l.Must(l.Delete(ctx, restored.ID))
+		l.wantNothingLeft()
+	})
+}
+
+func TestRecordsThatAUserCouldHaveWrittenAreRefused(t *testing.T) {
+	runLab(t, func(l *lab) {
+		ctx := l.Context()
+		state := must(l.files.Find(ctx, fs.Caller{}, "/k/.csi"))
+		must(l.files.SetAttr(ctx, fs.Caller{}, state.Ino, fs.Change{UID: new(uint32(1000))}))
+		if _, err := Open(ctx, l.session, l.files, "/k"); err == nil {
+			l.Error("the store has opened")
+		}
+	})
+}
