@@ -1,5 +1,7 @@
 package cluster
 
+import dto "github.com/prometheus/client_model/go"
+
 const HeaderOffset = headerOffset
 
 var CheckPlacement = checkPlacement
@@ -38,4 +40,11 @@ func ForgetFeatures() Change {
 		d.Features = KnownFeatures()[:retiredFeatures]
 		return nil
 	}}
+}
+
+// TrialsHeld counts those of suspects, by all sessions of the process.
+func TrialsHeld() int {
+	var m dto.Metric
+	_ = trials.Write(&m) // A counter's cannot fail.
+	return int(m.GetCounter().GetValue())
 }

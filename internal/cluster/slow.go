@@ -6,8 +6,8 @@ package cluster
 //  1. Each session watches the latency of its own Ops. It suspects an enclosure that keeps
 //     it waiting while the others do not, and says so in its heartbeats (slow_latency.go).
 //  2. Under full load the whole queue gathers at the slowest enclosure, however little slower that is.
-//     And a session's own link may be at fault. So another session tries the suspect against
-//     its fellows, with urgent Ops that pass the queues (slow_trial.go).
+//     And a session's own link may be at fault. So another session (slow_trier.go) tries the suspect
+//     against its fellows, to tell slow from busy (slow_trial.go).
 //  3. If it fails that trial, the map avoids it. Each session gives up the Ops that it has there.
 //     Groups replace their members on it, new stripes leave it out, and reads decode around it.
 //  4. The trials go on. It is used again once it has passed them all for its hold-down, or has restarted.

@@ -21,7 +21,7 @@ const (
 	lateFactor   = 4
 	// It is suspected once it has been late in suspectTicks of the last windowTicks, and until in under half as many.
 	windowTicks  = 32
-	suspectTicks = 16
+	suspectTicks = 10
 )
 
 // A latencySampler belongs to one enclosure.

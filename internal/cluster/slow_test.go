@@ -146,6 +146,80 @@ func TestNothingIsAvoidedWithoutCause(t *testing.T) {
 	}
 }
 
+// keepStriping has each of so many workers move 256 KiB on a drive of every enclosure at once, again and again.
+func keepStriping(session *Session, verb fabric.Verb, workers int, rest time.Duration) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var all sync.WaitGroup
+	for range workers {
+		strip := make([]byte, 256<<10)
+		all.Go(func() {
+			for pace.Sleep(ctx, rest) == nil {
+				m := session.Map()
+				var ops []Op
+				for e := range EnclosureID(len(m.Enclosures)) {
+					id := m.DrivesOf(e)[0]
+					op := fabric.Op{Verb: verb, Into: strip}
+					if verb == fabric.Write {
+						op = fabric.Op{Verb: verb, Space: fabric.Bulk, Patches: []fabric.Patch{{Data: strip}}}
+					}
+					if !m.Avoids(id) {
+						ops = append(ops, Op{Drive: id, Op: op})
+					}
+				}
+				session.Do(m, ops)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		all.Wait()
+	}
+}
+
+// The whole queue gathers at the enclosure that is a little slower, and urgent Ops wait in it too.
+func TestOverloadHasNothingAvoided(t *testing.T) {
+	for name, verb := range map[string]fabric.Verb{"reads": fabric.Read, "writes": fabric.Write} {
+		t.Run(name, func(t *testing.T) {
+			playBusy(t, func(s *scene) {
+				for i, e := range s.Enclosures() {
+					e.Throttle(int64(100+min(i, 1)*30) << 20)
+				}
+				before := TrialsHeld()
+				defer keepStriping(s.sessions[2], verb, 100, time.Millisecond)()
+				time.Sleep(2 * time.Second)
+				s.Enclosure(0).Stutter(450*time.Millisecond, 3*time.Second)
+				s.expectNothingAvoided()
+				if held := TrialsHeld() - before; held < 5 {
+					s.Errorf("only %d trials were held", held)
+				}
+			})
+		})
+	}
+}
+
+func TestAnEnclosureThatIsSlowOnlyToWriteIsAvoided(t *testing.T) {
+	for name, slowDown := range map[string]func(*sim.Enclosure){
+		"syncs":        func(e *sim.Enclosure) { e.DelaySyncs(200 * time.Millisecond) },
+		"inbound link": func(e *sim.Enclosure) { e.ThrottleInbound(4 << 20) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playBusy(t, func(s *scene) {
+				defer keepStriping(s.sessions[2], fabric.Write, 4, 100*time.Millisecond)()
+				e := s.Enclosure(1)
+				slowDown(e)
+				s.within(5*time.Second, "it is avoided", avoids(1))
+				time.Sleep(10 * time.Second)
+				if !s.latest().Enclosures[1].Returned.IsZero() {
+					s.Error("it has been taken back")
+				}
+				e.DelaySyncs(0)
+				e.Throttle(0)
+				s.within(time.Minute, "it is used again", avoids())
+			})
+		})
+	}
+}
+
 func TestOneSessionsSlowLinkHasNothingAvoided(t *testing.T) {
 	playOn(t, clustertest.Options{Seed: 1, Enclosures: 6, Drives: 2}, 0, func(s *scene) {
 		m := s.inspect().Map

@@ -1,210 +1,267 @@
 package cluster
 
+// A trial gives the suspect and a few of its fellows the same reads and writes. Being late with
+// those is not enough to fail, since under load some enclosure is always suspected, and tried again and again:
+//
+//   - Any machine has hiccups, so the longest round is forgiven.
+//   - Urgent Ops pass Shoal's own queues, but share a processor, a link or a disk with all else. So
+//     an enclosure that is late is asked what it has done meanwhile, and passes if that explains it.
+
 import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/fabric"
 	"shoal/internal/pace"
 )
 
 const (
-	// The first sessions by rank hold the trials. They are two, so that each can try the other's suspect.
-	triers = 2
-
-	// A trial gives the suspect and trialFellows others the same work, trialRounds times. The pause
-	// between those keeps them from all falling between two stops of an enclosure that stutters.
+	// The pause between rounds keeps them from all falling between two stops of an enclosure that stutters.
 	trialFellows = 3
-	trialRounds  = 3
+	trialRounds  = 4
 	trialPause   = 20 * time.Millisecond
 
-	// An enclosure is slow if its rounds take slowTrial in all, and lateFactor times as long as its median
-	// fellow's. To return it must do better than that, so that one on the border stays where it is.
-	slowTrial = 150 * time.Millisecond
-	wellTrial = 75 * time.Millisecond
+	// longestHiccup is how much of one round is forgiven, and how long an enclosure has to explain itself.
+	longestHiccup = 600 * time.Millisecond
 
-	// An avoided enclosure is tried every retrialInterval. Full links raise one suspicion after another, and
-	// trials take bandwidth. So the rest between trials doubles, until none has acquitted for acquittalMemory.
-	retrialInterval = 500 * time.Millisecond
-	minTrialRest    = 100 * time.Millisecond
-	maxTrialRest    = 3 * time.Second
-	acquittalMemory = 10 * time.Second
+	// An enclosure is busy, and not slow, if it does busyShare of what its fellows have shown that they can.
+	busyShare = 0.4
 )
 
-// trialBytes are what each round reads. They grow, so that a very slow link fails before it has been clogged.
-var trialBytes = [trialRounds]int{64 << 10, 960 << 10, reservedSize}
+// trialBytes are what each round reads, and writes. They grow, so that a very slow link fails before it has been clogged.
+var trialBytes = [trialRounds]int{64 << 10, 960 << 10, fabric.MaxFastWrite, fabric.MaxFastWrite}
 
-// keepTryingSuspects has the map avoid the suspects that fail their trials.
-func (s *Session) keepTryingSuspects() {
-	var rest time.Duration
-	var lastAcquittal time.Time
-	for s.suspectHeard.await(s.life) == nil {
-		for e, found := s.suspectToTry(); found; e, found = s.suspectToTry() {
-			if time.Since(lastAcquittal) > acquittalMemory {
-				rest = minTrialRest
-			}
-			trials.Inc()
-			tried := s.Map().Epoch
-			if isSlow, err := s.try(e, slowTrial); err == nil && isSlow {
-				s.changeAvoidance(e, func(m *Map, o observations) (*Map, error) { return planAvoidance(m, o, e, tried), nil })
-			} else {
-				lastAcquittal = time.Now()
-			}
-			_ = pace.Sleep(s.life, rest)
-			rest = min(2*rest, maxTrialRest)
-		}
+// A standard is what an enclosure is held to. It is late if its rounds of one kind take floor in all,
+// and lateFactor times as long as its median fellow's, beyond what is forgiven of the longest.
+type standard struct{ floor, forgiven time.Duration }
+
+var (
+	toStay = standard{floor: 150 * time.Millisecond, forgiven: longestHiccup}
+	// To return it must do better, so that one on the border stays where it is.
+	toReturn = standard{floor: 75 * time.Millisecond}
+)
+
+// trialTurns admit one exercise of an enclosure at a time. A trial that was cut
+// short may have left a round behind, and those must not pile up.
+type trialTurns struct{ reads, writes chan struct{} }
+
+func newTrialTurns() trialTurns { return trialTurns{make(chan struct{}, 1), make(chan struct{}, 1)} }
+
+// An exercise is one enclosure's part in a trial.
+type exercise struct{ reads, writes stopwatch }
+
+// A stopwatch times the rounds of one kind.
+type stopwatch struct {
+	round atomic.Int32 // that is under way, from 1; 0 between rounds
+
+	// waited is the judge's own, by round. It is counted in ticks, so that a pause of this process adds nothing.
+	waited [trialRounds]time.Duration
+}
+
+func (w *stopwatch) tick() {
+	if round := w.round.Load(); round > 0 {
+		w.waited[round-1] += latencyTick
 	}
 }
 
-// suspectToTry returns the enclosure that most other sessions suspect, if it is for this one to try.
-func (s *Session) suspectToTry() (worst EnclosureID, found bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.roster.rank(s.self.ID) >= triers || s.isolated() != nil {
-		return 0, false
+// total leaves out up to forgiven of the longest round.
+func (w *stopwatch) total(forgiven time.Duration) (sum time.Duration) {
+	for _, waited := range w.waited {
+		sum += waited
 	}
-	isAlone := !slices.ContainsFunc(s.roster, func(x entry) bool { return x.ID != s.self.ID && x.beating() })
-	var votes [MaxEnclosures]int
-	for _, x := range s.roster {
-		if x.beating() && x.last.suspected.isHeld && (x.ID != s.self.ID || isAlone) {
-			votes[x.last.suspected.enclosure]++
-		}
-	}
-	m := s.Map()
-	for _, e := range m.inFullUse() {
-		if votes[e] > 0 && (!found || votes[e] > votes[worst]) && m.mayAvoid(e) {
-			worst, found = e, true
-		}
-	}
-	return worst, found
+	return sum - min(forgiven, slices.Max(w.waited[:]))
 }
 
-// keepRetrying ends the avoidance of the enclosures that have been well for their hold-down.
-func (s *Session) keepRetrying() {
-	wellSince := make(map[EnclosureID]time.Time)
-	for s.life.Err() == nil {
-		m := s.Map()
-		avoided := m.Avoided()
-		if len(avoided) == 0 {
-			clear(wellSince)
-			select {
-			case <-s.Superseded(m):
-			case <-s.life.Done():
-			}
-			continue
-		}
-		if pace.Sleep(s.life, s.rng.around(retrialInterval)) != nil || s.rank() > 0 || s.isolated() != nil {
-			clear(wellSince)
-			continue
-		}
-		for _, e := range avoided {
-			if wellSince[e].IsZero() {
-				wellSince[e] = time.Now()
-			}
-			if isSlow, err := s.try(e, wellTrial); err != nil || isSlow {
-				delete(wellSince, e)
-			} else if time.Since(wellSince[e]) >= m.Enclosures[e].HoldDown {
-				delete(wellSince, e)
-				s.changeAvoidance(e, func(m *Map, o observations) (*Map, error) { return planReturn(m, o, e), nil })
-			}
-		}
-	}
-}
-
-func (s *Session) changeAvoidance(e EnclosureID, policy func(*Map, observations) (*Map, error)) {
-	ctx, cancel := context.WithTimeout(s.life, reconcileTimeout)
-	defer cancel()
-	_, err := s.rearrange(ctx, policy, s.slowEnclosures()...)
-	if err != nil && s.life.Err() == nil {
-		s.logger.Warn("cannot record whether an enclosure is slow", "enclosure", e, "err", err)
-	}
-}
-
-// slowEnclosures returns those that the map avoids, or that any session suspects.
-func (s *Session) slowEnclosures() []EnclosureID {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	slow := s.Map().Avoided()
-	for _, x := range s.roster {
-		if x.beating() && x.last.suspected.isHeld {
-			slow = including(slow, x.last.suspected.enclosure)
-		}
-	}
-	return slow
-}
-
-// try reports whether an enclosure takes longer than floor, and far longer than its fellows.
-// It returns as soon as that is certain.
-func (s *Session) try(e EnclosureID, floor time.Duration) (isSlow bool, _ error) {
-	m := s.Map()
-	ctx, cancel := context.WithCancel(s.life)
-	defer cancel()
-	began := time.Now()
-	ended := make(chan error, 1)
-	go func() { ended <- s.exercise(ctx, m, e) }()
-
-	fellows := s.pickFellows(m, e)
-	areMost := func(done map[EnclosureID]bool) bool { return 2*len(done) > len(fellows) }
-	done, err := gather(ctx, fellows, func(fellow EnclosureID) (bool, error) { return true, s.exercise(ctx, m, fellow) }, areMost)
-	if !areMost(done) {
-		return false, errors.Join(errors.New("too few other enclosures answer"), err)
-	}
-	usual := time.Since(began) - (trialRounds-1)*trialPause
-
-	// The rest is waited for in steps, so that a pause of this process does not use it up.
-	for left := max(floor, lateFactor*usual) - usual; left > 0; left -= latencyTick {
-		select {
-		case err := <-ended:
-			return false, err
-		case <-time.After(latencyTick):
-		}
-	}
-	return true, nil
-}
-
-func (s *Session) pickFellows(m *Map, e EnclosureID) []EnclosureID {
-	fellows := slices.DeleteFunc(m.inFullUse(), func(other EnclosureID) bool { return other == e })
-	for len(fellows) > trialFellows {
-		i := int(s.rng.uint64() % uint64(len(fellows)))
-		fellows = slices.Delete(fellows, i, i+1)
-	}
-	return fellows
-}
-
-// exercise runs the rounds of a trial.
-func (s *Session) exercise(ctx context.Context, m *Map, e EnclosureID) error {
-	// A trial that was cut short may have left a round behind, and those must not pile up.
-	turn := s.current.Load().routes[e].trialTurn
+// run does all the rounds.
+func (w *stopwatch) run(ctx context.Context, turn chan struct{}, do func(bytes int) error) error {
+	w.round.Store(1)
 	select {
 	case turn <- struct{}{}:
 		defer func() { <-turn }()
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	for round := range trialRounds {
+	for round, bytes := range trialBytes {
 		if round > 0 && pace.Sleep(ctx, trialPause) != nil {
 			return context.Cause(ctx)
 		}
-		if err := s.exerciseOnce(m, e, trialBytes[round]); err != nil {
+		w.round.Store(int32(round + 1))
+		err := do(bytes)
+		w.round.Store(0)
+		if errors.Is(err, fabric.ErrUnreachable) { // Any other outcome is an answer.
 			return err
 		}
 	}
 	return nil
 }
 
-// exerciseOnce tries the link and the enclosure's process with a read. It writes nothing: a sync waits for
-// the transfer that its disk has under way, and so would take a busy disk for a slow one.
-// Any outcome is an answer, except fabric.ErrUnreachable.
-func (s *Session) exerciseOnce(m *Map, e EnclosureID, length int) error {
-	drives := slices.DeleteFunc(m.DrivesOf(e), func(id DriveID) bool { return m.Drives[id].State != Up })
+// A trial is of one enclosure, under one map.
+type trial struct {
+	*Session
+	m       *Map
+	suspect EnclosureID
+
+	fellows []EnclosureID // the quicker ones, which have done their rounds
+	usual   time.Duration // what those took the median fellow
+	opening atomic.Pointer[fabric.Report]
+}
+
+// try reports whether an enclosure is slow, as soon as that is certain, and what the trial took its fellows.
+func (s *Session) try(e EnclosureID, by standard) (isSlow bool, usual time.Duration, err error) {
+	t := &trial{Session: s, m: s.Map(), suspect: e}
+	isSlow, err = t.hold(by)
+	return isSlow, t.usual, err
+}
+
+func (t *trial) hold(by standard) (isSlow bool, _ error) {
+	ctx, cancel := context.WithCancel(t.life)
+	defer cancel()
+	var x exercise
+	suspectEnded, fellowsEnded := make(chan error, 1), make(chan error, 1)
+	go func() { suspectEnded <- t.exercise(ctx, t.suspect, &x) }()
+	go func() { fellowsEnded <- t.exerciseFellows(ctx) }()
+	go func() {
+		if report, err := t.probe(t.suspect); err == nil {
+			t.opening.Store(&report)
+		}
+	}()
+
+	if _, err := x.watch(fellowsEnded, func() bool { return false }); err != nil {
+		return false, err
+	}
+	limit := max(by.floor, lateFactor*t.usual)
+	readsAreLate := func() bool { return x.reads.total(by.forgiven) >= limit }
+	// Whatever holds up reads holds up writes too.
+	writesAloneAreLate := func() bool { return x.writes.total(by.forgiven) >= max(limit, lateFactor*x.reads.total(0)) }
+	if hasEnded, err := x.watch(suspectEnded, func() bool { return readsAreLate() || writesAloneAreLate() }); hasEnded {
+		return false, err
+	}
+	return !t.isBusy(ctx, !readsAreLate()), nil
+}
+
+// watch times x until ended delivers, or isLate holds.
+func (x *exercise) watch(ended <-chan error, isLate func() bool) (hasEnded bool, _ error) {
+	for !isLate() {
+		select {
+		case err := <-ended:
+			return true, err
+		case <-time.After(latencyTick):
+			x.reads.tick()
+			x.writes.tick()
+		}
+	}
+	return false, nil
+}
+
+func (t *trial) exerciseFellows(ctx context.Context) error {
+	began := time.Now()
+	fellows := slices.DeleteFunc(t.m.inFullUse(), func(e EnclosureID) bool { return e == t.suspect })
+	for len(fellows) > trialFellows {
+		i := int(t.rng.uint64() % uint64(len(fellows)))
+		fellows = slices.Delete(fellows, i, i+1)
+	}
+	areMost := func(done map[EnclosureID]bool) bool { return 2*len(done) > len(fellows) }
+	done, err := gather(ctx, fellows, func(e EnclosureID) (bool, error) { return true, t.exercise(ctx, e, new(exercise)) }, areMost)
+	if !areMost(done) {
+		return errors.Join(errors.New("too few other enclosures answer"), err)
+	}
+	t.usual = max(time.Since(began)-(trialRounds-1)*trialPause, time.Millisecond)
+	t.fellows = slices.DeleteFunc(fellows, func(e EnclosureID) bool { return !done[e] })
+	return nil
+}
+
+// exercise runs an enclosure's rounds.
+func (t *trial) exercise(ctx context.Context, e EnclosureID, x *exercise) error {
+	drives := slices.DeleteFunc(t.m.DrivesOf(e), func(id DriveID) bool { return t.m.Drives[id].State != Up })
 	if len(drives) == 0 {
 		return fabric.ErrUnreachable
 	}
-	err := s.links.port(m, drives[0]).do(fabric.Op{Verb: fabric.Read, Into: make([]byte, length)})
+	into := make([]byte, slices.Max(trialBytes[:]))
+	read := func(bytes int) error {
+		return t.links.port(t.m, drives[0]).do(fabric.Op{Verb: fabric.Read, Into: into[:bytes]})
+	}
+	write := func(bytes int) error { return t.writeNothing(drives, bytes) }
+	turns := t.current.Load().routes[e].trialTurns
+	var both errgroup.Group
+	both.Go(func() error { return x.reads.run(ctx, turns.reads, read) })
+	both.Go(func() error { return x.writes.run(ctx, turns.writes, write) })
+	return both.Wait()
+}
+
+// beyondAnyDrive is an offset at which a write is refused, once it has arrived.
+const beyondAnyDrive = 1 << 62
+
+var trialPayload [fabric.MaxFastWrite]byte
+
+// writeNothing tries the link towards an enclosure, and then its syncs, with a swap that changes nothing.
+// The quickest drive counts, since one slow drive is no reason to do without the rest.
+func (t *trial) writeNothing(drives []DriveID, bytes int) error {
+	err := t.links.port(t.m, drives[0]).write(fabric.Patch{Offset: beyondAnyDrive, Data: trialPayload[:bytes]})
 	if errors.Is(err, fabric.ErrUnreachable) {
 		return err
 	}
-	return nil
+	prefix := fabric.Patch{Offset: bootstrapOffset, Data: t.m.bootstrapRecord().Data[:bootstrapPrefix]}
+	sync := func(id DriveID) (bool, error) {
+		return true, t.links.port(t.m, id).do(fabric.Op{Verb: fabric.CAS, Compare: prefix, Patches: []fabric.Patch{prefix}})
+	}
+	_, err = gather(t.life, drives, sync, func(synced map[DriveID]bool) bool { return len(synced) > 0 })
+	return err
+}
+
+// isBusy reports whether the suspect's other work explains why it is late.
+func (t *trial) isBusy(ctx context.Context, withWrites bool) bool {
+	if t.m.Enclosures[t.suspect].Avoided {
+		return false // It is given next to none.
+	}
+	ctx, cancel := context.WithTimeout(ctx, longestHiccup+t.usual)
+	defer cancel()
+	reports, _ := gather(ctx, append(t.fellows, t.suspect), t.probe, nil)
+	own, hasAnswered := reports[t.suspect]
+	delete(reports, t.suspect)
+	if len(reports) == 0 {
+		return true // The trouble may be this session's.
+	}
+	if !hasAnswered {
+		return false
+	}
+
+	work := func(r fabric.Report) float64 {
+		if withWrites {
+			return float64(r.Throughput.Written)
+		}
+		return float64(r.Throughput.Read + r.Throughput.Written)
+	}
+	// A slow enclosure holds its fellows to its own rate. But they have done the trial's bytes on top of that.
+	var capacity float64
+	for _, bytes := range trialBytes {
+		capacity += float64(bytes) / t.usual.Seconds()
+	}
+	var usualPace time.Duration
+	for _, r := range reports {
+		capacity += work(r) / float64(len(reports))
+		for _, effort := range r.Efforts {
+			usualPace = max(usualPace, effort.Pace)
+		}
+	}
+	return work(own) >= busyShare*capacity || withWrites && hasBusyDisk(t.opening.Load(), own, usualPace)
+}
+
+// hasBusyDisk reports whether a disk spent most of the time between two reports on transfers, at
+// about the usual pace. A sync waits for those. before may be nil.
+func hasBusyDisk(before *fabric.Report, after fabric.Report, usualPace time.Duration) bool {
+	if before == nil || len(before.Efforts) != len(after.Efforts) {
+		return false
+	}
+	for slot, effort := range after.Efforts {
+		busy := effort.Busy - before.Efforts[slot].Busy
+		if 2*busy > after.Clock.Sub(before.Clock) && effort.Pace < lateFactor*usualPace {
+			return true
+		}
+	}
+	return false
 }

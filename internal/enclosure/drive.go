@@ -32,6 +32,8 @@ type drive struct {
 	epoch    atomic.Uint64    // durable; stored under mu
 	owner    atomic.Uint64    // likewise
 
+	throughput fabric.ThroughputMeter
+
 	mu       sync.Mutex
 	failure  error
 	held     []*request
@@ -112,6 +114,7 @@ func (d *drive) submit(r *request) (full *backlog, outcome error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.traffic.count(r)
+	d.throughput.Count(r.Verb, r.Length, r.DataLength())
 	b := d.backlogOf(r)
 	if d.failure != nil || d.stalled(b) {
 		return nil, fabric.ErrDriveLost

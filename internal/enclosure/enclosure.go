@@ -135,6 +135,7 @@ func (e *Enclosure) report() fabric.Report {
 		if d := s.drive.Load(); d != nil {
 			r.Drives[i], r.Efforts[i] = d.report(), d.effort.Read()
 			r.Backings[i] = d.backing.read()
+			r.Throughput = r.Throughput.Plus(d.throughput.Read())
 		} else if copied, found := s.unopenedCopy(); found {
 			r.Drives[i] = copied
 		}

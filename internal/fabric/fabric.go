@@ -227,6 +227,8 @@ type Report struct {
 	// Efforts and Backings are by slot too.
 	Efforts  []Effort
 	Backings []Backing
+	// Throughput is of all the drives. An enclosure of an earlier release reports none.
+	Throughput Throughput
 	// Paths says which servers the link can use, in the order given to Dial.
 	Paths []bool
 }

@@ -18,8 +18,33 @@ account, which was good. A front-end that stutters did the same to every job tha
 A session times one Op at a time for each enclosure and space, and looks at their ages 40 times a second. So an Op costs one more atomic load, and nothing is sent until there is a suspect.
 Timing Ops when they end was the first plan. But those behind a throttled link end seconds later.
 
-Suspicion takes 0.4 s and the trial 0.2 s, so a single hiccup of half a second has nothing avoided. In five runs of real processes, the map avoided the enclosure 0.62 to 0.79 s after the fault.
-A dead or frozen enclosure fails its trial too, and so is out of the way in half the time that it took to be voted silent.
+### Latency alone convicted healthy enclosures
+
+The first trial was three reads, against a limit of four times the fellows' time. At 80 over 24 on 32 cores it had [a healthy enclosure avoided](../runs/main-job-after-the-speed-work.md) in six runs of six.
+So I logged each trial, with every enclosure's work and CPU. In three checkpoints there were 46 trials, and three failed. The third row is from the next run, before its fault.
+
+| Suspect | Its rounds, ms | Its fellows' | Its MB/s | The median enclosure's | Its longest stop, ms |
+|---|---|---|---|---|---|
+| Healthy | 339 | 43 | 154 | 81 | 124 |
+| Healthy, in two trials at once | 1,006 | 123 | 73 | 74 | 515 |
+| Healthy | 573 | 79 | 98 | 108 | 385 |
+| Throttled | 2,288; 983; 974 | 51; 35; 64 | 17; 20; 15 | 26; 19; 34 | 30 |
+
+That showed two mistakes. Urgent Ops do not pass the queue for a processor. And suspicion was meant to outlast a hiccup, but under load some enclosure is suspected all the time, so the trial alone had to.
+
+| Option | Verdict |
+|---|---|
+| More votes | Up to 78 of 80 sessions suspected a healthy enclosure |
+| Several trials in a row | The queue stays at one enclosure for seconds |
+| Stop stragglers from stretching the gate | It only shortens one of the queues |
+| Compare throughputs | A slow enclosure holds the others to its own rate, as the last row shows |
+| **Compare its throughput with its fellows' plus the rate of their trial, and forgive its longest round** | Chosen. By bytes, the healthy suspects above did 0.7 to 1.2 of that, and the throttled one about 0.25. The line is at 0.4 |
+
+An enclosure reports its last second's throughput with each probe. It is asked only once it is late, so a stutterer's burst does not excuse it.
+The trial writes again: a payload that is refused on arrival, and a sync. If only those are late, only writes excuse them, or a disk that is busy at about its fellows' pace.
+
+**The price** is time. Suspicion now takes 0.25 s and not 0.4, but a silent enclosure fails its trial no sooner than it is voted silent.
+Single runs on four cores, before and after: killed 2.62 and 2.60 s; stuttering 2.44 and 2.09; throttled 1.78 and **2.61**; inbound only 2.26 and 2.66.
 
 ## What avoiding means
 
@@ -33,17 +58,17 @@ A dead or frozen enclosure fails its trial too, and so is out of the way in half
 Ops that are queued behind the slow link would hold up their requests for seconds. So each session closes that link when it learns of the map, and the layers above do what they do for a dead enclosure.
 
 **The price.** Its share of the metadata is copied elsewhere, and some is moved back later. A small read of its data costs a whole row.
-Snapshots still wait for it, since a cut raises every drive that is Up. A link that is slow only towards the enclosure passes its trial when idle, so it returns and relapses until the hold-down has grown.
+Snapshots still wait for it, since a cut raises every drive that is Up.
 
 ## What went wrong on the way
 
-- The trial at first made each drive sync. A sync waits for the transfer that its disk has under way, so busy disks failed it: `TestOverloadIsNotLag` in 166 of 384 runs. It now only reads, and that test passed 256 of 256.
-  So metadata again cannot get round a slow disk. On crowded cores healthy enclosures [are still avoided](../runs/main-job-after-the-speed-work.md), which has no test yet.
+- The trial at first made each drive sync. A sync waits for the transfer that its disk has under way, so busy disks failed it: `TestOverloadIsNotLag` in 166 of 384 runs. Reading alone cured that, but passed slow syncs and inbound links.
+  With the excuse for busy disks it still failed 3 of 40: a sync that the last trial had left behind was counted against the next one's reads.
 - Closing the link would have failed the probe in flight on every session at once, which is a unanimous vote for silence. Such a probe is repeated.
 - An enclosure was avoided and voted silent in one epoch. That run took 3.6 s, against 2.7 s, probably because it was dialled anew. A silent one no longer is.
 - The simulation had a link of 256 KiB/s. A trial's read of 1 MiB clogged it, and every change of the map waited for its probe, so no front-end could join. The reads now begin small, and a plan is first tried without the slow enclosure's report.
-- On healthy links that were full, suspicions came and went, and each began the rests between trials anew: 1.3 trials a second, and 16% more bytes read on links of 7.5 MB/s. The rest now keeps doubling, to 3 s.
-  The price is that an enclosure which turns slow just then may be tried that much later. Neither was measured afterwards.
+- On healthy links that were full, suspicions came and went, and each began the rests between trials anew: 1.3 trials a second, and 16% more bytes read on links of 7.5 MB/s. Then the rest kept doubling, to 3 s,
+  which under load delayed the trial of an enclosure that had really turned slow. It is now eight times what a trial takes the fellows.
 - Of three enclosures, one holds three witnesses, and the map cannot change without it. That one cannot be got round, so the simulation's slow seeds have at least four.
 
 ## A starved front-end

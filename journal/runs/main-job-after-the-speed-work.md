@@ -36,4 +36,4 @@ The NFS cycle was run again, with buffers of 64 MiB, on hosts that withheld much
 
 The first row took turns with the last, and the second with the third. Two runs prove little. The guess is that the stretched gate lets six times the work gather at one enclosure,
 whose process then fails its [trial](../design/slow-enclosures.md) for want of CPU. The stretch is also what wins on uneven links, so it stays until that is settled.
-The next thing to try is that stragglers stop stretching the gate once their enclosure is suspected.
+The trial [has since been mended](../design/slow-enclosures.md#latency-alone-convicted-healthy-enclosures).

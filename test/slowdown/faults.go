@@ -28,17 +28,18 @@ func theServer(t *trial) *local.Node    { return t.Servers[victim][0] }
 func theFrontend(t *trial) *local.Node  { return t.Frontends[victim%len(t.Frontends)] }
 
 var faults = map[string]fault{
-	"none":                func(context.Context, *trial) error { return nil },
-	"cuts":                makeCuts,
-	"enclosure-killed":    kill(theEnclosure),
-	"enclosure-frozen":    stutter(theEnclosure, time.Hour, 0),
-	"enclosure-stutters":  stutter(theEnclosure, 450*time.Millisecond, 50*time.Millisecond),
-	"enclosure-starved":   stutter(theEnclosure, 90*time.Millisecond, 10*time.Millisecond),
-	"enclosure-flaps":     stutter(theEnclosure, 1500*time.Millisecond, 500*time.Millisecond),
-	"enclosure-throttled": throttle(2, "100mbit"),
-	"server-frozen":       stutter(theServer, time.Hour, 0),
-	"server-throttled":    throttle(1, "20mbit"),
-	"frontend-stutters":   stutter(theFrontend, 450*time.Millisecond, 50*time.Millisecond),
+	"none":                        func(context.Context, *trial) error { return nil },
+	"cuts":                        makeCuts,
+	"enclosure-killed":            kill(theEnclosure),
+	"enclosure-frozen":            stutter(theEnclosure, time.Hour, 0),
+	"enclosure-stutters":          stutter(theEnclosure, 450*time.Millisecond, 50*time.Millisecond),
+	"enclosure-starved":           stutter(theEnclosure, 90*time.Millisecond, 10*time.Millisecond),
+	"enclosure-flaps":             stutter(theEnclosure, 1500*time.Millisecond, 500*time.Millisecond),
+	"enclosure-throttled":         throttle(2, "100mbit", inbound, outbound),
+	"enclosure-throttled-inbound": throttle(2, "100mbit", inbound),
+	"server-frozen":               stutter(theServer, time.Hour, 0),
+	"server-throttled":            throttle(1, "20mbit", inbound, outbound),
+	"frontend-stutters":           stutter(theFrontend, 450*time.Millisecond, 50*time.Millisecond),
 }
 
 func kill(node func(*trial) *local.Node) fault {
@@ -55,13 +56,19 @@ func stutter(node func(*trial) *local.Node, stopped, running time.Duration) faul
 	}
 }
 
+// The directions of a server's link, as tc matches them.
+const (
+	inbound  = "dport"
+	outbound = "sport"
+)
+
 // throttle has some of the enclosure's servers share a slow link, which loses nothing.
-func throttle(servers int, rate string) fault {
+func throttle(servers int, rate string, directions ...string) fault {
 	return func(ctx context.Context, t *trial) error {
 		_ = trafficControl("qdisc del dev lo root") // There is none, unless an earlier trial has left it.
 		limit := []string{"qdisc add dev lo root handle 1: htb direct_qlen 100000"}
 		var lift []string
-		for i, direction := range []string{"dport", "sport"} {
+		for i, direction := range directions {
 			class := fmt.Sprint("1:", i+1)
 			limit = append(limit,
 				"class add dev lo parent 1: classid "+class+" htb rate 20gbit burst 4mb cburst 4mb quantum 65536",

@@ -46,8 +46,11 @@ func (d *Drive) serve(m *message) {
 		return
 	}
 	delay := m.link.host.latency()
-	if m.err = d.apply(m.op); m.err == nil && m.writes() && k.serving != nil {
-		delay += time.Until(k.ends)
+	if m.err = d.apply(m.op); m.err == nil && m.writes() {
+		delay += m.server.enclosure.slowness.syncDelay
+		if k.serving != nil {
+			delay += time.Until(k.ends)
+		}
 	}
 	d.world.after(delay, reply, m)
 }

@@ -19,15 +19,16 @@ const (
 
 // An Enclosure is a process that owns drives, and the two servers in front of it.
 type Enclosure struct {
-	world     *World
-	index     int
-	driveSize int64
-	servers   [2]*Server
-	drives    []*Drive
-	condition condition
-	skew      time.Duration
-	slowness  slowness
-	processor processor
+	world      *World
+	index      int
+	driveSize  int64
+	servers    [2]*Server
+	drives     []*Drive
+	condition  condition
+	skew       time.Duration
+	slowness   slowness
+	processor  processor
+	throughput fabric.ThroughputMeter
 }
 
 // A Server is one of the two paths to an enclosure.
@@ -177,5 +178,6 @@ func (e *Enclosure) report() fabric.Report {
 		r.Efforts = append(r.Efforts, d.disk.effort.Read())
 		r.Backings = append(r.Backings, d.backing())
 	}
+	r.Throughput = e.throughput.Read()
 	return r
 }

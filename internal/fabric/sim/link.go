@@ -234,6 +234,7 @@ func (m *message) arrive() {
 		m.err = fabric.ErrInvalid
 		m.answer()
 	default:
+		m.server.enclosure.throughput.Count(m.op.Verb, m.op.ReadLength(), patchBytes(m.op))
 		m.server.enclosure.driveFor(m.op).serve(m)
 	}
 }

@@ -10,6 +10,9 @@ type slowness struct {
 	// Its link carries speed bytes a second, unless that is 0, and has a queue until linkFree.
 	speed    int64
 	linkFree time.Time
+	// isInbound says that the limit is only on what it is sent.
+	isInbound bool
+	syncDelay time.Duration
 }
 
 // Stutter has the enclosure stop and run in turn. Stops of no length end that.
@@ -22,7 +25,22 @@ func (e *Enclosure) Stutter(stopped, running time.Duration) {
 }
 
 // Throttle limits the link of both servers to so many bytes a second. 0 lifts the limit.
-func (e *Enclosure) Throttle(speed int64) { e.world.change(func() { e.slowness.speed = speed }) }
+func (e *Enclosure) Throttle(speed int64) { e.throttle(speed, false) }
+
+// ThrottleInbound is Throttle for the bytes that are written.
+func (e *Enclosure) ThrottleInbound(speed int64) { e.throttle(speed, true) }
+
+func (e *Enclosure) throttle(speed int64, isInbound bool) {
+	e.world.change(func() {
+		e.slowness.speed = speed
+		e.slowness.isInbound = isInbound
+	})
+}
+
+// DelaySyncs holds back the ack of each write that does not queue at a disk.
+func (e *Enclosure) DelaySyncs(delay time.Duration) {
+	e.world.change(func() { e.slowness.syncDelay = delay })
+}
 
 // delay returns how much later a message that is sent now arrives.
 func (s *slowness) delay(m *message) time.Duration {
@@ -33,7 +51,11 @@ func (s *slowness) delay(m *message) time.Duration {
 	if s.speed > 0 {
 		delay = max(time.Until(s.linkFree), 0)
 		if m.op != nil {
-			delay += time.Duration(m.op.ReadLength()+patchBytes(m.op)) * time.Second / time.Duration(s.speed)
+			bytes := patchBytes(m.op)
+			if !s.isInbound {
+				bytes += m.op.ReadLength()
+			}
+			delay += time.Duration(bytes) * time.Second / time.Duration(s.speed)
 		}
 		s.linkFree = time.Now().Add(delay)
 	}

@@ -176,7 +176,7 @@ func (l *link) Probe() (fabric.Report, error) {
 	l.comparePaths()
 	buffer := reportBuffers.Get().(*[wire.MaxReportSize]byte)
 	defer reportBuffers.Put(buffer)
-	op := fabric.Op{Verb: wire.Probe, Urgent: true, Into: buffer[:]}
+	op := fabric.Op{Verb: wire.Probe, Urgent: true, Offset: wire.WithThroughput, Into: buffer[:]}
 	var done sync.WaitGroup
 	done.Add(1)
 	defer time.AfterFunc(slowProbe, l.startRace).Stop()

@@ -9,6 +9,7 @@ import (
 
 // The answer to a Probe is the clock, in Unix nanoseconds (8), and then a
 // slotReport for each slot, with its fields in order and nothing between them.
+// If the Probe's Offset is WithThroughput, the fabric.Throughput may follow.
 type slotReport struct {
 	Drive   fabric.DriveReport
 	Effort  fabric.Effort
@@ -18,17 +19,21 @@ type slotReport struct {
 const (
 	clockSize      = 8
 	slotReportSize = 90
+	throughputSize = 16
+
+	// WithThroughput is the Offset of a Probe whose sender can decode that. Earlier releases send 0, and ignore it.
+	WithThroughput = 1
 
 	// MaxDrives is the number of slots that a request can name.
 	MaxDrives = 256
 	// MaxReportSize bounds the answer to a Probe.
-	MaxReportSize = clockSize + MaxDrives*slotReportSize
+	MaxReportSize = clockSize + MaxDrives*slotReportSize + throughputSize
 	// MaxDescriptionSize bounds the answer to a Describe.
 	MaxDescriptionSize = MaxSmall
 )
 
 // AppendReport appends the enclosure's part of r to b.
-func AppendReport(b []byte, r fabric.Report) []byte {
+func AppendReport(b []byte, r fabric.Report, withThroughput bool) []byte {
 	b = le.AppendUint64(b, uint64(r.Clock.UnixNano()))
 	slots := make([]slotReport, len(r.Drives))
 	for i := range slots {
@@ -38,11 +43,21 @@ func AppendReport(b []byte, r fabric.Report) []byte {
 	if err != nil {
 		panic(err) // every field has a fixed size
 	}
+	if withThroughput {
+		b = le.AppendUint64(b, uint64(r.Throughput.Read))
+		b = le.AppendUint64(b, uint64(r.Throughput.Written))
+	}
 	return b
 }
 
 // DecodeReport is the inverse of AppendReport.
 func DecodeReport(b []byte) (fabric.Report, error) {
+	var throughput fabric.Throughput
+	if (len(b)-clockSize)%slotReportSize == throughputSize {
+		end := len(b) - throughputSize
+		throughput = fabric.Throughput{Read: int64(le.Uint64(b[end:])), Written: int64(le.Uint64(b[end+8:]))}
+		b = b[:end]
+	}
 	if len(b) < clockSize || (len(b)-clockSize)%slotReportSize != 0 {
 		return fabric.Report{}, ErrCorrupt
 	}
@@ -50,7 +65,7 @@ func DecodeReport(b []byte) (fabric.Report, error) {
 	if _, err := binary.Decode(b[clockSize:], le, slots); err != nil {
 		return fabric.Report{}, ErrCorrupt
 	}
-	r := fabric.Report{Clock: time.Unix(0, int64(le.Uint64(b)))}
+	r := fabric.Report{Clock: time.Unix(0, int64(le.Uint64(b))), Throughput: throughput}
 	for _, slot := range slots {
 		r.Drives = append(r.Drives, slot.Drive)
 		r.Efforts = append(r.Efforts, slot.Effort)

@@ -64,7 +64,11 @@ func TestReportsSurviveTheWire(t *testing.T) {
 		Efforts:  []fabric.Effort{{Busy: 8, Pace: 9}, {}},
 		Backings: []fabric.Backing{{FileSystem: 10, Free: 11, Taken: [2]int64{12, 13}, Refusing: true}, {}},
 	}
-	if got, err := DecodeReport(AppendReport(nil, want)); err != nil || !reflect.DeepEqual(got, want) {
+	if got, err := DecodeReport(AppendReport(nil, want, false)); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("without the throughput, got %+v, %v", got, err)
+	}
+	want.Throughput = fabric.Throughput{Read: 7, Written: 8}
+	if got, err := DecodeReport(AppendReport(nil, want, true)); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v, and %v", got, err)
 	}
 }
@@ -131,7 +135,7 @@ func FuzzRequest(f *testing.F) {
 
 func FuzzReply(f *testing.F) {
 	f.Add(sampleReply)
-	f.Add(AppendReport(nil, fabric.Report{Drives: make([]fabric.DriveReport, 2), Efforts: make([]fabric.Effort, 2), Backings: make([]fabric.Backing, 2)}))
+	f.Add(AppendReport(nil, fabric.Report{Drives: make([]fabric.DriveReport, 2), Efforts: make([]fabric.Effort, 2), Backings: make([]fabric.Backing, 2)}, true))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		decodeReply(resum(frame, ReplyHeaderSize))
 		DecodeReport(frame)
