@@ -13,6 +13,8 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric/sim"
 	"shoal/internal/fs"
+	"shoal/internal/fs/schema"
+	"shoal/internal/keyspace"
 	"shoal/internal/project"
 	"shoal/test/stack"
 	"shoal/test/testtier"
@@ -84,9 +86,36 @@ func storm(w *stack.World, seed uint64) {
 				}
 			}
 		}))
+		want.TrashBytes += l.namelessCorrection(top)
 		l.expectUsage(top, want)
 	}
 	l.expectClean()
+}
+
+// namelessCorrection is for the files that only the names in a trash hold. A listing shows
+// their bytes with the first such name, but they count where their last name was deleted.
+func (l *lab) namelessCorrection(top string) (bytes int64) {
+	id := l.attr(top).Ino
+	inodes := map[fs.Ino]schema.Inode{}
+	isListed := map[fs.Ino]bool{}
+	prefix := []byte{keyspace.Inodes}
+	l.Must(l.b.DB.Scan(l.Context(), prefix, keyspace.End(prefix), func(key, value []byte) bool {
+		if ino, kind, _ := schema.ParseKey(key); kind == 0 {
+			n := schema.DecodeInode(ino, value)
+			inodes[ino] = n
+			isListed[n.StandsFor] = isListed[n.StandsFor] || n.Project == id
+		}
+		return true
+	}))
+	for ino, n := range inodes {
+		if n.Is(schema.Nameless) && isListed[ino] {
+			bytes -= n.Size
+		}
+		if n.Is(schema.Nameless) && n.Project == id {
+			bytes += n.Size
+		}
+	}
+	return bytes
 }
 
 // strike pauses a host at a random Op, for a moment or until it has been evicted, or kills it.
