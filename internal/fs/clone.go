@@ -82,7 +82,7 @@ func (f *FS) partsUnder(ctx context.Context, base Part) (parts []Part, _ error) 
 
 // pinsOf returns a clone's pins, in the order of their keys.
 func pinsOf(clone Ino, base Part, parts []Part) []schema.Pin {
-	pins := []schema.Pin{{Source: base.Ino, Clone: clone, Cut: base.Cut}}
+	pins := []schema.Pin{{Source: base.Ino, Clone: clone, Cut: base.Cut, From: base.Offset, To: base.Offset + base.Size}}
 	for _, p := range parts {
 		if p.Cut == 0 { // Otherwise the source has pinned it.
 			pins = append(pins, schema.Pin{Source: p.Ino, Clone: clone, Cut: base.Cut})
@@ -191,7 +191,9 @@ func pinnedAt(pins *txn.View, v txn.Version) (cut uint64, _ error) {
 	}
 	prefix := schema.PinsPrefix(ino)
 	err := pins.Scan(prefix, keyspace.End(prefix), func(key, value []byte) bool {
-		if pin := schema.DecodePin(key, value); v.IsSeenBy(pin.Cut) && (cut == 0 || pin.Cut < cut) {
+		pin := schema.DecodePin(key, value)
+		holds := v.IsSeenBy(pin.Cut) && pin.Covers(v.Key)
+		if holds && (cut == 0 || pin.Cut < cut) {
 			cut = pin.Cut
 		}
 		return true

@@ -164,6 +164,7 @@ func (f *FS) showBase(ctx context.Context, c Caller, target *schema.Inode, sourc
 			n.Modified(f.now())
 			contentChanged(n, c)
 			n.Size, n.BaseSize = source.end, source.end
+			n.ClonedSize = source.Size
 			n.CountTruncation() // A write that has taken the range for a hole must look again.
 			after = n.Attr
 			return nil

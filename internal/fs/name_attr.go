@@ -403,7 +403,7 @@ func resize(n *schema.Inode, c Caller, size int64) {
 	// beyond its end, and not yet have raised its size.
 	n.Flags |= schema.Truncating
 	n.CountTruncation()
-	n.BaseSize = min(n.BaseSize, size)
+	n.TruncateBase(size)
 	n.SetSize(size)
 	n.Mtime = n.Ctime
 }

@@ -88,7 +88,7 @@ func (f *FS) checkClone(ctx context.Context, clone Ino, base Part, report func(P
 		stored, pinErr := pins.Get(pin.Record().Key)
 		source, sourceErr := past.Get(pin.Source.Key())
 		err = cmp.Or(err, translate(pinErr), translate(sourceErr))
-		isSound = isSound && source != nil && bytes.Equal(stored, pin.Record().Value)
+		isSound = isSound && source != nil && stored != nil && bytes.HasPrefix(pin.Record().Value, stored) // It need have no range.
 	}
 	if err = ignoring(err, ErrDamaged); err != nil || isSound {
 		return err

@@ -9,4 +9,4 @@ Found by a tester of snapshots, and shown on a real mount. Neither was released,
 
 **A wrong guess.** The second was expected to give `EIO` on a mount that cannot trace its callers. It did not.
 
-**What is left.** UploadPartCopy cannot know whether other parts will follow, so one part still holds its whole source. That needs pins of ranges.
+UploadPartCopy cannot know whether other parts will follow, so one part went on holding its whole source until pins gained ranges.

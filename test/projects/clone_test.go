@@ -444,3 +444,47 @@ func TestAHeldCloneUndoesNoLaterTruncation(t *testing.T) {
 		})
 	}
 }
+
+func TestATruncatedCloneCountsForWhatItHolds(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.write("/f", noise(1, 9000)), l.b.clone("/f", "/p/g", false)))
+		for _, step := range []struct{ size, counted int64 }{{100, 9000}, {1, 9000}, {20_000, 20_000}, {0, 0}} {
+			l.Must(l.b.change("/p/g", fs.Change{Size: &step.size}))
+			time.Sleep(maxAge)
+			l.expectUsage("/p", project.Usage{Bytes: step.counted, Files: 1})
+		}
+	})
+}
+
+func TestTheCloneOfAPartHoldsOnlyItsChunks(t *testing.T) {
+	const chunk = schema.ChunkSize
+	data := noise(1, 5*chunk)
+	for _, c := range []struct{ from, to, chunks int64 }{{chunk, 3 * chunk, 2}, {chunk - 1, 3*chunk + 1, 4}, {0, 1, 1}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			play(t, func(l *lab) {
+				l.Must(errors.Join(l.b.build("/", "p/"), l.b.put("/p/f", data)))
+				source := l.attr("/p/f").Ino
+				up, err := l.b.startUpload("/p/g")
+				l.Must(err)
+				l.Must(l.b.withClone("/p/f", c.from, c.to, func(d *fs.Draft) error {
+					return errorOf(l.b.PutPart(l.Context(), root, up.bucket, up.key, up.id, 1, d, nil))
+				}))
+				l.Must(errors.Join(up.complete(), l.b.remove("/p/f")))
+				time.Sleep(2 * time.Minute)
+				l.expectContents(user{l.Start(), root}, "/p", contents{"g": data[c.from:c.to]})
+				var held int64
+				first, end := source.Span(schema.ChunkRecord)
+				l.Must(l.b.DB.ScanVersions(l.Context(), first, end, func(v txn.Version) bool {
+					if v.Died != 0 {
+						held++
+					}
+					return true
+				}))
+				if held != c.chunks {
+					l.Errorf("%d chunks of the source are held", held)
+				}
+				l.expectClean()
+			})
+		})
+	}
+}

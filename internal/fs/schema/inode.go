@@ -61,6 +61,8 @@ type Inode struct {
 	Upload   Ino
 	Parts    int
 	BaseSize int64
+	// ClonedSize, if not 0, is how much of its source a clone holds that may show less of it.
+	ClonedSize int64
 
 	// DropBox is set in the top directory of a project. See ../trash_removetree.go.
 	DropBox Ino
@@ -137,6 +139,7 @@ const (
 	hasMountLease   // worked out by encode
 	HasFenceList    // a directory that has had one: see ../object_fencelist.go
 	hasFileTerm     // worked out by encode
+	hasClonedSize   // worked out by encode
 
 	// Removed inodes have no name, and clients are told that they no longer exist. But see canReach.
 	Removed    = Restorable | Lingering
@@ -172,6 +175,7 @@ func (n *Inode) Encode() []byte {
 	n.SetFlag(hasKeptNames, n.KeptNames != 0)
 	n.SetFlag(hasMountLease, n.MountLease != 0)
 	n.SetFlag(hasFileTerm, n.IsBusyFile() || n.Contender != 0)
+	n.SetFlag(hasClonedSize, n.ClonedSize != 0)
 	if !n.Is(Lingering) {
 		n.Flags &^= Held | HeldByRemover
 	}
@@ -249,6 +253,9 @@ func (n *Inode) Encode() []byte {
 	}
 	if n.Is(hasFileTerm) {
 		w = w.Word(uint64(n.BusyUntil)).Uint(uint64(n.Contender))
+	}
+	if n.Is(hasClonedSize) {
+		w = w.Int(n.ClonedSize)
 	}
 	return w
 }
@@ -341,6 +348,9 @@ func readInodeRecord(r *codec.Reader, ino Ino) (n Inode) {
 	}
 	if n.Is(hasFileTerm) {
 		n.BusyUntil, n.Contender = Time(r.Word()), MountID(r.Uint())
+	}
+	if n.Is(hasClonedSize) {
+		n.ClonedSize = r.Int()
 	}
 	return n
 }

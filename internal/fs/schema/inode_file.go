@@ -59,7 +59,7 @@ const (
 func (n *Inode) Usage() (u project.Usage) {
 	var bytes int64
 	if n.Kind == Regular {
-		bytes = n.Size
+		bytes = max(n.Size, n.ClonedSize)
 	}
 	if n.Is(HeldByRemover) {
 		u.Bytes = bytes // It can still be written, and must not be a way round the quota.
