@@ -95,6 +95,10 @@ const HeldLimits Feature = "held-limits"
 // knownFeatures says when it is off. See journal/bugs/rival1-put-overtaken-by-one-put.md.
 const OrderedPuts Feature = "ordered-puts"
 
+// MapLeases has a change to a file wait for the native mounts that have mapped it, which may then merge their pages with it.
+// knownFeatures says when it is off. See journal/design/map-leases.md.
+const MapLeases Feature = "map-leases"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -135,6 +139,7 @@ var knownFeatures = []Feature{
 	NarrowKeys,
 	HeldLimits,
 	OrderedPuts,
+	MapLeases,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

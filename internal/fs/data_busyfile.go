@@ -95,6 +95,9 @@ func (w *durableWrite) beginTermIfContended(n *schema.Inode, lostRaces int) bool
 	if lostRaces <= 0 || n.IsBusyFile() || n.Is(schema.Removed) || !f.session.Map().Has(cluster.BusyFiles) {
 		return false
 	}
+	if n.MapLeases.Held > 0 { // TakeMapLease must be able to end a term.
+		return false
+	}
 	// A mount that has a file to itself must be able to tell that from the answers, or it would drop its pages.
 	if w.c.Mount != 0 && (n.Contender == 0 || n.Contender == w.c.Mount) {
 		n.Contender = w.c.Mount

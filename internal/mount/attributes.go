@@ -213,6 +213,11 @@ func (r *request) setAttr(n *node, change nfsclient.SetAttr, ifCtime *nfsclient.
 			changed.After.Size = *change.Size
 		}
 	}
+	mayHaveShrunk := change.Size != nil && (!changed.HasBefore || changed.SizeBefore > *change.Size)
+	if err == nil && mayHaveShrunk {
+		n.leases.NoteChange(changed.After)
+		err = n.leases.Recall(r.ctx)
+	}
 	// The reply to a truncation would show the bytes that other machines have appended as zeros, for a moment.
 	// That is left so if a page may be dirty, since it could not be dropped now.
 	hasGrown := err == nil && change.Size != nil && min(changed.SizeBefore, *change.Size) > n.inKernel().minSize

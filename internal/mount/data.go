@@ -53,6 +53,9 @@ func (fs *fileSystem) readPages(ctx context.Context, f *openFile, in *fuse.ReadI
 	fs.noteHasPages(n)
 	n.mappers.notePagesRead()
 	defer n.pageTraffic.begin(in.Pid, in.Offset, in.Size, true)()
+	if err := n.leases.BeforeRead(ctx); err != nil {
+		return 0, err
+	}
 	askedAt := time.Now()
 	count, err := fs.read(ctx, f, in, p)
 	if err != nil {

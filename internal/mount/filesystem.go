@@ -85,9 +85,9 @@ type fileSystem struct {
 	transfers atomic.Int64
 	// withoutBacklogAt is the nfsclient.Date at which the kernel was last known to hold none back. See drainedAt.
 	withoutBacklogAt atomic.Int64
-	// lateReleases are the last closes that go on after their answers.
-	lateReleases sync.WaitGroup
-	// closingSyncs has an element for each of those that is in awaitWriteBacks.
+	// unfinished counts the last closes that go on after their answers, and the map leases that have yet to be returned.
+	unfinished sync.WaitGroup
+	// closingSyncs has an element for each such close that is in awaitWriteBacks.
 	closingSyncs chan struct{}
 
 	mu    sync.Mutex
@@ -139,6 +139,7 @@ func newFileSystem(ctx context.Context, o Options) (*fileSystem, error) {
 		spareIDs:        map[uint64]*node{},
 		entries:         map[place]*entry{},
 	}
+	fs.withoutBacklogAt.Store(int64(frontends.Now()))
 	fs.locks = locks.New(frontends, self, fs.isBacklogged, o.Logger)
 	fs.root = fs.retain(frontends.Root(), attr, 0)
 	fs.root.currentID.Store(fuse.FUSE_ROOT_ID)
@@ -173,8 +174,11 @@ func (fs *fileSystem) close() {
 	context.AfterFunc(ctx, fs.pool.Close)
 	for _, f := range fs.files.removeAll() {
 		fs.release(ctx, f)
+		if f.isMappable() {
+			f.node.stopFollowingPages()
+		}
 	}
-	fs.lateReleases.Wait()
+	fs.unfinished.Wait()
 	fs.dropIdleAnchor(true)
 	fs.locks.Close(ctx)
 }

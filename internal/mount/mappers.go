@@ -166,6 +166,9 @@ func (fs *fileSystem) originOfPages(n *node) (origin writebehind.Origin) {
 		origin.Writers = []writebehind.Writer{&all}
 	}
 	origin.Sharers = append(fs.sharingOpeners(n), fs.descendantsOfMappers(n)...)
+	if fs.copiesWriteBacks {
+		origin.MayHaveLeftAt = earliestDate(fs.pool.Now(), fs.drainedAt())
+	}
 	return origin
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"shoal/internal/mount/maplease"
 	"shoal/internal/mount/pool"
 	"shoal/internal/mount/readaround"
 	"shoal/internal/mount/twins"
@@ -62,6 +63,7 @@ type node struct {
 	// countsAsMapped is for recountMapped, and is under mu.
 	countsAsMapped bool
 	twins          *twins.File
+	leases         *maplease.File
 	ownChanges     ownChanges
 	faults         readaround.File
 	pageTraffic    pageTraffic
@@ -122,7 +124,8 @@ func (fs *fileSystem) retain(handle nfsclient.Handle, attr nfsclient.Attr, affin
 			n.raising = semaphore.NewWeighted(1)
 			n.correcting = semaphore.NewWeighted(1)
 			n.kernel = kernelView{minSize: attr.Size, maxSize: attr.Size, rights: rightsOf(attr)}
-			n.writes = writebehind.New(writebehind.Options{Pool: fs.pool, Budget: fs.writeBudget, Handle: n.handle, Affinity: affinity, Retired: n.ownChanges.noteWrite})
+			n.writes = writebehind.New(writebehind.Options{Pool: fs.pool, Budget: fs.writeBudget, Handle: n.handle, Affinity: affinity, Retired: n.noteRetired})
+			n.leases = maplease.New(leaseHolder{fs, n}, n.handle)
 			n.twins = fs.twins.NewFile()
 		}
 		fs.nodes[n.ino] = n

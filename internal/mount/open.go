@@ -150,7 +150,7 @@ func (r *request) open(n *node, flags uint32, out *fuse.OpenOut) error {
 	f.lockable = f.asLockable(r.caller.Pid)
 	out.OpenFlags = fs.pageFlags(f, flags, r.caller.Pid)
 	if f.isMappable() {
-		if err := fs.useTwins(r.ctx, n); err != nil {
+		if err := fs.followPages(r.ctx, n, f.cred); err != nil {
 			fs.noteClosed(n)
 			return err
 		}
@@ -310,8 +310,16 @@ func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	return fs.status(fs.files.get(in.Fh).sync(r.ctx))
 }
 
-// sync makes the file's bytes durable, or says why some have been lost since it was opened.
+// sync comes before an ack of the file's bytes.
 func (f *openFile) sync(ctx context.Context) error {
+	if err := f.makeDurable(ctx); err != nil {
+		return err
+	}
+	return f.node.leases.Recall(ctx)
+}
+
+// makeDurable says why some of the file's bytes have been lost since it was opened, if any have.
+func (f *openFile) makeDurable(ctx context.Context) error {
 	if err := f.node.writes.Flush(ctx); err != nil {
 		return err
 	}
@@ -334,7 +342,7 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	// was mapped last, so some may still be on their way, and a lock must outlast them. The answer does not wait for
 	// that: until it comes, this request has one of the maxBackground places that those write-backs need.
 	f.lockable.BeforeRelease = func() { fs.awaitWriteBacksInTurn(f) }
-	fs.lateReleases.Go(func() { fs.release(ctx, f) })
+	fs.unfinished.Go(func() { fs.release(ctx, f) })
 }
 
 // awaitWriteBacksInTurn is for a last close that has been answered, so that nothing else bounds the threads it takes.
@@ -356,7 +364,7 @@ func (fs *fileSystem) endMappable(f *openFile) {
 		n.endGuard.remove(f)
 	}
 	n.mappers.remove(f.mapper)
-	n.twins.Release()
+	n.stopFollowingPages()
 	n.mappableFiles.Add(-1)
 	fs.recountMapped(n)
 	fs.mappableFiles.Add(-1)
@@ -371,7 +379,7 @@ func (fs *fileSystem) release(ctx context.Context, f *openFile) {
 	f.dropWhole()
 	if f.writable {
 		// A mapping may have been written since the last close.
-		if err := f.sync(ctx); err != nil {
+		if err := f.makeDurable(ctx); err != nil {
 			fs.logger.Warn("some writes to a file were lost", "inode", n.ino, "error", err)
 		}
 	}

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"slices"
@@ -58,18 +59,40 @@ func (n *node) notePagesRead(offset, length int64, got []byte, askedAt time.Time
 	n.twins.NoteRead(offset, length, got, int64(kernel.minSize), int64(kernel.maxSize))
 }
 
-// useTwins is for an open that allows a writable mapping. Unless it fails, n.twins.Release must follow.
-func (fs *fileSystem) useTwins(ctx context.Context, n *node) error {
+// followPages is for an open that allows a writable mapping. From then on each of the kernel's
+// pages has a twin and a lease. Unless it fails, stopFollowingPages must follow.
+func (fs *fileSystem) followPages(ctx context.Context, n *node, cred *nfsclient.Cred) error {
+	n.leases.Use(cred)
 	if isComplete := n.twins.Use(); isComplete {
 		return nil
 	}
 	if err := fs.dropPages(ctx, n); err != nil {
-		n.twins.Release()
+		n.stopFollowingPages()
 		return err
 	}
 	n.twins.NoteComplete()
 	return nil
 }
+
+func (n *node) stopFollowingPages() {
+	n.twins.Release()
+	n.leases.Release()
+}
+
+// A leaseHolder is the maplease.Mount of one node.
+type leaseHolder struct {
+	fs *fileSystem
+	n  *node
+}
+
+func (h leaseHolder) Client(cred *nfsclient.Cred) nfsclient.Client {
+	return h.fs.pool.Client(*cmp.Or(cred, &h.fs.self), h.n.affinity)
+}
+func (h leaseHolder) DropReadAhead()         { h.n.dropReadAhead() }
+func (h leaseHolder) DropPages()             { _ = h.fs.dropPages(context.Background(), h.n) }
+func (h leaseHolder) AwaitWriteBacks() error { return h.fs.awaitWriteBacks(context.Background(), h.n) }
+func (h leaseHolder) Flush()                 { _ = h.n.flush(context.Background()) }
+func (h leaseHolder) Go(work func())         { h.fs.unfinished.Go(work) }
 
 // restoreTwin keeps a change by this mount that has an edge at offset from being a conflict for a dirty page there.
 func (fs *fileSystem) restoreTwin(ctx context.Context, n *node, cred *nfsclient.Cred, offset int64) {
@@ -96,7 +119,7 @@ func (n *node) storePages(ctx context.Context, cred *nfsclient.Cred, origin writ
 		}
 	}
 	n.mu.Unlock()
-	return n.writes.WritePages(ctx, cred, origin, offset, data, old)
+	return n.writes.WritePages(ctx, cred, origin, offset, data, old, n.leases.Cover())
 }
 
 // store takes the steps of a program's write. write is the first.

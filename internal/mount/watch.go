@@ -14,11 +14,12 @@ import (
 	"shoal/internal/nfsclient"
 )
 
-// The mount asks after all its open files every second, many in one call. That does two things:
+// The mount asks after all its open files every second, many in one call. That does three things:
 //
 //   - The cluster keeps a file that has lost its last name for as long as some mount asks after it.
 //   - The kernel learns of others' changes. sendfile and copy_file_range trust its pages and its size,
 //     and may not call the mount at all. The position after an append comes from that size too.
+//   - The mount learns that a map lease has been recalled, or may have been taken away.
 const (
 	checkInterval = time.Second
 	// maxChecks bounds the calls of a round that are in flight.
@@ -59,7 +60,11 @@ func (fs *fileSystem) watchOpenFiles(ctx context.Context) {
 			checks.Go(func() error {
 				attrs, err := fs.hold(ctx, batch)
 				for i, attr := range attrs {
-					if n := batch[i]; wantsChanges[n] && n.needsUpdate(attr) {
+					n := batch[i]
+					if attr.RecalledLeases > 0 || n.needsUpdate(attr) {
+						n.leases.NoteRecall()
+					}
+					if wantsChanges[n] && n.needsUpdate(attr) {
 						fs.startUpdate(ctx, n, updates)
 					}
 				}

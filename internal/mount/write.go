@@ -46,6 +46,11 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, origin writebehind
 		return f.node.storePages(ctx, cred, origin, offset, data)
 	}
 	f.node.endGuard.noteWrite(in.Pid)
+	if isThroughPages(in) && int64(len(data)) >= pageSize { // A shorter write leaves no page that need not be read.
+		if err := f.node.leases.BeforeWrite(ctx); err != nil {
+			return err
+		}
+	}
 	mustSync := in.Flags&syscall.O_DSYNC != 0 || !fs.writesBehind
 	origin.Waits = mustSync
 	origin.Opened = &f.opened
@@ -64,12 +69,23 @@ func (fs *fileSystem) write(ctx context.Context, f *openFile, origin writebehind
 		err = fs.store(ctx, f, in, data, func() error { return f.node.writes.WriteIntoHole(ctx, cred, origin, offset, data) })
 	}
 	if err == nil && mustSync {
-		err = f.sync(ctx)
+		err = f.makeDurable(ctx)
+	}
+	// A write through the pages may hold the lock of one, and so keep this mount from returning its own lease.
+	// Its recall is left to the fsync or the close, which are its ack. With O_SYNC the kernel sends an fsync itself.
+	if err == nil && mustSync && !(isThroughPages(in) && f.node.leases.MayHoldLease()) {
+		err = f.node.leases.Recall(ctx)
 	}
 	if err == nil {
 		fs.endWrite(ctx, f.node, in)
 	}
 	return err
+}
+
+// noteRetired is for each block that write-behind has stored, or has given up.
+func (n *node) noteRetired(change nfsclient.Change, failure error) {
+	n.ownChanges.noteWrite(change, failure)
+	n.leases.NoteChange(change.After)
 }
 
 // endWrite comes just before a program's write is answered, and the kernel raises its size to the write's end.

@@ -92,7 +92,7 @@ func (r *request) putAttr(a fs.Attr) {
 	}
 	used := (a.Used() + blockSize - 1) / blockSize * blockSize
 	r.Reply.Uint32(uint32(a.Kind), a.Mode, r.shownLinks(a), a.UID, a.GID)
-	r.Reply.Uint64(uint64(a.Size), uint64(used), a.Device, r.clusterID^uint64(r.export.id), r.realm.FileID(a.Ino))
+	r.Reply.Uint64(uint64(a.Size), uint64(used), r.shownDevice(a), r.clusterID^uint64(r.export.id), r.realm.FileID(a.Ino))
 	r.Reply.Uint64(wireTime(a.Atime), wireTime(a.Mtime), wireTime(a.Ctime))
 }
 

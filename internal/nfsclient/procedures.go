@@ -161,9 +161,14 @@ func (c Client) write(ctx context.Context, e encoder, data *io.SectionReader) (W
 
 // Commit makes a range durable. A count of zero reaches to the end of the file.
 func (c Client) Commit(ctx context.Context, h Handle, offset uint64, count uint32) (Verifier, error) {
+	_, verifier, err := c.CommitWithAttr(ctx, h, offset, count)
+	return verifier, err
+}
+
+// CommitWithAttr is Commit, and also returns the file's attributes from afterwards.
+func (c Client) CommitWithAttr(ctx context.Context, h Handle, offset uint64, count uint32) (Attr, Verifier, error) {
 	d := c.run(ctx, c.on(procCommit, h).u64(offset).u32(count))
-	d.change()
-	return Verifier(d.Uint64()), d.end()
+	return d.change().After, Verifier(d.Uint64()), d.end()
 }
 
 // Create makes a file, or opens the one that is there (UNCHECKED).

@@ -107,6 +107,8 @@ type Attr struct {
 	Major, Minor          uint32
 	FSID, FileID          uint64
 	Atime, Mtime, Ctime   Time
+	// MapLeases counts those of a regular file, if the Cred has a Mount. RecalledLeases are among them.
+	MapLeases, RecalledLeases uint32
 }
 
 // SetAttr is sattr3. Nil fields stay as they are.

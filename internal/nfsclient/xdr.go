@@ -81,11 +81,16 @@ func (d *decoder) opaque() []byte { return d.Opaque(math.MaxInt32) }
 func (d *decoder) string() string { return string(d.opaque()) }
 
 func (d *decoder) attr() Attr {
-	return Attr{
+	a := Attr{
 		Type: FileType(d.Uint32()), Mode: d.Uint32(), Links: d.Uint32(), UID: d.Uint32(), GID: d.Uint32(),
 		Size: d.Uint64(), Used: d.Uint64(), Major: d.Uint32(), Minor: d.Uint32(), FSID: d.Uint64(), FileID: d.Uint64(),
 		Atime: d.time(), Mtime: d.time(), Ctime: d.time(),
 	}
+	if a.Type == Regular {
+		a.MapLeases, a.RecalledLeases = a.Major, a.Minor
+		a.Major, a.Minor = 0, 0
+	}
+	return a
 }
 
 func (d *decoder) optionalAttr() Attr {

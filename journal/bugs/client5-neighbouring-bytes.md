@@ -1,6 +1,6 @@
 # CLIENT5: Linux clients that wrote neighbouring bytes put zeros over each other's
 
-**Cured from Linux 6.12 by a mount option. No server can prevent it on older kernels, or under `mmap`.**
+**Cured from Linux 6.12 by a mount option. No server can prevent it on older kernels, or under `mmap`. Fixed on native mounts.**
 
 **How it showed.** Two mounts opened a new file. One wrote bytes 0 to 999 and closed, and the other then wrote the next thousand. The first thousand became zeros. Found by the review of 7fcd523.
 
@@ -43,14 +43,18 @@ The same holds with old bytes in place of zeros, if B had read the page. It hold
 
 **What that fix cannot see, and the proof.** A mapped page shows `ab`, and another machine makes it `xb`. In one run the program stores `c` into the second byte, and the file must become `xc`. In the other it stores `ac` over both, and the file must become `ac`.
 The kernel sends the page `ac` in both, and nothing else. The mount gives `xc`. Before the fix it gave `ac`, so the second run was right then, and is not now. To refuse both would refuse all neighbours.
-If an earlier write-back has shown that the mapping stores into that byte, the mount does refuse. `AStoreOfWhatAPageAlreadyShowsGoesOverAnotherMachinesByte` is expected to fail.
+If an earlier write-back has shown that the mapping stores into that byte, the mount does refuse.
 
-| Ways to end it | Why not |
+| Ways to end it | Why not, as we first judged them |
 |---|---|
 | [Refuse every page that has changed elsewhere](client5-no-merge.patch) | Four ranks on two mounts filled their own rows of one `np.memmap`. All 20 rounds got EIO, against none with the merge. Ranks that never call `msync` would lose their rows unawares |
 | Refuse only a dirty page that shows no change | [Tried](../design/conditional-write-back.md#what-went-wrong-on-the-way): a drop between a fault and its store sends just that. It also leaves the pair of runs above as it is |
 | Send the page whole, as b52cb85 did | It loses the neighbour's acked bytes in the first run, which is the usual one |
 | Have the other machine's ack wait until this mount has dropped the page | Every overwrite would wait for a second, or the cluster would have to call its clients back |
 
-**Why this keeps its row.** The two runs do look the same. But that shows only that a mount which merges cannot get both right, and not that it must lose a store in silence.
-The first way above gives an error in both, and b52cb85 kept this store. So it is a price that we chose, and no limit of every server.
+**Why that was no limit.** The two runs do look the same. But that shows only that a mount which merges cannot get both right, and not that it must lose a store in silence.
+The first way above gives an error in both, and b52cb85 kept this store. So it was a price that we had chosen.
+
+**Second fix.** The last way above, but only for files that another mount may have mapped for writing: [map leases](../design/map-leases.md).
+Once `x` has been acked, no page that can be merged still shows `ab`, so the second run cannot happen. A mount that has lost its lease gets EIO in both.
+`test/mount`: `AStoreOfWhatAPageAlreadyShowsGoesOverAnotherMachinesByte`, `AStoreOfTheOldValueFollowsEveryKindOfAckedChange` and `AMountThatHasLostItsMapLeaseMergesNothing`.

@@ -49,7 +49,7 @@ The second fix dated pages only when every opener had left. So the page of a kil
 The price is [APP3](app3-mapped-pages-of-a-killed-program.md)'s EIO, and the reads of `/proc`, which were not measured. An error is better than a silent loss.
 `test/mount`: `AKilledChildsPageDoesNotGoOverBytesThatWereWrittenAgain` and `AKilledChildsPageDoesNotGoIntoTheHoleThatARerunLeaves`. This fix was not tried on a real Linux 6.1.
 
-**Still open.** Before Linux 6.16, the child that was never seen and the write just after the kill, if the rerun writes the old bytes. `AnUnseenChildsPageDoesNotGoOverBytesThatWereWrittenAgainOnOldLinux` is expected to fail.
+**What that left.** Before Linux 6.16, the child that was never seen and the write just after the kill, if the rerun writes the old bytes.
 A condition on versions in place of bytes would end it, but would refuse what should be merged: see the design.
 
 **A fourth fix, which was not kept.** [The patch](gaff2-unseen-child.patch) takes every page on those kernels to be of a child that has just been killed, but dates it no earlier than the outage. That spares the lone program above, and the marked test passes.
@@ -62,8 +62,20 @@ Four living ranks on two mounts then filled one `np.memmap`, while front-ends we
 
 A front-end that wakes refuses whatever is dated before its stop, and the other ranks have changed the file. Ranks that never call `msync` would lose those pages with no error, which is worse than the bug.
 
-**Why no other is left.** Each would drop a living program's page too:
+**Fifth fix.** [Map leases](../design/map-leases.md) tell what the fourth had to guess: whether anybody has been acked without waiting for this mount.
 
-- A rerun's write of the old bytes is the same WRITE as a neighbour's write-back of a page into which it has stored the old values. In one run the late page must go, and in the other it must stay.
-- A truncation could be told by the inode's count of them. But that does not say where the file was cut, so one rank's trimming of the end would drop every other rank's pages.
-  Nor does a page that has waited in the kernel say whether it was stored into before the truncation or after.
+- A mount stores or refuses its pages before it returns a lease. So a rerun's truncation is acked only after they have met the short file, and they cannot land in the hole that follows.
+  That holds on every kernel, and for living programs too: `AStoreFromBeforeATruncationDoesNotLandInTheHoleThatFollows`.
+- On those kernels a page whose lease has been lost is dated as the fourth fix dated all: `AnUnseenChildsPageDoesNotGoOverBytesThatWereWrittenAgainOnOldLinux`.
+  A pause of all front-ends takes no lease away. The price falls on a mount that is silent for 5 s while another machine changes the file: its living programs can get EIO.
+  Each block of pages also takes one more round trip there.
+
+**Still open.** A page that comes while the lease is held lands before the rerun's ack, but perhaps after its commit. If the rerun has written the old bytes, the page goes over them.
+A page that the kernel holds behind those of other files can come later still, since only a `close` waits for it, and that would deadlock with an `msync` that is recalling.
+`APageThatComesDuringARerunDoesNotGoOverBytesThatWereWrittenAgainOnOldLinux` is expected to fail.
+
+| Last ideas | Why not |
+|---|---|
+| A condition on versions | A rerun that stores the old values sends the same WRITE as a neighbour that has left them alone. In one run the late page must go, and in the other it must stay |
+| Recall before each change too | Two mounts that write back pages would each wait for the other's to be stored |
+| Recall at each `open` for writing, or at each new lease | It would be in time for any rerun. But `np.memmap` opens for writing by default. Each reader of a shard would wait up to a second, and empty every other reader's cache |

@@ -45,3 +45,6 @@ That mount gets only the write-back of a page with no change in it, since pinnin
 | Every mount looks at every read | It would end only the case of two native mounts, and every sample of every job would be traced |
 | Hold a write-back until the reads in flight have been answered, and then fetch the page again | A buffer is pinned before its READ is sent, one fault at a time. And in an outage no killed program could end |
 | Answer EINTR if a write-back has come meanwhile, so that the read is repeated | A write-back can begin between that check and the answer. Without the buffer's address, it would also fail C programs that read into their heap |
+| Refuse a page that is dropped while dirty, and shows no change | A flush may have cleaned a pinned page, and a neighbour may have changed it. It would also refuse zeros that are stored into a new file |
+| Keep each page that is written back, by splicing it into a pipe, and look at `msync` whether it has changed since | Nothing tells when a pin ends, and the kernel drops pages unannounced. So every page would be held in memory until its `msync`, in a pipe for each MiB |
+| Ask the kernel whether a page is pinned | `/proc/kpageflags` does not say, and `/proc/vmstat` counts all pins together. A machine with GPUs always has some |

@@ -108,6 +108,7 @@
 | Before Linux 6.6, a native mount forgets a read whose page is being written back, while a WRITE is slow | True by reading: a drop does not wait for that write-back, which would then undo the write. Such reads are now forgotten only after `awaitWriteBacks`. No test shows it, since a newer kernel's drop does wait |
 | Without `cache`, an old size could reach the kernel through `linkat` of a descriptor, and drop dirty mapped pages | No bug. With the reply to the LINK lost, the pages were kept, even with the fix of [HALYARD9](halyard9-resent-link-empties-a-cached-file.md) taken out: the READ that brings a page in also tells the mount the size |
 | On a native mount, `fstat` and `fstatvfs` of a directory that it has removed get ESTALE | True, and so did its `..`. Fixed: `ADirectoryThatThisMountHasRemovedCanBeExaminedAndLeft` |
+| Without `cache`, a resent `linkat` of a descriptor gives the kernel an old size, and drops dirty mapped pages | The fix of [HALYARD9](halyard9-resent-link-empties-a-cached-file.md) covers it: `ALinkWhoseReplyIsLostDropsNoMappedPage` |
 
 ## Newer leads, not yet settled
 

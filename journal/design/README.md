@@ -87,6 +87,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 
 | Running it | |
 |---|---|
+| [map-leases](map-leases.md) | Why a change to a mapped file waits for its mappers, so that a merge loses no store |
 | [conditional-write-back](conditional-write-back.md) | How a mapped page is saved without undoing bytes that it has not seen |
 | [choice-of-path](choice-of-path.md) | Which files go through the kernel's pages, and why the mount still looks at its callers |
 | [read-around](read-around.md) | How random faults of a mapping read only their own pages |

@@ -35,7 +35,7 @@ Pages still go through write-behind, because a killed program cannot end until t
 
 ## What it cannot see
 
-A store of the value that a page already shows (CLIENT5), and another machine's write of the values that the file already has (GAFF2). Their entries have the details.
+A store of the value that a page already shows (CLIENT5, which [map leases](map-leases.md) have ended), and another machine's write of the values that the file already has (GAFF2). Their entries have the details.
 For the second, the mount still follows the programs that may share a page, and dates it when one is killed. To delete that was a mistake. The prices below were measured without it.
 
 ## The price

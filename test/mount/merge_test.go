@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"bytes"
+	"os"
 	"testing"
 
 	"shoal/internal/mount/mounttest"
@@ -42,6 +44,97 @@ write(there, b"t", "r+b")
 assert libc.msync(pages, 8192, 4) != 0, "msync has succeeded"
 assert read(there)[::4096] == b"th", read(there)[::4096]
 `, "--cache", "1h") // Otherwise the check of each second might send the pages first.
+}
+
+func TestAStoreOfWhatAPageAlreadyShowsGoesOverAnotherMachinesByte(t *testing.T) {
+	onOldAndNewLinux(t, `
+write(there, b"-")
+page = mapped(os.open(here, os.O_RDWR), 1)
+assert page[0] == b"-"
+write(there, b"t", "r+b")
+page[0] = b"-"
+msync(page)
+assert read(there) == b"-", f"the file holds {read(there)}"
+`, "--cache", "1h")
+}
+
+func TestAStoreOfTheOldValueFollowsEveryKindOfAckedChange(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.there = mounttest.Start(t, s.binary, s.source(), "--write-behind").Dir
+	s.runPython(`
+size = 2 << 20
+def store():
+    pages = mapped(os.open(there, os.O_RDWR), 2)
+    pages[:] = b"tt"
+    msync(pages)
+def stream(): write(there, b"t" * size, "r+b") # Only its COMMIT has attributes.
+def truncate():
+    os.truncate(there, 0)
+    os.truncate(there, size)
+for change, old in (store, b"--"), (stream, b""), (truncate, b"--"):
+    here, there = here + "x", there + "x"
+    write(there, old)
+    os.truncate(there, size)
+    page = mapped(os.open(here, os.O_RDWR), 2)
+    shown = page[0]
+    change()
+    neighbour = read(there)[1:2]
+    page[0] = shown
+    msync(page)
+    assert read(there)[:2] == shown + neighbour, (change, read(there)[:2])
+`)
+}
+
+func TestAMountThatHasLostItsMapLeaseMergesNothing(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", bytes.Repeat([]byte("-"), 8192))
+	job := s.startJob(`
+pages = mapped(os.open(sys.argv[1], os.O_RDWR), 8192)
+pages[:]
+step()
+pages[:2], pages[4096] = b"-h", b"h"
+step()
+assert libc.msync(pages, 8192, 4) != 0, "msync has succeeded"
+`, s.here+"/file")
+	job.awaitStep()
+	network.isCut.Store(true)
+	writer := s.open(s.there+"/file", os.O_WRONLY)
+	must(writer.WriteString("t"))
+	s.check(writer.Close())
+	job.goOn()
+	job.awaitStep()
+	network.heal()
+	job.goOn()
+	s.check(job.Wait())
+	want := bytes.Repeat([]byte("-"), 8192)
+	want[0], want[4096] = 't', 'h'
+	s.wantContent(s.there+"/file", want)
+}
+
+func TestAStoreFromBeforeATruncationDoesNotLandInTheHoleThatFollows(t *testing.T) {
+	onOldAndNewLinux(t, `
+write(there, bytes(100))
+pages = mapped(os.open(here, os.O_RDWR), 100)
+pages[50] = b"h"
+os.truncate(there, 0)
+os.truncate(there, 100)
+libc.msync(pages, 100, 4)
+assert read(there) == bytes(100), read(there)
+`, "--cache", "1h")
+}
+
+func TestALinkWhoseReplyIsLostDropsNoMappedPage(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	network.afterLink.Store(new(network.hangUp))
+	s.runPython(`
+file = os.open(here, os.O_RDWR | os.O_CREAT)
+os.write(file, bytes(8192))
+pages = mapped(file, 8192)
+pages[4096] = b"h"
+assert libc.linkat(file, b"", -100, here.encode() + b".link", 0x1000) == 0 # AT_EMPTY_PATH
+msync(pages)
+assert read(there)[::4096] == b"\0h", read(there)[::4096]
+`)
 }
 
 func TestAMappedPageUndoesNoTruncation(t *testing.T) {

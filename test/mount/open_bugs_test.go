@@ -204,10 +204,21 @@ while True:
 	s.killMappersInTurn(network, dirtier, 6)
 }
 
-// The rerun writes what the page held before the child's store, so its twin shows no change.
-func TestAnUnseenChildsPageDoesNotGoOverBytesThatWereWrittenAgainOnOldLinux(t *testing.T) {
-	openbug.OnRequest(t, "GAFF2", `holds 3 bytes that are not the 3 written`)
-	rerunAfterAnUnseenChildIsKilled(t, "---")
+// The parent stands in for an old kernel, which has yet to send a killed child's page.
+func TestAPageThatComesDuringARerunDoesNotGoOverBytesThatWereWrittenAgainOnOldLinux(t *testing.T) {
+	openbug.OnRequest(t, "GAFF2", `the file holds b'old'`)
+	s, _ := newDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux").Dir
+	s.runPython(`
+write(there, b"---")
+pages = mapped(os.open(here, os.O_RDWR), 3)
+if os.fork() == 0: os.kill(os.getpid(), 9)
+os.wait()
+pages[:] = b"old"
+write(there, b"---", "r+b")
+libc.msync(pages, 3, 4)
+assert read(there) == b"---", f"the file holds {read(there)}"
+`)
 }
 
 // The child has stored nothing, and the other machine changes only the mode.
@@ -240,19 +251,6 @@ func TestAnAsynchronousReadSeesGrowthOnceFcntlHasMadeItDirect(t *testing.T) {
 	openbug.OnRequest(t, "GUEST2", `a read of what was just saved gives 0`)
 	s, _ := newDistantScene(t)
 	s.followAsynchronously(os.O_RDONLY)
-}
-
-func TestAStoreOfWhatAPageAlreadyShowsGoesOverAnotherMachinesByte(t *testing.T) {
-	openbug.OnRequest(t, "CLIENT5", `the file holds b't'`)
-	onOldAndNewLinux(t, `
-write(there, b"-")
-page = mapped(os.open(here, os.O_RDWR), 1)
-assert page[0] == b"-"
-write(there, b"t", "r+b")
-page[0] = b"-"
-msync(page)
-assert read(there) == b"-", f"the file holds {read(there)}"
-`, "--cache", "1h")
 }
 
 // The first rank of a shared checkpoint sends the same, and its bytes belong in the hole.

@@ -291,6 +291,11 @@ func TestThePagesOfAChildThatWasNeverSeenOverwriteNothingNewerOnOldLinux(t *test
 	rerunAfterAnUnseenChildIsKilled(t, "NEW")
 }
 
+// The rerun writes what the page held before the child's store, so its twin shows no change.
+func TestAnUnseenChildsPageDoesNotGoOverBytesThatWereWrittenAgainOnOldLinux(t *testing.T) {
+	rerunAfterAnUnseenChildIsKilled(t, "---")
+}
+
 // Before Linux 6.16, the page of a killed child can wait in the kernel behind other files' pages.
 // On any kernel, its parent can send one so late, and the mount cannot tell the difference.
 func rerunAfterAnUnseenChildIsKilled(t *testing.T, content string) {

@@ -11,6 +11,7 @@
 //	| Inodes | ino | 'd' | hash |            a dead end, which has only stamps
 //	| Inodes | ino | 'e' | lane | name |     a directory entry, or its tombstone
 //	| Inodes | ino | 'l' | end | index |     a part that an object is made of
+//	| Inodes | ino | 'm' | number |          a native mount's lease on the pages that it has mapped
 //	| Inodes | ino | 'p' | number |          a part of an upload
 //	| Inodes | ino | 'w' | number | op id |  an earlier receipt
 //	| Lanes | lane | ino | name |            an entry of a wide directory

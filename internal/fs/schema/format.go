@@ -47,6 +47,9 @@ func CheckRecord(key, value []byte) error {
 	case FenceListRecord:
 		readFenceList(&r)
 		r.Require(len(rest) == 0)
+	case MapLeaseRecord:
+		readMapLease(&r)
+		r.Require(len(rest) == numberSize)
 	case ForeignRecord:
 		ReadForeignName(&r)
 		r.Require(len(rest) == numberSize)

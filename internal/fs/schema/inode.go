@@ -15,7 +15,7 @@ import (
 //	[ layout | burst | busy until | dying | marked at | lease ] [ counter ] [ upload | parts | base size ]
 //	[ link generation ] [ touches ] [ project ] [ drop box ] [ removed at ] [ stands for ] [ hidden links ]
 //	[ saved at ] [ hidden by ] [ names outside ] [ kept names ] [ lingers from | removed by ] [ mount lease ]
-//	[ file busy until | contender ]
+//	[ file busy until | contender ] [ map leases issued | held, recalled ]
 type Inode struct {
 	Attr
 	Flags Flags
@@ -140,6 +140,7 @@ const (
 	HasFenceList    // a directory that has had one: see ../object_fencelist.go
 	hasFileTerm     // worked out by encode
 	hasClonedSize   // worked out by encode
+	hasMapLeases    // likewise
 
 	// Removed inodes have no name, and clients are told that they no longer exist. But see canReach.
 	Removed    = Restorable | Lingering
@@ -176,6 +177,7 @@ func (n *Inode) Encode() []byte {
 	n.SetFlag(hasMountLease, n.MountLease != 0)
 	n.SetFlag(hasFileTerm, n.IsBusyFile() || n.Contender != 0)
 	n.SetFlag(hasClonedSize, n.ClonedSize != 0)
+	n.SetFlag(hasMapLeases, n.MapLeases.Issued != 0)
 	if !n.Is(Lingering) {
 		n.Flags &^= Held | HeldByRemover
 	}
@@ -256,6 +258,9 @@ func (n *Inode) Encode() []byte {
 	}
 	if n.Is(hasClonedSize) {
 		w = w.Int(n.ClonedSize)
+	}
+	if n.Is(hasMapLeases) {
+		w = n.MapLeases.appendTo(w)
 	}
 	return w
 }
@@ -351,6 +356,9 @@ func readInodeRecord(r *codec.Reader, ino Ino) (n Inode) {
 	}
 	if n.Is(hasClonedSize) {
 		n.ClonedSize = r.Int()
+	}
+	if n.Is(hasMapLeases) {
+		n.MapLeases = readMapLeases(r)
 	}
 	return n
 }

@@ -16,6 +16,7 @@ const (
 	DeadEndRecord   = 'd'
 	EntryRecord     = 'e'
 	LayoutRecord    = 'l'
+	MapLeaseRecord  = 'm'
 	ForeignRecord   = 'n'
 	PartRecord      = 'p'
 	// The receipts that have not been spilled are among the chunks: see ../data_writeonce.go.

@@ -54,6 +54,7 @@ type Attr struct {
 	Project             Ino // the top directory of its project, or 0
 	// IsLingering says that the file has lost its last name, which Links still counts. See ../name_linger.go.
 	IsLingering bool
+	MapLeases   MapLeases
 	// Shared is set on a bucket that was made over S3, and on the directories that keys
 	// imply below it. A grant to write in the bucket stands in for permission to write
 	// there. Setting the directory's mode or owner ends that: they then mean what they say.

@@ -25,6 +25,11 @@ func (t Twin) Edited(edit func([]byte)) Twin {
 	return Twin{pagehash.Of(edited), edited, t.original}
 }
 
+// NeedsMerge reports whether the file now holds neither the twin nor the page that is being written back.
+func (t Twin) NeedsMerge(ours, theirs []byte) bool {
+	return !bytes.Equal(ours, theirs) && pagehash.Of(theirs) != t.Hash
+}
+
 // Merge lays the stores that made ours out of the twin over theirs, which is what the file now
 // holds. That is shorter if the file ends sooner. After a conflict, theirs is as it was.
 func (t Twin) Merge(ours, theirs []byte) (isConflict bool) {

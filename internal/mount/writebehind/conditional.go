@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"shoal/internal/mount/maplease"
 	"shoal/internal/mount/memory"
 	"shoal/internal/mount/twins"
 	"shoal/internal/nfsclient"
@@ -16,6 +17,7 @@ import (
 // changed since they were read. So a block of pages is written only if the file still holds their twins.
 // Otherwise the range is read, the stores are merged into it, and that is written on the same terms.
 // A page with a conflict is left out, which is a failure that every open file hears of.
+// So is any page that has changed, if the mount has not kept its lease: see package maplease.
 
 var (
 	// ErrConflict is the failure of a block of pages.
@@ -46,13 +48,13 @@ func (k kind) limitFrom(offset int64) int64 {
 }
 
 // WritePages is Write for mapped pages, each with its twin.
-func (f *File) WritePages(ctx context.Context, cred *nfsclient.Cred, origin Origin, offset int64, data []byte, old []twins.Twin) error {
-	return f.write(ctx, input{mappedPages, cred, origin, offset, data, old})
+func (f *File) WritePages(ctx context.Context, cred *nfsclient.Cred, origin Origin, offset int64, data []byte, old []twins.Twin, cover maplease.Cover) error {
+	return f.write(ctx, input{mappedPages, cred, origin, offset, data, old, cover})
 }
 
 // WriteIntoHole is Write for bytes that may replace only zeros, in a file that reaches their offset.
 func (f *File) WriteIntoHole(ctx context.Context, cred *nfsclient.Cred, origin Origin, offset int64, data []byte) error {
-	return f.write(ctx, input{intoHole, cred, origin, offset, data, nil})
+	return f.write(ctx, input{intoHole, cred, origin, offset, data, nil, nil})
 }
 
 // A merge is what is sent in place of a block of pages whose range has changed.
@@ -97,21 +99,24 @@ func (f *File) outcomeOf(b *block, answer error) error {
 	if err != nil {
 		return err
 	}
-	b.merge = b.mergeInto(current[:read.Count])
+	b.merge = b.mergeInto(current[:read.Count], b.cover.AllowsMerge())
 	if len(b.merge.data) == 0 {
 		return b.merge.conflict
 	}
 	return errMerged
 }
 
-func (b *block) mergeInto(current []byte) *merge {
+func (b *block) mergeInto(current []byte, mayMerge bool) *merge {
 	m := new(merge)
 	merged := bytes.Clone(current)
 	rest := merged
 	for at, ours := range pagehash.Pieces(b.offset, b.buffer.Bytes) {
 		theirs := rest[:min(len(ours), len(rest))]
 		rest = rest[len(theirs):]
-		if b.twins[(at-b.offset)/pagehash.Size].Merge(ours, theirs) {
+		twin := b.twins[(at-b.offset)/pagehash.Size]
+		if !mayMerge && twin.NeedsMerge(ours, theirs) {
+			m.conflict = maplease.ErrLost
+		} else if twin.Merge(ours, theirs) {
 			m.conflict = ErrConflict
 		}
 	}

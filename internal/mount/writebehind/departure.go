@@ -36,6 +36,8 @@ type Origin struct {
 	LeftAt nfsclient.Date
 	// Sharers are for a mapped page. See sharers.go.
 	Sharers []Sharer
+	// MayHaveLeftAt, unless 0, is for a mapped page that may be of a program which nobody has seen. See orphanIfLeaseIsLost.
+	MayHaveLeftAt nfsclient.Date
 	// Waits says that the writer is about to flush them.
 	Waits bool
 	// Opened, unless it is nil, is the mark of the writer's open file. Its write stops at any failure since then.
@@ -56,6 +58,7 @@ func (f *File) noteOrigin(b *block, origin Origin) {
 			b.sharers = append(b.sharers, s)
 		}
 	}
+	b.mayHaveLeftAt = earlier(b.mayHaveLeftAt, origin.MayHaveLeftAt)
 	if origin.LeftAt != 0 {
 		b.orphan(f.exit.dateFor(origin.LeftAt))
 	}

@@ -20,6 +20,7 @@ func (f *File) send(b *block, how nfsclient.Stability, link *pool.Link) (_ *pool
 			return nil, result, err
 		}
 	}
+	f.orphanIfLeaseIsLost(b)
 	result, err = f.sendCopy(link, b, how)
 	if b.isEarly && err != nil && !errors.Is(err, nfsclient.ErrBroken) {
 		return link, result, errTooEarly // Any refusal may be of its condition, which even needs the right to read.
@@ -77,7 +78,7 @@ func (f *File) commitIfDue() {
 }
 
 func (f *File) commit(link *pool.Link, blocks []*block) {
-	verifier, err := link.Client(*blocks[0].cred).Commit(context.Background(), f.Handle, 0, 0)
+	after, verifier, err := link.Client(*blocks[0].cred).CommitWithAttr(context.Background(), f.Handle, 0, 0)
 	isDurable := func(b *block) bool { return err == nil && b.verifier == verifier }
 	allDurable := !slices.ContainsFunc(blocks, func(b *block) bool { return !isDurable(b) })
 	if !allDurable && !errors.Is(err, nfsclient.ErrBroken) {
@@ -93,6 +94,7 @@ func (f *File) commit(link *pool.Link, blocks []*block) {
 	}
 	for _, b := range blocks {
 		if isDurable(b) {
+			b.change.After = after
 			f.retire(b, nil)
 		} else {
 			// A stable write cannot be lost again, and if it is refused its reply says why.

@@ -46,6 +46,17 @@ func (f *File) heldSince(b *block) (since nfsclient.Date) {
 	return since
 }
 
+// orphanIfLeaseIsLost comes before each copy of a block. A job's rerun that has been acked has either waited for
+// the block, or taken its lease away. To go by the outage alone would fail living jobs whenever all front-ends pause.
+func (f *File) orphanIfLeaseIsLost(b *block) {
+	if b.mayHaveLeftAt == 0 || !b.cover.IsLost() {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	b.orphan(max(b.mayHaveLeftAt, b.renewedAt))
+}
+
 // A storedPage is the latest that no outage had held up. Its successors must not be refused for it.
 type storedPage struct {
 	storedAt nfsclient.Date

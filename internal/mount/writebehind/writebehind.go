@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"shoal/internal/mount/maplease"
 	"shoal/internal/mount/memory"
 	"shoal/internal/mount/pool"
 	"shoal/internal/mount/twins"
@@ -47,8 +48,8 @@ type Options struct {
 	Budget   *memory.Budget
 	Handle   nfsclient.Handle
 	Affinity pool.Affinity
-	// Retired, if set, is told of each block that has failed, and of each that has been stored at its
-	// offset. The change is zero unless its own WRITE made it durable. It must not call the File.
+	// Retired, if set, is told of each block that has failed or been stored. The change has attributes from
+	// before it only if its own WRITE made it durable at its offset. It must not call the File.
 	Retired func(change nfsclient.Change, failure error)
 }
 
@@ -104,6 +105,7 @@ type block struct {
 	kind   kind
 	// twins has one for each page, if it is of mapped pages. merge is nil until they are found not to match.
 	twins []twins.Twin
+	cover maplease.Cover
 	merge *merge
 	// writers are those who have bytes in it.
 	writers []Writer
@@ -114,7 +116,9 @@ type block struct {
 	// renewedAt is when its file was last found unchanged since wantedAt, or 0.
 	renewedAt nfsclient.Date
 	sharers   []Sharer
-	// change is from the answer to a durable write of it.
+	// mayHaveLeftAt is the earliest of its origins'.
+	mayHaveLeftAt nfsclient.Date
+	// change is from the answer to the WRITE or COMMIT that made it durable.
 	change nfsclient.Change
 	// xid is that of every copy, so that only one takes effect.
 	xid uint32
@@ -193,7 +197,7 @@ func (f *File) ActiveSince(t time.Time) bool {
 // Write copies data, to be written as the given user. It fails only if ctx ends,
 // and may then have taken a part.
 func (f *File) Write(ctx context.Context, cred *nfsclient.Cred, origin Origin, offset int64, data []byte) error {
-	return f.write(ctx, input{plain, cred, origin, offset, data, nil})
+	return f.write(ctx, input{plain, cred, origin, offset, data, nil, nil})
 }
 
 // An input is bytes that are not yet in a block.
@@ -204,6 +208,7 @@ type input struct {
 	offset int64
 	data   []byte
 	twins  []twins.Twin
+	cover  maplease.Cover
 }
 
 // mustAwait reports whether a block must be durable before the input is taken. Pages are taken
@@ -322,7 +327,7 @@ func (f *File) extendFilling(in input) bool {
 	if b == nil || b.kind != in.kind || !isSameWriter(b.cred, in.cred) || offset < b.offset || offset > b.end() {
 		return false
 	}
-	if b.kind == mappedPages && offset != b.end() {
+	if b.kind == mappedPages && (offset != b.end() || !slices.Equal(b.cover, in.cover)) {
 		return false
 	}
 	size := max(len(b.buffer.Bytes), int(offset-b.offset)+len(data))
@@ -370,7 +375,7 @@ func (f *File) startBlock(ctx context.Context, in input) error {
 		return err // The bytes before these may have been refused during the wait.
 	}
 	buffer.Bytes = append(buffer.Bytes[:0], data...)
-	f.filling = &block{offset: offset, sentOffset: uint64(offset), buffer: buffer, cred: in.cred, kind: in.kind}
+	f.filling = &block{offset: offset, sentOffset: uint64(offset), buffer: buffer, cred: in.cred, kind: in.kind, cover: in.cover}
 	f.keep(f.filling)
 	return nil
 }
@@ -475,7 +480,8 @@ func (f *File) retire(b *block, refusal error) {
 		f.notePageStored(b)
 		f.renewSuccessors(b)
 	}
-	if f.Retired != nil && (refusal != nil || !b.isAppend) {
+	if f.Retired != nil {
+		b.change.HasBefore = b.change.HasBefore && !b.isAppend
 		f.Retired(b.change, refusal)
 	}
 	f.blocks = slices.DeleteFunc(f.blocks, func(other *block) bool { return other == b })
