@@ -27,4 +27,7 @@ The detection of leaps in the cluster's clock, which had only narrowed the bug, 
 
 **Tests.** `test/mount`: `NoDirectoryIsFoundByALeaseThatHasOutlastedAPause`, in which a proxy stretches the leases, and `AVirtualMachineAsksEachTimeForASnapshotsNameAndTheRightToSearch`.
 
+A real pause was tried too, with `stop` and `cont` of an emulating QEMU, while a snapshot was deleted. With no options its name had gone in all three tries.
+With `trust-clock`, which is wrong under that hypervisor, it was still found in all three.
+
 **Cost.** In a virtual machine with no options, a `stat` four directories deep takes 7 requests again, and not 2.
