@@ -99,6 +99,10 @@ const OrderedPuts Feature = "ordered-puts"
 // knownFeatures says when it is off. See journal/design/map-leases.md.
 const MapLeases Feature = "map-leases"
 
+// Xattrs gives files and directories extended attributes.
+// knownFeatures says when it is off. See journal/design/extended-attributes.md.
+const Xattrs Feature = "xattrs"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -140,6 +144,7 @@ var knownFeatures = []Feature{
 	HeldLimits,
 	OrderedPuts,
 	MapLeases,
+	Xattrs,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

@@ -24,8 +24,8 @@ type Cloned struct {
 	Bytes int64 `json:"bytes"`
 }
 
-// Clone gives a new name in dir to a copy of a file or a tree, as that is at one instant. It keeps owners, modes and
-// mtimes. With replace, a file takes the place of any that has the name. It checks no permissions.
+// Clone gives a new name in dir to a copy of a file or a tree, as that is at one instant. It keeps owners, modes,
+// mtimes and extended attributes. With replace, a file takes the place of any that has the name. It checks no permissions.
 func (f *FS) Clone(ctx context.Context, source Located, dir Ino, name string, replace bool) (Cloned, error) {
 	if err := f.mayClone(ctx, source, dir, name, replace); err != nil {
 		return Cloned{}, err
@@ -48,7 +48,7 @@ func (f *FS) Clone(ctx context.Context, source Located, dir Ino, name string, re
 		return c.copyTree(source.Ino, schema.NameIn{Dir: dir, Name: unfinished})
 	})
 	if err == nil {
-		_, _, err = f.Rename(ctx, Caller{neverReplaces: !replace}, dir, unfinished, dir, name)
+		_, _, err = f.Rename(ctx, Caller{NeverReplaces: !replace}, dir, unfinished, dir, name)
 	}
 	if err != nil {
 		cleanup, cancel := context.WithTimeout(f.session.Context(), cleanupPatience)
@@ -137,8 +137,11 @@ func (c *cloning) beginDir(dir Ino, to schema.NameIn) error {
 		return err
 	}
 	made, err := c.create(&n, "", to)
+	if err != nil {
+		return err
+	}
 	c.copies.Store(dir, made)
-	return err
+	return c.copyXattrs(&n, made)
 }
 
 // finishDir sets the mtime that filling a directory has moved, and what S3 knows of the directory.
@@ -186,7 +189,10 @@ func (c *cloning) copyFile(ino Ino, to schema.NameIn) (err error) {
 	}
 	defer close(first.isMade)
 	first.ino, first.err = c.copyInode(&n, to)
-	return first.err
+	if first.err != nil {
+		return first.err
+	}
+	return c.copyXattrs(&n, first.ino)
 }
 
 func (c *cloning) link(first *firstName, to schema.NameIn) error {

@@ -64,9 +64,9 @@ type FS struct {
 
 	// surveysBegun numbers the surveys.
 	surveysBegun atomic.Uint64
-	// These say that metadata has reached lockLimit, metadataLimit and clearingLimit.
-	noLocks, tight, onlyDeletes atomic.Bool
-	room                        roomGauge
+	// These say that metadata has reached xattrLimit, lockLimit, metadataLimit and clearingLimit.
+	noLargeXattrs, noLocks, tight, onlyDeletes atomic.Bool
+	room                                       roomGauge
 	// warmLeaves is how many leaves of the shared lanes WarmLanes has fetched.
 	warmLeaves int
 	// measured says that Usage has been called, and so that those can be believed.

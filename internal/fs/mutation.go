@@ -15,15 +15,17 @@ import (
 	"shoal/internal/txn"
 )
 
-// A mutation is a transaction that may change names and extents. It is the only way to change either:
+// A mutation is a transaction that may change names, extents and extended attributes. It is the only way to change those:
 // every commit is inspected, and fails if it would change one that a mutation has not declared.
 //
 // An operation says what it wants of each name or chunk, and the mutation keeps the rules that go with that.
 //
 //	open       finds a request that has been sent again; checks rights, removed trees and buckets being removed
+//	openInode  is open for a change to an inode itself
 //	unlink     keeps the inode in the trash, lets it linger, or deletes it
 //	setName    writes the entry with the request's id
 //	editChunk  writes a chunk, and works out which bytes it has lost
+//	setXattrs  writes extended attributes with their inode's digest, if they have room
 //	(commit)   moves the times and the link count of each directory whose names have changed
 //	(finish)   frees what was dropped, and does all else that must come before the ack
 //
@@ -51,9 +53,11 @@ const maxDirs = 2
 // A mutationAttempt is what one run of a mutation's body has asked for.
 type mutationAttempt struct {
 	*txn.Tx
-	// declared has the keys of the entries and chunks that it may change.
+	// declared has the keys of the entries, chunks and extended attributes that it may change.
 	declared [][]byte
 	dirs     []*dirChange
+	// ofInode is the change to the inode that openInode was given.
+	ofInode Delta
 	// repeatedIn is set if another copy of the request has made the change. It has that change's directories.
 	repeatedIn []Ino
 	// dropped has the bytes that each edited chunk has lost.
@@ -161,6 +165,8 @@ func refuseNamesAndExtents(key, old, new []byte) error {
 		isChanged = before != after
 	} else if schema.IsChunkKey(key) {
 		isChanged = !bytes.Equal(old, new)
+	} else if kind == schema.XattrRecord {
+		isChanged = new != nil && !bytes.Equal(old, new) // They are deleted after their inode, as other garbage is.
 	}
 	if isChanged {
 		return fmt.Errorf("%w: key %x", errBypassesMutation, key)

@@ -88,7 +88,8 @@ type garbage struct {
 // noteRecords is for an inode that is being deleted.
 func (r *garbage) noteRecords(n *schema.Inode, withChunk bool) {
 	hasExtents := n.Kind == Regular && (n.Size > schema.ChunkSize || n.Size > 0 && !withChunk || n.Is(schema.Truncating))
-	if hasExtents || n.BlobSize > len(n.Blob) || n.Upload != 0 || n.MapLeases.Held > 0 || n.Is(schema.HasForeignNames|schema.HasFenceList) {
+	hasOthers := n.BlobSize > len(n.Blob) || n.Xattrs.Size > 0 || n.MapLeases.Held > 0 || n.Is(schema.HasForeignNames|schema.HasFenceList)
+	if hasExtents || hasOthers || n.Upload != 0 {
 		r.records, r.upload = n.Ino, n.Upload
 	}
 }

@@ -129,12 +129,9 @@ func (f *FS) changeAttrs(ctx context.Context, c Caller, ino Ino, change Change) 
 	var repeated bool
 	var proof quietness
 	err := f.run(ctx, func(tx *txn.Tx) error {
-		if c.OpID != 0 {
-			repeated = tx.Get(ino.Numbered(schema.OpRecord, c.OpID)) != nil
-			if repeated {
-				return nil
-			}
-			recordOp(tx, ino, schema.Op{Id: c.OpID, At: f.now(), Ino: ino})
+		repeated = f.noteRequestBeside(tx, c, ino)
+		if repeated {
+			return nil
 		}
 		if c.findsTreeRemovedAbove(tx, ino) {
 			return ErrStale

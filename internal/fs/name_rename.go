@@ -45,10 +45,10 @@ func (f *FS) Rename(ctx context.Context, c Caller, fromDir Ino, fromName string,
 			return ErrStale
 		case old.Ino == 0:
 			return ErrNotFound
+		case next.Ino != 0 && c.NeverReplaces:
+			return ErrExists
 		case old.Ino == next.Ino:
 			return nil
-		case next.Ino != 0 && c.neverReplaces:
-			return ErrExists
 		case asArrived != nil && wouldUndo(m.Tx, asArrived, old, next):
 			return ErrTooOld
 		}

@@ -43,12 +43,21 @@ func (f *FS) RefuseSetAttr(ctx context.Context, c Caller, ino Ino, change Change
 	if change == (Change{IfCtime: change.IfCtime}) {
 		return nil
 	}
+	return f.refuseInodeChange(ctx, c, ino, func(n *schema.Inode) error { return c.mayChange(n, change) })
+}
+
+// RefuseXattrChange is RefusePut for a change of extended attributes.
+func (f *FS) RefuseXattrChange(ctx context.Context, c Caller, ino Ino) error {
+	return f.refuseInodeChange(ctx, c, ino, c.mayChangeXattrs)
+}
+
+func (f *FS) refuseInodeChange(ctx context.Context, c Caller, ino Ino, checkRights func(*schema.Inode) error) error {
 	return f.leaveTrace(ctx, c, func(tx *txn.Tx) error {
 		n := watchInode(tx, ino, nil)
 		if !n.Exists() {
 			return ErrStale
 		}
-		if err := c.mayChange(n, change); err != nil {
+		if err := checkRights(n); err != nil {
 			return err
 		}
 		tx.Stamp(ino.Key())

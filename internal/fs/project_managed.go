@@ -29,7 +29,7 @@ func (f *FS) ConfigureProject(ctx context.Context, top Ino, change func(*project
 
 // RenameIfFree is Rename, but fails with ErrExists if the new name is taken.
 func (f *FS) RenameIfFree(ctx context.Context, fromDir Ino, fromName string, toDir Ino, toName string) error {
-	_, _, err := f.Rename(ctx, Caller{neverReplaces: true}, fromDir, fromName, toDir, toName)
+	_, _, err := f.Rename(ctx, Caller{NeverReplaces: true}, fromDir, fromName, toDir, toName)
 	return err
 }
 

@@ -263,9 +263,10 @@ func (f *FS) DiskUsage(ctx context.Context, ino Ino) (project.Usage, error) {
 		p, err := f.ledger.Get(ctx, project.ID(ino))
 		return p.Usage, translate(err)
 	}
-	m := &measurement{f: f, linked: map[Ino]bool{}}
+	m := &measurement{f: f, linked: map[Ino]bool{}, waiting: []Ino{ino}}
 	w := f.newWalker(ctx, Caller{})
 	w.files = func(_ Ino, files []DirEntry) error { return m.add(ctx, files) }
+	w.enter = func(_ Ino, dir DirEntry) (bool, error) { return true, m.add(ctx, []DirEntry{dir}) }
 	if err := w.walk(ino); err != nil {
 		return project.Usage{}, err
 	}

@@ -19,7 +19,7 @@ type ChangeKind string
 const (
 	Removed ChangeKind = "removed"
 	Added   ChangeKind = "added"
-	// Changed is for a file that has been written or replaced, or has another mode, owner, mtime or S3
+	// Changed is for a file that has been written or replaced, or has another mode, owner, mtime, extended attributes or S3
 	// metadata. A directory's mtime does not count, since the changes to its entries are listed.
 	Changed ChangeKind = "changed"
 )
@@ -185,7 +185,7 @@ func (d *differ) attributesDiffer(inFrom, inTo Ino) (bool, error) {
 	sameRights := a.Mode == b.Mode && a.UID == b.UID && a.GID == b.GID
 	sameLabel := bytes.Equal(a.Blob, b.Blob) && a.Is(schema.Marked) == b.Is(schema.Marked)
 	sameFile := a.Size == b.Size && a.BaseSize == b.BaseSize && a.AttrAt(d.from.Created).Mtime == b.AttrAt(d.to.Created).Mtime
-	return !sameRights || !sameLabel || (a.Kind != Directory && !sameFile), cmp.Or(errA, errB)
+	return !sameRights || !sameLabel || a.Xattrs != b.Xattrs || (a.Kind != Directory && !sameFile), cmp.Or(errA, errB)
 }
 
 // recordsDiffer looks at a file's blob and chunks. Its inode may not tell of a write that was under way at a cut.

@@ -121,7 +121,7 @@ func (f *FS) bytesHeld(ctx context.Context, s Snapshot, n schema.Neighbourhood, 
 			doomed = schema.DecodeInode(ino, v.Value)
 		}
 		isOfDoomed := kind == 0 && ino == doomed.Ino && doomed.IsInGrace()
-		if v.Died == 0 || !(isOfDoomed || schema.IsChunkKey(v.Key)) {
+		if v.Died == 0 || !(isOfDoomed || kind == schema.XattrRecord || schema.IsChunkKey(v.Key)) {
 			return true
 		}
 		var holder *Snapshot
@@ -132,6 +132,8 @@ func (f *FS) bytesHeld(ctx context.Context, s Snapshot, n schema.Neighbourhood, 
 		if isOfDoomed {
 			held = min(doomed.Size, schema.DecodeInode(ino, v.Value).Size)
 			doomed = schema.Inode{} // Its older versions have older holders.
+		} else if kind == schema.XattrRecord {
+			held = int64(len(v.Value))
 		} else {
 			held = bytesBeyond(v, newer)
 		}

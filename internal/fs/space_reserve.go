@@ -12,11 +12,14 @@ import (
 
 // A delete needs room for its tombstone and its intents before it frees any. So
 // the last of the metadata space is a reserve, and requests that could make the
-// tree grow are refused before they touch it. There are five ways to grow it, and
+// tree grow are refused before they touch it. There are six ways to grow it, and
 // each asks mayGrow: a new inode (writePending), a name that is made to mean
 // something (setName), new extents (Write, Draft.store), a directory's label
-// (mark), and wider attributes (SetAttr).
+// (mark), wider attributes (SetAttr), and extended ones (setXattrs).
 const (
+	// xattrLimit is the share of the cells beyond which an inode's extended attributes may not grow past bytesPerFile.
+	// They can take the room of hundreds of files for very little of a quota, so they must run out first.
+	xattrLimit = 0.70
 	// lockLimit is the share of the cells beyond which no lock is granted. Even a client that
 	// may only read can take locks, so they must run out before they can shut out writers.
 	lockLimit = 0.80
@@ -39,6 +42,7 @@ func (f *FS) Usage(ctx context.Context) (Usage, error) {
 		return Usage{}, translate(err)
 	}
 	limit := int64(float64(total) * metadataLimit)
+	f.noLargeXattrs.Store(used >= int64(float64(total)*xattrLimit))
 	f.noLocks.Store(used >= int64(float64(total)*lockLimit))
 	f.tight.Store(used >= limit)
 	f.onlyDeletes.Store(used >= int64(float64(total)*clearingLimit))
@@ -115,6 +119,22 @@ func (change Change) helpsToClear(n *schema.Inode) bool {
 	shortens := change.Size != nil && *change.Size < n.Size
 	unlocks := n.Kind == Directory && change.Mode != nil
 	return shortens || unlocks
+}
+
+// findRoomForXattrs is for a change that leaves the extended attributes of n with the given size.
+func (f *FS) findRoomForXattrs(tx *txn.Tx, n *schema.Inode, size int) error {
+	if size < n.Xattrs.Size {
+		tx.NeedsRoom(clearingTrace)
+		if f.onlyDeletes.Load() {
+			return f.mayGrow()
+		}
+		return nil
+	}
+	f.grow(tx)
+	if size > max(n.Xattrs.Size, bytesPerFile) && f.noLargeXattrs.Load() {
+		return ErrNoSpace
+	}
+	return f.withinQuota(n.Project)
 }
 
 // store stores a block of a draft. A body that began while there was room may

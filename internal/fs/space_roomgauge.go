@@ -8,7 +8,8 @@ import (
 // A roomGauge says when lingering files must give their room back early. That is when little
 // is free, or when so much has lately gone that the rest may not last until their grace has passed.
 type roomGauge struct {
-	isShort atomic.Bool
+	isShort   atomic.Bool
+	freeBytes atomic.Int64
 
 	mu           sync.Mutex
 	bytes, files recentPeak
@@ -28,6 +29,7 @@ func (g *roomGauge) note(u Usage, now Time) {
 	defer g.mu.Unlock()
 	lacksBytes := g.bytes.note(u.FreeBytes, u.Bytes, now)
 	lacksFiles := g.files.note(u.FreeFiles, u.Files, now)
+	g.freeBytes.Store(u.FreeBytes)
 	g.isShort.Store(lacksBytes || lacksFiles)
 }
 

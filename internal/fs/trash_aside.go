@@ -134,12 +134,12 @@ func (r *restorer) moveBack(t *asideTree, from schema.NameIn, dir Ino, path stri
 		return ignoring(err, ErrNotFound)
 	}
 	mayReplace := moving.Kind != Directory && (replace || path == t.wanted)
-	_, _, err = f.Rename(r.ctx, Caller{neverReplaces: !mayReplace}, from.Dir, from.Name, dir, name)
+	_, _, err = f.Rename(r.ctx, Caller{NeverReplaces: !mayReplace}, from.Dir, from.Name, dir, name)
 	if !errors.Is(err, ErrExists) && !errors.Is(err, ErrIsDir) {
 		return ignoring(err, ErrNotFound) // The rename of an interrupted restore may only now have taken effect.
 	}
 	other, _, err := f.Lookup(r.ctx, Caller{}, dir, name)
-	if ignoring(err, ErrNotFound) != nil {
+	if ignoring(err, ErrNotFound) != nil || other.Ino == moving.Ino {
 		return err
 	}
 	if !mayTakeIn(dir, other, moving) {

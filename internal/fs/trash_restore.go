@@ -509,7 +509,7 @@ func (r *restorer) unhide(item *TrashItem, dir Ino) error {
 	if dir == 0 {
 		return ErrExists
 	}
-	_, _, err := r.f.Rename(r.ctx, Caller{neverReplaces: true}, item.parent, item.hiddenName, dir, lastName(item.Path))
+	_, _, err := r.f.Rename(r.ctx, Caller{NeverReplaces: true}, item.parent, item.hiddenName, dir, lastName(item.Path))
 	return err
 }
 

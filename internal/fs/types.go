@@ -107,13 +107,13 @@ type Caller struct {
 	// InBurst says that the client is likely to have more writes on their way, which a
 	// write may wait for a moment so as to share a stripe with them.
 	InBurst bool
+	// NeverReplaces makes a rename fail with ErrExists if its new name is taken.
+	NeverReplaces bool
 
 	// isBelowUnshared says that the request has come down through a directory that is not Shared.
 	isBelowUnshared bool
 	// isUnstable says that the request is a write which is answered before it commits.
 	isUnstable bool
-	// neverReplaces makes a rename fail with ErrExists if its new name is taken.
-	neverReplaces bool
 	// onlyRemoves, unless 0, makes a tree's removal fail with ErrNotFound if its name means another inode.
 	onlyRemoves Ino
 	// emptiesBucket is set for the deletes that follow the closing of a bucket.

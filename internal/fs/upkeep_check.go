@@ -105,6 +105,7 @@ type tally struct {
 	// keptNames is what it counts, and namesInTrash what has been found.
 	keptNames, namesInTrash uint32
 	blobMissing             int32 // the bytes of its blob that no record has supplied
+	xattrsMissing           int32 // and those of its extended attributes
 	ctime                   Time
 	parent                  Ino
 	project                 Ino
@@ -270,6 +271,7 @@ func (f *FS) scanNamespace(ctx context.Context, exact map[batchID]bool, progress
 			t.layout = n.Layout
 			t.wasBusy = n.BusyUntil != 0
 			t.blobMissing = int32(n.BlobSize - len(n.Blob))
+			t.xattrsMissing = int32(n.Xattrs.Size)
 		case kind == schema.EntryRecord:
 			hidden := c.isHidden(ino, key) // It must see tombstones too, which hide as well as names.
 			if child, kind := schema.DecodeTarget(value); child != 0 {
@@ -289,6 +291,8 @@ func (f *FS) scanNamespace(ctx context.Context, exact map[batchID]bool, progress
 			c.Garbage++
 		case kind == schema.BlobRecord:
 			ownersTally.blobMissing -= int32(len(value))
+		case kind == schema.XattrRecord:
+			ownersTally.xattrsMissing -= int32(len(value))
 		case kind == schema.LayoutRecord && isFirst && decodePart(value).Cut != 0:
 			pieces.Go(func() error { return f.checkClone(ctx, ino, decodePart(value), report) })
 		case kind == schema.ChunkRecord && isFirst:
@@ -355,6 +359,8 @@ func (c *Census) judge(ino Ino, t, dir *tally, counts *Counts) Problem {
 		return Problem{Fault: DanglingEntry, Detail: "the name has no inode of its kind", dir: t.dir, name: t.name}
 	case t.names > 0 && t.blobMissing != 0:
 		return Problem{Fault: BadRecord, Detail: fmt.Sprintf("its blob lacks %d bytes", t.blobMissing)}
+	case t.names > 0 && t.xattrsMissing != 0:
+		return Problem{Fault: BadRecord, Detail: fmt.Sprintf("its extended attributes lack %d bytes", t.xattrsMissing)}
 	case t.kind == 0 || t.flags&(schema.IsUpload|schema.IsPart) != 0:
 		return Problem{} // its entries are reported as unreachable
 	case t.names == 0 && t.flags&schema.Unclaimed != 0:

@@ -199,8 +199,8 @@ func fuseOptions(o Options) *fuse.MountOptions {
 		MaxWrite:      memory.MaxBuffer,
 		MaxBackground: maxBackground,
 		// The front-ends clear the setuid bit. The kernel would send a chmod, which
-		// a writer who is not the owner may not make.
-		ExtraCapabilities: fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HANDLE_KILLPRIV,
+		// a writer who is not the owner may not make. With the second version it also asks less often for security.capability.
+		ExtraCapabilities: fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HANDLE_KILLPRIV | fuse.CAP_HANDLE_KILLPRIV_V2,
 		// The kernel would drop a file's pages for this mount's own writes: see ownchanges.go.
 		// But it then no longer asks about a file at each read of its pages. It must with a cache, since nothing then watches
 		// open files. So it must where writes go through the pages, since one beyond the end leaves zeros in place of others' bytes.
@@ -209,7 +209,6 @@ func fuseOptions(o Options) *fuse.MountOptions {
 		DisableReadDirPlus:   o.Cache == 0,
 		EnableSymlinkCaching: true, // a link's target never changes
 		EnableLocks:          true,
-		DisableXAttrs:        true,
 		DisableSplice:        true,
 		Logger:               slog.NewLogLogger(o.Logger.Handler(), slog.LevelWarn),
 	}

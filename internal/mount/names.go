@@ -188,8 +188,11 @@ func (fs *fileSystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name stri
 }
 
 func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
-	if in.Flags != 0 {
-		return fuse.EINVAL // NFSv3 can neither exchange names nor refuse to replace one.
+	rename := nfsclient.Client.Rename
+	if in.Flags == unix.RENAME_NOREPLACE {
+		rename = nfsclient.Client.RenameNoReplace
+	} else if in.Flags != 0 {
+		return fuse.EINVAL
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
@@ -198,7 +201,7 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName,
 	defer newDir.noteLostName()
 	from, to := place{r.nodeID, oldName}, place{in.Newdir, newName}
 	defer fs.beginLosingName(to)()
-	_, _, err := r.client(r.node.affinityOf(oldName)).Rename(r.ctx, r.node.handle, oldName, newDir.handle, newName)
+	_, _, err := rename(r.client(r.node.affinityOf(oldName)), r.ctx, r.node.handle, oldName, newDir.handle, newName)
 	if err == nil {
 		r.noteRemovedAt(to)
 		fs.noteRenamed(from, to, newDir)

@@ -214,6 +214,8 @@ var errnos = map[nfsclient.Status]syscall.Errno{
 	nfsclient.ErrStale:       syscall.ESTALE,
 	nfsclient.ErrBadHandle:   syscall.ESTALE,
 	nfsclient.ErrNotSupp:     syscall.EOPNOTSUPP,
+	nfsclient.ErrNoXattr:     syscall.ENODATA,
+	nfsclient.ErrXattrsFull:  syscall.ENOSPC,
 	nfsclient.ErrBadType:     syscall.EINVAL,
 }
 

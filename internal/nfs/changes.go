@@ -103,7 +103,7 @@ func (c *changeRecorder) note(r *request, p *procedure, ino fs.Ino, args xdr.Dec
 		c.fileNames.Set(r.givenHandle, made)
 	case procRemove, procRmdir:
 		e.Path = c.entryPath(ctx, dirEntry{ino, nextName()})
-	case procRename:
+	case procRename, frontendsRenameNoReplace:
 		from := dirEntry{ino, nextName()}
 		to := nextEntry()
 		e.From, e.Path = c.entryPath(ctx, from), c.entryPath(ctx, to)

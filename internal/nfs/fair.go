@@ -36,9 +36,9 @@ func (s *Server) queue(h rpc.Head) *fair.Ticket {
 // With the rest a mount keeps its leases, open files and paths, for all its users, and they would come too late if they were held back.
 func (s *Server) queueFrontends(h rpc.Head) *fair.Ticket {
 	switch h.Procedure {
-	case frontendsDirs:
+	case frontendsDirs, frontendsGetXattr, frontendsListXattrs:
 		h.Procedure = procGetAttr
-	case frontendsClone:
+	case frontendsClone, frontendsChangeXattr, frontendsRenameNoReplace, frontendsExtend:
 		h.Procedure = procSetAttr // It is a change that moves no bytes.
 	default:
 		return nil

@@ -24,6 +24,7 @@ import (
 //	6  DIRS(nfs_fh3, nfs_fh3 dirs<64>) -> nfsstat3, and if that is NFS3_OK, a view of each: see dirviews.go
 //	7  RENEW, as DIRS, for the leases that a mount is using
 //	32 CLONE(nfs_fh3 to, nfs_fh3 from, uint64 offset, uint64 length) -> nfsstat3, and if that is NFS3_OK, uint64 count, post_op_attr
+//	33 to 37: see extensions.go
 //	40 to 44: see maplease.go
 //
 // CLONE is fs.CloneRange. It gets NFS3ERR_NOTSUPP if the client must copy the bytes itself.
@@ -57,6 +58,8 @@ func frontendsPayload(procedure uint32, _ xdr.Decoder) int {
 		return maxFrontendList
 	case frontendsProbe:
 		return probeSize
+	case frontendsGetXattr, frontendsListXattrs:
+		return max(fs.MaxXattrValue, fs.MaxXattrList)
 	case frontendsPath:
 		return fs.MaxTarget
 	case frontendsDirs, frontendsRenew:
@@ -69,6 +72,7 @@ func frontendsPayload(procedure uint32, _ xdr.Decoder) int {
 
 func (s *Server) serveFrontends(ctx context.Context, c *rpc.Call) error {
 	var p *procedure
+	extension := extensions[c.Procedure]
 	switch c.Procedure {
 	case frontendsNull:
 		return nil
@@ -89,6 +93,9 @@ func (s *Server) serveFrontends(ctx context.Context, c *rpc.Call) error {
 	default:
 		p = mapLeaseProcedures[c.Procedure]
 	}
+	if extension != nil {
+		p = &extension.procedure
+	}
 	if p == nil {
 		return rpc.ErrNoProcedure
 	}
@@ -102,6 +109,10 @@ func (s *Server) serveFrontends(ctx context.Context, c *rpc.Call) error {
 		dirsLatency.Observe(time.Since(started).Seconds())
 	}
 	if p == &viewDirs || p == &cloneRange { // Only these serve programs.
+		r.count(time.Since(started))
+	}
+	if extension != nil {
+		extension.latency.Observe(time.Since(started).Seconds())
 		r.count(time.Since(started))
 	}
 	if status, known := statusOf(err); known {

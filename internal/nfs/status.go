@@ -59,6 +59,8 @@ var statuses = []struct {
 	// Only a native mount can meet these. Their numbers are those of NFS version 4.
 	{lock.ErrLeaseEnded, 10011, "EXPIRED"},
 	{lock.ErrTooMany, 10018, "RESOURCE"},
+	{fs.ErrNoXattr, 10095, "NOXATTR"},
+	{fs.ErrXattrsFull, 10096, "XATTR2BIG"},
 }
 
 // statusOf is where errors become statuses. An error that is not known leaves

@@ -82,7 +82,7 @@ func (r *request) recall(ino fs.Ino) error {
 	var isDone bool
 	var err error
 	switch r.Procedure {
-	case procSetAttr:
+	case procSetAttr, frontendsChangeXattr, frontendsExtend:
 		if isDone, err = r.fs.RecallSetAttr(r.ctx, r.caller, ino); isDone && err == nil {
 			err = r.putRecalledDelta(ino)
 		}
@@ -100,7 +100,7 @@ func (r *request) recall(ino fs.Ino) error {
 		isDone = cloned > 0
 		r.Reply.Uint64(uint64(cloned))
 		r.putOptionalAttr(fs.Attr{})
-	case procRename:
+	case procRename, frontendsRenameNoReplace:
 		name := r.decodeName()
 		toDir, _, refusal := r.decodeDestination()
 		if refusal != nil {
@@ -195,7 +195,9 @@ func (r *request) stopOtherCopies(ino fs.Ino) error {
 			return err
 		}
 		return r.fs.RefuseWrite(r.ctx, r.caller, ino, offset, isAppend)
-	case frontendsClone: // Its commit changes only the inode, as that of a new size does.
+	case frontendsChangeXattr:
+		return r.fs.RefuseXattrChange(r.ctx, r.caller, ino)
+	case frontendsClone, frontendsExtend: // The commit changes only the inode, as that of a new size does.
 		return r.fs.RefuseSetAttr(r.ctx, r.caller, ino, fs.Change{Size: new(int64(0))})
 	case procLink:
 		dir, name, err := r.decodeDestination()

@@ -7,6 +7,9 @@ func (call *Call) ChangesNothing() bool {
 	if program == ProgramLeases {
 		return procedure != leaseSet && procedure != leaseEnd // A stray lease only runs out.
 	}
+	if program == ProgramFrontends && isChangingExtension(procedure) {
+		return false
+	}
 	if program != ProgramNFS {
 		return program == ProgramMount || (program == ProgramFrontends && procedure != frontendsClone)
 	}
@@ -22,6 +25,9 @@ func (call *Call) ChangesNothing() bool {
 // such a call may act on another file than the first did.
 func (call *Call) MustHappenOnce() bool {
 	program, procedure := call.target()
+	if program == ProgramFrontends {
+		return isChangingExtension(procedure)
+	}
 	return program == ProgramNFS && !call.ChangesNothing() && procedure != procWrite && procedure != procCommit
 }
 

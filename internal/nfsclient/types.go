@@ -47,6 +47,8 @@ const (
 	ErrJukebox     Status = 10008
 	ErrExpired     Status = 10011 // see Cred.Lease
 	ErrResource    Status = 10018 // there are too many locks
+	ErrNoXattr     Status = 10095
+	ErrXattrsFull  Status = 10096
 )
 
 var statusNames = map[Status]string{
@@ -57,6 +59,7 @@ var statusNames = map[Status]string{
 	ErrRemote: "REMOTE", ErrBadHandle: "BADHANDLE", ErrNotSync: "NOT_SYNC", ErrBadCookie: "BAD_COOKIE",
 	ErrNotSupp: "NOTSUPP", ErrTooSmall: "TOOSMALL", ErrServerFault: "SERVERFAULT",
 	ErrBadType: "BADTYPE", ErrJukebox: "JUKEBOX", ErrExpired: "EXPIRED", ErrResource: "RESOURCE",
+	ErrNoXattr: "NOXATTR", ErrXattrsFull: "XATTR2BIG",
 }
 
 func (s Status) Error() string {

@@ -89,6 +89,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 |---|---|
 | [map-leases](map-leases.md) | Why a change to a mapped file waits for its mappers, so that a merge loses no store |
 | [conditional-write-back](conditional-write-back.md) | How a mapped page is saved without undoing bytes that it has not seen |
+| [extended-attributes](extended-attributes.md) | Where attributes are stored and how they are bounded; `RENAME_NOREPLACE`; what `fallocate` can promise |
 | [choice-of-path](choice-of-path.md) | Which files go through the kernel's pages, and why the mount still looks at its callers |
 | [read-around](read-around.md) | How random faults of a mapping read only their own pages |
 | [mount-transfers](mount-transfers.md) | How near a mount comes to the limit of FUSE, and how it leaves a slow front-end |

@@ -225,6 +225,7 @@ func (f *filler) fill() (manifest, error) {
 	}
 	f.fillObjects()
 	f.fillFiles()
+	m.WithXattrs = f.fillXattrs("/files", m.HandlePath)
 	f.giveHeadStart(m.HandlePath)
 	f.fillHiddenNames()
 	f.fillSealedFile()

@@ -62,6 +62,8 @@ type manifest struct {
 	Snapshots map[string]map[string]string
 	// BusyFile, if not empty, was left in a term. That may hide writes, so the file gets a new ETag when it ends.
 	BusyFile string
+	// WithXattrs has the handle of each path that was given an extended attribute.
+	WithXattrs map[string]nfsclient.Handle
 }
 
 // A bucketSetting is some text that a GET of a bucket's subresource must still return.
@@ -307,6 +309,9 @@ func (c *instance) checkAsKept(ctx context.Context, m manifest) error {
 		return err
 	}
 	if err := c.expectSnapshots(ctx, m); err != nil {
+		return err
+	}
+	if err := c.expectXattrs(ctx, m.WithXattrs); err != nil {
 		return err
 	}
 	attr, err := c.nfs.GetAttr(ctx, m.Handle)

@@ -3,6 +3,7 @@ package stale
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"path"
@@ -35,6 +36,9 @@ var requests = []kind{
 	chmod(directory).named("SETATTR of the directory's mode"),
 	setTimes(directory).named("SETATTR of the directory's times"),
 	chmod(bucket).named("SETATTR of the bucket's mode"),
+	changeXattr(target, nfsclient.CreateXattr).named("CHANGEXATTR that creates"),
+	changeXattr(directory, nfsclient.SetXattr).named("CHANGEXATTR of the directory"),
+	extend.named("EXTEND"),
 
 	create(nil).named("CREATE unchecked"),
 	create(new(uint64(0))).named("CREATE that truncates"),
@@ -56,6 +60,7 @@ var requests = []kind{
 	rename(target, spares+"/moved").named("RENAME away"),
 	rename(target, sibling).named("RENAME to a sibling"),
 	rename(spareFile, target).named("RENAME into place"),
+	renameBy(nfsclient.Client.RenameNoReplace, spareFile, target).named("RENAME that replaces nothing"),
 	rename(directory, bucket+"/moved").named("RENAME of the directory away"),
 	rename(spareDirectory, directory).named("RENAME of a directory into place"),
 	rename(bucket, "moved").named("RENAME of the bucket away"),
@@ -99,6 +104,7 @@ var requests = []kind{
 var sequences = []change{
 	{"rewrite in place", []kind{resize(0), write(0, fileUnits)}},
 	{"write and set times", []kind{write(3, 5), setTimes(target), setUID}},
+	{"set and remove an attribute", []kind{changeXattr(target, nfsclient.SetXattr), changeXattr(target, nfsclient.RemoveXattr)}},
 	{"remove and create", []kind{remove(target), createGuarded(target)}},
 	{"create and remove", []kind{createGuarded(target), remove(target)}},
 	{"PUT and DELETE", []kind{put(target), deleteObject(target)}},
@@ -302,6 +308,22 @@ var (
 	})
 )
 
+const xattrName = "user.by"
+
+func changeXattr(p string, action nfsclient.XattrAction) kind {
+	return nfsKind(func(c *client) call {
+		file := c.lookup(p).Handle
+		return func(n nfsclient.Client) error {
+			return errorOf(n.ChangeXattr(c.Context(), file, action, xattrName, c.bytes(2)))
+		}
+	})
+}
+
+var extend = nfsKind(func(c *client) call {
+	file := c.lookup(target).Handle
+	return func(n nfsclient.Client) error { return errorOf(n.Extend(c.Context(), file, uint64(6*c.unit))) }
+})
+
 // atName makes a call whose arguments start with a directory and a name.
 func atName(p string, send func(c *client, n nfsclient.Client, dir nfsclient.Handle, name string) error) kind {
 	return nfsKind(func(c *client) call {
@@ -360,12 +382,16 @@ func link(from, to string) kind {
 	})
 }
 
-func rename(from, to string) kind {
+func rename(from, to string) kind { return renameBy(nfsclient.Client.Rename, from, to) }
+
+type renamer = func(nfsclient.Client, context.Context, nfsclient.Handle, string, nfsclient.Handle, string) (_, _ nfsclient.Change, _ error)
+
+func renameBy(procedure renamer, from, to string) kind {
 	return nfsKind(func(c *client) call {
 		fromDir, fromName := c.place(from)
 		toDir, toName := c.place(to)
 		return func(n nfsclient.Client) error {
-			_, _, err := n.Rename(c.Context(), fromDir, fromName, toDir, toName)
+			_, _, err := procedure(n, c.Context(), fromDir, fromName, toDir, toName)
 			return err
 		}
 	})

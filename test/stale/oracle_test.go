@@ -69,6 +69,10 @@ func (w *world) observe(f *frontend, since fs.Time) outcome {
 		note("group", attr.GID)
 		note("atime", describeTime(attr.Atime))
 		note("mtime", describeTime(attr.Mtime))
+		if value, err := f.GetXattr(w.Context(), fs.Caller{}, attr.Ino, xattrName); !errors.Is(err, fs.ErrNoXattr) {
+			w.Must(err)
+			note("attribute", fmt.Sprintf("%q", slices.Compact(value)))
+		}
 		if attr.Mtime >= since {
 			o.touched[path] = true
 		}

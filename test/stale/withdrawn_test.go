@@ -37,7 +37,7 @@ func (st *stage) makeReadOnly() {
 
 func (k kind) isNFSChange() bool {
 	procedure, _, _ := strings.Cut(k.name, " ")
-	return slices.Contains(strings.Fields("WRITE SETATTR CREATE MKDIR SYMLINK MKNOD REMOVE RMDIR RENAME LINK CLONE"), procedure)
+	return slices.Contains(strings.Fields("WRITE SETATTR CREATE MKDIR SYMLINK MKNOD REMOVE RMDIR RENAME LINK CLONE CHANGEXATTR EXTEND"), procedure)
 }
 
 func isSwap(op *fabric.Op) bool { return len(op.Patches) > 0 }
@@ -45,7 +45,8 @@ func isSwap(op *fabric.Op) bool { return len(op.Patches) > 0 }
 // The first copy has been let in, and its front-end is then cut off at each of its writes.
 func TestARequestThatWasRefusedAsReadOnlyChangesNothingLater(t *testing.T) {
 	settings := []setting{plainSetting}
-	names := []string{"WRITE inside", "SETATTR of mode", "CREATE that truncates", "LINK to a sibling", "REMOVE", "RENAME away", "PUT", "DELETE"}
+	names := []string{"WRITE inside", "SETATTR of mode", "CREATE that truncates", "LINK to a sibling", "REMOVE", "RENAME away", "PUT", "DELETE",
+		"CHANGEXATTR that creates", "EXTEND", "RENAME that replaces nothing"}
 	if *everyWithdrawal {
 		settings = nil
 		for _, s := range scenes {

@@ -12,6 +12,7 @@
 //	| Inodes | ino | 'e' | lane | name |     a directory entry, or its tombstone
 //	| Inodes | ino | 'l' | end | index |     a part that an object is made of
 //	| Inodes | ino | 'm' | number |          a native mount's lease on the pages that it has mapped
+//	| Inodes | ino | 'o' | index |           a piece of the extended attributes
 //	| Inodes | ino | 'p' | number |          a part of an upload
 //	| Inodes | ino | 'w' | number | op id |  an earlier receipt
 //	| Lanes | lane | ino | name |            an entry of a wide directory

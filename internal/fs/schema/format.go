@@ -26,6 +26,9 @@ func CheckRecord(key, value []byte) error {
 	case BlobRecord:
 		r.Require(len(rest) == numberSize)
 		return r.Err() // Any bytes will do, and readBlob checks how many there are.
+	case XattrRecord:
+		r.Require(len(rest) == 1)
+		return r.Err() // The inode has their hash.
 	case spilledReceiptRecord:
 		readReceipts(&r)
 		r.Require(len(rest) == 2*numberSize)

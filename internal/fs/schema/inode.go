@@ -15,7 +15,7 @@ import (
 //	[ layout | burst | busy until | dying | marked at | lease ] [ counter ] [ upload | parts | base size ]
 //	[ link generation ] [ touches ] [ project ] [ drop box ] [ removed at ] [ stands for ] [ hidden links ]
 //	[ saved at ] [ hidden by ] [ names outside ] [ kept names ] [ lingers from | removed by ] [ mount lease ]
-//	[ file busy until | contender ] [ map leases issued | held, recalled ]
+//	[ file busy until | contender ] [ map leases issued | held, recalled ] [ size of xattrs | their hash ]
 type Inode struct {
 	Attr
 	Flags Flags
@@ -80,6 +80,8 @@ type Inode struct {
 
 	// Contender is a mount whose write has lost races for this file, or 0. See ../data_busyfile.go, which uses BusyUntil too.
 	Contender MountID
+
+	Xattrs XattrDigest
 }
 
 type Flags uint64
@@ -141,6 +143,7 @@ const (
 	hasFileTerm     // worked out by encode
 	hasClonedSize   // worked out by encode
 	hasMapLeases    // likewise
+	hasXattrs       // likewise
 
 	// Removed inodes have no name, and clients are told that they no longer exist. But see canReach.
 	Removed    = Restorable | Lingering
@@ -178,6 +181,7 @@ func (n *Inode) Encode() []byte {
 	n.SetFlag(hasFileTerm, n.IsBusyFile() || n.Contender != 0)
 	n.SetFlag(hasClonedSize, n.ClonedSize != 0)
 	n.SetFlag(hasMapLeases, n.MapLeases.Issued != 0)
+	n.SetFlag(hasXattrs, n.Xattrs.Size != 0)
 	if !n.Is(Lingering) {
 		n.Flags &^= Held | HeldByRemover
 	}
@@ -261,6 +265,9 @@ func (n *Inode) Encode() []byte {
 	}
 	if n.Is(hasMapLeases) {
 		w = n.MapLeases.appendTo(w)
+	}
+	if n.Is(hasXattrs) {
+		w = w.Uint(uint64(n.Xattrs.Size)).Word(n.Xattrs.Hash)
 	}
 	return w
 }
@@ -359,6 +366,10 @@ func readInodeRecord(r *codec.Reader, ino Ino) (n Inode) {
 	}
 	if n.Is(hasMapLeases) {
 		n.MapLeases = readMapLeases(r)
+	}
+	if n.Is(hasXattrs) {
+		n.Xattrs = XattrDigest{Size: int(r.Uint()), Hash: r.Word()}
+		r.Require(n.Xattrs.Size > 0 && n.Xattrs.Size <= MaxXattrBytes)
 	}
 	return n
 }

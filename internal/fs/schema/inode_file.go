@@ -54,12 +54,12 @@ const (
 	sealShift = 6
 )
 
-// Usage is what an inode adds to its project. Directories add nothing, and the parts of
+// Usage is what an inode adds to its project. Directories add only their extended attributes, and the parts of
 // an upload are counted in the upload's inode, and later in the object's.
 func (n *Inode) Usage() (u project.Usage) {
-	var bytes int64
+	bytes := int64(n.Xattrs.Size)
 	if n.Kind == Regular {
-		bytes = max(n.Size, n.ClonedSize)
+		bytes += max(n.Size, n.ClonedSize)
 	}
 	if n.Is(HeldByRemover) {
 		u.Bytes = bytes // It can still be written, and must not be a way round the quota.
@@ -67,12 +67,16 @@ func (n *Inode) Usage() (u project.Usage) {
 	switch {
 	case n.Is(Nameless):
 		return project.Usage{TrashBytes: bytes}
-	case n.Is(Trashed) || n.HasKeyInTrash():
+	case n.HasKeyInTrash():
+		return project.Usage{Bytes: bytes, TrashItems: 1}
+	case n.Is(Trashed):
 		u.TrashBytes, u.TrashItems = bytes, 1
 		return u
 	case n.Is(Held) && !n.Is(HeldByRemover):
 		return project.Usage{LingeringBytes: bytes}
-	case n.Kind == Directory || n.Is(Completed|Lingering):
+	case n.Kind == Directory:
+		return project.Usage{Bytes: bytes}
+	case n.Is(Completed | Lingering):
 		return u
 	case n.Is(IsUpload):
 		return project.Usage{Bytes: bytes}

@@ -18,6 +18,7 @@ const (
 	LayoutRecord    = 'l'
 	MapLeaseRecord  = 'm'
 	ForeignRecord   = 'n'
+	XattrRecord     = 'o'
 	PartRecord      = 'p'
 	// The receipts that have not been spilled are among the chunks: see ../data_writeonce.go.
 	spilledReceiptRecord = 'w'

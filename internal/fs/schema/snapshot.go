@@ -82,7 +82,7 @@ func CheckSnapshot(key, value []byte) error {
 // HasHistory reports whether snapshots show a record of the Inodes or the Lanes range.
 func HasHistory(key, value []byte) bool {
 	switch _, kind, _ := ParseKey(key); kind {
-	case 0, BlobRecord, LayoutRecord:
+	case 0, BlobRecord, LayoutRecord, XattrRecord:
 		return true
 	case EntryRecord:
 		ino, _ := DecodeTarget(value)
