@@ -89,7 +89,7 @@ start_enclosures() {
 start_frontends() {
 	local f
 	for ((f = 0; f < frontends; f++)); do
-		spawn "fe$f" "$shoal" frontend --cluster "$SHOAL_CLUSTER" --name "$me-$f" \
+		spawn "fe$f" "$shoal" frontend "${key[@]}" --seed "${enclosure_hosts[0]}:9100" --name "$me-$f" \
 			--nfs ":$((9400 + f))" --s3 ":$((9500 + f))" --admin "127.0.0.1:$((9600 + f))"
 	done
 	for ((f = 0; f < frontends; f++)); do patiently curl -fsS "127.0.0.1:$((9600 + f))/healthz"; done
