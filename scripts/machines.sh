@@ -5,8 +5,8 @@
 #   scripts/machines.sh HOST STEP [ARGUMENT...]
 #
 # HOST is this machine's name in the lists below. The steps are:
-#   network PROGRAM   measure the bare network, with a build of ./test/network
-#   start SHOAL       start a new cluster with that binary, in place of the last
+#   network PROGRAM   measure the bare network, with a build of ./test/network. It needs a stop too
+#   start SHOAL       start a new cluster with that binary. Stop the last one first, or front-ends may join that
 #   bench SHOAL ...   run `shoal bench ...` on the clients; the first prints the summary
 #   status SHOAL      print the cluster's problems, and the enclosures that were avoided
 #   stop              end the nodes, and delete their drives
@@ -66,8 +66,7 @@ step_stop() {
 
 step_network() {
 	local host
-	step_stop
-	mkdir -p "$work"
+	mkdir "$work"
 	if am_among "${enclosure_hosts[@]}"; then spawn network "$1" -listen ":$network_port"; fi
 	am_among "${frontend_hosts[@]}" || return 0
 	for host in "${enclosure_hosts[@]}"; do patiently listens "$host" $network_port; done
@@ -107,8 +106,7 @@ provision() {
 
 step_start() {
 	shoal=$1
-	step_stop
-	mkdir -p "$work"
+	mkdir "$work"
 	echo "{\"seeds\": [\"${enclosure_hosts[0]}:9100\", \"${enclosure_hosts[0]}:9101\"], \"key_file\": \"$KEY_FILE\"}" >"$SHOAL_CLUSTER"
 	if am_among "${enclosure_hosts[@]}"; then start_enclosures; fi
 	if am_among "${client_hosts[0]}"; then provision; fi
