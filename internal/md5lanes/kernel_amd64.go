@@ -8,11 +8,15 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-var best = func() kernel {
-	if !cpu.X86.HasAVX512F {
-		return kernel{}
+// kernels are those that the processor can run, the best first.
+var kernels = func() (all []kernel) {
+	if cpu.X86.HasAVX512F {
+		all = append(all, kernel{lanes: 16, run: hashAVX512})
 	}
-	return kernel{lanes: 16, run: hash16}
+	if cpu.X86.HasAVX2 {
+		all = append(all, kernel{lanes: 16, run: hashAVX2})
+	}
+	return all
 }()
 
 // sines are the constants of the 64 steps, as RFC 1321 defines them.
@@ -23,7 +27,14 @@ var sines = func() (t [64]uint32) {
 	return t
 }()
 
-func hash16(s *states, sources *[maxLanes]*byte, bytes int) { blocks16(s, sources, bytes, &sines) }
+func hashAVX512(s *states, sources *[maxLanes]*byte, bytes int) {
+	blocksAVX512(s, sources, bytes, &sines)
+}
 
 //go:noescape
-func blocks16(s *states, sources *[maxLanes]*byte, bytes int, sines *[64]uint32)
+func blocksAVX512(s *states, sources *[maxLanes]*byte, bytes int, sines *[64]uint32)
+
+func hashAVX2(s *states, sources *[maxLanes]*byte, bytes int) { blocksAVX2(s, sources, bytes, &sines) }
+
+//go:noescape
+func blocksAVX2(s *states, sources *[maxLanes]*byte, bytes int, sines *[64]uint32)

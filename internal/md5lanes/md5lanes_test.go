@@ -18,9 +18,15 @@ func TestEveryLaneAgreesWithCryptoMD5(t *testing.T) {
 	if best.lanes == 0 {
 		t.Skip("this processor has no lanes")
 	}
+	for i, k := range kernels {
+		t.Run(fmt.Sprint(i), func(t *testing.T) { checkEveryLane(t, k) })
+	}
+}
+
+func checkEveryLane(t *testing.T, k kernel) {
 	data := noise(1 << 16)
-	for used := 1; used <= best.lanes; used++ {
-		turn := &turn{kernel: best}
+	for used := 1; used <= k.lanes; used++ {
+		turn := &turn{kernel: k}
 		stream := func(lane int) []byte { return data[101*lane:][:used*md5.BlockSize] }
 		for lane := range used {
 			turn.jobs = append(turn.jobs, &job{digest: New(), blocks: stream(lane)})

@@ -2,4 +2,4 @@
 
 package md5lanes
 
-var best kernel
+var kernels []kernel

@@ -22,6 +22,13 @@ type kernel struct {
 	run   func(s *states, sources *[maxLanes]*byte, bytes int)
 }
 
+var best = func() kernel {
+	if len(kernels) == 0 {
+		return kernel{}
+	}
+	return kernels[0]
+}()
+
 // A job is whole blocks that a caller waits to have added to its digest.
 type job struct {
 	digest *Digest

@@ -57,8 +57,8 @@
 	STEP(function, C, D, A, B, w2, (first+2), r2); \
 	STEP(function, B, C, D, A, w3, (first+3), r3)
 
-// func blocks16(s *states, sources *[16]*byte, bytes int, sines *[64]uint32)
-TEXT ·blocks16(SB), NOSPLIT, $0-32
+// func blocksAVX512(s *states, sources *[16]*byte, bytes int, sines *[64]uint32)
+TEXT ·blocksAVX512(SB), NOSPLIT, $0-32
 	MOVQ s+0(FP), DI
 	MOVQ sources+8(FP), SI
 	MOVQ bytes+16(FP), CX
