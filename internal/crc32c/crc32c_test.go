@@ -12,12 +12,14 @@ func noise(n int) []byte {
 	return b
 }
 
-func TestEveryLengthAndAlignmentAgreesWithThePortableTwin(t *testing.T) {
+func TestEveryLengthAndAlignmentAgreesWithThePortableTwin(t *testing.T) { checkEveryLength(t, Update) }
+
+func checkEveryLength(t *testing.T, update func(uint32, []byte) uint32) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	data := noise(1 << 20)
 	check := func(p []byte) {
 		seed := rng.Uint32()
-		if got, want := Update(seed, p), updatePortably(seed, p); got != want {
+		if got, want := update(seed, p), updatePortably(seed, p); got != want {
 			t.Fatalf("%d bytes from %08x give %08x, want %08x", len(p), seed, got, want)
 		}
 	}

@@ -4,6 +4,7 @@ package crc32c
 
 import (
 	"hash/crc32"
+	"slices"
 
 	"golang.org/x/sys/cpu"
 )
@@ -41,8 +42,28 @@ func powerOfX(n int) uint64 {
 func fold(register uint32, p []byte, strides *[2]stride) uint32
 
 func update(sum uint32, p []byte) uint32 {
-	if !canFold || len(p) < minFolded {
+	if len(p) < minFolded {
 		return updatePortably(sum, p)
 	}
+	if !canFold {
+		return updateReadingAhead(sum, p)
+	}
 	return ^fold(^sum, p, &strides)
+}
+
+// pageSize is also about what hash/crc32 takes in one step. It reads that as three
+// streams, each too short for the processor to read ahead by itself.
+const pageSize = 4096
+
+// prefetch starts to fetch the bytes that lie a page beyond those of p. They need not be mapped.
+//
+//go:noescape
+func prefetch(p []byte)
+
+func updateReadingAhead(sum uint32, p []byte) uint32 {
+	for page := range slices.Chunk(p, pageSize) {
+		prefetch(page)
+		sum = updatePortably(sum, page)
+	}
+	return sum
 }

@@ -1,5 +1,6 @@
 //go:build !purego
 
+#include "go_asm.h"
 #include "textflag.h"
 
 // The processor's own reading ahead stops at the end of each page.
@@ -88,4 +89,16 @@ lastBytes:
 
 end:
 	MOVL AX, ret+40(FP)
+	RET
+
+// func prefetch(p []byte)
+TEXT ·prefetch(SB), NOSPLIT, $0-24
+	MOVQ p_base+0(FP), SI
+	MOVQ p_len+8(FP), CX
+
+line:
+	PREFETCHT0 const_pageSize(SI)
+	ADDQ       $64, SI
+	SUBQ       $64, CX
+	JG         line
 	RET
