@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"shoal/internal/cluster"
 	"shoal/internal/clusterfile"
 	"shoal/internal/fabric/tcp"
@@ -37,6 +39,7 @@ var faults = map[string]fault{
 	"enclosure-flaps":             stutter(theEnclosure, 1500*time.Millisecond, 500*time.Millisecond),
 	"enclosure-throttled":         throttle(2, "100mbit", inbound, outbound),
 	"enclosure-throttled-inbound": throttle(2, "100mbit", inbound),
+	"outage":                      outage,
 	"server-frozen":               stutter(theServer, time.Hour, 0),
 	"server-throttled":            throttle(1, "20mbit", inbound, outbound),
 	"frontend-stutters":           stutter(theFrontend, 450*time.Millisecond, 50*time.Millisecond),
@@ -47,6 +50,19 @@ func kill(node func(*trial) *local.Node) fault {
 		node(t).Kill()
 		return nil
 	}
+}
+
+// outage kills every enclosure, and starts them again after a second.
+func outage(ctx context.Context, t *trial) error {
+	var all errgroup.Group
+	for _, e := range t.Enclosures {
+		all.Go(func() error {
+			e.Kill()
+			time.Sleep(time.Second)
+			return e.Start(ctx)
+		})
+	}
+	return all.Wait()
 }
 
 func stutter(node func(*trial) *local.Node, stopped, running time.Duration) fault {

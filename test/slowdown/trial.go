@@ -117,12 +117,13 @@ func (t *trial) askStatus() {
 
 func (t *trial) summarize(r bench.Result) string {
 	if *workload == "train" {
-		var stalls, restores []float64
+		var stalls, restores, deletes []float64
 		for _, round := range r.Rounds {
 			stalls = append(stalls, round.Stall)
 			restores = append(restores, round.Restore)
+			deletes = append(deletes, round.Delete)
 		}
-		return fmt.Sprintf("stalls %.2f, restores %.1f", stalls, restores)
+		return fmt.Sprintf("stalls %.2f, restores %.1f, deletes %.1f", stalls, restores, deletes)
 	}
 	struck := t.struckAt.Sub(r.Started)
 	before := meanRate(r.Timeline, struck-stormBaseline, struck)
