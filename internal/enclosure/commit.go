@@ -142,6 +142,7 @@ func (d *drive) commit(group []entry, size int64) {
 	for _, e := range group {
 		if e.writes() {
 			d.memo.apply(e.request.Patches...)
+			d.spoilBatch(e.request.Patches)
 		}
 		if e.request != nil {
 			d.release(e.request)

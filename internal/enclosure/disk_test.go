@@ -320,6 +320,13 @@ func (f fakeFile) ReadDirect(p []byte, offset int64) error {
 	return f.read("read direct", p, offset)
 }
 
+func (f fakeFile) ReadAllDirect(reads []directRead) {
+	for i, r := range reads {
+		reads[i].isDone = f.ReadDirect(r.into, r.offset) == nil
+	}
+	_ = f.do("end batch", func() error { return nil }) // only to be intercepted
+}
+
 func (f fakeFile) WriteDirect(p []byte, offset int64) error {
 	if (offset|int64(len(p)))%blockSize != 0 {
 		return syscall.EINVAL

@@ -18,6 +18,7 @@ import (
 //	bulkQueue  waiting for its turn to be decided and written (bulk.go)
 //	writing    decided, and on its way to Bulk
 //	parked     in conflict with one of those; tried again when they move on
+//	a batch    of reads of Fast that have missed the page cache (cold.go)
 //	a goroutine of its own, that reads or reserves space, and then tries again
 //
 // The drive's first failure is its last: everything held is answered with
@@ -48,6 +49,7 @@ type drive struct {
 	lastIOError error
 	commitState
 	bulkState
+	coldState
 }
 
 const (
@@ -273,6 +275,13 @@ func (d *drive) view(r *request, p []byte, offset int64, n int) (unsettled bool,
 
 // consultFile fills p with Fast as it is before the pending writes.
 func (d *drive) consultFile(r *request, p []byte, offset int64) error {
+	if r.fetched != nil {
+		copy(p, r.fetched[offset-r.fastBlocks().lo:])
+		return nil
+	}
+	if d.shouldBatch(r, spanAt(offset, len(p))) {
+		return d.joinBatch(r)
+	}
 	// This is asked first, or a piece could be punched and forgotten after its old bytes were read.
 	unpunched := d.fast.wipes.within(spanAt(offset, len(p)))
 	if len(unpunched) == 1 && unpunched[0].Zeros == int64(len(p)) {
@@ -309,6 +318,7 @@ func (d *drive) readFile(r *request, p []byte, offset int64) error {
 // warm brings the Fast bytes that r may look at into the page cache, or finds that they are in bad blocks.
 func (d *drive) warm(r *request) error {
 	r.coldness++
+	d.expectMisses()
 	return d.aside(r, func() (err error) {
 		var inResult []int64
 		if r.Space == fabric.Fast && r.Length > 0 {
@@ -364,7 +374,11 @@ func (d *drive) park(r *request) error {
 func (d *drive) retryParked() {
 	parked := d.parked
 	d.parked = nil
-	for _, r := range parked {
+	d.retry(parked)
+}
+
+func (d *drive) retry(held []*request) {
+	for _, r := range held {
 		if d.failure == nil {
 			d.conclude(r, d.execute(r))
 		}

@@ -68,6 +68,7 @@ func (d *drive) patrolLoop() error {
 		case <-ticker.C:
 		}
 		d.ageBacklogs()
+		d.ageBatch()
 		if inspecting.CompareAndSwap(false, true) {
 			d.workers.Go(func() {
 				defer inspecting.Store(false)

@@ -45,6 +45,8 @@ type file interface {
 	// are aligned.
 	ReadDirect(p []byte, offset int64) error
 	WriteDirect(p []byte, offset int64) error
+	// ReadAllDirect does up to maxBatch reads at once. It may leave any of them undone.
+	ReadAllDirect([]directRead)
 	// Allocate makes sure that writes to the range will find space.
 	Allocate(offset, length int64) error
 	// Punch zeroes the range and frees its space.
@@ -229,6 +231,7 @@ type hostFile struct {
 	canPeek    bool     // RWF_NOWAIT works; not on tmpfs, which never waits anyway
 	isOverlaid bool     // its pages are another file's, so cachestat finds none
 	identity   unix.Statx_t
+	aio        aioContext
 
 	unwatchable  error // why it was not opened by an alias: see tamper.go
 	stopWatching func()
@@ -381,6 +384,7 @@ func (f *hostFile) Taken() (int64, error) {
 }
 
 func (f *hostFile) Close() error {
+	f.aio.close()
 	if f.stopWatching != nil {
 		f.stopWatching()
 	}

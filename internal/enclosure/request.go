@@ -26,7 +26,10 @@ type request struct {
 	coldness  int     // times that it has had to wait for the page cache
 	badBlocks []int64 // that it met in Fast's file, when it last did
 	reserved  bool    // its patches have space
-	spoiled   bool    // a write began under this Bulk read
+	spoiled   bool    // a write began under this Bulk read, or ended under this batched one
+
+	wasBatched bool
+	fetched    []byte // its fastBlocks, while its batch is being answered
 }
 
 var requests = sync.Pool{New: func() any { return new(request) }}
