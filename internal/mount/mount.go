@@ -101,7 +101,7 @@ func Start(ctx context.Context, o Options) (*Mount, error) {
 	server, err := fuse.NewServer(fs, o.Dir, fuseOptions(o))
 	if err != nil {
 		fs.pool.Close()
-		return nil, fmt.Errorf("the kernel would not mount %s: %w; run as root, or install fusermount3", o.Dir, err)
+		return nil, fmt.Errorf("the kernel would not mount %s: %s; %s", o.Dir, strings.TrimSpace(err.Error()), rightsToMount())
 	}
 	m := &Mount{server: server, dir: o.Dir, ended: make(chan struct{})}
 	go func() {
@@ -163,6 +163,14 @@ func checkMountPoint(dir string) error {
 		return fmt.Errorf("%s is not a directory", dir)
 	}
 	return err
+}
+
+// rightsToMount says what this user needs. fusermount3 gives its reason only on standard error.
+func rightsToMount() string {
+	if os.Geteuid() == 0 {
+		return "a container needs CAP_SYS_ADMIN"
+	}
+	return "a user other than root needs fusermount3 and the right to write to that directory, and for allow_other, user_allow_other in /etc/fuse.conf"
 }
 
 // explainRefusal adds what to do next to an error from the cluster.
