@@ -7,7 +7,7 @@
 
 # The static binary, as bin/shoal.
 build:
-	CGO_ENABLED=0 go build -o bin/shoal ./cmd/shoal
+	CGO_ENABLED=0 go build -tags grpcnotrace -o bin/shoal ./cmd/shoal
 
 # A .tar.gz and a .deb for each of amd64 and arm64, in dist/. VERSION names a release.
 dist:

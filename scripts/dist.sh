@@ -21,13 +21,14 @@ umask 022
 GOBIN=$work go install github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 export CGO_ENABLED=0
 for shell in bash zsh fish; do
-	go run -trimpath ./cmd/shoal completion $shell >"$work/completions/shoal.$shell"
+	go run -trimpath -tags grpcnotrace ./cmd/shoal completion $shell >"$work/completions/shoal.$shell"
 done
 
 for arch in amd64 arm64; do
 	name=shoal_${version}_linux_$arch
 	tree=$work/$name
-	GOARCH=$arch go build -trimpath -ldflags "-X shoal/internal/fabric/release.version=$version" -o "$tree/shoal" ./cmd/shoal
+	# gRPC's tracing, which nothing uses, would add 9 MB.
+	GOARCH=$arch go build -trimpath -tags grpcnotrace -ldflags "-X shoal/internal/fabric/release.version=$version" -o "$tree/shoal" ./cmd/shoal
 	ln -s shoal "$tree/mount.shoal"
 	cp -r LICENSE README.md CHANGELOG.md docs deploy "$work/completions" "$tree"
 	tar --create --gzip --owner 0 --group 0 --file "dist/$name.tar.gz" --directory "$work" "$name"
