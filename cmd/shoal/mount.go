@@ -70,7 +70,7 @@ For /etc/fstab, link /sbin/mount.shoal to this program, and write:
 		Args: wantArgs(2, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := o.parse(cmd.Flags(), args[0], args[1]); err != nil {
-				return err
+				return background.Refuse(err)
 			}
 			return o.run(cmd.Context())
 		},

@@ -27,12 +27,6 @@ func (f *FS) ConfigureProject(ctx context.Context, top Ino, change func(*project
 	return nil
 }
 
-// RenameIfFree is Rename, but fails with ErrExists if the new name is taken.
-func (f *FS) RenameIfFree(ctx context.Context, fromDir Ino, fromName string, toDir Ino, toName string) error {
-	_, _, err := f.Rename(ctx, Caller{NeverReplaces: true}, fromDir, fromName, toDir, toName)
-	return err
-}
-
 // RemoveTreeIfSame is RemoveTree, but fails with ErrNotFound unless the name means top.
 func (f *FS) RemoveTreeIfSame(ctx context.Context, dir Ino, name string, top Ino) error {
 	if top == 0 {

@@ -158,4 +158,9 @@ func TestABadClassIsRefused(t *testing.T) {
 		_, err := controller.CreateVolume(t.Context(), r)
 		controller.wantCode(option, err, codes.InvalidArgument)
 	}
+	// Only the mount itself judges an option's value.
+	err := controller.startNode().newPod(controller.create(claim("v", 1)), readWriteMany("cache=soon")).stage()
+	if !strings.Contains(fmt.Sprint(err), `"soon"`) {
+		t.Errorf("a bad value: %v", err)
+	}
 }

@@ -23,6 +23,8 @@ type Spec struct {
 const (
 	// openMode lets in whichever user a pod runs as. Kubernetes decides which pods get a volume.
 	openMode = 0o777
+	// maxAdding bounds the projects that a store adds at once. Each that is begun makes the others list them all again.
+	maxAdding = 4
 	// draftFormat names the directory in which a volume is made: by its session, a random number and its name.
 	draftFormat = "%d-%d-%s"
 )
@@ -70,8 +72,7 @@ func (s *Store) build(ctx context.Context, draft, name string, spec Spec) error 
 	if _, err := s.files.SetAttr(ctx, fs.Caller{}, top.Ino, spec.Owner); err != nil {
 		return err
 	}
-	// With a quota from the start, a project that has files would have the whole cluster's counted again.
-	if _, err := s.files.AddProject(ctx, path.Join(s.path, stateName, "drafts", draft, name), func(*project.Settings) {}); err != nil {
+	if err := s.addProject(ctx, path.Join(s.path, stateName, "drafts", draft, name)); err != nil {
 		return err
 	}
 	if err := s.files.ConfigureProject(ctx, top.Ino, func(settings *project.Settings) { *settings = spec.Settings }); err != nil {
@@ -80,7 +81,18 @@ func (s *Store) build(ctx context.Context, draft, name string, spec Spec) error 
 	if err := s.addRecord(ctx, s.volumes, key{name, top.Ino}.String(), spec.Origin); err != nil {
 		return err
 	}
-	return s.files.RenameIfFree(ctx, dir.Ino, name, s.dir, name)
+	_, _, err = s.files.Rename(ctx, fs.Caller{NeverReplaces: true}, dir.Ino, name, s.dir, name)
+	return err
+}
+
+// addProject gives it no quota. With one from the start, a project that has files would have the whole cluster's counted again.
+func (s *Store) addProject(ctx context.Context, top string) error {
+	if err := s.adding.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.adding.Release(1)
+	_, err := s.files.AddProject(ctx, top, func(*project.Settings) {})
+	return err
 }
 
 // sourceOf returns the zero Volume for one that begins empty.

@@ -25,6 +25,8 @@ import (
 	"path"
 	"strings"
 
+	"golang.org/x/sync/semaphore"
+
 	"shoal/internal/cluster"
 	"shoal/internal/fs"
 )
@@ -46,13 +48,14 @@ type Store struct {
 	session *cluster.Session
 	files   *fs.FS
 	path    string
+	adding  *semaphore.Weighted
 
 	dir, volumes, deleted, snapshots, drafts fs.Ino
 }
 
 // Open makes the directory at a clean path, and those for the records, if they are missing.
 func Open(ctx context.Context, session *cluster.Session, files *fs.FS, dir string) (*Store, error) {
-	s := &Store{session: session, files: files, path: dir, dir: fs.Root}
+	s := &Store{session: session, files: files, path: dir, adding: semaphore.NewWeighted(maxAdding), dir: fs.Root}
 	for name := range strings.SplitSeq(dir[1:], "/") {
 		found, err := s.ensureDirectory(ctx, s.dir, name, 0o755)
 		if err != nil {

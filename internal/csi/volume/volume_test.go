@@ -36,7 +36,8 @@ func TestWhatTheDriverDidNotMakeIsNeverChanged(t *testing.T) {
 		// An operator moves a volume aside, and gives its name to a project of their own.
 		moved := must(l.Create(ctx, "theirs", plain))
 		l.put(moved.top.Ino, "kept")
-		l.Must(l.files.RenameIfFree(ctx, l.dir, "theirs", l.dir, "aside"))
+		_, _, err := l.files.Rename(ctx, fs.Caller{}, l.dir, "theirs", l.dir, "aside")
+		l.Must(err)
 		top := fs.Ino(must(l.files.AddProject(ctx, "/k/theirs", func(s *project.Settings) { s.Quota = quota })).ID)
 		l.put(top, "precious")
 		must(l.files.CreateSnapshot(ctx, top, "v1"))

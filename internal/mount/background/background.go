@@ -55,6 +55,14 @@ func Start(ctx context.Context, child *exec.Cmd) error {
 // IsChild reports whether Start has started this process.
 func IsChild() bool { return os.Getenv(variable) != "" }
 
+// Refuse returns an error that keeps this process from mounting. A child also reports it to Start.
+func Refuse(err error) error {
+	if !IsChild() {
+		return err
+	}
+	return Serve(func(func()) error { return err })
+}
+
 // Serve is the child's side of Start. serve must call mounted once it has mounted.
 func Serve(serve func(mounted func()) error) error {
 	count, _ := strconv.Atoi(os.Getenv(variable))
@@ -64,6 +72,7 @@ func Serve(serve func(mounted func()) error) error {
 		given = append(given, os.NewFile(uintptr(reportDescriptor+i), "given"))
 	}
 	report := given[0]
+	os.WriteFile("/proc/self/comm", []byte(os.Args[0]), 0) // One that was started through /proc would be listed as "exe".
 	err := serve(func() {
 		os.Chdir("/") // so as to keep no other file system busy
 		io.WriteString(report, mountedReport)
