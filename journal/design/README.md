@@ -96,6 +96,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [directory-leases](directory-leases.md) | How a mount walks a path with no request, and is still never out of date |
 | [small-files-on-the-mount](small-files-on-the-mount.md) | The fewest calls that keep a mount current, and choosing a front-end by lane |
 | [mount](mount.md) | A native client: what it keeps, and when a change may go to another front-end |
+| [csi](csi.md) | Volumes for Kubernetes: controllers with no lock, and mounts that outlive their driver |
 | [one-kernel-inode](one-kernel-inode.md) | Why a file that has changed elsewhere keeps its node id, and how the kernel is told |
 | [floating-addresses](floating-addresses.md) | How an NFS mount outlives its front-end |
 | [status](status.md) | What "healthy" means, and how status knows |

@@ -18,6 +18,7 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [144-machines](144-machines.md) | Throughput, faults and power cuts on separate machines |
 | [trials-of-the-namespace-fixes](trials-of-the-namespace-fixes.md) | The upgrade from b52cb85, the places where the fixes since then meet, and real S3 clients |
 | [trials-of-the-mount](trials-of-the-mount.md) | Real programs, two mounts and faults on the redesigned native mount, on Linux 6.18 and 6.1 |
+| [packages](packages.md) | The packages under systemd, the mount as a user other than root, and arm64 under emulation |
 | [review-of-the-proofs](review-of-the-proofs.md) | A second model's verdicts on what no server can promise, and on the tests that changed since b52cb85 |
 | [trials-of-copied-drives](trials-of-copied-drives.md) | Copied, restored and emptied drives on real processes, and two bugs in adoption |
 | [small-requests](small-requests.md) | PUTs without claims, busy files and shared back-references, at 80 over 24 |
