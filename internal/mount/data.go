@@ -25,27 +25,35 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	defer fs.countTransfer()()
 	r := fs.beginOrphanable(cancel, &in.InHeader, isForPages(in))
 	defer r.end()
-	read := fs.readForProgram
-	if isForPages(in) {
-		if !fs.isWorthReading(r.node, in) {
-			return nil, fuse.EAGAIN
-		}
-		read = fs.readPages
+	f, p := fs.files.get(in.Fh), buffer[:in.Size]
+	if !isForPages(in) {
+		return fs.readForProgram(r.ctx, f, in, p)
 	}
-	count, err := read(r.ctx, fs.files.get(in.Fh), in, buffer[:in.Size])
+	if !fs.isWorthReading(r.node, in) {
+		return nil, fuse.EAGAIN
+	}
+	count, err := fs.readPages(r.ctx, f, in, p)
 	if err != nil {
 		return nil, fs.status(err)
 	}
-	return fuse.ReadResultData(buffer[:count]), fuse.OK
+	return fuse.ReadResultData(p[:count]), fuse.OK
 }
 
 // readForProgram serves a READ that goes round the kernel's pages.
-func (fs *fileSystem) readForProgram(ctx context.Context, f *openFile, in *fuse.ReadIn, p []byte) (int, error) {
+func (fs *fileSystem) readForProgram(ctx context.Context, f *openFile, in *fuse.ReadIn, p []byte) (fuse.ReadResult, fuse.Status) {
 	f.node.endGuard.noteRequest(in.Pid)
 	if fs.readsIntoMapping(in.Pid) {
-		return 0, errPinsMapping
+		return nil, fs.status(errPinsMapping)
 	}
-	return fs.read(ctx, f, in, p)
+	loan, err := fs.read(ctx, f, in, p)
+	if err != nil {
+		return nil, fs.status(err)
+	}
+	if loan.Len == 0 { // go-fuse would not call Done.
+		loan.Release()
+		return fuse.ReadResultData(nil), fuse.OK
+	}
+	return lentResult{loan, fs}, fuse.OK
 }
 
 func (fs *fileSystem) readPages(ctx context.Context, f *openFile, in *fuse.ReadIn, p []byte) (int, error) {
@@ -57,10 +65,12 @@ func (fs *fileSystem) readPages(ctx context.Context, f *openFile, in *fuse.ReadI
 		return 0, err
 	}
 	askedAt := time.Now()
-	count, err := fs.read(ctx, f, in, p)
+	loan, err := fs.read(ctx, f, in, p)
 	if err != nil {
 		return 0, err
 	}
+	count := len(loan.CopyTo(p))
+	loan.Release()
 	if err := f.checkPages(in, in.Offset+uint64(count)); err != nil {
 		return 0, err
 	}
@@ -76,25 +86,26 @@ func (f *openFile) checkPages(in *fuse.ReadIn, end uint64) error {
 	return f.checkGuard(in, end)
 }
 
-func (fs *fileSystem) read(ctx context.Context, f *openFile, in *fuse.ReadIn, p []byte) (int, error) {
+func (fs *fileSystem) read(ctx context.Context, f *openFile, in *fuse.ReadIn, p []byte) (*readahead.Loan, error) {
 	offset := int64(in.Offset)
 	_, askedAt, _ := f.node.latest()
 	if time.Since(askedAt) > max(readAheadTrust, fs.cache) && f.reads.HoldsBytes() {
 		if _, err := fs.refresh(ctx, f.node); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
 	// The generation is taken before the flush. A write moves it only after handing
 	// over its bytes, so whatever is fetched in this generation has every such write.
 	attr, _, generation := f.node.latest()
 	if err := f.node.writes.Flush(ctx); err != nil {
-		return 0, err
+		return nil, err
 	}
 	if in.Flags&syscall.O_DIRECT != 0 {
-		return fs.fetch(ctx, f, offset, p)
+		count, err := fs.fetch(ctx, f, offset, p)
+		return readahead.LoanOf(p[:count]), err
 	}
 	if count, isServed := fs.readFromWhole(ctx, f, offset, p); isServed {
-		return count, nil
+		return readahead.LoanOf(p[:count]), nil
 	}
 	view := readahead.View{Generation: generation, Size: int64(attr.Size), KernelReadsAhead: isForPages(in)}
 	return f.reads.Read(ctx, view, offset, p)

@@ -83,6 +83,7 @@ type fileSystem struct {
 	mappedNodes atomic.Int64
 	// transfers counts the reads, writes and last closes that are being served.
 	transfers atomic.Int64
+	poller    poller
 	// withoutBacklogAt is the nfsclient.Date at which the kernel was last known to hold none back. See drainedAt.
 	withoutBacklogAt atomic.Int64
 	// unfinished counts the last closes that go on after their answers, and the map leases that have yet to be returned.

@@ -37,11 +37,48 @@ A write that crossed the end of a MiB took a WRITE, a COMMIT and another WRITE. 
 
 The pieces of one large `write` could overlap too, if only the last waited. But the mount would have to trace the call to know the last. And if one failed, `write` would count earlier pieces that had failed too. Not built.
 
-## Lending read-ahead to the kernel, which lost
+## Lending read-ahead to the kernel
 
-[The patch](mount-transfers-lending.patch) saves the copy from read-ahead into the reply's buffer. Streams gained 6% to 14%, but tensors lost 26% to 34%, so it was taken out.
-We guess that the kernel's copy, a page at a time, is slow from cold memory, or when its target lies a few bytes after its source within a page. On a newer processor a bare FUSE server showed neither effect.
-Buffers that start in the middle of a page would tell the two apart. So a reader is no faster than it was.
+A READ is answered straight from read-ahead, which saves a copy. At first that lost: streams gained 6% to 14%, but tensors lost 26% to 34%, and it was taken out.
+We had two guesses: cold memory, or a target that lies a few bytes further into its page than its source. The second was right. These are MB/s for 768 MiB, on 32 quiet cores, with each mount in turn against one cluster:
+
+| | A stream | Tensors |
+|---|---|---|
+| The mount of b52cb85 | 1,197, 1,301, 1,112 | 1,540, 1,483, 1,391 |
+| Copying | 1,205, 1,142, 1,150 | 1,515, 1,344, 1,588 |
+| Lending | 1,343, 1,246, 1,386 | 1,038, 951, 1,065 |
+| ...from huge pages | 1,398, 1,533, 1,535 | 1,085, 1,146, 1,088 |
+| ...with buffers that start in the middle of a page | 1,386, 1,611, 1,511 | 1,907, 1,988, 1,889 |
+
+What is left is the kernel's copy, and two wake-ups for each MiB. One thread now polls for a lone stream's next READ, and further fetches start after the answer. On a slower host:
+
+| | A stream | Tensors |
+|---|---|---|
+| All of it | 1,241, 1,226, 1,294 | 1,666, 1,771, 1,813 |
+| Without the poll | 1,059, 1,222, 1,184 | 1,500, 1,627, 1,739 |
+| Fetching before the answer | 1,101, 1,214, 1,202 | 1,654, 1,721, 1,624 |
+| Not kept: loading a later piece into the processor's cache | 1,129, 1,138, 1,184 | 1,681, 1,708, 1,657 |
+| Not kept: no timer for a READ | 1,171, 1,263, 1,209 | 1,743, 1,777, 1,654 |
+
+The poll costs up to 0.3 ms of CPU for each MiB, and backs off for a slow reader. Fewer threads on `/dev/fuse` gained nothing.
+
+`scripts/mount-speed.py --rows behind --mib 1024` then gave this, with each build on its own cluster. The loopback moved half as much.
+
+| | b52cb85 | Now | Medians | The loopback |
+|---|---|---|---|---|
+| Writing a stream | 572, 606, 809 | 978, 970, 948 | 1.60 times | 1,081, 1,130, 1,095 |
+| ...tensors | 607, 727, 810 | 1,207, 1,194, 1,253 | 1.66 | 1,248, 1,175, 1,289 |
+| ...eight ranks | 1,386, 1,902, 1,643 | 1,845, 2,007, 1,814 | 1.12 | 4,981, 5,910, 6,621 |
+| ...4 KiB at a time | 28, 29, 29 | 28, 27, 26 | 0.93 | 33, 31, 38 |
+| Reading a stream | 919, 817, 961 | 1,268, 1,240, 1,274 | 1.38 | 1,502, 1,633, 1,603 |
+| ...tensors | 1,334, 1,464, 1,435 | 2,002, 2,035, 2,023 | 1.41 | 972, 1,074, 920 |
+| ...through a mapping | 921, 968, 935 | 880, 871, 870 | 0.93 | 731, 825, 814 |
+| ...eight ranks | 2,970, 3,869, 4,100 | 3,270, 2,880, 3,528 | 0.85 | 4,156, 4,726, 4,392 |
+| ...4 KiB at a time | 53, 58, 43 | 35, 52, 51 | 0.96 | 49, 55, 54 |
+
+We had wanted 1.5 times for a reader, and missed that. The loopback's tensors probably meet the same slow copy.
+Eight readers take a third of a second, and their ranges overlap, but they may have become slower. That was not looked into.
+Only larger READs would save more wake-ups, and those need `fs.fuse.max_pages_limit`, which is a setting of the whole machine.
 
 ## Slow front-ends
 

@@ -21,16 +21,22 @@ const (
 var freeBuffers [maxBufferBits + 1]sync.Pool
 
 // A Budget bounds the capacity of the buffers that are out at once.
-type Budget struct{ free *semaphore.Weighted }
+type Budget struct {
+	free  *semaphore.Weighted
+	arena *arena
+}
 
 // NewBudget returns a budget of the given bytes, which must be at least MaxBuffer.
-func NewBudget(bytes int64) *Budget { return &Budget{free: semaphore.NewWeighted(bytes)} }
+func NewBudget(bytes int64) *Budget {
+	return &Budget{free: semaphore.NewWeighted(bytes), arena: newArena(int(bytes / MaxBuffer))}
+}
 
 // A Buffer belongs to whoever took it, until Release. Bytes may be resliced
 // within its capacity. Its contents are at first whatever was there before.
 type Buffer struct {
 	Bytes  []byte
 	budget *Budget
+	arena  *arena // nil if it is on the heap
 }
 
 // Take waits for a buffer of up to MaxBuffer bytes. Callers are served in order.
@@ -52,6 +58,9 @@ func (b *Budget) TryTake(size int) *Buffer {
 func (b *Budget) allocate(size int) *Buffer {
 	class := capacityBits(size)
 	buffer, _ := freeBuffers[class].Get().(*Buffer)
+	if buffer == nil && class == maxBufferBits {
+		buffer = b.arena.take()
+	}
 	if buffer == nil {
 		buffer = &Buffer{Bytes: make([]byte, 1<<class)}
 	}
@@ -63,9 +72,13 @@ func (b *Budget) allocate(size int) *Buffer {
 // Release gives the buffer back.
 func (b *Buffer) Release() {
 	capacity := cap(b.Bytes)
-	b.budget.free.Release(int64(capacity))
+	defer b.budget.free.Release(int64(capacity)) // Whoever gets the room must find the buffer free.
 	b.budget = nil
-	freeBuffers[capacityBits(capacity)].Put(b)
+	if b.arena != nil {
+		b.arena.put(b)
+	} else {
+		freeBuffers[capacityBits(capacity)].Put(b)
+	}
 }
 
 func capacityBits(size int) int { return max(minBufferBits, bits.Len(uint(max(size, 1)-1))) }

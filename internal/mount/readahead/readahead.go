@@ -80,33 +80,40 @@ type piece struct {
 // New returns a Reader that holds nothing.
 func New(fetch Fetch, budget *memory.Budget) *Reader { return &Reader{fetch: fetch, budget: budget} }
 
-// Read fills p, of up to memory.MaxBuffer bytes, unless the file ends first. Only a
-// fresh fetch can say that it does.
-func (r *Reader) Read(ctx context.Context, view View, offset int64, p []byte) (int, error) {
+// Read returns len(p) bytes, up to memory.MaxBuffer, unless the file ends first. Only a fresh fetch
+// can say that it does. Those that have not been read ahead are fetched into their place in p.
+func (r *Reader) Read(ctx context.Context, view View, offset int64, p []byte) (*Loan, error) {
 	if len(p) == 0 {
-		return 0, nil
+		return LoanOf(nil), nil
 	}
-	pieces := r.plan(view, offset, offset+int64(len(p)))
-	defer r.release(pieces)
+	loan := r.plan(view, offset, offset+int64(len(p)))
+	if err := r.gather(ctx, loan, offset, p); err != nil {
+		loan.Release()
+		return nil, err
+	}
+	return loan, nil
+}
 
-	n := 0
-	for _, piece := range pieces {
+func (r *Reader) gather(ctx context.Context, loan *Loan, offset int64, p []byte) error {
+	for _, piece := range loan.pieces {
 		select {
 		case <-piece.done:
 		case <-ctx.Done():
-			return 0, context.Cause(ctx)
+			return context.Cause(ctx)
 		}
-		skip := offset + int64(n) - piece.offset
-		if skip < 0 || skip >= int64(piece.filled) {
+		skip := int(offset-piece.offset) + loan.Len
+		if skip < 0 || skip >= piece.filled {
 			break
 		}
-		n += copy(p[n:], piece.buffer.Bytes[skip:piece.filled])
+		loan.add(piece.buffer.Bytes[skip:min(piece.filled, skip+len(p)-loan.Len)])
 	}
-	if n == len(p) {
-		return n, nil
+	if loan.Len == len(p) {
+		return nil
 	}
-	rest, err := r.fetch(ctx, offset+int64(n), p[n:])
-	return n + rest, err
+	rest := p[loan.Len:]
+	n, err := r.fetch(ctx, offset+int64(loan.Len), rest)
+	loan.add(rest[:n])
+	return err
 }
 
 // HoldsBytes reports whether anything has been read ahead.
@@ -123,9 +130,8 @@ func (r *Reader) Drop() {
 	r.dropStreams(0)
 }
 
-// plan notes a read, starts any fetches ahead of it, and returns the pieces that
-// overlap it. The caller must release those.
-func (r *Reader) plan(view View, offset, end int64) (pieces []*piece) {
+// plan notes a read, sees to any fetches ahead of it, and returns an empty Loan of the pieces that overlap it.
+func (r *Reader) plan(view View, offset, end int64) *Loan {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if view.Generation != r.generation {
@@ -133,13 +139,21 @@ func (r *Reader) plan(view View, offset, end int64) (pieces []*piece) {
 		r.dropStreams(0)
 	}
 	s := r.streamAt(offset, end-offset)
+	loan := &Loan{reader: r}
+	var ready int64
 	for _, p := range s.pieces {
-		if p.offset < end && offset < p.end {
-			p.users++
-			p.served += min(end, p.end) - max(offset, p.offset)
-			pieces = append(pieces, p)
+		overlap := min(end, p.end) - max(offset, p.offset)
+		if overlap <= 0 {
+			continue
+		}
+		p.users++
+		p.served += overlap
+		loan.pieces = append(loan.pieces, p)
+		if p.isDone() {
+			ready += overlap
 		}
 	}
+	loan.WasReady = ready == end-offset
 	s.end = max(s.end, end)
 	s.pieces = slices.DeleteFunc(s.pieces, func(p *piece) bool {
 		isUsedUp := p.served >= p.end-p.offset && p.end <= s.end
@@ -149,14 +163,26 @@ func (r *Reader) plan(view View, offset, end int64) (pieces []*piece) {
 		}
 		return isUsedUp || wasSkipped
 	})
-	if s.stride > 0 {
+	switch window := s.window(view, end-offset); {
+	case s.stride > 0:
 		r.fetchStrides(s, view.Size)
-	} else if window := s.window(view, end-offset); window > 0 {
+	case window > 0 && loan.WasReady: // A fetch wakes another thread, which would only delay this read.
+		loan.topUp = func() { r.topUp(s, window, view.Size) }
+	case window > 0:
 		r.fetchAhead(s, window, view.Size)
 	}
 	s.covered += end - offset
 	r.usedLately = true
-	return pieces
+	return loan
+}
+
+// topUp is fetchAhead for a stream that may have been dropped.
+func (r *Reader) topUp(s *stream, window, size int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if slices.Contains(r.streams, s) {
+		r.fetchAhead(s, window, size)
+	}
 }
 
 // streamAt returns the stream that a read continues, or a new one.
@@ -290,6 +316,15 @@ func (r *Reader) release(pieces []*piece) {
 	defer r.mu.Unlock()
 	for _, p := range pieces {
 		p.release()
+	}
+}
+
+func (p *piece) isDone() bool {
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
 	}
 }
 

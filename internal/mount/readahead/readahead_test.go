@@ -54,9 +54,13 @@ func run(t *testing.T, budgetBytes int64, test func(*scene)) {
 func (s *scene) read(offset int64, size int) {
 	got, want := make([]byte, size), make([]byte, size)
 	generation := s.generation.Load()
-	n, err := s.reader.Read(s.Context(), View{Generation: uint64(generation), Size: fileSize}, offset, got)
-	if err != nil || !bytes.Equal(got[:n], want[:fill(want, offset, generation)]) {
-		s.Fatalf("a read of %d bytes at %d gives %d, which are wrong, or %v", size, offset, n, err)
+	loan, err := s.reader.Read(s.Context(), View{Generation: uint64(generation), Size: fileSize}, offset, got)
+	if err != nil {
+		s.Fatal(err)
+	}
+	defer loan.Release()
+	if !bytes.Equal(loan.CopyTo(got), want[:fill(want, offset, generation)]) {
+		s.Fatalf("a read of %d bytes at %d gives %d, which are wrong", size, offset, loan.Len)
 	}
 }
 
