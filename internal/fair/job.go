@@ -51,6 +51,7 @@ const leastRoom = operationCost + changeCost
 // A job is all that a scheduler knows of one that has lately sent requests.
 type job struct {
 	id    jobID
+	name  string // id, as text
 	share project.Share
 	// served is the cost of the work that it has been let in for, divided by its weight against the default.
 	served     float64

@@ -2,6 +2,7 @@ package fair
 
 import (
 	"container/heap"
+	"fmt"
 	"maps"
 	"sync"
 	"time"
@@ -60,7 +61,7 @@ func (s *Scheduler) find(id jobID, now time.Time) *job {
 	}
 	j := s.jobs[id]
 	if j == nil {
-		j = &job{id: id}
+		j = &job{id: id, name: fmt.Sprint(id)}
 		s.jobs[id] = j
 	}
 	if id.project != 0 {

@@ -20,6 +20,7 @@ type Request struct {
 type Ticket struct {
 	scheduler *Scheduler
 	request   Request
+	jobName   string
 
 	// The scheduler's mutex guards the rest.
 	job      *job // nil once it has ended
@@ -40,7 +41,16 @@ func (s *Scheduler) Queue(r Request) *Ticket {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.enqueue(t, s.guesses.guess(r.Clues), now)
+	t.jobName = t.job.name
 	return t
+}
+
+// Job names the job that the request was first taken for, so that later queues can give jobs turns too.
+func (t *Ticket) Job() string {
+	if t == nil {
+		return ""
+	}
+	return t.jobName
 }
 
 // Wait returns once the request may go on. It fails only if ctx ends.

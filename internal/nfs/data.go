@@ -57,7 +57,7 @@ func (r *request) read(ino fs.Ino) error {
 		return err
 	}
 	const attrCountAndEOF = optionalAttrSize + 4 + 4
-	ctx := fs.WithClient(r.ctx, r.Peer.Addr().String())
+	ctx := fs.WithClient(r.ctx, r.Ticket.Job()+r.Peer.Addr().String())
 	n, attr, err := r.fs.Read(ctx, r.caller, ino, offset, r.Reply.OpaqueAhead(attrCountAndEOF, count))
 	if err != nil {
 		return err
@@ -92,6 +92,7 @@ func (r *request) write(ino fs.Ino) error {
 	if count > len(data) || (isAppend && stability > fileSync) {
 		return fs.ErrInvalid
 	}
+	r.ctx = fs.WithClient(r.ctx, r.Ticket.Job())
 	var result fs.WriteResult
 	var err error
 	// A client asks for a lone write to be stable, to spare itself the COMMIT.
