@@ -166,11 +166,12 @@ func TestALightJobPassesAStormAndLeavesItTheRest(t *testing.T) {
 		r.load(0, 1, 2000, create, 0) // whose queue alone would take 0.7 s
 		r.load(0, 2, 1, lookup, 0)
 		r.measure(2*time.Second, time.Second)
-		if got := r.done[2].operations.Load(); got < 100 {
+		if got := r.done[2].operations.Load(); got < 200 {
 			t.Errorf("the light job made %d requests in a row", got)
 		}
-		if got := r.done[1].cost.Load(); !isNear(float64(got), processorSpeed, 0.02) {
-			t.Errorf("the storm got %d of %d", got, processorSpeed)
+		rest := processorSpeed - r.done[2].cost.Load()
+		if got := r.done[1].cost.Load(); !isNear(float64(got), float64(rest), 0.002) {
+			t.Errorf("the storm got %d of %d", got, rest)
 		}
 	})
 }

@@ -10,9 +10,9 @@ const (
 	// Work comes to the processors in bursts. So the window grows only once they have not been busy for this long.
 	calmFor = 100 * time.Millisecond
 	// A modest job may take the work in progress to this many times the window.
-	maxStretch = 16
-	// leastWindow is for each processor. It is about 10 ms of its work.
-	leastWindow = 8 << 20
+	maxStretch = 32
+	// leastWindow is for each processor. It is about 5 ms of its work.
+	leastWindow = 4 << 20
 )
 
 // A window bounds the cost of the work in progress, while the front-end is shared.

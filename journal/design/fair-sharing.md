@@ -23,11 +23,27 @@ Each machine's first run is left out: its memory was new, and the stall beside n
 **The goal of 2.2 times is missed:** the chosen row has 2.0 to 2.8, and 4.9 in one round beside another checkpoint (its median was 2.8). There, sharing gained nothing sure.
 A smaller window does a little better. But it also binds a checkpoint whose only neighbour is its own job's corpus, in another project, and that cost about a tenth already.
 
+### A second round
+
+Six variants ran side by side, three times. These are the worst stalls of each run; the first was on a noisy host. Beside nobody, a stall is about 0.55 s.
+
+| Least window; the stretch is always to 128 MiB | one client | creates | reads | a checkpoint |
+|---|---|---|---|---|
+| 8 MiB | 0.65 0.55 0.57 | 1.26 1.36 1.41 | 1.67 2.04 1.56 | 2.09 1.75 1.97 |
+| ...and jobs take turns at the gates of long NFS writes and reads | 0.66 0.59 0.65 | 1.35 1.18 1.21 | 1.61 1.65 1.65 | 2.22 1.98 1.87 |
+| **4 MiB, with those turns** | 0.66 0.70 0.63 | 1.31 1.24 1.22 | 1.40 1.31 1.43 | 1.87 1.72 1.26 |
+| ...and every request takes at least 1 MiB | 0.68 0.66 0.65 | 1.25 1.16 1.17 | 1.42 1.35 1.25 | 2.05 1.71 1.46 |
+| 2 MiB | 0.74 0.68 0.66 | 1.22 1.14 1.15 | 1.43 1.38 1.32 | 2.68 1.48 1.40 |
+| 1 MiB | 0.81 0.74 0.62 | 1.22 1.04 1.24 | 1.39 1.15 1.15 | 1.83 1.57 1.24 |
+
+**The goal is still missed,** at 2.3, 2.5 and 3.1 times. 1 MiB would nearly meet it, but costs a checkpoint up to 30% beside a light neighbour, which is the usual case: its own corpus.
+The turns gained nothing here, where processors are the limit. They are kept for when the network is, and that has not been measured.
+
 ## The choices
 
 **What says "busy"?** The mean wait in Go's run queues. Requests' latencies would also see the drives and the network, but a write that waits for its stripe looks like a queue,
 and a window that goes by that collapses with the processors idle. That was only reasoned. So a bottleneck beyond the front-end is not shared by weight:
-the budget of memory still gives its turns to hosts, and the gate of writes to files. Giving those turns by job is the next thing to try.
+the budget of memory gives its turns to hosts, and the gates of long transfers give theirs to jobs alike.
 
 **The window's first rule was wrong.** It grew at every calm tick, and shrank at every busy one. A front-end works in bursts, so half of its ticks are calm at any load.
 The window settled at 50 to 100 MiB, and the stall at about 3 s on a loaded machine. It now grows only after a long calm.
