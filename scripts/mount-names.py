@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """Times small calls through a native mount, on a new local cluster. Prints a line of JSON for each row.
 
-    sudo scripts/mount-names.py bin/shoal [--rows small,samples,tree] [--packages SITE_PACKAGES] [-o trust-clock]
+    sudo scripts/mount-names.py bin/shoal [--rows small,samples,tree,train] [--packages SITE_PACKAGES] [-o trust-clock]
 
 Each figure is a pair: operations a second, and requests to the cluster for each. Every answer is checked.
 With --packages, a further row copies torch and sympy into the mount. It gives the seconds and the requests of "import torch",
 twice each: from the live files, from a snapshot by its path through the project, and from a mount of that snapshot.
 """
 import argparse
+import contextlib
 import json
 import os
 import random
@@ -25,6 +26,12 @@ check = rig["check"]
 
 def requests_served(cluster):
     return rig["total_of"](cluster, b"shoal_nfs_request_seconds_count")
+
+
+def shoal(cluster, options, *words):
+    command = [options.tool or options.binary, *words, "--cluster", "/dev/stdin"]
+    done = subprocess.run(command, input=json.dumps(cluster), text=True, capture_output=True)
+    return done.stdout if done.returncode == 0 else sys.exit(done.stderr)
 
 
 def for_each(work, items, threads=1):
@@ -46,11 +53,11 @@ def rate_of(cluster, work, items, threads=1):
     return [round(len(items) / seconds), round(requests / len(items), 2)]
 
 
-def small(top, cluster, _):
+def small(top, cluster, options):
     """One thread, and files of 4 KiB that lie four directories deep. Each is met once in each phase."""
     home = top / "a/b/c/d"
     home.mkdir(parents=True)
-    files = {home / str(i): random.randbytes(4096) for i in range(1500)}
+    files = {home / str(i): random.randbytes(4096) for i in range(options.files)}
     paths = list(files)
     return {
         "create": rate_of(cluster, lambda path: path.write_bytes(files[path]), paths),
@@ -89,25 +96,34 @@ def tree(top, cluster, _):
     return figures | {"80_stats_and_rmdir": rate_of(cluster, use_and_remove, homes)}
 
 
+def train(top, cluster, options):
+    """The training cycle, with eight ranks on each of eight mounts. Each figure is the seconds of the stall, the restore and the delete."""
+    def cycle(*flags):
+        sizes = "--size 256MiB --writers 64 --small-files 8 --readers 0 --interval 0s".split()
+        summary = json.loads(shoal(cluster, options, "bench", "train", "--json", *sizes, *flags))["summary"]
+        return [round(summary[phase + "_median_s"], 2) for phase in ("stall", "restore", "delete")]
+    figures = {protocol: cycle("--protocol", protocol) for protocol in ("nfs", "s3")}
+    with contextlib.ExitStack() as stack:
+        mounts = [stack.enter_context(rig["new_mount"](options.binary, cluster, "--write-behind", "-o", options.o)) for _ in range(8)]
+        return figures | {"mounts": cycle("--protocol", "posix", "--mounts", ",".join(mounts))}
+
+
 def torch(top, cluster, options):
     def copy(source):
         target = top / "env" / source.relative_to(options.packages)
         target.parent.mkdir(parents=True, exist_ok=True)
         shutil.copy2(source, target)
 
-    def shoal(*words):
-        subprocess.run([options.binary, *words, "--cluster", "/dev/stdin"], input=json.dumps(cluster), text=True, check=True, stdout=subprocess.DEVNULL)
-
     def imports_from(home):
         script = f"import sys; sys.path.insert(0, '{home}'); import torch; assert torch.__file__.startswith('{home}')"
         libraries = dict(os.environ, LD_LIBRARY_PATH=sys.prefix + "/lib")  # A conda build finds them by its own place.
         costs = [cost_of(cluster, lambda: subprocess.check_call([sys.executable, "-c", script], env=libraries)) for _ in range(2)]
         return [[round(seconds, 2), round(requests)] for seconds, requests in costs]
-    shoal("project", "add", "/env")
+    shoal(cluster, options, "project", "add", "/env")
     packages = [Path(options.packages, name) for name in ("torch", "sympy")]
     for_each(copy, [path for package in packages for path in package.rglob("*") if path.is_file() and not {"include", "tests"} & set(path.parts)], 16)
     figures = {"live": imports_from(top / "env")}
-    shoal("snapshot", "create", "/env", "v1")
+    shoal(cluster, options, "snapshot", "create", "/env", "v1")
     figures["snapshot"] = imports_from(top / "env/.snapshot/v1")
     with rig["new_mount"](options.binary, cluster, path="/env/.snapshot/v1") as home:
         return figures | {"mounted_snapshot": imports_from(home)}
@@ -118,9 +134,11 @@ def main():
     parser.add_argument("binary")
     parser.add_argument("--rows", default="small,samples,tree")
     parser.add_argument("--packages", help="where the Python that runs this script has torch and sympy")
+    parser.add_argument("--files", type=int, default=1500, help="of the row small")
+    parser.add_argument("--tool", help="another shoal, whose bench is to make the load")
     parser.add_argument("-o", default="", help="the options of the mount")
     options = parser.parse_args()
-    known = {row.__name__: row for row in (small, samples, tree)}
+    known = {row.__name__: row for row in (small, samples, tree, train)}
     rows = [known.get(name) or parser.error(f"there is no row {name}") for name in options.rows.split(",") if name]
     with rig["new_cluster"](options.binary) as cluster, rig["new_mount"](options.binary, cluster, "-o", options.o) as top:
         for row in rows + ([torch] if options.packages else []):
