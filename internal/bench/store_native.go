@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -9,8 +10,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/singleflight"
 
 	"shoal/internal/mount/pool"
 	"shoal/internal/nfsclient"
@@ -22,7 +21,7 @@ type nativeMount struct {
 	pool *pool.Pool
 	cred nfsclient.Cred
 
-	viewing singleflight.Group // by directory
+	viewing pool.Rounds[string, error] // by directory
 	mu      sync.Mutex
 	users   int
 	views   map[string]leasedView // by directory
@@ -81,7 +80,7 @@ func (m *nativeMount) view(ctx context.Context, dir string, handle nfsclient.Han
 	if v := latest(); time.Since(v.askedAt) < v.Lease {
 		return v.DirView, nil
 	}
-	_, err, _ := m.viewing.Do(dir, func() (any, error) {
+	err := m.viewing.Ask(ctx, dir, func(ctx context.Context) error {
 		askedAt := time.Now()
 		views, err := m.pool.Client(m.cred, 0).LeaseDirs(ctx, handle, []nfsclient.Handle{handle})
 		if err == nil {
@@ -89,9 +88,9 @@ func (m *nativeMount) view(ctx context.Context, dir string, handle nfsclient.Han
 			defer m.mu.Unlock()
 			m.views[dir] = leasedView{views[0], askedAt}
 		}
-		return nil, err
+		return err
 	})
-	return latest().DirView, err
+	return latest().DirView, cmp.Or(err, context.Cause(ctx))
 }
 
 // A nativeStore is one program on a nativeMount.
@@ -137,7 +136,11 @@ func (s *nativeStore) afterLookups(ctx context.Context, change func(*nfsStore) e
 		return err
 	}
 	for _, path := range paths {
-		if _, err := routed.lookup(ctx, path); err != nil && !errors.Is(err, errMissing) {
+		parent, name, err := routed.parent(ctx, path)
+		if err == nil {
+			_, err = routed.LookupInViewed(ctx, parent, name)
+		}
+		if err != nil && !errors.Is(err, nfsclient.ErrNoEnt) {
 			return failed("look up", path, err)
 		}
 	}

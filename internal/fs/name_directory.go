@@ -347,11 +347,7 @@ func (f *FS) lookup(ctx context.Context, c Caller, dir Ino, name string) (found,
 	now := f.nowIn(ctx)
 	err = f.run(ctx, func(tx *txn.Tx) error {
 		found = Attr{}
-		// The directory's attributes must be no newer than the entry, or a client
-		// would cache the one under the other. Older ones only cost it a miss.
-		d := watchInode(tx, dir, func(past, current *schema.Inode) bool {
-			return past.Parent == current.Parent && past.Ctime == current.Ctime && past.BusyUntil == current.BusyUntil
-		})
+		d, isOnlyHint := f.dirOfLookup(tx, c, dir, name, now)
 		dirAttr = d.AttrAt(now)
 		if c.findsTreeRemoved(tx, d) {
 			return ErrStale
@@ -363,7 +359,11 @@ func (f *FS) lookup(ctx context.Context, c Caller, dir Ino, name string) (found,
 		if name == ".." {
 			ino = d.Parent
 		} else if name != "." {
-			ino = f.resolve(tx, dir, name, now).Ino
+			resolve := f.resolve
+			if isOnlyHint {
+				resolve = f.resolveInLane
+			}
+			ino = resolve(tx, dir, name, now).Ino
 			if ino == 0 && name == DropBoxName && realmOf(ctx).IsLive() {
 				ino = d.DropBox
 			}

@@ -60,11 +60,33 @@ const settledAfter = Time(time.Second)
 
 // resolve returns what a name means, for a transaction that writes nothing and
 // that goes on to read the inode.
+func (f *FS) resolve(tx *txn.Tx, dir Ino, name string, now Time) schema.Link {
+	if to := f.resolveByInode(tx, dir, name, now); to.Ino != 0 {
+		return to
+	}
+	key, _ := f.locate(tx, dir, name)
+	return schema.DecodeEntry(tx.Get(key)).Link
+}
+
+// resolveInLane is resolve for a name that has no record at home, by the hints of a wide directory.
+func (f *FS) resolveInLane(tx *txn.Tx, dir Ino, name string, now Time) schema.Link {
+	if to := f.resolveByInode(tx, dir, name, now); to.Ino != 0 {
+		return to
+	}
+	lane := f.laneOfName(name)
+	// No record appears at home once a directory is wide. So one that was absent from the leaf that showed it wide still is.
+	if home := dir.HomeKey(lane, name); !tx.Together(dir.Key(), home) {
+		tx.WatchAbsent(home)
+	}
+	return schema.DecodeEntry(tx.Get(dir.LaneKey(lane, name))).Link
+}
+
+// resolveByInode returns no link if the entry must be read.
 //
 // An inode that has lost no name since the entry was made still has that one, so
 // any past value of the entry will do, and its leaf need not be read. An entry
 // that has changed lately is checked anyway, since it is likely to have again.
-func (f *FS) resolve(tx *txn.Tx, dir Ino, name string, now Time) schema.Link {
+func (f *FS) resolveByInode(tx *txn.Tx, dir Ino, name string, now Time) schema.Link {
 	if e := f.peekEntry(tx, dir, name); e.Ino != 0 && e.Written < now-settledAfter {
 		at, to := e.Ino.Key(), e.Link
 		vouches := func(value []byte) bool { n := schema.DecodeInode(to.Ino, value); return n.Link() == to }
@@ -74,8 +96,7 @@ func (f *FS) resolve(tx *txn.Tx, dir Ino, name string, now Time) schema.Link {
 			return to
 		}
 	}
-	key, _ := f.locate(tx, dir, name)
-	return schema.DecodeEntry(tx.Get(key)).Link
+	return schema.Link{}
 }
 
 // A slot is a name in a directory, as a transaction has read it.

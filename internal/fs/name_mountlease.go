@@ -54,6 +54,8 @@ type DirView struct {
 	Name string
 	// IsLeased says that all this holds for MountLeaseTerm, except that the mtime and ctime of a busy directory follow the clock.
 	IsLeased, IsBusy bool
+	// MayBeRemoved says that only a lookup can tell whether it is in a removed tree.
+	MayBeRemoved bool
 	// LaneKey is nil unless a crowd is changing the directory, and would do well to choose front-ends by lane.
 	LaneKey *lane.Key
 }
@@ -74,6 +76,7 @@ func (f *FS) ViewDirs(ctx context.Context, dirs []Ino, wantsLeases bool) ([]DirV
 		}
 		isLeased := due != schema.Unleased && due == n.MountLease.State()
 		views[i] = DirView{Attr: n.AttrAt(now), Parent: n.Parent, IsLeased: isLeased, IsBusy: due == schema.LeasedBusy}
+		views[i].MayBeRemoved = n.Is(mayBeInRemovedTree)
 		if !n.HasFormerName() && !n.Is(schema.InRemovedTree|schema.IsDropBox) {
 			views[i].Name = n.OwnName()
 		}

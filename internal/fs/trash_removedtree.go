@@ -29,6 +29,9 @@ import (
 // maxMarkingTime bounds the time for which the ack of a removal waits for its directories.
 const maxMarkingTime = 5 * time.Second
 
+// mayBeInRemovedTree are the flags at which a lookup or a change must climb.
+const mayBeInRemovedTree = schema.InRemovedTree | schema.MayBeRemoved
+
 // cutoff is later than any time that was given out before the removal was asked for.
 func (r *removal) cutoff() Time { return r.at + Time(txn.ClockError) }
 
@@ -40,7 +43,8 @@ func (f *FS) markTreeRemoved(ctx context.Context, r *removal) error {
 	for depth := 0; len(dirs) > 0 && depth <= maxWalkDepth; depth++ {
 		dirs = f.markDirsRemoved(ctx, dirs, giveUp)
 	}
-	return pace.Sleep(ctx, time.Duration(r.cutoff()-f.now())+txn.ClockError+time.Microsecond)
+	untilCutoff := time.Duration(r.cutoff()-f.now()) + txn.ClockError + time.Microsecond
+	return pace.Sleep(ctx, max(untilCutoff, revocationWait)) // A mount's lease may hide the flags until then.
 }
 
 // markDirsRemoved marks directories, and returns their subdirectories. It passes over any that it
@@ -87,7 +91,7 @@ func (f *FS) markTreeRemovedAgain(ctx context.Context, dir Ino, name string) err
 
 // findsTreeRemoved reports whether dir, which tx watches, is in a removed tree that c has no business in.
 func (c Caller) findsTreeRemoved(tx *txn.Tx, dir *schema.Inode) bool {
-	return dir.Is(schema.InRemovedTree|schema.MayBeRemoved) && c.removal == nil && isInRemovedTree(tx, dir.Ino)
+	return dir.Is(mayBeInRemovedTree) && c.removal == nil && isInRemovedTree(tx, dir.Ino)
 }
 
 // isInRemovedTree makes tx watch dir and the directories above it.

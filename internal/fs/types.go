@@ -65,6 +65,9 @@ type Caller struct {
 	Machine Machine
 	// Mount is set for a request of a native mount.
 	Mount MountID
+	// HasViewedDir is set for a lookup whose system call has seen a DirView that lets it search the directory.
+	// The directory's attributes that it gets may be old. See name_viewed.go.
+	HasViewedDir bool
 	// IsWriteOnly says that the caller may read nothing in this bucket, whatever the modes.
 	IsWriteOnly bool
 	// HasGrant says that an operator has let the caller write in this very bucket. See Attr.Shared.

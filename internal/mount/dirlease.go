@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"shoal/internal/nfsclient"
 )
 
@@ -33,6 +35,12 @@ func (v *dirView) attr() nfsclient.Attr {
 		attr.Mtime = attr.Ctime
 	}
 	return attr
+}
+
+// renewalLead is how long before its end a lease is renewed. One that lapses costs its next user a round trip.
+func (v *dirView) renewalLead() time.Duration {
+	roundTrip := v.toldAt.Sub(v.askedAt)
+	return min(v.Lease/20+2*roundTrip, v.Lease/3)
 }
 
 // usedLeases lists the directories whose leases are worth renewing.
@@ -72,7 +80,7 @@ func (fs *fileSystem) leasedView(dir *node) *dirView {
 	if !v.isUsed.Swap(true) {
 		fs.usedLeases.add(dir)
 	}
-	if left < v.Lease/3 && !fs.usedLeases.isRenewing.Swap(true) {
+	if left < v.renewalLead() && !fs.usedLeases.isRenewing.Swap(true) {
 		go fs.renewLeases()
 	}
 	return v
@@ -95,7 +103,15 @@ func (r *request) viewAfresh(dir *node) *dirView {
 	if fs.clock.isTrusted {
 		call = client.LeaseDirs
 	}
-	return fs.fetchViews(r.ctx, call, dir, dir.withLikelyPath())
+	return fs.viewRounds.Ask(r.ctx, viewer{dir, r.caller.Owner}, func(ctx context.Context) *dirView {
+		return fs.fetchViews(ctx, call, dir, dir.withLikelyPath())
+	})
+}
+
+// A viewer's threads share their calls. Other users do not, since a front-end may be holding back one user's job.
+type viewer struct {
+	dir  *node
+	user fuse.Owner
 }
 
 type viewsCall func(context.Context, nfsclient.Handle, []nfsclient.Handle) ([]nfsclient.DirView, error)
@@ -134,5 +150,10 @@ func (dir *node) setView(v *dirView) {
 		}
 	}
 	dir.observe(v.Attr, v.askedAt)
-	dir.view.Store(v)
+	dir.mu.Lock()
+	defer dir.mu.Unlock()
+	// A slow reply must not replace a later one, on which another thread's lookup is about to rely.
+	if last := dir.view.Load(); last == nil || !v.askedAt.Before(last.askedAt) {
+		dir.view.Store(v)
+	}
 }

@@ -63,6 +63,7 @@ type fileSystem struct {
 	root          *node
 	files         handleTable[*openFile]
 	dirs          handleTable[*openDir]
+	viewRounds    pool.Rounds[viewer, *dirView]
 	usedLeases    usedLeases
 	families      families
 	anchor        anchor

@@ -24,14 +24,13 @@ type searchRights struct {
 	told atomic.Pointer[rights]
 	// ofRoot is what the cluster has last said of root, or nil.
 	ofRoot atomic.Pointer[rootsAccess]
-	// last is the latest lookup of a subdirectory that the cluster has allowed, or nil.
+	// last is the latest lookup that the cluster has allowed, or nil.
 	last atomic.Pointer[search]
 }
 
 type search struct {
 	by    fuse.Owner
 	under rights
-	at    instant
 }
 
 type rootsAccess struct {

@@ -17,13 +17,8 @@ import (
 // The reverse would be wrong: a lookup's attributes cannot answer the request for them
 // that follows it, since that may belong to the thread's next system call.
 
-const (
-	// checkLife limits the harm, should some kernel look up a name without the check.
-	checkLife = 50 * time.Millisecond
-	// searchTrust is how long a user whom the cluster has let search a directory is left to the kernel's
-	// check. Only an export can make those differ, and front-ends take longer to see a change of one.
-	searchTrust = 250 * time.Millisecond
-)
+// checkLife limits the harm, should some kernel look up a name without the check.
+const checkLife = 50 * time.Millisecond
 
 // viewDirectory returns the current attributes of the request's directory, and its parent's inode number or 0.
 func (r *request) viewDirectory() (_ nfsclient.Attr, parent uint64, _ error) {
@@ -71,10 +66,14 @@ func (r *request) lookup(name string) (_ nfsclient.Object, askedAt time.Time, _ 
 		return nfsclient.Object{Handle: known.handle, Attr: v.attr()}, v.askedAt, nil
 	}
 	askedAt = time.Now()
-	start := currentInstant()
-	found, err := r.client(dir.affinityOf(name)).Lookup(r.ctx, dir.handle, name)
-	if err == nil && found.Attr.Type == nfsclient.Directory {
-		dir.search.last.Store(&search{r.caller.Owner, rightsOf(found.Dir.After), start})
+	client := r.client(dir.affinityOf(name))
+	call := client.Lookup
+	if r.isKnownToSearch() {
+		call = client.LookupInViewed
+	}
+	found, err := call(r.ctx, dir.handle, name)
+	if err == nil {
+		dir.search.last.Store(&search{r.caller.Owner, rightsOf(found.Dir.After)})
 	}
 	return found, askedAt, err
 }
@@ -82,7 +81,7 @@ func (r *request) lookup(name string) (_ nfsclient.Object, askedAt time.Time, _ 
 // viewSubdirectory returns a current view of what the kernel has in the request's directory, or nil if a LOOKUP is needed.
 func (r *request) viewSubdirectory(sub *node) *dirView {
 	fs, thread := r.fs, r.caller.Pid
-	if sub == nil || fs.dirCache > 0 || !r.isKnownToSearch() {
+	if sub == nil || !r.isKnownToSearch() {
 		return nil
 	}
 	if v := fs.leasedView(sub); v != nil {
@@ -102,13 +101,20 @@ func (r *request) viewSubdirectory(sub *node) *dirView {
 	return r.viewAfresh(sub)
 }
 
-// isKnownToSearch reports whether the cluster would let the caller search the request's directory, as the kernel has.
+// isKnownToSearch reports whether the kernel has just let the caller search the request's directory, and the cluster would too.
 func (r *request) isKnownToSearch() bool {
 	v := r.node.view.Load()
-	if v == nil {
+	if v == nil || v.MayBeRemoved || r.fs.dirCache > 0 {
+		return false
+	}
+	if v.Attr.Mode&searchableByAll == searchableByAll {
+		return true
+	}
+	// The export may have begun to squash root since the caller's last search.
+	mayNeedRootsGroup := v.Attr.GID == 0 && v.Attr.UID != r.caller.Uid
+	if v.SquashesRoot && (r.caller.Uid == 0 || mayNeedRootsGroup) {
 		return false
 	}
 	last := r.node.search.last.Load()
-	hasSearched := last != nil && last.by == r.caller.Owner && last.under == rightsOf(v.Attr) && r.fs.clock.left(last.at, searchTrust) > 0
-	return hasSearched || v.Attr.Mode&searchableByAll == searchableByAll
+	return last != nil && *last == search{r.caller.Owner, rightsOf(v.Attr)}
 }

@@ -8,12 +8,13 @@ import (
 // DIRS tells a native mount of all the directories in a path at once, and leases them where it can,
 // if the bool that follows their handles asks for that. Each has:
 //
-//	post_op_attr, and if that is present: uint64 parent, string name, uint32 microseconds of lease, bool is busy, opaque lane key<16>
+//	post_op_attr, and if that is present: uint64 parent, string name, uint32 microseconds of lease, bool is busy, opaque lane key<16>,
+//	bool may be removed, bool the export squashes root
 //
 // fs.DirView says what those mean. A directory without attributes must be asked about by GETATTR.
 const (
 	maxDirsAtOnce  = 64
-	maxDirViewSize = optionalAttrSize + 8 + 4 + (fs.MaxName + 1) + 4 + 4 + 4 + len(lane.Key{})
+	maxDirViewSize = optionalAttrSize + 8 + 4 + (fs.MaxName + 1) + 4 + 4 + 4 + len(lane.Key{}) + 4 + 4
 )
 
 var viewDirs = procedure{name: "dirs", serve: (*request).viewDirs, effect: reads}
@@ -64,4 +65,6 @@ func (r *request) putDirView(view fs.DirView) {
 	r.Reply.Uint32(lease)
 	r.Reply.Bool(view.IsBusy)
 	r.Reply.Opaque(key)
+	r.Reply.Bool(view.MayBeRemoved)
+	r.Reply.Bool(r.export.RootSquash)
 }

@@ -25,6 +25,10 @@ func (r *request) decodeName() string {
 
 func (r *request) lookup(dir fs.Ino) error {
 	name := r.decodeName()
+	// A native mount may add a bool to the arguments.
+	if r.caller.Mount != 0 && len(r.Args.Rest()) > 0 {
+		r.caller.HasViewedDir = r.Args.Bool() && r.realm.IsLive()
+	}
 	if err := r.Args.Err(); err != nil {
 		return err
 	}

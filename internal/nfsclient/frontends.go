@@ -97,6 +97,10 @@ type DirView struct {
 	IsBusy bool
 	// LaneKey, if not nil, says that a crowd is changing it, and that calls about its names should go by their lanes.
 	LaneKey *lane.Key
+	// MayBeRemoved says that only Lookup can tell whether it is in a removed tree.
+	MayBeRemoved bool
+	// SquashesRoot says that its export takes user and group 0 for nobody.
+	SquashesRoot bool
 }
 
 // ViewDirs returns the views of many directories of the export that h is in.
@@ -129,6 +133,8 @@ func (c Client) viewDirs(ctx context.Context, call encoder, count int) ([]DirVie
 		if key := []byte(d.string()); len(key) == len(v.LaneKey) {
 			v.LaneKey = (*lane.Key)(key)
 		}
+		v.MayBeRemoved = d.Bool()
+		v.SquashesRoot = d.Bool()
 	}
 	if err := d.end(); err != nil {
 		return nil, err

@@ -69,7 +69,17 @@ func (c Client) SetAttr(ctx context.Context, h Handle, attr SetAttr, ifCtime *Ti
 
 // Lookup finds name in dir.
 func (c Client) Lookup(ctx context.Context, dir Handle, name string) (Object, error) {
-	d := c.run(ctx, c.on(procLookup, dir).string(name))
+	return c.lookup(ctx, c.on(procLookup, dir).string(name))
+}
+
+// LookupInViewed is Lookup for a native mount that has a view of the directory, which is leased or belongs to the same
+// system call, and by which the caller may search it. It costs less, and the directory's attributes may be old.
+func (c Client) LookupInViewed(ctx context.Context, dir Handle, name string) (Object, error) {
+	return c.lookup(ctx, c.on(procLookup, dir).string(name).bool(true))
+}
+
+func (c Client) lookup(ctx context.Context, call encoder) (Object, error) {
+	d := c.run(ctx, call)
 	return Object{Handle: d.opaque(), Attr: d.optionalAttr(), Dir: Change{After: d.optionalAttr()}}, d.end()
 }
 

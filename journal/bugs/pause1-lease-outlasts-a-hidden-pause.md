@@ -19,13 +19,13 @@ The detection of leaps in the cluster's clock, which had only narrowed the bug, 
 | Rule | After a hidden pause |
 |---|---|
 | A snapshot's name, and the attributes of `.snapshot`, are kept for 0.4 s | Had the same fault, and the second was blind to a suspension too. Both now go by the same clock |
-| A user whom the cluster has let search a private directory is not checked there for 0.25 s | Could miss a new `root_squash`. It goes by that clock too |
+| A user whom the cluster has let search a private directory is not checked there for 0.25 s | Could miss a new `root_squash`. Each view now says whether the export squashes root, so no time is involved |
 | A view answers the lookup that follows its check | Rests on the order of requests. Its 50 ms are only a bound |
 | Read-ahead is checked after a second | It still has all that was acked before the last `open` or `stat`, which is what is promised |
 | A change bears the date of its sending | The date is too early, so the change can only be refused. The cluster also judges by its own clock whether a resent one is too old |
 | The lease of locks | Is part of each commit, and no clock of the mount's decides |
 
-**Tests.** `test/mount`: `NoDirectoryIsFoundByALeaseThatHasOutlastedAPause`, in which a proxy stretches the leases, and `AVirtualMachineAsksEachTimeForASnapshotsNameAndTheRightToSearch`.
+**Tests.** `test/mount`: `NoDirectoryIsFoundByALeaseThatHasOutlastedAPause`, in which a proxy stretches the leases, and `AVirtualMachineAsksEachTimeForASnapshotsName`.
 
 A real pause was tried too, with `stop` and `cont` of an emulating QEMU, while a snapshot was deleted. With no options its name had gone in all three tries.
 With `trust-clock`, which is wrong under that hypervisor, it was still found in all three.

@@ -144,27 +144,33 @@ func TestNoDirectoryIsFoundByALeaseThatHasOutlastedAPause(t *testing.T) {
 	}
 }
 
-// Any of these could change during a hidden pause between two system calls.
-func TestAVirtualMachineAsksEachTimeForASnapshotsNameAndTheRightToSearch(t *testing.T) {
+// It could change during a hidden pause between two system calls.
+func TestAVirtualMachineAsksEachTimeForASnapshotsName(t *testing.T) {
 	s, network := newDistantScene(t)
 	s.inVirtualMachine(network)
 	s.snapshotCommand("project", "add", "/p")
 	s.snapshotCommand("snapshot", "create", "/p", "wanted")
-	s.check(os.MkdirAll(s.there+"/private/wanted", 0o700))
 	var lookups atomic.Int64
 	network.beforeLookup.Store(new(func(call []byte) {
 		if bytes.Contains(call, []byte("wanted")) {
 			lookups.Add(1)
 		}
 	}))
-	for _, path := range []string{"/p/.snapshot/wanted", "/private/wanted"} {
-		for range 3 {
-			must(os.Stat(s.here + path))
-			if lookups.Swap(0) == 0 {
-				t.Errorf("%s was found without a lookup", path)
-			}
+	for range 3 {
+		must(os.Stat(s.here + "/p/.snapshot/wanted"))
+		if lookups.Swap(0) == 0 {
+			t.Error("the snapshot was found without a lookup")
 		}
 	}
+}
+
+func TestAPrivateDirectoryCostsOneCallUntilItsExportSquashesRoot(t *testing.T) {
+	s, network := newDistantScene(t)
+	path := s.here + "/private/a/b"
+	s.check(os.MkdirAll(path, 0o700))
+	s.awaitCalls(network, "a walk", 4, func() { must(os.Stat(path)) })
+	s.snapshotCommand("export", "add", "/", "--network", "127.0.0.0/8", "--any-port")
+	s.eventually("root is refused", func() bool { return unix.Stat(path, new(unix.Stat_t)) != nil })
 }
 
 // Each generation is a new directory under the same name, and has its number as its mtime.
