@@ -20,6 +20,8 @@ const (
 	maxStripesInFlight = 12
 	// A batch in the buffer stops growing at bufferBatchBytes.
 	bufferBatchBytes = 256 << 10
+	// A shorter one waits while enoughSmallWrites are on their way to its segment. So two writers never wait for each other.
+	enoughSmallWrites = 2
 	// A stripe is thin if it has less than thinStripBytes a strip. Its writes are
 	// cut over many drives, and each later read of one pays for that. So only
 	// maxThinInFlight are sent at once, and the writes behind them gather.
@@ -147,6 +149,9 @@ func (a *appender) mayOverflow() bool {
 // shouldGather reports whether the queue would make one thin stripe too many, or
 // can wait to make a tall one.
 func (a *appender) shouldGather(seg *openSegment) bool {
+	if a.tier == buffer {
+		return a.awaitsEarlierCopies(seg)
+	}
 	queued, thin := a.demand, 0
 	for _, b := range a.inFlight {
 		queued -= b.bytes
@@ -155,6 +160,19 @@ func (a *appender) shouldGather(seg *openSegment) bool {
 		}
 	}
 	return (thin >= maxThinInFlight && seg.thin(queued)) || a.hasWorkEnough(seg, queued) || a.waitsForMore(seg, queued)
+}
+
+// awaitsEarlierCopies reports whether small writes should gather behind those that are on their way to seg.
+// A batch costs each of three drives a message and a record in its log, however few writes it has.
+func (a *appender) awaitsEarlierCopies(seg *openSegment) bool {
+	queued, writes := a.demand, 0
+	for _, b := range a.inFlight {
+		queued -= b.bytes
+		if b.seg == seg {
+			writes += len(b.parts)
+		}
+	}
+	return writes >= enoughSmallWrites && queued < bufferBatchBytes
 }
 
 // hasWorkEnough reports whether the stripes in flight will keep the drives busy while the queue

@@ -30,6 +30,8 @@ const (
 	// Of more enclosures than lagWindow, a session asks so many at a time, in turn,
 	// and with them those in which a drive looked slow the last time.
 	lagWindow = 24
+	// Up to fewEnclosures are always all asked.
+	fewEnclosures = 8
 
 	lagBusyShare = 0.75
 	lagFactor    = 6 // against the median drive
@@ -140,17 +142,45 @@ func (s *Store) watchLag(ctx context.Context) {
 		if s.transfers.Load() == 0 {
 			w.samples = nil
 		} else {
-			w.avoid(w.judge(w.sample(ctx)))
+			w.avoid(w.judge(w.sample(ctx, s.enclosuresToWatch())))
 		}
 		w.publish()
 		s.steerAll()
 	}
 }
 
-func (w *lagWatch) sample(ctx context.Context) effortSample {
+// enclosuresToWatch is toAsk, but a session that only writes to the buffer asks just the three
+// enclosures that it writes to. Among many, its probes would otherwise outnumber those writes.
+func (s *Store) enclosuresToWatch() []cluster.EnclosureID {
+	m := s.session.Map()
+	if len(m.Enclosures) > fewEnclosures && s.transfers.Load() <= s.bufferWrites.Load() {
+		if inUse := s.small.enclosuresInUse(m); len(inUse) >= minPeers {
+			return inUse
+		}
+	}
+	return s.lag.toAsk(m)
+}
+
+// enclosuresInUse returns those that the stripes in flight go to.
+func (a *appender) enclosuresInUse(m *cluster.Map) []cluster.EnclosureID {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var drives []cluster.DriveID
+	for _, b := range a.inFlight {
+		if !b.seg.knownTo(m) {
+			continue
+		}
+		for _, st := range b.seg.strips {
+			drives = append(drives, st.drive)
+		}
+	}
+	return slices.Sorted(maps.Keys(byEnclosure(m, drives)))
+}
+
+func (w *lagWatch) sample(ctx context.Context, enclosures []cluster.EnclosureID) effortSample {
 	ctx, cancel := context.WithTimeout(ctx, lagInterval)
 	defer cancel()
-	return effortSample{time.Now(), w.session.Efforts(ctx, w.toAsk(w.session.Map())...)}
+	return effortSample{time.Now(), w.session.Efforts(ctx, enclosures...)}
 }
 
 // toAsk returns the enclosures for the next sample.

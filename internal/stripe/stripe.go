@@ -146,6 +146,8 @@ type Store struct {
 	foreground *pace.Foreground
 	// transfers counts the Reads and Writes under way, so that lag knows when to look.
 	transfers atomic.Int64
+	// bufferWrites counts those that go to the buffer.
+	bufferWrites atomic.Int64
 	// decodeMemory is what is left of maxDecodeMemory.
 	decodeMemory *semaphore.Weighted
 }

@@ -43,7 +43,9 @@ func (s *Store) Write(ctx context.Context, file uint64, offset int64, data []byt
 	s.beginTransfer()
 	defer s.endTransfer()
 	if len(data) < smallWrite {
+		s.bufferWrites.Add(1)
 		w, err := s.small.write(ctx, file, offset, data)
+		s.bufferWrites.Add(-1)
 		if err != errOverflow {
 			return w, err
 		}
