@@ -103,6 +103,10 @@ const MapLeases Feature = "map-leases"
 // knownFeatures says when it is off. See journal/design/extended-attributes.md.
 const Xattrs Feature = "xattrs"
 
+// VouchedBuckets has a chmod that closes the root change every bucket first, so that reads by key need not check the root.
+// That saves each of them a page. knownFeatures says when it is off. See journal/design/steps-of-a-small-file.md.
+const VouchedBuckets Feature = "vouched-buckets"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -145,6 +149,7 @@ var knownFeatures = []Feature{
 	OrderedPuts,
 	MapLeases,
 	Xattrs,
+	VouchedBuckets,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

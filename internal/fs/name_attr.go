@@ -128,6 +128,7 @@ func (f *FS) changeAttrs(ctx context.Context, c Caller, ino Ino, change Change) 
 	var delta Delta
 	var repeated bool
 	var proof quietness
+	mustPrepareRoot := change.closesRoot(ino)
 	err := f.run(ctx, func(tx *txn.Tx) error {
 		repeated = f.noteRequestBeside(tx, c, ino)
 		if repeated {
@@ -153,6 +154,12 @@ func (f *FS) changeAttrs(ctx context.Context, c Caller, ino Ino, change Change) 
 			}
 			before := *n
 			delta, err = f.setAttr(ctx, c, n, change)
+			if err == nil && mustPrepareRoot {
+				return prerequisite(func() error {
+					mustPrepareRoot = false
+					return f.prepareToCloseRoot(ctx)
+				})
+			}
 			if err == nil && change.Mtime != nil && before.Kind == Directory && before.BusyUntil != 0 {
 				err = f.mayPinMtime(ctx, &before, &proof)
 			}

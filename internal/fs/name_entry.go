@@ -87,16 +87,23 @@ func (f *FS) resolveInLane(tx *txn.Tx, dir Ino, name string, now Time) schema.Li
 // any past value of the entry will do, and its leaf need not be read. An entry
 // that has changed lately is checked anyway, since it is likely to have again.
 func (f *FS) resolveByInode(tx *txn.Tx, dir Ino, name string, now Time) schema.Link {
-	if e := f.peekEntry(tx, dir, name); e.Ino != 0 && e.Written < now-settledAfter {
-		at, to := e.Ino.Key(), e.Link
-		vouches := func(value []byte) bool { n := schema.DecodeInode(to.Ino, value); return n.Link() == to }
-		if seen := tx.Peek(at); vouches(seen) {
-			// The caller's own read will not do: an intent may be decided in between.
-			tx.Watch(at, func(value []byte) bool { return bytes.Equal(value, seen) || vouches(value) })
-			return to
-		}
+	if e := f.peekEntry(tx, dir, name); e.Ino != 0 && e.Written < now-settledAfter && watchIfVouched(tx, e.Link) {
+		return e.Link
 	}
 	return schema.Link{}
+}
+
+// watchIfVouched reports whether an inode seems to have lost no name since a link to it was made. If so, tx depends on that.
+func watchIfVouched(tx *txn.Tx, to schema.Link) bool {
+	at := to.Ino.Key()
+	vouches := func(value []byte) bool { n := schema.DecodeInode(to.Ino, value); return n.Link() == to }
+	seen := tx.Peek(at)
+	if !vouches(seen) {
+		return false
+	}
+	// The caller's own read will not do: an intent may be decided in between.
+	tx.Watch(at, func(value []byte) bool { return bytes.Equal(value, seen) || vouches(value) })
+	return true
 }
 
 // A slot is a name in a directory, as a transaction has read it.

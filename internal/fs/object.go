@@ -155,6 +155,13 @@ type trail struct {
 	skipped int
 }
 
+// enter goes on into the directory of an entry.
+func (t *trail) enter(e schema.Entry) {
+	t.dirs = append(t.dirs, e.Ino)
+	t.named = max(t.named, e.Written)
+	t.version += uint64(e.Written)
+}
+
 // end is the destination of a key that ends in a slash.
 func (t trail) end() destination {
 	return destination{Link: schema.Link{Ino: t.last(), Kind: Directory}, named: t.named}
@@ -183,6 +190,12 @@ func (f *FS) followUnclaimed(ctx context.Context, tx *txn.Tx, c *Caller, p path)
 	}
 	for level := realm.pathDepth; level < len(p.dirs); level++ {
 		name := p.dirs[level]
+		if level == 0 {
+			if e, isVouched := f.findVouchedBucket(ctx, tx, name); isVouched {
+				t.enter(e)
+				continue
+			}
+		}
 		if err := c.maySearch(tx, t.last()); err != nil {
 			return t, err
 		}
@@ -209,9 +222,7 @@ func (f *FS) followUnclaimed(ctx context.Context, tx *txn.Tx, c *Caller, p path)
 			}
 			break
 		}
-		t.dirs = append(t.dirs, e.Ino)
-		t.named = max(t.named, e.Written)
-		t.version += uint64(e.Written)
+		t.enter(e)
 	}
 	f.meetDeadEnds(tx, t, p)
 	return t, f.leasePath(ctx, tx, *c, t, p)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"shoal/internal/cluster"
@@ -37,8 +36,6 @@ const (
 	claimsPerRoom = 256
 	// listClosedFor is longer than Linux waits before it sends a refused rename again.
 	listClosedFor = Time(6 * time.Second)
-	// maxBucketsAtOnce bounds the lists that a chmod of the root fences side by side.
-	maxBucketsAtOnce = 8
 )
 
 // followToName is follow for a change that depends on nothing but its path, and the name at its end.
@@ -257,7 +254,7 @@ func (f *FS) emptyFenceList(ctx context.Context, dir Ino) error {
 // fenceChangesByKey makes those that pass through a directory without a claim start again.
 func (f *FS) fenceChangesByKey(ctx context.Context, dir *schema.Inode) error {
 	if dir.Ino == Root {
-		return f.fenceChangesInBuckets(ctx, dir)
+		return f.fenceChangesInBuckets(ctx)
 	}
 	if !dir.Is(schema.HasFenceList) {
 		return nil
@@ -271,21 +268,8 @@ func (f *FS) fenceChangesByKey(ctx context.Context, dir *schema.Inode) error {
 
 // fenceChangesInBuckets is fenceChangesByKey for the root. That has no list, since one
 // would limit the whole cluster to maxListedDirs. A bucket that moves meanwhile is fenced by its rename.
-func (f *FS) fenceChangesInBuckets(ctx context.Context, root *schema.Inode) error {
-	var mu sync.Mutex
-	var buckets []Ino
-	err := f.fenceEntries(ctx, root, func(_, value []byte) bool {
-		mu.Lock()
-		defer mu.Unlock()
-		if e := schema.DecodeEntry(value); e.Kind == Directory {
-			buckets = append(buckets, e.Ino)
-		}
-		return true
-	})
-	if err != nil {
-		return translate(err)
-	}
-	return parallel.Each(buckets, maxBucketsAtOnce, func(bucket Ino) error {
+func (f *FS) fenceChangesInBuckets(ctx context.Context) error {
+	return f.forEachBucket(ctx, func(bucket Ino) error {
 		n, err := f.readInode(ctx, bucket)
 		if err != nil {
 			return ignoring(err, ErrStale)
