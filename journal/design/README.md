@@ -59,6 +59,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [claims](claims.md) | Crowds in transactions: claims of space, and one hot name |
 | [stripes](stripes.md) | Layout, batching, and the size from which a write skips the buffer |
 | [span-references](span-references.md) | One back-reference for many small writes, and where a create's other messages go |
+| [steps-of-a-small-file](steps-of-a-small-file.md) | Every op of a small file and why it exists, three savings, and the ideas that gave nothing |
 | [data-safety](data-safety.md) | Keeping data safe from sleepers, old disks and its own upkeep |
 | [namespace](namespace.md) | Busy directories, chunks, garbage and request ids |
 | [lookups](lookups.md) | How an inode vouches for its name, and crowds on one inode |
