@@ -1,6 +1,6 @@
 # Fewer and cheaper passes over a payload
 
-*2027-01-08. In force.* A stripe is checksummed, encoded and sent from its writers' memory. CRC-32C and MD5 use AVX-512 where there is any.
+*2027-01-08. In force.* A stripe is checksummed, encoded and sent from its writers' memory. CRC-32C and MD5 use AVX-512 where there is any, and MD5 otherwise AVX2.
 
 ## The problem
 
@@ -66,6 +66,38 @@ The target was 0.7 of b52cb85's CPU, and 0.8 for samples. **It was missed,** exc
 
 We learned too late that the quiet machine has no AVX-512, so neither kernel ran on it.
 
+## Without AVX-512
+
+**MD5 has an AVX2 kernel.** Eight lanes would leave most of a core waiting for each step's result, so two registers of eight take their steps in turn.
+With AVX-512 switched off on the four cores of Zen 5, 4, 16 and 48 streams made 1.0, 3.6 and 10.0 GB/s. By itself it took an S3 checkpoint from 4.64 CPU-seconds a GB to 3.86, and the front-ends' part from 2.68 to 1.88, in one run each.
+
+**The CRC reads a page ahead,** and leaves the sums to hash/crc32. Blocks that are not in the cache go at 15 to 18 GB/s, against 8.5 to 9.6. Those that are go at 21, against 24. In profiles of checkpoints, the front-ends' CRC fell from about 6% of all CPU (over S3) to under 3% (over NFS).
+
+| CPU-seconds for a GB, on the 16 quiet cores | b52cb85 | 431b67ff | Ratio of medians | Target |
+|---|---|---|---|---|
+| NFS checkpoint | 10.31, 4.58, 4.39 | 4.25, 4.11, 3.83 | 0.90 | 0.7 |
+| ...in front-ends | 3.15, 2.11, 2.04 | 1.83, 1.76, 1.66 | 0.83 | |
+| S3 checkpoint | 6.55, 5.89, 5.53 | 4.68, 4.51, 4.31 | 0.77 | 0.7 |
+| ...in front-ends | 3.52, 3.47, 3.28 | 2.25, 2.18, 2.10 | 0.63 | |
+| Shards | 2.18, 2.13, 1.93 | 2.18, 1.97, 1.96 | 0.92, within the noise | 0.7 |
+| Samples, 800 readers | 4.19, 4.23, 4.12 | 4.66, 4.22, 4.09 | 1.01 | 0.8 |
+
+**All four are still missed.** The 10.31 was the machine's first run.
+
+Cold reads from an enclosure on 24 cores made 15.1, 15.3 and 15.4 GB/s, against 11.3, 11.5 and 12.3; the target was 17. It kept only about 17 of those cores busy.
+We guessed that the load's 8 cores were the limit. With 20 and 12 the rates were 15.1, 16.7 and 16.2, so that is at most a part of it. The rest was not found.
+
+Profiles on the four cores, as shares of all the cluster's CPU:
+
+| | Shards | Samples, 800 readers | S3 checkpoint |
+|---|---|---|---|
+| Front-ends, in system calls | 28% | 22% | 19% |
+| ...elsewhere | 17% | 38% | 31%, of which MD5 13% |
+| Servers | 30% | 19% | 10% |
+| Enclosures | 25% | 21% | 40%, of which writing to tmpfs 17% |
+
+In reads, no function of Shoal's own takes over 2%.
+
 ## What is left
 
 **Messages, not bytes.** A MiB of shards takes about six messages, and each wakes a server twice, an enclosure and a front-end. About half of its Ops check metadata.
@@ -75,4 +107,7 @@ The others are many because durable writes made strips of about 200 KiB. A check
 |---|---|
 | Count a stripe as thin up to 1 MiB a strip | 4.7 reads of strips for a MiB, against 5.5, in one run. Writers' windows bound it. Not kept, since its price in latency was not measured |
 | Leave the payload out of an NFS WRITE's id | About 1% of a checkpoint. But front-ends of two releases would give one call two ids, and it could take effect twice |
-| Kernels for AVX2 and for ARM | Not written. Such machines use the standard library |
+| Let a lane of reads wait a round trip after each message, as that of small Ops can | With the small lane always waiting too, 3.6 messages a sample against 4.2, set-up included. No gain in CPU showed through a drift of 50%. At the planned width a lane is idle between reads anyway. Not kept |
+| Yield four times before sending; have the enclosure gather 1 MiB of replies | No gain showed, in two runs each on the same busy cores. Not kept |
+| Raw system calls for the enclosure's splices, which now wake Go's monitor | At most 4% of shards. But a splice can wait for a disk, and one hung drive would then stop the whole process. Not built |
+| Kernels for ARM | Not written. Such machines use the standard library |
