@@ -19,6 +19,7 @@
 #                       mixed       one front-end saves beside 5 GB/s of reads; it needs 32 cores
 #                       steady      16 front-ends, and a link of 30 MB/s to each enclosure
 #                       uneven      half of those at 40% and half at 160%, drawn every 0.5 s
+#                       slow        two of the steady links are at half speed for good
 #                       steady-unmarked, uneven-unmarked    the switch has no priority class
 #                       throttled, frozen                   one server, in mid-checkpoint
 #   --unstable        let NFS writes wait for COMMIT, as those of `shoal mount` do
@@ -47,7 +48,7 @@ if [[ $(<$congestion) != reno ]]; then
 	exec unshare --map-root-user --net sh -c "ip link set lo up && echo reno >$congestion && exec \"\$@\"" sh "$0" "$@"
 fi
 
-rows='floor checkpoint s3 reads readers single small enclosure mixed steady uneven steady-unmarked uneven-unmarked throttled frozen'
+rows='floor checkpoint s3 reads readers single small enclosure mixed steady uneven slow steady-unmarked uneven-unmarked throttled frozen'
 runs=3 gib=4 seconds=3 enclosures=24 cores='' dir=/dev/shm
 subjects=() bench_flags=()
 
@@ -109,6 +110,7 @@ struck() { cycle --enclosures 8 --frontends 4 --ignore-mark --fault "$1" "$binar
 
 own_steady() { shaped; }
 own_uneven() { shaped --swing 0.6 --seed "$run"; }
+own_slow() { shaped --slow 2; }
 own_steady-unmarked() { shaped --ignore-mark; }
 own_uneven-unmarked() { shaped --swing 0.6 --seed "$run" --ignore-mark; }
 own_throttled() { struck throttled-server; }
@@ -224,6 +226,9 @@ uneven stall_mb_per_s roofline_mb_per_s Uneven links: checkpoint, MB/s
 uneven read_p99_during_ms - ...p99 of samples while saving, ms
 uneven read_p99_after_ms - ...and while restoring
 uneven stored_to_written - ...bytes stored for each one written
+slow stall_mb_per_s roofline_mb_per_s Two slow links: checkpoint, MB/s
+slow read_p99_during_ms - ...p99 of samples while saving, ms
+slow stored_to_written - ...bytes stored for each one written
 steady-unmarked stall_mb_per_s roofline_mb_per_s Steady links, mark ignored: checkpoint, MB/s
 steady-unmarked read_p99_during_ms - ...p99 of samples while saving, ms
 steady-unmarked read_p99_after_ms - ...and while restoring

@@ -40,6 +40,7 @@ def parse_options():
     option("--swing", type=float, default=0, help="make half the links in slower by this share, and half quicker")
     option("--period", type=float, default=0.5, help="seconds after which those halves are drawn again")
     option("--seed", type=int, default=1, help="of those draws")
+    option("--slow", type=int, default=0, help="hold so many of the links to half the rate, for good")
     option("--ignore-mark", action="store_true", help="give the switch no priority class")
     option("--fault", choices=["throttled-server", "frozen-server"], help="strikes during the last checkpoint")
     for role in "frontend", "enclosure", "load":
@@ -48,6 +49,8 @@ def parse_options():
     options = parser.parse_args()
     if options.swing and (not options.link or options.enclosures % 6):
         parser.error("--swing needs --link, and a multiple of six enclosures")
+    if options.slow and (not options.link or options.swing):
+        parser.error("--slow needs --link, and does not go with --swing")
     if options.fault and options.link:
         parser.error("--fault does not go with --link")
     return options
@@ -63,9 +66,9 @@ def start_cluster(options, directory, cleanup):
 
     cluster = nodes.Cluster(options.shoal, directory, client)
     cleanup.callback(cluster.stop)  # An enclosure would make its drive again while that is removed.
-    for machine in enclosures:
+    for number, machine in enumerate(enclosures):
         if options.link:
-            machine.limit(options.link, not options.ignore_mark)
+            machine.limit(options.link / 2 if number < options.slow else options.link, not options.ignore_mark)
         cluster.add_enclosure(machine, options.enclosure_cores, options.drive_size)
     cluster.format()
     cores_each = max(len(os.sched_getaffinity(0)) // options.frontends, 1)
@@ -109,7 +112,7 @@ def figures_of(options, cluster, result):
         if phase["name"].startswith(("reads", "streams")):
             figures[phase["name"].replace("s ", "_p50_") + "_ms"] = phase["latency_ms"]["p50"]
     if options.link:
-        links = options.link * options.enclosures
+        links = options.link * (options.enclosures - options.slow / 2)
         width = min(options.enclosures, WIDEST_STRIPE)
         figures["roofline_mb_per_s"] = links * (width - PARITY_STRIPS) / width
         figures["save_percent"] = 100 * figures["stall_mb_per_s"] / figures["roofline_mb_per_s"]
