@@ -41,7 +41,7 @@ type frontendFlags struct {
 }
 
 func newFrontendCommand() *cobra.Command {
-	o := frontendFlags{Options: frontend.Options{HintBytes: frontend.DefaultHints, Memory: flow.DefaultBudget}}
+	o := frontendFlags{Options: frontend.Options{HintBytes: frontend.DefaultHints}}
 	cmd := &cobra.Command{
 		Use:   "frontend --seed ADDRESS...",
 		Short: "Serve NFS and S3",
@@ -52,6 +52,9 @@ SIGTERM answers the requests in flight first.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := o.readClusterFile(cmd); err != nil {
 				return err
+			}
+			if !cmd.Flags().Changed("memory") {
+				o.Memory = o.defaultMemory()
 			}
 			return o.run(cmd.Context())
 		},
@@ -105,7 +108,7 @@ SIGTERM answers the requests in flight first.`,
 	// front-end a sixth more CPU and at least a quarter of its rate. Turn it on, on every front-end, where
 	// changes must be traced to their users. See journal/design/top.md.
 	f.StringVar(&o.changeLog, "change-log", "", "append a line of JSON to this `file` for each change, with who made it; - is standard output")
-	f.Var((*byteSize)(&o.Memory), "memory", "memory for requests in flight; the process may take three times this, besides --hints")
+	f.Var((*byteSize)(&o.Memory), "memory", "memory for requests in flight; the process may take three times this, besides --hints (default 512MiB to 4GiB, by the machine)")
 	f.Var((*byteSize)(&o.HintBytes), "hints", "memory for remembering pages of metadata")
 	// --unstable-writes can no longer be turned on: the flag stays only so that run can say why it is refused.
 	// See journal/bugs/ops1-unstable-writes-flag.md.
@@ -114,6 +117,14 @@ SIGTERM answers the requests in flight first.`,
 	o.node.registerDSCP(cmd)
 	o.node.register(cmd)
 	return cmd
+}
+
+// defaultMemory takes --cpus as the sign that other nodes share the machine.
+func (o *frontendFlags) defaultMemory() int64 {
+	if o.node.cpus > 0 {
+		return flow.DefaultBudget
+	}
+	return flow.MachineBudget()
 }
 
 func (o *frontendFlags) readClusterFile(cmd *cobra.Command) error {
