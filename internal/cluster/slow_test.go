@@ -188,13 +188,56 @@ func TestOverloadHasNothingAvoided(t *testing.T) {
 				defer keepStriping(s.sessions[2], verb, 100, time.Millisecond)()
 				time.Sleep(2 * time.Second)
 				s.Enclosure(0).Stutter(450*time.Millisecond, 3*time.Second)
-				s.expectNothingAvoided()
+				for range 3 { // A trial that is passed is not repeated for a while.
+					s.expectNothingAvoided()
+				}
 				if held := TrialsHeld() - before; held < 5 {
 					s.Errorf("only %d trials were held", held)
 				}
 			})
 		})
 	}
+}
+
+// One session's queue for the link is long, but urgent Ops pass it, as they do where switches honour the mark.
+func TestAFullLinkIsNotTriedAgainUntilItSlowsDown(t *testing.T) {
+	playOn(t, clustertest.Options{Seed: 1, Enclosures: 6, Drives: 2}, 2, func(s *scene) {
+		for _, e := range s.Enclosures() {
+			e.Throttle(20 << 20)
+		}
+		m := s.latest()
+		owner := m.Drives[m.DrivesOf(1)[0]].Owner
+		turns := make(chan struct{}, 2)
+		queued := s.joinThrough(func(link fabric.Link, op *fabric.Op, done *sync.WaitGroup) {
+			switch {
+			case op.Space != fabric.Bulk:
+				link.Start(op, done)
+			case op.Owner != owner:
+				op.End(nil)
+				done.Done()
+			default:
+				go func() {
+					turns <- struct{}{}
+					var ended sync.WaitGroup
+					ended.Add(1)
+					link.Start(op, &ended)
+					ended.Wait()
+					<-turns
+					done.Done()
+				}()
+			}
+		})
+		before := TrialsHeld()
+		defer keepStriping(queued, fabric.Write, 32, time.Millisecond)()
+		time.Sleep(9 * time.Second)
+		if held := TrialsHeld() - before; held == 0 || held > 2 {
+			s.Errorf("%d trials were held, want one by each trier", held)
+		}
+		before = TrialsHeld()
+		s.Enclosure(1).Throttle(1 << 20)
+		s.within(2*time.Second, "it is tried again", func(*Map) bool { return TrialsHeld() > before })
+		s.within(8*time.Second, "it is avoided", avoids(1)) // Such slow fellows make a long trial.
+	})
 }
 
 func TestAnEnclosureThatIsSlowOnlyToWriteIsAvoided(t *testing.T) {

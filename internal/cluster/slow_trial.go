@@ -36,6 +36,14 @@ const (
 // trialBytes are what each round reads, and writes. They grow, so that a very slow link fails before it has been clogged.
 var trialBytes = [trialRounds]int{64 << 10, 960 << 10, fabric.MaxFastWrite, fabric.MaxFastWrite}
 
+// trialRate returns the bytes a second of rounds that have taken so long in all.
+func trialRate(took time.Duration) (rate float64) {
+	for _, bytes := range trialBytes {
+		rate += float64(bytes) / took.Seconds()
+	}
+	return rate
+}
+
 // A standard is what an enclosure is held to. It is late if its rounds of one kind take floor in all,
 // and lateFactor times as long as its median fellow's, beyond what is forgiven of the longest.
 type standard struct{ floor, forgiven time.Duration }
@@ -109,15 +117,12 @@ type trial struct {
 	fellows []EnclosureID // the quicker ones, which have done their rounds
 	usual   time.Duration // what those took the median fellow
 	opening atomic.Pointer[fabric.Report]
+	passed  pass
 }
 
-// try reports whether an enclosure is slow, as soon as that is certain, and what the trial took its fellows.
-func (s *Session) try(e EnclosureID, by standard) (isSlow bool, usual time.Duration, err error) {
-	t := &trial{Session: s, m: s.Map(), suspect: e}
-	isSlow, err = t.hold(by)
-	return isSlow, t.usual, err
-}
+func (s *Session) newTrial(e EnclosureID) *trial { return &trial{Session: s, m: s.Map(), suspect: e} }
 
+// hold reports whether the enclosure is slow, as soon as that is certain.
 func (t *trial) hold(by standard) (isSlow bool, _ error) {
 	ctx, cancel := context.WithCancel(t.life)
 	defer cancel()
@@ -139,6 +144,9 @@ func (t *trial) hold(by standard) (isSlow bool, _ error) {
 	// Whatever holds up reads holds up writes too.
 	writesAloneAreLate := func() bool { return x.writes.total(by.forgiven) >= max(limit, lateFactor*x.reads.total(0)) }
 	if hasEnded, err := x.watch(suspectEnded, func() bool { return readsAreLate() || writesAloneAreLate() }); hasEnded {
+		if reads, writes := x.reads.total(0), x.writes.total(0); err == nil && max(reads, writes) < limit {
+			t.passed = pass{time.Now(), min(reads, writes)}
+		}
 		return false, err
 	}
 	return !t.isBusy(ctx, !readsAreLate()), nil
@@ -237,10 +245,7 @@ func (t *trial) isBusy(ctx context.Context, withWrites bool) bool {
 		return float64(r.Throughput.Read + r.Throughput.Written)
 	}
 	// A slow enclosure holds its fellows to its own rate. But they have done the trial's bytes on top of that.
-	var capacity float64
-	for _, bytes := range trialBytes {
-		capacity += float64(bytes) / t.usual.Seconds()
-	}
+	capacity := trialRate(t.usual)
 	var usualPace time.Duration
 	for _, r := range reports {
 		capacity += work(r) / float64(len(reports))

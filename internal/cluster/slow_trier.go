@@ -18,24 +18,53 @@ const (
 	restFactor      = 8
 	minTrialRest    = 100 * time.Millisecond
 	maxTrialRest    = 10 * time.Second
+
+	// A pass can hold for passFactor times as long as its trial took the enclosure, up to maxTrialRest.
+	passFactor = 64
 )
 
 // keepTryingSuspects has the map avoid the suspects that fail their trials.
 func (s *Session) keepTryingSuspects() {
 	var usualBefore time.Duration
+	passes := make(map[EnclosureID]pass)
 	for s.suspectHeard.await(s.life) == nil {
 		for e, found := s.suspectToTry(); found; e, found = s.suspectToTry() {
+			if s.stillHolds(passes[e], e) {
+				_ = pace.Sleep(s.life, minTrialRest)
+				continue
+			}
 			trials.Inc()
-			tried := s.Map().Epoch
-			isSlow, usual, err := s.try(e, toStay)
+			t := s.newTrial(e)
+			isSlow, err := t.hold(toStay)
+			passes[e] = t.passed
 			if err == nil && isSlow {
-				s.changeAvoidance(e, func(m *Map, o observations) (*Map, error) { return planAvoidance(m, o, e, tried), nil })
+				s.changeAvoidance(e, func(m *Map, o observations) (*Map, error) { return planAvoidance(m, o, e, t.m.Epoch), nil })
 			}
 			// One trial may have met a hiccup, of the fellows or of this process.
-			_ = pace.Sleep(s.life, min(max(restFactor*min(usual, usualBefore), minTrialRest), maxTrialRest))
-			usualBefore = usual
+			_ = pace.Sleep(s.life, min(max(restFactor*min(t.usual, usualBefore), minTrialRest), maxTrialRest))
+			usualBefore = t.usual
 		}
 	}
+}
+
+// A pass is a trial in which an enclosure was not late, even with nothing forgiven. The zero pass holds for no time.
+type pass struct {
+	at   time.Time
+	took time.Duration // its reads or its writes, whichever were quicker
+}
+
+// stillHolds reports whether an enclosure is working at about the rate with which it has lately passed.
+// A full link stays suspected. Trying it again would show nothing new, and would take
+// bandwidth from the very link for which everybody waits.
+func (s *Session) stillHolds(p pass, e EnclosureID) bool {
+	if time.Since(p.at) >= min(passFactor*p.took, maxTrialRest) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(s.life, p.took)
+	defer cancel()
+	reports, _ := gather(ctx, []EnclosureID{e}, s.probe, nil) // One that does not answer has done no work.
+	work := reports[e].Throughput
+	return float64(max(work.Read, work.Written)) >= trialRate(p.took)/2
 }
 
 // suspectToTry returns the enclosure that most other sessions suspect, if it is for this one to try.
@@ -83,7 +112,7 @@ func (s *Session) keepRetrying() {
 			if wellSince[e].IsZero() {
 				wellSince[e] = time.Now()
 			}
-			if isSlow, _, err := s.try(e, toReturn); err != nil || isSlow {
+			if isSlow, err := s.newTrial(e).hold(toReturn); err != nil || isSlow {
 				delete(wellSince, e)
 			} else if time.Since(wellSince[e]) >= m.Enclosures[e].HoldDown {
 				delete(wellSince, e)
