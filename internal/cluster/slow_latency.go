@@ -134,6 +134,13 @@ func (s *Session) watchLatency() {
 	}
 }
 
+// Suspect returns the enclosure that has lately kept the session waiting far longer than the others.
+func (s *Session) Suspect() (_ EnclosureID, found bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.heart.suspected.enclosure, s.heart.suspected.isHeld
+}
+
 // announce puts a suspicion into the session's heartbeats.
 func (s *Session) announce(suspected suspicion) {
 	s.mu.Lock()

@@ -27,10 +27,11 @@ const (
 	// and judged over the last lagSamples, so that a hiccup is not taken for lag.
 	lagInterval = 200 * time.Millisecond
 	lagSamples  = 3
-	// Of more enclosures than lagWindow, a session asks so many at a time, in turn,
-	// and with them those in which a drive looked slow the last time.
-	lagWindow = 24
-	// Up to fewEnclosures are always all asked.
+	// A session asks a window of the enclosures at a time, and with them its suspect, and those in which a
+	// drive looked slow the last time. Within its bounds, the window covers them all in lagTurns.
+	lagTurns                = 4
+	minLagWindow, lagWindow = 6, 24
+	// Among more than fewEnclosures, a session that only writes to the buffer asks still fewer.
 	fewEnclosures = 8
 
 	lagBusyShare = 0.75
@@ -191,12 +192,19 @@ func (w *lagWatch) toAsk(m *cluster.Map) []cluster.EnclosureID {
 			enclosures = append(enclosures, cluster.EnclosureID(id))
 		}
 	}
-	if len(enclosures) <= lagWindow {
+	window := min(max(divideUp(len(enclosures), lagTurns), minLagWindow), lagWindow)
+	if len(enclosures) <= window {
 		return enclosures
 	}
-	first := w.next % len(enclosures)
-	w.next = first + lagWindow
-	asked := slices.Concat(enclosures[first:], enclosures[:first])[:lagWindow]
+	// Neighbours often share a machine or a switch, so the window is spread out.
+	var asked []cluster.EnclosureID
+	for i := range window {
+		asked = append(asked, enclosures[(w.next+i*len(enclosures)/window)%len(enclosures)])
+	}
+	w.next++
+	if suspect, found := w.session.Suspect(); found {
+		asked = append(asked, suspect)
+	}
 	if len(w.samples) > 0 {
 		for _, d := range w.samples[len(w.samples)-1].slowDrives() {
 			asked = append(asked, m.Drives[d].Enclosure)

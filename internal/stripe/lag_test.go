@@ -2,6 +2,7 @@ package stripe
 
 import (
 	"flag"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -168,7 +169,12 @@ func TestRecalledWritesDoNotReachTheDisk(t *testing.T) {
 }
 
 func TestASlowDriveIsFoundAmongManyEnclosuresWithFewProbes(t *testing.T) {
-	const enclosures = 4 * lagWindow
+	for _, window := range []int{minLagWindow, lagWindow} {
+		t.Run(fmt.Sprint(window), func(t *testing.T) { findASlowDrive(t, lagTurns*window, window) })
+	}
+}
+
+func findASlowDrive(t *testing.T, enclosures, window int) {
 	scenario(t, clustertest.Options{Enclosures: enclosures, Drives: 1}, func(r *rig) {
 		for _, e := range r.Enclosures() {
 			e.SetSpeed(usualSpeed)
@@ -193,7 +199,7 @@ func TestASlowDriveIsFoundAmongManyEnclosuresWithFewProbes(t *testing.T) {
 		if !f.lag.slowDrives()[slow] {
 			r.Errorf("drive %d is not among the slow drives, %v", slow, f.lag.slowDrives())
 		}
-		if each := (busy - idle) / int64(spell/lagInterval); each > lagWindow*3/2 {
+		if each := (busy - idle) / int64(spell/lagInterval); each > int64(window)*3/2 {
 			r.Errorf("a sample takes %d probes", each)
 		}
 	})
