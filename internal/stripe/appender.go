@@ -303,7 +303,7 @@ func (s *Store) sendStripe(ctx context.Context, m *cluster.Map, b *batch, ops []
 	sent := time.Now()
 	err := s.doAll(ctx, m, ops)
 	if err == nil && seg.tier() == bulk {
-		s.load.observe(m, sent, ops)
+		s.load.observe(m, sent, ops, b.appender.stragglers.stretchGate())
 	}
 	if err != nil {
 		s.space.noteRefusals(m, seg.places(), ops)

@@ -29,8 +29,9 @@ const (
 	// and minLateness more than that one.
 	lateFactor  = 2
 	minLateness = 10 * time.Millisecond
-	// An enclosure is overloaded after it has been late in so many stripes running. Each
-	// must have been sent after the one before had ended, so that a hiccup counts only once.
+	// An enclosure is overloaded after it has been late in so many stripes running. So that a hiccup counts
+	// only once, each must have been sent after the one before had ended. But a stretched gate gives it
+	// seconds of backlog in that time. There a stripe also counts if it took longer than the one before.
 	lateStripes = 3
 
 	// A rest doubles whenever the enclosure is overloaded again soon after it.
@@ -68,9 +69,10 @@ type loadWatch struct {
 
 type enclosureLoad struct {
 	// late counts the stripes running in which the enclosure was late. The last of them
-	// ended at lateAt.
-	late   int
-	lateAt time.Time
+	// ended at lateAt, and its strip there took lateTook.
+	late     int
+	lateAt   time.Time
+	lateTook time.Duration
 	// rest is the length of the latest rest, which lasts until restEnds.
 	rest     time.Duration
 	restEnds time.Time
@@ -86,26 +88,29 @@ func newLoadWatch(session *cluster.Session) *loadWatch {
 func (w *loadWatch) resting() enclosureSet { return *w.current.Load() }
 
 // observe learns from the writes of one stripe, which were sent together and have all succeeded.
-func (w *loadWatch) observe(m *cluster.Map, sent time.Time, writes []cluster.Op) {
+func (w *loadWatch) observe(m *cluster.Map, sent time.Time, writes []cluster.Op, isStretched bool) {
 	mostResting := len(m.Enclosures) / restingShare
 	if mostResting == 0 {
 		return
 	}
-	late := lateEnclosures(m, sent, writes)
+	times, limit := stripTimes(m, sent, writes)
 	now := time.Now()
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for e, isLate := range late {
+	for e, took := range times {
+		if w.loads[e] == nil && took > limit {
+			w.loads[e] = new(enclosureLoad)
+		}
 		load := w.loads[e]
 		switch {
-		case load == nil && isLate:
-			w.loads[e] = &enclosureLoad{late: 1, lateAt: now}
-		case load == nil, sent.Before(load.lateAt), sent.Before(load.restEnds):
+		case load == nil, sent.Before(load.restEnds):
+		case sent.Before(load.lateAt) && !(isStretched && took > limit && load.fallsBehind(now, took)):
 			// The stripe says nothing new.
-		case isLate:
+		case took > limit:
 			load.late++
 			load.lateAt = now
+			load.lateTook = took
 		default:
 			load.late = 0
 		}
@@ -120,21 +125,24 @@ func (w *loadWatch) observe(m *cluster.Map, sent time.Time, writes []cluster.Op)
 	w.publish(resting)
 }
 
-// lateEnclosures says of each enclosure that was written to whether it was late.
-func lateEnclosures(m *cluster.Map, sent time.Time, writes []cluster.Op) map[cluster.EnclosureID]bool {
+// fallsBehind reports whether a strip shows that the backlog has grown. Those that
+// meet one hiccup end together, and each has taken less time than the one before.
+func (load *enclosureLoad) fallsBehind(ended time.Time, took time.Duration) bool {
+	return took > load.lateTook && ended.Sub(load.lateAt) >= minLateness
+}
+
+// stripTimes returns how long each enclosure took over a stripe, and the time beyond which one was late.
+func stripTimes(m *cluster.Map, sent time.Time, writes []cluster.Op) (_ map[cluster.EnclosureID]time.Duration, limit time.Duration) {
+	times := make(map[cluster.EnclosureID]time.Duration, len(writes))
 	took := make([]time.Duration, len(writes))
 	for i := range writes {
 		took[i] = writes[i].Ended.Sub(sent)
-	}
-	median := slices.Sorted(slices.Values(took))[len(took)/2]
-	limit := max(lateFactor*median, median+minLateness)
-
-	late := make(map[cluster.EnclosureID]bool, len(writes))
-	for i := range writes {
 		e := m.Drives[writes[i].Drive].Enclosure
-		late[e] = late[e] || took[i] > limit
+		times[e] = max(times[e], took[i])
 	}
-	return late
+	slices.Sort(took)
+	median := took[len(took)/2]
+	return times, max(lateFactor*median, median+minLateness)
 }
 
 // beginRest starts a rest that is long enough for the enclosure to work off its backlog.

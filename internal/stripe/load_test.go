@@ -72,6 +72,40 @@ func TestAHiccupIsNotOverload(t *testing.T) {
 	})
 }
 
+// All the stripes are sent before the first has ended, as a stretched gate allows.
+func TestAGrowingBacklogIsOverloadBehindAStretchedGate(t *testing.T) {
+	const gap = 100 * time.Millisecond // between stripes
+	for name, c := range map[string]struct {
+		stripTime              time.Duration
+		isStretched, wantsRest bool
+	}{
+		"it grows":                  {2 * gap, true, true},
+		"it is being worked off":    {gap / 2, true, false},
+		"the gate does not stretch": {2 * gap, false, false},
+	} {
+		play := func(r *rig) {
+			f := r.join()
+			m, sent := f.session.Map(), time.Now()
+			time.Sleep(lateStripes * gap)
+			for range lateStripes {
+				time.Sleep(c.stripTime)
+				writes := make([]cluster.Op, len(m.Drives))
+				for d := range writes {
+					writes[d].Drive = cluster.DriveID(d)
+					writes[d].Ended = sent.Add(gap)
+				}
+				writes[0].Ended = time.Now()
+				f.load.observe(m, sent, writes, c.isStretched)
+				sent = sent.Add(gap)
+			}
+			if rests := f.load.resting().holds(m, 0); rests != c.wantsRest {
+				r.Errorf("the enclosure rests: %v", rests)
+			}
+		}
+		t.Run(name, func(t *testing.T) { scenario(t, clustertest.Options{Enclosures: restingShare, Drives: 1}, play) })
+	}
+}
+
 // Each enclosure in turn is slow, for less time than it takes to fill a segment.
 func TestSegmentsThatAreSetAsideDoNotPileUp(t *testing.T) {
 	loadScenario(t, func(r *rig, frontEnds []*frontEnd) {

@@ -13,6 +13,7 @@ func TestStripesGoOnPastAStalledDriveAndNoneIsAckedWithoutIt(t *testing.T) {
 	scenario(t, clustertest.Options{Drives: 2, DriveSize: 64 << 30}, func(r *rig) {
 		const stripes, size = maxStripesInFlight + 4, 2 * mib
 		f := r.join()
+		f.host.SetOvertaken(true)
 		stalled := f.drive(f.segmentOf(f.create(size)).strips[0].drive)
 		var straggling, acked atomic.Int64
 		f.OnStragglers(func(bytes int) { straggling.Store(int64(bytes)) })
@@ -36,5 +37,21 @@ func TestStripesGoOnPastAStalledDriveAndNoneIsAckedWithoutIt(t *testing.T) {
 			r.Errorf("%d bytes still count as stragglers", straggling.Load())
 		}
 		f.verifyAll()
+	})
+}
+
+func TestTheGateDoesNotStretchForABacklogThatNothingPasses(t *testing.T) {
+	scenario(t, clustertest.Options{Drives: 2, DriveSize: 64 << 30}, func(r *rig) {
+		f := r.join()
+		f.drive(f.segmentOf(f.create(mib)).strips[0].drive).SetSpeed(mib)
+		var reports, stretch atomic.Int64
+		f.OnStragglers(func(bytes int) {
+			reports.Add(1)
+			stretch.Add(int64(bytes))
+		})
+		f.create(mib)
+		if reports.Load() == 0 || stretch.Load() > 0 {
+			r.Errorf("%d reports of stragglers stretched the gate by %d bytes", reports.Load(), stretch.Load())
+		}
 	})
 }

@@ -293,7 +293,9 @@ func (ln *lane) receive(conn io.Reader) error {
 		ln.outstanding.Add(-1)
 		ln.load.end(&c)
 		if c.share != nil {
-			c.share.answered(ln.queueing(), ln.path.link.smallQueueing())
+			queued, smallQueued := ln.queueing(), ln.path.link.smallQueueing()
+			c.share.answered(queued, smallQueued)
+			c.op.WasOvertaken = queued > targetQueue && smallQueued <= targetQueue
 		}
 		c.finish(reply.Err)
 	}
