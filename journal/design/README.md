@@ -95,6 +95,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [read-around](read-around.md) | How random faults of a mapping read only their own pages |
 | [mount-transfers](mount-transfers.md) | How near a mount comes to the limit of FUSE, and how it leaves a slow front-end |
 | [directory-leases](directory-leases.md) | How a mount walks a path with no request, and is still never out of date |
+| [walking-without-leases](walking-without-leases.md) | What a path must cost a mount that cannot trust its clock, and a cheaper lookup before a create |
 | [small-files-on-the-mount](small-files-on-the-mount.md) | The fewest calls that keep a mount current, and choosing a front-end by lane |
 | [mount](mount.md) | A native client: what it keeps, and when a change may go to another front-end |
 | [csi](csi.md) | Volumes for Kubernetes: controllers with no lock, and mounts that outlive their driver |

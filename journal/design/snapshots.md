@@ -45,7 +45,7 @@ Requests to the cluster, from the front-ends' counters, with default mount optio
 | `cat` of 500 files of 100 KiB | 1,875 | 65 | 0 |
 
 What is left in the middle column is for the live part of the path. Its directories are leased for 20 ms at a time, so that count goes by the clock, and this machine was overloaded.
-Before those leases, the `cat` made 4,000 and 1,006 requests.
+Before those leases, the `cat` made 4,000 and 1,006 requests. Since [PAUSE1](../bugs/pause1-lease-outlasts-a-hidden-pause.md), the first two columns need `trust-clock` in a virtual machine.
 
 A later run split the count by procedure. Renewals of those leases came at 55 to 61 a second, however long the import took. So 1% needs an import of under 3 s, or longer leases.
 Those were not built: every create in the project's top, or in the root, would have to wait one out.
