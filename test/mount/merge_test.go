@@ -60,7 +60,8 @@ assert read(there) == b"-", f"the file holds {read(there)}"
 
 func TestAStoreOfTheOldValueFollowsEveryKindOfAckedChange(t *testing.T) {
 	s, _ := newDistantScene(t)
-	s.there = mounttest.Start(t, s.binary, s.source(), "--write-behind").Dir
+	// Without a cache, the check of each second could show the kernel the empty file between the two truncations.
+	s.here = mounttest.Start(t, s.binary, s.source(), "--cache", "1h").Dir
 	s.runPython(`
 size = 2 << 20
 def store():
