@@ -50,4 +50,7 @@ The price, in three runs of each build in turn, on four cores of a busy machine:
 | The first durable write to a file that another mount has mapped, ms | 3, 4, 9 | 398, 588, 892 |
 | Each further one, while that mount keeps reading its page | 1.1, 1.1, 1.5 | 16, 17, 17 |
 
-A mapper that is dead or cut off delays one change by 5 s. More than two mounts were tried only in a test of the records.
+A mapper that is dead or cut off delays one change by 5 s.
+
+With 24 ranks on a mount each, 45 rounds of 45 were right, and ten front-ends were killed during 23 of them. With each rank's rows together a round took 0.48 s, against 0.47 before.
+Interleaved, the slower of two took 5.8 s, against 6.8. While the machine was overloaded, one took 30 s. More mounts were not tried.

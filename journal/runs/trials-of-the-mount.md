@@ -60,3 +60,30 @@ Real `io_uring`, and the `filelock` package. Several ranks of PyTorch on 6.1.
 
 fsx ran again: 14,200 operations on Linux 6.18, and 3,400 on 6.1. Most were on a file of up to 50 MB, so that read-around could be refused. All were correct.
 So were SQLite with a write-ahead log, `np.memmap` in each mode and from four ranks, and safetensors. The runs on 6.1 all had `write-behind`.
+
+## After [map leases](../design/map-leases.md), and lending read-ahead
+
+Each ran with `write-behind` and without, unless its cell says otherwise. Nothing was lost or wrong.
+
+| | Linux 6.18 | Linux 6.1 |
+|---|---|---|
+| pjdfstest, all of it | 8,797 of 8,798, with `write-behind` | 8,797 of 8,798, a third of them with `write-behind`. This ran before the lending |
+| fsx with mappings: plain, with reopens, and with `O_DIRECT` | 30,000 operations in all | 12,000 |
+| SQLite with a write-ahead log, three processes | 150 commits | 75 |
+| `np.memmap` in each mode, and from four ranks that share pages; safetensors | Right | Right |
+| Two mounts take turns at a mapping under `flock`; a mapping beside four writers | Right | Right |
+| A store of the old value, after a write by another native mount or by Linux's NFS client | In `test/mount`, for the first | 40 of 40 kept |
+| PyTorch's distributed checkpoint | `demo.py`, without `write-behind` | With it: two ranks on a mount each saved 10 checkpoints, and loaded each other's shards. Front-ends were killed 7 times |
+
+pjdfstest's one failure sets a time after 2106.
+
+### What the mount still asks about its callers
+
+We looked for what the leases had made needless, and could take out none of it.
+
+| It reads | In | Without that |
+|---|---|---|
+| A writer's system call, and its AIO requests | `append.go`, `aio.go` | `RWF_APPEND` would silently overwrite after `O_TRUNC` |
+| A reader's buffers and mappings | `pinned.go` | [GUEST6](../bugs/guest6-read-into-a-mapping.md) would lose bytes on one mount too |
+| The descendants of a mapper | `descendants.go` | In an outage of under 5 s, a killed child's page would go over a rerun's bytes on every kernel |
+| The system call of a truncation | `truncate.go` | Nothing would be silently wrong. But ranks that each empty one file and then size it would get EIO |
