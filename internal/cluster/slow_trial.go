@@ -149,7 +149,7 @@ func (t *trial) hold(by standard) (isSlow bool, _ error) {
 		}
 		return false, err
 	}
-	return !t.isBusy(ctx, !readsAreLate()), nil
+	return !t.isBusy(ctx, !readsAreLate(), x.reads.waited[:]), nil
 }
 
 // watch times x until ended delivers, or isLate holds.
@@ -221,13 +221,15 @@ func (t *trial) writeNothing(drives []DriveID, bytes int) error {
 	return err
 }
 
-// isBusy reports whether the suspect's other work explains why it is late.
-func (t *trial) isBusy(ctx context.Context, withWrites bool) bool {
+// isBusy reports whether the suspect's other work explains why it is late. Its rounds of reads have taken waits.
+func (t *trial) isBusy(ctx context.Context, withWrites bool, waits []time.Duration) bool {
 	if t.m.Enclosures[t.suspect].Avoided {
 		return false // It is given next to none.
 	}
-	ctx, cancel := context.WithTimeout(ctx, longestHiccup+t.usual)
+	queue, _ := queueAndHiccup(waits)
+	ctx, cancel := context.WithTimeout(ctx, longestHiccup+t.usual+queue)
 	defer cancel()
+	asked := time.Now()
 	reports, _ := gather(ctx, append(t.fellows, t.suspect), t.probe, nil)
 	own, hasAnswered := reports[t.suspect]
 	delete(reports, t.suspect)
@@ -253,7 +255,16 @@ func (t *trial) isBusy(ctx context.Context, withWrites bool) bool {
 			usualPace = max(usualPace, effort.Pace)
 		}
 	}
+	// A throughput is that of one second, of which the hiccup has taken its part.
+	_, hiccup := queueAndHiccup(append(slices.Clone(waits), time.Since(asked)))
+	capacity *= 1 - min(hiccup, longestHiccup).Seconds()
 	return work(own) >= busyShare*capacity || withWrites && hasBusyDisk(t.opening.Load(), own, usualPace)
+}
+
+// queueAndHiccup splits the longest of some waits into what another has met too, and the rest.
+func queueAndHiccup(waits []time.Duration) (queue, hiccup time.Duration) {
+	queue = slices.Sorted(slices.Values(waits))[len(waits)-2]
+	return queue, slices.Max(waits) - queue
 }
 
 // hasBusyDisk reports whether a disk spent most of the time between two reports on transfers, at
