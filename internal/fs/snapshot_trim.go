@@ -105,7 +105,7 @@ func (f *FS) trimRange(ctx context.Context, from, to []byte) error {
 }
 
 // Trim drops those of some versions that no snapshot holds, and releases their bytes. For each
-// of the others it files a note under the newest holder.
+// of the others it files a note under the newest holder, and under the one that it counts for.
 func (f *FS) Trim(ctx context.Context, versions []txn.Version) error {
 	if len(versions) == 0 {
 		return nil
@@ -125,7 +125,12 @@ func (f *FS) Trim(ctx context.Context, versions []txn.Version) error {
 		case holder.State == schema.SnapshotPending:
 			f.newVersions.add(v)
 		default:
-			notes = append(notes, schema.Note(holder.ID, schema.NeighbourhoodOf(v.Key)))
+			charged, err := judge.charged(v)
+			if err != nil {
+				return err
+			}
+			place := schema.NeighbourhoodOf(v.Key)
+			notes = append(notes, schema.Note(holder.ID, place), schema.Note(cmp.Or(charged, holder).ID, place))
 		}
 	}
 	return cmp.Or(f.dropUnpinned(ctx, unheld), f.fileNotes(ctx, notes))
@@ -176,17 +181,37 @@ type holders struct {
 	snapshots []Snapshot // in the order of their cuts
 	// shows has what is known of the inode that was last asked about, by snapshot.
 	ino   Ino
-	shows map[Ino]bool
+	shows map[Ino]showing
+}
+
+// A showing is what an inode is to a snapshot.
+type showing struct {
+	isReachable bool // a reader of the snapshot may come to its records
+	isOwn       bool // it then counted towards the snapshot's project
 }
 
 func (f *FS) readHolders(ctx context.Context) (*holders, error) {
 	snapshots, err := f.scanSnapshots(ctx, allSnapshots)
-	return &holders{f: f, ctx: ctx, snapshots: snapshots, shows: map[Ino]bool{}}, err
+	return &holders{f: f, ctx: ctx, snapshots: snapshots, shows: map[Ino]showing{}}, err
 }
 
 // newest returns nil if no snapshot holds v.
 func (h *holders) newest(v txn.Version) (*Snapshot, error) {
 	return h.first(slices.Backward(h.snapshots), v)
+}
+
+// charged returns the newest holder of v in its file's own project, or nil.
+// Other projects' snapshots hold a file with several names too, but their writers must not be refused for it.
+func (h *holders) charged(v txn.Version) (*Snapshot, error) {
+	for i, s := range slices.Backward(h.snapshots) {
+		if s.State == schema.SnapshotPending || s.IsTemporary() {
+			continue
+		}
+		if isHeld, err := h.holds(s, v); err != nil || (isHeld && h.shows[s.ID].isOwn) {
+			return &h.snapshots[i], err
+		}
+	}
+	return nil, nil
 }
 
 func (h *holders) first(among iter.Seq2[int, Snapshot], v txn.Version) (*Snapshot, error) {
@@ -210,14 +235,13 @@ func (h *holders) holds(s Snapshot, v txn.Version) (_ bool, err error) {
 		clear(h.shows)
 	}
 	if _, isKnown := h.shows[s.ID]; !isKnown {
-		h.shows[s.ID], err = h.f.mayShow(h.ctx, s, h.ino)
+		h.shows[s.ID], err = h.f.showingOf(h.ctx, s, h.ino)
 	}
-	return h.shows[s.ID], err
+	return h.shows[s.ID].isReachable, err
 }
 
-// mayShow reports whether a reader of a snapshot may come to an inode's records.
-// A part, and the upload that owns it, go by the object that was completed from them.
-func (f *FS) mayShow(ctx context.Context, s Snapshot, ino Ino) (bool, error) {
+// showingOf judges a part, and the upload that owns it, by the object that was completed from them.
+func (f *FS) showingOf(ctx context.Context, s Snapshot, ino Ino) (showing, error) {
 	ctx = txn.AsOf(ctx, s.Cut)
 	n, err := f.readInode(ctx, ino)
 	if n.Is(schema.IsPart) {
@@ -226,5 +250,6 @@ func (f *FS) mayShow(ctx context.Context, s Snapshot, ino Ino) (bool, error) {
 	if n.Is(schema.Completed) {
 		n, err = f.readInode(ctx, n.Parent)
 	}
-	return !n.Is(schema.IsUpload) && n.MayBeNamedIn(s.Project), ignoring(err, ErrStale)
+	isReachable := !n.Is(schema.IsUpload) && n.MayBeNamedIn(s.Project)
+	return showing{isReachable: isReachable, isOwn: n.Project == s.Project}, ignoring(err, ErrStale)
 }

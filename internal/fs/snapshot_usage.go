@@ -106,7 +106,7 @@ func (f *FS) measureSnapshot(ctx context.Context, s Snapshot, judge *holders) er
 	})
 }
 
-// bytesHeld sums what each version points at and its successor does not, of those whose newest holder is s.
+// bytesHeld sums what each version points at and its successor does not, of those that are charged to s.
 // A file that only waits out its grace counts too, by its length: its chunks are about to become versions.
 func (f *FS) bytesHeld(ctx context.Context, s Snapshot, n schema.Neighbourhood, judge *holders) (total int64, _ error) {
 	var successor txn.Version
@@ -121,20 +121,24 @@ func (f *FS) bytesHeld(ctx context.Context, s Snapshot, n schema.Neighbourhood, 
 			doomed = schema.DecodeInode(ino, v.Value)
 		}
 		isOfDoomed := kind == 0 && ino == doomed.Ino && doomed.IsInGrace()
-		if v.Died == 0 || !(isOfDoomed || kind == schema.XattrRecord || schema.IsChunkKey(v.Key)) {
+		mayHoldBytes := kind == schema.XattrRecord || kind == schema.LayoutRecord || schema.IsChunkKey(v.Key)
+		if v.Died == 0 || !(isOfDoomed || mayHoldBytes) {
 			return true
 		}
 		var holder *Snapshot
-		if holder, failure = judge.newest(v); failure != nil || holder == nil {
+		if holder, failure = judge.charged(v); failure != nil || holder == nil {
 			return failure == nil
 		}
 		var held int64
-		if isOfDoomed {
+		switch {
+		case isOfDoomed:
 			held = min(doomed.Size, schema.DecodeInode(ino, v.Value).Size)
 			doomed = schema.Inode{} // Its older versions have older holders.
-		} else if kind == schema.XattrRecord {
+		case kind == schema.XattrRecord:
 			held = int64(len(v.Value))
-		} else {
+		case kind == schema.LayoutRecord:
+			held = bytesCloned(v, newer)
+		default:
 			held = bytesBeyond(v, newer)
 		}
 		if holder.ID == s.ID {
@@ -143,6 +147,15 @@ func (f *FS) bytesHeld(ctx context.Context, s Snapshot, n schema.Neighbourhood, 
 		return true
 	})
 	return total, cmp.Or(err, failure)
+}
+
+// bytesCloned returns the length of a clone's base, for the last version of its layout record.
+// An object's parts add nothing here, since their own chunks count.
+func bytesCloned(v, newer txn.Version) int64 {
+	if base := decodePart(v.Value); base.Cut != 0 && !bytes.Equal(newer.Key, v.Key) {
+		return base.Size
+	}
+	return 0
 }
 
 // bytesBeyond returns what a version of a chunk points at, and its successor does not. A record of another key is no successor.
