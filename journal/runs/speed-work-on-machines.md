@@ -35,3 +35,7 @@ The enclosures sent about 85% of a restore in its first 6 s. The rest was a tail
 
 Small files in one directory came at 13,400 a second, against b52cb85's 7,400; in a directory each, at 7,500 against 10,700. The enclosures' machines then spent 45% of their time in the kernel and 10% in programs.
 So messages set that rate, as they do on one machine.
+
+## The second set
+
+The question, written first: with the new judge, no repeated trials, and a stretch only where the mark is honoured, has the harm gone over S3 too, and what are the bytes that front-ends send beyond the parity?
