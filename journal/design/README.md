@@ -48,6 +48,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [cuts](cuts.md) | The instant of a snapshot, made with two epochs and no coordinator |
 | [snapshots](snapshots.md) | Which versions snapshots and clones keep, who frees the rest, and how clients reach them |
 | [mutation](mutation.md) | One way to change names and extents, which no operation can go round |
+| [cold-metadata](cold-metadata.md) | Batches of direct reads; why a cell is still read from three members |
 | [cells](cells.md) | Reading three members, and a CAS in one step or two |
 | [old-disks-and-zeros](old-disks-and-zeros.md) | Why a settled page is rewritten, and no version is written over zeros |
 | [copied-drives](copied-drives.md) | How a copy of a drive's files is noticed, and who may adopt it |

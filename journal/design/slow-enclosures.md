@@ -80,7 +80,7 @@ At first only those that were starved themselves counted against that. With 80 f
 ## Figures
 
 Four front-ends and eight enclosures, in memory. The fault strikes 0.1 s into the second checkpoint of 640 MiB from 200 writers: `slowdown -flags '--rounds 2' FAULT`.
-These ran on four cores of a very busy machine, the old build and the new in turn.
+These ran on four cores of a very busy machine, the old build and the new in turn. The new one had the first trial.
 
 | Stall over NFS, s | b52cb85 | New |
 |---|---|---|
@@ -105,5 +105,38 @@ In the run of 10.30 s, status did not name the enclosure after 3 s.
 During 7 s of stutter, metadata kept 87%, 90% and 86% of its rate, and creates 100%, 91% and 99%. But one such run of b52cb85 kept 77% of its metadata, which is not explained.
 With a corpus of 5,000 files that was made beforehand, b52cb85 kept 7% and this build 106%. Creates kept 11% and 90% in those runs. Each rate is set against a baseline of about two seconds, so it is rough.
 
-**80 over 24 has not been measured properly.** On four cores, a checkpoint took 7.7 s with no fault and 42.5 s with a stuttering enclosure, which was avoided. That was before the last change to starved front-ends.
-The run with a dead one did not end in the time that was left. A comparison on 32 quiet cores was lost too, since five of its six runs outlasted the limit that I had given them.
+### With the trial that counts work
+
+At 80 over 24 on 32 quiet cores, 2,000 writers saved 4 GiB and 8 small files each. Each row is one run.
+
+| Fault in the second checkpoint | First stall, s | Second | Status after 3 s |
+|---|---|---|---|
+| None | 11.72 | 3.36 | healthy |
+| None | 3.62 | 2.77 | healthy |
+| Enclosure killed | 3.45 | 4.42 | down |
+| ...stuttering | 3.17 | **6.70** | down |
+| ...throttled | 3.32 | **8.70** | down |
+
+No healthy enclosure was avoided. The 11.72 s was the machine's first checkpoint, and probably paid for touching its memory.
+
+**At this size a slow enclosure costs 1.5 to 2 times what a dead one does.** Both slow ones were voted silent, and also avoided. My guess is that the vote now comes first, and that the enclosure then answers, returns to full use,
+and has to be caught again. The thing to try is that one which returns from silence without a restart returns as avoided.
+
+On four busy cores, with four front-ends:
+
+| Three runs, s | | |
+|---|---|---|
+| A server, over NFS | frozen: 1.59, 1.50, 1.75 | throttled: 1.99, 1.57, 1.88 |
+| Deleting over S3 | just after an outage: 1.1, 1.2, 1.1 | a round later: 1.1, 0.8, 0.9 |
+| An enclosure, through mounts | killed: 17.95, 14.67, 15.70 | stuttering: 15.53, 12.97, 14.28; throttled, once: 9.51 |
+| Deleting through mounts, once | just after an outage: 13.4 | a round later: 12.3 |
+
+The mounts' runs say little: they took 8 to 14 s with no fault, and those that are missing outlasted my time limit.
+
+### Enclosures that come and go take space
+
+[On separate machines](../runs/speed-work-on-machines.md), a cluster that was a quarter full gave ENOSPC, after 26 avoidances and returns in 97 s. At each, every session closed its open segments, and a closed segment keeps its whole zones.
+Half of 96 MiB for each of 80 sessions, 26 times, is about 100 GiB, which is what was missing. That is arithmetic: a stutter that moved from one enclosure to the next, on small drives, did not reproduce it in 130 s, with 12 avoidances.
+A return no longer closes a segment that is begun and nearly as wide as a new one. An avoidance still does.
+
+That trial also showed that an enclosure which is well again keeps its place for its whole hold-down, while another that is slow cannot be avoided.
