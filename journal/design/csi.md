@@ -87,3 +87,12 @@ FSSTAT has one figure for what is unused and one for what is available, and now 
 ## Left as it is
 
 A snapshot that is refused after its name was claimed, as the 257th is, leaves its record: one symbolic link. To remove it could orphan a rival's snapshot.
+
+## Independent trials
+
+| Trial | Outcome |
+|---|---|
+| Deletes by ten static, malformed or made-up IDs, by the ID of an earlier volume of the same name, and of an operator's snapshot | Nothing was removed |
+| DeleteVolume races a snapshot or a clone, 30 times | 18 whole copies and 12 NotFound. No source was left |
+| The driver is killed under two published mounts | Both went on, and the read-only one stayed so |
+| A deleted volume is published, after another has been made with its name | **It mounts the new one,** since a node goes by the path. Kubernetes names volumes by their claims' UIDs, so it does not reuse a name by itself |

@@ -50,3 +50,11 @@ Medians in ms of two runs, through one mount of `shoal up`, with drives on tmpfs
 | 0.50, 0.37 | 1.07, 0.64 | 2.5, 2.6 | 1.0, 1.2 | 0.57, 0.79 | 4.4, 4.7 | 1.1, 1.4 | 4.4, 3.9 | 4.0, 6.4 | 0.56, 0.61 |
 
 A get or a set includes the GETATTR with which the kernel checks rights. A set also reads the old attributes afresh. Hints could save that trip, but it is not on the main job's path.
+
+## Independent trials
+
+| Trial | Outcome |
+|---|---|
+| Two mounts race `RENAME_NOREPLACE`, `XATTR_CREATE`, a removal, and `fallocate` against a write, through 6 kills and 3 freezes of front-ends | All of 462 rounds were right |
+| `cp -a`, `rsync -X`, `tar --xattrs` of a snapshot, a clone, a restore from the trash | A file and its directory kept their attributes |
+| Another user, a sticky directory, a snapshot, bad names and modes | Each was refused. `fallocate`, a truncation and a write all drop setuid and setgid |

@@ -29,3 +29,17 @@ For a sparse file or a clone that is too much, for that minute.
 - Hard-linked files that only other projects' snapshots hold: [SNAP7](../bugs/snap7-linked-files-held-for-nobody.md).
 - The number of files. Empty ones take metadata, and no quota counts them.
 - A client that holds its files only now and then, so that they are in their grace whenever it writes. No mount does that.
+
+## Independent trials
+
+These ran through native mounts, on real processes. No node failed during them.
+
+| Trial | Outcome |
+|---|---|
+| The team above, on a default `shoal up` | EDQUOT at its 7th checkpoint, with the cluster 6% full. Another team wrote on |
+| 48 MiB under snapshots, deleted, overwritten, truncated, moved out, or deleted as objects of parts | 48 MiB held in each case |
+| The same as clones, or with hard links | Counted for nobody, or for another project: [SNAP7](../bugs/snap7-linked-files-held-for-nobody.md) |
+| 48 MiB deleted while open, on the same mount and on another | Counted as used, and as held. Neither stayed once closed |
+| An overwrite at the limit: plain, with write-behind, and through a mapping | EDQUOT from `fsync`, `msync` and `close`. Both mounts then read the old bytes |
+| Renames, `rm -r`, `shoal rm -r`, a move into `.trash` and restores at the limit | All went on. A create succeeded 0.6 s after the trash was emptied |
+| The last release's cluster, stopped and started with this build, with more trash than quota | `shoal upgrade` warned. The limit applied only after it |
