@@ -48,7 +48,23 @@ A wrong guess: that any passed trial could be trusted. An enclosure that stutter
 With fewer trials, the test of overload had to run three times as long, and then avoided a healthy enclosure in 3 runs of 18. A hiccup had cut its last second's throughput to 0.38 of its fellows', or had come on top of its queue
 and made its answer too late. The judge now allows for both: none in 42 runs. That can delay a verdict by the length of one round.
 
+## All of it together
+
+9bb144d took turns with b52cb85 on 32 quiet cores. It also has the day's other work, such as cheaper small files. Shaped runs went in pairs, on 16 cores each. b52cb85 marks nothing, and had one of each.
+
+| | b52cb85 | 9bb144d |
+|---|---|---|
+| 80 over 24: NFS stalls, s | 3.03 2.83 2.67; 2.90 2.79 2.72; a third run did not finish in 40 s | 2.79 2.62 2.45; 2.67 2.51 2.51; 2.61 2.41 2.44 |
+| ...the cluster's CPU-seconds for each | 72 to 80 | 64 to 72 |
+| ...enclosures avoided | | none |
+| Steady links: the share | 85% | **78, 82, 82%** |
+| ...samples' p99 while saving, ms | 659 | 195, 184, 406 |
+| ...with the mark ignored | the same | 82, 84, 84%; 393, 473, 1,286 ms |
+| Uneven links | 43 to 46% in earlier runs | 63, 67, 63%; 162, 223, 291 ms |
+| Two slow links | 81%; 827 ms | 82, 66, 78%; 237, 205, 251 ms |
+
 ## What it costs
 
+- Steady links had given 86%, and uneven ones 68%. The earlier rests are the likely cause, since steady links now get about 78 in place of 43. The runs on ten cores showed no such loss on steady links, and nothing else has told it from noise.
 - Where switches ignore the mark, uneven links lose the stretch's gain, which was 58% against 46%.
 - A queue under 20 ms is not seen, so switches with shallow buffers get no stretch. Nor does a disk that pauses. At the planned rate `--memory` bounds the gate first, so there is little to stretch into.
