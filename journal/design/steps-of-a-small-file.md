@@ -32,6 +32,27 @@ A chmod that keeps anybody from searching the root ends the last saving for good
 Two clusters of 6 over 16 ran side by side on the same four cores, one with an early form of the first two changes, and with the leaves below.
 Its ops for a file were about a tenth fewer. Its rate was no better: 1,044, 1,291, 1,071 and 924 files a second, against 1,336, 1,027, 1,069 and 1,179.
 
+## At 80 over 24
+
+One machine of 32 cores ran all nodes and the load, with drives of 1 GiB in memory and buffers of 32 MiB. The builds took turns, with a new cluster for each run, and the rows in this order.
+A storm was 2,000 writers of 4 KiB in a new directory, which was then listed and read back. No request was sent again. The host withheld 11 s of CPU from b52cb85's first run, and at most 7 s from the others.
+dba220e3 has all the work since b52cb85, so the gains are not those of these changes alone.
+
+| Three runs | b52cb85 | dba220e3 | Medians |
+|---|---|---|---|
+| NFS files a second, in a storm of 1 s | 15,117; 15,959; 17,618 | 18,068; 19,855; 19,677 | 1.23 |
+| ...of 2 s, as in earlier entries | 15,164; 17,083; 17,408 | 17,929; 17,429; 19,066 | **1.05** |
+| ...messages for each | 11.6; 11.3; 11.4 | 10.1; 10.3; 10.1 | 0.89 |
+| NFS mix, a second | 29,137; 29,183; 30,610 | 29,715; 27,660; 30,407 | 1.02 |
+| S3 mix, a second | 12,324; 13,027; 13,657 | 14,320; 13,366; 14,909 | 1.10 |
+| ...messages for each | 20.2; 19.8; 20.6 | 16.1; 16.8; 16.1 | 0.80 |
+| Files a second by the mount's calls | | 12,496; 13,494; 15,522 | 0.79 of b52cb85's stock calls |
+| PUTs a second in the worst storm of 1 s: of two, and of six | 975; 2,856; 5,418 | 11,308; 12,741; 12,133 | 62-64% of NFS's files |
+| ...in the best | 1,745; 6,568; 7,819 | 15,407; 15,915; 15,577 | |
+
+Ten storms of PUTs were planned, and six fitted in the time. Storms of 2 s [once made 17,000](../runs/small-requests.md), on another machine.
+The guess is that a storm's start weighs more in 1 s, since its PUTs claim their records until the directory is wide and on its fence lists. That was not traced.
+
 ## Tried and dropped
 
 | Idea | Result |
