@@ -39,3 +39,23 @@ So messages set that rate, as they do on one machine.
 ## The second set
 
 The question, written first: with the new judge, no repeated trials, and a stretch only where the mark is honoured, has the harm gone over S3 too, and what are the bytes that front-ends send beyond the parity?
+
+The bare network carried 3.70 GB/s, or 604,000 small calls a second. Each build ran once, the new one first. **By mistake it had only the new judge:** the other two changes were merged minutes later.
+
+| | ab095be | b52cb85 |
+|---|---|---|
+| NFS stalls, s | 10.6, 10.2, 7.3 | 11.4, 11.3, 7.6 |
+| S3 stalls, s | 12.4, 8.6, 11.3 | 11.4, 14.1, 10.4 |
+| The worst rounds' share of the network, less parity: NFS, S3 | 49%, 41% | 45%, 36% |
+| Requests sent again | 0, 1 | 28, 212 |
+| Samples' p99 while saving, s | 5.4, 6.2 | 5.1, 4.8 |
+| ...while restoring and deleting | **9.4, 10.2** | 7.3, 5.4 |
+| Deleting a checkpoint, s | 7.1, 6.1 | 6.8, 8.2 |
+| Files a second: in one directory, in one each | 10,000; 13,400 | 12,500; 11,400 |
+| Listing that directory once it is empty, s | 3.6 | 2.2 |
+
+The collapse has gone, but one run shows no sure gain, and samples may wait longer. Enclosures were still avoided three times, for 4 to 5 s each; whether their hosts had held them up is not known.
+
+**The extra bytes are the cleaner's.** It copied 27 GB while clients wrote 104 GB, in a cluster that was at most half full. b52cb85's copied about 20 GB.
+The guess is that segments are closed half empty: a rest of an enclosure sets one aside, and each front-end has only about two for a checkpoint of this size.
+`leastWorth` then has them compacted, though their checkpoint is deleted a minute later. Nothing was tried.
