@@ -23,4 +23,5 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [trials-of-copied-drives](trials-of-copied-drives.md) | Copied, restored and emptied drives on real processes, and two bugs in adoption |
 | [small-requests](small-requests.md) | PUTs without claims, busy files and shared back-references, at 80 over 24 |
 | [main-job-after-the-speed-work](main-job-after-the-speed-work.md) | S3's stall is mended, NFS's is probably worse, and healthy enclosures get avoided |
+| [speed-work-on-machines](speed-work-on-machines.md) | On separate machines the first judge of slow enclosures stopped the main job, and the cleaner copies a quarter of what is written |
 | [where-the-stall-goes](where-the-stall-goes.md) | A profile of the checkpoint, its messages by kind, and fewer probes |
