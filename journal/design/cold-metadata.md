@@ -45,3 +45,16 @@ None of these was built. The figures are arithmetic.
 | Keep every header in the enclosure's memory | Two thirds of the disk's reads | About 6 GB an enclosure at the planned size, and something must fill it. It changes no protocol, so it is the next thing to try |
 | Before a swap, read only the two later members, and let the first member's swap confirm the version | Under one Op of a small file's 17 | When the first member is ahead, it costs a trip |
 | Swap from the first member's version, complete or not | About 2.5 of 17 | `weigh` and `outbid` rely on an update starting from a complete version. It needs a feature, and new rules for both |
+
+## Trials with enclosures killed
+
+Two front-ends and ten enclosures of one drive each ran on a real disk. Eight boto3 clients overwrote keys with 10 bytes to 300 kB, and compared each GET with the last PUT. `shoal bench metadata --writes 0.3` ran beside them. Enclosures were killed one at a time, and restarted after 3 s. After the load, two were killed at once, and every key was read.
+
+| Drives' pages dropped from the cache | Enclosures with an AIO context | Kills | Right GETs under load | Right keys with two gone | The benchmark's answers | fsck |
+|---|---|---|---|---|---|---|
+| Never | 0 of 10 | 3 | 2,801 of 2,801 | 1,077 of 1,077 | All right | Clean |
+| Every 20 ms | 10 of 10 | 6 | 4,022 of 4,022 | 1,162 of 1,162 | All right | Clean, after a restart of the cluster |
+
+Only the second trial is known to have read in batches. It did not count how often a write overlapped a batch. A read asks three members, so one member's old page could have gone unseen.
+
+The second trial also cloned two ranges of a 260 MiB object, one of them a byte past a chunk's edge at each end. A mount then truncated the source to nothing. Both clones read right 80 s later. fsck counted 1,034 old versions, which fits the inode and the 1,033 pinned chunks of 1,040.
