@@ -54,3 +54,16 @@ A mapper that is dead or cut off delays one change by 5 s.
 
 With 24 ranks on a mount each, 45 rounds of 45 were right, and ten front-ends were killed during 23 of them. With each rank's rows together a round took 0.48 s, against 0.47 before.
 Interleaved, the slower of two took 5.8 s, against 6.8. While the machine was overloaded, one took 30 s. More mounts were not tried.
+
+## An independent check
+
+Real mounts on Linux 6.18, over three front-ends. The faults were kills of one front-end and of all, freezes of one for 3 s and of all for 6 s, and a mount frozen for 2 s. No link was cut.
+
+| Trial | Result |
+|---|---|
+| A store of the old value, after another mount's acked write or `msync` | 474 of 474 right, 307 of them in the run with faults |
+| The same after an NFS WRITE, stable or committed, or with pages from a read-only mapping | 6 of 6 right |
+| Two mappers with dirty pages both write, append, extend, lock, set times or truncate to one size | 40 of 40 right, within 1.4 s |
+| SQLite with `mmap_size` on two mounts | 43 commits, 29 in the run with faults; no error |
+| The mapper's mount is frozen, or killed | The write is acked after 5.2 s. The frozen mapper's `msync` gets EIO |
+| Two mappers with dirty pages shorten the file at once, to different sizes | **Both wait 5.2 s, and one `msync` gets EIO**, though their stores do not overlap. Tried once, and not fixed |
