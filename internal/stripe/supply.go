@@ -314,23 +314,12 @@ func (a *appender) retireIdle(attainable int) {
 	}
 	m := a.store.session.Map()
 	for _, seg := range slices.Clone(a.open) {
-		if seg.isOutgrown(attainable) || !seg.writable(m) || seg.isDoubted(m) || a.isSpent(seg) {
+		// Hardware has come, or come back, since a narrow one was claimed.
+		outgrown := attainable > seg.attainable && attainable > len(seg.strips)
+		if outgrown || !seg.writable(m) || seg.isDoubted(m) || a.isSpent(seg) {
 			a.retire(seg)
 		}
 	}
-}
-
-// A segment that has been begun is worth filling if it has nearlyFullWidth of the strips that a new one would.
-const nearlyFullWidth = 7.0 / 8
-
-// isOutgrown reports whether enough hardware has come, or come back, since a narrow segment was claimed.
-// A closed segment keeps its whole zones, and every session would close one whenever an enclosure returned.
-func (seg *openSegment) isOutgrown(attainable int) bool {
-	width := len(seg.strips)
-	if attainable <= seg.attainable || attainable <= width {
-		return false
-	}
-	return seg.next == 0 || float64(width) < nearlyFullWidth*float64(attainable)
 }
 
 func (a *appender) isIdle() bool { return a.demand == 0 && time.Since(a.used) >= idleTime }
