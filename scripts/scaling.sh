@@ -4,6 +4,7 @@
 #   scripts/scaling.sh [OPTION...]
 #
 #   --frontends LIST    default "1 2 4 8"
+#   --cores N           for each front-end; all of them may have 8 (default 1)
 #   --enclosures LIST   default "4 8 12"
 #   --protocols LIST    default "nfs s3"
 #   --runs N            default 3
@@ -11,8 +12,8 @@
 #   --dir DIR           put the drives under DIR (default /dev/shm, because one
 #                       shared disk would hide the slope)
 #
-# Each node of the kind that is being added has one core to itself; an enclosure
-# shares its core with its two servers. The other nodes have a fixed set of cores,
+# Each node of the kind that is being added has its cores to itself; an enclosure
+# shares one with its two servers. The other nodes have a fixed set of cores,
 # and so has the load, which grows in step with the nodes.
 #
 # Prints a line for each measurement, as scripts/plot.py reads them. Its "busy"
@@ -23,13 +24,13 @@
 set -euo pipefail
 
 repo=$(cd "$(dirname "$0")/.." && pwd)
-frontends='1 2 4 8' enclosures='4 8 12' protocols='nfs s3' runs=3 seconds=3 dir=/dev/shm
+frontends='1 2 4 8' cores=1 enclosures='4 8 12' protocols='nfs s3' runs=3 seconds=3 dir=/dev/shm
 
 die() { echo "scaling.sh: $*" >&2; exit 1; }
 
 while (($#)); do
 	case $1 in
-	--frontends | --enclosures | --protocols | --runs | --seconds | --dir)
+	--frontends | --cores | --enclosures | --protocols | --runs | --seconds | --dir)
 		printf -v "${1#--}" %s "${2?$1 needs a value}"
 		shift
 		;;
@@ -101,20 +102,22 @@ take() {
 }
 
 scale_frontends() {
-	local i samples=(--corpus samples --files 2000 --shards 1) tree=(--corpus tree --files 10000)
-	frontend_cores=0-$((n - 1)) enclosure_cores=8-23 load_cores=24-31
+	local i all=$((n * cores)) samples=(--corpus samples --files 2000 --shards 16) tree=(--corpus tree --files 10000)
+	((all <= 8)) || die "$n front-ends cannot have $cores cores each"
+	frontend_cores=0-$((all - 1)) enclosure_cores=8-23 load_cores=24-31
 	format_cluster --frontends "$n"
 	start_nodes '.enclosures[]' $enclosure_cores 4
 	start_nodes '.enclosures[].servers[]' $enclosure_cores 2
-	for ((i = 0; i < n; i++)); do start_nodes ".frontends[$i]" $i 1; done
+	for ((i = 0; i < n; i++)); do start_nodes ".frontends[$i]" $((i * cores))-$(((i + 1) * cores - 1)) "$cores"; done
 	await_cluster
 	protocol=nfs bench read "${samples[@]}" --patterns '' >/dev/null
 	protocol=nfs bench metadata "${tree[@]}" --duration 1ms >/dev/null
 	for protocol in $protocols; do
-		take reads samples_mb_per_s read "${samples[@]}" --patterns samples --readers $((16 * n)) --duration "${seconds}s"
-		take metadata ops_per_s metadata "${tree[@]}" --workers $((64 * n)) --duration "${seconds}s"
-		take creates rank_one_creates_per_s creates --kinds rank --spreads one --writers $((250 * n)) --duration "${seconds}s"
-		take checkpoint stall_mb_per_s train "${samples[@]}" --readers 0 --interval 0s --rounds 1 --writers $((16 * n)) --size $((512 * n))MiB
+		take reads samples_mb_per_s read "${samples[@]}" --patterns samples --readers $((16 * all)) --duration "${seconds}s"
+		take shards shards_mb_per_s read "${samples[@]}" --patterns shards --readers $((4 * all)) --duration "${seconds}s"
+		take metadata ops_per_s metadata "${tree[@]}" --workers $((64 * all)) --duration "${seconds}s"
+		take creates rank_one_creates_per_s creates --kinds rank --spreads one --writers $((250 * all)) --duration "${seconds}s"
+		take checkpoint stall_mb_per_s train "${samples[@]}" --readers 0 --interval 0s --rounds 1 --writers $((16 * all)) --size $((512 * all))MiB
 	done
 }
 
