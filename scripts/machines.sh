@@ -8,7 +8,11 @@
 #   network PROGRAM   measure the bare network, with a build of ./test/network. It needs a stop too
 #   start SHOAL       start a new cluster with that binary. Stop the last one first, or front-ends may join that
 #   bench SHOAL ...   run `shoal bench ...` on the clients; the first prints the summary
-#   status SHOAL      print the cluster's problems, and the enclosures that were avoided
+#   stutter MIB       once the first enclosure has written that much more, stop it for 450 ms in every 500
+#   acks PROGRAM ...  run a build of ./test/acks on the first client, while something cuts the power
+#   resume SHOAL      start this machine's nodes again, after its power has been cut
+#   status SHOAL      print the cluster's problems, the enclosures that were avoided, and what share of
+#                     the CPU time that this machine has wanted since the start its host has withheld
 #   stop              end the nodes, and delete their drives
 #
 # Settings, from the environment:
@@ -37,7 +41,7 @@ am_among() { [[ " $* " == *" $me "* ]]; }
 
 # spawn NAME COMMAND... runs a node in the background.
 spawn() {
-	"${@:2}" >"$work/$1.log" 2>&1 &
+	"${@:2}" >>"$work/$1.log" 2>&1 &
 	echo $! >"$work/$1.pid"
 }
 
@@ -51,6 +55,9 @@ patiently() {
 }
 
 listens() { (: <"/dev/tcp/$1/$2"); }
+
+# ticks prints the CPU time that the machine has had, and that its host has withheld.
+ticks() { awk '$1 == "cpu" { print $2 + $3 + $4 + $7 + $8, $9 }' /proc/stat; }
 
 is_gone() { ! grep -qs '^State:.[^Z]' "/proc/$1/status"; }
 
@@ -107,9 +114,15 @@ provision() {
 step_start() {
 	shoal=$1
 	mkdir "$work"
+	ticks >"$work/ticks"
 	echo "{\"seeds\": [\"${enclosure_hosts[0]}:9100\", \"${enclosure_hosts[0]}:9101\"], \"key_file\": \"$KEY_FILE\"}" >"$SHOAL_CLUSTER"
-	if am_among "${enclosure_hosts[@]}"; then start_enclosures; fi
 	if am_among "${client_hosts[0]}"; then provision; fi
+	step_resume "$shoal"
+}
+
+step_resume() {
+	shoal=$1
+	if am_among "${enclosure_hosts[@]}"; then start_enclosures; fi
 	if am_among "${frontend_hosts[@]}"; then start_frontends; fi
 }
 
@@ -124,7 +137,30 @@ step_bench() {
 	done
 }
 
+# stutter PID MIB
+stutter() {
+	written() { awk '$1 == "write_bytes:" { print int($2 / 2^20) }' "/proc/$1/io"; }
+	local onset=$(($(written "$1") + $2))
+	while (($(written "$1") < onset)); do sleep 0.1; done
+	date +'began at %T' -u
+	while kill -STOP "$1" && sleep 0.45 && kill -CONT "$1"; do sleep 0.05; done
+}
+
+step_stutter() {
+	if am_among "${enclosure_hosts[0]}"; then spawn stutter stutter "$(<"$work/enc0.pid")" "$1"; fi
+}
+
+step_acks() {
+	am_among "${client_hosts[0]}" || return 0
+	jq -n --argjson each "$frontends" '{export: "/", region: "us-east-1", access_key: env.AWS_ACCESS_KEY_ID, secret_key: env.AWS_SECRET_ACCESS_KEY,
+		frontends: [$ARGS.positional[] as $host | range($each) | {nfs: "\($host):\(9400 + .)", s3: "http://\($host):\(9500 + .)"}]}' \
+		--args "${frontend_hosts[@]}" >"$work/acks.json"
+	"$1" -cluster "$work/acks.json" -log "$work/acks.jsonl" "${@:2}"
+}
+
 step_status() {
+	ticks | paste "$work/ticks" - | awk '{ printf "withheld %.0f%%\n", 100 * ($4 - $2) / ($3 - $1 + $4 - $2) }'
+	[[ ! -f $work/stutter.log ]] || cat "$work/stutter.log"
 	if am_among "${frontend_hosts[@]}"; then grep -h avoid "$work"/fe*.log || true; fi
 	if am_among "${client_hosts[0]}"; then "$1" status --json | jq -c .problems; fi
 }
