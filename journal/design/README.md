@@ -66,6 +66,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [namespace](namespace.md) | Busy directories, chunks, garbage and request ids |
 | [lookups](lookups.md) | How an inode vouches for its name, and crowds on one inode |
 | [wide-directories](wide-directories.md) | Leaves that are there before the crowd comes |
+| [work-list](work-list.md) | Upkeep that follows change, and does not wait for the sweep. Not in use |
 | [fence-lists](fence-lists.md) | A rename fences the busy directories below it, so that their PUTs claim nothing |
 | [held-bytes](held-bytes.md) | A limit on the deleted data that a project's trash, snapshots and open files hold |
 | [usage](usage.md) | What each project uses, derived from its inodes and not counted |
