@@ -14,8 +14,8 @@ import (
 
 const (
 	maxOpenSegments = 16
-	// Segments that are set aside while an enclosure rests are replaced, until they have
-	// maxSetAside times the room that the appender wants. Then it fills them after all.
+	// Segments that are set aside while an enclosure rests are replaced, until they are
+	// maxSetAside times as many as the appender wants. Then it fills them after all.
 	maxSetAside = 4
 
 	// An appender is idle after idleTime without a write. It then closes the segments
@@ -160,15 +160,13 @@ func (a *appender) shortfall() int {
 	rowBytes := a.tier.payloadSize()
 	m := a.store.session.Map()
 	resting := a.resting()
-	var usable, room, roomSetAside int
+	var usable, room int
 	for _, seg := range a.open {
 		rowBytes = seg.rowBytes()
-		if resting.touches(m, seg.segment) {
-			roomSetAside += seg.unfilled()
-			continue
+		if !resting.touches(m, seg.segment) {
+			usable++
+			room += seg.unfilled()
 		}
-		usable++
-		room += seg.unfilled()
 	}
 	if len(a.open) == 0 {
 		rowBytes *= max(fullWidth(m, a.tier)-parityStrips, 1)
@@ -178,11 +176,12 @@ func (a *appender) shortfall() int {
 	if a.privilege != forClients {
 		wanted = len(a.queue) // the reserve is too small for spares
 	}
-	if roomSetAside > maxSetAside*wanted {
-		return 0
-	}
+	// A segment keeps its whole zones however little room it has left, so it is they that are counted.
+	// The room that is wanted may begin in one segment and end in another.
+	const partlyWanted = 2
+	mostOpen := min(divideUp((maxSetAside+1)*wanted, size)+partlyWanted, 2*maxOpenSegments)
 	// When a rest ends, the segments that were set aside are usable again, and may be over the bound.
-	allowed := max(min(maxOpenSegments-usable, 2*maxOpenSegments-len(a.open)), 0)
+	allowed := max(min(maxOpenSegments-usable, mostOpen-len(a.open)), 0)
 	return min(divideUp(max(wanted-room, 0), size), allowed)
 }
 
