@@ -55,6 +55,8 @@ type appender struct {
 	mayStock, wantsStock bool
 	// longCopies counts the callers of beginLongCopy that have not ended.
 	longCopies int
+	// gaveUpLast says that giveUp retired the last segment that had been begun.
+	gaveUpLast bool
 	gathering
 
 	shortSince time.Time // the first failure to find room since a stripe was stored

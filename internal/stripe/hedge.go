@@ -28,9 +28,9 @@ func (a *appender) steer(slow slowDrives) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, b := range a.inFlight {
-		if strips := slow.in(b.seg.segment); strips != 0 && !b.seg.isForsaken() {
+		if strips := slow.in(b.seg.segment); strips != 0 && !b.seg.isForsaken() && !a.mustFill(b.seg) {
 			close(b.seg.forsaken)
-			a.retire(b.seg)
+			a.giveUp(b.seg)
 			go a.store.recall(m, b.seg, strips)
 		}
 	}
@@ -48,10 +48,26 @@ func (a *appender) avoidable(slow slowDrives) slowDrives {
 
 func (a *appender) retireOn(slow slowDrives) {
 	for _, seg := range slices.Clone(a.open) {
-		if slow.in(seg.segment) != 0 {
-			a.retire(seg)
+		if slow.in(seg.segment) != 0 && !a.mustFill(seg) {
+			a.giveUp(seg)
 		}
 	}
+}
+
+// giveUp retires a segment because of the pace of its drives.
+func (a *appender) giveUp(seg *openSegment) {
+	isBegun := seg.next > 0 && !seg.retired
+	a.retire(seg)
+	if isBegun {
+		a.gaveUpLast = true
+	}
+}
+
+// mustFill reports whether a segment must be kept, however slow or narrow it is. Cleaning never gives
+// up two in a row. While enclosures come and go, it would otherwise make segments as sparse as those
+// that it empties, and clients would be refused in a cluster that holds little data.
+func (a *appender) mustFill(seg *openSegment) bool {
+	return a.privilege == forCleaning && a.gaveUpLast && seg.next > 0
 }
 
 func (seg *openSegment) isForsaken() bool {

@@ -107,6 +107,27 @@ func TestOverloadIsNotLag(t *testing.T) {
 	})
 }
 
+func TestTheReturnOfOneOfManyEnclosuresClosesNoBegunSegment(t *testing.T) {
+	scenario(t, clustertest.Options{Enclosures: 8}, func(r *rig) {
+		f := r.join()
+		slow := make(slowDrives)
+		for _, d := range f.session.Map().DrivesOf(1) {
+			slow[d] = true
+		}
+		f.lag.current.Store(&slow)
+		f.large.steer(slow)
+		narrow := f.segmentOf(f.create(64 * kib))
+		if len(narrow.strips) == fullWidth(f.session.Map(), bulk) {
+			r.Fatal("the slow enclosure was not left out")
+		}
+		f.lag.current.Store(new(slowDrives))
+		time.Sleep(idleTime)
+		if next := f.segmentOf(f.create(64 * kib)); next.id != narrow.id {
+			r.Error("a segment was closed while nearly empty")
+		}
+	})
+}
+
 func TestSlowDrivesAreUsedIfProtectionNeedsThem(t *testing.T) {
 	scenario(t, clustertest.Options{Enclosures: 3}, func(r *rig) {
 		f := r.join()

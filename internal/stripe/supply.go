@@ -313,12 +313,26 @@ func (a *appender) retireIdle(attainable int) {
 	}
 	m := a.store.session.Map()
 	for _, seg := range slices.Clone(a.open) {
-		// Hardware has come, or come back, since a narrow one was claimed.
-		outgrown := attainable > seg.attainable && attainable > len(seg.strips)
-		if outgrown || !seg.writable(m) || seg.isDoubted(m) || a.isSpent(seg) {
+		switch {
+		case !seg.writable(m), seg.isDoubted(m), a.isSpent(seg):
 			a.retire(seg)
+		case seg.isOutgrown(attainable) && !a.mustFill(seg):
+			a.giveUp(seg)
 		}
 	}
+}
+
+// A segment that has been begun is worth filling if it has nearlyFullWidth of the strips that a new one would.
+const nearlyFullWidth = 7.0 / 8
+
+// isOutgrown reports whether enough hardware has come, or come back, since a narrow segment was claimed.
+// A closed segment keeps its whole zones, and every session would close one whenever an enclosure returned.
+func (seg *openSegment) isOutgrown(attainable int) bool {
+	width := len(seg.strips)
+	if attainable <= seg.attainable || attainable <= width {
+		return false
+	}
+	return seg.next == 0 || float64(width) < nearlyFullWidth*float64(attainable)
 }
 
 func (a *appender) isIdle() bool { return a.demand == 0 && time.Since(a.used) >= idleTime }
@@ -395,6 +409,9 @@ func (a *appender) retire(seg *openSegment) {
 	if !seg.retired {
 		a.open = slices.DeleteFunc(a.open, func(o *openSegment) bool { return o == seg })
 		a.isOpen.Store(len(a.open) > 0)
+		if seg.next > 0 {
+			a.gaveUpLast = false
+		}
 		seg.retired = true
 		seg.holds++
 		a.letGo(seg)
