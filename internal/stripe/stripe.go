@@ -29,6 +29,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
@@ -148,6 +149,8 @@ type Store struct {
 	transfers atomic.Int64
 	// bufferWrites counts those that go to the buffer.
 	bufferWrites atomic.Int64
+	// lastBulkWrite is when a client's write to the bulk tier last ended, or nil.
+	lastBulkWrite atomic.Pointer[time.Time]
 	// decodeMemory is what is left of maxDecodeMemory.
 	decodeMemory *semaphore.Weighted
 }

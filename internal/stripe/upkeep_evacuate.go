@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -27,7 +28,8 @@ const (
 	lazyCleanShare  = 0.4
 	eagerCleanShare = 0.9
 	// Once a share's closed segments are worth less than this on the whole, any that
-	// is worth less is cleaned. That keeps the space in use within 1.25 times the data.
+	// is worth less is cleaned. That keeps the space in use within 1.25 times the data,
+	// but for what has changed lately: see patienceForWriters.
 	leastWorth = 0.8
 	// lazyCleanGain is how many segments' zones a cleaning must gain while
 	// there is room to spare, so that a trickle is not copied over and over.
@@ -36,6 +38,10 @@ const (
 	maxCleanVictims = 64
 	// cleanRest is how much cleaning yields to clients, with room to spare.
 	cleanRest = 3
+	// Clients are taken to be writing until they have stored nothing in bulk for writeLull. Meanwhile,
+	// with room to spare, a segment is cleaned only once it has been unchanged for busyPatience.
+	writeLull    = 30 * time.Second
+	busyPatience = 10 * time.Minute
 )
 
 // flush empties closed buffer segments into stripes, oldest first.
@@ -81,13 +87,14 @@ func (f fill) isWasteful() bool { return f.worth < leastWorth*f.zones }
 // cannot go round in circles.
 func (t *maintainer) clean(ctx context.Context, segments []*segment, whole fill) bool {
 	m, pressure := t.session.Map(), t.pressure(bulk)
+	beganInLull := t.isWriteLull()
 	width := t.space.width(m, bulk, forCleaning)
 	share := lazyCleanShare + pressure*(eagerCleanShare-lazyCleanShare)
 	if whole.isWasteful() {
 		share = max(share, leastWorth)
 	}
 	// A segment that is losing data now will likely lose the rest.
-	calm := t.session.Now().Add(-t.patience(bulk))
+	calm := t.session.Now().Add(-max(t.patience(bulk), t.patienceForWriters()))
 	segments = slices.DeleteFunc(segments, func(seg *segment) bool {
 		return seg.worth(m, width) >= share || seg.changed.After(calm) || !t.ready("clean", seg.id)
 	})
@@ -127,11 +134,27 @@ func (t *maintainer) clean(ctx context.Context, segments []*segment, whole fill)
 		t.foreground.Yielding(ctx, cleanRest*(1-t.pressure(bulk)), func() {
 			done = t.attempt(ctx, "clean", func(ctx context.Context) error { return t.evacuate(ctx, ids, destination, cleanedBytes) }, ids...)
 		})
-		if !done {
+		yieldsToWriters := beganInLull && t.patienceForWriters() > 0
+		if !done || yieldsToWriters {
 			break
 		}
 	}
 	return true
+}
+
+// patienceForWriters is how long a segment is left alone for the sake of clients that are writing. A copy
+// needs the same links as a checkpoint, and what was written lately is often deleted soon. So cleaning
+// waits for a lull, unless none comes or room runs short.
+func (t *maintainer) patienceForWriters() time.Duration {
+	if t.isWriteLull() || t.space.anyHostFull() {
+		return 0
+	}
+	return time.Duration(float64(busyPatience) * max(1-t.pressure(bulk)/maxStockPressure, 0))
+}
+
+func (t *maintainer) isWriteLull() bool {
+	last := t.lastBulkWrite.Load()
+	return last == nil || time.Since(*last) >= writeLull
 }
 
 // mayShareWithClients reports whether upkeep can append to the clients' segments

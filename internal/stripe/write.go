@@ -67,6 +67,10 @@ func (a *appender) write(ctx context.Context, file uint64, offset int64, data []
 // waitAndCount is wait for a client's write.
 func (r *request) waitAndCount(ctx context.Context) (Written, error) {
 	w, err := r.wait(ctx)
+	if r.appender.tier == bulk {
+		now := time.Now()
+		r.appender.store.lastBulkWrite.Store(&now)
+	}
 	for _, p := range w.Pieces {
 		clientBytes[r.appender.tier].Add(float64(p.Ref.Length))
 	}
