@@ -18,6 +18,7 @@ class Loopback:
     """Stands for every machine when there is no network."""
 
     address, clients, enter = "127.0.0.1", "127.0.0.0/8", []
+    port = None
 
 
 class Machine:
@@ -59,6 +60,15 @@ def classes(device, mb_per_s):
     ceiling = f"ceil {mb_per_s}mbps burst 128k cburst 128k quantum 65000"
     whole = f"class replace dev {device} parent 1: classid 1:1 htb rate {mb_per_s}mbps {ceiling}"
     return [whole] + [f"class replace dev {device} parent 1:1 classid 1:{n} htb rate {mb_per_s / 100}mbps prio {n} {ceiling}" for n in (2, 3)]
+
+
+def bytes_into(machines):
+    """Returns what the switch has sent to the machines so far."""
+    ports = {machine.port for machine in machines}
+    sent_column = 9
+    with open("/proc/net/dev") as table:
+        rows = [line.replace(":", " ").split() for line in table]
+    return sum(int(row[sent_column]) for row in rows if row[0] in ports)
 
 
 def start_switch():

@@ -82,6 +82,9 @@ class Cluster:
         curl = ["curl", "--silent", "--show-error", "--fail", "--noproxy", "*"]
         return "".join(eventually([*m.enter, *curl, f"{f['admin']}/{page}"]) for m, f in zip(self.frontend_machines, self.file["frontends"]))
 
+    def total(self, metric):
+        return sum(float(line.split()[-1]) for line in self.ask_frontends("metrics").splitlines() if line.startswith(metric + " "))
+
     def await_service(self):
         self.ask_frontends("healthz")
         with open(self.path, "w") as file:

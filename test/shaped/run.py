@@ -87,19 +87,25 @@ def strike(options, cluster, enclosures):
         enclosures[-1].limit(THROTTLED_MB_PER_S, not options.ignore_mark, tcp_port=server["addr"].split(":")[1])
 
 
-def train(options, cluster, on_last_checkpoint):
+def train(options, cluster, enclosures, on_last_checkpoint):
+    """Returns the load's result. To that it adds the bytes that links carried into the enclosures during checkpoints."""
+    carried = 0
     argv = [options.loader or options.shoal, "bench", "train", "--cluster", cluster.path, "--json", "--keep", *options.load]
     with tempfile.TemporaryFile() as result:
         load = subprocess.Popen(cluster.client.enter + nodes.pinned(options.load_cores) + argv, stdout=result, stderr=subprocess.PIPE, text=True)
         line = ""
         for line in load.stderr:
             match line.split():
-                case ["checkpoint", number, "of", rounds, "started"] if number == rounds:
-                    on_last_checkpoint()
+                case ["checkpoint", number, "of", rounds, "started"]:
+                    before = network.bytes_into(enclosures)
+                    if number == rounds:
+                        on_last_checkpoint()
+                case ["checkpoint", _, "of", _, "saved", *_]:
+                    carried += network.bytes_into(enclosures) - before
         if load.wait():
             raise SystemExit(f"the load failed: {line}")
         result.seek(0)
-        return json.load(result)
+        return json.load(result) | {"carried": carried}
 
 
 def figures_of(options, cluster, result):
@@ -108,6 +114,7 @@ def figures_of(options, cluster, result):
     written = sum(p["bytes"] for p in result["phases"] if p["name"].startswith(("save", "write")))
     figures.update(last_stall_s=last["stall_s"], last_restore_s=last["restore_s"], retries=result["retries"])
     figures["stored_to_written"] = cluster.bytes_in_stripes() / written
+    figures["cleaned_to_written"] = cluster.total('shoal_stripe_upkeep_bytes_total{task="clean"}') / written
     for phase in result["phases"]:
         if phase["name"].startswith(("reads", "streams")):
             figures[phase["name"].replace("s ", "_p50_") + "_ms"] = phase["latency_ms"]["p50"]
@@ -116,6 +123,7 @@ def figures_of(options, cluster, result):
         width = min(options.enclosures, WIDEST_STRIPE)
         figures["roofline_mb_per_s"] = links * (width - PARITY_STRIPS) / width
         figures["save_percent"] = 100 * figures["stall_mb_per_s"] / figures["roofline_mb_per_s"]
+        figures["carried_to_saved"] = result["carried"] / sum(r["bytes"] for r in result["rounds"])
         figures["restore_percent"] = 100 * figures["restore_mb_per_s"] / links
     return figures
 
@@ -131,7 +139,7 @@ def main():
             unevenness = enclosures, options.link, options.swing, options.period, options.seed
             threading.Thread(target=network.keep_uneven, args=unevenness, daemon=True).start()
         fault = threading.Timer(FAULT_DELAY, strike, (options, cluster, enclosures))
-        result = train(options, cluster, fault.start if options.fault else lambda: None)
+        result = train(options, cluster, enclosures, fault.start if options.fault else lambda: None)
         print(json.dumps(figures_of(options, cluster, result)))
         if options.metrics:
             with open(options.metrics, "w") as file:
