@@ -11,18 +11,23 @@
 #       stall          ten checkpoints on drives of 1 GiB, and the space they take
 #       full           "stall", and then ten more with the cluster 80% full
 #       large          three checkpoints on drives of 64 GiB, and the space they take
-#       cycle          three checkpoints, and no more
+#       cycle          three checkpoints, the reads beside them, and their CPU
 #       files          files of 4 KiB in one directory, and their messages and CPU
 #       storms         the worst of ten new directories; S3 only
-#       overwrite      synced writes of 4 KiB into a file each, and into one; NFS only
+#       overwrite      synced writes of 4 KiB into a file each, and into one; not S3
 #       creates        files of 4 KiB in one directory, in 128, and in one each
 #       naming         the same in one directory, with increasing and random names
-#       rename         the same by write-then-rename; NFS only
+#       rename         the same by write-then-rename; not S3
 #       list           100,000 new names, and their directory once they are deleted
 #       metadata       lookups with 5% of writes, against lookups alone
 #       replace        16 clients rename onto one name, through 8 front-ends
 #       small          stall and creates, every subject with 3 front-ends over 4
-#   --protocols LIST   default "nfs s3"
+#   --protocols LIST   default "nfs s3". "mount" is system calls on the subject's
+#                      native mounts with write-behind, and "leased" the same with
+#                      trust-clock. Both need root, and skip a subject without them
+#   --mounts N         how many mounts share the clients (default 250)
+#   --skew S           the k'th front-end gets 1/k^S of the NFS and S3 clients
+#                      (default 0). Mounts choose front-ends by themselves
 #   --runs N           runs of each subject, taken in turn (default 3)
 #   --rounds N         checkpoints of "stall" and "full" (default 10)
 #   --duration TIME    length of each storm or mix (default 4s)
@@ -46,7 +51,7 @@ set -euo pipefail
 repo=$(cd "$(dirname "$0")/.." && pwd)
 rows='stall large creates naming rename list metadata replace small'
 protocols='nfs s3' runs=3 rounds=10 enclosures=24 cores='' dir=/dev/shm deadline=10m
-duration=4s storms=10 load='' flags=''
+duration=4s storms=10 load='' flags='' mounts=250 skew=0
 out=crowd-results/$(date -u +%FT%H%M%S)
 subjects=() fresh=false smoke=false
 
@@ -54,7 +59,7 @@ die() { echo "crowd.sh: $*" >&2; exit 1; }
 
 while (($#)); do
 	case $1 in
-	--rows | --protocols | --runs | --rounds | --enclosures | --cores | --dir | --out | --deadline | --duration | --storms | --load | --flags)
+	--rows | --protocols | --runs | --rounds | --enclosures | --cores | --dir | --out | --deadline | --duration | --storms | --load | --flags | --mounts | --skew)
 		printf -v "${1#--}" %s "${2?$1 needs a value}"
 		shift
 		;;
@@ -70,7 +75,7 @@ rows=${rows//,/ } protocols=${protocols//,/ }
 
 drive=1GiB large_drive=64GiB size=4GiB writers=2000 names=100000 settle=10s corpus=()
 if $smoke; then
-	drive=256MiB large_drive=1GiB size=32MiB writers=20 duration=300ms names=500 settle=1s rounds=2
+	drive=256MiB large_drive=1GiB size=32MiB writers=20 duration=300ms names=500 settle=1s rounds=2 mounts=2
 	corpus=(--files 100)
 fi
 
@@ -113,7 +118,12 @@ row_small() {
 		jq -s '{summary: map(.summary) | add, retries: map(.retries) | add, runs: .}'
 }
 
-bench() { "${load:-$work/shoal}" bench --cluster "$cluster" --protocol "$protocol" --json --deadline "$deadline" $flags "$@"; }
+bench() {
+	local route=(--protocol "$protocol" --skew "$skew")
+	if through_mounts; then route=(--protocol posix --mounts "$(seq -s, -f "$work/mounts/%g" "$mounts")"); fi
+	"${load:-$work/shoal}" bench --cluster "$cluster" "${route[@]}" --json --deadline "$deadline" $flags "$@"
+}
+
 train() { bench train "${corpus[@]}" --size "$size" --writers "$writers" --small-files 8 "$@"; }
 creates() { bench creates --writers "$writers" --file-size 4KiB --duration "$duration" "$@"; }
 
@@ -138,6 +148,9 @@ large|space_taken_mb|Large drives: space in use, MB
 large|space_to_live|Large drives: space in use against live data
 cycle|stall_median_s|Three checkpoints: median stall, s
 cycle|stall_worst_s|Three checkpoints: worst stall, s
+cycle|read_p99_during_ms|Three checkpoints: read p99 meanwhile, ms
+cycle|save_cpu_s_per_gb|Three checkpoints: CPU of the nodes for a GB, s
+cycle|restore_median_s|Three checkpoints: restore, s
 cycle|delete_median_s|Three checkpoints: delete, s
 cycle|retries|Three checkpoints: requests sent again|none|$runs | max == 0
 files|rank_one_creates_per_s|Files/s in one directory
@@ -244,7 +257,48 @@ start_cluster() {
 	done
 }
 
+through_mounts() { [[ $protocol == mount || $protocol == leased ]]; }
+mount_offers() { [[ $("$work/subjects/$name" mount --help 2>&1) == *"$1"* ]]; }
+
+# can_take ROW: whether the row has a meaning for the present protocol and subject.
+can_take() {
+	case $1-$protocol in
+	rename-s3 | overwrite-s3) false ;;
+	storms-*) [[ $protocol == s3 ]] ;;
+	*-mount) mount_offers --write-behind ;;
+	*-leased) mount_offers --trust-clock ;;
+	esac
+}
+
+start_mounts() {
+	through_mounts || return 0
+	local address number options=(--foreground --write-behind) limit=$((SECONDS + 60))
+	if mount_offers --trust-clock; then options+=(--trust-clock="$([[ $protocol == leased ]] && echo true || echo false)"); fi
+	address=$(jq -r '.frontends[0].nfs' "$cluster")
+	for number in $(seq "$mounts"); do
+		mkdir -p "$work/mounts/$number"
+		"$work/subjects/$name" mount "nfs://$address/" "$work/mounts/$number" "${options[@]}" >&2 &
+		mount_pids+=($!)
+	done
+	until (($(grep -cF " $work/mounts/" /proc/self/mounts) == mounts)); do
+		((SECONDS < limit)) || return 1
+		sleep 0.2
+	done
+}
+
+# A mount that a failed row has left busy is detached and killed.
+stop_mounts() {
+	((${#mount_pids[@]})) || return 0
+	if ! printf '%s\0' "$work"/mounts/* | xargs -0 -P 0 -n 1 umount -c 2>/dev/null; then
+		kill -KILL "${mount_pids[@]}" 2>/dev/null || true
+		umount -cl "$work"/mounts/* 2>/dev/null || true
+	fi
+	wait "${mount_pids[@]}" || true
+	mount_pids=()
+}
+
 stop_cluster() {
+	stop_mounts
 	[[ -n $up_pid ]] || return 0
 	kill "$up_pid" 2>/dev/null || true
 	wait "$up_pid" || true
@@ -279,13 +333,14 @@ take() {
 	local file began=$SECONDS
 	file=$(result_of "$1")
 	echo -n "run $run of $runs: $1, $protocol, $name:" >&2
-	if ! { { [[ -n $up_pid ]] || start_cluster "$1"; } && run_row "$1" >"$work/result"; } 2>"$file.log"; then
+	if ! { { [[ -n $up_pid ]] || start_cluster "$1"; } && start_mounts && run_row "$1" >"$work/result"; } 2>"$file.log"; then
 		echo -n " failed; see $file.log" >&2
 		echo '{"failed": true}' >"$work/result"
 		status=1
 		find "$drives" -name '*.log' -exec tail -v -n 200 {} + >"$file.nodes.log"
 		stop_cluster
 	fi
+	stop_mounts
 	jq --arg subject "$name" --arg row "$1" --arg protocol "$protocol" --argjson run "$run" \
 		'. + {$subject, $row, $protocol, $run} | .summary += {retries}' "$work/result" >"$file.json"
 	jq -j --arg figures "$figures" "$short"'
@@ -303,7 +358,7 @@ take_all() {
 	# Checkpoints get new clusters, since what earlier runs left would count as space in use.
 	for protocol in $protocols; do
 		for row in stall large cycle small; do
-			chosen $row || continue
+			chosen $row && can_take $row || continue
 			take $row
 			if [[ $row == stall ]] && chosen full; then take full; fi
 			stop_cluster
@@ -312,7 +367,7 @@ take_all() {
 	for row in files storms overwrite metadata replace creates naming rename list; do
 		chosen $row || continue
 		for protocol in $protocols; do
-			case $row-$protocol in rename-s3 | overwrite-s3 | storms-nfs) continue ;; esac
+			can_take $row || continue
 			take $row
 			if $fresh; then stop_cluster; fi
 		done
@@ -331,7 +386,7 @@ if chosen full; then rows+=' stall'; fi
 # Programs stay off the tmpfs, which may not let them run.
 work=$(mktemp -d -t shoal-crowd.XXXXXX)
 drives=$(mktemp -d "$(realpath "$dir")/shoal-crowd.XXXXXX")
-cluster=$drives/cluster/cluster.json up_pid='' row_pid=''
+cluster=$drives/cluster/cluster.json up_pid='' row_pid='' mount_pids=()
 trap clean_up EXIT
 mkdir -p "$work/subjects" "$out"
 [[ -n $load && ${subjects[*]} != *=.@* ]] || build "$repo" "$work/shoal"
