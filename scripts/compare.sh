@@ -30,11 +30,10 @@
 set -euo pipefail
 
 repo=$(cd "$(dirname "$0")/.." && pwd)
+source "$repo/scripts/subjects.sh"
 cores='' dir=${TMPDIR:-/var/tmp} out=compare-results runs=3 rest=15 deadline=30m protocols='nfs s3'
 measures='ceilings train full killed frozen degraded cold samples creates shares metadata overwrite sustained'
 subjects=() length=long
-
-die() { echo "compare.sh: $*" >&2; exit 1; }
 
 while (($#)); do
 	case $1 in
@@ -160,25 +159,6 @@ measure_sustained() {
 
 # ---- The subjects.
 
-build() { (cd "$1" && CGO_ENABLED=0 go build -buildvcs=false -o "$2" ./cmd/shoal); }
-
-# prepare NAME SUBJECT: leaves a binary, unless the subject is a peer.
-prepare() {
-	local binary=$work/subjects/$1
-	if [[ $2 == *.json ]]; then
-		[[ -r $2 ]] || die "cannot read $2"
-	elif [[ $2 == . ]]; then
-		cp "$work/shoal" "$binary"
-	elif [[ -f $2 && -x $2 ]]; then
-		cp "$2" "$binary"
-	else
-		git -C "$repo" rev-parse -q --verify "$2^{commit}" >/dev/null || die "'$2' is not a cluster.json, a program or a git ref"
-		mkdir "$binary.src"
-		git -C "$repo" archive "$2" | tar -x -C "$binary.src"
-		build "$binary.src" "$binary"
-	fi
-}
-
 start_cluster() {
 	cluster=$work/cluster/cluster.json
 	"$1" up --dir "$work/cluster" --base-port 0 "${up[@]}" >&2 &
@@ -199,9 +179,6 @@ stop_cluster() {
 	rm -rf "$work/cluster"
 	sync -f "$work"
 }
-
-# Prints the seconds for which a hypervisor has kept this machine's cores waiting.
-stolen() { awk -v hz="$(getconf CLK_TCK)" '$1 == "cpu" { print int($9 / hz) }' /proc/stat; }
 
 # take NAME MEASURE [BINARY]: records one run. A failure is a result too.
 take() {
@@ -258,8 +235,6 @@ metadata ops_per_s Metadata ops/s
 overwrite separate_writes_per_s Synced 4 KiB writes/s, a file each
 overwrite shared_share One file against a file each'
 
-short='def short: if . >= 100 then round else . * 100 | round / 100 end;'
-
 # figures FILE: prints the figures of one run that the table has a row for.
 figures() {
 	jq -r --arg rows "$rows" "$short"'
@@ -301,7 +276,14 @@ work=$(mktemp -d "$(realpath "$dir")/shoal-compare.XXXXXX")
 trap 'stop_cluster; rm -rf "$work"' EXIT
 mkdir "$work/subjects"
 build "$repo" "$work/shoal"
-for subject in "${subjects[@]}"; do prepare "${subject%%=*}" "${subject#*=}"; done
+for subject in "${subjects[@]}"; do
+	source=${subject#*=}
+	if [[ $source == *.json ]]; then
+		[[ -r $source ]] || die "cannot read $source"
+	else
+		prepare "${subject%%=*}" "$source"
+	fi
+done
 [[ -z $cores ]] || taskset -cp "$cores" $$ >/dev/null
 mkdir -p "$out"
 

@@ -25,7 +25,8 @@
 #   --protocols LIST   default "nfs s3". "mount" is system calls on the subject's
 #                      native mounts with write-behind, and "leased" the same with
 #                      trust-clock. Both need root, and skip a subject without them
-#   --mounts N         how many mounts share the clients (default 250)
+#   --mounts N         how many mounts share the clients (default 64). One address
+#                      has privileged ports for about 110
 #   --skew S           the k'th front-end gets 1/k^S of the NFS and S3 clients
 #                      (default 0). Mounts choose front-ends by themselves
 #   --runs N           runs of each subject, taken in turn (default 3)
@@ -49,13 +50,12 @@
 set -euo pipefail
 
 repo=$(cd "$(dirname "$0")/.." && pwd)
+source "$repo/scripts/subjects.sh"
 rows='stall large creates naming rename list metadata replace small'
 protocols='nfs s3' runs=3 rounds=10 enclosures=24 cores='' dir=/dev/shm deadline=10m
-duration=4s storms=10 load='' flags='' mounts=250 skew=0
+duration=4s storms=10 load='' flags='' mounts=64 skew=0
 out=crowd-results/$(date -u +%FT%H%M%S)
 subjects=() fresh=false smoke=false
-
-die() { echo "crowd.sh: $*" >&2; exit 1; }
 
 while (($#)); do
 	case $1 in
@@ -83,13 +83,13 @@ fi
 
 row_stall() { train --rounds "$rounds" --settle "$settle"; }
 row_large() { train --rounds 3 --settle "$settle"; }
-row_cycle() { train --rounds 3; }
+row_cycle() { train --rounds 3 --keep; }
 row_files() { creates --kinds rank --spreads one; }
 row_overwrite() { bench overwrite --duration "$duration"; }
 row_creates() { creates --kinds rank --spreads one,shared,many; }
 row_naming() { creates --kinds increasing,random --spreads one,many; }
 row_rename() { creates --kinds rename --spreads one,many; }
-row_metadata() { bench metadata "${corpus[@]}" --baseline --duration "$duration"; }
+row_metadata() { bench metadata "${corpus[@]}" --baseline --duration "$duration" --keep; }
 
 # The cluster has just run "stall", whose median is the mark.
 row_full() {
@@ -193,8 +193,6 @@ small|stall_median_s|3 over 4: checkpoint stall, s|1.1 x reference|. <= 1.1 * $r
 small|rank_one_creates_per_s|3 over 4: files/s, one directory|0.9 x reference|. >= 0.9 * $reference
 small|rank_many_creates_per_s|3 over 4: files/s, a directory each|0.9 x reference|. >= 0.9 * $reference'
 
-short='def short: if . >= 100 then round else . * 100 | round / 100 end;'
-
 table() {
 	local row figure label target test
 	printf '| Median (every run) | Protocol |%s Target | Met |\n' "$(printf ' %s |' "${subjects[@]}")"
@@ -223,23 +221,6 @@ table() {
 }
 
 # ---- The subjects.
-
-build() { (cd "$1" && CGO_ENABLED=0 go build -buildvcs=false -o "$2" ./cmd/shoal); }
-
-# prepare NAME SUBJECT: leaves a binary under that name.
-prepare() {
-	local binary=$work/subjects/$1
-	if [[ $2 == . ]]; then
-		cp "$work/shoal" "$binary"
-	elif [[ -f $2 && -x $2 ]]; then
-		cp "$2" "$binary"
-	else
-		git -C "$repo" rev-parse -q --verify "$2^{commit}" >/dev/null || die "'$2' is neither a program nor a git ref"
-		mkdir "$binary.src"
-		git -C "$repo" archive "$2" | tar -x -C "$binary.src"
-		build "$binary.src" "$binary"
-	fi
-}
 
 # start_cluster ROW: starts the present subject in the shape that the row needs.
 start_cluster() {
@@ -330,8 +311,8 @@ result_of() { echo "$out/$1-$protocol-$name-$run"; }
 # take ROW: records one run, on the cluster that is up or else on a new one. A
 # failure is a result too.
 take() {
-	local file began=$SECONDS
-	file=$(result_of "$1")
+	local file began=$SECONDS stolen_before stolen_s
+	file=$(result_of "$1") stolen_before=$(stolen)
 	echo -n "run $run of $runs: $1, $protocol, $name:" >&2
 	if ! { { [[ -n $up_pid ]] || start_cluster "$1"; } && start_mounts && run_row "$1" >"$work/result"; } 2>"$file.log"; then
 		echo -n " failed; see $file.log" >&2
@@ -341,13 +322,14 @@ take() {
 		stop_cluster
 	fi
 	stop_mounts
-	jq --arg subject "$name" --arg row "$1" --arg protocol "$protocol" --argjson run "$run" \
-		'. + {$subject, $row, $protocol, $run} | .summary += {retries}' "$work/result" >"$file.json"
+	stolen_s=$(($(stolen) - stolen_before))
+	jq --arg subject "$name" --arg row "$1" --arg protocol "$protocol" --argjson run "$run" --argjson stolen_s $stolen_s \
+		'. + {$subject, $row, $protocol, $run, $stolen_s} | .summary += {retries}' "$work/result" >"$file.json"
 	jq -j --arg figures "$figures" "$short"'
 		. as $run | $figures | split("\n")[] | split("|") | select(.[0] == $run.row)
 		| .[1] | " \(.)=\($run.summary[.] | numbers | short)"
 	' "$file.json" >&2
-	echo " ($((SECONDS - began)) s)" >&2
+	echo " ($((SECONDS - began)) s; the host withheld $stolen_s s of CPU)" >&2
 }
 
 chosen() { [[ " $rows " == *" $1 "* ]]; }
