@@ -24,11 +24,7 @@ For a project the answer comes at once, and is a few seconds old. Any other dire
 walked. Bytes are the lengths of the files, and files are all but the directories.`,
 		Args: wantArgs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			path, err := pathInCluster(args[0])
-			if err != nil {
-				return err
-			}
-			return t.withStack(cmd, observer, func(ctx context.Context, s *frontend.Stack) error {
+			return t.withPath(cmd, observer, args[0], func(ctx context.Context, s *frontend.Stack, path string) error {
 				usage, err := measurePath(ctx, s.FS, path)
 				if err != nil {
 					return explainPath(path, err)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -25,6 +24,16 @@ func (o *ownerFlags) register(cmd *cobra.Command) {
 	f.Uint32Var(&o.uid, "uid", 0, "user that owns it")
 	f.Uint32Var(&o.gid, "gid", 0, "group that owns it")
 	f.StringVar(&o.mode, "mode", "", "permissions in `octal`, such as 2775")
+}
+
+// parse returns the names in a command's PATH, and the change that its flags ask for.
+func (o *ownerFlags) parse(cmd *cobra.Command, arg string) ([]string, fs.Change, error) {
+	names, err := namesOf(arg)
+	if err != nil {
+		return nil, fs.Change{}, err
+	}
+	change, err := o.change(cmd)
+	return names, change, err
 }
 
 // change holds only what the operator has given.
@@ -46,20 +55,6 @@ func (o *ownerFlags) change(cmd *cobra.Command) (change fs.Change, _ error) {
 	return change, nil
 }
 
-// namesOf splits an absolute path into its names.
-func namesOf(absolute string) ([]string, error) {
-	if !path.IsAbs(absolute) {
-		return nil, fmt.Errorf("%q is not an absolute path; give one such as /corpus", absolute)
-	}
-	names := strings.FieldsFunc(path.Clean(absolute), func(c rune) bool { return c == '/' })
-	for _, name := range names {
-		if len(name) > fs.MaxName {
-			return nil, fmt.Errorf("a name in that path is too long; keep each within %d bytes", fs.MaxName)
-		}
-	}
-	return names, nil
-}
-
 func newMkdirCommand() *cobra.Command {
 	var t target
 	var owner ownerFlags
@@ -71,11 +66,7 @@ last, which is otherwise root's, with mode 755. A directory at the top is a buck
 		Example: "  shoal mkdir /checkpoints --uid 1000 --gid 1000 --mode 2775",
 		Args:    wantArgs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			names, err := namesOf(args[0])
-			if err != nil {
-				return err
-			}
-			change, err := owner.change(cmd)
+			names, change, err := owner.parse(cmd, args[0])
 			if err != nil {
 				return err
 			}
@@ -128,11 +119,7 @@ func newChownCommand() *cobra.Command {
 		Example: "  shoal chown /corpus --uid 1000 --gid 1000",
 		Args:    wantArgs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			names, err := namesOf(args[0])
-			if err != nil {
-				return err
-			}
-			change, err := owner.change(cmd)
+			names, change, err := owner.parse(cmd, args[0])
 			if err != nil {
 				return err
 			}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path"
 	"strconv"
 	"strings"
 	"time"
@@ -129,33 +128,6 @@ func printablePath(p string) string {
 		return quoted
 	}
 	return p
-}
-
-// pathInCluster checks a command's PATH, and cleans it.
-func pathInCluster(arg string) (string, error) {
-	if !path.IsAbs(arg) {
-		return "", fmt.Errorf("%q is not absolute; give the path from the cluster's root, such as /bucket/directory", arg)
-	}
-	for name := range strings.SplitSeq(arg, "/") {
-		if name == ".." {
-			return "", fmt.Errorf("%q has a \"..\"; give the path without it", arg)
-		}
-		if len(name) > fs.MaxName {
-			return "", fmt.Errorf("a name in the path has %d bytes; give at most %d", len(name), fs.MaxName)
-		}
-	}
-	return path.Clean(arg), nil
-}
-
-// explainPath says what to do about the failure of a command on a path.
-func explainPath(p string, err error) error {
-	switch p = printablePath(p); {
-	case errors.Is(err, fs.ErrNotFound):
-		return fmt.Errorf("%s does not exist; give the path from the cluster's root, not from a mount point", p)
-	case errors.Is(err, fs.ErrNotDir):
-		return fmt.Errorf("%s is or passes through something that is not a directory; symbolic links are not followed, so give the real path", p)
-	}
-	return fmt.Errorf("%s: %w", p, err)
 }
 
 // none is how a flag turns a setting off.

@@ -178,11 +178,7 @@ func (top projectTop) report(s fs.Snapshot) snapshotReport {
 
 // withProject is withStack for a command on a project's snapshots. It says what to do about a failure.
 func (t *target) withProject(cmd *cobra.Command, as role, arg string, do func(context.Context, *fs.FS, projectTop) error) error {
-	top, err := pathInCluster(arg)
-	if err != nil {
-		return err
-	}
-	return t.withStack(cmd, as, func(ctx context.Context, s *frontend.Stack) error {
+	return t.withPath(cmd, as, arg, func(ctx context.Context, s *frontend.Stack, top string) error {
 		found, err := s.FS.Find(ctx, fs.Caller{}, top)
 		if err == nil && found.Project != found.Ino {
 			err = fs.ErrNotProjectTop

@@ -46,11 +46,7 @@ func newTrashListCommand(t *target) *cobra.Command {
 		Short: "List what can be restored at a path or below it",
 		Args:  wantArgs(0, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			path, err := pathInCluster(append(args, "/")[0])
-			if err != nil {
-				return err
-			}
-			return t.withStack(cmd, observer, func(ctx context.Context, s *frontend.Stack) error {
+			return t.withPath(cmd, observer, append(args, "/")[0], func(ctx context.Context, s *frontend.Stack, path string) error {
 				items, err := s.FS.Trash(ctx, path)
 				if err != nil {
 					return err
@@ -83,11 +79,7 @@ since, one with --since, --before or --replace must also be given --resume or --
 		Example: "  shoal trash restore /vision/checkpoints/step-1000\n  shoal trash restore /vision/labels --since 2h --replace",
 		Args:    wantArgs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			path, err := pathInCluster(args[0])
-			if err != nil {
-				return err
-			}
-			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error {
+			return t.withPath(cmd, member, args[0], func(ctx context.Context, s *frontend.Stack, path string) error {
 				options := fs.RestoreOptions{
 					Since: since.at, Before: before.at, Period: since.text + "/" + before.text,
 					Replace: replace, Resume: resume, Afresh: afresh,
@@ -160,11 +152,7 @@ func newTrashEmptyCommand(t *target) *cobra.Command {
 		Short: "Delete for good what is in the trash at a path or below it",
 		Args:  wantArgs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			path, err := pathInCluster(args[0])
-			if err != nil {
-				return err
-			}
-			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error {
+			return t.withPath(cmd, member, args[0], func(ctx context.Context, s *frontend.Stack, path string) error {
 				done, err := s.FS.EmptyTrash(ctx, path)
 				freed := done.Freed
 				switch {
