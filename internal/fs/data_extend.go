@@ -20,14 +20,7 @@ func (f *FS) Extend(ctx context.Context, c Caller, ino Ino, size int64) (Delta, 
 			return Delta{}, err
 		}
 	}
-	if err := f.flush(ctx, ino); err != nil {
-		return Delta{}, err
-	}
-	m := f.newMutation(ctx, c)
-	err := m.run(func() error {
-		if err := m.openInode(ino); err != nil {
-			return err
-		}
+	return f.mutateInode(ctx, c, ino, func(m *mutation) error {
 		f.grow(m.Tx)
 		mergeInode(m.Tx, ino, m.notingDelta(func(n *schema.Inode, now Time) error {
 			if err := c.mayUseFile(n, MayWrite); err != nil || size <= n.Size {
@@ -49,5 +42,4 @@ func (f *FS) Extend(ctx context.Context, c Caller, ino Ino, size int64) (Delta, 
 		}))
 		return nil
 	})
-	return m.inodeDelta(), err
 }

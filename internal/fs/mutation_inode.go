@@ -2,10 +2,30 @@ package fs
 
 import (
 	"bytes"
+	"context"
 
 	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
 )
+
+// mutateInode commits body's change to an inode, after the unstable writes that this front-end holds for it.
+// The Delta is empty if the request has taken effect before.
+func (f *FS) mutateInode(ctx context.Context, c Caller, ino Ino, body func(*mutation) error) (Delta, error) {
+	if err := f.flush(ctx, ino); err != nil {
+		return Delta{}, err
+	}
+	m := f.newMutation(ctx, c)
+	err := m.run(func() error {
+		if err := m.openInode(ino); err != nil {
+			return err
+		}
+		return body(m)
+	})
+	if !m.isCommitted {
+		return Delta{}, err
+	}
+	return m.ofInode, err
+}
 
 // openInode is open for a change to an inode that its client knows by a handle. The body must check the caller's rights.
 func (m *mutation) openInode(ino Ino) error {
@@ -31,7 +51,7 @@ func (f *FS) noteRequestBeside(tx *txn.Tx, c Caller, ino Ino) (isRepeated bool) 
 	return false
 }
 
-// notingDelta returns an edit of the opened inode that inodeDelta will tell of.
+// notingDelta returns an edit of the opened inode that mutateInode will tell of.
 func (m *mutation) notingDelta(edit func(n *schema.Inode, now Time) error) func(*schema.Inode) error {
 	return func(n *schema.Inode) error {
 		now := m.f.now()
@@ -40,13 +60,6 @@ func (m *mutation) notingDelta(edit func(n *schema.Inode, now Time) error) func(
 		m.ofInode = Delta{Before: before, After: n.AttrAt(now)}
 		return err
 	}
-}
-
-func (m *mutation) inodeDelta() Delta {
-	if !m.isCommitted {
-		return Delta{}
-	}
-	return m.ofInode
 }
 
 // setXattrs replaces the encoding of an inode's extended attributes. past is the inode that old was read with.

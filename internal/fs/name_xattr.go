@@ -135,14 +135,7 @@ func (f *FS) ChangeXattr(ctx context.Context, c Caller, ino Ino, change XattrCha
 		return Delta{}, ErrNeedsUpgrade
 	}
 	ctx = f.begin(ctx, c)
-	if err := f.flush(ctx, ino); err != nil {
-		return Delta{}, err
-	}
-	m := f.newMutation(ctx, c)
-	err := m.run(func() error {
-		if err := m.openInode(ino); err != nil {
-			return err
-		}
+	return f.mutateInode(ctx, c, ino, func(m *mutation) error {
 		n, all, err := f.readXattrs(ctx, ino)
 		if err != nil {
 			return err
@@ -157,7 +150,6 @@ func (f *FS) ChangeXattr(ctx context.Context, c Caller, ino Ino, change XattrCha
 		}
 		return m.setXattrs(&n, old, all.Encode())
 	})
-	return m.inodeDelta(), err
 }
 
 func checkXattrName(name string) error {

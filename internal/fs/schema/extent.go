@@ -166,14 +166,6 @@ func (e Extent) followedBy(next Extent) Extent {
 	return e
 }
 
-// JoinChunks returns the extents of chunks that are in the order of their keys.
-func JoinChunks(chunks []Extents) (list Extents) {
-	for _, chunk := range slices.Backward(chunks) {
-		list = list.Join(chunk...)
-	}
-	return list
-}
-
 // Stored drops the inline extents, so what is left aliases no record.
 func (list Extents) Stored() Extents {
 	return slices.DeleteFunc(list, func(e Extent) bool { return e.Inline != nil })
