@@ -3,7 +3,6 @@ package fs
 import (
 	"bytes"
 	"cmp"
-	"container/heap"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"strings"
 
 	"shoal/internal/fs/schema"
-	"shoal/internal/keyspace"
 	"shoal/internal/txn"
 )
 
@@ -445,152 +443,4 @@ func (l *lister) object(n *schema.Inode, named Time) Object {
 		o.Tag = nil
 	}
 	return o
-}
-
-// A child is an entry, under the key that orders it: a directory's ends in "/".
-type child struct {
-	key string
-	schema.Link
-	// written and isInLane tell its entry from any later one, and where that is.
-	written  Time
-	isInLane bool
-	// named is 0 for a file, whose ctime stands for it. See destination.
-	named Time
-	// rest, if not nil, bounds the entries after this one in its lane. The
-	// child then stands in the heap under its bare name, until they are read.
-	rest *[2][]byte
-}
-
-func childOf(key string, entry []byte) child {
-	c := child{key: key}
-	if c.Link, c.written = schema.DecodeLink(entry); c.Kind == Directory {
-		c.named = c.written
-	}
-	return c
-}
-
-// asDirectory returns c in the place of a directory.
-func (c child) asDirectory() child {
-	c.key += "/"
-	c.rest = nil
-	return c
-}
-
-// mayBeKey is false for a tombstone or a special file.
-func (c child) mayBeKey() bool { return c.Kind == Regular || c.Kind == Directory || c.Kind == Symlink }
-
-func (c child) name() string { return strings.TrimSuffix(c.key, "/") }
-
-// A merge yields a directory's children in key order, by merging its lanes.
-// A page costs about one leaf per lane, however large the directory.
-type merge struct {
-	view *txn.View
-	heap []child
-	// raisesDoubt says whether to yield the record of a name although it is no key.
-	raisesDoubt func(name string) bool
-}
-
-// children merges the children whose names start with prefix. It may leave out
-// those whose keys are below after.
-func (l *lister) children(at *level, prefix, after string) (*merge, error) {
-	m := &merge{view: l.view, raisesDoubt: func(name string) bool { return l.endsInName(at.base, name) }}
-	from, to := at.dir.Span(schema.EntryRecord)
-	smallHome, err := l.view.Together(from, to)
-	switch {
-	case err != nil:
-	case smallHome:
-		err = l.view.Scan(from, to, func(key, value []byte) bool {
-			if strings.HasPrefix(schema.KeyName(key), prefix) {
-				m.add(key, value, nil)
-			}
-			return true
-		})
-	default:
-		err = l.addLanes(m, at.dir.HomeKey, prefix, after)
-	}
-	if err == nil && at.layout == schema.Wide {
-		err = l.addLanes(m, at.dir.LaneKey, prefix, after)
-	}
-	return m, err
-}
-
-// addLanes adds to a merge the first child of each lane, in one of a directory's two places.
-func (l *lister) addLanes(m *merge, keyOf func(lane uint16, name string) []byte, prefix, after string) error {
-	start := max(prefix, after)
-	// The directory "a" sorts after the file "a.txt", but is stored before it.
-	for n := max(1, len(prefix)); n < len(start); n++ {
-		if start[n] < '/' && strings.HasPrefix(start, prefix) {
-			key := keyOf(l.f.laneOfName(start[:n]), start[:n])
-			value, err := l.view.Get(key)
-			if err != nil {
-				return err
-			}
-			m.add(key, value, nil)
-		}
-	}
-	starts := make([][]byte, lanes)
-	for lane := range starts {
-		starts[lane] = keyOf(uint16(lane), start)
-	}
-	err := l.view.Prefetch(starts)
-	for lane := 0; lane < lanes && err == nil; lane++ {
-		err = m.advance(&[2][]byte{starts[lane], keyspace.End(keyOf(uint16(lane), prefix))})
-	}
-	return err
-}
-
-// add puts an entry in the heap, if it may be a key or raises a doubt. It is not yet known
-// whether a link leads to a file or to a directory, so it takes the places of both.
-func (m *merge) add(key, value []byte, rest *[2][]byte) bool {
-	c := childOf(schema.KeyName(key), value)
-	c.rest, c.isInLane = rest, key[0] == keyspace.Lanes
-	if !c.mayBeKey() && (value == nil || !m.raisesDoubt(c.key)) {
-		return false
-	}
-	if c.Kind == Symlink {
-		heap.Push(m, c.asDirectory())
-	}
-	if c.Kind == Directory && rest == nil {
-		c = c.asDirectory()
-	}
-	heap.Push(m, c)
-	return true
-}
-
-// advance adds the first child in a range of one lane.
-func (m *merge) advance(rest *[2][]byte) error {
-	return m.view.Scan(rest[0], rest[1], func(key, value []byte) bool {
-		rest[0] = append(key[:len(key):len(key)], 0)
-		return !m.add(key, value, rest)
-	})
-}
-
-// take returns the next n children that may be keys, with the others between them. It stops early at maxDoubts of those.
-func (m *merge) take(n int) (batch []child, err error) {
-	others := 0
-	for len(batch)-others < n && others < maxDoubts && len(m.heap) > 0 && err == nil {
-		c := heap.Pop(m).(child)
-		if c.rest != nil {
-			if err = m.advance(c.rest); c.Kind == Directory {
-				heap.Push(m, c.asDirectory())
-				continue
-			}
-		}
-		batch = append(batch, c)
-		if !c.mayBeKey() {
-			others++
-		}
-	}
-	return batch, err
-}
-
-func (m *merge) Len() int           { return len(m.heap) }
-func (m *merge) Less(i, j int) bool { return m.heap[i].key < m.heap[j].key }
-func (m *merge) Swap(i, j int)      { m.heap[i], m.heap[j] = m.heap[j], m.heap[i] }
-func (m *merge) Push(c any)         { m.heap = append(m.heap, c.(child)) }
-
-func (m *merge) Pop() any {
-	last := m.heap[len(m.heap)-1]
-	m.heap = m.heap[:len(m.heap)-1]
-	return last
 }
