@@ -59,10 +59,7 @@ lost drive until it appears, since its device may just not be mounted.`,
 	f.BoolVar(&o.Create, "create", false, "take a missing directory for a blank drive, and make it")
 	f.Var((*byteSize)(&o.DriveSize), "drive-size", "size to give a blank drive")
 	f.StringVar(&socket, "socket", defaultSocket, "unix `socket` for the servers; @NAME is abstract")
-	// --admin serves this node's metrics, at a cost that was not measured. It is off because it opens a port
-	// with no password. Turn it on where something collects metrics, as the systemd unit does.
-	// journal/bugs/sec1-unbounded-admin-ports.md says how the port is bounded.
-	f.StringVar(&admin, "admin", "", metricsUsage)
+	registerMetricsAddress(f, &admin)
 	node.register(cmd)
 	return cmd
 }

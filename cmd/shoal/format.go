@@ -73,9 +73,7 @@ terminal it then asks.`,
 	f.Float64Var(&o.MetadataShare, "metadata-share", 0, "part of each drive that is set aside for metadata (default 1/6)")
 	f.BoolVarP(&yes, "yes", "y", false, "go ahead without asking")
 	f.StringVar(&t.keyFile, "key-file", defaultKeyFile, "`file` that holds the cluster's key")
-	// --fabric-tls encrypts the fabric. It is off because it costs CPU (not measured). Turn it on everywhere
-	// if the network is not trusted. See journal/bugs/sec16-taking-a-servers-port.md.
-	f.BoolVar(&t.tls, "fabric-tls", false, fabricTLSUsage)
+	registerFabricTLS(f, &t.tls)
 	return cmd
 }
 

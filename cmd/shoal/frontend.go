@@ -65,10 +65,7 @@ SIGTERM answers the requests in flight first.`,
 	f.StringSliceVar(&o.Seeds, "seed", nil, seedUsage)
 	f.StringVar(&o.clusterFile, "cluster", "", "instead of --seed: the cluster's `file`, which also names its key")
 	cmd.MarkFlagsMutuallyExclusive("seed", "cluster")
-	// --fabric-tls keeps out whoever can read or forge packets between front-ends and servers. It is off
-	// because it costs CPU; how much was not measured. Turn it on, for every server, front-end and tool, where
-	// that network is not trusted. See journal/bugs/sec16-taking-a-servers-port.md.
-	f.BoolVar(&o.fabricTLS, "fabric-tls", false, fabricTLSUsage)
+	registerFabricTLS(f, &o.fabricTLS)
 	f.StringVar(&o.Name, "name", hostname, "what status and logs call this front-end")
 	f.StringVar(&o.nfs, "nfs", ":2049", "`address` for NFS and MOUNT")
 	// --portmap lets Linux's NFS client take locks. Without locks, a counter that two clients shared reached
@@ -82,8 +79,8 @@ SIGTERM answers the requests in flight first.`,
 	f.BoolVar(&o.BehindBalancer, "behind-balancer", false, "NFS clients come through a balancer; give it to all front-ends or to none")
 	f.StringVar(&o.s3, "s3", ":9000", "`address` for S3")
 	// --s3-cert and --s3-cert-key encrypt S3, at a cost that was not measured. They are off because only the
-	// operator can supply a certificate. Turn them on where the clients' network is not trusted. No journal
-	// entry covers the choice; see docs/deploying.md.
+	// operator can supply a certificate. Turn them on where the clients' network is not trusted. See
+	// journal/design/unmeasured-switches.md.
 	f.StringVar(&o.certFile, "s3-cert", "", "serve S3 over TLS, with the certificate chain in this `file`")
 	f.StringVar(&o.keyFile, "s3-cert-key", "", "`file` that holds the certificate's key")
 	f.StringVar(&o.Region, "s3-region", "us-east-1", "region that signatures must name")
@@ -101,8 +98,8 @@ SIGTERM answers the requests in flight first.`,
 	f.StringSliceVar(&o.floatingChecks, "floating-check", nil, "IPv4 `addresses` among the clients; floating ones go to front-ends that can ping any")
 	f.StringVar(&o.admin, "admin", "127.0.0.1:9002", "`address` for /healthz, /metrics and the dashboard")
 	// --admin-token-file lets other machines use the dashboard, with a password; there is no gain to measure.
-	// It is off because --admin is on loopback by default. Turn it on when --admin is not. No journal entry
-	// covers it; see docs/deploying.md.
+	// It is off because --admin is on loopback by default. Turn it on when --admin is not. See
+	// journal/design/unmeasured-switches.md.
 	f.StringVar(&o.tokenFile, "admin-token-file", "", "`file` that holds the dashboard's password; needed unless --admin is on loopback")
 	// --change-log records who changed what. It is off because, in a storm of small creates, it cost a
 	// front-end a sixth more CPU and at least a quarter of its rate. Turn it on, on every front-end, where

@@ -127,6 +127,8 @@ the three has a default.`,
 	f.Uint32Var(&k.UID, "uid", 0, "user that the key acts as")
 	f.Uint32Var(&k.GID, "gid", 0, "group that the key acts as")
 	f.StringArrayVar(&grants, "grant", nil, "`BUCKET=RIGHTS`: read, write or read-write; * is every bucket, and BUCKET/PREFIX/ a part of one")
+	// --expires bounds the harm of a key that is lent or leaked; there is no gain to measure. It is off because a job
+	// fails when its key runs out. Turn it on for guests and for short tasks. See journal/design/s3-users.md.
 	f.Var(&lifetime, "expires", "let the key work only for this long, such as 30d or 12h")
 	f.StringVar(&k.ID, "id", "", "use this access key id, not a random one")
 	f.BoolVar(&secretFromStdin, "secret-stdin", false, "read the secret from standard input, to bring in an existing key")

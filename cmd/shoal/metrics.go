@@ -8,13 +8,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/spf13/pflag"
 
 	"shoal/internal/admin"
 	"shoal/internal/flow"
 )
 
 const (
-	metricsUsage = "`address` for /metrics (default none)"
 	// Scrapers get one in so many of the connections that the process can afford.
 	// The rest are for the fabric.
 	scrapersOneIn = 8
@@ -41,4 +41,11 @@ func serveMetrics(ctx context.Context, addr string, own ...prometheus.Collector)
 	conns := flow.NewTable(flow.ConnectionLimit() / scrapersOneIn)
 	go server.Serve(conns.Listen(l.(*net.TCPListener)))
 	return nil
+}
+
+// --admin serves a node's metrics, at a cost that was not measured. It is off because it opens a port
+// with no password. Turn it on where something collects metrics, as the systemd units do.
+// journal/bugs/sec1-unbounded-admin-ports.md says how the port is bounded.
+func registerMetricsAddress(f *pflag.FlagSet, address *string) {
+	f.StringVar(address, "admin", "", "`address` for /metrics (default none)")
 }

@@ -78,8 +78,8 @@ For /etc/fstab, link /sbin/mount.shoal to this program, and write:
 	f := cmd.Flags()
 	f.SortFlags = false
 	// --cache serves a second read from the kernel's memory; that gain was not measured. It is off because
-	// other clients' changes may go unseen for that long. Turn it on for a corpus that does not change. No
-	// journal entry covers it; see docs/mount.md.
+	// other clients' changes may go unseen for that long. Turn it on for a corpus that does not change. See
+	// journal/design/unmeasured-switches.md.
 	f.DurationVar(&o.Cache, "cache", 0, "keep names, attributes and data for this long; for files that do not change")
 	// --dir-cache cuts a stat four directories deep from 7 round trips to 2. It is off because another
 	// client's rename or chmod of a directory may go unseen for that long. Turn it on for many small files in
@@ -89,8 +89,9 @@ For /etc/fstab, link /sbin/mount.shoal to this program, and write:
 	// would outlast a pause that is hidden from its clock. Turn it on if the hypervisor advances that clock by every
 	// pause. See journal/bugs/pause1-lease-outlasts-a-hidden-pause.md.
 	f.BoolVar(&o.TrustClock, "trust-clock", mount.IsBareMetal(), "lease directories, so that long paths cost nothing; the default on bare metal, and right under a hypervisor that advances its guest's clock by every pause")
-	// --write-behind is off because sync and syncfs never reach the mount, and so would return while it
-	// holds bytes. Turn it on for programs that close or fsync their files. journal/bugs/app7-syncfs.md has the gain.
+	// --write-behind made one writer about 3 times as fast with writes of 1 MiB, and 17 times with 4 KiB. It is off
+	// because sync and syncfs never reach the mount, and so would return while it holds bytes. Turn it on for
+	// programs that close or fsync their files. See journal/bugs/app7-syncfs.md.
 	f.BoolVar(&o.WriteBehind, "write-behind", false, "let writes return before they are durable; much faster, but only close and fsync wait for them, and sync does not")
 	f.Var((*byteSize)(&o.Memory), "memory", "memory for write-behind and read-ahead")
 	f.DurationVar(&o.wait, "wait", 10*time.Second, "how long to try to reach the cluster before giving up")

@@ -47,13 +47,8 @@ holds nothing, so either of an enclosure's two may be stopped at any time.`,
 	f := cmd.Flags()
 	f.StringVar(&addr, "listen", ":9100", "`address` for front-ends")
 	f.StringVar(&o.Enclosure, "socket", defaultSocket, "the enclosure's unix `socket`")
-	// --fabric-tls encrypts the fabric. It is off because it costs CPU (not measured). Turn it on everywhere
-	// if the network is not trusted. See journal/bugs/sec16-taking-a-servers-port.md.
-	f.BoolVar(&o.TLS, "fabric-tls", false, fabricTLSUsage)
-	// --admin serves this node's metrics, at a cost that was not measured. It is off because it opens a port
-	// with no password. Turn it on where something collects metrics, as the systemd unit does.
-	// journal/bugs/sec1-unbounded-admin-ports.md says how the port is bounded.
-	f.StringVar(&admin, "admin", "", metricsUsage)
+	registerFabricTLS(f, &o.TLS)
+	registerMetricsAddress(f, &admin)
 	node.registerDSCP(cmd)
 	node.register(cmd)
 	return cmd

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"shoal/internal/cluster"
 	"shoal/internal/clusterfile"
@@ -22,7 +23,6 @@ import (
 const (
 	clusterVariable = "SHOAL_CLUSTER"
 	seedUsage       = "`address` of a server; name a few, of different enclosures"
-	fabricTLSUsage  = "encrypt traffic between front-ends and servers; all must agree"
 
 	toolHints       = 32 << 20
 	toolJoinTimeout = 20 * time.Second
@@ -43,15 +43,20 @@ type target struct {
 	key     []byte // what keyFile holds
 }
 
+// --fabric-tls keeps out whoever can read or forge packets between front-ends and servers. It is off
+// because it costs CPU; how much was not measured. Turn it on, for every server, front-end and tool, where
+// that network is not trusted. See journal/bugs/sec16-taking-a-servers-port.md.
+func registerFabricTLS(f *pflag.FlagSet, isOn *bool) {
+	f.BoolVar(isOn, "fabric-tls", false, "encrypt traffic between front-ends and servers; all must agree")
+}
+
 // register adds the flags to cmd and to its subcommands.
 func (t *target) register(cmd *cobra.Command) {
 	f := cmd.PersistentFlags()
 	f.StringVar(&t.file, "cluster", defaultClusterFile(), "the cluster's `file`; $"+clusterVariable+" sets the default")
 	f.StringSliceVar(&t.seeds, "seed", nil, "instead of --cluster: "+seedUsage)
 	f.StringVar(&t.keyFile, "key-file", "", "`file` that holds the cluster's key (default that of --cluster, or "+defaultKeyFile+")")
-	// --fabric-tls encrypts the fabric. It is off because it costs CPU (not measured). Turn it on everywhere
-	// if the network is not trusted. See journal/bugs/sec16-taking-a-servers-port.md.
-	f.BoolVar(&t.tls, "fabric-tls", false, fabricTLSUsage)
+	registerFabricTLS(f, &t.tls)
 }
 
 // fabric returns the way to the enclosures, and settles t.seeds and t.key.

@@ -110,8 +110,8 @@ const VouchedBuckets Feature = "vouched-buckets"
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
-// An upgraded cluster has the new ones off, so that its nodes can go back to the old build. They fix bugs;
-// no gain in speed was measured. Turn them on with 'shoal upgrade' once every node runs this build. See
+// An upgraded cluster has the new ones off, so that its nodes can go back to the old build. Each one's comment
+// says what it gains. Turn them on with 'shoal upgrade' once every node runs this build. See
 // journal/design/upgrades.md.
 var knownFeatures = []Feature{
 	// These are retired: see map_retired.go.
