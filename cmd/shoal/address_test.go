@@ -36,6 +36,7 @@ const (
 // A client knows one address and never times out. Whatever befalls the holder of
 // that address, the client must carry on, with no error and no byte amiss.
 func TestFloatingAddress(t *testing.T) {
+	testtier.Heavy(t)
 	if !inOwnNetwork(t) {
 		return
 	}

@@ -21,6 +21,7 @@ import (
 	"shoal/internal/fabric/tcp"
 	"shoal/internal/local"
 	"shoal/internal/s3client"
+	"shoal/test/testtier"
 )
 
 func TestKeysAndExports(t *testing.T) {
@@ -197,6 +198,7 @@ func (o *operator) start(nodes ...*local.Node) {
 }
 
 func TestDeclareLostAfterAPowerCut(t *testing.T) {
+	testtier.Heavy(t)
 	c, o := startCluster(t, local.Shape{Frontends: 1})
 	o.store()
 	powerCut(c)

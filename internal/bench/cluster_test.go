@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/local"
 	"shoal/internal/local/localtest"
+	"shoal/test/testtier"
 )
 
 // A tripwire is a log that acts when a line contains its text.
@@ -29,6 +30,7 @@ func oneStorm() Workload {
 }
 
 func TestAgainstShoal(t *testing.T) {
+	testtier.Heavy(t)
 	cluster := localtest.Start(t, local.Options{})
 	t.Run("as a mount", func(t *testing.T) {
 		o := DefaultOptions()

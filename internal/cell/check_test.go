@@ -181,6 +181,7 @@ func TestRandomWalksThroughTheModel(t *testing.T) {
 }
 
 func TestRandomWalksThroughTheModelWithTheRealPolicy(t *testing.T) {
+	testtier.Heavy(t)
 	const walksPerMachine = 10
 	for name, faults := range map[string]string{
 		"outages":    "OOOIIIYWDNFFSPQBERGZ",

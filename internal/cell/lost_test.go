@@ -8,10 +8,12 @@ import (
 	"shoal/internal/cell"
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
+	"shoal/test/testtier"
 )
 
 // If the ledger came to hide a cell, no rebuild would copy that cell.
 func TestALedgerThatIsMadeAnewHidesNoCellWhereverItsMakerStops(t *testing.T) {
+	testtier.Heavy(t)
 	const steps = 30 // more than the ledger takes, and fewer than its cells do
 	for name, at := range map[string]int64{"headers": 3, "bodies": cell.Size - 1} {
 		for step := range steps {

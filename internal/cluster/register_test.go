@@ -16,6 +16,7 @@ import (
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
 	"shoal/internal/pace"
+	"shoal/test/testtier"
 )
 
 var registerSeeds = flag.Uint64("register-seeds", 25, "seeds for the register's check against its model")
@@ -268,6 +269,7 @@ func TestWitnessChangeNeedsQuorumsOfBothSets(t *testing.T) {
 
 // The proposer dies at each of its Ops in turn, and two other witnesses are emptied.
 func TestAChangeOfWitnessThatIsCutShortSurvivesTwoDrives(t *testing.T) {
+	testtier.Heavy(t)
 	// The seed decides the order in which the witnesses are reached.
 	for seed := range uint64(8) {
 		cutShortAChangeOfWitness(t, seed)

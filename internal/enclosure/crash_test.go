@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/fabrictest"
+	"shoal/test/testtier"
 )
 
 var seeds = flag.Uint64("seeds", 12, "how many seeds the crash tests try")
@@ -155,6 +156,7 @@ func eachCrash(t *testing.T, prepare func(*fakeDisk), check func(r *rig, opened 
 }
 
 func TestCrashWhileWritingSuperblocks(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	eachCrash(t, func(disk *fakeDisk) {
 		r := onFakes(t, calm, disk)
@@ -165,6 +167,7 @@ func TestCrashWhileWritingSuperblocks(t *testing.T) {
 }
 
 func TestCrashWhileFormattingOverARuin(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	var ruined uint64
 	eachCrash(t, func(disk *fakeDisk) {
@@ -187,6 +190,7 @@ func TestCrashWhileFormattingOverARuin(t *testing.T) {
 }
 
 func TestAFormatThatIsCutShortLeavesNothingToWaitFor(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	eachCrash(t, func(*fakeDisk) {}, func(r *rig, opened *fabric.DriveReport) {
 		if opened != nil && r.drive().Media != opened.Media {
@@ -242,6 +246,7 @@ func killBeforeSync(t *testing.T, disk *fakeDisk, op *fabric.Op) {
 }
 
 func TestCrashWhileReplayingAnUnsyncedRecord(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	eachCrash(t, func(disk *fakeDisk) {
 		killBeforeSync(t, disk, write(fabric.Fast, at(0, fill('x', 4*blockSize))))

@@ -13,6 +13,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/fs"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 func (s *scene) busyFile(name string) fs.Ino {
@@ -22,6 +23,7 @@ func (s *scene) busyFile(name string) fs.Ino {
 }
 
 func TestAnOverwriteOfABusyFileRefusesEveryOlderChange(t *testing.T) {
+	testtier.Heavy(t)
 	for name, older := range map[string]func(*scene) request{
 		"truncate": func(s *scene) request { return s.truncate("f", 0) },
 		"remove":   func(s *scene) request { return s.remove("f") },

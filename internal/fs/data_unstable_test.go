@@ -15,6 +15,7 @@ import (
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // piece is the least write that can be unstable by itself.
@@ -220,6 +221,7 @@ func TestAnUnstableWriteNeedsTheRightToWrite(t *testing.T) {
 // The client has its answer from a, which is then paused at each step of publishing. It moves
 // to b at once, so the stamps of what it does there cannot tell a that they are newer.
 func TestALateUnstableWriteUndoesNothing(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	const setMtime = fs.Time(1000)
 	resend := func(s *scene) request { return s.write("f", piece, string(pieces("aaaa"))) }

@@ -127,6 +127,7 @@ func (s *scene) parse(call string) request {
 }
 
 func TestEveryOrderOfWritesAcrossAWidening(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	// An actor makes the calls that commas separate one after another.
 	for _, c := range []struct {

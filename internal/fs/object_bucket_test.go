@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/fs"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 func TestAHeldRemovalOfABucketKeepsANewerUpload(t *testing.T) {
@@ -56,6 +57,7 @@ func TestAnEmptyDirectoryThatAppearsMeanwhileDoesNotKeepABucket(t *testing.T) {
 }
 
 func TestARemovalOfABucketThatIsRefusedHasDeletedNothing(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	for name, arrive := range map[string]func(*scene) request{
 		"a key":    func(s *scene) request { return s.put("e/new/f", "1") },
@@ -165,6 +167,7 @@ func TestAHeldRemovalOfABucketTakesNothingThatHasChangedSince(t *testing.T) {
 }
 
 func TestARemovalOfABucketPausedAtAnyStepKeepsANewerOwner(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	for _, name := range []string{"d", "link"} {
 		t.Run(name, func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/fs"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // A change by key is held, and given up. Its directory is then published under another name, and
@@ -102,6 +103,7 @@ func TestARepeatedDeleteKeepsADirectoryThatARemoveHasEmptied(t *testing.T) {
 
 // The front-end is paused, and dies just after it has woken. The client sends its call again.
 func TestAResentChangeMovesItsDirectorysTimes(t *testing.T) {
+	testtier.Heavy(t)
 	for name, change := range map[string]func(*scene) request{
 		"create": func(s *scene) request { return s.create("d/new") },
 		"link":   func(s *scene) request { return s.link("d/old", "d/new") },
@@ -145,6 +147,7 @@ func TestASlowCreateMovesTheTimesOfARenamedDirectory(t *testing.T) {
 
 // Syncs take 60 ms. Nothing else changes, but some clients keep looking at the tree that is to go.
 func TestReadersDoNotKeepATreeFromBeingRemoved(t *testing.T) {
+	testtier.Heavy(t)
 	for name, readers := range map[string]int{"readers": 8, "control": 0} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

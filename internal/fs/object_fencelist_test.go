@@ -11,6 +11,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/fs"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 const listedTree = "tmp/ tmp/e/ tmp/e/f=good"
@@ -35,6 +36,7 @@ func (s *scene) setMode(p string, mode uint32) {
 }
 
 func TestNoUnclaimedChangeLandsAfterWhatForbidsIt(t *testing.T) {
+	testtier.Heavy(t)
 	first := fs.Attempt{Request: 77, Number: 1, FencesKey: true}
 	forbidders := map[string]func(s *scene, key string){
 		"a rename above": func(s *scene, _ string) { s.do(s.rename("tmp", "final")) },

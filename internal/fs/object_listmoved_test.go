@@ -14,10 +14,12 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/txn"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // Something is moved away while a listing is paused, and is changed only at its new place.
 func TestAListingShowsNothingThatWasSavedElsewhere(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		query       fs.Query

@@ -8,10 +8,12 @@ import (
 	"shoal/internal/fabric/sim"
 	"shoal/internal/txn"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // Each record has a leaf of its own, and one read is paused for each of four edits.
 func TestMetaThatGoesBackAndForthIsReadWhole(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	for name, length := range map[string]int{"of one length": 3 * txn.MaxValue, "of two lengths": 2 * txn.MaxValue} {
 		t.Run(name, func(t *testing.T) {

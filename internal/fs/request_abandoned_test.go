@@ -11,6 +11,7 @@ import (
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 func swapsOnly(op *fabric.Op) bool { return len(op.Patches) > 0 }
@@ -44,6 +45,7 @@ func TestAnAckedPutIsNotLostToAnAbandonedOne(t *testing.T) {
 
 // The same, made certain: a wakes before each of b's swaps in turn.
 func TestAnAckedPutIsNotLostAtAnyPairOfSteps(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	for i, stale := range pausesBefore(swapsOnly) {
 		for j, fresh := range pausesBefore(swapsOnly) {

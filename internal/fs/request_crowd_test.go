@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/fs"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 const halfPatience = patience / 2
@@ -150,6 +151,7 @@ func (s *scene) expectFinal(refused request, refusal error, slow request) {
 // Two front-ends finish one truncate, and one of them is paused. A write that was
 // received early then puts back the very bytes that the truncate took away.
 func TestAPausedTruncateDoesNotClipTheSameBytesTwice(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	for i, first := range stack.PausesAt(swapsOnly) {
 		for j, second := range pausesBefore(swapsOnly) {

@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/fs"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // patience is how long a client waits before it sends its request elsewhere.
@@ -93,6 +94,7 @@ func (story story) tell(s *scene, hold func(request, fs.Caller) (wake func() err
 }
 
 func TestARequestPausedAtAnyStepChangesNothingLater(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	for _, story := range stories {
 		t.Run(story.name, func(t *testing.T) {

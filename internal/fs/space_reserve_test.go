@@ -17,6 +17,7 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // A fullScene is a cluster with little room for metadata, and names that fill it.
@@ -101,6 +102,7 @@ func (s *fullScene) deleteAll(kind fs.Kind) {
 }
 
 func TestNothingButDeletesSpendsTheReserve(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	const sparse = 1 << 20
 	files := fs.Spec{Kind: fs.Regular, Attrs: fs.Change{Size: new(int64(sparse))}}

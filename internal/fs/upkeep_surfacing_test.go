@@ -12,12 +12,14 @@ import (
 	"shoal/internal/fabric/sim"
 	"shoal/internal/keyspace"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // A front-end dies with a change on just one drive, which is then swapped for an older
 // copy of itself. The cleaner and the sweep free what that change points at. When the
 // drive is put back, the change must not take effect, or the file would be unreadable.
 func TestSafetyASurfacingChangeLosesNothingAcked(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	old, unacked := strings.Repeat("o", 100<<10), strings.Repeat("u", 100<<10)
 	for _, what := range []string{"write", "split"} {

@@ -9,10 +9,12 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // Metadata is full. A third of all the files are deleted, and the tombstones are given time to go.
 func TestWritingResumesAfterAThirdOfTheFilesAreDeleted(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	for name, isDoomed := range map[string]func(i, files int) bool{
 		"control: the oldest third": func(i, files int) bool { return i < files/3 },

@@ -8,10 +8,12 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/lifecycle"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // A user saves a run from expiry with `mv scratch/run keep/run`, and finds its file there.
 func TestAPausedExpirySparesADirectoryThatHasBeenMovedToSafety(t *testing.T) {
+	testtier.Heavy(t)
 	for step, pause := range stack.EveryPause() {
 		t.Run(fmt.Sprint(step), func(t *testing.T) {
 			play(t, func(s *scene) {

@@ -16,6 +16,7 @@ import (
 	"shoal/internal/s3/meta"
 	"shoal/internal/txn"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 const (
@@ -185,6 +186,7 @@ func TestAbandonedUploadsAreAborted(t *testing.T) {
 // The expirer is paused at each of its steps in turn, while a user saves the object.
 // If that was acked while the object was there, the object must stay.
 func TestAPausedExpiryRemovesNothingThatWasSavedMeanwhile(t *testing.T) {
+	testtier.Heavy(t)
 	rule := lifecycle.Rule{Enabled: true, Tags: scratch, SmallerThan: new(int64(4)), Days: 1}
 	for name, save := range map[string]func(*scene, fs.Object) error{
 		"replaced": func(s *scene, _ fs.Object) error {

@@ -13,6 +13,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/parallel"
+	"shoal/test/testtier"
 )
 
 // An arenaScene is a cluster that is full but for a few segments' zones.
@@ -85,6 +86,7 @@ func everySchedule(t *testing.T, test func(*rig, *clustertest.Schedule)) {
 }
 
 func TestNoZoneIsGrantedTwiceOrLeakedInAnyOrderOfWrites(t *testing.T) {
+	testtier.Heavy(t)
 	// Strips of arena 0 can move only to arena 1. That takes intents if the two are apart.
 	for _, script := range []string{"claim claim claim", "move claim free", "move move claim", "move move free"} {
 		for _, layout := range []string{"together", "apart"} {

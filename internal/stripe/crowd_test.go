@@ -192,6 +192,7 @@ func TestNoWriteWaitsForAClaimInAClusterWithRoom(t *testing.T) {
 }
 
 func TestAnIdleCrowdRests(t *testing.T) {
+	testtier.Heavy(t)
 	for _, sessions := range []int{12, 40} {
 		t.Run(fmt.Sprint(sessions), func(t *testing.T) {
 			scenario(t, tiny, func(r *rig) {

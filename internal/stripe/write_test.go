@@ -17,6 +17,7 @@ import (
 	"shoal/internal/fabric/sim"
 	"shoal/internal/pace"
 	"shoal/internal/parallel"
+	"shoal/test/testtier"
 )
 
 func TestEverySizeReadsBackThroughAnotherFrontEnd(t *testing.T) {
@@ -280,6 +281,7 @@ func TestAFullClusterRefusesAndRecovers(t *testing.T) {
 // Overwrites elsewhere make it seem that space is on its way back, though none comes.
 // A client that never waits as long as maxFullPatience must still get its answer.
 func TestAWriterThatKeepsTryingIsToldThatTheClusterIsFull(t *testing.T) {
+	testtier.Heavy(t)
 	for name, frontEnds := range map[string]int{"at one front-end": 1, "at three in turn": 3} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, tiny, func(r *rig) {

@@ -15,6 +15,7 @@ import (
 	"shoal/internal/fabric"
 	"shoal/internal/tree"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 func isSwap(op *fabric.Op) bool { return len(op.Patches) > 0 }
@@ -56,6 +57,7 @@ func TestOthersFinishAManyWaySplitWhereverItPauses(t *testing.T) {
 }
 
 func TestAManyWaySplitWhoseMakerDiedLeavesNothingBehind(t *testing.T) {
+	testtier.Heavy(t)
 	play(t, func(w *stack.World, _, b *frontend, m *model) {
 		for _, pause := range stack.PausesAt(isSwap) {
 			a, cuts := join(w), sow(w, b, m)
@@ -152,6 +154,7 @@ func TestAnEditThatFitsIsNotHeldUpByTheSealOfItsOwnRound(t *testing.T) {
 
 // The packer has seen room in a leaf, which then takes one record that no split can make smaller.
 func TestAMergeEndsThoughItsNeighbourGrowsWhileItIsPacked(t *testing.T) {
+	testtier.Heavy(t)
 	play(t, func(w *stack.World, a, b *frontend, m *model) {
 		a.SetPacking(true)
 		for _, pause := range stack.PausesAt(isSwap) {

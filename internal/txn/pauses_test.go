@@ -20,6 +20,7 @@ import (
 	"shoal/internal/tree"
 	"shoal/internal/txn"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 var everyOp = flag.Bool("every-op", false, "pause before and after every Op, and reshape the anchor's leaf under every actor")
@@ -252,6 +253,7 @@ func (d *duel) everyPair(act actor, wake func(owner, other *stack.Sleeper) error
 }
 
 func TestEveryPauseOfAnOwnerAgainstEveryPauseOfAnother(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	for _, act := range actors {
 		// The owner is as good as dead for as long as the actor runs.

@@ -1,9 +1,9 @@
 // Package crowd sets as many front-ends as a full-size cluster has on the same few
 // records. Time is virtual, and the fabric charges for messages, bytes and syncs.
 //
-//	go test ./test/crowd -v                   # 80 front-ends over 24 enclosures
-//	go test ./test/crowd -v -frontends 320    # over 96
-//	go test ./test/crowd -v -drives 24        # 576 drives in all
+//	SHOAL_TESTS=full go test ./test/crowd -v                   # 80 front-ends over 24 enclosures
+//	SHOAL_TESTS=full go test ./test/crowd -v -frontends 320    # over 96
+//	SHOAL_TESTS=full go test ./test/crowd -v -drives 24        # 576 drives in all
 package crowd
 
 import (

@@ -8,11 +8,13 @@ import (
 
 	"shoal/internal/keyspace"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // A storm leaves long runs of empty leaves. Every front-end's upkeep then merges
 // them at once, and a reader that meets a merge has to finish it.
 func TestReadsWhileEmptyLeavesAreMerged(t *testing.T) {
+	testtier.Heavy(t)
 	const leaves, spell = 3000, 25 * time.Second
 	runBesideOthers(t, func(w *stack.World) {
 		reader, ctx := w.Start(), w.Context()

@@ -14,7 +14,7 @@ import (
 // These tests do the same work on two clusters. On one it goes to a project with a quota and
 // a trash. The bill includes the seconds afterwards in which the accounts catch up.
 //
-//	go test ./test/crowd -v -run InAProject -cycle -timeout 1h
+//	SHOAL_TESTS=full go test ./test/crowd -v -run InAProject -cycle -timeout 1h
 
 // One pair of clusters can differ by a tenth by chance, so the bills of several are added up.
 var pairs = flag.Int("pairs", 6, "of clusters, with and without a project")

@@ -51,7 +51,7 @@ func runExactly(t *testing.T, tests ...func(*stack.World)) {
 	log, err := binary.Run(t.Context(), t.Name(), replayMemoryGiB, flags...)
 	t.Log("\n" + strings.Join(log, "\n"))
 	if err != nil {
-		t.Fatalf("%v; to replay it: go test ./test/crowd -v -run %s -cycle -seed %d", err, t.Name(), *seed)
+		t.Fatalf("%v; to replay it: SHOAL_TESTS=full go test ./test/crowd -v -run %s -cycle -seed %d", err, t.Name(), *seed)
 	}
 }
 

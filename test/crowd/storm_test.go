@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/fs"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 var turnsFlag = flag.Int("turns", 0, "files that each writer creates in a storm (default a few)")
@@ -69,6 +70,7 @@ func createEmpty(c client, dir fs.Ino, name string) error { return c.put(dir, na
 
 func TestCreatesInANewDirectory(t *testing.T) { storm{turns: 8, dirs: 1, turn: createEmpty}.run(t) }
 func TestCreatesInSharedDirectories(t *testing.T) {
+	testtier.Heavy(t)
 	storm{turns: 8, dirs: 128, turn: createEmpty}.run(t)
 }
 func TestCreatesInADirectoryEach(t *testing.T) { storm{turns: 8, turn: createEmpty}.run(t) }

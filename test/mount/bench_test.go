@@ -79,7 +79,7 @@ func (p pattern) readMapped(path string, mibs int) error {
 // BenchmarkOneFile has one thread save a file, and read it back by read and by mmap.
 // Beside those rates it reports the ones of a client that speaks NFS itself.
 //
-//	go test ./test/mount -run - -bench OneFile -benchtime 1x -count 3
+//	SHOAL_TESTS=full go test ./test/mount -run - -bench OneFile -benchtime 1x -count 3
 func BenchmarkOneFile(b *testing.B) {
 	mounttest.Require(b)
 	binary := localtest.Binary(b)
@@ -113,7 +113,7 @@ func BenchmarkOneFile(b *testing.B) {
 // BenchmarkFrontendFails reports the slowest system call that began in the seconds
 // before a front-end failed, and the slowest of those that met the failure or came after.
 //
-//	go test ./test/mount -run - -bench FrontendFails -benchtime 1x -count 3
+//	SHOAL_TESTS=full go test ./test/mount -run - -bench FrontendFails -benchtime 1x -count 3
 func BenchmarkFrontendFails(b *testing.B) {
 	const workers, phase = 8, 3 * time.Second
 	mounttest.Require(b)

@@ -140,6 +140,7 @@ func TestAQuotaHoldsWhileItsProjectIsAdded(t *testing.T) {
 
 // The first command is killed at each of its writes, with files that it has adopted and not added up.
 func TestAQuotaIsInForceOnceItsProjectHasBeenAdded(t *testing.T) {
+	testtier.Heavy(t)
 	atEveryWrite(t, func(l *lab, pause stack.Pause) {
 		l.b.WithUpkeep()
 		l.Must(l.b.build("/", "p/ p/d/ p/d/old= p/f=full"))

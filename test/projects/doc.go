@@ -1,5 +1,5 @@
 // Package projects tests usage, quotas, the removal of trees and the trash, on a
 // simulated cluster and in virtual time.
 //
-//	go test ./test/projects -run Storm -seeds 500
+//	SHOAL_TESTS=full go test ./test/projects -run Storm -seeds 500
 package projects

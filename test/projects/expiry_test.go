@@ -15,6 +15,7 @@ import (
 	"shoal/internal/project"
 	"shoal/internal/txn"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 const shortPeriod = 10 * time.Second
@@ -143,6 +144,7 @@ func TestARestoreSaysIfAFileExpiresBeforeItIsKept(t *testing.T) {
 }
 
 func TestARestoreThatIsRunAgainBringsBackTheKeysThatItHadChosen(t *testing.T) {
+	testtier.Heavy(t)
 	t.Parallel()
 	for _, isRelative := range []bool{false, true} {
 		halfway(t, func(l *lab, pause stack.Pause) bool {
@@ -232,6 +234,7 @@ func TestARestoreOfATreeThatWasPutBackAsideCarriesOnAfterItsPeriod(t *testing.T)
 
 // The restore is killed when t/d is back but still empty. Something is done to that, and all expires.
 func TestARestoreThatIsRunAgainAccountsForAllThatItChose(t *testing.T) {
+	testtier.Heavy(t)
 	const whole = "t/ t/d/ t/d/f=1 t/d/g=1 t/h=2"
 	tidy := func(l *lab) error { return l.b.rmdir("/p/t/d") }
 	for name, c := range map[string]struct {

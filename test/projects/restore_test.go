@@ -15,6 +15,7 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/project"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // interruptRestore kills a restore at one of its writes, and runs it again, as the command says to.
@@ -386,6 +387,7 @@ func TestTheKeyOfADirectoryThatStayedComesBackFromTheTrash(t *testing.T) {
 }
 
 func TestTheKeyOfADirectoryThatStayedIsAnItemOfTheTrash(t *testing.T) {
+	testtier.Heavy(t)
 	play(t, func(l *lab) {
 		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Minute}), l.b.put("/p/d/f", "1")))
 		for _, end := range []func(){

@@ -13,6 +13,7 @@ import (
 	"shoal/internal/project"
 	"shoal/internal/txn"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 func (l *lab) refused(err, want error) {
@@ -254,6 +255,7 @@ func TestATreeChangesWhileItBecomesAProject(t *testing.T) {
 }
 
 func TestAPausedChangeMeetsANewProject(t *testing.T) {
+	testtier.Heavy(t)
 	for i, change := range changesUnderAdoption {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			atEveryWrite(t, func(l *lab, pause stack.Pause) {

@@ -22,7 +22,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -99,10 +98,7 @@ func Build(t *testing.T) (Binary, error) {
 	return Binary(binary), nil
 }
 
-func instrumented() bool {
-	build, ok := debug.ReadBuildInfo()
-	return testing.CoverMode() != "" || ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-}
+func instrumented() bool { return testing.CoverMode() != "" || testtier.HasRaceDetector() }
 
 // EditRuntime writes the edited files to dir, and returns the overlay that names them.
 func EditRuntime(dir string) (overlay string, err error) {

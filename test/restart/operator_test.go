@@ -20,6 +20,7 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/stripe"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // An site is a simulated cluster with one front-end, as its operator sees it.
@@ -150,6 +151,7 @@ func (s *site) readBack() error {
 // An enclosure falls silent for two seconds while it is being drained. When drain says
 // that it "holds nothing that the cluster needs", it is unplugged. Then two drives fail.
 func TestDrainedHardwareIsNotNeeded(t *testing.T) {
+	testtier.Heavy(t)
 	for name, silence := range map[string]time.Duration{"no silence": 0, "a short silence": 2 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -215,6 +217,7 @@ func TestStatusIsHealthyOnlyWhileTwoMoreDrivesCanGo(t *testing.T) {
 
 // One drive's file system is full. Another drive fails, or an enclosure restarts.
 func TestAFullHostDoesNotStopReads(t *testing.T) {
+	testtier.Heavy(t)
 	for name, faults := range map[string]func(*site){
 		"one host is full, and one drive is lost": func(s *site) {
 			s.Enclosure(0).Drive(0).SetFull(true)
@@ -397,6 +400,7 @@ func TestOfTwoDrainsThatAreConfirmedAtOnceOneIsRefused(t *testing.T) {
 }
 
 func TestADrainThatLacksRoomIsRefusedWhileItsEnclosureRestarts(t *testing.T) {
+	testtier.Heavy(t)
 	operate(t, clustertest.Options{DriveSize: 96 << 20}, func(s *site) {
 		tool := s.tool()
 		defer tool.Close()

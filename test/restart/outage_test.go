@@ -17,6 +17,7 @@ import (
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 func put(w *stack.World, f *stack.Frontend, key, content string) {
@@ -139,6 +140,7 @@ func TestAnOutageThatIsOverDoesNotCostTheSecondDrive(t *testing.T) {
 // Two enclosures of eight are out of reach together for three seconds, and come back with all that they
 // had. Just one drive is at fault. The front-end does all its upkeep throughout.
 func TestOneRottenDriveAndAnOutageLoseNothing(t *testing.T) {
+	testtier.Heavy(t)
 	for way, away := range map[string]int{"for comparison: one enclosure": 1, "two enclosures": 2} {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()

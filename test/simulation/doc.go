@@ -15,8 +15,8 @@
 // may take effect late, but not over an acked change that was sent after that.
 // From 2,000,000,000 on, they give up renames of directories that hold keys.
 //
-//	go test ./test/simulation -seeds 3000   # 3,000 seeds of each sort
-//	go test ./test/simulation -seed 417 -v  # one, with its story
+//	SHOAL_TESTS=full go test ./test/simulation -seeds 3000  # 3,000 seeds of each sort
+//	go test ./test/simulation -seed 417 -v                  # one, with its story
 //
 // On one commit and one version of Go, a seed repeats to the microsecond:
 // package replay says how. Under -race, -cover or -exact=false it fixes only the

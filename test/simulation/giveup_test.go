@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 const (
@@ -20,6 +21,7 @@ const (
 var errGivenUp = errors.New("the client has given the request up")
 
 func TestClientsThatGiveUp(t *testing.T) {
+	testtier.Heavy(t)
 	if *oneSeed >= 0 {
 		t.Skip("TestSimulation replays any one seed")
 	}

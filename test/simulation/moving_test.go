@@ -10,12 +10,14 @@ import (
 
 	"shoal/internal/fs"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // firstMovingSeed is the first whose clients rename directories of keys.
 const firstMovingSeed = 2 * firstImpatientSeed
 
 func TestClientsThatGiveUpRenamesOfDirectories(t *testing.T) {
+	testtier.Heavy(t)
 	if *oneSeed >= 0 {
 		t.Skip("TestSimulation replays any one seed")
 	}

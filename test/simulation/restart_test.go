@@ -14,6 +14,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
+	"shoal/test/testtier"
 )
 
 // firstRestartSeed is the first whose drives keep coming back as old copies of themselves,
@@ -21,6 +22,7 @@ import (
 const firstRestartSeed = 9 * firstImpatientSeed
 
 func TestRestartsFromOldCopies(t *testing.T) {
+	testtier.Heavy(t)
 	if *oneSeed >= 0 {
 		t.Skip("TestSimulation replays any one seed")
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // firstShortSeriesSeed is the first whose sessions keep taking new series of segment
@@ -11,6 +12,7 @@ import (
 const firstShortSeriesSeed = 3 * firstImpatientSeed
 
 func TestSessionsThatKeepTakingNewSeries(t *testing.T) {
+	testtier.Heavy(t)
 	if *oneSeed >= 0 {
 		t.Skip("TestSimulation replays any one seed")
 	}

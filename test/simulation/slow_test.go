@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/cluster"
+	"shoal/test/testtier"
 )
 
 // firstSlowSeed is the first in which one enclosure is slow throughout each round.
@@ -13,6 +14,7 @@ import (
 const firstSlowSeed = 12 * firstImpatientSeed
 
 func TestSlowEnclosures(t *testing.T) {
+	testtier.Heavy(t)
 	if *oneSeed >= 0 {
 		t.Skip("TestSimulation replays any one seed")
 	}

@@ -9,12 +9,14 @@ import (
 	"shoal/internal/flow"
 	"shoal/internal/fs"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // firstUnstableSeed is the first whose clients write files with unstable writes and commits.
 const firstUnstableSeed = 4 * firstImpatientSeed
 
 func TestUnstableWrites(t *testing.T) {
+	testtier.Heavy(t)
 	if *oneSeed >= 0 {
 		t.Skip("TestSimulation replays any one seed")
 	}

@@ -14,6 +14,6 @@
 // and the layout of their records, are sampled, because the whole product is far
 // too large. So are the scenes, unless -scenes 0 asks for all, as .ci/run does.
 //
-//	go test ./test/stale -scenes 0 -samples 10 -sample-seed 7 -timeout 1h
-//	go test ./test/stale -scenes 0 -whole -run 'Pairs/^REMOVE$/^SETATTR_of_mode$'
+//	SHOAL_TESTS=full go test ./test/stale -scenes 0 -samples 10 -sample-seed 7 -timeout 1h
+//	SHOAL_TESTS=full go test ./test/stale -scenes 0 -whole -run 'Pairs/^REMOVE$/^SETATTR_of_mode$'
 package stale

@@ -17,6 +17,7 @@ import (
 	"shoal/internal/s3client"
 	"shoal/internal/txn"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 var everyWithdrawal = flag.Bool("every-withdrawal", false, "withdraw the right of every request that leaves a trace, in every scene")
@@ -44,6 +45,7 @@ func isSwap(op *fabric.Op) bool { return len(op.Patches) > 0 }
 
 // The first copy has been let in, and its front-end is then cut off at each of its writes.
 func TestARequestThatWasRefusedAsReadOnlyChangesNothingLater(t *testing.T) {
+	testtier.Heavy(t)
 	settings := []setting{plainSetting}
 	names := []string{"WRITE inside", "SETATTR of mode", "CREATE that truncates", "LINK to a sibling", "REMOVE", "RENAME away", "PUT", "DELETE",
 		"CHANGEXATTR that creates", "EXTEND", "RENAME that replaces nothing"}

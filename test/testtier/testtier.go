@@ -2,11 +2,14 @@
 //
 // Plain "go test ./..." is the quick tier, for every change. With SHOAL_TESTS=full,
 // as in CI, the long tests run too, and sweeps take all of their cases.
+// CI also runs the quick tier under the race detector, which adds the heavy tests to it.
 package testtier
 
 import (
 	"fmt"
 	"os"
+	"runtime/debug"
+	"slices"
 	"testing"
 )
 
@@ -33,4 +36,18 @@ func Long(t testing.TB) {
 	if Quick() {
 		t.Skipf("a long test: set %s=full", variable)
 	}
+}
+
+// Heavy is Long for a test that the race detector should see: it does not skip under that.
+func Heavy(t testing.TB) {
+	t.Helper()
+	if !HasRaceDetector() {
+		Long(t)
+	}
+}
+
+// HasRaceDetector reports whether the tests were built with -race.
+func HasRaceDetector() bool {
+	build, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
