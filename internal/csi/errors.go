@@ -3,6 +3,7 @@ package csi
 import (
 	"context"
 	"errors"
+	"syscall"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,6 +17,8 @@ var errorCodes = []struct {
 	err  error
 	code codes.Code
 }{
+	{errOtherVolume, codes.NotFound},
+	{syscall.ESTALE, codes.NotFound}, // from the mount of a deleted volume
 	{volume.ErrConflict, codes.AlreadyExists},
 	{volume.ErrTooSmall, codes.OutOfRange},
 	{volume.ErrStatic, codes.FailedPrecondition},

@@ -131,6 +131,7 @@ func (p *mountPoint) remove() error {
 
 // mounted describes a native mount.
 type mounted struct {
+	id         int    // the kernel's
 	path       string // in the cluster
 	isReadOnly bool
 }
@@ -161,5 +162,5 @@ func mountedIn(descriptor int, dir string) (mounted, error) {
 		return mounted{}, status.Errorf(codes.FailedPrecondition, "what is mounted at %s is not Shoal's", dir)
 	}
 	source, err := mount.ParseSource(table[i].Source)
-	return mounted{source.Path, slices.Contains(strings.Split(table[i].Options, ","), "ro")}, err
+	return mounted{table[i].ID, source.Path, slices.Contains(strings.Split(table[i].Options, ","), "ro")}, err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path"
+	"strconv"
 	"strings"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
@@ -28,8 +29,10 @@ type Node struct {
 	Frontends []string
 	Host      Host
 
-	probes singleflight.Group
+	probes, stats singleflight.Group
 }
+
+var errOtherVolume = errors.New("its path has passed to another directory")
 
 func (n *Node) NodeGetInfo(context.Context, *spec.NodeGetInfoRequest) (*spec.NodeGetInfoResponse, error) {
 	return &spec.NodeGetInfoResponse{NodeId: n.ID}, nil
@@ -71,7 +74,7 @@ func (n *Node) stage(ctx context.Context, r stagingRequest) (mount.Source, error
 	}
 	// A mount that may be written serves readers too, since each pod's binding has a flag of its own.
 	suits := func(m mounted) bool { return m.path == source.Path && (isReadOnly(capability) || !m.isReadOnly) }
-	return source, n.ensureMounted(ctx, r.GetStagingTargetPath(), suits, func(p *mountPoint) error {
+	return source, n.ensureMounted(ctx, r.GetVolumeId(), r.GetStagingTargetPath(), suits, func(p *mountPoint) error {
 		slog.Info("mounting", "source", source, "dir", p.dir)
 		return n.Host.startMount(ctx, source, p, mountOptions(capability))
 	})
@@ -104,13 +107,13 @@ func (n *Node) NodePublishVolume(ctx context.Context, r *spec.NodePublishVolumeR
 	}
 	readOnly := r.Readonly || isReadOnly(r.VolumeCapability)
 	suits := func(m mounted) bool { return m.path == source.Path && m.isReadOnly == readOnly }
-	return new(spec.NodePublishVolumeResponse), n.ensureMounted(ctx, r.TargetPath, suits, func(p *mountPoint) error {
+	return new(spec.NodePublishVolumeResponse), n.ensureMounted(ctx, r.VolumeId, r.TargetPath, suits, func(p *mountPoint) error {
 		return p.bind(r.StagingTargetPath, readOnly)
 	})
 }
 
-// ensureMounted calls attach, unless dir has a living mount that suits.
-func (n *Node) ensureMounted(ctx context.Context, dir string, suits func(mounted) bool, attach func(*mountPoint) error) error {
+// ensureMounted calls attach, unless dir has a living mount of the volume that suits.
+func (n *Node) ensureMounted(ctx context.Context, volumeID, dir string, suits func(mounted) bool, attach func(*mountPoint) error) error {
 	p, err := makeMountPoint(ctx, dir)
 	if err != nil {
 		return err
@@ -119,20 +122,59 @@ func (n *Node) ensureMounted(ctx context.Context, dir string, suits func(mounted
 	found, err := mountedAt(p.dir)
 	switch {
 	case errors.Is(err, errNotMounted):
-		return attach(p)
+		return n.attachVolume(ctx, volumeID, p, attach)
 	case err != nil:
 		return err
 	case !suits(found):
 		return status.Errorf(codes.AlreadyExists, "%s has another mount: %s, with read-only %t", dir, found.path, found.isReadOnly)
 	}
-	if _, err := n.statfs(ctx, p.dir); !isDead(err) {
+	_, err = n.statfs(ctx, p.dir)
+	if err == nil {
+		err = n.requireVolume(ctx, volumeID, p)
+	}
+	if errors.Is(err, errOtherVolume) {
+		return status.Errorf(codes.AlreadyExists, "%s has another mount: %v", dir, err)
+	}
+	if !isDead(err) {
 		return err
 	}
 	slog.Warn("replacing a mount whose process has died", "dir", dir)
 	if err := p.detach(); err != nil {
 		return err
 	}
-	return attach(p)
+	return n.attachVolume(ctx, volumeID, p, attach)
+}
+
+// attachVolume calls attach, and undoes that if it has mounted anything but the volume.
+func (n *Node) attachVolume(ctx context.Context, volumeID string, p *mountPoint, attach func(*mountPoint) error) error {
+	if err := attach(p); err != nil {
+		return err
+	}
+	err := n.requireVolume(ctx, volumeID, p)
+	if errors.Is(err, errOtherVolume) {
+		return cmp.Or(p.detach(), err)
+	}
+	return err
+}
+
+// requireVolume checks the inode at a mount's top. A mount is made by a path, which may have passed to another
+// team's volume. But it then keeps its top, and inode numbers are never reused. A static volume is only a path.
+func (n *Node) requireVolume(ctx context.Context, volumeID string, p *mountPoint) error {
+	if volume.IsStatic(volumeID) {
+		return nil
+	}
+	found, err := mountedAt(p.dir)
+	if err != nil {
+		return err
+	}
+	top, err := share(ctx, &n.stats, strconv.Itoa(found.id), func(context.Context) (s unix.Stat_t, _ error) {
+		err := unix.Stat(p.dir, &s)
+		return s, err
+	})
+	if err == nil && top.Ino != uint64(volume.TopOf(volumeID)) {
+		return fmt.Errorf("volume %q: %w", volumeID, errOtherVolume)
+	}
+	return err
 }
 
 func (*Node) NodeUnpublishVolume(ctx context.Context, r *spec.NodeUnpublishVolumeRequest) (*spec.NodeUnpublishVolumeResponse, error) {

@@ -95,4 +95,4 @@ A snapshot that is refused after its name was claimed, as the 257th is, leaves i
 | Deletes by ten static, malformed or made-up IDs, by the ID of an earlier volume of the same name, and of an operator's snapshot | Nothing was removed |
 | DeleteVolume races a snapshot or a clone, 30 times | 18 whole copies and 12 NotFound. No source was left |
 | The driver is killed under two published mounts | Both went on, and the read-only one stayed so |
-| A deleted volume is published, after another has been made with its name | **It mounts the new one,** since a node goes by the path. Kubernetes names volumes by their claims' UIDs, so it does not reuse a name by itself |
+| A deleted volume is published, after another has been made with its name | **It mounted the new one,** since a node went by the path. Nodes now compare the top's inode number with the one in the ID, at each stage and publish, and answer NotFound |

@@ -137,3 +137,28 @@ func TestEachPodOfANodeHasItsOwnRights(t *testing.T) {
 	s.wantCode("unpublish a tmpfs", other.unpublish(), codes.FailedPrecondition)
 	other.wantFile("file", "local")
 }
+
+func TestTheIDOfADeletedVolumeMountsNoLaterOneOfItsName(t *testing.T) {
+	s := newSite(t)
+	d := s.newDriver("--cluster", s.cluster.Path, "--node-id", "node").start()
+	deleted := d.create(claim("v", 1<<30))
+	running := d.newPod(deleted, readWriteMany()).run()
+	must(d.DeleteVolume(t.Context(), &spec.DeleteVolumeRequest{VolumeId: deleted.VolumeId}))
+	later := d.newPod(d.create(claim("v", 1<<30)), readWriteMany()).run()
+	s.must(later.write("private", "another team's"))
+
+	stale := d.newPod(deleted, readWriteMany())
+	s.wantCode("stage it", stale.stage(), codes.NotFound)
+	s.wantCode("publish it", stale.publish(), codes.NotFound)
+	stale.StagingTargetPath = later.StagingTargetPath
+	s.wantCode("publish it from the later one's mount", stale.publish(), codes.AlreadyExists)
+	s.wantCode("publish it from its own mount", running.neighbour().publish(), codes.NotFound)
+	if _, err := os.Stat(running.TargetPath + "/private"); err == nil {
+		t.Error("a pod that was running sees the later volume")
+	}
+
+	later.wantFile("private", "another team's")
+	later.end()
+	running.end()
+	s.wantNoMounts()
+}

@@ -40,6 +40,14 @@ func isStoredName(name string) bool {
 // IsStatic reports whether an ID is a path.
 func IsStatic(id string) bool { return path.IsAbs(id) }
 
+// TopOf returns the inode number of the top of a volume that the driver has made, or else 0.
+func TopOf(id string) fs.Ino {
+	if k, isValid := parseKey(id); isValid {
+		return k.top
+	}
+	return 0
+}
+
 // A key is the ID of a volume that the driver may have made.
 type key struct {
 	name string
