@@ -51,16 +51,19 @@ func (f *FS) beginClone(ctx context.Context, source Ino, cut uint64, offset, len
 }
 
 // planBase fills in the depth of a clone's base, and returns the parts under that.
-func (f *FS) planBase(ctx context.Context, base Part) (Part, []Part, error) {
+func (f *FS) planBase(ctx context.Context, base Part) (Part, []usedPart, error) {
 	parts, err := f.partsUnder(ctx, base)
+	if err != nil {
+		return base, nil, err
+	}
 	for _, p := range parts {
 		base.Depth = max(base.Depth, p.Depth)
 	}
 	base.Depth++
 	if base.Depth > maxCloneDepth {
-		err = ErrMustCopy
+		return base, nil, ErrMustCopy
 	}
-	return base, parts, err
+	return base, parts, f.requireLittleHidden(ctx, base, parts)
 }
 
 func (f *FS) pin(ctx context.Context, pins []schema.Pin) error {
@@ -72,20 +75,29 @@ func (f *FS) pin(ctx context.Context, pins []schema.Pin) error {
 	return parallel.Each(batches, maxFills, func(batch []schema.Record) error { return f.putAll(ctx, batch) })
 }
 
+// A usedPart is a part of a clone's source, which begins at start there. The clone reads its bytes in [from, to).
+type usedPart struct {
+	Part
+	start, from, to int64
+}
+
 // partsUnder returns the parts of a clone's source that the clone reads from.
-func (f *FS) partsUnder(ctx context.Context, base Part) (parts []Part, _ error) {
-	err := f.scanLayout(txn.AsOf(ctx, base.Cut), base.Ino, base.Offset, base.Offset+base.Size, func(p Part, _ int64) {
-		parts = append(parts, p)
+func (f *FS) partsUnder(ctx context.Context, base Part) (parts []usedPart, _ error) {
+	end := base.Offset + base.Size
+	err := f.scanLayout(txn.AsOf(ctx, base.Cut), base.Ino, base.Offset, end, func(p Part, start int64) {
+		if start < end { // A layout that is being deleted has gaps.
+			parts = append(parts, usedPart{Part: p, start: start, from: max(0, base.Offset-start), to: min(end-start, p.Size)})
+		}
 	})
 	return parts, translate(err)
 }
 
 // pinsOf returns a clone's pins, in the order of their keys.
-func pinsOf(clone Ino, base Part, parts []Part) []schema.Pin {
+func pinsOf(clone Ino, base Part, parts []usedPart) []schema.Pin {
 	pins := []schema.Pin{{Source: base.Ino, Clone: clone, Cut: base.Cut, From: base.Offset, To: base.Offset + base.Size}}
 	for _, p := range parts {
 		if p.Cut == 0 { // Otherwise the source has pinned it.
-			pins = append(pins, schema.Pin{Source: p.Ino, Clone: clone, Cut: base.Cut})
+			pins = append(pins, schema.Pin{Source: p.Ino, Clone: clone, Cut: base.Cut, From: p.from, To: p.to})
 		}
 	}
 	slices.SortFunc(pins, func(a, b schema.Pin) int { return cmp.Compare(a.Source, b.Source) })

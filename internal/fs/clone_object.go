@@ -15,6 +15,8 @@ import (
 const (
 	// minClonedObject is the size from which an object is worth a cut, which all writers notice.
 	minClonedObject = 256 << 20
+	// maxSlices makes the shortest range that is cloned 4 MiB, just under S3's shortest part. A pin holds whole chunks.
+	maxSlices = 64
 	// copyCutGap is the least time between two cuts for clients' copies, in the whole cluster.
 	copyCutGap = time.Second
 	// copyCutPatience is how long a copy waits for a cut, which needs every group of metadata.
@@ -24,10 +26,11 @@ const (
 var errChangedSinceCut = errors.New("the file has changed since the cut")
 
 // StageClone is Stage for the range of an object that Get has opened, but copies no bytes. It
-// returns no draft if the object is small, or keeps changing. The caller then copies it.
+// returns no draft if either is small, if the object keeps changing, or if a clone would hide too much.
+// The caller then copies it.
 func (f *FS) StageClone(ctx context.Context, o Object, body *Body) (*Draft, error) {
 	source := cloneSource{Attr: o.Attr, realm: o.realm, start: body.start, end: body.end}
-	if !f.isWorthCloning(source) {
+	if !f.isWorthCloning(source) || body.Len() < f.minClonedObject.Load()/maxSlices {
 		return nil, nil
 	}
 	cut, check, err := f.chooseCut(ctx, source)

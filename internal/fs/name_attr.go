@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
 )
@@ -266,6 +267,7 @@ func (f *FS) setAttr(ctx context.Context, c Caller, n *schema.Inode, change Chan
 		if err := f.mayExtend(n, *change.Size); err != nil {
 			return Delta{}, err
 		}
+		n.TruncateBase(*change.Size, f.session.Map().Has(cluster.HeldLimits))
 	}
 	n.Changed(now)
 	applyChange(n, c, change)
@@ -407,7 +409,6 @@ func resize(n *schema.Inode, c Caller, size int64) {
 	// beyond its end, and not yet have raised its size.
 	n.Flags |= schema.Truncating
 	n.CountTruncation()
-	n.TruncateBase(size)
 	n.SetSize(size)
 	n.Mtime = n.Ctime
 }

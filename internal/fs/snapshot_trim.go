@@ -201,7 +201,7 @@ func (h *holders) newest(v txn.Version) (*Snapshot, error) {
 }
 
 // charged returns the newest holder of v in its file's own project, or nil.
-// Other projects' snapshots hold a file with several names too, but their writers must not be refused for it.
+// Other projects' snapshots hold a file with names in several projects too, but their writers must not be refused for it.
 func (h *holders) charged(v txn.Version) (*Snapshot, error) {
 	for i, s := range slices.Backward(h.snapshots) {
 		if s.State == schema.SnapshotPending || s.IsTemporary() {

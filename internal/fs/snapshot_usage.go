@@ -132,7 +132,7 @@ func (f *FS) bytesHeld(ctx context.Context, s Snapshot, n schema.Neighbourhood, 
 		var held int64
 		switch {
 		case isOfDoomed:
-			held = min(doomed.Size, schema.DecodeInode(ino, v.Value).Size)
+			held = min(doomed.HeldSize(), new(schema.DecodeInode(ino, v.Value)).HeldSize())
 			doomed = schema.Inode{} // Its older versions have older holders.
 		case kind == schema.XattrRecord:
 			held = int64(len(v.Value))

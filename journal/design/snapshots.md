@@ -79,7 +79,7 @@ Each rule was removed in turn. The tests are in `test/projects`.
 | An overfull version is rewritten | `ASnapshotsChunkCanBeMovedInManyPieces` |
 | A pending snapshot holds everything | `ASnapshotsMakerIsPaused` |
 | `Dropped` is raised; the reader looks again | `ASnapshotIsDeletedUnderAReader` |
-| Several names count for every project | `ASnapshotHoldsAFileThatCountsForAnotherProject` |
+| Names in several projects count for every project | `ASnapshotHoldsAFileThatCountsForAnotherProject` |
 | Other projects are not held; notes are filed | `SnapshotsHoldOnlyWhatTheyShowAndPassItOn` |
 | Claims and moves are made in place | `UpkeepAfterARestartMakesNoVersions` |
 | A reader finishes no truncation, and waits for no write | `ASnapshotIsMadeInTheMiddleOfAChange` |

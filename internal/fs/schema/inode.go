@@ -61,7 +61,7 @@ type Inode struct {
 	Upload   Ino
 	Parts    int
 	BaseSize int64
-	// ClonedSize, if not 0, is how much of its source a clone holds that may show less of it.
+	// ClonedSize, if not 0, is how much of its base a file holds that may show less of it.
 	ClonedSize int64
 
 	// DropBox is set in the top directory of a project. See ../trash_removetree.go.

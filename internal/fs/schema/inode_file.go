@@ -54,12 +54,15 @@ const (
 	sealShift = 6
 )
 
+// HeldSize is a file's length, or that of its base if a truncation has hidden some of that.
+func (n *Inode) HeldSize() int64 { return max(n.Size, n.ClonedSize) }
+
 // Usage is what an inode adds to its project. Directories add only their extended attributes, and the parts of
 // an upload are counted in the upload's inode, and later in the object's.
 func (n *Inode) Usage() (u project.Usage) {
 	bytes := int64(n.Xattrs.Size)
 	if n.Kind == Regular {
-		bytes += max(n.Size, n.ClonedSize)
+		bytes += n.HeldSize()
 	}
 	if n.Is(HeldByRemover) {
 		u.Bytes = bytes // It can still be written, and must not be a way round the quota.

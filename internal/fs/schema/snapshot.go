@@ -91,13 +91,19 @@ func HasHistory(key, value []byte) bool {
 	return IsChunkKey(key)
 }
 
-// MayBeNamedIn reports whether a path in a project may lead to the inode. A file does not
-// know where its names are, so one that has several counts for every project. Root stands for the whole namespace.
+// MayBeNamedIn reports whether a path in a project may lead to the inode. Root stands for the whole namespace.
+// The project's adoption must have ended, and the cluster's links have been counted.
+//
+// No link or rename gives a project's file a name in another. Only an adoption finds such a name, and it flags
+// the file: see ../project_foreign.go. A flagged file does not know where its names are, so it counts for every project.
 func (n *Inode) MayBeNamedIn(project Ino) bool {
 	if !n.Exists() || n.Is(Removed) {
 		return false
 	}
-	return project == Root || n.Project == project || n.HasOtherNames() || n.NamesOutside > 0 || n.Is(HasForeignNames|HasLeftProject)
+	if project == Root || n.Project == project || n.Is(HasForeignNames) {
+		return true
+	}
+	return n.Project == 0 && (n.HasOtherNames() || n.Is(HasLeftProject))
 }
 
 // A Neighbourhood is a few records that lie together: those of 256 files, or one lane
