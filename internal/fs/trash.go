@@ -249,7 +249,7 @@ type TrashItem struct {
 	Expires Time
 	// Size is what it counts for in the trash. Of the names of one file, at most one counts for any.
 	Size int64
-	// Length, which only Trash gives, is that of the file which a restore would bring back.
+	// Length is that of the file which a restore would bring back. For a kept name only Trash gives it.
 	Length int64
 
 	parent    Ino
@@ -287,6 +287,9 @@ func newTrashItem(n *schema.Inode, period time.Duration, now Time) TrashItem {
 		parent: n.Parent, standsFor: n.StandsFor, withTree: n.Is(schema.RemovedWithTree), isTreeTop: n.Is(schema.WasTreeTop),
 		project: n.Project, made: n.Ctime, hadOtherNames: n.HadOtherNames(), expired: hasExpired(n.RemovedAt, period, now),
 	}
+	if n.Kind == Regular {
+		item.Length = n.Size
+	}
 	if n.Is(schema.WasMarked) && !item.withTree {
 		item.keyDeleted, item.keyExpired = n.MarkedAt, hasExpired(n.MarkedAt, period, now)
 	}
@@ -306,9 +309,6 @@ func (f *FS) Trash(ctx context.Context, path string) ([]TrashItem, error) {
 	items = slices.DeleteFunc(items, func(item TrashItem) bool {
 		return item.expired || !isOrWasWithin(item.Path, path)
 	})
-	for i := range items {
-		items[i].Length = items[i].Size
-	}
 	return items, f.measureKeptNames(ctx, items)
 }
 

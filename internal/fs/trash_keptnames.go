@@ -91,7 +91,7 @@ func (f *FS) measureKeptNames(ctx context.Context, items []TrashItem) error {
 			name.Length = file.Size
 		}
 		if file.Is(schema.Nameless) {
-			namesOf[ino][0].Size = file.Size
+			namesOf[ino][0].Size = file.Usage().TrashBytes
 		}
 		return ignoring(err, ErrStale, ErrDamaged)
 	})

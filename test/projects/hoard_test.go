@@ -162,6 +162,17 @@ func TestAShortSliceIsCopied(t *testing.T) {
 	})
 }
 
+func TestTheTrashCountsATruncatedObjectsPartsAndListsItsLength(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.upload("/p/f", "12345", "67890"), l.b.truncate("/p/f", 1), l.b.remove("/p/f")))
+		l.learnUsage()
+		l.expectUsage("/p", project.Usage{TrashBytes: 10, TrashItems: 1})
+		if items, err := l.b.Trash(l.Context(), "/p"); len(items) != 1 || items[0].Length != 1 {
+			l.Errorf("the trash has %+v (%v)", items, err)
+		}
+	})
+}
+
 // Builds that lack the feature could not read the inode.
 func TestTheHiddenPartsOfAnObjectCountOnlyAfterTheUpgrade(t *testing.T) {
 	t.Parallel()

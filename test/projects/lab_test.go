@@ -12,6 +12,7 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
+	"shoal/internal/fs/schema"
 	"shoal/internal/fsck"
 	"shoal/internal/project"
 	"shoal/test/stack"
@@ -304,7 +305,7 @@ func (l *lab) trueUsage(top string) (u project.Usage) {
 		if a.Kind != fs.Directory && !seen[a.Ino] {
 			seen[a.Ino] = true
 			u.Files++
-			u.Bytes += a.Size
+			u.Bytes += l.heldSize(a)
 		}
 	})
 	items, err := l.b.Trash(l.Context(), top)
@@ -314,6 +315,18 @@ func (l *lab) trueUsage(top string) (u project.Usage) {
 		u.TrashBytes += item.Size
 	}
 	return u
+}
+
+// heldSize is a file's length, or the sum of the parts that it was completed from if that is more.
+func (l *lab) heldSize(file fs.Attr) int64 {
+	l.Helper()
+	var endOfParts int64
+	from, to := file.Ino.Span(schema.LayoutRecord)
+	l.Must(l.b.DB.Scan(l.Context(), from, to, func(key, _ []byte) bool {
+		endOfParts = int64(schema.KeyNumber(key))
+		return true
+	}))
+	return max(file.Size, endOfParts)
 }
 
 // recount does, for the given front-ends, what their upkeep would.

@@ -109,10 +109,10 @@ func (l *lab) namelessCorrection(top string) (bytes int64) {
 	}))
 	for ino, n := range inodes {
 		if n.Is(schema.Nameless) && isListed[ino] {
-			bytes -= n.Size
+			bytes -= l.heldSize(n.Attr)
 		}
 		if n.Is(schema.Nameless) && n.Project == id {
-			bytes += n.Size
+			bytes += l.heldSize(n.Attr)
 		}
 	}
 	return bytes
