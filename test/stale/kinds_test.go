@@ -142,6 +142,8 @@ type kind struct {
 	copiesTo string
 	// keys are those that an S3 put, copy or delete changes.
 	keys []string
+	// deletes is set if it removes them.
+	deletes bool
 	// completes is set for CompleteMultipartUpload.
 	completes bool
 }
@@ -418,16 +420,20 @@ func copyObject(from, to string, headers ...string) kind {
 }
 
 func deleteObject(key string, headers ...string) kind {
-	return bodiless("DELETE", key, headers...).about(key)
+	k := bodiless("DELETE", key, headers...).about(key)
+	k.deletes = true
+	return k
 }
 
 // ifMatch makes a request depend on the ETag that the target has when it is prepared.
 func ifMatch(conditional func(header string) kind) kind {
-	return kind{keys: []string{target}, prepare: func(c *client) request {
+	k := conditional("")
+	k.prepare = func(c *client) request {
 		head, err := c.via.http(c.user, "HEAD", target, nil)
 		c.missing = cmp.Or(c.missing, err)
 		return conditional("If-Match: " + head.ETag).prepare(c)
-	}}
+	}
+	return k
 }
 
 func tag(bucketOrKey string) kind {
@@ -452,7 +458,7 @@ var (
 			"<Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>"
 		return c.s3Request("PUT", bucket+"?lifecycle", fmt.Appendf(nil, document, c.name))
 	}}
-	deleteObjects = kind{keys: []string{target, sibling}, prepare: func(c *client) request {
+	deleteObjects = kind{keys: []string{target, sibling}, deletes: true, prepare: func(c *client) request {
 		return c.s3Request("POST", bucket+"?delete", deletionOf("d/f", "d/sibling"))
 	}}
 	completeUpload = kind{completes: true, prepare: func(c *client) request {

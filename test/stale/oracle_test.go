@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -315,33 +314,6 @@ func (o *oracle) conflicts() bool {
 	return o.heldFirst.acked != o.heldLast.acked ||
 		(o.heldFirst.heldAnswer == nil) != (o.heldLast.heldAnswer == nil) ||
 		!maps.Equal(o.heldFirst.facts, o.heldLast.facts)
-}
-
-// hasOnlyImpliedTheDirectoryAgain is for S3 requests of different keys. Neither is about the directory that
-// their keys imply, so the held one may make that again after the other has pruned it. The directory must
-// then be exactly as a later PUT makes it, and all else exactly as if the held request had come first.
-func (o *oracle) hasOnlyImpliedTheDirectoryAgain(got outcome) bool {
-	if len(o.held.keys) != 1 {
-		return false
-	}
-	own := o.held.keys[0]
-	clashes := func(k kind) bool {
-		return k.keys == nil || slices.ContainsFunc(k.keys, func(key string) bool { return key == own || path.Clean(key) == directory })
-	}
-	if own == directory || slices.ContainsFunc(o.newer.steps, clashes) {
-		return false
-	}
-	later := o.heldLast
-	if o.held.copiesTo != "" { // A later copy would not find its source.
-		later = pair{o.scene, put(own), o.newer}.reference(o.t, order{heldAfter: true})
-	}
-	want := maps.Clone(o.heldFirst.facts)
-	for key, value := range later.facts {
-		if key.path == directory {
-			want[key] = value
-		}
-	}
-	return got.acked == o.heldFirst.acked && maps.Equal(got.facts, want)
 }
 
 // judge returns what is wrong with the outcome of a trial, or nil.
