@@ -91,10 +91,6 @@ const NarrowKeys Feature = "narrow-keys"
 // knownFeatures says when it is off. See journal/design/held-bytes.md.
 const HeldLimits Feature = "held-limits"
 
-// OrderedPuts has a put commit only once the time in its entry has passed, so that one which it overtakes can be acked.
-// knownFeatures says when it is off. See journal/bugs/rival1-put-overtaken-by-one-put.md.
-const OrderedPuts Feature = "ordered-puts"
-
 // MapLeases has a change to a file wait for the native mounts that have mapped it, which may then merge their pages with it.
 // knownFeatures says when it is off. See journal/design/map-leases.md.
 const MapLeases Feature = "map-leases"
@@ -146,7 +142,7 @@ var knownFeatures = []Feature{
 	SlowEnclosures,
 	NarrowKeys,
 	HeldLimits,
-	OrderedPuts,
+	"ordered-puts", // It no longer changes anything. See journal/bugs/rival2-put-lost-to-a-fast-clock.md.
 	MapLeases,
 	Xattrs,
 	VouchedBuckets,

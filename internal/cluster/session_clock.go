@@ -46,8 +46,6 @@ type clock struct {
 
 	leap    atomic.Pointer[Leap]
 	checked atomic.Int64 // the uptime after which most enclosures have been asked the time
-	// highestAsked is the highest offset that their answers then allowed.
-	highestAsked atomic.Int64
 }
 
 // A sample says what an enclosure's clock read at the start, give or take half
@@ -173,7 +171,7 @@ func (c *clock) set(lowest, offset, highest int64) {
 	c.earliest.Store(min(offset, lowest+int64(harmlessDoubt)))
 	given := max(offset, highest-int64(harmlessDoubt))
 	if hasLeapt || !c.agreed {
-		c.given.restart(given, c.uptime())
+		c.given.restart(given)
 	} else {
 		c.given.correct(given, c.uptime)
 	}

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 )
@@ -96,20 +95,14 @@ func (s *Session) CheckClock(ctx context.Context, t time.Time) error {
 
 func (s *Session) askTheTime(ctx context.Context, m *Map) bool {
 	began, enclosures := s.clock.uptime(), m.inUse().list()
-	ask := func(e EnclosureID) (highestOffset int64, _ error) {
-		asked := s.clock.uptime()
-		report, err := s.probe(e)
-		return report.Clock.UnixNano() - int64(asked), err
-	}
-	areMost := func(answers map[EnclosureID]int64) bool { return 2*len(answers) > len(enclosures) }
-	answers, _ := gather(ctx, enclosures, ask, areMost)
-	if !areMost(answers) {
+	ask := func(e EnclosureID) (bool, error) { _, err := s.probe(e); return true, err }
+	areMost := func(answers map[EnclosureID]bool) bool { return 2*len(answers) > len(enclosures) }
+	if answers, _ := gather(ctx, enclosures, ask, areMost); !areMost(answers) {
 		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.takeStock()
-	s.clock.highestAsked.Store(slices.Max(slices.Collect(maps.Values(answers))))
 	s.clock.checked.Store(int64(began))
 	return true
 }

@@ -56,10 +56,10 @@ func (t *timeline) at(uptime time.Duration) int64 {
 }
 
 // restart forgets the past. It is for a clock that is first set, or has leapt.
-func (t *timeline) restart(offset int64, uptime time.Duration) {
+func (t *timeline) restart(offset int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.corrections = []correction{{at: uptime, from: offset, to: offset}}
+	t.corrections = []correction{{from: offset, to: offset}}
 }
 
 // correct reads the uptime under the lock, so that no later one can have been dated already.

@@ -173,9 +173,6 @@ func (m *mutation) succeed(s *slot, next schema.Entry) txn.Edit {
 	}
 	next.WasFile = next.Ino == 0 && s.Kind == Regular
 	next.Written = max(now, s.Written+1)
-	if next.PutCutoff != 0 {
-		m.CommitAfter(now.Std()) // See rivalry.cameFirst.
-	}
 	next.Ops = kept
 	if m.c.OpID != 0 && !s.omitsRequestID {
 		next.Ops = append(slices.Clip(kept), schema.Op{Id: m.c.OpID, At: next.Written, Ino: next.Ino})

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
@@ -400,7 +399,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *pendingInode, content
 	var inTheWay Ino // a directory that could not be pruned
 	request := txn.RequestOf(ctx)
 	unconditional := cond == nil && !given.alwaysApplies() && also == nil
-	rivals := rivalry{request: request, received: cmp.Or(c.Received, time.Now())}
+	rivals := rivalry{request: request}
 	var place putQueuer
 	m := f.newMutation(ctx, c)
 	m.onEnd = place.leave
@@ -436,7 +435,7 @@ func (f *FS) put(ctx context.Context, c Caller, p path, b *pendingInode, content
 		n = f.newFile(c, content, objectMode(m.Tx, c, d.Inode, s.Link), s)
 		f.prepare(ctx, m.Tx, b, &n)
 		if unconditional && c.mayTradePlaces(m.Tx, d.Inode, s) {
-			if err := rivals.giveWay(m, t, s); err != nil {
+			if err := rivals.giveWay(ctx, f, t, s); err != nil {
 				rivals.gaveWayAt, rivals.trash = f.now(), 0
 				if id := f.projectForDelete(ctx, m.Tx, d.Inode); wantsTrash(m.Tx, id) {
 					rivals.trash = id

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"shoal/internal/fs"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -127,6 +128,38 @@ func TestASlowPutIsNotRefusedForALaterDeleteOfAnotherKey(t *testing.T) {
 		s.do(s.delete("d/f"))
 		s.Must(s.put("d/g", "new")(s.a, putter))
 	})
+}
+
+func TestAPutIsNotRefusedForThePruningOfADirectoryThatWasOnceAKey(t *testing.T) {
+	openbug.Certain(t, "ORDER2", "request is older")
+	play(t, func(s *scene) {
+		s.do(s.put("d/", ""), s.put("d/f", "old"), s.delete("d/"))
+		time.Sleep(patience)
+		putter := s.receivedCaller()
+		time.Sleep(5 * time.Millisecond)
+		s.do(s.delete("d/f"))
+		s.Must(s.put("d/g", "new")(s.a, putter))
+	})
+}
+
+func TestAPutIsNotRefusedHoweverOftenItsDirectoryIsPruned(t *testing.T) {
+	openbug.Certain(t, "ORDER2", "request is older")
+	t.Parallel()
+	for name, c := range map[string]struct {
+		prunings int
+		pause    time.Duration
+	}{"control": {16, 0}, "quickly": {17, 0}, "slowly": {17, 100 * time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				putter := s.receivedCaller()
+				for range c.prunings {
+					time.Sleep(time.Millisecond + c.pause)
+					s.do(s.put("d/lock", ""), s.delete("d/lock"))
+				}
+				s.Must(s.put("d/g", "new")(s.a, putter))
+			})
+		})
+	}
 }
 
 // A lock file's directory is pruned more often than its parent can remember.

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
 )
@@ -18,11 +17,11 @@ import (
 // no reader can tell that it did not come just before that one. It is then acked
 // without changing the key, so each winner lets all its rivals go and none of them starves.
 //
-// A rival may have won before the put has seen the key at all. Only the clocks can then tell that the two overlapped.
+// The put must have seen the key itself. An earlier stamp does not show that the two overlapped: if the
+// rival's clock was ahead, a put that followed its ack has one too. See journal/bugs/rival2-put-lost-to-a-fast-clock.md.
 type rivalry struct {
-	request  *txn.Request
-	received time.Time // by which the put had been sent
-	waits    int
+	request *txn.Request
+	waits   int
 	// look waits for a read of the entry with this key, and returns when that had last been written.
 	key  []byte
 	look func() (Time, error)
@@ -49,46 +48,24 @@ func (c Caller) mayTradePlaces(tx *txn.Tx, dir *schema.Inode, s *slot) bool {
 }
 
 // giveWay returns errOverwritten if the put need not write the slot.
-func (r *rivalry) giveWay(m *mutation, t trail, s *slot) error {
+func (r *rivalry) giveWay(ctx context.Context, f *FS, t trail, s *slot) error {
 	if s.Ino == 0 {
 		return nil // Most puts are of new keys, and have no rival.
 	}
 	// While a directory on the way had another name, a put of this slot was one of another key.
 	if !bytes.Equal(r.key, s.key) || r.trailVersion != t.version {
-		r.startLook(m.ctx, m.f, t, s.key)
+		r.startLook(ctx, f, t, s.key)
 		return nil
 	}
 	written, err := r.look()
-	if err != nil || s.PutCutoff == 0 || !r.request.MayPrecede(s.PutCutoff.Std()) {
-		return err
-	}
-	overlapped := s.Written > written
-	if !overlapped && r.waits > 0 {
-		overlapped, err = r.cameFirst(m, s)
-	}
-	if overlapped {
+	if err == nil && s.Written > written && s.PutCutoff != 0 && r.request.MayPrecede(s.PutCutoff.Std()) {
 		return errOverwritten
 	}
 	return err
 }
 
-// cameFirst reports whether the put was surely sent before the one that has written a slot took effect.
-// Stamps will not do for that. After the clocks had been put back, a put that followed the other's ack would be lost.
-func (r *rivalry) cameFirst(m *mutation, s *slot) (bool, error) {
-	session := m.f.session
-	if !session.Map().Has(cluster.OrderedPuts) || !m.IsOvertakenOnlyOn(s.key) {
-		return false, nil
-	}
-	ceiling, err := session.ClockCeiling(m.ctx, s.Ino.Session(), r.received)
-	if ceiling.IsZero() {
-		return false, err
-	}
-	// An entry that is dated in the future has kept a date from before the clocks were put back.
-	return timeOf(ceiling) < s.Written && s.Written <= m.f.now(), nil
-}
-
 // startLook reads an entry beside the attempt that is under way. The slot may come from a hint, which says
-// nothing of the time since the put began. A rival that wins before this read leaves it to the clocks, so it must come early.
+// nothing of the time since the put began. A rival that wins before this read gets the put refused, so it must come early.
 func (r *rivalry) startLook(ctx context.Context, f *FS, t trail, key []byte) {
 	r.key, r.trailVersion = key, t.version
 	var value []byte

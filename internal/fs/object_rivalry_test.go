@@ -15,6 +15,7 @@ import (
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/internal/project"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -157,25 +158,13 @@ func TestAPutThatHasBegunGivesWayToASingleRival(t *testing.T) {
 }
 
 func TestAPutThatHasNotBegunIsNotRefusedForALaterPut(t *testing.T) {
+	openbug.Certain(t, "RIVAL1", "request is older")
 	play(t, func(s *scene) {
 		slow := s.receivedCaller()
 		time.Sleep(5 * time.Millisecond)
 		s.do(s.put("k", "new"))
 		s.Must(s.put("k", "slow")(s.a, slow))
 		s.expect("k=new")
-	})
-}
-
-// The put came to a front-end that is younger than its rival's, and has not heard all that the clocks have said.
-func TestAPutGivesWayToAnOlderFrontendOnceItsOwnKnowsTheClocks(t *testing.T) {
-	play(t, func(s *scene) {
-		younger := s.Start()
-		time.Sleep(20 * time.Second)
-		slow := s.receivedCaller()
-		time.Sleep(patience)
-		s.do(s.put("d/k", "new"))
-		s.Must(s.put("d/k", "slow")(younger, slow))
-		s.expect("d/ d/k=new")
 	})
 }
 
@@ -201,9 +190,7 @@ func TestAPutThatFollowsAnotherNeverGivesWayToItWhateverTheClocksDo(t *testing.T
 			step := steps[seed%uint64(len(steps))] * time.Millisecond
 			upTo := func(d time.Duration) time.Duration { return time.Duration(random.Int64N(int64(d))) }
 			setClocks := func() {
-				for e := range 3 {
-					s.Enclosure(e).SkewClock(step)
-				}
+				s.skewClocks(step)
 				// Whichever notices first is the one that makes the second put look the older.
 				first := s.a
 				if step > 0 {
@@ -227,5 +214,34 @@ func TestAPutThatFollowsAnotherNeverGivesWayToItWhateverTheClocksDo(t *testing.T
 				s.Errorf("seed %d: after a step of %v, an acked put was lost", seed, step)
 			}
 		})
+	}
+}
+
+// Only b sees the enclosures' clocks go forward and back, by less than status would notice. It would be
+// as far ahead if its own clock had run fast. To a, the second put then looks like one that was held up.
+func TestAPutThatFollowsAnotherNeverGivesWayToAFrontendThatIsAhead(t *testing.T) {
+	t.Parallel()
+	for _, ahead := range []time.Duration{10 * time.Millisecond, 40 * time.Millisecond, 90 * time.Millisecond} {
+		t.Run(ahead.String(), func(t *testing.T) {
+			stage(t, func(s *scene) {
+				for range 8 {
+					time.Sleep(time.Second)
+					s.skewClocks(ahead)
+					s.Must(s.b.Session.CheckClock(s.Context(), time.Now()))
+					s.skewClocks(0)
+					time.Sleep(time.Millisecond)
+					s.do(s.put("k", "first"))
+					if s.either(s.put("k", "second")(s.a, s.receivedCaller()), fs.ErrTooOld) && s.picture() != "k=second" {
+						s.Errorf("an acked put was lost: the bucket holds %q", s.picture())
+					}
+				}
+			})
+		})
+	}
+}
+
+func (s *scene) skewClocks(by time.Duration) {
+	for e := range 3 {
+		s.Enclosure(e).SkewClock(by)
 	}
 }

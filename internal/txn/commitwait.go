@@ -17,22 +17,9 @@ func (tx *Tx) outwaitDates() {
 	if tx.request == nil {
 		return
 	}
-	tx.outwait(max(tx.stamp.at, micros(tx.lastDated.Load())).time())
-}
-
-func (tx *Tx) outwait(t time.Time) {
-	if wait := tx.db.session.UntilPast(t); wait > 0 {
+	latest := max(tx.stamp.at, micros(tx.lastDated.Load()))
+	if wait := tx.db.session.UntilPast(latest.time()); wait > 0 {
 		commitWaitsTotal.Inc()
 		time.Sleep(wait)
-	}
-}
-
-// CommitAfter moves the wait for one time ahead of the commit. Whoever sees the change then knows
-// that this time had passed when it was made. The reads that come first have usually taken that long.
-func (tx *Tx) CommitAfter(t time.Time) { tx.notBefore = t }
-
-func (tx *Tx) awaitEarliestCommit() {
-	if !tx.notBefore.IsZero() {
-		tx.outwait(tx.notBefore)
 	}
 }

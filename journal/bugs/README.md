@@ -312,6 +312,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [RIM2](rim2-addresses-moved-to-the-cut-off.md) | On a routed network, all floating addresses moved to a front-end that was cut off |
 | [RIM3](rim3-mount-through-a-tunnel.md) | A native mount could not be made through a tunnel |
 | [RIVAL1](rival1-put-overtaken-by-one-put.md) | A PUT is refused when one later PUT of its key overtakes it |
+| [RIVAL2](rival2-put-lost-to-a-fast-clock.md) | An acked PUT was lost if the front-end of the one before it had a fast clock |
 | [RUN1](run1-paused-format.md) | A paused or second `format` destroyed the map |
 | [RUN2](run2-wear-forgotten-at-a-restart.md) | After a restart, data was moved back onto sectors that keep nothing |
 | [RUN3](run3-runbook-wipes-the-last-copies.md) | The runbook said to wipe the only copies of acked data |

@@ -127,5 +127,4 @@ Later testers read these, or saw them once.
 - Seen, and still without a test or a row: two native mounts that each have an unsaved store in one page shorten that file at once. Both wait 5 s, and one `msync` then gets EIO. See [map leases](../design/map-leases.md).
 - Seen once: [ENOSPC in a cluster that was a third full](../runs/speed-work-on-machines.md), while enclosures were avoided and taken back again and again. Each such change probably closes every front-end's half-filled segment.
 - Without a test or a row: a CSI node mounts by path, so the ID of a deleted volume mounts a later one of the same name.
-- Without a test or a row: the refusals that are left of [RIVAL1](rival1-put-overtaken-by-one-put.md) and [ORDER2](order2-put-into-a-pruned-directory.md).
 - Read: GAFF2's marked test has a living parent's store stand in for a killed child's. No mount of the fault rig has a virtual machine's defaults, since all get `--trust-clock`.
