@@ -55,8 +55,10 @@ type appender struct {
 	mayStock, wantsStock bool
 	// longCopies counts the callers of beginLongCopy that have not ended.
 	longCopies int
-	// gaveUpLast says that giveUp retired the last segment that had been begun.
-	gaveUpLast bool
+	// gaveUp is when giveUp last retired a segment that had been begun.
+	gaveUp time.Time
+	// isShortOfRoom is as supply last found the cluster.
+	isShortOfRoom bool
 	gathering
 
 	shortSince time.Time // the first failure to find room since a stripe was stored

@@ -13,6 +13,9 @@ import (
 // hedgeDelay is how long a read gives a slow drive, whose cache may still be quick.
 const hedgeDelay = 25 * time.Millisecond
 
+// giveUpPause is the least time between two begun segments that an appender gives up while room is short.
+const giveUpPause = 30 * time.Second
+
 var errLagging = errors.New("a drive of the stripe lags")
 
 // steer gives up the segments that have a strip on a slow drive, and the stripes in
@@ -59,15 +62,15 @@ func (a *appender) giveUp(seg *openSegment) {
 	isBegun := seg.next > 0 && !seg.retired
 	a.retire(seg)
 	if isBegun {
-		a.gaveUpLast = true
+		a.gaveUp = time.Now()
 	}
 }
 
-// mustFill reports whether a segment must be kept, however slow or narrow it is. Cleaning never gives
-// up two in a row. While enclosures come and go, it would otherwise make segments as sparse as those
-// that it empties, and clients would be refused in a cluster that holds little data.
+// mustFill reports whether a segment must be kept, however slow or narrow it is. One that is given up keeps
+// its whole zones. So enclosures that came and went could fill a cluster that holds little data, and cleaning
+// would make segments as sparse as those that it empties. While room is short, giving up is therefore rationed.
 func (a *appender) mustFill(seg *openSegment) bool {
-	return a.privilege == forCleaning && a.gaveUpLast && seg.next > 0
+	return a.tier == bulk && a.isShortOfRoom && seg.next > 0 && time.Since(a.gaveUp) < giveUpPause
 }
 
 func (seg *openSegment) isForsaken() bool {

@@ -95,6 +95,7 @@ func (a *appender) supply(ctx context.Context) {
 		isScarce := a.tier == buffer && a.store.alarms.heardStarvingWithin(buffer, stockTruce)
 		attainable := a.store.space.attainableWidth(m, a.tier)
 		a.mu.Lock()
+		a.isShortOfRoom = !hasRoom
 		yields := isScarce && a.isIdle()
 		a.wantsStock = a.mayStock && hasRoom && !yields && time.Since(stockFailed) >= stockPause
 		a.retireIdle(attainable)
@@ -409,9 +410,6 @@ func (a *appender) retire(seg *openSegment) {
 	if !seg.retired {
 		a.open = slices.DeleteFunc(a.open, func(o *openSegment) bool { return o == seg })
 		a.isOpen.Store(len(a.open) > 0)
-		if seg.next > 0 {
-			a.gaveUpLast = false
-		}
 		seg.retired = true
 		seg.holds++
 		a.letGo(seg)

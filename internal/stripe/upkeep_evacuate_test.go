@@ -44,6 +44,13 @@ func (f *frontEnd) createHalfFull(segments int) (files []uint64) {
 	return files
 }
 
+// takeAllBut makes half-full segments until only the given share of the capacity is free.
+func (f *frontEnd) takeAllBut(freeShare float64) {
+	for u := f.usage(); float64(u.Free) > freeShare*float64(u.Capacity); u = f.usage() {
+		f.createHalfFull(1)
+	}
+}
+
 // trickle has a client write now and then, until the test ends.
 func (f *frontEnd) trickle() {
 	f.create(smallWrite)
@@ -114,9 +121,7 @@ func TestCleaningGoesOnAmongWriters(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, small, func(r *rig) {
 				f := r.join()
-				for u := f.usage(); float64(u.Free) > c.freeShare*float64(u.Capacity); u = f.usage() {
-					f.createHalfFull(1)
-				}
+				f.takeAllBut(c.freeShare)
 				before := len(f.segments(bulk))
 				f.trickle()
 				f.tending()
@@ -142,6 +147,29 @@ func (c crowd) avoid(enclosures ...cluster.EnclosureID) {
 		f.lag.current.Store(&slow)
 		f.steerAll()
 	}
+}
+
+func TestFewSegmentsAreGivenUpWhileRoomIsShort(t *testing.T) {
+	scenario(t, small, func(r *rig) {
+		f := r.join()
+		f.takeAllBut(0.1)
+		givesUp := func(e cluster.EnclosureID) bool {
+			before := f.segmentOf(f.create(smallWrite))
+			crowd{f}.avoid(e)
+			return f.segmentOf(f.create(smallWrite)).id != before.id
+		}
+		if !givesUp(0) {
+			r.Error("the first slow enclosure was not steered round")
+		}
+		if givesUp(1) {
+			r.Error("a second segment was given up at once")
+		}
+		kept := f.segmentOf(f.create(smallWrite))
+		time.Sleep(giveUpPause + time.Second)
+		if f.segmentOf(f.create(smallWrite)).id == kept.id {
+			r.Error("the second slow enclosure was never steered round")
+		}
+	})
 }
 
 // Each enclosure in turn is avoided, and every front-end then closes a segment that is nearly empty.
