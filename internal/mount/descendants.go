@@ -57,14 +57,15 @@ func newDescendant(id uint32, now func() nfsclient.Date, asOnOldLinux bool) *des
 }
 
 func (d *descendant) LeftAt() nfsclient.Date {
-	leftAt, _, _ := d.look()
+	leftAt, _, _ := d.lookSince(time.Now().Add(-presenceTrust))
 	return leftAt
 }
 
-func (d *descendant) look() (leftAt, endedAt nfsclient.Date, isEnded bool) {
+// lookSince uses the last look, unless that is older than the given time.
+func (d *descendant) lookSince(oldest time.Time) (leftAt, endedAt nfsclient.Date, isEnded bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !d.hasEnded && time.Since(d.lookedAt) >= presenceTrust {
+	if !d.hasEnded && d.lookedAt.Before(oldest) {
 		d.lookedAt = time.Now()
 		now := d.now()
 		status := threadStatus(d.id)
@@ -115,6 +116,8 @@ type family struct {
 	isUsed atomic.Bool
 	// asOnOldLinux has it do without pidfds.
 	asOnOldLinux bool
+	// hasAncestor makes that process a member too.
+	hasAncestor bool
 
 	mu       sync.Mutex
 	members  map[uint32]*descendant
@@ -132,7 +135,11 @@ func (f *family) list(ancestor uint32, now func() nfsclient.Date, drainedAt nfsc
 		return f.listed
 	}
 	f.listedAt = time.Now()
-	for _, id := range appendDescendants(nil, ancestor) {
+	ids := appendDescendants(nil, ancestor)
+	if f.hasAncestor {
+		ids = append(ids, ancestor)
+	}
+	for _, id := range ids {
 		if f.members[id] == nil {
 			f.members[id] = newDescendant(id, now, f.asOnOldLinux)
 		}
@@ -141,7 +148,7 @@ func (f *family) list(ancestor uint32, now func() nfsclient.Date, drainedAt nfsc
 	f.listed = nil
 	var lingering []*descendant // which were killed, and whose pages may still be coming
 	for id, d := range f.members {
-		switch leftAt, endedAt, isEnded := d.look(); {
+		switch leftAt, endedAt, isEnded := d.lookSince(calledAt); {
 		case !isEnded:
 			f.listed = append(f.listed, d)
 		case leftAt != 0 && endedAt >= drainedAt:
@@ -178,7 +185,7 @@ func appendDescendants(ids []uint32, parent uint32) []uint32 {
 type families struct{ sync.Map }
 
 func (fs *fileSystem) descendantsOf(p *process) []writebehind.Sharer {
-	known, _ := fs.families.LoadOrStore(p.id, &family{members: map[uint32]*descendant{}, asOnOldLinux: !fs.mapsDirectFiles})
+	known, _ := fs.families.LoadOrStore(p.id, &family{members: map[uint32]*descendant{}, asOnOldLinux: !fs.mapsDirectFiles, hasAncestor: !fs.copiesWriteBacks})
 	f := known.(*family)
 	f.isUsed.Store(true)
 	return f.list(p.id, fs.pool.Now, fs.drainedAt())

@@ -25,6 +25,9 @@ import (
 //     have all left, their pages are dated as any other bytes of theirs are: see writebehind's departure.go.
 //     In an outage it is enough that one of them, or a descendant, is killed: see writebehind's sharers.go.
 //
+// Without an outage, a killed program's write-backs and its close wait until the file's pages are stored, so that no rerun can
+// begin before that. To date the pages would fail every pool of workers that shares a page with another machine.
+//
 // Before Linux 6.16 a program ends without waiting for its pages, and in an outage the kernel may keep them
 // for as long as that lasts. So there a program that has just ended counts as having left, if an outage follows.
 
@@ -236,6 +239,7 @@ func (all *mappers) census() (isAnyKilled, isAnySpared bool) {
 // enough they are dropped, but only if they can be nobody else's.
 func (fs *fileSystem) writeBack(f *openFile, in *fuse.WriteIn, data []byte) error {
 	n := f.node
+	cameAt := fs.pool.Now()
 	origin := fs.originOfPages(n)
 	var hasStretched bool
 	mayDrop := func() bool {
@@ -262,7 +266,26 @@ func (fs *fileSystem) writeBack(f *openFile, in *fuse.WriteIn, data []byte) erro
 	if errors.Is(err, errKilled) {
 		n.writes.NoteLoss(errPagesDropped) // The kernel takes them for clean, and tells only one descriptor.
 	}
+	isDying := func(s writebehind.Sharer) bool { return s.LeftAt() != 0 }
+	if err == nil && !fs.copiesWriteBacks && slices.ContainsFunc(origin.Sharers, isDying) {
+		fs.flushUntilOutage(n, cameAt, &in.InHeader)
+	}
 	return err
+}
+
+// flushUntilOutage keeps a killed program from ending until the file's pages are stored, and reports whether they are.
+// It gives up at any outage since the given date.
+func (fs *fileSystem) flushUntilOutage(n *node, since nfsclient.Date, in *fuse.InHeader) (isFlushed bool) {
+	const lag = nfsclient.Date(100 * time.Millisecond) // The end of an outage that is going on can be so far behind.
+	reasonToEnd := func() error {
+		if fs.pool.LastOutage().End+lag >= since {
+			return errKilled
+		}
+		return nil
+	}
+	r := fs.beginUntil(reasonToEnd, 0, in)
+	defer r.end()
+	return n.flush(r.ctx) == nil
 }
 
 // drainedAt returns a date such that all the pages have come of the programs that were found to have ended before it.

@@ -293,7 +293,11 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		err = cmp.Or(f.sync(r.ctx), err)
 	}
 	if f.writable && r.ctx.Err() != nil {
-		f.node.writes.Disown(goneWith(in.Pid), closedAt)
+		// Living programs may want its mapped pages. See mappers.go.
+		isFlushed := f.node.mappers.mayBeMapped() && fs.flushUntilOutage(f.node, closedAt, &in.InHeader)
+		if !isFlushed {
+			f.node.writes.Disown(goneWith(in.Pid), closedAt)
+		}
 	}
 	return fs.status(err)
 }

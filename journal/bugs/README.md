@@ -164,7 +164,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [FUSE6](fuse6-flags-of-pwritev2.md) | `pwritev2` with `RWF_NOAPPEND` appended, and with `RWF_APPEND` overwrote |
 | [FUSE7](fuse7-pages-of-a-removed-file.md) | The mount emptied the mapping of a file that had been removed elsewhere |
 | [GAFF1](gaff1-open-waits-for-the-mount-point.md) | Before Linux 6.16, an `open` for reading and writing could hang on the way to the mount's own directory |
-| [GAFF2](gaff2-pages-outlast-their-program.md) | Before Linux 6.16, a killed program's mapped pages overwrote the job's rerun |
+| [GAFF2](gaff2-pages-outlast-their-program.md) | A killed program's mapped pages overwrote the job's rerun |
 | [GROMMET1](grommet1-same-rename-twice.md) | Two machines that made the same rename were both told that they had |
 | [GROMMET2](dock5-failed-write-undoes-a-truncation.md) | A true `ftruncate` gets EIO if the mount cannot tell it from the kernel's own |
 | [GROUP1](group1-second-replace-drained-the-new-drives.md) | `shoal replace enc1`, interrupted and run again, drained the new drives too |
@@ -287,6 +287,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [PAUSE1](pause1-lease-outlasts-a-hidden-pause.md) | A directory's lease outlasted a pause that a hypervisor hid |
 | [PIER2](pier2-grant-on-every-bucket.md) | `key grant KEY '*=none'` succeeded, and left the key's rights |
 | [PIER3](pier3-export-to-a-mapped-address.md) | An export to an IPv4 address in IPv6's form was accepted, and matched nobody |
+| [PIPE1](pipe1-removed-fifo.md) | On a native mount, `fchmod` of a removed FIFO gets ESTALE |
 | [PLUS1](plus1-plus-in-a-name.md) | A move of `cat 1.jpg` copied `cat+1.jpg`, and deleted the source |
 | [PROBE1](probe1-write-back-that-had-only-begun.md) | One unreadable sector and a power cut dropped all the log before it |
 | [PROBE2](probe2-too-few-spares.md) | The sixteenth bad sector lost a whole drive |
@@ -352,6 +353,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SHEET2](sheet2-put-gives-way-to-another-key.md) | A PUT gave way to a PUT of another key, and was lost |
 | [SHEET3](sheet3-deleted-checkpoint-stays-listed.md) | A checkpoint that S3 had deleted stayed in listings |
 | [SHEET4](sheet4-repair-leaves-the-times.md) | `fsck --repair` changed directories without moving their times |
+| [SHORT1](short1-two-truncations-wait-for-each-other.md) | Two mounts with unsaved stores shorten one file at once, and wait for each other |
 | [SILT1](silt1-last-modified-goes-back.md) | A PUT could move its key's `Last-Modified` back |
 | [SILT2](silt2-listing-loses-a-prefix.md) | A listing with a delimiter left out a prefix that was never empty |
 | [SILT3](silt3-export-of-a-renamed-directory.md) | `export add` withdrew the export of a renamed directory without a word |

@@ -46,3 +46,15 @@ That ended the EIO. But a killed child's page then went silently over a rerun th
 To go by the file's mtime might spare a page after a `chmod`. That was not tried, and a rerun can set the mtime.
 
 **Test.** `test/mount`: `AParentKeepsItsMappedPagesAlthoughAHelperIsKilledInAnOutage` is expected to fail.
+
+## Pools of workers, with no outage
+
+**How it showed.** Eight ranks on a mount each filled interleaved rows of one `np.memmap`, through `with multiprocessing.Pool(4)`. That ends its workers by SIGTERM. In 16 rounds of 20, some rank's `flush` got EIO. On two mounts, none of 15 did.
+
+**Cause.** A killed program's `close` gave up after half a second, and dated all the file's mapped pages. Pages that eight machines keep changing take longer than that to be merged.
+
+**Fix.** If the file may be mapped for writing, that `close` now waits until its pages are stored, unless there is an outage. None of 20 rounds got EIO then. [GAFF2's sixth fix](gaff2-pages-outlast-their-program.md#on-every-kernel) alone had left 4 of 16.
+
+**Cost.** Such a program ends later if the cluster is slow. The median round took 1.31 s against 1.21, on four busy cores.
+
+**Test.** `test/mount`: `TimedAParentKeepsTheSlowPageOfAKilledWorkerBesideAnotherMachinesBytes`.

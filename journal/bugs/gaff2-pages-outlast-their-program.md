@@ -1,4 +1,4 @@
-# GAFF2: before Linux 6.16, a killed program's mapped pages overwrote the job's rerun
+# GAFF2: a killed program's mapped pages overwrote the job's rerun
 
 **How it showed.** On Linux 6.1 a program mapped a file and closed it. Its mount was cut off, and it dirtied 200 pages and was killed. Another machine rewrote the file 5 s later.
 When the network returned, up to 149 acked pages were overwritten. Found by the tester of the fix for [BOOM1](boom1-unmount-loses-mapped-pages.md), which had widened it.
@@ -70,12 +70,45 @@ A front-end that wakes refuses whatever is dated before its stop, and the other 
   A pause of all front-ends takes no lease away. The price falls on a mount that is silent for 5 s while another machine changes the file: its living programs can get EIO.
   Each block of pages also takes one more round trip there.
 
-**Still open.** A page that comes while the lease is held lands before the rerun's ack, but perhaps after its commit. If the rerun has written the old bytes, the page goes over them.
+**What that left.** A page that comes while the lease is held lands before the rerun's ack, but perhaps after its commit. If the rerun has written the old bytes, the page goes over them.
 A page that the kernel holds behind those of other files can come later still, since only a `close` waits for it, and that would deadlock with an `msync` that is recalling.
-`APageThatComesDuringARerunDoesNotGoOverBytesThatWereWrittenAgainOnOldLinux` is expected to fail.
 
-| Last ideas | Why not |
+| Ideas | Why not |
 |---|---|
 | A condition on versions | A rerun that stores the old values sends the same WRITE as a neighbour that has left them alone. In one run the late page must go, and in the other it must stay |
 | Recall before each change too | Two mounts that write back pages would each wait for the other's to be stored |
 | Recall at each `open` for writing, or at each new lease | It would be in time for any rerun. But `np.memmap` opens for writing by default. Each reader of a shard would wait up to a second, and empty every other reader's cache |
+
+## On every kernel
+
+**A wrong belief.** The marked test had a living parent's store stand in for a killed child's, and we took the rest of this bug to need an old kernel. A test with a real kill lost the rerun's bytes on Linux 7.3 too, with no fault at all.
+The child had only the mapping, and its parent lived. It did wait until the mount had taken its page. But that page then lay in write-behind for half a second, undated, and the rerun got ahead of it.
+
+**Sixth fix.** It has two parts.
+
+- From Linux 6.16, a write-back that comes while a sharer is dying of a signal is answered only when the file's pages are stored (`flushUntilOutage`). The program cannot end before that, so no rerun can begin. An outage ends the wait, and has the pages dated as before.
+- On every kernel, mapped pages wait for others to join them only while some are on their way (`sendPagesIfIdle`).
+
+Runs of eight in which the rerun lost its bytes. The old kernels were real, and ran under emulation:
+
+| From the reaping to the rerun | Linux 7.3 | 6.12 | 6.1 |
+|---|---|---|---|
+| At once, before this fix | 8 | 8 | 8 |
+| At once, with it | 0 | 1 | 3 |
+| 0.2 s, before | 8 | 8 | 8 |
+| 0.2 s, with it | 0 | 0 | 0 |
+
+The old kernels have only the second part, so those columns show what it gains alone. The test of the first is `AKilledProgramsSlowPageDoesNotGoOverBytesThatWereWrittenAgain`.
+
+**A third part, which was taken out.** A page that had come earlier was dated, if a sharer ended of a kill before it was stored. That was meant for a kill just after a `munmap`.
+Eight mounts then filled interleaved rows of one `np.memmap`, while each rank kept starting and killing helpers that had nothing to do with the file. Two rounds of eight got EIO, against none of eight before, and none of 16 without that part.
+Ranks that never call `msync` would lose those pages with no error. To tell which descendants map the file needs `/proc/PID/maps` or `stat`, and both can wait for the very page that asks.
+
+**Still open.** A page that is already on its way at the kill, on any kernel, and one that is sent at the kill, before Linux 6.16. The rerun must overtake it, and the program must have closed the file, since a `close` waits.
+By reading, so is any page of a program whose opener has ended, since the mount no longer lists that one's descendants.
+`APageThatWasSentBeforeAKillDoesNotGoOverBytesThatWereWrittenAgain` and `AKilledProgramsSlowPageDoesNotGoOverBytesThatWereWrittenAgainOnOldLinux` are expected to fail. In both a child is really killed.
+
+| Last ideas | Why not |
+|---|---|
+| Answer every write-back only when it is stored | It would end the case of Linux 6.16 and later. But the kernel drops pages one at a time, at each `mmap` for one, and each dirty one would then take a commit. Not built |
+| Recall before the first `write` through each descriptor | It would protect a rerun that uses `write` on a native mount, but none that maps the file or uses NFS. Not built |

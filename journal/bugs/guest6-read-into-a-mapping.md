@@ -48,3 +48,18 @@ That mount gets only the write-back of a page with no change in it, since pinnin
 | Refuse a page that is dropped while dirty, and shows no change | A flush may have cleaned a pinned page, and a neighbour may have changed it. It would also refuse zeros that are stored into a new file |
 | Keep each page that is written back, by splicing it into a pipe, and look at `msync` whether it has changed since | Nothing tells when a pin ends, and the kernel drops pages unannounced. So every page would be held in memory until its `msync`, in a pipe for each MiB |
 | Ask the kernel whether a page is pinned | `/proc/kpageflags` does not say, and `/proc/vmstat` counts all pins together. A machine with GPUs always has some |
+
+## After map leases
+
+A [lease](../design/map-leases.md) does not help. It governs what other machines may do, but the drop that loses most bytes is the kernel's own, at each `mmap`. Linux 7.3 still makes it.
+Two of the ideas above were built, to try them. Workers read 128 samples of 64 KiB straight into one mapped file. Where there were four, each mapped it again for every sample.
+
+| | As it is | A lone page that is written back unchanged fails the `msync` | Every mount refuses reads into another's mapping |
+|---|---|---|---|
+| A local source with `O_DIRECT`, one worker | Right | Right | Right |
+| Four workers | 11 samples lost | EIO | 11 lost |
+| An earlier `open` on another mount, one worker | Right | Right | **EIO** |
+| Four workers | 10 lost | EIO | EIO |
+| A row of zeros is stored into a new `np.memmap` | Right | **EIO** | Right |
+
+Each fails a plain program that is right today. The second leaves the local source as it was. By reading, the first misses a pinned page that a flush has cleaned, or that a neighbour has changed. So neither was kept.

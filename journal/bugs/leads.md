@@ -109,22 +109,23 @@
 | Without `cache`, an old size could reach the kernel through `linkat` of a descriptor, and drop dirty mapped pages | No bug. With the reply to the LINK lost, the pages were kept, even with the fix of [HALYARD9](halyard9-resent-link-empties-a-cached-file.md) taken out: the READ that brings a page in also tells the mount the size |
 | On a native mount, `fstat` and `fstatvfs` of a directory that it has removed get ESTALE | True, and so did its `..`. Fixed: `ADirectoryThatThisMountHasRemovedCanBeExaminedAndLeft` |
 | Without `cache`, a resent `linkat` of a descriptor gives the kernel an old size, and drops dirty mapped pages | The fix of [HALYARD9](halyard9-resent-link-empties-a-cached-file.md) covers it: `ALinkWhoseReplyIsLostDropsNoMappedPage` |
+| Two mount processes were still alive 2 s after `umount` | No bug was found. A mount ends within 0.1 s. It stays for as long as another mount namespace has a copy of it. It also waits, for up to a minute, to give up its locks' lease: 1.3 s with one front-end frozen, and until the thaw with all. Which of these that run met is not known |
+| While two machines move the same directories, some of a native mount's calls get ESTALE | [KEEL7](keel7-rename-of-a-moved-directory.md), which is open. 11 of 1,656 calls did while each mount's own calls overlapped with its renames, and none of 771 while they took turns |
+| A killed `rename` or `unlink` waits out an outage behind `noteClosed` | Gone with the hidden names. `noteClosed` no longer calls the cluster, and neither of those calls takes its lock |
+| `fchmod` of an unlinked FIFO gets ESTALE | [PIPE1](pipe1-removed-fifo.md), which is open |
+| The tar recipe is slow on a native mount, for files with holes | No bug. `tar` does read holes 512 bytes at a time, and each read is a request to the mount: 8.5 s for 40 MiB. With `ro,cache=1h` the kernel serves them, in 0.2 s |
+| Two mounts with unsaved stores shorten one file at once | [SHORT1](short1-two-truncations-wait-for-each-other.md), which is open |
+| GAFF2's marked test has a living parent stand in for a killed child | That hid [a case on every kernel](gaff2-pages-outlast-their-program.md#on-every-kernel). Its tests now kill the child |
 
 ## Newer leads, not yet settled
 
 Later testers read these, or saw them once.
 
-- Seen once: after a run with faults, two mount processes were still alive 2 s after `umount`.
-- While two machines move the same directories between parents, some of a native mount's calls in them get ESTALE: 8 of 1,327 opens and 2 of 1,928 renames, but none when only one moved them. No file was lost. That fits [KEEL7](keel7-rename-of-a-moved-directory.md), but was not traced.
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.
-- On a native mount, a killed `rename` or `unlink` may wait out an outage behind `noteClosed`, if its file has a hidden name too, and the outage begins just after its lookup.
 - Seen on Linux 6.1, with every change sent twice: `open(O_CREAT)` without `O_EXCL` gets EEXIST if another machine has made a directory or a symbolic link under a name that it had found absent. Linux's own server may do the same.
-- Seen: on a native mount, `fchmod` of an unlinked FIFO gets ESTALE.
-- Seen: the tar recipe and its restore took 104 s on a native mount for 6 MB of data with 195 MB of holes. `tar --compare` probably reads holes 512 bytes at a time.
 - Seen: a restore of hard links reports "5 files (0 B)". A hard link can be made in a project at its quota, to whose usage it adds nothing.
 - Not tried: NLM with lost replies; Linux 6.12 under the fuzzers; a mount by another user than root; Linux's client and NLM locks across an upgrade; an upgrade with three enclosures, full hosts or bad sectors; `readdress` in the latest tests of the tools; expiry of the trash under load; rclone to another remote.
 - `go test ./...` failed at 87b7df0, on eight cores that other work shared. Its longest sweeps have since been left to CI. At 8ac2510 it passed on two shared cores, in 44 minutes, of which `test/faults/upgrade` took 508 s. It has not been repeated on eight.
-- Seen, and still without a test or a row: two native mounts that each have an unsaved store in one page shorten that file at once. Both wait 5 s, and one `msync` then gets EIO. See [map leases](../design/map-leases.md).
 - Seen once: [ENOSPC in a cluster that was a third full](../runs/speed-work-on-machines.md), while enclosures were avoided and taken back again and again. Each such change probably closes every front-end's half-filled segment.
 - Without a test or a row: a CSI node mounts by path, so the ID of a deleted volume mounts a later one of the same name.
-- Read: GAFF2's marked test has a living parent's store stand in for a killed child's. No mount of the fault rig has a virtual machine's defaults, since all get `--trust-clock`.
+- Read: no mount of the fault rig has a virtual machine's defaults, since all get `--trust-clock`.

@@ -66,4 +66,4 @@ Real mounts on Linux 6.18, over three front-ends. The faults were kills of one f
 | Two mappers with dirty pages both write, append, extend, lock, set times or truncate to one size | 40 of 40 right, within 1.4 s |
 | SQLite with `mmap_size` on two mounts | 43 commits, 29 in the run with faults; no error |
 | The mapper's mount is frozen, or killed | The write is acked after 5.2 s. The frozen mapper's `msync` gets EIO |
-| Two mappers with dirty pages shorten the file at once, to different sizes | **Both wait 5.2 s, and one `msync` gets EIO**, though their stores do not overlap. Tried once, and not fixed |
+| Two mappers with dirty pages shorten the file at once, to different sizes | **Both wait 5.2 s, and one `msync` gets EIO**, though their stores do not overlap. It is [SHORT1](../bugs/short1-two-truncations-wait-for-each-other.md), which is open |

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -204,21 +205,45 @@ while True:
 	s.killMappersInTurn(network, dirtier, 6)
 }
 
-// The parent stands in for an old kernel, which has yet to send a killed child's page.
-func TestAPageThatComesDuringARerunDoesNotGoOverBytesThatWereWrittenAgainOnOldLinux(t *testing.T) {
-	openbug.OnRequest(t, "GAFF2", `the file holds b'old'`)
-	s, _ := newDistantScene(t)
-	s.here = mounttest.Start(t, s.binary, s.source(), "--as-on-old-linux").Dir
-	s.runPython(`
-write(there, b"---")
-pages = mapped(os.open(here, os.O_RDWR), 3)
-if os.fork() == 0: os.kill(os.getpid(), 9)
-os.wait()
-pages[:] = b"old"
-write(there, b"---", "r+b")
-libc.msync(pages, 3, 4)
-assert read(there) == b"---", f"the file holds {read(there)}"
-`)
+func TestAPageThatWasSentBeforeAKillDoesNotGoOverBytesThatWereWrittenAgain(t *testing.T) {
+	openbug.OnRequest(t, "GAFF2", `child-munmap holds "old"`)
+	s, network := newLoneDistantScene(t)
+	rerunWhileAPageIsOnItsWay(s, network, "child", "munmap")
+}
+
+// A child is really killed. Its page is answered before it is stored, so it ends as soon as it would on an old kernel.
+func TestAKilledProgramsSlowPageDoesNotGoOverBytesThatWereWrittenAgainOnOldLinux(t *testing.T) {
+	openbug.OnRequest(t, "GAFF2", `child-store holds "old"`)
+	s, network := newLoneDistantScene(t)
+	s.remount(network, "--as-on-old-linux")
+	rerunWhileAPageIsOnItsWay(s, network, "child", "store")
+}
+
+// Each kernel holds its dirty page back until its truncation is answered, and each answer waits for the other's page.
+func TestTwoMachinesShortenAFileAtOnceAndKeepTheirUnsavedStores(t *testing.T) {
+	openbug.OnRequest(t, "SHORT1", `an msync has failed`)
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", bytes.Repeat([]byte("-"), 100))
+	const script = `
+file = os.open(sys.argv[1], os.O_RDWR)
+pages = mapped(file, 100)
+step()
+pages[int(sys.argv[2])] = b"s"
+os.ftruncate(file, int(sys.argv[3]))
+sys.exit(libc.msync(pages, 100, 4) != 0)
+`
+	first, second := s.startJob(script, s.here+"/file", "0", "50"), s.startJob(script, s.there+"/file", "1", "10")
+	first.awaitStep()
+	second.awaitStep()
+	network.afterSetAttr.Store(new(func() {
+		second.goOn()
+		time.Sleep(100 * time.Millisecond)
+	}))
+	first.goOn()
+	if errors.Join(first.Wait(), second.Wait()) != nil {
+		t.Fatal("an msync has failed")
+	}
+	s.wantContent(s.there+"/file", []byte("ss--------"))
 }
 
 // The child has stored nothing, and the other machine changes only the mode.
@@ -276,4 +301,13 @@ func TestAnUntracedWriteWithRWFAppendOverwritesNothingAfterOTrunc(t *testing.T) 
 		saved = append(saved, "here"...)
 	}
 	s.wantContent(s.there+"/file", saved)
+}
+
+func TestTheModeOfAnUnlinkedFIFOCanBeChanged(t *testing.T) {
+	openbug.OnRequest(t, "PIPE1", `stale file handle`)
+	s, _ := newDistantScene(t)
+	s.check(unix.Mkfifo(s.here+"/fifo", 0o644))
+	fifo := s.open(s.here+"/fifo", os.O_RDWR)
+	s.check(os.Remove(s.here + "/fifo"))
+	s.check(fifo.Chmod(0o600))
 }

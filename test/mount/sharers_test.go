@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
@@ -350,5 +351,100 @@ func (s scene) killMappersInTurn(network *network, dirtier string, victims int) 
 		jobs[0].awaitStep()
 		victim.kill()
 		s.awaitEnd("the killed program", victim.Wait)
+	}
+}
+
+// rerunWhileAPageIsOnItsWay has a program store into a page that a living one maps too, and be killed. It has only the mapping,
+// and so makes no close. The page is slow, but there is no outage. The rerun writes what the page held before.
+func rerunWhileAPageIsOnItsWay(s scene, network *network, victim, lastStep string) {
+	const script = `
+def map_file():
+    file = os.open(sys.argv[1], os.O_RDWR)
+    pages = mapped(file, 3)
+    os.close(file)
+    return pages
+pages = map_file()
+step()
+if os.fork() == 0:
+    if sys.argv[2] == "opener":
+        libc.munmap(pages, 3)
+        pages = map_file()
+    pages[:] = b"old"
+    if sys.argv[3] == "munmap": libc.munmap(pages, 3)
+    os.kill(os.getpid(), signal.SIGKILL)
+os.wait()
+step()
+`
+	name := "/" + victim + "-" + lastStep
+	s.write(s.there+name, []byte("---"))
+	job := s.startJob(script, s.here+name, victim, lastStep)
+	job.awaitStep()
+	hasEnded := make(chan struct{})
+	network.beforeWrite.Store(new(func() {
+		select {
+		case <-hasEnded:
+			time.Sleep(700 * time.Millisecond) // for the rerun, whose ack waits for this page
+		case <-time.After(300 * time.Millisecond):
+		}
+	}))
+	job.goOn()
+	job.awaitStep()
+	close(hasEnded)
+	time.Sleep(300 * time.Millisecond) // Changes that are closer together may go in either order.
+	rerun := s.open(s.there+name, os.O_WRONLY)
+	must(rerun.WriteString("---"))
+	s.check(rerun.Close())
+	must(os.Stat(s.here + name)) // which waits for whatever the mount still holds
+	if got := string(must(os.ReadFile(s.there + name))); got != "---" {
+		s.Errorf("%s holds %q", name, got)
+	}
+	job.goOn()
+	s.check(job.Wait())
+}
+
+func TestAKilledProgramsSlowPageDoesNotGoOverBytesThatWereWrittenAgain(t *testing.T) {
+	var major, minor int
+	must(fmt.Sscanf(string(must(os.ReadFile("/proc/sys/kernel/osrelease"))), "%d.%d", &major, &minor))
+	if major*100+minor < 616 {
+		t.Skip("on this kernel a program ends without waiting for its pages")
+	}
+	s, network := newLoneDistantScene(t)
+	for _, victim := range []string{"child", "opener"} {
+		rerunWhileAPageIsOnItsWay(s, network, victim, "store")
+	}
+}
+
+// That is how a pool of workers ends. The page is slow, and another machine writes beside it meanwhile.
+// On a busy machine the mount could take that for an outage, in which the parent does get EIO.
+func TestTimedAParentKeepsTheSlowPageOfAKilledWorkerBesideAnotherMachinesBytes(t *testing.T) {
+	requireQuietMachine(t)
+	const script = `
+pages = mapped(os.open(sys.argv[1], os.O_RDWR), 2)
+step()
+if os.fork() == 0:
+    pages[0] = b"h"
+    os.kill(os.getpid(), signal.SIGTERM)
+os.wait()
+sys.exit(libc.msync(pages, 2, 4) != 0)
+`
+	s, network := newLoneDistantScene(t)
+	for _, kind := range []string{"--as-on-old-linux=false", "--as-on-old-linux"} {
+		s.remount(network, kind)
+		s.write(s.there+"/file", []byte("--"))
+		job := s.startJob(script, s.here+"/file")
+		job.awaitStep()
+		isOnItsWay := make(chan struct{})
+		network.beforeWrite.Store(new(func() {
+			close(isOnItsWay)
+			time.Sleep(1200 * time.Millisecond)
+		}))
+		job.goOn()
+		<-isOnItsWay
+		time.Sleep(300 * time.Millisecond)
+		neighbour := s.open(s.there+"/file", os.O_WRONLY)
+		must(neighbour.WriteString("-t")) // A mapping sends its whole page too.
+		s.check(neighbour.Close())
+		s.check(job.Wait())
+		s.wantContent(s.there+"/file", []byte("ht"))
 	}
 }

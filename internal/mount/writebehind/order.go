@@ -135,6 +135,7 @@ func (f *File) startSending(b *block, only *pool.Link) {
 			f.unstable = append(f.unstable, b)
 			f.sendWaiting()
 		}
+		f.sendPagesIfIdle()
 		f.commitIfDue()
 	}()
 }

@@ -11,7 +11,7 @@ import (
 // must not go over what its job's rerun has written. Its twin does not show a rerun that wrote the old bytes again,
 // or left a hole. But the others may want the page. So:
 //
-//   - Without an outage, the kill changes nothing. Pools of workers are often ended so.
+//   - Without an outage, the kill changes nothing here. Pools of workers are often ended so. See the mount's mappers.go.
 //   - After one, the file is looked at before anything is sent. If it is unchanged, the kill is forgotten.
 //   - Otherwise the page is an orphan as of the kill, however long it has waited in the kernel or for room.
 

@@ -310,7 +310,16 @@ func (f *File) add(ctx context.Context, in input) error {
 	if f.filling.end() == f.filling.limit() {
 		f.sendFilling(nfsclient.Unstable)
 	}
+	f.sendPagesIfIdle()
 	return nil
+}
+
+// sendPagesIfIdle lets mapped pages wait for more only while others are on their way.
+// Before Linux 6.16 their program may have ended, and its job be about to run again.
+func (f *File) sendPagesIfIdle() {
+	if f.sending == 0 && f.filling != nil && f.filling.kind == mappedPages {
+		f.sendFilling(nfsclient.FileSync)
+	}
 }
 
 // awaitOverlaps keeps the invariant for the blocks that have been sent.
