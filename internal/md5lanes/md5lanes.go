@@ -21,29 +21,35 @@ const (
 	minStreams = 3
 )
 
-// longStreams counts the digests that have had a long write, and have not been closed.
-var longStreams atomic.Int64
+// A Pool is the streams that may share lanes. Its zero value is ready. There is no global one,
+// since a goroutine in one test's virtual time must not do the work of another's.
+type Pool struct {
+	// longStreams counts the digests that have had a long write, and have not been closed.
+	longStreams atomic.Int64
+	workers     workerPool
+}
 
 // isCrowded reports whether the long streams could take over half of the processors.
-func isCrowded() bool {
-	return int(longStreams.Load()) >= max(minStreams, runtime.GOMAXPROCS(0)/2+1)
+func (p *Pool) isCrowded() bool {
+	return int(p.longStreams.Load()) >= max(minStreams, runtime.GOMAXPROCS(0)/2+1)
 }
 
 // A Digest is the MD5 of one stream. It is not for concurrent use.
 type Digest struct {
+	pool   *Pool
 	plain  hash.Hash // holds the state between writes
 	length uint64
 	isLong bool
 }
 
 // New returns the digest of no bytes. The caller must close it.
-func New() *Digest { return &Digest{plain: md5.New()} }
+func (p *Pool) New() *Digest { return &Digest{pool: p, plain: md5.New()} }
 
 // Close says that no more will be added. Sum may still be called.
 func (d *Digest) Close() {
 	if d.isLong {
 		d.isLong = false
-		longStreams.Add(-1)
+		d.pool.longStreams.Add(-1)
 	}
 }
 
@@ -58,9 +64,9 @@ func (d *Digest) Add(p []byte) {
 	}
 	if !d.isLong {
 		d.isLong = true
-		longStreams.Add(1)
+		d.pool.longStreams.Add(1)
 	}
-	if isCrowded() {
+	if d.pool.isCrowded() {
 		d.addInLane(p)
 	} else {
 		d.addPlainly(p)
@@ -78,7 +84,7 @@ func (d *Digest) addInLane(p []byte) {
 	end := len(p) - (len(p)-start)%md5.BlockSize
 	d.addPlainly(p[:start])
 	j := &job{digest: d, blocks: p[start:end], done: make(chan struct{})}
-	workers.submit(j)
+	d.pool.workers.submit(j)
 	<-j.done
 	d.addPlainly(p[end:])
 }

@@ -29,7 +29,7 @@ func checkEveryLane(t *testing.T, k kernel) {
 		turn := &turn{kernel: k}
 		stream := func(lane int) []byte { return data[101*lane:][:used*md5.BlockSize] }
 		for lane := range used {
-			turn.jobs = append(turn.jobs, &job{digest: New(), blocks: stream(lane)})
+			turn.jobs = append(turn.jobs, &job{digest: new(Pool).New(), blocks: stream(lane)})
 		}
 		turn.take()
 		for lane, j := range turn.jobs {
@@ -42,14 +42,15 @@ func checkEveryLane(t *testing.T, k kernel) {
 
 func TestACrowdOfRaggedStreamsAgreesWithCryptoMD5(t *testing.T) {
 	const onlookers = 1000 // They make it a crowd on any machine.
-	longStreams.Add(onlookers)
+	var pool Pool
+	pool.longStreams.Add(onlookers)
 	data := noise(3 << 20)
 	var streams sync.WaitGroup
 	for seed := range uint64(40) {
 		streams.Go(func() {
 			rng := rand.New(rand.NewPCG(seed, 0))
 			stream := data[rng.IntN(len(data)):]
-			d := New()
+			d := pool.New()
 			for rest := stream; len(rest) > 0; {
 				n := min(len(rest), rng.IntN(3*minLongWrite)>>(12*rng.IntN(2)))
 				d.Add(rest[:n])
@@ -62,13 +63,14 @@ func TestACrowdOfRaggedStreamsAgreesWithCryptoMD5(t *testing.T) {
 		})
 	}
 	streams.Wait()
-	if left := longStreams.Add(-onlookers); left != 0 {
+	if left := pool.longStreams.Add(-onlookers); left != 0 {
 		t.Errorf("%d closed streams are still counted", left)
 	}
 }
 
 func BenchmarkStreams(b *testing.B) {
 	const block = 1 << 20
+	var pool Pool
 	data := noise(480 * block)
 	for _, count := range []int{1, 4, 16, 48} {
 		b.Run(fmt.Sprint(count), func(b *testing.B) {
@@ -77,7 +79,7 @@ func BenchmarkStreams(b *testing.B) {
 				var streams sync.WaitGroup
 				for i := range count {
 					streams.Go(func() {
-						d := New()
+						d := pool.New()
 						defer d.Close()
 						for at := i * block; at < len(data); at += count * block {
 							d.Add(data[at:][:block])

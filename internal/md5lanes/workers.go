@@ -45,8 +45,6 @@ type workerPool struct {
 	running []*worker
 }
 
-var workers workerPool
-
 func (p *workerPool) submit(j *job) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -93,8 +93,8 @@ type content struct {
 	claimedMD5 []byte
 }
 
-func newContent(p sigv4.Payload, algorithm checksum.Algorithm) *content {
-	c := &content{Payload: p, md5: md5lanes.New(), algorithm: algorithm}
+func (h *handler) newContent(p sigv4.Payload, algorithm checksum.Algorithm) *content {
+	c := &content{Payload: p, md5: h.md5s.New(), algorithm: algorithm}
 	if algorithm != checksum.None {
 		c.checksum = algorithm.New()
 	}
@@ -111,7 +111,7 @@ func (r *request) openBody(claimed claim, fallback checksum.Algorithm) (*content
 	if claimed.algorithm != checksum.None {
 		fallback = claimed.algorithm
 	}
-	c := newContent(payload, fallback)
+	c := r.newContent(payload, fallback)
 	c.claim = claimed
 	if values := r.http.Header["Content-Md5"]; values != nil {
 		if c.claimedMD5, err = base64.StdEncoding.DecodeString(values[0]); err != nil || len(c.claimedMD5) != md5.Size {

@@ -24,6 +24,7 @@ import (
 	"shoal/internal/fair"
 	"shoal/internal/flow"
 	"shoal/internal/fs"
+	"shoal/internal/md5lanes"
 	"shoal/internal/s3/sigv4"
 )
 
@@ -59,6 +60,7 @@ type handler struct {
 	changes   *changelog.Log
 	scheduler *fair.Scheduler
 	rules     rulesCache
+	md5s      md5lanes.Pool
 }
 
 // NewHandler returns a handler for one session. Its server must be set up by

@@ -237,7 +237,7 @@ func (r *request) stageCopy(source *fs.Body, algorithm checksum.Algorithm, check
 		in.CloseWithError(err)
 	}()
 	lastChecked := r.dated
-	return r.stage(newContent(sigv4.Payload{Reader: out, Size: source.Len()}, algorithm), func() error {
+	return r.stage(r.newContent(sigv4.Payload{Reader: out, Size: source.Len()}, algorithm), func() error {
 		if now := time.Now(); now.Sub(lastChecked) > renewCopyAfter {
 			if err := cmp.Or(r.confirm(), checkTarget()); err != nil {
 				return err
