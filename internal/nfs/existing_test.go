@@ -1,6 +1,7 @@
 package nfs
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -156,6 +157,20 @@ func TestLinuxIsNotRefusedInTheTryThatAStaleDirectoryHasLeftIt(t *testing.T) {
 	if _, err := linux.Create(ctx, current, "log", mode(0o644)); err != nil {
 		t.Errorf("the second try got %v", err)
 	}
+}
+
+// An older Linux has found the name absent, and does not look again. It would pass "exists" on to a program that gave no O_EXCL.
+func TestLinuxIsMadeToLookUpALinkThatItsCreateHasMet(t *testing.T) {
+	openbug.Certain(t, "GUEST11", "the first try was told that the name exists")
+	a, other, root := newCluster(t).mountTwice()
+	linux := a.As(nfs3.Cred{Machine: "node", IsLinux: true})
+	refused(t, nfs3.ErrNoEnt)(linux.Lookup(ctx, root, "log"))
+	must(other.Symlink(ctx, root, "log", "log.1", nfs3.SetAttr{}))
+	_, err := linux.Create(ctx, root, "log", mode(0o644))
+	if errors.Is(err, nfs3.ErrExist) {
+		t.Fatal("the first try was told that the name exists")
+	}
+	equal(t, errors.Is(err, nfs3.ErrStale), true)
 }
 
 func TestALinuxThatHasShownThatItTruncatesIsNotRefused(t *testing.T) {

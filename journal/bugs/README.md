@@ -181,6 +181,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [GUEST8](guest8-second-try-behind-a-balancer.md) | Behind the shipped HAProxy, Linux 6.12 with `nconnect` could not open existing files with `O_CREAT` |
 | [GUEST9](guest9-second-try-used-up.md) | Linux 6.12 could not append to a file in a directory that another machine had replaced |
 | [GUEST10](guest10-three-differences.md) | Three differences between a native mount and a local file system |
+| [GUEST11](guest11-create-meets-a-link.md) | An older Linux's `open` gets EEXIST without `O_EXCL` |
 | [GULL1](gull1-cached-directory-made-again.md) | With `dir-cache`, no name could be made in a directory that was made again |
 | [GULL2](gull2-refused-lookup-drops-entry.md) | On Linux 6.1, a refused `stat` by root took the path from another user's directory |
 | [GULL3](gull3-cached-file-replaced.md) | With `cache`, a file that was replaced after its listing could be opened, but never read |

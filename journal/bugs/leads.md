@@ -116,14 +116,16 @@
 | The tar recipe is slow on a native mount, for files with holes | No bug. `tar` does read holes 512 bytes at a time, and each read is a request to the mount: 8.5 s for 40 MiB. With `ro,cache=1h` the kernel serves them, in 0.2 s |
 | Two mounts with unsaved stores shorten one file at once | [SHORT1](short1-two-truncations-wait-for-each-other.md), which is open |
 | GAFF2's marked test has a living parent stand in for a killed child | That hid [a case on every kernel](gaff2-pages-outlast-their-program.md#on-every-kernel). Its tests now kill the child |
+| On Linux 6.1, `open(O_CREAT)` without `O_EXCL` gets EEXIST for a new directory or symbolic link | [GUEST11](guest11-create-meets-a-link.md), which is open |
+| A restore of hard links reports "5 files (0 B)" | Gone, probably with 28160ca1. Five links to 500 KiB were reported as 2.4 MiB, with and without another name that had stayed |
+| A hard link can be made in a project at its quota | True, and no bug. It adds neither bytes nor a file to the usage. That nothing limits the number of names is [a known issue](../../docs/known-issues.md) |
+| Refusals of PUTs with no fault had no test or row | [RIVAL1](rival1-put-overtaken-by-one-put.md) and [ORDER2](order2-put-into-a-pruned-directory.md) are open. The check of the first found [RIVAL2](rival2-put-lost-to-a-fast-clock.md) |
 
 ## Newer leads, not yet settled
 
 Later testers read these, or saw them once.
 
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.
-- Seen on Linux 6.1, with every change sent twice: `open(O_CREAT)` without `O_EXCL` gets EEXIST if another machine has made a directory or a symbolic link under a name that it had found absent. Linux's own server may do the same.
-- Seen: a restore of hard links reports "5 files (0 B)". A hard link can be made in a project at its quota, to whose usage it adds nothing.
 - Not tried: NLM with lost replies; Linux 6.12 under the fuzzers; a mount by another user than root; Linux's client and NLM locks across an upgrade; an upgrade with three enclosures, full hosts or bad sectors; `readdress` in the latest tests of the tools; expiry of the trash under load; rclone to another remote.
 - `go test ./...` failed at 87b7df0, on eight cores that other work shared. Its longest sweeps have since been left to CI. At 8ac2510 it passed on two shared cores, in 44 minutes, of which `test/faults/upgrade` took 508 s. It has not been repeated on eight.
 - Seen once: [ENOSPC in a cluster that was a third full](../runs/speed-work-on-machines.md), while enclosures were avoided and taken back again and again. Each such change probably closes every front-end's half-filled segment.
