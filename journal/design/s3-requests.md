@@ -3,7 +3,7 @@
 *2027-01-04. In force.* The S3 server stays on Go's `net/http`, and keeps requests cheap by caching signing keys and by trusting an access key for one second after reading it.
 Before it replaces or removes anything, it checks that the client has not closed its connection.
 
-[Users' features](s3-users.md) came later, and [docs/s3.md](../../docs/s3.md) has the present score on ceph/s3-tests.
+[Users' features](s3-users.md) came later, and [a run of ceph/s3-tests](../runs/ceph-s3-tests.md) has the last score.
 
 Commits: 4c8b37b built the server, and 6df54aa the leases on keys. b820afa and fab469f ended the endless PUT, and 4aed1eb changed the three answers.
 

@@ -13,6 +13,8 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [price-of-the-fixes](price-of-the-fixes.md) | The stall, creates and small writes, timed before and after the fixes since 7fcd523 |
 | [price-of-ending-the-losses](price-of-ending-the-losses.md) | The same for the fixes since b52cb85, together and one by one, and two refusals with no fault |
 | [audit-of-the-fixes](audit-of-the-fixes.md) | An outside audit of 7fcd523 and of the fixes since, and the tests that those fixes changed |
+| [twenty-million-files](twenty-million-files.md) | Lookups, listings, memory and metadata for each file, in a large namespace and a small one |
+| [ceph-s3-tests](ceph-s3-tests.md) | An outside suite for S3, and the reason for each of its failures |
 | [one-machine](one-machine.md) | Three front-ends beside Ceph and MooseFS; scaling to eight; the cost of a byte |
 | [eighty-front-ends](eighty-front-ends.md) | 80 front-ends over 24 enclosures against four, on one machine and on 32 |
 | [144-machines](144-machines.md) | Throughput, faults and power cuts on separate machines |
