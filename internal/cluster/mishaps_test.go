@@ -144,7 +144,8 @@ func pausedAt(host *sim.Host, n int32, tool func() error) (wake func() error) {
 	}
 }
 
-func TestOfTwoFormatsOneMakesTheClusterWhereverTheFirstIsPaused(t *testing.T) {
+// atEveryOpOfAFormat plays a script in a new world for each n, while a format is paused at its nth Op.
+func atEveryOpOfAFormat(t *testing.T, script func(t *testing.T, w *sim.World, o FormatOptions, n int32, wake func() error)) {
 	for n, more := int32(1), true; more; n++ {
 		synctest.Test(t, func(t *testing.T) {
 			w := sim.New(sim.Options{Seed: 1})
@@ -154,21 +155,27 @@ func TestOfTwoFormatsOneMakesTheClusterWhereverTheFirstIsPaused(t *testing.T) {
 			if more = wake != nil; !more {
 				return
 			}
-			reversed := slices.Clone(o.Enclosures)
-			slices.Reverse(reversed)
-			secondErr := Format(t.Context(), w.NewHost(), FormatOptions{Enclosures: reversed})
-			if firstErr := wake(); (firstErr == nil) == (secondErr == nil) {
-				t.Fatalf("Op %d: the first format says %v, and the second %v", n, firstErr, secondErr)
-			}
-			in, err := Inspect(t.Context(), w.NewHost(), o.Enclosures[0])
-			if err != nil {
-				t.Fatalf("Op %d: %v", n, err)
-			}
-			if slices.ContainsFunc(in.Witnesses, func(w WitnessStatus) bool { return w.Err != nil }) {
-				t.Fatalf("Op %d: the witnesses are %+v", n, in.Witnesses)
-			}
+			script(t, w, o, n, wake)
 		})
 	}
+}
+
+func TestOfTwoFormatsOneMakesTheClusterWhereverTheFirstIsPaused(t *testing.T) {
+	atEveryOpOfAFormat(t, func(t *testing.T, w *sim.World, o FormatOptions, n int32, wake func() error) {
+		reversed := slices.Clone(o.Enclosures)
+		slices.Reverse(reversed)
+		secondErr := Format(t.Context(), w.NewHost(), FormatOptions{Enclosures: reversed})
+		if firstErr := wake(); (firstErr == nil) == (secondErr == nil) {
+			t.Fatalf("Op %d: the first format says %v, and the second %v", n, firstErr, secondErr)
+		}
+		in, err := Inspect(t.Context(), w.NewHost(), o.Enclosures[0])
+		if err != nil {
+			t.Fatalf("Op %d: %v", n, err)
+		}
+		if slices.ContainsFunc(in.Witnesses, func(w WitnessStatus) bool { return w.Err != nil }) {
+			t.Fatalf("Op %d: the witnesses are %+v", n, in.Witnesses)
+		}
+	})
 }
 
 func TestARecoveryThatWakesAfterAnotherRollsNothingBack(t *testing.T) {
@@ -440,22 +447,13 @@ func TestARecoveryFindsTheWitnessesThatABootstrapRecordLacks(t *testing.T) {
 }
 
 func TestAFormatThatDiesLeavesAClusterOrCanBeRunAgain(t *testing.T) {
-	for n, more := int32(1), true; more; n++ {
-		synctest.Test(t, func(t *testing.T) {
-			w := sim.New(sim.Options{Seed: 1})
-			defer w.Close()
-			first, o := w.NewHost(), FormatOptions{Enclosures: w.Addresses()}
-			wake := pausedAt(first, n, func() error { return Format(t.Context(), first, o) })
-			if more = wake != nil; !more {
-				return
-			}
-			defer wake()
-			if Format(t.Context(), w.NewHost(), o) == nil {
-				return
-			}
-			if _, err := Inspect(t.Context(), w.NewHost(), slices.Concat(o.Enclosures...)); err != nil {
-				t.Fatalf("Op %d: %v", n, err)
-			}
-		})
-	}
+	atEveryOpOfAFormat(t, func(t *testing.T, w *sim.World, o FormatOptions, n int32, wake func() error) {
+		defer wake()
+		if Format(t.Context(), w.NewHost(), o) == nil {
+			return
+		}
+		if _, err := Inspect(t.Context(), w.NewHost(), slices.Concat(o.Enclosures...)); err != nil {
+			t.Fatalf("Op %d: %v", n, err)
+		}
+	})
 }

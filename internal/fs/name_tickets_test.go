@@ -109,18 +109,22 @@ func (crowd renamingCrowd) run(t *testing.T) (made int64, longest time.Duration)
 	return made, longest
 }
 
+// renamesOnto makes that many files, and returns the requests that rename each onto one name.
+func (s *scene) renamesOnto(target string, count int) (renames []request) {
+	for i := range count {
+		name := fmt.Sprint("rank", i)
+		s.Must(s.create(name)(s.a, s.caller()))
+		renames = append(renames, s.rename(name, target))
+	}
+	return renames
+}
+
 // The front-end makes progress, so none of its tickets is the first for long.
 func TestTheTicketsOfASlowFrontendHoldARenameUpOnlyBriefly(t *testing.T) {
 	t.Parallel()
 	stageWithSyncs(t, 2*time.Millisecond, func(s *scene) {
-		const queued = 30
 		s.build("latest=old mine=new")
-		var renames []request
-		for i := range queued {
-			name := fmt.Sprint("rank", i)
-			s.Must(s.create(name)(s.a, s.caller()))
-			renames = append(renames, s.rename(name, "latest"))
-		}
+		renames := s.renamesOnto("latest", 30)
 		var renaming sync.WaitGroup
 		for _, rename := range renames {
 			c := s.caller()

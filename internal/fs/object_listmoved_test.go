@@ -58,20 +58,14 @@ func TestAListingShowsNothingThatWasSavedElsewhere(t *testing.T) {
 					s.build("p/a=1 p/m/f=1 p/m/sub/gone=1 p/z=1")
 					s.vacate("p/m/sub/gone")
 					s.scatter()
-					var got string
-					listing := s.interrupt(pause, func(f *stack.Frontend, caller fs.Caller) error {
-						page, more, err := f.List(s.Context(), caller, bucket, c.query)
-						got = describePage(page, more)
-						return err
-					}, root)
+					finishListing := s.beginListing(pause, c.query)
 					s.do(s.rename(c.moved, "away"))
 					if c.made == "" {
 						s.do(s.write("away", 0, "longer"))
 					} else {
 						s.do(s.create(c.made))
 					}
-					s.Must(listing.Wake())
-					if !slices.Contains(c.want, got) {
+					if got := finishListing(); !slices.Contains(c.want, got) {
 						s.Errorf("paused at step %d, the listing is %s", step, got)
 					}
 				})
@@ -87,15 +81,9 @@ func TestAListingKeepsALinkThatIsTurnedMeanwhile(t *testing.T) {
 			s.build("p/ old/f=1 new/f=1")
 			s.do(s.making("p/latest", fs.Spec{Kind: fs.Symlink, Target: "../old"}), s.making("next", fs.Spec{Kind: fs.Symlink, Target: "../new"}))
 			s.scatter()
-			var got string
-			listing := s.interrupt(pause, func(f *stack.Frontend, caller fs.Caller) error {
-				page, more, err := f.List(s.Context(), caller, bucket, fs.Query{Prefix: "p/", Delimiter: "/", Limit: 10})
-				got = describePage(page, more)
-				return err
-			}, root)
+			finishListing := s.beginListing(pause, fs.Query{Prefix: "p/", Delimiter: "/", Limit: 10})
 			s.do(s.rename("next", "p/latest"), s.rename("old", "away"))
-			s.Must(listing.Wake())
-			if got != "[p/latest/:0]" {
+			if got := finishListing(); got != "[p/latest/:0]" {
 				s.Errorf("paused at step %d, the listing is %s", step, got)
 			}
 		})
@@ -109,15 +97,9 @@ func TestAListingKeepsAPrefixWhoseKeysAreReplacedMeanwhile(t *testing.T) {
 		stage(t, func(s *scene) {
 			s.build("p/1/f=1")
 			s.Must(s.b.Scatter(s.Context(), fs.IsInodeKey))
-			var got string
-			listing := s.interrupt(pause, func(f *stack.Frontend, caller fs.Caller) error {
-				page, more, err := f.List(s.Context(), caller, bucket, fs.Query{Delimiter: "/", Limit: 10})
-				got = describePage(page, more)
-				return err
-			}, root)
+			finishListing := s.beginListing(pause, fs.Query{Delimiter: "/", Limit: 10})
 			s.do(s.put("p/2/f", "2"), s.delete("p/1/f"))
-			s.Must(listing.Wake())
-			if got != "[p/:0]" {
+			if got := finishListing(); got != "[p/:0]" {
 				s.Errorf("paused at step %d, the listing is %s", step, got)
 			}
 		})
@@ -132,19 +114,28 @@ func TestAListingKeepsAKeyThatTurnsFromAFileToALinkOrBack(t *testing.T) {
 				s.build("p/ model=1 " + names[0] + "=2")
 				s.do(s.making(names[1], fs.Spec{Kind: fs.Symlink, Target: "../model"}))
 				s.Must(s.b.Scatter(s.Context(), fs.IsInodeKey))
-				var got string
-				listing := s.interrupt(pause, func(f *stack.Frontend, caller fs.Caller) error {
-					page, more, err := f.List(s.Context(), caller, bucket, fs.Query{Prefix: "p/", Limit: 10})
-					got = describePage(page, more)
-					return err
-				}, root)
+				finishListing := s.beginListing(pause, fs.Query{Prefix: "p/", Limit: 10})
 				s.do(s.rename("next", "p/latest"))
-				s.Must(listing.Wake())
-				if got != "[p/latest:1]" {
+				if got := finishListing(); got != "[p/latest:1]" {
 					s.Errorf("with the file at %s, paused at step %d, the listing is %s", names[0], step, got)
 				}
 			})
 		}
+	}
+}
+
+// beginListing pauses a listing. finish wakes it, and describes its page.
+func (s *scene) beginListing(pause stack.Pause, query fs.Query) (finish func() string) {
+	var got string
+	listing := s.interrupt(pause, func(f *stack.Frontend, caller fs.Caller) error {
+		page, more, err := f.List(s.Context(), caller, bucket, query)
+		got = describePage(page, more)
+		return err
+	}, root)
+	return func() string {
+		s.Helper()
+		s.Must(listing.Wake())
+		return got
 	}
 }
 
@@ -168,15 +159,9 @@ func TestAListingKeepsAWidePrefixWhoseKeysAreReplacedMeanwhile(t *testing.T) {
 				s.do(s.put("p/first", "1"))
 				s.do(s.widen("p"), s.put(keys[0], "1"), s.delete("p/first"))
 				s.Must(s.b.SeparateLanesOf(s.Context(), "1", "2"))
-				var got string
-				listing := s.interrupt(pause, func(f *stack.Frontend, caller fs.Caller) error {
-					page, more, err := f.List(s.Context(), caller, bucket, fs.Query{Delimiter: "/", Limit: 10})
-					got = describePage(page, more)
-					return err
-				}, root)
+				finishListing := s.beginListing(pause, fs.Query{Delimiter: "/", Limit: 10})
 				s.do(s.put(keys[1], "2"), s.delete(keys[0]))
-				s.Must(listing.Wake())
-				if got != "[p/:0]" {
+				if got := finishListing(); got != "[p/:0]" {
 					s.Errorf("with %s first, paused at step %d, the listing is %s", keys[0], step, got)
 				}
 			})
@@ -191,15 +176,9 @@ func replaceKeysUnderADash(t *testing.T, arrange func(*scene)) {
 			stage(t, func(s *scene) {
 				arrange(s)
 				s.do(s.put(keys[0], "1"))
-				var got string
-				listing := s.interrupt(pause, func(f *stack.Frontend, caller fs.Caller) error {
-					page, more, err := f.List(s.Context(), caller, bucket, fs.Query{Delimiter: "-", Limit: 10})
-					got = describePage(page, more)
-					return err
-				}, root)
+				finishListing := s.beginListing(pause, fs.Query{Delimiter: "-", Limit: 10})
 				s.do(s.put(keys[1], "2"), s.delete(keys[0]))
-				s.Must(listing.Wake())
-				if got != "[p-:0]" {
+				if got := finishListing(); got != "[p-:0]" {
 					s.Errorf("with %s first, paused at step %d, the listing is %s", keys[0], step, got)
 				}
 			})
@@ -305,15 +284,9 @@ func TestAListingKeepsAPrefixWhoseKeysMoveBetweenSubdirectories(t *testing.T) {
 				s.build("d/a-1=1 d/p-2/f=1 d/r=1")
 				s.do(s.delete("d/a-1"))
 				s.Must(s.b.Scatter(s.Context(), fs.IsInodeKey))
-				var got string
-				listing := s.interrupt(pause, func(f *stack.Frontend, caller fs.Caller) error {
-					page, more, err := f.List(s.Context(), caller, bucket, fs.Query{Delimiter: "-", Limit: limit})
-					got = describePage(page, more)
-					return err
-				}, root)
+				finishListing := s.beginListing(pause, fs.Query{Delimiter: "-", Limit: limit})
 				s.do(s.put("d/p-1/f", "2"), s.delete("d/p-2/f"))
-				s.Must(listing.Wake())
-				if got != want {
+				if got := finishListing(); got != want {
 					s.Errorf("paused at step %d, the listing is %s, not %s", step, got, want)
 				}
 			})
@@ -349,15 +322,9 @@ func TestAListingKeepsTheKeyOfADirectoryThatIsReplacedMeanwhile(t *testing.T) {
 			stage(t, func(s *scene) {
 				s.build("next/= z/= " + inside)
 				s.scatter()
-				var got string
-				listing := s.interrupt(pause, func(f *stack.Frontend, caller fs.Caller) error {
-					page, more, err := f.List(s.Context(), caller, bucket, fs.Query{Prefix: "z", Limit: 10})
-					got = describePage(page, more)
-					return err
-				}, root)
+				finishListing := s.beginListing(pause, fs.Query{Prefix: "z", Limit: 10})
 				s.do(s.delete("z/f"), s.rename("next", "z"))
-				s.Must(listing.Wake())
-				if !strings.HasPrefix(got, "[z/:") {
+				if got := finishListing(); !strings.HasPrefix(got, "[z/:") {
 					s.Errorf("with %q inside, paused at step %d, the listing is %s", inside, step, got)
 				}
 			})

@@ -246,14 +246,8 @@ func TestRenamesOntoOneNameThroughManyFrontendsDoNotStarve(t *testing.T) {
 func TestTheTicketsOfALostFrontendHoldARenameUpOnlyBriefly(t *testing.T) {
 	t.Parallel()
 	stageWithSyncs(t, 2*time.Millisecond, func(s *scene) {
-		const queued = 30
 		s.build("latest=old mine=new")
-		var renames []request
-		for i := range queued {
-			name := fmt.Sprint("rank", i)
-			s.Must(s.create(name)(s.a, s.caller()))
-			renames = append(renames, s.rename(name, "latest"))
-		}
+		renames := s.renamesOnto("latest", 30)
 		for _, rename := range renames {
 			go rename(s.a, s.caller())
 		}

@@ -9,11 +9,7 @@ frontend_flags() { :; }
 source test/lan/lan.bash
 if [[ ${1-} == no-timestamps ]]; then on client sh -c 'echo 0 >/proc/sys/net/ipv4/tcp_timestamps'; fi
 
-# The balancer is 10.0.2.50, and has the shipped file with only the front-ends' names changed.
-machine balancer 10.0.2.50
-sed -E 's/ fe([0-9]):/ 10.0.2.10\1:/' deploy/haproxy.cfg >$tmp/haproxy.cfg
-on balancer haproxy -db -f $tmp/haproxy.cfg >$tmp/haproxy.log 2>&1 &
-eventually curl -s --noproxy '*' 10.0.2.50:9000
+start_balancer
 export $("$shoal" key create k --uid 0 --gid 0 --grant '*=read-write' 2>/dev/null)
 "$shoal" export add / --network 10.0.2.0/24 --no-root-squash --any-port >/dev/null
 cat >$tmp/trial.py <<'END'

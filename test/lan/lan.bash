@@ -34,6 +34,14 @@ start_frontend() {
 	disown
 	eventually curl -sf --noproxy '*' "10.0.2.10$1:9002/healthz"
 }
+# The balancer is 10.0.2.50. Unless a script has written another, its file is the shipped one with only the front-ends' names changed.
+balancer_config() { sed -E 's/ fe([0-9]):/ 10.0.2.10\1:/' deploy/haproxy.cfg; }
+start_balancer() {
+	machine balancer 10.0.2.50
+	[[ -e $tmp/haproxy.cfg ]] || balancer_config >$tmp/haproxy.cfg
+	on balancer haproxy -db -f $tmp/haproxy.cfg >$tmp/haproxy.log 2>&1 &
+	eventually curl -s --noproxy '*' 10.0.2.50:9000
+}
 signal() { kill "-$1" "$(<"$tmp/$2.pid")"; }
 
 ip link set lo up

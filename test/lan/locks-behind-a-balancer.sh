@@ -8,15 +8,12 @@
 frontend_flags() { echo --portmap :111 --behind-balancer; }
 source test/lan/lan.bash
 
-# The balancer is 10.0.2.50, and has the shipped file with only the front-ends' names changed.
-machine balancer 10.0.2.50
-sed -E 's/ fe([0-9]):/ 10.0.2.10\1:/' deploy/haproxy.cfg >$tmp/haproxy.cfg
+balancer_config >$tmp/haproxy.cfg
 if ! grep -q 'bind :111' $tmp/haproxy.cfg; then
 	printf '\nlisten portmap\n    bind :111\n' >>$tmp/haproxy.cfg
 	for n in 0 1 2; do echo "    server fe$n 10.0.2.10$n:111 port 9002" >>$tmp/haproxy.cfg; done
 fi
-on balancer haproxy -db -f $tmp/haproxy.cfg >$tmp/haproxy.log 2>&1 &
-eventually curl -s --noproxy '*' 10.0.2.50:9000
+start_balancer
 machine twin 10.0.2.21
 "$shoal" export add / --network 10.0.2.0/24 --no-root-squash --any-port >/dev/null
 sleep 3

@@ -6,11 +6,9 @@
 frontend_flags() { :; }
 source test/lan/lan.bash
 
-# The balancer is 10.0.2.50, and has the shipped file with only the front-ends' names changed, and only the first of them.
-machine balancer 10.0.2.50
-sed -E '/ fe[12]:/d; s/ fe0:/ 10.0.2.100:/' deploy/haproxy.cfg >$tmp/haproxy.cfg
-on balancer haproxy -db -f $tmp/haproxy.cfg >$tmp/haproxy.log 2>&1 &
-eventually curl -s --noproxy '*' 10.0.2.50:9000
+# The balancer has only the first front-end.
+balancer_config | sed -E '/ 10\.0\.2\.10[12]:/d' >$tmp/haproxy.cfg
+start_balancer
 export $("$shoal" key create k --uid 0 --gid 0 --grant '*=read-write' 2>/dev/null)
 cat >$tmp/trial.py <<'END'
 import os, signal, socket, sys, threading, time

@@ -6,11 +6,7 @@
 frontend_flags() { :; }
 source test/lan/lan.bash
 
-# The balancer is 10.0.2.50, and has the shipped file with only the front-ends' names changed.
-machine balancer 10.0.2.50
-sed -E 's/ fe([0-9]):/ 10.0.2.10\1:/' deploy/haproxy.cfg >$tmp/haproxy.cfg
-on balancer haproxy -db -f $tmp/haproxy.cfg >$tmp/haproxy.log 2>&1 &
-eventually curl -s --noproxy '*' 10.0.2.50:9000
+start_balancer
 
 export $("$shoal" key create k --uid 0 --gid 0 --grant '*=read-write' 2>/dev/null)
 "$shoal" key grant anonymous b=read >/dev/null

@@ -137,6 +137,21 @@ func TestAnOutageThatIsOverDoesNotCostTheSecondDrive(t *testing.T) {
 	}
 }
 
+// rotThirdMember stores a bucket, waits until it is protected, and rots one copy of every page of the fullest group.
+func rotThirdMember(w *stack.World, f *stack.Frontend) (*cluster.Map, []cluster.Member) {
+	store(w, f, "bucket", 1)
+	time.Sleep(time.Minute)
+	w.Within(time.Minute, func() error { return protected(w, f) })
+
+	m := f.Session.Map()
+	id, pages := fullestGroup(w, f)
+	members := m.Groups[id].Members
+	for _, a := range pages {
+		rot(w, m, members[2], a)
+	}
+	return m, members
+}
+
 // Two enclosures of eight are out of reach together for three seconds, and come back with all that they
 // had. Just one drive is at fault. The front-end does all its upkeep throughout.
 func TestOneRottenDriveAndAnOutageLoseNothing(t *testing.T) {
@@ -146,16 +161,7 @@ func TestOneRottenDriveAndAnOutageLoseNothing(t *testing.T) {
 			t.Parallel()
 			stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 8}, func(w *stack.World) {
 				f := w.Start().WithUpkeep()
-				store(w, f, "bucket", 1)
-				time.Sleep(time.Minute)
-				w.Within(time.Minute, func() error { return protected(w, f) })
-
-				m := f.Session.Map()
-				id, pages := fullestGroup(w, f)
-				members := m.Groups[id].Members
-				for _, a := range pages {
-					rot(w, m, members[2], a)
-				}
+				m, members := rotThirdMember(w, f)
 				outage(w, m, members[:away])
 				time.Sleep(5 * time.Minute)
 
@@ -299,16 +305,7 @@ func TestDrivesThatAreReopenedBringTheirMetadataBack(t *testing.T) {
 			t.Parallel()
 			stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
 				f := w.Start().WithUpkeep()
-				store(w, f, "bucket", 1)
-				time.Sleep(time.Minute)
-				w.Within(time.Minute, func() error { return protected(w, f) })
-
-				m := f.Session.Map()
-				id, pages := fullestGroup(w, f)
-				members := m.Groups[id].Members
-				for _, a := range pages {
-					rot(w, m, members[2], a)
-				}
+				m, members := rotThirdMember(w, f)
 				for _, x := range members[:reopened] {
 					drive := w.Drive(m, x.Drive)
 					drive.Lose()

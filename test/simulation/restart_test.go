@@ -80,16 +80,9 @@ func (r *run) playRestarts() {
 		}
 		r.emptyPartnersOf(cluster.DriveID(oneOf(r.random, victims...)))
 
-		reader := r.newClient("reader")
-		for _, s := range r.subject {
-			s.readBack(reader)
-			r.Must(s.past().check())
-		}
-		if r.Failed() {
+		if !r.readBackAndHeal() {
 			return
 		}
-		r.Within(healLimit, r.healed)
-		r.Within(healLimit, r.drained)
 	}
 }
 

@@ -164,20 +164,28 @@ func (r *run) play() {
 	// The second round loses two more drives, which takes full redundancy.
 	for range oneOf(r.random, 1, 1, 1, 1, 2) {
 		r.round()
-		reader := r.newClient("reader")
-		for _, s := range r.subject {
-			s.readBack(reader)
-			r.Must(s.past().check())
-		}
-		if r.Failed() {
+		if !r.readBackAndHeal() {
 			return
 		}
-		r.Within(healLimit, r.healed)
-		r.Within(healLimit, r.drained)
 	}
 	if r.random.IntN(32) == 0 {
 		r.drain()
 	}
+}
+
+// readBackAndHeal checks every history, and then waits until the cluster is clean. It reports whether the run may go on.
+func (r *run) readBackAndHeal() bool {
+	reader := r.newClient("reader")
+	for _, s := range r.subject {
+		s.readBack(reader)
+		r.Must(s.past().check())
+	}
+	if r.Failed() {
+		return false
+	}
+	r.Within(healLimit, r.healed)
+	r.Within(healLimit, r.drained)
+	return true
 }
 
 // round runs clients and faults side by side, and then undoes every fault.
