@@ -17,7 +17,8 @@ start_balancer
 machine twin 10.0.2.21
 "$shoal" export add / --network 10.0.2.0/24 --no-root-squash --any-port >/dev/null
 sleep 3
-ask() { on "$1" python3 -c "import rpc; c = rpc.Client('$2', '$3'); f = c.create('$2-$4'); print(c.$5 or '', end='')"; }
+# Linux's label would have each call's random xid pass for another machine. With this one, only addresses tell the twins apart.
+ask() { on "$1" python3 -c "import rpc; c = rpc.Client('$2', '$3', b'owner'); f = c.create('$2-$4'); print(c.$5 or '', end='')"; }
 trial() {
 	local twins waiter
 	twins="$(ask client "$1" ubuntu a 'lock(f)') $(ask twin "$1" ubuntu a 'lock(f)')"

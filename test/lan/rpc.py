@@ -3,7 +3,8 @@ import random, socket, struct, time
 def opaque(b): return struct.pack('>I', len(b)) + b + bytes(-len(b) % 4)
 class Client:
     """Like a hard mount, it never gives up. It sends a call again when its connection breaks, or after 20 s."""
-    def __init__(self, server, name='client'):
+    def __init__(self, server, name='client', label=None):
+        self.label = label or b'0@' + name.encode()  # as Linux labels the owner of a lock
         self.server, self.name, self.socket = server, name.encode(), None
         reply = self.call(100005, 3, 1, opaque(b'/b'))
         self.dir = reply[8:8 + reply[7]]
@@ -31,7 +32,7 @@ class Client:
         assert self.call(100003, 3, 7, opaque(file) + struct.pack('>QII', offset, len(data), 2) + opaque(data))[:4] == bytes(4)
     def read(self, file, offset, count):
         return self.call(100003, 3, 6, opaque(file) + struct.pack('>QI', offset, count))[104:]
-    def whole(self, file): return opaque(self.name) + opaque(file) + opaque(b'0@' + self.name) + bytes(20)
+    def whole(self, file): return opaque(self.name) + opaque(file) + opaque(self.label) + bytes(20)
     def lock(self, file, wait=False):
         status = self.call(100021, 4, 2, opaque(b'') + struct.pack('>II', wait, 1) + self.whole(file) + struct.pack('>II', 0, 3))[7]
         return {0: 'granted', 1: 'denied', 3: 'blocked'}[status]
