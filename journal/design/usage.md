@@ -56,3 +56,19 @@ The one surprise was that a half-adopted directory could be renamed to a place t
 
 **What fsck can say.** A tally may rightly be behind for seconds, and a front-end's own zone is always marked. Excusing all marked zones would
 have checked nothing in a small cluster. So fsck reports a difference that stays exactly the same for 30 s, unless a dead session or a tool has the zone marked.
+
+## What a project costs
+
+With 80 front-ends over 24 enclosures in virtual time, work in a project with a quota and a trash costs this much more than outside one.
+The table's figures are the sums over nine seeds, and include the counting afterwards. `SHOAL_TESTS=full go test ./test/crowd -v -run InAProject -cycle -timeout 1h` repeats them.
+
+| | Time | Operations | Bytes | Lost races |
+|---|---|---|---|---|
+| Checkpoints | -2% | +1.5% | +1.6% | -2% |
+| Creates in one directory | -3% | +0.9% | +3.4% | +0.3% |
+| Every front-end deleting files that all the others made (three seeds) | +4% | +55% | +20% | -40% |
+
+On real processes at that size, on one machine, a project costs about 4% of the time. In four runs each, taken in turn, a checkpoint of 2 GiB stalled for 3.07, 3.20, 3.18 and 3.24 s
+in a project, and for 2.84, 3.00, 3.10 and 3.13 s outside. One directory took 10,700 to 11,200 files a second, against 11,000 to 11,900.
+
+A front-end's first change to files that another has made waits for one more write, and again after two idle minutes.
