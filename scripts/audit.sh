@@ -12,7 +12,7 @@
 #   projects   usage, quota, rm -r and the trash, while front-ends fail
 #   locks      locks between mounts, while front-ends and mounts fail
 #   storms     all faults at random, with mounts and large files, in a project
-#   durable    mounts with no options, whose every write is durable, through storms and lost front-ends
+#   durable    mounts with no options, as in a virtual machine and on bare metal, through storms and lost front-ends
 #   outages    the same, with an enclosure among the faults
 #   wide       each fault among 16 front-ends, while crowds fill directories
 #   drives     two drives emptied or rolled back, and then two more, with large files
@@ -41,6 +41,13 @@
 #   overlaps   listings, tags, conditions and the trash, while other clients change the same keys
 #   stranded   a restart on a full host; a front-end whose seeds have died
 #   timed      how soon a mount shows a change
+#   snapshots  snapshots and clones of a busy project, while every kind of node fails
+#   lingering  files that mounts have open are replaced and deleted, while nodes and mounts fail
+#   leases     leased directories are renamed, and mapped files written, while nodes and mounts fail
+#   limits     limits on a project's rate and on its deleted data, while nodes fail
+#   grants     a key's prefix is withdrawn, and the key expires, while nodes fail
+#   judge      no healthy enclosure is avoided, and those that flap lose nothing
+#   clocks     the enclosures' clocks are skewed and stepped, while nodes fail
 #   space      a full cluster and a full host
 #   cycle      the training cycle, races, and a rolling upgrade
 #
@@ -53,7 +60,7 @@ set -uo pipefail
 cd "$(dirname "$0")/.."
 seed=$1
 parts=("${@:2}")
-((${#parts[@]})) || parts=(control unstable restarts projects locks storms durable outages wide drives rot crashes power operator hardware stale backoff late repair commands dead unwritable slow resent rejoin ends manifests links packing networks lasting ordinary overlaps stranded timed space cycle)
+((${#parts[@]})) || parts=(control unstable restarts projects locks storms durable outages wide drives rot crashes power operator hardware stale backoff late repair commands dead unwritable slow resent rejoin ends manifests links packing networks lasting ordinary overlaps stranded timed snapshots lingering leases limits grants judge clocks space cycle)
 
 # A test that cannot mount is skipped, which must not pass for an audit.
 ((EUID == 0)) && [[ -c /dev/fuse ]] || { echo "audit.sh needs root and /dev/fuse" >&2; exit 2; }
@@ -95,7 +102,7 @@ part_restarts() { faults audit -audit -run OldCopies; }
 part_projects() { faults audit -audit -run Project; }
 part_locks() { faults audit -audit -run Lock; }
 part_storms() { faults storm -run Storms/^two -faults.mounts 2 -faults.large -faults.project; }
-part_durable() { faults storm -run Storms/^two -faults.mounts 2 -faults.large -faults.durable; faults mounts -faults.durable; }
+part_durable() { faults storm -run Storms/^two -faults.mounts 2 -faults.large -faults.durable -faults.untrusted-clock; faults mounts -faults.durable -faults.untrusted-clock; faults mounts -faults.durable; }
 part_outages() { faults storm -run Storms -skip Storms/^two -faults.mounts 2 -faults.large -faults.project; }
 part_wide() { faults storm -run Crowds -wide; }
 part_drives() { faults drives -run 'WhileRunning/(emptied|rolled)|WholeBudget' -faults.large; }
@@ -129,6 +136,13 @@ part_ordinary() { faults audit -audit -run ^TestOrdinary; }
 part_overlaps() { faults audit -audit -run ^TestOverlapping; }
 part_stranded() { faults audit -audit -run ^TestStranded; }
 part_timed() { elsewhere mount -timed -run ^TestTimed; }
+part_snapshots() { faults audit -audit -run ^TestSnapshots; faults snapshots; }
+part_lingering() { faults audit -audit -run ^TestLingering; faults lingering; }
+part_leases() { faults audit -audit -run '^TestLeased|^TestMapLeases'; }
+part_limits() { faults audit -audit -run ^TestLimits; }
+part_grants() { faults audit -audit -run ^TestGrants; }
+part_judge() { faults audit -audit -run ^TestTheJudge; }
+part_clocks() { faults audit -audit -run ^TestSkewed; }
 part_space() { faults space -faults.rounds 2 -timeout 40m; }
 part_cycle() { for package in cycle races directories upgrade; do faults $package; done; }
 

@@ -1,11 +1,12 @@
-// Package audit holds the long tests of unstable writes, restarts, projects, locks,
-// late requests, repair, slow hardware and ordinary use.
+// Package audit holds the long tests of unstable writes, restarts, projects, locks, late requests,
+// repair, slow hardware, snapshots, leases, limits, grants, clocks and ordinary use.
 // They run only with -audit, which scripts/audit.sh gives them.
 package audit
 
 import (
 	"flag"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -17,6 +18,12 @@ import (
 var audit = flag.Bool("audit", false, "run these tests, which take minutes and need root and FUSE")
 
 func TestMain(m *testing.M) {
+	if name := os.Getenv(mapperVariable); name != "" {
+		if err := serveAsMapper(name); err != nil {
+			fmt.Fprintln(os.Stderr, "a mapper:", err)
+		}
+		return
+	}
 	if flag.Parse(); *audit {
 		rig.Main(m)
 	}

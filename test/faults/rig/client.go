@@ -38,7 +38,8 @@ type Client struct {
 	// lingers keeps the connections of abandoned requests open, so that nothing
 	// but its age tells a front-end that a request is unwanted.
 	lingers bool
-	trying  bool  // see Try
+	trying  bool // see Try
+	key     AccessKey
 	among   []int // the front-ends that it uses
 	links   map[int]*Link
 	shunned map[int]time.Time
@@ -53,11 +54,16 @@ type Link struct {
 }
 
 // Link connects, when first used, to one front-end.
-func (r *Rig) Link(frontend int) *Link { return r.linkTo(r.File.Frontends[frontend]) }
+func (r *Rig) Link(frontend int) *Link { return r.linkTo(r.File.Frontends[frontend], r.ownKey()) }
 
-func (r *Rig) linkTo(fe clusterfile.Frontend) *Link {
+// An AccessKey signs S3 requests.
+type AccessKey struct{ ID, Secret string }
+
+func (r *Rig) ownKey() AccessKey { return AccessKey{r.File.AccessKey, r.File.SecretKey} }
+
+func (r *Rig) linkTo(fe clusterfile.Frontend, key AccessKey) *Link {
 	s3, err := s3client.New(s3client.Config{
-		Endpoints: []string{fe.S3}, AccessKey: r.File.AccessKey, SecretKey: r.File.SecretKey, Region: r.File.Region,
+		Endpoints: []string{fe.S3}, AccessKey: key.ID, SecretKey: key.Secret, Region: r.File.Region,
 	})
 	if err != nil {
 		panic(err)
@@ -83,8 +89,15 @@ func (r *Rig) Client(among ...int) *Client {
 	n := r.clients.Add(1)
 	return &Client{
 		Rand: rand.New(rand.NewPCG(*seed, n)), rig: r, name: fmt.Sprint("c", n), lingers: n%2 == 0,
-		among: among, links: map[int]*Link{}, shunned: map[int]time.Time{},
+		key: r.ownKey(), among: among, links: map[int]*Link{}, shunned: map[int]time.Time{},
 	}
+}
+
+// ClientWith returns a new client of all front-ends, which signs with the given key.
+func (r *Rig) ClientWith(key AccessKey) *Client {
+	c := r.Client()
+	c.key = key
+	return c
 }
 
 func (c *Client) pick() int {
@@ -177,7 +190,7 @@ func (q request[T]) do(c *Client) (_ T, call time.Duration, _ error) {
 func (q request[T]) attempt(c *Client, frontend int, timeout time.Duration) (none T, _ error) {
 	link := c.links[frontend]
 	if link == nil {
-		link = c.rig.Link(frontend)
+		link = c.rig.linkTo(c.rig.File.Frontends[frontend], c.key)
 		c.links[frontend] = link
 	}
 	ctx, hangUp := context.WithCancel(c.rig.ctx)

@@ -27,10 +27,11 @@ func (r *Rig) Mount(n int) {
 	}
 }
 
-// PrivateMount mounts the export through a front-end. The workloads do not use it.
-func (r *Rig) PrivateMount(frontend int) mounttest.Mount {
-	// Leases have more ways to go wrong, and directories that have none are walked as without them.
-	return mounttest.Start(r.t, binary, "nfs://"+r.File.Frontends[frontend].NFS+r.File.Export, "--trust-clock", fmt.Sprint("--write-behind=", !*durable))
+// PrivateMount mounts the export through a front-end. The workloads do not use it. Flags override the rig's own.
+func (r *Rig) PrivateMount(frontend int, flags ...string) mounttest.Mount {
+	// Leases have more ways to go wrong, so they are on unless the run asks otherwise.
+	own := []string{fmt.Sprint("--trust-clock=", !*untrusted), fmt.Sprint("--write-behind=", !*durable)}
+	return mounttest.Start(r.t, binary, "nfs://"+r.File.Frontends[frontend].NFS+r.File.Export, append(own, flags...)...)
 }
 
 // picksMount draws no random number in a test that has no mounts.

@@ -33,6 +33,7 @@ var (
 	all       = flag.Bool("faults.all", false, "run every variant, even on a machine with few cores")
 	mounts    = flag.Int("faults.mounts", 0, "give every cluster this many native mounts, which then carry half of its load")
 	durable   = flag.Bool("faults.durable", false, "make native mounts without write-behind, as they are by default")
+	untrusted = flag.Bool("faults.untrusted-clock", false, "make native mounts without directory leases, as they are by default in a virtual machine")
 	large     = flag.Bool("faults.large", false, "add large files with unstable writes to the usual load")
 	project   = flag.Bool("faults.project", false, "make the bucket a project, with a quota and a trash that soon expires")
 	logs      = flag.String("faults.logs", "", "a `directory` that keeps the nodes' logs of failed tests")

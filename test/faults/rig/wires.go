@@ -37,7 +37,7 @@ func (r *Rig) Wires(frontend int) *Wires {
 }
 
 // Link returns a link that goes over the wires.
-func (w *Wires) Link() *Link { return w.rig.linkTo(w.entry) }
+func (w *Wires) Link() *Link { return w.rig.linkTo(w.entry, w.rig.ownKey()) }
 
 // Cut loses the packets of the connections made so far.
 func (w *Wires) Cut() { w.sign("cut") }

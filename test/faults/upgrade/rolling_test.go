@@ -6,10 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"os/exec"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -27,37 +24,14 @@ const (
 func TestMain(m *testing.M) { rig.Main(m) }
 
 // buildNextRelease builds this tree with a newer wire version and one more feature.
-// It edits copies of two files, so that the program needs no switch for tests.
 func buildNextRelease(t *testing.T) string {
-	dir := t.TempDir()
-	replacements := make(map[string]string)
-	for _, edit := range []struct{ file, pattern, replacement string }{
-		{"internal/fabric/wire/version.go", `\tVersion += \d+`, "$0 + 1"},
-		{"internal/cluster/features.go", `var knownFeatures = (\[\]Feature\{[^}]*\})`, `var knownFeatures = append($1, "` + nextFeature + `")`},
-	} {
-		original, err := filepath.Abs(filepath.Join("../../..", edit.file))
-		must(t, err)
-		source, err := os.ReadFile(original)
-		must(t, err)
-		pattern := regexp.MustCompile(edit.pattern)
-		if !pattern.Match(source) {
-			t.Fatalf("%s has nothing like %s", edit.file, edit.pattern)
-		}
-		replacements[original] = filepath.Join(dir, filepath.Base(original))
-		must(t, os.WriteFile(replacements[original], pattern.ReplaceAll(source, []byte(edit.replacement)), 0o600))
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	must(t, err)
-	overlayFile, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "shoal")
-	must(t, os.WriteFile(overlayFile, overlay, 0o600))
-
-	build := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlayFile,
-		"-ldflags", "-X shoal/internal/fabric/release.version="+nextRelease, "-o", binary, "shoal/cmd/shoal")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("build the next release: %v\n%s", err, out)
-	}
-	return binary
+	return rig.BuildEdited(t, "-X shoal/internal/fabric/release.version="+nextRelease,
+		rig.Edit{File: "internal/fabric/wire/version.go", Pattern: `\tVersion += \d+`, Replacement: "$0 + 1"},
+		rig.Edit{
+			File:        "internal/cluster/features.go",
+			Pattern:     `var knownFeatures = (\[\]Feature\{[^}]*\})`,
+			Replacement: `var knownFeatures = append($1, "` + nextFeature + `")`,
+		})
 }
 
 func must(t *testing.T, err error) {
