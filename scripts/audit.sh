@@ -136,7 +136,7 @@ part_ordinary() { faults audit -audit -run ^TestOrdinary; }
 part_overlaps() { faults audit -audit -run ^TestOverlapping; }
 part_stranded() { faults audit -audit -run ^TestStranded; }
 part_timed() { elsewhere mount -timed -run ^TestTimed; }
-part_snapshots() { faults audit -audit -run ^TestSnapshots; faults snapshots; }
+part_snapshots() { faults audit -audit -run '^TestSnapshots|^TestCloned'; faults snapshots; }
 part_lingering() { faults audit -audit -run ^TestLingering; faults lingering; }
 part_leases() { faults audit -audit -run '^TestLeased|^TestMapLeases'; }
 part_limits() { faults audit -audit -run ^TestLimits; }

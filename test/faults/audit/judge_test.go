@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -116,5 +117,36 @@ func TestTheJudgeOfFlappingEnclosuresLosesNothing(t *testing.T) {
 	if len(seen) > 0 {
 		t.Errorf("healthy enclosures were avoided, first at these times: %v", seen)
 	}
+	h.Finish()
+}
+
+// Each change of the verdict can close half-filled segments, which the cleaner must then win back.
+func TestTheJudgeLeavesRoomInAHalfFullCluster(t *testing.T) {
+	const writers, size = 4, 2 << 20
+	r := rig.Start(t, local.Options{Shape: local.Shape{Enclosures: 5, Drives: 2, DriveSize: local.MinDriveSize, BufferSize: 16 << 20}})
+	h := harassed{Rig: r, t: t, random: r.Client()}
+	dir, capacity := h.random.Dir("live"), int64(h.random.Usage().TotalBytes)
+	keys := make([]rig.Key, capacity/2/size)
+	r.Together(writers, func(first int, c *rig.Client) {
+		for i := first; i < len(keys); i += writers {
+			keys[i] = rig.Key{Dir: dir, Name: fmt.Sprint(i)}
+			c.Must("put", c.Put(rig.OverNFS, keys[i], size))
+		}
+	})
+	var written atomic.Int64
+	h.StartLoad(routine(func(c *rig.Client) {
+		key := keys[c.IntN(len(keys))]
+		c.Get(c.Either(), key)
+		c.Must(fmt.Sprintf("a put after %d MiB", written.Add(size)>>20), c.Put(rig.OverNFS, key, size))
+	}))
+	end := h.watchAvoided()
+	var faults []fault
+	for _, enclosure := range h.Enclosures {
+		faults = append(faults, fault{enclosure.Name + " stutters", h.stuttering(4*time.Second, enclosure)})
+	}
+	for isEnough := false; !isEnough; isEnough = written.Load() > 2*capacity {
+		h.strikeAll(faults)
+	}
+	wantReached(t, "enclosures avoided", len(end()))
 	h.Finish()
 }

@@ -90,6 +90,8 @@ func (n treeName) String() string { return n.dir.current().Prefix + n.name }
 type linkedFile struct {
 	content []byte
 	links   uint32
+	// parts is the length at which an upload was completed. The file counts for at least that, until it is emptied.
+	parts int
 }
 
 func (w *linkedTrees) newTree(c *rig.Client) *linkedTree {
@@ -258,23 +260,31 @@ func (tr *linkedTree) copyInParts(from, to treeName) {
 	})
 	tr.must("start an upload of "+key, err)
 
-	request := upload.PartRequest(1)
-	request.Header = []s3client.Field{
-		{Name: "x-amz-copy-source", Value: "/" + rig.Bucket + "/" + source},
-		{Name: "x-amz-copy-source-range", Value: fmt.Sprintf("bytes=%d-%d", first, len(content)-1)},
-	}
-	reply, err := rig.S3(tr.c, func(ctx context.Context, s *s3client.Client) (s3client.Response, error) {
-		return s.Do(ctx, request)
-	})
+	part, err := copyPart(tr.c, upload, source, first, len(content))
 	tr.must("copy a part from "+source, err)
-	part := s3client.Part{Number: 1}
-	tr.must("read the part's ETag", xml.Unmarshal(reply.Body, &part))
 
 	tr.send(func(ctx context.Context, l *rig.Link) error {
 		_, err := l.S3.CompleteUpload(ctx, upload, []s3client.Part{part})
 		return err
 	}, "complete a copy", source, first, key)
-	tr.set(to, &linkedFile{content: slices.Clone(content[first:])})
+	tr.set(to, &linkedFile{content: slices.Clone(content[first:]), parts: len(content) - first})
+}
+
+// copyPart makes an upload's first part from the bytes [from, to) of a key.
+func copyPart(c *rig.Client, upload s3client.Upload, source string, from, to int) (s3client.Part, error) {
+	request := upload.PartRequest(1)
+	request.Header = []s3client.Field{
+		{Name: "x-amz-copy-source", Value: "/" + rig.Bucket + "/" + source},
+		{Name: "x-amz-copy-source-range", Value: fmt.Sprintf("bytes=%d-%d", from, to-1)},
+	}
+	reply, err := rig.S3(c, func(ctx context.Context, s *s3client.Client) (s3client.Response, error) {
+		return s.Do(ctx, request)
+	})
+	part := s3client.Part{Number: 1}
+	if err == nil {
+		err = xml.Unmarshal(reply.Body, &part)
+	}
+	return part, err
 }
 
 func (tr *linkedTree) remove(n treeName) {
@@ -314,6 +324,9 @@ func (tr *linkedTree) truncate(n treeName) {
 	size := []int{0, tr.c.IntN(len(f.content) + 1), tr.c.IntN(maxLinkedSize)}[tr.c.IntN(3)]
 	tr.send(scene{}.setAttr(tr.handleOf(n), nfsclient.SetAttr{Size: new(uint64(size))}), "truncate", n, size)
 	f.resize(size)
+	if size == 0 {
+		f.parts = 0
+	}
 }
 
 func (f *linkedFile) resize(size int) {
@@ -390,7 +403,7 @@ func (w *linkedTrees) awaitUsage(top string) {
 		for f := range maps.Values(found.(*linkedTree).files) {
 			if !isCounted[f] {
 				isCounted[f] = true
-				want.Bytes += len(f.content)
+				want.Bytes += max(len(f.content), f.parts)
 				want.Files++
 			}
 		}
