@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -27,11 +28,11 @@ func skew() time.Duration {
 }`,
 }
 
-// Three clocks are as far behind the other two as is allowed. A front-end that has not heard
-// from one of the three then takes the others' time, and is that far ahead of its fellows.
+// Three clocks are as far behind the other two as is allowed. Front-ends follow the median, so a step of
+// one clock can move theirs, each at another moment. So can a step of all that only one front-end sees.
 func TestSkewedClocksReorderNothing(t *testing.T) {
-	// A front-end vouches for its clock only after 19 s.
-	const apart, vouching = 96 * time.Millisecond, 30 * time.Second
+	// A front-end that has lately started, or seen a leap, is more wary of its clock.
+	const apart, settling = 96 * time.Millisecond, 20 * time.Second
 	skewed := rig.BuildEdited(t, "", skewedClock)
 	h := startHarassed(t, local.Options{Shape: local.Shape{Enclosures: 5, Drives: 2}})
 	usual := func(e int) time.Duration { return time.Duration(e/3) * apart }
@@ -39,6 +40,11 @@ func TestSkewedClocksReorderNothing(t *testing.T) {
 		name := h.File.Enclosures[e].Argv[0]
 		h.random.Must("write a skew", os.WriteFile(name+".new", []byte(d.String()), 0o600))
 		h.random.Must("set a skew", os.Rename(name+".new", name+".skew"))
+	}
+	shiftAll := func(by time.Duration) {
+		for e := range h.Enclosures {
+			setSkew(e, usual(e)+by)
+		}
 	}
 	h.Kill(h.Nodes()...)
 	for e, enclosure := range h.Enclosures {
@@ -53,15 +59,22 @@ func TestSkewedClocksReorderNothing(t *testing.T) {
 	h.StartLoad()
 	var turns atomic.Int64
 	dir := h.random.Dir("hurried")
-	stop := h.keepDoing(hurry(h.Rig, rig.Key{Dir: dir, Name: "a"}, &turns), hurry(h.Rig, rig.Key{Dir: dir, Name: "b"}, &turns))
+	var hurried []func(*rig.Client)
+	for i := range 4 {
+		hurried = append(hurried, hurry(h.Rig, rig.Key{Dir: dir, Name: fmt.Sprint(i)}, &turns))
+	}
+	stop := h.keepDoing(hurried...)
 	var faults []fault
-	for frontend, lost := range [][]int{{0}, {3}} {
-		faults = append(faults, fault{fmt.Sprint("fe", frontend, " starts without enclosures ", lost), h.lasting(vouching, func() func() {
-			h.Kill(h.Frontends[frontend])
-			h.network.CutEvenIfDown(frontend, lost...)
-			h.Launch(h.Frontends[frontend])
-			return h.network.Heal
-		})})
+	for _, witness := range h.Frontends {
+		others := slices.DeleteFunc(slices.Clone(h.Frontends), func(n *local.Node) bool { return n == witness })
+		faults = append(faults, fault{"only " + witness.Name + " sees all clocks go forward and back", func() {
+			h.Sleep(settling)
+			h.Freeze(others...)
+			shiftAll(apart)
+			h.Sleep(1200 * time.Millisecond)
+			shiftAll(0)
+			h.Thaw(others...)
+		}})
 	}
 	for _, wrong := range []time.Duration{-time.Hour, -300 * time.Millisecond, 300 * time.Millisecond, time.Hour} {
 		faults = append(faults, fault{fmt.Sprint("one clock is out by ", wrong), func() {
