@@ -42,8 +42,10 @@
 #   stranded   a restart on a full host; a front-end whose seeds have died
 #   timed      how soon a mount shows a change
 #   snapshots  snapshots and clones of a busy project, while every kind of node fails
+#   clones     large files and ranges of them are cloned, and outlive their source, while nodes fail
 #   lingering  files that mounts have open are replaced and deleted, while nodes and mounts fail
-#   leases     leased directories are renamed, and mapped files written, while nodes and mounts fail
+#   leases     leased directories are renamed, while nodes and mounts fail
+#   mappings   mapped pages are written elsewhere, while nodes and mounts fail
 #   limits     limits on a project's rate and on its deleted data, while nodes fail
 #   grants     a key's prefix is withdrawn, and the key expires, while nodes fail
 #   judge      no healthy enclosure is avoided, and those that flap lose nothing
@@ -60,7 +62,7 @@ set -uo pipefail
 cd "$(dirname "$0")/.."
 seed=$1
 parts=("${@:2}")
-((${#parts[@]})) || parts=(control unstable restarts projects locks storms durable outages wide drives rot crashes power operator hardware stale backoff late repair commands dead unwritable slow resent rejoin ends manifests links packing networks lasting ordinary overlaps stranded timed snapshots lingering leases limits grants judge clocks space cycle)
+((${#parts[@]})) || parts=(control unstable restarts projects locks storms durable outages wide drives rot crashes power operator hardware stale backoff late repair commands dead unwritable slow resent rejoin ends manifests links packing networks lasting ordinary overlaps stranded timed snapshots clones lingering leases mappings limits grants judge clocks space cycle)
 
 # A test that cannot mount is skipped, which must not pass for an audit.
 ((EUID == 0)) && [[ -c /dev/fuse ]] || { echo "audit.sh needs root and /dev/fuse" >&2; exit 2; }
@@ -99,8 +101,8 @@ build_earlier() {
 part_control() { faults audit -audit -run Control; }
 part_unstable() { faults audit -audit -run LargeFiles; }
 part_restarts() { faults audit -audit -run OldCopies; }
-part_projects() { faults audit -audit -run Project; }
-part_locks() { faults audit -audit -run Lock; }
+part_projects() { faults audit -audit -run ^TestAProject; }
+part_locks() { faults audit -audit -run '^TestLocks|LosesItsLock'; }
 part_storms() { faults storm -run Storms/^two -faults.mounts 2 -faults.large -faults.project; }
 part_durable() { faults storm -run Storms/^two -faults.mounts 2 -faults.large -faults.durable -faults.untrusted-clock; faults mounts -faults.durable -faults.untrusted-clock; faults mounts -faults.durable; }
 part_outages() { faults storm -run Storms -skip Storms/^two -faults.mounts 2 -faults.large -faults.project; }
@@ -136,9 +138,11 @@ part_ordinary() { faults audit -audit -run ^TestOrdinary; }
 part_overlaps() { faults audit -audit -run ^TestOverlapping; }
 part_stranded() { faults audit -audit -run ^TestStranded; }
 part_timed() { elsewhere mount -timed -run ^TestTimed; }
-part_snapshots() { faults audit -audit -run '^TestSnapshots|^TestCloned'; faults snapshots; }
+part_snapshots() { faults audit -audit -run ^TestSnapshots; }
+part_clones() { faults audit -audit -run ^TestCloned; faults snapshots; }
 part_lingering() { faults audit -audit -run ^TestLingering; faults lingering; }
-part_leases() { faults audit -audit -run '^TestLeased|^TestMapLeases'; }
+part_leases() { faults audit -audit -run ^TestLeased; }
+part_mappings() { faults audit -audit -run ^TestMapLeases; }
 part_limits() { faults audit -audit -run ^TestLimits; }
 part_grants() { faults audit -audit -run ^TestGrants; }
 part_judge() { faults audit -audit -run ^TestTheJudge; }
