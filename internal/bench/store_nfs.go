@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/bits"
 	"sync"
 
+	"shoal/internal/bufpool"
 	"shoal/internal/failover"
 	"shoal/internal/nfsclient"
 )
@@ -192,8 +192,8 @@ func (s *nfsStore) send(ctx context.Context, handle nfsclient.Handle, data io.Re
 	if !s.isAlone {
 		return s.WriteFrom(ctx, handle, uint64(piece.offset), io.NewSectionReader(data, piece.offset, piece.length), how)
 	}
-	buffer := getBuffer(piece.length)
-	defer putBuffer(buffer)
+	buffer := bufpool.Borrow(int(piece.length))
+	defer bufpool.Recycle(buffer)
 	if n, err := data.ReadAt(*buffer, piece.offset); n < len(*buffer) {
 		return nfsclient.WriteResult{}, err
 	}
@@ -269,8 +269,8 @@ func (s *nfsStore) read(ctx context.Context, path string, size int64, part span,
 }
 
 func (s *nfsStore) readPiece(ctx context.Context, handle nfsclient.Handle, piece span, sink io.WriterAt) error {
-	buffer := getBuffer(piece.length)
-	defer putBuffer(buffer)
+	buffer := bufpool.Borrow(int(piece.length))
+	defer bufpool.Recycle(buffer)
 	for p, offset := *buffer, piece.offset; len(p) > 0; {
 		result, err := s.Read(ctx, handle, uint64(offset), p)
 		if err != nil {
@@ -343,18 +343,3 @@ func (s *nfsStore) remove(ctx context.Context, path string) error {
 func (s *nfsStore) removeAll(ctx context.Context, dir string, names []string) error {
 	return removeEach(ctx, s, dir, names)
 }
-
-// buffers holds a pool for each power of two up to maxTransfer.
-var buffers [21]sync.Pool
-
-func getBuffer(length int64) *[]byte {
-	class := bits.Len64(uint64(length - 1))
-	buffer, ok := buffers[class].Get().(*[]byte)
-	if !ok {
-		buffer = new(make([]byte, 1<<class))
-	}
-	*buffer = (*buffer)[:length]
-	return buffer
-}
-
-func putBuffer(buffer *[]byte) { buffers[bits.Len(uint(cap(*buffer)-1))].Put(buffer) }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"shoal/internal/bufpool"
 	"shoal/internal/failover"
 
 	"golang.org/x/sys/unix"
@@ -98,8 +99,8 @@ func (s *posixStore) write(ctx context.Context, file *os.File, data io.ReaderAt,
 }
 
 func copyPiece(to io.WriterAt, from io.ReaderAt, piece span) error {
-	buffer := getBuffer(piece.length)
-	defer putBuffer(buffer)
+	buffer := bufpool.Borrow(int(piece.length))
+	defer bufpool.Recycle(buffer)
 	n, err := from.ReadAt(*buffer, piece.offset)
 	if n == len(*buffer) {
 		_, err = to.WriteAt(*buffer, piece.offset)
