@@ -63,16 +63,16 @@ func (f *FS) markDirsRemoved(ctx context.Context, dirs []Ino, giveUp time.Time) 
 		if time.Now().After(giveUp) {
 			return nil
 		}
-		var shut schema.Inode
+		var marked schema.Inode
 		err := f.rewriteInode(ctx, dir, func(n *schema.Inode) error {
 			n.Flags = n.Flags&^schema.MayBeRemoved | schema.InRemovedTree
-			shut = *n
+			marked = *n
 			return nil
 		})
 		if err != nil {
 			return err
 		}
-		return f.fenceEntries(ctx, &shut, visit)
+		return f.fenceEntries(ctx, &marked, visit)
 	})
 	return subdirs
 }

@@ -66,7 +66,7 @@ type Inode struct {
 
 	// DropBox is set in the top directory of a project. See ../trash_removetree.go.
 	DropBox Ino
-	// RemovedAt is when an inode that is trashed or detached lost its name.
+	// RemovedAt is when an inode that is trashed, or is the top of a removed tree, lost its name.
 	RemovedAt Time
 	// StandsFor, if not 0, is a file that has lost one of several names. This inode keeps that name in the trash.
 	StandsFor Ino
