@@ -461,5 +461,6 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [BRIM1](brim1-blocks-land-beyond-a-refused-one.md) | A mount's blocks landed beyond one that was refused, and readers found zeros |
 | [SNAP6](snap6-resent-clone-is-declined.md) | A CLONE that had taken effect could be declined, and a denied one could take effect |
 | [SNAP7](snap7-linked-files-held-for-nobody.md) | Hard-linked files and clones that snapshots held counted for the wrong project, or for none |
+| [SPARSE1](sparse1-enclosures-that-come-and-go.md) | Enclosures that were avoided again and again filled a cluster that held little |
 | [HOARD1](hoard1-overwritten-base.md) | Truncated objects, slices of clones and overwritten clones held far more than they counted for |
 | [HOARD2](hoard2-number-of-files.md) | No quota limits the number of files, so one team can fill the metadata |

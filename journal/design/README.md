@@ -30,6 +30,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [overload](overload.md) | Writes that queue for longer than their clients wait |
 | [stragglers](stragglers.md) | Pacing writes by the quickest links, against a deeper pipeline and narrower stripes |
 | [when-to-stretch](when-to-stretch.md) | A deep pipeline only where small requests pass its backlog; earlier rests, and fewer trials of a full link |
+| [when-to-clean](when-to-clean.md) | Cleaning waits for a lull in writes; what else crosses the links in a checkpoint |
 | [priority](priority.md) | A mark for all but bulk, and avoiding a server that crawls |
 | [unstable-writes](unstable-writes.md) | Writes that wait for COMMIT, why Linux may not have them, and a cheaper durable write |
 | [seals](seals.md) | How a condition can trust the ctime of a file whose writes take two steps, and why they do not take one |

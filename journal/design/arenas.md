@@ -45,7 +45,7 @@ segment needs is in one record. Safety rests only on the CAS of that record. So 
   Handing the clients over to a new session would have broken the rule that no connection outlives its session. A wider ID would not fit in a zone's generation word.
 - **The bulk segment stays open between checkpoints,** and the next one is claimed in advance. So an idle session holds at most two.
   It closes one early if its data has been deleted, or if another session cannot find space.
-- **Cleaning starts when a share's closed segments are less than 80% live,** which bounds the space in use at 1.25 times the data.
+- **Cleaning starts when a share's closed segments are less than 80% live,** which bounds the space in use at 1.25 times the data. It now [waits for a lull](when-to-clean.md).
   When only one sparse segment is left in a share, its live data is copied into the session's open segment.
 - **A small write that finds no buffer segment open goes in a bulk stripe.** Eighty sessions hold half of a small buffer just by having
   segments open, and a checkpoint fills the rest. Over a thousand of a checkpoint's 16,000 small writes used to wait for a claim that then failed.

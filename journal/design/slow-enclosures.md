@@ -137,6 +137,6 @@ The mounts' runs say little: they took 8 to 14 s with no fault, and those that a
 
 [On separate machines](../runs/speed-work-on-machines.md), a cluster that was a quarter full gave ENOSPC, after 26 avoidances and returns in 97 s. At each, every session closed its open segments, and a closed segment keeps its whole zones.
 Half of 96 MiB for each of 80 sessions, 26 times, is about 100 GiB, which is what was missing. That is arithmetic: a stutter that moved from one enclosure to the next, on small drives, did not reproduce it in 130 s, with 12 avoidances.
-With 0f792bba, a return does not close a segment that is begun and nearly as wide as a new one. That is held back until it has been tested.
+A return no longer closes a segment that is begun and nearly as wide as a new one. [SPARSE1](../bugs/sparse1-enclosures-that-come-and-go.md) has the rest of the fix.
 
 That trial also showed that an enclosure which is well again keeps its place for its whole hold-down, while another that is slow cannot be avoided.

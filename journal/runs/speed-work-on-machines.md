@@ -58,4 +58,4 @@ The collapse has gone, but one run shows no sure gain, and samples may wait long
 
 **The extra bytes are the cleaner's.** It copied 27 GB while clients wrote 104 GB, in a cluster that was at most half full. b52cb85's copied about 20 GB.
 The guess is that segments are closed half empty: a rest of an enclosure sets one aside, and each front-end has only about two for a checkpoint of this size.
-`leastWorth` then has them compacted, though their checkpoint is deleted a minute later. Nothing was tried.
+`leastWorth` then has them compacted, though their checkpoint is deleted a minute later. That was [later confirmed, and mended](../design/when-to-clean.md).
