@@ -226,7 +226,7 @@ func (r *run) removeTreeFrom(ctx context.Context, dir string, first, width int) 
 	client := func(i int) store { return r.fleet.clients[(first+i)%len(r.fleet.clients)] }
 	var files, dirs []string
 	seen := make(map[string]bool)
-	err := client(0).list(ctx, dir, func(page []entry) error {
+	err := listNames(ctx, client(0), dir, func(page []entry) error {
 		for _, e := range page {
 			if seen[e.name] {
 				return wrong("%s is listed twice", e.name)

@@ -71,6 +71,19 @@ func removeEach(ctx context.Context, s store, dir string, names []string) error 
 	})
 }
 
+// A nameLister is a store whose listings cost less without sizes.
+type nameLister interface {
+	listNames(ctx context.Context, dir string, visit func([]entry) error) error
+}
+
+// listNames is list for a caller that needs no sizes, as rm needs none.
+func listNames(ctx context.Context, s store, dir string, visit func([]entry) error) error {
+	if cheaper, ok := s.(nameLister); ok {
+		return cheaper.listNames(ctx, dir, visit)
+	}
+	return s.list(ctx, dir, visit)
+}
+
 // An entry is a line of a listing.
 type entry struct {
 	name  string

@@ -15,8 +15,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// posixPageSize is how many names of a listing are passed on together.
-const posixPageSize = 1000
+const (
+	// posixPageSize is how many names of a listing are passed on together.
+	posixPageSize = 1000
+	// posixStatDepth is how many of them are looked up at once.
+	posixStatDepth = 64
+)
 
 // posixStore makes system calls below a directory, as a program on any mounted file system would.
 type posixStore struct {
@@ -162,22 +166,50 @@ func (s *posixStore) read(ctx context.Context, path string, size int64, part spa
 	})
 }
 
+// list looks up the sizes side by side, since each is a round trip on a remote file system.
 func (s *posixStore) list(ctx context.Context, dir string, visit func([]entry) error) error {
+	return s.readDir(ctx, dir, func(file *os.File, page []entry) error {
+		err := inFlight(ctx, len(page), posixStatDepth, func(_ context.Context, i int) error {
+			var stat unix.Stat_t
+			var err error = unix.EINTR
+			for err == unix.EINTR {
+				err = unix.Fstatat(int(file.Fd()), page[i].name, &stat, unix.AT_SYMLINK_NOFOLLOW)
+			}
+			if err != nil {
+				// This must not pass for the absence of the directory.
+				return fmt.Errorf("look up %s, which is listed: %v", page[i].name, err)
+			}
+			page[i].size = stat.Size
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return visit(page)
+	})
+}
+
+func (s *posixStore) listNames(ctx context.Context, dir string, visit func([]entry) error) error {
+	return s.readDir(ctx, dir, func(_ *os.File, page []entry) error { return visit(page) })
+}
+
+// readDir passes on the open directory with each page of its entries, which have no sizes.
+func (s *posixStore) readDir(ctx context.Context, dir string, visit func(*os.File, []entry) error) error {
 	return s.do(ctx, "list", dir, func(name string) error {
 		return withFile(name, unix.O_RDONLY|unix.O_DIRECTORY, func(file *os.File) error {
 			for {
-				infos, err := file.Readdir(posixPageSize)
+				found, err := file.ReadDir(posixPageSize)
 				if err == io.EOF {
 					return nil
 				}
 				if err != nil {
 					return err
 				}
-				page := make([]entry, len(infos))
-				for i, info := range infos {
-					page[i] = entry{name: info.Name(), size: info.Size(), isDir: info.IsDir()}
+				page := make([]entry, len(found))
+				for i, e := range found {
+					page[i] = entry{name: e.Name(), isDir: e.IsDir()}
 				}
-				if err := cmp.Or(visit(page), context.Cause(ctx)); err != nil {
+				if err := cmp.Or(visit(file, page), context.Cause(ctx)); err != nil {
 					return err
 				}
 			}
