@@ -100,6 +100,9 @@ Runs of eight in which the rerun lost its bytes. The old kernels were real, and 
 
 The old kernels have only the second part, so those columns show what it gains alone. The test of the first is `AKilledProgramsSlowPageDoesNotGoOverBytesThatWereWrittenAgain`.
 
+**Cost.** Two mounts each filled 34 MB of one `np.memmap`, and mapped it again while it was dirty, which has the kernel send one page at a time. That took 2.8, 2.6 and 2.8 s, against 2.5, 1.9 and 1.9.
+Each page now costs a fresh look at the sharers, and the blocks are smaller. With only a `flush` it took 0.48, 0.46 and 0.70 s, against 0.70, 0.64 and 0.44.
+
 **A third part, which was taken out.** A page that had come earlier was dated, if a sharer ended of a kill before it was stored. That was meant for a kill just after a `munmap`.
 Eight mounts then filled interleaved rows of one `np.memmap`, while each rank kept starting and killing helpers that had nothing to do with the file. Two rounds of eight got EIO, against none of eight before, and none of 16 without that part.
 Ranks that never call `msync` would lose those pages with no error. To tell which descendants map the file needs `/proc/PID/maps` or `stat`, and both can wait for the very page that asks.

@@ -125,7 +125,7 @@
 
 Later testers read these, or saw them once.
 
-- CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11.
+- CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11. On 6.1 and 6.12 it is run [by hand](../runs/trials-of-the-mount.md).
 - Not tried: NLM with lost replies; Linux 6.12 under the fuzzers; a mount by another user than root; Linux's client and NLM locks across an upgrade; an upgrade with three enclosures, full hosts or bad sectors; `readdress` in the latest tests of the tools; expiry of the trash under load; rclone to another remote.
 - `go test ./...` failed at 87b7df0, on eight cores that other work shared. Its longest sweeps have since been left to CI. At 8ac2510 it passed on two shared cores, in 44 minutes, of which `test/faults/upgrade` took 508 s. It has not been repeated on eight.
 - Without a test or a row: a CSI node mounts by path, so the ID of a deleted volume mounts a later one of the same name.

@@ -109,7 +109,7 @@ With a file for each rank Shoal keeps up, and in one shared file it has half the
 
 The worst thing that it showed was [the cost of a path](../design/mount.md#what-a-path-costs). That is down from 11 round trips to 7 in the first column, and to 2 in the second.
 The next was ior-hard-read. The mount has since learnt to read ahead at a stride, which took one such reader from 35 to 260 MB/s.
-[The mount's page](../../docs/mount.md#how-fast-it-is) has its rates for one large file.
+[Performance](../../docs/performance.md#large-transfers-through-one-mount) has its rates for one large file.
 
 ## The misses
 

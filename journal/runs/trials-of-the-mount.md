@@ -87,3 +87,21 @@ We looked for what the leases had made needless, and could take out none of it.
 | A reader's buffers and mappings | `pinned.go` | [GUEST6](../bugs/guest6-read-into-a-mapping.md) would lose bytes on one mount too |
 | The descendants of a mapper | `descendants.go` | In an outage of under 5 s, a killed child's page would go over a rerun's bytes on every kernel |
 | The system call of a truncation | `truncate.go` | Nothing would be silently wrong. But ranks that each empty one file and then size it would get EIO |
+
+## After [GAFF2's sixth fix](../bugs/gaff2-pages-outlast-their-program.md#on-every-kernel)
+
+2027-01-09, at ef72c02, on four cores of a busy machine. Debian's kernels ran under emulation. Nothing was lost or wrong.
+
+| | Linux 7.3 | 6.12 and 6.1, each |
+|---|---|---|
+| fsx with mappings, plain and with reopens, with `write-behind` and without | 12,000 operations | 4,000 |
+| SQLite with a write-ahead log from three processes, `np.memmap` in each mode, safetensors; both ways too | Right | Right |
+| pjdfstest, with `write-behind` | 8,797 of 8,798, as before | Not run |
+| `demo.py`, with PyTorch 2.13 | Right | Not run |
+
+The manual's options, errors, limits of attributes, and counts of requests were checked against a running mount, and held. Its time after a kill did not:
+it gave 0.06 to 0.14 s, from before changes had to wait half a second. Three runs now gave 0.59, 0.52 and 0.59 s, and 1.39, 1.28 and 1.34 s after a freeze.
+A mount by another user than root could not be tried, since only root could open `/dev/fuse` there. Nor was fstab.
+
+**The training cycle.** No change was made for its stall or its deletes. The kernel lets a mount make one create or unlink at a time in a directory, and each takes a lookup, the change, and a request for each directory that has no lease.
+That was 9 requests for a create and 8 for an unlink, four deep, against 3 and 2 with `dir-cache`. The benchmark also gives each mount 250 names to delete in turn.
