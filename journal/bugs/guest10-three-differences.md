@@ -37,6 +37,8 @@ A new procedure, PATH, tells the new path from the names that directories keep i
 
 ## What no mount can tell
 
+[A review](../runs/review-of-the-proofs.md#guest10s-second-proof) found that this proves too little. It holds only for a mount that is stopped, or may not see or trace its caller. The rest is open.
+
 - `getcwd` and `/proc/PID/cwd` make no request. A run in which a program calls them is, to the mount, one in which it sleeps.
 - `openat(dir, "..", O_PATH)` makes one request, a GETATTR of `dir`. So does `fstat(dir)`, which must succeed. If the new parent is outside the mount, the kernel can have no entry for it, so the first must fail or be wrong.
   The same holds for a mount that cannot reach the new path. It holds too while the lookup is held up, unless `fstat` is to fail, or a rename that holds the locks is to wait for itself.

@@ -61,14 +61,14 @@
 | Status speaks of unverified data for over 40 s after the ledgers rot | Not reproduced. In nine rounds under load it was healthy within 8.1 s, with all data right. A failed chore is put off for up to a minute, which would explain it |
 | An old copy of `shoal.fast` alone is refused as too short | It seems to have gone with [FLINT1](flint1-spares-on-a-full-host.md)'s fix, which gives the file its full length at once. One such copy was used without an operator. By reading, one from an earlier build or a full host can still be short |
 | The rclone recipe fails on keys with U+201B, and a copy into a directory loses some user metadata | Both true, and rclone's own. The first fails loudly, and the second passes `rclone check`. [The recipe](../../docs/backup.md#a-bucket-with-rclone) now says so |
-| In a batch of AIO, an append overwrites another machine's if a later write's ignored offset is the believed end | Seen once. It is one of the batches that [FUSE6](fuse6-flags-of-pwritev2.md) leaves open |
-| A write of `io_uring` is given the flags of another call | [SWELL1](swell1-worker-of-io-uring.md), for its workers. The rest is in the README under FUSE6 |
+| In a batch of AIO, an append overwrites another machine's if a later write's ignored offset is the believed end | Seen once. It is one of the batches of [FUSE6](fuse6-flags-of-pwritev2.md) |
+| A write of `io_uring` is given the flags of another call | [SWELL1](swell1-worker-of-io-uring.md), for its workers. The rest is [FUSE6](fuse6-flags-of-pwritev2.md) |
 | After a native mount's create has opened a file that existed (`openExisting`), zeros that are stored through a mapping are taken for padding | [SPUME2](spume2-zeros-after-a-create.md). It needs `cache`, and a file that the mount has seen while it was shorter |
 | Another machine renames a file just as a native mount replaces it, and that mount shows the living file with no links | [SPUME3](spume3-living-file-with-no-links.md) |
 | A cut between two probes of a client's closed window goes unnoticed | [PUNT2](punt2-loss-between-window-probes.md) |
-| A key's hard links share its tags | True, since tags belong to the inode. By reading, a lifecycle rule by tag then expires those too. It is in the README's known issues, and no fix has been tried |
+| A key's hard links share its tags | True, since tags belong to the inode. By reading, a lifecycle rule by tag then expires those too. That became [MAST1](mast1-tags-of-hard-links.md) |
 | A PUT whose inode could not be written gives way to a rival | [CORAL2](coral2-put-without-its-inode.md) |
-| A write in two steps to a file with a second name races a copy onto itself, or a PUT with `If-Match` | [CORAL3](coral3-self-copy-misses-a-half-done-write.md) for the copy. What is left for both is [SHEAR1](shear1-condition-misses-a-half-done-write.md), which is open |
+| A write in two steps to a file with a second name races a copy onto itself, or a PUT with `If-Match` | [CORAL3](coral3-self-copy-misses-a-half-done-write.md) for the copy. What is left for both is [SHEAR1](shear1-condition-misses-a-half-done-write.md) |
 | A copy onto a hard link of its source undoes a write | [CORAL4](coral4-copy-onto-another-name.md) |
 | A program that is killed in an outage, in the middle of a rename over an open file, leaves `.shoal-unlinked-*` | [SPUME6](spume6-kill-leaves-hidden-names.md) |
 | A lifecycle rule by tag expires the hard links of a tagged key | [MAST1](mast1-tags-of-hard-links.md) |
@@ -81,21 +81,21 @@
 | A listing with another delimiter leaves out a prefix that holds only symbolic links | Part of [BILGE9](bilge9-prefix-with-another-delimiter.md) |
 | Before Linux 6.16, an unmount just after a last close gives up a lock before mapped pages have been written | The pages were lost, with or without a lock: [BOOM1](boom1-unmount-loses-mapped-pages.md) |
 | A native mount lists its own `.shoal-unlinked-*` | [BOOM2](boom2-own-hidden-name-is-listed.md) |
-| A late refusal that its caller leaves unused refuses that thread's next, rightful request | [BOOM3](boom3-unused-late-refusal.md), which is open |
+| A late refusal that its caller leaves unused refuses that thread's next, rightful request | [BOOM3](boom3-unused-late-refusal.md) |
 | A native mount lists too few files after a restore | No listing was short. The tester's walk ignored errors, and its first `open` of a restored directory had got ESTALE. That came in 4 of 80 restores, and both times that it was checked, a rename between directories was under way on that mount: [KEEL7](keel7-rename-of-a-moved-directory.md), which is open |
 | A restore whose own path is removed restores only the newer, partial tree when it is run again | [KETCH2](ketch2-restore-into-a-removed-tree.md) |
-| Over its quota, a native mount's rename over a directory of unlinked, open files gets ENOTEMPTY | [HALYARD4](halyard4-replaced-directory-over-the-quota.md), which is open |
-| After such a rename, a file's path in the trash lacks its directory | [HALYARD10](halyard10-replaced-directory-in-the-trash.md), which is open |
+| Over its quota, a native mount's rename over a directory of unlinked, open files gets ENOTEMPTY | [HALYARD4](halyard4-replaced-directory-over-the-quota.md) |
+| After such a rename, a file's path in the trash lacks its directory | [HALYARD10](halyard10-replaced-directory-in-the-trash.md) |
 | On a native mount, a killed `open` waits out an outage behind a last close | [HALYARD6](halyard6-open-behind-a-last-close.md) |
 | Linux's NFS client loses a store into a mapping's last, partial page after a `pwrite` has extended the file | Linux's own bug, seen on 6.1. No WRITE on the wire has that byte: the page is sent with its old length. [nfs.md](../../docs/nfs.md#seeing-what-another-client-wrote) now says so |
 | The audit's front-ends have every capability, and those of the shipped unit do not | That hid [LEEWARD1](leeward1-lossy-link-and-no-filter.md) |
-| An interrupted rclone backup cuts files of the earlier one short, or fails once a key `a` has become `a/b` | The first was [YARD2](yard2-interrupted-backup.md). The second is [TRANSOM1](transom1-key-becomes-a-prefix.md), which is open |
+| An interrupted rclone backup cuts files of the earlier one short, or fails once a key `a` has become `a/b` | The first was [YARD2](yard2-interrupted-backup.md). The second is [TRANSOM1](transom1-key-becomes-a-prefix.md) |
 | A restore puts the files of a private directory into a shared one | Others could replace them, but read no more than before: [CUDDY1](cuddy1-restore-into-a-shared-directory.md) |
 | The warning to an older Linux outlasts its file, and a later CREATE skips its truncation | [CUDDY2](cuddy2-warning-outlasts-its-file.md) |
 | An aws-chunked body is stored with its framing | [CUDDY3](cuddy3-chunks-stored-with-framing.md) |
 | With a tiny `cache`, `link` gets ENOENT just after an `unlink` of another name | [TALLY1](tally1-link-after-an-unlink.md) |
 | An empty `If-Match` is ignored, and so are two conditions of a DELETE | [CUDDY4](cuddy4-conditions-that-were-ignored.md) |
-| A native mount's `unlink` hides a directory that has just taken the name | [CUDDY5](cuddy5-unlink-hides-a-directory.md), which is open |
+| A native mount's `unlink` hides a directory that has just taken the name | [CUDDY5](cuddy5-unlink-hides-a-directory.md) |
 | A file expires before a hard link that the trash still lists | [CUDDY6](cuddy6-file-expires-before-its-name.md) |
 | `fsck` says "damaged" while the directories of three drives are missing | [CUDDY7](cuddy7-fsck-while-drives-are-lost.md) |
 | A restore gives a new `Last-Modified`, and a file that NFS wrote a new ETag | No bug. [Both follow the ctime](../../docs/s3.md#keys-are-paths), which a restore moves as a rename does. An older date would pass a cache's `If-Modified-Since`. The mtime is kept |
@@ -120,13 +120,14 @@
 | A restore of hard links reports "5 files (0 B)" | Gone, probably with 28160ca1. Five links to 500 KiB were reported as 2.4 MiB, with and without another name that had stayed |
 | A hard link can be made in a project at its quota | True, and no bug. It adds neither bytes nor a file to the usage. That nothing limits the number of names is [a known issue](../../docs/known-issues.md) |
 | Refusals of PUTs with no fault had no test or row | [RIVAL1](rival1-put-overtaken-by-one-put.md) and [ORDER2](order2-put-into-a-pruned-directory.md) are open. The check of the first found [RIVAL2](rival2-put-lost-to-a-fast-clock.md) |
+| A CSI node mounts by path, so the ID of a deleted volume mounts a later one of the same name | True. Fixed: `TheIDOfADeletedVolumeMountsNoLaterOneOfItsName` |
+| ENOSPC in a cluster that was a third full | [SPARSE1](sparse1-enclosures-that-come-and-go.md) |
+| No mount of the fault rig has a virtual machine's defaults, since all get `--trust-clock` | Four tests of `test/faults/audit` now have a mount without it |
+| `go test ./...` failed at 87b7df0, on eight cores that other work shared | Its longest sweeps and heaviest tests have since been left to CI. At 8ac2510 it passed on two shared cores, in 44 minutes, of which `test/faults/upgrade` took 508 s. It now takes about four minutes on eight |
 
 ## Newer leads, not yet settled
 
-Later testers read these, or saw them once.
+None is a suspected bug. These are what has not been tried.
 
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11. On 6.1 and 6.12 it is run [by hand](../runs/trials-of-the-mount.md).
-- Not tried: NLM with lost replies; Linux 6.12 under the fuzzers; a mount by another user than root; Linux's client and NLM locks across an upgrade; an upgrade with three enclosures, full hosts or bad sectors; `readdress` in the latest tests of the tools; expiry of the trash under load; rclone to another remote.
-- `go test ./...` failed at 87b7df0, on eight cores that other work shared. Its longest sweeps have since been left to CI. At 8ac2510 it passed on two shared cores, in 44 minutes, of which `test/faults/upgrade` took 508 s. It has not been repeated on eight.
-- Without a test or a row: a CSI node mounts by path, so the ID of a deleted volume mounts a later one of the same name.
-- Read: no mount of the fault rig has a virtual machine's defaults, since all get `--trust-clock`.
+- Not tried: NLM with lost replies; Linux 6.12 under the fuzzers; Linux's client and NLM locks across an upgrade; an upgrade with three enclosures, full hosts or bad sectors; `readdress` in the latest tests of the tools; expiry of the trash under load; rclone to another remote.

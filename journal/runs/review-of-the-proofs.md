@@ -22,6 +22,20 @@ Tags in each mount's handles cured EDGE8, but two mounts on one Linux 6.1 machin
 | FUSE6 | It stands for its three pairs. It does not cover a linked write of `io_uring` |
 | GUEST10 | **It fails.** A fix existed, and was undone for its stalls. That is a price, so the row is back |
 
+## GUEST10's second proof
+
+2027-01-09, at 2c526d07. Another model, which wrote neither the fix nor [the proof](../bugs/guest10-three-differences.md#what-no-mount-can-tell), read both, and tried the cases between two mounts with the default options on Linux 7.3.
+**It fails for an ordinary mount, so the row is back.**
+
+| Claim | Tried | Verdict |
+|---|---|---|
+| `getcwd` after a rename within the parent, or a move of a directory above | After `stat`, a listing and a create in the directory, it still gave the old path | **It fails.** Requests did reach the mount, and PATH would have told it the new path. It compares only the parent's number |
+| `getcwd` with no call since the move | It gave the old path after 2 s, and the new one after a call | **It fails** for a mount that runs. The two runs look the same, but need no different outcomes: to follow the move is right for a sleeping program too. A rename could wait for that, as a write waits for a map lease. That is a price. It stands for a mount that is stopped, since the rename cannot wait for ever |
+| `openat(dir, "..", O_PATH)` looks like `fstat(dir)` | With the mount held, `/proc/TID/syscall` showed `openat` and its flags for one, and `newfstatat` for the other | It stands for FUSE's requests, and so for a mount that may not trace its caller. **It fails** for one that may, such as the marked test's. The mount reads that file for appends. Not to read it here is a choice |
+| Threads outside the mount's PID namespace | Only read | It stands |
+
+The marked test shows only the third case. No test shows `getcwd`. No fix was tried.
+
 ## Cases that had no row
 
 Each was reproduced, and now has a marked test and a row. None was fixed.
