@@ -1,6 +1,7 @@
 # Journal
 
 Why Shoal is as it is: what was tried, with its numbers, and what failed. Figures are from the time of writing.
+Its testers and reviewers, and whoever else checks a change in these pages, were language models. "By hand" means outside the automated tests.
 
 | Folder | Has |
 |---|---|

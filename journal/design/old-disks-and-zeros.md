@@ -57,7 +57,7 @@ then takes it over. The wait doubles with each takeover, or a crowd on slow driv
   So a reservation raises the counter by 256 if one member has no version, and by 65,536 if two have none.
   To defeat that, over a hundred menders of one page would have to die in turn, each just after its bid.
 
-**What a reviewer found.** With all that in place, `quiet:u,r:E,E,Z,Z:0:3` still failed, six minutes into its search, and it was in neither of the model's lists.
+**What a second language model found in review.** With all that in place, `quiet:u,r:E,E,Z,Z:0:3` still failed, six minutes into its search, and it was in neither of the model's lists.
 Two menders that have seen the same copies choose the same new version.
 A bid counted as won if it found that version on the member already. So the late one went on to fill members that had
 taken an update and been zeroed, and readers missed an acked update.
