@@ -98,6 +98,7 @@ We looked for what the leases had made needless, and could take out none of it.
 | SQLite with a write-ahead log from three processes, `np.memmap` in each mode, safetensors; both ways too | Right | Right |
 | pjdfstest, with `write-behind` | 8,797 of 8,798, as before | Not run |
 | `demo.py`, with PyTorch 2.13 | Right | Not run |
+| A reader and a mapper of a file that another mount replaces; a Hugging Face `map` with one cache on two mounts | The whole old version; 20 rounds of 20 | Not run |
 
 The manual's options, errors, limits of attributes, and counts of requests were checked against a running mount, and held. Its time after a kill did not:
 it gave 0.06 to 0.14 s, from before changes had to wait half a second. Three runs now gave 0.59, 0.52 and 0.59 s, and 1.39, 1.28 and 1.34 s after a freeze.
