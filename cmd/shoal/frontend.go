@@ -105,7 +105,8 @@ SIGTERM answers the requests in flight first.`,
 	// front-end a sixth more CPU and at least a quarter of its rate. Turn it on, on every front-end, where
 	// changes must be traced to their users. See journal/design/top.md.
 	f.StringVar(&o.changeLog, "change-log", "", "append a line of JSON to this `file` for each change, with who made it; - is standard output")
-	f.Var((*byteSize)(&o.Memory), "memory", "memory for requests in flight; the process may take three times this, besides --hints (default 512MiB to 4GiB, by the machine)")
+	f.Var((*byteSize)(&o.Memory), "memory", "memory for requests in flight; the process may take three times this, besides --hints")
+	f.Lookup("memory").DefValue = "512MiB to 4GiB, by the machine"
 	f.Var((*byteSize)(&o.HintBytes), "hints", "memory for remembering pages of metadata")
 	// --unstable-writes can no longer be turned on: the flag stays only so that run can say why it is refused.
 	// See journal/bugs/ops1-unstable-writes-flag.md.
