@@ -111,10 +111,11 @@ part_drives() { faults drives -run 'WhileRunning/(emptied|rolled)|WholeBudget' -
 part_rot() { faults drives -run WhileRunning -skip 'WhileRunning/(emptied|rolled)' -faults.large; }
 part_crashes() { faults drives -run Crash -faults.large; }
 part_power() {
-	local control
-	control=$(faults power -run Acked -power.faulty-disks)
+	# A mount namespace that another program makes meanwhile would keep the dead file systems, and a remount would find them again.
+	local control apart=(-exec 'unshare --mount')
+	control=$(faults power "${apart[@]}" -run Acked -power.faulty-disks)
 	[[ $control == *'power cuts, which'*'--- FAIL'* ]] || { echo "$control"$'\n'"Disks that ignore flushes lost nothing."; verdict=FAILED; }
-	for kind in ext4 xfs; do faults power -power.cuts 20 -power.fs $kind; done
+	for kind in ext4 xfs; do faults power "${apart[@]}" -power.cuts 20 -power.fs $kind; done
 }
 part_operator() { faults operator; }
 part_hardware() { faults hardware -bad-server; }
