@@ -52,6 +52,18 @@ func TestTheParentOfADirectoryThatHasLeftTheMountIsRefusedToOPath(t *testing.T) 
 	s.wantError(err, unix.ESTALE)
 }
 
+func TestGetcwdFollowsARenameOnceACallHasReachedTheMount(t *testing.T) {
+	openbug.OnRequest(t, "GUEST10", `getcwd gives \S+/old/d\n`)
+	s, _ := newDistantScene(t)
+	s.mkdirs(s.there, "/old", "/old/d")
+	const script = `cd "$1/old/d" && mv "$2/old/d" "$2/old/e" && touch f && env pwd -P`
+	got := string(must(exec.Command("sh", "-c", script, "sh", s.here, s.there).Output()))
+	must(os.Stat(s.there + "/old/e/f"))
+	if got != s.here+"/old/e\n" {
+		t.Errorf("getcwd gives %s", got)
+	}
+}
+
 func TestTheParentOfADirectoryThatHasLeftTheMountIsRefused(t *testing.T) {
 	s, _ := newDistantScene(t)
 	dir := s.openDirectoryThatLeaves()
