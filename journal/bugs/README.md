@@ -362,6 +362,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SILT5](silt5-trash-list.md) | `trash list` showed 0 B for a file with other names, and a directory's key with two slashes |
 | [SILT6](silt6-unused-parts.md) | The parts that a completion left out could stay for as long as the object |
 | [SILT7](silt7-expect-with-a-capital.md) | A signed `Expect: 100-Continue` got 403 through the shipped balancer |
+| [MIRE1](mire1-slow-enclosure-after-a-power-cut.md) | After a power cut, requests wait 90 s for a slow enclosure that is avoided |
 | [SILT8](silt8-slow-reader-starves.md) | A front-end that hardly runs cannot read a key that is put all the time |
 | [SILT9](silt9-very-long-queue-of-renames.md) | A queue of renames that takes over 30 s starves some of them |
 | [SKIFF2, SKIFF4, BILGE5](skiff2-restore-run-again-later.md) | A restore that was run again later lost a key, or its path, and the trash's list left out what it kept |

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/cluster"
+	"shoal/test/openbug"
 	"shoal/test/testtier"
 )
 
@@ -38,4 +39,11 @@ func (r *run) slowDown() (mend func()) {
 		e.Throttle(0)
 		e.Stutter(0, 0)
 	}
+}
+
+// The seed throttles an enclosure, cuts the power, and damages a drive in it and one elsewhere.
+// A change to the code can move its story, so a pass calls for a search of other seeds.
+func TestASlowEnclosureAfterAPowerCutKeepsNobodyWaiting(t *testing.T) {
+	openbug.OnRequest(t, "MIRE1", `no answer to .* in 1m30s`)
+	simulateSeeds(t, firstSlowSeed+45_001_506, 1)
 }
