@@ -115,3 +115,18 @@ By reading, so is any page of a program whose opener has ended, since the mount 
 |---|---|
 | Answer every write-back only when it is stored | It would end the case of Linux 6.16 and later. But the kernel drops pages one at a time, at each `mmap` for one, and each dirty one would then take a commit. Not built |
 | Recall before the first `write` through each descriptor | It would protect a rerun that uses `write` on a native mount, but none that maps the file or uses NFS. Not built |
+
+## A check of the sixth fix
+
+A language model that had not written it checked its tests, and tried it on real processes.
+
+**The two marked tests are accepted.** They assert what the old one did, after a real kill, and each showed the bug in five runs of five. The old one refused a living parent's store, which may rightly win.
+Neither has the page still in the kernel when the rerun writes, as the old one had. That case, and the opener that has ended, have no test.
+`AKilledProgramsSlowPageDoesNotGoOverBytesThatWereWrittenAgain` passed 40 runs of 40 on a loaded machine, and failed five of five on the build before.
+
+**No hang was found.** Mappers were killed while one or all front-ends were frozen or killed, while all stuttered, and while the enclosures were frozen. On a default mount each ended within 1.6 s of the kill if front-ends were frozen or dead,
+4.2 s if the enclosures were frozen, and 5.6 s under the stutter. Before the fix it was 0.7 s. With 8 MiB of memory, pages that did not fit were dropped or kept their program waiting, as the manual says.
+A `umount` during a freeze waited for its end, on both builds, and lost nothing.
+
+**[APP3](app3-mapped-pages-of-a-killed-program.md) needs no other machine.** A parent stored and called `msync` every 10 ms. Its child had stored too, and was killed 50 ms into a freeze of all front-ends, which lasted 3 s.
+In 4 jobs of 24 the child's page and the parent's later stores were dropped, and `msync` gave EIO. Before the fix it was 5 of 24. The mount probably takes the parent's own write for a newer change. This has no test.
