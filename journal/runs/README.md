@@ -29,3 +29,4 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [where-the-stall-goes](where-the-stall-goes.md) | A profile of the checkpoint, its messages by kind, and fewer probes |
 | [at-size](at-size.md) | The final build beside b52cb85 on 40 machines: checkpoints, growth from 20 front-ends to 80, and power cuts. The ceilings of one node |
 | [peers](peers.md) | Beside Ceph and SeaweedFS, over S3 and through their mounts, and what each syncs before an ack |
+| [test-tiers](test-tiers.md) | The time of the quick tier, and what has become of each test of b52cb85 |
