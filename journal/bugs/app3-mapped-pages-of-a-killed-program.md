@@ -58,3 +58,8 @@ To go by the file's mtime might spare a page after a `chmod`. That was not tried
 **Cost.** Such a program ends later if the cluster is slow. The median round took 1.31 s against 1.21, on four busy cores.
 
 **Test.** `test/mount`: `TimedAParentKeepsTheSlowPageOfAKilledWorkerBesideAnotherMachinesBytes`.
+
+## With one mount
+
+No other machine is needed. A parent stored and called `msync` every 10 ms. Its child, which had also stored, was killed 50 ms into a freeze of all front-ends for 3 s.
+In 4 of 24 jobs the child's page and the parent's later stores were dropped, and each `msync` said EIO. The mount takes its own write for the change. The marked test does not have this case.

@@ -135,3 +135,42 @@ was off for 2. The cuts keep direct writes and do not tear blocks; the enclosure
 | Killing 20 front-ends | one epoch |
 
 With half the cores busy, one directory fell to between 630 and 1,350 creates/s. [The journal](scale.md) has the bugs that all these runs found.
+
+## What things cost
+
+CPU time of Shoal's own processes, system calls and upkeep included, divided by the work done in the same seconds of
+these runs. These are virtual cores, and NFS without TLS. An enclosure includes its two servers.
+Bytes have [become cheaper](one-machine.md#the-cost-of-a-byte) since, as measured on one machine.
+
+| At 80 front-ends and 24 enclosures, bf8ef7d | Front-end | Enclosure | Fabric bytes | Written to flash |
+|---|---|---|---|---|
+| A GB of shards read | 3.3 s | 3.5 s | 1.05 GB | |
+| A GB of checkpoint (a sixth of it reads) | 8.4 s | 8.5 s | 1.27 GB | 1.00 GB |
+| A sample of 150 KB | 1,050 µs | 820 µs | 163 KB | |
+| A lookup, with warm hints | 110 µs | 32 µs | 1.7 KB | |
+| An operation of the mix with 5% writes | 213 µs | 95 µs | 10.5 KB | 1.0 KB |
+| A create in one stormed directory | 2,090 µs | 1,660 µs | 42 KB | 17 KB |
+| A create in a directory of its own | 640 µs | 600 µs | 6.8 KB | 9.5 KB |
+| A 4 KiB overwrite, with its flush (build 1508266) | 1,020 µs | 1,250 µs | 38 KB | 47 KB |
+
+A file with one extent takes 263 bytes of metadata in each of three copies ([costs](../../docs/costs.md#size)).
+
+## Can small runs predict a large one?
+
+No. The model is that each unit of work has a fixed cost, taken at 20 front-ends and 6 enclosures (a25f9fa for reads, abd3d67
+for the rest). It was worked out after the large run.
+
+| CPU, both sides together | At 20 | At 80 | Error |
+|---|---|---|---|
+| GB read, s | 3.4 | 6.8 | −51% |
+| GB of checkpoint, s | 7.6 | 16.9 | −55% |
+| Sample, µs | 820 | 1,870 | −56% |
+| Lookup, µs | 64 | 142 | −55% |
+| Mixed operation, µs | 111 | 308 | −64% |
+| Create in one directory, µs | 1,220 | 3,750 | −68% |
+| Create in many, µs | 630 | 1,230 | −49% |
+
+So cost is not fixed: stripes widen, messages get thinner, and every front-end fetches each page that changes. The larger cluster's
+hosts were also busier. In another series, which had a point at 40, letting costs grow on as they had from 20 to 40 came within a quarter.
+The costs at 80 would call for 44 cores in each front-end and 142 in each enclosure. They were taken at a fortieth of the planned
+load, where wake-ups dominate, so a busier cluster should be cheaper for each byte; that has not been shown.
