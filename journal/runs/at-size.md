@@ -34,7 +34,7 @@ The median host withheld 1% or 2% of the CPU time that its machine wanted. In th
 
 **The gate is met over S3, which beats b52cb85. It is missed over NFS, in one turn of three, and with a slow enclosure.** Over NFS the ranges overlap, but b52cb85 was the steadier, and met the gate in all three.
 
-- **The slow enclosure** was stopped for 450 ms in every 500, from about 40% of the way through the first checkpoint. It was avoided only after 4, 10 and 8 s, and in each turn it was avoided a second time, 18 to 27 s later. b52cb85 was not tried with it.
+- **The slow enclosure** was stopped for 450 ms in every 500, from about a quarter of the way through the first checkpoint. It was avoided only after 4, 10 and 8 s, and in each turn it was avoided a second time, 18 to 27 s later. b52cb85 was not tried with it.
 - **Healthy enclosures were avoided** three times, once and three times in the turns' runs with no fault. The turns with three were the slower ones. Their hosts also withheld more, so it is not known whether avoiding them was right.
 - **The worst run was also the first** to write to those machines' disks. That is a guess at its cause, and no more.
 - **The cleaner still copied** 38 GB while clients wrote 156 GB, in the first turn. [It waits for a lull](../design/when-to-clean.md) of 30 s, or for room to run short. A restore and a delete take about that long here, and the cluster had only 158 GiB. We did not find out which it was, or when it copied.
