@@ -244,16 +244,17 @@ func (d *draft) witnessesPerEnclosure() (count [MaxEnclosures]int) {
 	return count
 }
 
-// pickWitness returns a drive in the enclosure with the fewest witnesses.
+// pickWitness returns a drive in the enclosure with the fewest witnesses. Of enclosures
+// with equally few, one that is avoided comes last, so that a quorum can do without it.
 func (d *draft) pickWitness() (best DriveID, ok bool) {
 	count := d.witnessesPerEnclosure()
+	rank := func(id DriveID) int { return 2*count[d.Drives[id].Enclosure] + bit(d.Avoids(id)) }
 	for i, drive := range d.Drives {
 		id := DriveID(i)
 		if d.seen.mapWasRefused && !d.hasRoom(id) {
 			continue
 		}
-		if d.answers(id) && !drive.Draining && !slices.Contains(d.Witnesses, id) &&
-			(!ok || count[drive.Enclosure] < count[d.Drives[best].Enclosure]) {
+		if d.answers(id) && !drive.Draining && !slices.Contains(d.Witnesses, id) && (!ok || rank(id) < rank(best)) {
 			best, ok = id, true
 		}
 	}

@@ -293,6 +293,29 @@ func TestOnlyOneOfFewEnclosuresIsAvoided(t *testing.T) {
 	})
 }
 
+// If an avoided enclosure had three witnesses, every change of the map would wait for it.
+func TestWitnessesThatMoveLeaveAQuorumOutsideAnAvoidedEnclosure(t *testing.T) {
+	const dead = EnclosureID(3) // It has one witness, and the others have two each.
+	for slow := range dead {
+		playOn(t, clustertest.Options{Seed: 1, Enclosures: 4, Drives: 3}, 2, func(s *scene) {
+			for _, session := range s.sessions {
+				defer keepReading(session)()
+			}
+			stutter(s.Enclosure(int(slow)))
+			s.within(5*time.Second, "it is avoided", avoids(slow))
+
+			s.Enclosure(int(dead)).Kill()
+			s.within(time.Minute, "the witnesses have moved", func(m *Map) bool {
+				return !slices.ContainsFunc(m.Witnesses, func(id DriveID) bool { return m.Drives[id].Enclosure == dead })
+			})
+			m := s.latest()
+			if others := slices.DeleteFunc(slices.Clone(m.Witnesses), m.Avoids); !avoids(slow)(m) || len(others) < 5 {
+				s.Errorf("enclosure %d is slow and %v avoided, and the witnesses are %v", slow, m.Avoided(), m.Witnesses)
+			}
+		})
+	}
+}
+
 func TestNothingIsAvoidedBeforeTheUpgrade(t *testing.T) {
 	playBusy(t, func(s *scene) {
 		stutter(s.Enclosure(1))
