@@ -12,6 +12,7 @@ import (
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
 	"shoal/internal/pace"
+	"shoal/test/openbug"
 )
 
 // playBusy has three sessions keep reading from every drive that they do not avoid.
@@ -314,6 +315,21 @@ func TestWitnessesThatMoveLeaveAQuorumOutsideAnAvoidedEnclosure(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheMapChangesThoughASlowEnclosureHasThreeWitnesses(t *testing.T) {
+	openbug.OnRequest(t, "MIRE2", `still not so: it is taken back`)
+	playOn(t, clustertest.Options{Seed: 1, Enclosures: 4, Drives: 3}, 3, func(s *scene) {
+		for _, session := range s.sessions {
+			defer keepReading(session)()
+		}
+		s.Enclosure(3).Kill()
+		s.within(time.Minute, "the first has a third witness", func(m *Map) bool { return slices.Contains(m.Witnesses, m.DrivesOf(0)[2]) })
+		s.Enclosure(0).Throttle(256 << 10)
+		time.Sleep(10 * time.Second)
+		s.Enclosure(3).Restart()
+		s.within(90*time.Second, "it is taken back", func(m *Map) bool { return m.Drives[m.DrivesOf(3)[0]].State == Up })
+	})
 }
 
 func TestNothingIsAvoidedBeforeTheUpgrade(t *testing.T) {
