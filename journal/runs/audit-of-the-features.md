@@ -3,8 +3,26 @@
 2027-01-09. The auditor, a model, wrote none of the code and none of these tests. It read the tests, and ran them unchanged.
 They cover [the features' promises](../../docs/promises.md#what-the-features-promise), which are P119 to P140 in [the list](../../test/faults/PROMISES.md), and the older ones.
 
+Four clusters ran at once on a machine of 32 cores, each on six cores of its own. Their drives were in memory, except in `power`. The simulation had four more cores.
+
+## The simulation
+
+    SHOAL_TESTS=full go test ./test/simulation -seeds 400 -first-seed N    # N = 77000000, 77000400, ... 77003600
+
+That is 10,950 new seeds, of seven sorts. **Two failed:** 12077000008 and 12077001608, which are among the 330 with a slow enclosure. Both have the signs of [MIRE1](../bugs/mire1-slow-enclosure-after-a-power-cut.md).
+
+## The project's audit
+
+    scripts/audit.sh 109377 PART
+
 <!-- results -->
-No run has ended yet.
+| Part | Result | Seconds | Clusters | Operations | Objects wrong |
+|---|---|---|---|---|---|
+| `snapshots` | Passed | 386 | 2 | 137,369 | 0 |
+| `clones` | Passed | 282 | 3 | 109,481 | 0 |
+| `lingering` | Passed | 324 | 1 | 87,032 | 0 |
+
+**Not run:** `leases`, `mappings`, `limits`, `grants`, `judge`, `clocks`, `power`, `cycle`, `control`, `unstable`, `restarts`, `projects`, `locks`, `storms`, `durable`, `outages`, `wide`, `drives`, `rot`, `crashes`, `operator`, `hardware`, `stale`, `backoff`, `late`, `repair`, `commands`, `dead`, `unwritable`, `slow`, `resent`, `rejoin`, `ends`, `manifests`, `links`, `packing`, `networks`, `lasting`, `ordinary`, `overlaps`, `stranded`, `timed`, `space`.
 <!-- end -->
 
 ## Earlier runs, whose records were lost
