@@ -365,6 +365,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [MIRE1](mire1-slow-enclosure-after-a-power-cut.md) | After a power cut, requests wait 90 s for a slow enclosure that is avoided |
 | [SILT8](silt8-slow-reader-starves.md) | A front-end that hardly runs cannot read a key that is put all the time |
 | [SILT9](silt9-very-long-queue-of-renames.md) | A queue of renames that takes over 30 s starves some of them |
+| [MIRE2](mire2-third-witness-on-a-slow-enclosure.md) | An avoided enclosure is given a third witness, and the map can then no longer change |
 | [SKIFF2, SKIFF4, BILGE5](skiff2-restore-run-again-later.md) | A restore that was run again later lost a key, or its path, and the trash's list left out what it kept |
 | [SKIFF3](skiff3-chosen-files-lose-their-path.md) | A restore that was run again left out files whose directory had gone, and succeeded |
 | [SIZE1](size1-cleaning-in-circles.md) | On large drives, cleaning copied the same data round and round |

@@ -5,11 +5,37 @@ They cover [the features' promises](../../docs/promises.md#what-the-features-pro
 
 Four clusters ran at once on a machine of 32 cores, each on six cores of its own. Their drives were in memory, except in `power`. The simulation had four more cores.
 
+## The outside audit
+
+[The outside audit](audit-of-the-fixes.md) was run three times, with all its 17 parts. Each run checked 103 promises, and exited with 0.
+
+| Seed | Operations | Faults | Broken |
+|---|---|---|---|
+| 1093771 | 1,079,779 | 607 | None |
+| 1093772 | 1,102,092 | 614 | None |
+| 1093773 | 1,100,999 | 620 | None |
+
+In all, three writes that had been given up landed on newer data, through front-ends that were neither paused nor cut off. Its rules allow those.
+
 ## The simulation
 
     SHOAL_TESTS=full go test ./test/simulation -seeds 400 -first-seed N    # N = 77000000, 77000400, ... 77003600
 
 That is 10,950 new seeds, of seven sorts. **Two failed:** 12077000008 and 12077001608, which are among the 330 with a slow enclosure. Both have the signs of [MIRE1](../bugs/mire1-slow-enclosure-after-a-power-cut.md).
+
+So 2,000 more of that sort were run, with `-run SlowEnclosures -seeds 24000 -first-seed 78000000`. **Six failed.**
+In all eight an enclosure's link is throttled, and a client has no answer for 90 s.
+
+| Seed | Besides the throttle | Put down to |
+|---|---|---|
+| 12077000008, 12077001608, 12078000100 | A power cut, which damages two drives in other enclosures | MIRE1 |
+| 12078000490, 12078000544, 12078000627, 12078001612 | A power cut, which damages none | MIRE1 |
+| 12078000497 | Another enclosure is killed for 14 s | [MIRE2](../bugs/mire2-third-witness-on-a-slow-enclosure.md), which is new |
+
+MIRE1 is named from its symptoms, and those seven may have several causes. Five are in a second round, just after another enclosure was avoided.
+Four runs also report a history with no legal order, as one does when a client stops and its change is missing from the record. That was confirmed by reading for the first two seeds only.
+
+Seeds 2045007000 to 2045007499 were each run twice, with `-replays 500`, and all repeated exactly. They include the one that [once did not](#earlier-runs-whose-records-were-lost), but the machine was not overloaded this time.
 
 ## The project's audit
 
@@ -21,9 +47,42 @@ That is 10,950 new seeds, of seven sorts. **Two failed:** 12077000008 and 120770
 | `snapshots` | Passed | 386 | 2 | 137,369 | 0 |
 | `clones` | Passed | 282 | 3 | 109,481 | 0 |
 | `lingering` | Passed | 324 | 1 | 87,032 | 0 |
+| `leases` | Passed | 406 | 2 | 216,310 | 0 |
+| `mappings` | Passed | 193 | 1 | 95,325 | 0 |
+| `limits` | Passed | 311 | 2 | 127,223 | 0 |
+| `grants` | Passed | 162 | 1 | 72,804 | 0 |
+| `judge` | Passed | 465 | 3 | 81,334 | 0 |
+| `clocks` | Passed | 246 | 1 | 128,090 | 0 |
+| `power` | Passed | 656 | 2 | 254,372 | 0 |
+| `cycle` | Passed | 320 | 19 | 109,896 | 0 |
+| `control` | Passed | 4 | 1 | 0 | 0 |
+| `unstable` | Passed | 186 | 2 | 226,013 | 0 |
+| `restarts` | Passed | 283 | 5 | 333,323 | 0 |
+| `projects` | Passed | 145 | 1 | 143,051 | 0 |
+| `locks` | Passed | 135 | 2 | 88,819 | 0 |
+| `storms` | Passed | 179 | 3 | 116,809 | 0 |
+| `durable` | Passed | 175 | 5 | 103,162 | 0 |
+| `outages` | Passed | 118 | 2 | 81,280 | 0 |
+| `hardware` | Passed | 226 | 12 | 32,074 | 0 |
 
-**Not run:** `leases`, `mappings`, `limits`, `grants`, `judge`, `clocks`, `power`, `cycle`, `control`, `unstable`, `restarts`, `projects`, `locks`, `storms`, `durable`, `outages`, `wide`, `drives`, `rot`, `crashes`, `operator`, `hardware`, `stale`, `backoff`, `late`, `repair`, `commands`, `dead`, `unwritable`, `slow`, `resent`, `rejoin`, `ends`, `manifests`, `links`, `packing`, `networks`, `lasting`, `ordinary`, `overlaps`, `stranded`, `timed`, `space`.
+**Not run:** `wide`, `drives`, `rot`, `crashes`, `operator`, `stale`, `backoff`, `late`, `repair`, `commands`, `dead`, `unwritable`, `slow`, `resent`, `rejoin`, `ends`, `manifests`, `links`, `packing`, `networks`, `lasting`, `ordinary`, `overlaps`, `stranded`, `timed`, `space`.
 <!-- end -->
+
+The control's checker found 38 objects wrong, as it should. It keeps a record of its own, which the table does not count.
+
+**The upgrade.** In `cycle`, `UpgradeFromTheLastReleaseAndBack` builds b52cb85 from the history, and formats and starts its cluster with that. Under load, every node moves to this build and back.
+The front-ends then move again, and the features are enabled. So that test never has new enclosures and enabled features together.
+`AClusterThatTheFirstReleaseLeftInMidRebuildIsUpgraded` does, from 7fcd523 by way of b52cb85's front-ends. `RollingUpgradeUnderLoad` starts from this build. All three passed.
+
+| Part | What it reached |
+|---|---|
+| `snapshots` | 69 snapshots, 96 cloned trees, and 6,432 files found in snapshots |
+| `clones` | 12 ranges read back, and 452 records that only clones held |
+| `lingering` | 856 files read after they had lost their names |
+| `leases` | 116 leases revoked by the last front-ends |
+| `mappings` | 1,518 stores of an old value saved, and 10 refused with EIO |
+| `limits` | 104% of the limit on operations and 107% of that on bandwidth, in the busiest 20 s. The limit on deleted data, 32 times |
+| `grants` | 4,137 requests served, 3,163 denied after a withdrawal or an expiry, and 4,458 denied outside the prefix |
 
 ## Earlier runs, whose records were lost
 
