@@ -48,7 +48,7 @@ With the first patch, the three seeds above pass, and their longest waits are 23
 The first could put a segment off for as long as a group cannot be rebuilt. The second also slows segments that have no strip on the slow enclosure.
 
 With the strips out of the way, the link is still full. In the worst seeds, heartbeats and trials take about as much of it as pages do.
-A power cut that damaged nothing still gave a wait of 47 s. One seed with no power cut, 12046000399, gave 66 s with no change; a disk fills in it, and its cause was not traced.
+A power cut that damaged nothing still gave a wait of 47 s. One seed with no power cut gave 66 s, which turned out to be [MIRE2](mire2-third-witness-on-a-slow-enclosure.md).
 
 ## What is left to try
 
