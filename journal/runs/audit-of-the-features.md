@@ -33,7 +33,7 @@ In all eight an enclosure's link is throttled, and a client has no answer for 90
 | 12078000497 | Another enclosure is killed for 14 s | [MIRE2](../bugs/mire2-third-witness-on-a-slow-enclosure.md), which is new |
 
 MIRE1 is named from its symptoms, and those seven may have several causes. Five are in a second round, just after another enclosure was avoided.
-Four runs also report a history with no legal order, as one does when a client stops and its change is missing from the record. That was confirmed by reading for the first two seeds only.
+Four runs also report a history with no legal order. In each, the check stops at a read that rightly shows the unanswered change, which the record lacks. Nothing after that read is judged.
 
 Seeds 2045007000 to 2045007499 were each run twice, with `-replays 500`, and all repeated exactly. They include the one that [once did not](#earlier-runs-whose-records-were-lost), but the machine was not overloaded this time.
 
@@ -63,12 +63,33 @@ Seeds 2045007000 to 2045007499 were each run twice, with `-replays 500`, and all
 | `storms` | Passed | 179 | 3 | 116,809 | 0 |
 | `durable` | Passed | 175 | 5 | 103,162 | 0 |
 | `outages` | Passed | 118 | 2 | 81,280 | 0 |
+| `wide` | Passed | 106 | 1 | 80,349 | 0 |
+| `drives` | Passed | 81 | 3 | 108,125 | 0 |
+| `rot` | Passed | 110 | 4 | 145,662 | 0 |
+| `crashes` | Passed | 120 | 4 | 153,903 | 0 |
 | `hardware` | Passed | 226 | 12 | 32,074 | 0 |
+| `stale` | Passed | 346 | 30 | 102,203 | 0 |
+| `backoff` | Passed | 56 | 6 | 0 | 0 |
+| `late` | Passed | 66 | 7 | 0 | 0 |
+| `repair` | Passed | 203 | 6 | 52,214 | 0 |
+| `commands` | Passed | 222 | 1 | 121,886 | 0 |
+| `dead` | Passed | 166 | 3 | 92,846 | 0 |
+| `unwritable` | Passed | 186 | 1 | 250,774 | 0 |
+| `slow` | Passed | 130 | 4 | 64,208 | 0 |
+| `resent` | Passed | 184 | 1 | 0 | 0 |
+| `rejoin` | Passed | 84 | 1 | 9,411 | 0 |
+| `ends` | Passed | 22 | 4 | 0 | 0 |
+| `manifests` | Passed | 81 | 1 | 0 | 0 |
+| `packing` | Passed | 106 | 1 | 123,247 | 0 |
+| `lasting` | Passed | 379 | 0 | 0 | 0 |
+| `ordinary` | Passed | 23 | 6 | 0 | 0 |
+| `overlaps` | Passed | 95 | 10 | 0 | 0 |
 
-**Not run:** `wide`, `drives`, `rot`, `crashes`, `operator`, `stale`, `backoff`, `late`, `repair`, `commands`, `dead`, `unwritable`, `slow`, `resent`, `rejoin`, `ends`, `manifests`, `links`, `packing`, `networks`, `lasting`, `ordinary`, `overlaps`, `stranded`, `timed`, `space`.
+**Not run:** `operator`, `links`, `networks`, `stranded`, `timed`, `space`.
 <!-- end -->
 
-The control's checker found 38 objects wrong, as it should. It keeps a record of its own, which the table does not count.
+The control's checker found 38 objects wrong, as it should. The table counts only the shared record, so a part with checks of its own can show no operations.
+`power` made 20 cuts on ext4 and 21 on XFS, which caught 902 writes in the disks' caches. Its control, whose disks ignore flushes, failed as it should.
 
 **The upgrade.** In `cycle`, `UpgradeFromTheLastReleaseAndBack` builds b52cb85 from the history, and formats and starts its cluster with that. Under load, every node moves to this build and back.
 The front-ends then move again, and the features are enabled. So that test never has new enclosures and enabled features together.
