@@ -3,7 +3,10 @@
 2027-01-09. The auditor, a model, wrote none of the code and none of these tests. It read the tests, and ran them unchanged.
 They cover [the features' promises](../../docs/promises.md#what-the-features-promise), which are P119 to P140 in [the list](../../test/faults/PROMISES.md), and the older ones.
 
-Four clusters ran at once on a machine of 32 cores, each on six cores of its own. Their drives were in memory, except in `power`. The simulation had four more cores.
+**No run on real processes broke a promise, but the simulation did not pass.** The outside audit passed three times. All 46 parts of the project's own passed, once each, with 4,045,764 operations checked on 187 clusters.
+Eight of 12,950 new seeds of the simulation hung behind a throttled enclosure, and one of those is a new bug. No failed run was repeated, except to find its cause. No fix after 0ddf10a4 is covered.
+
+Four runs went on at once on a machine of 32 cores, each on six cores of its own. Their drives were in memory, except in `power`. The simulation had four more cores.
 
 ## The outside audit
 
@@ -41,7 +44,6 @@ Seeds 2045007000 to 2045007499 were each run twice, with `-replays 500`, and all
 
     scripts/audit.sh 109377 PART
 
-<!-- results -->
 | Part | Result | Seconds | Clusters | Operations | Objects wrong |
 |---|---|---|---|---|---|
 | `snapshots` | Passed | 386 | 2 | 137,369 | 0 |
@@ -67,6 +69,7 @@ Seeds 2045007000 to 2045007499 were each run twice, with `-replays 500`, and all
 | `drives` | Passed | 81 | 3 | 108,125 | 0 |
 | `rot` | Passed | 110 | 4 | 145,662 | 0 |
 | `crashes` | Passed | 120 | 4 | 153,903 | 0 |
+| `operator` | Passed | 146 | 13 | 24,157 | 0 |
 | `hardware` | Passed | 226 | 12 | 32,074 | 0 |
 | `stale` | Passed | 346 | 30 | 102,203 | 0 |
 | `backoff` | Passed | 56 | 6 | 0 | 0 |
@@ -80,16 +83,19 @@ Seeds 2045007000 to 2045007499 were each run twice, with `-replays 500`, and all
 | `rejoin` | Passed | 84 | 1 | 9,411 | 0 |
 | `ends` | Passed | 22 | 4 | 0 | 0 |
 | `manifests` | Passed | 81 | 1 | 0 | 0 |
+| `links` | Passed | 164 | 2 | 0 | 0 |
 | `packing` | Passed | 106 | 1 | 123,247 | 0 |
+| `networks` | Passed | 765 | 0 | 0 | 0 |
 | `lasting` | Passed | 379 | 0 | 0 | 0 |
 | `ordinary` | Passed | 23 | 6 | 0 | 0 |
 | `overlaps` | Passed | 95 | 10 | 0 | 0 |
-
-**Not run:** `operator`, `links`, `networks`, `stranded`, `timed`, `space`.
-<!-- end -->
+| `stranded` | Passed | 44 | 2 | 32,320 | 0 |
+| `timed` | Passed | 16 | 0 | 0 | 0 |
+| `space` | Passed | 243 | 6 | 140,692 | 0 |
 
 The control's checker found 38 objects wrong, as it should. The table counts only the shared record, so a part with checks of its own can show no operations.
 `power` made 20 cuts on ext4 and 21 on XFS, which caught 902 writes in the disks' caches. Its control, whose disks ignore flushes, failed as it should.
+Nothing was skipped but tests that are marked as open bugs. `scripts/open-bugs.sh` was run only for MIRE2.
 
 **The upgrade.** In `cycle`, `UpgradeFromTheLastReleaseAndBack` builds b52cb85 from the history, and formats and starts its cluster with that. Under load, every node moves to this build and back.
 The front-ends then move again, and the features are enabled. So that test never has new enclosures and enabled features together.
