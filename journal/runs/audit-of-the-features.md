@@ -4,7 +4,7 @@
 They cover [the features' promises](../../docs/promises.md#what-the-features-promise), which are P119 to P140 in [the list](../../test/faults/PROMISES.md), and the older ones.
 
 **No run on real processes broke a promise, but the simulation did not pass.** The outside audit passed three times. All 46 parts of the project's own passed, once each, with 4,045,764 operations checked on 187 clusters.
-Eight of 12,950 new seeds of the simulation hung behind a throttled enclosure, and one of those is a new bug. No failed run was repeated, except to find its cause. No fix after 0ddf10a4 is covered.
+Eight of 12,950 new seeds of the simulation hung behind a throttled enclosure, and one of those is a new bug. No failed run was repeated, except to find its cause. [A part was repeated](#after-the-fix-of-mire2) after that bug was narrowed, and one test failed then.
 
 Four runs went on at once on a machine of 32 cores, each on six cores of its own. Their drives were in memory, except in `power`. The simulation had four more cores.
 
@@ -110,6 +110,24 @@ The front-ends then move again, and the features are enabled. So that test never
 | `mappings` | 1,518 stores of an old value saved, and 10 refused with EIO |
 | `limits` | 104% of the limit on operations and 107% of that on bandwidth, in the busiest 20 s. The limit on deleted data, 32 times |
 | `grants` | 4,137 requests served, 3,163 denied after a withdrawal or an expiry, and 4,458 denied outside the prefix |
+
+## After the fix of MIRE2
+
+The author of that fix ran the same tests again, unchanged, at a3ec103b.
+
+| Run | Result |
+|---|---|
+| The outside audit, with seeds 2049611, 2049612 and 2049613 | Each exited with 0 |
+| 10,950 new seeds of the simulation, from 88000000 | All passed, since none met MIRE1 |
+| The eight seeds that had failed | MIRE2's passed. **The other seven still fail** |
+| `audit.sh 204961`: `power`, `cycle`, `hardware`, `slow`, `repair`, `commands`, `dead`, `operator` and `outages` | Passed |
+| `judge`, with that seed | **Failed,** with no object wrong |
+| The other 36 parts | Not run to their end |
+
+In `TheJudgeOfFlappingEnclosuresLosesNothing`, an enclosure that had ceased to stutter was still avoided after three idle minutes. It had been avoided four times, so its hold-down was 24 s.
+It must pass every trial for that long. One more run of that seed, at 0ddf10a4 with the trials logged, passed, and ended with a hold-down of only 6 s.
+It showed that a trial's stopwatch overcharges: rounds that took 18 ms in all were charged 75, which is the limit on an idle cluster.
+Each tick that falls in a round costs 25 ms, and a round of 5 ms with its pause takes just one tick, so that several fall there in a row. That is the likely cause, but the failed run did not log its trials.
 
 ## Earlier runs, whose records were lost
 
