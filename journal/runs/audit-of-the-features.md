@@ -10,7 +10,7 @@ Four runs went on at once on a machine of 32 cores, each on six cores of its own
 
 ## The outside audit
 
-[The outside audit](audit-of-the-fixes.md) was run three times, with all its 17 parts. Each run checked 103 promises, and exited with 0.
+[The outside audit](audit-of-the-fixes.md) was run three times, with all its parts. Each run checked 103 promises, and exited with 0.
 
 | Seed | Operations | Faults | Broken |
 |---|---|---|---|
@@ -128,6 +128,10 @@ In `TheJudgeOfFlappingEnclosuresLosesNothing`, an enclosure that had ceased to s
 It must pass every trial for that long. One more run of that seed, at 0ddf10a4 with the trials logged, passed, and ended with a hold-down of only 6 s.
 It showed that a trial's stopwatch overcharges: rounds that took 18 ms in all were charged 75, which is the limit on an idle cluster.
 Each tick that falls in a round costs 25 ms, and a round of 5 ms with its pause takes just one tick, so that several fall there in a row. That is the likely cause, but the failed run did not log its trials.
+
+A fix was tried, in which a tick charges no more than the time since its round began. The three tests of `judge` then passed, and the one that had failed also with three more seeds.
+The outside audit, with seed 3057711 and run in two pieces, found no promise broken.
+**It is not in the product,** because CI then failed at seed 12000000233 of the simulation: no answer for 90 s beside a slow enclosure. That looks like MIRE1, but was not traced.
 
 ## Earlier runs, whose records were lost
 
