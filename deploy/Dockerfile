@@ -9,6 +9,7 @@ ARG VERSION
 RUN CGO_ENABLED=0 go build -trimpath -tags grpcnotrace -ldflags "-X shoal/internal/fabric/release.version=$VERSION" -o /shoal ./cmd/shoal
 
 # The binary is static, and neither a front-end nor the CSI driver needs any file but its secrets.
+# A front-end needs CAP_NET_ADMIN, which Docker gives only to root: run it with --user 0 --cap-drop ALL --cap-add NET_ADMIN.
 FROM scratch
 COPY --from=build /shoal /shoal
 USER 65532:65532

@@ -12,7 +12,7 @@
 #   projects   usage, quota, rm -r and the trash, while front-ends fail
 #   locks      locks between mounts, while front-ends and mounts fail
 #   storms     all faults at random, with mounts and large files, in a project
-#   durable    mounts with no options, as in a virtual machine and on bare metal, through storms and lost front-ends
+#   durable    mounts with no options, and with trust-clock, through storms and lost front-ends
 #   outages    the same, with an enclosure among the faults
 #   wide       each fault among 16 front-ends, while crowds fill directories
 #   drives     two drives emptied or rolled back, and then two more, with large files

@@ -84,3 +84,10 @@ func TestTheShippedBalancerEndsItsOldProcessAfterAReload(t *testing.T) {
 		t.Error("it keeps its NFS clients for ever")
 	}
 }
+
+// Without it, Linux's locks hang.
+func TestTheShippedBalancerCarriesThePortmapper(t *testing.T) {
+	if !slices.Contains(balancerSettings(t), "bind :111") {
+		t.Error("it does not listen on port 111")
+	}
+}

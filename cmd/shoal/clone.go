@@ -57,8 +57,7 @@ or deleted without affecting the other.`,
 }
 
 func clone(ctx context.Context, files *fs.FS, from, to string, replace bool) (made fs.Cloned, _ error) {
-	source, err := findFiles(ctx, files, from)
-	if err != nil {
+	if _, err := findFiles(ctx, files, from); err != nil {
 		return made, explainPath(from, err)
 	}
 	dir, err := files.FindAcross(ctx, fs.Caller{}, fs.Root, path.Dir(to))
@@ -68,7 +67,7 @@ func clone(ctx context.Context, files *fs.FS, from, to string, replace bool) (ma
 	if err != nil {
 		return made, explainPath(path.Dir(to), err)
 	}
-	made, err = files.Clone(ctx, source, dir.Ino, path.Base(to), replace)
+	made, err = files.ClonePath(ctx, from, dir.Ino, path.Base(to), replace)
 	switch {
 	case err == nil:
 		return made, nil
@@ -76,7 +75,7 @@ func clone(ctx context.Context, files *fs.FS, from, to string, replace bool) (ma
 		err = fmt.Errorf("%w; give the whole of a new path, or --replace for a file", err)
 	case errors.Is(err, fs.ErrIsDir):
 		err = errors.New("only a file can replace a file; clone to a new path, and rename that")
-	case errors.Is(err, fs.ErrStale):
+	case errors.Is(err, fs.ErrStale), errors.Is(err, fs.ErrNotFound):
 		err = errors.New("the source, or the target's directory, has been deleted meanwhile")
 	}
 	return made, explainPath(to, err)

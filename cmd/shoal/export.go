@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -26,6 +27,7 @@ func newExportCommand() *cobra.Command {
 
 func newExportAddCommand(t *target) *cobra.Command {
 	var networks []string
+	var secretFile string
 	var readOnly, trustRoot, anyPort, replace bool
 	cmd := &cobra.Command{
 		Use:   "add PATH --network CIDR...",
@@ -46,6 +48,12 @@ networks keep theirs. A client is judged by the narrowest network that holds it.
 			if err := refuseMappedNetworks(e.Networks); err != nil {
 				return err
 			}
+			if cmd.Flags().Changed("secret-file") {
+				secret, err := os.ReadFile(secretFile)
+				if err = cmp.Or(err, e.DemandSecret(strings.TrimSpace(string(secret)))); err != nil {
+					return fmt.Errorf("--secret-file: %w", err)
+				}
+			}
 			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error { return addExport(ctx, s, e, replace) })
 		},
 	}
@@ -62,6 +70,10 @@ networks keep theirs. A client is judged by the narrowest network that holds it.
 	// because any user of a client could pose as any other. Turn it on only where all those users are trusted,
 	// or a balancer controls access. No journal entry covers it; see docs/nfs.md and docs/deploying.md.
 	f.BoolVar(&anyPort, "any-port", false, "admit source ports above 1023; any user of a client can then pose as any other")
+	// --secret-file keeps out clients that share an address with trusted ones; there is no gain to measure. It is off
+	// because only the native mount can give a secret. Turn it on for Kubernetes' volumes. See
+	// journal/bugs/limit1-pods-mount-every-volume.md.
+	f.StringVar(&secretFile, "secret-file", "", "admit only native mounts that have the secret in this `file` in SHOAL_EXPORT_SECRET")
 	f.BoolVar(&replace, "replace", false, "withdraw the path from all other networks")
 	return cmd
 }
@@ -100,7 +112,11 @@ func warnOfEarlierPaths(ctx context.Context, s *frontend.Stack, dir string) erro
 
 func printExports(exports []nfs.Export, asJSON bool) error {
 	return printList(exports, asJSON, "PATH\tREAD-ONLY\tROOT SQUASH\tANY PORT\tNETWORKS", func(e nfs.Export) string {
-		return fmt.Sprintf("%s\t%t\t%t\t%t\t%s", e.Path, e.ReadOnly, e.RootSquash, !e.PrivilegedPort, strings.Trim(fmt.Sprint(e.Networks), "[]"))
+		networks := strings.Trim(fmt.Sprint(e.Networks), "[]")
+		if e.NeedsSecret {
+			networks += " (with a secret)"
+		}
+		return fmt.Sprintf("%s\t%t\t%t\t%t\t%s", e.Path, e.ReadOnly, e.RootSquash, !e.PrivilegedPort, networks)
 	})
 }
 

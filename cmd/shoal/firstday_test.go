@@ -278,7 +278,14 @@ func TestSystemdUnits(t *testing.T) {
 	contains(t, frontend, "$S3_TLS")
 	for _, unit := range []string{read("shoal-enclosure.service"), read("shoal-server@.service"), frontend + read("s3-tls.conf")} {
 		contains(t, unit, "--admin ")
-		for _, credential := range find(`%d/([\w.]+)`, unit) {
+		if strings.Contains(unit, "%d") {
+			t.Errorf("%%d needs systemd 251, which Ubuntu 22.04 lacks, in:\n%s", unit)
+		}
+		credentials := find(`(?:\$\{CREDENTIALS_DIRECTORY\}|/run/credentials/%n)/([\w.]+)`, unit)
+		if credentials == nil {
+			t.Errorf("no key is named in:\n%s", unit)
+		}
+		for _, credential := range credentials {
 			contains(t, unit, "LoadCredential="+credential+":")
 		}
 		for _, user := range find(`(?m)^User=(\w+)`, unit) {

@@ -35,7 +35,7 @@ type frontendFlags struct {
 	certFile, keyFile, tokenFile string
 	floatingInterface            string
 	clusterFile                  string
-	floatingChecks               []string
+	floatingChecks, balancers    []string
 	changeLog                    string
 	unstableWrites               bool // is known only to be refused with its reason
 }
@@ -77,6 +77,10 @@ SIGTERM answers the requests in flight first.`,
 	// skip an O_TRUNC. Turn it on only if NFS clients lock through a balancer. See
 	// journal/bugs/mount3-nlm-owners-by-address.md and journal/bugs/user6-create-skips-truncation.md.
 	f.BoolVar(&o.BehindBalancer, "behind-balancer", false, "NFS clients come through a balancer; give it to all front-ends or to none")
+	// --trust-balancer lets exports tell a balancer's clients apart; there is no gain to measure. It is off because only
+	// an operator knows the balancers. Turn it on behind any that sends a PROXY header. See
+	// journal/bugs/limit2-exports-behind-a-balancer.md.
+	f.StringSliceVar(&o.balancers, "trust-balancer", nil, "`addresses` of balancers; exports judge the NFS clients that their PROXY headers name")
 	f.StringVar(&o.s3, "s3", ":9000", "`address` for S3")
 	// --s3-cert and --s3-cert-key encrypt S3, at a cost that was not measured. They are off because only the
 	// operator can supply a certificate. Turn them on where the clients' network is not trusted. See
@@ -87,15 +91,15 @@ SIGTERM answers the requests in flight first.`,
 	// --s3-domain serves clients that put the bucket in the host name; there is no gain to measure. It is off
 	// because it needs DNS names for the buckets. Give it every host name that S3 clients use, in either
 	// style. See journal/bugs/vhost1-virtual-host-taken-for-a-path.md.
-	f.StringSliceVar(&o.Domains, "s3-domain", nil, "also find buckets in host names under this `domain`")
+	f.StringSliceVar(&o.Domains, "s3-domain", nil, "serve S3 under this `domain`, and find buckets in host names under it; other names with a dot are refused")
 	// --floating-interface lets an NFS mount outlive its front-end: Linux's client waited 1.65 s after a kill.
 	// It is off because it needs spare addresses, CAP_NET_ADMIN and CAP_NET_RAW. Turn it on where NFS clients
 	// mount front-ends with no balancer between. See journal/design/floating-addresses.md.
 	f.StringVar(&o.floatingInterface, "floating-interface", "", "hold a share of the floating addresses, for clients on this `interface`")
-	// --floating-check tells which side of a partition the clients are on; there is no gain to measure. It is off
-	// because only an operator knows such hosts. Turn it on wherever addresses float, above all if clients are
-	// beyond a router. See journal/bugs/rim2-addresses-moved-to-the-cut-off.md.
-	f.StringSliceVar(&o.floatingChecks, "floating-check", nil, "IPv4 `addresses` among the clients; floating ones go to front-ends that can ping any")
+	// --floating-check tells which side of a partition the clients are on; there is no gain to measure. It has no
+	// default because only an operator knows such hosts. Give it "none" only if no host there answers
+	// pings. See journal/bugs/rim2-addresses-moved-to-the-cut-off.md.
+	f.StringSliceVar(&o.floatingChecks, "floating-check", nil, "IPv4 `addresses` among the clients; floating ones go to front-ends that can ping any; or none")
 	f.StringVar(&o.admin, "admin", "127.0.0.1:9002", "`address` for /healthz, /metrics and the dashboard")
 	// --admin-token-file lets other machines use the dashboard, with a password; there is no gain to measure.
 	// It is off because --admin is on loopback by default. Turn it on when --admin is not. See
@@ -154,6 +158,14 @@ func (o *frontendFlags) run(ctx context.Context) error {
 	}
 	if o.Memory < flow.MinBudget {
 		return fmt.Errorf("--memory must be at least %dMiB", flow.MinBudget>>20)
+	}
+	for _, text := range o.balancers {
+		address, err := netip.ParseAddr(text)
+		if err != nil {
+			return fmt.Errorf("--trust-balancer %q is not an IP address", text)
+		}
+		address = address.Unmap().WithZone("")
+		o.Balancers = append(o.Balancers, netip.PrefixFrom(address, address.BitLen()))
 	}
 	key, err := o.node.setUp(128 << 20)
 	if err != nil {
@@ -228,8 +240,15 @@ func (o *frontendFlags) float() (err error) {
 	if !o.NFS.Addr().(*net.TCPAddr).IP.IsUnspecified() {
 		return fmt.Errorf("--nfs %s would not answer at floating addresses; give only a port, such as :2049", o.nfs)
 	}
+	if len(o.floatingChecks) == 0 {
+		return errors.New("floating addresses could stay with a front-end that no client can reach; " +
+			"give --floating-check a few hosts among the clients, or 'none' if none answers pings")
+	}
 	var checkHosts []netip.Addr
 	for _, text := range o.floatingChecks {
+		if text == "none" {
+			continue
+		}
 		host, err := netip.ParseAddr(text)
 		if err != nil || !host.Is4() || !host.IsGlobalUnicast() {
 			return fmt.Errorf("--floating-check %q is not the IPv4 address of a host", text)
@@ -253,6 +272,18 @@ func (o *frontendFlags) listen() error {
 	}
 	if o.AdminToken == "" && !o.Admin.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		return fmt.Errorf("--admin %s can be reached from other machines; give --admin-token-file too", o.admin)
+	}
+	return o.requireFiltering(arrival.CheckFiltering)
+}
+
+// requireFiltering fails unless the front-end could notice that a client's large packets are being lost. Loopback loses none.
+func (o *frontendFlags) requireFiltering(check func() error) error {
+	if o.S3.Addr().(*net.TCPAddr).IP.IsLoopback() && o.NFS.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		return nil
+	}
+	if err := check(); err != nil {
+		return fmt.Errorf("cannot filter sockets (%w), so a request whose packets were lost could overwrite newer data; "+
+			"give the front-end CAP_NET_ADMIN, or give --nfs and --s3 loopback addresses", err)
 	}
 	return nil
 }

@@ -171,7 +171,7 @@ func (l *lan) visit(enter func() error, do func()) {
 
 func (m *machine) start() {
 	m.inside(func() {
-		m.frontend = spawn(m.T, binary, "frontend", "--name", m.name, "--floating-interface", "eth0",
+		m.frontend = spawn(m.T, binary, "frontend", "--name", m.name, "--floating-interface", "eth0", "--floating-check", "none",
 			"--seed", strings.Join(m.seeds, ","), "--key-file", m.keyFile, "--cpus", "2", "--log-file", m.log())
 	})
 	frontend := m.frontend

@@ -19,7 +19,7 @@ import (
 func newSnapshotCommand() *cobra.Command {
 	var t target
 	cmd := group("snapshot", "Manage snapshots: read-only copies of a project at one instant",
-		newSnapshotCreateCommand(&t), newSnapshotListCommand(&t), newSnapshotDiffCommand(&t), newSnapshotDeleteCommand(&t))
+		newSnapshotCreateCommand(&t), newSnapshotListCommand(&t), newSnapshotDiffCommand(&t), newSnapshotCheckLinksCommand(&t), newSnapshotDeleteCommand(&t))
 	t.register(cmd)
 	return cmd
 }
@@ -137,6 +137,30 @@ func printPaths(found []fs.Difference, kinds ...fs.ChangeKind) error {
 	return out.Flush()
 }
 
+func newSnapshotCheckLinksCommand(t *target) *cobra.Command {
+	return &cobra.Command{
+		Use:   "check-links PROJECT NAME",
+		Short: "Name the links that S3 follows in the bucket, but not in a snapshot",
+		Long: `Name the links that S3 follows in the bucket, but not in a snapshot.
+
+They lead to files outside the project, so a backup over S3 lacks them. The command
+fails if there are any. It reads all the snapshot's directories.`,
+		Args: wantArgs(2, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return t.withProject(cmd, observer, args[0], func(ctx context.Context, files *fs.FS, top projectTop) error {
+				links, err := files.LinksOutOf(ctx, top.ino, args[1])
+				if err != nil || len(links) == 0 {
+					return err
+				}
+				for _, link := range links {
+					fmt.Println(printablePath(path.Join(top.path, link)))
+				}
+				return errors.New("those links lead out of the snapshot, so S3 does not serve them there; replace them with copies, or back up with tar")
+			})
+		},
+	}
+}
+
 func newSnapshotDeleteCommand(t *target) *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
@@ -193,6 +217,8 @@ func (t *target) withProject(cmd *cobra.Command, as role, arg string, do func(co
 			err = fmt.Errorf("%w; name one that 'shoal project list' shows, or make it one with 'shoal project add'", err)
 		case errors.Is(err, fs.ErrProjectNotReady):
 			err = fmt.Errorf("%w; wait until 'shoal project list' shows it as ok", err)
+		case errors.Is(err, fs.ErrSnapshotUnsettled):
+			err = fmt.Errorf("%w; a front-end undoes a killed command within about 10 s, so try again then", err)
 		case errors.Is(err, fs.ErrNoSnapshot), errors.Is(err, fs.ErrSnapshotExists), errors.Is(err, fs.ErrTooManySnapshots):
 			err = fmt.Errorf("%w; see 'shoal snapshot list'", err)
 		}

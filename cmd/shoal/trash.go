@@ -74,6 +74,10 @@ func newTrashRestoreCommand(t *target) *cobra.Command {
 If PATH is a file that has been replaced, the two versions change places: the newer goes
 to the trash. Below PATH, a name that is in use is left alone unless --replace is given.
 
+What programs have deleted on purpose, such as a database's journal, can do harm if it comes
+back. So if the files were deleted on several occasions, --since must say which are meant.
+Scratch files, whose names come and go, are restored only by their own paths.
+
 If a restore is interrupted, the same command carries on. If more has been deleted there
 since, one with --since, --before or --replace must also be given --resume or --afresh.`,
 		Example: "  shoal trash restore /vision/checkpoints/step-1000\n  shoal trash restore /vision/labels --since 2h --replace",
@@ -82,11 +86,17 @@ since, one with --since, --before or --replace must also be given --resume or --
 			return t.withPath(cmd, member, args[0], func(ctx context.Context, s *frontend.Stack, path string) error {
 				options := fs.RestoreOptions{
 					Since: since.at, Before: before.at, Period: since.text + "/" + before.text,
-					Replace: replace, Resume: resume, Afresh: afresh,
+					Replace: replace, Resume: resume, Afresh: afresh, UndoesOneMistake: true,
 				}
 				var printErr error
 				options.Report = func(done fs.Restoration) { printErr = printRestoration(done, asJSON) }
 				done, err := s.FS.Restore(ctx, path, options)
+				if several, isUnclear := errors.AsType[*fs.SeveralOccasions](err); isUnclear {
+					return explainOccasions(several)
+				}
+				if errors.Is(err, fs.ErrNotFound) && done.Scratch != nil {
+					return fmt.Errorf("nothing was restored: the trash holds only scratch files there, such as %s, which are restored by their own paths", printablePath(done.Scratch[0]))
+				}
 				if errors.Is(err, fs.ErrNotFound) {
 					return fmt.Errorf("the trash holds nothing to restore at %s; 'shoal trash list' shows what it holds", printablePath(path))
 				}
@@ -101,6 +111,9 @@ since, one with --since, --before or --replace must also be given --resume or --
 				}
 				if err != nil {
 					return fmt.Errorf("%w; run the command again to restore the rest", err)
+				}
+				if printErr == nil && done.Doubtful != nil {
+					return fmt.Errorf("the rest is back, but scratch files such as %s went within a second of it, and may have been in use; if one was, as a database's log is while that is open, restore it by its own path before anything is opened", printablePath(done.Doubtful[0]))
 				}
 				if printErr == nil && done.MayBeIncomplete {
 					return errors.New("some of what was deleted there may be missing, since its time in the trash had ended, or the trash was emptied, before the restore could keep it; the restore has ended, and to run it again could undo it")
@@ -124,6 +137,12 @@ since, one with --since, --before or --replace must also be given --resume or --
 	return cmd
 }
 
+func explainOccasions(s *fs.SeveralOccasions) error {
+	asFlag := func(t fs.Time) string { return t.Std().UTC().Format(time.RFC3339) } // It rounds down.
+	return fmt.Errorf("nothing was restored, since %w, such as %s; give --since %s for the last occasion, or --since %s for all; 'shoal trash list' shows what went when",
+		s, printablePath(s.Example), asFlag(s.Last), asFlag(s.First))
+}
+
 // printRestoration fails if nothing at all could be put back.
 func printRestoration(done fs.Restoration, asJSON bool) error {
 	if done.Files+done.Directories == 0 && len(done.Skipped) > 0 {
@@ -132,7 +151,7 @@ func printRestoration(done fs.Restoration, asJSON bool) error {
 	if asJSON {
 		return printJSON(map[string]any{
 			"files": done.Files, "directories": done.Directories, "bytes": done.Bytes, "skipped": append([]string{}, done.Skipped...),
-			"resumed": done.Resumed != 0,
+			"resumed": done.Resumed != 0, "scratch": append([]string{}, done.Scratch...),
 		})
 	}
 	if done.Resumed != 0 {
@@ -141,6 +160,9 @@ func printRestoration(done fs.Restoration, asJSON bool) error {
 	fmt.Printf("restored %s files (%s) and %s directories\n", humanize.Comma(done.Files), inBytes(done.Bytes), humanize.Comma(done.Directories))
 	if len(done.Skipped) > 0 {
 		fmt.Printf("%s stayed in the trash, since names such as %s are in use\n", humanize.Comma(int64(len(done.Skipped))), printablePath(done.Skipped[0]))
+	}
+	for _, path := range done.Scratch {
+		fmt.Printf("left the scratch file %s in the trash; if it is wanted, restore it by its own path\n", printablePath(path))
 	}
 	return nil
 }

@@ -130,18 +130,15 @@ func up(ctx context.Context, o local.Options, command []string) (err error) {
 	return nil
 }
 
-// mountCommand needs nolock unless there is a portmapper. There is none by default, because
-// a kernel's NFS client that takes locks needs that port of its own machine for itself.
+// mountCommand has no command unless there is a portmapper, without which locks would hang or exclude nobody. There is
+// none by default, because a kernel's NFS client that takes locks needs that port of its own machine for itself.
 func mountCommand(nfsAddress string, hasPortmapper bool) string {
+	if !hasPortmapper {
+		return "# Served at " + nfsAddress + ". Linux's own client needs --portmap for its locks: see docs/nfs.md."
+	}
 	host, port, _ := net.SplitHostPort(nfsAddress)
-	line := func(options string) string {
-		return fmt.Sprintf("sudo mount -t nfs -o vers=3,tcp,%slookupcache=positive,sloppy,noalignwrite,port=%[2]s,mountport=%[2]s %s:/ /mnt/shoal", options, port, host) +
-			"\n  # Before Linux 6.12, machines that write parts of one page of a file need O_SYNC. See docs/nfs.md."
-	}
-	if hasPortmapper {
-		return line("")
-	}
-	return line("nolock,") + "\n  # With nolock, flock and fcntl exclude nobody on other mounts. See docs/locks.md."
+	return fmt.Sprintf("sudo mount -t nfs -o vers=3,tcp,lookupcache=none,sloppy,noalignwrite,port=%[1]s,mountport=%[1]s %s:/ /mnt/shoal", port, host) +
+		"\n  # Before Linux 6.12, machines that write parts of one page of a file need O_SYNC. See docs/nfs.md."
 }
 
 func howToConnect(c *local.Cluster, o local.Options) string {

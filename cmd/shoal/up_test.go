@@ -60,15 +60,18 @@ func TestUpRefusesInOneLineAndLeavesNothingRunning(t *testing.T) {
 	}
 }
 
-func TestUpPrintsAMountThatSeesNewFilesAndWarnsOfLocks(t *testing.T) {
+func TestUpPrintsOnlyMountsThatSeeNewFilesAndWhoseLocksExclude(t *testing.T) {
 	c := &local.Cluster{File: &clusterfile.Cluster{Frontends: []clusterfile.Frontend{{NFS: "127.0.0.1:9001"}}}}
-	for _, want := range []string{",lookupcache=positive,", ",sloppy,noalignwrite,", "With nolock, flock and fcntl exclude nobody"} {
-		if text := howToConnect(c, local.Options{}); !strings.Contains(text, want) {
+	for _, want := range []string{",lookupcache=none,", ",sloppy,noalignwrite,"} {
+		if text := howToConnect(c, local.Options{Portmap: ":111"}); !strings.Contains(text, want) {
 			t.Errorf("%q is missing from:\n%s", want, text)
 		}
 	}
 	if text := howToConnect(c, local.Options{Portmap: ":111"}); strings.Contains(text, "nolock") {
 		t.Errorf("a cluster with a portmapper is mounted with nolock:\n%s", text)
+	}
+	if text := howToConnect(c, local.Options{}); strings.Contains(text, "mount -t nfs") {
+		t.Errorf("a cluster with no portmapper is mounted by Linux's client:\n%s", text)
 	}
 }
 

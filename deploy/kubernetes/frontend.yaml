@@ -18,7 +18,8 @@ spec:
       annotations: {prometheus.io/scrape: "true", prometheus.io/port: "9002"}
     spec:
       automountServiceAccountToken: false
-      securityContext: {runAsNonRoot: true, fsGroup: 65532}
+      # Kubernetes gives added capabilities only to root, so the namespace must allow that: see docs/deploying.md.
+      securityContext: {runAsUser: 0, fsGroup: 65532}
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
@@ -35,9 +36,15 @@ spec:
             - --admin=:9002
             - --admin-token-file=/etc/shoal/admin.token
             - --behind-balancer # the Service is one
+            # S3 refuses other names with a dot. Add those of any Ingress.
+            - --s3-domain=shoal.$(NAMESPACE),shoal.$(NAMESPACE).svc,shoal.$(NAMESPACE).svc.cluster.local
+            - --portmap=:111 # for the locks of Linux's client
             - --log-json
+          env:
+            - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
           ports:
             - {name: nfs, containerPort: 2049}
+            - {name: portmap, containerPort: 111}
             - {name: s3, containerPort: 9000}
             - {name: admin, containerPort: 9002}
           # /healthz also fails while the enclosures are away, which a restart
@@ -56,7 +63,8 @@ spec:
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
+            # NET_ADMIN is for the socket filter that notices a request whose packets are being lost.
+            capabilities: {drop: [ALL], add: [NET_ADMIN, NET_BIND_SERVICE]}
           volumeMounts:
             - {name: secrets, mountPath: /etc/shoal, readOnly: true}
       volumes:
@@ -71,6 +79,7 @@ spec:
   selector: {app: shoal-frontend}
   ports:
     - {name: nfs, port: 2049}
+    - {name: portmap, port: 111}
     - {name: s3, port: 9000}
     - {name: admin, port: 9002}
 ---

@@ -1,4 +1,5 @@
 # Scrape /metrics on the admin port of every front-end, in a job named shoal.
+# Give it the admin token as the password of basic_auth, or it gets no shoal_project_* series.
 # Enclosures and servers may be in any other job.
 # One front-end at a time exports shoal_status_* and shoal_project_*, so those rules take the max.
 # Each code has an entry in docs/runbook.md.

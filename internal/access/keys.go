@@ -46,7 +46,6 @@ type Keys struct {
 	// leases maps ids to *leased. It holds only keys that were found, so
 	// requests with made-up ids cannot grow it.
 	leases sync.Map
-	hosts  notedHosts
 }
 
 type leased struct {

@@ -41,7 +41,7 @@ func tooSmall(in *cluster.Inspection, d cluster.Drive) bool {
 func (a *assessment) judgeHardware(protected bool) {
 	var down, deadPaths, lone, split, lost, copied, restarted, rotted, draining, skewed []string
 	recentlyDown := false
-	copies := a.Copies()
+	copies, forked := a.Copies(), a.OfAnotherHistory()
 	for id, e := range a.Map.Enclosures {
 		if len(e.Servers) == 0 {
 			continue
@@ -72,7 +72,7 @@ func (a *assessment) judgeHardware(protected bool) {
 				drive.State, recentlyDown = Silent, recentlyDown || a.Now.Sub(d.Since) < writtenOff
 			case slices.Contains(copies, id):
 				drive.State, copied = Lost, append(copied, fmt.Sprintf("%s (%s)", drive.Name, drive.Path))
-			case displaced(a.Inspection, d):
+			case displaced(a.Inspection, d), slices.Contains(forked, drive.Name):
 				drive.State = Lost // and not to be replaced by a blank one, as DriveLost would advise
 			case state == cluster.Lost && tooSmall(a.Inspection, d):
 				drive.State, lost = Lost, append(lost, drive.Name+" (its replacement is too small)")

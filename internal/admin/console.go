@@ -29,7 +29,7 @@ var assets embed.FS
 type Options struct {
 	Fabric fabric.Fabric
 	Seeds  []string
-	// Token guards all but /healthz and /metrics. Without one, only clients on
+	// Token guards all but /healthz and /metrics, and there the projects. Without one, only clients on
 	// this machine, of a listener that is bound to loopback, are let in.
 	Token string
 }
@@ -158,16 +158,24 @@ func (c *Console) healthz(w http.ResponseWriter, _ *http.Request) {
 func (c *Console) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case c.token == "" && !onLoopback(r):
-			http.Error(w, "without --admin-token-file, use this page at 127.0.0.1 or localhost", http.StatusForbidden)
-		case c.token != "" && !presents(r, c.token):
-			w.Header().Set("WWW-Authenticate", `Basic realm="Shoal"`)
-			http.Error(w, "give the admin token as the password, with any user name", http.StatusUnauthorized)
-		default:
+		case c.admits(r):
 			w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
 			next.ServeHTTP(w, r)
+		case c.token == "":
+			http.Error(w, "without --admin-token-file, use this page at 127.0.0.1 or localhost", http.StatusForbidden)
+		default:
+			w.Header().Set("WWW-Authenticate", `Basic realm="Shoal"`)
+			http.Error(w, "give the admin token as the password, with any user name", http.StatusUnauthorized)
 		}
 	})
+}
+
+// admits reports whether r is an operator's.
+func (c *Console) admits(r *http.Request) bool {
+	if c.token == "" {
+		return onLoopback(r)
+	}
+	return presents(r, c.token)
 }
 
 // onLoopback checks the host that was asked for too, or a web page could reach

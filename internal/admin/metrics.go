@@ -46,7 +46,35 @@ func (c *Console) metricsHandler() http.Handler {
 		own.MustRegister(collector)
 	}
 	own.MustRegister(prometheus.CollectorFunc(c.collect), BuildInfo())
-	return MetricsHandler(prometheus.Gatherers{prometheus.DefaultGatherer, own})
+	projects := prometheus.NewRegistry()
+	projects.MustRegister(prometheus.CollectorFunc(c.collectProjects))
+	forAnybody := MetricsHandler(prometheus.Gatherers{prometheus.DefaultGatherer, own})
+	forOperators := MetricsHandler(prometheus.Gatherers{prometheus.DefaultGatherer, own, projects})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c.admits(r) {
+			forOperators.ServeHTTP(w, r)
+		} else {
+			forAnybody.ServeHTTP(w, r)
+		}
+	})
+}
+
+// recentStatus returns nil if there is none.
+func (c *Console) recentStatus() *datedStatus {
+	s := c.latest.Load()
+	if s == nil || time.Since(s.goodUntil) > 3*patrolInterval {
+		return nil
+	}
+	return s
+}
+
+// collectProjects tells the teams' paths and sizes, which are not for other teams to see.
+func (c *Console) collectProjects(out chan<- prometheus.Metric) {
+	if s := c.recentStatus(); s != nil {
+		for _, p := range s.Projects {
+			p.collect(out)
+		}
+	}
 }
 
 func (c *Console) collect(out chan<- prometheus.Metric) {
@@ -56,8 +84,8 @@ func (c *Console) collect(out chan<- prometheus.Metric) {
 	bit := map[bool]float64{true: 1}
 	gauge(servingDesc, bit[c.service.Load().serving() == nil])
 
-	s := c.latest.Load()
-	if s == nil || time.Since(s.goodUntil) > 3*patrolInterval {
+	s := c.recentStatus()
+	if s == nil {
 		return
 	}
 	gauge(healthyDesc, bit[s.Healthy])
@@ -72,9 +100,6 @@ func (c *Console) collect(out chan<- prometheus.Metric) {
 	}
 	if s.Rebuild != nil {
 		gauge(rebuildDesc, float64(s.Rebuild.BytesLeft))
-	}
-	for _, p := range s.Projects {
-		p.collect(out)
 	}
 }
 

@@ -55,6 +55,9 @@ func (m *Monitor) Status(ctx context.Context) Status {
 	if err == nil && errors.Is(e.contentsErr, errChanging) {
 		e, err = m.gather(ctx, inspector)
 	}
+	if errors.Is(err, fabric.ErrCopied) {
+		return m.allCopied(err)
+	}
 	if err != nil {
 		return unreachable(err)
 	}

@@ -24,6 +24,7 @@ const (
 	WrongBuild          Code = "WRONG_BUILD"
 	NoQuorum            Code = "NO_QUORUM"
 	MapRolledBack       Code = "MAP_ROLLED_BACK"
+	HistoryForked       Code = "HISTORY_FORKED"
 	MetadataUnavailable Code = "METADATA_UNAVAILABLE"
 	DataUnavailable     Code = "DATA_UNAVAILABLE"
 	NoFrontend          Code = "NO_FRONTEND"
@@ -63,6 +64,7 @@ var nextSteps = map[Code]string{
 	WrongBuild:          "Use the build that the cluster's nodes run. The cluster itself may be well.",
 	NoQuorum:            "Start the missing enclosures. If they are gone for good, or a recovery was cut short: 'shoal recover'.",
 	MapRolledBack:       "Put the newer drives back. If they are gone for good: 'shoal recover'.",
+	HistoryForked:       "Switch off the hardware that was left out of the restore. Read the runbook before you empty it: it has newer data.",
 	MetadataUnavailable: "Bring back the missing hardware. If it is gone: 'shoal declare-lost', then 'shoal grow' if room is short.",
 	DataUnavailable:     "Bring back the missing enclosures or drives. Do not wipe them.",
 	NoFrontend:          "Start a front-end. If one runs, its /healthz says why it does not serve.",

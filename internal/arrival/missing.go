@@ -108,7 +108,7 @@ func countPackets(fd int) (holdsAny bool, dropped uint32) {
 // taken a byte, or a slow reader would never miss a probe.
 //
 // There is no sieve after a handshake with a SYN cookie, or if the kernel keeps filters for those
-// who have CAP_NET_ADMIN, as recent ones do.
+// who have CAP_NET_ADMIN, as recent ones do. A front-end then serves only loopback: see CheckFiltering.
 type sieve struct {
 	isPossible bool
 	firstByte  uint32 // the sequence number of the client's first byte
@@ -118,6 +118,17 @@ type sieve struct {
 	dropped          uint32 // the socket's count at the last check
 	// hidClient is when it may last have dropped the answer of a client that is within reach.
 	hidClient time.Time
+}
+
+// CheckFiltering fails if this process may not give its sockets a sieve.
+func CheckFiltering() error {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	dropAll := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}
+	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &dropAll})
 }
 
 // keepSYNs has the kernel keep the first packet of each of a listener's connections, for newSieve.

@@ -1,13 +1,14 @@
 package cell
 
 import (
+	"bytes"
 	"context"
 
 	"shoal/internal/cluster"
 )
 
-// Audit returns a cell's newest sound body, and how many copies are damaged, or missing
-// from a member that should be full. It leaves those as they are.
+// Audit returns a cell's newest sound body, and how many copies are damaged, missing from a member
+// that should be full, or old on a member that has restarted. It leaves those as they are.
 //
 // A member that holds only a reservation may be waiting for a first version that is on its
 // way, or a mender may have begun to replace a copy that it lost. Nothing tells the two apart,
@@ -16,6 +17,7 @@ import (
 func (s *Store) Audit(ctx context.Context, a Addr) (body []byte, bad int, err error) {
 	var found findings
 	_, err = s.retryIn(ctx, a, func(g group) (_ *Page, err error) {
+		g.verifies = true
 		found, err = s.audit(g)
 		return nil, err
 	})
@@ -55,16 +57,19 @@ func (s *Store) audit(g group) (findings, error) {
 		found.bad++
 	}
 
-	var empty []int
+	var empty, old []int
 	for i, r := range replicas {
 		switch {
 		case r.rotten:
 			found.bad++
 		case r.header.blank() && g.Members[i].State == cluster.Full:
 			empty = append(empty, i)
+		case pieced >= 0: // That version may never have been complete.
+		case g.Members[i].State == cluster.Suspect && !g.Members[i].Recalled && isOld(r, best):
+			old = append(old, i)
 		}
 	}
-	if len(empty) == 0 {
+	if len(empty)+len(old) == 0 {
 		return found, nil
 	}
 
@@ -81,7 +86,28 @@ func (s *Store) audit(g group) (findings, error) {
 			found.unfinished = true
 		}
 	}
+	for _, i := range old {
+		if isOld(again[i], best) {
+			found.bad++
+		}
+	}
 	return found, nil
+}
+
+// isOld reports whether r is further behind best than a crash can leave a sound drive. That may
+// have missed one update, and then a mender's reissue of it.
+func isOld(r replica, best *replica) bool {
+	if r.rotten || bytes.Equal(r.image.body(), best.image.body()) {
+		return false
+	}
+	if r.header.blank() {
+		return hasForgotten(r, best)
+	}
+	lastExcused := r.header.counter() + 1
+	if best.header.reissued() {
+		lastExcused += 2
+	}
+	return best.header.counter() > lastExcused
 }
 
 // hasForgotten reports whether r, which was read after best, has lost what it once held.

@@ -122,6 +122,7 @@ func (s *Store) ScrubRecent(ctx context.Context, t Tract, epoch uint64) error {
 	written := t.Written(before.Body())
 	var cells []Addr
 	_, err = s.retryIn(ctx, t.Ledger, func(g group) (*Page, error) {
+		g.verifies = true
 		marks, err := s.readMarks(g, t.cells)
 		if err != nil {
 			return nil, err

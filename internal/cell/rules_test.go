@@ -487,3 +487,21 @@ func TestAClaimIsRefusedIfALaterMemberHasNoRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestClaimsGoRoundAFullHost(t *testing.T) {
+	play(t, func(s *scene) {
+		body := slices.Repeat([]byte{1}, cell.BodySize)
+		claim := func(count int) {
+			for range count {
+				if _, err := s.b.Claim(s.Context(), body); err != nil {
+					s.T.Fatalf("claim: %v", err)
+				}
+			}
+		}
+		claim(200) // so that most ledgers have been written
+		for slot := range 3 {
+			s.Enclosure(0).Drive(slot).SetFull(true)
+		}
+		claim(200)
+	})
+}

@@ -3,6 +3,7 @@ package cell_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"shoal/internal/cell"
 	"shoal/internal/cluster"
 	"shoal/internal/fabric"
+	"shoal/test/openbug"
 )
 
 // The third member is behind and suspect. If it lacks one update, the power may have
@@ -74,18 +76,7 @@ func (c *errorCounter) Write(line []byte) (int, error) {
 // the rotten copies are of a reissue. Nothing tells that from two faults, so the log must say it.
 func TestFallingBackToAnOlderCopyIsLogged(t *testing.T) {
 	play(t, func(s *scene) {
-		s.add(s.a, 1)
-		old := s.members[2].Snapshot()
-		s.add(s.a, 2)
-		s.add(s.a, 3)
-		s.members[0].RollBack(s.members[0].Snapshot()) // a restart, after which the page is reissued
-		letTheMapNotice()
-		s.Rebuild(s.b.session, s.b.Store)
-		for _, m := range s.members[:2] {
-			m.Flip(fabric.Fast, m.offset+5000)
-		}
-		s.members[2].RollBack(old)
-		letTheMapNotice()
+		s.rotAlikeBesideAnOldDisk()
 
 		var logged errorCounter
 		options := cluster.Options{Logger: slog.New(slog.NewTextHandler(&logged, nil))}
@@ -96,4 +87,49 @@ func TestFallingBackToAnOlderCopyIsLogged(t *testing.T) {
 			s.Errorf("the page went back to %v without a word", entries(page))
 		}
 	})
+}
+
+// rotAlikeBesideAnOldDisk acks the entries 1 to 3, and leaves only a copy that has the first.
+func (s *scene) rotAlikeBesideAnOldDisk() {
+	s.add(s.a, 1)
+	old := s.members[2].Snapshot()
+	s.add(s.a, 2)
+	s.add(s.a, 3)
+	s.members[0].RollBack(s.members[0].Snapshot()) // a restart, after which the page is reissued
+	letTheMapNotice()
+	s.Rebuild(s.b.session, s.b.Store)
+	for _, m := range s.members[:2] {
+		m.Flip(fabric.Fast, m.offset+5000)
+	}
+	s.members[2].RollBack(old)
+	letTheMapNotice()
+}
+
+func TestAPageNeverGoesBackWithThreeDrivesAtFault(t *testing.T) {
+	openbug.Certain(t, "LIMIT11", "the page went back")
+	play(t, func(s *scene) {
+		s.rotAlikeBesideAnOldDisk()
+		if page, err := join(s.World).Read(s.Context(), s.addr); err == nil && len(entries(page)) < 3 {
+			s.Errorf("the page went back to %v", entries(page))
+		}
+	})
+}
+
+func TestAnAuditExcusesOnlyTheUpdateThatACrashMayHaveCutShort(t *testing.T) {
+	for lacked, want := range map[uint32]int{1: 0, 2: 1} {
+		t.Run(fmt.Sprint(lacked), func(t *testing.T) {
+			play(t, func(s *scene) {
+				s.add(s.a, 1)
+				old := s.members[2].Snapshot()
+				for entry := range lacked {
+					s.add(s.a, 2+entry)
+				}
+				s.members[2].RollBack(old)
+				letTheMapNotice()
+				if _, bad, err := join(s.World).Audit(s.Context(), s.addr); err != nil || bad != want {
+					s.Errorf("with %d updates lacking, the audit finds %d bad copies: %v", lacked, bad, err)
+				}
+			})
+		})
+	}
 }

@@ -1,8 +1,11 @@
 package cluster_test
 
 import (
+	"context"
 	"errors"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -140,6 +143,31 @@ func TestARecoveryMakesACutAfterAllThatItMayHaveLost(t *testing.T) {
 		s.must(err)
 		if m.Cut != m.Epoch-1 || m.Dropped != m.Cut || m.CutIsAnnounced() {
 			s.Errorf("in epoch %d, the cut is %d, and the last drop %d", m.Epoch, m.Cut, m.Dropped)
+		}
+	})
+}
+
+// Two of the three may have missed a cut, and the third may be an old disk.
+func TestThreeWitnessesDoNotVouchForAMap(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		m := s.latest()
+		var isDeaf atomic.Bool
+		session := s.joinThrough(func(link fabric.Link, op *fabric.Op, done *sync.WaitGroup) {
+			isTarget := func(id DriveID) bool { return m.Drives[id].Owner == op.Owner }
+			if isDeaf.Load() && op.Verb == fabric.Read && slices.ContainsFunc(m.Witnesses[3:], isTarget) {
+				op.Err = fabric.ErrUnreachable
+				done.Done()
+				return
+			}
+			link.Start(op, done)
+		})
+		time.Sleep(time.Second)
+		isDeaf.Store(true)
+		time.Sleep(10 * time.Second)
+		ctx, cancel := context.WithTimeout(s.Context(), time.Second)
+		defer cancel()
+		if _, err := session.MapForCommit(ctx); err == nil {
+			s.Error("a commit may go by a map for which only three witnesses have vouched")
 		}
 	})
 }

@@ -48,3 +48,5 @@ func TrialsHeld() int {
 	_ = trials.Write(&m) // A counter's cannot fail.
 	return int(m.GetCounter().GetValue())
 }
+
+var PassEpoch = (*Session).passEpoch

@@ -103,6 +103,18 @@ const Xattrs Feature = "xattrs"
 // That saves each of them a page. knownFeatures says when it is off. See journal/design/steps-of-a-small-file.md.
 const VouchedBuckets Feature = "vouched-buckets"
 
+// DistinctNFSClients tells apart NFS clients that look alike: the processes that use libnfs, and machines of one name behind a balancer.
+// knownFeatures says when it is off. See journal/bugs/export2-libnfs-processes-taken-for-each-other.md.
+const DistinctNFSClients Feature = "distinct-nfs-clients"
+
+// FencedMounts lets native mounts say what their changes count on: marks on map leases, and the time of a file's last truncation.
+// No mount of this build starts without it. See journal/bugs/native9-pages-are-stored-before-their-answer.md.
+const FencedMounts Feature = "fenced-mounts"
+
+// ExportSecrets lets an export's rule demand a secret of whoever mounts it.
+// knownFeatures says when it is off. See journal/bugs/limit1-pods-mount-every-volume.md.
+const ExportSecrets Feature = "export-secrets"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -146,6 +158,9 @@ var knownFeatures = []Feature{
 	MapLeases,
 	Xattrs,
 	VouchedBuckets,
+	DistinctNFSClients,
+	FencedMounts,
+	ExportSecrets,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

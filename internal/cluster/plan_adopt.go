@@ -72,9 +72,7 @@ func (m *Map) isSuperseded(id DriveID, h header) bool {
 }
 
 // adoptCopies takes the steps above.
-func (s *Session) adoptCopies() error {
-	ctx, cancel := context.WithTimeout(s.life, reconcileTimeout)
-	defer cancel()
+func (s *Session) adoptCopies(ctx context.Context) error {
 	var copies []DriveID
 	var reports map[EnclosureID]fabric.Report
 	m, err := s.rearrange(ctx, func(base *Map, o observations) (*Map, error) {

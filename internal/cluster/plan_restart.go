@@ -169,16 +169,11 @@ func (s *Session) keepRenewing() {
 
 // Renew brings the drives to an epoch after m's, so that what was written under m is no longer recent.
 func (s *Session) Renew(m *Map) error {
-	ctx, cancel := context.WithTimeout(s.life, reconcileTimeout)
-	defer cancel()
-	_, err := s.change(ctx, func(base *Map) (*Map, error) {
-		if base.Epoch > m.Epoch {
-			return nil, nil
+	return s.changeLimit.TryWithin(s.life, func(ctx context.Context) error {
+		if err := s.passEpoch(ctx, m); err != nil {
+			return err
 		}
-		return base.nextEpoch(), nil
+		_, err := s.Seal(ctx)
+		return err
 	})
-	if err == nil {
-		_, err = s.Seal(ctx)
-	}
-	return err
 }

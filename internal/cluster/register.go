@@ -18,8 +18,11 @@ const (
 	// Any two quorums share three witnesses, so two may have forgotten.
 	quorum = 5
 
-	// patience is how long a proposal may stand unfinished before others step in.
-	patience = 60 * time.Millisecond
+	// A proposal may stand unfinished for a while before others step in: see rival.
+	patience    = 60 * time.Millisecond
+	maxPatience = 20 * time.Second
+	// proposalTrips is about how many round trips a proposal may take.
+	proposalTrips = 8
 	// inductionTime is how long a proposer waits for a new witness.
 	inductionTime = time.Second
 )
@@ -77,13 +80,14 @@ type edit func(base *Map) (*Map, error)
 func (r *register) change(ctx context.Context, apply edit) (*Map, error) {
 	var rival rival
 	for attempt := 0; ; attempt++ {
+		asked := time.Now()
 		v, err := r.look(ctx)
 		var next *Map
 		switch {
 		case err != nil:
 		case apply == nil && v.chosen != nil:
 			return v.chosen, nil
-		case rival.alive(v):
+		case rival.alive(v, time.Since(asked)):
 			err = errContended
 		case v.chosen == nil:
 			if next, err = r.fetch(v.guide, v.headers); err == nil {
@@ -116,17 +120,29 @@ func (r *register) change(ctx context.Context, apply edit) (*Map, error) {
 }
 
 // A rival is another front-end's unfinished proposal.
+//
+// If a slow witness is in every quorum, a proposal outlasts any fixed patience, and proposers
+// outbid each other for ever. So patience follows the time that a look takes. A look shows
+// nothing of slow syncs, so patience also doubles with each round that is outbid.
 type rival struct {
-	round uint64
-	seen  time.Time // first
+	epoch, round uint64
+	seen         time.Time     // first
+	quickestLook time.Duration // since then
+	outbid       int           // rounds, in this epoch
 }
 
-// alive reports whether v shows a proposal that deserves more time.
-func (r *rival) alive(v view) bool {
-	if v.unfinished != r.round {
-		*r = rival{v.unfinished, time.Now()}
+// alive reports whether v, which took so long to get, shows a proposal that deserves more time.
+func (r *rival) alive(v view, took time.Duration) bool {
+	if v.guide.Epoch != r.epoch {
+		*r = rival{epoch: v.guide.Epoch}
 	}
-	return r.round != 0 && time.Since(r.seen) < patience
+	if v.unfinished != r.round {
+		r.outbid += bit(r.round != 0 && v.unfinished > r.round)
+		r.round, r.seen, r.quickestLook = v.unfinished, time.Now(), took
+	}
+	r.quickestLook = min(r.quickestLook, took)
+	allowed := max(patience<<min(r.outbid, 16), proposalTrips*r.quickestLook)
+	return r.round != 0 && time.Since(r.seen) < min(allowed, maxPatience)
 }
 
 // A view is what a quorum of headers shows.
@@ -152,6 +168,9 @@ func (r *register) look(ctx context.Context) (view, error) {
 		_, best := top(headers)
 		if best.chosen && best.epoch > known {
 			m, err := r.fetch(guide, headers)
+			if err == nil {
+				err = r.links.checkOneHistory(guide, m, headers)
+			}
 			if err != nil {
 				return view{}, err
 			}

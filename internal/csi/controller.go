@@ -10,7 +10,6 @@ import (
 	"time"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
-	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -37,7 +36,7 @@ type Controller struct {
 	spec.UnimplementedControllerServer
 	sessions   *sessions
 	parseClass ClassParser
-	creations  singleflight.Group
+	creations  creations
 }
 
 // NewController returns one for the volumes in dir, which is a clean path in the cluster.
@@ -67,7 +66,7 @@ func (c *Controller) CreateVolume(ctx context.Context, r *spec.CreateVolumeReque
 		return nil, err
 	}
 	// A clone of many files outlasts Kubernetes' patience. So it goes on, and the repeated call waits for it.
-	v, err := share(ctx, &c.creations, r.Name, func(ctx context.Context) (volume.Volume, error) {
+	v, err := c.creations.await(ctx, r.Name, wanted, func(ctx context.Context) (volume.Volume, error) {
 		return withStore(ctx, c.sessions, func(s *volume.Store) (volume.Volume, error) { return s.Create(ctx, r.Name, wanted) })
 	})
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -41,6 +42,7 @@ func (h Host) Check() error {
 }
 
 func (h Host) startMount(ctx context.Context, source mount.Source, p *mountPoint, options []string) error {
+	slog.Info("mounting", "source", source, "dir", p.dir)
 	args := []string{"mount", source.String(), p.dir, "--options=" + strings.Join(options, ",")}
 	return h.run(args, func(cmd *exec.Cmd) error {
 		cmd.ExtraFiles = []*os.File{p.lock}

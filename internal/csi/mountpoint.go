@@ -80,19 +80,10 @@ func atMountPoint(ctx context.Context, dir string, undo func(*mountPoint) error)
 	return err
 }
 
-// bind attaches the mount at staged here too. It is read-only from the start, if at all: a driver might be
+// bind attaches a staged mount here too. It is read-only from the start, if at all: a driver might be
 // killed before a remount, and a remount in its container would not reach the host.
-func (p *mountPoint) bind(staged string, readOnly bool) error {
-	// Were the volume unstaged meanwhile, its path would lead to the machine's own disk.
-	top, err := unix.Open(staged, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return os.NewSyscallError("open", err)
-	}
-	defer unix.Close(top)
-	if _, err := mountedIn(top, ""); err != nil {
-		return err
-	}
-	copied, err := unix.OpenTree(top, "", unix.AT_EMPTY_PATH|unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+func (p *mountPoint) bind(staged *stagedMount, readOnly bool) error {
+	copied, err := unix.OpenTree(staged.top, "", unix.AT_EMPTY_PATH|unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 	if err != nil {
 		return os.NewSyscallError("open_tree", err)
 	}
@@ -131,7 +122,8 @@ func (p *mountPoint) remove() error {
 
 // mounted describes a native mount.
 type mounted struct {
-	id         int    // the kernel's
+	id         int    // the kernel's, in this mount namespace
+	device     uint64 // the same in all namespaces, and for all its bindings
 	path       string // in the cluster
 	isReadOnly bool
 }
@@ -162,5 +154,5 @@ func mountedIn(descriptor int, dir string) (mounted, error) {
 		return mounted{}, status.Errorf(codes.FailedPrecondition, "what is mounted at %s is not Shoal's", dir)
 	}
 	source, err := mount.ParseSource(table[i].Source)
-	return mounted{table[i].ID, source.Path, slices.Contains(strings.Split(table[i].Options, ","), "ro")}, err
+	return mounted{table[i].ID, unix.Mkdev(stat.Dev_major, stat.Dev_minor), source.Path, slices.Contains(strings.Split(table[i].Options, ","), "ro")}, err
 }

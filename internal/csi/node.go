@@ -17,11 +17,15 @@ import (
 	"google.golang.org/grpc/status"
 
 	"shoal/internal/csi/volume"
+	"shoal/internal/fs"
 	"shoal/internal/mount"
 )
 
 // A Node mounts volumes on its machine. To stage a volume starts one native mount of it, and to publish
 // it binds that into a pod. So the pods of a machine share one process, and its caches.
+//
+// Kubernetes stages a volume once, as its first pod wants it. A later pod may have other options, and a
+// static volume's path may lead to another directory by then. Such a pod gets a mount of its own.
 type Node struct {
 	spec.UnimplementedNodeServer
 	ID string
@@ -34,8 +38,12 @@ type Node struct {
 
 var errOtherVolume = errors.New("its path has passed to another directory")
 
+// maxVolumes keeps a node's mounts within its 359 privileged ports, of which each takes
+// four for every front-end. The rest are for pods that need mounts of their own.
+const maxVolumes = 80
+
 func (n *Node) NodeGetInfo(context.Context, *spec.NodeGetInfoRequest) (*spec.NodeGetInfoResponse, error) {
-	return &spec.NodeGetInfoResponse{NodeId: n.ID}, nil
+	return &spec.NodeGetInfoResponse{NodeId: n.ID, MaxVolumesPerNode: maxVolumes}, nil
 }
 
 func (*Node) NodeGetCapabilities(context.Context, *spec.NodeGetCapabilitiesRequest) (*spec.NodeGetCapabilitiesResponse, error) {
@@ -72,11 +80,11 @@ func (n *Node) stage(ctx context.Context, r stagingRequest) (mount.Source, error
 	if err != nil {
 		return mount.Source{}, err
 	}
-	// A mount that may be written serves readers too, since each pod's binding has a flag of its own.
-	suits := func(m mounted) bool { return m.path == source.Path && (isReadOnly(capability) || !m.isReadOnly) }
+	suits := func(m mounted) bool { return m.path == source.Path }
 	return source, n.ensureMounted(ctx, r.GetVolumeId(), r.GetStagingTargetPath(), suits, func(p *mountPoint) error {
-		slog.Info("mounting", "source", source, "dir", p.dir)
-		return n.Host.startMount(ctx, source, p, mountOptions(capability))
+		return p.notingOptions(mountOptions(capability), func() error {
+			return n.Host.startMount(ctx, source, p, mountOptions(capability))
+		})
 	})
 }
 
@@ -106,10 +114,49 @@ func (n *Node) NodePublishVolume(ctx context.Context, r *spec.NodePublishVolumeR
 		return nil, err
 	}
 	readOnly := r.Readonly || isReadOnly(r.VolumeCapability)
-	suits := func(m mounted) bool { return m.path == source.Path && m.isReadOnly == readOnly }
+	// The mount of a snapshot is read-only, whatever was asked for.
+	isInSnapshot := strings.Contains(source.Path, "/"+fs.SnapshotsName+"/")
+	suits := func(m mounted) bool {
+		return m.path == source.Path && (m.isReadOnly == readOnly || (m.isReadOnly && isInSnapshot))
+	}
 	return new(spec.NodePublishVolumeResponse), n.ensureMounted(ctx, r.VolumeId, r.TargetPath, suits, func(p *mountPoint) error {
-		return p.bind(r.StagingTargetPath, readOnly)
+		return n.publish(ctx, r, source, p)
 	})
+}
+
+// publish binds the staged mount if that is just what the pod has asked for, and otherwise starts another.
+//
+// A binding's own flag does not make a volume read-only: a container's runtime clears it, unless the pod
+// or the PersistentVolume says readOnly. So a capability that is read-only needs a mount that is.
+func (n *Node) publish(ctx context.Context, r *spec.NodePublishVolumeRequest, source mount.Source, p *mountPoint) error {
+	staged, err := openStaged(r.StagingTargetPath)
+	if err != nil {
+		return err
+	}
+	defer staged.close()
+	options := mountOptions(r.VolumeCapability)
+	isAlike := staged.hasOptions(options)
+	if isAlike && !volume.IsStatic(r.VolumeId) {
+		return p.bind(staged, r.Readonly)
+	}
+	if r.Readonly {
+		options = append(options, "ro")
+	}
+	if err := n.Host.startMount(ctx, source, p, options); err != nil || !isAlike {
+		return err
+	}
+	// The new mount shows where the path leads now. It is needed only if that is elsewhere.
+	current, err := n.topOf(ctx, p.dir)
+	if err != nil {
+		return err
+	}
+	if old, err := n.topOf(ctx, r.StagingTargetPath); err != nil || old != current || !staged.isStillAt(r.StagingTargetPath) {
+		return nil
+	}
+	if err := p.detach(); err != nil {
+		return err
+	}
+	return p.bind(staged, r.Readonly)
 }
 
 // ensureMounted calls attach, unless dir has a living mount of the volume that suits.
@@ -135,10 +182,11 @@ func (n *Node) ensureMounted(ctx context.Context, volumeID, dir string, suits fu
 	if errors.Is(err, errOtherVolume) {
 		return status.Errorf(codes.AlreadyExists, "%s has another mount: %v", dir, err)
 	}
-	if !isDead(err) {
+	hasLostItsTop := volume.IsStatic(volumeID) && errors.Is(err, unix.ESTALE)
+	if !isDead(err) && !hasLostItsTop {
 		return err
 	}
-	slog.Warn("replacing a mount whose process has died", "dir", dir)
+	slog.Warn("replacing a mount whose process has died, or whose directory has gone", "dir", dir, "error", err)
 	if err := p.detach(); err != nil {
 		return err
 	}
@@ -163,18 +211,24 @@ func (n *Node) requireVolume(ctx context.Context, volumeID string, p *mountPoint
 	if volume.IsStatic(volumeID) {
 		return nil
 	}
-	found, err := mountedAt(p.dir)
-	if err != nil {
-		return err
-	}
-	top, err := share(ctx, &n.stats, strconv.Itoa(found.id), func(context.Context) (s unix.Stat_t, _ error) {
-		err := unix.Stat(p.dir, &s)
-		return s, err
-	})
-	if err == nil && top.Ino != uint64(volume.TopOf(volumeID)) {
+	top, err := n.topOf(ctx, p.dir)
+	if err == nil && top != uint64(volume.TopOf(volumeID)) {
 		return fmt.Errorf("volume %q: %w", volumeID, errOtherVolume)
 	}
 	return err
+}
+
+// topOf returns the number of the inode at a mount's top.
+func (n *Node) topOf(ctx context.Context, dir string) (uint64, error) {
+	found, err := mountedAt(dir)
+	if err != nil {
+		return 0, err
+	}
+	return share(ctx, &n.stats, strconv.Itoa(found.id), func(context.Context) (uint64, error) {
+		var s unix.Stat_t
+		err := unix.Stat(dir, &s)
+		return s.Ino, err
+	})
 }
 
 func (*Node) NodeUnpublishVolume(ctx context.Context, r *spec.NodeUnpublishVolumeRequest) (*spec.NodeUnpublishVolumeResponse, error) {

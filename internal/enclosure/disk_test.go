@@ -39,6 +39,7 @@ type inode struct {
 	cache, saved    map[int64]*page // a nil page is allocated zeros; pages never change
 	dirty           map[int64]bool
 	bad             map[int64]bool // true if a write cures it
+	rotten          map[int64]bool
 }
 
 var errKilled = errors.New("process was killed")
@@ -317,7 +318,28 @@ func (f fakeFile) ReadDirect(p []byte, offset int64) error {
 	if (offset|int64(len(p)))%blockSize != 0 {
 		return syscall.EINVAL
 	}
-	return f.read("read direct", p, offset)
+	if err := f.read("read direct", p, offset); err != nil {
+		return err
+	}
+	f.disk.locked(func() {
+		eachPage(offset, int64(len(p)), func(i, from, to, done int64) {
+			if f.rotten[i] && f.saved[i] != f.cache[i] && !f.dirty[i] {
+				copy(p[done:], f.saved[i][from:to])
+			}
+		})
+	})
+	return nil
+}
+
+// rot changes a page on the disk, at an offset from the start of a file, and leaves the cache as it is.
+func (d *fakeDisk) rot(name string, offset int64) {
+	d.locked(func() {
+		n, i := d.names[name], offset/blockSize
+		n.saved[i] = clone(n.cache[i])
+		n.saved[i][offset%blockSize] ^= 0xff
+		n.rotten = map[int64]bool{i: true}
+		delete(n.dirty, i)
+	})
 }
 
 func (f fakeFile) ReadAllDirect(reads []directRead) {

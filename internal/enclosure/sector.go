@@ -99,17 +99,29 @@ func (a *area) readBlock(block int64, p []byte, offset int64) error {
 		return err
 	}
 	// The page cache may read its neighbours with it, and fail for their sake.
-	whole := allocateAligned(blockSize)
-	if a.file.ReadDirect(whole, block*blockSize) != nil {
+	if a.readBlockDirect(block, p, offset) != nil {
 		return err
 	}
+	return nil
+}
+
+// readBlockDirect is readBlock, past the page cache.
+func (a *area) readBlockDirect(block int64, p []byte, offset int64) error {
+	whole := allocateAligned(blockSize)
+	if err := a.file.ReadDirect(whole, block*blockSize); err != nil {
+		return err
+	}
+	part, at := partIn(block, p, offset)
 	copy(part, whole[at%blockSize:])
 	return nil
 }
 
+// A blockReader is readBlock or readBlockDirect.
+type blockReader func(block int64, p []byte, offset int64) error
+
 // salvage fills p after a read of it has failed with cause. It returns the bad blocks,
 // for which p has garbage.
-func (a *area) salvage(p []byte, offset int64, cause error) (bad []int64, _ error) {
+func (a *area) salvage(p []byte, offset int64, cause error, read blockReader) (bad []int64, _ error) {
 	if !isMediaError(cause) {
 		return nil, cause
 	}
@@ -120,7 +132,7 @@ func (a *area) salvage(p []byte, offset int64, cause error) (bad []int64, _ erro
 		time.Sleep(pause)
 		var failed []int64
 		for _, block := range bad {
-			if err := a.readBlock(block, p, offset); isMediaError(err) {
+			if err := read(block, p, offset); isMediaError(err) {
 				failed = append(failed, block)
 			} else if err != nil {
 				return nil, err
@@ -150,7 +162,7 @@ func (a *area) salvage(p []byte, offset int64, cause error) (bad []int64, _ erro
 // readAt fills p, with garbage for the bad blocks, and returns those.
 func (a *area) readAt(p []byte, offset int64) (bad []int64, err error) {
 	if _, err = a.file.ReadAt(p, offset); err != nil {
-		return a.salvage(p, offset, err)
+		return a.salvage(p, offset, err, a.readBlock)
 	}
 	return nil, nil
 }

@@ -41,7 +41,11 @@ type wipeSet struct {
 	punchSize int64
 }
 
-func (w *wipeSet) isEmpty() bool { return len(w.ranges) == 0 }
+func (w *wipeSet) isEmpty() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.ranges) == 0
+}
 
 // overlapping returns the indexes, from i up to j, of the ranges that overlap s.
 func (w *wipeSet) overlapping(s span) (i, j int) {

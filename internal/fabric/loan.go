@@ -2,7 +2,10 @@ package fabric
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -19,6 +22,7 @@ const (
 // waits, and the lender can recall the memory at any time.
 type Loan struct {
 	sync.Mutex
+	rank     uint64 // in the order of locking
 	payloads [][]byte
 	isLent   bool
 
@@ -29,7 +33,22 @@ type Loan struct {
 // Lend describes blocks by their payloads and their trailers, each one after another.
 // The payloads may be cut anywhere. The caller vouches that sum is the CRC-32C of the blocks.
 func Lend(payloads [][]byte, trailers []byte, sum uint32) *Loan {
-	return &Loan{payloads: payloads, isLent: true, trailers: trailers, sum: sum}
+	return &Loan{rank: lastRank.Add(1), payloads: payloads, isLent: true, trailers: trailers, sum: sum}
+}
+
+var lastRank atomic.Uint64
+
+// WithLoans calls use while it holds the locks of all the loans, whose order it may change.
+//
+// A write that is started again can be in two senders' batches at once, with other such writes
+// before it in one and after it in the other. So the locks are taken in one order, and each once.
+func WithLoans(loans []*Loan, use func()) {
+	slices.SortFunc(loans, func(a, b *Loan) int { return cmp.Compare(a.rank, b.rank) })
+	for _, l := range slices.Compact(loans) {
+		l.Lock()
+		defer l.Unlock()
+	}
+	use()
 }
 
 // Len returns the length of the blocks.

@@ -5,6 +5,7 @@ import (
 
 	"shoal/internal/fs/admit"
 	"shoal/internal/fs/schema"
+	"shoal/internal/stripe"
 )
 
 // These names of the subpackages are part of this package's interface, so its users import nothing else.
@@ -48,3 +49,6 @@ func HiddenByLinuxAs(name string) Ino { return schema.HiddenByLinuxAs(name) }
 func WithClient(ctx context.Context, name string) context.Context {
 	return admit.WithClient(ctx, name)
 }
+
+// ErrNeedsLostDrive goes with an ErrDamaged that the return of a drive may cure.
+var ErrNeedsLostDrive = stripe.ErrNeedsLostDrive

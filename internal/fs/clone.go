@@ -89,7 +89,15 @@ func (f *FS) partsUnder(ctx context.Context, base Part) (parts []usedPart, _ err
 			parts = append(parts, usedPart{Part: p, start: start, from: max(0, base.Offset-start), to: min(end-start, p.Size)})
 		}
 	})
-	return parts, translate(err)
+	if err != nil || len(parts) == 0 {
+		return parts, translate(err)
+	}
+	// A truncation to nothing frees an object's parts, but leaves their layout records.
+	source, err := f.readInode(txn.AsOf(ctx, base.Cut), base.Ino)
+	if err == nil && source.BaseSize == 0 {
+		return nil, nil
+	}
+	return parts, ignoring(err, ErrStale)
 }
 
 // pinsOf returns a clone's pins, in the order of their keys.
@@ -105,9 +113,9 @@ func pinsOf(clone Ino, base Part, parts []usedPart) []schema.Pin {
 }
 
 // extentsOfPart looks up a range of a part of a file's base.
-func (f *FS) extentsOfPart(ctx context.Context, p Part, from, to int64) (schema.Extents, error) {
+func (f *FS) extentsOfPart(ctx context.Context, p Part, from, to int64, budget *extentBudget) (schema.Extents, error) {
 	if p.Depth == 0 {
-		return f.scanExtents(ctx, p.Ino, from, to, unlimited)
+		return f.scanExtents(ctx, p.Ino, from, to, budget)
 	}
 	if p.Cut != 0 {
 		ctx = txn.AsOf(ctx, p.Cut)
@@ -120,13 +128,39 @@ func (f *FS) extentsOfPart(ctx context.Context, p Part, from, to int64) (schema.
 	if err != nil {
 		return nil, err
 	}
-	own, ownErr := f.scanExtents(ctx, p.Ino, from, to, unlimited)
-	base, baseErr := f.baseExtents(ctx, &source, from, to)
+	own, ownErr := f.scanExtents(ctx, p.Ino, from, to, budget)
+	base, baseErr := f.baseExtents(ctx, &source, from, to, budget)
 	list := base.Overlay(own)
 	for i := range list {
 		list[i].Offset -= p.Offset
 	}
 	return list, cmp.Or(ownErr, baseErr)
+}
+
+// rangeAsOf describes some bytes of a file, with its base, as a clone's part would.
+func rangeAsOf(file Ino, cut uint64, from, to int64) Part {
+	return Part{Ino: file, Cut: cut, Offset: from, Size: to - from, Depth: 1}
+}
+
+// visitExtents visits all those of a part in order, a bounded number at a time.
+func (f *FS) visitExtents(ctx context.Context, p Part, visit func(schema.Extents) error) error {
+	const maxExtents = 1 << 16
+	for from, length := int64(0), p.Size; from < p.Size; {
+		to := from + min(length, p.Size-from)
+		list, err := f.extentsOfPart(ctx, p, from, to, budgetFor(to-from, maxExtents))
+		if errors.Is(err, errManyExtents) {
+			length = (to - from) / 4
+			continue
+		}
+		if err == nil {
+			err = visit(list)
+		}
+		if err != nil {
+			return err
+		}
+		from, length = to, min(length, p.Size/2+1)*2
+	}
+	return nil
 }
 
 // dropBase deletes the first layout record of a file that no longer reads from that.
@@ -178,9 +212,19 @@ func (f *FS) unpinIfUnused(ctx context.Context, pins []schema.Pin) error {
 	if err := f.deleteAll(ctx, keys); err != nil {
 		return err
 	}
-	return parallel.Each(pins, maxTrimsAtOnce, func(pin schema.Pin) error {
-		return f.trimRange(ctx, pin.Source.Key(), (pin.Source + 1).Key())
-	})
+	return parallel.Each(pins, maxTrimsAtOnce, func(pin schema.Pin) error { return f.trimUnder(ctx, pin) })
+}
+
+// trimUnder trims the records that a pin has covered. It leaves out the source's other
+// chunks, or to free a copy of many parts would take the square of its size.
+func (f *FS) trimUnder(ctx context.Context, pin schema.Pin) error {
+	start, end := pin.Source.Key(), (pin.Source + 1).Key()
+	if pin.To == 0 {
+		return f.trimRange(ctx, start, end)
+	}
+	allChunks, afterChunks := pin.Source.Span(schema.ChunkRecord)
+	ownChunks, afterOwnChunks := pin.Source.ChunkSpan(pin.From, pin.To)
+	return cmp.Or(f.trimRange(ctx, start, allChunks), f.trimRange(ctx, ownChunks, afterOwnChunks), f.trimRange(ctx, afterChunks, end))
 }
 
 // sweepPins makes up for the sessions that died between deleting a clone and its pins.
@@ -195,20 +239,37 @@ func (f *FS) sweepPins(ctx context.Context, records []txn.Record) error {
 	return parallel.Each(slices.Collect(maps.Values(byClone)), maxFills, func(pins []schema.Pin) error { return f.unpinIfUnused(ctx, pins) })
 }
 
+// pinReader reads each inode's pins once, for versions that come in the order of their keys.
+// It judges only versions that were seen before it was made.
+type pinReader struct {
+	view *txn.View
+	ino  Ino
+	pins []schema.Pin // on ino, in the order of their cuts
+}
+
 // pinnedAt returns the earliest cut of the pins that hold a version, or 0.
-func pinnedAt(pins *txn.View, v txn.Version) (cut uint64, _ error) {
+func (r *pinReader) pinnedAt(v txn.Version) (cut uint64, _ error) {
 	ino, _, _ := schema.ParseKey(v.Key)
 	if ino.IsDirectory() {
 		return 0, nil
 	}
-	prefix := schema.PinsPrefix(ino)
-	err := pins.Scan(prefix, keyspace.End(prefix), func(key, value []byte) bool {
-		pin := schema.DecodePin(key, value)
-		holds := v.IsSeenBy(pin.Cut) && pin.Covers(v.Key)
-		if holds && (cut == 0 || pin.Cut < cut) {
-			cut = pin.Cut
+	if ino != r.ino {
+		var pins []schema.Pin
+		prefix := schema.PinsPrefix(ino)
+		err := r.view.Scan(prefix, keyspace.End(prefix), func(key, value []byte) bool {
+			pins = append(pins, schema.DecodePin(key, value))
+			return true
+		})
+		if err != nil {
+			return 0, translate(err)
 		}
-		return true
-	})
-	return cut, translate(err)
+		slices.SortFunc(pins, func(a, b schema.Pin) int { return cmp.Compare(a.Cut, b.Cut) })
+		r.ino, r.pins = ino, pins
+	}
+	for _, pin := range r.pins {
+		if v.IsSeenBy(pin.Cut) && pin.Covers(v.Key) {
+			return pin.Cut, nil
+		}
+	}
+	return 0, nil
 }

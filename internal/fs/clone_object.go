@@ -3,12 +3,14 @@ package fs
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/fs/schema"
 	"shoal/internal/pace"
+	"shoal/internal/parallel"
 	"shoal/internal/txn"
 )
 
@@ -43,6 +45,9 @@ func (f *FS) StageClone(ctx context.Context, o Object, body *Body) (*Draft, erro
 	}
 	if err == nil {
 		err = body.requireUnwritten() // The copy's conditions were judged before the cut.
+	}
+	if err == nil {
+		err = f.refuseDamagedSource(ctx, o.Ino, cut, body.start, body.end)
 	}
 	if err != nil {
 		d.Discard()
@@ -79,27 +84,54 @@ func (f *FS) chooseCut(ctx context.Context, source cloneSource) (cut uint64, che
 // themselves, since a write need not change the inode. The inode comes last, and shows that none has been deleted.
 // It settles them, since the version that an undecided change has left may have been trimmed already.
 func (f *FS) requireUnchangedSince(ctx context.Context, cut uint64, source cloneSource) error {
-	isOlder := true
+	var hasChanged atomic.Bool
 	visit := func(v txn.Version) bool {
-		isOlder = isOlder && v.Born < cut
-		return isOlder
+		if v.Born >= cut || v.Died >= cut {
+			hasChanged.Store(true)
+		}
+		return !hasChanged.Load()
 	}
 	firstChunk, endOfChunks := source.Ino.ChunkSpan(source.start, source.end)
 	firstPart, endOfParts := source.Ino.Span(schema.LayoutRecord)
-	err := errors.Join(f.db.SettleVersions(ctx, firstChunk, endOfChunks, visit), f.db.SettleVersions(ctx, firstPart, endOfParts, visit))
+	err := errors.Join(
+		f.db.SettleVersions(ctx, firstChunk, endOfChunks, visit),
+		f.db.SettleVersions(ctx, firstPart, endOfParts, visit),
+		f.settleParts(ctx, source, visit))
 	if err != nil {
 		return translate(err)
 	}
-	latest, err := f.db.Latest(ctx, source.Ino.Key())
-	switch n := schema.DecodeInode(source.Ino, latest.Value); {
+	var n schema.Inode
+	err = f.db.SettleVersions(ctx, source.Ino.Key(), append(source.Ino.Key(), 0), func(v txn.Version) bool {
+		if v.Died == 0 {
+			n = schema.DecodeInode(source.Ino, v.Value)
+		}
+		return visit(v)
+	})
+	switch {
 	case err != nil:
 		return translate(err)
 	case !n.Exists() || n.Ctime != source.Ctime:
 		return ErrMustCopy
-	case !visit(latest):
+	case hasChanged.Load():
 		return errChangedSinceCut
 	}
 	return nil
+}
+
+// settleParts visits, side by side, the records that a clone of a range would read from the source's parts.
+// Their bytes never change. But a search for damage marks their inodes, and the cleaner may rewrite their chunks.
+func (f *FS) settleParts(ctx context.Context, source cloneSource, visit func(txn.Version) bool) error {
+	parts, err := f.partsUnder(ctx, Part{Ino: source.Ino, Offset: source.start, Size: source.end - source.start})
+	if err != nil {
+		return err
+	}
+	return parallel.Each(parts, maxLookups, func(p usedPart) error {
+		if p.Cut != 0 {
+			return nil // The source has pinned it.
+		}
+		first, end := p.Ino.ChunkSpan(p.from, p.to)
+		return errors.Join(f.db.SettleVersions(ctx, p.Ino.Key(), append(p.Ino.Key(), 0), visit), f.db.SettleVersions(ctx, first, end, visit))
+	})
 }
 
 // cutAfterLastChange returns a cut that is likely to see a range as it is now. Mostly the latest does.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -27,6 +28,72 @@ type Cloned struct {
 // Clone gives a new name in dir to a copy of a file or a tree, as that is at one instant. It keeps owners, modes,
 // mtimes and extended attributes. With replace, a file takes the place of any that has the name. It checks no permissions.
 func (f *FS) Clone(ctx context.Context, source Located, dir Ino, name string, replace bool) (Cloned, error) {
+	return f.clone(ctx, source, dir, name, replace, func() error { return nil })
+}
+
+var errPathChanged = errors.New("the source's path keeps being changed")
+
+// ClonePath is Clone for what a path leads to at that very instant. If it went by the inode alone,
+// it could copy a tree that has been moved away, and is being deleted.
+func (f *FS) ClonePath(ctx context.Context, from string, dir Ino, name string, replace bool) (made Cloned, err error) {
+	const maxCuts = 16
+	for range maxCuts {
+		if made, err = f.tryClonePath(ctx, from, dir, name, replace); !errors.Is(err, errPathChanged) {
+			break
+		}
+	}
+	return made, err
+}
+
+func (f *FS) tryClonePath(ctx context.Context, from string, dir Ino, name string, replace bool) (Cloned, error) {
+	before, err := f.entriesAlong(ctx, from)
+	if err != nil {
+		return Cloned{}, err
+	}
+	source, err := f.FindAcross(ctx, Caller{}, Root, from)
+	if err != nil {
+		return Cloned{}, err
+	}
+	// An entry's time rises with every change, so even a move away and back shows.
+	return f.clone(ctx, source, dir, name, replace, func() error {
+		after, err := f.entriesAlong(ctx, from)
+		if err == nil && !slices.Equal(before, after) {
+			return errPathChanged
+		}
+		return err
+	})
+}
+
+type datedLink struct {
+	schema.Link
+	written Time
+}
+
+// entriesAlong returns the live entries of a path, as far as it has any.
+func (f *FS) entriesAlong(ctx context.Context, path string) (entries []datedLink, _ error) {
+	err := f.run(ctx, func(tx *txn.Tx) error {
+		entries = nil
+		dir := Root
+		for name := range namesIn(path) {
+			if err := checkName(name); err != nil {
+				return err
+			}
+			key, _ := f.locate(tx, dir, name)
+			e := schema.DecodeEntry(tx.Get(key))
+			entries = append(entries, datedLink{e.Link, e.Written})
+			if e.Kind != Directory {
+				break
+			}
+			dir = e.Ino
+		}
+		return nil
+	})
+	return entries, err
+}
+
+// clone calls afterCut once the instant has been fixed, and before it makes anything.
+func (f *FS) clone(ctx context.Context, source Located, dir Ino, name string, replace bool, afterCut func() error) (Cloned, error) {
+	defer f.keepAccounts(ctx)()
 	if err := f.mayClone(ctx, source, dir, name, replace); err != nil {
 		return Cloned{}, err
 	}
@@ -39,6 +106,9 @@ func (f *FS) Clone(ctx context.Context, source Located, dir Ino, name string, re
 	}
 	if s.IsTemporary() {
 		defer f.abandonSnapshot(s)
+	}
+	if err := afterCut(); err != nil {
+		return Cloned{}, err
 	}
 	c := &cloning{f: f, ctx: ctx, snapshot: s}
 	// It is built under a name of its own, so that nobody takes half of it for the whole.
@@ -127,7 +197,7 @@ func (c *cloning) copyTree(top Ino, to schema.NameIn) error {
 // create makes an empty inode like n.
 func (c *cloning) create(n *schema.Inode, target string, to schema.NameIn) (Ino, error) {
 	attrs := Change{Mode: &n.Mode, UID: &n.UID, GID: &n.GID, Atime: &n.Atime, Mtime: &n.Mtime}
-	made, _, err := c.f.Create(c.ctx, Caller{}, to.Dir, to.Name, Spec{Kind: n.Kind, Attrs: attrs, Target: target, Device: n.Device})
+	made, _, err := c.f.Create(c.ctx, Caller{copiesNames: true}, to.Dir, to.Name, Spec{Kind: n.Kind, Attrs: attrs, Target: target, Device: n.Device})
 	return made.Ino, err
 }
 
@@ -200,7 +270,7 @@ func (c *cloning) link(first *firstName, to schema.NameIn) error {
 	if first.err != nil {
 		return first.err
 	}
-	_, _, err := c.f.Link(c.ctx, Caller{}, first.ino, to.Dir, to.Name)
+	_, _, err := c.f.Link(c.ctx, Caller{copiesNames: true}, first.ino, to.Dir, to.Name)
 	return err
 }
 
@@ -219,6 +289,9 @@ func (c *cloning) copyInode(n *schema.Inode, to schema.NameIn) (Ino, error) {
 	}
 	c.bytes.Add(n.Size)
 	d, err := c.stage(n)
+	if errors.Is(err, errSparse) {
+		return c.copySparse(n, blob, to)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -234,11 +307,17 @@ func (c *cloning) stage(n *schema.Inode) (*Draft, error) {
 			err = c.f.requireUndeleted(c.ctx, c.snapshot)
 		}
 		if err == nil {
+			err = c.f.refuseDamagedSource(c.ctx, n.Ino, c.snapshot.Cut, 0, n.Size)
+		}
+		if err == nil {
 			d.parts = n.Parts
 			return d, nil
 		}
 		d.Discard()
 		if !errors.Is(err, ErrMustCopy) {
+			return nil, err
+		}
+		if err := c.requireFewHoles(n); err != nil {
 			return nil, err
 		}
 	}
@@ -261,7 +340,7 @@ func (c *cloning) name(d *Draft, source *schema.Inode, meta []byte, to schema.Na
 	content := d.content()
 	content.Tag = source.Tag
 	d.with = append(content.SetBlob(meta), d.with...)
-	m := c.f.newMutation(c.f.begin(c.ctx, Caller{}), Caller{})
+	m := c.f.newMutation(c.f.begin(c.ctx, Caller{}), Caller{copiesNames: true})
 	err := m.run(func() error {
 		s, err := m.openToAdd(to.Dir, to.Name)
 		if err != nil || s.Ino != 0 {

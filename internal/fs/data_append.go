@@ -38,13 +38,21 @@ const (
 var errEndMoved = errors.New("the file no longer ends where the append begins")
 
 // Append stores data at the end of a file, in one piece.
-func (f *FS) Append(ctx context.Context, c Caller, ino Ino, data []byte) (Delta, error) {
+func (f *FS) Append(ctx context.Context, c Caller, ino Ino, data []byte) (_ Delta, err error) {
 	since := f.now()
-	endTurn, err := f.appends.Take(ctx, schema.NameIn{Dir: ino, Name: ""}, time.Now(), nil)
-	if err != nil {
-		return Delta{}, err
+	endTurn := f.keptTurns.resume(ino, c.Mount)
+	if endTurn == nil {
+		if endTurn, err = f.appends.Take(ctx, schema.NameIn{Dir: ino, Name: ""}, time.Now(), nil); err != nil {
+			return Delta{}, err
+		}
 	}
-	defer endTurn()
+	defer func() {
+		if err == nil && c.AppendsMore {
+			f.keptTurns.keep(ino, c.Mount, endTurn)
+		} else {
+			endTurn()
+		}
+	}()
 	for losses := 1; ; losses++ {
 		if err := f.awaitOlderAppends(ctx, ino, since); err != nil {
 			return Delta{}, err

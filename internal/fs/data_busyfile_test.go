@@ -4,6 +4,7 @@ package fs_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -265,4 +266,32 @@ func TestARemovedTreeSparesABusyFileOnlyForALaterWrite(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Its seal swaps so many leaves that it outlasts every gap between writes.
+func TestAChmodOfALargeBusyFileGetsThrough(t *testing.T) {
+	stage(t, func(s *scene) {
+		ino := s.largeFile("f")
+		for i := range int64(100) {
+			s.do(s.write("f", i<<20, "block"))
+		}
+		s.scatter()
+		s.Must(s.b.BeginTerm(s.Context(), ino))
+		for i := range int64(6) {
+			write := s.write("f", i<<20, "rival")
+			defer s.keepDoing(func(f *stack.Frontend, c fs.Caller) error {
+				s.either(write(f, c), fs.ErrTooOld)
+				return nil
+			}, 100*time.Microsecond)()
+		}
+		ctx, cancel := context.WithTimeout(s.Context(), 2*time.Second)
+		defer cancel()
+		chmod := func(f *stack.Frontend, c fs.Caller) error {
+			_, err := f.SetAttr(ctx, c, ino, fs.Change{Mode: new(uint32(0o600))})
+			return err
+		}
+		if tries := s.triesOf(chmod, 0, time.Millisecond); tries > 5 {
+			s.Errorf("it took %d tries or more", tries)
+		}
+	})
 }

@@ -50,12 +50,12 @@ func TestARecallWaitsForAMountThatKeepsRenewing(t *testing.T) {
 		s.build("f=old")
 		ino := s.ino("f")
 		number := s.takeMapLease(mapper, ino)
-		s.Must(s.a.RecallMapLeases(s.Context(), mapper, ino))
+		s.Must(s.a.RecallMapLeases(s.Context(), mapper, ino, fs.Recall{}))
 		s.Must(s.a.ReturnMapLease(s.Context(), fs.Caller{Mount: 2}, ino, number))
 		s.wantMapLease(ino, number, fs.MapLeaseHeld)
 
 		recalled := make(chan error)
-		go func() { recalled <- s.a.RecallMapLeases(s.Context(), root, ino) }()
+		go func() { recalled <- s.a.RecallMapLeases(s.Context(), root, ino, fs.Recall{}) }()
 		for range 3 {
 			time.Sleep(fs.MapLeaseTerm / 2)
 			s.Must(s.b.RenewMapLease(s.Context(), mapper, ino, number))
@@ -76,7 +76,7 @@ func TestARecallEndsTheLeasesOfSilentMounts(t *testing.T) {
 		for mount := range fs.MountID(40) {
 			s.takeMapLease(fs.Caller{Mount: 2 + mount}, ino)
 		}
-		s.Must(s.a.RecallMapLeases(s.Context(), root, ino))
+		s.Must(s.a.RecallMapLeases(s.Context(), root, ino, fs.Recall{}))
 		s.Must(s.b.RenewMapLease(s.Context(), mapper, ino, first))
 		s.wantMapLease(ino, first, fs.MapLeaseEnded)
 		s.Must(s.b.ReturnMapLease(s.Context(), mapper, ino, first))

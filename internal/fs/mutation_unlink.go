@@ -11,7 +11,7 @@ func (m *mutation) unlink(s *slot) error {
 	if err := c.mayDisplace(m.Tx, d.Inode, s); err != nil {
 		return err
 	}
-	if err := m.spareSnapshots(s); err != nil {
+	if err := m.spareProjects(s); err != nil {
 		return err
 	}
 	if s.Kind == Directory {

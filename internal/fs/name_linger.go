@@ -76,8 +76,12 @@ func startLingering(n *schema.Inode, c Caller, now Time) {
 }
 
 // mayBeOpen reports whether a file without a name must still be kept for the mounts.
+// Its grace runs only while the cluster serves, since no mount can ask after it otherwise.
 func (f *FS) mayBeOpen(n *schema.Inode) bool {
-	return n.Is(schema.Held) || (n.Is(schema.Lingering) && f.now()-n.LingersFrom < f.grace())
+	if n.Is(schema.Held) {
+		return true
+	}
+	return n.Is(schema.Lingering) && Time(f.session.ServedWithin(time.Duration(f.now()-n.LingersFrom))) < f.grace()
 }
 
 func (f *FS) grace() Time {
@@ -143,11 +147,16 @@ func (f *FS) Hold(ctx context.Context, c Caller, inos []Ino) ([]Attr, error) {
 }
 
 func (f *FS) requireLingering(ctx context.Context) error {
-	if f.session.Map().Has(cluster.LingeringFiles) {
+	return f.requireFeatureForMount(ctx, cluster.LingeringFiles)
+}
+
+// requireFeatureForMount looks for a newer map before it refuses, since a mount may start just after an upgrade.
+func (f *FS) requireFeatureForMount(ctx context.Context, feature cluster.Feature) error {
+	if f.session.Map().Has(feature) {
 		return nil
 	}
 	current, err := f.session.Refresh(ctx)
-	if err == nil && !current.Has(cluster.LingeringFiles) {
+	if err == nil && !current.Has(feature) {
 		return ErrNeedsUpgrade
 	}
 	return translate(err)

@@ -3,10 +3,13 @@ package fs_test
 // Slow changes of a busy directory's mtime. See mayPinMtime.
 
 import (
+	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"shoal/internal/fs"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -80,5 +83,94 @@ func TestASlowChangeOfMtimeIsRefusedIfItMustMeetTooManyEntries(t *testing.T) {
 		time.Sleep(patience)
 		s.expectError(s.pinMtime("d")(s.a, justAfter), fs.ErrTooOld)
 		s.Must(s.pinMtime("d")(s.a, wellAfter))
+	})
+}
+
+// The create is paused at each step, for longer than its directory's term. Somebody looks meanwhile.
+func TestALateChangeOfABusyDirectoryMovesBothItsTimes(t *testing.T) {
+	for _, hangsUp := range []bool{false, true} {
+		t.Run(fmt.Sprint("hangs up: ", hangsUp), func(t *testing.T) {
+			atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
+				s.makeBusy("d")
+				dir := s.ino("d")
+				exists := func() bool {
+					_, _, err := s.b.Lookup(s.Context(), root, dir, "late")
+					return s.either(err, fs.ErrNotFound)
+				}
+				ctx, hangUp := context.WithCancel(s.Context())
+				defer hangUp()
+				create := func(f *stack.Frontend, c fs.Caller) error {
+					_, _, err := f.Create(ctx, c, dir, "late", fs.Spec{Kind: fs.Regular})
+					return err
+				}
+				c := s.receivedCaller()
+				c.FirstSent = time.Now().Add(-114 * time.Second) // So it is too old when it wakes, as after a stop.
+				sleeper := s.interrupt(pause, create, c)
+				time.Sleep(2 * time.Second)
+				before, existed := s.stat("d"), exists()
+				if hangsUp {
+					hangUp()
+				}
+				_ = sleeper.Wake() // Whatever it answers, the times must tell of what it has done.
+				if after := s.stat("d"); exists() && !existed && (after.Ctime == before.Ctime || after.Mtime == before.Mtime) {
+					s.Errorf("the name has appeared, and the times were %+v and are %+v", before, after)
+				}
+			})
+		})
+	}
+}
+
+// Its first copy may have landed late, and its front-end have died before it could move them.
+func TestARepeatedDeleteMovesTheTimesOfADirectoryThatWasBusy(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("d/ d/f=old d/stays=old")
+		s.makeBusy("d")
+		s.do(s.delete("d/f"))
+		time.Sleep(2 * time.Second)
+		before := s.stat("d")
+		s.do(s.delete("d/f"))
+		if after := s.stat("d"); after.Ctime == before.Ctime || after.Mtime == before.Mtime {
+			s.Errorf("the times were %+v and are %+v", before, after)
+		}
+	})
+}
+
+func TestTheMtimeOfADirectoryCanBeSetWhileOthersCreateThere(t *testing.T) {
+	stage(t, (*scene).setMtimeAmongCreates)
+}
+
+func (s *scene) setMtimeAmongCreates() {
+	s.build("d/")
+	s.do(s.widen("d"))
+	dir, made := s.ino("d"), 0
+	create := func(f *stack.Frontend, c fs.Caller) error {
+		made++
+		_, _, err := f.Create(s.Context(), c, dir, fmt.Sprint(made), fs.Spec{Kind: fs.Regular})
+		s.either(err, fs.ErrTooOld)
+		return nil
+	}
+	defer s.keepDoing(create, 20*time.Millisecond)()
+	if tries := s.triesOf(s.pinMtime("d"), 50*time.Millisecond, time.Millisecond); tries > 5 {
+		s.Errorf("it took %d tries or more", tries)
+	}
+}
+
+func TestTheTimesOfADirectoryStandStillAfterItsLastChange(t *testing.T) {
+	openbug.OnRequest(t, "WEEK6", "the ctime has moved with no change")
+	stage(t, func(s *scene) {
+		s.build("d/")
+		s.makeBusy("d")
+		before := s.stat("d")
+		if time.Sleep(10 * time.Millisecond); s.stat("d").Ctime != before.Ctime {
+			s.Error("the ctime has moved with no change")
+		}
+	})
+}
+
+func TestTheMtimeOfAHugeDirectoryCanBeSetWhileOthersCreateThere(t *testing.T) {
+	openbug.OnRequest(t, "NAMES2", `it took \d+ tries or more`)
+	stage(t, func(s *scene) {
+		s.a.LimitEntriesMet(2)
+		s.setMtimeAmongCreates()
 	})
 }

@@ -66,7 +66,7 @@ func (w *walker) walkAt(dir Ino, depth int) error {
 		return w.unlisted(errTooDeep)
 	}
 	for cookie := uint64(0); ; {
-		page, err := w.f.ReadDir(w.ctx, w.c, dir, cookie, walkPage)
+		page, err := w.f.readDir(w.ctx, w.c, dir, cookie, walkPage)
 		if err != nil {
 			return w.unlisted(err)
 		}

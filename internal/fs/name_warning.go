@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
@@ -14,6 +15,9 @@ import (
 // which it would create is taken. It is stored as the id of a request is, beside the directory,
 // so every build can read it and sweeps it away. In place of an inode it has the refused call's id.
 type Warning struct{ key []byte }
+
+// TellsNFSClientsApart reports whether every front-end has the feature cluster.DistinctNFSClients.
+func (f *FS) TellsNFSClientsApart() bool { return f.session.Map().Has(cluster.DistinctNFSClients) }
 
 // Warn reports whether c's request is the one that is to be refused, or a copy of that. A client
 // is warned afresh if the name has meant anything else in between, since it may have seen that.
@@ -33,6 +37,10 @@ func (f *FS) Warn(ctx context.Context, c Caller, client []byte, dir Ino, name st
 		}
 		isDue = true
 		recordOp(tx, dir, schema.Op{Id: id | 1, At: f.now(), Ino: Ino(c.OpID)})
+		if to.Ino != 0 {
+			way := schema.Entry{Link: schema.Link{Ino: dir, LinkGeneration: id | 1}, Written: f.now()}
+			tx.Rewrite(wayToWarning(client, to.Ino), func([]byte) ([]byte, error) { return way.Encode(), nil })
+		}
 		return nil
 	})
 	return w, isDue, err
@@ -41,4 +49,20 @@ func (f *FS) Warn(ctx context.Context, c Caller, client []byte, dir Ino, name st
 // ForgetWarning has the client warned again the next time.
 func (f *FS) ForgetWarning(ctx context.Context, w Warning) error {
 	return f.putAll(ctx, []schema.Record{{Key: w.key}})
+}
+
+// wayToWarning is the key of a record beside a file, whose link has the directory and the id of the client's last warning of it.
+func wayToWarning(client []byte, file Ino) []byte {
+	return file.Numbered(schema.OpRecord, xxhash.Sum64(client)|1)
+}
+
+// ForgetWarningOf is ForgetWarning for the last warning that a client has had of a file, if there is one.
+func (f *FS) ForgetWarningOf(ctx context.Context, client []byte, file Ino) error {
+	ctx = txn.WithoutRequest(ctx)
+	value, err := f.db.Get(ctx, wayToWarning(client, file))
+	if err != nil || value == nil {
+		return translate(err)
+	}
+	way := schema.DecodeEntry(value)
+	return f.ForgetWarning(ctx, Warning{way.Ino.Numbered(schema.OpRecord, way.LinkGeneration)})
 }

@@ -86,7 +86,7 @@ func (r *bucketRemoval) reopen(ctx context.Context) {
 // It does nothing for a caller whom remove will then refuse.
 func (r *bucketRemoval) empty(ctx context.Context, bucket Ino) error {
 	f, c := r.f, r.c
-	mayGo := func(n *schema.Inode) bool { return !n.Is(schema.Marked) }
+	mayGo := func(n *schema.Inode) bool { return !n.Is(schema.Marked) && (c.UID == 0 || !n.IsProjectTop()) }
 	// A request that is bound to be refused must hold up no writer.
 	if !f.mayRemoveBucket(ctx, c, bucket) {
 		return nil
@@ -94,7 +94,7 @@ func (r *bucketRemoval) empty(ctx context.Context, bucket Ino) error {
 	if err := f.mayPruneBelow(ctx, c, bucket, mayGo); err != nil {
 		return err
 	}
-	if page, err := f.ReadDir(ctx, Caller{}, bucket, 0, 1); err != nil || len(page.Entries) == 0 {
+	if page, err := f.readDir(ctx, Caller{}, bucket, 0, 1); err != nil || len(page.Entries) == 0 {
 		return err
 	}
 	r.closed, r.removalID = bucket, f.newRemovalID()
@@ -155,7 +155,7 @@ func (r *bucketRemoval) detach(ctx context.Context, bucket Ino) error {
 		if s.Ino != bucket {
 			return errReopened
 		}
-		if err := cmp.Or(c.mayDisplace(m.Tx, s.parent.Inode, s), m.spareSnapshots(s)); err != nil {
+		if err := cmp.Or(c.mayDisplace(m.Tx, s.parent.Inode, s), m.spareProjects(s)); err != nil {
 			return err
 		}
 		// The caller's rights have been checked, and may rest on a grant, which the record cannot hold.
@@ -211,25 +211,4 @@ func (f *FS) findBucket(ctx context.Context, c Caller, bucket string) (ino Ino, 
 		return err
 	})
 	return ino, err
-}
-
-// FirstBucketOf returns the first of the names that is a bucket's, or "". It takes one round trip for all.
-func (f *FS) FirstBucketOf(ctx context.Context, names []string) (bucket string, _ error) {
-	err := f.run(ctx, func(tx *txn.Tx) error {
-		bucket = ""
-		for _, name := range names {
-			if checkName(name) != nil {
-				continue
-			}
-			key, _ := f.locate(tx, Root, name)
-			kind := schema.DecodeEntry(tx.Peek(key)).Kind
-			tx.Watch(key, func(value []byte) bool { return schema.DecodeEntry(value).Kind == kind })
-			if kind == Directory {
-				bucket = name
-				break
-			}
-		}
-		return nil
-	})
-	return bucket, err
 }

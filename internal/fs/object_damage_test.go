@@ -75,3 +75,39 @@ func TestAnUploadIsNotCompletedWithAPartThatHasRottedUnseen(t *testing.T) {
 		}
 	})
 }
+
+func TestBytesThatAreKnownToBeLostAreNotCloned(t *testing.T) {
+	play(t, func(s *scene) {
+		ctx := s.Context()
+		s.a.WithUpkeep()
+		s.b.WithUpkeep()
+		s.b.CloneObjectsFrom(0)
+		s.do(s.put("source", string(bytes.Repeat([]byte("lost"), 2<<20))), s.create("target"))
+		stage := func() (*fs.Draft, error) {
+			o, body, err := s.b.Get(ctx, s.caller(), bucket, "source", func(o fs.Object) (int64, int64, error) { return 0, o.Size, nil })
+			s.Must(err)
+			return s.b.StageClone(ctx, o, body)
+		}
+		upload, err := s.b.StartUpload(ctx, s.caller(), bucket, "f", nil)
+		s.Must(err)
+		draft, err := stage()
+		s.Must(err)
+		_, err = s.b.PutPart(ctx, s.caller(), bucket, "f", upload.ID, 1, draft, nil)
+		s.Must(err)
+		draft.Discard()
+		s.loseAPart()
+		_, err = s.b.Fsck(ctx, false)
+		s.Must(err)
+		time.Sleep(time.Minute) // for upkeep to judge its segment, and to report
+
+		refusals := map[string]error{"the command": s.clone("source", "f", true)}
+		_, refusals["CopyObject"] = stage()
+		_, _, refusals["cp"] = s.b.CloneRange(ctx, s.caller(), fs.Realm{}, s.ino("source"), s.ino("target"), 0, 8<<20)
+		refusals["a completion"] = s.completing("f", upload)(s.b, s.caller())
+		for way, err := range refusals {
+			if !errors.Is(err, fs.ErrDamaged) {
+				s.Errorf("%s got %v", way, err)
+			}
+		}
+	})
+}

@@ -53,7 +53,7 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 			found = true
 			return cmp.Or(c.mayRemoveLast(m.Tx, t), f.unmark(ctx, m.Tx, c, t, cond))
 		}
-		s, err := m.openWithoutID(t.last(), p.name)
+		s, err := m.openKey(t.last(), p.name)
 		if err != nil {
 			return err
 		}
@@ -181,7 +181,11 @@ func (f *FS) hasNeighbour(ctx context.Context, key []byte) (found bool, err erro
 
 // finishPruning is for a delete that has found the tombstone of another. That one may be a slow
 // copy of itself, which would go on to prune a directory after the client has had its answer.
+// It may also have been lost before it could move the directory's times.
 func (f *FS) finishPruning(ctx context.Context, c Caller, t trail, p path, tombstone *slot) error {
+	if err := f.closeDirAgain(ctx, t.last()); err != nil {
+		return err
+	}
 	found, err := f.survey(t.last())
 	// A directory that some other kind of request has emptied since must stay.
 	isEmptiedByAnother := found.lastRemoval != 0 && found.lastRemoval >= tombstone.Written
@@ -403,7 +407,7 @@ func (f *FS) mayEmpty(ctx context.Context, c Caller, dir Attr, levels int) error
 	var cookie uint64
 	for page := (DirPage{}); !page.End; {
 		var err error
-		if page, err = f.ReadDir(ctx, c, dir.Ino, cookie, pruneBatch); err != nil {
+		if page, err = f.readDir(ctx, c, dir.Ino, cookie, pruneBatch); err != nil {
 			return err
 		}
 		for _, e := range page.Entries {
@@ -434,7 +438,7 @@ func (f *FS) pruneLevels(ctx context.Context, c Caller, dir Ino, mayGo func(*sch
 	var cookie uint64
 	for page := (DirPage{}); !page.End; {
 		var err error
-		if page, err = f.ReadDir(ctx, c, dir, cookie, pruneBatch); err != nil {
+		if page, err = f.readDir(ctx, c, dir, cookie, pruneBatch); err != nil {
 			return err
 		}
 		for _, e := range page.Entries {

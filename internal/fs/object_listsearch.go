@@ -97,7 +97,7 @@ func (l *lister) isOccupied(dir Ino, path string, isLink bool) (_ bool, err erro
 // atEntry reports whether an entry is a key, has lately been one, or leads to one.
 func (s *prefixSearch) atEntry(path string, way route, r schema.Record) (hasKey bool, err error) {
 	e := schema.DecodeEntry(r.Value)
-	if len(path) > MaxKey || (e.Ino == 0 && e.Written < s.oldest) {
+	if len(path) > s.l.maxKey || (e.Ino == 0 && e.Written < s.oldest) {
 		return false, nil
 	}
 	s.note(r.Key, r.Value)
@@ -124,7 +124,7 @@ func (s *prefixSearch) atEntry(path string, way route, r schema.Record) (hasKey 
 }
 
 func (s *prefixSearch) inDirectory(ino Ino, base string, way route) (bool, error) {
-	if len(base) > MaxKey {
+	if len(base) > s.l.maxKey {
 		return false, nil
 	}
 	value, err := s.view.Get(ino.Key())

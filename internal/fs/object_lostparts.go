@@ -71,18 +71,34 @@ func (f *FS) partsWithoutMark(ctx context.Context, parts []Part, mark uint64) (u
 
 // searchPart reads what a part has in damaged segments, and marks it if none of that is lost.
 func (f *FS) searchPart(ctx context.Context, p Part, mark uint64) error {
-	list, err := f.scanExtents(ctx, p.Ino, 0, p.Size, unlimited)
-	if err != nil {
-		return err
-	}
-	probe := f.data.NewDamageProbe()
-	for _, e := range list.Stored() {
-		if err := probe.Check(ctx, e.Ref); err != nil {
-			return fmt.Errorf("part %d: %w", p.Number, translate(err))
-		}
+	if err := f.searchForDamage(ctx, p); err != nil {
+		return fmt.Errorf("part %d: %w", p.Number, err)
 	}
 	return ignoring(f.rewriteInode(ctx, p.Ino, func(n *schema.Inode) error {
 		n.Verifier = mark
 		return nil
 	}), ErrStale)
+}
+
+// refuseDamagedSource keeps a clone from being acked with bytes that are known to be lost, as their copy would not be.
+// The range must be pinned. While no damage is reported, it reads nothing.
+func (f *FS) refuseDamagedSource(ctx context.Context, source Ino, cut uint64, from, to int64) error {
+	if f.data.ReportedDamage().Segments == 0 {
+		return nil
+	}
+	return f.searchForDamage(txn.WithoutRequest(ctx), rangeAsOf(source, cut, from, to))
+}
+
+// searchForDamage fails with ErrDamaged if any bytes of a part, or of the files that it is cloned from, are known to be lost.
+func (f *FS) searchForDamage(ctx context.Context, p Part) error {
+	probe := f.data.NewDamageProbe()
+	// A hint may point at bytes that have been moved.
+	return f.visitExtents(txn.Afresh(ctx), p, func(list schema.Extents) error {
+		for _, e := range list.Stored() {
+			if err := probe.Check(ctx, e.Ref); err != nil {
+				return translate(err)
+			}
+		}
+		return nil
+	})
 }

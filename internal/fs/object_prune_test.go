@@ -329,3 +329,19 @@ func TestADirectoryThatWasGivenAwayUnderAnEarlierBuildOutlastsItsLastKey(t *test
 		s.expect("d/")
 	})
 }
+
+func TestAPutJustAfterTheDeleteOfADeepKeyIsNotMuchSlower(t *testing.T) {
+	stage(t, func(s *scene) {
+		key := strings.Repeat("d/", 40) + "f"
+		timePut := func() time.Duration {
+			began := time.Now()
+			s.do(s.put(key, "new"))
+			return time.Since(began)
+		}
+		first := timePut()
+		s.do(s.delete(key))
+		if again := timePut(); again > 3*first {
+			s.Errorf("the first put took %v, and the second %v", first, again)
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"shoal/internal/cluster"
@@ -100,7 +101,9 @@ func (f *FS) meetStampsInPruned(ctx context.Context, record []byte, rest path) (
 	}
 	for _, pruned := range e.Ops {
 		if err == nil && mayHideLaterStamps(txn.RequestOf(ctx), pruned.At) {
-			err = f.meetStampsIn(ctx, pruned.Ino, rest)
+			// A put starts again after each directory that it makes.
+			look := fmt.Sprintf("%d %q %q", pruned.Ino, rest.dirs, rest.name)
+			err = txn.RequestOf(ctx).LookOnce(look, func() error { return f.meetStampsIn(ctx, pruned.Ino, rest) })
 		}
 	}
 	return err

@@ -157,3 +157,26 @@ func TestARefusalIsFinalWhenNotOneCellIsLeft(t *testing.T) {
 		}
 	})
 }
+
+// The request that removes the reason is older than the held copy, so its stamp does not stop that.
+func TestARefusalForAnotherReasonIsFinalWhenMetadataIsShort(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("d/ d/f=old")
+		time.Sleep(time.Second)
+		rmdir, remover := s.rmdir("d"), s.receivedCaller()
+		time.Sleep(patience)
+		held := s.receivedCaller()
+		time.Sleep(patience)
+		s.b.PretendNoRoomForGuards()
+		s.expectError(rmdir(s.b, s.receivedCaller()), fs.ErrTooOld)
+
+		_, err := s.b.Usage(s.Context())
+		s.Must(err)
+		s.b.PretendMetadataIsFull(true, true)
+		s.expectError(rmdir(s.b, s.receivedCaller()), fs.ErrNotEmpty)
+		s.either(s.remove("d/f")(s.b, remover), fs.ErrTooOld)
+		if s.either(rmdir(s.a, held), fs.ErrTooOld, fs.ErrNotEmpty) {
+			s.Error("the held copy has removed the directory")
+		}
+	})
+}

@@ -160,6 +160,7 @@ func (f *FS) findUpload(ctx context.Context, c Caller, bucket, key string, id In
 		if n = *watchInode(tx, id, nil); !n.Exists() {
 			return dangling(id)
 		}
+		c.Project.Set(n.Project)
 		u.Meta, err = readBlob(&n, tx)
 		return err
 	})
@@ -263,7 +264,11 @@ func (f *FS) Parts(ctx context.Context, c Caller, bucket, key string, id Ino) ([
 	if _, err := f.Upload(ctx, c, bucket, key, id); err != nil {
 		return nil, err
 	}
-	return f.scanParts(ctx, id, schema.PartRecord)
+	parts, err := f.scanParts(ctx, id, schema.PartRecord)
+	if err == nil { // An abort or a completion may have removed some meanwhile.
+		_, err = f.Upload(ctx, c, bucket, key, id)
+	}
+	return parts, err
 }
 
 // PartsOf lists the parts that o was completed from, in order.
@@ -379,6 +384,10 @@ func (f *FS) complete(ctx context.Context, c Caller, bucket, key string, id Ino,
 		return Object{}, err
 	}
 	chosen, label, err := choose(u, slices.Clone(all))
+	if err != nil { // A part may be missing only because the upload has just ended.
+		_, _, ended := f.findUpload(ctx, c, bucket, key, id)
+		err = cmp.Or(ended, err)
+	}
 	if err = cmp.Or(err, label.check()); err != nil {
 		return Object{}, err
 	}

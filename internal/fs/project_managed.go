@@ -35,3 +35,9 @@ func (f *FS) RemoveTreeIfSame(ctx context.Context, dir Ino, name string, top Ino
 	_, err := f.RemoveTree(ctx, Caller{onlyRemoves: top}, dir, name)
 	return err
 }
+
+// IsBeingRemoved reports whether a removed tree has yet to be taken apart, and so may still be put back.
+func (f *FS) IsBeingRemoved(ctx context.Context, top Ino) (bool, error) {
+	record, err := f.db.Get(ctx, removalKey(top))
+	return record != nil, translate(err)
+}

@@ -10,8 +10,10 @@ import (
 	"shoal/internal/codec"
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
+	"shoal/internal/pace"
 	"shoal/internal/parallel"
 	"shoal/internal/project"
+	"shoal/internal/txn"
 )
 
 // Ledger returns the session's part in the accounts of projects.
@@ -157,6 +159,19 @@ func (f *FS) mayAdd(ctx context.Context, n *schema.Inode) error {
 		return f.withinPendingQuota(ctx, Root, n.Parent)
 	}
 	return f.mayGain(n.Project, n.Ino, 0, max(n.Holes, n.BaseSize))
+}
+
+// mayFillHoles applies the quota to a write within a file's length. The length has been counted, but a sparse
+// file can leap far past the quota before that bites, and would then be a permit to store as much.
+func (f *FS) mayFillHoles(n *schema.Inode) error {
+	if n.Holes == 0 || n.Project == 0 {
+		return nil
+	}
+	p := f.ledger.Recall(project.ID(n.Project))
+	if p.IsOverQuota() && p.Bytes-p.Quota > max(p.Quota, minLeap) {
+		return ErrQuota
+	}
+	return nil
 }
 
 // mayBringIn applies a project's quota to a file that comes from outside it.
@@ -319,4 +334,22 @@ func (m *measurement) read(ctx context.Context, inos []Ino) error {
 		}
 		return translate(err)
 	})
+}
+
+// keepAccounts does what upkeep does for quotas, until stop is called. It is for long work in a tool's
+// session, whose changes would otherwise count only at its end. A round that fails is made up for by the next.
+func (f *FS) keepAccounts(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(txn.WithoutRequest(ctx))
+	var rounds sync.WaitGroup
+	rounds.Go(func() {
+		for pace.Sleep(ctx, project.RefreshPeriod) == nil {
+			if f.ledger.RecountDue(ctx) == nil {
+				_, _ = f.RefreshProjects(ctx)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		rounds.Wait()
+	}
 }

@@ -19,6 +19,9 @@ type Attempt struct {
 	Number  uint64
 	// FencesKey says that every retry of the request calls FenceKey.
 	FencesKey bool
+	// Receipt, unless it is 0, is left on the key that the request changes, as an OpID is. A retry
+	// that finds it succeeds, where its condition would have failed on the request's own work.
+	Receipt uint64
 }
 
 func (a Attempt) key() []byte { return Root.Numbered(schema.OpRecord, a.Request) }
@@ -42,10 +45,10 @@ func (a Attempt) watched() *txn.Attempt {
 // VoidEarlierAttempts must precede any answer to a retry. For the given time, no earlier attempt
 // can then commit. FencePart or FenceKey must follow, if either applies.
 //
-// It does nothing if the rest of the metadata's space is needed for deletes, whose retries must still be served.
+// It fails with ErrTooOld if there is no room for its record. First attempts need none, and so can still make room.
 func (f *FS) VoidEarlierAttempts(ctx context.Context, a Attempt, lifetime time.Duration) error {
-	if f.onlyDeletes.Load() {
-		return nil
+	if f.noGuards.Load() {
+		return ErrTooOld
 	}
 	until := f.now() + Time(lifetime)
 	err := f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
@@ -56,7 +59,7 @@ func (f *FS) VoidEarlierAttempts(ctx context.Context, a Attempt, lifetime time.D
 		})
 		return nil
 	})
-	return ignoring(err, ErrNoSpace)
+	return deferIfFull(err)
 }
 
 // FencePart stops an earlier attempt to put a part that has got as far as its swap.
@@ -102,4 +105,18 @@ func (f *FS) CheckAttempt(ctx context.Context, a Attempt) error {
 		return ErrTooOld
 	}
 	return translate(err)
+}
+
+// openKey is openWithoutID for the last name of a key. It returns errAlreadyDone if an earlier attempt has changed that.
+func (m *mutation) openKey(dir Ino, name string) (*slot, error) {
+	s, err := m.openWithoutID(dir, name)
+	s.receipt = m.c.Attempt.Receipt
+	if err != nil || m.c.Attempt.Number <= 1 {
+		return s, err
+	}
+	if _, isRepeated := s.repeats(m.Tx, Caller{OpID: s.receipt}); isRepeated {
+		m.repeatedIn = []Ino{dir}
+		return s, errAlreadyDone
+	}
+	return s, nil
 }

@@ -201,6 +201,10 @@ func (s *scene) complete(key string, parts ...string) request {
 	for i, data := range parts {
 		s.Must(putPart(s.b, root, key, u.ID, i+1, []byte(data)))
 	}
+	return s.completing(key, u)
+}
+
+func (s *scene) completing(key string, u fs.Upload) request {
 	return func(f *stack.Frontend, c fs.Caller) error {
 		_, err := f.CompleteUpload(s.Context(), c, bucket, key, u.ID, func(_ fs.Upload, parts []fs.Part) ([]fs.Part, fs.Label, error) {
 			return parts, fs.Label{}, nil

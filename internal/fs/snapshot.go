@@ -52,6 +52,9 @@ var (
 	ErrNotProjectTop    = errors.New("not a project")
 	ErrProjectNotReady  = errors.New("the project's files are still being counted")
 
+	// ErrSnapshotUnsettled says nothing of whether there will be such a snapshot.
+	ErrSnapshotUnsettled = errors.New("another command is making or deleting a snapshot of that name, or was killed as it did")
+
 	errNoRoomForVersions = fmt.Errorf("%w to keep what is deleted for the project's snapshots; delete a snapshot", ErrNoSpace)
 )
 
@@ -83,8 +86,11 @@ func (f *FS) createTemporarySnapshot(ctx context.Context, of Attr) (Snapshot, er
 func (f *FS) createSnapshot(ctx context.Context, top Ino, name string) (Snapshot, error) {
 	s := Snapshot{Project: top, Name: name, State: schema.SnapshotPending, ID: f.newIno(Directory), Cut: f.session.Map().Cut}
 	err := f.editSnapshot(ctx, top, name, func(found *Snapshot) error {
-		if found.ID != 0 {
+		if found.State == schema.SnapshotReady {
 			return ErrSnapshotExists
+		}
+		if found.ID != 0 {
+			return ErrSnapshotUnsettled
 		}
 		*found = s
 		return nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -33,7 +34,7 @@ func (f *FS) salvageVersions(ctx context.Context, visit func(txn.Version), lost 
 	return nil
 }
 
-// checkVersions counts the versions, and checks their extents.
+// checkVersions counts the versions, and checks their extents and bases.
 func (f *FS) checkVersions(ctx context.Context, c *Census, report func(Problem), lost func([]byte, error)) error {
 	reportOld := func(p Problem) {
 		p.Detail = "in an old version, " + p.Detail
@@ -45,6 +46,9 @@ func (f *FS) checkVersions(ctx context.Context, c *Census, report func(Problem),
 		c.Versions++
 		if schema.IsChunkKey(v.Key) {
 			pieces.Go(func() error { return f.checkChunk(ctx, v.Key, v.Value, reportOld) })
+		}
+		if _, kind, _ := schema.ParseKey(v.Key); kind == schema.LayoutRecord && decodePart(v.Value).Cut != 0 {
+			pieces.Go(func() error { return f.checkOldClone(ctx, v, reportOld) })
 		}
 	}, lost)
 	return cmp.Or(err, pieces.Wait())
@@ -79,27 +83,76 @@ func (f *FS) findFormerNames(ctx context.Context, c *Census, wanted map[Ino]bool
 	return nil
 }
 
-// checkClone checks that each file which a clone reads from exists as of its cut, and is pinned.
+// checkClone checks the base of a live clone.
 func (f *FS) checkClone(ctx context.Context, clone Ino, base Part, report func(Problem)) error {
-	parts, err := f.partsUnder(ctx, base)
-	pins, past := f.db.View(ctx), f.db.View(txn.Afresh(txn.AsOf(ctx, base.Cut)))
-	isSound := true
-	for _, pin := range pinsOf(clone, base, parts) {
-		stored, pinErr := pins.Get(pin.Record().Key)
-		source, sourceErr := past.Get(pin.Source.Key())
-		err = cmp.Or(err, translate(pinErr), translate(sourceErr))
-		isSound = isSound && source != nil && stored != nil && bytes.HasPrefix(pin.Record().Value, stored) // It need have no range.
-	}
-	if err = ignoring(err, ErrDamaged); err != nil || isSound {
+	flaw, err := f.findFlawInBase(ctx, clone, base)
+	if err != nil || flaw == "" {
 		return err
 	}
+	return f.reportIfRead(ctx, clone, flaw, report)
+}
+
+// checkOldClone is checkClone for a version of a layout record. One that nothing holds may have lost its base rightly.
+func (f *FS) checkOldClone(ctx context.Context, layout txn.Version, report func(Problem)) error {
+	clone, _, _ := schema.ParseKey(layout.Key)
+	flaw, err := f.findFlawInBase(ctx, clone, decodePart(layout.Value))
+	if err != nil || flaw == "" {
+		return err
+	}
+	cut, err := f.oldestCutHolding(ctx, layout)
+	if _, isUndecided := errors.AsType[*overfullVersion](err); isUndecided {
+		return nil
+	}
+	if err != nil || cut == 0 {
+		return ignoring(err, ErrDamaged)
+	}
+	return f.reportIfRead(txn.AsOf(ctx, cut), clone, flaw, report)
+}
+
+// reportIfRead reports a flaw in a clone's base, if the clone shows any of that.
+func (f *FS) reportIfRead(ctx context.Context, clone Ino, flaw string, report func(Problem)) error {
 	// A clone is a draft, which is made for no name, until it has been pinned.
 	n, err := f.readInode(ctx, clone)
 	if isDraft := n.Is(schema.Unclaimed) && n.Parent == 0; n.BaseSize > 0 && !isDraft {
-		detail := fmt.Sprintf("it is a clone of inode %#x, which is missing or is not held for it", uint64(base.Ino))
-		report(Problem{Fault: DanglingExtent, Ino: clone, Detail: detail})
+		report(Problem{Fault: DanglingExtent, Ino: clone, Detail: flaw})
 	}
 	return ignoring(err, ErrStale)
+}
+
+// findFlawInBase checks that each file which a clone reads from exists as of its cut, is pinned, and is whole. It returns "" if so.
+func (f *FS) findFlawInBase(ctx context.Context, clone Ino, base Part) (flaw string, _ error) {
+	parts, err := f.partsUnder(ctx, base)
+	pins, past := f.db.View(ctx), f.db.View(txn.Afresh(txn.AsOf(ctx, base.Cut)))
+	for _, pin := range pinsOf(clone, base, parts) {
+		stored, pinErr := pins.Get(pin.Record().Key)
+		source, sourceErr := past.Get(pin.Source.Key())
+		lost, chunksErr := countLostChunks(past, schema.DecodeInode(pin.Source, source), pin)
+		err = cmp.Or(err, translate(pinErr), translate(sourceErr), translate(chunksErr))
+		switch {
+		case source == nil || stored == nil || !bytes.HasPrefix(pin.Record().Value, stored): // It need have no range.
+			flaw = fmt.Sprintf("it is a clone of inode %#x, which is missing or is not held for it", uint64(base.Ino))
+		case lost > 0 && chunksErr == nil:
+			flaw = fmt.Sprintf("it is a clone of inode %#x, which has lost %d chunks; they read as zeros", uint64(base.Ino), lost)
+		}
+	}
+	return flaw, ignoring(err, ErrDamaged)
+}
+
+// countLostChunks can tell a lost chunk from a hole only in what S3 has stored, and nobody has changed. That has no holes,
+// unless it is the copy of a sparse file, which counts them: see clone_sparse.go.
+func countLostChunks(past *txn.View, source schema.Inode, pin schema.Pin) (lost int64, _ error) {
+	hasNoHoles := source.Upload == 0 && source.Holes == 0 && (len(source.Tag) > 0 || source.Is(schema.IsPart))
+	to := min(pin.To, source.Size)
+	if !hasNoHoles || pin.From >= to {
+		return 0, nil
+	}
+	lost = (schema.ChunkStart(to-1)-schema.ChunkStart(pin.From))/schema.ChunkSize + 1
+	first, end := source.Ino.ChunkSpan(pin.From, to)
+	err := past.Scan(first, end, func(_, _ []byte) bool {
+		lost--
+		return true
+	})
+	return lost, err
 }
 
 // pinsOn returns those that can be read, of the pins on a file.
@@ -146,10 +199,63 @@ func (f *FS) ClonesOf(ctx context.Context, source Ino, pieces []stripe.Piece) (c
 // hasAnyOf reports whether their file points at any of some pieces. If its records are damaged too, it may.
 func (f *FS) hasAnyOf(ctx context.Context, pieces []stripe.Piece) (bool, error) {
 	for _, p := range pieces {
-		list, err := f.scanExtents(ctx, Ino(p.File), p.Offset, pieceEnd(p), unlimited)
+		list, err := f.scanExtents(ctx, Ino(p.File), p.Offset, pieceEnd(p), nil)
 		if err != nil || len(usedBy([]schema.Extents{list}, p)) > 0 {
 			return true, ignoring(err, ErrDamaged)
 		}
 	}
 	return false, nil
+}
+
+// A Use says who reads something.
+type Use struct {
+	IsLive    bool
+	Snapshots []Snapshot
+}
+
+// Users finds the uses of damaged things. It is for one goroutine.
+type Users struct{ holders *holders }
+
+// FindUsers reads the snapshots once, for many questions.
+func (f *FS) FindUsers(ctx context.Context) (Users, error) {
+	h, err := f.readHolders(ctx)
+	return Users{h}, ignoring(err, ErrDamaged)
+}
+
+// OfPiece returns the use of a piece by its own file. That may have been overwritten since a snapshot or a clone was made.
+func (u Users) OfPiece(p stripe.Piece) (Use, error) {
+	first, end := Ino(p.File).ChunkSpan(p.Offset, pieceEnd(p))
+	return u.of(first, end, func(v txn.Version) bool {
+		return schema.IsChunkKey(v.Key) && len(usedBy([]schema.Extents{extentsOfVersion(v)}, p)) > 0
+	})
+}
+
+// OfBase returns the use of a clone's base. The clone may have been emptied, or deleted.
+func (u Users) OfBase(clone Ino) (Use, error) {
+	first, end := clone.Span(schema.LayoutRecord)
+	return u.of(first, end, func(txn.Version) bool { return true })
+}
+
+// of returns the use of the chosen values in a range. If that is damaged too, it may be live.
+func (u Users) of(from, to []byte, isChosen func(txn.Version) bool) (use Use, _ error) {
+	h := u.holders
+	var chosen []txn.Version
+	err := translate(h.f.db.ScanVersions(h.ctx, from, to, func(v txn.Version) bool {
+		if isChosen(v) {
+			chosen = append(chosen, v)
+			use.IsLive = use.IsLive || v.Died == 0
+		}
+		return true
+	}))
+	for _, s := range h.snapshots {
+		isHeld := false
+		for i := 0; i < len(chosen) && !isHeld && err == nil; i++ {
+			isHeld, err = h.holds(s, chosen[i])
+		}
+		if isHeld && s.State == schema.SnapshotReady && !s.IsTemporary() {
+			use.Snapshots = append(use.Snapshots, s)
+		}
+	}
+	use.IsLive = use.IsLive || errors.Is(err, ErrDamaged)
+	return use, ignoring(err, ErrDamaged)
 }

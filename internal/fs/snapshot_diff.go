@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +23,7 @@ const (
 	Added   ChangeKind = "added"
 	// Changed is for a file that has been written or replaced, or has another mode, owner, mtime, extended attributes or S3
 	// metadata. A directory's mtime does not count, since the changes to its entries are listed.
+	// If one name of a file is added or changed, its other names are changed too, so that an archive can link them.
 	Changed ChangeKind = "changed"
 )
 
@@ -37,15 +40,38 @@ func (f *FS) DiffSnapshots(ctx context.Context, top Ino, fromName, toName string
 }
 
 // DiffObjects is DiffSnapshots as S3 sees it, where a symbolic link changes with the file that it leads to.
-func (f *FS) DiffObjects(ctx context.Context, top Ino, fromName, toName string) ([]Difference, error) {
-	topPath, err := f.PathOf(ctx, top)
-	if err != nil {
-		return nil, err
+func (f *FS) DiffObjects(ctx context.Context, top Ino, fromName, toName string) (found []Difference, _ error) {
+	d := &differ{f: f, ctx: ctx}
+	err := d.followingLinks(top, func() (err error) {
+		found, err = d.run(top, fromName, toName)
+		return err
+	})
+	return found, err
+}
+
+// followingLinks sets topPath for some work. Links are followed by their keys, and would seem to
+// lead nowhere if the project were renamed meanwhile. It fails if so, even if that has been undone.
+func (d *differ) followingLinks(top Ino, work func() error) (err error) {
+	if d.topPath, err = d.f.PathOf(d.ctx, top); err != nil {
+		return err
 	}
-	return (&differ{f: f, ctx: ctx, topPath: topPath}).run(top, fromName, toName)
+	before, err := d.f.entriesAlong(d.ctx, d.topPath)
+	if err != nil {
+		return err
+	}
+	if err := work(); err != nil {
+		return err
+	}
+	after, err := d.f.entriesAlong(d.ctx, d.topPath)
+	isElsewhere := len(after) == 0 || after[len(after)-1].Ino != top
+	if err == nil && (isElsewhere || !slices.Equal(before, after)) {
+		return fmt.Errorf("%w: the project has been renamed meanwhile", ErrChanged)
+	}
+	return err
 }
 
 func (d *differ) run(top Ino, fromName, toName string) ([]Difference, error) {
+	d.toSend = map[string]Ino{}
 	var fromErr, toErr error
 	d.from, fromErr = d.f.readSnapshot(d.ctx, top, fromName)
 	d.to, toErr = d.f.readSnapshot(d.ctx, top, toName)
@@ -59,6 +85,9 @@ func (d *differ) run(top Ino, fromName, toName string) ([]Difference, error) {
 		return nil, err
 	}
 	err := d.walk(d.to, d.from, Added, d.compareEntry)
+	if err == nil && d.topPath == "" {
+		err = d.noteOtherNames()
+	}
 	slices.SortFunc(d.found, func(a, b Difference) int { return cmp.Compare(a.Path, b.Path) })
 	return d.found, cmp.Or(d.f.requireUndeleted(d.ctx, d.from), err)
 }
@@ -73,12 +102,79 @@ type differ struct {
 
 	mu    sync.Mutex
 	found []Difference
+	// toSend has the files that are added or changed, by their paths.
+	toSend map[string]Ino
 }
 
-func (d *differ) note(change ChangeKind, path string) {
+func (d *differ) note(change ChangeKind, path string, ino Ino) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.found = append(d.found, Difference{change, path})
+	if change != Removed && !ino.IsDirectory() {
+		d.toSend[path] = ino
+	}
+}
+
+// noteOtherNames notes the names of the files to send that have not been noted yet.
+func (d *differ) noteOtherNames() error {
+	noted := maps.Clone(d.toSend)
+	unnoted := map[Ino]int{} // the number of each file's names
+	for batch := range slices.Chunk(slices.Collect(maps.Values(noted)), inodesAtOnce) {
+		inodes, err := readInodes(d.f.db.View(txn.AsOf(d.ctx, d.to.Cut)), batch)
+		if err != nil {
+			return translate(err)
+		}
+		for _, n := range inodes {
+			if n.Links > 1 {
+				unnoted[n.Ino] = int(n.Links)
+			}
+		}
+	}
+	for _, ino := range noted {
+		if unnoted[ino]--; unnoted[ino] <= 0 {
+			delete(unnoted, ino)
+		}
+	}
+	if len(unnoted) == 0 {
+		return nil
+	}
+	return d.walk(d.to, d.to, Added, func(path string, e DirEntry, _ Ino) error {
+		if unnoted[e.Ino] > 0 && noted[path] == 0 {
+			d.note(Changed, path, e.Ino)
+		}
+		return nil
+	})
+}
+
+// inodesAtOnce bounds the memory of noteOtherNames' reads.
+const inodesAtOnce = 1024
+
+// LinksOutOf returns the paths of a snapshot's symbolic links that are objects in the bucket,
+// but not in the snapshot, since no link is followed out of that.
+func (f *FS) LinksOutOf(ctx context.Context, top Ino, name string) (paths []string, _ error) {
+	s, err := f.readSnapshot(ctx, top, name)
+	if s.ID == 0 {
+		return nil, cmp.Or(err, ErrNoSnapshot)
+	}
+	d := &differ{f: f, ctx: ctx}
+	check := func(path string, e DirEntry, _ Ino) error {
+		if e.Kind != Symlink {
+			return nil
+		}
+		if ino, err := d.objectAt(s, path); ino != 0 || err != nil {
+			return err
+		}
+		live, err := d.head(path)
+		if live.Ino != 0 && (live.Project != top || live.Changed < s.Created) { // Otherwise its file came later.
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			paths = append(paths, path)
+		}
+		return err
+	}
+	err = d.followingLinks(top, func() error { return d.walk(s, s, Added, check) })
+	slices.Sort(paths)
+	return paths, cmp.Or(f.requireUndeleted(ctx, s), err)
 }
 
 // A counterpart is a path, and the inode that it has in the other snapshot, or 0.
@@ -94,9 +190,12 @@ func (d *differ) walk(one, other Snapshot, lacking ChangeKind, inBoth func(path 
 	match := func(dir Ino, e DirEntry) (counterpart, error) {
 		parent, _ := dirs.Load(dir)
 		found, err := d.find(other, parent.(counterpart), e)
-		if err != nil || found.ino == 0 {
-			d.note(lacking, found.path)
+		if err != nil {
 			return found, err
+		}
+		if found.ino == 0 {
+			d.note(lacking, found.path, e.Ino)
+			return found, nil
 		}
 		return found, inBoth(found.path, e, found.ino)
 	}
@@ -151,7 +250,7 @@ func (d *differ) compareEntry(path string, inTo DirEntry, inFrom Ino) error {
 		return err
 	}
 	if before != after {
-		d.note(Changed, path)
+		d.note(Changed, path, inTo.Ino)
 	} else if after != 0 {
 		return d.compare(path, after, before)
 	}
@@ -160,9 +259,15 @@ func (d *differ) compareEntry(path string, inTo DirEntry, inFrom Ino) error {
 
 // objectAt returns the file that S3 serves for a path, or 0.
 func (d *differ) objectAt(s Snapshot, path string) (Ino, error) {
-	bucket, key, _ := strings.Cut(d.topPath[1:]+"/"+SnapshotsName+"/"+s.Name+"/"+path, "/")
+	object, err := d.head(SnapshotsName + "/" + s.Name + "/" + path)
+	return object.Ino, err
+}
+
+// head returns the object at a path below the project's top, or nothing.
+func (d *differ) head(path string) (Object, error) {
+	bucket, key, _ := strings.Cut(d.topPath[1:]+"/"+path, "/")
 	object, err := d.f.Head(d.ctx, Caller{}, bucket, key)
-	return object.Ino, ignoring(err, ErrNotFound, ErrNameTooLong)
+	return object, ignoring(err, ErrNotFound, ErrNameTooLong)
 }
 
 func (d *differ) compare(path string, inTo, inFrom Ino) (err error) {
@@ -174,7 +279,7 @@ func (d *differ) compare(path string, inTo, inFrom Ino) (err error) {
 		isChanged, err = d.recordsDiffer(inTo)
 	}
 	if isChanged {
-		d.note(Changed, path)
+		d.note(Changed, path, inTo)
 	}
 	return err
 }

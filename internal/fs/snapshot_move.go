@@ -95,7 +95,8 @@ func (f *FS) oldestCutHolding(ctx context.Context, v txn.Version) (uint64, error
 	if err != nil {
 		return 0, err
 	}
-	pinned, err := pinnedAt(f.db.View(ctx), v)
+	pins := pinReader{view: f.db.View(ctx)}
+	pinned, err := pins.pinnedAt(v)
 	switch {
 	case holder == nil:
 		return pinned, err

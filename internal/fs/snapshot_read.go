@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -94,7 +95,14 @@ func (f *FS) unlessDeleted(ctx context.Context, outcome error) error {
 // readySnapshots are those that have been seen to be ready since Map.Dropped last rose.
 type readySnapshots struct {
 	dropped uint64
-	byID    sync.Map
+	byID    sync.Map // of readySnapshot
+}
+
+// A readySnapshot is believed for as long as its deletion would wait. A session that
+// has just been paused may not have heard of a deletion that has been acked.
+type readySnapshot struct {
+	Snapshot
+	askedAt time.Time
 }
 
 // snapshotOf returns the zero Snapshot for a realm that is none.
@@ -107,21 +115,28 @@ func (f *FS) snapshotOf(ctx context.Context, realm Realm) (Snapshot, error) {
 		known = &readySnapshots{dropped: dropped}
 		f.readySnapshots.Store(known)
 	}
-	if _, isKnown := known.byID.Load(realm.Snapshot); !isKnown {
-		list, err := f.scanSnapshots(ctx, schema.SnapshotsPrefix(realm.Project))
-		if err != nil {
-			return Snapshot{}, err
+	if s, isKnown := known.byID.Load(realm.Snapshot); isKnown && time.Since(s.(readySnapshot).askedAt) < SnapshotNameLease {
+		return s.(readySnapshot).Snapshot, nil
+	}
+	askedAt := time.Now()
+	list, err := f.scanSnapshots(ctx, schema.SnapshotsPrefix(realm.Project))
+	if err != nil {
+		return Snapshot{}, err
+	}
+	var found Snapshot
+	for _, s := range list {
+		if s.State != schema.SnapshotReady {
+			continue
 		}
-		for _, s := range list {
-			if s.State == schema.SnapshotReady {
-				known.byID.Store(s.ID, s)
-			}
+		known.byID.Store(s.ID, readySnapshot{s, askedAt})
+		if s.ID == realm.Snapshot {
+			found = s
 		}
 	}
-	if s, isReady := known.byID.Load(realm.Snapshot); isReady {
-		return s.(Snapshot), nil
+	if found.ID == 0 {
+		return found, ErrStale
 	}
-	return Snapshot{}, ErrStale
+	return found, nil
 }
 
 // leadsToSnapshots reports whether a name that has no entry stands for the snapshots of its directory.
@@ -239,10 +254,13 @@ func (f *FS) findSnapshot(ctx context.Context, c Caller, list Realm, name string
 	if s.ID == 0 || s.IsTemporary() {
 		return Realm{}, cmp.Or(err, ErrNotFound)
 	}
-	// What lies above the project's top is no part of the snapshot, and has been checked live.
+	// What lies above the project's top is no part of the snapshot. Its modes have been checked live.
 	if outer, err := f.readInode(ctx, within); err != nil {
 		return Realm{}, err
 	} else if outer.Project != list.Project {
+		if err := f.requireProjectWasWithin(ctx, s, within); err != nil {
+			return Realm{}, err
+		}
 		within = list.Project
 	}
 	realm := list
@@ -254,6 +272,38 @@ func (f *FS) findSnapshot(ctx context.Context, c Caller, list Realm, name string
 		err = ErrNotFound
 	}
 	return realm, err
+}
+
+// requireProjectWasWithin fails with ErrAccess unless a snapshot's project is known to have lain below a directory then.
+// The snapshot has the top's parent. Those above are taken from the live tree, as long as none has been moved since.
+func (f *FS) requireProjectWasWithin(ctx context.Context, s Snapshot, within Ino) error {
+	if within == Root {
+		return nil
+	}
+	top, err := f.readInode(txn.AsOf(ctx, s.Cut), s.Project)
+	if errors.Is(err, ErrStale) {
+		return ErrNotFound // The snapshot has just been deleted.
+	}
+	if err != nil || top.Parent == within {
+		return err
+	}
+	return f.run(ctx, func(tx *txn.Tx) error {
+		for _, dir := range watchAncestors(tx, top.Parent, maxAncestors, nil) {
+			if !dir.Exists() || dir.Is(schema.Removed) {
+				break
+			}
+			if wasEverMoved := dir.LinkGeneration != 0; wasEverMoved {
+				key, _ := f.locate(tx, dir.Parent, dir.OwnName())
+				if e := schema.DecodeEntry(tx.Get(key)); e.Ino != dir.Ino || e.Written > s.Created {
+					break
+				}
+			}
+			if dir.Parent == within {
+				return nil
+			}
+		}
+		return ErrAccess
+	})
 }
 
 // mayHaveReached checks that c could have come down from within to the top of a realm, at the time of its snapshot.

@@ -19,7 +19,8 @@ import (
 // its project may then have led to the version's inode. A clone's pin holds versions too: see clone.go.
 //
 // The trimmer first sees a version, and only then reads the snapshots. A snapshot's record is older than
-// its cut, which is older than any version that it sees. So no holder is missed.
+// its cut, which is older than any version that it sees. So no holder is missed. A version is
+// never written twice (txn/version.go), so the one that is dropped is the one that was judged.
 //
 // It has three callers. Each session trims the versions that it has just made, so one project's
 // snapshot holds nothing of another's. Deleting a snapshot trims where its notes say that it
@@ -139,10 +140,10 @@ func (f *FS) Trim(ctx context.Context, versions []txn.Version) error {
 // dropUnpinned takes versions that no snapshot holds. A clone is pinned before its snapshot goes, so the pins are read only now.
 // It may release bytes that other records still point at. That only makes the cleaner look.
 func (f *FS) dropUnpinned(ctx context.Context, versions []txn.Version) error {
-	pins := f.db.View(ctx)
+	pins := pinReader{view: f.db.View(ctx)}
 	var unpinned []txn.Version
 	for _, v := range versions {
-		cut, err := pinnedAt(pins, v)
+		cut, err := pins.pinnedAt(v)
 		if err != nil {
 			return err
 		}

@@ -28,6 +28,9 @@ const (
 	// clearingLimit is the share that may be filled by changes which help to make
 	// room, but make an inode a few bytes longer, or keep a name in the trash. See mayWiden.
 	clearingLimit = 0.90
+	// guardLimit is the share that may be filled by the records which keep a held copy of a request from taking
+	// effect: those of retries, and the stamps of refusals. Beyond it, a request that needs one is told to try again.
+	guardLimit = 0.95
 	// From lockLimit on, the sweep packs leaves, until no more than packedLimit of the cells are in use.
 	packedLimit = 0.70
 	// bytesPerFile is about what a file with one extent takes in the cells.
@@ -46,6 +49,7 @@ func (f *FS) Usage(ctx context.Context) (Usage, error) {
 	f.noLocks.Store(used >= int64(float64(total)*lockLimit))
 	f.tight.Store(used >= limit)
 	f.onlyDeletes.Store(used >= int64(float64(total)*clearingLimit))
+	f.noGuards.Store(used >= int64(float64(total)*guardLimit))
 	if f.noLocks.Load() {
 		f.db.SetPacking(true)
 	} else if used <= int64(float64(total)*packedLimit) {
@@ -70,6 +74,12 @@ func (f *FS) PretendMetadataIsFull(tight, onlyDeletes bool) {
 	f.tight.Store(tight)
 	f.onlyDeletes.Store(onlyDeletes)
 	f.nextMeasure.Store(math.MaxInt64)
+}
+
+// PretendNoRoomForGuards is PretendMetadataIsFull for guardLimit.
+func (f *FS) PretendNoRoomForGuards() {
+	f.PretendMetadataIsFull(true, true)
+	f.noGuards.Store(true)
 }
 
 // maxMeasureAge is how long a removal goes by what Usage last found.
@@ -133,6 +143,9 @@ func (f *FS) findRoomForXattrs(tx *txn.Tx, n *schema.Inode, size int) error {
 	f.grow(tx)
 	if size > max(n.Xattrs.Size, bytesPerFile) && f.noLargeXattrs.Load() {
 		return ErrNoSpace
+	}
+	if size == n.Xattrs.Size {
+		return f.withinHeldLimit(n.Project) // It is an overwrite.
 	}
 	return f.withinQuota(n.Project)
 }

@@ -150,7 +150,7 @@ func (r *restorer) moveBack(t *asideTree, from schema.NameIn, dir Ino, path stri
 	r.homes[moving.Ino] = other.Ino
 	var cookie uint64
 	for page := (DirPage{}); !page.End; {
-		if page, err = f.ReadDir(r.ctx, Caller{}, moving.Ino, cookie, walkPage); err != nil {
+		if page, err = f.readDir(r.ctx, Caller{}, moving.Ino, cookie, walkPage); err != nil {
 			return err
 		}
 		for _, e := range page.Entries {

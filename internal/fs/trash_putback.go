@@ -214,6 +214,11 @@ func (f *FS) relink(ctx context.Context, past *schema.Inode, dir Ino, name strin
 		if s.Ino == past.Ino && !past.Is(schema.Removed) {
 			return also(m.Tx) // It has been linked there again.
 		}
+		if name == SnapshotsName && s.parent.IsProjectTop() {
+			if hidden, err := f.Snapshots(ctx, dir); err != nil || len(hidden) > 0 {
+				return cmp.Or(err, ErrExists) // They have the name now.
+			}
+		}
 		if s.Ino != 0 {
 			mayReplace := replace && s.Kind != Directory && past.Kind != Directory
 			if !mayReplace {

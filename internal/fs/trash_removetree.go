@@ -160,7 +160,7 @@ func (f *FS) removeTree(ctx context.Context, c Caller, dir Ino, name string, wit
 // detach is the first step of a tree's removal, but for the slot itself.
 func (m *mutation) detach(s *slot, warning *forewarning) error {
 	f, ctx, tx, c, d := m.f, m.ctx, m.Tx, m.c, s.parent
-	if err := m.spareSnapshots(s); err != nil {
+	if err := m.spareProjects(s); err != nil {
 		return err
 	}
 	// To the keys below it, this is a rename of the directory.

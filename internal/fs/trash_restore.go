@@ -23,6 +23,8 @@ type RestoreOptions struct {
 	// Replace lets the files below the path take the place of those that have their names
 	// now, which then go to the trash. The file at the path itself always does.
 	Replace bool
+	// UndoesOneMistake guards against bringing back what was deleted on purpose. See trash_mistake.go.
+	UndoesOneMistake bool
 	// Resume carries on with an unfinished restore of the same path and options, and restores nothing else.
 	Resume bool
 	// Afresh forgets such a restore.
@@ -37,6 +39,10 @@ type Restoration struct {
 	Files, Directories, Bytes int64
 	// Skipped are the paths of what stayed in the trash, because its name is taken.
 	Skipped []string
+	// Scratch are the paths of what stayed in the trash, because programs seem to have deleted it on purpose.
+	Scratch []string
+	// Doubtful are those of them that the mistake may have taken after all. They set MayBeIncomplete.
+	Doubtful []string
 	// Unlinkable are names of files that had others, and that have since been deleted for good or
 	// moved to another project.
 	Unlinkable []string
@@ -160,6 +166,9 @@ func (r *restorer) noteDirectories(items []TrashItem) {
 // begin chooses what to restore, and writes that down.
 func (r *restorer) begin(items []TrashItem, top string, o RestoreOptions, prefix []byte) ([]*TrashItem, error) {
 	chosen, err := r.chooseLatest(items, top, o)
+	if err == nil && o.UndoesOneMistake {
+		chosen, err = r.keepToOneMistake(items, chosen, top, o)
+	}
 	if err != nil || len(chosen) == 0 {
 		return nil, cmp.Or(err, ErrNotFound)
 	}
@@ -300,6 +309,9 @@ func (r *restorer) restoreAll(chosen []*TrashItem, top string, replace bool) err
 		default:
 			files = append(files, item)
 		}
+		if err := r.f.measureIfDue(r.ctx); err != nil {
+			return err
+		}
 		if _, err := r.home(dir); err != nil {
 			return err
 		}
@@ -308,11 +320,21 @@ func (r *restorer) restoreAll(chosen []*TrashItem, top string, replace bool) err
 		_, err := r.restore(item, r.homes[item.parent], replace || item.Path == top)
 		return err
 	}
-	if err := parallel.Each(files, maxTrashChanges, restore); err != nil {
-		return err
+	for _, items := range [][]*TrashItem{files, names} {
+		for batch := range slices.Chunk(items, restoresPerMeasure) {
+			if err := r.f.measureIfDue(r.ctx); err != nil {
+				return err
+			}
+			if err := parallel.Each(batch, maxTrashChanges, restore); err != nil {
+				return err
+			}
+		}
 	}
-	return parallel.Each(names, maxTrashChanges, restore)
+	return nil
 }
+
+// restoresPerMeasure bounds the items that are restored between two looks at the room for metadata.
+const restoresPerMeasure = 1024
 
 type restorer struct {
 	f           *FS

@@ -192,7 +192,7 @@ func newPlan(now Time, paths *atlas, items []TrashItem, chosen []*TrashItem) res
 // writePlan asks judge whether the sweep may have come first, and returns the answer. That can be judged only
 // once all the items are kept, and a restore that is run again must know it. So the notes are written last.
 func (f *FS) writePlan(ctx context.Context, prefix []byte, plan restorePlan, notes map[Ino]Time, judge func() (bool, error)) (isTooLate bool, err error) {
-	if err := f.mayGrow(); err != nil {
+	if err := cmp.Or(f.measureIfDue(ctx), f.mayGrow()); err != nil {
 		return false, err
 	}
 	pieces := planPieces(plan.items)

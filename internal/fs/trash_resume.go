@@ -46,6 +46,9 @@ func (r *restorer) carryOn(plan *restorePlan, items []TrashItem, top string, o R
 	if err != nil {
 		return nil, err
 	}
+	if o.UndoesOneMistake && !o.Resume {
+		fresh = r.withoutScratch(items, fresh, top)
+	}
 	left, err := r.resume(plan, items)
 	if err != nil || len(fresh) == 0 {
 		return left, err

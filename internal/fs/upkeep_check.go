@@ -138,8 +138,20 @@ func (t *tally) canHoldNames() bool { return t.kind == Directory && t.flags&sche
 // that is too deep to be a key starts from the number of an inode. So does that
 // of a file which has no Problem, and has not been given to FindNames.
 func (c *Census) Path(ino Ino) string {
+	path, note := c.pathAndNote(ino)
+	return path + note
+}
+
+const inASnapshot = " (in a snapshot)"
+
+// PathInSnapshot is Path for what an inode had in a snapshot, and has no longer.
+func (c *Census) PathInSnapshot(ino Ino) string {
+	path, _ := c.pathAndNote(ino)
+	return path + inASnapshot
+}
+
+func (c *Census) pathAndNote(ino Ino) (path, note string) {
 	var names []string
-	var note string
 	for range min(len(c.inodes), maxKeyDepth) {
 		t := c.inodes[ino]
 		if ino == Root || t == nil {
@@ -153,7 +165,7 @@ func (c *Census) Path(ino Ino) string {
 		} else if t.dir != 0 {
 			names, ino = append(names, t.name), t.dir
 			if t.hasOnlyFormerName {
-				note = " (in a snapshot)"
+				note = inASnapshot
 			}
 		} else if t.flags&schema.Restorable != 0 {
 			names, ino = append(names, t.name), t.parent
@@ -170,7 +182,7 @@ func (c *Census) Path(ino Ino) string {
 		top = fmt.Sprintf("<inode %#x>", uint64(ino))
 	}
 	slices.Reverse(names)
-	return cmp.Or(strings.Join(append([]string{top}, names...), "/"), "/") + note
+	return cmp.Or(strings.Join(append([]string{top}, names...), "/"), "/"), note
 }
 
 // Check scans the namespace, and changes nothing. A scan is no snapshot, so it

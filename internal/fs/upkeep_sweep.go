@@ -21,8 +21,8 @@ const (
 	maxReapers = 256
 	// claimRate bounds the inodes that a front-end claims each second.
 	claimRate = 5000
-	// uploadLifetime is when an upload counts as abandoned.
-	uploadLifetime = Time(7 * 24 * time.Hour)
+	// UploadLifetime is when an upload counts as abandoned.
+	UploadLifetime = Time(7 * 24 * time.Hour)
 )
 
 // later frees garbage in the background. If that fails, Sweep will.
@@ -170,6 +170,9 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 			if n.IsTermOverdue(now) {
 				f.endTermLater(ino)
 			}
+			if hasBeenEmptied(&n) && n.IsClone() {
+				work.Go(func() error { return f.dropUnusedBase(ctx, ino) })
+			}
 			if n.IsStray() {
 				work.Go(func() error { return ignoring(f.adoptStray(ctx, ino), ErrNoSpace) })
 			}
@@ -287,7 +290,7 @@ func (f *FS) sweepInode(ctx context.Context, m *cluster.Map, ino Ino) error {
 		if err = ignoring(err, ErrStale); err != nil {
 			return err
 		}
-		if object.Exists() && (object.BaseSize > 0 || object.Size == 0) {
+		if object.Exists() && (object.BaseSize > 0 || object.Size == 0) && !hasBeenEmptied(&object) {
 			return f.dropUnusedParts(ctx, &n, &object)
 		}
 		return f.dropUpload(ctx, ino, n.Parent)
@@ -295,6 +298,19 @@ func (f *FS) sweepInode(ctx context.Context, m *cluster.Map, ino Ino) error {
 		return f.sweepUnclaimed(ctx, &n)
 	}
 	return nil
+}
+
+// hasBeenEmptied reports whether a truncation has left a file with nothing of its base. Its front-end may have stopped before it freed that.
+func hasBeenEmptied(n *schema.Inode) bool { return n.BaseSize == 0 && n.Truncations() > 0 }
+
+// dropUnusedBase frees the base of a clone that shows none of it. That may also be a copy which
+// is just beginning, so it goes by way of stopClones. That counts a truncation, so it must not be called at every pass.
+func (f *FS) dropUnusedBase(ctx context.Context, clone Ino) error {
+	layout, err := f.scanParts(ctx, clone, schema.LayoutRecord)
+	if err != nil || len(layout) == 0 {
+		return err
+	}
+	return f.stopClones(ctx, Caller{}, clone, 0)
 }
 
 // dropUnusedParts frees the parts that a completion has left out, in case its front-end died first.
@@ -382,7 +398,7 @@ func (f *FS) settled(ctx context.Context, key []byte) (value []byte, err error) 
 func (f *FS) sweepUpload(ctx context.Context, r txn.Record, now Time) error {
 	bucket, id := parseUploadKey(r.Key)
 	value, err := f.db.Get(ctx, bucket.Key())
-	if err != nil || value != nil && now-decodeUpload(id, r.Value).Started < uploadLifetime {
+	if err != nil || value != nil && now-decodeUpload(id, r.Value).Started < UploadLifetime {
 		return err
 	}
 	return ignoring(f.abort(txn.WithoutRequest(ctx), bucket, id), ErrNoUpload)

@@ -1,7 +1,9 @@
 package fsck
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 
 	"shoal/internal/fs"
 	"shoal/internal/stripe"
@@ -35,4 +37,48 @@ func (c *Checker) findSharedFaults(ctx context.Context, problems []stripe.Proble
 		}
 	}
 	return shared, nil
+}
+
+// addDataProblems names a live path only if that has the fault now. An operator replaces what is named.
+func (c *Checker) addDataProblems(ctx context.Context, census *fs.Census, problems []stripe.Problem, shared []sharedFault) error {
+	if len(problems) == 0 {
+		return nil
+	}
+	users, failure := c.FS.FindUsers(ctx)
+	pathOfAClone := map[fs.Ino]string{} // by source
+	add := func(p Problem, file fs.Ino, use fs.Use, err error) (path string) {
+		failure = cmp.Or(failure, err)
+		switch {
+		case use.IsLive || err != nil:
+			p.Path = census.Path(file)
+		case len(use.Snapshots) > 0:
+			p.Path = census.PathInSnapshot(file)
+		case pathOfAClone[file] != "":
+			p.Path = pathOfAClone[file]
+		default:
+			p.Detail += "; no file or snapshot shows them any longer"
+		}
+		for _, s := range use.Snapshots {
+			p.Detail += fmt.Sprintf("; in the snapshot %q of %s", s.Name, census.Path(s.Project))
+		}
+		c.add(p)
+		return p.Path
+	}
+	for _, s := range shared {
+		if use, err := users.OfBase(s.clone); use.IsLive || len(use.Snapshots) > 0 || err != nil {
+			found := Problem{Severity: severityOf(s.fault), Fault: string(s.fault), Detail: "it is a clone, and may have such bytes from its source"}
+			pathOfAClone[s.source] = cmp.Or(pathOfAClone[s.source], add(found, s.clone, use, err))
+		}
+	}
+	for _, p := range problems {
+		found := Problem{Severity: severityOf(p.Fault), Fault: string(p.Fault), Detail: p.Detail}
+		if p.Piece.File == 0 {
+			c.add(found)
+			continue
+		}
+		c.step()
+		use, err := users.OfPiece(p.Piece)
+		add(found, fs.Ino(p.Piece.File), use, err)
+	}
+	return failure
 }

@@ -1,10 +1,13 @@
 package fsck_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fs"
 	"shoal/internal/fsck"
 	"shoal/test/stack"
 )
@@ -20,6 +23,32 @@ func TestAnEmptiedDriveIsNotCleanUntilItIsRebuilt(t *testing.T) {
 		isMissing := func(p fsck.Problem) bool { return p.Fault == "missing-copy" }
 		if report.Verdict != fsck.Degraded || !slices.ContainsFunc(report.Problems, isMissing) {
 			w.Fatalf("%+v", report)
+		}
+	})
+}
+
+func TestADriveThatWasRolledBackIsNotClean(t *testing.T) {
+	stack.Run(t, clustertest.Options{Enclosures: 3, Drives: 3}, func(w *stack.World) {
+		f := w.Start()
+		m := f.Session.Map()
+		drive := w.Drive(m, m.Groups[0].Members[1].Drive) // which has the tree's root
+		verdictAfter := func(restart func()) fsck.Verdict {
+			restart()
+			time.Sleep(5 * time.Second)
+			report, err := f.Fsck(w.Context(), false)
+			w.Must(err)
+			return report.Verdict
+		}
+		old := drive.Snapshot()
+		for i := range 200 {
+			_, _, err := f.FS.Create(w.Context(), fs.Caller{}, fs.Root, fmt.Sprint(i), fs.Spec{Kind: fs.Regular})
+			w.Must(err)
+		}
+		if got := verdictAfter(func() { drive.RollBack(drive.Snapshot()) }); got != fsck.Clean {
+			w.Errorf("after a plain restart, the verdict is %s", got)
+		}
+		if got := verdictAfter(func() { drive.RollBack(old) }); got != fsck.Degraded {
+			w.Errorf("with an old drive, the verdict is %s", got)
 		}
 	})
 }

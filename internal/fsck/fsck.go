@@ -371,19 +371,7 @@ func (c *Checker) checkData(ctx context.Context, census *fs.Census) error {
 		files = append(files, s.clone)
 	}
 	err = cmp.Or(err, sharedErr, c.FS.FindNames(ctx, census, files, c.step))
-	for _, s := range shared {
-		// A source that has been deleted goes by the name of one of its clones.
-		if clone, source := census.Path(s.clone), census.Path(s.source); clone != source {
-			c.add(Problem{severityOf(s.fault), string(s.fault), clone, "it is a clone, and may share such bytes with " + source})
-		}
-	}
-	for _, p := range problems {
-		found := Problem{Severity: severityOf(p.Fault), Fault: string(p.Fault), Detail: p.Detail}
-		if p.Piece.File != 0 {
-			found.Path = census.Path(fs.Ino(p.Piece.File))
-		}
-		c.add(found)
-	}
+	err = cmp.Or(err, c.addDataProblems(ctx, census, problems, shared))
 	if err != nil {
 		return fmt.Errorf("check the data: %w", err)
 	}

@@ -8,7 +8,7 @@ const (
 	Exports       byte = 'e' // NFS exports
 	FormerRights  byte = 'f' // what exports and access keys were until lately
 	Lingering     byte = 'g' // files without a name that may still be open, by session and time
-	HostNames     byte = 'h' // by which each access key has reached the cluster
+	HostNames     byte = 'h' // only earlier builds wrote and read these
 	Inodes        byte = 'i' // each inode, then its entries or extents
 	Lanes         byte = 'l' // the entries of wide directories
 	DirtyZones    byte = 'n' // where each session may have changed a project's usage

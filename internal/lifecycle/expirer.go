@@ -24,6 +24,9 @@ const (
 	// took, within these bounds. New rules are applied at once.
 	restFactor       = 100
 	minRest, maxRest = time.Minute, 12 * time.Hour
+	// slowestKey bounds what each unit of a walk's cost counts as having taken. The rest was
+	// spent waiting, as in an outage, and is no reason to stay away.
+	slowestKey = time.Millisecond
 
 	pageSize      = 500
 	deletesAtOnce = 16
@@ -59,6 +62,7 @@ type walk struct {
 	// These are set while it is under way.
 	bucket   string
 	began    time.Time
+	cost     int      // see deleteCost
 	prefixes []string // that are left
 	after    string   // the last key seen under the first of them
 	failure  error    // of the first key that could not be expired
@@ -79,7 +83,8 @@ func (e *Expirer) Step(ctx context.Context) (time.Duration, error) {
 		}
 		err := e.advance(ctx, w)
 		if err != nil || len(w.prefixes) == 0 {
-			w.due = time.Now().Add(min(max(restFactor*time.Since(w.began), minRest), maxRest))
+			worked := min(time.Since(w.began), time.Duration(w.cost)*slowestKey)
+			w.due = time.Now().Add(min(max(restFactor*worked, minRest), maxRest))
 			if err = unlessOvertaken(err); err != nil {
 				failures = errors.Join(failures, fmt.Errorf("bucket %s: %w", w.bucket, err))
 				w.due = time.Now().Add(minRest)
@@ -171,9 +176,9 @@ func (e *Expirer) advance(ctx context.Context, w *walk) error {
 	return e.FS.ExpireUploads(ctx, w.setting, func(u fs.Upload) bool {
 		isDue := slices.ContainsFunc(w.rules, func(r Rule) bool { return r.aborts(u, e.Now()) })
 		if isDue {
-			return e.Pay(ctx, deleteCost) == nil
+			return e.pay(ctx, w, deleteCost) == nil
 		}
-		_ = e.Pay(ctx, 1) // The scan watches ctx.
+		_ = e.pay(ctx, w, 1) // The scan watches ctx.
 		return false
 	})
 }
@@ -182,7 +187,7 @@ func (e *Expirer) expirePage(ctx context.Context, w *walk) error {
 	// Root lists, so that one private directory does not end the walk. Only the owner's rights delete.
 	query := fs.Query{Prefix: w.prefixes[0], After: w.after, Limit: pageSize, SkipLinks: true}
 	page, more, err := e.FS.List(ctx, fs.Caller{}, w.bucket, query)
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNoSnapshot) { // Nothing in a snapshot expires.
 		return err
 	}
 	cost := len(page)
@@ -201,6 +206,11 @@ func (e *Expirer) expirePage(ctx context.Context, w *walk) error {
 	}
 	// The walk goes on. If it began again, a key that always fails would shield all that follow it.
 	w.failure = cmp.Or(w.failure, deletes.Wait())
+	return e.pay(ctx, w, cost)
+}
+
+func (e *Expirer) pay(ctx context.Context, w *walk, cost int) error {
+	w.cost += cost
 	return e.Pay(ctx, cost)
 }
 

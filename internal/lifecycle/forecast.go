@@ -18,11 +18,15 @@ func (rules Rules) Expiry(key string, o fs.Object) (due time.Time, id string) {
 	})
 }
 
-// UploadExpiry is Expiry for an upload.
+// UploadExpiry is Expiry for an upload. No rule keeps one beyond fs.UploadLifetime.
 func (rules Rules) UploadExpiry(u fs.Upload) (due time.Time, id string) {
 	return rules.earliest(func(r Rule) (time.Time, bool) {
 		at := agedAt(u.Started, r.UploadDays)
-		return at, r.aborts(u, at)
+		applies := r.aborts(u, at)
+		if abandoned := (u.Started + fs.UploadLifetime).Std().UTC(); abandoned.Before(at) {
+			at = abandoned
+		}
+		return at, applies
 	})
 }
 

@@ -269,3 +269,27 @@ func TestUpkeepAppliesRulesWithinItsBudget(t *testing.T) {
 		})
 	})
 }
+
+func TestAWalkThatWasHeldUpIsNoReasonForALongRest(t *testing.T) {
+	play(t, func(s *scene) {
+		s.setRules(lifecycle.Rule{ID: "r", Enabled: true, Days: 1})
+		payments := 0
+		e := &lifecycle.Expirer{FS: s.FS, Now: func() time.Time { return time.Now().Add(72 * time.Hour) }}
+		e.Pay = func(context.Context, int) error {
+			if payments++; payments == 2 { // that of the bucket's first page
+				time.Sleep(20 * time.Second)
+				s.put(owner, "later", "")
+			}
+			return nil
+		}
+		for end := time.Now().Add(2 * time.Minute); time.Now().Before(end); {
+			pause, err := e.Step(s.Context())
+			s.Must(err)
+			time.Sleep(pause)
+		}
+		if payments < 4 {
+			s.Errorf("it has paid %d times, which is for fewer than two walks", payments)
+		}
+		s.expect("")
+	})
+}

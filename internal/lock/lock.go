@@ -269,6 +269,13 @@ func (m *Manager) set(ctx context.Context, tx *txn.Tx, a *account, want Lock) (g
 		if len(next.ranges) == 0 {
 			next.Since = m.session.Now()
 		}
+	} else {
+		// The UNLOCK of a waiter that was killed may pass its CANCEL. Nobody would release a lock that was claimed in between.
+		for _, mode := range [...]Mode{Shared, Exclusive} {
+			awaited := want
+			awaited.Mode = mode
+			a.removeTicket(ticketFor(awaited))
+		}
 	}
 	next.ranges = next.ranges.With(want.Range)
 	return true, m.replaceHolding(tx, a, old, next, isClear)

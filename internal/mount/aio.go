@@ -83,11 +83,16 @@ func (fs *fileSystem) flagsOfBatch(n *node, in *fuse.WriteIn, count, list uint64
 	return 0, !hasAppend
 }
 
-// leadsTo has the kernel ask no file system.
 func (fs *fileSystem) leadsTo(n *node, path string) bool {
+	ino, isOwn := fs.inodeAt(path)
+	return isOwn && ino == n.ino
+}
+
+// inodeAt has the kernel ask no file system. isOwn says that the path leads into this mount.
+func (fs *fileSystem) inodeAt(path string) (ino uint64, isOwn bool) {
 	var stat unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
-	return err == nil && stat.Ino == n.ino && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == fs.device.Load()
+	return stat.Ino, err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == fs.device.Load()
 }
 
 func (r aioRequest) covers(in *fuse.WriteIn) bool {

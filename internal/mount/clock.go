@@ -3,7 +3,6 @@ package mount
 import (
 	"time"
 
-	"github.com/klauspost/cpuid/v2"
 	"golang.org/x/sys/unix"
 )
 
@@ -14,12 +13,6 @@ import (
 //
 // It would be faster to use leases anyway, and have the last request of each system call confirm them.
 // But FUSE does not say which is the last. For an open with O_PATH it is a lookup like any other.
-
-// IsBareMetal reports whether the processor says that there is no hypervisor. Only x86 has a way to say so.
-func IsBareMetal() bool {
-	hasAnswered := cpuid.CPU.Has(cpuid.SSE2)
-	return hasAnswered && !cpuid.CPU.VM()
-}
 
 // An instant is a time since boot. It counts the time for which the machine has been suspended, which Go's own clock does not.
 type instant time.Duration

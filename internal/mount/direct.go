@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"shoal/internal/nfsclient"
 )
 
 // A file that is opened with O_RDWR and O_DIRECT is left to go round the kernel's pages by that flag alone: see pageFlags.
@@ -80,6 +82,26 @@ func (fs *fileSystem) beginGuard(ctx context.Context, f *openFile, thread uint32
 		return fs.guardEnd(ctx, endReader{f, anyThread})
 	}
 	return nil
+}
+
+// resizeGuarded is setAttr for a new size, beside a file that needs O_DIRECT. If the reply would make the padding
+// of a cached page part of the file, the call is refused before it changes anything.
+func (r *request) resizeGuarded(n *node, change nfsclient.SetAttr) (nfsclient.Attr, error) {
+	const maxTries = 8 // Another machine may keep changing the file.
+	for range maxTries {
+		attr, err := r.fs.refresh(r.ctx, n)
+		if err != nil {
+			return attr, err
+		}
+		hasGrown := min(attr.Size, *change.Size) > n.inKernel().minSize
+		if hasGrown && !r.tryToShowGrowth(n) {
+			break
+		}
+		if attr, err = r.setAttr(n, change, &attr.Ctime); !errors.Is(err, nfsclient.ErrNotSync) {
+			return attr, err
+		}
+	}
+	return nfsclient.Attr{}, errEndIsGuarded
 }
 
 // guardEndIfRead is for every GETATTR. Only those of a read and of an lseek name a file, and they look the same.

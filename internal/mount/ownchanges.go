@@ -47,7 +47,7 @@ func (o *ownChanges) noteWrite(change nfsclient.Change, failure error) {
 }
 
 func (o *ownChanges) advanceTo(ctime nfsclient.Time) {
-	for isEarlier(o.shownUntil, ctime) {
+	for o.shownUntil.Before(ctime) {
 		o.shownUntil = ctime
 		ctime = o.loose[ctime]
 		delete(o.loose, o.shownUntil)
@@ -57,14 +57,14 @@ func (o *ownChanges) advanceTo(ctime nfsclient.Time) {
 func (o *ownChanges) explain(ctime nfsclient.Time) (isExplained bool, failures uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	isInChain := !isEarlier(ctime, o.lastNoted) && !isEarlier(o.shownUntil, ctime)
+	isInChain := !ctime.Before(o.lastNoted) && !o.shownUntil.Before(ctime)
 	return o.failures == o.repaired && isInChain, o.failures
 }
 
 func (o *ownChanges) noteShown(ctime nfsclient.Time, failures uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if isEarlier(ctime, o.lastNoted) {
+	if ctime.Before(o.lastNoted) {
 		o.shownUntil = ctime
 	}
 	o.lastNoted = ctime

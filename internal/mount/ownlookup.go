@@ -7,7 +7,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -17,7 +17,7 @@ import (
 )
 
 // The kernel takes a smaller size, or other rights, only from the reply to a request of its own. So the mount
-// looks the file up itself, under a secret name in its root, and holds back the answers to the file's writes meanwhile.
+// looks the file up itself, in a secret directory in its root, and holds back the answers to the file's writes meanwhile.
 // The result shows whether the kernel has heeded the reply. This needs no privilege, and no look at any program.
 //
 // It would be simpler to give the file a new id, since the kernel cannot ignore the attributes of a new inode. But that
@@ -40,25 +40,41 @@ var (
 
 // correctKernel reports whether the kernel now has the file's rights, and no more than its size.
 func (fs *fileSystem) correctKernel(ctx context.Context, n *node) bool {
-	// Only the first lookup of a name locks the root. It holds no write, since an unlink that has that lock may be waiting for one.
+	// This locks the root if the kernel has dropped the secret directory. It holds no write, since an unlink that has that lock may be waiting for one.
 	if _, err := fs.lookUpOwn(ctx, n); err != nil {
 		return false
 	}
+	// Writes stay held from one attempt to the next. One that was let go between two would end during the second, and spoil it.
+	var areHeld atomic.Bool
+	releaseWrites := func() {
+		if areHeld.Swap(false) {
+			n.correcting.Release(1)
+		}
+	}
+	defer releaseWrites()
 	for range maxOwnLookups {
-		if isHeeded, err := fs.tryToCorrectKernel(ctx, n); isHeeded || err != nil {
+		if !areHeld.Load() {
+			if n.correcting.Acquire(ctx, 1) != nil {
+				return false
+			}
+			areHeld.Store(true)
+		}
+		if isHeeded, err := fs.tryToCorrectKernel(ctx, n, releaseWrites); isHeeded || err != nil {
 			return isHeeded
 		}
 	}
 	return false
 }
 
-func (fs *fileSystem) tryToCorrectKernel(ctx context.Context, n *node) (isHeeded bool, _ error) {
-	if err := n.correcting.Acquire(ctx, 1); err != nil {
-		return false, err
-	}
-	releaseWrites := sync.OnceFunc(func() { n.correcting.Release(1) })
-	defer releaseWrites()
-	n.releaseWrites.Store(&releaseWrites)
+// tryToCorrectKernel calls releaseWrites if its lookup is slow to end.
+func (fs *fileSystem) tryToCorrectKernel(ctx context.Context, n *node, releaseWrites func()) (isHeeded bool, _ error) {
+	var hasEnded atomic.Bool
+	defer hasEnded.Store(true)
+	n.releaseWrites.Store(new(func() {
+		if !hasEnded.Load() {
+			releaseWrites()
+		}
+	}))
 
 	askedAt := time.Now()
 	has, err := fs.lookUpOwn(ctx, n)
@@ -107,7 +123,7 @@ func statInKernel(path string) (has unix.Statx_t, err error) {
 
 // onOwnPath makes system calls on a file's secret name. They go on in the background if ctx ends.
 func (fs *fileSystem) onOwnPath(ctx context.Context, n *node, calls func(path string) error) error {
-	return fs.onPathBelowRoot(ctx, fs.ownPrefix+strconv.FormatUint(n.ino, 10), calls)
+	return fs.onPathBelowRoot(ctx, fs.ownDirectory+"/"+strconv.FormatUint(n.ino, 10), calls)
 }
 
 // onPathBelowRoot is onOwnPath for any path in the mount.
@@ -129,17 +145,28 @@ func (fs *fileSystem) onPathBelowRoot(ctx context.Context, below string, calls f
 	}
 }
 
-// inodeOfOwnName tells the names that lookUpOwn uses from all others.
-func (fs *fileSystem) inodeOfOwnName(name string) (ino uint64, isOwn bool) {
-	number, isOwn := strings.CutPrefix(name, fs.ownPrefix)
-	if !isOwn {
-		return 0, false
-	}
-	ino, err := strconv.ParseUint(number, 10, 64)
-	return ino, err == nil
+// ownDirectoryID is that of the secret directory. No program can lock it, as any can the root, so lookups in it never wait.
+const ownDirectoryID = 2
+
+var ownDirectoryAttr = fuse.Attr{Ino: ownDirectoryID, Mode: unix.S_IFDIR | searchableByAll, Nlink: 2}
+
+// cacheOwnDirectory makes the one lookup that needs the root's lock, before any program can hold that.
+func (fs *fileSystem) cacheOwnDirectory(ctx context.Context) {
+	_ = fs.onPathBelowRoot(ctx, fs.ownDirectory, func(path string) error { // Otherwise its first use makes it.
+		_, err := statInKernel(path)
+		return err
+	})
 }
 
-func (r *request) answerOwnLookup(ino uint64, out *fuse.EntryOut) error {
+func answerOwnDirectory(out *fuse.EntryOut) {
+	*out = fuse.EntryOut{NodeId: ownDirectoryID, Attr: ownDirectoryAttr}
+	out.SetEntryTimeout(forEver)
+	out.SetAttrTimeout(forEver)
+}
+
+// answerOwnLookup is for a name in the secret directory, which is an inode's number.
+func (r *request) answerOwnLookup(name string, out *fuse.EntryOut) error {
+	ino, _ := strconv.ParseUint(name, 10, 64)
 	n := r.fs.retainIfKnown(ino)
 	if n == nil {
 		return nfsclient.ErrNoEnt

@@ -33,9 +33,9 @@ func newMountID() uint64 { return max(rand.Uint64(), 1) }
 
 var errNeedsUpgrade = errors.New("the cluster is older than this mount; upgrade its nodes, and then run 'shoal upgrade'")
 
-// requireUpgraded refuses a cluster that would not keep open files. One that does has no older front-end.
+// requireUpgraded refuses a cluster that lacks the feature fenced-mounts. One that has it has no older front-end.
 func requireUpgraded(ctx context.Context, client nfsclient.Client, root nfsclient.Handle) error {
-	_, err := client.Hold(ctx, root, nil)
+	_, err := client.LastChange(ctx, root, 0, 0)
 	if _, isUnknownCall := errors.AsType[nfsclient.RPCError](err); isUnknownCall || errors.Is(err, nfsclient.ErrNotSupp) {
 		return errNeedsUpgrade
 	}

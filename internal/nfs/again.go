@@ -39,7 +39,10 @@ type refusal struct{ firstReceived, at time.Time }
 func fingerprint(c *rpc.Call, args []byte) uint64 {
 	addr := c.Peer.Addr().As16()
 	args = args[:min(len(args), fingerprinted)]
-	return xxhash.Sum64(codec.Writer{}.Bytes(addr[:]).Uint(uint64(c.Credential.UID)).Uint(uint64(c.Procedure)).Bytes(args))
+	// Rivals that had one fingerprint would get no head start on each other.
+	who := &c.Credential
+	sender := codec.Writer{}.Bytes(addr[:]).Bytes(c.Relayed.From.AsSlice()).Bytes(who.Machine).Word(who.Mount)
+	return xxhash.Sum64(sender.Uint(uint64(who.UID)).Uint(uint64(c.Procedure)).Bytes(args))
 }
 
 func (all *refusals) note(c *rpc.Call, args []byte, firstReceived time.Time) {

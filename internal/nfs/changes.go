@@ -88,14 +88,14 @@ func (c *changeRecorder) note(r *request, p *procedure, ino fs.Ino, args xdr.Dec
 	if p.effect == reads {
 		return
 	}
-	if p.effect == changesBytes && !c.isNewWriter(writer{r.Peer.Addr(), r.caller.UID, ino}) {
+	if p.effect == changesBytes && !c.isNewWriter(writer{r.Client.Addr(), r.caller.UID, ino}) {
 		return
 	}
 
 	// The change may have been made, so a client that hangs up must not keep its path out of the log.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), pathTimeout)
 	defer cancel()
-	e := changelog.Entry{Protocol: "nfs", Op: p.name, Client: r.Peer.Addr(), UID: r.caller.UID, GID: r.caller.GID, Uncertain: outcome != nil}
+	e := changelog.Entry{Protocol: "nfs", Op: p.name, Client: r.Client.Addr(), UID: r.caller.UID, GID: r.caller.GID, Uncertain: outcome != nil}
 	switch r.Procedure {
 	case procCreate, procMkdir, procSymlink, procMknod:
 		made := dirEntry{ino, nextName()}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/flow"
 	"shoal/internal/fs"
@@ -32,15 +33,17 @@ var (
 
 // A testCluster is two front-ends over simulated enclosures.
 type testCluster struct {
-	t       testing.TB
-	db      *txn.DB // of the first
-	servers [2]*Server
+	t        testing.TB
+	db       *txn.DB // of the first
+	servers  [2]*Server
+	sessions [2]*cluster.Session
 }
 
-func newCluster(t testing.TB) *testCluster {
-	c, world := &testCluster{t: t}, clustertest.New(t, clustertest.Options{Instant: true, DriveSize: 4 << 30})
+func newCluster(t testing.TB, without ...cluster.Feature) *testCluster {
+	c, world := &testCluster{t: t}, clustertest.New(t, clustertest.Options{Instant: true, DriveSize: 4 << 30, Without: without})
 	for i := range slices.Backward(c.servers[:]) {
 		session, _ := world.Join(t)
+		c.sessions[i] = session
 		c.db = must(txn.Open(ctx, session, 16<<20))
 		files := must(fs.Open(ctx, session, c.db, stripe.Open(session, c.db)))
 		c.servers[i] = NewServer(Options{FS: files, DB: c.db, Locks: lock.Open(session, c.db, files.HasRoom), ClusterKey: testKey, Secret: testSecret, ClusterID: testClusterID, Budget: flow.NewBudget(flow.DefaultBudget), Logger: slog.New(slog.DiscardHandler)})

@@ -1,7 +1,6 @@
 package nfs
 
 import (
-	"net/netip"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -23,7 +22,8 @@ import (
 // second try gets NFS3ERR_EXIST. A newer Linux then looks the name up, and checks for itself.
 //
 // Behind a balancer the second try may reach another front-end, so the refusal is stored too.
-// A PROXY header shows that there is one, and so does the operator's flag.
+// A PROXY header shows that there is one, and so does the operator's flag. An older Linux's LOOKUP may
+// reach another too, so the truncation that follows it also ends the warning.
 //
 // The refusal reaches the program if a stale directory has used that try up. So it is spared a
 // connection that has brought a CREATE with a size, which only a newer Linux sends. Nothing less
@@ -37,8 +37,7 @@ const (
 
 // A clientsName is a name as one client uses it.
 type clientsName struct {
-	client  netip.Addr
-	machine string // for clients that share a balancer's address
+	client string
 	dirEntry
 }
 
@@ -81,10 +80,9 @@ func (r *request) warnOfExisting(dir fs.Ino, name string) error {
 	if !r.seemsToBeLinux() {
 		return nil
 	}
-	key := clientsName{r.Peer.Addr(), string(r.Credential.Machine), dirEntry{dir, name}}
-	if r.isBehindBalancer || r.Relayed.From.IsValid() {
-		client := append(r.Peer.Addr().AsSlice(), r.Credential.Machine...)
-		stored, isDue, err := r.fs.Warn(r.ctx, r.caller, client, dir, name)
+	key := clientsName{string(r.warnedClient()), dirEntry{dir, name}}
+	if r.storesWarnings() {
+		stored, isDue, err := r.fs.Warn(r.ctx, r.caller, r.warnedClient(), dir, name)
 		if err != nil || !isDue {
 			return err
 		}
@@ -106,7 +104,7 @@ func (r *request) noteLookedUp(dir fs.Ino, name string) {
 	if !r.seemsToBeLinux() {
 		return
 	}
-	key := clientsName{r.Peer.Addr(), string(r.Credential.Machine), dirEntry{dir, name}}
+	key := clientsName{string(r.warnedClient()), dirEntry{dir, name}}
 	warned, ok := r.warnedCreates.GetIfPresent(key)
 	if !ok {
 		return
@@ -116,4 +114,23 @@ func (r *request) noteLookedUp(dir fs.Ino, name string) {
 		// This is only for a second mount on the same machine, so it must not fail the lookup.
 		_ = r.fs.ForgetWarning(r.ctx, *warned.stored)
 	}
+}
+
+// noteTruncating comes before a SETATTR of a file's size, with which an older Linux ends its second try.
+func (r *request) noteTruncating(file fs.Ino) error {
+	if !r.seemsToBeLinux() || !r.storesWarnings() {
+		return nil
+	}
+	return r.fs.ForgetWarningOf(r.ctx, r.warnedClient(), file)
+}
+
+func (r *request) storesWarnings() bool { return r.isBehindBalancer || r.Relayed.From.IsValid() }
+
+// warnedClient names the client's machine, in the same way on every front-end.
+func (r *request) warnedClient() []byte {
+	client := append(r.Peer.Addr().AsSlice(), r.Credential.Machine...)
+	if r.fs.TellsNFSClientsApart() {
+		client = append(client, r.Relayed.From.AsSlice()...)
+	}
+	return client
 }

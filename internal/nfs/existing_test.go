@@ -242,3 +242,33 @@ func TestTheNameUnderWhichLinuxKeepsAnUnlinkedFileIsNotCountedOnItsOwnMachine(t 
 	file, _ := hideAsLinuxDoes(t, a, root)
 	equal(t, must(a.GetAttr(ctx, file)).Links, 0)
 }
+
+// With nconnect, an older Linux's LOOKUP may reach a front-end that gave no warning.
+func TestMachinesOfOneNameAreEachToldOfAFileBehindABalancer(t *testing.T) {
+	c := newCluster(t)
+	a, _, root := c.mountTwice()
+	file := createFile(a, root, "file", 0o644)
+	must(a.Write(ctx, file, 0, []byte("bytes"), nfs3.FileSync))
+	node := nfs3.Cred{Machine: "node", IsLinux: true}
+	refused(t, nfs3.ErrStale)(c.cloneAt(0, 1).As(node).Create(ctx, root, "file", mode(0o644)))
+	refused(t, nfs3.ErrStale)(c.cloneAt(0, 2).As(node).Create(ctx, root, "file", mode(0o644)))
+
+	elsewhere := c.cloneAt(1, 1).As(node)
+	must(elsewhere.Lookup(ctx, root, "file"))
+	must(elsewhere.SetAttr(ctx, file, nfs3.SetAttr{Size: new(uint64(0))}, nil))
+	must(elsewhere.Write(ctx, file, 0, []byte("AAAAAAAA"), nfs3.FileSync))
+	// A third machine shares the first one's NAT. The second is a newer Linux, and tries again.
+	refused(t, nfs3.ErrStale)(c.cloneAt(1, 1).As(node).Create(ctx, root, "file", mode(0o644)))
+	must(c.cloneAt(1, 2).As(node).Create(ctx, root, "file", mode(0o644)))
+}
+
+// A waiter that compares inode numbers needs the lock in order to learn that it must start again.
+func TestAFileThatLinuxHasHiddenCanStillBeLocked(t *testing.T) {
+	a, b, root := newCluster(t).mountTwice()
+	a = a.As(nfs3.Cred{Machine: "holder", IsLinux: true})
+	file, _ := hideAsLinuxDoes(t, a, root)
+	whole := nlmRequest{procedure: nlmLock, file: file, exclusive: true}
+	equal(t, nlmClient{Client: a, host: "holder"}.ask(whole.as(nlmUnlock)), nlmOK)
+	equal(t, nlmClient{Client: a, host: "holder", process: 1}.ask(whole), nlmOK)
+	equal(t, nlmClient{Client: b, host: "other"}.ask(whole), nlmDenied)
+}

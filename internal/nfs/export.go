@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/former"
 	"shoal/internal/fs"
@@ -47,6 +48,33 @@ type Export struct {
 	// PrivilegedPort admits only source ports below 1024, which only a client's
 	// administrator can use. Without it, any user there can claim to be any other.
 	PrivilegedPort bool `json:"privileged_port"`
+	// NeedsSecret admits only a MOUNT that gives the secret, where an address says too little:
+	// a pod's connections may bear its node's. Handles are sealed, so no other call needs it.
+	NeedsSecret bool `json:"needs_secret"`
+	secretHash  secretHash
+}
+
+type secretHash [16]byte
+
+func hashSecret(secret []byte) secretHash {
+	sum := sha256.Sum256(secret)
+	return secretHash(sum[:len(secretHash{})])
+}
+
+// Limits on an export's secret. Its hash is a quick one, so the secret must be too long to guess.
+const minSecret, maxSecret = 16, 1024
+
+// DemandSecret sets NeedsSecret, and the secret.
+func (e *Export) DemandSecret(secret string) error {
+	if len(secret) < minSecret || len(secret) > maxSecret {
+		return fmt.Errorf("an export's secret must have from %d to %d characters", minSecret, maxSecret)
+	}
+	e.NeedsSecret, e.secretHash = true, hashSecret([]byte(secret))
+	return nil
+}
+
+func (e *Export) opensTo(secret []byte) bool {
+	return !e.NeedsSecret || hashSecret(secret) == e.secretHash
 }
 
 // Loopback lists the networks of the machine itself.
@@ -109,6 +137,8 @@ func putRule(ctx context.Context, db *txn.DB, files *fs.FS, e Export, keep func(
 		return fmt.Errorf("export %s: name a network that may mount it", e.Path)
 	case slices.ContainsFunc(e.Networks, func(n netip.Prefix) bool { return !n.IsValid() }):
 		return fmt.Errorf("export %s: invalid network", e.Path)
+	case e.NeedsSecret && !db.Has(cluster.ExportSecrets):
+		return fmt.Errorf("export %s: this cluster's exports have no secrets yet; run 'shoal upgrade'", e.Path)
 	}
 	root, err := walk(ctx, files, fs.Caller{}, fs.Root, path.Clean(e.Path))
 	if err != nil {
@@ -208,6 +238,9 @@ func withoutNetworks(rules []Export, networks []netip.Prefix) (left []Export) {
 func countNetworks(rules []Export) (n int) {
 	for _, e := range rules {
 		n += len(e.Networks)
+		if e.NeedsSecret {
+			n++ // It takes as much of the record.
+		}
 	}
 	return n
 }
@@ -311,7 +344,7 @@ func walk(ctx context.Context, files *fs.FS, caller fs.Caller, dir fs.Ino, below
 //
 //	key:   keyspace.Exports | path
 //	value: version | root inode | count | rule...
-//	rule:  flags | count | (length | address | prefix bits)...
+//	rule:  flags | [ the secret's hash ] | count | (length | address | prefix bits)...
 //
 // Package fs reads the root inode too, so that it does not prune that directory.
 const exportVersion = 2
@@ -320,12 +353,15 @@ const (
 	flagReadOnly = 1 << iota
 	flagRootSquash
 	flagPrivilegedPort
+	flagNeedsSecret
 )
 
 func exportKey(dir string) []byte { return append([]byte{keyspace.Exports}, path.Clean(dir)...) }
 
 func (e *Export) flags() map[byte]*bool {
-	return map[byte]*bool{flagReadOnly: &e.ReadOnly, flagRootSquash: &e.RootSquash, flagPrivilegedPort: &e.PrivilegedPort}
+	return map[byte]*bool{
+		flagReadOnly: &e.ReadOnly, flagRootSquash: &e.RootSquash, flagPrivilegedPort: &e.PrivilegedPort, flagNeedsSecret: &e.NeedsSecret,
+	}
 }
 
 func encodeRules(root fs.Ino, rules []Export) []byte {
@@ -337,7 +373,11 @@ func encodeRules(root fs.Ino, rules []Export) []byte {
 				flags |= flag
 			}
 		}
-		w = w.Byte(flags).Uint(uint64(len(e.Networks)))
+		w = w.Byte(flags)
+		if e.NeedsSecret {
+			w = w.Bytes(e.secretHash[:])
+		}
+		w = w.Uint(uint64(len(e.Networks)))
 		for _, n := range e.Networks {
 			w = w.Bytes(n.Masked().Addr().AsSlice()).Byte(byte(n.Bits()))
 		}
@@ -357,6 +397,9 @@ func decodeRules(key, value []byte) (root fs.Ino, rules []Export, _ error) {
 		flags := r.Byte()
 		for flag, set := range e.flags() {
 			*set = flags&flag != 0
+		}
+		if e.NeedsSecret {
+			r.Require(copy(e.secretHash[:], r.Bytes()) == len(e.secretHash))
 		}
 		for range r.Count() {
 			addr, _ := netip.AddrFromSlice(r.Bytes()) // an invalid network contains nobody

@@ -16,12 +16,14 @@ import (
 //	35 CHANGEXATTR(nfs_fh3, fs.XattrAction, string name, opaque value<65536>) -> wcc_data
 //	36 RENAME_NOREPLACE, as NFS's RENAME, but it gets NFS3ERR_EXIST if the new name is taken
 //	37 EXTEND(nfs_fh3, uint64 least size) -> wcc_data
+//	38 SEEK(nfs_fh3, uint64 offset, bool wants a hole) -> uint64 offset, uint64 size
 const (
 	frontendsGetXattr        = 33
 	frontendsListXattrs      = 34
 	frontendsChangeXattr     = 35
 	frontendsRenameNoReplace = 36
 	frontendsExtend          = 37
+	frontendsSeek            = 38
 )
 
 type extension struct {
@@ -39,6 +41,7 @@ var extensions = map[uint32]*extension{
 	frontendsChangeXattr:     newExtension("changexattr", (*request).changeXattr, changesNames),
 	frontendsRenameNoReplace: newExtension("rename", (*request).renameNoReplace, changesNames),
 	frontendsExtend:          newExtension("extend", (*request).extend, changesNames),
+	frontendsSeek:            newExtension("seek", (*request).seek, reads),
 }
 
 func (r *request) getXattr(ino fs.Ino) error {
@@ -79,5 +82,15 @@ func (r *request) extend(ino fs.Ino) error {
 	}
 	delta, err := r.fs.Extend(r.ctx, r.caller, ino, size)
 	r.putDelta(delta)
+	return err
+}
+
+func (r *request) seek(ino fs.Ino) error {
+	offset, wantsHole := decodeOffset(&r.Args), r.Args.Bool()
+	if err := r.Args.Err(); err != nil {
+		return err
+	}
+	found, size, err := r.fs.Seek(r.ctx, r.caller, ino, min(offset, fs.MaxFileSize), wantsHole)
+	r.Reply.Uint64(uint64(found), uint64(size))
 	return err
 }

@@ -24,8 +24,8 @@ import (
 //	6  DIRS(nfs_fh3, nfs_fh3 dirs<64>) -> nfsstat3, and if that is NFS3_OK, a view of each: see dirviews.go
 //	7  RENEW, as DIRS, for the leases that a mount is using
 //	32 CLONE(nfs_fh3 to, nfs_fh3 from, uint64 offset, uint64 length) -> nfsstat3, and if that is NFS3_OK, uint64 count, post_op_attr
-//	33 to 37: see extensions.go
-//	40 to 44: see maplease.go
+//	33 to 38: see extensions.go
+//	40 to 48: see maplease.go
 //
 // CLONE is fs.CloneRange. It gets NFS3ERR_NOTSUPP if the client must copy the bytes itself.
 // PROBE shows that a path carries large packets both ways.

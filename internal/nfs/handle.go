@@ -7,9 +7,11 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 
 	"shoal/internal/fs"
+	"shoal/internal/nfs/rpc"
 )
 
 // A handle names an inode as reached through an export. To a client it is:
@@ -24,13 +26,38 @@ import (
 // The MAC covers the rest, so a client can use only the handles that it was
 // given. Inode numbers are never reused, so a handle needs no generation.
 //
-// Every mount of an export must get the same handles. Linux would otherwise cache a file once
+// Every mount of an export by Linux must get the same handles. It would otherwise cache a file once
 // for each mount, and programs on one machine would overwrite each other's bytes.
+// A mount by libnfs has a tag after the MAC: see mountTag.
 type handle struct {
 	export exportID
 	ino    fs.Ino
 	kind   handleKind
 	realm  fs.Realm
+	tag    mountTag
+}
+
+// A mountTag tells apart the mounts of libnfs, and is 0 for all others. libnfs gives every process the same
+// machine name, and makes its first xid and its credential's stamp from its pid and the uptime. So two
+// processes can send the very same bytes, and one's call would be answered from the other's receipt.
+//
+// A tag is drawn at MOUNT, and each handle in a reply has that of the call's first handle. It is thus in
+// the arguments of every call and of its retransmissions, and so in their id. It gives no rights.
+type mountTag uint64
+
+// newMountTag returns the tag for a client that is mounting.
+func (s *Server) newMountTag(c *rpc.Call) mountTag {
+	if string(c.Credential.Machine) != "libnfs" || !s.fs.TellsNFSClientsApart() {
+		return 0
+	}
+	return mountTag(rand.Uint64() | 1)
+}
+
+func (t mountTag) size() int {
+	if t == 0 {
+		return 0
+	}
+	return tagSize
 }
 
 type handleKind uint8
@@ -46,6 +73,7 @@ const (
 	handleSize = handleBody + macSize
 	macSize    = 12
 	realmSize  = 3 * 8
+	tagSize    = 8
 	maxHandle  = 64 // of any server
 )
 
@@ -55,7 +83,7 @@ const (
 type sealer struct{ cipher cipher.Block }
 
 // A sealScratch is where a handle is made. A local one would escape to the heap.
-type sealScratch [handleBody + realmSize + aes.BlockSize]byte
+type sealScratch [maxHandle]byte
 
 // newSealer needs the cluster's key because the map's secret lies in clear on the
 // drives. With that alone, whoever found a retired drive could forge handles, and
@@ -86,10 +114,14 @@ func (s sealer) seal(h handle, b *sealScratch) []byte {
 		subtle.XORBytes(mac, mac, block)
 		s.cipher.Encrypt(mac, mac)
 	}
-	return b[:h.kind.size()]
+	sealed := b[:h.kind.size()]
+	if h.tag != 0 {
+		sealed = binary.BigEndian.AppendUint64(sealed, uint64(h.tag))
+	}
+	return sealed
 }
 
-// size is that of a sealed handle, or 0 if there is no such kind.
+// size is that of a sealed handle with no tag, or 0 if there is no such kind.
 func (k handleKind) size() int {
 	switch k {
 	case plainHandle, hiddenNameHandle:
@@ -108,7 +140,12 @@ func kindIn(realm fs.Realm) handleKind {
 }
 
 func (s sealer) open(sealed []byte, b *sealScratch) (handle, error) {
-	if len(sealed) == 0 || len(sealed) != handleKind(sealed[0]).size() {
+	if len(sealed) == 0 {
+		return handle{}, errBadHandle
+	}
+	size := handleKind(sealed[0]).size()
+	isTagged := size != 0 && len(sealed) == size+tagSize
+	if len(sealed) != size && !isTagged {
 		return handle{}, errBadHandle
 	}
 	h := handle{
@@ -120,6 +157,9 @@ func (s sealer) open(sealed []byte, b *sealScratch) (handle, error) {
 		for i, ino := range [...]*fs.Ino{&h.realm.Project, &h.realm.Dir, &h.realm.Snapshot} {
 			*ino = fs.Ino(binary.BigEndian.Uint64(sealed[handleBody+8*i:]))
 		}
+	}
+	if isTagged {
+		h.tag = mountTag(binary.BigEndian.Uint64(sealed[size:]))
 	}
 	if subtle.ConstantTimeCompare(sealed, s.seal(h, b)) != 1 {
 		// Most likely it is from a cluster that had this address before.
@@ -138,5 +178,5 @@ func (r *request) decodeHandle() (handle, error) {
 
 func (r *request) putHandle(ino fs.Ino) {
 	r.givenHandle = ino
-	r.Reply.Opaque(r.sealer.seal(handle{r.export.id, ino, r.handleKindFor(ino), r.realm}, &r.scratch))
+	r.Reply.Opaque(r.sealer.seal(handle{r.export.id, ino, r.handleKindFor(ino), r.realm, r.tag}, &r.scratch))
 }

@@ -121,18 +121,20 @@ func (r *request) lockUnderLease() error {
 	if want.Start >= want.End || (want.End > math.MaxInt64 && want.End != lock.ToEnd) || want.Start > math.MaxInt64 {
 		return fs.ErrInvalid
 	}
+	// TEST answers whether there is a conflict, and the others whether there is none.
+	succeed := func() { r.Reply.Bool(r.Procedure != leaseTest) }
 	switch r.Procedure {
 	case leaseTest:
-		return r.serveLock(want, looks, r.testLock)
+		return r.serveLock(want, looks, succeed, r.testLock)
 	case leaseAwait:
-		return r.serveLock(want, looks, r.awaitLock)
+		return r.serveLock(want, looks, succeed, r.awaitLock)
 	}
 	use := takes
 	if want.Mode == lock.Unlocked {
 		use = givesUp
 	}
 	dated := r.lockRequest(r.Args.Rest())
-	return r.serveLock(want, use, func(want lock.Lock) error {
+	return r.serveLock(want, use, succeed, func(want lock.Lock) error {
 		granted, err := r.locks.Set(r.ctx, dated, want)
 		r.Reply.Bool(granted)
 		return err

@@ -26,8 +26,12 @@ const (
 
 // serveLock completes want and calls do with it, if the export and the file's mode allow.
 // The arguments must be at the file's handle.
-func (r *request) serveLock(want lock.Lock, use lockUse, do func(lock.Lock) error) error {
+//
+// A file in a snapshot has the inode number of the live one, so its locks must not reach the table. They need
+// none, since they are all shared. For such a file it calls succeed instead, which answers that nothing is in the way.
+func (r *request) serveLock(want lock.Lock, use lockUse, succeed func(), do func(lock.Lock) error) error {
 	p := procedure{effect: reads}
+	r.outlivesSnapshot = use == givesUp
 	if use == takes && want.Mode == lock.Exclusive {
 		p.effect = changesBytes // A read-only export refuses it.
 	}
@@ -37,11 +41,25 @@ func (r *request) serveLock(want lock.Lock, use lockUse, do func(lock.Lock) erro
 				return err
 			}
 		}
+		if !r.realm.IsLive() {
+			succeed()
+			return nil
+		}
 		want.File = lock.File(ino)
 		want.Address = r.Peer.Addr().String()
 		return do(want)
 	}
-	return asDamage(r.serve(&p))
+	atHandle := r.Args
+	err := r.serve(&p)
+	if use != givesUp || r.isAdmitted || r.Stranger || !isDenial(err) {
+		return asDamage(err)
+	}
+	// Linux does not repeat an UNLOCK that fails. So a client that has only just lost its export may still give up its locks.
+	r.Args = atHandle
+	if h, badHandle := r.decodeHandle(); badHandle == nil && len(r.formerWriteRules(h.export, r.Client)) > 0 {
+		err = p.serve(r, h.ino)
+	}
+	return asDamage(err)
 }
 
 // maxHeldCalls bounds the calls that are left unanswered while they wait for a lock.
@@ -64,7 +82,7 @@ func (r *request) hold(limit time.Duration) (_ context.Context, end func(), ok b
 // lockRequest dates a call, whose arguments are all of args.
 func (r *request) lockRequest(args []byte) lock.Request {
 	order := txn.Order{Connection: r.Connection, Position: r.Position}
-	return lock.Request{Arrival: txn.Arrival{Arrived: r.Arrived, Received: r.ArrivedBy, Order: order}, ID: operationID(r.Call, args)}
+	return lock.Request{Arrival: txn.Arrival{Arrived: r.Arrived, Received: r.ArrivedBy, Order: order}, ID: r.operationID(args)}
 }
 
 // asDamage gives the damage that package lock reports the status of any other.

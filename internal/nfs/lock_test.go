@@ -360,3 +360,38 @@ func TestOnlyAHostItselfCanReportItsReboot(t *testing.T) {
 		}
 	}
 }
+
+// Linux sends both without waiting, and the UNLOCK may come first.
+func TestAKilledWaiterGetsNoLockBetweenItsUnlockAndItsCancel(t *testing.T) {
+	for _, isExclusive := range []bool{false, true} {
+		c, holder, waiter, whole := lockFixture(t, 0)
+		equal(t, holder.ask(whole), nlmOK)
+		held := c.locks()[0]
+		awaited := held
+		awaited.Owner.Number++
+		if !isExclusive {
+			awaited.Mode = lock.Shared
+		}
+		locks := c.servers[1].locks
+		equal(t, must(locks.SetOrReserve(ctx, lock.Request{ID: 1}, awaited)), false)
+		unlock := awaited
+		unlock.Mode = lock.Unlocked
+		must(locks.Set(ctx, lock.Request{ID: 2}, unlock))
+		equal(t, holder.ask(whole.as(nlmUnlock)), nlmOK)
+
+		_, err := locks.Claim(ctx, awaited)
+		equal(t, err, lock.ErrNotWanted)
+		equal(t, waiter.ask(whole), nlmOK)
+	}
+}
+
+// Linux does not repeat an UNLOCK that fails, so the lock would stay for good.
+func TestALockCanBeReleasedWhileItsExportIsWithdrawnForAMoment(t *testing.T) {
+	c, holder, _, whole := lockFixture(t, 0)
+	equal(t, holder.ask(whole), nlmOK)
+	equal(t, RemoveExport(ctx, c.db, "/"), nil)
+	must(c.servers[0].exports.fresh(ctx))
+	equal(t, holder.ask(whole.as(nlmUnlock)), nlmOK)
+	equal(t, len(c.locks()), 0)
+	equal(t, holder.ask(whole), nlmStale)
+}

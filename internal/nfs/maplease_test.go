@@ -1,6 +1,8 @@
 package nfs
 
 import (
+	"context"
+	"io"
 	"testing"
 	"time"
 
@@ -35,5 +37,27 @@ func TestAPlainClientsChangeIsAnsweredOnceTheMapLeasesAreReturned(t *testing.T) 
 		}
 		equal(t, mount.ReturnMapLease(ctx, file, number), nil)
 		<-answered
+	}
+}
+
+// The mount is dead, and the client's time-out is shorter than a lease's term.
+func TestARecallOutlivesAClientThatHangsUp(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	client, mount, root := newCluster(t).mountTwice()
+	mount.Cred.Mount = 1
+	file := must(mount.Create(ctx, root, "file", mode(0o666))).Handle
+	must(mount.TakeMapLease(ctx, file))
+	writing, hangUp := context.WithCancel(ctx)
+	go client.Write(writing, file, 0, []byte("new"), nfs3.FileSync)
+	for must(mount.GetAttr(ctx, file)).RecalledLeases == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	hangUp()
+	client.Transport.(io.Closer).Close()
+	for deadline := time.Now().Add(time.Minute); must(mount.GetAttr(ctx, file)).MapLeases > 0; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the lease has not been taken away")
+		}
 	}
 }

@@ -49,7 +49,7 @@ var (
 
 // who says whose request this is. A uid that no export has vouched for is left out.
 func (r *request) who() activity.Who {
-	return activity.Who{Client: r.Peer.Addr(), UID: r.caller.UID, HasUser: r.isAdmitted, Project: uint64(r.project.Get())}
+	return activity.Who{Client: r.Client.Addr(), UID: r.caller.UID, HasUser: r.isAdmitted, Project: uint64(r.project.Get())}
 }
 
 // count accounts for a request that has ended, and returns for how long it was held back.

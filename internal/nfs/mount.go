@@ -42,10 +42,14 @@ func (s *Server) serveMount(ctx context.Context, c *rpc.Call) error {
 
 func (s *Server) mount(ctx context.Context, c *rpc.Call) error {
 	dir := path.Clean("/" + string(c.Args.Opaque(maxMountPath)))
+	var secret []byte
+	if len(c.Args.Rest()) > 0 { // Only native mounts send one.
+		secret = c.Args.Opaque(maxSecret)
+	}
 	if err := c.Args.Err(); err != nil {
 		return err
 	}
-	h, err := s.resolve(ctx, c, dir)
+	h, err := s.resolve(ctx, c, dir, secret)
 	if errors.Is(err, fs.ErrStale) {
 		err = fs.ErrNotFound // MOUNT has no status for it
 	}
@@ -54,7 +58,7 @@ func (s *Server) mount(ctx context.Context, c *rpc.Call) error {
 		if !known {
 			return err
 		}
-		s.refusals.Info("refused a mount", "client", c.Peer, "path", dir, "reason", err)
+		s.refusals.Info("refused a mount", "client", c.Client, "path", dir, "reason", err)
 		c.Reply.Uint32(uint32(status))
 		return nil
 	}
@@ -66,14 +70,14 @@ func (s *Server) mount(ctx context.Context, c *rpc.Call) error {
 
 // resolve goes through the deepest export above dir that admits the client, and
 // from there on needs the same permissions as LOOKUP.
-func (s *Server) resolve(ctx context.Context, c *rpc.Call, dir string) (handle, error) {
+func (s *Server) resolve(ctx context.Context, c *rpc.Call, dir string, secret []byte) (handle, error) {
 	table, err := s.exports.fresh(ctx)
 	if err != nil {
 		return handle{}, err
 	}
 	for _, e := range slices.Backward(table.byPath) {
 		below, within := strings.CutPrefix(dir+"/", strings.TrimSuffix(e.Path, "/")+"/")
-		if !within || e != table.ruleFor(e.id, c.Peer.Addr()) || !e.admits(c.Peer) {
+		if !within || e != table.ruleFor(e.id, c.Client.Addr()) || !e.admits(c.Client) || !e.opensTo(secret) {
 			continue
 		}
 		var caller fs.Caller
@@ -82,9 +86,9 @@ func (s *Server) resolve(ctx context.Context, c *rpc.Call, dir string) (handle, 
 		if err == nil && found.Kind != fs.Directory {
 			err = fs.ErrNotDir
 		}
-		return handle{e.id, found.Ino, kindIn(found.Realm), found.Realm}, err
+		return handle{e.id, found.Ino, kindIn(found.Realm), found.Realm, s.newMountTag(c)}, err
 	}
-	return handle{}, fmt.Errorf("no export admits this address and port: %w", fs.ErrAccess)
+	return handle{}, fmt.Errorf("no export admits this address and port, with the secret that it gave, if any: %w", fs.ErrAccess)
 }
 
 // showExports tells a client of the exports that are open to its address.
@@ -94,7 +98,7 @@ func (s *Server) showExports(ctx context.Context, c *rpc.Call) error {
 		return err
 	}
 	for _, e := range table.byPath {
-		if e != table.ruleFor(e.id, c.Peer.Addr()) || !e.reaches(c.Peer.Addr()) {
+		if e != table.ruleFor(e.id, c.Client.Addr()) || !e.reaches(c.Client.Addr()) {
 			continue
 		}
 		c.Reply.Bool(true)

@@ -62,6 +62,10 @@ func TestALockFromBeforeAnUpgradeCanBeReleased(t *testing.T) {
 
 // cloneAt is the first process to take a lock on a machine at 10.0.0.n, behind a balancer that says so.
 func (c *testCluster) cloneAt(frontend int, n byte) nlmClient {
+	return c.cloneBehind("127.0.0.1:700", frontend, n)
+}
+
+func (c *testCluster) cloneBehind(balancer string, frontend int, n byte) nlmClient {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	socket := must(net.Dial("tcp", listener.Addr().String()))
@@ -69,7 +73,7 @@ func (c *testCluster) cloneAt(frontend int, n byte) nlmClient {
 	must(socket.Write(append(header, 10, 0, 0, n, 10, 0, 0, 50, 3, n, 8, 1)))
 	client := nfs3.Client{Transport: nfs3.NewConn(socket.(*net.TCPConn), 0)}
 	c.t.Cleanup(func() { client.Close() })
-	go c.servers[frontend].ServeConn(ctx, disguised{must(listener.Accept()), netip.MustParseAddrPort("127.0.0.1:700")})
+	go c.servers[frontend].ServeConn(ctx, disguised{must(listener.Accept()), netip.MustParseAddrPort(balancer)})
 	return nlmClient{client, "ubuntu", 0, 3}
 }
 

@@ -77,7 +77,7 @@ func (r *request) listPage(dir fs.Ino, plus bool) (fs.DirPage, error) {
 	}
 	room, perEntry := size-listingFrame, entryFrame
 	if plus {
-		perEntry += entryPlus + kindIn(r.realm).size()
+		perEntry += entryPlus + kindIn(r.realm).size() + r.tag.size()
 	}
 	page, err := r.fs.ReadDir(r.ctx, r.caller, dir, cookie, max(room/(perEntry+usualName), 1))
 	if err != nil {

@@ -78,3 +78,17 @@ func TestANewDirectoryDoesNotTakeTheExportOfARenamedOneUnasked(t *testing.T) {
 	equal(t, AddExport(ctx, c.db, c.servers[0].fs, rule), nil)
 	equal(t, extend(), nil)
 }
+
+func TestExportsJudgeTheClientsThatATrustedBalancerNames(t *testing.T) {
+	c := newCluster(t)
+	c.servers[0].rpc.TrustBalancers(Loopback())
+	c.export(Export{Path: "/", Networks: []netip.Prefix{netip.MustParsePrefix("10.0.0.1/32")}, PrivilegedPort: true})
+	root := must(c.cloneAt(0, 1).Mount(ctx, "/"))
+	must(c.cloneAt(0, 1).Mkdir(ctx, root, "made", mode(0o755)))
+
+	// Another client of that balancer, its own machine, and a header that the other front-end has no reason to believe.
+	for _, stranger := range []nfs3.Client{c.cloneAt(0, 2).Client, c.dial(0, "127.0.0.1:700"), c.cloneAt(1, 1).Client} {
+		refused(t, nfs3.ErrAccess)(stranger.Mount(ctx, "/"))
+		refused(t, nfs3.ErrAccess)(stranger.Rmdir(ctx, root, "made"))
+	}
+}

@@ -12,6 +12,8 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -52,12 +54,18 @@ type Options struct {
 	// BehindBalancer says that the calls of one mount may arrive at any address, so that
 	// addresses cannot tell mounts apart. See lock.Manager.OwnerOf.
 	BehindBalancer bool
+	// Balancers are the networks whose PROXY headers are believed, so that exports judge the clients that they name.
+	Balancers []netip.Prefix
+	// Unkept must be the same for all the servers of a front-end. It may be nil if there is only one.
+	Unkept *Unkept
 }
 
 // A Server serves one session's namespace.
 type Server struct {
 	refusedRenames refusals
 	hurried        refusals // of kernels, which were made to reconnect
+	idChange       idChange
+	unkept         *Unkept
 	warnedCreates  *otter.Cache[clientsName, warnedCreate]
 	fs             *fs.FS
 	locks          *lock.Manager
@@ -76,6 +84,7 @@ type Server struct {
 	scheduler      *fair.Scheduler
 	changes        *changeRecorder // nil if there is no log
 	rpc            *rpc.Server
+	serving        sync.RWMutex // is shared by the calls of ServeConn, so that Drain can wait for them
 
 	truncatingConnections *otter.Cache[uint64, struct{}]
 	isBehindBalancer      bool
@@ -86,6 +95,7 @@ type Server struct {
 func NewServer(o Options) *Server {
 	s := &Server{
 		fs:        o.FS,
+		unkept:    cmp.Or(o.Unkept, new(Unkept)),
 		locks:     o.Locks,
 		callbacks: newCallbacks(),
 		leasePace: newLeasePace(),
@@ -109,6 +119,7 @@ func NewServer(o Options) *Server {
 	if s.frontends == nil {
 		s.frontends = func() []string { return nil }
 	}
+	s.idChange.wasAhead = !o.FS.TellsNFSClientsApart()
 	s.refusals = flow.Throttle(s.logger)
 	s.rpc = rpc.NewServer(s.logger, o.Budget,
 		rpc.Program{Number: nfsProgram, Version: nfsVersion, Serve: s.serveNFS, Payload: replyPayload, StreamOf: streamOf, ShowsRights: s.showsRights, Queue: s.queue},
@@ -118,12 +129,24 @@ func NewServer(o Options) *Server {
 		rpc.Program{Number: leaseProgram, Version: leaseVersion, Serve: s.serveLeases, ShowsRights: s.showsRights},
 	)
 	s.rpc.UseClock(o.DB.Now)
+	s.rpc.TrustBalancers(o.Balancers)
 	return s
 }
 
 // ServeConn serves a connection until it fails or ctx ends, and closes it. Unless
 // it came from a flow.Table, its requests are not known to have been held up.
-func (s *Server) ServeConn(ctx context.Context, conn net.Conn) { s.rpc.ServeConn(ctx, conn) }
+func (s *Server) ServeConn(ctx context.Context, conn net.Conn) {
+	s.serving.RLock()
+	defer s.serving.RUnlock()
+	var unheard unheardAnswers
+	if isHeard := s.rpc.ServeConn(context.WithValue(ctx, unheardKey{}, &unheard), conn); !isHeard {
+		s.keepUnheard(ctx, &unheard)
+	}
+}
 
 // Drain answers the requests in flight, and returns when every connection is closed.
-func (s *Server) Drain() { s.rpc.Drain() }
+func (s *Server) Drain() {
+	s.rpc.Drain()
+	s.serving.Lock()
+	defer s.serving.Unlock()
+}

@@ -11,6 +11,9 @@ func (r *request) serveInRealm(p *procedure, ino fs.Ino, args []byte) error {
 	if r.realm.IsLive() {
 		return r.serveMindingAge(p, ino, args)
 	}
+	if r.outlivesSnapshot {
+		return p.serve(r, ino)
+	}
 	live := r.ctx
 	defer func() { r.ctx = live }()
 	return r.fs.In(live, r.realm, func(ctx context.Context) error {

@@ -74,3 +74,39 @@ func TestTheSealOfAHandleCoversItsSnapshot(t *testing.T) {
 	}
 	refused(t, nfs3.ErrBadHandle)(p.client.GetAttr(ctx, p.file[:handleSize]))
 }
+
+func TestALockInASnapshotDoesNotTouchTheLiveFile(t *testing.T) {
+	p := newFrozenProject(t)
+	a, b := nlmClient{p.client, "a", 1, 3}, nlmClient{p.client, "b", 1, 3}
+	live := nlmRequest{procedure: nlmLock, file: p.liveFile, exclusive: true}
+	old := nlmRequest{procedure: nlmLock, file: p.file}
+	equal(t, b.ask(old), nlmOK)
+	equal(t, a.ask(live), nlmOK)
+	equal(t, b.ask(old.as(nlmTest)), nlmOK)
+	equal(t, a.ask(old), nlmOK)
+	equal(t, a.ask(old.as(nlmUnlock)), nlmOK)
+	equal(t, b.ask(live), nlmDenied)
+	equal(t, a.ask(nlmRequest{procedure: nlmLock, file: p.file, exclusive: true}), nlmReadOnly)
+
+	equal(t, p.servers[0].fs.DeleteSnapshot(ctx, p.top, "v1"), nil)
+	equal(t, b.ask(old.as(nlmUnlock)), nlmOK)
+	equal(t, b.ask(old), nlmStale)
+	equal(t, len(p.locks()), 1)
+}
+
+func TestASnapshotKeepsNoDirectoryInItsExport(t *testing.T) {
+	p := newFrozenProject(t)
+	team := must(p.client.Mkdir(ctx, p.liveDir, "team", mode(0o777))).Handle
+	must(p.client.Mkdir(ctx, team, "work", mode(0o777)))
+	must(p.servers[0].fs.CreateSnapshot(ctx, p.top, "v2"))
+	p.export(Export{Path: "/p/team", Networks: lab})
+	member := p.dial(0, labRoot)
+	top := must(member.Mount(ctx, "/p/team"))
+	work := must(member.Lookup(ctx, top, "work")).Handle
+	past := must(member.Mount(ctx, "/p/team/.snapshot/v2"))
+	equal(t, rename(p.client, team, "work", p.liveDir, "private"), nil)
+	p.servers[0].exportedDirs.InvalidateAll()
+
+	refused(t, nfs3.ErrStale)(member.PathBelow(ctx, work, past))
+	refused(t, nfs3.ErrStale)(member.GetAttr(ctx, work))
+}

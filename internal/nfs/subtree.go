@@ -1,7 +1,9 @@
 package nfs
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -19,6 +21,9 @@ const (
 	maxAncestorsNoted = 32
 )
 
+// errLeftExport is an fs.ErrStale.
+var errLeftExport = fmt.Errorf("%w: the directory has left its export", fs.ErrStale)
+
 // An exportedDir is a directory that has been seen below the root of an export.
 type exportedDir struct{ root, dir fs.Ino }
 
@@ -26,7 +31,7 @@ func newExportedDirs() *otter.Cache[exportedDir, time.Time] {
 	return otter.Must(&otter.Options[exportedDir, time.Time]{MaximumSize: maxExportedDirs})
 }
 
-// checkHandleInExport fails with ErrStale for a directory that has left the request's export.
+// checkHandleInExport fails with errLeftExport for a directory that has left the request's export.
 func (r *request) checkHandleInExport(ino fs.Ino) error {
 	if !ino.IsDirectory() {
 		return nil // A file does not know its directories.
@@ -59,20 +64,22 @@ func (r *request) checkInExport(dir fs.Ino, maxAge time.Duration) error {
 	}
 	climbed := []fs.Ino{dir}
 	isInside := false
-	err := r.fs.VisitAncestors(r.ctx, dir, func(above fs.Ino) bool {
+	visit := func(above fs.Ino) bool {
 		isInside = isKnown(above)
 		if !isInside && len(climbed) <= maxAncestorsNoted {
 			climbed = append(climbed, above)
 		}
 		return !isInside
-	})
+	}
+	// The call may be in a snapshot. But live calls believe the answer too, so it must be of the live tree.
+	err := r.fs.In(r.ctx, fs.Realm{}, func(live context.Context) error { return r.fs.VisitAncestors(live, dir, visit) })
 	switch {
 	case errors.Is(err, fs.ErrStale):
 		return nil // It has been removed, and a call that is sent again must still get its answer.
 	case err != nil:
 		return err
 	case !isInside:
-		return fs.ErrStale
+		return errLeftExport
 	}
 	for _, ino := range climbed {
 		r.exportedDirs.Set(exportedDir{root, ino}, asOf)

@@ -39,8 +39,14 @@ func isDenial(err error) bool {
 // would have judged it otherwise, another front-end may have let in a copy of the call: see package former.
 // That copy is stopped first. If it has taken effect, the call succeeds.
 func (r *request) makeDenialFinal(h handle, args []byte, denial error) error {
-	rules := r.formerWriteRules(h.export, r.Peer)
-	if r.export.letsWrite(r.Peer) {
+	if errors.Is(denial, errLeftExport) {
+		// After ESTALE, Linux would make the change again by its path, which may lead to a newer file.
+		r.isShutOut = true
+		r.export.identify(&r.caller, r.Call)
+		return r.recallOr(denial, h.ino, args)
+	}
+	rules := r.formerWriteRules(h.export, r.Client)
+	if r.export.letsWrite(r.Client) {
 		rules = slices.DeleteFunc(rules, r.export.identifiesAs)
 	}
 	if len(rules) == 0 {
@@ -49,7 +55,7 @@ func (r *request) makeDenialFinal(h handle, args []byte, denial error) error {
 	if r.Stranger {
 		return errJustAdmitted
 	}
-	r.isShutOut = r.export == nil || !r.export.admits(r.Peer)
+	r.isShutOut = r.export == nil || !r.export.admits(r.Client)
 	afterHandle := r.Args
 	for _, r.export = range rules {
 		r.export.identify(&r.caller, r.Call)
@@ -61,8 +67,13 @@ func (r *request) makeDenialFinal(h handle, args []byte, denial error) error {
 			return unlessUnsure(err, denial) // The other copy would have met that refusal too.
 		}
 	}
-	r.caller.OpID = operationID(r.Call, args)
-	if err := r.recall(h.ino); err != nil {
+	return r.recallOr(denial, h.ino, args)
+}
+
+// recallOr answers a call that has taken effect, and returns denial for any other.
+func (r *request) recallOr(denial error, ino fs.Ino, args []byte) error {
+	r.caller.OpID = r.operationID(args)
+	if err := r.recall(ino); err != nil {
 		return unlessUnsure(err, denial)
 	}
 	return nil
@@ -77,57 +88,83 @@ func unlessUnsure(err, answer error) error {
 }
 
 // recall appends the results of a call that has taken effect. For any other it returns fs.ErrAccess.
-// stopOtherCopies has checked the arguments that it uses, but for the destination of a RENAME.
 func (r *request) recall(ino fs.Ino) error {
-	var isDone bool
-	var err error
+	result, isDone, err := r.findOutcome(ino)
+	if err != nil {
+		return err
+	}
+	if !isDone {
+		return fs.ErrAccess
+	}
+	return r.putRecalled(ino, result)
+}
+
+// findOutcome is findReceipt, but also knows the answers that have been kept.
+func (r *request) findOutcome(ino fs.Ino) (result uint64, isDone bool, _ error) {
+	if made, isKept, err := r.keptAnswer(ino); isKept || err != nil {
+		return uint64(made), isKept, err
+	}
+	return r.findReceipt(ino)
+}
+
+// findReceipt reports whether the call has taken effect. Its result is then the inode that it
+// has made, or the count of bytes that it has cloned. The arguments are left unread.
+func (r *request) findReceipt(ino fs.Ino) (result uint64, isDone bool, err error) {
+	defer func(unread xdr.Decoder) { r.Args = unread }(r.Args)
 	switch r.Procedure {
 	case procSetAttr, frontendsChangeXattr, frontendsExtend:
-		if isDone, err = r.fs.RecallSetAttr(r.ctx, r.caller, ino); isDone && err == nil {
-			err = r.putRecalledDelta(ino)
-		}
+		isDone, err = r.fs.RecallSetAttr(r.ctx, r.caller, ino)
 	case procWrite:
 		isAppend := r.isAppend()
-		offset, count := decodeRange(&r.Args)
-		if isDone, err = r.fs.RecallWrite(r.ctx, r.caller, ino, offset, isAppend); isDone && err == nil {
-			err = r.putRecalledDelta(ino)
-			r.Reply.Uint32(uint32(count), fileSync)
-			r.Reply.Uint64(uint64(r.fs.Verifier(ino)))
-		}
+		offset, _ := decodeRange(&r.Args)
+		isDone, err = r.fs.RecallWrite(r.ctx, r.caller, ino, offset, isAppend)
 	case frontendsClone:
-		var cloned int64
-		cloned, err = r.fs.RecallClone(r.ctx, r.caller, ino)
-		isDone = cloned > 0
-		r.Reply.Uint64(uint64(cloned))
-		r.putOptionalAttr(fs.Attr{})
+		cloned, err := r.fs.RecallClone(r.ctx, r.caller, ino)
+		return uint64(cloned), cloned > 0, err
 	case procRename, frontendsRenameNoReplace:
 		name := r.decodeName()
 		toDir, _, refusal := r.decodeDestination()
-		if refusal != nil {
-			return refusal
+		if refusal != nil && !errors.Is(refusal, errLeftExport) {
+			return 0, false, refusal
 		}
 		isDone, err = r.fs.RecallRename(r.ctx, r.caller, ino, name, toDir)
+	case procLink:
+		dir, name, refusal := r.decodeDestination()
+		if refusal != nil && !errors.Is(refusal, errLeftExport) {
+			return 0, false, refusal
+		}
+		_, isDone, err = r.fs.RecallName(r.ctx, r.caller, dir, name)
+	default:
+		named, isDone, err := r.fs.RecallName(r.ctx, r.caller, ino, r.decodeName())
+		return uint64(named), isDone, err
+	}
+	return 0, isDone, err
+}
+
+// putRecalled appends the results of a call that has taken effect. result is as for findReceipt.
+func (r *request) putRecalled(ino fs.Ino, result uint64) (err error) {
+	switch r.Procedure {
+	case procSetAttr, frontendsChangeXattr, frontendsExtend:
+		err = r.putRecalledDelta(ino)
+	case procWrite:
+		_, count := decodeRange(&r.Args)
+		err = r.putRecalledDelta(ino)
+		r.Reply.Uint32(uint32(count), fileSync)
+		r.Reply.Uint64(uint64(r.fs.Verifier(ino)))
+	case frontendsClone:
+		r.Reply.Uint64(result)
+		r.putOptionalAttr(fs.Attr{})
+	case procRename, frontendsRenameNoReplace:
 		r.putDelta(fs.Delta{})
 		r.putDelta(fs.Delta{})
 	case procLink:
-		dir, name, refusal := r.decodeDestination()
-		if refusal != nil {
-			return refusal
-		}
-		_, isDone, err = r.fs.RecallName(r.ctx, r.caller, dir, name)
 		r.putOptionalAttr(fs.Attr{})
 		r.putDelta(fs.Delta{})
 	case procRemove, procRmdir:
-		_, isDone, err = r.fs.RecallName(r.ctx, r.caller, ino, r.decodeName())
 		r.putDelta(fs.Delta{})
 	default:
-		var made fs.Ino
-		if made, isDone, err = r.fs.RecallName(r.ctx, r.caller, ino, r.decodeName()); isDone && err == nil {
-			err = r.putRecalledInode(made)
-		}
-	}
-	if err == nil && !isDone {
-		return fs.ErrAccess
+		r.decodeName()
+		err = r.putRecalledInode(fs.Ino(result))
 	}
 	return err
 }

@@ -60,6 +60,10 @@ type Client struct {
 	XID uint32
 	// Departure, if not nil, dates the changes that are sent after it.
 	Departure Departure
+	// Replaces, unless 0, has a Shoal server refuse an Rmdir or a Rename with ErrStale, unless the name that is to go has this FileID.
+	Replaces uint64
+	// Moves is the same for the old name of a Rename.
+	Moves uint64
 }
 
 // Dial returns a Client, acting as root, over one connection with no time-out.

@@ -9,6 +9,7 @@ const (
 	frontendsChangeXattr     = 35
 	frontendsRenameNoReplace = 36
 	frontendsExtend          = 37
+	frontendsSeek            = 38
 )
 
 func isChangingExtension(procedure uint32) bool {
@@ -49,7 +50,7 @@ func (c Client) ChangeXattr(ctx context.Context, h Handle, action XattrAction, n
 
 // RenameNoReplace is Rename, but fails with ErrExist if the new name is taken.
 func (c Client) RenameNoReplace(ctx context.Context, fromDir Handle, fromName string, toDir Handle, toName string) (from, to Change, err error) {
-	d := c.run(ctx, c.extensionOn(frontendsRenameNoReplace, fromDir).string(fromName).opaque(toDir).string(toName))
+	d := c.run(ctx, c.withReplaced(c.extensionOn(frontendsRenameNoReplace, fromDir).string(fromName).opaque(toDir).string(toName)))
 	return d.change(), d.change(), d.end()
 }
 
@@ -57,4 +58,11 @@ func (c Client) RenameNoReplace(ctx context.Context, fromDir Handle, fromName st
 func (c Client) Extend(ctx context.Context, h Handle, size uint64) (Change, error) {
 	d := c.run(ctx, c.extensionOn(frontendsExtend, h).u64(size))
 	return d.change(), d.end()
+}
+
+// SeekIn returns the first offset from the given one on that is in a hole, or else in data, and the file's size.
+// If there is none, that offset is the size.
+func (c Client) SeekIn(ctx context.Context, h Handle, offset uint64, wantsHole bool) (found, size uint64, _ error) {
+	d := c.run(ctx, c.extensionOn(frontendsSeek, h).u64(offset).bool(wantsHole))
+	return d.Uint64(), d.Uint64(), d.end()
 }

@@ -21,7 +21,16 @@ type Mounted struct{ Host, Path string }
 
 // Mount returns the handle of an exported directory.
 func (c Client) Mount(ctx context.Context, path string) (Handle, error) {
-	d := c.run(ctx, c.header(ProgramMount, mountMnt).string(path))
+	return c.MountWithSecret(ctx, path, "")
+}
+
+// MountWithSecret is Mount for an export that may demand a secret. That follows the path, where other servers pass over it.
+func (c Client) MountWithSecret(ctx context.Context, path, secret string) (Handle, error) {
+	call := c.header(ProgramMount, mountMnt).string(path)
+	if secret != "" {
+		call = call.string(secret)
+	}
+	d := c.run(ctx, call)
 	root := d.opaque()
 	d.Skip(4 * int(d.Uint32())) // authentication flavours
 	return root, d.end()

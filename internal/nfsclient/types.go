@@ -130,6 +130,10 @@ type Change struct {
 	After                    Attr
 }
 
+// MayBeRepeated reports whether a Write may have been answered from the receipt of an earlier copy.
+// After is then of the present, and may include the changes of others.
+func (c Change) MayBeRepeated() bool { return !c.HasBefore || c.CtimeBefore == c.After.Ctime }
+
 // Object is the answer to a lookup or a create.
 type Object struct {
 	Handle Handle

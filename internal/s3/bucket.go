@@ -59,9 +59,6 @@ func (r *request) createBucket() error {
 	if cmp.Or(configuration.LocationConstraint, r.region) != r.region {
 		return errInvalidLocation
 	}
-	if err := r.refuseNameOfHost(); err != nil {
-		return err
-	}
 	spec := fs.Spec{Kind: fs.Directory, Attrs: fs.Change{Mode: new(uint32(bucketMode))}, Shared: true}
 	err := errBucketHasGone
 	for err == errBucketHasGone {
@@ -147,7 +144,7 @@ func (r *request) listBuckets() error {
 	if err != nil {
 		return err
 	}
-	after, err := decodeToken(r.query.Get("continuation-token"))
+	after, _, err := decodeToken(r.query.Get("continuation-token"))
 	if err != nil {
 		return err
 	}
@@ -185,7 +182,7 @@ func (r *request) listBuckets() error {
 	d.close("Buckets")
 	d.optional("Prefix", prefix)
 	if more {
-		d.text("ContinuationToken", encodeToken(buckets[len(buckets)-1].Name))
+		d.text("ContinuationToken", encodeToken(buckets[len(buckets)-1].Name, 0))
 	}
 	return r.reply(d)
 }

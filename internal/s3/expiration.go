@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"sync"
@@ -47,7 +48,7 @@ func (r *request) lifecycleRules() lifecycle.Rules {
 
 // setExpiration says when a rule will delete the object under the request's key, if one will.
 func (r *request) setExpiration(o fs.Object) {
-	if due, rule := r.lifecycleRules().Expiry(r.key, o); !due.IsZero() {
+	if due, rule := r.lifecycleRules().Expiry(cmp.Or(o.OwnKey, r.key), o); !due.IsZero() {
 		id := sigv4.AppendEscaped(nil, rule, false)
 		r.set("X-Amz-Expiration", fmt.Sprintf(`expiry-date="%s", rule-id="%s"`, due.Format(http.TimeFormat), id))
 	}

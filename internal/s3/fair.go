@@ -15,13 +15,17 @@ const turnBytes = 1 << 20
 
 var clueSeed = maphash.MakeSeed()
 
-// queue returns a ticket for some work on a key of the request's bucket.
+// queue returns a ticket for some work on a key or a prefix of the request's bucket.
 func (r *request) queue(key string, work fair.Work) *fair.Ticket {
 	directory := key[:strings.LastIndexByte(key, '/')+1]
+	place := [...]string{r.bucket, directory, ""}
+	if directory == "" { // The keys of many projects pass by a bucket's top.
+		place[2] = r.credential.ID
+	}
 	return r.scheduler.Queue(fair.Request{
 		Owner: fair.Owner{Key: r.credential.ID},
 		Clues: fair.Clues{
-			Object: maphash.Comparable(clueSeed, [...]string{r.bucket, directory}),
+			Object: maphash.Comparable(clueSeed, place),
 			Habit:  maphash.Comparable(clueSeed, [...]string{r.bucket, r.credential.ID, r.operation.name}),
 		},
 		Work: work,
@@ -39,7 +43,7 @@ func (r *request) takeFirstTurn() error {
 	} else {
 		work.Bytes = min(r.http.ContentLength, turnBytes)
 	}
-	r.turns = turns{ctx: r.ctx, ticket: r.queue(r.key, work)}
+	r.turns = turns{ctx: r.ctx, ticket: r.queue(r.scope(), work)}
 	r.timer.Pause() // The cluster is not slow.
 	defer r.timer.Start()
 	return r.turns.ticket.Wait(r.ctx)

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 // A field is a header or a query parameter. No request may succeed without what one of its fields
@@ -175,15 +177,29 @@ var fieldRules = map[string]fieldRule{
 	"X-Amz-Cf-Id":       {alwaysHolds: true}, // CloudFront
 }
 
-// ruleOf finds a field's own rule, or else that of its longest prefix.
-func ruleOf(field string) (_ fieldRule, isKnown bool) {
-	rule, isKnown := fieldRules[field]
-	for end := len(field) - 1; !isKnown && end > 0; end-- {
-		if field[end] == '-' {
-			rule, isKnown = fieldRules[field[:end+1]+"*"]
+// wildFields are the names in fieldRules that end in "*", the longest first.
+var wildFields = func() (names []string) {
+	for name := range fieldRules {
+		if strings.HasSuffix(name, "*") {
+			names = append(names, name)
 		}
 	}
-	return rule, isKnown
+	slices.SortFunc(names, func(a, b string) int { return len(b) - len(a) })
+	return names
+}()
+
+// ruleOf finds a field's own rule, or else that of its longest prefix.
+// Anybody may send a long name, so it reads the name only once.
+func ruleOf(field string) (_ fieldRule, isKnown bool) {
+	if rule, isKnown := fieldRules[field]; isKnown {
+		return rule, true
+	}
+	for _, wild := range wildFields {
+		if strings.HasPrefix(field, strings.TrimSuffix(wild, "*")) {
+			return fieldRules[wild], true
+		}
+	}
+	return fieldRule{}, false
 }
 
 // checkFields refuses a request that asks for anything which its operation would not do.
@@ -213,6 +229,8 @@ func (r *request) checkParameter(name string, values []string) error {
 		return nil
 	case name == "x-id" && values[0] != r.apiName(): // Some SDKs name the operation that they mean.
 		return errInvalidRequest.saying("The request is meant as %.64s, but reads as %s. Put the bucket in the path, not in the host name.", values[0], r.apiName())
+	case strings.HasPrefix(strings.ToLower(name), "x-amz-") && !httpguts.ValidHeaderFieldName(name):
+		return errInvalidArgument.saying("%.64q cannot be the name of a header.", name)
 	case strings.HasPrefix(name, "x-") || strings.HasPrefix(name, "X-"):
 		return nil // S3 leaves these to its users, except x-amz-*, which have been checked as headers.
 	case !isListed && slices.Contains(objectReads, r.operation.name):

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"strings"
 
 	"shoal/internal/access"
@@ -47,6 +48,9 @@ func (r *request) callerFor(key *access.Key, scope string) fs.Caller {
 
 // authorize checks that the request's key has one of the rights that its operation needs.
 func (r *request) authorize() error {
+	if r.bucket == "" {
+		return nil // ListBuckets shows each key its own.
+	}
 	return r.requireRights(r.bucket, r.rightsOf(r.credential), r.operation.needs)
 }
 
@@ -68,6 +72,19 @@ func (r *request) requireRights(bucket string, granted, anyOf access.Rights) err
 	// Such a name would lead out of the bucket that the rights are for.
 	if bucket == "." || bucket == ".." || len(bucket) > fs.MaxName || strings.ContainsAny(bucket, "/\x00") {
 		return errInvalidBucketName
+	}
+	return nil
+}
+
+// findNoObjectAtTop returns fs.ErrNotFound for a HEAD of a granted prefix without its slash, if that is no object.
+// Clients ask so whether a path is a file, and give up if they are denied.
+func (r *request) findNoObjectAtTop() error {
+	prefix := r.key + "/"
+	if r.operation.name != "HeadObject" || r.credential.Rights(r.bucket, prefix)&access.Read == access.None {
+		return nil
+	}
+	if _, err := r.fs.Head(r.ctx, fs.Caller{}, r.bucket, r.key); errors.Is(err, fs.ErrNotFound) {
+		return err
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package s3_test
 
 import (
+	"errors"
 	"net/http"
 	"path"
 	"strings"
@@ -108,4 +109,40 @@ func TestAnExpiredKeyIsRefusedUntilItIsProlonged(t *testing.T) {
 	}
 	must(0, root.a.keys.SetExpiry(t.Context(), key.ID, time.Now().Add(time.Hour)))
 	guest.put("k", "back")
+}
+
+func TestATeamCannotRemoveItsProject(t *testing.T) {
+	root := newRig(t)
+	team := root.as(root.newKey(1000, map[string]access.Rights{access.AllBuckets: access.ReadWrite}))
+	for name, top := range map[string]string{"top": "top", "holder": "holder/below"} {
+		team.want("200", team.do(team.a, "PUT", "/"+name, ""))
+		team.want("200", team.do(team.a, "PUT", "/"+top+"/k", ""))
+		made := must(root.a.fs.AddProject(t.Context(), "/"+top, func(*project.Settings) {}))
+		team.want("204", team.do(team.a, "DELETE", "/"+top+"/k", ""))
+
+		if got := team.do(team.a, "DELETE", "/"+name, ""); got.outcome != "AccessDenied" && got.outcome != "BucketNotEmpty" {
+			t.Errorf("DeleteBucket of %s: %s", name, got.outcome)
+		}
+		parent := fs.Root
+		if name != top {
+			parent = root.lookup(name).Ino
+		}
+		if _, err := root.a.fs.Rmdir(t.Context(), fs.Caller{UID: 1000}, parent, path.Base(top)); !errors.Is(err, fs.ErrAccess) {
+			t.Errorf("rmdir of %s: %v", top, err)
+		}
+		if project.ID(root.lookup(top).Project) != made.ID {
+			t.Errorf("%s is no project any more", top)
+		}
+		root.want("204", root.do(root.a, "DELETE", "/"+name, ""))
+	}
+}
+
+func TestTheTopOfAGrantIsFoundToBeNoFile(t *testing.T) {
+	root := newRig(t)
+	root.put("alice/notes", "")
+	root.put("file", "")
+	alice := root.as(root.newKey(1000, map[string]access.Rights{"bucket/alice/": access.Read, "bucket/file/": access.Read}))
+	for key, want := range map[string]string{"alice": "404", "file": "403", "bob": "403"} {
+		alice.want(want, alice.do(alice.a, "HEAD", "/bucket/"+key, ""))
+	}
 }

@@ -1,13 +1,11 @@
 package s3
 
 import (
-	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
-
-	"shoal/internal/fs"
 )
 
 // hostName returns the request's host in lower case, without a port or a final dot.
@@ -41,74 +39,36 @@ func (h *handler) bucketNamedBy(host string) string {
 	return bucket
 }
 
-// possibleBucketsOf returns what a host outside the configured domains may name as a bucket.
-func (h *handler) possibleBucketsOf(host string) (names []string) {
-	if _, err := netip.ParseAddr(host); err == nil {
+// refuseUnknownHost refuses a host name that may begin with a bucket's, as many SDKs make it by default.
+// Read in path style, their PUT of the key "data/x" would go to the bucket "data", and their DELETE of "x"
+// would remove a bucket. Nor can it be read the other way. Only an operator knows which names are endpoints.
+func (r *request) refuseUnknownHost() error {
+	host := r.hostName()
+	_, parent, hasDot := strings.Cut(host, ".")
+	if !hasDot || r.bucketOfHost() != "" || slices.Contains(r.suffixes, "."+host) || slices.Contains(r.ownNames, host) {
 		return nil
 	}
-	if h.bucketNamedBy(host) != "" || slices.Contains(h.suffixes, "."+host) {
+	if _, err := netip.ParseAddr(strings.Trim(host, "[]")); err == nil {
 		return nil
 	}
-	for end := range min(len(host), maxBucketName+1) {
-		if host[end] == '.' { // A bucket's name can have dots too.
-			names = append(names, host[:end])
+	return errInvalidRequest.saying("The host %.253s may or may not name a bucket. Use path style with an IP address, or have the "+
+		"front-ends started with --s3-domain %.253s if it does, or with --s3-domain %.253s if it does not.", host, parent, host)
+}
+
+// machineNames returns the machine's host name, and its other names in /etc/hosts.
+func machineNames() []string {
+	name, _ := os.Hostname()
+	hosts, _ := os.ReadFile("/etc/hosts")
+	return namesBeside(strings.ToLower(name), strings.ToLower(string(hosts)))
+}
+
+func namesBeside(name, hosts string) []string {
+	names := []string{name}
+	for line := range strings.Lines(hosts) {
+		entry, _, _ := strings.Cut(line, "#")
+		if fields := strings.Fields(entry); slices.Contains(fields, name) {
+			names = append(names, fields[1:]...)
 		}
 	}
 	return names
-}
-
-// refuseAmbiguousHost refuses a request whose host is under no configured domain, and begins with
-// the name of a bucket. Many SDKs put the bucket there by default. Read in path style, their
-// PUT of the key "data/x" would go to the bucket "data", and their DELETE of "x" would remove a bucket.
-// Nor can it be read the other way: the host may be a front-end's own name.
-func (r *request) refuseAmbiguousHost() error {
-	host := r.hostName()
-	names := r.possibleBucketsOf(host)
-	if len(names) == 0 {
-		return nil
-	}
-	// Every name under localhost leads here, though nobody has set that up. So even a missing bucket's does.
-	if name, isLocal := strings.CutSuffix(host, ".localhost"); isLocal {
-		return ambiguousHostError(host, name)
-	}
-	bucket, err := r.fs.FirstBucketOf(r.ctx, names)
-	if err != nil {
-		return err
-	}
-	if r.operation.name == "CreateBucket" && slices.Contains(names, r.bucket) {
-		bucket = r.bucket // It would shut out everybody who uses this host name.
-	}
-	if bucket == "" {
-		return nil
-	}
-	return ambiguousHostError(host, bucket)
-}
-
-func ambiguousHostError(host, bucket string) error {
-	return errInvalidRequest.saying("The host %s may or may not name the bucket %s. Use path style with an IP address, or have the "+
-		"front-ends started with --s3-domain %s if it does, or with --s3-domain %s if it does not.", host, bucket, host[len(bucket)+1:], host)
-}
-
-// noteHost follows a request that has succeeded. It records a host name that a new bucket could make ambiguous.
-func (r *request) noteHost() {
-	host := r.hostName()
-	if r.bucket == "" || r.isAnonymous() || len(r.possibleBucketsOf(host)) == 0 {
-		return
-	}
-	if err := r.keys.NoteHost(r.http.Context(), r.credential.ID, host); err != nil {
-		r.slowLog.Warn("cannot record a host name that S3 clients use; give it to --s3-domain", "host", host, "err", err)
-	}
-}
-
-// refuseNameOfHost refuses a new bucket that would shut out the users of a recorded host name.
-func (r *request) refuseNameOfHost() error {
-	host, err := r.keys.FindHost(r.ctx, func(host string) bool { return slices.Contains(r.possibleBucketsOf(host), r.bucket) })
-	if err != nil || host == "" {
-		return err
-	}
-	if _, err := r.findBucket(); !errors.Is(err, fs.ErrNoBucket) {
-		return err // Creating it again shuts out nobody more.
-	}
-	return errInvalidRequest.saying("A bucket called %s would shut out the clients that use the host %s. "+
-		"Choose another name, or have the front-ends started with --s3-domain %s.", r.bucket, host, host)
 }

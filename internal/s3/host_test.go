@@ -1,12 +1,11 @@
 package s3_test
 
 import (
+	"os"
+	"strings"
 	"testing"
 
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
-
-	"shoal/internal/fs"
-	"shoal/test/openbug"
 )
 
 func TestAVirtualHostOutsideTheDomainsActsOnNothingElse(t *testing.T) {
@@ -31,20 +30,19 @@ func TestAVirtualHostOfAMissingBucketIsRefusedIfItsQueryShowsIt(t *testing.T) {
 	r := newRig(t)
 	client := r.aws(r.a, func(o *awss3.Options) { o.BaseEndpoint, o.UsePathStyle = new("http://s3.test"), false })
 	_, err := client.ListObjectsV2(t.Context(), &awss3.ListObjectsV2Input{Bucket: new("missing")})
-	r.wantCode("InvalidArgument", err)
+	r.wantCode("InvalidRequest", err)
 	_, err = client.ListObjects(t.Context(), &awss3.ListObjectsInput{Bucket: new("missing"), Delimiter: new("/")})
-	r.wantCode("InvalidArgument", err)
+	r.wantCode("InvalidRequest", err)
 	_, err = client.DeleteObject(t.Context(), &awss3.DeleteObjectInput{Bucket: new("missing"), Key: new(bucket)})
 	r.wantCode("InvalidRequest", err)
 	r.want("200", r.do(r.a, "HEAD", "/bucket", ""))
 }
 
-func TestPathStyleWorksUnderAnyHostName(t *testing.T) {
+func TestPathStyleWorksUnderEveryNameThatCanMeanNothingElse(t *testing.T) {
 	r := newRig(t)
 	r.want("200", r.do(r.a, "PUT", "/example", "")) // The configured domain begins with it.
 	r.want("200", r.do(r.a, "PUT", "/127", ""))
-	r.want("InvalidRequest", r.do(r.a, "PUT", "/storage", "", "Host: storage.lab.test"))
-	for _, host := range []string{"storage.lab.test", "bucket", "bucket:9000", domain, "127.0.0.1", "[::1]:9000"} {
+	for _, host := range []string{"bucket", "bucket:9000", domain, "127.0.0.1", "[::1]:9000", "[::ffff:127.0.0.1]", must(os.Hostname())} {
 		r.want("200", r.do(r.a, "PUT", "/bucket/k", host, "Host: "+host))
 		r.wantContent("k", host)
 	}
@@ -52,10 +50,11 @@ func TestPathStyleWorksUnderAnyHostName(t *testing.T) {
 
 // The request is the very one that a client in path style would send to a front-end of that name.
 func TestAVirtualHostOfAMissingBucketActsOnNothingElse(t *testing.T) {
-	openbug.Certain(t, "VHOST1", `k holds 6 bytes "astray"`)
 	r := newRig(t)
 	r.put("k", "kept")
-	r.do(r.a, "PUT", "/bucket/k", "astray", "Host: storage.lab.test")
+	if got := r.want("InvalidRequest", r.do(r.a, "PUT", "/bucket/k", "astray", "Host: storage.lab.test")); !strings.Contains(got.body, "--s3-domain") {
+		t.Errorf("the refusal does not name the flag: %s", got.body)
+	}
 	r.wantContent("k", "kept")
 }
 
@@ -65,33 +64,4 @@ func TestAMissingBucketUnderLocalhostActsOnNothingElse(t *testing.T) {
 	r.want("InvalidRequest", r.do(r.a, "PUT", "/bucket/k", "astray", "Host: missing.localhost:9000"))
 	r.want("InvalidRequest", r.do(r.a, "GET", "/", "", "Host: missing.localhost:9000"))
 	r.wantContent("k", "kept")
-}
-
-func TestANewBucketCannotShutOutAHostNameInUse(t *testing.T) {
-	r := newRig(t)
-	const host = "Host: storage.lab.test"
-	r.want("200", r.do(r.a, "PUT", "/bucket/k", "kept", host))
-	for _, name := range []string{"storage", "storage.lab"} {
-		r.want("InvalidRequest", r.do(r.b, "PUT", "/"+name, ""))
-	}
-	r.want("200", r.do(r.b, "PUT", "/stor", ""))
-	r.want("200", r.do(r.b, "GET", "/bucket/k", "", host))
-}
-
-func TestOnlyAHostThatWasServedInPathStyleKeepsItsName(t *testing.T) {
-	r := newRig(t)
-	r.do(r.a, "GET", "/", "", "Host: later.lab.test")
-	r.want("NoSuchBucket", r.do(r.a, "GET", "/some/key", "", "Host: later.lab.test"))
-	r.want("200", r.do(r.b, "PUT", "/later", ""))
-}
-
-func TestADirectoryMadeOverNFSCannotShutOutAHostName(t *testing.T) {
-	openbug.Certain(t, "VHOST2", `InvalidRequest`)
-	r := newRig(t)
-	const host = "Host: storage.lab.test"
-	r.want("200", r.do(r.a, "PUT", "/bucket/k", "kept", host))
-	if _, _, err := r.b.fs.Create(t.Context(), fs.Caller{}, fs.Root, "storage", fs.Spec{Kind: fs.Directory}); err != nil {
-		t.Fatal(err)
-	}
-	r.want("200", r.do(r.a, "GET", "/bucket/k", "", host))
 }

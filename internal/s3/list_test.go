@@ -9,6 +9,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"shoal/internal/project"
 )
 
 // naiveListing is what S3 defines a listing to be.
@@ -88,4 +90,30 @@ func TestURLEncodingListsAnyName(t *testing.T) {
 	}
 	// Without it the name is spoiled, but the listing can still be parsed.
 	must(r.aws(r.b).ListObjectsV2(t.Context(), &awss3.ListObjectsV2Input{Bucket: new(bucket)}))
+}
+
+func TestADelimiterMayBeginInASnapshotsName(t *testing.T) {
+	r := newRig(t)
+	for _, key := range []string{"other", "part-1", "part-2"} {
+		r.put(key, "")
+	}
+	must(r.a.fs.AddProject(t.Context(), "/bucket", func(*project.Settings) {}))
+	must(r.a.fs.CreateSnapshot(t.Context(), r.lookup(bucket).Ino, "v1"))
+	r.wantListing("prefix=.snapshot/&delimiter=/part-", ".snapshot/v1/other:0 .snapshot/v1/part-")
+}
+
+func TestASnapshotHasTheLongestKeys(t *testing.T) {
+	r := newRig(t)
+	dir := strings.Repeat(strings.Repeat("d", 254)+"/", 4)
+	r.put(dir+"1024", "long")
+	must(r.a.fs.AddProject(t.Context(), "/bucket", func(*project.Settings) {}))
+	must(r.a.fs.CreateSnapshot(t.Context(), r.lookup(bucket).Ino, "v1"))
+	past := ".snapshot/v1/" + dir
+	for _, prefix := range []string{".snapshot/", ".snapshot/v1/", past} {
+		r.wantListing("prefix="+prefix, past+"1024:4")
+	}
+	r.wantListing("delimiter=/&prefix=.snapshot/v1/", past[:len(".snapshot/v1/")+255])
+	r.wantContent(past+"1024", "long")
+	r.want("200", r.do(r.a, "PUT", "/bucket/copy", "", "X-Amz-Copy-Source: bucket/"+past+"1024"))
+	r.want("KeyTooLongError", r.do(r.a, "GET", "/bucket/"+past+"1025!", ""))
 }

@@ -56,12 +56,6 @@ func parsing(r *request) price {
 	return price{flow.Documents, pageCost + min(length*documentByteCost, maxDocumentCost)}
 }
 
-func deletingMany(r *request) price {
-	p := parsing(r)
-	p.bytes += deletesAtOnce * flow.StackCost
-	return p
-}
-
 // pay waits until the request has the memory that p names. It gives back what it
 // had first, because requests that hold some memory and wait for more can deadlock.
 // The budget is fair to access keys, since many clients may come through one proxy.
@@ -100,8 +94,11 @@ func (r *request) withStack(p price) price {
 
 // refundBlock gives back the memory for a body that has been stored. Giving an object
 // its name can take much longer, and goes faster the more requests do it together.
-func (r *request) refundBlock() {
-	unused := max(r.paid.bytes-flow.StackCost, 0)
+func (r *request) refundBlock() { r.keepOnly(0) }
+
+// keepOnly gives back all that the request has paid, but for its stack and so many bytes.
+func (r *request) keepOnly(bytes int64) {
+	unused := max(r.paid.bytes-flow.StackCost-bytes, 0)
 	r.memory.Release(r.paid.share, unused)
 	r.paid.bytes -= unused
 }

@@ -1,6 +1,8 @@
 package s3_test
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
@@ -36,5 +38,34 @@ func TestAURLOfVersion2ListsNothingAndLastsAWeekAtMost(t *testing.T) {
 	r.want("AuthorizationQueryParametersError", get("/bucket/shared/k", 8*day))
 	for _, listing := range []string{"/?", "/bucket/?", "/bucket/?list-type=2&", "/bucket/?versions&", "/bucket/?uploads&"} {
 		r.want("InvalidRequest", get(listing+"prefix=shared", 60))
+	}
+}
+
+func TestAPresignedPutIsCheckedAgainstTheHashThatItGives(t *testing.T) {
+	r := newRig(t)
+	key := must(r.credentials(t.Context()))
+	hash := fmt.Sprintf("%x", sha256.Sum256([]byte("content")))
+	unsigned := func() *http.Request {
+		return must(http.NewRequest("PUT", r.a.server.URL+"/bucket/k?X-Amz-Expires=900", nil))
+	}
+	version4, _, err := v4.NewSigner().PresignHTTP(t.Context(), key, unsigned(), "UNSIGNED-PAYLOAD", "s3", region, time.Now())
+	hashed := unsigned()
+	hashed.URL.RawQuery = ""
+	hashed.Header.Set("X-Amz-Content-Sha256", hash)
+	version2 := miniosigner.PreSignV2(*hashed, key.AccessKeyID, key.SecretAccessKey, 60, false).URL.String()
+	for _, signed := range []string{must(version4, err), version2} {
+		for body, want := range map[string]string{"content": "200", "another": "XAmzContentSHA256Mismatch"} {
+			put := must(http.NewRequest("PUT", signed, strings.NewReader(body)))
+			put.Header.Set("X-Amz-Content-Sha256", hash)
+			r.want(want, replyOf(r.a.client.Do(put)))
+		}
+	}
+	r.wantContent("k", "content")
+}
+
+func TestAParameterThatOnlyFoldsToAHeaderIsRefused(t *testing.T) {
+	r := newRig(t)
+	for _, name := range []string{"x-amz-chec\u212asum-crc32", "x-amz-tagg\u0130ng", "x-amz-meta-a b"} {
+		r.want("InvalidArgument", r.do(r.a, "PUT", "/bucket/k?"+url.QueryEscape(name)+"=a", "content"))
 	}
 }

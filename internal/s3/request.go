@@ -101,7 +101,7 @@ func (r *request) parseTarget() (err error) {
 	if r.bucket == "" && len(r.http.URL.Path) > len("/") {
 		return errInvalidBucketName
 	}
-	if len(r.key) > maxKey {
+	if (r.isChange() && len(r.key) > maxKey) || fs.LiveKeyLength(r.key) > maxKey {
 		return errKeyTooLong
 	}
 	if strings.Count(r.http.URL.RawQuery, "&") >= maxParameters {

@@ -28,8 +28,10 @@ import (
 	"shoal/internal/access"
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fair"
 	"shoal/internal/flow"
 	"shoal/internal/fs"
+	"shoal/internal/project"
 	"shoal/internal/s3"
 	"shoal/internal/stripe"
 	"shoal/internal/txn"
@@ -62,6 +64,19 @@ type frontend struct {
 	pause atomic.Pointer[func()]
 	// conn is the flow.ClientConn of the latest request.
 	conn atomic.Value
+	// shares has the project.Share of each project.ID that is limited.
+	shares sync.Map
+	// asked counts how often the scheduler has asked for one of those.
+	asked atomic.Int64
+}
+
+func (f *frontend) shareOf(id project.ID) project.Share {
+	share, isLimited := f.shares.Load(id)
+	if !isLimited {
+		return project.Share{}
+	}
+	f.asked.Add(1)
+	return share.(project.Share)
 }
 
 type logBuffer struct {
@@ -106,7 +121,8 @@ func newFrontend(t *testing.T, c *clustertest.Cluster, secure bool) *frontend {
 	db := must(txn.Open(t.Context(), session, 16<<20))
 	f := &frontend{session: session, keys: access.Open(db, []byte("the cluster's key")), budget: flow.NewBudget(budget)}
 	f.fs = must(fs.Open(t.Context(), session, db, stripe.Open(session, db)))
-	handler := s3.NewHandler(s3.Options{FS: f.fs, Keys: f.keys, Budget: f.budget, Domains: []string{domain}, Logger: slog.New(slog.NewTextHandler(&f.log, nil))})
+	scheduler := fair.NewScheduler(fair.Options{Processors: 64, IsBusy: func() bool { return false }, ShareOf: f.shareOf})
+	handler := s3.NewHandler(s3.Options{FS: f.fs, Keys: f.keys, Budget: f.budget, Scheduler: scheduler, Domains: []string{domain}, Logger: slog.New(slog.NewTextHandler(&f.log, nil))})
 	f.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		f.conn.Store(flow.ConnOf(r))
 		if pause := f.pause.Swap(nil); pause != nil {

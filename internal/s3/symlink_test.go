@@ -3,9 +3,11 @@ package s3_test
 import (
 	"encoding/xml"
 	"fmt"
+	"net/http"
 	"path"
 	"strings"
 	"testing"
+	"time"
 
 	"shoal/internal/fs"
 )
@@ -123,5 +125,54 @@ func TestAConditionNeverLetsWhatItCannotSeeBeDestroyed(t *testing.T) {
 		if r.lookup("bucket/"+name).Ino != before.Ino {
 			t.Errorf("%s has been replaced", name)
 		}
+	}
+}
+
+func TestAnObjectIsNoMoreOpenThanWhatTheLinkThatItReplacesLedTo(t *testing.T) {
+	r := newRig(t)
+	for _, key := range []string{"private", "closed/file", "open/file"} {
+		r.put(key, "content")
+	}
+	r.chmod("bucket/private", 0o600)
+	r.chmod("bucket/closed", 0o750)
+	for target, want := range map[string]uint32{
+		"private": 0o600, "closed/file": 0o640, "/mnt/unknown": 0o600, "open/file": 0o644, "missing": 0o644, "closed": 0o644,
+	} {
+		r.symlink("link", target)
+		r.put("link", "new")
+		if got := r.lookup("bucket/link").Mode; got != want {
+			t.Errorf("in place of a link to %s: mode %o, want %o", target, got, want)
+		}
+		r.want("204", r.do(r.a, "DELETE", "/bucket/link", ""))
+	}
+}
+
+func TestADirectorysKeyIsNotDeletedThroughALink(t *testing.T) {
+	r := newRig(t)
+	r.put("run/logs/", "")
+	r.put("run/implied/k", "")
+	r.symlink("latest", "run")
+	r.want("KeyIsLinked", r.do(r.a, "DELETE", "/bucket/latest/logs/", ""))
+	r.want("204", r.do(r.a, "DELETE", "/bucket/latest/implied/", ""))
+	r.want("204", r.do(r.a, "DELETE", "/bucket/latest/logs", ""))
+}
+
+func TestDatesOfExpiryAreThoseAtWhichAKeyOrAnUploadGoes(t *testing.T) {
+	r := newRig(t)
+	r.put("scratch/f", "")
+	r.put("kept/f", "")
+	r.symlink("kept/link", "../scratch/f")
+	r.symlink("scratch/link", "../kept/f")
+	r.want("200", r.do(r.a, "PUT", "/bucket?lifecycle", `<LifecycleConfiguration><Rule><ID>r</ID><Status>Enabled</Status>
+		<Filter><Prefix>scratch/</Prefix></Filter><Expiration><Days>3</Days></Expiration>
+		<AbortIncompleteMultipartUpload><DaysAfterInitiation>30</DaysAfterInitiation></AbortIncompleteMultipartUpload></Rule></LifecycleConfiguration>`))
+	for key, expires := range map[string]bool{"kept/link": true, "scratch/link": false} {
+		if got := r.do(r.a, "HEAD", "/bucket/"+key, "").header.Get("X-Amz-Expiration"); (got != "") != expires {
+			t.Errorf("%s has the expiration %q", key, got)
+		}
+	}
+	date := r.want("200", r.do(r.a, "POST", "/bucket/scratch/k?uploads", "")).header.Get("X-Amz-Abort-Date")
+	if left := time.Until(must(http.ParseTime(date))).Round(24 * time.Hour); left != 7*24*time.Hour {
+		t.Errorf("the upload is said to have %v", left)
 	}
 }

@@ -66,3 +66,8 @@ func unlessGone(err error) error {
 	}
 	return err
 }
+
+type needsLostDrive struct{}
+
+func (needsLostDrive) Error() string { return "data cannot be read unless a lost drive returns" }
+func (needsLostDrive) Unwrap() error { return ErrDamaged }

@@ -145,3 +145,22 @@ func TestAPrefetchDeliversTheRightBytesOrNone(t *testing.T) {
 		}
 	})
 }
+
+func TestDataOnLostDrivesIsNotCalledBeyondRepair(t *testing.T) {
+	scenario(t, clustertest.Options{Enclosures: 6, Drives: 2}, func(r *rig) {
+		f := r.join()
+		file := f.create(2 * mib)
+		r.letClose()
+		strips := f.segmentOf(file).strips[:3]
+		for _, st := range strips {
+			f.drive(st.drive).Lose()
+			time.Sleep(time.Minute) // for the metadata to move
+		}
+		if err := f.verify(r.ctx, file); !errors.Is(err, ErrNeedsLostDrive) || !errors.Is(err, ErrDamaged) {
+			r.Errorf("with three drives lost: %v", err)
+		}
+		f.drive(strips[0].drive).Recover()
+		letMapSettle()
+		f.verifyAll()
+	})
+}

@@ -1,9 +1,11 @@
 package stripe
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"shoal/internal/cell"
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
@@ -75,5 +77,37 @@ func TestADriveThatKeepsRottingStopsNoRebuild(t *testing.T) {
 			r.Errorf("after %d epochs: %+v", epochs, health)
 		}
 		r.within(15*time.Second, f.sound)
+	})
+}
+
+// A host's cache can hide rot from ordinary reads.
+func TestWhatVouchesForADriveReadsItsDisk(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		f := r.join()
+		f.createMany(4, mib)
+		r.letClose()
+		tract := cell.Tracts(f.session.Map(), 0)[0]
+		for _, c := range []struct {
+			name  string
+			space fabric.Space
+			vouch func() error
+		}{
+			{"the check of metadata", fabric.Fast, func() error { _, _, err := f.db.Cells().Audit(r.ctx, tract.Ledger); return err }},
+			{"the scrub of metadata", fabric.Fast, func() error { _, err := f.db.Cells().Scrub(r.ctx, tract.Ledger); return err }},
+			{"the check of data", fabric.Bulk, f.sound},
+			{"the scrub of data", fabric.Bulk, func() error { f.tending(); time.Sleep(3 * scrubTime); return nil }},
+		} {
+			var fromDisk atomic.Int64
+			f.host.PauseBefore(func(_ int, op *fabric.Op) bool {
+				if op.Verb == fabric.Read && op.Space == c.space && op.Verifies {
+					fromDisk.Add(1)
+				}
+				return false
+			})
+			r.must(c.vouch())
+			if fromDisk.Load() == 0 {
+				r.Errorf("%s trusts the host's cache", c.name)
+			}
+		}
 	})
 }

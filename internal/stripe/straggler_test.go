@@ -1,6 +1,8 @@
 package stripe
 
 import (
+	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -52,6 +54,29 @@ func TestTheGateDoesNotStretchForABacklogThatNothingPasses(t *testing.T) {
 		f.create(mib)
 		if reports.Load() == 0 || stretch.Load() > 0 {
 			r.Errorf("%d reports of stragglers stretched the gate by %d bytes", reports.Load(), stretch.Load())
+		}
+	})
+}
+
+func TestWritesThatAreGivenUpDoNotPileUpBehindASlowDrive(t *testing.T) {
+	scenario(t, clustertest.Options{Drives: 2, DriveSize: 64 << 30}, func(r *rig) {
+		const size = 2 * mib
+		f := r.join()
+		stalled := f.drive(f.segmentOf(f.create(size)).strips[0].drive)
+		stalled.SetSpeed(size / 16) // Its first strip outlasts the loop.
+		defer stalled.SetSpeed(0)
+		for range 2 * maxStripesInFlight {
+			ctx, cancel := context.WithTimeout(r.Context(), minStraggle+minStraggle/4)
+			_, err := f.Write(ctx, 1, 0, make([]byte, size))
+			cancel()
+			if !errors.Is(err, context.DeadlineExceeded) {
+				r.Fatalf("a write to the stalled drive: %v", err)
+			}
+		}
+		f.large.mu.Lock()
+		defer f.large.mu.Unlock()
+		if stripes := len(f.large.inFlight); stripes > maxStripesInFlight {
+			r.Errorf("%d stripes are kept for writers that have left", stripes)
 		}
 	})
 }

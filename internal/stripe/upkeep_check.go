@@ -310,6 +310,7 @@ func (s *Store) inspect(ctx context.Context, index Index, seg *segment) (inspect
 	trusted := seg.diagnose(m, s.session.Now()).in[whole]
 	for rows := range seg.gridRows(extent) {
 		g := newGrid(m, seg, rows)
+		g.verifies = true
 		err := g.load(ctx, s, m, seg.allStrips())
 		if err == nil && !g.consistent() {
 			found(BadParity, Piece{}, "rows %d to %d", rows.first, rows.end-1)

@@ -17,6 +17,7 @@ import (
 	"shoal/internal/fabric/sim"
 	"shoal/internal/pace"
 	"shoal/internal/parallel"
+	"shoal/test/openbug"
 	"shoal/test/testtier"
 )
 
@@ -321,6 +322,31 @@ func TestAWriterThatKeepsTryingIsToldThatTheClusterIsFull(t *testing.T) {
 	}
 }
 
+func TestACrowdBehindAGateIsToldInTimeThatTheClusterIsFull(t *testing.T) {
+	scenario(t, tiny, func(r *rig) {
+		f := r.join().tending()
+		f.fill()
+		deleting, stop := context.WithCancel(r.ctx)
+		defer stop()
+		go func() {
+			for pace.Sleep(deleting, 200*time.Millisecond) == nil {
+				f.alarms.progress()
+			}
+		}()
+		time.Sleep(time.Second)
+		began := time.Now()
+		r.must(parallel.Each(make([]struct{}, 60), 4, func(struct{}) error {
+			if _, err := f.tryCreate(mib); !errors.Is(err, ErrFull) {
+				return err
+			}
+			return nil
+		}))
+		if took := time.Since(began); took > maxFullPatience+2*time.Second {
+			r.Errorf("the last writer had its answer after %v", took)
+		}
+	})
+}
+
 func TestWritingManyTimesTheCapacityNeverFails(t *testing.T) {
 	scenario(t, tiny, func(r *rig) {
 		times := int64(3)
@@ -353,21 +379,46 @@ func TestWritingManyTimesTheCapacityNeverFails(t *testing.T) {
 	})
 }
 
+// fillHosts leaves no room for data beyond what the drives have written.
+func (f *frontEnd) fillHosts() {
+	m := f.session.Map()
+	for d := range m.Drives {
+		// As under a real enclosure, the Fast space is already allocated.
+		drive := f.drive(cluster.DriveID(d))
+		for slab := range uint8(cluster.SlabsPerDrive) {
+			at := m.Layout.SlabOffset(slab)
+			drive.Poke(fabric.Fast, at, drive.Peek(fabric.Fast, at, 512*kib))
+		}
+		drive.SetFull(true)
+	}
+}
+
+func TestScatteredDeletesBringWritingBackOnFullHosts(t *testing.T) {
+	openbug.OnRequest(t, "ROOM1", "data space is full")
+	scenario(t, tiny, func(r *rig) {
+		f := r.join().tending()
+		var files []uint64
+		for range 200 {
+			files = append(files, f.create(100*kib))
+		}
+		r.letClose()
+		f.fillHosts()
+		f.fill()
+		for i, file := range files {
+			if i%3 != 0 {
+				f.remove(file)
+			}
+		}
+		r.within(3*time.Minute, func() error { _, err := f.tryCreate(mib); return err })
+	})
+}
+
 func TestAFullHostRefusesAndRecovers(t *testing.T) {
 	scenario(t, clustertest.Options{}, func(r *rig) {
 		a, b := r.join().tending(), r.join().tending()
 		files := a.createMany(40, mib)
 		r.letClose()
-		m := a.session.Map()
-		for d := range m.Drives {
-			// As under a real enclosure, the Fast space is already allocated.
-			drive := a.drive(cluster.DriveID(d))
-			for slab := range uint8(cluster.SlabsPerDrive) {
-				at := m.Layout.SlabOffset(slab)
-				drive.Poke(fabric.Fast, at, drive.Peek(fabric.Fast, at, 512*kib))
-			}
-			drive.SetFull(true)
-		}
+		a.fillHosts()
 		if more := b.fill(); len(more) > 6 {
 			r.Errorf("wrote %d MiB to full disks", len(more))
 		}

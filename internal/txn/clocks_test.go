@@ -65,3 +65,27 @@ func TestARepetitionIsServedAfterTheClocksWerePutBack(t *testing.T) {
 		w.Must(write(time.Now()))
 	})
 }
+
+// A front-end that has heard the enclosures only over a slow link gives out times that are ahead. Its link then becomes quick.
+func TestWhatFollowsAnAckIsDatedLaterOnEveryFrontEnd(t *testing.T) {
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+		other := join(w)
+		host := w.NewHost()
+		host.Delay(60*time.Millisecond, 0)
+		ahead, err := w.StartOn(w.Context(), host, 0)
+		w.Must(err)
+		time.Sleep(time.Second)
+		host.Delay(0, 0)
+		if lead := ahead.DB.Now().Sub(other.Now()); lead < 20*time.Millisecond {
+			w.Fatalf("the first front-end is only %v ahead", lead)
+		}
+		request := ahead.DB.NewRequest(txn.Arrival{Arrived: time.Now()})
+		w.Must(ahead.DB.Run(txn.WithRequest(w.Context(), request), func(tx *txn.Tx) error {
+			tx.Put([]byte("key"), number(1))
+			return nil
+		}))
+		if now := other.Now(); !now.After(request.Latest()) {
+			w.Errorf("after the ack of a change that is dated %v, another front-end's time is %v", request.Latest(), now)
+		}
+	})
+}

@@ -452,3 +452,18 @@ func TestAReaderOfAbsentRecordsDoesNotWaitForAStoppedWriter(t *testing.T) {
 		})
 	}
 }
+
+func TestARefusalByTheWorkThatComesFirstRestsOnNoHint(t *testing.T) {
+	withPair(t, func(p pair) {
+		_, err := p.db.Get(p.Context(), nameKey) // which leaves a hint without the name
+		p.must(err)
+		p.set(there, nameKey)
+		p.must(p.db.Run(p.Context(), func(tx *Tx) error {
+			if tx.Get(nameKey) == nil {
+				tx.First(func() error { return errNoName })
+			}
+			tx.Put(inodeKey, there)
+			return nil
+		}))
+	})
+}

@@ -160,6 +160,18 @@ func (r *Request) noteDefeat(ctx context.Context) {
 	})
 }
 
+// Concede refuses r, which cannot get on unless those who change a record wait for it. That counts as a
+// defeat on that record. It returns nil if r is never refused, and otherwise ErrTooOld.
+func (r *Request) Concede(ctx context.Context, key []byte) error {
+	if !r.ages() {
+		return nil
+	}
+	r.overtaken.Store(true)
+	r.lostOn.Store(&key)
+	r.noteDefeat(ctx)
+	return ErrTooOld
+}
+
 // noteVictory follows a commit of r.
 func (r *Request) noteVictory() {
 	if r != nil && r.previous != (defeat{}) {

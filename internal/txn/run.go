@@ -39,6 +39,7 @@ func (db *DB) run(ctx context.Context, body func(*Tx) error) error {
 	tx.leaves, tx.items, tx.watches = tx.leafRoom[:0], tx.itemRoom[:0], tx.watchRoom[:0]
 	var contended delay.Wait
 	defer func() { contended.End() }()
+	isRehearsal := runsBodiesTwice
 	for attempt := 0; ; attempt++ {
 		tx.items, tx.failure, tx.watches, tx.first = tx.items[:0], nil, tx.watches[:0], nil
 		tx.attempt = attempt
@@ -54,6 +55,11 @@ func (db *DB) run(ctx context.Context, body func(*Tx) error) error {
 		tx.sharesTrace = false
 		tx.under = db.session.Map()
 		result := body(tx)
+		if isRehearsal {
+			isRehearsal = false
+			attempt--
+			continue
+		}
 		if result == nil {
 			tx.watchAttempt()
 			tx.applyGuard()

@@ -442,8 +442,13 @@ func TestOnlyTheFirstVisibleChangeAfterACutMakesAVersion(t *testing.T) {
 			w.Errorf("it reported %q, and left %+v", made, f.versions(w))
 		}
 		expectContents(w, txn.Afresh(then), reader, contents{"vchanged": "1", "vmoved": "there", "vrenewed": "1", "vsame": "1"})
-		if v, err := f.Latest(f.ctx, []byte("vrenewed")); err != nil || v.Born != txn.CutOf(then) {
-			w.Errorf("the renewed record is %+v: %v", v, err)
+		var renewed txn.Version
+		w.Must(f.SettleVersions(f.ctx, []byte("vrenewed"), []byte("vs"), func(v txn.Version) bool {
+			renewed = v
+			return false
+		}))
+		if renewed.Died != 0 || renewed.Born != txn.CutOf(then) {
+			w.Errorf("the renewed record is %+v", renewed)
 		}
 	})
 }

@@ -11,6 +11,9 @@ import (
 // answer to its request.
 func (tx *Tx) LeaveNoTrace() { tx.traceless = true }
 
+// WouldLeaveTrace reports whether the transaction, should it write nothing, is the answer to a request that may have another copy.
+func (tx *Tx) WouldLeaveTrace() bool { return tx.request.ages() && !tx.traceless }
+
 // TraceOn says that, should the transaction write nothing, its trace must go on
 // this record too. Unlike Get, it does not depend on the record's value.
 func (tx *Tx) TraceOn(key []byte) { tx.alsoTraced = append(tx.alsoTraced, key) }

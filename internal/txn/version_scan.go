@@ -137,16 +137,6 @@ func (db *DB) visitAsVersion(ctx context.Context, r Record, interpret interprete
 	return proceedIf(visit(Version{Key: r.Key, Value: rec.value, Born: rec.born})), nil
 }
 
-// Latest returns a record's present value, as Settle would find it. Its Value is nil if there is none.
-func (db *DB) Latest(ctx context.Context, key []byte) (Version, error) {
-	leaf, err := db.tree.Settle(ctx, key)
-	if err != nil {
-		return Version{}, err
-	}
-	rec, err := db.settledRecordOf(ctx, key, leaf.Get(key))
-	return Version{Key: key, Value: rec.value, Born: rec.born}, err
-}
-
 // VersionsIn returns the versions in a page that Tidy is given. Malformed ones are left out.
 func (db *DB) VersionsIn(page *cell.Page) (versions []Version) {
 	for _, r := range tree.LeafRecords(page.Body()) {

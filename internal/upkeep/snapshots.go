@@ -27,21 +27,29 @@ func (k *keeper) tendSnapshots(ctx context.Context) (time.Duration, error) {
 // measureSnapshots rests for much longer than it works, since it reads all that snapshots hold.
 func (k *keeper) measureSnapshots(ctx context.Context) (time.Duration, error) {
 	const restPerWork = 50
-	return k.measureAndRest(ctx, k.fs.MeasureSnapshots, restPerWork)
+	return k.measureAndRest(ctx, k.fs.MeasureSnapshots, restPerWork, &k.measuringTook)
 }
 
 // measureGrowingSnapshots rests less, since projects can pass their limits meanwhile.
 func (k *keeper) measureGrowingSnapshots(ctx context.Context) (time.Duration, error) {
 	const restPerWork = 4
-	return k.measureAndRest(ctx, k.fs.MeasureGrowingSnapshots, restPerWork)
+	return k.measureAndRest(ctx, k.fs.MeasureGrowingSnapshots, restPerWork, &k.measuringGrowthTook)
 }
 
-func (k *keeper) measureAndRest(ctx context.Context, measure func(context.Context) error, restPerWork time.Duration) (time.Duration, error) {
+// measureAndRest does not count an outage as work. The session may not notice one that
+// stops only some groups, so it also goes by the shorter of this pass and the last.
+func (k *keeper) measureAndRest(ctx context.Context, measure func(context.Context) error, restPerWork time.Duration, lastTook *time.Duration) (time.Duration, error) {
 	const leastRest = 3 * time.Second
 	if !k.keepsSnapshots() || k.session.Map().Cut == 0 {
 		return leastRest, nil
 	}
 	start := time.Now()
 	err := measure(ctx)
-	return max(leastRest, restPerWork*time.Since(start)), err
+	if err != nil {
+		return leastRest, err
+	}
+	took := k.session.ServedWithin(time.Since(start))
+	work := min(took, *lastTook)
+	*lastTook = took
+	return max(leastRest, restPerWork*work), nil
 }

@@ -130,6 +130,7 @@ type driver struct {
 	spec.ControllerClient
 	spec.NodeClient
 	args    []string
+	env     []string
 	attr    syscall.SysProcAttr
 	process *exec.Cmd
 }
@@ -156,6 +157,7 @@ func (s *site) newDriver(flags ...string) *driver {
 
 func (d *driver) start() *driver {
 	d.process = exec.Command(d.binary, d.args...)
+	d.process.Env = append(os.Environ(), d.env...)
 	d.attr.Pdeathsig = syscall.SIGKILL
 	d.process.SysProcAttr, d.process.Stderr = &d.attr, d.Output()
 	d.must(d.process.Start())

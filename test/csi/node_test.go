@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -160,5 +161,91 @@ func TestTheIDOfADeletedVolumeMountsNoLaterOneOfItsName(t *testing.T) {
 	later.wantFile("private", "another team's")
 	later.end()
 	running.end()
+	s.wantNoMounts()
+}
+
+func TestAPodGetsItsOwnOptionsWhateverTheFirstOfItsNodeHad(t *testing.T) {
+	s := newSite(t)
+	first := s.startNode().newPod(s.startController().create(claim("v", 1<<30)), readWriteMany("cache=1h")).run()
+	s.must(first.write("file", "old"))
+	first.wantFile("file", "old")
+	with := func(c *spec.VolumeCapability) pod {
+		other := first.neighbour()
+		other.VolumeCapability = c
+		return other.run()
+	}
+	// The staged mount gets another id, as it has in each new container of the driver.
+	s.must(syscall.Mount(first.StagingTargetPath, first.StagingTargetPath, "", syscall.MS_BIND, ""))
+	alike, plain, reader := with(first.VolumeCapability), with(readWriteMany()), with(capability(spec.VolumeCapability_AccessMode_MULTI_NODE_READER_ONLY))
+	if deviceOf(alike) != deviceOf(first) || deviceOf(plain) == deviceOf(first) {
+		t.Errorf("the first pod has the device %d, one like it %d, and one without its cache %d", deviceOf(first), deviceOf(alike), deviceOf(plain))
+	}
+
+	// From version 1.2 on, runc does this to the binding of a container that may write.
+	s.must(syscall.Mount("", reader.TargetPath, "", syscall.MS_BIND|syscall.MS_REMOUNT, ""))
+	if err := os.Remove(reader.TargetPath + "/file"); !errors.Is(err, syscall.EROFS) {
+		t.Errorf("the reader's unlink: %v", err)
+	}
+	s.must(errors.Join(alike.unpublish(), plain.unpublish(), reader.unpublish()))
+	first.end()
+	s.wantNoMounts()
+}
+
+func deviceOf(p pod) uint64 { return must(os.Stat(p.TargetPath)).Sys().(*syscall.Stat_t).Dev }
+
+func TestANewPodOfAStaticVolumeGetsWhatItsPathLeadsToNow(t *testing.T) {
+	s := newSite(t)
+	node := s.startNode()
+	made := s.startController().create(claim("v", 1<<30))
+	admin, top := node.newPod(made, readWriteMany()).run(), made.VolumeContext["path"]
+	release := func(version string) {
+		s.must(os.Mkdir(admin.TargetPath+"/current", 0o777))
+		s.must(admin.write("current/version", version))
+		s.shoal("snapshot", "create", top, "nightly")
+	}
+	static := func(dir string) pod {
+		return node.newPod(&spec.Volume{VolumeId: top + dir, VolumeContext: made.VolumeContext}, readWriteMany()).run()
+	}
+	release("1")
+	olds := []pod{static("/current"), static("/.snapshot/nightly/current")}
+	if twin := olds[0].neighbour().run(); deviceOf(twin) != deviceOf(olds[0]) {
+		t.Error("two pods of one directory share no mount")
+	}
+
+	s.must(os.Rename(admin.TargetPath+"/current", admin.TargetPath+"/previous"))
+	s.shoal("snapshot", "delete", top, "nightly")
+	release("2")
+	for _, old := range olds {
+		old.neighbour().run().wantFile("version", "2")
+	}
+	olds[0].wantFile("version", "1")
+}
+
+func TestOnlyADriverWithTheSecretMountsTheVolumes(t *testing.T) {
+	const secret = "what only the drivers have"
+	s := newSite(t)
+	v := s.startController().create(claim("v", 1<<30))
+	s.must(os.WriteFile(s.dir+"/secret", []byte(secret+"\n"), 0o600))
+	s.shoal("export", "add", "/kubernetes", "--network", "127.0.0.0/8", "--no-root-squash", "--secret-file", s.dir+"/secret")
+	s.shoal("export", "remove", "/")
+	for _, given := range []string{"", "what a pod has guessed at", secret + "\n"} {
+		node := s.newDriver("--node-id", "node")
+		node.env = []string{"SHOAL_EXPORT_SECRET=" + given}
+		p := node.start().newPod(v, readWriteMany())
+		if given != secret+"\n" {
+			if err := p.stage(); err == nil || !strings.Contains(err.Error(), "SHOAL_EXPORT_SECRET") {
+				t.Errorf("a mount with the secret %q: %v", given, err)
+			}
+			continue
+		}
+		s.must(p.run().write("file", "content"))
+		if table := must(os.ReadFile("/proc/self/mountinfo")); strings.Contains(string(table), "drivers") {
+			t.Error("a pod can read the secret in its table of mounts")
+		}
+		if limit := must(node.NodeGetInfo(t.Context(), new(spec.NodeGetInfoRequest))).MaxVolumesPerNode; limit == 0 || 4*limit > 359 {
+			t.Errorf("a node has no ports for %d volumes", limit)
+		}
+		p.end()
+	}
 	s.wantNoMounts()
 }

@@ -21,7 +21,10 @@ func TestTheManualsCommandsWork(t *testing.T) {
 	s := newSite(t)
 	s.must(os.Symlink(s.binary, filepath.Join(s.dir, "shoal")))
 	for _, topic := range []string{"prepare", "sanity"} {
-		follow := exec.Command("../clients/follow", "../../docs/kubernetes.md", topic)
+		follow := exec.Command(must(filepath.Abs("../clients/follow")), must(filepath.Abs("../../docs/kubernetes.md")), topic)
+		if topic == "prepare" { // It makes a file.
+			follow.Dir = s.dir
+		}
 		follow.Env = append(os.Environ(), "SHOAL_CLUSTER="+s.cluster.Path, "TMPDIR="+s.dir, "PATH="+s.dir+":"+os.Getenv("PATH"))
 		follow.Stdout, follow.Stderr = t.Output(), t.Output()
 		s.must(follow.Run())
@@ -106,6 +109,8 @@ func TestCopiesAndStaticVolumesHaveTheFilesOfTheirInstant(t *testing.T) {
 			t.Errorf("a write to %s: %v", handle, err)
 		}
 	}
+	// The kubelet repeats its calls, and a claim of a snapshot may ask for more than it gets.
+	s.must(d.newPod(&spec.Volume{VolumeId: frozen}, readWriteMany()).run().publish())
 
 	writer.end()
 	_, err = d.DeleteVolume(t.Context(), &spec.DeleteVolumeRequest{VolumeId: v.VolumeId})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
+	"crypto/rand"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -274,10 +275,14 @@ func (f *filler) fillSettings() (listings map[string][]string) {
 	f.command("key create guest --id SKGUEST --uid 1001 --gid 100 --grant objects/guest/=read --expires 1d")
 	f.command("export add /files --network 192.0.2.0/24 --read-only")
 	f.command("export add /files --network 2001:db8::/32")
+	secret := filepath.Join(os.TempDir(), "kept-secret-"+rand.Text())
+	f.do(func() error { return os.WriteFile(secret, []byte("a secret that is long enough"), 0o600) })
+	defer os.Remove(secret)
+	f.command("export add /files --network 203.0.113.0/24 --secret-file " + secret)
 	f.command("address add 198.51.100.1 --force")
 	return map[string][]string{
 		"key list":     {"SKREADER", "1000:100", "objects=read", "anonymous", "objects/guest/=read until"},
-		"export list":  {"192.0.2.0/24", "2001:db8::/32"},
+		"export list":  {"192.0.2.0/24", "2001:db8::/32", "with a secret"},
 		"address list": {"198.51.100.1"},
 	}
 }
@@ -333,6 +338,14 @@ func (f *filler) fillFiles() {
 	f.do(func() error { return ignoring(f.nfs.Symlink(f.ctx, files, "link", "patched", nfsclient.SetAttr{})) })
 	f.do(func() error {
 		return ignoring(f.nfs.Mknod(f.ctx, files, "pipe", nfsclient.FIFO, nfsclient.SetAttr{}, 0, 0))
+	})
+
+	const shortened = 300
+	f.writeAt("/files/truncated", 0, 8<<10)
+	f.written["/files/truncated"] = f.written["/files/truncated"][:shortened]
+	truncated := f.handle("/files/truncated")
+	f.do(func() error {
+		return ignoring(f.nfs.SetAttr(f.ctx, truncated, nfsclient.SetAttr{Size: new(uint64(shortened))}, nil))
 	})
 
 	f.command("mkdir /files/wide")

@@ -3,7 +3,7 @@
 # The other front-ends must keep their floating addresses, at which all the other clients reach them.
 #
 # Run as root from the project's root. It needs iproute2, jq and curl, and takes about a minute.
-frontend_flags() { echo --floating-interface eth0; }
+frontend_flags() { echo --floating-interface eth0 --floating-check none; }
 source test/lan/lan.bash
 
 holders() { "$shoal" address list --json; }

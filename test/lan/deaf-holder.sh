@@ -3,7 +3,7 @@
 # enclosures. Its floating address must move. The control is a port that loses its carrier.
 #
 # Run as root from the project's root. It needs iproute2, jq and curl, and takes about a minute.
-frontend_flags() { echo --floating-interface eth0; }
+frontend_flags() { echo --floating-interface eth0 --floating-check none; }
 source test/lan/lan.bash
 
 holders() { "$shoal" address list --json; }

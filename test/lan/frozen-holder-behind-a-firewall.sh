@@ -3,7 +3,7 @@
 # They must go on within seconds, and not wait for their own time-outs.
 #
 # Run as root from the project's root. It needs nftables, iproute2, jq, curl and python3, and takes about 30 s.
-frontend_flags() { echo --floating-interface eth0; }
+frontend_flags() { echo --floating-interface eth0 --floating-check none; }
 source test/lan/lan.bash
 
 holders() { "$shoal" address list --json; }

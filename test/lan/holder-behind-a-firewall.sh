@@ -3,7 +3,7 @@
 # Its floating address must move. Any arguments narrow the rule that drops packets.
 #
 # Run as root from the project's root. It needs iproute2, nft, jq and curl, and takes about a minute.
-frontend_flags() { echo --floating-interface eth0; }
+frontend_flags() { echo --floating-interface eth0 --floating-check none; }
 source test/lan/lan.bash
 
 holders() { "$shoal" address list --json; }

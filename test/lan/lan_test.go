@@ -174,8 +174,3 @@ func TestLargePacketsThatAreLostOverwriteNothing(t *testing.T) {
 	skipUnlessLong(t)
 	runScript(t, "large-packets-are-lost.sh 3 2000 2700 8000 64000", "nft")
 }
-
-func TestLargePacketsThatAreLostOverwriteNothingWithoutPrivileges(t *testing.T) {
-	openbug.OnRequest(t, "SURF1", `WRONG: \d+ of \d+ newer changes are gone`)
-	runScript(t, "large-packets-are-lost.sh unprivileged 3 64000", "nft", "setpriv")
-}

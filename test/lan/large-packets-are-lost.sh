@@ -2,18 +2,11 @@
 # A path loses a client's large packets for some seconds, and carries its small ones. The client gives up its PUTs and WRITEs,
 # and leaves their connections open. It writes newer data through another front-end, and that must stay.
 #
-# The arguments are the seconds, and then the sizes of the requests. With "unprivileged" before them, the front-end lacks CAP_NET_ADMIN.
+# The arguments are the seconds, and then the sizes of the requests.
 # Run as root from the project's root. It needs iproute2, nft, curl and python3, and takes about 20 s.
 frontend_flags() { :; }
 source test/lan/lan.bash
 
-if [[ $1 == unprivileged ]]; then
-	shift
-	signal KILL fe0
-	printf '#!/bin/sh\nexec setpriv --bounding-set -net_admin %s "$@"\n' "$shoal" | install -m 755 /dev/stdin $tmp/unprivileged
-	sleep 1
-	shoal=$tmp/unprivileged start_frontend 0
-fi
 on client ip link set eth0 gso_max_segs 1 # Otherwise a veth carries a whole request as one packet.
 "$shoal" export add / --network 10.0.2.0/24 --no-root-squash --any-port >/dev/null
 export $("$shoal" key create k --uid 0 --gid 0 --grant '*=read-write' 2>/dev/null)

@@ -1,5 +1,5 @@
 #!/bin/bash
-# NLM through deploy/haproxy.cfg, with port 111 added as docs/deploying.md asks.
+# NLM through deploy/haproxy.cfg.
 # (a) Two machines with one host name ask for one exclusive lock. Only one may get it.
 # (b) A waiter that cannot be called back must not be given the lock.
 # The control is the same calls, sent straight to a front-end.
@@ -9,10 +9,6 @@ frontend_flags() { echo --portmap :111 --behind-balancer; }
 source test/lan/lan.bash
 
 balancer_config >$tmp/haproxy.cfg
-if ! grep -q 'bind :111' $tmp/haproxy.cfg; then
-	printf '\nlisten portmap\n    bind :111\n' >>$tmp/haproxy.cfg
-	for n in 0 1 2; do echo "    server fe$n 10.0.2.10$n:111 port 9002" >>$tmp/haproxy.cfg; done
-fi
 start_balancer
 machine twin 10.0.2.21
 "$shoal" export add / --network 10.0.2.0/24 --no-root-squash --any-port >/dev/null

@@ -3,7 +3,7 @@
 # goes on probing the pool. That must not draw an address away from the client, which is on the other side.
 #
 # Run as root from the project's root. It needs iproute2, jq, curl and python3, and takes about a minute.
-frontend_flags() { echo --floating-interface eth0; }
+frontend_flags() { echo --floating-interface eth0 --floating-check none; }
 source test/lan/lan.bash
 
 holders() { "$shoal" address list --json; }

@@ -3,7 +3,7 @@
 # front-end is stopped. The mount must go on. The control is a mount there through another's floating address.
 #
 # Run as root from the project's root. It needs FUSE, iproute2, jq and curl, and takes about a minute.
-frontend_flags() { echo --floating-interface eth0; }
+frontend_flags() { echo --floating-interface eth0 --floating-check none; }
 source test/lan/lan.bash
 
 holders() { "$shoal" address list --json; }

@@ -3,7 +3,7 @@
 # the real sm-notify makes, must release the lock. The control is the same through the front-end's own address.
 #
 # Run as root from the project's root. It needs nftables, nfs-common, iproute2, jq, curl and python3, and takes about 40 s.
-frontend_flags() { echo --floating-interface eth0 --portmap :111; }
+frontend_flags() { echo --floating-interface eth0 --floating-check none --portmap :111; }
 source test/lan/lan.bash
 
 holders() { "$shoal" address list --json; }

@@ -4,7 +4,7 @@
 # The control is the same without the moment in between. The pool is large only to widen the window.
 #
 # Run as root from the project's root. It needs iproute2, jq, curl and python3, and takes up to eight minutes.
-frontend_flags() { echo --floating-interface eth0; }
+frontend_flags() { echo --floating-interface eth0 --floating-check none; }
 source test/lan/lan.bash
 
 holders() { "$shoal" address list --json; }

@@ -67,7 +67,7 @@ start_enclosures() {
 }
 
 start_frontend() {
-	ip netns exec "fe$1" "$shoal" frontend --name "fe$1" --floating-interface eth0 --portmap :111 \
+	ip netns exec "fe$1" "$shoal" frontend --name "fe$1" --floating-interface eth0 --floating-check none --portmap :111 \
 		--seed $net.1:9100,$net.1:9110 --key-file $tmp/key --cpus 2 2>>"$tmp/fe$1.log" &
 	echo $! >"$tmp/fe$1.pid"
 	disown

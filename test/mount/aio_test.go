@@ -224,3 +224,28 @@ func TestAnUntracedWriteWithRWFNoAppendGoesToItsOffset(t *testing.T) {
 	s.check(file.Close())
 	s.wantContent(s.there+"/file", []byte("Saved"))
 }
+
+// A program that saves the file sends the same, and so is refused too.
+func TestAnUntracedWriteWithRWFAppendOverwritesNothingAfterOTrunc(t *testing.T) {
+	s, _ := newDistantScene(t)
+	file := s.open(s.mountUntracing("--cache", "1h")+"/file", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	saved := []byte("there")
+	s.write(s.there+"/file", saved)
+	count := s.asynchronously(aioWrite, file, []byte("here"), 0, unix.RWF_APPEND)
+	if file.Close() == nil && count > 0 {
+		saved = append(saved, "here"...)
+	}
+	s.wantContent(s.there+"/file", saved)
+}
+
+func TestAnUntracedSaveThatMeetsAnotherIsRefusedAndCanBeRepeated(t *testing.T) {
+	s, _ := newDistantScene(t)
+	here := s.mountUntracing()
+	file := s.open(here+"/config", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	s.write(s.there+"/config", []byte("rank 0"))
+	_, err := file.WriteString("RANK 1")
+	s.wantError(errors.Join(err, file.Close()), unix.EIO)
+	s.wantContent(s.there+"/config", []byte("rank 0"))
+	s.write(here+"/config", []byte("RANK 1"))
+	s.wantContent(s.there+"/config", []byte("RANK 1"))
+}

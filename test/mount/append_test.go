@@ -68,17 +68,3 @@ func TestAWriteWithRWFAppendOverwritesNothing(t *testing.T) {
 	s.check(file.Close())
 	s.wantContent(s.there+"/file", []byte("therehere"))
 }
-
-// The writes come at the kernel's size, as those with RWF_APPEND would. The first open creates the file, and the second truncates it.
-func TestTwoUntracedProgramsCanSaveOneFileAtOnce(t *testing.T) {
-	s, _ := newDistantScene(t)
-	here := s.mountUntracing()
-	for range 2 {
-		file := s.open(here+"/config", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
-		s.write(s.there+"/config", []byte("rank 0"))
-		must(file.WriteString("RANK"))
-		must(file.WriteString(" 1"))
-		s.check(file.Close())
-		s.wantContent(s.there+"/config", []byte("RANK 1"))
-	}
-}

@@ -190,3 +190,9 @@ func TestACachedDirectoryThatAnotherMachineHasMovedCanBeMovedOn(t *testing.T) {
 	s.check(unix.Rename(s.there+"/todo/listed", s.there+"/running/listed"))
 	s.check(unix.Rename(s.here+"/running/listed", s.here+"/done/listed"))
 }
+
+func TestAnOpenCachedDirectoryThatAnotherMachineHasMovedCanBeMovedOn(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, s.source(), "--cache", "24h").Dir
+	s.moveOpenDirectoriesOn()
+}

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"shoal/internal/mount/mounttest"
-	"shoal/test/openbug"
 )
 
 // repeatInBackground has some goroutines call work again and again, until stop is called or the test ends.
@@ -89,7 +89,6 @@ func TestAnOpenLinkKeepsItsPathWhenAnotherIsRemoved(t *testing.T) {
 }
 
 func TestAnOldKernelRenamesAnOpenLinkWhenAnotherIsRemoved(t *testing.T) {
-	openbug.OnRequest(t, "GROMMET1", `interrupted system call`)
 	s, _ := newDistantScene(t)
 	s.renameOpenLinkAfterLoss("--as-on-old-linux")
 }
@@ -99,10 +98,10 @@ func TestAFileCanBeLinkedJustAfterItHasLostAnotherName(t *testing.T) {
 	s, network := newDistantScene(t)
 	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--cache", "1h").Dir
 	s.writeWithTwoNames("/kept", "/spare")
-	file := s.open(s.here+"/kept", unix.O_PATH)
+	file := int(s.open(s.here+"/kept", unix.O_PATH).Fd())
 	wantLinks := func(want uint32) {
 		var stat unix.Statx_t
-		err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_NLINK, &stat)
+		err := unix.Statx(file, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_NLINK, &stat)
 		if err != nil || stat.Nlink != want {
 			t.Errorf("statx gives %d links and %v, want %d", stat.Nlink, err, want)
 		}
@@ -119,8 +118,42 @@ func TestAFileCanBeLinkedJustAfterItHasLostAnotherName(t *testing.T) {
 		},
 	} {
 		s.check(loseName())
-		s.check(unix.Linkat(int(file.Fd()), "", unix.AT_FDCWD, s.here+"/new", unix.AT_EMPTY_PATH)) // Like a cached name, that needs no lookup.
+		s.check(unix.Linkat(file, "", unix.AT_FDCWD, s.here+"/new", unix.AT_EMPTY_PATH)) // Like a cached name, that needs no lookup.
 		wantLinks(2)
 		s.check(unix.Rename(s.here+"/new", s.here+"/spare"))
+	}
+}
+
+func TestAnOpenLinkInACachedDirectoryIsUnlinkedAfterAnotherWasReplaced(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, s.source(), "--dir-cache", "1h").Dir
+	s.runPython(`
+write(here, b"old")
+os.link(here, here + "2")
+os.stat(here)
+file = os.open(here + "2", os.O_RDONLY)
+write(there + ".new", b"new")
+os.rename(there + ".new", there)
+os.unlink(here + "2")
+`)
+}
+
+// An unlink holds the top's lock, while the mount tells the kernel of the new mode by a lookup of its own.
+func TestTheKernelIsToldOfANewModeWhileTheTopIsLocked(t *testing.T) {
+	s, network := newDistantScene(t)
+	s.mkdirs(s.here, "/dir")
+	s.write(s.here+"/spare", nil)
+	file := s.open(s.here+"/dir/file", os.O_WRONLY|os.O_CREATE)
+	s.check(os.Chmod(s.there+"/dir/file", 0o600))
+	statTook := make(chan time.Duration, 1)
+	network.afterRemove.Store(new(func() {
+		began := time.Now()
+		must(file.Stat())
+		statTook <- time.Since(began)
+	}))
+	s.check(unix.Unlink(s.here + "/spare"))
+	const ownLookupLimit = 10 * time.Second
+	if <-statTook >= ownLookupLimit {
+		t.Error("the mount's lookup has waited for the lock until it gave up")
 	}
 }

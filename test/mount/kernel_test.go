@@ -46,17 +46,16 @@ func aMappingIsCurrentAfterAStatThatFindsANewMode(s scene) {
 	}
 	put("old", 0o644)
 	file := s.open(s.here+"/file", os.O_RDONLY)
-	pages := must(unix.Mmap(int(file.Fd()), 0, len("old"), unix.PROT_READ, unix.MAP_SHARED))
-	defer unix.Munmap(pages)
-	if string(pages) != "old" {
-		s.Fatalf("got %q", pages)
+	pages := s.mapFile(file, len("old"))
+	if got := pages.load(0, 3); string(got) != "old" {
+		s.Fatalf("got %q", got)
 	}
 	put("new", 0o600)
 	if mode := must(file.Stat()).Mode(); mode != 0o600 {
 		s.Errorf("the mode is %v", mode)
 	}
-	if string(pages) != "new" {
-		s.Errorf("after a stat, the mapping still holds %q", pages)
+	if got := pages.load(0, 3); string(got) != "new" {
+		s.Errorf("after a stat, the mapping still holds %q", got)
 	}
 }
 

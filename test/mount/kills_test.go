@@ -57,6 +57,12 @@ func (j pythonJob) awaitStep() int {
 	return must(strconv.Atoi(strings.TrimSpace(string(number))))
 }
 
+// finishStep is awaitStep for awaitEnd.
+func (j pythonJob) finishStep() error {
+	_, err := io.ReadFull(j.output, make([]byte, 10))
+	return err
+}
+
 func (j pythonJob) goOn() { must(j.input.Write([]byte("\n"))) }
 
 func (j pythonJob) kill() { j.check(syscall.Kill(-j.Process.Pid, syscall.SIGKILL)) }
@@ -71,11 +77,18 @@ func (s scene) awaitExiting(process int) {
 // rerun saves the files on the other machine, heals the network, and checks that they stay as they are.
 func (s scene) rerun(network *network, content []byte, names ...string) {
 	s.Helper()
+	s.rerunBefore(func() error { return nil }, network, content, names...)
+}
+
+// rerunBefore is rerun beside a program that can end only once its mapped pages are stored or refused.
+func (s scene) rerunBefore(end func() error, network *network, content []byte, names ...string) {
+	s.Helper()
 	time.Sleep(time.Second) // Changes that are closer together may go in either order.
 	for _, name := range names {
 		s.write(s.there+"/"+name, content)
 	}
 	network.heal()
+	s.awaitEnd("the first run", end)
 	for _, name := range names {
 		must(os.Stat(s.here + "/" + name)) // which waits for whatever the mount still holds
 		s.wantContent(s.there+"/"+name, content)
@@ -295,9 +308,10 @@ os.close(file)
 	living.awaitStep()
 	network.isCut.Store(true)
 	victim.kill()
-	s.awaitEnd("the killed program", victim.Wait)
+	s.awaitExiting(victim.Process.Pid)
 
 	network.heal()
+	s.awaitEnd("the killed program", victim.Wait)
 	living.goOn()
 	s.check(living.Wait())
 	if saved := bytes.Count(must(os.ReadFile(s.there+"/file")), []byte("L")); saved != 300 {

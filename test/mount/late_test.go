@@ -34,7 +34,7 @@ func TestAProgramThatHasDiedOverwritesNothingNewer(t *testing.T) {
 	s.wantContent(s.there+"/checkpoint", newer)
 }
 
-// This job has closed its file, and writes through a mapping. So its end waits for nothing.
+// This job has closed its file, and writes through a mapping. It is run again before it has ended.
 func TestAMappingThatAProgramHasLeftOverwritesNothingNewer(t *testing.T) {
 	const script = `
 import ctypes, os, sys
@@ -56,13 +56,8 @@ input()
 	must(output.Read(make([]byte, 1)))
 	network.isCut.Store(true)
 	must(fmt.Fprintln(input))
-	s.awaitEnd("the job", job.Wait)
-
-	time.Sleep(2 * time.Second) // The kernel reports the end of a mapping in the background.
-	s.write(s.there+"/file", []byte("NEW"))
-	network.heal()
-	must(os.Stat(s.here + "/file"))
-	s.wantContent(s.there+"/file", []byte("NEW"))
+	s.awaitExiting(job.Process.Pid)
+	s.rerunBefore(job.Wait, network, []byte("NEW"), "file")
 }
 
 // The network delivers a WRITE long after the mount has sent it again, and has gone on. If
@@ -234,5 +229,31 @@ func TestAStreamOutlivesALongOutageUnlessItsFileIsTruncated(t *testing.T) {
 			}
 			s.wantContent(s.there+"/file", []byte(want))
 		})
+	}
+}
+
+func TestAProgramThatIsKilledInAnUnlockEndsOnceItsPagesAreStored(t *testing.T) {
+	const script = scatter + `
+file = os.open(sys.argv[1], os.O_RDWR)
+pages = mapped(file, 4 << 20)
+os.lockf(file, os.F_LOCK, 0)
+scatter(pages, b"o")
+step()
+os.lockf(file, os.F_ULOCK, 0)
+time.sleep(600)
+`
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", make([]byte, 4*mib))
+	job := s.startJob(script, s.here+"/file")
+	job.awaitStep()
+	network.beforeWrite.Store(new(func() { network.isCut.Store(true) }))
+	job.goOn()
+	s.eventually("the unlock has sent a page", network.isCut.Load)
+	job.kill()
+	s.awaitExiting(job.Process.Pid)
+	network.heal()
+	s.awaitEnd("the program", job.Wait)
+	if saved := bytes.Count(must(os.ReadFile(s.here+"/file")), []byte("o")); saved != 300 {
+		t.Errorf("%d pages of 300 were saved", saved)
 	}
 }

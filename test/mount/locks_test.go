@@ -153,9 +153,12 @@ func locksCarryTheFilesContents(s scene) {
 			}
 		},
 		"mapped": func(file *os.File) func() {
-			count := must(unix.Mmap(int(file.Fd()), 0, digits, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))
-			s.Cleanup(func() { unix.Munmap(count) })
-			return func() { increment(count) }
+			pages := s.mapFile(file, digits)
+			return func() {
+				count := pages.load(0, digits)
+				increment(count)
+				pages.store(0, count)
+			}
 		},
 		"appended": func(file *os.File) func() {
 			must(unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_APPEND))
@@ -310,10 +313,9 @@ func aChildCannotTruncateUnderALostLock(s scene) {
 func anyDescriptorsUnlockFlushesPages(s scene) {
 	s.write(s.here+"/file", []byte("old"))
 	locked, mapped := s.open(s.here+"/file", os.O_RDONLY), s.open(s.here+"/file", os.O_RDWR)
-	pages := must(unix.Mmap(int(mapped.Fd()), 0, len("old"), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))
-	defer unix.Munmap(pages)
+	pages := s.mapFile(mapped, len("old"))
 	s.check(flock(locked, unix.F_WRLCK, false))
-	copy(pages, "new")
+	pages.store(0, []byte("new"))
 	s.check(flock(locked, unix.F_UNLCK, false))
 	s.wantContent(s.there+"/file", []byte("new"))
 }

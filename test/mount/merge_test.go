@@ -38,9 +38,11 @@ assert read(there) == b"x" * 100, read(there)
 func TestAConflictFailsTheMsyncAndSparesOtherPages(t *testing.T) {
 	onOldAndNewLinux(t, `
 write(there, b"-" * 8192)
+rival = os.open(there, os.O_WRONLY) # A later open would have an old kernel's pages stored first.
 pages = mapped(os.open(here, os.O_RDWR), 8192)
 pages[0] = pages[4096] = b"h"
-write(there, b"t", "r+b")
+os.write(rival, b"t")
+os.close(rival)
 assert libc.msync(pages, 8192, 4) != 0, "msync has succeeded"
 assert read(there)[::4096] == b"th", read(there)[::4096]
 `, "--cache", "1h") // Otherwise the check of each second might send the pages first.

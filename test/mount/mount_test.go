@@ -250,6 +250,7 @@ func randomOperationsMatchALocalFile(s scene) {
 	resize := func(size int) {
 		model = append(model, make([]byte, max(0, size-len(model)))...)[:size]
 	}
+	mapper := s.startMapper(file)
 	for operation, end := 0, 0; operation < operations; operation++ {
 		offset, size := random.IntN(maxSize), 1+random.IntN(1<<random.IntN(21))
 		if random.IntN(2) == 0 && end < maxSize {
@@ -272,11 +273,11 @@ func randomOperationsMatchALocalFile(s scene) {
 			resize(offset)
 			s.check(file.Truncate(int64(offset)))
 		case len(want) > 0:
-			mapped := must(unix.Mmap(int(file.Fd()), 0, len(model), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))
-			matches := bytes.Equal(mapped[offset:offset+len(want)], want)
+			mapper.mapFirst(len(model))
+			matches := bytes.Equal(mapper.load(offset, len(want)), want)
 			copy(want, randomBytes(len(want)))
-			copy(mapped[offset:], want)
-			s.check(unix.Munmap(mapped))
+			mapper.store(offset, want)
+			mapper.unmap()
 			if !matches {
 				s.Fatalf("operation %d: a mapping of %d bytes at %d is wrong", operation, len(want), offset)
 			}
@@ -516,12 +517,11 @@ func aMappingIsCurrentAfterAStat(s scene) {
 	}
 	put("old")
 	file := s.open(s.here+"/file", os.O_RDONLY)
-	pages := must(unix.Mmap(int(file.Fd()), 0, len("old"), unix.PROT_READ, unix.MAP_SHARED))
-	defer unix.Munmap(pages)
+	pages := s.mapFile(file, len("old"))
 	want := func(content string) {
 		s.Helper()
-		if string(pages) != content {
-			s.Errorf("the mapping holds %q, and the file %q", pages, content)
+		if got := pages.load(0, len(content)); string(got) != content {
+			s.Errorf("the mapping holds %q, and the file %q", got, content)
 		}
 	}
 	want("old")

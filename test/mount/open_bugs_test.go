@@ -2,7 +2,7 @@ package mount
 
 import (
 	"bytes"
-	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -88,10 +88,12 @@ step()
 	}
 }
 
-func TestBytesThatAreReadIntoAMappingFromAnEarlierOpenOnAnotherMountAreKept(t *testing.T) {
+func TestBytesThatAreReadIntoAMappingFromAMountThatMayNotTraceAreKept(t *testing.T) {
 	openbug.OnRequest(t, "GUEST6", `the bytes that were read into the mapping are lost`)
 	s, network := newLoneDistantScene(t)
-	source := s.here
+	confined := s.binaryUnder("unshare", "--pid --kill-child")
+	source := mounttest.Start(t, confined, "nfs://"+network.listener.Addr().String()+"/").Dir
+	t.Cleanup(network.heal)
 	s.here = s.there
 	readIntoMapping(s, network, source, true)
 }
@@ -182,94 +184,12 @@ func TestAnUntracedTruncationToTheSizeThatTheKernelKnowsSucceeds(t *testing.T) {
 	s.check(file.Truncate(0))
 }
 
-func TestAnOpenCachedDirectoryThatAnotherMachineHasMovedCanBeMovedOn(t *testing.T) {
-	openbug.OnRequest(t, "KEEL7", `stale file handle`)
-	s, _ := newDistantScene(t)
-	s.here = mounttest.Start(t, s.binary, s.source(), "--cache", "24h").Dir
-	s.moveOpenDirectoriesOn()
-}
-
-// The mount has no room for the pages, and they are the living program's to keep.
-func TestAKilledProgramEndsAlthoughAnotherHasDirtiedMoreThanFits(t *testing.T) {
-	openbug.OnRequest(t, "APP16", `the killed program has not ended`)
-	const dirtier = `
-pages = mapped(os.open(sys.argv[1], os.O_RDWR), 1 << 20)
-while True:
-    step()
-    pages[:] = os.urandom(1 << 20)
-`
-	s, network := newLoneDistantScene(t)
-	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--memory", "8MiB").Dir
-	t.Cleanup(network.heal)
-	s.write(s.there+"/file", make([]byte, mib))
-	s.killMappersInTurn(network, dirtier, 6)
-}
-
-func TestAPageThatWasSentBeforeAKillDoesNotGoOverBytesThatWereWrittenAgain(t *testing.T) {
-	openbug.OnRequest(t, "GAFF2", `child-munmap holds "old"`)
-	s, network := newLoneDistantScene(t)
-	rerunWhileAPageIsOnItsWay(s, network, "child", "munmap")
-}
-
 // A child is really killed. Its page is answered before it is stored, so it ends as soon as it would on an old kernel.
-func TestAKilledProgramsSlowPageDoesNotGoOverBytesThatWereWrittenAgainOnOldLinux(t *testing.T) {
-	openbug.OnRequest(t, "GAFF2", `child-store holds "old"`)
+func TestAKilledProgramsSlowPageDoesNotGoOverWhatAnEarlierOpenWritesOnOldLinux(t *testing.T) {
+	openbug.OnRequest(t, "GAFF2", `watched-store holds "old"`)
 	s, network := newLoneDistantScene(t)
 	s.remount(network, "--as-on-old-linux")
-	rerunWhileAPageIsOnItsWay(s, network, "child", "store")
-}
-
-// Each kernel holds its dirty page back until its truncation is answered, and each answer waits for the other's page.
-func TestTwoMachinesShortenAFileAtOnceAndKeepTheirUnsavedStores(t *testing.T) {
-	openbug.OnRequest(t, "SHORT1", `an msync has failed`)
-	s, network := newLoneDistantScene(t)
-	s.write(s.there+"/file", bytes.Repeat([]byte("-"), 100))
-	const script = `
-file = os.open(sys.argv[1], os.O_RDWR)
-pages = mapped(file, 100)
-step()
-pages[int(sys.argv[2])] = b"s"
-os.ftruncate(file, int(sys.argv[3]))
-sys.exit(libc.msync(pages, 100, 4) != 0)
-`
-	first, second := s.startJob(script, s.here+"/file", "0", "50"), s.startJob(script, s.there+"/file", "1", "10")
-	first.awaitStep()
-	second.awaitStep()
-	network.afterSetAttr.Store(new(func() {
-		second.goOn()
-		time.Sleep(100 * time.Millisecond)
-	}))
-	first.goOn()
-	if errors.Join(first.Wait(), second.Wait()) != nil {
-		t.Fatal("an msync has failed")
-	}
-	s.wantContent(s.there+"/file", []byte("ss--------"))
-}
-
-// The child has stored nothing, and the other machine changes only the mode.
-func TestAParentKeepsItsMappedPagesAlthoughAHelperIsKilledInAnOutage(t *testing.T) {
-	openbug.OnRequest(t, "APP3", `msync has failed`)
-	const script = `
-pages = mapped(os.open(sys.argv[1], os.O_RDWR), 3)
-helper = os.fork()
-if helper == 0:
-    time.sleep(600)
-step()
-pages[:] = b"own"
-threading.Timer(1, os.kill, (helper, signal.SIGKILL)).start()
-if libc.msync(pages, 3, 4) != 0:
-    sys.exit("msync has failed")
-`
-	s, network := newLoneDistantScene(t)
-	s.write(s.there+"/file", []byte("---"))
-	job := s.startJob(script, s.here+"/file")
-	job.awaitStep()
-	network.isCut.Store(true)
-	job.goOn()
-	time.Sleep(3 * time.Second)
-	s.check(os.Chmod(s.there+"/file", 0o600))
-	network.heal()
-	s.check(job.Wait())
+	rerunWhileAPageIsOnItsWay(s, network, "watched", "store")
 }
 
 func TestAnAsynchronousReadSeesGrowthOnceFcntlHasMadeItDirect(t *testing.T) {
@@ -289,20 +209,6 @@ func TestAnUntracedWriteWithRWFAppendGoesBeyondANewHole(t *testing.T) {
 	s.wantContent(s.there+"/file", append(make([]byte, 10), "here"...))
 }
 
-// A program that saves the file sends the same, and must replace those bytes.
-func TestAnUntracedWriteWithRWFAppendOverwritesNothingAfterOTrunc(t *testing.T) {
-	openbug.OnRequest(t, "FUSE6", `holds 5 bytes that are not the 9 written`)
-	s, _ := newDistantScene(t)
-	file := s.open(s.mountUntracing("--cache", "1h")+"/file", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
-	saved := []byte("there")
-	s.write(s.there+"/file", saved)
-	count := s.asynchronously(aioWrite, file, []byte("here"), 0, unix.RWF_APPEND)
-	if file.Close() == nil && count > 0 {
-		saved = append(saved, "here"...)
-	}
-	s.wantContent(s.there+"/file", saved)
-}
-
 func TestTheModeOfAnUnlinkedFIFOCanBeChanged(t *testing.T) {
 	openbug.OnRequest(t, "PIPE1", `stale file handle`)
 	s, _ := newDistantScene(t)
@@ -310,4 +216,110 @@ func TestTheModeOfAnUnlinkedFIFOCanBeChanged(t *testing.T) {
 	fifo := s.open(s.here+"/fifo", os.O_RDWR)
 	s.check(os.Remove(s.here + "/fifo"))
 	s.check(fifo.Chmod(0o600))
+}
+
+// cd makes no request, so the mount takes the shell to have been in the directory before its move.
+func TestAShellThatEntersADirectoryByItsCachedNameChangesNothingInIt(t *testing.T) {
+	openbug.OnRequest(t, "WEEK2", `kept/out holds 7 bytes`)
+	s, _ := newDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, s.source(), "--dir-cache", "1h").Dir
+	s.mkdirs(s.here, "/results")
+	s.write(s.here+"/results/out", []byte("first"))
+	s.check(unix.Rename(s.there+"/results", s.there+"/kept"))
+	s.mkdirs(s.there, "/results")
+	exec.Command("sh", "-c", `cd "$0/results" && echo second >out`, s.here).Run()
+	s.wantContent(s.there+"/kept/out", []byte("first"))
+}
+
+func TestALargeAppendThatTheMountCannotSeeIsWholeOrFails(t *testing.T) {
+	openbug.OnRequest(t, "LIMIT9", `the record is torn`)
+	s, network := newLoneDistantScene(t)
+	here := mounttest.Start(t, s.binaryUnder("unshare", "--pid --kill-child"), "nfs://"+network.listener.Addr().String()+"/").Dir
+	log := s.open(here+"/log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	rival := s.open(s.there+"/log", os.O_WRONLY|os.O_APPEND)
+	network.beforeWrite.Store(new(func() {
+		network.beforeWrite.Store(new(func() { must(rival.WriteString("t")) }))
+	}))
+	record := bytes.Repeat([]byte("h"), 2*mib)
+	if _, err := log.Write(record); err == nil && !bytes.Contains(must(os.ReadFile(s.there+"/log")), record) {
+		t.Error("the record is torn")
+	}
+}
+
+// The kernel clears the end of a page while the reader is copying it.
+func TestAReaderThatHasLostODirectFindsNoZerosDuringATruncation(t *testing.T) {
+	openbug.OnRequest(t, "LOG26", `a read has found zeros`)
+	s, _ := newDistantScene(t)
+	s.runPython(`
+import mmap
+size, deadline = 64 << 10, time.time() + 60
+writer = os.open(here, os.O_WRONLY | os.O_CREAT)
+os.pwrite(writer, b"x" * size, 0)
+def shorten(_):
+    os.ftruncate(writer, size - 4000)
+    os.pwrite(writer, b"x" * 4000, size - 4000)
+    time.sleep(0.01)
+keep_doing(shorten)
+file = os.open(here, os.O_RDWR | os.O_DIRECT)
+fcntl.fcntl(file, fcntl.F_SETFL, 0)
+while time.time() < deadline:
+    buffer = mmap.mmap(-1, size) # Its faults make the copy slow.
+    try: length = os.preadv(file, [buffer], 0)
+    except OSError: continue
+    assert 0 not in buffer[size - 4096:length], "a read has found zeros"
+`)
+}
+
+func TestADirectoryThatAnotherMachineHasRemovedHasNoNames(t *testing.T) {
+	openbug.OnRequest(t, "WEEK7", `stale file handle`)
+	s, _ := newDistantScene(t)
+	s.mkdirs(s.here, "/dir")
+	dir := s.open(s.here+"/dir", os.O_RDONLY)
+	s.check(unix.Rmdir(s.there + "/dir"))
+	s.wantError(unix.Unlinkat(int(dir.Fd()), "file", 0), unix.ENOENT)
+}
+
+func TestAnOpenFileKeepsItsRightsWhenItsOwnerChanges(t *testing.T) {
+	openbug.OnRequest(t, "WEEK9", `Permission denied`)
+	s, _ := newDistantScene(t)
+	s.runPython(`
+write(there, b"")
+os.chown(there, 1234, 1234)
+os.seteuid(1234)
+log = os.open(here, os.O_WRONLY | os.O_SYNC)
+os.seteuid(0)
+os.chown(there, 4321, 4321)
+os.write(log, b"line")
+`)
+}
+
+// The mount's thread sleeps in the kernel until the page's write-back is answered, and keeps the connection open.
+func TestAMountThatIsKilledWhileItDropsADirtyPageEnds(t *testing.T) {
+	var major, minor int
+	must(fmt.Sscanf(string(must(os.ReadFile("/proc/sys/kernel/osrelease"))), "%d.%d", &major, &minor))
+	if major*100+minor >= 703 {
+		t.Skip("this kernel lets that thread be killed")
+	}
+	openbug.OnRequest(t, "KERN6", `the program still waits`)
+	const script = `
+import fcntl
+file = os.open(sys.argv[1], os.O_RDWR)
+mapped(file, 3)[:] = b"new"
+step()
+try: fcntl.flock(file, fcntl.LOCK_SH)
+except OSError: pass
+`
+	s, network := newLoneDistantScene(t)
+	s.write(s.there+"/file", []byte("old"))
+	job := s.startJob(script, s.here+"/file")
+	job.awaitStep()
+	network.keepsWrite.Store(true)
+	job.goOn()
+	<-network.keptWrite
+	network.mount.Kill()
+	abort := time.AfterFunc(10*time.Second, func() { unix.Unmount(s.here, unix.MNT_FORCE) })
+	job.Wait()
+	if !abort.Stop() {
+		t.Error("the program still waits, until the mount is forced off")
+	}
 }

@@ -150,19 +150,18 @@ resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 file = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
 os.ftruncate(file, 16 << 20)
 `
-	// More pages than write-behind takes.
-	const scatter = `
+	// A program with dirty pages would end only once those are stored.
+	const lock = `
 pages = mmap.mmap(file, 0)
-pages.madvise(mmap.MADV_RANDOM)
+pages[0]
 os.lockf(file, os.F_LOCK, 0)
-for i in range(200): pages[i << 16] = 1
 `
 	for name, c := range map[string]struct {
 		before, during string
 		signal         syscall.Signal
 	}{
 		"SIGQUIT in fstat":     {"", "os.fstat(file)", syscall.SIGQUIT},
-		"SIGKILL in an unlock": {scatter, "os.lockf(file, os.F_ULOCK, 0)", syscall.SIGKILL},
+		"SIGKILL in an unlock": {lock, "os.lockf(file, os.F_ULOCK, 0)", syscall.SIGKILL},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, network := newLoneDistantScene(t)

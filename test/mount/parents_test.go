@@ -53,7 +53,6 @@ func TestTheParentOfADirectoryThatHasLeftTheMountIsRefusedToOPath(t *testing.T) 
 }
 
 func TestGetcwdFollowsARenameOnceACallHasReachedTheMount(t *testing.T) {
-	openbug.OnRequest(t, "GUEST10", `getcwd gives \S+/old/d\n`)
 	s, _ := newDistantScene(t)
 	s.mkdirs(s.there, "/old", "/old/d")
 	const script = `cd "$1/old/d" && mv "$2/old/d" "$2/old/e" && touch f && env pwd -P`

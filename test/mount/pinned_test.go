@@ -157,3 +157,19 @@ for source in sources:
     sys.exit("a read into the heap and the mapping has succeeded")
 `)
 }
+
+func TestAReadIntoAMappingOfAnotherMountIsRefused(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.runPython(`
+import errno, mmap
+write(there, b"-" * 4096)
+write(here + ".source", b"s" * 4096)
+source = os.open(here + ".source", os.O_RDONLY)
+pages = mmap.mmap(os.open(there, os.O_RDWR), 4096)
+shared_memory = mmap.mmap(-1, 4096)
+assert os.preadv(source, [shared_memory], 0) == 4096
+try: os.preadv(source, [pages], 0)
+except OSError as refusal: assert refusal.errno == errno.EIO
+else: assert tuple(map(int, os.uname().release.split(".")[:2])) < (6, 6), "the read has pinned the page" # Such a kernel copies.
+`)
+}

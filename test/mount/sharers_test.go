@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -27,22 +28,23 @@ func TestAKilledChildsPageDoesNotGoOverBytesThatWereWrittenAgain(t *testing.T) {
 func TestAKilledChildsPageDoesNotGoIntoTheHoleThatARerunLeaves(t *testing.T) {
 	s, network := newLoneDistantScene(t)
 	zeros := make([]byte, 3)
-	s.killAChildInAnOutage(network, zeros)
+	job := s.killAChildInAnOutage(network, zeros)
 	time.Sleep(time.Second) // Changes that are closer together may go in either order.
 	s.check(os.Truncate(s.there+"/file", 0))
 	s.check(os.Truncate(s.there+"/file", 3))
 	network.heal()
+	s.awaitEnd("the child", job.finishStep)
 	must(os.Stat(s.here + "/file")) // which waits for whatever the mount still holds
 	s.wantContent(s.there+"/file", zeros)
 }
 
 func (s scene) rerunAfterAChildIsKilled(network *network, content string) {
-	s.killAChildInAnOutage(network, []byte("---"))
-	s.rerun(network, []byte(content), "file")
+	job := s.killAChildInAnOutage(network, []byte("---"))
+	s.rerunBefore(job.finishStep, network, []byte(content), "file")
 }
 
-// The child has only the mapping, and so makes no call that names it.
-func (s scene) killAChildInAnOutage(network *network, content []byte) {
+// The child has only the mapping, and so makes no call that names it. The job's next step comes when it has ended.
+func (s scene) killAChildInAnOutage(network *network, content []byte) pythonJob {
 	const script = `
 file = os.open(sys.argv[1], os.O_RDWR)
 pages = mapped(file, 3)
@@ -50,6 +52,7 @@ os.close(file)
 step()
 if os.fork() == 0:
     pages[:] = b"old"
+    os.write(1, b"%10d" % os.getpid())
     os.kill(os.getpid(), signal.SIGKILL)
 os.wait()
 step()
@@ -59,7 +62,8 @@ step()
 	job.awaitStep()
 	network.isCut.Store(true)
 	job.goOn()
-	job.awaitStep()
+	s.awaitExiting(job.awaitStep())
+	return job
 }
 
 // The page has left the kernel before the kill, so the child ends at once, and is reaped between two looks.
@@ -133,21 +137,18 @@ for version in b"one", b"two":
     if child == 0:
         pages[:] = version
         os.kill(os.getpid(), signal.SIGTERM)
-    if version == b"one":
-        os.wait()
-os.write(1, b"%10d" % child)
-os.wait()
+    os.write(1, b"%10d" % child)
+    os.wait()
 sys.exit(libc.msync(pages, 3, 4) != 0)
 `
 	s, network := newLoneDistantScene(t)
 	s.write(s.there+"/file", []byte("---"))
 	job := s.startJob(script, s.here+"/file")
 	job.awaitStep()
-	time.Sleep(time.Second) // A change that is closer to the kill may have come after it.
 	network.isCut.Store(true)
 	job.goOn()
 	s.awaitExiting(job.awaitStep())
-	time.Sleep(time.Second)
+	time.Sleep(time.Second) // The mount takes this for an outage.
 	network.heal()
 	s.check(job.Wait())
 	s.wantContent(s.there+"/file", []byte("two"))
@@ -325,33 +326,35 @@ step()
 }
 
 // The page must wait for its own earlier version, and is the living program's to keep.
-func TestAKilledProgramEndsAlthoughAnotherHasDirtiedItsFile(t *testing.T) {
+func TestKilledProgramsEndAfterAnOutageAndKeepAnothersStores(t *testing.T) {
 	const dirtier = `
 pages = mapped(os.open(sys.argv[1], os.O_RDWR), 4096)
 step()
 for version in b"one", b"two":
     pages[:3] = version
     step()
+sys.exit(libc.msync(pages, 3, 4) != 0)
 `
 	s, network := newLoneDistantScene(t)
-	s.write(s.there+"/file", make([]byte, 4096))
-	s.killMappersInTurn(network, dirtier, 2)
-}
-
-// killMappersInTurn has one program take a step before each of the others is killed, in an outage.
-func (s scene) killMappersInTurn(network *network, dirtier string, victims int) {
+	s.write(s.there+"/file", []byte("---"))
 	var jobs []pythonJob
-	for range 1 + victims {
+	for range 3 {
 		jobs = append(jobs, s.startJob(dirtier, s.here+"/file"))
 		jobs[len(jobs)-1].awaitStep()
 	}
-	network.isCut.Store(true)
+	living := jobs[0]
 	for _, victim := range jobs[1:] {
-		jobs[0].goOn()
-		jobs[0].awaitStep()
+		living.goOn()
+		living.awaitStep()
+		network.isCut.Store(true)
 		victim.kill()
+		s.awaitExiting(victim.Process.Pid)
+		network.heal()
 		s.awaitEnd("the killed program", victim.Wait)
 	}
+	living.goOn()
+	s.check(living.Wait())
+	s.wantContent(s.there+"/file", []byte("two"))
 }
 
 // rerunWhileAPageIsOnItsWay has a program store into a page that a living one maps too, and be killed. It has only the mapping,
@@ -377,6 +380,10 @@ step()
 `
 	name := "/" + victim + "-" + lastStep
 	s.write(s.there+name, []byte("---"))
+	openRerun := sync.OnceValue(func() *os.File { return s.open(s.there+name, os.O_WRONLY) })
+	if victim == "watched" { // The rerun has the file open all along.
+		openRerun()
+	}
 	job := s.startJob(script, s.here+name, victim, lastStep)
 	job.awaitStep()
 	hasEnded := make(chan struct{})
@@ -391,7 +398,7 @@ step()
 	job.awaitStep()
 	close(hasEnded)
 	time.Sleep(300 * time.Millisecond) // Changes that are closer together may go in either order.
-	rerun := s.open(s.there+name, os.O_WRONLY)
+	rerun := openRerun()
 	must(rerun.WriteString("---"))
 	s.check(rerun.Close())
 	must(os.Stat(s.here + name)) // which waits for whatever the mount still holds
@@ -415,7 +422,6 @@ func TestAKilledProgramsSlowPageDoesNotGoOverBytesThatWereWrittenAgain(t *testin
 }
 
 // That is how a pool of workers ends. The page is slow, and another machine writes beside it meanwhile.
-// On a busy machine the mount could take that for an outage, in which the parent does get EIO.
 func TestTimedAParentKeepsTheSlowPageOfAKilledWorkerBesideAnotherMachinesBytes(t *testing.T) {
 	requireQuietMachine(t)
 	const script = `
@@ -431,6 +437,7 @@ sys.exit(libc.msync(pages, 2, 4) != 0)
 	for _, kind := range []string{"--as-on-old-linux=false", "--as-on-old-linux"} {
 		s.remount(network, kind)
 		s.write(s.there+"/file", []byte("--"))
+		neighbour := s.open(s.there+"/file", os.O_WRONLY) // A later open would wait for an old kernel's page.
 		job := s.startJob(script, s.here+"/file")
 		job.awaitStep()
 		isOnItsWay := make(chan struct{})
@@ -441,7 +448,6 @@ sys.exit(libc.msync(pages, 2, 4) != 0)
 		job.goOn()
 		<-isOnItsWay
 		time.Sleep(300 * time.Millisecond)
-		neighbour := s.open(s.there+"/file", os.O_WRONLY)
 		must(neighbour.WriteString("-t")) // A mapping sends its whole page too.
 		s.check(neighbour.Close())
 		s.check(job.Wait())

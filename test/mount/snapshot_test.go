@@ -10,6 +10,10 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"shoal/internal/mount/mounttest"
 )
 
 func (s scene) snapshotCommand(words ...string) {
@@ -74,16 +78,22 @@ func (s scene) served(procedures string) (sum int) {
 
 func TestTheRecipeForBackingUpOnlyWhatHasChanged(t *testing.T) {
 	s, _ := newDistantScene(t)
+	s.requireProgram("setfattr")
 	s.snapshotCommand("project", "add", "/p")
 	const script = `
 follow() { ../clients/follow ../../docs/backup.md "$@"; }
 (cd "$PROJECT" && mkdir d kind && touch same gone d/f kind/f ./-odd && echo 1 >written)
+mkdir "$PROJECT/labelled" && echo 1 >"$PROJECT/linked" && setfattr --name user.approved --value yes "$PROJECT/labelled"
 NEXT=v1 follow snapshot tar
 (cd "$PROJECT" && rm -r gone kind ./-odd && mv d e && touch -- kind $'--new\nline' && echo 2 >written && ln -s e link)
+ln "$PROJECT"/{linked,e/twin} && setfattr --remove user.approved "$PROJECT/labelled"
 NEXT=v2 follow snapshot tar
 NEXT=v3 follow snapshot tar untar
 diff -r --no-dereference "$PROJECT" "$RESTORED"
-[[ $(tar --list --file "$BACKUP/v2.tar") != *same* && -z $(tar --list --file "$BACKUP/v3.tar") ]]`
+[[ $RESTORED/linked -ef $RESTORED/e/twin && -z $(getfattr --absolute-names "$RESTORED/labelled") ]]
+[[ $(tar --list --file "$BACKUP/v2.tar") != *same* && -z $(tar --list --file "$BACKUP/v3.tar") ]]
+tar --create --file "$BACKUP/v3.tar" --format=posix --pax-option "SCHILY.xattr.user.long:=$(printf %070000d 0)" --directory "$PROJECT" same
+if follow untar; then exit 1; fi # No file system takes that attribute.`
 	recipe := exec.Command("bash", "-euc", script)
 	recipe.Env = append(os.Environ(), "SHOAL="+s.binary, "CLUSTER="+s.Path, "TOP=/p", "PROJECT="+s.there+"/p",
 		"BACKUP="+t.TempDir(), "RESTORED="+t.TempDir())
@@ -155,4 +165,12 @@ func TestACopyWritesNoBytesIfTheAnswerToItsCloneIsLost(t *testing.T) {
 	if got := must(io.ReadAll(tail)); string(got) != string(end) {
 		t.Errorf("the copy ends in %d wrong bytes", len(got))
 	}
+}
+
+func TestTheMountOfASnapshotDoesNotClaimToBeWritable(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	s.snapshotCommand("project", "add", "/p")
+	s.snapshotCommand("snapshot", "create", "/p", "v1")
+	top := mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/p/.snapshot/v1").Dir
+	s.wantError(unix.Access(top, unix.W_OK), syscall.EROFS)
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"shoal/internal/cluster/clustertest"
+	"shoal/internal/codec"
 	"shoal/internal/fs"
 	"shoal/internal/fs/schema"
 	"shoal/internal/fsck"
@@ -225,6 +226,10 @@ func TestClonesAndSnapshotsAgainstAModel(t *testing.T) {
 				l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/p", "d/")))
 				for i := range 200 {
 					f.step()
+					if names := slices.Sorted(maps.Keys(f.live)); i%4 == 0 && len(names) > 0 {
+						ino := l.attr("/p/" + names[i/8%len(names)]).Ino
+						l.abortChangeOf([][]byte{ino.Key(), ino.ChunkKey(0)}[i/4%2])
+					}
 					if i%5 == 0 {
 						l.expectContents(l.b, "/p", f.live)
 					}
@@ -291,18 +296,66 @@ func cloneAmidAnOverwrite(t *testing.T, clone func(u user, from, to string) erro
 		l.trim()
 		l.Must(l.b.Scatter(l.Context(), func([]byte) bool { return true }))
 		writer := pause(l.a.Host, func() error { return l.a.writeAt("/p/f", 0, fresh) })
-		var versions []txn.Version
-		l.Must(l.b.DB.ScanVersions(l.Context(), l.attr("/p/f").Ino.Key(), (l.attr("/p/f").Ino + 1).Key(), func(v txn.Version) bool {
-			versions = append(versions, v)
-			return true
-		}))
-		l.Must(l.b.Trim(l.Context(), slices.DeleteFunc(versions, func(v txn.Version) bool { return v.Died == 0 })))
+		l.Must(l.b.Trim(l.Context(), l.versionsOf(l.attr("/p/f").Ino)))
 		err := clone(l.b, "/p/f", "/p/g")
 		l.Must(writer.Wake())
 		if got, readErr := l.a.get("/p/g"); !errors.Is(err, errNotCloned) && got != old && got != fresh {
 			l.Fatalf("the copy got %v, and has %v (%v)", err, contents{"g": got}, readErr)
 		}
 	})
+}
+
+// abortChangeOf has a transaction place an intent on a record, and then be refused in another leaf.
+func (l *lab) abortChangeOf(key []byte) {
+	l.Helper()
+	refusal := errors.New("refused")
+	l.Must(l.b.Scatter(l.Context(), func([]byte) bool { return true }))
+	l.expectError("the change", l.a.DB.Run(l.Context(), func(tx *txn.Tx) error {
+		tx.Renew(key)
+		tx.Edit(schema.LastCopyCutKey(), func([]byte) ([]byte, error) { return nil, refusal })
+		return nil
+	}), refusal)
+}
+
+// An aborted change leaves a version. Its trimmer is paused after it has found no pin, and the source is then moved.
+func TestATrimmerThatWakesDropsNothingThatANewCloneNeeds(t *testing.T) {
+	want := noise(1, 300_000)
+	records := map[string]func(fs.Ino) []byte{"inode": fs.Ino.Key, "chunk": func(ino fs.Ino) []byte { return ino.ChunkKey(schema.ChunkSize) }}
+	for name, keyOf := range records {
+		for _, hasRival := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", a second trimmer: ", hasRival), func(t *testing.T) {
+				atEveryWrite(t, func(l *lab, pause stack.Pause) {
+					l.Must(errors.Join(l.b.build("/", "p/"), l.b.write("/p/f", want)))
+					l.Must(errorOf(l.b.get("/p/f"))) // Otherwise the copy would seal it, and so need a new cut.
+					l.Must(errorOf(l.a.Session.MakeCut(l.Context())))
+					l.Must(errorOf(l.b.Session.Refresh(l.Context())))
+					source := l.attr("/p/f").Ino
+					l.abortChangeOf(keyOf(source))
+					if len(l.versionsOf(source)) != 1 {
+						l.Fatal("the abort has left no version")
+					}
+					trimmer := pause(l.a.Host, func() error { return l.a.TrimNew(l.Context()) })
+					if hasRival {
+						l.Must(l.b.Trim(l.Context(), l.versionsOf(source)))
+					}
+					l.Must(l.b.copyObject("/p/f", "/p/g"))
+					l.Must(l.b.change("/p/f", fs.Change{Size: new(int64(0))}))
+					l.Must(errorOf(l.b.get("/p/f"))) // That finishes the truncation.
+					l.Must(trimmer.Wake())
+					l.expectContents(l.a, "/p", contents{"f": "", "g": want})
+				})
+			})
+		}
+	}
+}
+
+func (l *lab) versionsOf(ino fs.Ino) (versions []txn.Version) {
+	l.Helper()
+	l.Must(l.b.DB.ScanVersions(l.Context(), ino.Key(), (ino + 1).Key(), func(v txn.Version) bool {
+		versions = append(versions, v)
+		return true
+	}))
+	return slices.DeleteFunc(versions, func(v txn.Version) bool { return v.Died == 0 })
 }
 
 func TestFsckFindsACloneThatHasLostItsPin(t *testing.T) {
@@ -487,4 +540,167 @@ func TestTheCloneOfAPartHoldsOnlyItsChunks(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestATreeThatHasLeftItsPathIsNotClonedInPart(t *testing.T) {
+	atEveryWrite(t, func(l *lab, pause stack.Pause) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/p", "latest/ latest/a=1 latest/b=1 new/ new/a=2 new/b=2")))
+		maker := pause(l.a.Host, func() error { return errorOf(l.a.ClonePath(l.Context(), "/p/latest", fs.Root, "copy", false)) })
+		l.Must(errors.Join(l.b.rename("/p/latest", "/p/old"), l.b.rename("/p/new", "/p/latest"), l.b.remove("/p/old/a")))
+		l.Must(maker.Wake())
+		l.expect("/copy", "a=1 b=1", "a=2 b=2")
+	})
+}
+
+func TestFsckFindsNoFaultInTheCloneOfAnObjectThatWasEmptied(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.build("/", "p/"), l.b.upload("/p/f", noise(1, 5000), noise(2, 5000))))
+		l.Must(errors.Join(l.b.change("/p/f", fs.Change{Size: new(int64(0))}), l.b.write("/p/f", noise(3, 300_000))))
+		time.Sleep(time.Second) // for its parts to go
+		l.Must(l.b.clone("/p/f", "/p/g", false))
+		l.expectClean()
+	})
+}
+
+// expectDamageOf runs fsck, which must find one problem.
+func (l *lab) expectDamageOf(path string) {
+	l.Helper()
+	l.recount(l.b)
+	report, err := l.b.Fsck(l.Context(), false)
+	if err != nil || report.Verdict != fsck.Damaged || len(report.Problems) != 1 || report.Problems[0].Path != path {
+		l.Errorf("fsck reports %+v (%v), want damage of %s", report, err, path)
+	}
+}
+
+func TestFsckFindsACloneWhoseSourceHasLostARecord(t *testing.T) {
+	t.Parallel()
+	for name, isLost := range map[string]func(key []byte) bool{
+		"the inode": func(key []byte) bool { return len(key) == schema.InodeKeySize },
+		"a chunk":   func(key []byte) bool { return schema.IsChunkKey(key) && schema.KeyOffset(key) == 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playWithoutUpkeep(t, func(l *lab) {
+				l.Must(l.b.addProject("/p", project.Settings{}))
+				l.Must(l.b.withDraft(noise(1, 300_000), func(d *fs.Draft) error {
+					return errorOf(l.b.Put(l.Context(), l.b.caller(), "p", "f", d, fs.Label{Tag: []byte("digest")}, nil))
+				}))
+				l.Must(l.b.clone("/p/f", "/p/g", false))
+				source, clone := l.attr("/p/f").Ino, l.attr("/p/g").Ino
+				l.removeForGood("/p/f", source)
+				lost := slices.DeleteFunc(l.versionsOf(source), func(v txn.Version) bool { return !isLost(v.Key) })
+				l.Must(errorOf(l.b.DB.EditVersions(l.Context(), lost, func(txn.Version) ([]byte, error) { return nil, nil })))
+				l.expectDamageOf("/p/g")
+
+				l.Must(l.b.snapshot("/p", "v1"))
+				l.removeForGood("/p/g", clone)
+				l.expectDamageOf("/p/g (in a snapshot)")
+			})
+		})
+	}
+}
+
+func (l *lab) removeForGood(p string, ino fs.Ino) {
+	l.Helper()
+	l.Must(l.b.remove(p))
+	time.Sleep(70 * time.Second)
+	l.Must(l.b.ReapLingering(l.Context()))
+	time.Sleep(time.Second) // for its records to go
+	if value, err := l.b.DB.Get(l.Context(), ino.Key()); err != nil || value != nil {
+		l.Fatalf("%s is still there (%v)", p, err)
+	}
+}
+
+// If each part's pin had all its source's chunks judged again, a copy of many parts would take days to free.
+func TestOnlyWhatAPinHasCoveredIsTrimmedWithIt(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.build("/", "p/"), l.b.write("/p/f", noise(1, 2*schema.ChunkSize))))
+		source := l.attr("/p/f").Ino
+		l.Must(l.b.withClone("/p/f", 0, schema.ChunkSize, func(*fs.Draft) error {
+			return l.b.writeAt("/p/f", 0, noise(2, 2*schema.ChunkSize))
+		}))
+		time.Sleep(time.Second) // for the draft and its pin to go
+		left := l.versionsOf(source)
+		if len(left) != 1 || schema.KeyOffset(left[0].Key) != schema.ChunkSize {
+			l.Errorf("%d versions are left, want that of the second chunk", len(left))
+		}
+		l.trim()
+		if left := l.leftOfSnapshots(); left != 0 {
+			l.Errorf("%d records are left in the end", left)
+		}
+	})
+}
+
+func TestAFileThatIsEmptiedAsItsFrontendDiesHoldsNothing(t *testing.T) {
+	t.Parallel()
+	for name, makeFile := range map[string]func(u user) error{
+		"a clone": func(u user) error { return errors.Join(u.write("/p/f", noise(1, 9000)), u.copyObject("/p/f", "/p/g")) },
+		"parts":   func(u user) error { return u.upload("/p/g", noise(1, 5000), noise(2, 5000)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playWithoutUpkeep(t, func(l *lab) {
+				l.Must(errors.Join(l.b.build("/", "p/"), makeFile(l.b)))
+				// This is what a truncation leaves, just before it frees the base.
+				var holder []byte
+				ino := l.attr("/p/g").Ino
+				l.Must(l.b.DB.Run(l.Context(), func(tx *txn.Tx) error {
+					n := schema.DecodeInode(ino, tx.Get(ino.Key()))
+					if holder = n.Upload.Key(); n.IsClone() {
+						holder = ino.LayoutKey(n.Size, 0)
+					}
+					n.Size, n.Tag = 0, nil
+					n.TruncateBase(0, true)
+					n.CountTruncation()
+					tx.Put(ino.Key(), n.Encode())
+					return nil
+				}))
+				l.a.WithUpkeep() // Either may own the page.
+				l.b.WithUpkeep()
+				l.Within(time.Minute, func() error {
+					if value, err := l.b.DB.Get(l.Context(), holder); err != nil || value != nil {
+						return fmt.Errorf("its base is still held (%v)", err)
+					}
+					return nil
+				})
+				l.awaitNothingLeftOfSnapshots()
+			})
+		})
+	}
+}
+
+// Upkeep can rewrite a part's records, and leave its object alone.
+func TestAnObjectIsClonedAfterItsPartWasRewritten(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		want := noise(1, 9000)
+		l.Must(errors.Join(l.b.build("/", "p/"), l.b.upload("/p/f", want[:5000], want[5000:])))
+		first := l.attr("/p/f").Ino.LayoutKey(5000, 0)
+		time.Sleep(time.Second) // for the completion to tidy up
+		l.Must(errorOf(l.b.Session.MakeCut(l.Context())))
+		l.Must(l.b.DB.Run(l.Context(), func(tx *txn.Tx) error {
+			layout := codec.NewReader(tx.Get(first))
+			tx.Renew(schema.ReadPart(&layout).Ino.ChunkKey(0))
+			return nil
+		}))
+		l.trim()
+		l.Must(l.b.copyObject("/p/f", "/p/g"))
+		l.expectContents(l.a, "/p", contents{"f": want, "g": want})
+	})
+}
+
+func TestASparseCloneThatMustBeCopiedKeepsItsLabel(t *testing.T) {
+	play(t, func(l *lab) {
+		label := fs.Label{Tag: []byte("digest"), Meta: []byte("metadata")}
+		l.Must(errors.Join(l.b.build("/", "p/ p/sparse=start"), l.b.writeAt("/p/sparse", 2<<20, "end")))
+		l.Must(l.b.withClone("/p/sparse", 0, -1, func(d *fs.Draft) error {
+			return errorOf(l.b.Put(l.Context(), l.b.caller(), "p", "0", d, label, nil))
+		}))
+		for i := range 5 {
+			l.Must(l.b.clone(fmt.Sprint("/p/", i), fmt.Sprint("/p/", i+1), false))
+		}
+		if o, err := l.a.Head(l.Context(), root, "p", "5"); err != nil || string(o.Tag) != "digest" || string(o.Meta) != "metadata" {
+			l.Errorf("the last clone has the label %q (%v)", o.Label, err)
+		}
+		l.expectClean()
+	})
 }

@@ -80,3 +80,17 @@ func TestEmptyingTheTrashEndsARemovalThatWaitsForRoom(t *testing.T) {
 		l.expect("/p", "best=1")
 	})
 }
+
+// A tool's session does no upkeep, so nothing else tells it that metadata is full.
+func TestAToolsRestoreLeavesTheReserveForDeletes(t *testing.T) {
+	t.Parallel()
+	stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 3, MetadataShare: 0.01}, func(w *stack.World) {
+		l := &lab{w, user{w.Start(), root}, user{w.Start().WithUpkeep(), root}}
+		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/", "filler/ p/weights=1"), l.b.remove("/p/weights")))
+		for i := 0; l.either(l.b.write(fmt.Sprint("/filler/", i), fmt.Sprintf("%400d", i)), fs.ErrNoSpace); i++ {
+		}
+		if err := l.a.restore("/p/weights"); !errors.Is(err, fs.ErrNoSpace) {
+			l.Errorf("clients are refused, and the restore got %v", err)
+		}
+	})
+}

@@ -228,3 +228,11 @@ func TestOneTeamsEmptyFilesLeaveRoomForAnothers(t *testing.T) {
 		}
 	})
 }
+
+func TestNoLinkIsMadeAtTheQuota(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Quota: 1000}), l.b.write("/p/f", noise(1, 2000))))
+		l.learnUsage()
+		l.expectError("a link", l.b.link("/p/f", "/p/g"), fs.ErrQuota)
+	})
+}

@@ -236,6 +236,26 @@ func TestAnOpenFileOutlastsAnOutageOfTheCluster(t *testing.T) {
 	})
 }
 
+func TestAGraceDoesNotRunDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(l.b.write("/f", "open"))
+		ino := l.attr("/f").Ino
+		l.Must(l.b.remove("/f")) // No mount has heard of this yet.
+		for _, e := range l.Enclosures() {
+			e.Freeze()
+		}
+		time.Sleep(lingerLimit)
+		for _, e := range l.Enclosures() {
+			e.Thaw()
+		}
+		l.reapFor(10 * time.Second)
+		l.expectContent(here, ino, "open")
+		l.reapFor(lingerLimit)
+		l.expectError("a read after the grace", errorOf(l.b.as(here).readHandle(ino)), fs.ErrStale)
+	})
+}
+
 func TestLingeringFilesGiveWayToWriters(t *testing.T) {
 	testtier.Long(t)
 	play(t, func(l *lab) {
@@ -265,5 +285,30 @@ func TestFilesLingerOnlyAfterTheUpgrade(t *testing.T) {
 		l.Must(l.b.remove("/f"))
 		l.expectReaped(ino)
 		l.expectError("a hold", errorOf(l.b.Hold(l.Context(), here, nil)), fs.ErrNeedsUpgrade)
+	})
+}
+
+func TestAFrontEndThatHasJustJoinedEndsNoGrace(t *testing.T) {
+	t.Parallel()
+	stack.Run(t, clustertest.Options{}, func(w *stack.World) {
+		ctx, first := w.Context(), w.Start()
+		attr, _, err := first.Create(ctx, root, fs.Root, "f", fs.Spec{Kind: fs.Regular})
+		w.Must(errors.Join(err, errorOf(first.Remove(ctx, root, fs.Root, "f"))))
+		first.Session.Close()
+		time.Sleep(lingerLimit)
+
+		next := w.Start()
+		isKept := func(after time.Duration) bool {
+			time.Sleep(after)
+			w.Must(next.ReapLingering(ctx))
+			_, _, err := next.Read(ctx, here, attr.Ino, 0, make([]byte, 1))
+			return err == nil
+		}
+		if !isKept(2 * time.Second) {
+			w.Error("the file has gone before a mount could ask after it")
+		}
+		if isKept(5 * time.Second) {
+			w.Error("the file is kept for a whole grace more")
+		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shoal/internal/fs"
+	"shoal/internal/fs/schema"
 	"shoal/internal/project"
 	"shoal/test/stack"
 )
@@ -325,12 +326,20 @@ func TestAPausedCreateIsNotAckedAfterItsTreesRemoval(t *testing.T) {
 			return err
 		})
 		l.Must(l.b.removeTree("/ckpt"))
-		names := func() int {
-			page, err := l.b.ReadDir(l.Context(), root, inside, 0, 10)
-			l.Must(err)
-			return len(page.Entries)
+		names := func() (count int) { // No client can list them.
+			from, to := inside.Span(schema.EntryRecord)
+			l.Must(l.b.DB.Scan(l.Context(), from, to, func(_, value []byte) bool {
+				if ino, _ := schema.DecodeTarget(value); ino != 0 {
+					count++
+				}
+				return true
+			}))
+			return count
 		}
 		before := names()
+		if before == 0 {
+			l.Fatal("the directory is empty already")
+		}
 		l.either(creating.Wake(), fs.ErrStale)
 		if names() != before {
 			l.Fatal("a name has appeared in the tree after its removal was acked")
@@ -417,5 +426,16 @@ func TestRenamingAndDeletingAnotherNameOfAFileDoesNotBringItsRemovedTreeBack(t *
 		l.Must(errors.Join(l.a.link("/p/b/renamed", "/p/b/linked"), l.a.remove("/p/b/linked")))
 		l.Must(errors.Join(l.a.remove("/p/b/renamed"), l.b.finishRemovals()))
 		l.expect("/p", "b/")
+	})
+}
+
+func TestADirectoryOfARemovedTreeIsNotListed(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(l.b.build("/", "top/ top/inner/ top/inner/a=1"))
+		inner := l.attr("/top/inner").Ino
+		l.Must(l.b.removeTree("/top"))
+		l.expectError("a listing", errorOf(l.a.ReadDir(l.Context(), root, inner, 0, 10)), fs.ErrStale)
+		l.Must(l.b.finishRemovals())
 	})
 }

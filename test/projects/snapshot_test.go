@@ -5,14 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
+	"shoal/internal/fs/schema"
 	"shoal/internal/lifecycle"
 	"shoal/internal/project"
+	"shoal/internal/txn"
 	"shoal/test/stack"
 	"shoal/test/testtier"
 )
@@ -294,14 +297,14 @@ func TestSnapshotsAreListedAndCannotBeChanged(t *testing.T) {
 		}
 		l.Must(errors.Join(l.b.snapshot("/p", "v2"), l.b.write("/p/a", "4")))
 		for p, want := range map[string]contents{
-			"/p/.snapshot":      {"v1/a": "1", "v1/b": "2", "v2/a": "1", "v2/b": "2", "v2/d/c": "3", "v2/d/near": "3", "v2/d/far": "1"},
-			"/p/d/.snapshot":    {"v2/c": "3", "v2/near": "3"},
-			"/p/d/.snapshot/v1": {},
+			"/p/.snapshot":   {"v1/a": "1", "v1/b": "2", "v2/a": "1", "v2/b": "2", "v2/d/c": "3", "v2/d/near": "3", "v2/d/far": "1"},
+			"/p/d/.snapshot": {"v2/c": "3", "v2/near": "3"},
 		} {
 			if got, err := l.b.readKeys(p); err != nil || !maps.Equal(got, want) {
 				l.Errorf("%s holds %v (%v), want %v", p, got, err, want)
 			}
 		}
+		l.expectError("a snapshot from before the directory", errorOf(l.b.readKeys("/p/d/.snapshot/v1")), fs.ErrNoSnapshot)
 		rules := lifecycle.Rules{{Enabled: true, Days: 1}}
 		for key, expires := range map[string]bool{"a": true, ".snapshot/v1/a": false} {
 			page, _, err := l.b.List(l.Context(), root, "p", fs.Query{Prefix: key, Limit: 1})
@@ -366,5 +369,163 @@ func TestTheDiffOfTwoSnapshotsHasExactlyWhatChanged(t *testing.T) {
 		if err != nil || fmt.Sprint(got) != want {
 			l.Errorf("the diff is %v (%v), want %s", got, err, want)
 		}
+	})
+}
+
+func TestTheLinksThatOnlyTheBucketFollowsAreNamed(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.build("", "b/ b/common=1 b/p/ b/p/own=2"), l.b.addProject("/b/p", project.Settings{})))
+		top := l.attr("/b/p").Ino
+		for name, target := range map[string]string{"in": "own", "out": "../common", "round": "../p/own", "dangling": "../none", "early": "later"} {
+			_, _, err := l.b.Create(l.Context(), root, top, name, fs.Spec{Kind: fs.Symlink, Target: target})
+			l.Must(err)
+		}
+		time.Sleep(time.Second)
+		l.Must(errors.Join(l.b.snapshot("/b/p", "v1"), l.b.put("/b/p/later", "3")))
+		if got, err := l.a.LinksOutOf(l.Context(), top, "v1"); err != nil || fmt.Sprint(got) != "[out round]" {
+			l.Errorf("got %v (%v), want out and round", got, err)
+		}
+	})
+}
+
+// A client that mirrors a snapshot deletes whatever a listing leaves out.
+func TestAListingOfASnapshotIsWholeOrFails(t *testing.T) {
+	remake := func(l *lab) error { return errors.Join(l.b.deleteSnapshot("/p", "v1"), l.b.snapshot("/p", "v1")) }
+	changes := map[string]func(*lab) error{
+		"deleted":            func(l *lab) error { return l.b.deleteSnapshot("/p", "v1") },
+		"made again":         remake,
+		"its directory gone": func(l *lab) error { return l.b.rename("/p/d", "/p/e") },
+	}
+	for name, change := range changes {
+		for _, prefix := range []string{"d/.snapshot/v1/", "d/.snapshot/v1", "d/.snapshot/"} {
+			t.Run(name+" "+prefix, func(t *testing.T) {
+				play(t, func(l *lab) {
+					l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/p", "d/ d/a=1 d/b=2"), l.b.snapshot("/p", "v1")))
+					first := fs.Query{Prefix: prefix, Limit: 1}
+					page, _, err := l.b.List(l.Context(), fs.Caller{}, "p", first)
+					l.Must(errors.Join(err, change(l)))
+					next := fs.Query{Prefix: prefix, Limit: 1, After: page[0].Key, AfterIn: page[0].Snapshot}
+					_, _, err = l.b.List(l.Context(), fs.Caller{}, "p", next)
+					l.expectError("the next page", err, fs.ErrNoSnapshot)
+					if prefix == "d/.snapshot/v1/" && name != "made again" {
+						_, _, err = l.b.List(l.Context(), fs.Caller{}, "p", first)
+						l.expectError("the first page", err, fs.ErrNoSnapshot)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAKeyIsNoOlderThanItsSnapshot(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.put("/p/f", "1")))
+		time.Sleep(time.Minute)
+		s, err := l.b.CreateSnapshot(l.Context(), l.attr("/p").Ino, "nightly")
+		l.Must(err)
+		o, err := l.b.Head(l.Context(), root, "p", ".snapshot/nightly/f")
+		l.Must(err)
+		page, _, err := l.b.List(l.Context(), root, "p", fs.Query{Prefix: ".snapshot/nightly/", Limit: 1})
+		l.Must(err)
+		if o.Changed < s.Created || page[0].Object.Changed != o.Changed {
+			l.Errorf("the snapshot is of %v, its key of %v, and that is listed with %v", s.Created, o.Changed, page[0].Object.Changed)
+		}
+	})
+}
+
+func TestAKeyFollowsALinkIntoASnapshot(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/p", "d/ d/a=1 d/b=2 d/c=3 d/e/ d/e/f=4 links/")))
+		l.Must(errors.Join(l.b.snapshot("/p", "v1"), l.b.write("/p/d/a", "5")))
+		for name, target := range map[string]string{"all": "../.snapshot/v1/d/", "one": "../d/.snapshot/v1/./a", "gone": "../.snapshot/v0"} {
+			_, _, err := l.b.Create(l.Context(), root, l.attr("/p/links").Ino, name, fs.Spec{Kind: fs.Symlink, Target: target})
+			l.Must(err)
+		}
+		if got, err := l.b.readKeys("/p/links/all"); err != nil || !maps.Equal(got, contents{"a": "1", "b": "2", "c": "3", "e/f": "4"}) {
+			l.Errorf("the link to a directory has %v (%v)", got, err)
+		}
+		if got, err := l.b.get("/p/links/one"); err != nil || got != "1" {
+			l.Errorf("the link to a file has %q (%v)", got, err)
+		}
+		l.expectError("a missing snapshot", errorOf(l.b.readKeys("/p/links/gone")), fs.ErrNoSnapshot)
+		l.expectError("a delete", l.b.deleteKey("/p/links/all/a"), fs.ErrThroughLink)
+	})
+}
+
+// The deletion's first step stands for all of it, as it looks to a front-end that has yet to hear of the new map.
+func TestAFrontendWithAnOldMapServesNoDeletedSnapshot(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.write("/p/f", "1")))
+		s, err := l.b.CreateSnapshot(l.Context(), l.attr("/p").Ino, "v1")
+		l.Must(err)
+		file, err := l.a.locate("/p/.snapshot/v1/f")
+		l.Must(err)
+		s.State = schema.SnapshotDeleted
+		l.Must(l.b.DB.Run(l.Context(), func(tx *txn.Tx) error {
+			tx.Put(schema.SnapshotKey(s.Project, s.Name), s.Encode())
+			return nil
+		}))
+		time.Sleep(fs.SnapshotNameLease)
+		l.expectError("its handle", errorOf(l.a.GetAttrIn(l.Context(), file.Realm, file.Ino)), fs.ErrStale)
+		l.expectError("making it again", l.b.snapshot("/p", "v1"), fs.ErrSnapshotUnsettled)
+	})
+}
+
+func TestAProjectThatIsMovedIntoAnExportDoesNotShowItsPast(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(l.b.build("/", "private/ private/outer/ export/ export/a/ export/b/"))
+		for _, top := range []string{"/private/p", "/private/outer/q", "/export/a/r"} {
+			l.Must(errors.Join(l.b.addProject(top, project.Settings{}), l.b.snapshot(top, "old")))
+		}
+		l.Must(errors.Join(l.b.rename("/private/p", "/export/p"), l.b.rename("/private/outer", "/export/outer"), l.b.rename("/export/a/r", "/export/b/r")))
+		l.Must(l.b.snapshot("/export/outer/q", "new"))
+		for p, want := range map[string]error{
+			"p/.snapshot/old": fs.ErrAccess, "outer/q/.snapshot/old": fs.ErrAccess, "outer/q/.snapshot/new": nil, "b/r/.snapshot/old": nil,
+		} {
+			l.expectError(p, errorOf(l.b.FindAcross(l.Context(), root, l.attr("/export").Ino, p)), want)
+		}
+	})
+}
+
+func TestOutsideProjectsAPrefixMayHaveTheNameOfSnapshots(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.build("/", "b/"), l.b.addProject("/b/p", project.Settings{}), l.b.snapshot("/b/p", "v1"), l.b.rename("/b/p", "/b/q")))
+		for p, want := range map[string]error{"/b/.snapshot/v1": nil, "/b/new/.snapshot/daily": nil, "/b/p/.snapshot/v1": fs.ErrNoSnapshot} {
+			l.expectError(p, errorOf(l.b.readKeys(p)), want)
+		}
+	})
+}
+
+func TestADiffOfObjectsMissesNoLinkWhileItsProjectIsRenamed(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.build("/", "b/"), l.b.addProject("/b/p0", project.Settings{}), l.b.write("/b/p0/f", "1")))
+		top := l.attr("/b/p0").Ino
+		_, _, err := l.b.Create(l.Context(), root, top, "link", fs.Spec{Kind: fs.Symlink, Target: "f"})
+		l.Must(errors.Join(err, l.b.snapshot("/b/p0", "v1"), l.b.write("/b/p0/f", "2"), l.b.snapshot("/b/p0", "v2")))
+		for i := range 10 {
+			renamed := make(chan error, 1)
+			go func() { renamed <- l.b.rename(fmt.Sprint("/b/p", i), fmt.Sprint("/b/p", i+1)) }()
+			for len(renamed) == 0 {
+				if found, err := l.a.DiffObjects(l.Context(), top, "v1", "v2"); l.either(err, fs.ErrChanged) && len(found) != 2 {
+					l.Fatalf("the differences are %v", found)
+				}
+			}
+			l.Must(<-renamed)
+		}
+	})
+}
+
+func TestAnOldEntryNamedLikeTheSnapshotsIsClonedButHidesNone(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(l.b.build("/", "p/ p/.snapshot/ p/.snapshot/old=1 p/d/ p/d/.snapshot/ p/d/.snapshot/f=2 p/d/e/ p/d/e/.snapshot=3"))
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Hour}), l.b.removeTree("/p/.snapshot"), l.b.snapshot("/p", "v1")))
+		l.Must(l.b.clone("/p/.snapshot/v1/d", "/p/again", false))
+		l.expect("/p/again", ".snapshot/ .snapshot/f=2 e/ e/.snapshot=3")
+		done, err := l.b.Restore(l.Context(), "/p", fs.RestoreOptions{})
+		if err != nil || !slices.Contains(done.Skipped, "/p/.snapshot") {
+			l.Errorf("the restore has skipped %q (%v)", done.Skipped, err)
+		}
+		l.Must(errorOf(l.b.locate("/p/.snapshot/v1/d")))
 	})
 }

@@ -138,3 +138,32 @@ func TestAReaderOfSnapshotsAndClonesFollowsBytesThatHaveMoved(t *testing.T) {
 		})
 	}
 }
+
+func TestSnapshotsAreMeasuredSoonAfterAStall(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.write("/p/f", noise(1, 9000)), l.b.snapshot("/p", "v1")))
+		l.a.WithUpkeep()
+		l.b.WithUpkeep()
+		time.Sleep(10 * time.Second)
+		for range 2 { // Each catches a pass.
+			for _, e := range l.Enclosures() {
+				e.Freeze()
+			}
+			time.Sleep(20 * time.Second)
+			for _, e := range l.Enclosures() {
+				e.Thaw()
+			}
+			time.Sleep(2 * time.Second)
+		}
+		time.Sleep(10 * time.Second)
+		l.Must(l.b.writeAt("/p/f", 0, noise(2, 9000)))
+		l.Within(20*time.Second, func() error {
+			list, err := l.b.Snapshots(l.Context(), 0)
+			if err == nil && list[0].Bytes == 0 {
+				return errors.New("the snapshot is said to hold nothing")
+			}
+			return err
+		})
+	})
+}

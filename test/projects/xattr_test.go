@@ -205,6 +205,7 @@ func TestExtendedAttributesCountTowardsTheQuota(t *testing.T) {
 		l.learnUsage()
 		l.expectUsage("/p", project.Usage{Bytes: 1001, Files: 1})
 		l.expectRefusal(l.a.setXattr("/p", ""), fs.ErrQuota)
+		l.Must(l.a.setXattr("/p/f", noise(3, 491))) // It adds nothing.
 		l.Must(l.a.changeXattr("/p/d", fs.RemoveXattr, "user.a", ""))
 		l.learnUsage()
 		l.expectUsage("/p", project.Usage{Bytes: 501, Files: 1})

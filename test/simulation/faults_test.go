@@ -56,6 +56,9 @@ func (r *run) planFaults(requests int) *plan {
 	case 6:
 		faults = []fault{r.excess()}
 	}
+	if r.isMired {
+		faults = []fault{r.powerCut(r.driveFaults())}
+	}
 	if r.copies != nil {
 		faults = []fault{r.plainRestart(victim)}
 	}

@@ -27,8 +27,8 @@ func (r *run) slowDown() (mend func()) {
 	at := r.random.IntN(len(r.Enclosures()))
 	e := r.Enclosure(at)
 	how := "throttle"
-	if r.random.IntN(3) == 0 {
-		e.Throttle(256 * kib)
+	if r.random.IntN(3) == 0 || r.isMired {
+		e.Throttle(r.throttle)
 	} else {
 		stopped := 50*time.Millisecond + r.upTo(800*time.Millisecond)
 		how = fmt.Sprint("stop for ", stopped, " at a time")
@@ -41,9 +41,30 @@ func (r *run) slowDown() (mend func()) {
 	}
 }
 
-// The seed throttles an enclosure, cuts the power, and damages a drive in it and one elsewhere.
-// A change to the code can move its story, so a pass calls for a search of other seeds.
+// firstMiredSeed is the first of the slow seeds in which every round throttles the enclosure,
+// and cuts the power. Every page with a copy there then needs that link for a while.
+const firstMiredSeed = firstSlowSeed + firstImpatientSeed/2
+
 func TestASlowEnclosureAfterAPowerCutKeepsNobodyWaiting(t *testing.T) {
+	testtier.Heavy(t)
+	if *oneSeed >= 0 {
+		t.Skip("TestSimulation replays any one seed")
+	}
+	simulateSeeds(t, firstMiredSeed+*firstSeed, max(4, *seeds/100))
+}
+
+// firstThreeEnclosureSeed is the first of those in which the cluster has only three.
+const firstThreeEnclosureSeed = firstSlowSeed + firstImpatientSeed*8/10
+
+func TestOneSlowEnclosureOfThreeKeepsNobodyWaiting(t *testing.T) {
+	openbug.OnRequest(t, "LOG11", `no answer to .* in 1m30s`)
+	simulateSeeds(t, firstThreeEnclosureSeed, 48)
+}
+
+// firstChokedSeed is the first of those in which the link is four times slower still.
+const firstChokedSeed = firstSlowSeed + firstImpatientSeed*9/10
+
+func TestAChokedEnclosureAfterAPowerCutKeepsNobodyWaiting(t *testing.T) {
 	openbug.OnRequest(t, "MIRE1", `no answer to .* in 1m30s`)
-	simulateSeeds(t, firstSlowSeed+45_001_506, 1)
+	simulateSeeds(t, firstChokedSeed, 48)
 }

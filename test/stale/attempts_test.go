@@ -154,3 +154,23 @@ func TestARetryVoidsNoOtherRequestWithItsID(t *testing.T) {
 		st.Must(errorOf(attempt(st.a, 1).http(newerUser, "PUT", st.partURL(1), []byte("new"))))
 	})
 }
+
+func TestAShortageOfMetadataLetsNoEarlierAttemptThrough(t *testing.T) {
+	plainSetting.run(t, 1, func(st *stage) {
+		st.b.PretendMetadataIsFull(true, true)
+		st.Must(errorOf(attempt(st.b, 2).http(heldUser, "DELETE", target, nil)))
+		st.b.PretendMetadataIsFull(false, false)
+		st.putTarget()
+		time.Sleep(patience)
+		if _, err := attempt(st.a, 1).http(heldUser, "DELETE", target, nil); !isDeferral(err) {
+			st.Errorf("the first attempt got: %v", err)
+		}
+
+		// Where a retry can void nothing, it is not answered. A new request still makes room.
+		st.b.PretendNoRoomForGuards()
+		if _, err := attempt(st.b, 3).http(newerUser, "DELETE", target, nil); !isDeferral(err) {
+			st.Errorf("the retry got: %v", err)
+		}
+		st.Must(errorOf(attempt(st.b, 1).http(newerUser, "DELETE", target, nil)))
+	})
+}

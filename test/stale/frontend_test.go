@@ -40,15 +40,20 @@ type frontend struct {
 	keys *access.Keys
 	nfs  *nfs.Server
 	s3   *listener
+
+	unkept *nfs.Unkept
 }
 
-func startFrontend(w *stack.World) *frontend {
-	f := &frontend{Frontend: w.Start()}
+func startFrontend(w *stack.World) *frontend { return rejoin(w, new(nfs.Unkept)) }
+
+// rejoin starts another session of the front-end that has those answers.
+func rejoin(w *stack.World, unkept *nfs.Unkept) *frontend {
+	f := &frontend{Frontend: w.Start(), unkept: unkept}
 	f.AllowShortUnstableWrites()
 	f.keys = access.Open(f.DB, []byte("the cluster's key"))
 	budget := flow.NewBudget(flow.DefaultBudget)
 	m := f.Session.Map()
-	f.nfs = nfs.NewServer(nfs.Options{FS: f.FS, DB: f.DB, Secret: m.Secret, ClusterID: m.ID, Budget: budget, Logger: discard})
+	f.nfs = nfs.NewServer(nfs.Options{Unkept: unkept, FS: f.FS, DB: f.DB, Secret: m.Secret, ClusterID: m.ID, Budget: budget, Logger: discard})
 	f.s3 = &listener{accepted: make(chan net.Conn), ctx: f.Session.Context()}
 	server := &http.Server{
 		Handler:     s3.NewHandler(s3.Options{FS: f.FS, Keys: f.keys, Budget: budget, Region: region, Logger: discard}),

@@ -36,6 +36,9 @@ spec:
             - name: NODE
               valueFrom:
                 fieldRef: {fieldPath: spec.nodeName}
+            - name: SHOAL_EXPORT_SECRET
+              valueFrom:
+                secretKeyRef: {name: export-secret, key: export.secret}
           envFrom:
             - configMapRef: {name: shoal-csi}
           resources:

@@ -7,6 +7,7 @@ spec:
   csi:
     driver: csi.shoal
     volumeHandle: /corpus/.snapshot/v3
+    readOnly: true
   accessModes: [ReadOnlyMany]
   capacity: {storage: 1Pi} # required, and not used
   claimRef: {namespace: default, name: corpus} # or else any team's claim could take it

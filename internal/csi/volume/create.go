@@ -105,12 +105,12 @@ func (s *Store) sourceOf(ctx context.Context, o Origin) (Volume, error) {
 		if err != nil {
 			return Volume{}, err
 		}
-		p, err := s.files.Ledger().Get(ctx, project.ID(snapshot.realm.Project))
+		quota, err := s.quotaAt(ctx, snapshot)
 		if err != nil {
 			return Volume{}, err
 		}
 		top, err := s.files.GetAttrIn(ctx, snapshot.realm, snapshot.realm.Dir)
-		return Volume{ID: snapshot.ID, Quota: p.Quota, top: fs.Located{Attr: top, Realm: snapshot.realm}}, err
+		return Volume{ID: snapshot.ID, Quota: quota, top: fs.Located{Attr: top, Realm: snapshot.realm}}, err
 	}
 	return Volume{}, nil
 }

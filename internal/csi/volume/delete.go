@@ -52,12 +52,32 @@ func (s *Store) removeIfDeleted(ctx context.Context, k key) error {
 func (s *Store) remove(ctx context.Context, k key) error {
 	isOurs, err := s.readRecord(ctx, s.volumes, k.String(), new(Origin))
 	if isOurs {
-		err = unlessGone(s.files.RemoveTreeIfSame(ctx, s.dir, k.name, k.top))
+		err = s.removeFiles(ctx, k)
 	}
 	if err != nil {
 		return err
 	}
 	return cmp.Or(s.removeRecord(ctx, s.volumes, k.String()), s.removeRecord(ctx, s.deleted, k.String()))
+}
+
+// removeFiles returns nil only once a volume has gone for good, or an operator has renamed it.
+// The removal of a tree puts back what it could not take, and without its record nobody could delete that.
+func (s *Store) removeFiles(ctx context.Context, k key) error {
+	if err := unlessGone(s.files.RemoveTreeIfSame(ctx, s.dir, k.name, k.top)); err != nil {
+		return err
+	}
+	if err := s.files.FinishRemoval(ctx, k.top); err != nil {
+		return err
+	}
+	named, _, err := s.files.Lookup(ctx, fs.Caller{}, s.dir, k.name)
+	if err = unlessGone(err); err != nil {
+		return err
+	}
+	isBeingRemoved, err := s.files.IsBeingRemoved(ctx, k.top) // Another controller may have begun again.
+	if err == nil && (named.Ino == k.top || isBeingRemoved) {
+		return fmt.Errorf("%w: a part of volume %s is left, since it is being written, or is over 1,024 directories deep", ErrBusy, k)
+	}
+	return err
 }
 
 // Sweep removes what interrupted calls have left, if nobody repeated them, and the deleted
@@ -76,6 +96,9 @@ func (s *Store) Sweep(ctx context.Context) error {
 
 func (s *Store) forgetIfGone(ctx context.Context, k key) error {
 	if _, err := s.files.GetAttr(ctx, k.top); !IsGone(err) {
+		return err
+	}
+	if isBeingRemoved, err := s.files.IsBeingRemoved(ctx, k.top); isBeingRemoved || err != nil {
 		return err
 	}
 	return s.removeRecord(ctx, s.volumes, k.String())

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shoal/internal/fs"
+	"shoal/internal/project"
 )
 
 // A Snapshot is a volume as it was at one instant.
@@ -38,7 +39,12 @@ func (s *Store) CreateSnapshot(ctx context.Context, name, volumeID string) (Snap
 	if err := s.claimSnapshotName(ctx, v, name); err != nil {
 		return Snapshot{}, err
 	}
-	if _, err := s.files.CreateSnapshot(ctx, v.top.Ino, name); err != nil && !errors.Is(err, fs.ErrSnapshotExists) {
+	// An attempt that failed may have left the size from before a growth.
+	if err := cmp.Or(s.removeRecord(ctx, s.sizes, name), s.addRecord(ctx, s.sizes, name, v.Quota)); err != nil {
+		return Snapshot{}, err
+	}
+	_, err = s.files.CreateSnapshot(ctx, v.top.Ino, name)
+	if err != nil && !errors.Is(err, fs.ErrSnapshotExists) && !errors.Is(err, fs.ErrSnapshotUnsettled) {
 		return Snapshot{}, err
 	}
 	made, err := s.GetSnapshot(ctx, id)
@@ -146,5 +152,19 @@ func (s *Store) DeleteSnapshot(ctx context.Context, id string) error {
 	if err := s.removeIfDeleted(ctx, k); err != nil {
 		return err
 	}
+	if err := s.removeRecord(ctx, s.sizes, name); err != nil {
+		return err
+	}
 	return s.removeRecord(ctx, s.snapshots, name)
+}
+
+// quotaAt returns the quota that a snapshot's volume had, or if that was not recorded, has now.
+func (s *Store) quotaAt(ctx context.Context, snapshot Snapshot) (quota int64, _ error) {
+	if _, name, isOwn := parseSnapshotID(snapshot.ID); isOwn && !IsStatic(snapshot.ID) {
+		if exists, err := s.readRecord(ctx, s.sizes, name, &quota); exists || err != nil {
+			return quota, err
+		}
+	}
+	p, err := s.files.Ledger().Get(ctx, project.ID(snapshot.realm.Project))
+	return p.Quota, err
 }

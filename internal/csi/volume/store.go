@@ -4,6 +4,7 @@
 //	DIR/.csi/volumes/NAME@INO   its record: the driver has made that inode, and from what
 //	DIR/.csi/deleted/NAME@INO   it has been deleted, and stays only for its snapshots
 //	DIR/.csi/snapshots/NAME     which volume has the snapshot of that name
+//	DIR/.csi/sizes/NAME         the quota that the volume had when that was made
 //	DIR/.csi/drafts/...         volumes that are being made
 //
 // Records are symbolic links, since those are made whole or not at all, and only once.
@@ -50,7 +51,7 @@ type Store struct {
 	path    string
 	adding  *semaphore.Weighted
 
-	dir, volumes, deleted, snapshots, drafts fs.Ino
+	dir, volumes, deleted, snapshots, sizes, drafts fs.Ino
 }
 
 // Open makes the directory at a clean path, and those for the records, if they are missing.
@@ -73,7 +74,7 @@ func Open(ctx context.Context, session *cluster.Session, files *fs.FS, dir strin
 	if state.UID != 0 || state.Mode&0o022 != 0 {
 		return nil, fmt.Errorf("%s says what the driver may delete, so only root may be able to write there", path.Join(dir, stateName))
 	}
-	for name, ino := range map[string]*fs.Ino{"volumes": &s.volumes, "deleted": &s.deleted, "snapshots": &s.snapshots, "drafts": &s.drafts} {
+	for name, ino := range map[string]*fs.Ino{"volumes": &s.volumes, "deleted": &s.deleted, "snapshots": &s.snapshots, "sizes": &s.sizes, "drafts": &s.drafts} {
 		found, err := s.ensureDirectory(ctx, state.Ino, name, 0o700)
 		if err != nil {
 			return nil, err

@@ -118,3 +118,38 @@ func TestRecordsThatAUserCouldHaveWrittenAreRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestAVolumeThatIsPutBackKeepsItsRecord(t *testing.T) {
+	runLab(t, func(l *lab) {
+		v := must(l.Create(l.Context(), "v", plain))
+		dirs := []fs.Ino{v.top.Ino}
+		for range 1030 {
+			made, _, err := l.files.Create(l.Context(), fs.Caller{}, dirs[len(dirs)-1], "d", fs.Spec{Kind: fs.Directory})
+			dirs = append(dirs, must(made, err).Ino)
+		}
+		if err := l.Delete(l.Context(), v.ID); !errors.Is(err, ErrBusy) {
+			l.Fatalf("the delete of a volume that is too deep: %v", err)
+		}
+		must(l.Get(l.Context(), v.ID))
+
+		_, _, err := l.files.Rename(l.Context(), fs.Caller{}, dirs[500], "d", v.top.Ino, "shallow")
+		l.Must(err)
+		l.Must(l.Delete(l.Context(), v.ID))
+		l.wantNothingLeft()
+	})
+}
+
+func TestASnapshotFitsTheSizeThatItsVolumeHad(t *testing.T) {
+	runLab(t, func(l *lab) {
+		v := must(l.Create(l.Context(), "v", plain))
+		_, _, err := l.files.Create(l.Context(), fs.Caller{}, v.top.Ino, "file", fs.Spec{Kind: fs.Regular, Attrs: fs.Change{Size: new(int64(quota + 1))}})
+		l.Must(err)
+		before := must(l.CreateSnapshot(l.Context(), "before", v.ID))
+		must(l.Grow(l.Context(), v.ID, 4*quota))
+		after := must(l.CreateSnapshot(l.Context(), "after", v.ID))
+		must(l.Create(l.Context(), "fits", from(Origin{FromSnapshot: before.ID})))
+		if _, err := l.Create(l.Context(), "small", from(Origin{FromSnapshot: after.ID})); !errors.Is(err, ErrTooSmall) {
+			l.Errorf("a snapshot of the grown volume, at the old size: %v", err)
+		}
+	})
+}

@@ -95,6 +95,17 @@ func (b *Batch) flushCopy(w io.Writer) error {
 
 // show calls use with all the batch's bytes. No fabric.Loan can be recalled meanwhile.
 func (b *Batch) show(use func(pieces [][]byte)) {
+	var lent []*fabric.Loan
+	for _, l := range b.loans {
+		if l.blocks != nil {
+			lent = append(lent, l.blocks)
+		}
+	}
+	fabric.WithLoans(lent, func() { use(b.pieces()) })
+}
+
+// pieces needs the locks of the batch's loans.
+func (b *Batch) pieces() [][]byte {
 	b.vector = b.vector[:0]
 	from := 0
 	for _, l := range b.loans {
@@ -103,8 +114,6 @@ func (b *Batch) show(use func(pieces [][]byte)) {
 		if l.blocks == nil {
 			continue
 		}
-		l.blocks.Lock()
-		defer l.blocks.Unlock()
 		for piece := range l.blocks.Pieces {
 			if !l.omitsZeros || !fabric.IsZeros(piece) {
 				b.vector = append(b.vector, piece)
@@ -112,7 +121,7 @@ func (b *Batch) show(use func(pieces [][]byte)) {
 		}
 	}
 	b.vector = append(b.vector, b.bytes[from:])
-	use(b.vector)
+	return b.vector
 }
 
 // Offer hands the batch, unless it has borrowed anything, to a write that does

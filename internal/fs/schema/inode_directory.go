@@ -12,6 +12,17 @@ type NameIn struct {
 	Name string
 }
 
+// EntriesChangedLate is ChangedLate for a directory. An mtime that is set after a term leaves no flag.
+// But only such a one differs from both the end of that term and the time of the last change.
+func (n *Inode) EntriesChangedLate(now Time) {
+	isFromTheClock := n.BusyUntil > n.Ctime || n.Mtime == n.BusyUntil || n.Mtime == n.Ctime
+	if isFromTheClock && !n.Is(MtimePinned|Pinning) {
+		n.Modified(now)
+	} else {
+		n.Changed(now)
+	}
+}
+
 func (n *Inode) EntriesMended(now Time) {
 	n.Modified(now)
 	n.Flags &^= MtimePinned | Pinning

@@ -28,6 +28,8 @@ type Change struct {
 	// The change then counts as made under any lock on its file.
 	Thread uint32
 	Ino    uint64
+	// IsOfPages says that it is such a write-back. See pages.go.
+	IsOfPages bool
 	// File is set for a write or an ftruncate. It is flushed before any lock that covers the write is released.
 	File *File
 }
@@ -39,6 +41,10 @@ func (t *Table) LeaseFor(c Change) nfsclient.Lease {
 	}
 	family := t.families.of(c.Thread)
 	open := t.openInFamily(family)
+	var overPages []*holding
+	if c.IsOfPages {
+		overPages = t.writersOverPages(c.Ino)
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var chosen *lease
@@ -57,7 +63,7 @@ func (t *Table) LeaseFor(c Change) nfsclient.Lease {
 		}
 	}
 	for h := range t.writers {
-		if h.isHeldBy(family) || h.isLeftTo(open) {
+		if h.isHeldBy(family) || h.isLeftTo(open) || slices.Contains(overPages, h) {
 			cover(h)
 		}
 	}

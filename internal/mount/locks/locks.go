@@ -51,11 +51,15 @@ type File struct {
 	Opener uint32
 	// Flush returns once the writes to the file are durable, or have been refused.
 	Flush func()
+	// SavePages is set if the file can be mapped for writing. It returns once its dirty pages are durable, or have been refused.
+	SavePages func()
 	// BeforeRelease, if set, is called by Release if there are locks to release. Requests for the file's locks wait for it.
 	BeforeRelease func()
 
 	// closedAt is when a descriptor of it was last closed. It is under the table's lock.
 	closedAt time.Time
+	// process is that of the Opener, if it has SavePages.
+	process uint32
 }
 
 // A Request asks for a lock, or for its release.
@@ -89,6 +93,7 @@ type Table struct {
 	mu       sync.Mutex
 	holdings map[uint64]map[uint64]*holding // by inode, and then by owner
 	writers  map[*holding]struct{}          // those that hold something exclusively
+	mappable map[*File]struct{}             // see pages.go
 }
 
 // A holding is what one owner holds of one file. It exists while that is anything, or
@@ -123,7 +128,7 @@ func New(p *pool.Pool, self nfsclient.Cred, isBacklogged func() bool, logger *sl
 	return &Table{
 		isBacklogged: isBacklogged,
 		pool:         p, leases: newLeases(p, self, logger), logger: logger, awaits: semaphore.NewWeighted(maxAwaits),
-		holdings: map[uint64]map[uint64]*holding{}, writers: map[*holding]struct{}{},
+		holdings: map[uint64]map[uint64]*holding{}, writers: map[*holding]struct{}{}, mappable: map[*File]struct{}{},
 	}
 }
 
@@ -401,6 +406,7 @@ func (t *Table) record(h *holding, l *lease, change Request) {
 
 // flush makes durable the locked file, and whatever else has been written under the lock.
 func (t *Table) flush(h *holding) {
+	t.savePagesUnder(h)
 	t.mu.Lock()
 	files := append(slices.Collect(maps.Keys(h.written)), h.file)
 	h.written = nil

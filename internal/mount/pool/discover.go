@@ -108,7 +108,7 @@ func (p *Pool) mountThrough(ctx context.Context, seed string) (listed []string, 
 	}
 	client := nfsclient.Client{Transport: nfsclient.NewDatingConn(socket, &p.clock), Cred: p.options.Cred}
 	defer client.Close()
-	if p.root, err = client.Mount(ctx, p.options.Path); err != nil {
+	if p.root, err = client.MountWithSecret(ctx, p.options.Path, p.options.Secret); err != nil {
 		return nil, nil, err
 	}
 	if listed, err = client.Frontends(ctx, p.root); err != nil {
@@ -173,7 +173,6 @@ func (p *Pool) remember(address string) {
 func (p *Pool) update(change func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.prolongOutage()
 	change()
 	best := p.bestRank()
 	p.links = nil
@@ -277,7 +276,6 @@ func (p *Pool) link(ctx context.Context, f *frontend, refuses bool) {
 		f.link = link
 		p.workers.Go(func() {
 			link.watch()
-			p.noteOutage(0)
 			p.update(func() { f.link = nil })
 			link.settle()
 		})

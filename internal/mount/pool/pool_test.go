@@ -219,3 +219,20 @@ func TestNoCallGoesToAFrontendThatHasNeverAdmittedTheMount(t *testing.T) {
 		t.Errorf("while the balancer is away, a write ends with %v", err)
 	}
 }
+
+// A front-end reads no more from a connection whose calls wait, as they do for a project's limit.
+func TestUpkeepDoesNotQueueBehindOtherCalls(t *testing.T) {
+	t.Parallel()
+	c := pooltest.New(t, 1)
+	p := c.Open()
+	client := p.Client(nfsclient.Cred{}, 0)
+	if _, err := client.GetAttr(t.Context(), p.Root()); err != nil {
+		t.Fatal(err)
+	}
+	// Only the connections matter, and not what this front-end answers.
+	client.Hold(t.Context(), p.Root(), nil)
+	used := c.Frontends()[0].LastConnections()
+	if used.OfHold == 0 || used.OfHold == used.OfGetAttr {
+		t.Errorf("the calls came on these connections: %+v", used)
+	}
+}

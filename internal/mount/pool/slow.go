@@ -62,7 +62,7 @@ func (l *Link) noteAnswer(c *channel, began time.Time) {
 		c.promptAt.Store(&began)
 		return
 	}
-	if c == &l.calls {
+	if c == &l.calls || c == &l.upkeep {
 		return // Many of those wait for their file, and would do so anywhere.
 	}
 	p := l.pool

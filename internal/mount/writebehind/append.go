@@ -9,6 +9,13 @@ import (
 // An append is a block whose offset the cluster chooses. It could overlap any other, so it is
 // the only block that the file sends for as long as it is kept.
 
+// LastAppend returns the answer to the latest.
+func (f *File) LastAppend() nfsclient.Change {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.lastAppend
+}
+
 // Append is Write and Flush for bytes that go to the end of the file, wherever other machines have
 // left that. If ctx ends, they may still be on their way. There may be at most memory.MaxBuffer.
 func (f *File) Append(ctx context.Context, cred *nfsclient.Cred, origin Origin, data []byte) error {
@@ -26,7 +33,10 @@ func (f *File) Append(ctx context.Context, cred *nfsclient.Cred, origin Origin, 
 	buffer.Bytes = append(buffer.Bytes[:0], data...)
 	b := &block{isAppend: true, buffer: buffer, cred: cred}
 	b.sentOffset = nfsclient.OffsetOfAppends
-	f.keep(b)
+	if origin.AppendsMore {
+		b.sentOffset = nfsclient.OffsetOfAppendParts
+	}
+	f.keep(b, origin)
 	f.noteOrigin(b, origin)
 	f.enqueue(b, nfsclient.FileSync)
 	return f.drain(ctx)

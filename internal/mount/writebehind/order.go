@@ -16,7 +16,9 @@ import (
 //   - While a front-end is taking the file's blocks so, the second may go early, as soon as the first is in the socket.
 //     It then goes intoHole, which the front-end refuses unless it has taken the first. It is sent again in its turn if so.
 //
-// If a block is refused, so are those that continue it. Their writers would get its error anyway.
+// A block that begins beyond a gap likewise waits for those below it that extend the file, and whose writes have returned.
+//
+// If a block is refused, so are those that wait for it. Their writers would get its error anyway.
 
 // maxSending bounds the blocks of a stream that have no answer. They cover a round trip of 1 ms at 4 GB/s.
 const maxSending = 4
@@ -50,6 +52,8 @@ func (f *File) sendWaiting() {
 		earlier := blockEndingAt(f.blocks[:i], b.offset)
 		isStream := earlier != nil && earlier.isWhole() && b.isWhole()
 		switch {
+		case earlier == nil && slices.ContainsFunc(f.blocks[:i], b.liesBeyond):
+			f.hurried = true
 		case earlier == nil || (isStream && earlier.end() <= f.knownSize):
 			f.startSending(b, nil)
 		case isStream && f.mayGoEarly(earlier, b):
@@ -80,6 +84,11 @@ func (f *File) noteInSocket(b *block, link *pool.Link) {
 	}
 }
 
+// liesBeyond reports whether a block would leave a hole in place of an earlier one that has been accepted.
+func (b *block) liesBeyond(earlier *block) bool {
+	return earlier.extends && b.mayMakeHole() && b.offset >= earlier.end()
+}
+
 func blockEndingAt(blocks []*block, offset int64) *block {
 	for _, b := range slices.Backward(blocks) {
 		if b.end() == offset {
@@ -89,14 +98,16 @@ func blockEndingAt(blocks []*block, offset int64) *block {
 	return nil
 }
 
-// refuseFollowers keeps the blocks that continue a refused one from landing beyond its hole.
+// refuseFollowers keeps the blocks that wait for a refused one from landing beyond its hole.
 func (f *File) refuseFollowers(refused *block, refusal error) {
 	if !refused.mayMakeHole() {
 		return
 	}
 	end := refused.end()
 	for _, b := range f.blocks {
-		if b.number > refused.number && b.offset == end && b.mayMakeHole() {
+		// An orphan has been overtaken, which says nothing against the bytes of others.
+		isBeyond := b.liesBeyond(refused) && refusal != ErrOvertaken
+		if b.number > refused.number && (isBeyond || (b.offset == end && b.mayMakeHole())) {
 			b.earlierRefusal = refusal
 			end = b.end()
 		}

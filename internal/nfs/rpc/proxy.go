@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net/netip"
+	"slices"
 )
 
 // A balancer may begin a connection with a header of HAProxy's PROXY protocol, version 2:
@@ -12,7 +13,7 @@ import (
 //	| signature (12) | version and command | family and transport | length (2) | source | destination | source port | ... |
 //
 // No call begins like that, since it would be far too large. Anybody can send such a header,
-// so it gives no rights. It only tells apart the clients that share the peer's address.
+// so it gives no rights unless its sender is trusted. It still tells apart the clients that share the peer's address.
 const (
 	proxySignature = "\r\n\r\n\x00\r\nQUIT\n"
 	proxyCommand   = 0x21
@@ -25,6 +26,17 @@ const (
 type Relayed struct {
 	From, To netip.Addr
 	FromPort uint16
+}
+
+// TrustBalancers has the server believe the headers that come from those networks. It must be called before any connection is served.
+func (s *Server) TrustBalancers(networks []netip.Prefix) { s.balancers = networks }
+
+func (s *Server) clientOf(peer netip.AddrPort, relayed Relayed) netip.AddrPort {
+	holdsPeer := func(network netip.Prefix) bool { return network.Contains(peer.Addr()) }
+	if relayed.From.IsValid() && slices.ContainsFunc(s.balancers, holdsPeer) {
+		return netip.AddrPortFrom(relayed.From, relayed.FromPort)
+	}
+	return peer
 }
 
 // readProxyHeader consumes the header if there is one. Without one, or its addresses, it returns zero.

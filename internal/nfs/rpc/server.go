@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -27,11 +28,12 @@ const drainLimit = 10 * time.Second
 
 // A Server serves some programs on any number of connections.
 type Server struct {
-	programs []Program
-	logger   *slog.Logger
-	budget   *flow.Budget
-	workers  workers
-	now      func() time.Time // the cluster's clock, or nil
+	programs  []Program
+	logger    *slog.Logger
+	budget    *flow.Budget
+	workers   workers
+	now       func() time.Time // the cluster's clock, or nil
+	balancers []netip.Prefix
 
 	mu       sync.Mutex
 	conns    map[*conn]struct{}
@@ -47,7 +49,9 @@ func NewServer(logger *slog.Logger, budget *flow.Budget, programs ...Program) *S
 
 // ServeConn serves a connection until it fails, ctx ends or the server is
 // drained. It closes the connection, and returns when none of its calls runs.
-func (s *Server) ServeConn(ctx context.Context, socket net.Conn) {
+//
+// It reports whether the client has shown that it had every reply, by hanging up after the server did.
+func (s *Server) ServeConn(ctx context.Context, socket net.Conn) (isHeard bool) {
 	c := newConn(ctx, s, socket)
 	defer c.drop(nil)
 	defer socket.Close()
@@ -55,6 +59,7 @@ func (s *Server) ServeConn(ctx context.Context, socket net.Conn) {
 		defer s.leave(c)
 		c.serve()
 	}
+	return c.isHeard
 }
 
 // Drain stops reading calls, answers those that have been read, and returns

@@ -54,14 +54,23 @@ func (s *Signature) Payload(r *http.Request, body io.Reader) (Payload, error) {
 	if claimsChunks(r.Header) {
 		return Payload{}, fmt.Errorf("%w: an aws-chunked body needs a STREAMING one", ErrPayloadForm)
 	}
-	if s.payload == unsignedPayload {
+	// A presigned URL may leave the body unsigned, and its request still give a hash.
+	claimed := s.payload
+	for _, other := range r.Header["X-Amz-Content-Sha256"] {
+		if claimed == unsignedPayload && other != "" {
+			claimed = other
+		} else if other != "" && other != unsignedPayload && !strings.EqualFold(other, claimed) {
+			return Payload{}, ErrPayloadHash
+		}
+	}
+	if claimed == unsignedPayload {
 		return Payload{body, r.ContentLength}, nil
 	}
-	if len(s.payload) != 2*sha256.Size {
+	if len(claimed) != 2*sha256.Size {
 		return Payload{}, ErrPayloadForm
 	}
 	h := &hashedReader{body: body, hash: sha256.New()}
-	if _, err := hex.Decode(h.want[:], []byte(s.payload)); err != nil {
+	if _, err := hex.Decode(h.want[:], []byte(claimed)); err != nil {
 		return Payload{}, ErrPayloadForm
 	}
 	return Payload{h, r.ContentLength}, nil
@@ -74,7 +83,7 @@ func claimsChunks(h http.Header) bool {
 	return hasEncoding && first(h, "X-Amz-Decoded-Content-Length") != ""
 }
 
-// A hashedReader reads a body whose SHA-256 was signed.
+// A hashedReader reads a body whose SHA-256 was given.
 type hashedReader struct {
 	body      io.Reader
 	hash      hash.Hash

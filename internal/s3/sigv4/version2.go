@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 // boto3, version 1 of the AWS CLI and s3cmd sign their requests with version 4, but
@@ -109,15 +111,16 @@ func signedWithSHA1(claimed, secret, text string) bool {
 func amzFields(h http.Header, query url.Values) (map[string]string, error) {
 	fields := make(map[string]string)
 	for _, source := range []map[string][]string{h, query} {
-		for name, values := range source {
-			name = strings.ToLower(name)
+		for spelling, values := range source {
+			name := strings.ToLower(spelling)
 			if !strings.HasPrefix(name, "x-amz-") {
 				continue
 			}
 			value := strings.TrimSpace(strings.Join(values, ","))
 			// Either would let the same text stand for other fields than the signer's.
-			if strings.ContainsAny(name, ":\n") || strings.Contains(value, "\n") {
-				return nil, fmt.Errorf("%w: %q is not a header", ErrMalformedQuery, name)
+			// The spelling is judged, since ToLower turns some other letters into those of ASCII.
+			if !httpguts.ValidHeaderFieldName(spelling) || strings.Contains(value, "\n") {
+				return nil, fmt.Errorf("%w: %q is not a header", ErrMalformedQuery, spelling)
 			}
 			if other, repeated := fields[name]; repeated && other != value {
 				return nil, fmt.Errorf("%w: %s has two values", ErrMalformedQuery, name)

@@ -45,6 +45,7 @@ func TestURLsOfVersion2(t *testing.T) {
 		"a source, in the URL":  {verify(url+"&X-AMZ-Copy-Source=b/k", 0, asSigned), ErrMismatch},
 		"a second value":        {verify(url+"&x-amz-meta-step=8", 0, asSigned), ErrMalformedQuery},
 		"two parameters in one": {verify(joined, 0, asSigned), ErrMalformedQuery},
+		"a letter that folds":   {verify(url+"&x-amz-meta-%E2%84%AA=1", 0, asSigned), ErrMalformedQuery},
 		"two fields in one":     {verify(url+"&x-amz-a=1%0Ax-amz-b:2", 0, asSigned), ErrMalformedQuery},
 	} {
 		if !errors.Is(c.got, c.want) {

@@ -75,3 +75,22 @@ for year in 2001 2002; do
 	[[ $(modified elsewhere:headed-vault/config) == "$year"-* ]]
 	[[ $(modified elsewhere:headed-back/config) == "$year"-* ]]
 done
+
+# A final slash means the same project. A backup whose snapshot is missing, or goes meanwhile, fails.
+follow_page() { "$REPO/test/clients/follow" "$REPO/docs/backup.md" "$@"; }
+TOP=/headed/ BACKUP=$PWD/slashed LAST= NEXT=slashed follow_page snapshot rclone-remote rclone
+cmp {original,slashed}/config
+if TOP=/headed BACKUP=$PWD/unmade LAST= NEXT=unmade follow_page rclone-remote rclone; then
+	exit 1
+fi
+rclone copyto original/config elsewhere:headed/new
+mkdir pruning
+cat >pruning/rclone <<END
+#!/bin/sh
+"$SHOAL" snapshot delete /headed pruned --cluster "$CLUSTER"
+exec "$(command -v rclone)" "\$@"
+END
+chmod +x pruning/rclone
+if PATH=$PWD/pruning:$PATH TOP=/headed BACKUP=$PWD/slashed LAST=slashed NEXT=pruned follow_page snapshot rclone-remote rclone; then
+	exit 1
+fi

@@ -9,8 +9,8 @@ import (
 	"shoal/test/faults/rig"
 )
 
-func TestARefusalByTheLastReleaseIsFinal(t *testing.T) {
-	old := buildCommit(t, lastRelease)
+func TestARefusalByTheFirstReleaseIsFinal(t *testing.T) {
+	old := buildCommit(t, releases[0])
 	o := startAs(t, old, 2)
 	o.restartFrontend(0, rig.Binary())
 	c := o.Client()

@@ -1,0 +1,118 @@
+package fs
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+// A restore is meant to undo a mistake, but the trash also has what programs have deleted on purpose.
+// That can do harm if it comes back: SQLite takes an old journal for a crash, and undoes its last commit.
+// Nothing records why a file was deleted. So a restore that UndoesOneMistake goes by two signs. Neither
+// deletes anything, and the caller is told of both.
+//
+//   - A scratch file is left in the trash. Its name has come and gone again and again, and it went as soon as it was written.
+//     But the mistake may have taken such a file while it was in use, as a database's log is. So one that
+//     went right beside the other deletions comes back with them. If that is unclear, the restore says so.
+//   - If the other files were deleted on several occasions, nothing is restored until the caller says from when on.
+
+const (
+	// occasionGap is the longest pause between two deletions that count as one occasion.
+	occasionGap = Time(10 * time.Second)
+	// mistakePace is the longest time between two deletions that one command is likely to have made.
+	mistakePace = Time(time.Second)
+	// scratchLives is how often a name must have been made and deleted for its file to count as scratch.
+	scratchLives = 3
+)
+
+// SeveralOccasions refuses a restore that cannot tell which deletions were the mistake.
+type SeveralOccasions struct {
+	// First is when the first of all the files was deleted, and Last when the last occasion began.
+	First, Last Time
+	// Earlier counts the files that went before that, and Example is the path of the latest of them.
+	Earlier int
+	Example string
+}
+
+func (s *SeveralOccasions) Error() string {
+	return fmt.Sprintf("the files there were deleted on several occasions, %d of them before the last", s.Earlier)
+}
+
+// keepToOneMistake returns what is left of the chosen items, or refuses them.
+func (r *restorer) keepToOneMistake(items []TrashItem, chosen []*TrashItem, top string, o RestoreOptions) ([]*TrashItem, error) {
+	chosen = r.withoutScratch(items, chosen, top)
+	files := slices.DeleteFunc(slices.Clone(chosen), func(item *TrashItem) bool { return item.Kind == Directory })
+	if len(files) == 0 {
+		return chosen, nil
+	}
+	slices.SortFunc(files, func(a, b *TrashItem) int { return cmp.Compare(a.Deleted, b.Deleted) })
+	first := files[0]
+	for i := len(files) - 1; i > 0 && o.Since == 0; i-- {
+		if files[i].Deleted-files[i-1].Deleted > occasionGap {
+			return nil, &SeveralOccasions{First: first.Deleted, Last: files[i].Deleted, Earlier: i, Example: files[i-1].Path}
+		}
+	}
+	// The sweep leaves no sign of what it has taken. But if the first file is about to expire, others of its occasion may have.
+	timeLeft := first.Expires - r.hold.began
+	expiredBefore := first.Deleted - timeLeft
+	mayHaveFellows := first.Path != top && !first.withTree
+	if mayHaveFellows && timeLeft < occasionGap && o.Since < expiredBefore {
+		r.done.MayBeIncomplete = true
+	}
+	return chosen, nil
+}
+
+// withoutScratch is given the items by path and then by age. It notes the paths that it leaves out.
+func (r *restorer) withoutScratch(items []TrashItem, chosen []*TrashItem, top string) []*TrashItem {
+	isScratch := map[Ino]bool{}
+	lives := 0
+	for i, item := range items {
+		// A file that has replaced another was written before that one went.
+		isNextLife := i > 0 && items[i-1].Path == item.Path && items[i-1].parent == item.parent && items[i-1].Deleted < item.written
+		if !isNextLife {
+			lives = 0
+		}
+		lives++
+		wentByItself := item.Kind == Regular && item.standsFor == 0 && !item.withTree
+		wasJustWritten := item.written <= item.Deleted && item.Deleted-item.written < occasionGap
+		if wentByItself && lives >= scratchLives && wasJustWritten && item.Path != top {
+			isScratch[item.Ino] = true
+		}
+	}
+	var others []Time
+	for _, item := range chosen {
+		if !isScratch[item.Ino] {
+			others = append(others, item.Deleted)
+		}
+	}
+	slices.Sort(others)
+	return slices.DeleteFunc(chosen, func(item *TrashItem) bool {
+		if !isScratch[item.Ino] {
+			return false
+		}
+		distance := distanceToNearest(others, item.Deleted)
+		if distance < min(item.Deleted-item.written, mistakePace) {
+			return false // Its deletion has more to do with the others than with its own last write.
+		}
+		if distance < mistakePace {
+			r.done.Doubtful = append(r.done.Doubtful, item.Path)
+			r.done.MayBeIncomplete = true
+		}
+		r.done.Scratch = append(r.done.Scratch, item.Path)
+		return true
+	})
+}
+
+func distanceToNearest(sorted []Time, t Time) Time {
+	distance := Time(math.MaxInt64)
+	i, _ := slices.BinarySearch(sorted, t)
+	if i < len(sorted) {
+		distance = sorted[i] - t
+	}
+	if i > 0 {
+		distance = min(distance, t-sorted[i-1])
+	}
+	return distance
+}

@@ -1,0 +1,6 @@
+//go:build twice
+
+package txn
+
+// runsBodiesTwice: see twice_off.go.
+const runsBodiesTwice = true

@@ -1,0 +1,93 @@
+package projects
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"shoal/internal/fs"
+	"shoal/internal/project"
+)
+
+func (u user) undo(p string, since fs.Time) (fs.Restoration, error) {
+	return u.Restore(u.Session.Context(), p, fs.RestoreOptions{Since: since, UndoesOneMistake: true})
+}
+
+func TestARestoreLeavesAJournalInTheTrash(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Hour}), l.b.build("/p", "d/ d/db=1")))
+		for range 3 {
+			time.Sleep(time.Millisecond)
+			l.Must(errors.Join(l.b.write("/p/d/journal", "old"), l.b.remove("/p/d/journal"), l.b.put("/p/d/replaced", "2")))
+		}
+		time.Sleep(2 * time.Second)
+		l.Must(errors.Join(l.b.remove("/p/d/db"), l.b.remove("/p/d/replaced"), l.b.rmdir("/p/d")))
+		done, err := l.b.undo("/p/d", 0)
+		if err != nil || done.MayBeIncomplete || !slices.Equal(done.Scratch, []string{"/p/d/journal"}) {
+			l.Errorf("the restore has left %q (%v)", done.Scratch, err)
+		}
+		l.expect("/p", "d/ d/db=1 d/replaced=2")
+		l.Must(errorOf(l.b.undo("/p/d/journal", 0)))
+		l.expect("/p", "d/ d/db=1 d/journal=old d/replaced=2")
+	})
+}
+
+func TestARestoreAsksWhichOccasionWasTheMistake(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Hour}), l.b.build("/p", "lock=1 a=2 b=3"), l.b.remove("/p/lock")))
+		time.Sleep(time.Minute)
+		l.Must(errors.Join(l.b.remove("/p/a"), l.b.remove("/p/b")))
+		_, err := l.b.undo("/p", 0)
+		several, isRefused := errors.AsType[*fs.SeveralOccasions](err)
+		if !isRefused || several.Example != "/p/lock" {
+			l.Fatalf("the restore gets %v", err)
+		}
+		l.expect("/p", "")
+		l.Must(errorOf(l.b.undo("/p", several.Last)))
+		l.expect("/p", "a=2 b=3")
+	})
+}
+
+func TestARestoreSaysThatAPartMayHaveExpired(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Minute}), l.b.build("/p", "a=1 b=2"), l.b.remove("/p/a")))
+		time.Sleep(8 * time.Second)
+		l.Must(l.b.remove("/p/b"))
+		time.Sleep(56 * time.Second)
+		if done, err := l.b.undo("/p", 0); err != nil || done.Files != 1 || !done.MayBeIncomplete {
+			l.Errorf("the restore says %+v (%v)", done, err)
+		}
+	})
+}
+
+// A database's log comes and goes with each run. Here the mistake takes it, or follows its removal closely.
+func TestAScratchFileThatWentWithTheMistakeIsNotLeftQuietly(t *testing.T) {
+	for name, isInUse := range map[string]bool{"in use": true, "just removed": false} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(l *lab) {
+				l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Hour}), l.b.build("/p", "d/ d/db=1")))
+				for range 2 {
+					l.Must(errors.Join(l.b.write("/p/d/log", "old"), l.b.remove("/p/d/log")))
+					time.Sleep(time.Second)
+				}
+				l.Must(l.b.write("/p/d/log", "new"))
+				if isInUse {
+					time.Sleep(500 * time.Millisecond)
+				}
+				l.Must(l.b.remove("/p/d/log"))
+				if !isInUse {
+					time.Sleep(500 * time.Millisecond)
+				}
+				l.Must(errors.Join(l.b.remove("/p/d/db"), l.b.rmdir("/p/d")))
+				done, err := l.b.undo("/p/d", 0)
+				l.Must(err)
+				if isInUse {
+					l.expect("/p", "d/ d/db=1 d/log=new")
+				} else if !done.MayBeIncomplete || !slices.Equal(done.Doubtful, []string{"/p/d/log"}) {
+					l.Errorf("the restore says %+v", done)
+				}
+			})
+		})
+	}
+}
