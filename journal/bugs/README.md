@@ -59,6 +59,14 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [BOOM3](boom3-unused-late-refusal.md) | A late refusal that was left unused refuses a rightful call |
 | [BRINE1](brine1-old-map-counted-up.md) | Front-ends counted a rolled-back map up until the drives took it |
 | [BRINE2](brine2-upload-of-a-moved-bucket.md) | The runbook's abort failed for an upload whose bucket had been moved |
+| [BUCKET1, BUCKET14](bucket1-revoked-key-outlasts-its-turn.md) | A revoked key went on deleting and listing, if its requests were waiting their turn |
+| [BUCKET10, BUCKET13, HOARD3, ROOM4, PUB9](bucket10-ways-round-a-quota.md) | Four ways led round a quota, and it refused a change that added nothing |
+| [BUCKET11, BUCKET15](bucket11-two-wrong-answers.md) | An acked DELETE below a link left its key, and a listing of snapshots missed a delimiter |
+| [BUCKET2 to BUCKET4](bucket2-limits-and-turns.md) | Parts escaped a limit of rate, and a limited project held up the listings and completions of others |
+| [BUCKET5](bucket5-long-field-name.md) | One long parameter stalled a front-end for everybody |
+| [BUCKET6, BUCKET12](bucket6-presigned-checksums.md) | The holder of a presigned URL could switch off its checksum, and its SHA-256 was ignored |
+| [BUCKET8](bucket8-replaced-link-opens-a-file.md) | Copying a link onto itself made a private file public |
+| [BUCKET9, KIN7, PUB6](bucket9-three-slight-answers.md) | Two dates of expiry were wrong, an aborted upload listed as empty, and the top of a grant got 403 |
 | [BUSY1](busy1-mtime-of-an-abandoned-term.md) | An acked write left the mtime of a busy file as it was |
 | [BUSY2](busy2-chmod-of-the-root.md) | A held PUT or DELETE landed after a chmod of the root had shut it out |
 | [CI1](ci1-seeds-did-not-repeat.md) | A seed of the simulation did not always repeat, so CI failed on unchanged code |
@@ -101,6 +109,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [DATA2](data2-full-xfs.md) | On a full XFS, a drive refused to rewrite pages that already had their space |
 | [DATA4, REPAIR5](data4-disks-that-pause.md) | When disks paused, sound data was called lost |
 | [DATA6](data6-rebuild-on-a-full-host.md) | One drive on a full host kept stripes from ever being rebuilt |
+| [DEEP1](deep1-expiry-rests-after-an-outage.md) | After an outage, lifecycle rules rested for a hundred times its length |
 | [DOCK1, DOCK2](dock1-living-directory-split-in-two.md) | A directory that had been moved aside was split in two |
 | [DOCK3](dock3-page-refused-for-its-own-version.md) | A mapped page was dropped for its own earlier version |
 | [DOCK4](dock4-zeros-from-a-growing-file.md) | A program with a writable mapping read zeros from a growing file |
@@ -131,6 +140,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [FENCE2](fence2-packets-lost-during-a-stop.md) | A paused machine whose clock went on still overwrote newer data |
 | [FIELD1](field1-ignored-fields.md) | Headers and parameters were ignored, and some answers differed from Amazon's |
 | [FINAL1](final1-exiting-child-of-a-killed-job.md) | An exiting child of a killed job overwrote a newer file |
+| [FLASH3](flash3-abandoned-puts-pile-up.md) | Abandoned PUTs grew a front-end without bound |
 | [FLINT1](flint1-spares-on-a-full-host.md) | A move to a spare lost the whole drive on a full host |
 | [FLINT2](flint2-patrol-lengthens-a-cut-file.md) | A patrol could hide that `shoal.fast` had been cut short |
 | [FOAM1](foam1-following-a-move-stalls.md) | A fix for `..` held up a native mount's renames |
@@ -203,6 +213,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [HELM4](helm4-damaged-part-has-no-name.md) | fsck could not name a damaged part of an unfinished upload |
 | [HELM5](helm5-fsck-miscounts-a-busy-directory.md) | fsck miscounted the subdirectories of a busy directory, and "repaired" the count |
 | [HERD1](herd1-repeated-batch-of-deletes.md) | A repeated DeleteObjects could outlast its client's patience on every front-end |
+| [HOARD4](hoard4-puts-that-have-not-ended.md) | PUTs that have not ended count towards no quota |
 | [HULL1](hull1-two-recoveries-one-epoch.md) | Two recoveries that planned at once both installed a map of the same epoch |
 | [HULL2](hull2-one-server-under-two-names.md) | One server under two names passed for two |
 | [HULL3](hull3-healthy-without-spare-room.md) | Status exited with 0 while only one more drive could go |
@@ -214,10 +225,12 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [KEEL5](keel5-lost-ledger.md) | A lost ledger was never made anew |
 | [KEEL6](keel6-format-dies-after-its-swap.md) | A format that died just after it took effect could be neither used nor run again |
 | [KEEL7](keel7-rename-of-a-moved-directory.md) | A mount cannot rename a directory that another machine has moved |
+| [KEEPER1, WEEK3, KEEPER2, LIMIT14](keeper1-backups-that-succeed-in-part.md) | The backup recipes succeeded, and had copied nothing, or a part |
 | [KELP2](kelp2-file-turns-into-a-link.md) | A listing left out a key whose file was being replaced by a link to a file |
 | [KELP3](kelp3-repeated-conditional-completion.md) | A conditional CompleteMultipartUpload that was repeated early got 412 for its own object |
 | [KETCH1](ketch1-restore-fails-under-churn.md) | Where files kept being deleted, a restore failed although all had come back |
 | [KETCH2](ketch2-restore-into-a-removed-tree.md) | A restore skipped files whose directory was being removed, and succeeded |
+| [KIN1](kin1-quota-of-another-project.md) | A PUT was refused by the quota of another project |
 | [KNOWN1, AUDIT1](known1-grace-of-a-held-request.md) | A woken front-end overwrote whatever was sent within 350 ms after the request that it held |
 | [KNOWN2, AUDIT2](known2-cut-off-from-clients.md) | A front-end that was cut off from its clients carried out their abandoned requests |
 | [KNOWN3, CORE2](known3-paused-machine.md) | A front-end whose virtual machine was paused overwrote newer data |
@@ -235,6 +248,9 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LATE1](late1-late-append-under-privileges.md) | A late or resent WRITE added a user's bytes to a file that root had since made setuid |
 | [LATE2](late2-distant-client-in-doubt.md) | Over a link with a round trip of half a second, a move into `.trash` was never answered |
 | [LEEWARD1](leeward1-lossy-link-and-no-filter.md) | Under the shipped unit, a very lossy link let an old PUT undo a newer one |
+| [LIMIT1, SPEC4](limit1-pods-mount-every-volume.md) | A pod that reached the NFS port had every volume, and a node ran out of ports |
+| [LIMIT15](limit15-winner-told-that-it-lost.md) | The winner of a conditional write was told by its retry that it had lost |
+| [LIMIT20](limit20-unknown-host-names.md) | Under a domain that was not listed, a request acted on another bucket |
 | [LULL1](lull1-back-off-through-two-cuts.md) | A PUT that TCP held through two cuts overwrote a newer one |
 | [LULL2](lull2-one-way-cut.md) | A cut of the front-end's packets alone went unnoticed, and a call that it held overwrote newer data |
 | [MAST1, YARD4](mast1-tags-of-hard-links.md) | A lifecycle rule by tag deleted the hard links of a key that had been tagged |
@@ -365,6 +381,25 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [MIRE1](mire1-slow-enclosure-after-a-power-cut.md) | After a power cut, requests wait 90 s for a slow enclosure that is avoided |
 | [SILT8](silt8-slow-reader-starves.md) | A front-end that hardly runs cannot read a key that is put all the time |
 | [SILT9](silt9-very-long-queue-of-renames.md) | A queue of renames that takes over 30 s starves some of them |
+| [ROOM7](room7-stall-frees-open-files.md) | A stall of 4 s freed removed files that were open |
+| [LOG4](log4-history-forks.md) | A cluster went on from old copies, and took their newer fellows back |
+| [LIMIT11](limit11-page-may-go-back.md) | With three drives at fault, a page can go back |
+| [LIMIT16](limit16-old-drive-called-clean.md) | `fsck` called a drive that was rolled back clean |
+| [LOG25](log25-lost-drives-called-beyond-repair.md) | Data on lost drives was called "damaged beyond repair" |
+| [FLASH5](flash5-crowd-waits-to-hear-full.md) | A crowd of writers waited for minutes to hear that flash was full |
+| [ROOM1](room1-full-hosts-never-clean.md) | Once the hosts are full, scattered deletes do not bring writing back |
+| [ROOM2](room2-one-full-host-refuses-creates.md) | One full host of four made creates fail at random |
+| [LOG49](log49-commit-wait-unguarded.md) | No test failed without the commit wait |
+| [LOG11](log11-slow-enclosure-of-three.md) | Three enclosures cannot get round a slow one |
+| [SPEC7, SPEC8](spec7-restores-of-volumes.md) | A snapshot refused the size that its volume had, and the failure of a long restore was never told |
+| [TILLER2](tiller2-restore-drops-attributes.md) | The tar restore succeeded without attributes that it could not set |
+| [ANVIL1](anvil1-fsck-after-a-crash.md) | `fsck` said "degraded" after a plain crash under load |
+| [WIRE3](wire3-restarted-driver-shares-no-mount.md) | After a restart of the CSI driver, each new pod got a mount of its own |
+| [WIRE4](wire4-retry-refused-by-its-own-bytes.md) | The retry of a large conditional PUT was refused by the quota that it had filled |
+| [ANVIL2](anvil2-forked-enclosure-that-never-restarted.md) | An enclosure of the other history was taken back if it had never restarted |
+| [STUCK1](stuck1-rename-held-for-two-minutes.md) | A rename is held for two minutes after a front-end was frozen |
+| [WITNESS1](witness1-hung-disk-stops-heartbeats.md) | One hung disk with a copy of the map stopped every front-end |
+| [JUDGE1](judge1-stopwatch-overcharges.md) | An enclosure that was well again stayed avoided |
 | [MIRE2](mire2-third-witness-on-a-slow-enclosure.md) | An avoided enclosure is given a third witness, and the map can then no longer change |
 | [SKIFF2, SKIFF4, BILGE5](skiff2-restore-run-again-later.md) | A restore that was run again later lost a key, or its path, and the trash's list left out what it kept |
 | [SKIFF3](skiff3-chosen-files-lose-their-path.md) | A restore that was run again left out files whose directory had gone, and succeeded |
@@ -387,6 +422,8 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SPADE4](spade4-tar-fails-on-hidden-files.md) | `tar` and `cp -a` failed on other Linux machines while any file of the tree was unlinked and open |
 | [SPADE6](spade6-write-only-key-guesses.md) | A key with only `write` could test guesses at an object's MD5 |
 | [SPADE7](spade7-full-trash-of-hard-links.md) | With full metadata, `trash empty` and `trash restore` hung on a removed tree of hard links |
+| [SPEC1 to SPEC3](spec1-pods-share-an-unsuitable-mount.md) | A pod got another pod's rights, options or directory |
+| [SPEC6](spec6-deleted-volume-comes-back.md) | A deleted volume came back, and the driver could never delete it |
 | [SPINDRIFT1](spindrift1-last-closes-start-processes.md) | Last closes on a native mount started processes without limit |
 | [SPOUT1](spout1-stalled-log.md) | A node hung while nobody read its log |
 | [SPRAY1](spray1-unlock-after-munmap.md) | Before Linux 6.6, an unlock after munmap did not wait for the pages |
@@ -463,6 +500,96 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [BRIM1](brim1-blocks-land-beyond-a-refused-one.md) | A mount's blocks landed beyond one that was refused, and readers found zeros |
 | [SNAP6](snap6-resent-clone-is-declined.md) | A CLONE that had taken effect could be declined, and a denied one could take effect |
 | [SNAP7](snap7-linked-files-held-for-nobody.md) | Hard-linked files and clones that snapshots held counted for the wrong project, or for none |
+| [TILLER3](tiller3-restore-leaves-a-live-log.md) | The fix of WEEK1 left a database's live log in the trash, and the restore succeeded |
+| [LOG47](log47-review-of-loosened-tests.md) | A review of tests that earlier changes had loosened |
+| [SUSPECT1](suspect1-four-left-open-in-snapshots-and-the-trash.md) | Link counts are too high after `shoal rm -r`. Also LOG3, LOG30, WEEK5 and PUB8, which stay open |
+| [KEEPER5](keeper5-old-entries-named-snapshot.md) | An old entry named `.snapshot` stopped a clone, and its restore hid all snapshots |
+| [DIFF1](diff1-diff-of-a-renamed-project.md) | `snapshot diff --objects` left out changed links if its project was renamed meanwhile |
+| [ROOM8](room8-links-at-the-quota.md) | A project that was over its quota could go on making hard links |
+| [DEEP1](deep1-snapshots-unmeasured-after-an-outage.md) | After an outage, the held limit was off, and snapshots' figures stood still for 50 times its length |
+| [WEEK8](week8-snapshot-seems-writable.md) | `access` said that a snapshot could be written |
+| [SPEC5](spec5-copied-clone-stores-its-holes.md) | A clone that had to be copied stored its holes as zeros |
+| [KIN4](kin4-emptied-file-holds-its-base.md) | A file that was emptied as its front-end stopped held its old bytes for good |
+| [FROZEN3](frozen3-freeing-cloned-parts-takes-the-cube.md) | Freeing an object of cloned parts took the cube of its size, and held up other freeing |
+| [EXPORT5](export5-project-brings-its-past-into-an-export.md) | A project that was moved into an export showed its past there |
+| [KIN6](kin6-removed-tree-lists-in-part.md) | A directory of a removed tree listed in part |
+| [RECORD9](record9-snapshot-that-is-not-there.md) | A paused front-end served a deleted snapshot, and a snapshot whose maker was killed was said to exist |
+| [FROZEN5](frozen5-link-into-a-snapshot.md) | S3 found nothing through a symbolic link into a snapshot |
+| [WEEK4](week4-key-older-than-its-snapshot.md) | A snapshot that was made again kept old dates, so `aws s3 sync` kept old bytes |
+| [KEEPER3](keeper3-fsck-names-sound-files.md) | `fsck` named a sound live file as damaged, if a snapshot or a clone had its old bytes |
+| [FROZEN6](frozen6-fsck-misjudges-clones.md) | `fsck` called a sound clone damaged, and missed a lost one that only a snapshot had |
+| [FROZEN7](frozen7-clone-of-a-tree-that-has-left-its-path.md) | `shoal clone` succeeded with a part of a tree that had left its path |
+| [FROZEN4](frozen4-clone-of-known-damage.md) | A clone of bytes that were known to be lost was acked, and replaced a sound object |
+| [KIN3](kin3-download-of-a-fragmented-clone.md) | Downloads of a fragmented clone took twice a front-end's bound of memory |
+| [WEEK1](week1-restore-brings-back-a-journal.md) | `trash restore` brought back an old journal, and SQLite undid its last commit. A restore of which half had expired exited with 0 |
+| [QUEUE1](queue1-puts-starve-a-rename.md) | A rename onto a name that was being put could be refused for 40 s |
+| [PUB1](pub1-missing-snapshot-lists-as-empty.md) | Over S3 a deleted snapshot listed as empty, and a paged listing ended early or mixed two |
+| [KIN2](kin2-snapshot-keeps-a-directory-in-its-export.md) | A snapshot's handle revived a directory that had left its export |
+| [FROZEN1](frozen1-snapshot-shares-the-live-files-locks.md) | A lock in a snapshot was taken on the live file, and was never released if the snapshot had been deleted |
+| [FROZEN2](frozen2-trimmer-drops-what-a-new-clone-needs.md) | With no fault, an acked copy of a large file became unreadable, or read zeros |
 | [SPARSE1](sparse1-enclosures-that-come-and-go.md) | Enclosures that were avoided again and again filled a cluster that held little |
 | [HOARD1](hoard1-overwritten-base.md) | Truncated objects, slices of clones and overwritten clones held far more than they counted for |
 | [HOARD2](hoard2-number-of-files.md) | No quota limits the number of files, so one team can fill the metadata |
+| [FREEZE1](freeze1-mount-tests-hang-as-a-whole.md) | The tests of the mount could hang as a whole, and Go's time-out with them |
+| [FLASH1](flash1-hung-disk-holds-the-lock.md) | A hung disk was never given up, and took its enclosure with it |
+| [FLASH2](flash2-hung-disk-stops-the-start.md) | One hung disk kept its enclosure from starting |
+| [FLASH4](flash4-verified-from-the-cache.md) | A rotten drive was verified from the page cache |
+| [FLASH7](flash7-deadlock-of-loans.md) | Two senders could deadlock on lent blocks |
+| [LIMIT17](limit17-metrics-show-projects.md) | `/metrics` showed every project to anybody |
+| [SPEC9](spec9-units-need-systemd-251.md) | The units needed systemd 251 |
+| [RECORD5](record5-status-of-a-copied-cluster.md) | Status of a cluster that was copied whole named no drive |
+| [EXPORT2](export2-libnfs-processes-taken-for-each-other.md) | One libnfs process's calls passed for another's, and were acked but not done |
+| [EXPORT1](export1-resent-create-truncates.md) | A resent CREATE made Linux truncate newer bytes |
+| [EXPORT7](export7-resent-remove-gets-estale.md) | A resent REMOVE got ESTALE, and Linux removed a newer file |
+| [EXPORT3](export3-killed-waiter-keeps-its-lock.md) | A waiter that was killed kept its NLM lock for good |
+| [LIMIT3](limit3-resend-after-a-long-cut.md) | After a cut of 150 s, Linux's resent REMOVE and WRITE destroyed newer data |
+| [EXPORT8](export8-truncation-skipped-behind-a-balancer.md) | Behind a balancer, `O_TRUNC` was skipped, and the old tail stayed |
+| [ROOM5, RECORD3](room5-limit-costs-a-mount-its-locks.md) | One project's limit of rate cost a mount its locks and open files in another |
+| [ROOM3](room3-restore-spends-the-reserve.md) | A restore spent the reserve for deletes |
+| [NATIVE9](native9-pages-are-stored-before-their-answer.md) | Programs that ended well lost their mapped stores. Also NATIVE3, NATIVE10, APP3, SHORT1 and most of GAFF2 |
+| [NATIVE1](native1-store-past-the-old-end.md) | A store into bytes that another machine had just appended was lost, although `msync` succeeded. Also RECORD6 and NATIVE7 |
+| [NATIVE5](native5-own-blocks-drop-later-ones.md) | With write-behind, a background job exited with 0, and kept 3 of its 70 MiB |
+| [RECORD7](record7-recall-starts-again.md) | A dead mount's map lease never ended for a client that resent its call within 5 s |
+| [ASTRAY1](astray1-moved-directory-is-not-found.md) | `cp -r` into a directory that another machine had moved overwrote other files, and exited with 0. Also KEEL7 and NATIVE2 |
+| [LIMIT12](limit12-clock-trusted-by-default.md) | A virtual machine that hid its hypervisor trusted its clock, and could use old directories after a pause |
+| [NATIVE4](native4-old-names-of-files.md) | With `cache`, a listing brought an old name back, and a save overwrote another file. Also GROMMET1 and NATIVE8 |
+| [WEEK2](week2-changes-through-a-stale-path.md) | With `dir-cache`, writes and `rm -rf` went into a directory that another machine had renamed. Also LOG17 |
+| [LIMIT8](limit8-lock-file-and-mappings.md) | A lock file neither flushed nor fenced a mapped file beside it |
+| [LIMIT24](limit24-untraced-append-overwrites.md) | On a mount that may not trace, a write with `RWF_APPEND` overwrote another machine's bytes after `O_TRUNC` |
+| [LIMIT9](limit9-large-append-is-torn.md) | An append of over 1 MiB, or of over 256 pieces, was torn. Also NATIVE6 |
+| [PUB7](pub7-refused-writes-are-hidden.md) | With write-behind, a refused write showed as an early end of file, a hole or SIGBUS. Also PUB4 and LOG29 |
+| [LOG26](log26-refused-truncation-takes-effect.md) | Beside `O_DIRECT`, a truncation took effect and got EIO |
+| [RECORD8](record8-link-waits-for-itself.md) | A `link` into a mount's top waited for itself for 10 s |
+| [PUB3](pub3-no-holes-for-lseek.md) | `lseek` found no holes, so `tar -S` of a sparse TiB would have taken days |
+| [LIMIT19](limit19-guard-off-under-kubernetes.md) | The shipped Kubernetes file silently turned off a guard against held requests |
+| [LIMIT10, LOG5, LOG28](limit10-shortage-turned-guards-off.md) | With metadata 90% full, a retry voided nothing, and a refusal was not final |
+| [LIMIT4, LIMIT5](limit4-printed-mounts.md) | The recommended mount missed replacements, and the printed one's locks excluded nobody |
+| [NAMES5, NAMES6](names5-late-change-moves-no-time.md) | A late change of a busy directory left its times as they were |
+| [LIMIT2](limit2-exports-behind-a-balancer.md) | Behind the shipped balancer, exports' rules by network were void |
+| [LIMIT6](limit6-call-through-a-second-balancer.md) | A call that was resent through a second balancer ran twice |
+| [NAMES7](names7-like-calls-from-one-address.md) | Like calls from one address starved each other |
+| [NAMES1](names1-large-busy-file-cannot-be-changed.md) | A chmod, truncation or removal of a large busy file got no answer |
+| [NAMES2](names2-mtime-of-a-busy-directory.md) | The mtime of a busy directory could not be set |
+| [NAMES4](names4-put-after-the-delete-of-a-deep-key.md) | A PUT just after the DELETE of a deep key took seconds |
+| [LIMIT30](limit30-floating-without-a-check.md) | By default, floating addresses could stay with a front-end that was cut off |
+| [NAMES3](names3-read-of-a-file-being-overwritten.md) | A read of a small file that is being overwritten starves |
+| [LIMIT29](limit29-unnumbered-retry-gets-403.md) | An S3 retry with no number gets 403, though its change took effect |
+| [LIMIT7, EXPORT6, WEEK6, LIMIT21, LIMIT22, LIMIT23, LIMIT25, LIMIT32](limit7-left-open-in-nfs.md) | What the review found in NFS and behind balancers, and is still open |
+| [WEEK7](week7-removed-directory-is-stale.md) | A directory that another machine has removed gives ESTALE, where a local disk gives ENOENT. It is open |
+| [WEEK9](week9-rights-of-open-files.md) | A change of rights breaks open descriptors. It is open |
+| [LOCKSTEP1](lockstep1-corrections-in-step-with-a-writer.md) | Beside a busy writer, an `open` was refused by a mode that another machine had changed |
+| [EXPORT9](export9-unlock-while-the-export-is-withdrawn.md) | A lock stayed for good if its UNLOCK came while the export was withdrawn |
+| [PLUG1](plug1-last-closes-wait-for-pages.md) | Programs that closed their lock files together deadlocked the native mount. It came with the fix of LIMIT8 |
+| [PLUG2](plug2-torn-append-after-a-lost-reply.md) | A torn append was acked when a front-end was killed. It was a gap in the fix of LIMIT9 |
+| [PLUG3](plug3-getcwd-shows-a-made-up-name.md) | `getcwd` gave a name that had never existed, after another machine had renamed the directory. It came with the fix of ASTRAY1 |
+| [PLUG4](plug4-open-file-changed-by-an-old-path.md) | With `dir-cache`, `truncate` by a path emptied a file in a renamed directory, if any program had that open. It was a gap in the fix of WEEK2 |
+| [PLUG5](plug5-rename-moves-a-stale-entry.md) | With `dir-cache`, the new name of a renamed directory showed another directory's files |
+| [LIMIT26](limit26-removed-lock-file.md) | A removed lock file admits two holders |
+| [WIRE1](wire1-correct-lock-files-refused.md) | Correct programs with lock files got ESTALE |
+| [WIRE2](wire2-refused-lock-drops-an-older-one.md) | A refused lock dropped one that its owner already held |
+| [KERN3](kern3-old-file-read-and-new-one-changed.md) | With `dir-cache`, `mv` and `sed -i` read a renamed directory's file, and then destroyed its successor's. It came with the fix of WEEK2 |
+| [KERN4](kern4-link-in-a-renamed-directory.md) | With `dir-cache`, a symbolic link in a renamed directory still led changes to its old target. It was a gap in the fix of WEEK2 |
+| [KERN5](kern5-unlock-recalls-no-lease.md) | The next holder of a lock file found old bytes in its mapping. It was a gap in the fix of LIMIT8 |
+| [KERN2](kern2-unlock-drops-pages.md) | The unlock of an unrelated file lost bytes that were being read into a mapping. It came with the fix of LIMIT8 |
+| [KERN6](kern6-killed-mount-does-not-end.md) | A mount that is killed while it drops a dirty page does not end. It is open |
+| [Unattempted](unattempted.md) | The bugs of 613619b0 for which no fix has been built |

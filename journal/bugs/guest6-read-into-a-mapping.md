@@ -63,3 +63,13 @@ Two of the ideas above were built, to try them. Workers read 128 samples of 64 K
 | A row of zeros is stored into a new `np.memmap` | Right | **EIO** | Right |
 
 Each fails a plain program that is right today. The second leaves the local source as it was. By reading, the first misses a pinned page that a flush has cleaned, or that a neighbour has changed. So neither was kept.
+
+## After the review of 613619b0
+
+The second of those is now kept: a read from any native mount is right or fails. Every mount looks up the buffers of each read that goes round the pages, and refuses one that lies in a writable mapping of any native mount.
+Reads into shared memory, or into mappings of other file systems, go on as before. The test is `AReadIntoAMappingOfAnotherMountIsRefused`.
+
+**Price.** Every such read costs two small files of `/proc`. Before Linux 6.11, one into any shared memory also reads the caller's whole list of mappings. A lone worker that reads from an earlier `open` on another mount now gets EIO.
+
+**Still open** for a local source with `O_DIRECT`, for `io_uring`, and for a source whose mount may not trace. `BytesThatAreReadIntoAMappingFromAMountThatMayNotTraceAreKept` is expected to fail.
+Whether Linux's NFS client loses the same bytes has not been tried.

@@ -1,8 +1,6 @@
 # MIRE1: requests wait for a slow enclosure after a power cut
 
-It is open. Seed 12045001506 of the simulation found it, at c342917a. Seeds 12077000008 and 12077001608 fail in the same way at 0ddf10a4.
-
-    scripts/open-bugs.sh MIRE1
+It is [fixed](#the-fix). Seed 12045001506 of the simulation found it, at c342917a. Seeds 12077000008 and 12077001608 fail in the same way at 0ddf10a4.
 
 **How it shows.** The link of one enclosure of four is throttled to 256 KiB/s. The power is cut, one of that enclosure's drives rots, and a drive elsewhere is rolled back.
 The restart ends the enclosure's avoidance, and three seconds later it is avoided again. From then on no client has an answer for 90 to 95 s, while the map changes five times.
@@ -50,8 +48,21 @@ The first could put a segment off for as long as a group cannot be rebuilt. The 
 With the strips out of the way, the link is still full. In the worst seeds, heartbeats and trials take about as much of it as pages do.
 A power cut that damaged nothing still gave a wait of 47 s. One seed with no power cut gave 66 s, which turned out to be [MIRE2](mire2-third-witness-on-a-slow-enclosure.md).
 
-## What is left to try
+## The fix
 
-- Let clients' Ops, and then the groups' verification, pass all else on their way to an avoided enclosure. That belongs in one place, in `cluster.Session`, and an Op would have to say whom it serves.
-- Hold no trial, and send fewer heartbeats, while that link has a queue.
-- Try it on real processes. The simulation's slow link is a single queue with no bound, which not even Urgent Ops pass. The real fabric lets small requests pass long transfers, so its waits may be shorter.
+The review of 613619b0 found one cause in all eight known seeds, and in 12000000233, which had refused the fix of [JUDGE1](judge1-stopwatch-overcharges.md).
+Work was sent to the slow link without regard to what that still owed. Reads of strips were 40 to 68% of its bytes, and a trial's second round filled it for 7.5 s.
+
+- A mender verifies the other strips first. It reads avoided ones in steps of at most about 250 ms, and rests between them (`stripe/upkeep_mend_slow.go`).
+  It never rests while the segment is short of redundancy.
+- A trial sizes each round by the rate of the one before, and rests after an avoided enclosure has failed one.
+
+The review forced a throttle and a power cut into every round of 300 seeds. 16 failed before, and none with its trial of this fix. The mean of the longest waits fell from 29 s to 12 s.
+Keeping the avoidance over a restart gained nothing.
+
+**Price.** Strips in an avoided enclosure stay unverified for longer after a restart, and the scrub skips them until it is used again.
+
+**Tests.** `TestASlowEnclosureAfterAPowerCutKeepsNobodyWaiting` now forces both faults, from seed 12500000000 on, since any change moves one seed's story.
+`TestARebuildOverASlowLinkNeverRests` and `TestAScrubLeavesASlowLinkAlone` are in `stripe`.
+
+**What is left.** After a power cut two members of a group may be old disks, so the third must be heard, however slow. At 64 KiB/s, 8 of 48 forced seeds still waited 90 s in the review's trial.

@@ -45,3 +45,5 @@ There is a bucket `data`, no bucket `storage`, and no `--s3-domain`.
 
 Both send `PUT /data/x` with `Host: storage.lab.test`. A signature of version 4 covers only that path and that host, so the bytes are the same, and so is the cluster's state.
 Only an operator can say which names are endpoints, and `--s3-domain lab.test` does. `AVirtualHostOfAMissingBucketActsOnNothingElse` is marked, and plays the second run.
+
+That proof takes for granted that the first run must succeed. [It is now refused too](limit20-unknown-host-names.md), and the test is no longer marked.

@@ -23,3 +23,5 @@ fill the tree or push out another's. CreateBucket scans the records.
 
 **Left.** The bucket may be older than the name's first use by a key, or be made over NFS by somebody who may write in the root. `mkdir` is not refused for the sake of S3.
 VHOST1's proof applies then, with the bucket present. `ADirectoryMadeOverNFSCannotShutOutAHostName` is marked.
+
+**Later.** [Every unknown name is now refused](limit20-unknown-host-names.md), so no bucket decides whether a name works. The records and these tests have gone.

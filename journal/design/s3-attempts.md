@@ -51,7 +51,6 @@ The first of each row was run before the grace was dropped, and the others alter
 ## What it does not cover
 
 - Clients that do not number their attempts, and a call that is given up for good.
-- While metadata is over 90% full, a retry writes no record. To refuse it would fail the deletes that make room. Only stamps then stop an earlier attempt.
 - A void attempt that was paused just before its swap can still make the empty directory that its key implies.
 - A front-end of an earlier build neither writes nor watches the records.
 - A presigned URL can outlast the record, but nothing that sends such URLs numbers its attempts.

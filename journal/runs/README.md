@@ -32,3 +32,4 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [test-tiers](test-tiers.md) | The time of the quick tier, and what has become of each test of b52cb85 |
 | [three-builds](three-builds.md) | The first version, b52cb85 and the final code take turns on the main job, over NFS, S3 and 64 mounts |
 | [audit-of-the-features](audit-of-the-features.md) | Snapshots, clones, leases, limits, grants and the older promises, checked under faults at 0ddf10a4 |
+| [testers-of-the-fixes-of-613619b0](testers-of-the-fixes-of-613619b0.md) | What six testers found in 613619b0 and in its fixes, what they did not try, and their leads |

@@ -1,0 +1,20 @@
+# PUB1 and KIN8: a snapshot that had gone was listed as empty
+
+**Found by** two testers of 613619b0, one of whom replayed a report against ZFS.
+
+**How it showed.** A snapshot was deleted under `rclone sync`, which listed again, emptied its target, and exited with 0. A paged listing ended early with no error if
+the snapshot was deleted and the prefix had no final slash, or if the live directory above `.snapshot` went. It went on in the new snapshot if the name was used again.
+
+**Cause.** Only a later page of `.snapshot/NAME/` checked anything, and only the name.
+
+**Fix.** A listing gets 404 if its prefix, or its last page, leads into a snapshot that it cannot reach. A continuation token carries the snapshot's ID.
+Older front-ends take that for a part of the key, which sorts in the same place.
+
+The first fix also refused an empty prefix below `.snapshot` outside projects, where the name is not reserved. Its tester found that `aws s3 sync` to such a prefix failed.
+There a listing now fails only if a directory above is missing, and some project has a snapshot of that name, since that project may have been renamed.
+
+**Price.** A program that asks whether a snapshot exists by listing `.snapshot/NAME/` gets 404, where it got no keys.
+
+**Test.** `TestAListingOfASnapshotIsWholeOrFails` in `test/projects`.
+
+**What is left.** The markers of ListObjects version 1 and of ListObjectVersions are keys, with no room for the ID. Those listings do not notice a name that is used again.

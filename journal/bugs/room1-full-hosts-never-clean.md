@@ -1,0 +1,13 @@
+# ROOM1: once the hosts are full, scattered deletes do not bring writing back
+
+It is open. A tester of full clusters found it at 613619b0.
+
+**How it shows.** The hosts' file systems fill before the drives do. Two of every three small objects are deleted, and nothing can be written. Deleting a whole segment's data ends that, and so does room on the hosts.
+
+**Cause.** The cleaner's reserve is counted in free zones. Those that are left are the ones that were never written, which a full host refuses.
+
+**What was considered.** Nothing was built.
+
+- Refuse clients while the hosts' free space is under two segments. The probes and the sessions' reports are a second old, and open segments have yet to take their room, so a crowd would overrun the margin.
+- Count only written zones towards the reserve. That keeps a reserve, but there is none to begin with.
+- Have each drive allocate the reserve's room in advance, and give it only to Ops that say that they clean. That is exact, and also holds against other programs. It needs a new flag in the fabric, and the second rule to refill it.

@@ -1,0 +1,17 @@
+# SUSPECT1, LOG30, LOG3, WEEK5 and PUB8: left open
+
+All were found by testers of 613619b0. A fix for each was thought through, and none was built.
+
+**SUSPECT1: link counts are too high after `shoal rm -r`.** The command takes away only the top's name. A file with a name outside the tree counts the one inside until the tree has been taken apart, and a snapshot from that time does so for good.
+The count cannot fall at once, since finding those files is the walk that the command spares, and a name may be put back. `snapshot create` could first finish the project's removals.
+But it would then wait for hours after a large one, just when somebody wants a snapshot quickly, and another removal could still begin before the cut.
+
+**LOG30: a file comes back after its tree's removal.** A front-end whose link has been slow dates its changes ahead, and holds back its ack until that time. A reader can see the file before then, and remove a tree above it.
+The removal spares the file, as one that was saved later. It errs towards keeping data. A fix must make every read wait out a date in the future, with a bound for clocks that were put back. A later cutoff would delete what was saved after the removal's ack.
+
+**LOG3: a paused virtual machine puts later changes into a snapshot.** Its clock stood still, so it trusts a map from before the cut, and its swap reaches only an enclosure that was away at the cut. That swap is completed when the enclosure returns.
+A fix must discard a version that only such a drive has. [The design of cuts](../design/cuts.md) rejected that, since a disk that lies about a sync can make it the only copy of an acked change. It needs proof that the other members have not restarted.
+
+**WEEK5: `mv a b c .trash/` exits with 1.** GNU `mv` looks at each new name but the last, and a move into `.trash` is a removal. To show such names would let other users see them, and bring back a tree's handles.
+
+**PUB8: `tar` of `.snapshot` exits with 1.** That directory's times follow the clock, so that no client caches its names. Steady times need a record of when the project's list last changed, which is a new format.

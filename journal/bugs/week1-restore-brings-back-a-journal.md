@@ -1,0 +1,22 @@
+# WEEK1 and LOG31: a restore brought back too much, or too little
+
+**Found by** two testers of 613619b0.
+
+**How it showed.** SQLite commits by deleting its journal. `shoal trash restore DIR` brought that back, and the next reader undid the last commit, even of a database that had never been deleted.
+And if half of a slow deletion had expired, the restore of the rest exited with 0.
+
+**Cause.** A restore took the latest item of every path, however long before the mistake that had gone. The sweep leaves no sign of what has expired.
+
+**Fix.** Nothing records why a file was deleted, so no rule can be exact. `fs/trash_mistake.go` errs towards leaving things in the trash, and says so.
+
+- A scratch file stays, and is named. Its name has been made and deleted three times in a row, and it went just after it was written. This holds with `--since` too, since a database goes on committing after the mistake.
+- If the other files went on several occasions, the command changes nothing, and says which `--since` to give.
+- If the oldest file was about to expire, the command restores what there is, and fails.
+
+**Options.** To restore only the last occasion would silently leave out half of an `rm -r` that had stalled. Two lives were too few for a scratch file: a file that is written again and then removed has as many.
+
+**Price.** A script that restores deletions of different times must now give `--since`.
+
+**Tests.** Those in `test/projects/restore_mistake_test.go`.
+
+**What is left.** [The first fix left too much](tiller3-restore-leaves-a-live-log.md). A journal or a lock file still comes back if it went within the time that is restored, and the trash has fewer than three of its name. So does one that lay idle for 10 s before it went.
