@@ -1,10 +1,13 @@
 package nfs
 
 import (
+	"net"
 	"net/netip"
 	"testing"
 
 	"shoal/internal/cluster"
+	"shoal/internal/fs"
+	"shoal/internal/fs/schema"
 	"shoal/internal/nfs/rpc"
 	nfs3 "shoal/internal/nfsclient"
 )
@@ -100,4 +103,22 @@ func TestLikeCallsOfMachinesAtOneAddressAreRivals(t *testing.T) {
 		seen[fingerprint(&call, nil)] = true
 	}
 	equal(t, len(seen), 4)
+}
+
+// The hang-up that follows the front-end's may be that of a proxy, which has lost its client.
+func TestAFrontendThatStopsInOrderKeepsItsLastAnswers(t *testing.T) {
+	c := newCluster(t)
+	_, _, root := c.mountTwice()
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	client := must(nfs3.Dial(ctx, listener.Addr().String()))
+	defer client.Close()
+	go c.servers[0].ServeConn(ctx, must(listener.Accept())) // A disguised connection could not be half closed.
+	must(client.As(nfs3.Cred{Machine: "node", IsLinux: true}).Mkdir(ctx, root, "lock", mode(0o755)))
+	c.servers[0].Drain()
+
+	var kept int
+	from, to := fs.Root.Span(schema.OpRecord)
+	equal(t, c.db.Scan(ctx, from, to, func(_, _ []byte) bool { kept++; return true }), nil)
+	equal(t, kept, 1)
 }

@@ -593,3 +593,4 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [KERN2](kern2-unlock-drops-pages.md) | The unlock of an unrelated file lost bytes that were being read into a mapping. It came with the fix of LIMIT8 |
 | [KERN6](kern6-killed-mount-does-not-end.md) | A mount that is killed while it drops a dirty page does not end. It is open |
 | [Unattempted](unattempted.md) | The bugs of 613619b0 for which no fix has been built |
+| [WIRE5](wire5-hang-up-of-a-proxy-believed.md) | A front-end that stopped in order believed a proxy's hang-up, and kept no answers |

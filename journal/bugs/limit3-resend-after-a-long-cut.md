@@ -5,7 +5,7 @@ Found by the review of 613619b0. The replies to both calls were lost in the cut.
 **Cause.** Receipts last two minutes, and Linux resends for ever. Nothing in a call says how old it is.
 
 **Fix, in part.** A front-end lists the changes that it has answered on each connection of Linux, back to 10 s before that connection's last call. When the connection ends, it stores them for a day,
-unless the client has hung up after the front-end did, and so has had them all. A change that the break has interrupted counts if its receipt is there.
+unless it was made to reconnect and has hung up in turn, and so [seems to have had them all](wire5-hang-up-of-a-proxy-believed.md). A change that the break has interrupted counts if its receipt is there.
 Answers that cannot be stored stay in memory, and the next session stores them. The tester of NFS pointed out that a cut of the front-end's own link needs that.
 The first 4,096 calls of a connection look for such an answer before they run. The records have an old form, so no feature is needed.
 

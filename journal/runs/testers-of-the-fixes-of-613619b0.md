@@ -11,7 +11,7 @@ All ran the unchanged programs as separate processes, on two or three cores of a
 | The clients | PLUG1 to PLUG5 | PLUG1, PLUG3 | A part of PLUG3 |
 | The operator's tools | TILLER1 to TILLER3 | TILLER1, TILLER3 | |
 | The fixes of hardware and clones | ANVIL1, ANVIL2 | ANVIL1 | |
-| The fixes of NFS, S3 and CSI | WIRE1 to WIRE5, and a paused front-end that kept no answers | WIRE1 to WIRE3 | WIRE5, which has [a patch](../bugs/wire5.patch) |
+| The fixes of NFS, S3 and CSI | WIRE1 to WIRE5, and a paused front-end that kept no answers | WIRE1 to WIRE3 | |
 | The fixes of the mount and the trash | KERN1 to KERN6. KERN1 is TILLER3 again | KERN1 to KERN3 | KERN6, and the part of KERN1 that is WEEK1 |
 
 WIRE1 and WIRE2 came of a fix of LIMIT26, which was undone.

@@ -50,7 +50,8 @@ func NewServer(logger *slog.Logger, budget *flow.Budget, programs ...Program) *S
 // ServeConn serves a connection until it fails, ctx ends or the server is
 // drained. It closes the connection, and returns when none of its calls runs.
 //
-// It reports whether the client has shown that it had every reply, by hanging up after the server did.
+// It reports whether the client has shown that it had every reply, by hanging up after ErrReconnect.
+// A hang-up after Drain does not count: it may be that of a proxy which has lost its client.
 func (s *Server) ServeConn(ctx context.Context, socket net.Conn) (isHeard bool) {
 	c := newConn(ctx, s, socket)
 	defer c.drop(nil)
@@ -59,7 +60,13 @@ func (s *Server) ServeConn(ctx context.Context, socket net.Conn) (isHeard bool) 
 		defer s.leave(c)
 		c.serve()
 	}
-	return c.isHeard
+	return c.isHeard && !s.isDraining()
+}
+
+func (s *Server) isDraining() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.draining
 }
 
 // Drain stops reading calls, answers those that have been read, and returns
