@@ -383,6 +383,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SILT9](silt9-very-long-queue-of-renames.md) | A queue of renames that takes over 30 s starves some of them |
 | [ROOM7](room7-stall-frees-open-files.md) | A stall of 4 s freed removed files that were open |
 | [LOG4](log4-history-forks.md) | A cluster went on from old copies, and took their newer fellows back |
+| [LOG1](log1-store-that-is-never-sent.md) | Linux 6.1's NFS client never sends a store into a mapping. No server can prevent it |
 | [LIMIT11](limit11-page-may-go-back.md) | With three drives at fault, a page can go back |
 | [LIMIT16](limit16-old-drive-called-clean.md) | `fsck` called a drive that was rolled back clean |
 | [LOG25](log25-lost-drives-called-beyond-repair.md) | Data on lost drives was called "damaged beyond repair" |
@@ -511,6 +512,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SPEC5](spec5-copied-clone-stores-its-holes.md) | A clone that had to be copied stored its holes as zeros |
 | [KIN4](kin4-emptied-file-holds-its-base.md) | A file that was emptied as its front-end stopped held its old bytes for good |
 | [FROZEN3](frozen3-freeing-cloned-parts-takes-the-cube.md) | Freeing an object of cloned parts took the cube of its size, and held up other freeing |
+| [EXPORT4](export4-rename-onto-an-open-file.md) | On Linux's NFS client, a rename onto an open file is two steps. No server can prevent it |
 | [EXPORT5](export5-project-brings-its-past-into-an-export.md) | A project that was moved into an export showed its past there |
 | [KIN6](kin6-removed-tree-lists-in-part.md) | A directory of a removed tree listed in part |
 | [RECORD9](record9-snapshot-that-is-not-there.md) | A paused front-end served a deleted snapshot, and a snapshot whose maker was killed was said to exist |

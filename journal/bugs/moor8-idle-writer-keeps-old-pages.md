@@ -1,6 +1,6 @@
 # MOOR8: Linux's client reads old bytes and zeros while a program there has the file open for writing
 
-**The cause is in Linux, and no server can prevent it.**
+**The cause is in Linux. It is open,** since [a refusal would stop a part of it](../runs/review-of-the-limits.md).
 
 **How it showed.** Machine A had read a file that held `old `, and kept an idle descriptor for writing, as a logger does. B made it `new B `, and closed it.
 A new `open` on A read `old ` and two zeros. When A then appended, Linux 6.1 wrote its whole page back, and B's acked bytes were lost, as in [CLIENT5](client5-neighbouring-bytes.md).

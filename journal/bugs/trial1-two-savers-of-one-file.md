@@ -12,5 +12,6 @@ Such a write may replace only zeros, and another machine's rank has already writ
 **Test.** `test/mount`: `TwoUntracedProgramsCanSaveOneFileAtOnce`.
 
 **Its price, and the proof.** A program opens a file with `O_TRUNC`, and another machine writes it. In one run the program calls `write`, and must replace those bytes. In the other it gives `RWF_APPEND`, and must not.
-An untraced mount gets the same WRITE in both. It now serves the first, as b52cb85 did, since training jobs do that and we know of no program that does the second. [The promises](../../docs/promises.md#what-fuse-does-not-tell-the-native-mount) say so.
-`AnUntracedWriteWithRWFAppendOverwritesNothingAfterOTrunc` is expected to fail.
+An untraced mount gets the same WRITE in both. It now serves the first, as b52cb85 did, since training jobs do that and we know of no program that does the second.
+
+**That fix [has been undone](limit24-untraced-append-overwrites.md),** so this bug is open again, as a refusal.

@@ -1,11 +1,9 @@
 # Bugs of 613619b0 for which no fix has been built
 
-The review of 613619b0 found these, most of them only by reading. None has a marked test. [The known issues](../../docs/known-issues.md#without-a-marked-test) say what users would see.
+The review of 613619b0 found these, most of them only by reading. [The known issues](../../docs/known-issues.md) say what users would see, and which of them have a marked test under an older name.
 
 | ID | Cause | A fix to try, and what is in its way |
 |---|---|---|
-| EXPORT4 | Linux first renames an open target to `.nfsXXXX`, and never undoes that. Reproduced | None is known. The first RENAME looks like an `unlink`, so to keep the old name would show a file after its acked removal |
-| LOG1 | Linux 6.1 never sends the store. Reproduced | None: no request reaches the cluster |
 | LIMIT22 | An S3 change counts as new for as long as its signature is valid | Refuse if the target changed well after SigV4's date. Slow clocks would get 503s |
 | LIMIT23 | Arrivals are dated only to within the clocks' error | Date a request by its earliest possible arrival. Quick successive changes would be resent, and busy names might starve |
 | LIMIT27 | A copy is known by its files' times of birth, which a clone of the disk keeps, and some file systems lack | Bind labels to devices' serials, and refuse such file systems |
