@@ -79,6 +79,7 @@ type edit func(base *Map) (*Map, error)
 // until ctx ends, or the edit fails. A nil edit only reads.
 func (r *register) change(ctx context.Context, apply edit) (*Map, error) {
 	var rival rival
+	var failure error
 	for attempt := 0; ; attempt++ {
 		asked := time.Now()
 		v, err := r.look(ctx)
@@ -110,11 +111,15 @@ func (r *register) change(ctx context.Context, apply edit) (*Map, error) {
 		if errors.Is(err, ErrFormatVersion) {
 			return nil, err
 		}
+		// An attempt that was cut short says nothing of why the earlier ones failed.
+		if ctx.Err() == nil {
+			failure = err
+		}
 		if cause := pace.Sleep(ctx, r.rng.backoff(attempt)); cause != nil {
-			if err == nil || errors.Is(err, cause) {
+			if failure == nil {
 				return nil, cause
 			}
-			return nil, fmt.Errorf("%w: %w", cause, err)
+			return nil, fmt.Errorf("%w: %w", cause, failure)
 		}
 	}
 }
