@@ -219,14 +219,15 @@ func TestEmptiedWitnessesDoNotVote(t *testing.T) {
 
 func TestADeadlineInTheMidstOfALookKeepsTheReason(t *testing.T) {
 	onBench(t, 1, func(b *bench) {
-		r, _ := b.register()
+		r, host := b.register()
+		defer host.Resume()
 		for id := range 3 {
 			b.drive(id).Empty()
 		}
 		ctx, cancel := context.WithTimeout(b.Context(), 2*time.Second)
 		defer cancel()
-		// From then on a look waits for this witness, until the deadline cuts it short.
-		time.AfterFunc(time.Second, b.Enclosure(3).Freeze)
+		// From then on a look waits, until the deadline cuts it short.
+		time.AfterFunc(time.Second, host.Pause)
 		if _, err := r.change(ctx, nil); !errors.Is(err, ErrNoQuorum) {
 			b.Errorf("reading the map ended with %v", err)
 		}
