@@ -23,6 +23,7 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [packages](packages.md) | The packages under systemd, the mount as a user other than root, and arm64 under emulation |
 | [review-of-the-proofs](review-of-the-proofs.md) | A second model's verdicts on what no server can promise, and on the tests that changed since b52cb85 |
 | [review-of-the-limits](review-of-the-limits.md) | Which of the cases that no server can promise a refusal would end |
+| [review-of-the-documents](review-of-the-documents.md) | What became of the promises that the documents had weakened, and of seven contradictions |
 | [trials-of-copied-drives](trials-of-copied-drives.md) | Copied, restored and emptied drives on real processes, and two bugs in adoption |
 | [small-requests](small-requests.md) | PUTs without claims, busy files and shared back-references, at 80 over 24 |
 | [main-job-after-the-speed-work](main-job-after-the-speed-work.md) | S3's stall is mended, NFS's is probably worse, and healthy enclosures get avoided |
