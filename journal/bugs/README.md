@@ -112,7 +112,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [DEEP1](deep1-expiry-rests-after-an-outage.md) | After an outage, lifecycle rules rested for a hundred times its length |
 | [DOCK1, DOCK2](dock1-living-directory-split-in-two.md) | A directory that had been moved aside was split in two |
 | [DOCK3](dock3-page-refused-for-its-own-version.md) | A mapped page was dropped for its own earlier version |
-| [DOCK4](dock4-zeros-from-a-growing-file.md) | A program with a writable mapping read zeros from a growing file |
+| [DOCK4, LIMIT28](dock4-zeros-from-a-growing-file.md) | A program with a writable mapping read zeros from a growing file |
 | [DOCK5](dock5-failed-write-undoes-a-truncation.md) | A failed write through `io_uring` undoes another machine's truncation |
 | [DOCK6](dock6-directory-of-open-files.md) | A tree that was restored while a file was open lacked the directories that held only open files |
 | [DOCK7](dock7-killed-reader-waits-for-a-connection.md) | A killed reader waited for a connection to a frozen front-end |
@@ -400,7 +400,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [ANVIL2](anvil2-forked-enclosure-that-never-restarted.md) | An enclosure of the other history was taken back if it had never restarted |
 | [STUCK1](stuck1-rename-held-for-two-minutes.md) | A rename is held for two minutes after a front-end was frozen |
 | [WITNESS1](witness1-hung-disk-stops-heartbeats.md) | One hung disk with a copy of the map stopped every front-end |
-| [JUDGE1](judge1-stopwatch-overcharges.md) | An enclosure that was well again stayed avoided |
+| [JUDGE1, LOG12](judge1-stopwatch-overcharges.md) | An enclosure that was well again stayed avoided |
 | [MIRE2](mire2-third-witness-on-a-slow-enclosure.md) | An avoided enclosure is given a third witness, and the map can then no longer change |
 | [SKIFF2, SKIFF4, BILGE5](skiff2-restore-run-again-later.md) | A restore that was run again later lost a key, or its path, and the trash's list left out what it kept |
 | [SKIFF3](skiff3-chosen-files-lose-their-path.md) | A restore that was run again left out files whose directory had gone, and succeeded |
@@ -508,7 +508,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [DIFF1](diff1-diff-of-a-renamed-project.md) | `snapshot diff --objects` left out changed links if its project was renamed meanwhile |
 | [ROOM8](room8-links-at-the-quota.md) | A project that was over its quota could go on making hard links |
 | [DEEP1](deep1-snapshots-unmeasured-after-an-outage.md) | After an outage, the held limit was off, and snapshots' figures stood still for 50 times its length |
-| [WEEK8](week8-snapshot-seems-writable.md) | `access` said that a snapshot could be written |
+| [WEEK8, PUB5](week8-snapshot-seems-writable.md) | `access` said that a snapshot could be written |
 | [SPEC5](spec5-copied-clone-stores-its-holes.md) | A clone that had to be copied stored its holes as zeros |
 | [KIN4](kin4-emptied-file-holds-its-base.md) | A file that was emptied as its front-end stopped held its old bytes for good |
 | [FROZEN3](frozen3-freeing-cloned-parts-takes-the-cube.md) | Freeing an object of cloned parts took the cube of its size, and held up other freeing |
@@ -525,7 +525,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [KIN3](kin3-download-of-a-fragmented-clone.md) | Downloads of a fragmented clone took twice a front-end's bound of memory |
 | [WEEK1](week1-restore-brings-back-a-journal.md) | `trash restore` brought back an old journal, and SQLite undid its last commit. A restore of which half had expired exited with 0 |
 | [QUEUE1](queue1-puts-starve-a-rename.md) | A rename onto a name that was being put could be refused for 40 s |
-| [PUB1](pub1-missing-snapshot-lists-as-empty.md) | Over S3 a deleted snapshot listed as empty, and a paged listing ended early or mixed two |
+| [PUB1, KIN8](pub1-missing-snapshot-lists-as-empty.md) | Over S3 a deleted snapshot listed as empty, and a paged listing ended early or mixed two |
 | [KIN2](kin2-snapshot-keeps-a-directory-in-its-export.md) | A snapshot's handle revived a directory that had left its export |
 | [FROZEN1](frozen1-snapshot-shares-the-live-files-locks.md) | A lock in a snapshot was taken on the live file, and was never released if the snapshot had been deleted |
 | [FROZEN2](frozen2-trimmer-drops-what-a-new-clone-needs.md) | With no fault, an acked copy of a large file became unreadable, or read zeros |
