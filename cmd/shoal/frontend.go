@@ -269,6 +269,7 @@ func (o *frontendFlags) listen() error {
 			return err
 		}
 		*port.listener = l.(*net.TCPListener)
+		arrival.KeepSYNs(*port.listener)
 	}
 	if o.AdminToken == "" && !o.Admin.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		return fmt.Errorf("--admin %s can be reached from other machines; give --admin-token-file too", o.admin)
@@ -284,6 +285,9 @@ func (o *frontendFlags) requireFiltering(check func() error) error {
 	if err := check(); err != nil {
 		return fmt.Errorf("cannot filter sockets (%w), so a request whose packets were lost could overwrite newer data; "+
 			"give the front-end CAP_NET_ADMIN, or give --nfs and --s3 loopback addresses", err)
+	}
+	if arrival.AlwaysUsesSYNCookies() {
+		return errors.New("net.ipv4.tcp_syncookies is 2, and a connection that is made by a SYN cookie cannot be filtered, so every client would be reset; set it to 1")
 	}
 	return nil
 }

@@ -2,7 +2,10 @@ package arrival
 
 import (
 	"encoding/binary"
+	"errors"
 	"net"
+	"os"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -108,7 +111,8 @@ func countPackets(fd int) (holdsAny bool, dropped uint32) {
 // taken a byte, or a slow reader would never miss a probe.
 //
 // There is no sieve after a handshake with a SYN cookie, or if the kernel keeps filters for those
-// who have CAP_NET_ADMIN, as recent ones do. A front-end then serves only loopback: see CheckFiltering.
+// who have CAP_NET_ADMIN, as recent ones do. A front-end then serves only loopback: see
+// ListenAndProbe and CheckFiltering.
 type sieve struct {
 	isPossible bool
 	firstByte  uint32 // the sequence number of the client's first byte
@@ -131,9 +135,20 @@ func CheckFiltering() error {
 	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &dropAll})
 }
 
-// keepSYNs has the kernel keep the first packet of each of a listener's connections, for newSieve.
+var errNoSieve = errors.New("the kernel has not kept the connection's SYN")
+
+const synCookiesSetting = "/proc/sys/net/ipv4/tcp_syncookies"
+
+// AlwaysUsesSYNCookies reports whether the kernel makes every connection by a cookie, and not only in a flood.
+func AlwaysUsesSYNCookies() bool {
+	value, _ := os.ReadFile(synCookiesSetting) // A kernel without cookies has no such file.
+	return strings.TrimSpace(string(value)) == "2"
+}
+
+// KeepSYNs has the kernel keep the first packet of each of a listener's connections, for newSieve.
+// Listen does that too, but too late for the connections that are already waiting.
 // A listener for Multipath TCP cannot, so go.mod turns that off.
-func keepSYNs(l *net.TCPListener) {
+func KeepSYNs(l *net.TCPListener) {
 	if raw, err := l.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_SAVE_SYN, 1) })
 	}

@@ -10,4 +10,13 @@ Found by the review of 613619b0, by reading. Without [the filter on a quiet sock
 
 **Tests.** `TestAFrontendThatMayNotFilterServesOnlyLoopback` and `TestTheShippedKubernetesFrontendsMayFilterTheirSockets` in `cmd/shoal`. The marked test of `test/lan` that ran a front-end without the capability has gone, since none starts.
 
-**Left.** A connection that was made with a SYN cookie still has no filter. To close those would shut every client out where cookies are always on.
+## SYN cookies
+
+The first fix left a connection that was made by a SYN cookie with no filter, since the kernel keeps no first sequence number for it. So a flood of connections turned the guard off.
+Those that came while a front-end was still joining its cluster had none either, since it asked for SYNs to be kept only afterwards.
+
+**Fix.** The NFS and S3 ports reset such a connection as they accept it, unless it comes from their own machine. They keep SYNs from the start. Where cookies are always on, a front-end that serves beyond loopback refuses to start.
+
+**Price.** While a port's queue of handshakes is full, new clients are reset, and must connect again. So is one whose SYN has an extension header of IPv6.
+
+**Tests.** `internal/arrival`: `AConnectionThatCanHaveNoSieveIsResetUnlessItIsOnLoopback`, `OnlySYNCookiesForEveryConnectionFailTheCheck`.

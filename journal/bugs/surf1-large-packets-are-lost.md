@@ -45,7 +45,7 @@ With 10,000 connections that each made a call every second, which overloaded the
 No format changes.
 
 **What is left.** Without a sieve only the gap is seen, and by reading only if the loss lasts for 2.5 s. Recent kernels, such as 7.3, let only a process with `CAP_NET_ADMIN` filter a TCP socket. The shipped unit [now grants that](leeward1-lossy-link-and-no-filter.md), but the Kubernetes file does not.
-Nor is there a sieve after a handshake with a SYN cookie. A client's own firewall may refuse a packet before its TCP counts it as sent. A balancer has no sieve for its clients.
+Nor is there a sieve after a handshake with a SYN cookie. A front-end [now serves neither case](limit19-guard-off-under-kubernetes.md) beyond loopback. A client's own firewall may refuse a packet before its TCP counts it as sent. A balancer has no sieve for its clients.
 `ARequestThatIsLostWholeStaysOldWithoutASieve` and `test/lan`'s `LargePacketsThatAreLostOverwriteNothingWithoutPrivileges` show the first, and are marked as expected to fail.
 
 **Proof.** In one run, every packet of R is lost until the path is mended, and N is acked meanwhile. In the other, the client is idle until that moment, and then sends R.
