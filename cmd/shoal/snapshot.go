@@ -3,23 +3,27 @@ package main
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"shoal/internal/frontend"
 	"shoal/internal/fs"
+	"shoal/internal/s3"
 )
 
 func newSnapshotCommand() *cobra.Command {
 	var t target
 	cmd := group("snapshot", "Manage snapshots: read-only copies of a project at one instant",
-		newSnapshotCreateCommand(&t), newSnapshotListCommand(&t), newSnapshotDiffCommand(&t), newSnapshotCheckLinksCommand(&t), newSnapshotDeleteCommand(&t))
+		newSnapshotCreateCommand(&t), newSnapshotListCommand(&t), newSnapshotDiffCommand(&t), newSnapshotCheckLinksCommand(&t),
+		newSnapshotHeadersCommand(&t), newSnapshotDeleteCommand(&t))
 	t.register(cmd)
 	return cmd
 }
@@ -156,6 +160,34 @@ fails if there are any. It reads all the snapshot's directories.`,
 					fmt.Println(printablePath(path.Join(top.path, link)))
 				}
 				return errors.New("those links lead out of the snapshot, so S3 does not serve them there; replace them with copies, or back up with tar")
+			})
+		},
+	}
+}
+
+func newSnapshotHeadersCommand(t *target) *cobra.Command {
+	return &cobra.Command{
+		Use:   "headers PROJECT NAME",
+		Short: "List the headers that S3 keeps with a snapshot's objects",
+		Long: `List the headers that S3 keeps with a snapshot's objects.
+
+Each line is JSON, with a path, a header's name in lower case, and its value. A backup can
+check by them what its tool has left out. The command reads all the snapshot's metadata.`,
+		Args: wantArgs(2, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return t.withProject(cmd, observer, args[0], func(ctx context.Context, files *fs.FS, top projectTop) error {
+				out := bufio.NewWriter(os.Stdout)
+				lines := json.NewEncoder(out)
+				err := files.EachObjectIn(ctx, top.ino, args[1], func(below string, o fs.Object) error {
+					for _, h := range s3.StoredHeaders(&o) {
+						line := map[string]string{"path": path.Join(top.path, below), "name": strings.ToLower(h.Key), "value": h.Value}
+						if err := lines.Encode(line); err != nil {
+							return err
+						}
+					}
+					return nil
+				})
+				return errors.Join(err, out.Flush())
 			})
 		},
 	}

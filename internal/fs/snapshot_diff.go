@@ -40,13 +40,20 @@ func (f *FS) DiffSnapshots(ctx context.Context, top Ino, fromName, toName string
 }
 
 // DiffObjects is DiffSnapshots as S3 sees it, where a symbolic link changes with the file that it leads to.
+// It leaves out the paths that are too long for keys.
 func (f *FS) DiffObjects(ctx context.Context, top Ino, fromName, toName string) (found []Difference, _ error) {
 	d := &differ{f: f, ctx: ctx}
 	err := d.followingLinks(top, func() (err error) {
 		found, err = d.run(top, fromName, toName)
 		return err
 	})
-	return found, err
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(found, func(c Difference) bool {
+		_, key := d.keyOf(c.Path)
+		return len(key) > MaxKey
+	}), nil
 }
 
 // followingLinks sets topPath for some work. Links are followed by their keys, and would seem to
@@ -177,6 +184,30 @@ func (f *FS) LinksOutOf(ctx context.Context, top Ino, name string) (paths []stri
 	return paths, cmp.Or(f.requireUndeleted(ctx, s), err)
 }
 
+// EachObjectIn shows visit the objects that S3 serves in a snapshot, one at a time and in no
+// order. It leaves out those of directories. The paths are below the project's top.
+func (f *FS) EachObjectIn(ctx context.Context, top Ino, name string, visit func(path string, o Object) error) error {
+	s, err := f.readSnapshot(ctx, top, name)
+	if s.ID == 0 {
+		return cmp.Or(err, ErrNoSnapshot)
+	}
+	d := &differ{f: f, ctx: ctx}
+	show := func(path string, e DirEntry, _ Ino) error {
+		if e.Kind != Regular && e.Kind != Symlink {
+			return nil
+		}
+		object, err := d.head(SnapshotsName + "/" + s.Name + "/" + path)
+		if err != nil || object.Ino == 0 {
+			return err
+		}
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return visit(path, object)
+	}
+	err = d.followingLinks(top, func() error { return d.walk(s, s, Added, show) })
+	return cmp.Or(f.requireUndeleted(ctx, s), err)
+}
+
 // A counterpart is a path, and the inode that it has in the other snapshot, or 0.
 type counterpart struct {
 	path string
@@ -263,11 +294,16 @@ func (d *differ) objectAt(s Snapshot, path string) (Ino, error) {
 	return object.Ino, err
 }
 
+func (d *differ) keyOf(path string) (bucket, key string) {
+	bucket, key, _ = strings.Cut(d.topPath[1:]+"/"+path, "/")
+	return bucket, key
+}
+
 // head returns the object at a path below the project's top, or nothing.
 func (d *differ) head(path string) (Object, error) {
-	bucket, key, _ := strings.Cut(d.topPath[1:]+"/"+path, "/")
+	bucket, key := d.keyOf(path)
 	object, err := d.f.Head(d.ctx, Caller{}, bucket, key)
-	return object, ignoring(err, ErrNotFound, ErrNameTooLong)
+	return object, ignoring(err, ErrNotFound, ErrNameTooLong, ErrBadKey)
 }
 
 func (d *differ) compare(path string, inTo, inFrom Ino) (err error) {

@@ -2,8 +2,6 @@ package s3_test
 
 import (
 	"fmt"
-	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"shoal/internal/access"
@@ -11,19 +9,6 @@ import (
 	"shoal/internal/project"
 	"shoal/test/openbug"
 )
-
-func TestABackupByRcloneKeepsMetadataOfAnyName(t *testing.T) {
-	openbug.OnRequest(t, "LIMIT14", `the restored key has the tier ""`)
-	must(exec.LookPath("rclone"))
-	r := newRig(t)
-	r.want("200", r.do(r.a, "PUT", "/bucket/k", "content", "X-Amz-Meta-Tier: gold"))
-	if r.followBackupPage(filepath.Join(t.TempDir(), "backup"), "restored") != nil {
-		return // A failure is no silent loss.
-	}
-	if tier := r.want("200", r.do(r.a, "HEAD", "/restored/k", "")).header.Get("X-Amz-Meta-Tier"); tier != "gold" {
-		t.Errorf("the restored key has the tier %q", tier)
-	}
-}
 
 func TestARetryIsToldThatItHasDeletedADirectorysLastKey(t *testing.T) {
 	openbug.Certain(t, "LIMIT15", `got NoSuchKey, want 204`)

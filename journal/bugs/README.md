@@ -225,7 +225,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [KEEL5](keel5-lost-ledger.md) | A lost ledger was never made anew |
 | [KEEL6](keel6-format-dies-after-its-swap.md) | A format that died just after it took effect could be neither used nor run again |
 | [KEEL7](keel7-rename-of-a-moved-directory.md) | A mount cannot rename a directory that another machine has moved |
-| [KEEPER1, WEEK3, KEEPER2, LIMIT14](keeper1-backups-that-succeed-in-part.md) | The backup recipes succeeded, and had copied nothing, or a part |
+| [KEEPER1, WEEK3, KEEPER2, LIMIT14, RUDDER1, RUDDER2](keeper1-backups-that-succeed-in-part.md) | The backup recipes succeeded, and had copied nothing, or a part |
 | [KELP2](kelp2-file-turns-into-a-link.md) | A listing left out a key whose file was being replaced by a link to a file |
 | [KELP3](kelp3-repeated-conditional-completion.md) | A conditional CompleteMultipartUpload that was repeated early got 412 for its own object |
 | [KETCH1](ketch1-restore-fails-under-churn.md) | Where files kept being deleted, a restore failed although all had come back |

@@ -15,4 +15,23 @@
 
 **Tests.** `test/clients/s3/backup.sh`. `internal/s3`: `ASnapshotHasTheLongestKeys`. `test/projects`: `TheLinksThatOnlyTheBucketFollowsAreNamed`. `test/mount`: `TheRecipeForBackingUpOnlyWhatHasChanged`.
 
-**Left.** rclone still takes user metadata such as `tier` or `btime` for its own, and the recipe succeeds. rclone shows both kinds under one name, so the recipe cannot tell. A manifest was not tried. `ABackupByRcloneKeepsMetadataOfAnyName` is marked.
+## Metadata with rclone's own names
+
+rclone takes user metadata such as `tier` or `btime` for its own, and the recipe still succeeded. rclone shows both kinds under one name, so no command of rclone's can tell.
+
+**Fix.** `shoal snapshot headers` prints what the cluster has stored. The recipe picks out what rclone loses, prints that, and fails. Its list was checked with 36 keys of various names, through
+rclone 1.60 and 1.73, into a bucket and into a directory. Each time it named just the keys whose metadata a restore had lost.
+
+**Price.** Each backup reads the whole snapshot's metadata twice more. `rclone copy --metadata` gives every key a `btime`, which a backup then loses. So such a bucket's owner must name that in `$EXPENDABLE`.
+
+**Test.** The end of `test/clients/s3/backup.sh`.
+
+## RUDDER1: a link into an earlier snapshot
+
+The recipe skipped `check-links` for a whole bucket, from which no link could lead out. [FROZEN5's fix](frozen5-link-into-a-snapshot.md) made links into earlier snapshots objects, and those were left out with no error.
+The tester of the operator's tools showed it. The recipe now always checks. `test/projects`: `ALinkIntoAnEarlierSnapshotIsNamed` covers the command, and the tester's script the recipe.
+
+## RUDDER2: a path that is too long for a key
+
+One new file with a path of over 1,024 bytes failed every later backup. `snapshot diff --objects` listed it, and rclone's HEAD of it got 400. The same tester found it.
+That diff now leaves out what is no key. `test/projects`: `ADiffOfObjectsLeavesOutPathsThatAreNoKeys`.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -384,6 +385,40 @@ func TestTheLinksThatOnlyTheBucketFollowsAreNamed(t *testing.T) {
 		l.Must(errors.Join(l.b.snapshot("/b/p", "v1"), l.b.put("/b/p/later", "3")))
 		if got, err := l.a.LinksOutOf(l.Context(), top, "v1"); err != nil || fmt.Sprint(got) != "[out round]" {
 			l.Errorf("got %v (%v), want out and round", got, err)
+		}
+	})
+}
+
+func TestALinkIntoAnEarlierSnapshotIsNamed(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.build("", "b/ b/own=1"), l.b.addProject("/b", project.Settings{}), l.b.snapshot("/b", "v0")))
+		top := l.attr("/b").Ino
+		for name, target := range map[string]string{"in": "own", "old": ".snapshot/v0/own", "gone": ".snapshot/none/own"} {
+			_, _, err := l.b.Create(l.Context(), root, top, name, fs.Spec{Kind: fs.Symlink, Target: target})
+			l.Must(err)
+		}
+		time.Sleep(time.Second)
+		l.Must(l.b.snapshot("/b", "v1"))
+		if got, err := l.a.LinksOutOf(l.Context(), top, "v1"); err != nil || fmt.Sprint(got) != "[old]" {
+			l.Errorf("got %v (%v), want old", got, err)
+		}
+	})
+}
+
+func TestADiffOfObjectsLeavesOutPathsThatAreNoKeys(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.build("", "b/"), l.b.addProject("/b", project.Settings{}), l.b.snapshot("/b", "v1")))
+		var dir string
+		for range 4 {
+			dir += strings.Repeat("d", 249) + "/"
+			l.Must(l.b.build("/b", dir))
+		}
+		longest := dir + strings.Repeat("f", fs.MaxKey-len(dir))
+		l.Must(errors.Join(l.b.write("/b/"+longest, "1"), l.b.write("/b/"+longest+"f", "2"), l.b.snapshot("/b", "v2")))
+		found, err := l.a.DiffObjects(l.Context(), l.attr("/b").Ino, "v1", "v2")
+		l.Must(err)
+		if last := found[len(found)-1].Path; last != longest {
+			l.Errorf("the last path has %d bytes, want %d", len(last), len(longest))
 		}
 	})
 }

@@ -18,6 +18,7 @@ head -c 12M /dev/urandom >'original/step 7/model.pt'
 echo '{}' >original/config
 touch original/empty
 rclone copy --s3-upload-cutoff 5M --metadata --metadata-set step=7 --metadata-set content-type=text/x-odd original elsewhere:precious
+export EXPENDABLE='btime atime mode uid gid'
 
 BACKUP=elsewhere:vault RESTORED=from-vault back_up
 BACKUP=$PWD/disk RESTORED=from-disk back_up
@@ -94,3 +95,24 @@ chmod +x pruning/rclone
 if PATH=$PWD/pruning:$PATH TOP=/headed BACKUP=$PWD/slashed LAST=slashed NEXT=pruned follow_page snapshot rclone-remote rclone; then
 	exit 1
 fi
+
+# A backup fails if rclone has left out a key's metadata. It copies the rest.
+unset EXPENDABLE
+put() { aws --endpoint-url "$S3_A" s3api put-object --bucket tiered --body original/config "$@"; }
+rclone mkdir elsewhere:tiered
+put --key gold --metadata tier=gold,step=7,mtime=1.5
+put --key owned --metadata uid=alice
+"$SHOAL" project add /tiered --cluster "$CLUSTER"
+export TOP=/tiered LAST= NEXT=v1
+follow_page snapshot
+left_out() { sed -n 's/^left out: //p' complaints | jq -r '.path + " " + .name + " " + .value' | sort | paste -s; }
+if BACKUP=elsewhere:tiered-vault follow_page rclone-remote rclone 2>complaints; then
+	exit 1
+fi
+[[ $(left_out) == '/tiered/gold x-amz-meta-tier gold' ]]
+if EXPENDABLE=tier BACKUP=$PWD/tiered follow_page rclone-remote rclone 2>complaints; then
+	exit 1
+fi
+[[ $(left_out) == '/tiered/owned x-amz-meta-uid alice' ]]
+cmp original/config tiered/owned
+EXPENDABLE='tier uid' BACKUP=$PWD/tiered follow_page rclone-remote rclone
