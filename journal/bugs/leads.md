@@ -131,3 +131,16 @@ None is a suspected bug. These are what has not been tried.
 
 - CI boots only Linux 6.1, whose `open(O_CREAT)` differs from that of 6.12, which the documents recommend. It runs the native mount only on the host's kernel, and nobody has run that on 5.15, or on 6.6 to 6.11. On 6.1 and 6.12 it is run [by hand](../runs/trials-of-the-mount.md).
 - Not tried: NLM with lost replies; Linux 6.12 under the fuzzers; Linux's client and NLM locks across an upgrade; an upgrade with three enclosures, full hosts or bad sectors; `readdress` in the latest tests of the tools; expiry of the trash under load; rclone to another remote.
+
+## Seen once, and not explained
+
+The review of 613619b0 gathered these from the journal. None has been tried again.
+
+| ID | What was seen | Where it is told |
+|---|---|---|
+| LOG8 | Waiting uploads took a machine to `net.ipv4.tcp_mem`, and a checkpoint never ended. That was on two builds, and the memory was probably the load's own | [admission](../design/admission.md) |
+| LOG10 | 5 of 200 GETs failed ten seconds after a full host had room again | [FLINT1](flint1-spares-on-a-full-host.md) |
+| LOG13 | With a quarter of a core for each cluster, an early build left requests unanswered for three minutes | [faults](../runs/faults.md) |
+| LOG14 | Three checkpoints at 80 front-ends took over 70 s, with no fault | [snapshots](../design/snapshots.md) |
+| LOG24 | Status said `SPACE_FULL` two minutes after deletes | [the audit](../runs/audit-of-the-fixes.md) |
+| LOG33 | After a restore was killed, `fsck` counted two more of its files over the next seconds | [the trials](../runs/trials-of-the-namespace-fixes.md) |

@@ -31,7 +31,7 @@ The review of 613619b0 listed the promises that the documents had weakened since
 | P115 | A new mount refuses old front-ends | Changelog, for both releases |
 | P116 | `tar` needs a project, and loses directories' mtimes and new hard links | **It holds again** [for hard links](../bugs/keeper1-backups-that-succeed-in-part.md). The changelog has the rest |
 | P117 | rclone loses `Expires`, and an `mtime` that it cannot parse | Bug LIMIT14 |
-| P25 | A long hold is not always noticed | **It holds again** where a front-end may not filter, since [none then starts](../bugs/limit19-guard-off-under-kubernetes.md). The rest is LIMIT19 and EDGE1 |
+| P25 | A long hold is not always noticed | **It holds again** where a front-end may not filter, since [none then starts, or keeps that connection](../bugs/limit19-guard-off-under-kubernetes.md). Behind a balancer it is EDGE1 |
 | P26 | An S3 copy may be older than 115 s | Changelog, under the first release |
 | P33 | With a trash, the delete of one name of several can get ENOSPC | The same |
 | P65 | An implied directory can outlive its last key | The same |

@@ -11,7 +11,7 @@ Each entry of [that section of the promises](../../docs/promises.md#what-no-serv
 |---|---|---|
 | [KNOWN1](../bugs/known1-grace-of-a-held-request.md), LIMIT23 | Date a request by its earliest possible arrival, less the clocks' error. A later retry passes | Every quick second change of a name is sent twice |
 | [KNOWN2](../bugs/known2-cut-off-from-clients.md) | A loss that no keep-alive shows is bounded, so date each request that far back. Date one that follows other bytes from when its connection was last idle. A retry passes once its target has been quiet for that long | About 2 s for each second change of a thing, and a busy name may starve. The review of 613619b0 called this proof sound, since a retry can be late too. But it can be late only by the same bound |
-| LIMIT19, of [SURF1](../bugs/surf1-large-packets-are-lost.md) | Close a connection that was made by SYN cookie. The next one passes | None passes where cookies are always on |
+| LIMIT19, of [SURF1](../bugs/surf1-large-packets-are-lost.md) | Close a connection that was made by SYN cookie. The next one passes. This one [has been built](../bugs/limit19-guard-off-under-kubernetes.md) | None passes where cookies are always on |
 | LIMIT22 | Refuse an S3 change if its target changed well after the date in its signature. A retry is signed anew | Clients with slow clocks are refused. NFS has no such date |
 | [EDGE1](../bugs/edge1-balancer-keeps-lost-clients.md), LIMIT21 | None is needed: a balancer that only forwards packets holds nothing | Routing must be set up |
 | [KNOWN9](../bugs/limit29-unnumbered-retry-gets-403.md), LIMIT29 | 503 for two minutes | True denials come late |
