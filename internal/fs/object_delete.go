@@ -26,6 +26,9 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 	if errors.Is(badKey, ErrNoBucket) {
 		return badKey
 	}
+	if _, isDone, err := f.RecallAttempt(ctx, c.Attempt, bucket, key); isDone || err != nil {
+		return err
+	}
 	ctx = f.begin(ctx, c)
 	var t trail
 	var found bool
@@ -122,6 +125,7 @@ func (f *FS) unmark(ctx context.Context, tx *txn.Tx, c Caller, t trail, cond Con
 	if err := cmp.Or(c.mayUseDir(past, MayWrite), cond.judge(tx, t.end())); err != nil {
 		return err
 	}
+	f.keepMarkReceipt(tx, c.Attempt, t)
 	keepsLabel := wantsTrash(tx, f.projectForDelete(ctx, tx, past))
 	mergeInode(tx, dir, func(n *schema.Inode) error {
 		stampMark(n, txn.RequestOf(ctx), !n.Prunable())

@@ -1,7 +1,6 @@
 package s3_test
 
 import (
-	"fmt"
 	"testing"
 
 	"shoal/internal/access"
@@ -10,13 +9,16 @@ import (
 	"shoal/test/openbug"
 )
 
-func TestARetryIsToldThatItHasDeletedADirectorysLastKey(t *testing.T) {
-	openbug.Certain(t, "LIMIT15", `got NoSuchKey, want 204`)
+// A receipt stays in its directory, which a rename takes out of the key's path.
+func TestARetryIsToldOfItsChangeInADirectoryThatHasBeenRenamed(t *testing.T) {
+	openbug.OnRequest(t, "LIMIT15", `got NoSuchKey, want 204`)
 	r := newRig(t)
-	etag := r.put("implied/k", "content")
-	for attempt := 1; attempt <= 2; attempt++ {
-		r.want("204", r.do(r.a, "DELETE", "/bucket/implied/k", "", "If-Match: "+etag, "Amz-Sdk-Invocation-Id: 1", fmt.Sprint("Amz-Sdk-Request: attempt=", attempt)))
-	}
+	r.put("dir/other", "content")
+	etag := r.put("dir/k", "content")
+	r.want("204", r.attempt("1", 1, "DELETE", "dir/k", "If-Match: "+etag))
+	top := r.lookup(bucket).Ino
+	r.a.fs.Rename(t.Context(), fs.Caller{}, top, "dir", top, "aside")
+	r.want("204", r.attempt("1", 2, "DELETE", "dir/k", "If-Match: "+etag))
 }
 
 func TestATeamCannotShedItsQuotaByARename(t *testing.T) {

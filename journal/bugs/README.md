@@ -249,7 +249,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LATE2](late2-distant-client-in-doubt.md) | Over a link with a round trip of half a second, a move into `.trash` was never answered |
 | [LEEWARD1](leeward1-lossy-link-and-no-filter.md) | Under the shipped unit, a very lossy link let an old PUT undo a newer one |
 | [LIMIT1, SPEC4](limit1-pods-mount-every-volume.md) | A pod that reached the NFS port had every volume, and a node ran out of ports |
-| [LIMIT15](limit15-winner-told-that-it-lost.md) | The winner of a conditional write was told by its retry that it had lost |
+| [LIMIT15, SOCKET1](limit15-winner-told-that-it-lost.md) | The winner of a conditional write was told by its retry that it had lost |
 | [LIMIT20](limit20-unknown-host-names.md) | Under a domain that was not listed, a request acted on another bucket |
 | [LULL1](lull1-back-off-through-two-cuts.md) | A PUT that TCP held through two cuts overwrote a newer one |
 | [LULL2](lull2-one-way-cut.md) | A cut of the front-end's packets alone went unnoticed, and a call that it held overwrote newer data |

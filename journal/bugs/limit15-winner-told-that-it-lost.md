@@ -13,5 +13,21 @@ A retry looks for it before the condition, and succeeds without a change. A firs
 
 **Test.** `internal/s3`: `ARetryIsToldThatItsConditionalChangeHasBeenMade`.
 
-**Left.** A receipt lasts for two minutes, and goes with its directory. So the retry of a conditional DELETE of the last key in an implied directory still gets 404 (`ARetryIsToldThatItHasDeletedADirectorysLastKey` is marked). Keys that end in a slash get no receipt.
-A copy's retry judges its source first, and gives its own time as `LastModified`.
+## SOCKET1, and directories that have gone
+
+The tester of the clients dropped one answer, and boto3's retry still lost in six ways. The first fix had also left the conditional DELETE of a directory's last key.
+
+| The retry lost if | Cause | Fix |
+|---|---|---|
+| A copy's source had changed or gone, the copy had filled the quota, or it was a clone with a random ETag | The source was judged first, and the receipt covered the ETag | A copy's receipt covers the source's name, and is sought before all else |
+| The key's directory had been pruned | The receipt is in that directory's tombstone | `RecallAttempt` also follows the path through the record of pruned directories |
+| The key ends in a slash | It has no entry, and so got no receipt | Its receipt is a record beside the bucket |
+
+**Price.** A conditional retry reads its path once more, and a copy's twice. A copy's retry gets no ETag if the copy has since been replaced or written.
+
+**Tests.** `internal/s3`: `ARetryFindsItsReceiptInADirectoryThatHasBeenPruned`, `ARetryIsToldThatItHasChangedADirectorysOwnKey`, `ARetryIsToldOfItsCopyWhateverHasBecomeOfTheSource`.
+
+**Left.** A receipt lasts for two minutes. It is not found once its directory has been renamed, or removed by a mount (`ARetryIsToldOfItsChangeInADirectoryThatHasBeenRenamed` is marked).
+Nor is it if the pruning left no record: when metadata is short, the directory was ever a key itself, or it has been pruned over 16 times since. That was only read.
+A record beside the bucket for every conditional change would end all but the two minutes. It was not built, since all of a bucket's writers would share its leaves.
+A repeated CompleteMultipartUpload gets 404 if its object has been replaced, renamed or appended to.
