@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -192,6 +193,9 @@ func (s *prefixSearch) amongSubdirs(entries []schema.Record, base string, way ro
 func (s *prefixSearch) throughLink(path string, way route) (bool, error) {
 	to, linkWay, err := s.followLink(path, way)
 	s.digest += uint64(linkWay)
+	if link, ok := errors.AsType[*linkIntoSnapshots](err); ok {
+		return s.inSnapshot(link)
+	}
 	if to.Kind != Directory || s.followed[to.Ino] {
 		return to.Kind == Regular, err
 	}
@@ -201,16 +205,29 @@ func (s *prefixSearch) throughLink(path string, way route) (bool, error) {
 	}
 	// The link may have been turned, and its old target have got the key only then.
 	_, currentWay, err := s.followLink(path, way)
-	return currentWay == linkWay, err
+	return currentWay == linkWay, ignoring(err, ErrNotFound)
 }
 
-// followLink returns nothing for a link that leads astray, which anybody can make.
+// inSnapshot reports whether a link leads to an object in a snapshot, or to a directory there that has any.
+func (s *prefixSearch) inSnapshot(link *linkIntoSnapshots) (bool, error) {
+	_, hasKey, err := s.l.findInSnapshot(link)
+	if hasKey || err != nil {
+		return hasKey, err
+	}
+	_, hasKey, err = s.l.findInSnapshot(&linkIntoSnapshots{key: link.key + "/"})
+	return hasKey, err
+}
+
+// followLink returns nothing for a link that leads astray, which anybody can make. It passes on a linkIntoSnapshots.
 func (s *prefixSearch) followLink(path string, from route) (to destination, way route, err error) {
 	err = s.l.f.run(s.l.ctx, func(tx *txn.Tx) (err error) {
 		way = from
 		to, err = s.l.f.followLinksNoting(tx, s.l.c, s.l.trail, path, func(key, value []byte) { way = way.through(key, value) })
 		return err
 	})
+	if _, isInSnapshot := errors.AsType[*linkIntoSnapshots](err); isInSnapshot {
+		return destination{}, way, err
+	}
 	if err != nil {
 		return destination{}, way, ignoring(err, ErrNotFound, ErrAccess, ErrStale)
 	}

@@ -10,4 +10,7 @@
 
 **Test.** `TestAKeyFollowsALinkIntoASnapshot` in `test/projects`.
 
-**What is left.** The listing of the directory that holds the link leaves it out. A target with `..` after `.snapshot` leads nowhere.
+The first fix left the link out of its own directory's listing, so a mirror of that lacked it. A listing now asks for the key that has no link, as a GET does, or for the first key below it.
+The same test covers that.
+
+**What is left.** A target with `..` after `.snapshot` leads nowhere. A listing leaves out a link to a file in a snapshot that its caller may not read.

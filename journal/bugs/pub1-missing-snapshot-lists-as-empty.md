@@ -17,4 +17,8 @@ There a listing now fails only if a directory above is missing, and some project
 
 **Test.** `TestAListingOfASnapshotIsWholeOrFails` in `test/projects`.
 
-**What is left.** The markers of ListObjects version 1 and of ListObjectVersions are keys, with no room for the ID. Those listings do not notice a name that is used again.
+**The older listings** at first had no ID, since their markers are keys. ListObjectVersions now carries it in `NextVersionIdMarker`, which an older front-end refuses with 400.
+Version 1 of ListObjects carries it in `NextMarker`, after a zero byte, if the client asks for URL encoding, as boto3 and the backup recipe do. `internal/s3`: `AListingByMarkersFailsIfItsSnapshotHasBeenMadeAgain`.
+
+**What is left.** XML cannot carry that byte, and an older front-end would skip keys after any other. And a client may go on from the last key instead.
+Those listings do not notice a name that is used again. `AListingByPlainMarkersFailsIfItsSnapshotHasBeenMadeAgain` is marked.

@@ -482,6 +482,21 @@ func TestAKeyFollowsALinkIntoASnapshot(t *testing.T) {
 		if got, err := l.b.get("/p/links/one"); err != nil || got != "1" {
 			l.Errorf("the link to a file has %q (%v)", got, err)
 		}
+		for q, want := range map[fs.Query]string{
+			{Prefix: "links/", Delimiter: "/"}: "[links/all/ links/one]",
+			{Prefix: "links/"}:                 "[links/one]",
+			{Prefix: "li", Delimiter: "/"}:     "[links/]",
+		} {
+			q.Limit = 10
+			page, _, err := l.b.List(l.Context(), root, "p", q)
+			var keys []string
+			for _, item := range page {
+				keys = append(keys, item.Key)
+			}
+			if err != nil || fmt.Sprint(keys) != want {
+				l.Errorf("%+v lists %v (%v), want %s", q, keys, err, want)
+			}
+		}
 		l.expectError("a missing snapshot", errorOf(l.b.readKeys("/p/links/gone")), fs.ErrNoSnapshot)
 		l.expectError("a delete", l.b.deleteKey("/p/links/all/a"), fs.ErrThroughLink)
 	})

@@ -1,0 +1,47 @@
+package s3_test
+
+import (
+	"encoding/xml"
+	"net/url"
+	"strings"
+	"testing"
+
+	"shoal/internal/project"
+	"shoal/test/openbug"
+)
+
+// pageAcrossTwoSnapshots lists the second page of a snapshot, before and after that has been made again.
+func pageAcrossTwoSnapshots(r *rig, parameters string) {
+	must(r.a.fs.AddProject(r.Context(), "/"+bucket, func(*project.Settings) {}))
+	top := r.lookup(bucket).Ino
+	r.put("a", "1")
+	r.put("b", "2")
+	must(r.a.fs.CreateSnapshot(r.Context(), top, "v1"))
+
+	target := "/bucket?prefix=.snapshot/v1/&max-keys=1" + parameters
+	var first struct{ NextMarker, NextKeyMarker, NextVersionIdMarker string }
+	must(0, xml.Unmarshal([]byte(r.want("200", r.do(r.a, "GET", target, "")).body), &first))
+	if first.NextMarker != "" {
+		target += "&marker=" + url.QueryEscape(must(url.QueryUnescape(first.NextMarker)))
+	} else {
+		target += "&key-marker=" + first.NextKeyMarker + "&version-id-marker=" + first.NextVersionIdMarker
+	}
+	if second := r.want("200", r.do(r.a, "GET", target, "")); !strings.Contains(second.body, "b</Key>") {
+		r.Errorf("the second page is %s", second.body)
+	}
+
+	must(0, r.a.fs.DeleteSnapshot(r.Context(), top, "v1"))
+	must(r.a.fs.CreateSnapshot(r.Context(), top, "v1"))
+	r.want("NoSuchKey", r.do(r.a, "GET", target, ""))
+}
+
+func TestAListingByMarkersFailsIfItsSnapshotHasBeenMadeAgain(t *testing.T) {
+	for _, parameters := range []string{"&encoding-type=url", "&versions"} {
+		t.Run(parameters, func(t *testing.T) { pageAcrossTwoSnapshots(newRig(t), parameters) })
+	}
+}
+
+func TestAListingByPlainMarkersFailsIfItsSnapshotHasBeenMadeAgain(t *testing.T) {
+	openbug.OnRequest(t, "KIN8", "got 200, want NoSuchKey")
+	pageAcrossTwoSnapshots(newRig(t), "")
+}
