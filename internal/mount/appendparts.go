@@ -24,17 +24,22 @@ var errTornAppend = errors.New("another machine's bytes have come between the pa
 type appendParts struct {
 	mu     sync.Mutex
 	thread uint32
+	// arguments are those of the call. One that ends short, as at a bad address, is known to be over only by those of the next.
+	arguments string
 	// left is how much of the call has yet to come, and end is where its last part has left the file, or 0.
 	left, end uint64
 	isTorn    bool
 }
 
-// begin is given the length of the WRITE's system call, or 0. It reports whether more parts will follow.
-func (p *appendParts) begin(in *fuse.WriteIn, callLength uint64) (hasMore bool) {
+// begin is given the WRITE's system call, as callOf returns it. It reports whether more parts will follow.
+func (p *appendParts) begin(in *fuse.WriteIn, call int, arguments string) (hasMore bool) {
+	callLength := lengthOfCall(in.Pid, call, arguments)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.left == 0 || p.thread != in.Pid {
-		p.thread, p.left, p.end = in.Pid, callLength, 0
+	isOtherCall := call != unseenCall && arguments != p.arguments
+	if p.left == 0 || p.thread != in.Pid || isOtherCall {
+		p.thread, p.arguments = in.Pid, arguments
+		p.left, p.end = callLength, 0
 	}
 	p.left -= min(p.left, uint64(in.Size))
 	return p.left > 0

@@ -66,3 +66,19 @@ func TestAnAppendWhoseReplyIsLostIsWholeOrFails(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAppendThatEndsShortDoesNotFailTheNext(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.runPython(`
+write(there, b"")
+log = os.open(here, os.O_WRONLY | os.O_APPEND)
+private_and_anonymous = 0x22
+record = libc.mmap(None, ctypes.c_size_t(3 << 20), 1, private_and_anonymous, -1, ctypes.c_long(0))
+assert libc.mprotect(ctypes.c_void_p(record + (1 << 20)), ctypes.c_size_t(2 << 20), 0) == 0
+assert libc.write(log, ctypes.c_void_p(record), ctypes.c_size_t(3 << 20)) == 1 << 20
+write(there, b"there", "ab")
+os.write(log, b"here")
+os.close(log)
+assert read(there)[1 << 20:] == b"therehere"
+`)
+}
