@@ -15,5 +15,6 @@ It is not for a program that has the directory open with `O_PATH`. `cp` and `mv`
 
 **Tests.** `test/mount/stalenames_test.go`.
 
-**Left.** `cd` makes no request, so a shell that enters by the old name is taken to have been there before. [PLUG4](plug4-open-file-changed-by-an-old-path.md) and [PLUG5](plug5-rename-moves-a-stale-entry.md) were two more gaps.
+**Left.** `cd` makes no request, so a shell that enters by the old name is taken to have been there before. [PLUG4](plug4-open-file-changed-by-an-old-path.md) and [PLUG5](plug5-rename-moves-a-stale-entry.md) were two more gaps, as were [LEAD2](lead2-path-that-cannot-be-checked.md) and [LEAD3](lead3-unseen-caller-let-through.md).
+To refuse every second try would end the case of `cd`, but would fail every job whose directory is renamed.
 Bytes that are older than the cache's time stay readable under old rights.

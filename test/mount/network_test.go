@@ -38,6 +38,8 @@ type network struct {
 	beforeLookup atomic.Pointer[func(call []byte)]
 	// beforeView is the same for each call that asks about directories.
 	beforeView atomic.Pointer[func()]
+	// failsViews answers each of those with an I/O error.
+	failsViews atomic.Bool
 	// refusesLocks answers each call that sets or releases a lock as if its export had been withdrawn. refusedLocks counts those.
 	refusesLocks atomic.Bool
 	refusedLocks atomic.Int64
@@ -114,7 +116,7 @@ func (n *network) join(near net.Conn, frontend string) {
 	n.conns = append(n.conns, near, far)
 	n.mu.Unlock()
 	word := binary.BigEndian.Uint32
-	var listings, views, locks, raced sync.Map // by xid
+	var listings, views, failedViews, locks, raced sync.Map // by xid
 	go func() {
 		defer far.Close()
 		n.carry(far, near, func(call []byte) []byte {
@@ -128,6 +130,10 @@ func (n *network) join(near net.Conn, frontend string) {
 			}
 			if isView && n.stretchesLeases.Load() {
 				views.Store(word(call), true)
+			}
+			if isView && n.failsViews.Load() {
+				failedViews.Store(word(call), true)
+				binary.BigEndian.PutUint32(call[20:], procNull)
 			}
 			if program == nfsclient.ProgramFrontends && procedure == procList {
 				listings.Store(word(call), true)
@@ -210,6 +216,9 @@ func (n *network) join(near net.Conn, frontend string) {
 				}
 			}()
 			return nil
+		}
+		if _, isFailed := failedViews.LoadAndDelete(word(reply)); isFailed {
+			return binary.BigEndian.AppendUint32(reply, uint32(nfsclient.ErrIO))
 		}
 		if _, isLock := locks.LoadAndDelete(word(reply)); isLock {
 			n.refusedLocks.Add(1)

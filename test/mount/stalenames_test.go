@@ -173,3 +173,46 @@ func TestNothingIsChangedThroughALinkInARenamedCachedDirectory(t *testing.T) {
 	s.wantContent(s.there+"/2/result", []byte("second"))
 	s.check(unix.Unlinkat(inKept, "out/result", 0))
 }
+
+func TestNothingIsChangedThroughACachedPathThatCannotBeChecked(t *testing.T) {
+	s, network := newDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--dir-cache", "1h").Dir
+	s.mkdirs(s.here, "/results")
+	s.write(s.here+"/results/out", []byte("first"))
+	s.check(unix.Rename(s.there+"/results", s.there+"/kept"))
+	network.failsViews.Store(true)
+	s.wantError(unix.Unlink(s.here+"/results/out"), unix.EIO)
+	s.wantContent(s.there+"/kept/out", []byte("first"))
+}
+
+func TestACallerThatTheMountCannotSeeChangesNothingThroughAnOldName(t *testing.T) {
+	s, _ := newDistantScene(t)
+	for name, here := range map[string]string{
+		"/unseen":   mounttest.Start(t, s.binaryUnder("unshare", "--pid --kill-child"), s.source(), "--dir-cache", "1h").Dir,
+		"/untraced": s.mountUntracing("--dir-cache", "1h"),
+	} {
+		s.mkdirs(here, name)
+		s.write(here+name+"/out", []byte("first"))
+		s.check(unix.Rename(s.there+name, s.there+name+".kept"))
+		s.mkdirs(s.there, name)
+		s.check(s.startJob(`
+target = os.open(sys.argv[1], os.O_PATH) # as cp does
+try: os.unlink("out", dir_fd=target)
+except OSError: pass
+`, here+name).Wait())
+		if names := s.names(s.there + name + ".kept"); len(names) != 1 {
+			t.Errorf("%s has lost its file after its rename", name)
+		}
+		s.write(here+name+"/out", []byte("second"))
+		s.wantContent(s.there+name+"/out", []byte("second"))
+	}
+}
+
+func TestAMountOfTheListOfSnapshotsCanBeCached(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.snapshotCommand("project", "add", "/p")
+	s.snapshotCommand("snapshot", "create", "/p", "v1")
+	if names := s.names(mounttest.Start(t, s.binary, s.source()+"p/.snapshot", "--dir-cache", "1h").Dir); len(names) != 1 {
+		t.Errorf("it lists %q", names)
+	}
+}
