@@ -26,7 +26,7 @@ Refusing every page of a lost lease cost a mount that paused for 7 s all of its 
 - SIGKILL cannot end a program that maps a file with dirty pages during an outage. APP16's test of that has gone, since it is now the design.
 - A drop sends one page at a time, and each waits for its commit. Recalling 16 MiB took 14.7 s in the trial, against 1.4. So the mount starts a `syncfs` when it sees such a drop, which gave 0.7 s. That can make a `umount` fail for a moment.
 
-**Tests.** `test/mount/stores_test.go`. Eight tests waited for a killed mapper's end during an outage. They now wait for it after the outage, and check the same bytes.
+**Tests.** `test/mount/stores_test.go`. That of NATIVE10 is `TestAnOwnersStoresAreSavedAfterAnotherMapperHasLostItsRight`, which fails with the mount of 613619b0. Eight tests waited for a killed mapper's end during an outage. They now wait for it after the outage, and check the same bytes.
 Two tests had a rival open the file after an old kernel's store, which now has that page stored first. Their rivals open it earlier.
 
 ## What is left

@@ -10,3 +10,4 @@
 
 **Left.** If a program's lookup of the new path is what finds a move to another parent, `getcwd` in that directory can still give the made-up name until that lookup has been answered. No call to the cluster falls into that time.
 The kernel makes one lookup of a name at a time, so the mount cannot use the true one then.
+`TestGetcwdGivesNoMadeUpNameWhileALookupFindsAMove` is expected to fail.

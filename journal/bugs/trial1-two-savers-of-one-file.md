@@ -15,3 +15,5 @@ Such a write may replace only zeros, and another machine's rank has already writ
 An untraced mount gets the same WRITE in both. It now serves the first, as b52cb85 did, since training jobs do that and we know of no program that does the second.
 
 **That fix [has been undone](limit24-untraced-append-overwrites.md),** so this bug is open again, as a refusal.
+
+**It is open again,** since [LIMIT24](limit24-untraced-append-overwrites.md) undid this fix. That last test now passes, and `TestTwoUntracedProgramsCanSaveOneFileAtOnce` is expected to fail.

@@ -13,3 +13,5 @@ The Kubernetes driver then refused a repeated publication of a snapshot whose cl
 **Test.** `TestTheMountOfASnapshotDoesNotClaimToBeWritable` in `test/mount`.
 
 **What is left.** Below `.snapshot` of a live mount, the kernel still goes by the modes, and does not ask.
+`TestASnapshotBelowALiveMountDoesNotClaimToBeWritable` is expected to fail.
+No fix was built. To hide the write bits would not stop root, and `cp -a` would then restore wrong modes. Without `default_permissions` the kernel would ask, but the mount's checks of paths rest on that option.

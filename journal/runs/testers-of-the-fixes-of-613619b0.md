@@ -42,7 +42,7 @@ CSI's deletes and snapshots, write-behind's ended writers, and the systemd and K
 - `Body.read` maps again only after `ErrGone`. An old hint into a segment that has partly moved might give a 500.
 - HAProxy now forwards port 111, so a report of a reboot comes from the balancer's address. Whose locks it can free was not checked.
 - Each unmount by Linux can leave up to 1,024 kept answers for a day, outside any quota. Cloned machines with equal xids might get each other's.
-- A short append may leave the next one a false EIO. `checkPath` goes by old views if it cannot fetch new ones. With `dir-cache`, callers that the mount cannot see share one record of retries.
+- Three leads about the native mount were true, and are fixed: [LEAD1](../bugs/lead1-append-after-a-short-one.md), [LEAD2](../bugs/lead2-path-that-cannot-be-checked.md) and [LEAD3](../bugs/lead3-unseen-caller-let-through.md).
 - The rclone recipe skips `snapshot check-links` if the project is a whole bucket, and then leaves out a link to a file in a snapshot.
 - A stale NLM ticket may downgrade the lock of an owner that is used again. A CSI restore may race with `DeleteSnapshot`.
 - A drain was once refused for want of room for metadata, just after two drives were wiped. During upgrades, a round of put, get, list and delete under one prefix took up to 15 s.

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -321,5 +322,108 @@ except OSError: pass
 	job.Wait()
 	if !abort.Stop() {
 		t.Error("the program still waits, until the mount is forced off")
+	}
+}
+
+// The kernel answers from the modes, and does not ask the mount.
+func TestASnapshotBelowALiveMountDoesNotClaimToBeWritable(t *testing.T) {
+	openbug.OnRequest(t, "PUB5", `access says that it can be written`)
+	s, _ := newDistantScene(t)
+	s.snapshotCommand("project", "add", "/p")
+	s.snapshotCommand("snapshot", "create", "/p", "v1")
+	s.wantError(unix.Mkdir(s.here+"/p/.snapshot/v1/dir", 0o755), unix.EROFS)
+	if unix.Access(s.here+"/p/.snapshot/v1", unix.W_OK) == nil {
+		t.Error("access says that it can be written")
+	}
+}
+
+func TestTwoUntracedProgramsCanSaveOneFileAtOnce(t *testing.T) {
+	openbug.OnRequest(t, "TRIAL1", `input/output error`)
+	s, _ := newDistantScene(t)
+	file := s.open(s.mountUntracing()+"/config", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	s.write(s.there+"/config", []byte("rank 0"))
+	_, err := file.WriteString("RANK 1")
+	s.check(errors.Join(err, file.Close()))
+	s.wantContent(s.there+"/config", []byte("RANK 1"))
+}
+
+func TestGetcwdGivesNoMadeUpNameWhileALookupFindsAMove(t *testing.T) {
+	openbug.OnRequest(t, "PLUG3", `getcwd has given a made-up name`)
+	const script = `
+here, there = sys.argv[1:]
+old, new = "/a/run", "/b/run"
+os.chdir(here + old)
+parent = os.getpid()
+if (mover := os.fork()) == 0:
+    while os.getppid() == parent:
+        os.rename(there + old, there + new)
+        os.stat(here + new)
+        old, new = new, old
+    os._exit(0)
+deadline = time.time() + 60
+try:
+    while time.time() < deadline:
+        try: path = os.getcwd()
+        except OSError: continue
+        assert path in (here + old, here + new), f"getcwd has given a made-up name: {path}"
+finally:
+    os.kill(mover, signal.SIGKILL)
+    os.wait()
+`
+	s, _ := newDistantScene(t)
+	s.mkdirs(s.here, "/a", "/a/run", "/b")
+	s.check(s.startJob(script, s.here, s.there).Wait())
+}
+
+// This is TestAReaderFindsNoZerosAfterAChmodThatWasHeldUp for a plain read. Its copy waits for a buffer on a mount that is stopped.
+func TestAPlainReaderOfAGrowingFileFindsNoZerosOnOldLinux(t *testing.T) {
+	openbug.OnRequest(t, "LIMIT28", `the reader has found b'\\x00`)
+	const script = `
+here, there, stoppable, server = *sys.argv[1:4], int(sys.argv[4])
+line = b"a line of the log"
+file = os.open(here + "/log", os.O_RDONLY)
+log = os.open(there + "/log", os.O_WRONLY | os.O_APPEND)
+core, parent = min(os.sched_getaffinity(0)), os.getpid()
+for child in range(5):
+    if os.fork() == 0:
+        os.sched_setaffinity(0, [core])
+        if child == 0: os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        while os.getppid() == parent:
+            if child == 0: os.fchmod(file, 0o644)
+        os._exit(0)
+deadline = time.time() + 100
+while time.time() < deadline:
+    source = os.open(stoppable + "/buffer", os.O_RDONLY) # which drops its pages
+    buffer = (ctypes.c_char * 100).from_address(libc.mmap(None, ctypes.c_size_t(100), 3, 2, source, ctypes.c_long(0)))
+    end = os.fstat(log).st_size
+    os.write(log, line)
+    os.fstat(file)
+    os.kill(server, signal.SIGSTOP)
+    waker = threading.Timer(0.1, os.kill, (server, signal.SIGCONT))
+    waker.start()
+    try: count = os.preadv(file, [buffer], end)
+    finally: waker.join()
+    if count and buffer[:count] != line:
+        sys.exit(f"the reader has found {buffer[:count]}")
+    libc.munmap(buffer, ctypes.c_size_t(100))
+    os.close(source)
+`
+	s, network := newLoneDistantScene(t)
+	s.remount(network, "--as-on-old-linux")
+	stoppable := mounttest.Start(t, s.binary, s.source())
+	s.write(s.there+"/log", []byte("."))
+	s.write(s.there+"/buffer", bytes.Repeat([]byte("-"), 100))
+	s.check(s.startJob(script, s.here, s.there, stoppable.Dir, fmt.Sprint(stoppable.Process.Pid)).Wait())
+}
+
+func TestAnAppendTellsWhereItWentAfterATruncationElsewhere(t *testing.T) {
+	openbug.OnRequest(t, "USER3", `the record ends at 10, but its writer is told 20`)
+	s, _ := newDistantScene(t)
+	log := s.open(s.here+"/log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	must(log.WriteString("0123456789"))
+	s.check(os.Truncate(s.there+"/log", 0))
+	must(log.WriteString("0123456789"))
+	if end := must(log.Seek(0, io.SeekCurrent)); end != 10 {
+		t.Errorf("the record ends at 10, but its writer is told %d", end)
 	}
 }

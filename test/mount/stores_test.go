@@ -314,3 +314,24 @@ assert libc.mincore(pages, 4096, ctypes.byref(is_cached)) == 0 and is_cached, "t
 assert read(there)[:1] == b"s"
 `)
 }
+
+// The kernel sends pages under whichever open file was mapped last.
+func TestAnOwnersStoresAreSavedAfterAnotherMapperHasLostItsRight(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.runPython(`
+def map_as(user):
+    os.setegid(500)
+    os.seteuid(user)
+    pages = mapped(os.open(here, os.O_RDWR), 5)
+    os.seteuid(0)
+    return pages
+write(there, b".....")
+os.chown(there, 1001, 500)
+os.chmod(there, 0o664)
+owners, members = map_as(1001), map_as(1002)
+os.chmod(here, 0o644)
+owners[:] = b"saved"
+msync(owners)
+assert read(there) == b"saved", read(there)
+`)
+}
