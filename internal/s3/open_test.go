@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"testing"
+	"time"
 
 	"shoal/internal/access"
 	"shoal/internal/fs"
@@ -32,4 +33,25 @@ func TestATeamCannotShedItsQuotaByARename(t *testing.T) {
 	if root.lookup("team").Project == 0 {
 		t.Error("its bucket is in no project")
 	}
+}
+
+func TestAPutThatWasSignedLongAgoUndoesNothing(t *testing.T) {
+	openbug.OnRequest(t, "LIMIT22", `k holds 3 bytes "old"`)
+	r := newRig(t)
+	held := r.request(r.a, "PUT", "/bucket/k", "old")
+	time.Sleep(5 * time.Second)
+	r.put("k", "new")
+	replyOf(r.a.client.Do(held))
+	r.wantContent("k", "new")
+}
+
+func TestNoTagIsAddedAtTheQuota(t *testing.T) {
+	openbug.OnRequest(t, "ROOM8", `tagging: got 200, want QuotaExceeded`)
+	r := newRig(t)
+	must(r.a.fs.AddProject(t.Context(), "/bucket", func(s *project.Settings) { s.Quota = 1 << 20 }))
+	r.put("k", random(2<<20))
+	must(0, r.a.fs.Ledger().Recount(t.Context()))
+	must(r.a.fs.RefreshProjects(t.Context()))
+	const tags = "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"
+	r.want("QuotaExceeded", r.do(r.a, "PUT", "/bucket/k?tagging", tags))
 }

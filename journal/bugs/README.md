@@ -576,7 +576,8 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LIMIT30](limit30-floating-without-a-check.md) | By default, floating addresses could stay with a front-end that was cut off |
 | [NAMES3](names3-read-of-a-file-being-overwritten.md) | A read of a small file that is being overwritten starves |
 | [LIMIT29](limit29-unnumbered-retry-gets-403.md) | An S3 retry with no number gets 403, though its change took effect |
-| [LIMIT7, EXPORT6, WEEK6, LIMIT21, LIMIT22, LIMIT23, LIMIT25, LIMIT32](limit7-left-open-in-nfs.md) | What the review found in NFS and behind balancers, and is still open |
+| [LIMIT22](limit22-date-of-the-signature.md) | An S3 change that was held outside the cluster counts as new. Open |
+| [LIMIT7, EXPORT6, WEEK6, LIMIT21, LIMIT23, LIMIT25, LIMIT32](limit7-left-open-in-nfs.md) | What the review found in NFS and behind balancers, and is still open |
 | [WEEK7](week7-removed-directory-is-stale.md) | A directory that another machine has removed gives ESTALE, where a local disk gives ENOENT. It is open |
 | [WEEK9](week9-rights-of-open-files.md) | A change of rights breaks open descriptors. It is open |
 | [LOCKSTEP1](lockstep1-corrections-in-step-with-a-writer.md) | Beside a busy writer, an `open` was refused by a mode that another machine had changed |

@@ -21,3 +21,19 @@ That covers a pipelined request that the balancer has held too.
 
 Nor can a balancer be set up to tell them apart. It gets the same bytes at the same instant as it would from an honest client, [as a front-end does](known2-cut-off-from-clients.md), and passes them on before a close that follows them can have come.
 Linux sends no keep-alive sooner than after a second, and gives none less than a second to be answered. Shorter time-outs would move the bound for S3, and refuse clients that are only slow, but a request that is lost once comes 200 ms late under any of them.
+
+## LIMIT21: a balancer that only forwards packets
+
+The proof covers only a balancer that ends its clients' TCP. So the same script was run through nftables, which translated each connection to one of three front-ends. The kernel at hand had no IPVS.
+
+| Cut | Newer objects lost of 12, through HAProxy | Through nftables |
+|---|---|---|
+| 0.8 s | 12 | 0, in two runs |
+| 1.6 s | 4 | 0 |
+| 3 s | Not run again | 0 |
+
+A front-end then sees its client's own packets, and is as well off as with no balancer. [KNOWN2](known2-cut-off-from-clients.md) remains.
+`test/lan`: `AShortCutBehindAForwarderOfPacketsUndoesNoAckedPut`, which needs `-long`, has the rules.
+
+They were not shipped in HAProxy's place. They check no front-end's health, so a third of new connections would hang once one had died. Their translation of the source also hides the clients from the exports.
+IPVS with keepalived should do both, but could not be run. So the bug stays open for the shipped file.

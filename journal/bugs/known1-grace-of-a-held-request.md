@@ -88,3 +88,17 @@ In one run R came at 10 ms, and in the other at 70 ms, as the next step of the p
 **Two things had leant on the margin of 2 ms.** The tickets of renames were jittered by up to 100 µs, so a later rename could go first and refuse an earlier one. A client was then refused twice in
 2 of 66 runs of `TestRenamesOntoOneNameThroughManyFrontendsDoNotStarve`. The jitter is now under a stamp's own unit, and none of 200 runs failed.
 And a test of pruning gave two requests on two front-ends one instant, and failed in 15 runs of 100. They are concurrent by the new definition, so its delete now comes 1 ms earlier.
+
+## LIMIT23: an attempt to refuse what is left
+
+The review of 613619b0 pointed out that a server may refuse R in both runs, if its repetition passes. [The patch](limit23-earliest-arrival.patch) puts every cutoff at the earliest possible arrival, less the 100 ms by which clocks may differ.
+With it the marked test passes. But a client is then refused for its own last change, unless that came on the same connection. One client put one key 100 times, each after the last ack, on real processes and three busy cores:
+
+| Its connections | Refused without the patch | With it |
+|---|---|---|
+| One | 0 | 0 |
+| Two in turn, to one front-end | 0 | 45 |
+| Two in turn, to two front-ends | 0 | 36 |
+
+A DELETE straight after a PUT was refused too. Linux sleeps for 5 s after each such refusal. By reasoning, a name that anybody changes ten times a second could be changed by nobody else.
+So it was not kept. Half of it was not tried alone: the earliest arrival with no margin for the clocks, which would cover only pipelined calls.

@@ -31,6 +31,17 @@ With any attributes, run 1 sends no READ, and is wrong. The only other answer is
 That breaks the idle descriptor in run 2, and so every reader of a file that another machine changes. A new handle can be given only to a LOOKUP, which Linux need not send.
 A write that follows in run 1 sends the old page, which [cannot be told from a program's own bytes](client5-neighbouring-bytes.md) either.
 
+**LIMIT32: ESTALE only for machines that have written the file.** The review of 613619b0 proposed that, since it spares run 2. [The patch](limit32-estale-for-writers.patch) is a trial, whose notes stay in one front-end's memory.
+It was run under Linux 6.1, with `lookupcache=none,actimeo=0`, on two mounts of two front-ends.
+
+| | Without the patch | With it |
+|---|---|---|
+| The idle descriptor has not yet written | Old bytes, which its write sends back | Old bytes, and its write succeeds |
+| It has written | The same | The first `open` gets ESTALE, and the next reads new bytes |
+| Two machines write their own pages of one file in turn, and call `fstat` | No error in 20 rounds | Errors in 19 |
+
+So it misses the case that was reported, and breaks jobs whose ranks share a file. It was not kept.
+
 **What was done.** [docs/nfs.md](../../docs/nfs.md#seeing-what-another-client-wrote) promised more than Linux gives. It now has the exception, and the ways round it. The native mount does not have the bug.
 
 **Test.** `test/mount`: `AnOpenOnLinuxSeesNewBytesBesideAnIdleWriter`, which is marked, and runs on request.

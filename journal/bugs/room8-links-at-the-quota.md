@@ -12,4 +12,4 @@
 
 **Test.** `TestNoLinkIsMadeAtTheQuota` in `test/projects`.
 
-**What is left.** Links whose names look hidden, and S3's tags, still pass.
+**What is left.** Links whose names look hidden, and S3's tags, still pass. `internal/s3`: `NoTagIsAddedAtTheQuota` is marked.

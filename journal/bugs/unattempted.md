@@ -4,10 +4,7 @@ The review of 613619b0 found these, most of them only by reading. [The known iss
 
 | ID | Cause | A fix to try, and what is in its way |
 |---|---|---|
-| LIMIT22 | An S3 change counts as new for as long as its signature is valid | Refuse if the target changed well after SigV4's date. Slow clocks would get 503s |
-| LIMIT23 | Arrivals are dated only to within the clocks' error | Date a request by its earliest possible arrival. Quick successive changes would be resent, and busy names might starve |
 | LIMIT27 | A copy is known by its files' times of birth, which a clone of the disk keeps, and some file systems lack | Bind labels to devices' serials, and refuse such file systems |
-| LIMIT32 | Linux keeps a file's pages while a writer has it open | Give ESTALE to machines that have written it. That breaks writers that share a file |
 | LOG27 | Another program's write to a running drive is noticed only when inotify's event is read | None is known short of owning the device |
 | LOG16 | Wire version 4 has no proof of addresses, and nothing after a handshake is authenticated without TLS | [The upgrade from 7fcd523](../../docs/upgrading-older.md) runs new front-ends against servers of version 4, so that must be given up first |
 | LIMIT18 | The default socket is abstract, so anybody can take its name | A `RuntimeDirectory` in the units. An enclosure and both its servers must then change at once, and it needs a trial under systemd |

@@ -150,6 +150,11 @@ func TestAShortCutBehindABalancerUndoesNoAckedPut(t *testing.T) {
 	runScript(t, "short-cut-behind-a-balancer.sh 3", "haproxy")
 }
 
+func TestAShortCutBehindAForwarderOfPacketsUndoesNoAckedPut(t *testing.T) {
+	skipUnlessLong(t)
+	runScript(t, "short-cut-behind-a-balancer.sh 1.6 forwarder", "nft")
+}
+
 func TestACutOfUnderASecondBehindABalancerUndoesNoAckedPut(t *testing.T) {
 	openbug.OnRequest(t, "EDGE1", `WRONG: \d+ of 12 newer objects are gone`)
 	runScript(t, "short-cut-behind-a-balancer.sh 0.8", "haproxy")

@@ -2,12 +2,30 @@
 # An S3 client behind the shipped balancer loses its network for as many seconds as the argument says. It gives up its
 # PUTs, and leaves their connections open. Another machine then puts newer objects, which must still be there when the
 # network is back. The cut finds each connection idle, or owed the acknowledgement of an answer or of a "100 Continue".
+# With "forwarder" as a second argument, the balancer is nftables, which only forwards packets.
 #
 # Run as root from the project's root. It needs haproxy, iproute2, curl and python3, and takes about 30 s.
 frontend_flags() { :; }
 source test/lan/lan.bash
 
-start_balancer
+if [[ ${2-} == forwarder ]]; then
+	machine balancer 10.0.2.50
+	on balancer sh -c 'echo 1 >/proc/sys/net/ipv4/ip_forward'
+	on balancer nft -f - <<-'END'
+		table ip balance {
+			chain choose {
+				type nat hook prerouting priority dstnat
+				ip daddr 10.0.2.50 tcp dport 9000 dnat to numgen inc mod 3 map { 0: 10.0.2.100, 1: 10.0.2.101, 2: 10.0.2.102 }
+			}
+			chain back {
+				type nat hook postrouting priority srcnat
+				ct status dnat masquerade
+			}
+		}
+	END
+else
+	start_balancer
+fi
 export $("$shoal" key create k --uid 0 --gid 0 --grant '*=read-write' 2>/dev/null)
 cat >$tmp/trial.py <<'END'
 import ctypes, os, socket, subprocess, sys, time
