@@ -38,6 +38,8 @@ type clock struct {
 	given    timeline
 	earliest atomic.Int64 // the lowest that offset can be
 	spread   atomic.Int64 // how much later the time can be, by the median of another majority
+	// isStrict says that no doubt is harmless: see Options.InstantOps.
+	isStrict bool
 
 	mu      sync.Mutex
 	samples map[EnclosureID]sample
@@ -168,8 +170,12 @@ func (c *clock) adjust(enclosures int) error {
 func (c *clock) set(lowest, offset, highest int64) {
 	hasLeapt := time.Duration(offset-c.offset.Swap(offset)).Abs() > leastLeap
 	c.doubt.Store(max(highest-offset, offset-lowest))
-	c.earliest.Store(min(offset, lowest+int64(harmlessDoubt)))
-	given := max(offset, highest-int64(harmlessDoubt))
+	harmless := int64(harmlessDoubt)
+	if c.isStrict {
+		harmless = 0
+	}
+	c.earliest.Store(min(offset, lowest+harmless))
+	given := max(offset, highest-harmless)
 	if hasLeapt || !c.agreed {
 		c.given.restart(given)
 	} else {

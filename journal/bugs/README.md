@@ -603,3 +603,4 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [Unattempted](unattempted.md) | The bugs of 613619b0 for which no fix has been built |
 | [WIRE5](wire5-hang-up-of-a-proxy-believed.md) | A front-end that stopped in order believed a proxy's hang-up, and kept no answers |
 | [STEADY1](steady1-deadline-hides-the-reason.md) | A deadline hid why the map could not be read |
+| [STEADY2](steady2-instant-changes-beat-the-clocks.md) | Simulated changes were quicker than the clocks' harmless doubt, so a test failed now and then |

@@ -109,6 +109,7 @@ func (c *Cluster) JoinFrom(ctx context.Context, t testing.TB, host *sim.Host, o 
 	if o.Seed == 0 {
 		o.Seed = c.options.Seed<<20 + n
 	}
+	o.InstantOps = c.options.Instant
 	s, err := cluster.Join(ctx, host, o)
 	if err != nil {
 		return nil, err
