@@ -3,6 +3,7 @@ package cell
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 
 	"shoal/internal/cluster"
 )
@@ -84,4 +85,36 @@ func splice(a, b, older *image, longest int) *image {
 		}
 	}
 	return nil
+}
+
+// receiptsSkip reports whether two rotten copies of a reissue tell of an update that began from
+// a later version than best. That version was complete, so best is an old disk's.
+//
+// No checksum vouches for those receipts. So one counts only if both copies have it, if its
+// counter lies between best's and the reissue's, and if it is not itself what has rotted.
+func receiptsSkip(a, b *image, best *replica) bool {
+	next := best.stored.counter() + 1
+	if !a.header().reissued() || a.header().counter() <= next {
+		return false
+	}
+	for at := receiptsStart; at < bodyStart; at += receiptSize {
+		receipt := a[at:][:receiptSize]
+		if binary.LittleEndian.Uint32(receipt) == 0 || !bytes.Equal(receipt, b[at:][:receiptSize]) {
+			continue
+		}
+		counterAt := at + receiptSize/2
+		ahead := binary.LittleEndian.Uint32(a[counterAt:]) - uint32(next)
+		if ahead == 0 || uint64(ahead) >= a.header().counter()-next {
+			continue
+		}
+		isSoundWith := func(counter uint32) bool {
+			mended := a.clone()
+			binary.LittleEndian.PutUint32(mended[counterAt:], counter)
+			return mended.matchesHeader()
+		}
+		if !isSoundWith(uint32(next)) && !isSoundWith(binary.LittleEndian.Uint32(best.image[counterAt:])) {
+			return true
+		}
+	}
+	return false
 }

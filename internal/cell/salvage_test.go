@@ -72,11 +72,11 @@ func (c *errorCounter) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// With an old disk as a third fault, acked updates can be lost: any number of them, if
-// the rotten copies are of a reissue. Nothing tells that from two faults, so the log must say it.
+// With an old disk as a third fault, the last acked update can be lost.
+// Nothing tells that from two faults, so the log must say it.
 func TestFallingBackToAnOlderCopyIsLogged(t *testing.T) {
 	play(t, func(s *scene) {
-		s.rotAlikeBesideAnOldDisk()
+		s.rotAlikeBesideAnOldDisk(2)
 
 		var logged errorCounter
 		options := cluster.Options{Logger: slog.New(slog.NewTextHandler(&logged, nil))}
@@ -89,27 +89,45 @@ func TestFallingBackToAnOlderCopyIsLogged(t *testing.T) {
 	})
 }
 
-// rotAlikeBesideAnOldDisk acks the entries 1 to 3, and leaves only a copy that has the first.
-func (s *scene) rotAlikeBesideAnOldDisk() {
+// rotAlikeBesideAnOldDisk acks the entry 1 and then the others, and leaves only a copy that has the first.
+func (s *scene) rotAlikeBesideAnOldDisk(lacked ...uint32) {
+	s.reissueBesideAnOldDisk(lacked...)
+	s.rotAlike(5000)
+}
+
+func (s *scene) rotAlike(at int64) {
+	for _, m := range s.members[:2] {
+		m.Flip(fabric.Fast, m.offset+at)
+	}
+}
+
+func (s *scene) reissueBesideAnOldDisk(lacked ...uint32) {
 	s.add(s.a, 1)
 	old := s.members[2].Snapshot()
-	s.add(s.a, 2)
-	s.add(s.a, 3)
+	for _, entry := range lacked {
+		s.add(s.a, entry)
+	}
 	s.members[0].RollBack(s.members[0].Snapshot()) // a restart, after which the page is reissued
 	letTheMapNotice()
 	s.Rebuild(s.b.session, s.b.Store)
-	for _, m := range s.members[:2] {
-		m.Flip(fabric.Fast, m.offset+5000)
-	}
 	s.members[2].RollBack(old)
 	letTheMapNotice()
+}
+
+func TestTheReceiptsOfARottenReissueGiveAnOldDiskAway(t *testing.T) {
+	play(t, func(s *scene) {
+		s.rotAlikeBesideAnOldDisk(2, 3)
+		if _, err := join(s.World).Read(s.Context(), s.addr); !errors.Is(err, cell.ErrDamaged) {
+			s.Errorf("got %v", err)
+		}
+	})
 }
 
 func TestAPageNeverGoesBackWithThreeDrivesAtFault(t *testing.T) {
 	openbug.Certain(t, "LIMIT11", "the page went back")
 	play(t, func(s *scene) {
-		s.rotAlikeBesideAnOldDisk()
-		if page, err := join(s.World).Read(s.Context(), s.addr); err == nil && len(entries(page)) < 3 {
+		s.rotAlikeBesideAnOldDisk(2)
+		if page, err := join(s.World).Read(s.Context(), s.addr); err == nil && len(entries(page)) < 2 {
 			s.Errorf("the page went back to %v", entries(page))
 		}
 	})

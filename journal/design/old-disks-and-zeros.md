@@ -75,6 +75,6 @@ replaced by an old image of itself, which makes three faults. We had answered bo
 
 The promise of surviving two drives covers the first history. So the third copy is now used, if no sound page can be pieced together from the other two.
 It is still an error if their headers show that the third
-lacks more than that one update. The header of a reissue does not show it.
-So with three drives at fault a page may go back, by any number of updates. Its reader gets no error,
+lacks more than that one update. The header of a reissue does not show it, but [its receipts do](../bugs/limit11-page-may-go-back.md).
+So with three drives at fault a page may go back, by one update unless those have rotted. Its reader gets no error,
 but the front-end logs one. A page could already go back, if two drives were emptied and the third was an old disk.
