@@ -15,7 +15,8 @@ import (
 //  2. Those that differ are written again, through the log, with the bytes that the drive has now.
 //  3. The read is answered once that is durable.
 //
-// A write that comes between the two reads of step 1 makes a sound block differ. Step 2 then changes nothing.
+// A write or a wipe in the midst of step 1 makes a sound block differ. So the cache is read again afterwards, and
+// a block that has changed is left out. Step 2 would otherwise write into a hole, for which no space is reserved.
 
 var errMuchRot = errors.New("the disk has lost much of what was written to it")
 
@@ -64,9 +65,14 @@ func (f *fastArea) findHiddenRot(offset int64, length int) (hidden []int64, _ er
 	for _, block := range inCache {
 		fromCache, _ := partIn(block, cached.bytes, offset)
 		fromDisk, _ := partIn(block, stored.bytes, offset)
-		if !bytes.Equal(fromCache, fromDisk) {
+		if !bytes.Equal(fromCache, fromDisk) && f.stillCaches(partIn(block, cached.bytes, offset)) {
 			hidden = append(hidden, block)
 		}
 	}
 	return hidden, nil
+}
+
+func (f *fastArea) stillCaches(was []byte, offset int64) bool {
+	now := make([]byte, len(was))
+	return f.readCached(now, offset) == nil && bytes.Equal(now, was)
 }
