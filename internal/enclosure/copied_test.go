@@ -2,6 +2,7 @@ package enclosure
 
 import (
 	"bytes"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"shoal/internal/fabric"
+	"shoal/test/openbug"
 )
 
 const (
@@ -113,5 +115,28 @@ func TestAdoptionLeavesARunningDriveAlone(t *testing.T) {
 	}
 	if time.Sleep(4 * brisk.quiet); r.drive() != before {
 		t.Error("the drive has restarted")
+	}
+}
+
+// A fakeDisk keeps no times of birth.
+func TestACopyWithoutTimesOfBirthServesNothing(t *testing.T) {
+	openbug.Certain(t, "TOOL9", "the copy serves beside its original")
+	original, twin := newFakeDisk(1), newFakeDisk(2)
+	r := onFakes(t, calm, original)
+	op := write(fabric.Fast, at(0, "kept"))
+	op.Owner = testOwner
+	r.expect(nil, op)
+	media := r.drive().Media
+	r.stop()
+	for name, n := range original.names {
+		twin.names[name] = &inode{
+			size: n.size, savedSize: n.savedSize, modified: n.modified,
+			cache: maps.Clone(n.cache), saved: maps.Clone(n.saved), dirty: maps.Clone(n.dirty),
+		}
+	}
+
+	onFakes(t, calm, original).expectBytes(fabric.Fast, 0, []byte("kept"))
+	if report := onFakes(t, calm, twin).drive(); !report.Lost && report.Media == media {
+		t.Error("the copy serves beside its original")
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/fabrictest"
+	"shoal/test/openbug"
 )
 
 func must(t *testing.T, err error) {
@@ -292,4 +293,35 @@ func stopWatching(f file) {
 		f = spared.file
 	}
 	f.(*hostFile).stopWatching()
+}
+
+func TestAReadThatFollowsAnotherProgramsWriteIsRefused(t *testing.T) {
+	t.Parallel()
+	for range 5 {
+		dir := stoppedDrive(t)
+		r := onHost(t, calm, dir)
+		r.expectBytes(fabric.Fast, 2*blockSize, []byte{0})
+		overwrite(t, filepath.Join(dir, fastName), dataStart, []byte("past"))
+		r.expect(fabric.ErrDriveLost, &fabric.Op{Space: fabric.Fast, Into: make([]byte, len("past"))})
+		r.stop()
+	}
+}
+
+// A store into a mapping raises no event until the file is closed.
+func TestAnotherProgramsBytesAreNeverServed(t *testing.T) {
+	openbug.Certain(t, "LOG27", "the drive has served another program's bytes")
+	dir := stoppedDrive(t)
+	r := onHost(t, calm, dir)
+	f, err := os.OpenFile(filepath.Join(dir, fastName), os.O_RDWR, 0)
+	must(t, err)
+	defer f.Close()
+	mapping, err := unix.Mmap(int(f.Fd()), 0, dataStart+blockSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	must(t, err)
+	defer unix.Munmap(mapping)
+	copy(mapping[dataStart:], "past")
+
+	read := &fabric.Op{Space: fabric.Fast, Into: make([]byte, len("kept"))}
+	if err := <-r.start(read); err == nil && string(read.Into) != "kept" {
+		t.Errorf("the drive has served another program's bytes: %q", read.Into)
+	}
 }

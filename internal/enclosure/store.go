@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"shoal/internal/fabric"
 )
@@ -27,8 +28,9 @@ type store struct {
 	// discontinuity says why the recovered drive could not vouch for its contents, if so.
 	discontinuity error
 
-	intruded  chan string // gets the name of a file that somebody else has written to
-	unwatched error       // why that might go unnoticed
+	intruded    chan string // gets the name of a file that somebody else has written to
+	wasIntruded atomic.Bool // before that, and for good
+	unwatched   error       // why that might go unnoticed
 }
 
 // A logStart is how the log stands after its replay, and then after begin.
@@ -156,6 +158,7 @@ func (s *store) openFile(a *area, name string, create bool) (err error) {
 // watch must come before the first look at a's contents.
 func (s *store) watch(a *area) {
 	s.unwatched = cmp.Or(s.unwatched, a.file.Watch(func() {
+		s.wasIntruded.Store(true)
 		select {
 		case s.intruded <- a.name:
 		default:

@@ -20,6 +20,9 @@ import (
 // of the drive's own writes. But it can leave out what is done through a name
 // that has since been removed, and the drive opens its files by such a name. Its
 // own writes then raise no event, and any event is somebody else's.
+//
+// The thread that waits for events may be slow to wake. So a connection looks for them too, whenever it
+// has received requests. No request is then served that was sent after another program's write had returned.
 
 // intrusions include closing a file that was open for writing, which is the only
 // trace that writes through a mapping leave. One event is enough, so the queue
@@ -30,7 +33,11 @@ var errUnwatchable = errors.New("the file system cannot tell the drive's own wri
 
 // A tamperWatch is an inotify instance. A user may have few, so a process has one.
 type tamperWatch struct {
-	fd     int
+	fd int
+	// draining is held from the reading of an event until its alarm. It is apart
+	// from mu, which is held while a path is looked up on a disk that may hang.
+	draining sync.Mutex
+
 	mu     sync.Mutex
 	alarms map[int32]func() // by watch
 }
@@ -71,15 +78,30 @@ func (w *tamperWatch) watch(path string, alarm func()) (stop func(), err error) 
 
 // drain raises the alarms for all that has happened so far.
 func (w *tamperWatch) drain() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	var event unix.InotifyEvent // which for a file has no name after it
+	w.draining.Lock()
+	defer w.draining.Unlock()
 	var raw [unix.SizeofInotifyEvent]byte
 	for uninterrupted(func() error { _, err := unix.Read(w.fd, raw[:]); return err }) == nil {
+		var event unix.InotifyEvent // which for a file has no name after it
 		binary.Decode(raw[:], binary.NativeEndian, &event)
-		if alarm := w.alarms[event.Wd]; alarm != nil && event.Mask&intrusions != 0 {
-			alarm()
+		if event.Mask&intrusions != 0 {
+			w.raise(event.Wd)
 		}
+	}
+}
+
+func (w *tamperWatch) raise(watch int32) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if alarm := w.alarms[watch]; alarm != nil {
+		alarm()
+	}
+}
+
+// noticeIntrusions raises the alarms for all that other programs have written so far.
+func noticeIntrusions() {
+	if w, err := processTamperWatch(); err == nil {
+		w.drain()
 	}
 }
 
