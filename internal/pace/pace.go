@@ -22,7 +22,12 @@ func Sleep(ctx context.Context, d time.Duration) error {
 }
 
 // A Foreground counts the calls that clients are waiting for. Its zero value is ready.
-type Foreground struct{ begun, ended atomic.Uint64 }
+type Foreground struct {
+	// ServedWithin, unless nil, returns how much of the last d was no outage. It is set before any use.
+	ServedWithin func(d time.Duration) time.Duration
+
+	begun, ended atomic.Uint64
+}
 
 // Begin says that a client waits, until End.
 func (f *Foreground) Begin() { f.begun.Add(1) }
@@ -52,6 +57,14 @@ func (f *Foreground) Rest(ctx context.Context, d time.Duration, more int) error 
 	}
 }
 
+// WorkSince returns the time since work began, less what that has spent waiting for an outage to end.
+func (f *Foreground) WorkSince(began time.Time) time.Duration {
+	if f.ServedWithin == nil {
+		return time.Since(began)
+	}
+	return f.ServedWithin(time.Since(began))
+}
+
 // Yielding runs work and then, if clients were waiting meanwhile, rests for so many
 // times as long as it took.
 func (f *Foreground) Yielding(ctx context.Context, times float64, work func()) {
@@ -59,6 +72,6 @@ func (f *Foreground) Yielding(ctx context.Context, times float64, work func()) {
 	mark := f.Mark()
 	work()
 	if f.BusySince(mark) {
-		_ = Sleep(ctx, time.Duration(times*float64(time.Since(began)))) // The caller watches ctx.
+		_ = Sleep(ctx, time.Duration(times*float64(f.WorkSince(began)))) // The caller watches ctx.
 	}
 }
