@@ -73,7 +73,7 @@ var nextSteps = map[Code]string{
 	ServerDown:          "Start the server, or mend the network to it.",
 	ServerMissing:       "Start a second server, and name both with 'shoal readdress'.",
 	ServersDisagree:     "Stop the server that leads to the wrong machine, then mend its address or its --socket.",
-	DriveLost:           "Put a blank drive in its place, or retire it with 'shoal drain'.",
+	DriveLost:           "Its enclosure's log says why. Put a blank drive in its place only if the disk has failed, or retire it with 'shoal drain'.",
 	DriveMisplaced:      "Put each drive back where it belongs, or mend the order of --drive. Nothing on them is touched.",
 	DriveCopied:         "Front-ends adopt a copy if the other drives suffice. If not, and the originals will never run again: 'shoal adopt DIR' on its machine.",
 	DriveRestarted:      "Wait a moment: any running front-end takes the drive back into use.",
