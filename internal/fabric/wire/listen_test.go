@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"shoal/test/openbug"
 )
 
 // A pipeListener hands Serve connections that seem to come from any host.
@@ -20,10 +22,12 @@ type pipeListener struct {
 
 type connFrom struct {
 	net.Conn
-	host byte
+	host uint16
 }
 
-func (c connFrom) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(10, 0, 0, c.host)} }
+func (c connFrom) RemoteAddr() net.Addr {
+	return &net.TCPAddr{IP: net.IPv4(10, 0, byte(c.host>>8), byte(c.host))}
+}
 
 func (l pipeListener) Accept() (net.Conn, error) {
 	if conn, isOpen := <-l.conns; isOpen {
@@ -37,7 +41,7 @@ func (l pipeListener) Close() error {
 	return nil
 }
 
-func (l pipeListener) dialFrom(host byte) net.Conn {
+func (l pipeListener) dialFrom(host uint16) net.Conn {
 	near, far := net.Pipe()
 	l.conns <- connFrom{far, host}
 	return near
@@ -78,4 +82,46 @@ func TestAFloodOfStrangersIsBoundedAndDisplacesNoOtherHost(t *testing.T) {
 			t.Error("a stranger has outstayed the time for its handshake")
 		}
 	})
+}
+
+// outlastsACrowd reports whether a host's handshake stays open while many other hosts connect once each.
+func outlastsACrowd(t *testing.T, hasConnectedBefore bool) (outlasts bool) {
+	synctest.Test(t, func(t *testing.T) {
+		listener, credentials := pipeListener{conns: make(chan net.Conn)}, NewCredentials([]byte("key"), true)
+		ctx, stop := context.WithCancel(t.Context())
+		var serving sync.WaitGroup
+		defer serving.Wait()
+		defer stop()
+		serving.Go(func() {
+			credentials.Serve(ctx, listener, slog.New(slog.DiscardHandler), func(context.Context, net.Conn, Traffic) {})
+		})
+		if hasConnectedBefore {
+			first, err := credentials.Greet(listener.dialFrom(1), AnyTraffic)
+			if err != nil {
+				t.Fatal(err)
+			}
+			io.Copy(io.Discard, first)
+		}
+
+		member := listener.dialFrom(1)
+		for host := range uint16(2 * maxStrangers) {
+			listener.dialFrom(2 + host)
+		}
+		synctest.Wait()
+		outlasts = isOpen(member)
+	})
+	return outlasts
+}
+
+func TestACrowdOfHostsDoesNotDisplaceOneThatHasProvedTheKey(t *testing.T) {
+	if !outlastsACrowd(t, true) {
+		t.Error("the member was displaced")
+	}
+}
+
+func TestACrowdOfHostsDoesNotDisplaceAFirstHandshake(t *testing.T) {
+	openbug.Certain(t, "LOG20", "the newcomer was displaced")
+	if !outlastsACrowd(t, false) {
+		t.Error("the newcomer was displaced")
+	}
 }
