@@ -1,11 +1,14 @@
 package wire
 
 import (
+	"bufio"
 	"bytes"
 	"io"
 	"net"
 	"sync"
 	"testing"
+
+	"shoal/test/openbug"
 )
 
 func listenAt(t *testing.T, address string) net.Listener {
@@ -89,5 +92,18 @@ func TestWhoeverRelaysAHandshakeCanReadAndSendNothing(t *testing.T) {
 				t.Error("the server has taken the stranger's request")
 			}
 		})
+	}
+}
+
+// What is written to the bare socket stands for a forged packet.
+func TestARequestThatIsMadeWithoutTheKeyIsNotTaken(t *testing.T) {
+	openbug.Certain(t, "LOG16", "the server has taken a request that was made without the key")
+	dialer, listener := connectTo(t, listenAt(t, "127.0.0.1:0"))
+	_, admitted := shakeHands(t, dialer, listener)
+	dialer.Write(encodeRequest(sample))
+	dialer.Close()
+	var got Request
+	if got.Decode(bufio.NewReader(admitted), func(n int) []byte { return make([]byte, n) }) == nil {
+		t.Error("the server has taken a request that was made without the key")
 	}
 }

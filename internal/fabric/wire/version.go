@@ -8,9 +8,10 @@ package wire
 // understood. An enclosure answers a verb that it does not know with fabric.ErrInvalid, and
 // the sender must then do without. A release that can no longer do without raises OldestVersion.
 //
-// Version 5 adds the checksum of Bulk writes, and the handshake's proof of addresses.
+// Version 5 adds the checksum of Bulk writes, and the handshake's proof of addresses. Version 4 is
+// refused, since whoever relays its handshake gets the connection.
 // Sparse writes and shared replies need no version: see sparse.go and shared.go.
 const (
 	Version       = 5
-	OldestVersion = 4
+	OldestVersion = 5
 )

@@ -188,6 +188,8 @@ func TestVersionsNeedOnlyOverlap(t *testing.T) {
 		{OldestVersion, Version, nil},
 		{Version, Version + 3, nil},
 		{OldestVersion - 1, OldestVersion, nil},
+		{4, 5, nil},               // the releases b52cb85 and 613619b0
+		{4, 4, fabric.ErrVersion}, // which has no proof of addresses
 		{Version + 1, Version + 1, fabric.ErrVersion},
 		{OldestVersion - 2, OldestVersion - 1, fabric.ErrVersion},
 	} {
