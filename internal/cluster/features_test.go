@@ -10,6 +10,7 @@ import (
 	. "shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric/sim"
+	"shoal/test/openbug"
 )
 
 func TestABuildRefusesAFeatureThatItLacksAtOnce(t *testing.T) {
@@ -51,6 +52,29 @@ func TestARecoveryFromAnOldMapKeepsTheFeatures(t *testing.T) {
 			s.Drive(m, id).RollBack(snapshot)
 		}
 		m, err = Recover(s.Context(), s.NewHost(), s.Seeds())
+		s.must(err)
+		if len(m.MissingFeatures()) > 0 {
+			s.Error("earlier builds can join again")
+		}
+	})
+}
+
+func TestARecoveryFromDrivesThatAllPredateAnUpgradeKeepsTheFeatures(t *testing.T) {
+	openbug.OnRequest(t, "LOG34", "earlier builds can join again")
+	playOn(t, clustertest.Options{Seed: 1, Without: KnownFeatures()[len(KnownFeatures())-1:]}, 1, func(s *scene) {
+		m := s.latest()
+		old := map[DriveID]sim.Snapshot{}
+		for id := range DriveID(len(m.Drives)) {
+			old[id] = s.Drive(m, id).Snapshot()
+		}
+		s.apply(s.sessions[0], EnableFeatures())
+		s.killFrontends()
+		for id, snapshot := range old {
+			s.Drive(m, id).RollBack(snapshot)
+		}
+		s.Enclosure(0).Kill()
+		s.Enclosure(1).Kill()
+		m, err := Recover(s.Context(), s.NewHost(), s.Enclosure(2).Addresses())
 		s.must(err)
 		if len(m.MissingFeatures()) > 0 {
 			s.Error("earlier builds can join again")

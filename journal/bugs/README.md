@@ -604,3 +604,9 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [WIRE5](wire5-hang-up-of-a-proxy-believed.md) | A front-end that stopped in order believed a proxy's hang-up, and kept no answers |
 | [STEADY1](steady1-deadline-hides-the-reason.md) | A deadline hid why the map could not be read |
 | [STEADY2](steady2-instant-changes-beat-the-clocks.md) | Simulated changes were quicker than the clocks' harmless doubt, so a test failed now and then |
+| [LIMIT27](limit27-copies-without-births.md) | Copies that no time of birth gives away. It is open |
+| [LOG16](log16-wire-version-4.md) | Wire version 4 was still accepted. Forged packets still are |
+| [LOG20](log20-flood-from-many-addresses.md) | A flood from many addresses displaced a member's handshake |
+| [LOG27](log27-another-programs-bytes.md) | A drive served another program's bytes until a thread woke |
+| [SIEVE1](sieve1-wipe-taken-for-rot.md) | A verifying read took a wipe for rot, and could lose the drive |
+| [SIEVE2](sieve2-upkeep-rests-after-an-outage.md) | Upkeep rested for several times the length of an outage |

@@ -35,10 +35,10 @@ CSI's deletes and snapshots, write-behind's ended writers, and the systemd and K
 ## Leads
 
 - [STUCK1](../bugs/stuck1-rename-held-for-two-minutes.md), a hang with no known cause, showed in 2 runs of 8, and in none of 4 on 613619b0. So a fix may have caused it.
-- An enclosure's verifying read rewrites blocks without reserving space. Beside a wipe on a full host, that might lose the drive.
-- For a drive that another process has locked, status advises a blank drive.
-- The scrub passes over the strips of an avoided enclosure.
-- `restFromAudit` and `pace.Yielding` count an outage as work, as DEEP1's cause did.
+- An enclosure's verifying read could lose the drive beside a wipe on a full host. That was [SIEVE1](../bugs/sieve1-wipe-taken-for-rot.md).
+- For a drive that another process has locked, status advised a blank drive. A report does not say why a drive is lost, so the advice now sends the operator to the enclosure's log first.
+- The scrub passes over the strips of an avoided enclosure. By reading, that is so, and no later pass makes up for it. It keeps the slow link free, and is now among the documented limits.
+- `restFromAudit` and `pace.Yielding` counted an outage as work. That was [SIEVE2](../bugs/sieve2-upkeep-rests-after-an-outage.md).
 - `Body.read` maps again only after `ErrGone`. An old hint into a segment that has partly moved might give a 500.
 - HAProxy now forwards port 111, so a report of a reboot comes from the balancer's address. Whose locks it can free was not checked.
 - Each unmount by Linux can leave up to 1,024 kept answers for a day, outside any quota. Cloned machines with equal xids might get each other's.
