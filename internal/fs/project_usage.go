@@ -219,8 +219,9 @@ func (f *FS) mayGain(id, file Ino, from, to int64) error {
 	if err := f.withinQuota(id); err != nil || to-from < minLeap {
 		return err
 	}
-	quota := f.ledger.Recall(project.ID(id)).Quota
-	if quota == 0 {
+	p := f.ledger.Recall(project.ID(id))
+	isKnown := p.ID == project.ID(id)
+	if isKnown && p.Quota == 0 {
 		return nil
 	}
 	l := &f.leaps
@@ -232,7 +233,10 @@ func (f *FS) mayGain(id, file Ino, from, to int64) error {
 	}
 	after := leap{id, min(before.from, from), max(before.to, to)}
 	gain := (after.to - after.from) - (before.to - before.from)
-	if gain > max(quota, maxLeaps)-l.totals[id] {
+	if gain > max(p.Quota, maxLeaps)-l.totals[id] {
+		if !isKnown {
+			return ErrTooOld // The project is new. Its quota will have been read when the client comes again.
+		}
 		return ErrQuota
 	}
 	if l.files == nil {

@@ -391,6 +391,21 @@ func TestSparseFilesDoNotTurnAQuotaOff(t *testing.T) {
 	})
 }
 
+func TestSparseFilesAreBoundedBeforeTheirQuotaHasBeenRead(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		l.learnUsage()
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Quota: 1 << 20}), l.b.addProject("/unlimited", project.Settings{})))
+		l.Must(errors.Join(l.b.write("/p/f", ""), l.b.write("/unlimited/f", "")))
+		l.refused(l.a.truncate("/p/f", fs.MaxFileSize), fs.ErrTooOld)
+		l.Must(l.a.truncate("/unlimited/f", 1<<40))
+
+		l.learnUsage()
+		l.refused(l.a.truncate("/p/f", fs.MaxFileSize), fs.ErrQuota)
+		l.Must(l.a.truncate("/unlimited/f", fs.MaxFileSize))
+	})
+}
+
 // The front-end that writes has last seen the file outside the project.
 func TestAFileThatWasMovedIntoAFullProjectCannotBeExtended(t *testing.T) {
 	t.Parallel()
