@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -214,12 +215,16 @@ type Use struct {
 }
 
 // Users finds the uses of damaged things. It is for one goroutine.
-type Users struct{ holders *holders }
+type Users struct {
+	holders *holders
+	// shown has, for each file whose base has been looked at, the stored bytes that it reads. It is nil for one that may read any.
+	shown map[Ino]map[stripe.SegmentID][]stripe.Ref
+}
 
 // FindUsers reads the snapshots once, for many questions.
 func (f *FS) FindUsers(ctx context.Context) (Users, error) {
 	h, err := f.readHolders(ctx)
-	return Users{h}, ignoring(err, ErrDamaged)
+	return Users{h, map[Ino]map[stripe.SegmentID][]stripe.Ref{}}, ignoring(err, ErrDamaged)
 }
 
 // OfPiece returns the use of a piece by its own file. That may have been overwritten since a snapshot or a clone was made.
@@ -234,6 +239,50 @@ func (u Users) OfPiece(p stripe.Piece) (Use, error) {
 func (u Users) OfBase(clone Ino) (Use, error) {
 	first, end := clone.Span(schema.LayoutRecord)
 	return u.of(first, end, func(txn.Version) bool { return true })
+}
+
+// HasOverwritten reports whether a clone, or the object that a part belongs to, surely has
+// bytes of its own over all that its base has of some pieces. It still holds those.
+func (u Users) HasOverwritten(cloneOrPart Ino, pieces []stripe.Piece) bool {
+	f, ctx := u.holders.f, u.holders.ctx
+	n, err := f.readInode(ctx, cloneOrPart)
+	if err == nil && n.Is(schema.IsPart) {
+		if n, err = f.readInode(ctx, n.Parent); err != nil || !n.Is(schema.Completed) {
+			return false
+		}
+		n, err = f.readInode(ctx, n.Parent)
+	}
+	if err != nil || n.BaseSize == 0 {
+		return false
+	}
+	shown, isKnown := u.shown[n.Ino]
+	if !isKnown {
+		shown = f.shownByOverwritten(ctx, &n)
+		u.shown[n.Ino] = shown
+	}
+	isShown := func(p stripe.Piece) bool {
+		return slices.ContainsFunc(shown[p.Ref.Segment], func(r stripe.Ref) bool {
+			return r.SameStripe(p.Ref) && r.Offset < p.Ref.Offset+p.Ref.Length && p.Ref.Offset < r.Offset+r.Length
+		})
+	}
+	return shown != nil && !slices.ContainsFunc(pieces, isShown)
+}
+
+// shownByOverwritten returns the stored bytes that a file reads. It returns nil if its base has not been overwritten, or cannot be read.
+func (f *FS) shownByOverwritten(ctx context.Context, n *schema.Inode) map[stripe.SegmentID][]stripe.Ref {
+	own, err := f.scanExtents(ctx, n.Ino, 0, n.BaseSize, nil)
+	if err != nil || len(own) == 0 {
+		return nil
+	}
+	m := mapping{Inode: *n, to: n.Size, unscanned: true, lacksBase: true}
+	if f.mapRest(ctx, &m, unlimited) != nil {
+		return nil
+	}
+	shown := map[stripe.SegmentID][]stripe.Ref{}
+	for _, e := range m.Extents {
+		shown[e.Ref.Segment] = append(shown[e.Ref.Segment], e.Ref)
+	}
+	return shown
 }
 
 // of returns the use of the chosen values in a range. If that is damaged too, it may be live.

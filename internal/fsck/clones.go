@@ -13,14 +13,19 @@ import (
 type sharedFault struct {
 	clone, source fs.Ino
 	fault         stripe.Fault
+	pieces        []stripe.Piece
 }
 
 // findSharedFaults keeps an operator from taking the clones of a damaged file for sound copies.
 func (c *Checker) findSharedFaults(ctx context.Context, problems []stripe.Problem) (shared []sharedFault, _ error) {
-	var sources []sharedFault
-	pieces := map[sharedFault][]stripe.Piece{}
+	type faultOf struct {
+		source fs.Ino
+		fault  stripe.Fault
+	}
+	var sources []faultOf
+	pieces := map[faultOf][]stripe.Piece{}
 	for _, p := range problems {
-		source := sharedFault{source: fs.Ino(p.Piece.File), fault: p.Fault}
+		source := faultOf{fs.Ino(p.Piece.File), p.Fault}
 		if source.source != 0 && pieces[source] == nil {
 			sources = append(sources, source)
 		}
@@ -33,7 +38,7 @@ func (c *Checker) findSharedFaults(ctx context.Context, problems []stripe.Proble
 			return shared, err
 		}
 		for _, clone := range clones {
-			shared = append(shared, sharedFault{clone, s.source, s.fault})
+			shared = append(shared, sharedFault{clone, s.source, s.fault, pieces[s]})
 		}
 	}
 	return shared, nil
@@ -46,6 +51,7 @@ func (c *Checker) addDataProblems(ctx context.Context, census *fs.Census, proble
 	}
 	users, failure := c.FS.FindUsers(ctx)
 	pathOfAClone := map[fs.Ino]string{} // by source
+	coveredIn := map[fs.Ino]string{}    // by source, the path of a file that has overwritten the bytes, and still holds them
 	add := func(p Problem, file fs.Ino, use fs.Use, err error) (path string) {
 		failure = cmp.Or(failure, err)
 		switch {
@@ -55,6 +61,8 @@ func (c *Checker) addDataProblems(ctx context.Context, census *fs.Census, proble
 			p.Path = census.PathInSnapshot(file)
 		case pathOfAClone[file] != "":
 			p.Path = pathOfAClone[file]
+		case coveredIn[file] != "":
+			p.Detail += fmt.Sprintf("; %s no longer shows them, but holds them until it is replaced with a copy", coveredIn[file])
 		default:
 			p.Detail += "; no file or snapshot shows them any longer"
 		}
@@ -65,7 +73,12 @@ func (c *Checker) addDataProblems(ctx context.Context, census *fs.Census, proble
 		return p.Path
 	}
 	for _, s := range shared {
-		if use, err := users.OfBase(s.clone); use.IsLive || len(use.Snapshots) > 0 || err != nil {
+		use, err := users.OfBase(s.clone)
+		if use.IsLive && users.HasOverwritten(s.clone, s.pieces) {
+			use.IsLive = false
+			coveredIn[s.source] = census.Path(s.clone)
+		}
+		if use.IsLive || len(use.Snapshots) > 0 || err != nil {
 			found := Problem{Severity: severityOf(s.fault), Fault: string(s.fault), Detail: "it is a clone, and may have such bytes from its source"}
 			pathOfAClone[s.source] = cmp.Or(pathOfAClone[s.source], add(found, s.clone, use, err))
 		}
@@ -78,7 +91,12 @@ func (c *Checker) addDataProblems(ctx context.Context, census *fs.Census, proble
 		}
 		c.step()
 		use, err := users.OfPiece(p.Piece)
-		add(found, fs.Ino(p.Piece.File), use, err)
+		file := fs.Ino(p.Piece.File)
+		if use.IsLive && users.HasOverwritten(file, []stripe.Piece{p.Piece}) {
+			use.IsLive = false
+			coveredIn[file] = census.Path(file)
+		}
+		add(found, file, use, err)
 	}
 	return failure
 }

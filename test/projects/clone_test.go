@@ -12,8 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/codec"
+	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/internal/fs/schema"
 	"shoal/internal/fsck"
@@ -702,5 +704,37 @@ func TestASparseCloneThatMustBeCopiedKeepsItsLabel(t *testing.T) {
 			l.Errorf("the last clone has the label %q (%v)", o.Label, err)
 		}
 		l.expectClean()
+	})
+}
+
+func TestFsckNamesOnlyTheFilesThatStillShowTheirDamagedBase(t *testing.T) {
+	t.Parallel()
+	playWithoutUpkeep(t, func(l *lab) {
+		const size = 100_000
+		l.Must(errors.Join(l.b.build("/", "p/"), l.b.write("/p/f", noise(1, size))))
+		for _, how := range []string{"untouched", "in part", "wholly"} {
+			l.Must(errors.Join(l.b.clone("/p/f", "/p/clone "+how, false), l.b.upload("/p/object "+how, noise(2, size))))
+		}
+		time.Sleep(5 * time.Second) // for the segment to close
+		m := l.b.Session.Map()
+		for id := range cluster.DriveID(len(m.Drives)) {
+			l.Drive(m, id).Rot(fabric.Bulk, 2000)
+		}
+		for _, kind := range []string{"/p/clone", "/p/object"} {
+			l.Must(errors.Join(l.b.writeAt(kind+" in part", 0, noise(3, size-1)), l.b.writeAt(kind+" wholly", 0, noise(3, size))))
+		}
+
+		report, err := l.b.Fsck(l.Context(), false)
+		l.Must(err)
+		named := map[string]bool{}
+		for _, p := range report.Problems {
+			if p.Severity == fsck.Damaged && p.Path != "" {
+				named[p.Path] = true
+			}
+		}
+		want := []string{"/p/clone in part", "/p/clone untouched", "/p/f", "/p/object in part", "/p/object untouched"}
+		if got := slices.Sorted(maps.Keys(named)); !slices.Equal(got, want) {
+			l.Errorf("fsck names %q, want %q", got, want)
+		}
 	})
 }
