@@ -70,6 +70,9 @@ func newClock() *clock {
 // uptime reads the monotonic clock.
 func (c *clock) uptime() time.Duration { return time.Since(c.start) }
 
+// PretendClockStoodStill lets tests pause a simulated machine together with its clock. The session must be idle.
+func (s *Session) PretendClockStoodStill(d time.Duration) { s.clock.start = s.clock.start.Add(d) }
+
 // estimate returns the time, which may still jump back.
 func (c *clock) estimate() time.Time { return time.Unix(0, c.offset.Load()+int64(c.uptime())) }
 

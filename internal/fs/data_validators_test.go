@@ -227,6 +227,35 @@ func TestAFileThatKeepsBeingOverwrittenCanBeDownloaded(t *testing.T) {
 	})
 }
 
+func TestASmallFileThatKeepsBeingOverwrittenCanBeRead(t *testing.T) {
+	openbug.OnRequest(t, "NAMES3", `the read has had no answer for`)
+	play(t, func(s *scene) {
+		const size, writers, limit = 4 * mib, 16, 5 * time.Second
+		s.do(s.put("f", string(make([]byte, size))))
+		file, err := s.b.Head(s.Context(), root, bucket, "f")
+		s.Must(err)
+		s.scatter()
+		s.a.Host.Delay(5*time.Millisecond, 5*time.Millisecond)
+		answered := make(chan error, 1)
+		defer func() { s.Must(<-answered) }()
+		for writer := range int64(writers) {
+			var count int
+			defer s.keepDoing(func(f *stack.Frontend, c fs.Caller) error {
+				count++
+				_, err := f.Write(s.Context(), c, file.Ino, writer*size/writers, []byte{byte(count)})
+				return err
+			}, time.Duration(10+writer)*time.Millisecond)()
+		}
+		go func() {
+			_, _, err := s.a.Read(s.Context(), root, file.Ino, 0, make([]byte, size))
+			answered <- err
+		}()
+		if time.Sleep(limit); len(answered) == 0 {
+			s.Errorf("the read has had no answer for %v", limit)
+		}
+	})
+}
+
 // keepDoing sends a request through b again and again, with a pause after each, until stop is called.
 func (s *scene) keepDoing(r request, pause time.Duration) (stop func()) {
 	var stopped atomic.Bool

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shoal/internal/fs"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -177,6 +178,26 @@ func TestARefusalForAnotherReasonIsFinalWhenMetadataIsShort(t *testing.T) {
 		s.either(s.remove("d/f")(s.b, remover), fs.ErrTooOld)
 		if s.either(rmdir(s.a, held), fs.ErrTooOld, fs.ErrNotEmpty) {
 			s.Error("the held copy has removed the directory")
+		}
+	})
+}
+
+// A front-end that has yet to find that space is short holds a create, and the first copy of a rename of its file.
+func TestARefusalOnAMissingNameIsFinalWhenMetadataIsShort(t *testing.T) {
+	openbug.OnRequest(t, "LOG28", `the held copy has made the rename`)
+	play(t, func(s *scene) {
+		s.build("d/")
+		create, rename := s.create("d/x"), s.rename("d/x", "d/y")
+		time.Sleep(time.Second)
+		creator := s.receivedCaller()
+		time.Sleep(patience)
+		held := s.receivedCaller()
+		time.Sleep(patience)
+		s.b.PretendMetadataIsFull(true, false)
+		s.expectError(rename(s.b, s.receivedCaller()), fs.ErrNotFound)
+		s.either(create(s.a, creator), fs.ErrTooOld)
+		if s.either(rename(s.a, held), fs.ErrTooOld, fs.ErrNotFound) {
+			s.Error("the held copy has made the rename")
 		}
 	})
 }

@@ -398,6 +398,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [WIRE3](wire3-restarted-driver-shares-no-mount.md) | After a restart of the CSI driver, each new pod got a mount of its own |
 | [WIRE4](wire4-retry-refused-by-its-own-bytes.md) | The retry of a large conditional PUT was refused by the quota that it had filled |
 | [ANVIL2](anvil2-forked-enclosure-that-never-restarted.md) | An enclosure of the other history was taken back if it had never restarted |
+| [RECORD4](record4-new-quota-and-sparse-files.md) | For 2 s, a new quota did not bound sparse files |
 | [STUCK1](stuck1-rename-held-for-two-minutes.md) | A rename is held for two minutes after a front-end was frozen |
 | [WITNESS1](witness1-hung-disk-stops-heartbeats.md) | One hung disk with a copy of the map stopped every front-end |
 | [JUDGE1, LOG12](judge1-stopwatch-overcharges.md) | An enclosure that was well again stayed avoided |

@@ -12,4 +12,7 @@
 
 **Test.** `TestAFileThatHasBeenWrittenAgainIsNotNamedAsDamaged` in `internal/fsck`.
 
-**What is left.** A clone or a multipart object that is overwritten without being emptied still holds the damaged bytes, and is still named. Replace it, or truncate it first.
+**The rest.** A clone or a multipart object that was overwritten without being emptied still held the damaged bytes, and was still named.
+`Users.HasOverwritten` now maps such a file as a read would, and `fsck` names it only if that map has a damaged piece, or cannot be made. Otherwise the problem has no path, and its detail says which file holds the bytes.
+That costs a scan of each such file's extents, which stay in memory until the report is made. The test is `TestFsckNamesOnlyTheFilesThatStillShowTheirDamagedBase` in `test/projects`.
+A snapshot of such a file is still listed, even if it was made after the overwrite.

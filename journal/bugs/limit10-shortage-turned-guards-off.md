@@ -12,3 +12,6 @@ And an RMDIR that had got ENOTEMPTY took effect when a stopped front-end woke (L
 **Tests.** `TestAShortageOfMetadataLetsNoEarlierAttemptThrough` in `test/stale`, and `TestARefusalForAnotherReasonIsFinalWhenMetadataIsShort` in `internal/fs`.
 
 **Left.** From 85% on, a refusal leaves no stamp on a name that is missing, since there is no end to those. Nor is it final if not one page is left before a front-end has measured that.
+
+**Tried.** Such refusals were made to stamp missing names too, until 95%. The marked test then passed. But refused deletes in buckets that do not exist used up the reserve, and `TestTracesOfRequestsThatCouldChangeNothingTakeNoRoom` failed. It was not kept.
+By reasoning, the shared trace would do: only a change that needs room can make the name, and that looks there. The refusal would have to fence each missing name and stamp the records that exist as well, which `txn` cannot do together. That was not built.

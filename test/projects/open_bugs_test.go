@@ -2,12 +2,19 @@ package projects
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
+	"shoal/internal/fs/schema"
+	"shoal/internal/fsck"
 	"shoal/internal/project"
+	"shoal/internal/txn"
 	"shoal/test/openbug"
+	"shoal/test/stack"
 )
 
 func TestASnapshotCountsNoLinkInARemovedTree(t *testing.T) {
@@ -68,6 +75,84 @@ func TestARestoreLeavesTheJournalOfAYoungDatabase(t *testing.T) {
 		_, refusal := l.b.undo("/p", 0)
 		if _, err := l.b.find("/p/journal"); refusal == nil && err == nil {
 			l.Error("the journal has come back")
+		}
+	})
+}
+
+// The writer's link was slow when it learnt the time, so it dates its changes ahead and holds back their acks.
+func TestAFileThatWasSeenBeforeItsAckGoesWithItsTree(t *testing.T) {
+	openbug.OnRequest(t, "LOG30", `the tree has come back`)
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/p", "t/ t/d/")))
+		host := l.NewHost()
+		host.Delay(80*time.Millisecond, 0)
+		writer, err := l.StartOn(l.Context(), host, 1<<20)
+		l.Must(err)
+		l.Must(user{writer, root}.write("/p/first", ""))
+		time.Sleep(time.Second)
+		host.Delay(0, 0)
+
+		acked := make(chan error, 1)
+		go func() { acked <- user{writer, root}.write("/p/t/d/f", "") }()
+		dir := l.attr("/p/t/d").Ino
+		for errorOf2(l.b.Lookup(l.Context(), root, dir, "f")) != nil {
+			time.Sleep(time.Millisecond)
+		}
+		l.Must(l.b.rename("/p/t", "/p/.trash/t"))
+		l.either(<-acked, fs.ErrStale, fs.ErrTooOld)
+		l.Must(l.b.finishRemovals())
+		if _, err := l.b.find("/p/t/d/f"); err == nil {
+			l.Error("the tree has come back")
+		}
+	})
+}
+
+func errorOf2[A, B any](_ A, _ B, err error) error { return err }
+
+func TestOneTeamsRenamesLeaveRoomForAnothersFiles(t *testing.T) {
+	openbug.OnRequest(t, "HOARD5", `another team's create: .*space`)
+	name := func(i int) string { return fmt.Sprintf("/p/%0250d", i) }
+	keepChanging(t, name(0), func(l *lab, i int) error { return l.b.rename(name(i), name(i+1)) })
+}
+
+func TestOneTeamsSmallWritesLeaveRoomForAnothersFiles(t *testing.T) {
+	openbug.OnRequest(t, "HOARD6", `another team's create: .*space`)
+	keepChanging(t, "/p/f", func(l *lab, i int) error {
+		return l.b.as(fs.Caller{OpID: uint64(i + 1)}).writeAt("/p/f", i*4099%(64<<20), "x")
+	})
+}
+
+// keepChanging has a team change its one file for 100 s, or until it is refused. Another team then creates a file.
+func keepChanging(t *testing.T, file string, change func(l *lab, i int) error) {
+	stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 3, MetadataShare: 0.006}, func(w *stack.World) {
+		l := &lab{w, user{w.Start(), root}, user{w.Start().WithUpkeep(), root}}
+		settings := project.Settings{Quota: 100 << 20}
+		l.Must(errors.Join(l.b.addProject("/p", settings), l.b.addProject("/q", settings), l.b.write(file, "")))
+		began := time.Now()
+		for i := 0; time.Since(began) < 100*time.Second && change(l, i) == nil; i++ {
+		}
+		if err := l.b.write("/q/f", ""); err != nil {
+			l.Errorf("another team's create: %v", err)
+		}
+	})
+}
+
+// The test drops the version that a trimmer of an earlier build could. The source was written through NFS, and so may have holes.
+func TestFsckFindsACloneOfAFileThatHasLostAChunk(t *testing.T) {
+	openbug.OnRequest(t, "FROZEN2", `the clone has other bytes, and fsck finds no damage`)
+	playWithoutUpkeep(t, func(l *lab) {
+		content := noise(1, 300_000)
+		l.Must(errors.Join(l.b.build("/", "p/"), l.b.write("/p/f", content), l.b.clone("/p/f", "/p/g", false)))
+		source := l.attr("/p/f").Ino
+		l.removeForGood("/p/f", source)
+		isKept := func(v txn.Version) bool { return !schema.IsChunkKey(v.Key) || schema.KeyOffset(v.Key) != 0 }
+		lost := slices.DeleteFunc(l.versionsOf(source), isKept)
+		l.Must(errorOf(l.b.DB.EditVersions(l.Context(), lost, func(txn.Version) ([]byte, error) { return nil, nil })))
+
+		read, readErr := l.a.get("/p/g")
+		report, err := l.b.Fsck(l.Context(), false)
+		if l.Must(err); readErr == nil && read != content && report.Verdict != fsck.Damaged {
+			l.Error("the clone has other bytes, and fsck finds no damage")
 		}
 	})
 }
