@@ -113,7 +113,7 @@ since, one with --since, --before or --replace must also be given --resume or --
 					return fmt.Errorf("%w; run the command again to restore the rest", err)
 				}
 				if printErr == nil && done.Doubtful != nil {
-					return fmt.Errorf("the rest is back, but scratch files such as %s went within a second of it, and may have been in use; if one was, as a database's log is while that is open, restore it by its own path before anything is opened", printablePath(done.Doubtful[0]))
+					return fmt.Errorf("the rest is back, but scratch files such as %s stayed in the trash, and may have been in use when they were deleted; if one was, as a database's log is while that is open, or its journal during a commit, restore it by its own path before anything is opened", printablePath(done.Doubtful[0]))
 				}
 				if printErr == nil && done.MayBeIncomplete {
 					return errors.New("some of what was deleted there may be missing, since its time in the trash had ended, or the trash was emptied, before the restore could keep it; the restore has ended, and to run it again could undo it")

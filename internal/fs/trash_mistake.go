@@ -2,9 +2,11 @@ package fs
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -17,6 +19,9 @@ import (
 //     But the mistake may have taken such a file while it was in use, as a database's log is. So one that
 //     went right beside the other deletions comes back with them. If that is unclear, the restore says so.
 //   - If the other files were deleted on several occasions, nothing is restored until the caller says from when on.
+//
+// Times can mislead, and SQLite's journal does harm both ways. So that never comes back unless it went with a tree,
+// or is asked for by its own path. Unless it is plainly scratch, the restore says that it may have been in use.
 
 const (
 	// occasionGap is the longest pause between two deletions that count as one occasion.
@@ -25,6 +30,8 @@ const (
 	mistakePace = Time(time.Second)
 	// scratchLives is how often a name must have been made and deleted for its file to count as scratch.
 	scratchLives = 3
+	// journalSuffix is what SQLite adds to the name of a database for that of its rollback journal.
+	journalSuffix = "-journal"
 )
 
 // SeveralOccasions refuses a restore that cannot tell which deletions were the mistake.
@@ -81,28 +88,45 @@ func (r *restorer) withoutScratch(items []TrashItem, chosen []*TrashItem, top st
 			isScratch[item.Ino] = true
 		}
 	}
+	isJournal := map[Ino]bool{}
 	var others []Time
 	for _, item := range chosen {
-		if !isScratch[item.Ino] {
+		if item.Path != top && r.isJournal(item, items) {
+			isJournal[item.Ino] = true
+		} else if !isScratch[item.Ino] {
 			others = append(others, item.Deleted)
 		}
 	}
 	slices.Sort(others)
 	return slices.DeleteFunc(chosen, func(item *TrashItem) bool {
-		if !isScratch[item.Ino] {
+		if !isScratch[item.Ino] && !isJournal[item.Ino] {
 			return false
 		}
 		distance := distanceToNearest(others, item.Deleted)
-		if distance < min(item.Deleted-item.written, mistakePace) {
+		if !isJournal[item.Ino] && distance < min(item.Deleted-item.written, mistakePace) {
 			return false // Its deletion has more to do with the others than with its own last write.
 		}
-		if distance < mistakePace {
+		if distance < mistakePace || !isScratch[item.Ino] {
 			r.done.Doubtful = append(r.done.Doubtful, item.Path)
 			r.done.MayBeIncomplete = true
 		}
 		r.done.Scratch = append(r.done.Scratch, item.Path)
 		return true
 	})
+}
+
+// isJournal reports whether an item went by itself, and is named as the journal of a file that exists or is in the trash.
+func (r *restorer) isJournal(item *TrashItem, byPath []TrashItem) bool {
+	database, hasSuffix := strings.CutSuffix(item.Path, journalSuffix)
+	if !hasSuffix || item.Kind != Regular || item.withTree || item.Length == 0 {
+		return false
+	}
+	_, isInTrash := slices.BinarySearchFunc(byPath, database, func(other TrashItem, path string) int { return cmp.Compare(other.Path, path) })
+	if isInTrash {
+		return true
+	}
+	_, err := r.f.Find(r.ctx, Caller{}, database)
+	return !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrNotDir)
 }
 
 func distanceToNearest(sorted []Time, t Time) Time {

@@ -502,6 +502,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [BRIM1](brim1-blocks-land-beyond-a-refused-one.md) | A mount's blocks landed beyond one that was refused, and readers found zeros |
 | [SNAP6](snap6-resent-clone-is-declined.md) | A CLONE that had taken effect could be declined, and a denied one could take effect |
 | [SNAP7](snap7-linked-files-held-for-nobody.md) | Hard-linked files and clones that snapshots held counted for the wrong project, or for none |
+| [RUDDER3](rudder3-journal-beside-another-deletion.md) | A restore still brought back SQLite's journal, if another file went just after a commit |
 | [TILLER3](tiller3-restore-leaves-a-live-log.md) | The fix of WEEK1 left a database's live log in the trash, and the restore succeeded |
 | [LOG47](log47-review-of-loosened-tests.md) | A review of tests that earlier changes had loosened |
 | [SUSPECT1](suspect1-four-left-open-in-snapshots-and-the-trash.md) | Link counts are too high after `shoal rm -r`. Also LOG3, LOG30, WEEK5 and PUB8, which stay open |

@@ -19,4 +19,5 @@ And if half of a slow deletion had expired, the restore of the rest exited with 
 
 **Tests.** Those in `test/projects/restore_mistake_test.go`.
 
-**What is left.** [The first fix left too much](tiller3-restore-leaves-a-live-log.md). A journal or a lock file still comes back if it went within the time that is restored, and the trash has fewer than three of its name. So does one that lay idle for 10 s before it went.
+**What is left.** [The first fix left too much](tiller3-restore-leaves-a-live-log.md). A journal or a lock file still comes back if it went within the time that is restored, and the trash has fewer than three of its name. So does one that lay idle for 10 s before it went, or that went at the same moment as another file.
+That no longer holds for [SQLite's journal](rudder3-journal-beside-another-deletion.md), which is known by its name. For others no rule is exact: to doubt every file that went soon after it was written would fail most restores.

@@ -91,3 +91,30 @@ func TestAScratchFileThatWentWithTheMistakeIsNotLeftQuietly(t *testing.T) {
 		})
 	}
 }
+
+// No time tells whether the last journal was in use, and SQLite would take it for the sign of a crash.
+func TestTheJournalOfSQLiteNeverComesBackUnasked(t *testing.T) {
+	for name, commits := range map[string]int{"a young database": 1, "an old database": 4} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(l *lab) {
+				l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Hour}), l.b.build("/p", "db=1 input=2 data=3 my-journal=4")))
+				for range commits {
+					time.Sleep(time.Millisecond)
+					l.Must(l.b.write("/p/db-journal", "old"))
+					time.Sleep(500 * time.Millisecond)
+					l.Must(l.b.remove("/p/db-journal"))
+				}
+				l.Must(l.b.remove("/p/input"))
+				time.Sleep(4 * time.Second)
+				l.Must(errors.Join(l.b.remove("/p/data"), l.b.remove("/p/my-journal")))
+
+				done, err := l.b.undo("/p", 0)
+				if err != nil || !done.MayBeIncomplete || !slices.Equal(done.Doubtful, []string{"/p/db-journal"}) {
+					l.Errorf("the restore says %+v (%v)", done, err)
+				}
+				l.expect("/p", "data=3 db=1 input=2 my-journal=4")
+				l.Must(errorOf(l.b.undo("/p/db-journal", 0)))
+			})
+		})
+	}
+}
