@@ -395,3 +395,22 @@ func TestALockCanBeReleasedWhileItsExportIsWithdrawnForAMoment(t *testing.T) {
 	equal(t, len(c.locks()), 0)
 	equal(t, holder.ask(whole), nlmStale)
 }
+
+// The shipped HAProxy forwards port 111, and all its clients' locks were taken from its address.
+func TestAReportOfARebootThroughABalancerReleasesNothing(t *testing.T) {
+	c, _, rival, whole := lockFixture(t, 0)
+	c.servers[0].isBehindBalancer = true
+	holder := c.firstLockerAt(0, "127.0.0.3")
+	equal(t, holder.ask(whole), nlmOK)
+	report := func(connection uint64) {
+		var args xdr.Encoder
+		args.String(holder.host)
+		args.Uint32(holder.boot + 2)
+		call := rpc.Call{Header: rpc.Header{Procedure: statusNotify}, Peer: netip.MustParseAddrPort("127.0.0.1:700"), Connection: connection, Args: xdr.NewDecoder(args)}
+		newStatusMonitor(func() *Server { return c.servers[0] }).serve(ctx, &call)
+	}
+	report(1)
+	equal(t, rival.ask(whole), nlmDenied)
+	report(0) // A datagram has come from its host itself.
+	equal(t, rival.ask(whole), nlmOK)
+}

@@ -54,6 +54,12 @@ func (m statusMonitor) serve(ctx context.Context, c *rpc.Call) error {
 		return errCannotHearReboot
 	}
 	defer m.running.Release(1)
+	if s.isBehindBalancer && c.Connection != 0 {
+		// Anybody can report through a balancer, from whose address all its clients' locks were taken.
+		// Linux sends its own reports as datagrams, which a TCP balancer does not carry.
+		s.refusals.Warn("ignored the report of a reboot that may have come through a balancer", "client", c.Peer)
+		return fs.ErrAccess
+	}
 	ctx, cancel := context.WithTimeout(ctx, rebootTimeout)
 	defer cancel()
 	return s.clientRebooted(ctx, c.Peer, host, boot)
