@@ -578,6 +578,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LIMIT30](limit30-floating-without-a-check.md) | By default, floating addresses could stay with a front-end that was cut off |
 | [NAMES3](names3-read-of-a-file-being-overwritten.md) | A read of a small file that is being overwritten starves |
 | [LIMIT29](limit29-unnumbered-retry-gets-403.md) | An S3 retry with no number gets 403, though its change took effect |
+| [BERTH1](berth1-reboot-reported-through-a-balancer.md) | Anybody could report a reboot through the balancer |
 | [LIMIT22](limit22-date-of-the-signature.md) | An S3 change that was held outside the cluster counts as new. Open |
 | [LIMIT7, EXPORT6, WEEK6, LIMIT21, LIMIT23, LIMIT25, LIMIT32](limit7-left-open-in-nfs.md) | What the review found in NFS and behind balancers, and is still open |
 | [WEEK7](week7-removed-directory-is-stale.md) | A directory that another machine has removed gives ESTALE, where a local disk gives ENOENT. It is open |

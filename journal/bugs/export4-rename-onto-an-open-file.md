@@ -16,4 +16,4 @@ In the other it unlinks `b`, and then renames `a` to that name. The server gets 
 | puts the target back when it refuses the second RENAME | the second run, in the same way |
 | refuses the first RENAME | every `unlink` of an open file. No retry gets past that while the file is open, so no program could have a temporary file |
 
-**Test.** None. [The promises](../../docs/promises.md#linuxs-nfs-client) list it.
+**Test.** `test/mount`: `ARenameOnLinuxOntoAnOpenFileIsAtomic` is marked, and runs on request. [The promises](../../docs/promises.md#linuxs-nfs-client) list it.

@@ -8,4 +8,4 @@
 
 **Price.** On bare metal without the option, a `stat` four directories deep takes 7 requests, not 2.
 
-**Test.** None can fail without the fix on a machine that admits its hypervisor, as CI's does. The code that looked at the processor has gone.
+**Test.** `cmd/shoal`: `AMountTrustsItsClockOnlyIfItIsToldTo` holds the default. Without the fix it would fail only on a machine that names no hypervisor, and none was at hand. The code that looked at the processor has gone.

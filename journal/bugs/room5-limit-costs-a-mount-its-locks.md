@@ -7,6 +7,6 @@ And a free lock in the limited project took 8 s (RECORD3).
 
 **Fix.** Calls about locks, leases and open files have a connection of their own, on which nothing waits for a limit. The attributes after a grant come by such a call.
 
-**Price.** One more connection to each front-end that gets such calls. **Test.** `TestUpkeepDoesNotQueueBehindOtherCalls` in `internal/mount/pool`. RECORD3 has none of its own.
+**Price.** One more connection to each front-end that gets such calls. **Test.** `TestUpkeepDoesNotQueueBehindOtherCalls` in `internal/mount/pool`. For RECORD3, `TestALockDoesNotWaitForAGetAttr` in `test/mount`.
 
 **Left.** A mount's other calls still share connections between projects, and so can wait behind a limited one's. A lock still waits for the mount's own unsent writes to that file.

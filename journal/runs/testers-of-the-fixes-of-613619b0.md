@@ -40,11 +40,11 @@ CSI's deletes and snapshots, write-behind's ended writers, and the systemd and K
 - The scrub passes over the strips of an avoided enclosure. By reading, that is so, and no later pass makes up for it. It keeps the slow link free, and is now among the documented limits.
 - `restFromAudit` and `pace.Yielding` counted an outage as work. That was [SIEVE2](../bugs/sieve2-upkeep-rests-after-an-outage.md).
 - `Body.read` maps again only after `ErrGone`. An old hint into a segment that has partly moved might give a 500.
-- HAProxy now forwards port 111, so a report of a reboot comes from the balancer's address. Whose locks it can free was not checked.
-- Each unmount by Linux can leave up to 1,024 kept answers for a day, outside any quota. Cloned machines with equal xids might get each other's.
+- HAProxy now forwards port 111, so a report of a reboot comes from the balancer's address. That was [BERTH1](../bugs/berth1-reboot-reported-through-a-balancer.md).
+- Each unmount by Linux can leave up to 1,024 kept answers for a day, outside any quota. Cloned machines with equal xids might get each other's. By reading, they would also need one address and host name, and the same arguments.
 - Three leads about the native mount were true, and are fixed: [LEAD1](../bugs/lead1-append-after-a-short-one.md), [LEAD2](../bugs/lead2-path-that-cannot-be-checked.md) and [LEAD3](../bugs/lead3-unseen-caller-let-through.md).
-- The rclone recipe skips `snapshot check-links` if the project is a whole bucket, and then leaves out a link to a file in a snapshot.
-- A stale NLM ticket may downgrade the lock of an owner that is used again. A CSI restore may race with `DeleteSnapshot`.
+- The rclone recipe skips `snapshot check-links` if the project is a whole bucket, and then leaves out a link to a file in a snapshot. That was [RUDDER1](../bugs/keeper1-backups-that-succeed-in-part.md).
+- A stale NLM ticket may downgrade the lock of an owner that is used again. A CSI restore may race with `DeleteSnapshot`, though by reading its clone checks that the snapshot is still there, and its draft is discarded if not.
 - A drain was once refused for want of room for metadata, just after two drives were wiped. During upgrades, a round of put, get, list and delete under one prefix took up to 15 s.
 - Not tried: TLS, clocks that differ, 80 front-ends under faults, and real systemd or Kubernetes.
 

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -72,6 +74,19 @@ func TestALockGoesAlthoughItsReleaseWasRefusedForAWhile(t *testing.T) {
 	s.eventually("the release is refused", func() bool { return network.refusedLocks.Load() > 0 })
 	network.refusesLocks.Store(false)
 	s.eventually("the lock is free", func() bool { return flock(rival, unix.F_WRLCK, false) == nil })
+}
+
+// A project's limit of rate holds a GETATTR back.
+func TestALockDoesNotWaitForAGetAttr(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	file := s.open(s.here+"/file", readWrite)
+	held, release := context.WithTimeout(t.Context(), time.Minute)
+	defer release()
+	network.beforeGetAttr.Store(new(func() { <-held.Done() }))
+	s.check(flock(file, unix.F_WRLCK, false))
+	if held.Err() != nil {
+		t.Error("the lock was granted only once GETATTRs were let through")
+	}
 }
 
 // A locker sets one kind of lock on the whole of a file. how is F_RDLCK, F_WRLCK or F_UNLCK.

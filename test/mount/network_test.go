@@ -38,6 +38,8 @@ type network struct {
 	beforeLookup atomic.Pointer[func(call []byte)]
 	// beforeView is the same for each call that asks about directories.
 	beforeView atomic.Pointer[func()]
+	// beforeGetAttr is called before each GETATTR. Until it returns, that connection's later calls wait too.
+	beforeGetAttr atomic.Pointer[func()]
 	// failsViews answers each of those with an I/O error.
 	failsViews atomic.Bool
 	// refusesLocks answers each call that sets or releases a lock as if its export had been withdrawn. refusedLocks counts those.
@@ -106,7 +108,7 @@ func newLoneDistantScene(t *testing.T) (scene, *network) {
 
 func (n *network) join(near net.Conn, frontend string) {
 	const procNull, procList, procSetAttr, procLookup, procWrite, procCreate, procRemove, procRename, procLink = 0, 1, 2, 3, 7, 8, 12, 14, 15
-	const procSetLock, procDirs, procRenew, procClone = 5, 6, 7, 32
+	const procGetAttr, procSetLock, procDirs, procRenew, procClone = 1, 5, 6, 7, 32
 	defer near.Close()
 	far, err := net.Dial("tcp", frontend)
 	if err != nil {
@@ -170,6 +172,9 @@ func (n *network) join(near net.Conn, frontend string) {
 				if race := n.beforeRemove.Swap(nil); race != nil {
 					(*race)()
 				}
+			}
+			if wait := n.beforeGetAttr.Load(); wait != nil && program == nfsclient.ProgramNFS && procedure == procGetAttr {
+				(*wait)()
 			}
 			if program == nfsclient.ProgramNFS && procedure == procSetAttr {
 				if race := n.afterSetAttr.Swap(nil); race != nil {

@@ -63,6 +63,33 @@ for flags in os.O_RDONLY, os.O_WRONLY:
 	s.onTwoLinuxMounts("lookupcache=none,actimeo=0,sloppy,noalignwrite", script)
 }
 
+// It needs "test/clients/with-linux-nfs --install". In the control, the target is closed.
+func TestARenameOnLinuxOntoAnOpenFileIsAtomic(t *testing.T) {
+	openbug.OnRequest(t, "EXPORT4", `the name was missing \d+ times`)
+	const script = `
+import os, pathlib, sys, threading
+here, new = pathlib.Path("/mnt/0/file"), pathlib.Path("/mnt/0/new")
+def save(keeps_open):
+    for _ in range(100):
+        new.write_bytes(b"new")
+        with open(here if keeps_open else os.devnull):
+            new.rename(here)
+here.write_bytes(b"old")
+for keeps_open in False, True:
+    saver, missing = threading.Thread(target=save, args=[keeps_open]), 0
+    saver.start()
+    while saver.is_alive():
+        try:
+            os.stat("/mnt/1/file")
+        except OSError as error:
+            missing += isinstance(error, FileNotFoundError)
+    if missing:
+        sys.exit(f"the name was missing {missing} times" if keeps_open else "the control missed the name")
+`
+	s, _ := newDistantScene(t)
+	s.onTwoLinuxMounts("lookupcache=none,actimeo=0", script)
+}
+
 // onTwoLinuxMounts runs a Python script with Linux's own client at /mnt/0 and /mnt/1.
 func (s scene) onTwoLinuxMounts(options, script string) {
 	s.Helper()
