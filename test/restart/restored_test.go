@@ -1,0 +1,71 @@
+package restart
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fs"
+	"shoal/test/openbug"
+	"shoal/test/stack"
+)
+
+// copyCluster returns a function that puts every drive back as it is now.
+func copyCluster(w *stack.World, m *cluster.Map) (restore func()) {
+	var ids []cluster.DriveID
+	for id := range cluster.DriveID(len(m.Drives)) {
+		ids = append(ids, id)
+	}
+	copies := snapshots(w, m, ids)
+	return func() {
+		for drive, old := range copies {
+			drive.RollBack(old)
+		}
+	}
+}
+
+func TestAFrontendThatOutlivesARestoreDoesNotPutItsMapBack(t *testing.T) {
+	openbug.OnRequest(t, "HELM4", "it has gone on with a map of the lost history")
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+		old, _ := w.Join(w.T)
+		restore := copyCluster(w, old.Map())
+		for range 8 {
+			w.Must(old.Renew(old.Map()))
+		}
+		lost := old.Map()
+		restore()
+		time.Sleep(2 * time.Second)
+		fresh, _ := w.Join(w.T)
+		for fresh.Map().Epoch < lost.Epoch {
+			w.Must(fresh.Renew(fresh.Map()))
+		}
+		ctx, cancel := context.WithTimeout(w.Context(), 10*time.Second)
+		defer cancel()
+		if m, err := old.Refresh(ctx); err == nil && !m.Live(fresh.ID()) {
+			w.Errorf("it has gone on with a map of the lost history, in epoch %d", m.Epoch)
+		}
+	})
+}
+
+func TestNoInodeNumberIsUsedAgainAfterARestore(t *testing.T) {
+	openbug.OnRequest(t, "HELM5", "a new file has the number of a lost one")
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+		createAndStop := func(name string) (fs.Ino, *cluster.Map) {
+			f := w.Start()
+			attr, _, err := f.Create(w.Context(), fs.Caller{}, fs.Root, name, fs.Spec{Kind: fs.Regular})
+			w.Must(err)
+			f.Session.Abandon(context.Canceled)
+			time.Sleep(10 * time.Second)
+			return attr.Ino, f.Session.Map()
+		}
+		_, m := createAndStop("kept")
+		restore := copyCluster(w, m)
+		lost, _ := createAndStop("lost")
+		restore()
+		if made, _ := createAndStop("new"); made == lost {
+			w.Errorf("a new file has the number of a lost one: %v", made)
+		}
+	})
+}
