@@ -112,7 +112,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [DEEP1](deep1-expiry-rests-after-an-outage.md) | After an outage, lifecycle rules rested for a hundred times its length |
 | [DOCK1, DOCK2](dock1-living-directory-split-in-two.md) | A directory that had been moved aside was split in two |
 | [DOCK3](dock3-page-refused-for-its-own-version.md) | A mapped page was dropped for its own earlier version |
-| [DOCK4, LIMIT28](dock4-zeros-from-a-growing-file.md) | A program with a writable mapping read zeros from a growing file |
+| [DOCK4](dock4-zeros-from-a-growing-file.md) | A program with a writable mapping read zeros from a growing file |
 | [DOCK5](dock5-failed-write-undoes-a-truncation.md) | A failed write through `io_uring` undoes another machine's truncation |
 | [DOCK6](dock6-directory-of-open-files.md) | A tree that was restored while a file was open lacked the directories that held only open files |
 | [DOCK7](dock7-killed-reader-waits-for-a-connection.md) | A killed reader waited for a connection to a frozen front-end |
@@ -533,7 +533,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [FROZEN2](frozen2-trimmer-drops-what-a-new-clone-needs.md) | With no fault, an acked copy of a large file became unreadable, or read zeros |
 | [SPARSE1](sparse1-enclosures-that-come-and-go.md) | Enclosures that were avoided again and again filled a cluster that held little |
 | [HOARD1](hoard1-overwritten-base.md) | Truncated objects, slices of clones and overwritten clones held far more than they counted for |
-| [HOARD2](hoard2-number-of-files.md) | No quota limits the number of files, so one team can fill the metadata |
+| [HOARD2, HOARD5, HOARD6](hoard2-number-of-files.md) | No quota limits the number of files, so one team can fill the metadata |
 | [FREEZE1](freeze1-mount-tests-hang-as-a-whole.md) | The tests of the mount could hang as a whole, and Go's time-out with them |
 | [FLASH1](flash1-hung-disk-holds-the-lock.md) | A hung disk was never given up, and took its enclosure with it |
 | [FLASH2](flash2-hung-disk-stops-the-start.md) | One hung disk kept its enclosure from starting |
@@ -603,6 +603,25 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LEAD3](lead3-unseen-caller-let-through.md) | With `dir-cache`, a caller that the mount could not see changed a renamed directory. It was a gap in the fix of WEEK2 |
 | [LIMIT28](limit28-zeros-before-linux-6-6.md) | Before Linux 6.6, a plain read of a growing file can find zeros. It is open |
 | [LIMIT31](limit31-cached-size.md) | An append's position, and an asynchronous read's end of file, can be a second old. It is open |
+| [RUDDER6](rudder6-damaged-paths-unnamed.md) | `fsck` leaves some damaged paths unnamed. It is open |
+| [SEXTANT1](sextant1-limit-stops-other-downloads.md) | One project's limit of bandwidth stops other projects' S3 downloads. It is open |
+| [SEXTANT2](sextant2-wrong-projects-queue.md) | On one mount, a project with no limit can run at the pace of another project's limit. It is open |
+| [SEXTANT5](sextant5-waiting-calls-fill-memory.md) | Thousands of a limited project's small NFS calls slow every other client of their front-end. It is open |
+| [SEXTANT3](sextant3-slow-put-refused-at-its-end.md) | Under a limit of bandwidth, a large PUT can be refused at its end, and so can every retry. It is open |
+| [SOCKET2](socket2-limit-fails-a-mounts-saves.md) | A low limit of bandwidth can make a native mount's saves fail with EIO. It is open |
+| [SEXTANT4](sextant4-damage-that-only-fsck-has-seen.md) | With three drives at fault, what `fsck` has just named as damaged can still be completed or cloned. It is open |
+| [LIMIT18](limit18-enclosures-socket-is-taken.md) | A local user can keep an enclosure from starting. It is open |
+| [LOG15](log15-new-connection-is-not-prompted.md) | A very new connection is not prompted when its floating address moves. It is open |
+| [LOG18](log18-two-keys-hold-a-share.md) | Two access keys can hold a part of a front-end's memory. It is open |
+| [LOG19](log19-locks-through-many-front-ends.md) | A client of very many front-ends can use up the room for locks. It is open |
+| [LOG22](log22-files-held-now-and-then.md) | Removed files that are held only now and then escape a quota. It is open |
+| [LOG23](log23-healthy-enclosures-are-avoided.md) | On starved hosts, healthy enclosures can be avoided. It is open |
+| [LOG34](log34-recovery-from-older-drives.md) | A cluster that is recovered from drives older than its upgrade forgets its features. It is open |
+| [LOG35](log35-no-strip-makes-way.md) | A full cluster may not finish its rebuild onto drives that are only just large enough. It is open |
+| [LOG36](log36-damaged-for-good.md) | Status says "damaged" for good once a page has been written off. It is open |
+| [LOG37](log37-refusals-counted-apart.md) | Under overload, a client that keeps changing front-ends can be refused for a minute. It is open |
+| [LOG39](log39-quota-with-many-front-ends.md) | Beyond about 150 front-ends, a quota takes over 10 s to bite. It is open |
+| [FLASH6](flash6-copy-waits-for-an-old-front-end.md) | A copied drive is not adopted while the oldest front-end is of b52cb85. It is open |
 | [Unattempted](unattempted.md) | The bugs of 613619b0 for which no fix has been built |
 | [WIRE5](wire5-hang-up-of-a-proxy-believed.md) | A front-end that stopped in order believed a proxy's hang-up, and kept no answers |
 | [STEADY1](steady1-deadline-hides-the-reason.md) | A deadline hid why the map could not be read |

@@ -28,7 +28,7 @@ That reader then found none in 306 rounds with `fchmod` and 154 with `ftruncate`
 - An `ftruncate` extends a file that may be mapped. In one run the last page is clean, and should be dropped first. In the other it is dirty, and the drop [would wait for that very call](swell2-extension-with-a-dirty-page.md).
 - Before Linux 6.6, [a write](moor5-writes-before-linux-6-6.md) or [an append](moor7-appends-before-linux-6-6.md) has gone through a page that should be dropped. In one run the page is free. In the other the writer holds its lock until it is answered.
 
-The review of 613619b0 called the cases that [a refusal would end](../runs/review-of-the-limits.md) LIMIT28. That is open, and no fix was built.
+The review of 613619b0 called the cases that [a refusal would end](../runs/review-of-the-limits.md) [LIMIT28](limit28-zeros-before-linux-6-6.md).
 
 Reads of files that are open for writing too [stay out of the pages](../design/choice-of-path.md) from Linux 6.6.
 

@@ -1,14 +1,8 @@
 # Bugs of 613619b0 for which no fix has been built
 
-The review of 613619b0 found these, most of them only by reading. [The known issues](../../docs/known-issues.md) say what users would see, and which of them have a marked test under an older name.
+The review of 613619b0 found these, most of them only by reading. [The known issues](../../docs/known-issues.md) say what users would see.
 
-| ID | Cause | A fix to try, and what is in its way |
-|---|---|---|
-| LIMIT18 | The default socket is abstract, so anybody can take its name | A `RuntimeDirectory` in the units. An enclosure and both its servers must then change at once, which a rolling upgrade does not do, and it needs a trial under systemd. The same user could still take the port of `--admin`, or a server's. Reproduced |
-| LOG18, LOG19 | The limits on memory and lock records are for each key or front-end | Limits for the sum |
-| FLASH6 | Only the oldest session adopts a copy, and that may be of b52cb85. Reproduced | Let the first session that knows of copies adopt them. It is not known whether that is safe beside one that does not |
-| LOG15 | A floating address's connections are recorded five times a second | Record each before its first answer |
-| LOG22, LOG39 | Files that are held only now and then count for nobody. Beyond about 150 front-ends, usage is summed too slowly | |
-| LOG34, LOG35, LOG36 | A recovery from drives that all predate an upgrade forgets the features. No strip is moved to make way for another. Nothing mends a page that has been written off. LOG34 and LOG36 are reproduced in simulation. LOG35 did not show in six runs in which a full cluster lost two drives, and got two new ones or a smaller enclosure | |
-| LOG23, LOG37 | The judge avoids healthy enclosures on starved hosts. Each front-end counts a client's refusals alone | |
-| LOG41 to LOG46 | Tests that have failed now and then, with no cause found | Not tried again |
+[LIMIT18](limit18-enclosures-socket-is-taken.md), [LOG15](log15-new-connection-is-not-prompted.md), [LOG18](log18-two-keys-hold-a-share.md), [LOG19](log19-locks-through-many-front-ends.md), [LOG22](log22-files-held-now-and-then.md), [LOG23](log23-healthy-enclosures-are-avoided.md),
+[LOG34](log34-recovery-from-older-drives.md), [LOG35](log35-no-strip-makes-way.md), [LOG36](log36-damaged-for-good.md), [LOG37](log37-refusals-counted-apart.md), [LOG39](log39-quota-with-many-front-ends.md), [FLASH6](flash6-copy-waits-for-an-old-front-end.md).
+
+LOG41 to LOG46 are tests that have failed now and then, with no cause found. They were not tried again.

@@ -15,7 +15,7 @@ The review of 613619b0 listed the promises that the documents had weakened since
 | P32, P33 | Deletes get ENOSPC in a project with snapshots | Changelog |
 | P95 | The held limit refuses overwrites | Changelog |
 | P93 | A truncated multipart object counts at its former length | Changelog |
-| P200 | A quota holds only once `project add` has returned | Changelog. What escapes it after that is RECORD4 |
+| P200 | A quota holds only once `project add` has returned | Changelog. After that it now [bounds sparse files too](../bugs/record4-new-quota-and-sparse-files.md) |
 | P99 | A restore can be refused | Changelog |
 | P208 | A restore may need `--resume` | Changelog |
 | P34, P78 | Path style does not work under every host name | Changelog. [LIMIT20's fix](../bugs/limit20-unknown-host-names.md) narrowed it again, and has its own step there |

@@ -3,7 +3,8 @@
 Most [proofs](review-of-the-proofs.md) show that two runs look alike, and then assume that the honest one must succeed. But a server may refuse both.
 The review of 613619b0 counted that as a fix if a retry, a new `open` or one setting gets the honest run past it. A setting counts if it states something that an operator can know.
 
-Each entry of [that section of the promises](../../docs/promises.md#what-no-server-can-promise) was judged again by that rule. **This was done by reading the proofs. Nothing was built or run.**
+Each entry of [that section of the promises](../../docs/promises.md#what-no-server-can-promise) was judged again by that rule. **This was done by reading the proofs. Nothing was built or run for it.**
+Some of these refusals have been tried since: [the index of bugs](../bugs/README.md) leads to those attempts.
 
 ## Moved to the known issues
 

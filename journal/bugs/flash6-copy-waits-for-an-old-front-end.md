@@ -1,0 +1,9 @@
+# FLASH6: a copied drive is not adopted while the oldest front-end is of b52cb85
+
+**Found by** the review of 613619b0. It has been reproduced.
+
+**Cause.** Only the oldest session adopts a copy, and b52cb85 knows nothing of copies.
+
+**A fix to try.** Let the first session that knows of copies adopt them. It is not known whether that is safe beside one that does not.
+
+**It is open.** No fix has been built. `scripts/open-bugs.sh FLASH6` runs its marked test.

@@ -1,0 +1,10 @@
+# SOCKET2: a low limit of bandwidth can make a native mount's saves fail with EIO
+
+**Found by** the tester of the clients, with no fault, in 2 runs of 2.
+
+**How it showed.** One mount with `write-behind` saved 8 files of 10 MiB in a project with `--bandwidth 256KiB`. After 200 to 400 s, some `write` or `close` got EIO. At 512 KiB/s none did.
+
+**Cause,** by the log and by reading. The front-end stops reading the connection of the waiting WRITEs, and closes it after a minute of doubt. Each block then queues again elsewhere, where the same happens.
+110 s after its first copy the mount gives it up, as in [MOUNT5](mount5-unlink-made-twice.md).
+
+**It is open.** No fix was tried, and it has no marked test. 613619b0 has it too.
