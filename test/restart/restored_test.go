@@ -27,7 +27,7 @@ func copyCluster(w *stack.World, m *cluster.Map) (restore func()) {
 }
 
 func TestAFrontendThatOutlivesARestoreDoesNotPutItsMapBack(t *testing.T) {
-	openbug.OnRequest(t, "HELM4", "it has gone on with a map of the lost history")
+	openbug.OnRequest(t, "RUDDER4", "it has gone on with a map of the lost history")
 	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
 		old, _ := w.Join(w.T)
 		restore := copyCluster(w, old.Map())
@@ -50,7 +50,7 @@ func TestAFrontendThatOutlivesARestoreDoesNotPutItsMapBack(t *testing.T) {
 }
 
 func TestNoInodeNumberIsUsedAgainAfterARestore(t *testing.T) {
-	openbug.OnRequest(t, "HELM5", "a new file has the number of a lost one")
+	openbug.OnRequest(t, "RUDDER5", "a new file has the number of a lost one")
 	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
 		createAndStop := func(name string) (fs.Ino, *cluster.Map) {
 			f := w.Start()

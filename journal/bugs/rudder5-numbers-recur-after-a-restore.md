@@ -1,4 +1,4 @@
-# HELM5: after a restore, an open file became another file
+# RUDDER5: after a restore, an open file became another file
 
 **Found by** the tester of the operator's tools. 613619b0 has it too. It is open.
 

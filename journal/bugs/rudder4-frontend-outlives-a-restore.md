@@ -1,4 +1,4 @@
-# HELM4: a front-end that outlived a restore put its old map back
+# RUDDER4: a front-end that outlived a restore put its old map back
 
 **Found by** the tester of the operator's tools. 613619b0 has it too. It is open.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A register whose witnesses have gone back only tries again. Once others have raised the restored map to the epoch that it remembers, it takes its own map for that one, and builds on it.
 
-**A fix that waits.** In [this patch](helm4-frontend-outlives-a-restore.patch), a register that has seen its witnesses go back compares the next map of its epoch or later with its own, and ends its session if they differ. The marked test passes with it.
+**A fix that waits.** In [this patch](rudder4-frontend-outlives-a-restore.patch), a register that has seen its witnesses go back compares the next map of its epoch or later with its own, and ends its session if they differ. The marked test passes with it.
 It does not end the session at the rollback itself: the front-end would join again, and serve old data that nobody has chosen to go back to.
 By reasoning, it does not cover a front-end that is paused until the restored cluster has reached its epoch.
 
