@@ -10,4 +10,14 @@ Other requests go on, and status is not healthy. In the run whose logs were kept
 **Guesses.** Two minutes is the life of a tombstone, so the rename may wait for a record that the frozen session left, until the sweep drops it. It is probably the test's rename of a leased directory.
 Reading the code of mount leases, tickets and head starts found nothing.
 
-**Next.** Repeat that test until a front-end logs a rename with `in_cluster` of 8 s, and then take `/debug/pprof/goroutine` from each.
+**Tried.** It could not be made to show again, and so it has no marked test.
+
+- Twelve more runs with that seed, on four busy cores, where the clients pause twice as long as on eight. One more run only froze front-ends, twelve times.
+  Three of the thirteen failed at their unmount and nowhere else, while a script that looked for logs was walking through the mounts. None did once that was mended.
+- 399 simulated runs, half of the test's renames of leased directories and half of its renames of files. In each, a front-end was paused after a random swap, and clients moved on as the test's do. No request took 14 s. Those leave out NFS, S3 and earlier faults.
+- The kept answers of LIMIT3 are ruled out by reading: they are looked for only on connections that seem to be Linux's, and the test's client says that it is not.
+
+The client's time-outs of 2, 4, 8 and seven times 16 s add up to 126 s. So the rename may have succeeded because a new attempt began, and not because something had just ended.
+It need not be that of the leased directory either: the test's other clients rename files.
+
+**Next.** Repeat that test on eight cores until a front-end logs a rename with `in_cluster` of 8 s, and then take `/debug/pprof/goroutine` from each.
