@@ -3,6 +3,8 @@ package pool
 import (
 	"slices"
 	"time"
+
+	"shoal/internal/nfsclient"
 )
 
 // A front-end may answer too often to be given up, and still hold up a whole job: it stutters, or its link is throttled.
@@ -56,7 +58,14 @@ func (l *lateness) isRecent() bool {
 	return time.Since(l.lateUntil) < lateGap || time.Since(l.slowAt) < avoidFor
 }
 
-// noteAnswer is for each call that a link has answered.
+// noteAnswerTo is for each call that a link has answered. An append may have waited for other mounts' appends, as it would anywhere.
+func (l *Link) noteAnswerTo(call *nfsclient.Call, began time.Time) {
+	if !call.IsAppend {
+		l.noteAnswer(l.channelFor(call), began)
+	}
+}
+
+// noteAnswer is for each answer whose time says something of the link.
 func (l *Link) noteAnswer(c *channel, began time.Time) {
 	if time.Since(began) <= lateAfter {
 		c.promptAt.Store(&began)

@@ -1,10 +1,13 @@
 package pool
 
 import (
+	"io"
 	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"shoal/internal/nfsclient"
 )
 
 // withLinks gives a test a pool whose links are never connected, in virtual time.
@@ -63,5 +66,39 @@ func TestALoneWriterStopsMovingOnceASecondFrontendIsSlow(t *testing.T) {
 			answerWrites(2*time.Second, l)
 		}
 		wantAvoided(t, links, 0)
+	})
+}
+
+func TestAnAppendThatWaitsForItsTurnMakesNoFrontendSlow(t *testing.T) {
+	withLinks(t, 3, func(t *testing.T, links []*Link) {
+		began := time.Now()
+		time.Sleep(10 * time.Second)
+		links[0].noteAnswerTo(&nfsclient.Call{Payload: new(io.SectionReader), IsAppend: true}, began)
+		wantAvoided(t, links, 0)
+		links[0].noteAnswerTo(&nfsclient.Call{Payload: new(io.SectionReader)}, began)
+		wantAvoided(t, links, 1)
+	})
+}
+
+func TestAppendsStayWithAFrontendThatIsAvoided(t *testing.T) {
+	withLinks(t, 3, func(t *testing.T, links []*Link) {
+		for i, l := range links {
+			l.address = string(rune('a' + i))
+		}
+		pick := func() *Link {
+			link, err := links[0].pool.PickForAppend(t.Context(), nfsclient.Handle("log"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			return link
+		}
+		first := pick()
+		answerWrites(time.Second, first)
+		if first.TakesNewCalls() {
+			t.Fatal("it is not avoided")
+		}
+		if pick() != first {
+			t.Error("the appends have moved")
+		}
 	})
 }
