@@ -106,3 +106,20 @@ A mount by another user than root could not be tried, since only root could open
 
 **The training cycle.** No change was made for its stall or its deletes. The kernel lets a mount make one create or unlink at a time in a directory, and each takes a lookup, the change, and a request for each directory that has no lease.
 That was 9 requests for a create and 8 for an unlink, four deep, against 3 and 2 with `dir-cache`. The benchmark also gives each mount 250 names to delete in turn.
+
+## After the fixes of 613619b0
+
+2027-01-10, at a00fce30, on three cores of an overloaded machine. The mount's pages and directories had been redesigned. Debian's 6.1 ran under emulation. Nothing was lost or wrong.
+On Linux 7.3, the first four rows ran three times: with no options, with `write-behind`, and with that and `dir-cache`.
+
+| | Linux 7.3 | Debian's 6.1 |
+|---|---|---|
+| fsx from xfstests 51346b3c, with mappings | 27,900 operations: plain, with reopens, with `O_DIRECT`, and on 20 MB | 4,000: plain and with reopens, with `write-behind` and without |
+| SQLite with a write-ahead log from three processes, checked on another mount | 300 commits | 300, and 30 with `write-behind` |
+| `np.memmap` in each mode, across two mounts | Right | Right, with `write-behind` and without |
+| git's `clone`, `checkout`, `commit` and `gc`, and `fsck` on another mount | Right | Right with `write-behind`. The run without was stopped for want of time |
+| pjdfstest 85a8aea, with `write-behind` | 8,797 of 8,798. `utimensat/09.t` fails, as before | Only `rmdir/00.t` to `10.t`, which pass |
+| `demo.py`, with PyTorch 2.13 | Right | Not run |
+
+SQLite's commits took 0.1 to 0.5 s each there, with the mount of 613619b0 too. The load varied too much to compare the two.
+Linux 6.12 and safetensors were not tried again.
