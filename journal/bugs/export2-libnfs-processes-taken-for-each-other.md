@@ -14,3 +14,5 @@ Tags [lost data with Linux](edge8-tagged-handles.patch), which caches a file onc
 **Price.** 8 bytes in each handle of libnfs. **Test.** `TestProcessesOfLibnfsAreNotTakenForEachOther` in `internal/nfs`.
 
 **Left.** Mounts from before `shoal upgrade` have no tag. Nor has a program that gives libnfs another machine name, and then only processes that give the same one can be confused.
+
+**Marked test of what is left.** `TestProcessesThatGiveLibnfsOneNameAreNotTakenForEachOther` in `internal/nfs`.

@@ -14,3 +14,5 @@ To store the whole path with each snapshot would be exact, but needs a new forma
 **Test.** `TestAProjectThatIsMovedIntoAnExportDoesNotShowItsPast` in `test/projects`.
 
 **What is left.** A key that is granted a whole bucket reads the snapshots of a project that was moved into that bucket.
+
+**Marked test of what is left.** `TestAProjectThatIsMovedIntoABucketDoesNotShowItsPast` in `internal/s3`.

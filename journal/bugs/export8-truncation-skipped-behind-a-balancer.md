@@ -11,3 +11,5 @@ Another client's does not, or a newer Linux could be refused twice for one `open
 **Price.** Behind a balancer, one more read for each truncation by Linux, and one more record for each warning. **Test.** `TestMachinesOfOneNameAreEachToldOfAFileBehindABalancer` in `internal/nfs`.
 
 **Left.** Machines that share a host name and a NAT can still be confused, if the second opens the file before the first has truncated it, or if the first opened it without `O_TRUNC`.
+
+**Marked test of what is left.** `TestMachinesOfOneNameAreEachToldOfAFileBehindANAT` in `internal/nfs`.

@@ -9,3 +9,5 @@ A lead of the review of 613619b0, which the test below confirmed. It was not run
 **Price.** None. **Test.** `TestALockCanBeReleasedWhileItsExportIsWithdrawnForAMoment` in `internal/nfs`.
 
 **Left.** After that, or for a client of a read-only export, the lock awaits `shoal locks break`.
+
+**Marked test of what is left.** `TestASharedLockCanBeReleasedWhileItsReadOnlyExportIsWithdrawn` in `internal/nfs`. It has a read-only export.

@@ -11,3 +11,5 @@
 **Test.** `TestADirectoryOfARemovedTreeIsNotListed` in `test/projects`.
 
 **What is left.** A page that began before the removal had marked its directory is not checked. Nor are the directories that the marking did not reach in its 5 s.
+
+**Marked test of what is left.** `TestNoDirectoryOfALargeRemovedTreeListsInPart` in `test/projects`. Its tree takes over 5 s to mark.

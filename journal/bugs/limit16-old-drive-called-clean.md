@@ -12,3 +12,5 @@ Calling every unverified group degraded would have said the same after each plai
 **What is left.** A drive that lacks just one update of each page looks like one after a crash, and is still called clean: see [ANVIL1](anvil1-fsck-after-a-crash.md).
 
 **Test.** `TestADriveThatWasRolledBackIsNotClean`.
+
+**Marked test of what is left.** `TestADriveThatWasRolledBackByOneUpdateIsNotClean` in `internal/fsck`.

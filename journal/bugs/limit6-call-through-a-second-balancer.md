@@ -12,3 +12,5 @@ A call may be resent across that moment. So before it, and for a day after, the 
 **Tests.** `TestACallIsKnownByItsClientThroughAnyBalancer` and `TestARelayedCallThatIsResentAcrossAnUpgradeTakesEffectOnce` in `internal/nfs`.
 
 **Left.** A client whose own address changes, as behind a pool of NAT addresses, or whose balancers send no header. A front-end that starts after the upgrade knows only the new ids.
+
+**Marked test of what is left.** `TestACallThatIsResentFromAnotherAddressTakesEffectOnce` in `internal/nfs`.

@@ -14,3 +14,5 @@ Its unlock has them stored, and recalls other mounts' map leases.
 **Tests.** `ALockFileCoversAMappedFileBesideIt` and `AHolderWhoseLockIsBrokenCannotStoreIntoAFileBesideIt`.
 
 **Left.** A mapping is not covered if it was passed on in another way, as by a parent that has since ended.
+
+**Marked test of what is left.** `TestALockFileCoversAMappingFromAParentThatHasEnded` in `test/mount`.

@@ -9,3 +9,5 @@
 **Test.** `TestDataOnLostDrivesIsNotCalledBeyondRepair`.
 
 **What is left.** A page of metadata on lost drives still gets the old words.
+
+**Marked test of what is left.** `TestMetadataOnLostDrivesIsNotCalledBeyondRepair` in `internal/fsck`.

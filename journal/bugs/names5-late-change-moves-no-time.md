@@ -14,3 +14,5 @@ It moves the mtime unless that has been set, which shows as a flag, or as a time
 **Tests.** `TestALateChangeOfABusyDirectoryMovesBothItsTimes` and `TestARepeatedDeleteMovesTheTimesOfADirectoryThatWasBusy` in `internal/fs`.
 
 **Left.** Only the ctime moves if the mtime was set meanwhile, or if another name changed and then the directory's mode or owner. Neither moves if the front-end dies between the two steps, and the request is never repeated, or is a conditional PUT whose repetition fails.
+
+**Marked test of what is left.** `TestALateChangeOfABusyDirectoryMovesItsTimesThoughItsFrontendDies` in `internal/fs`.

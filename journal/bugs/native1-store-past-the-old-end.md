@@ -16,3 +16,5 @@ The notice that raises a size then waits for the very page that is being read. S
 **Tests.** `AStoreIntoWhatAnotherMachineHasJustAddedIsSaved` and `ReadersAreServedWhileTheirOwnMachineShortensTheFile`.
 
 **Left.** A store into a page that lies wholly beyond the kernel's size gets SIGBUS until the next `stat`, or for up to a second. During a mount's own truncation, `sendfile` may show zeros past the new end.
+
+**Marked test of what is left.** `TestAStoreIntoAPageThatAnotherMachineHasJustAddedSucceeds` in `test/mount`. It has the SIGBUS, and not the zeros.

@@ -16,3 +16,5 @@ That also ends GROMMET1, whose EINTR guarded a rename between two cached links. 
 **Tests.** `ASaveByACachedNameSparesTheFileThatHadIt`, `AListingThatGoesOnHidesNoNewFile`, `AnOldKernelRenamesAnOpenLinkWhenAnotherIsRemoved` and `AnOpenLinkInACachedDirectoryIsUnlinkedAfterAnotherWasReplaced`.
 
 **Left.** A mount that may not trace its callers can still give NATIVE8's EINTR, once.
+
+**Marked test of what is left.** `TestAnOpenLinkIsUnlinkedThroughAMountThatMayNotTrace` in `test/mount`.

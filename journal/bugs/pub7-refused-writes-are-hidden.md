@@ -13,3 +13,5 @@
 **Tests.** `RefusedWritesShowAsErrors` and `ABlockBeyondAGapSharesTheRefusalOfOneBelowIt`.
 
 **Left.** A program that extends a file by larger writes and then maps it gets SIGBUS if those are refused, and `sendfile` ends early. A refused write within the file's size leaves what was there, for other readers to see.
+
+**Marked test of what is left.** `TestAMappingOfWritesThatWereAcceptedCanBeRead` in `test/mount`.

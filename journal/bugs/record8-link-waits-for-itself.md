@@ -9,3 +9,5 @@
 **Test.** `TheKernelIsToldOfANewModeWhileTheTopIsLocked`.
 
 **Left.** If the kernel has dropped that directory for want of memory, one such call can still wait. To hold it open would keep `umount` busy.
+
+**Marked test of what is left.** `TestTheKernelIsToldOfANewModeAfterItHasDroppedItsNames` in `test/mount`. A remount has the kernel drop the directory.

@@ -12,3 +12,5 @@
 **Test.** `TestAFrontendWithAnOldMapServesNoDeletedSnapshot` in `test/projects`.
 
 **What is left.** A virtual machine that is paused with its clock can still serve the snapshot's own bytes for a moment.
+
+**Marked test of what is left.** `TestAMachineThatWasPausedWithItsClockServesNoDeletedSnapshot` in `test/projects`. It only models the pause, by leaving out the deletion's wait.

@@ -16,3 +16,5 @@ What is left adds up, so hardware that flaps still lets room come back.
 
 **What is left.** After an outage in which every front-end ended, a mount has only those 5 s to ask after a file that was removed just before.
 A tool, such as `shoal trash empty`, knows nothing of outages from before it started.
+
+**Marked test of what is left.** `TestAnOpenFileOutlastsTheEndOfEveryFrontend` in `test/projects`.

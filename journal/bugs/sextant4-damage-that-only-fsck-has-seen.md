@@ -7,4 +7,6 @@
 **Cause.** `fsck` only blames the drives. The guards in `fs/object_lostparts.go` look once a front-end's mend has marked the segment, and a heartbeat has reported it.
 By reading, that waits until the verification of those drives reaches the segment, which takes longer as they fill.
 
-**It is open.** No fix was tried, and it has no marked test. 613619b0 has it too.
+**It is open.** No fix was tried. 613619b0 has it too.
+
+**Marked test.** `TestAnUploadIsNotCompletedWithAPartThatFsckHasFoundDamaged` in `internal/fs`. It runs no upkeep, as if the verification had not come so far.

@@ -13,3 +13,5 @@
 **Test.** `internal/csi/volume`: `AVolumeThatIsPutBackKeepsItsRecord`.
 
 **Left.** An operator must move the deep directories of a volume up before it can go. By reading, leftovers still lose their record if a new volume has taken the name meanwhile.
+
+**Marked test of what is left.** `TestAVeryDeepVolumeCanBeDeleted` in `internal/csi/volume`.

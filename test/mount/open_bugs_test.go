@@ -454,3 +454,107 @@ func TestAnAppendTellsWhereItWentAfterATruncationElsewhere(t *testing.T) {
 		t.Errorf("the record ends at 10, but its writer is told %d", end)
 	}
 }
+
+// In the control, the parent lives on.
+func TestALockFileCoversAMappingFromAParentThatHasEnded(t *testing.T) {
+	openbug.OnRequest(t, "LIMIT8", `the orphan's store is not there after its unlock`)
+	s, _ := newDistantScene(t)
+	s.runPython(`
+def is_flushed(suffix, is_orphan):
+    write(there + suffix, b"0")
+    (hear, tell), (wait, release) = os.pipe(), os.pipe()
+    if (parent := os.fork()) == 0:
+        os.close(release)
+        file = os.open(here + suffix, os.O_RDWR)
+        page = mapped(file, 1)
+        os.close(file)
+        parent = os.getpid()
+        if os.fork() == 0:
+            while is_orphan and os.getppid() == parent: time.sleep(0.01)
+            lock = os.open(here + ".lock", os.O_RDWR | os.O_CREAT)
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            page[0] = b"1"
+            fcntl.flock(lock, fcntl.LOCK_UN)
+            os.write(tell, b".")
+            os.read(wait, 1)
+        elif not is_orphan:
+            os.wait()
+        os._exit(0)
+    os.close(tell)
+    assert os.read(hear, 1)
+    seen = read(there + suffix)
+    os.close(release)
+    os.waitpid(parent, 0)
+    return seen == b"1"
+if not is_flushed("1", False): sys.exit("the control's store is not there")
+if not is_flushed("2", True): sys.exit("the orphan's store is not there after its unlock")
+`)
+}
+
+func TestAStoreIntoAPageThatAnotherMachineHasJustAddedSucceeds(t *testing.T) {
+	openbug.OnRequest(t, "NATIVE1", `signal: bus error`)
+	s, _ := newDistantScene(t)
+	s.runPython(`
+write(there, bytes(4096))
+pages = mapped(os.open(here, os.O_RDWR), 4 * 4096)
+for end in range(4096, len(pages), 4096):
+    write(there, bytes(4096), "ab")
+    pages[end] = b"s"
+`)
+}
+
+func TestAMappingOfWritesThatWereAcceptedCanBeRead(t *testing.T) {
+	openbug.OnRequest(t, "PUB7", `signal: bus error`)
+	s, _ := newLoneDistantScene(t)
+	s.enterProject("--quota", "1MiB")
+	s.write(s.here+"/file", nil)
+	os.WriteFile(s.here+"/large", make([]byte, 2<<20), 0o644) // Its end may be refused.
+	s.eventually("the quota holds", func() bool {
+		unix.Rmdir(s.here + "/probe")
+		return unix.Mkdir(s.here+"/probe", 0o755) == unix.EDQUOT
+	})
+	s.runPython(`
+file = os.open(here, os.O_RDWR)
+try:
+    os.write(file, bytes(8192))
+except OSError:
+    sys.exit(0) # It has been told in time.
+mapped(file, 8192)[4096]
+`)
+}
+
+func TestAnOpenLinkIsUnlinkedThroughAMountThatMayNotTrace(t *testing.T) {
+	openbug.OnRequest(t, "NATIVE8", `Interrupted system call`)
+	s, _ := newDistantScene(t)
+	s.here = s.mountUntracing("--dir-cache", "1h")
+	s.runPython(`
+write(here, b"old")
+os.link(here, here + "2")
+file = os.open(here + "2", os.O_RDONLY)
+os.stat(here)
+write(there + ".new", b"new")
+os.rename(there + ".new", there)
+os.unlink(here + "2")
+`)
+}
+
+// A remount has the kernel drop this mount's unused names, as a shortage of memory would.
+func TestTheKernelIsToldOfANewModeAfterItHasDroppedItsNames(t *testing.T) {
+	openbug.OnRequest(t, "RECORD8", `the mount's lookup has waited for the lock until it gave up`)
+	s, network := newDistantScene(t)
+	s.mkdirs(s.here, "/dir")
+	s.write(s.here+"/spare", nil)
+	file := s.open(s.here+"/dir/file", os.O_WRONLY|os.O_CREATE)
+	s.check(os.Chmod(s.there+"/dir/file", 0o600))
+	s.check(unix.Mount("", s.here, "", unix.MS_REMOUNT, ""))
+	statTook := make(chan time.Duration, 1)
+	network.afterRemove.Store(new(func() {
+		began := time.Now()
+		must(file.Stat())
+		statTook <- time.Since(began)
+	}))
+	s.check(unix.Unlink(s.here + "/spare"))
+	if <-statTook >= 10*time.Second {
+		t.Error("the mount's lookup has waited for the lock until it gave up")
+	}
+}

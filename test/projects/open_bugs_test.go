@@ -156,3 +156,101 @@ func TestFsckFindsACloneOfAFileThatHasLostAChunk(t *testing.T) {
 		}
 	})
 }
+
+// The remover's link is slow, so that its time for marking the tree runs out.
+func TestNoDirectoryOfALargeRemovedTreeListsInPart(t *testing.T) {
+	openbug.OnRequest(t, "KIN6", `a listing has \d+ of the \d+ files`)
+	playWithoutUpkeep(t, func(l *lab) {
+		const files = 200
+		l.Must(l.b.build("/", "top/"))
+		deepest := l.dig("/top", "d", 300)
+		for i := range files {
+			l.Must(errorOf2(l.b.Create(l.Context(), root, deepest, fmt.Sprint(i), fs.Spec{Kind: fs.Regular})))
+		}
+		l.b.Host.Delay(20*time.Millisecond, 0)
+		l.Must(l.b.removeTree("/top"))
+		l.b.Host.Delay(0, 0)
+
+		finished := make(chan error, 1)
+		go func() { finished <- l.b.finishRemovals() }()
+		for len(finished) == 0 {
+			if page, err := l.a.ReadDir(l.Context(), root, deepest, 0, 2*files); err == nil && len(page.Entries) < files {
+				l.Errorf("a listing has %d of the %d files", len(page.Entries), files)
+				break
+			}
+			time.Sleep(time.Millisecond)
+		}
+		l.Must(<-finished)
+	})
+}
+
+// Here all clocks are one. So the test leaves out the deletion's wait, for which the paused machine's clock stands still.
+func TestAMachineThatWasPausedWithItsClockServesNoDeletedSnapshot(t *testing.T) {
+	openbug.OnRequest(t, "RECORD9", `the deleted snapshot is served`)
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.write("/p/f", "1")))
+		s, err := l.b.CreateSnapshot(l.Context(), l.attr("/p").Ino, "v1")
+		l.Must(err)
+		file, err := l.a.locate("/p/.snapshot/v1/f")
+		l.Must(err)
+
+		l.a.Host.Pause()
+		s.State = schema.SnapshotDeleted
+		l.Must(l.b.DB.Run(l.Context(), func(tx *txn.Tx) error {
+			tx.Put(schema.SnapshotKey(s.Project, s.Name), s.Encode())
+			return nil
+		}))
+		l.a.Host.Resume()
+		if l.either(errorOf(l.a.GetAttrIn(l.Context(), file.Realm, file.Ino)), fs.ErrStale) {
+			l.Error("the deleted snapshot is served")
+		}
+	})
+}
+
+func TestFilesThatAreHeldNowAndThenCountTowardsAQuota(t *testing.T) {
+	openbug.OnRequest(t, "LOG22", `the client keeps ten times its quota`)
+	for name, pause := range map[string]time.Duration{"control": 0, "now and then": 30 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(l *lab) {
+				l.Must(l.b.addProject("/p", project.Settings{Quota: int64(len(oldVersion))}))
+				client := l.b.as(here)
+				var files []fs.Ino
+				for range 10 {
+					if !l.either(client.write("/p/f", oldVersion), fs.ErrQuota) {
+						return
+					}
+					files = append(files, l.attr("/p/f").Ino)
+					l.Must(client.remove("/p/f"))
+					for range 15 {
+						l.Must(errorOf(l.b.Hold(l.Context(), here, files)))
+						time.Sleep(time.Second)
+					}
+					time.Sleep(pause)
+				}
+				for _, file := range files {
+					l.expectContent(here, file, oldVersion)
+				}
+				l.Error("the client keeps ten times its quota")
+			})
+		})
+	}
+}
+
+// The mount takes 10 s to come back, which is well within the grace of a removed file.
+func TestAnOpenFileOutlastsTheEndOfEveryFrontend(t *testing.T) {
+	openbug.OnRequest(t, "ROOM7", `the open file has been freed`)
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+		l := &lab{World: w, b: user{w.Start(), root}}
+		l.Must(l.b.write("/f", "open"))
+		file := l.attr("/f").Ino
+		l.Must(l.b.remove("/f"))
+		l.b.Host.Kill()
+		time.Sleep(lingerLimit)
+
+		l.b = user{w.Start(), root}
+		l.reapFor(10 * time.Second)
+		if !l.either(errorOf(l.b.as(here).readHandle(file)), fs.ErrStale) {
+			l.Error("the open file has been freed")
+		}
+	})
+}
