@@ -63,6 +63,8 @@ type register struct {
 	round  uint64 // the highest seen
 	// rotten holds the headers whose bodies were found damaged.
 	rotten map[DriveID]header
+	// sawRollback is set from when a quorum has shown only earlier maps than guide, until one shows guide again.
+	sawRollback bool
 }
 
 // newRegister starts from any map that some witness has accepted.
@@ -108,7 +110,7 @@ func (r *register) change(ctx context.Context, apply edit) (*Map, error) {
 			}
 			proposalsLost.Inc()
 		}
-		if errors.Is(err, ErrFormatVersion) {
+		if errors.Is(err, ErrFormatVersion) || errors.Is(err, errOtherHistory) {
 			return nil, err
 		}
 		// An attempt that was cut short says nothing of why the earlier ones failed.
@@ -170,6 +172,9 @@ func (r *register) look(ctx context.Context) (view, error) {
 		headers, err := r.ask(ctx, guide, guide.Witnesses, func(p port, _ DriveID) (header, error) {
 			return p.readHeader()
 		}, nil, guide.Witnesses)
+		if err := r.checkSameHistory(guide, known, headers, err == nil); err != nil {
+			return view{}, err
+		}
 		_, best := top(headers)
 		if best.chosen && best.epoch > known {
 			m, err := r.fetch(guide, headers)

@@ -5,6 +5,7 @@ package cluster
 // change would raise its epoch, until the drives took it for the latest.
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,37 @@ import (
 
 // ErrRolledBack means that the witnesses have been put back from old copies.
 var ErrRolledBack = errors.New("the map has been rolled back")
+
+var errOtherHistory = fmt.Errorf("%w, and the cluster has gone on from there", ErrRolledBack)
+
+// checkSameHistory keeps a register that has seen its witnesses go back from going on with any map but
+// its own. Others may have built on the old copies, and then equal epochs no longer mean equal maps.
+func (r *register) checkSameHistory(guide *Map, known uint64, headers map[DriveID]header, isQuorum bool) error {
+	_, best := top(headers)
+	r.mu.Lock()
+	r.sawRollback = r.sawRollback || isQuorum && best.epoch < known
+	sawRollback := r.sawRollback
+	r.mu.Unlock()
+	if !sawRollback || best.epoch < known {
+		return nil
+	}
+	m, err := r.fetch(guide, headers)
+	if err != nil {
+		return err
+	}
+	theirs, theirErr := encodeMap(m)
+	ours, ourErr := encodeMap(guide)
+	if err := errors.Join(theirErr, ourErr); err != nil {
+		return err
+	}
+	if !bytes.Equal(theirs, ours) {
+		return errOtherHistory
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.sawRollback = false
+	return nil
+}
 
 func rolledBack(m *Map, served uint64) error {
 	return fmt.Errorf("%w: it is at epoch %d, and a drive has served %d; see MAP_ROLLED_BACK in the runbook", ErrRolledBack, m.Epoch, served)

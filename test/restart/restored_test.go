@@ -27,7 +27,6 @@ func copyCluster(w *stack.World, m *cluster.Map) (restore func()) {
 }
 
 func TestAFrontendThatOutlivesARestoreDoesNotPutItsMapBack(t *testing.T) {
-	openbug.OnRequest(t, "RUDDER4", "it has gone on with a map of the lost history")
 	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
 		old, _ := w.Join(w.T)
 		restore := copyCluster(w, old.Map())
