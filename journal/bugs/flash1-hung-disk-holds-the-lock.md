@@ -12,3 +12,5 @@ A read of Fast that had missed the cache four times waited under the lock in the
 **Cost.** A cached read of over 16 KiB takes two more wake-ups. That has not been measured.
 
 **What is left.** On a file system without `RWF_NOWAIT`, other than tmpfs, small reads still wait for the disk under the lock. ext4, XFS and Btrfs have it.
+
+**Marked test of what is left.** `TestAHungDiskWithoutNowaitDoesNotHoldUpItsDrive` in `internal/enclosure`. Its fake disk stands for such a file system.

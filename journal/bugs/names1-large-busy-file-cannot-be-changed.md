@@ -10,3 +10,5 @@ The request tried again without end. It was never refused, and so never earned a
 **Price.** The writers wait for up to twice the time of those seals. **Test.** `TestAChmodOfALargeBusyFileGetsThrough` in `internal/fs`.
 
 **Left.** A head start delays each write, and does not stop them. Under so many writers that the delayed ones leave no gap either, the change keeps being refused. A tool's request is never refused, and still waits.
+
+**Marked test of what is left.** `TestAChmodOfALargeFileGetsPastACrowdOfWriters` in `internal/fs`. Its client backs off for 5 s. One that repeats the call at once got through at its third try, in the gap that a new head start makes.

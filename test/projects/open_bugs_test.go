@@ -254,3 +254,30 @@ func TestAnOpenFileOutlastsTheEndOfEveryFrontend(t *testing.T) {
 		}
 	})
 }
+
+func TestAQuotaBitesInTimeWithVeryManyFrontends(t *testing.T) {
+	openbug.OnRequest(t, "LOG39", `the quota took \S+ to bite`)
+	for name, count := range map[string]int{"control": 4, "very many": 270} {
+		t.Run(name, func(t *testing.T) {
+			stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 3}, func(w *stack.World) {
+				l := &lab{World: w, b: user{w.Start().WithUpkeep(), root}}
+				for range count {
+					w.Start()
+				}
+				var slowest time.Duration
+				for i := range 3 {
+					top := fmt.Sprint("/p", i)
+					l.Must(errors.Join(l.b.addProject(top, project.Settings{Quota: 1000}), l.b.write(top+"/f", oldVersion)))
+					began := time.Now()
+					for n := 0; l.either(l.b.write(fmt.Sprint(top, "/", n), "more"), fs.ErrQuota) && time.Since(began) < time.Minute; n++ {
+						time.Sleep(500 * time.Millisecond)
+					}
+					slowest = max(slowest, time.Since(began))
+				}
+				if slowest > maxAge {
+					l.Errorf("the quota took %v to bite", slowest)
+				}
+			})
+		})
+	}
+}
