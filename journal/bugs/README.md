@@ -634,4 +634,4 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SIEVE1](sieve1-wipe-taken-for-rot.md) | A verifying read took a wipe for rot, and could lose the drive |
 | [SIEVE2](sieve2-upkeep-rests-after-an-outage.md) | Upkeep rested for several times the length of an outage |
 | [RUDDER4](rudder4-frontend-outlives-a-restore.md) | A front-end that outlived a restore put its old map back |
-| [RUDDER5](rudder5-numbers-recur-after-a-restore.md) | After a restore, an open file became another file. It is open |
+| [RUDDER5](rudder5-numbers-recur-after-a-restore.md) | After a restore, an open file became another file |

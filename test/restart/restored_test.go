@@ -48,8 +48,14 @@ func TestAFrontendThatOutlivesARestoreDoesNotPutItsMapBack(t *testing.T) {
 	})
 }
 
-func TestNoInodeNumberIsUsedAgainAfterARestore(t *testing.T) {
+func TestNoInodeNumberIsUsedAgainAfterARestore(t *testing.T) { checkNumbersAcrossARestore(t, false) }
+
+func TestNoInodeNumberIsUsedAgainAfterARestoreThatPutsTheClocksBack(t *testing.T) {
 	openbug.OnRequest(t, "RUDDER5", "a new file has the number of a lost one")
+	checkNumbersAcrossARestore(t, true)
+}
+
+func checkNumbersAcrossARestore(t *testing.T, putsClocksBack bool) {
 	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
 		createAndStop := func(name string) (fs.Ino, *cluster.Map) {
 			f := w.Start()
@@ -60,9 +66,14 @@ func TestNoInodeNumberIsUsedAgainAfterARestore(t *testing.T) {
 			return attr.Ino, f.Session.Map()
 		}
 		_, m := createAndStop("kept")
-		restore := copyCluster(w, m)
+		restore, copied := copyCluster(w, m), time.Now()
 		lost, _ := createAndStop("lost")
 		restore()
+		if putsClocksBack {
+			for e := range m.Enclosures {
+				w.Enclosure(e).SkewClock(-time.Since(copied))
+			}
+		}
 		if made, _ := createAndStop("new"); made == lost {
 			w.Errorf("a new file has the number of a lost one: %v", made)
 		}
