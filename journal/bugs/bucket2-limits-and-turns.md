@@ -11,4 +11,6 @@
 **Tests.** `internal/s3`: `PartsAreChargedToTheirProject`, `AListingDoesNotWaitForAnotherProjectsLimit`, `ABatchThatWaitsForItsLimitHoldsLittleMemory`.
 
 **Left.** A waiting batch of 1,000 short keys still holds 0.3 MiB. So about 200 of them, from two access keys, fill that share of a front-end with 512 MiB. By reading, about 1,700 limited transfers do the same to theirs.
-A marked test of that was tried, with 32 batches at a front-end with 32 MiB, and the listing did not wait. A batch's first price is higher than a listing's, so those that cannot get in may leave it room.
+With 32 such batches at a front-end with 32 MiB, the listing did not wait. A batch's first price is higher than a listing's, so those that cannot get in may leave it room.
+
+**Marked test of what is left.** `TestAListingDoesNotWaitBehindManyBatchesOfALimitedProject` in `internal/s3`. Its batches are short, and so cost hardly more than a listing at first. 400 of them, from four access keys, stall a front-end with 32 MiB.

@@ -20,3 +20,5 @@ The secret follows the path in the call. Mounts take it from their environment, 
 With 135 volumes on a node, the mounts took all 359 privileged ports, and some pods hung. The driver told Kubernetes of no limit, and now says 80. The same test checks that.
 A limit of 100 was tried first, and 4 pods hung: a mount has since got a fourth connection.
 Pods that [need mounts of their own](spec1-pods-share-an-unsuitable-mount.md) are not counted, so about 10 of those on a full node can still use the ports up.
+
+**Marked test of what is left.** `TestANodeHasPortsForAllThePodsOfOneVolume` in `test/csi`. With one volume, pod 121 got no mount. No Kubernetes ran.
