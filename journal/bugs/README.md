@@ -608,7 +608,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SEXTANT1](sextant1-limit-stops-other-downloads.md) | One project's limit of bandwidth stops other projects' S3 downloads. It is open |
 | [SEXTANT2](sextant2-wrong-projects-queue.md) | On one mount, a project with no limit can run at the pace of another project's limit. It is open |
 | [SEXTANT5](sextant5-waiting-calls-fill-memory.md) | Thousands of a limited project's small NFS calls slow every other client of their front-end. It is open |
-| [SEXTANT3](sextant3-slow-put-refused-at-its-end.md) | Under a limit of bandwidth, a large PUT can be refused at its end, and so can every retry. It is open |
+| [SEXTANT3](sextant3-slow-put-refused-at-its-end.md) | Under a limit of bandwidth, a large PUT was refused at its end, and so was every retry. Part of it is open |
 | [SOCKET2](socket2-limit-fails-a-mounts-saves.md) | A low limit of bandwidth can make a native mount's saves fail with EIO. It is open |
 | [SEXTANT4](sextant4-damage-that-only-fsck-has-seen.md) | With three drives at fault, what `fsck` has just named as damaged can still be completed or cloned. It is open |
 | [LIMIT18](limit18-enclosures-socket-is-taken.md) | A local user can keep an enclosure from starting. It is open |

@@ -7,4 +7,17 @@
 **Cause.** The limit keeps the socket's window closed. `arrival` takes that for a hold-up, and dates the last byte 64 MiB back, or from the connection's start. The commit then refuses the request as 115 s old.
 By reading, any other back-pressure that is as slow does the same.
 
-**It is open.** No fix was tried, and it has no marked test. 613619b0 has it too.
+The tester of the clients found it too, as SOCKET4, and once saw long PUTs with no limit refused after an enclosure's outage of 3 s. 613619b0 has it too.
+
+**Fix.** The date stays as it is, since the client may have written the rest of the body by then, and given up. But age alone refuses a request only because the stamps that overtook it may have been dropped.
+So once it is a minute old, a PUT or a part looks at its target's stamps every 20 s, as [a long copy](tardy1-long-copy-undoes-slow-put.md) does (`s3/lookout.go`).
+Its last byte is dated only at the end, so a look that finds something newer refuses nothing. The looks begin again from then, and count only if the final date is no earlier.
+
+**Tests.** `internal/s3`: `AnUploadMayOutlastTheStampsUnlessItHasBeenOvertaken`, `ALookoutVouchesOnlyForADateSinceWhichNothingNewerCame`.
+On real processes, the PUT of 34 MiB passed after 134 s. So did all six of the other tester's, of up to 165 s, with an enclosure killed for 3 s.
+PUTs of 143 s whose key was put or deleted elsewhere, 3 s or 65 s in, were still refused.
+
+**Cost.** A timer for each upload, and a read of metadata every 20 s for a long one.
+
+**What is left.** The looks begin with the body. A request that has waited 115 s before that, for its first turn or for memory, is still refused, and so is any other change that waits so long.
+No fix was tried. `APutMayWaitLongForItsFirstTurn` shows it, and is marked.
