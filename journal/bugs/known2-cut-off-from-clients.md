@@ -23,6 +23,20 @@ The native mount [dates its own changes](mount6-held-write.md), and is not affec
 
 **Breaches beyond those bounds.** The [outside audit](../runs/audit-of-the-fixes.md) of 115b6de found one, which was [LULL1](lull1-back-off-through-two-cuts.md). The search for its siblings found [LULL2](lull2-one-way-cut.md). Both are fixed. [SURF1](surf1-large-packets-are-lost.md), a loss of large packets alone, is fixed where a front-end may filter its sockets. The audit of ff1bdf7 found [TIDE1](tide1-cut-before-the-first-probe.md), which is fixed.
 
+## An attempt to refuse instead
+
+[A review](../runs/review-of-the-limits.md) held that a refusal would do, since a loss that no keep-alive shows is bounded. [The patch](known2-date-back.patch) dates every request 3 s back: a loss of 1.25 s, as long again, and TCP's first wait.
+With it, `RequestsThatALinkLostForUnderASecondStayOld` passed, in one run. But it refuses honest clients with no fault. This was run on real processes, with boto3 and two front-ends:
+
+| A PUT of a key that was put through the other front-end | Refused without the patch | With it |
+|---|---|---|
+| Just after that one's ack | 0 of 20 | 20 of 20 |
+| The same, with the SDK's standard three attempts | 0 of 8 | 8 of 8 |
+| Each second, while the other client does so too | 0 of 15 | 13 of 13, all of one client's |
+
+So it was not kept. NFS clients were not measured with it, and the refusal for a queue in the client's socket was not built.
+No narrower refusal can spare the honest client, since its packets are the same, as the proof below shows.
+
 ## Proof of what is left
 
 **A short loss.** Take two runs. In one, a client sends R, its packet is lost, it gives R up, N is acked, and TCP then retransmits R. In the other, N is acked, and the client then sends R for the first time.
