@@ -6,4 +6,4 @@
 
 **Cause.** For a handle that a front-end has not seen, it guesses the job from the connection, the uid and the procedure (`fair/guess.go`). The limited project's calls keep teaching that guess.
 
-**It is open.** No fix was tried, and it has no marked test. 613619b0 has it too.
+**It is open.** No fix was tried. `ACallForANewFileDoesNotWaitForAnotherProjectsLimit` in `internal/fair` shows the wrong queue, with no mount, and is marked. 613619b0 has it too.

@@ -7,4 +7,4 @@
 **Cause,** by the log and by reading. The front-end stops reading the connection of the waiting WRITEs, and closes it after a minute of doubt. Each block then queues again elsewhere, where the same happens.
 110 s after its first copy the mount gives it up, as in [MOUNT5](mount5-unlink-made-twice.md).
 
-**It is open.** No fix was tried, and it has no marked test. 613619b0 has it too.
+**It is open.** No fix was tried. `ALimitOfBandwidthFailsNoSave` in `test/mount` is marked. It showed the bug in one run of two, after five minutes. 613619b0 has it too.
