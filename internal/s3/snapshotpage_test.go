@@ -24,7 +24,10 @@ func pageAcrossTwoSnapshots(r *rig, parameters string) {
 	if first.NextMarker != "" {
 		target += "&marker=" + url.QueryEscape(must(url.QueryUnescape(first.NextMarker)))
 	} else {
-		target += "&key-marker=" + first.NextKeyMarker + "&version-id-marker=" + first.NextVersionIdMarker
+		target += "&key-marker=" + url.QueryEscape(must(url.QueryUnescape(first.NextKeyMarker))) + "&version-id-marker=null"
+		if first.NextVersionIdMarker != "null" {
+			r.Errorf("a front-end of 613619b0 would refuse the version marker %q", first.NextVersionIdMarker)
+		}
 	}
 	if second := r.want("200", r.do(r.a, "GET", target, "")); !strings.Contains(second.body, "b</Key>") {
 		r.Errorf("the second page is %s", second.body)
@@ -36,7 +39,7 @@ func pageAcrossTwoSnapshots(r *rig, parameters string) {
 }
 
 func TestAListingByMarkersFailsIfItsSnapshotHasBeenMadeAgain(t *testing.T) {
-	for _, parameters := range []string{"&encoding-type=url", "&versions"} {
+	for _, parameters := range []string{"&encoding-type=url", "&versions&encoding-type=url"} {
 		t.Run(parameters, func(t *testing.T) { pageAcrossTwoSnapshots(newRig(t), parameters) })
 	}
 }

@@ -17,8 +17,15 @@ There a listing now fails only if a directory above is missing, and some project
 
 **Test.** `TestAListingOfASnapshotIsWholeOrFails` in `test/projects`.
 
-**The older listings** at first had no ID, since their markers are keys. ListObjectVersions now carries it in `NextVersionIdMarker`, which an older front-end refuses with 400.
-Version 1 of ListObjects carries it in `NextMarker`, after a zero byte, if the client asks for URL encoding, as boto3 and the backup recipe do. `internal/s3`: `AListingByMarkersFailsIfItsSnapshotHasBeenMadeAgain`.
+**The older listings** at first had no ID, since their markers are keys. Version 1 of ListObjects now carries it in `NextMarker`,
+and ListObjectVersions in `NextKeyMarker`, after a zero byte, if the client asks for URL encoding, as boto3 and the backup recipe do. `internal/s3`: `AListingByMarkersFailsIfItsSnapshotHasBeenMadeAgain`.
 
 **What is left.** XML cannot carry that byte, and an older front-end would skip keys after any other. And a client may go on from the last key instead.
 Those listings do not notice a name that is used again. `AListingByPlainMarkersFailsIfItsSnapshotHasBeenMadeAgain` is marked.
+
+## CLEAT4: 400 during a rolling upgrade
+
+ListObjectVersions at first carried the ID in `NextVersionIdMarker`, whatever the encoding. A front-end of 613619b0 refuses any but `null`, so the next page failed if it went to one.
+The tester of the fixes of S3 found it. That marker is `null` again, which the same test checks. An older front-end takes the longer key marker for a key, and no real one lies between the two.
+
+**Price.** A listing of versions without URL encoding is again a case of KIN8.
