@@ -35,3 +35,8 @@ The tester of the operator's tools showed it. The recipe now always checks. `tes
 
 One new file with a path of over 1,024 bytes failed every later backup. `snapshot diff --objects` listed it, and rclone's HEAD of it got 400. The same tester found it.
 That diff now leaves out what is no key. `test/projects`: `ADiffOfObjectsLeavesOutPathsThatAreNoKeys`.
+
+## CLEAT2: an `mtime` in milliseconds
+
+The recipe passed any number as an `mtime` of rclone's own. rclone reads it as seconds into 64 bits of nanoseconds, and replaces one that does not fit. The tester of the fixes of S3 restored such a key, and got the time of its upload.
+The recipe now names a value outside the years 1901 to 2262, and fails. The end of `test/clients/s3/backup.sh` covers it.

@@ -116,3 +116,12 @@ fi
 [[ $(left_out) == '/tiered/owned x-amz-meta-uid alice' ]]
 cmp original/config tiered/owned
 EXPENDABLE='tier uid' BACKUP=$PWD/tiered follow_page rclone-remote rclone
+
+# An mtime in milliseconds is a number, but too large for rclone.
+put --key dated --metadata mtime=1700000000000
+NEXT=v2
+follow_page snapshot
+if EXPENDABLE='tier uid' BACKUP=$PWD/tiered follow_page rclone-remote rclone 2>complaints; then
+	exit 1
+fi
+[[ $(left_out) == '/tiered/dated x-amz-meta-mtime 1700000000000' ]]
