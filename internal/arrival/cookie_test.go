@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
@@ -51,6 +52,12 @@ func TestAConnectionThatCanHaveNoSieveIsResetUnlessItIsOnLoopback(t *testing.T) 
 			})
 		}
 	}
+	resets := func() float64 {
+		var m dto.Metric
+		must(0, cookieResetsTotal.Write(&m))
+		return m.GetCounter().GetValue()
+	}
+	before := resets()
 	byCookie := dial(net.IPv4(10, 0, 0, 2), "2")
 	awaitQueue(1)
 	onLoopback := dial(net.IPv4(127, 0, 0, 1), "2")
@@ -66,6 +73,9 @@ func TestAConnectionThatCanHaveNoSieveIsResetUnlessItIsOnLoopback(t *testing.T) 
 	}
 	if _, err := byCookie.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the client of the connection by cookie got %v", err)
+	}
+	if resets() == before {
+		t.Error("the reset was not counted")
 	}
 }
 

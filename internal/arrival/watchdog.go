@@ -33,6 +33,11 @@ var stopsTotal = promauto.NewCounter(prometheus.CounterOpts{
 	Help: "Times that the process did not run for half a second.",
 })
 
+var cookieResetsTotal = promauto.NewCounter(prometheus.CounterOpts{
+	Namespace: "shoal", Subsystem: "arrival", Name: "cookie_resets_total",
+	Help: "Connections that were reset because the kernel had not kept their SYN, as after a SYN cookie.",
+})
+
 // A Watchdog knows when a front-end was away: stopped, or cut off from an enclosure or from its
 // clients. An overloaded one has long queues too, but it runs, and every use of the watchdog is a sign of that.
 //

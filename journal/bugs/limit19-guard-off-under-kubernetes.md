@@ -20,3 +20,5 @@ Those that came while a front-end was still joining its cluster had none either,
 **Price.** While a port's queue of handshakes is full, new clients are reset, and must connect again. So is one whose SYN has an extension header of IPv6.
 
 **Tests.** `internal/arrival`: `AConnectionThatCanHaveNoSieveIsResetUnlessItIsOnLoopback`, `OnlySYNCookiesForEveryConnectionFailTheCheck`.
+
+The resets at first left no trace. `shoal_arrival_cookie_resets_total` now counts them.
