@@ -26,17 +26,21 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 	if errors.Is(badKey, ErrNoBucket) {
 		return badKey
 	}
-	if _, isDone, err := f.RecallAttempt(ctx, c.Attempt, bucket, key); isDone || err != nil {
+	_, isDone, err := f.RecallAttempt(ctx, c.Attempt, bucket, key)
+	if err != nil {
 		return err
 	}
 	ctx = f.begin(ctx, c)
+	if isDone {
+		return f.resumePruning(ctx, c, p, batch)
+	}
 	var t trail
 	var found bool
 	var deleted *slot // unless the key is absent, or is a directory's
 	var last *slot    // the last name of the path, if the key is absent
 	var early earlyDeadEnd
 	m := f.newMutation(ctx, c)
-	err := m.runDelete(func() (err error) {
+	err = m.runDelete(func() (err error) {
 		found, deleted, last = false, nil, nil
 		if t, err = m.followToName(p); err != nil {
 			return err
@@ -93,6 +97,28 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 		}
 	}
 	return batch.pruneOnce(t, p, nil, func() error { return f.prune(ctx, c, t, p) })
+}
+
+// resumePruning is for a retry that has found its receipt. The earlier attempt may have been lost before it had pruned.
+func (f *FS) resumePruning(ctx context.Context, c Caller, p path, batch *DeleteBatch) error {
+	var t trail
+	var last *slot
+	reading := txn.WithoutRequest(ctx)
+	err := f.run(reading, func(tx *txn.Tx) (err error) {
+		last = nil
+		switch t, err = f.follow(reading, tx, new(Caller), p); {
+		case err != nil:
+		case !t.reaches(p):
+			last = f.getSlot(tx, t.last(), p.dirs[len(t.dirs)-1])
+		case p.name != "":
+			last = f.getSlot(tx, t.last(), p.name)
+		}
+		return err
+	})
+	if err != nil || last == nil || !last.Prunes {
+		return ignoring(err, ErrNoBucket, ErrStale)
+	}
+	return batch.pruneOnce(t, p, last, func() error { return ignoring(f.finishPruning(ctx, c, t, p, last), ErrStale) })
 }
 
 // deleteAbsent is the delete of a key that holds nothing. Its ack rests on its trace.

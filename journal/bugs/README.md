@@ -225,7 +225,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [KEEL5](keel5-lost-ledger.md) | A lost ledger was never made anew |
 | [KEEL6](keel6-format-dies-after-its-swap.md) | A format that died just after it took effect could be neither used nor run again |
 | [KEEL7](keel7-rename-of-a-moved-directory.md) | A mount cannot rename a directory that another machine has moved |
-| [KEEPER1, WEEK3, KEEPER2, LIMIT14, RUDDER1, RUDDER2](keeper1-backups-that-succeed-in-part.md) | The backup recipes succeeded, and had copied nothing, or a part |
+| [KEEPER1, WEEK3, KEEPER2, LIMIT14, RUDDER1, RUDDER2, CLEAT2](keeper1-backups-that-succeed-in-part.md) | The backup recipes succeeded, and had copied nothing, or a part |
 | [KELP2](kelp2-file-turns-into-a-link.md) | A listing left out a key whose file was being replaced by a link to a file |
 | [KELP3](kelp3-repeated-conditional-completion.md) | A conditional CompleteMultipartUpload that was repeated early got 412 for its own object |
 | [KETCH1](ketch1-restore-fails-under-churn.md) | Where files kept being deleted, a restore failed although all had come back |
@@ -249,7 +249,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LATE2](late2-distant-client-in-doubt.md) | Over a link with a round trip of half a second, a move into `.trash` was never answered |
 | [LEEWARD1](leeward1-lossy-link-and-no-filter.md) | Under the shipped unit, a very lossy link let an old PUT undo a newer one |
 | [LIMIT1, SPEC4](limit1-pods-mount-every-volume.md) | A pod that reached the NFS port had every volume, and a node ran out of ports |
-| [LIMIT15, SOCKET1](limit15-winner-told-that-it-lost.md) | The winner of a conditional write was told by its retry that it had lost |
+| [LIMIT15, SOCKET1, CLEAT1, CLEAT3](limit15-winner-told-that-it-lost.md) | The winner of a conditional write was told by its retry that it had lost |
 | [LIMIT20](limit20-unknown-host-names.md) | Under a domain that was not listed, a request acted on another bucket |
 | [LULL1](lull1-back-off-through-two-cuts.md) | A PUT that TCP held through two cuts overwrote a newer one |
 | [LULL2](lull2-one-way-cut.md) | A cut of the front-end's packets alone went unnoticed, and a call that it held overwrote newer data |
@@ -527,7 +527,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [KIN3](kin3-download-of-a-fragmented-clone.md) | Downloads of a fragmented clone took twice a front-end's bound of memory |
 | [WEEK1](week1-restore-brings-back-a-journal.md) | `trash restore` brought back an old journal, and SQLite undid its last commit. A restore of which half had expired exited with 0 |
 | [QUEUE1](queue1-puts-starve-a-rename.md) | A rename onto a name that was being put could be refused for 40 s |
-| [PUB1, KIN8](pub1-missing-snapshot-lists-as-empty.md) | Over S3 a deleted snapshot listed as empty, and a paged listing ended early or mixed two |
+| [PUB1, KIN8, CLEAT4](pub1-missing-snapshot-lists-as-empty.md) | Over S3 a deleted snapshot listed as empty, and a paged listing ended early or mixed two |
 | [KIN2](kin2-snapshot-keeps-a-directory-in-its-export.md) | A snapshot's handle revived a directory that had left its export |
 | [FROZEN1](frozen1-snapshot-shares-the-live-files-locks.md) | A lock in a snapshot was taken on the live file, and was never released if the snapshot had been deleted |
 | [FROZEN2](frozen2-trimmer-drops-what-a-new-clone-needs.md) | With no fault, an acked copy of a large file became unreadable, or read zeros |

@@ -31,3 +31,20 @@ The tester of the clients dropped one answer, and boto3's retry still lost in si
 Nor is it if the pruning left no record: when metadata is short, the directory was ever a key itself, or it has been pruned over 16 times since. That was only read.
 A record beside the bucket for every conditional change would end all but the two minutes. It was not built, since all of a bucket's writers would share its leaves.
 A repeated CompleteMultipartUpload gets 404 if its object has been replaced, renamed or appended to.
+
+## CLEAT1: told of another call's success
+
+The tester of the fixes of S3 gave two conditional copies one invocation id, and lost the second's first attempt. Its retry got 200, and nothing was copied.
+SOCKET1's fix had left only the source's name in a copy's receipt. No receipt covered the condition or the metadata, so a PUT and a DELETE had the same fault.
+
+**Fix.** Every receipt covers the headers of its conditions, source, user metadata and tags. **Test.** `internal/s3`: `ARetryIsNotToldOfAnotherCallWithTheSameID`.
+
+**Left.** Two calls that agree in their id and in all of those count as one. No SDK is known to give two such calls one id.
+
+## CLEAT3: the retry left the directories
+
+The same tester killed a front-end during conditional DELETEs. The retries got 204, and a mount still showed the keys' implied directories. A retry that found its receipt returned at once, though the first attempt had not pruned.
+
+**Fix.** It now finishes the pruning, as a retry with no condition does. **Test.** `internal/s3`: `ARetryPrunesWhatItsFirstAttemptHasLeft`.
+
+**Left.** If the key ends in a slash, and the first attempt had only taken its mark, the empty directory stays. That was only read.
