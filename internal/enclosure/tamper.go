@@ -33,16 +33,20 @@ var errUnwatchable = errors.New("the file system cannot tell the drive's own wri
 
 // A tamperWatch is an inotify instance. A user may have few, so a process has one.
 type tamperWatch struct {
-	fd int
-	// draining is held from the reading of an event until its alarm. It is apart
-	// from mu, which is held while a path is looked up on a disk that may hang.
-	draining sync.Mutex
+	fd       int
+	addWatch func(fd int, path string, mask uint32) (int, error) // which a test makes hang
 
+	// mu is held from the reading of an event until its alarm. Every connection
+	// needs it, so it is never held while a path is looked up on a disk that may hang.
 	mu     sync.Mutex
 	alarms map[int32]func() // by watch
+	// early has the watches whose events came before their alarms.
+	early map[int32]bool
 }
 
-var processTamperWatch = sync.OnceValues(func() (*tamperWatch, error) {
+var processTamperWatch = sync.OnceValues(newTamperWatch)
+
+func newTamperWatch() (*tamperWatch, error) {
 	fd, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
 	if err != nil {
 		return nil, os.NewSyscallError("inotify_init", err)
@@ -51,35 +55,41 @@ var processTamperWatch = sync.OnceValues(func() (*tamperWatch, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &tamperWatch{fd: fd, alarms: make(map[int32]func())}
+	w := &tamperWatch{fd: fd, addWatch: unix.InotifyAddWatch, alarms: make(map[int32]func()), early: make(map[int32]bool)}
 	go events.Read(func(uintptr) (done bool) {
 		w.drain()
 		return false
 	})
 	return w, nil
-})
+}
 
 // watch calls alarm, which must not wait, at the first intrusion before stop.
 func (w *tamperWatch) watch(path string, alarm func()) (stop func(), err error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	watch, err := unix.InotifyAddWatch(w.fd, path, intrusions)
+	added, err := w.addWatch(w.fd, path, intrusions)
 	if err != nil {
 		return nil, &os.PathError{Op: "watch", Path: path, Err: err}
 	}
-	w.alarms[int32(watch)] = alarm
+	watch := int32(added)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.alarms[watch] = alarm
+	if w.early[watch] {
+		delete(w.early, watch)
+		alarm()
+	}
 	return func() {
+		unix.InotifyRmWatch(w.fd, uint32(watch))
+		w.drain() // or its last event would be kept as an early one
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		delete(w.alarms, int32(watch))
-		unix.InotifyRmWatch(w.fd, uint32(watch))
+		delete(w.alarms, watch)
 	}, nil
 }
 
 // drain raises the alarms for all that has happened so far.
 func (w *tamperWatch) drain() {
-	w.draining.Lock()
-	defer w.draining.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	var raw [unix.SizeofInotifyEvent]byte
 	for uninterrupted(func() error { _, err := unix.Read(w.fd, raw[:]); return err }) == nil {
 		var event unix.InotifyEvent // which for a file has no name after it
@@ -90,11 +100,12 @@ func (w *tamperWatch) drain() {
 	}
 }
 
+// raise needs w.mu.
 func (w *tamperWatch) raise(watch int32) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
 	if alarm := w.alarms[watch]; alarm != nil {
 		alarm()
+	} else {
+		w.early[watch] = true
 	}
 }
 
