@@ -63,8 +63,8 @@ type register struct {
 	round  uint64 // the highest seen
 	// rotten holds the headers whose bodies were found damaged.
 	rotten map[DriveID]header
-	// sawRollback is set from when a quorum has shown only earlier maps than guide, until one shows guide again.
-	sawRollback bool
+	// guideHeader describes the body in which guide was chosen.
+	guideHeader header
 }
 
 // newRegister starts from any map that some witness has accepted.
@@ -166,29 +166,29 @@ type view struct {
 func (r *register) look(ctx context.Context) (view, error) {
 	for {
 		r.mu.Lock()
-		guide, known := r.guide, r.chosen
+		guide, known, guideHeader := r.guide, r.chosen, r.guideHeader
 		r.mu.Unlock()
 
 		headers, err := r.ask(ctx, guide, guide.Witnesses, func(p port, _ DriveID) (header, error) {
 			return p.readHeader()
 		}, nil, guide.Witnesses)
-		if err := r.checkSameHistory(guide, known, headers, err == nil); err != nil {
-			return view{}, err
-		}
 		_, best := top(headers)
 		if best.chosen && best.epoch > known {
 			m, err := r.fetch(guide, headers)
 			if err == nil {
 				err = r.links.checkOneHistory(guide, m, headers)
 			}
+			if err == nil && known != 0 && m.contradicts(guide) {
+				err = errOtherHistory
+			}
 			if err != nil {
 				return view{}, err
 			}
-			r.record(m)
+			r.record(m, best)
 			if !slices.Equal(m.Witnesses, guide.Witnesses) {
 				continue
 			}
-			guide, known = m, m.Epoch
+			guide, known, guideHeader = m, m.Epoch, best
 		}
 		switch {
 		case err != nil:
@@ -198,6 +198,11 @@ func (r *register) look(ctx context.Context) (view, error) {
 		}
 		v := view{guide: guide, headers: headers}
 		if best.epoch == known {
+			if !best.sameBody(guideHeader) {
+				if err := r.checkSameMap(guide, headers); err != nil {
+					return view{}, err
+				}
+			}
 			v.chosen = guide
 		}
 		for _, h := range headers {
@@ -250,7 +255,7 @@ func (r *register) propose(ctx context.Context, m *Map, seen map[DriveID]header)
 	if leaving := except(m.electorate(), m.Witnesses); err == nil && len(leaving) > 0 {
 		go r.send(ctx, m, leaving, accepted, mark)
 	}
-	r.record(m)
+	r.record(m, proposal)
 	return m, nil
 }
 
@@ -425,11 +430,11 @@ func (r *register) fetch(guide *Map, headers map[DriveID]header) (*Map, error) {
 }
 
 // record takes note of a chosen map.
-func (r *register) record(m *Map) {
+func (r *register) record(m *Map, h header) {
 	r.learn(m) // first, so that whoever is given m knows that it has been learned
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if m.Epoch > r.chosen {
-		r.guide, r.chosen = m, m.Epoch
+		r.guide, r.chosen, r.guideHeader = m, m.Epoch, h
 	}
 }

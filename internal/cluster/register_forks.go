@@ -30,8 +30,14 @@ func (m *Map) leavesAwayDrivesAlone() bool {
 }
 
 // contradicts reports whether m cannot have followed from a map of an earlier epoch,
-// since they disagree about a restart that both should know.
+// since they disagree about a session or a restart that both should know.
 func (m *Map) contradicts(earlier *Map) bool {
+	hasAnothersNumber := func(x SessionInfo) bool {
+		return slices.ContainsFunc(earlier.Sessions, func(was SessionInfo) bool { return was.ID == x.ID && was.Nonce != x.Nonce })
+	}
+	if m.NextSession < earlier.NextSession || slices.ContainsFunc(m.Sessions, hasAnothersNumber) {
+		return true
+	}
 	for id, was := range earlier.Drives[:min(len(m.Drives), len(earlier.Drives))] {
 		is := m.Drives[id]
 		isKnownToBoth := is.Started <= earlier.Epoch && is.State != Removed && is.Incarnation != 0

@@ -16,19 +16,12 @@ import (
 // ErrRolledBack means that the witnesses have been put back from old copies.
 var ErrRolledBack = errors.New("the map has been rolled back")
 
+// errOtherHistory means that others have built on the old copies. Equal epochs then no longer mean
+// equal maps, and sessions' numbers are given out again, so the session must end.
 var errOtherHistory = fmt.Errorf("%w, and the cluster has gone on from there", ErrRolledBack)
 
-// checkSameHistory keeps a register that has seen its witnesses go back from going on with any map but
-// its own. Others may have built on the old copies, and then equal epochs no longer mean equal maps.
-func (r *register) checkSameHistory(guide *Map, known uint64, headers map[DriveID]header, isQuorum bool) error {
-	_, best := top(headers)
-	r.mu.Lock()
-	r.sawRollback = r.sawRollback || isQuorum && best.epoch < known
-	sawRollback := r.sawRollback
-	r.mu.Unlock()
-	if !sawRollback || best.epoch < known {
-		return nil
-	}
+// checkSameMap is for witnesses that hold guide's epoch in other bytes. Another build may have encoded the same map.
+func (r *register) checkSameMap(guide *Map, headers map[DriveID]header) error {
 	m, err := r.fetch(guide, headers)
 	if err != nil {
 		return err
@@ -41,9 +34,6 @@ func (r *register) checkSameHistory(guide *Map, known uint64, headers map[DriveI
 	if !bytes.Equal(theirs, ours) {
 		return errOtherHistory
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.sawRollback = false
 	return nil
 }
 

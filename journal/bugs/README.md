@@ -633,6 +633,6 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LOG27](log27-another-programs-bytes.md) | A drive served another program's bytes until a thread woke |
 | [SIEVE1](sieve1-wipe-taken-for-rot.md) | A verifying read took a wipe for rot, and could lose the drive |
 | [SIEVE2](sieve2-upkeep-rests-after-an-outage.md) | Upkeep rested for several times the length of an outage |
-| [RUDDER4](rudder4-frontend-outlives-a-restore.md) | A front-end that outlived a restore put its old map back |
+| [RUDDER4](rudder4-frontend-outlives-a-restore.md) | A front-end that outlived a restore put its old map back. WINCH3 is the same, and WINCH4 is what is left |
 | [RUDDER5](rudder5-numbers-recur-after-a-restore.md) | After a restore, an open file became another file |
 | [WINCH1](winch1-hung-watch-stalls-an-enclosure.md) | Beside a hung drive, a write to another stalled the whole enclosure. It came with the fix of LOG27 |

@@ -48,6 +48,49 @@ func TestAFrontendThatOutlivesARestoreDoesNotPutItsMapBack(t *testing.T) {
 	})
 }
 
+func TestFrontendsThatRunOnThroughARestoreServeAgainOrEnd(t *testing.T) {
+	openbug.OnRequest(t, "WINCH4", "it neither serves nor ends")
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+		old, _ := w.Join(w.T)
+		restore := copyCluster(w, old.Map())
+		w.Must(old.Renew(old.Map()))
+		restore()
+		ctx, cancel := context.WithTimeout(w.Context(), 5*time.Minute)
+		defer cancel()
+		if _, err := old.Refresh(ctx); err != nil && old.Context().Err() == nil {
+			w.Errorf("it neither serves nor ends: %v", err)
+		}
+	})
+}
+
+// It never sees the witnesses go back, and a newcomer has been given its number.
+func TestAFrontendThatSleepsThroughARestoreEnds(t *testing.T) {
+	for _, epochsBeyond := range []uint64{0, 1, 5} {
+		stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
+			first, _ := w.Join(w.T)
+			first.Close()
+			restore := copyCluster(w, first.Map())
+			old, host := w.Join(w.T)
+			for range 8 {
+				w.Must(old.Renew(old.Map()))
+			}
+			host.Pause()
+			time.Sleep(time.Second)
+			restore()
+			fresh, _ := w.Join(w.T)
+			for fresh.Map().Epoch < old.Map().Epoch+epochsBeyond {
+				w.Must(fresh.Renew(fresh.Map()))
+			}
+			host.Resume()
+			ctx, cancel := context.WithTimeout(w.Context(), 10*time.Second)
+			defer cancel()
+			if m, err := old.Refresh(ctx); err == nil || old.Context().Err() == nil {
+				w.Errorf("%d epochs beyond its own, session %d goes on beside session %d: %v, %v", epochsBeyond, old.ID(), fresh.ID(), m != nil, err)
+			}
+		})
+	}
+}
+
 func TestNoInodeNumberIsUsedAgainAfterARestore(t *testing.T) { checkNumbersAcrossARestore(t, false) }
 
 func TestNoInodeNumberIsUsedAgainAfterARestoreThatPutsTheClocksBack(t *testing.T) {
