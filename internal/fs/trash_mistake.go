@@ -106,7 +106,9 @@ func (r *restorer) withoutScratch(items []TrashItem, chosen []*TrashItem, top st
 		if !isJournal[item.Ino] && distance < min(item.Deleted-item.written, mistakePace) {
 			return false // Its deletion has more to do with the others than with its own last write.
 		}
-		if distance < mistakePace || !isScratch[item.Ino] {
+		// A commit deletes its journal as soon as it has written it.
+		hasLain := isJournal[item.Ino] && item.Deleted-item.written >= mistakePace
+		if distance < mistakePace || !isScratch[item.Ino] || hasLain {
 			r.done.Doubtful = append(r.done.Doubtful, item.Path)
 			r.done.MayBeIncomplete = true
 		}
@@ -121,11 +123,16 @@ func (r *restorer) isJournal(item *TrashItem, byPath []TrashItem) bool {
 	if !hasSuffix || item.Kind != Regular || item.withTree || item.Length == 0 {
 		return false
 	}
-	_, isInTrash := slices.BinarySearchFunc(byPath, database, func(other TrashItem, path string) int { return cmp.Compare(other.Path, path) })
-	if isInTrash {
-		return true
+	i, _ := slices.BinarySearchFunc(byPath, database, func(other TrashItem, path string) int { return cmp.Compare(other.Path, path) })
+	for ; i < len(byPath) && byPath[i].Path == database; i++ {
+		if byPath[i].Kind != Directory {
+			return true
+		}
 	}
-	_, err := r.f.Find(r.ctx, Caller{}, database)
+	attr, err := r.f.Find(r.ctx, Caller{}, database)
+	if err == nil {
+		return attr.Kind != Directory
+	}
 	return !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrNotDir)
 }
 

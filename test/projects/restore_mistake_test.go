@@ -118,3 +118,35 @@ func TestTheJournalOfSQLiteNeverComesBackUnasked(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreDoubtsAJournalThatLayAfterItsLastWrite(t *testing.T) {
+	for lay, wantsDoubt := range map[time.Duration]bool{time.Millisecond: false, 2 * time.Second: true} {
+		t.Run(lay.String(), func(t *testing.T) {
+			play(t, func(l *lab) {
+				l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Hour}), l.b.build("/p", "db=1")))
+				for range 4 {
+					time.Sleep(time.Millisecond)
+					l.Must(l.b.write("/p/db-journal", "old"))
+					time.Sleep(lay)
+					l.Must(l.b.remove("/p/db-journal"))
+				}
+				time.Sleep(2 * time.Second)
+				l.Must(l.b.remove("/p/db"))
+				if done, err := l.b.undo("/p", 0); err != nil || done.MayBeIncomplete != wantsDoubt {
+					l.Errorf("after %v, the restore says %+v (%v)", lay, done, err)
+				}
+				l.expect("/p", "db=1")
+			})
+		})
+	}
+}
+
+func TestADirectoryHasNoJournal(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Hour}), l.b.build("/p", "a/ a-journal=1 b/ b/f=2 b-journal=3")))
+		l.Must(errors.Join(l.b.remove("/p/a-journal"), l.b.remove("/p/b/f"), l.b.rmdir("/p/b"), l.b.remove("/p/b-journal")))
+		if done, err := l.b.undo("/p", 0); err != nil || done.MayBeIncomplete || done.Files != 3 {
+			l.Errorf("the restore says %+v (%v)", done, err)
+		}
+	})
+}
