@@ -80,25 +80,29 @@ func TestAnAppendThatWaitsForItsTurnMakesNoFrontendSlow(t *testing.T) {
 	})
 }
 
-func TestAppendsStayWithAFrontendThatIsAvoided(t *testing.T) {
+func TestOnlyPartsOfAppendsStayWithAFrontendThatIsAvoided(t *testing.T) {
 	withLinks(t, 3, func(t *testing.T, links []*Link) {
 		for i, l := range links {
 			l.address = string(rune('a' + i))
 		}
-		pick := func() *Link {
-			link, err := links[0].pool.PickForAppend(t.Context(), nfsclient.Handle("log"))
+		pick := func(isPart bool) *Link {
+			link, err := links[0].pool.PickForAppend(t.Context(), nfsclient.Handle("log"), isPart)
 			if err != nil {
 				t.Fatal(err)
 			}
 			return link
 		}
-		first := pick()
-		answerWrites(time.Second, first)
+		first, began := pick(false), time.Now()
+		time.Sleep(time.Second)
+		first.NoteLoneAppend(began)
 		if first.TakesNewCalls() {
 			t.Fatal("it is not avoided")
 		}
-		if pick() != first {
-			t.Error("the appends have moved")
+		if pick(true) != first {
+			t.Error("the parts have moved")
+		}
+		if pick(false) == first {
+			t.Error("a small append has stayed")
 		}
 	})
 }

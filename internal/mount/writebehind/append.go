@@ -16,6 +16,11 @@ func (f *File) LastAppend() nfsclient.Change {
 	return f.lastAppend
 }
 
+// followsLastAppend reports whether nobody else has appended before a block, which then has not waited for the file's turn.
+func (f *File) followsLastAppend(b *block, answer nfsclient.Change) bool {
+	return answer.After.Size == f.LastAppend().After.Size+uint64(len(b.buffer.Bytes))
+}
+
 // Append is Write and Flush for bytes that go to the end of the file, wherever other machines have
 // left that. If ctx ends, they may still be on their way. There may be at most memory.MaxBuffer.
 func (f *File) Append(ctx context.Context, cred *nfsclient.Cred, origin Origin, data []byte) error {
@@ -31,7 +36,8 @@ func (f *File) Append(ctx context.Context, cred *nfsclient.Cred, origin Origin, 
 		return err
 	}
 	buffer.Bytes = append(buffer.Bytes[:0], data...)
-	b := &block{isAppend: true, buffer: buffer, cred: cred}
+	b := &block{isAppend: true, isPart: origin.AppendsMore || f.expectsPart, buffer: buffer, cred: cred}
+	f.expectsPart = origin.AppendsMore
 	b.sentOffset = nfsclient.OffsetOfAppends
 	if origin.AppendsMore {
 		b.sentOffset = nfsclient.OffsetOfAppendParts
