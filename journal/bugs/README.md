@@ -600,6 +600,10 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [KERN6](kern6-killed-mount-does-not-end.md) | A mount that is killed while it drops a dirty page does not end. It is open |
 | [LEAD1](lead1-append-after-a-short-one.md) | An append that followed a short one got EIO. It came with the fix of LIMIT9 |
 | [SOCKET3](socket3-large-appends-tear-each-other.md) | With no fault, large appends from several native mounts tore each other, and got EIO. It was a gap in the fix of LIMIT9 |
+| [FENDER1](fender1-appends-stay-with-a-slow-front-end.md) | Appends never left a slow front-end. It came with the fix of SOCKET3 |
+| [FENDER2](fender2-limit-tears-large-appends.md) | Under a limit of bandwidth, large appends from several native mounts tear each other. It is open |
+| [FENDER3](fender3-hot-journal-is-left-out.md) | A restore left out a hot journal of SQLite, and succeeded |
+| [WINCH2](winch2-sound-clones-are-named.md) | fsck names some sound clones of a damaged file. It is open |
 | [LEAD2](lead2-path-that-cannot-be-checked.md) | With `dir-cache`, a path that could not be checked was trusted. It was a gap in the fix of WEEK2 |
 | [LEAD3](lead3-unseen-caller-let-through.md) | With `dir-cache`, a caller that the mount could not see changed a renamed directory. It was a gap in the fix of WEEK2 |
 | [LIMIT28](limit28-zeros-before-linux-6-6.md) | Before Linux 6.6, a plain read of a growing file can find zeros. It is open |

@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/internal/fs/schema"
 	"shoal/internal/fsck"
@@ -280,4 +283,25 @@ func TestAQuotaBitesInTimeWithVeryManyFrontends(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFsckNamesNoCloneThatLacksTheDamagedBytes(t *testing.T) {
+	openbug.OnRequest(t, "WINCH2", `fsck names a sound clone`)
+	playWithoutUpkeep(t, func(l *lab) {
+		const size = 100_000
+		l.Must(errors.Join(l.b.build("/", "p/"), l.b.write("/p/f", noise(1, size)), l.b.clone("/p/f", "/p/child", false)))
+		time.Sleep(5 * time.Second) // for the segment to close
+		m := l.b.Session.Map()
+		for id := range cluster.DriveID(len(m.Drives)) {
+			l.Drive(m, id).Rot(fabric.Bulk, 2000)
+		}
+		l.Must(errors.Join(l.b.writeAt("/p/child", 0, noise(2, size)), l.b.addProject("/p", project.Settings{}), l.b.snapshot("/p", "later")))
+		report, err := l.b.Fsck(l.Context(), false)
+		l.Must(err)
+		for _, p := range report.Problems {
+			if p.Severity == fsck.Damaged && strings.Contains(p.Path, "/child") {
+				l.Errorf("fsck names a sound clone: %+v", p)
+			}
+		}
+	})
 }
