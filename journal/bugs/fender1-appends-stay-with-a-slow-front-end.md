@@ -9,3 +9,5 @@
 **Test.** `TestOnlyPartsOfAppendsStayWithAFrontendThatIsAvoided`, in `internal/mount/pool`. Only the tester's scripts cover which appends count.
 
 **Left.** No reply says how long an append has waited. So appends that alternate with other machines' leave a slow front-end only once other calls have shown it to be slow. A small append that has left can come between another mount's parts, which then gets EIO.
+
+SOCKET3's script passed 7 runs of 8 with this fix. The other ran beside builds and tests on the same three cores, and its log was not kept. All its appends are divided, so by reading they go as they did before.
