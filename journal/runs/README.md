@@ -35,3 +35,4 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [three-builds](three-builds.md) | The first version, b52cb85 and the final code take turns on the main job, over NFS, S3 and 64 mounts |
 | [audit-of-the-features](audit-of-the-features.md) | Snapshots, clones, leases, limits, grants and the older promises, checked under faults at 0ddf10a4 |
 | [testers-of-the-fixes-of-613619b0](testers-of-the-fixes-of-613619b0.md) | What six testers found in 613619b0 and in its fixes, what they did not try, and their leads |
+| [price-of-the-fixes-of-613619b0](price-of-the-fixes-of-613619b0.md) | 613619b0 and its fixes take turns on the main job at 80 front-ends |
