@@ -640,3 +640,4 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [RUDDER4](rudder4-frontend-outlives-a-restore.md) | A front-end that outlived a restore put its old map back. WINCH3 is the same, and WINCH4 is what is left |
 | [RUDDER5](rudder5-numbers-recur-after-a-restore.md) | After a restore, an open file became another file |
 | [WINCH1](winch1-hung-watch-stalls-an-enclosure.md) | Beside a hung drive, a write to another stalled the whole enclosure. It came with the fix of LOG27 |
+| [LABEL1](label1-getxattr-gets-eio.md) | `getxattr` of a busy directory got EIO. It is open |

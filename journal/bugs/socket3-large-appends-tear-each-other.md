@@ -9,6 +9,6 @@
 **Price.** A front-end that is slow, but is not given up, sets the pace of appends to its share of the files. [That was narrowed](fender1-appends-stay-with-a-slow-front-end.md).
 
 **Tests.** `TestAnAppendThatWaitsForItsTurnMakesNoFrontendSlow` and `TestOnlyPartsOfAppendsStayWithAFrontendThatIsAvoided`, in `internal/mount/pool`.
-The tester's script tore records in 4 runs of 4 for its author. For the fixer it did in 1 of 7 without the fix, and all 7 logged a slow front-end. With the fix, none of 8 runs tore a record.
+The tester's script tore records in 4 runs of 4 for its author. On other cores it did in 1 of 7 without the fix, and all 7 logged a slow front-end. With the fix, none of 8 runs tore a record.
 
 **Left.** Mounts that reach different sets of front-ends, as in a failover, can still tear a record, with EIO. So can one that takes over 2 s between two parts.

@@ -25,6 +25,25 @@ No further tester attacked the mends of CLEAT1 to CLEAT4, WINCH1 and WINCH3, tho
 - A snapshot that catches a half-done write may give one ETag for different bytes. HAProxy's close may be taken for a client's. An NLM upgrade may be cancelled just as it is granted.
 - Not tried: power cuts during a drain, the upgrade of a full cluster, Linux's NFS client across an upgrade or a restore, the runbook's steps for `HISTORY_FORKED`, clocks that differ, 80 front-ends under faults, and real systemd or Kubernetes.
 
+## The last audit
+
+All of these ran on c709526d, after the last fix, side by side on 32 cores.
+
+| Run | Outcome |
+|---|---|
+| The audit, seed 70131: 1,060,769 operations, 286 promises | No loss and no wrong bytes. The breaches are SEXTANT1, SEXTANT2, SEXTANT4 and SEXTANT5 |
+| The audit, seed 70262: 1,132,780 operations | The same four, and two more: the new [LABEL1](../bugs/label1-getxattr-gets-eio.md), and `tight`, below |
+| `giants`, `tight` and `programs` again with seed 70262, to look for those two | They passed. So did `giants` and `tight` on 613619b0 |
+| The simulation, seeds 91,700,000 to 91,709,999 | All passed |
+| The review's 131 scripts | 108 say "gone". 20 show bugs that are listed as open, or as beyond any server. LIMIT4's shows because it mounts with the old option itself. Two cannot decide, in two runs each |
+| The 136 marked tests | 134 show their bugs. SOCKET2's did not in this run, and KERN6's needs an older kernel |
+| Upgrades from b52cb85 and from 613619b0 under load, a node at a time | Every byte was there |
+
+`tight` keeps the metadata at its limit, and waits for status to be healthy after each storm. Once, status said `SPACE_FULL` for all of two minutes, and the part stopped before its last checks.
+The part's own fillers were still running, and trashes and snapshots held space, so that may have been true. It was not shown that no space had leaked.
+
+GIANT1's script needs FROZEN2 to damage a clone. LOG28's no longer gets the metadata to 90% by its steps, and why was not traced.
+
 ## Changes to the audit
 
 The tester of the core made these, and somebody else confirmed them. It follows two upgrade steps: `--s3-domain`, and the admin token for projects' metrics.
