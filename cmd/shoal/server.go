@@ -48,6 +48,11 @@ holds nothing, so either of an enclosure's two may be stopped at any time.`,
 	f.StringVar(&addr, "listen", ":9100", "`address` for front-ends")
 	f.StringVar(&o.Enclosure, "socket", defaultSocket, "the enclosure's unix `socket`")
 	registerFabricTLS(f, &o.TLS)
+	// --trusted-network spares the CPU of TLS: reads of shards cost the cluster 1.2 CPU-seconds a GB in place of 2.8. It is off because
+	// whoever can forge packets could then reach the drives. Turn it on where only the cluster's
+	// machines are on the fabric's network. See journal/bugs/log16-wire-version-4.md.
+	f.BoolVar(&o.TrustsNetwork, "trusted-network", false, "use no TLS with other machines; much less CPU, but whoever can forge packets can reach the drives")
+	cmd.MarkFlagsMutuallyExclusive("fabric-tls", "trusted-network")
 	registerMetricsAddress(f, &admin)
 	node.registerDSCP(cmd)
 	node.register(cmd)

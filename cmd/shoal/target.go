@@ -43,11 +43,11 @@ type target struct {
 	key     []byte // what keyFile holds
 }
 
-// --fabric-tls keeps out whoever can read or forge packets between front-ends and servers. It is off
-// because it costs CPU; how much was not measured. Turn it on, for every server, front-end and tool, where
-// that network is not trusted. See journal/bugs/sec16-taking-a-servers-port.md.
+// --fabric-tls has every node insist on TLS, whatever its server says. It is off because a server asks for TLS by itself
+// beyond its own machine, and within one machine it only costs CPU. Turn it on, for every server, front-end and tool, so that
+// no server can be started with --trusted-network. See journal/bugs/log16-wire-version-4.md.
 func registerFabricTLS(f *pflag.FlagSet, isOn *bool) {
-	f.BoolVar(isOn, "fabric-tls", false, "encrypt traffic between front-ends and servers; all must agree")
+	f.BoolVar(isOn, "fabric-tls", false, "insist on TLS between front-ends and servers, even on one machine; all must agree")
 }
 
 // register adds the flags to cmd and to its subcommands.

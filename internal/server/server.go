@@ -27,6 +27,8 @@ type Options struct {
 	Enclosure string // the address of its unix socket; "@name" is abstract
 	Key       []byte // the cluster's
 	TLS       bool
+	// TrustsNetwork leaves connections from other machines unauthenticated after their handshake, unless TLS is set.
+	TrustsNetwork bool
 	// Loops is how many threads relay small messages; at least 1. Each holds one
 	// of the runtime's processors while it is busy.
 	Loops  int
@@ -50,7 +52,9 @@ func Serve(ctx context.Context, ln net.Listener, opts Options) error {
 		defer j.close()
 		s.junctions = append(s.junctions, j)
 	}
-	return wire.NewCredentials(opts.Key, opts.TLS).Serve(ctx, ln, s.log, s.relay)
+	credentials := wire.NewCredentials(opts.Key, opts.TLS)
+	credentials.TrustsNetwork = opts.TrustsNetwork
+	return credentials.Serve(ctx, ln, s.log, s.relay)
 }
 
 type server struct {

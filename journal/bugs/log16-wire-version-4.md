@@ -1,6 +1,6 @@
-# LOG16: wire version 4 was still accepted, and forged packets are
+# LOG16: wire version 4 was still accepted, and so were forged packets
 
-**Found by** the review of 613619b0, by reading. It is fixed in part.
+**Found by** the review of 613619b0, by reading.
 
 **Cause.** Version 4 has no proof of addresses. So [whoever took a server's port](sec16-taking-a-servers-port.md) could relay the handshake of any old node or tool, and keep the connection.
 
@@ -10,6 +10,17 @@
 
 **Cost.** A cluster from before b52cb85 must go through that release, or stop all its nodes to upgrade.
 
-## What is left
+## Forged packets
 
-Without `--fabric-tls`, nothing after the handshake is authenticated. `ARequestThatIsMadeWithoutTheKeyIsNotTaken` shows it. Nothing was built for that: it takes TLS by default, or a new form of frame.
+Without TLS, nothing after the handshake is authenticated. A server now asks for TLS whenever its peer is on another machine, unless it has `--trusted-network`.
+
+| Option | Verdict |
+|---|---|
+| Refuse to listen beyond loopback without one of two flags | Every server of an existing cluster would fail at its upgrade |
+| Make `--fabric-tls` the default | All nodes must agree on that, so the upgrade would need a full stop |
+| A counter and a MAC on each frame | Not built. The review of 25d8cf4e measured AES-GMAC at 0.10 CPU-seconds a GB at each end. It is a new version of the wire |
+| Send a route that matches no connection | Chosen. Every dialer since version 5 takes that for a relay, and goes on with TLS. So only servers have the flag |
+
+**Cost.** That review measured TLS: reads of shards cost the cluster 2.8 CPU-seconds a GB in place of 1.2, and samples 6.6 in place of 4.6. It was not measured again. Figures from several machines need the flag to be repeated.
+
+**Test.** `ARequestThatIsMadeWithoutTheKeyIsNotTaken` now shows the addresses of two machines, and failed without the fix. On one machine, only root can forge packets.

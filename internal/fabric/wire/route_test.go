@@ -7,8 +7,6 @@ import (
 	"net"
 	"sync"
 	"testing"
-
-	"shoal/test/openbug"
 )
 
 func listenAt(t *testing.T, address string) net.Listener {
@@ -39,7 +37,10 @@ func connectTo(t *testing.T, ln net.Listener) (dialer, listener net.Conn) {
 
 // shakeHands returns the connections that each end is to use.
 func shakeHands(t *testing.T, dialer, listener net.Conn) (greeted, admitted net.Conn) {
-	c := NewCredentials([]byte("key"), false)
+	return shakeHandsWith(t, NewCredentials([]byte("key"), false), dialer, listener)
+}
+
+func shakeHandsWith(t *testing.T, c *Credentials, dialer, listener net.Conn) (greeted, admitted net.Conn) {
 	var greetErr error
 	var greeting sync.WaitGroup
 	greeting.Go(func() { greeted, greetErr = c.Greet(dialer, AnyTraffic) })
@@ -95,15 +96,43 @@ func TestWhoeverRelaysAHandshakeCanReadAndSendNothing(t *testing.T) {
 	}
 }
 
+// A distantConn shows the addresses of two machines.
+type distantConn struct {
+	net.Conn
+	local, remote net.Addr
+}
+
+func (c distantConn) LocalAddr() net.Addr  { return c.local }
+func (c distantConn) RemoteAddr() net.Addr { return c.remote }
+
+func connectTwoMachines(t *testing.T) (dialer, listener net.Conn) {
+	dialer, listener = connectTo(t, listenAt(t, "127.0.0.1:0"))
+	frontEnd, server := &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 40000}, &net.TCPAddr{IP: net.IPv4(192, 0, 2, 2), Port: 9100}
+	return distantConn{dialer, frontEnd, server}, distantConn{listener, server, frontEnd}
+}
+
 // What is written to the bare socket stands for a forged packet.
 func TestARequestThatIsMadeWithoutTheKeyIsNotTaken(t *testing.T) {
-	openbug.Certain(t, "LOG16", "the server has taken a request that was made without the key")
-	dialer, listener := connectTo(t, listenAt(t, "127.0.0.1:0"))
-	_, admitted := shakeHands(t, dialer, listener)
+	dialer, listener := connectTwoMachines(t)
+	greeted, admitted := shakeHands(t, dialer, listener)
+	greeted.Write(encodeRequest(sample))
 	dialer.Write(encodeRequest(sample))
 	dialer.Close()
-	var got Request
-	if got.Decode(bufio.NewReader(admitted), func(n int) []byte { return make([]byte, n) }) == nil {
+	requests := bufio.NewReader(admitted)
+	take := func() error { return new(Request).Decode(requests, func(n int) []byte { return make([]byte, n) }) }
+	if err := take(); err != nil {
+		t.Fatalf("the front-end's own request: %v", err)
+	}
+	if take() == nil {
 		t.Error("the server has taken a request that was made without the key")
+	}
+}
+
+func TestAConnectionOverATrustedNetworkIsNotEncrypted(t *testing.T) {
+	c := NewCredentials([]byte("key"), false)
+	c.TrustsNetwork = true
+	dialer, listener := connectTwoMachines(t)
+	if greeted, admitted := shakeHandsWith(t, c, dialer, listener); greeted != dialer || admitted != listener {
+		t.Errorf("the ends are a %T and a %T", greeted, admitted)
 	}
 }
