@@ -99,6 +99,7 @@ func (o Options) openHostDirectory(path string) (directory, error) {
 		return nil, err
 	}
 	for start := time.Now(); ; time.Sleep(lockPatience / 100) {
+		ifLocked := whyLocked(dir) // Afterwards, the lock and its mark might just have gone.
 		err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 		if err == nil {
 			return hostDirectory{dir}, nil
@@ -107,7 +108,7 @@ func (o Options) openHostDirectory(path string) (directory, error) {
 			if time.Since(start) < lockPatience {
 				continue
 			}
-			err = errInUse
+			err = ifLocked
 		}
 		dir.Close()
 		return nil, err

@@ -2,6 +2,7 @@ package enclosure
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -86,13 +87,45 @@ func TestAnEnclosureStartsWithoutADiskThatHangs(t *testing.T) {
 
 func TestAnEnclosureStartsWithoutADriveThatItsDeadProcessStillHolds(t *testing.T) {
 	held, free := t.TempDir(), t.TempDir()
-	onHost(t, calm, held, free).stop()
-	lock, err := testOptions().openHostDirectory(held)
+	dead, err := open(testOptions(held, free), testOptions().openHostDirectory, calm)
 	must(t, err)
+	hungThread := &dead.slots[0].drive.Load().workers
+	hungThread.Add(1)
+	if err := dead.Close(); !errors.Is(err, errHung) {
+		t.Fatalf("it has ended with %v", err)
+	}
 	r := onHost(t, brisk, held, free)
 	if drives := r.report().Drives; !drives[0].Lost || drives[1].Lost {
 		t.Fatalf("got %+v", drives)
 	}
-	lock.Close()
+	hungThread.Done()
 	fabrictest.Eventually(t, "the drive opens", func() bool { return !r.drive().Lost })
+}
+
+func TestAnEnclosureThatIsGivenAnothersDriveDoesNotStart(t *testing.T) {
+	own, anothers := t.TempDir(), t.TempDir()
+	onHost(t, calm, own).stop()
+	onHost(t, calm, anothers)
+	e, err := open(testOptions(own, anothers), testOptions().openHostDirectory, calm)
+	if err == nil {
+		e.Close()
+	}
+	if !errors.Is(err, errInUse) {
+		t.Errorf("its start gives %v", err)
+	}
+}
+
+func TestAnothersDriveThatAppearsLaterIsNotTakenWhenItsOwnerStops(t *testing.T) {
+	own, anothers, link := t.TempDir(), t.TempDir(), t.TempDir()+"/link"
+	owner := onHost(t, calm, anothers)
+	e, err := open(testOptions(own, link), Options{}.openHostDirectory, brisk)
+	must(t, err)
+	defer e.Close()
+	must(t, os.Symlink(anothers, link))
+	fabrictest.Eventually(t, "the drive is found in use", func() bool { return errors.Is(*e.slots[1].failure.Load(), errInUse) })
+	owner.stop()
+	time.Sleep(20 * brisk.quiet)
+	if !e.report().Drives[1].Lost {
+		t.Error("it has taken the drive")
+	}
 }

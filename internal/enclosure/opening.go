@@ -15,7 +15,6 @@ var errSlowToOpen = errors.New("the disk hangs, or is much slower to open than t
 // An opening is a slot's part in the start of its enclosure.
 type opening struct {
 	*driveSlot
-	hasServed bool          // its directory held a drive; valid once its claim has succeeded
 	failure   error         // of the last step; errSlowToOpen if that has not ended
 	stepEnded chan struct{} // closed when the last step that was begun has ended
 }
@@ -57,11 +56,6 @@ func (o *opening) claim() error {
 	if err := o.lock(); err != nil {
 		return err
 	}
-	files, err := o.dir.List()
-	if err != nil {
-		return err
-	}
-	_, o.hasServed = files[logName]
 	return checkNames(o.dir)
 }
 
@@ -105,16 +99,8 @@ func takeStep(openings []*opening, step func(*opening) error, patience time.Dura
 }
 
 // findRefusal returns the first failure that only the operator can mend.
-//
-// A thread that hangs on a disk outlives its process, and keeps that directory locked. A living enclosure
-// would hold its other drives too. So if one of those is free, a drive that is in use is only lost.
 func findRefusal(openings []*opening) error {
-	hasOwnerGone := slices.ContainsFunc(openings, func(o *opening) bool { return o.failure == nil && o.hasServed })
-	for i, o := range openings {
-		isNamedTwice := slices.ContainsFunc(slices.Concat(openings[:i], openings[i+1:]), func(other *opening) bool { return other.path == o.path })
-		if errors.Is(o.failure, errInUse) && hasOwnerGone && !isNamedTwice {
-			continue
-		}
+	for _, o := range openings {
 		if errors.As(o.failure, new(refusal)) {
 			return fmt.Errorf("drive %s %w", o.path, o.failure)
 		}

@@ -27,6 +27,8 @@ type driveSlot struct {
 
 	dir   directory             // locked; nil if that failed
 	drive atomic.Pointer[drive] // nil while there is none
+	// lastLocked is the latest dir, for other goroutines. It is nil until the slot has had one on the host.
+	lastLocked atomic.Pointer[hostDirectory]
 	// hasFailed says that the disk has failed, or the files were changed under a drive, since one was last opened.
 	hasFailed bool
 	// failure is why the drive was last lost, or could not be opened.
@@ -39,6 +41,9 @@ type driveSlot struct {
 func (slot *driveSlot) lock() (err error) {
 	slot.unlock()
 	slot.dir, err = slot.openDirectory()
+	if dir, isOnHost := slot.dir.(hostDirectory); isOnHost {
+		slot.lastLocked.Store(&dir)
+	}
 	return err
 }
 
@@ -92,6 +97,10 @@ func (slot *driveSlot) tend(ctx context.Context) {
 			continue
 		}
 		last := slot.failure.Swap(&err)
+		if errors.Is(err, errInUse) && slot.lastLocked.Load() == nil {
+			slot.log.Error("drive is another enclosure's, and will not be opened; mend --drive, and restart", "err", err)
+			return
+		}
 		if errors.Is(err, fabric.ErrCopied) {
 			pause = 1 // It may be adopted at any moment.
 			if last != nil && errors.Is(*last, err) {

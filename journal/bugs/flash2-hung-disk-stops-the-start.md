@@ -9,4 +9,4 @@ A drive that is in use only counts as lost if another, which has served before, 
 
 **Test.** `internal/enclosure`: `TestAnEnclosureStartsWithoutADiskThatHangs` and `TestAnEnclosureStartsWithoutADriveThatItsDeadProcessStillHolds`.
 
-**Cost.** An enclosure that is given one drive of another running enclosure, by mistake, now starts without it, and status says that it is in use.
+**Cost.** An enclosure that is given one drive of another running enclosure, by mistake, now starts without it, and status says that it is in use. That was wrong: see [CLIFF1](cliff1-enclosure-takes-anothers-drive.md).
