@@ -66,6 +66,7 @@ func newTrashListCommand(t *target) *cobra.Command {
 func newTrashRestoreCommand(t *target) *cobra.Command {
 	var since, before momentFlag
 	var replace, resume, afresh, asJSON bool
+	var journals string
 	cmd := &cobra.Command{
 		Use:   "restore PATH",
 		Short: "Put back what was last deleted at a path, and below it",
@@ -76,23 +77,31 @@ to the trash. Below PATH, a name that is in use is left alone unless --replace i
 
 What programs have deleted on purpose, such as a database's journal, can do harm if it comes
 back. So if the files were deleted on several occasions, --since must say which are meant.
-Scratch files, whose names come and go, are restored only by their own paths.
+Scratch files, whose names come and go, are restored only by their own paths. If other files
+may be journals, nothing is restored: they are listed, and --journals says what to do with them.
 
 If a restore is interrupted, the same command carries on. If more has been deleted there
 since, one with --since, --before or --replace must also be given --resume or --afresh.`,
 		Example: "  shoal trash restore /vision/checkpoints/step-1000\n  shoal trash restore /vision/labels --since 2h --replace",
 		Args:    wantArgs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			choice, isKnown := journalChoices[journals]
+			if !isKnown {
+				return fmt.Errorf("--journals takes ask, leave or restore, and not %q", journals)
+			}
 			return t.withPath(cmd, member, args[0], func(ctx context.Context, s *frontend.Stack, path string) error {
 				options := fs.RestoreOptions{
 					Since: since.at, Before: before.at, Period: since.text + "/" + before.text,
-					Replace: replace, Resume: resume, Afresh: afresh, UndoesOneMistake: true,
+					Replace: replace, Resume: resume, Afresh: afresh, UndoesOneMistake: true, Journals: choice,
 				}
 				var printErr error
 				options.Report = func(done fs.Restoration) { printErr = printRestoration(done, asJSON) }
 				done, err := s.FS.Restore(ctx, path, options)
 				if several, isUnclear := errors.AsType[*fs.SeveralOccasions](err); isUnclear {
 					return explainOccasions(several)
+				}
+				if possible, isUnclear := errors.AsType[*fs.PossibleJournals](err); isUnclear {
+					return explainJournals(possible)
 				}
 				if errors.Is(err, fs.ErrNotFound) && done.Scratch != nil {
 					return fmt.Errorf("nothing was restored: the trash holds only scratch files there, such as %s, which are restored by their own paths", printablePath(done.Scratch[0]))
@@ -130,6 +139,7 @@ since, one with --since, --before or --replace must also be given --resume or --
 	f.Var(&since, "since", "only what was deleted since this time, or since this long ago")
 	f.Var(&before, "before", "only what was deleted before this time, or longer ago than this")
 	f.BoolVar(&replace, "replace", false, "also bring back replaced files below PATH, and send their successors to the trash")
+	f.StringVar(&journals, "journals", "ask", "what to do with files that may be programs' journals: ask, leave or restore")
 	f.BoolVar(&resume, "resume", false, "only finish the interrupted restore that had this path and these options")
 	f.BoolVar(&afresh, "afresh", false, "forget that restore, and choose again")
 	cmd.MarkFlagsMutuallyExclusive("resume", "afresh")
@@ -141,6 +151,16 @@ func explainOccasions(s *fs.SeveralOccasions) error {
 	asFlag := func(t fs.Time) string { return t.Std().UTC().Format(time.RFC3339) } // It rounds down.
 	return fmt.Errorf("nothing was restored, since %w, such as %s; give --since %s for the last occasion, or --since %s for all; 'shoal trash list' shows what went when",
 		s, printablePath(s.Example), asFlag(s.Last), asFlag(s.First))
+}
+
+var journalChoices = map[string]fs.JournalChoice{"ask": fs.AskAboutJournals, "leave": fs.LeaveJournals, "restore": fs.RestoreJournals}
+
+func explainJournals(p *fs.PossibleJournals) error {
+	var list strings.Builder
+	for _, path := range p.Paths {
+		fmt.Fprintf(&list, "\n  %s", printablePath(path))
+	}
+	return fmt.Errorf("nothing was restored, since %w; a journal that comes back can undo a commit; give --journals leave to restore the rest, or --journals restore for these too:%s", p, &list)
 }
 
 // printRestoration fails if nothing at all could be put back.

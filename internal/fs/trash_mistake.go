@@ -22,6 +22,7 @@ import (
 //
 // Times can mislead, and SQLite's journal does harm both ways. So that never comes back unless it went with a tree,
 // or is asked for by its own path. Unless it is plainly scratch, the restore says that it may have been in use.
+// trash_journals.go asks about the journals of other programs.
 
 const (
 	// occasionGap is the longest pause between two deletions that count as one occasion.
@@ -68,7 +69,7 @@ func (r *restorer) keepToOneMistake(items []TrashItem, chosen []*TrashItem, top 
 	if mayHaveFellows && timeLeft < occasionGap && o.Since < expiredBefore {
 		r.done.MayBeIncomplete = true
 	}
-	return chosen, nil
+	return r.settleJournals(chosen, top, o.Journals)
 }
 
 // withoutScratch is given the items by path and then by age. It notes the paths that it leaves out.

@@ -25,6 +25,8 @@ type RestoreOptions struct {
 	Replace bool
 	// UndoesOneMistake guards against bringing back what was deleted on purpose. See trash_mistake.go.
 	UndoesOneMistake bool
+	// Journals is for such a restore. See trash_journals.go.
+	Journals JournalChoice
 	// Resume carries on with an unfinished restore of the same path and options, and restores nothing else.
 	Resume bool
 	// Afresh forgets such a restore.

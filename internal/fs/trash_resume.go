@@ -47,7 +47,9 @@ func (r *restorer) carryOn(plan *restorePlan, items []TrashItem, top string, o R
 		return nil, err
 	}
 	if o.UndoesOneMistake && !o.Resume {
-		fresh = r.withoutScratch(items, fresh, top)
+		if fresh, err = r.settleJournals(r.withoutScratch(items, fresh, top), top, o.Journals); err != nil {
+			return nil, err
+		}
 	}
 	left, err := r.resume(plan, items)
 	if err != nil || len(fresh) == 0 {

@@ -19,5 +19,24 @@ And if half of a slow deletion had expired, the restore of the rest exited with 
 
 **Tests.** Those in `test/projects/restore_mistake_test.go`.
 
-**What is left.** [The first fix left too much](tiller3-restore-leaves-a-live-log.md). A journal or a lock file still comes back if it went within the time that is restored, and the trash has fewer than three of its name. So does one that lay idle for 10 s before it went, or that went at the same moment as another file.
+**What that left.** [The first fix left too much](tiller3-restore-leaves-a-live-log.md). A journal or a lock file still comes back if it went within the time that is restored, and the trash has fewer than three of its name. So does one that lay idle for 10 s before it went, or that went at the same moment as another file.
 That no longer holds for [SQLite's journal](rudder3-journal-beside-another-deletion.md), which is known by its name. For others no rule is exact: to doubt every file that went soon after it was written would fail most restores.
+
+## Journals of any name
+
+The review of 25d8cf4e proposed to change nothing, and ask, wherever a short-lived file would come back beside files that were never deleted.
+By reading, that refuses the commonest mistake of all: write some files, delete a few, and restore them. It also misses a journal whose database was deleted later.
+
+**Fix.** `fs/trash_journals.go` looks for what a commit leaves. A journal can undo only what was written after it, into a file that was there before it. So a file is doubted if an older one
+in its directory was written after it, and less than 10 s before its deletion, or later. Reads do not move the atime, so that tells which is older.
+Files that one command has deleted come back as they stood together, and are not doubted, unless a deletion lay closer to that write than to the other deletions.
+A file that lived for under a second, and went by itself well before an older one, is doubted too.
+
+The restore then changes nothing and lists them. `--journals leave` or `--journals restore` settles it.
+
+**Price.** A checkpoint that is deleted beside a log which is still being written has the same times, and needs the flag, or its own path. A restore also lists each living directory that it puts files into.
+
+**Tests.** `ARestoreAsksAboutAJournalOfAnyName` and `ARestoreLeavesTheJournalOfAYoungDatabase` failed without it. `ARestoreAsksNothingAboutPlainMistakes` holds the other side.
+
+**Limits,** by reading. It is still a judgement by times. It misses a journal in another directory than its data, and one whose commit fell within the very command that deleted its data.
+A lock file that lay idle still comes back, and undoes nothing.

@@ -69,19 +69,6 @@ func TestTheListOfSnapshotsKeepsItsTimes(t *testing.T) {
 	})
 }
 
-func TestARestoreLeavesTheJournalOfAYoungDatabase(t *testing.T) {
-	openbug.OnRequest(t, "WEEK1", `the journal has come back`)
-	play(t, func(l *lab) {
-		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Hour}), l.b.build("/p", "db=1 journal=old"), l.b.remove("/p/journal")))
-		time.Sleep(3 * time.Second)
-		l.Must(l.b.remove("/p/db"))
-		_, refusal := l.b.undo("/p", 0)
-		if _, err := l.b.find("/p/journal"); refusal == nil && err == nil {
-			l.Error("the journal has come back")
-		}
-	})
-}
-
 // The writer's link was slow when it learnt the time, so it dates its changes ahead and holds back their acks.
 func TestAFileThatWasSeenBeforeItsAckGoesWithItsTree(t *testing.T) {
 	openbug.OnRequest(t, "LOG30", `the tree has come back`)

@@ -150,3 +150,73 @@ func TestADirectoryHasNoJournal(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoreLeavesTheJournalOfAYoungDatabase(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Hour}), l.b.build("/p", "db=1 journal=old"), l.b.remove("/p/journal")))
+		time.Sleep(3 * time.Second)
+		l.Must(l.b.remove("/p/db"))
+		_, refusal := l.b.undo("/p", 0)
+		if _, err := l.b.find("/p/journal"); refusal == nil && err == nil {
+			l.Error("the journal has come back")
+		}
+	})
+}
+
+// A program commits once, and deletes another file with its journal. The mistake follows.
+func TestARestoreAsksAboutAJournalOfAnyName(t *testing.T) {
+	for name, c := range map[string]struct {
+		lay, untilMistake time.Duration
+		victim            string
+	}{
+		"beside a living file":    {0, 3 * time.Second, "data"},
+		"beside a deleted file":   {0, 3 * time.Second, "db"},
+		"after a long wait":       {time.Minute, 3 * time.Second, "db"},
+		"just before the mistake": {0, 0, "data"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(l *lab) {
+				l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Hour}), l.b.build("/p", "input=2 data=3 db=0 undo=old")))
+				time.Sleep(c.lay)
+				l.Must(errors.Join(l.b.writeAt("/p/db", 0, "1"), l.b.remove("/p/undo"), l.b.remove("/p/input")))
+				time.Sleep(c.untilMistake)
+				l.Must(l.b.remove("/p/" + c.victim))
+
+				_, err := l.b.undo("/p", 0)
+				if asked, isRefused := errors.AsType[*fs.PossibleJournals](err); !isRefused || !slices.Equal(asked.Paths, []string{"/p/undo"}) {
+					l.Fatalf("the restore gets %v, about %v", err, asked)
+				}
+				l.expect("/p", map[string]string{"data": "db=1", "db": "data=3"}[c.victim])
+				l.Must(errorOf(l.b.Restore(l.Context(), "/p", fs.RestoreOptions{UndoesOneMistake: true, Journals: fs.LeaveJournals})))
+				l.expect("/p", "data=3 db=1 input=2")
+				l.Must(errorOf(l.b.Restore(l.Context(), "/p", fs.RestoreOptions{UndoesOneMistake: true, Journals: fs.RestoreJournals})))
+				l.expect("/p", "data=3 db=1 input=2 undo=old")
+			})
+		})
+	}
+}
+
+func TestARestoreAsksNothingAboutPlainMistakes(t *testing.T) {
+	for name, mistake := range map[string]func(*lab) error{
+		"some files that were just written": func(l *lab) error { return errors.Join(l.b.remove("/p/a"), l.b.remove("/p/b")) },
+		"all, beside a log that was in use": func(l *lab) error {
+			l.Must(l.b.writeAt("/p/log", 0, "1"))
+			time.Sleep(100 * time.Millisecond)
+			return errors.Join(l.b.remove("/p/a"), l.b.remove("/p/b"), l.b.remove("/p/c"), l.b.remove("/p/log"))
+		},
+		"one file of a job that has ended": func(l *lab) error {
+			l.Must(l.b.writeAt("/p/log", 0, "1"))
+			time.Sleep(time.Minute)
+			return l.b.remove("/p/b")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(l *lab) {
+				l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Hour}), l.b.build("/p", "log=1 a=2 b=3 c=4")))
+				l.Must(mistake(l))
+				l.Must(errorOf(l.b.undo("/p", 0)))
+				l.expect("/p", "a=2 b=3 c=4 log=1")
+			})
+		})
+	}
+}
