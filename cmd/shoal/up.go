@@ -149,7 +149,7 @@ func howToConnect(c *local.Cluster, o local.Options) string {
   # That is always current and durable, and the slowest. Add options for the work (docs/mount.md):
   #   checkpoints, and other large writes    --write-behind
   #   a corpus that does not change          -o ro,cache=1h
-  #   code, and many small files             --write-behind --dir-cache 1m
+  #   code, and many small files             --write-behind
 
 NFS
   %[1]s

@@ -107,14 +107,16 @@ func (fs *fileSystem) dropRefetched(ctx context.Context, n *node, offset, end in
 			return err
 		}
 	}
+	thread, ended := beginNotice(func() { fs.server.InodeNotify(n.id(), unlockedEnd, end-unlockedEnd) })
 	waiting, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	limit := time.AfterFunc(refetchedDropLimit, func() {
+		_ = awaitNotice(thread, ended) // One that has yet to get a core is not waiting for the write.
 		if n.pageTraffic.mayHoldLastPage() {
 			giveUp()
 		}
 	})
 	defer limit.Stop()
-	_ = fs.dropRange(waiting, n, unlockedEnd, end-unlockedEnd) // If it has not ended, it goes on in the background.
+	_ = inBackground(waiting, func() { <-ended }) // If it has not ended, it goes on in the background.
 	return context.Cause(ctx)
 }

@@ -24,7 +24,7 @@ That reader then found none in 306 rounds with `fchmod` and 154 with `ftruncate`
 - Linux takes a page first and looks at the size afterwards. In one run a reader has been preempted between the two, and will copy the padding once the size is raised. In the other there is no reader, and the size must be raised. A read of a cached page sends nothing.
   This was found by reading. The runs above had `preempt=none`.
 - A `chmod` has had its reply. In one run it has taken that in. In the other it is waiting for a core, and will lower the size again, and clear the end of a page that may be being read. Nothing in FUSE tells which.
-  A call of the mount's own could wait for the inode's lock, but the request that it is serving may hold that. `AReaderFindsNoZerosAfterAChmodThatWasHeldUp` is expected to fail.
+  A call of the mount's own could wait for the inode's lock, but the request that it is serving may hold that. The mount now [waits for the threads that it can see](limit28-zeros-before-linux-6-6.md). `AReaderFindsNoZerosAfterAnUnseenChmodThatWasHeldUp` is expected to fail.
 - An `ftruncate` extends a file that may be mapped. In one run the last page is clean, and should be dropped first. In the other it is dirty, and the drop [would wait for that very call](swell2-extension-with-a-dirty-page.md).
 - Before Linux 6.6, [a write](moor5-writes-before-linux-6-6.md) or [an append](moor7-appends-before-linux-6-6.md) has gone through a page that should be dropped. In one run the page is free. In the other the writer holds its lock until it is answered.
 

@@ -20,9 +20,41 @@ A write with `O_APPEND` whose offset is below any size that the kernel can have 
 A fourth pair is [two programs that save one file](trial1-two-savers-of-one-file.md). A write with `O_DIRECT` [may not belong to its thread's call](swell1-worker-of-io-uring.md), and is never trusted to be plain.
 
 **Tests.** `test/mount`: `AWriteWithRWFNoAppendGoesToItsOffset`, `AWriteWithRWFAppendOverwritesNothing`, `EachAsynchronousWriteGoesWhereItsFlagsSay`, `AnUntracedWriteWithRWFAppendGoesToTheEndOrFails` and `AnUntracedWriteWithRWFNoAppendGoesToItsOffset`.
-`AnUntracedWriteWithRWFAppendGoesBeyondANewHole` is expected to fail.
 
 **Cost.** Every `write` takes about 25 µs more. In two runs each on four cores, one of 100 bytes took 113 and 109 µs against 89 and 88, and one of 4 KiB 134 and 114 against 101 and 87.
 Each write through AIO also reads its whole batch, in two system calls. That was not measured.
 
 Where the flags are unknown, a plain write over what another machine has just added now gets EIO too, unless the bytes are the same. A durable write at the end reads the metadata once more there.
+
+## Third fix: have the call made again
+
+The proof above shows that the mount cannot place such a write. It took for granted that the only other answer is a failure.
+
+| Option | Verdict |
+|---|---|
+| Refuse to mount without the right to trace, as the review of 25d8cf4e proposed | It shuts out unprivileged containers, and leaves `io_uring` |
+| EIO unless the file ends at the write's offset | Exact, but it fails the first rank of every shared checkpoint |
+| Answer that 0 bytes were written | stdio would try again, but Go fails, and a bare `os.pwrite` loses the bytes in silence |
+| Raise the kernel's size, and answer EINTR | Chosen. The second call shows which it is: an append comes at the new end |
+
+`internal/mount/unseen.go` asks for the size before each write that may be an append. If the file ends there, both readings agree, and the write needs no flush: a hole that is made later comes after it.
+The mount remembers the sizes that the kernel has had since the last write, which settles the second pair too. A truncation holds the inode's lock, and so clears them.
+Otherwise a program that sizes its own file and then writes at 0 would be interrupted. A write with `O_DIRECT` that lies in the range of its thread's `pwrite` or batch is that call's own, and is spared.
+
+Of two programs that save one file ([TRIAL1](trial1-two-savers-of-one-file.md)), the later now succeeds, unless the other's bytes land between its check and its write.
+
+**Cost,** on a mount that may not trace, in µs for each write of a growing file. The two builds took turns on three cores of a machine whose load was about 70, so only the first row stands out from the noise.
+
+| | Before | After |
+|---|---|---|
+| 4 KiB, `write-behind` | 104, 155, 104 | 447, 583, 497 |
+| 1 MiB, `write-behind` | 2,600, 3,305, 3,786 | 6,897, 5,336, 4,397 |
+| 4 KiB, durable | 2,122, 2,485, 2,907 | 2,908, 2,546, 4,237 |
+| 1 MiB, durable | 8,674, 9,987, 9,804 | 13,169, 9,838, 10,815 |
+
+A program that does not repeat a call after EINTR, such as one with C's stdio, now fails where it wrote into another machine's hole. `trust-offsets` gives the old behaviour. Traced writes without `O_DIRECT` pay nothing.
+
+**Tests.** `AnUntracedWriteAtAnOldEndGoesWhereItsFlagsSay` and `AnUntracedSaveReplacesOneThatCameAfterItsOpen` failed without it. The first takes the place of `AnUntracedWriteWithRWFAppendGoesBeyondANewHole`, which made no second call.
+Two tests whose names end in `NeverInterrupted` hold the other side. On Debian's 6.1, an append went into the hole with the old build and to the end with the new, through the pages and round them.
+
+**The third pair stays.** To answer EINTR to a descriptor with `O_APPEND` would fail `echo >>` on every log that machines share. `AnUntracedWriteWithRWFNoAppendGoesToTheOldEnd` is expected to fail.

@@ -13,6 +13,9 @@ Its unlock has them stored, and recalls other mounts' map leases.
 
 **Tests.** `ALockFileCoversAMappedFileBesideIt` and `AHolderWhoseLockIsBrokenCannotStoreIntoAFileBesideIt`.
 
-**Left.** A mapping is not covered if it was passed on in another way, as by a parent that has since ended.
+**Second fix.** A mapping was not covered if it had been passed on by a parent that had since ended. So when a process asks for an exclusive lock, the mount also notes the files that `/proc` shows it to have open or mapped.
+It cannot look later, in a write-back: a `munmap` that waits for that one keeps the mappings from being read. To cover every file whose opener has ended would need no look, but would fail a daemon's stores when a stranger loses a lock.
 
-**Marked test of what is left.** `TestALockFileCoversAMappingFromAParentThatHasEnded` in `test/mount`.
+**Price.** If somebody outside its family has another file open for reading and writing, a process's descriptors and mappings are read once a second while it takes locks. That was not measured. It needs the right to trace.
+
+**Test.** `ALockFileCoversAMappingFromAParentThatHasEnded` failed without it.

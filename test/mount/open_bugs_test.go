@@ -135,9 +135,9 @@ func TestACachedDirectoryThatWasMadeAgainCanBeEntered(t *testing.T) {
 	s.check(unix.Fstatat(int(dir.Fd()), "old", new(unix.Stat_t), 0))
 }
 
-// The fchmod gets its reply, and then waits for a core while the log grows. When it goes
+// The fchmod, which the mount cannot see, gets its reply and then waits for a core while the log grows. When it goes
 // on, the kernel clears the new line in a page that the reader has in its pipe already.
-func TestAReaderFindsNoZerosAfterAChmodThatWasHeldUp(t *testing.T) {
+func TestAReaderFindsNoZerosAfterAnUnseenChmodThatWasHeldUp(t *testing.T) {
 	openbug.OnRequest(t, "DOCK4", `the reader has found b'\\x00`)
 	const script = `
 line = b"a line of the log"
@@ -166,6 +166,7 @@ while time.time() < deadline:
         sys.exit(f"the reader has found {got}")
 `
 	s, _ := newDistantScene(t)
+	s.here = mounttest.Start(t, s.binaryUnder("unshare", "--pid --kill-child"), s.source()).Dir
 	s.write(s.there+"/log", []byte("."))
 	s.check(s.startJob(script, s.here, s.there).Wait())
 }
@@ -224,17 +225,6 @@ func TestAnAsynchronousReadSeesGrowthOnceFcntlHasMadeItDirect(t *testing.T) {
 	openbug.OnRequest(t, "GUEST2", `a read of what was just saved gives 0`)
 	s, _ := newDistantScene(t)
 	s.followAsynchronously(os.O_RDONLY)
-}
-
-// The first rank of a shared checkpoint sends the same, and its bytes belong in the hole.
-func TestAnUntracedWriteWithRWFAppendGoesBeyondANewHole(t *testing.T) {
-	openbug.OnRequest(t, "FUSE6", `holds 10 bytes that are not the 14 written`)
-	s, _ := newDistantScene(t)
-	file := s.open(s.mountUntracing("--cache", "1h")+"/file", os.O_WRONLY|os.O_CREATE)
-	s.check(os.Truncate(s.there+"/file", 10))
-	s.asynchronously(aioWrite, file, []byte("here"), 0, unix.RWF_APPEND)
-	s.check(file.Close())
-	s.wantContent(s.there+"/file", append(make([]byte, 10), "here"...))
 }
 
 func TestTheModeOfAnUnlinkedFIFOCanBeChanged(t *testing.T) {
@@ -366,9 +356,10 @@ func TestASnapshotBelowALiveMountDoesNotClaimToBeWritable(t *testing.T) {
 
 func TestTwoUntracedProgramsCanSaveOneFileAtOnce(t *testing.T) {
 	openbug.OnRequest(t, "TRIAL1", `input/output error`)
-	s, _ := newDistantScene(t)
-	file := s.open(s.mountUntracing()+"/config", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
-	s.write(s.there+"/config", []byte("rank 0"))
+	s, network := newLoneDistantScene(t)
+	untracing := s.binaryUnder("setpriv", "--bounding-set -sys_ptrace")
+	file := s.open(mounttest.Start(t, untracing, "nfs://"+network.listener.Addr().String()+"/").Dir+"/config", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	network.beforeWrite.Store(new(func() { s.write(s.there+"/config", []byte("rank 0")) }))
 	_, err := file.WriteString("RANK 1")
 	s.check(errors.Join(err, file.Close()))
 	s.wantContent(s.there+"/config", []byte("RANK 1"))
@@ -402,47 +393,6 @@ finally:
 	s.check(s.startJob(script, s.here, s.there).Wait())
 }
 
-// This is TestAReaderFindsNoZerosAfterAChmodThatWasHeldUp for a plain read. Its copy waits for a buffer on a mount that is stopped.
-func TestAPlainReaderOfAGrowingFileFindsNoZerosOnOldLinux(t *testing.T) {
-	openbug.OnRequest(t, "LIMIT28", `the reader has found b'\\x00`)
-	const script = `
-here, there, stoppable, server = *sys.argv[1:4], int(sys.argv[4])
-line = b"a line of the log"
-file = os.open(here + "/log", os.O_RDONLY)
-log = os.open(there + "/log", os.O_WRONLY | os.O_APPEND)
-core, parent = min(os.sched_getaffinity(0)), os.getpid()
-for child in range(5):
-    if os.fork() == 0:
-        os.sched_setaffinity(0, [core])
-        if child == 0: os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
-        while os.getppid() == parent:
-            if child == 0: os.fchmod(file, 0o644)
-        os._exit(0)
-deadline = time.time() + 100
-while time.time() < deadline:
-    source = os.open(stoppable + "/buffer", os.O_RDONLY) # which drops its pages
-    buffer = (ctypes.c_char * 100).from_address(libc.mmap(None, ctypes.c_size_t(100), 3, 2, source, ctypes.c_long(0)))
-    end = os.fstat(log).st_size
-    os.write(log, line)
-    os.fstat(file)
-    os.kill(server, signal.SIGSTOP)
-    waker = threading.Timer(0.1, os.kill, (server, signal.SIGCONT))
-    waker.start()
-    try: count = os.preadv(file, [buffer], end)
-    finally: waker.join()
-    if count and buffer[:count] != line:
-        sys.exit(f"the reader has found {buffer[:count]}")
-    libc.munmap(buffer, ctypes.c_size_t(100))
-    os.close(source)
-`
-	s, network := newLoneDistantScene(t)
-	s.remount(network, "--as-on-old-linux")
-	stoppable := mounttest.Start(t, s.binary, s.source())
-	s.write(s.there+"/log", []byte("."))
-	s.write(s.there+"/buffer", bytes.Repeat([]byte("-"), 100))
-	s.check(s.startJob(script, s.here, s.there, stoppable.Dir, fmt.Sprint(stoppable.Process.Pid)).Wait())
-}
-
 func TestAnAppendTellsWhereItWentAfterATruncationElsewhere(t *testing.T) {
 	openbug.OnRequest(t, "USER3", `the record ends at 10, but its writer is told 20`)
 	s, _ := newDistantScene(t)
@@ -453,42 +403,6 @@ func TestAnAppendTellsWhereItWentAfterATruncationElsewhere(t *testing.T) {
 	if end := must(log.Seek(0, io.SeekCurrent)); end != 10 {
 		t.Errorf("the record ends at 10, but its writer is told %d", end)
 	}
-}
-
-// In the control, the parent lives on.
-func TestALockFileCoversAMappingFromAParentThatHasEnded(t *testing.T) {
-	openbug.OnRequest(t, "LIMIT8", `the orphan's store is not there after its unlock`)
-	s, _ := newDistantScene(t)
-	s.runPython(`
-def is_flushed(suffix, is_orphan):
-    write(there + suffix, b"0")
-    (hear, tell), (wait, release) = os.pipe(), os.pipe()
-    if (parent := os.fork()) == 0:
-        os.close(release)
-        file = os.open(here + suffix, os.O_RDWR)
-        page = mapped(file, 1)
-        os.close(file)
-        parent = os.getpid()
-        if os.fork() == 0:
-            while is_orphan and os.getppid() == parent: time.sleep(0.01)
-            lock = os.open(here + ".lock", os.O_RDWR | os.O_CREAT)
-            fcntl.flock(lock, fcntl.LOCK_EX)
-            page[0] = b"1"
-            fcntl.flock(lock, fcntl.LOCK_UN)
-            os.write(tell, b".")
-            os.read(wait, 1)
-        elif not is_orphan:
-            os.wait()
-        os._exit(0)
-    os.close(tell)
-    assert os.read(hear, 1)
-    seen = read(there + suffix)
-    os.close(release)
-    os.waitpid(parent, 0)
-    return seen == b"1"
-if not is_flushed("1", False): sys.exit("the control's store is not there")
-if not is_flushed("2", True): sys.exit("the orphan's store is not there after its unlock")
-`)
 }
 
 func TestAStoreIntoAPageThatAnotherMachineHasJustAddedSucceeds(t *testing.T) {
@@ -583,4 +497,17 @@ func TestALimitOfBandwidthTearsNoAppend(t *testing.T) {
 			t.Errorf("an append has failed: %v", err)
 		}
 	}
+}
+
+// An append to a log that other machines share sends the same.
+func TestAnUntracedWriteWithRWFNoAppendGoesToTheOldEnd(t *testing.T) {
+	openbug.OnRequest(t, "FUSE6", `holds 6 bytes that are not the 5 written`)
+	s, _ := newDistantScene(t)
+	file := s.open(s.mountUntracing("--cache", "1h")+"/file", appending|os.O_CREATE)
+	s.write(s.there+"/file", []byte("saved"))
+	if _, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("S")}, 0, unix.RWF_NOAPPEND); err == unix.EOPNOTSUPP {
+		t.Skip("needs Linux 6.9")
+	}
+	s.check(file.Close())
+	s.wantContent(s.there+"/file", []byte("Saved"))
 }

@@ -335,3 +335,38 @@ msync(owners)
 assert read(there) == b"saved", read(there)
 `)
 }
+
+// In the control, the parent lives on.
+func TestALockFileCoversAMappingFromAParentThatHasEnded(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.runPython(`
+def is_flushed(suffix, is_orphan):
+    write(there + suffix, b"0")
+    (hear, tell), (wait, release) = os.pipe(), os.pipe()
+    if (parent := os.fork()) == 0:
+        os.close(release)
+        file = os.open(here + suffix, os.O_RDWR)
+        page = mapped(file, 1)
+        os.close(file)
+        parent = os.getpid()
+        if os.fork() == 0:
+            while is_orphan and os.getppid() == parent: time.sleep(0.01)
+            lock = os.open(here + ".lock", os.O_RDWR | os.O_CREAT)
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            page[0] = b"1"
+            fcntl.flock(lock, fcntl.LOCK_UN)
+            os.write(tell, b".")
+            os.read(wait, 1)
+        elif not is_orphan:
+            os.wait()
+        os._exit(0)
+    os.close(tell)
+    assert os.read(hear, 1)
+    seen = read(there + suffix)
+    os.close(release)
+    os.waitpid(parent, 0)
+    return seen == b"1"
+if not is_flushed("1", False): sys.exit("the control's store is not there")
+if not is_flushed("2", True): sys.exit("the orphan's store is not there after its unlock")
+`)
+}

@@ -5,7 +5,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,7 +15,7 @@ import (
 // has the locked file open, which /proc shows.
 
 // SetDevice tells the table which device the mount is.
-func (t *Table) SetDevice(device uint64) { t.openFiles.device.Store(device) }
+func (t *Table) SetDevice(device uint64) { t.device.Store(device) }
 
 // noteHolderClosed marks the flocks that a process may have left to others, by closing f. That is
 // their holder or any descendant of it, since whichever ends cuts its own children off from the holder.
@@ -38,7 +37,7 @@ func (t *Table) openInFamily(family []uint32) map[uint64]bool {
 	}
 	open := map[uint64]bool{}
 	for _, process := range family {
-		inodes := t.openFiles.of(process)
+		inodes := t.openBy(process)
 		for _, ino := range left {
 			open[ino] = open[ino] || inodes[ino]
 		}
@@ -57,17 +56,33 @@ func (t *Table) leftInodes() (inodes []uint64) {
 	return inodes
 }
 
-// openFiles remembers which of the mount's inodes each process has open, for familyLifetime.
-// That misses no heir, since an heir has its descriptor from its birth.
-type openFiles struct {
-	device atomic.Uint64
+// openBy returns the mount's inodes that a process has open.
+func (t *Table) openBy(process uint32) map[uint64]bool {
+	return t.openFiles.of(process, func() map[uint64]bool {
+		inodes := map[uint64]bool{}
+		dir := fmt.Sprintf("/proc/%d/fd/", process)
+		descriptors, _ := os.ReadDir(dir)
+		for _, d := range descriptors {
+			// AT_STATX_DONT_SYNC keeps the kernel from asking a file system, which may be this one.
+			var stat unix.Statx_t
+			err := unix.Statx(unix.AT_FDCWD, dir+d.Name(), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
+			if err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == t.device.Load() {
+				inodes[stat.Ino] = true
+			}
+		}
+		return inodes
+	})
+}
 
+// inodesByProcess remembers what /proc has shown of each process, for familyLifetime.
+// That misses nothing that was inherited, since an heir has that from its birth.
+type inodesByProcess struct {
 	mu        sync.Mutex
 	since     time.Time
 	byProcess map[uint32]map[uint64]bool
 }
 
-func (o *openFiles) of(process uint32) map[uint64]bool {
+func (o *inodesByProcess) of(process uint32, look func() map[uint64]bool) map[uint64]bool {
 	o.mu.Lock()
 	if time.Since(o.since) > familyLifetime {
 		o.since = time.Now()
@@ -79,17 +94,7 @@ func (o *openFiles) of(process uint32) map[uint64]bool {
 		return inodes
 	}
 
-	inodes = map[uint64]bool{}
-	dir := fmt.Sprintf("/proc/%d/fd/", process)
-	descriptors, _ := os.ReadDir(dir)
-	for _, d := range descriptors {
-		// AT_STATX_DONT_SYNC keeps the kernel from asking a file system, which may be this one.
-		var stat unix.Statx_t
-		err := unix.Statx(unix.AT_FDCWD, dir+d.Name(), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
-		if err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == o.device.Load() {
-			inodes[stat.Ino] = true
-		}
-	}
+	inodes = look()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.byProcess[process] = inodes

@@ -83,10 +83,11 @@ type Table struct {
 	leases *leases
 	logger *slog.Logger
 	// size counts the holdings, so that a mount which has none need not take mu.
-	size      atomic.Int64
-	families  families
-	openFiles openFiles
-	awaits    *semaphore.Weighted
+	size                   atomic.Int64
+	families               families
+	device                 atomic.Uint64
+	openFiles, mappedFiles inodesByProcess
+	awaits                 *semaphore.Weighted
 	// isBacklogged reports whether the kernel may be holding back its reports of last closes.
 	isBacklogged func() bool
 
@@ -115,6 +116,8 @@ type holding struct {
 	file    *File
 	process uint32
 	isFlock bool
+	// inherited has the inodes that the process had open or mapped then, or is nil if its ancestors tell enough. See pages.go.
+	inherited map[uint64]bool
 	// isLeft says that the process or a descendant has closed its descriptor of an flock: see heirs.go.
 	isLeft bool
 	// written are the open files that have been written under it since its last release.
@@ -317,8 +320,10 @@ func (t *Table) inTurn(ctx context.Context, h *holding, change func(*holding) er
 
 func (t *Table) lock(ctx context.Context, h *holding, r Request) error {
 	holder := t.holderOf(r)
+	inherited := t.inheritedBy(holder, r)
 	t.mu.Lock()
 	h.file, h.process, h.isFlock = r.File, holder, r.IsFlock
+	h.inherited = inherited
 	h.isLeft = false
 	held, l := h.ranges, h.lease
 	t.mu.Unlock()
