@@ -54,7 +54,7 @@ on_linux "by_tar $PWD"
 
 AWS_ACCESS_KEY_ID=$(of_new .access_key) AWS_SECRET_ACCESS_KEY=$(of_new .secret_key) ENDPOINT=$(of_new '.frontends[0].s3')
 export ENDPOINT
-BACKUP=$PWD/disk RESTORED=by-rclone "${follow[@]}" rclone-remote rclone-restore
+CLUSTER=new/cluster.json BACKUP=$PWD/disk RESTORED=by-rclone "${follow[@]}" rclone-remote rclone-restore
 aws --endpoint-url "$ENDPOINT" s3 sync --quiet s3://by-rclone restored
 
 # A link to a file comes back as a copy of it, and other links are left out.

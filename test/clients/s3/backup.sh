@@ -1,6 +1,6 @@
 # docs/backup.md copies a bucket out and back: by way of another store, and of a directory.
 unset AWS_CA_BUNDLE
-export RCLONE_CONFIG=$PWD/rclone.conf RCLONE_RETRIES=1 ENDPOINT=$S3_A TOP=/precious
+export RCLONE_CONFIG=$PWD/rclone.conf RCLONE_RETRIES=1 ENDPOINT=$S3_A TOP=/precious BACKUP_CLUSTER=$CLUSTER
 printf '[elsewhere]\ntype = s3\nprovider = Other\nenv_auth = true\nendpoint = %s\n' "$S3_B" >rclone.conf
 
 # back_up copies what has changed since $BACKUP was last brought up to date, and restores it all.
@@ -28,6 +28,18 @@ rclone check --download original elsewhere:from-disk
 describe() { rclone lsjson --recursive --files-only --metadata "$1" | jq -c 'map([.Path, .ModTime, .Metadata.step, .MimeType]) | sort'; }
 describe elsewhere:from-vault | grep '"7","text/x-odd"'
 diff <(describe elsewhere:precious) <(describe elsewhere:from-vault)
+
+# The copies have no modes, so a stranger may read none of them. Nothing is sent to a bucket that may be open.
+"$SHOAL" key create stranger --uid 2000 --gid 2000 --grant '*=read' --id STRANGERSTRANGER --secret-stdin --cluster "$CLUSTER" <<<"$AWS_SECRET_ACCESS_KEY"
+as_stranger() { AWS_ACCESS_KEY_ID=STRANGERSTRANGER aws --endpoint-url "$S3_A" s3 cp "s3://$1/config" -; }
+as_stranger precious
+for copy in vault from-vault from-disk; do
+	if as_stranger $copy; then exit 1; fi
+done
+[[ $(stat --format %a disk) == 700 ]]
+if BACKUP_CLUSTER= BACKUP=elsewhere:unclosed RESTORED=unclosed back_up || rclone lsf elsewhere:unclosed; then
+	exit 1
+fi
 
 # rclone takes another path for large keys. Here that is from 5 MiB, in place of 250.
 RCLONE_MULTI_THREAD_CUTOFF=5M BACKUP=$PWD/large RESTORED=large back_up
