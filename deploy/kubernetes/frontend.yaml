@@ -36,7 +36,7 @@ spec:
             - --admin=:9002
             - --admin-token-file=/etc/shoal/admin.token
             - --behind-balancer # the Service is one
-            # S3 refuses other names with a dot. Add those of any Ingress.
+            # S3 refuses other names with a dot. Put no Ingress or sidecar proxy in front: see docs/deploying.md.
             - --s3-domain=shoal.$(NAMESPACE),shoal.$(NAMESPACE).svc,shoal.$(NAMESPACE).svc.cluster.local
             - --portmap=:111 # for the locks of Linux's client
             - --log-json

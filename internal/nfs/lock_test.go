@@ -396,7 +396,7 @@ func TestALockCanBeReleasedWhileItsExportIsWithdrawnForAMoment(t *testing.T) {
 	equal(t, holder.ask(whole), nlmStale)
 }
 
-// The shipped HAProxy forwards port 111, and all its clients' locks were taken from its address.
+// A proxy forwards port 111, and all its clients' locks were taken from its address.
 func TestAReportOfARebootThroughABalancerReleasesNothing(t *testing.T) {
 	c, _, rival, whole := lockFixture(t, 0)
 	c.servers[0].isBehindBalancer = true

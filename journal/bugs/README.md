@@ -536,6 +536,8 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [HOARD2, HOARD5, HOARD6](hoard2-number-of-files.md) | No quota limits the number of files, so one team can fill the metadata |
 | [FREEZE1](freeze1-mount-tests-hang-as-a-whole.md) | The tests of the mount could hang as a whole, and Go's time-out with them |
 | [FLASH1](flash1-hung-disk-holds-the-lock.md) | A hung disk was never given up, and took its enclosure with it |
+| [CLIFF1](cliff1-enclosure-takes-anothers-drive.md) | An enclosure that was given another's drive took it when its owner restarted |
+| [COPY1](copy1-backup-opens-private-files.md) | The rclone recipe let anybody read a private file |
 | [FLASH2](flash2-hung-disk-stops-the-start.md) | One hung disk kept its enclosure from starting |
 | [FLASH4](flash4-verified-from-the-cache.md) | A rotten drive was verified from the page cache |
 | [FLASH7](flash7-deadlock-of-loans.md) | Two senders could deadlock on lent blocks |
@@ -606,7 +608,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [WINCH2](winch2-sound-clones-are-named.md) | fsck names some sound clones of a damaged file. It is open |
 | [LEAD2](lead2-path-that-cannot-be-checked.md) | With `dir-cache`, a path that could not be checked was trusted. It was a gap in the fix of WEEK2 |
 | [LEAD3](lead3-unseen-caller-let-through.md) | With `dir-cache`, a caller that the mount could not see changed a renamed directory. It was a gap in the fix of WEEK2 |
-| [LIMIT28](limit28-zeros-before-linux-6-6.md) | Before Linux 6.6, a plain read of a growing file can find zeros. It is open |
+| [LIMIT28](limit28-zeros-before-linux-6-6.md) | Before Linux 6.6, a plain read of a growing file could find zeros |
 | [LIMIT31](limit31-cached-size.md) | An append's position, and an asynchronous read's end of file, can be a second old. It is open |
 | [RUDDER6](rudder6-damaged-paths-unnamed.md) | `fsck` leaves some damaged paths unnamed. It is open |
 | [SEXTANT1](sextant1-limit-stops-other-downloads.md) | One project's limit of bandwidth stops other projects' S3 downloads. It is open |
@@ -632,7 +634,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [STEADY1](steady1-deadline-hides-the-reason.md) | A deadline hid why the map could not be read |
 | [STEADY2](steady2-instant-changes-beat-the-clocks.md) | Simulated changes were quicker than the clocks' harmless doubt, so a test failed now and then |
 | [LIMIT27](limit27-copies-without-births.md) | Copies that no time of birth gives away. It is open |
-| [LOG16](log16-wire-version-4.md) | Wire version 4 was still accepted. Forged packets still are |
+| [LOG16](log16-wire-version-4.md) | Wire version 4 was still accepted, and so were forged packets |
 | [LOG20](log20-flood-from-many-addresses.md) | A flood from many addresses displaced a member's handshake |
 | [LOG27](log27-another-programs-bytes.md) | A drive served another program's bytes until a thread woke |
 | [SIEVE1](sieve1-wipe-taken-for-rot.md) | A verifying read took a wipe for rot, and could lose the drive |

@@ -36,4 +36,27 @@ A front-end then sees its client's own packets, and is as well off as with no ba
 `test/lan`: `AShortCutBehindAForwarderOfPacketsUndoesNoAckedPut`, which needs `-long`, has the rules.
 
 They were not shipped in HAProxy's place. They check no front-end's health, so a third of new connections would hang once one had died. Their translation of the source also hides the clients from the exports.
-IPVS with keepalived should do both, but could not be run. So the bug stays open for the shipped file.
+IPVS with keepalived should do both, but could not be run.
+
+## No proxy is shipped
+
+The proof says that no settings can mend a proxy, so the file has left `deploy/`, and the manual says to use none. It is now `test/lan/haproxy.cfg`, for the tests of the PROXY header and of native mounts, and for the marked test of this proof.
+The tests of its settings alone have gone. The manual gives floating addresses, or a forwarder that preserves its clients' addresses.
+
+We meant to recommend any forwarder, and a new case of the test refused that. These runs were on a very busy machine:
+
+| Newer objects lost of 12 | Cut of 0.8 s | The same, once "100 Continue" is acknowledged | 1.6 s | 3 s |
+|---|---|---|---|---|
+| HAProxy | 4 | Not run | 0, 4 | Not run |
+| nftables, hiding the clients | 4 | 0, 4 | 0, 0 | 0 |
+| nftables, preserving their addresses | 0 | 0 in five runs | 0 | 0 |
+| A floating address | 0, 0 | 0, 0 | 0, 0 | 0 |
+
+A front-end finds a cut of under 1.3 s only by [probing a client](known2-cut-off-from-clients.md), and behind a forwarder that hides them it probes the forwarder. That is inferred from the table, and was not traced.
+Our first guess was a late acknowledgement alone. A pause of 250 ms before the cut showed nothing, since a keep-alive then fell into it, and one of 60 ms gave the middle column.
+
+`AShortCutUndoesNoAckedPut` has the last two rows, and takes the place of the test whose forwarder hid the clients.
+
+**Not built.** A forwarder of our own, with health checks. It needs the front-ends' replies routed through it, which no file of ours can arrange. Where that can be done, addresses can usually float.
+
+**Price.** A site that has neither one Ethernet segment nor such a balancer has no file to start from. Its NFS clients outlive a front-end only through the native mount.

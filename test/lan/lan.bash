@@ -34,8 +34,8 @@ start_frontend() {
 	disown
 	eventually curl -sf --noproxy '*' "10.0.2.10$1:9002/healthz"
 }
-# The balancer is 10.0.2.50. Unless a script has written another, its file is the shipped one with only the front-ends' names changed.
-balancer_config() { sed -E 's/ fe([0-9]):/ 10.0.2.10\1:/' deploy/haproxy.cfg; }
+# The balancer is 10.0.2.50. Unless a script has written another, its file is haproxy.cfg with the front-ends' names changed.
+balancer_config() { sed -E 's/ fe([0-9]):/ 10.0.2.10\1:/' test/lan/haproxy.cfg; }
 start_balancer() {
 	machine balancer 10.0.2.50
 	[[ -e $tmp/haproxy.cfg ]] || balancer_config >$tmp/haproxy.cfg

@@ -1,4 +1,4 @@
-// Package lan tests floating addresses and the shipped balancer, with every machine in a
+// Package lan tests floating addresses and balancers, with every machine in a
 // network namespace of its own. Each test is a script, whose first lines say what it does.
 package lan
 
@@ -115,49 +115,19 @@ func TestLocksExcludeEachOtherBehindABalancer(t *testing.T) {
 	runScript(t, "locks-behind-a-balancer.sh", "haproxy")
 }
 
-func TestASlowDownloadEndsThroughABalancer(t *testing.T) {
+// These are the two ways that docs/deploying.md gives to outlive a front-end.
+func TestAShortCutUndoesNoAckedPut(t *testing.T) {
 	skipUnlessLong(t)
-	runScript(t, "slow-download-through-a-balancer.sh", "haproxy")
+	for _, way := range []string{"floating", "forwarder"} {
+		for _, seconds := range []string{"0.8", "1.6", "3"} {
+			t.Run(way+" "+seconds, func(t *testing.T) { runScript(t, "short-cut-behind-a-balancer.sh "+seconds+" "+way, "nft") })
+		}
+	}
 }
 
-func TestADownloadThatPausesKeepsItsTailBehindABalancer(t *testing.T) {
-	skipUnlessLong(t)
-	runScript(t, "download-pauses-behind-a-balancer.sh", "haproxy")
-}
-
-func TestARefusedUploadBehindABalancerCostsTheNextRequestNothing(t *testing.T) {
-	skipUnlessLong(t)
-	runScript(t, "refused-upload-behind-a-balancer.sh", "haproxy")
-}
-
-func TestAPipelinedPutBehindABalancerUndoesNoAckedPut(t *testing.T) {
-	skipUnlessLong(t)
-	runScript(t, "pipelined-put-behind-a-balancer.sh", "haproxy")
-}
-
-func TestACutInAHandshakeWithABalancerUndoesNoAckedChange(t *testing.T) {
-	skipUnlessLong(t)
-	runScript(t, "cut-handshake-behind-a-balancer.sh", "haproxy", "nft")
-}
-
-func TestACutInAHandshakeWithABalancerUndoesNoAckedChangeWithoutTimestamps(t *testing.T) {
-	skipUnlessLong(t)
-	runScript(t, "cut-handshake-behind-a-balancer.sh no-timestamps", "haproxy", "nft")
-}
-
-func TestAShortCutBehindABalancerUndoesNoAckedPut(t *testing.T) {
-	skipUnlessLong(t)
-	runScript(t, "short-cut-behind-a-balancer.sh 3", "haproxy")
-}
-
-func TestAShortCutBehindAForwarderOfPacketsUndoesNoAckedPut(t *testing.T) {
-	skipUnlessLong(t)
-	runScript(t, "short-cut-behind-a-balancer.sh 1.6 forwarder", "nft")
-}
-
-func TestACutOfUnderASecondBehindABalancerUndoesNoAckedPut(t *testing.T) {
+func TestAShortCutBehindAProxyUndoesNoAckedPut(t *testing.T) {
 	openbug.OnRequest(t, "EDGE1", `WRONG: \d+ of 12 newer objects are gone`)
-	runScript(t, "short-cut-behind-a-balancer.sh 0.8", "haproxy")
+	runScript(t, "short-cut-behind-a-balancer.sh 0.8 proxy", "haproxy")
 }
 
 func TestAFrontendThatIsBrieflyCutOffOverwritesNothing(t *testing.T) {

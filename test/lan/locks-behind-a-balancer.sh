@@ -1,5 +1,5 @@
 #!/bin/bash
-# NLM through deploy/haproxy.cfg.
+# NLM through HAProxy.
 # (a) Two machines with one host name ask for one exclusive lock. Only one may get it.
 # (b) A waiter that cannot be called back must not be given the lock.
 # The control is the same calls, sent straight to a front-end.

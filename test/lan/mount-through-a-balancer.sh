@@ -1,5 +1,5 @@
 #!/bin/bash
-# The cluster is exported to the balancer's address alone, as docs/deploying.md says. A native mount through the
+# The cluster is exported to the balancer's address alone. A native mount through the
 # balancer must work, and outlive a front-end. The control is a client that has no route to the front-ends themselves.
 #
 # Run as root from the project's root. It needs haproxy, FUSE, iproute2, curl and python3, and takes about a minute.

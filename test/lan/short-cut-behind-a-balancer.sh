@@ -1,25 +1,27 @@
 #!/bin/bash
-# An S3 client behind the shipped balancer loses its network for as many seconds as the argument says. It gives up its
+# An S3 client behind a balancer loses its network for as many seconds as the argument says. It gives up its
 # PUTs, and leaves their connections open. Another machine then puts newer objects, which must still be there when the
 # network is back. The cut finds each connection idle, or owed the acknowledgement of an answer or of a "100 Continue".
-# With "forwarder" as a second argument, the balancer is nftables, which only forwards packets.
+# The second argument is "forwarder" for nftables, which only forwards packets, "proxy" for HAProxy, or "floating" for a floating address.
 #
-# Run as root from the project's root. It needs haproxy, iproute2, curl and python3, and takes about 30 s.
-frontend_flags() { :; }
+# Run as root from the project's root. It needs nft or haproxy, iproute2, curl and python3, and takes about 30 s.
+way=$2
+frontend_flags() { [[ $way != floating ]] || echo --floating-interface eth0 --floating-check 10.0.2.1; }
 source test/lan/lan.bash
 
-if [[ ${2-} == forwarder ]]; then
+if [[ $way == floating ]]; then
+	"$shoal" address add 10.0.2.50 >/dev/null
+	eventually curl -s --max-time 1 --noproxy '*' 10.0.2.50:9000
+elif [[ $way == forwarder ]]; then
 	machine balancer 10.0.2.50
-	on balancer sh -c 'echo 1 >/proc/sys/net/ipv4/ip_forward'
+	on balancer sh -c 'cd /proc/sys/net/ipv4 && echo 1 >ip_forward && echo 0 | tee conf/*/send_redirects >/dev/null'
+	# It preserves the clients' addresses, so the replies must be routed through it.
+	for n in 0 1 2; do ip -n fe$n route add 10.0.2.0/27 via 10.0.2.50; done
 	on balancer nft -f - <<-'END'
 		table ip balance {
 			chain choose {
 				type nat hook prerouting priority dstnat
 				ip daddr 10.0.2.50 tcp dport 9000 dnat to numgen inc mod 3 map { 0: 10.0.2.100, 1: 10.0.2.101, 2: 10.0.2.102 }
-			}
-			chain back {
-				type nat hook postrouting priority srcnat
-				ct status dnat masquerade
 			}
 		}
 	END
