@@ -36,7 +36,7 @@ expect() {
 		lacking=
 		for text; do grep -qF "$text" "$out/$name.html" || lacking=$text; done
 		if [[ -z $lacking ]]; then
-			browse --window-size=1400,1700 --screenshot="$out/$name.png"
+			browse --window-size=1400,2000 --screenshot="$out/$name.png"
 			return
 		fi
 	done
@@ -70,7 +70,7 @@ job evaluation 1001 100K 5 6 7 8 9 10
 "$shoal" bench train --size 512MiB --writers 200 --rounds 1000 --interval 3s >"$out/bench.log" 2>&1 &
 sleep 25
 
-expect healthy '<title>Shoal: healthy' '<canvas' ">fe$((frontends - 1))<" "enc$((enclosures - 1))/drive2: up" 127.0.1.1 ">pretraining<" ">/pretraining<"
+expect healthy '<title>Shoal: healthy' '<canvas' ">fe$((frontends - 1))<" "enc$((enclosures - 1))/drive2: up" 127.0.1.1 ">pretraining<" ">/pretraining<" "the drives to store data"
 browse --window-size=500,2600 --screenshot="$out/narrow.png"
 time "$shoal" top --rows 4 | tee "$out/top.txt"
 [[ $("$shoal" top --json | jq .frontends) == "$frontends" ]] || die "top does not count every front-end"

@@ -33,19 +33,22 @@ func newTopCommand() *cobra.Command {
 	var o topFlags
 	cmd := &cobra.Command{
 		Use:   "top",
-		Short: "Show who is loading the cluster",
+		Short: "Show who is loading the cluster, and where requests wait",
 		Long: `Lists the busiest clients, users, keys and projects of the last ten seconds, over
 all front-ends. On a terminal it keeps the lists up to date until it is interrupted.
 
+Above the lists it says where requests wait, and names any enclosure or front-end that
+is holding the others up.
+
 Rows are ranked by their bytes, with each request counting as 64 KiB more.`,
-		Example: "  shoal top\n  shoal top --by client --rows 50 --once",
+		Example: "  shoal top\n  shoal top --by client --rows 50 --once\n  shoal top --by frontend,enclosure",
 		Args:    wantArgs(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
 	f := cmd.Flags()
 	f.BoolVar(&o.asJSON, "json", false, "print one report as JSON, with every list")
 	f.BoolVar(&o.once, "once", false, "print one report, even on a terminal")
-	f.StringSliceVar(&o.tables, "by", admin.TopTables(), "the `lists` to show")
+	f.StringSliceVar(&o.tables, "by", admin.UsualTopTables(), "the `lists` to show; there are also frontend and enclosure")
 	f.IntVar(&o.rows, "rows", defaultTopRows, "most rows in each list; on a terminal, the default is what fits")
 	o.register(cmd)
 	return cmd

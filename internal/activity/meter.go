@@ -1,4 +1,4 @@
-// Package activity finds out who is loading the cluster.
+// Package activity finds out who is loading the cluster, and where their requests wait.
 //
 // Each front-end counts its own requests in memory, in tables of a fixed size. Off the
 // path of any request, it then posts its busiest rows on a drive, in a place that no
@@ -15,6 +15,9 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/delay"
 )
 
 const (
@@ -129,6 +132,9 @@ type meterTables struct {
 	users    table[uint32]
 	keys     table[Key]
 	projects table[uint64]
+	// The counts of these are of waits, and not of requests.
+	places     table[delay.Place]
+	enclosures table[cluster.EnclosureID]
 }
 
 func (m *Meter) add(who *Who, c counts) {
@@ -167,6 +173,8 @@ func (s *summary) addCounted(drained meterTables, paths *projectPaths) {
 	addTable(&s.tables[byUser], drained.users, func(uid uint32) subject { return subject{name: strconv.FormatUint(uint64(uid), 10)} })
 	addTable(&s.tables[byKey], drained.keys, func(k Key) subject { return subject{k.ID, k.Name} })
 	addTable(&s.tables[byProject], drained.projects, paths.subject)
+	addTable(&s.tables[byPlace], drained.places, func(p delay.Place) subject { return subject{p.String(), p.Phrase()} })
+	addTable(&s.tables[byEnclosure], drained.enclosures, func(e cluster.EnclosureID) subject { return subject{name: e.Name()} })
 }
 
 // A Request is one that is being counted. Who may be filled in as it becomes known.

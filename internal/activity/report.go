@@ -26,6 +26,13 @@ type Report struct {
 	Users    []Row `json:"users"`
 	Keys     []Row `json:"keys"`
 	Projects []Row `json:"projects"`
+
+	// These have the longest backlog first, and no row for the others.
+	Waits      []Wait        `json:"waits"`
+	Enclosures []Wait        `json:"enclosures"`
+	ByFrontend []FrontendRow `json:"by_frontend"`
+	// HoldingUp names the enclosures and front-ends whose backlogs are far longer than their fellows'.
+	HoldingUp []string `json:"holding_up"`
 }
 
 // Others names the row that stands for all those that are not listed.
@@ -92,6 +99,12 @@ func Collect(ctx context.Context, s *cluster.Session, limit int) (Report, error)
 	r.Users = busiest(summaries, byUser, limit)
 	r.Keys = busiest(summaries, byKey, limit)
 	r.Projects = busiest(summaries, byProject, limit)
+
+	enclosures, frontends := waits(summaries, byEnclosure), frontendRows(summaries)
+	r.Waits = waits(summaries, byPlace)
+	r.Enclosures = enclosures[:min(limit, len(enclosures))]
+	r.ByFrontend = frontends[:min(limit, len(frontends))]
+	r.HoldingUp = append(append([]string{}, slowEnclosures(s.Map(), enclosures)...), slowFrontends(frontends)...)
 	return r, nil
 }
 
@@ -105,7 +118,7 @@ func readSummaries(ctx context.Context, s *cluster.Session) (summaries []*summar
 			missing = append(missing, b.Frontend)
 			continue
 		}
-		found.author = b.Session
+		found.author, found.frontend = b.Session, b.Frontend
 		summaries = append(summaries, found)
 	}
 	return summaries, missing, err

@@ -17,6 +17,8 @@ const (
 	byUser
 	byKey
 	byProject
+	byPlace
+	byEnclosure
 	dimensions
 )
 
@@ -31,7 +33,9 @@ type summary struct {
 	tables [dimensions]table[subject]
 	// demands are those of its last interval.
 	demands fair.Demands
-	author  cluster.SessionID // of one that has been read
+	// These are known of one that has been read.
+	author   cluster.SessionID
+	frontend string
 }
 
 // add extends s by a summary of the time that follows it.

@@ -49,10 +49,7 @@ type delayWatch struct {
 
 // sample must be called once a second. It returns the zero Report if nothing has been slow.
 func (w *delayWatch) sample(data *stripe.Store) delay.Report {
-	now := delay.Sample()
-	forClaim, forDrives := data.Queued()
-	now.Waiting[delay.Claim] += forClaim
-	now.Waiting[delay.Drives] += forDrives
+	now := delay.Sample(data.AwaitingSegments())
 
 	slowRequests.Set(float64(now.Slow))
 	for place := range delay.Places {
@@ -95,14 +92,6 @@ func (a *assessment) judgeDelays() {
 		d.Requests, delay.SlowSeconds, d.LongestSeconds, some(d.Frontends), describeWaits(waiting))
 }
 
-var placePhrases = [delay.Places]string{
-	delay.Admission:   "admission",
-	delay.Claim:       "a claim of space",
-	delay.Transaction: "another transaction",
-	delay.Page:        "a contended page",
-	delay.Drives:      "the drives",
-}
-
 // describeWaits names the places where most wait, the fullest first.
 func describeWaits(waiting [delay.Places]int) string {
 	var places []delay.Place
@@ -118,7 +107,7 @@ func describeWaits(waiting [delay.Places]int) string {
 	var phrases []string
 	for _, place := range places {
 		if waiting[place]*minorWait >= total {
-			phrases = append(phrases, fmt.Sprintf("%d for %s", waiting[place], placePhrases[place]))
+			phrases = append(phrases, fmt.Sprintf("%d for %s", waiting[place], place.Phrase()))
 		}
 	}
 	return "waiting there: " + strings.Join(phrases, ", ")

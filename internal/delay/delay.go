@@ -29,13 +29,28 @@ const (
 	Claim                    // a segment to write to
 	Transaction              // the outcome of another transaction
 	Page                     // a page or a record that others keep changing first
-	Drives                   // an answer from the drives, or a drive that is missing
+	Drives                   // an answer about metadata, or a drive that is missing
+	Storing                  // a write's bytes to be durable
+	Fetching                 // a read's bytes
 	Places                   // the number of places
 )
 
 // String is the place's name in JSON and in metrics.
 func (p Place) String() string {
-	return [Places]string{"admission", "claim", "transaction", "page", "drives"}[p]
+	return [Places]string{"admission", "claim", "transaction", "page", "drives", "storing", "fetching"}[p]
+}
+
+// Phrase completes the words "waiting for".
+func (p Place) Phrase() string {
+	return [Places]string{
+		Admission:   "admission",
+		Claim:       "a claim of space",
+		Transaction: "another transaction",
+		Page:        "a contended page",
+		Drives:      "the drives",
+		Storing:     "the drives to store data",
+		Fetching:    "the drives to send data",
+	}[p]
 }
 
 var waiting [Places]struct {
@@ -121,15 +136,23 @@ type Report struct {
 	Waiting [Places]int
 }
 
-// Sample must be called once a second.
-func Sample() Report {
-	var r Report
+// Waiting returns how many wait in each place. The caller says how many of the writes that
+// are being stored have no segment yet.
+func Waiting(forClaim int) (counts [Places]int) {
 	for p := range Places {
-		r.Waiting[p] = int(waiting[p].Load())
+		counts[p] = int(waiting[p].Load())
 	}
+	counts[Claim] = forClaim
+	counts[Storing] = max(counts[Storing]-forClaim, 0)
 	// Whoever waits for a transaction or a page keeps reading it from the drives,
 	// and so has been counted twice.
-	r.Waiting[Drives] = max(r.Waiting[Drives]-r.Waiting[Transaction]-r.Waiting[Page], 0)
+	counts[Drives] = max(counts[Drives]-counts[Transaction]-counts[Page], 0)
+	return counts
+}
+
+// Sample must be called once a second. Its argument is that of Waiting.
+func Sample(forClaim int) Report {
+	r := Report{Waiting: Waiting(forClaim)}
 
 	sampling.Lock()
 	defer sampling.Unlock()

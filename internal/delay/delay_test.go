@@ -4,7 +4,7 @@ import "testing"
 
 func after(seconds int) (r Report) {
 	for range seconds {
-		r = Sample()
+		r = Sample(0)
 	}
 	return r
 }
@@ -48,7 +48,8 @@ func TestARequestWaitsInOnePlace(t *testing.T) {
 	defer Transaction.Begin(3).End()
 	defer Drives.Begin(4).End() // three of them read the transaction's outcome
 	Admission.Begin(9).End()
-	if got := Sample().Waiting; got != [Places]int{Transaction: 3, Drives: 1} {
+	defer Storing.Begin(7).End() // two of them have no segment
+	if got := Sample(2).Waiting; got != [Places]int{Transaction: 3, Drives: 1, Claim: 2, Storing: 5} {
 		t.Errorf("got %v", got)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"shoal/internal/delay"
 )
 
 // A stripe's layout is for good, and each later read pays for every strip that it
@@ -56,6 +58,7 @@ func (p Pending) Hurry() {
 // Wait returns what Write would.
 func (p Pending) Wait(ctx context.Context) (Written, error) {
 	defer p.request.appender.store.endTransfer()
+	defer delay.Storing.Begin(1).End()
 	return p.request.waitAndCount(ctx)
 }
 
@@ -67,6 +70,7 @@ func (s *Store) WriteInBurst(ctx context.Context, file uint64, offset int64, dat
 	}
 	s.beginTransfer()
 	defer s.endTransfer()
+	defer delay.Storing.Begin(1).End()
 	r := s.large.newRequest(file, offset, data)
 	r.gatherBytes = enough
 	r.isInBurst = true

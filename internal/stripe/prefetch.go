@@ -3,6 +3,8 @@ package stripe
 import (
 	"slices"
 	"sync"
+
+	"shoal/internal/delay"
 )
 
 // A Prefetch is a read that was sent on a guess, while its Ref was still being
@@ -46,6 +48,7 @@ func (p *Prefetch) Deliver(ref Ref, into []byte) bool {
 	}
 	p.store.beginTransfer()
 	defer p.store.endTransfer()
+	defer delay.Fetching.Begin(1).End()
 	defer p.free()
 	p.done.Wait()
 	if len(p.deliver(into, nil)) > 0 {

@@ -111,10 +111,36 @@ function busiestCard({ title, field }, report) {
     element("table", {}, heading, ...report[field].map((row) => busyRow(row, report.total))));
 }
 
+// backlogCard draws rows of a name, a backlog and more cells. It marks the nodes that hold the others up.
+function backlogCard(title, note, headings, rows, report) {
+  const longest = Math.max(1, ...rows.map((row) => row[1]));
+  const line = ([name, backlog, ...cells]) => {
+    const share = element("div", {});
+    share.style.width = percent(backlog / longest);
+    const state = report.holding_up.includes(name) ? "degraded" : undefined;
+    return element("tr", { state }, element("td", { title: name }, name, element("div", { className: "bar" }, share)),
+      ...[backlog.toFixed(1), ...cells].map((text) => element("td", { title: text }, text)));
+  };
+  const slow = rows.map((row) => row[0]).filter((name) => report.holding_up.includes(name));
+  const remark = slow.length ? element("small", { state: "degraded" }, `holding the others up: ${slow.join(", ")}`) : element("small", {}, note);
+  return element("div", { className: "card" }, element("h2", {}, title, remark),
+    element("table", {}, element("tr", {}, ...["", ...headings].map((text) => element("th", {}, text))), ...rows.map(line)));
+}
+
+const backlogCards = (report) => [
+  backlogCard("Requests wait for", `on average, in the last ${report.window_seconds} s`, ["waiting"],
+    report.waits.map((w) => [w.phrase, w.waiting]), report),
+  backlogCard("Last to answer", "transfers that waited only for it", ["backlog", "late by"],
+    report.enclosures.map((e) => [e.name, e.waiting, delay(e.mean_seconds)]), report),
+  backlogCard("Longest queues", "requests in progress", ["backlog", "mean"],
+    report.by_frontend.map((f) => [f.name, f.in_progress, delay(f.mean_seconds)]), report),
+];
+
 // showBusiest leaves out the lists that are empty, and all of them if there is no report.
 function showBusiest(report) {
   const lists = report ? busiestLists.filter((list) => report[list.field].length) : [];
   byId("busiest").replaceChildren(...lists.map((list) => busiestCard(list, report)));
+  byId("backlogs").replaceChildren(...(report ? backlogCards(report) : []));
 }
 
 function showVerdict(verdict, summary) {
