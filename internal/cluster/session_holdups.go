@@ -2,7 +2,7 @@ package cluster
 
 // Ops that are sent together are waited for together, so the last to end decides. The time from
 // the middle one's end to the last one's is a hold-up, and is charged to the last one's enclosure.
-// A backlog that all enclosures share is thus charged to none.
+// It counts only if it has doubled the wait, so a backlog that all enclosures share is charged to none.
 
 import (
 	"slices"
@@ -25,7 +25,7 @@ type holdUpTally struct {
 }
 
 // note is given ops that have all ended.
-func (t *holdUpTally) note(m *Map, ops []Op) {
+func (t *holdUpTally) note(m *Map, sent time.Time, ops []Op) {
 	var room [32]time.Duration
 	leads := room[:0] // how long before the last one each has ended
 	var last *Op
@@ -44,7 +44,7 @@ func (t *holdUpTally) note(m *Map, ops []Op) {
 	}
 	slices.Sort(leads)
 	holdUp := leads[len(leads)/2]
-	if holdUp < leastHoldUp {
+	if holdUp < leastHoldUp || 2*holdUp < last.Ended.Sub(sent) {
 		return
 	}
 	e := m.Drives[last.Drive].Enclosure

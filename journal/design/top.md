@@ -45,6 +45,29 @@ A row has a mean and a slowest time, and no percentile: a histogram would double
 **Projects** are learned without a read: every inode names its own, and every operation checks a permission on one, so that check leaves a note for the
 caller. Each front-end looks up the paths of its busy projects and posts them with the rows. If it cannot, the row is named by its inode, and still comes.
 
+## Where requests wait
+
+*2027-01-10.* At the whole size [everything waited for the slowest machine](../runs/where-the-time-goes-at-25d8cf4e.md), and it took stacks and a patched build to see which.
+Status named places only once a request had taken 5 s, and never a node.
+
+| For an enclosure | Verdict |
+|---|---|
+| Its mean latency | Not built. Under overload all are slow, and an enclosure that gets more bytes looks worse than one that hurts |
+| The time for which it alone had not answered | Not built. Two that are equally slow would hide each other |
+| The time from the middle answer of a transfer to the last, charged to the last | Chosen. A shared backlog costs nobody, and two slow ones share the blame |
+
+That costs a reading of the clock for each Op, and a sort of at most 24 numbers for each transfer. A delay of under 1 ms takes no lock, and is not counted:
+Ops are started one after another, so the last would always be blamed a little. Nor is one that has not doubled the wait. The first form lacked that rule, and with every link
+throttled alike it named one that was late by 6 ms.
+
+Places are sampled ten times a second, from the counters that status had already. Exact sums would cost two readings of the clock for each wait, and would show a long wait only at its end.
+"The drives" was one place, and counted transfers, so a stripe of twenty writes counted once. Writes and reads of data now count for themselves, in two new places.
+
+A front-end is judged by its requests in progress, which is their total time over the window. Its mean time alone would accuse whichever serves a few long uploads,
+and its backlog alone whichever has the most clients. So both must stand out.
+
+All of it travels as two more kinds of row in the summaries, which earlier builds pass over.
+
 ## What looking at it found
 
 `scripts/dashboard.sh` loads 80 front-ends, checks the page in Chromium and saves pictures. Every check of its text passed, while in a narrow window
