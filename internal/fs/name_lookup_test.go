@@ -84,6 +84,11 @@ func atEveryPairOfSteps(t *testing.T, picture string, script func(s *scene, chan
 
 // pausesBefore is PausesAt, but only before each Op.
 func pausesBefore(counts func(*fabric.Op) bool) iter.Seq2[int, stack.Pause] {
+	return stack.MustCatch(pausesBeforeAny(counts))
+}
+
+// pausesBeforeAny is for the inner of two sweeps, whose call the outer pause may leave with nothing to do.
+func pausesBeforeAny(counts func(*fabric.Op) bool) iter.Seq2[int, stack.Pause] {
 	return func(yield func(int, stack.Pause) bool) {
 		for n, caught := 1, true; caught; n++ {
 			caught = false

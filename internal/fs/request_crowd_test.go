@@ -154,7 +154,7 @@ func TestAPausedTruncateDoesNotClipTheSameBytesTwice(t *testing.T) {
 	testtier.Heavy(t)
 	t.Parallel()
 	for i, first := range stack.PausesAt(swapsOnly) {
-		for j, second := range pausesBefore(swapsOnly) {
+		for j, second := range pausesBeforeAny(swapsOnly) {
 			t.Run(fmt.Sprint(i, "/", j), func(t *testing.T) {
 				stage(t, func(s *scene) {
 					s.build("f=old")

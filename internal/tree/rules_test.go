@@ -85,6 +85,7 @@ func TestOthersFinishAMergeWhereverItPauses(t *testing.T) {
 		for step, pause := range stack.EveryPause() {
 			w.Must(m.set(b, "n", small))
 			w.Must(b.Cut(b.ctx, []byte("m")))
+			w.Must(m.compare(a)) // Tidy goes by hints.
 			addr, page := b.leafFrom(w, "m")
 			sleeper := pause(a.host, func() error {
 				return a.Tidy(a.ctx, a.session.Map(), addr, page)
@@ -103,6 +104,7 @@ func TestAnObserverWaitsOutAMerge(t *testing.T) {
 		for _, pause := range stack.EveryPause() {
 			w.Must(m.set(b, "n", small))
 			w.Must(b.Cut(b.ctx, []byte("m")))
+			w.Must(m.compare(a)) // Tidy goes by hints.
 			addr, page := b.leafFrom(w, "m")
 			sleeper := pause(a.host, func() error {
 				return a.Tidy(a.ctx, a.session.Map(), addr, page)

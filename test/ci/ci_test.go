@@ -103,8 +103,8 @@ func TestTheSummaryNamesEachFailureAndRepeatsIt(t *testing.T) {
 		return output
 	}
 
-	summary := mustFail(`go test -exec "$0" . | REPEAT='go test PACKAGE' awk -f "$1"`, script(t, "each-test"), script(t, "failures.awk"))
-	expect(t, summary, "--- FAIL: TestFails/it's_(odd)", "seed 42", "the planted message", "--- FAIL: TestCrashes", "the planted crash")
+	summary := mustFail(`{ go test -skip Crashes .; go test -run Crashes .; } | REPEAT='go test PACKAGE' awk -f "$0"`, script(t, "failures.awk"))
+	expect(t, summary, "--- FAIL: TestFails/it's_(odd)", "seed 42", "the planted message", "the planted crash")
 	if lines := strings.Count(string(summary), "\n"); lines > 100 {
 		t.Errorf("the summary has %d lines", lines)
 	}

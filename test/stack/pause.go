@@ -104,6 +104,29 @@ func EveryPause() iter.Seq2[int, Pause] { return PausesAt(func(*fabric.Op) bool 
 
 // PausesAt is EveryPause, for only some Ops.
 func PausesAt(counts func(*fabric.Op) bool) iter.Seq2[int, Pause] {
+	return MustCatch(pausesAtAny(counts))
+}
+
+// MustCatch panics if a sweep's first pause catches nothing. A sweep whose Ops have
+// changed their shape would otherwise pass, and test nothing.
+func MustCatch(sweep iter.Seq2[int, Pause]) iter.Seq2[int, Pause] {
+	return func(yield func(int, Pause) bool) {
+		hasCaught := false
+		for step, pause := range sweep {
+			if !yield(step, func(host *sim.Host, call func() error) *Sleeper {
+				s := pause(host, call)
+				if hasCaught = hasCaught || s.Caught; !hasCaught {
+					panic("stack: the call made no Op at which this sweep pauses")
+				}
+				return s
+			}) {
+				return
+			}
+		}
+	}
+}
+
+func pausesAtAny(counts func(*fabric.Op) bool) iter.Seq2[int, Pause] {
 	return func(yield func(int, Pause) bool) {
 		for step, caught := 0, true; caught; step++ {
 			caught = false
