@@ -83,11 +83,12 @@ func (t *target) fabric() (fabric.Fabric, error) {
 }
 
 // A role is how a tool takes part in the cluster.
-type role bool
+type role int
 
 const (
-	member   role = false // has a session in the map, and so may change the tree
-	observer role = true  // leaves no trace
+	member   role = iota // has a session in the map, and so may change the tree
+	observer             // leaves no trace
+	migrator             // is a member, even of a cluster that is below the floor
 )
 
 // withStack runs use in a session of its own.
@@ -129,6 +130,7 @@ func join[T any](t *target, cmd *cobra.Command, open func(context.Context, fabri
 func (t *target) sessionOptions(cmd *cobra.Command, as role) cluster.Options {
 	return cluster.Options{
 		Name: cmd.CommandPath(), Profile: cluster.Profile{Release: release.Version()},
-		Seeds: t.seeds, Observer: as == observer, Tool: true, Logger: slog.New(slog.DiscardHandler),
+		Seeds: t.seeds, Observer: as == observer, Tool: true, Migrates: as == migrator,
+		Logger: slog.New(slog.DiscardHandler),
 	}
 }

@@ -178,8 +178,6 @@ func newTrashEmptyCommand(t *target) *cobra.Command {
 				done, err := s.FS.EmptyTrash(ctx, path)
 				freed := done.Freed
 				switch {
-				case errors.Is(err, fs.ErrLinksUncounted):
-					return fmt.Errorf("nothing was deleted, since %w; run 'shoal upgrade' first, or empty a path that has both", err)
 				case err != nil:
 					return err
 				case asJSON:

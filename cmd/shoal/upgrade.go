@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/frontend"
+	"shoal/internal/fs"
 )
 
 func newUpgradeCommand() *cobra.Command {
@@ -20,9 +21,10 @@ func newUpgradeCommand() *cobra.Command {
 new build writes only what the old one can read, so any node can go back.
 Afterwards a build that lacks the features refuses to join.
 
-It then reads the whole namespace once, while clients carry on, to clear the appends
-that early builds left unfinished, and to count the hard links of projects. If that
-fails, run it again.`,
+A cluster that has not finished an earlier upgrade needs it first too. It then enables
+the features of release 25d8cf4e, and reads the whole namespace once, to migrate older
+records. Front-ends of that release may serve meanwhile, and older ones must be stopped.
+If it fails or is interrupted, run it again.`,
 		Args: wantArgs(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			s, err := c.observe(cmd)
@@ -30,34 +32,25 @@ fails, run it again.`,
 				return err
 			}
 			defer s.Close()
-			isCountDue := countsLinks || !s.Map().LinksCounted
-			if len(s.Map().MissingFeatures()) == 0 {
-				fmt.Println("The cluster has every feature of this build already.")
-				if isCountDue {
-					return walkNamespace(cmd, &c)
+			if s.Map().IsBelowFloor() {
+				if err := raiseToFloor(cmd, &c, s); err != nil {
+					return err
 				}
+			} else if countsLinks {
+				if err := migrate(cmd, &c); err != nil {
+					return err
+				}
+			}
+			if len(s.Map().MissingFeatures()) == 0 {
+				fmt.Println("The cluster has every feature of this build.")
 				return nil
 			}
 			// The front-ends may be stopped, so that nobody else records the drives' restarts.
 			if err := s.Reconcile(cmd.Context()); err != nil {
 				return err
 			}
-			// Opening the namespace refuses the clusters that no upgrade can make readable.
-			remarks := []string{"older builds can never read the cluster again"}
-			err = c.withStack(cmd, observer, func(ctx context.Context, stack *frontend.Stack) error {
-				if !s.Map().Has(cluster.HeldLimits) {
-					remarks = append(remarks, warnOfHeldLimits(ctx, stack)...)
-				}
-				return nil
-			})
-			if err != nil {
-				return err
-			}
-			_, err = c.apply(cmd.Context(), s, cluster.EnableFeatures(), remarks...)
-			if err != nil || !isCountDue {
-				return err
-			}
-			return walkNamespace(cmd, &c)
+			_, err = c.apply(cmd.Context(), s, cluster.EnableFeatures(), "older builds can never read the cluster again")
+			return err
 		},
 	}
 	c.register(cmd)
@@ -66,6 +59,34 @@ fails, run it again.`,
 	// inode. Turn it on if a file counts towards a project in which it has no name. See journal/bugs/admin4-file-leaves-its-project.md.
 	f.BoolVar(&countsLinks, "count-links", false, "count the hard links of projects, even if that has been done")
 	return cmd
+}
+
+// raiseToFloor does what is left of the upgrades to the last release.
+func raiseToFloor(cmd *cobra.Command, c *changeFlags, s *cluster.Session) error {
+	// The front-ends may be stopped, so that nobody else records the drives' restarts.
+	if err := s.Reconcile(cmd.Context()); err != nil {
+		return err
+	}
+	remarks := []string{"builds before release 25d8cf4e can never read the cluster again"}
+	err := c.withStack(cmd, observer, func(ctx context.Context, stack *frontend.Stack) error {
+		if !s.Map().Has("held-limits") {
+			remarks = append(remarks, warnOfHeldLimits(ctx, stack)...)
+		}
+		return fs.CheckFormat(ctx, s.Map(), stack.DB)
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := c.apply(cmd.Context(), s, cluster.EnableFloorFeatures(), remarks...); err != nil {
+		return err
+	}
+	if !s.Map().Migrated {
+		if err := migrate(cmd, c); err != nil {
+			return err
+		}
+	}
+	fmt.Println("Front-ends of this build can now serve the cluster.")
+	return nil
 }
 
 // warnOfHeldLimits names the projects whose writers the upgrade would stop.
@@ -83,18 +104,11 @@ func warnOfHeldLimits(ctx context.Context, s *frontend.Stack) (warnings []string
 	return warnings
 }
 
-// walkNamespace mends what earlier builds have left. The count comes last, since it records that the walk is done.
-func walkNamespace(cmd *cobra.Command, c *changeFlags) error {
-	err := c.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error {
-		fmt.Println("Clearing unfinished appends.")
-		if err := s.FS.ClearBytesBeyondEnds(ctx); err != nil {
-			return err
-		}
-		fmt.Println("Counting the hard links of projects.")
-		return s.FS.CountLinks(ctx)
-	})
+func migrate(cmd *cobra.Command, c *changeFlags) error {
+	fmt.Println("Migrating the records of earlier releases: clearing unfinished appends, and counting hard links.")
+	err := c.withStack(cmd, migrator, func(ctx context.Context, s *frontend.Stack) error { return s.FS.Migrate(ctx) })
 	if err != nil {
-		return fmt.Errorf("the features are enabled, but the walk of the namespace has not finished: %w; run 'shoal upgrade' again", err)
+		return fmt.Errorf("the migration has not finished: %w; run 'shoal upgrade' again", err)
 	}
 	return nil
 }

@@ -77,16 +77,6 @@ type Key struct {
 
 func (k *Key) hasExpiredBy(t time.Time) bool { return !k.Expires.IsZero() && !t.Before(k.Expires) }
 
-// isNarrow reports whether k needs cluster.NarrowKeys.
-func (k *Key) isNarrow() bool {
-	for scope, rights := range k.Grants {
-		if _, prefix := SplitScope(scope); prefix != "" && rights != None {
-			return true
-		}
-	}
-	return !k.Expires.IsZero()
-}
-
 // LogValue keeps the secret out of logs.
 func (k Key) LogValue() slog.Value { return slog.StringValue(k.ID) }
 

@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/former"
 	"shoal/internal/keyspace"
 	"shoal/internal/txn"
@@ -136,7 +135,7 @@ func (ks *Keys) Create(ctx context.Context, k Key) (Key, error) {
 	}
 	k.ID, k.Secret = cmp.Or(k.ID, randomID()), cmp.Or(k.Secret, randomSecret())
 	k.Created = time.Now().UTC().Truncate(time.Second)
-	record, err := ks.encode(&k)
+	record, err := k.encode(ks.sealer)
 	if err != nil {
 		return Key{}, err
 	}
@@ -187,7 +186,7 @@ func (ks *Keys) Grant(ctx context.Context, id, scope string, rights Rights) erro
 			return nil, err
 		}
 		k.Grants[scope] = rights
-		return ks.encode(k)
+		return k.encode(ks.sealer)
 	})
 }
 
@@ -199,15 +198,8 @@ func (ks *Keys) SetExpiry(ctx context.Context, id string, expires time.Time) err
 			return nil, err
 		}
 		k.Expires = expires
-		return ks.encode(k)
+		return k.encode(ks.sealer)
 	})
-}
-
-func (ks *Keys) encode(k *Key) ([]byte, error) {
-	if k.isNarrow() && !ks.db.Has(cluster.NarrowKeys) {
-		return nil, errors.New("this cluster has no grants of prefixes and no expiry yet; run 'shoal upgrade'")
-	}
-	return k.encode(ks.sealer)
 }
 
 // newAnonymousKey returns a key whose secret nobody will ever know.

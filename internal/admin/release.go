@@ -46,8 +46,8 @@ func (a *assessment) judgeReleases() {
 			missing = append(missing, string(f))
 		}
 		a.reportAll(UpgradeUnfinished, Notice, "features are not enabled yet: %s", missing)
-		if missing == nil && !a.Map.LinksCounted {
-			a.report(UpgradeUnfinished, Notice, "the hard links of projects are not counted yet")
+		if missing == nil && !a.Map.Migrated {
+			a.report(UpgradeUnfinished, Notice, "the records of earlier releases are not migrated yet")
 		}
 	}
 }

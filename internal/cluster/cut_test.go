@@ -10,7 +10,6 @@ import (
 	"time"
 
 	. "shoal/internal/cluster"
-	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
 )
 
@@ -110,14 +109,6 @@ func TestACommitAsksNobodyWhileNoCutIsAnnounced(t *testing.T) {
 			if s.must(err); time.Since(called) > 0 {
 				s.Fatal("it took a round trip")
 			}
-		}
-	})
-}
-
-func TestCutsNeedTheirFeature(t *testing.T) {
-	playOn(t, clustertest.Options{Seed: 1, Without: []Feature{Snapshots}}, 1, func(s *scene) {
-		if _, err := s.sessions[0].MakeCut(s.Context()); !errors.Is(err, ErrNoSnapshots) {
-			s.Errorf("making a cut ended with %v", err)
 		}
 	})
 }

@@ -34,14 +34,6 @@ func UseUpSessionNumbers() Change {
 	}}
 }
 
-// ForgetFeatures leaves the map as that of a cluster which has yet to be upgraded.
-func ForgetFeatures() Change {
-	return Change{apply: func(_ *Session, d *draft) error {
-		d.Features = KnownFeatures()[:retiredFeatures]
-		return nil
-	}}
-}
-
 // TrialsHeld counts those of suspects, by all sessions of the process.
 func TrialsHeld() int {
 	var m dto.Metric

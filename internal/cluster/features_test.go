@@ -38,16 +38,17 @@ func TestABuildRefusesAFeatureThatItLacksAtOnce(t *testing.T) {
 }
 
 func TestARecoveryFromAnOldMapKeepsTheFeatures(t *testing.T) {
-	play(t, 1, func(s *scene) {
-		m := s.apply(s.sessions[0], ForgetFeatures())
+	playOn(t, clustertest.Options{Seed: 1, Without: KnownFeatures()[len(KnownFeatures())-1:]}, 0, func(s *scene) {
+		operator := s.Observe(s.T)
+		m := operator.Map()
 		old := map[DriveID]sim.Snapshot{}
 		for _, id := range m.Witnesses {
 			old[id] = s.Drive(m, id).Snapshot()
 		}
-		s.apply(s.sessions[0], EnableFeatures())
-		_, err := s.sessions[0].Seal(s.Context())
+		s.apply(operator, EnableFeatures())
+		_, err := operator.Seal(s.Context())
 		s.must(err)
-		s.killFrontends()
+		operator.Close()
 		for id, snapshot := range old {
 			s.Drive(m, id).RollBack(snapshot)
 		}
@@ -61,14 +62,15 @@ func TestARecoveryFromAnOldMapKeepsTheFeatures(t *testing.T) {
 
 func TestARecoveryFromDrivesThatAllPredateAnUpgradeKeepsTheFeatures(t *testing.T) {
 	openbug.OnRequest(t, "LOG34", "earlier builds can join again")
-	playOn(t, clustertest.Options{Seed: 1, Without: KnownFeatures()[len(KnownFeatures())-1:]}, 1, func(s *scene) {
-		m := s.latest()
+	playOn(t, clustertest.Options{Seed: 1, Without: KnownFeatures()[len(KnownFeatures())-1:]}, 0, func(s *scene) {
+		operator := s.Observe(s.T)
+		m := operator.Map()
 		old := map[DriveID]sim.Snapshot{}
 		for id := range DriveID(len(m.Drives)) {
 			old[id] = s.Drive(m, id).Snapshot()
 		}
-		s.apply(s.sessions[0], EnableFeatures())
-		s.killFrontends()
+		s.apply(operator, EnableFeatures())
+		operator.Close()
 		for id, snapshot := range old {
 			s.Drive(m, id).RollBack(snapshot)
 		}

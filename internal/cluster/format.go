@@ -28,6 +28,7 @@ type FormatOptions struct {
 	// Seed, if not 0, fixes the cluster's ID and Secret. It is for tests.
 	Seed uint64
 	// Without are features to leave off, as after an upgrade. It is for tests.
+	// To leave off one of the floor makes a cluster as early builds did, which no front-end can join yet.
 	Without []Feature
 	// Tolerance, if not nil, is called in place of Map.Tolerance, and must give the
 	// same answers. It is for tests, which format thousands of clusters of one shape.
@@ -217,8 +218,8 @@ func firstMap(o FormatOptions, reports []fabric.Report) (*Map, error) {
 	buffer := cmp.Or(o.BufferSize, defaultBufferSize) * int64(len(reports)) / drives
 	features := slices.DeleteFunc(KnownFeatures(), func(f Feature) bool { return slices.Contains(o.Without, f) })
 	blank := &Map{NextSession: 1, Features: features, Layout: newLayout(smallest, buffer, cmp.Or(o.MetadataShare, defaultMetadataShare)).withArenas(drives, smallest)}
-	blank.LinksCounted = blank.CanCountLinks()
-	blank.SharesLaneKey = blank.Has(DirectoryLeases)
+	blank.Migrated = blank.checkFloorFeatures() == nil
+	blank.SharesLaneKey = blank.Migrated
 
 	var seed [32]byte
 	if le.PutUint64(seed[:], o.Seed); o.Seed == 0 {

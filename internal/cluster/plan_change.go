@@ -305,7 +305,7 @@ func (c Change) plan(s *Session, base *Map, o observations) (*Map, error) {
 	if err := c.apply(s, d); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(base.checkNoLineage(), d.checkRetiredFeatures()); err != nil {
+	if err := cmp.Or(base.checkNoLineage(), d.checkFloorFeatures()); err != nil {
 		return nil, err
 	}
 	d.respond()

@@ -55,7 +55,7 @@ func (g *Group) list(holders SoleHolders) {
 func (m *Map) MayReadWithout(g Group, full []DriveID) bool {
 	// Any other member that lacks a page is an old disk, which the map cannot know.
 	lacksRoom := func(x Member) bool { return x.isCatchingUp() && slices.Contains(full, x.Drive) }
-	if !m.Has(SoleCopies) || !slices.ContainsFunc(g.Members, lacksRoom) {
+	if !m.Has(soleCopies) || !slices.ContainsFunc(g.Members, lacksRoom) {
 		return true
 	}
 	return g.listsSomeOf(m.holdersExcept(g, lacksRoom))
@@ -63,7 +63,7 @@ func (m *Map) MayReadWithout(g Group, full []DriveID) bool {
 
 // noteSoleHolders lists them, if the group lacks room.
 func (d *draft) noteSoleHolders(g *Group) {
-	if !d.Has(SoleCopies) || !d.Readable(*g) {
+	if !d.Readable(*g) {
 		return
 	}
 	if !g.Short() && !slices.ContainsFunc(g.Members, d.isCramped) {
@@ -129,7 +129,7 @@ func (m *Map) hasAllThatWasShown(g Group, holders SoleHolders) bool {
 
 // NoteSpread must return before a reader without room copies a change that only some members have.
 func (s *Session) NoteSpread(ctx context.Context, id GroupID) error {
-	isNoted := func(m *Map) bool { return m.Groups[id].Spread != 0 || !m.Has(SoleCopies) }
+	isNoted := func(m *Map) bool { return m.Groups[id].Spread != 0 || !m.Has(soleCopies) }
 	if isNoted(s.Map()) {
 		return nil
 	}

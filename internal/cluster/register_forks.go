@@ -23,12 +23,6 @@ func (d Drive) IsOfAnotherHistory(r fabric.DriveReport) bool {
 	return d.AwayFrom != 0 && !r.Lost && r.Media == d.Media && r.Epoch > d.AwayFrom
 }
 
-// leavesAwayDrivesAlone reports whether no session would raise the epoch of a drive that is away.
-// One of an earlier build may, as it wipes a slab for a map that is then not chosen.
-func (m *Map) leavesAwayDrivesAlone() bool {
-	return !slices.ContainsFunc(m.Sessions, func(s SessionInfo) bool { return s.KnownFeatures < len(knownFeatures) })
-}
-
 // contradicts reports whether m cannot have followed from a map of an earlier epoch,
 // since they disagree about a session or a restart that both should know.
 func (m *Map) contradicts(earlier *Map) bool {

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"shoal/internal/cluster"
 	"shoal/internal/csi/volume"
 	"shoal/internal/fs"
 )
@@ -30,7 +29,6 @@ var errorCodes = []struct {
 	{fs.ErrNameTooLong, codes.InvalidArgument},
 	{fs.ErrNested, codes.FailedPrecondition},
 	{fs.ErrNeedsUpgrade, codes.FailedPrecondition},
-	{cluster.ErrNoSnapshots, codes.FailedPrecondition},
 	{context.DeadlineExceeded, codes.DeadlineExceeded},
 }
 

@@ -3,7 +3,6 @@ package frontend
 import (
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"shoal/internal/admin"
@@ -27,30 +26,24 @@ type Stack struct {
 	Locks   *lock.Manager
 }
 
-// Open joins the cluster and opens every layer. ctx bounds only the opening.
-func Open(ctx context.Context, f fabric.Fabric, o cluster.Options, hintBytes int64) (*Stack, error) {
-	return OpenWithin(ctx, math.MaxInt64, f, o, hintBytes)
+// OpenWithin is Open, and gives up after timeout.
+func OpenWithin(ctx context.Context, timeout time.Duration, f fabric.Fabric, o cluster.Options, hintBytes int64) (*Stack, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return Open(ctx, f, o, hintBytes)
 }
 
-// OpenWithin is Open, and gives up if what should be quick takes longer than timeout.
-// That leaves out the check of an old cluster's format, which may have to read every record.
-func OpenWithin(ctx context.Context, timeout time.Duration, f fabric.Fabric, o cluster.Options, hintBytes int64) (*Stack, error) {
-	joining, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	session, err := cluster.Join(joining, f, o)
+// Open joins the cluster and opens every layer. ctx bounds only the opening.
+func Open(ctx context.Context, f fabric.Fabric, o cluster.Options, hintBytes int64) (*Stack, error) {
+	session, err := cluster.Join(ctx, f, o)
 	if err != nil {
 		return nil, err
 	}
 	s := &Stack{Session: session}
-	s.DB, err = txn.Open(joining, session, hintBytes)
+	s.DB, err = txn.Open(ctx, session, hintBytes)
 	if err == nil {
-		err = fs.CheckFormat(ctx, session.Map(), s.DB)
-	}
-	if err == nil {
-		opening, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
 		s.Data = stripe.Open(session, s.DB)
-		s.FS, err = fs.Open(opening, session, s.DB, s.Data)
+		s.FS, err = fs.Open(ctx, session, s.DB, s.Data)
 	}
 	if err != nil {
 		session.Close()

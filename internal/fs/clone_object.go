@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/fs/schema"
 	"shoal/internal/pace"
@@ -67,7 +66,7 @@ type cloneSource struct {
 }
 
 func (f *FS) isWorthCloning(source cloneSource) bool {
-	return source.Size >= f.minClonedObject.Load() && source.start < source.end && f.session.Map().Has(cluster.Snapshots)
+	return source.Size >= f.minClonedObject.Load() && source.start < source.end
 }
 
 // chooseCut returns the cut as of which to clone a source, and the check that must follow the pins.

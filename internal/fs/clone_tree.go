@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/parallel"
 	"shoal/internal/txn"
@@ -129,10 +128,7 @@ func (f *FS) clone(ctx context.Context, source Located, dir Ino, name string, re
 }
 
 func (f *FS) mayClone(ctx context.Context, source Located, dir Ino, name string, replace bool) error {
-	switch {
-	case !f.session.Map().Has(cluster.Snapshots):
-		return cluster.ErrNoSnapshots
-	case source.Realm.isList() || isDots(name):
+	if source.Realm.isList() || isDots(name) {
 		return ErrInvalid
 	}
 	switch found, _, err := f.LookupAcross(ctx, Caller{}, dir, name, Root); {

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs"
 	"shoal/test/stack"
 	"shoal/test/testtier"
@@ -207,13 +206,11 @@ func isClosed(c chan struct{}) bool {
 func TestAFileIsBusyOnlyWhileSeveralClientsWriteIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		mountOf func(writer int) fs.MountID
-		without []cluster.Feature
 		isBusy  bool
 	}{
-		"Linux clients":      {func(int) fs.MountID { return 0 }, nil, true},
-		"mounts":             {func(writer int) fs.MountID { return fs.MountID(writer + 1) }, nil, true},
-		"one mount":          {func(int) fs.MountID { return 1 }, nil, false},
-		"before the upgrade": {func(int) fs.MountID { return 0 }, []cluster.Feature{cluster.BusyFiles}, false},
+		"Linux clients": {func(int) fs.MountID { return 0 }, true},
+		"mounts":        {func(writer int) fs.MountID { return fs.MountID(writer + 1) }, true},
+		"one mount":     {func(int) fs.MountID { return 1 }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -226,7 +223,7 @@ func TestAFileIsBusyOnlyWhileSeveralClientsWriteIt(t *testing.T) {
 				if time.Sleep(time.Second); s.b.IsBusyFile(s.Context(), ino) {
 					s.Error("it is still busy")
 				}
-			}, c.without...)
+			})
 		})
 	}
 }

@@ -63,7 +63,7 @@ func TestAnAppendThatAnEarlierBuildLeftHalfDoneLeavesNoBytesInALaterHole(t *test
 		s.Must(s.a.AppendHalfway(s.Context(), s.caller(), s.ino("f"), []byte("evil")))
 		s.evict()
 		before := s.stat("f")
-		s.Must(s.b.ClearBytesBeyondEnds(s.Context()))
+		s.Must(s.b.Migrate(s.Context()))
 		if after := s.stat("f"); after != before {
 			s.Errorf("the file was %+v, and is %+v", before, after)
 		}
@@ -101,7 +101,7 @@ func TestAnAppendThatIsSentAgainDuringAnUpgradeIsKept(t *testing.T) {
 			first := s.caller()
 			s.Must(s.a.AppendHalfway(s.Context(), first, s.ino("f"), []byte("more")))
 			cleared := make(chan error, 1)
-			go func() { cleared <- s.b.ClearBytesBeyondEnds(s.Context()) }()
+			go func() { cleared <- s.b.Migrate(s.Context()) }()
 			time.Sleep(delay)
 			write := s.write("f", 4, "more")
 			if !s.either(write(s.a, resent(first)), fs.ErrTooOld) {
@@ -121,7 +121,7 @@ func TestAnUpgradeSparesADraft(t *testing.T) {
 		draft, err := s.a.Stage(s.Context(), body, -1, nil)
 		s.Must(err)
 		defer draft.Discard()
-		s.Must(s.b.ClearBytesBeyondEnds(s.Context()))
+		s.Must(s.b.Migrate(s.Context()))
 		_, err = s.a.Put(s.Context(), root, bucket, "f", draft, fs.Label{}, nil)
 		s.Must(err)
 		var got bytes.Buffer

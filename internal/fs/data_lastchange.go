@@ -3,7 +3,6 @@ package fs
 import (
 	"context"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
 )
@@ -12,16 +11,7 @@ import (
 // for as long as nobody has changed their range. The file's ctime cannot tell that, since the mount's own writes move it.
 
 // noteTruncation comes after the change has got its ctime. Such a change leaves no extent that could bear its stamp.
-func (f *FS) noteTruncation(n *schema.Inode) {
-	if f.session.Map().Has(cluster.FencedMounts) {
-		n.TruncatedAt = n.Ctime
-	}
-}
-
-// RequireFencedMounts fails with ErrNeedsUpgrade until the cluster has that feature.
-func (f *FS) RequireFencedMounts(ctx context.Context) error {
-	return f.requireFeatureForMount(ctx, cluster.FencedMounts)
-}
+func (f *FS) noteTruncation(n *schema.Inode) { n.TruncatedAt = n.Ctime }
 
 // LastChange returns the time of the latest write to some of a range, or of the file's latest truncation if that is later.
 func (f *FS) LastChange(ctx context.Context, ino Ino, offset, end int64) (last Time, _ error) {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs"
 	"shoal/test/stack"
 )
@@ -13,7 +12,7 @@ import (
 var mapper = fs.Caller{Mount: 1}
 
 func (s *scene) takeMapLease(c fs.Caller, ino fs.Ino) uint64 {
-	number, err := s.b.TakeMapLease(s.Context(), c, ino)
+	number, _, err := s.b.TakeMarkedMapLease(s.Context(), c, ino, false)
 	s.Must(err)
 	return number
 }
@@ -84,13 +83,4 @@ func TestARecallEndsTheLeasesOfSilentMounts(t *testing.T) {
 			s.Errorf("the inode counts %+v", left)
 		}
 	})
-}
-
-func TestNoMapLeaseIsGrantedBeforeTheUpgrade(t *testing.T) {
-	stage(t, func(s *scene) {
-		s.build("f=old")
-		if s.takeMapLease(mapper, s.ino("f")) != 0 {
-			t.Error("an older front-end would not recall that lease")
-		}
-	}, cluster.MapLeases)
 }

@@ -151,7 +151,6 @@ func (f *FS) publish(ctx context.Context, file *unstableFile, batch []*unstableW
 		request.Absorb(w.request)
 	}
 	p := publication{fs: f, file: file, unfinished: map[string]uint64{}, left: slices.SortedFunc(slices.Values(batch), compareOffsets)}
-	p.countsOnSeals = f.hasSeals()
 	for _, w := range batch {
 		err = cmp.Or(err, w.err)
 	}
@@ -193,8 +192,7 @@ type publication struct {
 	unnoted int64
 
 	// unfinished has the id of the last write that has left an unfinished receipt, by its key.
-	unfinished    map[string]uint64
-	countsOnSeals bool // as in a receipt
+	unfinished map[string]uint64
 
 	hasStampedInode bool
 
@@ -257,7 +255,7 @@ func (p *publication) writeNextChunks(ctx context.Context) error {
 			m.Forget()
 			return prerequisite(func() error { return p.stampInode(ctx) })
 		}
-		commit := writeCommit{file: past, extents: extentsOfWrites(p.left[:count]), overlay: fillHoles, countsOnSeals: p.countsOnSeals}
+		commit := writeCommit{file: past, extents: extentsOfWrites(p.left[:count]), overlay: fillHoles}
 		for i := range commit.extents {
 			commit.extents[i].Written = m.Request().Stamp()
 		}

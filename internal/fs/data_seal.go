@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
 )
@@ -26,22 +25,13 @@ import (
 
 // requireSealed returns a prerequisite unless the ctime of n tells of all its bytes. The
 // transaction must have read n with Get.
-func (f *FS) requireSealed(ctx context.Context, tx *txn.Tx, n *schema.Inode) error {
+func (f *FS) requireSealed(ctx context.Context, n *schema.Inode) error {
 	// A write takes one step anyway if it drops a tag, or extends the file.
 	isEmpty := n.Size == 0 && !n.Is(schema.Truncating)
 	if n.Kind != Regular || n.Seal == schema.Sealed || len(n.Tag) > 0 || isEmpty {
 		return nil
 	}
-	if f.hasSeals() || n.IsBusyFile() {
-		return f.sealFirst(ctx, n.Ino, n.Ctime)
-	}
-	// This misses a write that lands after the look, which is therefore not acked. See answerSecondStep.
-	tx.CheckWhileClaimed(func() error { return f.requireSealsOff(ctx) })
-	half, err := f.findHalfWrites(ctx, n, f.db.Scan)
-	if err != nil || !half.mayBeAfter(n.Ctime) {
-		return err
-	}
-	return prerequisite(func() error { return f.announceUnlessChanged(ctx, half, n.Ctime) })
+	return f.sealFirst(ctx, n.Ino, n.Ctime)
 }
 
 // requireSealedFor is requireSealed for a file that has passed a condition, if that rests on its ctime.
@@ -58,19 +48,7 @@ func (f *FS) requireSealedFor(ctx context.Context, tx *txn.Tx, file destination,
 	if cond(new(objectOf(&written, file.named))) == nil {
 		return nil // It would pass anyway, and must not wait for a file that is always being written.
 	}
-	return f.requireSealed(ctx, tx, &n)
-}
-
-func (f *FS) hasSeals() bool { return f.session.Map().Has(cluster.Seals) }
-
-// requireSealsOff starts a transaction again if any session may know of seals. Otherwise
-// a write that counts on them begins later, and so meets the transaction's claim on the inode.
-func (f *FS) requireSealsOff(ctx context.Context) error {
-	latest, err := f.session.Refresh(ctx)
-	if err == nil && latest.Has(cluster.Seals) {
-		return txn.Retry()
-	}
-	return err
+	return f.requireSealed(ctx, &n)
 }
 
 func (f *FS) sealFirst(ctx context.Context, ino Ino, ctime Time) prerequisite {

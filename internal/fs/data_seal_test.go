@@ -7,9 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs"
-	"shoal/internal/project"
 	"shoal/test/stack"
 	"shoal/test/testtier"
 )
@@ -152,23 +150,6 @@ func TestASealOutlivesItsRequest(t *testing.T) {
 	}
 }
 
-func TestWithoutSealsAConditionStillFindsAHalfDoneWrite(t *testing.T) {
-	t.Parallel()
-	stage(t, func(s *scene) {
-		ino := s.largeFile("f")
-		cond := ifCtime(s.stat("f").Ctime)
-		s.leaveHalfWritten(ino)
-		if s.either(putIf(s.b, root, "f", cond), errETagChanged) {
-			s.Error("the condition has passed")
-		}
-		s.do(s.making("g", fs.Spec{Kind: fs.Symlink, Target: "f"}))
-		s.do(s.copy("f", "g", "copy"))
-		if s.b.IsSealed(s.Context(), ino) {
-			s.Error("an earlier build could not read the inode")
-		}
-	}, cluster.Seals)
-}
-
 // Its client has lost the right to write, so the repetition may only ask what became of the first copy.
 func TestAHalfDoneWriteIsRecalledAsDone(t *testing.T) {
 	play(t, func(s *scene) {
@@ -181,58 +162,4 @@ func TestAHalfDoneWriteIsRecalledAsDone(t *testing.T) {
 			s.Errorf("the write counts as done: %t, and the ctime has moved: %t", isDone, hasMoved)
 		}
 	})
-}
-
-// The delete has only looked for half-done writes, and the write counts on a seal.
-func TestAConditionThatIsHeldWhileSealsAreEnabledLosesNoAckedWrite(t *testing.T) {
-	testtier.Long(t)
-	t.Parallel()
-	for _, pauseDelete := range stack.PausesAt(swapsOnly) {
-		for _, pauseWrite := range stack.PausesAt(swapsOnly) {
-			stage(t, func(s *scene) {
-				s.largeFile("f")
-				deleter, remove := s.Start(), changesThatRestOnTheCtime["delete"](s, s.stat("f").Ctime)
-				write, writer := s.write("f", 1024, "new"), s.receivedCaller()
-				time.Sleep(time.Millisecond) // A later write would stop the delete by its stamp.
-				deleting := pauseDelete(deleter.Host, func() error { return remove(deleter, s.receivedCaller()) })
-				_, err := s.a.Session.Apply(s.Context(), cluster.EnableFeatures())
-				s.Must(err)
-				writing := s.interrupt(pauseWrite, write, writer)
-				hasPassed := s.either(deleting.Wake(), errETagChanged, fs.ErrTooOld)
-				if s.either(writing.Wake(), fs.ErrStale, fs.ErrTooOld) && hasPassed {
-					s.Error("the delete did not know of a write that was acked")
-				}
-			}, cluster.Seals)
-			if t.Failed() {
-				return
-			}
-		}
-	}
-}
-
-// The delete can miss the write, since both begin without seals. The trash keeps the write's receipt.
-func TestAWriteThatIsHeldWhileSealsAreEnabledDoesNotCountOnThem(t *testing.T) {
-	testtier.Long(t)
-	t.Parallel()
-	for _, pause := range stack.PausesAt(swapsOnly) {
-		stage(t, func(s *scene) {
-			_, err := s.b.AddProject(s.Context(), "/"+bucket, func(p *project.Settings) { p.Trash = time.Hour })
-			s.Must(err)
-			ino := s.largeFile("f")
-			remove := changesThatRestOnTheCtime["delete"](s, s.stat("f").Ctime)
-			write, writer := s.write("f", 1024, "new"), fs.Caller{OpID: 1000}
-			writing := s.interrupt(pause, write, writer)
-			hasPassed := s.either(remove(s.b, root), errETagChanged)
-			_, err = s.b.Session.Apply(s.Context(), cluster.EnableFeatures())
-			s.Must(err)
-
-			isAcked := s.either(writing.Wake(), fs.ErrStale)
-			isRecalled, err := s.b.RecallWrite(s.Context(), writer, ino, 1024, false)
-			s.Must(err)
-			isRepeated := s.either(write(s.b, writer), fs.ErrStale)
-			if hasPassed && (isAcked || isRecalled || isRepeated) {
-				s.Errorf("the delete missed a write; acked: %t, recalled: %t, repeated: %t", isAcked, isRecalled, isRepeated)
-			}
-		}, cluster.Seals)
-	}
 }

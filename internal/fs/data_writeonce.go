@@ -122,7 +122,7 @@ func (f *FS) spillReceipts(ino Ino, offset int64) error {
 var errRepeated = errors.New("the write has taken effect already")
 
 // errReceiptExpired is for a write whose receipt is due to be forgotten, and whose file has been truncated since.
-// That may have been no client's truncate, but ClearBytesBeyondEnds. So the write must be made afresh.
+// That may have been no client's truncate, but clearBytesBeyondEnds. So the write must be made afresh.
 var errReceiptExpired = errors.New("the write's receipt is too old to show that its bytes were kept")
 
 func (f *FS) dropReceipt(ctx context.Context, key []byte, id uint64) error {
@@ -158,7 +158,7 @@ func (f *FS) answerIfRepeated(ctx context.Context, c Caller, ino Ino, offset, en
 		if err == nil {
 			f.finishReceipts(map[string]uint64{string(ino.ReceiptsKey(offset)): c.OpID})
 		}
-		return answerSecondStep(found.CountsOnSeals, delta, err)
+		return answerSecondStep(delta, err)
 	}
 	if err := f.moveStoppedMtimeAgain(ctx, ino); err != nil {
 		return Delta{}, err

@@ -56,8 +56,7 @@ type writeCommit struct {
 	// overlay returns the record of a chunk once top, its share of extents, is laid over it.
 	overlay func(key []byte, old, top schema.Extents) ([]byte, error)
 	// receipts are left for the writes, of which findReceipt has found none.
-	receipts      []receiptPlace
-	countsOnSeals bool
+	receipts []receiptPlace
 	// touch is the edit of the inode. If it is nil, the caller changes the inode in a second step.
 	touch func(*schema.Inode) error
 	// isInodeSpared says that no second step is needed either, since the file is busy.
@@ -81,7 +80,7 @@ func (m *mutation) commitWrite(w writeCommit) {
 		left = left.Within(start+schema.ChunkSize, MaxFileSize)
 	}
 	for _, r := range w.receipts {
-		receipt := schema.Receipt{Id: r.id, Unfinished: w.touch == nil && !w.isInodeSpared, Truncations: w.file.Truncations(), CountsOnSeals: w.countsOnSeals}
+		receipt := schema.Receipt{Id: r.id, Unfinished: w.touch == nil && !w.isInodeSpared, Truncations: w.file.Truncations()}
 		m.f.leaveReceipt(m.ctx, m.Tx, ino, r.offset, receipt)
 	}
 	if w.touch != nil {

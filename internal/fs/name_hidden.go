@@ -5,12 +5,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
-	"shoal/internal/txn"
 )
 
-// Linux's NFS client hides such a file too, under a name of its own. It gives ESTALE to an fstat of a file
+// Linux's NFS client hides a file that is unlinked while open, under another name. It gives ESTALE to an fstat of a file
 // with no links, which would break every temporary file. So that name is left out only for other machines.
 
 // MachineOf returns the Machine of a host name.
@@ -20,12 +18,6 @@ func MachineOf(name []byte) Machine { return Machine(xxhash.Sum64(name) | 1) }
 func (f *FS) noteIfHiddenByLinux(c Caller, n *schema.Inode, name string) {
 	if n.HiddenBy == 0 && n.IsHiddenByLinuxAs(name) {
 		n.HiddenBy = c.Machine
-	}
-}
-
-func (f *FS) gainName(n *schema.Inode, name string) {
-	if n.Kind == Regular && schema.IsHidden(name) {
-		n.HiddenLinks++
 	}
 }
 
@@ -94,25 +86,3 @@ func (f *FS) findEntry(ctx context.Context, dir *schema.Inode) (name string, wri
 	}
 	return name, written, translate(err)
 }
-
-// fenceHiddenDir follows a rename to a hidden name. Those who change a busy directory only
-// read its inode, so one of them could still add a name after the mount's last listing.
-func (f *FS) fenceHiddenDir(ctx context.Context, parent Ino, name string) error {
-	ctx = txn.WithoutRequest(ctx)
-	var moved schema.Link
-	err := f.run(ctx, func(tx *txn.Tx) error {
-		moved = f.resolve(tx, parent, name, f.now())
-		return nil
-	})
-	if err != nil || moved.Kind != Directory {
-		return err
-	}
-	dir, err := f.readInode(ctx, moved.Ino)
-	if err != nil {
-		return ignoring(err, ErrStale)
-	}
-	return translate(f.fenceEntries(ctx, &dir, func(_, _ []byte) bool { return true }))
-}
-
-// HasHiddenNameHandles reports whether every front-end accepts the handle to which such a name leads other machines.
-func (f *FS) HasHiddenNameHandles() bool { return f.session.Map().Has(cluster.HiddenNameHandles) }

@@ -4,8 +4,10 @@ import (
 	"testing"
 
 	"shoal/internal/cluster"
+	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
 	"shoal/internal/lane"
+	"shoal/test/stack"
 )
 
 func (s *scene) viewOfCrowdedDir() fs.DirView {
@@ -30,9 +32,15 @@ func TestTheKeyThatMountsGetTellsOnlyLanes(t *testing.T) {
 
 // There the same key makes the cookies of listings.
 func TestAnOlderClusterKeepsItsLaneKey(t *testing.T) {
-	stage(t, func(s *scene) {
+	stack.Run(t, clustertest.Options{Enclosures: 3, Without: []cluster.Feature{"directory-leases"}}, func(w *stack.World) {
+		operator := w.Observe(t)
+		for _, step := range []cluster.Change{cluster.EnableFeatures(), cluster.NoteMigrated()} {
+			_, err := operator.Apply(w.Context(), step)
+			w.Must(err)
+		}
+		s := newScene(w)
 		if s.viewOfCrowdedDir().LaneKey != nil {
 			t.Error("a mount is told the key")
 		}
-	}, cluster.DirectoryLeases)
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/parallel"
 	"shoal/internal/txn"
@@ -37,7 +36,7 @@ const (
 	holdTerm    = Time(10 * time.Second)
 )
 
-// ErrNeedsUpgrade refuses a native mount of a cluster in which files do not linger yet.
+// ErrNeedsUpgrade refuses a request that needs a feature which has not been enabled.
 var ErrNeedsUpgrade = errors.New("the cluster lacks a feature; run 'shoal upgrade'")
 
 // canReach reports whether c's handle still leads to an inode, for the given use. It checks no permissions.
@@ -64,7 +63,7 @@ func (f *FS) readUndeleted(ctx context.Context, ino Ino) (schema.Inode, error) {
 // letsLinger reports whether an inode of the given kind is to outlive its last name. That
 // takes a little metadata for a while, and the reserve is for deletes that free some at once.
 func (f *FS) letsLinger(kind Kind) bool {
-	return kind == Regular && !f.tight.Load() && f.session.Map().Has(cluster.LingeringFiles)
+	return kind == Regular && !f.tight.Load()
 }
 
 // startLingering is for a file from which c takes the last name. Unless the trash keeps the file,
@@ -127,9 +126,6 @@ const maxHolds = 64
 // Hold is GetAttrs for the files that c's mount has open. Those that linger do so for longer.
 // It needs no permissions, since a file may be open whatever its mode has become.
 func (f *FS) Hold(ctx context.Context, c Caller, inos []Ino) ([]Attr, error) {
-	if err := f.requireLingering(ctx); err != nil {
-		return nil, err
-	}
 	attrs, inodes, err := f.getAttrs(ctx, c, inos)
 	if err != nil {
 		return nil, err
@@ -144,22 +140,6 @@ func (f *FS) Hold(ctx context.Context, c Caller, inos []Ino) ([]Attr, error) {
 	return attrs, parallel.Each(due, maxHolds, func(ino Ino) error {
 		return ignoring(f.renewHold(ctx, c, ino), ErrStale, ErrNoSpace)
 	})
-}
-
-func (f *FS) requireLingering(ctx context.Context) error {
-	return f.requireFeatureForMount(ctx, cluster.LingeringFiles)
-}
-
-// requireFeatureForMount looks for a newer map before it refuses, since a mount may start just after an upgrade.
-func (f *FS) requireFeatureForMount(ctx context.Context, feature cluster.Feature) error {
-	if f.session.Map().Has(feature) {
-		return nil
-	}
-	current, err := f.session.Refresh(ctx)
-	if err == nil && !current.Has(feature) {
-		return ErrNeedsUpgrade
-	}
-	return translate(err)
 }
 
 // mustRenew is false for most of the mounts that share a file, since one hold serves them all.

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
 	"shoal/internal/lane"
@@ -105,7 +104,7 @@ func leaseStateFor(n *schema.Inode, now Time) schema.LeaseState {
 
 // offerLeases takes step 1 in the background. It costs only speed if it fails.
 func (f *FS) offerLeases(dir Ino) {
-	if !f.session.Map().Has(cluster.DirectoryLeases) || f.tight.Load() {
+	if f.tight.Load() {
 		return
 	}
 	f.leaseOffers.DoChan(fmt.Sprint(dir), func() (any, error) {

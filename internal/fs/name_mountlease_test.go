@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs"
 	"shoal/test/stack"
 	"shoal/test/testtier"
@@ -136,14 +135,6 @@ func TestABusyDirectoryKeepsItsLeaseWhileFilesAreMade(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestNoDirectoryIsLeasedBeforeTheUpgrade(t *testing.T) {
-	stage(t, func(s *scene) {
-		if s.getsLease(s.ino(".")) {
-			t.Error("an older front-end would break that lease")
-		}
-	}, cluster.DirectoryLeases)
 }
 
 // The revocation makes a try too old, so the leases must stay away until the next.

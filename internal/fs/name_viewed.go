@@ -20,7 +20,7 @@ func (f *FS) mayTrustHintOf(tx *txn.Tx, c Caller, hint *schema.Inode, name strin
 	}
 	// The inode itself answers for these names, and for every refusal.
 	isOfInode := name == "." || name == ".." || name == DropBoxName || name == SnapshotsName
-	if isOfInode || hint.IsGoneFor(name) || c.mayUseDir(hint, MayExecute) != nil || checkName(name) != nil {
+	if isOfInode || c.mayUseDir(hint, MayExecute) != nil || checkName(name) != nil {
 		return false
 	}
 	return tx.Peek(hint.Ino.HomeKey(f.laneOfName(name), name)) == nil

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
@@ -15,9 +14,6 @@ import (
 // which it would create is taken. It is stored as the id of a request is, beside the directory,
 // so every build can read it and sweeps it away. In place of an inode it has the refused call's id.
 type Warning struct{ key []byte }
-
-// TellsNFSClientsApart reports whether every front-end has the feature cluster.DistinctNFSClients.
-func (f *FS) TellsNFSClientsApart() bool { return f.session.Map().Has(cluster.DistinctNFSClients) }
 
 // Warn reports whether c's request is the one that is to be refused, or a copy of that. A client
 // is warned afresh if the name has meant anything else in between, since it may have seen that.

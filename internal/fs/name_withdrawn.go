@@ -150,7 +150,7 @@ func (f *FS) RecallWrite(ctx context.Context, c Caller, ino Ino, offset int64, i
 	case err != nil || found == nil:
 		return false, err
 	case found.Unfinished: // Its bytes are there, and the times must tell of them before the ack.
-		return found.CountsOnSeals, f.announceWrite(ctx, ino, 0)
+		return true, f.announceWrite(ctx, ino, 0)
 	}
 	return true, f.moveStoppedMtimeAgain(ctx, ino)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
 )
@@ -130,9 +129,6 @@ func joinXattrRecords(view *txn.View, n *schema.Inode) ([]byte, error) {
 func (f *FS) ChangeXattr(ctx context.Context, c Caller, ino Ino, change XattrChange) (Delta, error) {
 	if err := change.check(); err != nil {
 		return Delta{}, err
-	}
-	if !f.session.Map().Has(cluster.Xattrs) {
-		return Delta{}, ErrNeedsUpgrade
 	}
 	ctx = f.begin(ctx, c)
 	return f.mutateInode(ctx, c, ino, func(m *mutation) error {

@@ -129,5 +129,5 @@ func (f *FS) requireUnchanged(ctx context.Context, tx *txn.Tx, c Caller, read So
 		tx.LeaveNoTrace() // The copy starts again, and must not be overtaken by its own stamp.
 		return ErrChanged
 	}
-	return f.requireSealed(ctx, tx, n)
+	return f.requireSealed(ctx, n)
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/parallel"
 	"shoal/internal/txn"
@@ -93,7 +92,7 @@ func (m *mutation) listIfBusy() {
 	if path == nil || len(m.dirs) == 0 || m.dirs[0].needsBusy == 0 {
 		return
 	}
-	if f.tight.Load() || !f.session.Map().Has(cluster.FenceLists) {
+	if f.tight.Load() {
 		return
 	}
 	f.listing.DoChan(fmt.Sprint(path), func() (any, error) { return nil, f.listLastOf(f.session.Context(), path) })

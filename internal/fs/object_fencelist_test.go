@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs"
 	"shoal/test/stack"
 	"shoal/test/testtier"
@@ -145,13 +144,4 @@ func TestAFenceListGoesWithItsDirectory(t *testing.T) {
 			s.Error("the list is still there")
 		}
 	})
-}
-
-func TestNothingIsListedBeforeTheUpgrade(t *testing.T) {
-	t.Parallel()
-	stage(t, func(s *scene) {
-		if s.putWhileBusy("d") {
-			s.Error("an older front-end would rename that directory without a fence")
-		}
-	}, cluster.FenceLists)
 }

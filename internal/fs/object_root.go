@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/parallel"
 	"shoal/internal/txn"
@@ -27,7 +26,7 @@ const searchableByAll = 0o111
 // findVouchedBucket returns the entry of a bucket, if tx can depend on it without checking the root.
 // A request for a change cannot, since it must meet the stamps there.
 func (f *FS) findVouchedBucket(ctx context.Context, tx *txn.Tx, name string) (_ schema.Entry, isVouched bool) {
-	if tx.Request() != nil || !realmOf(ctx).IsLive() || !f.mayTrustHintOfRoot(ctx) {
+	if tx.Request() != nil || !realmOf(ctx).IsLive() {
 		return schema.Entry{}, false
 	}
 	key := Root.HomeKey(f.laneOfName(name), name)
@@ -35,16 +34,6 @@ func (f *FS) findVouchedBucket(ctx context.Context, tx *txn.Tx, name string) (_ 
 	root := schema.DecodeInode(Root, tx.Peek(Root.Key()))
 	isOpen := root.Mode&searchableByAll == searchableByAll && root.LinkGeneration == 0
 	return e, isOpen && e.Kind == Directory && tx.Together(Root.Key(), key) && watchIfVouched(tx, e.Link)
-}
-
-// mayTrustHintOfRoot renews the hint once. Until the feature was enabled, a chmod may have taken only step 3.
-func (f *FS) mayTrustHintOfRoot(ctx context.Context) bool {
-	if !f.hasRenewedRoot.Load() && f.session.Map().Has(cluster.VouchedBuckets) {
-		if _, err := f.readInode(ctx, Root); err == nil {
-			f.hasRenewedRoot.Store(true)
-		}
-	}
-	return f.hasRenewedRoot.Load()
 }
 
 func (change Change) closesRoot(ino Ino) bool {

@@ -181,7 +181,7 @@ func (f *FS) Expire(ctx context.Context, by Setting, bucket, key string, isDue f
 		if err = cmp.Or(err, by.requireInForce(tx)); err != nil {
 			return err
 		}
-		return f.requireSealed(ctx, tx, &n)
+		return f.requireSealed(ctx, &n)
 	})
 }
 

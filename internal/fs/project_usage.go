@@ -143,7 +143,7 @@ var ErrHeldLimit = fmt.Errorf("%w for what its trash, snapshots and open deleted
 
 // withinHeldLimit is the part of withinQuota that applies to overwrites too, since a snapshot keeps what those replace.
 func (f *FS) withinHeldLimit(id Ino) error {
-	if id != 0 && f.ledger.Recall(project.ID(id)).HoldsTooMuch() && f.session.Map().Has(cluster.HeldLimits) {
+	if id != 0 && f.ledger.Recall(project.ID(id)).HoldsTooMuch() {
 		return ErrHeldLimit
 	}
 	return nil

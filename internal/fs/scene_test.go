@@ -67,12 +67,14 @@ func stage(t *testing.T, script func(*scene), without ...cluster.Feature) {
 }
 
 func stageOn(t *testing.T, o clustertest.Options, script func(*scene)) {
-	stack.Run(t, o, func(w *stack.World) {
-		s := &scene{World: w, a: w.Start(), b: w.Start()}
-		_, _, err := s.b.Create(w.Context(), root, fs.Root, bucket, fs.Spec{Kind: fs.Directory})
-		w.Must(err)
-		script(s)
-	})
+	stack.Run(t, o, func(w *stack.World) { script(newScene(w)) })
+}
+
+func newScene(w *stack.World) *scene {
+	s := &scene{World: w, a: w.Start(), b: w.Start()}
+	_, _, err := s.b.Create(w.Context(), root, fs.Root, bucket, fs.Spec{Kind: fs.Directory})
+	w.Must(err)
+	return s
 }
 
 // A request is a call whose handles have been looked up, and can be sent anywhere.

@@ -11,7 +11,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
 	"shoal/internal/pace"
@@ -77,7 +76,7 @@ func (f *FS) CreateSnapshot(ctx context.Context, top Ino, name string) (Snapshot
 // createTemporarySnapshot makes one that holds a file or a tree.
 func (f *FS) createTemporarySnapshot(ctx context.Context, of Attr) (Snapshot, error) {
 	top := Root
-	if n, err := f.readInode(ctx, of.Project); err == nil && !n.Is(schema.Adopting) && f.session.Map().LinksCounted {
+	if n, err := f.readInode(ctx, of.Project); err == nil && !n.Is(schema.Adopting) {
 		top = of.Project
 	}
 	return f.createSnapshot(ctx, top, fmt.Sprintf(".%x", uint64(f.newIno(Directory))))
@@ -140,10 +139,6 @@ func (f *FS) readSnapshot(ctx context.Context, top Ino, name string) (Snapshot, 
 func (f *FS) maySnapshot(ctx context.Context, top Ino, name string) error {
 	if err := checkSnapshotName(name); err != nil {
 		return err
-	}
-	// Until the links have been counted, the trimmer cannot tell which files a project has: see MayBeNamedIn.
-	if m := f.session.Map(); !m.Has(cluster.Snapshots) || !m.LinksCounted {
-		return cluster.ErrNoSnapshots
 	}
 	switch n, err := f.readInode(ctx, top); {
 	case err != nil:

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
@@ -145,7 +144,7 @@ func (f *FS) leadsToSnapshots(tx *txn.Tx, dir Ino, name string) bool {
 }
 
 func (f *FS) showsSnapshots(dir Attr) bool {
-	return dir.Project != 0 && f.session.Map().Has(cluster.Snapshots)
+	return dir.Project != 0
 }
 
 // Located is an inode, and the realm that it is in.

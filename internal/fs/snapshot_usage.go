@@ -7,7 +7,6 @@ import (
 	"errors"
 	"slices"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
 	"shoal/internal/project"
@@ -65,9 +64,6 @@ func (f *FS) measureChosen(ctx context.Context, isChosen func(s Snapshot, later 
 
 // sumSnapshots copies the sums into the projects' records, which every front-end reads.
 func (f *FS) sumSnapshots(ctx context.Context) error {
-	if !f.session.Map().Has(cluster.HeldLimits) {
-		return nil
-	}
 	projects, projectsErr := f.ledger.Refresh(ctx)
 	usage, err := f.SnapshotUsage(ctx)
 	if err = cmp.Or(err, translate(projectsErr)); err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/parallel"
 	"shoal/internal/txn"
@@ -19,7 +18,6 @@ import (
 //  3. A nameless file goes with its last kept name.
 //
 // So the names of one file expire, are emptied and are restored in any order, and in any projects.
-// Names that were kept before the feature CountedNames hold nothing yet: see trash_uncounted.go.
 
 // errNoRoomForName refuses the delete of one name of several, when the rest of the reserve is
 // needed for tombstones. That delete would free nothing, and a restore would lack the name.
@@ -32,10 +30,7 @@ func (f *FS) keepName(tx *txn.Tx, file *schema.Inode) {
 		Flags:  file.Flags & (schema.Trashed | schema.RemovedWithTree),
 		Parent: file.Parent, Name: file.Name, RemovedAt: file.RemovedAt, StandsFor: file.Ino,
 	}
-	// Another session may have learned of the feature sooner.
-	if file.KeptNames > 0 || f.session.Map().Has(cluster.CountedNames) {
-		holdFile(tx, &kept)
-	}
+	holdFile(tx, &kept)
 	tx.Put(kept.Ino.Key(), kept.Encode())
 }
 

@@ -28,8 +28,6 @@ const PurgeDelay = 2 * time.Second
 // A purgeHold is a restore's claim on all that had not expired when it began.
 type purgeHold struct {
 	began Time
-	// delay is PurgeDelay, or 0 if some sweep may know of neither that nor holds.
-	delay Time
 	// stored, if not 0, is the Time by which the hold had been written.
 	stored atomic.Int64
 	// release may be called more than once.
@@ -46,10 +44,6 @@ func (f *FS) holdPurges(ctx context.Context) *purgeHold {
 		stop()
 		holding.Wait()
 	}
-	if !f.session.Map().Has(cluster.DelayedPurges) {
-		return h
-	}
-	h.delay = Time(PurgeDelay)
 	holding.Go(func() {
 		if pace.Sleep(choosing, PurgeDelay/4) != nil || f.mayGrow() != nil {
 			return
@@ -67,9 +61,9 @@ func (f *FS) holdPurges(ctx context.Context) *purgeHold {
 // safeSince returns a time such that the sweep has taken nothing, so far, which had not expired by then.
 func (h *purgeHold) safeSince(now Time) Time {
 	if stored := Time(h.stored.Load()); stored != 0 {
-		return stored - h.delay
+		return stored - Time(PurgeDelay)
 	}
-	return now - h.delay
+	return now - Time(PurgeDelay)
 }
 
 // isLiveHold reports whether the plan is the hold of a session that m has not evicted.

@@ -37,6 +37,9 @@ func (r *restorer) liveHome(dir Ino) (Ino, error) {
 	return dir, err
 }
 
+// errNameHasMoved ends a restore whose file has come back, got another name and lost them all, since it was listed.
+var errNameHasMoved = errors.New("another restore has changed the names of a file that had hard links")
+
 // restore puts an item into dir. It returns what then stands for it there, or 0.
 func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) {
 	n, err := r.f.readUndeleted(r.ctx, item.Ino)
@@ -51,8 +54,8 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 			return r.restore(item, dir, replace)
 		}
 	case !n.Is(schema.Removed):
-		return r.takenByAnother(item, dir)
-	case r.hasMoved(item, &n):
+		return item.Ino, nil // Another restore has taken it.
+	case n.Is(schema.Nameless):
 		return 0, errNameHasMoved
 	case dir == 0 || !n.Is(schema.Trashed):
 		err = ErrExists
@@ -76,7 +79,7 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 		}
 		isStillHidden := item.hiddenName != "" && current.HasFormerName()
 		if !current.Is(schema.Removed) && !item.isKey() && !isStillHidden {
-			return r.takenByAnother(item, dir)
+			return item.Ino, nil // Another restore has taken it.
 		}
 	}
 	if errors.Is(err, ErrExists) && item.Kind == Directory && !item.isKey() && dir != 0 && dir != Root {
@@ -111,14 +114,6 @@ func (r *restorer) restore(item *TrashItem, dir Ino, replace bool) (Ino, error) 
 	default:
 		r.done.Files++
 		r.done.Bytes += size
-	}
-	return item.Ino, nil
-}
-
-// takenByAnother is the outcome of restore for an item that has left the trash since it was listed.
-func (r *restorer) takenByAnother(item *TrashItem, dir Ino) (Ino, error) {
-	if item.hadOtherNames && !r.areLinksCounted && !r.f.isLinkedAgain(r.ctx, item, dir) {
-		return 0, errNameHasMoved
 	}
 	return item.Ino, nil
 }
@@ -179,7 +174,7 @@ func (f *FS) restoreName(ctx context.Context, kept *schema.Inode, dir Ino, repla
 				return errFileChanges
 			}
 			if file.Is(schema.Trashed) && !file.Is(schema.Nameless) {
-				f.keepName(tx, &file) // See trash_uncounted.go.
+				f.keepName(tx, &file) // See trash_takeover.go.
 			}
 			editInode(tx, file.Ino, func(n *schema.Inode) error {
 				n.Flags &^= schema.Nameless

@@ -362,7 +362,7 @@ func (p *removalPass) check(tx *txn.Tx, s *slot, e DirEntry) error {
 	case p.deadline != 0 && n.LastSaved() > p.deadline:
 		return errSpared
 	}
-	return p.f.requireSealed(p.ctx, tx, &n)
+	return p.f.requireSealed(p.ctx, &n)
 }
 
 // end makes tx delete a removal's record, if that is still as it was read.

@@ -57,7 +57,7 @@ type Restoration struct {
 // owner and mode. If it is interrupted, the same call carries on: see restorePlan. It checks no
 // permissions, and fails with ErrNotFound if there is nothing to restore.
 func (f *FS) Restore(ctx context.Context, top string, o RestoreOptions) (Restoration, error) {
-	r := &restorer{f: f, ctx: ctx, since: o.Since, areLinksCounted: f.session.Map().LinksCounted, hold: f.holdPurges(ctx)}
+	r := &restorer{f: f, ctx: ctx, since: o.Since, hold: f.holdPurges(ctx)}
 	defer r.hold.release()
 	if err := f.FinishRemovalsAround(ctx, top); err != nil {
 		return Restoration{}, err
@@ -136,7 +136,7 @@ func (f *FS) restorableAround(ctx context.Context, top string) ([]TrashItem, *at
 	const maxListings = 8
 	for listings := 1; ; listings++ {
 		paths := f.newAtlas()
-		items, err := f.trashWithMovedNames(ctx, paths, top)
+		items, err := f.trashAround(ctx, paths, top)
 		if err == nil {
 			err = f.reprievePlanned(ctx, items)
 		}
@@ -347,8 +347,6 @@ type restorer struct {
 	// oldestKey is the oldestKeyNote of a plan that has been resumed.
 	oldestKey Time
 	hold      *purgeHold
-	// areLinksCounted is what the map said before the trash was listed.
-	areLinksCounted bool
 
 	mu   sync.Mutex
 	done Restoration
@@ -393,7 +391,7 @@ func (r *restorer) choose(items []TrashItem, top string, o RestoreOptions) (chos
 // its contents, so those of a chosen one count for as long as the sweep leaves them.
 func (r *restorer) hadExpired(item *TrashItem, isInChosen bool) bool {
 	if isInChosen {
-		return item.expired && item.Expires <= r.hold.began-r.hold.delay
+		return item.expired && item.Expires <= r.hold.began-Time(PurgeDelay)
 	}
 	return item.expired && item.Expires <= r.hold.began
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/errgroup"
 
-	"shoal/internal/cluster"
 	"shoal/internal/keyspace"
 	"shoal/internal/txn"
 )
@@ -84,7 +83,7 @@ func (list senders) continuedBy(xid uint32) uint32 {
 // FollowSender keeps up with the count of a call's sender, and returns its id. That is 0
 // if senders cannot be told apart. OwnerOf does this for the calls that get so far.
 func (m *Manager) FollowSender(ctx context.Context, want Lock, from Origin) (id uint32, _ error) {
-	if !from.CountsXIDs || !m.session.Map().Has(cluster.NLMSenders) {
+	if !from.CountsXIDs {
 		return 0, nil
 	}
 	connection := clientConnection{want.Owner.Client, from.Connection}

@@ -3,12 +3,9 @@ package nfs
 import (
 	"encoding/binary"
 	"net/netip"
-	"sync/atomic"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
-	"shoal/internal/fs"
 	"shoal/internal/nfs/rpc"
 	"shoal/internal/nfs/xdr"
 )
@@ -19,7 +16,7 @@ import (
 //
 // The PROXY header need not be trusted here: an id gives no rights, and its sender could choose the rest of it too.
 func (r *request) operationID(args []byte) uint64 {
-	if r.Relayed.From.IsValid() && r.fs.TellsNFSClientsApart() {
+	if r.Relayed.From.IsValid() {
 		return hashCall(r.Call, r.Relayed.From, args)
 	}
 	return hashCall(r.Call, r.Peer.Addr(), args)
@@ -49,41 +46,4 @@ func hashCall(c *rpc.Call, sender netip.Addr, args []byte) uint64 {
 	}
 	hash.Write(args)
 	return max(hash.Sum64(), 1)
-}
-
-// An idChange follows the enabling of the feature that changes the ids of relayed calls.
-// A call and its retransmission may be served on either side of that.
-type idChange struct {
-	wasAhead bool // when the server was made
-	seenAt   atomic.Pointer[time.Time]
-}
-
-// isNear reports whether some front-end may use the other ids, or a call with one may yet be sent again.
-func (c *idChange) isNear(hasHappened bool) bool {
-	if !hasHappened || !c.wasAhead {
-		return !hasHappened
-	}
-	c.seenAt.CompareAndSwap(nil, new(time.Now()))
-	return time.Since(*c.seenAt.Load()) < fs.AnswerLifetime
-}
-
-// recallByOtherID answers a relayed change that has taken effect under the id from the other side of the idChange.
-func (r *request) recallByOtherID(ino fs.Ino, args []byte) (isDone bool, _ error) {
-	isChanged := r.fs.TellsNFSClientsApart()
-	if !r.Relayed.From.IsValid() || r.Position >= maxResent || !r.idChange.isNear(isChanged) {
-		return false, nil
-	}
-	own := r.caller.OpID
-	defer func() { r.caller.OpID = own }()
-	if r.caller.OpID = hashCall(r.Call, r.Peer.Addr(), args); r.caller.OpID == own {
-		r.caller.OpID = hashCall(r.Call, r.Relayed.From, args)
-	}
-	result, isDone, err := r.findOutcome(ino)
-	if err != nil {
-		return false, unlessUnsure(err, nil) // The procedure will meet any refusal itself.
-	}
-	if !isDone {
-		return false, nil
-	}
-	return true, r.putRecalled(ino, result)
 }

@@ -129,8 +129,5 @@ func (r *request) storesWarnings() bool { return r.isBehindBalancer || r.Relayed
 // warnedClient names the client's machine, in the same way on every front-end.
 func (r *request) warnedClient() []byte {
 	client := append(r.Peer.Addr().AsSlice(), r.Credential.Machine...)
-	if r.fs.TellsNFSClientsApart() {
-		client = append(client, r.Relayed.From.AsSlice()...)
-	}
-	return client
+	return append(client, r.Relayed.From.AsSlice()...)
 }

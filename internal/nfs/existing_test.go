@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"shoal/internal/fs"
 	nfs3 "shoal/internal/nfsclient"
 	"shoal/test/openbug"
 )
@@ -74,38 +73,6 @@ func TestACreateDoesNotOpenItsOwnersWriteProtectedFile(t *testing.T) {
 	equal(t, contents(a, file), "bytes")
 	refused(t, nfs3.ErrStale)(owner.Create(ctx, dir, "file", mode(0o644)))
 	refused(t, nfs3.ErrExist)(owner.Create(ctx, dir, "file", mode(0o644)))
-}
-
-func TestOnlyWhoeverCouldRenameAFileMayKeepItByAHiddenLink(t *testing.T) {
-	const hidden = fs.HiddenPrefix + "1"
-	a, _, root := newCluster(t).mountTwice()
-	colleague := a.As(nfs3.Cred{UID: 5678, GID: 5678})
-	team := must(a.Mkdir(ctx, root, "team", mode(0o777))).Handle
-	scratch := must(a.Mkdir(ctx, root, "scratch", mode(0o1777))).Handle
-	model := must(a.Create(ctx, team, "model", mode(0o644))).Handle
-	private := must(a.Create(ctx, scratch, "private", mode(0o644))).Handle
-
-	refused(t, nfs3.ErrPerm)(colleague.LinkBeside(ctx, private, scratch, hidden, "private"))
-	refused(t, nfs3.ErrPerm)(colleague.LinkBeside(ctx, private, team, hidden, "model"))
-	refused(t, nfs3.ErrPerm)(colleague.LinkBeside(ctx, model, team, "plain", "model"))
-	refused(t, nfs3.ErrPerm)(colleague.Link(ctx, model, team, hidden))
-	must(colleague.LinkBeside(ctx, model, team, hidden, "model"))
-}
-
-func TestHiddenNamesAreNotCountedAsLinks(t *testing.T) {
-	const first, second = fs.HiddenPrefix + "1", fs.HiddenPrefix + "2"
-	a, b, root := newCluster(t).mountTwice()
-	file := must(a.Create(ctx, root, "file", nfs3.SetAttr{})).Handle
-	links := func() uint32 { return must(b.GetAttr(ctx, file)).Links }
-
-	must(a.Link(ctx, file, root, first))
-	equal(t, links(), 1)
-	equal(t, rename(a, root, "file", root, second), nil)
-	equal(t, links(), 0)
-	equal(t, rename(a, root, second, root, "rescued"), nil)
-	equal(t, links(), 1)
-	must(a.Remove(ctx, root, first))
-	equal(t, links(), 1)
 }
 
 func TestLinuxIsToldOfAFileWithBytesBehindABalancerToo(t *testing.T) {

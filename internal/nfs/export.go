@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 
-	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/former"
 	"shoal/internal/fs"
@@ -137,8 +136,6 @@ func putRule(ctx context.Context, db *txn.DB, files *fs.FS, e Export, keep func(
 		return fmt.Errorf("export %s: name a network that may mount it", e.Path)
 	case slices.ContainsFunc(e.Networks, func(n netip.Prefix) bool { return !n.IsValid() }):
 		return fmt.Errorf("export %s: invalid network", e.Path)
-	case e.NeedsSecret && !db.Has(cluster.ExportSecrets):
-		return fmt.Errorf("export %s: this cluster's exports have no secrets yet; run 'shoal upgrade'", e.Path)
 	}
 	root, err := walk(ctx, files, fs.Caller{}, fs.Root, path.Clean(e.Path))
 	if err != nil {

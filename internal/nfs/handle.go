@@ -47,7 +47,7 @@ type mountTag uint64
 
 // newMountTag returns the tag for a client that is mounting.
 func (s *Server) newMountTag(c *rpc.Call) mountTag {
-	if string(c.Credential.Machine) != "libnfs" || !s.fs.TellsNFSClientsApart() {
+	if string(c.Credential.Machine) != "libnfs" {
 		return 0
 	}
 	return mountTag(rand.Uint64() | 1)

@@ -9,7 +9,7 @@ import "shoal/internal/fs"
 // noteFound comes before the reply is given the handle and the attributes that a name leads to.
 func (r *request) noteFound(name string, a fs.Attr) {
 	seemsUnlinked := a.HiddenBy != 0 && a.ShownLinks(r.caller.Machine) == 0
-	if seemsUnlinked && fs.HiddenByLinuxAs(name) == a.Ino && r.fs.HasHiddenNameHandles() {
+	if seemsUnlinked && fs.HiddenByLinuxAs(name) == a.Ino {
 		r.byHiddenName = a.Ino
 	}
 }

@@ -20,7 +20,8 @@ func TestAPlainClientsChangeIsAnsweredOnceTheMapLeasesAreReturned(t *testing.T) 
 		"create":  func() { must(client.Create(ctx, root, "file", nfs3.SetAttr{Size: new(uint64(0))})) },
 	} {
 		must(client.Write(ctx, file, 0, []byte("old"), nfs3.FileSync))
-		number := must(mount.TakeMapLease(ctx, file))
+		number, _, err := mount.TakeMarkedMapLease(ctx, file, false)
+		equal(t, err, nil)
 		equal(t, must(mount.GetAttr(ctx, file)).MapLeases, 1)
 		equal(t, must(client.GetAttr(ctx, file)).MapLeases, 0)
 		answered := make(chan struct{})
@@ -47,7 +48,8 @@ func TestARecallOutlivesAClientThatHangsUp(t *testing.T) {
 	client, mount, root := newCluster(t).mountTwice()
 	mount.Cred.Mount = 1
 	file := must(mount.Create(ctx, root, "file", mode(0o666))).Handle
-	must(mount.TakeMapLease(ctx, file))
+	_, _, err := mount.TakeMarkedMapLease(ctx, file, false)
+	equal(t, err, nil)
 	writing, hangUp := context.WithCancel(ctx)
 	go client.Write(writing, file, 0, []byte("new"), nfs3.FileSync)
 	for must(mount.GetAttr(ctx, file)).RecalledLeases == 0 {

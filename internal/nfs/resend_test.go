@@ -5,7 +5,6 @@ import (
 	"net/netip"
 	"testing"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs"
 	"shoal/internal/fs/schema"
 	"shoal/internal/nfs/rpc"
@@ -77,17 +76,6 @@ func TestACallIsKnownByItsClientThroughAnyBalancer(t *testing.T) {
 	must(c.cloneAt(0, 1).WithXID(xid).Mkdir(ctx, root, "lock", mode(0o755)))
 	must(c.cloneBehind("127.0.0.2:700", 1, 1).WithXID(xid).Mkdir(ctx, root, "lock", mode(0o755)))
 	refused(t, nfs3.ErrExist)(c.cloneAt(0, 2).WithXID(xid).Mkdir(ctx, root, "lock", mode(0o755)))
-}
-
-func TestARelayedCallThatIsResentAcrossAnUpgradeTakesEffectOnce(t *testing.T) {
-	c := newCluster(t, cluster.DistinctNFSClients)
-	a, _, root := c.mountTwice()
-	equal(t, len(must(a.As(nfs3.Cred{Machine: "libnfs"}).Mount(ctx, "/"))), handleSize) // Older builds refuse a tag.
-	xid := nfs3.NewXID()
-	must(c.cloneAt(0, 1).WithXID(xid).Mkdir(ctx, root, "lock", mode(0o755)))
-	must(c.sessions[1].Apply(ctx, cluster.EnableFeatures()))
-	equal(t, c.servers[1].fs.TellsNFSClientsApart(), true)
-	must(c.cloneAt(1, 1).WithXID(xid).Mkdir(ctx, root, "lock", mode(0o755)))
 }
 
 func TestLikeCallsOfMachinesAtOneAddressAreRivals(t *testing.T) {

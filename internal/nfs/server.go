@@ -64,7 +64,6 @@ type Options struct {
 type Server struct {
 	refusedRenames refusals
 	hurried        refusals // of kernels, which were made to reconnect
-	idChange       idChange
 	unkept         *Unkept
 	warnedCreates  *otter.Cache[clientsName, warnedCreate]
 	fs             *fs.FS
@@ -119,7 +118,6 @@ func NewServer(o Options) *Server {
 	if s.frontends == nil {
 		s.frontends = func() []string { return nil }
 	}
-	s.idChange.wasAhead = !o.FS.TellsNFSClientsApart()
 	s.refusals = flow.Throttle(s.logger)
 	s.rpc = rpc.NewServer(s.logger, o.Budget,
 		rpc.Program{Number: nfsProgram, Version: nfsVersion, Serve: s.serveNFS, Payload: replyPayload, StreamOf: streamOf, ShowsRights: s.showsRights, Queue: s.queue},

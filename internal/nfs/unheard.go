@@ -68,11 +68,6 @@ func (s *Server) keepUnheard(ctx context.Context, u *unheardAnswers) {
 
 // serveOnce serves a call that has been admitted, unless its answer has been kept.
 func (r *request) serveOnce(p *procedure, ino fs.Ino, args []byte) error {
-	if r.caller.OpID != 0 {
-		if isDone, err := r.recallByOtherID(ino, args); isDone || err != nil {
-			return err
-		}
-	}
 	if !r.resendsForEver() {
 		return r.serveInRealm(p, ino, args)
 	}

@@ -34,7 +34,7 @@ func (p Project) HoldsTooMuch() bool { return p.MaxHeld() > 0 && p.HeldBytes() >
 // IsFull reports whether the project has reached either of its limits on space.
 func (p Project) IsFull() bool { return p.IsOverQuota() || p.HoldsTooMuch() }
 
-// NoteSnapshots records what a project's snapshots have been found to hold. That needs cluster.HeldLimits.
+// NoteSnapshots records what a project's snapshots have been found to hold.
 func (l *Ledger) NoteSnapshots(ctx context.Context, id ID, bytes int64) error {
 	return l.db.Run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
 		rewriteProject(tx, id, func(p *Project) { p.InSnapshots = bytes })

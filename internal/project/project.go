@@ -46,11 +46,10 @@ type ID uint64
 type Settings struct {
 	// Quota is the number of bytes at which writers are refused. 0 means no limit.
 	Quota int64
-	// HeldLimit takes the quota's place as the limit on HeldBytes. It must be 0 unless the cluster has cluster.HeldLimits.
+	// HeldLimit takes the quota's place as the limit on HeldBytes.
 	HeldLimit int64
 	// Trash is how long deleted files are kept. 0 means that there is no trash.
 	Trash time.Duration
-	// Share must be zero unless the cluster has cluster.ProjectShares.
 	Share
 }
 

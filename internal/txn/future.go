@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"time"
-
-	"shoal/internal/cluster"
 )
 
 // After the clocks have been put back, stamps lie in the future, and would refuse every request until
@@ -34,9 +32,6 @@ func (r *Request) isInTheFuture(s Stamp) bool { return s.at > r.deadline && r.db
 func (r *Request) redateFuture(ctx context.Context) {
 	if r == nil || r.foreseen.Load() == nil || r.lostOn.Load() == nil {
 		return
-	}
-	if !r.db.session.Map().Has(cluster.HeadStarts) {
-		return // The builds that lack it do not move such stamps.
 	}
 	key := *r.lostOn.Load()
 	_ = r.db.Run(WithoutRequest(ctx), func(tx *Tx) error {

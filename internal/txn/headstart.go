@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/pace"
 )
@@ -145,7 +144,7 @@ func (r *Request) noteDefeat(ctx context.Context) {
 		d.since = r.previous.since
 	}
 	r.db.defeats.note(r.party, d)
-	if !isRepetition || !r.db.session.Map().Has(cluster.HeadStarts) {
+	if !isRepetition {
 		return
 	}
 	// The quicker copy counts, since a fault may have held the other.

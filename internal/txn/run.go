@@ -49,7 +49,6 @@ func (db *DB) run(ctx context.Context, body func(*Tx) error) error {
 		tx.tracesOnlyExisting = false
 		tx.refusal = nil
 		tx.claiming = never
-		tx.outsideCheck = nil
 		tx.stampsAsOfClaim = false
 		tx.sharedTraces = tx.sharedTraces[:0]
 		tx.sharesTrace = false

@@ -392,7 +392,10 @@ func (f *filler) fillLingeringFile() {
 	files, file := f.handle("/files"), f.handle("/files/lingering")
 	mount := f.nfs
 	mount.Cred.Mount = 1
-	f.do(func() error { return ignoring(mount.TakeMapLease(f.ctx, file)) })
+	f.do(func() error {
+		_, _, err := mount.TakeMarkedMapLease(f.ctx, file, false)
+		return err
+	})
 	f.do(func() error { return ignoring(mount.Remove(f.ctx, files, "lingering")) })
 	f.do(func() error { return ignoring(mount.Hold(f.ctx, files, []nfsclient.Handle{file})) })
 }

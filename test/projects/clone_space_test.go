@@ -180,7 +180,7 @@ func TestAFileThatIsEmptiedAsItsFrontendDiesHoldsNothing(t *testing.T) {
 						holder = ino.LayoutKey(n.Size, 0)
 					}
 					n.Size, n.Tag = 0, nil
-					n.TruncateBase(0, true)
+					n.TruncateBase(0)
 					n.CountTruncation()
 					tx.Put(ino.Key(), n.Encode())
 					return nil

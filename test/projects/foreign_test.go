@@ -3,6 +3,7 @@ package projects
 // Files that have names in several projects.
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -12,8 +13,6 @@ import (
 	"time"
 
 	"shoal/internal/cell"
-	"shoal/internal/cluster"
-	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
@@ -112,17 +111,6 @@ func TestAFileCountsTowardsOneProjectInWhichItHasAName(t *testing.T) {
 	}
 }
 
-func beforeUpgrade(t *testing.T, script func(*lab)) {
-	playWithout(t, script, cluster.CountedNames)
-}
-
-// playWithout is playWithoutUpkeep in a cluster that lacks some features.
-func playWithout(t *testing.T, script func(*lab), features ...cluster.Feature) {
-	stack.Run(t, clustertest.Options{Enclosures: 3, Without: features}, func(w *stack.World) {
-		script(&lab{w, user{w.Start(), root}, user{w.Start(), root}})
-	})
-}
-
 // forgetNamesOutside leaves the records as an adoption did before files counted their names outside a project.
 func (l *lab) forgetNamesOutside() {
 	rewritten := make(map[string][]byte)
@@ -143,6 +131,26 @@ func (l *lab) forgetNamesOutside() {
 		}
 		return true
 	}))
+	l.rewriteRecords(rewritten)
+}
+
+// rewriteInodes stores the inodes as an early build would have left them.
+func (l *lab) rewriteInodes(edit func(*schema.Inode)) {
+	rewritten := make(map[string][]byte)
+	inodes := []byte{keyspace.Inodes}
+	l.Must(l.b.DB.Scan(l.Context(), inodes, keyspace.End(inodes), func(key, value []byte) bool {
+		if ino, kind, _ := schema.ParseKey(key); kind == 0 {
+			n := schema.DecodeInode(ino, value)
+			if edit(&n); !bytes.Equal(n.Encode(), value) {
+				rewritten[string(key)] = n.Encode()
+			}
+		}
+		return true
+	}))
+	l.rewriteRecords(rewritten)
+}
+
+func (l *lab) rewriteRecords(rewritten map[string][]byte) {
 	for key, value := range rewritten {
 		l.Must(l.b.DB.Run(l.Context(), func(tx *txn.Tx) error {
 			tx.Rewrite([]byte(key), func([]byte) ([]byte, error) { return value, nil })
@@ -151,18 +159,13 @@ func (l *lab) forgetNamesOutside() {
 	}
 }
 
-func (l *lab) enableFeatures() {
-	l.Must(errorOf(l.b.Session.Apply(l.Context(), cluster.EnableFeatures())))
-	l.Must(errorOf(l.a.Session.Refresh(l.Context())))
-}
-
 // Any number of its names may have gone before the count, which is made twice.
 func TestAFileThatWasAdoptedBeforeTheUpgradeLeavesItsProjectWithItsLastNameThere(t *testing.T) {
 	t.Parallel()
 	names := []string{"/p/f", "/out/f", "/p/g", "/q/f", "/q/g"}
 	keeperAfter := []string{"/p", "/p", "/q", "/q", ""}
 	for goneBefore := range len(names) + 1 {
-		beforeUpgrade(t, func(l *lab) {
+		playWithoutUpkeep(t, func(l *lab) {
 			l.Must(l.b.build("/", "p/ q/ out/ out/stays=123"))
 			for _, name := range names {
 				l.Must(l.b.link("/out/stays", name))
@@ -171,8 +174,7 @@ func TestAFileThatWasAdoptedBeforeTheUpgradeLeavesItsProjectWithItsLastNameThere
 			l.forgetNamesOutside()
 			for i := range len(names) + 1 {
 				if i == goneBefore {
-					l.enableFeatures()
-					l.Must(errors.Join(l.a.CountLinks(l.Context()), l.b.CountLinks(l.Context())))
+					l.Must(errors.Join(l.a.Migrate(l.Context()), l.b.Migrate(l.Context())))
 				}
 				if i > 0 && i >= goneBefore {
 					time.Sleep(time.Second)
@@ -195,11 +197,10 @@ func TestAFileThatWasAdoptedBeforeTheUpgradeLeavesItsProjectWithItsLastNameThere
 func TestTheCountAfterAnUpgradeLeavesOutANameThatGoesMeanwhile(t *testing.T) {
 	t.Parallel()
 	for _, pause := range stack.PausesAt(func(op *fabric.Op) bool { return len(op.Patches) > 0 && !op.Urgent }) {
-		beforeUpgrade(t, func(l *lab) {
+		playWithoutUpkeep(t, func(l *lab) {
 			l.Must(errors.Join(l.b.build("/", "p/ p/f=123"), l.b.link("/p/f", "/f"), l.b.addProject("/p", project.Settings{})))
 			l.forgetNamesOutside()
-			l.enableFeatures()
-			counting := pause(l.a.Host, func() error { return l.a.CountLinks(l.Context()) })
+			counting := pause(l.a.Host, func() error { return l.a.Migrate(l.Context()) })
 			l.Must(errors.Join(l.b.remove("/f"), counting.Wake()))
 			l.learnUsage()
 			l.expectUsage("/p", project.Usage{Bytes: 3, Files: 1})
@@ -211,11 +212,10 @@ func TestTheCountAfterAnUpgradeLeavesOutANameThatGoesMeanwhile(t *testing.T) {
 func TestTheCountAfterAnUpgradeFindsANameThatIsMovedMeanwhile(t *testing.T) {
 	t.Parallel()
 	for _, pause := range stack.EveryPause() {
-		beforeUpgrade(t, func(l *lab) {
+		playWithoutUpkeep(t, func(l *lab) {
 			l.Must(errors.Join(l.b.build("/", "p/ p/f=123 out/"), l.b.link("/p/f", "/out/f"), l.b.addProject("/p", project.Settings{})))
 			l.forgetNamesOutside()
-			l.enableFeatures()
-			counting := pause(l.a.Host, func() error { return l.a.CountLinks(l.Context()) })
+			counting := pause(l.a.Host, func() error { return l.a.Migrate(l.Context()) })
 			l.Must(errors.Join(l.b.rename("/out/f", "/f"), counting.Wake(), l.b.remove("/p/f")))
 			l.learnUsage()
 			l.expectUsage("/p", project.Usage{})
@@ -226,11 +226,10 @@ func TestTheCountAfterAnUpgradeFindsANameThatIsMovedMeanwhile(t *testing.T) {
 func TestTheCountAfterAnUpgradeFindsANameWhoseDirectoryIsMovedMeanwhile(t *testing.T) {
 	t.Parallel()
 	for _, pause := range stack.EveryPause() {
-		beforeUpgrade(t, func(l *lab) {
+		playWithoutUpkeep(t, func(l *lab) {
 			l.Must(errors.Join(l.b.build("/", "p/ p/f=123 out/ out/d/"), l.b.link("/p/f", "/out/d/f"), l.b.addProject("/p", project.Settings{})))
 			l.forgetNamesOutside()
-			l.enableFeatures()
-			counting := pause(l.a.Host, func() error { return l.a.CountLinks(l.Context()) })
+			counting := pause(l.a.Host, func() error { return l.a.Migrate(l.Context()) })
 			l.Must(errors.Join(l.b.rename("/out/d", "/d"), counting.Wake(), l.b.remove("/p/f")))
 			l.learnUsage()
 			l.expectUsage("/p", project.Usage{})

@@ -6,11 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cluster"
-	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
 	"shoal/internal/project"
-	"shoal/test/stack"
 )
 
 // checkpointSize is that of oldVersion, which these tests save again and again.
@@ -122,21 +119,6 @@ func TestAnOperatorSetsHowMuchAProjectHolds(t *testing.T) {
 			l.Must(l.b.addProject("/p", project.Settings{Quota: c.quota, HeldLimit: c.heldLimit, Trash: time.Hour}))
 			l.expectError(fmt.Sprintf("a create under %+v", c), l.a.mkdir(fmt.Sprint("/p/", i), 0o755), c.want)
 		}
-	})
-}
-
-func TestHeldBytesAreLimitedOnlyAfterTheUpgrade(t *testing.T) {
-	t.Parallel()
-	stack.Run(t, clustertest.Options{Enclosures: 3, Without: []cluster.Feature{cluster.HeldLimits}}, func(w *stack.World) {
-		l := &lab{w, user{w.Start(), root}, user{w.Start(), root}}
-		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Quota: 10, Trash: time.Hour}), l.b.write("/p/f", "ten bytes."), l.b.remove("/p/f")))
-		l.learnUsage()
-		l.expectHeld("/p", 10)
-		l.Must(l.b.mkdir("/p/d", 0o755))
-		l.expectError("a limit", l.b.addProject("/p", project.Settings{HeldLimit: 1}), fs.ErrNeedsUpgrade)
-
-		l.Must(errorOf(l.b.Session.Apply(l.Context(), cluster.EnableFeatures())))
-		l.expectError("a create", l.b.mkdir("/p/e", 0o755), fs.ErrHeldLimit)
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
 	"shoal/internal/fs/schema"
@@ -171,16 +170,6 @@ func TestTheTrashCountsATruncatedObjectsPartsAndListsItsLength(t *testing.T) {
 			l.Errorf("the trash has %+v (%v)", items, err)
 		}
 	})
-}
-
-// Builds that lack the feature could not read the inode.
-func TestTheHiddenPartsOfAnObjectCountOnlyAfterTheUpgrade(t *testing.T) {
-	t.Parallel()
-	playWithout(t, func(l *lab) {
-		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.upload("/p/f", "12345", "67890"), l.b.truncate("/p/f", 1)))
-		l.learnUsage()
-		l.expectUsage("/p", project.Usage{Bytes: 1, Files: 1})
-	}, cluster.HeldLimits)
 }
 
 func TestAnotherProjectsSnapshotsKeepNoHardLinkedFiles(t *testing.T) {

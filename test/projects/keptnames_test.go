@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs"
+	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
 	"shoal/internal/project"
 	"shoal/internal/txn"
@@ -168,8 +168,12 @@ func TestFsckMendsTheCountOfNamesInTheTrash(t *testing.T) {
 	}
 }
 
-func beforeCountedNames(t *testing.T, script func(*lab)) {
-	playWithout(t, script, cluster.CountedNames)
+// uncountKeptNames leaves the names in the trash as early builds kept them. A file that then loses its last name goes there itself.
+func (l *lab) uncountKeptNames() {
+	l.rewriteInodes(func(n *schema.Inode) {
+		n.KeptNames = 0
+		n.Flags &^= schema.IsCounted
+	})
 }
 
 // The first count is paused at each of its writes while another is made. The file is live, or in the trash itself.
@@ -179,18 +183,15 @@ func TestAnUpgradeMakesOlderNamesHoldTheirFiles(t *testing.T) {
 	names := []string{"/p/a", "/p/b", "/p/c"}
 	for _, goneBefore := range []int{2, 3} {
 		for _, pause := range stack.PausesAt(isWrite) {
-			beforeCountedNames(t, func(l *lab) {
+			playWithoutUpkeep(t, func(l *lab) {
 				l.Must(errors.Join(l.b.addProject("/p", withTrash), l.a.write("/p/a", "1"), l.b.link("/p/a", "/p/b"), l.b.link("/p/a", "/p/c")))
 				file := l.attr("/p/a").Ino
 				for _, name := range names[:goneBefore] {
 					l.Must(l.b.remove(name))
+					l.uncountKeptNames()
 				}
-				l.enableFeatures()
-				counting := pause(l.a.Host, func() error { return l.a.CountLinks(l.Context()) })
-				l.Must(errors.Join(l.b.CountLinks(l.Context()), counting.Wake()))
-				if !l.b.Session.Map().LinksCounted {
-					l.Error("the map does not say that the links are counted")
-				}
+				counting := pause(l.a.Host, func() error { return l.a.Migrate(l.Context()) })
+				l.Must(errors.Join(l.b.Migrate(l.Context()), counting.Wake()))
 				for _, name := range names[goneBefore:] {
 					l.Must(l.b.remove(name))
 				}
@@ -203,57 +204,6 @@ func TestAnUpgradeMakesOlderNamesHoldTheirFiles(t *testing.T) {
 				}
 			})
 		}
-	}
-}
-
-func TestANameHoldsItsFileThoughItsDeleteWasPausedThroughTheUpgrade(t *testing.T) {
-	t.Parallel()
-	for _, pause := range stack.EveryPause() {
-		beforeCountedNames(t, func(l *lab) {
-			l.Must(errors.Join(l.b.addProject("/p", withTrash), l.a.write("/p/a", "1"), l.a.link("/p/a", "/p/b")))
-			top := l.attr("/p").Ino
-			deleting := pause(l.a.Host, func() error { return errorOf(l.a.Remove(l.Context(), root, top, "a")) })
-			l.Must(errors.Join(errorOf(l.b.Session.Apply(l.Context(), cluster.EnableFeatures())), l.b.CountLinks(l.Context()), deleting.Wake()))
-			l.Must(errors.Join(l.b.remove("/p/b"), l.b.emptyTrash("/p/b"), l.b.restore("/p/a")))
-			l.expect("/p", "a=1")
-		})
-	}
-}
-
-func TestBeforeTheUpgradeEmptyingRefusesAFileThatANameElsewhereNeeds(t *testing.T) {
-	t.Parallel()
-	beforeCountedNames(t, func(l *lab) {
-		l.removeLinkedTrees()
-		l.refused(l.b.emptyTrash("/p/second"), fs.ErrLinksUncounted)
-		l.expectTrash("/p", "/p/first /p/first/f /p/second /p/second/f")
-		l.Must(l.b.emptyTrash("/p"))
-		l.expectTrash("/p", "")
-	})
-}
-
-// The restore has chosen the file itself, and a new kept name takes that item over.
-func TestARestoreThatBeganBeforeTheUpgradeMissesNoName(t *testing.T) {
-	testtier.Long(t)
-	for name, meanwhile := range map[string]func(*lab){
-		"another restore": func(l *lab) { l.Must(l.b.restore("/p/first")) },
-		"the upgrade": func(l *lab) {
-			l.Must(errors.Join(errorOf(l.b.Session.Apply(l.Context(), cluster.EnableFeatures())), l.b.CountLinks(l.Context())))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			for _, pause := range stack.EveryPause() {
-				beforeCountedNames(t, func(l *lab) {
-					l.removeLinkedTrees()
-					restoring := pause(l.a.Host, func() error { return l.a.restore("/p/second") })
-					meanwhile(l)
-					if restoring.Wake() != nil && l.restoreWith("/p/second", fs.RestoreOptions{}).MayBeIncomplete {
-						l.Error("run again, it says that something is missing")
-					}
-					l.expect("/p/second", "f=1")
-				})
-			}
-		})
 	}
 }
 
@@ -291,13 +241,15 @@ func TestARestoreThatBeganBeforeTheUpgradeFollowsTheNameThatTookItsItemOver(t *t
 			t.Parallel()
 			var wasCaught bool
 			for _, pause := range stack.PausesAt(isWrite) {
-				beforeCountedNames(t, func(l *lab) {
-					l.removeLinkedTrees()
+				playWithoutUpkeep(t, func(l *lab) {
+					l.Must(errors.Join(l.b.addProject("/p", withTrash), l.a.build("/p", "first/ second/ first/f=1"), l.b.link("/p/first/f", "/p/second/f")))
+					l.removeAtOnce("/p/first")
+					l.uncountKeptNames()
+					l.removeAtOnce("/p/second")
 					if wasCaught = l.killRestore(pause, "/p/second", fs.RestoreOptions{}, "/p/second", "/p/second/f"); !wasCaught {
 						return
 					}
-					l.Must(l.b.restore("/p/first"))
-					l.Must(errors.Join(errorOf(l.b.Session.Apply(l.Context(), cluster.EnableFeatures())), l.b.CountLinks(l.Context())))
+					l.Must(errors.Join(l.b.Migrate(l.Context()), l.b.restore("/p/first")))
 					c.meanwhile(l)
 					if done := l.restoreWith("/p/second", fs.RestoreOptions{}); done.MayBeIncomplete != (c.comesTo == "") {
 						l.Errorf("the restore gives %+v", done)
@@ -311,23 +263,6 @@ func TestARestoreThatBeganBeforeTheUpgradeFollowsTheNameThatTookItsItemOver(t *t
 				}
 			}
 			t.Error("the restore was never caught halfway")
-		})
-	}
-}
-
-// Another restore takes the file under its other name, which is then deleted again.
-func TestARestoreBeforeTheUpgradeLeavesALaterDeletionOfItsFile(t *testing.T) {
-	t.Parallel()
-	for _, pause := range stack.PausesAt(isWrite) {
-		beforeCountedNames(t, func(l *lab) {
-			l.removeLinkedTrees()
-			restoring := pause(l.a.Host, func() error { return l.a.restore("/p/second") })
-			l.Must(errors.Join(l.b.restore("/p/first"), l.b.remove("/p/first/f")))
-			if restoring.Wake() != nil {
-				l.Must(l.b.restore("/p/second"))
-			}
-			l.Must(l.b.restore("/p/first/f"))
-			l.expect("/p", "first/ first/f=1 second/ second/f=1")
 		})
 	}
 }

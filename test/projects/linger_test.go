@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
 	"shoal/internal/keyspace"
@@ -273,18 +272,6 @@ func TestLingeringFilesGiveWayToWriters(t *testing.T) {
 			l.keepOpen(here, open, time.Second)
 		}
 		l.expectContent(here, open, oldVersion)
-	})
-}
-
-func TestFilesLingerOnlyAfterTheUpgrade(t *testing.T) {
-	t.Parallel()
-	stack.Run(t, clustertest.Options{Enclosures: 3, Without: []cluster.Feature{cluster.LingeringFiles}}, func(w *stack.World) {
-		l := &lab{World: w, b: user{w.Start(), root}}
-		l.Must(l.b.write("/f", "one"))
-		ino := l.attr("/f").Ino
-		l.Must(l.b.remove("/f"))
-		l.expectReaped(ino)
-		l.expectError("a hold", errorOf(l.b.Hold(l.Context(), here, nil)), fs.ErrNeedsUpgrade)
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/internal/project"
@@ -62,21 +61,6 @@ func TestARestoreSaysIfSomeOfItsTreeHasGoneMeanwhile(t *testing.T) {
 			}
 		})
 	}
-}
-
-// The sweep of an earlier build may delete files before the restore has listed them, so that it never knows of them.
-func TestARestoreSaysIfItsTreeExpiresBeforeItHasChosen(t *testing.T) {
-	t.Parallel()
-	playWithout(t, func(l *lab) {
-		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: 2 * time.Second}), l.b.build("/p", "d/ d/f=1")))
-		l.Must(errors.Join(l.b.removeTree("/p/d"), l.b.finishRemovals()))
-		items, err := l.b.Trash(l.Context(), "/p/d")
-		l.Must(err)
-		time.Sleep(items[0].Expires.Std().Sub(l.b.Session.Now()) - 100*time.Millisecond)
-		if done, err := l.b.Restore(l.Context(), "/p/d", fs.RestoreOptions{}); err != nil || !done.MayBeIncomplete {
-			l.Errorf("the restore gives %+v, %v", done, err)
-		}
-	}, cluster.DelayedPurges)
 }
 
 // The restore is killed at each write between its first directory and its file, and is run again when all has expired.

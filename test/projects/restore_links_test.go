@@ -102,9 +102,10 @@ func TestARestoredHardLinkHasNoTagsThatAnotherKeyWasGiven(t *testing.T) {
 
 func TestARestoreNamesAHardLinkWhoseFileHasGone(t *testing.T) {
 	t.Parallel()
-	beforeCountedNames(t, func(l *lab) {
+	playWithoutUpkeep(t, func(l *lab) {
 		l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.build("/p", "step=1"), l.b.link("/p/step", "/p/best"), l.b.remove("/p/best")))
-		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.remove("/p/step"), l.b.addProject("/p", withTrash)))
+		l.uncountKeptNames()
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.remove("/p/step"), l.b.addProject("/p", withTrash), l.b.Migrate(l.Context())))
 		if done := l.restoreWith("/p/best", fs.RestoreOptions{}); !slices.Equal(done.Unlinkable, []string{"/p/best"}) {
 			l.Fatalf("the restore of a link to a file that has gone gives %+v", done)
 		}

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"testing"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fabric"
 	"shoal/internal/project"
 	"shoal/test/stack"
@@ -97,17 +96,14 @@ func TestASnapshotHoldsAFileWhereverItsOtherNamesAre(t *testing.T) {
 }
 
 // Files that were adopted by an early build do not say that they have names in other projects.
-func TestNoSnapshotIsMadeUntilAnUpgradeHasCountedTheLinks(t *testing.T) {
+func TestASnapshotKeepsAFileWhoseLinksAnUpgradeHasCounted(t *testing.T) {
 	t.Parallel()
-	beforeUpgrade(t, func(l *lab) {
+	playWithoutUpkeep(t, func(l *lab) {
 		old := noise(1, 5000)
 		l.Must(errors.Join(l.b.build("/", "p/ q/"), l.b.write("/p/f", old), l.b.link("/p/f", "/q/f")))
 		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.addProject("/q", project.Settings{})))
 		l.forgetNamesOutside()
-		l.enableFeatures()
-		l.expectError("a snapshot", l.b.snapshot("/q", "s"), cluster.ErrNoSnapshots)
-
-		l.Must(errors.Join(l.b.CountLinks(l.Context()), l.b.snapshot("/q", "s"), l.b.write("/p/f", noise(2, 5000))))
+		l.Must(errors.Join(l.b.Migrate(l.Context()), l.b.snapshot("/q", "s"), l.b.write("/p/f", noise(2, 5000))))
 		l.trim()
 		l.expectContents(l.b, "/q/.snapshot/s", contents{"f": old})
 	})

@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cluster"
-	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
 	"shoal/internal/fs/schema"
 	"shoal/internal/lifecycle"
@@ -344,11 +342,6 @@ func TestRefusalsOfSnapshots(t *testing.T) {
 		l.expectError("with no room", l.b.snapshot("/q", "v1"), fs.ErrNoSpace)
 		l.expectError("a delete that would free nothing", l.b.remove("/p/f"), fs.ErrNoSpace)
 		l.Must(errors.Join(l.b.remove("/q/f"), l.b.deleteSnapshot("/p", "0")))
-	})
-	stack.Run(t, clustertest.Options{Enclosures: 3, Without: []cluster.Feature{cluster.Snapshots}}, func(w *stack.World) {
-		l := &lab{World: w, b: user{w.Start(), root}}
-		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.put("/p/.snapshot/f", "1")))
-		l.expectError("before the upgrade", l.b.snapshot("/p", "v1"), cluster.ErrNoSnapshots)
 	})
 }
 

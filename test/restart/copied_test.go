@@ -91,12 +91,7 @@ func TestOriginalsWhoseCopiesWereAdoptedHaveNoVote(t *testing.T) {
 
 // Only one drive is at fault. The group's other two have been moved to other file systems.
 func TestAnOldDiskIsNotTrustedWhileCopiesWait(t *testing.T) {
-	t.Run("upgraded", func(t *testing.T) { moveTwoAndRollBackOne(t) })
-	t.Run("not yet upgraded", func(t *testing.T) { moveTwoAndRollBackOne(t, cluster.SoleCopies) })
-}
-
-func moveTwoAndRollBackOne(t *testing.T, without ...cluster.Feature) {
-	stack.Run(t, clustertest.Options{Seed: 1, Without: without}, func(w *stack.World) {
+	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {
 		f := w.Start()
 		m := f.Session.Map()
 		members := m.Groups[0].Members

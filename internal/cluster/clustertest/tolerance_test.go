@@ -25,7 +25,7 @@ func TestCachedTolerancesLeaveTheFirstMapUnchanged(t *testing.T) {
 		{Enclosures: 5, Drives: 3},
 		{Enclosures: 7, Drives: 1},
 	} {
-		for _, without := range [][]cluster.Feature{nil, {cluster.SoleCopies}} {
+		for _, without := range [][]cluster.Feature{nil, {"sole-copies"}} {
 			for shape.Seed = 1; shape.Seed <= 3; shape.Seed++ {
 				before := cached()
 				checkSameFirstMap(t, shape, without, &cache)

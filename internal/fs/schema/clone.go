@@ -15,9 +15,8 @@ func (n *Inode) IsClone() bool { return n.Exists() && n.Upload == n.Ino }
 func (n *Inode) BecomeClone() { n.Upload, n.BaseSize = n.Ino, n.Size }
 
 // TruncateBase hides a file's base from the given size on. The file holds all of it until it shows none.
-// An object's parts go on counting only with countsParts, since builds without that feature could not read the inode.
-func (n *Inode) TruncateBase(size int64, countsParts bool) {
-	if (n.IsClone() || countsParts) && size < n.BaseSize {
+func (n *Inode) TruncateBase(size int64) {
+	if size < n.BaseSize {
 		n.ClonedSize = max(n.ClonedSize, n.BaseSize)
 	}
 	n.BaseSize = min(n.BaseSize, size)

@@ -5,9 +5,8 @@ import (
 	"strings"
 )
 
-// HiddenPrefix starts the name under which a native mount keeps a file that has been
-// unlinked while open. To programs that name has gone, so no client counts it as a link.
-// One that gets a lock on the file can then tell that it has been removed meanwhile.
+// HiddenPrefix starts the name under which an early native mount kept a file that was unlinked while open, or a
+// directory that held one. Such names may have been left behind, and do not count as links. A new one is an ordinary name.
 const HiddenPrefix = ".shoal-unlinked-"
 
 func IsHidden(name string) bool { return strings.HasPrefix(name, HiddenPrefix) }
@@ -40,7 +39,7 @@ func HiddenByLinuxAs(name string) Ino {
 
 func (n *Inode) IsHiddenByLinuxAs(name string) bool { return HiddenByLinuxAs(name) == n.Ino }
 
-// LoseName allows for a hidden name that was made before those were counted.
+// LoseName allows for a name with HiddenPrefix that was never counted.
 func (n *Inode) LoseName(name string) {
 	if IsHidden(name) && n.HiddenLinks > 0 {
 		n.HiddenLinks--
@@ -50,21 +49,9 @@ func (n *Inode) LoseName(name string) {
 	}
 }
 
-// isHiddenDir reports whether a mount has removed a directory, and keeps it for its open files.
-func (n *Inode) isHiddenDir() bool { return n.Kind == Directory && IsHidden(string(n.Name)) }
-
 // formerNamePrefix starts the name in the inode of a hidden directory, and the name that it had
 // follows. To programs that is what was removed, so it is what the trash must show.
 const formerNamePrefix = HiddenPrefix + "/"
-
-// RenameDir gives a directory's inode the name of its new entry.
-func (n *Inode) RenameDir(name string, staysInParent bool) {
-	former := n.OwnName()
-	if IsHidden(name) && staysInParent && !IsHidden(former) {
-		name = formerNamePrefix + former
-	}
-	n.Name = []byte(name)
-}
 
 // OwnName is a directory's name, or if it is hidden, the one that it had.
 func (n *Inode) OwnName() string { return strings.TrimPrefix(string(n.Name), formerNamePrefix) }
@@ -72,9 +59,3 @@ func (n *Inode) OwnName() string { return strings.TrimPrefix(string(n.Name), for
 func (n *Inode) HasFormerName() bool {
 	return n.Kind == Directory && strings.HasPrefix(string(n.Name), formerNamePrefix)
 }
-
-// IsGoneFor reports whether a client that wants a new name in a directory must get ErrStale,
-// as it would if the directory had really been removed. It has come by a cached handle, and
-// must look its path up again, or its file would be saved where nobody finds it. Hidden names
-// are let in, so that a copy of the tree can be made.
-func (n *Inode) IsGoneFor(name string) bool { return n.isHiddenDir() && !IsHidden(name) }

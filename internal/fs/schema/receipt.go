@@ -38,8 +38,6 @@ type Receipt struct {
 	// Unfinished says that the inode was left to a second step. Truncations is then the inode's.
 	Unfinished  bool
 	Truncations uint64
-	// CountsOnSeals says that its front-end knew of that feature before it read the inode.
-	CountsOnSeals bool
 }
 
 const Microsecond = Time(time.Microsecond)
@@ -64,10 +62,7 @@ func (all *Receipts) Encode() []byte {
 	for _, r := range all.List {
 		var state uint64
 		if r.Unfinished {
-			state = 2*r.Truncations + 1
-			if r.CountsOnSeals {
-				state++
-			}
+			state = 2*r.Truncations + 2 // Early builds added 1.
 		}
 		w = w.Word(r.Id).Uint(uint64((r.At - previous) / Microsecond)).Uint(state)
 		previous = r.At
@@ -91,7 +86,6 @@ func readReceipts(r *codec.Reader) (all Receipts) {
 		if state := r.Uint(); state != 0 {
 			next.Unfinished = true
 			next.Truncations = (state - 1) / 2
-			next.CountsOnSeals = state%2 == 0
 		}
 		all.List = append(all.List, next)
 	}

@@ -7,10 +7,8 @@ import (
 	"maps"
 	"slices"
 
-	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
-	"shoal/internal/txn"
 )
 
 // A file that was adopted before the features names-outside and foreign-names has no count of its
@@ -24,29 +22,6 @@ import (
 
 // maxRecounts bounds how often the names of one file are counted, if they keep changing.
 const maxRecounts = 8
-
-// CountLinks gives the files that are older than the features their counts of names, outside their projects
-// and in the trash. It may be stopped at any point. If it succeeds it has missed none, and the map says so.
-func (f *FS) CountLinks(ctx context.Context) error {
-	if !f.session.Map().CanCountLinks() {
-		return ErrInvalid
-	}
-	ctx = txn.WithoutRequest(ctx)
-	projects, err := f.Projects(ctx)
-	if err != nil {
-		return err
-	}
-	if len(projects) > 0 {
-		if err := f.countKeptNames(ctx); err != nil {
-			return err
-		}
-		if err := f.countNamesOutside(ctx, projects); err != nil {
-			return translate(err)
-		}
-	}
-	_, err = f.session.Apply(ctx, cluster.NoteLinksCounted())
-	return err
-}
 
 func (f *FS) countNamesOutside(ctx context.Context, projects []Project) error {
 	for _, p := range projects {

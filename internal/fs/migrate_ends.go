@@ -8,16 +8,13 @@ import (
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
 	"shoal/internal/pace"
-	"shoal/internal/txn"
 )
 
 // Early builds extended a file in two steps: the chunks, and then the size. One that was lost in between
 // left bytes beyond the end, which would show in place of zeros if the file got a hole there.
 
-// ClearBytesBeyondEnds reads every inode and chunk, and truncates each such file to its own size. It is for when
-// those builds can no longer join. It may be stopped at any point, and no client can see what it does.
-func (f *FS) ClearBytesBeyondEnds(ctx context.Context) error {
-	ctx = txn.WithoutRequest(ctx)
+// clearBytesBeyondEnds reads every inode and chunk, and truncates each such file to its own size. No client can see that.
+func (f *FS) clearBytesBeyondEnds(ctx context.Context) error {
 	suspects, err := f.findBytesBeyondEnds(ctx)
 	if err != nil {
 		return err
