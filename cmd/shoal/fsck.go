@@ -76,7 +76,7 @@ func (t *target) fsck(cmd *cobra.Command, c *fsck.Checker, patience time.Duratio
 		giveUp(oversee(ctx, c, &admin.Monitor{Fabric: f, Seeds: t.seeds}, patience, showProgress))
 	}()
 
-	s, err := frontend.OpenWithin(ctx, patience+toolJoinTimeout, f, t.sessionOptions(cmd, member), toolHints)
+	s, err := frontend.OpenWithin(ctx, patience+toolJoinTimeout, f, t.sessionOptions(cmd, migrator), toolHints)
 	if err == nil {
 		defer s.Close()
 		c.Session, c.DB, c.Data, c.FS = s.Session, s.DB, s.Data, s.FS

@@ -14,6 +14,15 @@ func EnableFeatureOfLaterBuild(f Feature) Change {
 	}}
 }
 
+// UsePageFormatOfLaterBuild makes a map that this build cannot read, although it knows all its features.
+func UsePageFormatOfLaterBuild() Change {
+	return Change{apply: func(_ *Session, d *draft) error {
+		d.Groups[0].PageFormat = 1
+		d.Groups[0].Config++
+		return nil
+	}}
+}
+
 // FillWithDeadSessions leaves the map as a loop of crashes does, in which nobody lives to evict.
 func FillWithDeadSessions() Change {
 	return Change{apply: func(_ *Session, d *draft) error {

@@ -47,6 +47,16 @@ func (m *Map) checkFeatures() error {
 	return nil
 }
 
+func (m *Map) checkPageFormats() error {
+	for id, g := range m.Groups {
+		if g.PageFormat != 0 {
+			return fmt.Errorf("%w: the pages of its group %d have the later format %d; run the release that wrote them, or a later one",
+				ErrFormatVersion, id, g.PageFormat)
+		}
+	}
+	return nil
+}
+
 // withPostedFeatures returns m with the features that the bootstrap records in reach say have been enabled since.
 // Their records may be anywhere, so the builds that lack them must stay out.
 func withPostedFeatures(ctx context.Context, l *links, m *Map) (*Map, error) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,9 +15,17 @@ import (
 )
 
 func TestABuildRefusesAFeatureThatItLacksAtOnce(t *testing.T) {
+	expectRefusalsAfter(t, EnableFeatureOfLaterBuild("time-travel"))
+}
+
+func TestABuildRefusesPagesOfAnotherFormatAtOnce(t *testing.T) {
+	expectRefusalsAfter(t, UsePageFormatOfLaterBuild())
+}
+
+func expectRefusalsAfter(t *testing.T, change Change) {
 	play(t, 0, func(s *scene) {
 		watcher := s.Observe(s.T)
-		s.apply(s.Observe(s.T), EnableFeatureOfLaterBuild("time-travel"))
+		s.apply(s.Observe(s.T), change)
 
 		began := time.Now()
 		_, joinErr := Join(s.Context(), s.NewHost(), Options{Seeds: s.Seeds(), Logger: slog.New(slog.DiscardHandler)})
@@ -33,6 +42,37 @@ func TestABuildRefusesAFeatureThatItLacksAtOnce(t *testing.T) {
 		}
 		if watcher.Context().Err() == nil {
 			s.Error("a session lives on under a map that it cannot read")
+		}
+	})
+}
+
+func TestWhoMayJoinOnTheWayToTheFloor(t *testing.T) {
+	playOn(t, clustertest.Options{Seed: 1, Without: []Feature{"fenced-mounts"}}, 0, func(s *scene) {
+		expect := func(stage string, o Options, mayJoin bool) {
+			o.Seeds, o.Logger = s.Seeds(), slog.New(slog.DiscardHandler)
+			session, err := Join(s.Context(), s.NewHost(), o)
+			if err == nil {
+				session.Close()
+			}
+			isRefused := errors.Is(err, ErrFormatVersion) && strings.Contains(err.Error(), "run 'shoal upgrade'")
+			if mayJoin && err != nil || !mayJoin && !isRefused {
+				s.Errorf("%s, %s got %v", stage, o.Name, err)
+			}
+		}
+		for _, c := range []struct {
+			stage                string
+			next                 Change
+			migratorMay, restMay bool
+		}{
+			{"without a feature", EnableFloorFeatures(), false, false},
+			{"before the migration", NoteMigrated(), true, false},
+			{"at the floor", EnableFeatures(), true, true},
+		} {
+			expect(c.stage, Options{Name: "an observer", Observer: true}, true)
+			expect(c.stage, Options{Name: "the migrator", Tool: true, Migrates: true}, c.migratorMay)
+			expect(c.stage, Options{Name: "a tool", Tool: true}, c.restMay)
+			expect(c.stage, Options{Name: "a front-end"}, c.restMay)
+			s.apply(s.Observe(s.T), c.next)
 		}
 	})
 }

@@ -186,7 +186,7 @@ func decodeMap(body []byte) (*Map, error) {
 	err := json.Unmarshal(body, m)
 	// This comes first, so that a later build's map is never taken for a damaged one.
 	// Unmarshal fills in what it can, even if other fields have changed their types.
-	if err := m.checkFeatures(); err != nil {
+	if err := cmp.Or(m.checkFeatures(), m.checkPageFormats()); err != nil {
 		return nil, err
 	}
 	if err == nil {

@@ -347,7 +347,7 @@ type storedPlan struct {
 }
 
 // holds reports whether the plan keeps an item, and whether it has chosen that.
-// It keeps a name that has taken over a chosen item too: see trash_uncounted.go.
+// It keeps a name that has taken over a chosen item too: see trash_takeover.go.
 func (p storedPlan) holds(item *TrashItem) (isKept, isChosen bool, err error) {
 	if item.isNameKeptAfter(planBegan(p.prefix)) {
 		if _, isChosen, err = p.holdsInode(item.standsFor, item.Kind, item.Deleted); isChosen || err != nil {

@@ -257,7 +257,11 @@ func (c *Checker) checkNode(ctx context.Context, a cell.Addr) error {
 		return err
 	}
 	c.count(func(r *Report) { r.Pages++ })
-	if err := tree.Inspect(body); err != nil {
+	err = tree.Inspect(body)
+	if errors.Is(err, cluster.ErrFormatVersion) {
+		return fmt.Errorf("%v: %w", a, err)
+	}
+	if err != nil {
 		c.add(Problem{Severity: Damaged, Fault: badNode, Detail: fmt.Sprintf("%v: %v", a, err)})
 	}
 	return nil

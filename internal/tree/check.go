@@ -10,8 +10,12 @@ import (
 )
 
 // Inspect says what is wrong with the node in the body of a cell, if anything.
+// A node of another format is not damaged, and gives cluster.ErrFormatVersion.
 func Inspect(body []byte) error {
 	n := node(body)
+	if err := n.checkFormat(); err != nil {
+		return err
+	}
 	slotsEnd := nodeHeader + n.count()*slotSize
 	recordsEnd := len(n) - n.field(40) - n.field(42)
 	if n[0] != formatVersion || n.state() > frozen || slotsEnd > n.heap() || n.heap() > recordsEnd {

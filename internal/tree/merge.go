@@ -35,9 +35,9 @@ const (
 	burialGrace = 2 * time.Second
 )
 
-// LeafRecords returns the records in the body of a cell, if it is a leaf.
+// LeafRecords returns the records in the body of a cell, if it is a leaf that this build can read.
 func LeafRecords(body []byte) []Record {
-	if n := node(body); n.level() == 0 {
+	if n := node(body); n[0] == formatVersion && n.level() == 0 {
 		return n.records()
 	}
 	return nil
@@ -47,6 +47,9 @@ func LeafRecords(body []byte) []Record {
 // the tree. m must be a sealed map.
 func (t *Tree) Tidy(ctx context.Context, m *cluster.Map, addr cell.Addr, page *cell.Page) error {
 	n := node(page.Body())
+	if err := n.checkFormat(); err != nil {
+		return err
+	}
 	p := place{pointer: pointer{addr, n.birth()}, node: n}
 	if p.pointer == rootPointer {
 		return nil

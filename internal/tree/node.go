@@ -3,6 +3,7 @@ package tree
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"sort"
 
 	"shoal/internal/cell"
@@ -114,6 +115,15 @@ func (s shape) build(records []Record) node {
 		n.insert(i, r)
 	}
 	return n
+}
+
+// checkFormat must pass before any other field is trusted. A free cell passes.
+func (n node) checkFormat() error {
+	if n[0] == formatVersion || cell.IsEmpty(n) {
+		return nil
+	}
+	return fmt.Errorf("%w: a node of its tree has format %d, and this build reads %d; run the release that wrote it, or a later one",
+		cluster.ErrFormatVersion, n[0], formatVersion)
 }
 
 func (n node) field(at int) int   { return int(binary.LittleEndian.Uint16(n[at:])) }

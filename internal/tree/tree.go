@@ -56,9 +56,8 @@ func Open(ctx context.Context, session *cluster.Session, cells *cell.Store) (*Tr
 	if err != nil {
 		return nil, fmt.Errorf("read the root of the tree: %w", err)
 	}
-	if format := page.Body()[0]; format != formatVersion {
-		return nil, fmt.Errorf("%w: its tree has format %d, and this build reads %d; run the release that made it",
-			cluster.ErrFormatVersion, format, formatVersion)
+	if err := node(page.Body()).checkFormat(); err != nil {
+		return nil, err
 	}
 	return &Tree{session: session, cells: cells, merging: make(chan struct{}, maxMerging)}, nil
 }
@@ -127,7 +126,10 @@ type link struct{ from, to pointer }
 // alive reports whether the pointer still led to a node of the tree.
 func (p place) alive() bool { return p.exists() && p.state() != frozen }
 
-func (p place) exists() bool { return p.node != nil && p.node.birth() == p.pointer.birth }
+// exists is false for a node of another format, so that every search goes on to fetch it, and fails there.
+func (p place) exists() bool {
+	return p.node != nil && p.node[0] == formatVersion && p.node.birth() == p.pointer.birth
+}
 
 func (p place) holds(t target, level int) bool {
 	return p.alive() && p.level() == level && p.covers(t)
@@ -156,6 +158,9 @@ func (t *Tree) fetch(ctx context.Context, p pointer, read reader) (place, error)
 		return place{}, err
 	}
 	found := place{pointer: p, node: page.Body(), fresh: true, readOnly: page.ReadOnly()}
+	if err := found.checkFormat(); err != nil {
+		return place{}, err
+	}
 	if p == rootPointer && !found.exists() {
 		return place{}, fmt.Errorf("the root of the tree is missing: %w", cell.ErrDamaged)
 	}

@@ -115,8 +115,8 @@ func takeTurn(ctx context.Context) (turn net.Listener, err error) {
 	return turn, err
 }
 
-// upgradeWithoutFrontends follows docs/upgrading-older.md, for a cluster that lacks a retired feature.
-func upgradeWithoutFrontends(ctx context.Context, binary, dir string) error {
+// upgradeWithoutFrontends follows docs/upgrading.md, for a cluster that is older than the last release.
+func upgradeWithoutFrontends(ctx context.Context, binary, dir string, upgrade func(*instance, context.Context) error) error {
 	turn, err := takeTurn(ctx)
 	if err != nil {
 		return err
@@ -128,7 +128,7 @@ func upgradeWithoutFrontends(ctx context.Context, binary, dir string) error {
 		return err
 	}
 	defer c.Stop()
-	return c.upgrade(ctx)
+	return upgrade(c, ctx)
 }
 
 func (c *instance) stop() {
@@ -266,13 +266,22 @@ func (c *instance) expectListings(ctx context.Context, listings map[string][]str
 // Check unpacks an archive into an empty directory, and runs it with the given build.
 // The cluster must show all that it held, take an upgrade and new writes, and pass fsck.
 func Check(ctx context.Context, binary, archive, dir string) error {
+	if err := unpack(ctx, binary, archive, dir); err != nil {
+		return err
+	}
+	return checkUnpacked(ctx, binary, dir)
+}
+
+func unpack(ctx context.Context, binary, archive, dir string) error {
 	if _, err := run(ctx, "tar", "--extract", "--no-same-owner", "--file", archive, "--directory", dir); err != nil {
 		return err
 	}
 	drives, _ := filepath.Glob(filepath.Join(dir, "enc*", "drive*")) // The pattern is well formed.
-	if _, err := run(ctx, binary, append([]string{"adopt"}, drives...)...); err != nil {
-		return err
-	}
+	_, err := run(ctx, binary, append([]string{"adopt"}, drives...)...)
+	return err
+}
+
+func checkUnpacked(ctx context.Context, binary, dir string) error {
 	var m manifest
 	text, err := os.ReadFile(filepath.Join(dir, manifestName))
 	if err != nil {
@@ -283,7 +292,7 @@ func Check(ctx context.Context, binary, archive, dir string) error {
 	}
 	c, err := start(ctx, binary, dir, local.Shape{})
 	if err != nil && strings.Contains(err.Error(), "run 'shoal upgrade'") {
-		if err := upgradeWithoutFrontends(ctx, binary, dir); err != nil {
+		if err := upgradeWithoutFrontends(ctx, binary, dir, (*instance).upgrade); err != nil {
 			return err
 		}
 		c, err = start(ctx, binary, dir, local.Shape{})

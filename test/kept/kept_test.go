@@ -1,11 +1,14 @@
 package kept
 
 import (
+	"bufio"
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/vishvananda/netlink"
 
@@ -15,9 +18,59 @@ import (
 
 // If this fails, the change that broke it needs a feature. See docs/upgrading.md.
 func TestThisBuildOpensEveryKeptCluster(t *testing.T) {
+	forEachArchive(t, func(t *testing.T, binary, archive string) error {
+		return Check(t.Context(), binary, archive, t.TempDir())
+	})
+}
+
+func TestAnUpgradeThatKeepsBeingKilledLosesNothing(t *testing.T) {
+	forEachArchive(t, func(t *testing.T, binary, archive string) error {
+		dir := t.TempDir()
+		if err := unpack(t.Context(), binary, archive, dir); err != nil {
+			return err
+		}
+		err := upgradeWithoutFrontends(t.Context(), binary, dir, func(c *instance, ctx context.Context) error {
+			// Each run gets further than the last, until one ends by itself.
+			for life := time.Duration(0); ; life += life/2 + time.Millisecond {
+				said, wasKilled := c.upgradeFor(t, life)
+				if !wasKilled {
+					return c.upgrade(ctx)
+				}
+				t.Logf("killed after %v, at: %s", life, said)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		return checkUnpacked(t.Context(), binary, dir)
+	})
+}
+
+// upgradeFor kills 'shoal upgrade' so long after its first words, before which it has only looked. It returns its last line.
+func (c *instance) upgradeFor(t *testing.T, life time.Duration) (said string, wasKilled bool) {
+	upgrade := exec.CommandContext(t.Context(), c.binary, "upgrade", "--yes", "--cluster", c.Path)
+	stdout, err := upgrade.StdoutPipe()
+	if err == nil {
+		err = upgrade.Start()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	lines := bufio.NewScanner(stdout)
+	lines.Scan()
+	defer time.AfterFunc(life, func() { _ = upgrade.Process.Kill() }).Stop()
+	for said = lines.Text(); lines.Scan(); {
+		said = lines.Text()
+	}
+	_ = upgrade.Wait() // The run that follows the last reports any failure.
+	return said, !upgrade.ProcessState.Exited()
+}
+
+func forEachArchive(t *testing.T, check func(t *testing.T, binary, archive string) error) {
 	if testtier.Quick() {
 		t.Skip("needs a cluster")
 	}
+	t.Parallel()
 	archives, _ := filepath.Glob("testdata/*.tar.gz")
 	if len(archives) == 0 {
 		t.Fatal("no cluster has been kept")
@@ -28,7 +81,7 @@ func TestThisBuildOpensEveryKeptCluster(t *testing.T) {
 	}
 	for _, archive := range archives {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
-			if err := Check(t.Context(), binary, archive, t.TempDir()); err != nil {
+			if err := check(t, binary, archive); err != nil {
 				t.Error(err)
 			}
 		})
@@ -48,7 +101,7 @@ func runInOwnNetwork(t *testing.T, binary string) bool {
 		}
 		return false
 	}
-	again := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$")
+	again := exec.Command(os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
 	again.Env = append(os.Environ(), marker+"=1", "SHOAL_BINARY="+binary)
 	again.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
 	output, err := again.CombinedOutput()
@@ -57,7 +110,8 @@ func runInOwnNetwork(t *testing.T, binary string) bool {
 		return false
 	}
 	if err != nil {
-		t.Errorf("%v\n%s", err, output)
+		t.Error(err)
 	}
+	t.Logf("%s", output)
 	return true
 }

@@ -207,6 +207,32 @@ func TestAnUpgradeMakesOlderNamesHoldTheirFiles(t *testing.T) {
 	}
 }
 
+// One file is in the trash under two names. Another has a name outside the project.
+func TestAMigrationThatIsKilledAtAnyWriteCanBeRunAgain(t *testing.T) {
+	t.Parallel()
+	for _, pause := range stack.PausesAt(isWrite) {
+		playWithoutUpkeep(t, func(l *lab) {
+			l.Must(errors.Join(l.b.build("/", "p/ p/a=1 p/shared=22"), l.b.link("/p/a", "/p/b"), l.b.link("/p/shared", "/outside")))
+			l.Must(errors.Join(l.b.addProject("/p", withTrash), l.b.remove("/p/a")))
+			l.uncountKeptNames()
+			l.Must(l.b.remove("/p/b"))
+			l.forgetNamesOutside()
+
+			pause(l.a.Host, func() error { return l.a.Migrate(l.Context()) })
+			l.a.Host.Kill()
+			l.Must(l.b.Migrate(l.Context()))
+
+			l.expectTrash("/p", "/p/a /p/b")
+			l.Must(errors.Join(l.b.emptyTrash("/p/b"), l.b.restore("/p/a")))
+			l.expect("/p", "a=1 shared=22")
+			l.Must(errors.Join(l.b.remove("/p/shared"), l.b.emptyTrash("/p")))
+			l.learnUsage()
+			l.expectUsage("/p", project.Usage{Bytes: 1, Files: 1})
+			l.expectClean()
+		})
+	}
+}
+
 // An abandoned restore keeps one expired name of the file, and has ended before the last name expires.
 func TestAFileOutlastsTheNameThatOnlyAnUnfinishedRestoreKeeps(t *testing.T) {
 	t.Parallel()

@@ -12,6 +12,19 @@ import (
 // An Edit replaces a regular expression in a file, which is named from the repository's root.
 type Edit struct{ File, Pattern, Replacement string }
 
+// Apply returns the edited text of the file in the tree at root.
+func (e Edit) Apply(t *testing.T, root string) []byte {
+	source, err := os.ReadFile(filepath.Join(root, e.File))
+	if err != nil {
+		t.Fatal(err)
+	}
+	pattern := regexp.MustCompile(e.Pattern)
+	if !pattern.Match(source) {
+		t.Fatalf("%s has nothing like %s", e.File, e.Pattern)
+	}
+	return pattern.ReplaceAll(source, []byte(e.Replacement))
+}
+
 // BuildEdited builds this tree from edited copies of some files, so that the program needs no switch for tests.
 func BuildEdited(t *testing.T, ldflags string, edits ...Edit) string {
 	must := func(err error) {
@@ -25,14 +38,8 @@ func BuildEdited(t *testing.T, ldflags string, edits ...Edit) string {
 	for _, edit := range edits {
 		original, err := filepath.Abs(filepath.Join("../../..", edit.File))
 		must(err)
-		source, err := os.ReadFile(original)
-		must(err)
-		pattern := regexp.MustCompile(edit.Pattern)
-		if !pattern.Match(source) {
-			t.Fatalf("%s has nothing like %s", edit.File, edit.Pattern)
-		}
 		replacements[original] = filepath.Join(dir, filepath.Base(original))
-		must(os.WriteFile(replacements[original], pattern.ReplaceAll(source, []byte(edit.Replacement)), 0o600))
+		must(os.WriteFile(replacements[original], edit.Apply(t, "../../.."), 0o600))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	must(err)

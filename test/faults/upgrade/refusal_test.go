@@ -9,8 +9,8 @@ import (
 	"shoal/test/faults/rig"
 )
 
-func TestARefusalByTheFirstReleaseIsFinal(t *testing.T) {
-	old := buildCommit(t, releases[0])
+func TestARefusalByTheLastReleaseIsFinal(t *testing.T) {
+	old := buildCommit(t, lastRelease)
 	o := startAs(t, old, 2)
 	o.restartFrontend(0, rig.Binary())
 	c := o.Client()

@@ -29,8 +29,8 @@ func buildNextRelease(t *testing.T) string {
 		rig.Edit{File: "internal/fabric/wire/version.go", Pattern: `\tVersion += \d+`, Replacement: "$0 + 1"},
 		rig.Edit{
 			File:        "internal/cluster/features.go",
-			Pattern:     `var knownFeatures = (\[\]Feature\{[^}]*\})`,
-			Replacement: `var knownFeatures = append($1, "` + nextFeature + `")`,
+			Pattern:     `var newFeatures = (\[\]Feature\{[^}]*\})`,
+			Replacement: `var newFeatures = append($1, "` + nextFeature + `")`,
 		})
 }
 
