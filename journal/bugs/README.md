@@ -626,7 +626,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LOG36](log36-damaged-for-good.md) | Status says "damaged" for good once a page has been written off. It is open |
 | [LOG37](log37-refusals-counted-apart.md) | Under overload, a client that keeps changing front-ends can be refused for a minute. It is open |
 | [LOG39](log39-quota-with-many-front-ends.md) | Beyond about 150 front-ends, a quota takes over 10 s to bite. It is open |
-| [FLASH6](flash6-copy-waits-for-an-old-front-end.md) | A copied drive is not adopted while the oldest front-end is of b52cb85. It is open |
+| [FLASH6](flash6-copy-waits-for-an-old-front-end.md) | A copied drive is not adopted while the oldest front-end is of b52cb85, which can no longer run beside this build |
 | [Unattempted](unattempted.md) | The bugs of 613619b0 for which no fix has been built |
 | [WIRE5](wire5-hang-up-of-a-proxy-believed.md) | A front-end that stopped in order believed a proxy's hang-up, and kept no answers |
 | [STEADY1](steady1-deadline-hides-the-reason.md) | A deadline hid why the map could not be read |

@@ -6,4 +6,4 @@
 
 **A fix to try.** Let the first session that knows of copies adopt them. It is not known whether that is safe beside one that does not.
 
-**It is open.** No fix has been built. `scripts/open-bugs.sh FLASH6` runs its marked test.
+**It has gone** with [the floor](../design/format-floor.md): no front-end of b52cb85 can join a cluster that this build serves.

@@ -110,6 +110,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [top](top.md) | Who is busy, over all front-ends, when they never talk to each other |
 | [fair-sharing](fair-sharing.md) | Turns by job on a busy front-end, and limits that hold over all of them |
 | [upgrades](upgrades.md) | Why a protocol version only adds verbs, and formats change by features |
+| [format-floor](format-floor.md) | Retiring the features of 25d8cf4e: what is migrated, what is still read, and how nodes and pages can be replaced |
 | [capacity](capacity.md) | Counting only the space that can be written |
 | [rot](rot.md) | Why one bad block, or one foreign write, has a whole drive verified |
 | [many-processes](many-processes.md) | 152 processes on one machine, and a front-end's heap |

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -30,14 +31,10 @@ func TestAnUpgradeThatKeepsBeingKilledLosesNothing(t *testing.T) {
 			return err
 		}
 		err := upgradeWithoutFrontends(t.Context(), binary, dir, func(c *instance, ctx context.Context) error {
-			// Each run gets further than the last, until one ends by itself.
-			for life := time.Duration(0); ; life += life/2 + time.Millisecond {
-				said, wasKilled := c.upgradeFor(t, life)
-				if !wasKilled {
-					return c.upgrade(ctx)
-				}
-				t.Logf("killed after %v, at: %s", life, said)
-			}
+			// The first runs are killed while they enable the features, and the others while they migrate the records.
+			c.killUpgradesUntil(t, "Migrating")
+			c.killUpgradesUntil(t, "has every feature")
+			return c.upgrade(ctx)
 		})
 		if err != nil {
 			return err
@@ -46,8 +43,19 @@ func TestAnUpgradeThatKeepsBeingKilledLosesNothing(t *testing.T) {
 	})
 }
 
-// upgradeFor kills 'shoal upgrade' so long after its first words, before which it has only looked. It returns its last line.
-func (c *instance) upgradeFor(t *testing.T, life time.Duration) (said string, wasKilled bool) {
+// killUpgradesUntil runs 'shoal upgrade' for longer each time, until a run says the given words, or ends by itself.
+func (c *instance) killUpgradesUntil(t *testing.T, words string) {
+	for life := time.Duration(0); ; life += life/2 + time.Millisecond {
+		said, wasKilled := c.upgradeFor(t, life, words)
+		if !wasKilled || strings.Contains(said, words) {
+			return
+		}
+		t.Logf("killed after %v, at: %s", life, said)
+	}
+}
+
+// upgradeFor kills the command when it says the given words, or so long after its first, before which it has only looked.
+func (c *instance) upgradeFor(t *testing.T, life time.Duration, words string) (lastLine string, wasKilled bool) {
 	upgrade := exec.CommandContext(t.Context(), c.binary, "upgrade", "--yes", "--cluster", c.Path)
 	stdout, err := upgrade.StdoutPipe()
 	if err == nil {
@@ -59,11 +67,14 @@ func (c *instance) upgradeFor(t *testing.T, life time.Duration) (said string, wa
 	lines := bufio.NewScanner(stdout)
 	lines.Scan()
 	defer time.AfterFunc(life, func() { _ = upgrade.Process.Kill() }).Stop()
-	for said = lines.Text(); lines.Scan(); {
-		said = lines.Text()
+	for lastLine = lines.Text(); !strings.Contains(lastLine, words) && lines.Scan(); {
+		lastLine = lines.Text()
+	}
+	if strings.Contains(lastLine, words) {
+		_ = upgrade.Process.Kill() // It may have ended.
 	}
 	_ = upgrade.Wait() // The run that follows the last reports any failure.
-	return said, !upgrade.ProcessState.Exited()
+	return lastLine, !upgrade.ProcessState.Exited()
 }
 
 func forEachArchive(t *testing.T, check func(t *testing.T, binary, archive string) error) {
