@@ -20,7 +20,10 @@
 #                       steady      16 front-ends, and a link of 30 MB/s to each enclosure
 #                       uneven      half of those at 40% and half at 160%, drawn every 0.5 s
 #                       slow        two of the steady links are at half speed for good
-#                       steady-unmarked, uneven-unmarked    the switch has no priority class
+#                       ragged      8 front-ends; 3 links at 25% and 5 at 60%, which move
+#                       ragged-s3, ragged-mount             the same over those
+#                       slow-frontend                       steady links, and 1 of 8 front-ends has 20 MB/s
+#                       steady-unmarked, uneven-unmarked, ragged-unmarked    the switch has no priority class
 #                       throttled, frozen                   one server, in mid-checkpoint
 #   --unstable        let NFS writes wait for COMMIT, as those of `shoal mount` do
 #   --runs N          runs of each subject, taken in turn (default 3)
@@ -48,7 +51,8 @@ if [[ $(<$congestion) != reno ]]; then
 	exec unshare --map-root-user --net sh -c "ip link set lo up && echo reno >$congestion && exec \"\$@\"" sh "$0" "$@"
 fi
 
-rows='floor checkpoint s3 reads readers single small enclosure mixed steady uneven slow steady-unmarked uneven-unmarked throttled frozen'
+rows='floor checkpoint s3 reads readers single small enclosure mixed steady uneven slow ragged ragged-s3 ragged-mount slow-frontend'
+rows+=' steady-unmarked uneven-unmarked ragged-unmarked throttled frozen'
 runs=3 gib=4 seconds=3 enclosures=24 cores='' dir=/dev/shm
 subjects=() bench_flags=()
 
@@ -106,11 +110,20 @@ fabric_reads() {
 
 cycle() { "$repo/test/shaped/run.py" --dir "$work" --loader "$work/shoal" "$@" --files 500 --shards 4 --shard-size 16MiB --interval 1s; }
 shaped() { cycle --link 30 "$@" "$binary" -- --rounds 1 --writers 400 --size 3GiB --small-files 8; }
+ragged() {
+	cycle --link 30 --frontends 8 --drives 3 --drive-size 1GiB --seed "$run" "$@" "$binary" -- \
+		--rounds 1 --writers 200 --size 3GiB --small-files 8 --sample-rate 100 --stream-rate 8MiB
+}
 struck() { cycle --enclosures 8 --frontends 4 --ignore-mark --fault "$1" "$binary" -- --rounds 2 --writers 200 --size 2GiB; }
 
 own_steady() { shaped; }
 own_uneven() { shaped --swing 0.6 --seed "$run"; }
 own_slow() { shaped --slow 2; }
+own_ragged() { ragged --ragged; }
+own_ragged-s3() { ragged --ragged --protocol s3; }
+own_ragged-mount() { ragged --ragged --protocol mount; }
+own_ragged-unmarked() { ragged --ragged --ignore-mark; }
+own_slow-frontend() { ragged --slow-frontends 1 --slow-frontend-link 20; }
 own_steady-unmarked() { shaped --ignore-mark; }
 own_uneven-unmarked() { shaped --swing 0.6 --seed "$run" --ignore-mark; }
 own_throttled() { struck throttled-server; }
@@ -239,6 +252,15 @@ uneven-unmarked read_p99_after_ms - ...and while restoring
 uneven-unmarked stored_to_written - ...bytes stored for each one written
 throttled last_stall_s - Stall with a server throttled to 2.5 MB/s, s
 frozen last_stall_s - ...with a frozen one'
+for row in ragged ragged-s3 ragged-mount ragged-unmarked slow-frontend; do
+	lines+="
+$row stall_mb_per_s roofline_mb_per_s Row $row: checkpoint, MB/s
+$row restore_percent - ...restore, % of the roofline
+$row extra_space_percent - ...extra space, %
+$row epochs - ...epochs
+$row resent_percent - ...bytes that clients resent, %
+$row read_p99_during_ms - ...p99 of samples while saving, ms"
+done
 
 table() {
 	jq -rs --arg lines "$lines" '

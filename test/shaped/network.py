@@ -8,6 +8,8 @@ import time
 MTU = 9000
 BUFFER_SECONDS = 0.5  # of each class of a port, at the rate that it was first given
 EXPEDITED = "0xb8"  # the type of service that stands for DSCP 46
+RAGGED_LEVELS = {0.25: 3, 0.6: 5}  # a share of the rate, and how many of 24 links have it
+RAGGED_SECONDS = 3
 
 
 def batch(prefix, program, commands):
@@ -54,6 +56,11 @@ class Machine:
             commands.append(f"filter add dev {device} protocol ip prio 2 u32 {chosen} flowid 1:3")
             batch(prefix, "tc", commands)
 
+    def change_rate(self, mb_per_s: float) -> None:
+        """Changes both directions of a link that has a limit, and keeps what waits in them."""
+        batch([], "tc", classes(self.port, mb_per_s))
+        batch(self.enter, "tc", classes("eth0", mb_per_s))
+
 
 def classes(device, mb_per_s):
     """Returns the commands that set a port's rate. Class 2 goes strictly before class 3."""
@@ -62,13 +69,21 @@ def classes(device, mb_per_s):
     return [whole] + [f"class replace dev {device} parent 1:1 classid 1:{n} htb rate {mb_per_s / 100}mbps prio {n} {ceiling}" for n in (2, 3)]
 
 
-def bytes_into(machines):
+def bytes_into(machines: list[Machine]) -> int:
     """Returns what the switch has sent to the machines so far."""
+    return port_counter(machines, column=9)
+
+
+def bytes_out_of(machines: list[Machine]) -> int:
+    """Returns what the switch has received from the machines so far."""
+    return port_counter(machines, column=1)
+
+
+def port_counter(machines: list[Machine], column: int) -> int:
     ports = {machine.port for machine in machines}
-    sent_column = 9
     with open("/proc/net/dev") as table:
         rows = [line.replace(":", " ").split() for line in table]
-    return sum(int(row[sent_column]) for row in rows if row[0] in ports)
+    return sum(int(row[column]) for row in rows if row[0] in ports)
 
 
 def start_switch():
@@ -88,3 +103,29 @@ def keep_uneven(machines, mb_per_s, swing, period, seed):
         dice.shuffle(factors)
         batch([], "tc", [command for n, m in enumerate(machines) for command in classes(m.port, mb_per_s * factors[n // 3])])
         time.sleep(period)
+
+
+def ragged_levels(count: int) -> list[float]:
+    """Returns the share of the full rate that each of so many ragged links has, slowest first."""
+    slow = [level for level, of_24 in RAGGED_LEVELS.items() for _ in range(max(1, round(of_24 * count / 24)))]
+    return slow + [1.0] * (count - len(slow))
+
+
+def keep_ragged(machines: list[Machine], mb_per_s: float, seed: int) -> None:
+    """Holds three links in 24 to a quarter of the rate, and five to 60%, as busy hosts hold back their guests.
+
+    In each period one link of either kind changes places with one at the full rate, so that the sum stays.
+    """
+    dice = random.Random(seed)
+    levels = ragged_levels(len(machines))
+    dice.shuffle(levels)
+    in_force = [1.0] * len(machines)
+    while True:
+        for machine, old, new in zip(machines, in_force, levels):
+            if new != old:
+                machine.change_rate(mb_per_s * new)
+        in_force = list(levels)
+        time.sleep(RAGGED_SECONDS)
+        for kind in RAGGED_LEVELS:
+            slow, full = (dice.choice([n for n, level in enumerate(levels) if level == k]) for k in (kind, 1.0))
+            levels[slow], levels[full] = levels[full], levels[slow]

@@ -3,12 +3,14 @@
 import json
 import os
 import secrets
+import signal
 import subprocess
 import time
 
-FIRST_SERVER_PORT, FIRST_FRONTEND_PORT = 21000, 22000
+FIRST_SERVER_PORT, FIRST_FRONTEND_PORT, FIRST_RELAY_PORT = 21000, 22000, 23000
 SEED_ENCLOSURES = 3
 START_SECONDS = 60
+THROTTLE_SECONDS = 0.1
 
 
 def pinned(cores):
@@ -24,13 +26,25 @@ def eventually(argv):
     return run.stdout
 
 
+def keep_throttled(processes: list[subprocess.Popen], share: float) -> None:
+    """Lets processes run for only a share of each period, as a host does that withholds its processors."""
+    while True:
+        for sign, part in (signal.SIGSTOP, 1 - share), (signal.SIGCONT, share):
+            for process in processes:
+                process.send_signal(sign)
+            time.sleep(part * THROTTLE_SECONDS)
+
+
 class Cluster:
     def __init__(self, binary, directory, client):
         self.binary, self.directory, self.client = binary, directory, client
         self.path, key_file = f"{directory}/cluster.json", f"{directory}/key"
         with open(os.open(key_file, os.O_WRONLY | os.O_CREAT, 0o600), "w") as key:
             key.write(secrets.token_hex(32))
-        self.frontend_machines, self.processes = [], []
+        self.frontend_machines, self.processes, self.mounts = [], [], []
+        self.prefixes = {}  # each node's address, and the command that runs a program on its machine and cores
+        # Otherwise a build that has this flag would encrypt all that passes between the namespaces.
+        self.server_flags = [flag for flag in ["--trusted-network"] if flag in eventually([binary, "server", "--help"])]
         self.key_flag = ["--key-file", key_file]
         self.file = {"frontends": [], "enclosures": [], "seeds": [], "region": "us-east-1", "export": "/", "key_file": key_file}
 
@@ -44,6 +58,8 @@ class Cluster:
             process.kill()
         for process in self.processes:
             process.wait()
+        for mount in self.mounts:
+            subprocess.run(["umount", "--no-canonicalize", "--lazy", mount], check=False)
 
     def tool(self, *arguments):
         return eventually([*self.client.enter, self.binary, *arguments, *self.key_flag])
@@ -51,14 +67,16 @@ class Cluster:
     def seed_flag(self):
         return "--seed=" + ",".join(self.file["seeds"])
 
-    def add_enclosure(self, machine, cores, drive_size):
+    def add_enclosure(self, machine, cores, drive_count, drive_size):
         number = len(self.file["enclosures"])
         name, prefix = f"enc{number}", machine.enter + pinned(cores)
-        drive, common = f"{self.directory}/{name}", ["--socket", f"@{name}", "--crowded"]
-        process = self.start(name, prefix, ["enclosure", "--create", "--drive", drive, "--drive-size", drive_size, "--cpus=2", *common])
+        drives = [f"{self.directory}/{name}/{n}" for n in range(drive_count)]
+        common = ["--socket", f"@{name}", "--crowded"]
+        process = self.start(name, prefix, ["enclosure", "--create", *(f"--drive={d}" for d in drives), "--drive-size", drive_size, "--cpus=2", *common])
         addresses = [f"{machine.address}:{FIRST_SERVER_PORT + 2 * number + n}" for n in range(2)]
-        servers = [{"addr": a, **self.start(a, prefix, ["server", "--listen", a, "--cpus=1", *common])} for a in addresses]
-        self.file["enclosures"].append({"name": name, "drives": [drive], "servers": servers, **process})
+        servers = [{"addr": a, **self.start(a, prefix, ["server", "--listen", a, "--cpus=1", *common, *self.server_flags])} for a in addresses]
+        self.prefixes[name] = machine.address, prefix
+        self.file["enclosures"].append({"name": name, "drives": drives, "servers": servers, **process})
         if number < SEED_ENCLOSURES:
             self.file["seeds"] += addresses
 
@@ -75,15 +93,45 @@ class Cluster:
         s3, nfs, admin = f"{machine.address}:{port}", f"{machine.address}:{port + 1}", f"127.0.0.1:{port + 2}"
         self.frontend_machines.append(machine)
         arguments = ["frontend", "--name", name, "--s3", s3, "--nfs", nfs, "--admin", admin, self.seed_flag(), *flags]
+        self.prefixes[name] = machine.address, machine.enter + pinned(cores)
         process = self.start(name, machine.enter + pinned(cores), arguments)
         self.file["frontends"].append({"name": name, "s3": f"http://{s3}", "nfs": nfs, "mount": nfs, "admin": f"http://{admin}", **process})
+
+    def add_relays(self, binary: str) -> None:
+        """Starts a bare relay beside each node, for `shoal bench train --table`."""
+        enclosures = self.file["enclosures"]
+        for number, node in enumerate(enclosures + self.file["frontends"]):
+            address, prefix = self.prefixes[node["name"]]
+            port = FIRST_RELAY_PORT + number
+            node["relay"] = f"{address}:{port}"
+            pids = ",".join(str(process["pid"]) for process in [node, *node.get("servers", [])])
+            argv = [binary, "bench", "relay", "--listen", node["relay"], "--pids", pids, "--machine=shared"]
+            if "admin" in node:
+                argv += ["--admin", node["admin"], "--sinks", ",".join(e["relay"] for e in enclosures)]
+            self.processes.append(subprocess.Popen(prefix + argv))
+            eventually([*self.client.enter, "bash", "-c", f": </dev/tcp/{address}/{port}"])
+
+    def add_mount(self, cores: str | None, flags: list[str]) -> None:
+        """Mounts the cluster on the client's machine."""
+        number = len(self.mounts)
+        directory = f"{self.directory}/mount{number}"
+        os.mkdir(directory)
+        frontend = self.file["frontends"][number % len(self.file["frontends"])]
+        argv = [self.binary, "mount", f"nfs://{frontend['nfs']}/", directory, "--foreground", "--log-file", f"{directory}.log", *flags]
+        self.processes.append(subprocess.Popen(self.client.enter + pinned(cores) + argv))
+        eventually(["mountpoint", directory])
+        self.mounts.append(directory)
 
     def ask_frontends(self, page):
         curl = ["curl", "--silent", "--show-error", "--fail", "--noproxy", "*"]
         return "".join(eventually([*m.enter, *curl, f"{f['admin']}/{page}"]) for m, f in zip(self.frontend_machines, self.file["frontends"]))
 
-    def total(self, metric):
-        return sum(float(line.split()[-1]) for line in self.ask_frontends("metrics").splitlines() if line.startswith(metric + " "))
+    def values(self, metric: str) -> list[float]:
+        """Returns a metric of each front-end that has it."""
+        return [float(line.split()[-1]) for line in self.ask_frontends("metrics").splitlines() if line.startswith(metric + " ")]
+
+    def epoch(self) -> int:
+        return int(max(self.values("shoal_cluster_epoch")))
 
     def await_service(self):
         self.ask_frontends("healthz")
@@ -92,4 +140,4 @@ class Cluster:
 
     def bytes_in_stripes(self):
         """Counts all that was ever written to them: parity, padding and stripes that were given up."""
-        return sum(os.stat(f"{e['drives'][0]}/shoal.bulk").st_blocks * 512 for e in self.file["enclosures"])
+        return sum(os.stat(f"{d}/shoal.bulk").st_blocks * 512 for e in self.file["enclosures"] for d in e["drives"])

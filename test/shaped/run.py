@@ -3,8 +3,8 @@
 
     test/shaped/run.py [OPTION...] SHOAL [-- FLAG OF shoal bench train...]
 
-scripts/data-path.sh has the usual settings. The load checks every byte. All that this starts is
-in namespaces of its own. It needs curl, ip, tc, nsenter and unshare.
+scripts/data-path.sh has the usual settings, and docs/bench.md explains the figures. The load checks every byte.
+All that this starts is in namespaces of its own. It needs curl, ip, tc, nsenter and unshare, and for mounts FUSE.
 """
 
 import argparse
@@ -16,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+from collections.abc import Callable
 
 import network
 import nodes
@@ -33,33 +34,62 @@ def parse_options():
     option("--loader", type=os.path.abspath, help="the binary that makes the load (default SHOAL)")
     option("--dir", default="/dev/shm", help="where to put the drives")
     option("--enclosures", type=int, default=24)
+    option("--drives", type=int, default=1, help="in each enclosure")
     option("--drive-size", default="8GiB")
     option("--frontends", type=int, default=16)
     option("--frontend-flag", action="append", default=[], help="one more flag for each front-end")
+    option("--protocol", choices=["nfs", "s3", "mount"], default="nfs")
+    option("--mounts", type=int, default=4, help="native mounts, with write-behind, that share the clients")
+    option("--mount-flag", action="append", default=[], help="one more flag for each mount")
     option("--link", type=float, default=0, help="MB/s of each enclosure's link, each way")
     option("--swing", type=float, default=0, help="make half the links in slower by this share, and half quicker")
     option("--period", type=float, default=0.5, help="seconds after which those halves are drawn again")
-    option("--seed", type=int, default=1, help="of those draws")
+    option("--ragged", action="store_true", help="hold 3 links in 24 to 25%% and 5 to 60%%; one of each moves every 3 s")
+    option("--seed", type=int, default=1, help="of the draws for --swing and --ragged")
     option("--slow", type=int, default=0, help="hold so many of the links to half the rate, for good")
+    option("--frontend-link", type=float, default=0, help="MB/s of each front-end's link, each way")
+    option("--slow-frontends", type=int, default=0, help="slow the first so many, by one or both of the next two options")
+    option("--slow-frontend-link", type=float, default=0, help="MB/s of their links, each way")
+    option("--slow-frontend-cpu", type=float, default=0, help="the share of every 100 ms for which they may run")
     option("--ignore-mark", action="store_true", help="give the switch no priority class")
     option("--fault", choices=["throttled-server", "frozen-server"], help="strikes during the last checkpoint")
     for role in "frontend", "enclosure", "load":
         option(f"--{role}-cores", help="as for taskset")
+    option("--table", action="store_true", help="run bare relays too, and print where the time went on standard error")
     option("--metrics", type=os.path.abspath, help="a file for the front-ends' metrics at the end")
     options = parser.parse_args()
     if options.swing and (not options.link or options.enclosures % 6):
         parser.error("--swing needs --link, and a multiple of six enclosures")
     if options.slow and (not options.link or options.swing):
         parser.error("--slow needs --link, and does not go with --swing")
+    if options.ragged and (not options.link or options.swing or options.slow or options.enclosures < 4):
+        parser.error("--ragged needs --link and four enclosures, and goes with neither --swing nor --slow")
+    if bool(options.slow_frontends) != bool(options.slow_frontend_link or options.slow_frontend_cpu):
+        parser.error("--slow-frontends goes with --slow-frontend-link or --slow-frontend-cpu")
+    if not 0 <= options.slow_frontends <= options.frontends or not 0 <= options.slow_frontend_cpu < 1:
+        parser.error("--slow-frontends must be at most --frontends, and --slow-frontend-cpu a share below 1")
     if options.fault and options.link:
         parser.error("--fault does not go with --link")
     return options
 
 
+def frontend_links(options: argparse.Namespace) -> list[float]:
+    """Returns the MB/s of each front-end's link, or 0 where it has no limit."""
+    slow = options.slow_frontend_link or options.frontend_link
+    return [slow if n < options.slow_frontends else options.frontend_link for n in range(options.frontends)]
+
+
+def enclosure_links(options: argparse.Namespace) -> float:
+    """Returns the MB/s of all the enclosures' links together."""
+    if options.ragged:
+        return options.link * sum(network.ragged_levels(options.enclosures))
+    return options.link * (options.enclosures - options.slow / 2)
+
+
 def start_cluster(options, directory, cleanup):
     """Returns the cluster, and its enclosures' machines."""
     network.start_switch()
-    has_network = options.link or options.fault
+    has_network = options.link or options.fault or any(frontend_links(options))
     count = 1 + options.enclosures + options.frontends
     client, *machines = (network.Machine(n) if has_network else network.Loopback for n in range(count))
     enclosures, frontends = machines[: options.enclosures], machines[options.enclosures :]
@@ -69,14 +99,35 @@ def start_cluster(options, directory, cleanup):
     for number, machine in enumerate(enclosures):
         if options.link:
             machine.limit(options.link / 2 if number < options.slow else options.link, not options.ignore_mark)
-        cluster.add_enclosure(machine, options.enclosure_cores, options.drive_size)
+        cluster.add_enclosure(machine, options.enclosure_cores, options.drives, options.drive_size)
     cluster.format()
     cores_each = max(len(os.sched_getaffinity(0)) // options.frontends, 1)
     sharing = [] if options.frontend_cores else ["--crowded", f"--cpus={cores_each}"]
-    for machine in frontends:
+    for machine, link in zip(frontends, frontend_links(options)):
+        if link:
+            machine.limit(link, not options.ignore_mark)
         cluster.add_frontend(machine, options.frontend_cores, sharing + options.frontend_flag)
+    if options.table:
+        cluster.add_relays(options.loader or options.shoal)
     cluster.await_service()
+    for _ in range(options.mounts if options.protocol == "mount" else 0):
+        cluster.add_mount(options.load_cores, ["--write-behind", *options.mount_flag])
     return cluster, enclosures
+
+
+def start_disturbing(options: argparse.Namespace, cluster: nodes.Cluster, enclosures: list[network.Machine]) -> None:
+    """Starts whatever keeps changing the speed of links and front-ends."""
+
+    def in_background(target: Callable[..., None], *arguments: object) -> None:
+        threading.Thread(target=target, args=arguments, daemon=True).start()
+
+    if options.swing:
+        in_background(network.keep_uneven, enclosures, options.link, options.swing, options.period, options.seed)
+    if options.ragged:
+        in_background(network.keep_ragged, enclosures, options.link, options.seed)
+    if options.slow_frontend_cpu:
+        pids = [frontend["pid"] for frontend in cluster.file["frontends"][: options.slow_frontends]]
+        in_background(nodes.keep_throttled, [p for p in cluster.processes if p.pid in pids], options.slow_frontend_cpu)
 
 
 def strike(options, cluster, enclosures):
@@ -88,44 +139,74 @@ def strike(options, cluster, enclosures):
 
 
 def train(options, cluster, enclosures, on_last_checkpoint):
-    """Returns the load's result. To that it adds the bytes that links carried into the enclosures during checkpoints."""
-    carried = 0
-    argv = [options.loader or options.shoal, "bench", "train", "--cluster", cluster.path, "--json", "--keep", *options.load]
+    """Returns the load's result. To that it adds the epochs, and the bytes that left the client and reached the enclosures during checkpoints."""
+    carried, sent, first_epoch = 0, 0, cluster.epoch()
+    route = ["--protocol=posix", "--mounts=" + ",".join(cluster.mounts)] if cluster.mounts else [f"--protocol={options.protocol}"]
+    argv = [options.loader or options.shoal, "bench", "train", "--cluster", cluster.path, "--json", "--keep", *route, *["--table"] * options.table, *options.load]
     with tempfile.TemporaryFile() as result:
         load = subprocess.Popen(cluster.client.enter + nodes.pinned(options.load_cores) + argv, stdout=result, stderr=subprocess.PIPE, text=True)
         line = ""
         for line in load.stderr:
             match line.split():
                 case ["checkpoint", number, "of", rounds, "started"]:
-                    before = network.bytes_into(enclosures)
+                    carried -= network.bytes_into(enclosures)
+                    sent -= network.bytes_out_of([cluster.client])
                     if number == rounds:
                         on_last_checkpoint()
                 case ["checkpoint", _, "of", _, "saved", *_]:
-                    carried += network.bytes_into(enclosures) - before
+                    carried += network.bytes_into(enclosures)
+                    sent += network.bytes_out_of([cluster.client])
+                case _ if options.table:
+                    print(line, end="", file=sys.stderr)
         if load.wait():
             raise SystemExit(f"the load failed: {line}")
         result.seek(0)
-        return json.load(result) | {"carried": carried}
+        return json.load(result) | {"carried": carried, "sent": sent, "epochs": cluster.epoch() - first_epoch}
 
 
 def figures_of(options, cluster, result):
     figures = result["summary"]
+    if options.table:
+        figures["table"] = result["table"]
     last = result["rounds"][-1]
     written = sum(p["bytes"] for p in result["phases"] if p["name"].startswith(("save", "write")))
-    figures.update(last_stall_s=last["stall_s"], last_restore_s=last["restore_s"], retries=result["retries"])
+    figures.update(last_stall_s=last["stall_s"], last_restore_s=last["restore_s"], retries=result["retries"], epochs=result["epochs"])
+    width = min(options.enclosures, WIDEST_STRIPE)
+    data_share = (width - PARITY_STRIPS) / width
     figures["stored_to_written"] = cluster.bytes_in_stripes() / written
-    figures["cleaned_to_written"] = cluster.total('shoal_stripe_upkeep_bytes_total{task="clean"}') / written
+    figures["extra_space_percent"] = 100 * (figures["stored_to_written"] * data_share - 1)
+    figures["cleaned_to_written"] = sum(cluster.values('shoal_stripe_upkeep_bytes_total{task="clean"}')) / written
     for phase in result["phases"]:
         if phase["name"].startswith(("reads", "streams")):
             figures[phase["name"].replace("s ", "_p50_") + "_ms"] = phase["latency_ms"]["p50"]
-    if options.link:
-        links = options.link * (options.enclosures - options.slow / 2)
-        width = min(options.enclosures, WIDEST_STRIPE)
-        figures["roofline_mb_per_s"] = links * (width - PARITY_STRIPS) / width
+    if result["sent"]:
+        saved = sum(r["bytes"] for r in result["rounds"])
+        figures["carried_to_saved"] = result["carried"] / saved
+        figures["resent_percent"] = 100 * (result["sent"] / saved - 1)
+    bounds = [enclosure_links(options)] if options.link else []
+    if all(frontend_links(options)):
+        bounds.append(sum(frontend_links(options)))
+    if bounds:
+        links = min(bounds)
+        figures["roofline_mb_per_s"] = links * data_share
         figures["save_percent"] = 100 * figures["stall_mb_per_s"] / figures["roofline_mb_per_s"]
-        figures["carried_to_saved"] = result["carried"] / sum(r["bytes"] for r in result["rounds"])
         figures["restore_percent"] = 100 * figures["restore_mb_per_s"] / links
     return figures
+
+
+def brief(figures: dict[str, float]) -> str:
+    """Returns the figures that matter most, in one line."""
+    forms = {
+        "stall_worst_s": "worst stall {:.2f} s",
+        "save_percent": "save {:.0f}% of the roofline",
+        "restore_percent": "restore {:.0f}%",
+        "extra_space_percent": "extra space {:.0f}%",
+        "epochs": "epochs {:.0f}",
+        "resent_percent": "resent {:.0f}%",
+        "read_p99_during_ms": "samples' p99 {:.0f} ms while saving",
+        "read_p99_after_ms": "{:.0f} ms afterwards",
+    }
+    return ", ".join(form.format(figures[name]) for name, form in forms.items() if name in figures)
 
 
 def main():
@@ -135,12 +216,12 @@ def main():
         os.execvp("unshare", ["unshare", *user, "--net", "--pid", "--mount-proc", "--kill-child", *sys.argv])
     with tempfile.TemporaryDirectory(prefix="shoal-shaped.", dir=options.dir) as directory, contextlib.ExitStack() as cleanup:
         cluster, enclosures = start_cluster(options, directory, cleanup)
-        if options.swing:
-            unevenness = enclosures, options.link, options.swing, options.period, options.seed
-            threading.Thread(target=network.keep_uneven, args=unevenness, daemon=True).start()
+        start_disturbing(options, cluster, enclosures)
         fault = threading.Timer(FAULT_DELAY, strike, (options, cluster, enclosures))
         result = train(options, cluster, enclosures, fault.start if options.fault else lambda: None)
-        print(json.dumps(figures_of(options, cluster, result)))
+        figures = figures_of(options, cluster, result)
+        print(json.dumps(figures))
+        print(brief(figures), file=sys.stderr)
         if options.metrics:
             with open(options.metrics, "w") as file:
                 file.write(cluster.ask_frontends("metrics"))
