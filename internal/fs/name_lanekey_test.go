@@ -33,7 +33,7 @@ func TestTheKeyThatMountsGetTellsOnlyLanes(t *testing.T) {
 // There the same key makes the cookies of listings.
 func TestAnOlderClusterKeepsItsLaneKey(t *testing.T) {
 	stack.Run(t, clustertest.Options{Enclosures: 3, Without: []cluster.Feature{"directory-leases"}}, func(w *stack.World) {
-		operator := w.Observe(t)
+		operator := w.Observe(w.T)
 		for _, step := range []cluster.Change{cluster.EnableFeatures(), cluster.NoteMigrated()} {
 			_, err := operator.Apply(w.Context(), step)
 			w.Must(err)

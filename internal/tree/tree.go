@@ -158,7 +158,8 @@ func (t *Tree) fetch(ctx context.Context, p pointer, read reader) (place, error)
 		return place{}, err
 	}
 	found := place{pointer: p, node: page.Body(), fresh: true, readOnly: page.ReadOnly()}
-	if err := found.checkFormat(); err != nil {
+	// A stale hint can have the zero pointer, which leads to a ledger.
+	if err := found.checkFormat(); err != nil && p != (pointer{}) {
 		return place{}, err
 	}
 	if p == rootPointer && !found.exists() {

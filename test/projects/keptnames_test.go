@@ -220,6 +220,7 @@ func TestAMigrationThatIsKilledAtAnyWriteCanBeRunAgain(t *testing.T) {
 
 			pause(l.a.Host, func() error { return l.a.Migrate(l.Context()) })
 			l.a.Host.Kill()
+			l.a = user{l.Start(), root}
 			l.Must(l.b.Migrate(l.Context()))
 
 			l.expectTrash("/p", "/p/a /p/b")
