@@ -36,7 +36,7 @@ expect() {
 		lacking=
 		for text; do grep -qF "$text" "$out/$name.html" || lacking=$text; done
 		if [[ -z $lacking ]]; then
-			browse --window-size=1400,2000 --screenshot="$out/$name.png"
+			browse --window-size=1400,1900 --screenshot="$out/$name.png"
 			return
 		fi
 	done

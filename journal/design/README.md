@@ -119,5 +119,6 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | Checking it | |
 |---|---|
 | [simulation](simulation.md) | The whole stack under seeded faults, and which test notices each rule |
+| [quick-ci](quick-ci.md) | One queue for the tests in virtual time, in an order that repeats; sweeps that caught nothing |
 | [prices](prices.md) | Charging for messages, bytes and syncs in virtual time, and how near that comes to real machines |
 | [cell-model](cell-model.md) | Every interleaving of one cell, on the real code, and what that found |
