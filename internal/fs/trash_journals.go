@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // A journal is known by what its program does, whatever its name. The program has a file already, writes the journal
@@ -14,6 +15,9 @@ import (
 // So a restore that finds such files changes nothing, and names them. Its caller then says what to do with them.
 //
 // Files that were only written and deleted, and those of a directory that one command has emptied, raise no question.
+
+// deletionPace is how far apart two deletions of one command often lie.
+const deletionPace = Time(100 * time.Millisecond)
 
 // A JournalChoice says what a restore does with the files that may be journals.
 type JournalChoice uint8
@@ -162,7 +166,7 @@ func (d deletions) mayBeJournalOf(item *TrashItem, older *neighbour) bool {
 		return mayBeCommitted
 	case d.commandOf(older.item) == d.commandOf(item):
 		// Its deletion must have more to do with that write than with the other deletions.
-		return mayBeCommitted && older.written <= item.Deleted && item.Deleted-older.written < d.distanceToOthers(item)
+		return mayBeCommitted && older.written <= item.Deleted && max(item.Deleted-older.written, deletionPace) < d.distanceToOthers(item)
 	}
 	// A store through a mapping moves the mtime late, and a program can set that back. So it also counts that a file was made and deleted in passing.
 	wentInPassing := item.Deleted-item.born < mistakePace && d.distanceToOthers(item) > mistakePace

@@ -29,7 +29,7 @@ By reading, that refuses the commonest mistake of all: write some files, delete 
 
 **Fix.** `fs/trash_journals.go` looks for what a commit leaves. A journal can undo only what was written after it, into a file that was there before it. So a file is doubted if an older one
 in its directory was written after it, and less than 10 s before its deletion, or later. Reads do not move the atime, so that tells which is older.
-Files that one command has deleted come back as they stood together, and are not doubted, unless a deletion lay closer to that write than to the other deletions.
+Files that one command has deleted come back as they stood together, and are not doubted, unless a deletion lay closer to that write than to the other deletions, and over 0.1 s from those.
 A file that lived for under a second, and went by itself well before an older one, is doubted too.
 
 The restore then changes nothing and lists them. `--journals leave` or `--journals restore` settles it.

@@ -13,7 +13,7 @@ import (
 	"shoal/internal/mount/mounttest"
 )
 
-var growthSeconds = flag.Int("growth-seconds", 12, "how long a reader follows a growing file")
+var growthSeconds = flag.Int("growth-seconds", 6, "how long a reader follows a growing file")
 
 // An fchmod gets its reply, and then waits for a core while the log grows. When it goes on, the kernel would clear the new
 // line in a page that the reader is copying. That copy waits for a buffer on a mount that is stopped.

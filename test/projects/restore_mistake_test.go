@@ -196,13 +196,26 @@ func TestARestoreAsksAboutAJournalOfAnyName(t *testing.T) {
 	}
 }
 
+func TestARestoreAsksAboutACommitJustBeforeItsDirectoryWasEmptied(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Hour}), l.b.build("/p", "db=0 undo=old")))
+		l.Must(errors.Join(l.b.writeAt("/p/db", 0, "1"), l.b.remove("/p/undo")))
+		time.Sleep(300 * time.Millisecond)
+		l.Must(l.b.remove("/p/db"))
+		if _, err := l.b.undo("/p", 0); !errors.As(err, new(*fs.PossibleJournals)) {
+			l.Errorf("the restore gets %v", err)
+		}
+	})
+}
+
 func TestARestoreAsksNothingAboutPlainMistakes(t *testing.T) {
 	for name, mistake := range map[string]func(*lab) error{
 		"some files that were just written": func(l *lab) error { return errors.Join(l.b.remove("/p/a"), l.b.remove("/p/b")) },
 		"all, beside a log that was in use": func(l *lab) error {
 			l.Must(l.b.writeAt("/p/log", 0, "1"))
-			time.Sleep(100 * time.Millisecond)
-			return errors.Join(l.b.remove("/p/a"), l.b.remove("/p/b"), l.b.remove("/p/c"), l.b.remove("/p/log"))
+			l.Must(l.b.remove("/p/a"))
+			time.Sleep(50 * time.Millisecond)
+			return errors.Join(l.b.remove("/p/b"), l.b.remove("/p/c"), l.b.remove("/p/log"))
 		},
 		"one file of a job that has ended": func(l *lab) error {
 			l.Must(l.b.writeAt("/p/log", 0, "1"))
