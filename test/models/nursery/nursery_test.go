@@ -12,7 +12,8 @@ import (
 var design = rules{
 	ackedBy: copies, readFrom: copies, pluggedOn: copies, drainedFrom: copies,
 	sealsOpening: true, blindOnlyIfYoung: true, bindsWords: true, plugs: true, settlesInTree: true, latestWins: true,
-	movesFirst: true, movesOnce: true, readsEntry: true, drainsFirst: true, drainFences: true, swapKeepsEpoch: true, moveKeepsEpoch: true,
+	movesFirst: true, movesOnce: true, readsEntry: true, drainsFirst: true, drainFences: true,
+	swapKeepsEpoch: true, moveKeepsEpoch: true, commitKeepsEpoch: true,
 }
 
 func (b bounds) String() string {
@@ -43,7 +44,6 @@ var (
 		{kinds: "pcg", faulty: 2, opens: true, clocksRunBackwards: true},
 		{kinds: "pdg", faulty: 2, opens: true},
 		{kinds: "ppl", faulty: 2},
-		{kinds: "pog", faulty: 0},
 	}
 	largeScenarios = []bounds{
 		{kinds: "ppdg", faulty: 2},
@@ -57,6 +57,7 @@ var (
 		{kinds: "pcdg", faulty: 2, opens: true},
 		{kinds: "ppdg", faulty: 2, clocksRunBackwards: true},
 		{kinds: "ppg", faulty: 1},
+		{kinds: "pog", faulty: 0},
 	}
 )
 
@@ -99,6 +100,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"a DELETE does not drain", func(r *rules) { r.drainsFirst = false }, bounds{kinds: "dpg"}, lostOrRevived},
 		{"a drain does not fence", func(r *rules) { r.drainFences = false }, bounds{kinds: "pg"}, lostOrRevived},
 		{"a swap is resent under a new epoch", func(r *rules) { r.swapKeepsEpoch = false }, bounds{kinds: "pg"}, lostOrRevived},
+		{"a commit is resent under a new epoch", func(r *rules) { r.commitKeepsEpoch = false }, bounds{kinds: "pg", opens: true}, lostOrRevived},
 		{"a move is resent under a new epoch", func(r *rules) { r.moveKeepsEpoch = false }, bounds{kinds: "pdg"}, overwritten},
 	} {
 		m := model{design, c.bounds}

@@ -35,8 +35,8 @@ type rules struct {
 	drainsFirst bool
 	// drainFences: a drain reads under the epoch of the closing.
 	drainFences bool
-	// swapKeepsEpoch, moveKeepsEpoch: one that is refused for its epoch is not sent again under a later one.
-	swapKeepsEpoch, moveKeepsEpoch bool
+	// A blind swap, a drain's move, or a commit that is refused for its epoch is not just sent again under a later one.
+	swapKeepsEpoch, moveKeepsEpoch, commitKeepsEpoch bool
 }
 
 // The kinds of request, as the letters of bounds.kinds.
@@ -65,6 +65,8 @@ const (
 	moving
 	// committing is a transaction on the entry, which answers the request.
 	committing
+	// finishing completes a commit that was left half done.
+	finishing
 	answered
 )
 
@@ -136,6 +138,11 @@ func (m *model) stepRequest(w *world, i int, step *explore.Step) {
 		a.endDrain()
 	case committing:
 		a.commit()
+	case finishing:
+		if w.halfDone.value == a.own {
+			w.completeEntry(step)
+		}
+		a.ack()
 	}
 }
 
@@ -317,33 +324,64 @@ func (a *actor) endDrain() {
 	if !a.moveKeepsEpoch {
 		a.epoch = a.w.phase
 	}
-	if a.reachEntry() {
-		a.move()
-		a.winner = empty
-	}
-}
-
-func (a *actor) commit() {
 	if !a.reachEntry() {
 		return
 	}
+	a.w.completeEntry(a.step)
+	before := a.w.entry
+	a.move()
+	a.winner = empty
+	if a.stopsHalfway(before) {
+		a.end()
+	}
+}
+
+// stopsHalfway may leave half done the change that this step has made to the entry, and reports whether it did.
+func (a *actor) stopsHalfway(before entry) bool {
+	if a.w.entry == before || a.step.Choose(2) == 0 {
+		return false
+	}
+	a.step.Tell("%v stops with that half done", a.name)
+	a.w.halfDone = entry{value: a.w.entry.value, overrides: a.w.entry.overrides}
+	a.w.entry = before
+	return true
+}
+
+func (a *actor) commit() {
+	overrides := a.epoch == open
+	if !a.commitKeepsEpoch {
+		a.epoch = a.w.phase
+	}
+	if !a.reachEntry() {
+		return
+	}
+	if a.isChange() || a.winner != empty {
+		a.w.completeEntry(a.step)
+	}
+	before := a.w.entry
 	if a.movesFirst || !a.isChange() {
 		a.move()
 	}
 	switch e := &a.w.entry; {
+	case !a.isChange() && a.stopsHalfway(before):
+		a.end()
 	case !a.isChange():
 		a.reply(e.value)
 	case a.isLater(e.value, a.own):
 		a.step.Tell("%v has been overtaken, and gets an error", a.name)
-		*a.request = request{stage: answered}
+		a.end()
 	default:
 		if a.kind == conditionalPut {
 			a.step.Tell("%v tests its condition on %v", a.name, e.value)
 			a.w.history.replace(e.value, a.own)
 		}
 		// Once the nursery is closed, nothing is kept for its sake, as if a tombstone had expired at once.
-		e.value, e.overrides = a.own, a.epoch == open
+		e.value, e.overrides = a.own, overrides
 		a.step.Tell("%v writes the tree (%v)", a.name, a.epoch)
+		if a.stopsHalfway(before) {
+			*a.request = request{stage: finishing}
+			return
+		}
 		a.ack()
 	}
 }
@@ -351,12 +389,17 @@ func (a *actor) commit() {
 func (a *actor) ack() {
 	a.step.Tell("%v is acked", a.name)
 	a.w.history.finish(a.own, a.step)
-	*a.request = request{stage: answered}
+	a.end()
 }
 
 func (a *actor) reply(value word) {
 	a.step.Tell("%v returns %v", a.name, value)
 	a.judgeRead(a.w, value, a.floor, a.step)
+	a.end()
+}
+
+// end is an answer, or the death of the front-end.
+func (a *actor) end() {
 	*a.request = request{stage: answered}
 	if a.kind == get {
 		a.stage = unsent

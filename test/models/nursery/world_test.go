@@ -83,7 +83,10 @@ type entry struct {
 type world struct {
 	drives [copies]drive
 	entry  entry
-	phase  phase
+	// halfDone is a change to the entry that has reached only one copy of its page, if any. Readers pass it. It takes
+	// effect at any later time, under any epoch, and at the latest when somebody else would change the entry.
+	halfDone entry
+	phase    phase
 	// sealed says that every drive of the tree has been raised to the epoch of the opening.
 	sealed   bool
 	requests [maxRequests]request
@@ -120,13 +123,23 @@ func (m *model) build() explore.Model[world] {
 }
 
 func (m *model) next(w *world, step *explore.Step) {
-	switch actor := step.Choose(2 + len(m.kinds)); actor {
+	switch actor := step.Choose(3 + len(m.kinds)); actor {
 	case 0:
 		m.stepMap(w, step)
 	case 1:
 		m.stepResentSwap(w, step)
+	case 2:
+		w.completeEntry(step)
 	default:
-		m.stepRequest(w, actor-2, step)
+		m.stepRequest(w, actor-3, step)
+	}
+}
+
+func (w *world) completeEntry(step *explore.Step) {
+	if w.halfDone.value != empty {
+		step.Tell("the half-done change to %v is completed", w.halfDone.value)
+		w.entry.value, w.entry.overrides = w.halfDone.value, w.halfDone.overrides
+		w.halfDone = entry{}
 	}
 }
 
