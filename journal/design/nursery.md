@@ -12,13 +12,13 @@ A PUT that fills a slot has read nothing, and so is *blind*. A *plug* is a word 
 
 ## The problem
 
-The job needs 60,000 files a second in one directory. A file takes six trips in series, ten messages and 1,500 µs of CPU. The review of 25d8cf4e built the prototype, and measured it at 80 front-ends over 24 enclosures, with 2,000 writers.
+The job needs 60,000 files a second in one directory. In a storm a file takes six trips in series, ten messages and 1,500 µs of CPU. The review of 25d8cf4e built the prototype, and measured it at 80 front-ends over 24 enclosures, with 2,000 writers.
 
 | On 32 cores | 25d8cf4e | The prototype |
 |---|---|---|
 | PUTs a second | 17,268; 17,415; 9,748 on a starved host | 45,677; 45,671; 44,089 |
 | ...µs, messages and KB for each | 1,630; 11.5; 41 | 584; 3.3; 16 |
-| NFS files a second | 16,777; 17,285; 8,969 on a starved host | 44,543; 44,054; 48,460 |
+| NFS files a second | 16,777; 17,285; 8,969 on a starved host | 35,773; 39,971; 42,022; and up to 48,460 if it opens early |
 | ...with a LOOKUP first, as Linux sends | 13,381; 14,754; 15,718 | 35,680; 38,817; 39,338 |
 | Stall for 4 GiB over S3, s | 5.56; 4.49; 2.59; 2.47; 2.65; 2.93 | 2.13; 1.94; 2.11; 1.96 |
 | With another load generator: files a second over NFS; S3 | 8,900; 14,600 (medians) | 15,600; 45,500 |
@@ -65,7 +65,7 @@ It is the review's smallest form: only small, unconditional PUTs are blind, and 
 - **Everything else** closes the nursery first, and waits.
 
 **Why it holds.** One of the three drives is sound, and there the slot is written once. An acked PUT is on that drive, so all who settle or drain see it.
-Any other file that they see belongs to a PUT that has not been answered, and so may take effect. The tree records the choice once.
+Any other file that they see belongs to a PUT that has not been answered, and so may take effect, or else the entry overrides already. The tree records the choice once.
 Linearizability thus needs no clock. The stamps only pick the winner that promise 3 wants, and are trusted no further than today.
 
 | Rule | Without it | Faulty drives |
@@ -143,7 +143,8 @@ In the table, `p` is a small PUT, `o` a large one, `c` a conditional one, `d` a 
 | `plg`; `ppl` | 79,459; 39,350 | `pcg`, the same, with clocks that run backwards | 267,858 |
 | `pgg` | 252,791 | `ppg`, with such clocks | 553,430 |
 
-With clocks that run backwards only linearizability is checked. All that takes about CISECONDS s of CPU. DEEPTEXT
+With clocks that run backwards only linearizability is checked. All that takes about 14 s of CPU.
+`-deep` adds ten searches of four requests, of 1.4 to 16.8 million states each, and two with fewer faulty drives. They take nine minutes, and all pass.
 
 **It leaves out** the code, space, and everything that involves a second name. These rules are the review's, and are still only on paper.
 
@@ -158,7 +159,9 @@ With clocks that run backwards only linearizability is checked. All that takes a
 | A slow enclosure | It delays an eighth of the names, and so 98% of the writers of 30 files. Choose the drives at the opening, and close on slowness |
 | A listing in mid-storm | It waits for the drain |
 
-[An SDK's retry voids its earlier attempts](s3-attempts.md) by a record that a blind PUT does not read. So only first attempts should be blind, and a retry plugs the slot.
+[An SDK's retry voids its earlier attempts](s3-attempts.md) by a record that a blind PUT does not read. So only first attempts may be blind, and a retry plugs the slot.
+That is not enough, on paper: a retry may have been served before the opening, while the network held its first attempt, which then arrives looking young.
+Each front-end must therefore read the records of retries once after the seal, before its first blind PUT.
 
 ## What NFS handles would add
 

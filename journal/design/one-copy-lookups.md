@@ -45,6 +45,8 @@ In the traces, *a* is an update of the value *old*, and the members are 0, 1 and
 | A quiet group, which takes an epoch to be written again | **Safe,** with the rules below. It needs no change to enclosures, but does nothing for pages that change |
 | One copy, a proof, sentinels and a memory of writes | **Safe** for all pages, and with two lost writes too |
 
+The first row holds for the real code too: `go test ./internal/cell -run EveryInterleaving -scenarios quiet:u:L,L:0:5` fails so. [That check](cell-model.md) counts a lost write as more than is promised.
+
 ## The design
 
 A *sentinel* is one drive in each enclosure, which the map names. A *proof* says that somebody saw a version on all three members, and under which epoch. A hint is a proof, and so is a *note* that lies with a copy.
@@ -91,7 +93,7 @@ A group holds pages of every kind, so this would also need corpora to be placed 
 
 ## Counts
 
-These are messages among 24 enclosures, for lookups of two pages. `TestTwoLookupsTogetherTakeAboutThreeMessages` draws the groups at random, and picks enclosures greedily.
+These are messages among 24 enclosures, for lookups of two pages. `TestMessagesOfLookupsThatAreSentTogether` draws the groups at random, and picks enclosures greedily.
 No two lookups share a page there, although in one directory they would. Nothing was timed.
 
 | Lookups that a front-end sends together | 1 | 2 | 4 | 8 | 16 |
@@ -113,7 +115,7 @@ The next table is arithmetic on that one. A write is one swap, without the reads
 | The design, with hints alone | 3.3; 1.8 | Mostly all three | 3; 1 | 3.2 | |
 | **The design** | **1.64; 1** | Any copy, and any three enclosures | **6; 1** | **1.86** | **1.29** |
 
-Hints alone do badly because each of 80 front-ends makes an eightieth of a page's reads, and sees all its writes. So 0.05 / (0.05 + 0.95 / 80), or 81%, of its hints of that page are stale.
+Hints alone do badly because each of 80 front-ends makes an eightieth of a page's reads, and sees all its writes. So 0.05 / (0.05 + 0.95 / 80), or 81%, of its hints of that page are stale. That row takes one of the two pages to be such.
 Two epochs took [41 ms](cuts.md), so a group that takes its share of the writes is never quiet.
 
 At 1.5 million a second, a front-end begins a lookup every 53 µs. So it meets the aim of 1.5 if it holds a lookup for about that long. An idle one takes 3.

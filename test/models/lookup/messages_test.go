@@ -50,7 +50,7 @@ func messagesPerLookup(together, asks, atLeast int) float64 {
 	return float64(total) / float64(trials*together)
 }
 
-func TestTwoLookupsTogetherTakeAboutThreeMessages(t *testing.T) {
+func TestMessagesOfLookupsThatAreSentTogether(t *testing.T) {
 	for _, together := range []int{1, 2, 3, 4, 8, 16} {
 		withSentinels := messagesPerLookup(together, 1, oneCopy.sentinels)
 		t.Logf("%2d together: three copies %.2f, two %.2f, one %.2f, one and its own sentinels %.2f", together,

@@ -8,7 +8,7 @@ import (
 	"shoal/test/models/explore"
 )
 
-// rules are those of the design, which has them all. The journal's entry numbers them.
+// rules are those of the design, which has them all.
 type rules struct {
 	// How many drives must answer a blind PUT, a GET, those who plug the slot, and a drain.
 	ackedBy, readFrom, pluggedOn, drainedFrom int
