@@ -137,14 +137,14 @@ In the table, `p` is a small PUT, `o` a large one, `c` a conditional one, `d` a 
 
 | Requests | States | Requests | States |
 |---|---|---|---|
-| `ppg` | 602,179 | `ppg`, from before the opening | 945,767 |
+| `ppg` | 602,179 | `ppg`, from before the opening (with `-deep`) | 945,767 |
 | `pog`; `opg` | 160,952; 110,536 | `pcg`; `cpg`, the same | 253,625; 237,255 |
 | `pdg`; `dpg` | 98,413; 66,200 | `pdg`, the same | 171,280 |
 | `plg`; `ppl` | 79,459; 39,350 | `pcg`, the same, with clocks that run backwards | 267,858 |
 | `pgg` | 252,791 | `ppg`, with such clocks | 553,430 |
 
-With clocks that run backwards only linearizability is checked. All that takes about 14 s of CPU.
-`-deep` adds ten searches of four requests, of 1.4 to 16.8 million states each, and two with fewer faulty drives. They take nine minutes, and all pass.
+With clocks that run backwards only linearizability is checked. Without `-deep` all takes about 14 s of CPU.
+`-deep` also adds ten searches of four requests, of 1.4 to 16.8 million states each, and two with fewer faulty drives. They take nine minutes, and all pass.
 
 **It leaves out** the code, space, and everything that involves a second name. These rules are the review's, and are still only on paper.
 

@@ -37,7 +37,6 @@ var (
 		{kinds: "dpg", faulty: 2},
 		{kinds: "plg", faulty: 2},
 		{kinds: "pgg", faulty: 2},
-		{kinds: "ppg", faulty: 2, opens: true},
 		{kinds: "ppg", faulty: 2, clocksRunBackwards: true},
 		{kinds: "pcg", faulty: 2, opens: true},
 		{kinds: "cpg", faulty: 2, opens: true},
@@ -56,6 +55,7 @@ var (
 		{kinds: "pdgg", faulty: 2},
 		{kinds: "pcdg", faulty: 2, opens: true},
 		{kinds: "ppdg", faulty: 2, clocksRunBackwards: true},
+		{kinds: "ppg", faulty: 2, opens: true},
 		{kinds: "ppg", faulty: 1},
 		{kinds: "pog", faulty: 0},
 	}
