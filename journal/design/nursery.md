@@ -143,7 +143,7 @@ In the table, `p` is a small PUT, `o` a large one, `c` a conditional one, `d` a 
 | `plg`; `ppl` | 79,459; 39,350 | `pcg`, the same, with clocks that run backwards | 267,858 |
 | `pgg` | 252,791 | `ppg`, with such clocks | 553,430 |
 
-With clocks that run backwards only linearizability is checked. Without `-deep` all takes about 14 s of CPU.
+With clocks that run backwards only linearizability is checked. Without `-deep` all takes about 12 s of CPU.
 `-deep` also adds ten searches of four requests, of 1.4 to 16.8 million states each, and two with fewer faulty drives. They take nine minutes, and all pass.
 
 **It leaves out** the code, space, and everything that involves a second name. These rules are the review's, and are still only on paper.
