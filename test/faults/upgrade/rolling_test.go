@@ -163,11 +163,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 
 	o.refused("WRONG_BUILD", old, "status")
 	o.refused(nextFeature, old, "key", "list")
-	oldFrontend := exec.CommandContext(t.Context(), old, "frontend", "--key-file", o.File.KeyFile, "--seed", o.File.Seeds[0],
-		"--s3", "127.0.0.1:0", "--nfs", "127.0.0.1:0", "--admin", "127.0.0.1:0")
-	if out, err := oldFrontend.CombinedOutput(); err == nil || !strings.Contains(string(out), nextFeature) {
-		t.Errorf("a front-end of the old build ended with %v:\n%s", err, out)
-	}
+	o.frontendRefused(nextFeature, old)
 
 	o.StopLoad()
 	o.Phase("read back")
