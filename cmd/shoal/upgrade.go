@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -13,7 +14,7 @@ import (
 
 func newUpgradeCommand() *cobra.Command {
 	var c changeFlags
-	var countsLinks bool
+	var countsLinks, skipsDamage bool
 	cmd := &cobra.Command{
 		Use:   "upgrade",
 		Short: "End an upgrade, by enabling this build's new features",
@@ -33,11 +34,11 @@ If it fails or is interrupted, run it again.`,
 			}
 			defer s.Close()
 			if s.Map().IsBelowFloor() {
-				if err := raiseToFloor(cmd, &c, s); err != nil {
+				if err := raiseToFloor(cmd, &c, s, skipsDamage); err != nil {
 					return err
 				}
 			} else if countsLinks {
-				if err := migrate(cmd, &c); err != nil {
+				if err := migrate(cmd, &c, skipsDamage); err != nil {
 					return err
 				}
 			}
@@ -58,11 +59,14 @@ If it fails or is interrupted, run it again.`,
 	// --count-links repeats a count that has succeeded; there is no gain to measure. It is off because it reads every
 	// inode. Turn it on if a file counts towards a project in which it has no name. See journal/bugs/admin4-file-leaves-its-project.md.
 	f.BoolVar(&countsLinks, "count-links", false, "count the hard links of projects, even if that has been done")
+	// --skip-damaged lets a cluster serve that has lost some metadata. It is off because a record that came back would be
+	// in its old form. Turn it on once every drive that can come back has. See journal/design/format-floor.md.
+	f.BoolVar(&skipsDamage, "skip-damaged", false, "migrate what can be read, although some metadata is lost")
 	return cmd
 }
 
 // raiseToFloor does what is left of the upgrades to the last release.
-func raiseToFloor(cmd *cobra.Command, c *changeFlags, s *cluster.Session) error {
+func raiseToFloor(cmd *cobra.Command, c *changeFlags, s *cluster.Session, skipsDamage bool) error {
 	// The front-ends may be stopped, so that nobody else records the drives' restarts.
 	if err := s.Reconcile(cmd.Context()); err != nil {
 		return err
@@ -81,7 +85,7 @@ func raiseToFloor(cmd *cobra.Command, c *changeFlags, s *cluster.Session) error 
 		return err
 	}
 	if !s.Map().Migrated {
-		if err := migrate(cmd, c); err != nil {
+		if err := migrate(cmd, c, skipsDamage); err != nil {
 			return err
 		}
 	}
@@ -104,9 +108,17 @@ func warnOfHeldLimits(ctx context.Context, s *frontend.Stack) (warnings []string
 	return warnings
 }
 
-func migrate(cmd *cobra.Command, c *changeFlags) error {
+func migrate(cmd *cobra.Command, c *changeFlags, skipsDamage bool) error {
 	fmt.Println("Migrating the records of earlier releases: clearing unfinished appends, and counting hard links.")
-	err := c.withStack(cmd, migrator, func(ctx context.Context, s *frontend.Stack) error { return s.FS.Migrate(ctx) })
+	err := c.withStack(cmd, migrator, func(ctx context.Context, s *frontend.Stack) error {
+		if skipsDamage {
+			return s.FS.MigratePastDamage(ctx)
+		}
+		return s.FS.Migrate(ctx)
+	})
+	if errors.Is(err, fs.ErrDamaged) {
+		return fmt.Errorf("the migration has not finished: %w; put back the drives that 'shoal status' misses, or add --skip-damaged", err)
+	}
 	if err != nil {
 		return fmt.Errorf("the migration has not finished: %w; run 'shoal upgrade' again", err)
 	}

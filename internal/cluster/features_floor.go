@@ -4,7 +4,7 @@ package cluster
 // and the records that predate those have been migrated. So no other code asks for those features, or writes an older form.
 //
 // Below the floor, an observer may read the cluster, record restarts, recover the map and enable the features.
-// Then 'shoal upgrade' may join to migrate the records, and 'shoal fsck' to repair those that it cannot read.
+// Then 'shoal upgrade' may join to migrate the records, and 'shoal fsck' to check them.
 // See journal/design/format-floor.md.
 
 import (

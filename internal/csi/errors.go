@@ -28,7 +28,6 @@ var errorCodes = []struct {
 	{fs.ErrInvalid, codes.InvalidArgument},
 	{fs.ErrNameTooLong, codes.InvalidArgument},
 	{fs.ErrNested, codes.FailedPrecondition},
-	{fs.ErrNeedsUpgrade, codes.FailedPrecondition},
 	{context.DeadlineExceeded, codes.DeadlineExceeded},
 }
 

@@ -14,13 +14,13 @@ import (
 // left bytes beyond the end, which would show in place of zeros if the file got a hole there.
 
 // clearBytesBeyondEnds reads every inode and chunk, and truncates each such file to its own size. No client can see that.
-func (f *FS) clearBytesBeyondEnds(ctx context.Context) error {
+func (f migration) clearBytesBeyondEnds(ctx context.Context) error {
 	suspects, err := f.findBytesBeyondEnds(ctx)
 	if err != nil {
 		return err
 	}
 	for ino, end := range suspects {
-		if err := ignoring(f.clearBytesBeyondEnd(ctx, ino, end), ErrStale); err != nil {
+		if err := ignoring(f.clearBytesBeyondEnd(ctx, ino, end), ErrStale); f.unlessSkipped(err) != nil {
 			return err
 		}
 	}
@@ -29,11 +29,11 @@ func (f *FS) clearBytesBeyondEnds(ctx context.Context) error {
 
 // findBytesBeyondEnds returns where the extents of some files end. It
 // is no snapshot, so it also finds files that are growing, and drafts.
-func (f *FS) findBytesBeyondEnds(ctx context.Context) (map[Ino]int64, error) {
+func (f migration) findBytesBeyondEnds(ctx context.Context) (map[Ino]int64, error) {
 	ends := map[Ino]int64{}
 	var file schema.Inode
 	prefix := []byte{keyspace.Inodes}
-	err := f.db.Scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
+	err := f.pastDamage(f.db.Scan)(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
 		switch ino, kind, _ := schema.ParseKey(key); {
 		case kind == 0:
 			file = schema.DecodeInode(ino, value)

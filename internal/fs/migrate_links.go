@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
+	"shoal/internal/project"
 )
 
 // A file that was adopted before the features names-outside and foreign-names has no count of its
@@ -23,9 +24,9 @@ import (
 // maxRecounts bounds how often the names of one file are counted, if they keep changing.
 const maxRecounts = 8
 
-func (f *FS) countNamesOutside(ctx context.Context, projects []Project) error {
-	for _, p := range projects {
-		if err := f.Adopt(ctx, Ino(p.ID)); err != nil {
+func (f migration) countNamesOutside(ctx context.Context, projects []project.ID) error {
+	for _, id := range projects {
+		if err := ignoring(f.Adopt(ctx, Ino(id)), ErrStale); f.unlessSkipped(err) != nil {
 			return err
 		}
 	}
@@ -46,7 +47,7 @@ func (f *FS) countNamesOutside(ctx context.Context, projects []Project) error {
 			return err
 		}
 		for file, names := range found {
-			if err := ignoring(f.countNames(ctx, file, names), ErrStale, errFileChanges); err != nil {
+			if err := ignoring(f.countNames(ctx, file, names), ErrStale, errFileChanges); f.unlessSkipped(err) != nil {
 				return err
 			}
 		}
@@ -54,14 +55,14 @@ func (f *FS) countNamesOutside(ctx context.Context, projects []Project) error {
 			return err
 		}
 	}
-	return f.ledger.Recount(ctx)
+	return f.unlessSkipped(f.ledger.Recount(ctx))
 }
 
 // findLinkedFiles returns the files with several names that are in a project, or have been.
-func (f *FS) findLinkedFiles(ctx context.Context) (map[Ino]schema.NamesVersion, error) {
+func (f migration) findLinkedFiles(ctx context.Context) (map[Ino]schema.NamesVersion, error) {
 	files := map[Ino]schema.NamesVersion{}
 	inodes := []byte{keyspace.Inodes}
-	return files, f.db.Scan(ctx, inodes, keyspace.End(inodes), func(key, value []byte) bool {
+	return files, f.pastDamage(f.db.Scan)(ctx, inodes, keyspace.End(inodes), func(key, value []byte) bool {
 		ino, kind, _ := schema.ParseKey(key)
 		if kind != 0 {
 			return true
@@ -74,9 +75,9 @@ func (f *FS) findLinkedFiles(ctx context.Context) (map[Ino]schema.NamesVersion, 
 }
 
 // keepThoseChanged leaves only the files whose names have changed, with their new versions.
-func (f *FS) keepThoseChanged(ctx context.Context, files map[Ino]schema.NamesVersion) error {
+func (f migration) keepThoseChanged(ctx context.Context, files map[Ino]schema.NamesVersion) error {
 	for batch := range slices.Chunk(slices.Sorted(maps.Keys(files)), inodesPerRead) {
-		inodes, err := readInodes(f.db.View(ctx), batch)
+		inodes, err := f.readInodes(ctx, batch)
 		if err != nil {
 			return err
 		}
@@ -92,14 +93,14 @@ func (f *FS) keepThoseChanged(ctx context.Context, files map[Ino]schema.NamesVer
 }
 
 // findNamesOutside returns, for each wanted file, the names whose directories are not in its project.
-func (f *FS) findNamesOutside(ctx context.Context, isWanted func(Ino) bool) (map[Ino]map[schema.NameIn]bool, error) {
+func (f migration) findNamesOutside(ctx context.Context, isWanted func(Ino) bool) (map[Ino]map[schema.NameIn]bool, error) {
 	found := map[Ino]map[schema.NameIn]bool{}
 	var names []schema.NameIn
 	var inos []Ino // each name's directory, and then its file
 	var readErr error
 	sift := func() {
 		var inodes []schema.Inode
-		if inodes, readErr = readInodes(f.db.View(ctx), inos); readErr != nil {
+		if inodes, readErr = f.readInodes(ctx, inos); readErr != nil {
 			return
 		}
 		for i, name := range names {
@@ -128,7 +129,7 @@ func (f *FS) findNamesOutside(ctx context.Context, isWanted func(Ino) bool) (map
 		return readErr == nil
 	}
 	for _, prefix := range [][]byte{{keyspace.Inodes}, {keyspace.Lanes}} {
-		if err := f.db.Scan(ctx, prefix, keyspace.End(prefix), visit); err != nil || readErr != nil {
+		if err := f.pastDamage(f.db.Scan)(ctx, prefix, keyspace.End(prefix), visit); err != nil || readErr != nil {
 			return nil, cmp.Or(err, readErr)
 		}
 	}

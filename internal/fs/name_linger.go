@@ -36,9 +36,6 @@ const (
 	holdTerm    = Time(10 * time.Second)
 )
 
-// ErrNeedsUpgrade refuses a request that needs a feature which has not been enabled.
-var ErrNeedsUpgrade = errors.New("the cluster lacks a feature; run 'shoal upgrade'")
-
 // canReach reports whether c's handle still leads to an inode, for the given use. It checks no permissions.
 // Only the mount that has removed a file may change it. Any other would believe that it had saved its bytes.
 func (c Caller) canReach(n *schema.Inode, want Permission) bool {

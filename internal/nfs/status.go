@@ -50,7 +50,6 @@ var statuses = []struct {
 	{fs.ErrStale, 70, "STALE"},
 	{errBadHandle, 10001, "BADHANDLE"},
 	{fs.ErrChanged, 10002, "NOT_SYNC"},
-	{fs.ErrNeedsUpgrade, 10004, "NOTSUPP"},
 	{fs.ErrMustCopy, 10004, "NOTSUPP"},
 	{errTooSmall, 10005, "TOOSMALL"},
 	{errBadType, 10007, "BADTYPE"},
