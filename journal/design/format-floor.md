@@ -58,8 +58,8 @@ No second format exists, so nothing converts a group yet.
 
 | | Deleted | Added |
 |---|---|---|
-| The product | @PD@ | @PA@ |
-| Tests | @TD@ | @TA@ |
+| The product | 42 | 99 |
+| Tests | 6 | 57 |
 
 Some of both is code that moved into `fs/migrate.go`. The review had guessed 800 lines, with the migration.
 Twenty-four tests went, which checked a cluster with one of these features off, the making of hidden names, or a build older than 25d8cf4e.
@@ -68,7 +68,8 @@ Twenty-four tests went, which checked a cluster with one of these features off, 
 
 - **The first floor locked out a cluster with one lost page.** Its scans failed for good, `fsck --repair` cannot bring a page back, and no front-end could start. Before, the rest of such a cluster served.
   Now the migration stops, and says so, and `--skip-damaged` goes round. That is no default, since a drive that came back later would bring old forms under a map that denies them.
-- **The check of a node's format failed an old test of stale hints.** A piece of a split that is not linked yet has a right pointer of zero, which leads to a ledger, whose first byte is anything. That pointer is exempt.
+- **The check of a node's format failed an old test of stale hints.** A piece of a split that is not linked yet points at address 0, which is a ledger, whose first byte is anything. That address is exempt.
+  The first fix exempted only a pointer with no birth either, and passed once by luck.
 - **The first test of a killed upgrade seldom reached the migration.** Enabling the features takes about 100 ms, and the delays had grown too coarse by then: 9 of 68 kills came later. The delays now start again there.
   A test in virtual time kills the migration at each of its writes.
 - The wire had nothing to delete. It has spoken only version 5 since 25d8cf4e, and that release's enclosures still wait to be asked for their throughput.
