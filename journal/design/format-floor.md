@@ -58,8 +58,9 @@ No second format exists, so nothing converts a group yet.
 
 | | Deleted | Added |
 |---|---|---|
-| The product | 42 | 99 |
-| Tests | 6 | 57 |
+| The product, for the floor and the checks of formats | 961 | 464 |
+| The product, for `--skip-damaged` afterwards | 42 | 99 |
+| Tests | 583 | 470 |
 
 Some of both is code that moved into `fs/migrate.go`. The review had guessed 800 lines, with the migration.
 Twenty-four tests went, which checked a cluster with one of these features off, the making of hidden names, or a build older than 25d8cf4e.
