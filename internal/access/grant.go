@@ -59,6 +59,9 @@ func (k *Key) ReadableDepth(bucket, key string) int {
 	return depth
 }
 
+// ReadsEveryBucket reports whether k may read all buckets.
+func (k *Key) ReadsEveryBucket() bool { return k.Grants[AllBuckets]&Read != None }
+
 // grantsOver yields the prefix and the rights of each grant that names the bucket, and covers the key.
 func (k *Key) grantsOver(bucket, key string) iter.Seq2[string, Rights] {
 	return func(yield func(string, Rights) bool) {

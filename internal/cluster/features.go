@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 // A Feature is an addition to the formats that older builds would misread, or would
@@ -115,6 +116,15 @@ const FencedMounts Feature = "fenced-mounts"
 // knownFeatures says when it is off. See journal/bugs/limit1-pods-mount-every-volume.md.
 const ExportSecrets Feature = "export-secrets"
 
+// LateResends keeps the receipts of a front-end's last seconds for a day after its death: see map_unanswered.go.
+// It also has the answers to Linux's last calls stored many to a record, so that the end of a job slows nobody.
+// knownFeatures says when it is off. See journal/bugs/limit3-resend-after-a-long-cut.md.
+const LateResends Feature = "late-resends"
+
+// SnapshotAncestors has a snapshot record the directories above its project, so that renaming those hides it from nobody.
+// knownFeatures says when it is off. See journal/bugs/export5-project-brings-its-past-into-an-export.md.
+const SnapshotAncestors Feature = "snapshot-ancestors"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -161,6 +171,8 @@ var knownFeatures = []Feature{
 	DistinctNFSClients,
 	FencedMounts,
 	ExportSecrets,
+	LateResends,
+	SnapshotAncestors,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.
@@ -211,12 +223,17 @@ func EnableFeatures() Change {
 			return nil
 		}
 		// With every front-end stopped, nobody else evicts those that were killed.
-		d.evict(s.longSilent(s.life, d.base)...)
+		dead := s.longSilent(s.life, d.base)
+		d.noteDeaths(dead, time.Time{}, s.Now())
+		d.evict(dead...)
 		for _, x := range d.Sessions {
 			if x.KnownFeatures < len(knownFeatures) {
 				return refuse("%s runs release %s, which lacks the feature %q: upgrade or stop it first",
 					x.Name, x.Release, knownFeatures[x.KnownFeatures])
 			}
+		}
+		if slices.Contains(missing, LateResends) {
+			d.LateResendsFrom = s.Now().UTC()
 		}
 		d.Features = slices.Concat(d.Features, missing)
 		return nil

@@ -37,7 +37,7 @@ func (f *FS) findReceipt(tx *txn.Tx, ino Ino, offset int64, id uint64) *schema.R
 	key := ino.ReceiptsKey(offset)
 	past := schema.DecodeReceipts(tx.Peek(key))
 	found := past.Find(id)
-	if found == nil && past.SpilledAfter(0, f.now()) {
+	if found == nil && f.hasSpilledAfter(&past, 0) {
 		ownKey := ino.SpilledReceiptKey(offset, id)
 		own := schema.DecodeReceipts(tx.Peek(ownKey))
 		tx.Watch(ownKey, func(value []byte) bool { return (value == nil) == (own.List == nil) })
@@ -47,10 +47,15 @@ func (f *FS) findReceipt(tx *txn.Tx, ino Ino, offset int64, id uint64) *schema.R
 		// A receipt that has come and been spilled since might have missed the watch above.
 		tx.Watch(key, func(value []byte) bool {
 			current := schema.DecodeReceipts(value)
-			return current.Find(id) == nil && !current.SpilledAfter(past.Latest(), f.now())
+			return current.Find(id) == nil && !f.hasSpilledAfter(&current, past.Latest())
 		})
 	}
 	return found
+}
+
+// hasSpilledAfter reports whether a receipt that is later than t, and may still count, has been spilled.
+func (f *FS) hasSpilledAfter(all *schema.Receipts, t Time) bool {
+	return all.Spilled > t && !f.mayForgetUpTo(all.Spilled, f.now())
 }
 
 // leaveReceipt adds a receipt to a transaction in which findReceipt has found none.
@@ -61,7 +66,7 @@ func (f *FS) leaveReceipt(ctx context.Context, tx *txn.Tx, ino Ino, offset int64
 	tx.Rewrite(ino.ReceiptsKey(offset), func(old []byte) ([]byte, error) {
 		all, now := schema.DecodeReceipts(old), f.now()
 		r.At = max(now-now%schema.Microsecond, all.Latest()+schema.Microsecond)
-		all.List = slices.DeleteFunc(all.List, func(r schema.Receipt) bool { return schema.Forgotten(r.At, now) })
+		all.List = slices.DeleteFunc(all.List, func(r schema.Receipt) bool { return f.mayForget(r.At, now) })
 		all.List = append(all.List, r)
 		value := all.Encode()
 		if len(value) > txn.MaxValue {

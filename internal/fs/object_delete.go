@@ -26,14 +26,16 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 	if errors.Is(badKey, ErrNoBucket) {
 		return badKey
 	}
-	_, isDone, err := f.RecallAttempt(ctx, c.Attempt, bucket, key)
+	earlier, err := f.RecallAttempt(ctx, c.Attempt, bucket, key)
 	if err != nil {
 		return err
 	}
 	ctx = f.begin(ctx, c)
-	if isDone {
+	if earlier.IsDone {
 		return f.resumePruning(ctx, c, p, batch)
 	}
+	cond = earlier.doubting(cond)
+	var note attemptNote
 	var t trail
 	var found bool
 	var deleted *slot // unless the key is absent, or is a directory's
@@ -78,6 +80,7 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 			return err
 		}
 		m.setName(s, schema.Entry{Prunes: true})
+		note.storeBefore(ctx, f, m.Tx, c.Attempt, s.dir)
 		deleted = s
 		return nil
 	})
@@ -151,7 +154,7 @@ func (f *FS) unmark(ctx context.Context, tx *txn.Tx, c Caller, t trail, cond Con
 	if err := cmp.Or(c.mayUseDir(past, MayWrite), cond.judge(tx, t.end())); err != nil {
 		return err
 	}
-	f.keepMarkReceipt(tx, c.Attempt, t)
+	f.keepMarkReceipt(ctx, tx, c.Attempt, t)
 	keepsLabel := wantsTrash(tx, f.projectForDelete(ctx, tx, past))
 	mergeInode(tx, dir, func(n *schema.Inode) error {
 		stampMark(n, txn.RequestOf(ctx), !n.Prunable())

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"shoal/internal/fs"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -184,7 +183,6 @@ func TestARefusalForAnotherReasonIsFinalWhenMetadataIsShort(t *testing.T) {
 
 // A front-end that has yet to find that space is short holds a create, and the first copy of a rename of its file.
 func TestARefusalOnAMissingNameIsFinalWhenMetadataIsShort(t *testing.T) {
-	openbug.OnRequest(t, "LOG28", `the held copy has made the rename`)
 	play(t, func(s *scene) {
 		s.build("d/")
 		create, rename := s.create("d/x"), s.rename("d/x", "d/y")
@@ -196,6 +194,24 @@ func TestARefusalOnAMissingNameIsFinalWhenMetadataIsShort(t *testing.T) {
 		s.b.PretendMetadataIsFull(true, false)
 		s.expectError(rename(s.b, s.receivedCaller()), fs.ErrNotFound)
 		s.either(create(s.a, creator), fs.ErrTooOld)
+		if s.either(rename(s.a, held), fs.ErrTooOld, fs.ErrNotFound) {
+			s.Error("the held copy has made the rename")
+		}
+	})
+}
+
+// As above, but the create has begun, and is paused at each of its steps.
+func TestARefusalOnAMissingNameStopsACreateThatIsUnderWay(t *testing.T) {
+	atEveryStep(t, "d/", func(s *scene, pause stack.Pause) {
+		create, rename := s.create("d/x"), s.rename("d/x", "d/y")
+		time.Sleep(time.Second)
+		creating := s.interrupt(pause, create, s.receivedCaller())
+		time.Sleep(patience)
+		held := s.receivedCaller()
+		time.Sleep(patience)
+		s.b.PretendMetadataIsFull(true, false)
+		s.either(rename(s.b, s.receivedCaller()), fs.ErrNotFound, fs.ErrNoSpace)
+		s.either(creating.Wake(), fs.ErrTooOld)
 		if s.either(rename(s.a, held), fs.ErrTooOld, fs.ErrNotFound) {
 			s.Error("the held copy has made the rename")
 		}

@@ -19,8 +19,8 @@ type Attempt struct {
 	Number  uint64
 	// FencesKey says that every retry of the request calls FenceKey.
 	FencesKey bool
-	// Receipt, unless it is 0, is left on the key that the request changes, as an OpID is. A retry
-	// that finds it succeeds, where its condition would have failed on the request's own work.
+	// Receipt, unless it is 0, is left on the key that the request changes, as an OpID is. A retry that finds
+	// it succeeds, where its condition would have failed on the request's own work. See request_attemptreceipt.go.
 	Receipt uint64
 }
 
@@ -105,85 +105,4 @@ func (f *FS) CheckAttempt(ctx context.Context, a Attempt) error {
 		return ErrTooOld
 	}
 	return translate(err)
-}
-
-// openKey is openWithoutID for the last name of a key. It returns errAlreadyDone if an earlier attempt has changed that.
-func (m *mutation) openKey(dir Ino, name string) (*slot, error) {
-	s, err := m.openWithoutID(dir, name)
-	s.receipt = m.c.Attempt.Receipt
-	if err != nil || m.c.Attempt.Number <= 1 {
-		return s, err
-	}
-	if _, isRepeated := s.repeats(m.Tx, Caller{OpID: s.receipt}); isRepeated {
-		m.repeatedIn = []Ino{dir}
-		return s, errAlreadyDone
-	}
-	return s, nil
-}
-
-// RecallAttempt reports whether an earlier attempt has changed a key, and which inode it gave that name.
-// It must follow VoidEarlierAttempts. Unlike openKey it also looks in the directories that have
-// been pruned from the key's path, since a delete takes its own directory away.
-func (f *FS) RecallAttempt(ctx context.Context, a Attempt, bucket, key string) (made Ino, isDone bool, _ error) {
-	p, badKey := parsePath(bucket, key)
-	if a.Number <= 1 || a.Receipt == 0 || badKey != nil {
-		return 0, false, nil
-	}
-	if p.name == "" {
-		p.dirs = p.dirs[:1] // See keepMarkReceipt.
-	}
-	ctx = txn.WithoutRequest(ctx)
-	dir, made, err := f.seekReceipt(ctx, a.Receipt, Root, p)
-	if err != nil || dir == 0 {
-		return 0, false, translate(err)
-	}
-	return made, true, ignoring(f.closeDirAgain(ctx, dir), ErrStale)
-}
-
-// seekReceipt follows the rest of a path from dir. It returns the directory that has the receipt, or 0.
-func (f *FS) seekReceipt(ctx context.Context, receipt uint64, dir Ino, rest path) (in, made Ino, err error) {
-	name := rest.name
-	if len(rest.dirs) > 0 {
-		name = rest.dirs[0]
-	}
-	var below []Ino
-	err = f.run(ctx, func(tx *txn.Tx) error {
-		in, below = 0, nil
-		if len(rest.dirs) > 0 {
-			for _, key := range f.bothKeys(dir, name) {
-				if ino, kind := schema.DecodeTarget(tx.Get(key)); kind == Directory {
-					below = append(below, ino)
-				}
-			}
-			for _, pruned := range schema.DecodeEntry(tx.Get(f.prunedKey(dir, name))).Ops {
-				below = append(below, pruned.Ino)
-			}
-			return nil
-		}
-		if value := tx.Get(dir.Numbered(schema.OpRecord, receipt)); value != nil {
-			in, made = dir, schema.DecodeEntry(value).Ino
-		}
-		for _, key := range f.bothKeys(dir, name) {
-			for _, o := range schema.DecodeEntry(tx.Get(key)).Ops {
-				if o.Id == receipt {
-					in, made = dir, o.Ino
-				}
-			}
-		}
-		return nil
-	})
-	slices.Sort(below)
-	for _, next := range slices.Compact(below) {
-		if in == 0 && err == nil {
-			in, made, err = f.seekReceipt(ctx, receipt, next, rest.from(1))
-		}
-	}
-	return in, made, err
-}
-
-// keepMarkReceipt is for a change to a directory's own key, which has no entry. Its receipt goes beside the bucket.
-func (f *FS) keepMarkReceipt(tx *txn.Tx, a Attempt, t trail) {
-	if a.Receipt != 0 {
-		recordOp(tx, t.bucket(), schema.Op{Id: a.Receipt, At: f.now()})
-	}
 }

@@ -168,6 +168,7 @@ func (f *FS) freeze(ctx context.Context, s *Snapshot) error {
 	if len(slices.DeleteFunc(siblings, Snapshot.IsTemporary)) > MaxSnapshots {
 		return ErrTooManySnapshots
 	}
+	beforeCut := f.now()
 	cut, err := f.session.MakeCut(ctx)
 	if err != nil {
 		return err
@@ -185,6 +186,13 @@ func (f *FS) freeze(ctx context.Context, s *Snapshot) error {
 	}
 	ready := *s
 	ready.State, ready.Cut, ready.Created = schema.SnapshotReady, cut, created
+	if !s.IsTemporary() && f.session.Map().Has(cluster.SnapshotAncestors) {
+		above, err := f.findAncestors(ctx, s.Project, cut, beforeCut)
+		if err != nil {
+			return err
+		}
+		ready.Ancestors = schema.AncestorsOf(above)
+	}
 	err = f.editSnapshot(ctx, s.Project, s.Name, func(found *Snapshot) error {
 		if *found != *s {
 			return fmt.Errorf("%w: it has been deleted meanwhile", ErrNoSnapshot)

@@ -21,7 +21,7 @@ type intoSnapshots struct {
 	name string
 	// granted are the names that lead from the project's top to the prefix that the caller was granted.
 	granted []string
-	// within is the last directory of that prefix, if it lies above the project's top. Otherwise it is Root.
+	// within is the granted bucket, or the last directory of that prefix, if it lies above the project's top. Otherwise it is Root.
 	within Ino
 }
 
@@ -39,7 +39,7 @@ func stopAtSnapshots(tx *txn.Tx, c Caller, t trail, p path) *intoSnapshots {
 	if top < prefix && prefix < at.depth {
 		at.granted = p.dirs[top:prefix]
 	}
-	if isInBucket := prefix > 1; isInBucket && prefix < top {
+	if isConfined := c.Grants != nil && !c.Grants.ReadsEveryBucket(); isConfined && prefix < top {
 		at.within = t.dirs[prefix]
 	}
 	return at

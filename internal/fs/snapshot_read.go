@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -275,35 +276,44 @@ func (f *FS) findSnapshot(ctx context.Context, c Caller, list Realm, name string
 }
 
 // requireProjectWasWithin fails with ErrAccess unless a snapshot's project is known to have lain below a directory then.
-// The snapshot has the top's parent. Those above are taken from the live tree, as long as none has been moved since.
 func (f *FS) requireProjectWasWithin(ctx context.Context, s Snapshot, within Ino) error {
-	if within == Root {
+	if within == Root || s.Ancestors.Has(within) {
 		return nil
 	}
-	top, err := f.readInode(txn.AsOf(ctx, s.Cut), s.Project)
+	above, err := f.findAncestors(ctx, s.Project, s.Cut, s.Created)
+	if err == nil && !slices.Contains(above, within) {
+		return ErrAccess
+	}
+	return err
+}
+
+// findAncestors returns directories that lay above a project's top at a cut, which was made at about the given time.
+// The cut has the top's parent. Those above are taken from the live tree, as far as none has been moved since.
+func (f *FS) findAncestors(ctx context.Context, project Ino, cut uint64, since Time) (above []Ino, _ error) {
+	top, err := f.readInode(txn.AsOf(ctx, cut), project)
 	if errors.Is(err, ErrStale) {
-		return ErrNotFound // The snapshot has just been deleted.
+		return nil, ErrNotFound // The snapshot has just been deleted.
 	}
-	if err != nil || top.Parent == within {
-		return err
+	if err != nil {
+		return nil, err
 	}
-	return f.run(ctx, func(tx *txn.Tx) error {
+	err = f.run(ctx, func(tx *txn.Tx) error {
+		above = []Ino{top.Parent}
 		for _, dir := range watchAncestors(tx, top.Parent, maxAncestors, nil) {
 			if !dir.Exists() || dir.Is(schema.Removed) {
 				break
 			}
 			if wasEverMoved := dir.LinkGeneration != 0; wasEverMoved {
 				key, _ := f.locate(tx, dir.Parent, dir.OwnName())
-				if e := schema.DecodeEntry(tx.Get(key)); e.Ino != dir.Ino || e.Written > s.Created {
+				if e := schema.DecodeEntry(tx.Get(key)); e.Ino != dir.Ino || e.Written > since {
 					break
 				}
 			}
-			if dir.Parent == within {
-				return nil
-			}
+			above = append(above, dir.Parent)
 		}
-		return ErrAccess
+		return nil
 	})
+	return above, err
 }
 
 // mayHaveReached checks that c could have come down from within to the top of a realm, at the time of its snapshot.

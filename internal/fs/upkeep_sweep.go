@@ -182,19 +182,13 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 				suspects = append(suspects, n)
 			}
 		case kind == schema.EntryRecord || kind == schema.OpRecord:
-			if e := schema.DecodeEntry(r.Value); (e.Ino == 0 || kind == schema.OpRecord) && schema.Forgotten(e.Written, now) {
+			if f.maySweepEntry(kind, r.Value, now) {
 				expired = append(expired, r)
 			}
 		case schema.IsReceiptsKey(r.Key):
-			all := schema.DecodeReceipts(r.Value)
-			if !schema.Forgotten(all.Latest(), now) {
-				continue
+			if f.sweepReceipts(ctx, r, now) {
+				expired = append(expired, r)
 			}
-			// Its writer was lost between the two steps, and the write was never sent again.
-			if kind == schema.ChunkRecord && all.EndsUnfinished() && f.announceWrite(ctx, ino, 0) != nil {
-				continue
-			}
-			expired = append(expired, r)
 		case ino != owner:
 			owner = ino
 			work.Go(func() error {

@@ -18,11 +18,13 @@ import (
 // name, in the tags of their handles, or in their xids, which start at random.
 //
 // The PROXY header need not be trusted here: an id gives no rights, and its sender could choose the rest of it too.
-func (r *request) operationID(args []byte) uint64 {
+func (r *request) operationID(args []byte) uint64 { return hashCall(r.Call, r.sender(), args) }
+
+func (r *request) sender() netip.Addr {
 	if r.Relayed.From.IsValid() && r.fs.TellsNFSClientsApart() {
-		return hashCall(r.Call, r.Relayed.From, args)
+		return r.Relayed.From
 	}
-	return hashCall(r.Call, r.Peer.Addr(), args)
+	return r.Peer.Addr()
 }
 
 func hashCall(c *rpc.Call, sender netip.Addr, args []byte) uint64 {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"shoal/internal/cluster"
-	"shoal/internal/fs"
 	"shoal/internal/fs/schema"
 	"shoal/internal/nfs/rpc"
 	nfs3 "shoal/internal/nfsclient"
@@ -118,7 +117,7 @@ func TestAFrontendThatStopsInOrderKeepsItsLastAnswers(t *testing.T) {
 	c.servers[0].Drain()
 
 	var kept int
-	from, to := fs.Root.Span(schema.OpRecord)
+	from, to := schema.NoInode.Span(schema.OpRecord)
 	equal(t, c.db.Scan(ctx, from, to, func(_, _ []byte) bool { kept++; return true }), nil)
 	equal(t, kept, 1)
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"shoal/internal/fs"
 )
 
@@ -12,7 +14,8 @@ import (
 // old it is. But receipts last only two minutes. So when a connection of Linux ends, its last answers are kept
 // for a day, and the first changes on each new connection are looked for among those.
 //
-// A front-end that dies keeps none. A native mount needs none, since it dates its calls.
+// A front-end that dies keeps none, so its eviction makes the receipts of its last seconds last a day.
+// A native mount needs neither, since it dates its calls.
 
 const (
 	// A client that goes on calling for heardWithin after an answer has had it, or its connection would have broken.
@@ -29,6 +32,8 @@ const (
 type unheardAnswers struct {
 	mu   sync.Mutex
 	list []dated[fs.Answer]
+	// earlier has some of those that were kept for its client's earlier connections.
+	earlier fs.AnswerCache
 }
 
 type unheardKey struct{}
@@ -76,7 +81,7 @@ func (r *request) serveOnce(p *procedure, ino fs.Ino, args []byte) error {
 	if !r.resendsForEver() {
 		return r.serveInRealm(p, ino, args)
 	}
-	unheard := r.ctx.Value(unheardKey{}).(*unheardAnswers)
+	unheard := r.unheard()
 	unheard.noteCall(r.Arrived)
 	if r.caller.OpID == 0 {
 		return r.serveInRealm(p, ino, args)
@@ -97,9 +102,17 @@ func (r *request) serveOnce(p *procedure, ino fs.Ino, args []byte) error {
 		made, isDone = r.tookEffectUnanswered(ino)
 	}
 	if isDone {
-		unheard.add(fs.Answer{Ino: ino, OpID: r.caller.OpID, Made: made})
+		unheard.add(fs.Answer{Call: r.callAbout(ino), Made: made})
 	}
 	return err
+}
+
+func (r *request) unheard() *unheardAnswers { return r.ctx.Value(unheardKey{}).(*unheardAnswers) }
+
+func (r *request) callAbout(ino fs.Ino) fs.Call {
+	addr := r.sender().As16()
+	client := xxhash.Sum64(append(addr[:], r.Credential.Machine...))
+	return fs.Call{Ino: ino, OpID: r.caller.OpID, Client: client, Number: r.XID}
 }
 
 func (r *request) resendsForEver() bool { return r.seemsToBeLinux() && !r.IsDated }
@@ -108,10 +121,11 @@ func (r *request) keptAnswer(ino fs.Ino) (made fs.Ino, isKept bool, _ error) {
 	if !r.resendsForEver() || r.Position >= maxResent {
 		return 0, false, nil
 	}
-	if a, isUnkept := r.unkept.find(ino, r.caller.OpID); isUnkept {
+	call := r.callAbout(ino)
+	if a, isUnkept := r.unkept.find(call); isUnkept {
 		return a.Made, true, nil
 	}
-	return r.fs.KeptAnswer(r.ctx, r.caller, ino)
+	return r.fs.KeptAnswer(r.ctx, call, &r.unheard().earlier)
 }
 
 // tookEffectUnanswered is for a change whose connection has broken while it was being served.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"shoal/internal/fs"
 )
@@ -16,23 +17,18 @@ const maxUnkept = 1 << 19
 // front-end that is paused or cut off loses that together with its clients. Its zero value is ready for use.
 type Unkept struct {
 	mu      sync.Mutex
-	answers map[answerID]fs.Answer
-}
-
-type answerID struct {
-	ino  fs.Ino
-	opID uint64
+	answers map[fs.Call]fs.Answer
 }
 
 func (u *Unkept) add(answers []fs.Answer) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.answers == nil {
-		u.answers = map[answerID]fs.Answer{}
+		u.answers = map[fs.Call]fs.Answer{}
 	}
 	for _, a := range answers {
 		if len(u.answers) < maxUnkept {
-			u.answers[answerID{a.Ino, a.OpID}] = a
+			u.answers[a.Call] = a
 		}
 	}
 }
@@ -41,14 +37,14 @@ func (u *Unkept) remove(answers []fs.Answer) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, a := range answers {
-		delete(u.answers, answerID{a.Ino, a.OpID})
+		delete(u.answers, a.Call)
 	}
 }
 
-func (u *Unkept) find(ino fs.Ino, opID uint64) (_ fs.Answer, isFound bool) {
+func (u *Unkept) find(call fs.Call) (_ fs.Answer, isFound bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	a, isFound := u.answers[answerID{ino, opID}]
+	a, isFound := u.answers[call]
 	return a, isFound
 }
 
@@ -70,5 +66,5 @@ func (s *Server) keep(ctx context.Context, answers []fs.Answer) {
 		s.refusals.Warn("could not yet store the last answers to some clients; their calls may take effect twice through another front-end", "error", err)
 		return
 	}
-	s.unkept.remove(answers)
+	time.AfterFunc(fs.AnswerDelay, func() { s.unkept.remove(answers) })
 }

@@ -1,8 +1,11 @@
 package s3
 
 import (
+	"cmp"
 	"crypto/md5"
 	"encoding/xml"
+	"errors"
+	"fmt"
 	"net/url"
 	"strconv"
 	"strings"
@@ -46,7 +49,11 @@ func (r *request) completeUpload() error {
 		whole, err := r.describeWhole(p.scheme, claimed, parts, tags)
 		return parts, fs.Label{Tag: whole.encode(), Meta: p.meta}, err
 	}
-	o, err := r.fs.CompleteUpload(r.ctx, r.caller, r.bucket, r.key, ino, choose, r.writeCondition())
+	caller := r.alwaysWithReceipt(r.caller, fmt.Appendf(nil, "%d %v", ino, wanted))
+	o, err := r.fs.CompleteUpload(r.ctx, caller, r.bucket, r.key, ino, choose, r.writeCondition())
+	if errors.Is(err, fs.ErrNoUpload) {
+		return r.answerEndedUpload(caller.Attempt, err)
+	}
 	if err != nil {
 		return err
 	}
@@ -54,14 +61,29 @@ func (r *request) completeUpload() error {
 	o.Meta = p.meta
 	r.setExpiration(o)
 	whole := tagOf(&o)
-	d := newDocument("CompleteMultipartUploadResult")
-	d.text("Location", r.location())
-	d.text("Bucket", r.bucket)
-	d.text("Key", r.key)
+	d := r.completionResult()
 	d.etag(whole)
 	d.checksum(whole)
 	d.checksumType(whole.scheme)
 	return r.reply(d)
+}
+
+// answerEndedUpload is for a completion that has found neither its upload nor its object. An earlier attempt may
+// have made one that has changed since. Its tag has gone with it, so the answer has none.
+func (r *request) answerEndedUpload(a fs.Attempt, refusal error) error {
+	earlier, err := r.fs.RecallAttempt(r.ctx, a, r.bucket, r.key)
+	if err != nil || !earlier.IsDone {
+		return cmp.Or(err, earlier.Doubt(refusal))
+	}
+	return r.reply(r.completionResult())
+}
+
+func (r *request) completionResult() *document {
+	d := newDocument("CompleteMultipartUploadResult")
+	d.text("Location", r.location())
+	d.text("Bucket", r.bucket)
+	d.text("Key", r.key)
+	return d
 }
 
 func (r *request) location() string {

@@ -79,6 +79,7 @@ var translations = []struct {
 	{fs.ErrThroughLink, apiError{409, "KeyIsLinked", "The key leads through a symbolic link. Change the object under its own key."}},
 	{fs.ErrHardLinked, apiError{409, "KeyIsLinked", "The file has hard links, perhaps in the trash, which would get these tags too. Copy the key onto itself with new tags, which gives it a file of its own."}},
 	{fs.ErrNotAnObject, apiError{409, "KeyIsNotAnObject", "The name is taken by a link or a special file, which a condition cannot judge. Nothing was changed."}},
+	{fs.ErrOutcomeUnknown, apiError{409, "ConditionalRequestConflict", "An earlier attempt at this request may have succeeded, too long ago to tell. Read the key."}},
 	{fs.ErrBadKey, apiError{400, "InvalidKey", `Keys are paths: no part between slashes may be empty, "." or "..", or have a zero byte or over 255 bytes.`}},
 	{fs.ErrNameTooLong, *errKeyTooLong},
 	{fs.ErrInvalid, apiError{400, "InvalidRequest", ""}},

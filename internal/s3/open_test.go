@@ -11,18 +11,6 @@ import (
 	"shoal/test/openbug"
 )
 
-// A receipt stays in its directory, which a rename takes out of the key's path.
-func TestARetryIsToldOfItsChangeInADirectoryThatHasBeenRenamed(t *testing.T) {
-	openbug.OnRequest(t, "LIMIT15", `got NoSuchKey, want 204`)
-	r := newRig(t)
-	r.put("dir/other", "content")
-	etag := r.put("dir/k", "content")
-	r.want("204", r.attempt("1", 1, "DELETE", "dir/k", "If-Match: "+etag))
-	top := r.lookup(bucket).Ino
-	r.a.fs.Rename(t.Context(), fs.Caller{}, top, "dir", top, "aside")
-	r.want("204", r.attempt("1", 2, "DELETE", "dir/k", "If-Match: "+etag))
-}
-
 func TestATeamCannotShedItsQuotaByARename(t *testing.T) {
 	openbug.Certain(t, "BUCKET10", `its bucket is in no project`)
 	root := newRig(t)

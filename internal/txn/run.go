@@ -53,6 +53,7 @@ func (db *DB) run(ctx context.Context, body func(*Tx) error) error {
 		tx.stampsAsOfClaim = false
 		tx.sharedTraces = tx.sharedTraces[:0]
 		tx.sharesTrace = false
+		tx.traceOfMissing = nil
 		tx.under = db.session.Map()
 		result := body(tx)
 		if isRehearsal {
@@ -77,6 +78,8 @@ func (db *DB) run(ctx context.Context, body func(*Tx) error) error {
 			}
 		case tx.sharesTrace && len(tx.sharedTraces) > 0:
 			err = tx.concludeSharingTrace()
+		case tx.traceOfMissing != nil:
+			err = tx.concludeFencingMissing()
 		default:
 			err = tx.concludeWithoutWriting()
 		}

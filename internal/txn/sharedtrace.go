@@ -34,6 +34,15 @@ func (tx *Tx) ShareTrace(level Level) {
 	tx.refusalLevel = level
 }
 
+// ShareTraceOfMissing is TraceOnlyExisting for a refusal that must be final although it may rest on missing records.
+// Only a change that needs room can make one of those, so the refusal stamps that change's shared record and fences
+// each of them, as in steps 2 and 3. Whatever makes one afterwards is then newer than any held copy, and its stamp stops that.
+func (tx *Tx) ShareTraceOfMissing(sharedTrace []byte, level Level) {
+	tx.TraceOnlyExisting()
+	tx.traceOfMissing = sharedTrace
+	tx.refusalLevel = level
+}
+
 // meetSharedTrace is step 1.
 func (tx *Tx) meetSharedTrace() {
 	if len(tx.sharedTraces) == 0 || !tx.request.IsOverdue() {
@@ -49,12 +58,37 @@ func (tx *Tx) concludeSharingTrace() error {
 	if err := tx.confirmReads(); err != nil {
 		return err
 	}
-	isFenced := func(it item) bool { return bytes.Equal(it.key, tx.fenced) }
-	if len(tx.items) == 0 || slices.ContainsFunc(tx.items, isFenced) {
+	if len(tx.items) == 0 || slices.ContainsFunc(tx.items, tx.hasFenced) {
 		return nil
 	}
+	return tx.stampAndFence(tx.sharedTraces[len(tx.sharedTraces)-1], tx.items[0].key)
+}
+
+// concludeFencingMissing is for a transaction that has called ShareTraceOfMissing.
+func (tx *Tx) concludeFencingMissing() error {
+	var unfenced [][]byte
+	for _, it := range tx.items {
+		if it.read && it.seen.value == nil && !tx.hasFenced(it) {
+			unfenced = append(unfenced, it.key)
+		}
+	}
+	if len(unfenced) == 0 || !tx.WouldLeaveTrace() {
+		return tx.concludeWithoutWriting()
+	}
+	if err := tx.confirmReads(); err != nil {
+		return err
+	}
+	return tx.stampAndFence(tx.traceOfMissing, unfenced...)
+}
+
+func (tx *Tx) hasFenced(it item) bool {
+	return slices.ContainsFunc(tx.fenced, func(key []byte) bool { return bytes.Equal(key, it.key) })
+}
+
+// stampAndFence is step 2. It returns errRetry, for step 3, unless it fails.
+func (tx *Tx) stampAndFence(sharedTrace []byte, keys ...[]byte) error {
 	err := tx.db.Run(tx.ctx, func(stamping *Tx) error {
-		stamping.Get(tx.sharedTraces[len(tx.sharedTraces)-1])
+		stamping.Get(sharedTrace)
 		stamping.isTraceRequired = true
 		return nil
 	})
@@ -64,9 +98,11 @@ func (tx *Tx) concludeSharingTrace() error {
 	if err != nil {
 		return err
 	}
-	tx.fenced = tx.items[0].key
-	if err := tx.db.fenceSparingly(WithoutRequest(tx.ctx), tx.fenced, tx.refusalLevel); err != nil {
-		return err
+	for _, key := range keys {
+		if err := tx.db.fenceSparingly(WithoutRequest(tx.ctx), key, tx.refusalLevel); err != nil {
+			return err
+		}
+		tx.fenced = append(tx.fenced, key)
 	}
 	tx.leaves = tx.leaves[:0]
 	return errRetry

@@ -547,6 +547,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [EXPORT7](export7-resent-remove-gets-estale.md) | A resent REMOVE got ESTALE, and Linux removed a newer file |
 | [EXPORT3](export3-killed-waiter-keeps-its-lock.md) | A waiter that was killed kept its NLM lock for good |
 | [LIMIT3](limit3-resend-after-a-long-cut.md) | After a cut of 150 s, Linux's resent REMOVE and WRITE destroyed newer data |
+| [RESEND1](resend1-other-clients-after-a-long-cut.md) | A client other than Linux's can have its call take effect twice after a long cut |
 | [EXPORT8](export8-truncation-skipped-behind-a-balancer.md) | Behind a balancer, `O_TRUNC` was skipped, and the old tail stayed |
 | [ROOM5, RECORD3](room5-limit-costs-a-mount-its-locks.md) | One project's limit of rate cost a mount its locks and open files in another |
 | [ROOM3](room3-restore-spends-the-reserve.md) | A restore spent the reserve for deletes |

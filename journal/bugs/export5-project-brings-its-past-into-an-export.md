@@ -13,6 +13,15 @@ To store the whole path with each snapshot would be exact, but needs a new forma
 
 **Test.** `TestAProjectThatIsMovedIntoAnExportDoesNotShowItsPast` in `test/projects`.
 
-**What is left.** A key that is granted a whole bucket reads the snapshots of a project that was moved into that bucket.
+## Whole buckets
 
-**Marked test of what is left.** `TestAProjectThatIsMovedIntoABucketDoesNotShowItsPast` in `internal/s3`.
+That left a key which is granted a whole bucket. It read the snapshots of a project that had been moved into that bucket, since only a prefix was checked.
+
+**Fix.** A bucket is checked as a prefix is, unless the key may read all buckets.
+
+By itself that would have refused honest clients: a team that renames `runs/` inside its own bucket would lose the snapshots of every project below. So the climb is now also made when a snapshot is,
+and its result is stored in the snapshot's record, in 8 bytes for each directory (the feature `snapshot-ancestors`). Later renames then hide it from no bucket, prefix or export that it lay in.
+
+**Price.** One more read when a snapshot is made. A snapshot from before the feature still goes by the live tree, so a key for one bucket can now be refused it after such a rename. A key for all buckets still reads it.
+
+**Tests.** `internal/s3`: `AProjectThatIsMovedIntoABucketDoesNotShowItsPast`, `ARenameWithinABucketHidesNoSnapshot`.

@@ -11,7 +11,17 @@ And an RMDIR that had got ENOTEMPTY took effect when a stopped front-end woke (L
 
 **Tests.** `TestAShortageOfMetadataLetsNoEarlierAttemptThrough` in `test/stale`, and `TestARefusalForAnotherReasonIsFinalWhenMetadataIsShort` in `internal/fs`.
 
-**Left.** From 85% on, a refusal leaves no stamp on a name that is missing, since there is no end to those. Nor is it final if not one page is left before a front-end has measured that.
+## A refusal on a missing name
+
+That left a case. From 85% on, a refusal left no stamp on a name that is missing, since there is no end to those. A RENAME got ENOENT, an older create then made the name, and a held copy of the rename moved it.
 
 **Tried.** Such refusals were made to stamp missing names too, until 95%. The marked test then passed. But refused deletes in buckets that do not exist used up the reserve, and `TestTracesOfRequestsThatCouldChangeNothingTakeNoRoom` failed. It was not kept.
-By reasoning, the shared trace would do: only a change that needs room can make the name, and that looks there. The refusal would have to fence each missing name and stamp the records that exist as well, which `txn` cannot do together. That was not built.
+
+**Fix.** Only a change that needs room can make a name, and a slow one looks at the record that refusals for lack of room share. So the refusal stamps that record, fences each missing record that it has read, and runs again to stamp those that exist
+(`txn.ShareTraceOfMissing`). An older create is then refused, and one that is sent again leaves a stamp that stops the held copy. It adds no record to the tree.
+
+**Price.** Only between 85% and 95%: such a refusal takes a swap and a fence more, and waits at least 10 ms for the fence, so that deletes in that leaf are not starved.
+
+**Tests.** `internal/fs`: `ARefusalOnAMissingNameIsFinalWhenMetadataIsShort`, `ARefusalOnAMissingNameStopsACreateThatIsUnderWay`.
+
+**Left.** By reading, a refusal is not final if the very last page is taken within the seconds before its front-end has measured even 85%.

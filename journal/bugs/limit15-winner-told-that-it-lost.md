@@ -27,10 +27,8 @@ The tester of the clients dropped one answer, and boto3's retry still lost in si
 
 **Tests.** `internal/s3`: `ARetryFindsItsReceiptInADirectoryThatHasBeenPruned`, `ARetryIsToldThatItHasChangedADirectorysOwnKey`, `ARetryIsToldOfItsCopyWhateverHasBecomeOfTheSource`.
 
-**Left.** A receipt lasts for two minutes. It is not found once its directory has been renamed, or removed by a mount (`ARetryIsToldOfItsChangeInADirectoryThatHasBeenRenamed` is marked).
-Nor is it if the pruning left no record: when metadata is short, the directory was ever a key itself, or it has been pruned over 16 times since. That was only read.
-A record beside the bucket for every conditional change would end all but the two minutes. It was not built, since all of a bucket's writers would share its leaves.
-A repeated CompleteMultipartUpload gets 404 if its object has been replaced, renamed or appended to.
+That left three cases, which [the last section](#notes-beside-the-commit) ends. A receipt lasts two minutes. It was not found once its directory had been renamed or removed.
+And a repeated CompleteMultipartUpload got 404 if its object had changed.
 
 ## CLEAT1: told of another call's success
 
@@ -48,3 +46,26 @@ The same tester killed a front-end during conditional DELETEs. The retries got 2
 **Fix.** It now finishes the pruning, as a retry with no condition does. **Test.** `internal/s3`: `ARetryPrunesWhatItsFirstAttemptHasLeft`.
 
 **Left.** If the key ends in a slash, and the first attempt had only taken its mark, the empty directory stays. That was only read.
+
+## Notes beside the commit
+
+The review of 25d8cf4e proposed to keep the receipts among the attempts' records, and to give 409 to a retry that cannot tell.
+
+| Option | Verdict |
+|---|---|
+| The receipt itself among the attempts' records | By reading `txn/claim.go`: a claim places its other leaves first, so every conditional change would take a third swap in series, and hold a hot key for longer. All would share the root's leaves too |
+| 409 for every retry that fails its condition and finds no receipt | Free, and never wrong. But a loser that is retried after a 503 is common, and programs that catch only 412 would break |
+| The old name of a directory remembers it, and receipts last an hour | No trips. But every removed directory's tombstone would last an hour |
+| A note that is written before the commit, and says where the receipt will be | Chosen, and the only one built |
+
+**Fix.** While a numbered, conditional change checks its watches, it stores a note under its receipt, with its directory and the time (`fs/request_attemptreceipt.go`). Notes last an hour, and lie in the shared lanes, whose leaves are there already.
+A retry looks for the receipt in the note's directory, wherever that is now. With no note, or a young one and no receipt, it knows that nothing was changed. With an old one and no receipt, a refusal becomes `409 ConditionalRequestConflict`.
+An attempt that fails its condition writes no note, so losers still get 412. A numbered completion now has a receipt too. Notes have the form of a tombstone, so they need no feature.
+
+The search along the key's path stays, for attempts that had no room for a note, or were served by 25d8cf4e.
+
+**Price.** PRICE15
+
+**Tests.** `internal/s3`: `ARetryIsToldOfItsChangeInADirectoryThatHasBeenRenamed`, `ARetryIsToldOfItsCompletionThoughTheObjectHasBeenReplaced`. `internal/fs`: `ALateRetryIsNotToldThatItHasLost`, `ARetryKnowsWhetherItsFirstAttemptHasWon`.
+
+**Left.** A retry that comes over an hour after its attempt is judged afresh, and so is one whose attempt was made while metadata was over 95% full, if its receipt cannot be found. One whose condition holds again after its receipt has gone makes the change again.

@@ -4,7 +4,7 @@ Found by the review of 613619b0. The replies to both calls were lost in the cut.
 
 **Cause.** Receipts last two minutes, and Linux resends for ever. Nothing in a call says how old it is.
 
-**Fix, in part.** A front-end lists the changes that it has answered on each connection of Linux, back to 10 s before that connection's last call. When the connection ends, it stores them for a day,
+**First fix.** A front-end lists the changes that it has answered on each connection of Linux, back to 10 s before that connection's last call. When the connection ends, it stores them for a day,
 unless it was made to reconnect and has hung up in turn, and so [seems to have had them all](wire5-hang-up-of-a-proxy-believed.md). A change that the break has interrupted counts if its receipt is there.
 Answers that cannot be stored stay in memory, and the next session stores them. The tester of NFS pointed out that a cut of the front-end's own link needs that.
 The first 4,096 calls of a connection look for such an answer before they run. The records have an old form, so no feature is needed.
@@ -13,10 +13,29 @@ The first 4,096 calls of a connection look for such an answer before they run. T
 
 **Price.** One more read for each change among those first calls, and up to 1,024 small records for a day after each connection. **Tests.** `TestLinuxsCallsTakeEffectOnceHoweverLongItWasCutOff` and `TestLinuxsCallTakesEffectOnceThoughItsFrontendHasLostItsSession` in `test/stale`.
 
-**Left.** A call can still take effect twice if its client is away for over two minutes, and one of these holds too:
+## When the front-end dies
 
-- Its front-end died before it could store the answers, or is still cut off, or was cut off before it learned that the change had taken effect. A mount of a floating address or of a balancer goes elsewhere within seconds, and so is not away.
-  The mend would be to keep all receipts from a session's last seconds. That was not tried: they are dropped in five places, and could be millions.
-  `TestLinuxsCallTakesEffectOnceHoweverLongItsFrontendIsDead` shows this, and is marked.
-- Metadata was so full that only deletes were served, and the call is sent to another front-end.
-- The client is away for over a day, or is not Linux.
+That left the case of a front-end which dies before it can store the answers, or is cut off before it has learned that a change took effect. The review of 25d8cf4e proposed the mend.
+
+**Fix.** An eviction puts a period into the map, from 30 s before the session's last heartbeat until 5 s after the eviction (`cluster/map_unanswered.go`). Every id from that period is kept for a day.
+The 30 s cover the 10 s after which an answer counts as heard, and the 5 to 10 s that it takes to notice a broken connection. All the places that drop an id ask `fs/request_forget.go`:
+the next change of an entry, the next write to a chunk, the marks that ids have been spilled, and the sweep. A session that leaves in order, and a tool, get no period. It needs the feature `late-resends`.
+
+Three things were not in the proposal.
+
+- When all front-ends have died, the next one sweeps for 5 s before it evicts them. So nothing is forgotten from after 30 s before the oldest heartbeat of any front-end in the map.
+- The sweep moves the ctime for a half-done write when it drops the receipt. It now does so after two minutes all the same, and notes that, or every pass would move it again.
+- A map has at most 32 periods, and the closest two are merged. Front-ends that keep dying could thus make every id last a day. So from 85% of the metadata on, the sweep ignores the periods.
+
+| Option | Verdict |
+|---|---|
+| The session's id in each receipt | It would keep an eightieth as many. But it changes the formats of entries and receipts, and makes each longer |
+| One time in the map, before which nothing more is forgotten | Simpler, but keeps two minutes and the sweep's lag in place of 40 s |
+| Turn receipts into kept answers as they expire | The writes would fall into clients' transactions, and a LINK's receipt is not beside the inode that its answer is sought by |
+| Periods | Chosen, and the only one built |
+
+**Price.** No trips, and no ops. A death keeps the tombstones and receipts that the whole cluster wrote in about 40 s. By arithmetic, at 60,000 small files a second that is 2.4 million receipts of about 50 bytes, or 120 MB before copies.
+
+**Tests.** `internal/fs`: `AChangeWhoseFrontendHasDiedTakesEffectOnce`, `AChangeTakesEffectOnceAfterAllFrontendsHaveDied`, `ADeathKeepsOnlyTheIDsOfItsOwnTime`. `test/stale`: `LinuxsCallTakesEffectOnceHoweverLongItsFrontendIsDead`.
+
+**Left.** See [RESEND1](resend1-other-clients-after-a-long-cut.md). The price of the first fix [has been cut](../design/kept-answers.md).

@@ -66,6 +66,32 @@ var s3Changes = []s3Change{
 	}},
 }
 
+// Its note is written beside its other work.
+func TestAReceiptTakesNoMoreRoundTrips(t *testing.T) {
+	withScene(t, clustertest.Options{Enclosures: 4}, 1, func(s *scene) {
+		c := s.frontends[0]
+		s.Must(c.FS.MakeBoundaries(s.Context()))
+		s.Must(c.FS.WarmLanes(s.Context()))
+		for _, change := range s3Changes[:3] {
+			measure := func(hasReceipt bool) cost {
+				o := operation{prepare: func(c *client) action {
+					attempt := fs.Attempt{Request: 1000, Number: 1, FencesKey: true}
+					if hasReceipt {
+						attempt.Receipt = c.Session.Random()
+					}
+					return change.prepare(c, fs.Caller{Attempt: attempt})
+				}}
+				return o.median(func(int) (_, _ *client) { return c, c })
+			}
+			without, with := measure(false), measure(true)
+			s.Logf("%s: %v without a receipt, %v with one", change.name, without, with)
+			if with.fewestTrips > without.fewestTrips {
+				s.Errorf("%s takes %d round trips with a receipt, and %d otherwise", change.name, with.fewestTrips, without.fewestTrips)
+			}
+		}
+	})
+}
+
 func TestAFirstAttemptAtACommonChangeTakesNoMoreRoundTrips(t *testing.T) {
 	withScene(t, clustertest.Options{Enclosures: 4}, 1, func(s *scene) {
 		c := s.frontends[0]

@@ -80,6 +80,24 @@ func TestLinuxsCallTakesEffectOnceThoughItsFrontendHasLostItsSession(t *testing.
 }
 
 func TestLinuxsCallTakesEffectOnceHoweverLongItsFrontendIsDead(t *testing.T) {
-	openbug.OnRequest(t, "LIMIT3", "the newer file has been removed")
 	resendAfterLoss(t, func(st *stage) *frontend { return st.b })
+}
+
+// Its front-end lives on, and keeps no answers for it.
+func TestAnotherClientsCallTakesEffectOnceHoweverLongItWasCutOff(t *testing.T) {
+	openbug.OnRequest(t, "RESEND1", "the newer file has been removed")
+	plainSetting.run(t, 1, func(st *stage) {
+		c := st.newClient(builder, st.b)
+		dir := c.lookup(directory).Handle
+		other := nfsclient.Client{Transport: route{frontend: st.a}, Cred: nfsclient.Cred{UID: uid, Machine: "node"}, XID: 7}
+		st.Must(errorOf(other.Remove(st.Context(), dir, "f")))
+		time.Sleep(txn.StampLifetime + time.Minute)
+
+		st.putTarget()
+		time.Sleep(patience)
+		st.Must(errorOf(other.Remove(st.Context(), dir, "f")))
+		if c.lookup(target); c.missing != nil {
+			st.Error("the newer file has been removed")
+		}
+	})
 }

@@ -136,5 +136,5 @@ func readEntry(r *codec.Reader) (e Entry) {
 
 func Forgotten(t, now Time) bool { return now-t > Time(TombstoneTTL) }
 
-// TombstoneTTL is how long tombstones and the ids of requests are kept.
+// TombstoneTTL is how long tombstones and the ids of requests are kept, at least: see ../request_forget.go.
 const TombstoneTTL = txn.StampLifetime

@@ -84,6 +84,9 @@ const SessionShift = 40
 
 const FileBit = 1 << (SessionShift - 1)
 
+// NoInode is the number of a directory that is never made. The records of requests that belong to no inode lie beside it.
+const NoInode = Ino(cluster.MaxSessionID)<<SessionShift | (FileBit - 1)
+
 func (i Ino) Session() cluster.SessionID { return cluster.SessionID(i >> SessionShift) }
 
 // IsDirectory needs no read, since the number tells.

@@ -21,7 +21,7 @@ import (
 //
 // Once that record is full, each of its older receipts is copied to a record of its own, in the
 // same format, and only then taken out. A write looks for such a record only if some receipt
-// has been spilled within TombstoneTTL. Sweep deletes both kinds when they have been forgotten.
+// that still counts has been spilled. Sweep deletes both kinds when they have been forgotten.
 //
 // A record for every receipt would be simpler. But those would soon fill the chunk's leaf, and
 // its writers, who share one CAS, would then take turns to commit across two.
@@ -111,11 +111,6 @@ func (all *Receipts) Find(id uint64) *Receipt {
 		return &all.List[i]
 	}
 	return nil
-}
-
-// SpilledAfter reports whether a receipt that is later than t, and still counts, has been spilled.
-func (all *Receipts) SpilledAfter(t, now Time) bool {
-	return all.Spilled > t && !Forgotten(all.Spilled, now)
 }
 
 func (all *Receipts) Last() *Receipt { return &all.List[len(all.List)-1] }

@@ -9,9 +9,9 @@ import (
 	"shoal/internal/keyspace"
 )
 
-// A Snapshot is a project's name for a cut. Its record never changes its length, so a full cluster can delete one.
+// A Snapshot is a project's name for a cut. Once it is ready, its record never changes its length, so a full cluster can delete one.
 //
-//	| Snapshots | project | name |  ->  | state | id | cut | created | bytes |
+//	| Snapshots | project | name |  ->  | state | id | cut | created | bytes | ancestor ...
 type Snapshot struct {
 	Project Ino
 	Name    string
@@ -23,6 +23,35 @@ type Snapshot struct {
 	Created Time
 	// Bytes is how much data it was last found to hold that neither a later snapshot nor a live file does.
 	Bytes int64
+	// Ancestors need the feature SnapshotAncestors.
+	Ancestors Ancestors
+}
+
+// Ancestors are directories that are known to have lain above a snapshot's project at its cut, in 8 bytes each.
+type Ancestors string
+
+const (
+	ancestorSize = 8
+	maxAncestors = 128
+)
+
+// AncestorsOf keeps the first maxAncestors of dirs.
+func AncestorsOf(dirs []Ino) Ancestors {
+	var w codec.Writer
+	for _, dir := range dirs[:min(len(dirs), maxAncestors)] {
+		w = w.Word(uint64(dir))
+	}
+	return Ancestors(w)
+}
+
+// Has reports whether dir is one of them.
+func (a Ancestors) Has(dir Ino) bool {
+	for word := range slices.Chunk([]byte(a), ancestorSize) {
+		if AncestorsOf([]Ino{dir}) == Ancestors(word) {
+			return true
+		}
+	}
+	return false
 }
 
 // IsTemporary reports whether a snapshot serves only a clone that is being made. It goes with its session.
@@ -53,7 +82,8 @@ func (s Snapshot) Encode() []byte {
 	if s.ID == 0 {
 		return nil
 	}
-	return codec.Writer{byte(s.State)}.Word(uint64(s.ID)).Word(s.Cut).Word(uint64(s.Created)).Word(uint64(s.Bytes))
+	w := codec.Writer{byte(s.State)}.Word(uint64(s.ID)).Word(s.Cut).Word(uint64(s.Created)).Word(uint64(s.Bytes))
+	return append(w, s.Ancestors...)
 }
 
 // DecodeSnapshot returns a snapshot whose ID is 0 if value is nil.
@@ -68,7 +98,10 @@ func DecodeSnapshot(key, value []byte) Snapshot {
 }
 
 func readSnapshot(r *codec.Reader) Snapshot {
-	return Snapshot{State: SnapshotState(r.Byte()), ID: Ino(r.Word()), Cut: r.Word(), Created: Time(r.Word()), Bytes: int64(r.Word())}
+	s := Snapshot{State: SnapshotState(r.Byte()), ID: Ino(r.Word()), Cut: r.Word(), Created: Time(r.Word()), Bytes: int64(r.Word())}
+	s.Ancestors = Ancestors(r.Rest())
+	r.Require(len(s.Ancestors)%ancestorSize == 0)
+	return s
 }
 
 // CheckSnapshot is the txn.Format of snapshots.
