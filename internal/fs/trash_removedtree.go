@@ -63,18 +63,22 @@ func (f *FS) markDirsRemoved(ctx context.Context, dirs []Ino, giveUp time.Time) 
 		if time.Now().After(giveUp) {
 			return nil
 		}
-		var marked schema.Inode
-		err := f.rewriteInode(ctx, dir, func(n *schema.Inode) error {
-			n.Flags = n.Flags&^schema.MayBeRemoved | schema.InRemovedTree
-			marked = *n
-			return nil
-		})
+		marked, err := f.flagAsInRemovedTree(ctx, dir)
 		if err != nil {
 			return err
 		}
 		return f.fenceEntries(ctx, &marked, visit)
 	})
 	return subdirs
+}
+
+func (f *FS) flagAsInRemovedTree(ctx context.Context, dir Ino) (flagged schema.Inode, _ error) {
+	err := f.rewriteInode(ctx, dir, func(n *schema.Inode) error {
+		n.Flags = n.Flags&^schema.MayBeRemoved | schema.InRemovedTree
+		flagged = *n
+		return nil
+	})
+	return flagged, err
 }
 
 // markTreeRemovedAgain is markTreeRemoved for a request that was sent again. Its first copy may not have got so far.

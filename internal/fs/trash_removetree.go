@@ -317,10 +317,17 @@ func (p *removalPass) note(err error) error {
 	return ignoring(err, ErrNotFound, ErrStale, ErrNotEmpty)
 }
 
+// enter also flags a directory that markTreeRemoved has not reached, so that nobody lists it half emptied.
 func (p *removalPass) enter(parent Ino, dir DirEntry) (bool, error) {
+	var isFlagged bool
 	err := p.f.run(p.ctx, func(tx *txn.Tx) error {
+		isFlagged = watchInode(tx, dir.Ino, nil).Is(schema.InRemovedTree)
 		return cmp.Or(p.by.maySearch(tx, parent), p.check(tx, p.f.getSlot(tx, parent, dir.Name), dir))
 	})
+	if err == nil && !isFlagged {
+		_, err = p.f.flagAsInRemovedTree(p.ctx, dir.Ino)
+		err = ignoring(err, ErrNoSpace) // The deletes are what makes room.
+	}
 	return err == nil, p.note(err)
 }
 

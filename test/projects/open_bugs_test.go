@@ -160,33 +160,6 @@ func TestFsckFindsACloneOfAFileThatHasLostAChunk(t *testing.T) {
 	})
 }
 
-// The remover's link is slow, so that its time for marking the tree runs out.
-func TestNoDirectoryOfALargeRemovedTreeListsInPart(t *testing.T) {
-	openbug.OnRequest(t, "KIN6", `a listing has \d+ of the \d+ files`)
-	playWithoutUpkeep(t, func(l *lab) {
-		const files = 200
-		l.Must(l.b.build("/", "top/"))
-		deepest := l.dig("/top", "d", 300)
-		for i := range files {
-			l.Must(errorOf2(l.b.Create(l.Context(), root, deepest, fmt.Sprint(i), fs.Spec{Kind: fs.Regular})))
-		}
-		l.b.Host.Delay(20*time.Millisecond, 0)
-		l.Must(l.b.removeTree("/top"))
-		l.b.Host.Delay(0, 0)
-
-		finished := make(chan error, 1)
-		go func() { finished <- l.b.finishRemovals() }()
-		for len(finished) == 0 {
-			if page, err := l.a.ReadDir(l.Context(), root, deepest, 0, 2*files); err == nil && len(page.Entries) < files {
-				l.Errorf("a listing has %d of the %d files", len(page.Entries), files)
-				break
-			}
-			time.Sleep(time.Millisecond)
-		}
-		l.Must(<-finished)
-	})
-}
-
 // Here all clocks are one. So the test leaves out the deletion's wait, for which the paused machine's clock stands still.
 func TestAMachineThatWasPausedWithItsClockServesNoDeletedSnapshot(t *testing.T) {
 	openbug.OnRequest(t, "RECORD9", `the deleted snapshot is served`)
