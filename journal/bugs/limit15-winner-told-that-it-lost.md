@@ -64,7 +64,8 @@ An attempt that fails its condition writes no note, so losers still get 412. A n
 
 The search along the key's path stays, for attempts that had no room for a note, or were served by 25d8cf4e.
 
-**Price.** PRICE15
+**Price.** No round trip, and one swap beside the others: by `TestAReceiptTakesNoMoreRoundTrips` in `test/costs`, a PUT takes 29 ops in place of 26, and a DELETE 30 in place of 27.
+Each such change leaves a record of about 50 bytes for an hour. Unconditional PUTs and DELETEs pay nothing.
 
 **Tests.** `internal/s3`: `ARetryIsToldOfItsChangeInADirectoryThatHasBeenRenamed`, `ARetryIsToldOfItsCompletionThoughTheObjectHasBeenReplaced`. `internal/fs`: `ALateRetryIsNotToldThatItHasLost`, `ARetryKnowsWhetherItsFirstAttemptHasWon`.
 
