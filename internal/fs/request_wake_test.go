@@ -199,14 +199,31 @@ func TestARequestOlderThanTheTombstonesIsRefused(t *testing.T) {
 		create, unread := s.create("f"), s.caller()
 		s.Must(create(s.b, unread))
 		s.do(s.remove("f"))
-		s.a.Host.Kill()
-		s.b.Host.Kill()
+		s.a.Session.Close()
+		s.b.Session.Close()
 		time.Sleep(130 * time.Second)
 		s.b = s.Start().WithUpkeep()
 		time.Sleep(30 * time.Second) // the tombstone is swept away
 		if err := create(s.b, unread); !errors.Is(err, fs.ErrTooOld) {
 			s.Errorf("got %v", err)
 		}
+	})
+}
+
+// Their deaths keep the tombstone, with the id of the copy that has taken effect. They keep no stamp.
+func TestARequestOlderThanTheStampsChangesNothingAfterFrontendsHaveDied(t *testing.T) {
+	play(t, func(s *scene) {
+		create, neverServed, unread := s.create("f"), s.caller(), s.caller()
+		s.Must(create(s.b, unread))
+		s.do(s.remove("f"))
+		s.a.Host.Kill()
+		s.b.Host.Kill()
+		time.Sleep(130 * time.Second)
+		s.b = s.Start().WithUpkeep()
+		time.Sleep(30 * time.Second)
+		s.Must(create(s.b, unread))
+		s.expectError(create(s.b, neverServed), fs.ErrTooOld)
+		s.expect("")
 	})
 }
 

@@ -38,6 +38,6 @@ The test allows a tenth more than for other clients.
 **A worse case.** With 2,000 connections on 80 front-ends, and only 16 files each, a file took 12.9 ops from other clients. From Linux it took 13.6 and 13.7, and 3.1 and 1.5 more at the end, which lasted 21 and 9 ms of virtual time.
 All front-ends then race for the few leaves that the answers begin with. That is 50 ops for a connection the first time, and 24 the second.
 
-REAL
+The rate of that storm has not been measured again on real processes.
 
 **Tests.** `internal/fs`: `EveryKeptAnswerIsFound`, `AConnectionFindsAnAnswerThatWasKeptAfterItsFirstLook`, `AnAnswerThatWasKeptBeforeAnUpgradeIsFound`. `test/stale`: `LinuxsCallsTakeEffectOnceHoweverLongItWasCutOff`, unchanged.
