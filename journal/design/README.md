@@ -83,6 +83,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [many-clients](many-clients.md) | Why a front-end collapsed under thousands of clients, and what each of them still costs |
 | [commit-wait](commit-wait.md) | Why a request is dated by the latest that the time can be, and waits before its ack |
 | [head-starts](head-starts.md) | How a request that keeps being overtaken gets through, and what a refusal costs each client |
+| [kept-answers](kept-answers.md) | Why the end of one job halved the next one's creates, and answers that are stored by the block |
 | [s3-attempts](s3-attempts.md) | An SDK's retry voids its earlier attempts, with no clock |
 | [stale-requests](stale-requests.md) | How the commit keeps an old request from undoing a newer one |
 | [locks](locks.md) | Clients' locks as records, leases in the commit, and waiters that nobody tells |
