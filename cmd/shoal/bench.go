@@ -27,7 +27,7 @@ type benchFlags struct {
 func newBenchCommand() *cobra.Command {
 	b := &benchFlags{Options: bench.DefaultOptions()}
 	cmd := group("bench", "Load a cluster as a training job would, and check every answer",
-		b.train(), b.creates(), b.read(), b.single(), b.metadata(), b.overwrite(), b.replace(), b.clean())
+		b.train(), b.creates(), b.read(), b.single(), b.metadata(), b.overwrite(), b.replace(), b.clean(), newRelayCommand())
 
 	f := cmd.PersistentFlags()
 	f.StringVar(&b.file, "cluster", defaultClusterFile(), "the cluster's `file`; $"+clusterVariable+" sets the default")
@@ -70,6 +70,8 @@ func (b *benchFlags) train() *cobra.Command {
 	f.DurationVar(&w.Pause, "pause", 0, "time between saving and restoring, in which a script can drop caches")
 	f.Float64Var(&w.Fill, "fill", 0, "first fill the cluster to this share of its capacity, such as 0.8")
 	f.DurationVar(&w.Settle, "settle", 0, "this long after the last round, set the space in use against the live data")
+	f.BoolVar(&w.Table, "table", false, "say where the time went, beside the limit that a bare relay finds; with --json, in words on standard error too")
+	f.DurationVar(&w.RelayTime, "relay-time", w.RelayTime, "with --table: how long the bare relay writes, and then reads")
 	f.IntVar(&w.Readers, "readers", w.Readers, "most corpus reads in flight; 0 for no read load")
 	f.Float64Var(&w.SampleRate, "sample-rate", w.SampleRate, "samples read each second")
 	f.Var(sizeOrZero(&w.StreamRate), "stream-rate", "bytes of shards streamed each second")
@@ -182,6 +184,9 @@ func (b *benchFlags) command(name, short string, w bench.Workload) (*cobra.Comma
 		}
 		// A failure to clean up does not spoil the figures.
 		if b.asJSON {
+			if result.Table != nil {
+				err = cmp.Or(err, result.Print(os.Stderr))
+			}
 			return cmp.Or(err, printJSON(result))
 		}
 		return cmp.Or(err, result.Print(os.Stdout))

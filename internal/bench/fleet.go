@@ -49,7 +49,7 @@ func (o *Options) connector(frontends []clusterfile.Frontend) connector {
 			return nativeDialer(ctx, template, nfs, o.Cluster.Export), nil
 		}
 		return func(route []int) store {
-			transport := nfsclient.NewFailover(pick(nfs, route), policy)
+			transport := nfsclient.NewFailover(pick(nfs, route), traffic.policyAt(route[0], policy))
 			if !o.isAlone {
 				transport.MaxUnsent = maxUnsent
 			}
@@ -64,15 +64,15 @@ func (o *Options) s3Dialer(endpoints []string, policy failover.Policy, traffic *
 	if slices.Contains(endpoints, "") {
 		return nil, errNoEndpoint
 	}
-	open := func(endpoints []string) (*s3client.Client, error) {
+	open := func(endpoints []string, policy failover.Policy) (*s3client.Client, error) {
 		return s3client.New(s3client.Config{
 			Endpoints: endpoints, Policy: policy,
 			AccessKey: o.Cluster.AccessKey, SecretKey: o.Cluster.SecretKey, Region: o.Cluster.Region,
 		})
 	}
-	_, err := open(endpoints)
+	_, err := open(endpoints, policy)
 	return func(route []int) store {
-		client, _ := open(pick(endpoints, route)) // the endpoints were checked above
+		client, _ := open(pick(endpoints, route), traffic.policyAt(route[0], policy)) // the endpoints were checked above
 		return &s3Store{Client: client, depth: o.Depth, partSize: o.PartSize, traffic: traffic}
 	}, err
 }
@@ -90,6 +90,8 @@ func pick(all []string, route []int) []string {
 type fleet struct {
 	clients []store
 	twins   []func() store // made on first use
+	// homes and twinHomes are the front-ends that those try first.
+	homes, twinHomes []int
 
 	mu     sync.Mutex
 	opened []store
@@ -106,6 +108,7 @@ func newFleet(dial dialer, frontends int, skew float64, first, count int) *fleet
 	}
 	for i, home := range homes(frontends, skew, first+count)[first:] {
 		route := route(frontends, home, (first+i)/frontends)
+		f.homes, f.twinHomes = append(f.homes, home), append(f.twinHomes, route[1%frontends])
 		f.clients = append(f.clients, open(route))
 		f.twins = append(f.twins, sync.OnceValue(func() store { return open(slices.Concat(route[1:], route[:1])) }))
 	}

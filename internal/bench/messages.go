@@ -2,13 +2,10 @@ package bench
 
 import (
 	"context"
-	"net/http"
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
-
+	"shoal/internal/bench/usage"
 	"shoal/internal/parallel"
 )
 
@@ -38,32 +35,16 @@ func (n *localNodes) messages(ctx context.Context) int64 {
 	defer cancel()
 	var total atomic.Int64
 	err := parallel.Each(n.admins, scrapeDepth, func(admin string) error {
-		count, err := scrapeCounter(ctx, admin, messagesMetric)
-		total.Add(count)
+		families, err := usage.Scrape(ctx, admin)
+		for _, metric := range families[messagesMetric].GetMetric() {
+			total.Add(int64(metric.GetCounter().GetValue()))
+		}
 		return err
 	})
 	if err != nil {
 		return 0
 	}
 	return total.Load()
-}
-
-func scrapeCounter(ctx context.Context, admin, name string) (sum int64, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, admin+"/metrics", nil)
-	if err != nil {
-		return 0, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	for _, metric := range families[name].GetMetric() {
-		sum += int64(metric.GetCounter().GetValue())
-	}
-	return sum, err
 }
 
 // reportCost adds to the summary what one operation of a phase cost the cluster, if that is known.

@@ -17,6 +17,8 @@ const (
 // traffic counts what this machine has done so far, for progress and timelines.
 type traffic struct {
 	ops, read, written, retries atomic.Int64
+	// latest is nil unless the run makes a table.
+	latest atomic.Pointer[trace]
 }
 
 // A histogram holds latencies in microseconds, to two significant digits.

@@ -23,6 +23,9 @@ type worker struct {
 	meter *meter
 	// until is when a phase of fixed duration ends.
 	until time.Time
+	// trace may be nil. traced is the bytes that the worker has added to it.
+	trace  *trace
+	traced int64
 }
 
 // client returns the worker's place in the fleet. With more clients than
@@ -64,6 +67,9 @@ func (w *worker) small(bytes int64, operation func() error) error {
 func (w *worker) record(latency time.Duration, bytes int64) {
 	w.meter.record(w.seat, latency, bytes)
 	w.ops.Add(1)
+	if w.trace != nil {
+		w.trace.noteFile(w, latency, bytes)
+	}
 }
 
 // put creates f, and times that.
@@ -124,6 +130,8 @@ type job struct {
 	unlisted bool
 	// costAs, if set, is the name under which the summary gives what an operation cost the cluster.
 	costAs string
+	// trace, if set, is begun with the phase. The caller ends it.
+	trace *trace
 }
 
 // phase runs work once for each rank, starting together on all machines. Only
@@ -146,8 +154,14 @@ func (r *run) phase(ctx context.Context, j job, work func(*worker) error) (Phase
 	}
 	var last atomic.Int64
 	group, groupCtx := errgroup.WithContext(ctx)
-	r.spawn(group, worker{ctx: groupCtx, meter: m, until: start.Add(j.duration)}, j.workers, 0, func(w *worker) error {
+	if j.trace != nil {
+		groupCtx = r.beginTrace(groupCtx, j.trace, start)
+	}
+	r.spawn(group, worker{ctx: groupCtx, meter: m, until: start.Add(j.duration), trace: j.trace}, j.workers, 0, func(w *worker) error {
 		defer func() { last.Store(int64(w.lastClient())) }()
+		if j.trace != nil {
+			defer j.trace.noteEnd(w)
+		}
 		return work(w)
 	})
 	if err := group.Wait(); err != nil {

@@ -142,6 +142,9 @@ func (l *readLoad) paced(rate float64, s *series, choose func(i int) (file, span
 			w.meter = &s.meters[stage]
 			if w.record(latency, part.length); s == &l.samples {
 				w.observe(latency)
+				if t := w.traceAt(due); t != nil {
+					t.requests[samples].record(w.seat, latency, part.length)
+				}
 			}
 		}
 		return nil

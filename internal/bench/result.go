@@ -7,6 +7,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"shoal/internal/bench/table"
 )
 
 // A Result is what a run measured, on all its machines. MB are 10^6 bytes.
@@ -24,6 +26,7 @@ type Result struct {
 	Phases   []Phase            `json:"phases"`
 	Rounds   []Round            `json:"rounds,omitempty"`
 	Timeline []Point            `json:"timeline,omitempty"`
+	Table    *table.Table       `json:"table,omitempty"`
 	// Retries counts requests that were sent again.
 	Retries    int64   `json:"retries"`
 	Seconds    float64 `json:"seconds"`
@@ -100,6 +103,18 @@ func (r *Result) headline(label, format string, args ...any) {
 	r.headlines = append(r.headlines, label+"\t"+fmt.Sprintf(format, args...))
 }
 
+// addTable also sets the stalls beside their limit in the summary.
+func (r *Result) addTable(t *table.Table) {
+	r.Table = t
+	if t.Limit == nil {
+		return
+	}
+	limit := r.figure("stall_limit_s", t.Limit.Save())
+	r.figure("restore_limit_s", t.Limit.Restore())
+	r.headline("limit", "%.2f s; the median stall is %.1f times that, and the worst %.1f", limit,
+		r.figure("stall_median_to_limit", r.Summary["stall_median_s"]/limit), r.figure("stall_worst_to_limit", r.Summary["stall_worst_s"]/limit))
+}
+
 // Print writes the result for a person: the phases, then the figures that matter.
 func (r *Result) Print(w io.Writer) error {
 	if r.Protocol == POSIX {
@@ -112,22 +127,25 @@ func (r *Result) Print(w io.Writer) error {
 	for _, p := range r.Phases {
 		width = max(width, len(p.Name))
 	}
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintf(table, "%*s\tseconds\tops\tops/s\tMB/s\tp50 ms\tp99 ms\tmax ms\t\n", width, "")
+	columns := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintf(columns, "%*s\tseconds\tops\tops/s\tMB/s\tp50 ms\tp99 ms\tmax ms\t\n", width, "")
 	for _, p := range r.Phases {
-		fmt.Fprintf(table, "%-*s\t%.2f\t%d\t%.0f\t%.1f\t%.2f\t%.2f\t%.1f\t\n", width, p.Name,
+		fmt.Fprintf(columns, "%-*s\t%.2f\t%d\t%.0f\t%.1f\t%.2f\t%.2f\t%.1f\t\n", width, p.Name,
 			p.Seconds, p.Ops, p.OpsPerSecond, p.MBPerSecond, p.Latency.P50, p.Latency.P99, p.Latency.Max)
 	}
-	table.Flush()
-
-	table = tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table)
-	for _, line := range r.headlines {
-		fmt.Fprintln(table, "  "+line)
+	columns.Flush()
+	if r.Table != nil {
+		r.Table.Print(w) // An error would come again below.
 	}
-	fmt.Fprintf(table, "\nEvery answer was right; %d requests were sent again. The benchmark used %.1f s of CPU in %.1f s.\n",
+
+	columns = tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(columns)
+	for _, line := range r.headlines {
+		fmt.Fprintln(columns, "  "+line)
+	}
+	fmt.Fprintf(columns, "\nEvery answer was right; %d requests were sent again. The benchmark used %.1f s of CPU in %.1f s.\n",
 		r.Retries, r.CPUSeconds, r.Seconds)
-	return table.Flush()
+	return columns.Flush()
 }
 
 func median(values []float64) float64 {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"shoal/internal/bufpool"
 	"shoal/internal/failover"
@@ -170,6 +171,7 @@ func (s *nfsStore) write(ctx context.Context, handle nfsclient.Handle, data io.R
 
 func (s *nfsStore) writePiece(ctx context.Context, handle nfsclient.Handle, data io.ReaderAt, piece span, how nfsclient.Stability, unstable *verifiers) error {
 	for offset, left := piece.offset, piece.length; left > 0; {
+		began := time.Now()
 		result, err := s.send(ctx, handle, data, span{offset, left}, how)
 		if err != nil {
 			return err
@@ -180,7 +182,7 @@ func (s *nfsStore) writePiece(ctx context.Context, handle nfsclient.Handle, data
 		if result.Committed == nfsclient.Unstable {
 			unstable.add(result.Verifier)
 		}
-		s.traffic.written.Add(int64(result.Count))
+		s.traffic.noteWrite(ctx, began, int64(result.Count))
 		offset, left = offset+int64(result.Count), left-int64(result.Count)
 	}
 	return nil
@@ -272,6 +274,7 @@ func (s *nfsStore) readPiece(ctx context.Context, handle nfsclient.Handle, piece
 	buffer := bufpool.Borrow(int(piece.length))
 	defer bufpool.Recycle(buffer)
 	for p, offset := *buffer, piece.offset; len(p) > 0; {
+		began := time.Now()
 		result, err := s.Read(ctx, handle, uint64(offset), p)
 		if err != nil {
 			return err
@@ -282,7 +285,7 @@ func (s *nfsStore) readPiece(ctx context.Context, handle nfsclient.Handle, piece
 		if _, err := sink.WriteAt(p[:result.Count], offset); err != nil {
 			return err
 		}
-		s.traffic.read.Add(int64(result.Count))
+		s.traffic.noteRead(ctx, began, int64(result.Count))
 		p, offset = p[result.Count:], offset+int64(result.Count)
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"shoal/internal/bufpool"
 	"shoal/internal/failover"
@@ -93,7 +94,7 @@ func (s *posixStore) put(ctx context.Context, path string, data *io.SectionReade
 func (s *posixStore) write(ctx context.Context, file *os.File, data io.ReaderAt, part span) error {
 	err := inFlight(ctx, part.pieces(s.writeSize), s.depth, func(ctx context.Context, i int) error {
 		piece := part.piece(i, s.writeSize)
-		defer s.traffic.written.Add(piece.length)
+		defer s.traffic.noteWrite(ctx, time.Now(), piece.length)
 		return cmp.Or(copyPiece(file, data, piece), context.Cause(ctx))
 	})
 	if err != nil {
@@ -159,7 +160,7 @@ func (s *posixStore) read(ctx context.Context, path string, size int64, part spa
 			}
 			return inFlight(ctx, part.pieces(maxTransfer), s.depth, func(ctx context.Context, i int) error {
 				piece := part.piece(i, maxTransfer)
-				defer s.traffic.read.Add(piece.length)
+				defer s.traffic.noteRead(ctx, time.Now(), piece.length)
 				return cmp.Or(copyPiece(sink, file, piece), context.Cause(ctx))
 			})
 		})

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"shoal/internal/s3client"
 )
@@ -65,9 +66,10 @@ func (s *s3Store) put(ctx context.Context, path string, data *io.SectionReader) 
 }
 
 func (s *s3Store) send(ctx context.Context, req s3client.Request) (s3client.Response, error) {
+	began := time.Now()
 	resp, err := s.Do(ctx, req)
 	if err == nil {
-		s.traffic.written.Add(req.Stream.Size())
+		s.traffic.noteWrite(ctx, began, req.Stream.Size())
 	}
 	return resp, err
 }
@@ -122,6 +124,7 @@ func (s *s3Store) read(ctx context.Context, path string, size int64, part span, 
 		if ranged {
 			req.Header = []s3client.Field{s3client.Range(piece.offset, piece.length)}
 		}
+		began := time.Now()
 		resp, err := s.Do(ctx, req)
 		if err != nil {
 			return err
@@ -129,7 +132,7 @@ func (s *s3Store) read(ctx context.Context, path string, size int64, part span, 
 		if got := resp.Header("content-range"); ranged && !strings.HasSuffix(got, "/"+strconv.FormatInt(size, 10)) {
 			return wrong("Content-Range is %q in an object of %d bytes", got, size)
 		}
-		s.traffic.read.Add(resp.Size)
+		s.traffic.noteRead(ctx, began, resp.Size)
 		return checkSize(resp.Size, piece.length)
 	}))
 }

@@ -41,6 +41,9 @@ type Train struct {
 	Fill float64 `json:"fill"`
 	// Settle, if not zero, is how long after the last round the space in use is measured.
 	Settle time.Duration `json:"settle_ns"`
+	// Table adds to the result where the time went. RelayTime is the length of each of the bare relay's transfers.
+	Table     bool          `json:"table"`
+	RelayTime time.Duration `json:"relay_time_ns"`
 }
 
 // DefaultTrain suits a small cluster.
@@ -48,6 +51,7 @@ func DefaultTrain() *Train {
 	return &Train{
 		Corpus: defaultCorpus(), Readers: 32, SampleRate: 200, StreamRate: 32 << 20,
 		Writers: 64, Size: 1 << 30, SmallFiles: 3, Rounds: 3, Retain: 1, Interval: 2 * time.Second,
+		RelayTime: 6 * time.Second,
 	}
 }
 
@@ -59,10 +63,26 @@ func (l *Train) check() error {
 		require(l.Writers > 0 && l.Rounds > 0 && l.Retain > 0, "--writers, --rounds and --retain must be at least 1"),
 		require(l.Size >= int64(l.Writers), "--size must be at least a byte for each writer"),
 		require(l.Readers >= 0 && l.SampleRate >= 0 && l.StreamRate >= 0 && l.SmallFiles >= 0, "counts and rates must not be negative"),
+		require(!l.Table || l.RelayTime > 0, "--relay-time must be positive"),
 		require(0 <= l.Fill && l.Fill < 1, "--fill must be a share below 1, such as 0.8"))
 }
 
 func (l *Train) run(ctx context.Context, r *run) error {
+	if !l.Table {
+		return l.cycle(ctx, r)
+	}
+	observer, err := r.startObserver(ctx, l)
+	defer observer.close()
+	if err != nil {
+		return err
+	}
+	if err := l.cycle(ctx, r); err != nil {
+		return err
+	}
+	return observer.tabulate(ctx)
+}
+
+func (l *Train) cycle(ctx context.Context, r *run) error {
 	var usedBefore int64
 	if l.Settle > 0 && r.team.leads() {
 		_, used, err := r.capacity(ctx)
@@ -279,13 +299,18 @@ func (c checkpoint) manifest() file {
 }
 
 func (c checkpoint) job(step string) job {
-	return job{name: fmt.Sprintf("%s %d", step, c.number), workers: c.Writers, ops: c.Writers * (1 + c.SmallFiles)}
+	j := job{name: fmt.Sprintf("%s %d", step, c.number), workers: c.Writers, ops: c.Writers * (1 + c.SmallFiles)}
+	if c.Table {
+		j.trace = &trace{name: j.name, isRestore: step == "restore"}
+	}
+	return j
 }
 
 // save calls started just before the first create. It returns, on every
 // machine, once the manifest is in place.
 func (c checkpoint) save(ctx context.Context, started func()) (Phase, error) {
 	j := c.job("save")
+	defer j.trace.end()
 	j.started = func() error {
 		started()
 		return c.r.team.store.mkdir(ctx, c.dir)
@@ -308,7 +333,9 @@ func (c checkpoint) save(ctx context.Context, started func()) (Phase, error) {
 }
 
 func (c checkpoint) restore(ctx context.Context) (Phase, error) {
-	return c.r.phase(ctx, c.job("restore"), func(w *worker) error {
+	j := c.job("restore")
+	defer j.trace.end()
+	return c.r.phase(ctx, j, func(w *worker) error {
 		if err := w.verify(w.twin(), c.manifest()); err != nil {
 			return err
 		}

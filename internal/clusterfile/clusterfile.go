@@ -43,6 +43,8 @@ type Frontend struct {
 	NFS   string `json:"nfs"`
 	Mount string `json:"mount"`
 	Admin string `json:"admin"`
+	// Relay, if set, is the host:port of a 'shoal bench relay' on the same machine.
+	Relay string `json:"relay,omitempty"`
 	Process
 }
 
@@ -52,6 +54,8 @@ type Enclosure struct {
 	Process
 	Drives  []string `json:"drives"`
 	Servers []Server `json:"servers"`
+	// Relay is as in a Frontend.
+	Relay string `json:"relay,omitempty"`
 }
 
 // A Server is one path to an enclosure.
