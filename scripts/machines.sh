@@ -26,6 +26,7 @@
 #   DRIVE_SIZE        of each of an enclosure's three drives (default 2GiB)
 #   DIR               where this makes shoal-machines/, for drives and logs (default /var/tmp)
 #   RESULTS           where results and the ends of logs outlast a stop (default DIR/shoal-results)
+#   PATIENCE          seconds for which a machine waits for another to start (default 120)
 #   ENCLOSURE_FLAGS, SERVER_FLAGS, FRONTEND_FLAGS, FORMAT_FLAGS   more flags for those commands
 #
 # It uses ports from 9100 to 9899, and trusts the network: servers get --trusted-network if they know it.
@@ -60,7 +61,7 @@ spawn() {
 
 # patiently COMMAND... repeats a command that needs other machines to have got far enough.
 patiently() {
-	local limit=$((SECONDS + 120))
+	local limit=$((SECONDS + ${PATIENCE:-120}))
 	until "$@" >"$work/last-try" 2>&1; do
 		((SECONDS < limit)) || { echo "machines.sh: gave up on '$*': $(tail -n 3 "$work/last-try")" >&2 && return 1; }
 		sleep 0.2
@@ -176,7 +177,7 @@ endpoints() {
 }
 
 step_start() {
-	"${2-$1}" bench relay --help | grep -q -- --sinks || { echo "machines.sh: ${2-$1} has no 'bench relay'; give a newer LOADER" >&2 && return 1; }
+	[[ $("${2-$1}" bench relay --help) == *--sinks* ]] || { echo "machines.sh: ${2-$1} has no 'bench relay'; give a newer LOADER" >&2 && return 1; }
 	mkdir -p "$results" "${work%/*}"
 	mkdir -m 700 "$work"
 	install -m 600 "$KEY_FILE" "$work/key"

@@ -176,6 +176,11 @@ func TestVerdicts(t *testing.T) {
 			s.withhold("enc1")
 			s.setOnFrontends(usage.TripSecondsPrefix+"enc4:1", 0.05)
 		}, Waiting, []string{"enc4", "enc1"}, "a bare round trip took 50 ms (others 2.0)"},
+		"a slow enclosure that is avoided, where front-ends do not count hold-ups": {func(s *scene) {
+			s.withhold("enc1")
+			s.set("enc1", usage.Received, 1e5)
+			s.set("enc1", usage.Sent, 1e6)
+		}, Waiting, nil, "no node stands out"},
 		"an enclosure that died": {func(s *scene) {
 			s.node("enc2").History[usage.Ended] = usage.Series{{At: 3}, {At: 3.2, Value: 1}}
 			s.withhold("enc1")

@@ -184,6 +184,8 @@ func (q inquiry) sharedNodes() (findings []finding) {
 			}
 			share := holdUps[n.Name] / sum(slices.Collect(maps.Values(holdUps)))
 			signs = slices.Insert(signs, 0, fmt.Sprintf("it caused %.0f%% of the waits for a last answer", 100*share))
+		} else if n.Role == Enclosure && q.isLeftOut(n) {
+			continue
 		}
 		if len(signs) > 0 {
 			findings = append(findings, finding{Waiting, n.Name, n.title() + ": " + strings.Join(signs, ", ")})
@@ -195,6 +197,15 @@ func (q inquiry) sharedNodes() (findings []finding) {
 func (q inquiry) holdsUp(holdUps map[string]float64, enclosure string) bool {
 	least := leastHoldUp * q.ends.Last * float64(len(q.nodes(Frontend)))
 	return holdUps[enclosure] >= max(least, holdUpFactor*medianOfOthers(holdUps, enclosure))
+}
+
+// isLeftOut says whether a node moved under half as much as the others. One that holds them up moves as much.
+func (q inquiry) isLeftOut(n Node) bool {
+	moved := make(map[string]float64)
+	for _, peer := range q.nodes(n.Role) {
+		moved[peer.Name] = peer.gain(usage.Received, q.ends.Last) + peer.gain(usage.Sent, q.ends.Last)
+	}
+	return 2*moved[n.Name] < medianOfOthers(moved, n.Name)
 }
 
 func (q inquiry) node(role, name string) Node {
