@@ -44,6 +44,7 @@ func newBenchCommand() *cobra.Command {
 	f.IntVar(&b.Depth, "depth", b.Depth, "transfers in flight for each large file")
 	f.Var((*byteSize)(&b.WriteSize), "write-size", "size of each NFS write to a large file")
 	f.BoolVar(&b.AsMount, "as-mount", false, "choose front-ends, and create, rename and remove files, as 'shoal mount' does")
+	f.BoolVar(&b.AsLinux, "as-linux", false, "make the calls that Linux's NFS client makes with lookupcache=none, and pass for it")
 	f.Uint32Var(&b.UID, "uid", 0, "the user, and the group, that NFS clients act as")
 	f.BoolVar(&b.Unstable, "unstable", false, "let NFS writes wait for COMMIT, as those of 'shoal mount' do")
 	f.Var((*byteSize)(&b.PartSize), "part-size", "S3 objects larger than this move in parts")

@@ -55,6 +55,8 @@ type Options struct {
 	UID uint32
 	// AsMount makes NFS clients choose front-ends, and create, rename and remove files, as shoal mount does.
 	AsMount bool
+	// AsLinux makes NFS clients make the calls of Linux's own, with credentials that a server takes for its.
+	AsLinux bool
 	isAlone bool // the workload has only one client
 
 	// Timeout and Patience are as in failover.Policy.
@@ -206,6 +208,7 @@ func (o *Options) check() error {
 	return cmp.Or(
 		oneOf("--protocol", []string{o.Protocol}, NFS, S3, POSIX),
 		require(!o.AsMount || (o.Protocol == NFS && len(o.Frontends) == 0 && o.Skew == 0), "--as-mount needs --protocol nfs, and chooses front-ends by itself"),
+		require(!o.AsLinux || (o.Protocol == NFS && !o.AsMount && !o.Unstable), "--as-linux needs --protocol nfs, and goes with neither --as-mount nor --unstable"),
 		require(o.Depth > 0, "--depth must be at least 1"),
 		require(0 < o.WriteSize && o.WriteSize <= maxTransfer, "--write-size must be at most 1MiB"),
 		require(o.PartSize >= minPartSize, "--part-size must be at least 5MiB"),

@@ -55,6 +55,9 @@ func (o *Options) connector(frontends []clusterfile.Frontend) connector {
 			}
 			s := template
 			s.Client = nfsclient.Client{Transport: transport, Cred: nfsclient.Cred{UID: o.UID, GID: o.UID, Resends: o.Unstable}}
+			if o.AsLinux {
+				return newLinuxStore(s)
+			}
 			return &s
 		}, nil
 	}

@@ -66,11 +66,17 @@ var (
 	newDir  = nfsclient.SetAttr{Mode: new(uint32(0o777))}
 )
 
+var touched = nfsclient.SetAttr{AtimeNow: true, MtimeNow: true}
+
 func (s *nfsStore) lookup(ctx context.Context, path string) (nfsclient.Object, error) {
 	parent, name, err := s.parent(ctx, path)
 	if err != nil {
 		return nfsclient.Object{}, err
 	}
+	return s.lookupIn(ctx, parent, name)
+}
+
+func (s *nfsStore) lookupIn(ctx context.Context, parent nfsclient.Handle, name string) (nfsclient.Object, error) {
 	object, err := s.Lookup(ctx, parent, name)
 	if errors.Is(err, nfsclient.ErrNoEnt) {
 		err = errMissing
@@ -130,11 +136,16 @@ func (s *nfsStore) create(ctx context.Context, path string) (nfsclient.Handle, e
 	if err != nil {
 		return nil, err
 	}
+	object, err := s.createIn(ctx, parent, name)
+	return object.Handle, err
+}
+
+func (s *nfsStore) createIn(ctx context.Context, parent nfsclient.Handle, name string) (nfsclient.Object, error) {
 	object, err := s.Create(ctx, parent, name, newFile)
 	if err == nil && object.Handle == nil {
-		object, err = s.lookup(ctx, path)
+		return s.lookupIn(ctx, parent, name)
 	}
-	return object.Handle, err
+	return object, err
 }
 
 func (s *nfsStore) put(ctx context.Context, path string, data *io.SectionReader) error {
@@ -223,10 +234,14 @@ func (s *nfsStore) publish(ctx context.Context, path string, data *io.SectionRea
 
 func (s *nfsStore) openToWrite(ctx context.Context, path string) (openFile, error) {
 	handle, err := s.create(ctx, path)
+	return s.opened(handle), failed("open", path, err)
+}
+
+func (s *nfsStore) opened(handle nfsclient.Handle) openFile {
 	return openFile{
 		write: func(ctx context.Context, data io.ReaderAt, part span) error { return s.write(ctx, handle, data, part) },
 		close: func() error { return nil },
-	}, failed("open", path, err)
+	}
 }
 
 func (s *nfsStore) capacity(ctx context.Context) (total, used int64, err error) {
@@ -247,7 +262,7 @@ func (s *nfsStore) rename(ctx context.Context, from, to string) error {
 func (s *nfsStore) touch(ctx context.Context, path string, _ *io.SectionReader) error {
 	object, err := s.lookup(ctx, path)
 	if err == nil {
-		_, err = s.SetAttr(ctx, object.Handle, nfsclient.SetAttr{AtimeNow: true, MtimeNow: true}, nil)
+		_, err = s.SetAttr(ctx, object.Handle, touched, nil)
 	}
 	return failed("touch", path, err)
 }
@@ -260,14 +275,18 @@ func (s *nfsStore) stat(ctx context.Context, path string) (int64, error) {
 func (s *nfsStore) read(ctx context.Context, path string, size int64, part span, sink io.WriterAt) error {
 	object, err := s.lookup(ctx, path)
 	if err == nil {
-		err = checkSize(int64(object.Attr.Size), size)
-	}
-	if err == nil {
-		err = inFlight(ctx, part.pieces(s.readSize), s.depth, func(ctx context.Context, i int) error {
-			return s.readPiece(ctx, object.Handle, part.piece(i, s.readSize), sink)
-		})
+		err = s.readObject(ctx, object, size, part, sink)
 	}
 	return failed("read", path, err)
+}
+
+func (s *nfsStore) readObject(ctx context.Context, object nfsclient.Object, size int64, part span, sink io.WriterAt) error {
+	if err := checkSize(int64(object.Attr.Size), size); err != nil {
+		return err
+	}
+	return inFlight(ctx, part.pieces(s.readSize), s.depth, func(ctx context.Context, i int) error {
+		return s.readPiece(ctx, object.Handle, part.piece(i, s.readSize), sink)
+	})
 }
 
 func (s *nfsStore) readPiece(ctx context.Context, handle nfsclient.Handle, piece span, sink io.WriterAt) error {

@@ -35,7 +35,7 @@ type Cred struct {
 	// has returned its verifier, and otherwise sends it again before it reports success.
 	// Without that promise, the server makes every write durable.
 	Resends bool
-	// IsLinux is for tests that play the part of Linux's own client.
+	// IsLinux is for tests and benchmarks that play the part of Linux's own client.
 	IsLinux bool
 }
 
