@@ -17,6 +17,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 |---|---|
 | [main-job](main-job.md) | The training cycle, the number that matters, and what follows from it |
 | [load-generator](load-generator.md) | A benchmark that is cheap, and hard to fool |
+| [the-table](the-table.md) | One command that says where a checkpoint's time goes; ragged links; the calls of Linux's client |
 | [checkpoint-stall](checkpoint-stall.md) | What shortened the stall, and what did not |
 | [samples](samples.md) | What a warm read of 150 KB costs |
 | [sample-company](sample-company.md) | Small files wait for each other, and so lie on few strips |
