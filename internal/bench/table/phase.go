@@ -114,7 +114,7 @@ func Summarize(r *Record) Phase {
 		Verdict:    judge(r, workers),
 		Throughput: throughputOf(r.Moved),
 	}
-	for _, role := range []string{Client, Frontend, Enclosure} {
+	for _, role := range roles {
 		if m := machinesOf(role, r.nodes(role), workers.Ninety); m.Count > 0 {
 			p.Machines = append(p.Machines, m)
 		}

@@ -18,6 +18,8 @@ const (
 	Enclosure = "enclosure"
 )
 
+var roles = []string{Client, Frontend, Enclosure}
+
 // StepSeconds is the time that each element of Record.Moved stands for.
 const StepSeconds = 0.1
 

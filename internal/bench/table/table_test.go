@@ -168,6 +168,14 @@ func TestVerdicts(t *testing.T) {
 		"an enclosure that answers last, but hardly later": {func(s *scene) {
 			s.setOnFrontends(usage.EnclosureWaitPrefix+"enc4", 0.01)
 		}, Waiting, nil, "no node stands out"},
+		"an enclosure that answers last, where all are short of cores": {func(s *scene) {
+			s.countHoldUps(0.1)
+			s.setOnFrontends(usage.EnclosureWaitPrefix+"enc4", 2)
+			for _, n := range s.nodes(Enclosure) {
+				s.set(n.Name, usage.Busy, 3.5)
+				s.set(n.Name, usage.Idle, 0.1)
+			}
+		}, Waiting, nil, "no node stands out, the enclosures' cores were busy, and"},
 		"a starved enclosure that stripes leave out": {func(s *scene) {
 			s.countHoldUps(1)
 			s.withhold("enc4")

@@ -28,6 +28,9 @@ const (
 	// median one, and each front-end has one waiting for it for leastHoldUp of the time.
 	holdUpFactor = 3
 	leastHoldUp  = 0.25
+
+	// Machines that are idle for less than leastIdle of their time are short of cores.
+	leastIdle = 0.1
 )
 
 // A Verdict says why the last workers were last.
@@ -70,10 +73,16 @@ func judge(r *Record, ends Ends) Verdict {
 	if len(findings) > 0 {
 		return verdictOf(findings)
 	}
-	if work := ratio(median(each(q.last, bytesOf)), median(each(r.Workers, bytesOf))); work >= lateFactor {
-		return Verdict{Cause: MoreWork, Evidence: fmt.Sprintf("no node stands out, and the last workers had %.1f times the median one's bytes", work)}
+	evidence := "no node stands out"
+	for _, role := range roles {
+		if q.isShortOfCores(role) {
+			evidence += fmt.Sprintf(", the %ss' cores were busy", role)
+		}
 	}
-	return Verdict{Cause: Waiting, Evidence: "no node stands out" + chiefWait(r.sumGains(usage.WaitPrefix, ends.Last))}
+	if work := ratio(median(each(q.last, bytesOf)), median(each(r.Workers, bytesOf))); work >= lateFactor {
+		return Verdict{Cause: MoreWork, Evidence: fmt.Sprintf("%s, and the last workers had %.1f times the median one's bytes", evidence, work)}
+	}
+	return Verdict{Cause: Waiting, Evidence: evidence + chiefWait(r.sumGains(usage.WaitPrefix, ends.Last))}
 }
 
 func verdictOf(findings []finding) Verdict {
@@ -182,6 +191,9 @@ func (q inquiry) sharedNodes() (findings []finding) {
 			if !q.holdsUp(holdUps, n.Name) {
 				continue // However slow it is, the front-ends go round it.
 			}
+			if len(signs) == 0 && q.isShortOfCores(Enclosure) {
+				continue // The scheduler decides which one answers last.
+			}
 			share := holdUps[n.Name] / sum(slices.Collect(maps.Values(holdUps)))
 			signs = slices.Insert(signs, 0, fmt.Sprintf("it caused %.0f%% of the waits for a last answer", 100*share))
 		} else if n.Role == Enclosure && q.isLeftOut(n) {
@@ -197,6 +209,11 @@ func (q inquiry) sharedNodes() (findings []finding) {
 func (q inquiry) holdsUp(holdUps map[string]float64, enclosure string) bool {
 	least := leastHoldUp * q.ends.Last * float64(len(q.nodes(Frontend)))
 	return holdUps[enclosure] >= max(least, holdUpFactor*medianOfOthers(holdUps, enclosure))
+}
+
+func (q inquiry) isShortOfCores(role string) bool {
+	m := machinesOf(role, q.nodes(role), q.ends.Ninety)
+	return m.Count > 0 && m.Idle+m.DiskWait < leastIdle
 }
 
 // isLeftOut says whether a node moved under half as much as the others. One that holds them up moves as much.
