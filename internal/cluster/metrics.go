@@ -27,7 +27,7 @@ var (
 	suspicions = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shoal_cluster_slow_suspicions_total", Help: "Times that one enclosure kept this front-end waiting while the others did not."})
 	trials = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "shoal_cluster_slow_trials_total", Help: "Times that this front-end timed a suspected enclosure against others."})
+		Name: "shoal_cluster_slow_trials_total", Help: "Times that this front-end timed a suspected or avoided enclosure against others."})
 	witnessRepairs = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "shoal_cluster_witness_repairs_total", Help: "Epochs made to rewrite a blank, rotten or lagging witness."})
+		Name: "shoal_cluster_witness_repairs_total", Help: "Epochs made to rewrite a blank or rotten witness."})
 )

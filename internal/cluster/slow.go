@@ -1,16 +1,17 @@
 package cluster
 
-// An enclosure that is slow but answers would set the pace of the whole cluster: every stripe has a
-// strip there, and a page waits for all its copies. So the map can mark one as Avoided.
+// An enclosure that is slow but answers would set the pace of the whole cluster, since a page waits for all its
+// copies. So the map can mark one as Avoided. That copies its share of all the metadata, and
+// is only for one that is far worse than the others for many seconds.
 //
 //  1. Each session watches the latency of its own Ops. It suspects an enclosure that keeps
 //     it waiting while the others do not, and says so in its heartbeats (slow_latency.go).
 //  2. Under full load the whole queue gathers at the slowest enclosure, however little slower that is.
-//     And a session's own link may be at fault. So another session (slow_trier.go) tries the suspect
+//     And a session's own link may be at fault. So another session (slow_judge.go) tries the suspect
 //     against its fellows, to tell slow from busy (slow_trial.go).
-//  3. If it fails that trial, the map avoids it. Each session gives up the Ops that it has there.
+//  3. If it keeps failing, the map avoids it. Each session gives up the Ops that it has there.
 //     Groups replace their members on it, new stripes leave it out, and reads decode around it.
-//  4. The trials go on. It is used again once it has passed them all for its hold-down, or has restarted.
+//  4. The trials go on. It is used again once it has passed them for its hold-down, or has restarted.
 //
 // Its drives stay Up, and serve whatever cannot be had elsewhere. So avoiding it costs no
 // redundancy: its strips still count, and its members become absentees, which are taken back at need.
@@ -22,9 +23,9 @@ import (
 
 const (
 	// The hold-down doubles whenever an enclosure is slow again within relapseTime of its return.
-	minHoldDown = 3 * time.Second
-	maxHoldDown = 10 * time.Minute
-	relapseTime = time.Minute
+	minHoldDown = 10 * time.Second
+	maxHoldDown = time.Hour
+	relapseTime = time.Hour
 
 	// One enclosure in avoidedShare may be avoided, and always one. Stripes could not do without more.
 	avoidedShare = 12
@@ -52,32 +53,43 @@ func (m *Map) inFullUse() []EnclosureID {
 	return slices.DeleteFunc(m.inUse().list(), func(e EnclosureID) bool { return m.Enclosures[e].Avoided })
 }
 
-// mayAvoid reports whether the cluster could do without one more enclosure.
-func (m *Map) mayAvoid(e EnclosureID) bool {
-	others := m.inFullUse()
-	if !m.Has(SlowEnclosures) || !slices.Contains(others, e) || len(others) < Copies {
-		return false
-	}
-	avoided := len(m.Avoided())
-	return avoided < max(1, (len(others)+avoided)/avoidedShare)
+// canDoWithout reports whether an enclosure is in full use, and enough others are.
+func (m *Map) canDoWithout(e EnclosureID) bool {
+	used := m.inFullUse()
+	return slices.Contains(used, e) && len(used) >= Copies
 }
 
-// planAvoidance returns the map after m in which an enclosure is avoided, or nil.
-// It has failed a trial that began in the epoch tried.
-func planAvoidance(m *Map, o observations, e EnclosureID, tried uint64) *Map {
+// hasPlaceToAvoid reports whether one more enclosure may be avoided.
+func (m *Map) hasPlaceToAvoid() bool {
+	return len(m.Avoided()) < max(1, len(m.inUse().list())/avoidedShare)
+}
+
+// nextHoldDown returns the hold-down of an enclosure that is avoided from now on.
+func (a Avoidance) nextHoldDown(now time.Time) time.Duration {
+	if now.Sub(a.Returned) >= relapseTime {
+		return minHoldDown
+	}
+	return min(max(2*a.HoldDown, minHoldDown), maxHoldDown)
+}
+
+// planAvoidance returns the map after m in which an enclosure is avoided, in the place of those replaced, or nil.
+// It has failed trials that began in the epoch tried.
+func planAvoidance(m *Map, o observations, e EnclosureID, tried uint64, replaced ...EnclosureID) *Map {
 	hasRestarted := func(id DriveID) bool { return m.Drives[id].Started > tried }
-	if !m.mayAvoid(e) || slices.ContainsFunc(m.DrivesOf(e), hasRestarted) {
+	if !m.canDoWithout(e) || slices.ContainsFunc(m.DrivesOf(e), hasRestarted) {
 		return nil
 	}
 	d := newDraft(m, o)
+	for _, well := range replaced {
+		d.stopAvoiding(well)
+	}
+	if !d.hasPlaceToAvoid() {
+		return nil
+	}
 	d.observeDrives()
 	a := &d.Enclosures[e].Avoidance
 	a.Avoided = true
-	if o.now.Sub(a.Returned) < relapseTime {
-		a.HoldDown = min(2*a.HoldDown, maxHoldDown)
-	} else {
-		a.HoldDown = minHoldDown
-	}
+	a.HoldDown = a.nextHoldDown(o.now)
 	d.respond()
 	return d.finish()
 }

@@ -146,12 +146,7 @@ func (s *Session) announce(suspected suspicion) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.heart.suspected = suspected
-	if !suspected.isHeld || !s.Map().mayAvoid(suspected.enclosure) {
-		return
-	}
-	suspicions.Inc()
-	s.beatStale.raise()
-	if s.roster.rank(s.self.ID) < triers { // It needs another session's word, which is about to come.
-		s.heart.hurryUntil = s.clock.uptime() + hurryFor
+	if suspected.isHeld {
+		suspicions.Inc()
 	}
 }
