@@ -21,6 +21,8 @@ func observe(in *cluster.Inspection, d cluster.Drive) (state cluster.DriveState,
 		return cluster.Silent, d.State == cluster.Silent
 	case int(d.Slot) >= len(probe.Report.Drives) || probe.Report.Drives[d.Slot].Lost || displaced(in, d) || tooSmall(in, d):
 		return cluster.Lost, d.State == cluster.Lost
+	case d.Hung && slices.Contains(probe.Report.Hung, d.Slot):
+		return cluster.Silent, true
 	}
 	return cluster.Up, d.State == cluster.Up && probe.Report.Drives[d.Slot].Incarnation == d.Incarnation
 }
@@ -39,7 +41,7 @@ func tooSmall(in *cluster.Inspection, d cluster.Drive) bool {
 
 // judgeHardware holds dead hardware against the cluster only while it is missed.
 func (a *assessment) judgeHardware(protected bool) {
-	var down, deadPaths, lone, split, lost, copied, restarted, rotted, draining, skewed []string
+	var down, deadPaths, lone, split, hung, lost, copied, restarted, rotted, draining, skewed []string
 	recentlyDown := false
 	copies, forked := a.Copies(), a.OfAnotherHistory()
 	for id, e := range a.Map.Enclosures {
@@ -68,6 +70,8 @@ func (a *assessment) judgeHardware(protected bool) {
 			d := a.Map.Drives[id]
 			drive := a.describeDrive(id)
 			switch state, recorded := observe(a.Inspection, d); {
+			case state == cluster.Silent && probe.Err == nil:
+				drive.State, hung = Silent, append(hung, drive.Name)
 			case state == cluster.Silent:
 				drive.State, recentlyDown = Silent, recentlyDown || a.Now.Sub(d.Since) < writtenOff
 			case slices.Contains(copies, id):
@@ -105,6 +109,7 @@ func (a *assessment) judgeHardware(protected bool) {
 	a.reportAll(ServersDisagree, Degraded, "two machines answer as %s", split)
 	a.reportAll(DriveMisplaced, Degraded, "%s", a.Misplaced())
 	a.reportAll(DriveCopied, Degraded, "copies wait to be adopted: %s", copied)
+	a.reportAll(DriveHung, Degraded, "no progress on %s", hung)
 	a.reportAll(DriveLost, missed(!protected), "lost %s", lost)
 	a.reportAll(ServerDown, Degraded, "no answer from %s", deadPaths)
 	a.reportAll(ServerMissing, Degraded, "the map has only one server for %s", lone)

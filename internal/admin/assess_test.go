@@ -82,6 +82,11 @@ var faults = []struct {
 	}, Healthy, []Code{DriveLost}},
 	{"a lost drive is missed", func(e *evidence) { loseDrive(e); e.contents.health.CanLose[1].Segments = 1 }, Degraded, []Code{RedundancyReduced, DriveLost}},
 	{"the map has not heard of a loss", func(e *evidence) { e.Enclosures[11].Report.Drives[0].Lost = true }, Degraded, []Code{RedundancyUnknown, DriveLost}},
+	{"a drive hangs", func(e *evidence) {
+		d := &e.Map.Drives[e.Map.DrivesOf(12)[0]]
+		d.State, d.Hung = cluster.Silent, true
+		e.Enclosures[12].Report.Hung = []uint8{d.Slot}
+	}, Degraded, []Code{DriveHung}},
 	{"the map has not heard of a restart", func(e *evidence) { e.Enclosures[12].Report.Drives[0].Incarnation++ }, Degraded, []Code{RedundancyUnknown, DriveRestarted}},
 	{"a drive is from another cluster", func(e *evidence) {
 		e.Enclosures[21].Report.Drives[0].Owner = 1 << 40

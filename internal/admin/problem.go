@@ -33,6 +33,7 @@ const (
 	ServerDown          Code = "SERVER_DOWN"
 	ServerMissing       Code = "SERVER_MISSING"
 	ServersDisagree     Code = "SERVERS_DISAGREE"
+	DriveHung           Code = "DRIVE_HUNG"
 	DriveLost           Code = "DRIVE_LOST"
 	DriveMisplaced      Code = "DRIVE_MISPLACED"
 	DriveCopied         Code = "DRIVE_COPIED"
@@ -73,6 +74,7 @@ var nextSteps = map[Code]string{
 	ServerDown:          "Start the server, or mend the network to it.",
 	ServerMissing:       "Start a second server, and name both with 'shoal readdress'.",
 	ServersDisagree:     "Stop the server that leads to the wrong machine, then mend its address or its --socket.",
+	DriveHung:           "Look at the kernel's log on its machine. It is used again as soon as its disk answers, and is lost after 20 s.",
 	DriveLost:           "Its enclosure's log says why. Put a blank drive in its place only if the disk has failed, or retire it with 'shoal drain'.",
 	DriveMisplaced:      "Put each drive back where it belongs, or mend the order of --drive. Nothing on them is touched.",
 	DriveCopied:         "Front-ends adopt a copy if the other drives suffice. If not, and the originals will never run again: 'shoal adopt DIR' on its machine.",

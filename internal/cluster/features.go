@@ -115,6 +115,10 @@ const FencedMounts Feature = "fenced-mounts"
 // knownFeatures says when it is off. See journal/bugs/limit1-pods-mount-every-volume.md.
 const ExportSecrets Feature = "export-secrets"
 
+// HungDrives lets the map make one drive Silent while its disk hangs, which then holds writes up for under a second and not for 20.
+// knownFeatures says when it is off. See journal/design/hung-drives.md.
+const HungDrives Feature = "hung-drives"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -161,6 +165,7 @@ var knownFeatures = []Feature{
 	DistinctNFSClients,
 	FencedMounts,
 	ExportSecrets,
+	HungDrives,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

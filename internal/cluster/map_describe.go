@@ -37,6 +37,8 @@ func Describe(from, to *Map) (lines []string) {
 			say("%s is misplaced", name)
 		case is.Copied && !was.Copied:
 			say("%s is a copy", name)
+		case is.Hung && !was.Hung:
+			say("%s hangs, and is silent", name)
 		case is.State != was.State:
 			say("%s is %v", name, is.State)
 		case is.GivenUp && !was.GivenUp:

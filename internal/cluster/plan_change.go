@@ -242,6 +242,7 @@ func Remove(drives ...DriveID) Change {
 				return refuse("%s is still a witness: wait for another drive to take its place", d.DriveName(id))
 			}
 			drive.State, drive.Since, drive.Draining = Removed, d.seen.now, false
+			drive.Hung = false
 			if len(d.DrivesOf(drive.Enclosure)) == 0 {
 				// The origin is kept, so that its drives cannot pass for those of another at its addresses.
 				d.Enclosures[drive.Enclosure] = d.Enclosures[drive.Enclosure].movedTo(nil)

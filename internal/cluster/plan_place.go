@@ -138,8 +138,10 @@ func (d *draft) pickSuccessor(group GroupID, beside []Member, eligible func(Driv
 	return d.pick(group, beside, eligible)
 }
 
-// isFit reports whether a drive has room, and is not avoided.
-func (d *draft) isFit(id DriveID) bool { return d.hasRoom(id) && !d.Avoids(id) }
+// isFit reports whether a drive has room, and is neither avoided nor hung.
+func (d *draft) isFit(id DriveID) bool {
+	return d.hasRoom(id) && !d.Avoids(id) && !d.seen.reportsHung(d.Drives[id])
+}
 
 // minRoom is what a drive's host must have left for the drive to be given more metadata.
 const minRoom = 4 << 20

@@ -32,6 +32,8 @@ type sighting struct {
 	err    error
 	asked  time.Duration // uptimes
 	since  time.Duration // when err last came or went
+	// hungSince is when report.Hung last changed.
+	hungSince time.Duration
 }
 
 // startProbers starts one for each enclosure from the given one on.
@@ -146,7 +148,7 @@ func (s *Session) probe(e EnclosureID) (fabric.Report, error) {
 	if asked < old.asked || s.life.Err() != nil {
 		return report, err
 	}
-	next := sighting{report, err, asked, old.since}
+	next := sighting{report, err, asked, old.since, s.noteHung(old, report, answered)}
 	if (err == nil) != (old.err == nil) {
 		next.since = answered
 		s.beatStale.raise()

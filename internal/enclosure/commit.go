@@ -113,10 +113,11 @@ func (d *drive) commit(group []entry, size int64) {
 	position, epoch := d.head, group[len(group)-1].epoch
 	var logged int64
 	if epoch > d.epoch.Load() || slices.ContainsFunc(group, func(e entry) bool { return e.writes() }) {
-		if d.unlocked(func() (err error) {
+		appendRecord := func() (err error) {
 			logged, err = d.appendRecord(group, size, position, epoch)
 			return err
-		}) != nil {
+		}
+		if d.unlocked(func() error { return d.progress.commits.do(appendRecord) }) != nil {
 			return
 		}
 	}
@@ -135,7 +136,7 @@ func (d *drive) commit(group []entry, size int64) {
 
 	if d.unlocked(func() error {
 		deliver(outboxes)
-		return d.applyGroup(group)
+		return d.progress.commits.do(func() error { return d.applyGroup(group) })
 	}) != nil {
 		return
 	}

@@ -68,6 +68,9 @@ func (r *run) planFaults(requests int) *plan {
 	for range r.random.IntN(4) {
 		faults = append(faults, r.scatter())
 	}
+	if r.hangsDrives {
+		faults = append(faults, r.hang(), r.hang())
+	}
 	if r.impatient {
 		faults = append(faults, r.freeze(), r.freeze(), r.holdRequests(), r.holdRequests())
 	}

@@ -123,6 +123,7 @@ func (l *link) takeDown(p *path) {
 	p.stop()
 	if l.paths[p.server].CompareAndSwap(p, nil) && !l.isClosed() {
 		failovers.Inc()
+		clear(l.refused) // A server that refused earlier may be back by now.
 		go l.revive(p.server)
 	}
 }
@@ -138,7 +139,9 @@ func (l *link) revive(server int) {
 		p := l.newPath(server)
 		timeout := time.AfterFunc(trialTimeout, func() { p.fail(errSilent) })
 		err := p.ping()
-		timeout.Stop()
+		if isPrompt := timeout.Stop(); err != nil && isPrompt {
+			l.noteRefusal(server)
+		}
 		if err == nil && l.isFitToReturn(server) && l.admit(p) {
 			return
 		}
@@ -153,6 +156,7 @@ func (l *link) bringUp(p *path) bool {
 		return false
 	}
 	l.paths[p.server].Store(p)
+	clear(l.refused)
 	parked := l.parked
 	l.parked, l.cause, l.verdict = nil, nil, nil
 	l.mu.Unlock()

@@ -50,6 +50,7 @@ func (n network) Dial(servers []string) fabric.Link {
 		servers:     servers,
 		paths:       make([]atomic.Pointer[path], len(servers)),
 		crawlsUntil: make([]atomic.Int64, len(servers)),
+		refused:     make([]bool, len(servers)),
 		closed:      make(chan struct{}),
 	}
 	l.favourite.Store(rand.Uint32())
@@ -90,8 +91,9 @@ type link struct {
 	turns       [laneKinds]atomic.Uint32 // pick the server for large ones, if both are as quick
 	echoes      atomic.Uint64            // pings that have been answered, on paths that were up
 	watching    atomic.Bool              // the watch goroutine is running
-	racing      atomic.Bool              // see favourite.go
-	crawlsUntil []atomic.Int64           // an uptime, by server: see crawl.go
+	patience    patience
+	racing      atomic.Bool    // see favourite.go
+	crawlsUntil []atomic.Int64 // an uptime, by server: see crawl.go
 	closed      chan struct{}
 
 	// compared says that the paths that are up have been seen to lead to one enclosure.
@@ -103,6 +105,7 @@ type link struct {
 	mu      sync.Mutex
 	parked  []call // waiting for any path to come up
 	cause   error  // why a path last went down or failed to come up
+	refused []bool // by server, since a path last came up or went down
 	verdict error  // while not nil, no path is up and Ops fail with it at once
 }
 

@@ -19,7 +19,7 @@ const (
 
 	pingAfter        = 2   // ticks
 	failOverAfter    = 8   // if another path answers
-	unreachableAfter = 22  // if none does
+	unreachableAfter = 22  // if none does, and the link has been steady: see patience.go
 	laneStuckAfter   = 600 // one lane alone; longer than an enclosure waits for a drive
 
 	// Hearing from another path is not enough. On a congested network, that may be the
@@ -53,6 +53,7 @@ func (l *link) watch() {
 		runtime.Gosched() // queue for a processor as the lanes' readers must
 
 		if l.listen() {
+			l.patience.note(silence, uptime())
 			silence = 0
 		} else {
 			silence++
@@ -60,7 +61,8 @@ func (l *link) watch() {
 		if silence >= pingAfter && l.onSilence != nil {
 			l.onSilence(time.Duration(silence-1) * tick) // Its calls may be parked, and so on no lane.
 		}
-		if silence >= unreachableAfter {
+		if silence >= l.patience.limit(uptime()) {
+			l.patience.note(silence, uptime())
 			l.giveUp()
 			silence = 0
 		}
@@ -153,6 +155,11 @@ func (l *link) busy() bool {
 func (l *link) giveUp() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.condemnForCause()
+}
+
+// condemnForCause needs l.mu.
+func (l *link) condemnForCause() {
 	if l.cause == nil {
 		l.condemn(fabric.ErrUnreachable)
 	} else {

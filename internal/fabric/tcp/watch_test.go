@@ -1,6 +1,9 @@
 package tcp
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // ticksToFailOver plays a link whose first path is silent. The second is heard at every
 // tick, and answers a ping at each multiple of roundTrip.
@@ -20,6 +23,27 @@ func ticksToFailOver(roundTrip int) int {
 		l.listen()
 		if l.paths[0].Load() == nil {
 			return ticks
+		}
+	}
+}
+
+func TestALinkIsMorePatientForAWhileAfterASilence(t *testing.T) {
+	var p patience
+	now := time.Hour
+	for _, step := range []struct {
+		after          time.Duration
+		silence, limit int
+	}{
+		{0, 2, unreachableAfter},
+		{time.Second, 10, 30},
+		{time.Second, 0, 30},
+		{time.Second, 30, maxPatience},
+		{silenceMemory, 0, maxPatience},
+		{time.Second, 0, unreachableAfter},
+	} {
+		now += step.after
+		if p.note(step.silence, now); p.limit(now) != step.limit {
+			t.Errorf("the limit is %d at %+v", p.limit(now), step)
 		}
 	}
 }

@@ -64,11 +64,18 @@ func TestReportsSurviveTheWire(t *testing.T) {
 		Efforts:  []fabric.Effort{{Busy: 8, Pace: 9}, {}},
 		Backings: []fabric.Backing{{FileSystem: 10, Free: 11, Taken: [2]int64{12, 13}, Refusing: true}, {}},
 	}
-	if got, err := DecodeReport(AppendReport(nil, want, false)); err != nil || !reflect.DeepEqual(got, want) {
+	if got, err := DecodeReport(AppendReport(nil, want, &Request{})); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("without the throughput, got %+v, %v", got, err)
 	}
 	want.Throughput = fabric.Throughput{Read: 7, Written: 8}
-	if got, err := DecodeReport(AppendReport(nil, want, true)); err != nil || !reflect.DeepEqual(got, want) {
+	withHung := want
+	withHung.Hung = []uint8{1, 255}
+	earlierProbe := &Request{Offset: WithThroughput, Length: MaxReportSize - hungSize}
+	if got, err := DecodeReport(AppendReport(nil, withHung, earlierProbe)); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("for an earlier release, got %+v, %v", got, err)
+	}
+	want = withHung
+	if got, err := DecodeReport(AppendReport(nil, want, &Request{Offset: WithThroughput, Length: MaxReportSize})); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v, and %v", got, err)
 	}
 }
@@ -135,7 +142,7 @@ func FuzzRequest(f *testing.F) {
 
 func FuzzReply(f *testing.F) {
 	f.Add(sampleReply)
-	f.Add(AppendReport(nil, fabric.Report{Drives: make([]fabric.DriveReport, 2), Efforts: make([]fabric.Effort, 2), Backings: make([]fabric.Backing, 2)}, true))
+	f.Add(AppendReport(nil, fabric.Report{Drives: make([]fabric.DriveReport, 2), Efforts: make([]fabric.Effort, 2), Backings: make([]fabric.Backing, 2), Hung: []uint8{1}}, &Request{Offset: WithThroughput, Length: MaxReportSize}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		decodeReply(resum(frame, ReplyHeaderSize))
 		DecodeReport(frame)

@@ -13,6 +13,9 @@ import (
 	"shoal/test/faults/rig"
 )
 
+// longEnoughToBeAvoided is how long an enclosure stutters if the judge is to act.
+const longEnoughToBeAvoided = 16 * time.Second
+
 // problem returns what status says under a code, or "".
 func (h harassed) problem(code string) (message string) {
 	var status struct {
@@ -86,7 +89,7 @@ func TestTheJudgeOfFlappingEnclosuresLosesNothing(t *testing.T) {
 	flapping := h.Enclosures[:3]
 	var faults []fault
 	for _, enclosure := range flapping {
-		for _, d := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, 8 * time.Second} {
+		for _, d := range []time.Duration{time.Second, 4 * time.Second, longEnoughToBeAvoided} {
 			faults = append(faults, fault{fmt.Sprint(enclosure.Name, " stutters for ", d), h.stuttering(d, enclosure)})
 		}
 	}
@@ -142,7 +145,7 @@ func TestTheJudgeLeavesRoomInAHalfFullCluster(t *testing.T) {
 	end := h.watchAvoided()
 	var faults []fault
 	for _, enclosure := range h.Enclosures {
-		faults = append(faults, fault{enclosure.Name + " stutters", h.stuttering(4*time.Second, enclosure)})
+		faults = append(faults, fault{enclosure.Name + " stutters", h.stuttering(longEnoughToBeAvoided, enclosure)})
 	}
 	for isEnough := false; !isEnough; isEnough = written.Load() > 2*capacity {
 		h.strikeAll(faults)

@@ -115,11 +115,19 @@ func (d Drive) Empty() {
 
 // Remove takes the drive's directory away, so that no blank drive comes in its place. It leaves
 // a link to nowhere, since the enclosures of a local cluster make any directory that is missing.
-func (d Drive) Remove() {
+func (d Drive) Remove() { d.replaceWithLink("nowhere") }
+
+func (d Drive) replaceWithLink(target string) {
 	elsewhere := Drive{dir: d.dir + ".removed"}
-	d.rig.must(os.Symlink("nowhere", elsewhere.dir))
+	d.rig.must(os.Symlink(target, elsewhere.dir))
 	d.Exchange(elsewhere)
 	d.rig.must(os.RemoveAll(elsewhere.dir))
+}
+
+// LinkTo replaces the drive with a blank one in a new directory.
+func (d Drive) LinkTo(dir string) {
+	d.rig.must(os.Mkdir(dir, 0o700))
+	d.replaceWithLink(dir)
 }
 
 // Exchange puts each of two drives in the other's place.
