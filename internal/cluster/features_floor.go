@@ -31,7 +31,6 @@ const (
 // These are part of the floor, so their checks can go.
 const (
 	SpanReferences Feature = "span-references"
-	SlowEnclosures Feature = "slow-enclosures"
 )
 
 // IsBelowFloor reports whether the cluster needs 'shoal upgrade' before this build can serve it.

@@ -63,6 +63,9 @@ func (s *Session) noteStored(began time.Duration) {
 	}
 }
 
+// isHung takes any drive, even one that a later map has added.
+func (m *Map) isHung(id DriveID) bool { return int(id) < len(m.Drives) && m.Drives[id].Hung }
+
 // abandons reports whether the Ops that were sent to an enclosure under an earlier map are not worth waiting for under m.
 func (m *Map) abandons(e EnclosureID, earlier *Map) bool {
 	if m.Enclosures[e].Avoided && !earlier.Enclosures[e].Avoided && m.inUse().has(e) {

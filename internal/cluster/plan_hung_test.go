@@ -29,6 +29,9 @@ func TestAHungDriveIsSilentUntilItWakes(t *testing.T) {
 			if took := time.Since(began); !errors.Is(err, fabric.ErrUnreachable) || took > time.Second {
 				s.Fatalf("a write to the drive ended after %v with %v", took, err)
 			}
+			if err := write(writer, before, x, "later"); !errors.Is(err, fabric.ErrUnreachable) || time.Since(began) > time.Second {
+				s.Fatalf("one more under the old map ended after %v with %v", time.Since(began), err)
+			}
 			m := writer.Map()
 			for id, d := range m.Drives {
 				if isHung := DriveID(id) == x.Drive; d.Hung != isHung || (d.State == Silent) != isHung {

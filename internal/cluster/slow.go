@@ -31,7 +31,7 @@ const (
 	avoidedShare = 12
 )
 
-// An Avoidance is what the map knows of an enclosure's slowness. It needs the feature SlowEnclosures.
+// An Avoidance is what the map knows of an enclosure's slowness.
 type Avoidance struct {
 	Avoided bool `json:",omitzero"`
 	// HoldDown is how long it must be well before it is used again.
