@@ -620,7 +620,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LOG18](log18-two-keys-hold-a-share.md) | Two access keys can hold a part of a front-end's memory. It is open |
 | [LOG19](log19-locks-through-many-front-ends.md) | A client of very many front-ends can use up the room for locks. It is open |
 | [LOG22](log22-files-held-now-and-then.md) | Removed files that are held only now and then escape a quota. It is open |
-| [LOG23](log23-healthy-enclosures-are-avoided.md) | On starved hosts, healthy enclosures can be avoided. It is open |
+| [LOG23](log23-healthy-enclosures-are-avoided.md) | On starved hosts, healthy enclosures could be avoided |
 | [LOG34](log34-recovery-from-older-drives.md) | A cluster that is recovered from drives older than its upgrade forgets its features. It is open |
 | [LOG35](log35-no-strip-makes-way.md) | A full cluster may not finish its rebuild onto drives that are only just large enough. It is open |
 | [LOG36](log36-damaged-for-good.md) | Status says "damaged" for good once a page has been written off. It is open |

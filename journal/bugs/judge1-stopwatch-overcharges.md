@@ -8,7 +8,13 @@
 
 **Fix.** A tick charges no more than the time since its round began. CI had refused this once, because it moved a seed into [MIRE1](mire1-slow-enclosure-after-a-power-cut.md).
 
-**Test.** `TestATickChargesNoTimeFromBeforeItsRound`.
+The stopwatch has since gone, and its test with it.
 
-**What is left.** An enclosure that has relapsed often keeps the one avoided place for its hold-down, of up to ten minutes, even if another is slower. That is LOG12.
-Letting them change places would mend it, but enclosures that take turns would then [waste space](sparse1-enclosures-that-come-and-go.md) with no brake. It was not tried.
+## LOG12
+
+An enclosure that had relapsed often kept the one avoided place for its hold-down, even if it was well and another was slow.
+Letting them change places seemed to need a brake, since enclosures that take turns [waste space](sparse1-enclosures-that-come-and-go.md) and move metadata.
+
+**Fix.** They change places if one keeps passing trials while the other fails them. That must last as long as the newcomer's own next hold-down, which doubles each time.
+
+**Tests.** `TestASlowEnclosureTakesThePlaceOfOneThatIsWellAgain`, which was the marked one, and `TestEnclosuresThatTakeTurnsToBeSlowChangePlacesEverMoreSeldom`.

@@ -4,4 +4,6 @@
 
 **Cause.** Each host stalls at times of its own, so a trial can find one far slower than the others.
 
-**It is open.** No fix has been built. `scripts/open-bugs.sh LOG23` runs its marked test.
+**Fix.** One trial no longer decides. A suspect must [keep failing for 8 s](../design/a-still-map.md#the-judge), in trials that are long enough to tell a third of the time lost from nine tenths.
+
+**Test.** `TestNoEnclosureIsAvoidedWhenAllStallAtRandom`, which was the marked one.

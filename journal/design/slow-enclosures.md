@@ -1,5 +1,7 @@
 # Slow enclosures, and starved front-ends
 
+*The trial that is described here [has been replaced](a-still-map.md). Its code is in 25d8cf4e. What avoiding means, and the part on front-ends, are in force.*
+
 **The problem.** A dead enclosure is voted silent in about a second. One that is stopped for 450 ms in every 500, or whose link runs at 100 Mbit/s, answers often enough never to be.
 Every stripe has a strip there, and a page waits for all its copies, so it set the pace of the whole cluster while status said "healthy". [The search for slow drives](slow-drives.md) believes the drives' own
 account, which was good. A front-end that stutters did the same to every job that had a client on it.
