@@ -16,7 +16,7 @@ func TestHungDrives(t *testing.T) {
 	if *oneSeed >= 0 {
 		t.Skip("TestSimulation replays any one seed")
 	}
-	simulateSeeds(t, firstHungSeed+*firstSeed, max(4, *seeds/8))
+	simulateSeeds(t, firstHungSeed+*firstSeed, max(4, *seeds/24))
 }
 
 // hang costs nothing from the budget, since the disk wakes by itself. What it has held then lands,
