@@ -29,6 +29,10 @@ const LateResends Feature = "late-resends"
 // newFeatures says when it is off. See journal/bugs/export5-project-brings-its-past-into-an-export.md.
 const SnapshotAncestors Feature = "snapshot-ancestors"
 
+// HungDrives lets the map make one drive Silent while its disk hangs, which then holds writes up for about a second and not for 20.
+// newFeatures says when it is off. See journal/design/hung-drives.md.
+const HungDrives Feature = "hung-drives"
+
 // newFeatures lists those that this build can do without, the oldest first. Add each at the end.
 //
 // An upgraded cluster has them off, so that its nodes can go back to the last release. Each one's comment
@@ -37,6 +41,7 @@ const SnapshotAncestors Feature = "snapshot-ancestors"
 var newFeatures = []Feature{
 	LateResends,
 	SnapshotAncestors,
+	HungDrives,
 }
 
 // knownFeatures only grows, so its length is all that a session need tell the others.
