@@ -3,6 +3,7 @@ package crowd
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -46,6 +47,21 @@ func (c client) put(dir fs.Ino, name string, data []byte) error {
 		return err
 	}
 	return c.write(ino, 0, data)
+}
+
+// bucket is the one that objects are put in.
+const bucket = "bucket"
+
+func (c client) putObject(key string, data []byte) error {
+	return c.request(len(data), 0, func(ctx context.Context, f *fs.FS) error {
+		draft, err := f.Stage(ctx, bytes.NewReader(data), int64(len(data)), nil)
+		if err != nil {
+			return err
+		}
+		defer draft.Discard()
+		_, err = f.Put(ctx, fs.Caller{}, bucket, key, draft, fs.Label{Tag: make([]byte, md5.Size+2)}, nil)
+		return err
+	})
 }
 
 func (c client) write(ino fs.Ino, offset int64, data []byte) error {

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shoal/internal/cluster/clustertest"
 	"shoal/test/replay"
 	"shoal/test/stack"
 )
@@ -25,10 +26,12 @@ const replayMemoryGiB = 24
 // runExactly is stack.Run for a test that holds counters to limits. The test runs in
 // a process where it repeats, so its verdict does not depend on the scheduler. Each of
 // several functions gets a new cluster.
-func runExactly(t *testing.T, tests ...func(*stack.World)) {
+func runExactly(t *testing.T, tests ...func(*stack.World)) { runExactlyOn(t, options(t), tests...) }
+
+func runExactlyOn(t *testing.T, o clustertest.Options, tests ...func(*stack.World)) {
 	if *replayed {
 		for _, test := range tests {
-			stack.Run(t, options(t), func(w *stack.World) {
+			stack.Run(t, o, func(w *stack.World) {
 				ctx, cancel := context.WithCancel(w.Context())
 				defer cancel()
 				go collectWhileIdle(ctx)

@@ -160,7 +160,8 @@ func (m *message) depart() {
 	}
 	m.outbound = true
 	if h.world.options.Prices == nil {
-		h.world.after(h.latency()+m.server.enclosure.slowness.delay(m)+h.delayOut, arrival, m)
+		e := m.server.enclosure
+		h.world.after(h.latency()+e.slowness.delay(m)+2*e.detour.draw(h)+h.delayOut, arrival, m)
 		return
 	}
 	if m.lane == nil {
