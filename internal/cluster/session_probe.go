@@ -138,6 +138,7 @@ func (s *Session) probe(e EnclosureID) (fabric.Report, error) {
 	answered := s.clock.uptime()
 	if err == nil {
 		s.sampleClock(e, report.Clock, asked, answered)
+		s.rangefinder.timers[e].addSample(answered - asked)
 	}
 
 	s.mu.Lock()

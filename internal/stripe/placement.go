@@ -160,15 +160,22 @@ func (sp *space) usable(m *cluster.Map, choice arenaChoice, a arena) zoneSet {
 // full segments too. It would rather be narrow than slow. Resting enclosures come last.
 func (sp *space) chooseDrives(m *cluster.Map, t tier, usable zoneSet, resting enclosureSet) []cluster.DriveID {
 	type candidate struct {
-		drive cluster.DriveID
-		zones int
-		luck  uint64
+		drive    cluster.DriveID
+		distance cluster.Distance
+		zones    int
+		luck     uint64
+	}
+	// A small write waits for all its copies, and the next batch waits for it. So the buffer uses far enclosures last.
+	var distances cluster.Distances
+	if t == buffer {
+		distances = sp.session.Distances()
 	}
 	var candidates []candidate
 	inEnclosure := make([]int, len(m.Enclosures))
 	for d, zones := range usable {
 		if count := bits.OnesCount64(zones); count > 0 {
-			candidates = append(candidates, candidate{cluster.DriveID(d), count, sp.session.Random()})
+			distance := distances.Of(m.Drives[d].Enclosure)
+			candidates = append(candidates, candidate{cluster.DriveID(d), distance, count, sp.session.Random()})
 			inEnclosure[m.Drives[d].Enclosure] += count
 		}
 	}
@@ -177,6 +184,7 @@ func (sp *space) chooseDrives(m *cluster.Map, t tier, usable zoneSet, resting en
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int {
 		return cmp.Or(
+			cmp.Compare(a.distance, b.distance),
 			cmp.Compare(inEnclosure[m.Drives[b.drive].Enclosure], inEnclosure[m.Drives[a.drive].Enclosure]),
 			cmp.Compare(b.zones, a.zones),
 			cmp.Compare(a.luck, b.luck))

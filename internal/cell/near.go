@@ -1,0 +1,69 @@
+package cell
+
+// New pages keep away from far enclosures: see cluster.Distances. That bears only on speed.
+//
+// It makes some groups fill before the others. No cell is lost by that, since any tract will do once the preferred
+// ones are full. But Usage reads only a sample of the ledgers, and the reserve for deletes rests on its
+// estimate. So a tract may lead the average only by a share of the room that is left, and the lead ends as the cluster fills.
+
+import (
+	"math"
+	"sync/atomic"
+
+	"shoal/internal/cluster"
+)
+
+const (
+	// maxLeadShare is that share.
+	maxLeadShare = 1.0 / 4
+	// Of the tracts that a session tries at random, the first nearDraws are near, if it finds one in nearPicks.
+	nearDraws = 2
+	nearPicks = 16
+	// A session passes over the far cells in its stock, until that has maxStockBatches.
+	maxStockBatches = 4
+)
+
+// A steering is what a Store needs in order to prefer near cells.
+type steering struct {
+	// distances is nil in the model checker.
+	distances func() cluster.Distances
+	// fillLimit is the float64 share of a tract beyond which others are tried first, or 0 until Usage has been called.
+	fillLimit atomic.Uint64
+	// lacksNear says that the last batch of cells was far after all.
+	lacksNear atomic.Bool
+}
+
+func (s *Store) distanceOf(a Addr) cluster.Distance {
+	m := s.session.Map()
+	if s.steering.distances == nil || int(a.Group()) >= len(m.Groups) {
+		return cluster.Near
+	}
+	return s.steering.distances().OfGroup(m, a.Group())
+}
+
+func (s *Store) isNear(a Addr) bool { return s.distanceOf(a) == cluster.Near }
+
+// noteFill is told what share of all cells is in use.
+func (st *steering) noteFill(share float64) {
+	st.fillLimit.Store(math.Float64bits(share + (1-share)*maxLeadShare))
+}
+
+// mostTaken returns how many of a tract's cells may be in use, if it is to be preferred.
+func (st *steering) mostTaken(t Tract) int64 {
+	limit := math.Float64frombits(st.fillLimit.Load())
+	if limit == 0 {
+		return int64(t.cells)
+	}
+	return int64(limit * float64(t.cells))
+}
+
+// drawTract picks the number of a tract for a session's n'th draw.
+func (s *Store) drawTract(m *cluster.Map, n int) (tract int) {
+	for range nearPicks {
+		tract = int(s.session.Random() >> 33)
+		if n >= nearDraws || s.isNear(nthTract(m, tract).Ledger) {
+			break
+		}
+	}
+	return tract
+}

@@ -1,0 +1,250 @@
+package cluster
+
+// An enclosure can carry its share, and yet answer each small request many times later than the others.
+// A page waits for all its copies, and takes one swap at a time, so a crowd piles up on the pages that
+// have a copy there. Each session therefore times a few of its own small reads, and the layers above
+// put new pages and small writes where those are quick.
+//
+// On real machines the delay follows the hosts' load, changes within seconds, and has a long tail. So a
+// verdict rests on the middle of several samples, compares enclosures only with each other, and is never
+// written down: it costs no epoch, sessions need not agree, and a wrong one costs only speed.
+// See journal/design/far-enclosures.md.
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"shoal/internal/fabric"
+)
+
+// A Distance says how an enclosure's round trips compare with those of the typical one.
+type Distance uint8
+
+const (
+	Near Distance = iota
+	// Far is reason enough to put new things elsewhere.
+	Far
+	// VeryFar is reason enough to move a page that requests are waiting for.
+	VeryFar
+)
+
+const (
+	// A verdict rests on the last samplesKept samples. They are at least sampleGap apart, so that one hiccup spoils few.
+	samplesKept = 7
+	sampleGap   = 20 * time.Millisecond
+	// maxTimedRead is the size of a page.
+	maxTimedRead = 8 << 10
+	verdictLife  = 50 * time.Millisecond
+
+	// An enclosure turns far when its median sample is farFactor times the typical one, and farMargin more.
+	// It stays so until that has fallen to three quarters of the limit.
+	farFactor = 2
+	farMargin = time.Millisecond
+	// At most one enclosure in farOneIn is far, so the rest have most of the room.
+	farOneIn = 6
+
+	// A far enclosure is checked with each verdict, by a read of nothing. Traffic keeps away from it, and would not show that
+	// it has recovered. And a page that is being written is slow to read wherever it is, which must not get it moved.
+	// So an enclosure is very far only while its median, and each of its last checksKept checks, exceed this limit.
+	checksKept    = 3
+	veryFarFactor = 4
+	veryFarMargin = 5 * time.Millisecond
+)
+
+var farGauge = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "shoal_cluster_far_enclosures", Help: "Enclosures that this front-end last found much slower to answer than the others."})
+
+// Distances are a session's verdict on all the enclosures. They never change. The zero value finds all near.
+type Distances struct{ of []Distance }
+
+// Of returns the distance of an enclosure.
+func (d Distances) Of(e EnclosureID) Distance {
+	if int(e) >= len(d.of) {
+		return Near
+	}
+	return d.of[e]
+}
+
+// OfGroup returns the distance of a group's farthest member.
+func (d Distances) OfGroup(m *Map, id GroupID) (farthest Distance) {
+	for _, x := range m.Groups[id].Members {
+		farthest = max(farthest, d.Of(m.Drives[x.Drive].Enclosure))
+	}
+	return farthest
+}
+
+// A rangefinder has a session's samples, and its last verdict.
+type rangefinder struct {
+	timers  [MaxEnclosures]tripTimer
+	verdict atomic.Pointer[distanceVerdict]
+	judging sync.Mutex
+}
+
+type distanceVerdict struct {
+	Distances
+	reached time.Time
+}
+
+// A tripTimer times the round trips to one enclosure. It times no writes, since it could not
+// compare their syncs with the reads and probes of an enclosure that is not being written.
+type tripTimer struct {
+	// due is the uptime from which the next read is to be timed.
+	due        atomic.Int64
+	isChecking atomic.Bool
+
+	mu sync.Mutex
+	trips
+}
+
+// trips are the times of an enclosure's latest round trips, the last one last.
+type trips struct {
+	samples []time.Duration
+	// checks are the samples that were reads of nothing, since it was last near.
+	checks []time.Duration
+}
+
+// offer times op if it is a small read, and a sample is due.
+func (t *tripTimer) offer(op *fabric.Op, uptime time.Duration) {
+	due := t.due.Load()
+	if int64(uptime) < due || op.OnEnd != nil {
+		return
+	}
+	isSmallRead := op.Space == fabric.Fast && len(op.Patches) == 0 && len(op.Into) <= maxTimedRead
+	if !isSmallRead || !t.due.CompareAndSwap(due, math.MaxInt64) {
+		return
+	}
+	sent := time.Now()
+	op.OnEnd = func() {
+		op.OnEnd = nil // Its owner may send it again.
+		took := time.Since(sent)
+		if op.Err == nil || errors.Is(op.Err, fabric.ErrMismatch) {
+			t.addSample(took)
+		}
+		t.due.Store(int64(uptime + took + sampleGap))
+	}
+}
+
+func (t *tripTimer) addSample(took time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.samples = appendKeeping(t.samples, took, samplesKept)
+}
+
+func (t *tripTimer) addCheck(took time.Duration) {
+	t.addSample(took)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.checks = appendKeeping(t.checks, took, checksKept)
+}
+
+func appendKeeping(times []time.Duration, next time.Duration, most int) []time.Duration {
+	if len(times) == most {
+		times = slices.Delete(times, 0, 1)
+	}
+	return append(times, next)
+}
+
+// latest returns a copy of the trips. It first forgets the checks of an enclosure that has been found near.
+func (t *tripTimer) latest(was Distance) trips {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if was == Near {
+		t.checks = nil
+	}
+	return trips{slices.Clone(t.samples), slices.Clone(t.checks)}
+}
+
+// check times a read of nothing, unless one is on its way to that enclosure.
+func (s *Session) check(m *Map, drive DriveID) {
+	t := &s.rangefinder.timers[m.Drives[drive].Enclosure]
+	if !t.isChecking.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer t.isChecking.Store(false)
+		// With an OnEnd it is not timed a second time.
+		ops := []Op{{Drive: drive, Op: fabric.Op{Verb: fabric.Read, OnEnd: func() {}}}}
+		var done sync.WaitGroup
+		sent := time.Now()
+		s.Start(m, ops, &done)
+		done.Wait()
+		if ops[0].Err == nil {
+			t.addCheck(time.Since(sent))
+		}
+	}()
+}
+
+// Distances returns the session's present verdict. It does not wait.
+func (s *Session) Distances() Distances {
+	r := &s.rangefinder
+	last := cmp.Or(r.verdict.Load(), &noVerdict)
+	if time.Since(last.reached) < verdictLife || !r.judging.TryLock() {
+		return last.Distances
+	}
+	defer r.judging.Unlock()
+
+	m := s.Map()
+	all := make([]trips, len(m.Enclosures))
+	anyDrive := make([]DriveID, len(m.Enclosures))
+	for _, id := range m.upDrives() {
+		if e := m.Drives[id].Enclosure; all[e].samples == nil {
+			all[e] = r.timers[e].latest(last.Of(e))
+			anyDrive[e] = id
+		}
+	}
+	next := judgeDistances(all, last.Distances)
+	r.verdict.Store(&distanceVerdict{next, time.Now()})
+
+	far := 0
+	for e, distance := range next.of {
+		if distance != Near {
+			far++
+			s.check(m, anyDrive[e])
+		}
+	}
+	farGauge.Set(float64(far))
+	return next
+}
+
+var noVerdict distanceVerdict
+
+// judgeDistances leaves out the enclosures that have fewer than two samples.
+func judgeDistances(all []trips, former Distances) Distances {
+	var judged []EnclosureID
+	medians := make([]time.Duration, len(all))
+	for e, t := range all {
+		if len(t.samples) >= 2 {
+			judged = append(judged, EnclosureID(e))
+			medians[e] = slices.Sorted(slices.Values(t.samples))[(len(t.samples)-1)/2]
+		}
+	}
+	if len(judged) < farOneIn {
+		return Distances{}
+	}
+	slices.SortStableFunc(judged, func(a, b EnclosureID) int { return cmp.Compare(medians[b], medians[a]) })
+	typical := medians[judged[len(judged)/2]]
+
+	next := Distances{make([]Distance, len(all))}
+	for _, e := range judged[:len(judged)/farOneIn] {
+		limit := farFactor*typical + farMargin
+		if former.Of(e) != Near {
+			limit = limit * 3 / 4
+		}
+		checks := all[e].checks
+		switch {
+		case len(checks) == checksKept && min(medians[e], slices.Min(checks)) > veryFarFactor*typical+veryFarMargin:
+			next.of[e] = VeryFar
+		case medians[e] > limit:
+			next.of[e] = Far
+		}
+	}
+	return next
+}
