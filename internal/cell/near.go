@@ -9,6 +9,7 @@ package cell
 import (
 	"math"
 	"sync/atomic"
+	"time"
 
 	"shoal/internal/cluster"
 )
@@ -21,6 +22,8 @@ const (
 	nearPicks = 16
 	// A session passes over the far cells in its stock, until that has maxStockBatches.
 	maxStockBatches = 4
+	// queueMemory is for how long a cell counts as one that requests wait for.
+	queueMemory = 500 * time.Millisecond
 )
 
 // A steering is what a Store needs in order to prefer near cells.
@@ -31,6 +34,8 @@ type steering struct {
 	fillLimit atomic.Uint64
 	// lacksNear says that the last batch of cells was far after all.
 	lacksNear atomic.Bool
+	// queued has, by a hash of the address, the UnixNano at which a request last had to wait for a very far cell.
+	queued [1 << swapsBits]atomic.Int64
 }
 
 func (s *Store) distanceOf(a Addr) cluster.Distance {
@@ -66,4 +71,22 @@ func (s *Store) drawTract(m *cluster.Map, n int) (tract int) {
 		}
 	}
 	return tract
+}
+
+func (s *Store) queuedAt(a Addr) *atomic.Int64 { return &s.steering.queued[a.hash()>>(64-swapsBits)] }
+
+// noteQueue is called when a request has to wait for another's turn at a cell, or has lost a race for it.
+func (s *Store) noteQueue(a Addr) {
+	if s.distanceOf(a) == cluster.VeryFar {
+		s.queuedAt(a).Store(time.Now().UnixNano())
+	}
+}
+
+// IsBottleneck reports whether a cell is very far, requests have lately had to wait for it, and a new one would be near.
+func (s *Store) IsBottleneck(a Addr) bool {
+	queued := s.queuedAt(a).Load()
+	if queued == 0 || time.Since(time.Unix(0, queued)) > queueMemory {
+		return false
+	}
+	return s.distanceOf(a) == cluster.VeryFar && !s.steering.lacksNear.Load()
 }

@@ -7,8 +7,10 @@ import "sync"
 // round learns is never older than any of its requests. The load on a hot cell
 // therefore grows with front-ends, not with clients.
 type rounds[T any] struct {
-	serve  func(*turn[T]) (*Page, error)
-	shards [64]roundShard[T]
+	serve func(*turn[T]) (*Page, error)
+	// onQueue, if not nil, is called for the first request of each round that has to wait.
+	onQueue func(Addr)
+	shards  [64]roundShard[T]
 }
 
 type roundShard[T any] struct {
@@ -69,6 +71,9 @@ func (r *rounds[T]) enter(a Addr, request T) (*turn[T], *round[T]) {
 		return &turn[T]{addr: a, requests: []T{request}, of: r}, nil
 	}
 	if next == nil {
+		if r.onQueue != nil {
+			r.onQueue(a)
+		}
 		next = new(round[T])
 		next.done.Add(1)
 		shard.next[a] = next

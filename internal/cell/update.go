@@ -108,6 +108,7 @@ func (s *Store) serveUpdates(t *turn[Edit]) (*Page, error) {
 			return base, err
 		}
 		conflictsTotal.Inc()
+		s.noteQueue(a)
 		contended.End()
 		contended = delay.Page.Begin(len(t.requests))
 		if current, lost = true, lost+1; lost > eagerTries {

@@ -54,7 +54,7 @@ type pointer struct {
 	birth birth
 }
 
-// A birth is the session that made a node, then a serial number.
+// A birth is the session that made a node, then a serial number: see newBirth.
 type birth uint64
 
 const birthSerialBits = 40

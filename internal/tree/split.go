@@ -105,7 +105,7 @@ func (t *Tree) divide(ctx context.Context, old place, why *plan) error {
 // bear gives each piece a cell, and then links each to the next.
 func (t *Tree) bear(ctx context.Context, pieces []piece) error {
 	for i := range pieces {
-		if pieces[i].birth = birth(t.session.ID())<<birthSerialBits | birth(t.births.Add(1)); i > 0 {
+		if pieces[i].birth = t.newBirth(); i > 0 {
 			pieces[i-1].right = pieces[i].pointer() // as yet without its address
 		}
 	}

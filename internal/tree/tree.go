@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"shoal/internal/cell"
 	"shoal/internal/cluster"
@@ -39,6 +40,7 @@ type Tree struct {
 	posting sync.Map           // of pointers on their way to a parent
 	burying sync.Map           // of pointers to frozen nodes that searches have met
 	merges  ration
+	moves   *rate.Limiter
 	packing atomic.Bool
 	merging chan struct{}               // a semaphore
 	plans   sync.Map                    // by the first byte of the body that a round of edits has just sealed
@@ -60,7 +62,9 @@ func Open(ctx context.Context, session *cluster.Session, cells *cell.Store) (*Tr
 		return nil, fmt.Errorf("%w: its tree has format %d, and this build reads %d; run the release that made it",
 			cluster.ErrFormatVersion, format, formatVersion)
 	}
-	return &Tree{session: session, cells: cells, merging: make(chan struct{}, maxMerging)}, nil
+	return &Tree{
+		session: session, cells: cells, merging: make(chan struct{}, maxMerging), moves: rate.NewLimiter(movesPerSecond, moveBurst),
+	}, nil
 }
 
 // A Leaf is one value of a leaf node. It never changes.
@@ -425,6 +429,8 @@ type verdict struct {
 	crowded []arrival
 	// cuts are keys at which the node must be split.
 	cuts [][]byte
+	// isMove says that they are only to get its records into another cell.
+	isMove bool
 }
 
 func (n node) try(changes ...Record) verdict {
@@ -456,6 +462,9 @@ func (t *Tree) edit(ctx context.Context, at target, level int, change func(node)
 		case err != nil:
 			return 0, err
 		case e.ran && (e.changed || !e.wantsSplit()):
+			if e.isMove {
+				t.countMove()
+			}
 			if e.wantsSplit() {
 				t.startSplit(p.pointer, page, e.plan)
 			}
@@ -498,7 +507,12 @@ func (e *editing) run(body []byte) (changed bool) {
 	if e.ran = e.held && (n.state() == open || e.plan != nil); !e.ran {
 		return false
 	}
-	if e.verdict = e.change(n.node); e.plan == nil && e.wantsSplit() {
+	e.verdict = e.change(n.node)
+	if e.changed && e.plan == nil && e.level == 0 && !e.wantsSplit() {
+		e.cuts = e.tree.cutsToMove(n, e.at.key)
+		e.isMove = e.cuts != nil
+	}
+	if e.plan == nil && e.wantsSplit() {
 		e.plan, e.sealed = new(plan), &body[0]
 		e.tree.plans.Store(e.sealed, e.plan)
 	}
