@@ -99,6 +99,64 @@ func TestRewriteAndFenceRefusesARangeWithAnIntent(t *testing.T) {
 	})
 }
 
+// Raising the barrier aborts a claim whose anchor is in the same leaf.
+func TestFencesPassAClaimThatTheyAbort(t *testing.T) {
+	for name, fence := range map[string]func(*duel) error{
+		"unread":       func(d *duel) error { return d.b.FenceUnread(d.Context(), []byte(neighbour), []byte("u")) },
+		"with rewrite": func(d *duel) error { d.want[neighbour]++; return d.b.rewriteAndFence(neighbour, "u") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBothRegions(t, func(d *duel) {
+				time.Sleep(10 * time.Millisecond) // for what earlier calls left running
+				d.Must(d.adding(d.a, anchor)())
+				attempts := 0
+				owner := stack.Interrupt(d.a.host, d.pauseAfterSwaps(committing), func() error {
+					return d.a.Run(d.Context(), func(tx *txn.Tx) error {
+						attempts++
+						tx.CheckWhileClaimed(func() error { return nil })
+						increment(tx, anchor)
+						return nil
+					})
+				})
+				attempts = 0
+				began := time.Now()
+				d.Must(fence(d))
+				if took := time.Since(began); !owner.Caught || took > 10*time.Millisecond {
+					d.Errorf("the fence took %v, and that it met the claim is %v", took, owner.Caught)
+				}
+				d.expect("after the fence")
+				d.Must(owner.Wake())
+				if attempts == 0 {
+					d.Error("the claim has committed behind the fence")
+				}
+				d.want[anchor]++
+				d.expect("at the end")
+			})
+		})
+	}
+}
+
+func TestAnUnreadFenceAbortsAnOwnerWhoseAnchorIsElsewhere(t *testing.T) {
+	inBothRegions(t, func(d *duel) {
+		attempts := 0
+		time.Sleep(10 * time.Millisecond) // for what earlier calls left running
+		owner := stack.Interrupt(d.a.host, d.pauseAfterSwaps(committing), func() error {
+			return d.a.Run(d.Context(), func(tx *txn.Tx) error {
+				attempts++
+				increment(tx, intended)
+				increment(tx, anchor)
+				return nil
+			})
+		})
+		attempts = 0
+		d.Must(d.b.FenceUnread(d.Context(), []byte(intended), []byte("c")))
+		d.Must(owner.Wake())
+		if !owner.Caught || attempts == 0 {
+			d.Error("it has committed behind the fence, or was never stopped")
+		}
+	})
+}
+
 func TestRewriteAndFenceKeepsADecision(t *testing.T) {
 	inBothRegions(t, func(d *duel) {
 		d.pauseBefore(resolving)
