@@ -13,7 +13,6 @@ package cluster
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -97,8 +96,7 @@ type distanceVerdict struct {
 // compare their syncs with the reads and probes of an enclosure that is not being written.
 type tripTimer struct {
 	// due is the uptime from which the next read is to be timed.
-	due        atomic.Int64
-	isChecking atomic.Bool
+	due atomic.Int64
 
 	mu sync.Mutex
 	trips
@@ -118,17 +116,15 @@ func (t *tripTimer) offer(op *fabric.Op, uptime time.Duration) {
 		return
 	}
 	isSmallRead := op.Space == fabric.Fast && len(op.Patches) == 0 && len(op.Into) <= maxTimedRead
-	if !isSmallRead || !t.due.CompareAndSwap(due, math.MaxInt64) {
+	if !isSmallRead || !t.due.CompareAndSwap(due, int64(uptime+sampleGap)) {
 		return
 	}
 	sent := time.Now()
 	op.OnEnd = func() {
 		op.OnEnd = nil // Its owner may send it again.
-		took := time.Since(sent)
 		if op.Err == nil || errors.Is(op.Err, fabric.ErrMismatch) {
-			t.addSample(took)
+			t.addSample(time.Since(sent))
 		}
-		t.due.Store(int64(uptime + took + sampleGap))
 	}
 }
 
@@ -162,24 +158,17 @@ func (t *tripTimer) latest(was Distance) trips {
 	return trips{slices.Clone(t.samples), slices.Clone(t.checks)}
 }
 
-// check times a read of nothing, unless one is on its way to that enclosure.
+// check times a read of nothing. It does not wait.
 func (s *Session) check(m *Map, drive DriveID) {
 	t := &s.rangefinder.timers[m.Drives[drive].Enclosure]
-	if !t.isChecking.CompareAndSwap(false, true) {
-		return
-	}
-	go func() {
-		defer t.isChecking.Store(false)
-		// With an OnEnd it is not timed a second time.
-		ops := []Op{{Drive: drive, Op: fabric.Op{Verb: fabric.Read, OnEnd: func() {}}}}
-		var done sync.WaitGroup
-		sent := time.Now()
-		s.Start(m, ops, &done)
-		done.Wait()
+	ops := []Op{{Drive: drive, Op: fabric.Op{Verb: fabric.Read}}}
+	sent := time.Now()
+	ops[0].OnEnd = func() {
 		if ops[0].Err == nil {
 			t.addCheck(time.Since(sent))
 		}
-	}()
+	}
+	go s.Start(m, ops, new(sync.WaitGroup))
 }
 
 // Distances returns the session's present verdict. It does not wait.
