@@ -89,6 +89,9 @@ type rangefinder struct {
 
 type distanceVerdict struct {
 	Distances
+	far int // how many are not near
+	// checked are those, and any whose latest sample was over the limit of the very far.
+	checked enclosureSet
 	reached time.Time
 }
 
@@ -105,7 +108,7 @@ type tripTimer struct {
 // trips are the times of an enclosure's latest round trips, the last one last.
 type trips struct {
 	samples []time.Duration
-	// checks are the samples that were reads of nothing, since it was last near.
+	// checks are the samples that were reads of nothing, in the present run of them.
 	checks []time.Duration
 }
 
@@ -148,11 +151,11 @@ func appendKeeping(times []time.Duration, next time.Duration, most int) []time.D
 	return append(times, next)
 }
 
-// latest returns a copy of the trips. It first forgets the checks of an enclosure that has been found near.
-func (t *tripTimer) latest(was Distance) trips {
+// latest returns a copy of the trips. It first forgets the checks, unless those are going on.
+func (t *tripTimer) latest(isChecked bool) trips {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if was == Near {
+	if !isChecked {
 		t.checks = nil
 	}
 	return trips{slices.Clone(t.samples), slices.Clone(t.checks)}
@@ -185,28 +188,24 @@ func (s *Session) Distances() Distances {
 	anyDrive := make([]DriveID, len(m.Enclosures))
 	for _, id := range m.upDrives() {
 		if e := m.Drives[id].Enclosure; all[e].samples == nil {
-			all[e] = r.timers[e].latest(last.Of(e))
+			all[e] = r.timers[e].latest(last.checked.has(e))
 			anyDrive[e] = id
 		}
 	}
 	next := judgeDistances(all, last.Distances)
-	r.verdict.Store(&distanceVerdict{next, time.Now()})
-
-	far := 0
-	for e, distance := range next.of {
-		if distance != Near {
-			far++
-			s.check(m, anyDrive[e])
-		}
+	next.reached = time.Now()
+	r.verdict.Store(&next)
+	for _, e := range next.checked.list() {
+		s.check(m, anyDrive[e])
 	}
-	farGauge.Set(float64(far))
-	return next
+	farGauge.Set(float64(next.far))
+	return next.Distances
 }
 
 var noVerdict distanceVerdict
 
 // judgeDistances leaves out the enclosures that have fewer than two samples.
-func judgeDistances(all []trips, former Distances) Distances {
+func judgeDistances(all []trips, former Distances) (next distanceVerdict) {
 	var judged []EnclosureID
 	medians := make([]time.Duration, len(all))
 	for e, t := range all {
@@ -216,23 +215,31 @@ func judgeDistances(all []trips, former Distances) Distances {
 		}
 	}
 	if len(judged) < farOneIn {
-		return Distances{}
+		return next
 	}
 	slices.SortStableFunc(judged, func(a, b EnclosureID) int { return cmp.Compare(medians[b], medians[a]) })
 	typical := medians[judged[len(judged)/2]]
+	veryFarLimit := veryFarFactor*typical + veryFarMargin
 
-	next := Distances{make([]Distance, len(all))}
-	for _, e := range judged[:len(judged)/farOneIn] {
-		limit := farFactor*typical + farMargin
+	next.of = make([]Distance, len(all))
+	for rank, e := range judged {
+		farLimit := farFactor*typical + farMargin
 		if former.Of(e) != Near {
-			limit = limit * 3 / 4
+			farLimit = farLimit * 3 / 4
 		}
-		checks := all[e].checks
+		samples, checks := all[e].samples, all[e].checks
 		switch {
-		case len(checks) == checksKept && min(medians[e], slices.Min(checks)) > veryFarFactor*typical+veryFarMargin:
+		case rank >= len(judged)/farOneIn:
+		case len(checks) == checksKept && min(medians[e], slices.Min(checks)) > veryFarLimit:
 			next.of[e] = VeryFar
-		case medians[e] > limit:
+		case medians[e] > farLimit:
 			next.of[e] = Far
+		}
+		if next.of[e] != Near {
+			next.far++
+		}
+		if next.of[e] != Near || samples[len(samples)-1] > veryFarLimit {
+			next.checked.add(e)
 		}
 	}
 	return next

@@ -21,7 +21,7 @@ func steadyTrips(milliseconds ...int) []trips {
 	return all
 }
 
-func expectDistances(t *testing.T, got Distances, first ...Distance) {
+func expectDistances(t *testing.T, got distanceVerdict, first ...Distance) {
 	t.Helper()
 	want := append(first, make([]Distance, 24-len(first))...)
 	if !slices.Equal(got.of, want) {
