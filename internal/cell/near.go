@@ -34,7 +34,7 @@ type steering struct {
 	fillLimit atomic.Uint64
 	// lacksNear says that the last batch of cells was far after all.
 	lacksNear atomic.Bool
-	// queued has, by a hash of the address, the UnixNano at which a request last had to wait for a very far cell.
+	// queued has, by a hash of the address, the UnixNano at which a request last had to wait for a cell.
 	queued [1 << swapsBits]atomic.Int64
 }
 
@@ -77,9 +77,7 @@ func (s *Store) queuedAt(a Addr) *atomic.Int64 { return &s.steering.queued[a.has
 
 // noteQueue is called when a request has to wait for another's turn at a cell, or has lost a race for it.
 func (s *Store) noteQueue(a Addr) {
-	if s.distanceOf(a) == cluster.VeryFar {
-		s.queuedAt(a).Store(time.Now().UnixNano())
-	}
+	s.queuedAt(a).Store(time.Now().UnixNano())
 }
 
 // IsBottleneck reports whether a cell is very far, requests have lately had to wait for it, and a new one would be near.
