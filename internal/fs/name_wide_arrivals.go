@@ -1,65 +1,58 @@
 package fs
 
 import (
-	"strings"
 	"sync"
 
 	"shoal/internal/fs/schema"
 )
 
-// A put into a new directory claims its records, which takes two swaps of the directory's leaf. A crowd of
-// puts fills that leaf with intents and splits it, and the widening for which they then wait loses race after race.
-// So lost races show this crowd too late. A session can tell sooner that it has come: another
-// session has only just made the directory, and already many of this one's puts are on their way there.
+// Lost races show a crowd in a new directory late. A put there claims its records, which takes two swaps of the
+// directory's leaf. So a crowd of puts fills that leaf with intents and splits it, and the widening for which they
+// then wait loses race after race. A session can tell sooner that a crowd has come: another session has
+// only just made the directory, and already many of this one's requests are on their way to add a name there.
 
-// crowdedPuts is how many must be.
-const crowdedPuts = 8
+// crowdedArrivals is how many must be.
+const crowdedArrivals = 8
 
-// arrivingPuts counts a session's puts in progress, by the path of their directory.
-type arrivingPuts struct {
+// A dirRef is a directory as a request names it: by its inode, or by its path.
+type dirRef struct {
+	ino  Ino
+	path string
+}
+
+// arrivalCounts counts a session's creates and puts in progress.
+type arrivalCounts struct {
 	mu     sync.Mutex
-	counts map[string]int
+	counts map[dirRef]int
 }
 
-// An arrivingPut is one of those.
-type arrivingPut struct {
-	all *arrivingPuts
-	dir string
-}
-
-func (all *arrivingPuts) begin(p path) arrivingPut {
-	put := arrivingPut{all, strings.Join(p.dirs, "/")}
-	put.add(1)
-	return put
-}
-
-func (put arrivingPut) end() { put.add(-1) }
-
-// add changes the count of the put's directory, and returns it.
-func (put arrivingPut) add(n int) int {
-	all := put.all
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if all.counts == nil {
-		all.counts = map[string]int{}
+// add changes the count of a directory, and returns it.
+func (a *arrivalCounts) add(dir dirRef, n int) int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.counts == nil {
+		a.counts = map[dirRef]int{}
 	}
-	count := all.counts[put.dir] + n
+	count := a.counts[dir] + n
 	if count == 0 {
-		delete(all.counts, put.dir)
+		delete(a.counts, dir)
 	} else {
-		all.counts[put.dir] = count
+		a.counts[dir] = count
 	}
 	return count
 }
 
-// expectsCrowd reports whether a put should have its directory widened before it adds a name.
-func (f *FS) expectsCrowd(put arrivingPut, s *slot) bool {
+// widenIfCrowdArrives returns a prerequisite if the directory of a slot should be widened before that is filled.
+func (f *FS) widenIfCrowdArrives(ref dirRef, s *slot) error {
 	dir := s.parent
 	if dir.Layout == schema.Wide || s.Written != 0 || len(f.session.Map().Sessions) <= crowdedSessions {
-		return false
+		return nil
 	}
 	// Nothing but a client's own setting moves a directory's atime, so that stands for its birth.
 	age := f.now() - dir.Atime
 	isNew := -crowdedTime < age && age < crowdedTime
-	return isNew && dir.Ino.Session() != f.session.ID() && put.add(0) >= crowdedPuts
+	if isNew && dir.Ino.Session() != f.session.ID() && f.arrivals.add(ref, 0) >= crowdedArrivals {
+		return f.widenFirst(dir.Ino)
+	}
+	return nil
 }

@@ -10,13 +10,14 @@ import (
 	"shoal/internal/fs/schema"
 )
 
-func TestManyPutsAtOnceWidenOnlyAnotherSessionsNewDirectory(t *testing.T) {
+func TestManyRequestsAtOnceWidenOnlyAnotherSessionsNewDirectory(t *testing.T) {
 	for name, c := range map[string]struct {
-		puts, sessions int
-		age            time.Duration
-		isOwn, widens  bool
+		puts, sessions         int
+		age                    time.Duration
+		isOwn, widens, overNFS bool
 	}{
 		"a crowd":          {puts: 8, sessions: 6, widens: true},
+		"a crowd over NFS": {puts: 8, sessions: 6, widens: true, overNFS: true},
 		"few puts":         {puts: 7, sessions: 6},
 		"few sessions":     {puts: 8, sessions: 5},
 		"an old directory": {puts: 8, sessions: 6, age: 3 * time.Second},
@@ -37,6 +38,9 @@ func TestManyPutsAtOnceWidenOnlyAnotherSessionsNewDirectory(t *testing.T) {
 				var puts errgroup.Group
 				for n := range c.puts {
 					put := s.put(fmt.Sprint("d/", n), "")
+					if c.overNFS {
+						put = s.create(fmt.Sprint("d/", n))
+					}
 					puts.Go(func() error { return put(putter, root) })
 				}
 				s.Must(puts.Wait())
