@@ -48,6 +48,9 @@ func (s *Store) distanceOf(a Addr) cluster.Distance {
 
 func (s *Store) isNear(a Addr) bool { return s.distanceOf(a) == cluster.Near }
 
+// IsVeryFar reports whether one of a cell's copies is.
+func (s *Store) IsVeryFar(a Addr) bool { return s.distanceOf(a) == cluster.VeryFar }
+
 // noteFill is told what share of all cells is in use.
 func (st *steering) noteFill(share float64) {
 	st.fillLimit.Store(math.Float64bits(share + (1-share)*maxLeadShare))
@@ -86,5 +89,5 @@ func (s *Store) IsBottleneck(a Addr) bool {
 	if queued == 0 || time.Since(time.Unix(0, queued)) > queueMemory {
 		return false
 	}
-	return s.distanceOf(a) == cluster.VeryFar && !s.steering.lacksNear.Load()
+	return s.IsVeryFar(a) && !s.steering.lacksNear.Load()
 }

@@ -7,6 +7,6 @@ import (
 
 var (
 	splitsTotal = promauto.NewCounter(prometheus.CounterOpts{Name: "shoal_tree_splits_total", Help: "Nodes split."})
-	movesTotal  = promauto.NewCounter(prometheus.CounterOpts{Name: "shoal_tree_moves_total", Help: "Splits begun to move a busy leaf off a far enclosure."})
+	movesTotal  = promauto.NewCounter(prometheus.CounterOpts{Name: "shoal_tree_moves_total", Help: "Splits and merges begun to move a busy leaf off a far enclosure."})
 	mergesTotal = promauto.NewCounter(prometheus.CounterOpts{Name: "shoal_tree_merges_total", Help: "Merges finished."})
 )

@@ -1,14 +1,16 @@
 package tree
 
 // A leaf that requests are queueing for, because one of its copies is very far, moves to a new cell.
-// That takes no step of its own kind. An edit has the leaf split just above its lower fence, so nearly
-// all its keys go to the new piece, and that is made near. Tidy merges what is left behind, as it does any sparse leaf.
+// That takes no step of its own kind. The leaf is split just above its lower fence, so nearly all its keys
+// go to the new piece, and that is made near. Tidy merges what is left behind, as it does any sparse leaf.
+// No split can take the record at the fence itself, so a leaf that is busy for that one is merged into its neighbour.
 //
 // Sessions may disagree on what is far, and the delay may follow the load. So moves are damped: a leaf
 // stays for minStay wherever it is born, and a session has a ration of them. See journal/design/far-enclosures.md.
 
 import (
 	"bytes"
+	"context"
 	"time"
 )
 
@@ -38,12 +40,18 @@ func (b birth) isRecent(now time.Time) bool {
 	return max(age, -age) < minStay.Milliseconds()
 }
 
-// cutsToMove returns nil, unless an edit of key should move the leaf, and key would go with it.
-func (t *Tree) cutsToMove(leaf place, key []byte) [][]byte {
-	if leaf.pointer == rootPointer || !t.cells.IsBottleneck(leaf.addr) {
-		return nil
+// shouldMove reports whether a leaf is in the way where it is, and may move now.
+func (t *Tree) shouldMove(leaf pointer) bool {
+	if leaf == rootPointer || !t.cells.IsBottleneck(leaf.addr) {
+		return false
 	}
-	if t.packing.Load() || t.moves.Tokens() < 1 || leaf.pointer.birth.isRecent(t.session.Now()) {
+	return !t.packing.Load() && t.moves.Tokens() >= 1 && !leaf.birth.isRecent(t.session.Now())
+}
+
+// cutsToMove returns nil, unless an edit of key should move the leaf, and key would go with it.
+// The seal then shares the edit's swap, and need not win a race of its own.
+func (t *Tree) cutsToMove(leaf place, key []byte) [][]byte {
+	if leaf.level() > 0 || !t.shouldMove(leaf.pointer) {
 		return nil
 	}
 	cut := t.firstCut(leaf.node)
@@ -53,10 +61,50 @@ func (t *Tree) cutsToMove(leaf place, key []byte) [][]byte {
 	return [][]byte{cut}
 }
 
-// countMove follows the swap that has sealed a leaf. Most that ask for a move lose their race, and cost none of the ration.
+// countMove takes one from the ration. An edit calls it only once it has sealed the leaf, since most lose their race.
 func (t *Tree) countMove() {
 	t.moves.Reserve()
 	movesTotal.Inc()
+}
+
+// moveIfInTheWay is for a leaf that has been read for key, and may never be written. It does not wait.
+func (t *Tree) moveIfInTheWay(l Leaf, key []byte) {
+	leaf := place{pointer: l.pointer(), node: l.n}
+	if !t.shouldMove(leaf.pointer) || leaf.state() != open || t.isReadOnly(leaf) || t.session.ID() == 0 {
+		return
+	}
+	if _, isBusy := t.moving.LoadOrStore(leaf.pointer, true); isBusy {
+		return
+	}
+	key = bytes.Clone(key)
+	go func() {
+		_ = t.move(t.session.Context(), leaf, key) // It costs only speed if it fails.
+		time.AfterFunc(minStay, func() { t.moving.Delete(leaf.pointer) })
+	}()
+}
+
+// move takes the next step that gets key out of a leaf's cell. Other sessions try the same at about the same time.
+func (t *Tree) move(ctx context.Context, leaf place, key []byte) error {
+	cut := t.firstCut(leaf.node)
+	if cut == nil || bytes.Compare(key, cut) < 0 {
+		if len(leaf.low()) == 0 || t.keeps(t.session.Map(), leaf.low()) {
+			return nil
+		}
+		left, err := t.current(ctx, target{key: leaf.low(), below: true}, 0, t.cells.Read)
+		if err != nil || left.readOnly || t.cells.IsVeryFar(left.addr) {
+			return err
+		}
+		// A frozen node must fit beside any one record of its neighbour's.
+		if leaf.used() <= MaxRecord {
+			t.countMove()
+			return t.merge(ctx, leaf, MaxRecord)
+		}
+		if cut = t.cutToShrink(leaf.node); cut == nil {
+			return nil
+		}
+	}
+	t.countMove()
+	return t.Cut(ctx, cut)
 }
 
 // firstCut returns the shortest key that parts a leaf's lower fence from the first unit or record above that, or nil.
@@ -76,4 +124,19 @@ func (t *Tree) firstCut(n node) []byte {
 		}
 	}
 	return nil
+}
+
+// cutToShrink returns the last key at which a leaf can be split so that its first piece can be merged, or nil.
+func (t *Tree) cutToShrink(n node) (cut []byte) {
+	if cut := t.cutWithin(n, MaxRecord); cut != nil {
+		return cut
+	}
+	// Its first unit is too large to stay whole.
+	size := nodeHeader + len(n.low())
+	for i := 1; i < n.count(); i++ {
+		if size += n.record(i - 1).size(); size+len(n.key(i)) <= MaxRecord {
+			cut = n.key(i)
+		}
+	}
+	return bytes.Clone(cut)
 }

@@ -3,6 +3,7 @@ package tree_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -183,6 +184,64 @@ func TestADelayThatFollowsALeafMovesItAtMostOnceASecondAndLeavesNoLitter(t *test
 		})
 		s.Must(s.model.compare(s.a))
 	})
+}
+
+// No split can move the record at a leaf's lower fence.
+func TestALeafThatIsOnlyReadMovesWhereverTheBusyRecordLies(t *testing.T) {
+	for name, c := range map[string]struct{ isAtFence, isLarge bool }{
+		"inside": {}, "at the fence": {isAtFence: true}, "at the fence of a large leaf": {isAtFence: true, isLarge: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playMoves(t, func(s *moveScene) {
+				key := []byte(counters[len(counters)-1])
+				if c.isAtFence { // Another session takes its cells from another group.
+					s.Must(s.b.Cut(s.b.ctx, key))
+				}
+				for i := 0; c.isLarge && i < 5; i++ {
+					s.Must(s.model.set(s.a, fmt.Sprint("m/d", i), bytes.Repeat([]byte{1}, 1000)))
+				}
+				s.makeOnlyItFar()
+				var readers sync.WaitGroup
+				for _, f := range []*frontend{s.a, s.a, s.a, s.b, s.b, s.b} {
+					readers.Go(func() {
+						for end := time.Now().Add(4 * time.Second); time.Now().Before(end); {
+							hint, _, err := f.Hint(f.ctx, key)
+							s.Must(err)
+							leaves, err := f.Reread(f.ctx, [][]byte{key}, []tree.Leaf{hint})
+							if s.Must(err); !bytes.Equal(leaves[0].Get(key), []byte{0, 0}) {
+								s.Error("the record is missing")
+							}
+						}
+					})
+				}
+				readers.Wait()
+				if s.a.cells.IsVeryFar(s.where()) {
+					s.Error("it is still far")
+				}
+				s.Must(s.model.compare(s.b))
+			})
+		})
+	}
+}
+
+// makeOnlyItFar is makeItsEnclosureFar, and leaves the leaf to the left near.
+func (s *moveScene) makeOnlyItFar() {
+	m := s.b.session.Map()
+	left, err := s.b.Read(s.b.ctx, []byte(counters[0]))
+	s.Must(err)
+	enclosuresOf := func(a cell.Addr) (all []cluster.EnclosureID) {
+		for _, x := range m.Groups[a.Group()].Members {
+			all = append(all, m.Drives[x.Drive].Enclosure)
+		}
+		return all
+	}
+	for _, e := range enclosuresOf(s.where()) {
+		if left.Addr() == s.where() || !slices.Contains(enclosuresOf(left.Addr()), e) {
+			s.Enclosure(int(e)).Detour(veryFar, veryFar)
+			return
+		}
+	}
+	s.Fatal("the two leaves are in the same enclosures")
 }
 
 func TestAMoveKeepsUnitsWhole(t *testing.T) {

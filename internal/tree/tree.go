@@ -39,6 +39,7 @@ type Tree struct {
 	splits  singleflight.Group // by address
 	posting sync.Map           // of pointers on their way to a parent
 	burying sync.Map           // of pointers to frozen nodes that searches have met
+	moving  sync.Map           // of pointers to leaves that readers have lately tried to move
 	merges  ration
 	moves   *rate.Limiter
 	packing atomic.Bool
@@ -333,7 +334,11 @@ func (t *Tree) Reread(ctx context.Context, keys [][]byte, past []Leaf) ([]Leaf, 
 	for i, l := range past {
 		pointers[i] = l.pointer()
 	}
-	return t.readAt(ctx, keys, pointers)
+	leaves, err := t.readAt(ctx, keys, pointers)
+	for i := 0; i < len(leaves) && err == nil; i++ {
+		t.moveIfInTheWay(leaves[i], keys[i])
+	}
+	return leaves, err
 }
 
 // readAt reads the leaves for keys, which are probably where pointers say.
@@ -513,7 +518,7 @@ func (e *editing) run(body []byte) (changed bool) {
 		return false
 	}
 	e.verdict = e.change(n.node)
-	if e.changed && e.plan == nil && e.level == 0 && !e.wantsSplit() {
+	if e.changed && e.plan == nil && !e.wantsSplit() {
 		e.cuts = e.tree.cutsToMove(n, e.at.key)
 		e.isMove = e.cuts != nil
 	}
