@@ -4,6 +4,7 @@ package tree
 // That takes no step of its own kind. The leaf is split just above its lower fence, so nearly all its keys
 // go to the new piece, and that is made near. Tidy merges what is left behind, as it does any sparse leaf.
 // No split can take the record at the fence itself, so a leaf that is busy for that one is merged into its neighbour.
+// An inner node moves as a leaf does, but only when it is written.
 //
 // Sessions may disagree on what is far, and the delay may follow the load. So moves are damped: a leaf
 // stays for minStay wherever it is born, and a session has a ration of them. See journal/design/far-enclosures.md.
@@ -40,21 +41,21 @@ func (b birth) isRecent(now time.Time) bool {
 	return max(age, -age) < minStay.Milliseconds()
 }
 
-// shouldMove reports whether a leaf is in the way where it is, and may move now.
-func (t *Tree) shouldMove(leaf pointer) bool {
-	if leaf == rootPointer || !t.cells.IsBottleneck(leaf.addr) {
+// shouldMove reports whether a node is in the way where it is, and may move now.
+func (t *Tree) shouldMove(p pointer) bool {
+	if p == rootPointer || !t.cells.IsBottleneck(p.addr) {
 		return false
 	}
-	return !t.packing.Load() && t.moves.Tokens() >= 1 && !leaf.birth.isRecent(t.session.Now())
+	return !t.packing.Load() && t.moves.Tokens() >= 1 && !p.birth.isRecent(t.session.Now())
 }
 
-// cutsToMove returns nil, unless an edit of key should move the leaf, and key would go with it.
+// cutsToMove returns nil, unless an edit of key should move the node, and key would go with it.
 // The seal then shares the edit's swap, and need not win a race of its own.
-func (t *Tree) cutsToMove(leaf place, key []byte) [][]byte {
-	if leaf.level() > 0 || !t.shouldMove(leaf.pointer) {
+func (t *Tree) cutsToMove(p place, key []byte) [][]byte {
+	if !t.shouldMove(p.pointer) {
 		return nil
 	}
-	cut := t.firstCut(leaf.node)
+	cut := t.firstCut(p.node)
 	if cut == nil || bytes.Compare(key, cut) < 0 {
 		return nil
 	}
@@ -107,9 +108,15 @@ func (t *Tree) move(ctx context.Context, leaf place, key []byte) error {
 	return t.Cut(ctx, cut)
 }
 
-// firstCut returns the shortest key that parts a leaf's lower fence from the first unit or record above that, or nil.
+// firstCut returns the shortest key that parts a node's lower fence from the first unit or record above that, or nil.
 // It is a prefix of a record's key, so fences cannot keep growing however often a leaf moves.
 func (t *Tree) firstCut(n node) []byte {
+	if n.level() > 0 { // Only a child's own key can part an inner node.
+		if n.count() < 2 {
+			return nil
+		}
+		return bytes.Clone(n.key(1))
+	}
 	low := n.low()
 	for i := range n.count() {
 		key := n.key(i)

@@ -26,15 +26,18 @@ const replayMemoryGiB = 24
 // runExactly is stack.Run for a test that holds counters to limits. The test runs in
 // a process where it repeats, so its verdict does not depend on the scheduler. Each of
 // several functions gets a new cluster.
-func runExactly(t *testing.T, tests ...func(*stack.World)) { runExactlyOn(t, options(t), tests...) }
+func runExactly(t *testing.T, tests ...func(*stack.World)) {
+	runExactlyOn(t, options(t), 2*time.Second, tests...)
+}
 
-func runExactlyOn(t *testing.T, o clustertest.Options, tests ...func(*stack.World)) {
+// runExactlyOn is runExactly for any cluster. It collects the garbage once in each period of virtual time.
+func runExactlyOn(t *testing.T, o clustertest.Options, period time.Duration, tests ...func(*stack.World)) {
 	if *replayed {
 		for _, test := range tests {
 			stack.Run(t, o, func(w *stack.World) {
 				ctx, cancel := context.WithCancel(w.Context())
 				defer cancel()
-				go collectWhileIdle(ctx)
+				go collectWhileIdle(ctx, period)
 				test(w)
 			})
 		}
@@ -61,8 +64,7 @@ func runExactlyOn(t *testing.T, o clustertest.Options, tests ...func(*stack.Worl
 // collectWhileIdle stands in for the collector, since a crowd makes too much garbage
 // to do without. It collects only while every other goroutine waits for the virtual
 // clock, so it cannot change their order.
-func collectWhileIdle(ctx context.Context) {
-	const period = 2 * time.Second
+func collectWhileIdle(ctx context.Context, period time.Duration) {
 	for ctx.Err() == nil {
 		time.Sleep(period)
 		synctest.Wait()
