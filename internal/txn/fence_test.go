@@ -113,7 +113,8 @@ func TestFencesPassAClaimThatTheyAbort(t *testing.T) {
 				owner := stack.Interrupt(d.a.host, d.pauseAfterSwaps(committing), func() error {
 					return d.a.Run(d.Context(), func(tx *txn.Tx) error {
 						attempts++
-						tx.CheckWhileClaimed(func() error { return nil })
+						tx.HoldWatches()
+						tx.Watch([]byte(intended), func([]byte) bool { return true })
 						increment(tx, anchor)
 						return nil
 					})

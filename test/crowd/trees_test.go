@@ -87,22 +87,21 @@ func (c crowd) inBatches(names []string, remove func(by client, names []string) 
 	return time.Since(start)
 }
 
-func (c crowd) removeOverNFS(parent fs.Ino, name string, dir fs.Ino, files int) time.Duration {
+func (c crowd) removeOverNFS(parent fs.Ino, name string, dir fs.Ino, files int) (listing, deleting time.Duration) {
 	names, listing := c.listOverNFS(c.client(0), dir, files)
-	deleting := c.inBatches(names, func(by client, names []string) error {
+	deleting = c.inBatches(names, func(by client, names []string) error {
 		return parallel.Each(names, removeDepth, func(name string) error { return by.remove(dir, name) })
 	})
 	stop := c.sampleWaits()
 	start := time.Now()
 	c.Must(c.client(0).rmdir(parent, name))
 	stop()
-	c.Logf("NFS: list %.2f s, delete %.2f s, rmdir %.2f s", listing.Seconds(), deleting.Seconds(), time.Since(start).Seconds())
-	return listing + deleting + time.Since(start)
+	return listing, deleting + time.Since(start)
 }
 
-func (c crowd) removeOverS3(dir string, files int) time.Duration {
+func (c crowd) removeOverS3(dir string, files int) (listing, deleting time.Duration) {
 	keys, listing := c.listOverS3(c.client(0), dir, files)
-	deleting := c.inBatches(keys, func(by client, keys []string) error {
+	deleting = c.inBatches(keys, func(by client, keys []string) error {
 		return by.request(len(strings.Join(keys, "")), 0, func(ctx context.Context, f *fs.FS) error {
 			batch := f.NewDeleteBatch(bucket)
 			if err := parallel.Each(keys, s3.DeletesAtOnce, func(key string) error { return batch.Delete(ctx, fs.Caller{}, key, nil) }); err != nil {
@@ -111,6 +110,5 @@ func (c crowd) removeOverS3(dir string, files int) time.Duration {
 			return batch.Prune()
 		})
 	})
-	c.Logf("S3: list %.2f s, delete %.2f s", listing.Seconds(), deleting.Seconds())
-	return listing + deleting
+	return listing, deleting
 }
