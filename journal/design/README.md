@@ -54,6 +54,8 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [old-disks-and-zeros](old-disks-and-zeros.md) | Why a settled page is rewritten, and no version is written over zeros |
 | [copied-drives](copied-drives.md) | How a copy of a drive's files is noticed, and who may adopt it |
 | [restarts](restarts.md) | How a drive shows that it is recent, so that a restart verifies only what was written lately |
+| [long-round-trips](long-round-trips.md) | What was needlessly in series in widenings, listings and deletes |
+| [far-enclosures](far-enclosures.md) | Keeping busy pages and small writes off the enclosures that answer late |
 | [splits](splits.md) | Splitting a stormed leaf into many |
 | [no-lock-manager](no-lock-manager.md) | What stands in for each lock |
 | [transactions](transactions.md) | Intents on records, not on pages, and a commit in the last leaf |
