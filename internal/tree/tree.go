@@ -163,8 +163,8 @@ func (t *Tree) fetch(ctx context.Context, p pointer, read reader) (place, error)
 		return place{}, err
 	}
 	found := place{pointer: p, node: page.Body(), fresh: true, readOnly: page.ReadOnly()}
-	// A stale hint can have the zero pointer, which leads to a ledger.
-	if err := found.checkFormat(); err != nil && p != (pointer{}) {
+	// The hint of a piece that was not linked yet points at address 0, which is a ledger: see bear.
+	if err := found.checkFormat(); err != nil && p.addr != 0 {
 		return place{}, err
 	}
 	if p == rootPointer && !found.exists() {
