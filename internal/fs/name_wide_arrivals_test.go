@@ -35,12 +35,16 @@ func TestManyRequestsAtOnceWidenOnlyAnotherSessionsNewDirectory(t *testing.T) {
 				if c.isOwn {
 					putter = s.b
 				}
-				var puts errgroup.Group
+				var all []request // Making one takes time, so none starts before all are made.
 				for n := range c.puts {
 					put := s.put(fmt.Sprint("d/", n), "")
 					if c.overNFS {
 						put = s.create(fmt.Sprint("d/", n))
 					}
+					all = append(all, put)
+				}
+				var puts errgroup.Group
+				for _, put := range all {
 					puts.Go(func() error { return put(putter, root) })
 				}
 				s.Must(puts.Wait())
