@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"shoal/internal/cell"
 	"shoal/internal/cluster"
@@ -38,7 +39,9 @@ type Tree struct {
 	splits  singleflight.Group // by address
 	posting sync.Map           // of pointers on their way to a parent
 	burying sync.Map           // of pointers to frozen nodes that searches have met
+	moving  sync.Map           // of pointers to leaves that readers have lately tried to move
 	merges  ration
+	moves   *rate.Limiter
 	packing atomic.Bool
 	merging chan struct{}               // a semaphore
 	plans   sync.Map                    // by the first byte of the body that a round of edits has just sealed
@@ -59,7 +62,9 @@ func Open(ctx context.Context, session *cluster.Session, cells *cell.Store) (*Tr
 	if err := node(page.Body()).checkFormat(); err != nil {
 		return nil, err
 	}
-	return &Tree{session: session, cells: cells, merging: make(chan struct{}, maxMerging)}, nil
+	return &Tree{
+		session: session, cells: cells, merging: make(chan struct{}, maxMerging), moves: rate.NewLimiter(movesPerSecond, moveBurst),
+	}, nil
 }
 
 // A Leaf is one value of a leaf node. It never changes.
@@ -330,7 +335,11 @@ func (t *Tree) Reread(ctx context.Context, keys [][]byte, past []Leaf) ([]Leaf, 
 	for i, l := range past {
 		pointers[i] = l.pointer()
 	}
-	return t.readAt(ctx, keys, pointers)
+	leaves, err := t.readAt(ctx, keys, pointers)
+	for i := 0; i < len(leaves) && err == nil; i++ {
+		t.moveIfInTheWay(leaves[i], keys[i])
+	}
+	return leaves, err
 }
 
 // readAt reads the leaves for keys, which are probably where pointers say.
@@ -431,6 +440,8 @@ type verdict struct {
 	crowded []arrival
 	// cuts are keys at which the node must be split.
 	cuts [][]byte
+	// isMove says that they are only to get its records into another cell.
+	isMove bool
 }
 
 func (n node) try(changes ...Record) verdict {
@@ -462,6 +473,9 @@ func (t *Tree) edit(ctx context.Context, at target, level int, change func(node)
 		case err != nil:
 			return 0, err
 		case e.ran && (e.changed || !e.wantsSplit()):
+			if e.isMove {
+				t.countMove()
+			}
 			if e.wantsSplit() {
 				t.startSplit(p.pointer, page, e.plan)
 			}
@@ -504,7 +518,12 @@ func (e *editing) run(body []byte) (changed bool) {
 	if e.ran = e.held && (n.state() == open || e.plan != nil); !e.ran {
 		return false
 	}
-	if e.verdict = e.change(n.node); e.plan == nil && e.wantsSplit() {
+	e.verdict = e.change(n.node)
+	if e.changed && e.plan == nil && !e.wantsSplit() {
+		e.cuts = e.tree.cutsToMove(n, e.at.key)
+		e.isMove = e.cuts != nil
+	}
+	if e.plan == nil && e.wantsSplit() {
 		e.plan, e.sealed = new(plan), &body[0]
 		e.tree.plans.Store(e.sealed, e.plan)
 	}
