@@ -115,6 +115,10 @@ const FencedMounts Feature = "fenced-mounts"
 // knownFeatures says when it is off. See journal/bugs/limit1-pods-mount-every-volume.md.
 const ExportSecrets Feature = "export-secrets"
 
+// Columns lets a stripe skip the enclosures that have a backlog, so that no write waits for the slowest.
+// knownFeatures says when it is off. See journal/design/columns.md, which has what it gains.
+const Columns Feature = "columns"
+
 // knownFeatures lists the features of this build, the oldest first. It only grows,
 // so its length is all that a session need tell the others.
 //
@@ -161,6 +165,7 @@ var knownFeatures = []Feature{
 	DistinctNFSClients,
 	FencedMounts,
 	ExportSecrets,
+	Columns,
 }
 
 // KnownFeatures returns the features of this build. A new cluster has them all.

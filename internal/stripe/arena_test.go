@@ -28,7 +28,7 @@ func (r *rig) fillArenas(withRoom ...int) *arenaScene {
 	s := &arenaScene{rig: r, judge: r.join()}
 	m := s.judge.session.Map()
 	for {
-		claimed, err := s.judge.claim(r.ctx, m, bulk, forCleaning, maxOpenSegments, nil)
+		claimed, err := s.judge.claim(r.ctx, m, bulk, forCleaning, maxOpenSegments)
 		if errors.Is(err, errNoRoom) {
 			break
 		}
@@ -176,7 +176,7 @@ func TestClientsLeaveAReserveThatCleaningHasMoved(t *testing.T) {
 	scenario(t, cramped, func(r *rig) {
 		s := r.fillArenas(0, 0, 2)
 		for _, f := range s.joinActors(3) {
-			if _, err := f.claim(r.ctx, f.session.Map(), bulk, forClients, 1, nil); !errors.Is(err, errNoRoom) {
+			if _, err := f.claim(r.ctx, f.session.Map(), bulk, forClients, 1); !errors.Is(err, errNoRoom) {
 				r.Errorf("a claim on the reserve got %v", err)
 			}
 		}

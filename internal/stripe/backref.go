@@ -19,10 +19,14 @@ import (
 // and can name the files in a stripe that is lost. A record lists consecutive
 // pieces, starting at a position in the stripe.
 //
-//	key    | BackRefs | segment | row | position |
-//	value  | version | rows | count | (file, offset, length)... |
+//	key        | BackRefs | segment | row | position |
+//	version 1  | 1 | rows | count | (file, offset, length)... |
+//	version 2  | 2 | rows | skipped | count | (file, offset, length)... |
 const (
-	backRefVersion = 1
+	// A record is written in the earliest version that can hold it.
+	fullBackRefVersion   = 1
+	maskedBackRefVersion = 2
+
 	backRefKeySize = 1 + 8 + 8
 	maxBackRefSize = 3 * binary.MaxVarintLen64
 )
@@ -37,15 +41,19 @@ func backRefKey(r Ref) []byte {
 
 // encodeBackRefs returns a record for the first of pieces, and those left over.
 func encodeBackRefs(pieces []Piece) (value []byte, rest []Piece) {
-	const maxHeader = 1 + binary.MaxVarintLen32 + binary.MaxVarintLen16
+	const maxHeader = 1 + 2*binary.MaxVarintLen32 + binary.MaxVarintLen16
 	var list codec.Writer
 	count := 0
 	for ; count < len(pieces) && maxHeader+len(list)+maxBackRefSize <= txn.MaxValue; count++ {
 		p := pieces[count]
 		list = list.Uint(p.File).Int(p.Offset).Uint(uint64(p.Ref.Length))
 	}
-	header := codec.Writer{backRefVersion}.Uint(uint64(pieces[0].Ref.Rows)).Uint(uint64(count))
-	return append(header, list...), pieces[count:]
+	stripe := pieces[0].Ref
+	header := codec.Writer{fullBackRefVersion}.Uint(uint64(stripe.Rows))
+	if stripe.Skipped != 0 {
+		header = codec.Writer{maskedBackRefVersion}.Uint(uint64(stripe.Rows)).Uint(uint64(stripe.Skipped))
+	}
+	return append(header.Uint(uint64(count)), list...), pieces[count:]
 }
 
 // decodeBackRefs appends a record's pieces.
@@ -54,12 +62,19 @@ func decodeBackRefs(pieces []Piece, key, value []byte) ([]Piece, error) {
 	k.Byte()
 	id, position, version := SegmentID(k.Word()), k.Word(), r.Byte()
 	ref := Ref{Segment: id, Row: uint32(position >> 32), Rows: uint32(r.Uint()), Offset: uint32(position)}
+	switch version {
+	case fullBackRefVersion:
+	case maskedBackRefVersion:
+		ref.Skipped = readMask(&r)
+	default:
+		r.Require(false)
+	}
 	for range r.Count() {
 		file, offset := r.Uint(), r.Int()
 		ref = ref.Slice(ref.Length, uint32(r.Uint()))
 		pieces = append(pieces, Piece{File: file, Offset: offset, Ref: ref})
 	}
-	if k.End() != nil || r.End() != nil || version != backRefVersion {
+	if k.End() != nil || r.End() != nil {
 		return nil, fmt.Errorf("back-references %x, version %d: %w", key, version, codec.ErrMalformed)
 	}
 	return pieces, nil

@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 
-	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/keyspace"
 	"shoal/internal/parallel"
@@ -115,7 +114,7 @@ func (known *recordedSpans) add(refs ...spanRef) {
 
 // recordPieces gives the pieces of a stripe their back-references, of whichever kind suits the tier.
 func (a *appender) recordPieces(ctx context.Context, seg *openSegment, pieces []Piece) error {
-	if a.tier != buffer || !a.store.session.Map().Has(cluster.SpanReferences) {
+	if a.tier != buffer {
 		return a.store.putBackRefs(ctx, joinPieces(pieces))
 	}
 	a.mu.Lock()

@@ -5,22 +5,17 @@ import (
 	"slices"
 	"testing"
 
-	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 )
 
-// The writes cross the ends of spans and of groups. Half of them come before the feature, into the same segment.
+// The writes cross the ends of spans and of groups.
 func TestUpkeepFindsEverySmallWriteThatIsInUse(t *testing.T) {
 	const writes = 80
 	for seed := range uint64(4) {
 		t.Run("", func(t *testing.T) {
-			scenario(t, clustertest.Options{Without: []cluster.Feature{cluster.SpanReferences}}, func(r *rig) {
+			scenario(t, clustertest.Options{}, func(r *rig) {
 				f, random := r.join(), rand.New(rand.NewPCG(seed, 0))
-				for i := range writes {
-					if i == writes/2 {
-						_, err := f.session.Apply(r.ctx, cluster.EnableFeatures())
-						r.must(err)
-					}
+				for range writes {
 					file := uint64(filesPerGroup - 4 + random.IntN(8))
 					offset := max(0, random.Int64N(3)*spanBytes-random.Int64N(2000))
 					w, err := f.Write(r.ctx, file, offset, make([]byte, 1+random.IntN(2000)))

@@ -61,15 +61,13 @@ func (t tier) zones(m *cluster.Map, d cluster.DriveID) (first, count uint32) {
 	return m.Layout.BufferZones, m.Drives[d].BulkZones
 }
 
-// A seal binds the blocks of one segment to their places. The segment's record
-// gives the version of this format.
+// A seal binds blocks to their places, and to their stripe's mask: see columns.seal.
+// The segment's record gives the version of this format.
 //
-//	| payload | CRC32C, seeded with cluster, segment, strip and row |
+//	| payload | CRC32C, seeded with cluster, segment, mask, strip and row |
 //
 // No checksum is zero, so blank media never passes for data.
 type seal uint32
-
-func sealOf(m *cluster.Map, id SegmentID) seal { return seal(scatter(scatter(m.ID) ^ uint64(id))) }
 
 func (s seal) checksum(block []byte, strip, row int) uint32 {
 	return neverZero(crc32c.Update(s.seed(strip, row), block[:len(block)-checksumSize]))

@@ -17,9 +17,9 @@ import (
 // writeStripe succeeds only when every strip is durable.
 func (s *Store) writeStripe(ctx context.Context, b *batch) error {
 	seg, m := b.seg, s.session.Map()
-	ops := make([]cluster.Op, len(seg.strips))
-	for i, st := range seg.strips {
-		ops[i] = st.write(m, seg.tier(), appending, b.rows.first, nil)
+	ops := make([]cluster.Op, b.band.used().count())
+	for shard, strip := range b.band.strips() {
+		ops[shard] = seg.strips[strip].write(m, seg.tier(), appending, b.band.rows.first, nil)
 	}
 	encode := b.lendTo
 	if seg.tier() == buffer {
@@ -28,25 +28,25 @@ func (s *Store) writeStripe(ctx context.Context, b *batch) error {
 	free := encode(m, ops)
 	defer free()
 	b.encoding.Done()
-	paddingBytes.Add(float64(b.rows.count()*seg.rowBytes() - b.bytes))
+	paddingBytes.Add(float64(b.band.rows.count()*b.band.rowBytes() - b.bytes))
 	return s.sendStripe(ctx, m, b, ops)
 }
 
 // copyInto gives each op a copy of its strip. The caller must free those when the ops are done.
 func (b *batch) copyInto(m *cluster.Map, ops []cluster.Op) (free func()) {
-	g := newGrid(m, b.seg.segment, b.rows)
+	g := newGrid(m, b.band)
 	g.fill(b.sources)
 	g.encode()
-	for i := range ops {
-		ops[i].Patches[0].Data = g.blocks(i, b.rows)
+	for shard, strip := range g.strips() {
+		ops[shard].Patches[0].Data = g.blocks(strip, g.rows)
 	}
 	return g.free
 }
 
 // lendTo is copyInto, but gives the ops loans.
 func (b *batch) lendTo(m *cluster.Map, ops []cluster.Op) (free func()) {
-	parity := bufpool.Borrow(parityStrips * b.rows.count() * fabric.PayloadSize)
-	b.loans = encodeInPlace(sealOf(m, b.seg.id), b.seg.dataStrips(), b.rows, b.sources, *parity)
+	parity := bufpool.Borrow(parityStrips * b.band.rows.count() * fabric.PayloadSize)
+	b.loans = encodeInPlace(m, b.band, b.sources, *parity)
 	for i := range ops {
 		ops[i].Patches[0].Loan = b.loans[i]
 	}
@@ -74,7 +74,8 @@ const tileRows = 8
 
 // encodeInPlace returns the strips of a bulk stripe that holds the concatenation of sources, and
 // padding. They have the same bytes as a grid's after fill and encode. It overwrites parity.
-func encodeInPlace(s seal, dataStrips int, rows rowRange, sources [][]byte, parity []byte) []*fabric.Loan {
+func encodeInPlace(m *cluster.Map, b band, sources [][]byte, parity []byte) []*fabric.Loan {
+	s, dataStrips, rows := b.seal(m), b.dataStrips(), b.rows
 	strips := make([]stripEncoder, dataStrips+parityStrips)
 	data, parities := cursor{rest: sources}, cursor{piece: parity}
 	for i := range strips {
@@ -82,17 +83,17 @@ func encodeInPlace(s seal, dataStrips int, rows rowRange, sources [][]byte, pari
 		if i >= dataStrips {
 			from = &parities
 		}
-		strips[i].init(from, rows.count())
+		strips[i].init(b.used().nth(i), from, rows.count())
 	}
 	shards := make([][]byte, len(strips))
 	for first := rows.first; first < rows.end; first += tileRows {
 		tile := rowRange{first, min(first+tileRows, rows.end)}
 		for i := range dataStrips {
-			strips[i].stamp(s, i, tile)
+			strips[i].stamp(s, tile)
 		}
 		encodeTile(strips, tile, shards)
 		for i := dataStrips; i < len(strips); i++ {
-			strips[i].stamp(s, i, tile)
+			strips[i].stamp(s, tile)
 		}
 	}
 	loans := make([]*fabric.Loan, len(strips))
@@ -119,6 +120,7 @@ func encodeTile(strips []stripEncoder, tile rowRange, shards [][]byte) {
 
 // A stripEncoder is one strip's progress through encodeInPlace.
 type stripEncoder struct {
+	strip                int // its number in the segment
 	payloads             [][]byte
 	unstamped, unencoded cursor
 	checksums            []byte
@@ -127,7 +129,8 @@ type stripEncoder struct {
 }
 
 // init takes the payloads of so many rows, with zeros for any that are missing.
-func (e *stripEncoder) init(from *cursor, rows int) {
+func (e *stripEncoder) init(strip int, from *cursor, rows int) {
+	e.strip = strip
 	for left := rows * fabric.PayloadSize; left > 0; {
 		piece := from.next(left)
 		if len(piece) == 0 {
@@ -144,9 +147,9 @@ func (e *stripEncoder) init(from *cursor, rows int) {
 var payloadReseeder = crc32c.NewReseeder(fabric.PayloadSize)
 
 // stamp checksums the strip's next rows. One pass over a payload serves for both of its sums.
-func (e *stripEncoder) stamp(s seal, strip int, rows rowRange) {
+func (e *stripEncoder) stamp(s seal, rows rowRange) {
 	for row := rows.first; row < rows.end; row++ {
-		seed := s.seed(strip, row)
+		seed := s.seed(e.strip, row)
 		sum := seed
 		for left := fabric.PayloadSize; left > 0; {
 			piece := e.unstamped.next(left)

@@ -17,10 +17,14 @@ func TestEncodingInPlaceAgreesWithTheGrid(t *testing.T) {
 	for seed := range uint64(200) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		seg := &segment{strips: make([]strip, minWidth+rng.IntN(maxWidth-minWidth+1))}
+		c := columns{seg: seg}
+		for range rng.IntN(len(seg.strips) - parityStrips) {
+			c.skipped |= 1 << rng.IntN(len(seg.strips))
+		}
 		var sources [][]byte
 		length := 0
 		for range 1 + rng.IntN(12) {
-			size := []int{1 + rng.IntN(100), 1 + rng.IntN(200*kib), fabric.PayloadSize, seg.rowBytes()}[rng.IntN(4)]
+			size := []int{1 + rng.IntN(100), 1 + rng.IntN(200*kib), fabric.PayloadSize, c.rowBytes()}[rng.IntN(4)]
 			source := noise(rng.Uint64(), size)
 			if rng.IntN(5) == 0 {
 				source = fabric.Zeros(size)
@@ -29,12 +33,12 @@ func TestEncodingInPlaceAgreesWithTheGrid(t *testing.T) {
 			length += size
 		}
 		first := rng.IntN(1000)
-		g := newGrid(&cluster.Map{}, seg, rowRange{first, first + divideUp(length, seg.rowBytes())})
+		g := newGrid(&cluster.Map{}, band{c, rowRange{first, first + divideUp(length, c.rowBytes())}})
 		g.fill(sources)
 		g.encode()
 		parity := noise(seed, parityStrips*g.rows.count()*fabric.PayloadSize)
-		for i, loan := range encodeInPlace(g.seal, seg.dataStrips(), g.rows, sources, parity) {
-			want := g.blocks(i, g.rows)
+		for i, loan := range encodeInPlace(&cluster.Map{}, g.band, sources, parity) {
+			want := g.blocks(c.used().nth(i), g.rows)
 			if !bytes.Equal(fabric.Patch{Loan: loan}.CopyData(), want) || loan.Sum() != crc32c.Update(0, want) {
 				t.Fatalf("seed %d: strip %d of %d differs", seed, i, len(seg.strips))
 			}

@@ -192,8 +192,9 @@ func TestRottenGenerationsStopNobody(t *testing.T) {
 	})
 }
 
+// One whose stripes may skip columns is left until it is closed: see TestNoStripOfAnOpenSegmentIsMovedWhileAMaskMayArrive.
 func TestRebuildFencesAnOpenSegment(t *testing.T) {
-	scenario(t, clustertest.Options{}, func(r *rig) {
+	scenario(t, withoutColumns, func(r *rig) {
 		owner, other := r.join(), r.join()
 		seg := owner.segmentOf(owner.create(100 * kib))
 

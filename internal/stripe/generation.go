@@ -131,11 +131,16 @@ func (s *Store) do(ctx context.Context, m *cluster.Map, ops []cluster.Op) error 
 		again := make([]cluster.Op, len(stale))
 		for j, i := range stale {
 			again[j] = ops[i]
+			if onEnd := ops[i].OnEnd; onEnd != nil {
+				again[j].OnEnd = func() {
+					ops[i].Err = again[j].Err
+					onEnd()
+				}
+			}
 		}
 		s.session.Do(latest, again)
 		for j, i := range stale {
 			ops[i].Err = again[j].Err
-			ops[i].Ended = again[j].Ended
 		}
 	}
 }

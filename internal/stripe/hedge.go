@@ -31,7 +31,7 @@ func (a *appender) steer(slow slowDrives) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, b := range a.inFlight {
-		if strips := slow.in(b.seg.segment); strips != 0 && !b.seg.isForsaken() && !a.mustFill(b.seg) {
+		if strips := slow.in(b.seg.segment) & b.band.used(); strips != 0 && !b.seg.isForsaken() && !a.mustFill(b.seg) {
 			close(b.seg.forsaken)
 			a.giveUp(b.seg)
 			go a.store.recall(m, b.seg, strips)
@@ -86,9 +86,7 @@ func (seg *openSegment) isForsaken() bool {
 // that are queued for them then fail without touching the disk, which is left to
 // the metadata that shares it. If this fails, they merely land.
 func (s *Store) recall(m *cluster.Map, seg *openSegment, strips stripSet) {
-	if !seg.writable(m) {
-		return
-	}
+	strips &^= seg.unusable(m)
 	var ops []cluster.Op
 	for i, st := range seg.strips {
 		if strips.has(i) {
@@ -100,7 +98,7 @@ func (s *Store) recall(m *cluster.Map, seg *openSegment, strips stripSet) {
 
 // readHedged is readDirect for spans of which some are on slow drives. While one
 // read that was given up is still out, others do not even try.
-func (s *Store) readHedged(ctx context.Context, seg *segment, spans []span, into []byte, slow stripSet) (left []span, err error) {
+func (s *Store) readHedged(ctx context.Context, c columns, spans []span, into []byte, slow stripSet) (left []span, err error) {
 	if s.lag.overdue.Load() == 0 {
 		var attempt struct {
 			left []span
@@ -108,7 +106,7 @@ func (s *Store) readHedged(ctx context.Context, seg *segment, spans []span, into
 		}
 		memory, done := bufpool.Borrow(len(into)), make(chan struct{})
 		go func(spans []span) {
-			attempt.left, attempt.err = s.readDirect(ctx, seg, spans, *memory, 0)
+			attempt.left, attempt.err = s.readDirect(ctx, c, spans, *memory, 0)
 			close(done)
 		}(slices.Clone(spans))
 
@@ -127,5 +125,5 @@ func (s *Store) readHedged(ctx context.Context, seg *segment, spans []span, into
 		}
 	}
 	hedgedReads.Inc()
-	return s.readDirect(ctx, seg, spans, into, slow)
+	return s.readDirect(ctx, c, spans, into, slow)
 }

@@ -119,6 +119,7 @@ type mergedDrives struct {
 func (s *Store) steerOnNewMaps(ctx context.Context) {
 	for {
 		m := s.session.Map()
+		s.large.giveUpUnusable(m)
 		s.steerAll()
 		select {
 		case <-s.session.Superseded(m):
@@ -139,7 +140,6 @@ func (s *Store) steerAll() {
 // watchLag runs until ctx ends.
 func (s *Store) watchLag(ctx context.Context) {
 	for w := s.lag; pace.Sleep(ctx, lagInterval) == nil; {
-		s.load.expire()
 		if s.transfers.Load() == 0 {
 			w.samples = nil
 		} else {

@@ -10,6 +10,7 @@ var (
 	clientBytes  = [tiers]prometheus.Counter{writtenBytes.WithLabelValues("bulk"), writtenBytes.WithLabelValues("buffer")}
 	readBytes    = counter("read_bytes_total", "Bytes that clients have read.")
 	paddingBytes = counter("padding_bytes_total", "Bytes added to fill the last row of stripes.")
+	skippedBytes = counter("skipped_bytes_total", "Bytes that stripes have left empty, in enclosures that had a backlog.")
 
 	overflowWrites    = counter("overflow_writes_total", "Small writes that found the buffer full, and went straight to flash.")
 	stragglingStripes = counter("stragglers_total", "Stripes that waited for slow links long after the quick ones had stored them.")
@@ -19,7 +20,7 @@ var (
 	degradedReads     = counter("degraded_reads_total", "Reads that had to go around a missing or bad block.")
 	hedgedReads       = counter("hedged_reads_total", "Reads that were decoded because a drive lagged.")
 	lags              = counter("lags_total", "Times that a drive was found to be far slower than the others.")
-	rests             = counter("rests_total", "Times that an enclosure was left out of new stripes, because it was overloaded.")
+	overdueStripes    = counter("overdue_stripes_total", "Stripes that were written again, without the enclosures that they had waited for.")
 	damagedReads      = counter("damaged_reads_total", "Reads of data that is damaged beyond repair.")
 
 	upkeepBytes   = counters("upkeep_bytes_total", "Bytes that upkeep has moved, rewritten or verified.", "task")
@@ -31,9 +32,6 @@ var (
 
 	laggingDrives = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "shoal_stripe_lagging_drives", Help: "Drives that this front-end steers round, because they are slow.",
-	})
-	restingEnclosures = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "shoal_stripe_resting_enclosures", Help: "Enclosures that this front-end leaves out of new stripes, because they are overloaded.",
 	})
 	bufferFill = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "shoal_stripe_buffer_fill_ratio", Help: "The share of the cluster's buffer zones that are taken.",

@@ -75,6 +75,13 @@ func (m *model) files() (files []uint64) {
 	return files
 }
 
+// hasMasks reports whether any file points into a stripe that skips columns.
+func (m *model) hasMasks() bool {
+	return slices.ContainsFunc(m.files(), func(file uint64) bool {
+		return slices.ContainsFunc(m.pieces(file), func(p Piece) bool { return p.Ref.Skipped != 0 })
+	})
+}
+
 // Live implements Index.
 func (f *frontEnd) Live(_ context.Context, pieces []Piece) (live []Piece, _ error) {
 	f.model.mu.Lock()

@@ -29,8 +29,8 @@ type arenaChoice struct {
 	floor int64
 	// onlyWritten keeps drives whose hosts are full to the zones that have held data.
 	onlyWritten bool
-	// resting enclosures get no strips, even if that leaves a segment narrower than width.
-	resting enclosureSet
+	// maySkip lets the segment's stripes have masks.
+	maySkip bool
 }
 
 // maxLenders bounds the other sessions' shares that one claim reads.
@@ -41,13 +41,13 @@ const maxLenders = 4
 const maxClaimAttempts = 64
 
 // claim takes up to count new segments, and records them.
-func (s *Store) claim(ctx context.Context, m *cluster.Map, t tier, p privilege, count int, resting enclosureSet) ([]*segment, error) {
+func (s *Store) claim(ctx context.Context, m *cluster.Map, t tier, p privilege, count int) ([]*segment, error) {
 	for range maxClaimAttempts {
 		choice, err := s.space.choose(ctx, m, t, p)
 		if err != nil {
 			return nil, err
 		}
-		choice.resting = resting
+		choice.maySkip = t == bulk && p == forClients && m.Has(cluster.Columns)
 		segments, err := s.claimAs(ctx, m, p, choice, count)
 		if !errors.Is(err, errTaken) {
 			return segments, err
@@ -121,7 +121,7 @@ func (sp *space) chooseIn(m *cluster.Map, sh *share, p privilege, attainable int
 		if spareHere <= 0 {
 			continue
 		}
-		choice.width = len(sp.chooseDrives(m, sh.tier, sp.usable(m, choice, sh.arenas[i].arena), nil))
+		choice.width = len(sp.chooseDrives(m, sh.tier, sp.usable(m, choice, sh.arenas[i].arena)))
 		if choice.width < minWidth || choice.width <= best.width {
 			continue
 		}
@@ -157,8 +157,8 @@ func (sp *space) usable(m *cluster.Map, choice arenaChoice, a arena) zoneSet {
 
 // chooseDrives returns the drives for a segment. It prefers the enclosures, and
 // then the drives, with the most usable zones, so that what is left over can make
-// full segments too. It would rather be narrow than slow. Resting enclosures come last.
-func (sp *space) chooseDrives(m *cluster.Map, t tier, usable zoneSet, resting enclosureSet) []cluster.DriveID {
+// full segments too. It would rather be narrow than slow.
+func (sp *space) chooseDrives(m *cluster.Map, t tier, usable zoneSet) []cluster.DriveID {
 	type candidate struct {
 		drive cluster.DriveID
 		zones int
@@ -171,9 +171,6 @@ func (sp *space) chooseDrives(m *cluster.Map, t tier, usable zoneSet, resting en
 			candidates = append(candidates, candidate{cluster.DriveID(d), count, sp.session.Random()})
 			inEnclosure[m.Drives[d].Enclosure] += count
 		}
-	}
-	for e := range resting {
-		inEnclosure[e] = 0
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int {
 		return cmp.Or(
@@ -203,6 +200,25 @@ func spread(m *cluster.Map, t tier, ranked []cluster.DriveID, except slowDrives)
 		}
 	}
 	return chosen
+}
+
+// withoutDoubles narrows a segment if a few enclosures have a second strip, because some
+// others are away. They would have twice the load of all the rest.
+func withoutDoubles(m *cluster.Map, drives []cluster.DriveID) []cluster.DriveID {
+	const mostDroppedOneIn = 8
+	var oneEach []cluster.DriveID
+	used := make(map[cluster.EnclosureID]bool)
+	for _, d := range drives {
+		if e := m.Drives[d].Enclosure; !used[e] {
+			used[e] = true
+			oneEach = append(oneEach, d)
+		}
+	}
+	couldHaveOneEach := len(m.Enclosures) >= len(drives)
+	if couldHaveOneEach && len(drives)-len(oneEach) <= len(drives)/mostDroppedOneIn {
+		return oneEach
+	}
+	return drives
 }
 
 // accepting returns the drives on which new strips may be put.
@@ -252,17 +268,17 @@ func (sp *space) pickSegment(m *cluster.Map, choice arenaChoice, a arena) *segme
 	defer sp.mu.Unlock()
 	t := choice.id.tier
 	usable := sp.usable(m, choice, a)
-	drives := sp.chooseDrives(m, t, usable, choice.resting)
+	drives := sp.chooseDrives(m, t, usable)
 	if len(drives) < choice.width {
 		return nil
 	}
-	drives = balance(m, drives, choice.resting)
+	drives = withoutDoubles(m, drives)
 	if choice.floor > 0 && choice.id.room(m, a).free-int64(len(drives)-parityStrips) < choice.floor {
 		return nil
 	}
 	// Parity is not read, so each drive must get its share of it.
 	turn := int(sp.session.Random() % uint64(len(drives)))
-	seg := &segment{rows: t.zoneRows(m.Layout)}
+	seg := &segment{rows: t.zoneRows(m.Layout), maySkip: choice.maySkip}
 	for _, d := range slices.Concat(drives[turn:], drives[:turn]) {
 		seg.strips = append(seg.strips, strip{place: place{drive: d, zone: choice.id.zone(m, d, usable[d])}, verified: m.Epoch})
 	}

@@ -27,7 +27,7 @@ func (s *Store) Prefetch(ref Ref) *Prefetch {
 	if slices.ContainsFunc(spans, func(sp span) bool { return slow.has(sp.strip) || !up(m, seg.strips[sp.strip].drive) }) {
 		return nil
 	}
-	p := &Prefetch{store: s, ref: ref, direct: newDirect(m, seg, spans)}
+	p := &Prefetch{store: s, ref: ref, direct: newDirect(m, seg.columnsOf(ref), spans)}
 	for i := range p.ops {
 		p.ops[i].IsSample = ref.Length < maxSample
 	}

@@ -45,8 +45,9 @@ type history struct {
 }
 
 func (h *history) run() {
-	h.judge = h.join().tending()
-	others := []*frontEnd{h.join().tending(), h.join().tending()}
+	h.judge = h.join().skipping().tending()
+	others := []*frontEnd{h.join().skipping().tending(), h.join().skipping().tending()}
+	metMasks := false
 	for round := range 4 {
 		ctx, cancel := context.WithCancel(h.ctx)
 		var clients sync.WaitGroup
@@ -72,11 +73,15 @@ func (h *history) run() {
 		for i, f := range others {
 			if f.admitted() != nil {
 				f.host.Kill()
-				others[i] = h.join().tending()
+				others[i] = h.join().skipping().tending()
 			}
 		}
+		metMasks = metMasks || h.model.hasMasks()
 		h.judge.verifyAll()
 		h.within(90*time.Second, h.judge.sound)
+	}
+	if !metMasks {
+		h.Error("no stripe has skipped a column")
 	}
 	for _, file := range h.model.files() {
 		for _, p := range h.model.pieces(file) {

@@ -111,6 +111,11 @@ func (f *frontEnd) tending() *frontEnd {
 	return f
 }
 
+func (f *frontEnd) skipping() *frontEnd {
+	f.SkipColumnsAtRandom(func(bool) {})
+	return f
+}
+
 func (r *rig) all() []*frontEnd {
 	r.mu.Lock()
 	defer r.mu.Unlock()

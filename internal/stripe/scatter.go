@@ -71,20 +71,20 @@ func (r *scatterRead) isSound(s seal) bool {
 
 // readScattered reads spans of a bulk segment, and appends those that fail to left.
 // Their part of into then holds garbage, which the caller must replace or withhold.
-func (s *Store) readScattered(ctx context.Context, m *cluster.Map, seg *segment, spans []span, into []byte, left []span) ([]span, error) {
+func (s *Store) readScattered(ctx context.Context, m *cluster.Map, c columns, spans []span, into []byte, left []span) ([]span, error) {
 	reads := make([]*scatterRead, len(spans))
 	ops := make([]cluster.Op, len(spans))
 	for i, sp := range spans {
 		reads[i] = newScatterRead(sp, into)
 		defer reads[i].free()
-		ops[i] = seg.strips[sp.strip].read(m, bulk, sp.rows.first, nil)
+		ops[i] = c.seg.strips[sp.strip].read(m, bulk, sp.rows.first, nil)
 		ops[i].Scatter = reads[i].pieces
 		ops[i].IsSample = len(into) < maxSample
 	}
 	if err := s.do(ctx, m, ops); err != nil {
 		return nil, err
 	}
-	seal := sealOf(m, seg.id)
+	seal := c.seal(m)
 	for i, r := range reads {
 		if ops[i].Err != nil || !r.isSound(seal) {
 			left = append(left, r.span)

@@ -17,10 +17,11 @@ import (
 
 // A segment is its record in the tree.
 //
-//	key    | Segments | tier | arena | id |
-//	value  | version | state | damaged | owner | rows | stored | released | changed | written | width | strip... |
-//	strip  | place | verified | incoming place |
-//	place  | generation | drive | zone xor the last place's |
+//	key        | Segments | tier | arena | id |
+//	version 4  | 4 | state | damaged | owner | rows | stored | released | changed | written | width | strip... |
+//	version 5  | 5 | the same | holes |
+//	strip      | place | verified | incoming place |
+//	place      | generation | drive | zone xor the last place's |
 //
 // A generation is 0, and nothing follows, if there is no such place. It is 1 for
 // the one that the segment was made with.
@@ -43,9 +44,17 @@ type segment struct {
 	// damaged says that live rows were found that could not be decoded.
 	damaged bool
 	strips  []strip
+	// maySkip says that stripes may have masks. Once the segment is closed it says that some
+	// do, and holes counts the blocks that they have left empty.
+	maySkip bool
+	holes   int
 }
 
-const segmentVersion = 4
+// A record has the later version exactly if its stripes may have masks.
+const (
+	fullSegmentVersion   = 4
+	maskedSegmentVersion = 5
+)
 
 type segmentState uint8
 
@@ -143,13 +152,20 @@ func (seg *segment) encode() []byte {
 	if seg.damaged {
 		damaged = 1
 	}
-	w := make(codec.Writer, 0, 32+16*len(seg.strips)).Byte(segmentVersion).Byte(byte(seg.state)).Byte(damaged).
+	version := byte(fullSegmentVersion)
+	if seg.maySkip {
+		version = maskedSegmentVersion
+	}
+	w := make(codec.Writer, 0, 32+16*len(seg.strips)).Byte(version).Byte(byte(seg.state)).Byte(damaged).
 		Uint(uint64(seg.owner)).Uint(uint64(seg.rows)).Int(seg.stored).Int(seg.released).Int(seg.changed.UnixMilli()).
 		Uint(seg.written).Byte(byte(len(seg.strips)))
 	places := placeCoder{id: seg.id}
 	for _, st := range seg.strips {
 		w = places.append(w, st.place).Uint(st.verified)
 		w = places.append(w, st.incoming)
+	}
+	if version == maskedSegmentVersion {
+		w = w.Uint(uint64(seg.holes))
 	}
 	return w
 }
@@ -214,8 +230,16 @@ func decodeSegment(key, value []byte) (*segment, error) {
 	for i := range seg.strips {
 		seg.strips[i] = strip{places.read(&r), r.Uint(), places.read(&r)}
 	}
+	switch version {
+	case fullSegmentVersion:
+	case maskedSegmentVersion:
+		seg.maySkip = true
+		seg.holes = int(uint32(r.Uint()))
+	default:
+		r.Require(false)
+	}
 	width := len(seg.strips)
-	if r.End() != nil || version != segmentVersion || seg.state > empty || width < minWidth || width > maxWidth {
+	if r.End() != nil || seg.state > empty || width < minWidth || width > maxWidth {
 		return nil, fmt.Errorf("segment %v, version %d: %w", seg.id, version, codec.ErrMalformed)
 	}
 	return seg, nil

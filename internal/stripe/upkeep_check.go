@@ -245,6 +245,9 @@ func (s *Store) checkSegment(ctx context.Context, index Index, id SegmentID, has
 	var found inspection
 	for looks := 1; ; looks++ {
 		seg, err := s.fetch(ctx, id)
+		if err == nil && inspected != nil && seg.state == empty {
+			return nil // Its back-references, and the masks in them, may have been dropped while it was read.
+		}
 		if err == nil && (inspected == nil || !seg.samePlaces(inspected)) {
 			found, err = s.inspect(ctx, index, seg)
 			if found.isInterrupted && looks >= segmentLooks {
@@ -296,27 +299,39 @@ func (s *Store) inspect(ctx context.Context, index Index, seg *segment) (inspect
 	if err != nil {
 		return inspection{}, err
 	}
-	var extent rowRange
-	for _, p := range live {
-		extent = extent.hull(p.Ref.rows())
+	// They are read after the live pieces, whose masks are therefore among them.
+	bands, err := s.bands(ctx, seg)
+	if err != nil {
+		return inspection{}, err
 	}
 	var problems []Problem
 	found := func(fault Fault, p Piece, format string, args ...any) {
 		problems = append(problems, Problem{fault, seg.id, p, fmt.Sprintf("segment %v: ", seg.id) + fmt.Sprintf(format, args...)})
 	}
 
+	var extent rowRange
+	live = slices.DeleteFunc(live, func(p Piece) bool {
+		holds := func(b band) bool { return b.rows.contains(p.Ref.rows()) && b.columns == seg.columnsOf(p.Ref) }
+		if !slices.ContainsFunc(bands, holds) {
+			found(BadRecord, p, "file %d and the back-references disagree about row %d", p.File, p.Ref.Row)
+			return true
+		}
+		extent = extent.hull(p.Ref.rows())
+		return false
+	})
+
 	var sound []stripSet
 	var silent stripSet
 	trusted := seg.diagnose(m, s.session.Now()).in[whole]
-	for rows := range seg.gridRows(extent) {
-		g := newGrid(m, seg, rows)
+	for b := range gridBands(bands, extent) {
+		g := newGrid(m, b)
 		g.verifies = true
-		err := g.load(ctx, s, m, seg.allStrips())
+		err := g.load(ctx, s, m, b.used())
 		if err == nil && !g.consistent() {
-			found(BadParity, Piece{}, "rows %d to %d", rows.first, rows.end-1)
+			found(BadParity, Piece{}, "rows %d to %d", b.rows.first, b.rows.end-1)
 		}
 		sound, silent = append(sound, g.sound...), silent|g.silent
-		trusted &= g.read
+		trusted &= g.read | b.skipped
 		if g.free(); err != nil {
 			return inspection{}, err
 		}
@@ -331,13 +346,13 @@ func (s *Store) inspect(ctx context.Context, index Index, seg *segment) (inspect
 	}
 	var bad stripSet
 	for _, p := range live {
-		fault := Degraded
+		fault, c := Degraded, seg.columnsOf(p.Ref)
 		for sp := range seg.spans(p.Ref) {
 			for _, have := range sound[sp.rows.first-extent.first : sp.rows.end-extent.first] {
-				bad |= seg.allStrips() &^ have
-				if !seg.yields(have|awaited, sp.strip) {
+				bad |= c.used() &^ have
+				if !c.yields(have|awaited, sp.strip) {
 					fault = Damaged
-				} else if !seg.yields(have, sp.strip) && fault != Damaged {
+				} else if !c.yields(have, sp.strip) && fault != Damaged {
 					fault = Unavailable
 				}
 			}
@@ -362,24 +377,19 @@ func (s *Store) inspect(ctx context.Context, index Index, seg *segment) (inspect
 	return inspection{m, extent.count(), problems, bad & trusted, isInterrupted}, nil
 }
 
-// yields reports whether some blocks of a row are enough to give a strip's.
-func (seg *segment) yields(have stripSet, strip int) bool {
-	return have.has(strip) || have.count() >= seg.dataStrips()
-}
-
 // consistent reports whether the sound parity blocks agree with the data.
 func (g *grid) consistent() bool {
-	k := g.seg.dataStrips()
-	fresh := &grid{seg: g.seg, rows: g.rows, seal: g.seal, block: g.block, memory: bufpool.Borrow(len(*g.memory))}
+	fresh := &grid{band: g.band, seal: g.seal, block: g.block, memory: bufpool.Borrow(len(*g.memory))}
 	defer fresh.free()
 	decoded := make([]bool, 0, len(g.sound))
 	for run, sound := range g.runs {
-		decoded = append(decoded, slices.Repeat([]bool{g.decode(run, sound, 1<<k-1)}, run.count())...)
+		decoded = append(decoded, slices.Repeat([]bool{g.decode(run, sound, g.data())}, run.count())...)
 	}
 	copy(*fresh.memory, *g.memory)
 	fresh.encode()
 	for i, sound := range g.sound {
-		for strip, row := k, g.rows.first+i; strip < len(g.seg.strips); strip++ {
+		for n := range parityStrips {
+			strip, row := g.parity().nth(n), g.rows.first+i
 			if decoded[i] && sound.has(strip) && !bytes.Equal(g.at(strip, row), fresh.at(strip, row)) {
 				return false
 			}

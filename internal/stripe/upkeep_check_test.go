@@ -27,7 +27,7 @@ func TestCheckFindsPlantedDamage(t *testing.T) {
 		},
 		BadParity: func(f *frontEnd, seg *segment) {
 			m, block := f.session.Map(), noise(1, fabric.BulkBlock)
-			sealOf(m, seg.id).stamp(block, 6, 0)
+			columns{seg: seg}.seal(m).stamp(block, 6, 0)
 			f.drive(seg.strips[6].drive).Poke(fabric.Bulk, seg.strips[6].offset(m, bulk, 0), block)
 		},
 		LeakedZone:    func(f *frontEnd, seg *segment) { mark(f, []place{{zone: seg.strips[0].zone + 50}}, nil) },

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"shoal/internal/bufpool"
-	"shoal/internal/cluster"
 	"shoal/internal/parallel"
 )
 
@@ -60,23 +59,13 @@ func (t *maintainer) flush(ctx context.Context, segments []*segment) {
 	}
 }
 
-// worth is the share of a segment's zones that its live bytes would take in
-// segments of the given width. A narrow segment is worth less than it holds.
-func (seg *segment) worth(m *cluster.Map, width int) float64 {
-	if width < minWidth {
-		return 1
-	}
-	zoneBytes := bulk.zoneRows(m.Layout) * bulk.payloadSize() * (width - parityStrips) / width
-	return float64(seg.liveGuess()) / float64(zoneBytes*len(seg.strips))
-}
-
 // A fill is how well a share's closed segments use their zones.
 type fill struct{ zones, worth float64 }
 
-func (f *fill) add(m *cluster.Map, seg *segment, width int) {
+func (f *fill) add(seg *segment, worth float64) {
 	if seg.liveGuess() > 0 { // The others are about to be freed.
 		f.zones += float64(len(seg.strips))
-		f.worth += float64(len(seg.strips)) * seg.worth(m, width)
+		f.worth += float64(len(seg.strips)) * worth
 	}
 }
 
@@ -89,6 +78,7 @@ func (t *maintainer) clean(ctx context.Context, segments []*segment, whole fill)
 	m, pressure := t.session.Map(), t.pressure(bulk)
 	beganInLull := t.isWriteLull()
 	width := t.space.width(m, bulk, forCleaning)
+	appraiser := t.newAppraiser(m, width)
 	share := lazyCleanShare + pressure*(eagerCleanShare-lazyCleanShare)
 	if whole.isWasteful() {
 		share = max(share, leastWorth)
@@ -96,13 +86,13 @@ func (t *maintainer) clean(ctx context.Context, segments []*segment, whole fill)
 	// A segment that is losing data now will likely lose the rest.
 	calm := t.session.Now().Add(-max(t.patience(bulk), t.patienceForWriters()))
 	segments = slices.DeleteFunc(segments, func(seg *segment) bool {
-		return seg.worth(m, width) >= share || seg.changed.After(calm) || !t.ready("clean", seg.id)
+		return appraiser.isWorthKeeping(seg, share) || seg.changed.After(calm) || !t.ready("clean", seg.id)
 	})
-	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.worth(m, width), b.worth(m, width)) })
+	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(appraiser.worth(a), appraiser.worth(b)) })
 	segments = segments[:min(len(segments), maxCleanVictims)]
 	if m.Cut != 0 { // Writers also release the bytes that snapshots still hold.
 		t.forEach(ctx, "survey", segments, t.survey)
-		segments = slices.DeleteFunc(segments, func(seg *segment) bool { return seg.state != closed || seg.worth(m, width) >= share })
+		segments = slices.DeleteFunc(segments, func(seg *segment) bool { return seg.state != closed || appraiser.isWorthKeeping(seg, share) })
 	}
 	if len(segments) == 0 {
 		return false
@@ -117,12 +107,13 @@ func (t *maintainer) clean(ctx context.Context, segments []*segment, whole fill)
 	}
 	gain := zones - width*divideUp(live, usable)
 	destination := t.cleaned
+	isLazy := pressure == 0 && !whole.isWasteful() && !slices.ContainsFunc(segments, appraiser.hasDueHoles)
 	switch {
 	case gain <= 0 && whole.isWasteful() && t.mayShareWithClients() && t.space.width(m, bulk, forClients) >= width:
 		// Every share can be left with one sparse segment, which gains nothing from a
 		// new one. It goes into the clients' segment, which is open anyway.
 		destination = t.large
-	case gain <= 0, pressure == 0 && !whole.isWasteful() && gain < lazyCleanGain*width:
+	case gain <= 0, isLazy && gain < lazyCleanGain*width:
 		return false
 	}
 

@@ -53,21 +53,21 @@ func (w *mender) putOffSlowStrips(d diagnosis) stripSet {
 }
 
 // mendGently is mendRows, in steps for as long as the rows need a slow link.
-func (w *mender) mendGently(ctx context.Context, rows rowRange) error {
-	slow := w.seg.slowStrips(w.session.Map())
+func (w *mender) mendGently(ctx context.Context, b band) error {
+	slow := w.seg.slowStrips(w.session.Map()) & b.used()
 	if w.focus&slow == 0 {
-		if err := w.mendRows(ctx, rows, slow, false); err != errNeedsSlowStrip {
+		if err := w.mendRows(ctx, b, slow, false); err != errNeedsSlowStrip {
 			return err
 		}
 	}
-	for rows.count() > 0 {
+	for b.rows.count() > 0 {
 		slow = w.seg.slowStrips(w.session.Map())
 		if slow == 0 {
-			return w.mendRows(ctx, rows, 0, true)
+			return w.mendRows(ctx, b, 0, true)
 		}
 		height := max(1, (minStepBytes<<w.stepDoublings)/w.seg.tier().blockSize())
-		step := rowRange{rows.first, min(rows.first+height, rows.end)}
-		took, err := w.takeStep(ctx, step, slow)
+		step := rowRange{b.rows.first, min(b.rows.first+height, b.rows.end)}
+		took, err := w.takeStep(ctx, band{b.columns, step}, slow)
 		if err != nil {
 			return err
 		}
@@ -78,13 +78,13 @@ func (w *mender) mendGently(ctx context.Context, rows rowRange) error {
 			w.stepDoublings++
 		}
 		noteProgress(ctx)
-		rows.first = step.end
+		b.rows.first = step.end
 	}
 	return nil
 }
 
 // takeStep mends a few rows, and returns how long that took without the waits around it.
-func (w *mender) takeStep(ctx context.Context, rows rowRange, slow stripSet) (took time.Duration, err error) {
+func (w *mender) takeStep(ctx context.Context, b band, slow stripSet) (took time.Duration, err error) {
 	if !w.isUrgent {
 		if hasNewTrouble(w.m, w.session.Map()) {
 			return 0, errUndecided // The next round of rebuilding must not wait for this pass.
@@ -97,7 +97,7 @@ func (w *mender) takeStep(ctx context.Context, rows rowRange, slow stripSet) (to
 		}
 	}
 	began := time.Now()
-	err = w.mendRows(ctx, rows, slow, true)
+	err = w.mendRows(ctx, b, slow, true)
 	took = time.Since(began)
 	if err != nil || w.isUrgent {
 		return took, err

@@ -79,10 +79,8 @@ func (sp *space) countZones(m *cluster.Map) (zones, taken []int) {
 func (t *maintainer) rebalance(ctx context.Context, m *cluster.Map) (busy bool, err error) {
 	over, under := t.space.imbalance(m, t.filling)
 	t.filling = under
-	// A drive may be behind because its enclosure cannot keep up, or its host is full.
-	// It is filled when that is over.
-	resting := t.load.resting()
-	under = slices.DeleteFunc(slices.Clone(under), func(d cluster.DriveID) bool { return resting.holds(m, d) || t.space.isHostFull(d) })
+	// A drive may be behind because its host is full. It is filled when that is over.
+	under = slices.DeleteFunc(slices.Clone(under), t.space.isHostFull)
 	if len(under) == 0 {
 		return false, nil
 	}

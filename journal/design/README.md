@@ -26,6 +26,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [slow-drives](slow-drives.md) | Telling a slow drive from a busy one, and steering round it |
 | [slow-enclosures](slow-enclosures.md) | Telling a slow enclosure from a busy one, and going round it at no cost in redundancy; starved front-ends |
 | [spare-width](spare-width.md) | Space against the bytes that are rewritten when one of few enclosures is lost |
+| [columns](columns.md) | Each stripe skips the enclosures that have a backlog; its rules of safety; stand-ins, which lost |
 | [placement-by-load](placement-by-load.md) | Resting an enclosure that cannot keep up, so that it does not set the pace of all |
 | [overload](overload.md) | Writes that queue for longer than their clients wait |
 | [stragglers](stragglers.md) | Pacing writes by the quickest links, against a deeper pipeline and narrower stripes |

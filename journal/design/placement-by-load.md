@@ -1,6 +1,6 @@
 # Placing strips by load
 
-2027-01-05. In use.
+2027-01-05. Replaced by [columns](columns.md). 25d8cf4e has the code, in `internal/stripe/load.go`.
 
 A front-end leaves an enclosure out of its new stripes for a few seconds when that enclosure's strips keep coming back late. The stripes are
 then narrower, and its open segments are set aside until the enclosure has rested.

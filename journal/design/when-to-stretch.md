@@ -1,6 +1,6 @@
 # When the gate stretches
 
-2027-01-08. In use.
+2027-01-08. [Columns](columns.md) have replaced the condition for stretching, and rests. 25d8cf4e has their code.
 
 The gate of writes stretches for [stragglers](stragglers.md) only while strips meet a queue in the network that small requests pass. There, a link is rested as soon as its backlog is seen to grow.
 And a full link that has passed [a trial](slow-enclosures.md) is not tried again while it keeps up its rate.

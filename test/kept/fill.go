@@ -226,6 +226,7 @@ func (f *filler) fill() (manifest, error) {
 	}
 	f.fillObjects()
 	f.fillFiles()
+	f.fillMaskedStripes()
 	m.WithXattrs = f.fillXattrs("/files", m.HandlePath)
 	f.giveHeadStart(m.HandlePath)
 	f.fillHiddenNames()

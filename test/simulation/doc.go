@@ -5,6 +5,8 @@
 // client that gets no answer sends its request again elsewhere, and moves on;
 // the first copy stays where it is, and may wake at any later time.
 //
+// Most stripes skip some of their columns, whether or not an enclosure is slow.
+//
 // A run passes if every request is answered, the answers are linearizable, and
 // the cluster heals until fsck finds it clean. An abandoned copy of a request
 // counts as ending when the request is answered. So one that wakes and

@@ -36,6 +36,7 @@ func (r *run) newPost(number int, hintBytes int64) *post {
 	f, err := r.StartOn(ctx, p.host, hintBytes)
 	r.Must(err)
 	r.shortenSeries(f)
+	r.skipColumns(f)
 	p.serve(f)
 	go func() {
 		for {
@@ -52,6 +53,7 @@ func (r *run) newPost(number int, hintBytes int64) *post {
 			if err == nil {
 				r.story.tell("%s: session %d serves", p.name, f.Session.ID())
 				r.shortenSeries(f)
+				r.skipColumns(f)
 				p.serve(f)
 			} else {
 				r.story.tell("%s cannot start: %v", p.name, err)

@@ -1,0 +1,242 @@
+package stripe
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/fabric"
+)
+
+// A stripe is stored when its last strip is. If every stripe had a strip in each enclosure, all would run
+// at the pace of the slowest. So a stripe skips the enclosures at which its strip would wait far longer
+// than the others. A session judges that from its own strips alone:
+//
+//  1. A strip is late once the median strip of its stripe has been stored for a while. An enclosure that
+//     has had no late strip is never skipped. So equal links, whose queues differ by chance, leave few holes.
+//  2. For the others it estimates the wait, as the bytes that it has on their way there times what a byte
+//     last took. So a slow enclosure gets as much as it can store in about the time that the others take.
+//  3. That time may be too long for even one strip, since all the other sessions send theirs too. So the
+//     estimate falls while nothing is on its way, and the enclosure is tried less often the slower it is.
+//
+// A drive that is dead or hung is only one with a long backlog. Nothing here bears on safety.
+var (
+	// minLateness is how long after the median strip another is late, unless that one took longer.
+	minLateness = 100 * time.Millisecond
+	// lateMemory is how long a late strip counts against its enclosure.
+	lateMemory = 2000 * time.Millisecond
+	// An enclosure is stuck once it has had a late strip, and stored no other, for stuckTime.
+	stuckTime = 400 * time.Millisecond
+
+	// A stripe skips at most one in mostSkippedOneIn of its segment's data strips.
+	mostSkippedOneIn = 3
+	latePercent      = time.Duration(50)
+	slackPercent     = time.Duration(50)
+	minSlack         = 100 * time.Millisecond
+)
+
+// With fewer than minEnclosuresToSkip, one of them is too large a share of a stripe to be skipped unless it is stuck.
+const minEnclosuresToSkip = 8
+
+// backlogs are what an appender has on its way to each enclosure. The
+// fabric's own goroutines take the mutex, so nothing may wait while it holds that.
+type backlogs struct {
+	mu    sync.Mutex
+	links [cluster.MaxEnclosures]backlog
+}
+
+type backlog struct {
+	strips []*sentStrip // on their way, oldest first
+	bytes  int          // of those
+	// secondsPerByte is the time that a strip has lately taken, for each byte of the backlog that it joined.
+	secondsPerByte float64
+	// These are when a strip was last stored, when a late one was, and when one failed.
+	stored, late, failed time.Time
+}
+
+// A flight is the strips of one stripe, while they are on their way.
+type flight struct {
+	sent   time.Time
+	strips []sentStrip // in the order of the stripe's ops
+	stored int
+	// lateFrom is zero until the median strip has been stored.
+	lateFrom time.Time
+}
+
+type sentStrip struct {
+	flight *flight
+	link   *backlog // or nil, once the strip has ended
+	bytes  int
+	joined int // the bytes of the backlog when it was sent, with its own
+}
+
+func (f *flight) isLate(now time.Time) bool { return !f.lateFrom.IsZero() && !now.Before(f.lateFrom) }
+
+func (bs *backlogs) of(m *cluster.Map, st strip) *backlog {
+	return &bs.links[m.Drives[st.drive].Enclosure]
+}
+
+// begin adds the strips of a stripe. The caller must see that finish is called.
+func (bs *backlogs) begin(m *cluster.Map, b *batch) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	f, bytes := &b.flight, b.band.rows.count()*fabric.BulkBlock
+	*f = flight{sent: time.Now(), strips: make([]sentStrip, b.band.used().count())}
+	for shard, strip := range b.band.strips() {
+		link := bs.of(m, b.seg.strips[strip])
+		link.bytes += bytes
+		f.strips[shard] = sentStrip{f, link, bytes, link.bytes}
+		link.strips = append(link.strips, &f.strips[shard])
+	}
+}
+
+// end takes in the outcome of a strip. For the median one, it returns how soon the rest will be late.
+func (bs *backlogs) end(s *sentStrip, err error) (lateIn time.Duration) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	link, f, now := s.link, s.flight, time.Now()
+	s.leave()
+	if link == nil {
+		return 0
+	}
+	if errors.Is(err, fabric.ErrUnreachable) || errors.Is(err, fabric.ErrDriveLost) {
+		link.failed = now
+	}
+	if err != nil {
+		return 0
+	}
+	took := now.Sub(f.sent)
+	link.secondsPerByte = (link.secondsPerByte + took.Seconds()/float64(s.joined)) / 2
+	link.stored = now
+	if f.isLate(now) {
+		link.late = now
+	}
+	f.stored++
+	if f.stored == divideUp(len(f.strips), 2) {
+		lateIn = max(minLateness, took*latePercent/100)
+		f.lateFrom = now.Add(lateIn)
+	}
+	return lateIn
+}
+
+// finish takes out the strips of a stripe that have had no outcome, as when they were never sent.
+func (bs *backlogs) finish(f *flight) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	for i := range f.strips {
+		f.strips[i].leave()
+	}
+}
+
+func (s *sentStrip) leave() {
+	if s.link != nil {
+		i := slices.Index(s.link.strips, s)
+		s.link.strips = slices.Delete(s.link.strips, i, i+1)
+		s.link.bytes -= s.bytes
+		s.link = nil
+	}
+}
+
+func (b *backlog) hasBeenLate(now time.Time) bool {
+	return now.Sub(b.late) < lateMemory || (len(b.strips) > 0 && b.strips[0].flight.isLate(now))
+}
+
+func (b *backlog) isStuck(now time.Time) bool {
+	if now.Sub(b.failed) < avoidTime {
+		return true
+	}
+	return len(b.strips) > 0 && b.strips[0].flight.isLate(now.Add(-stuckTime)) && now.Sub(b.stored) >= stuckTime
+}
+
+// wait estimates how many seconds a further strip would take.
+func (b *backlog) wait(now time.Time, bytes int) float64 {
+	if len(b.strips) == 0 {
+		return max(b.secondsPerByte*float64(bytes)-now.Sub(b.stored).Seconds(), 0)
+	}
+	oldest := b.strips[0]
+	atLeast := now.Sub(oldest.flight.sent).Seconds() / float64(oldest.joined)
+	return max(b.secondsPerByte, atLeast) * float64(b.bytes+bytes)
+}
+
+// behind returns the strips of seg that a stripe with strips of so many bytes should skip, the worst first.
+func (bs *backlogs) behind(m *cluster.Map, seg *segment, bytes int) (strips []int) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	now := time.Now()
+	waits := make([]float64, len(seg.strips))
+	for i, st := range seg.strips {
+		waits[i] = bs.of(m, st).wait(now, bytes)
+	}
+	median := slices.Sorted(slices.Values(waits))[len(waits)/2]
+	limit := median + max(minSlack.Seconds(), median*float64(slackPercent)/100)
+	var stuck []int
+	for i, st := range seg.strips {
+		switch link := bs.of(m, st); {
+		case link.isStuck(now):
+			stuck = append(stuck, i)
+		case len(m.Enclosures) >= minEnclosuresToSkip && link.hasBeenLate(now) && waits[i] > limit:
+			strips = append(strips, i)
+		}
+	}
+	slices.SortFunc(strips, func(i, j int) int { return cmp.Compare(waits[j], waits[i]) })
+	return append(stuck, strips...)
+}
+
+// awaited returns the strips that a stripe still waits for, and whether all their enclosures are stuck.
+func (bs *backlogs) awaited(b *batch) (strips stripSet, areStuck bool) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	now := time.Now()
+	areStuck = true
+	for shard, strip := range b.band.strips() {
+		if link := b.flight.strips[shard].link; link != nil {
+			strips |= 1 << strip
+			areStuck = areStuck && link.isStuck(now)
+		}
+	}
+	return strips, areStuck
+}
+
+// chooseColumns returns those of the next stripe of seg, which is writable under m.
+func (a *appender) chooseColumns(m *cluster.Map, seg *openSegment) columns {
+	if !seg.maySkip {
+		return columns{seg: seg.segment}
+	}
+	bytes := min(a.queuedBytes(), a.fullBatch(seg))
+	c := columns{seg.segment, a.toSkip(m, seg, bytes/seg.dataStrips())}
+	if a.skipMore != nil {
+		return a.skipMore(c)
+	}
+	return c
+}
+
+// toSkip returns the strips of seg that cannot be used, and as many of those that are behind as there is room to skip.
+func (a *appender) toSkip(m *cluster.Map, seg *openSegment, stripBytes int) stripSet {
+	skipped := seg.unusable(m)
+	most := int(a.roomForHoles * float64(seg.dataStrips()) / float64(mostSkippedOneIn))
+	for _, strip := range a.backlogs.behind(m, seg.segment, stripBytes) {
+		if skipped.count() < most {
+			skipped |= 1 << strip
+		}
+	}
+	return skipped
+}
+
+// SkipColumnsAtRandom has the first stripe, and most of the others, skip some strips for no reason. It is for
+// simulations, whose few small writes would seldom make a backlog. It tells report whether each has a mask.
+func (s *Store) SkipColumnsAtRandom(report func(hasMask bool)) {
+	s.large.mu.Lock()
+	defer s.large.mu.Unlock()
+	tries := uint64(1)
+	s.large.skipMore = func(c columns) columns {
+		for ; tries > 0 && c.used().count() > minWidth; tries-- {
+			c.skipped |= 1 << (s.session.Random() % uint64(len(c.seg.strips)))
+		}
+		tries = s.session.Random() % 4
+		report(c.skipped != 0)
+		return c
+	}
+}
