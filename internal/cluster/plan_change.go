@@ -242,6 +242,7 @@ func Remove(drives ...DriveID) Change {
 				return refuse("%s is still a witness: wait for another drive to take its place", d.DriveName(id))
 			}
 			drive.State, drive.Since, drive.Draining = Removed, d.seen.now, false
+			drive.Hung = false
 			if len(d.DrivesOf(drive.Enclosure)) == 0 {
 				// The origin is kept, so that its drives cannot pass for those of another at its addresses.
 				d.Enclosures[drive.Enclosure] = d.Enclosures[drive.Enclosure].movedTo(nil)
@@ -305,7 +306,7 @@ func (c Change) plan(s *Session, base *Map, o observations) (*Map, error) {
 	if err := c.apply(s, d); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(base.checkNoLineage(), d.checkRetiredFeatures()); err != nil {
+	if err := cmp.Or(base.checkNoLineage(), d.checkFloorFeatures()); err != nil {
 		return nil, err
 	}
 	d.respond()
