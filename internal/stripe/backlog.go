@@ -25,17 +25,20 @@ import (
 // A drive that is dead or hung is only one with a long backlog. Nothing here bears on safety.
 var (
 	// minLateness is how long after the median strip another is late, unless that one took longer.
-	minLateness = 100 * time.Millisecond
+	minLateness = 200 * time.Millisecond
 	// lateMemory is how long a late strip counts against its enclosure.
 	lateMemory = 2000 * time.Millisecond
 	// An enclosure is stuck once it has had a late strip, and stored no other, for stuckTime.
-	stuckTime = 400 * time.Millisecond
+	stuckTime = 500 * time.Millisecond
 
 	// A stripe skips at most one in mostSkippedOneIn of its segment's data strips.
 	mostSkippedOneIn = 3
 	latePercent      = time.Duration(50)
 	slackPercent     = time.Duration(50)
 	minSlack         = 100 * time.Millisecond
+	maxSlack         = 600 * time.Millisecond
+	slowPercent      = time.Duration(30)
+	stuckFactor      = time.Duration(4)
 )
 
 // With fewer than minEnclosuresToSkip, one of them is too large a share of a stripe to be skipped unless it is stuck.
@@ -53,6 +56,8 @@ type backlog struct {
 	bytes  int          // of those
 	// secondsPerByte is the time that a strip has lately taken, for each byte of the backlog that it joined.
 	secondsPerByte float64
+	// skipShare is the share of the latest stripes that have skipped the enclosure.
+	skipShare float64
 	// These are when a strip was last stored, when a late one was, and when one failed.
 	stored, late, failed time.Time
 }
@@ -85,6 +90,13 @@ func (bs *backlogs) begin(m *cluster.Map, b *batch) {
 	defer bs.mu.Unlock()
 	f, bytes := &b.flight, b.band.rows.count()*fabric.BulkBlock
 	*f = flight{sent: time.Now(), strips: make([]sentStrip, b.band.used().count())}
+	for i, st := range b.seg.strips {
+		link := bs.of(m, st)
+		link.skipShare -= link.skipShare / 8
+		if b.band.skipped.has(i) {
+			link.skipShare += 1.0 / 8
+		}
+	}
 	for shard, strip := range b.band.strips() {
 		link := bs.of(m, b.seg.strips[strip])
 		link.bytes += bytes
@@ -148,7 +160,17 @@ func (b *backlog) isStuck(now time.Time) bool {
 	if now.Sub(b.failed) < avoidTime {
 		return true
 	}
-	return len(b.strips) > 0 && b.strips[0].flight.isLate(now.Add(-stuckTime)) && now.Sub(b.stored) >= stuckTime
+	if len(b.strips) == 0 {
+		return false
+	}
+	oldest := b.strips[0]
+	patience := stuckTime + stuckFactor*time.Duration(b.secondsPerByte*float64(oldest.joined)*float64(time.Second))
+	return oldest.flight.isLate(now) && now.Sub(oldest.flight.sent) >= patience && now.Sub(b.stored) >= patience
+}
+
+func (b *backlog) slack() float64 {
+	slowness := min(b.skipShare*100/float64(slowPercent), 1)
+	return maxSlack.Seconds() - slowness*(maxSlack-minSlack).Seconds()
 }
 
 // wait estimates how many seconds a further strip would take.
@@ -171,13 +193,12 @@ func (bs *backlogs) behind(m *cluster.Map, seg *segment, bytes int) (strips []in
 		waits[i] = bs.of(m, st).wait(now, bytes)
 	}
 	median := slices.Sorted(slices.Values(waits))[len(waits)/2]
-	limit := median + max(minSlack.Seconds(), median*float64(slackPercent)/100)
 	var stuck []int
 	for i, st := range seg.strips {
 		switch link := bs.of(m, st); {
 		case link.isStuck(now):
 			stuck = append(stuck, i)
-		case len(m.Enclosures) >= minEnclosuresToSkip && link.hasBeenLate(now) && waits[i] > limit:
+		case len(m.Enclosures) >= minEnclosuresToSkip && link.hasBeenLate(now) && waits[i] > median+max(link.slack(), median*float64(slackPercent)/100):
 			strips = append(strips, i)
 		}
 	}
