@@ -15,34 +15,47 @@ import (
 // at the pace of the slowest. So a stripe skips the enclosures at which its strip would wait far longer
 // than the others. A session judges that from its own strips alone:
 //
-//  1. A strip is late once the median strip of its stripe has been stored for a while. An enclosure that
-//     has had no late strip is never skipped. So equal links, whose queues differ by chance, leave few holes.
-//  2. For the others it estimates the wait, as the bytes that it has on their way there times what a byte
-//     last took. So a slow enclosure gets as much as it can store in about the time that the others take.
-//  3. That time may be too long for even one strip, since all the other sessions send theirs too. So the
-//     estimate falls while nothing is on its way, and the enclosure is tried less often the slower it is.
+//  1. A strip is late once the median strip of its stripe has been stored for a while. Only an
+//     enclosure that has lately had a late strip, or is being skipped already, can be skipped.
+//  2. The session estimates each wait as the bytes that it has on their way there, times what a byte last
+//     took. It skips the enclosures whose waits exceed the median one by more than their slack.
+//  3. Equal links differ by hundreds of milliseconds by chance, so the slack is wide. But a slow link
+//     would hold that much up all the time, so it narrows as the enclosure is skipped more often. It is
+//     narrow too while the other links have no queue, since the writers then wait for nothing else.
+//  4. Even one strip from each session may be too much for an enclosure. So its estimate falls only
+//     slowly while nothing is on its way there, and it is tried less often the slower it is.
 //
 // A drive that is dead or hung is only one with a long backlog. Nothing here bears on safety.
-var (
-	// minLateness is how long after the median strip another is late, unless that one took longer.
+// journal/design/columns.md has what each rule gains.
+const (
+	// A strip is late minLateness after the median one, or half as long as that took if that is longer.
 	minLateness = 200 * time.Millisecond
 	// lateMemory is how long a late strip counts against its enclosure.
-	lateMemory = 2000 * time.Millisecond
-	// An enclosure is stuck once it has had a late strip, and stored no other, for stuckTime.
-	stuckTime = 500 * time.Millisecond
+	lateMemory = 2 * time.Second
+
+	// The slack is maxSlack for an enclosure that is never skipped, and minSlack from slowSkipShare on.
+	// It is at most slackFactor times the median wait, and at least half of that wait.
+	minSlack      = 100 * time.Millisecond
+	maxSlack      = 600 * time.Millisecond
+	slowSkipShare = 0.3
+	slackFactor   = 4
+	// An enclosure counts as being skipped from minSkipShare on.
+	minSkipShare = 0.1
+	// skipMemory is about how many stripes the share is taken over.
+	skipMemory = 8
+
+	// An idle enclosure's estimate falls by a second in every retryFactor.
+	retryFactor = 4
+
+	// An enclosure is stuck if it has stored nothing for stuckTime, beyond stuckFactor times what it should have needed.
+	stuckTime   = 500 * time.Millisecond
+	stuckFactor = 4
 
 	// A stripe skips at most one in mostSkippedOneIn of its segment's data strips.
 	mostSkippedOneIn = 3
-	latePercent      = time.Duration(50)
-	slackPercent     = time.Duration(50)
-	minSlack         = 100 * time.Millisecond
-	maxSlack         = 600 * time.Millisecond
-	slowPercent      = time.Duration(30)
-	stuckFactor      = time.Duration(4)
+	// With fewer than minEnclosuresToSkip, one is too large a share of a stripe to be skipped unless it is stuck.
+	minEnclosuresToSkip = 8
 )
-
-// With fewer than minEnclosuresToSkip, one of them is too large a share of a stripe to be skipped unless it is stuck.
-const minEnclosuresToSkip = 8
 
 // backlogs are what an appender has on its way to each enclosure. The
 // fabric's own goroutines take the mutex, so nothing may wait while it holds that.
@@ -92,9 +105,9 @@ func (bs *backlogs) begin(m *cluster.Map, b *batch) {
 	*f = flight{sent: time.Now(), strips: make([]sentStrip, b.band.used().count())}
 	for i, st := range b.seg.strips {
 		link := bs.of(m, st)
-		link.skipShare -= link.skipShare / 8
+		link.skipShare -= link.skipShare / skipMemory
 		if b.band.skipped.has(i) {
-			link.skipShare += 1.0 / 8
+			link.skipShare += 1.0 / skipMemory
 		}
 	}
 	for shard, strip := range b.band.strips() {
@@ -121,14 +134,15 @@ func (bs *backlogs) end(s *sentStrip, err error) (lateIn time.Duration) {
 		return 0
 	}
 	took := now.Sub(f.sent)
-	link.secondsPerByte = (link.secondsPerByte + took.Seconds()/float64(s.joined)) / 2
+	latest := took.Seconds() / float64(s.joined)
+	link.secondsPerByte = max(latest, (link.secondsPerByte+latest)/2)
 	link.stored = now
 	if f.isLate(now) {
 		link.late = now
 	}
 	f.stored++
 	if f.stored == divideUp(len(f.strips), 2) {
-		lateIn = max(minLateness, took*latePercent/100)
+		lateIn = max(minLateness, took/2)
 		f.lateFrom = now.Add(lateIn)
 	}
 	return lateIn
@@ -152,8 +166,9 @@ func (s *sentStrip) leave() {
 	}
 }
 
-func (b *backlog) hasBeenLate(now time.Time) bool {
-	return now.Sub(b.late) < lateMemory || (len(b.strips) > 0 && b.strips[0].flight.isLate(now))
+func (b *backlog) isSuspect(now time.Time) bool {
+	hasLateStrip := len(b.strips) > 0 && b.strips[0].flight.isLate(now)
+	return hasLateStrip || now.Sub(b.late) < lateMemory || b.skipShare > minSkipShare
 }
 
 func (b *backlog) isStuck(now time.Time) bool {
@@ -168,15 +183,17 @@ func (b *backlog) isStuck(now time.Time) bool {
 	return oldest.flight.isLate(now) && now.Sub(oldest.flight.sent) >= patience && now.Sub(b.stored) >= patience
 }
 
-func (b *backlog) slack() float64 {
-	slowness := min(b.skipShare*100/float64(slowPercent), 1)
-	return maxSlack.Seconds() - slowness*(maxSlack-minSlack).Seconds()
+// slack returns by how many seconds the enclosure's wait may exceed the median one.
+func (b *backlog) slack(median float64) float64 {
+	slowness := min(b.skipShare/slowSkipShare, 1)
+	slack := maxSlack.Seconds() - slowness*(maxSlack-minSlack).Seconds()
+	return max(min(slack, slackFactor*median), minSlack.Seconds(), median/2)
 }
 
 // wait estimates how many seconds a further strip would take.
 func (b *backlog) wait(now time.Time, bytes int) float64 {
 	if len(b.strips) == 0 {
-		return max(b.secondsPerByte*float64(bytes)-now.Sub(b.stored).Seconds(), 0)
+		return max(b.secondsPerByte*float64(bytes)-now.Sub(b.stored).Seconds()/retryFactor, 0)
 	}
 	oldest := b.strips[0]
 	atLeast := now.Sub(oldest.flight.sent).Seconds() / float64(oldest.joined)
@@ -198,7 +215,7 @@ func (bs *backlogs) behind(m *cluster.Map, seg *segment, bytes int) (strips []in
 		switch link := bs.of(m, st); {
 		case link.isStuck(now):
 			stuck = append(stuck, i)
-		case len(m.Enclosures) >= minEnclosuresToSkip && link.hasBeenLate(now) && waits[i] > median+max(link.slack(), median*float64(slackPercent)/100):
+		case len(m.Enclosures) >= minEnclosuresToSkip && link.isSuspect(now) && waits[i] > median+link.slack(median):
 			strips = append(strips, i)
 		}
 	}
@@ -237,7 +254,7 @@ func (a *appender) chooseColumns(m *cluster.Map, seg *openSegment) columns {
 // toSkip returns the strips of seg that cannot be used, and as many of those that are behind as there is room to skip.
 func (a *appender) toSkip(m *cluster.Map, seg *openSegment, stripBytes int) stripSet {
 	skipped := seg.unusable(m)
-	most := int(a.roomForHoles * float64(seg.dataStrips()) / float64(mostSkippedOneIn))
+	most := int(a.roomForHoles * float64(seg.dataStrips()) / mostSkippedOneIn)
 	for _, strip := range a.backlogs.behind(m, seg.segment, stripBytes) {
 		if skipped.count() < most {
 			skipped |= 1 << strip

@@ -58,7 +58,7 @@ func TestTheGateDoesNotStretchForStripesThatCannotSkip(t *testing.T) {
 	o.Without = withoutColumns.Without
 	scenario(t, o, func(r *rig) {
 		f := r.join()
-		f.drive(f.segmentOf(f.create(mib)).strips[0].drive).SetSpeed(mib / 2)
+		f.drive(f.segmentOf(f.create(mib)).strips[0].drive).SetSpeed(mib / 3)
 		var stretch atomic.Int64
 		f.OnStragglers(func(bytes int) { stretch.Add(int64(bytes)) })
 		began := time.Now()

@@ -121,19 +121,19 @@ func TestAWriteGoesAgainWhenItsDriveFails(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, clustertest.Options{}, func(r *rig) {
 				f := r.join()
-				first := f.segmentOf(f.create(100 * kib))
-				fail(f, first.strips[7].drive)
+				earlier := f.create(100 * kib)
+				fail(f, f.segmentOf(earlier).strips[7].drive)
 				began := time.Now()
-				second := f.segmentOf(f.create(100 * kib))
+				f.create(100 * kib)
 				if took := time.Since(began); took > 3*time.Second {
 					r.Errorf("the write took %v", took)
 				}
-				for _, p := range f.problems() {
-					if p.Segment != first.id || second.id == first.id {
-						r.Errorf("acked without every strip: %v", p)
-					}
-				}
 				f.verifyAll()
+				// The second file may be in the first's segment, if its stripe skips the drive.
+				f.remove(earlier)
+				if problems := f.problems(); problems != nil {
+					r.Errorf("acked without every strip: %v", problems)
+				}
 			})
 		})
 	}
