@@ -67,8 +67,9 @@ type backlogs struct {
 type backlog struct {
 	strips []*sentStrip // on their way, oldest first
 	bytes  int          // of those
-	// secondsPerByte is the time that a strip has lately taken, for each byte of the backlog that it joined.
-	secondsPerByte float64
+	// seconds adds up the times that strips have taken, and joined the backlogs that they
+	// joined. Each counts for half as much as the next. lastTook is the latest of those times.
+	seconds, joined, lastTook float64
 	// skipShare is the share of the latest stripes that have skipped the enclosure.
 	skipShare float64
 	// These are when a strip was last stored, when a late one was, and when one failed.
@@ -134,8 +135,9 @@ func (bs *backlogs) end(s *sentStrip, err error) (lateIn time.Duration) {
 		return 0
 	}
 	took := now.Sub(f.sent)
-	latest := took.Seconds() / float64(s.joined)
-	link.secondsPerByte = max(latest, (link.secondsPerByte+latest)/2)
+	link.lastTook = took.Seconds()
+	link.seconds = link.seconds/2 + took.Seconds()
+	link.joined = link.joined/2 + float64(s.joined)
 	link.stored = now
 	if f.isLate(now) {
 		link.late = now
@@ -166,6 +168,8 @@ func (s *sentStrip) leave() {
 	}
 }
 
+func (b *backlog) secondsPerByte() float64 { return b.seconds / max(b.joined, 1) }
+
 func (b *backlog) isSuspect(now time.Time) bool {
 	hasLateStrip := len(b.strips) > 0 && b.strips[0].flight.isLate(now)
 	return hasLateStrip || now.Sub(b.late) < lateMemory || b.skipShare > minSkipShare
@@ -179,7 +183,7 @@ func (b *backlog) isStuck(now time.Time) bool {
 		return false
 	}
 	oldest := b.strips[0]
-	patience := stuckTime + stuckFactor*time.Duration(b.secondsPerByte*float64(oldest.joined)*float64(time.Second))
+	patience := stuckTime + stuckFactor*time.Duration(b.secondsPerByte()*float64(oldest.joined)*float64(time.Second))
 	return oldest.flight.isLate(now) && now.Sub(oldest.flight.sent) >= patience && now.Sub(b.stored) >= patience
 }
 
@@ -193,11 +197,12 @@ func (b *backlog) slack(median float64) float64 {
 // wait estimates how many seconds a further strip would take.
 func (b *backlog) wait(now time.Time, bytes int) float64 {
 	if len(b.strips) == 0 {
-		return max(b.secondsPerByte*float64(bytes)-now.Sub(b.stored).Seconds()/retryFactor, 0)
+		wait := min(b.secondsPerByte()*float64(bytes), b.lastTook)
+		return max(wait-now.Sub(b.stored).Seconds()/retryFactor, 0)
 	}
 	oldest := b.strips[0]
 	atLeast := now.Sub(oldest.flight.sent).Seconds() / float64(oldest.joined)
-	return max(b.secondsPerByte, atLeast) * float64(b.bytes+bytes)
+	return max(b.secondsPerByte(), atLeast) * float64(b.bytes+bytes)
 }
 
 // behind returns the strips of seg that a stripe with strips of so many bytes should skip, the worst first.
