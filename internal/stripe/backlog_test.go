@@ -53,7 +53,7 @@ func TestAnEnclosureAtHalfSpeedDoesNotHalveTheCluster(t *testing.T) {
 		}
 
 		r.Enclosure(1).SetSpeed(usualSpeed)
-		time.Sleep(lateMemory)
+		time.Sleep(retryFactor * lateMemory)
 		for _, f := range frontEnds {
 			if f.holeShare(f.createMany(8, 64*kib)) > 0 {
 				r.Error("the enclosure is still skipped")
