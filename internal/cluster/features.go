@@ -33,6 +33,10 @@ const SnapshotAncestors Feature = "snapshot-ancestors"
 // newFeatures says when it is off. See journal/design/hung-drives.md.
 const HungDrives Feature = "hung-drives"
 
+// Columns lets a stripe skip the enclosures that have a backlog, so that no write waits for the slowest.
+// newFeatures says when it is off. See journal/design/columns.md, which has what it gains.
+const Columns Feature = "columns"
+
 // newFeatures lists those that this build can do without, the oldest first. Add each at the end.
 //
 // An upgraded cluster has them off, so that its nodes can go back to the last release. Each one's comment
@@ -42,6 +46,7 @@ var newFeatures = []Feature{
 	LateResends,
 	SnapshotAncestors,
 	HungDrives,
+	Columns,
 }
 
 // knownFeatures only grows, so its length is all that a session need tell the others.
