@@ -15,7 +15,7 @@ func (r *rig) claimWholeBuffer() (usesFirst []bool) {
 	time.Sleep(time.Second)
 	m := f.session.Map()
 	for {
-		claimed, err := f.claim(r.ctx, m, buffer, forClients, 1, nil)
+		claimed, err := f.claim(r.ctx, m, buffer, forClients, 1)
 		if errors.Is(err, errNoRoom) {
 			return usesFirst
 		}
