@@ -141,19 +141,32 @@ func (t *Tree) mayMerge() bool {
 
 // absorb gives a frozen node's keys to its left neighbour, unless that has been done.
 func (t *Tree) absorb(ctx context.Context, gone place) error {
-	_, err := t.edit(ctx, target{key: gone.low(), below: true}, gone.level(), func(left node) verdict {
-		if left.right() != gone.pointer {
+	return t.offerLeft(ctx, gone, func(left, merged node) verdict {
+		copy(left, merged)
+		return verdict{changed: true}
+	})
+}
+
+// makeRoomFor splits a node's left neighbour until that could absorb it.
+func (t *Tree) makeRoomFor(ctx context.Context, p place) error {
+	return t.offerLeft(ctx, p, func(_, _ node) verdict { return verdict{} })
+}
+
+// offerLeft edits the node that points at p, if there is one, given what it would be with p's keys.
+// It first splits that node as often as it takes for those to fit.
+func (t *Tree) offerLeft(ctx context.Context, p place, change func(left, merged node) verdict) error {
+	_, err := t.edit(ctx, target{key: p.low(), below: true}, p.level(), func(left node) verdict {
+		if left.right() != p.pointer {
 			return verdict{}
 		}
 		merged := left.shape()
-		merged.high, merged.right = gone.high(), gone.right()
-		merged.barrier = max(merged.barrier, gone.barrier())
-		records := append(left.records(), gone.records()...)
+		merged.high, merged.right = p.high(), p.right()
+		merged.barrier = max(merged.barrier, p.barrier())
+		records := append(left.records(), p.records()...)
 		if !merged.fits(records) {
 			return verdict{crowded: []arrival{{key: bytes.Clone(left.low())}}}
 		}
-		copy(left, merged.build(records))
-		return verdict{changed: true}
+		return change(left, merged.build(records))
 	})
 	return err
 }

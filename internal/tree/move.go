@@ -98,6 +98,10 @@ func (t *Tree) move(ctx context.Context, leaf place, key []byte) error {
 		// A frozen node must fit beside any one record of its neighbour's.
 		if leaf.used() <= MaxRecord {
 			t.countMove()
+			// A leaf that is frozen refuses even deletes, for as long as there is no page for its neighbour's split.
+			if err := t.makeRoomFor(ctx, leaf); err != nil {
+				return err
+			}
 			return t.merge(ctx, leaf, MaxRecord)
 		}
 		if cut = t.cutToShrink(leaf.node); cut == nil {
