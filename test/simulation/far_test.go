@@ -3,8 +3,12 @@ package simulation
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 
 	"shoal/internal/cluster"
 	"shoal/internal/pace"
@@ -24,6 +28,31 @@ func TestFarEnclosures(t *testing.T) {
 		t.Skip("TestSimulation replays any one seed")
 	}
 	simulateSeeds(t, firstFarSeed+*firstSeed, max(4, *seeds/48))
+}
+
+// countMoves returns those of the whole process. A seed has one to itself, unless -exact is off.
+func (r *run) countMoves() float64 {
+	families, err := prometheus.DefaultGatherer.Gather()
+	r.Must(err)
+	i := slices.IndexFunc(families, func(f *dto.MetricFamily) bool { return f.GetName() == "shoal_tree_moves_total" })
+	return families[i].Metric[0].Counter.GetValue()
+}
+
+// playUntilMoved plays more rounds while no node has moved, since a short one may have no queue for a far page.
+// It reports whether the run may go on.
+func (r *run) playUntilMoved(before float64) bool {
+	const mostRounds = 12
+	for rounds := 0; r.countMoves() == before; rounds++ {
+		if rounds == mostRounds {
+			r.Fatal("no node has moved off a far enclosure")
+		}
+		r.round()
+		if !r.readBackAndHeal() {
+			return false
+		}
+	}
+	r.story.tell("%v moves", r.countMoves()-before)
+	return true
 }
 
 // keepOneFar returns what ends that.

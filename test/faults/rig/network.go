@@ -35,6 +35,9 @@ type Network struct {
 	open    map[route]int // connections; a route is absent until it has had one
 	// These delay answers: to small requests, and to all that pass through the first server of an enclosure.
 	metadataDelay, serverDelay time.Duration
+	// farDelay is for small requests to the enclosure far.
+	farDelay time.Duration
+	far      int
 }
 
 type route struct{ frontend, enclosure int }
@@ -112,9 +115,19 @@ func (n *Network) SlowFirstServers(d time.Duration) {
 	n.serverDelay = d
 }
 
-func (n *Network) delay(server int, traffic wire.Traffic) (d time.Duration) {
+// MakeFar is SlowMetadata for one enclosure, and ends that for the one before.
+func (n *Network) MakeFar(enclosure int, d time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.far, n.farDelay = enclosure, d
+}
+
+func (n *Network) delay(enclosure, server int, traffic wire.Traffic) (d time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if traffic == wire.SmallMessages && enclosure == n.far {
+		d += n.farDelay
+	}
 	if traffic == wire.SmallMessages {
 		d += n.metadataDelay
 	}
@@ -154,7 +167,7 @@ func (n *Network) relay(listener net.Listener, to string, enclosure, server int)
 			if err != nil {
 				return
 			}
-			delay := func() time.Duration { return n.delay(server, traffic) }
+			delay := func() time.Duration { return n.delay(enclosure, server, traffic) }
 			if traffic == wire.SmallMessages || delay() > 0 {
 				go n.carrySlowly(near, far, via, delay)
 			} else {

@@ -16,7 +16,7 @@ import (
 	"shoal/test/faults/rig"
 )
 
-var wide = flag.Bool("wide", false, "run the storm of 16 front-ends over 8 enclosures, which takes minutes")
+var wide = flag.Bool("wide", false, "run the storms of many front-ends and enclosures, which take minutes")
 
 const (
 	// ranks is enough writers to make a directory wide.
