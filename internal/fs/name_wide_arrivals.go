@@ -11,8 +11,8 @@ import (
 // then wait loses race after race. A session can tell sooner that a crowd has come: another session has
 // only just made the directory, and already many of this one's requests are on their way to add a name there.
 
-// crowdedArrivals is how many must be.
-const crowdedArrivals = 8
+// crowdedArrivals is how many must be. With fewer, one uploader's ten threads would widen its small directories.
+const crowdedArrivals = crowdedNames
 
 // A dirRef is a directory as a request names it: by its inode, or by its path.
 type dirRef struct {

@@ -16,12 +16,12 @@ func TestManyRequestsAtOnceWidenOnlyAnotherSessionsNewDirectory(t *testing.T) {
 		age                    time.Duration
 		isOwn, widens, overNFS bool
 	}{
-		"a crowd":          {puts: 8, sessions: 6, widens: true},
-		"a crowd over NFS": {puts: 8, sessions: 6, widens: true, overNFS: true},
-		"few puts":         {puts: 7, sessions: 6},
-		"few sessions":     {puts: 8, sessions: 5},
-		"an old directory": {puts: 8, sessions: 6, age: 3 * time.Second},
-		"its own":          {puts: 8, sessions: 6, isOwn: true},
+		"a crowd":          {puts: 16, sessions: 6, widens: true},
+		"a crowd over NFS": {puts: 16, sessions: 6, widens: true, overNFS: true},
+		"few puts":         {puts: 15, sessions: 6},
+		"few sessions":     {puts: 16, sessions: 5},
+		"an old directory": {puts: 16, sessions: 6, age: 3 * time.Second},
+		"its own":          {puts: 16, sessions: 6, isOwn: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *scene) {
