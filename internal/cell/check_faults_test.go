@@ -67,7 +67,7 @@ const (
 	garbling   fault = 'G' // the header
 	zeroing    fault = 'Z'
 	twinRot    fault = 'T' // rot in the same byte on every drive, so that two copies cannot be pieced together
-	lostWrite  fault = 'L' // a roll-back that nobody is told of, which is more than is promised
+	lostWrite  fault = 'L' // a roll-back that nobody is told of
 	evicting   fault = 'V' // the first session, whose Ops may still land
 	rebuilding fault = 'F' // no fault: a scrub runs alone, and the members are full
 )

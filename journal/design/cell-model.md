@@ -105,8 +105,8 @@ A member is *full* if the map says that it has every cell. "A walk" means one of
 | Before an unknown outcome is looked up, the version is raised so that the swap cannot land later | `shared:u,t::1:6` |
 | An update starts from a version that was complete in the current configuration | a walk |
 
-The reader's last two rules have been shown to matter only against a drive that silently loses a write, which is more than is promised. They stay, since
-they cost nothing, and without them one such drive could hide an acked update. The majority among rivals matters only for a zeroed member, or a lost write.
+The reader's last two rules have been shown to matter only against a drive that silently loses a write.
+Without them one such drive could hide an acked update, and [two still can](../bugs/lostwrite1-two-drives-lose-one-write.md). The majority among rivals matters only for a zeroed member, or a lost write.
 
 ## With the real policy
 

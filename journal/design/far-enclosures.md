@@ -65,6 +65,22 @@ The last row has not been run at full size.
 - **That a quicker verdict would shorten the dip.** A change still costs about a second at half the rate. Most of that is the move's own trips to the far enclosure.
 - Giving up buffer segments that are only far gained 0.4% on average, and would churn under noise.
 
+## What a tester found
+
+**A move could stop deletes.** A reader's move froze a leaf without asking whether its neighbour had room. If that was full, and there was no page for its split, the frozen leaf refused every change.
+Moves stop when 80% of the pages are in use, but hosts can fill before that. The neighbour is now split first. `TestAMoveThatFindsNoFreePageHoldsUpNoDelete` failed without that.
+
+**Busy processors give false verdicts, but few.** In [the runs on 32 cores](long-round-trips.md#on-32-cores), where no enclosure is far, two minutes of storms began 260 to 355 moves, beside 26,000 splits.
+
+Leaves did move in eleven of twelve seeds of the simulation's `TestFarEnclosures`. Each seed now plays on until one has, and fails if none does.
+
+Nothing else was found by these:
+
+- A reader's move, paused or killed at each of its steps: `TestOthersFinishAReadersMoveWhereverItStops`.
+- A build that moves every node that it touches, up to 20 a second. It ran 120 seeds of the simulation. On real processes it ran beside four front-ends of 25d8cf4e, while front-ends of both builds were
+  frozen and killed in crowds: 41,587 operations were checked, across at least 3,396 moves.
+- Reading `FenceUnread`, the listings and births. A serial only grows within its session, so a leap of the clock repeats none. After a leap back, new leaves pass for old, and only the ration damps their moves.
+
 ## What is left
 
 Pages that are only far stay, so between changes a storm makes about four fifths of what it would with all pages near.

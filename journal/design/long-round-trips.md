@@ -23,7 +23,7 @@ The first column is the review's. The second is one run, of seed 0, with storms 
 | Listing and deleting 18,000, s: NFS; S3 | 15.7; 18.0 | 4.81; 2.93 | 5; 3 |
 
 Of those last, the listings took 0.53 and 1.20 s. The test holds each part to a limit of its own.
-These changes have not been timed on 32 cores, or on separate machines.
+They were also [timed on 32 cores](#on-32-cores).
 
 ## Each change by itself
 
@@ -42,11 +42,58 @@ The fence then cleared the intents one by one. After 400 ms every waiting sessio
 Raising a leaf's barrier already aborts every transaction that is anchored there, so their intents can stay. One that is anchored elsewhere must be waited for,
 or a name could be made both at home and in its lane. `TestEveryOrderOfWritesAcrossAWidening` has two new cases for that.
 
-The early widening differs from the review's in two ways. It needs more than five sessions, so a small cluster never pays its price.
+The early widening differs from the review's in three ways. It needs more than five sessions, so a small cluster never pays its price. It needs [sixteen requests](#one-uploader), not eight.
 And it covers creates too: on a very far leaf, a crowd of those made next to nothing in its first second. With 20 front-ends, the worst first second of five seeds went from 144 files to 1,516.
 
 **An S3 page took 49 round trips.** Names at home that earlier pages had listed shortened its batch, and each replacement was then read alone. An NFS page read its lanes in batches of 2, 8 and 32.
 It now counts on 16 names in a lane, where the review's patch counted on 8 and so read twice as many.
+
+## One uploader
+
+A tester had one program PUT 40 directories in order, through real front-ends, of which the cluster had eight. These are the directories that became wide, and so dear to list for good, in one run each.
+
+| Front-ends used; threads; files in a directory | 25d8cf4e | Widening at 8 requests | At 16 |
+|---|---|---|---|
+| 1; 64; 24 | 0 | 0 | 0 |
+| 2; 10; 24 | 0 | **16** | 0 |
+| 2; 64; 12 | 0 | 0 | 0 |
+| 2; 64; 24 | 0 | **40** | 1 |
+| 2; 64; 100 | 34 | 40 | 40 |
+| 8; 64; 24 | 40 | 40 | 39 |
+
+Ten threads are the AWS CLI's default. Sixteen is also the number of names by which lost races show a crowd, so the early rule now widens little that the late one would not.
+The crowd of 2,000 has 25 writers for each front-end, and hardly notices: its first PUTs take 0.29, 0.30 and 0.34 s, and 0.49 s in a directory that was made beforehand.
+One with 8 to 15 for each is back to the late rule, and was not measured.
+
+## On 32 cores
+
+`shoal up --frontends 80 --enclosures 24 --drive-size 1GiB --buffer-size 32MiB`, on tmpfs, on a machine that ran nothing else. Each run had a new cluster, and the builds took turns, the old one first.
+The new one is f6cea032, which has other changes besides these, and still widened at eight requests. The host was busy during the first pair of runs, and most of all during the old build's.
+
+    shoal bench creates --protocol P --writers 2000 --file-size 4KiB --duration 2s --kinds rank
+    shoal bench metadata --protocol P --baseline --duration 2s
+    shoal bench train --protocol P --size 2GiB --writers 2000 --small-files 8 --rounds 3 --interval 500ms
+
+| | NFS: 25d8cf4e | NFS: new | S3: 25d8cf4e | S3: new |
+|---|---|---|---|---|
+| Thousands of creates a second, one directory | 11.8, 19.3, 20.2 | 18.4, 20.7, 20.4 | 10.9, 17.0, 19.5 | 17.4, 18.7, 19.5 |
+| ...a directory each | 8.8, 15.1, 19.2 | 14.4, 18.1, 18.1 | 3.6, 5.1, 7.1 | 4.2, 5.4, 6.9 |
+| Thousands of deletes a second, one directory | 9.9, 19.1, 23.7 | 21.5, 24.6, 23.5 | 11.4, 13.2, 14.3 | 11.4, 13.4, 15.5 |
+| ...a directory each | 14.5, 21.4, 26.8 | 22.0, 25.6, 24.0 | 3.3, 5.2, 6.9 | 4.0, 5.6, 6.5 |
+| Listing the one directory, s | 0.63, 0.73, 0.75 | 0.69, 0.71, 0.70 | 1.54, 1.59, 1.78 | 1.58, 1.42, 1.55 |
+| Thousands of lookups a second | 26.2, 31.3, 34.6 | 28.8, 33.2, 32.7 | 14.0, 17.4, 18.6 | 15.3, 18.8, 18.7 |
+| ...with 5% of writes | 28.8, 32.5, 36.0 | 27.3, 34.7, 34.4 | 10.5, 12.7, 12.4 | 11.0, 14.0, 12.9 |
+| Median stall, s | 3.90, 2.21, 2.00 | 2.48, 1.95, 1.92 | 3.31, 2.45, 2.36 | 2.34, 2.19, 2.12 |
+| Worst stall, s | 4.49, 2.41, 2.14 | 2.64, 2.17, 2.13 | 3.65, 2.64, 2.43 | 2.44, 2.21, 2.15 |
+| Restore, s | 1.81, 1.41, 1.38 | 1.45, 1.44, 1.43 | 1.58, 1.29, 1.20 | 1.32, 1.22, 1.23 |
+| Deleting a checkpoint, s | 2.89, 2.52, 2.39 | 2.63, 2.33, 2.40 | 3.26, 3.08, 2.81 | 2.90, 2.60, 2.71 |
+| p99 of samples during a save, ms | 2,441, 762, 635 | 770, 696, 729 | 1,163, 475, 508 | 602, 387, 422 |
+| ...of streams | 2,195, 598, 469 | 631, 537, 586 | 1,114, 430, 408 | 489, 420, 455 |
+
+No median is worse by more than 6%. The last pair of runs was the quietest, and there the new build lost a tenth of NFS deletes in a directory each, 15% on the p99 of NFS samples, and 25% and 12% on those of streams.
+Three runs cannot tell that from noise. The new cluster took about 6 s longer to start, which was not traced.
+
+On 128 machines, a later build made 17,600 files a second over NFS and 14,700 over S3. **Its listings still took 7.5 s and 10 to 14 s,** so the simulation lacks something that those wait for.
 
 ## Wrong guesses
 

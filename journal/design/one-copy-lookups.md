@@ -45,7 +45,7 @@ In the traces, *a* is an update of the value *old*, and the members are 0, 1 and
 | A quiet group, which takes an epoch to be written again | **Safe,** with the rules below. It needs no change to enclosures, but does nothing for pages that change |
 | One copy, a proof, sentinels and a memory of writes | **Safe** for all pages, and with two lost writes too |
 
-The first row holds for the real code too: `go test ./internal/cell -run EveryInterleaving -scenarios quiet:u:L,L:0:5` fails so. [That check](cell-model.md) counts a lost write as more than is promised.
+The first row holds for the real code too: `go test ./internal/cell -run EveryInterleaving -scenarios quiet:u:L,L:0:5` fails so. That is [LOSTWRITE1](../bugs/lostwrite1-two-drives-lose-one-write.md).
 
 ## The design
 
