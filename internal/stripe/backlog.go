@@ -29,7 +29,7 @@ import (
 // journal/design/columns.md has what each rule gains.
 const (
 	// A strip is late minLateness after the median one, or half as long as that took if that is longer.
-	minLateness = 200 * time.Millisecond
+	minLateness = 150 * time.Millisecond
 	// lateMemory is how long a late strip counts against its enclosure.
 	lateMemory = 2 * time.Second
 
@@ -46,6 +46,11 @@ const (
 
 	// An idle enclosure's estimate falls by a second in every retryFactor.
 	retryFactor = 4
+
+	// A stripe is not written again until minOverdueTime after its median strip, or overdueFactor times as long
+	// as that took. While all links have queues, a second copy would be no quicker, and would lengthen them.
+	minOverdueTime = 450 * time.Millisecond
+	overdueFactor  = 4
 
 	// An enclosure is stuck if it has stored nothing for stuckTime, beyond stuckFactor times what it should have needed.
 	stuckTime   = 500 * time.Millisecond
@@ -81,8 +86,8 @@ type flight struct {
 	sent   time.Time
 	strips []sentStrip // in the order of the stripe's ops
 	stored int
-	// lateFrom is zero until the median strip has been stored.
-	lateFrom time.Time
+	// These are zero until the median strip has been stored.
+	lateFrom, overdueFrom time.Time
 }
 
 type sentStrip struct {
@@ -93,6 +98,8 @@ type sentStrip struct {
 }
 
 func (f *flight) isLate(now time.Time) bool { return !f.lateFrom.IsZero() && !now.Before(f.lateFrom) }
+
+func (f *flight) mayBeOverdue(now time.Time) bool { return f.isLate(now) && !now.Before(f.overdueFrom) }
 
 func (bs *backlogs) of(m *cluster.Map, st strip) *backlog {
 	return &bs.links[m.Drives[st.drive].Enclosure]
@@ -146,6 +153,7 @@ func (bs *backlogs) end(s *sentStrip, err error) (lateIn time.Duration) {
 	if f.stored == divideUp(len(f.strips), 2) {
 		lateIn = max(minLateness, took/2)
 		f.lateFrom = now.Add(lateIn)
+		f.overdueFrom = now.Add(max(minOverdueTime, overdueFactor*took))
 	}
 	return lateIn
 }
@@ -184,7 +192,7 @@ func (b *backlog) isStuck(now time.Time) bool {
 	}
 	oldest := b.strips[0]
 	patience := stuckTime + stuckFactor*time.Duration(b.secondsPerByte()*float64(oldest.joined)*float64(time.Second))
-	return oldest.flight.isLate(now) && now.Sub(oldest.flight.sent) >= patience && now.Sub(b.stored) >= patience
+	return oldest.flight.mayBeOverdue(now) && now.Sub(oldest.flight.sent) >= patience && now.Sub(b.stored) >= patience
 }
 
 // slack returns by how many seconds the enclosure's wait may exceed the median one.
