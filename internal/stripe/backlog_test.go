@@ -55,6 +55,11 @@ func TestAnEnclosureAtHalfSpeedDoesNotHalveTheCluster(t *testing.T) {
 		r.Enclosure(1).SetSpeed(usualSpeed)
 		time.Sleep(retryFactor * lateMemory)
 		for _, f := range frontEnds {
+			f.large.mu.Lock()
+			if open := len(f.large.open); open > 2 {
+				r.Errorf("an idle session keeps %d segments open", open)
+			}
+			f.large.mu.Unlock()
 			if f.holeShare(f.createMany(8, 64*kib)) > 0 {
 				r.Error("the enclosure is still skipped")
 			}

@@ -174,7 +174,9 @@ def figures_of(options, cluster, result):
     width = min(options.enclosures, WIDEST_STRIPE)
     data_share = (width - PARITY_STRIPS) / width
     figures["stored_to_written"] = cluster.bytes_in_stripes() / written
-    figures["extra_space_percent"] = 100 * (figures["stored_to_written"] * data_share - 1)
+    # The drives are sparse, so their files do not show the holes that stripes leave in their zones.
+    holes_to_written = sum(cluster.values("shoal_stripe_skipped_bytes_total")) / written
+    figures["extra_space_percent"] = 100 * ((figures["stored_to_written"] + holes_to_written) * data_share - 1)
     figures["cleaned_to_written"] = sum(cluster.values('shoal_stripe_upkeep_bytes_total{task="clean"}')) / written
     for phase in result["phases"]:
         if phase["name"].startswith(("reads", "streams")):

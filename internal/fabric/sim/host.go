@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"shoal/internal/fabric"
@@ -29,7 +28,6 @@ type Host struct {
 	trap    *trap
 
 	delayOut, delayBack time.Duration
-	isOvertaken         atomic.Bool
 }
 
 // Stats count a host's traffic. Urgent Ops and probes, which flow all the time,
@@ -80,9 +78,6 @@ func (w *World) NewHost() *Host {
 	})
 	return h
 }
-
-// SetOvertaken has the host's Bulk writes report that they were overtaken in the network. They take no longer.
-func (h *Host) SetOvertaken(is bool) { h.isOvertaken.Store(is) }
 
 // Dial implements fabric.Fabric.
 func (h *Host) Dial(servers []string) fabric.Link {

@@ -61,9 +61,6 @@ const (
 )
 
 func (l *link) Start(op *fabric.Op, done *sync.WaitGroup) {
-	if op.Space == fabric.Bulk && len(op.Patches) > 0 {
-		op.WasOvertaken = l.host.isOvertaken.Load()
-	}
 	l.start(&message{link: l, op: op, done: done})
 }
 

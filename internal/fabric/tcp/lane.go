@@ -293,9 +293,7 @@ func (ln *lane) receive(conn io.Reader) error {
 		ln.outstanding.Add(-1)
 		ln.load.end(&c)
 		if c.share != nil {
-			queued, smallQueued := ln.queueing(), ln.path.link.smallQueueing()
-			c.share.answered(queued, smallQueued)
-			c.op.WasOvertaken = queued > targetQueue && smallQueued <= targetQueue
+			c.share.answered(ln.queueing(), ln.path.link.smallQueueing())
 		}
 		c.finish(reply.Err)
 	}
