@@ -26,14 +26,13 @@ func readEveryDrive(s *cluster.Session) {
 }
 
 func TestOnlyAnEnclosureThatIsSlowerThanTheRestHoldsThemUp(t *testing.T) {
-	const slow = 2 << 20 // bytes a second
 	for name, c := range map[string]struct {
-		throttled []int
-		want      []string
+		stuttering []int
+		want       []string
 	}{
 		"none is slow": {},
 		"one is slow":  {[]int{2}, []string{"enc2"}},
-		"all are slow": {throttled: []int{0, 1, 2, 3}},
+		"all are slow": {stuttering: []int{0, 1, 2, 3}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			world := clustertest.New(t, clustertest.Options{Seed: 1})
@@ -44,8 +43,8 @@ func TestOnlyAnEnclosureThatIsSlowerThanTheRestHoldsThemUp(t *testing.T) {
 				go meter.SampleWaits(session, func() int { return 0 })
 				go readEveryDrive(session)
 			}
-			for _, e := range c.throttled {
-				world.Enclosure(e).Throttle(slow)
+			for _, e := range c.stuttering {
+				world.Enclosure(e).Stutter(40*time.Millisecond, 10*time.Millisecond)
 			}
 			time.Sleep(2*Interval + Interval/2)
 			r, err := Collect(t.Context(), world.Observe(t), 10)

@@ -58,7 +58,7 @@ Status named places only once a request had taken 5 s, and never a node.
 
 That costs a reading of the clock for each Op, and a sort of at most 24 numbers for each transfer. A delay of under 1 ms takes no lock, and is not counted:
 Ops are started one after another, so the last would always be blamed a little. Nor is one that has not doubled the wait. The first form lacked that rule, and with every link
-throttled alike it named one that was late by 6 ms.
+throttled alike it named one that was late by 6 ms. It still can when all links are full, and rightly: the queue forms at whichever has a little more to carry.
 
 Places are sampled ten times a second, from the counters that status had already. Exact sums would cost two readings of the clock for each wait, and would show a long wait only at its end.
 "The drives" was one place, and counted transfers, so a stripe of twenty writes counted once. Writes and reads of data now count for themselves, in two new places.

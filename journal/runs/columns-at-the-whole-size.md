@@ -4,3 +4,51 @@
 
 **The questions.** With a machine for each node, do [columns](../design/columns.md) end the convoy behind the slowest enclosure, now that upkeep runs beside them? Does the map stay still?
 Do the cures for long round trips hold where the delay follows the hosts' load? And what is the bottleneck then? Shaped links on one machine cannot tell, since they withhold no CPU, and eight front-ends are not eighty.
+
+**The answer.** The stall fell from 5.2 to 5.8 times the limit to **1.6 to 2.5 times.** Nine writers in ten end within 1.1 to 1.5 times the limit. In three saves of four, all the rest was one slow front-end.
+
+The machines and the job are [those of the review](where-the-time-goes-at-25d8cf4e.md), with `scripts/machines.sh` and `--table`. The new build was f1b793ad: columns, the slower judge and the cures for long round trips, with no shedding.
+It ran first, over NFS and then S3 on one cluster. 25d8cf4e then ran over NFS on a new cluster. **That is one turn each, and not three.** The hosts withheld 17 to 27% of the enclosures' time. Every answer was right.
+
+The limit is that of the bare relay which ran just before each job: 51.8 GB at 5.5 to 6.2 GB/s, plus 18,000 files at 65,000 to 77,000 a second. It is soft. The relay ran for only 6 s, on hosts whose load changes,
+and Shoal's best seconds over NFS passed its mean. Against the review's 8.0 s, the new stalls are 1.9 to 2.8 times.
+
+| Save | Stall, s | Limit | Of it | Writers: half, 90%, last | Front-ends | Epochs | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| 25d8cf4e, NFS | 49.7 | 8.6 | 5.8 | 42.0, 44.9, 49.1 | 46.4, 48.5, 49.1 | 121 | Waiting for eight slow enclosures |
+| | 45.1 | | 5.2 | 29.6, 38.2, 44.4 | 39.6, 43.0, 44.4 | 16 | Waiting for four |
+| New, NFS | 18.5 | 9.6 | 1.9 | 10.6, 12.0, 18.0 | 11.4, 13.0, 18.0 | 2 | One front-end, whose host withheld 57% (others 6%) |
+| | 15.5 | | 1.6 | 10.1, 10.9, 14.5 | 10.9, 11.7, 14.5 | 1 | One front-end: 60% |
+| New, S3 | 15.3 | 8.8 | 1.7 | 12.6, 13.5, 15.1 | 13.3, 14.0, 15.1 | 2 | Waiting for two enclosures: 52% and 55% |
+| | 22.4 | | 2.5 | 9.3, 9.9, 21.0 | 9.8, 11.0, 21.0 | 2 | One front-end: 61%. Its clients sent 13 requests again |
+
+| Up to the 90%, in saves | Computing | Kernel, sending | Tunnels and other | On disk | Idle | Withheld |
+|---|---|---|---|---|---|---|
+| 25d8cf4e: enclosures | 3% | 10% | 13-14% | 2% | 52% | 19-20% |
+| ...front-ends | 4% | 4% | 12% | 0 | 68-70% | 11-12% |
+| New: enclosures | 4% | 12-13% | 15-18% | 3-4% | 38-44% | 18-27% |
+| ...front-ends | 5-8% | 5% | 17-19% | 0 | 56-59% | 12-14% |
+| ...clients | 2-4% | 5-7% | 17-20% | 0 | 61-64% | 10-12% |
+
+| In saves | 25d8cf4e, NFS | New, NFS | New, S3 |
+|---|---|---|---|
+| Requests waited for | admission 40-67%, the drives 30-53% | data 51-54%, metadata 22-23%, admission 20-22% | admission 37-42%, data 35-38%, metadata 19-25% |
+| A transfer, s: typical; slowest 1% | 1.7-3.5; 15-32 | 1.2-1.3; 2.8-3.2 | 5.0-5.8; 10-11 |
+| A small file, ms | 106-110; 590-1,409 | 187-188; 881-1,475 | 116-203; 676-1,286 |
+| A sample, ms | 47-79; 399-1,122 | 91-107; 379-885 | 42-150; 291-860 |
+| Requests sent again, in the whole job | 12,930 | 22 | 94 |
+
+| Restore | Took, s | Of the limit | Readers: half, 90%, last | Why the last were last |
+|---|---|---|---|---|
+| 25d8cf4e, NFS | 23.0; 25.2 | 3.2; 3.6 | 8.8, 11.6, 22.5; 16.0, 18.4, 21.5 | A slow client machine; nine slow enclosures |
+| New, NFS | 23.9; 12.8 | 3.4; 1.8 | 6.9, 9.0, 23.5; 7.0, 9.1, 12.5 | A slow client machine; one enclosure, with 65% of the waits for a last answer |
+| New, S3 | 11.5; 22.8 | 1.7; 3.3 | 6.6, 8.7, 11.2; 7.4, 10.2, 21.9 | Slow client machines, both times |
+
+A sample's slowest 1% in those restores was 2.2 to 7.3 s. Deletes took 6.2 s over NFS, and 10.5 over S3.
+
+**The prices.** Holes were 22.6% of the bytes written. Typical small files and samples are slower during a save, since the links are now full. In seven minutes the tree moved 6,941 nodes, and the map had 39 epochs in all.
+
+**Small files.** One storm of 4 s made 17,600 files of 4 KiB a second over NFS, and 14,700 over S3. The review had 7,000 to 12,000, and 1,700 to 4,200. That is half of what virtual time promised,
+and listing them still took 7.5 s over NFS and 10 to 14 s over S3, where it promised under 2. So the cures for long round trips help much less when delays follow the load.
+
+**What follows.** Move clients off slow front-ends. Then reads, which still wait for the slowest enclosure, for data and for pages alike.
