@@ -9,7 +9,7 @@ import (
 
 // allowedOptions leaves out those of "shoal mount" that would reach into the node, such as log-file, suid and dev.
 var allowedOptions = []string{
-	"write-behind", "cache", "dir-cache", "memory", "wait", "trust-clock", "trust-offsets",
+	"write-behind", "cache", "dir-cache", "memory", "wait", "trust-clock",
 	"ro", "rw", "noexec", "nosuid", "nodev", "noatime", "nodiratime", "relatime", "hard", "defaults",
 }
 

@@ -20,13 +20,14 @@ A write with `O_APPEND` whose offset is below any size that the kernel can have 
 A fourth pair is [two programs that save one file](trial1-two-savers-of-one-file.md). A write with `O_DIRECT` [may not belong to its thread's call](swell1-worker-of-io-uring.md), and is never trusted to be plain.
 
 **Tests.** `test/mount`: `AWriteWithRWFNoAppendGoesToItsOffset`, `AWriteWithRWFAppendOverwritesNothing`, `EachAsynchronousWriteGoesWhereItsFlagsSay`, `AnUntracedWriteWithRWFAppendGoesToTheEndOrFails` and `AnUntracedWriteWithRWFNoAppendGoesToItsOffset`.
+`AnUntracedWriteWithRWFAppendGoesBeyondANewHole` and `AnUntracedWriteWithRWFNoAppendGoesToTheOldEnd` are expected to fail.
 
 **Cost.** Every `write` takes about 25 µs more. In two runs each on four cores, one of 100 bytes took 113 and 109 µs against 89 and 88, and one of 4 KiB 134 and 114 against 101 and 87.
 Each write through AIO also reads its whole batch, in two system calls. That was not measured.
 
 Where the flags are unknown, a plain write over what another machine has just added now gets EIO too, unless the bytes are the same. A durable write at the end reads the metadata once more there.
 
-## Third fix: have the call made again
+## Built and taken out: have the call made again
 
 The proof above shows that the mount cannot place such a write. It took for granted that the only other answer is a failure.
 
@@ -35,9 +36,9 @@ The proof above shows that the mount cannot place such a write. It took for gran
 | Refuse to mount without the right to trace, as the review of 25d8cf4e proposed | It shuts out unprivileged containers, and leaves `io_uring` |
 | EIO unless the file ends at the write's offset | Exact, but it fails the first rank of every shared checkpoint |
 | Answer that 0 bytes were written | stdio would try again, but Go fails, and a bare `os.pwrite` loses the bytes in silence |
-| Raise the kernel's size, and answer EINTR | Chosen. The second call shows which it is: an append comes at the new end |
+| Raise the kernel's size, and answer EINTR | Built, as [this patch](fuse6-have-the-call-made-again.patch). The second call shows which it is: an append comes at the new end |
 
-`internal/mount/unseen.go` asks for the size before each write that may be an append. If the file ends there, both readings agree, and the write needs no flush: a hole that is made later comes after it.
+The patch's `unseen.go` asks for the size before each write that may be an append. If the file ends there, both readings agree, and the write needs no flush: a hole that is made later comes after it.
 The mount remembers the sizes that the kernel has had since the last write, which settles the second pair too. A truncation holds the inode's lock, and so clears them.
 Otherwise a program that sizes its own file and then writes at 0 would be interrupted. A write with `O_DIRECT` that lies in the range of its thread's `pwrite` or batch is that call's own, and is spared.
 
@@ -54,7 +55,26 @@ Of two programs that save one file ([TRIAL1](trial1-two-savers-of-one-file.md)),
 
 A program that does not repeat a call after EINTR, such as one with C's stdio, now fails where it wrote into another machine's hole. `trust-offsets` gives the old behaviour. Traced writes without `O_DIRECT` pay nothing.
 
-**Tests.** `AnUntracedWriteAtAnOldEndGoesWhereItsFlagsSay` and `AnUntracedSaveReplacesOneThatCameAfterItsOpen` failed without it. The first takes the place of `AnUntracedWriteWithRWFAppendGoesBeyondANewHole`, which made no second call.
+**Its tests.** `AnUntracedWriteAtAnOldEndGoesWhereItsFlagsSay` and `AnUntracedSaveReplacesOneThatCameAfterItsOpen` failed without it.
 Two tests whose names end in `NeverInterrupted` hold the other side. On Debian's 6.1, an append went into the hole with the old build and to the end with the new, through the pages and round them.
 
-**The third pair stays.** To answer EINTR to a descriptor with `O_APPEND` would fail `echo >>` on every log that machines share. `AnUntracedWriteWithRWFNoAppendGoesToTheOldEnd` is expected to fail.
+It left the third pair: to answer EINTR to a descriptor with `O_APPEND` would fail `echo >>` on every log that machines share.
+
+### Why it was taken out
+
+A tester ran ordinary programs on real mounts of 25d8cf4e and of the patch, against one cluster. In the first three rows the mount may not trace, and another mount has extended the file since the open.
+The builds took turns on three busy cores.
+
+| | 25d8cf4e | With the patch |
+|---|---|---|
+| The first rank writes with stdio | Saved | `fclose` fails with EINTR |
+| The same with one `pwrite` | Saved | EINTR |
+| `/bin/echo` to an open descriptor | Saved | "write error" |
+| `dd bs=4k` with `write-behind`, untraced, in MB/s | 54, 47, 44 | 8.4, 2.9, 3.6 |
+| The same with `oflag=direct`, traced | 47, 41, 33 | 8.3, 4.3, 5.6 |
+
+So every container's stream paid a round trip for each write, and the ranks of a shared checkpoint failed, to protect a flag that few programs give.
+A program that ignores the result of `fclose` would have lost its bytes. The request cannot be left out, since write-behind has answered a write before it learns of the hole.
+
+`TheFirstRankOfASharedFileNeedsOneCallOnAnUntracingMount` and `AStreamThroughAnUntracingMountMakesNoCallForEachWrite` now hold any later attempt to that. The bug is open.
+What is left to try is to see the flags: in the rings of `io_uring`, or by a kernel that passes them on.

@@ -240,7 +240,7 @@ func TestAnUntracedWriteWithRWFAppendOverwritesNothingAfterOTrunc(t *testing.T) 
 
 func TestAnUntracedSaveThatMeetsAnotherIsRefusedAndCanBeRepeated(t *testing.T) {
 	s, _ := newDistantScene(t)
-	here := s.mountUntracing("--trust-offsets")
+	here := s.mountUntracing()
 	file := s.open(here+"/config", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 	s.write(s.there+"/config", []byte("rank 0"))
 	_, err := file.WriteString("RANK 1")

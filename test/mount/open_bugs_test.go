@@ -227,6 +227,17 @@ func TestAnAsynchronousReadSeesGrowthOnceFcntlHasMadeItDirect(t *testing.T) {
 	s.followAsynchronously(os.O_RDONLY)
 }
 
+// The first rank of a shared checkpoint sends the same, and its bytes belong in the hole.
+func TestAnUntracedWriteWithRWFAppendGoesBeyondANewHole(t *testing.T) {
+	openbug.OnRequest(t, "FUSE6", `holds 10 bytes that are not the 14 written`)
+	s, _ := newDistantScene(t)
+	file := s.open(s.mountUntracing("--cache", "1h")+"/file", os.O_WRONLY|os.O_CREATE)
+	s.check(os.Truncate(s.there+"/file", 10))
+	s.asynchronously(aioWrite, file, []byte("here"), 0, unix.RWF_APPEND)
+	s.check(file.Close())
+	s.wantContent(s.there+"/file", append(make([]byte, 10), "here"...))
+}
+
 func TestTheModeOfAnUnlinkedFIFOCanBeChanged(t *testing.T) {
 	openbug.OnRequest(t, "PIPE1", `stale file handle`)
 	s, _ := newDistantScene(t)
@@ -356,10 +367,9 @@ func TestASnapshotBelowALiveMountDoesNotClaimToBeWritable(t *testing.T) {
 
 func TestTwoUntracedProgramsCanSaveOneFileAtOnce(t *testing.T) {
 	openbug.OnRequest(t, "TRIAL1", `input/output error`)
-	s, network := newLoneDistantScene(t)
-	untracing := s.binaryUnder("setpriv", "--bounding-set -sys_ptrace")
-	file := s.open(mounttest.Start(t, untracing, "nfs://"+network.listener.Addr().String()+"/").Dir+"/config", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
-	network.beforeWrite.Store(new(func() { s.write(s.there+"/config", []byte("rank 0")) }))
+	s, _ := newDistantScene(t)
+	file := s.open(s.mountUntracing()+"/config", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	s.write(s.there+"/config", []byte("rank 0"))
 	_, err := file.WriteString("RANK 1")
 	s.check(errors.Join(err, file.Close()))
 	s.wantContent(s.there+"/config", []byte("RANK 1"))
