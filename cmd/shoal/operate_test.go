@@ -3,6 +3,8 @@ package main
 import (
 	"crypto/rand"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -13,6 +15,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"shoal/internal/access"
 	"shoal/internal/admin"
@@ -141,15 +145,27 @@ func startEnclosure(t *testing.T, keyFile string) string {
 	spawn(t, binary, "enclosure", "--key-file", keyFile, "--socket", socket, "--drive-size", "256MiB", "--drive", t.TempDir(), "--drive", t.TempDir(), "--drive", t.TempDir())
 	var servers []string
 	for range 2 {
-		l, err := net.Listen("tcp", "127.0.0.2:0") // where no outgoing connection takes the port
-		if err != nil {
-			t.Fatal(err)
-		}
-		l.Close()
-		spawn(t, binary, "server", "--key-file", keyFile, "--socket", socket, "--listen", l.Addr().String())
-		servers = append(servers, l.Addr().String())
+		address := reserveAddress(t)
+		spawn(t, binary, "server", "--key-file", keyFile, "--socket", socket, "--listen", address)
+		servers = append(servers, address)
 	}
 	return strings.Join(servers, ",")
+}
+
+// reserveAddress returns one at which a node can listen. Its socket stays bound, or the
+// kernel could pick the same port for the next node before this one had started.
+func reserveAddress(t *testing.T) string {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { unix.Close(socket) })
+	bindErr := unix.Bind(socket, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 2}})
+	bound, nameErr := unix.Getsockname(socket)
+	if err := errors.Join(bindErr, nameErr, unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)); err != nil {
+		t.Fatal(err)
+	}
+	return fmt.Sprint("127.0.0.2:", bound.(*unix.SockaddrInet4).Port)
 }
 
 func TestReplaceAnEnclosure(t *testing.T) {

@@ -18,3 +18,6 @@ The notice that raises a size then waits for the very page that is being read. S
 **Left.** A store into a page that lies wholly beyond the kernel's size gets SIGBUS until the next `stat`, or for up to a second. During a mount's own truncation, `sendfile` may show zeros past the new end.
 
 **Marked test of what is left.** `TestAStoreIntoAPageThatAnotherMachineHasJustAddedSucceeds` in `test/mount`. It has the SIGBUS, and not the zeros.
+
+`ADaemonKeepsWhatItStoresAfterAnOutageOnOldLinux` once ended in a panic. Its other machine saved the mapped file with `O_TRUNC`, and a mount that looks at it just then takes it for empty, so that the store gets this SIGBUS.
+A pause of 1.2 s after the truncation gave a panic at once, and 124 runs without one gave none. The test is about the date of a page, and now overwrites the file in place.

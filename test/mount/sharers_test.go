@@ -241,7 +241,10 @@ finally:
 	time.AfterFunc(3*time.Second, network.heal)
 	s.write(s.here+"/other", nil) // which notices the outage, and waits for its end
 	time.Sleep(2 * time.Second)
-	s.write(s.there+"/file", []byte("new"))
+	// It does not truncate. If the mount saw the file empty, the store would meet NATIVE1, and get SIGBUS.
+	other := s.open(s.there+"/file", os.O_WRONLY)
+	must(other.WriteString("new"))
+	s.check(other.Close())
 	job.goOn()
 	job.awaitStep()
 	s.wantContent(s.there+"/file", []byte("own"))
