@@ -14,7 +14,8 @@ import (
 // A checkpoint beside a log that is still being written has the same times, and may have been deleted by mistake.
 // So a restore that finds such files changes nothing, and names them. Its caller then says what to do with them.
 //
-// Files that were only written and deleted, and those of a directory that one command has emptied, raise no question.
+// So do files that were written in parallel, and then deleted together. If one command has made all the deletions, they are
+// what the caller is asking for. One of them is then doubted only if it stands apart from the others.
 
 // deletionPace is how far apart two deletions of one command often lie.
 const deletionPace = Time(100 * time.Millisecond)
@@ -160,13 +161,20 @@ func (d deletions) mayBeJournalOf(item *TrashItem, older *neighbour) bool {
 	if older == nil {
 		return false
 	}
-	mayBeCommitted := older.written > item.written && item.Deleted-older.written < occasionGap
+	// If the older file has been written since, nothing tells when it was before. Most journals go soon after their own last write.
+	lastSign := older.written
+	if older.written > item.Deleted {
+		lastSign = item.written
+	}
+	mayBeCommitted := older.written > item.written && item.Deleted-lastSign < occasionGap
 	switch {
-	case older.item == nil:
-		return mayBeCommitted
-	case d.commandOf(older.item) == d.commandOf(item):
+	case len(d.all) == 1:
+		return false
+	case len(d.commands) == 1, older.item != nil && d.commandOf(older.item) == d.commandOf(item):
 		// Its deletion must have more to do with that write than with the other deletions.
 		return mayBeCommitted && older.written <= item.Deleted && max(item.Deleted-older.written, deletionPace) < d.distanceToOthers(item)
+	case older.item == nil:
+		return mayBeCommitted
 	}
 	// A store through a mapping moves the mtime late, and a program can set that back. So it also counts that a file was made and deleted in passing.
 	wentInPassing := item.Deleted-item.born < mistakePace && d.distanceToOthers(item) > mistakePace

@@ -40,3 +40,14 @@ The restore then changes nothing and lists them. `--journals leave` or `--journa
 
 **Limits,** by reading. It is still a judgement by times. It misses a journal in another directory than its data, and one whose commit fell within the very command that deleted its data.
 A lock file that lay idle still comes back, and undoes nothing.
+
+## What a tester found
+
+That rule refused plain mistakes. With any older file in the directory that was still being written, such as a log, it doubted every newer file, however long that had lain.
+It also doubted files that were written in parallel, and deleted within 10 s. Three such cases were added to `ARestoreAsksNothingAboutPlainMistakes`, and all failed.
+
+- A write that came after the deletion says nothing about a commit. The file is then doubted only if it went within 10 s of its own last write.
+- If one command has made all the deletions, they are what "last deleted" means. A file is then doubted only if it stands apart from them, as was already so for a directory that was emptied. A single file never is.
+
+The second rule gives up a case that the first version caught: a journal that went at the very moment of the mistake. Its times are those of parallel writers, so no rule can pass one and stop the other.
+That is no worse than in 25d8cf4e, while the refusal broke a documented command. `ARestoreLeavesAJournalThatWentWithTheMistake` is expected to fail, and the known issues list the other misses.

@@ -69,6 +69,19 @@ func TestTheListOfSnapshotsKeepsItsTimes(t *testing.T) {
 	})
 }
 
+// Files that were written in parallel, and then deleted by mistake, have the same times.
+func TestARestoreLeavesAJournalThatWentWithTheMistake(t *testing.T) {
+	openbug.OnRequest(t, "WEEK1", `the journal has come back`)
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Hour}), l.b.build("/p", "data=3 db=0 undo=old")))
+		l.Must(errors.Join(l.b.writeAt("/p/db", 0, "1"), l.b.remove("/p/undo"), l.b.remove("/p/data")))
+		_, refusal := l.b.undo("/p", 0)
+		if _, err := l.b.find("/p/undo"); refusal == nil && err == nil {
+			l.Error("the journal has come back")
+		}
+	})
+}
+
 // The writer's link was slow when it learnt the time, so it dates its changes ahead and holds back their acks.
 func TestAFileThatWasSeenBeforeItsAckGoesWithItsTree(t *testing.T) {
 	openbug.OnRequest(t, "LOG30", `the tree has come back`)

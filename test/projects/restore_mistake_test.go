@@ -169,10 +169,9 @@ func TestARestoreAsksAboutAJournalOfAnyName(t *testing.T) {
 		lay, untilMistake time.Duration
 		victim            string
 	}{
-		"beside a living file":    {0, 3 * time.Second, "data"},
-		"beside a deleted file":   {0, 3 * time.Second, "db"},
-		"after a long wait":       {time.Minute, 3 * time.Second, "db"},
-		"just before the mistake": {0, 0, "data"},
+		"beside a living file":  {0, 3 * time.Second, "data"},
+		"beside a deleted file": {0, 3 * time.Second, "db"},
+		"after a long wait":     {time.Minute, 3 * time.Second, "db"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(l *lab) {
@@ -208,6 +207,18 @@ func TestARestoreAsksAboutACommitJustBeforeItsDirectoryWasEmptied(t *testing.T) 
 	})
 }
 
+func TestARestoreAsksAboutTheJournalOfADatabaseThatHasBeenWrittenSince(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Trash: time.Hour}), l.b.build("/p", "data=3 db=0 undo=old")))
+		l.Must(errors.Join(l.b.writeAt("/p/db", 0, "1"), l.b.remove("/p/undo")))
+		time.Sleep(3 * time.Second)
+		l.Must(errors.Join(l.b.remove("/p/data"), l.b.writeAt("/p/db", 0, "2")))
+		if _, err := l.b.undo("/p", 0); !errors.As(err, new(*fs.PossibleJournals)) {
+			l.Errorf("the restore gets %v", err)
+		}
+	})
+}
+
 func TestARestoreAsksNothingAboutPlainMistakes(t *testing.T) {
 	for name, mistake := range map[string]func(*lab) error{
 		"some files that were just written": func(l *lab) error { return errors.Join(l.b.remove("/p/a"), l.b.remove("/p/b")) },
@@ -216,6 +227,18 @@ func TestARestoreAsksNothingAboutPlainMistakes(t *testing.T) {
 			l.Must(l.b.remove("/p/a"))
 			time.Sleep(50 * time.Millisecond)
 			return errors.Join(l.b.remove("/p/b"), l.b.remove("/p/c"), l.b.remove("/p/log"))
+		},
+		"files that were written in parallel": func(l *lab) error {
+			return errors.Join(l.b.writeAt("/p/a", 0, "2"), l.b.writeAt("/p/log", 0, "1"), l.b.remove("/p/b"), l.b.remove("/p/c"))
+		},
+		"one new file, beside a log that is in use": func(l *lab) error {
+			return errors.Join(l.b.writeAt("/p/log", 0, "1"), l.b.remove("/p/b"))
+		},
+		"old files, one by one, beside a log that is in use": func(l *lab) error {
+			time.Sleep(time.Minute)
+			l.Must(l.b.remove("/p/a"))
+			time.Sleep(3 * time.Second)
+			return errors.Join(l.b.remove("/p/b"), l.b.writeAt("/p/log", 0, "1"))
 		},
 		"one file of a job that has ended": func(l *lab) error {
 			l.Must(l.b.writeAt("/p/log", 0, "1"))
