@@ -4,7 +4,7 @@ package enclosure
 // next process must start without that drive, and open it once it is free. But a drive that a living
 // enclosure holds is not its own, and it must not wait for that: it would take it when its owner restarts.
 //
-// So an enclosure that ends without getting a drive closed marks it as abandoned. The mark is a second
+// So an enclosure marks its drives as abandoned when it begins to close them. The mark is a second
 // lock on the same descriptor. It needs no I/O, is seen from every container, and ends with the first.
 
 import (
@@ -14,12 +14,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-var errAbandoned = errors.New("is still in use by an enclosure that has ended, since its disk hangs")
+var errAbandoned = errors.New("is still in use by an enclosure that has been stopped; its disk may hang")
 
-// abandon marks the slot's directory, if that is still locked.
-func (slot *driveSlot) abandon() {
-	if dir := slot.lastLocked.Load(); dir != nil {
-		dir.abandon()
+// abandonDrives marks the directories that are still locked.
+func (e *Enclosure) abandonDrives() {
+	for _, slot := range e.slots {
+		if dir := slot.lastLocked.Load(); dir != nil {
+			dir.abandon()
+		}
 	}
 }
 

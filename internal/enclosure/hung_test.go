@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -100,6 +101,26 @@ func TestAnEnclosureStartsWithoutADriveThatItsDeadProcessStillHolds(t *testing.T
 	}
 	hungThread.Done()
 	fabrictest.Eventually(t, "the drive opens", func() bool { return !r.drive().Lost })
+}
+
+// An operator who is tired of waiting kills it, and its hung thread keeps that one drive.
+func TestAnEnclosureStartsWithoutADriveThatItsLastProcessIsStillClosing(t *testing.T) {
+	held, free := t.TempDir(), t.TempDir()
+	last, err := open(testOptions(held, free), testOptions().openHostDirectory, calm)
+	must(t, err)
+	hungThread := &last.slots[0].drive.Load().workers
+	hungThread.Add(1)
+	var closing sync.WaitGroup
+	defer closing.Wait()
+	defer hungThread.Done()
+	closing.Go(func() { last.Close() })
+	fabrictest.Eventually(t, "the sound drive is closed", func() bool {
+		dir, err := testOptions().openHostDirectory(free)
+		return err == nil && dir.Close() == nil
+	})
+	if drives := onHost(t, calm, held, free).report().Drives; !drives[0].Lost || drives[1].Lost {
+		t.Errorf("got %+v", drives)
+	}
 }
 
 func TestAnEnclosureThatIsGivenAnothersDriveDoesNotStart(t *testing.T) {

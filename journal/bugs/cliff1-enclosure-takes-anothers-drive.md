@@ -21,6 +21,9 @@ Only such a drive is waited for. Any other that is in use stops the start. One t
 **Tests.** `internal/enclosure`: `AnEnclosureThatIsGivenAnothersDriveDoesNotStart` and `AnothersDriveThatAppearsLaterIsNotTakenWhenItsOwnerStops`. Both failed without the fix.
 `AnEnclosureStartsWithoutADriveThatItsDeadProcessStillHolds` stood a bare lock in for the dead process, which is this very mistake. It now closes an enclosure whose drive hangs.
 
+A tester found that the mark came only after the 5 s that a stop waits. A process that was killed meanwhile, or was still waiting, held just its hung drive, unmarked, and the next refused to start.
+25d8cf4e started then. The mark is now set when the closing begins: `AnEnclosureStartsWithoutADriveThatItsLastProcessIsStillClosing`.
+
 **Price.** A drive that an earlier build has left hung stops the first start of this one, until that `--drive` is pointed elsewhere or the disk answers.
 
 **Limit.** If the owner is down when the mistaken enclosure starts, that opens the drive like any misplaced one. The cluster writes nothing to it, and status says DRIVE_MISPLACED.
