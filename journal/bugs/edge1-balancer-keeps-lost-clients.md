@@ -60,3 +60,5 @@ Our first guess was a late acknowledgement alone. A pause of 250 ms before the c
 **Not built.** A forwarder of our own, with health checks. It needs the front-ends' replies routed through it, which no file of ours can arrange. Where that can be done, addresses can usually float.
 
 **Price.** A site that has neither one Ethernet segment nor such a balancer has no file to start from. Its NFS clients outlive a front-end only through the native mount.
+
+**It stays an open bug.** A front-end cannot date such a request, but could refuse changes that it knows to have come through a proxy, as by a PROXY header or `X-Forwarded-For`. That was not built.

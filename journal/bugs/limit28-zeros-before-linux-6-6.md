@@ -33,5 +33,6 @@ and up to 30 ms late if a thread that has read the file is computing.
 **Tests.** `APlainReaderOfAGrowingFileFindsNoZerosOnOldLinux` and `AnAppendThatGotItsFlagFromFcntlShowsOnlyInItsPlaceOnOldLinux` failed without it.
 The wait for readers, and that for a drop, close races that were found by reading. No test has shown either.
 
-**Limits.** Threads that the mount cannot see are not waited for, nor are readers that send no GETATTR: `sendfile`, and any with `cache`. Those stay with DOCK4, whose marked test now uses a mount that cannot see.
+**Limits.** Threads that the mount cannot see are not waited for, nor are readers that send no GETATTR: `sendfile`, and any with `cache`. `sendfile` stays with DOCK4, whose marked test now uses a mount that cannot see.
+The rest is open, since a mount could refuse such set-ups: `AnUnseenReaderOfAGrowingFileFindsNoZerosOnOldLinux` is expected to fail.
 By reading, a signal that wakes a thread just before its answer is sent can pass for its next sleep.

@@ -19,3 +19,5 @@ It cannot look later, in a write-back: a `munmap` that waits for that one keeps 
 **Price.** If somebody outside its family has another file open for reading and writing, a process's descriptors and mappings are read once a second while it takes locks. That was not measured. It needs the right to trace.
 
 **Test.** `ALockFileCoversAMappingFromAParentThatHasEnded` failed without it.
+
+**Left.** A mount that may not trace: `ALockFileCoversAnUntracedMappingFromAParentThatHasEnded` is expected to fail.

@@ -15,9 +15,15 @@ import (
 
 var growthSeconds = flag.Int("growth-seconds", 6, "how long a reader follows a growing file")
 
+func TestAPlainReaderOfAGrowingFileFindsNoZerosOnOldLinux(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	s.remount(network, "--as-on-old-linux")
+	s.readGrowingFileBesideChmod(*growthSeconds)
+}
+
 // An fchmod gets its reply, and then waits for a core while the log grows. When it goes on, the kernel would clear the new
 // line in a page that the reader is copying. That copy waits for a buffer on a mount that is stopped.
-func TestAPlainReaderOfAGrowingFileFindsNoZerosOnOldLinux(t *testing.T) {
+func (s scene) readGrowingFileBesideChmod(seconds int) {
 	const script = `
 here, there, stoppable, server = *sys.argv[1:4], int(sys.argv[4])
 line = b"a line of the log"
@@ -48,12 +54,10 @@ while time.time() < deadline:
     libc.munmap(buffer, ctypes.c_size_t(100))
     os.close(source)
 `
-	s, network := newLoneDistantScene(t)
-	s.remount(network, "--as-on-old-linux")
-	stoppable := mounttest.Start(t, s.binary, s.source())
+	stoppable := mounttest.Start(s, s.binary, s.source())
 	s.write(s.there+"/log", []byte("."))
 	s.write(s.there+"/buffer", bytes.Repeat([]byte("-"), 100))
-	s.check(s.startJob(script, s.here, s.there, stoppable.Dir, fmt.Sprint(stoppable.Process.Pid), fmt.Sprint(*growthSeconds)).Wait())
+	s.check(s.startJob(script, s.here, s.there, stoppable.Dir, fmt.Sprint(stoppable.Process.Pid), fmt.Sprint(seconds)).Wait())
 }
 
 // The kernel has copied the record into its page, at the end that it knew.

@@ -521,3 +521,18 @@ func TestAnUntracedWriteWithRWFNoAppendGoesToTheOldEnd(t *testing.T) {
 	s.check(file.Close())
 	s.wantContent(s.there+"/file", []byte("Saved"))
 }
+
+func TestAnUnseenReaderOfAGrowingFileFindsNoZerosOnOldLinux(t *testing.T) {
+	openbug.OnRequest(t, "LIMIT28", `the reader has found b'\\x00`)
+	s, network := newLoneDistantScene(t)
+	unseeing := s.binaryUnder("unshare", "--pid --kill-child")
+	s.here = mounttest.Start(t, unseeing, "nfs://"+network.listener.Addr().String()+"/", "--as-on-old-linux").Dir
+	s.readGrowingFileBesideChmod(100)
+}
+
+func TestALockFileCoversAnUntracedMappingFromAParentThatHasEnded(t *testing.T) {
+	openbug.OnRequest(t, "LIMIT8", `the orphan's store is not there after its unlock`)
+	s, _ := newDistantScene(t)
+	s.here = s.mountUntracing()
+	s.storeIntoAnInheritedMappingUnderALockFile()
+}

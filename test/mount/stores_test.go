@@ -336,9 +336,13 @@ assert read(there) == b"saved", read(there)
 `)
 }
 
-// In the control, the parent lives on.
 func TestALockFileCoversAMappingFromAParentThatHasEnded(t *testing.T) {
 	s, _ := newDistantScene(t)
+	s.storeIntoAnInheritedMappingUnderALockFile()
+}
+
+// In the control, the parent lives on.
+func (s scene) storeIntoAnInheritedMappingUnderALockFile() {
 	s.runPython(`
 def is_flushed(suffix, is_orphan):
     write(there + suffix, b"0")
