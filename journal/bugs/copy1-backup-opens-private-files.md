@@ -11,6 +11,8 @@ rclone's `crypt` would change the form of every existing backup, and lengthen it
 
 **Test.** `test/clients/s3/backup.sh`. With the old page, its stranger read the copy.
 
+A tester saw that an empty `$RESTORED`, or a `$BACKUP` with no bucket, would give mode 0700 to `/`, and shut out every user. The recipe now refuses both.
+
 **Price.** A script must set one more variable. What is restored is closed until an operator has given it its owners and modes.
 
 The manual's first export was all of `/`, writable. It is now the corpus, read-only, and the checkpoints.

@@ -41,6 +41,12 @@ if BACKUP_CLUSTER= BACKUP=elsewhere:unclosed RESTORED=unclosed back_up || rclone
 	exit 1
 fi
 
+# A name that has been left out must not close the whole cluster.
+if BACKUP=elsewhere: RESTORED=unnamed back_up || BACKUP=elsewhere:vault RESTORED= "$REPO/test/clients/follow" "$REPO/docs/backup.md" rclone-remote rclone-restore; then
+	exit 1
+fi
+as_stranger precious
+
 # rclone takes another path for large keys. Here that is from 5 MiB, in place of 250.
 RCLONE_MULTI_THREAD_CUTOFF=5M BACKUP=$PWD/large RESTORED=large back_up
 describe elsewhere:large | jq -e '.[] | select(.[0] == "step 7/model.pt") | .[2:] == ["7", "text/x-odd"]'
