@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 // A Feature is an addition to the formats that older builds would misread, or would
@@ -19,12 +20,34 @@ import (
 // that format regardless, because the writer may have learned of the epoch sooner.
 type Feature string
 
+// LateResends keeps the receipts of a front-end's last seconds for a day after its death: see map_unanswered.go.
+// It also has the answers to Linux's last calls stored many to a record, so that the end of a job slows nobody.
+// newFeatures says when it is off. See journal/bugs/limit3-resend-after-a-long-cut.md.
+const LateResends Feature = "late-resends"
+
+// SnapshotAncestors has a snapshot record the directories above its project, so that renaming those hides it from nobody.
+// newFeatures says when it is off. See journal/bugs/export5-project-brings-its-past-into-an-export.md.
+const SnapshotAncestors Feature = "snapshot-ancestors"
+
+// HungDrives lets the map make one drive Silent while its disk hangs, which then holds writes up for about a second and not for 20.
+// newFeatures says when it is off. See journal/design/hung-drives.md.
+const HungDrives Feature = "hung-drives"
+
+// Columns lets a stripe skip the enclosures that have a backlog, so that no write waits for the slowest.
+// newFeatures says when it is off. See journal/design/columns.md, which has what it gains.
+const Columns Feature = "columns"
+
 // newFeatures lists those that this build can do without, the oldest first. Add each at the end.
 //
 // An upgraded cluster has them off, so that its nodes can go back to the last release. Each one's comment
 // says what it gains. Turn them on with 'shoal upgrade' once every node runs this build. See
 // journal/design/upgrades.md.
-var newFeatures = []Feature{}
+var newFeatures = []Feature{
+	LateResends,
+	SnapshotAncestors,
+	HungDrives,
+	Columns,
+}
 
 // knownFeatures only grows, so its length is all that a session need tell the others.
 var knownFeatures = slices.Concat(floorFeatures, newFeatures)
@@ -90,11 +113,16 @@ func enable(features []Feature, remedy string) Change {
 			return nil
 		}
 		// With every front-end stopped, nobody else evicts those that were killed.
-		d.evict(s.longSilent(s.life, d.base)...)
+		dead := s.longSilent(s.life, d.base)
+		d.noteDeaths(dead, time.Time{}, s.Now())
+		d.evict(dead...)
 		for _, x := range d.Sessions {
 			if x.KnownFeatures < len(features) {
 				return refuse("%s runs release %s, which lacks the feature %q: %s", x.Name, x.Release, features[x.KnownFeatures], remedy)
 			}
+		}
+		if slices.Contains(missing, LateResends) {
+			d.LateResendsFrom = s.Now().UTC()
 		}
 		d.Features = slices.Concat(d.Features, missing)
 		return nil

@@ -17,6 +17,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 |---|---|
 | [main-job](main-job.md) | The training cycle, the number that matters, and what follows from it |
 | [load-generator](load-generator.md) | A benchmark that is cheap, and hard to fool |
+| [the-table](the-table.md) | One command that says where a checkpoint's time goes; ragged links; the calls of Linux's client |
 | [checkpoint-stall](checkpoint-stall.md) | What shortened the stall, and what did not |
 | [samples](samples.md) | What a warm read of 150 KB costs |
 | [sample-company](sample-company.md) | Small files wait for each other, and so lie on few strips |
@@ -24,8 +25,11 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [passes-over-a-payload](passes-over-a-payload.md) | Stripes from their writers' own memory, and CRC and MD5 in vector code |
 | [read-cost](read-cost.md) | What a byte costs to read at 22+2: scattering, one sender, and why servers do not read drives |
 | [slow-drives](slow-drives.md) | Telling a slow drive from a busy one, and steering round it |
+| [hung-drives](hung-drives.md) | Going on without a hung drive or a dead enclosure within a second |
+| [a-still-map](a-still-map.md) | Why uneven load changed the map, and a judge that waits for 8 s |
 | [slow-enclosures](slow-enclosures.md) | Telling a slow enclosure from a busy one, and going round it at no cost in redundancy; starved front-ends |
 | [spare-width](spare-width.md) | Space against the bytes that are rewritten when one of few enclosures is lost |
+| [columns](columns.md) | Each stripe skips the enclosures that have a backlog; its rules of safety; stand-ins, which lost |
 | [placement-by-load](placement-by-load.md) | Resting an enclosure that cannot keep up, so that it does not set the pace of all |
 | [overload](overload.md) | Writes that queue for longer than their clients wait |
 | [stragglers](stragglers.md) | Pacing writes by the quickest links, against a deeper pipeline and narrower stripes |
@@ -54,6 +58,8 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [old-disks-and-zeros](old-disks-and-zeros.md) | Why a settled page is rewritten, and no version is written over zeros |
 | [copied-drives](copied-drives.md) | How a copy of a drive's files is noticed, and who may adopt it |
 | [restarts](restarts.md) | How a drive shows that it is recent, so that a restart verifies only what was written lately |
+| [long-round-trips](long-round-trips.md) | What was needlessly in series in widenings, listings and deletes |
+| [far-enclosures](far-enclosures.md) | Keeping busy pages and small writes off the enclosures that answer late |
 | [splits](splits.md) | Splitting a stormed leaf into many |
 | [no-lock-manager](no-lock-manager.md) | What stands in for each lock |
 | [transactions](transactions.md) | Intents on records, not on pages, and a commit in the last leaf |
@@ -83,6 +89,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [many-clients](many-clients.md) | Why a front-end collapsed under thousands of clients, and what each of them still costs |
 | [commit-wait](commit-wait.md) | Why a request is dated by the latest that the time can be, and waits before its ack |
 | [head-starts](head-starts.md) | How a request that keeps being overtaken gets through, and what a refusal costs each client |
+| [kept-answers](kept-answers.md) | Why the end of one job halved the next one's creates, and answers that are stored by the block |
 | [s3-attempts](s3-attempts.md) | An SDK's retry voids its earlier attempts, with no clock |
 | [stale-requests](stale-requests.md) | How the commit keeps an old request from undoing a newer one |
 | [locks](locks.md) | Clients' locks as records, leases in the commit, and waiters that nobody tells |
