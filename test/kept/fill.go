@@ -205,18 +205,22 @@ func (f *filler) giveHeadStart(absolute string) {
 
 // withStack joins the cluster as a tool, which does no upkeep.
 func (f *filler) withStack(use func(*frontend.Stack) error) error {
-	key, err := clusterfile.ReadKey(f.File.KeyFile)
-	if err != nil {
-		return err
-	}
-	const hintBytes = 16 << 20
-	o := cluster.Options{Name: "kept", Tool: true, Seeds: f.File.Seeds, Logger: slog.New(slog.DiscardHandler)}
-	stack, err := frontend.Open(f.ctx, tcp.New(tcp.Options{Key: key}), o, hintBytes)
+	stack, err := f.join(cluster.Options{Name: "kept", Tool: true})
 	if err != nil {
 		return err
 	}
 	defer stack.Close()
 	return use(stack)
+}
+
+func (f *filler) join(o cluster.Options) (*frontend.Stack, error) {
+	key, err := clusterfile.ReadKey(f.File.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	const hintBytes = 16 << 20
+	o.Seeds, o.Logger = f.File.Seeds, slog.New(slog.DiscardHandler)
+	return frontend.Open(f.ctx, tcp.New(tcp.Options{Key: key}), o, hintBytes)
 }
 
 func (f *filler) fill() (manifest, error) {
@@ -227,6 +231,7 @@ func (f *filler) fill() (manifest, error) {
 	f.fillObjects()
 	f.fillFiles()
 	f.fillMaskedStripes()
+	f.fillLateResends()
 	m.WithXattrs = f.fillXattrs("/files", m.HandlePath)
 	f.giveHeadStart(m.HandlePath)
 	f.fillHiddenNames()

@@ -26,6 +26,9 @@ func (f *filler) fillSnapshots(m *manifest) {
 		f.put("/frozen/d/replaced", 600+i)
 		f.writeAt("/frozen/patched", 1000+i, 5000)
 	}
+	// This one records a directory above its project.
+	f.command("project add /files/nested")
+	f.command("snapshot create /files/nested first")
 	f.do(func() error {
 		return eventually(f.ctx, func() error {
 			if list, err := f.tool(f.ctx, "snapshot list /frozen"); err != nil || strings.Contains(list, " 0 B") {
