@@ -1,6 +1,9 @@
 package stripe
 
 import (
+	"context"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,5 +38,49 @@ func TestAMaskThatArrivesDuringAMendIsNotRot(t *testing.T) {
 		if rotted := other.rotted(); rotted != nil {
 			r.Errorf("no drive has rot, but the map doubts %v", rotted)
 		}
+	})
+}
+
+// A dawdler makes a round of cleaning as long as it is with segments of full size.
+type dawdler struct {
+	*frontEnd
+	isMoving *atomic.Bool
+}
+
+func (x dawdler) Move(ctx context.Context, from Piece, to Ref) error {
+	x.isMoving.Store(true)
+	time.Sleep(10 * time.Second)
+	return x.frontEnd.Move(ctx, from, to)
+}
+
+// An open segment that may skip is rebuilt only once it is closed. If its owner has died, that takes an adoption.
+func TestTheRebuildOfADeadOwnersSegmentDoesNotWaitForCleaning(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		f := r.join()
+		for i := range 96 {
+			if file := f.create(mib); i%3 != 0 {
+				f.remove(file)
+			}
+		}
+		r.letClose()
+		index := dawdler{f, new(atomic.Bool)}
+		r.upkeep.Go(func() { f.Tend(r.ctx, index) })
+		for !index.isMoving.Load() {
+			time.Sleep(time.Second)
+		}
+
+		owner := r.join()
+		file := owner.create(100 * kib)
+		seg := f.segmentOf(file)
+		owner.host.Kill()
+		f.drive(seg.strips[0].drive).Empty()
+		f.drive(seg.strips[1].drive).Empty()
+		letMapSettle()
+		r.within(30*time.Second, func() error {
+			if margin := f.segmentOf(file).diagnose(f.session.Map(), time.Now()).margin(); margin < parityStrips {
+				return fmt.Errorf("the segment can lose %d drives", margin)
+			}
+			return nil
+		})
 	})
 }
